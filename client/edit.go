@@ -25,6 +25,7 @@ type Edit struct {
 	StartVM      VMID         `json:"start_vm,omitempty"`
 	StopVM       VMID         `json:"stop_vm,omitempty"`
 	RebootVM     VMID         `json:"reboot_vm,omitempty"`
+	ResetDisk    VMID         `json:"reset_disk,omitempty"`
 	MoveVM       *MoveVM      `json:"move_vm,omitempty"`
 	DeleteVM     VMID         `json:"delete_vm,omitempty"`
 

@@ -13,6 +13,7 @@ type EnrolHostRequest struct {
 	Rack      string `json:"rack,omitempty"`
 	CPUs      int    `json:"cpus"`
 	MemoryMiB int    `json:"memory_mib"`
+	Store     string `json:"store,omitempty" doc:"The id of the store that was made for its disks."`
 	CSR       string `json:"csr" doc:"PEM, for an ECDSA P-256 key. Only the key is used."`
 	Address   string `json:"address,omitempty" doc:"The IPv4 address of its tunnel. One that lies in a pool is refused."`
 }

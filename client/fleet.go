@@ -28,7 +28,13 @@ type Host struct {
 	CPUs          int     `json:"cpus"`
 	MemoryMiB     int     `json:"memory_mib"`
 	UsedCPUs      int     `json:"used_cpus"`
-	UsedMemoryMiB int     `json:"used_memory_mib"`
+	UsedMemoryMiB int     `json:"used_memory_mib" doc:"With what its guests' QEMUs take."`
+	Kind          string  `json:"kind,omitempty" enum:"process,netns,qemu" doc:"What it runs VMs as. Absent until its agent has said."`
+	DiskMiB       int     `json:"disk_mib" doc:"The room that it offers to disks."`
+	UsedDiskMiB   int     `json:"used_disk_mib" doc:"The room that its disks have reserved, with their images."`
+	StoreMiB      int     `json:"store_mib,omitempty" doc:"What its store holds, used or free."`
+	Overcommit    bool    `json:"overcommit,omitempty" doc:"It may offer more than its store holds."`
+	StoreProblem  string  `json:"store_problem,omitempty" doc:"Why it can start no new guest."`
 	VMs           int     `json:"vms"`
 	Cordoned      bool    `json:"cordoned,omitempty" doc:"It gets no new VM."`
 	Revoked       bool    `json:"revoked,omitempty" doc:"Its certificate is no longer accepted."`

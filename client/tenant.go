@@ -23,6 +23,7 @@ type Quota struct {
 	VMs             *int `json:"vms,omitempty"`
 	CPUs            *int `json:"cpus,omitempty"`
 	MemoryMiB       *int `json:"memory_mib,omitempty"`
+	DiskMiB         *int `json:"disk_mib,omitempty" doc:"The sizes of all its VMs' disks."`
 	Groups          *int `json:"groups,omitempty"`
 	Rules           *int `json:"rules,omitempty" doc:"In all its groups together."`
 	RulesPerGroup   *int `json:"rules_per_group,omitempty" doc:"Each way."`
@@ -37,6 +38,7 @@ type Usage struct {
 	VMs       int `json:"vms"`
 	CPUs      int `json:"cpus"`
 	MemoryMiB int `json:"memory_mib"`
+	DiskMiB   int `json:"disk_mib"`
 	Groups    int `json:"groups"`
 	Rules     int `json:"rules"`
 	Floating  int `json:"floating_addresses"`

@@ -21,6 +21,8 @@ const (
 	VMStopped  VMState = "stopped"
 	VMFailed   VMState = "failed"
 	VMCrashed  VMState = "crashed"
+	// VMPaused means that its host's store is full. The guest goes on by itself once there is room.
+	VMPaused VMState = "paused"
 	// VMUnreachable means that the VM's host has no lease. The VM may still run, but passes no traffic.
 	VMUnreachable VMState = "unreachable"
 	// VMUnknown means that the VM's host has not lately said that it holds a lease. The VM may run and pass traffic, or not.
@@ -46,6 +48,7 @@ type VM struct {
 	GroupNames      []string          `json:"group_names,omitempty" doc:"In the order of groups."`
 	CPUs            int               `json:"cpus"`
 	MemoryMiB       int               `json:"memory_mib"`
+	DiskMiB         int               `json:"disk_mib,omitempty" doc:"Absent if it has no image, or until a host has fetched the image whose size it takes."`
 	Image           ImageID           `json:"image,omitempty"`
 	Labels          map[string]string `json:"labels,omitempty"`
 	Host            HostID            `json:"host,omitempty" doc:"Shown to operators only."`
@@ -60,6 +63,7 @@ type VMSpec struct {
 	Groups    []GroupID         `json:"groups,omitzero" doc:"Absent means the group named default."`
 	CPUs      int               `json:"cpus,omitempty"`
 	MemoryMiB int               `json:"memory_mib,omitempty"`
+	DiskMiB   int               `json:"disk_mib,omitempty" doc:"Only with an image. Absent means the size of the disk in that."`
 	Labels    map[string]string `json:"labels,omitempty"`
 	Image     ImageID           `json:"image,omitempty"`
 	SSHKeys   []string          `json:"ssh_keys,omitempty" doc:"Public keys, or whole files of them: OpenSSH, RFC 4716 or PEM."`
@@ -76,6 +80,7 @@ type VMPatch struct {
 	Groups       *[]GroupID         `json:"groups,omitempty" doc:"Replaces all its memberships."`
 	CPUs         int                `json:"cpus,omitempty" doc:"A new size restarts a VM that is not stopped."`
 	MemoryMiB    int                `json:"memory_mib,omitempty" doc:"A new size restarts a VM that is not stopped."`
+	DiskMiB      int                `json:"disk_mib,omitempty" doc:"A disk only grows. That needs no restart."`
 }
 
 // VMFilter narrows a list of VMs. The zero value keeps them all.

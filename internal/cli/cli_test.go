@@ -131,7 +131,8 @@ func TestUpdatesAtOnceLoseNoLabel(t *testing.T) {
 }
 
 func TestAnOperatorsDay(t *testing.T) {
-	_, operator, acme := setUp(t)
+	c, operator, acme := setUp(t)
+	c.RunGuests("host-1", "host-2")
 	operator.sees("status", `^healthy.*3 held`)
 	operator.sees("pool add 10.65.0.0/24", "enforced")
 	operator.sees("pool list", `10.65.0.0/24 +256 +true`)

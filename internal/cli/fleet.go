@@ -12,14 +12,14 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const hostHeader = "NAME ID RACK LEASE LAG VMS CPUS MIB NOTES HEARD RELEASE"
+const hostHeader = "NAME ID RACK LEASE LAG VMS CPUS MIB NOTES HEARD RELEASE KIND DISK"
 
 func hostRow(h client.Host) []any {
 	var notes []string
 	for _, note := range []struct {
 		text string
 		on   bool
-	}{{"witness", h.Witness}, {"cordoned", h.Cordoned}, {"revoked", h.Revoked}, {"cloned", h.Cloned}, {"awaited", h.Awaited}} {
+	}{{"witness", h.Witness}, {"cordoned", h.Cordoned}, {"revoked", h.Revoked}, {"cloned", h.Cloned}, {"awaited", h.Awaited}, {"no-new-guests", h.StoreProblem != ""}} {
 		if note.on {
 			notes = append(notes, note.text)
 		}
@@ -27,7 +27,7 @@ func hostRow(h client.Host) []any {
 	return []any{
 		h.Name, h.ID, h.Rack, h.Lease, age(h.LagMS), h.VMs,
 		fmt.Sprintf("%d/%d", h.UsedCPUs, h.CPUs), fmt.Sprintf("%d/%d", h.UsedMemoryMiB, h.MemoryMiB), strings.Join(notes, ","),
-		age(h.HeardAgoMS), cmp.Or(h.Release, unknown),
+		age(h.HeardAgoMS), cmp.Or(h.Release, unknown), cmp.Or(h.Kind, unknown), hostDisk(h),
 	}
 }
 
@@ -40,17 +40,23 @@ func age(ms *int64) any {
 	return time.Duration(*ms) * time.Millisecond
 }
 
+func (s *Session) printHost(h *client.Host, err error) error {
+	if err != nil {
+		return err
+	}
+	return s.Print(h, func(t Table) {
+		t.header(hostHeader)
+		t.Row(hostRow(*h)...)
+		if h.StoreProblem != "" {
+			t.Line("problem: %s", h.StoreProblem)
+		}
+	})
+}
+
 func hostCommand() *cobra.Command {
 	action := func(name, short string, call func(*client.Client, context.Context, client.HostID) (*client.Host, error)) *cobra.Command {
 		return Command(name+" HOST", short, func(s *Session, args []string) error {
-			h, err := call(s.Client, s.Context(), client.HostID(args[0]))
-			if err != nil {
-				return err
-			}
-			return s.Print(h, func(t Table) {
-				t.header(hostHeader)
-				t.Row(hostRow(*h)...)
-			})
+			return s.printHost(call(s.Client, s.Context(), client.HostID(args[0])))
 		})
 	}
 	off := action("declare-off", "Vouch that a host is powered off, so that nothing waits for it", (*client.Client).DeclareHostOff)
@@ -64,7 +70,7 @@ func hostCommand() *cobra.Command {
 	})
 	drain.Flags().BoolVar(&request.DiscardDisks, "discard-disks", false, "also move VMs that would lose their local disks")
 
-	return parent("host", "Watch, drain and remove hosts", drain, off,
+	return parent("host", "Watch, drain and remove hosts", drain, off, hostUpdate(),
 		action("show", "Show a host", (*client.Client).Host),
 		action("cordon", "Keep new VMs off a host", (*client.Client).CordonHost),
 		action("uncordon", "Let a host take new VMs again", (*client.Client).UncordonHost),

@@ -51,7 +51,7 @@ func drawStatus(t Table, status *client.Status) {
 		t.Line("problem: %s", problem)
 	}
 	if len(status.KeptDisks) > 0 {
-		t.Line("note: disks that no VM has are set aside in qemu/kept/ (give each back, or remove it): %s", counted(status.KeptDisks, "%d on %s"))
+		t.Line("note: hosts keep disks that no VM has (see `palisade disk list --kept`): %s", counted(status.KeptDisks, "%d on %s"))
 	}
 	if status.OldTokens > 0 {
 		t.Line("note: tokens that have no recorded maker (keep or revoke each that `palisade review list` shows): %d", status.OldTokens)

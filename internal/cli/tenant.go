@@ -24,7 +24,7 @@ func tenantCommand() *cobra.Command {
 	})
 	for _, limit := range limitsOf(&client.Quota{}, client.Usage{}) {
 		for _, cmd := range []*cobra.Command{create, quota} {
-			if limit.flag == "memory" {
+			if limit.isSize() {
 				cmd.Flags().Var(new(mebibytes), limit.flag, "the most "+limit.what)
 			} else {
 				cmd.Flags().Int(limit.flag, 0, "the most "+limit.what)
@@ -62,11 +62,14 @@ type limit struct {
 	used       any
 }
 
+func (l limit) isSize() bool { return l.flag == "memory" || l.flag == "disk" }
+
 func limitsOf(q *client.Quota, u client.Usage) []limit {
 	return []limit{
 		{"vms", "VMs", &q.VMs, u.VMs},
 		{"cpus", "CPUs", &q.CPUs, u.CPUs},
 		{"memory", "memory, in MiB or such as 64G", &q.MemoryMiB, u.MemoryMiB},
+		{"disk", "disk, in MiB or such as 2T", &q.DiskMiB, u.DiskMiB},
 		{"groups", "groups", &q.Groups, u.Groups},
 		{"rules", "rules", &q.Rules, u.Rules},
 		{"floating", "floating addresses", &q.Floating, u.Floating},
@@ -98,7 +101,7 @@ func (s *Session) printTenant(tenant *client.Tenant, err error) error {
 		t.Row("RESOURCE", "USED", "QUOTA")
 		for _, limit := range limitsOf(&tenant.Quota, tenant.Usage) {
 			row := []any{limit.flag, limit.used, *cmp.Or(*limit.quota, new(0))}
-			if limit.flag == "memory" {
+			if limit.isSize() {
 				row = append(row, "MiB")
 			}
 			t.Row(row...)

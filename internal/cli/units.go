@@ -14,7 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
-// mebibytes is a flag for an amount of memory. A bare number is in MiB.
+// mebibytes is a flag for an amount of memory or disk. A bare number is in MiB.
 type mebibytes int
 
 func (m *mebibytes) Type() string   { return "size" }

@@ -89,6 +89,7 @@ func vmCreate() *cobra.Command {
 	f.StringSliceVarP(&groups, "group", "g", nil, `its groups (default: the group named default; "" for none)`)
 	f.IntVar(&spec.CPUs, "cpus", 0, "virtual CPUs (default 1)")
 	f.Var((*mebibytes)(&spec.MemoryMiB), "memory", "memory, in MiB or such as 8G (default 512)")
+	f.Var((*mebibytes)(&spec.DiskMiB), "disk", "the size of its disk, in MiB or such as 40G (default: that of its image)")
 	f.VarP(&labels, "label", "l", "labels, as key=value")
 	f.StringVar((*string)(&spec.Image), "image", "", "the image to boot")
 	f.StringArrayVar(&keyFiles, "ssh-key", nil, "a `file` of public keys: OpenSSH, RFC 4716 or PEM")
@@ -98,8 +99,10 @@ func vmCreate() *cobra.Command {
 }
 
 // checkSize refuses a zero, which a request would leave out.
-func (s *Session) checkSize() error {
-	for _, name := range []string{"cpus", "memory"} {
+func (s *Session) checkSize() error { return s.checkAtLeastOne("cpus", "memory", "disk") }
+
+func (s *Session) checkAtLeastOne(flags ...string) error {
+	for _, name := range flags {
 		if numberFlag(s.Command, name) < 1 && s.Flags().Changed(name) {
 			return fmt.Errorf("--%s must be at least 1", name)
 		}
@@ -139,7 +142,8 @@ func vmUpdate() *cobra.Command {
 	f.StringSliceVar(&patch.RemoveLabels, "remove-label", nil, "keys of labels to remove")
 	f.IntVar(&patch.CPUs, "cpus", 0, "virtual CPUs; restarts it unless it is stopped")
 	f.Var((*mebibytes)(&patch.MemoryMiB), "memory", "memory, in MiB or such as 8G; restarts it unless it is stopped")
-	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory")
+	f.Var((*mebibytes)(&patch.DiskMiB), "disk", "a larger size for its disk, in MiB or such as 40G")
+	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory", "disk")
 	return cmd
 }
 
@@ -210,6 +214,9 @@ func vmShow() *cobra.Command {
 			t.Row("groups", strings.Join(v.GroupNames, ", "))
 			t.Row("size", fmt.Sprintf("%d CPUs, %d MiB", v.CPUs, v.MemoryMiB))
 			t.Row("image", v.Image)
+			if v.Image != "" {
+				t.Row("disk", diskSize(v.DiskMiB))
+			}
 			t.Row("labels", labelText(v.Labels))
 			if v.Host != "" {
 				t.Row("host", v.HostName)

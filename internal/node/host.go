@@ -32,6 +32,8 @@ const (
 type HostSpec struct {
 	Name, Rack      string
 	CPUs, MemoryMiB int
+	// MakeStore, unless nil, is called once the host's folder exists. It returns the id of the store for its disks, if there is one.
+	MakeStore func() (id.Store, error)
 }
 
 // HostNetwork is where a host is on the operator's network.
@@ -91,8 +93,17 @@ func enrol(ctx context.Context, c *client.Client, spec HostSpec, address string,
 	if err != nil {
 		return nil, err
 	}
+	var store string
+	if spec.MakeStore != nil {
+		made, err := spec.MakeStore()
+		if err != nil {
+			return nil, fmt.Errorf("making the store for the host's disks: %w", err)
+		} else if made != 0 {
+			store = made.String()
+		}
+	}
 	return c.EnrolHost(ctx, client.EnrolHostRequest{
-		Name: spec.Name, Rack: spec.Rack, CPUs: spec.CPUs, MemoryMiB: spec.MemoryMiB, CSR: string(request), Address: address,
+		Name: spec.Name, Rack: spec.Rack, CPUs: spec.CPUs, MemoryMiB: spec.MemoryMiB, Store: store, CSR: string(request), Address: address,
 	})
 }
 

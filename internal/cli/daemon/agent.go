@@ -15,7 +15,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/cli/demo"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
+	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
@@ -71,7 +73,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 	go keepRenewed(ctx, h, &latest, log)
 
 	return agent.Run(ctx, agent.Config{
-		Host: h.ID, Dir: h.DataDir(), Controllers: h.Controllers, ControllersFile: h.Path("controllers.json"), TLS: h.TLS(), Dial: h.Dial,
+		Host: h.ID, Kind: plane.kind, Dir: h.DataDir(), Controllers: h.Controllers, ControllersFile: h.Path("controllers.json"), TLS: h.TLS(), Dial: h.Dial,
 		Filter: plane.filter, OpenDriver: plane.openDriver, Tunnel: h.Tunnel, Socket: socket, Log: log,
 		Resolvers: addrsOf(flags.guestDNS), Addresses: hostAddresses(h.Tunnel),
 		OnStatus: func(s agent.Status) {
@@ -128,11 +130,12 @@ func agentJoinCommand() *cobra.Command {
 				return err
 			}
 			spec.Name = fold.Text(spec.Name)
-			id, err := node.CreateHost(cmd.Context(), dir, invitation, spec, network)
+			spec.MakeStore = func() (id.Store, error) { return store.Create(qemuDir(dir)) }
+			host, err := node.CreateHost(cmd.Context(), dir, invitation, spec, network)
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Enrolled as %s (%s). Start it with:\n  %s\n", spec.Name, id, startHint("agent", dir, hostDir))
+			fmt.Fprintf(cmd.OutOrStdout(), "Enrolled as %s (%s). Start it with:\n  %s\n", spec.Name, host, startHint("agent", dir, hostDir))
 			return nil
 		},
 	}

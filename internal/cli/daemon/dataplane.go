@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
+	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/process"
 	"github.com/palisade-cloud/palisade/internal/host/vm/qemu"
@@ -27,6 +28,7 @@ import (
 
 // A dataPlane is a host's filter and the VMs behind it.
 type dataPlane struct {
+	kind        vm.Kind
 	filter      filter.Filter
 	closeFilter func() error
 	// openDriver also returns what closes it.
@@ -65,9 +67,9 @@ func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) 
 	case "process":
 		return openUserspace(h, log)
 	case "netns":
-		return openKernel(h, f.nat, log, openNamespaces)
+		return openKernel(h, f.nat, log, vm.Namespaces, openNamespaces)
 	}
-	return openKernel(h, f.nat, log, func(_ *node.Host, n driver.Network) (closingDriver, error) {
+	return openKernel(h, f.nat, log, vm.Guests, func(_ *node.Host, n driver.Network) (closingDriver, error) {
 		return qemu.Open(qemu.Config{Dir: qemuDir(dir), DNS: f.guestDNS, Network: n, Log: log})
 	})
 }
@@ -79,7 +81,7 @@ func qemuDir(hostDir string) string { return filepath.Join(hostDir, "qemu") }
 // they would run on unseen, even once deleted, while empty ones took their names.
 func checkKind(hostDir, kind string) error {
 	var held []string
-	for other, dir := range map[string]string{"netns": namespacesDir(hostDir), "qemu": qemu.GuestsDir(qemuDir(hostDir))} {
+	for other, dir := range map[string]string{"netns": namespacesDir(hostDir), "qemu": store.GuestsDir(qemuDir(hostDir))} {
 		folders, err := os.ReadDir(dir)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -111,7 +113,7 @@ func openUserspace(h *node.Host, log *slog.Logger) (dataPlane, error) {
 		Plug:    func(spec vm.Spec, deliver func([]byte)) process.Port { return f.Plug(spec, deliver) },
 	})
 	f = userspace.Serve(tunnelConn{tunnel, outlet.NewQueue(tunnel)}, userspace.Config{Host: h.ID, Observe: func(x userspace.Drop) { d.Dropped(x.VM, x.Inbound, x.Reason, x.Packet) }})
-	return dataPlane{f, f.Close, func() (driver.Driver, func(), error) {
+	return dataPlane{vm.Processes, f, f.Close, func() (driver.Driver, func(), error) {
 		return driver.Metered(d, f, h.DataDir(), log), func() { d.Close() }, nil
 	}}, nil
 }

@@ -8,13 +8,13 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/host/vm/qemu"
+	"github.com/palisade-cloud/palisade/internal/host/store"
 )
 
 func TestAHostKeepsItsKindWhileItHasVMs(t *testing.T) {
 	for _, held := range [][]string{nil, {"netns"}, {"qemu"}, {"netns", "qemu"}} {
 		dir := t.TempDir()
-		for kind, folder := range map[string]string{"netns": namespacesDir(dir), "qemu": qemu.GuestsDir(qemuDir(dir))} {
+		for kind, folder := range map[string]string{"netns": namespacesDir(dir), "qemu": store.GuestsDir(qemuDir(dir))} {
 			if slices.Contains(held, kind) {
 				folder = filepath.Join(folder, id.VM(7).String())
 			}

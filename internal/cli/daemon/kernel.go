@@ -37,7 +37,7 @@ type closingDriver interface {
 }
 
 // openKernel puts a driver's VMs behind the kernel filter. Both outlive the agent.
-func openKernel(h *node.Host, flags natFlags, log *slog.Logger, openDriver func(*node.Host, driver.Network) (closingDriver, error)) (dataPlane, error) {
+func openKernel(h *node.Host, flags natFlags, log *slog.Logger, kind vm.Kind, openDriver func(*node.Host, driver.Network) (closingDriver, error)) (dataPlane, error) {
 	masquerading, err := flags.config(filepath.Dir(h.DataDir()), h.HostNetwork, true)
 	if err != nil {
 		return dataPlane{}, err
@@ -46,7 +46,7 @@ func openKernel(h *node.Host, flags natFlags, log *slog.Logger, openDriver func(
 	if err != nil {
 		return dataPlane{}, err
 	}
-	return dataPlane{f, f.Close, func() (driver.Driver, func(), error) {
+	return dataPlane{kind, f, f.Close, func() (driver.Driver, func(), error) {
 		d, err := openDriver(h, f)
 		if err != nil {
 			return nil, nil, err

@@ -31,6 +31,7 @@ func kindOf(e *client.Edit) (string, error) {
 		{"add_member", e.AddMember != nil}, {"remove_member", e.RemoveMember != nil},
 		{"create_vm", e.CreateVM != nil}, {"update_vm", e.UpdateVM != nil}, {"move_vm", e.MoveVM != nil},
 		{"start_vm", e.StartVM != ""}, {"stop_vm", e.StopVM != ""}, {"reboot_vm", e.RebootVM != ""}, {"delete_vm", e.DeleteVM != ""},
+		{"reset_disk", e.ResetDisk != ""},
 		{"quarantine", e.Quarantine != nil}, {"lift_quarantine", e.LiftQuarantine != nil},
 		{"take_address", e.TakeAddress != nil}, {"attach_address", e.AttachAddress != nil},
 		{"detach_address", e.DetachAddress != ""}, {"release_address", e.ReleaseAddress != ""},
@@ -100,6 +101,8 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		out.StopVM = new(vmRef(e.StopVM))
 	case e.RebootVM != "":
 		out.RebootVM = new(vmRef(e.RebootVM))
+	case e.ResetDisk != "":
+		out.ResetDisk = new(vmRef(e.ResetDisk))
 	case e.DeleteVM != "":
 		out.DeleteVM = new(vmRef(e.DeleteVM))
 	case e.Quarantine != nil:
@@ -184,12 +187,12 @@ func compileVM(v *client.VMSpec) *state.CreateVM {
 	return &state.CreateVM{
 		Name: v.Name, Size: state.Size{CPUs: v.CPUs, MemoryMiB: v.MemoryMiB}, Labels: v.Labels,
 		Groups: groupRefs(v.Groups), NoGroups: v.Groups != nil && len(v.Groups) == 0,
-		Image: string(v.Image), SSHKeys: v.SSHKeys, UserData: v.UserData,
+		Image: string(v.Image), DiskMiB: v.DiskMiB, SSHKeys: v.SSHKeys, UserData: v.UserData,
 	}
 }
 
 func compileVMUpdate(u *client.UpdateVM) *state.UpdateVM {
-	out := &state.UpdateVM{VM: vmRef(u.VM), Name: u.Name, Labels: u.Labels, SetLabels: u.SetLabels, RemoveLabels: u.RemoveLabels}
+	out := &state.UpdateVM{VM: vmRef(u.VM), Name: u.Name, Labels: u.Labels, SetLabels: u.SetLabels, RemoveLabels: u.RemoveLabels, DiskMiB: u.DiskMiB}
 	if u.Groups != nil {
 		out.Groups = new(groupRefs(*u.Groups))
 	}

@@ -146,6 +146,14 @@ func (all *details) vm(c *state.VMChange, operator bool) {
 		all.add(about, "update_vm", "update VM %s", name)
 		all.with(rest)
 	}
+	if d := c.Disk; d != nil && d.Kept {
+		all.add(about, "erase_disk", "give VM %s a blank disk; its host is away, and keeps disk %s for the operator", name, d.Erased)
+	} else if d != nil && d.Erased != 0 {
+		all.add(about, "erase_disk", "erase disk %s of VM %s, and give it a blank one", d.Erased, name)
+	}
+	if d := c.Disk; d != nil && d.ToMiB != 0 {
+		all.add(about, "grow_disk", "grow the disk of VM %s from %d to %d MiB", name, d.FromMiB, d.ToMiB)
+	}
 	members := func(action, format string, groups []state.NamedGroup) {
 		for _, g := range groups {
 			all.add(client.AuditDetail{VM: about.VM, VMName: name, Group: client.GroupID(g.ID.String()), GroupName: g.Name}, action, format, name, g.Name)

@@ -31,6 +31,10 @@ func (s *Server) enrolHost(ctx context.Context, in *struct {
 		return nil, fail(client.CodeInvalid, "csr", "%.200s", err)
 	}
 	enrol := &state.EnrolHost{Name: fold.Text(in.Body.Name), Rack: fold.Text(in.Body.Rack), Capacity: state.Size{CPUs: in.Body.CPUs, MemoryMiB: in.Body.MemoryMiB}}
+	var named bool
+	if enrol.Store, named = id.ParseStore(in.Body.Store); !named && in.Body.Store != "" {
+		return nil, fail(client.CodeInvalid, "store", "%.80q is not a store's id", in.Body.Store)
+	}
 	if enrol.Key, err = pki.Fingerprint(key); err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func (s *Server) callHost(ctx context.Context, v *state.VM, call vm.Call) (vm.An
 	}
 	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
 	defer cancel()
-	call.VM, call.Disk = v.ID, v.Disk()
+	call.VM, call.Instance = v.ID, v.Instance()
 	answer, err := s.backend.CallHost(ctx, v.Host, call)
 	if errors.Is(err, vm.ErrNotRunning) || errors.Is(err, vm.ErrUnsupported) {
 		return answer, fail(client.CodeConflict, "", "%s: %v", v.Name, err)

@@ -66,12 +66,7 @@ func (s *Server) hostRoutes() {
 			if cmd.RevokeHost != nil {
 				s.awaitResignation(ctx, h)
 			}
-			var record state.Host
-			var exists bool
-			if s.backend.Peek(func(st *state.State) { record, exists = st.Host(h) }); !exists {
-				return nil, callerOf(ctx).alreadyApplied(result.Version)
-			}
-			return &reply[client.Host]{Body: describeHost(record, s.backend.Fleet())}, nil
+			return s.hostAfterWrite(ctx, h, result.Version)
 		})
 	}
 	action("cordon", "Keep new VMs off a host", func(_ context.Context, h id.Host) (*state.Command, error) {
@@ -94,6 +89,16 @@ func (s *Server) hostRoutes() {
 			}
 			return nil, err
 		})
+}
+
+func (s *Server) hostAfterWrite(ctx context.Context, h id.Host, version id.Version) (*reply[client.Host], error) {
+	var record state.Host
+	var exists bool
+	s.backend.Peek(func(st *state.State) { record, exists = st.Host(h) })
+	if !exists {
+		return nil, callerOf(ctx).alreadyApplied(version)
+	}
+	return &reply[client.Host]{Body: describeHost(record, s.backend.Fleet())}, nil
 }
 
 // awaitResignation lets a revoked witness give up its seat before the operator goes on to switch it off or erase it.
@@ -257,6 +262,7 @@ func describeHost(h state.Host, fleet rollout.Overview) client.Host {
 	out := client.Host{
 		ID: client.HostID(h.ID.String()), Name: h.Name, Rack: h.Rack,
 		CPUs: h.Capacity.CPUs, MemoryMiB: h.Capacity.MemoryMiB, UsedCPUs: h.Used.CPUs, UsedMemoryMiB: h.Used.MemoryMiB, VMs: h.VMs,
+		Kind: h.Kind.String(), DiskMiB: h.OfferedMiB(), UsedDiskMiB: h.ReservedMiB, StoreMiB: h.Store.HoldsMiB, Overcommit: h.Store.Overcommit, StoreProblem: h.StoreProblem(),
 		Cordoned: h.Cordoned, Revoked: h.Revoked, Suspended: h.Suspended,
 		Lease: leases[status.State], Acked: client.Version(status.Acked), Release: h.Release,
 		Witness: status.Witness, Cloned: status.Cloned, Awaited: status.Awaited,

@@ -172,6 +172,7 @@ func (s *Server) routes() {
 	s.probeRoutes()
 	s.auditRoutes()
 	s.hostRoutes()
+	s.diskRoutes()
 	s.poolRoutes()
 	s.networkRoutes()
 	s.floatingRoutes()

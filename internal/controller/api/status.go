@@ -117,8 +117,8 @@ func (s *Server) checkCluster() client.Status {
 			} else {
 				out.Hosts[client.LeaseUnknown]++
 			}
-			if record.Kept > 0 {
-				out.KeptDisks[record.Name] = record.Kept
+			if record.KeptDisks > 0 {
+				out.KeptDisks[record.Name] = record.KeptDisks
 			}
 			if h.Witness {
 				out.Witnesses = append(out.Witnesses, hostName(st, h.Host))
@@ -134,7 +134,7 @@ func (s *Server) checkCluster() client.Status {
 		if out.Problems = controllerProblems(st, cluster, rollCalled, out.Quorum, commits); out.Quorum {
 			unreviewed := st.Unreviewed()
 			out.OldTokens = unreviewed.OldTokens
-			out.Problems = slices.Concat(out.Problems, reviewProblems(unreviewed), hostProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out))
+			out.Problems = slices.Concat(out.Problems, reviewProblems(unreviewed), hostProblems(st, fleet), storeProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out))
 		}
 	})
 	if out.Quorum {

@@ -51,7 +51,9 @@ func (s *Server) createTenant(ctx context.Context, in *struct {
 	if fold.Text(in.Body.Name) == string(client.Self) {
 		return nil, fail(client.CodeInvalid, "name", `"self" stands for the caller's own tenant: choose another name`)
 	}
-	result, err := s.submit(ctx, &state.Command{CreateTenant: &state.CreateTenant{Name: in.Body.Name, Quotas: new(patchOf(in.Body.Quota).Over(state.DefaultQuotas()))}})
+	quotas := patchOf(in.Body.Quota).Over(state.DefaultQuotas())
+	quotas.DiskMiB = in.Body.Quota.DiskMiB
+	result, err := s.submit(ctx, &state.Command{CreateTenant: &state.CreateTenant{Name: in.Body.Name, Quotas: &quotas}})
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +65,7 @@ func (s *Server) setQuota(ctx context.Context, in *struct {
 	Keyed
 	Body client.Quota
 }) (*reply[client.Tenant], error) {
-	result, err := s.submit(ctx, &state.Command{SetQuotas: &state.SetQuotas{Tenant: callerOf(ctx).tenant, Patch: patchOf(in.Body)}})
+	result, err := s.submit(ctx, &state.Command{SetQuotas: &state.SetQuotas{Tenant: callerOf(ctx).tenant, Patch: patchOf(in.Body), PatchDiskMiB: in.Body.DiskMiB}})
 	if err != nil {
 		return nil, err
 	}
@@ -97,8 +99,8 @@ func describeTenant(st *state.State, t state.Tenant) client.Tenant {
 		Quota: client.Quota{
 			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,
 			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,
-			Floating: new(q.FloatingLimit()), TextMiB: new(q.TextLimit()),
+			Floating: new(q.FloatingLimit()), TextMiB: new(q.TextLimit()), DiskMiB: new(q.DiskLimit()),
 		},
-		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, Groups: u.Groups, Rules: u.Rules, Floating: u.Floating, TextMiB: u.TextMiB()},
+		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, DiskMiB: u.DiskMiB, Groups: u.Groups, Rules: u.Rules, Floating: u.Floating, TextMiB: u.TextMiB()},
 	}
 }

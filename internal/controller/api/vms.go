@@ -68,7 +68,7 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 	InTenant
 	Paged
 	Labels []string `query:"label,explode" doc:"Only VMs with this label: key, or key=value, in any letter case. Repeat it, or put commas between them, to ask for up to 32."`
-	State  string   `query:"state" enum:"starting,running,stopping,stopped,failed,crashed,unreachable,unknown"`
+	State  string   `query:"state" enum:"starting,running,paused,stopping,stopped,failed,crashed,unreachable,unknown"`
 }) (*reply[client.Page[client.VM]], error) {
 	labels, err := parseLabelFilter(in.Labels)
 	if err != nil {
@@ -136,7 +136,7 @@ func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
 	out := client.VM{
 		ID: client.VMID(v.ID.String()), Tenant: client.TenantID(v.Tenant.String()), Name: v.Name,
 		State: client.VMState(seen.Status), Stopped: v.Stopped, Reason: seen.Reason, LastReport: client.VMState(seen.Logged), AtFlowLimit: seen.Reason == vm.AtFlowLimit, Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),
-		CPUs: v.Size.CPUs, MemoryMiB: v.Size.MemoryMiB, Image: client.ImageID(v.Image), Labels: v.Labels,
+		CPUs: v.Size.CPUs, MemoryMiB: v.Size.MemoryMiB, DiskMiB: v.DiskMiB, Image: client.ImageID(v.Image), Labels: v.Labels,
 		Created: v.Created.Time(), ETag: vmETag(v.Version), Quarantines: presentQuarantines(st, v.Tenant, v),
 	}
 	if seen.Sighting.Ago > 0 {

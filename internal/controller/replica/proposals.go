@@ -13,6 +13,7 @@ import (
 type proposals struct {
 	commands []state.Command
 	reports  []state.VMReport
+	disks    []state.DiskReport
 	// booted counts the joins of new filters since a time.
 	booted int
 	since  time.Time
@@ -43,7 +44,7 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 		return
 	}
 	sent := state.Sent{Session: q.Session, At: q.ID.At}
-	note := &state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kept: q.Kept, Exposed: q.Exposed, Resolvers: q.Resolvers, Sent: sent}
+	note := &state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kind: q.Kind, Store: q.Store, Exposed: q.Exposed, Resolvers: q.Resolvers, Sent: sent}
 	if s.NoteChanges(note) {
 		p.commands = append(p.commands, state.Command{Note: note})
 	}
@@ -51,6 +52,11 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 	for _, status := range q.Reports {
 		if report := (state.VMReport{Host: h.ID, Status: status, Sent: sent}); s.ReportChanges(report) {
 			p.reports, q.reported = append(p.reports, report), false
+		}
+	}
+	for _, status := range q.Disks {
+		if report := (state.DiskReport{Host: h.ID, Status: status, Session: q.Session}); s.DiskReportChanges(report) {
+			p.disks, q.reported = append(p.disks, report), false
 		}
 	}
 }
@@ -77,10 +83,13 @@ func (p *proposals) admitsBoot(now time.Time, ledger *rollout.Ledger, h *rollout
 func (p *proposals) take() []state.Command {
 	// Reports go first, so that no VM which runs is moved off a host that is cut off.
 	var commands []state.Command
+	for reports := range slices.Chunk(p.disks, reportsPerCommand) {
+		commands = append(commands, state.Command{DiskReports: reports})
+	}
 	for reports := range slices.Chunk(p.reports, reportsPerCommand) {
 		commands = append(commands, state.Command{Reports: reports})
 	}
 	commands = append(commands, p.commands...)
-	p.commands, p.reports = nil, nil
+	p.commands, p.reports, p.disks = nil, nil, nil
 	return commands
 }

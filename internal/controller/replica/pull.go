@@ -96,8 +96,8 @@ func (r *Replica) answerPull(now time.Time, host id.Host, key [32]byte, p *wire.
 		}
 	}
 	if out.NoVMs = !out.Reset && (p.NoVMs || p.VMsAt == out.Update.Profile.VMsAt); !out.NoVMs {
-		out.VMs, _ = r.state.Assignments(host)
-		out.Discards = r.state.Discards(host)
+		assigned := r.state.Assignment(host)
+		out.VMs, out.Disks, out.Store = assigned.Specs, assigned.Disks, assigned.Store
 		if p.Epoch == out.Epoch {
 			r.leaveOutText(out, p.VMsAt)
 		}

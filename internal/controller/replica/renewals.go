@@ -153,7 +153,7 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		u.Answer.Granted = live.ID
 	}
 	if q.reported {
-		u.Answer.Reported = len(q.Reports)
+		u.Answer.Reported = len(q.Reports) + len(q.Disks)
 	}
 	if q.from.relay != 0 {
 		// Witnesses vouch for a host while it pulls, but not for one that is on its way to a fence: they would add a lease to the wait.

@@ -74,6 +74,9 @@ func (w *write) run(c *Command) *Error {
 	case c.Reports != nil:
 		w.report(c.Reports)
 		return nil
+	case c.DiskReports != nil:
+		w.reportDisks(c.DiskReports)
+		return nil
 	case c.Note != nil:
 		w.note(c.Note)
 		return nil
@@ -136,6 +139,10 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.deleteTenant(c.DeleteTenant)
 	case c.CordonHost != nil:
 		return w.onHost(c.CordonHost.Host, func(h *host) *Error { return w.cordonHost(h, c.CordonHost.Cordoned) })
+	case c.UpdateHost != nil:
+		return w.onHost(c.UpdateHost.Host, func(h *host) *Error { return w.updateHostOffer(h, c.UpdateHost) })
+	case c.DeleteDisk != nil:
+		return w.deleteDisk(c.DeleteDisk.Disk)
 	case c.DrainHost != nil:
 		return w.onHost(c.DrainHost.Host, func(h *host) *Error { return w.drainHost(h, c.DrainHost.LoseDisks) })
 	case c.RevokeHost != nil:

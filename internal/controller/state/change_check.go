@@ -107,6 +107,7 @@ func (ed *editor) checkQuotas() *Error {
 		}
 	}
 	for _, diff := range ed.vms.diffs {
+		now.DiskMiB += cmp.Or(diff.After, &noVM).DiskMiB - cmp.Or(diff.Before, &noVM).DiskMiB
 		if v := diff.Before; v != nil {
 			now.VMs, now.Size, now.TextBytes = now.VMs-1, now.minus(v.Size), now.TextBytes-v.textBytes()
 		}
@@ -124,6 +125,7 @@ func (ed *editor) checkQuotas() *Error {
 	check(was.VMs, now.VMs, quotas.VMs, "tenant", ed.tenant.Name, "VMs")
 	check(was.CPUs, now.CPUs, quotas.CPUs, "tenant", ed.tenant.Name, "CPUs")
 	check(was.MemoryMiB, now.MemoryMiB, quotas.MemoryMiB, "tenant", ed.tenant.Name, "MiB of memory")
+	check(was.DiskMiB, now.DiskMiB, quotas.DiskLimit(), "tenant", ed.tenant.Name, "MiB of disks")
 	check(was.Groups, now.Groups, quotas.Groups, "tenant", ed.tenant.Name, "groups")
 	check(was.Rules, now.Rules, quotas.Rules, "tenant", ed.tenant.Name, "rules")
 	if ed.boundText {

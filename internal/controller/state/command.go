@@ -58,12 +58,13 @@ type Command struct {
 	Revision revision.Number `cbor:"42,keyasint,omitempty"`
 
 	// Controllers issue these themselves, with no actor.
-	Genesis *Genesis         `cbor:"5,keyasint,omitempty"`
-	Restore *Restore         `cbor:"6,keyasint,omitempty"`
-	Rollout *rollout.Command `cbor:"7,keyasint,omitempty"`
-	Reports []VMReport       `cbor:"8,keyasint,omitempty"`
-	Note    *HostNote        `cbor:"40,keyasint,omitempty"`
-	Expired []TokenID        `cbor:"80,keyasint,omitempty"`
+	DiskReports []DiskReport     `cbor:"70,keyasint,omitempty"`
+	Genesis     *Genesis         `cbor:"5,keyasint,omitempty"`
+	Restore     *Restore         `cbor:"6,keyasint,omitempty"`
+	Rollout     *rollout.Command `cbor:"7,keyasint,omitempty"`
+	Reports     []VMReport       `cbor:"8,keyasint,omitempty"`
+	Note        *HostNote        `cbor:"40,keyasint,omitempty"`
+	Expired     []TokenID        `cbor:"80,keyasint,omitempty"`
 	// ConfirmExpiry is a token that has been shown after its end.
 	ConfirmExpiry TokenID    `cbor:"730,keyasint,omitempty"`
 	RootToken     *RootToken `cbor:"731,keyasint,omitempty"`
@@ -89,6 +90,8 @@ type Command struct {
 	SetQuotas        *SetQuotas        `cbor:"16,keyasint,omitempty"`
 	DeleteTenant     *DeleteTenant     `cbor:"17,keyasint,omitempty"`
 	CordonHost       *CordonHost       `cbor:"18,keyasint,omitempty"`
+	UpdateHost       *UpdateHost       `cbor:"71,keyasint,omitempty"`
+	DeleteDisk       *DeleteDisk       `cbor:"72,keyasint,omitempty"`
 	DrainHost        *DrainHost        `cbor:"19,keyasint,omitempty"`
 	RevokeHost       *HostCommand      `cbor:"20,keyasint,omitempty"`
 	DeclareHostOff   *HostCommand      `cbor:"21,keyasint,omitempty"`
@@ -142,11 +145,13 @@ type VMReport struct {
 
 // HostNote is what a host's agent says of itself.
 type HostNote struct {
-	Host    id.Host `cbor:"1,keyasint"`
-	Release string  `cbor:"2,keyasint"`
-	CutOff  bool    `cbor:"3,keyasint,omitempty"`
-	Sent    Sent    `cbor:"70,keyasint,omitzero"`
-	Kept    *int    `cbor:"71,keyasint,omitzero"` // nil leaves the number as it is
+	Host    id.Host        `cbor:"1,keyasint"`
+	Release string         `cbor:"2,keyasint"`
+	CutOff  bool           `cbor:"3,keyasint,omitempty"`
+	Sent    Sent           `cbor:"70,keyasint,omitzero"`
+	Kept    *int           `cbor:"71,keyasint,omitzero"` // from before revision.DiskRecords
+	Kind    vm.Kind        `cbor:"72,keyasint,omitempty"`
+	Store   vm.StoreStatus `cbor:"73,keyasint,omitzero"`
 	// Others is only replayed. See revision.ClosedNetworks.
 	Others    rollout.OtherAddrs `cbor:"340,keyasint,omitzero"`
 	Exposed   *[]policy.Addr     `cbor:"370,keyasint,omitzero"` // nil leaves them as they are
@@ -164,7 +169,8 @@ type SetQuotas struct {
 	Tenant id.Tenant `cbor:"1,keyasint"`
 	Quotas Quotas    `cbor:"2,keyasint"`
 	// Patch, if set, applies to the tenant's present quotas in place of Quotas.
-	Patch *QuotaPatch `cbor:"80,keyasint,omitzero"`
+	Patch        *QuotaPatch `cbor:"80,keyasint,omitzero"`
+	PatchDiskMiB *int        `cbor:"70,keyasint,omitzero"` // goes with Patch, an array that has no place for it
 }
 
 // DeleteTenant removes a tenant with its VMs, groups and tokens.
@@ -205,6 +211,7 @@ type EnrolHost struct {
 	Rack     string   `cbor:"2,keyasint,omitempty"`
 	Capacity Size     `cbor:"3,keyasint"`
 	Key      [32]byte `cbor:"4,keyasint"` // fingerprint of its public key
+	Store    id.Store `cbor:"70,keyasint,omitempty"`
 }
 
 // HostCommand names the host to revoke, declare off or remove.

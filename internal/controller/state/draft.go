@@ -25,6 +25,7 @@ type draft struct {
 	unasked bool
 	// asked are the VMs that the write waits for.
 	asked   []id.VM
+	staged  []*Disk // see stageDisk
 	outcome effect
 }
 
@@ -107,10 +108,11 @@ func (d *draft) newGroup(t id.Tenant, name string) *Group {
 	return g
 }
 
-// move gives a VM another host, or zero for one still to be chosen.
+// move gives a VM another host, or zero for one still to be chosen. It leaves its disk behind.
 func (d *draft) move(v *VM, to id.Host, pinned bool) {
 	v = d.vms.edit(v.ID, v)
-	v.Host, v.Pinned, v.Placed, v.HasRun = to, pinned, d.version, false
+	v.Host, v.Pinned, v.Placed = to, pinned, d.version
+	v.blankDisk()
 	v.restart()
 }
 

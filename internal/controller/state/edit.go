@@ -62,6 +62,7 @@ type Edit struct {
 	RebootVM     *VMRef       `cbor:"14,keyasint,omitempty"`
 	MoveVM       *MoveVM      `cbor:"15,keyasint,omitempty"`
 	DeleteVM     *VMRef       `cbor:"16,keyasint,omitempty"`
+	ResetDisk    *VMRef       `cbor:"70,keyasint,omitempty"`
 
 	Cut     *Cut         `cbor:"17,keyasint,omitzero"`
 	Lift    *Lift        `cbor:"18,keyasint,omitzero"`
@@ -104,6 +105,7 @@ func (e *Edit) kind() (editKind, *Error) {
 	k.offer(e.RebootVM != nil, (*rebootVMEdit)(e.RebootVM))
 	k.offer(e.MoveVM != nil, e.MoveVM)
 	k.offer(e.DeleteVM != nil, (*deleteVMEdit)(e.DeleteVM))
+	k.offer(e.ResetDisk != nil, (*resetDiskEdit)(e.ResetDisk))
 	k.offer(e.Cut != nil, e.Cut)
 	k.offer(e.Lift != nil, e.Lift)
 	k.offer(e.Take != nil, e.Take)

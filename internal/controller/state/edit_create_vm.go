@@ -22,6 +22,8 @@ type CreateVM struct {
 	Image    string     `cbor:"7,keyasint,omitempty"`
 	SSHKeys  []string   `cbor:"8,keyasint,omitempty"`
 	UserData string     `cbor:"9,keyasint,omitempty"`
+	// DiskMiB is zero for a disk of its image's size.
+	DiskMiB int `cbor:"70,keyasint,omitempty"`
 	// Host is for operators. The VM waits for that host even if it is down.
 	Host id.Host `cbor:"10,keyasint,omitempty"`
 }
@@ -95,6 +97,9 @@ func (ed *editor) modelVM(c *CreateVM) (v *VM, err *Error) {
 			return nil, noImage(c.Image)
 		}
 		v.Image = image.Name
+	}
+	if err := ed.sizeDisk(v, c.DiskMiB); err != nil {
+		return nil, err
 	}
 	if v.Labels, err = cleanLabels(c.Labels); err != nil {
 		return nil, err

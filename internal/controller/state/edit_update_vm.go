@@ -17,6 +17,8 @@ type UpdateVM struct {
 	Labels *map[string]string `cbor:"3,keyasint,omitzero"`
 	Groups *[]GroupRef        `cbor:"4,keyasint,omitzero"`
 	Size   *Size              `cbor:"5,keyasint,omitzero"`
+	// DiskMiB, unless zero, grows the disk. That needs no restart.
+	DiskMiB int `cbor:"70,keyasint,omitempty"`
 	// These leave the other labels alone, and apply after Labels. Keys match in any letter case.
 	SetLabels    map[string]string `cbor:"6,keyasint,omitempty"`
 	RemoveLabels []string          `cbor:"7,keyasint,omitempty"`
@@ -67,6 +69,11 @@ func (u *UpdateVM) apply(ed *editor) *Error {
 	}
 	if u.Groups != nil {
 		if v.Groups, err = ed.groupSet(*u.Groups); err != nil {
+			return err
+		}
+	}
+	if u.DiskMiB != 0 {
+		if err := ed.sizeDisk(v, u.DiskMiB); err != nil {
 			return err
 		}
 	}

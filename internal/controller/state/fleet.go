@@ -10,6 +10,7 @@ type fleet struct {
 	gen cow.Generation // see State
 
 	hosts              cow.Map[id.Host, *host]
+	disks              cow.Sorted[id.Disk, *Disk]
 	images             cow.Sorted[string, *Image] // by fold.Text(Name)
 	controllers        []*Controller              // by Node, and replaced whole
 	controllersChanged id.Version

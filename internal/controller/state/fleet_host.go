@@ -45,20 +45,24 @@ type Host struct {
 	// Drained are the VMs that its latest drain waits for. It is replaced whole.
 	Drained []id.VM `cbor:"61,keyasint,omitempty"`
 
-	// Discards are the disks that it must delete, and has yet to say that it has. Their items are never written to.
-	Discards []vm.Discard `cbor:"70,keyasint,omitempty"`
-	// Kept is how many disks it has set aside.
-	Kept int `cbor:"71,keyasint,omitempty"`
+	// Kind is zero until its agent has said.
+	Kind  vm.Kind `cbor:"73,keyasint,omitempty"`
+	Store Store   `cbor:"74,keyasint,omitzero"`
+	// Discards and Kept are from before revision.DiskRecords.
+	Discards []discard `cbor:"70,keyasint,omitempty"`
+	Kept     int       `cbor:"71,keyasint,omitempty"`
 	// Heard is of the last note that was applied.
 	Heard Sent `cbor:"72,keyasint,omitzero"`
-	Used  Size `cbor:"-"`
-	VMs   int  `cbor:"-"`
+	// Used includes what its guests' QEMUs take. ReservedMiB is the room of its disks, of which KeptDisks have no VM.
+	Used                        Size `cbor:"-"`
+	VMs, ReservedMiB, KeptDisks int  `cbor:"-"`
 }
 
 type host struct {
 	cow.Editable
 	Host
-	vms cow.Sorted[id.VM, struct{}]
+	vms   cow.Sorted[id.VM, struct{}]
+	disks cow.Sorted[id.Disk, *Disk]
 }
 
 func (s *fleet) storeHost(record Host) {
@@ -142,6 +146,9 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 	case !h.Revoked:
 		return refuse(CodeNameTaken, "name", "there is a host called %s already; choose another name, or revoke that host first", name)
 	}
+	if err := w.checkStoreIsFree(e.Store, name); err != nil {
+		return err
+	}
 	if err := w.spendJoinToken(); err != nil {
 		return err
 	}
@@ -154,6 +161,7 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 	}
 	w.ledger.AddHost(known, rack)
 	w.unbind(w.editHost(known))
+	w.enrolStore(w.editHost(known), e.Store)
 	w.result.Host = known
 	w.record(id.Fleet, fmt.Sprintf("enrol host %s (%s)", name, known))
 	return nil
@@ -203,15 +211,15 @@ func (w *write) drainHost(h *host, loseDisks bool) *Error {
 	if len(withDisks) > 0 {
 		return wouldLoseDisks(sortedSet(withDisks))
 	}
-	d, p := w.newDraft(), w.newPlacer()
+	targets, err := w.chooseAll(vms, h.ID)
+	if err != nil {
+		return err
+	}
+	d := w.newDraft()
 	for _, v := range vms {
-		to := p.choose(v.Size, h.ID)
-		if to == 0 {
-			return p.noRoom(v)
-		}
 		v = d.vms.edit(v.ID, v)
 		d.ask(v)
-		d.move(v, to, false)
+		d.move(v, targets[v.ID], false)
 		w.result.VMs = append(w.result.VMs, v.ID)
 	}
 	w.updateHost(h, func() { h.Cordoned = true })
@@ -286,6 +294,10 @@ func (w *write) removeHost(h *host) *Error {
 	if err := w.ledger.RemoveHost(h.ID); err != nil {
 		return refuse(CodeInUse, "host", "host %s cannot be removed yet: %s", h.Name, err)
 	}
+	forgotten := h.disks.Values()
+	for _, d := range forgotten {
+		w.storeDisk(Diff[Disk]{Before: d})
+	}
 	w.openHosts.Delete(w.gen, h.slot())
 	w.hostNames.Delete(w.gen, fold.Text(h.Name))
 	w.hosts.Delete(w.gen, h.ID)
@@ -293,6 +305,9 @@ func (w *write) removeHost(h *host) *Error {
 		w.ledger.ReplaceSecret()
 	}
 	what := fmt.Sprintf("remove host %s (%s)", h.Name, h.ID)
+	if len(forgotten) > 0 {
+		what += fmt.Sprintf(", which may still hold %d disks", len(forgotten))
+	}
 	if change := w.followResolvers(h.Resolvers, nil); change != "" {
 		w.record(id.Fleet, what+", and "+change, id.Fleet)
 	} else {

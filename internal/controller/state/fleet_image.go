@@ -12,6 +12,9 @@ type Image struct {
 	Name   string   `cbor:"1,keyasint"`
 	URL    string   `cbor:"2,keyasint"`
 	SHA256 [32]byte `cbor:"3,keyasint"`
+	// DiskMiB is the size of the disk in it, and FileMiB the room that it takes in a store. Both are zero until a host has fetched it.
+	DiskMiB int `cbor:"4,keyasint,omitempty"`
+	FileMiB int `cbor:"5,keyasint,omitempty"`
 }
 
 // Image returns an image by name, or nil.
@@ -46,7 +49,7 @@ func (w *write) addImage(image Image) *Error {
 	if image.SHA256 == ([32]byte{}) {
 		return refuse(CodeInvalid, "sha256", "the image needs its SHA-256 checksum")
 	}
-	if old := w.Image(image.Name); old != nil && *old != image {
+	if old := w.Image(image.Name); old != nil && (old.Name != image.Name || old.URL != image.URL || old.SHA256 != image.SHA256) {
 		return refuse(CodeNameTaken, "name", "there is another image called %s already", old.Name)
 	} else if old != nil {
 		return nil

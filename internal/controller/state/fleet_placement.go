@@ -2,33 +2,92 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
+
+// load is an amount of all that placement counts.
+type load struct {
+	Size
+	diskMiB int
+}
+
+func (a load) plus(b load, times int) load {
+	return load{a.Size.plus(b.Size.times(times)), a.diskMiB + times*b.diskMiB}
+}
+
+// need is what a VM takes of its host.
+type need struct {
+	load
+	guest bool
+}
+
+// footprint is the VM's size with what its QEMU takes.
+func (v *VM) footprint() Size {
+	if v.Disk == 0 {
+		return v.Size
+	}
+	return v.Size.withOverhead()
+}
+
+func (a Size) withOverhead() Size {
+	return Size{a.CPUs, a.MemoryMiB + vm.OverheadMiB(a.CPUs, a.MemoryMiB)}
+}
+
+func (p *placer) need(v *VM) need {
+	if v.Image == "" || !p.base.holds(revision.DiskRecords) {
+		return need{load: load{Size: v.Size}}
+	}
+	baseMiB := p.base.Image(v.Image).FileMiB
+	if d := p.base.Disk(v.Disk); d != nil && d.mayHoldData() {
+		baseMiB = d.BaseMiB
+	}
+	return need{load{v.Size.withOverhead(), vm.LayerRoomMiB(v.DiskMiB) + baseMiB}, true}
+}
 
 // slot is a host as placement sees it.
 type slot struct {
-	load           int // the share in use of its scarcer resource, in millionths
+	load           int // the share in use of its scarcest resource, in millionths
 	vms            int
 	host           id.Host
-	used, capacity Size
+	used, capacity load
+	// guests says that it runs real guests and nothing else. sound says that it can start one.
+	guests, sound bool
 }
 
 func (a slot) Before(b slot) bool {
 	return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.vms, b.vms), cmp.Compare(a.host, b.host)) < 0
 }
 
-func newSlot(h id.Host, vms int, used, capacity Size) slot {
-	load := max(used.CPUs*1e6/capacity.CPUs, used.MemoryMiB*1e6/capacity.MemoryMiB)
-	return slot{load, vms, h, used, capacity}
+// with returns the slot with a VM more, or with by = -1 one fewer.
+func (a slot) with(n need, by int) slot {
+	a.vms, a.used = a.vms+by, a.used.plus(n.load, by)
+	a.load = max(a.used.CPUs*1e6/a.capacity.CPUs, a.used.MemoryMiB*1e6/a.capacity.MemoryMiB)
+	if a.capacity.diskMiB > 0 {
+		a.load = max(a.load, a.used.diskMiB*1e6/a.capacity.diskMiB)
+	}
+	return a
 }
 
-func (a slot) fits(size Size) bool { return a.used.plus(size).within(a.capacity) }
+// takes reports whether the host could run such a VM, if it had the room.
+func (a slot) takes(n need) bool { return n.guest == a.guests && (a.sound || !n.guest) }
 
-func (h *Host) slot() slot { return newSlot(h.ID, h.VMs, h.Used, h.Capacity) }
+func (a slot) fits(n need) bool {
+	used := a.used.plus(n.load, 1)
+	return a.takes(n) && used.within(a.capacity.Size) && (!n.guest || used.diskMiB <= a.capacity.diskMiB)
+}
+
+func (h *Host) slot() slot {
+	return slot{
+		vms: h.VMs, host: h.ID, used: load{h.Used, h.ReservedMiB}, capacity: load{h.Capacity, h.OfferedMiB()},
+		guests: h.Kind == vm.Guests, sound: h.Store.Problem == "",
+	}.with(need{}, 0)
+}
 
 // open reports whether placement may choose the host.
 func (h *Host) open() bool { return h.Live && !h.CutOff && !h.Cordoned && !h.Revoked }
@@ -56,9 +115,9 @@ func (p *placer) slot(h id.Host) slot {
 }
 
 // count adds a VM to a host, or with by = -1 takes it off.
-func (p *placer) count(h id.Host, size Size, by int) {
+func (p *placer) count(h id.Host, n need, by int) {
 	was := p.slot(h)
-	now := newSlot(h, was.vms+by, was.used.plus(Size{by * size.CPUs, by * size.MemoryMiB}), was.capacity)
+	now := was.with(n, by)
 	p.changed[h] = now
 	if p.open.Delete(p.gen, was) {
 		p.open.Add(p.gen, now)
@@ -76,9 +135,10 @@ func (p *placer) crowded(s slot) bool {
 
 // choose gives a VM the least loaded open host with room, or returns zero. That
 // is the first in order, unless the VM is too large for hosts that are less loaded.
-func (p *placer) choose(size Size, avoid id.Host) (chosen id.Host) {
+func (p *placer) choose(v *VM, avoid id.Host) (chosen id.Host) {
+	n := p.need(v)
 	for s := range p.open.All() {
-		if s.host != avoid && s.fits(size) && !p.crowded(s) {
+		if s.host != avoid && s.fits(n) && !p.crowded(s) {
 			chosen = s.host
 		}
 		if chosen != 0 || s.load >= 1e6 {
@@ -86,7 +146,7 @@ func (p *placer) choose(size Size, avoid id.Host) (chosen id.Host) {
 		}
 	}
 	if chosen != 0 {
-		p.count(chosen, size, +1)
+		p.count(chosen, n, +1)
 	}
 	return chosen
 }
@@ -95,10 +155,27 @@ func (p *placer) noRoom(v *VM) *Error {
 	if p.open.Len() == 0 {
 		return refuse(CodeNoCapacity, "", "no host is live and open to new VMs, so VM %s has nowhere to run", v.Name)
 	}
-	if least, _ := p.open.Min(); least.fits(v.Size) && p.crowded(least) {
+	n, suitable := p.need(v), false
+	if least, _ := p.open.Min(); least.fits(n) && p.crowded(least) {
 		return refuse(CodeNoCapacity, "", "no host can take VM %s: those with room have VMs of %d tenants, which is the limit", v.Name, policy.MaxTenants)
 	}
-	return refuse(CodeNoCapacity, "", "no host that could take VM %s has %d CPUs and %d MiB of memory free", v.Name, v.Size.CPUs, v.Size.MemoryMiB)
+	for s := range p.open.All() {
+		suitable = suitable || s.takes(n)
+	}
+	switch {
+	case suitable:
+		return refuse(CodeNoCapacity, "", "no host that could take VM %s has %s free", v.Name, n)
+	case n.guest:
+		return refuse(CodeNoCapacity, "image", "VM %s has an image, and no host that is open to new VMs can start a real guest", v.Name)
+	}
+	return refuse(CodeNoCapacity, "image", "VM %s needs an image, since every host that is open to new VMs runs real guests", v.Name)
+}
+
+func (n need) String() string {
+	if n.guest {
+		return fmt.Sprintf("%d CPUs, %d MiB of memory (with QEMU's own) and %d MiB of disk (with the image)", n.CPUs, n.MemoryMiB, n.diskMiB)
+	}
+	return fmt.Sprintf("%d CPUs and %d MiB of memory", n.CPUs, n.MemoryMiB)
 }
 
 // placeVMs finds room for the VMs that a change creates, moves or resizes.
@@ -107,7 +184,7 @@ func (ed *editor) placeVMs() *Error {
 	var bound, free []Diff[VM]
 	for _, diff := range ed.vms.diffs {
 		was, now := diff.Before, diff.After
-		if was != nil && now != nil && was.Host == now.Host && was.Size == now.Size {
+		if was != nil && now != nil && was.Host == now.Host && was.Size == now.Size && was.DiskMiB == now.DiskMiB {
 			continue
 		}
 		if was != nil {
@@ -125,7 +202,7 @@ func (ed *editor) placeVMs() *Error {
 	p := ed.base.newPlacer()
 	p.oneTenant = true
 	for _, v := range leaving {
-		p.count(v.Host, v.Size, -1)
+		p.count(v.Host, p.need(v), -1)
 	}
 	for _, diff := range bound {
 		if err := p.bind(diff); err != nil {
@@ -137,7 +214,7 @@ func (ed *editor) placeVMs() *Error {
 		if diff.Before != nil {
 			avoid = diff.Before.Host
 		}
-		if diff.After.Host = p.choose(diff.After.Size, avoid); diff.After.Host == 0 {
+		if diff.After.Host = p.choose(diff.After, avoid); diff.After.Host == 0 {
 			return p.noRoom(diff.After)
 		}
 	}
@@ -146,18 +223,45 @@ func (ed *editor) placeVMs() *Error {
 
 // bind makes room for a VM on the host that it names.
 func (p *placer) bind(diff Diff[VM]) *Error {
-	v := diff.After
+	v, n := diff.After, p.need(diff.After)
 	h := p.base.hosts.Get(v.Host)
+	arrives := diff.Before == nil || diff.Before.Host != v.Host
 	switch {
 	case h == nil:
 		return noHost(v.Host)
-	case (h.Cordoned || h.Revoked) && (diff.Before == nil || diff.Before.Host != v.Host):
+	case (h.Cordoned || h.Revoked) && arrives:
 		return refuse(CodeConflict, "host", "host %s is cordoned or revoked, and takes no new VMs", h.Name)
-	case p.crowded(p.slot(h.ID)) && (diff.Before == nil || diff.Before.Host != v.Host):
+	case p.crowded(p.slot(h.ID)) && arrives:
 		return refuse(CodeNoCapacity, "host", "host %s has VMs of %d tenants, which is the limit, and takes no new VM", h.Name, policy.MaxTenants)
-	case !p.slot(h.ID).fits(v.Size):
-		return refuse(CodeNoCapacity, "", "the host of VM %s has no room for %d CPUs and %d MiB of memory", v.Name, v.Size.CPUs, v.Size.MemoryMiB)
+	case arrives && !p.slot(h.ID).takes(n):
+		return refuse(CodeConflict, "host", "host %s cannot take VM %s: %s", h.Name, v.Name, h.unsuited(n))
+	case !p.hasRoom(diff, arrives):
+		return refuse(CodeNoCapacity, "", "the host of VM %s has no room for %s", v.Name, n)
 	}
-	p.count(h.ID, v.Size, +1)
+	p.count(h.ID, n, +1)
 	return nil
+}
+
+// hasRoom holds a VM that stays on its host only to the resources that it takes more of, since the host may offer less than it has given out.
+func (p *placer) hasRoom(diff Diff[VM], arrives bool) bool {
+	s, now := p.slot(diff.After.Host), p.need(diff.After)
+	if arrives || !p.base.holds(revision.DiskRecords) {
+		return s.fits(now)
+	}
+	was, used := p.need(diff.Before), s.used.plus(now.load, 1)
+	return (now.CPUs <= was.CPUs || used.CPUs <= s.capacity.CPUs) && (now.MemoryMiB <= was.MemoryMiB || used.MemoryMiB <= s.capacity.MemoryMiB) &&
+		(now.diskMiB <= was.diskMiB || used.diskMiB <= s.capacity.diskMiB)
+}
+
+// unsuited says why the host does not take such a VM.
+func (h *Host) unsuited(n need) string {
+	switch {
+	case !n.guest:
+		return "it runs real guests, so the VM needs an image"
+	case h.Kind == 0:
+		return "its agent has yet to say whether it runs real guests"
+	case h.Kind != vm.Guests:
+		return fmt.Sprintf("it runs VMs of the kind %s, which boot no image", h.Kind)
+	}
+	return h.Store.Problem
 }

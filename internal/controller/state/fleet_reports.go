@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -30,18 +28,18 @@ func (s *State) outdated(from id.Host, sent, last Sent) bool {
 // speaks only for its own VMs, and only of the disk and the boot that it was last told of.
 func (s *State) ReportChanges(r VMReport) bool {
 	status := r.Status
-	if status.Phase == vm.Discarded {
-		return slices.ContainsFunc(s.Discards(r.Host), answeredBy(status))
+	if status.Phase == phaseDiscarded {
+		return s.endsDiscard(r)
 	}
 	v := s.FindVM(status.ID)
 	switch {
-	case v == nil || v.Host != r.Host || v.Boot != status.Boot || !status.Disk.Fits(v.Disk()) || s.outdated(r.Host, r.Sent, v.Heard):
+	case v == nil || v.Host != r.Host || v.Boot != status.Boot || !status.Instance.Fits(v.Instance()) || s.outdated(r.Host, r.Sent, v.Heard):
 		return false
-	case status.Phase == vm.Claimed:
+	case status.Phase == phaseClaimed:
 		return v.Unclaimed
 	case s.offByCrash(v): // nothing more can become of this boot
 		return false
-	case status.Phase != vm.Ignored && (status.Phase < vm.Running || status.Phase > vm.Crashed):
+	case status.Phase != vm.Ignored && status.Phase != vm.Paused && (status.Phase < vm.Running || status.Phase > vm.Crashed):
 		return false
 	}
 	// A VM that has come back to the logged status is logged again, or a report of what it did meanwhile could yet pass for news.
@@ -56,18 +54,15 @@ func (w *write) report(reports []VMReport) {
 			continue
 		}
 		h, phase := w.editHost(r.Host), r.Status.Phase
-		if phase == vm.Discarded {
+		if phase == phaseDiscarded {
 			w.discarded(h, r.Status)
 			continue
 		}
 		v := *w.FindVM(r.Status.ID)
 		hadRun := v.HasRun
-		v.Heard, v.HasRun = r.Sent, hadRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Ignored || phase == vm.Claimed
-		if v.HasRun && (v.Unclaimed || !hadRun && v.Image != "" && w.holds(revision.NamedDisks)) { // its spec now says that it has a disk
-			v.Unclaimed = false
-			w.reassign(h)
-		}
-		if phase == vm.Claimed {
+		v.Heard, v.HasRun = r.Sent, hadRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Ignored || phase == vm.Paused || phase == phaseClaimed
+		w.noteFirstRun(h, &v, hadRun)
+		if phase == phaseClaimed {
 			phase = 0
 		}
 		w.setPhase(v, phase, cut(r.Status.Reason, maxReasonLength))
@@ -88,7 +83,8 @@ func (w *write) reassign(h *host) {
 func (s *State) NoteChanges(n *HostNote) bool {
 	h := s.hosts.Get(n.Host)
 	return h != nil && !s.outdated(h.ID, n.Sent, h.Heard) &&
-		(h.readdressedBy(n) || h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || s.holds(revision.NamedDisks) && n.Kept != nil && *n.Kept != h.Kept)
+		(h.readdressedBy(n) || h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || s.noteChangesStore(h, n) ||
+			s.holds(revision.NamedDisks) && n.Kept != nil && *n.Kept != h.Kept)
 }
 
 func (w *write) note(n *HostNote) {
@@ -101,18 +97,27 @@ func (w *write) note(n *HostNote) {
 	if h.Heard = n.Sent; n.Kept != nil {
 		h.Kept = *n.Kept
 	}
-	if w.updateHost(h, func() { h.Release, h.CutOff = cut(n.Release, MaxNameLength), n.CutOff }); !h.CutOff {
-		return
-	}
-	// It cannot pull a new VM. One that has nowhere else to go waits for it.
+	w.updateHost(h, func() { h.Release, h.CutOff = cut(n.Release, MaxNameLength), n.CutOff })
+	w.noteStore(h, n)
+	w.rehome(h)
+}
+
+// rehome moves the new VMs that a host has said it cannot start. One that has nowhere else to go waits for it.
+func (w *write) rehome(h *host) {
 	d, p := w.newDraft(), w.newPlacer()
 	d.unasked = true
 	for _, v := range w.vmsOn(h) {
-		if !w.mayHaveRun(v) && v.Reported == 0 && !v.Pinned {
-			if to := p.choose(v.Size, h.ID); to != 0 {
-				d.move(v, to, false)
-			}
+		canStart := !h.CutOff && h.slot().takes(p.need(v))
+		if canStart || w.mayHaveRun(v) || v.Reported != 0 || v.Pinned {
+			continue
+		}
+		if to := p.choose(v, h.ID); to != 0 {
+			d.move(v, to, false)
 		}
 	}
-	w.commitMoves(d, "the host was cut off from the controllers before it ran the VM")
+	why := "the host could not start the VM"
+	if h.CutOff {
+		why = "the host was cut off from the controllers before it ran the VM"
+	}
+	w.commitMoves(d, why)
 }

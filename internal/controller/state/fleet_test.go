@@ -105,14 +105,13 @@ func TestAVMThatNeverRanLeavesALostHost(t *testing.T) {
 }
 
 func TestDrainAndRemoveAHost(t *testing.T) {
-	f := newFixture(t, 1, "10.0.0.0/24")
+	f := guestFixture(t)
 	old := f.hostIDs[0]
-	f.must(Command{AddImage: &Image{"debian", "https://images.example/debian", HashToken("debian")}})
-	f.change(createVM("plain"), Edit{CreateVM: &CreateVM{Name: "db", Image: "Debian"}})
+	f.change(createGuest("other"), Edit{CreateVM: &CreateVM{Name: "db", Image: "Debian"}})
 	f.clear(f.tenant)
 	f.refused(Command{RemoveImage: &RemoveImage{"debian"}}, CodeInUse)
 	f.refused(Command{DrainHost: &DrainHost{old, true}}, CodeNoCapacity)
-	f.join(f.enrol(Size{8, 8192}))
+	f.addGuestHost(1000)
 	f.refused(Command{DrainHost: &DrainHost{Host: old}}, CodeWouldLoseDisks, "acme/db")
 	f.refused(Command{RemoveHost: &HostCommand{old}}, CodeInUse, "drain")
 

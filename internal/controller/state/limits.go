@@ -56,8 +56,18 @@ const defaultTextMiB = 64
 // TextLimit is the most that the tenant's Usage.TextMiB may be.
 func (q Quotas) TextLimit() int { return *cmp.Or(q.TextMiB, new(defaultTextMiB)) }
 
+// DiskLimit is the most that the sizes of the tenant's VMs' disks may add up to.
+func (q Quotas) DiskLimit() int { return *cmp.Or(q.DiskMiB, new(defaultDiskMiB)) }
+
+// defaultDiskMiB gives each of the default quota's VMs over 160 GiB.
+const defaultDiskMiB = 1 << 34
+
 func (q Quotas) String() string {
-	return fmt.Sprintf("%d VMs, %d CPUs, %d MiB, %d groups, %d rules, %d rules a group, %d groups a VM, %d members a group, %d floating addresses and %d MiB of text",
+	var disk string
+	if q.DiskLimit() != defaultDiskMiB {
+		disk = fmt.Sprintf("%d MiB of disks, ", q.DiskLimit())
+	}
+	return disk + fmt.Sprintf("%d VMs, %d CPUs, %d MiB, %d groups, %d rules, %d rules a group, %d groups a VM, %d members a group, %d floating addresses and %d MiB of text",
 		q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit())
 }
 
@@ -66,7 +76,7 @@ func DefaultSize() Size { return Size{CPUs: 1, MemoryMiB: 512} }
 
 func (q Quotas) check() *Error {
 	switch {
-	case min(q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit()) < 0:
+	case min(q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit(), q.DiskLimit()) < 0:
 		return refuse(CodeInvalid, "quotas", "a quota cannot be negative")
 	case q.RulesPerGroup > MaxRulesPerGroup:
 		return refuse(CodeInvalid, "quotas.rules_per_group", "a group can have at most %d rules each way", MaxRulesPerGroup)

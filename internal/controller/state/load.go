@@ -93,6 +93,12 @@ func (l *loader) load(p *part) error {
 	for _, h := range p.Hosts {
 		s.storeHost(h)
 	}
+	for _, d := range p.Disks {
+		if s.hosts.Get(d.Host) == nil {
+			return fmt.Errorf("%s has no host", d.ID)
+		}
+		s.storeDisk(Diff[Disk]{After: d})
+	}
 	for _, t := range p.Tenants {
 		s.storeTenant(t)
 	}

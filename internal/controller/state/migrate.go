@@ -17,6 +17,7 @@ type migration struct {
 var migrations = [revision.Current + 1]migration{
 	revision.Release031: {"0.3.1", []func(*write){(*write).migrateTo031}},
 	revision.Release040: {"0.4.0", []func(*write){
+		(*write).migrateDisks, // first, since any step that stores a guest relies on its disk's record
 		(*write).followLeases,
 		(*write).dropMarks,
 		(*write).migrateAsked,

@@ -48,12 +48,14 @@ type Quotas struct {
 	// These are nil for the default, which is how tenants of earlier releases get that.
 	Floating *int `cbor:"9,keyasint,omitzero"`
 	TextMiB  *int `cbor:"10,keyasint,omitzero"`
+	DiskMiB  *int `cbor:"70,keyasint,omitzero"`
 }
 
 // Usage is what a tenant holds.
 type Usage struct {
 	VMs, Groups, Rules, Floating int
 	Size
+	DiskMiB int
 	// TextBytes are those of its VMs' labels, SSH keys and user data, which every controller holds in memory.
 	TextBytes int
 }

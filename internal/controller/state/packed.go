@@ -173,6 +173,9 @@ func (v *VM) pack(p *packer) {
 	}
 	p.flag(&v.Force)
 	p.flag(&v.Resumes)
+	packNumber(p, &v.Disk)
+	packNumber(p, &v.NextDisk)
+	packNumber(p, &v.DiskMiB)
 }
 
 func (g *Group) pack(p *packer) {

@@ -65,6 +65,8 @@ func (r *randomCommands) edit(t id.Tenant) Edit {
 		{CreateVM: &CreateVM{Size: Size{CPUs: 20}, Image: "disk", Host: r.host(), Labels: map[string]string{"a": "b", "c": "d"}}},
 		{UpdateVM: &UpdateVM{VM: v, Name: new(r.name("v")), Groups: new([]GroupRef(nil))}},
 		{UpdateVM: &UpdateVM{VM: v, Size: &Size{CPUs: 1 + r.IntN(40)}}},
+		{CreateVM: &CreateVM{Image: "disk", DiskMiB: 100 * r.IntN(4)}},
+		pick(r.Rand, []Edit{{ResetDisk: &v}, {UpdateVM: &UpdateVM{VM: v, DiskMiB: 100 * r.IntN(6)}}}),
 		{StartVM: &v}, {StopVM: &v}, {RebootVM: &v},
 		{MoveVM: &MoveVM{VM: v, Host: pick(r.Rand, []id.Host{0, r.host()}), LoseDisk: true}},
 		pick(r.Rand, []Edit{{Cut: &Cut{VM: &v}}, {Lift: &Lift{VM: &v}}, {Cut: &Cut{Reason: r.name("why")}}, {Lift: &Lift{}}, {Lift: &Lift{}}}),
@@ -76,7 +78,9 @@ func (r *randomCommands) edit(t id.Tenant) Edit {
 func (r *randomCommands) next() Command {
 	t, h, now := pick(r.Rand, r.tenantNames.Values()), r.host(), r.ledger.Version()
 	var c Command
-	switch n := r.IntN(100); {
+	switch n := r.IntN(112); {
+	case n >= 100:
+		return r.diskCommand(h)
 	case n < 58:
 		c.Change = &Change{Tenant: t}
 		for range 1 + r.IntN(2)*r.IntN(4) {
@@ -104,7 +108,7 @@ func (r *randomCommands) next() Command {
 		c = pick(r.Rand, []Command{
 			{CreateTenant: &CreateTenant{Name: r.name("t")}}, {CreateTenant: &CreateTenant{Name: r.name("t")}},
 			{DeleteTenant: &DeleteTenant{Tenant: pick(r.Rand, []id.Tenant{t, 1})}},
-			{SetQuotas: &SetQuotas{Tenant: t, Quotas: Quotas{6, 90, 1 << 20, 4, 8, 2, 2, 3, new(2), nil}}},
+			{SetQuotas: &SetQuotas{Tenant: t, Quotas: Quotas{6, 90, 1 << 20, 4, 8, 2, 2, 3, new(2), nil, new(500)}}},
 			{CreateToken: &CreateToken{Role: RoleTenant, Tenant: t, Hash: HashToken(r.name("s")), Expires: r.now + 50}},
 			{CordonHost: &CordonHost{h, false}}, {CordonHost: &CordonHost{h, false}},
 			{DrainHost: &DrainHost{h, r.IntN(2) == 0}}, {DeclareHostOff: &HostCommand{h}},
@@ -113,7 +117,7 @@ func (r *randomCommands) next() Command {
 			{AddPool: &AddPool{Prefix: prefix(r.name("10.1.0.") + "/32")}},
 			{AddPool: &AddPool{Prefix: prefix(r.name("203.0.113.") + "/32"), Floating: true}},
 			{RemovePool: &RemovePool{prefix(r.name("10.1.0.") + "/32")}}, {RemovePool: &RemovePool{prefix(r.name("203.0.113.") + "/32")}},
-			{AddImage: &Image{"disk", "https://images.example/disk", HashToken("disk")}}, {RemoveImage: &RemoveImage{"disk"}},
+			{AddImage: &Image{Name: "disk", URL: "https://images.example/disk", SHA256: HashToken("disk")}}, {RemoveImage: &RemoveImage{"disk"}},
 			{PutController: &Controller{Node: 1, Name: "c", APIAddr: "c:1", HostsAddr: r.name("192.0.2.") + ":2", PeerAddr: "c:3"}},
 		})
 	}
@@ -124,6 +128,36 @@ func (r *randomCommands) next() Command {
 	}
 	r.last = c
 	return c
+}
+
+func (r *randomCommands) diskCommand(h id.Host) Command {
+	d := cmp.Or(pick(r.Rand, r.disks.Values()), &Disk{ID: 1, Host: h})
+	status := vm.DiskStatus{ID: d.ID, Condition: vm.DiskCondition(1 + r.IntN(4)), Generation: vm.Generation(r.IntN(9)), SizeMiB: 200, BaseMiB: 20}
+	return pick(r.Rand, []Command{
+		{DiskReports: []DiskReport{{Host: d.Host, Status: status}}}, {DiskReports: []DiskReport{{Host: d.Host, Status: status}}},
+		{DiskReports: []DiskReport{{Host: h, Status: vm.DiskStatus{ID: id.Disk(1 + r.IntN(3)), Condition: vm.DiskPresent, Stray: true}}}},
+		{Note: &HostNote{Host: h, Kind: pick(r.Rand, []vm.Kind{vm.Guests, vm.Namespaces}), Store: vm.StoreStatus{ID: id.Store(r.IntN(8)) & 4, HoldsMiB: 2000}}},
+		{AddImage: &Image{Name: "disk", URL: "https://images.example/disk", SHA256: HashToken("disk")}},
+		{DeleteDisk: &DeleteDisk{d.ID}, Request: RequestID{After: r.ledger.Version(), Nonce: r.Uint64()}},
+	})
+}
+
+func checkDisks(t *testing.T, s *State) {
+	reserved := map[id.Host]int{}
+	for _, d := range s.disks.All() {
+		reserved[d.Host] += d.RoomMiB()
+		v := s.FindVM(d.VM)
+		equal(t, "a disk in use is its VM's", !d.InUse() || v != nil && v.Disk == d.ID, true)
+	}
+	for _, v := range s.vms.All() {
+		equal(t, "a VM has a disk if it has an image", v.Disk != 0, v.Image != "")
+		if d := s.Disk(v.Disk); v.Disk != 0 {
+			equal(t, "a VM's disk", fmt.Sprint(d.InUse(), d.Host, d.Tenant, d.VM, d.SizeMiB), fmt.Sprint(true, v.Host, v.Tenant, v.ID, v.DiskMiB))
+		}
+	}
+	for _, h := range s.hosts.All() {
+		equal(t, "a host's reserved room", h.ReservedMiB, reserved[h.ID])
+	}
 }
 
 func newRandomCommands(t testing.TB, seed uint64) *randomCommands {
@@ -189,6 +223,7 @@ func TestRandomHistories(t *testing.T) {
 // checkIndexes works every index, and the ledger's tables, out again from the records.
 func checkIndexes(t *testing.T, s *State) {
 	t.Helper()
+	checkDisks(t, s)
 	usage, used, members := map[id.Tenant]Usage{}, map[id.Host]Size{}, map[id.Group]int{}
 	referrers, owners := map[id.Group]map[id.Group]int{}, map[policy.Addr]id.VM{}
 	for _, g := range byKey(&s.groups) {
@@ -219,7 +254,8 @@ func checkIndexes(t *testing.T, s *State) {
 		u := usage[v.Tenant]
 		u.VMs, u.Size = u.VMs+1, u.plus(v.Size)
 		u.TextBytes += v.textBytes()
-		usage[v.Tenant], used[v.Host] = u, used[v.Host].plus(v.Size)
+		u.DiskMiB += v.DiskMiB
+		usage[v.Tenant], used[v.Host] = u, used[v.Host].plus(v.footprint())
 		equal(t, "VM by name", s.VM(v.Tenant, VMRef{Name: v.Name}), v)
 		equal(t, "VM on its host", slices.Contains(s.vmsOn(s.hosts.Get(v.Host)), v), true)
 		spans := s.ledger.Table(v.Tenant).Spans(v.Addr)

@@ -104,7 +104,8 @@ type VMChange struct {
 	// Values are those that changed, beside the facts. Releases before 0.4.0 recorded none.
 	Values []Value `cbor:"7,keyasint,omitempty"`
 	// Did has the verbs for all else: start, stop, reboot, move, resize and relabel.
-	Did []string `cbor:"6,keyasint,omitempty"`
+	Did  []string    `cbor:"6,keyasint,omitempty"`
+	Disk *DiskChange `cbor:"70,keyasint,omitempty"`
 }
 
 // VMFacts are all of a VM that bears on a verdict.
@@ -295,6 +296,7 @@ func (r recorder) vm(d Diff[VM]) VMChange {
 	if was == nil || now == nil {
 		return c
 	}
+	c.Disk = r.diskChange(was, now)
 	moved, restarted := was.Host != now.Host, was.Boot != now.Boot
 	for _, did := range [...]struct {
 		verb string

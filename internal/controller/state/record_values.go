@@ -134,6 +134,8 @@ func (h *Host) values() values {
 	out := values{"rack": h.Rack}
 	out.number("cpus", h.Capacity.CPUs)
 	out.number("memory_mib", h.Capacity.MemoryMiB)
+	out.number("disk_mib", h.Store.OfferMiB)
+	out.flag("overcommit", h.Store.Overcommit)
 	out.key("key", h.Key)
 	out.flag("cordoned", h.Cordoned)
 	out.flag("revoked", h.Revoked)
@@ -147,6 +149,7 @@ func (t *Tenant) values() values {
 	for name, limit := range map[string]int{
 		"vms": q.VMs, "cpus": q.CPUs, "memory_mib": q.MemoryMiB, "groups": q.Groups, "rules": q.Rules, "rules_per_group": q.RulesPerGroup,
 		"groups_per_vm": q.GroupsPerVM, "members_per_group": q.MembersPerGroup, "floating_addresses": q.FloatingLimit(), "text_mib": q.TextLimit(),
+"disk_mib": q.DiskLimit(),
 	} {
 		out["quota "+name] = strconv.Itoa(limit)
 	}

@@ -49,6 +49,7 @@ type part struct {
 	Operations      []operation `cbor:"30,keyasint,omitempty"`
 	Debts           []*debt     `cbor:"31,keyasint,omitempty"`
 	UndatedReceipts []byte      `cbor:"730,keyasint,omitempty"`
+	Disks           []*Disk     `cbor:"70,keyasint,omitempty"`
 	format1Part
 }
 
@@ -101,6 +102,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		}
 		w.write(part{Header: &head})
 		writeAll(&w, hosts, func(some []Host) part { return part{Hosts: some} })
+		writeAll(&w, s.disks.Values(), func(some []*Disk) part { return part{Disks: some} })
 		writeAll(&w, tenants, func(some []Tenant) part { return part{Tenants: some} })
 		writeAll(&w, byKey(&s.tokens), func(some []*Token) part { return part{Tokens: some} })
 		writeAll(&w, byKey(&s.floating), func(some []*Floating) part { return part{Floating: some} })

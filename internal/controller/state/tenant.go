@@ -120,7 +120,7 @@ func (p *QuotaPatch) Over(q Quotas) Quotas {
 		VMs: or(p.VMs, q.VMs), CPUs: or(p.CPUs, q.CPUs), MemoryMiB: or(p.MemoryMiB, q.MemoryMiB),
 		Groups: or(p.Groups, q.Groups), Rules: or(p.Rules, q.Rules), RulesPerGroup: or(p.RulesPerGroup, q.RulesPerGroup),
 		GroupsPerVM: or(p.GroupsPerVM, q.GroupsPerVM), MembersPerGroup: or(p.MembersPerGroup, q.MembersPerGroup),
-		Floating: cmp.Or(p.Floating, q.Floating), TextMiB: cmp.Or(p.TextMiB, q.TextMiB),
+		Floating: cmp.Or(p.Floating, q.Floating), TextMiB: cmp.Or(p.TextMiB, q.TextMiB), DiskMiB: q.DiskMiB,
 	}
 }
 
@@ -132,6 +132,7 @@ func (w *write) setQuotas(c *SetQuotas) *Error {
 	quotas := c.Quotas
 	if c.Patch != nil {
 		quotas = c.Patch.Over(t.Quotas)
+		quotas.DiskMiB = cmp.Or(c.PatchDiskMiB, quotas.DiskMiB)
 	}
 	if err := quotas.check(); err != nil {
 		return err

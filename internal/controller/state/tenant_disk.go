@@ -2,89 +2,187 @@ package state
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// Disk names what the VM keeps on its host. One that was placed before revision.NamedDisks has no Serial, and is told by when that was.
-func (v *VM) Disk() vm.Disk {
-	return vm.Disk{Tenant: v.Tenant, Serial: cmp.Or(v.Serial, mix(mix(uint64(v.Created))^uint64(v.Placed))|1)}
+// Instance names the VM's stay on its host. One that was placed before revision.NamedDisks has no Serial, and is told by when that was.
+func (v *VM) Instance() vm.Instance {
+	return vm.Instance{Tenant: v.Tenant, Serial: cmp.Or(v.Serial, mix(mix(uint64(v.Created))^uint64(v.Placed))|1)}
 }
-
-// Discards returns the disks that a host has yet to delete. Callers only read them.
-func (s *fleet) Discards(target id.Host) []vm.Discard {
-	if h := s.hosts.Get(target); h != nil {
-		return h.Discards
-	}
-	return nil
-}
-
-// claimsFirst reports whether the host's agent waits with a VM that is Unclaimed.
-func (h *Host) claimsFirst() bool { return h.Release != "" && h.Release != "0.3.0" }
 
 // mayHaveRun reports whether moving the VM could cost its tenant data. That no report says so proves nothing.
 func (w *write) mayHaveRun(v *VM) bool {
-	return v.HasRun || w.holds(revision.NamedDisks) && v.Image != "" && (!v.Unclaimed || !w.hosts.Get(v.Host).claimsFirst())
+	if !w.holds(revision.DiskRecords) {
+		return w.mayHaveRunByFlags(v)
+	}
+	return v.HasRun || v.Disk != 0 && w.Disk(v.Disk).mayHoldData()
 }
 
-// unshown is that of the VM's spec. Only the log knows it: a host's report of a crash is dropped if a stop or a reboot overtakes it.
-func (s *State) unshown(v *VM) uint32 {
-	if v.Image == "" || v.Boot <= v.LastCrash {
-		return 0
+// blankDisk has the VM start again from its image, on a disk that is made when the draft is stored.
+func (v *VM) blankDisk() { v.Disk, v.NextDisk, v.HasRun = 0, 0, false }
+
+// stageDisk reserves a second disk for a VM of the draft, which the host then fills from the source.
+// The caller has checked that the host has the room. Setting NextDisk to zero gives the disk up.
+func (d *draft) stageDisk(v *VM, on id.Host, sizeMiB, baseMiB int, from vm.Source) {
+	d.staged = append(d.staged, &Disk{
+		Host: on, Tenant: v.Tenant, VM: v.ID, VMName: v.Name, State: vm.DiskStaged, Created: d.at, SizeMiB: sizeMiB, BaseMiB: baseMiB, Source: &from,
+	})
+	v.NextDisk = unnamedDisk
+}
+
+// unnamedDisk stands in a draft for the id that a staged disk gets when it is stored. Real ids are odd.
+const unnamedDisk id.Disk = 2
+
+// switchDisk makes a VM's staged disk the one from which it boots, and moves the VM to that disk's host.
+// Its former disk is deleted. The caller has checked that the guest is off, and that the staged disk is whole.
+func (d *draft) switchDisk(v *VM) {
+	next := d.base.Disk(v.NextDisk)
+	v = d.vms.edit(v.ID, v)
+	if next.Host != v.Host {
+		d.move(v, next.Host, false)
+	} else {
+		v.restart()
 	}
-	return v.Boot - v.LastCrash - 1
+	v.Disk, v.NextDisk, v.DiskMiB, v.HasRun = next.ID, 0, max(v.DiskMiB, next.SizeMiB), true
 }
 
 // bootJump bounds the numbers that a VM's Boot skips after a restore.
 const bootJump = 1 << 20
 
-// followDisk completes a VM's diff before it is stored: each placement is a new disk, and whoever asked to end one has its disk deleted.
+// followDisk completes a VM's diff before it is stored, and makes the records of its disks agree with it.
 func (w *write) followDisk(d *draft, was, now *VM) {
 	if !w.holds(revision.NamedDisks) {
 		return
 	}
 	random := mix(w.nonce ^ mix(uint64(w.version)))
-	placed := now != nil && now.Placed == w.version
-	if was != nil && was.Image != "" && (now == nil || placed) && !d.unasked {
-		h := w.editHost(was.Host)
-		h.Discards = append(h.Discards, vm.Discard{Stored: vm.Stored{VM: was.ID, Disk: was.Disk()}, LastBoot: was.Boot})
-	}
-	if placed {
-		now.Serial = mix(now.Disk().Serial^random^uint64(now.ID)) | 1
-		now.Unclaimed, now.DiskRestored = now.Image != "" && w.hosts.Get(now.Host).claimsFirst(), false
-	}
 	// The lost history has used the next numbers, and the VM may be running under any of them.
 	if was != nil && now != nil && was.Restored && now.Boot != was.Boot {
 		now.Boot, now.Restored = now.Boot+uint32(random%bootJump), false
 	}
-	if was != nil && now != nil && was.Image != "" && was.Reported == vm.Crashed && now.Boot != was.Boot {
-		now.LastCrash = now.Boot - 1 // the crash of a restored VM may be under any number that was skipped
+	if !w.holds(revision.DiskRecords) {
+		w.followDiskFlags(d, was, now)
+	}
+	if now != nil && now.Placed == w.version {
+		now.Serial = mix(now.Instance().Serial^random^uint64(now.ID)) | 1
+	}
+	if !w.holds(revision.DiskRecords) || cmp.Or(now, was).Image == "" {
+		return
+	}
+	if was != nil {
+		w.releaseDisks(was, cmp.Or(now, &noVM))
+	}
+	if now != nil {
+		w.provideDisks(d, cmp.Or(was, &noVM), now, random)
 	}
 }
 
-// restoreVMs forgets what a backup cannot know: what has become of each VM since it was taken.
+// releaseDisks ends the disks that a VM no longer names.
+func (w *write) releaseDisks(was, now *VM) {
+	if was.Disk != now.Disk {
+		discarded := now != &noVM && now.Disk == 0
+		w.retireDisk(w.Disk(was.Disk), discarded)
+	}
+	if was.NextDisk != 0 && was.NextDisk != now.NextDisk && was.NextDisk != now.Disk {
+		w.retireDisk(w.Disk(was.NextDisk), false)
+	}
+}
+
+// provideDisks makes the records that a VM has come to need, and brings that of its disk up to date.
+func (w *write) provideDisks(d *draft, was, now *VM, random uint64) {
+	draw := func() id.Disk {
+		for {
+			random = mix(random ^ now.Serial ^ uint64(now.ID))
+			if drawn := id.Disk(random | 1); w.Disk(drawn) == nil {
+				return drawn
+			}
+		}
+	}
+	for _, staged := range d.staged {
+		if staged.VM == now.ID && now.NextDisk == unnamedDisk {
+			staged.ID = draw()
+			now.NextDisk = staged.ID
+			w.putDisk(staged)
+		}
+	}
+	if now.Disk == 0 {
+		now.Disk = draw()
+		w.putDisk(&Disk{ID: now.Disk, Host: now.Host, Tenant: now.Tenant, VM: now.ID, State: vm.DiskNew, Created: w.at, BaseMiB: w.Image(now.Image).FileMiB})
+	}
+	now.Serial = uint64(now.Disk)
+	disk := *w.Disk(now.Disk)
+	if disk.State == vm.DiskStaged {
+		disk.State, disk.Source = vm.DiskReady, nil
+	}
+	if now.Boot != was.Boot || now.DiskMiB != was.DiskMiB {
+		disk.Refusal = "" // the host's claim is judged afresh
+	}
+	disk.SizeMiB, disk.VMName = now.DiskMiB, now.Name
+	w.putDisk(&disk)
+}
+
+// restoreVMs forgets what a backup cannot know: what has become of each VM and disk since it was taken.
 func (w *write) restoreVMs(h *host) {
 	if !w.holds(revision.NamedDisks) {
 		return
 	}
-	h.Discards = nil // an earlier restore may have put their disks back in use
+	h.Discards = nil
 	for _, v := range w.vmsOn(h) {
 		restored := *v
-		restored.Restored, restored.HasRun, restored.Unclaimed = true, v.HasRun || v.Image != "", false
-		restored.DiskRestored = v.Image != ""
+		restored.Restored, restored.HasRun, restored.Unclaimed, restored.NextDisk = true, v.HasRun || v.Image != "", false, 0
+		restored.DiskRestored = v.Image != "" && !w.holds(revision.DiskRecords)
 		w.setPhase(restored, 0, "")
 	}
+	w.restoreDisks(h)
 }
 
-// discarded ends an order that its host has carried out. The host is told, or it would obey it again if the disk were put back.
-func (w *write) discarded(h *host, report vm.Status) {
-	h.Discards = slices.DeleteFunc(slices.Clone(h.Discards), answeredBy(report))
-	w.reassign(h)
+// maxDiskMiB is the size of the largest disk that a host takes.
+const maxDiskMiB = 2 << 20
+
+// sizeDisk gives a VM of the draft the size of disk that was asked for. Zero asks only that it hold the VM's image.
+func (ed *editor) sizeDisk(v *VM, sizeMiB int) *Error {
+	image := ed.base.Image(v.Image)
+	switch {
+	case sizeMiB == 0 && image != nil:
+		v.DiskMiB = max(v.DiskMiB, image.DiskMiB)
+	case sizeMiB == 0 || sizeMiB == v.DiskMiB:
+	case image == nil:
+		return refuse(CodeInvalid, "disk_mib", "only a VM with an image has a disk")
+	case sizeMiB < 0 || sizeMiB > maxDiskMiB:
+		return refuse(CodeInvalid, "disk_mib", "a disk must have from 1 to %d MiB", maxDiskMiB)
+	case sizeMiB < v.DiskMiB:
+		return refuse(CodeInvalid, "disk_mib", "the disk of VM %s has %d MiB, and a disk can only grow", v.Name, v.DiskMiB)
+	case sizeMiB < image.DiskMiB && !v.HasRun:
+		return refuse(CodeInvalid, "disk_mib", "%s", tooSmallFor(image, sizeMiB))
+	default:
+		v.DiskMiB = sizeMiB
+	}
+	return nil
 }
 
-func answeredBy(report vm.Status) func(vm.Discard) bool {
-	return func(order vm.Discard) bool { return order.Stored == vm.Stored{VM: report.ID, Disk: report.Disk} }
+// DiskChange is what a change did to the disk of a VM that lives on.
+type DiskChange struct {
+	// Erased, unless zero, is the disk whose data the VM has lost. Kept says that this stays on its host for the operator.
+	Erased id.Disk `cbor:"1,keyasint,omitempty"`
+	Kept   bool    `cbor:"2,keyasint,omitempty"`
+	// FromMiB and ToMiB are its sizes, if they differ.
+	FromMiB int `cbor:"3,keyasint,omitempty"`
+	ToMiB   int `cbor:"4,keyasint,omitempty"`
+}
+
+// diskChange reads the records as the change has left them. It is nil if there is nothing to say.
+func (s *State) diskChange(was, now *VM) *DiskChange {
+	var c DiskChange
+	if old := s.Disk(was.Disk); old != nil && old.Discarded {
+		c.Erased, c.Kept = old.ID, old.State == vm.DiskKept
+	}
+	if was.DiskMiB != now.DiskMiB {
+		c.FromMiB, c.ToMiB = was.DiskMiB, now.DiskMiB
+	}
+	if c == (DiskChange{}) {
+		return nil
+	}
+	return &c
 }

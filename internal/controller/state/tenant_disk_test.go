@@ -6,20 +6,39 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/release"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// guestFixture has an image, and one host whose agent runs that release.
-func guestFixture(t *testing.T, agent string) *fixture {
-	f := newFixture(t, 1, "10.0.0.0/24")
-	f.must(Command{AddImage: &Image{"debian", "https://images.example/debian", HashToken("debian")}})
-	f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Release: agent}})
+var debian = Image{Name: "debian", URL: "https://images.example/debian", SHA256: HashToken("debian")}
+
+// The disk in debian has imageMiB, and its file takes imageFileMiB.
+const imageMiB, imageFileMiB = 100, 20
+
+// guestFixture has an image, and one host of real guests that offers 900 MiB of disk.
+func guestFixture(t *testing.T) *fixture {
+	f := newFixture(t, 0, "10.0.0.0/24")
+	f.must(Command{AddImage: new(debian)})
+	f.addGuestHost(1000)
 	return f
 }
 
-func createGuest(name string) Edit { return Edit{CreateVM: &CreateVM{Name: name, Image: "debian"}} }
+func (f *fixture) addGuestHost(holdsMiB uint64) id.Host {
+	h := f.enrol(Size{8, 8192})
+	f.join(h)
+	f.noteStore(h, vm.StoreStatus{ID: id.Store(h), Generation: 1, HoldsMiB: holdsMiB})
+	return h
+}
+
+func (f *fixture) noteStore(h id.Host, status vm.StoreStatus) {
+	f.must(Command{Note: &HostNote{Host: h, Kind: vm.Guests, Store: status}})
+}
+
+func createGuest(name string) Edit { return createSized(name, 0) }
+
+func createSized(name string, diskMiB int) Edit {
+	return Edit{CreateVM: &CreateVM{Name: name, Image: "debian", DiskMiB: diskMiB}}
+}
 
 func (f *fixture) spec(name string) vm.Spec {
 	v := f.vm(name)
@@ -27,8 +46,47 @@ func (f *fixture) spec(name string) vm.Spec {
 	return specs[slices.IndexFunc(specs, func(s vm.Spec) bool { return s.ID == v.ID })]
 }
 
+func (f *fixture) disk(name string) *Disk { return f.Disk(f.vm(name).Disk) }
+
+func (f *fixture) reportDisk(d *Disk, status vm.DiskStatus) {
+	status.ID = d.ID
+	f.must(Command{DiskReports: []DiskReport{{Host: d.Host, Status: status}}})
+}
+
+func (f *fixture) claim(name string) {
+	f.reportDisk(f.disk(name), vm.DiskStatus{Condition: vm.DiskReserved, SizeMiB: imageMiB, BaseMiB: imageFileMiB})
+}
+
+// runGuest creates a guest, and has its host claim, make and boot its disk.
+func (f *fixture) runGuest(name string) *Disk {
+	f.change(createGuest(name))
+	f.claim(name)
+	f.reportDisk(f.disk(name), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 2, SizeMiB: imageMiB, BaseMiB: imageFileMiB})
+	f.report(f.vm(name), vm.Running, "")
+	return f.disk(name)
+}
+
+// stateOf is zero for a disk that has no record. It also checks that a snapshot has the same.
+func (f *fixture) stateOf(d *Disk) vm.DiskState {
+	f.t.Helper()
+	now, loaded := f.Disk(d.ID), reload(f.t, f.State)
+	equal(f.t, "the record in a snapshot", fmt.Sprint(loaded.Disk(d.ID)), fmt.Sprint(now))
+	equal(f.t, "the room in a snapshot", loaded.hosts.Get(d.Host).ReservedMiB, f.hosts.Get(d.Host).ReservedMiB)
+	if now == nil {
+		return 0
+	}
+	return now.State
+}
+
+func (f *fixture) restore() {
+	f.must(Command{Restore: &Restore{Epoch: f.ledger.Epoch() + 1, Revision: revision.Current}})
+	for _, h := range f.hostIDs {
+		f.join(h)
+	}
+}
+
 func TestARolledBackLogNamesNoDiskAgain(t *testing.T) {
-	f := guestFixture(t, release.Number)
+	f := guestFixture(t)
 	var specs []vm.Spec
 	for nonce := range uint64(2) {
 		history := *f
@@ -39,182 +97,252 @@ func TestARolledBackLogNamesNoDiskAgain(t *testing.T) {
 		specs = append(specs, history.spec("db"))
 	}
 	equal(t, "the id", specs[0].ID, specs[1].ID)
-	equal(t, "the disks fit", specs[0].Disk().Fits(specs[1].Disk()), false)
+	equal(t, "the disks are the same", specs[0].Disk == specs[1].Disk || specs[0].Instance().Fits(specs[1].Instance()), false)
 }
 
 func TestOnlyAGuestThatCannotHaveRunIsMovedUnasked(t *testing.T) {
-	nothing := func(*fixture) {}
 	for name, test := range map[string]struct {
-		agent string
 		then  func(*fixture)
 		moves bool
 	}{
-		"unclaimed":           {release.Number, nothing, true},
-		"claimed":             {release.Number, func(f *fixture) { f.report(f.vm("db"), vm.Claimed, "") }, false},
-		"on an earlier agent": {"0.3.0", nothing, false},
-		"placed on one":       {"0.3.0", func(f *fixture) { f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Release: release.Number}}) }, false},
-		"from a backup": {release.Number, func(f *fixture) {
-			f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
-			f.join(f.hostIDs[0])
-		}, false},
+		"unclaimed":     {func(*fixture) {}, true},
+		"claimed":       {func(f *fixture) { f.claim("db") }, false},
+		"from a backup": {(*fixture).restore, false},
 	} {
 		for how, fault := range map[string]func(*fixture, id.Host){
-			"lost": func(f *fixture, h id.Host) { f.lose(h) },
-			"cut off": func(f *fixture, h id.Host) {
-				f.must(Command{Note: &HostNote{Host: h, Release: test.agent, CutOff: true}})
+			"lost":    func(f *fixture, h id.Host) { f.lose(h) },
+			"cut off": func(f *fixture, h id.Host) { f.must(Command{Note: &HostNote{Host: h, CutOff: true}}) },
+			"full": func(f *fixture, h id.Host) {
+				f.noteStore(h, vm.StoreStatus{ID: id.Store(h), HoldsMiB: 1000, Problem: "full"})
 			},
 		} {
-			f := guestFixture(t, test.agent)
+			f := guestFixture(t)
 			f.change(createGuest("db"))
+			first := f.disk("db")
 			test.then(f)
-			f.join(f.enrol(Size{4, 4096}))
+			f.addGuestHost(1000)
 			fault(f, f.hostIDs[0])
 			equal(t, fmt.Sprintf("%s and %s: moved", name, how), f.vm("db").Host != f.hostIDs[0], test.moves)
-			equal(t, "orders to delete a disk", len(f.Discards(f.hostIDs[0])), 0)
+			equal(t, "an order to delete its disk", f.stateOf(first) == vm.DiskDeleting, false)
 		}
 	}
 }
 
-func TestAClaimIsLeaveToRun(t *testing.T) {
-	f := guestFixture(t, release.Number)
-	f.change(createGuest("db"), createVM("plain"))
-	equal(t, "unclaimed", fmt.Sprint(f.spec("db").Unclaimed, f.spec("db").HasDisk, f.spec("plain").Unclaimed), "true false false")
-	f.report(f.vm("db"), vm.Claimed, "")
-	_, changedAt := f.Assignments(f.hostIDs[0])
-	equal(t, "the host is told", changedAt, f.ledger.Version())
-	equal(t, "claimed", fmt.Sprint(f.spec("db").Unclaimed, f.spec("db").HasDisk), "false true")
-	equal(t, "status", f.status("db"), StatusStarting)
-}
-
-func TestAHostIsToldThatAGuestWithNoClaimHasADisk(t *testing.T) {
-	f := guestFixture(t, "0.3.0")
-	f.change(createGuest("db"), createVM("plain"))
-	told := func(name string, phase vm.Phase) bool {
-		f.report(f.vm(name), phase, "")
-		_, changedAt := f.Assignments(f.hostIDs[0])
-		return changedAt == f.ledger.Version()
-	}
-	equal(t, "told at its first run", told("db", vm.Running), true)
-	equal(t, "it has a disk", f.spec("db").HasDisk, true)
-	equal(t, "told again", told("db", vm.Failed), false)
-	equal(t, "told of a VM with no image", told("plain", vm.Running), false)
-}
-
-func TestAHostIsToldOfAnEarlierFirstRunAtTheRevision(t *testing.T) {
-	f := &fixture{State: New(), t: t}
-	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator")}}).Token
-	f.join(f.enrol(Size{4, 4096}))
-	f.must(Command{AddPool: &AddPool{Prefix: prefix("10.0.0.0/24")}})
-	f.must(Command{AddImage: &Image{"debian", "https://images.example/debian", HashToken("debian")}})
-	f.tenant = f.newTenant("acme")
-	f.clear(id.Fleet, f.tenant)
+func TestADiskIsClaimedAndThenMade(t *testing.T) {
+	f := guestFixture(t)
 	f.change(createGuest("db"))
-	_, placedAt := f.Assignments(f.hostIDs[0])
-	f.report(f.vm("db"), vm.Running, "")
-	_, changedAt := f.Assignments(f.hostIDs[0])
-	equal(t, "by the rules of 0.3.0", changedAt, placedAt)
-	f.must(Command{Revision: revision.Release031})
-	_, changedAt = f.Assignments(f.hostIDs[0])
-	equal(t, "the host is told", changedAt, f.ledger.Version())
+	told := func() string {
+		equal(t, "the host is told", f.hosts.Get(f.hostIDs[0]).Reassigned, f.ledger.Version())
+		d := f.Assignment(f.hostIDs[0]).Disks[0]
+		return fmt.Sprint(d.State, d.Unmeasured, d.SizeMiB, d.Generation)
+	}
+	equal(t, "new", told(), fmt.Sprint(vm.DiskNew, true, 0, 0))
+	f.claim("db")
+	equal(t, "claimed", told(), fmt.Sprint(vm.DiskClaimed, false, imageMiB, 0))
+	equal(t, "the tenant's usage", f.tenants.Get(f.tenant).Usage.DiskMiB, imageMiB)
+	f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 3, SizeMiB: imageMiB})
+	equal(t, "made", told(), fmt.Sprint(vm.DiskReady, false, imageMiB, 3))
+	f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 2, SizeMiB: imageMiB})
+	equal(t, "the generation after a late report", f.disk("db").Generation, 3)
+	f.change(createGuest("next"))
+	equal(t, "the size of the next disk on that image", f.vm("next").DiskMiB, imageMiB)
 }
 
-func TestAGuestThatABackupHasAsUnclaimedGetsNoBlankDisk(t *testing.T) {
-	for _, agent := range []string{release.Number, "0.3.0"} {
-		f := guestFixture(t, agent)
-		f.change(createGuest("db"))
-		f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
-		equal(t, "it may have a disk on "+agent, f.spec("db").HasDisk, true)
-	}
+func TestAClaimIsJudgedOnceTheImagesSizeIsKnown(t *testing.T) {
+	f := guestFixture(t)
+	f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Patch: &QuotaPatch{}, PatchDiskMiB: new(imageMiB + 10)}})
+	f.change(createSized("small", 50), createGuest("over"))
+	f.claim("small")
+	f.claim("over")
+	equal(t, "too small", f.disk("small").Refusal, "a disk of 50 MiB is too small for image debian, which needs 100 MiB")
+	equal(t, "over the quota", fmt.Sprint(f.disk("over").State, f.disk("over").Refusal != ""), fmt.Sprint(vm.DiskNew, true))
+	f.change(Edit{UpdateVM: &UpdateVM{VM: VMRef{Name: "small"}, DiskMiB: imageMiB}})
+	f.claim("small")
+	equal(t, "once it is large enough", f.disk("small").State, vm.DiskClaimed)
+
+	f = guestFixture(t)
+	f.noteStore(f.hostIDs[0], vm.StoreStatus{ID: id.Store(f.hostIDs[0]), HoldsMiB: imageMiB})
+	f.change(createGuest("db"))
+	roomy := f.addGuestHost(1000)
+	f.claim("db")
+	equal(t, "the host of a VM that proved too large for its first", f.vm("db").Host, roomy)
+	equal(t, "the room that it leaves reserved there", f.hosts.Get(f.hostIDs[0]).ReservedMiB, 0)
+}
+
+func TestSizeIsAResource(t *testing.T) {
+	f := guestFixture(t)
+	f.runGuest("db")
+	grow := func(to int) Command { return f.edits(Edit{UpdateVM: &UpdateVM{VM: VMRef{Name: "db"}, DiskMiB: to}}) }
+	boot := f.vm("db").Boot
+	f.must(grow(500))
+	equal(t, "grown", fmt.Sprint(f.disk("db").SizeMiB, f.spec("db").DiskMiB, f.vm("db").Boot), fmt.Sprint(500, 500, boot))
+	h := f.hosts.Get(f.hostIDs[0])
+	equal(t, "reserved", fmt.Sprint(h.ReservedMiB, h.Used.MemoryMiB), fmt.Sprint(vm.LayerRoomMiB(500)+imageFileMiB, 512+vm.OverheadMiB(1, 512)))
+	f.refused(grow(499), CodeInvalid, "can only grow")
+	f.refused(grow(900), CodeNoCapacity, "disk")
+	f.refused(f.edits(createSized("large", 400)), CodeNoCapacity, "disk")
+	f.refused(f.edits(createSized("small", imageMiB-1)), CodeInvalid, "too small")
+	f.refused(f.edits(Edit{CreateVM: &CreateVM{Name: "plain", DiskMiB: 10}}), CodeInvalid, "image")
+
+	f.refused(Command{UpdateHost: &UpdateHost{Host: h.ID, DiskMiB: new(2000)}}, CodeInvalid, "holds only 1000")
+	f.must(Command{UpdateHost: &UpdateHost{Host: h.ID, DiskMiB: new(2000), Overcommit: true, Capacity: Size{MemoryMiB: 1}}})
+	f.must(grow(1500)) // though the host now lacks memory
+	f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Patch: &QuotaPatch{}, PatchDiskMiB: new(1600)}})
+	f.refused(grow(1601), CodeQuota, "MiB of disks")
+	equal(t, "the problem of an overcommitted store", f.hosts.Get(h.ID).StoreProblem(), "")
+	f.must(Command{UpdateHost: &UpdateHost{Host: h.ID, DiskMiB: new(0)}})
+	equal(t, "a store that cannot keep its promises has a problem", f.hosts.Get(h.ID).StoreProblem() != "", true)
+}
+
+func TestPlacementObeysAHostsKind(t *testing.T) {
+	f := guestFixture(t)
+	guests := f.hostIDs[0]
+	f.refused(f.edits(createVM("plain")), CodeNoCapacity, "needs an image")
+	others := f.enrol(Size{64, 64 << 10})
+	f.join(others)
+	f.must(Command{Note: &HostNote{Host: others, Kind: vm.Namespaces}})
+	f.change(createGuest("a"), createGuest("b"), createVM("plain"))
+	equal(t, "hosts", fmt.Sprint(f.vm("a").Host, f.vm("b").Host, f.vm("plain").Host), fmt.Sprint(guests, guests, others))
+	f.refused(f.edits(Edit{CreateVM: &CreateVM{Image: "debian", Host: others}}), CodeConflict, "netns")
+	f.noteStore(guests, vm.StoreStatus{Problem: "its store is away"})
+	f.refused(f.edits(createGuest("c")), CodeNoCapacity, "real guest")
+	f.refused(f.edits(Edit{CreateVM: &CreateVM{Image: "debian", Host: guests}}), CodeConflict, "its store is away")
 }
 
 func TestAnOrderToDeleteADiskLastsUntilItIsCarriedOut(t *testing.T) {
-	f := guestFixture(t, release.Number)
-	host := f.hostIDs[0]
-	f.change(createGuest("deleted"), createGuest("moved"), createGuest("last"), createVM("plain"))
-	var want []vm.Discard
-	for _, name := range []string{"deleted", "moved", "last"} {
-		want = append(want, vm.Discard{Stored: vm.Stored{VM: f.vm(name).ID, Disk: f.spec(name).Disk()}, LastBoot: f.spec(name).Boot})
-	}
-	f.join(f.enrol(Size{4, 4096}))
-	f.change(deleteVM("deleted"), deleteVM("plain"))
+	f := guestFixture(t)
+	deleted, moved, last := f.runGuest("deleted"), f.runGuest("moved"), f.runGuest("last")
+	other := f.addGuestHost(1000)
+	f.change(deleteVM("deleted"))
 	f.change(Edit{MoveVM: &MoveVM{VM: VMRef{Name: "moved"}, LoseDisk: true}})
-	equal(t, "a moved VM's disk fits its old one", f.spec("moved").Disk().Fits(want[1].Disk), false)
-	equal(t, "its next boot is above the order's", f.spec("moved").Boot > want[1].LastBoot, true)
+	equal(t, "a moved VM's disk", fmt.Sprint(f.disk("moved").Host, f.disk("moved").State), fmt.Sprint(other, vm.DiskNew))
 	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}})
-	equal(t, "orders", fmt.Sprint(reload(t, f.State).Discards(host)), fmt.Sprint(want))
-
-	done := vm.Status{ID: want[0].VM, Disk: want[0].Disk, Phase: vm.Discarded}
-	f.must(Command{Reports: []VMReport{{Host: f.hostIDs[1], Status: done}}})
-	equal(t, "after another host's word", len(f.Discards(host)), 3)
-	f.must(Command{Reports: []VMReport{{Host: host, Status: done}}})
-	equal(t, "orders left", fmt.Sprint(f.Discards(host)), fmt.Sprint(want[1:]))
-	_, changedAt := f.Assignments(host)
-	equal(t, "the host is told", changedAt, f.ledger.Version())
+	for _, d := range []*Disk{deleted, moved, last} {
+		f.reportDisk(&Disk{ID: d.ID, Host: other}, vm.DiskStatus{Condition: vm.DiskAbsent})
+		equal(t, "after another host's word", f.stateOf(d), vm.DiskDeleting)
+		f.reportDisk(d, vm.DiskStatus{Condition: vm.DiskAbsent})
+		f.reportDisk(d, vm.DiskStatus{Condition: vm.DiskPresent}) // a late report
+		equal(t, "after its own host's", f.stateOf(d), 0)
+	}
+	equal(t, "room left reserved", f.hosts.Get(last.Host).ReservedMiB+f.hosts.Get(other).ReservedMiB, 0)
 }
 
-func TestARestoreOrdersNoDiskDeleted(t *testing.T) {
-	f := guestFixture(t, release.Number)
-	f.change(createGuest("db"))
-	f.change(deleteVM("db"))
-	equal(t, "orders in the backup", len(f.Discards(f.hostIDs[0])), 1)
-	f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
-	equal(t, "orders after it is restored", len(f.Discards(f.hostIDs[0])), 0)
+func TestADiskThatIsDiscardedOnAnAbsentHostIsKept(t *testing.T) {
+	drain := func(f *fixture) { f.must(Command{DrainHost: &DrainHost{Host: f.hostIDs[0], LoseDisks: true}}) }
+	lose := func(f *fixture) { f.lose(f.hostIDs[0]) }
+	unmount := func(f *fixture) { f.noteStore(f.hostIDs[0], vm.StoreStatus{Problem: "away"}) }
+	for name, steps := range map[string][]func(*fixture){"dead": {lose, drain}, "just dead": {drain, lose}, "unmounted": {unmount, drain}} {
+		f := guestFixture(t)
+		d := f.runGuest("db")
+		f.addGuestHost(1000)
+		f.refused(Command{DeleteDisk: &DeleteDisk{d.ID}}, CodeInUse, "db")
+		for _, step := range steps {
+			step(f)
+		}
+		equal(t, name, f.stateOf(d), vm.DiskKept)
+		f.must(Command{DeleteDisk: &DeleteDisk{d.ID}})
+		f.join(d.Host)
+		lose(f)
+		equal(t, "at the operator's word", f.stateOf(d), vm.DiskDeleting)
+	}
+}
+
+func TestARestoreDeletesNoDiskAndMakesNoneBlank(t *testing.T) {
+	f := guestFixture(t)
+	gone := f.runGuest("gone")
+	f.change(deleteVM("gone"), createGuest("new"), createGuest("claimed"))
+	f.claim("claimed")
+	f.restore()
+	equal(t, "states", fmt.Sprint(f.stateOf(gone), f.disk("new").State, f.disk("claimed").State), fmt.Sprint(0, vm.DiskReady, vm.DiskReady))
+	f.reportDisk(gone, vm.DiskStatus{Condition: vm.DiskPresent, Stray: true, SizeMiB: imageMiB, VM: gone.VM})
+	equal(t, "a disk that its host still has", f.stateOf(gone), vm.DiskKept)
+	equal(t, "kept", f.hosts.Get(gone.Host).KeptDisks, 1)
+}
+
+func TestAResetEndsAMissingDiskInPlace(t *testing.T) {
+	f := guestFixture(t)
+	d, reset := f.runGuest("db"), f.edits(Edit{ResetDisk: &VMRef{Name: "db"}})
+	f.refused(reset, CodeConflict, "stopped")
+	f.report(f.vm("db"), vm.Failed, "its disk is missing")
+	f.noteStore(d.Host, vm.StoreStatus{Problem: "away"})
+	f.refused(reset, CodeConflict, "lacks its store")
+	f.noteStore(d.Host, vm.StoreStatus{ID: id.Store(d.Host), HoldsMiB: 1000})
+	r := f.must(reset)
+	equal(t, "after it", fmt.Sprint(f.stateOf(d), f.disk("db").State, f.vm("db").Host), fmt.Sprint(vm.DiskDeleting, vm.DiskNew, d.Host))
+	equal(t, "the trail's erased disk", r.Records[slices.IndexFunc(r.Records, func(r Record) bool { return r.VMs != nil })].VMs[0].Disk.Erased, d.ID)
+}
+
+func TestOnlyTheOperatorGivesAHostAnotherStore(t *testing.T) {
+	f := guestFixture(t)
+	d := f.runGuest("db")
+	own := vm.StoreSpec{ID: id.Store(d.Host), Generation: 5}
+	f.noteStore(d.Host, vm.StoreStatus{ID: own.ID, Generation: 5})
+	f.noteStore(d.Host, vm.StoreStatus{ID: own.ID, Generation: 4})
+	f.noteStore(d.Host, vm.StoreStatus{ID: 99, Generation: 9})
+	equal(t, "the store", f.Assignment(d.Host).Store, own)
+	f.refused(Command{EnrolHost: &EnrolHost{Name: "twin", Capacity: Size{1, 1}, Store: own.ID}}, CodeConflict, "host-0")
+	f.must(Command{UpdateHost: &UpdateHost{Host: d.Host, AcceptStore: true}})
+	f.noteStore(d.Host, vm.StoreStatus{ID: 99, Generation: 1})
+	equal(t, "the accepted store", f.Assignment(d.Host).Store, vm.StoreSpec{ID: 99, Generation: 1})
+	equal(t, "the generation of its disk", f.disk("db").Generation, 0)
+}
+
+func TestTheDisksOfEarlierReleasesGetRecords(t *testing.T) {
+	for _, from := range []revision.Number{revision.Release030, revision.Release031} {
+		f := &fixture{State: New(), t: t}
+		f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator"), Revision: from}}).Token
+		old := f.enrol(Size{8, 8192})
+		f.join(old)
+		f.must(Command{AddPool: &AddPool{Prefix: prefix("10.0.0.0/24")}})
+		f.must(Command{AddImage: new(debian)})
+		f.tenant = f.newTenant("acme")
+		f.clear(id.Fleet, f.tenant)
+		f.change(createGuest("ran"), createGuest("unheard"), createGuest("moved"), createGuest("deleted"))
+		f.report(f.vm("ran"), vm.Running, "")
+		label := f.vm("ran").Instance().Serial
+		f.join(f.enrol(Size{8, 8192}))
+		f.change(deleteVM("deleted"), Edit{MoveVM: &MoveVM{VM: VMRef{Name: "moved"}, LoseDisk: true}})
+		f.must(Command{Revision: revision.Current})
+
+		equal(t, "the id of a disk", f.disk("ran").ID, vm.InheritedDisk(f.vm("ran").ID, label))
+		equal(t, "states", fmt.Sprint(f.stateOf(f.disk("ran")), f.stateOf(f.disk("unheard"))), fmt.Sprint(vm.DiskClaimed, vm.DiskNew))
+		equal(t, "a disk that may have run unreported may hold data", f.disk("unheard").mayHoldData(), true)
+		equal(t, "adoption", f.Assignment(old).Store.Adopt, vm.AdoptEarlier)
+		if from == revision.Release031 {
+			equal(t, "its disks, and those kept", fmt.Sprint(len(f.Assignment(old).Disks), f.hosts.Get(old).KeptDisks), "4 1")
+		}
+	}
+}
+
+func TestADrainFindsRoomWhereThereIsSome(t *testing.T) {
+	for _, c := range []struct {
+		cpus []int
+		fits bool
+	}{{[]int{1, 1, 6, 8}, true}, {[]int{2, 2, 2, 3, 3, 4}, true}, {[]int{5, 5, 5}, false}} {
+		f := newFixture(t, 1, "10.0.0.0/24")
+		for _, cpus := range c.cpus {
+			f.change(Edit{CreateVM: &CreateVM{Size: Size{CPUs: cpus}}})
+		}
+		f.join(f.enrol(Size{8, 64 << 10}))
+		f.join(f.enrol(Size{8, 64 << 10}))
+		drain := Command{DrainHost: &DrainHost{Host: f.hostIDs[0]}}
+		if !c.fits {
+			f.refused(drain, CodeNoCapacity, "room for each")
+			continue
+		}
+		f.must(drain)
+		equal(t, "the CPUs in use", fmt.Sprint(f.hosts.Get(f.hostIDs[1]).Used.CPUs, f.hosts.Get(f.hostIDs[2]).Used.CPUs), "8 8")
+	}
 }
 
 func TestARebootAfterARestoreHasANumberOfItsOwn(t *testing.T) {
-	f := guestFixture(t, release.Number)
-	f.change(createGuest("db"))
-	f.report(f.vm("db"), vm.Running, "")
+	f := guestFixture(t)
+	f.runGuest("db")
 	before := f.spec("db")
-	f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
-	equal(t, "restored", fmt.Sprint(f.spec("db").Restored, f.spec("db").Boot, f.spec("db").Disk(), f.vm("db").Reported), fmt.Sprint(true, before.Boot, before.Disk(), 0))
+	f.restore()
+	equal(t, "restored", fmt.Sprint(f.spec("db").Restored, f.spec("db").Boot, f.spec("db").Disk, f.vm("db").Reported), fmt.Sprint(true, before.Boot, before.Disk, 0))
 	f.change(Edit{RebootVM: &VMRef{Name: "db"}})
 	equal(t, "rebooted", fmt.Sprint(f.spec("db").Restored, f.spec("db").Boot > before.Boot+10), "false true")
-}
-
-func TestARestoredGuestGetsNoBlankDiskUntilItIsPlacedAgain(t *testing.T) {
-	f := guestFixture(t, release.Number)
-	f.change(createGuest("db"))
-	equal(t, "before", f.spec("db").DiskRestored, false)
-	f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
-	f.change(Edit{RebootVM: &VMRef{Name: "db"}})
-	f.State = reload(t, f.State)
-	equal(t, "after a reboot", f.spec("db").DiskRestored, true)
-	f.join(f.enrol(Size{4, 4096}))
-	f.change(Edit{MoveVM: &MoveVM{VM: VMRef{Name: "db"}, LoseDisk: true}})
-	equal(t, "after a move", f.spec("db").DiskRestored, false)
-}
-
-func TestAHostIsToldWhichCrashWasShown(t *testing.T) {
-	f := guestFixture(t, release.Number)
-	f.change(createGuest("db"))
-	reboot := func(after vm.Phase) (boot uint32) {
-		boot = f.vm("db").Boot
-		f.report(f.vm("db"), after, "")
-		f.change(Edit{RebootVM: &VMRef{Name: "db"}})
-		f.State = reload(t, f.State)
-		return boot
-	}
-	overtaken := reboot(vm.Running)
-	equal(t, "a crash that a reboot overtook", f.spec("db").ShowedCrash(overtaken), false)
-	logged := reboot(vm.Crashed)
-	equal(t, "one that was logged", f.spec("db").ShowedCrash(logged), true)
-	overtaken = reboot(vm.Running)
-	equal(t, "a boot later", fmt.Sprint(f.spec("db").ShowedCrash(logged), f.spec("db").ShowedCrash(overtaken)), "true false")
-	equal(t, "the present boot", f.spec("db").ShowedCrash(f.spec("db").Boot), false)
-}
-
-func TestARestoredGuestsCrashIsShownWhateverBootItRanUnder(t *testing.T) {
-	for _, phase := range []vm.Phase{vm.Running, vm.Crashed} {
-		f := guestFixture(t, release.Number)
-		f.change(createGuest("db"))
-		lost := f.vm("db").Boot + 2 // of the history that the restore undoes
-		f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
-		f.report(f.vm("db"), phase, "")
-		f.change(Edit{RebootVM: &VMRef{Name: "db"}})
-		spec := f.spec("db")
-		equal(t, fmt.Sprint("after ", phase), fmt.Sprint(spec.ShowedCrash(lost), spec.ShowedCrash(spec.Boot)), fmt.Sprint(phase == vm.Crashed, false))
-	}
 }
 
 func TestAnOldReportChangesNothing(t *testing.T) {
@@ -223,7 +351,7 @@ func TestAnOldReportChangesNothing(t *testing.T) {
 	v := f.vm("a")
 	sent := func(at int64) Sent { return Sent{f.ledger.Host(v.Host).Latest, at} }
 	report := func(at int64, phase vm.Phase, reason string) VMReport {
-		return VMReport{v.Host, vm.Status{ID: v.ID, Boot: v.Boot, Disk: v.Disk(), Phase: phase, Reason: reason, Since: at}, sent(at)}
+		return VMReport{v.Host, vm.Status{ID: v.ID, Boot: v.Boot, Instance: v.Instance(), Phase: phase, Reason: reason, Since: at}, sent(at)}
 	}
 	after := func(what string, phase vm.Phase, reports ...VMReport) {
 		t.Helper()
@@ -239,12 +367,12 @@ func TestAnOldReportChangesNothing(t *testing.T) {
 	equal(t, "the same status, sent again, is logged", f.ReportChanges(again), false)
 	after("a failure", vm.Failed, report(5, vm.Failed, ""), report(4, vm.Running, ""))
 	another := report(6, vm.Running, "")
-	another.Status.Disk.Serial++
+	another.Status.Instance.Serial++
 	after("another VM of the same id", vm.Failed, another)
 
-	f.must(Command{Note: &HostNote{Host: v.Host, Kept: new(2), Sent: sent(8)}})
-	f.must(Command{Note: &HostNote{Host: v.Host, Kept: new(1), CutOff: true, Sent: sent(7)}})
-	equal(t, "the host", fmt.Sprint(f.hosts.Get(v.Host).Kept, f.hosts.Get(v.Host).CutOff), "2 false")
+	f.must(Command{Note: &HostNote{Host: v.Host, Kind: vm.Namespaces, Sent: sent(8)}})
+	f.must(Command{Note: &HostNote{Host: v.Host, Kind: vm.Processes, CutOff: true, Sent: sent(7)}})
+	equal(t, "the host", fmt.Sprint(f.hosts.Get(v.Host).Kind, f.hosts.Get(v.Host).CutOff), "netns false")
 
 	late := report(9, vm.Running, "")
 	f.lose(v.Host)

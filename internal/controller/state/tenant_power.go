@@ -19,6 +19,7 @@ type Status string
 const (
 	StatusStarting    Status = "starting"
 	StatusRunning     Status = "running" // reported, enforced and on a live host: its first connection works
+	StatusPaused      Status = "paused"  // its host's store is full
 	StatusStopping    Status = "stopping"
 	StatusStopped     Status = "stopped"
 	StatusFailed      Status = "failed"
@@ -66,6 +67,8 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusStopped, v.Reason
 	case !s.ledger.Live(v.Host):
 		return StatusUnreachable, "its host holds no lease"
+	case v.Reported == vm.Paused:
+		return StatusPaused, v.Reason
 	case v.Reported == vm.Ignored:
 		return StatusRunning, "its guest has not obeyed the power button, and may yet; to cut its power, stop or reboot it with force"
 	case v.Stopped:

@@ -20,8 +20,7 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 		spec := vm.Spec{
 			ID: v.ID, Tenant: v.Tenant, Addr: v.Addr, Name: v.Name, CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB),
 			Stopped: v.Stopped, Boot: v.Boot, Force: v.Force, Resumes: v.Resumes, SSHKeys: v.SSHKeys, UserData: v.UserData,
-			Serial: v.Disk().Serial, Unclaimed: v.Unclaimed, HasDisk: v.HasRun, Restored: v.Restored, DiskRestored: v.DiskRestored,
-			Unshown: s.unshown(v),
+			Serial: v.Instance().Serial, Restored: v.Restored, Disk: v.Disk, DiskMiB: uint32(v.DiskMiB),
 		}
 		if image := s.Image(v.Image); image != nil {
 			spec.Image = &vm.Image{URL: image.URL, SHA256: hex.EncodeToString(image.SHA256[:])}
@@ -95,7 +94,7 @@ func (w *write) rollOut(c *rollout.Command) {
 // again only once it says so, which it does only when it has a lease.
 func (w *write) forgetRunning(h *host) {
 	for _, v := range w.vmsOn(h) {
-		if v.Reported == vm.Running || v.Reported == vm.Ignored {
+		if v.Reported == vm.Running || v.Reported == vm.Ignored || v.Reported == vm.Paused {
 			w.setPhase(*v, 0, "")
 		}
 	}
@@ -107,6 +106,9 @@ func (w *write) followLease(h *host) {
 	w.followDarkness(h)
 	if live := w.ledger.Live(h.ID); live != h.Live {
 		w.updateHost(h, func() { h.Live = live })
+	}
+	if !h.Live {
+		w.keepDiscarded(h)
 	}
 	for _, t := range w.ledger.Host(h.ID).Tenants() {
 		w.reviewNearlyPaid(t)
@@ -133,7 +135,7 @@ func (w *write) rescue(lost []id.Host) {
 			}
 			if v.Pinned {
 				w.setPhase(*v, vm.Failed, "the host that the operator chose lost its lease before it ran the VM")
-			} else if to := p.choose(v.Size, h.ID); to == 0 {
+			} else if to := p.choose(v, h.ID); to == 0 {
 				w.setPhase(*v, vm.Failed, "its host lost its lease before it ran the VM, and no other host has room")
 			} else {
 				d.move(v, to, false)

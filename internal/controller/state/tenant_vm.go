@@ -34,7 +34,7 @@ type VM struct {
 	// Placed is the version that put it on Host. Its network opens when that is enforced.
 	Placed id.Version `cbor:"16,keyasint"`
 	Pinned bool       `cbor:"17,keyasint,omitempty"` // an operator chose Host
-	HasRun bool       `cbor:"18,keyasint,omitempty"` // on Host, or has been claimed by it, so its disk is there
+	HasRun bool       `cbor:"18,keyasint,omitempty"` // on Host, with its present disk if it has one
 	// Reported and Reason are Host's last word on this Boot.
 	Reported vm.Phase `cbor:"19,keyasint,omitempty"`
 	Reason   string   `cbor:"20,keyasint,omitempty"`
@@ -42,16 +42,20 @@ type VM struct {
 	Floating    policy.Addr  `cbor:"21,keyasint,omitempty"`
 	Quarantines []Quarantine `cbor:"22,keyasint,omitempty"`
 
-	// Serial is that of its Disk. It is random, so that no other history of the log repeats it.
+	// Disk is the only one from which it may boot. NextDisk, unless zero, is being filled to take that one's place.
+	Disk     id.Disk `cbor:"74,keyasint,omitempty"`
+	NextDisk id.Disk `cbor:"75,keyasint,omitempty"`
+	// DiskMiB is zero if it has no disk, or if that has its image's size and no host has fetched the image yet.
+	DiskMiB int `cbor:"76,keyasint,omitempty"`
+	// Serial is that of its Instance, and is the id of its Disk if it has one. It is random, so that no other history of the log repeats it.
 	Serial uint64 `cbor:"70,keyasint,omitempty"`
-	// Unclaimed says that it cannot have run on Host, whose agent first claims it in the log.
-	Unclaimed bool `cbor:"71,keyasint,omitempty"`
 	// Restored says that Boot has not changed since a restore.
 	Restored bool `cbor:"72,keyasint,omitempty"`
-	// DiskRestored says that Placed has not changed since a restore.
-	DiskRestored bool `cbor:"500,keyasint,omitempty"`
-	// LastCrash is the last earlier Boot of a guest that ended with its crash in the log.
-	LastCrash uint32 `cbor:"501,keyasint,omitempty"`
+	// These three are from before revision.DiskRecords.
+	Unclaimed    bool   `cbor:"71,keyasint,omitempty"`
+	DiskRestored bool   `cbor:"500,keyasint,omitempty"`
+	LastCrash    uint32 `cbor:"501,keyasint,omitempty"`
+
 	// Heard is of the last report that was applied.
 	Heard Sent  `cbor:"73,keyasint,omitzero"`
 	Asked Asked `cbor:"60,keyasint,omitzero"`
@@ -82,7 +86,8 @@ func sameVM(a, b *VM) bool {
 
 // sameSpec reports whether the VM's host has nothing new to learn of how to run it.
 func sameSpec(a, b *VM) bool {
-	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot && a.Stopped == b.Stopped
+	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot && a.Stopped == b.Stopped &&
+		a.Disk == b.Disk && a.NextDisk == b.NextDisk && a.DiskMiB == b.DiskMiB
 }
 
 // FindVM returns a VM of any tenant, or nil.

@@ -55,6 +55,7 @@ func each[T, U any](list []T, convert func(T) U) (out []U) {
 
 var shownKinds = []shownKind{
 	kindOf("VMs", "Tenant Created Version Placed HasRun Reported Reason Serial Unclaimed Restored DiskRestored LastCrash Heard Asked "+
+		"Disk NextDisk DiskMiB "+ // a host may report the size, and DiskChange has what edits do to these
 		"Host Boot Force Resumes", // these four show only against a stored host or an earlier record: see TestWhatTheTrailSaysOfAVM in package api
 		func(s *State, v *VM) any { return []any{recorderOf(s).vm(Diff[VM]{After: v})} },
 		func(s *State) []*VM { return byKey(&s.vms) }, func(v *VM) any { return v.ID }),
@@ -66,12 +67,12 @@ var shownKinds = []shownKind{
 	kindOf("Tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure Usage",
 		func(_ *State, t *Tenant) any { return []any{t.ID, t.Name, t.values(), t.Quarantines} },
 		func(s *State) []*Tenant { return each(byKey(&s.tenants), func(t *tenant) *Tenant { return &t.Tenant }) }, func(t *Tenant) any { return t.ID }),
-	kindOf("Hosts", "Enrolled FormerKeys Reassigned Live Release CutOff UnboundAt Darkening Drained Discards Kept Heard Used VMs",
+	kindOf("Hosts", "Enrolled FormerKeys Reassigned Live Release CutOff UnboundAt Darkening Drained Discards Kept Heard Used VMs Kind Store ReservedMiB KeptDisks",
 		func(_ *State, h *Host) any { return []any{h.ID, h.Name, h.values()} },
 		func(s *State) []*Host { return each(byKey(&s.hosts), func(h *host) *Host { return &h.Host }) }, func(h *Host) any { return h.ID }),
 	kindOf("Tokens", "Tenant Hash Created", func(_ *State, t *Token) any { return []any{t.ID, t.Name, t.values()} },
 		func(s *State) []*Token { return byKey(&s.tokens) }, func(t *Token) any { return t.ID }),
-	kindOf("Images", "", func(_ *State, i *Image) any { return []any{i.Name, i.values()} },
+	kindOf("Images", "DiskMiB FileMiB", func(_ *State, i *Image) any { return []any{i.Name, i.values()} },
 		func(s *State) []*Image { return s.images.Values() }, func(i *Image) any { return i.Name }),
 	kindOf("Controllers", "Node", func(_ *State, c *Controller) any { return []any{c.Name, c.values()} },
 		(*State).Controllers, func(c *Controller) any { return c.Name }),
@@ -80,7 +81,7 @@ var shownKinds = []shownKind{
 }
 
 func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
-	const noEffects = "Header End Ledger Requests Receipts RecentReceipts UndatedReceipts KeyTicks LongAnswers Audit Operations Debts format1Part " +
+	const noEffects = "Header End Ledger Requests Receipts RecentReceipts UndatedReceipts KeyTicks LongAnswers Audit Operations Debts Disks format1Part " +
 		"Issued Freed ControllersChanged Followers Awaited FormerPools Retired"
 	for _, stored := range []reflect.Type{reflect.TypeFor[part](), reflect.TypeFor[header]()} {
 		for field := range stored.Fields() {

@@ -69,6 +69,8 @@ const (
 	HostsStayOutOfPools = Rule(Release040)
 	// TunnelSecrets replaces the tunnel's secret when a host is revoked or removed, and at a restore.
 	TunnelSecrets = Rule(Release040)
+	// DiskRecords keeps disks and stores as records, and has placement count their room, QEMU's memory and the kinds of hosts.
+	DiskRecords = Rule(Release040)
 	// UpgradeHolds ends every session when the revision rises, since hosts of two releases cannot talk to each other.
 	UpgradeHolds = Rule(Release040)
 )

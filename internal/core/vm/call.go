@@ -20,8 +20,8 @@ type Call struct {
 	Console bool `cbor:"4,keyasint,omitempty"`
 	// Counters asks for all that the filter has dropped of the VM's packets.
 	Counters bool `cbor:"5,keyasint,omitempty"`
-	// Disk keeps the call from another VM that the host still has under the same id.
-	Disk Disk `cbor:"70,keyasint,omitzero"`
+	// Instance keeps the call from another VM that the host still has under the same id.
+	Instance Instance `cbor:"70,keyasint,omitzero"`
 }
 
 // Probe has a VM send tagged packets of one flow, and count the answers. The

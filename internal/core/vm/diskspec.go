@@ -86,3 +86,9 @@ type DiskStatus struct {
 	Tenant id.Tenant `cbor:"8,keyasint,omitempty"`
 	VM     id.VM     `cbor:"9,keyasint,omitempty"`
 }
+
+// InheritedDisk is the id of a disk from before release 0.4.0, which the log and the host each work out.
+// The serial alone would not do, since VMs that release 0.3.0 created together share one.
+func InheritedDisk(of id.VM, serial uint64) id.Disk {
+	return id.Disk((serial ^ uint64(of)<<1*0x9e3779b97f4a7c15) | 1)
+}

@@ -27,22 +27,14 @@ type Spec struct {
 	SSHKeys  []string `cbor:"10,keyasint,omitempty"`
 	UserData string   `cbor:"11,keyasint,omitempty"`
 
-	// Serial is that of its Disk. Controllers before 0.3.1 send none.
+	// Serial is that of its Instance.
 	Serial uint64 `cbor:"70,keyasint,omitempty"`
-	// Unclaimed says that the VM may yet be given to another host. It must not run until this one's report of Claimed is logged.
-	Unclaimed bool `cbor:"71,keyasint,omitempty"`
-	// HasDisk says that the host has had the disk, so it must not make a blank one.
-	HasDisk bool `cbor:"72,keyasint,omitempty"`
+	// Disk is the only one from which it may boot, and DiskMiB is the size of that. Both are zero for a VM with no image.
+	Disk    id.Disk `cbor:"14,keyasint,omitempty"`
+	DiskMiB uint32  `cbor:"15,keyasint,omitempty"`
 	// Restored says that Boot is a backup's. A VM that runs under a higher number has no restart to make up.
 	Restored bool `cbor:"73,keyasint,omitempty"`
-	// DiskRestored says that it was placed here before a restore. It may have run elsewhere since the backup, so it gets no blank disk.
-	DiskRestored bool `cbor:"500,keyasint,omitempty"`
-	// Unshown counts the numbers before Boot, back to the last that the log had as crashed. A crash under any of them was never shown.
-	Unshown uint32 `cbor:"501,keyasint,omitempty"`
 }
-
-// ShowedCrash reports whether a crash under that Boot has been shown, and the VM's owner has since asked for another.
-func (s Spec) ShowedCrash(boot uint32) bool { return boot < s.Boot-s.Unshown }
 
 // Size is what a VM runs with.
 type Size struct {
@@ -52,6 +44,10 @@ type Size struct {
 
 // Size returns the VM's.
 func (s Spec) Size() Size { return Size{s.CPUs, s.MemoryMB} }
+
+// OverheadMiB is the memory that placement counts for a guest's QEMU, beside the guest's own.
+// It allows for translated code, the caches of the disk's tables, each CPU's thread, and page tables.
+func OverheadMiB(cpus, memoryMiB int) int { return 160 + 8*cpus + memoryMiB/128 }
 
 // TextSize is the length of its keys and user data.
 func (s Spec) TextSize() int {
@@ -77,11 +73,12 @@ const (
 	Stopped Phase = 2
 	Failed  Phase = 3 // it could not be started
 	Crashed Phase = 4 // it ended without being asked to
-	// These two are said only by agents, and are steps in the life of a disk.
-	Claimed   Phase = 5 // the host has a place for its disk, and waits for leave to run it
-	Discarded Phase = 6 // the host has deleted the disk, as it was told to
+	// The numbers 5 and 6 are in the logs of release 0.3.1, as steps in the life of a disk.
+
 	// Ignored is said only by agents. The guest of an earlier boot has not obeyed its power button, and still runs.
 	Ignored Phase = 7
+	// Paused is a guest that stands still until its host's store has room for what it writes.
+	Paused Phase = 8
 )
 
 // AtFlowLimit is the Reason of a running VM for which its host has lately refused a flow. It is stored, and never changes.
@@ -90,13 +87,16 @@ const AtFlowLimit = "it is at its limit of connections, and new ones are refused
 // Unplugged is the Reason of a guest that has lost its network device. It is asked to shut down.
 const Unplugged = "its network device is gone"
 
+// NoRoom is the Reason of a guest that is Paused.
+const NoRoom = "its host's store is full, and it goes on once there is room"
+
 // Status is what became of one boot of a VM.
 type Status struct {
-	ID     id.VM  `cbor:"1,keyasint"`
-	Boot   uint32 `cbor:"2,keyasint,omitempty"`
-	Phase  Phase  `cbor:"3,keyasint"`
-	Reason string `cbor:"4,keyasint,omitempty"`
-	Disk   Disk   `cbor:"70,keyasint,omitzero"`
+	ID       id.VM    `cbor:"1,keyasint"`
+	Boot     uint32   `cbor:"2,keyasint,omitempty"`
+	Phase    Phase    `cbor:"3,keyasint"`
+	Reason   string   `cbor:"4,keyasint,omitempty"`
+	Instance Instance `cbor:"70,keyasint,omitzero"`
 	// Since is when the agent came to this status, on the host's clock, in nanoseconds. Agents before 0.3.1 do not say.
 	Since int64 `cbor:"71,keyasint,omitempty"`
 	// Size is what the VM was started with, if its driver knows. Agents leave it out of their reports.

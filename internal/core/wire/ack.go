@@ -59,8 +59,11 @@ type Request struct {
 	Behind bool `cbor:"8,keyasint,omitempty"`
 	// Small asks for an answer in one packet, and leaves the rest to a pull. Fragments wait in a queue of the host's that others can fill.
 	Small bool `cbor:"55,keyasint,omitempty"`
-	// Kept is how many disks the host has set aside, once it knows.
-	Kept *int `cbor:"70,keyasint,omitzero"`
+	// Disks are confirmed together with Reports.
+	Disks []vm.DiskStatus `cbor:"70,keyasint,omitempty"`
+	Kind  vm.Kind         `cbor:"71,keyasint,omitempty"`
+	// Store is zero if the host has none, or has yet to look at it.
+	Store vm.StoreStatus `cbor:"72,keyasint,omitzero"`
 	// Dark says that the session has had a lease, and that it has run out.
 	Dark bool `cbor:"120,keyasint,omitempty"`
 	// Exposed has the first of the host's addresses that a rule could let VMs reach, once it knows them.

@@ -48,6 +48,7 @@ type Saved struct {
 // CoreConfig sets up a Core.
 type CoreConfig struct {
 	Host id.Host
+	Kind vm.Kind
 	// Addr is the socket of Env.Send.
 	Tunnel, Addr policy.Endpoint
 	// Resolvers are those that the host's guests are told of.

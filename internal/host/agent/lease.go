@@ -79,9 +79,10 @@ func (c *Core) ask(now time.Time) {
 	a.Request = &wire.Request{
 		ID: attempt.ID, Session: c.memo.Session, Addr: c.Addr, Release: release.Number,
 		CutOff: c.route.cutOff || c.cannotPull(now), Dark: c.memo.Leased && now.After(c.leasedUntil),
-		Behind: len(c.grants) > 0, Small: attempt.Overdue, Reports: c.unreported(now), Kept: c.reports.kept,
+		Behind: len(c.grants) > 0, Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
 		Exposed: c.exposed(), Resolvers: c.Resolvers,
 	}
+	a.Request.Reports, a.Request.Disks = c.unreported(now)
 	// A host joins only once its filter is up to date, so that a long load holds up no barrier.
 	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned {
 		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel}
@@ -95,7 +96,7 @@ func (c *Core) ask(now time.Time) {
 	}
 	// In an outage thousands of hosts ask at once, so witnesses are given reports only once they have got an answer.
 	if c.route.relayed == 0 {
-		a.Request.Reports = nil
+		a.Request.Reports, a.Request.Disks = nil, nil
 	}
 	ask := &wire.Ask{Vouch: wire.Vouch{Request: attempt.ID}, Relay: c.link.Seal(nil, a)}
 	if c.memo.Leased {

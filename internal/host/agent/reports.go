@@ -7,18 +7,19 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// reports are the VMs' statuses. They travel with requests until a replica says that the state shows them.
+// reports are the statuses of the VMs and the disks. They travel with requests until a replica says that the state shows them.
 type reports struct {
 	vmsAt      id.Version // of the assignment
 	assignment vm.Assignment
 	tenantOf   map[id.VM]id.Tenant
 	statuses   []*report
-	kept       *int // how many disks are set aside, once that is known
+	store      vm.StoreStatus
 	// unconfirmed is what is left to send. Only an answer to a request made after changedAt speaks of it.
 	unconfirmed []*report
 	changedAt   time.Time
@@ -28,9 +29,15 @@ type reports struct {
 	more bool
 }
 
-// report lasts for as long as its VM keeps the status.
-type report struct {
+// subject is the status of a VM, or else of a disk.
+type subject struct {
 	vm.Status
+	disk vm.DiskStatus
+}
+
+// report lasts for as long as its VM or disk keeps the status.
+type report struct {
+	subject
 	// These are when the host made the last request with it that was answered, and the last whose answer confirmed it.
 	answered, confirmed time.Time
 }
@@ -44,6 +51,8 @@ type part struct {
 
 // maxReason is more of a failure's text than the state keeps.
 const maxReason = 1024
+
+func shortened(reason string) string { return reason[:min(len(reason), maxReason)] }
 
 func (c *Core) assign(now time.Time, at id.Version, a vm.Assignment) {
 	r := &c.reports
@@ -60,18 +69,11 @@ var errTextGone = errors.New("its answer rests on a list of VMs that a reset has
 // fillText gives some VMs of a new list the keys and user data that they have in the last.
 func (r *reports) fillText(specs []vm.Spec, kept []id.VM) error {
 	for _, v := range kept {
-		was, now := findSpec(r.assignment.Specs, v), findSpec(specs, v)
+		was, now := r.assignment.Spec(v), vm.FindSpec(specs, v)
 		if was == nil || now == nil {
 			return errTextGone
 		}
 		now.SSHKeys, now.UserData = was.SSHKeys, was.UserData
-	}
-	return nil
-}
-
-func findSpec(sorted []vm.Spec, v id.VM) *vm.Spec {
-	if i, ok := slices.BinarySearchFunc(sorted, v, func(s vm.Spec, v id.VM) int { return cmp.Compare(s.ID, v) }); ok {
-		return &sorted[i]
 	}
 	return nil
 }
@@ -89,24 +91,37 @@ func (c *Core) handOver(a vm.Assignment) {
 	c.Env.Assign(a)
 }
 
-// Report gives the status of every VM that has one, and the number of disks that are set aside.
-func (c *Core) Report(now time.Time, statuses []vm.Status, kept int) {
-	known := make(map[vm.Status]*report, len(c.reports.statuses))
+// Report gives the status of every VM and disk that has one, and of the store.
+func (c *Core) Report(now time.Time, all reconcile.Report) {
+	known := make(map[subject]*report, len(c.reports.statuses))
 	for _, r := range c.reports.statuses {
-		s := r.Status
+		s := r.subject
 		s.Since = 0
 		known[s] = r
 	}
-	list := make([]*report, len(statuses))
-	for i, s := range statuses {
-		s.Reason = s.Reason[:min(len(s.Reason), maxReason)]
-		if list[i] = known[s]; list[i] == nil {
+	list := make([]*report, 0, len(all.VMs)+len(all.Disks))
+	add := func(s subject) {
+		s.Reason, s.disk.Reason = shortened(s.Reason), shortened(s.disk.Reason)
+		r := known[s]
+		if r == nil {
 			s.Since = now.UnixNano()
-			list[i] = &report{Status: s}
+			r = &report{subject: s}
 		}
+		list = append(list, r)
 	}
-	slices.SortFunc(list, func(a, b *report) int { return cmp.Compare(a.ID, b.ID) })
-	c.reports.statuses, c.reports.kept = list, &kept
+	for _, s := range all.VMs {
+		add(subject{Status: s})
+	}
+	for _, s := range all.Disks {
+		add(subject{disk: s})
+	}
+	slices.SortStableFunc(list, func(a, b *report) int { return cmp.Compare(a.ID, b.ID) })
+	c.reports.statuses = list
+	all.Store.Problem = shortened(all.Store.Problem)
+	if c.reports.store != all.Store && c.served {
+		c.holder.Hurry()
+	}
+	c.reports.store = all.Store
 	c.reportAgain(now, true)
 }
 
@@ -124,25 +139,28 @@ func (c *Core) reportAgain(now time.Time, atOnce bool) {
 // unreported returns as many as fit in the request that is made now, and none while the host is dark.
 // If some must wait, news goes first, and the others take turns. The turns go by answers and not by confirmations,
 // since one VM that keeps changing keeps every request from being confirmed.
-func (c *Core) unreported(now time.Time) []vm.Status {
+func (c *Core) unreported(now time.Time) (vms []vm.Status, disks []vm.DiskStatus) {
 	r := &c.reports
 	r.sent = slices.DeleteFunc(r.sent, func(p part) bool { return now.Sub(p.asked) > timing.Lease })
 	if !c.served || now.After(c.leasedUntil) || len(r.unconfirmed) == 0 {
-		return nil
+		return nil, nil
 	}
 	partial := len(fitting(r.unconfirmed)) < len(r.unconfirmed)
 	if partial {
-		slices.SortFunc(r.unconfirmed, func(a, b *report) int {
+		slices.SortStableFunc(r.unconfirmed, func(a, b *report) int {
 			return cmp.Or(a.answered.Compare(b.answered), cmp.Compare(a.Since, b.Since), cmp.Compare(a.ID, b.ID))
 		})
 	}
 	p := part{now, slices.Clone(fitting(r.unconfirmed)), partial}
 	r.sent = append(r.sent, p)
-	statuses := make([]vm.Status, len(p.reports))
-	for i, s := range p.reports {
-		statuses[i] = s.Status
+	for _, s := range p.reports {
+		if s.disk.ID != 0 {
+			disks = append(disks, s.disk)
+		} else {
+			vms = append(vms, s.Status)
+		}
 	}
-	return statuses
+	return vms, disks
 }
 
 // fitting returns the first of a list, as many as a request has room for.
@@ -150,7 +168,8 @@ func fitting(list []*report) []*report {
 	const overhead = 56 // of one in CBOR
 	room := wire.MaxUpdate
 	for i, s := range list {
-		if room -= overhead + len(s.Reason); room < 0 {
+		room -= overhead + len(s.Reason) + len(s.disk.Reason)
+		if room < 0 {
 			return list[:i]
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -25,7 +26,7 @@ func withFullHost(t *testing.T, play func(*testing.T, *fullHost)) {
 			h.vms = append(h.vms, vm.Status{ID: v + 1, Boot: 1, Phase: vm.Stopped})
 		}
 		c.served, c.leasedUntil = true, now.Add(timing.Lease)
-		c.Report(now, h.vms, 0)
+		c.Report(now, reconcile.Report{VMs: h.vms})
 		play(t, h)
 	})
 }
@@ -33,7 +34,8 @@ func withFullHost(t *testing.T, play func(*testing.T, *fullHost)) {
 // renew makes a request and answers it. It reports whether the next is due at once.
 func (h *fullHost) renew() (hurries bool) {
 	h.now = h.now.Add(time.Millisecond)
-	request, sent := h.holder.Ask(h.now).ID, h.unreported(h.now)
+	request := h.holder.Ask(h.now).ID
+	sent, _ := h.unreported(h.now)
 	a := &wire.Answer{Request: request, Granted: h.memo.Session, Reported: len(sent)}
 	for _, s := range sent {
 		if h.logged[s.ID] != s {
@@ -47,7 +49,7 @@ func (h *fullHost) renew() (hurries bool) {
 
 func (h *fullHost) reboot(i int) {
 	h.vms[i].Boot++
-	h.Report(h.now, h.vms, 0)
+	h.Report(h.now, reconcile.Report{VMs: h.vms})
 }
 
 func TestAVMThatKeepsChangingHoldsUpNoOthersReport(t *testing.T) {
@@ -82,7 +84,7 @@ func TestAFullHostsReportsDoNotWaitForRenewals(t *testing.T) {
 		for range 16 {
 			h.renew()
 		}
-		if left := h.unreported(h.now); len(left) > 0 {
+		if left, _ := h.unreported(h.now); len(left) > 0 {
 			t.Errorf("%d are still sent after all were confirmed", len(left))
 		}
 	})
@@ -91,7 +93,7 @@ func TestAFullHostsReportsDoNotWaitForRenewals(t *testing.T) {
 func TestALateAnswerConfirmsNoReport(t *testing.T) {
 	withFullHost(t, func(t *testing.T, h *fullHost) {
 		asked := h.now.Add(time.Millisecond)
-		sent := h.unreported(asked)
+		sent, _ := h.unreported(asked)
 		h.reportAgain(asked.Add(time.Millisecond), false)
 		if h.reported(asked, len(sent)); len(h.reports.unconfirmed) != len(h.vms) {
 			t.Errorf("only %d of %d will be sent again", len(h.reports.unconfirmed), len(h.vms))

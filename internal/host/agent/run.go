@@ -16,6 +16,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
@@ -25,6 +26,7 @@ import (
 // Config sets up an agent. ControllersFile, Resolvers, Addresses, Now, OnLease and OnStatus are optional.
 type Config struct {
 	Host id.Host
+	Kind vm.Kind
 	Dir  string
 	// Controllers are tried after those that the cluster names. ControllersFile keeps those, and must not be lost with Dir.
 	Controllers     []string
@@ -142,7 +144,6 @@ func newDaemon(ctx context.Context, cfg Config) *daemon {
 	})
 	d.backlog.waiting, d.disk.due = make(chan struct{}, 1), make(chan struct{}, 1)
 	d.reconciler = newReconciler(nil, d.report, d.Log)
-	d.reconciler.adopter, _ = d.Filter.(filter.Adopter)
 	return d
 }
 
@@ -169,7 +170,7 @@ func (d *daemon) start() (err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.core, err = NewCore(d.Now(), CoreConfig{
-		Host: d.Host, Saved: saved, Tunnel: policy.EndpointFrom(d.Tunnel), Addr: policy.EndpointFrom(addr),
+		Host: d.Host, Kind: d.Kind, Saved: saved, Tunnel: policy.EndpointFrom(d.Tunnel), Addr: policy.EndpointFrom(addr),
 		Resolvers: d.Resolvers, Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // salts need only be fresh, not secret
 	})
@@ -219,11 +220,11 @@ func (d *daemon) Send(to policy.Endpoint, b []byte) { d.Socket.Send(to.IP(), b) 
 func (d *daemon) Assign(a vm.Assignment) { d.reconciler.assign(a) }
 
 // report opens the gate first, since "running" must mean that packets pass.
-func (d *daemon) report(list []vm.Status, kept int) {
+func (d *daemon) report(r reconcile.Report) {
 	d.do(func(now time.Time) {
 		if err := d.gate.open(); err != nil {
 			d.Log.Error("cannot extend the lease in the filter", "err", err)
 		}
-		d.core.Report(now, list, kept)
+		d.core.Report(now, r)
 	})
 }

@@ -1,37 +1,31 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 const (
-	vmPoll  = time.Second
-	vmRetry = 5 * time.Second
-	// clearPatience is how long a start waits for VMs that are being destroyed.
-	clearPatience = 2 * time.Second
+	vmPoll = time.Second
 	// bootPatience is how long a VM that is slow to start keeps a booting host's other VMs off the network.
 	bootPatience = 3 * time.Second
 )
 
-// reconciler makes the driver's VMs match the host's assignment. It touches none before it has been given one.
+// reconciler has the driver carry out what package reconcile decides. It touches no VM before it has been given an assignment.
 type reconciler struct {
-	driver  driver.Driver
-	disks   driver.Disks   // nil if VMs hold no data
-	adopter filter.Adopter // nil if there is nothing left to adopt
-	report  func(statuses []vm.Status, kept int)
-	log     *slog.Logger
+	driver driver.Driver
+	disks  driver.Disks // nil if VMs hold no data
+	report func(reconcile.Report)
+	log    *slog.Logger
 
 	assigned chan vm.Assignment // holds only the newest
 	finished chan outcome
@@ -41,57 +35,21 @@ type reconciler struct {
 	booting       bool
 	firstAssigned time.Time
 
-	want    vm.Assignment
-	busy    map[id.VM]work
-	failed  map[goal]outcome
-	ignored map[id.VM]goal      // of guests that did not shut down for it
-	waiting map[id.VM]time.Time // since when each start has been held up
-	// kept are the disks that are set aside. disksErr is why the disks could not be listed afresh.
-	kept     []vm.Stored
-	disksErr error
-	// obeyed are the orders that are carried out, though the controllers may not have heard. A disk that is put back is not deleted again.
-	obeyed map[vm.Discard]bool
-
-	reported     []vm.Status
-	reportedKept int // negative before the first report
-}
-
-// goal is what a piece of work is for.
-type goal struct {
-	vm.Stored
-	task task
-	boot uint32
-}
-
-type task uint8
-
-const (
-	toBoot   task = iota // bring it to the state of its spec
-	toClaim              // claim the disk of one that is in that state already
-	toRemove             // destroy it, set it aside, or delete its kept disk
-)
-
-func stored(spec vm.Spec) vm.Stored { return vm.Stored{VM: spec.ID, Disk: spec.Disk()} }
-
-func bootOf(spec vm.Spec) goal { return goal{stored(spec), toBoot, spec.Boot} }
-
-type work struct {
-	goal
-	cancel context.CancelFunc
-	began  time.Time
+	want     vm.Assignment
+	tracker  reconcile.Tracker
+	cancels  map[reconcile.Action]context.CancelFunc
+	reported *reconcile.Report // nil before the first
 }
 
 type outcome struct {
-	goal
+	reconcile.Action
 	err error
-	at  time.Time
 }
 
-func newReconciler(d driver.Driver, report func([]vm.Status, int), log *slog.Logger) *reconciler {
+func newReconciler(d driver.Driver, report func(reconcile.Report), log *slog.Logger) *reconciler {
 	r := &reconciler{
-		report: report, log: log, reportedKept: -1,
-		assigned: make(chan vm.Assignment, 1), finished: make(chan outcome),
-		busy: map[id.VM]work{}, failed: map[goal]outcome{}, ignored: map[id.VM]goal{},
+		report: report, log: log,
+		assigned: make(chan vm.Assignment, 1), finished: make(chan outcome), cancels: map[reconcile.Action]context.CancelFunc{},
 	}
 	r.use(d)
 	return r
@@ -120,7 +78,6 @@ func (r *reconciler) run(ctx context.Context) {
 		return
 	}
 	r.firstAssigned = time.Now()
-	r.recallObeyed()
 	poll := time.NewTicker(vmPoll)
 	defer poll.Stop()
 	for {
@@ -137,27 +94,19 @@ func (r *reconciler) run(ctx context.Context) {
 	}
 }
 
-func (r *reconciler) adopt() {
-	if r.adopter == nil {
-		return
-	}
-	if err := r.adopter.Adopt(r.want.Specs); err != nil {
-		r.log.Error("cannot take over a VM's port", "err", err)
-	} else {
-		r.adopter = nil
-	}
-}
-
 func (r *reconciler) finish(o outcome) {
-	delete(r.busy, o.VM)
-	delete(r.failed, o.goal)
-	delete(r.ignored, o.VM)
-	if o.task == toBoot && errors.Is(o.err, driver.ErrIgnored) {
-		r.ignored[o.VM] = o.goal
-	} else if o.err != nil {
-		r.log.Error("cannot bring a VM to its state", "vm", o.VM, "err", o.err)
-		r.failed[o.goal] = o
+	delete(r.cancels, o.Action)
+	var failure *reconcile.Failure
+	switch {
+	case errors.Is(o.err, driver.ErrIgnored):
+		failure = &reconcile.Failure{Phase: vm.Ignored}
+	case errors.Is(o.err, driver.ErrHostShutdown):
+		failure = &reconcile.Failure{Phase: vm.Stopped, Reason: o.err.Error()}
+	case o.err != nil:
+		r.log.Error("cannot bring a VM or a disk to its state", "task", o.Task, "vm", o.VM, "disk", o.Disk, "err", o.err)
+		failure = &reconcile.Failure{Phase: vm.Failed, Reason: o.err.Error()}
 	}
+	r.tracker.Finished(time.Now(), o.Action, failure)
 }
 
 // finishRest takes the outcomes that are ready, so that many VMs that start together cost few passes over them all.
@@ -173,141 +122,77 @@ func (r *reconciler) finishRest() {
 }
 
 func (r *reconciler) reconcile(ctx context.Context) {
-	r.findDisks()
-	have := make(map[id.VM]vm.Status, len(r.want.Specs))
-	for _, s := range r.driver.List() {
-		have[s.ID] = s
+	var seen reconcile.Seen
+	if r.disks != nil {
+		seen.Store = r.disks.Survey(&r.want)
 	}
-	r.adopt()
-	// A new VM may need an old one's memory, so it gives that one time to go. It can have
-	// the address at once: the filter has already cut the old one off.
-	clearing, waiting := r.removeUnwanted(ctx, have), map[id.VM]time.Time{}
-	statuses := make([]vm.Status, 0, len(r.want.Specs))
-	for _, spec := range r.want.Specs {
-		s, here := have[spec.ID]
-		w, busy := r.busy[spec.ID]
-		status := vm.Status{ID: spec.ID, Boot: spec.Boot, Disk: spec.Disk()}
-		switch phase := r.reached(spec, s); {
-		case busy && w.task != toClaim, here && !r.isOf(spec, s):
-		case phase != 0:
-			status.Phase = phase
-			if phase == vm.Running || phase == vm.Crashed || phase == vm.Failed {
-				status.Reason = s.Reason
-			}
-			r.claim(ctx, spec, s)
-		case r.ignored[spec.ID] == bootOf(spec) && s.Phase == vm.Running:
-			status.Phase = vm.Ignored // it is not asked again unless its owner asks
-		case r.want.Waits(spec):
-		default:
-			if since := cmp.Or(r.waiting[spec.ID], time.Now()); clearing && time.Since(since) < clearPatience {
-				waiting[spec.ID] = since
-				break
-			}
-			r.begin(ctx, bootOf(spec), func(ctx context.Context) error { return r.boot(ctx, spec, s.Phase) })
-		}
-		// One that could not be stopped may still run, so it has no status but that it is stopping.
-		if o, ok := r.failed[bootOf(spec)]; ok && status.Phase == 0 && !spec.Stopped {
-			status.Phase, status.Reason = vm.Failed, o.err.Error()
-			if errors.Is(o.err, driver.ErrHostShutdown) {
-				status.Phase = vm.Stopped
-			}
-		}
-		if status.Phase != 0 {
-			statuses = append(statuses, status)
-		}
+	seen.VMs = r.driver.List()
+	step := r.tracker.Next(time.Now(), &r.want, seen)
+	for _, a := range step.Cancel {
+		r.cancels[a]()
 	}
-	r.waiting = waiting
-	if r.booting && len(statuses) < len(r.want.Specs) && time.Since(r.firstAssigned) < bootPatience {
+	for _, a := range step.Begin {
+		r.begin(ctx, a)
+	}
+	if r.booting && len(step.VMs) < len(r.want.Specs) && time.Since(r.firstAssigned) < bootPatience {
 		return
 	}
-	statuses = append(statuses, r.discard(ctx, have)...)
-	// A failure that was not tried again is no longer of anything that is wanted.
-	maps.DeleteFunc(r.failed, func(g goal, o outcome) bool {
-		return r.busy[g.VM].goal != g && time.Since(o.at) > vmRetry+clearPatience
-	})
-	if len(r.kept) != r.reportedKept || !slices.Equal(statuses, r.reported) {
-		r.booting, r.reported, r.reportedKept = false, statuses, len(r.kept)
-		r.report(statuses, len(r.kept))
+	if last := r.reported; last == nil || last.Store != step.Store || !slices.Equal(last.VMs, step.VMs) || !slices.Equal(last.Disks, step.Disks) {
+		r.booting, r.reported = false, &step.Report
+		r.report(step.Report)
 	}
 }
 
-// reached returns the phase to report if there is nothing more to do for a spec, and otherwise zero. s is zero if the VM is not here.
-func (r *reconciler) reached(spec vm.Spec, s vm.Status) vm.Phase {
-	booted := s.Boot == spec.Boot || (spec.Resumes || spec.Restored && s.Boot > spec.Boot) && s.Size == spec.Size()
-	switch {
-	case spec.Stopped && (s.Phase == 0 || s.Phase == vm.Stopped):
-		return vm.Stopped
-	case spec.Stopped && s.Phase == vm.Crashed && s.Boot == spec.Boot: // it is to be off because of this very crash
-		return vm.Crashed
-	case spec.Stopped:
-		return 0
-	case booted && s.Phase == vm.Running && s.Reason == vm.Unplugged:
-		return vm.Failed
-	case booted && (s.Phase == vm.Running || s.Phase == vm.Crashed):
-		return s.Phase
-	case spec.Unclaimed && (r.disks == nil || s.Disk == spec.Disk()):
-		return vm.Claimed
-	}
-	return 0
-}
-
-func (r *reconciler) boot(ctx context.Context, spec vm.Spec, phase vm.Phase) error {
-	if phase == vm.Running || spec.Stopped {
-		stop := r.driver.Stop
-		if spec.Force && r.disks != nil {
-			stop = r.disks.CutPower
-		}
-		if err := stop(ctx, spec.ID); err != nil {
-			return err
-		}
-	}
-	switch {
-	case spec.Stopped:
-		return nil
-	case spec.Unclaimed:
-		return r.disks.Claim(ctx, spec)
-	}
-	return r.driver.Start(ctx, spec)
-}
-
-// removeUnwanted also ends work that the assignment has outdated. It reports
-// whether any VM is being destroyed or set aside, other than one that seems stuck.
-func (r *reconciler) removeUnwanted(ctx context.Context, have map[id.VM]vm.Status) (clearing bool) {
-	wanted := make(map[id.VM]*vm.Spec, len(r.want.Specs))
-	for i := range r.want.Specs {
-		wanted[r.want.Specs[i].ID] = &r.want.Specs[i]
-	}
-	for v, s := range have {
-		if spec := wanted[v]; spec == nil || !r.isOf(*spec, s) {
-			r.remove(ctx, s)
-		}
-	}
-	for v, w := range r.busy {
-		if spec := wanted[v]; w.task == toBoot && (spec == nil || bootOf(*spec) != w.goal) {
-			w.cancel()
-		}
-		clearing = clearing || w.task == toRemove && time.Since(w.began) < clearPatience
-	}
-	return clearing
-}
-
-// begin starts work on a VM, unless other work is under way or the same has only just failed.
-func (r *reconciler) begin(ctx context.Context, g goal, do func(context.Context) error) {
-	_, busy := r.busy[g.VM]
-	if o, ok := r.failed[g]; busy || ok && time.Since(o.at) < vmRetry {
-		return
-	}
+func (r *reconciler) begin(ctx context.Context, a reconcile.Action) {
 	workCtx, cancel := context.WithCancel(ctx)
-	r.busy[g.VM] = work{g, cancel, time.Now()}
+	r.cancels[a] = cancel
+	want := r.want
 	r.workers.Go(func() {
 		defer cancel()
-		err := do(workCtx)
+		err := r.perform(workCtx, a, &want)
 		if workCtx.Err() != nil {
-			err = nil // it was called off, and the driver's list says how far it came
+			err = nil // it was called off, and the next pass sees how far it came
 		}
 		select {
-		case r.finished <- outcome{g, err, time.Now()}:
+		case r.finished <- outcome{a, err}:
 		case <-ctx.Done():
 		}
 	})
+}
+
+// perform takes the assignment that the action was decided on, which has the spec and the disk that its task needs.
+func (r *reconciler) perform(ctx context.Context, a reconcile.Action, want *vm.Assignment) error {
+	spec, disk := want.Spec(a.VM), want.Disk(a.Disk)
+	switch a.Task {
+	case reconcile.Start:
+		return r.driver.Start(ctx, *spec)
+	case reconcile.Stop:
+		return r.driver.Stop(ctx, a.VM)
+	case reconcile.CutPower:
+		return r.disks.CutPower(ctx, a.VM)
+	case reconcile.Destroy:
+		if err := r.driver.Destroy(ctx, a.VM); err != nil || a.Disk == 0 {
+			return err
+		}
+		return r.disks.Delete(a.Disk)
+	case reconcile.SetAside:
+		return r.disks.SetAside(ctx, a.VM, a.Disk)
+	case reconcile.Reserve:
+		return r.disks.Reserve(ctx, *disk, *spec.Image)
+	case reconcile.Make:
+		return r.disks.Make(ctx, *disk, *spec.Image)
+	case reconcile.Fill:
+		return r.disks.Fill(ctx, *disk)
+	case reconcile.Attach:
+		return r.disks.Attach(*disk)
+	case reconcile.Grow:
+		return r.disks.Grow(ctx, *spec)
+	case reconcile.Delete:
+		return r.disks.Delete(a.Disk)
+	case reconcile.Adopt:
+		return r.disks.Adopt(ctx, want)
+	case reconcile.Raise:
+		return r.disks.Raise()
+	}
+	return fmt.Errorf("the agent has no way to do task %d", a.Task)
 }

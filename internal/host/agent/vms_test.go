@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -67,7 +68,7 @@ func TestStartsWaitOnlySoLongForDestroys(t *testing.T) {
 			fates: fates{brief: running, hung: running, hungLater: running},
 			takes: map[id.VM]time.Duration{brief: time.Second / 2, hung: time.Hour, hungLater: time.Hour},
 		}
-		k := newReconciler(driver, func([]vm.Status, int) {}, slog.New(slog.DiscardHandler))
+		k := newReconciler(driver, func(reconcile.Report) {}, slog.New(slog.DiscardHandler))
 		go k.run(t.Context())
 		assign := func(vms ...id.VM) { k.assign(of(vms...)) }
 		after := func(d time.Duration, v id.VM, want bool, when string) {
@@ -84,11 +85,11 @@ func TestStartsWaitOnlySoLongForDestroys(t *testing.T) {
 
 		after(time.Second/2, first, true, "at the next poll")
 		assign(hungLater, first, second)
-		after(clearPatience/2, second, false, "before a destroy seems stuck")
+		after(reconcile.ClearPatience/2, second, false, "before a destroy seems stuck")
 		assign(first, second)
-		after(clearPatience/2, second, true, "after one destroy has hung and another has begun")
+		after(reconcile.ClearPatience/2, second, true, "after one destroy has hung and another has begun")
 
-		after(clearPatience/2, hungLater, true, "while its destroy hangs")
+		after(reconcile.ClearPatience/2, hungLater, true, "while its destroy hangs")
 		assign(first, second, third)
 		after(0, third, true, "beside destroys that have long hung")
 	})
@@ -97,7 +98,7 @@ func TestStartsWaitOnlySoLongForDestroys(t *testing.T) {
 func TestAVMStartsOnlyOnceItsTenantIsLoaded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		driver := &fateDriver{fates: fates{}}
-		k := newReconciler(driver, func([]vm.Status, int) {}, slog.New(slog.DiscardHandler))
+		k := newReconciler(driver, func(reconcile.Report) {}, slog.New(slog.DiscardHandler))
 		go k.run(t.Context())
 		specs := []vm.Spec{{ID: 1, Tenant: 1}, {ID: 2, Tenant: 2}}
 		for _, unloaded := range [][]id.Tenant{{2}, nil} {

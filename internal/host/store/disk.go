@@ -54,6 +54,9 @@ type Disk struct {
 // Path is that of a file in its folder.
 func (d *Disk) Path(file string) string { return filepath.Join(d.Dir, file) }
 
+// Listed reports whether the folder has its manifest. That of an earlier release has none until it is adopted.
+func (d *Disk) Listed() bool { return d.listed }
+
 // Standalone reports whether the layer is the whole disk.
 func (d *Disk) Standalone() bool { return d.manifest.Standalone }
 

@@ -24,7 +24,7 @@ import (
 const (
 	keptDir   = "kept"
 	sparesDir = "spares" // in imagesDir: second copies of the images, to which bases were linked
-	// labelFormat is the name of an empty file, by which 0.3.1 said whose a folder was. The serial becomes the disk's id.
+	// labelFormat is the name of an empty file, by which 0.3.1 said whose a folder was.
 	labelFormat = "owner-t-%06x-%016x"
 	unusedFile  = "unused" // 0.3.1 had claimed the folder, and had yet to boot it
 	consoleFile = "console.log"
@@ -49,9 +49,9 @@ func (d *Disk) inferManifest() (bool, error) {
 	}
 	var label id.Disk
 	for _, entry := range entries {
-		var tenant id.Tenant
-		if _, err := fmt.Sscanf(entry.Name(), labelFormat, &tenant, &label); err == nil {
-			d.Tenant = tenant
+		var owner vm.Instance
+		if _, err := fmt.Sscanf(entry.Name(), labelFormat, &owner.Tenant, &owner.Serial); err == nil {
+			d.Tenant, label = owner.Tenant, vm.InheritedDisk(d.VM, owner.Serial)
 			break
 		}
 	}

@@ -197,9 +197,10 @@ func TestTheFoldersOfEarlierReleasesAreAdopted(t *testing.T) {
 	if made, err := Create(s.dir); made != 0 || err != nil {
 		t.Fatalf("an enrolment made the store %v (%v) before its disks were named", made, err)
 	}
+	named := func(n uint64) id.Disk { return vm.InheritedDisk(id.VM(n), 0xb0+n) }
 	want := &vm.Assignment{Store: vm.StoreSpec{Adopt: vm.AdoptEarlier}}
 	for _, n := range []uint64{1, 2, 3, 5, 6} {
-		want.Disks = append(want.Disks, vm.DiskSpec{ID: id.Disk(0xb0 + n), Tenant: 9, VM: id.VM(n), State: vm.DiskClaimed, Inherited: true})
+		want.Disks = append(want.Disks, vm.DiskSpec{ID: named(n), Tenant: 9, VM: id.VM(n), State: vm.DiskClaimed, Inherited: true})
 	}
 	must(t, s.Adopt(want))
 
@@ -207,8 +208,8 @@ func TestTheFoldersOfEarlierReleasesAreAdopted(t *testing.T) {
 	found := Open(s.dir).Survey(want)
 	for _, f := range found.Folders {
 		name := "stray"
-		if f.Disk>>8 == 0 {
-			name = fmt.Sprintf("%x", uint64(f.Disk))
+		if f.Disk == named(uint64(f.VM)) {
+			name = fmt.Sprintf("b%d", f.VM)
 		}
 		got = append(got, fmt.Sprintf("%d %s attached=%v blank=%v damaged=%v", f.VM, name, f.Attached, f.Blank, f.Damage != ""))
 	}
@@ -225,7 +226,7 @@ func TestTheFoldersOfEarlierReleasesAreAdopted(t *testing.T) {
 	}; found.ID == 0 || !slices.Equal(got, expected) {
 		t.Fatalf("the store %v has:\n%s", found.ID, strings.Join(got, "\n"))
 	}
-	for _, disk := range []id.Disk{0xb1, 0xb2} {
+	for _, disk := range []id.Disk{named(1), named(2)} {
 		d := find(t, s, disk)
 		must(t, d.Advance())
 		if d = find(t, s, disk); d.Generation != 1 || d.Image() != imageSum || !sameFile(d.Path(BaseFile), filepath.Join(s.dir, imagesDir, imageSum)) {

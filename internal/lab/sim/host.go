@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
@@ -341,7 +342,7 @@ func (p *process) Assign(a vm.Assignment) {
 			for _, g := range p.guests {
 				statuses = append(statuses, vm.Status{ID: g.ID, Boot: g.Boot, Phase: vm.Running})
 			}
-			p.core.Report(now, statuses, 0)
+			p.core.Report(now, reconcile.Report{VMs: statuses})
 		})
 	})
 }

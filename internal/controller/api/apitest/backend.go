@@ -80,6 +80,24 @@ func (b *Backend) AddHost(name string) {
 	b.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Tunnel: tunnel, Lease: time.Second}}})
 }
 
+// RunGuests has hosts say that they run real guests, on stores of a terabyte.
+func (b *Backend) RunGuests(names ...string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, name := range names {
+		h, _ := b.state.HostNamed(name)
+		b.apply(&state.Command{Note: &state.HostNote{Host: h.ID, Kind: vm.Guests, Store: vm.StoreStatus{ID: id.Store(h.ID), HoldsMiB: 1 << 20}}})
+	}
+}
+
+// ReportDisk has a host say what it finds of a disk.
+func (b *Backend) ReportDisk(host string, status vm.DiskStatus) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	h, _ := b.state.HostNamed(host)
+	b.apply(&state.Command{DiskReports: []state.DiskReport{{Host: h.ID, Status: status}}})
+}
+
 // Fence fences a host's session, or if it is fenced already, writes its lease off.
 func (b *Backend) Fence(name string) {
 	b.mu.Lock()

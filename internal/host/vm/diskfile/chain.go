@@ -28,7 +28,7 @@ type layer struct {
 // openImage reads a file that lies beneath a disk.
 func openImage(file *os.File) (*layer, error) {
 	q, err := openQcow2(file)
-	if !errors.Is(err, errNotQcow2) {
+	if !errors.Is(err, ErrNotQcow2) {
 		return &layer{qcow2File: q}, err
 	}
 	info, err := file.Stat()

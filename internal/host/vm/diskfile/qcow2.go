@@ -71,7 +71,7 @@ func (h *qcow2Header) l2Span() uint64 { return h.cluster() / 8 / h.entryWords() 
 var ErrCutShort = errors.New("the file is cut short")
 
 var (
-	errNotQcow2  = errors.New("the file has no qcow2 header")
+	ErrNotQcow2  = errors.New("the file has no qcow2 header")
 	errNamesFile = errors.New("the file names another as its backing file, parent or extent: flatten it with qemu-img convert -O qcow2")
 )
 
@@ -105,7 +105,7 @@ func (h *qcow2Header) decode(r io.Reader, maxSize int64) error {
 	case err != nil:
 		return err
 	case string(h.Magic[:]) != qcow2Magic:
-		return errNotQcow2
+		return ErrNotQcow2
 	case h.Version == 1:
 		return unsupported("a disk in the old qcow format", adviceConvert)
 	case h.BackingFileOffset != 0 || h.has(qcow2ExternalData):

@@ -27,28 +27,27 @@ type Driver interface {
 	Start(ctx context.Context, spec vm.Spec) error
 	// Stop shuts a VM down and keeps its disk. It also clears away what is left of one that crashed or failed.
 	Stop(ctx context.Context, vm id.VM) error
-	// Destroy ends a VM at once and removes all trace of it.
+	// Destroy ends a VM at once and forgets it. Only Disks.Delete removes a disk.
 	Destroy(ctx context.Context, vm id.VM) error
 	// Call serves a request that a controller passed on. It may take as long as the probe lasts.
 	Call(ctx context.Context, call vm.Call) (vm.Answer, error)
 }
 
-// Disks is a Driver whose VMs hold data.
+// Disks is a Driver whose VMs hold data. Its methods are the tasks of package reconcile, which says what each does.
 type Disks interface {
 	// CutPower is Stop without asking the guest, which loses what it has not yet written.
 	CutPower(ctx context.Context, vm id.VM) error
-	// Claim makes the host's place for a VM's disk the spec's, in a way that survives a power cut. It names a disk
-	// that an earlier release made, or takes back one that is kept, or else reserves a new one. Start claims too.
-	Claim(ctx context.Context, spec vm.Spec) error
-	// Rescan makes List show the disks that have come since the driver was opened, by a late mount or a copy.
-	Rescan() error
-	// SetAside takes a VM off the network, stops it and forgets it, but keeps its disk.
-	SetAside(ctx context.Context, vm id.VM) error
-	// Kept lists the disks that are set aside.
-	Kept() ([]vm.Stored, error)
-	// Discard deletes a disk that is set aside.
-	Discard(vm.Stored) error
-	// SaveObeyed leaves later agents the orders that have been carried out. Obeyed returns the last that were saved.
-	SaveObeyed([]vm.Discard) error
-	Obeyed() ([]vm.Discard, error)
+	SetAside(ctx context.Context, vm id.VM, disk id.Disk) error
+
+	// Survey says what is in the store's place now. It is called about once a second.
+	Survey(want *vm.Assignment) *vm.Inventory
+	Adopt(ctx context.Context, want *vm.Assignment) error
+	Raise() error
+
+	Reserve(ctx context.Context, disk vm.DiskSpec, image vm.Image) error
+	Make(ctx context.Context, disk vm.DiskSpec, image vm.Image) error
+	Fill(ctx context.Context, disk vm.DiskSpec) error
+	Attach(disk vm.DiskSpec) error
+	Grow(ctx context.Context, spec vm.Spec) error
+	Delete(disk id.Disk) error
 }

@@ -79,7 +79,8 @@ func (m *metered) List() []vm.Status {
 		if r.Count == 0 {
 			continue
 		}
-		if refused[s.ID] = r; time.Since(r.Grew).Abs() < limitHold {
+		refused[s.ID] = r
+		if s.Reason == "" && time.Since(r.Grew).Abs() < limitHold {
 			list[i].Reason = vm.AtFlowLimit
 		}
 	}
@@ -94,7 +95,7 @@ func (m *metered) List() []vm.Status {
 
 func (m *metered) Call(ctx context.Context, call vm.Call) (vm.Answer, error) {
 	list := m.Driver.List()
-	if slices.ContainsFunc(list, func(s vm.Status) bool { return s.ID == call.VM && !s.Disk.Fits(call.Disk) }) {
+	if slices.ContainsFunc(list, func(s vm.Status) bool { return s.ID == call.VM && !s.Instance.Fits(call.Instance) }) {
 		return vm.Answer{}, vm.ErrNotRunning
 	}
 	if !call.Counters {

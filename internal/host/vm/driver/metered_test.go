@@ -20,7 +20,7 @@ type twoVMs struct {
 }
 
 func (*twoVMs) List() []vm.Status {
-	return []vm.Status{{ID: 1, Phase: vm.Running, Disk: vm.Disk{Tenant: 1, Serial: 1}}, {ID: 2, Phase: vm.Stopped}}
+	return []vm.Status{{ID: 1, Phase: vm.Running, Instance: vm.Instance{Tenant: 1, Serial: 1}}, {ID: 2, Phase: vm.Stopped}}
 }
 
 func (h *twoVMs) Drops(id.VM) (packet.Drops, error) { return h.drops, nil }
@@ -79,7 +79,7 @@ func TestARestartNeitherEndsNorRenewsTheMark(t *testing.T) {
 func TestACallReachesNoOtherVMOfTheSameID(t *testing.T) {
 	h := new(twoVMs)
 	for _, call := range []vm.Call{{Console: true}, {Counters: true}} {
-		call.VM, call.Disk = 1, vm.Disk{Tenant: 2, Serial: 1}
+		call.VM, call.Instance = 1, vm.Instance{Tenant: 2, Serial: 1}
 		if _, err := driver.Metered(h, h, t.TempDir(), slog.New(slog.DiscardHandler)).Call(t.Context(), call); !errors.Is(err, vm.ErrNotRunning) {
 			t.Errorf("%+v gave %v", call, err)
 		}

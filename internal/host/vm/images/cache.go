@@ -74,8 +74,7 @@ func Open(cfg Config) *Cache {
 	c := &Cache{cfg: cfg, fetches: map[vm.Image]*fetch{}, wanted: map[string]int{}}
 	c.room = &diskfile.Room{Spare: cfg.Spare, Reclaim: c.Evict}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	// Release 0.3.1 kept a second copy of each image in spares. Disks that use one have their own link to it.
-	if err := errors.Join(os.RemoveAll(c.partialDir()), os.RemoveAll(filepath.Join(cfg.Dir, "spares"))); err != nil {
+	if err := os.RemoveAll(c.partialDir()); err != nil {
 		cfg.Log.Error("cannot tidy the cache of images", "err", err)
 	}
 	c.work.Go(func() {

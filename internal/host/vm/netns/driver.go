@@ -47,10 +47,10 @@ const format = 1
 type saved struct {
 	Format int `json:"format"`
 	// Life is the host's when the VM was started. No VM outlasts it.
-	Life string  `json:"life"`
-	Boot uint32  `json:"boot"`
-	Disk vm.Disk `json:"disk,omitzero"`
-	Size vm.Size `json:"size,omitzero"`
+	Life     string      `json:"life"`
+	Boot     uint32      `json:"boot"`
+	Instance vm.Instance `json:"disk,omitzero"`
+	Size     vm.Size     `json:"size,omitzero"`
 	// Stopped says that it was told to stop.
 	Stopped bool `json:"stopped,omitempty"`
 	// lingers says that a VM which should be gone may still have its process or its port.
@@ -128,7 +128,7 @@ func (d *Driver) List() []vm.Status {
 	defer d.mu.Unlock()
 	var list []vm.Status
 	for _, v := range slices.Sorted(maps.Keys(d.vms)) {
-		s := vm.Status{ID: v, Boot: d.vms[v].Boot, Phase: vm.Running, Disk: d.vms[v].Disk, Size: d.vms[v].Size}
+		s := vm.Status{ID: v, Boot: d.vms[v].Boot, Phase: vm.Running, Instance: d.vms[v].Instance, Size: d.vms[v].Size}
 		if d.vms[v].lingers {
 			s.Phase, s.Reason = vm.Failed, "it has yet to end"
 		} else if d.vms[v].Stopped {
@@ -147,7 +147,7 @@ func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
 	if err := errors.Join(os.MkdirAll(d.path(spec.ID, ""), 0o700), d.end(ctx, spec.ID)); err != nil {
 		return err
 	}
-	s := saved{Format: format, Life: d.life, Boot: spec.Boot, Disk: spec.Disk(), Size: spec.Size()}
+	s := saved{Format: format, Life: d.life, Boot: spec.Boot, Instance: spec.Instance(), Size: spec.Size()}
 	err := d.boot(ctx, spec)
 	if err == nil {
 		err = settings.Write(d.path(spec.ID, savedFile), s)

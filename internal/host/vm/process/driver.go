@@ -53,7 +53,7 @@ func (d *Driver) List() []vm.Status {
 	defer d.mu.Unlock()
 	list := make([]vm.Status, 0, len(d.vms))
 	for vmID, e := range d.vms {
-		s := vm.Status{ID: vmID, Boot: e.spec.Boot, Disk: e.spec.Disk(), Size: e.spec.Size()}
+		s := vm.Status{ID: vmID, Boot: e.spec.Boot, Instance: e.spec.Instance(), Size: e.spec.Size()}
 		switch {
 		case e.running():
 			s.Phase = vm.Running

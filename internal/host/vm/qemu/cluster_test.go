@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
@@ -242,7 +243,7 @@ func TestGuestsOfTwoTenantsOnTwoHosts(t *testing.T) {
 		t.Errorf("the drain gave %v", err)
 	}
 	folder := filepath.Join(c.Hosts[1].Dir, "qemu", "guests", string(target.show().ID))
-	_, err := os.Stat(filepath.Join(folder, diskFile))
+	_, err := os.Stat(filepath.Join(folder, store.LayerFile))
 	must(t, err)
 	target.do("delete")
 	eventually(t, func() (bool, any) {

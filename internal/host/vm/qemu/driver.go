@@ -5,14 +5,16 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"net"
+	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -20,8 +22,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
-	"github.com/palisade-cloud/palisade/internal/node/fsync"
+	"github.com/palisade-cloud/palisade/internal/host/vm/images"
 )
 
 const (
@@ -32,22 +35,24 @@ const (
 
 // Config describes a host. The driver needs root.
 type Config struct {
-	// Dir holds the cached images and the guests' disks.
+	// Dir is the place of the host's store.
 	Dir string
 	// DNS lists the resolvers that DHCP names.
 	DNS     []net.IP
 	Network driver.Network
-	Log     *slog.Logger
+	// Fill gives a staged disk its content.
+	Fill func(context.Context, vm.DiskSpec) error
+	Log  *slog.Logger
 }
 
 // Driver implements driver.Driver and driver.Disks.
 type Driver struct {
 	cfg      Config
-	images   *imageCache
+	store    *store.Store
+	images   *images.Cache
 	accel    accelerator
 	hostBoot string
 	grace    time.Duration
-	syncDir  func(string) error
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -70,25 +75,20 @@ func Open(cfg Config) (*Driver, error) {
 	if i := slices.IndexFunc(cfg.DNS, func(ip net.IP) bool { return ip.To4() == nil }); i >= 0 {
 		return nil, fmt.Errorf("guests have only IPv4, so they cannot use the resolver %s", cfg.DNS[i])
 	}
-	for _, tool := range []string{emulator, diskTool} {
-		if _, err := exec.LookPath(tool); err != nil {
-			return nil, fmt.Errorf("%w (on Debian, install qemu-system-x86 and qemu-utils)", err)
-		}
+	if err := findTools(); err != nil {
+		return nil, fmt.Errorf("%w (on Debian, install qemu-system-x86 and qemu-utils)", err)
 	}
 	hostBoot, err := readHostBoot()
 	if err != nil {
 		return nil, err
 	}
-	d := &Driver{cfg: cfg, hostBoot: hostBoot, grace: shutdownGrace, syncDir: fsync.Dir, guests: map[id.VM]*guest{}}
+	d := &Driver{cfg: cfg, hostBoot: hostBoot, grace: shutdownGrace, store: store.Open(cfg.Dir), guests: map[id.VM]*guest{}}
 	if d.accel, err = kvm(); err != nil {
 		cfg.Log.Warn("guests will be emulated, which is slow", "because", err)
 		d.accel = emulation
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
-	if d.images, err = openImageCache(d.ctx, filepath.Join(cfg.Dir, "images")); err != nil {
-		cfg.Log.Error("cannot tidy the cache of images", "err", err)
-	}
-	d.watches.Go(func() { d.images.keepTidy(time.Tick(time.Minute), cfg.Log) })
+	d.images = images.Open(images.Config{Dir: store.ImagesDir(cfg.Dir), Spare: d.store.Spare, Log: cfg.Log})
 	if err := d.adoptAll(); err != nil {
 		d.Close()
 		return nil, err
@@ -96,14 +96,33 @@ func Open(cfg Config) (*Driver, error) {
 	return d, nil
 }
 
-// GuestsDir has a folder for each guest of the driver whose Config.Dir is dir.
-func GuestsDir(dir string) string { return filepath.Join(dir, "guests") }
+func findTools() error {
+	_, emulatorErr := exec.LookPath(emulator)
+	_, toolErr := exec.LookPath(diskTool)
+	return cmp.Or(emulatorErr, toolErr)
+}
+
+// folders lists the VMs that have an attached disk.
+func (d *Driver) folders() (vms []id.VM, err error) {
+	entries, err := os.ReadDir(store.GuestsDir(d.cfg.Dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, e := range entries {
+		if vmID, ok := id.ParseVM(e.Name()); ok {
+			vms = append(vms, vmID)
+		}
+	}
+	return vms, err
+}
+
+func missing(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
 
 // adoptAll finds every guest that has a folder or a port. It waits for none of them.
 func (d *Driver) adoptAll() error {
-	if err := d.checkMount(); err != nil {
-		d.cfg.Log.Error("cannot make new disks", "err", err)
-	}
 	ports, err := d.cfg.Network.Ports()
 	if err != nil {
 		return err
@@ -150,21 +169,19 @@ func (d *Driver) List() []vm.Status {
 	list := make([]vm.Status, 0, len(d.guests))
 	for _, g := range d.guests {
 		r := g.record.Load()
-		list = append(list, vm.Status{ID: g.id, Boot: r.Boot, Phase: r.Phase, Reason: r.Reason, Disk: r.disk, Size: r.Size})
+		status := vm.Status{ID: g.id, Boot: r.Boot, Phase: r.Phase, Reason: r.Reason, Instance: r.instance, Size: r.Size}
+		if r.Phase == vm.Running && g.paused.Load() {
+			status.Reason = vm.NoRoom
+		}
+		list = append(list, status)
 	}
 	return list
 }
 
 // Start implements driver.Driver. It returns once QEMU runs, not once the guest has booted.
 func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
-	if spec.Image == nil {
-		return errors.New("this host runs real guests, so the VM needs an image")
-	}
 	if d.shuttingDown() {
 		return driver.ErrHostShutdown
-	}
-	if err := d.Claim(ctx, spec); err != nil {
-		return err
 	}
 	return d.guest(spec.ID).start(ctx, spec)
 }
@@ -175,7 +192,7 @@ func (d *Driver) Destroy(ctx context.Context, vmID id.VM) error {
 	if g == nil {
 		return nil
 	}
-	if err := g.destroy(ctx); err != nil {
+	if err := g.step(ctx, func() error { return g.cutPower(ctx) }); err != nil {
 		return err
 	}
 	d.forget(vmID)
@@ -197,6 +214,10 @@ func (d *Driver) Call(_ context.Context, call vm.Call) (vm.Answer, error) {
 	case !call.Console:
 		return vm.Answer{}, vm.ErrUnsupported
 	}
+	// The console lies in the disk's folder, which may not yet be that of the VM that was asked for.
+	if disk, err := d.store.Attached(call.VM); err == nil && disk.Listed() && call.Instance.Serial != 0 && uint64(disk.Disk) != call.Instance.Serial {
+		return vm.Answer{}, vm.ErrNotRunning
+	}
 	text, err := readTail(g.path(consoleFile), vm.MaxConsole)
 	return vm.Answer{Console: text}, err
 }
@@ -205,6 +226,7 @@ func (d *Driver) Call(_ context.Context, call vm.Call) (vm.Answer, error) {
 func (d *Driver) Close() error {
 	d.cancel()
 	d.watches.Wait()
+	d.images.Close()
 	return nil
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
@@ -28,16 +29,19 @@ type guest struct {
 	// record is replaced whole, so that List never waits for a slow operation.
 	record atomic.Pointer[record]
 
+	// paused says that QEMU holds the guest until the store has room.
+	paused atomic.Bool
+
 	turn    *semaphore.Weighted // held over each step of the guest's life
 	unwatch []context.CancelFunc
-	dhcp    *dhcpServer // of a running guest
-	held    heldFiles
+	dhcp    *dhcpServer  // of a running guest
+	disk    *store.Disk  // as it was when this agent first saw the guest's QEMU alive
 	button  *powerButton // of the request to shut down that is in hand, if any
 }
 
 func newGuest(d *Driver, vmID id.VM) *guest {
 	g := &guest{
-		driver: d, id: vmID, dir: filepath.Join(GuestsDir(d.cfg.Dir), vmID.String()), log: d.cfg.Log.With("vm", vmID),
+		driver: d, id: vmID, dir: filepath.Join(store.GuestsDir(d.cfg.Dir), vmID.String()), log: d.cfg.Log.With("vm", vmID),
 		turn: semaphore.NewWeighted(1),
 	}
 	g.record.Store(&record{Format: recordFormat, Phase: vm.Stopped})
@@ -59,32 +63,20 @@ func (g *guest) step(ctx context.Context, do func() error) error {
 
 const (
 	reasonDied        = "QEMU ended unexpectedly"
-	reasonReplaced    = "its disk was removed or replaced on its host while it ran"
+	reasonFolderGone  = "its disk went missing from its host while it ran"
 	reasonInterrupted = "its start was interrupted"
 )
 
 // adopt takes over from an earlier agent, which may have ended at any step. What the machine itself
 // shows is listed at once. The rest is the guest's first step, so that a stalled one holds up no other.
 func (g *guest) adopt(hasPort bool) {
-	if disk, err := readLabel(g.dir); err == nil {
-		g.note(func(r *record) { r.disk = disk })
+	if disk, err := g.driver.store.Attached(g.id); err == nil && disk.Tenant != 0 {
+		g.note(func(r *record) { r.instance = vm.Instance{Tenant: disk.Tenant, Serial: uint64(disk.Disk)} })
 	}
 	g.loadRecord()
 	saved, alive := *g.record.Load(), g.alive()
-	var boot uint32
-	var underCopy bool
-	if alive {
-		boot, underCopy = g.bootUnderCopy()
-	} else if hasPort {
-		boot, underCopy = g.bootOnOldFolder()
-	}
-	if !alive && !underCopy {
-		boot, underCopy = g.crashedByCopy()
-	}
 	r := g.note(func(r *record) {
 		switch {
-		case underCopy:
-			r.Boot, r.Phase, r.Reason = boot, vm.Crashed, reasonReplaced
 		case r.Phase == vm.Running && alive:
 		case alive || hasPort && r.Phase == vm.Stopped || r.Phase == vm.Crashed && r.PID != 0: // 0.3.0 kept the last phase during a start
 			r.Phase, r.Reason = vm.Failed, reasonInterrupted
@@ -126,11 +118,8 @@ func (g *guest) start(ctx context.Context, spec vm.Spec) error {
 	return g.step(ctx, func() error {
 		g.driver.assignUID(g)
 		err := g.boot(ctx, spec)
-		switch {
-		case err == nil:
+		if err == nil {
 			return nil
-		case errors.Is(err, errReplaced):
-			return errors.Join(err, g.end(ctx, vm.Crashed, reasonReplaced))
 		}
 		return errors.Join(err, g.end(ctx, vm.Failed, err.Error()))
 	})
@@ -144,20 +133,20 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 			return err
 		}
 	}
-	g.note(func(r *record) { r.Phase, r.Reason, r.Stopping = vm.Failed, reasonInterrupted, false })
+	g.note(func(r *record) {
+		r.Phase, r.Reason, r.Stopping, r.instance = vm.Failed, reasonInterrupted, false, spec.Instance()
+	})
 	if err := os.RemoveAll(g.path(haltedFile)); err != nil {
 		return err
 	}
-	if err := g.checkCopy(spec); err != nil {
-		return err
-	}
-	if err := g.wholeDisk(ctx, *spec.Image); err != nil {
+	disk, err := g.openDisk(ctx, spec)
+	if err != nil {
 		return err
 	}
 	if err := writeSeed(g.path(seedFile), spec); err != nil {
 		return err
 	}
-	pid, err := g.launch(spec)
+	pid, err := g.launch(spec, disk)
 	if err != nil {
 		return err
 	}
@@ -168,11 +157,13 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	if err != nil {
 		return err
 	}
-	if err := g.markUsed(); err != nil {
-		return err
-	}
 	if _, err := g.monitor(ctx, startTimeout, "query-status"); err != nil {
 		return fmt.Errorf("QEMU did not start: %s", g.lastError(err))
+	}
+	if disk.SizeMiB < spec.DiskMiB {
+		if err := g.grow(ctx, spec); err != nil {
+			return err
+		}
 	}
 	if err := cmp.Or(g.serveDHCP(), ctx.Err()); err != nil {
 		return err
@@ -210,7 +201,7 @@ func (g *guest) whileItRuns() context.Context {
 // watch notices the guest's end.
 func (g *guest) watch() {
 	ctx := g.whileItRuns()
-	g.holdFiles()
+	g.holdDisk()
 	g.driver.watches.Go(func() {
 		for pause.For(ctx, pollEvery) == nil {
 			err := g.step(ctx, func() error {
@@ -232,7 +223,6 @@ var endings = map[string]string{
 	"shutdown":       "the guest powered itself off",
 	"guest-panicked": "the guest's kernel panicked",
 	"internal-error": "the guest did something that QEMU cannot run",
-	"io-error":       "the host has no room for the guest's disk",
 }
 
 // check ends a running guest's life if it is over.
@@ -247,9 +237,8 @@ func (g *guest) check(ctx context.Context) error {
 	if status == "suspended" { // only a QEMU that an earlier release started offers that
 		_, _ = g.monitor(ctx, monitorTimeout, "system_wakeup")
 	}
-	if reason == "" && g.copiedOver() {
-		reason = reasonReplaced
-	}
+	g.followRoom(ctx, status)
+	reason = cmp.Or(reason, g.holdToShare())
 	if err != nil && !g.alive() {
 		reason = reasonDied
 		g.log.Error(reason, "output", g.lastError(err))
@@ -260,19 +249,10 @@ func (g *guest) check(ctx context.Context) error {
 	case g.record.Load().Stopping || g.halted():
 		return g.end(ctx, vm.Stopped, "")
 	case missing(g.dir):
-		return g.end(ctx, vm.Failed, errDiskMissing.Error())
+		return g.end(ctx, vm.Failed, reasonFolderGone)
 	default:
 		return g.end(ctx, vm.Crashed, cmp.Or(g.record.Load().Reason, reason))
 	}
-}
-
-func (g *guest) destroy(ctx context.Context) error {
-	return g.step(ctx, func() error {
-		if err := g.cutPower(ctx); err != nil {
-			return err
-		}
-		return g.driver.removeFolder(g.dir)
-	})
 }
 
 // end gives the guest a phase once nothing of it runs. That holds whether or not it can be saved.
@@ -284,12 +264,6 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 		}
 		return err
 	}
-	if phase == vm.Crashed && !missing(g.path(replacedFile)) { // a copy can also make QEMU seem dead, or its guest panic
-		reason = reasonReplaced
-	}
-	if reason == reasonReplaced {
-		g.saveReplaced(fmt.Sprint(g.record.Load().Boot))
-	}
 	if err := g.update(func(r *record) {
 		r.Phase, r.Reason, r.Stopping, r.Pressed, r.PID = phase, reason, false, false, 0
 	}); err != nil {
@@ -299,9 +273,6 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 }
 
 func (g *guest) cutPower(ctx context.Context) error {
-	if g.held.taken && g.copiedOver() { // the evidence ends with QEMU, and this agent may too
-		g.saveReplaced("")
-	}
 	if err := g.kill(ctx); err != nil {
 		return err
 	}
@@ -315,7 +286,7 @@ func (g *guest) cutPower(ctx context.Context) error {
 		cancel()
 	}
 	g.unwatch, g.dhcp, g.button = nil, nil, nil
-	g.noteCopy()
-	g.releaseFiles()
+	g.paused.Store(false)
+	g.releaseDisk()
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -25,6 +24,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/hosttest"
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
+	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/vmtest"
 )
@@ -53,8 +53,7 @@ func guestImage(t *testing.T) []byte {
 }
 
 func needGuest(t *testing.T) vm.Image {
-	image, _ := serve(t, guestImage(t))
-	return image
+	return serve(t, guestImage(t))
 }
 
 // host is a driver that a test can replace, as a restart of the agent does.
@@ -67,6 +66,8 @@ func newHost(t *testing.T) *host { return hostIn(t, t.TempDir()) }
 
 // hostIn destroys the folder's guests when the test ends.
 func hostIn(t *testing.T, dir string) *host {
+	_, err := store.Create(dir)
+	must(t, err)
 	h := &host{t: t}
 	h.open(Config{Dir: dir, Network: hosttest.New(t).Network, DNS: []net.IP{net.IPv4(192, 0, 2, 53)}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
 	t.Cleanup(func() {
@@ -121,12 +122,12 @@ func (h *host) awaitConsole(v id.VM, want string) string {
 func (h *host) awaitStatus(want vm.Status) {
 	h.t.Helper()
 	eventually(h.t, func() (bool, any) {
-		return slices.ContainsFunc(h.List(), func(s vm.Status) bool { s.Size = vm.Size{}; return s == want }), h.List()
+		return slices.ContainsFunc(h.List(), func(s vm.Status) bool { s.Size, s.Instance = vm.Size{}, vm.Instance{}; return s == want }), h.List()
 	})
 }
 
 func specOf(v id.VM, image vm.Image, userData string) vm.Spec {
-	return vm.Spec{ID: v, Addr: 0x0a400400 + policy.Addr(v), Boot: 1, CPUs: 1, MemoryMB: 192, Image: &image, UserData: userData}
+	return vm.Spec{ID: v, Tenant: 1, Serial: uint64(v), Disk: id.Disk(v), Addr: 0x0a400400 + policy.Addr(v), Boot: 1, CPUs: 1, MemoryMB: 192, Image: &image, UserData: userData}
 }
 
 func TestConformance(t *testing.T) {
@@ -164,10 +165,6 @@ func TestAGuestsLife(t *testing.T) {
 		}
 	}
 
-	if !missing(h.find(spec.ID).path(unusedFile)) {
-		t.Error("its folder could get another blank disk")
-	}
-
 	// The disk survives a clean stop, and a new agent.
 	must(t, h.Stop(t.Context(), spec.ID))
 	h.awaitConsole(spec.ID, "guest: shutting down")
@@ -178,53 +175,11 @@ func TestAGuestsLife(t *testing.T) {
 
 	// It does not survive a delete, and the image has not been written to.
 	must(t, h.Destroy(t.Context(), spec.ID))
-	if left, _ := os.ReadDir(GuestsDir(h.cfg.Dir)); len(left) != 0 {
+	if left, _ := os.ReadDir(store.GuestsDir(h.cfg.Dir)); len(left) != 0 {
 		t.Errorf("left behind: %v", left)
 	}
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "boot 1 is up")
-}
-
-func TestAGuestThatIsSetAsideKeepsItsDisk(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x61, image, "echo the first guest wrote this >/disk/note; cat /disk/note")
-	must(t, h.Start(t.Context(), spec))
-	h.awaitConsole(spec.ID, "the first guest wrote this")
-	g := h.find(spec.ID)
-	must(t, h.SetAside(t.Context(), spec.ID))
-	h.restartAround(nil)
-	kept, err := filepath.Glob(filepath.Join(h.cfg.Dir, "kept", spec.ID.String()+"-*"))
-	tapErr := h.cfg.Network.AtPort(spec.ID, func(name string) error {
-		_, err := net.InterfaceByName(name)
-		return err
-	})
-	if err != nil || len(kept) != 1 || len(h.List()) != 0 || tapErr == nil {
-		t.Fatalf("kept %v (%v), listed %v, and the tap device: %v", kept, err, h.List(), tapErr)
-	}
-	if console, _ := os.ReadFile(filepath.Join(kept[0], consoleFile)); !strings.Contains(string(console), "guest: shutting down") {
-		t.Errorf("the guest did not shut down cleanly:\n%s", console)
-	}
-
-	// The manual's way to make one image of the two files. It boots with what the guest wrote.
-	disk, flat := filepath.Join(kept[0], diskFile), g.dir+".qcow2"
-	must(t, exec.Command(diskTool, "rebase", "-u", "-b", baseFile, "-F", "qcow2", disk).Run())
-	must(t, exec.Command(diskTool, "convert", "-O", "qcow2", disk, flat).Run())
-	content, err := os.ReadFile(flat)
-	must(t, err)
-	saved, _ := serve(t, content)
-	must(t, h.Start(t.Context(), specOf(0x62, saved, "")))
-	h.awaitConsole(0x62, "boot 2 is up")
-
-	// Its way to give them to a new VM, which shows them to no other tenant.
-	heir := specOf(0x63, image, "cat /disk/note")
-	must(t, h.Start(t.Context(), heir))
-	h.awaitConsole(heir.ID, "boot 1 is up")
-	must(t, h.Stop(t.Context(), heir.ID))
-	must(t, exec.Command("ln", "-f", filepath.Join(kept[0], baseFile), disk, h.find(heir.ID).dir).Run())
-	must(t, os.RemoveAll(kept[0]))
-	heir.Boot++
-	must(t, h.Start(t.Context(), heir))
-	h.awaitConsole(heir.ID, "the first guest wrote this")
 }
 
 func TestAGuestThatEndsShowsWhy(t *testing.T) {
@@ -268,17 +223,17 @@ func TestAStartThatFailsSaysWhy(t *testing.T) {
 	must(t, exec.Command(diskTool, "create", "-f", "qcow2", "-F", "raw", "-b", secret, overlay).Run())
 	content, err := os.ReadFile(overlay)
 	must(t, err)
-	backed, _ := serve(t, content)
+	backed := serve(t, content)
 	vast := specOf(0x52, image, "")
 	vast.CPUs = 9999
 
-	for want, spec := range map[string]vm.Spec{"names another file": specOf(0x51, backed, ""), "CPUs": vast, "needs an image": {ID: 0x53}} {
+	for want, spec := range map[string]vm.Spec{"names another file": specOf(0x51, backed, ""), "CPUs": vast} {
 		if err := h.Start(t.Context(), spec); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
 	// What a failed start leaves is listed, so that the agent removes it with the VM.
-	if list := h.List(); len(list) != 2 || list[0].Phase != vm.Failed || list[1].Phase != vm.Failed {
+	if list := h.List(); len(list) != 1 || list[0].Phase != vm.Failed {
 		t.Errorf("the driver lists %+v", list)
 	}
 }
@@ -304,253 +259,13 @@ func TestAGuestThatLosesItsFolderFailsUntilItIsBack(t *testing.T) {
 	h.awaitConsole(spec.ID, "boot 1 is up")
 	dir, away := h.find(spec.ID).dir, filepath.Join(h.cfg.Dir, "away")
 	must(t, os.Rename(dir, away))
-	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: errDiskMissing.Error()})
-	spec.HasDisk = true
-	if err := h.Start(t.Context(), spec); !errors.Is(err, errDiskMissing) {
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: reasonFolderGone})
+	if err := h.Driver.Start(t.Context(), spec); !errors.Is(err, store.ErrAbsent) {
 		t.Fatalf("without its folder, a start gave %v", err)
 	}
 	must(t, os.Rename(away, dir))
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "boot 2 is up")
-}
-
-func TestAGuestDoesNotRunOnADiskThatWasReplaced(t *testing.T) {
-	for name, putBack := range map[string]string{
-		"tar": "tar -C $0 -c disk.qcow2 | tar -C $1 -x", "the socket": "cp -r $0/qmp.sock $1", "no socket": "rm $0/qmp.sock && cp -r $0/. $1",
-		"the disk alone": "cp $0/disk.qcow2 $1", "moved away": "mv $1/disk.qcow2 $0/old && cp $0/disk.qcow2 $1",
-	} {
-		t.Run(name, func(t *testing.T) {
-			image, h := needGuest(t), newHost(t)
-			spec, saved := specOf(0x76, image, ""), t.TempDir()
-			must(t, h.Start(t.Context(), spec))
-			must(t, exec.CommandContext(t.Context(), "sh", "-c", "cp -r $1/. $0 && "+putBack, saved, h.find(spec.ID).dir).Run())
-			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonReplaced})
-		})
-	}
-}
-
-func TestACopyOverARunningGuestIsSeenByTheNextAgent(t *testing.T) {
-	const cp, tar = "cp -a $0/. $1", "tar -C $0 -c disk.qcow2 guest.json | tar -C $1 -x"
-	for name, c := range map[string]struct {
-		putBack string
-		stopped bool
-		boot    uint32
-	}{
-		"cp": {cp, false, 1}, "tar": {tar, false, 1}, "the disk alone": {"cp -a $0/disk.qcow2 $1", false, 1},
-		"cp of an earlier boot": {cp, false, 2}, "tar of an earlier boot": {tar, false, 2}, "cp of a stopped guest": {cp, true, 2},
-		"every file replaced": {"cp -a --remove-destination $0/. $1", true, 2},
-	} {
-		t.Run(name, func(t *testing.T) {
-			image, h := needGuest(t), newHost(t)
-			spec, saved := specOf(0x78, image, ""), t.TempDir()
-			must(t, h.Start(t.Context(), spec))
-			g := h.find(spec.ID)
-			if c.stopped {
-				must(t, g.step(t.Context(), func() error { return g.end(t.Context(), vm.Stopped, "") }))
-			}
-			must(t, exec.CommandContext(t.Context(), "cp", "-a", g.dir+"/.", saved).Run())
-			if c.boot != spec.Boot {
-				spec.Boot = c.boot
-				must(t, h.Start(t.Context(), spec))
-			}
-			h.restartAround(func() { must(t, exec.CommandContext(t.Context(), "sh", "-c", c.putBack, saved, g.dir).Run()) })
-			if first := h.List()[0]; first.Boot != c.boot {
-				t.Errorf("it is listed as %+v, so an agent would start it again", first)
-			}
-			h.awaitStatus(vm.Status{ID: spec.ID, Boot: c.boot, Phase: vm.Crashed, Reason: reasonReplaced})
-			eventually(t, func() (bool, any) { return !g.alive(), "its QEMU" })
-		})
-	}
-}
-
-func TestACopyOverAGuestThatShutsDownCrashesItsNextBoot(t *testing.T) {
-	for _, copyIs := range []string{"seen by a poll", "just before the power is cut", "still under way"} {
-		t.Run(copyIs, func(t *testing.T) {
-			image, h := needGuest(t), newHost(t)
-			spec := specOf(0x7a, image, "")
-			must(t, h.Start(t.Context(), spec))
-			g := h.find(spec.ID)
-			disk, err := os.OpenFile(g.path(diskFile), os.O_WRONLY, 0)
-			must(t, err)
-			defer disk.Close()
-			must(t, g.step(t.Context(), func() error {
-				must(t, g.askToStop(t.Context()))
-				_, err := disk.WriteString(qcow2Magic)
-				if must(t, err); copyIs != "still under way" {
-					must(t, disk.Close())
-				}
-				if copyIs == "seen by a poll" {
-					return g.check(t.Context())
-				}
-				return g.end(t.Context(), vm.Stopped, "")
-			}))
-			disk.Close()
-			h.restartAround(nil)
-			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Stopped})
-
-			spec.Boot++
-			if err := h.Start(t.Context(), spec); !errors.Is(err, errReplaced) {
-				t.Fatalf("its next start gave %v", err)
-			}
-			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 2, Phase: vm.Crashed, Reason: reasonReplaced})
-			spec.Boot++
-			must(t, h.Start(t.Context(), spec))
-			h.restartAround(func() { must(t, h.find(spec.ID).cutPower(t.Context())) })
-			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 3, Phase: vm.Crashed, Reason: reasonDied})
-		})
-	}
-}
-
-func TestACopyIsNotedBeforeItsQEMUIsEnded(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x84, image, "")
-	must(t, h.Start(t.Context(), spec))
-	h.restartAround(func() {
-		g := h.find(spec.ID)
-		g.holdFiles()
-		defer g.releaseFiles()
-		copyDiskOver(t, g)
-		ended, end := context.WithCancel(t.Context())
-		end()
-		if err := g.end(ended, vm.Crashed, reasonReplaced); !errors.Is(err, context.Canceled) {
-			t.Errorf("an agent that ends gave %v", err)
-		}
-		must(t, g.kill(t.Context()))
-	})
-	if err := h.Start(t.Context(), spec); !errors.Is(err, errReplaced) {
-		t.Errorf("the next agent's start gave %v", err)
-	}
-}
-
-func TestACrashByACopyOutlastsTheRestOfThatCopy(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x7b, image, "")
-	spec.Boot = 3
-	must(t, h.Start(t.Context(), spec))
-	copyDiskOver(t, h.find(spec.ID))
-	crashed := vm.Status{ID: spec.ID, Boot: 3, Phase: vm.Crashed, Reason: reasonReplaced}
-	h.awaitStatus(crashed)
-	h.restartAround(func() { put(t, h.cfg.Dir, spec.ID, recordFile, `{"format":1,"boot":1,"phase":2}`) })
-	got := h.List()[0]
-	if got.Size = (vm.Size{}); got != crashed {
-		t.Fatalf("it is listed as %+v, so an agent would start it again", got)
-	}
-	spec.Boot++
-	must(t, h.Start(t.Context(), spec))
-}
-
-func TestACopyCrashesEveryBootUntilOneCrashIsShown(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x7e, image, "")
-	must(t, h.Start(t.Context(), spec))
-	h.restartAround(func() { copyDiskOver(t, h.find(spec.ID)) })
-	for range 3 { // the same boot, as after a late mount, and then reboots that overtake each report
-		must(t, h.Stop(t.Context(), spec.ID))
-		if err := h.Start(t.Context(), spec); !errors.Is(err, errReplaced) {
-			t.Fatalf("boot %d gave %v", spec.Boot, err)
-		}
-		h.awaitStatus(vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Crashed, Reason: reasonReplaced})
-		spec.Boot, spec.Unshown = spec.Boot+1, spec.Unshown+1
-	}
-	spec.Boot, spec.Unshown = spec.Boot+1, 1 // the last crash was shown, and it was stopped and started
-	must(t, h.Start(t.Context(), spec))
-}
-
-func TestACopyThatReplacesEveryFileCrashesOneBoot(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x7f, image, "")
-	must(t, h.Start(t.Context(), spec))
-	g := h.find(spec.ID)
-	must(t, g.step(t.Context(), func() error {
-		must(t, exec.CommandContext(t.Context(), "sh", "-c", "cp -a $1/. $0 && cp -a --remove-destination $0/. $1", t.TempDir(), g.dir).Run())
-		return g.check(t.Context())
-	}))
-	if got := h.List()[0]; got.Phase != vm.Crashed || got.Reason != reasonReplaced {
-		t.Errorf("it is %+v", got)
-	}
-	spec.Boot++
-	must(t, h.Start(t.Context(), spec))
-}
-
-func copyDiskOver(t *testing.T, g *guest) {
-	must(t, exec.CommandContext(t.Context(), "sh", "-c", "cp $0 $1/copy && cp $1/copy $0", g.path(diskFile), t.TempDir()).Run())
-}
-
-func TestAGuestRunsOnWhileOnlyItWritesItsDisk(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x79, image, "echo text >/disk/note; sync; echo it has written")
-	must(t, h.Start(t.Context(), spec))
-	h.awaitConsole(spec.ID, "it has written")
-	const harmless = "cp -a $0 $1; touch $0; touch $0; chmod 600 $0; ln $0 $1/link; ! qemu-img check -r all $0"
-	must(t, exec.CommandContext(t.Context(), "sh", "-c", harmless, h.find(spec.ID).path(diskFile), t.TempDir()).Run())
-	for range 2 {
-		g := h.find(spec.ID)
-		must(t, g.step(t.Context(), func() error { return g.check(t.Context()) }))
-		if !g.running() {
-			t.Fatalf("it is %+v", h.List())
-		}
-		h.restartAround(nil)
-	}
-	must(t, h.Stop(t.Context(), spec.ID))
-	spec.Boot++
-	must(t, h.Start(t.Context(), spec))
-}
-
-func TestABackupThatPutsTimesBackCrashesNoGuest(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x7c, image, "")
-	must(t, h.Start(t.Context(), spec))
-	g := h.find(spec.ID)
-	runsOnAfter := func(script string) {
-		t.Helper()
-		must(t, g.step(t.Context(), func() error {
-			must(t, exec.CommandContext(t.Context(), "sh", "-c", script, g.dir).Run())
-			return g.check(t.Context())
-		}))
-		if !g.running() {
-			t.Fatalf("after %q it is %+v", script, h.List())
-		}
-	}
-	runsOnAfter("touch -d yesterday $0/seed.iso $0/qmp.sock")
-	must(t, g.step(t.Context(), func() error {
-		g.holdFiles()
-		defer func() { g.held.writes = nil }() // as for a QEMU of 0.3.0
-		return g.held.writes.Close()
-	}))
-	runsOnAfter("for f in $0/seed.iso $0/qmp.sock; do touch -d @$(stat -c %Y $f) $f; done")
-}
-
-// The link stands for any file system on which the watch would show QEMU's own writes.
-func TestAGuestWhoseDiskIsALinkIsNotCrashedForItsOwnWrites(t *testing.T) {
-	elsewhere := filepath.Join(t.TempDir(), diskFile)
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x7d, image, "")
-	must(t, h.Start(t.Context(), spec))
-	g := h.find(spec.ID)
-	must(t, g.step(t.Context(), func() error { return g.end(t.Context(), vm.Stopped, "") }))
-	must(t, errors.Join(os.Rename(g.path(diskFile), elsewhere), os.Symlink(elsewhere, g.path(diskFile))))
-	spec.Boot, spec.UserData = 2, "echo text >/disk/note; sync; echo it has written"
-	must(t, h.Start(t.Context(), spec))
-	h.awaitConsole(spec.ID, "it has written")
-	must(t, h.Stop(t.Context(), spec.ID))
-	spec.Boot++
-	must(t, h.Start(t.Context(), spec))
-}
-
-func TestGuestsUseUpNoWatchesOfTheAgentsUser(t *testing.T) {
-	needGuest(t)
-	limit, err := os.ReadFile("/proc/sys/fs/inotify/max_user_instances")
-	must(t, err)
-	guests, err := strconv.Atoi(strings.TrimSpace(string(limit)))
-	must(t, err)
-	disk, err := os.Create(filepath.Join(t.TempDir(), diskFile))
-	must(t, err)
-	defer disk.Close()
-	for n := range uint32(min(guests, 1024) + 1) {
-		watch, err := watchWrites(disk, firstUID+n)
-		must(t, err)
-		defer watch.Close()
-	}
 }
 
 func TestAGuestWhoseFolderWasCopiedOverWithNoAgentIsEnded(t *testing.T) {

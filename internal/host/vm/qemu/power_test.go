@@ -52,7 +52,7 @@ func TestAGuestThatIgnoresTheButtonRunsOnUntilItsPowerIsCut(t *testing.T) {
 			t.Fatalf("after %v the stop gave %v", time.Since(began), err)
 		}
 	}
-	if err := h.SetAside(t.Context(), spec.ID); !errors.Is(err, driver.ErrIgnored) || !h.find(spec.ID).alive() {
+	if err := h.SetAside(t.Context(), spec.ID, spec.Disk); !errors.Is(err, driver.ErrIgnored) || !h.find(spec.ID).alive() {
 		t.Fatalf("setting it aside gave %v, and left %+v", err, h.List())
 	}
 	must(t, h.CutPower(t.Context(), spec.ID))

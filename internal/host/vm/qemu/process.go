@@ -12,9 +12,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
@@ -26,11 +28,18 @@ const (
 	tapFD
 	monitorFD
 	aliveFD
-	writesFD
 )
 
-// bootVariable is QEMU's whole environment. It outlasts a copy over the record.
-const bootVariable = "PALISADE_BOOT=%d"
+// diskNode is QEMU's name for the disk that the guest sees.
+const diskNode = "disk"
+
+// guestUUIDs is the namespace of guests' system UUIDs.
+var guestUUIDs = uuid.MustParse("7b0f3c1e-5d52-4a8f-9c66-70616c697361")
+
+// systemUUID lasts as long as the VM, on whichever host or disk. Ids are drawn from each cluster's own secret, so clusters do not share UUIDs.
+func systemUUID(spec vm.Spec) uuid.UUID {
+	return uuid.NewSHA1(guestUUIDs, []byte(spec.Tenant.String()+"/"+spec.ID.String()))
+}
 
 const killTimeout = 10 * time.Second
 
@@ -38,18 +47,21 @@ const killTimeout = 10 * time.Second
 //
 // The disks are a graph that is spelt out in full, so QEMU probes no format and
 // follows no file name that an image may hold.
-func arguments(spec vm.Spec, base imageFormat, accel accelerator) []string {
+func arguments(spec vm.Spec, base baseFormat, accel accelerator) []string {
 	mac := spec.ID.MAC()
 	node := func(name string, fd int, options string) string {
 		return fmt.Sprintf(`{"node-name":%q,%s,"file":{"driver":"file","filename":"/dev/fdset/%d"}}`, name, options, fd)
 	}
 	const readOnlyRaw = `"driver":"raw","read-only":true`
-	baseOptions := readOnlyRaw
-	if base.qcow2 {
+	baseOptions, backing := readOnlyRaw, `"base"`
+	switch base {
+	case qcow2Base:
 		baseOptions = `"driver":"qcow2","read-only":true,"backing":null`
+	case noBase:
+		backing = "null"
 	}
 	args := []string{
-		"-name", spec.ID.String(), "-S", "-nodefaults", "-no-user-config", "-display", "none",
+		"-name", spec.ID.String(), "-uuid", systemUUID(spec).String(), "-S", "-nodefaults", "-no-user-config", "-display", "none",
 		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
 		"-machine", "q35,graphics=off", "-accel", accel.option, "-cpu", "max",
 		"-smp", strconv.Itoa(int(spec.CPUs)), "-m", strconv.Itoa(int(spec.MemoryMB)),
@@ -57,23 +69,25 @@ func arguments(spec vm.Spec, base imageFormat, accel accelerator) []string {
 		"-action", "shutdown=pause,panic=pause", "-device", "pvpanic-pci", "-device", "virtio-rng-pci",
 		"-chardev", "stdio,id=console,signal=off", "-serial", "chardev:console",
 		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d,server=on,wait=off", monitorFD), "-mon", "monitor,mode=control",
-		"-blockdev", node("base", baseFD, baseOptions),
-		"-blockdev", node("disk", diskFD, `"driver":"qcow2","backing":"base","discard":"unmap"`),
 		"-blockdev", node("seed", seedFD, readOnlyRaw),
-		"-device", "virtio-blk-pci,drive=disk,bootindex=0", "-device", "virtio-blk-pci,drive=seed",
+		"-device", "virtio-blk-pci,bootindex=0,drive=" + diskNode, "-device", "virtio-blk-pci,drive=seed",
 		"-netdev", fmt.Sprintf("tap,id=net,fd=%d", tapFD),
 		"-device", fmt.Sprintf("virtio-net-pci,netdev=net,romfile=,mac=%s", net.HardwareAddr(mac[:])),
 	}
-	for _, fd := range []int{baseFD, diskFD, seedFD} {
+	passed := []int{diskFD, seedFD}
+	if base != noBase {
+		args, passed = append(args, "-blockdev", node("base", baseFD, baseOptions)), append(passed, baseFD)
+	}
+	args = append(args, "-blockdev", node(diskNode, diskFD, `"driver":"qcow2","discard":"unmap","backing":`+backing))
+	for _, fd := range passed {
 		args = append(args, "-add-fd", fmt.Sprintf("fd=%d,set=%d", fd, fd))
 	}
 	return args
 }
 
 // launch starts QEMU as the guest's own user, with no network but its tap, in a session that outlives the agent.
-func (g *guest) launch(spec vm.Spec) (pid int, err error) {
-	basePath := g.base()
-	base, err := inspectImage(basePath)
+func (g *guest) launch(spec vm.Spec, disk *store.Disk) (pid int, err error) {
+	base, err := formatOfBase(disk)
 	if err != nil {
 		return 0, err
 	}
@@ -89,22 +103,23 @@ func (g *guest) launch(spec vm.Spec) (pid int, err error) {
 	}()
 	const logFlags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
 	cmd := exec.Command(emulator, arguments(spec, base, g.driver.accel)...)
-	cmd.Dir, cmd.Env = "/", []string{fmt.Sprintf(bootVariable, spec.Boot)}
+	cmd.Dir, cmd.Env = "/", []string{}
 	cmd.Stdout = keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
 	cmd.Stderr = keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
-	disk, uid := keep(openUnseen(g.path(diskFile), "running")), g.record.Load().UID
 	cmd.ExtraFiles = []*os.File{
-		baseFD - 3:    keep(os.Open(basePath)),
-		diskFD - 3:    disk,
+		diskFD - 3:    keep(os.OpenFile(disk.Path(store.LayerFile), os.O_RDWR, 0)),
 		seedFD - 3:    keep(os.Open(g.path(seedFile))),
 		tapFD - 3:     keep(createTap(g.driver.cfg.Network, spec)),
 		monitorFD - 3: keep(g.listenMonitor()),
 		aliveFD - 3:   keep(g.lockAlive()),
-		writesFD - 3:  keep(watchOthers(disk, uid)),
+	}
+	if base != noBase {
+		cmd.ExtraFiles[baseFD-3] = keep(os.Open(disk.Path(store.BaseFile)))
 	}
 	if err != nil {
 		return 0, err
 	}
+	uid := g.record.Load().UID
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Setsid:     true,
 		Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWIPC,
@@ -179,4 +194,10 @@ func (g *guest) lastError(err error) string {
 		return err.Error()
 	}
 	return string(text[bytes.LastIndexByte(text, '\n')+1:])
+}
+
+func sameFile(a, b string) bool {
+	x, errX := os.Stat(a)
+	y, errY := os.Stat(b)
+	return errX == nil && errY == nil && os.SameFile(x, y)
 }

@@ -14,20 +14,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// The files in a guest's folder. Only root can open them: QEMU inherits descriptors.
+// The files of a guest's QEMU, which lie in the folder of its disk. Only root can open them: QEMU inherits descriptors.
 const (
 	recordFile  = "guest.json"
-	baseFile    = "base"       // the image, as a rule a hard link to its spare
-	diskFile    = "disk.qcow2" // what the guest has changed
 	seedFile    = "seed.iso"
 	consoleFile = "console.log"
 	errorsFile  = "qemu.log"
 	monitorFile = "qmp.sock"
-	aliveFile   = "alive"  // locked for as long as QEMU lives
-	unusedFile  = "unused" // there from a new disk's claim until its first boot. No other folder gets a blank disk.
-	// replacedFile is there from a copy over the guest until its next boot. It holds the boot that crashed for that, if one has.
-	// It is no part of the record, which the rest of the copy may yet write over.
-	replacedFile = "replaced"
+	aliveFile   = "alive" // locked for as long as QEMU lives
 )
 
 const recordFormat = 1
@@ -49,8 +43,8 @@ type record struct {
 	PID      int         `json:"pid,omitempty"`
 	// HostBoot tells a reboot of the host, after which the guest is started again, from a crash of QEMU.
 	HostBoot string `json:"host_boot"`
-	// disk is what the folder's label says.
-	disk vm.Disk
+	// instance is what the disk's manifest says.
+	instance vm.Instance
 }
 
 // loadRecord keeps the guest's present record if none can be read. The guest is then restarted on its disk.
@@ -63,7 +57,8 @@ func (g *guest) loadRecord() {
 	if err == nil && r.Format != recordFormat {
 		err = fmt.Errorf("it has format %d, and this agent reads format %d", r.Format, recordFormat)
 	}
-	if r.disk = g.record.Load().disk; err == nil {
+	if err == nil {
+		r.instance = g.record.Load().instance
 		g.record.Store(&r)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		g.log.Error("ignoring a guest's record, which cannot be read", "err", err)

@@ -46,7 +46,7 @@ func Run(t *testing.T, h Harness) {
 	}
 	a, b := spec(1, 1), spec(2, 7)
 	is := func(s vm.Spec, phase vm.Phase) vm.Status {
-		return vm.Status{ID: s.ID, Boot: s.Boot, Phase: phase, Disk: s.Disk(), Size: s.Size()}
+		return vm.Status{ID: s.ID, Boot: s.Boot, Phase: phase, Instance: s.Instance(), Size: s.Size()}
 	}
 	expect := func(want ...vm.Status) {
 		t.Helper()

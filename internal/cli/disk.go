@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/docker/go-units"
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+)
+
+func diskCommand() *cobra.Command {
+	reset := editCommand("reset VM...", "Erase the disks of stopped or failed VMs, so that they start again from their images",
+		func(_ *Session, args []string) ([]client.Edit, error) {
+			return each(args, func(v client.VMID) client.Edit { return client.Edit{ResetDisk: v} }), nil
+		})
+	remove := Command("delete DISK", "Delete a kept disk, by its id (operators only)", func(s *Session, args []string) error {
+		return s.printDone(s.Client.DeleteDisk(s.Context(), client.DiskID(args[0])), "its host has been told to delete %s", args[0])
+	})
+	return parent("disk", "List, reset and delete VMs' disks", diskList(), reset, remove)
+}
+
+func diskList() *cobra.Command {
+	var all, kept bool
+	var filter client.DiskFilter
+	cmd := Command("list", "List the tenant's disks, or for an operator all", func(s *Session, _ []string) error {
+		if kept {
+			filter.State = client.DiskKept
+		}
+		if !all && tenantFlag(s.Command) == "" {
+			token, err := s.Client.WhoAmI(s.Context())
+			if err != nil {
+				return err
+			}
+			all = token.Tenant == ""
+		}
+		disks := s.Tenant.Disks(s.Context())
+		if all || filter != (client.DiskFilter{}) {
+			disks = s.Client.Disks(s.Context(), filter)
+		}
+		return PrintList(s, disks, "ID STATE SIZE TENANT VM HOST GENERATION PROBLEM", func(d client.Disk) []any {
+			if d.Stray {
+				d.State += ",stray"
+			}
+			return []any{d.ID, d.State, diskSize(d.SizeMiB), cmp.Or(d.TenantName, string(d.Tenant)), cmp.Or(d.VMName, string(d.VM)), d.HostName, d.Generation, d.Problem}
+		})
+	})
+	cmd.Flags().BoolVar(&all, "all", false, "those of all tenants, and those that no VM has (operators only)")
+	cmd.Flags().BoolVar(&kept, "kept", false, "only those that no VM has (operators only)")
+	cmd.Flags().StringVar((*string)(&filter.Host), "host", "", "all those on this host (operators only)")
+	return cmd
+}
+
+func diskSize(mib int) string {
+	if mib == 0 {
+		return unknown
+	}
+	return units.BytesSize(float64(mib) * units.MiB)
+}
+
+// hostDisk is how much of its offer a host's disks have reserved. Only a host of real guests has any.
+func hostDisk(h client.Host) string {
+	if h.DiskMiB == 0 && h.UsedDiskMiB == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s/%s", units.BytesSize(float64(h.UsedDiskMiB)*units.MiB), units.BytesSize(float64(h.DiskMiB)*units.MiB))
+}
+
+// diskOffer is a flag for an amount of disk, which is zero for "auto".
+type diskOffer struct{ mebibytes }
+
+func (o *diskOffer) Set(text string) error {
+	if fold.Text(text) == "auto" {
+		o.mebibytes = 0
+		return nil
+	}
+	if err := o.mebibytes.Set(text); err != nil || o.mebibytes > 0 {
+		return err
+	}
+	return errors.New("give at least 1 MiB, or auto; to keep new VMs off a host, cordon it")
+}
+
+func hostUpdate() *cobra.Command {
+	var patch client.HostPatch
+	var disk diskOffer
+	cmd := Command("update HOST", "Change what a host offers, or accept its store", func(s *Session, args []string) error {
+		if err := s.checkAtLeastOne("cpus", "memory"); err != nil {
+			return err
+		}
+		if s.Flags().Changed("disk") {
+			patch.DiskMiB = new(int(disk.mebibytes))
+		}
+		return s.printHost(s.Client.UpdateHost(s.Context(), client.HostID(args[0]), patch))
+	})
+	f := cmd.Flags()
+	f.IntVar(&patch.CPUs, "cpus", 0, "the CPUs to offer to VMs")
+	f.Var((*mebibytes)(&patch.MemoryMiB), "memory", "the memory to offer, in MiB or such as 64G")
+	f.Var(&disk, "disk", "the room to offer to disks, in MiB or such as 2T; auto is nine tenths of its store")
+	f.BoolVar(&patch.Overcommit, "overcommit", false, "let --disk be more than its store holds; if that fills, guests that write are paused")
+	f.BoolVar(&patch.AcceptStore, "accept-store", false, "take what is in its qemu/ now as its store, even if that is empty or an old copy")
+	cmd.MarkFlagsOneRequired("cpus", "memory", "disk", "accept-store")
+	return cmd
+}

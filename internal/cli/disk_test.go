@@ -1,0 +1,43 @@
+package cli_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func TestDisksAreSizedListedResetAndDeleted(t *testing.T) {
+	c, operator, acme := setUp(t)
+	operator.sees("image add debian https://images.example/d.qcow2 "+strings.Repeat("ab", 32), "registered")
+	acme.fails("vm create db --image debian", "real guest")
+	c.RunGuests("host-1")
+	acme.fails("vm create db --image debian --disk 0", "at least 1")
+	acme.sees("vm create db --image debian --disk 40G", "enforced")
+	acme.fails("vm update db --disk 39G", "only grow")
+	acme.sees("vm update db --disk 50G", "enforced")
+	acme.sees("vm show db", `disk +50GiB`)
+	acme.sees("audit -n 1", "grow the disk of VM db from 40960 to 51200 MiB")
+	operator.sees("tenant quota acme --disk 60G", `disk +51200 +61440`)
+	acme.fails("vm update db --disk 61G", "quota_exceeded")
+
+	operator.sees("host show host-1", `qemu +50.05GiB/921.6GiB`)
+	operator.fails("host update host-1 --disk 2T", "overcommitted")
+	operator.sees("host update host-1 --disk 2T --overcommit --cpus 7", `1/7 .*/2TiB`)
+	operator.sees("host update host-1 --disk auto", `/921.6GiB`)
+	acme.fails("host update host-1 --cpus 1", "forbidden")
+
+	acme.fails("disk reset db", "must be stopped")
+	acme.sees("vm stop db", "enforced")
+	acme.sees("disk reset db", "enforced")
+
+	const stray = "d-0000000000000007"
+	c.ReportDisk("host-1", vm.DiskStatus{ID: 7, Condition: vm.DiskPresent, Stray: true, VM: 9, SizeMiB: 1024})
+	acme.sees("disk list", `^ID[^\n]*\nd-\w+ +new +50GiB +acme +db +- [^\n]*\n$`)
+	acme.fails("disk list --kept", "forbidden")
+	acme.fails("disk delete "+stray, "forbidden")
+	operator.sees("status", `1 on host-1`)
+	operator.sees("disk list --kept", `^ID[^\n]*\n`+stray+` +kept,stray +1GiB +- +vm-0000000009 +host-1 [^\n]*\n$`)
+	operator.sees("disk delete "+stray, "told to delete")
+	operator.sees("disk list", stray+` +deleting.* db `)
+}

@@ -1,0 +1,29 @@
+package state
+
+import "github.com/palisade-cloud/palisade/internal/core/vm"
+
+// resetDiskEdit deletes a VM's disk, and gives it a blank one on the same host.
+type resetDiskEdit VMRef
+
+func (e *resetDiskEdit) check() *Error { return (*VMRef)(e).check() }
+
+func (*resetDiskEdit) weigh(*scale) {}
+
+func (e *resetDiskEdit) apply(ed *editor) *Error {
+	v, err := ed.handleVM(VMRef(*e))
+	switch {
+	case err != nil:
+		return err
+	case v.Image == "":
+		return refuse(CodeInvalid, "vm", "VM %s has no image, and so no disk", v.Name)
+	case v.Disk == 0: // this change has given it a blank one already
+		return nil
+	case !v.Stopped && v.Reported != vm.Failed:
+		return refuse(CodeConflict, "vm", "VM %s must be stopped before its disk is reset", v.Name)
+	case !ed.base.hosts.Get(v.Host).reachesStore(): // the disk may seem to be missing only for that reason
+		return refuse(CodeConflict, "vm", "the host of VM %s is away or lacks its store, so the disk cannot be reset now", v.Name)
+	}
+	v.blankDisk()
+	v.restart()
+	return ed.sizeDisk(v, 0)
+}

@@ -1,0 +1,180 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// Disk is one copy of a VM's data, in one host's store. Package vm says what its states mean. A stored one is never written to.
+type Disk struct {
+	ID   id.Disk `cbor:"1,keyasint"`
+	Host id.Host `cbor:"2,keyasint"`
+	// Tenant, VM and VMName are those that it is for, or was last for.
+	Tenant     id.Tenant     `cbor:"3,keyasint,omitempty"`
+	VM         id.VM         `cbor:"4,keyasint,omitempty"`
+	VMName     string        `cbor:"5,keyasint,omitempty"`
+	State      vm.DiskState  `cbor:"6,keyasint"`
+	Created    Time          `cbor:"7,keyasint,omitempty"`
+	Generation vm.Generation `cbor:"8,keyasint,omitempty"`
+	// SizeMiB is what its guest sees, and BaseMiB is the room that the image beneath it takes. Each is zero until it is known.
+	SizeMiB int `cbor:"9,keyasint,omitempty"`
+	BaseMiB int `cbor:"10,keyasint,omitempty"`
+	// Fault is why its host last found that it could not boot, or could not fill it.
+	Fault string `cbor:"11,keyasint,omitempty"`
+	// Refusal is why the claim of a new disk was not granted.
+	Refusal string `cbor:"12,keyasint,omitempty"`
+	// Inherited says that an earlier release may have made it, and that its host has yet to report on it.
+	Inherited bool `cbor:"13,keyasint,omitempty"`
+	// Discarded says that its VM lives on without its data, of which it is therefore the only copy.
+	Discarded bool `cbor:"14,keyasint,omitempty"`
+	// Stray says that a host found it, and the log had no record. Tenant and VM are then only what its folder says.
+	Stray  bool       `cbor:"15,keyasint,omitempty"`
+	Source *vm.Source `cbor:"16,keyasint,omitempty"`
+}
+
+func (d *Disk) mayHoldData() bool { return d.State != vm.DiskNew || d.Inherited }
+
+// InUse reports whether it is the disk from which its VM boots.
+func (d *Disk) InUse() bool {
+	return d.State == vm.DiskNew || d.State == vm.DiskClaimed || d.State == vm.DiskReady
+}
+
+// RoomMiB is what it has reserved in its store. One that is being deleted has none, so its VM's successor need not wait.
+func (d *Disk) RoomMiB() int {
+	if d == nil || d.State == vm.DiskDeleting {
+		return 0
+	}
+	return vm.LayerRoomMiB(d.SizeMiB) + d.BaseMiB
+}
+
+// Disk returns a disk of any tenant, or nil.
+func (s *fleet) Disk(target id.Disk) *Disk { return s.disks.Get(target) }
+
+// Disks lists the disks of one host, or with zero of all. It looks at no more than limit, so keep may leave a page short.
+func (s *fleet) Disks(on id.Host, cursor string, limit int, keep func(*Disk) bool) Page[*Disk] {
+	index := &s.disks
+	if h := s.hosts.Get(on); h != nil {
+		index = &h.disks
+	}
+	after, _ := id.ParseDisk(cursor)
+	all := page(index, after, limit, id.Disk.String, func(_ id.Disk, d *Disk) (*Disk, bool) { return d, true })
+	all.Items = slices.DeleteFunc(all.Items, func(d *Disk) bool { return !keep(d) })
+	return all
+}
+
+// storeDisk is the only writer of the disks and their indexes.
+func (s *fleet) storeDisk(diff Diff[Disk]) {
+	d := diff.either()
+	h := s.editHost(d.Host)
+	if diff.After == nil {
+		s.disks.Delete(s.gen, d.ID)
+		h.disks.Delete(s.gen, d.ID)
+	} else {
+		s.disks.Set(s.gen, d.ID, d)
+		h.disks.Set(s.gen, d.ID, d)
+	}
+	kept := func(d *Disk) int { return set(d != nil && d.State == vm.DiskKept) }
+	s.updateHost(h, func() {
+		h.ReservedMiB += diff.After.RoomMiB() - diff.Before.RoomMiB()
+		h.KeptDisks += kept(diff.After) - kept(diff.Before)
+	})
+}
+
+// putDisk tells the host of any change. The host then reports on all its disks again, which also mends a report that was applied late.
+func (w *write) putDisk(d *Disk) {
+	if was := w.Disk(d.ID); was == nil || *was != *d {
+		w.storeDisk(Diff[Disk]{was, d})
+		w.reassign(w.editHost(d.Host))
+	}
+}
+
+// dropDisk deletes no data. A host that still has the disk reports it as a stray.
+func (w *write) dropDisk(d *Disk) {
+	w.storeDisk(Diff[Disk]{Before: d})
+	w.reassign(w.editHost(d.Host))
+}
+
+// retireDisk has a disk deleted that its VM no longer names. One that is discarded is kept instead if its host cannot delete it now.
+func (w *write) retireDisk(d *Disk, discarded bool) {
+	h, retired := w.hosts.Get(d.Host), *d
+	retired.State, retired.Discarded, retired.Source, retired.Refusal = vm.DiskDeleting, discarded, nil, ""
+	if discarded && !h.reachesStore() {
+		retired.State = vm.DiskKept
+	}
+	if !d.mayHoldData() || h.Kind != 0 && h.Kind != vm.Guests {
+		w.dropDisk(d)
+	} else {
+		w.putDisk(&retired)
+	}
+}
+
+// keepDiscarded calls off the deletion of the discarded disks of a host that has gone away. It may well have been dead when they were given up.
+func (w *write) keepDiscarded(h *host) {
+	for _, d := range h.disks.Values() {
+		if d.State == vm.DiskDeleting && d.Discarded {
+			kept := *d
+			kept.State = vm.DiskKept
+			w.putDisk(&kept)
+		}
+	}
+}
+
+// restoreDisks keeps only the disks that VMs boot from. Each may have run since the backup, so none is made blank.
+// Any other may have come into use since, so it is neither filled nor deleted, and its host reports it as a stray.
+func (w *write) restoreDisks(h *host) {
+	for _, d := range h.disks.Values() {
+		if d.InUse() {
+			restored := *d
+			restored.State, restored.Refusal = vm.DiskReady, ""
+			w.putDisk(&restored)
+		} else {
+			w.dropDisk(d)
+		}
+	}
+	if h.Store.Adopt == vm.AdoptAnything { // the operator's word was about what the host had then
+		h.Store.Adopt = 0
+	}
+}
+
+// DeleteDisk has a kept disk deleted. The order waits for a host that is away.
+type DeleteDisk struct {
+	Disk id.Disk `cbor:"1,keyasint"`
+}
+
+func (w *write) deleteDisk(target id.Disk) *Error {
+	d := w.Disk(target)
+	switch {
+	case d == nil:
+		return refuse(CodeNotFound, "disk", "there is no disk %s", target)
+	case d.State == vm.DiskDeleting:
+		return nil
+	case d.State != vm.DiskKept:
+		return refuse(CodeInUse, "disk", "disk %s belongs to VM %s; delete that VM, or reset its disk", d.ID, d.VMName)
+	}
+	w.retireDisk(d, false)
+	w.record(id.Fleet, fmt.Sprintf("delete disk %s, which host %s had kept of %s", d.ID, w.hosts.Get(d.Host).Name, d.VM))
+	return nil
+}
+
+// Assignment returns all that a host is told of its VMs, its disks and its store.
+func (s *State) Assignment(target id.Host) (a vm.Assignment) {
+	h := s.hosts.Get(target)
+	if h == nil {
+		return a
+	}
+	a.Specs, _ = s.Assignments(target)
+	a.Store = vm.StoreSpec{ID: h.Store.ID, Generation: h.Store.Generation, Adopt: h.Store.Adopt, Overcommit: h.Store.Overcommit}
+	for _, d := range h.disks.All() {
+		a.Disks = append(a.Disks, vm.DiskSpec{
+			ID: d.ID, Tenant: d.Tenant, VM: d.VM, State: d.State, Generation: d.Generation, SizeMiB: uint32(d.SizeMiB),
+			Inherited: d.Inherited, Unmeasured: d.State == vm.DiskNew && s.imageOf(d).DiskMiB == 0, Refusal: d.Refusal, Source: d.Source,
+		})
+	}
+	return a
+}
+
+// imageOf is for a disk that is InUse.
+func (s *State) imageOf(d *Disk) *Image { return s.Image(s.FindVM(d.VM).Image) }

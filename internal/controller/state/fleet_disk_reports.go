@@ -1,0 +1,162 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// DiskReport is what a host says about one of its disks.
+type DiskReport struct {
+	Host   id.Host       `cbor:"1,keyasint"`
+	Status vm.DiskStatus `cbor:"2,keyasint"`
+	// Session is the host's when it said so. A word from an earlier one may be of a store that it no longer has.
+	Session id.Session `cbor:"3,keyasint,omitempty"`
+}
+
+// faultAbsent is the Fault of a disk that its host does not find.
+const faultAbsent = "it is missing from its host's store"
+
+// DiskReportChanges reports whether applying the report would change anything.
+func (s *State) DiskReportChanges(r DiskReport) bool {
+	if s.hosts.Get(r.Host) == nil || s.outdated(r.Host, Sent{Session: r.Session}, Sent{}) {
+		return false
+	}
+	d, status := s.Disk(r.Status.ID), r.Status
+	switch {
+	case d == nil:
+		return status.Stray && status.ID != 0
+	case d.Host != r.Host:
+		return false
+	case d.State == vm.DiskNew && status.Condition == vm.DiskReserved:
+		return d.Refusal == "" && (status.SizeMiB != 0 || s.imageOf(d).DiskMiB != 0)
+	}
+	now := d.after(status)
+	return now == nil || *now != *d
+}
+
+// after returns the record as a report leaves it, which is nil if it ends.
+func (d *Disk) after(status vm.DiskStatus) *Disk {
+	now := *d
+	switch {
+	case status.Condition == vm.DiskAbsent && (d.State == vm.DiskDeleting || d.State == vm.DiskKept):
+		return nil
+	case d.State == vm.DiskDeleting:
+	case status.Condition == vm.DiskAbsent:
+		now.Fault = faultAbsent
+	case status.Condition == vm.DiskReserved && d.State == vm.DiskStaged:
+		now.Fault = cut(status.Reason, maxReasonLength)
+	case status.Condition == vm.DiskPresent || status.Condition == vm.DiskUnusable:
+		now.Fault, now.Inherited, now.Refusal = cut(status.Reason, maxReasonLength), false, ""
+		if d.InUse() {
+			now.State = vm.DiskReady
+		}
+		if status.Condition == vm.DiskPresent || !d.InUse() {
+			now.Generation, now.SizeMiB, now.BaseMiB = max(d.Generation, status.Generation), max(d.SizeMiB, int(status.SizeMiB)), int(status.BaseMiB)
+		}
+	}
+	return &now
+}
+
+func (w *write) reportDisks(reports []DiskReport) {
+	for _, r := range reports {
+		if !w.DiskReportChanges(r) {
+			continue
+		}
+		switch d, status := w.Disk(r.Status.ID), r.Status; {
+		case d == nil:
+			w.keepStray(r.Host, status)
+		case d.State == vm.DiskNew && status.Condition == vm.DiskReserved:
+			w.claimDisk(d, status)
+		default:
+			w.followReport(d, status)
+		}
+	}
+}
+
+func (w *write) followReport(was *Disk, status vm.DiskStatus) {
+	now := was.after(status)
+	if now == nil {
+		w.dropDisk(was)
+		w.touch(id.Fleet)
+		return
+	}
+	w.putDisk(now)
+	if now.InUse() {
+		w.noteDiskSize(w.FindVM(now.VM), now.SizeMiB)
+	}
+}
+
+// noteDiskSize gives a VM the size that its disk turns out to have. That is no edit of its owner's, so its Version stays.
+func (w *write) noteDiskSize(v *VM, sizeMiB int) {
+	if v.DiskMiB != sizeMiB {
+		sized := *v
+		sized.DiskMiB = sizeMiB
+		w.storeVM(Diff[VM]{v, &sized})
+		w.touch(v.Tenant)
+	}
+}
+
+func (w *write) keepStray(on id.Host, status vm.DiskStatus) {
+	found := Disk{ID: status.ID, Host: on, Tenant: status.Tenant, VM: status.VM, State: vm.DiskKept, Created: w.at, Stray: true}
+	if kept := found.after(status); kept != nil {
+		w.putDisk(kept)
+		w.record(id.Fleet, fmt.Sprintf("keep disk %s of %s, which host %s has found and no VM has", found.ID, found.VM, w.hosts.Get(on).Name))
+	}
+}
+
+// claimDisk lets a host make a disk that it has reserved. The first host to fetch an image says how large that is, so
+// only then may it turn out that the disk is too small for its image, over its tenant's quota, or too large for this host.
+func (w *write) claimDisk(d *Disk, status vm.DiskStatus) {
+	v, image := w.FindVM(d.VM), w.imageOf(d)
+	if image.DiskMiB == 0 {
+		measured := *image
+		measured.DiskMiB, measured.FileMiB = int(status.SizeMiB), int(status.BaseMiB)
+		image = &measured
+		w.images.Set(w.gen, fold.Text(image.Name), image)
+	}
+	claimed, t, h := *d, w.tenants.Get(v.Tenant), w.hosts.Get(d.Host)
+	claimed.State, claimed.SizeMiB, claimed.BaseMiB, claimed.Inherited = vm.DiskClaimed, cmp.Or(v.DiskMiB, image.DiskMiB), image.FileMiB, false
+	usage, growth := t.Usage.DiskMiB+claimed.SizeMiB-v.DiskMiB, claimed.RoomMiB()-d.RoomMiB()
+	refused := *d
+	refused.Inherited = false
+	switch {
+	case claimed.SizeMiB < image.DiskMiB:
+		refused.Refusal = tooSmallFor(image, claimed.SizeMiB)
+	case usage > t.Usage.DiskMiB && usage > t.Quotas.DiskLimit():
+		refused.Refusal = fmt.Sprintf("image %s needs a disk of %d MiB, with which the tenant would have %d MiB of disks, and the quota is %d",
+			image.Name, image.DiskMiB, usage, t.Quotas.DiskLimit())
+	case growth > 0 && h.ReservedMiB+growth > h.OfferedMiB():
+		refused.Refusal = fmt.Sprintf("no host that could take it has %d MiB of disk free, which it needs with image %s", claimed.RoomMiB(), image.Name)
+		w.putDisk(&refused)
+		w.placeElsewhere(v, claimed.SizeMiB)
+		return
+	default:
+		w.putDisk(&claimed)
+		w.noteDiskSize(v, claimed.SizeMiB)
+		return
+	}
+	w.putDisk(&refused)
+}
+
+func tooSmallFor(image *Image, sizeMiB int) string {
+	return fmt.Sprintf("a disk of %d MiB is too small for image %s, which needs %d MiB", sizeMiB, image.Name, image.DiskMiB)
+}
+
+// placeElsewhere gives a VM whose disk is still new another host, if one has room for its real size.
+func (w *write) placeElsewhere(v *VM, sizeMiB int) {
+	if v.Pinned {
+		return
+	}
+	d := w.newDraft()
+	d.unasked = true
+	moved := d.vms.edit(v.ID, v)
+	moved.DiskMiB = sizeMiB
+	if to := w.newPlacer().choose(moved, v.Host); to != 0 {
+		d.move(moved, to, false)
+		w.commitMoves(d, "the host had no room for the VM's image")
+	}
+}

@@ -1,0 +1,117 @@
+package reconcile
+
+import (
+	"fmt"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func (d *decision) indexFolders() {
+	d.folders, d.occupant = map[id.Disk]*vm.Folder{}, map[id.VM]*vm.Folder{}
+	for i := range d.seen.Store.Folders {
+		folder := &d.seen.Store.Folders[i]
+		d.folders[folder.Disk] = folder
+		if folder.Attached {
+			d.occupant[folder.VM] = folder
+		}
+	}
+}
+
+// decideStore works out whether the store is the log's. Any other may be a bare mount point, or an old copy beneath one.
+func (d *decision) decideStore(unadoptable string) {
+	want, found := d.want.Store, d.seen.Store
+	var problem string
+	switch {
+	case found.Unreadable != "" && want.Adopt != vm.AdoptAnything:
+		problem = "cannot be read: " + found.Unreadable
+	case want.Adopt != 0 && found.ID == 0:
+		d.do(Action{Task: Adopt})
+		if unadoptable == "" {
+			return
+		}
+		problem = "cannot be adopted: " + unadoptable
+	case want.Adopt != 0:
+	case found.ID == 0:
+		problem = "is not in qemu/, which may lack its mount"
+	case found.ID != want.ID:
+		problem = fmt.Sprintf("is %s, but qemu/ holds %s", want.ID, found.ID)
+	case found.Generation < want.Generation:
+		problem = "is an old copy, so qemu/ may lack its mount"
+	}
+	if problem != "" {
+		d.Store.Problem, d.fault = "its store "+problem, "its host's store "+problem
+		return
+	}
+	d.trusted = true
+	d.Store = vm.StoreStatus{ID: found.ID, Generation: found.Generation, HoldsMiB: found.HoldsMiB, Problem: found.Problem}
+	if found.Fresh {
+		d.do(Action{Task: Raise})
+	}
+}
+
+// mayDelete reports whether the log has ordered a folder's deletion, or has no use for one that never held data.
+func (d *decision) mayDelete(folder *vm.Folder) bool {
+	if disk := d.want.Disk(folder.Disk); disk != nil {
+		return disk.State == vm.DiskDeleting
+	}
+	return folder.Blank && d.trusted
+}
+
+func (d *decision) decideDisks() {
+	for i := range d.want.Disks {
+		d.decideDisk(&d.want.Disks[i])
+	}
+	for _, folder := range d.seen.Store.Folders {
+		switch {
+		case d.mayDelete(&folder) && !folder.Attached:
+			d.do(Action{Task: Delete, Disk: folder.Disk})
+		case d.want.Disk(folder.Disk) == nil && !folder.Blank:
+			stray := condition(&vm.DiskSpec{ID: folder.Disk}, &folder)
+			stray.Stray, stray.Tenant, stray.VM = true, folder.Tenant, folder.VM
+			d.Disks = append(d.Disks, stray)
+		}
+	}
+}
+
+func (d *decision) decideDisk(disk *vm.DiskSpec) {
+	folder := d.folders[disk.ID]
+	empty := folder == nil || folder.Blank
+	switch {
+	case disk.State == vm.DiskDeleting && folder != nil:
+	case disk.State == vm.DiskStaged && empty:
+		d.do(Action{Task: Fill, Disk: disk.ID})
+	case disk.State == vm.DiskNew && (folder == nil || awaitsImage(disk, folder)):
+	case disk.State == vm.DiskNew && empty:
+		d.Disks = append(d.Disks, vm.DiskStatus{ID: disk.ID, Condition: vm.DiskReserved, SizeMiB: folder.SizeMiB, BaseMiB: folder.BaseMiB})
+	case disk.State == vm.DiskClaimed && folder != nil && empty:
+	default:
+		d.Disks = append(d.Disks, condition(disk, folder))
+		spec := d.want.Spec(disk.VM)
+		if !empty && !folder.Attached && spec != nil && spec.Disk == disk.ID && d.isInPlace(spec) {
+			d.do(Action{Task: Attach, VM: spec.ID, Disk: disk.ID})
+		}
+	}
+}
+
+// awaitsImage reports whether a reserved disk cannot be claimed until its image has been fetched.
+func awaitsImage(disk *vm.DiskSpec, folder *vm.Folder) bool {
+	return disk.Unmeasured && folder.Blank && folder.SizeMiB == 0
+}
+
+// condition judges a disk that should hold data.
+func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
+	if folder == nil || folder.Blank {
+		return vm.DiskStatus{ID: disk.ID, Condition: vm.DiskAbsent}
+	}
+	status := vm.DiskStatus{ID: disk.ID, Condition: vm.DiskUnusable, Generation: folder.Generation, SizeMiB: folder.SizeMiB, BaseMiB: folder.BaseMiB}
+	switch {
+	case folder.Damage != "":
+		status.Reason = folder.Damage
+	case folder.Generation < disk.Generation:
+		status.Reason = fmt.Sprintf("it is an old copy, of generation %d, and generation %d has been in use", folder.Generation, disk.Generation)
+	default:
+		status.Condition = vm.DiskPresent
+	}
+	return status
+}

@@ -1,0 +1,149 @@
+package reconcile
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+const (
+	// Retry is how long an action that has failed rests.
+	Retry = 5 * time.Second
+	// ClearPatience is how long a start waits for VMs that are being ended. A new VM may need an old one's memory.
+	// It can have the address at once, since the filter has already cut the old one off.
+	ClearPatience = 2 * time.Second
+)
+
+// Failure is what became of an action that did not succeed.
+type Failure struct {
+	// Phase is what to report of the VM that the action was for. A guest that has Ignored its button is not asked again unless its owner asks.
+	Phase  vm.Phase
+	Reason string
+}
+
+type failure struct {
+	Failure
+	at time.Time
+}
+
+// Tracker follows the actions that a host has begun. Its zero value is ready for use.
+type Tracker struct {
+	busy   map[Action]time.Time // since when
+	failed map[Action]failure
+	held   map[Action]time.Time // since when each start has waited for other VMs to end
+}
+
+// Step is what a host should do now.
+type Step struct {
+	// Begin lists the actions to begin. Finished must follow each.
+	Begin []Action
+	// Cancel lists those under way that are of no use any more.
+	Cancel []Action
+	Report
+}
+
+// Next decides, and leaves out of the plan what is under way, or has only just failed.
+func (t *Tracker) Next(now time.Time, want *vm.Assignment, seen Seen) Step {
+	if t.busy == nil {
+		t.busy, t.failed = map[Action]time.Time{}, map[Action]failure{}
+	}
+	plan := Decide(want, seen, t.failed[Action{Task: Adopt}].Reason)
+	planned := make(map[Action]bool, len(plan.Actions))
+	for _, a := range plan.Actions {
+		planned[a] = true
+	}
+	maps.DeleteFunc(t.failed, func(a Action, f failure) bool {
+		runs := func(s vm.Status) bool { return s.ID == a.VM && s.Phase == vm.Running }
+		return !planned[a] || f.Phase == vm.Ignored && !slices.ContainsFunc(seen.VMs, runs)
+	})
+	step := Step{Report: t.withoutBusy(plan.Report)}
+	for a := range t.busy {
+		if outdated(a, planned[a], want) {
+			step.Cancel = append(step.Cancel, a)
+		}
+	}
+	slices.SortFunc(step.Cancel, func(a, b Action) int { return cmp.Or(cmp.Compare(a.VM, b.VM), cmp.Compare(a.Disk, b.Disk)) })
+	step.Begin = t.begin(now, plan.Actions)
+	for _, a := range plan.Actions {
+		if f, failed := t.failed[a]; failed {
+			step.addFailure(a, f.Failure, want)
+		}
+	}
+	return step
+}
+
+// outdated reports whether to call off an action that is under way.
+func outdated(a Action, planned bool, want *vm.Assignment) bool {
+	switch a.Task {
+	case Start: // a driver may list the VM as running just before its start returns
+		spec := want.Spec(a.VM)
+		return spec == nil || spec.Serial != a.Serial || spec.Boot != a.Boot
+	case Stop, SetAside, Reserve, Make, Fill:
+		return !planned
+	}
+	return false
+}
+
+// withoutBusy leaves out what an action under way may be about to change.
+func (t *Tracker) withoutBusy(r Report) Report {
+	vms, disks := map[id.VM]bool{}, map[id.Disk]bool{}
+	for a := range t.busy {
+		vms[a.VM], disks[a.Disk] = vms[a.VM] || a.Task != Grow && a.Task != Attach, true
+	}
+	r.VMs = slices.DeleteFunc(r.VMs, func(s vm.Status) bool { return vms[s.ID] })
+	r.Disks = slices.DeleteFunc(r.Disks, func(s vm.DiskStatus) bool { return disks[s.ID] && s.Condition == vm.DiskAbsent })
+	return r
+}
+
+func (t *Tracker) begin(now time.Time, actions []Action) (begun []Action) {
+	vms, disks, clearing := map[id.VM]bool{}, map[id.Disk]bool{}, false
+	occupy := func(a Action, since time.Time) {
+		vms[a.VM], disks[a.Disk] = a.VM != 0, a.Disk != 0
+		clearing = clearing || (a.Task == Destroy || a.Task == SetAside) && now.Sub(since) < ClearPatience
+	}
+	for a, since := range t.busy {
+		occupy(a, since)
+	}
+	held := map[Action]time.Time{}
+	for _, a := range actions { // those that clear come before those that start
+		_, busy := t.busy[a]
+		f, failed := t.failed[a]
+		if busy || vms[a.VM] || disks[a.Disk] || failed && (f.Phase == vm.Ignored || now.Sub(f.at) < Retry) {
+			continue
+		}
+		if since := cmp.Or(t.held[a], now); a.Task == Start && clearing && now.Sub(since) < ClearPatience {
+			held[a] = since
+			continue
+		}
+		t.busy[a], begun = now, append(begun, a)
+		occupy(a, now)
+	}
+	t.held = held
+	return begun
+}
+
+func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment) {
+	spec := want.Spec(a.VM)
+	switch {
+	case a.Task == Fill:
+		s.Disks = append(s.Disks, vm.DiskStatus{ID: a.Disk, Condition: vm.DiskReserved, Reason: f.Reason})
+	case spec == nil || a.Disk != spec.Disk || a.Task == Grow || a.Task == Destroy:
+	case f.Phase == vm.Ignored && a.Task == Stop:
+		s.VMs = append(s.VMs, statusOf(spec, vm.Ignored, ""))
+	case !spec.Stopped: // one that could not be stopped may still run, so it has no status but that it is stopping
+		s.VMs = append(s.VMs, statusOf(spec, f.Phase, f.Reason))
+	}
+}
+
+// Finished takes the end of an action. f is nil if it succeeded or was called off, in which case the host sees how far it came.
+func (t *Tracker) Finished(now time.Time, a Action, f *Failure) {
+	delete(t.busy, a)
+	delete(t.failed, a)
+	if f != nil {
+		t.failed[a] = failure{*f, now}
+	}
+}

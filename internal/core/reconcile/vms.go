@@ -1,0 +1,136 @@
+package reconcile
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// isInPlace reports whether all that the host has under a spec's id is that very VM's.
+func (d *decision) isInPlace(spec *vm.Spec) bool {
+	occupant := d.occupant[spec.ID]
+	return d.listed[spec.ID].Instance.Fits(spec.Instance()) && (occupant == nil || !d.trusted || occupant.Disk == spec.Disk)
+}
+
+// clearUnwanted ends each VM that the assignment lacks, or in whose place it has another.
+func (d *decision) clearUnwanted() {
+	here := slices.AppendSeq(slices.Collect(maps.Keys(d.listed)), maps.Keys(d.occupant))
+	slices.Sort(here)
+	for _, v := range slices.Compact(here) {
+		if spec := d.want.Spec(v); spec == nil || !d.isInPlace(spec) {
+			d.clear(v)
+		}
+	}
+}
+
+func (d *decision) clear(v id.VM) {
+	switch occupant := d.occupant[v]; {
+	case occupant != nil && d.mayDelete(occupant):
+		d.do(Action{Task: Destroy, VM: v, Disk: occupant.Disk})
+	case d.seen.Store != nil && !d.trusted:
+		if d.fault != "" && d.listed[v].Phase == vm.Running {
+			d.do(Action{Task: Stop, VM: v})
+		}
+	case occupant != nil:
+		d.do(Action{Task: SetAside, VM: v, Disk: occupant.Disk})
+	default:
+		d.do(Action{Task: Destroy, VM: v})
+	}
+}
+
+func (d *decision) decideVM(spec *vm.Spec) {
+	if !d.isInPlace(spec) {
+		if d.fault != "" && !spec.Stopped {
+			d.say(spec, vm.Failed, d.fault)
+		}
+		return
+	}
+	s := d.listed[spec.ID]
+	switch phase, reason := reached(spec, s); {
+	case phase != 0:
+		d.say(spec, phase, reason)
+		d.growRunning(spec, s)
+	case !spec.Stopped && d.want.Waits(*spec):
+	case (spec.Stopped || s.Phase == vm.Running) && spec.Force && d.seen.Store != nil:
+		d.step(spec, CutPower)
+	case spec.Stopped || s.Phase == vm.Running:
+		d.step(spec, Stop)
+	default:
+		task, obstacle := d.towardsStart(spec)
+		if obstacle != "" {
+			d.say(spec, vm.Failed, obstacle)
+		} else if task != 0 {
+			d.step(spec, task)
+		}
+	}
+}
+
+// reached returns what to report if there is nothing more to do for a spec, and otherwise zero. s is zero if the VM is not here.
+func reached(spec *vm.Spec, s vm.Status) (_ vm.Phase, reason string) {
+	resumed := spec.Resumes && (s.Size == spec.Size() || s.Size == vm.Size{})
+	booted := s.Boot == spec.Boot || resumed || spec.Restored && s.Boot > spec.Boot && s.Size == spec.Size()
+	switch {
+	case spec.Stopped && (s.Phase == 0 || s.Phase == vm.Stopped):
+		return vm.Stopped, ""
+	case spec.Stopped && s.Phase == vm.Crashed && s.Boot == spec.Boot: // it is to be off because of this very crash
+		return vm.Crashed, s.Reason
+	case spec.Stopped || !booted || s.Phase != vm.Running && s.Phase != vm.Crashed:
+		return 0, ""
+	case s.Phase == vm.Running && s.Reason == vm.Unplugged:
+		return vm.Failed, s.Reason
+	case s.Phase == vm.Running && s.Reason == vm.NoRoom:
+		return vm.Paused, s.Reason
+	}
+	return s.Phase, s.Reason
+}
+
+// towardsStart returns the next step for a VM that is to run and does not, or else why it cannot run. With neither, it waits.
+func (d *decision) towardsStart(spec *vm.Spec) (_ Task, obstacle string) {
+	disk, folder := d.want.Disk(spec.Disk), d.folders[spec.Disk]
+	switch {
+	case d.seen.Store == nil && disk == nil:
+		return Start, ""
+	case d.seen.Store == nil:
+		return 0, "its host runs no real guests, so it cannot boot an image"
+	case disk == nil:
+		return 0, "its host runs real guests, so the VM needs an image"
+	case !d.trusted:
+		return 0, d.fault
+	case disk.State == vm.DiskNew && disk.Refusal == "" && (folder == nil || awaitsImage(disk, folder)):
+		return Reserve, ""
+	case disk.State == vm.DiskNew:
+		return 0, disk.Refusal
+	case disk.State == vm.DiskClaimed && folder != nil && folder.Blank:
+		return Make, ""
+	}
+	switch status := condition(disk, folder); {
+	case status.Condition == vm.DiskAbsent:
+		return 0, "its disk is missing from its host's store; if it is gone for good, or a restored backup is older than its first boot, `palisade disk reset` gives it a blank one"
+	case status.Condition == vm.DiskUnusable:
+		return 0, "its disk must not boot: " + status.Reason
+	case !folder.Attached || folder.VM != spec.ID:
+		return 0, ""
+	}
+	return Start, ""
+}
+
+func (d *decision) growRunning(spec *vm.Spec, s vm.Status) {
+	folder := d.occupant[spec.ID]
+	if d.trusted && s.Phase == vm.Running && folder != nil && folder.Damage == "" && folder.SizeMiB < spec.DiskMiB {
+		d.do(Action{Task: Grow, VM: spec.ID, Disk: spec.Disk})
+	}
+}
+
+func (d *decision) step(spec *vm.Spec, task Task) {
+	d.do(Action{Task: task, VM: spec.ID, Disk: spec.Disk, Serial: spec.Serial, Boot: spec.Boot})
+}
+
+func (d *decision) say(spec *vm.Spec, phase vm.Phase, reason string) {
+	d.VMs = append(d.VMs, statusOf(spec, phase, reason))
+}
+
+func statusOf(spec *vm.Spec, phase vm.Phase, reason string) vm.Status {
+	return vm.Status{ID: spec.ID, Boot: spec.Boot, Instance: spec.Instance(), Phase: phase, Reason: reason}
+}

@@ -1,0 +1,65 @@
+package vm
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// Instance names one stay of a VM on a host, with one disk if it has any. A VM's id would not do: a log that is
+// rolled back issues it again, and a VM can leave a host and return. The zero value stands for one that is not known.
+type Instance struct {
+	Tenant id.Tenant `cbor:"1,keyasint" json:"tenant"`
+	Serial uint64    `cbor:"2,keyasint" json:"serial"`
+}
+
+// Fits reports whether two instances of one VM id are taken for the same.
+func (i Instance) Fits(other Instance) bool {
+	return i == other || i == Instance{} || other == Instance{}
+}
+
+// Instance returns the VM's.
+func (s Spec) Instance() Instance {
+	if s.Serial == 0 {
+		return Instance{}
+	}
+	return Instance{s.Tenant, s.Serial}
+}
+
+// Assignment is all that a host is told of its VMs and their disks.
+type Assignment struct {
+	// Specs are in the order of their ids.
+	Specs []Spec
+	// Disks are all that the log has in its store, in the order of their ids.
+	Disks []DiskSpec
+	Store StoreSpec
+	// Unloaded are the tenants of Specs that the host's filter still denies, in order. The agent fills it in.
+	Unloaded []id.Tenant
+}
+
+// Spec returns nil for a VM that the host should not have.
+func (a *Assignment) Spec(v id.VM) *Spec { return FindSpec(a.Specs, v) }
+
+// FindSpec searches a list that is in the order of its ids.
+func FindSpec(specs []Spec, v id.VM) *Spec {
+	if i, ok := slices.BinarySearchFunc(specs, v, func(s Spec, v id.VM) int { return cmp.Compare(s.ID, v) }); ok {
+		return &specs[i]
+	}
+	return nil
+}
+
+// Disk returns nil for a disk that the log does not have in the host's store.
+func (a *Assignment) Disk(disk id.Disk) *DiskSpec {
+	if i, ok := slices.BinarySearchFunc(a.Disks, disk, func(d DiskSpec, disk id.Disk) int { return cmp.Compare(d.ID, disk) }); ok {
+		return &a.Disks[i]
+	}
+	return nil
+}
+
+// Waits reports whether a VM may not start yet. Grants wait only so long for a host that loads their tenant,
+// so one that started now could be denied what has been confirmed.
+func (a *Assignment) Waits(s Spec) bool {
+	_, unloaded := slices.BinarySearch(a.Unloaded, s.Tenant)
+	return unloaded && !s.Stopped
+}

@@ -1,0 +1,234 @@
+package qemu
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
+)
+
+// Survey implements driver.Disks. Unused images give way as soon as a disk could need their room.
+func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
+	found := d.store.Survey(want)
+	if found.ID != 0 && d.store.Spare() < 0 {
+		d.images.Evict()
+	}
+	if err := findTools(); err != nil {
+		found.Problem = "it cannot run QEMU: " + err.Error()
+	}
+	return found
+}
+
+// Adopt implements driver.Disks. The disks of guests that are off get their first generation at once, and the others when their guests end.
+func (d *Driver) Adopt(ctx context.Context, want *vm.Assignment) error {
+	if err := d.store.Adopt(want); err != nil {
+		return err
+	}
+	for _, folder := range d.store.Survey(want).Folders {
+		g := d.find(folder.VM)
+		if g == nil || !folder.Attached || folder.Blank || folder.Generation != 0 {
+			continue
+		}
+		err := g.step(ctx, func() error {
+			if g.alive() {
+				return nil
+			}
+			disk, err := d.store.Find(folder.Disk)
+			if err != nil || disk.Generation != 0 {
+				return err
+			}
+			return disk.Advance()
+		})
+		if err != nil {
+			g.log.Warn("cannot give a guest's disk its first generation", "err", err)
+		}
+	}
+	return nil
+}
+
+// Raise implements driver.Disks.
+func (d *Driver) Raise() error { return d.store.Raise() }
+
+// Reserve implements driver.Disks.
+func (d *Driver) Reserve(ctx context.Context, spec vm.DiskSpec, image vm.Image) error {
+	disk, err := d.store.Stage(spec)
+	if err == nil && spec.Unmeasured {
+		_, err = d.images.Link(ctx, image, disk.Path(store.BaseFile))
+	}
+	return err
+}
+
+// Make implements driver.Disks.
+func (d *Driver) Make(ctx context.Context, spec vm.DiskSpec, image vm.Image) error {
+	disk, err := d.store.Find(spec.ID)
+	if err != nil {
+		return err
+	}
+	if !disk.Blank {
+		return fmt.Errorf("disk %s has held data, and is not made again", spec.ID)
+	}
+	base, err := d.images.Link(ctx, image, disk.Path(store.BaseFile))
+	if err != nil {
+		return err
+	}
+	if err := createLayer(ctx, disk.Path(store.IncomingFile), max(int64(spec.SizeMiB), (base.Size+1<<20-1)>>20)); err != nil {
+		return err
+	}
+	return d.store.Commit(spec.ID, image.SHA256)
+}
+
+// createLayer makes a file that names no backing file, since QEMU's command line joins the two.
+func createLayer(ctx context.Context, path string, sizeMiB int64) error {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	create := exec.CommandContext(ctx, diskTool, "create", "-q", "-f", "qcow2", "/proc/self/fd/3", fmt.Sprintf("%dM", sizeMiB))
+	create.ExtraFiles = []*os.File{file}
+	if out, err := create.CombinedOutput(); err != nil {
+		return fmt.Errorf("creating the disk: %w: %s", err, bytes.TrimSpace(out))
+	}
+	return nil
+}
+
+// Fill implements driver.Disks.
+func (d *Driver) Fill(ctx context.Context, spec vm.DiskSpec) error {
+	if d.cfg.Fill == nil {
+		return errors.ErrUnsupported
+	}
+	return d.cfg.Fill(ctx, spec)
+}
+
+// Attach implements driver.Disks.
+func (d *Driver) Attach(spec vm.DiskSpec) error {
+	if err := d.store.Attach(spec); err != nil {
+		return err
+	}
+	d.guest(spec.VM).note(func(r *record) { r.instance = vm.Instance{Tenant: spec.Tenant, Serial: uint64(spec.ID)} })
+	return nil
+}
+
+// SetAside implements driver.Disks. The guest is cut off first, since its address may be another's before it has shut down.
+// One that ignores the button runs on without a network.
+func (d *Driver) SetAside(ctx context.Context, vmID id.VM, disk id.Disk) error {
+	g := d.guest(vmID)
+	// The button is pressed in the same step, or the loss of its tap would count as a crash.
+	if err := g.step(ctx, func() error { return errors.Join(d.cfg.Network.Unplug(vmID), g.askToStop(ctx)) }); err != nil {
+		return err
+	}
+	if err := g.stop(ctx); err != nil {
+		return err
+	}
+	if err := d.store.Detach(disk); err != nil {
+		return err
+	}
+	g.log.Warn("the cluster does not have this guest here, so it is stopped and its disk is kept", "disk", disk)
+	d.forget(vmID)
+	return nil
+}
+
+// Delete implements driver.Disks.
+func (d *Driver) Delete(disk id.Disk) error { return d.store.Delete(disk) }
+
+// Grow implements driver.Disks.
+func (d *Driver) Grow(ctx context.Context, spec vm.Spec) error {
+	g := d.guest(spec.ID)
+	return g.step(ctx, func() error {
+		if !g.running() {
+			return nil
+		}
+		return g.grow(ctx, spec)
+	})
+}
+
+// grow leaves the work to the guest's own QEMU, so that nothing with privileges parses a file that it has written.
+func (g *guest) grow(ctx context.Context, spec vm.Spec) error {
+	arguments := map[string]any{"node-name": diskNode, "size": int64(spec.DiskMiB) << 20}
+	return g.execute(ctx, startTimeout, "block_resize", arguments, new(struct{}))
+}
+
+// openDisk checks that the guest's place holds its own disk, whole, and raises its generation for the boot.
+func (g *guest) openDisk(ctx context.Context, spec vm.Spec) (*store.Disk, error) {
+	disk, err := g.driver.store.Attached(g.id)
+	switch {
+	case err != nil:
+		return nil, err
+	case disk.Disk != spec.Disk || disk.Blank:
+		return nil, store.ErrAbsent
+	case g.alive():
+		return nil, errors.New("another QEMU has the guest's disk")
+	}
+	if _, err := diskfile.Check(disk.Path(store.LayerFile)); err != nil {
+		return nil, fmt.Errorf("its disk is damaged: %w", err)
+	}
+	if err := g.mendBase(ctx, disk, spec); err != nil {
+		return nil, err
+	}
+	return disk, disk.Advance()
+}
+
+// mendBase links a disk to its image again if that link is gone, as a power cut could leave it before release 0.3.1.
+func (g *guest) mendBase(ctx context.Context, disk *store.Disk, spec vm.Spec) error {
+	if disk.Standalone() || disk.Image() == "" || !missing(disk.Path(store.BaseFile)) {
+		return nil
+	}
+	image := vm.Image{SHA256: disk.Image()}
+	if spec.Image != nil && spec.Image.SHA256 == image.SHA256 {
+		image = *spec.Image
+	}
+	if _, err := g.driver.images.Link(ctx, image, disk.Path(store.BaseFile)); err != nil {
+		return fmt.Errorf("its disk lies on the image with the checksum %s: %w", image.SHA256, err)
+	}
+	return fsync.Dir(disk.Dir)
+}
+
+// holdDisk notes which disk a living QEMU has, and at which generation.
+func (g *guest) holdDisk() { g.disk, _ = g.driver.store.Attached(g.id) }
+
+// releaseDisk raises the generation of the disk that an ended QEMU had, which exposes the copies that were taken while it ran.
+// Only a disk that is still as it was held is raised, or an old copy could catch up with the log.
+func (g *guest) releaseDisk() {
+	held := g.disk
+	if g.disk = nil; held == nil {
+		return
+	}
+	disk, err := g.driver.store.Attached(g.id)
+	if err != nil || disk.Generation != held.Generation || disk.Disk != held.Disk && held.Generation != 0 || !disk.Listed() {
+		return
+	}
+	if err := disk.Advance(); err != nil {
+		g.log.Warn("cannot raise the generation of a guest's disk", "err", err)
+	}
+}
+
+// baseFormat is how QEMU reads the file beneath a layer.
+type baseFormat uint8
+
+const (
+	noBase baseFormat = iota
+	qcow2Base
+	rawBase // only releases before 0.4.0 kept an image so
+)
+
+func formatOfBase(disk *store.Disk) (baseFormat, error) {
+	if disk.Standalone() {
+		return noBase, nil
+	}
+	_, err := diskfile.Check(disk.Path(store.BaseFile))
+	switch {
+	case errors.Is(err, diskfile.ErrNotQcow2):
+		return rawBase, nil
+	case err != nil:
+		return 0, fmt.Errorf("the image beneath its disk is damaged: %w", err)
+	}
+	return qcow2Base, nil
+}
