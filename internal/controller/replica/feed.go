@@ -267,7 +267,7 @@ func (f *feed) sentToAll(tenant id.Tenant) {
 func appendEntry(b []byte, host id.Host, h *rollout.Host) []byte {
 	e := wire.Entry{Route: policy.Route{Host: host}}
 	if h != nil {
-		e.Tunnel = h.Tunnel
+		e.Route = h.Route()
 		if h.Live() != nil {
 			e.Session = h.Live().ID
 		}

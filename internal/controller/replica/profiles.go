@@ -68,7 +68,7 @@ func (r *Replica) profile(slot int32, token id.Token) *wire.Profile {
 		p.Tenants, p.Restoring = nil, &wire.Restoring{Tenants: h.Tenants()}
 	}
 	if live := h.Live(); live != nil && live.Token == token {
-		p.Session, p.Tunnel, p.Addr = live.ID, h.Tunnel, live.Witness
+		p.Session, p.Tunnel, p.Addr, p.NAT = live.ID, h.Tunnel, live.Witness, h.NAT
 	}
 	for _, seat := range ps.panel.Seats {
 		p.Panel.Seats = append(p.Panel.Seats, wire.Seat{Host: seat.Host, Addr: seat.Addr, Key: r.epochKey.ForWitness(seat.Host).ForAsker(h.ID)})

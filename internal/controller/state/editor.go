@@ -26,7 +26,7 @@ type editor struct {
 	boundText          bool       // see Change.BoundText
 	ifVersion          id.Version // of the edit in hand
 	ifTaken            *Time      // likewise
-	force, unseen              bool       // likewise
+	force, unseen      bool       // likewise
 	regrants           bool       // an edit granted what was there; read only before revision.FollowersWait
 	removedDescription string     // of the last rule that an edit removed
 	made               Made

@@ -16,7 +16,7 @@ type MachineChange struct {
 	First bool `cbor:"3,keyasint,omitempty"`
 }
 
-// Machines visits what no rule lets a VM reach: each host's tunnel and, with no port, the controllers' addresses.
+// Machines visits what no rule lets a VM reach: each host's tunnel and, with no port, its NAT address and the controllers' addresses.
 func (s *State) Machines(yield func(policy.Endpoint) bool) {
 	network, _ := s.ledger.Network()
 	for _, m := range withoutPorts(network.Controllers) {
@@ -26,6 +26,9 @@ func (s *State) Machines(yield func(policy.Endpoint) bool) {
 	}
 	for h := range s.ledger.Hosts() {
 		if h.Tunnel != (policy.Endpoint{}) && !yield(h.Tunnel) {
+			return
+		}
+		if nat := h.Route().NAT; nat != 0 && !yield(policy.Endpoint{Addr: nat}) {
 			return
 		}
 	}
@@ -38,8 +41,12 @@ func withoutPorts(addrs []policy.Addr) (machines []policy.Endpoint) {
 	return machines
 }
 
+// tunnelOf is one host's part of Machines.
 func (s *State) tunnelOf(host id.Host) []policy.Endpoint {
 	if h := s.ledger.Host(host); h != nil && h.Tunnel != (policy.Endpoint{}) {
+		if nat := h.Route().NAT; nat != 0 {
+			return []policy.Endpoint{h.Tunnel, {Addr: nat}}
+		}
 		return []policy.Endpoint{h.Tunnel}
 	}
 	return nil

@@ -16,7 +16,7 @@ func (s *State) ExposedHosts() (hosts []string) {
 	var fleet policy.Fleet
 	fleet.Network, _ = s.ledger.Network()
 	for h := range s.ledger.Hosts() {
-		fleet.Route(policy.Route{Host: h.ID, Tunnel: h.Tunnel})
+		fleet.Route(h.Route())
 	}
 	for h := range s.ledger.Hosts() {
 		record, _ := s.Host(h.ID)

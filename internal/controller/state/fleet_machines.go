@@ -26,8 +26,10 @@ func (s *fleet) PoolAt(a policy.Addr) (policy.Prefix, bool) {
 func (s *State) machinesInPools() map[policy.Addr]string {
 	names := map[policy.Addr]string{}
 	for h := range s.ledger.Hosts() {
-		if _, inPool := s.PoolAt(h.Tunnel.Addr); inPool {
-			names[h.Tunnel.Addr] = "host " + s.hosts.Get(h.ID).Name
+		for _, a := range [...]policy.Addr{h.Tunnel.Addr, h.NAT} {
+			if _, inPool := s.PoolAt(a); inPool {
+				names[a] = "host " + s.hosts.Get(h.ID).Name
+			}
 		}
 	}
 	for _, c := range s.controllers {

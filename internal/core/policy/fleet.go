@@ -31,12 +31,16 @@ func (n *Network) GuestMTU() int { return int(cmp.Or(n.MTU, DefaultMTU)) - Tunne
 type Route struct {
 	Host   id.Host
 	Tunnel Endpoint
+	// NAT is the address that the host masquerades as, or zero if that is its tunnel's. No VM may reach either:
+	// two tenants could otherwise call each other's masquerading ports.
+	NAT Addr
 }
 
 // Fleet is what every host knows of the network, whatever its tenants.
 type Fleet struct {
 	Network
-	tunnels flat.Map[id.Host, Endpoint]
+	tunnels  flat.Map[id.Host, Endpoint]
+	natAddrs flat.Map[id.Host, Addr]
 	// hostAddrs and hostPorts count the routes that have each address, and each port.
 	hostAddrs, hostPorts tally
 }
@@ -95,17 +99,24 @@ func (f *Fleet) Judge(flow Flow) Verdict {
 
 // Route adds, changes or removes a host.
 func (f *Fleet) Route(r Route) {
-	count := func(e Endpoint, by int32) {
+	count := func(e Endpoint, nat Addr, by int32) {
 		f.hostAddrs.add(uint32(e.Addr), by)
 		f.hostPorts.add(uint32(e.Port), by)
+		if nat != 0 {
+			f.hostAddrs.add(uint32(nat), by)
+		}
 	}
 	if old, ok := f.Tunnel(r.Host); ok {
+		count(old, f.natAddrs.Get(r.Host), -1)
 		f.tunnels.Remove(r.Host)
-		count(old, -1)
+		f.natAddrs.Remove(r.Host)
 	}
 	if r.Tunnel != (Endpoint{}) {
 		*f.tunnels.At(r.Host) = r.Tunnel
-		count(r.Tunnel, 1)
+		if r.NAT != 0 {
+			*f.natAddrs.At(r.Host) = r.NAT
+		}
+		count(r.Tunnel, r.NAT, 1)
 	}
 }
 

@@ -45,6 +45,7 @@ type Join struct {
 	After  id.Session      `cbor:"3,keyasint,omitempty"`
 	Lease  time.Duration   `cbor:"4,keyasint"`
 	Tunnel policy.Endpoint `cbor:"5,keyasint,omitzero"`
+	NAT    policy.Addr     `cbor:"380,keyasint,omitempty"`
 	// Witness is the agent's socket, for replicas and for other hosts.
 	Witness policy.Endpoint `cbor:"6,keyasint,omitzero"`
 }

@@ -23,6 +23,8 @@ type Host struct {
 	Rack string  `cbor:"2,keyasint,omitempty"`
 	// Tunnel is as of the latest join.
 	Tunnel policy.Endpoint `cbor:"3,keyasint,omitzero"`
+	// NAT is the address that it masquerades as, as of the latest join. It is zero for a host that has no way to the outside.
+	NAT policy.Addr `cbor:"380,keyasint,omitempty"`
 	// Sessions are those whose lease is not lost, oldest first. All but the last are fenced.
 	Sessions []Session `cbor:"4,keyasint,omitempty"`
 	// Latest and Token are those of the latest join, whatever became of it.
@@ -63,6 +65,15 @@ func (h *Host) Live() *Session {
 		return &h.Sessions[n-1]
 	}
 	return nil
+}
+
+// Route is what other hosts are told of it.
+func (h *Host) Route() policy.Route {
+	r := policy.Route{Host: h.ID, Tunnel: h.Tunnel}
+	if h.NAT != h.Tunnel.Addr {
+		r.NAT = h.NAT
+	}
+	return r
 }
 
 // Clone returns a copy that later commands leave alone.
@@ -217,7 +228,7 @@ func (l *Ledger) forgetClones() {
 // Misplaces reports whether a host would move into a pool, where a tenant may have the address and so get the host's traffic.
 // A host that an earlier release let in there may stay.
 func (l *Ledger) Misplaces(h *Host, a policy.Addr) bool {
-	return l.revision.Has(revision.HostsStayOutOfPools) && a != h.Tunnel.Addr && l.network.InPool(a)
+	return l.revision.Has(revision.HostsStayOutOfPools) && a != 0 && a != h.Tunnel.Addr && l.network.InPool(a)
 }
 
 // join starts a session, unless another has begun since the agent asked.
@@ -229,9 +240,11 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 	}
 	l.changed(h)
 	h.Misplaced = 0
-	if l.Misplaces(h, j.Tunnel.Addr) {
-		h.Misplaced = j.Tunnel.Addr
-		return
+	for _, a := range []policy.Addr{j.Tunnel.Addr, j.NAT} {
+		if l.Misplaces(h, a) {
+			h.Misplaced = a
+			return
+		}
 	}
 	if slices.Contains(h.Superseded, j.Token) {
 		// Nothing says which of the two is the real one.
@@ -265,6 +278,7 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 			l.open(l.windows[t])
 		}
 	}
+	h.NAT = j.NAT
 	h.Latest, h.Token, h.Tunnel, h.Off, h.Awaited = id.Session(l.version), j.Token, j.Tunnel, false, false
 	h.Sessions = append(h.Sessions, Session{ID: h.Latest, Token: j.Token, Lease: j.Lease, Witness: j.Witness})
 	l.markSeats(h.ID, func(s *Seat) { s.Off = s.Off && s.Addr != j.Witness })

@@ -50,9 +50,10 @@ type Profile struct {
 	Session id.Session `cbor:"1,keyasint,omitempty"`
 	// Latest is the host's latest session, of any token.
 	Latest id.Session `cbor:"2,keyasint,omitempty"`
-	// Tunnel and Addr are those that Session joined with.
+	// Tunnel, Addr and NAT are those that Session joined with.
 	Tunnel policy.Endpoint `cbor:"3,keyasint,omitzero"`
 	Addr   policy.Endpoint `cbor:"4,keyasint,omitzero"`
+	NAT    policy.Addr     `cbor:"380,keyasint,omitempty"`
 	// Cloned says that another machine has joined as this host, so that this filter cannot.
 	Cloned bool `cbor:"5,keyasint,omitempty"`
 
@@ -160,14 +161,15 @@ type Entry struct {
 
 // AppendEntry adds an entry to Update.Directory.
 func AppendEntry(b []byte, e Entry) []byte {
-	return binary.AppendUvarint(appendEndpoint(le.AppendUint32(b, uint32(e.Host)), e.Tunnel), uint64(e.Session))
+	b = binary.AppendUvarint(appendEndpoint(le.AppendUint32(b, uint32(e.Host)), e.Tunnel), uint64(e.NAT)) // one byte, for most hosts
+	return binary.AppendUvarint(b, uint64(e.Session))
 }
 
 // ParseEntries reads Update.Directory.
 func ParseEntries(b []byte) (list []Entry, err error) {
 	r := reader{rest: b}
 	for len(r.rest) > 0 {
-		list = append(list, Entry{policy.Route{Host: id.Host(r.fixed(4)), Tunnel: r.endpoint()}, id.Session(r.varint())})
+		list = append(list, Entry{policy.Route{Host: id.Host(r.fixed(4)), Tunnel: r.endpoint(), NAT: policy.Addr(r.varint())}, id.Session(r.varint())})
 	}
 	return list, r.err()
 }

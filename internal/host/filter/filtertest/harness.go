@@ -164,6 +164,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"WhatCrossesTheUplinkWholeGetsThrough", whatCrossesTheUplinkWholeGetsThrough},
 		{"FragmentsNeedAFloatingAddress", fragmentsNeedAFloatingAddress},
 		{"MasqueradingPortsAreNeverTheHosts", masqueradingPortsAreNeverTheHosts},
+		{"NoVMCallsANATAddress", noVMCallsANATAddress},
 		{"AnEndedFlowsPortRests", anEndedFlowsPortRests},
 	} {
 		t.Run(c.name, func(t *testing.T) {

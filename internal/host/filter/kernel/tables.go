@@ -155,12 +155,15 @@ func (t *tables) editFleet(u *policy.Update) error {
 		if tunnel := s.fact(route); tunnel[0] != 0 {
 			add(tunnelAddrKey | key(tunnel[0]))
 			add(tunnelPortKey | key(tunnel[1]))
+			if nat := tunnel[2]; nat != 0 {
+				add(tunnelAddrKey | key(nat))
+			}
 		}
 	}
 	for _, r := range u.Routes {
 		k := routeKey | key(r.Host)
 		count(k, ^uint64(0))
-		err = errors.Join(err, s.setFact(k, uint64(r.Tunnel.Addr), uint64(r.Tunnel.Port)))
+		err = errors.Join(err, s.setFact(k, uint64(r.Tunnel.Addr), uint64(r.Tunnel.Port), uint64(r.NAT)))
 		count(k, 1)
 	}
 	return err

@@ -1,0 +1,29 @@
+package state
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+func TestANATAddressIsTheHostsAndNoTenants(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/30")
+	h, second := f.hostAt("192.0.2.1"), addr("198.51.100.7")
+	join := func(nat policy.Addr) *rollout.Host {
+		was := f.ledger.Host(h)
+		f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: was.Latest, Tunnel: was.Tunnel, NAT: nat}}})
+		return reload(t, f.State).ledger.Host(h)
+	}
+	isBarred := func() bool { return slices.Contains(slices.Collect(f.Machines), policy.Endpoint{Addr: second}) }
+	equal(t, "the route of a host with one address", join(addr("192.0.2.1")).Route().NAT, 0)
+	equal(t, "the route with a second", join(second).Route().NAT, second)
+	equal(t, "it is barred", isBarred(), true)
+	f.refused(Command{AddPool: &AddPool{Prefix: prefix("198.51.100.0/24")}}, CodeConflict, "198.51.100.7")
+	refused := join(addr("10.0.0.2"))
+	equal(t, "its address after a move into a pool", refused.NAT, second)
+	equal(t, "the one that status names", refused.Misplaced, addr("10.0.0.2"))
+	join(addr("192.0.2.1"))
+	equal(t, "it is barred once the host has left it", isBarred(), false)
+}
