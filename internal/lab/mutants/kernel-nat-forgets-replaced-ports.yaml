@@ -1,0 +1,11 @@
+about: The ports of a replaced instance go to another tenant at once.
+tests:
+  - package: internal/host/filter/kernel
+    run: TestPortsRestWhenTheKernelsStateIsReplaced
+    says: another tenant has the port
+edits:
+  - file: internal/host/filter/kernel/leftovers.go
+    old: |
+      if !slices.Contains(own, id) {
+    new: |
+      if !slices.Contains(own, id) && id == 0 {

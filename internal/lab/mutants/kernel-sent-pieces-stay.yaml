@@ -1,0 +1,11 @@
+about: A fragment keeps its place after it is sent on, so large datagrams overrun the room.
+tests:
+  - package: internal/host/filter/kernel
+    run: TestTheLargestAnswersArriveAtOnce
+    says: is lost
+edits:
+  - file: internal/host/filter/kernel/program_fragments.go
+    old: |
+      p.If(lt(&q.from, next), func() { p.forget(q) })
+    new: |
+      p.letGo(q)

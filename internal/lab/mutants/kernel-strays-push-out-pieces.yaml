@@ -1,0 +1,11 @@
+about: Stray fragments push out those of an allowed datagram.
+tests:
+  - package: internal/host/filter/kernel
+    run: TestStrayPiecesPushOutNoneOfAnAllowedDatagram
+    says: the answer is lost
+edits:
+  - file: internal/host/filter/kernel/program_fragments.go
+    old: |
+      p.SetIf(ne(device, 0), &q.allowed, 1)
+    new: |
+      p.SetIf(ne(device, 0), &q.allowed, 0)
