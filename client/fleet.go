@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"net/http"
+	"time"
 )
 
 // Lease is the state of a host's right to pass traffic.
@@ -47,6 +48,8 @@ type Host struct {
 	Witness       bool    `json:"witness,omitempty"`
 	Awaited       bool    `json:"awaited,omitempty" doc:"It has not joined since a restore or an upgrade, so nothing can be confirmed."`
 	Cloned        bool    `json:"cloned,omitempty" doc:"Two machines have claimed to be this host."`
+
+	CertificateExpires *time.Time `json:"certificate_expires,omitempty" doc:"As its agent last said. It renews the certificate eleven months before."`
 }
 
 // Hosts lists all hosts.

@@ -79,14 +79,14 @@ func TestJoinTokens(t *testing.T) {
 	}
 }
 
-// age replaces a stopped host's certificate with one that has a week left, and returns it.
-func (r *rig) age(h *local.Host) []byte {
+// age replaces a stopped host's certificate with one that has so many days left, and returns it.
+func (r *rig) age(h *local.Host, days int) []byte {
 	dir, path := r.Controllers[0].Dir, filepath.Join(h.Dir, "host.crt")
 	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, "ca.crt"), filepath.Join(dir, "ca.key"))
 	r.ok(err)
 	host, err := tls.LoadX509KeyPair(path, filepath.Join(h.Dir, "host.key"))
 	r.ok(err)
-	host.Leaf.NotAfter = time.Now().AddDate(0, 0, 7)
+	host.Leaf.NotAfter = time.Now().AddDate(0, 0, days)
 	der, err := x509.CreateCertificate(rand.Reader, host.Leaf, authority.Leaf, host.Leaf.PublicKey, authority.PrivateKey)
 	r.ok(err)
 	old := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
@@ -99,7 +99,7 @@ func TestAgentsRenewTheirCertificatesUnlessRevoked(t *testing.T) {
 	r.run("host", "revoke", "host-4")
 	for _, h := range r.Hosts[2:] {
 		r.ok(h.Stop())
-		old := r.age(h)
+		old := r.age(h, 7)
 		if h.Name == "host-3" {
 			r.ok(h.Start())
 			r.eventually("host-3 renews", func() bool {
@@ -124,6 +124,22 @@ func TestAgentsRenewTheirCertificatesUnlessRevoked(t *testing.T) {
 	r.eventually("host-3 runs a VM on its new certificate", func() bool {
 		_, err := r.try("", "-t", "acme", "vm", "create", "new", "--host", "host-3")
 		return err == nil
+	})
+}
+
+func TestAHostReportsItsCertificatesEndAndLogsItsExpiry(t *testing.T) {
+	r := newRig(t, 1, 3)
+	r.eventually("host-3 says when its certificate expires", func() bool {
+		h, err := r.Client.Host(r.ctx, "host-3")
+		return err == nil && h.CertificateExpires != nil && h.CertificateExpires.After(time.Now().AddDate(0, 11, 0))
+	})
+	h := r.Hosts[2]
+	r.ok(h.Stop())
+	r.age(h, -1)
+	r.ok(h.Start())
+	r.eventually("host-3 names its certificate", func() bool {
+		log, _ := os.ReadFile(h.LogPath())
+		return bytes.Contains(log, []byte("this host's certificate is out of date"))
 	})
 }
 

@@ -73,7 +73,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 	go keepRenewed(ctx, h, &latest, log)
 
 	return agent.Run(ctx, agent.Config{
-		Host: h.ID, Kind: plane.kind, Dir: h.DataDir(), Controllers: h.Controllers, ControllersFile: h.Path("controllers.json"), TLS: h.TLS(), Dial: h.Dial,
+		Host: h.ID, Kind: plane.kind, Dir: h.DataDir(), Controllers: h.Controllers, ControllersFile: h.Path("controllers.json"), TLS: h.TLS(), Certificate: h.HostCredentials, Dial: h.Dial,
 		Filter: plane.filter, OpenDriver: plane.openDriver, Tunnel: h.Tunnel, Socket: socket, Log: log,
 		Resolvers: addrsOf(flags.guestDNS), Addresses: hostAddresses(h.Tunnel),
 		OnStatus: func(s agent.Status) {

@@ -267,6 +267,9 @@ func describeHost(h state.Host, fleet rollout.Overview) client.Host {
 		Lease: leases[status.State], Acked: client.Version(status.Acked), Release: h.Release,
 		Witness: status.Witness, Cloned: status.Cloned, Awaited: status.Awaited,
 	}
+	if h.CertificateEnds != 0 {
+		out.CertificateExpires = new(h.CertificateEnds.Time())
+	}
 	// Nothing waits for a host that has no lease, so no lag is measured. That does not make it current.
 	if status.State == rollout.HostLeased || status.Lag > 0 {
 		out.LagMS = new(status.Lag.Milliseconds())

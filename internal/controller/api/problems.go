@@ -164,6 +164,33 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 	return problems
 }
 
+// certificateWarning is how long before its end a certificate is a problem. A host renews it with eleven months to spare.
+const certificateWarning = 60 * 24 * time.Hour
+
+// certificateProblems matter although such a host keeps its lease, since it cannot join again after a reboot.
+func certificateProblems(st *state.State, fleet rollout.Overview, now time.Time) (problems []string) {
+	var expired, expiring []string
+	for _, status := range fleet.Hosts {
+		h, _ := st.Host(status.Host)
+		if h.CertificateEnds == 0 || h.Revoked || status.State == rollout.HostOff {
+			continue
+		}
+		switch ends := h.CertificateEnds.Time(); {
+		case now.After(ends):
+			expired = append(expired, h.Name)
+		case ends.Sub(now) < certificateWarning:
+			expiring = append(expiring, fmt.Sprintf("%s (on %s)", h.Name, ends.Format(time.DateOnly)))
+		}
+	}
+	if expired != nil {
+		problems = append(problems, "hosts whose certificates have expired, so that they cannot join again (revoke each, and enrol it again): "+firstFew(expired))
+	}
+	if expiring != nil {
+		problems = append(problems, "hosts that have failed to renew their certificates, which expire soon (read their agents' logs): "+firstFew(expiring))
+	}
+	return problems
+}
+
 // downVMProblems names the VMs that should run on hosts that are declared off. Without any, such a host is no problem.
 func downVMProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 	others := 0

@@ -45,6 +45,7 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 	}
 	sent := state.Sent{Session: q.Session, At: q.ID.At}
 	note := &state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kind: q.Kind, Store: q.Store, Exposed: q.Exposed, Resolvers: q.Resolvers, Sent: sent}
+	note.CertificateEnds = state.TimeOf(time.Unix(q.CertificateEnds, 0))
 	if s.NoteChanges(note) {
 		p.commands = append(p.commands, state.Command{Note: note})
 	}

@@ -156,6 +156,8 @@ type HostNote struct {
 	Others    rollout.OtherAddrs `cbor:"340,keyasint,omitzero"`
 	Exposed   *[]policy.Addr     `cbor:"370,keyasint,omitzero"` // nil leaves them as they are
 	Resolvers []policy.Addr      `cbor:"371,keyasint,omitempty"`
+
+	CertificateEnds Time `cbor:"730,keyasint,omitempty"`
 }
 
 // CreateTenant makes a tenant and its default group.

@@ -25,6 +25,8 @@ type Host struct {
 	Revoked  bool     `cbor:"8,keyasint,omitempty"`
 	// Suspended says that it may have been revoked after the backup that was restored. It is not served until the operator resumes it.
 	Suspended bool `cbor:"730,keyasint,omitempty"`
+	// CertificateEnds is as its agent last said, or zero.
+	CertificateEnds Time `cbor:"731,keyasint,omitempty"`
 	// FormerKeys are revoked ones whose machines may still have sat as witnesses at the latest enrolment. It is replaced whole.
 	FormerKeys [][32]byte `cbor:"190,keyasint,omitempty"`
 	// Reassigned is the version at which its Assignments last changed.
@@ -156,7 +158,7 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 		known = issue(w.State, &w.issued.Hosts, 32, func(h id.Host) bool { return w.hosts.Get(h) != nil })
 		w.storeHost(Host{ID: known, Name: name, Rack: rack, Enrolled: w.at, Capacity: e.Capacity, Key: e.Key, Reassigned: w.version})
 	} else {
-		h.FormerKeys = w.keysOfSeats(h)
+		h.FormerKeys, h.CertificateEnds = w.keysOfSeats(h), 0
 		w.updateHost(h, func() { h.Key, h.Rack, h.Capacity, h.Enrolled, h.Revoked = e.Key, rack, e.Capacity, w.at, false })
 	}
 	w.ledger.AddHost(known, rack)

@@ -83,7 +83,7 @@ func (w *write) reassign(h *host) {
 func (s *State) NoteChanges(n *HostNote) bool {
 	h := s.hosts.Get(n.Host)
 	return h != nil && !s.outdated(h.ID, n.Sent, h.Heard) &&
-		(h.readdressedBy(n) || h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || s.noteChangesStore(h, n) ||
+		(h.readdressedBy(n) || h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || h.CertificateEnds != n.CertificateEnds || s.noteChangesStore(h, n) ||
 			s.holds(revision.NamedDisks) && n.Kept != nil && *n.Kept != h.Kept)
 }
 
@@ -94,7 +94,8 @@ func (w *write) note(n *HostNote) {
 	}
 	w.setOthers(h.ID, n.Others)
 	w.noteAddresses(h, n)
-	if h.Heard = n.Sent; n.Kept != nil {
+	h.Heard, h.CertificateEnds = n.Sent, n.CertificateEnds
+	if n.Kept != nil {
 		h.Kept = *n.Kept
 	}
 	w.updateHost(h, func() { h.Release, h.CutOff = cut(n.Release, MaxNameLength), n.CutOff })

@@ -64,6 +64,8 @@ type Request struct {
 	Kind  vm.Kind         `cbor:"71,keyasint,omitempty"`
 	// Store is zero if the host has none, or has yet to look at it.
 	Store vm.StoreStatus `cbor:"72,keyasint,omitzero"`
+	// CertificateEnds is when the host's certificate expires, in Unix seconds.
+	CertificateEnds int64 `cbor:"23,keyasint,omitempty"`
 	// Dark says that the session has had a lease, and that it has run out.
 	Dark bool `cbor:"120,keyasint,omitempty"`
 	// Exposed has the first of the host's addresses that a rule could let VMs reach, once it knows them.

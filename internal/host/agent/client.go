@@ -40,6 +40,9 @@ func (d *daemon) post(ctx context.Context, to policy.Endpoint, path string, in, 
 		if ctx.Err() == nil {
 			d.client.CloseIdleConnections() // what broke this one may have broken them, and each would take as long to tell
 		}
+		if d.Certificate != nil {
+			return d.Certificate.Explain(err)
+		}
 		return err
 	}
 	defer response.Body.Close()

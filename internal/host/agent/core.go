@@ -60,6 +60,8 @@ type CoreConfig struct {
 	Log       *slog.Logger
 	// OnLease, unless nil, is told just before each extension of the lease whether it comes from the witnesses.
 	OnLease func(vouched bool)
+	// Certificate, unless nil, has its end reported, so that the status can name it.
+	Certificate Certificate
 }
 
 // memo is what the filter keeps for the next agent, so that a restart during an outage costs no lease.

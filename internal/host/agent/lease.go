@@ -83,6 +83,9 @@ func (c *Core) ask(now time.Time) {
 		Exposed: c.exposed(), Resolvers: c.Resolvers,
 	}
 	a.Request.Reports, a.Request.Disks = c.unreported(now)
+	if c.Certificate != nil {
+		a.Request.CertificateEnds = c.Certificate.Expires().Unix()
+	}
 	// A host joins only once its filter is up to date, so that a long load holds up no barrier.
 	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned {
 		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel}

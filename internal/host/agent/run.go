@@ -23,7 +23,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// Config sets up an agent. ControllersFile, Resolvers, Addresses, Now, OnLease and OnStatus are optional.
+// Config sets up an agent. ControllersFile, Certificate, Resolvers, Addresses, Now, OnLease and OnStatus are optional.
 type Config struct {
 	Host id.Host
 	Kind vm.Kind
@@ -32,6 +32,7 @@ type Config struct {
 	Controllers     []string
 	ControllersFile string
 	TLS             *tls.Config
+	Certificate     Certificate
 	Filter          filter.Filter
 	// OpenDriver may take long. So may the function that it returns, which closes the driver.
 	OpenDriver func() (driver.Driver, func(), error)
@@ -53,6 +54,13 @@ type Config struct {
 	OnLease func(vouched bool)
 	// OnStatus is told of each change of the status, but for its Head. It must not block.
 	OnStatus func(Status)
+}
+
+// Certificate is the one that Config.TLS shows.
+type Certificate interface {
+	Expires() time.Time
+	// Explain names the certificate in an error that it has caused.
+	Explain(error) error
 }
 
 // daemon is a Core's Env in the real world.
@@ -171,7 +179,7 @@ func (d *daemon) start() (err error) {
 	defer d.mu.Unlock()
 	d.core, err = NewCore(d.Now(), CoreConfig{
 		Host: d.Host, Kind: d.Kind, Saved: saved, Tunnel: policy.EndpointFrom(d.Tunnel), Addr: policy.EndpointFrom(addr),
-		Resolvers: d.Resolvers, Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease,
+		Resolvers: d.Resolvers, Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease, Certificate: d.Certificate,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // salts need only be fresh, not secret
 	})
 	if err == nil {

@@ -57,6 +57,22 @@ func (h *HostCredentials) TLS() *tls.Config {
 
 func (h *HostCredentials) issued() time.Time { return h.cert.Load().Leaf.NotAfter.Add(-validity) }
 
+// Expires is when controllers stop taking the certificate, unless it is renewed.
+func (h *HostCredentials) Expires() time.Time { return h.cert.Load().Leaf.NotAfter }
+
+// Explain names the host's certificate in the error of a connection that failed because that has expired.
+// TLS would blame the time of day, since a controller's certificate that is over a year newer seems not to be valid yet.
+func (h *HostCredentials) Explain(err error) error {
+	invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err)
+	alert, isAlert := errors.AsType[*net.OpError](err)
+	if isInvalid && invalid.Reason == x509.Expired && invalid.Cert.NotBefore.After(h.issued()) ||
+		isAlert && alert.Err.Error() == "tls: expired certificate" { // the type of an alert is not exported
+		return fmt.Errorf("by the controller's clock this host's certificate is out of date (it is valid until %s): "+
+			"revoke the host and enrol it again, or mend that clock", h.Expires().Format(time.DateOnly))
+	}
+	return err
+}
+
 // Due reports whether the certificate is old enough to renew, or the clock too far behind to tell.
 func (h *HostCredentials) Due() bool { return h.now().Sub(h.issued()).Abs() > renewalAge }
 
@@ -72,7 +88,7 @@ func (h *HostCredentials) Renew(raw net.Conn, save func(certPEM []byte) error) e
 	}
 	certPEM, err := io.ReadAll(io.LimitReader(conn, maxCertificate))
 	if err != nil {
-		return err
+		return h.Explain(err)
 	}
 	pair, err := tls.X509KeyPair(certPEM, h.keyPEM)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -170,6 +171,22 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	for name, request := range map[string][]byte{"empty": nil, "a key": KeyPEM(must(NewKey())), "tampered": tampered} {
 		if _, err := RequestedKey(request); err == nil {
 			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+func TestAHostIsToldThatItsOwnCertificateHasExpired(t *testing.T) {
+	// The controller's certificate is from before the host's ended, or from after.
+	for _, issuedAfter := range []time.Duration{360 * day, 366 * day} {
+		a, began := must(NewAuthority()), time.Now()
+		host := newHost(a, 7)
+		a.now = func() time.Time { return began.Add(issuedAfter) }
+		config := newController(a, 1, 1).HostsTLS()
+		config.Time = func() time.Time { return began.Add(366 * day) }
+		client, server := pair(t)
+		go func() { _ = tls.Server(server, config).Handshake() }() // its failure shows at the other end
+		if err := host.Renew(client, nil); err == nil || !strings.Contains(err.Error(), "this host's certificate") {
+			t.Errorf("with a controller's certificate that is %v newer: %v", issuedAfter, err)
 		}
 	}
 }
