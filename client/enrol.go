@@ -15,7 +15,7 @@ type EnrolHostRequest struct {
 	MemoryMiB int    `json:"memory_mib"`
 	Store     string `json:"store,omitempty" doc:"The id of the store that was made for its disks."`
 	CSR       string `json:"csr" doc:"PEM, for an ECDSA P-256 key. Only the key is used."`
-	Address   string `json:"address,omitempty" doc:"The IPv4 address of its tunnel. One that lies in a pool is refused."`
+	Address   string `json:"address,omitempty" doc:"The IPv4 address of its tunnel. One that lies in a pool is refused. If VMs could reach it, the answer waits until none can."`
 }
 
 // HostEnrolment is all that an agent needs to connect.
@@ -27,7 +27,11 @@ type HostEnrolment struct {
 
 // EnrolHost registers a host and signs its certificate. The same name and key again give the same host.
 func (c *Client) EnrolHost(ctx context.Context, r EnrolHostRequest) (*HostEnrolment, error) {
-	return post[HostEnrolment](ctx, c, "/v1/enrol/host", r)
+	call := call{method: http.MethodPost, path: "/v1/enrol/host", in: r}
+	if r.Address != "" {
+		call.slow = membershipTime
+	}
+	return fetch[HostEnrolment](ctx, c, call)
 }
 
 // Addresses are where a controller listens, each as host:port.
@@ -64,7 +68,7 @@ type ControllerEnrolment struct {
 	Controllers []Controller `json:"controllers" doc:"The new one included."`
 }
 
-// membershipTime is how long a controller waits for a change of members.
+// membershipTime is how long a controller waits for a change of members, or for hosts to hear of a new machine.
 const membershipTime = 30 * time.Second
 
 // EnrolController registers a controller and, once no VM can reach its addresses, hands it the cluster's authority.

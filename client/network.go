@@ -19,9 +19,10 @@ type Network struct {
 
 // OutsideNetwork is a block of addresses, beyond the pools, that rules can reach or cannot.
 type OutsideNetwork struct {
-	CIDR    string `json:"cidr"`
-	Open    bool   `json:"open"`
-	Default bool   `json:"default,omitempty" doc:"It is a private block, of which the operator has said nothing."`
+	CIDR      string `json:"cidr"`
+	Open      bool   `json:"open"`
+	Default   bool   `json:"default,omitempty" doc:"It is a private block, of which the operator has said nothing."`
+	Suspended bool   `json:"suspended,omitempty" doc:"A restore has closed it, until the operator resumes it."`
 }
 
 // NetworkSpec names a network to open, close or forget.

@@ -11,13 +11,14 @@ type ReviewKind string
 
 // The kinds, in the order in which to review them after a restore. Hosts come last, since until then they keep the policy that they had.
 const (
-	ReviewTokens  ReviewKind = "tokens"
-	ReviewTenants ReviewKind = "tenants"
-	ReviewHosts   ReviewKind = "hosts"
+	ReviewTokens   ReviewKind = "tokens"
+	ReviewNetworks ReviewKind = "networks"
+	ReviewTenants  ReviewKind = "tenants"
+	ReviewHosts    ReviewKind = "hosts"
 )
 
 // ReviewKinds lists them all.
-var ReviewKinds = []ReviewKind{ReviewTokens, ReviewTenants, ReviewHosts}
+var ReviewKinds = []ReviewKind{ReviewTokens, ReviewNetworks, ReviewTenants, ReviewHosts}
 
 // Unreviewed is something that may have been revoked, as far as the cluster can tell.
 type Unreviewed struct {
@@ -30,7 +31,7 @@ type Unreviewed struct {
 
 // Resume names what the operator has reviewed, and wants kept.
 type Resume struct {
-	IDs []string `json:"ids" doc:"From 1 to 100 ids. A tenant or a host may be given by name."`
+	IDs []string `json:"ids" doc:"From 1 to 100 ids. A tenant or a host may be given by name, and a network's id is its CIDR."`
 }
 
 // MaxResumed is how many things one request can resume.

@@ -38,7 +38,11 @@ func listNetworks(s *Session, _ []string) error {
 	return s.Print(n, func(t Table) {
 		t.header("NETWORK STATE BY")
 		for _, o := range n.Networks {
-			t.Row(o.CIDR, map[bool]string{true: "open", false: "closed"}[o.Open], map[bool]string{true: "default", false: "operator"}[o.Default])
+			by := map[bool]string{true: "default", false: "operator"}[o.Default]
+			if o.Suspended {
+				by = "restore"
+			}
+			t.Row(o.CIDR, map[bool]string{true: "open", false: "closed"}[o.Open], by)
 		}
 		t.Line("The smallest network that holds an address decides, and all other addresses are open.")
 		if len(n.Resolvers) > 0 {

@@ -14,7 +14,7 @@ import (
 
 func reviewCommand() *cobra.Command {
 	cmd := parent("review", "Go through what may have been revoked, after a restore or an upgrade", reviewList(), reviewResume())
-	cmd.Long = "A restore suspends the backup's tokens, tenants and hosts, since it cannot know which were revoked later. An upgrade lists\n" +
+	cmd.Long = "A restore suspends the backup's tokens, opened networks, tenants and hosts, since it cannot know which were revoked later. An upgrade lists\n" +
 		"the tokens whose maker was never recorded. Resume each that should stay, and revoke the others in the usual way."
 	return cmd
 }
@@ -88,7 +88,7 @@ func reviewList() *cobra.Command {
 
 func reviewResume() *cobra.Command {
 	var all bool
-	cmd := Command("resume KIND [NAME...]", "Accept some tokens, tenants or hosts as they stand", func(s *Session, args []string) error {
+	cmd := Command("resume KIND [NAME...]", "Accept some tokens, networks, tenants or hosts as they stand", func(s *Session, args []string) error {
 		kind, err := parseReviewKind(args[0])
 		if err != nil {
 			return err

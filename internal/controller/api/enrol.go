@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
@@ -45,9 +46,17 @@ func (s *Server) enrolHost(ctx context.Context, in *struct {
 	if err := s.read(ctx, func(st *state.State) error { return cmp.Or(announced(st), outsidePools(st, "address", addr)) }); err != nil {
 		return nil, err
 	}
+	if !addr.IsUnspecified() {
+		enrol.Tunnel = policy.EndpointFrom(netip.AddrPortFrom(addr, node.TunnelPort))
+	}
 	result, err := s.submit(ctx, &state.Command{EnrolHost: enrol})
 	if err != nil {
 		return nil, err
+	}
+	if len(result.Affected) > 0 {
+		if err := s.awaitBarred(ctx, result.Version, "join again"); err != nil {
+			return nil, err
+		}
 	}
 	certificate, err := s.opts.Authority.IssueHost(result.Host, key)
 	if err != nil {
@@ -82,13 +91,12 @@ func parseBound(texts []string) (bound []policy.Addr, _ error) {
 	return bound, nil
 }
 
-// awaitBarred returns once every host keeps its VMs from a new controller's addresses. The machine gets nothing to listen with until then.
-func (s *Server) awaitBarred(ctx context.Context, name string, recorded id.Version) error {
+// awaitBarred returns once every host keeps its VMs from a new machine's addresses. The machine gets nothing to listen with until then.
+func (s *Server) awaitBarred(ctx context.Context, recorded id.Version, remedy string) error {
 	ctx, cancel := context.WithTimeout(ctx, membershipTimeout)
 	defer cancel()
 	if s.backend.Await(ctx, id.Fleet, func(st *state.State) bool { return st.EnforcedUpTo(id.Fleet) >= recorded }) != nil {
-		return fail(client.CodeUnavailable, "", "some host may still let its VMs reach this machine, and `palisade status` says which: "+
-			"mend that, run `palisade controller remove %s`, and join again with a new token", name)
+		return fail(client.CodeUnavailable, "", "some host may still let its VMs reach this machine, and `palisade status` says which: mend that, then %s", remedy)
 	}
 	return nil
 }
@@ -137,7 +145,7 @@ func (s *Server) enrolController(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.awaitBarred(ctx, record.Name, result.Version); err != nil {
+	if err := s.awaitBarred(ctx, result.Version, "run `palisade controller remove "+record.Name+"`, and join again with a new token"); err != nil {
 		return nil, err
 	}
 	err = s.changeMembers(ctx, func(ctx context.Context, n *consensus.Node) error {

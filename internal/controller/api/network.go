@@ -64,7 +64,7 @@ func describeNetwork(st *state.State) client.Network {
 	}
 	slices.SortFunc(all, func(a, b state.OutsideNetwork) int { return a.Prefix.IP().Compare(b.Prefix.IP()) })
 	for _, n := range all {
-		out.Networks = append(out.Networks, client.OutsideNetwork{CIDR: n.Prefix.String(), Open: n.Open, Default: n.Since == 0})
+		out.Networks = append(out.Networks, client.OutsideNetwork{CIDR: n.Prefix.String(), Open: n.Open, Default: n.Since == 0, Suspended: n.Suspended})
 	}
 	for _, a := range network.Outside.Resolvers {
 		out.Resolvers = append(out.Resolvers, a.String())

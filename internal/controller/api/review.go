@@ -6,12 +6,13 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
 // OfKind is the input that the routes of a review share.
 type OfKind struct {
-	Kind client.ReviewKind `path:"kind" enum:"tokens,tenants,hosts"`
+	Kind client.ReviewKind `path:"kind" enum:"tokens,networks,tenants,hosts"`
 }
 
 func (s *Server) reviewRoutes() {
@@ -30,6 +31,9 @@ func (s *Server) listUnreviewed(ctx context.Context, in *struct {
 		switch in.Kind {
 		case client.ReviewTenants:
 			return page(c, st, st.SuspendedTenants(in.last, in.Limit), func(t state.Tenant) client.Unreviewed { return suspended(t.ID, t.Name) }), nil
+		case client.ReviewNetworks:
+			found, err := pageOf(st.SuspendedNetworks(), &in.Paged, func(n state.OutsideNetwork) string { return n.Prefix.String() })
+			return page(c, st, found, func(n state.OutsideNetwork) client.Unreviewed { return suspended(n.Prefix, "") }), err
 		case client.ReviewHosts:
 			return page(c, st, st.SuspendedHosts(in.last, in.Limit), func(h state.Host) client.Unreviewed { return suspended(h.ID, h.Name) }), nil
 		default:
@@ -72,6 +76,12 @@ func (c *caller) addResumed(st *state.State, resume *state.Resume, kind client.R
 			return noTenant(ref)
 		}
 		resume.Tenants = append(resume.Tenants, t)
+	case client.ReviewNetworks:
+		prefix, err := ruletext.ParseCIDR(ref)
+		if err != nil {
+			return fail(client.CodeInvalid, "ids", "%s", err.Message)
+		}
+		resume.Networks = append(resume.Networks, prefix)
 	case client.ReviewHosts:
 		h, err := findHost(st, client.HostID(ref))
 		if err != nil {
@@ -91,7 +101,7 @@ func (c *caller) addResumed(st *state.State, resume *state.Resume, kind client.R
 // reviewProblems says what is suspended. Tokens whose maker is unknown still work, so they are only counted in the status.
 func reviewProblems(u state.Unreviewed) []string {
 	var counts []string
-	for i, n := range [...]int{u.Tokens, u.Tenants, u.Hosts} {
+	for i, n := range [...]int{u.Tokens, u.Networks, u.Tenants, u.Hosts} {
 		if n > 0 {
 			counts = append(counts, fmt.Sprintf("%s (%d)", client.ReviewKinds[i], n))
 		}

@@ -126,7 +126,11 @@ func (w *write) dispatch(c *Command) *Error {
 	case c.Resume != nil:
 		return w.resume(c.Resume)
 	case c.EnrolHost != nil:
-		return w.enrolHost(c.EnrolHost)
+		if err := w.enrolHost(c.EnrolHost); err != nil {
+			return err
+		}
+		w.barNewHost(w.result.Host, c.EnrolHost.Tunnel)
+		return nil
 	case c.PutController != nil:
 		return w.putController(*c.PutController)
 	case c.RemoveController != nil:

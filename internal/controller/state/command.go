@@ -214,6 +214,8 @@ type EnrolHost struct {
 	Capacity Size     `cbor:"3,keyasint"`
 	Key      [32]byte `cbor:"4,keyasint"` // fingerprint of its public key
 	Store    id.Store `cbor:"70,keyasint,omitempty"`
+	// Tunnel, unless zero, is where it means to join from.
+	Tunnel policy.Endpoint `cbor:"730,keyasint,omitzero"`
 }
 
 // HostCommand names the host to revoke, declare off or remove.

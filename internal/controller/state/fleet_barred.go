@@ -58,3 +58,18 @@ func (w *write) recordMachines(left, came []policy.Endpoint) {
 		w.result.Records = append(w.result.Records, Record{Version: w.version, At: w.at, Machines: &MachineChange{Came: came, Left: left}})
 	}
 }
+
+// barNewHost lists the address of a host that has yet to join, if VMs could reach it, and makes every host acknowledge that.
+// Result.Affected then has id.Fleet. Most hosts are in a closed network, and need no barrier.
+func (w *write) barNewHost(host id.Host, tunnel policy.Endpoint) {
+	var fleet policy.Fleet
+	fleet.Network, _ = w.ledger.Network()
+	if tunnel.Addr == 0 || w.ledger.Host(host).Latest != 0 || fleet.Bars(tunnel.Addr, policy.AnyProto, 0) != policy.Allow {
+		return
+	}
+	was := w.tunnelOf(host)
+	w.ledger.Expect(host, tunnel)
+	w.recordMachines(was, w.tunnelOf(host))
+	w.result.Affected = []id.Tenant{id.Fleet}
+	w.touch(id.Fleet)
+}

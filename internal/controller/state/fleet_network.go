@@ -22,6 +22,8 @@ type OutsideNetwork struct {
 	Prefix policy.Prefix `cbor:"1,keyasint"`
 	Open   bool          `cbor:"2,keyasint,omitempty"`
 	Since  id.Version    `cbor:"3,keyasint,omitempty"`
+	// Suspended says that a restore has closed it, and that the backup had it open.
+	Suspended bool `cbor:"4,keyasint,omitempty"`
 }
 
 // resolver is an address that some host tells its guests to send their DNS queries to.
@@ -91,7 +93,7 @@ func (w *write) decideNetwork(d *DecideNetwork) *Error {
 	}
 	// A closure takes back every opening within it, so that it closes all that it names.
 	next := slices.DeleteFunc(slices.Clone(w.network.Networks), func(n OutsideNetwork) bool {
-		return n.Prefix == d.Prefix || !d.Forget && !d.Open && n.Open && d.Prefix.Covers(n.Prefix)
+		return n.Prefix == d.Prefix || !d.Forget && !d.Open && (n.Open || n.Suspended) && d.Prefix.Covers(n.Prefix)
 	})
 	verb := "close"
 	switch held := slices.IndexFunc(policy.PrivateBlocks[:], func(p policy.Prefix) bool { return p != d.Prefix && d.Prefix.Covers(p) }); {

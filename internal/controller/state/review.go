@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // Some access cannot be judged from the state. A backup is the same whatever was revoked after it, and old releases did not
@@ -16,9 +17,10 @@ const MaxResumed = 100
 
 // Resume takes the operator's word for what was suspended, or for tokens whose maker is unknown. Anything else that it names is left as it is.
 type Resume struct {
-	Tenants []id.Tenant `cbor:"1,keyasint,omitempty"`
-	Hosts   []id.Host   `cbor:"2,keyasint,omitempty"`
-	Tokens  []TokenID   `cbor:"3,keyasint,omitempty"`
+	Tenants  []id.Tenant     `cbor:"1,keyasint,omitempty"`
+	Hosts    []id.Host       `cbor:"2,keyasint,omitempty"`
+	Tokens   []TokenID       `cbor:"3,keyasint,omitempty"`
+	Networks []policy.Prefix `cbor:"4,keyasint,omitempty"`
 }
 
 // Suspend follows a Restore, before any log has the state.
@@ -49,7 +51,8 @@ func (w *write) suspendAll(c *Suspend) {
 			w.markToken(t, func(t *Token) { t.Suspended = true })
 		}
 	}
-	w.record(id.Fleet, "suspend every tenant, host and token of the backup, until the operator has reviewed them")
+	w.suspendNetworks(true, func(n OutsideNetwork) bool { return n.Open })
+	w.record(id.Fleet, "suspend every tenant, host, token and opened network of the backup, until the operator has reviewed them")
 }
 
 // setQuarantines replaces a tenant's list outside any change of the tenant's.
@@ -68,6 +71,20 @@ func (w *write) setQuarantines(t *tenant, list []Quarantine) {
 	w.record(t.ID, "").Cut = &[2][]Quarantine{was, t.Quarantines}
 }
 
+// suspendNetworks closes the chosen networks or opens them again, and returns them.
+func (w *write) suspendNetworks(suspend bool, chosen func(OutsideNetwork) bool) (altered []policy.Prefix) {
+	next := slices.Clone(w.network.Networks)
+	for i, n := range next {
+		if chosen(n) {
+			next[i], altered = OutsideNetwork{Prefix: n.Prefix, Open: !suspend, Suspended: suspend, Since: w.version}, append(altered, n.Prefix)
+		}
+	}
+	if altered != nil {
+		w.setNetworks(next)
+	}
+	return altered
+}
+
 func (w *write) markToken(t *Token, mark func(*Token)) {
 	marked := *t
 	mark(&marked)
@@ -75,7 +92,7 @@ func (w *write) markToken(t *Token, mark func(*Token)) {
 }
 
 func (w *write) resume(c *Resume) *Error {
-	if n := len(c.Tenants) + len(c.Hosts) + len(c.Tokens); n > MaxResumed {
+	if n := len(c.Tenants) + len(c.Hosts) + len(c.Tokens) + len(c.Networks); n > MaxResumed {
 		return refuse(CodeInvalid, "ids", "the request names %d things to resume; the limit is %d", n, MaxResumed)
 	}
 	if err := w.checkResumed(c); err != nil {
@@ -103,6 +120,9 @@ func (w *write) resume(c *Resume) *Error {
 		}
 	}
 	w.recordTokens("resume ", kept)
+	if opened := w.suspendNetworks(false, func(n OutsideNetwork) bool { return n.Suspended && slices.Contains(c.Networks, n.Prefix) }); opened != nil {
+		w.record(id.Fleet, "resume the opened networks "+joined(opened), id.Fleet)
+	}
 	return nil
 }
 
@@ -115,6 +135,11 @@ func (w *write) checkResumed(c *Resume) *Error {
 	for _, h := range c.Hosts {
 		if w.hosts.Get(h) == nil {
 			return noHost(h)
+		}
+	}
+	for _, p := range c.Networks {
+		if !slices.ContainsFunc(w.network.Networks, func(n OutsideNetwork) bool { return n.Prefix == p && (n.Open || n.Suspended) }) {
+			return refuse(CodeNotFound, "cidr", "%s is not a network that a restore has suspended", p)
 		}
 	}
 	for _, t := range c.Tokens {
@@ -157,7 +182,7 @@ func (w *write) suspendPossibleChildren(gone []*Token) {
 
 // Unreviewed counts what awaits the operator's word.
 type Unreviewed struct {
-	Tenants, Hosts, Tokens int // that are suspended
+	Tenants, Hosts, Tokens, Networks int // that are suspended
 	// OldTokens still work, but their maker is unknown.
 	OldTokens int
 }
@@ -168,6 +193,7 @@ func (s *State) Unreviewed() Unreviewed {
 	if s.ledger.RestoredAt() == 0 {
 		return u
 	}
+	u.Networks = len(s.SuspendedNetworks())
 	for t := range s.tenants.Values() {
 		u.Tenants += set(t.Suspended())
 	}
@@ -181,6 +207,11 @@ func (s *State) Unreviewed() Unreviewed {
 func (s *fleet) UnreviewedTokens(cursor string, limit int) Page[*Token] {
 	after, _ := ParseTokenID(cursor)
 	return page(&s.unreviewed, after, limit, TokenID.String, func(_ TokenID, t *Token) (*Token, bool) { return t, true })
+}
+
+// SuspendedNetworks lists them all.
+func (s *State) SuspendedNetworks() []OutsideNetwork {
+	return slices.DeleteFunc(slices.Clone(s.network.Networks), func(n OutsideNetwork) bool { return !n.Suspended })
 }
 
 // SuspendedTenants lists them by name.

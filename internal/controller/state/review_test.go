@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -41,9 +42,21 @@ func TestARestoreReopensNothingUntilTheOperatorSaysSo(t *testing.T) {
 	f.clear(f.tenant)
 	former, tenant := f.operator, f.child(f.operator, "tenant", 0)
 	join := f.must(Command{CreateToken: &CreateToken{Role: RoleJoinHost, Hash: HashToken("join"), Uses: 1, Expires: f.now + 1e6}}).Token
+	for _, cidr := range []string{"192.168.1.0/24", "192.168.2.0/24"} {
+		f.must(Command{DecideNetwork: &DecideNetwork{Prefix: prefix(cidr), Open: true}})
+	}
 	f.restoreClosed()
 
-	equal(t, "what is suspended", f.Unreviewed(), Unreviewed{Tenants: 1, Hosts: 2, Tokens: 3})
+	equal(t, "what is suspended", f.Unreviewed(), Unreviewed{Tenants: 1, Hosts: 2, Tokens: 3, Networks: 2})
+	opened := func() string {
+		network, _ := f.ledger.Network()
+		return joined(network.Outside.Opened)
+	}
+	equal(t, "the networks that hosts open", opened(), "")
+	f.must(Command{DecideNetwork: &DecideNetwork{Prefix: prefix("192.168.2.0/23")}})
+	f.refused(Command{Resume: &Resume{Networks: []policy.Prefix{prefix("192.168.2.0/24")}}}, CodeNotFound)
+	f.must(Command{Resume: &Resume{Networks: []policy.Prefix{prefix("192.168.1.0/24")}}})
+	equal(t, "those after the review", opened(), "192.168.1.0/24")
 	equal(t, "a host is served", f.Admits(f.hostIDs[0], HashToken("host-0")), false)
 	equal(t, "a token reads", f.Authenticate(HashToken("tenant"), f.now), nil)
 	f.refused(Command{Actor: former, CreateTenant: &CreateTenant{Name: "x"}}, CodeUnauthenticated)

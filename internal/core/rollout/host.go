@@ -21,7 +21,7 @@ const supersededKept = 8
 type Host struct {
 	ID   id.Host `cbor:"1,keyasint"`
 	Rack string  `cbor:"2,keyasint,omitempty"`
-	// Tunnel is as of the latest join.
+	// Tunnel is as of the latest join. Before the first it is zero, or as Expect gave it.
 	Tunnel policy.Endpoint `cbor:"3,keyasint,omitzero"`
 	// NAT is the address that it masquerades as, as of the latest join. It is zero for a host that has no way to the outside.
 	NAT policy.Addr `cbor:"380,keyasint,omitempty"`
@@ -149,6 +149,13 @@ func (l *Ledger) AddHost(h id.Host, rack string) {
 	}
 	l.hosts[h].Rack = rack
 	l.changed(l.hosts[h])
+}
+
+// Expect gives a host that has never joined its address, so that no VM reaches it once this version of id.Fleet is enforced.
+func (l *Ledger) Expect(host id.Host, tunnel policy.Endpoint) {
+	l.hosts[host].Tunnel = tunnel
+	l.changed(l.hosts[host])
+	l.fleetBarrier()
 }
 
 func (l *Ledger) insert(h *Host) {
