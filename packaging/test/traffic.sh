@@ -58,12 +58,14 @@ states_agree() {
 
 # stored prints each field of all that the API lists, but for those that say how a host is at this instant.
 # Of the audit trail's summaries it keeps the verb, since they now say more. Of a VM's etag it keeps the version.
+# An entry's details may gain others before them. A QEMU host's memory in use now counts QEMU's own.
 stored() {
 	local list
 	for list in {tenant,pool,image,token,host,controller}\ list audit "-t "{acme,rival}" "{{vm,group,token}\ list,audit,tenant\ show}; do
 		palisade $list -o json | jq -rs --arg list "$list" 'paths(scalars) as $p | "\($list): \($p | join(".")) = \(getpath($p))"'
 	done | sed -E '/^(host|controller) list: .*\.(lease|acked|lag_ms|heard_ago_ms|witness|leader) =/d; /vm list: .*\.state =/d
-		s/(summary = \S+).*/\1/; /vm list: /s/etag = "vm-/etag = "/' | sort
+		s/(summary = \S+).*/\1/; /vm list: /s/etag = "vm-/etag = "/
+		s/\.details\.[0-9]+\./.details./; /^host list: 0\.2\.used_memory_mib =/d' | sort
 }
 
 # add_image serves the test guest, and writes user data that has it keep a note on its disk and echo on two ports.

@@ -154,6 +154,7 @@ nothing_denied_arrived "with hosts of both releases"
 ssh host-6 systemctl restart palisade-agent
 follow upgrade "Restart the agents" 2
 wait $revocation
+[ "$OLD" != 0.2.3 ] || follow upgrade "Review old tokens"
 
 all_flow
 for flow in "${allowed[@]}"; do
