@@ -221,7 +221,7 @@ func TestFloatingAddresses(t *testing.T) {
 				u.Errorf("a connection outlives the %s's quarantine", whole)
 			}
 			curlFinds(u, site, "")
-			u.fails(allLost, noEcho, "blue", outsideAddr)
+			u.pingIsDropped("acme", "blue", outsideAddr, "blue")
 			curlFinds(u, spySite, "spy")
 			u.run("%s unquarantine %s", whole, site)
 			curlFinds(u, site, "blue")

@@ -197,7 +197,7 @@ func TestCluster(t *testing.T) {
 
 	step("DenyThenAllow", func(u user) {
 		u.start("vm exec db %s %s", self, webServer).await("listening")
-		u.fails(allLost, noEcho, "web", db)
+		u.pingIsDropped("acme", "web", db, "db")
 		u.fails(curlTimeout, "vm exec web curl -sS --noproxy * -m 0.5 http://%s", db)
 		u.run("rule add default ingress icmp from default")
 		u.run("rule add default ingress tcp/80 from default")
@@ -217,7 +217,7 @@ func TestCluster(t *testing.T) {
 			u.Errorf("curl got %q", out)
 		}
 		for _, addr := range []any{cluster.Hosts[0].Address, cluster.Hosts[1].Address, namespace.HubAddr(1)} {
-			u.fails(allLost, noEcho, "web", addr)
+			u.pingIsDropped("acme", "web", addr, "web")
 		}
 	})
 
@@ -228,14 +228,14 @@ func TestCluster(t *testing.T) {
 	step("APrivateNetwork", func(u user) {
 		const server = "192.168.7.1"
 		u.ok(ip("address add %s dev lo", server)())
-		u.fails(allLost, noEcho, "web", server)
+		u.pingIsDropped("acme", "web", server, "web")
 		if out := u.run("vm drops web") + u.run("explain web %s icmp", server); !strings.Contains(out, "closed_network") || !strings.Contains(out, "closed to VMs") {
 			u.Errorf("the drops and explain say %q", out)
 		}
 		u.run("network open 192.168.7.0/24")
 		u.run(oneEcho, "web", server)
 		u.run("network close 192.168.0.0/16")
-		u.fails(allLost, noEcho, "web", server)
+		u.pingIsDropped("acme", "web", server, "web")
 	})
 
 	step("AHostsFurtherAddresses", func(u user) {
@@ -245,14 +245,14 @@ func TestCluster(t *testing.T) {
 			u.ok(host.Net.Do(ip("address add 10.9.0.%d dev lo", i)))
 		}
 		u.ok(errors.Join(ip("route add 10.9.0.0/24 via %s", host.Address)(), ip("route add %s via %s", public, host.Address)()))
-		u.fails(allLost, noEcho, "web", "10.9.0.8")
+		u.pingIsDropped("acme", "web", "10.9.0.8", "web")
 		u.ok(host.Net.Do(ip("address add %s dev lo", public)))
 		for u.command("status").Run() == nil && u.ctx.Err() == nil {
 		}
 		u.fails("host-2 ("+public+")", "status")
 		u.run(oneEcho, "web", public)
 		u.run("network close 198.51.100.0/24")
-		u.fails(allLost, noEcho, "web", public)
+		u.pingIsDropped("acme", "web", public, "web")
 		u.run("status")
 	})
 
@@ -260,8 +260,8 @@ func TestCluster(t *testing.T) {
 		for _, tenant := range []string{"acme", "rival"} {
 			u.run("-t %s rule add default ingress any from 0.0.0.0/0", tenant)
 		}
-		u.fails(allLost, noEcho, "web", spy)
-		u.fails(allLost, "-t rival "+noEcho, "spy", db)
+		u.pingIsDropped("acme", "web", spy, "web")
+		u.pingIsDropped("rival", "spy", db, "spy")
 		u.fails(curlTimeout, "-t rival vm exec spy curl -sS --noproxy * -m 0.5 http://%s", db)
 		u.run("rule remove default ingress any from 0.0.0.0/0")
 	})
@@ -314,6 +314,7 @@ func TestCluster(t *testing.T) {
 		u.run(oneEcho, "web", db)
 		u.fails(allLost, noEcho, "db", cluster.Hosts[1].Address)
 		u.ok(cluster.Hosts[1].Signal(syscall.SIGCONT))
+		u.expectDropped("db", "reserved")
 	})
 
 	step("LeaseOutlivesNoAgent", func(u user) {
@@ -331,6 +332,8 @@ func TestCluster(t *testing.T) {
 		u.ok(cluster.Hosts[1].Signal(syscall.SIGCONT))
 		u.ok(cluster.Await(u.ctx, "new leases", func(s *client.Status) bool { return s.Hosts[client.LeaseHeld] == 3 }))
 		u.run("vm exec web ping -n -c 1 -i 0.1 -w 60 %s", db)
+		u.expectDropped("web", "no_lease")
+		u.expectDropped("db", "no_lease")
 	})
 }
 

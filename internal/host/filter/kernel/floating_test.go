@@ -31,8 +31,8 @@ func TestAFloatingAddressIsAnsweredOnceItsUpdateIsApplied(t *testing.T) {
 	answered := func(m machine) {
 		t.Helper()
 		inside, outside := s.udp(m), s.udp(s.world)
-		from, _ := s.arrives(inside, outside, outside.LocalAddr(), 1, patience).(*net.UDPAddr)
-		if from == nil || !from.IP.Equal(dst.IP) || s.arrives(outside, inside, from, 1, patience) == nil {
+		from, _ := s.arrives(inside, outside, outside.LocalAddr(), 1).(*net.UDPAddr)
+		if from == nil || !from.IP.Equal(dst.IP) || s.arrives(outside, inside, from, 1) == nil {
 			t.Errorf("%s sent from %v, and got no answer at %s", m.addr, from, address)
 		}
 	}
@@ -77,18 +77,18 @@ func TestADetachmentThatANewAgentMissedEndsItsFlows(t *testing.T) {
 			client, masqueraded, server := s.udp(s.neighbour), s.udp(s.neighbour), s.udp(s.world)
 			own := s.call(masqueraded, server)
 			attachAt(2)
-			seen := s.arrives(client, server, server.LocalAddr(), 1, patience)
-			if s.h1.restart(); s.arrives(server, client, seen, 1, patience) == nil {
+			seen := s.arrives(client, server, server.LocalAddr(), 1)
+			if s.h1.restart(); s.arrives(server, client, seen, 1) == nil {
 				t.Fatal("a restart ended a flow under an address that is attached")
 			}
 			unseen.Epoch, unseen.From, unseen.To = 1, 2, 3
 			must(t, s.h1.instance.tables.apply(unseen))
 			s.h1.restart()
 			attachAt(4)
-			if s.arrives(server, client, seen, 1, brief) != nil {
+			if s.passes(server, client, seen) {
 				t.Error("the flow outlived the detachment")
 			}
-			if s.arrives(server, masqueraded, own, 1, patience) == nil {
+			if s.arrives(server, masqueraded, own, 1) == nil {
 				t.Error("a flow that had no floating address has ended")
 			}
 		})

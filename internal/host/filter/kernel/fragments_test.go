@@ -37,8 +37,8 @@ func newFloatingSite(t *testing.T) *site {
 // exchange opens a flow, and returns whom the server sees.
 func (s *site) exchange(client, server *net.UDPConn) *net.UDPAddr {
 	s.Helper()
-	seen, _ := s.arrives(client, server, server.LocalAddr(), 1, patience).(*net.UDPAddr)
-	if seen == nil || s.arrives(server, client, seen, 1, patience) == nil {
+	seen, _ := s.arrives(client, server, server.LocalAddr(), 1).(*net.UDPAddr)
+	if seen == nil || s.arrives(server, client, seen, 1) == nil {
 		s.Fatalf("the call came from %v, or had no answer", seen)
 	}
 	return seen
@@ -196,7 +196,7 @@ func TestNoHalfDatagramLeavesFromAFullRoom(t *testing.T) {
 	if held := s.statistics(s.world, "sockstat"); !strings.Contains(held, "FRAG: inuse 0 ") {
 		t.Errorf("the server has %s", held)
 	}
-	if to := s.udp(s.world); s.arrives(s.udp(s.neighbour), to, to.LocalAddr(), 3000, patience) == nil {
+	if to := s.udp(s.world); s.arrives(s.udp(s.neighbour), to, to.LocalAddr(), 3000) == nil {
 		t.Error("a datagram in pieces is lost afterwards")
 	}
 }
@@ -257,7 +257,7 @@ func TestPiecesOfJumboFramesPass(t *testing.T) {
 	}
 	for to, size := range map[machine]int{s.neighbour: 60_000, s.far: 60_000, s.world: jumbo - ipLen - 8} {
 		a, b := s.udp(s.near), s.udp(to)
-		if seen := s.arrives(a, b, b.LocalAddr(), size, patience); seen == nil || s.arrives(b, a, seen, size, patience) == nil {
+		if seen := s.arrives(a, b, b.LocalAddr(), size); seen == nil || s.arrives(b, a, seen, size) == nil {
 			t.Errorf("%d bytes to %s are lost, or have no answer", size, to.addr)
 		}
 	}

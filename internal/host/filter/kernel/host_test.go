@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -116,23 +117,16 @@ func (s *site) udp(m machine) (c *net.UDPConn) {
 }
 
 // arrives sends a datagram, and returns whom it seems to come from, or nil.
-func (s *site) arrives(from, to *net.UDPConn, at net.Addr, size int, wait time.Duration) net.Addr {
+func (s *site) arrives(from, to *net.UDPConn, at net.Addr, size int) net.Addr {
 	sent, got := bytes.Repeat([]byte{7}, size), make([]byte, size+1)
 	_, err := from.WriteTo(sent, at)
-	must(s, errors.Join(err, to.SetReadDeadline(time.Now().Add(wait))))
+	must(s, errors.Join(err, to.SetReadDeadline(time.Now().Add(patience))))
 	n, sender, _ := to.ReadFrom(got)
 	if !bytes.Equal(got[:n], sent) {
 		return nil
 	}
 	return sender
 }
-
-func (s *site) reaches(from, to machine, wait time.Duration) bool {
-	c := s.udp(to)
-	return s.arrives(s.udp(from), c, c.LocalAddr(), 1, wait) != nil
-}
-
-const brief = 100 * time.Millisecond
 
 func (s *site) listen(m machine) (listener *net.TCPListener) {
 	must(s, m.Do(func() (err error) {
@@ -193,8 +187,8 @@ func TestRealStacksTalk(t *testing.T) {
 		}
 		for _, size := range []int{1, largest} {
 			a, b := s.udp(c.from), s.udp(c.to)
-			sender := s.arrives(a, b, b.LocalAddr(), size, patience)
-			if sender == nil || sender.(*net.UDPAddr).AddrPort().Addr().Unmap() != c.seenAs || s.arrives(b, a, sender, size, patience) == nil {
+			sender := s.arrives(a, b, b.LocalAddr(), size)
+			if sender == nil || sender.(*net.UDPAddr).AddrPort().Addr().Unmap() != c.seenAs || s.arrives(b, a, sender, size) == nil {
 				t.Errorf("%d bytes %s came from %v, or had no answer", size, name, sender)
 			}
 		}
@@ -297,7 +291,7 @@ func TestNoVMReachesItsHost(t *testing.T) {
 	})
 	check := func(when string) {
 		for _, addr := range []netip.Addr{s.h1.config.Tunnel.Addr(), second} {
-			if s.reaches(s.near, machine{s.h1.netns, addr}, brief) {
+			if s.reaches(s.near, machine{s.h1.netns, addr}) {
 				t.Errorf("a VM reached its host at %s %s", addr, when)
 			}
 		}
@@ -317,14 +311,14 @@ func TestWithNoProgramNothingPassesUntilTheRepair(t *testing.T) {
 	s := newSite(t)
 	pairs := [][2]machine{{s.near, s.neighbour}, {s.near, s.far}, {s.far, s.near}, {s.near, s.world}, {s.world, s.near}}
 	for _, p := range pairs {
-		if !s.reaches(p[0], p[1], patience) {
+		if !s.reaches(p[0], p[1]) {
 			t.Fatalf("%s does not reach %s", p[0].addr, p[1].addr)
 		}
 	}
 	must(t, s.h1.wire(func() error {
 		s.h1.detach()
 		for _, p := range pairs {
-			if s.reaches(p[0], p[1], brief) {
+			if s.reaches(p[0], p[1]) {
 				t.Errorf("%s reached %s", p[0].addr, p[1].addr)
 			}
 		}
@@ -334,7 +328,7 @@ func TestWithNoProgramNothingPassesUntilTheRepair(t *testing.T) {
 		return s.h1.net.switchNet.Do(func() error { return namespace.DeleteDevice(tunnelName) })
 	}))
 	for _, p := range pairs {
-		for start := time.Now(); !s.reaches(p[0], p[1], brief); {
+		for start := time.Now(); !s.reaches(p[0], p[1]); time.Sleep(glanceEvery) {
 			if time.Since(start) > patience {
 				t.Fatalf("%s never reaches %s again", p[0].addr, p[1].addr)
 			}
@@ -353,7 +347,7 @@ func TestNewAgentsDropNothing(t *testing.T) {
 				lost <- false
 				return
 			default:
-				if s.arrives(a, b, b.LocalAddr(), 1, patience) == nil || s.arrives(b, a, a.LocalAddr(), 1, patience) == nil {
+				if s.arrives(a, b, b.LocalAddr(), 1) == nil || s.arrives(b, a, a.LocalAddr(), 1) == nil {
 					lost <- true
 					return
 				}
@@ -391,12 +385,12 @@ func TestAnUpdateThatFailsChangesNothing(t *testing.T) {
 	ops := policy.AppendChange(nil, 2, policy.Op{Kind: policy.DeleteVM, VM: siteVMs[1]}, policy.Op{Kind: policy.PutVM, VM: crowded})
 	for _, u := range []*policy.Update{{Epoch: 1, From: 1, To: 2, Edits: []policy.Edit{{Tenant: 1, Floor: 2, Ops: ops}}}, {Epoch: 1, From: 1, To: 2}} {
 		err := s.h1.Apply(u)
-		if state, _ := s.h1.State(); err == nil || state.Head != 1 || !s.reaches(s.near, s.neighbour, patience) {
+		if state, _ := s.h1.State(); err == nil || state.Head != 1 || !s.reaches(s.near, s.neighbour) {
 			t.Errorf("the update gave %v, and left the head at %d or cut a flow", err, state.Head)
 		}
 	}
 	s.load(s.h1)
-	if !s.reaches(s.near, s.neighbour, patience) {
+	if !s.reaches(s.near, s.neighbour) {
 		t.Error("the snapshot did not mend it")
 	}
 }
@@ -428,17 +422,18 @@ func TestGuestsOfRelease023KeepTheirPorts(t *testing.T) {
 	})
 	s.near.Net = stackVM(t, oldHost{plainNetwork{Net: s.h1.netns}}, siteVMs[0])
 	s.h1.open()
-	if s.reaches(s.near, s.far, brief) {
+	if s.reaches(s.near, s.far) {
 		t.Error("a packet passed before the filter had a policy")
 	}
 	s.load(s.h1)
 	must(t, s.h1.wire(s.h1.look))
-	if client, server := s.connect(s.near, s.far); download(client, server) != nil || !s.reaches(s.far, s.near, patience) {
+	if client, server := s.connect(s.near, s.far); download(client, server) != nil || !s.reaches(s.far, s.near) {
 		t.Error("the old port does not work")
 	}
 	s.h1.do(func() error {
 		_, tableErr := new(nftables.Conn).ListTable("palisade")
 		rules, err := netlink.RuleList(netlink.FAMILY_V4)
+		rules = slices.DeleteFunc(rules, func(r netlink.Rule) bool { return guardOf(r) != 0 })
 		if tableErr == nil || len(rules) != 3 {
 			t.Errorf("the old table is left (%v), or some of these rules: %v", tableErr, rules)
 		}

@@ -48,8 +48,8 @@ func (s *site) udpAt(m machine, port int) (c *net.UDPConn) {
 // call opens a flow, and returns whom the server sees, which must be the host.
 func (s *site) call(client, server *net.UDPConn) *net.UDPAddr {
 	s.Helper()
-	seen, _ := s.arrives(client, server, server.LocalAddr(), 1, patience).(*net.UDPAddr)
-	if seen == nil || seen.AddrPort().Addr().Unmap() != s.host().addr || s.arrives(server, client, seen, 1, patience) == nil {
+	seen, _ := s.arrives(client, server, server.LocalAddr(), 1).(*net.UDPAddr)
+	if seen == nil || seen.AddrPort().Addr().Unmap() != s.host().addr || s.arrives(server, client, seen, 1) == nil {
 		s.Fatalf("the call came from %v, or had no answer", seen)
 	}
 	return seen
@@ -126,10 +126,10 @@ func TestAnAddressesNextOwnerGetsNoMasqueradedFlow(t *testing.T) {
 	next.ID = 9
 	s.enforce(1, policy.Op{Kind: policy.PutVM, VM: next})
 	heir := s.udpAt(machine{stackVM(t, s.h1.Filter, next), s.neighbour.addr}, 7000)
-	if s.arrives(server, heir, old, 1, brief) != nil {
+	if s.passes(server, heir, old) {
 		t.Error("the next owner got the old flow's answer")
 	}
-	if s.call(heir, server); s.arrives(server, heir, old, 1, brief) != nil {
+	if s.call(heir, server); s.passes(server, heir, old) {
 		t.Error("it got that answer once it had a flow on the same ports")
 	}
 	s.h1.do(func() error { return namespace.DeleteDevice(gateName) })
@@ -144,7 +144,7 @@ func TestAnAnswerToTheHostsAddressOpensNothing(t *testing.T) {
 	client, server := s.udp(s.neighbour), s.udp(s.world)
 	seen := s.call(client, server)
 	s.enforce(1, policy.Op{Kind: policy.RemoveRule, Group: 1, Rule: allEgress})
-	if s.arrives(server, client, seen, 1, brief) != nil || s.arrives(client, server, server.LocalAddr(), 1, brief) != nil {
+	if s.passes(server, client, seen) || s.passes(client, server, server.LocalAddr()) {
 		t.Error("the flow goes on with its egress revoked")
 	}
 	s.enforce(1, addRule(1, allEgress))
@@ -156,14 +156,14 @@ func TestAVMMasqueradesOnlyItsShare(t *testing.T) {
 	s.connect(s.near, s.far)
 	s.connect(s.world, s.near)
 	idle, server := s.connect(s.neighbour, s.world)
-	s.reaches(s.near, s.far, patience) // Until ARP is done, the VM holds few packets.
+	s.reaches(s.near, s.far) // Until ARP is done, the VM holds few packets.
 	floodTo := func(from, to int) int {
 		var flood [][]byte
 		for i := from; i < to; i++ {
 			flood = append(flood, datagramOf(s.near, 1+i>>15, netip.AddrPortFrom(s.world.addr, uint16(10_000+i&(1<<15-1)))).Append(nil, nil))
 		}
 		s.inject(s.near, flood...)
-		s.reaches(s.neighbour, s.far, patience) // Meanwhile the last of them arrive.
+		s.reaches(s.neighbour, s.far) // Meanwhile the last of them arrive.
 		return s.h1.mappings() - 1
 	}
 	began := s.Now()
@@ -226,7 +226,7 @@ func TestTenantsShareThePortsToOneService(t *testing.T) {
 		if s.Settle(); tenant == 2 && s.h1.mappings() > 1+nat.SharedCount/2+mostPrivate {
 			t.Errorf("one tenant has %d of the ports", s.h1.mappings()-1)
 		}
-		if s.arrives(resolver, first, seen, 1, patience) == nil {
+		if s.arrives(resolver, first, seen, 1) == nil {
 			t.Error("the first tenant has lost its flow")
 		}
 	}
@@ -249,7 +249,7 @@ func TestAMasqueradedFlowLastsAsItsRecordDoes(t *testing.T) {
 		port, err := netlink.LinkByName(namespace.PortOf(s.host().addr))
 		return errors.Join(err, netlink.NeighSet(&netlink.Neigh{LinkIndex: port.Attrs().Index, IP: s.host().addr.AsSlice(), HardwareAddr: namespace.UplinkMAC, State: netlink.NUD_PERMANENT}))
 	}))
-	if s.Sleep(flow.DatagramIdle * 3 / 4); s.arrives(answerer, asker, seen, 1, patience) == nil {
+	if s.Sleep(flow.DatagramIdle * 3 / 4); s.arrives(answerer, asker, seen, 1) == nil {
 		t.Error("a late answer was lost")
 	}
 	s.Sleep(flow.ConnectionIdle * 3 / 4)

@@ -83,7 +83,7 @@ func (s *site) addContainer() machine {
 	s.addTable("containers", nftables.ChainTypeNAT, nftables.ChainHookPostrouting, nftables.ChainPriorityNATSource, append(inIP(srcAt, 4).is(box.addr.AsSlice()...), &expr.Masq{}))
 	s.wireTo(box, "box", "172.17.0.1/16")
 	must(s, box.Do(func() error { return netlink.RouteAdd(&netlink.Route{Gw: net.IPv4(172, 17, 0, 1)}) }))
-	s.h1.do(func() error { return raiseSetting("ipv4/ip_forward", 1) })
+	s.set("ipv4/ip_forward", "1")
 	return box
 }
 
@@ -227,7 +227,7 @@ func TestTheTunnelKeepsOffTheMasqueradingPorts(t *testing.T) {
 		return os.WriteFile("/proc/sys/net/ipv4/ip_local_port_range", fmt.Append(nil, nat.Shared.First-100, nat.Shared.Last), 0)
 	})
 	for range 20 {
-		if !s.reaches(s.near, s.far, patience) {
+		if !s.reaches(s.near, s.far) {
 			t.Fatal("a flow between hosts is lost")
 		}
 		s.call(s.udp(s.host()), s.udp(s.world))

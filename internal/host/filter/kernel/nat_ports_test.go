@@ -110,7 +110,7 @@ func TestAnEndedFlowsPortRests(t *testing.T) {
 				return
 			}
 			s.Sleep(flow.DatagramIdle * 3 / 4)
-			s.arrives(server, s.udp(s.near), streaming, 1, brief)
+			s.passes(server, s.udp(s.near), streaming)
 			s.call(s.udp(s.near), s.udp(s.world))
 			s.Sleep(flow.DatagramIdle * 3 / 4)
 			must(t, s.h1.instance.forgetRested(t.Context()))

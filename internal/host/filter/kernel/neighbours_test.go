@@ -29,7 +29,7 @@ func TestAVMHasAShareOfItsHostsNeighbours(t *testing.T) {
 	})
 	must(t, errors.Join(s.hub.Do(func() error { return add("lan", lan+2, lan+3) }), s.h1.wire(s.h1.look)))
 	s.h1.do(func() error { return namespace.AwaitCarrier("eth1") })
-	s.reaches(s.near, s.far, patience) // Until ARP is done, the VM holds few packets.
+	s.reaches(s.near, s.far) // Until ARP is done, the VM holds few packets.
 	sweep := func(step policy.Addr) (passed int) {
 		const tries = neighbourShare + 300 // Linux's own limit is for all that the machine runs.
 		var packets [][]byte
@@ -37,19 +37,19 @@ func TestAVMHasAShareOfItsHostsNeighbours(t *testing.T) {
 			packets = append(packets, datagramOf(s.near, 1, netip.AddrPortFrom((lan+16+i*step).IP(), 9)).Append(nil, nil))
 		}
 		s.inject(s.near, packets...)
-		s.reaches(s.near, s.far, patience) // Meanwhile the last of them arrive.
+		s.reaches(s.near, s.far) // Meanwhile the last of them arrive.
 		drops, err := s.h1.Drops(1)
 		must(t, err)
 		return tries - int(drops.From[packet.FlowLimit])
 	}
-	if sweep(0); !s.reaches(s.near, machine{s.hub.Net, (lan + 2).IP()}, patience) {
+	if sweep(0); !s.reaches(s.near, machine{s.hub.Net, (lan + 2).IP()}) {
 		t.Error("a stream to one dead address has used up the share")
 	}
 	began := time.Now()
 	if passed := sweep(1); passed < neighbourShare-2 || passed > neighbourShare+2+int(time.Since(began)*neighbourShare/neighbourLife) {
 		t.Errorf("the VM had the host ask for %d addresses in %v", passed, time.Since(began))
 	}
-	if !s.reaches(s.neighbour, machine{s.hub.Net, (lan + 3).IP()}, patience) {
+	if !s.reaches(s.neighbour, machine{s.hub.Net, (lan + 3).IP()}) {
 		t.Error("another VM does not reach a new server")
 	}
 }

@@ -49,7 +49,10 @@ func (s *site) giveNearATap() *os.File {
 }
 
 // sendUnfinished sends through near's veth.
-func (s *site) sendUnfinished(o offload, ip []byte) {
+func (s *site) sendUnfinished(o offload, ip []byte) { s.unfinished(o, ip)() }
+
+// unfinished returns a function that does so from any thread.
+func (s *site) unfinished(o offload, ip []byte) (send func()) {
 	s.Helper()
 	must(s, s.near.Do(func() error {
 		link, err := netlink.LinkByName("eth0")
@@ -57,10 +60,15 @@ func (s *site) sendUnfinished(o offload, ip []byte) {
 			return err
 		}
 		socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
-		defer unix.Close(socket)
-		return errors.Join(err, unix.SetsockoptInt(socket, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
-			unix.Sendto(socket, o.frame(ip), 0, &unix.SockaddrLinklayer{Protocol: 8, Ifindex: link.Attrs().Index}))
+		send = func() {
+			defer unix.Close(socket)
+			if err := unix.Sendto(socket, o.frame(ip), 0, &unix.SockaddrLinklayer{Protocol: 8, Ifindex: link.Attrs().Index}); err != nil {
+				s.Error(err)
+			}
+		}
+		return errors.Join(err, unix.SetsockoptInt(socket, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1))
 	}))
+	return send
 }
 
 // finishAtUplink has the kernel do there what a card would. A veth never does.
@@ -99,14 +107,13 @@ func TestAnOffloadedChecksumMovesNoPacketPastItsVerdict(t *testing.T) {
 		for _, h := range s.hosts {
 			must(s, h.Apply(&policy.Update{Epoch: 1, From: 1, To: 2, Edits: []policy.Edit{{Tenant: 1, Floor: 2, Ops: onlyDNS}}}))
 		}
-		if s.arrives(caller, service, service.LocalAddr(), 1, patience) == nil {
+		if s.arrives(caller, service, service.LocalAddr(), 1) == nil {
 			s.Fatal("the call did not arrive")
 		}
 		answer := datagramOf(s.near, 53, endOf(caller))
 		for _, o := range []offload{{SumStart: transportAt, SumOffset: 2}, {SumStart: transportAt + 2}} {
 			o.Flags = unix.VIRTIO_NET_HDR_F_NEEDS_CSUM
-			s.sendUnfinished(o, steered(answer, "astray", int(o.SumStart), endOf(closed).Port()))
-			if from, _ := hears(closed, "astray", brief); from != nil {
+			if s.delivers(s.unfinished(o, steered(answer, "astray", int(o.SumStart), endOf(closed).Port())), closed) {
 				s.Errorf("with %+v, an answer reached a port that had not called", o)
 			}
 		}
@@ -189,7 +196,7 @@ func TestUsualOffloadsAreLeftToTheCard(t *testing.T) {
 		t.Skip("this kernel lets no program read a packet's offloads")
 	}
 	must(t, download(s.connect(s.near, s.far)))
-	if !s.reaches(s.far, s.near, patience) {
+	if !s.reaches(s.far, s.near) {
 		t.Error("a datagram is lost")
 	}
 	link, err := s.h2.net.inside.LinkByName(plainInName)

@@ -39,10 +39,10 @@ func TestMapsOfAnotherFormatAllowNothing(t *testing.T) {
 	before := s.h1.instance.state.token
 	s.h1.instance.state.format++
 	s.h1.restart()
-	if state, err := s.h1.State(); err != nil || state.Token == before || state.Head != 0 || s.reaches(s.near, s.neighbour, brief) {
+	if state, err := s.h1.State(); err != nil || state.Token == before || state.Head != 0 || s.reaches(s.near, s.neighbour) {
 		t.Errorf("the new agent has %+v, or a packet passed: %v", state, err)
 	}
-	if s.load(s.h1); !s.reaches(s.near, s.neighbour, patience) {
+	if s.load(s.h1); !s.reaches(s.near, s.neighbour) {
 		t.Error("the ports do not work in the new instance")
 	}
 }
@@ -173,7 +173,7 @@ func TestTenThousandSwaps(t *testing.T) {
 		defer done.Store(true)
 		for ; !done.Load(); rounds.Add(1) {
 			_, _ = client.WriteTo(nil, closed.LocalAddr())
-			if s.arrives(client, open, open.LocalAddr(), 1, patience) == nil || s.arrives(open, client, client.LocalAddr(), 1, patience) == nil {
+			if s.arrives(client, open, open.LocalAddr(), 1) == nil || s.arrives(open, client, client.LocalAddr(), 1) == nil {
 				t.Error("needless drop")
 				return
 			}
@@ -184,8 +184,8 @@ func TestTenThousandSwaps(t *testing.T) {
 	}
 	done.Store(true)
 	sender.Wait()
-	must(t, closed.SetDeadline(time.Now().Add(brief)))
-	if _, err := closed.Read(make([]byte, 1)); err == nil {
-		t.Error("wrongly allowed")
+	drops, err := s.h1.Drops(siteVMs[1].ID)
+	if denied := drops.To[packet.NoIngressRule]; err != nil || denied != uint64(rounds.Load()) || s.hasDatagram(closed) {
+		t.Errorf("wrongly allowed: %d of %d were denied: %v", denied, rounds.Load(), err)
 	}
 }

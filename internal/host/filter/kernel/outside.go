@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -22,54 +23,52 @@ func (f *Filter) openOutside(gate netlink.Link) error {
 		return err
 	}
 	err = errors.Join(f.net.rules.repair(), f.repairUplinks(n, gate))
-	devices := map[string]bool{gateName: true}
-	for _, link := range n.links {
-		if f.net.uplinks.known[link.Attrs().Index] {
-			devices[link.Attrs().Name] = true
-		}
-	}
 	return errors.Join(err, f.net.hostNet.Do(func() error {
-		err := raiseSetting("ipv4/ip_forward", 1)
-		// A device may have gone, and a namespace that only stands for a host lacks the machine's limit on neighbours.
-		least := map[string]int{"ipv4/neigh/default/gc_thresh3": hostsNeighbours + neighboursOfAVM*len(f.instance.rooms.byVM)}
-		for name := range devices {
-			least["ipv4/conf/"+name+"/forwarding"] = 1
+		// A namespace that only stands for a host lacks the machine's limit on neighbours.
+		err := raiseSetting("ipv4/neigh/default/gc_thresh3", hostsNeighbours+neighboursOfAVM*len(f.instance.rooms.byVM))
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+			err = nil
 		}
-		for name, n := range least {
-			if failed := raiseSetting(name, n); !errors.Is(failed, fs.ErrNotExist) && !errors.Is(failed, fs.ErrPermission) {
-				err = errors.Join(err, failed)
-			}
-		}
-		return err
+		return errors.Join(err, f.net.forwardForGate(n.links))
 	}))
 }
 
+// routeTables are those that have the routes to the gate.
+var routeTables = [...]int{unix.RT_TABLE_MAIN, gateTable}
+
 // routeVMs leads each address that is or stands for a VM of this host to the gate, and no other.
 func (f *Filter) routeVMs() error {
-	h := f.net.host
-	gate, err := h.LinkByName(gateName)
+	gate, err := f.net.host.LinkByName(gateName)
 	if err != nil {
 		return err
 	}
-	missing := map[policy.Addr]bool{}
+	wanted := map[policy.Addr]bool{}
 	if !f.net.uplinks.shared {
-		missing[f.cfg.NAT.Addr] = true
+		wanted[f.cfg.NAT.Addr] = true
 	}
 	for _, r := range f.instance.rooms.byVM {
-		missing[r.addr] = true
+		wanted[r.addr] = true
 	}
 	f.forwarding.Lock()
 	for _, a := range f.forwarded {
-		missing[a] = true
+		wanted[a] = true
 	}
 	f.forwarding.Unlock()
-	routes, err := h.RouteList(gate, netlink.FAMILY_V4)
+	for _, table := range routeTables {
+		err = errors.Join(err, f.routeIn(table, gate, maps.Clone(wanted)))
+	}
+	return err
+}
+
+func (f *Filter) routeIn(table int, gate netlink.Link, missing map[policy.Addr]bool) error {
+	h := f.net.host
+	routes, err := h.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{LinkIndex: gate.Attrs().Index, Table: table}, netlink.RT_FILTER_OIF|netlink.RT_FILTER_TABLE)
 	if errors.Is(err, netlink.ErrDumpInterrupted) {
 		err = nil
 	}
 	for _, route := range routes {
 		if addr := addrOf(route.Dst.IP); missing[addr] {
-			if route.MTU == f.routeTo(gate, addr).MTU {
+			if route.MTU == f.routeTo(table, gate, addr).MTU {
 				delete(missing, addr)
 			}
 		} else if route.Protocol == routeProtocol {
@@ -77,7 +76,7 @@ func (f *Filter) routeVMs() error {
 		}
 	}
 	for addr := range missing {
-		err = errors.Join(err, h.RouteReplace(f.routeTo(gate, addr)))
+		err = errors.Join(err, h.RouteReplace(f.routeTo(table, gate, addr)))
 	}
 	return err
 }
@@ -92,8 +91,10 @@ func (f *Filter) forward(addrs []policy.Addr) {
 			continue
 		}
 		gate, err := f.net.host.LinkByName(gateName)
-		if err == nil {
-			err = f.net.host.RouteReplace(f.routeTo(gate, a))
+		for _, table := range routeTables {
+			if err == nil {
+				err = f.net.host.RouteReplace(f.routeTo(table, gate, a))
+			}
 		}
 		if err != nil {
 			f.cfg.Log.Warn("a floating address has no route until the next repair", "address", a, "err", err)
@@ -113,8 +114,8 @@ func (f *Filter) closeRoute(route *netlink.Route) error {
 }
 
 // routeTo has the host cut packets to the VMs' MTU, but for those to the NAT address.
-func (f *Filter) routeTo(gate netlink.Link, addr policy.Addr) *netlink.Route {
-	route := &netlink.Route{LinkIndex: gate.Attrs().Index, Dst: netlink.NewIPNet(addr.IP().AsSlice()), Scope: netlink.SCOPE_LINK, Protocol: routeProtocol}
+func (f *Filter) routeTo(table int, gate netlink.Link, addr policy.Addr) *netlink.Route {
+	route := &netlink.Route{Table: table, LinkIndex: gate.Attrs().Index, Dst: netlink.NewIPNet(addr.IP().AsSlice()), Scope: netlink.SCOPE_LINK, Protocol: routeProtocol}
 	if addr != f.cfg.NAT.Addr {
 		route.MTU, route.MTULock = f.instance.mtu(), true
 	}
@@ -127,10 +128,19 @@ func addrOf(ip []byte) policy.Addr {
 	return policy.Addr(binary.BigEndian.Uint32(ip[len(ip)-4:]))
 }
 
+const settingsDir = "/proc/sys/net/"
+
+func readSetting(name string) (int, error) {
+	text, err := os.ReadFile(settingsDir + name)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(bytes.TrimSpace(text)))
+}
+
 func raiseSetting(name string, least int) error {
-	text, err := os.ReadFile("/proc/sys/net/" + name)
-	if now, _ := strconv.Atoi(string(bytes.TrimSpace(text))); err != nil || now >= least {
+	if now, err := readSetting(name); err != nil || now >= least {
 		return err
 	}
-	return os.WriteFile("/proc/sys/net/"+name, []byte(strconv.Itoa(least)), 0)
+	return os.WriteFile(settingsDir+name, []byte(strconv.Itoa(least)), 0)
 }

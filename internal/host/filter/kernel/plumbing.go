@@ -7,6 +7,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
@@ -35,6 +36,9 @@ const (
 // plumbing is the switch, and its ways to the host. The switch is a network namespace that has the ports and
 // the tunnel, and no address and no route. So only the program moves a packet, and without it none moves.
 type plumbing struct {
+	// router is ip_forward as of the last look.
+	router             atomic.Int64
+	guards             map[int]guard // by device
 	dir                string
 	tunnel             policy.Endpoint
 	hostNet, switchNet *namespace.Net
@@ -274,5 +278,5 @@ func Remove() error {
 	for _, link := range links {
 		err = errors.Join(err, detachFromUplink(new(netlink.Handle), link))
 	}
-	return errors.Join(err, listErr, os.RemoveAll(dir), deleteTables(rulesTable), namespace.DeleteDevice(announce.Device))
+	return errors.Join(err, listErr, os.RemoveAll(dir), stopForwarding(), deleteTables(rulesTable), namespace.DeleteDevice(announce.Device))
 }

@@ -67,7 +67,7 @@ func TestEveryTenantHasItsPrivatePorts(t *testing.T) {
 		seen[asker] = s.call(asker, resolver)
 	}
 	for asker, addr := range seen {
-		if s.arrives(resolver, asker, addr, 1, patience) == nil {
+		if s.arrives(resolver, asker, addr, 1) == nil {
 			t.Fatal("a flow has lost its port")
 		}
 	}
@@ -133,7 +133,7 @@ func TestPrivatePortsRestWhenTheyChangeHands(t *testing.T) {
 		t.Fatalf("the next tenant has %d of the ports at once", n)
 	}
 	s.Sleep(flow.DatagramIdle * 3 / 4)
-	s.arrives(server, s.udp(s.near), streaming, 1, brief)
+	s.passes(server, s.udp(s.near), streaming)
 	s.call(s.udp(s.near), s.udp(s.world))
 	s.Sleep(flow.DatagramIdle * 3 / 4)
 	if ports := taken(); len(ports) != mostPrivate-1 || ports[streaming.(*net.UDPAddr).Port] {

@@ -52,8 +52,8 @@ func (s *site) masqueradesAs(addr netip.Addr, peer machine) {
 	client, server := s.udp(s.neighbour), s.udp(peer)
 	var seen net.Addr
 	for _, size := range []int{1, 1422, 1423, 1472} {
-		seen = s.arrives(client, server, server.LocalAddr(), size, patience)
-		if seen == nil || seen.(*net.UDPAddr).AddrPort().Addr().Unmap() != addr || s.arrives(server, client, seen, size, patience) == nil {
+		seen = s.arrives(client, server, server.LocalAddr(), size)
+		if seen == nil || seen.(*net.UDPAddr).AddrPort().Addr().Unmap() != addr || s.arrives(server, client, seen, size) == nil {
 			s.Fatalf("%d bytes came from %v, or had no answer", size, seen)
 		}
 	}
@@ -313,7 +313,7 @@ func TestAPlainIngressQdiscStopsMasqueradingAndIsNamed(t *testing.T) {
 	}
 	server := s.udp(s.world)
 	s.send(s.udp(s.neighbour), server.LocalAddr(), "the VM's")
-	if s.send(s.udp(s.host()), server.LocalAddr(), "the host's"); !s.reaches(s.neighbour, s.far, patience) || s.dropsOf(2).From[packet.NoRoute] != 1 {
+	if s.send(s.udp(s.host()), server.LocalAddr(), "the host's"); !s.reaches(s.neighbour, s.far) || s.dropsOf(2).From[packet.NoRoute] != 1 {
 		t.Errorf("the VM is cut off from others, or its drops are %v", s.dropsOf(2).From)
 	}
 	s.hearsFirst(server, "the host's")

@@ -23,7 +23,7 @@ func (f *Filter) watch(ctx context.Context) {
 			return
 		case <-glances.C:
 		}
-		if time.Since(looked) < glancesPerLook*glanceEvery && (failed != nil || f.sharedDevicesWork()) {
+		if time.Since(looked) < glancesPerLook*glanceEvery && (failed != nil || f.sharedDevicesWork() && !f.net.routingChanged()) {
 			continue
 		}
 		looked = time.Now()

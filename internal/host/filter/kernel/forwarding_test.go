@@ -1,0 +1,91 @@
+package kernel
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"testing"
+
+	"github.com/vishvananda/netlink"
+
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+)
+
+// backOffice gives the first host a second network, to which the world has a route through that host.
+func (s *site) backOffice() machine {
+	office, gateway := machine{newNet(s), netip.MustParseAddr("192.168.9.2")}, netip.MustParseAddr("192.168.9.1")
+	configure := func(device string, addr netip.Addr) error {
+		link, err := namespace.Up(device)
+		must(s, err)
+		return netlink.AddrAdd(link, &netlink.Addr{IPNet: &net.IPNet{IP: addr.AsSlice(), Mask: net.CIDRMask(24, 32)}})
+	}
+	s.h1.do(func() error {
+		must(s, namespace.Link(namespace.End{Name: "office"}, namespace.End{Name: "eth0"}, office.Net, 1500))
+		return configure("office", gateway)
+	})
+	must(s, office.Do(func() error {
+		return errors.Join(configure("eth0", office.addr), namespace.AwaitCarrier("eth0"), netlink.RouteAdd(&netlink.Route{Gw: gateway.AsSlice()}))
+	}))
+	must(s, s.hub.Do(func() error {
+		return netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(office.addr.AsSlice()), Gw: s.h1.config.Tunnel.Addr().AsSlice()})
+	}))
+	return office
+}
+
+// set changes one of the first host's settings, and has the agent look.
+func (s *site) set(name, value string) {
+	s.h1.do(func() error { return os.WriteFile(settingsDir+name, []byte(value), 0) })
+	must(s, s.h1.wire(s.h1.look))
+}
+
+func TestAHostForwardsOnlyForItsVMs(t *testing.T) {
+	s := newSite(t)
+	office := s.backOffice()
+	s.set("ipv4/conf/all/rp_filter", "1")
+	s.set("ipv4/ip_forward", "1")
+	s.set("ipv4/ip_forward", "0")
+	inward, outward := s.lane(s.world, office), s.lane(office, s.world)
+	for name, upset := range map[string]func(){
+		"nothing":   func() {},
+		"a restart": s.h1.restart,
+		"a flush":   func() { s.h1.do(flushRuleset) },
+		"the rules' removal": func() {
+			rules, err := s.h1.net.host.RuleList(netlink.FAMILY_V4)
+			must(t, err)
+			must(t, s.h1.wire(func() error {
+				for _, r := range rules {
+					if r.IifName != "" {
+						must(t, s.h1.net.host.RuleDel(&r))
+					}
+				}
+				return s.h1.look()
+			}))
+		},
+	} {
+		upset()
+		inward.sendForbidden("after " + name)
+		outward.sendForbidden("after " + name)
+		s.connect(s.world, s.near)
+		s.connect(s.near, s.world)
+		s.connect(s.world, s.host())
+	}
+	// Docker does this, and then needs the host to route.
+	s.set("ipv4/ip_forward", "1")
+	inward.proveDropped()
+	outward.proveDropped()
+}
+
+func TestADeviceThatTheOperatorKeptFromForwardingRoutesNothingElse(t *testing.T) {
+	s := newSite(t)
+	office := s.backOffice()
+	s.set("ipv4/ip_forward", "1")
+	s.set(forwardingOf("office"), "0")
+	s.h1.restart()
+	outward := s.lane(office, s.world)
+	outward.sendForbidden("from that device")
+	must(t, s.h1.Close())
+	s.h1.do(func() error { return errors.Join(stopForwarding(), raiseSetting(forwardingOf("office"), 1)) })
+	outward.proveDropped()
+	s.h1.open()
+}
