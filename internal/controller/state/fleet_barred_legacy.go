@@ -41,3 +41,12 @@ func (w *write) closeNetworks() {
 		w.setNetworks(closed[:min(len(closed), MaxNetworks/2)])
 	}
 }
+
+// wordClosure says, for the trail, what closeNetworks has just done.
+func (w *write) wordClosure() string {
+	words := ", and close the private networks"
+	for _, n := range w.network.Networks {
+		words += " and " + n.Prefix.String()
+	}
+	return words
+}

@@ -50,6 +50,9 @@ func (w *write) upgrade(to revision.Number) {
 	w.raise(to)
 	w.result.Upgraded = true
 	record := w.record(id.Fleet, "finish the controllers' upgrade to release "+migrations[to].release)
+	if !from.Has(revision.ClosedNetworks) && to.Has(revision.ClosedNetworks) {
+		record.What += w.wordClosure()
+	}
 	if !from.Has(revision.PoolsAvoidMachines) {
 		record.Machines = &MachineChange{First: true}
 	}

@@ -51,8 +51,11 @@ func (w *write) suspendAll(c *Suspend) {
 			w.markToken(t, func(t *Token) { t.Suspended = true })
 		}
 	}
-	w.suspendNetworks(true, func(n OutsideNetwork) bool { return n.Open })
-	w.record(id.Fleet, "suspend every tenant, host, token and opened network of the backup, until the operator has reviewed them")
+	what := "suspend every tenant, host, token and opened network of the backup, until the operator has reviewed them"
+	if closed := w.suspendNetworks(true, func(n OutsideNetwork) bool { return n.Open }); closed != nil {
+		what += "; the networks are " + joined(closed)
+	}
+	w.record(id.Fleet, what)
 }
 
 // setQuarantines replaces a tenant's list outside any change of the tenant's.

@@ -67,7 +67,7 @@ var shownKinds = []shownKind{
 	kindOf("Tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure Usage",
 		func(_ *State, t *Tenant) any { return []any{t.ID, t.Name, t.values(), t.Quarantines} },
 		func(s *State) []*Tenant { return each(byKey(&s.tenants), func(t *tenant) *Tenant { return &t.Tenant }) }, func(t *Tenant) any { return t.ID }),
-	kindOf("Hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release CutOff UnboundAt Darkening Drained Discards Kept Heard Used VMs Kind Store ReservedMiB KeptDisks",
+	kindOf("Hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release CutOff UnboundAt Darkening Drained Discards Kept Heard Used VMs Kind Store ReservedMiB KeptDisks Exposed Resolvers",
 		func(_ *State, h *Host) any { return []any{h.ID, h.Name, h.values()} },
 		func(s *State) []*Host { return each(byKey(&s.hosts), func(h *host) *Host { return &h.Host }) }, func(h *Host) any { return h.ID }),
 	kindOf("Tokens", "Tenant Hash Created", func(_ *State, t *Token) any { return []any{t.ID, t.Name, t.values()} },
@@ -76,6 +76,11 @@ var shownKinds = []shownKind{
 		func(s *State) []*Image { return s.images.Values() }, func(i *Image) any { return i.Name }),
 	kindOf("Controllers", "Node", func(_ *State, c *Controller) any { return []any{c.Name, c.values()} },
 		(*State).Controllers, func(c *Controller) any { return c.Name }),
+	kindOf("Network", "Since", func(_ *State, n *OutsideNetwork) any { return []any{n.Prefix, n.Open, n.Suspended} },
+		func(s *State) []*OutsideNetwork {
+			return each(s.OutsideNetworks(), func(n OutsideNetwork) *OutsideNetwork { return &n })
+		},
+		func(n *OutsideNetwork) any { return n.Prefix }),
 	kindOf("Pools", "Added Issued Released", func(_ *State, p *Pool) any { return []any{p.Prefix, p.Floating} },
 		func(s *State) []*Pool { return each(s.Pools(), func(p Pool) *Pool { return &p }) }, func(p *Pool) any { return p.Prefix }),
 }
