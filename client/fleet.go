@@ -23,31 +23,33 @@ const (
 
 // Host is a server that runs VMs.
 type Host struct {
-	ID            HostID  `json:"id"`
-	Name          string  `json:"name"`
-	Rack          string  `json:"rack,omitempty"`
-	CPUs          int     `json:"cpus"`
-	MemoryMiB     int     `json:"memory_mib"`
-	UsedCPUs      int     `json:"used_cpus"`
-	UsedMemoryMiB int     `json:"used_memory_mib" doc:"With what its guests' QEMUs take."`
-	Kind          string  `json:"kind,omitempty" enum:"process,netns,qemu" doc:"What it runs VMs as. Absent until its agent has said."`
-	DiskMiB       int     `json:"disk_mib" doc:"The room that it offers to disks."`
-	UsedDiskMiB   int     `json:"used_disk_mib" doc:"The room that its disks have reserved, with their images."`
-	StoreMiB      int     `json:"store_mib,omitempty" doc:"What its store holds, used or free."`
-	Overcommit    bool    `json:"overcommit,omitempty" doc:"It may offer more than its store holds."`
-	StoreProblem  string  `json:"store_problem,omitempty" doc:"Why it can start no new guest."`
-	VMs           int     `json:"vms"`
-	Cordoned      bool    `json:"cordoned,omitempty" doc:"It gets no new VM."`
-	Revoked       bool    `json:"revoked,omitempty" doc:"Its certificate is no longer accepted."`
-	Suspended     bool    `json:"suspended,omitempty" doc:"It is not served since a restore, until the operator resumes it."`
-	Lease         Lease   `json:"lease" enum:"none,off,held,quiet,fenced,unknown"`
-	Acked         Version `json:"acked" doc:"The newest version that it has acknowledged, or 0 if that is unknown."`
-	LagMS         *int64  `json:"lag_ms,omitempty" doc:"The age of the oldest change that it has yet to acknowledge. Absent if unknown."`
-	HeardAgoMS    *int64  `json:"heard_ago_ms,omitempty" doc:"Absent if unknown."`
-	Release       string  `json:"release,omitempty" doc:"Of its agent, when that last joined. Absent if unknown."`
-	Witness       bool    `json:"witness,omitempty"`
-	Awaited       bool    `json:"awaited,omitempty" doc:"It has not joined since a restore or an upgrade, so nothing can be confirmed."`
-	Cloned        bool    `json:"cloned,omitempty" doc:"Two machines have claimed to be this host."`
+	ID            HostID   `json:"id"`
+	Name          string   `json:"name"`
+	Rack          string   `json:"rack,omitempty"`
+	CPUs          int      `json:"cpus"`
+	MemoryMiB     int      `json:"memory_mib"`
+	UsedCPUs      int      `json:"used_cpus"`
+	UsedMemoryMiB int      `json:"used_memory_mib" doc:"With what its guests' QEMUs take."`
+	Kind          string   `json:"kind,omitempty" enum:"process,netns,qemu" doc:"What it runs VMs as. Absent until its agent has said."`
+	DiskMiB       int      `json:"disk_mib" doc:"The room that it offers to disks."`
+	UsedDiskMiB   int      `json:"used_disk_mib" doc:"The room that its disks have reserved, with their images."`
+	StoreMiB      int      `json:"store_mib,omitempty" doc:"What its store holds, used or free."`
+	Overcommit    bool     `json:"overcommit,omitempty" doc:"It may offer more than its store holds."`
+	StoreProblem  string   `json:"store_problem,omitempty" doc:"Why it can start no new guest."`
+	VMs           int      `json:"vms"`
+	Cordoned      bool     `json:"cordoned,omitempty" doc:"It gets no new VM."`
+	Revoked       bool     `json:"revoked,omitempty" doc:"Its certificate is no longer accepted."`
+	Suspended     bool     `json:"suspended,omitempty" doc:"It is not served since a restore, until the operator resumes it."`
+	Lease         Lease    `json:"lease" enum:"none,off,held,quiet,fenced,unknown"`
+	Acked         Version  `json:"acked" doc:"The newest version that it has acknowledged, or 0 if that is unknown."`
+	LagMS         *int64   `json:"lag_ms,omitempty" doc:"The age of the oldest change that it has yet to acknowledge. Absent if unknown."`
+	HeardAgoMS    *int64   `json:"heard_ago_ms,omitempty" doc:"Absent if unknown."`
+	Release       string   `json:"release,omitempty" doc:"Of its agent, when that last joined. Absent if unknown."`
+	NATAddress    string   `json:"nat_address,omitempty" doc:"The address that its VMs with no floating address call the outside from. Absent if it has no way there, or has yet to join."`
+	Faults        []string `json:"faults,omitempty" doc:"What its agent says that the operator must mend."`
+	Witness       bool     `json:"witness,omitempty"`
+	Awaited       bool     `json:"awaited,omitempty" doc:"It has not joined since a restore or an upgrade, so nothing can be confirmed."`
+	Cloned        bool     `json:"cloned,omitempty" doc:"Two machines have claimed to be this host."`
 
 	CertificateExpires *time.Time `json:"certificate_expires,omitempty" doc:"As its agent last said. It renews the certificate eleven months before."`
 }

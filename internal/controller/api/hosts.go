@@ -98,7 +98,7 @@ func (s *Server) hostAfterWrite(ctx context.Context, h id.Host, version id.Versi
 	if !exists {
 		return nil, callerOf(ctx).alreadyApplied(version)
 	}
-	return &reply[client.Host]{Body: describeHost(record, s.backend.Fleet())}, nil
+	return &reply[client.Host]{Body: s.describeHost(record, s.backend.Fleet())}, nil
 }
 
 // awaitResignation lets a revoked witness give up its seat before the operator goes on to switch it off or erase it.
@@ -174,7 +174,7 @@ func (s *Server) listHosts(ctx context.Context, in *Paged) (*reply[client.Page[c
 	}
 	out := client.Page[client.Host]{Items: make([]client.Host, len(hosts.Items)), Next: hosts.Next, Version: hosts.Version}
 	for i, h := range hosts.Items {
-		out.Items[i] = describeHost(h, fleet)
+		out.Items[i] = s.describeHost(h, fleet)
 	}
 	return &reply[client.Page[client.Host]]{Body: out}, nil
 }
@@ -185,7 +185,7 @@ func (s *Server) getHost(ctx context.Context, ref client.HostID) (*reply[client.
 		return nil, err
 	}
 	fleet, err := s.currentFleet(ctx, timing.Renew)
-	return &reply[client.Host]{Body: describeHost(found.Body, fleet)}, err
+	return &reply[client.Host]{Body: s.describeHost(found.Body, fleet)}, err
 }
 
 // currentFleet must follow a linearizable read. It knows of every host that was heard within so long.
@@ -257,7 +257,7 @@ func statusOfHost(fleet rollout.Overview, h id.Host) rollout.HostStatus {
 	return fleet.Hosts[i]
 }
 
-func describeHost(h state.Host, fleet rollout.Overview) client.Host {
+func (s *Server) describeHost(h state.Host, fleet rollout.Overview) client.Host {
 	status := statusOfHost(fleet, h.ID)
 	out := client.Host{
 		ID: client.HostID(h.ID.String()), Name: h.Name, Rack: h.Rack,
@@ -265,8 +265,13 @@ func describeHost(h state.Host, fleet rollout.Overview) client.Host {
 		Kind: h.Kind.String(), DiskMiB: h.OfferedMiB(), UsedDiskMiB: h.ReservedMiB, StoreMiB: h.Store.HoldsMiB, Overcommit: h.Store.Overcommit, StoreProblem: h.StoreProblem(),
 		Cordoned: h.Cordoned, Revoked: h.Revoked, Suspended: h.Suspended,
 		Lease: leases[status.State], Acked: client.Version(status.Acked), Release: h.Release,
-		Witness: status.Witness, Cloned: status.Cloned, Awaited: status.Awaited,
+		Witness: status.Witness, Cloned: status.Cloned, Awaited: status.Awaited, Faults: h.Faults,
 	}
+	s.backend.Peek(func(st *state.State) {
+		if joined := st.Ledger().Host(h.ID); joined != nil && joined.NAT != 0 {
+			out.NATAddress = joined.NAT.String()
+		}
+	})
 	if h.CertificateEnds != 0 {
 		out.CertificateExpires = new(h.CertificateEnds.Time())
 	}

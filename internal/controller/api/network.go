@@ -72,19 +72,28 @@ func describeNetwork(st *state.State) client.Network {
 	return out
 }
 
-// networkProblems names the hosts that VMs could reach, and those that cannot join from where they are.
+// networkProblems names the hosts that VMs could reach, those that cannot join from where they are, and those whose filters report a fault.
 func networkProblems(st *state.State) (problems []string) {
 	if exposed := st.ExposedHosts(); len(exposed) > 0 {
 		problems = append(problems, "hosts with addresses that VMs can reach (close the networks that hold them, with `palisade network close CIDR`): "+firstFew(exposed))
 	}
-	var misplaced []string
+	var misplaced, faulty []string
 	for h := range st.Ledger().Hosts() {
+		if record, _ := st.Host(h.ID); h.Live() != nil {
+			for _, fault := range record.Faults {
+				faulty = append(faulty, fmt.Sprintf("host %s: %s", record.Name, fault))
+			}
+		}
 		if h.Misplaced != 0 && !h.Off {
 			misplaced = append(misplaced, fmt.Sprintf("%s (%s)", hostName(st, h.ID), h.Misplaced))
 		}
 	}
 	if len(misplaced) > 0 {
-		problems = append(problems, "hosts that are refused, since they have moved to an address in a pool (give each another address): "+firstFew(misplaced))
+		problems = append(problems, "hosts that are refused, since they have moved to an address in a pool (give each another address, or another --nat-address): "+firstFew(misplaced))
 	}
-	return problems
+	slices.Sort(faulty)
+	if more := len(faulty) - namedInProblem; more > 0 {
+		faulty = append(faulty[:namedInProblem], fmt.Sprintf("hosts report %d more such faults: `palisade host list -o json` has them all", more))
+	}
+	return append(problems, faulty...)
 }

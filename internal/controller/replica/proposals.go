@@ -34,17 +34,17 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 		return
 	}
 	// A refused join is logged once, so that status can name its cause.
-	refused := q.Join != nil && h.Misplaced == q.Join.Tunnel.Addr && s.Ledger().Misplaces(h, h.Misplaced)
+	refused := q.Join != nil && (h.Misplaced == q.Join.Tunnel.Addr || h.Misplaced == q.Join.NAT) && s.Ledger().Misplaces(h, h.Misplaced)
 	if q.Join != nil && !refused && q.Join.After == h.Latest && (q.token == h.Token || p.admitsBoot(now, s.Ledger(), h, boots)) {
 		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Join: &rollout.Join{
-			Host: h.ID, Token: q.token, After: q.Join.After, Lease: timing.Lease, Tunnel: q.Join.Tunnel, Witness: q.Addr,
+			Host: h.ID, Token: q.token, After: q.Join.After, Lease: timing.Lease, Tunnel: q.Join.Tunnel, NAT: q.Join.NAT, Witness: q.Addr,
 		}}})
 	}
 	if live := h.Live(); live == nil || live.ID != q.Session {
 		return
 	}
 	sent := state.Sent{Session: q.Session, At: q.ID.At}
-	note := &state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kind: q.Kind, Store: q.Store, Exposed: q.Exposed, Resolvers: q.Resolvers, Sent: sent}
+	note := &state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kind: q.Kind, Store: q.Store, Exposed: q.Exposed, Resolvers: q.Resolvers, Faults: q.Faults, Sent: sent}
 	note.CertificateEnds = state.TimeOf(time.Unix(q.CertificateEnds, 0))
 	if s.NoteChanges(note) {
 		p.commands = append(p.commands, state.Command{Note: note})

@@ -155,6 +155,7 @@ type HostNote struct {
 	// Others is only replayed. See revision.ClosedNetworks.
 	Others    rollout.OtherAddrs `cbor:"340,keyasint,omitzero"`
 	Exposed   *[]policy.Addr     `cbor:"370,keyasint,omitzero"` // nil leaves them as they are
+	Faults    []string           `cbor:"380,keyasint,omitempty"`
 	Resolvers []policy.Addr      `cbor:"371,keyasint,omitempty"`
 
 	CertificateEnds Time `cbor:"730,keyasint,omitempty"`

@@ -34,6 +34,8 @@ type Host struct {
 	// Exposed and Resolvers are as the host last reported them in a wire.Request. Each is replaced whole.
 	Exposed   []policy.Addr `cbor:"370,keyasint,omitempty"`
 	Resolvers []policy.Addr `cbor:"371,keyasint,omitempty"`
+	// Faults are what its agent last said that the operator must mend. They are replaced whole.
+	Faults []string `cbor:"380,keyasint,omitempty"`
 	// Live follows the ledger: the host has a session that may hold a lease.
 	Live bool `cbor:"10,keyasint,omitempty"`
 	// Release is that of its agent. Agents before 0.3.0 did not say.

@@ -1,9 +1,12 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 const maxReasonLength = 512
@@ -79,11 +82,19 @@ func (w *write) reassign(h *host) {
 	w.result.Reassigned = append(w.result.Reassigned, h.ID)
 }
 
+// faults bounds what a host can have the state keep.
+func (n *HostNote) faults() (faults []string) {
+	for _, text := range n.Faults[:min(len(n.Faults), wire.MaxFaults)] {
+		faults = append(faults, cut(text, maxReasonLength))
+	}
+	return faults
+}
+
 // NoteChanges reports whether applying the note would change anything.
 func (s *State) NoteChanges(n *HostNote) bool {
 	h := s.hosts.Get(n.Host)
 	return h != nil && !s.outdated(h.ID, n.Sent, h.Heard) &&
-		(h.readdressedBy(n) || h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || h.CertificateEnds != n.CertificateEnds || s.noteChangesStore(h, n) ||
+		(h.readdressedBy(n) || !slices.Equal(h.Faults, n.faults()) || h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || h.CertificateEnds != n.CertificateEnds || s.noteChangesStore(h, n) ||
 			s.holds(revision.NamedDisks) && n.Kept != nil && *n.Kept != h.Kept)
 }
 
@@ -94,6 +105,7 @@ func (w *write) note(n *HostNote) {
 	}
 	w.setOthers(h.ID, n.Others)
 	w.noteAddresses(h, n)
+	h.Faults = n.faults()
 	h.Heard, h.CertificateEnds = n.Sent, n.CertificateEnds
 	if n.Kept != nil {
 		h.Kept = *n.Kept

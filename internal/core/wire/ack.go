@@ -70,6 +70,8 @@ type Request struct {
 	Dark bool `cbor:"120,keyasint,omitempty"`
 	// Exposed has the first of the host's addresses that a rule could let VMs reach, once it knows them.
 	Exposed *[]policy.Addr `cbor:"370,keyasint,omitzero"`
+	// Faults say what the operator must mend on the host. There are at most MaxFaults.
+	Faults []string `cbor:"380,keyasint,omitempty"`
 	// Resolvers are those that the host's guests are told of.
 	Resolvers []policy.Addr `cbor:"371,keyasint,omitempty"`
 }
@@ -77,10 +79,14 @@ type Request struct {
 // MaxExposed bounds Request.Exposed.
 const MaxExposed = 8
 
+// MaxFaults keeps a request in one packet.
+const MaxFaults = 2
+
 // Join asks for a session, unless the host has had one since After.
 type Join struct {
 	After  id.Session      `cbor:"1,keyasint,omitempty"`
 	Tunnel policy.Endpoint `cbor:"2,keyasint,omitzero"`
+	NAT    policy.Addr     `cbor:"380,keyasint,omitempty"`
 }
 
 // Vouches is a witness's acknowledgement of every fence up to its Ack's Head: it vouches for those

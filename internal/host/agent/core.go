@@ -135,6 +135,9 @@ type Core struct {
 	assembly  wire.Assembly
 	reports   reports
 	addresses []policy.Addr
+	// natAddr and faults are as the filter last gave them.
+	natAddr policy.Addr
+	faults  []string
 
 	// These are used again for each datagram.
 	update wire.Update
@@ -160,6 +163,7 @@ func (c *Core) checkFilter(now time.Time) error {
 	if err != nil {
 		return err
 	}
+	c.natAddr, c.faults = s.NATAddr, s.Faults[:min(len(s.Faults), wire.MaxFaults)]
 	if s.Token == c.token {
 		return nil
 	}

@@ -80,7 +80,7 @@ func (c *Core) ask(now time.Time) {
 		ID: attempt.ID, Session: c.memo.Session, Addr: c.Addr, Release: release.Number,
 		CutOff: c.route.cutOff || c.cannotPull(now), Dark: c.memo.Leased && now.After(c.leasedUntil),
 		Behind: len(c.grants) > 0, Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
-		Exposed: c.exposed(), Resolvers: c.Resolvers,
+		Exposed: c.exposed(), Resolvers: c.Resolvers, Faults: c.faults,
 	}
 	a.Request.Reports, a.Request.Disks = c.unreported(now)
 	if c.Certificate != nil {
@@ -88,7 +88,7 @@ func (c *Core) ask(now time.Time) {
 	}
 	// A host joins only once its filter is up to date, so that a long load holds up no barrier.
 	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned {
-		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel}
+		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel, NAT: c.natAddr}
 	}
 	c.send(c.nthReplica(attempt.Replica), c.link.Seal(c.out[:0], a))
 	if attempt.Replica == unansweredToWarn {

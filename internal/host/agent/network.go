@@ -31,7 +31,7 @@ func (c *Core) exposed() *[]policy.Addr {
 	}
 	fleet := policy.Fleet{Network: c.profile.Network}
 	exposed := slices.DeleteFunc(slices.Clone(c.addresses), func(a policy.Addr) bool {
-		return a == c.Tunnel.Addr || fleet.Bars(a, policy.AnyProto, 0) != policy.Allow
+		return a == c.Tunnel.Addr || a == c.natAddr || fleet.Bars(a, policy.AnyProto, 0) != policy.Allow
 	})
 	return new(exposed[:min(len(exposed), wire.MaxExposed)])
 }

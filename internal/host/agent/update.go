@@ -261,7 +261,7 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	}
 	m.At, m.Panel, m.Seated, m.Start = u.To, profile.Panel, profile.Seated, profile.Start
 	session := profile.Session
-	if profile.Tunnel != c.Tunnel || profile.Addr != c.Addr {
+	if profile.Tunnel != c.Tunnel || profile.Addr != c.Addr || profile.NAT != c.natAddr {
 		session = 0 // an agent that comes back at other addresses must join again to make them known
 	}
 	joined := session != m.Session
@@ -273,6 +273,9 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	}
 	if profile.Cloned && (c.profile == nil || !c.profile.Cloned) {
 		c.Log.Error("another machine has joined as this host: stop one of them, and enrol it under its own name")
+	}
+	if c.profile == nil && c.natAddr != c.Tunnel.Addr && profile.Network.InPool(c.natAddr) {
+		c.Log.Error("the host's NAT address is in a pool, so it cannot join: start its agent with another --nat-address", "address", c.natAddr)
 	}
 	if c.profile == nil && session == 0 && profile.Network.InPool(c.Tunnel.Addr) {
 		c.Log.Error("the host's address is in a pool, so it cannot join unless it has joined from there before: give it another", "address", c.Tunnel.Addr)

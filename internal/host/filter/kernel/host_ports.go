@@ -36,7 +36,7 @@ func shadowedPorts(config nat.Config) (string, error) {
 	if len(ports) == 0 {
 		return "", nil
 	}
-	const most = 20
+	const most = 12
 	var names []string
 	for _, port := range slices.Sorted(maps.Keys(ports))[:min(len(ports), most)] {
 		names = append(names, fmt.Sprint(port))

@@ -1,0 +1,89 @@
+package kerneltest
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/cli/local"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
+)
+
+// awaitStatus waits until the output of status has the text.
+func (u user) awaitStatus(text string) {
+	u.Helper()
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		out, _ := u.command("status").CombinedOutput() // It fails while there is a problem.
+		if strings.Contains(string(out), text) {
+			return
+		}
+		if time.Since(began) > 30*time.Second {
+			u.Fatalf("status never says %q: %s", text, out)
+		}
+	}
+}
+
+func TestAnOperatorSetsUpMasquerading(t *testing.T) {
+	namespacetest.Needs(t, "nsenter", "ping", "curl", "ip")
+	u := newUser(t)
+	cluster, err := local.Start(u.ctx, local.Config{Dir: u.dir, Binary: self, Voters: 1, Hosts: 2, Pool: "10.64.0.0/24", Kernel: true})
+	u.ok(err)
+	t.Cleanup(func() { u.ok(cluster.Stop()) })
+	host, outside := cluster.Hosts[0], netip.AddrPortFrom(namespace.HubAddr(200), 8053)
+	listening := make(chan struct{})
+	go serveWeb(outside.String(), func() { close(listening) }) //nolint:errcheck // The calls fail too.
+	<-listening
+	u.run("tenant create acme")
+	u.create("acme", "web", "host-1")
+	u.create("acme", "other", "host-2")
+	comesFrom := func(want string) {
+		t.Helper()
+		u.run("status --wait 30s")
+		if got := u.run("vm exec web curl -s --noproxy * -m 20 http://%s", outside); !strings.HasPrefix(got, "hello "+want+":") {
+			t.Errorf("the server says %q, want a call from %s", got, want)
+		}
+		if shown := u.run("host show host-1 -o json"); !strings.Contains(shown, fmt.Sprintf(`"nat_address": %q`, want)) {
+			t.Errorf("the host is shown as %s", shown)
+		}
+	}
+	args := host.Args
+	restartWith := func(flags ...string) {
+		u.ok(host.Stop())
+		host.Args = append(args[:len(args):len(args)], flags...)
+		u.ok(host.Start())
+	}
+	comesFrom(host.Address.String())
+
+	var database net.Listener
+	u.ok(host.Net.Do(func() (err error) {
+		database, err = net.Listen("tcp", ":27017")
+		return err
+	}))
+	defer database.Close()
+	u.awaitStatus("--host-ports 27017")
+	restartWith("--host-ports", "27017")
+	comesFrom(host.Address.String())
+	conn, err := net.DialTimeout("tcp", netip.AddrPortFrom(host.Address, 27017).String(), 20*time.Second)
+	u.ok(err)
+	u.ok(conn.Close())
+
+	restartWith("--nat-address", "10.64.0.99")
+	u.awaitStatus("host-1 (10.64.0.99)")
+
+	const second = "192.0.2.77"
+	u.ok(exec.Command("ip", "route", "replace", second, "via", host.Address.String()).Run())
+	restartWith("--nat-address", second)
+	comesFrom(second)
+	if out := u.run("explain other %s udp/20000", second); !strings.HasPrefix(out, "denied") {
+		t.Errorf("of a call to another host's NAT address, explain says %s", out)
+	}
+	u.fails(allLost, noEcho, "other", second)
+	if drops := u.run("vm drops other"); !strings.Contains(drops, "reserved") {
+		t.Errorf("the calls to another host's NAT address are counted as %s", drops)
+	}
+}
