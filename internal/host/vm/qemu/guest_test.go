@@ -227,7 +227,7 @@ func TestAStartThatFailsSaysWhy(t *testing.T) {
 	vast := specOf(0x52, image, "")
 	vast.CPUs = 9999
 
-	for want, spec := range map[string]vm.Spec{"names another file": specOf(0x51, backed, ""), "CPUs": vast} {
+	for want, spec := range map[string]vm.Spec{"names another as its backing file": specOf(0x51, backed, ""), "CPUs": vast} {
 		if err := h.Start(t.Context(), spec); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}

@@ -1,0 +1,11 @@
+about: A disk that a backup has as new is made blank after the restore.
+tests:
+  - package: internal/lab/sim/disks
+    run: TestDisksKeepTheirPromises
+    says: No VM boots a blank disk unasked
+edits:
+  - file: internal/controller/state/fleet_disk.go
+    old: |
+      restored.State, restored.Refusal = vm.DiskReady, ""
+    new: |
+      restored.Refusal = ""

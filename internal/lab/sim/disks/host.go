@@ -1,0 +1,207 @@
+package disks
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// host is a machine. Its store outlives a power cut, and its guests outlive the agent.
+type host struct {
+	w    *world
+	id   id.Host
+	name string
+	// store is the real one. beneath is what shows in its place while it is unmounted: nothing, or an old copy.
+	store, beneath *volume
+	unmounted      bool
+	// displaced are the real folders in whose place root has put old copies.
+	displaced []*folder
+	off, cut  bool
+	guests    map[id.VM]*guest
+	agent
+}
+
+type agent struct {
+	want    *assignment // nil before the first pull
+	tracker reconcile.Tracker
+	busy    []job
+	said    reconcile.Report
+	raised  *volume
+}
+
+// assignment also says which history of the log it is from.
+type assignment struct {
+	vm.Assignment
+	epoch id.Epoch
+}
+
+// job is an action with the assignment that it was decided on.
+type job struct {
+	reconcile.Action
+	want *assignment
+}
+
+type guest struct {
+	vm.Status
+	name  string
+	epoch id.Epoch
+	disk  *folder // while it runs
+}
+
+func (w *world) enrol(name string) *host {
+	h := &host{w: w, name: name, store: newVolume(id.Store(w.Uint64() | 1)), beneath: newVolume(0), guests: map[id.VM]*guest{}}
+	enrol := &state.EnrolHost{Name: name, Capacity: state.Size{CPUs: 16, MemoryMiB: 16 << 10}, Key: state.HashToken(name), Store: h.store.id}
+	h.id = w.apply(state.Command{EnrolHost: enrol}).Host
+	return h
+}
+
+func (h *host) volume() *volume {
+	if h.unmounted {
+		return h.beneath
+	}
+	return h.store
+}
+
+func (h *host) session() id.Session {
+	if live := h.w.log.Ledger().Host(h.id).Live(); live != nil {
+		return live.ID
+	}
+	return 0
+}
+
+func (h *host) pull() {
+	if h.off || h.cut {
+		return
+	}
+	if h.session() == 0 {
+		after := h.w.log.Ledger().Host(h.id).Latest
+		h.w.apply(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h.id, Token: 1, After: after, Lease: time.Second}}})
+	}
+	h.want = &assignment{h.w.log.Assignment(h.id), h.w.epoch}
+}
+
+func (h *host) reconcile() {
+	if h.want == nil {
+		return
+	}
+	seen := reconcile.Seen{Store: h.volume().survey(h.raised != h.volume())}
+	for _, v := range slices.Sorted(maps.Keys(h.guests)) {
+		seen.VMs = append(seen.VMs, h.guests[v].Status)
+	}
+	step := h.tracker.Next(h.w.now, &h.want.Assignment, seen)
+	// An action that is called off may be past the point of stopping, so only some end at once.
+	for _, a := range step.Cancel {
+		if h.w.IntN(2) == 0 {
+			h.busy = slices.DeleteFunc(h.busy, func(j job) bool { return j.Action == a })
+			h.tracker.Finished(h.w.now, a, nil)
+		}
+	}
+	for _, a := range step.Begin {
+		h.busy = append(h.busy, job{a, h.want})
+	}
+	h.said = step.Report
+}
+
+func (h *host) report() {
+	if h.want == nil || h.cut || h.session() == 0 {
+		return
+	}
+	sent := state.Sent{Session: h.session(), At: h.w.now.UnixNano()}
+	var vms []state.VMReport
+	for _, s := range h.said.VMs {
+		vms = append(vms, state.VMReport{Host: h.id, Status: s, Sent: sent})
+	}
+	var disks []state.DiskReport
+	for _, s := range h.said.Disks {
+		disks = append(disks, state.DiskReport{Host: h.id, Status: s, Session: sent.Session})
+	}
+	h.w.inFlight = append(h.w.inFlight, state.Command{Note: &state.HostNote{Host: h.id, Kind: vm.Guests, Store: h.said.Store, Sent: sent}})
+	if disks != nil {
+		h.w.inFlight = append(h.w.inFlight, state.Command{DiskReports: disks})
+	}
+	if vms != nil {
+		h.w.inFlight = append(h.w.inFlight, state.Command{Reports: vms})
+	}
+}
+
+// work ends one action that is under way. Some fail.
+func (h *host) work() {
+	if len(h.busy) == 0 {
+		return
+	}
+	i := h.w.IntN(len(h.busy))
+	if h.w.IntN(20) > 0 {
+		h.perform(i)
+		return
+	}
+	h.tracker.Finished(h.w.now, h.busy[i].Action, &reconcile.Failure{Phase: vm.Failed, Reason: "an input or output error"})
+	h.busy = slices.Delete(h.busy, i, i+1)
+}
+
+// perform does as it is told, with none of the driver's own checks, so that only the reconciler keeps the promises.
+func (h *host) perform(i int) {
+	j, v := h.busy[i], h.volume()
+	h.busy = slices.Delete(h.busy, i, i+1)
+	h.w.saw(j.Task.String(), h.name, j.VM, j.Disk)
+	spec, disk, f := j.want.Spec(j.VM), j.want.Disk(j.Disk), v.folders[j.Disk]
+	switch j.Task {
+	case reconcile.Start:
+		h.start(spec, j.want.epoch, v.occupant(j.VM))
+	case reconcile.Stop, reconcile.CutPower:
+		h.end(j.VM)
+	case reconcile.Destroy, reconcile.Delete:
+		h.end(j.VM)
+		delete(h.guests, j.VM)
+		h.w.checkDeletion(h, f)
+		delete(v.folders, j.Disk)
+	case reconcile.SetAside:
+		h.end(j.VM)
+		delete(h.guests, j.VM)
+		f.Attached = false
+	case reconcile.Reserve:
+		v.reserve(disk)
+	case reconcile.Make:
+		f.makeBlank(disk)
+	case reconcile.Attach:
+		f.Tenant, f.VM, f.Attached = disk.Tenant, disk.VM, true
+	case reconcile.Grow:
+		f.SizeMiB = spec.DiskMiB
+	case reconcile.Raise:
+		v.generation, h.raised = v.generation+1, v
+	default:
+		h.w.fail(Recovers, "%s is told to %s", h.name, j.Task)
+	}
+	h.tracker.Finished(h.w.now, j.Action, nil)
+}
+
+func (h *host) start(spec *vm.Spec, epoch id.Epoch, f *folder) {
+	h.w.checkBoot(h, spec, epoch, f)
+	if h.w.Violation != "" {
+		return
+	}
+	f.Generation, f.SizeMiB = f.Generation+1, max(f.SizeMiB, spec.DiskMiB)
+	status := vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Running, Instance: spec.Instance(), Size: spec.Size()}
+	h.guests[spec.ID] = &guest{status, spec.Name, epoch, f}
+	f.write()
+}
+
+func (h *host) end(v id.VM) {
+	if g := h.guests[v]; g != nil && g.disk != nil {
+		g.disk.Generation++
+		g.Phase, g.disk = vm.Stopped, nil
+	}
+}
+
+func (h *host) guestsWrite() {
+	for _, g := range h.guests {
+		if g.disk != nil {
+			g.disk.write()
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package disks
+
+import (
+	"fmt"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// request is one of a tenant or of the operator. Many are refused.
+func (w *world) request() {
+	v, h := pick(w, w.vms()), pick(w, w.hosts)
+	if v == nil || w.IntN(5) == 0 {
+		w.create(pick(w, w.tenants), 0)
+		return
+	}
+	ref := &state.VMRef{ID: v.ID}
+	switch w.IntN(10) {
+	case 0:
+		w.edit(v, "stop", state.Edit{StopVM: ref})
+	case 1, 2:
+		w.edit(v, "start", state.Edit{StartVM: ref})
+	case 3:
+		w.edit(v, "reboot", state.Edit{RebootVM: ref})
+	case 4:
+		w.edit(v, "grow", state.Edit{UpdateVM: &state.UpdateVM{VM: *ref, DiskMiB: max(v.DiskMiB, imageMiB) + 10}})
+	case 5:
+		if w.edit(v, "delete", state.Edit{DeleteVM: ref}) {
+			w.truth.erasable[v.Disk], w.truth.abandoned[v.Disk] = true, true
+		}
+	case 6:
+		w.reset(v)
+	case 7:
+		if h.id != v.Host && w.edit(v, "discard", state.Edit{MoveVM: &state.MoveVM{VM: *ref, Host: h.id, LoseDisk: true}}) {
+			w.giveUp(v)
+		}
+	case 8:
+		w.drain(h)
+	case 9:
+		kept := w.log.Disks(0, "", 1000, func(d *state.Disk) bool { return d.State == vm.DiskKept }).Items
+		if d := pick(w, kept); d != nil && w.apply(state.Command{DeleteDisk: &state.DeleteDisk{Disk: d.ID}}).Err == nil {
+			w.saw("asked: delete a kept disk", d.ID)
+			w.truth.erasable[d.ID] = true
+		}
+	}
+}
+
+func (w *world) create(t id.Tenant, on id.Host) {
+	w.created++
+	name := fmt.Sprint("guest-", w.created)
+	create := &state.CreateVM{Name: name, Image: "image", DiskMiB: pick(w, []int{0, imageMiB, 2 * imageMiB}), Host: on}
+	if w.edit(&state.VM{Tenant: t, Name: name}, "create", state.Edit{CreateVM: create}) {
+		w.truth.mayBeBlank[name] = true
+	}
+}
+
+func (w *world) edit(v *state.VM, what string, e state.Edit) (accepted bool) {
+	accepted = w.apply(state.Command{Change: &state.Change{Tenant: v.Tenant, Edits: []state.Edit{e}}}).Err == nil
+	if accepted {
+		w.saw("asked: "+what, v.Name, v.ID, v.Disk)
+	}
+	return accepted
+}
+
+func (w *world) reset(v *state.VM) {
+	if w.edit(v, "reset", state.Edit{ResetDisk: &state.VMRef{ID: v.ID}}) {
+		w.giveUp(v)
+	}
+}
+
+func (w *world) drain(h *host) {
+	vms := w.log.HostVMs(h.id, "", 1000).Items
+	if w.apply(state.Command{DrainHost: &state.DrainHost{Host: h.id, LoseDisks: true}}).Err != nil {
+		return
+	}
+	w.saw("asked: drain", h.name)
+	for _, v := range vms {
+		w.giveUp(v)
+	}
+	w.apply(state.Command{CordonHost: &state.CordonHost{Host: h.id}})
+}
+
+// giveUp notes that a VM's owner or the operator has asked for it to go on without its data. A host that is dead must keep that.
+func (w *world) giveUp(v *state.VM) {
+	w.truth.mayBeBlank[v.Name], w.truth.abandoned[v.Disk] = true, true
+	if w.log.Ledger().Live(v.Host) {
+		w.truth.erasable[v.Disk] = true
+	} else {
+		w.saw("a disk is given up on a dead host")
+	}
+}

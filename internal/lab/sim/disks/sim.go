@@ -1,0 +1,206 @@
+// Package disks simulates the lives of disks. It runs the product's state machine and reconciler in one goroutine, with
+// modelled stores and guests, and delays or loses what passes between them. A seed draws the load and the faults.
+package disks
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+const (
+	hostCount = 3
+	steps     = 1500
+	// The one image holds a disk of imageMiB, and its file takes imageFileMiB.
+	imageMiB, imageFileMiB = 100, 20
+	storeMiB               = 1000
+)
+
+// Outcome is what became of one seed.
+type Outcome struct {
+	// Violation is the first broken promise, with its details, or empty.
+	Violation string
+	// Seen counts the paths that the run took.
+	Seen map[string]int
+}
+
+type world struct {
+	*rand.Rand
+	Outcome
+	now      time.Time
+	log      *state.State
+	operator state.TokenID
+	tenants  []id.Tenant
+	hosts    []*host
+	// inFlight are the commands that hosts have asked for, and that have yet to reach the log.
+	inFlight []state.Command
+	backups  [][]byte
+	epoch    id.Epoch
+	created  int
+	truth    truth
+	trace    func(string)
+}
+
+// Run plays one seed. trace, unless nil, is told of each command, action and fault.
+func Run(seed uint64, trace func(string)) Outcome {
+	w := &world{
+		Rand: rand.New(rand.NewPCG(seed, 0)), Outcome: Outcome{Seen: map[string]int{}},
+		now: time.Unix(1e9, 0), log: state.New(), epoch: 1, truth: newTruth(), trace: trace,
+	}
+	w.found()
+	for range steps {
+		if w.Violation != "" {
+			return w.Outcome
+		}
+		w.step()
+	}
+	w.checkRecovery()
+	return w.Outcome
+}
+
+func (w *world) found() {
+	w.operator = w.apply(state.Command{Genesis: &state.Genesis{Epoch: w.epoch, OperatorToken: state.HashToken("operator"), Revision: revision.Current}}).Token
+	w.apply(state.Command{AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 16}}})
+	w.apply(state.Command{AddImage: &state.Image{Name: "image", URL: "https://images.example/image", SHA256: state.HashToken("image")}})
+	for _, name := range []string{"red", "blue"} {
+		w.tenants = append(w.tenants, w.apply(state.Command{CreateTenant: &state.CreateTenant{Name: name}}).Tenant)
+	}
+	for i := range hostCount {
+		w.hosts = append(w.hosts, w.enrol(fmt.Sprint("host-", i)))
+	}
+	w.settle()
+}
+
+func (w *world) step() {
+	w.now = w.now.Add(100 * time.Millisecond)
+	h := pick(w, w.hosts)
+	switch n := w.IntN(100); {
+	case n < 12:
+		h.pull()
+	case n < 32:
+		h.reconcile()
+	case n < 57:
+		h.work()
+	case n < 67:
+		h.report()
+	case n < 85:
+		w.deliver()
+	case n < 90:
+		h.guestsWrite()
+		w.enforce()
+	case n < 96:
+		w.request()
+	default:
+		w.fault(h)
+	}
+}
+
+// apply logs a command as the operator's, by way of its encoding.
+func (w *world) apply(c state.Command) state.Result {
+	c.At, c.Actor = state.TimeOf(w.now), w.operator
+	if c.Change != nil || c.DrainHost != nil {
+		c.Request = state.RequestID{After: w.log.Ledger().Version(), Nonce: w.Uint64() | 1}
+	}
+	decoded, err := state.Decode(c.Encode())
+	if err != nil {
+		panic(err)
+	}
+	return w.log.Apply(decoded)
+}
+
+// deliver takes any command that is on its way, so hosts' words overtake each other. Some are lost, and some come twice.
+func (w *world) deliver() {
+	if len(w.inFlight) == 0 {
+		return
+	}
+	i := w.IntN(len(w.inFlight))
+	c, fate := w.inFlight[i], w.IntN(10)
+	if fate != 0 {
+		w.inFlight = append(w.inFlight[:i], w.inFlight[i+1:]...)
+	}
+	if fate != 1 {
+		w.apply(c)
+	}
+}
+
+// enforce has the network's rollout catch up, which this simulation does not model.
+func (w *world) enforce() {
+	for range 2 { // one round moves the floors, and the next acknowledges them
+		var c rollout.Command
+		for _, t := range append([]id.Tenant{id.Fleet}, w.tenants...) {
+			c.Advances = append(c.Advances, rollout.Advance{Tenant: t, Cleared: w.log.Ledger().Version(), Opened: w.log.Ledger().Version()})
+		}
+		w.apply(state.Command{Rollout: &c})
+	}
+}
+
+// settle ends every fault, and lets the hosts and the log come to rest.
+func (w *world) settle() {
+	for _, h := range w.hosts {
+		h.mend()
+	}
+	const rounds = 16 // more than the steps from a drain to a boot
+	for range rounds {
+		w.now = w.now.Add(time.Minute)
+		w.enforce()
+		for _, h := range w.hosts {
+			h.pull()
+			h.reconcile()
+			for len(h.busy) > 0 {
+				h.perform(0)
+			}
+			h.reconcile()
+			h.report()
+		}
+		for _, c := range w.inFlight {
+			w.apply(c)
+		}
+		w.inFlight = nil
+	}
+}
+
+func (w *world) snapshot() []byte {
+	var b bytes.Buffer
+	if err := w.log.Snapshot()(&b); err != nil {
+		panic(err)
+	}
+	return b.Bytes()
+}
+
+func (w *world) load(snapshot []byte) {
+	loaded, err := state.Load(bytes.NewReader(snapshot))
+	if err != nil {
+		panic(err)
+	}
+	w.log, w.inFlight = loaded, nil
+}
+
+func (w *world) vms() (all []*state.VM) {
+	for _, t := range w.tenants {
+		all = append(all, w.log.VMs(t, "", 1000, nil).Items...)
+	}
+	return all
+}
+
+// saw notes that a path was taken.
+func (w *world) saw(path string, details ...any) {
+	w.Seen[path]++
+	if w.trace != nil {
+		w.trace(fmt.Sprintln(append([]any{path}, details...)...))
+	}
+}
+
+// pick returns the zero value for an empty list.
+func pick[T any](w *world, from []T) (picked T) {
+	if len(from) > 0 {
+		picked = from[w.IntN(len(from))]
+	}
+	return picked
+}

@@ -1,0 +1,48 @@
+package disks
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"testing"
+)
+
+var (
+	seeds  = flag.Uint64("seeds", 300, "how many seeds to run")
+	traced = flag.Uint64("seed", 0, "run only this seed, and print all that happens in it")
+)
+
+func TestDisksKeepTheirPromises(t *testing.T) {
+	if *traced != 0 {
+		if broken := Run(*traced, func(line string) { fmt.Print(line) }).Violation; broken != "" {
+			t.Fatal(broken)
+		}
+		return
+	}
+	seen := map[string]int{}
+	for seed := uint64(1); seed <= *seeds; seed++ {
+		outcome := Run(seed, nil)
+		if outcome.Violation != "" {
+			t.Fatalf("seed %d: %s", seed, outcome.Violation)
+		}
+		for path, n := range outcome.Seen {
+			seen[path] += n
+		}
+	}
+	t.Log(seen)
+	for _, path := range []string{
+		"set aside", "grow", "delete", "asked: reset", "asked: drain", "asked: delete a kept disk", "a VM is moved unasked",
+		"a disk is given up on a dead host", "a mount is missing", "an old store shows", "an old folder is put back",
+		"the log is rolled back", "a restore has left a disk missing",
+	} {
+		if seen[path] == 0 {
+			t.Errorf("no seed took the path %q", path)
+		}
+	}
+}
+
+func TestASeedReplays(t *testing.T) {
+	if first, second := Run(1, nil), Run(1, nil); !maps.Equal(first.Seen, second.Seen) {
+		t.Errorf("one run saw %v, and the next %v", first.Seen, second.Seen)
+	}
+}

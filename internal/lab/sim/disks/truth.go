@@ -1,0 +1,108 @@
+package disks
+
+import (
+	"fmt"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// Promise is what no seed may break.
+type Promise string
+
+// The promises.
+const (
+	NotLost  Promise = "No disk is lost"
+	NotBlank Promise = "No VM boots a blank disk unasked"
+	NotOld   Promise = "No old copy boots"
+	NotTwice Promise = "No VM runs twice"
+	OwnDisk  Promise = "No tenant gets another's disk"
+	Recovers Promise = "Once the faults end, every VM runs and every disk has a record"
+)
+
+// truth is what people have asked for. It comes from their requests alone, so a restore or a rollback does not undo it.
+// VMs are known by their names, which are never used again.
+type truth struct {
+	// erasable are the disks that someone has asked to have deleted, and abandoned those that their VMs are to go on without.
+	erasable, abandoned map[id.Disk]bool
+	// mayBeBlank are the VMs that have not booted since they were created, or were asked to do without their data.
+	mayBeBlank map[string]bool
+}
+
+func newTruth() truth { return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string]bool{}} }
+
+func (w *world) fail(p Promise, format string, args ...any) {
+	if w.Violation == "" {
+		w.Violation = string(p) + ": " + fmt.Sprintf(format, args...)
+	}
+}
+
+func (w *world) checkDeletion(h *host, f *folder) {
+	if f != nil && f.writes > 0 && !w.truth.erasable[f.Disk] {
+		w.fail(NotLost, "%s deletes %s, which nobody has asked for", h.name, f.Disk)
+	}
+}
+
+func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
+	switch {
+	case f == nil || f.data == nil:
+		w.fail(NotBlank, "%s boots %s with no disk", h.name, spec.Name)
+		return
+	case f.data.owner != spec.Tenant:
+		w.fail(OwnDisk, "%s boots %s on %s", h.name, spec.Name, f.Disk)
+	case f.writes < f.data.writes || h.unmounted:
+		w.fail(NotOld, "%s boots %s on a copy of %s", h.name, spec.Name, f.Disk)
+	}
+	// A host that is behind may boot a disk that has since been given up. Its VM's network is another's by then.
+	current := !w.truth.abandoned[f.Disk]
+	if current && f.writes == 0 {
+		if !w.truth.mayBeBlank[spec.Name] {
+			w.fail(NotBlank, "%s boots %s on the blank %s", h.name, spec.Name, f.Disk)
+		}
+		delete(w.truth.mayBeBlank, spec.Name)
+	}
+	// No data is ever in two guests. A backup cannot know of a later disk of its VM, whose guest runs until its host hears of the restore.
+	for _, other := range w.hosts {
+		for _, g := range other.guests {
+			if g.disk != nil && (g.disk.data == f.data || g.name == spec.Name && g.epoch == epoch && current && !w.truth.abandoned[g.disk.Disk]) {
+				w.fail(NotTwice, "%s boots %s, which runs on %s", h.name, spec.Name, other.name)
+			}
+		}
+	}
+}
+
+// checkRecovery does as the manual says for VMs that found no room, and for disks that a restore has left missing. It then wants all in order.
+func (w *world) checkRecovery() {
+	w.settle()
+	for _, h := range w.hosts {
+		w.apply(state.Command{UpdateHost: &state.UpdateHost{Host: h.id, DiskMiB: new(100 * storeMiB), Overcommit: true}})
+	}
+	for _, v := range w.vms() {
+		if w.log.Disk(v.Disk).Refusal != "" {
+			w.edit(v, "start", state.Edit{StartVM: &state.VMRef{ID: v.ID}})
+		}
+		if w.log.Disk(v.Disk).Fault != "" && w.epoch > 1 {
+			w.saw("a restore has left a disk missing")
+			w.reset(v)
+		}
+	}
+	w.settle()
+	for _, v := range w.vms() {
+		if d := w.log.Disk(v.Disk); !v.Stopped && v.Reported != vm.Running {
+			w.fail(Recovers, "%s is in phase %d (%s), with the disk %+v", v.Name, v.Reported, v.Reason, d)
+		}
+	}
+	for _, h := range w.hosts {
+		for _, f := range h.store.sorted() {
+			if w.log.Disk(f.Disk) == nil {
+				w.fail(Recovers, "%s has %s, which has no record", h.name, f.Disk)
+			}
+		}
+		for _, d := range w.log.Disks(h.id, "", 1000, func(d *state.Disk) bool { return !d.InUse() }).Items {
+			if d.State != vm.DiskKept || h.store.folders[d.ID] == nil {
+				w.fail(Recovers, "the record %+v is left over", d)
+			}
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package disks
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// volume is what lies in a store's place. Its id is zero if it is no store.
+type volume struct {
+	id         id.Store
+	generation vm.Generation
+	folders    map[id.Disk]*folder
+}
+
+// folder is a disk's files, with what only the simulation knows of them.
+type folder struct {
+	vm.Folder
+	// data is shared by all copies of the files. writes is how much of it this copy has.
+	data   *data
+	writes int
+}
+
+// data is all that guests have written to one disk.
+type data struct {
+	owner  id.Tenant
+	writes int
+}
+
+func newVolume(store id.Store) *volume { return &volume{id: store, folders: map[id.Disk]*folder{}} }
+
+func (v *volume) sorted() (folders []*folder) {
+	for _, disk := range slices.Sorted(maps.Keys(v.folders)) {
+		folders = append(folders, v.folders[disk])
+	}
+	return folders
+}
+
+func (v *volume) survey(fresh bool) *vm.Inventory {
+	found := &vm.Inventory{ID: v.id, Generation: v.generation, Fresh: fresh, HoldsMiB: storeMiB}
+	for _, f := range v.sorted() {
+		found.Folders = append(found.Folders, f.Folder)
+	}
+	return found
+}
+
+func (v *volume) occupant(of id.VM) *folder {
+	for _, f := range v.sorted() {
+		if f.Attached && f.VM == of {
+			return f
+		}
+	}
+	return nil
+}
+
+func (v *volume) copied() *volume {
+	twin := &volume{v.id, v.generation, map[id.Disk]*folder{}}
+	for disk, f := range v.folders {
+		twin.folders[disk] = new(*f)
+	}
+	return twin
+}
+
+func (v *volume) reserve(disk *vm.DiskSpec) {
+	if v.folders[disk.ID] == nil {
+		v.folders[disk.ID] = &folder{Folder: vm.Folder{Disk: disk.ID, Tenant: disk.Tenant, VM: disk.VM, Blank: true}}
+	}
+	if f := v.folders[disk.ID]; disk.Unmeasured {
+		f.SizeMiB, f.BaseMiB = imageMiB, imageFileMiB
+	}
+}
+
+func (f *folder) makeBlank(disk *vm.DiskSpec) {
+	f.Blank, f.Generation, f.SizeMiB, f.BaseMiB = false, 1, max(disk.SizeMiB, imageMiB), imageFileMiB
+	f.data, f.writes = &data{owner: disk.Tenant}, 0
+}
+
+func (f *folder) write() {
+	f.writes++
+	f.data.writes = f.writes
+}
