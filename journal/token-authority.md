@@ -23,7 +23,7 @@ A token that is never shown during the wrong time cannot be helped. The controll
 A life longer than the maker's was cut without a word. It is now refused. With no life given, the token ends with its maker, and the CLI prints when.
 An operator can make an *independent* token for a tenant. That lets a thief with an operator's token leave one behind, so its maker is still recorded, and the maker's revocation names it. Operators' tokens are never independent.
 
-Each expiry sorted all expiring tokens, and each revocation of an operator's token sorted all tokens, to find the children. One index by maker replaces both. `BenchmarkOneExpiryAmongManyTokens` measures it.
+Each expiry sorted all expiring tokens, and each revocation of an operator's token sorted all tokens, to find the children. One index by maker replaces both. Among 100,000 tokens, `BenchmarkOneExpiryAmongManyTokens` gave about 14 µs for one expiry and one new token, in one run on a shared machine.
 
 ## Without a quorum
 
@@ -41,3 +41,8 @@ An undated retry ran again once its key had been pushed out by 400,000 others. R
 | **A tick that the leader logs every 10 minutes of its steady clock** | Chosen. Outages only lengthen the day. |
 
 The room is 1,500,000 keys, of which a tenant may hold a third of what is free. A fixed quota would be either tiny or, times 100,000 tenants, unbounded.
+
+## A machine's join
+
+A controller listened as soon as it had joined, while hosts heard of its addresses only with their next lease, so VMs could reach it for over a second. Its enrolment is now a barrier over the fleet, and it gets the cluster's key only after that.
+A new host passes the same barrier, but only if VMs could reach its address, so a fleet in a closed network enrols as fast as before. A host that enrols again at another address passes none: its old address must stay listed until it joins, and a host has one entry.

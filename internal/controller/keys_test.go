@@ -43,7 +43,11 @@ func TestTheLeaderAgesUndatedKeysByItsSteadyClock(t *testing.T) {
 	roots.AppendCertsFromPEM([]byte(operator.CA))
 	request := apitest.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+at.API+"/v1/tokens", strings.NewReader(`{"role":"operator"}`)))
 	request.Header = http.Header{"Authorization": {"Bearer " + operator.Token}, "Idempotency-Key": {"undated"}}
-	apitest.Must((&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}).RoundTrip(request)).Body.Close()
+	answer, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}).RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	answer.Body.Close()
 
 	// Nothing else is logged in a cluster with no hosts, so each new version is a tick.
 	version := func() client.Version { return apitest.Must(c.Digest(t.Context(), 0)).Version }

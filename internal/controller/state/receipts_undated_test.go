@@ -3,8 +3,6 @@ package state
 import (
 	"fmt"
 	"testing"
-
-	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // floodDated is flood for a client that dates its writes.
@@ -57,7 +55,7 @@ func TestATenantWithNoRoomForUndatedKeysIsToldToDateThem(t *testing.T) {
 
 	create := f.keyed(greedy, "create", createVM(""))
 	equal(t, "a further key", f.Apply(create).Err.Code, CodeOutdated)
-	create.SentAfter = new(id.Version(f.ledger.Version()))
+	create.SentAfter = new(f.ledger.Version())
 	equal(t, "the same with a date", f.Apply(create).Err, nil)
 	equal(t, "a neighbour's key", f.Apply(&Command{Actor: quiet, IdempotencyKey: "k", Settle: &Settle{Version: 1}}).Err, nil)
 }
