@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -22,6 +23,8 @@ type Disk struct {
 	// SizeMiB is what its guest sees, and BaseMiB is the room that the image beneath it takes. Each is zero until it is known.
 	SizeMiB int `cbor:"9,keyasint,omitempty"`
 	BaseMiB int `cbor:"10,keyasint,omitempty"`
+	// Shared, unless zero, names the image whose file it shares with the host's other disks on that image.
+	Shared vm.ImageKey `cbor:"17,keyasint,omitempty"`
 	// Fault is why its host last found that it could not boot, or could not fill it.
 	Fault string `cbor:"11,keyasint,omitempty"`
 	// Refusal is why the claim of a new disk was not granted.
@@ -42,12 +45,35 @@ func (d *Disk) InUse() bool {
 	return d.State == vm.DiskNew || d.State == vm.DiskClaimed || d.State == vm.DiskReady
 }
 
-// RoomMiB is what it has reserved in its store. One that is being deleted has none, so its VM's successor need not wait.
-func (d *Disk) RoomMiB() int {
-	if d == nil || d.State == vm.DiskDeleting {
-		return 0
+// baseFile is an image in a store. All disks that share one reserve its room once.
+type baseFile struct {
+	image   vm.ImageKey
+	sizeMiB int
+}
+
+func (i *Image) baseFile() baseFile { return baseFile{vm.KeyOfImage(i.SHA256[:]), i.FileMiB} }
+
+// roomFor is how much more of the store a disk of that size on that image would reserve.
+func (h *host) roomFor(sizeMiB int, base baseFile) int {
+	if base.image != 0 && h.bases.Get(base) > 0 {
+		return vm.LayerRoomMiB(sizeMiB)
 	}
-	return vm.LayerRoomMiB(d.SizeMiB) + d.BaseMiB
+	return vm.LayerRoomMiB(sizeMiB) + base.sizeMiB
+}
+
+// reserve adds a disk's room to its host's, or with by = -1 takes it off. One that is being deleted has none, so its VM's successor need not wait.
+func (s *fleet) reserve(h *host, d *Disk, by int) {
+	if d == nil || d.State == vm.DiskDeleting {
+		return
+	}
+	base := baseFile{d.Shared, d.BaseMiB}
+	if by > 0 {
+		h.ReservedMiB += h.roomFor(d.SizeMiB, base)
+	}
+	cow.Count(&h.bases, s.gen, base, by)
+	if by < 0 {
+		h.ReservedMiB -= h.roomFor(d.SizeMiB, base)
+	}
 }
 
 // Disk returns a disk of any tenant, or nil.
@@ -78,7 +104,8 @@ func (s *fleet) storeDisk(diff Diff[Disk]) {
 	}
 	kept := func(d *Disk) int { return set(d != nil && d.State == vm.DiskKept) }
 	s.updateHost(h, func() {
-		h.ReservedMiB += diff.After.RoomMiB() - diff.Before.RoomMiB()
+		s.reserve(h, diff.Before, -1)
+		s.reserve(h, diff.After, +1)
 		h.KeptDisks += kept(diff.After) - kept(diff.Before)
 	})
 }

@@ -56,6 +56,7 @@ func (d *Disk) after(status vm.DiskStatus) *Disk {
 		}
 		if status.Condition == vm.DiskPresent || !d.InUse() {
 			now.Generation, now.SizeMiB, now.BaseMiB = max(d.Generation, status.Generation), max(d.SizeMiB, int(status.SizeMiB)), int(status.BaseMiB)
+			now.Shared = status.Shared
 		}
 	}
 	return &now
@@ -120,7 +121,7 @@ func (w *write) claimDisk(d *Disk, status vm.DiskStatus) {
 	}
 	claimed, t, h := *d, w.tenants.Get(v.Tenant), w.hosts.Get(d.Host)
 	claimed.State, claimed.SizeMiB, claimed.BaseMiB, claimed.Inherited = vm.DiskClaimed, cmp.Or(v.DiskMiB, image.DiskMiB), image.FileMiB, false
-	usage, growth := t.Usage.DiskMiB+claimed.SizeMiB-v.DiskMiB, claimed.RoomMiB()-d.RoomMiB()
+	usage, growth := t.Usage.DiskMiB+claimed.SizeMiB-v.DiskMiB, h.roomFor(claimed.SizeMiB, image.baseFile())-vm.LayerRoomMiB(d.SizeMiB)
 	refused := *d
 	refused.Inherited = false
 	switch {
@@ -130,7 +131,7 @@ func (w *write) claimDisk(d *Disk, status vm.DiskStatus) {
 		refused.Refusal = fmt.Sprintf("image %s needs a disk of %d MiB, with which the tenant would have %d MiB of disks, and the quota is %d",
 			image.Name, image.DiskMiB, usage, t.Quotas.DiskLimit())
 	case growth > 0 && h.ReservedMiB+growth > h.OfferedMiB():
-		refused.Refusal = fmt.Sprintf("no host that could take it has %d MiB of disk free, which it needs with image %s", claimed.RoomMiB(), image.Name)
+		refused.Refusal = fmt.Sprintf("no host that could take it has %d MiB of disk free, which it needs with image %s", vm.LayerRoomMiB(claimed.SizeMiB)+image.FileMiB, image.Name)
 		w.putDisk(&refused)
 		w.placeElsewhere(v, claimed.SizeMiB)
 		return

@@ -67,6 +67,7 @@ type host struct {
 	Host
 	vms   cow.Sorted[id.VM, struct{}]
 	disks cow.Sorted[id.Disk, *Disk]
+	bases cow.Map[baseFile, int] // how many of them lie on each
 }
 
 func (s *fleet) storeHost(record Host) {

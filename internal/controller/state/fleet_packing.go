@@ -74,7 +74,7 @@ func (k *packing) place(vms []*VM) bool {
 	var candidates []slot
 	for s := range k.open.All() {
 		k.effort--
-		if s.host != k.avoid && s.fits(need) && !k.crowded(s) {
+		if s.host != k.avoid && k.fits(s, need) && !k.crowded(s) {
 			candidates = append(candidates, s)
 		}
 	}

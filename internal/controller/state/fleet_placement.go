@@ -25,6 +25,8 @@ func (a load) plus(b load, times int) load {
 type need struct {
 	load
 	guest bool
+	// base is part of the load, but a host that has it already needs no room for it.
+	base baseFile
 }
 
 // footprint is the VM's size with what its QEMU takes.
@@ -43,11 +45,25 @@ func (p *placer) need(v *VM) need {
 	if v.Image == "" || !p.base.holds(revision.DiskRecords) {
 		return need{load: load{Size: v.Size}}
 	}
-	baseMiB := p.base.Image(v.Image).FileMiB
+	base := p.base.Image(v.Image).baseFile()
 	if d := p.base.Disk(v.Disk); d != nil && d.mayHoldData() {
-		baseMiB = d.BaseMiB
+		base = baseFile{d.Shared, d.BaseMiB}
 	}
-	return need{load{v.Size.withOverhead(), vm.LayerRoomMiB(v.DiskMiB) + baseMiB}, true}
+	return need{load{v.Size.withOverhead(), vm.LayerRoomMiB(v.DiskMiB) + base.sizeMiB}, true, base}
+}
+
+// on returns what a VM takes of one host. It counts no image that comes there by the same command, and so errs on the safe side.
+func (p *placer) on(h id.Host, n need) need {
+	if n.base.image != 0 && p.base.hosts.Get(h).bases.Get(n.base) > 0 {
+		n.diskMiB -= n.base.sizeMiB
+	}
+	return n
+}
+
+// fits reports whether the host could run such a VM, and has the room.
+func (p *placer) fits(s slot, n need) bool {
+	used := s.used.plus(p.on(s.host, n).load, 1)
+	return s.takes(n) && used.within(s.capacity.Size) && (!n.guest || used.diskMiB <= s.capacity.diskMiB)
 }
 
 // slot is a host as placement sees it.
@@ -76,11 +92,6 @@ func (a slot) with(n need, by int) slot {
 
 // takes reports whether the host could run such a VM, if it had the room.
 func (a slot) takes(n need) bool { return n.guest == a.guests && (a.sound || !n.guest) }
-
-func (a slot) fits(n need) bool {
-	used := a.used.plus(n.load, 1)
-	return a.takes(n) && used.within(a.capacity.Size) && (!n.guest || used.diskMiB <= a.capacity.diskMiB)
-}
 
 func (h *Host) slot() slot {
 	return slot{
@@ -117,7 +128,7 @@ func (p *placer) slot(h id.Host) slot {
 // count adds a VM to a host, or with by = -1 takes it off.
 func (p *placer) count(h id.Host, n need, by int) {
 	was := p.slot(h)
-	now := was.with(n, by)
+	now := was.with(p.on(h, n), by)
 	p.changed[h] = now
 	if p.open.Delete(p.gen, was) {
 		p.open.Add(p.gen, now)
@@ -138,7 +149,7 @@ func (p *placer) crowded(s slot) bool {
 func (p *placer) choose(v *VM, avoid id.Host) (chosen id.Host) {
 	n := p.need(v)
 	for s := range p.open.All() {
-		if s.host != avoid && s.fits(n) && !p.crowded(s) {
+		if s.host != avoid && p.fits(s, n) && !p.crowded(s) {
 			chosen = s.host
 		}
 		if chosen != 0 || s.load >= 1e6 {
@@ -156,7 +167,7 @@ func (p *placer) noRoom(v *VM) *Error {
 		return refuse(CodeNoCapacity, "", "no host is live and open to new VMs, so VM %s has nowhere to run", v.Name)
 	}
 	n, suitable := p.need(v), false
-	if least, _ := p.open.Min(); least.fits(n) && p.crowded(least) {
+	if least, _ := p.open.Min(); p.fits(least, n) && p.crowded(least) {
 		return refuse(CodeNoCapacity, "", "no host can take VM %s: those with room have VMs of %d tenants, which is the limit", v.Name, policy.MaxTenants)
 	}
 	for s := range p.open.All() {
@@ -246,9 +257,9 @@ func (p *placer) bind(diff Diff[VM]) *Error {
 func (p *placer) hasRoom(diff Diff[VM], arrives bool) bool {
 	s, now := p.slot(diff.After.Host), p.need(diff.After)
 	if arrives || !p.base.holds(revision.DiskRecords) {
-		return s.fits(now)
+		return p.fits(s, now)
 	}
-	was, used := p.need(diff.Before), s.used.plus(now.load, 1)
+	was, used := p.need(diff.Before), s.used.plus(p.on(s.host, now).load, 1)
 	return (now.CPUs <= was.CPUs || used.CPUs <= s.capacity.CPUs) && (now.MemoryMiB <= was.MemoryMiB || used.MemoryMiB <= s.capacity.MemoryMiB) &&
 		(now.diskMiB <= was.diskMiB || used.diskMiB <= s.capacity.diskMiB)
 }

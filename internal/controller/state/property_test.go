@@ -132,7 +132,7 @@ func (r *randomCommands) next() Command {
 
 func (r *randomCommands) diskCommand(h id.Host) Command {
 	d := cmp.Or(pick(r.Rand, r.disks.Values()), &Disk{ID: 1, Host: h})
-	status := vm.DiskStatus{ID: d.ID, Condition: vm.DiskCondition(1 + r.IntN(4)), Generation: vm.Generation(r.IntN(9)), SizeMiB: 200, BaseMiB: 20}
+	status := vm.DiskStatus{ID: d.ID, Condition: vm.DiskCondition(1 + r.IntN(4)), Generation: vm.Generation(r.IntN(9)), SizeMiB: 200, BaseMiB: 20, Shared: vm.ImageKey(r.IntN(2))}
 	return pick(r.Rand, []Command{
 		{DiskReports: []DiskReport{{Host: d.Host, Status: status}}}, {DiskReports: []DiskReport{{Host: d.Host, Status: status}}},
 		{DiskReports: []DiskReport{{Host: h, Status: vm.DiskStatus{ID: id.Disk(1 + r.IntN(3)), Condition: vm.DiskPresent, Stray: true}}}},
@@ -143,9 +143,12 @@ func (r *randomCommands) diskCommand(h id.Host) Command {
 }
 
 func checkDisks(t *testing.T, s *State) {
-	reserved := map[id.Host]int{}
+	reserved, counted := map[id.Host]int{}, map[string]bool{}
 	for _, d := range s.disks.All() {
-		reserved[d.Host] += d.RoomMiB()
+		if base := fmt.Sprint(d.Host, d.Shared, d.BaseMiB); d.State != vm.DiskDeleting {
+			reserved[d.Host] += vm.LayerRoomMiB(d.SizeMiB) + d.BaseMiB*set(d.Shared == 0 || !counted[base])
+			counted[base] = true
+		}
 		v := s.FindVM(d.VM)
 		equal(t, "a disk in use is its VM's", !d.InUse() || v != nil && v.Disk == d.ID, true)
 	}

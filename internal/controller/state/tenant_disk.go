@@ -109,7 +109,8 @@ func (w *write) provideDisks(d *draft, was, now *VM, random uint64) {
 	}
 	if now.Disk == 0 {
 		now.Disk = draw()
-		w.putDisk(&Disk{ID: now.Disk, Host: now.Host, Tenant: now.Tenant, VM: now.ID, State: vm.DiskNew, Created: w.at, BaseMiB: w.Image(now.Image).FileMiB})
+		base := w.Image(now.Image).baseFile()
+		w.putDisk(&Disk{ID: now.Disk, Host: now.Host, Tenant: now.Tenant, VM: now.ID, State: vm.DiskNew, Created: w.at, BaseMiB: base.sizeMiB, Shared: base.image})
 	}
 	now.Serial = uint64(now.Disk)
 	disk := *w.Disk(now.Disk)

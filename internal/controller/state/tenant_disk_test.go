@@ -61,7 +61,7 @@ func (f *fixture) claim(name string) {
 func (f *fixture) runGuest(name string) *Disk {
 	f.change(createGuest(name))
 	f.claim(name)
-	f.reportDisk(f.disk(name), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 2, SizeMiB: imageMiB, BaseMiB: imageFileMiB})
+	f.reportDisk(f.disk(name), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 2, SizeMiB: imageMiB, BaseMiB: imageFileMiB, Shared: debian.baseFile().image})
 	f.report(f.vm(name), vm.Running, "")
 	return f.disk(name)
 }
@@ -192,6 +192,17 @@ func TestSizeIsAResource(t *testing.T) {
 	equal(t, "the problem of an overcommitted store", f.hosts.Get(h.ID).StoreProblem(), "")
 	f.must(Command{UpdateHost: &UpdateHost{Host: h.ID, DiskMiB: new(0)}})
 	equal(t, "a store that cannot keep its promises has a problem", f.hosts.Get(h.ID).StoreProblem() != "", true)
+}
+
+func TestDisksOnOneImageReserveItsRoomOnce(t *testing.T) {
+	f := guestFixture(t)
+	both := 2*vm.LayerRoomMiB(imageMiB) + imageFileMiB
+	f.must(Command{UpdateHost: &UpdateHost{Host: f.hostIDs[0], DiskMiB: new(both)}})
+	f.runGuest("a")
+	f.runGuest("b")
+	equal(t, "reserved", f.hosts.Get(f.hostIDs[0]).ReservedMiB, both)
+	f.change(deleteVM("a"))
+	equal(t, "reserved for the one that is left", f.hosts.Get(f.hostIDs[0]).ReservedMiB, both-vm.LayerRoomMiB(imageMiB))
 }
 
 func TestPlacementObeysAHostsKind(t *testing.T) {

@@ -104,7 +104,10 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	if folder == nil || folder.Blank {
 		return vm.DiskStatus{ID: disk.ID, Condition: vm.DiskAbsent}
 	}
-	status := vm.DiskStatus{ID: disk.ID, Condition: vm.DiskUnusable, Generation: folder.Generation, SizeMiB: folder.SizeMiB, BaseMiB: folder.BaseMiB}
+	status := vm.DiskStatus{
+		ID: disk.ID, Condition: vm.DiskUnusable, Generation: folder.Generation,
+		SizeMiB: folder.SizeMiB, BaseMiB: folder.BaseMiB, Shared: folder.Shared,
+	}
 	switch {
 	case folder.Damage != "":
 		status.Reason = folder.Damage

@@ -1,6 +1,10 @@
 package vm
 
-import "github.com/palisade-cloud/palisade/internal/core/id"
+import (
+	"encoding/binary"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
 
 // A disk is one copy of a VM's data, in one host's store. It never changes hosts, and its content is never replaced.
 // A reset, an import or a move makes another disk, and one command of the log then switches the VM to it.
@@ -54,6 +58,17 @@ type DiskSpec struct {
 // LayerRoomMiB is the most that a disk of a size takes in its store, without its image. It allows for the file's tables, the seed and the logs.
 func LayerRoomMiB(sizeMiB int) int { return sizeMiB + sizeMiB/1024 + 3 }
 
+// ImageKey is the start of an image's checksum, which is enough to count the room of a file that disks share.
+type ImageKey uint64
+
+// KeyOfImage is zero for a checksum that is not known.
+func KeyOfImage(checksum []byte) ImageKey {
+	if len(checksum) < 8 {
+		return 0
+	}
+	return ImageKey(binary.BigEndian.Uint64(checksum))
+}
+
 // DiskCondition is what a host finds of a disk. The numbers are stored and sent, and never change.
 type DiskCondition uint8
 
@@ -78,6 +93,8 @@ type DiskStatus struct {
 	SizeMiB uint32 `cbor:"4,keyasint,omitempty"`
 	// BaseMiB is the room that the image beneath it takes. It is zero for a disk that stands alone.
 	BaseMiB uint32 `cbor:"5,keyasint,omitempty"`
+	// Shared is zero unless other disks on that image can have the same file of it.
+	Shared ImageKey `cbor:"10,keyasint,omitempty"`
 	// Reason says why it is unusable, or why the last attempt to fill a staged disk failed.
 	Reason string `cbor:"6,keyasint,omitempty"`
 	// Stray says that the host was told of no such disk. Tenant and VM are then what its folder says, which proves

@@ -78,6 +78,7 @@ type Folder struct {
 	Generation Generation
 	// SizeMiB is that of its image while it is blank, and zero if it has none yet.
 	SizeMiB, BaseMiB uint32
+	Shared           ImageKey // see DiskStatus
 	// Damage is why its files cannot boot.
 	Damage string
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -151,10 +152,13 @@ func (d *Disk) idByPlace() id.Disk {
 // inspect reads only headers, so it is cheap enough for every survey.
 func (d *Disk) inspect() {
 	var image header
-	base, baseErr := os.Stat(d.Path(BaseFile))
+	base, baseErr := statOf(d.Path(BaseFile))
 	if baseErr == nil && !d.manifest.Standalone {
-		d.BaseMiB = toMiB(uint64(base.Size()))
-		image.size = uint64(base.Size())
+		image.size = uint64(base.Size)
+		d.BaseMiB = toMiB(image.size)
+		if checksum, err := hex.DecodeString(d.manifest.Image); err == nil && base.Nlink > 1 {
+			d.Shared = vm.KeyOfImage(checksum)
+		}
 	}
 	layer, err := readHeader(d.Path(LayerFile))
 	switch {

@@ -51,7 +51,7 @@ func (w *world) create(t id.Tenant, on id.Host) {
 	name := fmt.Sprint("guest-", w.created)
 	create := &state.CreateVM{Name: name, Image: "image", DiskMiB: pick(w, []int{0, imageMiB, 2 * imageMiB}), Host: on}
 	if w.edit(&state.VM{Tenant: t, Name: name}, "create", state.Edit{CreateVM: create}) {
-		w.truth.mayBeBlank[name] = true
+		w.truth.blankAsked[name] = []id.Epoch{w.epoch}
 	}
 }
 
@@ -83,7 +83,7 @@ func (w *world) drain(h *host) {
 
 // giveUp notes that a VM's owner or the operator has asked for it to go on without its data. A host that is dead must keep that.
 func (w *world) giveUp(v *state.VM) {
-	w.truth.mayBeBlank[v.Name], w.truth.abandoned[v.Disk] = true, true
+	w.truth.blankAsked[v.Name], w.truth.abandoned[v.Disk] = append(w.truth.blankAsked[v.Name], w.epoch), true
 	if w.log.Ledger().Live(v.Host) {
 		w.truth.erasable[v.Disk] = true
 	} else {

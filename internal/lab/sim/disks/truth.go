@@ -2,6 +2,7 @@ package disks
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -26,11 +27,11 @@ const (
 type truth struct {
 	// erasable are the disks that someone has asked to have deleted, and abandoned those that their VMs are to go on without.
 	erasable, abandoned map[id.Disk]bool
-	// mayBeBlank are the VMs that have not booted since they were created, or were asked to do without their data.
-	mayBeBlank map[string]bool
+	// blankAsked has the histories in which each VM was created, or asked to do without its data, and has not booted since.
+	blankAsked map[string][]id.Epoch
 }
 
-func newTruth() truth { return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string]bool{}} }
+func newTruth() truth { return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}} }
 
 func (w *world) fail(p Promise, format string, args ...any) {
 	if w.Violation == "" {
@@ -57,10 +58,12 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 	// A host that is behind may boot a disk that has since been given up. Its VM's network is another's by then.
 	current := !w.truth.abandoned[f.Disk]
 	if current && f.writes == 0 {
-		if !w.truth.mayBeBlank[spec.Name] {
+		// A host that has yet to hear of a restore cannot be acting on what was asked after it.
+		answered := func(asked id.Epoch) bool { return asked <= epoch }
+		if !slices.ContainsFunc(w.truth.blankAsked[spec.Name], answered) {
 			w.fail(NotBlank, "%s boots %s on the blank %s", h.name, spec.Name, f.Disk)
 		}
-		delete(w.truth.mayBeBlank, spec.Name)
+		w.truth.blankAsked[spec.Name] = slices.DeleteFunc(w.truth.blankAsked[spec.Name], answered)
 	}
 	// No data is ever in two guests. A backup cannot know of a later disk of its VM, whose guest runs until its host hears of the restore.
 	for _, other := range w.hosts {
