@@ -44,7 +44,7 @@ func (t *tables) floatingHere() (all, inForce []policy.Addr) {
 		}
 		b, _ := tenant.binding(own)
 		switch f := tenant.fact(floatingKey | key(own)); {
-		case b.ended != 0 || b.host != tenant.host || policy.Addr(f[0]) != a:
+		case b.ended() || b.host != tenant.host || policy.Addr(f[0]) != a:
 			delete(t.floating, a)
 		case max(b.since, id.Version(f[1])) <= tenant.floor:
 			inForce = append(inForce, a)

@@ -66,7 +66,8 @@ type storeHeader struct{ used, keys uint32 }
 type key uint64
 
 const (
-	cellBits   = 28
+	// cellBits leaves a word of the index room for 63 kinds, and a store room for 4 GiB.
+	cellBits   = 26
 	hashFactor = 0x9e3779b97f4a7c15
 )
 
@@ -80,17 +81,17 @@ const (
 
 // The kinds of record in the fleet's store. All but the trees are facts.
 const (
-	headKey       key = (iota + 5) << 32 // the epoch and the head
-	secretsKey                           // one, so that the fact is present, and then policy.Secrets
-	tenantKey                            // by tenant: its storeRef, its floor and a checkpoint
-	localKey                             // by address of a VM on this host: its tenant and, if that is a floating address, its own
-	routeKey                             // by host: its tunnel's address and port
-	tunnelAddrKey                        // by address: how many routes have it
-	tunnelPortKey                        // by port: the same
-	poolsKey                             // a tree
-	reservedKey                          // a tree of the controllers, and of the blocks that are not unicast
-	closedKey                            // a tree of the closed networks
-	resolversKey                         // a tree
+	headKey       key = (iota + 32) << 32 // the epoch and the head
+	secretsKey                            // one, so that the fact is present, and then policy.Secrets
+	tenantKey                             // by tenant: its storeRef, its floor and a checkpoint
+	localKey                              // by address of a VM on this host: its tenant and, if that is a floating address, its own
+	routeKey                              // by host: its tunnel's address and port
+	tunnelAddrKey                         // by address: how many routes have it
+	tunnelPortKey                         // by port: the same
+	poolsKey                              // a tree
+	reservedKey                           // a tree of the controllers, and of the blocks that are not unicast
+	closedKey                             // a tree of the closed networks
+	resolversKey                          // a tree
 )
 
 // record starts every record. Nothing in a record changes once the index leads to it.
@@ -109,16 +110,21 @@ type fact struct {
 // binding is one form of the VM at an address.
 type binding struct {
 	record
+	// vm has endedFlag if the address has no VM from from on.
 	vm id.VM
 	// The address has had this VM on this host from since on, and these groups from from on.
 	since, from id.Version
 	host        id.Host
-	older       uint32 // the form before from, unless that is since
-	ended       uint32 // not zero if the address has no VM from from on
+	_           id.Host // room for the second host of a VM that is moving: see journal/cells.md
+	older       uint32  // the form before from, unless that is since
 	// groups are in order, and end at a zero. If they do not fit they go on in a second cell.
 	// A form that follows another within the window has that cell, and its policy.Tenures in a third.
 	groups [3]id.Group
 }
+
+const endedFlag id.VM = 1 << 63
+
+func (b *binding) ended() bool { return b.vm&endedFlag != 0 }
 
 type moreGroups [16]id.Group
 

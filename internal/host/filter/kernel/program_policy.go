@@ -98,7 +98,7 @@ func (p *program) bind(e *end, addr any) {
 	found := p.find(&p.store, or(bindingKey, addr))
 	p.If(ne(found, 0), func() {
 		b := cellOf[binding](p, &p.store, found)
-		p.If(all(eq(&b.ended, 0), le(&b.since, &p.floor)), func() {
+		p.If(all(lt(&b.vm, endedFlag), le(&b.since, &p.floor)), func() {
 			p.Set(&e.vm, &b.vm)
 			p.Set(&e.host, &b.host)
 			p.Set(&e.binding, found)

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"fmt"
 	"math/bits"
 	"sync/atomic"
 	"unsafe"
@@ -39,7 +40,11 @@ func (s *store) allocate(keys, cells int) error {
 	const spare = 1024
 	indexBits := bits.Len(uint(2*keys + 64))
 	start := 1 + 1<<indexBits/len(cell{})
-	array, err := s.outerMap.newArray((start + cells + cells/4 + spare) >> sheetBits)
+	size := start + cells + cells/4 + spare
+	if size > 1<<cellBits {
+		return fmt.Errorf("a store of %d cells is over the kernel filter's limit of %d", size, 1<<cellBits)
+	}
+	array, err := s.outerMap.newArray(size >> sheetBits)
 	if err != nil {
 		return err
 	}
@@ -204,7 +209,7 @@ func (s *store) needs(k key, n uint32) bool {
 	switch k.kind() {
 	case bindingKey:
 		b := at[binding](s, n)
-		return b.ended == 0 || b.from > s.floor
+		return !b.ended() || b.from > s.floor
 	case ingressKey, egressKey, poolsKey, reservedKey, closedKey, resolversKey:
 		return at[node](s, n).to > s.floor
 	case floatingKey:

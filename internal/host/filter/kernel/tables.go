@@ -226,7 +226,7 @@ func (t *tables) editTenant(e policy.Edit) error {
 	settled := tenant.checkpoint()
 	err = errors.Join(err, t.fleet.setFact(tenantKey|key(e.Tenant), uint64(tenant.ref), uint64(tenant.floor), settled.update, uint64(settled.version)))
 	for _, a := range tenant.moved {
-		if b, _ := tenant.binding(a); b.ended == 0 && b.host == tenant.host {
+		if b, _ := tenant.binding(a); !b.ended() && b.host == tenant.host {
 			err = errors.Join(err, t.fleet.setFact(localKey|key(a), uint64(e.Tenant)), t.leadTo(e.Tenant, a))
 		}
 	}
@@ -247,7 +247,7 @@ func (t *tables) findLocal(vm id.VM) (id.Tenant, policy.Addr) {
 		}
 		owner := id.Tenant(t.fleet.fact(k)[0])
 		if tenant := t.tenants[owner]; tenant != nil {
-			if b, _ := tenant.binding(policy.Addr(k)); b.vm == vm && b.ended == 0 && b.host == tenant.host {
+			if b, _ := tenant.binding(policy.Addr(k)); b.vm == vm && b.host == tenant.host {
 				return owner, policy.Addr(k)
 			}
 		}

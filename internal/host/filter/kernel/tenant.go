@@ -98,7 +98,7 @@ func (t *tenant) binding(a policy.Addr) (binding, uint32) {
 	if n := t.find(bindingKey | key(a)); n != 0 {
 		return *at[binding](t.store, n), n
 	}
-	return binding{ended: 1}, 0
+	return binding{vm: endedFlag}, 0
 }
 
 func (t *tenant) rebind(v id.Version, op *policy.Op) error {
@@ -109,11 +109,11 @@ func (t *tenant) rebind(v id.Version, op *policy.Op) error {
 	vm, b, size := &op.VM, as[binding](&cells), 1
 	was, n := t.binding(vm.Addr)
 	switch {
-	case op.Kind == policy.DeleteVM && was.ended != 0:
+	case op.Kind == policy.DeleteVM && was.ended():
 		return nil
 	case op.Kind == policy.DeleteVM:
-		*b = binding{vm: was.vm, host: was.host, since: was.since, from: v, older: n, ended: 1}
-	case was.vm == vm.ID && was.host == vm.Host && (was.ended == 0 || was.from == v):
+		*b = binding{vm: was.vm | endedFlag, host: was.host, since: was.since, from: v, older: n}
+	case was.vm&^endedFlag == vm.ID && was.host == vm.Host && (!was.ended() || was.from == v):
 		*b = binding{vm: vm.ID, host: vm.Host, since: was.since, from: v, older: n}
 	default:
 		*b = binding{vm: vm.ID, host: vm.Host, since: v, from: v}
@@ -125,8 +125,8 @@ func (t *tenant) rebind(v id.Version, op *policy.Op) error {
 	if slices.Sort(groups[:len(vm.Groups)]); len(vm.Groups) > len(b.groups) {
 		size++
 	}
-	if b.ended == 0 && b.older != 0 && v > t.floor {
-		if was.ended != 0 { // No version lacks the VM.
+	if !b.ended() && b.older != 0 && v > t.floor {
+		if was.ended() { // No version lacks the VM.
 			b.older = was.older
 		}
 		*as[policy.Tenures](&cells[2]), size = t.tenures(b.older, groups[:len(vm.Groups)], v), 3
