@@ -4,7 +4,7 @@ tests:
     run: TestAnAddressesNextOwnerGetsNoMasqueradedFlow
     says: got that answer
 edits:
-  - file: internal/host/filter/kernel/program_arrive.go
+  - file: internal/host/filter/kernel/program/arrive.go
     old: |
       , all(p.wasMasqueraded(), ne(vmOf(&p.eth.to), &p.to.vm)))
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestAnAnswerToTheHostsAddressOpensNothing
     says: with its egress revoked
 edits:
-  - file: internal/host/filter/kernel/program.go
+  - file: internal/host/filter/kernel/program/program.go
     old: |
       p.If(all(eq(&p.reply, 0), p.wasMasqueraded()), func() { try(packet.NoFlow) })
     new: |

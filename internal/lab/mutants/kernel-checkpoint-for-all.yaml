@@ -4,8 +4,8 @@ tests:
     run: TestAnOpenFlowPaysForALongWindowOnce
     says: "wrongly allowed"
 edits:
-  - file: internal/host/filter/kernel/program_verdict.go
+  - file: internal/host/filter/kernel/program/verdict.go
     old: |
-      ge(shr(&p.flow.control, stampShift), &c.update),
+      ge(shr(&p.flow.control, layout.StampShift), &c.Update),
     new: |
       

@@ -4,7 +4,7 @@ tests:
     run: TestARefusedVerdictChangesNothing
     says: "among forms, step"
 edits:
-  - file: internal/host/filter/kernel/program_verdict.go
+  - file: internal/host/filter/kernel/program/verdict.go
     old: |
       p.spend(1)
     new: |

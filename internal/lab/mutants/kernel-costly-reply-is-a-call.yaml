@@ -4,7 +4,7 @@ tests:
     run: TestARefusedVerdictChangesNothing
     says: "want: "
 edits:
-  - file: internal/host/filter/kernel/program_flow.go
+  - file: internal/host/filter/kernel/program/flow.go
     old: |
       p.ReturnIf(eq(reason, packet.FlowLimit), reason)
     new: |

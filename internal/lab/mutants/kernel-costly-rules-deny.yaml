@@ -4,7 +4,7 @@ tests:
     run: TestARefusedVerdictChangesNothing
     says: "among rules, step"
 edits:
-  - file: internal/host/filter/kernel/program_verdict.go
+  - file: internal/host/filter/kernel/program/verdict.go
     old: |
       p.If(gt(&q.reached, floor), func() { p.spend(roundEffort) })
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestARefusedVerdictChangesNothing
     says: "no verdict was refused"
 edits:
-  - file: internal/host/filter/kernel/program_verdict.go
+  - file: internal/host/filter/kernel/program/verdict.go
     old: |
       p.ReturnIf(gt(&q.effort, &q.limit), packet.FlowLimit)
     new: |

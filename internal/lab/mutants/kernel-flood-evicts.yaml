@@ -4,8 +4,8 @@ tests:
     run: TestConformance/AFullVMRefusesAndSparesItsNeighbours
     says: 0 of 32768 connections were refused
 edits:
-  - file: internal/host/filter/kernel/program_records.go
+  - file: internal/host/filter/kernel/program/records.go
     old: |
-      ne(and(control, stateMask), established),
+      ne(and(control, layout.StateMask), layout.Established),
     new: |
       

@@ -4,12 +4,12 @@ tests:
     run: TestConformance/Fragments
     says: wrongly allowed
 edits:
-  - file: internal/host/filter/kernel/program_fragments.go
+  - file: internal/host/filter/kernel/program/fragments.go
     old: |
-      lt(from, &q.to)), overlaps, 1)
+      lt(from, &q.To)), overlaps, 1)
     new: |
-      lt(from, &q.to)), overlaps, 0)
-  - file: internal/host/filter/kernel/program_fragments.go
+      lt(from, &q.To)), overlaps, 0)
+  - file: internal/host/filter/kernel/program/fragments.go
     old: |
       p.SetIf(ne(from, next), first, 0)
     new: |

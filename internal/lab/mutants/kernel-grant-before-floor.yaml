@@ -4,8 +4,8 @@ tests:
     run: TestConformance/GrantWaitsForTheFloor
     says: wrongly allowed
 edits:
-  - file: internal/host/filter/kernel/program_policy.go
+  - file: internal/host/filter/kernel/program/policy.go
     old: |
-      p.Var(&rule.from)
+      p.Var(&rule.From)
     new: |
       p.Var(0)

@@ -4,8 +4,8 @@ tests:
     run: TestConformance/LeaseEndsAtItsDeadline
     says: wrongly allowed
 edits:
-  - file: internal/host/filter/kernel/program_arrive.go
+  - file: internal/host/filter/kernel/program/arrive.go
     old: |
-      ge(&p.now, &p.host.lease)
+      ge(&p.now, &p.host.Lease)
     new: |
-      eq(&p.host.lease, 0)
+      eq(&p.host.Lease, 0)

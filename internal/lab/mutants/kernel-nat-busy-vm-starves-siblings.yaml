@@ -4,7 +4,7 @@ tests:
     run: TestABusyVMLeavesItsTenantsOtherPortsToAServer
     says: were refused
 edits:
-  - file: internal/host/filter/kernel/program_ports.go
+  - file: internal/host/filter/kernel/program/ports.go
     old: |
       mul(free, nat.SiblingFactor)
     new: |

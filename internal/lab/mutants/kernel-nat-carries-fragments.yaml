@@ -4,7 +4,7 @@ tests:
     run: TestConformance/FragmentsNeedAFloatingAddress
     says: wrongly allowed
 edits:
-  - file: internal/host/filter/kernel/program_gate.go
+  - file: internal/host/filter/kernel/program/gate.go
     old: |
       g.If(g.isFragment(), func() {
     new: |

@@ -4,7 +4,7 @@ tests:
     run: TestConformance/MasqueradingPortsAreNeverTheHosts
     says: wrongly allowed
 edits:
-  - file: internal/host/filter/kernel/program_uplinks.go
+  - file: internal/host/filter/kernel/program/uplinks.go
     old: |
       not(g.is(packet.ICMP)), bpf.Drop)
     new: |

@@ -4,8 +4,8 @@ tests:
     run: TestConformance/MasqueradingPortsAreNeverTheHosts
     says: wrongly allowed
 edits:
-  - file: internal/host/filter/kernel/program_uplinks.go
+  - file: internal/host/filter/kernel/program/uplinks.go
     old: |
-      lt(g.since(seen), lag+restTicks)), used, 1)
+      lt(g.since(seen), Lag+layout.RestTicks)), used, 1)
     new: |
-      lt(g.since(seen), lag+restTicks)), used, 0)
+      lt(g.since(seen), Lag+layout.RestTicks)), used, 0)

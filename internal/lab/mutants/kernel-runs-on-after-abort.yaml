@@ -6,6 +6,7 @@ tests:
 edits:
   - file: internal/host/filter/kernel/bpf/builder.go
     old: |
-      b.Set(b.aborted, 1) b.Return(Drop)
+      b.Set(b.aborted, 1)
+      	b.Return(Drop)
     new: |
       b.Return(0)

@@ -4,8 +4,8 @@ tests:
     run: TestLargeWindowsGiveTheTablesVerdicts
     says: the table says
 edits:
-  - file: internal/host/filter/kernel/tree.go
+  - file: internal/host/filter/kernel/store/tree.go
     old: |
-      else if bounds.groups == noSpan {
+      else if bounds.Groups == noSpan {
     new: |
       else {

@@ -4,8 +4,8 @@ tests:
     run: TestAnUpdateThatFailsChangesNothing
     says: cut a flow
 edits:
-  - file: internal/host/filter/kernel/program_policy.go
+  - file: internal/host/filter/kernel/program/policy.go
     old: |
-      le(&r.update, &p.update)
+      le(&r.Update, &p.update)
     new: |
       ne(&r.cells, 0)

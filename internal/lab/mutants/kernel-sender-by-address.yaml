@@ -4,7 +4,7 @@ tests:
     run: TestConformance/StaleHostCannotReachTheNextOwner
     says: wrongly allowed
 edits:
-  - file: internal/host/filter/kernel/program_arrive.go
+  - file: internal/host/filter/kernel/program/arrive.go
     old: |
       xor(vmOf(&p.eth.from), &p.from.vm)))
     new: |

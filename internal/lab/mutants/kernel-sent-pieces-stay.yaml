@@ -4,8 +4,8 @@ tests:
     run: TestTheLargestAnswersArriveAtOnce
     says: is lost
 edits:
-  - file: internal/host/filter/kernel/program_fragments.go
+  - file: internal/host/filter/kernel/program/fragments.go
     old: |
-      p.If(lt(&q.from, next), func() { p.forget(q) })
+      p.If(lt(&q.From, next), func() { p.forget(q) })
     new: |
       p.letGo(q)

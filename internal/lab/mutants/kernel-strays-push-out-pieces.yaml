@@ -4,8 +4,8 @@ tests:
     run: TestStrayPiecesPushOutNoneOfAnAllowedDatagram
     says: the answer is lost
 edits:
-  - file: internal/host/filter/kernel/program_fragments.go
+  - file: internal/host/filter/kernel/program/fragments.go
     old: |
-      p.SetIf(ne(device, 0), &q.allowed, 1)
+      p.SetIf(ne(device, 0), &q.Allowed, 1)
     new: |
-      p.SetIf(ne(device, 0), &q.allowed, 0)
+      p.SetIf(ne(device, 0), &q.Allowed, 0)

@@ -4,8 +4,9 @@ tests:
     run: TestSameVerdictsAsTheGoFilter/^0$
     says: "want: "
 edits:
-  - file: internal/host/filter/kernel/program_flow.go
+  - file: internal/host/filter/kernel/program/flow.go
     old: |
-      p.updateRecord(vacant) p.Return(0)
+      p.updateRecord(layout.Vacant)
+      			p.Return(0)
     new: |
       p.Return(0)

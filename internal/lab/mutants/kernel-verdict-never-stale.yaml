@@ -7,8 +7,8 @@ tests:
     run: TestSameVerdictsAsTheGoFilter/^0$
     says: "want: "
 edits:
-  - file: internal/host/filter/kernel/program_flow.go
+  - file: internal/host/filter/kernel/program/flow.go
     old: |
-      ne(shr(&f.control, stampShift), &p.stamp)
+      ne(shr(&f.control, layout.StampShift), &p.stamp)
     new: |
       eq(&f.control, 0)

@@ -5,10 +5,13 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // couple is two VMs of tenant 1 on one host. The server admits the client to UDP port 53 alone.
@@ -84,28 +87,34 @@ func TestAMissingSheetOpensNothing(t *testing.T) {
 		rules = append(rules, addRule(2, ingress(1, policy.UDP, 100+2*i)))
 	}
 	c.change(rules)
-	s := c.instance.tables.tenants[1].store
 	// The last sheet has only the end of the server's groups, which nothing reads before the verdict.
-	for (s.header().used+1)%(1<<sheetBits) != 0 || int(s.header().used)+8 > len(s.cells) {
+	ref := c.instance.tables.RefOf(1)
+	array, cells := c.cellsOf(ref)
+	used := func() uint32 { return bpf.As[layout.StoreHeader](&cells[0]).Used }
+	for (used()+1)%(1<<layout.SheetBits) != 0 || int(used())+8 > len(cells) {
 		c.change([]policy.Op{{Kind: policy.PutVM, VM: c.client}})
+		if moved := c.instance.tables.RefOf(1); moved != ref {
+			ref = moved
+			array, cells = c.cellsOf(ref)
+		}
 	}
 	c.server.Groups = []id.Group{2, 3, 4, 5}
 	c.change([]policy.Op{{Kind: policy.PutVM, VM: c.server}})
-	sheets := unsafe.Slice(as[sheet](&s.cells[0]), s.header().used>>sheetBits)
+	sheets := unsafe.Slice(bpf.As[layout.Sheet](&cells[0]), used()>>layout.SheetBits)
 	if len(sheets) < 3 {
 		t.Fatalf("the store fills only %d sheets", len(sheets))
 	}
 	for kept := 1; kept <= len(sheets); kept++ {
-		short, err := s.outerMap.newArray(kept)
+		short, err := c.instance.stores.NewArray(kept)
 		must(t, err)
 		defer short.Close()
 		for i := range uint32(kept) {
 			must(t, short.Put(i, unsafe.Pointer(&sheets[i])))
 		}
 		port := uint16(1301 - 2*kept)
-		must(t, c.instance.Stores.Put(s.ref.slot(), short))
+		must(t, c.instance.Stores.Put(ref.Slot(), short))
 		passed := c.passes(port)
-		must(t, c.instance.Stores.Put(s.ref.slot(), s.array))
+		must(t, c.instance.Stores.Put(ref.Slot(), array))
 		if passed || c.passes(port) {
 			t.Errorf("wrongly allowed, with %d sheets or after", kept)
 		}

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"testing"
@@ -44,16 +43,15 @@ type restlessHost struct {
 func (h *restlessHost) Apply(u *policy.Update) error {
 	if h.updates++; h.updates%60 == 0 {
 		h.Settle()
-		t, doomed := &h.instance.tables, &policy.Update{Epoch: u.Epoch, To: u.To + 1000, Network: &policy.Network{}}
-		for tenant := range t.tenants {
+		t, doomed := h.instance.tables, &policy.Update{Epoch: u.Epoch, To: u.To + 1000, Network: &policy.Network{}}
+		for _, tenant := range t.Held.Tenants() {
 			var ops []policy.Op
 			for i := range policy.Addr(8) {
 				ops = append(ops, policy.Op{Kind: policy.DeleteVM, VM: policy.VM{Addr: filtertest.Pool.Addr + 256 + i}})
 			}
 			doomed.Edits = append(doomed.Edits, policy.Edit{Tenant: tenant, Floor: doomed.To, Ops: policy.AppendChange(nil, doomed.To, ops...)})
 		}
-		t.fleet.update = t.committed() + 1
-		must(h.t, errors.Join(t.editFleet(doomed), t.editTenants(doomed)))
+		must(h.t, t.Write(doomed))
 		h.restart()
 	}
 	return h.testHost.Apply(u)

@@ -31,6 +31,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/announce"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
@@ -195,11 +196,11 @@ func (f *Filter) State() (filter.State, error) {
 			return filter.State{}, err
 		}
 	}
-	in, held := f.instance, &f.instance.tables.held
-	s := filter.State{Token: in.state.token, Epoch: held.Epoch, Head: held.Head, Memo: bytes.Clone(in.memo), Tenants: held.Tenants()}
+	in, held := f.instance, &f.instance.tables.Held
+	s := filter.State{Token: in.state.Token, Epoch: held.Epoch, Head: held.Head, Memo: bytes.Clone(in.memo), Tenants: held.Tenants()}
 	s.NATAddr, s.Faults = f.cfg.NAT.Addr, *f.faults.Load()
-	if in.state.lease != 0 {
-		s.LeasedUntil = time.Unix(0, int64(in.state.lease))
+	if in.state.Lease != 0 {
+		s.LeasedUntil = time.Unix(0, int64(in.state.Lease))
 	}
 	return s, nil
 }
@@ -210,11 +211,11 @@ func (f *Filter) Apply(u *policy.Update) error {
 		return errNoLife
 	}
 	// The flows of a floating address that leaves end before the commit, in case the agent is killed, and again after it.
-	ended := f.instance.tables.held.Detached(u, slices.Collect(maps.Keys(f.instance.attached)))
+	ended := f.instance.tables.Held.Detached(u, slices.Collect(maps.Keys(f.instance.attached)))
 	if err := f.instance.endFlows(ended); err != nil {
 		return err
 	}
-	if err := f.instance.tables.apply(u); err != nil {
+	if err := f.instance.tables.Apply(u); err != nil {
 		return err
 	}
 	err := f.instance.endFlows(ended)
@@ -230,7 +231,7 @@ func (f *Filter) Prepare(_ id.Tenant, table *policy.Table) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	if f.instance != nil {
-		f.instance.tables.prepare(table)
+		f.instance.tables.Prepare(table)
 	}
 }
 
@@ -239,7 +240,7 @@ func (f *Filter) PrepareEdit(e policy.Edit) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	if f.instance != nil {
-		f.instance.tables.stage(e)
+		f.instance.tables.Stage(e)
 	}
 }
 
@@ -261,7 +262,7 @@ func (f *Filter) Extend(until time.Time) error {
 	if f.instance == nil {
 		return errNoLife
 	}
-	if lease := &f.instance.state.lease; until.After(time.Unix(0, int64(*lease))) {
+	if lease := &f.instance.state.Lease; until.After(time.Unix(0, int64(*lease))) {
 		atomic.StoreUint64(lease, uint64(until.UnixNano()))
 		f.announceSoon()
 	}
@@ -281,8 +282,8 @@ func (f *Filter) Drops(vm id.VM) (drops packet.Drops, _ error) {
 	} else if err != nil {
 		return drops, err
 	}
-	copy(drops.From[:], room.drops[:])
-	copy(drops.To[:], room.drops[dropReasons:])
+	copy(drops.From[:], room.Drops[:])
+	copy(drops.To[:], room.Drops[layout.DropReasons:])
 	return drops, nil
 }
 
@@ -307,7 +308,7 @@ func (f *Filter) wireVM(work func() error) error {
 
 // look repairs everything. An instance whose maps are gone is not mended: State replaces it.
 func (f *Filter) look() error {
-	f.instance.tables.forgetAbandoned()
+	f.instance.tables.ForgetAbandoned()
 	if !f.instance.pinned() {
 		return nil
 	}

@@ -15,59 +15,18 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// float notes the floating address of a VM that has just been put on this host, or put again.
-func (t *tenant) float(v id.Version, vm *policy.VM) error {
-	if k := floatingKey | key(vm.Addr); t.fact(k)[0] != uint64(vm.Floating) {
-		return t.setFact(k, uint64(vm.Floating), uint64(v))
-	}
-	return nil
-}
-
-// leadTo lets the program find a VM of this host by its floating address, if it has one.
-func (t *tables) leadTo(owner id.Tenant, own policy.Addr) error {
-	a := policy.Addr(t.tenants[owner].fact(floatingKey | key(own))[0])
-	if a == 0 {
-		return nil
-	}
-	t.floating[a] = struct{}{}
-	return t.fleet.setFact(localKey|key(a), uint64(owner), uint64(own))
-}
-
-// floatingHere lists the addresses of this host's VMs at the head, and those of them that the program translates. It forgets those that have left.
-func (t *tables) floatingHere() (all, inForce []policy.Addr) {
-	for a := range t.floating {
-		way := t.fleet.fact(localKey | key(a))
-		tenant, own := t.tenants[id.Tenant(way[0])], policy.Addr(way[1])
-		if tenant == nil {
-			delete(t.floating, a)
-			continue
-		}
-		b, _ := tenant.binding(own)
-		switch f := tenant.fact(floatingKey | key(own)); {
-		case b.ended() || b.host != tenant.host || policy.Addr(f[0]) != a:
-			delete(t.floating, a)
-		case max(b.since, id.Version(f[1])) <= tenant.floor:
-			inForce = append(inForce, a)
-		}
-	}
-	slices.Sort(inForce)
-	return slices.Sorted(maps.Keys(t.floating)), inForce
-}
-
 // noteAttached takes the addresses that the program translates. It keeps those whose tenants are away for a while, as in a slow load.
 func (in *instance) noteAttached(inForce []policy.Addr) {
 	maps.DeleteFunc(in.attached, func(a policy.Attachment, vm id.VM) bool {
-		if in.tables.tenants[a.Tenant] != nil {
+		if in.tables.RefOf(a.Tenant) != 0 {
 			return false
 		}
 		_, _, err := in.rooms.find(vm)
 		return errors.Is(err, ebpf.ErrKeyNotExist)
 	})
 	for _, floating := range inForce {
-		way := in.tables.fleet.fact(localKey | key(floating))
-		a := policy.Attachment{Tenant: id.Tenant(way[0]), Own: policy.Addr(way[1]), Floating: floating}
-		b, _ := in.tables.tenants[a.Tenant].binding(a.Own)
-		in.attached[a] = b.vm
+		a, vm := in.tables.Attachment(floating)
+		in.attached[a] = vm
 	}
 }
 
@@ -76,7 +35,7 @@ func (in *instance) endFlows(ended []policy.Attachment) error {
 	for _, a := range ended {
 		header, slot, err := in.rooms.find(in.attached[a])
 		if err == nil {
-			err = in.rooms.sweeper.dropFlows(room{header.identity, slot})
+			err = in.rooms.sweeper.dropFlows(room{header.Identity, slot})
 		}
 		// A room that has gone meanwhile has taken its flows.
 		if _, _, gone := in.rooms.find(in.attached[a]); err != nil && !errors.Is(gone, ebpf.ErrKeyNotExist) {
@@ -89,11 +48,11 @@ func (in *instance) endFlows(ended []policy.Attachment) error {
 // endFlowsInDoubt is for a new agent, and ends the floating flows of each VM that has no such address in force.
 // Only the last agent knew the attachments of a tenant that is away.
 func (in *instance) endFlowsInDoubt() (err error) {
-	_, inForce := in.tables.floatingHere()
+	_, inForce := in.tables.FloatingHere()
 	in.noteAttached(inForce)
 	attached := slices.Collect(maps.Values(in.attached))
 	for _, r := range in.rooms.byVM {
-		if !slices.Contains(attached, r.vm) {
+		if !slices.Contains(attached, r.VM) {
 			err = errors.Join(err, in.rooms.sweeper.dropFlows(r))
 		}
 	}
@@ -110,15 +69,15 @@ type announcement struct {
 func (f *Filter) announceSoon() {
 	var addrs []policy.Addr
 	last := f.announcement.Load()
-	if f.instance.tables.failed { // The stores hold more than is in force.
+	if f.instance.tables.Failed { // The stores hold more than is in force.
 		addrs = last.addrs
 	} else {
 		var all []policy.Addr
-		all, addrs = f.instance.tables.floatingHere()
+		all, addrs = f.instance.tables.FloatingHere()
 		f.forward(all)
 		f.instance.noteAttached(addrs)
 	}
-	until := time.Unix(0, int64(f.instance.state.lease-f.instance.state.skew))
+	until := time.Unix(0, int64(f.instance.state.Lease-f.instance.state.Skew))
 	if last != nil && slices.Equal(addrs, last.addrs) && (len(addrs) == 0 || until.Equal(last.until)) {
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 func TestAFloatingAddressIsAnsweredOnceItsUpdateIsApplied(t *testing.T) {
@@ -82,7 +83,7 @@ func TestADetachmentThatANewAgentMissedEndsItsFlows(t *testing.T) {
 				t.Fatal("a restart ended a flow under an address that is attached")
 			}
 			unseen.Epoch, unseen.From, unseen.To = 1, 2, 3
-			must(t, s.h1.instance.tables.apply(unseen))
+			must(t, s.h1.instance.tables.Apply(unseen))
 			s.h1.restart()
 			attachAt(4)
 			if s.passes(server, client, seen) {
@@ -109,11 +110,11 @@ func TestADetachmentVisitsNoRecord(t *testing.T) {
 		return least
 	}
 	must(t, s.h1.wire(func() error {
-		large := identity{vm: 99, tenant: 1, device: 1 << 20, records: flow.MaxRoom}
+		large := layout.Identity{VM: 99, Tenant: 1, Device: 1 << 20, Records: flow.MaxRoom}
 		must(t, in.rooms.provide(large))
-		in.attached[a] = large.vm
+		in.attached[a] = large.VM
 		detach := fastest(func() error { return in.endFlows([]policy.Attachment{a}) })
-		if sweep := fastest(func() error { return in.rooms.sweeper.dropMappings(in.rooms.byVM[large.vm]) }); detach > sweep/10 {
+		if sweep := fastest(func() error { return in.rooms.sweeper.dropMappings(in.rooms.byVM[large.VM]) }); detach > sweep/10 {
 			t.Errorf("a detachment takes %v, and a sweep %v", detach, sweep)
 		}
 		return nil

@@ -9,6 +9,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 )
 
 // Linux forwards what arrives on a device either to anywhere or not at all. So before the agent turns that on for an uplink,
@@ -82,7 +84,7 @@ func (p *plumbing) forwardForGate(links []netlink.Link) error {
 			g = 0
 		}
 		// To a rule, all that the host itself sends arrives on loopback.
-		if p.uplinks.known[index] && index != loopbackDevice {
+		if p.uplinks.known[index] && index != program.LoopbackDevice {
 			if on, gone := readSetting(forwardingOf(name)); gone == nil && on == 0 {
 				g, devices = map[bool]guard{false: untilRouter, true: lasting}[router != 0], append(devices, name)
 			}

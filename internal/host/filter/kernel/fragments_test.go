@@ -17,6 +17,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
@@ -85,7 +87,7 @@ func TestStrayPiecesPushOutNoneOfAnAllowedDatagram(t *testing.T) {
 	s.inject(s.world, answer[0], answer[2])
 	s.enforce(1, policy.Op{Kind: policy.RemoveRule, Group: 1, Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.AnyProto, Hi: 65535}})
 	stray := datagramOf(s.world, 9, netip.AddrPortFrom(addrOf(answer[0][dstAt:][:4]).IP(), 9))
-	for stray.IPID = 100; stray.IPID < 100+4*piecePlaces; stray.IPID++ {
+	for stray.IPID = 100; stray.IPID < 100+4*layout.PiecePlaces; stray.IPID++ {
 		s.inject(s.world, s.split(stray, 2000, "", 1200)[stray.IPID%2]) // a first piece that is denied, or a last one that waits
 	}
 	s.inject(s.world, answer[1])
@@ -102,7 +104,7 @@ func TestAFullRoomTakesANewDatagram(t *testing.T) {
 	s := newFloatingSite(t)
 	client, answer := s.answerInPieces(1, 4000)
 	unfinished := datagramOf(s.world, 9, netip.AddrPortFrom(addrOf(answer[0][dstAt:][:4]).IP(), 9))
-	for unfinished.IPID = 100; unfinished.IPID < 100+2*piecePlaces; unfinished.IPID++ {
+	for unfinished.IPID = 100; unfinished.IPID < 100+2*layout.PiecePlaces; unfinished.IPID++ {
 		s.inject(s.world, s.split(unfinished, 2000, "", 1200)[0])
 	}
 	slices.Reverse(answer)
@@ -217,10 +219,10 @@ func TestAPieceThatIsTooLargeToLeaveKeepsTheOthersIn(t *testing.T) {
 	must(t, errors.Join(s.h1.AtPort(2, widen), s.neighbour.Do(func() error { return widen("eth0") })))
 	h := datagramOf(s.neighbour, 7000, endOf(server))
 	h.IPID = 7
-	whole, err := packet.Parse(h.Append(nil, make([]byte, 2*(wide-ipLen))))
+	whole, err := packet.Parse(h.Append(nil, make([]byte, 2*(wide-program.IPLen))))
 	must(t, err)
 	// Only the last but one is too large.
-	small, large := whole.Split(ipLen+(wide-ipLen)/5), whole.Split(wide)
+	small, large := whole.Split(program.IPLen+(wide-program.IPLen)/5), whole.Split(wide)
 	s.inject(s.neighbour, slices.Concat(small[:5], large[1:])...)
 	s.exchange(s.udp(s.neighbour), s.udp(s.world))
 	if held := s.statistics(s.world, "sockstat"); !strings.Contains(held, "FRAG: inuse 0 ") {
@@ -255,7 +257,7 @@ func TestPiecesOfJumboFramesPass(t *testing.T) {
 	for i, m := range []*machine{&s.near, &s.neighbour, &s.far} {
 		*m = machine{stackVM(t, s.hosts[siteVMs[i].Host-1].Filter, siteVMs[i]), siteVMs[i].Addr.IP()}
 	}
-	for to, size := range map[machine]int{s.neighbour: 60_000, s.far: 60_000, s.world: jumbo - ipLen - 8} {
+	for to, size := range map[machine]int{s.neighbour: 60_000, s.far: 60_000, s.world: jumbo - program.IPLen - 8} {
 		a, b := s.udp(s.near), s.udp(to)
 		if seen := s.arrives(a, b, b.LocalAddr(), size); seen == nil || s.arrives(b, a, seen, size) == nil {
 			t.Errorf("%d bytes to %s are lost, or have no answer", size, to.addr)

@@ -373,9 +373,8 @@ func TestNewAgentsDropNothing(t *testing.T) {
 	if after, err := s.h1.State(); err != nil || after.Token != before.Token || !after.LeasedUntil.Equal(before.LeasedUntil) {
 		t.Errorf("the state went from %+v to %+v: %v", before, after, err)
 	}
-	stores := s.h1.instance.tables.outerMap
-	if stores.waiting.Wait(); len(stores.taken) > 3 {
-		t.Errorf("the kernel still has the stores %v", stores.taken)
+	if n := s.h1.instance.stores.InUse(); n > 3 {
+		t.Errorf("the kernel still has %d stores", n)
 	}
 }
 

@@ -17,44 +17,34 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/outermap"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/store"
 )
-
-type kernelMaps struct {
-	State       *ebpf.Map `ebpf:"state"`
-	Memo        *ebpf.Map `ebpf:"memo"`
-	Stores      *ebpf.Map `ebpf:"stores"`
-	StoreIDs    *ebpf.Map `ebpf:"store_ids"`
-	Rooms       *ebpf.Map `ebpf:"rooms"`
-	Ports       *ebpf.Map `ebpf:"ports"`
-	Scratch     *ebpf.Map `ebpf:"scratch"`
-	GateScratch *ebpf.Map `ebpf:"gate_scratch"`
-}
 
 type memo struct {
 	length uint64
 	bytes  [filter.MaxMemo]byte
 }
 
-// maxRooms is about the most VMs that a host can have.
-const maxRooms = 4096
-
 func arraySpec[T any](name string, flags uint32) *ebpf.MapSpec {
 	return &ebpf.MapSpec{Name: name, Type: ebpf.Array, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(*new(T))), MaxEntries: 1, Flags: flags}
 }
 
 var (
-	storeSpec = arraySpec[sheet]("store", unix.BPF_F_INNER_MAP|unix.BPF_F_MMAPABLE)
-	roomSpec  = arraySpec[page]("room", unix.BPF_F_INNER_MAP)
+	storeSpec = arraySpec[layout.Sheet]("store", unix.BPF_F_INNER_MAP|unix.BPF_F_MMAPABLE)
+	roomSpec  = arraySpec[layout.Page]("room", unix.BPF_F_INNER_MAP)
 )
 
 func mapSpecs() *ebpf.CollectionSpec {
 	specs := map[string]*ebpf.MapSpec{
-		"state":     arraySpec[shared]("", unix.BPF_F_MMAPABLE),
+		"state":     arraySpec[layout.Shared]("", unix.BPF_F_MMAPABLE),
 		"memo":      arraySpec[memo]("", 0),
-		"stores":    {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxStores, InnerMap: storeSpec},
-		"store_ids": arraySpec[[maxStores]uint32]("", unix.BPF_F_MMAPABLE),
-		"rooms":     {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: maxRooms, InnerMap: roomSpec},
-		"ports":     {Type: ebpf.Hash, KeySize: 8, ValueSize: 4, MaxEntries: 2 * maxRooms, Flags: unix.BPF_F_NO_PREALLOC},
+		"stores":    {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: layout.MaxStores, InnerMap: storeSpec},
+		"store_ids": arraySpec[[layout.MaxStores]uint32]("", unix.BPF_F_MMAPABLE),
+		"rooms":     {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: layout.MaxRooms, InnerMap: roomSpec},
+		"ports":     {Type: ebpf.Hash, KeySize: 8, ValueSize: 4, MaxEntries: 2 * layout.MaxRooms, Flags: unix.BPF_F_NO_PREALLOC},
 	}
 	for name, spec := range specs {
 		spec.Name, spec.Pinning = name, ebpf.PinByName
@@ -67,13 +57,14 @@ func mapSpecs() *ebpf.CollectionSpec {
 
 // An instance is one set of pinned maps, and the programs that this agent has made for them.
 type instance struct {
-	kernelMaps
+	layout.Maps
 	dir                      string
-	state                    *hostState
+	state                    *layout.HostState
 	memo                     []byte
-	tables                   tables
+	stores                   *outermap.Map
+	tables                   *store.Tables
 	rooms                    rooms
-	nat                      natMaps
+	nat                      layout.NATMaps
 	program, gateOut, gateIn *loaded
 	// uplinkPrograms has a pair for each linkLen.
 	uplinkPrograms map[int]uplinkPrograms
@@ -101,20 +92,20 @@ func (in *instance) open(host id.Host, masquerading nat.Config) error {
 			return err
 		}
 	}
-	if err := mapSpecs().LoadAndAssign(&in.kernelMaps, &ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: in.dir}}); err != nil {
+	if err := mapSpecs().LoadAndAssign(&in.Maps, &ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: in.dir}}); err != nil {
 		return err
 	}
 	for _, m := range []*ebpf.Map{in.State, in.Memo, in.Stores, in.StoreIDs, in.Rooms, in.Ports, in.Scratch, in.GateScratch} {
 		in.closers = append(in.closers, func() { m.Close() })
 	}
-	state, err := share[shared](in.State)
+	state, err := bpf.Share[layout.Shared](in.State)
 	if err != nil {
 		return err
 	}
-	in.state, in.closers = &state[0].hostState, append(in.closers, func() { unshare(state) })
+	in.state, in.closers = &state[0].HostState, append(in.closers, func() { bpf.Unshare(state) })
 	if fresh {
-		*in.state = hostState{format: format, host: host, token: id.Token(rand.Uint64() | 1)}
-	} else if in.state.format != format || in.state.host != host {
+		*in.state = layout.HostState{Format: layout.Format, Host: host, Token: id.Token(rand.Uint64() | 1)}
+	} else if in.state.Format != layout.Format || in.state.Host != host {
 		return errForeign
 	}
 	var m memo
@@ -123,38 +114,38 @@ func (in *instance) open(host id.Host, masquerading nat.Config) error {
 	}
 	in.memo = m.bytes[:min(m.length, filter.MaxMemo)]
 
-	storeIDs, err := share[uint32](in.StoreIDs)
+	storeIDs, err := bpf.Share[uint32](in.StoreIDs)
 	if err != nil {
 		return err
 	}
-	in.closers = append(in.closers, func() { unshare(storeIDs) })
+	in.closers = append(in.closers, func() { bpf.Unshare(storeIDs) })
 	var slots []uint32
-	if in.tables.outerMap, slots, err = in.openOuterMap(in.Stores, storeSpec, storeIDs); err != nil {
+	if in.stores, slots, err = in.openOuterMap(in.Stores, storeSpec, storeIDs); err != nil {
 		return err
 	}
-	in.tables.state, in.rooms.ports, in.closers = in.state, in.Ports, append(in.closers, in.tables.close)
-	if err := in.tables.open(slots); err != nil {
+	if in.tables, err = store.Open(in.state, in.stores, slots); err != nil {
 		return err
 	}
-	if in.rooms.outerMap, slots, err = in.openOuterMap(in.Rooms, roomSpec, state[0].roomIDs[:]); err != nil {
+	in.rooms.ports, in.closers = in.Ports, append(in.closers, in.tables.Close)
+	if in.rooms.outerMap, slots, err = in.openOuterMap(in.Rooms, roomSpec, state[0].RoomIDs[:]); err != nil {
 		return err
 	}
-	if in.program, err = in.load("palisade", dualLicence, assemble(&in.kernelMaps)); err != nil {
+	if in.program, err = in.load("palisade", dualLicence, program.Assemble(&in.Maps)); err != nil {
 		return err
 	}
-	if err := in.nat.open(in, masquerading); err != nil {
+	if err := in.openNAT(masquerading); err != nil {
 		return err
 	}
-	if in.gateOut, err = in.load("palisade_gate", dualLicence, assembleGateOut(&in.kernelMaps, &in.nat)); err != nil {
+	if in.gateOut, err = in.load("palisade_gate", dualLicence, program.AssembleGateOut(&in.Maps, &in.nat)); err != nil {
 		return err
 	}
-	if in.gateIn, err = in.load("palisade_answer", ownLicence, assembleGateIn(&in.kernelMaps, &in.nat)); err != nil {
+	if in.gateIn, err = in.load("palisade_answer", ownLicence, program.AssembleGateIn(&in.Maps, &in.nat)); err != nil {
 		return err
 	}
 	in.uplinkPrograms = map[int]uplinkPrograms{}
-	for _, linkLen := range []int{0, ethLen} {
-		arriving, inErr := in.load("palisade_in", ownLicence, assembleUplinkIn(&in.kernelMaps, &in.nat, linkLen))
-		leaving, outErr := in.load("palisade_out", ownLicence, assembleUplinkOut(&in.kernelMaps, &in.nat, linkLen))
+	for _, linkLen := range []int{0, program.EthLen} {
+		arriving, inErr := in.load("palisade_in", ownLicence, program.AssembleUplinkIn(&in.Maps, &in.nat, linkLen))
+		leaving, outErr := in.load("palisade_out", ownLicence, program.AssembleUplinkOut(&in.Maps, &in.nat, linkLen))
 		if err := errors.Join(inErr, outErr); err != nil {
 			return err
 		}
@@ -168,6 +159,14 @@ func (in *instance) open(host id.Host, masquerading nat.Config) error {
 		return err
 	}
 	return in.endFlowsInDoubt()
+}
+
+func (in *instance) openOuterMap(outer *ebpf.Map, spec *ebpf.MapSpec, ids []uint32) (*outermap.Map, []uint32, error) {
+	o, filled, err := outermap.Open(outer, spec, ids, in.GateScratch)
+	if err == nil {
+		in.closers = append(in.closers, o.Close)
+	}
+	return o, filled, err
 }
 
 const (

@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // An earlier release's kernel state is replaced, and never taken over. Only its guests' ports are kept.
@@ -63,13 +64,13 @@ func eachPort(h *netlink.Handle, do func(netlink.Link) error) error {
 // identifyByPolicy gives a port its alias, once the policy has its VM on this host. The VM has the smallest room until it next starts.
 func (f *Filter) identifyByPolicy(link netlink.Link) error {
 	port, _ := identify(link)
-	port.tenant, port.addr = f.instance.tables.findLocal(port.vm)
-	if port.tenant == 0 {
+	port.Tenant, port.Addr = f.instance.tables.FindLocal(port.VM)
+	if port.Tenant == 0 {
 		return nil
 	}
-	port.records = flow.MinRoom
-	link.Attrs().Alias = port.alias()
-	return errors.Join(f.net.inside.LinkSetMTU(link, packet.MTU), f.net.inside.LinkSetAlias(link, port.alias()))
+	port.Records = flow.MinRoom
+	link.Attrs().Alias = aliasOf(port)
+	return errors.Join(f.net.inside.LinkSetMTU(link, packet.MTU), f.net.inside.LinkSetAlias(link, aliasOf(port)))
 }
 
 // replaceGate puts the instance's programs on the gate. Whatever was masqueraded by other means ends, and its ports rest.
@@ -137,10 +138,10 @@ func (in *instance) inherit(id ebpf.MapID) error {
 	}
 	switch info.Name {
 	case "nat_private":
-		rests := unsafe.Pointer(new(portRests))
+		rests := unsafe.Pointer(new(layout.PortRests))
 		return errors.Join(old.Lookup(uint32(0), rests), in.nat.Private.Put(uint32(0), rests))
 	case "nat_mappings", "nat_resting":
-		var k mappingKey
+		var k layout.MappingKey
 		for err = old.NextKey(nil, unsafe.Pointer(&k)); err == nil; err = old.NextKey(unsafe.Pointer(&k), unsafe.Pointer(&k)) {
 			if err := in.restUnowned(k); err != nil {
 				return err
@@ -154,8 +155,8 @@ func (in *instance) inherit(id ebpf.MapID) error {
 }
 
 // restUnowned has a port rest in no tenant's name, so that none is given it.
-func (in *instance) restUnowned(k mappingKey) error {
-	return in.nat.Resting.Put(unsafe.Pointer(&k), unsafe.Pointer(&mapping{seen: in.ticks()}))
+func (in *instance) restUnowned(k layout.MappingKey) error {
+	return in.nat.Resting.Put(unsafe.Pointer(&k), unsafe.Pointer(&layout.Mapping{Seen: in.ticks()}))
 }
 
 // endTrackedFlows deletes the flows that release 0.3.0 had Linux masquerade, whose answers would reach an address's next owner.
@@ -170,8 +171,8 @@ func (f *Filter) endTrackedFlows(gate netlink.Link) error {
 			return false
 		}
 		if f.cfg.NAT.Masquerades(answer.DstPort) {
-			err = errors.Join(err, f.instance.restUnowned(mappingKey{
-				bits: mappingKeyBits, peer: bpf.NewBE32(uint32(addrOf(answer.SrcIP))), proto: bpf.NewBE16(uint16(answer.Protocol)), service: bpf.NewBE16(answer.SrcPort), port: bpf.NewBE16(answer.DstPort),
+			err = errors.Join(err, f.instance.restUnowned(layout.MappingKey{
+				Bits: layout.MappingKeyBits, Peer: bpf.NewBE32(uint32(addrOf(answer.SrcIP))), Proto: bpf.NewBE16(uint16(answer.Protocol)), Service: bpf.NewBE16(answer.SrcPort), Port: bpf.NewBE16(answer.DstPort),
 			}))
 		}
 		return true

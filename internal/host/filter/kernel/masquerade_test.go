@@ -21,6 +21,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
@@ -31,7 +32,7 @@ func (s *site) host() machine { return machine{s.h1.netns, s.h1.config.Tunnel.Ad
 // enforce gives the first host a version and its floor.
 func (s *site) enforce(tenant id.Tenant, ops ...policy.Op) {
 	s.Helper()
-	head := s.h1.instance.tables.held.Head
+	head := s.h1.instance.tables.Held.Head
 	must(s, s.h1.Apply(&policy.Update{Epoch: 1, From: head, To: head + 1, Edits: []policy.Edit{{Tenant: tenant, Floor: head + 1, Ops: policy.AppendChange(nil, head+1, ops...)}}}))
 }
 
@@ -98,8 +99,8 @@ func endOf(c net.Conn) netip.AddrPort { return netip.MustParseAddrPort(c.LocalAd
 func (h *testHost) mappings() int { return entries(h.t, h.instance.nat.Mappings) }
 
 func entries(t testing.TB, mappings *ebpf.Map) (n int) {
-	var k mappingKey
-	var m mapping
+	var k layout.MappingKey
+	var m layout.Mapping
 	all := mappings.Iterate()
 	for all.Next(unsafe.Pointer(&k), unsafe.Pointer(&m)) {
 		n++
@@ -180,7 +181,7 @@ func TestAVMMasqueradesOnlyItsShare(t *testing.T) {
 	shared := 0
 	for _, m := range []*ebpf.Map{s.h1.instance.nat.Mappings, s.h1.instance.nat.Resting} {
 		for k := range s.allHolders(m) {
-			if binary.BigEndian.Uint16(k.port[:]) < nat.Private.First {
+			if binary.BigEndian.Uint16(k.Port[:]) < nat.Private.First {
 				shared++
 			}
 		}

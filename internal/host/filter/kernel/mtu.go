@@ -19,7 +19,7 @@ func (f *Filter) MTU() int {
 	return f.instance.mtu()
 }
 
-func (in *instance) mtu() int { return int(atomic.LoadUint32(&in.state.mtu)) }
+func (in *instance) mtu() int { return int(atomic.LoadUint32(&in.state.MTU)) }
 
 // fitDevices gives the VMs' MTU to the devices that they share. The controllers change it only while no VM runs.
 // The way to the outside takes any size, since a masqueraded datagram travels whole. The routes to VMs have their MTU instead.

@@ -21,6 +21,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
@@ -248,18 +249,18 @@ func TestAnErrorQuotesTheHeaderThatWasSent(t *testing.T) {
 			t.Fatal("no error came")
 		}
 		sum := 0
-		for i := icmpLen; i < icmpLen+ipLen; i += 2 {
+		for i := icmpLen; i < icmpLen+program.IPLen; i += 2 {
 			sum += int(binary.BigEndian.Uint16(message[i:]))
 		}
-		if sum%0xffff != 0 || addrOf(message[icmpLen+dstAt:][:4]).IP() != s.host().addr || int(binary.BigEndian.Uint16(message[icmpLen+ipLen+2:])) != seen.Port {
-			t.Errorf("the error quotes %x, for a packet to %s", message[icmpLen:][:ipLen+4], seen)
+		if sum%0xffff != 0 || addrOf(message[icmpLen+dstAt:][:4]).IP() != s.host().addr || int(binary.BigEndian.Uint16(message[icmpLen+program.IPLen+2:])) != seen.Port {
+			t.Errorf("the error quotes %x, for a packet to %s", message[icmpLen:][:program.IPLen+4], seen)
 		}
 	}
 }
 
 func TestPortsRestWhenTheKernelsStateIsReplaced(t *testing.T) {
 	for name, lose := range map[string]func(*site){
-		"another format": func(s *site) { s.h1.instance.state.format++ },
+		"another format": func(s *site) { s.h1.instance.state.Format++ },
 		"no pins": func(s *site) {
 			must(s, s.h1.wire(func() error { return unix.Unmount(s.h1.instance.dir, unix.MNT_DETACH) }))
 		},

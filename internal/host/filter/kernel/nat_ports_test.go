@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // These tests are of who gets which of the host's ports.
@@ -44,18 +45,18 @@ func (s *site) flood(tenant id.Tenant, to netip.AddrPort, flows int) {
 }
 
 // holders returns the tenants that have a service's ports.
-func (s *site) holders(m *ebpf.Map, service netip.AddrPort) map[mappingKey]id.Tenant {
+func (s *site) holders(m *ebpf.Map, service netip.AddrPort) map[layout.MappingKey]id.Tenant {
 	held := s.allHolders(m)
-	maps.DeleteFunc(held, func(k mappingKey, _ id.Tenant) bool { return k.service != [2]byte(portBytes(service.Port())) })
+	maps.DeleteFunc(held, func(k layout.MappingKey, _ id.Tenant) bool { return k.Service != [2]byte(portBytes(service.Port())) })
 	return held
 }
 
-func (s *site) allHolders(m *ebpf.Map) map[mappingKey]id.Tenant {
-	var k mappingKey
-	var v mapping
-	held, each := map[mappingKey]id.Tenant{}, m.Iterate()
+func (s *site) allHolders(m *ebpf.Map) map[layout.MappingKey]id.Tenant {
+	var k layout.MappingKey
+	var v layout.Mapping
+	held, each := map[layout.MappingKey]id.Tenant{}, m.Iterate()
 	for each.Next(unsafe.Pointer(&k), unsafe.Pointer(&v)) {
-		held[k] = v.tenant
+		held[k] = v.Tenant
 	}
 	must(s, each.Err())
 	return held
@@ -64,7 +65,7 @@ func (s *site) allHolders(m *ebpf.Map) map[mappingKey]id.Tenant {
 func TestNoTenantTakesAnothersPort(t *testing.T) {
 	s := newSite(t)
 	service := endOf(s.udp(s.world))
-	var before map[mappingKey]id.Tenant
+	var before map[layout.MappingKey]id.Tenant
 	for tenant := id.Tenant(2); tenant < 14; tenant++ {
 		s.flood(tenant, service, 4000)
 		now := s.holders(s.h1.instance.nat.Mappings, service)
@@ -166,7 +167,7 @@ func TestADeadConnectionGivesUpItsPort(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
-			must(t, s.h1.instance.nat.Charges.Put(unsafe.Pointer(&tenantRef{tenantRefBits, 1}), uint64(1<<29)))
+			must(t, s.h1.instance.nat.Charges.Put(unsafe.Pointer(&layout.TenantRef{Bits: layout.TenantRefBits, Tenant: 1}), uint64(1<<29)))
 			listener := s.listen(s.world)
 			for range mostPrivate {
 				client, server := s.dial(s.neighbour, 0, listener)
@@ -202,7 +203,7 @@ func TestANewFlowWaitsLongForALockWhoseHolderStandsStill(t *testing.T) {
 	s := newSite(t)
 	server := s.udp(s.world)
 	s.call(s.udp(s.neighbour), server)
-	var held natLocks
+	var held layout.NATLocks
 	for i := range held {
 		held[i] = 1
 	}

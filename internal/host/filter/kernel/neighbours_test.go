@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
@@ -31,7 +32,7 @@ func TestAVMHasAShareOfItsHostsNeighbours(t *testing.T) {
 	s.h1.do(func() error { return namespace.AwaitCarrier("eth1") })
 	s.reaches(s.near, s.far) // Until ARP is done, the VM holds few packets.
 	sweep := func(step policy.Addr) (passed int) {
-		const tries = neighbourShare + 300 // Linux's own limit is for all that the machine runs.
+		const tries = program.NeighbourShare + 300 // Linux's own limit is for all that the machine runs.
 		var packets [][]byte
 		for i := range policy.Addr(tries) {
 			packets = append(packets, datagramOf(s.near, 1, netip.AddrPortFrom((lan+16+i*step).IP(), 9)).Append(nil, nil))
@@ -46,7 +47,7 @@ func TestAVMHasAShareOfItsHostsNeighbours(t *testing.T) {
 		t.Error("a stream to one dead address has used up the share")
 	}
 	began := time.Now()
-	if passed := sweep(1); passed < neighbourShare-2 || passed > neighbourShare+2+int(time.Since(began)*neighbourShare/neighbourLife) {
+	if passed := sweep(1); passed < program.NeighbourShare-2 || passed > program.NeighbourShare+2+int(time.Since(began)*program.NeighbourShare/program.NeighbourLife) {
 		t.Errorf("the VM had the host ask for %d addresses in %v", passed, time.Since(began))
 	}
 	if !s.reaches(s.neighbour, machine{s.hub.Net, (lan + 3).IP()}) {

@@ -25,6 +25,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
@@ -140,7 +141,7 @@ func (c *courier) collect() {
 			if err != nil {
 				break
 			}
-			deliver(buf[ethLen:n])
+			deliver(buf[program.EthLen:n])
 		}
 	}
 }
@@ -235,7 +236,7 @@ func (h *testHost) joinOutside() {
 		h.own, rawErr = unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
 		h.t.Cleanup(func() { unix.Close(h.own) })
 		h.gate, err = h.tap(gateName, func(b []byte) {
-			if len(b) < ipLen || !slices.ContainsFunc(blocks, func(p policy.Prefix) bool { return p.Contains(addrOf(b[dstAt:][:4])) }) {
+			if len(b) < program.IPLen || !slices.ContainsFunc(blocks, func(p policy.Prefix) bool { return p.Contains(addrOf(b[dstAt:][:4])) }) {
 				h.outside(b)
 			}
 		})
@@ -277,7 +278,7 @@ func (h *testHost) restart() {
 	h.open()
 }
 
-func (h *testHost) setClock() { h.instance.state.skew = uint64(h.skew.Load()) }
+func (h *testHost) setClock() { h.instance.state.Skew = uint64(h.skew.Load()) }
 
 func (h *testHost) State() (filter.State, error) {
 	h.Settle()
@@ -299,7 +300,7 @@ func (h *testHost) Tunnel() policy.Endpoint { return policy.EndpointFrom(h.confi
 
 // FromOutside spares what is not for the NAT address the host's own checks, so that the filter's are tested.
 func (h *testHost) FromOutside(b []byte) {
-	if len(b) >= ipLen && addrOf(b[dstAt:][:4]) == h.Tunnel().Addr {
+	if len(b) >= program.IPLen && addrOf(b[dstAt:][:4]) == h.Tunnel().Addr {
 		h.world.send(namespace.UplinkMAC, namespace.HubMAC, unix.ETH_P_IP, b)
 	} else {
 		h.gate.send(driver.GatewayMAC, driver.GatewayMAC, unix.ETH_P_IP, b)

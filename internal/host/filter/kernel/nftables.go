@@ -14,15 +14,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 )
 
 // The host's rules keep VMs' packets out of its table of tracked flows, and write a tunnel's port where that differs from this host's.
 // They hold no state, translate no address and decide no verdict, so a flush costs nothing that a repair cannot put back.
 
 var rulesTable = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "palisade_host"}
-
-// tunnelPriority is the priority of a datagram of the tunnel, above its UDP port in network byte order.
-const tunnelPriority = 0x5041 << 16
 
 type hostRules struct {
 	conn   *nftables.Conn
@@ -64,7 +63,7 @@ func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
 	strays := []rule{steps(isTunnel, accept)}
 	for _, proto := range []byte{packet.TCP, packet.UDP} {
 		for _, ports := range masquerading.Ranges() {
-			answer := steps(inIP(protoAt, 1).is(proto), dstPort.within(ports), inIP(dstAt, 4).is(addrBytes(masquerading.Addr)...), meta(expr.MetaKeyIIF).isNot(native(loopbackDevice)...))
+			answer := steps(inIP(protoAt, 1).is(proto), dstPort.within(ports), inIP(dstAt, 4).is(addrBytes(masquerading.Addr)...), meta(expr.MetaKeyIIF).isNot(native(program.LoopbackDevice)...))
 			untrack, strays = append(untrack, steps(answer, untracked)), append(strays, steps(answer, discard))
 		}
 	}
@@ -76,8 +75,8 @@ func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
 		hook("strays", nftables.ChainHookInput, strays...),
 		hook("tunnel", nftables.ChainHookOutput,
 			// Most fleets have one port, which the tunnel has already written.
-			steps(priority.is(native(tunnelPriority|uint32(bits.ReverseBytes16(tunnel.Port)))...), tunnelled),
-			steps(priority.bitsAre(native(0xffff0000), native(tunnelPriority)), rule{
+			steps(priority.is(native(layout.TunnelPriority|uint32(bits.ReverseBytes16(tunnel.Port)))...), tunnelled),
+			steps(priority.bitsAre(native(0xffff0000), native(layout.TunnelPriority)), rule{
 				priority.load, &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: reg, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
 			}, tunnelled)),
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
@@ -27,7 +28,7 @@ type offload struct {
 	HeaderLen, SegmentSize, SumStart, SumOffset uint16
 }
 
-const transportAt = ethLen + ipLen
+const transportAt = program.EthLen + program.IPLen
 
 // frame is a packet of near's, with the request.
 func (o offload) frame(ip []byte) []byte {
@@ -77,9 +78,9 @@ func (s *site) finishAtUplink() { s.h1.do(func() error { return stopOffloads("et
 // steered is a datagram with no checksum, whose bytes from start on give the one that is wanted.
 func steered(h packet.Header, text string, start int, wanted uint16) []byte {
 	b := h.Append(nil, []byte(text+"\x00\x00"))
-	clear(b[udpSumAt-ethLen:][:2])
+	clear(b[program.UdpSumAt-program.EthLen:][:2])
 	sum := int(wanted)
-	for word := range slices.Chunk(b[start-ethLen:], 2) {
+	for word := range slices.Chunk(b[start-program.EthLen:], 2) {
 		sum += int(binary.BigEndian.Uint16(word))
 	}
 	binary.BigEndian.PutUint16(b[len(b)-2:], ^uint16(sum%0xffff))
@@ -90,9 +91,9 @@ func steered(h packet.Header, text string, start int, wanted uint16) []byte {
 func eitherWay(t *testing.T, test func(*site)) {
 	t.Run("readable", func(t *testing.T) { test(newLoneSite(t)) })
 	t.Run("locked down", func(t *testing.T) {
-		was := kernelLayout
-		t.Cleanup(func() { kernelLayout = was })
-		kernelLayout = func() *skbLayout { return nil }
+		was := program.KernelLayout
+		t.Cleanup(func() { program.KernelLayout = was })
+		program.KernelLayout = func() *program.SKBLayout { return nil }
 		test(newLoneSite(t))
 	})
 }
@@ -134,11 +135,11 @@ func TestPiecesThatAnOffloadCutsAreJudged(t *testing.T) {
 			h := datagramOf(s.near, 7000, endOf(server))
 			h.IPID = pieceSize
 			b := h.Append(nil, []byte(text))
-			sum := packet.UDP + len(b) - ipLen
-			for word := range slices.Chunk(b[ipLen-8:ipLen], 2) {
+			sum := packet.UDP + len(b) - program.IPLen
+			for word := range slices.Chunk(b[program.IPLen-8:program.IPLen], 2) {
 				sum += int(binary.BigEndian.Uint16(word))
 			}
-			binary.BigEndian.PutUint16(b[udpSumAt-ethLen:], uint16(sum%0xffff))
+			binary.BigEndian.PutUint16(b[program.UdpSumAt-program.EthLen:], uint16(sum%0xffff))
 			_, err := tap.Write(o.frame(b))
 			must(s, err)
 		}
@@ -192,7 +193,7 @@ func TestHonestOffloadsWork(t *testing.T) {
 // Were they to take the plain way, TCP would be several times slower.
 func TestUsualOffloadsAreLeftToTheCard(t *testing.T) {
 	s := newSite(t)
-	if kernelLayout() == nil {
+	if program.KernelLayout() == nil {
 		t.Skip("this kernel lets no program read a packet's offloads")
 	}
 	must(t, download(s.connect(s.near, s.far)))

@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
@@ -36,8 +37,8 @@ func TestOneAgentAtATime(t *testing.T) {
 
 func TestMapsOfAnotherFormatAllowNothing(t *testing.T) {
 	s := newSite(t)
-	before := s.h1.instance.state.token
-	s.h1.instance.state.format++
+	before := s.h1.instance.state.Token
+	s.h1.instance.state.Format++
 	s.h1.restart()
 	if state, err := s.h1.State(); err != nil || state.Token == before || state.Head != 0 || s.reaches(s.near, s.neighbour) {
 		t.Errorf("the new agent has %+v, or a packet passed: %v", state, err)
@@ -50,7 +51,7 @@ func TestMapsOfAnotherFormatAllowNothing(t *testing.T) {
 func TestOperatorsTablesAreLeftAlone(t *testing.T) {
 	s := newSite(t)
 	client, server := s.connect(s.near, s.world)
-	token, own := s.h1.instance.state.token, &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "own"}
+	token, own := s.h1.instance.state.Token, &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "own"}
 	chain := &nftables.Chain{Table: own, Name: "forward", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookForward, Priority: nftables.ChainPriorityFilter}
 	var reloads sync.WaitGroup
 	var done atomic.Bool
@@ -78,7 +79,7 @@ func TestOperatorsTablesAreLeftAlone(t *testing.T) {
 	s.h1.restart()
 	s.h1.do(func() error {
 		rules, err := new(nftables.Conn).GetRules(own, chain)
-		if len(rules) != 1 || s.h1.instance.state.token != token {
+		if len(rules) != 1 || s.h1.instance.state.Token != token {
 			t.Errorf("the operator has %d rules left, or the filter began a new instance", len(rules))
 		}
 		return err
@@ -104,7 +105,7 @@ func TestARPFindsOnlyTheGateway(t *testing.T) {
 func TestTheProgramReadsOnlyTheBootClock(t *testing.T) {
 	t.Parallel()
 	var clocks []asm.BuiltinFunc
-	for _, i := range assemble(&newTestNetwork(t, nil).addHost(1).instance.kernelMaps) {
+	for _, i := range program.Assemble(&newTestNetwork(t, nil).addHost(1).instance.Maps) {
 		if fn := asm.BuiltinFunc(i.Constant); i.IsBuiltinCall() && (strings.HasPrefix(fn.String(), "FnKtime") || fn == asm.FnJiffies64) {
 			clocks = append(clocks, fn)
 		}

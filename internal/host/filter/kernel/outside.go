@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 )
 
 // openOutside has the host forward between the outside and the gate, and masquerade. Losing any of this stops only the traffic with the outside.
@@ -25,7 +26,7 @@ func (f *Filter) openOutside(gate netlink.Link) error {
 	err = errors.Join(f.net.rules.repair(), f.repairUplinks(n, gate))
 	return errors.Join(err, f.net.hostNet.Do(func() error {
 		// A namespace that only stands for a host lacks the machine's limit on neighbours.
-		err := raiseSetting("ipv4/neigh/default/gc_thresh3", hostsNeighbours+neighboursOfAVM*len(f.instance.rooms.byVM))
+		err := raiseSetting("ipv4/neigh/default/gc_thresh3", program.HostsNeighbours+program.NeighboursOfAVM*len(f.instance.rooms.byVM))
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 			err = nil
 		}
@@ -47,7 +48,7 @@ func (f *Filter) routeVMs() error {
 		wanted[f.cfg.NAT.Addr] = true
 	}
 	for _, r := range f.instance.rooms.byVM {
-		wanted[r.addr] = true
+		wanted[r.Addr] = true
 	}
 	f.forwarding.Lock()
 	for _, a := range f.forwarded {

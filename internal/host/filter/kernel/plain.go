@@ -11,14 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
-// The plain way is a veth pair within the switch that has no offloads, so the kernel finishes each packet that is sent into it.
-// Its indexes are fixed, far above any port's, since the pinned state has no place for them.
-const (
-	plainInName, plainOutName     = "plain-in", "plain-out"
-	plainInDevice, plainOutDevice = 1 << 30, 1<<30 + 1
-)
+const plainInName, plainOutName = "plain-in", "plain-out"
 
 // openPlainWay makes whatever is missing of the plain way.
 func (p *plumbing) openPlainWay(program *loaded) error {
@@ -26,8 +22,8 @@ func (p *plumbing) openPlainWay(program *loaded) error {
 		if err := addPlainPair(); err != nil {
 			return fmt.Errorf("making the device %s: %w", plainInName, err)
 		}
-		in, inErr := p.inside.LinkByIndex(plainInDevice)
-		out, outErr := p.inside.LinkByIndex(plainOutDevice)
+		in, inErr := p.inside.LinkByIndex(layout.PlainInDevice)
+		out, outErr := p.inside.LinkByIndex(layout.PlainOutDevice)
 		if err := errors.Join(inErr, outErr); err != nil {
 			return fmt.Errorf("finding the device %s: %w", plainInName, err)
 		}
@@ -37,7 +33,7 @@ func (p *plumbing) openPlainWay(program *loaded) error {
 
 // addPlainPair writes its own request, since package netlink cannot give a peer its index.
 func addPlainPair() error {
-	if _, err := netlink.LinkByIndex(plainInDevice); err == nil {
+	if _, err := netlink.LinkByIndex(layout.PlainInDevice); err == nil {
 		return nil
 	}
 	request := nl.NewNetlinkRequest(unix.RTM_NEWLINK, unix.NLM_F_CREATE|unix.NLM_F_EXCL|unix.NLM_F_ACK)
@@ -48,8 +44,8 @@ func addPlainPair() error {
 	}
 	info := nl.NewRtAttr(unix.IFLA_LINKINFO, nil)
 	info.AddRtAttr(nl.IFLA_INFO_KIND, nl.NonZeroTerminated("veth"))
-	describe(request.AddData, plainInName, plainInDevice)
-	describe(info.AddRtAttr(nl.IFLA_INFO_DATA, nil).AddRtAttr(nl.VETH_INFO_PEER, nil).AddChild, plainOutName, plainOutDevice)
+	describe(request.AddData, plainInName, layout.PlainInDevice)
+	describe(info.AddRtAttr(nl.IFLA_INFO_DATA, nil).AddRtAttr(nl.VETH_INFO_PEER, nil).AddChild, plainOutName, layout.PlainOutDevice)
 	request.AddData(info)
 	_, err := request.Execute(unix.NETLINK_ROUTE, 0)
 	return err

@@ -121,7 +121,7 @@ func (p *plumbing) close() {
 // tunnelPorts are the source ports of the tunnel's datagrams. Linux would take them from the host's own range, which may include the masquerading ports.
 var tunnelPorts = nat.Ports{First: nat.Shared.Last + 1, Last: nat.Private.First - 1}
 
-// tunnelDevice is made from the host, where its socket then stays.
+// TunnelDevice is made from the host, where its socket then stays.
 func (p *plumbing) tunnelDevice() (netlink.Link, error) {
 	if link, err := p.inside.LinkByName(tunnelName); err == nil {
 		if v, ok := link.(*netlink.Vxlan); ok && v.Port == int(p.tunnel.Port) && v.PortLow == int(tunnelPorts.First) {
@@ -256,7 +256,7 @@ func (f *Filter) repair() error {
 	if err != nil {
 		return err
 	}
-	in.state.tunnelAddr, in.state.tunnelDevice, in.state.outsideDevice = p.tunnel.Addr, uint32(tunnel.Attrs().Index), uint32(outside.Attrs().Index)
+	in.state.TunnelAddr, in.state.TunnelDevice, in.state.OutsideDevice = p.tunnel.Addr, uint32(tunnel.Attrs().Index), uint32(outside.Attrs().Index)
 	// The switch comes before the gate. A replaced instance then opens no more flows by the time that its ports are put to rest.
 	return errors.Join(p.switchNet.Pin(filepath.Join(p.dir, switchFile)), attach(p.inside, tunnel, arriving(in.program)), p.openPlainWay(in.program), f.fitDevices(),
 		attach(p.inside, outside, arriving(in.program)), f.repairPorts(), f.replaceGate(gate), f.openOutside(gate), f.routeVMs())

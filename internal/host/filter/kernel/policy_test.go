@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 func addRule(g id.Group, r policy.Rule) policy.Op {
@@ -89,7 +90,8 @@ func (c *churn) test(t *testing.T) {
 
 	var floor id.Version
 	var allowed, denied int
-	moves := map[*cell]bool{}
+	var moves int
+	var ref layout.StoreRef
 	for v := id.Version(1); v <= 600; v++ {
 		if c.IntN(3) == 0 {
 			floor += id.Version(c.IntN(int(v-floor) + 1))
@@ -105,7 +107,9 @@ func (c *churn) test(t *testing.T) {
 		if v%250 == 0 {
 			h.restart()
 		}
-		moves[&h.instance.tables.tenants[tenant].cells[0]] = true
+		if now := h.instance.tables.RefOf(tenant); now != ref {
+			ref, moves = now, moves+1
+		}
 		for range 20 {
 			pair, port := c.Perm(len(c.vms)), uint16(c.IntN(c.ports))
 			from, to, before := c.vms[pair[0]], c.vms[pair[1]], arrived
@@ -121,8 +125,8 @@ func (c *churn) test(t *testing.T) {
 			}
 		}
 	}
-	if allowed < 500 || denied < 500 || len(moves) < 5 {
-		t.Errorf("only %d were allowed and %d denied, in %d arrays", allowed, denied, len(moves))
+	if allowed < 500 || denied < 500 || moves < 5 {
+		t.Errorf("only %d were allowed and %d denied, in %d arrays", allowed, denied, moves)
 	}
 }
 

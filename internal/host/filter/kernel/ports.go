@@ -13,6 +13,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/outermap"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
@@ -24,16 +26,16 @@ const (
 
 func portName(v id.VM) string { return fmt.Sprintf("%s%010x", portPrefix, uint64(v)) }
 
-func (i identity) alias() string {
-	return fmt.Sprintf(aliasText, uint32(i.tenant), uint32(i.addr), i.records)
+func aliasOf(i layout.Identity) string {
+	return fmt.Sprintf(aliasText, uint32(i.Tenant), uint32(i.Addr), i.Records)
 }
 
-func identify(link netlink.Link) (i identity, isPort bool) {
+func identify(link netlink.Link) (i layout.Identity, isPort bool) {
 	number, err := strconv.ParseUint(strings.TrimPrefix(link.Attrs().Name, portPrefix), 16, id.VMBits)
-	_, aliasErr := fmt.Sscanf(link.Attrs().Alias, aliasText, &i.tenant, &i.addr, &i.records)
-	i.vm, i.device = id.VM(number), uint32(link.Attrs().Index)
+	_, aliasErr := fmt.Sscanf(link.Attrs().Alias, aliasText, &i.Tenant, &i.Addr, &i.Records)
+	i.VM, i.Device = id.VM(number), uint32(link.Attrs().Index)
 	if link.Type() == "veth" {
-		i.veth = 1
+		i.Veth = 1
 	}
 	return i, err == nil && aliasErr == nil
 }
@@ -59,7 +61,7 @@ func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
 		if err != nil {
 			return fmt.Errorf("finding the port %s: %w", portName(spec.ID), err)
 		}
-		link.Attrs().Alias = identity{tenant: spec.Tenant, addr: spec.Addr, records: uint32(flow.RoomFor(spec.MemoryMB))}.alias()
+		link.Attrs().Alias = aliasOf(layout.Identity{Tenant: spec.Tenant, Addr: spec.Addr, Records: uint32(flow.RoomFor(spec.MemoryMB))})
 		port, _ := identify(link)
 		err = errors.Join(f.fitDevices(), h.LinkSetMTU(link, f.instance.mtu()), h.LinkSetHardwareAddr(link, driver.GatewayMAC), h.LinkSetAlias(link, link.Attrs().Alias))
 		if err != nil {
@@ -69,9 +71,9 @@ func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
 	})
 }
 
-func (f *Filter) connect(link netlink.Link, port identity) error {
+func (f *Filter) connect(link netlink.Link, port layout.Identity) error {
 	if err := f.instance.rooms.provide(port); err != nil {
-		return fmt.Errorf("making room for the flows of %s: %w", port.vm, err)
+		return fmt.Errorf("making room for the flows of %s: %w", port.VM, err)
 	}
 	return attach(f.net.inside, link, arriving(f.instance.program))
 }
@@ -100,7 +102,7 @@ func (f *Filter) deletePort(v id.VM) error {
 	if err == nil {
 		// It goes by its index, since the VM's next port will have the same name.
 		remove := func() error { return f.AtPort(v, func(string) error { return netlink.LinkDel(link) }) }
-		err = untilSeen(new(sync.WaitGroup), remove, func() bool { _, err := find(); return gone(err) })
+		err = outermap.UntilSeen(new(sync.WaitGroup), remove, func() bool { _, err := find(); return gone(err) })
 	}
 	if gone(err) {
 		return nil
@@ -123,7 +125,7 @@ func (f *Filter) repairPorts() error {
 			err = errors.Join(err, f.identifyByPolicy(link))
 		}
 		if port, ok := identify(link); ok {
-			present[port.vm] = true
+			present[port.VM] = true
 			if failed := f.connect(link, port); !errors.Is(failed, unix.ENODEV) {
 				err = errors.Join(err, failed)
 			}

@@ -21,8 +21,8 @@ func (f *Filter) Ports() ([]id.VM, error) {
 	var vms []id.VM
 	for _, link := range links {
 		// A port whose agent ended while plugging it has its name, and no alias.
-		if port, _ := identify(link); link.Attrs().Name == portName(port.vm) {
-			vms = append(vms, port.vm)
+		if port, _ := identify(link); link.Attrs().Name == portName(port.VM) {
+			vms = append(vms, port.VM)
 		}
 	}
 	return vms, err

@@ -5,6 +5,8 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
@@ -23,12 +25,12 @@ func (f *Filter) forgetRested(ctx context.Context) {
 }
 
 func (in *instance) forgetRested(ctx context.Context) error {
-	var k mappingKey
-	var m mapping
+	var k layout.MappingKey
+	var m layout.Mapping
 	// A trie's walk starts again if its last key is deleted.
-	over, each := map[mappingKey]bool{}, in.nat.Resting.Iterate()
+	over, each := map[layout.MappingKey]bool{}, in.nat.Resting.Iterate()
 	for ctx.Err() == nil && each.Next(unsafe.Pointer(&k), unsafe.Pointer(&m)) {
-		if hasRested(m.seen, in.ticks()) {
+		if hasRested(m.Seen, in.ticks()) {
 			over[k] = true
 		}
 	}
@@ -43,9 +45,11 @@ func (in *instance) forgetRested(ctx context.Context) error {
 	return each.Err()
 }
 
-func hasRested(seen, now uint32) bool { return now-seen+lag >= uint32(lag+restTicks) }
+func hasRested(seen, now uint32) bool {
+	return now-seen+program.Lag >= uint32(program.Lag+layout.RestTicks)
+}
 
 // ticks is the time as the programs keep it.
 func (in *instance) ticks() uint32 {
-	return uint32((uint64(boottime.Now().UnixNano()) + in.state.skew) >> tickShift)
+	return uint32((uint64(boottime.Now().UnixNano()) + in.state.Skew) >> layout.TickShift)
 }

@@ -5,14 +5,19 @@ import (
 	"math/rand/v2"
 	"unsafe"
 
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+
 	"github.com/cilium/ebpf"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/outermap"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 )
 
 // rooms gives each port an array of its own for its flows, its fragments and its counters.
 type rooms struct {
-	outerMap *outerMap
+	outerMap *outermap.Map
 	ports    *ebpf.Map
 	sweeper  sweeper
 	shares   shares
@@ -20,11 +25,11 @@ type rooms struct {
 }
 
 type room struct {
-	identity
+	layout.Identity
 	slot uint32
 }
 
-func (r room) keys() [2]uint64 { return [2]uint64{uint64(r.vm), deviceKey | uint64(r.device)} }
+func (r room) keys() [2]uint64 { return [2]uint64{uint64(r.VM), layout.DeviceKey | uint64(r.Device)} }
 
 // open takes over the rooms to which the ports map leads, and retires the rest.
 func (rs *rooms) open(slots []uint32) error {
@@ -34,9 +39,9 @@ func (rs *rooms) open(slots []uint32) error {
 		if err != nil {
 			return err
 		}
-		r, found := room{h.identity, slot}, uint32(0)
+		r, found := room{h.Identity, slot}, uint32(0)
 		if rs.ports.Lookup(r.keys()[0], &found) == nil && found == slot {
-			rs.byVM[r.vm] = r
+			rs.byVM[r.VM] = r
 		} else if err := rs.retire(r); err != nil {
 			return err
 		}
@@ -47,42 +52,42 @@ func (rs *rooms) open(slots []uint32) error {
 	return rs.shares.deal(rs.byVM)
 }
 
-func (rs *rooms) header(slot uint32) (*roomHeader, error) {
-	array, err := rs.outerMap.get(slot)
+func (rs *rooms) header(slot uint32) (*layout.RoomHeader, error) {
+	array, err := rs.outerMap.Get(slot)
 	if err != nil {
 		return nil, err
 	}
 	defer array.Close()
-	first := new([pageSize / 8]uint64)
-	return as[roomHeader](first), array.Lookup(uint32(0), unsafe.Pointer(first))
+	first := new([layout.PageSize / 8]uint64)
+	return bpf.As[layout.RoomHeader](first), array.Lookup(uint32(0), unsafe.Pointer(first))
 }
 
 // provide gives a port an empty room, unless it has one.
-func (rs *rooms) provide(port identity) error {
-	if rs.byVM[port.vm].identity == port {
+func (rs *rooms) provide(port layout.Identity) error {
+	if rs.byVM[port.VM].Identity == port {
 		return nil
 	}
-	if err := rs.release(port.vm); err != nil {
+	if err := rs.release(port.VM); err != nil {
 		return err
 	}
-	array, err := rs.outerMap.newArray(firstBucketPage + 2*int(port.records)/(bucketsPerPage*ways))
+	array, err := rs.outerMap.NewArray(layout.FirstBucketPage + 2*int(port.Records)/(layout.BucketsPerPage*program.Ways))
 	if err != nil {
 		return err
 	}
 	defer array.Close()
-	first := new([pageSize / 8]uint64)
-	*as[roomHeader](first) = roomHeader{identity: port, seeds: [2]uint64{rand.Uint64(), rand.Uint64()}}
+	first := new([layout.PageSize / 8]uint64)
+	*bpf.As[layout.RoomHeader](first) = layout.RoomHeader{Identity: port, Seeds: [2]uint64{rand.Uint64(), rand.Uint64()}}
 	if err := array.Put(uint32(0), unsafe.Pointer(first)); err != nil {
 		return err
 	}
-	r := room{identity: port}
-	if r.slot, err = rs.outerMap.put(array); err != nil {
+	r := room{Identity: port}
+	if r.slot, err = rs.outerMap.Put(array); err != nil {
 		return err
 	}
-	rs.byVM[r.vm] = r
+	rs.byVM[r.VM] = r
 	// The VM's key comes last, since the next agent goes by it.
 	if err = errors.Join(rs.shares.deal(rs.byVM), rs.ports.Put(r.keys()[1], r.slot), rs.ports.Put(r.keys()[0], r.slot)); err != nil {
-		err = errors.Join(err, rs.release(r.vm))
+		err = errors.Join(err, rs.release(r.VM))
 	}
 	return err
 }
@@ -107,13 +112,13 @@ func (rs *rooms) release(vm id.VM) error {
 func (rs *rooms) retire(r room) error {
 	err := rs.sweeper.dropMappings(r)
 	if err == nil {
-		rs.outerMap.retire(r.slot)
+		rs.outerMap.Retire(r.slot)
 	}
 	return err
 }
 
 // find asks only the kernel, so it may run beside the other methods.
-func (rs *rooms) find(vm id.VM) (header *roomHeader, slot uint32, err error) {
+func (rs *rooms) find(vm id.VM) (header *layout.RoomHeader, slot uint32, err error) {
 	if err = rs.ports.Lookup(uint64(vm), &slot); err == nil {
 		header, err = rs.header(slot)
 	}

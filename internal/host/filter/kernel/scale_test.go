@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // crowd is one host's share of a fleet of 4,000: two tenants of 25,000 VMs, each with
@@ -207,8 +208,12 @@ func BenchmarkLoad(b *testing.B) {
 		sums["load-ms"] += timed(b, func() error {
 			return h.Filter.Apply(&policy.Update{Epoch: 1, From: 1, To: 2, Loads: []policy.Load{second}})
 		})
-		t := &h.instance.tables
-		b.ReportMetric(float64(64*(len(t.fleet.cells)+len(t.tenants[1].cells)+len(t.tenants[2].cells)))/1e6, "kernel-MB")
+		size, t := 0, h.instance.tables
+		for _, ref := range []layout.StoreRef{layout.StoreRef(h.instance.state.Commit & (1<<layout.RefBits - 1)), t.RefOf(1), t.RefOf(2)} {
+			_, cells := h.cellsOf(ref)
+			size += 64 * len(cells)
+		}
+		b.ReportMetric(float64(size)/1e6, "kernel-MB")
 	}
 	for unit, sum := range sums {
 		reportMillis(b, unit, sum/time.Duration(b.N))

@@ -13,11 +13,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 )
 
 // These tests are of what a tenant is sure of, however its neighbours use the host's ports.
 
-const mostPrivate = len(portShare{}.blocks) * blockSize
+const mostPrivate = len(layout.PortShare{}.Blocks) * layout.BlockSize
 
 // crawl has neighbour send a datagram from one port to each of many.
 func (s *site) crawl(from, flows int) {
@@ -31,7 +33,7 @@ func (s *site) crawl(from, flows int) {
 
 // spendAllowance leaves a tenant as if it had its fill of ports at rest.
 func (s *site) spendAllowance(tenant id.Tenant) {
-	must(s, s.h1.instance.nat.Charges.Put(unsafe.Pointer(&tenantRef{tenantRefBits, tenant}), uint64(1<<40)))
+	must(s, s.h1.instance.nat.Charges.Put(unsafe.Pointer(&layout.TenantRef{Bits: layout.TenantRefBits, Tenant: tenant}), uint64(1<<40)))
 }
 
 func TestABusyVMsPortsRestToo(t *testing.T) {
@@ -85,14 +87,14 @@ func TestATenantWithNoAllowanceKeepsToItsPrivatePorts(t *testing.T) {
 		}
 	}
 	// A question that still waits for its answer keeps its port.
-	s.Sleep(answerWait + time.Second)
+	s.Sleep(program.AnswerWait + time.Second)
 	began := s.Now()
 	for port := range 2 * mostPrivate {
 		send(1000+port, endOf(server), "")
 	}
 	s.Settle()
 	drops, err := s.h1.Drops(12)
-	if refused := int(drops.From[packet.FlowLimit]); err != nil || refused > mostPrivate || refused < mostPrivate && s.Now().Sub(began) < answerWait/2 {
+	if refused := int(drops.From[packet.FlowLimit]); err != nil || refused > mostPrivate || refused < mostPrivate && s.Now().Sub(began) < program.AnswerWait/2 {
 		t.Errorf("%d of %d questions were refused: %v", refused, 2*mostPrivate, err)
 	}
 	if n := len(s.holders(s.h1.instance.nat.Mappings, endOf(server))); n != mostPrivate {
@@ -113,7 +115,7 @@ func TestPrivatePortsRestWhenTheyChangeHands(t *testing.T) {
 	must(t, s.h1.Unplug(12))
 	must(t, s.h1.wire(func() error { // The next tenant can have no others.
 		free := &in.rooms.shares.free
-		*free = (*free)[len(*free)-mostPrivate/blockSize:]
+		*free = (*free)[len(*free)-mostPrivate/layout.BlockSize:]
 		return nil
 	}))
 	send = s.stranger(3)
@@ -125,7 +127,7 @@ func TestPrivatePortsRestWhenTheyChangeHands(t *testing.T) {
 		s.Settle()
 		ports = map[int]bool{}
 		for k := range s.holders(in.nat.Mappings, endOf(server)) {
-			ports[int(binary.BigEndian.Uint16(k.port[:]))] = true
+			ports[int(binary.BigEndian.Uint16(k.Port[:]))] = true
 		}
 		return ports
 	}
@@ -149,7 +151,7 @@ func TestAnAllowanceComesBack(t *testing.T) {
 	for _, want := range []uint64{100, 0} {
 		var charged uint64
 		must(t, in.forgetRested(t.Context()))
-		must(t, in.nat.Charges.Lookup(unsafe.Pointer(&tenantRef{tenantRefBits, 1}), &charged))
+		must(t, in.nat.Charges.Lookup(unsafe.Pointer(&layout.TenantRef{Bits: layout.TenantRefBits, Tenant: 1}), &charged))
 		if resting := entries(t, in.nat.Resting); charged != uint64(resting) || charged > want || charged < want/2 {
 			t.Errorf("%d ports rest, and %d are charged for, want %d", resting, charged, want)
 		}
@@ -165,20 +167,20 @@ func TestPrivatePortsAreDealtEvenly(t *testing.T) {
 	for _, step := range []struct{ tenants, ports int }{{28, 128}, {29, 120}, {100, 32}, {512, 8}, {3, 128}} {
 		clear(rooms)
 		for n := range step.tenants {
-			rooms[id.VM(n)] = room{identity: identity{tenant: id.Tenant(1 + n), records: flow.MinRoom}}
+			rooms[id.VM(n)] = room{Identity: layout.Identity{Tenant: id.Tenant(1 + n), Records: flow.MinRoom}}
 		}
 		must(t, dealer.deal(rooms))
 		kept, dealt := shares{nat: dealer.nat}, map[uint16]bool{}
 		must(t, kept.open())
 		for tenant, share := range kept.byTenant {
-			for _, first := range share.blocks[:share.count] {
+			for _, first := range share.Blocks[:share.Count] {
 				dealt[first] = true
 			}
-			if int(share.count)*blockSize != step.ports {
-				t.Fatalf("of %d tenants, %d has %d blocks", step.tenants, tenant, share.count)
+			if int(share.Count)*layout.BlockSize != step.ports {
+				t.Fatalf("of %d tenants, %d has %d blocks", step.tenants, tenant, share.Count)
 			}
 		}
-		if len(dealt)*blockSize != step.tenants*step.ports || len(dealt)+len(dealer.free) != nat.PrivateCount/blockSize {
+		if len(dealt)*layout.BlockSize != step.tenants*step.ports || len(dealt)+len(dealer.free) != nat.PrivateCount/layout.BlockSize {
 			t.Fatalf("%d tenants have %d blocks, and %d are free", step.tenants, len(dealt), len(dealer.free))
 		}
 	}
@@ -193,8 +195,8 @@ func TestABusyVMLeavesItsTenantsOtherPortsToAServer(t *testing.T) {
 			h.Flags = packet.FIN | packet.ACK
 		}
 		b := h.Append(nil, binary.BigEndian.AppendUint64([]byte{1, 1, 8, 10}, uint64(stamp)<<32))
-		binary.BigEndian.PutUint32(b[ipLen+4:], seq)
-		b[ipLen+12] = 8 << 4 // The payload becomes an option.
+		binary.BigEndian.PutUint32(b[program.IPLen+4:], seq)
+		b[program.IPLen+12] = 8 << 4 // The payload becomes an option.
 		return b
 	}
 	s.call(s.udp(s.near), s.udp(s.world))

@@ -3,9 +3,24 @@ package kernel
 import (
 	"testing"
 
+	"github.com/cilium/ebpf"
+
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
+
+// cellsOf maps a store into the test's memory.
+func (h *testHost) cellsOf(ref layout.StoreRef) (*ebpf.Map, []layout.Cell) {
+	array, err := h.instance.stores.Get(ref.Slot())
+	must(h.t, err)
+	cells, err := bpf.Share[layout.Cell](array)
+	must(h.t, err)
+	h.t.Cleanup(func() { bpf.Unshare(cells); array.Close() })
+	return array, cells
+}
 
 // reload is a snapshot of so many empty tenants, and then the couple's.
 func (c *couple) reload(others int) *policy.Update {
@@ -25,7 +40,7 @@ func TestAHostOfManyTenantsLoadsThemAgain(t *testing.T) {
 	for range 2 {
 		must(t, c.Apply(c.reload(4200)))
 	}
-	if slot := c.instance.tables.tenants[1].ref.slot(); slot < maxStores/4 {
+	if slot := c.instance.tables.RefOf(1).Slot(); slot < layout.MaxStores/4 {
 		t.Errorf("the last tenant has slot %d, which proves nothing of the high ones", slot)
 	}
 	if c.restart(); !c.passes(53) || c.passes(54) {
@@ -36,15 +51,14 @@ func TestAHostOfManyTenantsLoadsThemAgain(t *testing.T) {
 func TestSnapshotsThatFailKeepNoSlots(t *testing.T) {
 	t.Parallel()
 	c := newCouple(t)
-	stores := c.instance.tables.outerMap
 	for range 5 {
 		u := c.reload(10)
-		u.Loads[10].Ops = policy.AppendChange(nil, 0, policy.Op{Kind: policy.PutVM, VM: policy.VM{ID: 1, Groups: groupsFrom(1, mostGroups+1)}})
+		u.Loads[10].Ops = policy.AppendChange(nil, 0, policy.Op{Kind: policy.PutVM, VM: policy.VM{ID: 1, Groups: groupsFrom(1, layout.MostGroups+1)}})
 		if c.Apply(u) == nil {
 			t.Fatal("the snapshot is taken")
 		}
 	}
-	if stores.waiting.Wait(); len(stores.taken) > 15 || !c.passes(53) {
-		t.Errorf("%d slots are taken, or the old version is gone", len(stores.taken))
+	if n := c.instance.stores.InUse(); n > 15 || !c.passes(53) {
+		t.Errorf("%d slots are taken, or the old version is gone", n)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 )
 
 // uplinks keeps the host ready to masquerade. An uplink is a device by which masqueraded packets may leave, and answers come.
@@ -35,7 +36,7 @@ type uplinkPrograms struct{ in, out *loaded }
 
 func (p uplinkPrograms) hooks(link netlink.Link) []hook {
 	hooks := []hook{{netlink.HANDLE_MIN_INGRESS, uplinkHandle, p.in}, {netlink.HANDLE_MIN_EGRESS, uplinkHandle, p.out}}
-	if link.Attrs().Index == loopbackDevice {
+	if link.Attrs().Index == program.LoopbackDevice {
 		return hooks[:1]
 	}
 	return hooks
@@ -44,7 +45,7 @@ func (p uplinkPrograms) hooks(link netlink.Link) []hook {
 // linkLen is how many bytes a device's packets have before their IP header.
 func linkLen(link netlink.Link) int {
 	if kind := link.Attrs().EncapType; kind == "ether" || kind == "loopback" {
-		return ethLen
+		return program.EthLen
 	}
 	return 0
 }
@@ -102,10 +103,10 @@ func (f *Filter) repairUplinks(n hostNetwork, gate netlink.Link) error {
 	u, h, in := &f.net.uplinks, f.net.host, f.instance
 	first, wanted := u.known == nil, n.uplinks()
 	maps.Copy(wanted, u.known)
-	u.shared = u.shared || !f.cfg.NATIsRouted || n.has(in.nat.config.Addr)
+	u.shared = u.shared || !f.cfg.NATIsRouted || n.has(in.nat.Config.Addr)
 	u.known = map[int]bool{}
 	var faults []string
-	in.nat.settings.gate = uint32(gate.Attrs().Index)
+	in.nat.Shared.Gate = uint32(gate.Attrs().Index)
 	var err error
 	for _, link := range n.links {
 		isUplink := wanted[link.Attrs().Index] && link.Attrs().Name != gateName
@@ -122,18 +123,18 @@ func (f *Filter) repairUplinks(n hostNetwork, gate netlink.Link) error {
 			u.known[link.Attrs().Index] = true
 		}
 	}
-	if !f.cfg.NATIsRouted && !n.has(in.nat.config.Addr) {
-		faults = append(faults, fmt.Sprintf("it no longer has its NAT address %s: restart its agent with another --nat-address", in.nat.config.Addr))
+	if !f.cfg.NATIsRouted && !n.has(in.nat.Config.Addr) {
+		faults = append(faults, fmt.Sprintf("it no longer has its NAT address %s: restart its agent with another --nat-address", in.nat.Config.Addr))
 	}
 	open := u.known
 	if len(faults) > 0 {
 		open = nil
 	}
-	err = errors.Join(err, in.nat.openUplinks(open), f.net.hostNet.Do(func() error {
+	err = errors.Join(err, in.openUplinks(open), f.net.hostNet.Do(func() error {
 		if !u.shared {
 			return nil
 		}
-		u.findShadowed(in.nat.config)
+		u.findShadowed(in.nat.Config)
 		return errors.Join(admitOwnAddress(h, n, gate), reservePorts())
 	}))
 	if u.shadowed != "" {

@@ -1,4 +1,4 @@
-package kernel
+package program
 
 import (
 	"github.com/cilium/ebpf/asm"
@@ -6,14 +6,15 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // floatingOf is policy.Table.Floating, for a VM that the window has on this host.
 func (p *program) floatingOf(own any) *uint64 {
-	addr, found := p.Var(0), p.find(&p.store, or(floatingKey, own))
+	addr, found := p.Var(0), p.find(&p.store, or(layout.FloatingKey, own))
 	p.If(ne(found, 0), func() {
-		f := cellOf[fact](p, &p.store, found)
-		p.SetIf(le(&f.values[1], &p.floor), addr, &f.values[0])
+		f := cellOf[layout.Fact](p, &p.store, found)
+		p.SetIf(le(&f.Values[1], &p.floor), addr, &f.Values[0])
 	})
 	return addr
 }
@@ -30,7 +31,7 @@ func (p *program) sharesAddress(found, opens any) bpf.Cond {
 
 // translateIn is packet.WithDst, for the kernel's packet and for the frame.
 func (p *program) translateIn() {
-	quoted := &as[icmpError](&p.transport).ip
+	quoted := &bpf.As[icmpError](&p.transport).ip
 	p.translate(&p.ip.dst, &quoted.src, &p.to.addr)
 	p.SetIf(all(p.isICMPError(), eq(&quoted.src, &p.floating)), &quoted.src, &p.to.addr)
 	p.Set(&p.ip.dst, &p.to.addr)
@@ -39,7 +40,7 @@ func (p *program) translateIn() {
 // translateOut is packet.WithSrc, for the kernel's packet alone, if it is due.
 func (p *program) translateOut() {
 	p.If(all(ne(&p.floating, 0), eq(&p.to.vm, 0)), func() {
-		p.function("translate_out", func() { p.translate(&p.ip.src, &as[icmpError](&p.transport).ip.dst, &p.floating) })
+		p.function("translate_out", func() { p.translate(&p.ip.src, &bpf.As[icmpError](&p.transport).ip.dst, &p.floating) })
 	})
 }
 
@@ -48,13 +49,13 @@ func (p *program) translate(outer, quoted *bpf.BE32, to any) {
 	const portsLen = 8
 	now := p.setAddr(outer, &p.ip, to)
 	change := func(sumAt, flags int) {
-		p.do(asm.FnL4CsumReplace, bpf.Packet, sumAt, as[uint32](outer), now, flags|unix.BPF_F_PSEUDO_HDR|addrLen)
+		p.do(asm.FnL4CsumReplace, bpf.Packet, sumAt, bpf.As[uint32](outer), now, flags|unix.BPF_F_PSEUDO_HDR|addrLen)
 	}
 	p.If(all(eq(&p.offset, 0), ge(&p.size, portsLen)), func() {
 		p.If(p.is(packet.TCP), func() { change(tcpSumAt, 0) })
-		p.If(p.is(packet.DCCP), func() { change(udpSumAt, 0) })
-		p.If(either(p.is(packet.UDP), p.is(packet.UDPLite)), func() { change(udpSumAt, unix.BPF_F_MARK_MANGLED_0) })
-		p.If(all(p.isICMPError(), ge(&p.size, 8+ipLen+8), eq(quoted, outer)), func() { p.setAddr(quoted, &as[icmpError](&p.transport).ip, to) })
+		p.If(p.is(packet.DCCP), func() { change(UdpSumAt, 0) })
+		p.If(either(p.is(packet.UDP), p.is(packet.UDPLite)), func() { change(UdpSumAt, unix.BPF_F_MARK_MANGLED_0) })
+		p.If(all(p.isICMPError(), ge(&p.size, 8+IPLen+8), eq(quoted, outer)), func() { p.setAddr(quoted, &bpf.As[icmpError](&p.transport).ip, to) })
 	})
 }
 
@@ -65,7 +66,7 @@ const addrLen = 4
 func (p *program) setAddr(addr *bpf.BE32, ip *ipHeader, to any) *uint32 {
 	now := bpf.New[bpf.BE32](p.Builder)
 	p.Set(now, to)
-	p.do(asm.FnL3CsumReplace, bpf.Packet, offsetIn(&p.frame, &ip.sum), as[uint32](addr), as[uint32](now), addrLen)
+	p.do(asm.FnL3CsumReplace, bpf.Packet, offsetIn(&p.frame, &ip.sum), bpf.As[uint32](addr), bpf.As[uint32](now), addrLen)
 	p.do(asm.FnSkbStoreBytes, bpf.Packet, offsetIn(&p.frame, addr), bpf.Address(now), addrLen, 0)
-	return as[uint32](now)
+	return bpf.As[uint32](now)
 }

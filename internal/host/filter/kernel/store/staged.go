@@ -1,4 +1,4 @@
-package kernel
+package store
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // largeEdit is the size from which an edit is worth staging.
@@ -18,10 +19,10 @@ type staged struct {
 	lists ruleLists
 }
 
-type ruleLists map[key]*ruleList
+type ruleLists map[layout.Key]*ruleList
 
-// stage builds an edit's trees, and holds up updates only to copy the rules that it starts from.
-func (t *tables) stage(e policy.Edit) {
+// Stage builds an edit's trees, and holds up updates only to copy the rules that it starts from.
+func (t *Tables) Stage(e policy.Edit) {
 	if len(e.Ops) < largeEdit {
 		return
 	}
@@ -65,9 +66,9 @@ func listsOf(ops []byte) ruleLists {
 		if op.Kind == policy.PutVM || op.Kind == policy.DeleteVM {
 			continue
 		}
-		k := ingressKey | key(op.Group)
+		k := layout.IngressKey | layout.Key(op.Group)
 		if op.Rule.Direction == policy.Egress {
-			k = egressKey | key(op.Group)
+			k = layout.EgressKey | layout.Key(op.Group)
 		}
 		if lists[k] == nil {
 			lists[k] = new(ruleList)

@@ -1,4 +1,4 @@
-package kernel
+package program
 
 import (
 	"unsafe"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // A VM may leave a packet unfinished: it says where a device is to write a checksum, and how to cut the packet up.
@@ -19,7 +20,7 @@ const mostSegments = 256
 // finishFirst ends the program for a packet that is not yet as it will be on the wire. For any other from a VM, it sets sentBy.
 func (p *program) finishFirst() {
 	p.If(not(either(p.fromTunnel(), p.fromOutside())), func() {
-		finished := eq(&p.skb.device, plainOutDevice)
+		finished := eq(&p.skb.device, layout.PlainOutDevice)
 		p.Set(&p.sentBy, &p.skb.device)
 		p.SetIf(finished, &p.sentBy, &p.skb.mark)
 		p.Set(&p.skb.mark, 0)
@@ -27,12 +28,12 @@ func (p *program) finishFirst() {
 		p.If(ne(p.lacksChecksum(), 0), func() { p.Set(ready, p.hasUsualOffload()) }, func() { p.SetIf(eq(&p.skb.gsoSize, 0), ready, 1) })
 		p.If(eq(ready, 0), func() {
 			p.If(either(finished, all(ne(&p.skb.gsoSize, 0), gt(&p.skb.len, mul(&p.skb.gsoSize, mostSegments)))), func() {
-				p.enter(or(deviceKey, &p.sentBy))
+				p.enter(or(layout.DeviceKey, &p.sentBy))
 				p.count(packet.Malformed)
 				p.Return(bpf.Drop)
 			})
 			p.Set(&p.skb.mark, &p.sentBy)
-			p.Return(p.send(plainInDevice))
+			p.Return(p.send(layout.PlainInDevice))
 		})
 	})
 }
@@ -44,7 +45,7 @@ func (p *program) lacksChecksum() *uint64 {
 		after := bpf.New[uint16](p.Builder)
 		p.do(asm.FnL4CsumReplace, bpf.Packet, 0, 0, 1, 0)
 		p.do(asm.FnSkbLoadBytes, bpf.Packet, 0, bpf.Address(after), unsafe.Sizeof(*after))
-		p.ReturnIf(eq(after, as[uint16](&p.eth.to)), 1)
+		p.ReturnIf(eq(after, bpf.As[uint16](&p.eth.to)), 1)
 	})
 }
 
@@ -53,19 +54,19 @@ func (p *program) lacksChecksum() *uint64 {
 func (p *program) hasUsualOffload() *uint64 {
 	const gsoTCPv4, gsoDodgy, gsoECN = 1, 2, 4
 	return p.function("has_usual_offload", func() {
-		at := kernelLayout()
+		at := KernelLayout()
 		if at == nil {
 			return
 		}
 		p.readPlace()
 		p.ReturnIf(either(ne(&p.eth.kind, unix.ETH_P_IP), ne(&p.ip.version, plainIPv4), p.isFragment(), not(either(p.is(packet.TCP), p.is(packet.UDP)))), 0)
-		skb, sumAt := p.Var(bpf.Packet), p.Var(udpSumAt)
+		skb, sumAt := p.Var(bpf.Packet), p.Var(UdpSumAt)
 		p.SetIf(p.is(packet.TCP), sumAt, tcpSumAt)
 		head := peek[uint64](p, skb, at.head)
 		start := p.Var(sub(add(head, peek[uint16](p, skb, at.sumStart)), peek[uint64](p, skb, at.data)))
-		p.ReturnIf(either(ne(start, ethLen+ipLen), ne(add(start, peek[uint16](p, skb, at.sumOffset)), sumAt)), 0)
+		p.ReturnIf(either(ne(start, EthLen+IPLen), ne(add(start, peek[uint16](p, skb, at.sumOffset)), sumAt)), 0)
 		p.ReturnIf(eq(&p.skb.gsoSize, 0), 1)
-		p.ReturnIf(either(not(p.is(packet.TCP)), ne(add(&p.ip.length, ethLen), &p.skb.len), gt(add(&p.skb.gsoSize, ipLen, p.tcpHeaderLen()), &p.host.mtu)), 0)
+		p.ReturnIf(either(not(p.is(packet.TCP)), ne(add(&p.ip.length, EthLen), &p.skb.len), gt(add(&p.skb.gsoSize, IPLen, p.tcpHeaderLen()), &p.host.MTU)), 0)
 		kind := peek[uint32](p, add(head, peek[uint32](p, skb, at.end)), at.gsoType)
 		p.ReturnIf(eq(or(kind, gsoDodgy|gsoECN), gsoTCPv4|gsoDodgy|gsoECN), 1)
 	})

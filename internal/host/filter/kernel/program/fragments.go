@@ -1,4 +1,4 @@
-package kernel
+package program
 
 import (
 	"time"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // A program cannot build a datagram of 64 KiB, so it sends the pieces on in their order, each judged under the first one's header.
@@ -21,7 +22,7 @@ const (
 	// holdLife frees the pieces of a program that has aborted.
 	holdLife = time.Second
 	// strayPlaces is how many places a full room keeps for pieces that no verdict has allowed. Those push out no others beyond that.
-	strayPlaces = piecePlaces / 4
+	strayPlaces = layout.PiecePlaces / 4
 	// maxJoined is the largest frame that an uplink is likely to carry.
 	maxJoined  = 9216
 	morePieces = 1 << 13
@@ -35,21 +36,21 @@ func (p *program) datagramKey() [2]bpf.Expr {
 	}
 }
 
-func (p *program) isOfDatagram(q *piece) bpf.Cond {
+func (p *program) isOfDatagram(q *layout.Piece) bpf.Cond {
 	k := p.datagramKey()
-	return all(eq(&q.datagram[0], k[0]), eq(&q.datagram[1], k[1]))
+	return all(eq(&q.Datagram[0], k[0]), eq(&q.Datagram[1], k[1]))
 }
 
-func (p *program) isWaiting(q *piece) bpf.Cond {
-	return all(ne(&q.datagram[1], 0), gt(add(&q.time, pieceLife), &p.now))
+func (p *program) isWaiting(q *layout.Piece) bpf.Cond {
+	return all(ne(&q.Datagram[1], 0), gt(add(&q.Time, pieceLife), &p.now))
 }
 
 // piece views a place of a room. They count from one.
-func (p *program) piece(room, n any) *piece { return pageOf[piece](p, room, n) }
+func (p *program) piece(room, n any) *layout.Piece { return pageOf[layout.Piece](p, room, n) }
 
 // eachPiece visits the pieces of the packet's datagram.
-func (p *program) eachPiece(room any, visit func(q *piece, n *uint64)) {
-	p.Loop(p.Var(&pageOf[roomHeader](p, room, 0).usedPlaces), func(i *uint64) {
+func (p *program) eachPiece(room any, visit func(q *layout.Piece, n *uint64)) {
+	p.Loop(p.Var(&pageOf[layout.RoomHeader](p, room, 0).UsedPlaces), func(i *uint64) {
 		n := p.Var(add(i, 1))
 		q := p.piece(room, n)
 		p.If(all(p.isOfDatagram(q), p.isWaiting(q)), func() { visit(q, n) })
@@ -57,42 +58,44 @@ func (p *program) eachPiece(room any, visit func(q *piece, n *uint64)) {
 }
 
 // hold gives one if no other CPU has the piece, which then has it until letGo.
-func (p *program) hold(q *piece) *uint64 {
-	was, held := p.Var(&q.heldUntil), p.Var(0)
+func (p *program) hold(q *layout.Piece) *uint64 {
+	was, held := p.Var(&q.HeldUntil), p.Var(0)
 	p.If(le(was, &p.now), func() {
-		p.SetIf(eq(p.Atomic(asm.CmpXchg, &q.heldUntil, add(&p.now, holdLife), was), was), held, 1)
+		p.SetIf(eq(p.Atomic(asm.CmpXchg, &q.HeldUntil, add(&p.now, holdLife), was), was), held, 1)
 	})
 	return held
 }
 
-func (p *program) letGo(q *piece) { p.Atomic(asm.CmpXchg, &q.heldUntil, 0, add(&p.now, holdLife)) }
+func (p *program) letGo(q *layout.Piece) {
+	p.Atomic(asm.CmpXchg, &q.HeldUntil, 0, add(&p.now, holdLife))
+}
 
-func (p *program) forget(q *piece) {
-	p.Set(&q.datagram[1], 0)
+func (p *program) forget(q *layout.Piece) {
+	p.Set(&q.Datagram[1], 0)
 	p.letGo(q)
 }
 
 // forgetPieces frees those of the packet's datagram.
 func (p *program) forgetPieces(room any) {
-	p.eachPiece(room, func(q *piece, _ *uint64) { p.forget(q) })
+	p.eachPiece(room, func(q *layout.Piece, _ *uint64) { p.forget(q) })
 }
 
 // sequence puts a fragment in the room. If its turn has come, it sets ring and gives it the first one's header.
 func (p *program) sequence() *uint64 {
 	return p.function("sequence", func() {
 		// The way out would drop this piece, and carry the others.
-		p.ReturnIf(all(eq(&p.to.vm, 0), gt(&p.ip.length, &p.host.mtu)), packet.Malformed)
+		p.ReturnIf(all(eq(&p.to.vm, 0), gt(&p.ip.length, &p.host.MTU)), packet.Malformed)
 		from, to, next, overlaps, allowed := p.Var(&p.offset), p.Var(add(&p.offset, &p.size)), p.Var(0), p.Var(0), p.Var(0)
 		p.SetIf(eq(&p.more, 0), to, pastTheEnd)
 		p.SetIf(eq(&p.inbound, 0), allowed, 1) // No stranger may push out what the VM itself sends.
-		p.eachPiece(&p.room, func(q *piece, _ *uint64) {
-			isCopy := either(all(eq(&q.from, from), eq(&q.cameTo, to)), all(ne(&q.sent, 0), le(to, &q.to)))
+		p.eachPiece(&p.room, func(q *layout.Piece, _ *uint64) {
+			isCopy := either(all(eq(&q.From, from), eq(&q.CameTo, to)), all(ne(&q.Sent, 0), le(to, &q.To)))
 			p.ReturnIf(isCopy, 0)
-			p.SetIf(all(lt(&q.from, to), lt(from, &q.to)), overlaps, 1)
-			p.If(ne(&q.sent, 0), func() {
-				p.Set(next, &q.to)
-				p.Set(allowed, &q.allowed)
-				bpf.Copy(p.Builder, &p.transport, as[transport](&q.data))
+			p.SetIf(all(lt(&q.From, to), lt(from, &q.To)), overlaps, 1)
+			p.If(ne(&q.Sent, 0), func() {
+				p.Set(next, &q.To)
+				p.Set(allowed, &q.Allowed)
+				bpf.Copy(p.Builder, &p.transport, bpf.As[transport](&q.Data))
 			})
 		})
 		p.If(ne(overlaps, 0), func() {
@@ -102,12 +105,12 @@ func (p *program) sequence() *uint64 {
 
 		// A piece of a jumbo frame takes several places, and goes on as several.
 		first := p.Var(0)
-		p.Loop(bpf.Div(add(&p.size, maxPiece-1), maxPiece), func(i *uint64) {
-			start := p.Var(mul(i, maxPiece))
+		p.Loop(bpf.Div(add(&p.size, layout.MaxPiece-1), layout.MaxPiece), func(i *uint64) {
+			start := p.Var(mul(i, layout.MaxPiece))
 			size, end := p.Var(sub(&p.size, start)), p.Var(to)
-			p.If(gt(size, maxPiece), func() {
-				p.Set(size, maxPiece)
-				p.Set(end, add(from, start, maxPiece))
+			p.If(gt(size, layout.MaxPiece), func() {
+				p.Set(size, layout.MaxPiece)
+				p.Set(end, add(from, start, layout.MaxPiece))
 			})
 			n := p.storePiece(start, size, add(from, start), end, allowed)
 			p.ReturnIf(eq(n, 0), packet.FlowLimit)
@@ -116,9 +119,9 @@ func (p *program) sequence() *uint64 {
 		p.If(eq(&p.to.vm, 0), func() { p.Set(first, p.holdIfWhole()) }, func() { p.SetIf(ne(from, next), first, 0) })
 		p.ReturnIf(eq(first, 0), 0)
 		q := p.piece(&p.room, first)
-		p.If(eq(&q.from, 0), func() { bpf.Copy(p.Builder, &p.transport, as[transport](&q.data)) })
-		p.Set(&p.ip.ttl, &q.ttl)
-		p.Set(&p.ip.tos, &q.tos)
+		p.If(eq(&q.From, 0), func() { bpf.Copy(p.Builder, &p.transport, bpf.As[transport](&q.Data)) })
+		p.Set(&p.ip.ttl, &q.TTL)
+		p.Set(&p.ip.tos, &q.TOS)
 		p.Set(&p.ring, &p.room)
 		p.become(first)
 		p.readTCP()
@@ -132,22 +135,22 @@ func (p *program) storePiece(start, size, from, to, allowed any) *uint64 {
 		n := p.holdPlace()
 		p.ReturnIf(eq(n, 0), 0)
 		q, k := p.piece(&p.room, n), p.datagramKey()
-		p.If(all(p.isWaiting(q), ne(&q.lossAt, 0)), func() { p.countAt(p.Var(&q.lossAt)) })
-		p.Atomic(asm.Xchg, &q.datagram[1], 0)
-		p.Set(&q.lossAt, 0)
-		p.Set(&q.cameTo, 0)
+		p.If(all(p.isWaiting(q), ne(&q.LossAt, 0)), func() { p.countAt(p.Var(&q.LossAt)) })
+		p.Atomic(asm.Xchg, &q.Datagram[1], 0)
+		p.Set(&q.LossAt, 0)
+		p.Set(&q.CameTo, 0)
 		p.If(ne(size, 0), func() {
-			p.do(asm.FnSkbLoadBytes, bpf.Packet, add(start, ethLen+ipLen), bpf.Address(&q.data), bpf.Clamp(size, 1, maxPiece))
-			p.Set(&q.lossAt, p.dropAt(packet.BadFragment))
-			p.Set(&q.cameTo, add(&p.offset, &p.size))
-			p.SetIf(eq(&p.more, 0), &q.cameTo, pastTheEnd)
+			p.do(asm.FnSkbLoadBytes, bpf.Packet, add(start, EthLen+IPLen), bpf.Address(&q.Data), bpf.Clamp(size, 1, layout.MaxPiece))
+			p.Set(&q.LossAt, p.dropAt(packet.BadFragment))
+			p.Set(&q.CameTo, add(&p.offset, &p.size))
+			p.SetIf(eq(&p.more, 0), &q.CameTo, pastTheEnd)
 		})
 		for _, f := range [][2]any{
-			{&q.time, &p.now}, {&q.from, from}, {&q.to, to}, {&q.size, size}, {&q.allowed, allowed}, {&q.sent, 0}, {&q.ttl, &p.ip.ttl}, {&q.tos, &p.ip.tos}, {&q.datagram[0], k[0]},
+			{&q.Time, &p.now}, {&q.From, from}, {&q.To, to}, {&q.Size, size}, {&q.Allowed, allowed}, {&q.Sent, 0}, {&q.TTL, &p.ip.ttl}, {&q.TOS, &p.ip.tos}, {&q.Datagram[0], k[0]},
 		} {
 			p.Set(f[0], f[1])
 		}
-		p.Atomic(asm.Xchg, &q.datagram[1], k[1])
+		p.Atomic(asm.Xchg, &q.Datagram[1], k[1])
 		p.letGo(q)
 		p.Return(n)
 	}, start, size, from, to, allowed)
@@ -159,21 +162,21 @@ func (p *program) holdPlace() *uint64 {
 	chosen := p.Var(0)
 	p.Loop(attempts, func(*uint64) {
 		stray, allowed, strays := bpf.New[candidate](p.Builder), bpf.New[candidate](p.Builder), p.Var(0)
-		p.Loop(piecePlaces, func(i *uint64) {
+		p.Loop(layout.PiecePlaces, func(i *uint64) {
 			q := p.piece(&p.room, add(i, 1))
-			time := p.Var(&q.time)
+			time := p.Var(&q.Time)
 			choose := func(c *candidate) {
 				p.Set(&c.place, add(i, 1))
 				p.Set(&c.time, time)
 			}
 			older := func(c *candidate) { p.If(either(eq(&c.place, 0), lt(time, &c.time)), func() { choose(c) }) }
-			p.If(gt(&q.heldUntil, &p.now), p.Continue)
+			p.If(gt(&q.HeldUntil, &p.now), p.Continue)
 			p.If(not(p.isWaiting(q)), func() {
 				choose(stray)
-				p.Set(strays, piecePlaces)
+				p.Set(strays, layout.PiecePlaces)
 				p.Break()
 			})
-			p.If(ne(&q.allowed, 0), func() { older(allowed) }, func() {
+			p.If(ne(&q.Allowed, 0), func() { older(allowed) }, func() {
 				p.Set(strays, add(strays, 1))
 				older(stray)
 			})
@@ -182,7 +185,7 @@ func (p *program) holdPlace() *uint64 {
 		p.If(eq(&stray.place, 0), p.Continue)
 		q := p.piece(&p.room, &stray.place)
 		p.If(eq(p.hold(q), 0), p.Continue)
-		p.If(ne(&q.time, &stray.time), func() { // Another CPU has just filled it.
+		p.If(ne(&q.Time, &stray.time), func() { // Another CPU has just filled it.
 			p.letGo(q)
 			p.Continue()
 		})
@@ -190,7 +193,7 @@ func (p *program) holdPlace() *uint64 {
 		p.Break()
 	})
 	p.Loop(attempts, func(*uint64) {
-		used := &pageOf[roomHeader](p, &p.room, 0).usedPlaces
+		used := &pageOf[layout.RoomHeader](p, &p.room, 0).UsedPlaces
 		was := p.Var(used)
 		p.If(ge(was, chosen), p.Break)
 		p.Atomic(asm.CmpXchg, used, chosen, was)
@@ -202,16 +205,16 @@ func (p *program) holdPlace() *uint64 {
 func (p *program) holdIfWhole() *uint64 {
 	return p.function("hold_if_whole", func() {
 		size, end, first := p.Var(0), p.Var(0), p.Var(0)
-		p.eachPiece(&p.room, func(q *piece, n *uint64) {
-			p.Set(size, add(size, &q.size))
-			p.SetIf(eq(&q.to, pastTheEnd), end, add(&q.from, &q.size))
-			p.SetIf(eq(&q.from, 0), first, n)
+		p.eachPiece(&p.room, func(q *layout.Piece, n *uint64) {
+			p.Set(size, add(size, &q.Size))
+			p.SetIf(eq(&q.To, pastTheEnd), end, add(&q.From, &q.Size))
+			p.SetIf(eq(&q.From, 0), first, n)
 		})
 		p.ReturnIf(either(eq(first, 0), ne(size, end)), 0)
 		p.ReturnIf(eq(p.holdOfDatagram(first), 0), 0) // Another CPU sends it, or has pushed it out.
-		p.Set(size, &p.piece(&p.room, first).size)
-		p.eachPiece(&p.room, func(q *piece, n *uint64) {
-			p.If(ne(n, first), func() { p.SetIf(ne(p.holdOfDatagram(n), 0), size, add(size, &q.size)) })
+		p.Set(size, &p.piece(&p.room, first).Size)
+		p.eachPiece(&p.room, func(q *layout.Piece, n *uint64) {
+			p.If(ne(n, first), func() { p.SetIf(ne(p.holdOfDatagram(n), 0), size, add(size, &q.Size)) })
 		})
 		p.ReturnIf(eq(size, end), first)
 		p.forgetPieces(&p.room)
@@ -237,10 +240,10 @@ func (p *program) holdOfDatagram(n any) *uint64 {
 func (p *program) become(n any) {
 	p.Call("become", func(params []*uint64) {
 		q := p.piece(&p.ring, params[0])
-		p.Set(&p.offset, &q.from)
-		p.Set(&p.size, &q.size)
+		p.Set(&p.offset, &q.From)
+		p.Set(&p.size, &q.Size)
 		p.Set(&p.more, 1)
-		p.SetIf(eq(&q.to, pastTheEnd), &p.more, 0)
+		p.SetIf(eq(&q.To, pastTheEnd), &p.more, 0)
 		p.rewriteHeader()
 		p.writePiece(q, 0)
 	}, n)
@@ -248,16 +251,16 @@ func (p *program) become(n any) {
 
 // rewriteHeader gives the kernel's packet the frame's size and IP header, so nothing in their headers gives a datagram's pieces different fates.
 func (p *program) rewriteHeader() {
-	p.Set(&p.ip.length, add(&p.size, ipLen))
+	p.Set(&p.ip.length, add(&p.size, IPLen))
 	p.Set(&p.ip.fragment, or(mul(&p.more, morePieces), shr(&p.offset, 3)))
 	p.Set(&p.ip.sum, 0)
-	p.Set(as[uint16](&p.ip.sum), p.checksumOf(&p.ip))
-	p.resize(add(&p.size, ethLen+ipLen))
-	p.write(ethLen, &p.ip, ipLen)
+	p.Set(bpf.As[uint16](&p.ip.sum), p.checksumOf(&p.ip))
+	p.resize(add(&p.size, EthLen+IPLen))
+	p.write(EthLen, &p.ip, IPLen)
 }
 
-func (p *program) writePiece(q *piece, at any) {
-	p.do(asm.FnSkbStoreBytes, bpf.Packet, add(at, ethLen+ipLen), bpf.Address(&q.data), bpf.Clamp(&q.size, 1, maxPiece), unix.BPF_F_RECOMPUTE_CSUM)
+func (p *program) writePiece(q *layout.Piece, at any) {
+	p.do(asm.FnSkbStoreBytes, bpf.Packet, add(at, EthLen+IPLen), bpf.Address(&q.Data), bpf.Clamp(&q.Size, 1, layout.MaxPiece), unix.BPF_F_RECOMPUTE_CSUM)
 	p.If(not(p.isOfDatagram(q)), p.Abort) // It was pushed out meanwhile.
 }
 
@@ -265,13 +268,13 @@ func (p *program) writePiece(q *piece, at any) {
 func (p *program) join() {
 	p.function("join", func() {
 		size := p.Var(0)
-		p.eachPiece(&p.ring, func(q *piece, _ *uint64) { p.Set(size, add(size, &q.size)) })
-		p.ReturnIf(gt(size, maxJoined-ipLen), 0)
+		p.eachPiece(&p.ring, func(q *layout.Piece, _ *uint64) { p.Set(size, add(size, &q.Size)) })
+		p.ReturnIf(gt(size, maxJoined-IPLen), 0)
 		p.Set(&p.size, size)
 		p.Set(&p.more, 0)
 		p.rewriteHeader()
-		p.eachPiece(&p.ring, func(q *piece, _ *uint64) {
-			p.writePiece(q, &q.from)
+		p.eachPiece(&p.ring, func(q *layout.Piece, _ *uint64) {
+			p.writePiece(q, &q.From)
 			p.forget(q)
 		})
 		p.Set(&p.ring, 0)
@@ -283,21 +286,21 @@ func (p *program) join() {
 func (p *program) release(device any) {
 	p.Call("release", func(params []*uint64) {
 		device := params[0]
-		p.Loop(piecePlaces, func(*uint64) {
+		p.Loop(layout.PiecePlaces, func(*uint64) {
 			p.If(eq(&p.more, 0), func() {
 				p.forgetPieces(&p.ring)
 				p.Break()
 			})
 			next, waiting := p.Var(add(&p.offset, &p.size)), p.Var(0)
-			p.eachPiece(&p.ring, func(q *piece, n *uint64) {
-				p.SetIf(ne(device, 0), &q.allowed, 1)
-				p.SetIf(eq(&q.from, next), waiting, n)
-				p.If(eq(&q.from, 0), func() {
-					p.Set(&q.to, next)
-					p.Set(&q.sent, 1)
-					p.Set(&q.lossAt, 0)
+			p.eachPiece(&p.ring, func(q *layout.Piece, n *uint64) {
+				p.SetIf(ne(device, 0), &q.Allowed, 1)
+				p.SetIf(eq(&q.From, next), waiting, n)
+				p.If(eq(&q.From, 0), func() {
+					p.Set(&q.To, next)
+					p.Set(&q.Sent, 1)
+					p.Set(&q.LossAt, 0)
 				}, func() {
-					p.If(lt(&q.from, next), func() { p.forget(q) })
+					p.If(lt(&q.From, next), func() { p.forget(q) })
 				})
 			})
 			p.If(eq(waiting, 0), p.Break)

@@ -1,4 +1,4 @@
-package kernel
+package program
 
 import (
 	"unsafe"
@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
@@ -21,7 +22,7 @@ const initialTTL = 64
 func (p *program) address() *uint64 {
 	return p.function("address", func() {
 		done := func(device any) {
-			p.write(0, &p.eth, ethLen)
+			p.write(0, &p.eth, EthLen)
 			p.Return(device)
 		}
 		p.If(ne(&p.to.device, 0), func() {
@@ -30,22 +31,22 @@ func (p *program) address() *uint64 {
 		})
 		p.If(eq(&p.to.vm, 0), func() {
 			p.addressToOutside()
-			done(&p.host.outsideDevice)
+			done(&p.host.OutsideDevice)
 		})
-		route, via := p.fact(routeKey, &p.to.host), &p.sentVia
+		route, via := p.fact(layout.RouteKey, &p.to.host), &p.sentVia
 		p.ReturnIf(eq(route[0], 0), 0)
 		secret := p.Var(&p.secrets().Send)
 		p.Set(&via.id, xor(&p.tenant, shr(secret, id.VMBits)))
 		p.Set(&via.remote, route[0])
-		p.Set(&via.local, &p.host.tunnelAddr)
+		p.Set(&via.local, &p.host.TunnelAddr)
 		p.Set(&via.ttl, initialTTL)
 		p.ReturnIf(ne(p.Helper(asm.FnSkbSetTunnelKey, bpf.Packet, bpf.Address(via), unsafe.Sizeof(*via), unix.BPF_F_ZERO_CSUM_TX), 0), 0)
 		// No helper sets the port, so a rule of the host's takes it from here.
-		p.Set(&p.skb.priority, or(tunnelPriority, shr(route[1], 8), shl(and(route[1], 0xff), 8)))
+		p.Set(&p.skb.priority, or(layout.TunnelPriority, shr(route[1], 8), shl(and(route[1], 0xff), 8)))
 		p.setMAC(&p.eth.to, vmMark, &p.to.vm)
 		p.setMAC(&p.eth.from, packet.MarkInitiator, xor(&p.from.vm, secret))
 		p.SetIf(ne(&p.reply, 0), &p.eth.from.mark, packet.MarkReply)
-		done(&p.host.tunnelDevice)
+		done(&p.host.TunnelDevice)
 	})
 }
 
@@ -53,8 +54,8 @@ func (p *program) address() *uint64 {
 func (p *program) addressToOutside() {
 	p.setMAC(&p.eth.to, vmMark, &p.from.vm)
 	p.translateOut()
-	p.setMAC(&p.eth.from, markMasquerade, or(shl(&p.room, placeBits), and(&p.flow.place, 1<<placeBits-1)))
-	p.SetIf(ne(or(&p.reply, &p.floating), 0), &p.eth.from.mark, markDirect)
+	p.setMAC(&p.eth.from, layout.MarkMasquerade, or(shl(&p.room, layout.PlaceBits), and(&p.flow.place, 1<<layout.PlaceBits-1)))
+	p.SetIf(ne(or(&p.reply, &p.floating), 0), &p.eth.from.mark, layout.MarkDirect)
 }
 
 func (p *program) setMACsToVM(to, from *mac, vm any) {
@@ -65,7 +66,7 @@ func (p *program) setMACsToVM(to, from *mac, vm any) {
 // write copies from the frame to the kernel's packet, whose running checksum starts after the Ethernet header.
 func (p *program) write(offset int, from, size any) {
 	flags := 0
-	if offset >= ethLen {
+	if offset >= EthLen {
 		flags = unix.BPF_F_RECOMPUTE_CSUM
 	}
 	p.do(asm.FnSkbStoreBytes, bpf.Packet, offset, bpf.Address(from), size, flags)
@@ -88,10 +89,12 @@ func (p *program) count(reason any) {
 }
 
 // dropAt is the place of the packet's counter among its room's drops.
-func (p *program) dropAt(reason any) bpf.Expr { return add(reason, mul(&p.inbound, dropReasons)) }
+func (p *program) dropAt(reason any) bpf.Expr {
+	return add(reason, mul(&p.inbound, layout.DropReasons))
+}
 
 func (p *program) countAt(at any) {
-	drops := pageOf[roomHeader](p, &p.room, 0).drops[:]
+	drops := pageOf[layout.RoomHeader](p, &p.room, 0).Drops[:]
 	p.Atomic(asm.AddAtomic, bpf.Element(p.Builder, drops, at), 1)
 }
 
@@ -101,7 +104,7 @@ func (p *program) drop(reason any) *uint64 {
 	return p.Call("drop", func(params []*uint64) {
 		reason := params[0]
 		// The VM's driver has heard its request for an address before the program.
-		p.ReturnIf(all(eq(&p.inbound, 0), eq(&p.eth.kind, unix.ETH_P_IP), eq(&p.ip.dst, ^uint32(0)), eq(as[bpf.BE32](&p.srcPort), dhcpPorts)), bpf.Drop)
+		p.ReturnIf(all(eq(&p.inbound, 0), eq(&p.eth.kind, unix.ETH_P_IP), eq(&p.ip.dst, ^uint32(0)), eq(bpf.As[bpf.BE32](&p.srcPort), dhcpPorts)), bpf.Drop)
 		p.count(reason)
 		p.If(ne(&p.ring, 0), func() {
 			p.release(0)
@@ -135,14 +138,14 @@ func (p *program) becomeReset() {
 	})
 	for _, f := range [][2]any{
 		{&p.srcPort, p.Var(&p.dstPort)}, {&p.dstPort, p.Var(&p.srcPort)}, {&p.words, tcpLen / 4 << 4}, {&p.window, 0xffff}, {&p.sum, 0}, {&p.urgent, 0},
-		{&p.ip.src, &p.from.addr}, {&p.ip.dst, &p.to.addr}, {&p.ip.length, ipLen + tcpLen}, {&p.ip.ttl, initialTTL},
+		{&p.ip.src, &p.from.addr}, {&p.ip.dst, &p.to.addr}, {&p.ip.length, IPLen + tcpLen}, {&p.ip.ttl, initialTTL},
 		{&p.ip.tos, 0}, {&p.ip.id, 0}, {&p.ip.fragment, 0}, {&p.ip.sum, 0},
 	} {
 		p.Set(f[0], f[1])
 	}
-	p.Set(as[uint16](&p.ip.sum), p.checksumOf(&p.ip))
-	p.resize(ethLen + ipLen + tcpLen)
-	p.write(ethLen, &p.ip, ipLen+tcpLen)
+	p.Set(bpf.As[uint16](&p.ip.sum), p.checksumOf(&p.ip))
+	p.resize(EthLen + IPLen + tcpLen)
+	p.write(EthLen, &p.ip, IPLen+tcpLen)
 
 	// The kernel adds the second sum only if no device is going to.
 	const pseudoRest = (packet.TCP + tcpLen) << 8

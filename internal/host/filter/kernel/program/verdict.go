@@ -1,4 +1,4 @@
-package kernel
+package program
 
 import (
 	"github.com/cilium/ebpf/asm"
@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // A verdict's effort is the nodes and the forms that it visits, at about 7 ns each. Rules can be built to defeat their index, and
@@ -26,11 +27,9 @@ type form struct {
 	tenures [32]uint32 // a policy.Tenures, and then zeros
 }
 
-const mostGroups = len(binding{}.groups) + len(moreGroups{})
-
 // judgeWithinShare charges the room's VM for the verdict.
 func (p *program) judgeWithinShare() *uint64 {
-	q, paidAt := &p.query, &pageOf[roomHeader](p, &p.room, 0).paidAt
+	q, paidAt := &p.query, &pageOf[layout.RoomHeader](p, &p.room, 0).PaidAt
 	p.Set(&q.limit, policy.MaxEffort)
 	p.SetIf(gt(paidAt, add(&p.now, flow.MostOwed)), &q.limit, freeEffort)
 	verdict := p.judge()
@@ -57,8 +56,8 @@ func (p *program) judge() *uint64 {
 			p.rewind(from)
 			p.rewind(to)
 			p.If(eq(&q.reached, egress),
-				func() { p.extend(egress, floor, egressKey, from, to, &p.flow.to, packet.NoEgressRule) },
-				func() { p.extend(ingress, floor, ingressKey, to, from, &p.flow.from, packet.NoIngressRule) })
+				func() { p.extend(egress, floor, layout.EgressKey, from, to, &p.flow.to, packet.NoEgressRule) },
+				func() { p.extend(ingress, floor, layout.IngressKey, to, from, &p.flow.from, packet.NoIngressRule) })
 		})
 		p.Abort()
 	})
@@ -66,10 +65,10 @@ func (p *program) judge() *uint64 {
 
 // firstUnjudged is the floor or, if the flow's record was stamped since the tenant's checkpoint, that checkpoint's version.
 func (p *program) firstUnjudged() *uint64 {
-	first, found := p.Var(&p.floor), p.find(&p.fleet, or(tenantKey, &p.tenant))
+	first, found := p.Var(&p.floor), p.find(&p.fleet, or(layout.TenantKey, &p.tenant))
 	p.If(eq(found, 0), p.Abort)
-	c := as[checkpoint](&cellOf[fact](p, &p.fleet, found).values[2])
-	p.SetIf(all(ge(shr(&p.flow.control, stampShift), &c.update), gt(&c.version, first)), first, &c.version)
+	c := bpf.As[layout.Checkpoint](&cellOf[layout.Fact](p, &p.fleet, found).Values[2])
+	p.SetIf(all(ge(shr(&p.flow.control, layout.StampShift), &c.Update), gt(&c.Version, first)), first, &c.Version)
 	return first
 }
 
@@ -90,20 +89,20 @@ func (p *program) rewind(f *form) {
 		p.Repeat(forever, func(*uint64) {
 			p.If(eq(&f.cell, 0), p.Abort)
 			p.spend(1)
-			b := cellOf[binding](p, &p.store, &f.cell)
-			p.If(ge(&b.from, &q.reached), func() {
-				p.Set(&f.cell, &b.older)
+			b := cellOf[layout.Binding](p, &p.store, &f.cell)
+			p.If(ge(&b.From, &q.reached), func() {
+				p.Set(&f.cell, &b.Older)
 				p.Continue()
 			})
-			p.Set(&f.from, &b.from)
-			bpf.Copy(p.Builder, as[[len(b.groups)]id.Group](&f.groups), &b.groups)
-			rest, tenures := &f.groups[len(b.groups)], as[policy.Tenures](&f.tenures)
-			p.If(eq(&b.cells, 1), func() { p.Set(rest, 0) }, func() {
-				bpf.Copy(p.Builder, as[moreGroups](rest), cellOf[moreGroups](p, &p.store, add(&f.cell, 1)))
+			p.Set(&f.from, &b.From)
+			bpf.Copy(p.Builder, bpf.As[[len(b.Groups)]id.Group](&f.groups), &b.Groups)
+			rest, tenures := &f.groups[len(b.Groups)], bpf.As[policy.Tenures](&f.tenures)
+			p.If(eq(&b.Cells, 1), func() { p.Set(rest, 0) }, func() {
+				bpf.Copy(p.Builder, bpf.As[layout.MoreGroups](rest), cellOf[layout.MoreGroups](p, &p.store, add(&f.cell, 1)))
 			})
-			p.If(eq(&b.cells, 3), func() { bpf.Copy(p.Builder, tenures, cellOf[policy.Tenures](p, &p.store, add(&f.cell, 2))) }, func() {
-				for i := range as[cell](tenures) {
-					p.Set(&as[cell](tenures)[i], 0)
+			p.If(eq(&b.Cells, 3), func() { bpf.Copy(p.Builder, tenures, cellOf[policy.Tenures](p, &p.store, add(&f.cell, 2))) }, func() {
+				for i := range bpf.As[layout.Cell](tenures) {
+					p.Set(&bpf.As[layout.Cell](tenures)[i], 0)
 				}
 			})
 			p.Break()
@@ -119,7 +118,7 @@ func (p *program) spend(effort int) {
 }
 
 // extend lowers a side's version as far as own's rules allow the flow. It ends the verdict if the version before denies it.
-func (p *program) extend(side, floor *uint64, rules key, own, peer *form, peerEnd *end, denial packet.Reason) {
+func (p *program) extend(side, floor *uint64, rules layout.Key, own, peer *form, peerEnd *end, denial packet.Reason) {
 	q := &p.query
 	p.Set(&q.addr, &peerEnd.addr)
 	bpf.Copy(p.Builder, &q.peer, peer)

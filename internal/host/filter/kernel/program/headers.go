@@ -1,4 +1,4 @@
-package kernel
+package program
 
 import (
 	"unsafe"
@@ -69,22 +69,17 @@ type frame struct {
 }
 
 const (
-	ethLen = 14
-	ipLen  = 20
+	EthLen = 14
+	IPLen  = 20
 	tcpLen = 20
 
 	// Where a frame has its checksums.
-	tcpSumAt, udpSumAt, icmpSumAt = ethLen + ipLen + 16, ethLen + ipLen + 6, ethLen + ipLen + 2
+	tcpSumAt, UdpSumAt, icmpSumAt = EthLen + IPLen + 16, EthLen + IPLen + 6, EthLen + IPLen + 2
 )
-
-func sizeOf[T any]() uint32 { return uint32(unsafe.Sizeof(*new(T))) }
 
 func offsetIn[T any](f *frame, field *T) uintptr {
 	return uintptr(unsafe.Pointer(field)) - uintptr(unsafe.Pointer(f))
 }
-
-// as views the same memory as another type.
-func as[T, U any](u *U) *T { return (*T)(unsafe.Pointer(u)) }
 
 // skBuff is struct __sk_buff.
 type skBuff struct {

@@ -1,4 +1,4 @@
-package kernel
+package program
 
 import (
 	"unsafe"
@@ -8,51 +8,52 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // The gate is the host's end of the way to the outside. It has a program for each direction, and those two do all the translation.
 
-const pass = 0
+const Pass = 0
 
 // dontFragment is that flag of the IP header.
 const dontFragment = 1 << 14
 
-// assembleGateOut takes what comes from the switch. The host ignores those frames,
+// AssembleGateOut takes what comes from the switch. The host ignores those frames,
 // which are not for its MAC address, but for the ones that this finds it will forward.
-func assembleGateOut(m *kernelMaps, nat *natMaps) asm.Instructions {
+func AssembleGateOut(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
 		g.begin()
-		g.Set(&g.at.place, &g.eth.from.low)
-		g.Set(&g.room, shr(&g.at.place, placeBits))
+		g.Set(&g.at.Place, &g.eth.from.low)
+		g.Set(&g.room, shr(&g.at.Place, layout.PlaceBits))
 		reason := g.function("leave", func() {
-			g.ReturnIf(ne(&g.eth.from.mark, markMasquerade), 0)
+			g.ReturnIf(ne(&g.eth.from.mark, layout.MarkMasquerade), 0)
 			g.measure()
 			g.ReturnIf(either(g.isFragment(), not(g.namesFlow(initiator))), packet.NeedsFloating)
 		})
 		g.If(eq(reason, 0), func() { g.Set(reason, g.findRoute()) })
-		g.If(all(eq(reason, 0), eq(&g.eth.from.mark, markMasquerade)), func() { g.Set(reason, g.masquerade()) })
+		g.If(all(eq(reason, 0), eq(&g.eth.from.mark, layout.MarkMasquerade)), func() { g.Set(reason, g.masquerade()) })
 		g.If(ne(reason, 0), func() {
 			g.count(reason)
 			g.Return(bpf.Drop)
 		})
 		g.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
-		g.Return(pass)
+		g.Return(Pass)
 	})
 }
 
 // findRoute gives the reason to drop a packet that the host would not forward, or would have to cut up though it is masqueraded.
 func (g *gateProgram) findRoute() *uint64 {
 	return g.function("find_route", func() {
-		q, masqueraded := bpf.New[routeQuery](g.Builder), eq(&g.eth.from.mark, markMasquerade)
+		q, masqueraded := bpf.New[routeQuery](g.Builder), eq(&g.eth.from.mark, layout.MarkMasquerade)
 		g.Set(&q.family, unix.AF_INET)
 		g.Set(&q.device, &g.skb.device)
 		g.Set(&q.src, &g.ip.src)
 		g.Set(&q.dst, &g.ip.dst)
 		g.If(masqueraded, func() {
-			g.Set(&q.src, g.nat.config.Addr)
+			g.Set(&q.src, g.nat.Config.Addr)
 			g.Set(&q.length, &g.ip.length)
-			g.SetIf(ne(&g.skb.gsoSize, 0), &q.length, add(&g.skb.gsoSize, ipLen, g.tcpHeaderLen()))
+			g.SetIf(ne(&g.skb.gsoSize, 0), &q.length, add(&g.skb.gsoSize, IPLen, g.tcpHeaderLen()))
 		})
 		found := g.Helper(asm.FnFibLookup, bpf.Packet, bpf.Address(q), unsafe.Sizeof(*q), 0)
 		g.If(eq(found, unix.BPF_FIB_LKUP_RET_FRAG_NEEDED), func() {
@@ -70,44 +71,44 @@ func (g *gateProgram) findRoute() *uint64 {
 // masquerade is nat.Table.Out, for a packet that names its flow. It gives the reason to drop.
 func (g *gateProgram) masquerade() *uint64 {
 	return g.function("masquerade", func() {
-		g.Set(&g.own.vm, vmOf(&g.eth.to))
-		portAt := g.readFlow(initiator, &g.own.caller)
+		g.Set(&g.own.VM, vmOf(&g.eth.to))
+		portAt := g.readFlow(initiator, &g.own.Caller)
 		g.If(eq(g.recall(), 0), func() { g.ReturnIf(eq(g.addMapping(), 0), packet.FlowLimit) })
-		g.setPort(portAt, &g.own.caller, &g.key.port)
-		g.translate(&g.ip.src, &as[icmpError](&g.transport).ip.dst, g.nat.config.Addr)
+		g.setPort(portAt, &g.own.Caller, &g.key.Port)
+		g.translate(&g.ip.src, &bpf.As[icmpError](&g.transport).ip.dst, g.nat.Config.Addr)
 		// A router further on may cut the packet up. A VM that chose its identifier could then aim the pieces at a neighbour's datagram.
 		g.If(eq(and(&g.ip.fragment, dontFragment), 0), func() {
 			drawn := bpf.New[uint16](g.Builder)
 			g.Set(drawn, g.Helper(asm.FnGetPrandomU32))
-			g.do(asm.FnL3CsumReplace, bpf.Packet, offsetIn(&g.frame, &g.ip.sum), as[uint16](&g.ip.id), drawn, unsafe.Sizeof(*drawn))
+			g.do(asm.FnL3CsumReplace, bpf.Packet, offsetIn(&g.frame, &g.ip.sum), bpf.As[uint16](&g.ip.id), drawn, unsafe.Sizeof(*drawn))
 			g.do(asm.FnSkbStoreBytes, bpf.Packet, offsetIn(&g.frame, &g.ip.id), bpf.Address(drawn), unsafe.Sizeof(*drawn), 0)
 		})
 	})
 }
 
-// assembleGateIn takes what goes to the switch. It is nat.Table.In for what has the NAT address, and passes the rest.
-func assembleGateIn(m *kernelMaps, nat *natMaps) asm.Instructions {
+// AssembleGateIn takes what goes to the switch. It is nat.Table.In for what has the NAT address, and passes the rest.
+func AssembleGateIn(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
 		g.begin()
-		g.ReturnIf(either(ne(&g.eth.kind, unix.ETH_P_IP), ne(&g.ip.dst, nat.config.Addr)), pass)
+		g.ReturnIf(either(ne(&g.eth.kind, unix.ETH_P_IP), ne(&g.ip.dst, nat.Config.Addr)), Pass)
 		g.measure()
-		g.ReturnIf(either(ne(&g.ip.version, plainIPv4), gt(add(&g.ip.length, ethLen), &g.skb.len), not(g.isAnswer())), bpf.Drop)
-		portAt := g.readFlow(responder, &g.key.port)
-		g.ifMapped(&g.key, func(m *mapping) {
+		g.ReturnIf(either(ne(&g.ip.version, plainIPv4), gt(add(&g.ip.length, EthLen), &g.skb.len), not(g.isAnswer())), bpf.Drop)
+		portAt := g.readFlow(responder, &g.key.Port)
+		g.ifMapped(&g.key, func(m *layout.Mapping) {
 			g.If(g.isFragment(), func() {
-				g.Set(&g.room, shr(&m.place, placeBits))
+				g.Set(&g.room, shr(&m.Place, layout.PlaceBits))
 				g.Set(&g.inbound, 1)
 				g.count(packet.NeedsFloating)
 				g.Return(bpf.Drop)
 			})
-			g.note(m, &m.gotFIN)
-			g.setPort(portAt, &g.key.port, &m.caller)
-			g.translate(&g.ip.dst, &as[icmpError](&g.transport).ip.src, &m.addr)
-			g.setMAC(&g.eth.to, vmMark, &m.vm)
-			g.setMAC(&g.eth.from, markAnswer, 0)
-			g.write(0, &g.eth, ethLen)
-			g.Return(pass)
+			g.note(m, &m.GotFIN)
+			g.setPort(portAt, &g.key.Port, &m.Caller)
+			g.translate(&g.ip.dst, &bpf.As[icmpError](&g.transport).ip.src, &m.Addr)
+			g.setMAC(&g.eth.to, vmMark, &m.VM)
+			g.setMAC(&g.eth.from, layout.MarkAnswer, 0)
+			g.write(0, &g.eth, EthLen)
+			g.Return(Pass)
 		})
 		g.prolongRest()
 		g.Return(bpf.Drop)
@@ -116,7 +117,7 @@ func assembleGateIn(m *kernelMaps, nat *natMaps) asm.Instructions {
 
 // wasMasqueraded holds, in the switch, for a packet that came to the NAT address.
 func (p *program) wasMasqueraded() bpf.Cond {
-	return all(p.fromOutside(), eq(&p.eth.from.mark, markAnswer))
+	return all(p.fromOutside(), eq(&p.eth.from.mark, layout.MarkAnswer))
 }
 
 // overspends holds if an account is paid up further ahead than it may be. Otherwise it is charged.
@@ -145,17 +146,17 @@ func (g *gateProgram) namesFlow(sender role) bpf.Cond {
 			echo = packet.EchoReply
 		}
 		return all(eq(and(&ip.fragment, offsetMask), 0),
-			either(eq(&ip.proto, packet.TCP), eq(&ip.proto, packet.UDP), all(eq(&ip.proto, packet.ICMP), eq(&as[icmpHeader](t).kind, echo))))
+			either(eq(&ip.proto, packet.TCP), eq(&ip.proto, packet.UDP), all(eq(&ip.proto, packet.ICMP), eq(&bpf.As[icmpHeader](t).kind, echo))))
 	}
-	quoted := as[icmpError](&g.transport)
-	return either(all(ge(&g.ip.length, ipLen+portsLen), names(&g.ip, &g.transport, sender)),
-		all(eq(and(&g.ip.fragment, offsetMask), 0), g.isICMPError(), ge(&g.ip.length, ipLen+sizeOf[icmpError]()),
-			eq(&quoted.ip.version, plainIPv4), names(&quoted.ip, as[transport](&quoted.start), !sender)))
+	quoted := bpf.As[icmpError](&g.transport)
+	return either(all(ge(&g.ip.length, IPLen+portsLen), names(&g.ip, &g.transport, sender)),
+		all(eq(and(&g.ip.fragment, offsetMask), 0), g.isICMPError(), ge(&g.ip.length, IPLen+bpf.SizeOf[icmpError]()),
+			eq(&quoted.ip.version, plainIPv4), names(&quoted.ip, bpf.As[transport](&quoted.start), !sender)))
 }
 
 // isAnswer holds for a packet to the NAT address that could be of a flow from there.
 func (g *gateProgram) isAnswer() bpf.Cond {
-	return all(g.namesFlow(responder), either(not(g.isICMPError()), eq(&as[icmpError](&g.transport).ip.src, &g.ip.dst)))
+	return all(g.namesFlow(responder), either(not(g.isICMPError()), eq(&bpf.As[icmpError](&g.transport).ip.src, &g.ip.dst)))
 }
 
 // readFlow is for a packet that names its flow. It sets all of the key but its port, copies the VM's side's port, and gives where that is.
@@ -169,14 +170,14 @@ func (g *gateProgram) readFlow(sender role, port any) (portAt *uint64) {
 		at := func(field *bpf.BE16, service any) {
 			g.Set(port, field)
 			g.Set(portAt, offsetIn(&g.frame, field))
-			g.Set(&g.key.service, service)
+			g.Set(&g.key.Service, service)
 		}
-		g.Set(&g.key.peer, peer)
-		g.Set(&g.key.proto, &ip.proto)
-		g.If(eq(&ip.proto, packet.ICMP), func() { at(&as[icmpHeader](t).id, 0) }, func() { at(own, service) })
+		g.Set(&g.key.Peer, peer)
+		g.Set(&g.key.Proto, &ip.proto)
+		g.If(eq(&ip.proto, packet.ICMP), func() { at(&bpf.As[icmpHeader](t).id, 0) }, func() { at(own, service) })
 	}
-	quoted := as[icmpError](&g.transport)
-	g.If(g.isICMPError(), func() { read(&quoted.ip, as[transport](&quoted.start), !sender) }, func() { read(&g.ip, &g.transport, sender) })
+	quoted := bpf.As[icmpError](&g.transport)
+	g.If(g.isICMPError(), func() { read(&quoted.ip, bpf.As[transport](&quoted.start), !sender) }, func() { read(&g.ip, &g.transport, sender) })
 	return portAt
 }
 
@@ -187,10 +188,12 @@ func (g *gateProgram) setPort(at *uint64, from, to any) {
 	g.Set(was, from)
 	g.Set(now, to)
 	change := func(proto uint8, sumAt, flags int) {
-		g.If(g.is(proto), func() { g.do(asm.FnL4CsumReplace, bpf.Packet, sumAt, as[uint16](was), as[uint16](now), flags|size) })
+		g.If(g.is(proto), func() {
+			g.do(asm.FnL4CsumReplace, bpf.Packet, sumAt, bpf.As[uint16](was), bpf.As[uint16](now), flags|size)
+		})
 	}
 	change(packet.TCP, tcpSumAt, 0)
-	change(packet.UDP, udpSumAt, unix.BPF_F_MARK_MANGLED_0)
+	change(packet.UDP, UdpSumAt, unix.BPF_F_MARK_MANGLED_0)
 	change(packet.ICMP, icmpSumAt, 0)
 	g.do(asm.FnSkbStoreBytes, bpf.Packet, at, bpf.Address(now), size, 0)
 }

@@ -1,12 +1,16 @@
-package kernel
+package store
 
 import (
 	"fmt"
 	"slices"
 	"unsafe"
 
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/outermap"
 )
 
 // tenant is a store that holds what a policy.Table does. Every fact has its life,
@@ -22,20 +26,13 @@ type tenant struct {
 
 	// newest is the version of its last op. The program has settled, and next takes its place once turns more have passed.
 	newest        id.Version
-	settled, next checkpoint
+	settled, next layout.Checkpoint
 	turns         int
-}
-
-// A checkpoint says that no update after this one changed a version before this one. So a flow that was allowed since
-// need not be judged by those versions again, and an open flow pays for a long window only once. The zero value says nothing.
-type checkpoint struct {
-	update  uint64
-	version id.Version
 }
 
 const checkpointTurns = 32
 
-func loadTenant(outerMap *outerMap, host id.Host, table *policy.Table) (*tenant, error) {
+func loadTenant(outerMap *outermap.Map, host id.Host, table *policy.Table) (*tenant, error) {
 	keys, cells := table.Len(), table.Len()
 	for g := range table.Groups() {
 		keys, cells = keys+2, cells+treeSize(len(table.Rules(g)))
@@ -86,61 +83,61 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 }
 
 // checkpoint returns the one that the program gets with the update in hand, whose edits have been made.
-func (t *tenant) checkpoint() checkpoint {
+func (t *tenant) checkpoint() layout.Checkpoint {
 	if t.turns <= 0 {
-		t.settled, t.next, t.turns = t.next, checkpoint{t.update, t.newest}, checkpointTurns
+		t.settled, t.next, t.turns = t.next, layout.Checkpoint{Update: t.update, Version: t.newest}, checkpointTurns
 	}
 	return t.settled
 }
 
 // binding returns the address's newest form and its cell, or else one that has ended.
-func (t *tenant) binding(a policy.Addr) (binding, uint32) {
-	if n := t.find(bindingKey | key(a)); n != 0 {
-		return *at[binding](t.store, n), n
+func (t *tenant) binding(a policy.Addr) (layout.Binding, uint32) {
+	if n := t.find(layout.BindingKey | layout.Key(a)); n != 0 {
+		return *at[layout.Binding](t.store, n), n
 	}
-	return binding{vm: endedFlag}, 0
+	return layout.Binding{VM: layout.EndedFlag}, 0
 }
 
 func (t *tenant) rebind(v id.Version, op *policy.Op) error {
-	var cells [3]cell
+	var cells [3]layout.Cell
 	if err := t.reserve(len(cells)); err != nil {
 		return err
 	}
-	vm, b, size := &op.VM, as[binding](&cells), 1
+	vm, b, size := &op.VM, bpf.As[layout.Binding](&cells), 1
 	was, n := t.binding(vm.Addr)
 	switch {
-	case op.Kind == policy.DeleteVM && was.ended():
+	case op.Kind == policy.DeleteVM && was.Ended():
 		return nil
 	case op.Kind == policy.DeleteVM:
-		*b = binding{vm: was.vm | endedFlag, host: was.host, since: was.since, from: v, older: n}
-	case was.vm&^endedFlag == vm.ID && was.host == vm.Host && (!was.ended() || was.from == v):
-		*b = binding{vm: vm.ID, host: vm.Host, since: was.since, from: v, older: n}
+		*b = layout.Binding{VM: was.VM | layout.EndedFlag, Host: was.Host, Since: was.Since, From: v, Older: n}
+	case was.VM&^layout.EndedFlag == vm.ID && was.Host == vm.Host && (!was.Ended() || was.From == v):
+		*b = layout.Binding{VM: vm.ID, Host: vm.Host, Since: was.Since, From: v, Older: n}
 	default:
-		*b = binding{vm: vm.ID, host: vm.Host, since: v, from: v}
+		*b = layout.Binding{VM: vm.ID, Host: vm.Host, Since: v, From: v}
 	}
-	groups := unsafe.Slice(&b.groups[0], mostGroups)
+	groups := unsafe.Slice(&b.Groups[0], layout.MostGroups)
 	if copy(groups, vm.Groups) < len(vm.Groups) {
 		return fmt.Errorf("%s is in %d groups, and the kernel filter has room for %d", vm.ID, len(vm.Groups), len(groups))
 	}
-	if slices.Sort(groups[:len(vm.Groups)]); len(vm.Groups) > len(b.groups) {
+	if slices.Sort(groups[:len(vm.Groups)]); len(vm.Groups) > len(b.Groups) {
 		size++
 	}
-	if !b.ended() && b.older != 0 && v > t.floor {
-		if was.ended() { // No version lacks the VM.
-			b.older = was.older
+	if !b.Ended() && b.Older != 0 && v > t.floor {
+		if was.Ended() { // No version lacks the VM.
+			b.Older = was.Older
 		}
-		*as[policy.Tenures](&cells[2]), size = t.tenures(b.older, groups[:len(vm.Groups)], v), 3
+		*bpf.As[policy.Tenures](&cells[2]), size = t.tenures(b.Older, groups[:len(vm.Groups)], v), 3
 	}
-	if b.host == t.host {
+	if b.Host == t.host {
 		t.moved = append(t.moved, vm.Addr)
 	}
-	return t.put(bindingKey|key(vm.Addr), cells[:size])
+	return t.put(layout.BindingKey|layout.Key(vm.Addr), cells[:size])
 }
 
 // tenures are those of a form that follows the one in a cell.
 func (t *tenant) tenures(older uint32, groups []id.Group, from id.Version) policy.Tenures {
-	var cells [3]cell
-	copy(cells[:], t.cells[older:][:at[record](t.store, older).cells])
-	was := as[binding](&cells)
-	return as[policy.Tenures](&cells[2]).Next(unsafe.Slice(&was.groups[0], mostGroups), groups, from-was.from)
+	var cells [3]layout.Cell
+	copy(cells[:], t.cells[older:][:at[layout.Record](t.store, older).Cells])
+	was := bpf.As[layout.Binding](&cells)
+	return bpf.As[policy.Tenures](&cells[2]).Next(unsafe.Slice(&was.Groups[0], layout.MostGroups), groups, from-was.From)
 }

@@ -1,4 +1,4 @@
-package kernel
+package program
 
 import (
 	"math"
@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // A new flow takes a free shared port by nat.MayTake. Failing that it takes one of its tenant's private ports, and then reuses what that has left idle longest.
@@ -16,7 +17,7 @@ const (
 	// A new flow draws this many groups before it looks further.
 	groupsToReuse = 3
 	// A flow is taken to wait for its first answer for this long, unless its tenant has so many ports in the group that it must be flooding.
-	answerWait, flooding = 2 * time.Second, 2
+	AnswerWait, flooding = 2 * time.Second, 2
 	// A thrifty VM reuses a port of its own that is idle for this long, before it takes a shared one.
 	settled = 10 * time.Second
 )
@@ -40,7 +41,7 @@ func (g *gateProgram) choosePort() *uint64 {
 		}
 		reuseIf := func(c bpf.Cond) {
 			g.If(all(ne(noPrivate, 0), ne(&s.reusable, 0), c), func() {
-				g.Set(&g.key.port, &s.reusable)
+				g.Set(&g.key.Port, &s.reusable)
 				g.ReturnIf(ne(g.take(&s.idle), 0), 1)
 				forget() // Another CPU was first.
 			})
@@ -57,21 +58,21 @@ func (g *gateProgram) choosePort() *uint64 {
 			first := g.Var(add(nat.Shared.First, and(g.Helper(asm.FnGetPrandomU32), nat.SharedCount-1)))
 			own, ofVM, free, freePort := g.Var(0), g.Var(0), g.Var(0), g.Var(0)
 			g.Loop(nat.GroupSize, func(i *uint64) {
-				g.Set(&g.key.port, xor(first, i))
+				g.Set(&g.key.Port, xor(first, i))
 				g.If(not(g.isForVMs()), g.Continue)
-				g.ifHeld(func(m *mapping) {
-					g.If(ne(&m.tenant, &g.own.tenant), g.Continue)
+				g.ifHeld(func(m *layout.Mapping) {
+					g.If(ne(&m.Tenant, &g.own.Tenant), g.Continue)
 					g.Set(own, add(own, 1))
-					g.SetIf(eq(&m.addr, &g.own.addr), ofVM, 1)
+					g.SetIf(eq(&m.Addr, &g.own.Addr), ofVM, 1)
 					g.consider(m, own)
 					g.Continue()
 				})
 				g.Set(free, add(free, 1))
-				g.Set(freePort, &g.key.port)
+				g.Set(freePort, &g.key.Port)
 			})
-			reuseIf(all(ne(&s.thrifty, 0), ge(&s.idle, lag+settled>>tickShift), either(eq(&s.vm, 0), eq(&s.vm, &g.own.vm))))
+			reuseIf(all(ne(&s.thrifty, 0), ge(&s.idle, Lag+settled>>layout.TickShift), either(eq(&s.vm, 0), eq(&s.vm, &g.own.VM))))
 			g.If(either(lt(own, free), all(eq(ofVM, 0), lt(own, mul(free, nat.SiblingFactor)))), func() {
-				g.Set(&g.key.port, freePort)
+				g.Set(&g.key.Port, freePort)
 				g.ReturnIf(ne(g.take(math.MaxUint32), 0), 1)
 			})
 			// A tenant with few ports looks on for a free one.
@@ -84,41 +85,41 @@ func (g *gateProgram) choosePort() *uint64 {
 // findPrivate gives one, and sets the key's port, if one of the tenant's private ports is free. It considers the others.
 func (g *gateProgram) findPrivate() *uint64 {
 	return g.function("find_private", func() {
-		share := bpf.New[portShare](g.Builder)
-		g.Set(&share.count, 0)
-		g.ifShare(&g.own.tenant, func(s *portShare) { bpf.Copy(g.Builder, share, s) })
-		count, n := g.Var(mul(&share.count, blockSize)), g.Var(0)
+		share := bpf.New[layout.PortShare](g.Builder)
+		g.Set(&share.Count, 0)
+		g.ifShare(&g.own.Tenant, func(s *layout.PortShare) { bpf.Copy(g.Builder, share, s) })
+		count, n := g.Var(mul(&share.Count, layout.BlockSize)), g.Var(0)
 		g.Set(n, shr(mul(and(g.Helper(asm.FnGetPrandomU32), math.MaxUint16), count), 16))
 		g.Loop(count, func(*uint64) {
 			g.Set(n, add(n, 1))
 			g.SetIf(ge(n, count), n, 0)
-			g.Set(&g.key.port, add(bpf.Element(g.Builder, share.blocks[:], bpf.Div(n, blockSize)), and(n, blockSize-1)))
+			g.Set(&g.key.Port, add(bpf.Element(g.Builder, share.Blocks[:], bpf.Div(n, layout.BlockSize)), and(n, layout.BlockSize-1)))
 			g.If(not(g.isForVMs()), g.Continue)
-			g.ifHeld(func(m *mapping) {
-				g.If(eq(&m.tenant, &g.own.tenant), func() { g.consider(m, 0) })
+			g.ifHeld(func(m *layout.Mapping) {
+				g.If(eq(&m.Tenant, &g.own.Tenant), func() { g.consider(m, 0) })
 				g.Continue()
 			})
-			g.ifPrivate(&g.key, func(r *portRest) { g.If(g.restsForAnother(r, &g.own.tenant), g.Continue) })
+			g.ifPrivate(&g.key, func(r *layout.PortRest) { g.If(g.restsForAnother(r, &g.own.Tenant), g.Continue) })
 			g.Return(1)
 		})
 	})
 }
 
 // consider notes the key's port, which the tenant holds with this many of its group, if it is the best to reuse.
-func (g *gateProgram) consider(m *mapping, ofGroup any) {
+func (g *gateProgram) consider(m *layout.Mapping, ofGroup any) {
 	s := &g.choice
-	waits := all(eq(&m.heard, 0), lt(g.idle(m), lag+answerWait>>tickShift), lt(ofGroup, flooding))
+	waits := all(eq(&m.Heard, 0), lt(g.idle(m), Lag+AnswerWait>>layout.TickShift), lt(ofGroup, flooding))
 	g.If(all(gt(g.idle(m), &s.idle), not(waits), g.mayFollow(m)), func() {
 		g.Set(&s.idle, g.idle(m))
-		g.Set(&s.reusable, &g.key.port)
-		g.Set(&s.vm, &m.vm)
+		g.Set(&s.reusable, &g.key.Port)
+		g.Set(&s.vm, &m.VM)
 	})
 }
 
 // ifHeld runs then if a flow, or one that has ended, holds the key's port.
-func (g *gateProgram) ifHeld(then func(*mapping)) {
-	holder, found := bpf.New[mapping](g.Builder), g.Var(0)
-	keep := func(m *mapping) {
+func (g *gateProgram) ifHeld(then func(*layout.Mapping)) {
+	holder, found := bpf.New[layout.Mapping](g.Builder), g.Var(0)
+	keep := func(m *layout.Mapping) {
 		bpf.Copy(g.Builder, holder, m)
 		g.Set(found, 1)
 	}
@@ -129,30 +130,30 @@ func (g *gateProgram) ifHeld(then func(*mapping)) {
 
 // mayFollow says whether the packet's flow can have the port of another of its tenant's. One end may never close, so a half-closed connection that is long idle counts as ended.
 // A peer that is in TIME_WAIT takes a SYN only if it is ahead of the old connection in both of its numbers, as about one in four is.
-func (g *gateProgram) mayFollow(m *mapping) bpf.Cond {
+func (g *gateProgram) mayFollow(m *layout.Mapping) bpf.Cond {
 	ahead := func(now, was *uint32) bpf.Cond { return lt(and(sub(now, was, 1), math.MaxUint32), 1<<31-1<<24) }
-	now, was := &g.opening, &m.closedAt
-	abandoned := all(ne(or(&m.sentFIN, &m.gotFIN), 0), ge(g.idle(m), lag+restTicks))
-	return either(abandoned, all(not(isConnection(m)), either(eq(&m.sentFIN, 0),
-		all(ahead(&now.seq, &was.seq), either(eq(&now.stamp, 0), eq(&was.stamp, 0), ahead(&now.stamp, &was.stamp))))))
+	now, was := &g.opening, &m.ClosedAt
+	abandoned := all(ne(or(&m.SentFIN, &m.GotFIN), 0), ge(g.idle(m), Lag+layout.RestTicks))
+	return either(abandoned, all(not(isConnection(m)), either(eq(&m.SentFIN, 0),
+		all(ahead(&now.Seq, &was.Seq), either(eq(&now.Stamp, 0), eq(&was.Stamp, 0), ahead(&now.Stamp, &was.Stamp))))))
 }
 
 // readPosition is for a TCP segment.
-func (g *gateProgram) readPosition(to *tcpPosition) {
+func (g *gateProgram) readPosition(to *layout.TCPPosition) {
 	const end, padding, timestamps, mostOptions = 0, 1, 8, 40
 	stamp := g.function("read_stamp", func() {
 		at, option := g.Var(tcpLen), bpf.New[tcpOption](g.Builder)
 		g.Loop(mostOptions, func(*uint64) {
-			g.If(gt(add(at, sizeOf[tcpOption]()), g.tcpHeaderLen()), g.Break)
-			failed := g.Helper(asm.FnSkbLoadBytes, bpf.Packet, add(at, ethLen+ipLen), bpf.Address(option), sizeOf[tcpOption]())
+			g.If(gt(add(at, bpf.SizeOf[tcpOption]()), g.tcpHeaderLen()), g.Break)
+			failed := g.Helper(asm.FnSkbLoadBytes, bpf.Packet, add(at, EthLen+IPLen), bpf.Address(option), bpf.SizeOf[tcpOption]())
 			g.If(either(ne(failed, 0), eq(&option.kind, end)), g.Break)
 			g.ReturnIf(eq(&option.kind, timestamps), &option.value)
 			g.SetIf(eq(&option.kind, padding), &option.length, 1)
 			g.Set(at, add(at, &option.length))
 		})
 	})
-	g.Set(&to.stamp, stamp)
-	g.Set(&to.seq, add(&g.seq, &g.tcpPayload, and(&g.tcpFlags, packet.FIN)))
+	g.Set(&to.Stamp, stamp)
+	g.Set(&to.Seq, add(&g.seq, &g.tcpPayload, and(&g.tcpFlags, packet.FIN)))
 }
 
 // take maps the key's port, and gives one, unless it is held by another tenant, a connection or a flow that is idle for less than this.
@@ -161,12 +162,12 @@ func (g *gateProgram) take(idle any) *uint64 {
 	return g.Call("take", func(params []*uint64) {
 		done := g.Var(0)
 		g.locked(portLock(&g.key), func() {
-			g.SetIf(either(g.hasAllowance(), within(nat.Private, &g.key.port)), done, 1)
-			g.ifHeld(func(m *mapping) {
+			g.SetIf(either(g.hasAllowance(), within(nat.Private, &g.key.Port)), done, 1)
+			g.ifHeld(func(m *layout.Mapping) {
 				g.Set(done, 1)
-				g.SetIf(either(ne(&m.tenant, &g.own.tenant), not(g.mayFollow(m)), lt(g.idle(m), params[0])), done, 0)
+				g.SetIf(either(ne(&m.Tenant, &g.own.Tenant), not(g.mayFollow(m)), lt(g.idle(m), params[0])), done, 0)
 			})
-			g.ifPrivate(&g.key, func(r *portRest) { g.SetIf(g.restsForAnother(r, &g.own.tenant), done, 0) })
+			g.ifPrivate(&g.key, func(r *layout.PortRest) { g.SetIf(g.restsForAnother(r, &g.own.Tenant), done, 0) })
 			// The place comes first, so that every mapping can be found from one.
 			g.If(ne(done, 0), func() {
 				g.SetIf(ne(g.Put(g.nat.Places, &g.at, &g.key), 0), done, 0)

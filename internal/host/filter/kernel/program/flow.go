@@ -1,8 +1,9 @@
-package kernel
+package program
 
 import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // flowVars is the flow that the packet may belong to.
@@ -11,7 +12,7 @@ type flowVars struct {
 	proto, caller, service uint64
 	// recordable is zero for ICMP that is no part of an echo.
 	recordable uint64
-	key        flowKey
+	key        layout.FlowKey
 	buckets    [2]uint64
 	// These are of its record. control is zero if it has none.
 	place, control, ack, floating uint64
@@ -43,10 +44,10 @@ func (p *program) describe(ip *ipHeader, t *transport, sender role) {
 		p.Set(&f.service, 0)
 	})
 	p.If(eq(&f.proto, packet.ICMP), func() {
-		icmp := as[icmpHeader](t)
+		icmp := bpf.As[icmpHeader](t)
 		p.Set(&f.caller, &icmp.id)
 		p.If(eq(&icmp.kind, echo), func() { p.Set(&f.service, or(packet.EchoRequest<<8, &icmp.code)) }, func() {
-			p.Set(&f.service, as[bpf.BE16](icmp))
+			p.Set(&f.service, bpf.As[bpf.BE16](icmp))
 			p.Set(&f.recordable, 0)
 		})
 	})
@@ -68,7 +69,7 @@ func (p *program) denial() *uint64 {
 	f, reason := &p.flow, p.Var(0)
 	p.If(eq(&f.from.vm, 0), func() { p.Set(reason, p.bars(&f.from.addr, 0, 0)) })
 	p.If(eq(&f.to.vm, 0), func() { p.Set(reason, p.bars(&f.to.addr, &f.proto, &f.service)) })
-	p.If(all(eq(reason, 0), ne(shr(&f.control, stampShift), &p.stamp)), func() { p.Set(reason, p.judgeWithinShare()) })
+	p.If(all(eq(reason, 0), ne(shr(&f.control, layout.StampShift), &p.stamp)), func() { p.Set(reason, p.judgeWithinShare()) })
 	return reason
 }
 
@@ -92,7 +93,7 @@ func (p *program) answers() *uint64 {
 		p.describe(&p.ip, &p.transport, responder)
 		p.ReturnIf(eq(p.findRecord(), 0), 0)
 		p.If(p.isSYN(), func() {
-			p.updateRecord(vacant)
+			p.updateRecord(layout.Vacant)
 			p.Return(0)
 		})
 		p.ReturnIf(not(p.sharesAddress(1, 0)), 0)
@@ -100,9 +101,9 @@ func (p *program) answers() *uint64 {
 		p.judgeReply()
 
 		state := p.Var(p.state())
-		p.If(all(p.isSYNACK(), either(eq(state, opening), eq(state, answered))), func() {
-			p.Set(state, answered)
-			p.Set(&p.record(&p.flow.place).ack, add(&p.seq, 1, &p.tcpPayload))
+		p.If(all(p.isSYNACK(), either(eq(state, layout.Opening), eq(state, layout.Answered))), func() {
+			p.Set(state, layout.Answered)
+			p.Set(&p.record(&p.flow.place).Ack, add(&p.seq, 1, &p.tcpPayload))
 		}, func() { p.noteEnd(state) })
 		p.updateRecord(state)
 	})
@@ -126,16 +127,16 @@ func (p *program) admit() *uint64 {
 		p.ReturnIf(eq(&p.flow.recordable, 0), 0)
 		p.ReturnIf(all(eq(opens, 0), either(eq(found, 0), not(p.carries()))), packet.NoFlow)
 		p.If(eq(found, 0), func() {
-			p.If(ne(placed, 0), func() { p.updateRecord(vacant) }) // It is of another address.
-			state := p.Var(datagram)
-			p.SetIf(p.isSYN(), state, opening)
+			p.If(ne(placed, 0), func() { p.updateRecord(layout.Vacant) }) // It is of another address.
+			state := p.Var(layout.Datagram)
+			p.SetIf(p.isSYN(), state, layout.Opening)
 			p.Return(p.addRecord(state))
 		})
 
 		state := p.Var(p.state())
-		p.If(p.isSYN(), func() { p.SetIf(eq(state, closing), state, answered) }, func() {
+		p.If(p.isSYN(), func() { p.SetIf(eq(state, layout.Closing), state, layout.Answered) }, func() {
 			acknowledges := all(eq(and(&p.tcpFlags, handshakeFlags|packet.FIN), packet.ACK), eq(&p.ack, &p.flow.ack))
-			p.SetIf(all(eq(state, answered), acknowledges), state, established)
+			p.SetIf(all(eq(state, layout.Answered), acknowledges), state, layout.Established)
 			p.noteEnd(state)
 		})
 		p.updateRecord(state)
@@ -144,12 +145,12 @@ func (p *program) admit() *uint64 {
 
 // findQuoted finds the record of the flow that an ICMP error is about, in which its sender would have this role, or else returns none.
 func (p *program) findQuoted(sender role, none packet.Reason) {
-	quoted := as[icmpError](&p.transport)
-	p.ReturnIf(either(lt(&p.size, 8+ipLen+8), ne(&quoted.ip.version, plainIPv4), ne(and(&quoted.ip.fragment, offsetMask), 0), ne(&quoted.ip.src, &p.to.addr)), none)
+	quoted := bpf.As[icmpError](&p.transport)
+	p.ReturnIf(either(lt(&p.size, 8+IPLen+8), ne(&quoted.ip.version, plainIPv4), ne(and(&quoted.ip.fragment, offsetMask), 0), ne(&quoted.ip.src, &p.to.addr)), none)
 	// Any router on the way may report on a flow with the outside.
 	p.ReturnIf(all(ne(&p.from.vm, 0), ne(&quoted.ip.dst, &p.from.addr)), none)
 	p.Set(&p.setEnds(sender).addr, &quoted.ip.dst)
-	p.describe(&quoted.ip, as[transport](&quoted.start), !sender)
+	p.describe(&quoted.ip, bpf.As[transport](&quoted.start), !sender)
 	p.ReturnIf(not(p.sharesAddress(p.findRecord(), 0)), none)
 }
 
@@ -159,9 +160,11 @@ func (p *program) isSYN() bpf.Cond { return eq(and(&p.tcpFlags, handshakeFlags),
 func (p *program) isSYNACK() bpf.Cond {
 	return eq(and(&p.tcpFlags, handshakeFlags), packet.SYN|packet.ACK)
 }
-func (p *program) state() bpf.Expr   { return and(&p.flow.control, stateMask) }
-func (p *program) carries() bpf.Cond { return either(ne(p.state(), opening), eq(&p.tcpPayload, 0)) }
+func (p *program) state() bpf.Expr { return and(&p.flow.control, layout.StateMask) }
+func (p *program) carries() bpf.Cond {
+	return either(ne(p.state(), layout.Opening), eq(&p.tcpPayload, 0))
+}
 
 func (p *program) noteEnd(state *uint64) {
-	p.SetIf(all(ge(state, answered), ne(and(&p.tcpFlags, packet.FIN|packet.RST), 0)), state, closing)
+	p.SetIf(all(ge(state, layout.Answered), ne(and(&p.tcpFlags, packet.FIN|packet.RST), 0)), state, layout.Closing)
 }

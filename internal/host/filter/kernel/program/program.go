@@ -1,4 +1,9 @@
-package kernel
+// Package program writes the filter's eBPF programs. They follow packages flow and nat step by step,
+// and the kernel package's TestSameVerdictsAsTheGoFilter holds them together.
+//
+// Zero means "no reason to drop", "not found" and "no reply", so a step that cannot finish must give no result at all.
+// A missing page, a helper that fails and a loop that runs out all Abort. A spent budget is a reason, which drops the packet where it arises.
+package program
 
 import (
 	"github.com/cilium/ebpf/asm"
@@ -7,13 +12,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
-
-// The files named program_* write the eBPF program. They follow package flow step by step,
-// and TestSameVerdictsAsTheGoFilter holds the two together.
-//
-// Zero means "no reason to drop", "not found" and "no reply", so a step that cannot finish must give no result at all.
-// A missing page, a helper that fails and a loop that runs out all Abort. A spent budget is a reason, which drops the packet where it arises.
 
 var (
 	add, sub, mul, shl, shr = bpf.Add, bpf.Sub, bpf.Mul, bpf.Shl, bpf.Shr
@@ -25,14 +25,14 @@ var (
 type program struct {
 	*bpf.Builder
 	*packetState
-	maps *kernelMaps
+	maps *layout.Maps
 	skb  *skBuff
 }
 
 // packetState is what the program knows of the packet. Flags are zero or one.
 type packetState struct {
 	frame
-	host hostState
+	host layout.HostState
 	now  uint64
 	// sentBy is the device of the port, for a packet from a VM on this host.
 	sentBy uint64
@@ -45,7 +45,7 @@ type packetState struct {
 	// The update that the packet is judged under, the tenant's last, and its window.
 	update, stamp uint64
 	tenant        id.Tenant
-	fleet, store  storeRef
+	fleet, store  layout.StoreRef
 	floor         id.Version
 
 	from, to end
@@ -54,7 +54,7 @@ type packetState struct {
 	floating uint64
 	// room is that of the VM on this host that the packet has reached, which is the receiver if inbound.
 	room, inbound uint64
-	port          identity
+	port          layout.Identity
 	seeds         [2]uint64
 	// detachments is the room's, in its place in a record.
 	detachments uint64
@@ -76,12 +76,12 @@ type end struct {
 	device  uint32 // if it is on this host
 }
 
-func newProgram(b *bpf.Builder, m *kernelMaps) *program {
+func newProgram(b *bpf.Builder, m *layout.Maps) *program {
 	return &program{Builder: b, packetState: bpf.Persistent[packetState](b), maps: m, skb: bpf.Context[skBuff](b)}
 }
 
-// assemble writes the one program, which takes all that comes from ports, from the tunnel and from the outside.
-func assemble(m *kernelMaps) asm.Instructions {
+// Assemble writes the one program, which takes all that comes from ports, from the tunnel and from the outside.
+func Assemble(m *layout.Maps) asm.Instructions {
 	return bpf.Program(m.Scratch, func(b *bpf.Builder) {
 		p := newProgram(b, m)
 		try := func(reason any) { p.If(ne(reason, 0), func() { p.Return(p.drop(reason)) }) }
@@ -104,10 +104,10 @@ func assemble(m *kernelMaps) asm.Instructions {
 		p.If(all(eq(&p.reply, 0), either(eq(&p.to.vm, 0), p.isLocal(&p.to))), func() { try(p.admit()) })
 		device := p.address()
 		p.If(eq(device, 0), func() { try(packet.NoRoute) })
-		p.If(all(ne(&p.ring, 0), eq(&p.to.vm, 0), eq(&p.eth.from.mark, markMasquerade)), p.join)
+		p.If(all(ne(&p.ring, 0), eq(&p.to.vm, 0), eq(&p.eth.from.mark, layout.MarkMasquerade)), p.join)
 		p.If(ne(&p.ring, 0), func() { p.release(device) })
 		// This spares a namespace VM's packet one pass through the kernel's queue, in which any earlier pieces are.
-		p.If(all(eq(device, &p.port.device), ne(&p.port.veth, 0), eq(&p.ring, 0)), func() {
+		p.If(all(eq(device, &p.port.Device), ne(&p.port.Veth, 0), eq(&p.ring, 0)), func() {
 			p.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
 			p.Return(p.Helper(asm.FnRedirectPeer, device, 0))
 		})
@@ -120,23 +120,23 @@ func (p *program) begin() {
 	for _, v := range []*uint64{&p.reply, &p.floating, &p.room, &p.inbound, &p.ring} {
 		p.Set(v, 0)
 	}
-	state := bpf.Lookup[hostState](p.Builder, p.maps.State, p.Abort, 0)
-	p.Set(&p.now, add(p.Helper(asm.FnKtimeGetBootNs), &state.skew))
-	p.Set(&p.host.lease, &state.lease)
-	commit := p.Var(&state.commit)
-	p.Set(&p.update, shr(commit, refBits))
-	p.Set(&p.fleet, and(commit, 1<<refBits-1))
-	p.Set(&p.host.host, &state.host)
-	p.Set(&p.host.tunnelAddr, &state.tunnelAddr)
-	p.Set(&p.host.tunnelDevice, &state.tunnelDevice)
-	p.Set(&p.host.outsideDevice, &state.outsideDevice)
-	p.Set(&p.host.mtu, &state.mtu)
-	p.do(asm.FnSkbLoadBytes, bpf.Packet, 0, bpf.Address(&p.frame), bpf.Clamp(&p.skb.len, 1, ethLen+ipLen+8+ipLen+8))
+	state := bpf.Lookup[layout.HostState](p.Builder, p.maps.State, p.Abort, 0)
+	p.Set(&p.now, add(p.Helper(asm.FnKtimeGetBootNs), &state.Skew))
+	p.Set(&p.host.Lease, &state.Lease)
+	commit := p.Var(&state.Commit)
+	p.Set(&p.update, shr(commit, layout.RefBits))
+	p.Set(&p.fleet, and(commit, 1<<layout.RefBits-1))
+	p.Set(&p.host.Host, &state.Host)
+	p.Set(&p.host.TunnelAddr, &state.TunnelAddr)
+	p.Set(&p.host.TunnelDevice, &state.TunnelDevice)
+	p.Set(&p.host.OutsideDevice, &state.OutsideDevice)
+	p.Set(&p.host.MTU, &state.MTU)
+	p.do(asm.FnSkbLoadBytes, bpf.Packet, 0, bpf.Address(&p.frame), bpf.Clamp(&p.skb.len, 1, EthLen+IPLen+8+IPLen+8))
 }
 
-func (p *program) fromTunnel() bpf.Cond    { return eq(&p.skb.device, &p.host.tunnelDevice) }
-func (p *program) fromOutside() bpf.Cond   { return eq(&p.skb.device, &p.host.outsideDevice) }
-func (p *program) isLocal(e *end) bpf.Cond { return eq(&e.host, &p.host.host) }
+func (p *program) fromTunnel() bpf.Cond    { return eq(&p.skb.device, &p.host.TunnelDevice) }
+func (p *program) fromOutside() bpf.Cond   { return eq(&p.skb.device, &p.host.OutsideDevice) }
+func (p *program) isLocal(e *end) bpf.Cond { return eq(&e.host, &p.host.Host) }
 
 // function calls a function that has no parameters.
 func (p *program) function(name string, body func()) *uint64 {
@@ -151,12 +151,12 @@ func (p *program) do(helper asm.BuiltinFunc, args ...any) {
 	p.If(ne(p.Helper(helper, args...), 0), p.Abort)
 }
 
-func (p *program) sheetOf(store, n any) *sheet {
-	return bpf.Lookup[sheet](p.Builder, p.maps.Stores, p.Abort, and(store, slotMask), shr(n, sheetBits))
+func (p *program) sheetOf(store, n any) *layout.Sheet {
+	return bpf.Lookup[layout.Sheet](p.Builder, p.maps.Stores, p.Abort, and(store, layout.SlotMask), shr(n, layout.SheetBits))
 }
 
 func cellOf[T any](p *program, store, n any) *T {
-	return as[T](bpf.Element(p.Builder, p.sheetOf(store, n)[:], n))
+	return bpf.As[T](bpf.Element(p.Builder, p.sheetOf(store, n)[:], n))
 }
 
 func pageOf[T any](p *program, room, n any) *T {

@@ -1,4 +1,4 @@
-package kernel
+package program
 
 import (
 	"unsafe"
@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // vmMark is the first byte of every VM's own MAC address.
@@ -24,9 +25,9 @@ func (p *program) arrive() *uint64 {
 }
 
 func (p *program) arriveFromPort() {
-	p.must(p.enter(or(deviceKey, &p.sentBy)))
+	p.must(p.enter(or(layout.DeviceKey, &p.sentBy)))
 	p.must(p.parse())
-	p.ReturnIf(either(ne(&p.ip.src, &p.port.addr), not(p.isOwnMAC(&p.eth.from))), packet.Spoofed)
+	p.ReturnIf(either(ne(&p.ip.src, &p.port.Addr), not(p.isOwnMAC(&p.eth.from))), packet.Spoofed)
 	p.must(p.openTenant())
 	p.bindOwn(&p.from)
 	p.bind(&p.to, &p.ip.dst)
@@ -37,7 +38,7 @@ func (p *program) arriveFromTunnel() {
 	via := &p.cameVia
 	p.ReturnIf(ne(p.Helper(asm.FnSkbGetTunnelKey, bpf.Packet, bpf.Address(via), unsafe.Sizeof(*via), 0), 0), packet.Malformed)
 	// The socket listens on all of the host's addresses, and only the tunnel's is closed to VMs on every port.
-	p.ReturnIf(ne(&via.local, &p.host.tunnelAddr), packet.Unbound)
+	p.ReturnIf(ne(&via.local, &p.host.TunnelAddr), packet.Unbound)
 	p.SetIf(eq(&p.eth.from.mark, packet.MarkReply), &p.reply, 1)
 	p.ReturnIf(all(eq(&p.reply, 0), ne(&p.eth.from.mark, packet.MarkInitiator)), packet.Malformed)
 	p.Set(&p.inbound, 1)
@@ -47,7 +48,7 @@ func (p *program) arriveFromTunnel() {
 	p.bindOwn(&p.to)
 	p.bind(&p.from, &p.ip.src)
 	p.ReturnIf(either(ne(&p.ip.dst, &p.to.addr), eq(&p.from.vm, 0)), packet.Unbound)
-	p.ReturnIf(ne(p.fact(routeKey, &p.from.host)[0], &via.remote), packet.Unbound)
+	p.ReturnIf(ne(p.fact(layout.RouteKey, &p.from.host)[0], &via.remote), packet.Unbound)
 	// This is packet.Tunnel.Mask.
 	mask := p.Var(or(shl(xor(&via.id, &p.tenant), id.VMBits), xor(vmOf(&p.eth.from), &p.from.vm)))
 	p.ReturnIf(not(p.accepts(mask)), packet.Spoofed)
@@ -58,10 +59,10 @@ func (p *program) arriveFromTunnel() {
 func (p *program) arriveFromOutside() {
 	p.Set(&p.inbound, 1)
 	p.must(p.parse())
-	way := p.fact(localKey, &p.ip.dst)
+	way := p.fact(layout.LocalKey, &p.ip.dst)
 	tenant, own := way[0], way[1]
 	p.If(eq(own, 0), func() { p.Set(own, &p.ip.dst) }, func() { p.Set(&p.floating, &p.ip.dst) })
-	p.Set(&p.port.tenant, tenant)
+	p.Set(&p.port.Tenant, tenant)
 	p.must(p.openTenant())
 	p.bind(&p.to, own)
 	p.ReturnIf(either(not(p.isLocal(&p.to)), all(p.wasMasqueraded(), ne(vmOf(&p.eth.to), &p.to.vm))), packet.Unbound)
@@ -70,7 +71,7 @@ func (p *program) arriveFromOutside() {
 		p.translateIn()
 	})
 	p.must(p.reachNeighbour())
-	p.ReturnIf(p.inBlocks(poolsKey, &p.ip.src), packet.Spoofed)
+	p.ReturnIf(p.inBlocks(layout.PoolsKey, &p.ip.src), packet.Spoofed)
 	p.setOutside(&p.from, &p.ip.src)
 	p.Return(0)
 }
@@ -80,12 +81,12 @@ func (p *program) reachNeighbour() *uint64 {
 	return p.function("reach_neighbour", func() {
 		p.Set(&p.inbound, 1)
 		p.must(p.enter(&p.to.vm))
-		p.If(ne(&p.port.tenant, &p.tenant), func() {
+		p.If(ne(&p.port.Tenant, &p.tenant), func() {
 			p.Set(&p.room, 0)
 			p.Return(packet.Unbound)
 		})
-		p.ReturnIf(ne(&p.port.addr, &p.to.addr), packet.Unbound)
-		p.Set(&p.to.device, &p.port.device)
+		p.ReturnIf(ne(&p.port.Addr, &p.to.addr), packet.Unbound)
+		p.Set(&p.to.device, &p.port.Device)
 	})
 }
 
@@ -95,45 +96,45 @@ func (p *program) enter(portKey any) *uint64 {
 		p.Set(&p.room, 0)
 		missing := func() { p.Return(packet.NotRunning) }
 		slot := p.Var(bpf.Lookup[uint32](p.Builder, p.maps.Ports, missing, params[0]))
-		room := bpf.Lookup[roomHeader](p.Builder, p.maps.Rooms, missing, slot, 0)
+		room := bpf.Lookup[layout.RoomHeader](p.Builder, p.maps.Rooms, missing, slot, 0)
 		// The kernel may give a hash map's value to another key while a program reads it.
-		p.If(all(ne(&room.vm, params[0]), ne(or(deviceKey, &room.device), params[0])), missing)
+		p.If(all(ne(&room.VM, params[0]), ne(or(layout.DeviceKey, &room.Device), params[0])), missing)
 		p.Set(&p.room, slot)
-		bpf.Copy(p.Builder, &p.port, &room.identity)
-		bpf.Copy(p.Builder, &p.seeds, &room.seeds)
-		p.Set(&p.detachments, and(shl(&room.detachments, detachShift), uint64(detachMask)))
+		bpf.Copy(p.Builder, &p.port, &room.Identity)
+		bpf.Copy(p.Builder, &p.seeds, &room.Seeds)
+		p.Set(&p.detachments, and(shl(&room.Detachments, layout.DetachShift), uint64(layout.DetachMask)))
 	}, portKey)
 }
 
 // bindOwn refuses the room's VM unless the whole window has it at its address on this host.
 func (p *program) bindOwn(e *end) {
-	p.bind(e, &p.port.addr)
-	p.ReturnIf(either(ne(&e.vm, &p.port.vm), not(p.isLocal(e))), packet.Unbound)
-	p.Set(&e.device, &p.port.device)
+	p.bind(e, &p.port.Addr)
+	p.ReturnIf(either(ne(&e.vm, &p.port.VM), not(p.isLocal(e))), packet.Unbound)
+	p.Set(&e.device, &p.port.Device)
 }
 
-func (p *program) isOwnMAC(m *mac) bpf.Cond { return all(eq(&m.mark, vmMark), eq(vmOf(m), &p.port.vm)) }
+func (p *program) isOwnMAC(m *mac) bpf.Cond { return all(eq(&m.mark, vmMark), eq(vmOf(m), &p.port.VM)) }
 
 // parse is packet.Parse, and then the check of the lease.
 func (p *program) parse() *uint64 {
 	return p.function("parse", func() {
 		malformedIf := func(any ...bpf.Cond) { p.ReturnIf(either(any...), packet.Malformed) }
-		p.ReturnIf(either(ne(&p.eth.kind, unix.ETH_P_IP), ne(&p.skb.vlanPresent, 0), le(&p.skb.len, ethLen), ne(shr(&p.ip.version, 4), 4)), packet.NotIPv4)
-		malformedIf(ne(&p.ip.version, plainIPv4), lt(&p.ip.length, ipLen), gt(add(&p.ip.length, ethLen), &p.skb.len), ne(p.checksumOf(&p.ip), 0))
+		p.ReturnIf(either(ne(&p.eth.kind, unix.ETH_P_IP), ne(&p.skb.vlanPresent, 0), le(&p.skb.len, EthLen), ne(shr(&p.ip.version, 4), 4)), packet.NotIPv4)
+		malformedIf(ne(&p.ip.version, plainIPv4), lt(&p.ip.length, IPLen), gt(add(&p.ip.length, EthLen), &p.skb.len), ne(p.checksumOf(&p.ip), 0))
 		p.readPlace()
 		p.If(p.isFragment(), func() {
 			malformedIf(eq(&p.size, 0), all(ne(&p.more, 0), ne(and(&p.size, 7), 0)), gt(add(&p.offset, &p.ip.length), packet.MaxLen),
 				ne(&p.skb.gsoSize, 0), all(eq(&p.offset, 0), p.isICMPError()))
 		})
 		p.If(eq(&p.offset, 0), func() {
-			udpLength := as[bpf.BE16](&p.seq)
+			udpLength := bpf.As[bpf.BE16](&p.seq)
 			malformedIf(
 				all(p.is(packet.TCP), either(lt(&p.size, tcpLen), lt(p.tcpHeaderLen(), tcpLen), gt(p.tcpHeaderLen(), &p.size))),
 				all(p.is(packet.UDP), either(lt(&p.size, 8), all(eq(&p.more, 0), ne(udpLength, &p.size)))),
 				all(p.is(packet.ICMP), lt(&p.size, 8)))
 			p.readTCP()
 		})
-		p.ReturnIf(ge(&p.now, &p.host.lease), packet.NoLease)
+		p.ReturnIf(ge(&p.now, &p.host.Lease), packet.NoLease)
 	})
 }
 
@@ -144,7 +145,7 @@ const (
 
 func (p *program) readPlace() {
 	p.Set(&p.offset, shl(and(&p.ip.fragment, offsetMask), 3))
-	p.Set(&p.size, sub(&p.ip.length, ipLen))
+	p.Set(&p.size, sub(&p.ip.length, IPLen))
 	p.Set(&p.more, and(shr(&p.ip.fragment, 13), 1))
 }
 
@@ -164,13 +165,13 @@ func (p *program) isFragment() bpf.Cond    { return ne(or(&p.offset, &p.more), 0
 func (p *program) tcpHeaderLen() bpf.Expr  { return shl(shr(&p.words, 4), 2) }
 
 func (p *program) isICMPError() bpf.Cond {
-	kind := &as[icmpHeader](&p.transport).kind
+	kind := &bpf.As[icmpHeader](&p.transport).kind
 	return all(p.is(packet.ICMP), either(eq(kind, 3), eq(kind, 11), eq(kind, 12)))
 }
 
 // checksumOf is zero for a header that holds its own, and is in the machine's byte order.
 func (p *program) checksumOf(ip *ipHeader) bpf.Expr {
-	words := as[[ipLen / 4]uint32](ip)
+	words := bpf.As[[IPLen / 4]uint32](ip)
 	return p.fold(p.Var(add(&words[0], &words[1], &words[2], &words[3], &words[4])))
 }
 
@@ -190,9 +191,9 @@ func (p *program) isARP() bpf.Cond {
 func (p *program) answerARP() *uint64 {
 	const request, reply = 1, 2
 	return p.function("answer_arp", func() {
-		arp := as[arpPacket](&p.ip)
-		p.ReturnIf(either(ne(p.enter(or(deviceKey, &p.skb.device)), 0), lt(&p.skb.len, ethLen+unsafe.Sizeof(*arp))), bpf.Drop)
-		p.If(either(not(p.isOwnMAC(&p.eth.from)), not(p.isOwnMAC(&arp.sender)), all(ne(&arp.senderAddr, &p.port.addr), ne(&arp.senderAddr, 0))), func() {
+		arp := bpf.As[arpPacket](&p.ip)
+		p.ReturnIf(either(ne(p.enter(or(layout.DeviceKey, &p.skb.device)), 0), lt(&p.skb.len, EthLen+unsafe.Sizeof(*arp))), bpf.Drop)
+		p.If(either(not(p.isOwnMAC(&p.eth.from)), not(p.isOwnMAC(&arp.sender)), all(ne(&arp.senderAddr, &p.port.Addr), ne(&arp.senderAddr, 0))), func() {
 			p.count(packet.Spoofed)
 			p.Return(bpf.Drop)
 		})
@@ -200,9 +201,9 @@ func (p *program) answerARP() *uint64 {
 		p.Set(&arp.op, reply)
 		p.Set(&arp.targetAddr, &arp.senderAddr)
 		p.Set(&arp.senderAddr, gateway)
-		p.setMACsToVM(&arp.target, &arp.sender, &p.port.vm)
-		p.setMACsToVM(&p.eth.to, &p.eth.from, &p.port.vm)
-		p.write(0, &p.frame, ethLen+unsafe.Sizeof(*arp))
-		p.Return(p.send(&p.port.device))
+		p.setMACsToVM(&arp.target, &arp.sender, &p.port.VM)
+		p.setMACsToVM(&p.eth.to, &p.eth.from, &p.port.VM)
+		p.write(0, &p.frame, EthLen+unsafe.Sizeof(*arp))
+		p.Return(p.send(&p.port.Device))
 	})
 }

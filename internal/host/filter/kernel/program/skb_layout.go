@@ -1,4 +1,4 @@
-package kernel
+package program
 
 import (
 	"sync"
@@ -9,11 +9,11 @@ import (
 	"github.com/cilium/ebpf/features"
 )
 
-// skbLayout has the offsets of the fields of struct sk_buff that __sk_buff leaves out. gsoType is of struct skb_shared_info.
-type skbLayout struct{ head, data, end, sumStart, sumOffset, gsoType uint32 }
+// SKBLayout has the offsets of the fields of struct sk_buff that __sk_buff leaves out. gsoType is of struct skb_shared_info.
+type SKBLayout struct{ head, data, end, sumStart, sumOffset, gsoType uint32 }
 
-// kernelLayout is nil if a program cannot read those fields, as under lockdown=confidentiality.
-var kernelLayout = sync.OnceValue(func() *skbLayout {
+// KernelLayout is nil if a program cannot read those fields, as under lockdown=confidentiality.
+var KernelLayout = sync.OnceValue(func() *SKBLayout {
 	types, err := btf.LoadKernelSpec()
 	if err != nil || features.HaveProgramHelper(ebpf.SchedCLS, asm.FnProbeReadKernel) != nil {
 		return nil
@@ -28,7 +28,7 @@ var kernelLayout = sync.OnceValue(func() *skbLayout {
 		complete = complete && found
 		return offset
 	}
-	layout := &skbLayout{
+	layout := &SKBLayout{
 		head: find("sk_buff", "head", 8), data: find("sk_buff", "data", 8), end: find("sk_buff", "end", 4),
 		sumStart: find("sk_buff", "csum_start", 2), sumOffset: find("sk_buff", "csum_offset", 2), gsoType: find("skb_shared_info", "gso_type", 4),
 	}

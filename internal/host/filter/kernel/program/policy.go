@@ -1,4 +1,4 @@
-package kernel
+package program
 
 import (
 	"math"
@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // forever is the most rounds that the kernel allows a loop, for those that their data ends.
@@ -21,24 +22,24 @@ const findingBits = 6
 func (p *program) find(store, k any) *uint64 {
 	return p.Call("find", func(params []*uint64) {
 		store, k := params[0], params[1]
-		hash, name := p.Var(mul(k, uint64(hashFactor))), p.Var(or(shl(store, 64-refBits), k))
+		hash, name := p.Var(mul(k, uint64(layout.HashFactor))), p.Var(or(shl(store, 64-layout.RefBits), k))
 		last := bpf.Element(p.Builder, bpf.Persistent[[1 << findingBits]finding](p.Builder)[:], add(shr(hash, 64-findingBits), store))
 		p.ReturnIf(all(eq(&last.name, name), eq(&last.update, &p.update)), &last.cell)
 
-		bits, found := p.Var(shr(store, slotBits)), p.Var(0)
+		bits, found := p.Var(shr(store, layout.SlotBits)), p.Var(0)
 		home := p.Var(shr(hash, sub(64, bits)))
 		p.Repeat(forever, func(i *uint64) {
 			p.If(eq(found, 0), func() {
 				at := p.Var(and(add(home, i), sub(shl(1, bits), 1)))
-				word := p.Var(bpf.Element(p.Builder, cellOf[cell](p, store, add(1, shr(at, 3)))[:], at))
+				word := p.Var(bpf.Element(p.Builder, cellOf[layout.Cell](p, store, add(1, shr(at, 3)))[:], at))
 				p.If(eq(word, 0), p.Break)
-				p.If(ne(shr(word, cellBits), k), p.Continue)
-				p.Set(found, and(word, 1<<cellBits-1))
+				p.If(ne(shr(word, layout.CellBits), k), p.Continue)
+				p.Set(found, and(word, 1<<layout.CellBits-1))
 				p.If(eq(found, 0), p.Break)
 			})
-			r := cellOf[record](p, store, found)
-			p.If(le(&r.update, &p.update), p.Break)
-			p.Set(found, &r.replaces)
+			r := cellOf[layout.Record](p, store, found)
+			p.If(le(&r.Update, &p.update), p.Break)
+			p.Set(found, &r.Replaces)
 			p.If(eq(found, 0), p.Break)
 		})
 		p.Set(&last.name, name)
@@ -49,22 +50,22 @@ func (p *program) find(store, k any) *uint64 {
 }
 
 // fact reads the first values of one of the fleet's facts, and then the update that wrote it.
-func (p *program) fact(kind key, which any) [3]*uint64 {
+func (p *program) fact(kind layout.Key, which any) [3]*uint64 {
 	values, found := [3]*uint64{p.Var(0), p.Var(0), p.Var(0)}, p.find(&p.fleet, or(kind, which))
 	p.If(ne(found, 0), func() {
-		f := cellOf[fact](p, &p.fleet, found)
-		p.Set(values[0], &f.values[0])
-		p.Set(values[1], &f.values[1])
-		p.Set(values[2], &f.update)
+		f := cellOf[layout.Fact](p, &p.fleet, found)
+		p.Set(values[0], &f.Values[0])
+		p.Set(values[1], &f.Values[1])
+		p.Set(values[2], &f.Update)
 	})
 	return values
 }
 
 // secrets views the tunnel's secrets.
 func (p *program) secrets() *policy.Secrets {
-	found := p.find(&p.fleet, secretsKey)
+	found := p.find(&p.fleet, layout.SecretsKey)
 	p.If(eq(found, 0), p.Abort)
-	return as[policy.Secrets](&cellOf[fact](p, &p.fleet, found).values[1])
+	return bpf.As[policy.Secrets](&cellOf[layout.Fact](p, &p.fleet, found).Values[1])
 }
 
 // accepts is policy.Secrets.Accepts.
@@ -76,8 +77,8 @@ func (p *program) accepts(secret *uint64) bpf.Cond {
 // openTenant finds the window of the port's tenant.
 func (p *program) openTenant() *uint64 {
 	return p.function("open_tenant", func() {
-		p.Set(&p.tenant, &p.port.tenant)
-		window := p.fact(tenantKey, &p.tenant)
+		p.Set(&p.tenant, &p.port.Tenant)
+		window := p.fact(layout.TenantKey, &p.tenant)
 		p.ReturnIf(eq(window[0], 0), packet.Unbound)
 		p.Set(&p.store, window[0])
 		p.Set(&p.floor, window[1])
@@ -95,12 +96,12 @@ func (p *program) setOutside(e *end, addr any) {
 // bind is policy.Table.Lookup.
 func (p *program) bind(e *end, addr any) {
 	p.setOutside(e, addr)
-	found := p.find(&p.store, or(bindingKey, addr))
+	found := p.find(&p.store, or(layout.BindingKey, addr))
 	p.If(ne(found, 0), func() {
-		b := cellOf[binding](p, &p.store, found)
-		p.If(all(lt(&b.vm, endedFlag), le(&b.since, &p.floor)), func() {
-			p.Set(&e.vm, &b.vm)
-			p.Set(&e.host, &b.host)
+		b := cellOf[layout.Binding](p, &p.store, found)
+		p.If(all(lt(&b.VM, layout.EndedFlag), le(&b.Since, &p.floor)), func() {
+			p.Set(&e.vm, &b.VM)
+			p.Set(&e.host, &b.Host)
 			p.Set(&e.binding, found)
 		})
 	})
@@ -110,18 +111,18 @@ func (p *program) bind(e *end, addr any) {
 func (p *program) bars(addr, proto, port any) *uint64 {
 	return p.Call("bars", func(params []*uint64) {
 		addr, proto, port := params[0], params[1], params[2]
-		p.ReturnIf(p.inBlocks(poolsKey, addr), packet.Unbound)
-		p.ReturnIf(either(p.inBlocks(reservedKey, addr), ne(p.fact(tunnelAddrKey, addr)[0], 0)), packet.Reserved)
-		p.If(eq(proto, packet.UDP), func() { p.ReturnIf(ne(p.fact(tunnelPortKey, port)[0], 0), packet.Reserved) })
-		p.ReturnIf(not(p.inBlocks(closedKey, addr)), 0)
+		p.ReturnIf(p.inBlocks(layout.PoolsKey, addr), packet.Unbound)
+		p.ReturnIf(either(p.inBlocks(layout.ReservedKey, addr), ne(p.fact(layout.TunnelAddrKey, addr)[0], 0)), packet.Reserved)
+		p.If(eq(proto, packet.UDP), func() { p.ReturnIf(ne(p.fact(layout.TunnelPortKey, port)[0], 0), packet.Reserved) })
+		p.ReturnIf(not(p.inBlocks(layout.ClosedKey, addr)), 0)
 		p.If(all(eq(port, policy.DNSPort), either(eq(proto, packet.UDP), eq(proto, packet.TCP))), func() {
-			p.ReturnIf(p.inBlocks(resolversKey, addr), 0)
+			p.ReturnIf(p.inBlocks(layout.ResolversKey, addr), 0)
 		})
 		p.Return(packet.Closed)
 	}, addr, proto, port)
 }
 
-func (p *program) inBlocks(tree key, addr any) bpf.Cond {
+func (p *program) inBlocks(tree layout.Key, addr any) bpf.Cond {
 	q := &p.query
 	p.Set(&q.addr, addr)
 	for _, field := range []any{&q.peer.groups[0], &q.service, &q.joined, &q.effort} {
@@ -148,15 +149,15 @@ func (p *program) search(store, root any) {
 	p.Call("search", func(params []*uint64) {
 		store, at, last, q := params[0], params[1], p.Var(0), &p.query
 		p.ReturnIf(eq(at, 0), 0)
-		visit := func(n *node) {
-			p.SetIf(eq(last, 0), last, add(at, &n.cells)) // It is the root.
-			within := all(le(&q.service, &n.services.last), lt(&n.from, &q.reached), le(&q.reached, &n.to),
-				either(all(le(&n.addrs.first, &q.addr), le(&q.addr, &n.addrs.last)), anyWithin(q.peer.groups[:mostGroups], &n.groups)))
-			step := p.Var(&n.cells)
-			p.SetIf(all(lt(&q.addr, &n.addrs.first), ne(&n.restByAddr, 0)), step, &n.restByAddr)
-			p.If(lt(&q.service, &n.services.first), func() { p.Set(step, &n.rest) }, func() {
+		visit := func(n *layout.Node) {
+			p.SetIf(eq(last, 0), last, add(at, &n.Cells)) // It is the root.
+			within := all(le(&q.service, &n.Services.Last), lt(&n.From, &q.reached), le(&q.reached, &n.To),
+				either(all(le(&n.Addrs.First, &q.addr), le(&q.addr, &n.Addrs.Last)), anyWithin(q.peer.groups[:layout.MostGroups], &n.Groups)))
+			step := p.Var(&n.Cells)
+			p.SetIf(all(lt(&q.addr, &n.Addrs.First), ne(&n.RestByAddr, 0)), step, &n.RestByAddr)
+			p.If(lt(&q.service, &n.Services.First), func() { p.Set(step, &n.Rest) }, func() {
 				p.If(within, func() {
-					p.If(eq(&n.cells, 1), func() { p.reachBack(n) })
+					p.If(eq(&n.Cells, 1), func() { p.reachBack(n) })
 					p.Set(step, 1)
 				})
 			})
@@ -168,31 +169,31 @@ func (p *program) search(store, root any) {
 		p.Repeat(forever, func(*uint64) {
 			first, cells := p.Var(at), p.sheetOf(store, at)
 			for range 8 {
-				visit(as[node](bpf.Element(p.Builder, cells[:], at)))
-				p.If(ne(shr(xor(at, first), sheetBits), 0), p.Continue)
+				visit(bpf.As[layout.Node](bpf.Element(p.Builder, cells[:], at)))
+				p.If(ne(shr(xor(at, first), layout.SheetBits), 0), p.Continue)
 			}
 		})
 	}, store, root)
 }
 
 // reachBack takes a rule that matches for as long as it has lived, and both ends have been in its groups.
-func (p *program) reachBack(rule *node) {
-	q, start := &p.query, p.Var(&rule.from)
+func (p *program) reachBack(rule *layout.Node) {
+	q, start := &p.query, p.Var(&rule.From)
 	p.SetIf(lt(start, &q.joined), start, &q.joined)
-	p.If(all(ne(&rule.groups.last, 0), lt(start, &q.peer.from)), func() {
+	p.If(all(ne(&rule.Groups.Last, 0), lt(start, &q.peer.from)), func() {
 		joined := p.Var(&q.peer.from)
 		for i := len(policy.Tenures{}) - 1; i >= 0; i-- { // What follows the last group is stale, so the first match counts.
-			p.SetIf(eq(&q.peer.groups[i], &rule.groups.last), joined, sub(&q.peer.from, &q.peer.tenures[i]))
+			p.SetIf(eq(&q.peer.groups[i], &rule.Groups.Last), joined, sub(&q.peer.from, &q.peer.tenures[i]))
 		}
 		p.SetIf(lt(start, joined), start, joined)
 	})
 	p.SetIf(lt(start, &q.reached), &q.reached, start)
 }
 
-func anyWithin(groups []id.Group, s *span) bpf.Cond {
-	g, reaches := &groups[0], ge(&groups[0], &s.first)
+func anyWithin(groups []id.Group, s *layout.Span) bpf.Cond {
+	g, reaches := &groups[0], ge(&groups[0], &s.First)
 	if len(groups) > 1 {
 		reaches = either(reaches, anyWithin(groups[1:], s))
 	}
-	return all(ne(g, 0), le(g, &s.last), reaches)
+	return all(ne(g, 0), le(g, &s.Last), reaches)
 }

@@ -1,0 +1,137 @@
+package layout
+
+import (
+	"github.com/cilium/ebpf"
+
+	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+)
+
+// The gate's programs follow package nat, and the host tracks nothing for them. docs/nat.md has the design.
+//
+// A mapping belongs to a place in its VM's room, so a VM has no more of them than it has places. Three things hold of the ports:
+//
+//   - A port that one tenant has used towards a service goes to no other until it has rested. Nothing is ever evicted from its rest.
+//   - Each tenant has private ports, which no other may take towards any service.
+//   - What a tenant has at rest is bounded by refusing it further shared ports, so it harms only itself.
+
+// Private ports are dealt in blocks of this many.
+const BlockSize = 8
+
+// PortShare is what a tenant has on this host.
+type PortShare struct {
+	// Allowance is how many entries it may have at rest, and still take a shared port that is free.
+	Allowance uint64
+	// blocks has the first ports of count blocks, and then zeros.
+	Count  uint32
+	_      uint32
+	Blocks [16]uint16
+}
+
+// PortRest is the rest of a private port towards all peers. Its layout never changes, since inherit reads that of any release.
+type PortRest struct {
+	Tenant id.Tenant
+	Seen   uint32
+}
+
+type PortRests [nat.PrivateCount]PortRest
+
+const RestTicks = nat.Rest >> TickShift
+
+// What the first byte of a frame's source MAC address says at the gate.
+const (
+	// From the switch. The address ends with the flow's natPlace. The destination address is its VM's.
+	MarkMasquerade = 0x12
+	MarkDirect     = 0x32
+	// From the gate to the switch, with the VM's address as the destination. No device has such an address.
+	MarkAnswer = 0x13
+)
+
+// A natPlace is a room's slot above a place in it.
+type natPlace = bpf.BE32
+
+const PlaceBits = 19
+
+var _ [1<<PlaceBits - 2*flow.MaxRoom]struct{}
+
+// The maps of mappings are tries, which unlike hash tables take no memory for what they do not hold. Their keys start with their length.
+type (
+	PlaceKey struct {
+		Bits  uint32
+		Place natPlace
+	}
+	TenantRef struct {
+		Bits   uint32
+		Tenant id.Tenant
+	}
+	// MappingKey is a flow as the outside sees it. An echo has no service. Its layout never changes, since inherit reads that of any release.
+	MappingKey struct {
+		Bits                 uint32
+		Peer                 bpf.BE32
+		Proto, Service, Port bpf.BE16
+		Zero                 bpf.BE16
+	}
+)
+
+const PlaceKeyBits, TenantRefBits, MappingKeyBits = 32, 32, 96
+
+type Mapping struct {
+	// VM is zero once the flow has ended.
+	VM     id.VM
+	Addr   policy.Addr
+	Tenant id.Tenant
+	Place  natPlace
+	Seen   uint32 // in ticks
+	Caller uint16
+	// Heard is one once anything has come back.
+	Heard uint16
+	// These are of TCP, and say when the port is free. Each is zero or one.
+	Answered, SentFIN, GotFIN, Reset uint8
+	// ClosedAt is of the VM's FIN.
+	ClosedAt TCPPosition
+}
+
+// TCPPosition is how far a sender has come. Its timestamp is zero if it sends none.
+type TCPPosition struct{ Seq, Stamp uint32 }
+
+// NATSettings is what the uplinks' programs need besides the configuration, which is in their code.
+type NATSettings struct {
+	Gate uint32
+	// HostsEchoes has the tick at which the host last sent an echo with each identifier, or zero.
+	HostsEchoes [1 << 16]uint32
+}
+
+// NATLocks has a word for each of a few classes of places, and then of ports.
+type NATLocks [2 * LockClasses]uint64
+
+const LockClasses = 1 << 10
+
+// NATMaps is all that the gate's programs are assembled from.
+type NATMaps struct {
+	PinnedNAT
+	Config nat.Config
+	Ranges []nat.Ports // Config's
+	// Shared is the value of Settings, in the agent's memory.
+	Shared *NATSettings
+}
+
+type PinnedNAT struct {
+	Mappings *ebpf.Map `ebpf:"nat_mappings"`
+	Places   *ebpf.Map `ebpf:"nat_places"`
+	Settings *ebpf.Map `ebpf:"nat_settings"`
+	Locks    *ebpf.Map `ebpf:"nat_locks"`
+	// Uplinks has the devices by which masqueraded packets may leave.
+	Uplinks *ebpf.Map `ebpf:"nat_uplinks"`
+	// Resting has the mappings that have lost their places, and name no VM. They hold their ports until the peer has fallen silent.
+	Resting *ebpf.Map `ebpf:"nat_resting"`
+	// Charges counts those for each tenant.
+	Charges *ebpf.Map `ebpf:"nat_charges"`
+	Shares  *ebpf.Map `ebpf:"nat_shares"`
+	Private *ebpf.Map `ebpf:"nat_private"`
+}
+
+// TunnelPriority is the priority of a datagram of the tunnel, above its UDP port in network byte order.
+const TunnelPriority = 0x5041 << 16

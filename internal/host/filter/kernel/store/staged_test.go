@@ -1,0 +1,75 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/cilium/ebpf"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/outermap"
+)
+
+func TestMain(m *testing.M) { namespacetest.Main(m) }
+
+// newTables returns tables that no program reads.
+func newTables(t *testing.T) *Tables {
+	inner := &ebpf.MapSpec{Type: ebpf.Array, KeySize: 4, ValueSize: bpf.SizeOf[layout.Sheet](), MaxEntries: 1, Flags: unix.BPF_F_INNER_MAP | unix.BPF_F_MMAPABLE}
+	outer, outerErr := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: 64, InnerMap: inner})
+	scratch, scratchErr := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.PerCPUArray, KeySize: 4, ValueSize: bpf.ScratchSize, MaxEntries: 1})
+	must(t, errors.Join(outerErr, scratchErr))
+	stores, _, err := outermap.Open(outer, inner, make([]uint32, 64), scratch)
+	must(t, err)
+	tables, err := Open(&layout.HostState{Host: 1}, stores, nil)
+	must(t, err)
+	t.Cleanup(func() { tables.Close(); stores.Close(); scratch.Close(); outer.Close() })
+	return tables
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAStagedEditIsUsedOnlyAsItsTenantsNext(t *testing.T) {
+	t.Parallel()
+	const staging, plain = 7, 8
+	h := newTables(t)
+	must(t, h.Apply(&policy.Update{Epoch: 1, Reset: true, Loads: []policy.Load{{Tenant: staging, Table: policy.NewTable()}, {Tenant: plain, Table: policy.NewTable()}}}))
+	var head id.Version
+	rules := func(v id.Version, n int) []byte {
+		ops := policy.AppendChange(nil, v)
+		for i := range n {
+			ops = policy.AppendOp(ops, &policy.Op{Kind: policy.AddRule, Group: 1, Rule: policy.Rule{Direction: policy.Ingress, Peer: id.Group(v), Proto: policy.TCP, Lo: uint16(i), Hi: uint16(i)}})
+		}
+		return ops
+	}
+	tenants := h.tenants
+	apply := func(ops []byte) {
+		head++
+		must(t, h.Apply(&policy.Update{Epoch: 1, From: head - 1, To: head, Edits: []policy.Edit{{Tenant: staging, Ops: ops}, {Tenant: plain, Ops: ops}}}))
+		if got, want := tenants[staging].boxes(layout.IngressKey|1), tenants[plain].boxes(layout.IngressKey|1); !slices.Equal(got, want) {
+			t.Fatalf("at version %d there are %d rules, want %d", head, len(got), len(want))
+		}
+	}
+
+	h.Stage(policy.Edit{Tenant: staging, Ops: rules(1, 2000)})
+	built := tenants[staging].staged.lists[layout.IngressKey|1].tree
+	if apply(rules(1, 2000)); bpf.As[layout.Record](&built[0]).Update == 0 {
+		t.Error("the tree was built again within the update")
+	}
+	h.Stage(policy.Edit{Tenant: staging, Ops: rules(3, 2000)})
+	apply(rules(2, 1))
+	apply(rules(3, 2000))
+	h.Stage(policy.Edit{Tenant: staging, Ops: rules(4, 2000)})
+	apply(rules(4, 1999))
+}
