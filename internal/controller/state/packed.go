@@ -198,7 +198,7 @@ func (g *Group) pack(p *packer) {
 	if p.format == format4 {
 		packText(p, &g.mark)
 	}
-	if p.format >= format5 {
+	if p.format >= format5 && packOptional(p, &g.sets) {
 		g.sets.pack(p)
 	}
 }

@@ -22,7 +22,7 @@ type Group struct {
 	// RuleDescriptions are of some of Rules, in the same order.
 	RuleDescriptions []RuleDescription `cbor:"-"`
 	// sets says which rule sets hold each of Rules, which is their union.
-	sets ruleSets
+	sets *ruleSets
 	// mark is empty but in the replay of a log of release 0.3.1.
 	mark string
 }

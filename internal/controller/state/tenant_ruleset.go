@@ -26,7 +26,7 @@ type holders uint16
 
 const heldByOwn holders = 1
 
-// ruleSets is empty while a group has only its own set.
+// ruleSets is nil while a group has only its own set.
 type ruleSets struct {
 	// slots has the empty id where a set was deleted, but never at its end.
 	slots []RuleSetID
@@ -34,10 +34,15 @@ type ruleSets struct {
 	holders []holders
 }
 
-func (s ruleSets) clone() ruleSets { return ruleSets{slices.Clone(s.slots), slices.Clone(s.holders)} }
+func (s *ruleSets) clone() *ruleSets {
+	if s == nil {
+		return nil
+	}
+	return &ruleSets{slices.Clone(s.slots), slices.Clone(s.holders)}
+}
 
-func (s ruleSets) equal(other ruleSets) bool {
-	return slices.Equal(s.slots, other.slots) && slices.Equal(s.holders, other.holders)
+func (s *ruleSets) equal(other *ruleSets) bool {
+	return s == other || s != nil && other != nil && slices.Equal(s.slots, other.slots) && slices.Equal(s.holders, other.holders)
 }
 
 func (s *ruleSets) pack(p *packer) {
@@ -49,12 +54,19 @@ func (s *ruleSets) pack(p *packer) {
 	}
 }
 
+func (s *ruleSets) named() []RuleSetID {
+	if s == nil {
+		return nil
+	}
+	return s.slots
+}
+
 // bit is zero for a set that the group lacks.
-func (s ruleSets) bit(set RuleSetID) holders {
+func (s *ruleSets) bit(set RuleSetID) holders {
 	if set == OwnRuleSet {
 		return heldByOwn
 	}
-	if i := slices.Index(s.slots, set); i >= 0 && set != "" {
+	if i := slices.Index(s.named(), set); i >= 0 && set != "" {
 		return heldByOwn << (i + 1)
 	}
 	return 0
@@ -67,11 +79,11 @@ func cleanRuleSetID(set RuleSetID) (RuleSetID, *Error) {
 
 // RuleSets lists the group's sets, its own first.
 func (g *Group) RuleSets() []RuleSetID {
-	return slices.DeleteFunc(append([]RuleSetID{OwnRuleSet}, g.sets.slots...), func(set RuleSetID) bool { return set == "" })
+	return slices.DeleteFunc(append([]RuleSetID{OwnRuleSet}, g.sets.named()...), func(set RuleSetID) bool { return set == "" })
 }
 
 // HasNamedSets reports whether the group has any set beside its own.
-func (g *Group) HasNamedSets() bool { return len(g.sets.slots) > 0 }
+func (g *Group) HasNamedSets() bool { return g.sets != nil }
 
 // RulesIn yields the rules of one of the group's sets, in order.
 func (g *Group) RulesIn(set RuleSetID) iter.Seq[policy.Rule] {
@@ -141,7 +153,7 @@ func (g *Group) allowOnly(rules []policy.Rule) {
 // addSet makes an empty set, and returns its bit.
 func (g *Group) addSet(set RuleSetID) (holders, *Error) {
 	if !g.HasNamedSets() {
-		g.sets.holders = slices.Repeat([]holders{heldByOwn}, len(g.Rules))
+		g.sets = &ruleSets{holders: slices.Repeat([]holders{heldByOwn}, len(g.Rules))}
 	}
 	switch free := slices.Index(g.sets.slots, ""); {
 	case free >= 0:
@@ -174,17 +186,19 @@ func (g *Group) fillSet(bit holders, listed []policy.Rule) {
 	g.RuleDescriptions = slices.DeleteFunc(g.RuleDescriptions, func(d RuleDescription) bool { return g.holdersOf(d.Rule) == 0 })
 }
 
-// deleteSet only empties the own set.
+// deleteSet takes a set that the group has. It only empties the own set.
 func (g *Group) deleteSet(set RuleSetID) {
 	g.fillSet(g.sets.bit(set), nil)
-	if i := slices.Index(g.sets.slots, set); i >= 0 {
-		g.sets.slots[i] = ""
+	if set == OwnRuleSet {
+		return
 	}
-	for g.HasNamedSets() && g.sets.slots[len(g.sets.slots)-1] == "" {
-		g.sets.slots = g.sets.slots[:len(g.sets.slots)-1]
+	s := g.sets
+	s.slots[slices.Index(s.slots, set)] = ""
+	for len(s.slots) > 0 && s.slots[len(s.slots)-1] == "" {
+		s.slots = s.slots[:len(s.slots)-1]
 	}
-	if !g.HasNamedSets() {
-		g.sets = ruleSets{}
+	if len(s.slots) == 0 {
+		g.sets = nil
 	}
 }
 
