@@ -140,17 +140,22 @@ func TestNoChangesIsSaidOnlyOfWhatIsEnforced(t *testing.T) {
 }
 
 func TestARefreshWaitsForAVMThatIsStopping(t *testing.T) {
-	w := newWorkspace(t)
-	var stopping atomic.Int32 // for so many more answers
-	w.intercept(func(r *http.Response) {
-		if strings.Contains(r.Request.URL.Path, "/vms/") && stopping.Add(-1) >= 0 {
-			replace(r, strings.Replace(string(must(io.ReadAll(r.Body))), `"state":"stopped"`, `"state":"stopping"`, 1))
-		}
-	})
-	w.apply(vmWith("a", "stopped = true"))
-	stopping.Store(3)
-	if w.tofu("plan", "-detailed-exitcode"); stopping.Load() >= 0 {
-		t.Error("the plan did not wait")
+	for _, seen := range []string{`"state":"stopping"`, `"state":"unknown","last_report":"stopping"`} {
+		t.Run(seen, func(t *testing.T) {
+			w := newWorkspace(t)
+			var stopping atomic.Int32 // for so many more answers
+			w.intercept(func(r *http.Response) {
+				if strings.Contains(r.Request.URL.Path, "/vms/") && stopping.Add(-1) >= 0 {
+					replace(r, strings.Replace(string(must(io.ReadAll(r.Body))), `"state":"stopped"`, seen, 1))
+				}
+			})
+			w.apply(vmWith("a", "stopped = true"))
+			stopping.Store(3)
+			w.tofu("plan", "-detailed-exitcode")
+			if stopping.Load() >= 0 {
+				t.Error("the plan did not wait")
+			}
+		})
 	}
 }
 

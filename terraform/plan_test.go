@@ -85,3 +85,10 @@ func TestNoAddressIsReleasedForOneFromAPoolThatIsNotThere(t *testing.T) {
 	w.apply(from(floatingPool), "No changes")
 	w.tofu("apply", "-replace=palisade_floating_address.f")
 }
+
+func TestAConfigurationThatAPlanRefusesCanStillBeDestroyed(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(vmWith("a", ""))
+	w.fails("plan", vmWith("a", `image = "none"`)+vmWith("b", `image = "none"`), "no image")
+	w.says(w.tofu("destroy", "-refresh=false"), "1 destroyed")
+}

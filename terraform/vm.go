@@ -142,7 +142,7 @@ func (v *vm) read(ctx context.Context, c *call) error {
 	var held *client.VM
 	err := await(ctx, "the VM has been told to stop, and may still run", func() (_ bool, err error) {
 		held, err = c.VM(ctx, v.id())
-		return err == nil && held.State != client.VMStopping, err
+		return err == nil && held.State != client.VMStopping && held.LastReport != client.VMStopping, err
 	})
 	if err != nil {
 		return err

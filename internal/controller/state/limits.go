@@ -8,6 +8,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/palisade-cloud/palisade/internal/core/seed"
 )
 
 // Limits that no quota lifts. They bound the time that one command holds up all others.
@@ -20,9 +22,9 @@ const (
 	MaxNameLength     = 63
 	MaxTextLength     = 255 // of a description, a label's value or an idempotency key
 	MaxLabels         = 32
-	MaxSSHKeys        = 16
-	MaxSSHKeyLength   = 4096
-	MaxUserData       = 32 << 10
+	MaxSSHKeys        = seed.MaxKeys
+	MaxSSHKeyLength   = seed.MaxKeyLength
+	MaxUserData       = seed.MaxUserData
 	MaxTokens         = 1000   // of one tenant
 	MaxFleetTokens    = 20_000 // operator and join tokens
 	MaxTenants        = 1 << 20
