@@ -17,6 +17,9 @@ A group allows the union of its sets. Create, update and delete each name one se
 | What becomes of existing rules? | A drawn set for each group at the upgrade, or the own set. | The own set. A drawn one would put masks on every old group, and make hand-made rules look like a program's. The migration only drops the marks. |
 | What does a refresh show? | Only the set's rules, or the union. | The union, with `rules_outside_set` beside it. |
 
+Applying the addition and the removal of one rule, in a group of eleven, takes 38 allocations before and after, and 3,175 bytes against 3,143. At first the masks
+were two slices in every group, 48 bytes that nearly none would use. Behind one pointer, a group stays in its size class.
+
 The first plan for a refresh was the set's rules, plus those of other sets that the state did not list. On paper that flaps: a listed rule that only
 another set holds appears at one refresh and vanishes at the next, and at the second a revocation would plan nothing.
 

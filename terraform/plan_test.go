@@ -63,6 +63,7 @@ func TestAPlanRefusesWhatTheAPIIsSureTo(t *testing.T) {
 		groupWith("g", `"ingress any from 192.0.2.1" = "a"`+"\n"+`"ingress any from 192.0.2.1/32" = "b"`): "listed twice",
 		rulesOf("r", "default", many...):                                                                  "the quota is 1000",
 		vmWith("a", `image = "none"`):                                                                     "no image",
+		vmWith("a", "disk_mib = 100"):                                                                     "only a VM with an image",
 		vmWith("a", "cpus = 500000"):                                                                      "quota",
 		`resource "palisade_vm" "a" { name = "vm-0000000001" }`:                                           "taken for an id",
 		`resource "palisade_floating_address" "f" { pool = "x" }`:                                         "not an IPv4 block",

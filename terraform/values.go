@@ -62,7 +62,7 @@ func (v vmValidator) MarkdownDescription(ctx context.Context) string { return v.
 
 func (vmValidator) ValidateInt64(_ context.Context, in validator.Int64Request, out *validator.Int64Response) {
 	if size := in.ConfigValue; !size.IsNull() && !size.IsUnknown() && size.ValueInt64() < 1 {
-		out.Diagnostics.AddAttributeError(in.Path, "Invalid size", "cpus and memory_mib must be at least 1")
+		out.Diagnostics.AddAttributeError(in.Path, "Invalid size", "A size must be at least 1.")
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/booldefault"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/int64default"
+	"github.com/hashicorp/terraform-plugin-framework/resource/schema/int64planmodifier"
+	"github.com/hashicorp/terraform-plugin-framework/resource/schema/planmodifier"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/setdefault"
 	"github.com/hashicorp/terraform-plugin-framework/schema/validator"
 	"github.com/hashicorp/terraform-plugin-framework/types"
@@ -29,6 +31,7 @@ type vm struct {
 	Unsettled types.Set    `tfsdk:"unsettled_group_ids"`
 	CPUs      types.Int64  `tfsdk:"cpus"`
 	MemoryMiB types.Int64  `tfsdk:"memory_mib"`
+	DiskMiB   types.Int64  `tfsdk:"disk_mib"`
 	Labels    types.Map    `tfsdk:"labels"`
 	Stopped   types.Bool   `tfsdk:"stopped"`
 	State     types.String `tfsdk:"state"`
@@ -58,12 +61,16 @@ func (*vm) schema() schema.Schema {
 			},
 			"cpus":       size(1),
 			"memory_mib": size(512),
-			"labels":     schema.MapAttribute{ElementType: types.StringType, Optional: true, Validators: []validator.Map{vmValidator{}}},
-			"stopped":    schema.BoolAttribute{Optional: true, Computed: true, Default: booldefault.StaticBool(false), Description: "What is wanted. A crash also sets it."},
-			"state":      schema.StringAttribute{Computed: true, Description: "What was seen at the last refresh or apply, such as running, crashed or unknown."},
-			"image":      schema.StringAttribute{Optional: true, Description: replaces},
-			"ssh_keys":   schema.ListAttribute{ElementType: types.StringType, Optional: true, Description: "Public keys, or whole files of them. " + replaces},
-			"user_data":  schema.StringAttribute{Optional: true, Sensitive: true, Description: "Text, or gzip in base64. " + replaces},
+			"disk_mib": schema.Int64Attribute{
+				Optional: true, Computed: true, Validators: []validator.Int64{vmValidator{}}, PlanModifiers: []planmodifier.Int64{int64planmodifier.UseStateForUnknown()},
+				Description: "It only grows, which needs no restart. Default: the size of the disk in the image.",
+			},
+			"labels":    schema.MapAttribute{ElementType: types.StringType, Optional: true, Validators: []validator.Map{vmValidator{}}},
+			"stopped":   schema.BoolAttribute{Optional: true, Computed: true, Default: booldefault.StaticBool(false), Description: "What is wanted. A crash also sets it."},
+			"state":     schema.StringAttribute{Computed: true, Description: "What was seen at the last refresh or apply, such as running, crashed or unknown."},
+			"image":     schema.StringAttribute{Optional: true, Description: replaces},
+			"ssh_keys":  schema.ListAttribute{ElementType: types.StringType, Optional: true, Description: "Public keys, or whole files of them. " + replaces},
+			"user_data": schema.StringAttribute{Optional: true, Sensitive: true, Description: "Text, or gzip in base64. " + replaces},
 		},
 	}
 }
@@ -85,7 +92,7 @@ func (v *vm) spec() *client.VMSpec {
 	seed := v.seed()
 	return &client.VMSpec{
 		Name: v.Name.ValueString(), Groups: v.groups(), CPUs: int(v.CPUs.ValueInt64()), MemoryMiB: int(v.MemoryMiB.ValueInt64()), Labels: textsByKey(v.Labels),
-		Image: client.ImageID(v.Image.ValueString()), SSHKeys: seed.SSHKeys, UserData: seed.UserData,
+		Image: client.ImageID(v.Image.ValueString()), DiskMiB: int(v.DiskMiB.ValueInt64()), SSHKeys: seed.SSHKeys, UserData: seed.UserData,
 	}
 }
 
@@ -103,6 +110,9 @@ func (v *vm) create(ctx context.Context, c *call) error {
 		return err
 	}
 	v.GroupIDs, v.Address, v.State = setOf(groups), types.StringNull(), types.StringNull()
+	if v.DiskMiB.IsUnknown() {
+		v.DiskMiB = types.Int64Null()
+	}
 	change, standIn, err := c.commitCreation(ctx, v.creation())
 	if standIn != "" {
 		v.ID = types.StringValue(standIn)
@@ -111,18 +121,31 @@ func (v *vm) create(ctx context.Context, c *call) error {
 		return err
 	}
 	v.ID, v.Address = types.StringValue(string(change.Results[0].VM)), types.StringValue(change.Results[0].Address)
-	if _, err = c.cluster.Wait(ctx, change); err == nil {
-		v.observe(ctx, c)
+	if _, err = c.cluster.Wait(ctx, change); err != nil {
+		return err
 	}
-	return err
+	if held := v.observe(ctx, c); held != nil && v.DiskMiB.IsNull() {
+		v.DiskMiB = diskSize(held)
+	}
+	return nil
 }
 
-// observe fills in what only the cluster knows, after a change that has succeeded. A failure must not taint the VM, and the next refresh mends it.
-func (v *vm) observe(ctx context.Context, c *call) {
+// observe notes the VM's state after a change that has succeeded. A failure must not taint the VM, so it gives nil, and the next refresh mends that.
+func (v *vm) observe(ctx context.Context, c *call) *client.VM {
 	v.State = types.StringNull()
-	if held, err := c.VM(ctx, v.id()); err == nil {
-		v.State = types.StringValue(string(held.State))
+	held, err := c.VM(ctx, v.id())
+	if err != nil {
+		return nil
 	}
+	v.State = types.StringValue(string(held.State))
+	return held
+}
+
+func diskSize(v *client.VM) types.Int64 {
+	if v.DiskMiB == 0 {
+		return types.Int64Null()
+	}
+	return types.Int64Value(int64(v.DiskMiB))
 }
 
 // resolve returns the distinct groups that the references mean now.
@@ -148,7 +171,7 @@ func (v *vm) read(ctx context.Context, c *call) error {
 		return err
 	}
 	v.ID, v.Address, v.Name = types.StringValue(string(held.ID)), types.StringValue(held.Address), text(v.Name, held.Name)
-	v.CPUs, v.MemoryMiB = types.Int64Value(int64(held.CPUs)), types.Int64Value(int64(held.MemoryMiB))
+	v.CPUs, v.MemoryMiB, v.DiskMiB = types.Int64Value(int64(held.CPUs)), types.Int64Value(int64(held.MemoryMiB)), diskSize(held)
 	v.Stopped, v.State, v.GroupIDs = types.BoolValue(held.Stopped), types.StringValue(string(held.State)), setOf(held.Groups)
 	warnOfState(c, held)
 	if fold.Text(v.Image.ValueString()) != fold.Text(held.Image) {
@@ -251,6 +274,9 @@ func (v *vm) patch(was *vm) client.VMPatch {
 	}
 	if !v.MemoryMiB.Equal(was.MemoryMiB) {
 		patch.MemoryMiB = int(v.MemoryMiB.ValueInt64())
+	}
+	if !v.DiskMiB.Equal(was.DiskMiB) {
+		patch.DiskMiB = int(v.DiskMiB.ValueInt64())
 	}
 	labels, formerLabels := textsByKey(v.Labels), textsByKey(was.Labels)
 	for key, value := range labels {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/attr"
+	"github.com/hashicorp/terraform-plugin-framework/path"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -78,6 +79,12 @@ func (v *vm) tryCreate(ctx context.Context, p *planning, before ...client.Edit) 
 		return err
 	}
 	spec := v.spec()
+	var size types.Int64 // a replacement does not inherit the size that the old disk has come to
+	p.diagnostics.Append(p.config.GetAttribute(ctx, path.Root("disk_mib"), &size)...)
+	spec.DiskMiB = int(size.ValueInt64())
+	if v.Image.IsUnknown() {
+		spec.DiskMiB = 0
+	}
 	if len(spec.Groups) > *p.quota.GroupsPerVM {
 		return fmt.Errorf("the VM would be in %d groups, and the quota is %d", len(spec.Groups), *p.quota.GroupsPerVM)
 	}
@@ -120,7 +127,7 @@ func (v *vm) sureRefusal(p *planning, err error) error {
 	if e, ok := errors.AsType[*client.Error](err); ok && strings.HasSuffix(e.Field, ".image") {
 		return err
 	}
-	if *p.quota.VMs == 0 || int(v.CPUs.ValueInt64()) > *p.quota.CPUs || int(v.MemoryMiB.ValueInt64()) > *p.quota.MemoryMiB {
+	if *p.quota.VMs == 0 || int(v.CPUs.ValueInt64()) > *p.quota.CPUs || int(v.MemoryMiB.ValueInt64()) > *p.quota.MemoryMiB || int(v.DiskMiB.ValueInt64()) > *p.quota.DiskMiB {
 		return sureRefusal(err, client.CodeQuota)
 	}
 	return sureRefusal(err)
