@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -112,6 +113,27 @@ func TestAnEarlierReleasesStateIsStillItsTenants(t *testing.T) {
 	other := must(operator.CreateTenant(t.Context(), client.TenantSpec{Name: "elsewhere"}))
 	token := must(operator.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleTenant, Tenant: other.ID}))
 	w.fails("plan", config+fmt.Sprintf("\nprovider \"palisade\" { token = %q }", token.Secret), "another tenant's")
+}
+
+func TestAnEarlierReleasesUnansweredRulesAreRevokedOnlyIfTheyArrived(t *testing.T) {
+	for _, arrived := range []bool{true, false} {
+		t.Run(fmt.Sprint(arrived), func(t *testing.T) {
+			w, _ := asOfRelease(t, "0.3.1")
+			const key = "tenant-earlier"
+			if arrived {
+				rules := &client.UpdateGroup{Group: "b", GroupPatch: client.GroupPatch{Rules: &[]client.Rule{ruleOf(openRule)}}}
+				must(must(w.Client()).Tenant(client.Self).Change(t.Context(), []client.Edit{{UpdateGroup: rules}}, client.IdempotencyKey(key)))
+			}
+			file := filepath.Join(w.dir, "terraform.tfstate")
+			id := regexp.MustCompile(`("group": "b",\s*"id": )"[^"]*"`)
+			check(os.WriteFile(file, id.ReplaceAll(must(os.ReadFile(file)), []byte(`$1"`+unanswered+key+`"`)), 0o600))
+			w.tofu("taint", "palisade_rules.b")
+			w.says(w.tofu("destroy", "-target=palisade_rules.b"), unanswered)
+			if left := len(must(w.Group(t.Context(), "b")).Rules); (left == 0) != arrived {
+				t.Errorf("%d rules are left", left)
+			}
+		})
+	}
 }
 
 // Release 0.3.1 recorded the first user data of an imported VM without comparing it.

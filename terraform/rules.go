@@ -57,7 +57,7 @@ func (s *ruleSet) adopted() client.RuleSetID { return client.RuleSetID(s.Adopted
 func (s *ruleSet) owned(g *client.Group) []client.RuleSet {
 	adoptedHere := string(g.ID) == s.ID.ValueString()
 	return slices.DeleteFunc(slices.Clone(g.Sets()), func(set client.RuleSet) bool {
-		return set.ID != s.setID() && !(adoptedHere && set.ID == s.adopted())
+		return set.ID != s.setID() && (!adoptedHere || set.ID != s.adopted())
 	})
 }
 

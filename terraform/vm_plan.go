@@ -61,8 +61,8 @@ func (v *vm) planSeed(ctx context.Context, p *planning, was *vm) error {
 		return err
 	}
 	sameKeys, sameData, err := compareSeed(ctx, p.call, was.id(), given)
-	p.replaceIf(newKeys && !(sameKeys && isKnown(v.SSHKeys)), "ssh_keys")
-	p.replaceIf(newData && !(sameData && !v.UserData.IsUnknown()), "user_data")
+	p.replaceIf(newKeys && (!sameKeys || !isKnown(v.SSHKeys)), "ssh_keys")
+	p.replaceIf(newData && (!sameData || v.UserData.IsUnknown()), "user_data")
 	return err
 }
 
