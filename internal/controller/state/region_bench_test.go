@@ -46,7 +46,7 @@ func (f *fixture) toggleRules(tenants []id.Tenant) {
 		for i, t := range tenants {
 			nonce := uint64(version) + uint64(i)
 			changes[i] = &Command{
-				Request: RequestID{After: version, Nonce: nonce}, Actor: f.operator, IdempotencyKey: fmt.Sprint(nonce),
+				Request: RequestID{After: version, Nonce: nonce}, Actor: f.operator, IdempotencyKey: fmt.Sprint(nonce), SentAfter: &version,
 				Change: &Change{Tenant: t, Edits: []Edit{edit}},
 			}
 			last := version + id.Version(len(tenants))
