@@ -19,6 +19,8 @@ type waiters struct {
 	state  func() *state.State
 	unread atomic.Pointer[news]
 	wake   signal
+	// enlisting counts the callers that are waiting, or about to. With none, the applier need wake nobody.
+	enlisting atomic.Int64
 
 	mu       sync.Mutex
 	byTenant map[id.Tenant]*waitList
@@ -60,6 +62,8 @@ func (c *controller) AwaitEnforced(ctx context.Context, tenant id.Tenant, v id.V
 }
 
 func (ws *waiters) await(ctx context.Context, tenant id.Tenant, w *waiter) error {
+	ws.enlisting.Add(1)
+	defer ws.enlisting.Add(-1)
 	if tested := ws.state(); w.done(tested) || !ws.enlist(tenant, w, tested) {
 		return nil
 	}
@@ -144,8 +148,11 @@ func newsOf(results []replica.Applied) news {
 }
 
 func (c *controller) tellWaiters(n news) {
-	c.enforcing.tell(n)
-	c.watching.tell(n)
+	for _, ws := range [...]*waiters{c.watching, c.enforcing} { // the scheduler runs first what was woken last
+		if ws.enlisting.Load() > 0 {
+			ws.tell(n)
+		}
+	}
 }
 
 func (ws *waiters) tell(n news) {

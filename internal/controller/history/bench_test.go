@@ -71,3 +71,24 @@ func BenchmarkABusyDay(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkAFullFile looks in a file of the full size for a group that it lacks. A question about the past does that
+// for up to 45 keys, in up to 1,024 files.
+func BenchmarkAFullFile(b *testing.B) {
+	s := must(Open(b.TempDir(), Retention{}, nil))
+	defer s.Close()
+	r := rand.New(rand.NewPCG(1, 1))
+	for v := id.Version(1); len(s.sealedNow()) == 0; v++ {
+		record := recordAt(v)
+		record.Tenant, record.Groups = id.Tenant(1+r.IntN(2)*r.IntN(9000)), []state.GroupChange{{ID: id.Group(r.Uint32())}}
+		s.Add(v, []state.Record{record})
+		if v%2000 == 0 {
+			s.Flush()
+		}
+	}
+	v := must(s.View(b.Context(), 0))
+	defer v.Close()
+	for b.Loop() {
+		must(0, v.Scan(b.Context(), Query{Keys: []Key{rulesOf(1, id.Group(r.Uint32()))}, Through: v.spans[0].Through}, func(*state.Record) bool { return true }))
+	}
+}

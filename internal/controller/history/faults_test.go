@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -315,5 +319,25 @@ func TestSalvageJoinsTheFilesToTheReplayedLog(t *testing.T) {
 	restored.Flush()
 	if wantWhole(t, restored, 0, 3100); salvage.Dated() != recordAt(2222).At {
 		t.Errorf("the snapshot is dated %v", salvage.Dated().Time())
+	}
+}
+
+func TestAnIndexFindsEveryKeyHoweverUnevenItsPostings(t *testing.T) {
+	s, r := open(t, t.TempDir(), 1<<30), rand.New(rand.NewPCG(1, 1))
+	for v := id.Version(1); v <= 5000; v++ {
+		s.Add(v, []state.Record{{Version: v, At: 1, Tenant: id.Tenant(1 + r.IntN(1<<r.IntN(12))), Actor: 1}})
+	}
+	s.Flush()
+	written := s.open
+	must(0, s.sealOpen())
+	file := must(os.Open(s.sealed[0].path(s.dir)))
+	defer file.Close()
+	x := must(openIndex(file, &s.sealed[0], nil))
+	for _, hash := range append(slices.Collect(maps.Keys(written.newest)), 0, math.MaxUint32) {
+		for _, near := range []uint32{hash - 1, hash, hash + 1} {
+			if got, want := must(x.lookUp(near)), written.lookUp(near); !slices.Equal(got, want) {
+				t.Fatalf("hash %d has %d postings, want %d", near, len(got), len(want))
+			}
+		}
 	}
 }

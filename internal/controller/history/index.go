@@ -1,10 +1,10 @@
 package history
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math"
 	"os"
 	"slices"
 	"sort"
@@ -88,12 +88,39 @@ func (x *index) read(at, size int64) ([]byte, error) {
 	return x.pages[at-x.from:][:size], nil
 }
 
-func (x *index) lookUp(hash uint32) (offsets []uint32, err error) {
-	first := int64(sort.Search(int(x.Postings), func(i int) bool {
-		posting, failed := x.read(8*int64(i), 8)
-		err = cmp.Or(err, failed)
-		return failed != nil || binary.LittleEndian.Uint32(posting[4:]) >= hash
-	}))
+// search returns the place of the first posting whose hash is not below the given one. Hashes are spread evenly, so
+// a guess in proportion finds its page in three or four reads, where halving takes a dozen. But one key may have most
+// of a file's postings, so every third read halves.
+func (x *index) search(hash uint32) (int64, error) {
+	const perPage = pageBytes / 8
+	low, high := int64(0), x.Postings // the place is one of these, or between them
+	lowHash, highHash := int64(0), int64(math.MaxUint32)
+	for reads := 1; low < high; reads++ {
+		guess := low + (high-low)*(int64(hash)-lowHash)/(highHash-lowHash+1)
+		if reads%3 == 0 {
+			guess = (low + high) / 2
+		}
+		first := guess - guess%perPage
+		n := min(perPage, x.Postings-first)
+		page, err := x.read(8*first, 8*n)
+		if err != nil {
+			return 0, err
+		}
+		hashAt := func(i int64) uint32 { return binary.LittleEndian.Uint32(page[8*i+4:]) }
+		switch i := int64(sort.Search(int(n), func(i int) bool { return hashAt(int64(i)) >= hash })); i {
+		case 0:
+			high, highHash = first, int64(hashAt(0))
+		case n:
+			low, lowHash = first+n, int64(hashAt(n-1))
+		default:
+			return first + i, nil
+		}
+	}
+	return low, nil
+}
+
+func (x *index) lookUp(hash uint32) (offsets []uint32, _ error) {
+	first, err := x.search(hash)
 	for n := int64(16); err == nil && first < x.Postings; first, n = first+n, min(8*n, 1<<15) {
 		var some []byte
 		some, err = x.read(8*first, 8*min(n, x.Postings-first))
