@@ -42,8 +42,10 @@ func TestCopiesLeaveASlowLinksQueueShort(t *testing.T) {
 	run(t, "ip link set lo mtu 1500")
 	// TCP keeps its own machine's queues short. This one is past the sender's device, as a switch's is.
 	run(t, "ip link add switch up type ifb")
+	defer run(t, "ip link delete switch")
 	run(t, "tc qdisc replace dev switch root tbf rate 100mbit burst 64kb latency 2s")
 	run(t, "tc qdisc add dev lo ingress")
+	defer run(t, "tc qdisc delete dev lo ingress")
 	run(t, "tc filter add dev lo ingress u32 match u32 0 0 action mirred egress redirect dev switch")
 	l, err := Listen(t.Context(), netip.MustParseAddrPort("127.0.0.1:0"))
 	if err != nil {
