@@ -107,9 +107,11 @@ type UpdateVM struct {
 	VMPatch
 }
 
-// MoveVM restarts a VM on another host, with its address. Operators only.
+// MoveVM restarts a VM on another host, with its address and its disk. Operators only.
+// To repeat it resumes a move that is under way, and to name the VM's own host calls that off.
 type MoveVM struct {
 	VM          VMID   `json:"vm"`
 	Host        HostID `json:"host,omitempty" doc:"Absent lets placement choose."`
-	DiscardDisk bool   `json:"discard_disk,omitempty" doc:"Move it even if it has a local disk."`
+	DiscardDisk bool   `json:"discard_disk,omitempty" doc:"Leave its disk behind, so that it starts again from its image."`
+	Force       bool   `json:"force,omitempty" doc:"Cut its power before its disk is copied, instead of asking it to shut down."`
 }

@@ -21,7 +21,7 @@ const (
 	CodeQuota           Code = "quota_exceeded"         // 409
 	CodeNoCapacity      Code = "no_capacity"            // 409: no host has room
 	CodeNoAddress       Code = "no_address"             // 409: every address is taken or waits for reuse
-	CodeWouldLoseDisks  Code = "would_lose_disks"       // 409: a move would discard local disks
+	CodeWouldLoseDisks  Code = "would_lose_disks"       // 409: a disk cannot be copied, so only a move that discards it is possible
 	CodeHostUnreachable Code = "host_unreachable"       // 409: the VM's host did not answer
 	CodeVMFailed        Code = "vm_failed"              // 409: committed, but a VM did not come up
 	CodeAlreadyApplied  Code = "already_applied"        // 409: committed by an earlier attempt, whose answer cannot be given again

@@ -99,10 +99,11 @@ func (c *Client) RemoveHost(ctx context.Context, host HostID) error {
 
 // DrainRequest says how to drain a host.
 type DrainRequest struct {
-	DiscardDisks bool `json:"discard_disks,omitempty" doc:"Move VMs that have a local disk too. They start again from their image."`
+	DiscardDisks bool `json:"discard_disks,omitempty" doc:"Leave the VMs' disks behind, so that they start again from their images."`
+	Force        bool `json:"force,omitempty" doc:"Cut each guest's power before its disk is copied, instead of asking it to shut down."`
 }
 
-// DrainHost cordons a host and restarts its VMs elsewhere, with their addresses.
+// DrainHost cordons a host and restarts its VMs elsewhere, with their addresses and disks. To repeat it resumes it.
 func (c *Client) DrainHost(ctx context.Context, host HostID, r DrainRequest, opts ...WriteOption) (*Change, error) {
 	return c.write(ctx, call{method: http.MethodPost, path: hostPath(host) + "/drain", in: r}, opts)
 }
@@ -150,7 +151,7 @@ func (c *Client) Images(ctx context.Context) iter.Seq2[Image, error] {
 	return list[Image](ctx, c, "/v1/images", nil)
 }
 
-// AddImage registers an image. Operators only.
+// AddImage registers an image, or gives a new URL to the one with that name and checksum. Operators only.
 func (c *Client) AddImage(ctx context.Context, image Image) (*Image, error) {
 	return post[Image](ctx, c, "/v1/images", image)
 }

@@ -262,6 +262,9 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	}
 
 	if w, ok := r.out.(io.Writer); ok && resp.StatusCode == http.StatusOK {
+		if sized, ok := w.(interface{ Expect(length int64) }); ok {
+			sized.Expect(resp.ContentLength)
+		}
 		// Part of a stream cannot be taken back, so it is not retried.
 		if _, err := io.Copy(w, watchedReader{resp.Body, watchdog}); err != nil {
 			return &Error{Code: CodeInternal, Message: "the download broke off: " + err.Error(), cause: err}

@@ -21,6 +21,8 @@ const (
 	VMStopped  VMState = "stopped"
 	VMFailed   VMState = "failed"
 	VMCrashed  VMState = "crashed"
+	// VMMoving means that the operator is moving it with its disk. It is off meanwhile, and starts again by itself.
+	VMMoving VMState = "moving"
 	// VMPaused means that its host's store is full. The guest goes on by itself once there is room.
 	VMPaused VMState = "paused"
 	// VMUnreachable means that the VM's host has no lease. The VM may still run, but passes no traffic.

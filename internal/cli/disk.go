@@ -20,7 +20,7 @@ func diskCommand() *cobra.Command {
 	remove := Command("delete DISK", "Delete a kept disk, by its id (operators only)", func(s *Session, args []string) error {
 		return s.printDone(s.Client.DeleteDisk(s.Context(), client.DiskID(args[0])), "its host has been told to delete %s", args[0])
 	})
-	return parent("disk", "List, reset and delete VMs' disks", diskList(), reset, remove)
+	return parent("disk", "List, export, import, reset and delete VMs' disks", diskList(), diskExport(), diskImport(), reset, remove)
 }
 
 func diskList() *cobra.Command {

@@ -62,15 +62,7 @@ func hostCommand() *cobra.Command {
 	off := action("declare-off", "Vouch that a host is powered off, so that nothing waits for it", (*client.Client).DeclareHostOff)
 	off.Long = off.Short + ".\n\nIf it is in fact running, it may go on passing traffic that has been revoked. Check its power first."
 
-	var request client.DrainRequest
-	drain := writeCommand("drain HOST", "Cordon a host and restart its VMs elsewhere, with their addresses", func(s *Session, args []string) error {
-		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
-			return s.Client.DrainHost(ctx, client.HostID(args[0]), request, opts...)
-		})
-	})
-	drain.Flags().BoolVar(&request.DiscardDisks, "discard-disks", false, "also move VMs that would lose their local disks")
-
-	return parent("host", "Watch, drain and remove hosts", drain, off, hostUpdate(),
+	return parent("host", "Watch, drain and remove hosts", hostDrain(), off, hostUpdate(),
 		action("show", "Show a host", (*client.Client).Host),
 		action("cordon", "Keep new VMs off a host", (*client.Client).CordonHost),
 		action("uncordon", "Let a host take new VMs again", (*client.Client).UncordonHost),
@@ -117,7 +109,7 @@ func poolCommand() *cobra.Command {
 
 func imageCommand() *cobra.Command {
 	return parent("image", "Register disk images; tenants can list them",
-		Command("add NAME URL SHA256", "Register an image, which hosts fetch and verify", func(s *Session, args []string) error {
+		Command("add NAME URL SHA256", "Register an image, which hosts fetch and verify, or give it a new URL", func(s *Session, args []string) error {
 			image, err := s.Client.AddImage(s.Context(), client.Image{Name: client.ImageID(args[0]), URL: args[1], SHA256: args[2]})
 			if err != nil {
 				return err

@@ -19,7 +19,7 @@ func vmCommand() *cobra.Command {
 		return editCommand(name+" VM...", short, func(_ *Session, args []string) ([]client.Edit, error) { return each(args, edit), nil })
 	}
 	cmd := parent("vm", "Create, run and delete VMs",
-		vmCreate(), vmList(), vmShow(), vmUpdate(), vmMove(), vmConsoleLog(), vmProbe(), vmDrops(),
+		vmCreate(), vmList(), vmShow(), vmUpdate(), vmMove(), vmMoves(), vmConsoleLog(), vmProbe(), vmDrops(),
 		action("start", "Start VMs", func(v client.VMID) client.Edit { return client.Edit{StartVM: v} }),
 		vmPower("stop", "Shut VMs down, keeping their addresses and disks", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} }),
 		vmPower("reboot", "Shut VMs down and start them again", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} }),
@@ -144,19 +144,6 @@ func vmUpdate() *cobra.Command {
 	f.Var((*mebibytes)(&patch.MemoryMiB), "memory", "memory, in MiB or such as 8G; restarts it unless it is stopped")
 	f.Var((*mebibytes)(&patch.DiskMiB), "disk", "a larger size for its disk, in MiB or such as 40G")
 	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory", "disk")
-	return cmd
-}
-
-func vmMove() *cobra.Command {
-	var discard bool
-	cmd := editCommand("move VM [HOST]", "Restart a VM on another host, with its address (operators only)", func(_ *Session, args []string) ([]client.Edit, error) {
-		move := &client.MoveVM{VM: client.VMID(args[0]), DiscardDisk: discard}
-		if len(args) > 1 {
-			move.Host = client.HostID(args[1])
-		}
-		return []client.Edit{{MoveVM: move}}, nil
-	})
-	cmd.Flags().BoolVar(&discard, "discard-disk", false, "move it even though it loses its local disk")
 	return cmd
 }
 

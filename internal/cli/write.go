@@ -129,7 +129,11 @@ func (p *progressLine) show(change *client.Change) {
 	if change.Epoch == "" {
 		return // a version that the user typed, which no controller has yet confirmed to exist
 	}
-	text := Harmless(fmt.Sprintf("version %d: %s", change.Version, change.Summary()))
+	p.print(fmt.Sprintf("version %d: %s", change.Version, change.Summary()))
+}
+
+func (p *progressLine) print(text string) {
+	text = Harmless(text)
 	switch {
 	case p.width > 0:
 		fmt.Fprintf(p.s.ErrOrStderr(), "%s%.*s", eraseLine, p.width-1, text)

@@ -106,6 +106,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer closeHistory()
 	c.api = api.New(c, api.Options{
 		Log: c.Log, Name: c.Node.Name, Authority: c.Node.CA, Cluster: c.Node.Cluster, History: c.history.Store, HistorySecret: c.Node.HistorySecret(), HistoryAt: c.historyAt,
+		DiskTLS: c.Node.DiskClientTLS,
 	})
 	if err := c.run(ctx); ctx.Err() == nil {
 		return err

@@ -70,7 +70,7 @@ func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) 
 		return openKernel(h, f.nat, log, vm.Namespaces, openNamespaces)
 	}
 	return openKernel(h, f.nat, log, vm.Guests, func(_ *node.Host, n driver.Network) (closingDriver, error) {
-		return qemu.Open(qemu.Config{Dir: qemuDir(dir), DNS: f.guestDNS, Network: n, Log: log})
+		return qemu.Open(qemu.Config{Dir: qemuDir(dir), DNS: f.guestDNS, Network: n, DiskAddr: h.Witness, Credentials: h.HostCredentials, Log: log})
 	})
 }
 

@@ -93,7 +93,7 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 	case e.UpdateVM != nil:
 		out.UpdateVM = compileVMUpdate(e.UpdateVM)
 	case e.MoveVM != nil:
-		out.MoveVM = &state.MoveVM{VM: vmRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk}
+		out.MoveVM = &state.MoveVM{VM: vmRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk, Force: e.MoveVM.Force}
 		out.MoveVM.Host, err = c.host(e.MoveVM.Host)
 	case e.StartVM != "":
 		out.StartVM = new(vmRef(e.StartVM))

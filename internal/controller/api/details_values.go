@@ -15,7 +15,7 @@ type valuesLeft []state.Value
 
 func shownValues(values []state.Value, operator bool) valuesLeft {
 	return slices.DeleteFunc(slices.Clone(values), func(v state.Value) bool {
-		return !operator && (v.Name == state.ValueHost || v.Name == state.ValuePinned)
+		return !operator && (v.Name == state.ValueHost || v.Name == state.ValueTarget || v.Name == state.ValuePinned)
 	})
 }
 

@@ -91,12 +91,20 @@ func (s *Server) deleteDisk(ctx context.Context, in *struct {
 	Disk client.DiskID `path:"disk"`
 	Keyed
 }) (*struct{}, error) {
-	disk, ok := id.ParseDisk(string(in.Disk))
-	if !ok {
-		return nil, fail(client.CodeNotFound, "disk", "%.80q is not a disk's id: list the disks to see theirs", in.Disk)
+	disk, err := parseDisk(in.Disk)
+	if err != nil {
+		return nil, err
 	}
-	_, err := s.submit(ctx, &state.Command{DeleteDisk: &state.DeleteDisk{Disk: disk}})
+	_, err = s.submit(ctx, &state.Command{DeleteDisk: &state.DeleteDisk{Disk: disk}})
 	return nil, err
+}
+
+func parseDisk(ref client.DiskID) (id.Disk, error) {
+	disk, ok := id.ParseDisk(string(ref))
+	if !ok {
+		return 0, fail(client.CodeNotFound, "disk", "%.80q is not a disk's id: list the disks to see theirs", ref)
+	}
+	return disk, nil
 }
 
 func (s *Server) updateHost(ctx context.Context, in *struct {

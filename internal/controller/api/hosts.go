@@ -80,7 +80,7 @@ func (s *Server) hostRoutes() {
 	})
 	action("declare-off", "Vouch that a host is powered off, so that nothing waits for it", s.declareOff)
 
-	route(s, op("drain-host", "POST "+one+"/drain", operators, "Cordon a host and restart its VMs elsewhere"), s.drainHost)
+	route(s, op("drain-host", "POST "+one+"/drain", operators, "Cordon a host and move its VMs elsewhere, with their disks"), s.drainHost)
 	route(s, op("remove-host", "DELETE "+one, operators, "Forget a host that has no VMs"),
 		func(ctx context.Context, in *hostWrite) (*struct{}, error) {
 			h, err := s.resolveHost(ctx, in.Host)
@@ -150,7 +150,7 @@ func (s *Server) drainHost(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	drain := &state.DrainHost{Host: h, LoseDisks: in.Body != nil && in.Body.DiscardDisks}
+	drain := &state.DrainHost{Host: h, LoseDisks: in.Body != nil && in.Body.DiscardDisks, Force: in.Body != nil && in.Body.Force}
 	return s.commit(ctx, in.Waiting, &state.Command{DrainHost: drain}, func(r *state.Result) (goal, []client.EditResult) {
 		moved := make([]client.EditResult, len(r.VMs))
 		for i, v := range r.VMs {

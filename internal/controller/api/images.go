@@ -17,7 +17,7 @@ func (s *Server) imageRoutes() {
 				return page(c, st, st.Images(in.last, in.Limit), c.describeImage), nil
 			})
 		})
-	route(s, op("add-image", "POST /v1/images", operators, "Register an image, which hosts fetch and verify"),
+	route(s, op("add-image", "POST /v1/images", operators, "Register an image, which hosts fetch and verify, or give one with the same checksum a new URL"),
 		func(ctx context.Context, in *struct {
 			Keyed
 			Body client.Image

@@ -93,7 +93,7 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 			growStack() // only now, since it has been charged for
 		}
 		if c.token != nil && c.token.ReadOnly && !reads(o) {
-			return fail(client.CodeForbidden, "", "this token is read-only, and can neither change anything, nor send packets, nor take a backup")
+			return fail(client.CodeForbidden, "", "this token is read-only, and can neither change anything, nor send packets, nor take a backup or an export")
 		}
 		if len(r.Header.Get(keyHeader)) > state.MaxTextLength {
 			return fail(client.CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", state.MaxTextLength)
@@ -107,8 +107,10 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 		if err := checkParameters(o.Parameters, r); err != nil {
 			return err
 		}
-		if err := c.receive(bodyLimit); err != nil {
-			return err
+		if !streamsBody(o) {
+			if err := c.receive(bodyLimit); err != nil {
+				return err
+			}
 		}
 		// The API speaks only JSON, whatever a tool such as curl calls it.
 		delete(r.Header, "Content-Type")
@@ -118,9 +120,9 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 	})
 }
 
-// reads reports whether a read-only token may call a route. A backup holds the cluster's keys. The state lets a token revoke only itself.
+// reads reports whether a read-only token may call a route. A backup holds the cluster's keys, and a disk its guest's. The state lets a token revoke only itself.
 func reads(o *huma.Operation) bool {
-	return o.Method == http.MethodGet && o.OperationID != "backup" ||
+	return o.Method == http.MethodGet && !slices.Contains([]string{"backup", "export-disk", "export-kept-disk"}, o.OperationID) ||
 		slices.Contains([]string{"plan-policy", "check-change", "digest-seed", "revoke-token"}, o.OperationID)
 }
 

@@ -80,7 +80,9 @@ type Options struct {
 	// Authority and Cluster are what enrolment hands on to new hosts and controllers.
 	Authority *pki.Authority
 	Cluster   pki.Cluster
-	History   *history.Store
+	// DiskTLS, if set, is for calling the host with a key about its disks.
+	DiskTLS func(vm.HostKey) *tls.Config
+	History *history.Store
 	// HistorySecret, if set, lets the controllers that know it copy History.
 	HistorySecret string
 	// HistoryAt, if set, reaches the history of the controller whose API is at host:port.
@@ -173,6 +175,8 @@ func (s *Server) routes() {
 	s.auditRoutes()
 	s.hostRoutes()
 	s.diskRoutes()
+	s.diskStreamRoutes()
+	s.moveRoutes()
 	s.poolRoutes()
 	s.networkRoutes()
 	s.floatingRoutes()

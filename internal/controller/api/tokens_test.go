@@ -90,7 +90,7 @@ func TestAReadOnlyTokenChangesNothing(t *testing.T) {
 	token := must(c.Operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleOperator, ReadOnly: true}))
 	fill := strings.NewReplacer("{tenant}", string(acme.ID), "{token}", string(acme.Token.ID), "{", "", "}", "")
 	for _, route := range routesOf(c) {
-		open := strings.HasPrefix(route, "GET") && route != "GET /v1/backup" || regexp.MustCompile(`/(plan|check|seed-digests)$`).MatchString(route)
+		open := strings.HasPrefix(route, "GET") && !regexp.MustCompile(`/(backup|disk|content)$`).MatchString(route) || regexp.MustCompile(`/(plan|check|seed-digests)$`).MatchString(route)
 		if got := send(t, c, token.Secret, fill.Replace(route), "{}"); open == (got.status == http.StatusForbidden) {
 			t.Errorf("%s: got %d %.200s", route, got.status, got.body)
 		}

@@ -68,7 +68,7 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 	InTenant
 	Paged
 	Labels []string `query:"label,explode" doc:"Only VMs with this label: key, or key=value, in any letter case. Repeat it, or put commas between them, to ask for up to 32."`
-	State  string   `query:"state" enum:"starting,running,paused,stopping,stopped,failed,crashed,unreachable,unknown"`
+	State  string   `query:"state" enum:"starting,running,paused,moving,stopping,stopped,failed,crashed,unreachable,unknown"`
 }) (*reply[client.Page[client.VM]], error) {
 	labels, err := parseLabelFilter(in.Labels)
 	if err != nil {

@@ -97,7 +97,7 @@ func (r *Replica) answerPull(now time.Time, host id.Host, key [32]byte, p *wire.
 	}
 	if out.NoVMs = !out.Reset && (p.NoVMs || p.VMsAt == out.Update.Profile.VMsAt); !out.NoVMs {
 		assigned := r.state.Assignment(host)
-		out.VMs, out.Disks, out.Store = assigned.Specs, assigned.Disks, assigned.Store
+		out.VMs, out.Disks, out.Store, out.RemovedImages = assigned.Specs, assigned.Disks, assigned.Store, assigned.RemovedImages
 		if p.Epoch == out.Epoch {
 			r.leaveOutText(out, p.VMsAt)
 		}

@@ -23,6 +23,7 @@ func (s *State) Apply(c *Command) Result {
 	if err := w.run(c); err != nil {
 		return Result{Version: w.result.Version, Err: err, Replayed: w.result.Replayed}
 	}
+	w.advanceTransfers()
 	if before != nil {
 		w.recordObjects(before)
 	}
@@ -43,6 +44,8 @@ type write struct {
 	result  Result
 	// toReview are the VMs whose conditions the command may have met.
 	toReview []id.VM
+	// toAdvance are the hosts whose transfers may be able to take a step.
+	toAdvance []id.Host
 	// A change is worked out here, and not in new memory, which is never in the cache.
 	editor editor
 	draft  draft
@@ -148,7 +151,7 @@ func (w *write) dispatch(c *Command) *Error {
 	case c.DeleteDisk != nil:
 		return w.deleteDisk(c.DeleteDisk.Disk)
 	case c.DrainHost != nil:
-		return w.onHost(c.DrainHost.Host, func(h *host) *Error { return w.drainHost(h, c.DrainHost.LoseDisks) })
+		return w.onHost(c.DrainHost.Host, func(h *host) *Error { return w.drainHost(h, c.DrainHost) })
 	case c.RevokeHost != nil:
 		return w.onHost(c.RevokeHost.Host, w.revokeHost)
 	case c.DeclareHostOff != nil:

@@ -24,9 +24,12 @@ type draft struct {
 	// unasked says that the controllers move these VMs by themselves, which deletes no disk.
 	unasked bool
 	// asked are the VMs that the write waits for.
-	asked   []id.VM
-	staged  []*Disk // see stageDisk
-	outcome effect
+	asked  []id.VM
+	staged []*Disk // see stageDisk
+	// transfers are those of the asked whose transfers it waits for too. finishes says that it ends transfers that have done their work.
+	transfers []id.VM
+	finishes  bool
+	outcome   effect
 }
 
 func (w *write) newDraft() *draft {

@@ -64,6 +64,8 @@ type Edit struct {
 	DeleteVM     *VMRef       `cbor:"16,keyasint,omitempty"`
 	ResetDisk    *VMRef       `cbor:"70,keyasint,omitempty"`
 
+	ImportDisk *ImportDisk `cbor:"75,keyasint,omitempty"`
+
 	Cut     *Cut         `cbor:"17,keyasint,omitzero"`
 	Lift    *Lift        `cbor:"18,keyasint,omitzero"`
 	Take    *Take        `cbor:"19,keyasint,omitzero"`
@@ -106,6 +108,7 @@ func (e *Edit) kind() (editKind, *Error) {
 	k.offer(e.MoveVM != nil, e.MoveVM)
 	k.offer(e.DeleteVM != nil, (*deleteVMEdit)(e.DeleteVM))
 	k.offer(e.ResetDisk != nil, (*resetDiskEdit)(e.ResetDisk))
+	k.offer(e.ImportDisk != nil, e.ImportDisk)
 	k.offer(e.Cut != nil, e.Cut)
 	k.offer(e.Lift != nil, e.Lift)
 	k.offer(e.Take != nil, e.Take)

@@ -4,13 +4,18 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// MoveVM restarts a VM on another host with its address. It is for operators.
+// MoveVM restarts a VM on another host, with its address and its disk. It is for operators.
+// To repeat it resumes a move that is under way, and to name the VM's own host calls that off.
 type MoveVM struct {
 	VM       VMRef   `cbor:"1,keyasint"`
 	Host     id.Host `cbor:"2,keyasint,omitempty"` // zero lets placement choose
 	LoseDisk bool    `cbor:"3,keyasint,omitempty"`
+	// Force cuts the guest's power, where the move would ask it to shut down.
+	Force bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (m *MoveVM) check() *Error {
@@ -30,17 +35,95 @@ func (m *MoveVM) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
-	if m.Host != 0 && m.Host == v.Host {
-		return nil
+	switch {
+	case m.Host != 0 && m.Host == v.Host:
+		if v.Transfer.To != 0 || v.NextDisk == unnamedDisk {
+			v.endTransfer()
+		}
+	case m.LoseDisk || !ed.base.takesDiskAlong(v):
+		ed.move(v, m.Host, m.Host != 0)
+	case !ed.base.holds(revision.MovesKeepDisks):
+		return wouldLoseDisksBefore040([]string{v.Name})
+	case m.Host != 0 && m.Host == v.Transfer.To || m.Host == 0 && ed.base.isBoundForLiveHost(v):
+		ed.resumeMove(v, m.Force)
+	default:
+		if err := ed.base.checkCopyable(v, v.Name); err != nil {
+			return err
+		}
+		ed.stageMove(v, m.Host, m.Host != 0, m.Force)
 	}
-	if v.Image != "" && !m.LoseDisk {
-		return wouldLoseDisks([]string{v.Name})
-	}
-	ed.move(v, m.Host, m.Host != 0)
 	return nil
 }
 
-func wouldLoseDisks(names []string) *Error {
+// takesDiskAlong reports whether a VM has data that a move would have to copy.
+func (s *State) takesDiskAlong(v *VM) bool {
+	if !s.holds(revision.MovesKeepDisks) {
+		return v.Image != ""
+	}
+	return v.Disk != 0 && (s.Disk(v.Disk).mayHoldData() || v.NextDisk != 0)
+}
+
+// isBoundForLiveHost reports whether a VM has a move that is worth resuming. One whose target is down is better begun again for another.
+func (s *State) isBoundForLiveHost(v *VM) bool {
+	return v.Transfer.To != 0 && s.hosts.Get(v.Transfer.To).reachesStore()
+}
+
+// checkCopyable refuses to begin a move that could not copy the disk.
+func (s *State) checkCopyable(v *VM, name string) *Error {
+	const discard = "a move that discards the disk starts the VM again from its image"
+	switch d := s.Disk(v.Disk); {
+	case v.NextDisk != 0 && v.NextDisk != unnamedDisk && v.Transfer.To == 0:
+		return inTransfer(v)
+	case !s.hosts.Get(v.Host).reachesStore():
+		return refuse(CodeWouldLoseDisks, "", "the host of VM %s is down or lacks its store, so the disk cannot be copied until it is back; %s", name, discard)
+	case d.Fault != "":
+		return refuse(CodeWouldLoseDisks, "", "the disk of VM %s cannot be copied, since %s; %s", name, d.Fault, discard)
+	}
+	return nil
+}
+
+// stageMove begins to move a VM of the draft with its disk. With no host, placeMoves chooses one.
+func (d *draft) stageMove(v *VM, to id.Host, pin, force bool) {
+	t := Transfer{Step: TransferPreparing, To: to, Pin: pin, Force: force}
+	d.stageTransfer(v, t, to, v.DiskMiB, d.base.Disk(v.Disk).BaseMiB, vm.Source{Disk: v.Disk, Host: v.Host})
+}
+
+func (d *draft) resumeMove(v *VM, force bool) {
+	if force && !v.Transfer.Force {
+		v.Transfer.Force = true
+		if v.Transfer.Step == TransferStopping {
+			v.restartKeepingForce()
+		}
+	}
+	d.askTransfer(v)
+}
+
+// placeMoves reserves room for the moves that a change begins.
+func (ed *editor) placeMoves(p *placer) *Error {
+	for _, staged := range ed.staged {
+		v := ed.vms.get(staged.VM, ed.base.FindVM)
+		if v == nil || v.NextDisk != unnamedDisk || v.Transfer.Step != TransferPreparing {
+			continue
+		}
+		staged.SizeMiB = v.DiskMiB
+		if v.Transfer.To != 0 {
+			arriving := *v
+			arriving.Host = v.Transfer.To
+			if err := p.bind(Diff[VM]{v, &arriving}); err != nil {
+				return err
+			}
+			continue
+		}
+		staged.Host = p.choose(v, v.Host)
+		v.Transfer.To = staged.Host
+		if staged.Host == 0 {
+			return p.noRoom(v)
+		}
+	}
+	return nil
+}
+
+func wouldLoseDisksBefore040(names []string) *Error {
 	return refuse(CodeWouldLoseDisks, "lose_disks",
 		"disks are local, so these VMs would start again from their images: %s; say that their disks may be lost to go ahead",
 		strings.Join(names, ", "))

@@ -15,7 +15,9 @@ func (e *resetDiskEdit) apply(ed *editor) *Error {
 	case err != nil:
 		return err
 	case v.Image == "":
-		return refuse(CodeInvalid, "vm", "VM %s has no image, and so no disk", v.Name)
+		return noDisk(v)
+	case v.NextDisk != 0:
+		return inTransfer(v)
 	case v.Disk == 0: // this change has given it a blank one already
 		return nil
 	case !v.Stopped && v.Reported != vm.Failed:

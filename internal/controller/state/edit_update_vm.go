@@ -88,6 +88,8 @@ func (u *UpdateVM) apply(ed *editor) *Error {
 
 func (ed *editor) restartResized(v *VM) *Error {
 	switch {
+	case v.Transfer.To != 0:
+		return inTransfer(v)
 	case v.Stopped:
 		return nil
 	case !ed.base.holds(revision.ResizesRestart):

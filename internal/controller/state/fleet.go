@@ -12,6 +12,7 @@ type fleet struct {
 	hosts              cow.Map[id.Host, *host]
 	disks              cow.Sorted[id.Disk, *Disk]
 	images             cow.Sorted[string, *Image] // by fold.Text(Name)
+	removedImages      [][32]byte                 // the latest, and replaced whole
 	controllers        []*Controller              // by Node, and replaced whole
 	controllersChanged id.Version
 	addresses          addresses
@@ -24,6 +25,8 @@ type fleet struct {
 	// The rest is indexes.
 	hostNames       cow.Sorted[string, id.Host]
 	openHosts       cow.Set[slot]
+	staged          cow.Sorted[id.Disk, *Disk]
+	copies          cow.Map[id.Disk, id.Disk] // the staged disk that is filled from each
 	tokenHashes     cow.Map[[32]byte, *Token]
 	tokensOf        cow.Map[id.Tenant, cow.Sorted[TokenID, *Token]]
 	expiring        cow.Map[TokenID, *Token]

@@ -36,6 +36,9 @@ type Disk struct {
 	// Stray says that a host found it, and the log had no record. Tenant and VM are then only what its folder says.
 	Stray  bool       `cbor:"15,keyasint,omitempty"`
 	Source *vm.Source `cbor:"16,keyasint,omitempty"`
+	// Prepared and Filled are its host's word on a staged disk: that only the frozen source is lacking, and that the disk is whole.
+	Prepared bool `cbor:"30,keyasint,omitempty"`
+	Filled   bool `cbor:"31,keyasint,omitempty"`
 }
 
 func (d *Disk) mayHoldData() bool { return d.State != vm.DiskNew || d.Inherited }
@@ -102,6 +105,7 @@ func (s *fleet) storeDisk(diff Diff[Disk]) {
 		s.disks.Set(s.gen, d.ID, d)
 		h.disks.Set(s.gen, d.ID, d)
 	}
+	s.indexStaged(diff)
 	kept := func(d *Disk) int { return set(d != nil && d.State == vm.DiskKept) }
 	s.updateHost(h, func() {
 		s.reserve(h, diff.Before, -1)
@@ -114,6 +118,7 @@ func (s *fleet) storeDisk(diff Diff[Disk]) {
 func (w *write) putDisk(d *Disk) {
 	if was := w.Disk(d.ID); was == nil || *was != *d {
 		w.storeDisk(Diff[Disk]{was, d})
+		w.followTransfersOfDisk(was, d)
 		w.reassign(w.editHost(d.Host))
 	}
 }
@@ -121,6 +126,7 @@ func (w *write) putDisk(d *Disk) {
 // dropDisk deletes no data. A host that still has the disk reports it as a stray.
 func (w *write) dropDisk(d *Disk) {
 	w.storeDisk(Diff[Disk]{Before: d})
+	w.followTransfersOfDisk(d, nil)
 	w.reassign(w.editHost(d.Host))
 }
 
@@ -193,12 +199,16 @@ func (s *State) Assignment(target id.Host) (a vm.Assignment) {
 		return a
 	}
 	a.Specs, _ = s.Assignments(target)
+	if h.Kind == vm.Guests {
+		a.RemovedImages = s.removedImages
+	}
 	a.Store = vm.StoreSpec{ID: h.Store.ID, Generation: h.Store.Generation, Adopt: h.Store.Adopt, Overcommit: h.Store.Overcommit}
 	for _, d := range h.disks.All() {
 		a.Disks = append(a.Disks, vm.DiskSpec{
 			ID: d.ID, Tenant: d.Tenant, VM: d.VM, State: d.State, Generation: d.Generation, SizeMiB: uint32(d.SizeMiB),
 			Inherited: d.Inherited, Unmeasured: d.State == vm.DiskNew && s.imageOf(d).DiskMiB == 0, Refusal: d.Refusal, Source: d.Source,
 		})
+		s.addOrders(&a.Disks[len(a.Disks)-1], d)
 	}
 	return a
 }

@@ -48,9 +48,10 @@ func (d *Disk) after(status vm.DiskStatus) *Disk {
 	case status.Condition == vm.DiskAbsent:
 		now.Fault = faultAbsent
 	case status.Condition == vm.DiskReserved && d.State == vm.DiskStaged:
-		now.Fault = cut(status.Reason, maxReasonLength)
+		now.Fault, now.Prepared = cut(status.Reason, maxReasonLength), status.Reason == ""
 	case status.Condition == vm.DiskPresent || status.Condition == vm.DiskUnusable:
 		now.Fault, now.Inherited, now.Refusal = cut(status.Reason, maxReasonLength), false, ""
+		now.Filled = d.State == vm.DiskStaged && status.Condition == vm.DiskPresent
 		if d.InUse() {
 			now.State = vm.DiskReady
 		}

@@ -193,65 +193,13 @@ func (w *write) cordonHost(h *host, cordoned bool) *Error {
 		return nil
 	}
 	w.updateHost(h, func() { h.Cordoned, h.Drained = cordoned, nil })
+	w.followTransfersOfHost(h.ID)
 	if cordoned {
 		w.record(id.Fleet, "cordon host "+h.Name)
 	} else {
 		w.record(id.Fleet, "uncordon host "+h.Name)
 	}
 	return nil
-}
-
-func (w *write) drainHost(h *host, loseDisks bool) *Error {
-	vms := w.vmsOn(h)
-	if h.Cordoned && len(vms) == 0 {
-		w.awaitDrain(h)
-		return nil
-	}
-	var withDisks []string
-	for _, v := range vms {
-		if v.Image != "" && !loseDisks {
-			withDisks = append(withDisks, w.tenants.Get(v.Tenant).Name+"/"+v.Name)
-		}
-	}
-	if len(withDisks) > 0 {
-		return wouldLoseDisks(sortedSet(withDisks))
-	}
-	targets, err := w.chooseAll(vms, h.ID)
-	if err != nil {
-		return err
-	}
-	d := w.newDraft()
-	for _, v := range vms {
-		v = d.vms.edit(v.ID, v)
-		d.ask(v)
-		d.move(v, targets[v.ID], false)
-		w.result.VMs = append(w.result.VMs, v.ID)
-	}
-	w.updateHost(h, func() { h.Cordoned = true })
-	w.result.Affected = w.commitMoves(d, "the operator drained the host")
-	w.awaitDrain(h)
-	w.record(id.Fleet, fmt.Sprintf("drain host %s, moving %d VMs", h.Name, len(vms)), w.result.Affected...)
-	return nil
-}
-
-// awaitDrain makes a drain wait for all that has left the host, by whichever command: until no old copy can
-// pass traffic, and the VMs of earlier drains have started.
-func (w *write) awaitDrain(h *host) {
-	if !w.holds(revision.DrainsWait) {
-		return
-	}
-	d, tenants := w.newDraft(), slices.Concat(w.ledger.Host(h.ID).Tenants())
-	for _, moved := range h.Drained {
-		if v := w.FindVM(moved); v != nil && v.Placed != w.version && (!v.HasRun && !v.Stopped || !w.Enforced(v.Tenant, v.Placed)) {
-			w.result.VMs, tenants = append(w.result.VMs, v.ID), append(tenants, v.Tenant)
-			d.ask(d.vms.edit(v.ID, v))
-		}
-	}
-	w.storeAsks(d)
-	h.Drained, w.result.Affected = slices.Clone(w.result.VMs), sortedSet(tenants)
-	for _, t := range w.result.Affected {
-		w.follow(t)
-	}
 }
 
 // commitMoves stores a draft that only moves VMs, and tells their tenants why.
@@ -262,7 +210,15 @@ func (w *write) commitMoves(d *draft, why string) (tenants []id.Tenant) {
 	}
 	for _, o := range e.ops {
 		tenants = append(tenants, o.tenant)
-		w.recordDiffs(w.record(o.tenant, "move VMs: "+why), nil, moved[o.tenant])
+	}
+	// A VM that only begins to move, with its disk, alters nothing on the network yet.
+	for _, diff := range e.vms {
+		if t := diff.After.Tenant; diff.After.NextDisk != 0 && !slices.Contains(tenants, t) {
+			tenants = append(tenants, t)
+		}
+	}
+	for _, t := range tenants {
+		w.recordDiffs(w.record(t, "move VMs: "+why), nil, moved[t])
 	}
 	return tenants
 }
@@ -298,6 +254,9 @@ func (w *write) removeHost(h *host) *Error {
 	addrs := append(w.tunnelOf(h.ID), w.othersOf(h.ID)...)
 	if err := w.ledger.RemoveHost(h.ID); err != nil {
 		return refuse(CodeInUse, "host", "host %s cannot be removed yet: %s", h.Name, err)
+	}
+	for _, d := range w.stagedAt(h.ID) {
+		w.abandonTransfer(w.FindVM(d.VM), "one of its hosts has been removed")
 	}
 	forgotten := h.disks.Values()
 	for _, d := range forgotten {

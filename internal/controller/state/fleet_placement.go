@@ -207,7 +207,7 @@ func (ed *editor) placeVMs() *Error {
 			free = append(free, diff)
 		}
 	}
-	if len(bound)+len(free) == 0 {
+	if len(bound)+len(free)+len(ed.staged) == 0 {
 		return nil
 	}
 	p := ed.base.newPlacer()
@@ -229,7 +229,7 @@ func (ed *editor) placeVMs() *Error {
 			return p.noRoom(diff.After)
 		}
 	}
-	return nil
+	return ed.placeMoves(p)
 }
 
 // bind makes room for a VM on the host that it names.

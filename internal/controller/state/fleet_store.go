@@ -91,6 +91,9 @@ func (w *write) noteStore(h *host, n *HostNote) {
 	if h.Store.Lost {
 		w.keepDiscarded(h)
 	}
+	if h.Store.Lost != was.Lost {
+		w.followTransfersOfHost(h.ID)
+	}
 	w.touch(id.Fleet)
 }
 

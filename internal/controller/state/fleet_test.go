@@ -110,13 +110,12 @@ func TestDrainAndRemoveAHost(t *testing.T) {
 	f.change(createGuest("other"), Edit{CreateVM: &CreateVM{Name: "db", Image: "Debian"}})
 	f.clear(f.tenant)
 	f.refused(Command{RemoveImage: &RemoveImage{"debian"}}, CodeInUse)
-	f.refused(Command{DrainHost: &DrainHost{old, true}}, CodeNoCapacity)
+	f.refused(Command{DrainHost: &DrainHost{Host: old, LoseDisks: true}}, CodeNoCapacity)
 	f.addGuestHost(1000)
-	f.refused(Command{DrainHost: &DrainHost{Host: old}}, CodeWouldLoseDisks, "acme/db")
 	f.refused(Command{RemoveHost: &HostCommand{old}}, CodeInUse, "drain")
 
 	addr := f.vm("db").Addr
-	drained := f.must(Command{DrainHost: &DrainHost{old, true}})
+	drained := f.must(Command{DrainHost: &DrainHost{Host: old, LoseDisks: true}})
 	equal(t, "drained", fmt.Sprint(len(drained.VMs), drained.Affected), fmt.Sprint(2, []id.Tenant{f.tenant}))
 	onNetwork, _ := f.ledger.Table(f.tenant).Lookup(addr)
 	equal(t, "on the network before the old host has cleared", onNetwork, 0)

@@ -97,6 +97,7 @@ var vmIndexes = [...]func(s *State, v, was, now *VM){
 			s.countOnHost(now, +1)
 		}
 	},
+	(*State).countTransfer,
 	func(s *State, v, was, now *VM) {
 		t := s.editTenant(v.Tenant)
 		rename(s.gen, &t.vmNames, v.ID, was.Name, now.Name)

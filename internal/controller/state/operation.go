@@ -49,7 +49,7 @@ func (o *Operation) Problem() string {
 // Operation returns what a write still asks of a tenant's VMs or, with id.Fleet, of all tenants'. State.Enforced has the rest.
 func (s *State) Operation(t id.Tenant, v id.Version) (op Operation) {
 	for key := range s.operations.conditionsOf(t, v) {
-		op.Open = append(op.Open, Condition{key.tenant, key.vm, s.trouble(key.vm)})
+		op.Open = append(op.Open, Condition{key.tenant, key.vm, s.trouble(key.vm, v)})
 	}
 	op.Failure = s.operations.failureOf(t, v)
 	if owner := s.tenants.Get(t); owner != nil {
@@ -60,7 +60,7 @@ func (s *State) Operation(t id.Tenant, v id.Version) (op Operation) {
 
 // Expects reports whether a write's condition on a VM is open and has no trouble, so that waiting for it makes sense.
 func (s *State) Expects(v id.Version, c Condition) bool {
-	return s.operations.has(conditionKey{v, c.Tenant, c.VM}) && s.trouble(c.VM) == ""
+	return s.operations.has(conditionKey{v, c.Tenant, c.VM}) && s.trouble(c.VM, v) == ""
 }
 
 // AwaitsVMs reports whether a record that WaitsForVMs has yet to be completed.

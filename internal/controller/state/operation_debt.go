@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -13,7 +14,7 @@ import (
 type debt struct {
 	VM     id.VM     `cbor:"1,keyasint"`
 	Tenant id.Tenant `cbor:"2,keyasint"`
-	Asks   []ask     `cbor:"3,keyasint"` // oldest first, and only appended to
+	Asks   []ask     `cbor:"3,keyasint"` // oldest first, and only appended to or replaced
 	// Deleted is the version that deleted the VM.
 	Deleted id.Version `cbor:"4,keyasint,omitempty"`
 	// NearlyPaid says that the VM's host has done its part, so the end of a rollout may end the debt.
@@ -25,6 +26,16 @@ type ask struct {
 	_       struct{} `cbor:",toarray"`
 	Version id.Version
 	Off     bool // it wants the VM off, so a crash meets it
+	// Staged, unless zero, is the disk of the transfer that it asks for. While that goes on, nothing else meets it or fails it.
+	Staged id.Disk
+}
+
+func (a ask) awaitsTransfer(v *VM) bool { return a.Staged != 0 && v != nil && v.NextDisk == a.Staged }
+
+// askTransfer is ask for a write that also waits for the VM's transfer.
+func (d *draft) askTransfer(v *VM) {
+	d.ask(v)
+	d.transfers = append(d.transfers, v.ID)
 }
 
 // MaxOpenAsks is how many writes may wait for one VM. Only a host that does not answer lets that many gather.
@@ -54,22 +65,26 @@ func (w *write) storeAsks(d *draft) {
 	}
 	for _, asked := range d.asked {
 		if v := w.FindVM(asked); v != nil { // one that the same write deletes needs only that to be enforced
-			w.addAsk(v, w.version)
+			a := ask{Version: w.version, Off: v.Stopped}
+			if slices.Contains(d.transfers, asked) {
+				a.Staged = v.NextDisk
+			}
+			w.addAsk(v, a)
 		}
 	}
 }
 
-func (w *write) addAsk(v *VM, at id.Version) {
+func (w *write) addAsk(v *VM, a ask) {
 	owed := debt{VM: v.ID, Tenant: v.Tenant}
 	if earlier := w.operations.debt.Get(v.ID); earlier != nil {
 		owed = *earlier
 	}
-	if n := len(owed.Asks); n > 0 && owed.Asks[n-1].Version == at {
+	if n := len(owed.Asks); n > 0 && owed.Asks[n-1].Version == a.Version {
 		return
 	}
-	owed.Asks = append(owed.Asks, ask{Version: at, Off: v.Stopped})
+	owed.Asks = append(owed.Asks, a)
 	w.storeDebt(&owed)
-	w.operations.conditions.Add(w.gen, conditionKey{at, v.Tenant, v.ID})
+	w.operations.conditions.Add(w.gen, conditionKey{a.Version, v.Tenant, v.ID})
 	w.toReview = append(w.toReview, v.ID)
 }
 
@@ -96,6 +111,8 @@ func (w *write) followDebt(was, now *VM) {
 	}
 	if why := w.reportedTrouble(was); why != "" && (now == nil || now.Boot != was.Boot) {
 		w.abandon(was.ID, why)
+	}
+	if w.operations.debt.Get(was.ID) == nil {
 		return
 	}
 	if now == nil {
@@ -106,20 +123,35 @@ func (w *write) followDebt(was, now *VM) {
 	w.reviewLater(was.ID)
 }
 
-// abandon fails every open condition on a VM for good.
+// abandon fails the open conditions on a VM for good, but for those that wait for its transfer.
 func (w *write) abandon(v id.VM, why string) {
-	w.endDebt(v, func(ask) *Failure { return &Failure{v, why} })
+	w.endDebt(v, false, func(ask) *Failure { return &Failure{v, why} })
 }
 
-func (w *write) endDebt(v id.VM, failure func(ask) *Failure) {
-	owed := w.operations.debt.Get(v)
+// failTransferAsks fails those.
+func (w *write) failTransferAsks(v id.VM, why string) {
+	w.endDebt(v, true, func(ask) *Failure { return &Failure{v, why} })
+}
+
+// endDebt ends either the conditions that wait for the VM's transfer, or all the others.
+func (w *write) endDebt(v id.VM, ofTransfer bool, failure func(ask) *Failure) {
+	owed, stored := w.operations.debt.Get(v), w.FindVM(v)
 	if owed == nil {
 		return
 	}
-	w.operations.debt.Delete(w.gen, v)
-	w.operations.nearlyPaid.Delete(w.gen, tenantVM{owed.Tenant, v})
+	ends := func(a ask) bool { return a.awaitsTransfer(stored) == ofTransfer }
+	rest := *owed
+	rest.Asks = slices.DeleteFunc(slices.Clone(owed.Asks), ends)
+	if len(rest.Asks) > 0 {
+		w.storeDebt(&rest)
+	} else {
+		w.operations.debt.Delete(w.gen, v)
+		w.operations.nearlyPaid.Delete(w.gen, tenantVM{owed.Tenant, v})
+	}
 	for _, a := range owed.Asks {
-		w.endCondition(conditionKey{a.Version, owed.Tenant, v}, failure(a))
+		if ends(a) {
+			w.endCondition(conditionKey{a.Version, owed.Tenant, v}, failure(a))
+		}
 	}
 }
 
@@ -159,7 +191,7 @@ func (w *write) review(target id.VM) {
 	}
 	switch {
 	case paid:
-		w.endDebt(target, func(a ask) *Failure {
+		w.endDebt(target, false, func(a ask) *Failure {
 			if v != nil && v.Reported == vm.Crashed && !a.Off {
 				return &Failure{target, w.reportedTrouble(v)}
 			}
@@ -173,10 +205,16 @@ func (w *write) review(target id.VM) {
 }
 
 // trouble is that of a Condition on the VM. Silence is none: only a logged failure or a lost lease is.
-func (s *State) trouble(target id.VM) string {
+func (s *State) trouble(target id.VM, asked id.Version) string {
 	v := s.FindVM(target)
 	if v == nil {
 		return ""
+	}
+	if v.NextDisk != 0 {
+		ofTransfer := func(a ask) bool { return a.Version == asked && a.awaitsTransfer(v) }
+		if v.halted() && !v.Stopped || slices.ContainsFunc(s.operations.debt.Get(target).Asks, ofTransfer) {
+			return s.TransferTrouble(v)
+		}
 	}
 	if why := s.reportedTrouble(v); why != "" {
 		return why
@@ -190,7 +228,7 @@ func (s *State) trouble(target id.VM) string {
 
 // reportedTrouble words a report that the VM has not done as it was asked.
 func (s *State) reportedTrouble(v *VM) string {
-	if v.Reported == 0 || v.obeyed() && v.Reported != vm.Crashed {
+	if v.Reported == 0 || v.obeyed() && v.Reported != vm.Crashed || v.halted() && v.Reported == vm.Stopped {
 		return ""
 	}
 	status, reason := s.Status(v)

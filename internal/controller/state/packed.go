@@ -175,6 +175,12 @@ func (v *VM) pack(p *packer) {
 	p.flag(&v.Resumes)
 	packNumber(p, &v.Disk)
 	packNumber(p, &v.NextDisk)
+	if v.NextDisk != 0 {
+		packNumber(p, &v.Transfer.Step)
+		packNumber(p, &v.Transfer.To)
+		p.flag(&v.Transfer.Force)
+		p.flag(&v.Transfer.Pin)
+	}
 	packNumber(p, &v.DiskMiB)
 }
 

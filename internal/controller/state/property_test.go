@@ -111,7 +111,7 @@ func (r *randomCommands) next() Command {
 			{SetQuotas: &SetQuotas{Tenant: t, Quotas: Quotas{6, 90, 1 << 20, 4, 8, 2, 2, 3, new(2), nil, new(500)}}},
 			{CreateToken: &CreateToken{Role: RoleTenant, Tenant: t, Hash: HashToken(r.name("s")), Expires: r.now + 50}},
 			{CordonHost: &CordonHost{h, false}}, {CordonHost: &CordonHost{h, false}},
-			{DrainHost: &DrainHost{h, r.IntN(2) == 0}}, {DeclareHostOff: &HostCommand{h}},
+			{DrainHost: &DrainHost{Host: h, LoseDisks: r.IntN(2) == 0}}, {DeclareHostOff: &HostCommand{h}},
 			{EnrolHost: &EnrolHost{Name: r.name("h"), Capacity: Size{32, 8192}}},
 			{RemoveHost: &HostCommand{pick(r.Rand, r.hostNames.Values()[1:])}},
 			{AddPool: &AddPool{Prefix: prefix(r.name("10.1.0.") + "/32")}},

@@ -297,7 +297,8 @@ func (r recorder) vm(d Diff[VM]) VMChange {
 		return c
 	}
 	c.Disk = r.diskChange(was, now)
-	moved, restarted := was.Host != now.Host, was.Boot != now.Boot
+	// A transfer restarts a guest by itself, and the values say how far it has come.
+	moved, restarted := was.Host != now.Host, was.Boot != now.Boot && was.Transfer == now.Transfer
 	for _, did := range [...]struct {
 		verb string
 		so   bool

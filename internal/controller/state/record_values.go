@@ -70,7 +70,8 @@ func changedValues(was, now values) (changed []Value) {
 
 // The names of a VM's values that the API treats apart.
 const (
-	// ValueHost and ValuePinned are shown to operators only.
+	// ValueHost, ValueTarget and ValuePinned are shown to operators only.
+	ValueTarget = "moving_to"
 	ValueHost   = "host"
 	ValuePinned = "pinned"
 	// ValueLabel comes before a label's key. The value has "=" before it, since a label can be empty.
@@ -89,6 +90,10 @@ func (s *State) vmValues(v *VM) values {
 	if h := s.hosts.Get(v.Host); h != nil {
 		out[ValueHost] = h.Name
 	}
+	if h := s.hosts.Get(v.Transfer.To); h != nil {
+		out[ValueTarget] = h.Name
+	}
+	out["disk_transfer"] = v.Transfer.String()
 	out.flag(ValuePinned, v.Pinned)
 	out.number("cpus", v.Size.CPUs)
 	out.number("memory_mib", v.Size.MemoryMiB)
@@ -149,7 +154,7 @@ func (t *Tenant) values() values {
 	for name, limit := range map[string]int{
 		"vms": q.VMs, "cpus": q.CPUs, "memory_mib": q.MemoryMiB, "groups": q.Groups, "rules": q.Rules, "rules_per_group": q.RulesPerGroup,
 		"groups_per_vm": q.GroupsPerVM, "members_per_group": q.MembersPerGroup, "floating_addresses": q.FloatingLimit(), "text_mib": q.TextLimit(),
-"disk_mib": q.DiskLimit(),
+		"disk_mib": q.DiskLimit(),
 	} {
 		out["quota "+name] = strconv.Itoa(limit)
 	}

@@ -59,6 +59,7 @@ type header struct {
 	Pools              []Pool                     `cbor:"3,keyasint,omitempty"`
 	Freed              []policy.Addr              `cbor:"4,keyasint,omitempty"`
 	Images             []*Image                   `cbor:"5,keyasint,omitempty"`
+	RemovedImages      [][32]byte                 `cbor:"75,keyasint,omitempty"`
 	Controllers        []*Controller              `cbor:"6,keyasint,omitempty"`
 	ControllersChanged id.Version                 `cbor:"7,keyasint,omitempty"`
 	Followers          map[id.Tenant][]id.Version `cbor:"8,keyasint,omitempty"`
@@ -84,7 +85,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		s := frozen
 		head := header{
 			Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Network: s.network, Images: s.images.Values(),
-			Controllers: s.controllers, ControllersChanged: s.controllersChanged, KeyTicks: keyTicks,
+			Controllers: s.controllers, ControllersChanged: s.controllersChanged, KeyTicks: keyTicks, RemovedImages: s.removedImages,
 			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
 		}
 		hosts := make([]Host, 0, s.hosts.Len())

@@ -54,10 +54,10 @@ func (w *write) migrateAsked() {
 		}
 		v.Asked = Asked{}
 		w.vms.Set(w.gen, target, &v)
-		w.addAsk(&v, asked.First)
+		w.addAsk(&v, ask{Version: asked.First, Off: v.Stopped})
 		for packed := range slices.Chunk([]byte(asked.Between), versionSize) {
-			w.addAsk(&v, id.Version(binary.BigEndian.Uint64(packed)))
+			w.addAsk(&v, ask{Version: id.Version(binary.BigEndian.Uint64(packed)), Off: v.Stopped})
 		}
-		w.addAsk(&v, asked.Last)
+		w.addAsk(&v, ask{Version: asked.Last, Off: v.Stopped})
 	}
 }

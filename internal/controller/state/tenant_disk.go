@@ -22,7 +22,7 @@ func (w *write) mayHaveRun(v *VM) bool {
 }
 
 // blankDisk has the VM start again from its image, on a disk that is made when the draft is stored.
-func (v *VM) blankDisk() { v.Disk, v.NextDisk, v.HasRun = 0, 0, false }
+func (v *VM) blankDisk() { v.Disk, v.NextDisk, v.Transfer, v.HasRun = 0, 0, Transfer{}, false }
 
 // stageDisk reserves a second disk for a VM of the draft, which the host then fills from the source.
 // The caller has checked that the host has the room. Setting NextDisk to zero gives the disk up.
@@ -72,6 +72,7 @@ func (w *write) followDisk(d *draft, was, now *VM) {
 		return
 	}
 	if was != nil {
+		w.followReplacedTransfer(d, was, now)
 		w.releaseDisks(was, cmp.Or(now, &noVM))
 	}
 	if now != nil {
@@ -115,7 +116,7 @@ func (w *write) provideDisks(d *draft, was, now *VM, random uint64) {
 	now.Serial = uint64(now.Disk)
 	disk := *w.Disk(now.Disk)
 	if disk.State == vm.DiskStaged {
-		disk.State, disk.Source = vm.DiskReady, nil
+		disk.State, disk.Source, disk.Prepared, disk.Filled = vm.DiskReady, nil, false, false
 	}
 	if now.Boot != was.Boot || now.DiskMiB != was.DiskMiB {
 		disk.Refusal = "" // the host's claim is judged afresh
@@ -131,8 +132,9 @@ func (w *write) restoreVMs(h *host) {
 	}
 	h.Discards = nil
 	for _, v := range w.vmsOn(h) {
+		v = w.forgetTransfer(v)
 		restored := *v
-		restored.Restored, restored.HasRun, restored.Unclaimed, restored.NextDisk = true, v.HasRun || v.Image != "", false, 0
+		restored.Restored, restored.HasRun, restored.Unclaimed = true, v.HasRun || v.Image != "", false
 		restored.DiskRestored = v.Image != "" && !w.holds(revision.DiskRecords)
 		w.setPhase(restored, 0, "")
 	}
@@ -151,6 +153,8 @@ func (ed *editor) sizeDisk(v *VM, sizeMiB int) *Error {
 	case sizeMiB == 0 || sizeMiB == v.DiskMiB:
 	case image == nil:
 		return refuse(CodeInvalid, "disk_mib", "only a VM with an image has a disk")
+	case v.NextDisk != 0:
+		return inTransfer(v)
 	case sizeMiB < 0 || sizeMiB > maxDiskMiB:
 		return refuse(CodeInvalid, "disk_mib", "a disk must have from 1 to %d MiB", maxDiskMiB)
 	case sizeMiB < v.DiskMiB:

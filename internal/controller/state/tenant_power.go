@@ -22,6 +22,7 @@ const (
 	StatusPaused      Status = "paused"  // its host's store is full
 	StatusStopping    Status = "stopping"
 	StatusStopped     Status = "stopped"
+	StatusMoving      Status = "moving"
 	StatusFailed      Status = "failed"
 	StatusCrashed     Status = "crashed"
 	StatusUnreachable Status = "unreachable" // its host has no lease
@@ -61,9 +62,13 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusStopping, "its placement is not yet enforced on every host"
 	case v.Stopped && v.obeyed():
 		return StatusStopped, ""
+	case v.halted() && !v.Stopped && v.Transfer.To != 0 && s.ledger.Live(v.Host):
+		return StatusMoving, "it is held off while its disk is copied to another host, and will then start there"
+	case v.halted() && !v.Stopped && s.ledger.Live(v.Host):
+		return StatusStarting, "its disk is being imported"
 	case v.Reported == vm.Failed:
 		return StatusFailed, v.Reason
-	case v.Reported == vm.Stopped:
+	case v.Reported == vm.Stopped && !v.halted():
 		return StatusStopped, v.Reason
 	case !s.ledger.Live(v.Host):
 		return StatusUnreachable, "its host holds no lease"

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"encoding/hex"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -19,11 +18,11 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 	for _, v := range s.vmsOn(h) {
 		spec := vm.Spec{
 			ID: v.ID, Tenant: v.Tenant, Addr: v.Addr, Name: v.Name, CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB),
-			Stopped: v.Stopped, Boot: v.Boot, Force: v.Force, Resumes: v.Resumes, SSHKeys: v.SSHKeys, UserData: v.UserData,
+			Stopped: v.Stopped || v.halted(), Boot: v.Boot, Force: v.Force || v.halted() && v.Transfer.Force, Resumes: v.Resumes, SSHKeys: v.SSHKeys, UserData: v.UserData,
 			Serial: v.Instance().Serial, Restored: v.Restored, Disk: v.Disk, DiskMiB: uint32(v.DiskMiB),
 		}
 		if image := s.Image(v.Image); image != nil {
-			spec.Image = &vm.Image{URL: image.URL, SHA256: hex.EncodeToString(image.SHA256[:])}
+			spec.Image = image.ForHosts()
 		}
 		specs = append(specs, spec)
 	}
@@ -46,6 +45,9 @@ func (w *write) setPhase(v VM, phase vm.Phase, reason string) {
 	w.countLimit(w.FindVM(v.ID), &v)
 	w.vms.Set(w.gen, v.ID, &v)
 	w.reviewLater(v.ID)
+	if v.NextDisk != 0 {
+		w.toAdvance = append(w.toAdvance, v.Host)
+	}
 	w.touch(v.Tenant)
 }
 
@@ -110,6 +112,7 @@ func (w *write) followLease(h *host) {
 	if !h.Live {
 		w.keepDiscarded(h)
 	}
+	w.followTransfersOfHost(h.ID)
 	for _, t := range w.ledger.Host(h.ID).Tenants() {
 		w.reviewNearlyPaid(t)
 		w.touch(t)

@@ -43,8 +43,9 @@ type VM struct {
 	Quarantines []Quarantine `cbor:"22,keyasint,omitempty"`
 
 	// Disk is the only one from which it may boot. NextDisk, unless zero, is being filled to take that one's place.
-	Disk     id.Disk `cbor:"74,keyasint,omitempty"`
-	NextDisk id.Disk `cbor:"75,keyasint,omitempty"`
+	Disk     id.Disk  `cbor:"74,keyasint,omitempty"`
+	NextDisk id.Disk  `cbor:"75,keyasint,omitempty"`
+	Transfer Transfer `cbor:"77,keyasint,omitzero"`
 	// DiskMiB is zero if it has no disk, or if that has its image's size and no host has fetched the image yet.
 	DiskMiB int `cbor:"76,keyasint,omitempty"`
 	// Serial is that of its Instance, and is the id of its Disk if it has one. It is random, so that no other history of the log repeats it.
@@ -87,7 +88,7 @@ func sameVM(a, b *VM) bool {
 // sameSpec reports whether the VM's host has nothing new to learn of how to run it.
 func sameSpec(a, b *VM) bool {
 	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot && a.Stopped == b.Stopped &&
-		a.Disk == b.Disk && a.NextDisk == b.NextDisk && a.DiskMiB == b.DiskMiB
+		a.Disk == b.Disk && a.NextDisk == b.NextDisk && a.Transfer == b.Transfer && a.DiskMiB == b.DiskMiB
 }
 
 // FindVM returns a VM of any tenant, or nil.

@@ -79,6 +79,8 @@ func (d *decision) decideDisk(disk *vm.DiskSpec) {
 	empty := folder == nil || folder.Blank
 	switch {
 	case disk.State == vm.DiskDeleting && folder != nil:
+	case disk.State == vm.DiskStaged && folder != nil && folder.Prepared && disk.Source.Disk != 0 && !disk.Source.Frozen:
+		d.Disks = append(d.Disks, vm.DiskStatus{ID: disk.ID, Condition: vm.DiskReserved})
 	case disk.State == vm.DiskStaged && empty:
 		d.do(Action{Task: Fill, Disk: disk.ID})
 	case disk.State == vm.DiskNew && (folder == nil || awaitsImage(disk, folder)):

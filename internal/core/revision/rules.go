@@ -71,6 +71,10 @@ const (
 	TunnelSecrets = Rule(Release040)
 	// DiskRecords keeps disks and stores as records, and has placement count their room, QEMU's memory and the kinds of hosts.
 	DiskRecords = Rule(Release040)
+	// ImagesChangeURL lets an image be registered again with the same checksum and another URL, and tells hosts of one that is removed.
+	ImagesChangeURL = Rule(Release040)
+	// MovesKeepDisks has a move or a drain copy a disk that it is not told to discard.
+	MovesKeepDisks = Rule(Release040)
 	// UpgradeHolds ends every session when the revision rises, since hosts of two releases cannot talk to each other.
 	UpgradeHolds = Rule(Release040)
 )

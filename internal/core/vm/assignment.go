@@ -34,6 +34,8 @@ type Assignment struct {
 	// Disks are all that the log has in its store, in the order of their ids.
 	Disks []DiskSpec
 	Store StoreSpec
+	// RemovedImages are the checksums of some images that the host need no longer keep.
+	RemovedImages [][32]byte
 	// Unloaded are the tenants of Specs that the host's filter still denies, in order. The agent fills it in.
 	Unloaded []id.Tenant
 }

@@ -74,7 +74,9 @@ type Folder struct {
 	// Attached says that it is in the place from which VM boots.
 	Attached bool
 	// Blank says that it has never held data.
-	Blank      bool
+	Blank bool
+	// Prepared says that a blank folder has all that a copy needs of its source but the layer.
+	Prepared   bool
 	Generation Generation
 	// SizeMiB is that of its image while it is blank, and zero if it has none yet.
 	SizeMiB, BaseMiB uint32

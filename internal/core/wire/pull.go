@@ -43,13 +43,14 @@ type Pulled struct {
 	Epoch id.Epoch `cbor:"1,keyasint"`
 	Keys  Keys     `cbor:"2,keyasint"`
 	// Reset says that this replaces all that the host holds. The update then has only its To and its profile.
-	Reset     bool          `cbor:"3,keyasint,omitempty"`
-	Update    Update        `cbor:"4,keyasint"` // always with a profile
-	Snapshots []Snapshot    `cbor:"5,keyasint,omitempty"`
-	Directory []byte        `cbor:"6,keyasint,omitempty"`
-	VMs       []vm.Spec     `cbor:"7,keyasint,omitempty"`  // by id, unless the host knows them
-	Disks     []vm.DiskSpec `cbor:"70,keyasint,omitempty"` // with VMs
-	Store     vm.StoreSpec  `cbor:"71,keyasint,omitzero"`  // with VMs
+	Reset         bool          `cbor:"3,keyasint,omitempty"`
+	Update        Update        `cbor:"4,keyasint"` // always with a profile
+	Snapshots     []Snapshot    `cbor:"5,keyasint,omitempty"`
+	Directory     []byte        `cbor:"6,keyasint,omitempty"`
+	VMs           []vm.Spec     `cbor:"7,keyasint,omitempty"`  // by id, unless the host knows them
+	Disks         []vm.DiskSpec `cbor:"70,keyasint,omitempty"` // with VMs
+	Store         vm.StoreSpec  `cbor:"71,keyasint,omitzero"`  // with VMs
+	RemovedImages [][32]byte    `cbor:"75,keyasint,omitempty"` // with VMs
 	// NoVMs says that they were left out, which must never be taken for an empty list.
 	NoVMs bool `cbor:"363,keyasint,omitempty"`
 	// TextKept names those of VMs whose keys and user data are left out.

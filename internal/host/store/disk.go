@@ -166,7 +166,7 @@ func (d *Disk) inspect() {
 		if packed, err := readHeader(d.Path(BaseFile)); err == nil {
 			image = packed
 		}
-		d.Blank, d.SizeMiB = true, toMiB(image.size)
+		d.Blank, d.Prepared, d.SizeMiB = true, !missing(d.Path(IncomingFile)), toMiB(image.size)
 		return
 	case errors.Is(err, fs.ErrNotExist):
 		d.Damage = "its file " + LayerFile + " is gone"

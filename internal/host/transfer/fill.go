@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"time"
@@ -71,7 +72,7 @@ func (c *copying) run(ctx context.Context) error {
 		}
 		if source.Addr == (policy.Endpoint{}) {
 			c.advanced = time.Now()
-			c.tellTrouble("its source host is down")
+			c.tellTrouble("waiting for its source")
 		} else if done, err := c.judge(ctx, source, c.attempt(ctx, source)); done {
 			return err
 		}
@@ -92,15 +93,26 @@ func (c *copying) judge(ctx context.Context, source *vm.Source, err error) (done
 	case err == nil || ctx.Err() != nil || status == http.StatusUnprocessableEntity:
 		return true, err
 	case ofStore:
-		return true, fmt.Errorf("the target cannot store the disk: %w", err)
+		return true, fmt.Errorf("the target cannot store the disk: %w", cause(err))
 	case status == http.StatusTooManyRequests:
 		c.advanced = time.Now()
 	case time.Since(c.advanced) > patience:
-		return true, fmt.Errorf("the target got nothing from TCP port %v of the source for %v: %w", source.Addr.IP(), patience, err)
+		return true, fmt.Errorf("the target got nothing from TCP port %d of the source for %v: %w", source.Addr.Port, patience, cause(err))
 	}
 	c.Log.Debug("a copy broke off", "disk", c.to.Disk, "err", err)
 	c.tellTrouble(err.Error())
 	return false, nil
+}
+
+// cause leaves the addresses and paths out of an error, since the VM's tenant may come to see it.
+func cause(err error) error {
+	if network, ok := errors.AsType[*net.OpError](err); ok {
+		return network.Err
+	}
+	if file, ok := errors.AsType[*fs.PathError](err); ok {
+		return file.Err
+	}
+	return err
 }
 
 func (c *copying) attempt(ctx context.Context, source *vm.Source) error {

@@ -71,7 +71,7 @@ func newHost(t testing.TB) *host {
 	l, err := bulk.Listen(t.Context(), netip.MustParseAddrPort("127.0.0.1:0"))
 	must(t, err)
 	h.addr = l.Addr().(*net.TCPAddr).AddrPort()
-	go func() { _ = h.Serve(t.Context(), meteredListener{l, h}) }()
+	go func() { _ = h.serve(t.Context(), meteredListener{l, h}) }()
 	return h
 }
 

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/images"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
@@ -91,8 +93,23 @@ func (s *Service) spec(disk id.Disk) vm.DiskSpec {
 	return s.disks[disk]
 }
 
-// Serve answers other hosts and controllers until ctx ends.
-func (s *Service) Serve(ctx context.Context, l net.Listener) error {
+// Run answers other hosts and controllers until ctx ends. A port that is taken stops only moves, so the agent goes on, and tries again.
+func (s *Service) Run(ctx context.Context, addr netip.AddrPort) {
+	for wait := time.Second; ; wait = min(2*wait, time.Minute) {
+		l, err := bulk.Listen(ctx, addr)
+		if err == nil {
+			err = s.serve(ctx, l)
+		}
+		if ctx.Err() == nil {
+			s.Log.Error("cannot serve disks, so none can leave this host", "err", err)
+		}
+		if pause.For(ctx, wait) != nil {
+			return
+		}
+	}
+}
+
+func (s *Service) serve(ctx context.Context, l net.Listener) error {
 	mux := http.NewServeMux()
 	handle(mux, bulk.DescribePath, s.isReader, s.describe)
 	handle(mux, bulk.BasePath, s.isReader, s.sendBase)
@@ -105,6 +122,8 @@ func (s *Service) Serve(ctx context.Context, l net.Listener) error {
 		Handler: mux, ReadHeaderTimeout: bulk.ConnectTimeout, IdleTimeout: bulk.ConnectTimeout, MaxHeaderBytes: 16 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	s.dropUnfinishedUploads()
 	go s.keepDroppingUploads(ctx)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

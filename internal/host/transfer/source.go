@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
 	"github.com/palisade-cloud/palisade/internal/host/vm/images"
@@ -37,7 +38,7 @@ func (s *Service) find(request bulk.DiskRequest) (*store.Disk, error) {
 	case err != nil:
 		return nil, err
 	case d.Blank:
-		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "the disk has never been booted, and holds nothing")
+		return nil, bulk.Refuse(http.StatusUnprocessableEntity, vm.NeverMade)
 	case d.Damage != "":
 		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "the disk is unusable: %s", d.Damage)
 	case d.Generation < request.Generation:

@@ -6,6 +6,7 @@ package images
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync"
 	"time"
 
@@ -214,6 +216,15 @@ func (c *Cache) makeDirs() error {
 		}
 	}
 	return nil
+}
+
+// Forget drops those of the images that no disk uses.
+func (c *Cache) Forget(sums [][32]byte) {
+	if len(sums) > 0 {
+		c.drop(func(cached string, _ time.Duration) bool {
+			return slices.ContainsFunc(sums, func(sum [32]byte) bool { return hex.EncodeToString(sum[:]) == cached })
+		})
+	}
 }
 
 // Evict drops every image that no disk uses.

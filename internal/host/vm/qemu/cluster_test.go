@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -51,8 +52,13 @@ type cluster struct {
 	dir string
 }
 
+// oneCluster is held by the test whose cluster has the process's one hub.
+var oneCluster sync.Mutex
+
 func startCluster(t *testing.T) *cluster {
 	image := guestImage(t)
+	oneCluster.Lock()
+	t.Cleanup(oneCluster.Unlock)
 	c := &cluster{t: t, dir: t.TempDir()}
 	var err error
 	c.Cluster, err = local.Start(t.Context(), local.Config{
@@ -234,13 +240,10 @@ func TestGuestsOfTwoTenantsOnTwoHosts(t *testing.T) {
 		t.Errorf("%d lines were echoed after the revocation", after-before)
 	}
 
-	t.Log("a reboot keeps the disk, a drain refuses to lose it, and a delete removes it")
+	t.Log("a reboot keeps the disk, and a delete removes it")
 	target.do("reboot")
 	if console := target.await("boot 2 is up"); !strings.Contains(console, "guest: shutting down") {
 		t.Errorf("the guest was not shut down cleanly:\n%s", console)
-	}
-	if _, err := c.try("", "host drain host-2"); err == nil || !strings.Contains(err.Error(), "red/target") {
-		t.Errorf("the drain gave %v", err)
 	}
 	folder := filepath.Join(c.Hosts[1].Dir, "qemu", "guests", string(target.show().ID))
 	_, err := os.Stat(filepath.Join(folder, store.LayerFile))

@@ -17,6 +17,8 @@ import (
 
 // Survey implements driver.Disks. Unused images give way as soon as a disk could need their room.
 func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
+	d.transfers.Assign(want.Disks)
+	d.images.Forget(want.RemovedImages)
 	found := d.store.Survey(want)
 	if found.ID != 0 && d.store.Spare() < 0 {
 		d.images.Evict()
@@ -102,10 +104,7 @@ func createLayer(ctx context.Context, path string, sizeMiB int64) error {
 
 // Fill implements driver.Disks.
 func (d *Driver) Fill(ctx context.Context, spec vm.DiskSpec) error {
-	if d.cfg.Fill == nil {
-		return errors.ErrUnsupported
-	}
-	return d.cfg.Fill(ctx, spec)
+	return d.transfers.Fill(ctx, spec.ID)
 }
 
 // Attach implements driver.Disks.

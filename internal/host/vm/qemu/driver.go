@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
@@ -23,6 +24,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/host/transfer"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/images"
 )
@@ -40,19 +42,21 @@ type Config struct {
 	// DNS lists the resolvers that DHCP names.
 	DNS     []net.IP
 	Network driver.Network
-	// Fill gives a staged disk its content.
-	Fill func(context.Context, vm.DiskSpec) error
-	Log  *slog.Logger
+	// DiskAddr, unless it is the zero value, is where the host serves its disks, with its Credentials.
+	DiskAddr    netip.AddrPort
+	Credentials transfer.Credentials
+	Log         *slog.Logger
 }
 
 // Driver implements driver.Driver and driver.Disks.
 type Driver struct {
-	cfg      Config
-	store    *store.Store
-	images   *images.Cache
-	accel    accelerator
-	hostBoot string
-	grace    time.Duration
+	cfg       Config
+	store     *store.Store
+	images    *images.Cache
+	transfers *transfer.Service
+	accel     accelerator
+	hostBoot  string
+	grace     time.Duration
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -89,6 +93,10 @@ func Open(cfg Config) (*Driver, error) {
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.images = images.Open(images.Config{Dir: store.ImagesDir(cfg.Dir), Spare: d.store.Spare, Log: cfg.Log})
+	d.transfers = transfer.New(transfer.Config{Store: d.store, Images: d.images, UploadsDir: store.UploadsDir(cfg.Dir), Credentials: cfg.Credentials, Log: cfg.Log})
+	if cfg.DiskAddr.IsValid() {
+		d.watches.Go(func() { d.transfers.Run(d.ctx, cfg.DiskAddr) })
+	}
 	if err := d.adoptAll(); err != nil {
 		d.Close()
 		return nil, err

@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// MoveStep is how far a move has come.
+type MoveStep string
+
+// The steps of a move. Its guest runs on until MoveStopping.
+const (
+	MovePreparing MoveStep = "preparing" // the target is getting the disk's image
+	MoveQueued    MoveStep = "queued"    // it waits for other moves of its hosts
+	MoveStopping  MoveStep = "stopping"
+	MoveCopying   MoveStep = "copying"
+)
+
+// Move is a disk that is on its way from one host to another.
+type Move struct {
+	Tenant     TenantID `json:"tenant"`
+	TenantName string   `json:"tenant_name"`
+	VM         VMID     `json:"vm"`
+	VMName     string   `json:"vm_name"`
+	From       HostID   `json:"from"`
+	FromName   string   `json:"from_name"`
+	To         HostID   `json:"to"`
+	ToName     string   `json:"to_name"`
+	Step       MoveStep `json:"step" enum:"preparing,queued,stopping,copying"`
+	Copied     int64    `json:"copied_bytes" doc:"Of the image while it is preparing, and then of the disk."`
+	Total      int64    `json:"total_bytes" doc:"It is 0 if no copy is under way, or if this controller cannot reach the target."`
+	Problem    string   `json:"problem,omitempty" doc:"What holds it up. It goes on by itself once that has passed."`
+}
+
+// Moves lists the disks that are being copied between hosts: all, or those that leave or reach one host. Operators only.
+func (c *Client) Moves(ctx context.Context, host HostID) iter.Seq2[Move, error] {
+	return list[Move](ctx, c, "/v1/moves", url.Values{"host": {string(host)}})
+}
+
+// exportPatience is how long an export may stand still. Its host first reads all of the disk's tables.
+const exportPatience = 2 * time.Minute
+
+// ExportDisk writes the disk of a stopped VM as one standalone qcow2 file. After an error, what was written is of no use.
+// If w has the method Expect(length int64), that is called before the first write.
+func (t *TenantClient) ExportDisk(ctx context.Context, vm VMID, w io.Writer) error {
+	return t.c.do(ctx, call{method: http.MethodGet, path: t.diskPath(vm), out: w, slow: exportPatience})
+}
+
+// ExportKeptDisk is ExportDisk for a disk that no VM has. Operators only.
+func (c *Client) ExportKeptDisk(ctx context.Context, disk DiskID, w io.Writer) error {
+	return c.do(ctx, call{method: http.MethodGet, path: "/v1/disks" + segment(disk) + "/content", out: w, slow: exportPatience})
+}
+
+func (t *TenantClient) diskPath(vm VMID) string { return t.path + "/vms" + segment(vm) + "/disk" }
+
+// KeptDiskImport names the disk that a VM is to get a copy of.
+type KeptDiskImport struct {
+	Disk DiskID `json:"disk"`
+}
+
+// ImportKeptDisk replaces the disk of a stopped or failed VM with a copy of a kept disk, which stays. Operators only.
+func (t *TenantClient) ImportKeptDisk(ctx context.Context, vm VMID, disk DiskID, opts ...WriteOption) (*Change, error) {
+	return t.c.write(ctx, call{method: http.MethodPost, path: t.path + "/vms" + segment(vm) + "/import-kept-disk", in: KeptDiskImport{disk}}, opts)
+}
+
+// DiskImport is a file to make a disk of.
+type DiskImport struct {
+	// File is qcow2, raw, VMDK, VHD, VHDX or VDI, and may be compressed or in an archive.
+	File io.Reader
+	// LayerOn is set only for a file that is the bare layer of a disk, and names the image that it was made on.
+	LayerOn ImageID
+}
+
+// ImportDisk replaces the disk of a stopped or failed VM with the one in a file. The VM keeps its old disk until the new one is whole.
+// A file can be read only once, so the upload is not retried, and takes no IdempotencyKey. To repeat it does no harm.
+func (t *TenantClient) ImportDisk(ctx context.Context, vm VMID, from DiskImport, opts ...WriteOption) (*Change, error) {
+	// This finds a controller that serves.
+	via := new(thread)
+	if err := t.c.do(ctx, call{method: http.MethodGet, path: t.path + "/vms" + segment(vm), thread: via}); err != nil {
+		return nil, err
+	}
+	path := withQuery(t.diskPath(vm), url.Values{"layer_on": {string(from.LayerOn)}, "wait": {string(Committed)}})
+	change, err := t.c.upload(ctx, via.at.base+path, from.File)
+	if o := optionsOf(opts); err == nil && !o.noWait {
+		return t.c.wait(ctx, change, o, via)
+	}
+	return change, err
+}
+
+func (c *Client) upload(ctx context.Context, address string, file io.Reader) (*Change, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, address, io.NopCloser(file))
+	if err != nil {
+		return nil, err
+	}
+	(&call{contentType: "application/octet-stream"}).setHeaders(req.Header, c.authorization)
+	// On a shared connection, an upload that waits for its host would use up the window of every other write.
+	alone := *c.http
+	if shared, ok := alone.Transport.(*http.Transport); ok {
+		own := shared.Clone()
+		defer own.CloseIdleConnections()
+		alone.Transport = own
+	}
+	resp, err := alone.Do(req)
+	var answer []byte
+	if err == nil {
+		defer func() { _ = resp.Body.Close() }()
+		answer, err = io.ReadAll(resp.Body)
+	}
+	if err != nil {
+		if u, ok := errors.AsType[*url.Error](err); ok {
+			err = u.Err
+		}
+		return nil, &Error{Code: CodeUnavailable, Message: fmt.Sprintf("the upload broke off, so run the import again: %v", err), InDoubt: true, cause: err}
+	}
+	if resp.StatusCode != http.StatusOK {
+		e := refusal(resp, answer)
+		e.InDoubt = e.Code == CodeUnavailable
+		return nil, e
+	}
+	change := new(Change)
+	return change, json.Unmarshal(answer, change)
+}

@@ -1,0 +1,91 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+)
+
+func (w *write) drainHost(h *host, c *DrainHost) *Error {
+	vms := w.vmsOn(h)
+	if h.Cordoned && len(vms) == 0 {
+		w.awaitDrain(h)
+		return nil
+	}
+	copied := func(v *VM) bool { return !c.LoseDisks && w.takesDiskAlong(v) }
+	resumed := func(v *VM) bool { return copied(v) && w.isBoundForLiveHost(v) }
+	toPlace := slices.DeleteFunc(slices.Clone(vms), resumed)
+	if err := w.checkAllCopyable(slices.DeleteFunc(slices.Clone(toPlace), func(v *VM) bool { return !copied(v) })); err != nil {
+		return err
+	}
+	targets, err := w.chooseAll(toPlace, h.ID)
+	if err != nil {
+		return err
+	}
+	d := w.newDraft()
+	for _, v := range vms {
+		v = d.vms.edit(v.ID, v)
+		d.ask(v)
+		switch {
+		case resumed(v):
+			d.resumeMove(v, c.Force)
+		case copied(v):
+			d.stageMove(v, targets[v.ID], false, c.Force)
+		default:
+			d.move(v, targets[v.ID], false)
+		}
+		w.result.VMs = append(w.result.VMs, v.ID)
+	}
+	w.updateHost(h, func() { h.Cordoned = true })
+	w.followTransfersOfHost(h.ID)
+	w.result.Affected = w.commitMoves(d, "the operator drained the host")
+	w.awaitDrain(h)
+	w.record(id.Fleet, fmt.Sprintf("drain host %s, moving %d VMs", h.Name, len(vms)), w.result.Affected...)
+	return nil
+}
+
+func (w *write) checkAllCopyable(vms []*VM) *Error {
+	var names []string
+	for _, v := range vms {
+		name := w.tenants.Get(v.Tenant).Name + "/" + v.Name
+		if !w.holds(revision.MovesKeepDisks) {
+			names = append(names, name)
+		} else if err := w.checkCopyable(v, name); err != nil {
+			return err
+		}
+	}
+	if len(names) > 0 {
+		return wouldLoseDisksBefore040(sortedSet(names))
+	}
+	return nil
+}
+
+// awaitDrain makes a drain wait for all that has left the host, by whichever command: until no old copy can
+// pass traffic, and the VMs of earlier drains have started.
+func (w *write) awaitDrain(h *host) {
+	if !w.holds(revision.DrainsWait) {
+		return
+	}
+	d, tenants := w.newDraft(), slices.Concat(w.ledger.Host(h.ID).Tenants())
+	for _, moved := range h.Drained {
+		if v := w.FindVM(moved); v != nil && v.Placed != w.version && w.isStillArriving(v, h) {
+			w.result.VMs, tenants = append(w.result.VMs, v.ID), append(tenants, v.Tenant)
+			d.ask(d.vms.edit(v.ID, v))
+		}
+	}
+	w.storeAsks(d)
+	h.Drained, w.result.Affected = slices.Clone(w.result.VMs), sortedSet(tenants)
+	for _, t := range w.result.Affected {
+		w.follow(t)
+	}
+}
+
+// isStillArriving reports whether a VM that has left a host has yet to start, or to be enforced, where it went.
+func (w *write) isStillArriving(v *VM, from *host) bool {
+	if !w.holds(revision.MovesKeepDisks) || v.Disk == 0 {
+		return !v.HasRun && !v.Stopped || !w.Enforced(v.Tenant, v.Placed)
+	}
+	return v.Host != from.ID && (w.operations.debt.Get(v.ID) != nil || !w.Enforced(v.Tenant, v.Placed))
+}
