@@ -97,3 +97,16 @@ func BenchmarkOneExpiryAmongManyTokens(b *testing.B) {
 		mint(0)
 	}
 }
+
+func TestOnlyRootMakesATokenWithNoToken(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	create := Command{RootToken: &RootToken{Name: "root", Hash: HashToken("root"), Controller: "ctl-1"}}
+	f.refused(create, CodeForbidden)
+	f.operator = 0 // so that the fixture names no actor
+	first := f.must(create)
+	equal(t, "its role", f.Token(first.Token).Role, RoleOperator)
+	equal(t, "the trail names the machine", strings.Contains(first.Records[0].What, "root on controller ctl-1"), true)
+	equal(t, "a retry's token", f.must(create).Token, first.Token)
+	create.RootToken.Hash = HashToken("operator")
+	equal(t, "another token's secret", f.run(create).Err.Code, CodeConflict)
+}
