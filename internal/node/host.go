@@ -195,6 +195,16 @@ func OpenHost(dir string) (*Host, error) {
 	return h, nil
 }
 
+// ReadHost returns what a host's folder says of it, without the lock that its agent holds.
+func ReadHost(dir string) (name string, _ HostNetwork, _ error) {
+	var s hostSettings
+	err := settings.Read(filepath.Join(dir, hostFile), Format, &s)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s is not a host's folder: run this on a host, with its agent's --dir", dir)
+	}
+	return s.Name, s.HostNetwork, err
+}
+
 // Dial makes a TCP connection to a controller. The kernel ends it once the other end has acknowledged nothing
 // for timing.DeadLink, and probes one that waits. So a slow controller keeps it, and a dead path does not.
 func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {

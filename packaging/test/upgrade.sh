@@ -52,6 +52,7 @@ palisade tenant create rival
 palisade -t rival rule add default ingress any from 0.0.0.0/0
 acme rule add default "ingress icmp from default" "ingress tcp/5000-5001 from default"
 acme group create sealed ingress icmp from 0.0.0.0/0
+acme group create backups egress tcp/22 to 10.20.3.0/24
 acme group create doomed ingress icmp from default
 create acme guest host-3 --image tiny --memory 192 --user-data user-data
 create acme web host-1 --label tier=web
@@ -88,7 +89,11 @@ for vm in web near db vault stranger early late; do find_first_process $vm; done
 qemu=$(pgrep qemu-system)
 
 allowed=()
-for to in "${address[near]}" "${address[db]}" "${address[guest]}" 192.0.2.100; do
+for n in 20 21; do # two private networks, of which the guide opens the first
+	ip address add 10.$n.0.1/16 dev lan
+	ssh host-1 ip route add 10.$n.0.0/16 dev eth0
+done
+for to in "${address[near]}" "${address[db]}" "${address[guest]}" 192.0.2.100 10.20.0.1; do
 	stream web "$to"
 	allowed+=("web-to-$to")
 done
@@ -113,8 +118,19 @@ first_five_witness || fail "the witnesses are $(witnesses)"
 stored >stored.before
 
 follow upgrade Prepare 1
-[ "$OLD" != 0.2.3 ] || follow upgrade "From 0.2.3"
 dpkg --install "$package"
+check_names() { ! ssh "${@:2}" >checked && grep -F "$1" checked || fail "the check does not name $1: $(cat checked)"; }
+[ "$OLD" = 0.2.3 ] || check_names "10.20.0.0/24 would be closed" host-1 palisade upgrade-check
+check_names "10.20.3.0/24 would be closed, and rules name it: acme/backups" ctl-1 palisade upgrade-check rules
+ssh host-4 "exec perl -MIO::Socket::INET -e '\$s = IO::Socket::INET->new(LocalPort => 27017, Listen => 1); sleep'" &
+service=$!
+await ssh host-4 "ss -tln | grep 27017"
+check_names 27017 host-4 palisade upgrade-check
+ssh host-4 palisade upgrade-check --host-ports 27017
+kill $service
+follow upgrade "Check what would be cut off"
+inside web ping -nq -c 1 10.21.0.1
+[ "$OLD" != 0.2.3 ] || follow upgrade "From 0.2.3"
 # Were the releases to share a log, each would apply the other's commands in its own way.
 ssh ctl-1 systemctl restart palisade-controller
 await grep "speaks protocol" "$MACHINES/ctl-1/home/palisade-controller.log"
@@ -137,6 +153,7 @@ for flow in "${allowed[@]}"; do expect "gaps in $flow before any agent has resta
 kill -0 $connection || fail "a connection ended before any agent had restarted: $(cat connection)"
 nothing_denied_arrived "with new controllers and old agents"
 
+follow upgrade "Open your networks"
 follow upgrade "Restart the agents" 1
 all_flow
 if [ "$OLD" = 0.2.3 ]; then # its witnesses followed other rules, so the hold waits for every host
@@ -162,6 +179,10 @@ for flow in "${allowed[@]}"; do
 	expect "interruptions of $flow, at most" "$(gaps "$flow" | awk 'END { print (NR > 1 ? NR : 1) }')" 1
 	expect "an interruption of $flow for $longest_gap s or more" "$(gaps "$flow" | awk "\$1 >= $longest_gap")" ""
 done
+if inside web ping -nq -c 1 -W 1 10.21.0.1; then fail "a private network that was not opened answers"; fi
+acme vm drops web | grep closed_network
+ssh host-1 sysctl net.ipv4.ip_forward=0
+all_flow
 grep "reset by peer" connection || fail "a connection of $OLD was left hanging"
 expect "the guest's answer on a new connection" "$(echoes)" hello
 await guest_says "DHCP answers" "$(times_said "DHCP answers")"
