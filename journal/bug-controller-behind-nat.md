@@ -1,5 +1,7 @@
 # A VM reached a controller at its `--listen` address, and other hosts at their second ones
 
+*The fix for hosts is superseded by [Closing networks, not addresses](closed-networks.md).*
+
 Bug 20. Found by a model tester that tried public reports here.
 
 **How it showed.** With a controller behind NAT, a VM in the default group opened all three of its ports at the bound address. It also reached another host at any address but its tunnel's.

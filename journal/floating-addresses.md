@@ -82,3 +82,10 @@ One run each, of 02c2046 or just before it, on a shared 32-core VM with Linux 7.
 
 The two filters agreed on 60 random streams of 3,000 steps that move two addresses about. In 2,000 seeds of the simulation no packet was judged wrongly, and an address passed between tenants in 213. It catches three mutants:
 an address that moves before the floor, one that is reused at once, and a flow that outlives its address.
+
+## A released address rests
+
+Callers go on using an address after its tenant has let it go, because of DNS caches and allow-lists. Another tenant could take it at once, and get their traffic.
+It now rests for an hour, which the operator can change. Its last tenant may take it back meanwhile.
+
+A rest alone would let one tenant drain the pool, by taking and releasing in a loop. So an address at rest counts towards that tenant's quota when it asks for another one.

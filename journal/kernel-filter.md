@@ -192,3 +192,12 @@ The one that evicts connections was always caught, but the symptom that it named
 
 The goal was less code, and it is missed. The program does for itself what conntrack, the IP stack and reassembly did. About 190 lines are floating addresses, 55 take over from 0.2.3,
 and counting drops is new too. Loading a tenant ahead of its update takes 85 lines, and was kept: it spares other tenants 12 ms for each 25,000 VMs.
+
+## Scratch memory and packages
+
+The programs kept their variables at fixed offsets that each routine chose by hand, and named their subroutines by strings. Two routines could share a slot or a name without a word.
+Package `bpf` now gives out variables by scope, and panics if one name gets two bodies.
+
+The filter was one package of 8,000 lines. The formats are now in `layout`, the writer of policy in `store`, and the programs in `program`, which touches no device. [The cells](cells.md) changed in the same release.
+
+Tests used to take 100 ms of silence for a drop, so on a busy machine a leak could pass. They now wait for a drop counter, or for a later packet that takes the same way.

@@ -1,0 +1,39 @@
+# Closing networks, not addresses
+
+Packages: `internal/core/policy`, `internal/controller/state`, `internal/host/filter`. The present design is in [docs/network.md](../docs/network.md).
+
+## The problem
+
+A new tenant may call 0.0.0.0/0. Release 0.3.1 kept its VMs from the operator's machines by listing their addresses, and each host [reported up to eight](bug-controller-behind-nat.md).
+That list could never be whole. It missed a ninth address, a container bridge, an address in its first seconds, and everything that is not a host, such as a switch or a management port. It also let one host's word close an address to the whole fleet.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Report more addresses | It still misses whatever runs no agent. |
+| Close the whole outside until it is opened | Every new cluster would begin with no Internet. |
+| **Close the private blocks, and let the operator open and close networks** | Chosen. The filter has one tree for it, and a host's report now only makes `status` fail. |
+
+## Details that took thought
+
+- **The smallest network decides**, as in routing, so the order of commands does not matter. The exception is a closure, which removes the openings within it. Otherwise `close` would be confirmed while a part of its network stayed open.
+- **Opening 0.0.0.0/0 is refused.** By that rule it would open nothing, and the operator would believe otherwise.
+- **Both directions are closed.** A call from a closed network would otherwise give the VM a way to send there.
+- **ICMP errors pass**, if they quote an allowed flow. Most routers have private addresses, and path MTU discovery needs them.
+- **The upgrade opens nothing by itself**, since it cannot tell a package mirror from a management port. `upgrade-check` reads the old filter's records and the tenants' rules instead. A network that is opened between the controllers' restart and the agents' lost 0.09 s in the upgrade's test, the same as a public one. The public addresses that hosts had reported stay closed.
+
+## A host was a router
+
+The agent turned `ip_forward` on, so any neighbour could route through a host into its other networks.
+
+| option | result |
+| --- | --- |
+| A drop in nftables' forward hook | `nft flush ruleset` opens it until the agent looks, and for good while the agent is away. |
+| **Routing rules for each uplink, which lead only to the gate** | Chosen. They are marked as the kernel's, because systemd-networkd deletes other rules that it did not make. |
+
+The rules would break Docker, if it were installed later. Docker turns `ip_forward` on, so the agent takes that as the operator's word and lifts them.
+
+## A host inside a pool
+
+[Release 0.3.1](bug-pool-holds-a-machine.md) only reported such a host, so as not to darken one that worked. Now a join at a new address in a pool is refused, and a host that is there already stays.
