@@ -191,13 +191,18 @@ func (g *guest) mendBase(ctx context.Context, disk *store.Disk, spec vm.Spec) er
 }
 
 // holdDisk notes which disk a living QEMU has, and at which generation.
-func (g *guest) holdDisk() { g.disk, _ = g.driver.store.Attached(g.id) }
+func (g *guest) holdDisk() {
+	if sameFile(g.folder(), g.dir) {
+		g.disk, _ = g.driver.store.Attached(g.id)
+	}
+}
 
 // releaseDisk raises the generation of the disk that an ended QEMU had, which exposes the copies that were taken while it ran.
 // Only a disk that is still as it was held is raised, or an old copy could catch up with the log.
 func (g *guest) releaseDisk() {
 	held := g.disk
-	if g.disk = nil; held == nil {
+	g.disk = nil
+	if held == nil || !sameFile(g.folder(), g.dir) {
 		return
 	}
 	disk, err := g.driver.store.Attached(g.id)

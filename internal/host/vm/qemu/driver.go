@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -203,6 +204,7 @@ func (d *Driver) Destroy(ctx context.Context, vmID id.VM) error {
 	if err := g.step(ctx, func() error { return g.cutPower(ctx) }); err != nil {
 		return err
 	}
+	g.releaseHome()
 	d.forget(vmID)
 	return nil
 }
@@ -226,7 +228,7 @@ func (d *Driver) Call(_ context.Context, call vm.Call) (vm.Answer, error) {
 	if disk, err := d.store.Attached(call.VM); err == nil && disk.Listed() && call.Instance.Serial != 0 && uint64(disk.Disk) != call.Instance.Serial {
 		return vm.Answer{}, vm.ErrNotRunning
 	}
-	text, err := readTail(g.path(consoleFile), vm.MaxConsole)
+	text, err := readTail(filepath.Join(g.dir, consoleFile), vm.MaxConsole)
 	return vm.Answer{Console: text}, err
 }
 
@@ -234,6 +236,11 @@ func (d *Driver) Call(_ context.Context, call vm.Call) (vm.Answer, error) {
 func (d *Driver) Close() error {
 	d.cancel()
 	d.watches.Wait()
+	d.mu.Lock()
+	for _, g := range d.guests {
+		g.releaseHome()
+	}
+	d.mu.Unlock()
 	d.images.Close()
 	return nil
 }

@@ -29,6 +29,7 @@ type guest struct {
 	// record is replaced whole, so that List never waits for a slow operation.
 	record atomic.Pointer[record]
 
+	home atomic.Pointer[os.File] // see folder
 	// paused says that QEMU holds the guest until the store has room.
 	paused atomic.Bool
 
@@ -48,7 +49,7 @@ func newGuest(d *Driver, vmID id.VM) *guest {
 	return g
 }
 
-func (g *guest) path(file string) string { return filepath.Join(g.dir, file) }
+func (g *guest) path(file string) string { return filepath.Join(g.folder(), file) }
 
 func (g *guest) running() bool { return g.record.Load().Phase == vm.Running }
 
@@ -72,6 +73,9 @@ const (
 func (g *guest) adopt(hasPort bool) {
 	if disk, err := g.driver.store.Attached(g.id); err == nil && disk.Tenant != 0 {
 		g.note(func(r *record) { r.instance = vm.Instance{Tenant: disk.Tenant, Serial: uint64(disk.Disk)} })
+	}
+	if hasPort && !g.alive() {
+		g.findHome()
 	}
 	g.loadRecord()
 	saved, alive := *g.record.Load(), g.alive()
@@ -133,6 +137,7 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 			return err
 		}
 	}
+	g.releaseHome()
 	g.note(func(r *record) {
 		r.Phase, r.Reason, r.Stopping, r.instance = vm.Failed, reasonInterrupted, false, spec.Instance()
 	})
@@ -201,6 +206,7 @@ func (g *guest) whileItRuns() context.Context {
 // watch notices the guest's end.
 func (g *guest) watch() {
 	ctx := g.whileItRuns()
+	g.holdHome()
 	g.holdDisk()
 	g.driver.watches.Go(func() {
 		for pause.For(ctx, pollEvery) == nil {
@@ -248,7 +254,7 @@ func (g *guest) check(ctx context.Context) error {
 		return g.tendButton(ctx)
 	case g.record.Load().Stopping || g.halted():
 		return g.end(ctx, vm.Stopped, "")
-	case missing(g.dir):
+	case missing(g.path(aliveFile)):
 		return g.end(ctx, vm.Failed, reasonFolderGone)
 	default:
 		return g.end(ctx, vm.Crashed, cmp.Or(g.record.Load().Reason, reason))
@@ -269,6 +275,7 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 	}); err != nil {
 		g.log.Warn("cannot save a guest's record", "err", err)
 	}
+	g.releaseHome()
 	return nil
 }
 

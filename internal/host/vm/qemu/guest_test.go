@@ -252,20 +252,40 @@ func TestAGuestThatHasLostItsFolderIsEnded(t *testing.T) {
 	}
 }
 
-func TestAGuestThatLosesItsFolderFailsUntilItIsBack(t *testing.T) {
+func TestAGuestWhoseFolderIsHiddenRunsOn(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
 	spec := specOf(0x73, image, "")
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "boot 1 is up")
-	dir, away := h.find(spec.ID).dir, filepath.Join(h.cfg.Dir, "away")
-	must(t, os.Rename(dir, away))
-	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: reasonFolderGone})
-	if err := h.Driver.Start(t.Context(), spec); !errors.Is(err, store.ErrAbsent) {
-		t.Fatalf("without its folder, a start gave %v", err)
+	pid := h.pid(spec.ID)
+	if err := exec.CommandContext(t.Context(), "setpriv", "--reuid", fmt.Sprint(firstUID+0x73), "ls", fmt.Sprintf("/proc/%d/fd/%d/..", pid, homeFD)).Run(); err == nil {
+		t.Error("the guest's user can get about the store by the descriptor of its folder")
 	}
-	must(t, os.Rename(away, dir))
+	must(t, syscall.Mount("tmpfs", h.cfg.Dir, "tmpfs", 0, ""))
+	for range 2 {
+		g := h.find(spec.ID)
+		must(t, g.step(t.Context(), func() error { return g.check(t.Context()) }))
+		if !g.running() || h.pid(spec.ID) != pid {
+			t.Errorf("it is %+v", h.List())
+		}
+		h.restartAround(nil)
+	}
+	must(t, h.Stop(t.Context(), spec.ID))
+	if err := h.Driver.Start(t.Context(), spec); !errors.Is(err, store.ErrAbsent) {
+		t.Errorf("without its folder, a start gave %v", err)
+	}
+	must(t, syscall.Unmount(h.cfg.Dir, 0))
+	h.awaitConsole(spec.ID, "guest: shutting down")
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "boot 2 is up")
+}
+
+func TestAGuestWhoseFolderIsDeletedFails(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x76, image, "")
+	must(t, h.Start(t.Context(), spec))
+	must(t, os.RemoveAll(h.find(spec.ID).dir))
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: reasonFolderGone})
 }
 
 func TestAGuestWhoseFolderWasCopiedOverWithNoAgentIsEnded(t *testing.T) {

@@ -22,7 +22,7 @@ const (
 // atMonitor calls use with an address of the guest's QMP socket. It goes through
 // a descriptor of the folder, because a socket's path has room for only 107 bytes.
 func (g *guest) atMonitor(use func(*net.UnixAddr) error) error {
-	dir, err := os.Open(g.dir)
+	dir, err := os.Open(g.folder())
 	if err != nil {
 		return err
 	}

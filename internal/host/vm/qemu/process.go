@@ -28,6 +28,7 @@ const (
 	tapFD
 	monitorFD
 	aliveFD
+	homeFD
 )
 
 // diskNode is QEMU's name for the disk that the guest sees.
@@ -112,6 +113,7 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk) (pid int, err error) {
 		tapFD - 3:     keep(createTap(g.driver.cfg.Network, spec)),
 		monitorFD - 3: keep(g.listenMonitor()),
 		aliveFD - 3:   keep(g.lockAlive()),
+		homeFD - 3:    keep(openFolder(g.dir)),
 	}
 	if base != noBase {
 		cmd.ExtraFiles[baseFD-3] = keep(os.Open(disk.Path(store.BaseFile)))

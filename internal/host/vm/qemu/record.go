@@ -79,5 +79,5 @@ func (g *guest) update(edit func(*record)) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(g.path(recordFile), data, 0o600, renameio.WithTempDir(g.dir))
+	return renameio.WriteFile(g.path(recordFile), data, 0o600, renameio.WithTempDir(g.folder()))
 }
