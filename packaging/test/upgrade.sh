@@ -216,10 +216,11 @@ palisade host declare-off host-7
 wait $procedure
 acme vm probe web db tcp/5000
 nothing_denied_arrived "after restoring the backup that $OLD made"
-await ssh host-3 "ls /var/lib/palisade/host/qemu/kept/$lost-*"
+kept() { palisade disk list --kept -o json | jq -er --arg vm "$lost" '.[] | select(.vm == $vm).id'; }
+await kept
 create acme $guest host-3 --image tiny --memory 192 --user-data - <<<'echo "the disk says: $(cat /disk/note)"'
 acme vm stop $guest
-ssh host-3 "set -e; $(sed -En "s/vm-OLD/$lost/; s/vm-NEW/$(acme vm show $guest -o json | jq -r .id)/; s/^# (cd|ln) /\1 /p" "$repo/docs/operations.md")"
+disk=$(kept) bash -euc "$(commands backups | sed -n "s/^Use a kept disk\t[0-9]*\t//p" | sed "s/import db/import $guest/")"
 acme vm start $guest
 await guest_says "the disk says: kept"
 echo "The upgrade from $OLD works as written."

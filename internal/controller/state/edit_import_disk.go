@@ -51,7 +51,7 @@ func (e *ImportDisk) apply(ed *editor) *Error {
 	case !h.reachesStore():
 		return refuse(CodeConflict, "vm", "the host of VM %s is down or lacks its store", v.Name)
 	}
-	from, sizeMiB, baseMiB := vm.Source{Upload: e.Upload}, e.SizeMiB, 0
+	from, sizeMiB, base := vm.Source{Upload: e.Upload}, e.SizeMiB, baseFile{}
 	if e.Kept != 0 {
 		kept, err := ed.base.KeptDisk(e.Kept)
 		if err != nil {
@@ -60,16 +60,16 @@ func (e *ImportDisk) apply(ed *editor) *Error {
 		if other := ed.base.copyOf(kept); other != nil {
 			return refuse(CodeInUse, "disk", "disk %s is being copied for VM %s", kept.ID, other.VMName)
 		}
-		from, sizeMiB, baseMiB = vm.Source{Disk: kept.ID, Host: kept.Host}, kept.SizeMiB, kept.BaseMiB
+		from, sizeMiB, base = vm.Source{Disk: kept.ID, Host: kept.Host}, kept.SizeMiB, kept.baseFile()
 	}
 	sizeMiB = max(sizeMiB, v.DiskMiB)
 	if err := ed.base.checkDiskQuota(v, sizeMiB); err != nil {
 		return err
 	}
-	if !h.hasRoomFor(sizeMiB, baseMiB) {
+	if !h.hasRoomFor(sizeMiB, base) {
 		return refuse(CodeNoCapacity, "", "the host of VM %s has no room for a disk of %d MiB beside the one that the VM has", v.Name, sizeMiB)
 	}
-	ed.stageTransfer(v, Transfer{Step: TransferStopping}, v.Host, sizeMiB, baseMiB, from)
+	ed.stageTransfer(v, Transfer{Step: TransferStopping}, v.Host, sizeMiB, base, from)
 	return nil
 }
 
@@ -81,14 +81,14 @@ func inTransfer(v *VM) *Error {
 	return refuse(CodeConflict, "vm", "the disk of VM %s is being moved or imported; try again once that has ended", v.Name)
 }
 
-func (h *Host) hasRoomFor(sizeMiB, baseMiB int) bool {
-	return h.ReservedMiB+vm.LayerRoomMiB(sizeMiB)+baseMiB <= h.OfferedMiB()
+func (h *host) hasRoomFor(sizeMiB int, base baseFile) bool {
+	return h.ReservedMiB+h.roomFor(sizeMiB, base) <= h.OfferedMiB()
 }
 
 // LargestImport is the size of the largest disk that a VM could be given now. byQuota says whether its tenant's quota sets that, or its host's room.
 func (s *State) LargestImport(v *VM) (sizeMiB int, byQuota bool) {
 	h, quota := s.hosts.Get(v.Host), s.diskQuotaFor(v)
-	sizeMiB = sort.Search(quota, func(n int) bool { return !h.hasRoomFor(n+1, 0) })
+	sizeMiB = sort.Search(quota, func(n int) bool { return !h.hasRoomFor(n+1, baseFile{}) })
 	return sizeMiB, sizeMiB == quota
 }
 
@@ -104,15 +104,13 @@ func (s *State) checkDiskQuota(v *VM, sizeMiB int) *Error {
 	return nil
 }
 
-// KeptDisk returns a disk that no VM has, if it can be read.
+// KeptDisk returns a disk that no VM has, if its host can be asked for it.
 func (s *State) KeptDisk(target id.Disk) (*Disk, *Error) {
 	switch d := s.Disk(target); {
 	case d == nil:
 		return nil, refuse(CodeNotFound, "disk", "there is no disk %s", target)
 	case d.State != vm.DiskKept:
 		return nil, refuse(CodeConflict, "disk", "disk %s is not a kept one: it belongs to VM %s, or is being deleted", d.ID, d.VMName)
-	case d.Fault != "":
-		return nil, refuse(CodeConflict, "disk", "disk %s is unusable: %s", d.ID, d.Fault)
 	case !s.hosts.Get(d.Host).reachesStore():
 		return nil, refuse(CodeConflict, "disk", "the host of disk %s is down or lacks its store", d.ID)
 	default:

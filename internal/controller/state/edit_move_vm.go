@@ -85,7 +85,7 @@ func (s *State) checkCopyable(v *VM, name string) *Error {
 // stageMove begins to move a VM of the draft with its disk. With no host, placeMoves chooses one.
 func (d *draft) stageMove(v *VM, to id.Host, pin, force bool) {
 	t := Transfer{Step: TransferPreparing, To: to, Pin: pin, Force: force}
-	d.stageTransfer(v, t, to, v.DiskMiB, d.base.Disk(v.Disk).BaseMiB, vm.Source{Disk: v.Disk, Host: v.Host})
+	d.stageTransfer(v, t, to, v.DiskMiB, d.base.Disk(v.Disk).baseFile(), vm.Source{Disk: v.Disk, Host: v.Host})
 }
 
 func (d *draft) resumeMove(v *VM, force bool) {

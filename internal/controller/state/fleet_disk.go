@@ -56,6 +56,8 @@ type baseFile struct {
 
 func (i *Image) baseFile() baseFile { return baseFile{vm.KeyOfImage(i.SHA256[:]), i.FileMiB} }
 
+func (d *Disk) baseFile() baseFile { return baseFile{d.Shared, d.BaseMiB} }
+
 // roomFor is how much more of the store a disk of that size on that image would reserve.
 func (h *host) roomFor(sizeMiB int, base baseFile) int {
 	if base.image != 0 && h.bases.Get(base) > 0 {
@@ -69,7 +71,7 @@ func (s *fleet) reserve(h *host, d *Disk, by int) {
 	if d == nil || d.State == vm.DiskDeleting {
 		return
 	}
-	base := baseFile{d.Shared, d.BaseMiB}
+	base := d.baseFile()
 	if by > 0 {
 		h.ReservedMiB += h.roomFor(d.SizeMiB, base)
 	}

@@ -47,7 +47,7 @@ func (p *placer) need(v *VM) need {
 	}
 	base := p.base.Image(v.Image).baseFile()
 	if d := p.base.Disk(v.Disk); d != nil && d.mayHoldData() {
-		base = baseFile{d.Shared, d.BaseMiB}
+		base = d.baseFile()
 	}
 	return need{load{v.Size.withOverhead(), vm.LayerRoomMiB(v.DiskMiB) + base.sizeMiB}, true, base}
 }

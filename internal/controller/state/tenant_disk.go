@@ -26,9 +26,10 @@ func (v *VM) blankDisk() { v.Disk, v.NextDisk, v.Transfer, v.HasRun = 0, 0, Tran
 
 // stageDisk reserves a second disk for a VM of the draft, which the host then fills from the source.
 // The caller has checked that the host has the room. Setting NextDisk to zero gives the disk up.
-func (d *draft) stageDisk(v *VM, on id.Host, sizeMiB, baseMiB int, from vm.Source) {
+func (d *draft) stageDisk(v *VM, on id.Host, sizeMiB int, base baseFile, from vm.Source) {
 	d.staged = append(d.staged, &Disk{
-		Host: on, Tenant: v.Tenant, VM: v.ID, VMName: v.Name, State: vm.DiskStaged, Created: d.at, SizeMiB: sizeMiB, BaseMiB: baseMiB, Source: &from,
+		Host: on, Tenant: v.Tenant, VM: v.ID, VMName: v.Name, State: vm.DiskStaged, Created: d.at, SizeMiB: sizeMiB,
+		BaseMiB: base.sizeMiB, Shared: base.image, Source: &from,
 	})
 	v.NextDisk = unnamedDisk
 }

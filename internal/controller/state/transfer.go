@@ -69,10 +69,10 @@ func (v *VM) restartKeepingForce() {
 }
 
 // stageTransfer replaces any transfer that the draft's copy of a VM has.
-func (d *draft) stageTransfer(v *VM, t Transfer, on id.Host, sizeMiB, baseMiB int, from vm.Source) {
+func (d *draft) stageTransfer(v *VM, t Transfer, on id.Host, sizeMiB int, base baseFile, from vm.Source) {
 	v.endTransfer()
 	d.staged = slices.DeleteFunc(d.staged, func(earlier *Disk) bool { return earlier.VM == v.ID })
-	d.stageDisk(v, on, sizeMiB, baseMiB, from)
+	d.stageDisk(v, on, sizeMiB, base, from)
 	v.Transfer = t
 	if v.halted() {
 		v.restartKeepingForce()
@@ -132,6 +132,14 @@ func (s *State) DiskServer(target id.Host) (addr policy.Endpoint, key vm.HostKey
 	return s.ledger.Host(target).Live().Witness, h.Key, true
 }
 
+// LeastGeneration is the oldest copy of the disk that may be read. An old copy of a kept disk may be all that is left, and the operator asks for it by name.
+func (d *Disk) LeastGeneration() vm.Generation {
+	if d.State == vm.DiskKept {
+		return 0
+	}
+	return d.Generation
+}
+
 // addOrders completes the spec of a disk that is copied, or that is filled.
 func (s *State) addOrders(spec *vm.DiskSpec, d *Disk) {
 	if to := s.copyOf(d); to != nil && !s.hosts.Get(to.Host).Revoked {
@@ -144,7 +152,7 @@ func (s *State) addOrders(spec *vm.DiskSpec, d *Disk) {
 	// A disk that its host is still making is left in peace until its guest is off.
 	if original := s.Disk(source.Disk); original.State != vm.DiskClaimed || source.Frozen {
 		source.Addr, source.Key, _ = s.DiskServer(source.Host)
-		source.Generation = original.Generation
+		source.Generation = original.LeastGeneration()
 	}
 	spec.Source = &source
 }
