@@ -28,7 +28,7 @@ type AuditEntry struct {
 
 // AuditDetail is one effect of a write, with the names of its time.
 type AuditDetail struct {
-	Action    string    `json:"action" enum:"create_group,rename_group,describe_group,delete_group,add_rule,remove_rule,describe_rule,create_rule_set,delete_rule_set,add_to_rule_set,remove_from_rule_set,create_vm,rename_vm,start_vm,stop_vm,reboot_vm,move_vm,update_vm,resize_vm,relabel_vm,delete_vm,add_member,remove_member,take_address,attach_address,detach_address,release_address,quarantine,lift_quarantine,create_tenant,update_tenant,delete_tenant,create_host,update_host,delete_host,create_token,update_token,delete_token,create_image,update_image,delete_image,create_controller,update_controller,delete_controller"`
+	Action    string    `json:"action" enum:"create_group,rename_group,describe_group,delete_group,add_rule,remove_rule,describe_rule,create_rule_set,delete_rule_set,add_to_rule_set,remove_from_rule_set,create_vm,rename_vm,start_vm,stop_vm,reboot_vm,move_vm,update_vm,resize_vm,relabel_vm,delete_vm,add_member,remove_member,take_address,attach_address,detach_address,release_address,quarantine,lift_quarantine,create_tenant,update_tenant,delete_tenant,create_host,update_host,delete_host,create_token,update_token,delete_token,create_image,update_image,delete_image,create_controller,update_controller,delete_controller,create_network,update_network,delete_network"`
 	Text      string    `json:"text" doc:"The same in words."`
 	Group     GroupID   `json:"group,omitempty"`
 	GroupName string    `json:"group_name,omitempty"`
@@ -39,7 +39,7 @@ type AuditDetail struct {
 	Address   string    `json:"address,omitempty"`
 
 	ID     string       `json:"id,omitempty" doc:"Of the tenant, host or token that the action names."`
-	Name   string       `json:"name,omitempty" doc:"Of the tenant, host, token, image or controller that the action names."`
+	Name   string       `json:"name,omitempty" doc:"Of the tenant, host, token, image, controller or network that the action names."`
 	Values []AuditValue `json:"values,omitempty" doc:"The values that it altered. Entries from before release 0.4.0 have none."`
 }
 

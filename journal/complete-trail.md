@@ -7,12 +7,14 @@ Deleting a tenant ended its tokens without a word.
 
 ## Options
 
+Only the chosen one was built.
+
 | option | why not, or why |
 | --- | --- |
 | Mend each handler's sentence | The next field or command would be left out again. |
 | Store each altered record whole | It would put user data, key hashes and bookkeeping in the history, and tie its format to the state's. |
 | Have each handler pass the records that it alters | It is cheap, but a handler can still forget one. |
-| Compare the state before and after the command | Chosen for hosts, tenants, tokens, images and controllers. The containers are copy-on-write, so the comparison skips all that the two share. |
+| Compare the state before and after the command | Chosen for hosts, tenants, tokens, images, controllers and networks. The containers are copy-on-write, so the comparison skips all that the two share. |
 
 Tenants' changes, reports and rollouts are nearly all of the log, and skip the comparison. A draft already has the differences of its VMs and groups.
 

@@ -11,6 +11,8 @@ and the handler kept notes on VMs that had vanished. Each source lost something:
 
 ## Options
 
+Only the chosen one was built.
+
 | option | why not, or why |
 | --- | --- |
 | One record for every write, with its barriers and its VMs | A rule change would pay for a second copy of what the ledger has, and each confirmation would scan the VMs' conditions too. |
@@ -19,6 +21,8 @@ and the handler kept notes on VMs that had vanished. Each source lost something:
 
 The trail gets two sequels for such a write: the old one when hosts enforce it, and a new one when its last condition ends.
 One sequel would have been simpler, but a change that revokes a rule and starts a VM that fails would then never say when the revocation took hold.
+
+In the state's benchmark a rule change allocated the same 94 objects before and after this, and creating and deleting a VM 136 in place of 123.
 
 ## Failures
 

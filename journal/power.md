@@ -14,8 +14,9 @@ A booting guest misses a press, which is why there were so many.
 | Press once | A stop just after a start, as Terraform makes for a new stopped VM, would always be ignored. |
 | Repeat every 10 or 20 s | It still pesters a guest that takes a minute to shut down. |
 | Read the ACPI enable register through the monitor, and press once it is set | This is real evidence, but only of the kernel. The test guest enables the button before DHCP and starts `acpid` after it, so the press falls into that gap. |
-| That, 3 s of delay if the bit was seen clear, and one more press after 20 s for a guest that may be booting | Chosen. A guest that is up gets exactly one. |
+| That, 3 s of delay from when the bit was first seen set, and one more press after 20 s for a guest that may be booting | Chosen. A guest that is up gets exactly one. |
 
+At first the delay applied only if a stop had itself seen the bit clear. A stop of the test guest that came just after the bit was set then took 21 s, so the host now watches for the bit during every boot.
 A guest whose handler starts over 20 s after its kernel has enabled the button can still miss both. The stop then fails and says so, and a second stop works.
 
 ## An ignored stop

@@ -163,7 +163,7 @@ func auditRows(t Table, e client.AuditEntry, header string) (rows int) {
 	for _, d := range e.Details {
 		lines = append(lines, d.Text)
 	}
-	if e.Note != "" {
+	if e.Note != "" && !slices.ContainsFunc(lines, func(line string) bool { return strings.HasPrefix(line, e.Note+":") }) {
 		lines = slices.Insert(lines, 0, e.Note)
 	}
 	if e.Failure != "" {

@@ -63,6 +63,8 @@ func valueText(v state.Value, whole bool) string {
 	switch {
 	case v.Name == state.ValueCrash:
 		return v.To
+	case v.Name == state.ValueDisk && v.To == "":
+		return "erase disk " + v.From
 	case v.Name == state.ValueForce:
 		return "cut its power"
 	case label && (whole || v.From == ""):

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // kestrel builds 4,000 hosts and 9,000 tenants with about 120,000 VMs. The
@@ -32,6 +33,9 @@ func kestrel(b *testing.B) (*fixture, []id.Tenant) {
 		tenants = append(tenants, f.tenant)
 	}
 	f.clear(tenants...)
+	for _, v := range byKey(&f.vms) {
+		f.report(v, vm.Running, "")
+	}
 	f.tenant, f.log = large, nil
 	return f, tenants
 }

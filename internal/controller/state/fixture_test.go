@@ -57,9 +57,9 @@ func (f *fixture) run(c Command) Result {
 		f.t.Fatal(err)
 	}
 	f.Prefetch([]*Command{decoded})
-	before := f.Freeze()
+	check := watchTrail(f.t, f.State, decoded)
 	result := f.Apply(decoded)
-	checkTrail(f.t, before, f.State, decoded, result.Records)
+	check(result.Records)
 	checkFrozen(f.t, &f.guard, f.State)
 	return result
 }

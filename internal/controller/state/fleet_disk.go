@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -148,12 +149,17 @@ func (w *write) retireDisk(d *Disk, discarded bool) {
 
 // keepDiscarded calls off the deletion of the discarded disks of a host that has gone away. It may well have been dead when they were given up.
 func (w *write) keepDiscarded(h *host) {
+	var spared []string
 	for _, d := range h.disks.Values() {
 		if d.State == vm.DiskDeleting && d.Discarded {
 			kept := *d
 			kept.State = vm.DiskKept
 			w.putDisk(&kept)
+			spared = append(spared, fmt.Sprintf("%s of %s", d.ID, d.VM))
 		}
+	}
+	if spared != nil {
+		w.record(id.Fleet, fmt.Sprintf("keep the disks that host %s was to erase, since it has gone away: %s", h.Name, strings.Join(spared, ", ")))
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
-// A handler says in words what its command is for. What became of hosts, tenants, tokens, images and controllers is found here,
+// A handler says in words what its command is for. What became of hosts, tenants, tokens, images, controllers and networks is found here,
 // by comparing the state before and after the command, so no handler can leave such an effect out.
 
 // ObjectChange is how one of those changed.
@@ -89,6 +89,12 @@ func (w *write) recordObjects(before *objects) {
 			compare("controller", before.controller(node), after.controller(node))
 		}
 	}
+	if !slices.Equal(before.network.Networks, after.network.Networks) {
+		was, now := before.outsideNetworks(), after.outsideNetworks()
+		for _, cidr := range sortedSet(slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(now))) {
+			compare("network", was[cidr], now[cidr])
+		}
+	}
 	w.addObjects(changes)
 }
 
@@ -145,6 +151,14 @@ func (o *objects) controller(node uint64) shownObject {
 		return shownObject{"", o.controllers[i].Name, o.controllers[i].values(), []id.Tenant{id.Fleet}}
 	}
 	return shownObject{}
+}
+
+func (o *objects) outsideNetworks() map[string]shownObject {
+	byCIDR := map[string]shownObject{}
+	for _, n := range o.network.Networks {
+		byCIDR[n.Prefix.String()] = shownObject{"", n.Prefix.String(), n.values(), []id.Tenant{id.Fleet}}
+	}
+	return byCIDR
 }
 
 // awaitDarkness makes the operators' record of a command wait until a host has lost the leases that it has now.

@@ -79,14 +79,13 @@ const (
 	// ValueForce and ValueCrash say how a VM was stopped or rebooted.
 	ValueForce = "force"
 	ValueCrash = "crash"
+	// ValueDisk is the disk that comes with a new VM, or is erased with a deleted one.
+	ValueDisk = "disk"
 )
 
 // vmValues leaves out what VMFacts has. User data may hold secrets, so only its length is shown.
 func (s *State) vmValues(v *VM) values {
-	if v == nil {
-		return nil
-	}
-	out := values{"image": v.Image, "ssh_keys": joined(fingerprints(v.SSHKeys))}
+	out := values{"image": v.Image}
 	if h := s.hosts.Get(v.Host); h != nil {
 		out[ValueHost] = h.Name
 	}
@@ -104,19 +103,31 @@ func (s *State) vmValues(v *VM) values {
 	return out
 }
 
-// changedVMValues also says how a VM that stays came to be stopped or restarted. Its keys and user data never change, and can be long.
+// wholeVMValues is for a VM that is created or deleted. The keys of one that stays never change, and a DiskChange has what befalls its disk.
+func (s *State) wholeVMValues(v *VM) values {
+	if v == nil {
+		return nil
+	}
+	out := s.vmValues(v)
+	out["ssh_keys"] = joined(fingerprints(v.SSHKeys))
+	out.number("disk_mib", v.DiskMiB)
+	if v.Disk != 0 {
+		out[ValueDisk] = v.Disk.String()
+	}
+	return out
+}
+
+// changedVMValues also says how a VM that stays came to be stopped or restarted.
 func (s *State) changedVMValues(was, now *VM) []Value {
 	if was == nil || now == nil {
-		return changedValues(s.vmValues(was), s.vmValues(now))
+		return changedValues(s.wholeVMValues(was), s.wholeVMValues(now))
 	}
-	before, after := *was, *now
-	before.SSHKeys, after.SSHKeys = nil, nil
-	values := s.vmValues(&after)
+	values := s.vmValues(now)
 	values.flag(ValueForce, now.Force && now.Boot != was.Boot)
 	if now.Stopped && !was.Stopped && s.offByCrash(now) {
 		values[ValueCrash] = strings.TrimSuffix("it crashed: "+now.Reason, ": ")
 	}
-	return changedValues(s.vmValues(&before), values)
+	return changedValues(s.vmValues(was), values)
 }
 
 // fingerprints are those that ssh-keygen -l prints.
@@ -161,6 +172,9 @@ func (t *Tenant) values() values {
 	return out
 }
 
+// manyUses is more than a join token is ever given, unless it is meant to have no limit.
+const manyUses = 1 << 30
+
 func (t *Token) values() values {
 	out := values{"role": string(t.Role), "groups": joined(t.Groups)}
 	out.flag("read_only", t.ReadOnly)
@@ -168,7 +182,9 @@ func (t *Token) values() values {
 	out.flag("suspended", t.Suspended)
 	out.flag("maker_unknown", t.MakerUnknown)
 	out.time("expires", t.Expires)
-	out.number("uses", t.Uses)
+	if t.Uses < manyUses {
+		out.number("uses", t.Uses)
+	}
 	if t.Parent != 0 {
 		out["parent"] = t.Parent.String()
 	}
@@ -182,5 +198,14 @@ func (i *Image) values() values {
 func (c *Controller) values() values {
 	out := values{"api": c.APIAddr, "hosts": c.HostsAddr, "peers": c.PeerAddr, "bound": joined(c.Bound)}
 	out.flag("joining", c.Key != [32]byte{})
+	return out
+}
+
+func (n *OutsideNetwork) values() values {
+	out := values{"access": "closed"}
+	if n.Open {
+		out["access"] = "open"
+	}
+	out.flag("suspended", n.Suspended)
 	return out
 }

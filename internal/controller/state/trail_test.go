@@ -55,8 +55,7 @@ func each[T, U any](list []T, convert func(T) U) (out []U) {
 
 var shownKinds = []shownKind{
 	kindOf("VMs", "Tenant Created Version Placed HasRun Reported Reason Serial Unclaimed Restored DiskRestored LastCrash Heard Asked "+
-		"Disk NextDisk DiskMiB "+ // a host may report the size, and DiskChange has what edits do to these
-		"Host Transfer Boot Force Resumes", // these show only against a stored host or an earlier record: see TestWhatTheTrailSaysOfAVM in package api
+		"NextDisk Host Transfer Boot Force Resumes", // these show only against a stored host or an earlier record: see TestWhatTheTrailSaysOfAVM in package api
 		func(s *State, v *VM) any { return []any{recorderOf(s).vm(Diff[VM]{After: v})} },
 		func(s *State) []*VM { return byKey(&s.vms) }, func(v *VM) any { return v.ID }),
 	kindOf("Groups", "Tenant Created Version RulesOwner RuleDescriptions", // descriptions show only beside their rules
@@ -76,7 +75,7 @@ var shownKinds = []shownKind{
 		func(s *State) []*Image { return s.images.Values() }, func(i *Image) any { return i.Name }),
 	kindOf("Controllers", "Node", func(_ *State, c *Controller) any { return []any{c.Name, c.values()} },
 		(*State).Controllers, func(c *Controller) any { return c.Name }),
-	kindOf("Network", "Since", func(_ *State, n *OutsideNetwork) any { return []any{n.Prefix, n.Open, n.Suspended} },
+	kindOf("Network", "Since", func(_ *State, n *OutsideNetwork) any { return []any{n.Prefix, n.values()} },
 		func(s *State) []*OutsideNetwork {
 			return each(s.OutsideNetworks(), func(n OutsideNetwork) *OutsideNetwork { return &n })
 		},
@@ -105,7 +104,11 @@ func TestEveryFieldOfARecordShowsInTheTrail(t *testing.T) {
 			top := recordType.Field(path[0]).Name
 			record, shows := reflect.New(recordType), false
 			for try := 0; try < 20 && !shows; try++ { // a flag is filled at random
-				fill(r, record.Elem().FieldByIndex(path))
+				field := record.Elem().FieldByIndex(path)
+				fill(r, field)
+				if field.CanInt() {
+					field.SetInt(int64(try + 1))
+				}
 				shows = !reflect.DeepEqual(kind.show(s, record.Interface()), kind.show(s, kind.zero))
 			}
 			if !shows && !slices.Contains(strings.Fields(kind.quiet), top) {
@@ -130,19 +133,32 @@ func leaves(t reflect.Type, prefix []int) (paths [][]int) {
 	return paths
 }
 
-// checkTrail compares the states before and after a command in full, so it leaves out large ones.
-func checkTrail(t testing.TB, before, after *State, c *Command, records []Record) {
+// watchTrail comes before a command, and returns the check that follows it. That compares whole states, so it leaves out large ones.
+func watchTrail(t testing.TB, s *State, c *Command) func([]Record) {
+	if _, isTest := t.(*testing.T); !isTest {
+		return func([]Record) {}
+	}
+	small := func() bool {
+		return s.vms.Len()+s.ruleCount+s.groups.Len()+s.tokens.Len()+s.hosts.Len()+s.tenants.Len() <= 100
+	}
+	var before *State
+	if small() {
+		before = s.Freeze()
+	}
+	return func(records []Record) {
+		t.Helper()
+		entries := slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return !r.IsEntry() })
+		if len(entries) > 0 {
+			noteRecorded(c)
+		}
+		if before != nil && small() && s.holds(revision.ValuesInTrail) {
+			checkTrail(t, before, s, entries)
+		}
+	}
+}
+
+func checkTrail(t testing.TB, before, after *State, entries []Record) {
 	t.Helper()
-	entries := slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return !r.IsEntry() })
-	if len(entries) > 0 {
-		noteRecorded(c)
-	}
-	size := func(s *State) int {
-		return s.vms.Len() + s.ruleCount + s.groups.Len() + s.tokens.Len() + s.hosts.Len() + s.tenants.Len()
-	}
-	if _, isTest := t.(*testing.T); !isTest || !after.holds(revision.ValuesInTrail) || max(size(before), size(after)) > 100 {
-		return
-	}
 	for _, kind := range shownKinds {
 		was, now := kind.all(before), kind.all(after)
 		for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(now)) {
@@ -158,8 +174,15 @@ func checkTrail(t testing.TB, before, after *State, c *Command, records []Record
 
 // sameInTrail shows both records against one state, since a group's new name is no change of its members.
 func sameInTrail(kind shownKind, s *State, was, now any) bool {
-	if v, isVM := was.(*VM); isVM && v.Boot != now.(*VM).Boot {
-		return false
+	if v, isVM := now.(*VM); isVM {
+		before, measured := was.(*VM), *v
+		if before.Boot != v.Boot {
+			return false
+		}
+		if v.Version == before.Version { // no edit, but a host's word on the disk's size, or the upgrade's record of it
+			measured.Disk, measured.DiskMiB = before.Disk, before.DiskMiB
+		}
+		now = &measured
 	}
 	return reflect.DeepEqual(was, now) || reflect.DeepEqual(kind.show(s, was), kind.show(s, now))
 }

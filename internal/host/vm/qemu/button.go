@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -30,10 +31,13 @@ type powerButton struct {
 	pressed  bool
 }
 
-func newPowerButton(now, started time.Time, grace time.Duration) *powerButton {
+func mayBeBooting(now, started time.Time) bool { return now.Sub(started).Abs() < bootTime }
+
+// newPowerButton takes the time at which a booting guest was first seen to have enabled the button, or zero.
+func newPowerButton(now, started, enabled time.Time, grace time.Duration) *powerButton {
 	b := &powerButton{grace: grace, deadline: now.Add(grace), left: 1}
-	if now.Sub(started).Abs() < bootTime {
-		b.left = 2
+	if mayBeBooting(now, started) {
+		b.left, b.due = 2, cmp.Or(enabled, now).Add(handlerDelay)
 	}
 	return b
 }
@@ -61,6 +65,13 @@ func (b *powerButton) press(now time.Time, enabled func() bool) bool {
 func (g *guest) operate(ctx context.Context, b *powerButton) {
 	if b.press(time.Now(), func() bool { return g.buttonEnabled(ctx) }) {
 		_, _ = g.monitor(ctx, monitorTimeout, "system_powerdown")
+	}
+}
+
+// noteButton watches a booting guest until it has enabled the button.
+func (g *guest) noteButton(ctx context.Context) {
+	if g.buttonEnabledAt.IsZero() && mayBeBooting(time.Now(), g.record.Load().Started) && g.buttonEnabled(ctx) {
+		g.buttonEnabledAt = time.Now()
 	}
 }
 

@@ -33,11 +33,12 @@ type guest struct {
 	// paused says that QEMU holds the guest until the store has room.
 	paused atomic.Bool
 
-	turn    *semaphore.Weighted // held over each step of the guest's life
-	unwatch []context.CancelFunc
-	dhcp    *dhcpServer  // of a running guest
-	disk    *store.Disk  // as it was when this agent first saw the guest's QEMU alive
-	button  *powerButton // of the request to shut down that is in hand, if any
+	turn            *semaphore.Weighted // held over each step of the guest's life
+	unwatch         []context.CancelFunc
+	dhcp            *dhcpServer  // of a running guest
+	disk            *store.Disk  // as it was when this agent first saw the guest's QEMU alive
+	button          *powerButton // of the request to shut down that is in hand, if any
+	buttonEnabledAt time.Time    // see noteButton
 }
 
 func newGuest(d *Driver, vmID id.VM) *guest {
@@ -237,6 +238,9 @@ func (g *guest) check(ctx context.Context) error {
 	unplugged := (g.dhcp == nil || !g.dhcp.wire.Attached()) && g.driver.ctx.Err() == nil
 	status, err := g.monitor(ctx, monitorTimeout, "query-status")
 	reason := endings[status]
+	if status == "running" {
+		g.noteButton(ctx)
+	}
 	if status == "running" && unplugged {
 		g.shutDownUnplugged()
 	}
@@ -292,7 +296,7 @@ func (g *guest) cutPower(ctx context.Context) error {
 	for _, cancel := range g.unwatch {
 		cancel()
 	}
-	g.unwatch, g.dhcp, g.button = nil, nil, nil
+	g.unwatch, g.dhcp, g.button, g.buttonEnabledAt = nil, nil, nil, time.Time{}
 	g.paused.Store(false)
 	g.releaseDisk()
 	return nil

@@ -66,8 +66,9 @@ func (g *guest) takeButton() {
 		return
 	}
 	now, r := time.Now(), g.record.Load()
-	g.button = newPowerButton(now, r.Started, g.driver.grace)
+	g.button = newPowerButton(now, r.Started, g.buttonEnabledAt, g.driver.grace)
 	if r.Pressed {
+		g.button.due = now
 		g.button.press(now, func() bool { return true })
 	}
 }

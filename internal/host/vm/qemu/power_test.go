@@ -19,12 +19,13 @@ func TestWhenTheButtonIsPressed(t *testing.T) {
 		want              []int
 	}{
 		"a guest that is up":            {time.Hour, 0, []int{0}},
-		"one that may still be booting": {time.Minute, 0, []int{0, 20}},
+		"one that may still be booting": {time.Minute, -time.Minute, []int{0, 20}},
+		"one that has just enabled it":  {time.Minute, -time.Second, []int{2, 22}},
 		"one that has rebooted itself":  {time.Hour, 5 * time.Second, []int{6, 26}},
 		"one with no system":            {time.Hour, time.Hour, nil},
 	} {
 		start := time.Unix(1e9, 0)
-		b := newPowerButton(start, start.Add(-c.age), shutdownGrace)
+		b := newPowerButton(start, start.Add(-c.age), start.Add(c.enabledAfter), shutdownGrace)
 		var got []int
 		for second := range 600 {
 			since := time.Duration(second) * time.Second
