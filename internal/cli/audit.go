@@ -144,11 +144,12 @@ func (s *Session) noteMissing(gap client.HistoryGap) {
 // auditRows gives each detail a row. The role comes first in the actor, since a tenant can give a token any name.
 func auditRows(t Table, e client.AuditEntry, header string) (rows int) {
 	enforced := "unknown"
-	if e.Pending {
+	switch {
+	case e.Pending:
 		enforced = "not yet"
-	} else if e.Failure != "" {
+	case e.Failure != "":
 		enforced = "failed"
-	} else if e.EnforcedAt != nil {
+	case e.EnforcedAt != nil:
 		enforced = fmt.Sprintf("+%v", max(e.EnforcedAt.Sub(e.At), 0).Round(time.Millisecond))
 	}
 	actor := "controllers"

@@ -181,7 +181,8 @@ func (w *write) review(target id.VM) {
 	if owed == nil {
 		return
 	}
-	nearlyPaid, paid := true, false
+	var paid bool
+	nearlyPaid := true
 	if v == nil {
 		paid = w.Enforced(owed.Tenant, owed.Deleted)
 	} else {

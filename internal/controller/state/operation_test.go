@@ -134,3 +134,13 @@ func TestAFailureThatIsForgottenIsNotTakenForASuccess(t *testing.T) {
 	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}})
 	equal(t, "operations left", f.operations.all.Len(), 0)
 }
+
+func TestDuringAHoldAHostThatHasNotRejoinedMayHaveALease(t *testing.T) {
+	f := withRunningWeb(t)
+	reboot := f.change(rebootWeb).Version
+	f.must(Command{Restore: &Restore{Epoch: 8}})
+	equal(t, "the VM", f.status("web"), StatusUnknown)
+	equal(t, "its reboot", f.stands(reboot), "open")
+	f.must(Command{DeclareHostOff: &HostCommand{Host: f.vm("web").Host}})
+	equal(t, "once its host is off", f.status("web"), StatusUnreachable)
+}

@@ -26,7 +26,7 @@ const (
 	StatusFailed      Status = "failed"
 	StatusCrashed     Status = "crashed"
 	StatusUnreachable Status = "unreachable" // its host has no lease
-	StatusUnknown     Status = "unknown"     // its host has a session, and has not lately said that its lease runs
+	StatusUnknown     Status = "unknown"     // its host may have a lease, and has not lately said so
 )
 
 // Seen is how a VM is doing, as far as there is evidence.
@@ -43,7 +43,7 @@ type Seen struct {
 func (s *State) Seen(v *VM, sight func(rollout.SessionRef) rollout.Sighting) Seen {
 	status, reason := s.Status(v)
 	switch status {
-	case StatusStopped, StatusFailed, StatusCrashed, StatusUnreachable:
+	case StatusStopped, StatusFailed, StatusCrashed, StatusUnreachable, StatusUnknown:
 		return Seen{Status: status, Reason: reason}
 	}
 	sighting := sight(rollout.SessionRef{Host: v.Host, Session: s.ledger.Host(v.Host).Latest})
@@ -70,6 +70,8 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusFailed, v.Reason
 	case v.Reported == vm.Stopped && !v.halted():
 		return StatusStopped, v.Reason
+	case s.ledger.MayHoldOldLease(s.ledger.Host(v.Host)):
+		return StatusUnknown, "its host has yet to rejoin since a restore or an upgrade, and may hold a lease from before"
 	case !s.ledger.Live(v.Host):
 		return StatusUnreachable, "its host holds no lease"
 	case v.Reported == vm.Paused:

@@ -37,7 +37,7 @@ const (
 	HostQuiet  HostState = "quiet"  // not fenced, but not heard from for longer than its renewals allow
 	HostFenced HostState = "fenced" // no one renews its lease, which may not have run out yet
 	HostDown   HostState = "down"   // the log gives it no session, or it keeps saying that its lease is over
-	// HostUnknown has a session, and this replica has no fresh evidence of whether its lease runs.
+	// HostUnknown may have a lease, and this replica has no fresh evidence either way.
 	HostUnknown HostState = "unknown"
 	HostOff     HostState = "off" // declared off by the operator
 )
@@ -246,6 +246,8 @@ func (t *Tracker) hostStatus(now time.Time, h *Host) HostStatus {
 	if v == nil {
 		if h.Off {
 			status.State = HostOff
+		} else if t.ledger.MayHoldOldLease(h) {
+			status.State = HostUnknown
 		}
 		return status
 	}

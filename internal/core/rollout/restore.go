@@ -55,6 +55,9 @@ func (l *Ledger) notePanelsAsFormer() {
 	l.former = slices.DeleteFunc(slices.Concat(l.former, []Panel{l.panel, l.previous}), Panel.silenced)
 }
 
+// MayHoldOldLease reports whether a host that has no session may still pass traffic, on a lease from before a restore or an upgrade.
+func (l *Ledger) MayHoldOldLease(h *Host) bool { return l.Held() && len(h.Sessions) == 0 && !h.Off }
+
 // HoldsFor reports whether the hold waits for a host: it must join again, or it has a seat on a former panel that can still vouch.
 func (l *Ledger) HoldsFor(h *Host) bool {
 	return h.Awaited || slices.ContainsFunc(l.former, func(p Panel) bool { return p.sits(h.ID) })

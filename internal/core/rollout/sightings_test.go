@@ -68,3 +68,11 @@ func TestADarkHostThatTakesChangesIsNotLit(t *testing.T) {
 	w.hears(2*timing.Lease, true, true)
 	w.is(t, "after a late copy of a dark one", true, HostLeased)
 }
+
+func TestAHostThatHasNotRejoinedAfterARestoreMayHaveALease(t *testing.T) {
+	w := newWatched()
+	w.ledger.Next()
+	w.ledger.Restore(2, 0)
+	w.Tracker = NewTracker(w.now, w.ledger) // as a replica that loads the restored state
+	w.is(t, "during the hold", false, HostUnknown)
+}

@@ -57,7 +57,7 @@ func ShutDown(ctx context.Context, dir string, log *slog.Logger) error {
 		guests.Go(func() { errs[i] = newGuest(d, vmID).halt(ctx) })
 	}
 	guests.Wait()
-	return errors.Join(append(errs, markErr, err)...)
+	return errors.Join(errors.Join(errs...), markErr, err)
 }
 
 // halt returns once the guest's QEMU has ended, or holds a guest that has. QEMU has flushed the disk by then.
