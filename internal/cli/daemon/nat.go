@@ -11,7 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/host/filter/kernel"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
 )
@@ -64,7 +64,7 @@ func (f natFlags) config(dir string, network node.HostNetwork, keep bool) (confi
 	path, choice := filepath.Join(dir, natFile), natChoice{Format: node.Format}
 	err := settings.Read(path, node.Format, &choice)
 	if errors.Is(err, fs.ErrNotExist) {
-		if source := kernel.DefaultSource(); source != network.Tunnel.Addr() {
+		if source := device.DefaultSource(); source != network.Tunnel.Addr() {
 			choice.Address = source
 		}
 		err = nil

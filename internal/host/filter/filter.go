@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // Filter enforces a host's policy. It may outlive the agent that drives it, and
@@ -47,12 +46,6 @@ type Preparer interface {
 	Prepare(tenant id.Tenant, table *policy.Table)
 	// PrepareEdit does the same for an edit, which helps only if it is the tenant's next. It may keep the ops.
 	PrepareEdit(policy.Edit)
-}
-
-// Adopter is a Filter that may have found ports whose VMs it cannot identify.
-type Adopter interface {
-	// Adopt plugs in those of the host's VMs that have such a port. It runs beside the other methods.
-	Adopt([]vm.Spec) error
 }
 
 // MaxMemo is the size that a memo never exceeds.

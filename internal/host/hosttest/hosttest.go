@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
@@ -41,4 +42,4 @@ func New(t testing.TB) Host {
 }
 
 // CutPower takes the filter and its ports away.
-func (h Host) CutPower() error { return h.Do(kernel.Remove) }
+func (h Host) CutPower() error { return h.Do(device.Remove) }

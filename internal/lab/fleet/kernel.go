@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
@@ -163,7 +164,7 @@ func (k *kernelPath) impose(c *fault.Conditions) error {
 
 // close is a power cut.
 func (k *kernelPath) close(ports []port) error {
-	err := kernel.Remove()
+	err := device.Remove()
 	for _, p := range ports {
 		go p.(*kernelPort).wire.Close()
 	}

@@ -4,7 +4,7 @@ tests:
     run: TestPortsRestWhenTheKernelsStateIsReplaced
     says: another tenant has the port
 edits:
-  - file: internal/host/filter/kernel/leftovers.go
+  - file: internal/host/filter/kernel/masquerade/inherit.go
     old: |
       if !slices.Contains(own, id) {
     new: |

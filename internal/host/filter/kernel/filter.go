@@ -31,7 +31,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/announce"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/masquerade"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
@@ -51,21 +53,20 @@ type Config struct {
 type Filter struct {
 	cfg     Config
 	lock    net.PacketConn
-	net     *plumbing
+	net     *device.Switch
 	stop    context.CancelFunc
 	repairs sync.WaitGroup
 
 	// mu guards instance. Only State and Close replace it, so the methods of filter.Filter read it freely.
 	mu       sync.RWMutex
 	instance *instance
-	// wiring guards the plumbing and the rooms, and is taken after mu.
+	// wiring guards the devices, the uplinks and the rooms, and is taken after mu.
 	wiring sync.Mutex
 	// vmTurn is taken before mu by work for one VM, so that a repair or the agent's end waits for one such at most.
 	vmTurn sync.Mutex
 
-	// forwarding guards forwarded, the floating addresses that are routed to the gate. Updates wait for it, so no slow work is done under it.
-	forwarding sync.Mutex
-	forwarded  []policy.Addr
+	uplinks    masquerade.Uplinks
+	gateRoutes *device.Routes
 
 	// faults is for State, as of the last look.
 	faults atomic.Pointer[[]string]
@@ -111,9 +112,10 @@ func (f *Filter) open() (err error) {
 	if f.lock, err = lockHost(); err != nil {
 		return err
 	}
-	if f.net, err = openPlumbing(policy.EndpointFrom(f.cfg.Tunnel), f.cfg.NAT); err != nil {
+	if f.net, err = device.Open(policy.EndpointFrom(f.cfg.Tunnel), f.cfg.NAT); err != nil {
 		return err
 	}
+	f.uplinks.Routed, f.gateRoutes = f.cfg.NATIsRouted, &device.Routes{Host: f.net.Host, NATAddr: f.cfg.NAT.Addr}
 	if f.routes, err = announce.Open(); err != nil {
 		return err
 	}
@@ -134,7 +136,7 @@ func lockHost() (net.PacketConn, error) {
 
 // begin takes over the pinned instance or starts a new one, and puts its program on every device.
 func (f *Filter) begin() error {
-	dir := filepath.Join(f.net.dir, mapsDir)
+	dir := filepath.Join(f.net.Dir, device.MapsDir)
 	in, err := openInstance(dir, f.cfg.Host, f.cfg.NAT)
 	if errors.Is(err, errForeign) || errors.Is(err, ebpf.ErrMapIncompatible) {
 		f.cfg.Log.Warn("replacing the maps that were left", "err", err)
@@ -150,7 +152,7 @@ func (f *Filter) begin() error {
 	// Until every device has the new program, the old instance's may be passing packets.
 	if err := f.repair(); err != nil {
 		f.instance = nil
-		in.close()
+		in.Close()
 		return err
 	}
 	return nil
@@ -164,7 +166,7 @@ func (f *Filter) Close() error {
 	defer f.mu.Unlock()
 	f.end()
 	if f.net != nil {
-		f.net.close()
+		f.net.Close()
 	}
 	if f.routes != nil {
 		f.routes.Close()
@@ -177,7 +179,7 @@ func (f *Filter) Close() error {
 
 func (f *Filter) end() {
 	if f.instance != nil {
-		f.instance.close()
+		f.instance.Close()
 		f.instance = nil
 	}
 }
@@ -287,7 +289,7 @@ func (f *Filter) Drops(vm id.VM) (drops packet.Drops, _ error) {
 	return drops, nil
 }
 
-// wire runs work on the plumbing or the rooms.
+// wire runs work on the devices or the rooms.
 func (f *Filter) wire(work func() error) error {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
@@ -304,13 +306,4 @@ func (f *Filter) wireVM(work func() error) error {
 	f.vmTurn.Lock()
 	defer f.vmTurn.Unlock()
 	return f.wire(work)
-}
-
-// look repairs everything. An instance whose maps are gone is not mended: State replaces it.
-func (f *Filter) look() error {
-	f.instance.tables.ForgetAbandoned()
-	if !f.instance.pinned() {
-		return nil
-	}
-	return f.repair()
 }

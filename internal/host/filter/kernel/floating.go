@@ -35,7 +35,7 @@ func (in *instance) endFlows(ended []policy.Attachment) error {
 	for _, a := range ended {
 		header, slot, err := in.rooms.find(in.attached[a])
 		if err == nil {
-			err = in.rooms.sweeper.dropFlows(room{header.Identity, slot})
+			err = in.rooms.sweeper.DropFlows(slot, header.VM)
 		}
 		// A room that has gone meanwhile has taken its flows.
 		if _, _, gone := in.rooms.find(in.attached[a]); err != nil && !errors.Is(gone, ebpf.ErrKeyNotExist) {
@@ -53,7 +53,7 @@ func (in *instance) endFlowsInDoubt() (err error) {
 	attached := slices.Collect(maps.Values(in.attached))
 	for _, r := range in.rooms.byVM {
 		if !slices.Contains(attached, r.VM) {
-			err = errors.Join(err, in.rooms.sweeper.dropFlows(r))
+			err = errors.Join(err, in.rooms.sweeper.DropFlows(r.slot, r.VM))
 		}
 	}
 	return err
@@ -74,7 +74,9 @@ func (f *Filter) announceSoon() {
 	} else {
 		var all []policy.Addr
 		all, addrs = f.instance.tables.FloatingHere()
-		f.forward(all)
+		if err := f.gateRoutes.SetFloating(all, f.instance.mtu()); err != nil {
+			f.cfg.Log.Warn("a floating address has no route until the next repair", "err", err)
+		}
 		f.instance.noteAttached(addrs)
 	}
 	until := time.Unix(0, int64(f.instance.state.Lease-f.instance.state.Skew))

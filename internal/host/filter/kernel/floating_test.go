@@ -50,7 +50,7 @@ func TestAFloatingAddressIsAnsweredOnceItsUpdateIsApplied(t *testing.T) {
 		return nil
 	}))
 	must(t, s.h1.wire(s.h1.look))
-	if left, err := s.h1.net.host.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{Dst: dst}, netlink.RT_FILTER_DST); err != nil || len(left) > 0 {
+	if left, err := s.h1.net.Host.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{Dst: dst}, netlink.RT_FILTER_DST); err != nil || len(left) > 0 {
 		t.Errorf("once the address has left, the host has %v: %v", left, err)
 	}
 }
@@ -114,7 +114,8 @@ func TestADetachmentVisitsNoRecord(t *testing.T) {
 		must(t, in.rooms.provide(large))
 		in.attached[a] = large.VM
 		detach := fastest(func() error { return in.endFlows([]policy.Attachment{a}) })
-		if sweep := fastest(func() error { return in.rooms.sweeper.dropMappings(in.rooms.byVM[large.VM]) }); detach > sweep/10 {
+		r := in.rooms.byVM[large.VM]
+		if sweep := fastest(func() error { return in.rooms.sweeper.DropMappings(r.slot, r.Records) }); detach > sweep/10 {
 			t.Errorf("a detachment takes %v, and a sweep %v", detach, sweep)
 		}
 		return nil

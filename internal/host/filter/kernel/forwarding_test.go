@@ -9,6 +9,7 @@ import (
 
 	"github.com/vishvananda/netlink"
 
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
@@ -35,7 +36,7 @@ func (s *site) backOffice() machine {
 
 // set changes one of the first host's settings, and has the agent look.
 func (s *site) set(name, value string) {
-	s.h1.do(func() error { return os.WriteFile(settingsDir+name, []byte(value), 0) })
+	s.h1.do(func() error { return os.WriteFile("/proc/sys/net/"+name, []byte(value), 0) })
 	must(s, s.h1.wire(s.h1.look))
 }
 
@@ -51,12 +52,12 @@ func TestAHostForwardsOnlyForItsVMs(t *testing.T) {
 		"a restart": s.h1.restart,
 		"a flush":   func() { s.h1.do(flushRuleset) },
 		"the rules' removal": func() {
-			rules, err := s.h1.net.host.RuleList(netlink.FAMILY_V4)
+			rules, err := s.h1.net.Host.RuleList(netlink.FAMILY_V4)
 			must(t, err)
 			must(t, s.h1.wire(func() error {
 				for _, r := range rules {
 					if r.IifName != "" {
-						must(t, s.h1.net.host.RuleDel(&r))
+						must(t, s.h1.net.Host.RuleDel(&r))
 					}
 				}
 				return s.h1.look()
@@ -78,14 +79,15 @@ func TestAHostForwardsOnlyForItsVMs(t *testing.T) {
 
 func TestADeviceThatTheOperatorKeptFromForwardingRoutesNothingElse(t *testing.T) {
 	s := newSite(t)
+	const officeForwarding = "ipv4/conf/office/forwarding"
 	office := s.backOffice()
 	s.set("ipv4/ip_forward", "1")
-	s.set(forwardingOf("office"), "0")
+	s.set(officeForwarding, "0")
 	s.h1.restart()
 	outward := s.lane(office, s.world)
 	outward.sendForbidden("from that device")
 	must(t, s.h1.Close())
-	s.h1.do(func() error { return errors.Join(stopForwarding(), raiseSetting(forwardingOf("office"), 1)) })
+	s.h1.do(func() error { return errors.Join(device.Remove(), device.RaiseSetting(officeForwarding, 1)) })
 	outward.proveDropped()
 	s.h1.open()
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
@@ -86,7 +87,7 @@ func TestStrayPiecesPushOutNoneOfAnAllowedDatagram(t *testing.T) {
 	client, answer := s.answerInPieces(1, 4000)
 	s.inject(s.world, answer[0], answer[2])
 	s.enforce(1, policy.Op{Kind: policy.RemoveRule, Group: 1, Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.AnyProto, Hi: 65535}})
-	stray := datagramOf(s.world, 9, netip.AddrPortFrom(addrOf(answer[0][dstAt:][:4]).IP(), 9))
+	stray := datagramOf(s.world, 9, netip.AddrPortFrom(device.AddrOf(answer[0][dstAt:][:4]).IP(), 9))
 	for stray.IPID = 100; stray.IPID < 100+4*layout.PiecePlaces; stray.IPID++ {
 		s.inject(s.world, s.split(stray, 2000, "", 1200)[stray.IPID%2]) // a first piece that is denied, or a last one that waits
 	}
@@ -103,7 +104,7 @@ func TestStrayPiecesPushOutNoneOfAnAllowedDatagram(t *testing.T) {
 func TestAFullRoomTakesANewDatagram(t *testing.T) {
 	s := newFloatingSite(t)
 	client, answer := s.answerInPieces(1, 4000)
-	unfinished := datagramOf(s.world, 9, netip.AddrPortFrom(addrOf(answer[0][dstAt:][:4]).IP(), 9))
+	unfinished := datagramOf(s.world, 9, netip.AddrPortFrom(device.AddrOf(answer[0][dstAt:][:4]).IP(), 9))
 	for unfinished.IPID = 100; unfinished.IPID < 100+2*layout.PiecePlaces; unfinished.IPID++ {
 		s.inject(s.world, s.split(unfinished, 2000, "", 1200)[0])
 	}

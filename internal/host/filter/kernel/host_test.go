@@ -21,6 +21,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
@@ -300,8 +301,8 @@ func TestNoVMReachesItsHost(t *testing.T) {
 	must(t, s.h1.wire(func() error {
 		s.h1.do(flushRuleset)
 		check("with no rules")
-		gate, err := s.h1.net.host.LinkByName(gateName)
-		must(t, errors.Join(err, s.h1.net.host.QdiscDel(clsact(gate))))
+		gate, err := s.h1.net.Host.LinkByName(device.GateName)
+		must(t, errors.Join(err, s.h1.net.Host.QdiscDel(clsact(gate))))
 		check("with no rules and no gate")
 		return nil
 	}))
@@ -323,9 +324,9 @@ func TestWithNoProgramNothingPassesUntilTheRepair(t *testing.T) {
 			}
 		}
 		s.h1.do(func() error {
-			return errors.Join(namespace.DeleteDevice(gateName), os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("0"), 0))
+			return errors.Join(namespace.DeleteDevice(device.GateName), os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("0"), 0))
 		})
-		return s.h1.net.switchNet.Do(func() error { return namespace.DeleteDevice(tunnelName) })
+		return s.h1.net.Net.Do(func() error { return namespace.DeleteDevice(device.TunnelName) })
 	}))
 	for _, p := range pairs {
 		for start := time.Now(); !s.reaches(p[0], p[1]); time.Sleep(glanceEvery) {
@@ -416,8 +417,8 @@ func TestGuestsOfRelease023KeepTheirPorts(t *testing.T) {
 		conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "palisade"})
 		rule := netlink.NewRule()
 		rule.Priority, rule.Table = 77, 7701
-		tunnel := &netlink.Vxlan{LinkAttrs: netlink.LinkAttrs{Name: gateName}, FlowBased: true, Port: int(s.h1.config.Tunnel.Port())}
-		return errors.Join(Remove(), conn.Flush(), netlink.RuleAdd(rule), netlink.LinkAdd(tunnel), netlink.LinkSetUp(tunnel))
+		tunnel := &netlink.Vxlan{LinkAttrs: netlink.LinkAttrs{Name: device.GateName}, FlowBased: true, Port: int(s.h1.config.Tunnel.Port())}
+		return errors.Join(device.Remove(), conn.Flush(), netlink.RuleAdd(rule), netlink.LinkAdd(tunnel), netlink.LinkSetUp(tunnel))
 	})
 	s.near.Net = stackVM(t, oldHost{plainNetwork{Net: s.h1.netns}}, siteVMs[0])
 	s.h1.open()
@@ -432,7 +433,7 @@ func TestGuestsOfRelease023KeepTheirPorts(t *testing.T) {
 	s.h1.do(func() error {
 		_, tableErr := new(nftables.Conn).ListTable("palisade")
 		rules, err := netlink.RuleList(netlink.FAMILY_V4)
-		rules = slices.DeleteFunc(rules, func(r netlink.Rule) bool { return guardOf(r) != 0 })
+		rules = slices.DeleteFunc(rules, func(r netlink.Rule) bool { return r.IifName != "" })
 		if tableErr == nil || len(rules) != 3 {
 			t.Errorf("the old table is left (%v), or some of these rules: %v", tableErr, rules)
 		}

@@ -2,14 +2,13 @@ package kernel
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
-	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -18,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/masquerade"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/outermap"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/store"
@@ -28,21 +28,17 @@ type memo struct {
 	bytes  [filter.MaxMemo]byte
 }
 
-func arraySpec[T any](name string, flags uint32) *ebpf.MapSpec {
-	return &ebpf.MapSpec{Name: name, Type: ebpf.Array, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(*new(T))), MaxEntries: 1, Flags: flags}
-}
-
 var (
-	storeSpec = arraySpec[layout.Sheet]("store", unix.BPF_F_INNER_MAP|unix.BPF_F_MMAPABLE)
-	roomSpec  = arraySpec[layout.Page]("room", unix.BPF_F_INNER_MAP)
+	storeSpec = bpf.ArraySpec[layout.Sheet]("store", unix.BPF_F_INNER_MAP|unix.BPF_F_MMAPABLE)
+	roomSpec  = bpf.ArraySpec[layout.Page]("room", unix.BPF_F_INNER_MAP)
 )
 
 func mapSpecs() *ebpf.CollectionSpec {
 	specs := map[string]*ebpf.MapSpec{
-		"state":     arraySpec[layout.Shared]("", unix.BPF_F_MMAPABLE),
-		"memo":      arraySpec[memo]("", 0),
+		"state":     bpf.ArraySpec[layout.Shared]("", unix.BPF_F_MMAPABLE),
+		"memo":      bpf.ArraySpec[memo]("", 0),
 		"stores":    {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: layout.MaxStores, InnerMap: storeSpec},
-		"store_ids": arraySpec[[layout.MaxStores]uint32]("", unix.BPF_F_MMAPABLE),
+		"store_ids": bpf.ArraySpec[[layout.MaxStores]uint32]("", unix.BPF_F_MMAPABLE),
 		"rooms":     {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: layout.MaxRooms, InnerMap: roomSpec},
 		"ports":     {Type: ebpf.Hash, KeySize: 8, ValueSize: 4, MaxEntries: 2 * layout.MaxRooms, Flags: unix.BPF_F_NO_PREALLOC},
 	}
@@ -58,19 +54,17 @@ func mapSpecs() *ebpf.CollectionSpec {
 // An instance is one set of pinned maps, and the programs that this agent has made for them.
 type instance struct {
 	layout.Maps
-	dir                      string
-	state                    *layout.HostState
-	memo                     []byte
-	stores                   *outermap.Map
-	tables                   *store.Tables
-	rooms                    rooms
-	nat                      layout.NATMaps
-	program, gateOut, gateIn *loaded
-	// uplinkPrograms has a pair for each linkLen.
-	uplinkPrograms map[int]uplinkPrograms
+	bpf.Resources
+	dir     string
+	state   *layout.HostState
+	memo    []byte
+	stores  *outermap.Map
+	tables  *store.Tables
+	rooms   rooms
+	nat     *masquerade.Table
+	program *bpf.Loaded
 	// attached has the floating addresses under which this host's VMs may have flows.
 	attached map[policy.Attachment]id.VM
-	closers  []func()
 }
 
 var errForeign = errors.New("the maps are of another host or another format")
@@ -79,7 +73,7 @@ var errForeign = errors.New("the maps are of another host or another format")
 func openInstance(dir string, host id.Host, masquerading nat.Config) (*instance, error) {
 	in := &instance{dir: dir, attached: map[policy.Attachment]id.VM{}}
 	if err := in.open(host, masquerading); err != nil {
-		in.close()
+		in.Close()
 		return nil, err
 	}
 	return in, nil
@@ -96,13 +90,14 @@ func (in *instance) open(host id.Host, masquerading nat.Config) error {
 		return err
 	}
 	for _, m := range []*ebpf.Map{in.State, in.Memo, in.Stores, in.StoreIDs, in.Rooms, in.Ports, in.Scratch, in.GateScratch} {
-		in.closers = append(in.closers, func() { m.Close() })
+		in.Defer(func() { m.Close() })
 	}
 	state, err := bpf.Share[layout.Shared](in.State)
 	if err != nil {
 		return err
 	}
-	in.state, in.closers = &state[0].HostState, append(in.closers, func() { bpf.Unshare(state) })
+	in.state = &state[0].HostState
+	in.Defer(func() { bpf.Unshare(state) })
 	if fresh {
 		*in.state = layout.HostState{Format: layout.Format, Host: host, Token: id.Token(rand.Uint64() | 1)}
 	} else if in.state.Format != layout.Format || in.state.Host != host {
@@ -118,7 +113,7 @@ func (in *instance) open(host id.Host, masquerading nat.Config) error {
 	if err != nil {
 		return err
 	}
-	in.closers = append(in.closers, func() { bpf.Unshare(storeIDs) })
+	in.Defer(func() { bpf.Unshare(storeIDs) })
 	var slots []uint32
 	if in.stores, slots, err = in.openOuterMap(in.Stores, storeSpec, storeIDs); err != nil {
 		return err
@@ -126,35 +121,20 @@ func (in *instance) open(host id.Host, masquerading nat.Config) error {
 	if in.tables, err = store.Open(in.state, in.stores, slots); err != nil {
 		return err
 	}
-	in.rooms.ports, in.closers = in.Ports, append(in.closers, in.tables.Close)
+	in.Defer(in.tables.Close)
 	if in.rooms.outerMap, slots, err = in.openOuterMap(in.Rooms, roomSpec, state[0].RoomIDs[:]); err != nil {
 		return err
 	}
-	if in.program, err = in.load("palisade", dualLicence, program.Assemble(&in.Maps)); err != nil {
+	if in.program, err = in.Load("palisade", bpf.DualLicence, program.Assemble(&in.Maps)); err != nil {
 		return err
 	}
-	if err := in.openNAT(masquerading); err != nil {
+	if in.nat, err = masquerade.Open(&in.Resources, in.dir, &in.Maps, in.state, masquerading); err != nil {
 		return err
 	}
-	if in.gateOut, err = in.load("palisade_gate", dualLicence, program.AssembleGateOut(&in.Maps, &in.nat)); err != nil {
+	if in.rooms.sweeper, err = program.LoadSweeper(&in.Resources, &in.Maps, &in.nat.NATMaps); err != nil {
 		return err
 	}
-	if in.gateIn, err = in.load("palisade_answer", ownLicence, program.AssembleGateIn(&in.Maps, &in.nat)); err != nil {
-		return err
-	}
-	in.uplinkPrograms = map[int]uplinkPrograms{}
-	for _, linkLen := range []int{0, program.EthLen} {
-		arriving, inErr := in.load("palisade_in", ownLicence, program.AssembleUplinkIn(&in.Maps, &in.nat, linkLen))
-		leaving, outErr := in.load("palisade_out", ownLicence, program.AssembleUplinkOut(&in.Maps, &in.nat, linkLen))
-		if err := errors.Join(inErr, outErr); err != nil {
-			return err
-		}
-		in.uplinkPrograms[linkLen] = uplinkPrograms{arriving, leaving}
-	}
-	if err := in.rooms.sweeper.open(in); err != nil {
-		return err
-	}
-	in.rooms.shares = shares{nat: &in.nat, ticks: in.ticks}
+	in.rooms.ports, in.rooms.dealer = in.Ports, &in.nat.Dealer
 	if err := in.rooms.open(slots); err != nil {
 		return err
 	}
@@ -164,30 +144,12 @@ func (in *instance) open(host id.Host, masquerading nat.Config) error {
 func (in *instance) openOuterMap(outer *ebpf.Map, spec *ebpf.MapSpec, ids []uint32) (*outermap.Map, []uint32, error) {
 	o, filled, err := outermap.Open(outer, spec, ids, in.GateScratch)
 	if err == nil {
-		in.closers = append(in.closers, o.Close)
+		in.Defer(o.Close)
 	}
 	return o, filled, err
 }
 
-const (
-	ownLicence = "Apache-2.0"
-	// The kernel lets only a program under a licence like its own look up a route, or read a packet's offloads.
-	dualLicence = "Dual BSD/GPL"
-)
-
-func (in *instance) load(name, licence string, code asm.Instructions) (*loaded, error) {
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: name, Type: ebpf.SchedCLS, License: licence, Instructions: code})
-	if err != nil {
-		return nil, fmt.Errorf("the kernel filter needs Linux 6.1 or later, with BTF: %w", err)
-	}
-	in.closers = append(in.closers, func() { program.Close() })
-	info, err := program.Info()
-	if err != nil {
-		return nil, err
-	}
-	id, _ := info.ID()
-	return &loaded{program, id}, nil
-}
+func (in *instance) mtu() int { return int(atomic.LoadUint32(&in.state.MTU)) }
 
 // pinned reports whether the next agent would find all of the maps.
 func (in *instance) pinned() bool {
@@ -207,10 +169,4 @@ func unpin(dir string) error {
 		return err
 	}
 	return os.NewSyscallError("mounting a BPF file system", unix.Mount("bpf", dir, "bpf", 0, "mode=700"))
-}
-
-func (in *instance) close() {
-	for i := len(in.closers) - 1; i >= 0; i-- {
-		in.closers[i]()
-	}
 }

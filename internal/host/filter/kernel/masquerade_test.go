@@ -21,6 +21,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
@@ -133,7 +134,7 @@ func TestAnAddressesNextOwnerGetsNoMasqueradedFlow(t *testing.T) {
 	if s.call(heir, server); s.passes(server, heir, old) {
 		t.Error("it got that answer once it had a flow on the same ports")
 	}
-	s.h1.do(func() error { return namespace.DeleteDevice(gateName) })
+	s.h1.do(func() error { return namespace.DeleteDevice(device.GateName) })
 	_ = s.h1.Unplug(2) // The routes may be gone.
 	if n := s.h1.mappings(); n != 1 {
 		t.Errorf("the host has %d mappings for one flow", n)
@@ -196,7 +197,7 @@ func TestAVMMasqueradesOnlyItsShare(t *testing.T) {
 	}
 	refused(0, "after a flood of datagrams")
 	s.call(s.udp(s.neighbour), s.udp(s.world))
-	if tracked, err := s.h1.net.host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET); err != nil || len(tracked) > 0 {
+	if tracked, err := s.h1.net.Host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET); err != nil || len(tracked) > 0 {
 		t.Errorf("the host tracks %d flows: %v", len(tracked), err)
 	}
 	must(t, errors.Join(download(idle, server), s.h1.Unplug(1)))

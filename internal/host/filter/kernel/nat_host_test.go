@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -21,6 +20,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/masquerade"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
@@ -50,7 +51,8 @@ func (s *site) send(from *net.UDPConn, to net.Addr, text string) {
 // faults looks at the first host afresh.
 func (s *site) faults() string {
 	must(s, s.h1.wire(func() error {
-		s.h1.net.uplinks.shadowedAt = time.Time{}
+		u := &s.h1.uplinks
+		*u = masquerade.Uplinks{Routed: u.Routed, Shared: u.Shared, Known: u.Known} // It forgets when it last listed the sockets.
 		return s.h1.look()
 	}))
 	state, err := s.h1.State()
@@ -65,7 +67,7 @@ func (s *site) dropsOf(vm id.VM) packet.Drops {
 }
 
 // addTable gives the first host a table of its operator's, with one chain.
-func (s *site) addTable(name string, kind nftables.ChainType, at *nftables.ChainHook, priority *nftables.ChainPriority, rules ...rule) {
+func (s *site) addTable(name string, kind nftables.ChainType, at *nftables.ChainHook, priority *nftables.ChainPriority, rules ...[]expr.Any) {
 	s.h1.do(func() error {
 		var conn nftables.Conn
 		table := conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: name})
@@ -77,11 +79,16 @@ func (s *site) addTable(name string, kind nftables.ChainType, at *nftables.Chain
 	})
 }
 
+// masqueradeFrom is the rule "ip saddr source masquerade".
+func masqueradeFrom(source netip.Addr) []expr.Any {
+	const srcAt = 12
+	return []expr.Any{&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: srcAt, Len: 4}, &expr.Cmp{Register: 1, Data: source.AsSlice()}, &expr.Masq{}}
+}
+
 // addContainer gives the first host a machine that it masquerades by tracking, as Docker does.
 func (s *site) addContainer() machine {
-	const srcAt = 12
 	box := machine{newNet(s), netip.MustParseAddr("172.17.0.2")}
-	s.addTable("containers", nftables.ChainTypeNAT, nftables.ChainHookPostrouting, nftables.ChainPriorityNATSource, append(inIP(srcAt, 4).is(box.addr.AsSlice()...), &expr.Masq{}))
+	s.addTable("containers", nftables.ChainTypeNAT, nftables.ChainHookPostrouting, nftables.ChainPriorityNATSource, masqueradeFrom(box.addr))
 	s.wireTo(box, "box", "172.17.0.1/16")
 	must(s, box.Do(func() error { return netlink.RouteAdd(&netlink.Route{Gw: net.IPv4(172, 17, 0, 1)}) }))
 	s.set("ipv4/ip_forward", "1")
@@ -122,7 +129,7 @@ func TestAHostsSocketOnAMasqueradingPortGetsNothingAndIsNamed(t *testing.T) {
 	want := fmt.Sprint("--host-ports ", seen.Port, ",")
 	var foreseen []string
 	s.h1.do(func() (err error) {
-		foreseen, err = CheckNAT(s.h1.cfg.NAT)
+		foreseen, err = masquerade.Check(s.h1.cfg.NAT)
 		return err
 	})
 	if faults := s.faults(); !strings.Contains(faults, want) || !slices.Equal(foreseen, []string{faults}) {
@@ -199,7 +206,7 @@ func TestAContainerSharesTheAddressButNoPort(t *testing.T) {
 	s.send(s.udpAt(box, s.call(client, server).Port), server.LocalAddr(), "from the VM's port")
 	s.send(s.udp(box), server.LocalAddr(), "from another")
 	s.hearsFirst(server, "from another")
-	tracked, err := s.h1.net.host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
+	tracked, err := s.h1.net.Host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
 	must(t, err)
 	for _, flow := range tracked {
 		if !flow.Forward.SrcIP.Equal(box.addr.AsSlice()) {
@@ -213,8 +220,8 @@ func TestAConnectionOutlivesTheLossOfItsUplinksPrograms(t *testing.T) {
 	s := newSite(t)
 	client, server := s.connect(s.neighbour, s.world)
 	must(t, s.h1.wire(func() error {
-		uplink, err := s.h1.net.host.LinkByName(namespace.Uplink)
-		must(t, errors.Join(err, s.h1.net.host.QdiscDel(clsact(uplink))))
+		uplink, err := s.h1.net.Host.LinkByName(namespace.Uplink)
+		must(t, errors.Join(err, s.h1.net.Host.QdiscDel(clsact(uplink))))
 		_, err = server.Write([]byte("news"))
 		must(t, download(s.connect(s.world, s.host()))) // Meanwhile that arrives.
 		return errors.Join(err, s.h1.look())
@@ -252,7 +259,7 @@ func TestAnErrorQuotesTheHeaderThatWasSent(t *testing.T) {
 		for i := icmpLen; i < icmpLen+program.IPLen; i += 2 {
 			sum += int(binary.BigEndian.Uint16(message[i:]))
 		}
-		if sum%0xffff != 0 || addrOf(message[icmpLen+dstAt:][:4]).IP() != s.host().addr || int(binary.BigEndian.Uint16(message[icmpLen+program.IPLen+2:])) != seen.Port {
+		if sum%0xffff != 0 || device.AddrOf(message[icmpLen+dstAt:][:4]).IP() != s.host().addr || int(binary.BigEndian.Uint16(message[icmpLen+program.IPLen+2:])) != seen.Port {
 			t.Errorf("the error quotes %x, for a packet to %s", message[icmpLen:][:program.IPLen+4], seen)
 		}
 	}
@@ -306,14 +313,14 @@ func TestAnOlderReleasesRulesAndTrackedFlowsGo(t *testing.T) {
 			}))
 		}
 		var conn nftables.Conn
-		conn.AddChain(&nftables.Chain{Table: conn.AddTable(oldRulesTable), Name: "masquerade"})
+		conn.AddChain(&nftables.Chain{Table: conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: "palisade_nat"}), Name: "masquerade"})
 		return errors.Join(err, conn.Flush())
 	})
 	s.h1.open()
 	s.h1.do(func() error {
 		tables, err := new(nftables.Conn).ListTables()
 		tracked, listErr := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
-		if len(tables) != 1 || tables[0].Name != rulesTable.Name || len(tracked) != 1 || tracked[0].Forward.SrcIP.Equal(s.neighbour.addr.AsSlice()) {
+		if len(tables) != 1 || tables[0].Name != "palisade_host" || len(tracked) != 1 || tracked[0].Forward.SrcIP.Equal(s.neighbour.addr.AsSlice()) {
 			t.Errorf("the host has %d tables, and tracks %v", len(tables), tracked)
 		}
 		return errors.Join(err, listErr)

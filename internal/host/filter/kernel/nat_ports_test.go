@@ -18,6 +18,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
@@ -47,7 +49,7 @@ func (s *site) flood(tenant id.Tenant, to netip.AddrPort, flows int) {
 // holders returns the tenants that have a service's ports.
 func (s *site) holders(m *ebpf.Map, service netip.AddrPort) map[layout.MappingKey]id.Tenant {
 	held := s.allHolders(m)
-	maps.DeleteFunc(held, func(k layout.MappingKey, _ id.Tenant) bool { return k.Service != [2]byte(portBytes(service.Port())) })
+	maps.DeleteFunc(held, func(k layout.MappingKey, _ id.Tenant) bool { return k.Service != bpf.NewBE16(service.Port()) })
 	return held
 }
 
@@ -94,7 +96,7 @@ func TestAnEndedFlowsPortRests(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
-			server, nat := s.udpAt(s.world, 50_000), &s.h1.instance.nat
+			server, nat := s.udpAt(s.world, 50_000), s.h1.instance.nat
 			var streaming *net.UDPAddr
 			for port := range 200 {
 				streaming = s.call(s.udpAt(s.neighbour, 7000+port), server)
@@ -114,7 +116,7 @@ func TestAnEndedFlowsPortRests(t *testing.T) {
 			s.passes(server, s.udp(s.near), streaming)
 			s.call(s.udp(s.near), s.udp(s.world))
 			s.Sleep(flow.DatagramIdle * 3 / 4)
-			must(t, s.h1.instance.forgetRested(t.Context()))
+			must(t, nat.ForgetRested(t.Context(), s.h1.instance.rooms.sweeper))
 			if left := s.holders(nat.Resting, endOf(server)); len(left) != 1 {
 				t.Errorf("%d ports are at rest, and the peer has gone on sending to one", len(left))
 			}
@@ -128,7 +130,7 @@ func TestAReusedPortMeetsNoTimeWait(t *testing.T) {
 	var listener net.Listener
 	must(t, s.world.Do(func() (err error) {
 		listener, err = net.Listen("tcp4", netip.AddrPortFrom(s.world.addr, 80).String())
-		return errors.Join(err, raiseSetting("ipv4/tcp_rfc1337", 1))
+		return errors.Join(err, device.RaiseSetting("ipv4/tcp_rfc1337", 1))
 	}))
 	defer listener.Close()
 	must(t, s.neighbour.Do(func() error {

@@ -21,7 +21,7 @@ func TestAVMHasAShareOfItsHostsNeighbours(t *testing.T) {
 	add := func(device string, addrs ...policy.Addr) error {
 		link, err := namespace.Up(device)
 		for _, a := range addrs {
-			err = errors.Join(err, netlink.AddrAdd(link, &netlink.Addr{IPNet: &net.IPNet{IP: addrBytes(a), Mask: net.CIDRMask(20, 32)}}))
+			err = errors.Join(err, netlink.AddrAdd(link, &netlink.Addr{IPNet: &net.IPNet{IP: a.IP().AsSlice(), Mask: net.CIDRMask(20, 32)}}))
 		}
 		return err
 	}

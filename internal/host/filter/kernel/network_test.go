@@ -25,6 +25,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
@@ -206,12 +207,12 @@ func (n *testNetwork) addHostAt(host id.Host, port uint16) *testHost {
 	must(n.t, err)
 	n.hosts = append(n.hosts, h)
 	// Distributions turn this on, and it must not stop the filter's own packets.
-	h.do(func() error { return raiseSetting("ipv4/conf/all/rp_filter", 1) })
+	h.do(func() error { return device.RaiseSetting("ipv4/conf/all/rp_filter", 1) })
 	h.open()
 	n.t.Cleanup(func() {
 		h.Close()
 		go func() { // That waits for the kernel, and many can wait at once.
-			_ = h.netns.Do(Remove)
+			_ = h.netns.Do(device.Remove)
 			h.netns.Close()
 		}()
 	})
@@ -235,8 +236,8 @@ func (h *testHost) joinOutside() {
 		var rawErr error
 		h.own, rawErr = unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
 		h.t.Cleanup(func() { unix.Close(h.own) })
-		h.gate, err = h.tap(gateName, func(b []byte) {
-			if len(b) < program.IPLen || !slices.ContainsFunc(blocks, func(p policy.Prefix) bool { return p.Contains(addrOf(b[dstAt:][:4])) }) {
+		h.gate, err = h.tap(device.GateName, func(b []byte) {
+			if len(b) < program.IPLen || !slices.ContainsFunc(blocks, func(p policy.Prefix) bool { return p.Contains(device.AddrOf(b[dstAt:][:4])) }) {
 				h.outside(b)
 			}
 		})
@@ -300,7 +301,7 @@ func (h *testHost) Tunnel() policy.Endpoint { return policy.EndpointFrom(h.confi
 
 // FromOutside spares what is not for the NAT address the host's own checks, so that the filter's are tested.
 func (h *testHost) FromOutside(b []byte) {
-	if len(b) >= program.IPLen && addrOf(b[dstAt:][:4]) == h.Tunnel().Addr {
+	if len(b) >= program.IPLen && device.AddrOf(b[dstAt:][:4]) == h.Tunnel().Addr {
 		h.world.send(namespace.UplinkMAC, namespace.HubMAC, unix.ETH_P_IP, b)
 	} else {
 		h.gate.send(driver.GatewayMAC, driver.GatewayMAC, unix.ETH_P_IP, b)
@@ -314,7 +315,7 @@ func (h *testHost) FromHost(b []byte) {
 // detach takes the programs off all devices, and flushes the host's ruleset.
 func (h *testHost) detach() {
 	h.Settle()
-	for _, handle := range []*netlink.Handle{h.net.inside, h.net.host} {
+	for _, handle := range []*netlink.Handle{h.net.Inside, h.net.Host} {
 		links, err := handle.LinkList()
 		must(h.t, err)
 		for _, link := range links {
@@ -331,7 +332,7 @@ func (h *testHost) Tamper() {
 }
 
 func (h *testHost) Wipe() {
-	must(h.t, h.wire(func() error { return unix.Unmount(filepath.Join(h.net.dir, mapsDir), unix.MNT_DETACH) }))
+	must(h.t, h.wire(func() error { return unix.Unmount(filepath.Join(h.net.Dir, device.MapsDir), unix.MNT_DETACH) }))
 	h.detach()
 }
 
@@ -379,3 +380,7 @@ func (p *testPort) Close() {
 func TestConformance(t *testing.T) { filtertest.Run(t, suiteNetwork) }
 
 func (h *testHost) lease(length time.Duration) { must(h.t, h.Extend(h.Now().Add(length))) }
+
+func clsact(link netlink.Link) netlink.Qdisc {
+	return &netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_CLSACT}}
+}

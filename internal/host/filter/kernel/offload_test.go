@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
@@ -73,7 +74,7 @@ func (s *site) unfinished(o offload, ip []byte) (send func()) {
 }
 
 // finishAtUplink has the kernel do there what a card would. A veth never does.
-func (s *site) finishAtUplink() { s.h1.do(func() error { return stopOffloads("eth0") }) }
+func (s *site) finishAtUplink() { s.h1.do(func() error { return device.StopOffloads("eth0") }) }
 
 // steered is a datagram with no checksum, whose bytes from start on give the one that is wanted.
 func steered(h packet.Header, text string, start int, wanted uint16) []byte {
@@ -200,7 +201,7 @@ func TestUsualOffloadsAreLeftToTheCard(t *testing.T) {
 	if !s.reaches(s.far, s.near) {
 		t.Error("a datagram is lost")
 	}
-	link, err := s.h2.net.inside.LinkByName(plainInName)
+	link, err := s.h2.net.Inside.LinkByName(device.PlainInName)
 	must(t, err)
 	if n := link.Attrs().Statistics.TxPackets; n != 0 {
 		t.Errorf("%d packets took the plain way", n)

@@ -61,7 +61,7 @@ func TestOperatorsTablesAreLeftAlone(t *testing.T) {
 			if err := s.h1.netns.Do(func() error {
 				var conn nftables.Conn
 				conn.DelTable(conn.AddTable(own))
-				conn.AddRule(&nftables.Rule{Table: conn.AddTable(own), Chain: conn.AddChain(chain), Exprs: rule{&expr.Counter{}}})
+				conn.AddRule(&nftables.Rule{Table: conn.AddTable(own), Chain: conn.AddChain(chain), Exprs: []expr.Any{&expr.Counter{}}})
 				return conn.Flush()
 			}); err != nil {
 				t.Error(err)

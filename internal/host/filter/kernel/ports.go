@@ -3,9 +3,9 @@ package kernel
 import (
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -13,31 +13,34 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/outermap"
-	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
-// A port's name has its VM's id, and its alias the rest of its identity, so a new instance needs only the devices.
-const (
-	portPrefix = "pvm"
-	aliasText  = "tenant %x address %x records %d"
-)
-
-func portName(v id.VM) string { return fmt.Sprintf("%s%010x", portPrefix, uint64(v)) }
-
-func aliasOf(i layout.Identity) string {
-	return fmt.Sprintf(aliasText, uint32(i.Tenant), uint32(i.Addr), i.Records)
+// MTU implements driver.Network.
+func (f *Filter) MTU() int {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.instance == nil {
+		return 0 // The port that it is asked for cannot be made either.
+	}
+	return f.instance.mtu()
 }
 
-func identify(link netlink.Link) (i layout.Identity, isPort bool) {
-	number, err := strconv.ParseUint(strings.TrimPrefix(link.Attrs().Name, portPrefix), 16, id.VMBits)
-	_, aliasErr := fmt.Sscanf(link.Attrs().Alias, aliasText, &i.Tenant, &i.Addr, &i.Records)
-	i.VM, i.Device = id.VM(number), uint32(link.Attrs().Index)
-	if link.Type() == "veth" {
-		i.Veth = 1
-	}
-	return i, err == nil && aliasErr == nil
+// Ports implements driver.Network.
+func (f *Filter) Ports() (vms []id.VM, err error) {
+	err = f.AtPort(0, func(string) error {
+		links, err := device.ListAgain(netlink.LinkList)
+		for _, link := range links {
+			// A port whose agent ended while plugging it has its name, and no alias.
+			if port, _ := device.Identify(link); link.Attrs().Name == device.PortName(port.VM) {
+				vms = append(vms, port.VM)
+			}
+		}
+		return err
+	})
+	return vms, err
 }
 
 // AtPort implements driver.Network.
@@ -47,7 +50,7 @@ func (f *Filter) AtPort(v id.VM, do func(name string) error) error {
 	if f.instance == nil {
 		return errNoLife
 	}
-	return f.net.switchNet.Do(func() error { return do(portName(v)) })
+	return f.net.Net.Do(func() error { return do(device.PortName(v)) })
 }
 
 // Plug implements driver.Network.
@@ -56,17 +59,15 @@ func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
 		return err
 	}
 	return f.wireVM(func() error {
-		h := f.net.inside
-		link, err := h.LinkByName(portName(spec.ID))
+		link, err := f.net.Inside.LinkByName(device.PortName(spec.ID))
 		if err != nil {
-			return fmt.Errorf("finding the port %s: %w", portName(spec.ID), err)
+			return fmt.Errorf("finding the port %s: %w", device.PortName(spec.ID), err)
 		}
-		link.Attrs().Alias = aliasOf(layout.Identity{Tenant: spec.Tenant, Addr: spec.Addr, Records: uint32(flow.RoomFor(spec.MemoryMB))})
-		port, _ := identify(link)
-		err = errors.Join(f.fitDevices(), h.LinkSetMTU(link, f.instance.mtu()), h.LinkSetHardwareAddr(link, driver.GatewayMAC), h.LinkSetAlias(link, link.Attrs().Alias))
-		if err != nil {
-			return fmt.Errorf("setting up the port %s: %w", portName(spec.ID), err)
+		wanted, mtu := layout.Identity{Tenant: spec.Tenant, Addr: spec.Addr, Records: uint32(flow.RoomFor(spec.MemoryMB))}, f.instance.mtu()
+		if err := errors.Join(f.net.Fit(mtu), f.net.SetUpPort(link, wanted, mtu)); err != nil {
+			return err
 		}
+		port, _ := device.Identify(link)
 		return errors.Join(f.connect(link, port), f.routeVMs())
 	})
 }
@@ -75,7 +76,7 @@ func (f *Filter) connect(link netlink.Link, port layout.Identity) error {
 	if err := f.instance.rooms.provide(port); err != nil {
 		return fmt.Errorf("making room for the flows of %s: %w", port.VM, err)
 	}
-	return attach(f.net.inside, link, arriving(f.instance.program))
+	return device.Attach(f.net.Inside, link, device.Arriving(f.instance.program))
 }
 
 // Unplug implements driver.Network.
@@ -112,19 +113,16 @@ func (f *Filter) deletePort(v id.VM) error {
 
 // repairPorts gives every port its room and the program, and frees the rooms of ports that are gone.
 func (f *Filter) repairPorts() error {
-	links, err := f.net.inside.LinkList()
-	for errors.Is(err, netlink.ErrDumpInterrupted) { // A driver is making or deleting a device.
-		links, err = f.net.inside.LinkList()
-	}
+	links, err := device.ListAgain(f.net.Inside.LinkList)
 	if err != nil {
 		return err
 	}
 	present := map[id.VM]bool{}
 	for _, link := range links {
-		if link.Attrs().Alias == unidentified {
+		if link.Attrs().Alias == device.Unidentified {
 			err = errors.Join(err, f.identifyByPolicy(link))
 		}
-		if port, ok := identify(link); ok {
+		if port, ok := device.Identify(link); ok {
 			present[port.VM] = true
 			if failed := f.connect(link, port); !errors.Is(failed, unix.ENODEV) {
 				err = errors.Join(err, failed)
@@ -137,4 +135,15 @@ func (f *Filter) repairPorts() error {
 		}
 	}
 	return err
+}
+
+// identifyByPolicy gives a port its alias, once the policy has its VM on this host. The VM has the smallest room until it next starts.
+func (f *Filter) identifyByPolicy(link netlink.Link) error {
+	port, _ := device.Identify(link)
+	port.Tenant, port.Addr = f.instance.tables.FindLocal(port.VM)
+	if port.Tenant == 0 {
+		return nil
+	}
+	port.Records = flow.MinRoom
+	return f.net.SetUpPort(link, port, packet.MTU)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
@@ -54,7 +55,7 @@ type plainNetwork struct {
 func (plainNetwork) MTU() int { return packet.MTU }
 
 func (n plainNetwork) AtPort(v id.VM, do func(string) error) error {
-	return n.Do(func() error { return do(portName(v)) })
+	return n.Do(func() error { return do(device.PortName(v)) })
 }
 
 func (n plainNetwork) Plug(spec vm.Spec, create func(string) error) error {

@@ -11,24 +11,25 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
 func TestWhatIsInTheProgramsWayIsReplaced(t *testing.T) {
 	s := newSite(t)
-	h := s.h1.net.host
-	gate, err := h.LinkByName(gateName)
+	h := s.h1.net.Host
+	gate, err := h.LinkByName(device.GateName)
 	must(t, err)
 	for name, put := range map[string]func() error{
 		"qdisc": func() error { return h.QdiscAdd(&netlink.Ingress{QdiscAttrs: *clsact(gate).Attrs()}) },
 		"filter": func() error {
 			return errors.Join(h.QdiscAdd(clsact(gate)), h.FilterAdd(&netlink.BpfFilter{
 				FilterAttrs: netlink.FilterAttrs{LinkIndex: gate.Attrs().Index, Parent: netlink.HANDLE_MIN_INGRESS, Priority: 1, Protocol: unix.ETH_P_IP},
-				Fd:          s.h2.instance.gateIn.FD(), Name: "other",
+				Fd:          s.h2.instance.nat.GateIn.FD(), Name: "other",
 			}))
 		},
 	} {
-		h = s.h1.net.host
+		h = s.h1.net.Host
 		must(t, s.h1.wire(func() error {
 			s.h1.stop()
 			return errors.Join(h.QdiscDel(clsact(gate)), put())
@@ -43,8 +44,8 @@ func TestARenamedGateIsReplaced(t *testing.T) {
 	s := newSite(t)
 	client, server := s.connect(s.neighbour, s.world)
 	must(t, s.h1.wire(func() error {
-		h := s.h1.net.host
-		gate, err := h.LinkByName(gateName)
+		h := s.h1.net.Host
+		gate, err := h.LinkByName(device.GateName)
 		must(t, err)
 		return errors.Join(h.LinkSetDown(gate), h.LinkSetName(gate, "other"), s.h1.look())
 	}))
@@ -53,9 +54,9 @@ func TestARenamedGateIsReplaced(t *testing.T) {
 
 func TestAnAgentStartsBesideASwitchThatHasLostItsPin(t *testing.T) {
 	s := newSite(t)
-	pin := filepath.Join(s.h1.net.dir, switchFile)
+	pin := filepath.Join(s.h1.net.Dir, device.SwitchFile)
 	old, err := namespace.Pinned(pin) // which keeps it alive, as a guest's tap does
-	must(t, errors.Join(err, s.h1.Close(), unix.Unmount(pin, unix.MNT_DETACH), unix.Unmount(filepath.Join(s.h1.net.dir, mapsDir), unix.MNT_DETACH)))
+	must(t, errors.Join(err, s.h1.Close(), unix.Unmount(pin, unix.MNT_DETACH), unix.Unmount(filepath.Join(s.h1.net.Dir, device.MapsDir), unix.MNT_DETACH)))
 	defer old.Close()
 	s.h1.open()
 	s.load(s.h1)
@@ -69,9 +70,9 @@ func TestAGlanceSeesASharedDeviceGo(t *testing.T) {
 	t.Parallel()
 	h := newTestNetwork(t, nil).addHost(1)
 	must(t, h.wire(func() error {
-		for _, name := range []string{tunnelName, outsideName, plainInName} {
+		for _, name := range []string{device.TunnelName, device.OutsideName, device.PlainInName} {
 			before := h.sharedDevicesWork()
-			must(t, h.net.switchNet.Do(func() error { return namespace.DeleteDevice(name) }))
+			must(t, h.net.Net.Do(func() error { return namespace.DeleteDevice(name) }))
 			if !before || h.sharedDevicesWork() {
 				t.Errorf("a glance does not tell whether %s is there", name)
 			}

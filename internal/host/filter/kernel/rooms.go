@@ -5,12 +5,12 @@ import (
 	"math/rand/v2"
 	"unsafe"
 
-	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
-
 	"github.com/cilium/ebpf"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/masquerade"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/outermap"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 )
@@ -19,8 +19,8 @@ import (
 type rooms struct {
 	outerMap *outermap.Map
 	ports    *ebpf.Map
-	sweeper  sweeper
-	shares   shares
+	sweeper  *program.Sweeper
+	dealer   *masquerade.Dealer
 	byVM     map[id.VM]room
 }
 
@@ -46,10 +46,16 @@ func (rs *rooms) open(slots []uint32) error {
 			return err
 		}
 	}
-	if err := rs.shares.open(); err != nil {
-		return err
+	return rs.deal()
+}
+
+// deal shares the private ports among the tenants that have rooms.
+func (rs *rooms) deal() error {
+	records := map[id.Tenant]uint64{}
+	for _, r := range rs.byVM {
+		records[r.Tenant] += uint64(r.Records)
 	}
-	return rs.shares.deal(rs.byVM)
+	return rs.dealer.Deal(records)
 }
 
 func (rs *rooms) header(slot uint32) (*layout.RoomHeader, error) {
@@ -86,7 +92,7 @@ func (rs *rooms) provide(port layout.Identity) error {
 	}
 	rs.byVM[r.VM] = r
 	// The VM's key comes last, since the next agent goes by it.
-	if err = errors.Join(rs.shares.deal(rs.byVM), rs.ports.Put(r.keys()[1], r.slot), rs.ports.Put(r.keys()[0], r.slot)); err != nil {
+	if err = errors.Join(rs.deal(), rs.ports.Put(r.keys()[1], r.slot), rs.ports.Put(r.keys()[0], r.slot)); err != nil {
 		err = errors.Join(err, rs.release(r.VM))
 	}
 	return err
@@ -105,12 +111,12 @@ func (rs *rooms) release(vm id.VM) error {
 		return err
 	}
 	delete(rs.byVM, vm)
-	return rs.shares.deal(rs.byVM)
+	return rs.deal()
 }
 
 // retire drops the mappings first, so that a room which an agent leaves behind is the sign of any.
 func (rs *rooms) retire(r room) error {
-	err := rs.sweeper.dropMappings(r)
+	err := rs.sweeper.DropMappings(r.slot, r.Records)
 	if err == nil {
 		rs.outerMap.Retire(r.slot)
 	}

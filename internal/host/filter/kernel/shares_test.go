@@ -38,7 +38,7 @@ func (s *site) spendAllowance(tenant id.Tenant) {
 
 func TestABusyVMsPortsRestToo(t *testing.T) {
 	s := newSite(t)
-	server, nat := s.udpAt(s.world, 50_000), &s.h1.instance.nat
+	server, nat := s.udpAt(s.world, 50_000), s.h1.instance.nat
 	s.crawl(1, 4*flow.MinRoom)
 	for port := range 2 * mostPrivate {
 		s.call(s.udpAt(s.neighbour, 7000+port), server)
@@ -104,6 +104,9 @@ func TestATenantWithNoAllowanceKeepsToItsPrivatePorts(t *testing.T) {
 
 func TestPrivatePortsRestWhenTheyChangeHands(t *testing.T) {
 	s := newSite(t)
+	// The host leaves ports for two tenants, so a third can have only the second's.
+	s.h1.config.NAT.HostPorts = []nat.Ports{{First: nat.Private.First + 2*uint16(mostPrivate), Last: nat.Private.Last}}
+	s.h1.restart()
 	server, in := s.udp(s.world), s.h1.instance
 	send := s.stranger(2)
 	s.spendAllowance(2)
@@ -113,11 +116,6 @@ func TestPrivatePortsRestWhenTheyChangeHands(t *testing.T) {
 		streaming, _ = hears(server, "", patience)
 	}
 	must(t, s.h1.Unplug(12))
-	must(t, s.h1.wire(func() error { // The next tenant can have no others.
-		free := &in.rooms.shares.free
-		*free = (*free)[len(*free)-mostPrivate/layout.BlockSize:]
-		return nil
-	}))
 	send = s.stranger(3)
 	s.spendAllowance(3)
 	taken := func() (ports map[int]bool) {
@@ -150,7 +148,7 @@ func TestAnAllowanceComesBack(t *testing.T) {
 	must(t, s.h1.Unplug(2))
 	for _, want := range []uint64{100, 0} {
 		var charged uint64
-		must(t, in.forgetRested(t.Context()))
+		must(t, in.nat.ForgetRested(t.Context(), in.rooms.sweeper))
 		must(t, in.nat.Charges.Lookup(unsafe.Pointer(&layout.TenantRef{Bits: layout.TenantRefBits, Tenant: 1}), &charged))
 		if resting := entries(t, in.nat.Resting); charged != uint64(resting) || charged > want || charged < want/2 {
 			t.Errorf("%d ports rest, and %d are charged for, want %d", resting, charged, want)
@@ -163,25 +161,26 @@ func TestPrivatePortsAreDealtEvenly(t *testing.T) {
 	s := newSite(t)
 	s.h1.stop()
 	s.h1.repairs.Wait()
-	dealer, rooms := &s.h1.instance.rooms.shares, map[id.VM]room{}
-	for _, step := range []struct{ tenants, ports int }{{28, 128}, {29, 120}, {100, 32}, {512, 8}, {3, 128}} {
-		clear(rooms)
+	table := s.h1.instance.nat
+	for _, step := range []struct{ tenants, ports int }{{28, 128}, {29, 120}, {100, 32}, {512, 8}, {3, 128}, {512, 8}} {
+		records := map[id.Tenant]uint64{}
 		for n := range step.tenants {
-			rooms[id.VM(n)] = room{Identity: layout.Identity{Tenant: id.Tenant(1 + n), Records: flow.MinRoom}}
+			records[id.Tenant(1+n)] = flow.MinRoom
 		}
-		must(t, dealer.deal(rooms))
-		kept, dealt := shares{nat: dealer.nat}, map[uint16]bool{}
-		must(t, kept.open())
-		for tenant, share := range kept.byTenant {
+		must(t, table.Dealer.Deal(records))
+		var k layout.TenantRef
+		var share layout.PortShare
+		dealt := map[uint16]bool{}
+		for each := table.Shares.Iterate(); each.Next(unsafe.Pointer(&k), unsafe.Pointer(&share)); {
 			for _, first := range share.Blocks[:share.Count] {
 				dealt[first] = true
 			}
 			if int(share.Count)*layout.BlockSize != step.ports {
-				t.Fatalf("of %d tenants, %d has %d blocks", step.tenants, tenant, share.Count)
+				t.Fatalf("of %d tenants, %d has %d blocks", step.tenants, k.Tenant, share.Count)
 			}
 		}
-		if len(dealt)*layout.BlockSize != step.tenants*step.ports || len(dealt)+len(dealer.free) != nat.PrivateCount/layout.BlockSize {
-			t.Fatalf("%d tenants have %d blocks, and %d are free", step.tenants, len(dealt), len(dealer.free))
+		if len(dealt)*layout.BlockSize != step.tenants*step.ports {
+			t.Fatalf("%d tenants have %d blocks", step.tenants, len(dealt))
 		}
 	}
 }

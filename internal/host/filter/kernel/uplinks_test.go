@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -19,6 +20,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/masquerade"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
@@ -129,7 +133,7 @@ func TestABridgedUplinkMasquerades(t *testing.T) {
 	s.addDevice(bridge)
 	s.moveAddress(bridge)
 	s.addContainer()
-	if err := s.h1.netns.Do(func() error { return raiseSetting("bridge/bridge-nf-call-iptables", 1) }); !errors.Is(err, os.ErrNotExist) {
+	if err := s.h1.netns.Do(func() error { return device.RaiseSetting("bridge/bridge-nf-call-iptables", 1) }); !errors.Is(err, os.ErrNotExist) {
 		must(t, err)
 	}
 	s.masqueradesAs(s.host().addr, s.world)
@@ -200,7 +204,7 @@ func TestTwoUplinksMasqueradeAsOneAddress(t *testing.T) {
 		there.MultiPath = append(there.MultiPath, &netlink.NexthopInfo{Gw: net.IPv4(192, 0, 2+n, 1)})
 		back.MultiPath = append(back.MultiPath, &netlink.NexthopInfo{Gw: net.IPv4(192, 0, 2+n, 2)})
 	}
-	hashOnPorts := func() error { return raiseSetting("ipv4/fib_multipath_hash_policy", 1) }
+	hashOnPorts := func() error { return device.RaiseSetting("ipv4/fib_multipath_hash_policy", 1) }
 	must(t, router.Do(func() error {
 		return errors.Join(hashOnPorts(), os.WriteFile("/proc/sys/net/ipv4/icmp_ratemask", []byte("0"), 0), addPrefix("lo", peer.addr.String()+"/32"), netlink.RouteAdd(back))
 	}))
@@ -220,8 +224,10 @@ func TestTwoUplinksMasqueradeAsOneAddress(t *testing.T) {
 		}
 		return err
 	})
-	s.addTable("marks", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, nftables.ChainPriorityMangle,
-		steps(meta(expr.MetaKeyIIFNAME).is([]byte(gateName+"\x00")...), setMeta(expr.MetaKeyMARK, native(mark)...)))
+	s.addTable("marks", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, nftables.ChainPriorityMangle, []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyIIFNAME, Register: 1}, &expr.Cmp{Register: 1, Data: []byte(device.GateName + "\x00")},
+		&expr.Immediate{Register: 1, Data: binary.NativeEndian.AppendUint32(nil, mark)}, &expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: 1},
+	})
 	must(t, s.h1.wire(s.h1.look))
 	if after := s.call(client, server); after.String() != before.String() {
 		t.Errorf("the flow moved from %s to %s", before, after)
@@ -264,7 +270,7 @@ func TestAVMFindsThePathsMTUAndAMissingNeighbour(t *testing.T) {
 }
 
 func (s *site) uplinkFilters() (filters []netlink.Filter) {
-	h := s.h1.net.host
+	h := s.h1.net.Host
 	uplink, err := h.LinkByName(namespace.Uplink)
 	must(s, err)
 	for _, parent := range []uint32{netlink.HANDLE_MIN_INGRESS, netlink.HANDLE_MIN_EGRESS} {
@@ -302,7 +308,7 @@ func TestAPlainIngressQdiscStopsMasqueradingAndIsNamed(t *testing.T) {
 		s.h1.do(func() error {
 			uplink, err := netlink.LinkByName(namespace.Uplink)
 			must(t, errors.Join(err, netlink.QdiscDel(clsact(uplink)), netlink.QdiscAdd(&netlink.Ingress{QdiscAttrs: *clsact(uplink).Attrs()})))
-			foreseen, err = CheckNAT(s.h1.cfg.NAT)
+			foreseen, err = masquerade.Check(s.h1.cfg.NAT)
 			return err
 		})
 		return nil
@@ -325,20 +331,20 @@ func TestAPlainIngressQdiscStopsMasqueradingAndIsNamed(t *testing.T) {
 // The operator's filter drops all that arrives, and stays.
 func TestAnUplinksOtherFiltersStillRun(t *testing.T) {
 	s := newSite(t)
-	dropper, err := s.h1.instance.load("dropper", ownLicence, asm.Instructions{asm.Mov.Imm(asm.R0, 2), asm.Return()})
+	dropper, err := s.h1.instance.Load("dropper", bpf.OwnLicence, asm.Instructions{asm.Mov.Imm(asm.R0, 2), asm.Return()})
 	must(t, err)
-	uplink, err := s.h1.net.host.LinkByName(namespace.Uplink)
+	uplink, err := s.h1.net.Host.LinkByName(namespace.Uplink)
 	must(t, err)
 	own := &netlink.BpfFilter{
 		FilterAttrs: netlink.FilterAttrs{LinkIndex: uplink.Attrs().Index, Parent: netlink.HANDLE_MIN_INGRESS, Handle: 1, Priority: 2, Protocol: unix.ETH_P_ALL},
 		Fd:          dropper.FD(), DirectAction: true,
 	}
-	must(t, s.h1.net.host.FilterAdd(own))
+	must(t, s.h1.net.Host.FilterAdd(own))
 	s.h1.restart()
 	client, server, hosts := s.udp(s.neighbour), s.udp(s.world), s.udp(s.host())
 	s.send(server, hosts.LocalAddr(), "filtered")
 	s.call(client, server)
-	must(t, s.h1.net.host.FilterDel(own))
+	must(t, s.h1.net.Host.FilterDel(own))
 	s.send(server, hosts.LocalAddr(), "unfiltered")
 	if _, got := hears(hosts, "", patience); string(got) != "unfiltered" {
 		t.Errorf("the host got %q", got)

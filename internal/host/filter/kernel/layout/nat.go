@@ -18,16 +18,16 @@ import (
 //   - Each tenant has private ports, which no other may take towards any service.
 //   - What a tenant has at rest is bounded by refusing it further shared ports, so it harms only itself.
 
-// Private ports are dealt in blocks of this many.
+// BlockSize is how many private ports are dealt at a time.
 const BlockSize = 8
 
 // PortShare is what a tenant has on this host.
 type PortShare struct {
 	// Allowance is how many entries it may have at rest, and still take a shared port that is free.
 	Allowance uint64
-	// blocks has the first ports of count blocks, and then zeros.
-	Count  uint32
-	_      uint32
+	Count     uint32
+	_         uint32
+	// Blocks has the first ports of Count blocks, and then zeros.
 	Blocks [16]uint16
 }
 
@@ -37,8 +37,10 @@ type PortRest struct {
 	Seen   uint32
 }
 
+// PortRests has one for each private port.
 type PortRests [nat.PrivateCount]PortRest
 
+// RestTicks is nat.Rest as the programs keep time.
 const RestTicks = nat.Rest >> TickShift
 
 // What the first byte of a frame's source MAC address says at the gate.
@@ -53,6 +55,7 @@ const (
 // A natPlace is a room's slot above a place in it.
 type natPlace = bpf.BE32
 
+// PlaceBits is how much of a natPlace is the place.
 const PlaceBits = 19
 
 var _ [1<<PlaceBits - 2*flow.MaxRoom]struct{}
@@ -76,8 +79,10 @@ type (
 	}
 )
 
+// The lengths that those keys start with.
 const PlaceKeyBits, TenantRefBits, MappingKeyBits = 32, 32, 96
 
+// Mapping says whose a port is.
 type Mapping struct {
 	// VM is zero once the flow has ended.
 	VM     id.VM
@@ -107,6 +112,7 @@ type NATSettings struct {
 // NATLocks has a word for each of a few classes of places, and then of ports.
 type NATLocks [2 * LockClasses]uint64
 
+// LockClasses is how many classes there are of each.
 const LockClasses = 1 << 10
 
 // NATMaps is all that the gate's programs are assembled from.
@@ -118,6 +124,7 @@ type NATMaps struct {
 	Shared *NATSettings
 }
 
+// PinnedNAT are the maps that outlive the agent.
 type PinnedNAT struct {
 	Mappings *ebpf.Map `ebpf:"nat_mappings"`
 	Places   *ebpf.Map `ebpf:"nat_places"`

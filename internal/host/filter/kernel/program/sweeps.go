@@ -11,11 +11,11 @@ import (
 
 // The agent runs these programs to change what packets change too. Each takes its argument as a frame's payload.
 
-// SweepStep is how many places one run visits.
-const SweepStep = 1 << 11
+// sweepStep is how many places one run visits.
+const sweepStep = 1 << 11
 
-// RoomRef names the VM too, since another may have the slot by the time that a program runs.
-type RoomRef struct {
+// roomRef names the VM too, since another may have the slot by the time that a program runs.
+type roomRef struct {
 	VM   id.VM
 	Slot uint32
 }
@@ -29,11 +29,11 @@ func assembleSweep(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps, body 
 	})
 }
 
-// AssembleUnmap removes the mappings of SweepStep places, from its argument on.
-func AssembleUnmap(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
+// assembleUnmap removes the mappings of sweepStep places, from its argument on.
+func assembleUnmap(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 	return assembleSweep(scratch, m, nat, func(g *gateProgram) {
 		first := argument[uint32](g)
-		g.Loop(SweepStep, func(i *uint64) {
+		g.Loop(sweepStep, func(i *uint64) {
 			g.Set(&g.at.Place, add(first, i))
 			bpf.IfFound(g.Builder, g.nat.Places, &g.at, func(*layout.MappingKey) {
 				g.Repeat(attempts, func(*uint64) {
@@ -46,8 +46,8 @@ func AssembleUnmap(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.I
 	})
 }
 
-// AssembleUnrest removes the entry of a MappingKey if its rest is over.
-func AssembleUnrest(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
+// assembleUnrest removes the entry of a MappingKey if its rest is over.
+func assembleUnrest(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 	return assembleSweep(scratch, m, nat, func(g *gateProgram) {
 		k := argument[layout.MappingKey](g)
 		g.locked(portLock(k), func() {
@@ -56,10 +56,10 @@ func AssembleUnrest(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.
 	})
 }
 
-// AssembleUnfloat ends the floating flows of the VM that a RoomRef names.
-func AssembleUnfloat(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
+// assembleUnfloat ends the floating flows of the VM that a roomRef names.
+func assembleUnfloat(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 	return assembleSweep(scratch, m, nat, func(g *gateProgram) {
-		r := argument[RoomRef](g)
+		r := argument[roomRef](g)
 		header := pageOf[layout.RoomHeader](g.program, &r.Slot, 0)
 		g.If(eq(&header.VM, &r.VM), func() { g.Atomic(asm.AddAtomic, &header.Detachments, 1) })
 	})

@@ -1,4 +1,4 @@
-package kernel
+package device
 
 import (
 	"errors"
@@ -63,20 +63,31 @@ func guardOf(r netlink.Rule) guard {
 
 func forwardingOf(device string) string { return "ipv4/conf/" + device + "/forwarding" }
 
-// forwardForGate has the host forward between its uplinks and the gate. It runs in the host's namespace.
-func (p *plumbing) forwardForGate(links []netlink.Link) error {
-	present, err := listAgain(func() ([]netlink.Rule, error) { return p.host.RuleList(netlink.FAMILY_V4) })
+// Forward has the host forward between its uplinks and the gate, for so many VMs.
+func (s *Switch) Forward(n HostNetwork, uplinks map[int]bool, vms int) error {
+	return s.HostNet.Do(func() error {
+		// A namespace that only stands for a host lacks the machine's limit on neighbours.
+		err := RaiseSetting("ipv4/neigh/default/gc_thresh3", program.HostsNeighbours+program.NeighboursOfAVM*vms)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+			err = nil
+		}
+		return errors.Join(err, s.forwardForGate(n.Links, uplinks))
+	})
+}
+
+func (s *Switch) forwardForGate(links []netlink.Link, uplinks map[int]bool) error {
+	present, err := ListAgain(func() ([]netlink.Rule, error) { return s.Host.RuleList(netlink.FAMILY_V4) })
 	router, routerErr := readSetting("ipv4/ip_forward")
 	if err = errors.Join(err, routerErr); err != nil {
 		return err
 	}
-	p.router.Store(int64(router))
+	s.router.Store(int64(router))
 	present = slices.DeleteFunc(present, func(r netlink.Rule) bool { return guardOf(r) == 0 })
-	guards, devices := map[int]guard{}, []string{gateName}
+	guards, devices := map[int]guard{}, []string{GateName}
 	var wanted []netlink.Rule
 	for _, link := range links {
 		index, name := link.Attrs().Index, link.Attrs().Name
-		g := p.guards[index] // This outlasts the removal of its rules, and a new name.
+		g := s.guards[index] // This outlasts the removal of its rules, and a new name.
 		if i := slices.IndexFunc(present, func(r netlink.Rule) bool { return r.IifName == name }); i >= 0 && g == 0 {
 			g = guardOf(present[i])
 		}
@@ -84,7 +95,7 @@ func (p *plumbing) forwardForGate(links []netlink.Link) error {
 			g = 0
 		}
 		// To a rule, all that the host itself sends arrives on loopback.
-		if p.uplinks.known[index] && index != program.LoopbackDevice {
+		if uplinks[index] && index != program.LoopbackDevice {
 			if on, gone := readSetting(forwardingOf(name)); gone == nil && on == 0 {
 				g, devices = map[bool]guard{false: untilRouter, true: lasting}[router != 0], append(devices, name)
 			}
@@ -93,23 +104,23 @@ func (p *plumbing) forwardForGate(links []netlink.Link) error {
 			guards[index], wanted = g, append(wanted, g.rules(name)...)
 		}
 	}
-	p.guards = guards
-	if err := replaceRules(p.host, present, wanted); err != nil {
+	s.guards = guards
+	if err := replaceRules(s.Host, present, wanted); err != nil {
 		return fmt.Errorf("keeping the host from routing between its networks: %w", err)
 	}
 	for _, name := range devices {
-		if failed := raiseSetting(forwardingOf(name), 1); !errors.Is(failed, fs.ErrNotExist) {
+		if failed := RaiseSetting(forwardingOf(name), 1); !errors.Is(failed, fs.ErrNotExist) {
 			err = errors.Join(err, failed)
 		}
 	}
 	return err
 }
 
-// routingChanged reports whether ip_forward has been switched since the last look. Until the next, the wrong packets are dropped.
-func (p *plumbing) routingChanged() (changed bool) {
-	_ = p.hostNet.Do(func() error { // The next look reports any error.
+// RoutingChanged reports whether ip_forward has been switched since the last look. Until the next, the wrong packets are dropped.
+func (s *Switch) RoutingChanged() (changed bool) {
+	_ = s.HostNet.Do(func() error { // The next look reports any error.
 		router, err := readSetting("ipv4/ip_forward")
-		changed = err == nil && int64(router) != p.router.Load()
+		changed = err == nil && int64(router) != s.router.Load()
 		return err
 	})
 	return changed
@@ -136,7 +147,7 @@ func replaceRules(h *netlink.Handle, present, wanted []netlink.Rule) error {
 
 // stopForwarding undoes forwardForGate in the calling thread's namespace.
 func stopForwarding() error {
-	rules, err := listAgain(func() ([]netlink.Rule, error) { return netlink.RuleList(netlink.FAMILY_V4) })
+	rules, err := ListAgain(func() ([]netlink.Rule, error) { return netlink.RuleList(netlink.FAMILY_V4) })
 	for _, r := range slices.Backward(rules) {
 		if guardOf(r) == 0 {
 			continue

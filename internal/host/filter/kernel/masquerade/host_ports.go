@@ -1,11 +1,9 @@
-package kernel
+package masquerade
 
 import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
-	"net/netip"
 	"slices"
 	"strings"
 
@@ -13,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/nat"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 )
 
 // shadowedPorts says which sockets of the calling thread's network namespace are cut off, since their ports are for masquerading. It is empty if none is.
@@ -21,11 +20,11 @@ func shadowedPorts(config nat.Config) (string, error) {
 	ports := map[uint16]bool{}
 	var err error
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
-		streams, streamsErr := listAgain(func() ([]*netlink.Socket, error) { return netlink.SocketDiagTCP(family) })
-		datagrams, datagramsErr := listAgain(func() ([]*netlink.Socket, error) { return netlink.SocketDiagUDP(family) })
+		streams, streamsErr := device.ListAgain(func() ([]*netlink.Socket, error) { return netlink.SocketDiagTCP(family) })
+		datagrams, datagramsErr := device.ListAgain(func() ([]*netlink.Socket, error) { return netlink.SocketDiagUDP(family) })
 		err = errors.Join(err, streamsErr, datagramsErr)
 		for _, s := range append(slices.DeleteFunc(streams, func(s *netlink.Socket) bool { return s.State != listening }), datagrams...) {
-			if config.Masquerades(s.ID.SourcePort) && (s.ID.Source.IsUnspecified() || s.ID.Source.Equal(net.IP(addrBytes(config.Addr)))) {
+			if config.Masquerades(s.ID.SourcePort) && (s.ID.Source.IsUnspecified() || s.ID.Source.Equal(config.Addr.IP().AsSlice())) {
 				ports[s.ID.SourcePort] = true
 			}
 		}
@@ -49,21 +48,24 @@ func shadowedPorts(config nat.Config) (string, error) {
 		list, more, config.Addr, list), nil
 }
 
-// CheckNAT says what masquerading would cut off on the host of the calling thread, or why the host could not masquerade. It changes nothing.
-func CheckNAT(config nat.Config) (faults []string, _ error) {
+// Check says what masquerading would cut off on the host of the calling thread, or why the host could not masquerade. It changes nothing.
+func Check(config nat.Config) (faults []string, _ error) {
 	h, err := netlink.NewHandle(unix.NETLINK_ROUTE)
 	if err != nil {
 		return nil, err
 	}
 	defer h.Close()
-	n, err := readHostNetwork(h)
-	if err != nil || !n.has(config.Addr) {
+	n, err := device.ReadHostNetwork(h)
+	if err != nil || !n.Has(config.Addr) {
 		return nil, err
 	}
-	uplinks := n.uplinks()
-	for _, link := range n.links {
-		if uplinks[link.Attrs().Index] && link.Attrs().Name != gateName && hasPlainIngress(h, link) {
-			faults = append(faults, "its VMs would not be masqueraded: "+plainIngressError(link).Error())
+	uplinks := n.Uplinks()
+	for _, link := range n.Links {
+		if !uplinks[link.Attrs().Index] || link.Attrs().Name == device.GateName {
+			continue
+		}
+		if err := device.CheckQdisc(h, link); err != nil {
+			faults = append(faults, "its VMs would not be masqueraded: "+err.Error())
 		}
 	}
 	shadowed, err := shadowedPorts(config)
@@ -71,14 +73,4 @@ func CheckNAT(config nat.Config) (faults []string, _ error) {
 		faults = append(faults, shadowed)
 	}
 	return faults, err
-}
-
-// DefaultSource is the address that the host of the calling thread would call the Internet from. It is not valid if the host has no route there.
-func DefaultSource() netip.Addr {
-	// Nothing is sent to this address. It is reserved and out of use, so only a default route leads there.
-	routes, err := netlink.RouteGet(net.IPv4(192, 88, 99, 1))
-	if err != nil || len(routes) == 0 || !routes[0].Src.IsGlobalUnicast() {
-		return netip.Addr{}
-	}
-	return addrOf(routes[0].Src).IP()
 }

@@ -1,4 +1,4 @@
-package kernel
+package device
 
 import (
 	"errors"
@@ -11,23 +11,24 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
-const plainInName, plainOutName = "plain-in", "plain-out"
+const PlainInName, plainOutName = "plain-in", "plain-out"
 
 // openPlainWay makes whatever is missing of the plain way.
-func (p *plumbing) openPlainWay(program *loaded) error {
-	return p.switchNet.Do(func() error {
+func (s *Switch) openPlainWay(program *bpf.Loaded) error {
+	return s.Net.Do(func() error {
 		if err := addPlainPair(); err != nil {
-			return fmt.Errorf("making the device %s: %w", plainInName, err)
+			return fmt.Errorf("making the device %s: %w", PlainInName, err)
 		}
-		in, inErr := p.inside.LinkByIndex(layout.PlainInDevice)
-		out, outErr := p.inside.LinkByIndex(layout.PlainOutDevice)
+		in, inErr := s.Inside.LinkByIndex(layout.PlainInDevice)
+		out, outErr := s.Inside.LinkByIndex(layout.PlainOutDevice)
 		if err := errors.Join(inErr, outErr); err != nil {
-			return fmt.Errorf("finding the device %s: %w", plainInName, err)
+			return fmt.Errorf("finding the device %s: %w", PlainInName, err)
 		}
-		return errors.Join(stopOffloads(in.Attrs().Name), attach(p.inside, out, arriving(program)), attach(p.inside, in))
+		return errors.Join(StopOffloads(in.Attrs().Name), Attach(s.Inside, out, Arriving(program)), Attach(s.Inside, in))
 	})
 }
 
@@ -44,15 +45,15 @@ func addPlainPair() error {
 	}
 	info := nl.NewRtAttr(unix.IFLA_LINKINFO, nil)
 	info.AddRtAttr(nl.IFLA_INFO_KIND, nl.NonZeroTerminated("veth"))
-	describe(request.AddData, plainInName, layout.PlainInDevice)
+	describe(request.AddData, PlainInName, layout.PlainInDevice)
 	describe(info.AddRtAttr(nl.IFLA_INFO_DATA, nil).AddRtAttr(nl.VETH_INFO_PEER, nil).AddChild, plainOutName, layout.PlainOutDevice)
 	request.AddData(info)
 	_, err := request.Execute(unix.NETLINK_ROUTE, 0)
 	return err
 }
 
-// stopOffloads is "ethtool -K name tx off", in the calling thread's namespace. A device that makes no checksums is given nothing to segment either.
-func stopOffloads(name string) error {
+// StopOffloads is "ethtool -K name tx off", in the calling thread's namespace. A device that makes no checksums is given nothing to segment either.
+func StopOffloads(name string) error {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("socket", err)

@@ -1,4 +1,4 @@
-package kernel
+package device
 
 import (
 	"encoding/binary"
@@ -23,7 +23,11 @@ import (
 
 var rulesTable = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "palisade_host"}
 
-type hostRules struct {
+// oldRulesTable is that of releases 0.3.0 and 0.3.1.
+var oldRulesTable = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "palisade_nat"}
+
+// Rules are the filter's part of the host's nftables.
+type Rules struct {
 	conn   *nftables.Conn
 	chains []chain
 	// written is false until this agent has written its own rules.
@@ -37,22 +41,22 @@ type chain struct {
 
 type rule = []expr.Any
 
-func openHostRules(tunnel policy.Endpoint, masquerading nat.Config) (*hostRules, error) {
+func openRules(tunnel policy.Endpoint, masquerading nat.Config) (*Rules, error) {
 	conn, err := nftables.New(nftables.AsLasting())
 	if err != nil {
 		return nil, fmt.Errorf("the kernel filter needs nftables: %w", err)
 	}
-	return &hostRules{conn: conn, chains: buildChains(tunnel, masquerading)}, nil
+	return &Rules{conn: conn, chains: buildChains(tunnel, masquerading)}, nil
 }
 
-func (r *hostRules) close() { _ = r.conn.CloseLasting() } // Nothing is left to write.
+func (r *Rules) close() { _ = r.conn.CloseLasting() } // Nothing is left to write.
 
 func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
 	const beforeReassembly, fragmentAt, protoAt, dstAt = -450, 6, 9, 16
 	hook := func(name string, at *nftables.ChainHook, rules ...rule) chain {
 		return chain{&nftables.Chain{Table: rulesTable, Name: name, Type: nftables.ChainTypeFilter, Hooknum: at, Priority: new(nftables.ChainPriority(beforeReassembly))}, rules}
 	}
-	gate, dstPort := []byte(gateName+"\x00"), afterIP(2, 2)
+	gate, dstPort := []byte(GateName+"\x00"), afterIP(2, 2)
 	isTunnel := steps(inIP(dstAt, 4).is(addrBytes(tunnel.Addr)...), inIP(fragmentAt, 4).bitsAre([]byte{0x3f, 0xff, 0, 0xff}, []byte{0, 0, 0, packet.UDP}), // and whole
 		dstPort.is(portBytes(tunnel.Port)...))
 	toGate := value{&expr.Fib{Register: reg, FlagDADDR: true, ResultOIFNAME: true}}.is(gate...)
@@ -82,8 +86,8 @@ func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
 	}
 }
 
-// repair writes the rules, in one transaction, unless the kernel has them.
-func (r *hostRules) repair() error {
+// Repair writes the rules, in one transaction, unless the kernel has them.
+func (r *Rules) Repair() error {
 	damaged := func(c chain) bool {
 		rules, err := r.conn.GetRules(c.Table, c.Chain)
 		return err == nil && len(rules) != len(c.rules) || errors.Is(err, unix.ENOENT)
@@ -92,6 +96,7 @@ func (r *hostRules) repair() error {
 		return nil
 	}
 	r.conn.AddTable(rulesTable)
+	r.conn.DelTable(r.conn.AddTable(oldRulesTable))
 	for _, c := range r.chains {
 		r.conn.FlushChain(r.conn.AddChain(c.Chain))
 		for _, each := range c.rules {
@@ -103,6 +108,12 @@ func (r *hostRules) repair() error {
 	}
 	r.written = true
 	return nil
+}
+
+// LinuxMasquerades reports whether the host still has the rules of release 0.3.0, which alone had Linux translate. Repair removes them.
+func (r *Rules) LinuxMasquerades() bool {
+	_, err := r.conn.ListChain(oldRulesTable, "masquerade")
+	return err == nil
 }
 
 // deleteTables deletes those that the calling thread's network namespace has.

@@ -1,0 +1,106 @@
+// Package masquerade keeps the maps and the programs by which a host's VMs share its NAT address, and keeps the host's devices ready for that.
+// The programs follow package nat, and docs/nat.md has the design.
+package masquerade
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/cilium/ebpf/asm"
+
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
+
+	"github.com/cilium/ebpf"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/nat"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+)
+
+// Table is one set of pinned mappings, and the programs that this agent has made for them.
+type Table struct {
+	layout.NATMaps
+	Dealer Dealer
+	// GateOut translates what VMs send, and GateIn the answers.
+	GateOut, GateIn *bpf.Loaded
+	// uplinkPrograms has a pair for each linkLen.
+	uplinkPrograms map[int]uplinkPrograms
+	state          *layout.HostState
+}
+
+// Open takes over the maps in dir, or makes them. They go with the filter's other maps, and are let go of with r.
+func Open(r *bpf.Resources, dir string, maps *layout.Maps, state *layout.HostState, config nat.Config) (*Table, error) {
+	t := &Table{NATMaps: layout.NATMaps{Config: config, Ranges: config.Ranges()}, state: state, uplinkPrograms: map[int]uplinkPrograms{}}
+	if err := t.openMaps(r, dir); err != nil {
+		return nil, err
+	}
+	var err error
+	load := func(name, licence string, code asm.Instructions) *bpf.Loaded {
+		p, failed := r.Load(name, licence, code)
+		err = cmp.Or(err, failed)
+		return p
+	}
+	t.GateOut = load("palisade_gate", bpf.DualLicence, program.AssembleGateOut(maps, &t.NATMaps))
+	t.GateIn = load("palisade_answer", bpf.OwnLicence, program.AssembleGateIn(maps, &t.NATMaps))
+	for _, linkLen := range []int{0, program.EthLen} {
+		t.uplinkPrograms[linkLen] = uplinkPrograms{
+			in:  load("palisade_in", bpf.OwnLicence, program.AssembleUplinkIn(maps, &t.NATMaps, linkLen)),
+			out: load("palisade_out", bpf.OwnLicence, program.AssembleUplinkOut(maps, &t.NATMaps, linkLen)),
+		}
+	}
+	return t, errors.Join(err, t.Dealer.open(t))
+}
+
+func (t *Table) openMaps(r *bpf.Resources, dir string) error {
+	m := &t.NATMaps
+	trie := func(key, value uint32) *ebpf.MapSpec {
+		return &ebpf.MapSpec{Type: ebpf.LPMTrie, KeySize: key, ValueSize: value, MaxEntries: layout.MaxRooms << layout.PlaceBits, Flags: unix.BPF_F_NO_PREALLOC}
+	}
+	specs := map[string]*ebpf.MapSpec{
+		"nat_mappings": trie(bpf.SizeOf[layout.MappingKey](), bpf.SizeOf[layout.Mapping]()),
+		"nat_places":   trie(bpf.SizeOf[layout.PlaceKey](), bpf.SizeOf[layout.MappingKey]()),
+		"nat_settings": bpf.ArraySpec[layout.NATSettings]("", unix.BPF_F_MMAPABLE),
+		"nat_locks":    bpf.ArraySpec[layout.NATLocks]("", 0),
+		"nat_uplinks":  {Type: ebpf.Hash, KeySize: 4, ValueSize: 4, MaxEntries: 1 << 14, Flags: unix.BPF_F_NO_PREALLOC},
+		"nat_resting":  trie(bpf.SizeOf[layout.MappingKey](), bpf.SizeOf[layout.Mapping]()),
+		"nat_charges":  trie(bpf.SizeOf[layout.TenantRef](), bpf.SizeOf[uint64]()),
+		"nat_shares":   trie(bpf.SizeOf[layout.TenantRef](), bpf.SizeOf[layout.PortShare]()),
+		"nat_private":  bpf.ArraySpec[layout.PortRests]("", 0),
+	}
+	for name, spec := range specs {
+		spec.Name, spec.Pinning = name, ebpf.PinByName
+	}
+	if err := (&ebpf.CollectionSpec{Maps: specs}).LoadAndAssign(&m.PinnedNAT, &ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: dir}}); err != nil {
+		return err
+	}
+	for _, each := range []*ebpf.Map{m.Mappings, m.Places, m.Settings, m.Locks, m.Uplinks, m.Resting, m.Charges, m.Shares, m.Private} {
+		r.Defer(func() { each.Close() })
+	}
+	settings, err := bpf.Share[layout.NATSettings](m.Settings)
+	if err != nil {
+		return err
+	}
+	m.Shared = &settings[0]
+	r.Defer(func() { bpf.Unshare(settings) })
+	return nil
+}
+
+// openUplinks lets masqueraded packets leave by these devices, and by no others.
+func (t *Table) openUplinks(devices map[int]bool) (err error) {
+	var index, unused uint32
+	var closed []uint32
+	each := t.Uplinks.Iterate()
+	for each.Next(&index, &unused) {
+		if !devices[int(index)] {
+			closed = append(closed, index)
+		}
+	}
+	for _, index := range closed {
+		err = errors.Join(err, t.Uplinks.Delete(index))
+	}
+	for index := range devices {
+		err = errors.Join(err, t.Uplinks.Put(uint32(index), unused))
+	}
+	return errors.Join(err, each.Err())
+}

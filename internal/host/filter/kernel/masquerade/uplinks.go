@@ -1,0 +1,145 @@
+package masquerade
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/nat"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
+)
+
+// Uplinks keeps the host ready to masquerade. An uplink is a device by which masqueraded packets may leave, and answers come.
+type Uplinks struct {
+	// Routed says that the host need not have the NAT address, since the network routes it here.
+	Routed bool
+	// Shared says that the NAT address is one of the host's own, so that the uplinks need their programs.
+	// It stays set while the address is away, as in a restart of the host's networking.
+	Shared bool
+	// Known has the devices that have been uplinks since the agent started, so a route that flaps costs no packet. It is nil before the first look.
+	Known map[int]bool
+	// shadowed is what shadowedPorts said at shadowedAt.
+	shadowed   string
+	shadowedAt time.Time
+}
+
+type uplinkPrograms struct{ in, out *bpf.Loaded }
+
+func (p uplinkPrograms) hooks(link netlink.Link) []device.Hook {
+	hooks := []device.Hook{device.Arriving(p.in), device.Leaving(p.out)}
+	if link.Attrs().Index == program.LoopbackDevice {
+		return hooks[:1]
+	}
+	return hooks
+}
+
+// linkLen is how many bytes a device's packets have before their IP header.
+func linkLen(link netlink.Link) int {
+	if kind := link.Attrs().EncapType; kind == "ether" || kind == "loopback" {
+		return program.EthLen
+	}
+	return 0
+}
+
+// Repair lets masqueraded packets leave by the host's uplinks. If one of those cannot have its programs, it lets none leave:
+// the host could send from a VM's port there, and the VM would get the answer. The faults are what the operator must mend.
+func (u *Uplinks) Repair(t *Table, s *device.Switch, n device.HostNetwork, gate netlink.Link) (faults []string, err error) {
+	h := s.Host
+	first, wanted := u.Known == nil, n.Uplinks()
+	maps.Copy(wanted, u.Known)
+	u.Shared = u.Shared || !u.Routed || n.Has(t.Config.Addr)
+	u.Known = map[int]bool{}
+	t.Shared.Gate = uint32(gate.Attrs().Index)
+	for _, link := range n.Links {
+		isUplink := wanted[link.Attrs().Index] && link.Attrs().Name != device.GateName
+		var failed error
+		if isUplink && u.Shared {
+			failed = device.AttachBeside(h, link, t.uplinkPrograms[linkLen(link)].hooks(link)...)
+		} else if first {
+			err = errors.Join(err, device.DetachBeside(h, link))
+		}
+		if failed != nil && !errors.Is(failed, unix.ENODEV) {
+			faults = append(faults, "its VMs are not masqueraded: "+failed.Error())
+		}
+		if isUplink {
+			u.Known[link.Attrs().Index] = true
+		}
+	}
+	if !u.Routed && !n.Has(t.Config.Addr) {
+		faults = append(faults, fmt.Sprintf("it no longer has its NAT address %s: restart its agent with another --nat-address", t.Config.Addr))
+	}
+	open := u.Known
+	if len(faults) > 0 {
+		open = nil
+	}
+	err = errors.Join(err, t.openUplinks(open), s.HostNet.Do(func() error {
+		if !u.Shared {
+			return nil
+		}
+		u.findShadowed(t.Config)
+		return errors.Join(admitOwnAddress(h, n, gate), reservePorts())
+	}))
+	if u.shadowed != "" {
+		faults = append(faults, u.shadowed)
+	}
+	return faults, err
+}
+
+// findShadowed does not look each time, since Linux walks all of the machine's connections to answer.
+func (u *Uplinks) findShadowed(config nat.Config) {
+	const every = 2 * time.Second
+	if time.Since(u.shadowedAt) < every {
+		return
+	}
+	var err error
+	u.shadowedAt = time.Now()
+	if u.shadowed, err = shadowedPorts(config); err != nil {
+		u.shadowed = "its agent failed in " + err.Error()
+	}
+}
+
+// gateAddr is no use to anyone. Linux checks a packet's source strictly on a device that has no address, whatever its settings.
+const gateAddr policy.Addr = 169<<24 | 254<<16 | 2<<8 | 1
+
+// admitOwnAddress has the host forward what comes from the gate with one of its own addresses as the source.
+func admitOwnAddress(h *netlink.Handle, n device.HostNetwork, gate netlink.Link) error {
+	const loose = 2 // Linux goes by the higher of the device's rp_filter and the host's.
+	err := errors.Join(device.RaiseSetting("ipv4/conf/"+device.GateName+"/accept_local", 1), device.RaiseSetting("ipv4/conf/"+device.GateName+"/rp_filter", loose))
+	if !n.Has(gateAddr) {
+		err = errors.Join(err, h.AddrReplace(gate, &netlink.Addr{IPNet: netlink.NewIPNet(gateAddr.IP().AsSlice()), Scope: unix.RT_SCOPE_HOST}))
+	}
+	return err
+}
+
+// reservePorts keeps the host's sockets from being given the VMs' ports, however wide its own range is.
+func reservePorts() error {
+	const path = "/proc/sys/net/ipv4/ip_local_reserved_ports"
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	reserved := strings.FieldsFunc(string(text), func(r rune) bool { return r == ',' || r == '\n' })
+	missing := slices.DeleteFunc([]nat.Ports{nat.Shared, nat.Private}, func(ours nat.Ports) bool {
+		return slices.ContainsFunc(reserved, func(text string) bool {
+			r, _ := nat.ParsePorts(text) // Linux wrote it.
+			return r.Has(ours.First) && r.Has(ours.Last)
+		})
+	})
+	if len(missing) == 0 {
+		return nil
+	}
+	for _, r := range missing {
+		reserved = append(reserved, r.String())
+	}
+	return os.WriteFile(path, []byte(strings.Join(reserved, ",")), 0)
+}

@@ -1,0 +1,64 @@
+package program
+
+import (
+	"errors"
+	"sync"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+)
+
+// A Sweeper runs programs to change what packets change too. Its work costs one room's size at most, and holds up no packet of another's.
+type Sweeper struct {
+	// mu guards the programs' scratch area, since one that the agent runs may be preempted.
+	mu                     sync.Mutex
+	unmap, unfloat, unrest *bpf.Loaded
+}
+
+// LoadSweeper loads the programs for a set of maps.
+func LoadSweeper(r *bpf.Resources, maps *layout.Maps, masquerading *layout.NATMaps) (*Sweeper, error) {
+	scratch, err := ebpf.NewMap(bpf.ArraySpec[[bpf.ScratchSize]byte]("sweep_scratch", 0))
+	if err != nil {
+		return nil, err
+	}
+	defer scratch.Close()
+	var s Sweeper
+	var unmapErr, unrestErr, unfloatErr error
+	s.unmap, unmapErr = r.Load("palisade_unmap", bpf.OwnLicence, assembleUnmap(scratch, maps, masquerading))
+	s.unrest, unrestErr = r.Load("palisade_unrest", bpf.OwnLicence, assembleUnrest(scratch, maps, masquerading))
+	s.unfloat, unfloatErr = r.Load("palisade_unfloat", bpf.OwnLicence, assembleUnfloat(scratch, maps, masquerading))
+	return &s, errors.Join(unmapErr, unrestErr, unfloatErr)
+}
+
+// DropMappings removes all that a room's VM has masqueraded, and leaves its ports at rest. No verdict rests on that: a mapping names its VM, and opens nothing.
+func (s *Sweeper) DropMappings(slot, records uint32) (err error) {
+	for first := uint32(0); first < 2*records && err == nil; first += sweepStep {
+		err = runWith(s, s.unmap, slot<<layout.PlaceBits|first)
+	}
+	return err
+}
+
+// DropFlows ends the flows that a room's VM has under a floating address. Updates wait for it, so it visits no record.
+func (s *Sweeper) DropFlows(slot uint32, vm id.VM) error {
+	return runWith(s, s.unfloat, roomRef{VM: vm, Slot: slot})
+}
+
+// DropRest removes a port's entry if its rest is over. Only a program can take the port's lock.
+func (s *Sweeper) DropRest(k layout.MappingKey) error { return runWith(s, s.unrest, k) }
+
+// runWith gives a program its argument as a frame's payload.
+func runWith[T any](s *Sweeper, sweep *bpf.Loaded, arg T) error {
+	frame := make([]byte, EthLen+IPLen)
+	copy(frame[EthLen:], unsafe.Slice(bpf.As[byte](&arg), unsafe.Sizeof(arg)))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	verdict, err := sweep.Run(&ebpf.RunOptions{Data: frame})
+	if err == nil && verdict != Pass {
+		return errors.New("a sweep of a VM's flows was cut short")
+	}
+	return err
+}
