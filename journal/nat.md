@@ -1,6 +1,6 @@
 # Masquerading without guesses
 
-Packages: `internal/core/nat`, `internal/host/filter/kernel`. The present design is in [docs/nat.md](../docs/nat.md).
+Packages: `internal/core/nat`, `internal/host/filter/kernel/masquerade`. The present design is in [docs/nat.md](../docs/nat.md).
 
 ## The problem
 
@@ -68,3 +68,9 @@ Two rings would have done the same for 512 KiB more for each VM. Ten of the larg
 A VM with one timestamp clock could hold its tenant's whole half of the ports to a server, and its siblings could not reuse them without meeting the server's TIME_WAIT.
 A cap on each VM would have cut a lone VM from 8,192 connections to one server to between 5,461 and 7,680, and a second busy VM would still have used the rest.
 Instead a VM that holds no port of a group of 32 may take its tenant up to three quarters.
+
+## Room for floating addresses from inside
+
+This is not built. Such a call would leave by the uplink as its host's NAT address, and the callee's host would have to know that source for what it is, so that only a rule for `0.0.0.0/0` admits it.
+Each host therefore has one fixed NAT address, which is in its record and in every host's routes. A new one is an ordinary change of the fleet, so a barrier can wait for it.
+Today VMs are barred from all of that address. Answers need only its masquerading ports, which are the same ranges on every host.

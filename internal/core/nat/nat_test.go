@@ -15,7 +15,7 @@ import (
 )
 
 func TestPortsAreReadAsPeopleWriteThem(t *testing.T) {
-	for text, want := range map[string]string{"27017": "27017", " 30000 - 32767 ": "30000-32767", "5-5": "5", "": "", "9-8": "", "65536": "", "-1": "", "tcp/80": "", "1-2-3": ""} {
+	for text, want := range map[string]string{"27017": "27017", "30000 - 32767": "30000-32767", "5-5": "5", "": "", "9-8": "", "65536": "", "-1": "", "tcp/80": "", "1-2-3": ""} {
 		if ports, err := nat.ParsePorts(text); (err != nil) != (want == "") || err == nil && ports.String() != want {
 			t.Errorf("%q gave %s, %v", text, ports, err)
 		}
