@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/masquerade"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
 
@@ -93,7 +94,7 @@ func upgradeCheckCommand() *cobra.Command {
 				return err
 			}
 			var f findings
-			if f.problems, err = kernel.CheckNAT(config); err != nil {
+			if f.problems, err = masquerade.Check(config); err != nil {
 				return err
 			}
 			outside.Resolvers = addrsOf(resolvers)

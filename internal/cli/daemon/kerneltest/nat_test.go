@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,7 +55,7 @@ func TestAnOperatorSetsUpMasquerading(t *testing.T) {
 	args := host.Args
 	restartWith := func(flags ...string) {
 		u.ok(host.Stop())
-		host.Args = append(args[:len(args):len(args)], flags...)
+		host.Args = slices.Concat(args, flags)
 		u.ok(host.Start())
 	}
 	comesFrom(host.Address.String())

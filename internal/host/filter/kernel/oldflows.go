@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
@@ -26,13 +27,13 @@ var firstBucketPages = map[uint32]uint32{1: 129, layout.Format: layout.FirstBuck
 // OutsideFlows lists the flows that VMs have with the outside, on the host of the calling thread. A VM's own
 // address is left out. It only reads, so it can run beside an agent of this release or of the last.
 func OutsideFlows() (flows []policy.Flow, _ error) {
-	dir, err := pinDir()
+	dir, err := device.PinDir()
 	if err != nil {
 		return nil, err
 	}
 	pinned := map[string]*ebpf.Map{}
 	for _, name := range []string{"state", "ports", "rooms"} {
-		m, err := ebpf.LoadPinnedMap(filepath.Join(dir, mapsDir, name), &ebpf.LoadPinOptions{ReadOnly: true})
+		m, err := ebpf.LoadPinnedMap(filepath.Join(dir, device.MapsDir, name), &ebpf.LoadPinOptions{ReadOnly: true})
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, ErrNoRecords
 		} else if err != nil {

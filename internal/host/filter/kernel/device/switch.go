@@ -51,8 +51,8 @@ type Switch struct {
 	guards map[int]guard // by device
 }
 
-// pinDir is the folder of the calling thread's network namespace.
-func pinDir() (string, error) {
+// PinDir is the folder of the calling thread's network namespace.
+func PinDir() (string, error) {
 	identity, err := namespace.Identity()
 	return filepath.Join(namespace.Pins, path.Base(identity)), err
 }
@@ -75,7 +75,7 @@ func (s *Switch) open(masquerading nat.Config) (err error) {
 	if !slices.ContainsFunc(own, func(a netlink.Addr) bool { return a.IP.Equal(s.tunnel.Addr.IP().AsSlice()) }) {
 		return fmt.Errorf("the tunnel's address %s is not one of this host's", s.tunnel.Addr)
 	}
-	if s.Dir, err = pinDir(); err != nil {
+	if s.Dir, err = PinDir(); err != nil {
 		return err
 	}
 	if s.HostNet, err = namespace.Current(); err != nil {
@@ -238,7 +238,7 @@ func (s *Switch) Fit(mtu int) error {
 
 // Remove takes the filter and all its ports from the calling thread's network namespace, as a reboot would.
 func Remove() error {
-	dir, err := pinDir()
+	dir, err := PinDir()
 	if err != nil {
 		return err
 	}
