@@ -58,7 +58,7 @@ var shownKinds = []shownKind{
 		"NextDisk Host Transfer Boot Force Resumes", // these show only against a stored host or an earlier record: see TestWhatTheTrailSaysOfAVM in package api
 		func(s *State, v *VM) any { return []any{recorderOf(s).vm(Diff[VM]{After: v})} },
 		func(s *State) []*VM { return byKey(&s.vms) }, func(v *VM) any { return v.ID }),
-	kindOf("Groups", "Tenant Created Version RulesOwner RuleDescriptions", // descriptions show only beside their rules
+	kindOf("Groups", "Tenant Created Version RuleDescriptions", // descriptions show only beside their rules
 		func(s *State, g *Group) any { return recorderOf(s).group(Diff[Group]{After: g}) },
 		func(s *State) []*Group { return byKey(&s.groups) }, func(g *Group) any { return g.ID }),
 	kindOf("Floating", "Tenant Taken Attached Detached", func(_ *State, f *Floating) any { return f.Addr },
