@@ -46,7 +46,7 @@ func checkRulesCommand() *cobra.Command {
 				f.problem("%s would be closed, and rules name it: %s", block, someOf(named[block]))
 			}
 		}
-		return f.report(s.Command.OutOrStdout(), "rules")
+		return f.report(s.OutOrStdout(), "rules")
 	})
 	plan.register(cmd)
 	return cmd

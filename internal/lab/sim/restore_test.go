@@ -92,6 +92,24 @@ func TestAFloatingAddressThatLeftAfterTheBackupIsNotServedInTheHold(t *testing.T
 	}, withholds)
 }
 
+func TestAFloatingAddressThatAnotherTenantTookAfterTheBackupIsServedByOneHost(t *testing.T) {
+	restoreStory(t, func(w *world, _, _ *host) {
+		a, next := w.vmsOf(w.tenants[0].id)[0].Floating, w.tenants[1]
+		w.changeNow(next, state.Edit{Take: &state.Take{}}) // the pool's other address
+		w.changeNow(w.tenants[0], state.Edit{Detach: &a}, state.Edit{Release: &a})
+		w.administer(state.Command{SetNetwork: &state.SetNetwork{FloatingRest: new(time.Duration)}})
+		w.changeNow(next, state.Edit{Take: &state.Take{VM: &state.VMRef{ID: w.vmsOf(next.id)[0].ID}}})
+		if w.vmsOf(next.id)[0].Floating != a {
+			w.fail(Progress, "the address has not changed hands")
+		}
+	}, func(w *world, first, second *host) {
+		withholds(w, first, second)
+		if !second.serves(w.tenants[1]) {
+			w.fail(Progress, "%s no longer serves the address's new tenant, so the first had no need to wait", second.name)
+		}
+	})
+}
+
 func TestAVMThatWasDeletedAfterTheBackupIsNotServedInTheHold(t *testing.T) {
 	restoreStory(t, func(w *world, _, _ *host) {
 		w.changeNow(w.tenants[0], state.Edit{DeleteVM: &state.VMRef{ID: w.vmsOf(w.tenants[0].id)[0].ID}})

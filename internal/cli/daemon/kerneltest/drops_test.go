@@ -27,9 +27,22 @@ func (u user) dropped(tenant, vm, reason string) (n uint64) {
 // pingIsDropped has a VM ping an address. The drops must be counted for the VM whose host judges that flow.
 func (u user) pingIsDropped(tenant, from string, to any, judged string) {
 	u.Helper()
-	before := u.dropped(tenant, judged, "")
-	u.fails(allLost, "-t %s "+noEcho, tenant, from, to)
-	for u.dropped(tenant, judged, "") < before+echoesSent {
+	u.countsDrops(tenant, judged, echoesSent, func() { u.fails(allLost, "-t %s "+noEcho, tenant, from, to) })
+}
+
+// call has a VM open a connection that must not be answered.
+func (u user) call(tenant, from, to string) func() {
+	return func() {
+		u.fails(curlTimeout, "-t %s vm exec %s curl -sS --noproxy * -m 0.3 http://%s", tenant, from, to)
+	}
+}
+
+// countsDrops waits until so many packets have been dropped for a VM, since the sending began.
+func (u user) countsDrops(tenant, vm string, n uint64, send func()) {
+	u.Helper()
+	before := u.dropped(tenant, vm, "")
+	send()
+	for u.dropped(tenant, vm, "") < before+n {
 		// A packet that has leaked is never counted, and the test then runs out of time.
 	}
 }

@@ -208,19 +208,22 @@ func TestFloatingAddresses(t *testing.T) {
 		u.atTheHub("type nat hook prerouting priority -100", "ip daddr %s dnat to %s; ip daddr %s dnat to %s", door, site, spyDoor, spySite)
 		curlFinds(u, door, "blue")
 		curlFinds(u, spyDoor, "spy")
-		for _, call := range [][3]string{{"rival", "spy", site}, {"rival", "spy", door}, {"acme", "green", spySite}, {"acme", "green", spyDoor}} {
-			u.fails(curlTimeout, "-t %s vm exec %s curl -sS --noproxy * -m 0.3 http://%s", call[0], call[1], call[2])
-		}
+		u.countsDrops("rival", "spy", 1, u.call("rival", "spy", site))
+		u.countsDrops("acme", "blue", 1, u.call("rival", "spy", door))
+		u.countsDrops("acme", "green", 1, u.call("acme", "green", spySite))
+		u.countsDrops("rival", "spy", 1, u.call("acme", "green", spyDoor))
 	})
 
 	step("Quarantine", func(u user) {
 		for _, whole := range []string{"vm", "tenant"} {
 			works := hold(u, site)
 			u.run("%s quarantine %s", whole, site)
-			if works() {
-				u.Errorf("a connection outlives the %s's quarantine", whole)
-			}
-			curlFinds(u, site, "")
+			u.countsDrops("acme", "blue", 1, func() {
+				if works() {
+					u.Errorf("a connection outlives the %s's quarantine", whole)
+				}
+			})
+			u.countsDrops("acme", "blue", 1, func() { curlFinds(u, site, "") })
 			u.pingIsDropped("acme", "blue", outsideAddr, "blue")
 			curlFinds(u, spySite, "spy")
 			u.run("%s unquarantine %s", whole, site)
@@ -303,6 +306,10 @@ func TestFloatingAddresses(t *testing.T) {
 		u.ok(exec.Command("ip", "route", "del", site, "via", host.String()).Run())
 		u.awaitRoute(site, cluster.Hosts[1])
 		curlFinds(u, site, "green")
+		// The host that is cut off cannot be asked for its counters, but a late answer would be waiting by now.
+		if works() {
+			u.Error("the last tenant has answered")
+		}
 	})
 	allLeased(u)
 

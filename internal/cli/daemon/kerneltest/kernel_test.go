@@ -198,7 +198,7 @@ func TestCluster(t *testing.T) {
 	step("DenyThenAllow", func(u user) {
 		u.start("vm exec db %s %s", self, webServer).await("listening")
 		u.pingIsDropped("acme", "web", db, "db")
-		u.fails(curlTimeout, "vm exec web curl -sS --noproxy * -m 0.5 http://%s", db)
+		u.countsDrops("acme", "db", 1, u.call("acme", "web", db))
 		u.run("rule add default ingress icmp from default")
 		u.run("rule add default ingress tcp/80 from default")
 		u.run(oneEcho, "web", db)
@@ -234,6 +234,12 @@ func TestCluster(t *testing.T) {
 		}
 		u.run("network open 192.168.7.0/24")
 		u.run(oneEcho, "web", server)
+		u.ok(cluster.Hosts[0].Net.Do(func() error {
+			dir := filepath.Join(u.dir, "host-1")
+			u.fails("192.168.7.0/24 would be closed", "upgrade-check --dir %s", dir)
+			u.run("upgrade-check --dir %s --open 192.168.7.0/24", dir)
+			return nil
+		}))
 		u.run("network close 192.168.0.0/16")
 		u.pingIsDropped("acme", "web", server, "web")
 	})
@@ -262,7 +268,7 @@ func TestCluster(t *testing.T) {
 		}
 		u.pingIsDropped("acme", "web", spy, "web")
 		u.pingIsDropped("rival", "spy", db, "spy")
-		u.fails(curlTimeout, "-t rival vm exec spy curl -sS --noproxy * -m 0.5 http://%s", db)
+		u.countsDrops("rival", "spy", 1, u.call("rival", "spy", db))
 		u.run("rule remove default ingress any from 0.0.0.0/0")
 	})
 
