@@ -52,12 +52,24 @@ func (s *tenancy) pageOfVMs(set *cow.Sorted[id.VM, struct{}], cursor string, lim
 	return page(set, after, limit, id.VM.String, func(v id.VM, _ struct{}) (*VM, bool) { return s.FindVM(v), true })
 }
 
+// mostPassedOver ends a page early, even an empty one, so that a list which few objects match costs no more than any other.
+const mostPassedOver = 10_000
+
 func page[K cmp.Ordered, V, T any](index *cow.Sorted[K, V], after K, limit int, cursor func(K) string, item func(K, V) (T, bool)) Page[T] {
 	var p Page[T]
 	var last K
+	passedOver := 0
 	for key, value := range index.From(after) {
 		next, wanted := item(key, value)
-		if key == after || !wanted {
+		if key == after {
+			continue
+		}
+		if !wanted {
+			passedOver++
+			if passedOver == mostPassedOver {
+				p.Next = cursor(key)
+				break
+			}
 			continue
 		}
 		if len(p.Items) >= max(limit, 1) {
