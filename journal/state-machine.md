@@ -74,6 +74,8 @@ a newer VM of that name. The receipt now holds those ids.
 
 ## Snapshots
 
+[snapshots.md](snapshots.md) supersedes what this says of arrays and of captures.
+
 The first design kept VMs, groups and tokens in copy-on-write B-trees, and the histories as slices of structs, all written as CBOR. Its capture took 11.5 ms
 where we had guessed 2, in cache misses. After 7 minutes at Kestrel's peak a controller had 365 MB live, and each collection took about 300 ms of CPU on an 8-core VM.
 
