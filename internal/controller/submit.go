@@ -23,7 +23,7 @@ type submissions struct {
 	open map[state.RequestID]*submission
 	// current says that the replica has caught up since it started.
 	current atomic.Bool
-	// version is the replica's, kept here so that a submission need not wait for the state's lock.
+	// version is the replica's.
 	version atomic.Uint64
 	// outdated says that the log has yet to be raised to this release's revision.
 	outdated atomic.Bool

@@ -163,7 +163,9 @@ func wantKept(t *testing.T, dir string, end []byte) {
 func TestOnAFullDiskAStartErasesNothingThatFollowsDamage(t *testing.T) {
 	for _, at := range []int{3, 5000} {
 		_, path, content := stoppedWithDamage(t, func(b []byte) []byte { b[at] ^= 1; return b })
-		dir := smallDisk(t, 1<<20)
+		disk := must(os.Open(smallDisk(t, 1<<20)))
+		t.Cleanup(func() { _ = disk.Close() })
+		dir := fmt.Sprintf("/proc/self/fd/%d/.", disk.Fd()) // so that the store's own goroutines see that disk too
 		must(0, os.WriteFile(filepath.Join(dir, filepath.Base(path)), content, 0o600))
 		filler := fillDisk(t, dir)
 		for range 2 {

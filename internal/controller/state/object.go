@@ -6,8 +6,8 @@ import (
 )
 
 // A stored *VM, *Group, *Token, *Image or *Controller is never written to: an
-// edit replaces it. Snapshots rely on that, and readers may keep one after they
-// have let go of the lock. Tenants, hosts and pools are handed out as copies.
+// edit replaces it. Frozen copies of the state rely on that: see freeze.go.
+// Tenants, hosts and pools are handed out as copies.
 
 // Time is a wall-clock reading in Unix milliseconds. Zero means none.
 type Time int64

@@ -62,7 +62,7 @@ func (l *Ledger) Freeze() *Ledger {
 	l.unpublished = unpublished{windows: l.unpublished.windows[:0]}
 
 	frozen := *l
-	frozen.frozen, frozen.hosts, frozen.windows, frozen.working = true, nil, nil, nil
+	frozen.frozen, frozen.working = true, nil
 	return &frozen
 }
 

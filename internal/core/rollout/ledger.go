@@ -41,36 +41,35 @@ type Ledger struct {
 	// former are the panels from before a restore or an upgrade that may still vouch for old sessions. It is never modified in place.
 	former []Panel
 
-	hosts   map[id.Host]*Host
-	windows map[id.Tenant]*window // id.Fleet's is always there
-
-	// A frozen ledger has published in place of hosts, windows and working. So a method that readers may call must
-	// reach those through Host, Hosts, Table and the like.
+	// A frozen ledger has published in place of working. So a method that readers may call must reach hosts and windows
+	// through Host, Hosts, Table and the like. One that does not panics, and gives no wrong answer.
 	frozen    bool
 	published published
 	*working
 }
 
-// working is derived, and local to this replica.
+// working is what the ledger changes in place.
 type working struct {
-	unpublished unpublished
+	hosts   map[id.Host]*Host
+	windows map[id.Tenant]*window // id.Fleet's is always there
 
-	slots     []*Host // nil where a host was removed
-	rolling   map[id.Tenant]*window
-	dateMS    int64 // of the present command
-	events    Events
-	scoper    scoper
-	crossings []crossing
+	// Derived, and local to this replica.
+	unpublished unpublished
+	slots       []*Host // nil where a host was removed
+	rolling     map[id.Tenant]*window
+	dateMS      int64 // of the present command
+	events      Events
+	scoper      scoper
+	crossings   []crossing
 }
 
 // NewLedger returns the ledger of a cluster that has applied no command.
 func NewLedger() *Ledger {
-	return &Ledger{
-		revision: revision.Current,
-		hosts:    map[id.Host]*Host{},
-		windows:  map[id.Tenant]*window{id.Fleet: newWindow(id.Fleet, policy.NewTable())},
-		working:  &working{rolling: map[id.Tenant]*window{}},
-	}
+	return &Ledger{revision: revision.Current, working: &working{
+		hosts:   map[id.Host]*Host{},
+		windows: map[id.Tenant]*window{id.Fleet: newWindow(id.Fleet, policy.NewTable())},
+		rolling: map[id.Tenant]*window{},
+	}}
 }
 
 // Begin starts the first epoch, under a revision's rules. Hosts' keys derive from the secret.
@@ -163,9 +162,11 @@ func (l *Ledger) fleetBarrier() {
 
 // Tenants lists the tenants that have facts, in order.
 func (l *Ledger) Tenants() []id.Tenant {
-	tenants := slices.Collect(maps.Keys(l.windows))
+	var tenants []id.Tenant
 	if l.frozen {
 		tenants = slices.AppendSeq(slices.Collect(l.published.settled.Keys()), l.Rolling())
+	} else {
+		tenants = slices.Collect(maps.Keys(l.windows))
 	}
 	slices.Sort(tenants)
 	return slices.DeleteFunc(slices.Compact(tenants), func(t id.Tenant) bool { return t == id.Fleet })

@@ -2,6 +2,8 @@ package share
 
 import (
 	"context"
+	"fmt"
+	"runtime/debug"
 	"sync"
 	"time"
 )
@@ -23,10 +25,11 @@ type Batch[T any] struct {
 
 // Run is one run of a Batch.
 type Run[T any] struct {
-	began  time.Time
-	done   chan struct{}
-	took   time.Duration // set, like result, before done is closed
-	result T
+	began    time.Time
+	done     chan struct{}
+	took     time.Duration // set, like the rest, before done is closed
+	result   T
+	panicked string
 }
 
 // Join returns a run that has yet to begin.
@@ -51,15 +54,23 @@ func (b *Batch[T]) run(last, r *Run[T]) {
 	b.mu.Lock()
 	r.began, b.last, b.next = time.Now(), r, nil
 	b.mu.Unlock()
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.panicked = fmt.Sprintf("%v\n%s", cause, debug.Stack())
+		}
+		r.took = time.Since(r.began)
+		close(r.done)
+	}()
 	r.result = b.Work()
-	r.took = time.Since(r.began)
-	close(r.done)
 }
 
 // Wait returns the run's result, unless ctx ends first.
 func (r *Run[T]) Wait(ctx context.Context) (result T, _ error) {
 	select {
 	case <-r.done:
+		if r.panicked != "" {
+			panic(r.panicked) // as if the caller had done the work, so that it ends a request and not the process
+		}
 		return r.result, nil
 	case <-ctx.Done():
 		return result, ctx.Err()

@@ -65,3 +65,13 @@ func TestAKeptConnectionOutlastsAFloodFromItsOwnAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestAPanicInARunIsItsCallers(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("the caller got a result")
+		}
+	}()
+	b := Batch[int]{Work: func() int { panic("a bug") }}
+	_, _ = b.Join().Wait(t.Context())
+}
