@@ -18,25 +18,25 @@ func (d *decision) indexFolders() {
 	}
 }
 
-// decideStore works out whether the store is the log's. Any other may be a bare mount point, or an old copy beneath one.
+// decideStore works out whether the store is the log's. It says why if it is not.
 func (d *decision) decideStore(unadoptable string) {
 	want, found := d.want.Store, d.seen.Store
 	var problem string
 	switch {
+	case want.Admits(found):
 	case found.Unreadable != "" && want.Adopt != vm.AdoptAnything:
 		problem = "cannot be read: " + found.Unreadable
-	case want.Adopt != 0 && found.ID == 0:
+	case want.Adopt != 0:
 		d.do(Action{Task: Adopt})
 		if unadoptable == "" {
 			return
 		}
 		problem = "cannot be adopted: " + unadoptable
-	case want.Adopt != 0:
 	case found.ID == 0:
 		problem = "is not in qemu/, which may lack its mount"
 	case found.ID != want.ID:
 		problem = fmt.Sprintf("is %s, but qemu/ holds %s", want.ID, found.ID)
-	case found.Generation < want.Generation:
+	default:
 		problem = "is an old copy, so qemu/ may lack its mount"
 	}
 	if problem != "" {

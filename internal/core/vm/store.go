@@ -39,6 +39,11 @@ type StoreSpec struct {
 	Overcommit bool `cbor:"4,keyasint,omitempty"`
 }
 
+// Admits reports whether what a host finds is its store. Any other may be a bare mount point, or an old copy beneath one.
+func (s StoreSpec) Admits(found *Inventory) bool {
+	return found.ID != 0 && (s.Adopt != 0 || found.ID == s.ID && found.Generation >= s.Generation)
+}
+
 // StoreStatus is a host's word on its store.
 type StoreStatus struct {
 	// ID and Generation are zero unless the store is the right one.

@@ -31,6 +31,9 @@ type description struct {
 
 // find refuses a disk that must not boot, since a copy of it would.
 func (s *Service) find(request bulk.DiskRequest) (*store.Disk, error) {
+	if s.spec(request.Disk).ID == 0 {
+		return nil, bulk.Refuse(http.StatusServiceUnavailable, "its host has yet to hear of the disk, or lacks its store")
+	}
 	d, err := s.Store.Find(request.Disk)
 	switch {
 	case errors.Is(err, store.ErrAbsent):

@@ -4,8 +4,8 @@ tests:
     run: TestDisksKeepTheirPromises
     says: No old copy boots
 edits:
-  - file: internal/core/reconcile/disks.go
+  - file: internal/core/vm/store.go
     old: |
-      case found.Generation < want.Generation:
+      found.ID == s.ID && found.Generation >= s.Generation
     new: |
-      case false:
+      found.ID == s.ID

@@ -17,9 +17,14 @@ import (
 
 // Survey implements driver.Disks. Unused images give way as soon as a disk could need their room.
 func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
-	d.transfers.Assign(want.Disks)
 	d.images.Forget(want.RemovedImages)
 	found := d.store.Survey(want)
+	// Nothing is read from a store that may be an old copy, since a disk that is copied out of it would boot.
+	if want.Store.Admits(found) {
+		d.transfers.Assign(want.Disks)
+	} else {
+		d.transfers.Assign(nil)
+	}
 	if found.ID != 0 && d.store.Spare() < 0 {
 		d.images.Evict()
 	}

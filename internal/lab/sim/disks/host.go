@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -80,8 +81,8 @@ func (h *host) pull() {
 		return
 	}
 	if h.session() == 0 {
-		after := h.w.log.Ledger().Host(h.id).Latest
-		h.w.apply(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h.id, Token: 1, After: after, Lease: time.Second}}})
+		join := &rollout.Join{Host: h.id, Token: 1, After: h.w.log.Ledger().Host(h.id).Latest, Lease: time.Second, Witness: policy.Endpoint{Port: 1}}
+		h.w.apply(state.Command{Rollout: &rollout.Command{Join: join}})
 	}
 	h.want = &assignment{h.w.log.Assignment(h.id), h.w.epoch}
 }
@@ -150,6 +151,7 @@ func (h *host) perform(i int) {
 	h.busy = slices.Delete(h.busy, i, i+1)
 	h.w.saw(j.Task.String(), h.name, j.VM, j.Disk)
 	spec, disk, f := j.want.Spec(j.VM), j.want.Disk(j.Disk), v.folders[j.Disk]
+	var failure *reconcile.Failure
 	switch j.Task {
 	case reconcile.Start:
 		h.start(spec, j.want.epoch, v.occupant(j.VM))
@@ -158,8 +160,8 @@ func (h *host) perform(i int) {
 	case reconcile.Destroy, reconcile.Delete:
 		h.end(j.VM)
 		delete(h.guests, j.VM)
-		h.w.checkDeletion(h, f)
 		delete(v.folders, j.Disk)
+		h.w.checkDeletion(h, f)
 	case reconcile.SetAside:
 		h.end(j.VM)
 		delete(h.guests, j.VM)
@@ -167,7 +169,9 @@ func (h *host) perform(i int) {
 	case reconcile.Reserve:
 		v.reserve(disk)
 	case reconcile.Make:
-		f.makeBlank(disk)
+		f.makeBlank(disk, j.want.epoch)
+	case reconcile.Fill:
+		failure = h.fill(disk)
 	case reconcile.Attach:
 		f.Tenant, f.VM, f.Attached = disk.Tenant, disk.VM, true
 	case reconcile.Grow:
@@ -177,7 +181,7 @@ func (h *host) perform(i int) {
 	default:
 		h.w.fail(Recovers, "%s is told to %s", h.name, j.Task)
 	}
-	h.tracker.Finished(h.w.now, j.Action, nil)
+	h.tracker.Finished(h.w.now, j.Action, failure)
 }
 
 func (h *host) start(spec *vm.Spec, epoch id.Epoch, f *folder) {
@@ -188,7 +192,35 @@ func (h *host) start(spec *vm.Spec, epoch id.Epoch, f *folder) {
 	f.Generation, f.SizeMiB = f.Generation+1, max(f.SizeMiB, spec.DiskMiB)
 	status := vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Running, Instance: spec.Instance(), Size: spec.Size()}
 	h.guests[spec.ID] = &guest{status, spec.Name, epoch, f}
-	f.write()
+	f.source = 0
+	h.w.write(f, epoch)
+}
+
+// fill takes one step of a copy. Where the real one waits for its source, this ends, and is begun again.
+func (h *host) fill(disk *vm.DiskSpec) *reconcile.Failure {
+	h.volume().reserve(disk)
+	from := h.w.hosts[slices.IndexFunc(h.w.hosts, func(other *host) bool { return other.id == disk.Source.Host })]
+	if disk.Source.Addr == (policy.Endpoint{}) || h.cut || from.cut || from.want == nil || !from.want.Store.Admits(from.volume().survey(false)) {
+		return nil
+	}
+	if order := from.want.Disk(disk.Source.Disk); order == nil || order.Reader != state.HashToken(h.name) {
+		return nil
+	}
+	original, f := from.volume().folders[disk.Source.Disk], h.volume().folders[disk.ID]
+	switch {
+	case original == nil || original.Generation < disk.Source.Generation:
+		return &reconcile.Failure{Phase: vm.Failed, Reason: "the source lacks the disk"}
+	case original.Blank:
+		return &reconcile.Failure{Phase: vm.Failed, Reason: vm.NeverMade}
+	case !disk.Source.Frozen:
+		f.Prepared = true
+	default:
+		h.w.saw("a disk is copied", original.Disk, f.Disk)
+		f.Blank, f.Prepared, f.Generation, f.SizeMiB, f.BaseMiB = false, false, 1, original.SizeMiB, original.BaseMiB
+		f.owner, f.made, f.last, f.source = original.owner, original.made, original.last, original.Disk
+		h.w.truth.latest[f.Disk] = f.last
+	}
+	return nil
 }
 
 func (h *host) end(v id.VM) {
@@ -201,7 +233,7 @@ func (h *host) end(v id.VM) {
 func (h *host) guestsWrite() {
 	for _, g := range h.guests {
 		if g.disk != nil {
-			g.disk.write()
+			h.w.write(g.disk, g.epoch)
 		}
 	}
 }

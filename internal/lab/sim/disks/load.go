@@ -16,7 +16,11 @@ func (w *world) request() {
 		return
 	}
 	ref := &state.VMRef{ID: v.ID}
-	switch w.IntN(10) {
+	switch w.IntN(14) {
+	case 10, 11, 12:
+		w.edit(v, "move", state.Edit{MoveVM: &state.MoveVM{VM: *ref, Host: h.id, Force: w.IntN(2) == 0}})
+	case 13:
+		w.drain(h, false)
 	case 0:
 		w.edit(v, "stop", state.Edit{StopVM: ref})
 	case 1, 2:
@@ -36,7 +40,7 @@ func (w *world) request() {
 			w.giveUp(v)
 		}
 	case 8:
-		w.drain(h)
+		w.drain(h, true)
 	case 9:
 		kept := w.log.Disks(0, "", 1000, func(d *state.Disk) bool { return d.State == vm.DiskKept }).Items
 		if d := pick(w, kept); d != nil && w.apply(state.Command{DeleteDisk: &state.DeleteDisk{Disk: d.ID}}).Err == nil {
@@ -69,14 +73,16 @@ func (w *world) reset(v *state.VM) {
 	}
 }
 
-func (w *world) drain(h *host) {
+func (w *world) drain(h *host, discard bool) {
 	vms := w.log.HostVMs(h.id, "", 1000).Items
-	if w.apply(state.Command{DrainHost: &state.DrainHost{Host: h.id, LoseDisks: true}}).Err != nil {
+	if w.apply(state.Command{DrainHost: &state.DrainHost{Host: h.id, LoseDisks: discard}}).Err != nil {
 		return
 	}
 	w.saw("asked: drain", h.name)
 	for _, v := range vms {
-		w.giveUp(v)
+		if discard {
+			w.giveUp(v)
+		}
 	}
 	w.apply(state.Command{CordonHost: &state.CordonHost{Host: h.id}})
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -44,8 +45,10 @@ type world struct {
 	backups  [][]byte
 	epoch    id.Epoch
 	created  int
-	truth    truth
-	trace    func(string)
+	// calm divides the rates of requests and faults, so that in some seeds a move gets to its later steps before the next fault.
+	calm  int
+	truth truth
+	trace func(string)
 }
 
 // Run plays one seed. trace, unless nil, is told of each command, action and fault.
@@ -54,8 +57,9 @@ func Run(seed uint64, trace func(string)) Outcome {
 		Rand: rand.New(rand.NewPCG(seed, 0)), Outcome: Outcome{Seen: map[string]int{}},
 		now: time.Unix(1e9, 0), log: state.New(), epoch: 1, truth: newTruth(), trace: trace,
 	}
+	w.calm = 1 + w.IntN(4)
 	w.found()
-	for range steps {
+	for range steps * w.calm {
 		if w.Violation != "" {
 			return w.Outcome
 		}
@@ -95,6 +99,7 @@ func (w *world) step() {
 	case n < 90:
 		h.guestsWrite()
 		w.enforce()
+	case w.IntN(w.calm) > 0:
 	case n < 96:
 		w.request()
 	default:
@@ -147,7 +152,10 @@ func (w *world) settle() {
 		h.mend()
 	}
 	const rounds = 16 // more than the steps from a drain to a boot
-	for range rounds {
+	for quiet, total := 0, 0; quiet < rounds && total < 20*rounds; quiet, total = quiet+1, total+1 {
+		if slices.ContainsFunc(w.vms(), func(v *state.VM) bool { return v.NextDisk != 0 }) {
+			quiet = 0
+		}
 		w.now = w.now.Add(time.Minute)
 		w.enforce()
 		for _, h := range w.hosts {

@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	seeds  = flag.Uint64("seeds", 300, "how many seeds to run")
+	seeds  = flag.Uint64("seeds", 200, "how many seeds to run")
 	traced = flag.Uint64("seed", 0, "run only this seed, and print all that happens in it")
 )
 
@@ -31,7 +31,7 @@ func TestDisksKeepTheirPromises(t *testing.T) {
 	}
 	t.Log(seen)
 	for _, path := range []string{
-		"set aside", "grow", "delete", "asked: reset", "asked: drain", "asked: delete a kept disk", "a VM is moved unasked",
+		"set aside", "a disk is copied", "grow", "delete", "asked: reset", "asked: drain", "asked: delete a kept disk", "a VM is moved unasked",
 		"a disk is given up on a dead host", "a mount is missing", "an old store shows", "an old folder is put back",
 		"the log is rolled back", "a restore has left a disk missing",
 	} {

@@ -29,9 +29,13 @@ type truth struct {
 	erasable, abandoned map[id.Disk]bool
 	// blankAsked has the histories in which each VM was created, or asked to do without its data, and has not booted since.
 	blankAsked map[string][]id.Epoch
+	// latest is the newest write to each disk.
+	latest map[id.Disk]*write
 }
 
-func newTruth() truth { return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}} }
+func newTruth() truth {
+	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}}
+}
 
 func (w *world) fail(p Promise, format string, args ...any) {
 	if w.Violation == "" {
@@ -39,25 +43,46 @@ func (w *world) fail(p Promise, format string, args ...any) {
 	}
 }
 
+func (w *world) write(f *folder, epoch id.Epoch) {
+	f.last = &write{f.last, epoch}
+	w.truth.latest[f.Disk] = f.last
+}
+
+// checkDeletion wants all that a deleted disk held to be in another, or in one that someone has asked to have deleted.
 func (w *world) checkDeletion(h *host, f *folder) {
-	if f != nil && f.writes > 0 && !w.truth.erasable[f.Disk] {
-		w.fail(NotLost, "%s deletes %s, which nobody has asked for", h.name, f.Disk)
+	if f == nil || f.last == nil {
+		return
 	}
+	for disk := range w.truth.erasable {
+		if (&folder{last: w.truth.latest[disk]}).holds(f.last) {
+			return
+		}
+	}
+	for _, other := range w.hosts {
+		if slices.ContainsFunc(append(other.store.sorted(), other.displaced...), func(f2 *folder) bool { return f2.holds(f.last) }) {
+			return
+		}
+	}
+	w.fail(NotLost, "%s deletes %s, which nobody has asked for", h.name, f.Disk)
 }
 
 func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 	switch {
-	case f == nil || f.data == nil:
+	case f == nil || f.Blank:
 		w.fail(NotBlank, "%s boots %s with no disk", h.name, spec.Name)
 		return
-	case f.data.owner != spec.Tenant:
+	case f.owner != spec.Tenant:
 		w.fail(OwnDisk, "%s boots %s on %s", h.name, spec.Name, f.Disk)
-	case f.writes < f.data.writes || h.unmounted:
+	case f.last != w.truth.latest[f.Disk] || h.unmounted:
 		w.fail(NotOld, "%s boots %s on a copy of %s", h.name, spec.Name, f.Disk)
+	}
+	if theirs := w.truth.latest[f.source]; theirs != nil && theirs != f.last && theirs.epoch <= epoch {
+		w.fail(NotOld, "%s boots %s on %s, which lacks writes to its source %s", h.name, spec.Name, f.Disk, f.source)
 	}
 	// A host that is behind may boot a disk that has since been given up. Its VM's network is another's by then.
 	current := !w.truth.abandoned[f.Disk]
-	if current && f.writes == 0 {
+	// A restore gives a VM back the disk that the backup names, however little that holds. It must only never have one made.
+	if current && f.last == nil && f.made == epoch {
 		// A host that has yet to hear of a restore cannot be acting on what was asked after it.
 		answered := func(asked id.Epoch) bool { return asked <= epoch }
 		if !slices.ContainsFunc(w.truth.blankAsked[spec.Name], answered) {
@@ -65,10 +90,10 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 		}
 		w.truth.blankAsked[spec.Name] = slices.DeleteFunc(w.truth.blankAsked[spec.Name], answered)
 	}
-	// No data is ever in two guests. A backup cannot know of a later disk of its VM, whose guest runs until its host hears of the restore.
+	// No disk ever has two guests. A backup cannot know of a later disk of its VM, whose guest runs until its host hears of the restore.
 	for _, other := range w.hosts {
 		for _, g := range other.guests {
-			if g.disk != nil && (g.disk.data == f.data || g.name == spec.Name && g.epoch == epoch && current && !w.truth.abandoned[g.disk.Disk]) {
+			if g.disk != nil && (g.disk.Disk == f.Disk || g.name == spec.Name && g.epoch == epoch && current && !w.truth.abandoned[g.disk.Disk]) {
 				w.fail(NotTwice, "%s boots %s, which runs on %s", h.name, spec.Name, other.name)
 			}
 		}

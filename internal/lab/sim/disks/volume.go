@@ -18,15 +18,26 @@ type volume struct {
 // folder is a disk's files, with what only the simulation knows of them.
 type folder struct {
 	vm.Folder
-	// data is shared by all copies of the files. writes is how much of it this copy has.
-	data   *data
-	writes int
+	owner id.Tenant
+	made  id.Epoch
+	// last is the newest write that it holds. It is nil until a guest has booted from it.
+	last *write
+	// source is the disk that it was copied from, until its first boot.
+	source id.Disk
 }
 
-// data is all that guests have written to one disk.
-type data struct {
-	owner  id.Tenant
-	writes int
+// write is one of a guest's, in one history of the log.
+type write struct {
+	before *write
+	epoch  id.Epoch
+}
+
+func (f *folder) holds(wanted *write) bool {
+	w := f.last
+	for w != nil && w != wanted {
+		w = w.before
+	}
+	return w == wanted
 }
 
 func newVolume(store id.Store) *volume { return &volume{id: store, folders: map[id.Disk]*folder{}} }
@@ -72,12 +83,7 @@ func (v *volume) reserve(disk *vm.DiskSpec) {
 	}
 }
 
-func (f *folder) makeBlank(disk *vm.DiskSpec) {
+func (f *folder) makeBlank(disk *vm.DiskSpec, epoch id.Epoch) {
 	f.Blank, f.Generation, f.SizeMiB, f.BaseMiB = false, 1, max(disk.SizeMiB, imageMiB), imageFileMiB
-	f.data, f.writes = &data{owner: disk.Tenant}, 0
-}
-
-func (f *folder) write() {
-	f.writes++
-	f.data.writes = f.writes
+	f.owner, f.made, f.last = disk.Tenant, epoch, nil
 }

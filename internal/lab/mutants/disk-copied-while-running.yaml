@@ -1,0 +1,11 @@
+about: A move copies a disk before its host has said that the guest is off.
+tests:
+  - package: internal/lab/sim/disks
+    run: TestDisksKeepTheirPromises
+    says: "seed "
+edits:
+  - file: internal/controller/state/transfer.go
+    old: |
+      case step == TransferStopping && v.isOff():
+    new: |
+      case step == TransferStopping:
