@@ -1,5 +1,7 @@
 # A host deleted every disk that its list lacked
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Bug 28. Found by a model tester of guests.
 
 **How it showed.** A machine that enrolled under a new name deleted all its guests. So did a host whose only controller had an older `data/`.

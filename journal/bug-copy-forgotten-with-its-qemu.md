@@ -1,5 +1,7 @@
 # A copy over a guest was forgotten when its QEMU ended
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Found by a model tester of guests' disks. 0.3.0 notices no copy at all.
 
 **How it showed.** A folder was copied over a running guest. The agent ended QEMU, and was killed just then. The next agent booted a mix of both disks.

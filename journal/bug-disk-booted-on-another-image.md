@@ -1,5 +1,7 @@
 # A disk booted on another image than its own
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Found by a model tester of the operator's tools, as it tried [the spare images](bug-put-back-damaged-neighbours.md).
 
 **How it showed.** A kept disk of image A was given to a VM of image B with `cp`, or its folder came back without `base`. The guest was `running` and read wrong data, and the host then wrote B over the `base` that had been supplied.

@@ -1,5 +1,7 @@
 # Another tenant got a guest's disk and console
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Bug 26. Found by a model tester of guests.
 
 **How it showed.** After `data/` was rolled back on every controller, a new VM of another tenant got a lost guest's id and host. It read that guest's console, and after a reboot ran on its disk.

@@ -1,5 +1,7 @@
 # An agent that is upgraded before the controllers deletes no disk
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Open. Found by a model tester of the fix for bug 28, which caused it.
 
 **How it shows.** An agent restarts into 0.3.1 before the controllers' upgrade is finished. A guest that is deleted there meanwhile is set aside in `qemu/kept/`, and stays. `status` notes it after the upgrade.

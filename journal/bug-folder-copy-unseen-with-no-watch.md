@@ -1,5 +1,7 @@
 # With no watch, a copy of a guest's whole folder can go unseen (open)
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Found by a model tester of guests' disks. 0.3.0 notices no copy at all.
 
 **How it shows.** `disk.qcow2` is a symbolic link. The folder is put back with `cp -a`, while the agent restarts or from a copy of the same boot. The VM shows `running`, on a mix of both disks.

@@ -1,5 +1,7 @@
 # A guest booted on half an image
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Found by a model tester of the operator's tools.
 
 **How it showed.** A host's `qemu/` was put back with tar, which broke off in `images/SUM`. The guest booted, showed `running`, and read zeros where its image has data.

@@ -1,5 +1,7 @@
 # A guest ran on a disk that had been replaced
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Found by a model tester of the operator's tools.
 
 **How it showed.** A `tar` that put a folder back broke off after the disk, and the guest booted. The operator ran it again. The VM stayed `running` on the unlinked file, and all that it wrote was gone at its next reboot.

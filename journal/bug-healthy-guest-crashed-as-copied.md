@@ -1,5 +1,7 @@
 # A healthy guest was crashed for a copy that nobody made
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Found by model testers of guests' disks and of the operator's tools. 0.3.0 does not have it.
 
 **How it showed.** A backup with `cpio -o -a`, which only reads, crashed every guest of its host. And a guest whose `disk.qcow2` was a symbolic link crashed at every reboot.

@@ -1,5 +1,7 @@
 # Mounting `qemu/` late buried the guests that were made meanwhile
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Found by a model tester of the operator's tools. 0.3.0 has it too.
 
 **How it showed.** A host booted without its `qemu/` mount. Its old guests failed, but it took new ones, whose disks went into the bare mount point. Once the operator mounted it, each of those was ended as missing its disk.

@@ -1,5 +1,7 @@
 # After a late mount, a delete left the disk for ever
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Found by a model tester of the fixes for bugs 26 to 29.
 
 **How it showed.** `qemu/` was mounted after the agent had started. A stopped VM that was deleted later kept its disk, and `status` said nothing.

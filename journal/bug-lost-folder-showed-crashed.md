@@ -1,5 +1,7 @@
 # A running guest that lost its folder showed as crashed
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 A lead of a model tester of the fix for bug 29.
 
 **How it showed.** The VM was `crashed`, with "QEMU ended unexpectedly", and stayed so when the folder came back.

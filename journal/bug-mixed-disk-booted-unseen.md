@@ -1,5 +1,7 @@
 # A disk that was copied over a guest booted with no crash shown
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Two leads of a model tester of guests' disks. Both showed on the real programs.
 
 **How it showed.** A disk was copied over a guest that was still shutting down, for a stop or a reboot. Nothing said so, and it booted on a mix of the copy and its own last writes.

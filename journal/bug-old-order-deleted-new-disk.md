@@ -1,5 +1,7 @@
 # A restore during the upgrade deleted a guest's disk
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Found by a model tester of the fixes for bugs 26 to 29, which caused it.
 
 **How it showed.** With new controllers and agents of 0.3.0, a guest moved off a host, a backup was taken, and the guest moved back and stored data. The agent was upgraded and the backup restored. The disk was deleted.

@@ -1,5 +1,7 @@
 # Copying a missing folder back booted half a disk
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Found by a model tester of the fix for bug 29.
 
 **How it showed.** The agent booted a guest while tar was still writing its disk. It was `running`, and read wrong data.

@@ -1,5 +1,7 @@
 # Copying one guest's folder back damaged other tenants' disks
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Found by a model tester of the operator's tools. Release 0.3.0 has it too.
 
 **How it showed.** An operator copied a folder back with `cp -r`, which broke off in `base`. Another tenant's guest lost half its image, and so did every new guest on that host. All were `running`.

@@ -1,5 +1,7 @@
 # A guest that was placed with no claim booted blank
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Found by a model tester of operators' tasks. It is a remainder of bug 29.
 
 **How it showed.** A guest was created while its host's agent restarted from 0.3.0 into 0.3.1. It stored data, and then its folder went missing. The agent booted a blank disk and reported it running.

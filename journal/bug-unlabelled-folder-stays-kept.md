@@ -1,5 +1,7 @@
 # A kept folder of 0.3.0 is not taken back
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 Open. A lead of a model tester of guests' disks, which a test of the driver confirms.
 
 **How it shows.** A folder that 0.3.0 made is set aside before any agent has labelled it. When a restore brings its VM back, the VM is `failed` for a missing disk until the operator renames the folder. No data is lost.

@@ -1,5 +1,7 @@
 # A host without its mount reported a deleted VM's disk gone
 
+*Superseded by [Disks and stores are records](disk-records.md).*
+
 **Found by** a model tester of guests' disks.
 
 **How it showed.** A VM was deleted while its host lacked its `qemu/` mount. The order counted as carried out, and once mounted the disk was set aside for good. The host's other VMs failed with the advice to discard their disks.

@@ -65,7 +65,7 @@ for n in 1 2 3 4 5; do make_machine host-$n 192.0.2.1$n; firewall host-$n hosts;
 follow deployment "Start the first controller"
 follow deployment "Add two more controllers"
 expect voters "$(voters)" "ctl-1 ctl-2 ctl-3"
-follow deployment "Enrol the hosts"
+VMS=netns follow deployment "Enrol the hosts"
 follow deployment "Add addresses and a tenant"
 follow deployment "Try it as the tenant"
 expect "answers on a closed port" "$(answered tcp/22)" 0

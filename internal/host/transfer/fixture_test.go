@@ -105,6 +105,7 @@ func (h *host) give(disk id.Disk, image, script string) *store.Disk {
 	must(h.t, err)
 	diskfiletest.Shell(h.t, d.Dir, script)
 	must(h.t, h.Store.Commit(disk, image))
+	h.Assign([]vm.DiskSpec{{ID: disk, Tenant: 1, VM: 1, State: vm.DiskReady}})
 	return h.disk(disk)
 }
 

@@ -117,3 +117,14 @@ func TestARefusedUploadLeavesNothing(t *testing.T) {
 		}
 	}
 }
+
+// The driver assigns no disk while the store is not the log's.
+func TestNoDiskIsExportedThatTheHostIsNotAssigned(t *testing.T) {
+	h := newHost(t)
+	h.give(1, "", "qemu-img create -q -f qcow2 incoming.qcow2 1M")
+	h.Assign(nil)
+	if resp, err := h.asController().Open(t.Context(), bulk.ExportPath, bulk.DiskRequest{Disk: 1}, nil); err == nil {
+		resp.Body.Close()
+		t.Error("it was exported")
+	}
+}
