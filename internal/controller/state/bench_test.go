@@ -46,7 +46,7 @@ func (f *fixture) toggle(t id.Tenant, n int, on, off Edit) {
 	for i, e := range []Edit{on, off} {
 		version := f.ledger.Version()
 		f.must(Command{
-			Request: RequestID{After: version, Nonce: uint64(version)}, IdempotencyKey: fmt.Sprint(version, i),
+			Request: RequestID{After: version, Nonce: uint64(version)}, IdempotencyKey: fmt.Sprint(version, i), SentAfter: &version,
 			Change: &Change{Tenant: t, Edits: []Edit{e}},
 		})
 	}
