@@ -24,7 +24,7 @@ func (w *write) drainHost(h *host, c *DrainHost) *Error {
 	if err != nil {
 		return err
 	}
-	d := w.newDraft()
+	d, blanked := w.newDraft(), 0
 	for _, v := range vms {
 		v = d.vms.edit(v.ID, v)
 		d.ask(v)
@@ -34,6 +34,7 @@ func (w *write) drainHost(h *host, c *DrainHost) *Error {
 		case copied(v):
 			d.stageMove(v, targets[v.ID], false, c.Force)
 		default:
+			blanked += set(v.Disk != 0 && w.Disk(v.Disk).mayHoldData())
 			d.move(v, targets[v.ID], false)
 		}
 		w.result.VMs = append(w.result.VMs, v.ID)
@@ -42,7 +43,11 @@ func (w *write) drainHost(h *host, c *DrainHost) *Error {
 	w.followTransfersOfHost(h.ID)
 	w.result.Affected = w.commitMoves(d, "the operator drained the host")
 	w.awaitDrain(h)
-	w.record(id.Fleet, fmt.Sprintf("drain host %s, moving %d VMs", h.Name, len(vms)), w.result.Affected...)
+	what := fmt.Sprintf("drain host %s, moving %d VMs", h.Name, len(vms))
+	if blanked > 0 {
+		what += fmt.Sprintf(", and discarding the disks of %d", blanked)
+	}
+	w.record(id.Fleet, what, w.result.Affected...)
 	return nil
 }
 
