@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 func TestAChangeIsNotAgedWhileTheLogIsReplayed(t *testing.T) {
@@ -72,4 +75,36 @@ func TestCommandsApplyWhileReadersAreStuck(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestAControllerThatWasOutOfTouchCallsNoHostQuiet(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	clock := func() time.Time { return now }
+	c := &controller{Config: Config{Now: clock, Wall: clock, Node: new(home.Controller)}, replica: replica.New(now, replica.Config{WantStep: func() {}, WantSend: func() {}})}
+	c.leadership.Store(&leadership{leader: 2, term: 1})
+	apply := func(command state.Command) replica.Applied {
+		results, err := c.replica.Apply(now, [][]byte{command.Encode()})
+		if err != nil || results[0].Err != nil {
+			t.Fatal(results, err)
+		}
+		return results[0]
+	}
+	operator := apply(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
+	host := apply(state.Command{Actor: operator, EnrolHost: &state.EnrolHost{Name: "h", Capacity: state.Size{CPUs: 1, MemoryMiB: 512}}}).Host
+	apply(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 1, Lease: timing.Lease}}})
+	// A follower on its own side of the cut is heard throughout, and the leader only once it has healed.
+	after := func(d time.Duration, hearsLeader bool) rollout.HostState {
+		for range d / timing.Share {
+			now = now.Add(timing.Share)
+			c.contact.hear(now)
+			if hearsLeader {
+				c.contact.follow(now, 1)
+			}
+		}
+		return c.overview().Hosts[0].State
+	}
+	got := []rollout.HostState{after(timing.Lease, false), after(timing.Renew, true), after(timing.Late, true)}
+	if want := []rollout.HostState{rollout.HostUnknown, rollout.HostUnknown, rollout.HostQuiet}; !slices.Equal(got, want) {
+		t.Errorf("a host that it has not heard is %v, want %v", got, want)
+	}
 }
