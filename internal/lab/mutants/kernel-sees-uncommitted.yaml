@@ -8,4 +8,4 @@ edits:
     old: |
       le(&r.Update, &p.update)
     new: |
-      ne(&r.cells, 0)
+      ne(&r.Cells, 0)

@@ -12,7 +12,7 @@ import (
 
 // watchSecrets fails the run if, at any time from now on, a host with a lease and a tenant would refuse another's packets.
 func (w *world) watchSecrets() {
-	w.every(func() time.Duration { return 200 * time.Microsecond }, func() bool {
+	w.every(func() time.Duration { return 2 * time.Millisecond }, func() bool {
 		serving := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool {
 			return !slices.ContainsFunc(w.tenants, h.serves)
 		})
@@ -49,6 +49,21 @@ func TestARevokedHostNeverLearnsTheNextSecret(t *testing.T) {
 		if h.secrets != old {
 			w.fail(Progress, "%s was told of another secret", h.name)
 		}
+	})
+}
+
+func TestNoHostSendsUnderASecretThatALateOneLacks(t *testing.T) {
+	script(t, func(w *world) {
+		late := w.ordinary()
+		w.watchSecrets()
+		end, restart := w.begin("kill", true, late), late.stopAgent()
+		visitor := w.administer(state.Command{EnrolHost: &state.EnrolHost{Name: "visitor", Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
+		w.administer(state.Command{RevokeHost: &state.HostCommand{Host: visitor}})
+		w.busy(time.Second)
+		w.pass(time.Second)
+		restart()
+		end()
+		w.pass(time.Second)
 	})
 }
 

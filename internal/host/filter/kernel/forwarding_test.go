@@ -5,9 +5,11 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
@@ -40,6 +42,18 @@ func (s *site) set(name, value string) {
 	must(s, s.h1.wire(s.h1.look))
 }
 
+func (s *site) removeGuardRules() {
+	s.h1.do(func() error {
+		rules, err := netlink.RuleList(netlink.FAMILY_V4)
+		for _, r := range slices.Backward(rules) {
+			if r.IifName != "" {
+				err = errors.Join(err, netlink.RuleDel(&r))
+			}
+		}
+		return err
+	})
+}
+
 func TestAHostForwardsOnlyForItsVMs(t *testing.T) {
 	s := newSite(t)
 	office := s.backOffice()
@@ -48,22 +62,19 @@ func TestAHostForwardsOnlyForItsVMs(t *testing.T) {
 	s.set("ipv4/ip_forward", "0")
 	inward, outward := s.lane(s.world, office), s.lane(office, s.world)
 	for name, upset := range map[string]func(){
-		"nothing":   func() {},
-		"a restart": s.h1.restart,
-		"a flush":   func() { s.h1.do(flushRuleset) },
-		"the rules' removal": func() {
-			rules, err := s.h1.net.Host.RuleList(netlink.FAMILY_V4)
-			must(t, err)
-			must(t, s.h1.wire(func() error {
-				for _, r := range rules {
-					if r.IifName != "" {
-						must(t, s.h1.net.Host.RuleDel(&r))
-					}
-				}
-				return s.h1.look()
-			}))
+		"nothing":                    func() {},
+		"a restart":                  s.h1.restart,
+		"a flush":                    func() { s.h1.do(flushRuleset) },
+		"the routing rules' removal": s.removeGuardRules,
+		"their removal while the agent is away": func() {
+			must(t, s.h1.Close())
+			s.removeGuardRules()
+			inward.sendForbidden("while the agent is away")
+			s.h1.do(flushRuleset)
+			s.h1.open()
 		},
 	} {
+		must(t, s.h1.wire(s.h1.look))
 		upset()
 		inward.sendForbidden("after " + name)
 		outward.sendForbidden("after " + name)
@@ -71,6 +82,14 @@ func TestAHostForwardsOnlyForItsVMs(t *testing.T) {
 		s.connect(s.near, s.world)
 		s.connect(s.world, s.host())
 	}
+	// A rule with no priority goes before all others, as wg-quick's do.
+	earlier := netlink.NewRule()
+	earlier.Table = unix.RT_TABLE_MAIN
+	must(t, s.h1.wire(s.h1.look))
+	s.h1.do(func() error { return netlink.RuleAdd(earlier) })
+	inward.sendForbidden("after an earlier rule")
+	s.connect(s.world, s.near)
+
 	// Docker does this, and then needs the host to route.
 	s.set("ipv4/ip_forward", "1")
 	inward.proveDropped()

@@ -6,7 +6,10 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strconv"
 
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -14,29 +17,27 @@ import (
 )
 
 // Linux forwards what arrives on a device either to anywhere or not at all. So before the agent turns that on for an uplink,
-// it gives the device a guard: routing rules that lead only to the host itself and to the gate, and which no flush of a firewall touches.
+// it guards the device twice. Routing rules lead only to the host itself and to the gate, and no flush of a firewall touches them.
+// An nftables rule drops the rest too, in case another routing rule comes first, or the device is renamed while the agent is away.
 // A device that forwarded already is the operator's to guard.
 
-// gateTable has a copy of each route to the gate.
-const gateTable = 7704
-
-// A guard is the priority of its first rule, which also tells the next agent why it is there.
-type guard int
-
 const (
-	// untilRouter is for a host that forwarded nothing. It ends if ip_forward is turned on, as Docker does, since the host is then meant to route.
-	untilRouter guard = 1100
-	// lasting is for a device that the operator kept from forwarding on a host that does route.
-	lasting guard = 1110
+	// gateTable has a copy of each route to the gate.
+	gateTable = 7704
+	// guardPriority is that of a guard's first routing rule.
+	guardPriority = 1100
+	// guarded is what the agent sets a device's forwarding to. Linux takes any number but zero for on, so this one tells the next agent
+	// whose doing it is. Whoever turns the device's forwarding or ip_forward on, as Docker does, overwrites it and so ends the guard.
+	guarded = 7704
 )
 
-func (g guard) rules(device string) []netlink.Rule {
+func guardRules(device string) []netlink.Rule {
 	// The host's own addresses come first, in case another program has moved their rule to a later place.
 	rules := make([]netlink.Rule, 3)
 	for i, table := range []int{unix.RT_TABLE_LOCAL, gateTable, unix.RT_TABLE_UNSPEC} {
 		r := netlink.NewRule()
 		// systemd-networkd deletes every rule that it did not make, but for the kernel's.
-		r.Family, r.Priority, r.IifName, r.Table, r.Protocol = netlink.FAMILY_V4, int(g)+i, device, table, unix.RTPROT_KERNEL
+		r.Family, r.Priority, r.IifName, r.Table, r.Protocol = netlink.FAMILY_V4, guardPriority+i, device, table, unix.RTPROT_KERNEL
 		if table == unix.RT_TABLE_UNSPEC {
 			r.Type = unix.FR_ACT_BLACKHOLE
 		}
@@ -45,20 +46,28 @@ func (g guard) rules(device string) []netlink.Rule {
 	return rules
 }
 
+// guardChain drops what the host would forward from these devices to any other but the gate.
+func guardChain(devices []int) chain {
+	c := hook("guard", nftables.ChainHookForward, steps(meta(expr.MetaKeyOIFNAME).is([]byte(GateName+"\x00")...), accept))
+	for _, index := range devices {
+		// With br_netfilter, what a bridge passes between its own ports comes here too, as from and to the bridge.
+		device := native(uint32(index))
+		c.rules = append(c.rules, steps(meta(expr.MetaKeyIIF).is(device...), meta(expr.MetaKeyOIF).isNot(device...), discard))
+	}
+	return c
+}
+
 func sameRule(a netlink.Rule) func(netlink.Rule) bool {
 	return func(b netlink.Rule) bool {
 		return a.Priority == b.Priority && a.IifName == b.IifName && a.Table == b.Table
 	}
 }
 
-// guardOf returns the guard that a rule belongs to, or zero.
-func guardOf(r netlink.Rule) guard {
-	for _, g := range []guard{untilRouter, lasting} {
-		if r.Protocol == unix.RTPROT_KERNEL && slices.ContainsFunc(g.rules(r.IifName), sameRule(r)) {
-			return g
-		}
-	}
-	return 0
+func presentGuards(h *netlink.Handle) ([]netlink.Rule, error) {
+	rules, err := ListAgain(func() ([]netlink.Rule, error) { return h.RuleList(netlink.FAMILY_V4) })
+	return slices.DeleteFunc(rules, func(r netlink.Rule) bool {
+		return r.Protocol != unix.RTPROT_KERNEL || !slices.ContainsFunc(guardRules(r.IifName), sameRule(r))
+	}), err
 }
 
 func forwardingOf(device string) string { return "ipv4/conf/" + device + "/forwarding" }
@@ -76,42 +85,47 @@ func (s *Switch) Forward(n HostNetwork, uplinks map[int]bool, vms int) error {
 }
 
 func (s *Switch) forwardForGate(links []netlink.Link, uplinks map[int]bool) error {
-	present, err := ListAgain(func() ([]netlink.Rule, error) { return s.Host.RuleList(netlink.FAMILY_V4) })
+	present, err := presentGuards(s.Host)
 	router, routerErr := readSetting("ipv4/ip_forward")
 	if err = errors.Join(err, routerErr); err != nil {
 		return err
 	}
 	s.router.Store(int64(router))
-	present = slices.DeleteFunc(present, func(r netlink.Rule) bool { return guardOf(r) == 0 })
-	guards, devices := map[int]guard{}, []string{GateName}
-	var wanted []netlink.Rule
+	var (
+		wanted  []netlink.Rule
+		devices []int
+		off     []string
+	)
 	for _, link := range links {
 		index, name := link.Attrs().Index, link.Attrs().Name
-		g := s.guards[index] // This outlasts the removal of its rules, and a new name.
-		if i := slices.IndexFunc(present, func(r netlink.Rule) bool { return r.IifName == name }); i >= 0 && g == 0 {
-			g = guardOf(present[i])
-		}
-		if g == untilRouter && router != 0 {
-			g = 0
-		}
+		setting, gone := readSetting(forwardingOf(name))
 		// To a rule, all that the host itself sends arrives on loopback.
-		if uplinks[index] && index != program.LoopbackDevice {
-			if on, gone := readSetting(forwardingOf(name)); gone == nil && on == 0 {
-				g, devices = map[bool]guard{false: untilRouter, true: lasting}[router != 0], append(devices, name)
-			}
+		needed := gone == nil && setting == 0 && uplinks[index] && index != program.LoopbackDevice
+		if needed {
+			off = append(off, name)
 		}
-		if g != 0 {
-			guards[index], wanted = g, append(wanted, g.rules(name)...)
+		if needed || setting == guarded {
+			devices, wanted = append(devices, index), append(wanted, guardRules(name)...)
 		}
 	}
-	s.guards = guards
-	if err := replaceRules(s.Host, present, wanted); err != nil {
+	if err := errors.Join(s.Rules.guard(devices), replaceRules(s.Host, present, wanted)); err != nil {
 		return fmt.Errorf("keeping the host from routing between its networks: %w", err)
 	}
-	for _, name := range devices {
-		if failed := RaiseSetting(forwardingOf(name), 1); !errors.Is(failed, fs.ErrNotExist) {
-			err = errors.Join(err, failed)
-		}
+	err = forwardFrom(GateName, 1)
+	for _, name := range off {
+		err = errors.Join(err, forwardFrom(name, guarded))
+	}
+	return err
+}
+
+// forwardFrom turns a device's forwarding on, unless that is on already or the device has gone.
+func forwardFrom(device string, value int) error {
+	now, err := readSetting(forwardingOf(device))
+	if err == nil && now == 0 {
+		err = os.WriteFile(settingsDir+forwardingOf(device), []byte(strconv.Itoa(value)), 0)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
 	return err
 }
@@ -147,15 +161,17 @@ func replaceRules(h *netlink.Handle, present, wanted []netlink.Rule) error {
 
 // stopForwarding undoes forwardForGate in the calling thread's namespace.
 func stopForwarding() error {
-	rules, err := ListAgain(func() ([]netlink.Rule, error) { return netlink.RuleList(netlink.FAMILY_V4) })
-	for _, r := range slices.Backward(rules) {
-		if guardOf(r) == 0 {
-			continue
+	var here netlink.Handle
+	links, err := ListAgain(here.LinkList)
+	present, rulesErr := presentGuards(&here)
+	for _, link := range links {
+		name := forwardingOf(link.Attrs().Name)
+		if setting, _ := readSetting(name); setting == guarded { // A device that has gone forwards nothing.
+			err = errors.Join(err, os.WriteFile(settingsDir+name, []byte("0"), 0))
 		}
-		if failed := os.WriteFile(settingsDir+forwardingOf(r.IifName), []byte("0"), 0); failed != nil && !errors.Is(failed, fs.ErrNotExist) {
-			return failed
-		}
-		err = errors.Join(err, netlink.RuleDel(&r))
 	}
-	return err
+	if err = errors.Join(err, rulesErr); err != nil {
+		return err
+	}
+	return replaceRules(&here, present, nil)
 }

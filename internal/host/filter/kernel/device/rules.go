@@ -18,7 +18,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 )
 
-// The host's rules keep VMs' packets out of its table of tracked flows, and write a tunnel's port where that differs from this host's.
+// The host's rules keep VMs' packets out of its table of tracked flows, write a tunnel's port where that differs from this host's,
+// and are one of the two guards against routing for others.
 // They hold no state, translate no address and decide no verdict, so a flush costs nothing that a repair cannot put back.
 
 var rulesTable = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "palisade_host"}
@@ -30,6 +31,8 @@ var oldRulesTable = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "pal
 type Rules struct {
 	conn   *nftables.Conn
 	chains []chain
+	// guarded lists the devices of the guard's chain. The last agent's chain stays until this one knows them.
+	guarded []int
 	// written is false until this agent has written its own rules.
 	written bool
 }
@@ -51,11 +54,13 @@ func openRules(tunnel policy.Endpoint, masquerading nat.Config) (*Rules, error) 
 
 func (r *Rules) close() { _ = r.conn.CloseLasting() } // Nothing is left to write.
 
+func hook(name string, at *nftables.ChainHook, rules ...rule) chain {
+	const beforeReassembly = -450
+	return chain{&nftables.Chain{Table: rulesTable, Name: name, Type: nftables.ChainTypeFilter, Hooknum: at, Priority: new(nftables.ChainPriority(beforeReassembly))}, rules}
+}
+
 func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
-	const beforeReassembly, fragmentAt, protoAt, dstAt = -450, 6, 9, 16
-	hook := func(name string, at *nftables.ChainHook, rules ...rule) chain {
-		return chain{&nftables.Chain{Table: rulesTable, Name: name, Type: nftables.ChainTypeFilter, Hooknum: at, Priority: new(nftables.ChainPriority(beforeReassembly))}, rules}
-	}
+	const fragmentAt, protoAt, dstAt = 6, 9, 16
 	gate, dstPort := []byte(GateName+"\x00"), afterIP(2, 2)
 	isTunnel := steps(inIP(dstAt, 4).is(addrBytes(tunnel.Addr)...), inIP(fragmentAt, 4).bitsAre([]byte{0x3f, 0xff, 0, 0xff}, []byte{0, 0, 0, packet.UDP}), // and whole
 		dstPort.is(portBytes(tunnel.Port)...))
@@ -84,6 +89,22 @@ func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
 				priority.load, &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: reg, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
 			}, tunnelled)),
 	}
+}
+
+// guard writes the chain that keeps the host from routing for these devices.
+func (r *Rules) guard(devices []int) error {
+	c := guardChain(devices)
+	i := slices.IndexFunc(r.chains, func(other chain) bool { return other.Name == c.Name })
+	switch {
+	case i < 0:
+		r.chains = append(r.chains, c)
+	case r.written && slices.Equal(devices, r.guarded):
+		return nil
+	default:
+		r.chains[i] = c
+	}
+	r.guarded, r.written = devices, false
+	return r.Repair()
 }
 
 // Repair writes the rules, in one transaction, unless the kernel has them.

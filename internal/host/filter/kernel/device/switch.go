@@ -48,7 +48,6 @@ type Switch struct {
 	tunnel       policy.Endpoint
 	// router is ip_forward as of the last look.
 	router atomic.Int64
-	guards map[int]guard // by device
 }
 
 // PinDir is the folder of the calling thread's network namespace.
