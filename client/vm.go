@@ -38,7 +38,7 @@ type VM struct {
 	Name            string            `json:"name,omitempty"`
 	State           VMState           `json:"state" doc:"What is seen."`
 	Stopped         bool              `json:"stopped,omitempty" doc:"What is wanted: it was last told to stop, whether or not it has, or it has crashed."`
-	LastReport      VMState           `json:"last_report,omitempty" doc:"With the state unknown: what it was last known to be."`
+	LastReport      VMState           `json:"last_report,omitempty" doc:"With the state unknown: what it was last known to be, if its host is only unheard."`
 	HeardAgoMS      *int64            `json:"heard_ago_ms,omitempty" doc:"With the state unknown: how long ago its host last asked for a lease, if this controller knows."`
 	Reason          string            `json:"reason,omitempty" doc:"Why it is not running, or what ails it."`
 	AtFlowLimit     bool              `json:"at_flow_limit,omitempty" doc:"A new flow was refused within the last minute, because its connections fill its room."`

@@ -220,8 +220,7 @@ func (s *State) trouble(target id.VM, asked id.Version) string {
 	if why := s.reportedTrouble(v); why != "" {
 		return why
 	}
-	// A host that is only fenced joins again within a lease, or else loses it.
-	if status, reason := s.Status(v); status == StatusUnreachable && len(s.ledger.Host(v.Host).Sessions) == 0 {
+	if status, reason := s.Status(v); status == StatusUnreachable {
 		return describeVM(v, status, reason)
 	}
 	return ""

@@ -144,3 +144,12 @@ func TestDuringAHoldAHostThatHasNotRejoinedMayHaveALease(t *testing.T) {
 	f.must(Command{DeclareHostOff: &HostCommand{Host: f.vm("web").Host}})
 	equal(t, "once its host is off", f.status("web"), StatusUnreachable)
 }
+
+func TestAFencedHostsVMIsUnreachableOnlyOnceItsLeaseIsLost(t *testing.T) {
+	f := withRunningWeb(t)
+	host := f.vm("web").Host
+	f.must(Command{RevokeHost: &HostCommand{Host: host}})
+	equal(t, "while its lease may run", f.status("web"), StatusUnknown)
+	f.lose(host)
+	equal(t, "afterwards", f.status("web"), StatusUnreachable)
+}

@@ -72,6 +72,8 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusStopped, v.Reason
 	case s.ledger.MayHoldOldLease(s.ledger.Host(v.Host)):
 		return StatusUnknown, "its host has yet to rejoin since a restore or an upgrade, and may hold a lease from before"
+	case !s.ledger.Live(v.Host) && len(s.ledger.Host(v.Host).Sessions) > 0:
+		return StatusUnknown, "its host is fenced, and passes traffic at most until its lease has run out"
 	case !s.ledger.Live(v.Host):
 		return StatusUnreachable, "its host holds no lease"
 	case v.Reported == vm.Paused:
