@@ -101,9 +101,15 @@ func (c *Client) upload(ctx context.Context, address string, file io.Reader) (*C
 	}
 	(&call{contentType: "application/octet-stream"}).setHeaders(req.Header, c.authorization)
 	// On a shared connection, an upload that waits for its host would use up the window of every other write.
+	// A controller also reads HTTP/1 faster, where it knows that nothing else comes with the file.
 	alone := *c.http
 	if shared, ok := alone.Transport.(*http.Transport); ok {
 		own := shared.Clone()
+		own.Protocols = new(http.Protocols)
+		own.Protocols.SetHTTP1(true)
+		if own.TLSClientConfig != nil {
+			own.TLSClientConfig.NextProtos = nil
+		}
 		defer own.CloseIdleConnections()
 		alone.Transport = own
 	}

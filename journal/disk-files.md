@@ -24,6 +24,8 @@ QEMU reads zeros past the end of a file, so most cuts convert without a word. Ea
 A packed disk's size is not known until it is unpacked. Reserving a guessed size in the log first would have needed a flag, and a timer for the reservations of clients that die.
 So the upload is unpacked into spare room, under the limit that quota and room leave, and the log hears of it only once it is a disk. What a dead controller leaves is a file that no record names.
 
+The first import ran at 22 MB/s. A controller reads each connection 2 KiB at a time, so that a flood of requests cannot crowd out commits. An upload now has an HTTP/1 connection to itself, which may take larger reads in its turns: 717 MiB took 4.2 s in place of 33 (single runs, on a busy machine).
+
 ## Exporting
 
 `qemu-img convert` needs a seekable file, and so room for a second copy, which a full host lacks just when its disks must be rescued. The layout of a qcow2 file follows from which clusters hold data, so the agent reads the tables and streams the file.

@@ -18,6 +18,9 @@ So the target first reaches the source and takes the image, while the guest runs
 A move holds the guest off by a step of its own, and leaves what the owner wants alone. Had it set `stopped`, an owner's stop during the move could not have been told from the move's.
 All waits on one VM used to end together. An owner's stop would then have waited for an hour's drain, so a wait now names the staged disk that it is for.
 
+A guest that ignored its button for a minute at first ended its move. A trial with one that takes 75 s to shut down showed the fault: it then powered off from that very press, and stayed off as crashed, on a host that could never be drained without force.
+The move now only reports the trouble, gives up its turn, and goes on when the guest is off.
+
 If the target dies in mid-copy, the guest stays off. Starting it again was considered: the stream could send only the differences later. But a late report that the copy is whole might then be of the older content, so every report would need the source's generation, and a finished copy would have to be reopened.
 Running the command again chooses another target, which is simpler, and costs only the partial copy.
 

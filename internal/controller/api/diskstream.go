@@ -237,6 +237,7 @@ func (c *caller) relayIn(ctx context.Context, host bulk.Peer, request bulk.Uploa
 	if err := c.charge(relayCost); err != nil {
 		return 0, err
 	}
+	defer c.widenIntake()()
 	control := http.NewResponseController(c.answer.ResponseWriter)
 	// Only a test's writer has no deadline.
 	body := &relay{caller: c, from: c.request.Body, extend: func() { _ = control.SetReadDeadline(time.Now().Add(relayIdle)) }}

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"crypto/tls"
 	"net"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
@@ -41,10 +43,15 @@ type intakeConn struct {
 	coalesce.Conn
 	shared *share.Conn
 	intake *intake
+	// uploading is set while all that the connection brings is one disk, which is only passed on.
+	uploading atomic.Bool
 }
 
 func (c *intakeConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p[:min(len(p), intakeBytes)])
+	if !c.uploading.Load() {
+		p = p[:min(len(p), intakeBytes)]
+	}
+	n, err := c.Conn.Read(p)
 	if err != nil {
 		return n, err
 	}
@@ -74,4 +81,16 @@ func (c *intakeConn) Write(p []byte) (int, error) {
 		}
 	}
 	return c.Conn.Write(p)
+}
+
+// widenIntake lets an upload take larger reads in its turns, until the function that it returns is called.
+// Only HTTP/1 gets that, since an HTTP/2 connection could bring a flood of other requests beside it.
+func (c *caller) widenIntake() (narrow func()) {
+	if conn, ok := c.request.Context().Value(connKey{}).(*tls.Conn); ok && c.request.ProtoMajor == 1 {
+		if accepted, ok := conn.NetConn().(*intakeConn); ok {
+			accepted.uploading.Store(true)
+			return func() { accepted.uploading.Store(false) }
+		}
+	}
+	return func() {}
 }

@@ -44,7 +44,7 @@ func (e *ImportDisk) apply(ed *editor) *Error {
 		return nil
 	case v.NextDisk != 0:
 		return inTransfer(v)
-	case !v.Stopped && v.Reported != vm.Failed:
+	case !v.isOff():
 		return refuse(CodeConflict, "vm", "VM %s must be stopped before its disk is replaced", v.Name)
 	case v.Disk == 0 || e.Upload != 0 && e.Host != v.Host:
 		return refuse(CodeConflict, "vm", "VM %s has been placed anew since the import began", v.Name)

@@ -88,13 +88,12 @@ func (d *draft) stageMove(v *VM, to id.Host, pin, force bool) {
 	d.stageTransfer(v, t, to, v.DiskMiB, d.base.Disk(v.Disk).baseFile(), vm.Source{Disk: v.Disk, Host: v.Host})
 }
 
+// resumeMove asks a guest that has yet to stop once more, if it has ignored the last request or is now to be forced.
 func (d *draft) resumeMove(v *VM, force bool) {
-	if force && !v.Transfer.Force {
-		v.Transfer.Force = true
-		if v.Transfer.Step == TransferStopping {
-			v.restartKeepingForce()
-		}
+	if v.Transfer.Step == TransferStopping && (v.Reported == vm.Ignored || force && !v.Transfer.Force) {
+		v.restartKeepingForce()
 	}
+	v.Transfer.Force = v.Transfer.Force || force
 	d.askTransfer(v)
 }
 

@@ -298,7 +298,7 @@ func (r recorder) vm(d Diff[VM]) VMChange {
 	}
 	c.Disk = r.diskChange(was, now)
 	// A transfer restarts a guest by itself, and the values say how far it has come.
-	moved, restarted := was.Host != now.Host, was.Boot != now.Boot && was.Transfer == now.Transfer
+	moved, restarted := was.Host != now.Host, was.Boot != now.Boot && !was.halted() && !now.halted()
 	for _, did := range [...]struct {
 		verb string
 		so   bool

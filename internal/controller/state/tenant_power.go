@@ -62,9 +62,9 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusStopping, "its placement is not yet enforced on every host"
 	case v.Stopped && v.obeyed():
 		return StatusStopped, ""
-	case v.halted() && !v.Stopped && v.Transfer.To != 0 && s.ledger.Live(v.Host):
+	case v.isHeldOff() && !v.Stopped && v.Transfer.To != 0 && s.ledger.Live(v.Host):
 		return StatusMoving, "it is held off while its disk is copied to another host, and will then start there"
-	case v.halted() && !v.Stopped && s.ledger.Live(v.Host):
+	case v.isHeldOff() && !v.Stopped && s.ledger.Live(v.Host):
 		return StatusStarting, "its disk is being imported"
 	case v.Reported == vm.Failed:
 		return StatusFailed, v.Reason

@@ -52,6 +52,10 @@ const maxTurns = 2
 // halted reports whether a transfer holds the guest off.
 func (v *VM) halted() bool { return v.Transfer.Step >= TransferStopping }
 
+// isHeldOff is halted, but for a guest that has not obeyed its power button. Its transfer goes on waiting, since it may only be slow,
+// and would otherwise be left off by that very press.
+func (v *VM) isHeldOff() bool { return v.halted() && v.Reported != vm.Ignored }
+
 // endTransfer gives up a draft's VM's transfer, if it has one, and lets its guest run again.
 func (v *VM) endTransfer() {
 	if v.halted() {
@@ -231,8 +235,6 @@ func (w *write) obstacle(v *VM, staged *Disk) string {
 	switch {
 	case staged.Fault != "":
 		return staged.Fault
-	case v.halted() && v.Reported == vm.Ignored:
-		return "its guest has not obeyed the power button; with force, a move cuts its power"
 	case v.Transfer.To != 0 && (target.Cordoned || target.Revoked || w.ledger.Host(target.ID).Off):
 		return "the host that it was bound for has been cordoned, revoked or declared off"
 	case staged.Source.Disk != 0 && (original == nil || v.Transfer.To == 0 && original.State != vm.DiskKept):
@@ -246,7 +248,7 @@ func (w *write) hasTurn(v *VM) bool {
 	free := func(target id.Host, isTurnOf func(*VM) bool) bool {
 		turns := 0
 		for _, d := range w.stagedAt(target) {
-			if other := w.FindVM(d.VM); other.halted() && other.Transfer.To != 0 && isTurnOf(other) {
+			if other := w.FindVM(d.VM); other.isHeldOff() && other.Transfer.To != 0 && isTurnOf(other) {
 				turns++
 			}
 		}
@@ -353,7 +355,7 @@ func (t Transfer) failure(name, why string) string {
 	return fmt.Sprintf("VM %s keeps the disk that it had: %s", name, why)
 }
 
-// TransferTrouble says which host a VM's transfer waits for, if one is down. It names no host, since a tenant may be waiting.
+// TransferTrouble says what a VM's transfer waits for, if that may never come. It names no host, since a tenant may be waiting.
 func (s *State) TransferTrouble(v *VM) string {
 	down := func(target id.Host) bool {
 		h := s.hosts.Get(target)
@@ -367,6 +369,8 @@ func (s *State) TransferTrouble(v *VM) string {
 		return fmt.Sprintf("the host that gets the disk of VM %s is down or lacks its store; the copy goes on once it is back", v.Name)
 	case down(cmp.Or(staged.Source.Host, v.Host)):
 		return fmt.Sprintf("the host that has the disk of VM %s is down or lacks its store; the copy goes on once it is back", v.Name)
+	case v.halted() && v.Reported == vm.Ignored:
+		return fmt.Sprintf("the guest of VM %s has not obeyed the power button; the copy goes on once it has, or once force cuts its power", v.Name)
 	}
 	return ""
 }

@@ -124,19 +124,23 @@ func TestWhateverEndsAMoveEarlyLeavesTheVMItsDisk(t *testing.T) {
 	}
 }
 
-func TestAGuestThatIgnoresAMovesStopRunsOnUnlessThatIsForced(t *testing.T) {
-	f, _, to := moveFixture(t)
-	move := f.change(moveTo("db", to)).Version
-	f.prepared("db")
-	equal(t, "its power is cut", f.spec("db").Force, false)
-	f.report(f.vm("db"), vm.Ignored, "")
-	f.outcomeHas(move, "failed: VM db stays where it is, with its disk: its guest has not obeyed")
-	equal(t, "it runs on", f.spec("db").Resumes && !f.spec("db").Stopped, true)
+func TestAMoveOutwaitsASlowShutdownAndCutsNoPowerUnasked(t *testing.T) {
+	for _, force := range []bool{false, true} {
+		f, _, to := moveFixture(t)
+		move := f.change(moveTo("db", to)).Version
+		f.prepared("db")
+		f.report(f.vm("db"), vm.Ignored, "")
+		f.outcomeHas(move, "open: the guest of VM db has not obeyed")
+		status, _ := f.Status(f.vm("db"))
+		equal(t, "its status, and whether its power is cut", fmt.Sprint(status, " ", f.spec("db").Force), "running false")
 
-	f.change(Edit{MoveVM: &MoveVM{VM: VMRef{Name: "db"}, Force: true}})
-	equal(t, "its power is cut before its turn", f.spec("db").Force, false)
-	f.prepared("db")
-	equal(t, "its power is cut", f.spec("db").Force, true)
+		again := f.change(Edit{MoveVM: &MoveVM{VM: VMRef{Name: "db"}, Force: force}}).Version
+		equal(t, "the move, run again", f.outcome(again), "open")
+		equal(t, "its power is cut", f.spec("db").Force, force)
+		moveSteps[1](f, "db")
+		moveSteps[2](f, "db")
+		equal(t, "it is to run on the target", f.vm("db").Host == to && !f.spec("db").Stopped, true)
+	}
 }
 
 func TestAnOwnerCannotStartAGuestUnderItsCopyAndIsNotKeptWaiting(t *testing.T) {
@@ -253,6 +257,9 @@ func TestAnImportReplacesADiskOnlyOnceItIsWhole(t *testing.T) {
 	}
 	f.refused(upload(200), CodeConflict, "must be stopped")
 	f.change(Edit{StopVM: &db})
+	f.report(f.vm("db"), vm.Ignored, "")
+	f.refused(upload(200), CodeConflict, "must be stopped")
+	f.report(f.vm("db"), vm.Stopped, "")
 	fits, byQuota := f.LargestImport(f.vm("db"))
 	f.refused(upload(fits+1), CodeNoCapacity)
 	equal(t, "the room bounds an upload", fits > 600 && !byQuota, true)
@@ -265,6 +272,7 @@ func TestAnImportReplacesADiskOnlyOnceItIsWhole(t *testing.T) {
 	f.reportDisk(f.staged("db"), vm.DiskStatus{Condition: vm.DiskReserved, Reason: "it is gone"})
 	f.outcomeHas(failed, "failed: VM db keeps the disk that it had: it is gone")
 	equal(t, "its size", f.vm("db").DiskMiB, imageMiB)
+	f.report(f.vm("db"), vm.Stopped, "")
 
 	imported := f.must(upload(200)).Version
 	f.filled("db")
@@ -281,6 +289,7 @@ func TestOnlyAnOperatorGivesAVMACopyOfAKeptDisk(t *testing.T) {
 	const stray = 77
 	f.must(Command{DiskReports: []DiskReport{{Host: other, Status: vm.DiskStatus{ID: stray, Condition: vm.DiskPresent, Stray: true, SizeMiB: 150}}}})
 	f.change(Edit{StopVM: &VMRef{Name: "db"}})
+	f.report(f.vm("db"), vm.Stopped, "")
 	importOf := func(d id.Disk) Command { return f.edits(Edit{ImportDisk: &ImportDisk{VM: VMRef{Name: "db"}, Kept: d}}) }
 	asTenant := importOf(stray)
 	asTenant.Actor = f.tenantToken(f.tenant)
@@ -293,6 +302,7 @@ func TestOnlyAnOperatorGivesAVMACopyOfAKeptDisk(t *testing.T) {
 	moveSteps[2](f, "db")
 	equal(t, "its size, and the kept disk", fmt.Sprint(f.vm("db").DiskMiB, f.Disk(stray).State), fmt.Sprint(150, vm.DiskKept))
 
+	f.report(f.vm("db"), vm.Stopped, "")
 	again := f.must(importOf(stray)).Version
 	f.must(Command{DeleteDisk: &DeleteDisk{Disk: stray}})
 	f.outcomeHas(again, "failed: VM db keeps the disk that it had: the kept disk is gone")

@@ -70,14 +70,16 @@ func newBackend(operatorSecret string, log *consensus.Node, h *history.Store) *B
 }
 
 // AddHost enrols a host and gives it a session.
-func (b *Backend) AddHost(name string) {
+func (b *Backend) AddHost(name string) { b.addHostAt(name, policy.Endpoint{}) }
+
+func (b *Backend) addHostAt(name string, witness policy.Endpoint) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	enrol := &state.EnrolHost{Name: name, Capacity: state.Size{CPUs: 100_000, MemoryMiB: 100 << 20}, Key: state.HashToken(name)}
 	h := b.apply(&state.Command{Actor: b.operator, EnrolHost: enrol}).Host
 	b.hosts = append(b.hosts, h)
 	tunnel := policy.Endpoint{Addr: 198<<24 | 18<<16 + policy.Addr(len(b.hosts)), Port: 4789}
-	b.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Tunnel: tunnel, Lease: time.Second}}})
+	b.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Tunnel: tunnel, Witness: witness, Lease: time.Second}}})
 }
 
 // RunGuests has hosts say that they run real guests, on stores of a terabyte.

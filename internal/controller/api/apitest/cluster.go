@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -18,6 +19,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/node/access"
 )
 
@@ -43,7 +46,7 @@ func Start(t testing.TB) *Cluster {
 	for i := range 3 {
 		c.AddHost(fmt.Sprint("host-", i+1))
 	}
-	c.API = api.New(c.Backend, api.Options{History: h})
+	c.API = api.New(c.Backend, api.Options{History: h, DiskTLS: func(vm.HostKey) *tls.Config { return &tls.Config{InsecureSkipVerify: true} }})
 	c.HTTP = httptest.NewUnstartedServer(nil)
 	c.HTTP.Config, c.HTTP.EnableHTTP2 = api.NewServer(c.API, nil), true
 	c.HTTP.Listener = c.API.Listen(c.HTTP.Listener)
@@ -75,6 +78,14 @@ func (c *Cluster) NewTenant(name string) *Tenant {
 	t.Client = c.Operator.WithToken(t.Token.Secret)
 	t.TenantClient = t.Client.Tenant(client.Self)
 	return t
+}
+
+// AddDiskHost adds a host of real guests, whose side of exports and imports the handler plays.
+func (c *Cluster) AddDiskHost(t testing.TB, name string, handler http.Handler) {
+	server := httptest.NewTLSServer(handler)
+	t.Cleanup(server.Close)
+	c.addHostAt(name, policy.EndpointFrom(server.Listener.Addr().(*net.TCPAddr).AddrPort()))
+	c.RunGuests(name)
 }
 
 // Must panics on an error, which fails the test with the line that met it.
