@@ -40,3 +40,8 @@ The mark is now the setting's own value, 7704, which cannot be lost while the fo
 ## A host inside a pool
 
 [Release 0.3.1](bug-pool-holds-a-machine.md) only reported such a host, so as not to darken one that worked. Now a join at a new address in a pool is refused, and a host that is there already stays.
+
+## A firewall that passes nothing
+
+Docker sets the forward policy to drop when it is the one to turn `ip_forward` on, which it now always is. VMs then lost the outside while `status` passed.
+Reading another program's rules would be a guess, so the agent counts VMs' packets before and after them. Counting alone would let a tenant fail `status`, by sending only what the operator blocks on purpose. So the fault also needs a chain that drops by default and has never passed a VM's packet.

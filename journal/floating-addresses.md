@@ -89,3 +89,5 @@ Callers go on using an address after its tenant has let it go, because of DNS ca
 It now rests for an hour, which the operator can change. Its last tenant may take it back meanwhile.
 
 A rest alone would let one tenant drain the pool, by taking and releasing in a loop. So an address at rest counts towards that tenant's quota when it asks for another one.
+
+The rest was first kept only in the pool. To widen a pool the operator removes it and adds a larger one, which handed the address to another tenant at once. Rests now outlast their pool.

@@ -89,3 +89,12 @@ func TestStatusFailsWhileVMsCanReachAHost(t *testing.T) {
 	note(t, c, state.HostNote{Exposed: &[]policy.Addr{}})
 	expect("")
 }
+
+func TestStatusFailsForAResolverThatNoVMMayCall(t *testing.T) {
+	t.Parallel()
+	c := apitest.Start(t)
+	note(t, c, state.HostNote{Resolvers: []policy.Addr{192<<24 | 168<<16 | 53, 127<<24 | 53}})
+	if problems := strings.Join(must(c.Operator.Status(t.Context())).Problems, "; "); !strings.Contains(problems, "controller's): 127.0.0.53") {
+		t.Errorf("the problems are %q", problems)
+	}
+}

@@ -86,10 +86,11 @@ func (ed *editor) drawFloating(from *policy.Prefix) (policy.Addr, *Error) {
 		for p.Issued < p.Size() && ed.base.poolKnown(*p) {
 			a := p.Prefix.Addr + policy.Addr(p.Issued)
 			p.Issued++
-			if withheld[a] == "" {
+			last := ed.base.unpooled(a)
+			if withheld[a] == "" && ed.base.restLeft(last, ed.at) == 0 {
 				return a, nil
 			}
-			p.Released = slices.Concat(p.Released, []Release{{Addr: a}})
+			p.Released = slices.Concat(p.Released, []Release{last})
 		}
 		if a := takeReleased([]*Pool{p}, rested); a != 0 {
 			return a, nil

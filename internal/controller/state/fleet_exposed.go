@@ -13,11 +13,7 @@ import (
 // ExposedHosts describes each host that has an address which a rule could let VMs reach.
 // A host reports such addresses up to a second late, so they are judged again by the present network.
 func (s *State) ExposedHosts() (hosts []string) {
-	var fleet policy.Fleet
-	fleet.Network, _ = s.ledger.Network()
-	for h := range s.ledger.Hosts() {
-		fleet.Route(h.Route())
-	}
+	fleet := s.asHostsSeeIt()
 	for h := range s.ledger.Hosts() {
 		record, _ := s.Host(h.ID)
 		var open []string
@@ -34,6 +30,30 @@ func (s *State) ExposedHosts() (hosts []string) {
 		}
 	}
 	return hosts
+}
+
+// BarredResolvers lists the guests' resolvers that no VM can call, since they are at a machine's address or a reserved one.
+func (s *State) BarredResolvers() (addrs []string) {
+	if len(s.network.Resolvers) == 0 {
+		return nil
+	}
+	fleet := s.asHostsSeeIt()
+	for _, r := range s.network.Resolvers {
+		// One in a pool may be a VM, which its own tenant can call.
+		if !fleet.InPool(r.Addr) && fleet.Bars(r.Addr, policy.UDP, policy.DNSPort) != policy.Allow {
+			addrs = append(addrs, r.Addr.String())
+		}
+	}
+	return addrs
+}
+
+func (s *State) asHostsSeeIt() *policy.Fleet {
+	fleet := new(policy.Fleet)
+	fleet.Network, _ = s.ledger.Network()
+	for h := range s.ledger.Hosts() {
+		fleet.Route(h.Route())
+	}
+	return fleet
 }
 
 func (h *Host) readdressedBy(n *HostNote) bool {

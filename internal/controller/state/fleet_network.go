@@ -45,6 +45,8 @@ type network struct {
 	FormerNetworks  []former[OutsideNetwork] `cbor:"3,keyasint,omitempty"`
 	FormerResolvers []former[resolver]       `cbor:"4,keyasint,omitempty"`
 	FloatingRest    *time.Duration           `cbor:"5,keyasint,omitzero"`
+	// Unpooled has the addresses that were resting when their pool was removed, in case another pool comes to hold them.
+	Unpooled []Release `cbor:"6,keyasint,omitempty"`
 }
 
 // DecideNetwork opens or closes a network, or forgets that the operator did.

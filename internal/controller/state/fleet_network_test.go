@@ -142,6 +142,26 @@ func TestAReleasedAddressRestsBeforeAnotherTenantGetsIt(t *testing.T) {
 	f.must(f.takeAs(f.tenant))
 }
 
+func TestARestOutlastsItsPool(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	other := f.newTenant("other")
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.0/32"), Floating: true}})
+	f.clear(id.Fleet)
+	a := f.must(f.takeAs(f.tenant)).Floating[0]
+	f.change(Edit{Release: &a})
+	f.clear(f.tenant)
+	for _, step := range [][2]string{{"203.0.113.0/32", "203.0.113.0/30"}, {"203.0.113.0/30", "203.0.113.0/31"}} {
+		f.must(Command{RemovePool: &RemovePool{Prefix: prefix(step[0])}})
+		f.must(Command{AddPool: &AddPool{Prefix: prefix(step[1]), Floating: true}})
+		f.clear(id.Fleet)
+	}
+	f.State = reload(t, f.State)
+	equal(t, "resting", f.Resting(f.Pools()[1], f.now), 1)
+	equal(t, "the other tenant's address", f.must(f.takeAs(other)).Floating[0], a+1)
+	f.refused(f.takeAs(other), CodePoolDry, "resting")
+	equal(t, "what its own tenant takes", f.must(f.takeAs(f.tenant)).Floating[0], a)
+}
+
 func TestATenantPutsNoMoreAddressesToRestThanItsQuota(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.must(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.0/24"), Floating: true}})

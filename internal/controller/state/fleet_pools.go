@@ -187,6 +187,7 @@ func (w *write) removePool(prefix policy.Prefix) *Error {
 	if w.ledger.Held() {
 		return refuse(CodeInUse, "cidr", "after a restore or an upgrade no pool is removed until every host has rejoined or been declared off")
 	}
+	w.keepRests(p)
 	a.pools, a.freed = slices.Delete(a.pools, i, i+1), freed
 	a.former = append(a.former, formerPool{Prefix: prefix, Added: p.Added, Removed: w.version})
 	w.ledger.SetPools(w.PoolPrefixes())

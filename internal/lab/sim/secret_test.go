@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -59,6 +60,7 @@ func TestNoHostSendsUnderASecretThatALateOneLacks(t *testing.T) {
 		end, restart := w.begin("kill", true, late), late.stopAgent()
 		visitor := w.administer(state.Command{EnrolHost: &state.EnrolHost{Name: "visitor", Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
 		w.administer(state.Command{RevokeHost: &state.HostCommand{Host: visitor}})
+		w.administer(state.Command{Rollout: new(rollout.Command)}) // Any round of the leader's could take the next step.
 		w.busy(time.Second)
 		w.pass(time.Second)
 		restart()

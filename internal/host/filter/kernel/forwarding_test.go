@@ -6,8 +6,11 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -109,4 +112,47 @@ func TestADeviceThatTheOperatorKeptFromForwardingRoutesNothingElse(t *testing.T)
 	s.h1.do(func() error { return errors.Join(device.Remove(), device.RaiseSetting(officeForwarding, 1)) })
 	outward.proveDropped()
 	s.h1.open()
+}
+
+func TestAFirewallThatPassesNothingOfVMsIsReported(t *testing.T) {
+	s := newSite(t)
+	faults := func() string {
+		must(t, s.h1.wire(s.h1.look))
+		return strings.Join(*s.h1.faults.Load(), "; ")
+	}
+	table := &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "filter"}
+	forward := &nftables.Chain{
+		Table: table, Name: "FORWARD", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookForward,
+		Priority: nftables.ChainPriorityFilter, Policy: new(nftables.ChainPolicyDrop),
+	}
+	setRules := func(rules ...*nftables.Rule) {
+		s.h1.do(func() error {
+			var conn nftables.Conn
+			conn.AddTable(table)
+			conn.FlushChain(conn.AddChain(forward))
+			for _, r := range rules {
+				conn.AddRule(r)
+			}
+			return conn.Flush()
+		})
+	}
+	s.connect(s.near, s.world)
+	setRules()
+	for range 2 { // The first look also counts what passed before the firewall came.
+		s.reaches(s.near, s.world)
+		faults()
+	}
+	if got := faults(); !strings.Contains(got, "FORWARD of table filter") {
+		t.Errorf("the faults are %q", got)
+	}
+	setRules(&nftables.Rule{Table: table, Chain: forward, Exprs: []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1}, &expr.Cmp{Register: 1, Data: []byte{unix.IPPROTO_TCP}}, &expr.Verdict{Kind: expr.VerdictAccept},
+	}})
+	s.connect(s.near, s.world)
+	for range 3 {
+		if got := faults(); got != "" {
+			t.Errorf("with a firewall that passes TCP, the faults are %q", got)
+		}
+		s.reaches(s.near, s.world)
+	}
 }

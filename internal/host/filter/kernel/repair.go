@@ -80,8 +80,9 @@ func (f *Filter) openOutside(gate netlink.Link) error {
 	}
 	rulesErr := f.net.Rules.Repair()
 	faults, err := f.uplinks.Repair(f.instance.nat, f.net, n, gate)
-	f.faults.Store(&faults)
-	return errors.Join(rulesErr, err, f.net.Forward(n, f.uplinks.Known, len(f.instance.rooms.byVM)))
+	refused, countErr := f.net.Rules.FirewallFaults()
+	f.faults.Store(new(append(faults, refused...)))
+	return errors.Join(rulesErr, err, countErr, f.net.Forward(n, f.uplinks.Known, len(f.instance.rooms.byVM)))
 }
 
 // routeVMs leads each address that is or stands for a VM of this host to the gate, and no other.

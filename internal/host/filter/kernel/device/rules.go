@@ -32,7 +32,8 @@ type Rules struct {
 	conn   *nftables.Conn
 	chains []chain
 	// guarded lists the devices of the guard's chain. The last agent's chain stays until this one knows them.
-	guarded []int
+	guarded  []int
+	firewall firewall
 	// written is false until this agent has written its own rules.
 	written bool
 }
@@ -81,6 +82,7 @@ func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
 	tunnelled := steps(setMeta(expr.MetaKeyPRIORITY, native(0)...), untracked)
 	return []chain{
 		hook("untrack", nftables.ChainHookPrerouting, untrack...),
+		beforeFirewall, afterFirewall,
 		hook("strays", nftables.ChainHookInput, strays...),
 		hook("tunnel", nftables.ChainHookOutput,
 			// Most fleets have one port, which the tunnel has already written.
