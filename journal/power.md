@@ -24,6 +24,9 @@ A guest whose handler starts over 20 s after its kernel has enabled the button c
 The VM stays wanted off, since the guest may only be slow. The host presses no more until it is asked again.
 A start must then call the stop off. As an ordinary new boot it would have been one more ignored shutdown, so it says that the running guest will do.
 
+At first any power-off after the minute counted as the guest's own. A model tester then drained a guest that needed over 60 s: the move gave up, and the guest stayed off as crashed.
+Nothing outside a guest tells a slow shutdown from a new one, so a power-off within 15 minutes counts as the answer to the press. A wrong guess costs one unwanted start.
+
 ## The host's shutdown
 
 The agent's own unit cannot do it, because guests must outlive the agent's restart. A second unit stops before it.

@@ -158,7 +158,7 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	}
 	err = g.update(func(r *record) {
 		r.Boot, r.Addr, r.Size, r.PID, r.HostBoot = spec.Boot, spec.Addr, spec.Size(), pid, g.driver.hostBoot
-		r.Started, r.Pressed = time.Now(), false
+		r.Started, r.Pressed, r.IgnoredAt = time.Now(), false, time.Time{}
 	})
 	if err != nil {
 		return err
@@ -256,7 +256,7 @@ func (g *guest) check(ctx context.Context) error {
 	switch {
 	case reason == "":
 		return g.tendButton(ctx)
-	case g.record.Load().Stopping || g.halted():
+	case g.record.Load().Stopping || g.halted() || g.obeyedLate(status):
 		return g.end(ctx, vm.Stopped, "")
 	case missing(g.path(aliveFile)):
 		return g.end(ctx, vm.Failed, reasonFolderGone)

@@ -73,13 +73,18 @@ func (g *guest) takeButton() {
 	}
 }
 
-// tendButton carries the request in hand forward. Once the guest has ignored it, a later power-off is the guest's own doing.
+// tendButton carries the request in hand forward.
 func (g *guest) tendButton(ctx context.Context) error {
 	switch {
 	case g.button == nil:
 	case g.button.ignored(time.Now()):
 		g.button = nil
-		return g.update(func(r *record) { r.Stopping, r.Pressed = false, false })
+		return g.update(func(r *record) {
+			if r.Pressed && r.Stopping {
+				r.IgnoredAt = time.Now()
+			}
+			r.Stopping, r.Pressed = false, false
+		})
 	default:
 		g.operate(ctx, g.button)
 		if g.button.pressed && !g.record.Load().Pressed {
@@ -87,6 +92,14 @@ func (g *guest) tendButton(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// lateShutdown is how long after its grace a guest that powers off is still taken to be obeying the button.
+const lateShutdown = 15 * time.Minute
+
+// obeyedLate reports whether a guest in a QEMU state was only slow to shut down. It has not crashed, so it is started again if the stop was called off.
+func (g *guest) obeyedLate(status string) bool {
+	return status == "shutdown" && time.Since(g.record.Load().IgnoredAt).Abs() < lateShutdown
 }
 
 // shutDownUnplugged asks a guest that has lost its tap to shut down, since only a new QEMU can give it another.

@@ -75,6 +75,21 @@ func TestAStopThatIsCalledOffLeavesNoTrace(t *testing.T) {
 	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonDied})
 }
 
+func TestAGuestThatObeysLateHasNotCrashed(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x37, image, `printf '#!/bin/sh\nsleep 7; poweroff -f\n' >/etc/acpi/PWRF/00000080; echo slow`)
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "slow")
+	h.grace = handlerDelay + 2*time.Second
+	if err := h.Stop(t.Context(), spec.ID); !errors.Is(err, driver.ErrIgnored) {
+		t.Fatalf("the stop gave %v", err)
+	}
+	eventually(t, func() (bool, any) { return h.List()[0].Phase != vm.Running, h.List() })
+	if got := h.List()[0]; got.Phase != vm.Stopped {
+		t.Errorf("it is %+v", got)
+	}
+}
+
 func TestAGuestThatShutsDownIsLeftInPeace(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
 	spec := specOf(0x33, image, `killall acpid; presses() { awk '{ print $1 }' /sys/firmware/acpi/interrupts/ff_pwr_btn; }

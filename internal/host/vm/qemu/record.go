@@ -35,6 +35,8 @@ type record struct {
 	// Started is when its QEMU was. Pressed says that its power button has been pressed for the shutdown in hand.
 	Started time.Time `json:"started,omitzero"`
 	Pressed bool      `json:"pressed,omitempty"`
+	// IgnoredAt is when it last ran out of time to obey a press.
+	IgnoredAt time.Time `json:"ignored_at,omitzero"`
 	// Stopping says that a running guest has been asked to shut down.
 	Stopping bool        `json:"stopping,omitempty"`
 	Addr     policy.Addr `json:"addr"`
