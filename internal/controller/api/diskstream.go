@@ -127,7 +127,7 @@ func (s *Server) export(ctx context.Context, find func(*state.State, *caller) (*
 	if err := c.charge(relayCost); err != nil {
 		return nil, err
 	}
-	resp, err := host.Open(ctx, bulk.ExportPath, bulk.DiskRequest{Disk: disk.ID, Generation: disk.LeastGeneration()}, nil) //nolint:bodyclose // the stream does
+	resp, err := host.Open(ctx, bulk.ExportPath, bulk.DiskRequest{Disk: disk.ID, Generation: disk.LeastGeneration(), SizeMiB: disk.SizeMiB}, nil) //nolint:bodyclose // the stream does
 	if err != nil {
 		return nil, c.hostRefusal(err)
 	}

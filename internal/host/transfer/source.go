@@ -190,7 +190,7 @@ func (s *Service) export(x *exchange, request bulk.DiskRequest) error {
 		}
 		defer base.Close()
 	}
-	flat, err := diskfile.Flatten(layer.File, base.File)
+	flat, err := diskfile.Flatten(layer.File, base.File, request.SizeMiB)
 	if err != nil {
 		return bulk.Refuse(http.StatusUnprocessableEntity, "%v", err)
 	}

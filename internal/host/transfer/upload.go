@@ -103,7 +103,7 @@ func flattenIn(ctx context.Context, dir string, reserve func(int64) error) error
 		return err
 	}
 	defer base.Close()
-	flat, err := diskfile.Flatten(layer, base)
+	flat, err := diskfile.Flatten(layer, base, 0)
 	if err != nil {
 		return err
 	}

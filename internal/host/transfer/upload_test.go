@@ -35,7 +35,7 @@ func TestAnExportImportsAsTheSameBytesWithNoImage(t *testing.T) {
 	t.Parallel()
 	h := newHost(t)
 	d := h.give(1, "", onImage)
-	resp, err := h.asController().Open(t.Context(), bulk.ExportPath, bulk.DiskRequest{Disk: 1}, nil)
+	resp, err := h.asController().Open(t.Context(), bulk.ExportPath, bulk.DiskRequest{Disk: 1, SizeMiB: 1500}, nil)
 	must(t, err)
 	defer resp.Body.Close()
 	exported, err := io.ReadAll(resp.Body)
@@ -43,9 +43,9 @@ func TestAnExportImportsAsTheSameBytesWithNoImage(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "export")
 	must(t, os.WriteFile(path, exported, 0o600))
 	same(t, chain(d), path)
-	must(t, h.importFile(path, bulk.UploadRequest{MaxSize: 1 << 30}))
-	if !h.disk(7).Standalone() {
-		t.Error("the imported disk lies on an image")
+	must(t, h.importFile(path, bulk.UploadRequest{MaxSize: 2 << 30}))
+	if got := h.disk(7); !got.Standalone() || got.SizeMiB != 1500 {
+		t.Errorf("the imported disk has %d MiB, and stands alone: %v", got.SizeMiB, got.Standalone())
 	}
 	same(t, chain(d), chain(h.disk(7)))
 }

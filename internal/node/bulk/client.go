@@ -39,6 +39,8 @@ const (
 type DiskRequest struct {
 	Disk       id.Disk
 	Generation vm.Generation
+	// SizeMiB is what an export must have, since a stopped guest's disk grows only when it next starts.
+	SizeMiB int
 }
 
 // UploadRequest describes the file that follows it.

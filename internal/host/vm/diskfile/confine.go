@@ -27,7 +27,8 @@ func nextUser() int { return firstUser + int(workersStarted.Add(1)%userCount) }
 func confined(ctx context.Context, j job, user int) *exec.Cmd {
 	encoded, _ := json.Marshal(j) // it has only plain fields
 	cmd := exec.CommandContext(ctx, "/proc/self/exe")
-	cmd.Args, cmd.Dir, cmd.Env = []string{workerName, string(encoded)}, "/", []string{"GOMAXPROCS=2"}
+	// A worker that is built with the race detector would otherwise linger for a second.
+	cmd.Args, cmd.Dir, cmd.Env = []string{workerName, string(encoded)}, "/", []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Setsid:     true,
 		Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWIPC | unix.CLONE_NEWPID,
@@ -38,8 +39,6 @@ func confined(ctx context.Context, j job, user int) *exec.Cmd {
 }
 
 const (
-	// maxMemory bounds each of the worker's processes. A hostile header can make qemu-img ask for any amount.
-	maxMemory = 1 << 30
 	maxTasks  = 256
 	leastNice = 19
 )

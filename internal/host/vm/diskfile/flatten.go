@@ -24,6 +24,7 @@ const (
 // all of which follow from knowing which of the disk's clusters hold data.
 type Flat struct {
 	disk *layer
+	size uint64
 	// stored has a bit for each of the disk's clusters, and is padded to whole L2 tables.
 	stored []uint64
 
@@ -32,12 +33,16 @@ type Flat struct {
 }
 
 // Flatten reads the tables of a disk, and of the image that it lies on unless that is nil. Neither file may change while the Flat is in use.
-func Flatten(disk, image *os.File) (*Flat, error) {
+// A disk that has yet to be grown to sizeMiB ends in zeros.
+func Flatten(disk, image *os.File, sizeMiB int) (*Flat, error) {
 	top, err := openQcow2(disk)
 	if err != nil {
 		return nil, fmt.Errorf("the disk: %w", err)
 	}
-	f := &Flat{disk: &layer{qcow2File: top}}
+	f := &Flat{disk: &layer{qcow2File: top}, size: top.Size}
+	if divideUp(top.Size, 1<<20) < uint64(sizeMiB) {
+		f.size = uint64(sizeMiB) << 20
+	}
 	if image != nil {
 		f.disk.below, err = openImage(image)
 		if err != nil {
@@ -53,8 +58,8 @@ func Flatten(disk, image *os.File) (*Flat, error) {
 
 func (f *Flat) survey() error {
 	f.stored = make([]uint64, f.tables()*flatEntries/64)
-	for at := uint64(0); at < f.disk.Size; {
-		e, err := f.disk.locate(at, f.disk.Size-at)
+	for at := uint64(0); at < f.size; {
+		e, err := f.disk.locate(at, f.size-at)
 		if err != nil {
 			return err
 		}
@@ -67,7 +72,7 @@ func (f *Flat) survey() error {
 }
 
 // tables is the number of entries in the L1 table.
-func (f *Flat) tables() uint64 { return divideUp(f.disk.Size, flatEntries*flatCluster) }
+func (f *Flat) tables() uint64 { return divideUp(f.size, flatEntries*flatCluster) }
 
 // storedIn counts the clusters with data that one L2 table describes.
 func (f *Flat) storedIn(table uint64) (n uint64) {
@@ -118,7 +123,7 @@ func (f *Flat) WriteTo(to io.Writer) (int64, error) {
 
 func (f *Flat) writeTables(w *clusterWriter) {
 	header := qcow2Header{
-		Magic: [4]byte([]byte(qcow2Magic)), Version: 3, ClusterBits: flatClusterBits, Size: f.disk.Size,
+		Magic: [4]byte([]byte(qcow2Magic)), Version: 3, ClusterBits: flatClusterBits, Size: f.size,
 		L1Entries: uint32(f.tables()), L1Offset: flatCluster,
 		RefcountTableOffset: (1 + f.l1) * flatCluster, RefcountTableClusters: uint32(f.refcountTable),
 		RefcountOrder: flatRefcountOrder, HeaderLength: uint32(binary.Size(qcow2Header{})),

@@ -36,7 +36,7 @@ func TestAFlattenedDiskIsWhatQEMUReads(t *testing.T) {
 			}
 			diskfiletest.Shell(t, dir, "ln chained on-raw")
 			for same, below := range map[string]*os.File{"chained": open("image"), "on-raw": open("disk.raw"), "out": nil} {
-				flat, err := Flatten(open("out"), below)
+				flat, err := Flatten(open("out"), below, 0)
 				must(t, err)
 				n, err := flat.WriteTo(open(same + ".flat"))
 				if err != nil || n != flat.Length() {
@@ -54,7 +54,7 @@ func TestALargeDiskIsFlattened(t *testing.T) {
 	disk, err := os.Open(filepath.Join(dir, "large"))
 	must(t, err)
 	defer disk.Close()
-	flat, err := Flatten(disk, nil)
+	flat, err := Flatten(disk, nil, 0)
 	must(t, err)
 	to, err := os.Create(filepath.Join(dir, "flat"))
 	must(t, err)
