@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os/exec"
 	"runtime"
 	"slices"
@@ -24,7 +25,7 @@ import (
 
 // plainHost forwards as a simple firewall would: a route for each VM, a point-to-point tunnel, and one rule that matters.
 const plainHost = `set -e
-sysctl -qw net.ipv4.ip_forward=1
+sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.default.disable_ipv6=1
 ip link add tunnel address fe:00:00:00:00:0%[3]d type vxlan id 1 local %[1]s remote %[2]s dstport 4789 noudpcsum
 ip link set tunnel up
 ip neighbour add 169.254.1.2 lladdr fe:00:00:00:00:0%[4]d dev tunnel
@@ -33,8 +34,13 @@ nft 'add table ip plain; add chain ip plain forward { type filter hook forward p
 add rule ip plain forward ct state established accept; add rule ip plain forward th dport 53 accept'
 `
 
+// plainMasquerade is only for the hosts that need it, since a NAT chain slows all of their packets.
+const plainMasquerade = `nft 'add chain ip plain leave { type nat hook postrouting priority 100; }
+add rule ip plain leave oifname eth0 ip saddr 10.0.0.0/8 masquerade'
+`
+
 const plainPort = `set -e
-ip link set %[1]s up
+ip link set %[1]s address %[4]s up
 ip neighbour add %[2]s lladdr %[3]s dev %[1]s
 ip route add %[2]s dev %[1]s
 `
@@ -61,7 +67,7 @@ func (n plainNetwork) AtPort(v id.VM, do func(string) error) error {
 func (n plainNetwork) Plug(spec vm.Spec, create func(string) error) error {
 	mac := spec.ID.MAC()
 	return n.AtPort(spec.ID, func(name string) error {
-		return errors.Join(create(name), shell(plainPort, name, spec.Addr, net.HardwareAddr(mac[:])))
+		return errors.Join(create(name), shell(plainPort, name, spec.Addr, net.HardwareAddr(mac[:]), driver.GatewayMAC))
 	})
 }
 
@@ -72,8 +78,8 @@ type talker struct {
 	udp, listener int
 }
 
-func newTalker(b *testing.B, n driver.Network, v policy.VM) talker {
-	t := talker{Net: stackVM(b, n, v), addr: &unix.SockaddrInet4{Addr: v.Addr.IP().As4(), Port: 53}}
+func newTalker(b *testing.B, n *namespace.Net, addr netip.Addr) talker {
+	t := talker{Net: n, addr: &unix.SockaddrInet4{Addr: addr.As4(), Port: 53}}
 	must(b, t.Do(func() error {
 		t.udp, t.listener = socket(b, unix.SOCK_DGRAM), socket(b, unix.SOCK_STREAM)
 		return errors.Join(unix.Bind(t.udp, t.addr), unix.Bind(t.listener, t.addr), unix.Listen(t.listener, 128))
@@ -87,9 +93,16 @@ func socket(b *testing.B, kind int) int {
 	return fd
 }
 
-// talkers builds two hosts that hold the crowd, or plain ones, and returns a VM on the first, another there, and one on the second.
+// A bed is two hosts, with two VMs to be plugged into the first and one into the second.
+type bed struct {
+	hub      *namespace.Hub
+	networks [2]driver.Network
+	vms      [3]policy.VM
+}
+
+// newBed builds hosts that hold the crowd, or else plain ones by a script.
 // The VMs are in 16 more groups, which have the given number of rules between them. None of those allows their traffic.
-func talkers(b *testing.B, plain bool, rules int, shape func(*crowd, *policy.Rule)) (all [3]talker) {
+func newBed(b *testing.B, plain string, rules int, shape func(*crowd, *policy.Rule)) bed {
 	n, c := newTestNetwork(b, nil), newCrowd()
 	vms := []*policy.VM{&c.vms[0][0], &c.vms[0][crowdHosts], &c.vms[0][1]}
 	if rules > 0 {
@@ -106,11 +119,11 @@ func talkers(b *testing.B, plain bool, rules int, shape func(*crowd, *policy.Rul
 	c.rules[0] = append(c.rules[0], addRule(large, allEgress), addRule(large, ingress(large, policy.UDP, 53)), addRule(large, ingress(large, policy.TCP, 53)))
 	var networks [2]driver.Network
 	for i := range networks {
-		if plain {
+		if plain != "" {
 			host, err := n.hub.Add(namespace.MachineAddr(i))
 			must(b, err)
 			b.Cleanup(func() { host.Close() })
-			must(b, host.Do(func() error { return shell(plainHost, namespace.MachineAddr(i), namespace.MachineAddr(1-i), i, 1-i) }))
+			must(b, host.Do(func() error { return shell(plain, namespace.MachineAddr(i), namespace.MachineAddr(1-i), i, 1-i) }))
 			networks[i] = plainNetwork{Net: host}
 			continue
 		}
@@ -122,26 +135,44 @@ func talkers(b *testing.B, plain bool, rules int, shape func(*crowd, *policy.Rul
 		h.lease(time.Hour)
 		networks[i] = h.Filter
 	}
-	for i, v := range vms {
-		all[i] = newTalker(b, networks[v.Host-1], *v)
-	}
-	return all
+	return bed{n.hub, networks, [3]policy.VM{*vms[0], *vms[1], *vms[2]}}
 }
 
-// A trial does some work from one VM to another on one core, which carries each packet all the way, and gives the time of each unit.
-type trial func(b *testing.B, from, to talker) time.Duration
+// The ways from a bed's first VM: to each of the others, and to the outside.
+var ways = [...]string{"OneHost", "TwoHosts", "Masqueraded"}
 
-// compare has the two setups take short turns, so that both meet the same noise, and reports the medians.
-func compare(b *testing.B, setups [2][3]talker, names [2]string, try trial) {
-	for peer, name := range []string{"OneHost", "TwoHosts"} {
-		b.Run(name, func(b *testing.B) {
+// A trial does some work from one end of a way to the other on one core, which carries each packet all along, and gives the time of each unit.
+type trial[T any] func(b *testing.B, from, to T) time.Duration
+
+// A turn is a trial on one way, in the namespace that it needs.
+type turn struct {
+	*namespace.Net
+	try func(*testing.B) time.Duration
+}
+
+// talk gives a turn for each of the ways.
+func (d bed) talk(b *testing.B, try trial[talker]) (turns []turn) {
+	var all []talker
+	for _, v := range d.vms {
+		all = append(all, newTalker(b, stackVM(b, d.networks[v.Host-1], v), v.Addr.IP()))
+	}
+	for _, to := range append(all[1:], newTalker(b, d.hub.Net, namespace.HubAddr(200))) {
+		turns = append(turns, turn{all[0].Net, func(b *testing.B) time.Duration { return try(b, all[0], to) }})
+	}
+	return turns
+}
+
+// compare has two beds take short turns, so that both meet the same noise, and reports the medians.
+func compare(b *testing.B, names [2]string, first, second []turn) {
+	for way := range first {
+		b.Run(ways[way], func(b *testing.B) {
 			runtime.LockOSThread()
 			var times [2][]time.Duration
 			for b.Loop() {
-				for i, vms := range setups {
-					must(b, vms[0].Do(func() error {
+				for i, t := range []turn{first[way], second[way]} {
+					must(b, t.Do(func() error {
 						for range 20 {
-							times[i] = append(times[i], try(b, vms[0], vms[peer+1]))
+							times[i] = append(times[i], t.try(b))
 						}
 						return nil
 					}))
@@ -158,9 +189,13 @@ func compare(b *testing.B, setups [2][3]talker, names [2]string, try trial) {
 	}
 }
 
-func besidePlain(b *testing.B, try trial) {
+var plainAndFilter = [2]string{"plain", "filter"}
+
+func besidePlain(b *testing.B, try trial[talker]) {
 	namespacetest.Needs(b, "ip", "nft", "sysctl")
-	compare(b, [2][3]talker{talkers(b, true, 0, nil), talkers(b, false, 0, nil)}, [2]string{"plain", "filter"}, try)
+	plain := newBed(b, plainHost, 0, nil).talk(b, try)
+	plain[2] = newBed(b, plainHost+plainMasquerade, 0, nil).talk(b, try)[2]
+	compare(b, plainAndFilter, plain, newBed(b, "", 0, nil).talk(b, try))
 }
 
 const burst = 100
@@ -181,8 +216,13 @@ func carry(b *testing.B, to talker, sockets ...int) time.Duration {
 
 func BenchmarkSmallPackets(b *testing.B) {
 	besidePlain(b, func(b *testing.B, from, to talker) time.Duration {
-		carry(b, to, from.udp)
-		carry(b, from, to.udp)
+		// An answer goes to the address that the call seems to come from.
+		must(b, unix.Sendto(from.udp, nil, 0, to.addr))
+		_, caller, err := unix.Recvfrom(to.udp, nil, 0)
+		must(b, err)
+		must(b, unix.Sendto(to.udp, nil, 0, caller))
+		_, _, err = unix.Recvfrom(from.udp, nil, 0)
+		must(b, err)
 		return carry(b, to, slices.Repeat([]int{from.udp}, burst)...)
 	})
 }
@@ -216,7 +256,7 @@ func BenchmarkFirstPacket(b *testing.B) {
 	}
 	for name, shape := range shapes {
 		b.Run(name, func(b *testing.B) {
-			compare(b, [2][3]talker{talkers(b, false, 20, shape), talkers(b, false, 20_000, shape)}, [2]string{"20-rules", "20000-rules"}, first)
+			compare(b, [2]string{"20-rules", "20000-rules"}, newBed(b, "", 20, shape).talk(b, first)[:2], newBed(b, "", 20_000, shape).talk(b, first)[:2])
 		})
 	}
 }
