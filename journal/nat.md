@@ -69,6 +69,22 @@ A VM with one timestamp clock could hold its tenant's whole half of the ports to
 A cap on each VM would have cut a lone VM from 8,192 connections to one server to between 5,461 and 7,680, and a second busy VM would still have used the rest.
 Instead a VM that holds no port of a group of 32 may take its tenant up to three quarters.
 
+## What a tester found
+
+| find | remedy |
+| --- | --- |
+| Later fragments of refused answers filled the host's queue, and a neighbour's revocation took 1.6 s. | The uplink remembers a refused first fragment for a second, and drops those that follow. A wrong guess here only drops. |
+| After a flush, a saved `oifname eth0 masquerade` sent a floating VM's packets as the host. | The gate writes a digest of the source in the packet's class, and the uplink drops a packet that no longer matches. The agent also looks for its table ten times a second. |
+| The host's own VXLAN and Geneve tunnels lost three flows in ten. | Their source ports are hashes that nothing answers, so datagrams to those devices' ports may leave from any. |
+| Containers whose ports collided were given the VMs', and every retry kept that port. | The SYN is dropped before Linux confirms its entry, so the next one draws again. |
+| Two hosts could have one second address. | Neither masquerades. Refusing the join would darken hosts that rightly have one private address on separate networks. |
+
+Three parts remain, as known issues:
+
+- A table with the `owner` flag outlives a flush, but not the agent, and a saved ruleset that lists it fails to load. Sending from the gate straight to the uplink would pass by the operator's firewall and IPsec. So a host with a second address, which has no program on its uplinks, depends on the repair.
+- A container's port cannot be chosen once Linux has translated it. Letting it keep one of the VMs' would bring back the claims.
+- A rest across hosts needs the old host's ports, which a dead machine cannot give, or else three minutes with no masquerading on the new one.
+
 ## Room for floating addresses from inside
 
 This is not built. Such a call would leave by the uplink as its host's NAT address, and the callee's host would have to know that source for what it is, so that only a rule for `0.0.0.0/0` admits it.

@@ -201,6 +201,11 @@ func (q *question) answer(s *Server) (out client.Explanation, holdUp string) {
 			}
 		}
 	}
+	if out.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 {
+		if host, _ := q.st.Host(q.from.vm.Host); slices.ContainsFunc(host.Faults, func(fault string) bool { return strings.HasPrefix(fault, nat.Stopped) }) {
+			out.Obstacles = append(out.Obstacles, fmt.Sprintf("VM %s has no floating address, and its host masquerades nothing until the operator mends what `palisade status` names", q.from))
+		}
+	}
 	out.InForce = holdUp == "" && len(out.Obstacles) == 0
 	q.noteRoute(&out)
 	return out, holdUp

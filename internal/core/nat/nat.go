@@ -25,6 +25,9 @@ import (
 // Rest is how long a port must be silent before another tenant may have it.
 const Rest = flow.DatagramIdle
 
+// Stopped begins each fault of a host's that keeps it from masquerading.
+const Stopped = "its VMs are not masqueraded: "
+
 // Ports is a range that includes both of its ends.
 type Ports struct{ First, Last uint16 }
 

@@ -139,6 +139,7 @@ func (t *Table) In(p *packet.Packet, now time.Duration) (Owner, packet.Packet, p
 }
 
 // FromHost reports whether a packet that the host itself sends, or forwards for a container, may leave.
+// It is not for the datagrams of the host's own tunnels, which always may, since nothing answers their source ports.
 func (t *Table) FromHost(p *packet.Packet, now time.Duration) bool {
 	start := p.Start()
 	far, own, port, ok := ends(&start, true)

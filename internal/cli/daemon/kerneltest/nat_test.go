@@ -76,6 +76,12 @@ func TestAnOperatorSetsUpMasquerading(t *testing.T) {
 	restartWith("--nat-address", "10.64.0.99")
 	u.awaitStatus("host-1 (10.64.0.99)")
 
+	restartWith("--nat-address", cluster.Hosts[1].Address.String())
+	u.awaitStatus("another host has its NAT address")
+	if out := u.run("explain web %s tcp/80", outside.Addr()); !strings.Contains(out, "masquerades nothing") {
+		t.Errorf("on a host that masquerades nothing, explain says %s", out)
+	}
+
 	const second = "192.0.2.77"
 	u.ok(exec.Command("ip", "route", "replace", second, "via", host.Address.String()).Run())
 	restartWith("--nat-address", second)

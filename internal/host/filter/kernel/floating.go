@@ -78,6 +78,7 @@ func (f *Filter) announceSoon() {
 			f.cfg.Log.Warn("a floating address has no route until the next repair", "err", err)
 		}
 		f.instance.noteAttached(addrs)
+		f.uplinks.Disputed.Store(f.instance.tables.AnotherHostHas(f.cfg.NAT.Addr))
 	}
 	until := time.Unix(0, int64(f.instance.state.Lease-f.instance.state.Skew))
 	if last != nil && slices.Equal(addrs, last.addrs) && (len(addrs) == 0 || until.Equal(last.until)) {

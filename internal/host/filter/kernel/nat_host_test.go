@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -51,8 +53,7 @@ func (s *site) send(from *net.UDPConn, to net.Addr, text string) {
 // faults looks at the first host afresh.
 func (s *site) faults() string {
 	must(s, s.h1.wire(func() error {
-		u := &s.h1.uplinks
-		*u = masquerade.Uplinks{Routed: u.Routed, Shared: u.Shared, Known: u.Known} // It forgets when it last listed the sockets.
+		s.h1.uplinks.ListedAt = time.Time{}
 		return s.h1.look()
 	}))
 	state, err := s.h1.State()
@@ -215,6 +216,93 @@ func TestAContainerSharesTheAddressButNoPort(t *testing.T) {
 	}
 }
 
+func TestAContainerWhosePortIsTakenDrawsUntilItHasOneOfTheHosts(t *testing.T) {
+	s := newSite(t)
+	box := s.addContainer()
+	// The port is one that Linux might have drawn.
+	h := packet.Header{Src: policy.AddrFrom(box.addr), Dst: policy.AddrFrom(s.world.addr), Proto: packet.TCP, SrcPort: nat.Shared.First, DstPort: 80, Flags: packet.SYN}
+	s.set("netfilter/nf_conntrack_checksum", "0")
+	s.inject(box, h.Append(nil, nil))
+	s.call(s.udp(box), s.udp(s.world))
+	tracked, err := s.h1.net.Host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
+	if must(t, err); len(tracked) != 1 {
+		t.Errorf("the host keeps the port for the next SYN: %v", tracked)
+	}
+}
+
+func TestTheHostsOwnTunnelsSendFromAnyPort(t *testing.T) {
+	s := newSite(t)
+	const vxlanPort = 8472
+	tunnel := &netlink.Vxlan{LinkAttrs: netlink.LinkAttrs{Name: "own"}, VxlanId: 9, Port: vxlanPort}
+	must(t, errors.Join(s.h1.net.Host.LinkAdd(tunnel), s.h1.wire(s.h1.look)))
+	from, peer, server := s.udpAt(s.host(), int(nat.Shared.First)), s.udpAt(s.world, vxlanPort), s.udp(s.world)
+	s.send(from, peer.LocalAddr(), "tunnelled")
+	s.hearsFirst(peer, "tunnelled")
+	s.send(from, server.LocalAddr(), "from a VM's port")
+	s.send(s.udp(s.host()), server.LocalAddr(), "from another")
+	s.hearsFirst(server, "from another")
+}
+
+// A saved ruleset is loaded after a flush, and masquerades whatever Linux tracks.
+func TestNoRuleOfTheOperatorsGivesAVMItsHostsAddress(t *testing.T) {
+	s := newFloatingSite(t)
+	must(t, s.h1.Close())
+	s.h1.do(flushRuleset)
+	s.addTable("saved", nftables.ChainTypeNAT, nftables.ChainHookPostrouting, nftables.ChainPriorityNATSource, []expr.Any{&expr.Masq{}})
+	server := s.udp(s.world)
+	s.send(s.udpAt(s.neighbour, int(nat.Shared.First)), server.LocalAddr(), "as the host, from a masquerading port")
+	s.send(s.udp(s.neighbour), server.LocalAddr(), "as the host")
+	s.send(s.udp(s.near), server.LocalAddr(), "masqueraded by the gate")
+	s.hearsFirst(server, "masqueraded by the gate")
+	s.h1.open()
+	if seen := s.exchange(s.udp(s.neighbour), server); seen.AddrPort().Addr().Unmap() == s.host().addr {
+		t.Error("the VM has its host's address")
+	}
+}
+
+func TestRefusedAnswersLeaveNoFragmentsInTheHostsQueue(t *testing.T) {
+	s := newSite(t)
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	seen, large := s.call(client, server), strings.Repeat("x", 8000)
+	for range 1000 {
+		s.send(server, seen, large)
+	}
+	s.call(client, server)
+	if held := s.statistics(s.host(), "sockstat"); !strings.Contains(held, "FRAG: inuse 0 ") {
+		t.Errorf("the host has %s", held)
+	}
+	if own := s.udp(s.host()); s.arrives(server, own, own.LocalAddr(), len(large)) == nil {
+		t.Error("the host's own large answer is lost")
+	}
+}
+
+func TestAHostDoesNotMasqueradeAsAnothersAddress(t *testing.T) {
+	s := newSite(t)
+	second := policy.AddrFrom(netip.MustParseAddr("198.18.5.1"))
+	for _, taken := range []policy.Addr{second, s.h2.Tunnel().Addr} {
+		s.h1.config.NAT.Addr, s.h1.config.NATIsRouted = taken, true
+		s.h1.restart()
+		u := s.snapshot(s.h2.Tunnel())
+		u.Routes[0].NAT, u.Routes[1].NAT = taken, second
+		must(t, s.h1.Apply(u))
+		if faults := s.faults(); !strings.HasPrefix(faults, nat.Stopped+"another host has") {
+			t.Errorf("as %s, the host has the faults %q", taken, faults)
+		}
+		server := s.udp(s.world)
+		s.send(s.udp(s.neighbour), server.LocalAddr(), "the VM's")
+		s.send(s.udp(s.host()), server.LocalAddr(), "the host's")
+		s.hearsFirst(server, "the host's")
+		if !s.reaches(s.near, s.far) {
+			t.Errorf("as %s, the host is cut off from the other", taken)
+		}
+	}
+	s.h1.config.NAT.Addr = second
+	s.h1.restart()
+	if s.load(s.h1); s.faults() != "" {
+		t.Errorf("once the address is its alone, the host has the faults %q", s.faults())
+	}
+}
+
 // The host would answer each segment with a reset.
 func TestAConnectionOutlivesTheLossOfItsUplinksPrograms(t *testing.T) {
 	s := newSite(t)
@@ -296,6 +384,60 @@ func TestPortsRestWhenTheKernelsStateIsReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownASecondAddressThatMovesToAnotherHostHasNoRest(t *testing.T) {
+	s := newSite(t)
+	server, second := s.udp(s.world), policy.AddrFrom(netip.MustParseAddr("198.18.5.1"))
+	s.h1.config.NAT.Addr, s.h1.config.NATIsRouted = second, true
+	s.h1.restart()
+	for range 100 {
+		s.send(s.udp(s.neighbour), server.LocalAddr(), "acme's")
+		s.hearsFirst(server, "acme's")
+	}
+	old := s.holders(s.h1.instance.nat.Mappings, endOf(server))
+	// A host with no kernel state stands for the next machine.
+	must(t, s.h1.Close())
+	s.h1.do(device.Remove)
+	s.h1.open()
+	s.load(s.h1)
+	s.flood(2, endOf(server), 8000)
+	taken := false
+	for k := range s.holders(s.h1.instance.nat.Mappings, endOf(server)) {
+		taken = taken || old[k] != 0
+	}
+	known.Issue(t, taken)
+}
+
+func TestKnownAFlushLetsTheOperatorsRuleMasqueradeOnAHostWithASecondAddress(t *testing.T) {
+	s := newFloatingSite(t)
+	s.h1.config.NAT.Addr, s.h1.config.NATIsRouted = policy.AddrFrom(netip.MustParseAddr("198.18.5.1")), true
+	s.h1.restart()
+	must(t, s.h1.Close())
+	s.h1.do(flushRuleset)
+	s.addTable("saved", nftables.ChainTypeNAT, nftables.ChainHookPostrouting, nftables.ChainPriorityNATSource, []expr.Any{&expr.Masq{}})
+	server := s.udp(s.world)
+	seen, _ := s.arrives(s.udp(s.neighbour), server, server.LocalAddr(), 1).(*net.UDPAddr)
+	known.Issue(t, seen != nil && seen.AddrPort().Addr().Unmap() == s.host().addr)
+	s.h1.open()
+}
+
+func TestKnownAContainerLosesAFlowThatLinuxGivesAMasqueradingPort(t *testing.T) {
+	s := newSite(t)
+	box, server := s.addContainer(), s.udp(s.world)
+	const flows = 40
+	for port := 40_000; port < 40_000+flows; port++ {
+		s.send(s.udpAt(s.host(), port), server.LocalAddr(), "the host's")
+		s.hearsFirst(server, "the host's")
+		s.send(s.udpAt(box, port), server.LocalAddr(), "the container's")
+		s.send(s.udp(box), server.LocalAddr(), "the next")
+		if _, first := hears(server, "", patience); string(first) == "the next" {
+			known.Issue(t, true)
+			return
+		}
+		s.hearsFirst(server, "the next")
+	}
+	known.Issue(t, false)
 }
 
 // Release 0.3.0 had Linux track and masquerade VMs' flows, in the table that 0.3.1 went on to use.

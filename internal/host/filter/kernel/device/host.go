@@ -48,6 +48,20 @@ func (n HostNetwork) Has(addr policy.Addr) bool {
 	return slices.ContainsFunc(n.addrs, func(a netlink.Addr) bool { return AddrOf(a.IP) == addr })
 }
 
+// TunnelPorts are the UDP ports that the host's VXLAN and Geneve devices send to.
+func (n HostNetwork) TunnelPorts() (ports []uint16) {
+	for _, link := range n.Links {
+		switch tunnel := link.(type) {
+		case *netlink.Vxlan:
+			ports = append(ports, uint16(tunnel.Port))
+		case *netlink.Geneve:
+			ports = append(ports, tunnel.Dport)
+		}
+	}
+	slices.Sort(ports)
+	return slices.Compact(ports)
+}
+
 // Uplinks are the devices that have an address, or lead to a router. That leaves out the ports of bridges, bonds and most containers.
 func (n HostNetwork) Uplinks() map[int]bool {
 	found := map[int]bool{}

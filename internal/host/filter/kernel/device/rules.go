@@ -78,12 +78,24 @@ func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
 		}
 	}
 
+	// Linux draws a port from the whole range for a container whose own is taken. If the uplink dropped that call, the port would stay
+	// in the host's table. Here it is dropped just before that, so the next SYN draws again.
+	const afterNAT, srcAt, tcpFlagsAt = 200, 12, 13
+	draws := []rule{steps(inIP(protoAt, 1).isNot(packet.TCP), accept)}
+	for _, ports := range masquerading.Ranges() {
+		draws = append(draws, steps(afterIP(tcpFlagsAt, 1).bitsAre([]byte{packet.SYN | packet.ACK}, []byte{packet.SYN}), afterIP(0, 2).within(ports),
+			inIP(srcAt, 4).is(addrBytes(masquerading.Addr)...), meta(expr.MetaKeyIIF).isNot(native(0)...), meta(expr.MetaKeyIIFNAME).isNot(gate...), discard))
+	}
+	redraw := hook("redraw", nftables.ChainHookPostrouting, draws...)
+	redraw.Priority = new(nftables.ChainPriority(afterNAT))
+
 	priority := meta(expr.MetaKeyPRIORITY)
 	tunnelled := steps(setMeta(expr.MetaKeyPRIORITY, native(0)...), untracked)
 	return []chain{
 		hook("untrack", nftables.ChainHookPrerouting, untrack...),
 		beforeFirewall, afterFirewall,
 		hook("strays", nftables.ChainHookInput, strays...),
+		redraw,
 		hook("tunnel", nftables.ChainHookOutput,
 			// Most fleets have one port, which the tunnel has already written.
 			steps(priority.is(native(layout.TunnelPriority|uint32(bits.ReverseBytes16(tunnel.Port)))...), tunnelled),
@@ -131,6 +143,12 @@ func (r *Rules) Repair() error {
 	}
 	r.written = true
 	return nil
+}
+
+// exist is a quick check for a flush.
+func (r *Rules) exist() bool {
+	_, err := r.conn.ListTableOfFamily(rulesTable.Name, rulesTable.Family)
+	return err == nil
 }
 
 // LinuxMasquerades reports whether the host still has the rules of release 0.3.0, which alone had Linux translate. Repair removes them.

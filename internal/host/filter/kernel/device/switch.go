@@ -215,10 +215,10 @@ func (s *Switch) Connect(d Shared, program *bpf.Loaded, mtu int) error {
 		Attach(s.Inside, d.Outside, Arriving(program)))
 }
 
-// Works reports whether the tunnel, the plain way and the way to the outside are there, and have their programs.
+// Works reports whether the tunnel, the plain way and the way to the outside are there, and have their programs and rules.
 func (s *Switch) Works(program, atGate *bpf.Loaded) bool {
 	return isAttached(s.Inside, TunnelName, Arriving(program)) && isAttached(s.Inside, OutsideName, Arriving(program)) &&
-		isAttached(s.Inside, plainOutName, Arriving(program)) && isAttached(s.Host, GateName, Arriving(atGate))
+		isAttached(s.Inside, plainOutName, Arriving(program)) && isAttached(s.Host, GateName, Arriving(atGate)) && s.Rules.exist()
 }
 
 // Fit gives the VMs' MTU to the devices that they share. The controllers change it only while no VM runs.

@@ -105,9 +105,16 @@ type TCPPosition struct{ Seq, Stamp uint32 }
 // NATSettings is what the uplinks' programs need besides the configuration, which is in their code.
 type NATSettings struct {
 	Gate uint32
+	// TunnelPorts has the UDP ports that the host's own tunnels send to, and then zeros. Their source ports are hashes, and get no answers.
+	TunnelPorts [8]uint16
+	// Refused has answers whose first fragments have just come, each at a place that its name gives.
+	Refused [1 << 10]RefusedDatagram
 	// HostsEchoes has the tick at which the host last sent an echo with each identifier, or zero.
 	HostsEchoes [1 << 16]uint32
 }
+
+// RefusedDatagram names one by its source, its identifier and its protocol.
+type RefusedDatagram struct{ Name, Until uint64 }
 
 // NATLocks has a word for each of a few classes of places, and then of ports.
 type NATLocks [2 * LockClasses]uint64

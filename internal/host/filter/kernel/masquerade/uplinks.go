@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -28,9 +29,11 @@ type Uplinks struct {
 	Shared bool
 	// Known has the devices that have been uplinks since the agent started, so a route that flaps costs no packet. It is nil before the first look.
 	Known map[int]bool
-	// shadowed is what shadowedPorts said at shadowedAt.
-	shadowed   string
-	shadowedAt time.Time
+	// Disputed says that another host has the NAT address too. It may be set at any time.
+	Disputed atomic.Bool
+	// shadowed is what shadowedPorts said at ListedAt.
+	shadowed string
+	ListedAt time.Time
 }
 
 type uplinkPrograms struct{ in, out *bpf.Loaded }
@@ -60,6 +63,9 @@ func (u *Uplinks) Repair(t *Table, s *device.Switch, n device.HostNetwork, gate 
 	u.Shared = u.Shared || !u.Routed || n.Has(t.Config.Addr)
 	u.Known = map[int]bool{}
 	t.Shared.Gate = uint32(gate.Attrs().Index)
+	var tunnelPorts [len(t.Shared.TunnelPorts)]uint16
+	copy(tunnelPorts[:], n.TunnelPorts())
+	t.Shared.TunnelPorts = tunnelPorts
 	for _, link := range n.Links {
 		isUplink := wanted[link.Attrs().Index] && link.Attrs().Name != device.GateName
 		var failed error
@@ -69,14 +75,18 @@ func (u *Uplinks) Repair(t *Table, s *device.Switch, n device.HostNetwork, gate 
 			err = errors.Join(err, device.DetachBeside(h, link))
 		}
 		if failed != nil && !errors.Is(failed, unix.ENODEV) {
-			faults = append(faults, "its VMs are not masqueraded: "+failed.Error())
+			faults = append(faults, nat.Stopped+failed.Error())
 		}
 		if isUplink {
 			u.Known[link.Attrs().Index] = true
 		}
 	}
 	if !u.Routed && !n.Has(t.Config.Addr) {
-		faults = append(faults, fmt.Sprintf("it no longer has its NAT address %s: restart its agent with another --nat-address", t.Config.Addr))
+		faults = append(faults, fmt.Sprintf("%sit no longer has its NAT address %s: restart its agent with another --nat-address", nat.Stopped, t.Config.Addr))
+	}
+	// Hosts that each have the address on a device are on networks of their own. A routed one would take answers to another host's tenants.
+	if !u.Shared && u.Disputed.Load() {
+		faults = append(faults, fmt.Sprintf("%sanother host has its NAT address %s too: give one of them another --nat-address, or remove the other", nat.Stopped, t.Config.Addr))
 	}
 	open := u.Known
 	if len(faults) > 0 {
@@ -98,11 +108,11 @@ func (u *Uplinks) Repair(t *Table, s *device.Switch, n device.HostNetwork, gate 
 // findShadowed does not look each time, since Linux walks all of the machine's connections to answer.
 func (u *Uplinks) findShadowed(config nat.Config) {
 	const every = 2 * time.Second
-	if time.Since(u.shadowedAt) < every {
+	if time.Since(u.ListedAt) < every {
 		return
 	}
 	var err error
-	u.shadowedAt = time.Now()
+	u.ListedAt = time.Now()
 	if u.shadowed, err = shadowedPorts(config); err != nil {
 		u.shadowed = "its agent failed in " + err.Error()
 	}

@@ -70,8 +70,10 @@ func (p *program) letGo(q *layout.Piece) {
 	p.Atomic(asm.CmpXchg, &q.HeldUntil, 0, add(&p.now, holdLife))
 }
 
+// forget clears both words of the key. A reader could otherwise take the first from this piece, and the second from the place's next.
 func (p *program) forget(q *layout.Piece) {
 	p.Set(&q.Datagram[1], 0)
+	p.Set(&q.Datagram[0], 0)
 	p.letGo(q)
 }
 

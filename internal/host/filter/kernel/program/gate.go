@@ -37,6 +37,8 @@ func AssembleGateOut(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 			g.count(reason)
 			g.Return(bpf.Drop)
 		})
+		g.If(eq(&g.eth.from.mark, layout.MarkMasquerade), func() { g.Set(&g.skb.class, g.seal(nat.Config.Addr, &g.key.Port)) },
+			func() { g.Set(&g.skb.class, g.seal(&g.ip.src, 0)) })
 		g.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
 		g.Return(Pass)
 	})

@@ -93,8 +93,12 @@ type skBuff struct {
 	priority    uint32
 	cameBy      uint32 // zero if the host sent it
 	device      uint32
-	_           [33]uint32
-	gsoSize     uint32
+	// A program that passes the packet gives it a class, which later ones read as lastClass.
+	lastClass uint32
+	_         [6]uint32
+	class     uint32
+	_         [25]uint32
+	gsoSize   uint32
 }
 
 // tunnelKey is struct bpf_tunnel_key.

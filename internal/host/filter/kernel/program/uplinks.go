@@ -3,6 +3,7 @@ package program
 import (
 	"math"
 	"math/bits"
+	"time"
 
 	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
@@ -27,7 +28,8 @@ const LoopbackDevice = 1
 func AssembleUplinkIn(m *layout.Maps, nat *layout.NATMaps, linkLen int) asm.Instructions {
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
-		g.readHeaders(linkLen, &g.ip.dst)
+		g.readHeaders(linkLen, eq(&g.ip.dst, nat.Config.Addr))
+		g.If(ne(and(&g.ip.fragment, offsetMask), 0), func() { g.ReturnIf(g.followsRefusedStart(), bpf.Drop) })
 		g.ReturnIf(not(g.isAnswer()), nextFilter)
 		g.readFlow(responder, &g.key.Port)
 		g.ReturnIf(not(g.masquerades()), nextFilter)
@@ -35,6 +37,7 @@ func AssembleUplinkIn(m *layout.Maps, nat *layout.NATMaps, linkLen int) asm.Inst
 		g.ReturnIf(either(ne(&g.skb.kind, unix.PACKET_HOST), ne(&g.skb.vlanPresent, 0), all(eq(&g.skb.device, LoopbackDevice), not(g.isICMPError()))), nextFilter)
 		g.readClock()
 		g.ReturnIf(g.isHostsEcho(), nextFilter)
+		g.If(ne(and(&g.ip.fragment, morePieces), 0), g.noteRefusedStart)
 		if linkLen == 0 {
 			eth := bpf.New[ethernet](b)
 			g.Set(&eth.kind, unix.ETH_P_IP)
@@ -45,16 +48,44 @@ func AssembleUplinkIn(m *layout.Maps, nat *layout.NATMaps, linkLen int) asm.Inst
 	})
 }
 
-// AssembleUplinkOut is nat.Table.FromHost, for all that did not come by the gate.
+// The gate refuses an answer's first fragment. The others have no port, and would fill the queue in which the host's own wait.
+// So the uplink remembers the datagram for a moment, and drops them. That delivers nothing, and so needs no certainty.
+const refusalLife = time.Second
+
+func (g *gateProgram) refusal() (r *layout.RefusedDatagram, name bpf.Expr) {
+	name = or(shl(&g.ip.src, 32), shl(&g.ip.id, 8), &g.ip.proto)
+	return bpf.Element(g.Builder, g.settings().Refused[:], add(&g.ip.id, &g.ip.src)), name
+}
+
+func (g *gateProgram) noteRefusedStart() {
+	r, name := g.refusal()
+	g.Set(&r.Name, name)
+	g.Set(&r.Until, add(&g.now, refusalLife))
+}
+
+func (g *gateProgram) followsRefusedStart() bpf.Cond {
+	g.readClock()
+	r, name := g.refusal()
+	return all(eq(&r.Name, name), lt(&g.now, &r.Until))
+}
+
+// AssembleUplinkOut is nat.Table.FromHost, for all that did not come by the gate. What did must still have the source that it had there.
 func AssembleUplinkOut(m *layout.Maps, nat *layout.NATMaps, linkLen int) asm.Instructions {
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
-		g.readHeaders(linkLen, &g.ip.src)
+		settings := g.settings()
+		cameByGate := all(ne(&g.skb.cameBy, 0), eq(&g.skb.cameBy, &settings.Gate))
+		g.readHeaders(linkLen, either(eq(&g.ip.src, nat.Config.Addr), cameByGate))
+		g.If(cameByGate, func() {
+			g.ReturnIf(g.hasBrokenSeal(), bpf.Drop)
+			g.Return(nextFilter)
+		})
 		g.ReturnIf(either(g.isICMPError(), not(g.namesFlow(initiator))), nextFilter)
 		g.readFlow(initiator, &g.key.Port)
 		g.ReturnIf(not(g.masquerades()), nextFilter)
-		settings := g.settings()
-		g.ReturnIf(all(eq(&g.skb.cameBy, &settings.Gate), ne(&g.skb.cameBy, 0)), nextFilter)
+		for i := range settings.TunnelPorts {
+			g.ReturnIf(all(g.is(packet.UDP), eq(&g.dstPort, &settings.TunnelPorts[i]), ne(&g.dstPort, 0)), nextFilter)
+		}
 		g.ReturnIf(not(g.is(packet.ICMP)), bpf.Drop)
 		g.readClock()
 		g.Set(bpf.Element(b, settings.HostsEchoes[:], &g.key.Port), or(shr(&g.now, layout.TickShift), 1))
@@ -62,15 +93,34 @@ func AssembleUplinkOut(m *layout.Maps, nat *layout.NATMaps, linkLen int) asm.Ins
 	})
 }
 
-// readHeaders ends the program unless the packet is of IPv4, and has the NAT address in this place. The frame gets no IP options.
-func (g *gateProgram) readHeaders(linkLen int, addr *bpf.BE32) {
+// sealed is set in every seal. Another filter may replace one with a class of its own.
+const sealed = 1 << 15
+
+// seal is a digest of a packet's source, which the gate gives it as its class. While the host's rules are flushed, Linux tracks
+// VMs' packets, and a rule of the operator's may then masquerade one as the host. Only the NAT address has its port sealed too.
+func (g *gateProgram) seal(addr, port any) bpf.Expr {
+	const spread uint64 = 0x9e3779b97f4a7c15
+	source := g.Var(addr)
+	g.SetIf(all(eq(source, g.nat.Config.Addr), either(g.is(packet.TCP), g.is(packet.UDP))), source, or(shl(port, 32), source))
+	return or(shr(mul(source, spread), 49), sealed)
+}
+
+// hasBrokenSeal spares a packet that the host's IPsec has wrapped, which keeps its class.
+func (g *gateProgram) hasBrokenSeal() bpf.Cond {
+	const ipsecPort = 4500
+	wrapped := either(g.is(unix.IPPROTO_ESP), g.is(unix.IPPROTO_AH), all(g.is(packet.UDP), eq(&g.srcPort, ipsecPort)))
+	return all(ne(and(&g.skb.lastClass, sealed), 0), ne(&g.skb.lastClass, g.Var(g.seal(&g.ip.src, &g.srcPort))), eq(and(&g.ip.fragment, offsetMask), 0), not(wrapped))
+}
+
+// readHeaders ends the program unless the packet is of IPv4, and its IP header is one that matters. The frame gets no IP options.
+func (g *gateProgram) readHeaders(linkLen int, matters bpf.Cond) {
 	load := func(at, into any, most uint32) {
 		failed := g.Helper(asm.FnSkbLoadBytes, bpf.Packet, at, bpf.Address(into), bpf.Clamp(sub(&g.skb.len, at), 1, int32(most)))
 		g.ReturnIf(ne(failed, 0), nextFilter)
 	}
 	g.ReturnIf(ne(&g.skb.protocol, bits.ReverseBytes16(unix.ETH_P_IP)), nextFilter)
 	load(linkLen, &g.ip, IPLen+bpf.SizeOf[icmpError]())
-	g.ReturnIf(ne(addr, g.nat.Config.Addr), nextFilter)
+	g.ReturnIf(not(matters), nextFilter)
 	g.If(ne(&g.ip.version, plainIPv4), func() {
 		load(g.Var(add(shl(and(&g.ip.version, 0xf), 2), linkLen)), &g.transport, bpf.SizeOf[icmpError]())
 	})

@@ -154,6 +154,15 @@ func (t *Tables) Write(u *policy.Update) error {
 	return errors.Join(t.editFleet(u), t.editTenants(u))
 }
 
+// AnotherHostHas reports whether an address is the tunnel's or the NAT address of any host but this one.
+func (t *Tables) AnotherHostHas(a policy.Addr) bool {
+	routes, own := t.fleet.fact(layout.TunnelAddrKey | layout.Key(a))[0], t.fleet.fact(layout.RouteKey|layout.Key(t.state.Host))
+	if own[0] == uint64(a) || own[2] == uint64(a) {
+		return routes > 1
+	}
+	return routes > 0
+}
+
 // RefOf is zero for a tenant that has no store.
 func (t *Tables) RefOf(tenant id.Tenant) layout.StoreRef {
 	if held := t.tenants[tenant]; held != nil {
