@@ -34,7 +34,7 @@ So the first claim on an image carries its size, and the log may only then refus
 `RLIMIT_DATA` counts address space, of which QEMU's thread and coroutine stacks take far more than they touch, and it ends QEMU at the limit. A cgroup for each guest needs delegation, and the test machines have no memory controller in version 2, so it could not have been tested.
 The agent therefore reads each QEMU's use twice a second. One that is over its share is first in line for the kernel's killer, and one that takes its allowance twice over is ended. Nothing holds it while the agent is down.
 
-**A drain spreads the largest VMs first, and then searches.** Largest first still fails for 4, 3, 3, 2, 2 and 2 CPUs on two hosts of 8, with either the emptiest or the fullest host first. So a failure is followed by a bounded search, and a refusal says whether one VM or only all together did not fit.
+**A drain spreads the largest VMs first, and then searches.** Largest first still fails for 6, 4, 4, 4, 3 and 3 CPUs on two hosts of 12, with either the emptiest or the fullest host first. So a failure is followed by a bounded search, and a refusal says whether one VM or only all together did not fit.
 
 ## What went wrong
 

@@ -329,20 +329,20 @@ func TestADrainFindsRoomWhereThereIsSome(t *testing.T) {
 	for _, c := range []struct {
 		cpus []int
 		fits bool
-	}{{[]int{1, 1, 6, 8}, true}, {[]int{2, 2, 2, 3, 3, 4}, true}, {[]int{5, 5, 5}, false}} {
+	}{{[]int{1, 1, 10, 12}, true}, {[]int{3, 3, 4, 4, 4, 6}, true}, {[]int{7, 7, 7}, false}} {
 		f := newFixture(t, 1, "10.0.0.0/24")
 		for _, cpus := range c.cpus {
 			f.change(Edit{CreateVM: &CreateVM{Size: Size{CPUs: cpus}}})
 		}
-		f.join(f.enrol(Size{8, 64 << 10}))
-		f.join(f.enrol(Size{8, 64 << 10}))
+		f.join(f.enrol(Size{12, 64 << 10}))
+		f.join(f.enrol(Size{12, 64 << 10}))
 		drain := Command{DrainHost: &DrainHost{Host: f.hostIDs[0]}}
 		if !c.fits {
 			f.refused(drain, CodeNoCapacity, "room for each")
 			continue
 		}
 		f.must(drain)
-		equal(t, "the CPUs in use", fmt.Sprint(f.hosts.Get(f.hostIDs[1]).Used.CPUs, f.hosts.Get(f.hostIDs[2]).Used.CPUs), "8 8")
+		equal(t, "the CPUs in use", fmt.Sprint(f.hosts.Get(f.hostIDs[1]).Used.CPUs, f.hosts.Get(f.hostIDs[2]).Used.CPUs), "12 12")
 	}
 }
 
