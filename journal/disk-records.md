@@ -41,6 +41,9 @@ The agent therefore reads each QEMU's use twice a second. One that is over its s
 - Disks of 0.3.1 were to keep their serial as their id. VMs that 0.3.0 created in one change share a serial, so the id also takes in the VM's.
 - The migration first ran after the step that stops crashed VMs. That step stores a VM, found no disk, and made it a new one. The replay of recorded logs caught it.
 - A mount over a live store ended every guest, since the driver took a folder that it could not find for a dead QEMU. It now keeps to the folder by a descriptor.
+- A store's generation first rose only at each start of an agent. A snapshot that was rolled back within one run then passed, was raised, and outranked the true store.
+- `disk reset` first asked whether the VM was to be off, and so erased the disk of a guest that had ignored its button. It now needs the host's word that the guest is off.
+- What a store holds dipped after each import, since a file system frees a deleted file's blocks seconds later.
 - A host with a missing mount would have served its old copies to a move. That was found by reading while moves were added to the simulation, and no seed had reached it.
 
 ## The simulation

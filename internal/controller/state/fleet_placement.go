@@ -18,7 +18,7 @@ type load struct {
 }
 
 func (a load) plus(b load, times int) load {
-	return load{a.Size.plus(b.Size.times(times)), a.diskMiB + times*b.diskMiB}
+	return load{a.Size.plus(b.times(times)), a.diskMiB + times*b.diskMiB}
 }
 
 // need is what a VM takes of its host.

@@ -60,7 +60,8 @@ type Inventory struct {
 	// ID is zero if it finds no store.
 	ID         id.Store
 	Generation Generation
-	// Fresh says that the generation has not been raised since this agent found the store in its present place.
+	// Fresh says that the generation has not been raised since this agent found the store in its present place,
+	// or since a disk there came, went, booted or stopped.
 	Fresh bool
 	// Unreadable is why the folder could not be read. Nothing else is set then.
 	Unreadable string

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,7 +19,13 @@ type room struct {
 	promises []promise
 	// holdsMiB follows what the store holds only in steps, since each change of it is a command in the log.
 	holdsMiB uint64
+	// peak is the most that the store's own files have lately taken, and peakAt is when.
+	peak   int64
+	peakAt time.Time
 }
+
+// freeingTime is how long a file system may take to count the blocks of a deleted file as free.
+const freeingTime = 30 * time.Second
 
 // promise is the room that a disk may yet grow to. dir is empty until it has a folder.
 type promise struct {
@@ -39,16 +46,12 @@ func (r *room) promise(want *vm.Assignment, disks []*Disk) {
 	}
 }
 
-func (r *room) measure(dir string) (holdsMiB uint64, problem string) {
+func (r *room) measure(dir string, now time.Time) (holdsMiB uint64, problem string) {
 	space, err := spaceOf(dir)
 	if err != nil {
 		return r.holdsMiB, "its store cannot be measured: " + err.Error()
 	}
-	const steps = 32
-	holds := uint64(space.free+stored(dir)) >> 20
-	if max(holds, r.holdsMiB)-min(holds, r.holdsMiB) > r.holdsMiB/steps {
-		r.holdsMiB = holds
-	}
+	r.follow(space.free, stored(dir), now)
 	switch {
 	case space.readOnly:
 		problem = "its store is read-only"
@@ -56,6 +59,18 @@ func (r *room) measure(dir string) (holdsMiB uint64, problem string) {
 		problem = "its store is full"
 	}
 	return r.holdsMiB, problem
+}
+
+// follow takes a measurement. Room that the store has just given up is neither stored nor free yet, and is not counted as lost.
+func (r *room) follow(free, stored int64, now time.Time) {
+	if stored >= r.peak || now.Sub(r.peakAt) > freeingTime {
+		r.peak, r.peakAt = stored, now
+	}
+	const steps = 32
+	least, most, step := uint64(free+stored)>>20, uint64(free+r.peak)>>20, r.holdsMiB/steps
+	if least > r.holdsMiB+step || most+step < r.holdsMiB {
+		r.holdsMiB = least
+	}
 }
 
 // space is a file system's.

@@ -18,9 +18,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -44,9 +46,10 @@ type Store struct {
 
 	// mu is held while folders are listed, renamed or given a manifest, so that no survey misses one.
 	mu sync.Mutex
-	// raisedIn is the folder in which this agent last raised the generation.
-	raisedIn os.FileInfo
-	room     room
+	// raisedIn is the folder in which this agent last raised the generation, and raisedWith is what that held.
+	raisedIn   os.FileInfo
+	raisedWith map[id.Disk]vm.Generation
+	room       room
 }
 
 // Open reads nothing. The folder may be absent, or become another, at any time.
@@ -119,11 +122,23 @@ func (s *Store) Raise() error {
 	if store == 0 {
 		return cmp.Or(err, errors.New("the store has gone"))
 	}
+	disks, err := s.list()
+	if err != nil {
+		return err
+	}
 	if err := s.writeIdentity(store, generation+1); err != nil {
 		return err
 	}
-	s.raisedIn = here
+	s.raisedIn, s.raisedWith = here, generations(disks)
 	return nil
+}
+
+func generations(disks []*Disk) map[id.Disk]vm.Generation {
+	of := map[id.Disk]vm.Generation{}
+	for _, d := range disks {
+		of[d.Disk] = d.Generation
+	}
+	return of
 }
 
 // Survey says what the folder holds now. want says how much room its disks have been promised.
@@ -141,9 +156,9 @@ func (s *Store) Survey(want *vm.Assignment) *vm.Inventory {
 	}
 	if store != 0 {
 		here, _ := os.Stat(s.dir) // a folder that cannot be read is not the one of the last raise
-		found.Fresh = !os.SameFile(here, s.raisedIn)
+		found.Fresh = !os.SameFile(here, s.raisedIn) || !maps.Equal(generations(disks), s.raisedWith)
 		s.room.promise(want, disks)
-		found.HoldsMiB, found.Problem = s.room.measure(s.dir)
+		found.HoldsMiB, found.Problem = s.room.measure(s.dir, time.Now())
 	}
 	return found
 }

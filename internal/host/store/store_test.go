@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -151,7 +152,7 @@ func TestOnlyACommandMakesAStore(t *testing.T) {
 	}
 }
 
-func TestAStoreIsFreshInEachNewPlace(t *testing.T) {
+func TestAStoreIsFreshInEachNewPlaceAndAfterEachBoot(t *testing.T) {
 	s := newStore(t)
 	expect := func(fresh bool, generation vm.Generation) {
 		t.Helper()
@@ -164,6 +165,34 @@ func TestAStoreIsFreshInEachNewPlace(t *testing.T) {
 	expect(false, 2)
 	shell(t, filepath.Dir(s.dir), "mv qemu beneath; cp -a beneath qemu")
 	expect(true, 2)
+	d := attachNew(t, s, vm.DiskSpec{ID: 7, Tenant: 1, VM: 2})
+	must(t, s.Raise())
+	expect(false, 3)
+	must(t, d.Advance())
+	expect(true, 3)
+}
+
+func TestWhatAStoreHoldsFollowsOnlyOtherProgramsFiles(t *testing.T) {
+	var r room
+	start := time.Now()
+	for _, step := range []struct {
+		what                     string
+		after                    time.Duration
+		freeMiB, storedMiB, want int64
+	}{
+		{"at first", 0, 1000, 0, 1000},
+		{"an upload", time.Second, 400, 600, 1000},
+		{"its blocks are being freed", 2 * time.Second, 400, 0, 1000},
+		{"they are free", 3 * time.Second, 1000, 0, 1000},
+		{"a small file of another's", time.Minute, 990, 0, 1000},
+		{"a large one", time.Minute + time.Second, 400, 0, 400},
+		{"that is gone", time.Minute + 2*time.Second, 1000, 0, 1000},
+	} {
+		r.follow(step.freeMiB<<20, step.storedMiB<<20, start.Add(step.after))
+		if int64(r.holdsMiB) != step.want {
+			t.Errorf("%s: it holds %d MiB, want %d", step.what, r.holdsMiB, step.want)
+		}
+	}
 }
 
 func TestPromisedRoomIsNotSpare(t *testing.T) {
