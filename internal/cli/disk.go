@@ -17,8 +17,13 @@ func diskCommand() *cobra.Command {
 		func(_ *Session, args []string) ([]client.Edit, error) {
 			return each(args, func(v client.VMID) client.Edit { return client.Edit{ResetDisk: v} }), nil
 		})
-	remove := Command("delete DISK", "Delete a kept disk, by its id (operators only)", func(s *Session, args []string) error {
-		return s.printDone(s.Client.DeleteDisk(s.Context(), client.DiskID(args[0])), "its host has been told to delete %s", args[0])
+	remove := Command("delete DISK...", "Delete kept disks, by their ids (operators only)", func(s *Session, args []string) error {
+		for _, disk := range args {
+			if err := s.printDone(s.Client.DeleteDisk(s.Context(), client.DiskID(disk)), "its host has been told to delete %s", disk); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	return parent("disk", "List, export, import, reset and delete VMs' disks", diskList(), diskExport(), diskImport(), reset, remove)
 }

@@ -73,7 +73,7 @@ func (u *UpdateVM) apply(ed *editor) *Error {
 		}
 	}
 	if u.DiskMiB != 0 {
-		if err := ed.sizeDisk(v, u.DiskMiB); err != nil {
+		if err := ed.growDisk(v, u.DiskMiB); err != nil {
 			return err
 		}
 	}

@@ -24,6 +24,8 @@ type Disk struct {
 	// SizeMiB is what its guest sees, and BaseMiB is the room that the image beneath it takes. Each is zero until it is known.
 	SizeMiB int `cbor:"9,keyasint,omitempty"`
 	BaseMiB int `cbor:"10,keyasint,omitempty"`
+	// SeenMiB is the size at which its host last found it, which is behind SizeMiB until it has grown.
+	SeenMiB int `cbor:"18,keyasint,omitempty"`
 	// Shared, unless zero, names the image whose file it shares with the host's other disks on that image.
 	Shared vm.ImageKey `cbor:"17,keyasint,omitempty"`
 	// Fault is why its host last found that it could not boot, or could not fill it.
@@ -161,6 +163,16 @@ func (w *write) keepDiscarded(h *host) {
 	if spared != nil {
 		w.record(id.Fleet, fmt.Sprintf("keep the disks that host %s was to erase, since it has gone away: %s", h.Name, strings.Join(spared, ", ")))
 	}
+}
+
+// checkKeepsNothing refuses to forget a kept disk, unless it has been discarded and its host is still away.
+func (h *host) checkKeepsNothing() *Error {
+	for _, d := range h.disks.All() {
+		if d.State == vm.DiskKept && (!d.Discarded || h.reachesStore()) {
+			return refuse(CodeInUse, "host", "host %s still keeps %d disks that no VM has, such as %s; export or delete them first", h.Name, h.KeptDisks, d.ID)
+		}
+	}
+	return nil
 }
 
 // restoreDisks keeps only the disks that VMs boot from. Each may have run since the backup, so none is made blank.

@@ -57,7 +57,7 @@ func (d *Disk) after(status vm.DiskStatus) *Disk {
 		}
 		if status.Condition == vm.DiskPresent || !d.InUse() {
 			now.Generation, now.SizeMiB, now.BaseMiB = max(d.Generation, status.Generation), max(d.SizeMiB, int(status.SizeMiB)), int(status.BaseMiB)
-			now.Shared = status.Shared
+			now.SeenMiB, now.Shared = int(status.SizeMiB), status.Shared
 		}
 	}
 	return &now
@@ -89,6 +89,7 @@ func (w *write) followReport(was *Disk, status vm.DiskStatus) {
 	w.putDisk(now)
 	if now.InUse() {
 		w.noteDiskSize(w.FindVM(now.VM), now.SizeMiB)
+		w.reviewLater(now.VM)
 	}
 }
 

@@ -251,6 +251,9 @@ func (w *write) removeHost(h *host) *Error {
 	if h.VMs > 0 {
 		return refuse(CodeInUse, "host", "host %s still has %d VMs; drain it first", h.Name, h.VMs)
 	}
+	if err := h.checkKeepsNothing(); err != nil {
+		return err
+	}
 	addrs := append(w.tunnelOf(h.ID), w.othersOf(h.ID)...)
 	if err := w.ledger.RemoveHost(h.ID); err != nil {
 		return refuse(CodeInUse, "host", "host %s cannot be removed yet: %s", h.Name, err)

@@ -111,9 +111,10 @@ func (s *State) checkStoreIsFree(store id.Store, name string) *Error {
 }
 
 // enrolStore takes the store that a host was enrolled with. With none, the host adopts the folder of an earlier release.
+// A host that has VMs keeps the store that holds their disks, since the new one may only lie beneath a missing mount.
 func (w *write) enrolStore(h *host, store id.Store) {
 	switch {
-	case !w.holds(revision.DiskRecords):
+	case !w.holds(revision.DiskRecords) || h.Store.ID != 0 && h.VMs > 0:
 	case store == 0:
 		h.Store.Adopt = vm.AdoptEarlier
 		w.reassign(h)

@@ -187,7 +187,7 @@ func (w *write) review(target id.VM) {
 		paid = w.Enforced(owed.Tenant, owed.Deleted)
 	} else {
 		status, _ := w.Status(v)
-		nearlyPaid = v.obeyed()
+		nearlyPaid = v.obeyed() && !w.diskGrows(v)
 		paid = nearlyPaid && (status == StatusRunning || status == StatusStopped || status == StatusCrashed && w.rolledOut(v.Tenant, v.Placed))
 	}
 	switch {

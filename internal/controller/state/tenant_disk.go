@@ -168,6 +168,22 @@ func (ed *editor) sizeDisk(v *VM, sizeMiB int) *Error {
 	return nil
 }
 
+// growDisk makes the write wait for a guest that runs. The disk of any other grows as it starts.
+func (ed *editor) growDisk(v *VM, sizeMiB int) *Error {
+	was := v.DiskMiB
+	if err := ed.sizeDisk(v, sizeMiB); err != nil || v.Stopped || v.Reported != vm.Running || v.DiskMiB == was && !ed.base.diskGrows(v) {
+		return err
+	}
+	ed.ask(v)
+	return ed.checkRoomToAsk(v)
+}
+
+// diskGrows reports whether a running guest has yet to see the size that its disk is to have.
+func (s *State) diskGrows(v *VM) bool {
+	d := s.Disk(v.Disk)
+	return d != nil && v.Reported == vm.Running && d.SeenMiB != 0 && d.SeenMiB < v.DiskMiB
+}
+
 // DiskChange is what a change did to the disk of a VM that lives on.
 type DiskChange struct {
 	// Erased, unless zero, is the disk whose data the VM has lost. Kept says that this stays on its host for the operator.

@@ -302,6 +302,54 @@ func TestOnlyTheOperatorGivesAHostAnotherStore(t *testing.T) {
 	equal(t, "the generation of its disk", f.disk("db").Generation, 0)
 }
 
+func TestEnrollingAgainGivesAHostWithVMsNoOtherStore(t *testing.T) {
+	f := guestFixture(t)
+	d := f.runGuest("db")
+	empty := f.addGuestHost(1000)
+	for h, want := range map[id.Host]id.Store{d.Host: id.Store(d.Host), empty: id.Store(empty) + 1} {
+		f.must(Command{RevokeHost: &HostCommand{h}})
+		f.must(Command{EnrolHost: &EnrolHost{Name: f.hosts.Get(h).Name, Key: HashToken(h.String()), Capacity: Size{8, 8192}, Store: id.Store(h) + 1}})
+		equal(t, "the store", f.Assignment(h).Store.ID, want)
+	}
+}
+
+func TestAHostIsNotRemovedWithDisksThatCouldBeSaved(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		f := guestFixture(t)
+		d := f.runGuest("db")
+		f.addGuestHost(1000)
+		f.lose(d.Host)
+		f.must(Command{DrainHost: &DrainHost{Host: d.Host, LoseDisks: true}})
+		if returns {
+			f.join(d.Host)
+		}
+		f.clear(f.tenant)
+		remove := Command{RemoveHost: &HostCommand{d.Host}}
+		if returns {
+			f.refused(remove, CodeInUse, d.ID.String())
+			f.must(Command{DeleteDisk: &DeleteDisk{d.ID}})
+		}
+		f.must(remove)
+	}
+}
+
+func TestGrowingADiskWaitsForTheGuestToSeeIt(t *testing.T) {
+	f := guestFixture(t)
+	d := f.runGuest("db")
+	grow := func(sizeMiB int) id.Version {
+		v := f.change(Edit{UpdateVM: &UpdateVM{VM: VMRef{Name: "db"}, DiskMiB: sizeMiB}}).Version
+		f.clear(f.tenant)
+		return v
+	}
+	first, again := grow(imageMiB+1), grow(imageMiB+1)
+	equal(t, "before the host's word", f.stands(first)+" "+f.stands(again), "open open")
+	f.reportDisk(d, vm.DiskStatus{Condition: vm.DiskPresent, SizeMiB: imageMiB + 1})
+	equal(t, "after it", f.stands(first)+" "+f.stands(again), "done done")
+	f.change(Edit{StopVM: &VMRef{Name: "db"}})
+	f.report(f.vm("db"), vm.Stopped, "")
+	equal(t, "of a guest that is off", f.stands(grow(imageMiB+2)), "done")
+}
+
 func TestTheDisksOfEarlierReleasesGetRecords(t *testing.T) {
 	for _, from := range []revision.Number{revision.Release030, revision.Release031} {
 		f := &fixture{State: New(), t: t}

@@ -47,12 +47,12 @@ func (s *Service) upload(x *exchange, request bulk.UploadRequest) error {
 	if err := os.Mkdir(path+unfinished, 0o700); err != nil {
 		return err
 	}
-	defer os.RemoveAll(path + unfinished)
 	result, size, err := s.unpack(x, request, path+unfinished)
-	if err != nil {
-		return refusalOf(err)
+	if err == nil {
+		err = os.Rename(result, path)
 	}
-	if err := errors.Join(os.Rename(result, path), fsync.Dir(s.UploadsDir)); err != nil {
+	// The rest goes before the answer, since the store is measured as soon as the log stages the disk.
+	if err := errors.Join(refusalOf(err), os.RemoveAll(path+unfinished), fsync.Dir(s.UploadsDir)); err != nil {
 		return err
 	}
 	return x.answer(bulk.Uploaded{Size: size})
