@@ -37,7 +37,7 @@ type Token struct {
 	Created Time      `cbor:"6,keyasint"`
 	Expires Time      `cbor:"7,keyasint,omitempty"`
 	Uses    int       `cbor:"8,keyasint,omitempty"` // left, for a join token
-	// Parent made it, or made the revoked token that did. Releases before 0.3.0 did not record one.
+	// Parent made it, or made the revoked or expired token that did. Releases before 0.3.0 did not record one.
 	Parent TokenID `cbor:"9,keyasint,omitempty"`
 	Scope  `cbor:"10,keyasint,omitzero"`
 	// Independent says that it does not descend from Parent: it may outlive that token, and is not revoked with it.

@@ -70,9 +70,10 @@ func (w *write) revokeToken(c *RevokeToken) *Error {
 		w.retired.Set(w.gen, t.Tenant, append(w.retired.Get(t.Tenant), markOf(t.Hash)))
 	}
 	// Those that are kept pass to the token's own maker, or a leaked token could cut its children loose.
+	// They are independent of that maker if the token was.
 	for _, child := range kept {
 		adopted := *child
-		adopted.Parent = t.Parent
+		adopted.Parent, adopted.Independent = t.Parent, t.Independent
 		w.storeToken(&adopted)
 	}
 	for _, t := range gone {
@@ -81,6 +82,7 @@ func (w *write) revokeToken(c *RevokeToken) *Error {
 			w.result.Revoked = append(w.result.Revoked, Revoked{ID: t.ID, Name: t.Name})
 		}
 	}
+	w.passOnIndependent(gone)
 	if keeps {
 		w.record(t.Tenant, fmt.Sprintf("revoke %s, and keep the tokens that it made (%d)", t, len(kept)))
 	} else {
@@ -98,6 +100,27 @@ func (w *write) noteIndependent(gone []*Token) {
 		_, independent := w.madeBy(t)
 		for _, stays := range independent {
 			w.result.Independent = append(w.result.Independent, Revoked{ID: stays.ID, Name: stays.Name})
+		}
+	}
+}
+
+// passOnIndependent gives the independent tokens that some deleted ones made to the nearest maker that remains, whose revocation
+// then names them. A thief could otherwise hide one, by making it through a token that lasts for a second.
+func (w *write) passOnIndependent(gone []*Token) {
+	makers := make(map[TokenID]TokenID, len(gone))
+	for _, t := range gone {
+		makers[t.ID] = t.Parent
+	}
+	for _, t := range gone {
+		_, independent := w.madeBy(t)
+		for _, stays := range independent {
+			heir := t.Parent
+			for makers[heir] != 0 {
+				heir = makers[heir]
+			}
+			if w.Token(heir) != nil {
+				w.markToken(stays, func(t *Token) { t.Parent = heir })
+			}
 		}
 	}
 }
@@ -151,6 +174,7 @@ func (w *write) expireTokens(ended []TokenID) {
 			}
 		}
 	}
+	w.passOnIndependent(gone)
 	w.recordTokens("delete the expired ", gone)
 }
 

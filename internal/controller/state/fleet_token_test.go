@@ -75,6 +75,53 @@ func TestATokenGetsTheLifeThatWasAskedForOrIsRefused(t *testing.T) {
 	equal(t, "it stays, and is named", f.Token(customer.ID) != nil && len(r.Revoked) == 1 && r.Independent[0].ID == customer.ID, true)
 }
 
+func (f *fixture) briefOperator(parent TokenID, name string) TokenID {
+	return f.must(Command{Actor: parent, CreateToken: &CreateToken{Role: RoleOperator, Hash: HashToken(name), Parent: parent, Life: time.Hour}}).Token
+}
+
+func (f *fixture) independent(parent TokenID) TokenID {
+	return f.must(Command{Actor: parent, CreateToken: &CreateToken{
+		Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("independent"), Parent: parent, Life: 720 * time.Hour, ExactLife: true, Independent: true,
+	}}).Token
+}
+
+func TestARevocationNamesAnIndependentTokenThatWasMadeThroughOthersSinceGone(t *testing.T) {
+	for name, end := range map[string]func(first, second TokenID) Command{
+		"revoked": func(first, _ TokenID) Command {
+			return Command{RevokeToken: &RevokeToken{Token: first, Children: RevokeChildren}}
+		},
+		"replaced": func(_, second TokenID) Command {
+			return Command{RevokeToken: &RevokeToken{Token: second, Children: KeepChildren}}
+		},
+		"expired": func(first, second TokenID) Command { return Command{Expired: []TokenID{second, first}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, "10.0.0.0/24")
+			leaked := f.briefOperator(f.operator, "leaked")
+			first := f.briefOperator(leaked, "first")
+			second := f.briefOperator(first, "second")
+			hidden := f.independent(second)
+			f.must(end(first, second))
+			r := f.must(Command{RevokeToken: &RevokeToken{Token: leaked, Children: RevokeChildren}})
+			equal(t, "it stays, and is named", f.Token(hidden) != nil && len(r.Independent) == 1 && r.Independent[0].ID == hidden, true)
+		})
+	}
+}
+
+func TestTheReplacementOfAnIndependentTokenIsIndependent(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	shift := f.briefOperator(f.operator, "shift")
+	customer := f.independent(shift)
+	next := f.child(customer, "next", f.Token(customer).Expires)
+	f.must(Command{Actor: next, RevokeToken: &RevokeToken{Token: customer, Children: KeepChildren}})
+
+	expired := reload(t, f.State)
+	expired.Apply(&Command{Expired: []TokenID{shift}})
+	equal(t, "it outlasts the operator's token", expired.Token(shift) == nil && expired.Token(next) != nil, true)
+	r := f.must(Command{RevokeToken: &RevokeToken{Token: shift, Children: RevokeChildren}})
+	equal(t, "it stays, and is named", f.Token(next) != nil && len(r.Independent) == 1, true)
+}
+
 func TestOnlyTheLogsTimeConfirmsAnExpiry(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	token := f.child(f.operator, "brief", f.now+100)
