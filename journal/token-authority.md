@@ -22,6 +22,8 @@ A token that is never shown during the wrong time cannot be helped. The controll
 
 A life longer than the maker's was cut without a word. It is now refused. With no life given, the token ends with its maker, and the CLI prints when.
 An operator can make an *independent* token for a tenant. That lets a thief with an operator's token leave one behind, so its maker is still recorded, and the maker's revocation names it. Operators' tokens are never independent.
+At first the thief could still hide one, by making it through a second token that lasted three seconds: nothing that remained had made it. It now passes to the nearest maker that remains.
+And a customer who replaced such a token with `--keep-children` got one that descended from the employee's after all, and was deleted when that expired. The kept children now inherit the independence.
 
 Each expiry sorted all expiring tokens, and each revocation of an operator's token sorted all tokens, to find the children. One index by maker replaces both. Among 100,000 tokens, `BenchmarkOneExpiryAmongManyTokens` gave about 14 µs for one expiry and one new token, in one run on a shared machine.
 
@@ -45,4 +47,5 @@ The room is 1,500,000 keys, of which a tenant may hold a third of what is free. 
 ## A machine's join
 
 A controller listened as soon as it had joined, while hosts heard of its addresses only with their next lease, so VMs could reach it for over a second. Its enrolment is now a barrier over the fleet, and it gets the cluster's key only after that.
-A new host passes the same barrier, but only if VMs could reach its address, so a fleet in a closed network enrols as fast as before. A host that enrols again at another address passes none: its old address must stay listed until it joins, and a host has one entry.
+A new host passes the same barrier, but only if VMs could reach its address, so a fleet in a closed network enrols as fast as before. At first a host that enrolled again at another address passed none, since a host has one route, and its old address must stay listed until it joins. VMs then reached the new machine after `agent join` had returned.
+The new address now waits in a list that travels with the network, and the join takes it off in the version that changes the route. A third address in each route would have cost every host's entry a byte, for a rare event.

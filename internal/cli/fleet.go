@@ -19,7 +19,7 @@ func hostRow(h client.Host) []any {
 	for _, note := range []struct {
 		text string
 		on   bool
-	}{{"witness", h.Witness}, {"cordoned", h.Cordoned}, {"revoked", h.Revoked}, {"cloned", h.Cloned}, {"awaited", h.Awaited}, {"no-new-guests", h.StoreProblem != ""}} {
+	}{{"witness", h.Witness}, {"cordoned", h.Cordoned}, {"revoked", h.Revoked}, {"suspended", h.Suspended}, {"cloned", h.Cloned}, {"awaited", h.Awaited}, {"no-new-guests", h.StoreProblem != ""}} {
 		if note.on {
 			notes = append(notes, note.text)
 		}

@@ -31,7 +31,7 @@ func (r *Replica) update(u *wire.Update, slot int32, token id.Token, from id.Ver
 }
 
 func entriesOf(n *policy.Network) int {
-	return len(n.Pools) + len(n.Outside.Opened) + len(n.Outside.Closed) + len(n.Outside.Resolvers)
+	return len(n.Pools) + len(n.Expected) + len(n.Outside.Opened) + len(n.Outside.Closed) + len(n.Outside.Resolvers)
 }
 
 // limitAlone is the most that a host is sent apart from its rack. An update holds all that its host lacks, so

@@ -16,10 +16,10 @@ type MachineChange struct {
 	First bool `cbor:"3,keyasint,omitempty"`
 }
 
-// Machines visits what no rule lets a VM reach: each host's tunnel and, with no port, its NAT address and the controllers' addresses.
+// Machines visits what no rule lets a VM reach: each host's tunnel and, with no port, its NAT address, the one at which it is expected, and the controllers'.
 func (s *State) Machines(yield func(policy.Endpoint) bool) {
 	network, _ := s.ledger.Network()
-	for _, m := range withoutPorts(network.Controllers) {
+	for _, m := range withoutPorts(slices.Concat(network.Controllers, network.Expected)) {
 		if !yield(m) {
 			return
 		}
@@ -42,14 +42,17 @@ func withoutPorts(addrs []policy.Addr) (machines []policy.Endpoint) {
 }
 
 // tunnelOf is one host's part of Machines.
-func (s *State) tunnelOf(host id.Host) []policy.Endpoint {
-	if h := s.ledger.Host(host); h != nil && h.Tunnel != (policy.Endpoint{}) {
-		if nat := h.Route().NAT; nat != 0 {
-			return []policy.Endpoint{h.Tunnel, {Addr: nat}}
-		}
-		return []policy.Endpoint{h.Tunnel}
+func (s *State) tunnelOf(host id.Host) (machines []policy.Endpoint) {
+	h := s.ledger.Host(host)
+	if h == nil {
+		return nil
 	}
-	return nil
+	for _, m := range []policy.Endpoint{h.Tunnel, {Addr: h.Route().NAT}, {Addr: h.Expected}} {
+		if m != (policy.Endpoint{}) {
+			machines = append(machines, m)
+		}
+	}
+	return machines
 }
 
 // recordMachines leaves a record that no trail shows. Release 0.3.0 would show a copy of it as an empty entry.
@@ -59,12 +62,15 @@ func (w *write) recordMachines(left, came []policy.Endpoint) {
 	}
 }
 
-// barNewHost lists the address of a host that has yet to join, if VMs could reach it, and makes every host acknowledge that.
+// barNewHost lists the address from which a host has yet to join, if VMs could reach it, and makes every host acknowledge that.
 // Result.Affected then has id.Fleet. Most hosts are in a closed network, and need no barrier.
 func (w *write) barNewHost(host id.Host, tunnel policy.Endpoint) {
 	var fleet policy.Fleet
 	fleet.Network, _ = w.ledger.Network()
-	if tunnel.Addr == 0 || w.ledger.Host(host).Latest != 0 || fleet.Bars(tunnel.Addr, policy.AnyProto, 0) != policy.Allow {
+	fleet.Expected = nil // A retry finds its address listed, but perhaps not yet on every host.
+	h := w.ledger.Host(host)
+	stays := h.Latest != 0 && h.Tunnel.Addr == tunnel.Addr
+	if tunnel.Addr == 0 || stays || fleet.Bars(tunnel.Addr, policy.AnyProto, 0) != policy.Allow {
 		return
 	}
 	was := w.tunnelOf(host)

@@ -3,9 +3,11 @@ package state
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 func TestAMachineThatVMsCouldReachPassesABarrierAsItEnrols(t *testing.T) {
@@ -24,4 +26,33 @@ func TestAMachineThatVMsCouldReachPassesABarrierAsItEnrols(t *testing.T) {
 	}
 	r := f.must(enrol("private", "192.168.0.1"))
 	equal(t, "a host in a closed network waits", len(r.Affected) > 0 || !f.Settled(id.Fleet), false)
+}
+
+func TestAHostThatEnrolsAgainAtAnotherAddressPassesABarrier(t *testing.T) {
+	f := newFixture(t, 2, "10.0.0.0/24")
+	host := f.Hosts("", 1).Items[0]
+	former, moved := policy.Endpoint{Addr: prefix("203.0.113.1/32").Addr, Port: 4789}, policy.Endpoint{Addr: prefix("203.0.113.2/32").Addr, Port: 4789}
+	join := func(token id.Token, from policy.Endpoint) {
+		f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host.ID, Token: token, After: f.ledger.Host(host.ID).Latest, Tunnel: from, Lease: time.Second}}})
+	}
+	reserved := func() (atFormer, atMoved bool) {
+		var fleet policy.Fleet
+		fleet.Network, _ = f.ledger.Network()
+		fleet.Route(f.ledger.Host(host.ID).Route())
+		return fleet.Reserved(former.Addr), fleet.Reserved(moved.Addr)
+	}
+	join(98, former)
+	f.must(Command{RevokeHost: &HostCommand{Host: host.ID}})
+	for _, attempt := range []string{"the enrolment", "its retry"} {
+		r := f.must(Command{EnrolHost: &EnrolHost{Name: host.Name, Capacity: host.Capacity, Key: HashToken("new"), Tunnel: moved}})
+		equal(t, attempt+" waits", len(r.Affected) > 0 && f.EnforcedUpTo(id.Fleet) < r.Version, true)
+	}
+	f.State = reload(t, f.State)
+	atFormer, atMoved := reserved()
+	equal(t, "both addresses are barred until the join", atFormer && atMoved, true)
+
+	join(99, moved)
+	atFormer, atMoved = reserved()
+	network, _ := f.ledger.Network()
+	equal(t, "only its route bars it afterwards", !atFormer && atMoved && len(network.Expected) == 0, true)
 }

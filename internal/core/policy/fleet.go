@@ -14,6 +14,8 @@ type Network struct {
 	Controllers []Addr   `cbor:"2,keyasint,omitempty"`
 	Secrets     Secrets  `cbor:"3,keyasint,omitzero"`
 	Outside     Outside  `cbor:"5,keyasint,omitzero"`
+	// Expected are the addresses from which hosts that have enrolled again are yet to join. Their routes still have the old ones.
+	Expected []Addr `cbor:"6,keyasint,omitempty"`
 	// MTU is that of the network between hosts. Zero stands for DefaultMTU.
 	MTU uint16 `cbor:"4,keyasint,omitempty"`
 }
@@ -58,7 +60,7 @@ func (n *Network) InPool(a Addr) bool {
 
 // Reserved reports whether the address is a host's or a controller's, which no VM may reach.
 func (f *Fleet) Reserved(a Addr) bool {
-	return f.hostAddrs.Get(uint32(a)) > 0 || slices.Contains(f.Controllers, a)
+	return f.hostAddrs.Get(uint32(a)) > 0 || slices.Contains(f.Controllers, a) || slices.Contains(f.Expected, a)
 }
 
 // NotUnicastBlocks are "this network", loopback, link-local, and everything from multicast to broadcast.

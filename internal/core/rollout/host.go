@@ -23,6 +23,8 @@ type Host struct {
 	Rack string  `cbor:"2,keyasint,omitempty"`
 	// Tunnel is as of the latest join. Before the first it is zero, or as Expect gave it.
 	Tunnel policy.Endpoint `cbor:"3,keyasint,omitzero"`
+	// Expected is the other address from which it means to join next, or zero.
+	Expected policy.Addr `cbor:"730,keyasint,omitempty"`
 	// NAT is the address that it masquerades as, as of the latest join. It is zero for a host that has no way to the outside.
 	NAT policy.Addr `cbor:"380,keyasint,omitempty"`
 	// Sessions are those whose lease is not lost, oldest first. All but the last are fenced.
@@ -151,11 +153,32 @@ func (l *Ledger) AddHost(h id.Host, rack string) {
 	l.changed(l.hosts[h])
 }
 
-// Expect gives a host that has never joined its address, so that no VM reaches it once this version of id.Fleet is enforced.
+// Expect notes where a host means to join from, so that no VM reaches that address once this version of id.Fleet is enforced.
+// A host that has joined before keeps its route until it joins again, since its former machine may still be there.
 func (l *Ledger) Expect(host id.Host, tunnel policy.Endpoint) {
-	l.hosts[host].Tunnel = tunnel
-	l.changed(l.hosts[host])
+	h := l.hosts[host]
+	if h.Latest == 0 {
+		h.Tunnel = tunnel
+	} else {
+		l.setExpected(h, tunnel.Addr)
+	}
+	l.changed(h)
 	l.fleetBarrier()
+}
+
+// setExpected keeps the network's list in step. That has an address once for each host that is expected there.
+func (l *Ledger) setExpected(h *Host, addr policy.Addr) {
+	if h.Expected == addr {
+		return
+	}
+	list := slices.Clone(l.network.Expected) // frozen ledgers share the old one
+	if i := slices.Index(list, h.Expected); i >= 0 {
+		list = slices.Delete(list, i, i+1)
+	}
+	if addr != 0 {
+		list = append(list, addr)
+	}
+	h.Expected, l.network.Expected, l.networkAt, l.events.Fleet = addr, list, l.version, true
 }
 
 func (l *Ledger) insert(h *Host) {
@@ -185,6 +208,7 @@ func (l *Ledger) RemoveHost(host id.Host) error {
 	case !l.spares(&l.panel, host) || !l.spares(&l.previous, host):
 		return ErrNeededSeat
 	}
+	l.setExpected(h, 0)
 	l.hold(l.windows[id.Fleet], h, -1)
 	delete(l.hosts, host)
 	l.slots[h.slot] = nil
@@ -285,6 +309,7 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 			l.open(l.windows[t])
 		}
 	}
+	l.setExpected(h, 0)
 	h.NAT = j.NAT
 	h.Latest, h.Token, h.Tunnel, h.Off, h.Awaited = id.Session(l.version), j.Token, j.Tunnel, false, false
 	h.Sessions = append(h.Sessions, Session{ID: h.Latest, Token: j.Token, Lease: j.Lease, Witness: j.Witness})

@@ -144,6 +144,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"OutsideAddresses", outsideAddresses},
 		{"PrivateNetworksAreClosedUntilOpened", privateNetworksAreClosedUntilOpened},
 		{"ClosingANetworkCutsItsFlows", closingANetworkCutsItsFlows},
+		{"AnExpectedHostIsOutOfReach", anExpectedHostIsOutOfReach},
 		{"AResolverIsOpenOnlyForQueries", aResolverIsOpenOnlyForQueries},
 		{"EveryBitOfTheTunnelsSecretCounts", everyBitOfTheTunnelsSecretCounts},
 		{"TheSecretChangesWithNoLoss", theSecretChangesWithNoLoss},

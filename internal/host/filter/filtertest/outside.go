@@ -73,3 +73,12 @@ func aResolverIsOpenOnlyForQueries(w *world) {
 		f.dropped()
 	}
 }
+
+func anExpectedHostIsOutOfReach(w *world) {
+	w.allowEverything()
+	a, machine := w.boot(red, w.h1, spare), outsider(w.h1, stranger)
+	open := w.open(a, machine, https)
+	w.setNetwork(func(n *policy.Network) { n.Expected = []policy.Addr{machine.Addr} }, w.hosts()...)
+	open.dropped()
+	w.refusedBothWays(a, machine)
+}
