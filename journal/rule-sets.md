@@ -29,6 +29,14 @@ A put of the configured list would grant again a rule that was revoked after the
 had and the group now lacks. That needs the state's rules by id: after `app` is renamed and a new `app` is made, the old line reads as a rule that
 the group lacks, and the grant to the new group would be left out. Hence `peer_ids`.
 
+A rule that only another set held was at first exempt, since the same apply may delete that set. So a saved plan with an `import` block granted again whatever had been revoked since.
+The server cannot say who took a rule away. The run therefore notes the rules of each set that it deletes, in files, because an alias of the provider is another process. Only those are put back.
+
+## Knowing a replacement
+
+With `-replace` or `replace_triggered_by`, the provider sees an update and then a plain create. It found the old VM by its name, so a replacement that was also renamed lost its disk and was then refused.
+Terraform passes the first plan's private state to the second, and that now carries the old id. A tainted resource gets no first plan, so its name is still all there is.
+
 ## Imports and old states
 
 Neither may write, and both must plan nothing. So the resource gets an id for a set that does not exist yet, and adopts the one that holds its rules.

@@ -60,6 +60,9 @@ func (f *floatingAddress) plan(ctx context.Context, p *planning, was *floatingAd
 			return nil
 		}
 	}
+	if err := f.checkNextVM(ctx, p); err != nil {
+		return err
+	}
 	var pool types.String
 	p.diagnostics.Append(p.config.GetAttribute(ctx, path.Root("pool"), &pool)...)
 	if pool.IsUnknown() {
@@ -73,6 +76,16 @@ func (f *floatingAddress) plan(ctx context.Context, p *planning, was *floatingAd
 		return err
 	}
 	return sureRefusal(err, client.CodeNotFound, client.CodeQuota)
+}
+
+// checkNextVM keeps a replacement from releasing an address, and then failing for a VM that is neither there nor referred to as a resource.
+func (f *floatingAddress) checkNextVM(ctx context.Context, p *planning) error {
+	ref := f.VM.ValueString()
+	if p.replaces == "" || ref == "" || p.vmNames.has(ref) {
+		return nil
+	}
+	_, err := p.VM(ctx, client.VMID(ref))
+	return err
 }
 
 func checkPoolExists(ctx context.Context, p *planning, cidr string) error {

@@ -75,6 +75,7 @@ type connection struct {
 	groupNames, vmNames newNames
 	quota               client.Quota
 	sets                setsSeen
+	deletedSets         deletedSets
 }
 
 func (s settings) connect(ctx context.Context) (*connection, error) {
@@ -104,7 +105,7 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	identity := fmt.Sprintf("%s (%s, created %s)", tenant.Name, tenant.ID, tenant.Created.UTC().Format(time.RFC3339Nano))
 	return &connection{
 		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
-		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"),
+		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
 	}, nil
 }
 

@@ -18,8 +18,11 @@ import (
 
 // newNames holds the names that the plan in hand gives to new or renamed objects of one kind. A reference to one reads as before and
 // means another object, which Terraform cannot see. It plans a resource after those that it refers to.
-// Each configuration of the provider is a process, which may end before the next plans. So each name is an empty file in a folder of the run's.
-type newNames struct{ folder string }
+// Each name is an empty file.
+type newNames struct{ runFolder }
+
+// runFolder holds what one run has learnt. Each configuration of the provider is a process, which may end before the next begins.
+type runFolder struct{ folder string }
 
 const (
 	namesPrefix = "palisade-new-names-"
@@ -27,8 +30,10 @@ const (
 	namesLife = 24 * time.Hour
 )
 
-func newNamesOf(tenant, kind string) newNames {
-	return newNames{filepath.Join(os.TempDir(), namesPrefix+digest(thisRun()+"\n"+tenant+"\n"+kind))}
+func newNamesOf(tenant, kind string) newNames { return newNames{runFolderOf(tenant, kind)} }
+
+func runFolderOf(tenant, kind string) runFolder {
+	return runFolder{filepath.Join(os.TempDir(), namesPrefix+digest(thisRun()+"\n"+tenant+"\n"+kind))}
 }
 
 // thisRun names the Terraform process that started the provider. Its time of birth, where /proc tells it, sets it apart from others that had its id.
@@ -44,7 +49,16 @@ func thisRun() string {
 
 func digest(text string) string { return fmt.Sprintf("%.16x", sha256.Sum256([]byte(text))) }
 
-func (n newNames) file(name string) string { return filepath.Join(n.folder, digest(fold.Text(name))) }
+func (r runFolder) file(name string) string { return filepath.Join(r.folder, digest(fold.Text(name))) }
+
+func (r runFolder) write(file string, data []byte) error {
+	if err := os.Mkdir(r.folder, 0o700); err == nil {
+		sweepNames()
+	} else if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return os.WriteFile(file, data, 0o600)
+}
 
 // give also takes back a name that stays with its object, since `tofu test` makes many plans in one run.
 func (n newNames) give(was, now types.String) error {
@@ -55,12 +69,7 @@ func (n newNames) give(was, now types.String) error {
 		}
 		return nil
 	}
-	if err := os.Mkdir(n.folder, 0o700); err == nil {
-		sweepNames()
-	} else if !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return os.WriteFile(file, nil, 0o600)
+	return n.write(file, nil)
 }
 
 // has says yes if it cannot tell, which costs only an update.

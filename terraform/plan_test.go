@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 func key(n int) string {
@@ -35,12 +36,25 @@ func TestNoVMIsDestroyedForAReplacementThatWouldBeRefused(t *testing.T) {
 		w.fails("apply", vmWith("a", settings), why)
 	}
 	w.fails("apply", "resource \"palisade_vm\" \"a\" {\n name = \"taken\"\n user_data = \"new\"\n}", "called taken already")
+	for settings, why := range map[string]string{"name = \"b\"\n groups = [\"none\"]": "no group", `name = "taken"`: "called taken already"} {
+		w.fails("apply -replace=palisade_vm.a", "resource \"palisade_vm\" \"a\" {\n"+settings+"\n}", why)
+	}
 	w.tofu("taint", "palisade_vm.a")
 	w.fails("apply", vmWith("a", `groups = ["none"]`), "no group")
 	if now := must(w.VM(t.Context(), "a")).ID; now != before {
 		t.Errorf("the VM %s has become %s", before, now)
 	}
 	w.apply(vmWith("a", "groups = [palisade_group.g.name, palisade_group.h.id]")+groupWith("g", "")+groupWith("h", ""), "1 destroyed")
+}
+
+// Terraform plans a tainted resource as a new one, so nothing ties the new name to the VM that it destroys.
+func TestKnownATaintedVMThatIsRenamedIsDestroyedBeforeItsReplacementIsRefused(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(vmWith("a", ""))
+	w.tofu("taint", "palisade_vm.a")
+	w.fails("apply", "resource \"palisade_vm\" \"a\" {\n name = \"b\"\n groups = [\"none\"]\n}", "no group")
+	_, err := w.VM(t.Context(), "a")
+	known.Issue(t, isMissing(err))
 }
 
 func TestAPlanRefusesWhatTheAPIIsSureTo(t *testing.T) {
@@ -85,6 +99,30 @@ func TestNoAddressIsReleasedForOneFromAPoolThatIsNotThere(t *testing.T) {
 	w.fails("apply", from("198.51.100.0/24"), "no floating pool")
 	w.apply(from(floatingPool), "No changes")
 	w.tofu("apply", "-replace=palisade_floating_address.f")
+}
+
+func TestNoAddressOrRuleIsGivenUpForAReplacementThatNamesWhatIsNotThere(t *testing.T) {
+	w := withGroups(t)
+	config := func(vm, group, peer string) string {
+		return fmt.Sprintf(`
+resource "palisade_floating_address" "f" {
+  pool = %q
+  vm   = %s
+}
+resource "palisade_rules" "r" {
+  group = %q
+  rules = { "ingress tcp/443 from %s" = "" }
+}`, floatingPool, vm, group, peer)
+	}
+	const replace = "apply -replace=palisade_floating_address.f -replace=palisade_rules.r"
+	w.apply(config("null", "a", "default"))
+	w.fails(replace, config(`"none"`, "a", "default"), "no VM")
+	w.fails(replace, config("null", "none", "default"), "no group")
+	w.fails(replace, config("null", "a", "none"), "no group")
+	w.apply(config("null", "a", "default"), "No changes")
+
+	w.write(config("palisade_vm.v.name", "a", "${palisade_group.g.name}") + vmWith("v", "") + groupWith("g", ""))
+	w.says(w.tofu(strings.Fields(replace)...), "2 destroyed")
 }
 
 func TestAConfigurationThatAPlanRefusesCanStillBeDestroyed(t *testing.T) {

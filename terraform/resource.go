@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/diag"
@@ -64,7 +65,13 @@ type planning struct {
 	changes bool
 	// replacing lists the attributes whose change replaces the resource.
 	replacing path.Paths
+	// replaces is the id of the object that a create takes the place of. It is empty for a tainted one, of which Terraform says nothing.
+	replaces string
 }
+
+// replacesKey holds an object's id in a plan's private state. Terraform plans a replacement twice, as an update and then as a create,
+// and passes only that state from one to the other.
+const replacesKey = "replaces"
 
 func (p *planning) replaceIf(differs bool, attribute string) {
 	if differs {
@@ -119,6 +126,13 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 		return
 	}
 	p := &planning{call: &call{r.connection, &out.Diagnostics}, config: in.Config, changes: !in.Plan.Raw.Equal(in.State.Raw)}
+	if was != nil {
+		out.Diagnostics.Append(out.Private.SetKey(ctx, replacesKey, []byte(strconv.Quote(P(was).shared().ID.ValueString())))...)
+	} else {
+		quoted, diagnostics := in.Private.GetKey(ctx, replacesKey)
+		out.Diagnostics.Append(diagnostics...)
+		p.replaces, _ = strconv.Unquote(string(quoted)) // it is absent for a plain create
+	}
 	report(&out.Diagnostics, "Cannot plan palisade_"+r.name, P(&m).plan(ctx, p, was))
 	out.Diagnostics.Append(out.Plan.Set(ctx, &m)...)
 	out.RequiresReplace = p.replacing

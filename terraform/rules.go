@@ -246,13 +246,20 @@ func (s *ruleSet) update(ctx context.Context, c *call, was *ruleSet) error {
 		leaves := former != nil && former.ID != g.ID
 		arrives := leaves || string(g.ID) != was.ID.ValueString()
 		edits := []client.Edit{s.put(g, rules)}
-		if !arrives {
-			edits = s.amend(g, rules, was)
-		} else if err := s.checkHandMade(g); err != nil {
+		if arrives {
+			err = s.checkHandMade(g)
+		} else {
+			edits, err = s.amend(c, g, rules, was)
+		}
+		if err != nil {
 			return err
 		}
 		if leaves {
-			edits = append(edits, was.deletions(former)...)
+			deletions, err := was.deletions(c, former)
+			if err != nil {
+				return err
+			}
+			edits = append(edits, deletions...)
 		}
 		err = c.change(ctx, edits...)
 		if client.CodeOf(err) == client.CodeStale {
@@ -270,7 +277,12 @@ func (s *ruleSet) update(ctx context.Context, c *call, was *ruleSet) error {
 }
 
 // amend returns the edits that do what the plan showed, and no more: a rule that someone has since added, revoked or described stays so.
-func (s *ruleSet) amend(g *client.Group, rules []client.Rule, was *ruleSet) []client.Edit {
+// A rule that only another set held is taken in even if this run has just deleted that set.
+func (s *ruleSet) amend(c *call, g *client.Group, rules []client.Rule, was *ruleSet) ([]client.Edit, error) {
+	deleted, err := c.deletedSets.rulesOf(g)
+	if err != nil {
+		return nil, err
+	}
 	shown, outside := was.shown()
 	wanted, held := descriptions(rules), descriptions(g.Rules)
 	var put []client.Rule
@@ -278,7 +290,7 @@ func (s *ruleSet) amend(g *client.Group, rules []client.Rule, was *ruleSet) []cl
 		key := keyOf(r)
 		_, isHeld := held[key]
 		description, wasShown := shown[key]
-		if wasShown && !isHeld && !outside[key] {
+		if wasShown && !isHeld && (!outside[key] || !deleted[markOfRule(r)]) {
 			continue
 		}
 		if wasShown && isHeld && description == wanted[key] {
@@ -289,33 +301,50 @@ func (s *ruleSet) amend(g *client.Group, rules []client.Rule, was *ruleSet) []cl
 	edits := []client.Edit{s.put(g, put)}
 
 	others := heldBy(slices.DeleteFunc(slices.Clone(g.Sets()), func(set client.RuleSet) bool { return set.ID == s.setID() }))
-	own := heldBy(g.Sets()[:1])
-	var addedSince []client.Rule
 	for _, r := range g.Rules {
 		_, wasShown := shown[keyOf(r)]
 		_, isWanted := wanted[keyOf(r)]
-		switch {
-		case isWanted:
-		case wasShown && others[r.ID]:
+		if wasShown && !isWanted && others[r.ID] {
 			edits = append(edits, client.Edit{RemoveRule: &client.RemoveRule{Group: g.ID, ID: r.ID}})
-		case !wasShown && own[r.ID] && !was.PeerIDs.IsNull(): // without a refresh, an old state cannot tell which rules it showed
-			addedSince = append(addedSince, r)
 		}
 	}
 	switch adopted := was.adopted(); {
 	case adopted == client.OwnRuleSet:
-		edits = append(edits, client.Edit{PutRuleSet: &client.PutRuleSet{Group: g.ID, Set: adopted, RuleSetSpec: client.RuleSetSpec{Rules: addedSince}}})
+		edits = append(edits, client.Edit{PutRuleSet: &client.PutRuleSet{Group: g.ID, Set: adopted, RuleSetSpec: client.RuleSetSpec{Rules: was.addedSince(g)}}})
 	case hasSet(g, adopted):
 		edits = append(edits, client.Edit{DeleteRuleSet: &client.DeleteRuleSet{Group: g.ID, Set: adopted}})
 	}
-	return edits
+	return edits, nil
 }
 
-func (s *ruleSet) deletions(g *client.Group) (edits []client.Edit) {
-	for _, set := range s.owned(g) {
-		edits = append(edits, client.Edit{DeleteRuleSet: &client.DeleteRuleSet{Group: g.ID, Set: set.ID, IfMatch: g.ETag}})
+// addedSince returns the rules of the group's own set that the state, and so the plan, did not show.
+func (s *ruleSet) addedSince(g *client.Group) (added []client.Rule) {
+	if s.PeerIDs.IsNull() { // without a refresh, an old state cannot tell which rules it showed
+		return nil
 	}
-	return edits
+	shown, _ := s.shown()
+	own := heldBy(g.Sets()[:1])
+	for _, r := range g.Rules {
+		if _, wasShown := shown[keyOf(r)]; own[r.ID] && !wasShown {
+			added = append(added, r)
+		}
+	}
+	return added
+}
+
+// deletions take the resource's sets from a group. An own set that it has adopted keeps what was added by hand since the plan.
+func (s *ruleSet) deletions(c *call, g *client.Group) (edits []client.Edit, _ error) {
+	for _, set := range s.owned(g) {
+		if err := c.deletedSets.note(g, set); err != nil {
+			return nil, err
+		}
+		edit := client.Edit{DeleteRuleSet: &client.DeleteRuleSet{Group: g.ID, Set: set.ID, IfMatch: g.ETag}}
+		if set.ID == client.OwnRuleSet {
+			edit = client.Edit{PutRuleSet: &client.PutRuleSet{Group: g.ID, Set: set.ID, IfMatch: g.ETag, RuleSetSpec: client.RuleSetSpec{Rules: s.addedSince(g)}}}
+		}
+		edits = append(edits, edit)
+	}
+	return edits, nil
 }
 
 // delete takes only the resource's own set. Terraform does not say whether this ends a replacement, whose new set must stay.
@@ -330,8 +359,12 @@ func (s *ruleSet) delete(ctx context.Context, c *call) error {
 		if err != nil {
 			return err
 		}
+		edits, err := s.deletions(c, g)
+		if err != nil {
+			return err
+		}
 		err = errMissing
-		if edits := s.deletions(g); edits != nil {
+		if edits != nil {
 			err = c.change(ctx, edits...)
 		}
 		if err == nil || isMissing(err) {
@@ -349,7 +382,15 @@ func (s *ruleSet) warnOfRemaining(c *call, g *client.Group) {
 	var sets, lines []string
 	for _, set := range g.Sets() {
 		_, written := c.sets.written.Load(set.ID)
-		if !written && len(set.Rules) > 0 && !slices.ContainsFunc(owned, func(o client.RuleSet) bool { return o.ID == set.ID }) {
+		if slices.ContainsFunc(owned, func(o client.RuleSet) bool { return o.ID == set.ID }) {
+			set.Rules = nil
+			if set.ID == client.OwnRuleSet {
+				for _, r := range s.addedSince(g) {
+					set.Rules = append(set.Rules, r.ID)
+				}
+			}
+		}
+		if !written && len(set.Rules) > 0 {
 			sets, lines = append(sets, string(set.ID)), append(lines, new(ruleSet).unlisted(g, heldBy([]client.RuleSet{set}))...)
 		}
 	}

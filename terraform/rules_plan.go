@@ -60,6 +60,12 @@ func (s *ruleSet) plan(ctx context.Context, p *planning, was *ruleSet) error {
 	if was != nil || s.Group.IsUnknown() || s.Rules.IsUnknown() || nameMoves {
 		return nil
 	}
+	if p.replaces != "" {
+		put := &client.PutRuleSet{Group: client.GroupID(s.Group.ValueString()), Set: client.NewRuleSetID(), RuleSetSpec: client.RuleSetSpec{Rules: trial.Rules}}
+		if err := sureRefusal(p.Check(ctx, []client.Edit{{PutRuleSet: put}}), client.CodeNotFound, client.CodeForbidden); err != nil {
+			return err
+		}
+	}
 	// This may be the second half of a replacement, which must not destroy the old set and then be refused.
 	g, err := p.Group(ctx, client.GroupID(s.Group.ValueString()))
 	if err != nil {

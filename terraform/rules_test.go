@@ -77,11 +77,17 @@ func TestADestroyNamesTheSetOfAReplacementWhoseStateWasLost(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := withGroups(t)
-			w.apply(rulesOf("r", "a", openRule))
+			w.apply(rulesOf("r", "a", openRule, "ingress tcp/23 from default"))
+			old := must(w.Group(t.Context(), "a")).RuleSets[1].ID
 			w.tofu("taint", "palisade_rules.r")
 			w.unsaved(func() { replace(w) })
 			out := w.tofu("destroy")
-			left := must(w.Group(t.Context(), "a")).RuleSets[1].ID
+			sets := must(w.Group(t.Context(), "a")).RuleSets
+			if len(sets) != 2 || len(sets[0].Rules) != 0 || sets[1].ID == old {
+				t.Fatalf("the sets are %+v, and the old one was %s", sets, old)
+			}
+			left := sets[1].ID
+			w.hasRules("a", sshRule, openRule) // the rule that only the old set held is revoked
 			w.says(out, sshRule, openRule, "palisade rule-set delete a "+string(left))
 			must(w.DeleteRuleSet(t.Context(), "a", left))
 			w.areOpen()
@@ -135,6 +141,37 @@ func TestAListedRuleThatOnlyAnotherSetHoldsIsTakenIn(t *testing.T) {
 	must(w.PutRuleSet(ctx, "a", "other", []client.Rule{ruleOf(openRule)}))
 	w.apply(rulesOf("r", "a", openRule), "1 changed")
 	must(w.DeleteRuleSet(ctx, "a", "other"))
+	w.areOpen("a")
+}
+
+func TestASavedPlanDoesNotTakeInARuleThatHasSinceBeenRevoked(t *testing.T) {
+	for name, holder := range map[string]client.RuleSetID{"imported": client.OwnRuleSet, "added by hand": client.OwnRuleSet, "of another set": "other"} {
+		t.Run(name, func(t *testing.T) {
+			w, ctx := withGroups(t), t.Context()
+			config := rulesOf("r", "a", openRule, sshRule)
+			if name == "imported" {
+				config += "\nimport {\n to = palisade_rules.r\n id = \"a\"\n}"
+			} else {
+				w.apply(rulesOf("r", "a"))
+			}
+			must(w.PutRuleSet(ctx, "a", holder, []client.Rule{ruleOf(openRule), ruleOf(sshRule)}))
+			w.write(config)
+			w.tofu("plan", "-out=saved")
+			must(w.Change(ctx, []client.Edit{{RemoveRule: &client.RemoveRule{Group: "a", Rule: new(ruleOf(sshRule))}}}))
+			w.tofu("apply", "saved")
+			w.areOpen("a")
+		})
+	}
+}
+
+func TestTheDestroyOfImportedRulesLeavesOneThatWasAddedSinceItsPlan(t *testing.T) {
+	w := withGroups(t)
+	must(w.AddRule(t.Context(), "a", ruleOf(sshRule)))
+	w.write(rulesOf("r", "a", sshRule))
+	w.tofu("import", "palisade_rules.r", "a")
+	w.tofu("plan", "-destroy", "-out=saved")
+	must(w.AddRule(t.Context(), "a", ruleOf(openRule)))
+	w.says(w.tofu("apply", "saved"), openRule, "rule-set delete a own")
 	w.areOpen("a")
 }
 
@@ -254,8 +291,44 @@ func TestImportedRulesOutlastTheirFormerOwner(t *testing.T) {
 	w.apply(renamed+importing, "1 imported", "1 destroyed")
 	w.areOpen("a")
 
+	// A second state imports them in turn, so the first one's destroy must leave them, and the second's must not.
+	file := filepath.Join(w.dir, "terraform.tfstate")
+	var second []byte
+	w.unsaved(func() {
+		w.tofu("state", "rm", "palisade_rules.s")
+		w.apply(renamed + importing)
+		second = must(os.ReadFile(file))
+	})
+	w.tofu("destroy")
+	w.areOpen("a")
+	check(os.WriteFile(file, second, 0o600))
 	w.tofu("destroy")
 	w.areOpen()
+}
+
+func TestImportedRulesOutlastAFormerOwnerOfAnotherConfigurationOfTheProvider(t *testing.T) {
+	const providers = "provider \"palisade\" {}\nprovider \"palisade\" { alias = \"other\" }"
+	w := withGroups(t)
+	w.apply(providers + strings.Replace(rulesOf("r", "a", openRule, sshRule), "lifecycle { create_before_destroy = true }", "provider = palisade.other", 1))
+	// The new resource waits for the VM, whose answer is held until the old set has gone.
+	w.write(providers + strings.Replace(rulesOf("s", "a", openRule, sshRule), "lifecycle { create_before_destroy = true }", "depends_on = [palisade_vm.v]", 1) +
+		vmWith("v", "") + "\nimport {\n to = palisade_rules.s\n id = \"a\"\n}")
+	w.tofu("plan", "-out=saved")
+	must(w.Change(t.Context(), []client.Edit{{RemoveRule: &client.RemoveRule{Group: "a", Rule: new(ruleOf(sshRule))}}}))
+	w.intercept(func(r *http.Response) {
+		for isWrite(r.Request) && len(must(w.Group(t.Context(), "a")).RuleSets) > 0 && strings.Contains(string(peek(r)), `"vm"`) {
+			check(pause(t.Context()))
+		}
+	})
+	w.tofu("apply", "saved")
+	w.areOpen("a")
+}
+
+// peek returns an answer's body, and leaves it to be read again.
+func peek(r *http.Response) []byte {
+	body := must(io.ReadAll(r.Body))
+	replace(r, string(body))
+	return body
 }
 
 // An import writes nothing, so the former resource's destroy cannot know of it. That closes access, and the next apply opens it again.
@@ -429,13 +502,33 @@ func TestOnlyATokenOfTheSameRoleSettlesAnUnansweredChange(t *testing.T) {
 }
 
 func TestRulesAreStillManagedWhenARestoreBringsBackAnEarlierSet(t *testing.T) {
-	w, ctx := withGroups(t), t.Context()
-	w.apply(rulesOf("r", "a", openRule))
-	present := must(w.Group(ctx, "a")).RuleSets[1].ID
-	must(w.PutRuleSet(ctx, "a", "earlier", []client.Rule{ruleOf(openRule), ruleOf(sshRule)}))
-	must(w.DeleteRuleSet(ctx, "a", present))
-	w.apply(rulesOf("r", "a", openRule), "0 added, 1 changed")
-	w.areOpen("a")
-	w.apply(rulesOf("r", "a"))
-	w.areOpen()
+	restored := func(t *testing.T) *workspace {
+		w, ctx := withGroups(t), t.Context()
+		w.apply(rulesOf("r", "a", openRule))
+		present := must(w.Group(ctx, "a")).RuleSets[1].ID
+		must(w.PutRuleSet(ctx, "a", "earlier", []client.Rule{ruleOf(openRule), ruleOf(sshRule)}))
+		must(w.DeleteRuleSet(ctx, "a", present))
+		return w
+	}
+	// The earlier set cannot be told from a successor's, so a destroy must leave it and name it.
+	t.Run("destroy", func(t *testing.T) {
+		w := restored(t)
+		w.says(w.tofu("destroy"), "1 destroyed", openRule, sshRule, "palisade rule-set delete a earlier")
+		must(w.DeleteRuleSet(t.Context(), "a", "earlier"))
+		w.areOpen()
+	})
+	t.Run("apply", func(t *testing.T) {
+		w := restored(t)
+		w.apply(rulesOf("r", "a", openRule), "0 added, 1 changed")
+		w.areOpen("a")
+		w.apply(rulesOf("r", "a"))
+		w.areOpen()
+	})
+	t.Run("apply and destroy", func(t *testing.T) {
+		w := restored(t)
+		w.apply(rulesOf("r", "a", openRule), "0 added, 1 changed")
+		w.says(w.tofu("destroy"), "palisade rule-set delete a earlier")
+		must(w.DeleteRuleSet(t.Context(), "a", "earlier"))
+		w.areOpen()
+	})
 }

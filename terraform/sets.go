@@ -2,7 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -26,6 +32,44 @@ func (s *setsSeen) leftEarlier(ctx context.Context, c *connection, set client.Ru
 		s.earlier, err = groupsBySet(ctx, c)
 	}
 	return s.earlier[set], err
+}
+
+// deletedSets has the rules of the sets that this run deletes. A rule that has left a group in any other way was revoked by someone else.
+type deletedSets struct{ runFolder }
+
+func markOfRule(r client.Rule) string { return digest(fmt.Sprint(keyOf(r))) }
+
+// note comes before each attempt to delete the set, so whoever finds a rule gone also finds the note.
+func (d deletedSets) note(g *client.Group, set client.RuleSet) error {
+	var marks []string
+	held := heldBy([]client.RuleSet{set})
+	for _, r := range g.Rules {
+		if held[r.ID] {
+			marks = append(marks, markOfRule(r))
+		}
+	}
+	return d.write(d.file(string(g.ID))+digest(string(set.ID)), []byte(strings.Join(marks, "\n")))
+}
+
+// rulesOf returns the marks of the rules that this run has taken from a group.
+func (d deletedSets) rulesOf(g *client.Group) (map[string]bool, error) {
+	entries, err := os.ReadDir(d.folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	marks, prefix := map[string]bool{}, d.file(string(g.ID))
+	for _, entry := range entries {
+		if file := filepath.Join(d.folder, entry.Name()); strings.HasPrefix(file, prefix) {
+			data, err := os.ReadFile(file)
+			if err != nil {
+				return nil, err
+			}
+			for mark := range strings.FieldsSeq(string(data)) {
+				marks[mark] = true
+			}
+		}
+	}
+	return marks, nil
 }
 
 // groupsBySet is of use only for drawn ids, which no two groups have.

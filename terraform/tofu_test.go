@@ -124,7 +124,7 @@ func (w *workspace) apply(config string, says ...string) {
 func (w *workspace) fails(command, config string, says ...string) {
 	w.t.Helper()
 	w.write(config)
-	out, err := w.command(command).CombinedOutput()
+	out, err := w.command(strings.Fields(command)...).CombinedOutput()
 	if err == nil {
 		w.t.Fatalf("tofu %s succeeded:\n%s", command, out)
 	}

@@ -96,8 +96,11 @@ func (v *vm) tryCreate(ctx context.Context, p *planning, before ...client.Edit) 
 }
 
 // checkCreate is also all that a provider sees of a replacement that the user asks for, or of a tainted VM's.
-// A VM that has the name now is the one that would be destroyed, or else the create is refused and nothing is lost.
+// A tainted one can be told only by its name.
 func (v *vm) checkCreate(ctx context.Context, p *planning) error {
+	if p.replaces != "" {
+		return v.checkReplacement(ctx, p, client.VMID(p.replaces))
+	}
 	if !v.Name.IsUnknown() {
 		namesake, err := p.VM(ctx, client.VMID(v.Name.ValueString()))
 		if err == nil {
