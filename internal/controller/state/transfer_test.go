@@ -104,7 +104,7 @@ func TestWhateverEndsAMoveEarlyLeavesTheVMItsDisk(t *testing.T) {
 			f.reportDisk(f.staged("db"), vm.DiskStatus{Condition: vm.DiskReserved, Reason: "no route"})
 		},
 	} {
-		for steps := range len(moveSteps) {
+		for steps := range moveSteps {
 			f, from, to := moveFixture(t)
 			old, move := f.disk("db"), f.change(moveTo("db", to)).Version
 			for _, step := range moveSteps[:steps] {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
 )
 
 // A layer carries its disk's id and generation in an extension of its qcow2 header, which QEMU keeps and any copy of the
@@ -21,7 +22,7 @@ const (
 	// headerScanned is more than the extensions of any layer that QEMU has made.
 	headerScanned = 4096
 
-	markExtension = 0x50414c44 // "PALD"
+	markExtension = diskfile.MarkExtension
 	extensionHead = 8
 	markLength    = 16
 )

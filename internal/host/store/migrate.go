@@ -15,6 +15,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
 )
 
 // Releases up to 0.3.1 had no store, and no manifests. Their folders become disks where they lie, and no layer is touched
@@ -29,7 +30,7 @@ const (
 	unusedFile  = "unused" // 0.3.1 had claimed the folder, and had yet to boot it
 	consoleFile = "console.log"
 	// These header extensions of 0.3.1 hold the checksum of the image that it made a layer on, or found it linked to.
-	stampExtension, noteExtension = 0x50414c49, 0x50414c4c
+	stampExtension, noteExtension = diskfile.StampExtension, diskfile.NoteExtension
 )
 
 func (s *Store) mountNote() string { return filepath.Clean(s.dir) + ".mounted" }

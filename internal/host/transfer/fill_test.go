@@ -138,8 +138,10 @@ func TestOnlyTheNamedHostGetsOnlyASoundDiskThatIsAtRest(t *testing.T) {
 		"another machine": func(_ *testing.T, _ *host, source *vm.Source) { source.Key[0]++ },
 		"old copy":        func(_ *testing.T, _ *host, source *vm.Source) { source.Generation++ },
 		"guest is using":  func(t *testing.T, from *host, _ *vm.Source) { hold(t, from.disk(1)) },
-		"cut short":       func(t *testing.T, from *host, _ *vm.Source) { must(t, os.Truncate(from.disk(1).Path(store.LayerFile), 1<<20)) },
-		"lost its file":   func(t *testing.T, from *host, _ *vm.Source) { must(t, os.Remove(from.disk(1).Path(store.BaseFile))) },
+		"cut short": func(t *testing.T, from *host, _ *vm.Source) {
+			must(t, os.Truncate(from.disk(1).Path(store.LayerFile), 1<<20))
+		},
+		"lost its file": func(t *testing.T, from *host, _ *vm.Source) { must(t, os.Remove(from.disk(1).Path(store.BaseFile))) },
 	} {
 		t.Run(want, func(t *testing.T) {
 			t.Parallel()

@@ -3,7 +3,7 @@ import { badge, card, chips, code, el, empty, form, go, input, link, memory, mom
 import { historyTable } from "./history.js";
 import { live, numeric, pagedTable, table } from "./live.js";
 
-const tones = { running: "good", starting: "warn", stopping: "warn", stopped: "", failed: "bad", crashed: "bad", unreachable: "bad", unknown: "warn" };
+const tones = { running: "good", starting: "warn", stopping: "warn", moving: "warn", stopped: "", failed: "bad", crashed: "bad", unreachable: "bad", unknown: "warn" };
 
 export function vmColumns(withHost) {
   const group = (vm) => (id, i) => link(path`/tenants/${vm.tenant}/groups/${id}`, vm.group_names?.[i] ?? id);

@@ -23,8 +23,8 @@ var workersStarted atomic.Uint32
 
 func nextUser() int { return firstUser + int(workersStarted.Add(1)%userCount) }
 
-// confined prepares a worker: this program again, with no capabilities, no network, and no process that outlives it.
-func confined(ctx context.Context, j job, user int) *exec.Cmd {
+// confined prepares a worker: this program again, with no network, and no process that outlives it.
+func confined(ctx context.Context, j job) *exec.Cmd {
 	encoded, _ := json.Marshal(j) // it has only plain fields
 	cmd := exec.CommandContext(ctx, "/proc/self/exe")
 	// A worker that is built with the race detector would otherwise linger for a second.
@@ -32,8 +32,6 @@ func confined(ctx context.Context, j job, user int) *exec.Cmd {
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Setsid:     true,
 		Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWIPC | unix.CLONE_NEWPID,
-		Credential: &syscall.Credential{Uid: uint32(user), Gid: uint32(user)},
-		Pdeathsig:  unix.SIGKILL,
 	}
 	return cmd
 }
@@ -49,7 +47,7 @@ var deniedCalls = []string{
 	"bpf", "perf_event_open", "userfaultfd", "io_uring_setup", "keyctl", "add_key", "request_key", "setpriority", "sched_setscheduler",
 }
 
-// restrict is the worker's first step. It holds for qemu-img too.
+// restrict is the worker's first step. It holds for qemu-img too. The worker gives up root by itself, since only root may be able to run this program.
 func restrict(j job) error {
 	limit := func(resource int, n int64) error {
 		return unix.Setrlimit(resource, &unix.Rlimit{Cur: uint64(n), Max: uint64(n)})
@@ -59,6 +57,8 @@ func restrict(j job) error {
 		limit(unix.RLIMIT_DATA, maxMemory), limit(unix.RLIMIT_NPROC, maxTasks), limit(unix.RLIMIT_CORE, 0), limit(unix.RLIMIT_FSIZE, MaxLength(j.MaxSize)),
 		// The agent is shielded from the out-of-memory killer. A worker should be its first choice.
 		os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0),
+		syscall.Setgroups(nil), syscall.Setgid(j.User), syscall.Setuid(j.User),
+		unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0), // A change of user clears this, so it comes after.
 		seccomp.LoadFilter(seccomp.Filter{NoNewPrivs: true, Flag: seccomp.FilterFlagTSync, Policy: seccomp.Policy{
 			DefaultAction: seccomp.ActionAllow,
 			Syscalls:      []seccomp.SyscallGroup{{Action: seccomp.ActionErrno, Names: deniedCalls}},

@@ -63,6 +63,7 @@ type Options struct {
 // job is what the worker is told.
 type job struct {
 	Tool              string
+	User              int
 	MaxSize           int64
 	KeepQcow2, AnyRaw bool
 	LayerOn           string
@@ -103,7 +104,7 @@ func Ingest(ctx context.Context, from io.Reader, path string, o Options) (size i
 		}
 		scratch[i] = file
 	}
-	last, err := runWorker(ctx, job{tool, min(o.MaxSize, MaxSize), o.KeepQcow2 || o.LayerOn != "", o.AnyRaw, o.LayerOn}, user, from, scratch, o.Reserve)
+	last, err := runWorker(ctx, job{tool, user, min(o.MaxSize, MaxSize), o.KeepQcow2 || o.LayerOn != "", o.AnyRaw, o.LayerOn}, from, scratch, o.Reserve)
 	switch {
 	case err != nil:
 		return 0, err
@@ -133,7 +134,7 @@ func Ingest(ctx context.Context, from io.Reader, path string, o Options) (size i
 const maxTalk = 64 << 20
 
 // runWorker returns the worker's last message, once no process of the worker's is left.
-func runWorker(ctx context.Context, j job, user int, from io.Reader, scratch [2]*os.File, reserve func(int64) error) (last message, _ error) {
+func runWorker(ctx context.Context, j job, from io.Reader, scratch [2]*os.File, reserve func(int64) error) (last message, _ error) {
 	// The kernel kills the worker when the thread that started it ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -146,7 +147,7 @@ func runWorker(ctx context.Context, j job, user int, from io.Reader, scratch [2]
 	defer grants.Close()
 	defer grant.Close()
 
-	worker := confined(ctx, j, user)
+	worker := confined(ctx, j)
 	worker.ExtraFiles = []*os.File{scratchFD - 3: scratch[0], scratchFD - 2: scratch[1], grantsFD - 3: grants}
 	var crash firstBytes
 	worker.Stderr = &crash
@@ -188,7 +189,7 @@ type failing struct {
 
 func (f failing) Read(p []byte) (int, error) {
 	n, err := f.Reader.Read(p)
-	if err != nil && err != io.EOF { //nolint:errorlint // only the bare value is a clean end
+	if err != nil && err != io.EOF { // Only the bare value is a clean end.
 		f.fail(err)
 	}
 	return n, err

@@ -117,9 +117,13 @@ func TestAnImageIsFetchedOnceAndKeptWhileInUse(t *testing.T) {
 		t.Fatalf("got %+v after %d requests: %v", base, h.requests.Load(), err)
 	}
 	must(t, os.Remove(filepath.Join(h.dir, "b")))
-	h.Evict()
+	h.Forget([][32]byte{{1}})
+	if h.used() == 0 {
+		t.Error("another image's removal dropped this one")
+	}
+	h.Forget([][32]byte{sha256.Sum256(gzipped(disk))})
 	if h.used() != 0 {
-		t.Error("an unused image stayed")
+		t.Error("an image that is removed and unused has stayed")
 	}
 }
 
