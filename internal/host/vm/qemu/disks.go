@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 
@@ -180,10 +181,13 @@ func (g *guest) openDisk(ctx context.Context, spec vm.Spec) (*store.Disk, error)
 	return disk, disk.Advance()
 }
 
-// mendBase links a disk to its image again if that link is gone, as a power cut could leave it before release 0.3.1.
+// mendBase links a disk to its image again if that file is cut short, or if the link is gone, as a power cut could leave it before release 0.3.1.
 func (g *guest) mendBase(ctx context.Context, disk *store.Disk, spec vm.Spec) error {
-	if disk.Standalone() || disk.Image() == "" || !missing(disk.Path(store.BaseFile)) {
+	if disk.Standalone() || disk.Image() == "" {
 		return nil
+	}
+	if _, err := diskfile.Check(disk.Path(store.BaseFile)); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, diskfile.ErrCutShort) {
+		return nil //nolint:nilerr // formatOfBase judges the rest
 	}
 	image := vm.Image{SHA256: disk.Image()}
 	if spec.Image != nil && spec.Image.SHA256 == image.SHA256 {

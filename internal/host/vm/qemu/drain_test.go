@@ -156,6 +156,16 @@ func TestAnExportRestoresAVMAndBootsInAnotherTenants(t *testing.T) {
 	}
 	refused("-t red disk export db "+backup, "must be stopped")
 	db.do("stop")
+	clone.do("stop")
+	t.Log("an image that is cut short beneath a disk is fetched again")
+	diskfiletest.Shell(t, c.Hosts[0].Dir, "truncate -s 1M qemu/images/"+strings.Repeat("?", 64))
+	refused("-t red disk export db "+backup, "cut short")
+	for _, g := range []*dataGuest{db, clone} {
+		g.do("start")
+		g.await("boot 2 is up")
+	}
+	db.left, db.shutdowns = regexp.MustCompile("found " + db.left + ` left (\w+)`).FindStringSubmatch(db.await("after 1 shutdowns"))[1], 2
+	db.do("stop")
 	c.run("", "-t red disk export db "+backup)
 	must(t, exec.Command(diskTool, "check", backup).Run())
 	refused("-t blue disk import clone "+backup, "must be stopped")
