@@ -147,7 +147,7 @@ func (f *Filter) begin() error {
 	if err != nil {
 		return err
 	}
-	f.instance = in
+	f.instance, in.tables.BeforeCommit = in, f.routeFloating
 	f.announceSoon()
 	// Until every device has the new program, the old instance's may be passing packets.
 	if err := f.repair(); err != nil {

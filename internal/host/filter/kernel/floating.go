@@ -59,6 +59,13 @@ func (in *instance) endFlowsInDoubt() (err error) {
 	return err
 }
 
+// routeFloating comes before an address is in force: the host would drop both the packets that leave from it, as forged, and their answers.
+func (f *Filter) routeFloating(addrs []policy.Addr) {
+	if err := f.gateRoutes.SetFloating(addrs, f.instance.mtu()); err != nil {
+		f.cfg.Log.Warn("a floating address has no route until the next repair", "err", err)
+	}
+}
+
 // announcement is what the host's routes should say.
 type announcement struct {
 	addrs []policy.Addr
@@ -74,9 +81,7 @@ func (f *Filter) announceSoon() {
 	} else {
 		var all []policy.Addr
 		all, addrs = f.instance.tables.FloatingHere()
-		if err := f.gateRoutes.SetFloating(all, f.instance.mtu()); err != nil {
-			f.cfg.Log.Warn("a floating address has no route until the next repair", "err", err)
-		}
+		f.routeFloating(all)
 		f.instance.noteAttached(addrs)
 		f.uplinks.Disputed.Store(f.instance.tables.AnotherHostHas(f.cfg.NAT.Addr))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
@@ -52,6 +53,23 @@ func TestAFloatingAddressIsAnsweredOnceItsUpdateIsApplied(t *testing.T) {
 	must(t, s.h1.wire(s.h1.look))
 	if left, err := s.h1.net.Host.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{Dst: dst}, netlink.RT_FILTER_DST); err != nil || len(left) > 0 {
 		t.Errorf("once the address has left, the host has %v: %v", left, err)
+	}
+}
+
+// The agent gets no further than the commit, as if it were short of CPU.
+func TestAFloatingAddressWorksFromTheInstantThatItIsInForce(t *testing.T) {
+	s := newSite(t)
+	v := siteVMs[1]
+	v.Floating = filtertest.FloatingPool.Addr + 1
+	must(t, s.hub.Do(func() error {
+		return netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(v.Floating.IP().AsSlice()), Gw: s.host().addr.AsSlice()})
+	}))
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	s.exchange(client, server)
+	edit := policy.Edit{Tenant: 1, Floor: 2, Ops: policy.AppendChange(nil, 2, policy.Op{Kind: policy.PutVM, VM: v})}
+	must(t, s.h1.instance.tables.Apply(&policy.Update{Epoch: 1, From: 1, To: 2, Edits: []policy.Edit{edit}}))
+	if seen := s.exchange(client, server); device.AddrOf(seen.IP) != v.Floating {
+		t.Errorf("the stream comes from %s", seen)
 	}
 }
 

@@ -65,7 +65,7 @@ func (r *Routes) routeIn(table int, gate netlink.Link, missing map[policy.Addr]b
 	return err
 }
 
-// SetFloating routes the floating addresses that have just come, so that answers find them by the time that the update is acknowledged.
+// SetFloating routes the floating addresses that have just come.
 // Repair removes the routes of those that have left, and makes any that could not be made here.
 func (r *Routes) SetFloating(addrs []policy.Addr, mtu int) (err error) {
 	r.mu.Lock()

@@ -27,6 +27,8 @@ type Tables struct {
 	Held policy.Set
 	// floating has every floating address that leads to a VM on this host, or will once its floor has moved.
 	floating map[policy.Addr]struct{}
+	// BeforeCommit, unless it is nil, is told every floating address that the update may put in force, with those that already are.
+	BeforeCommit func(floating []policy.Addr)
 	// Failed says that the stores hold a part of an update.
 	Failed bool
 	// replaced has the slots that the next commit puts out of use, and added those that were filled since the last.
@@ -140,6 +142,9 @@ func (t *Tables) Apply(u *policy.Update) error {
 	}
 	if err := errors.Join(t.Write(u), t.publish(t.fleet)); err != nil {
 		return fmt.Errorf("changing the kernel's tables: %w", err)
+	}
+	if t.BeforeCommit != nil {
+		t.BeforeCommit(slices.Collect(maps.Keys(t.floating)))
 	}
 	atomic.StoreUint64(&t.state.Commit, t.fleet.update<<layout.RefBits|uint64(t.fleet.ref))
 	t.outerMap.Retire(t.replaced...)
