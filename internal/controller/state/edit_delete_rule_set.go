@@ -15,7 +15,7 @@ func (d *DeleteRuleSet) check() *Error {
 func (d *DeleteRuleSet) weigh(s *scale) { (&PutRuleSet{Group: d.Group, Set: d.Set}).weigh(s) }
 
 func (d *DeleteRuleSet) apply(ed *editor) *Error {
-	g, err := ed.editGroup(d.Group)
+	g, err := ed.editSets(d.Group)
 	if err != nil {
 		return err
 	}

@@ -20,14 +20,12 @@ func (put *PutRuleSet) check() *Error {
 }
 
 func (put *PutRuleSet) weigh(s *scale) {
-	s.replaces(put.Group, put.Rules, func(g *Group, r policy.Rule) bool {
-		set, _ := cleanRuleSetID(put.Set)
-		return g.holdersOf(r) == g.sets.bit(set)
-	})
+	set, _ := cleanRuleSetID(put.Set)
+	s.replaces(put.Group, put.Rules, func(g *Group, r policy.Rule) bool { return g.holdersOf(r) == g.sets.bit(set) })
 }
 
 func (put *PutRuleSet) apply(ed *editor) *Error {
-	g, err := ed.editGroup(put.Group)
+	g, err := ed.editSets(put.Group)
 	if err != nil {
 		return err
 	}

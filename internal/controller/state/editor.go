@@ -22,6 +22,7 @@ type editor struct {
 	vmNames            map[string]id.VM
 	deleted            []deletedGroup
 	rulesRead          int
+	rulesMerged        int        // see editSets
 	whole              bool       // see Change.WholePolicy
 	boundText          bool       // see Change.BoundText
 	ifVersion          id.Version // of the edit in hand

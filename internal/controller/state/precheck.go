@@ -94,7 +94,13 @@ func checkName(name *string) *Error {
 	return refusal(cleanWord("name", *name))
 }
 
+// maxGroupsListed leaves room for repeats. The quota itself is checked only once every VM's list has been looked up.
+const maxGroupsListed = 4 * MaxGroupsPerVM
+
 func checkGroups(refs []GroupRef) *Error {
+	if len(refs) > maxGroupsListed {
+		return refuse(CodeQuota, "groups", "the list has %d groups, and no quota lets a VM be in more than %d", len(refs), MaxGroupsPerVM)
+	}
 	for i, ref := range refs {
 		if tooLong(ref.Name) {
 			return ref.check(fmt.Sprintf("groups[%d]", i))

@@ -19,6 +19,9 @@ const (
 	OwnRuleSet RuleSetID = "own"
 	// MaxRuleSets is how many sets a group can have beside its own.
 	MaxRuleSets = 15
+	// Quotas are checked only after a change's last edit, so these two bound its work until then. An edit of a set goes through
+	// all its group's rules, and a group needs room for its old rules beside its new ones.
+	maxRulesMerged, maxRulesInDraft = 8 * MaxRulesPerChange, 4 * MaxRulesPerGroup
 )
 
 // holders has a bit for each set that holds a rule: the lowest for the own set, and then one for each of ruleSets.slots.
@@ -112,6 +115,22 @@ func (g *Group) holdersOf(r policy.Rule) holders {
 	return 0
 }
 
+// editSets is editGroup for an edit of one of the group's sets.
+func (ed *editor) editSets(ref GroupRef) (*Group, *Error) {
+	g, err := ed.editGroup(ref)
+	if err != nil {
+		return nil, err
+	}
+	ed.rulesMerged += len(g.Rules)
+	switch {
+	case len(g.Rules) > maxRulesInDraft:
+		return nil, refuse(CodeQuota, "", "group %s would have %d rules by this edit, which is far over any quota; remove some first", g.Name, len(g.Rules))
+	case ed.rulesMerged > maxRulesMerged:
+		return nil, refuse(CodeInvalid, "", "each edit of a rule set goes through all its group's rules, and one change can go through at most %d; split it into several", maxRulesMerged)
+	}
+	return g, nil
+}
+
 // The methods below edit a draft's copy of a group, and are the only ones that alter its rules.
 
 // addOwnRule reports whether the group allowed the rule already.
@@ -168,16 +187,26 @@ func (g *Group) addSet(set RuleSetID) (holders, *Error) {
 
 // fillSet gives a set a sorted list of rules. A rule that no set holds any more leaves the group.
 func (g *Group) fillSet(bit holders, listed []policy.Rule) {
-	var rules []policy.Rule
-	var held []holders
-	for _, r := range sortedRules(slices.Concat(g.Rules, listed)) {
-		by := g.holdersOf(r) &^ bit
-		if _, isListed := slices.BinarySearchFunc(listed, r, policy.Rule.Compare); isListed {
-			by |= bit
-		}
+	most := len(g.Rules) + len(listed)
+	rules, held := make([]policy.Rule, 0, most), make([]holders, 0, most)
+	add := func(r policy.Rule, by holders) {
 		if by != 0 {
 			rules, held = append(rules, r), append(held, by)
 		}
+	}
+	for i, r := range g.Rules {
+		by := g.holdersAt(i) &^ bit
+		for ; len(listed) > 0 && listed[0].Compare(r) <= 0; listed = listed[1:] {
+			if listed[0] == r {
+				by |= bit
+			} else {
+				add(listed[0], bit)
+			}
+		}
+		add(r, by)
+	}
+	for _, r := range listed {
+		add(r, bit)
 	}
 	g.Rules = rules
 	if g.HasNamedSets() {

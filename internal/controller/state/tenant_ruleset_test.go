@@ -76,3 +76,27 @@ func TestAGroupAllowsTheUnionOfItsSets(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWorkOfEditsOfSetsIsBounded(t *testing.T) {
+	ports := func(from, n int) (all []uint16) {
+		for i := range n {
+			all = append(all, uint16(from+i))
+		}
+		return all
+	}
+	f := newFixture(t, 1, "10.1.0.0/24")
+	f.change(createGroup("g"), putSet("a", ports(1, 200)...))
+	small := slices.Repeat([]Edit{putSet("b", 1)}, maxRulesMerged/200)
+	f.change(small...)
+	f.refused(f.edits(append(small, putSet("b", 2))...), CodeInvalid, "split it")
+	// The result of this one would be within the quota.
+	f.refused(f.edits(putSet("b", ports(1, maxRulesInDraft+1)...), putSet("b")), CodeQuota, "by this edit")
+}
+
+func TestALongListOfGroupsStaysOutOfTheLog(t *testing.T) {
+	f := newFixture(t, 1, "10.1.0.0/24")
+	for listed, refused := range map[int]bool{maxGroupsListed: false, maxGroupsListed + 1: true} {
+		c := f.edits(createVM("web", slices.Repeat([]string{"default"}, listed)...))
+		equal(t, "it is refused", c.Check() != nil, refused)
+	}
+}
