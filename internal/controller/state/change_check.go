@@ -109,10 +109,10 @@ func (ed *editor) checkQuotas() *Error {
 	for _, diff := range ed.vms.diffs {
 		now.DiskMiB += cmp.Or(diff.After, &noVM).DiskMiB - cmp.Or(diff.Before, &noVM).DiskMiB
 		if v := diff.Before; v != nil {
-			now.VMs, now.Size, now.TextBytes = now.VMs-1, now.minus(v.Size), now.TextBytes-v.textBytes()
+			now.VMs, now.Size, now.TextBytes = now.VMs-1, now.minus(v.taken()), now.TextBytes-v.textBytes()
 		}
 		if v := diff.After; v != nil {
-			now.VMs, now.Size, now.TextBytes = now.VMs+1, now.plus(v.Size), now.TextBytes+v.textBytes()
+			now.VMs, now.Size, now.TextBytes = now.VMs+1, now.plus(v.taken()), now.TextBytes+v.textBytes()
 			check(len(diff.Before.groups()), len(v.Groups), quotas.GroupsPerVM, "VM", v.Name, "groups")
 		}
 	}

@@ -114,7 +114,7 @@ func (d *draft) newGroup(t id.Tenant, name string) *Group {
 // move gives a VM another host, or zero for one still to be chosen. It leaves its disk behind.
 func (d *draft) move(v *VM, to id.Host, pinned bool) {
 	v = d.vms.edit(v.ID, v)
-	v.Host, v.Pinned, v.Placed = to, pinned, d.version
+	v.Host, v.Pinned, v.Placed, v.Held = to, pinned, d.version, Size{}
 	v.blankDisk()
 	v.restart()
 }

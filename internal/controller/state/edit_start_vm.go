@@ -21,7 +21,7 @@ func (ref *startVMEdit) apply(ed *editor) *Error {
 	}
 	resumes := v.Reported == vm.Ignored || v.Reported == vm.Running && !v.Stopped && ed.unseen
 	if v.Stopped || v.isOff() || resumes {
-		v.restart()
+		v.restartKeepingForce() // the host may never hear of a forced stop that this overtakes
 		v.Stopped, v.Resumes = false, resumes
 	}
 	return nil

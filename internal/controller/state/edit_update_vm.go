@@ -82,6 +82,7 @@ func (u *UpdateVM) apply(ed *editor) *Error {
 			return err
 		}
 		v.Size = u.Size.or(v.Size)
+		ed.holdFormerSize(v)
 	}
 	return v.Size.check()
 }
@@ -100,6 +101,16 @@ func (ed *editor) restartResized(v *VM) *Error {
 	v.restart()
 	v.Force = force
 	return ed.checkRoomToAsk(v)
+}
+
+// holdFormerSize keeps a guest's room from being given to another while it may still run.
+func (ed *editor) holdFormerSize(v *VM) {
+	v.Held = Size{}
+	was := ed.base.FindVM(v.ID)
+	mayRun := was != nil && was.Host == v.Host && (!was.Stopped || !was.isOff())
+	if mayRun && !was.taken().within(v.Size) && ed.base.holds(revision.ResizesRestart) {
+		v.Held = was.taken()
+	}
 }
 
 // relabel returns the labels after the update, and does not alter those that it is given.

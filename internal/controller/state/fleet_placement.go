@@ -32,9 +32,9 @@ type need struct {
 // footprint is the VM's size with what its QEMU takes.
 func (v *VM) footprint() Size {
 	if v.Disk == 0 {
-		return v.Size
+		return v.taken()
 	}
-	return v.Size.withOverhead()
+	return v.taken().withOverhead()
 }
 
 func (a Size) withOverhead() Size {
@@ -43,13 +43,13 @@ func (a Size) withOverhead() Size {
 
 func (p *placer) need(v *VM) need {
 	if v.Image == "" || !p.base.holds(revision.DiskRecords) {
-		return need{load: load{Size: v.Size}}
+		return need{load: load{Size: v.taken()}}
 	}
 	base := p.base.Image(v.Image).baseFile()
 	if d := p.base.Disk(v.Disk); d != nil && d.mayHoldData() {
 		base = d.baseFile()
 	}
-	return need{load{v.Size.withOverhead(), vm.LayerRoomMiB(v.DiskMiB) + base.sizeMiB}, true, base}
+	return need{load{v.taken().withOverhead(), vm.LayerRoomMiB(v.DiskMiB) + base.sizeMiB}, true, base}
 }
 
 // on returns what a VM takes of one host. It counts no image that comes there by the same command, and so errs on the safe side.

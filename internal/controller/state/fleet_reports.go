@@ -68,6 +68,10 @@ func (w *write) report(reports []VMReport) {
 		if phase == phaseClaimed {
 			phase = 0
 		}
+		if v.Held != (Size{}) && phase != 0 && phase != vm.Ignored { // the former guest has ended
+			v.Held = Size{}
+			w.storeVM(Diff[VM]{w.FindVM(v.ID), new(v)})
+		}
 		w.setPhase(v, phase, cut(r.Status.Reason, maxReasonLength))
 		if phase == vm.Crashed {
 			crashed = append(crashed, v.ID)

@@ -104,7 +104,7 @@ var vmIndexes = [...]func(s *State, v, was, now *VM){
 		t.Usage.TextBytes += now.textBytes() - was.textBytes()
 		t.Usage.DiskMiB += now.DiskMiB - was.DiskMiB
 		t.Usage.VMs += set(now != &noVM) - set(was != &noVM)
-		t.Usage.Size = t.Usage.plus(now.Size).plus(was.Size.times(-1))
+		t.Usage.Size = t.Usage.plus(now.taken()).minus(was.taken())
 	},
 	func(s *State, v, was, now *VM) {
 		walkChanges(was.Groups, now.Groups, cmp.Compare, func(g id.Group, by int) {

@@ -77,6 +77,7 @@ func (l *loader) read(in io.Reader) error {
 func (l *loader) load(p *part) error {
 	s := l.State
 	if h := p.Header; h != nil {
+		s.operations.forgotten = h.ForgottenFailure
 		l.background.Go(func() (err error) {
 			s.ledger, err = rollout.LoadLedger(h.Ledger, l.format.revision())
 			return err

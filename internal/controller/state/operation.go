@@ -52,9 +52,11 @@ func (s *State) Operation(t id.Tenant, v id.Version) (op Operation) {
 		op.Open = append(op.Open, Condition{key.tenant, key.vm, s.trouble(key.vm, v)})
 	}
 	op.Failure = s.operations.failureOf(t, v)
+	forgotten := s.operations.forgotten
 	if owner := s.tenants.Get(t); owner != nil {
-		op.Forgotten = op.Failure == nil && op.Open == nil && v <= owner.ForgottenFailure
+		forgotten = owner.ForgottenFailure
 	}
+	op.Forgotten = op.Failure == nil && op.Open == nil && v <= forgotten
 	return op
 }
 
@@ -90,6 +92,8 @@ const failuresKept = 256
 type operations struct {
 	all  cow.Set[operation]
 	debt cow.Map[id.VM, *debt]
+	// forgotten is the newest failed operation, of any tenant, that is no longer kept.
+	forgotten id.Version
 
 	// The rest is indexes.
 	conditions cow.Set[conditionKey]
@@ -191,10 +195,16 @@ func (w *write) endCondition(key conditionKey, failure *Failure) {
 		op.Failure = failure
 		w.storeOperation(op)
 	}
+	// A drain has its own copy, since the tenant's may be forgotten before the drain ends.
+	if drain, _ := w.operations.find(id.Fleet, key.version); failure != nil && drain.Recorded && drain.Failure == nil {
+		drain.Failure = failure
+		w.storeOperation(drain)
+	}
 	w.complete(key.tenant, key.version)
 	w.complete(id.Fleet, key.version)
 	if failure != nil {
 		w.forgetFailures(key.tenant)
+		w.forgetFailures(id.Fleet)
 	}
 	w.touch(key.tenant)
 }
@@ -214,7 +224,7 @@ func (w *write) complete(t id.Tenant, v id.Version) {
 // It spares those that still have open conditions, since the trail has yet to be told.
 func (w *write) forgetFailures(t id.Tenant) {
 	failed, kept := w.operations.failed.Get(t), failuresKept
-	if w.tenants.Get(t) == nil {
+	if t != id.Fleet && w.tenants.Get(t) == nil {
 		kept = 0
 	}
 	for _, v := range failed[:max(0, len(failed)-kept)] {
@@ -222,6 +232,7 @@ func (w *write) forgetFailures(t id.Tenant) {
 			continue
 		}
 		w.storeOperation(operation{Version: v, Tenant: t})
+		w.operations.forgotten = max(w.operations.forgotten, v)
 		if owner := w.editTenant(t); owner != nil {
 			owner.ForgottenFailure = max(owner.ForgottenFailure, v)
 		}

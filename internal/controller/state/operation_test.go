@@ -153,3 +153,83 @@ func TestAFencedHostsVMIsUnreachableOnlyOnceItsLeaseIsLost(t *testing.T) {
 	f.lose(host)
 	equal(t, "afterwards", f.status("web"), StatusUnreachable)
 }
+
+func TestAnOperatorTakesNoForgottenFailureForASuccess(t *testing.T) {
+	f := withRunningWeb(t)
+	failed := f.change(rebootWeb).Version
+	f.says(vm.Crashed)
+	equal(t, "it is forgotten while it is kept", f.Operation(id.Fleet, failed).Forgotten, false)
+	deleted := f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}}).Version
+	s := reload(t, f.State)
+	equal(t, "it is forgotten with its tenant", s.Operation(id.Fleet, failed).Forgotten, true)
+	equal(t, "so is a later write", s.Operation(id.Fleet, deleted).Forgotten, false)
+}
+
+func TestADrainsFailureOutlivesItsTenant(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	gone, stays := f.tenant, f.newTenant("stays")
+	for _, f.tenant = range []id.Tenant{stays, gone} {
+		f.change(createVM("web"))
+		f.clear(f.tenant)
+		f.says(vm.Running)
+	}
+	from := f.vm("web").Host
+	f.join(f.enrol(Size{8, 8192}))
+	drain := f.must(Command{DrainHost: &DrainHost{Host: from}}).Version
+	f.clear(gone, stays)
+	f.says(vm.Crashed)
+	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: gone}})
+	f.tenant = stays
+	end := f.says(vm.Running).Records
+	failed := func(r Record) bool { return r.Tenant == id.Fleet && r.Completes == drain && r.Failure != nil }
+	equal(t, "the trail has the failure", slices.ContainsFunc(end, failed), true)
+	equal(t, "a wait has it", reload(t, f.State).Operation(id.Fleet, drain).Failure != nil, true)
+}
+
+func TestAStartDoesNotSoftenAForcedStop(t *testing.T) {
+	f, cut := withRunningWeb(t), Edit{StopVM: webRef, Force: true}
+	f.change(cut)
+	f.change(startWeb)
+	equal(t, "a host that missed the stop cuts the power", f.spec("web").Force, true)
+	f.change(rebootWeb)
+	equal(t, "it cuts that of the next guest", f.spec("web").Force, false)
+	f.change(cut)
+	f.says(vm.Stopped)
+	f.change(startWeb)
+	equal(t, "a stop that is done is still forced", f.spec("web").Force, false)
+}
+
+func TestAGuestCountsAtItsFormerSizeUntilItHasEnded(t *testing.T) {
+	resize := func(cpus, memoryMiB int) Edit {
+		return Edit{UpdateVM: &UpdateVM{VM: *webRef, Size: &Size{cpus, memoryMiB}}}
+	}
+	for name, test := range map[string]struct {
+		edits []Edit
+		end   vm.Phase
+	}{
+		"it runs":        {[]Edit{resize(2, 128)}, vm.Running},
+		"twice":          {[]Edit{resize(1, 256), resize(2, 128)}, vm.Running},
+		"it is stopping": {[]Edit{stopWeb, resize(2, 128)}, vm.Stopped},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := withRunningWeb(t)
+			counts := func(want Size) {
+				t.Helper()
+				for _, s := range []*State{f.State, reload(t, f.State)} {
+					equal(t, "its tenant's usage", s.tenants.Get(f.tenant).Usage.Size, want)
+					equal(t, "its host's", s.hosts.Get(f.vm("web").Host).Used, want)
+				}
+			}
+			f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Patch: &QuotaPatch{MemoryMiB: new(640)}}})
+			for _, e := range test.edits {
+				f.change(e)
+			}
+			f.says(vm.Ignored)
+			counts(Size{2, 512})
+			f.refused(f.edits(createVM("next")), CodeQuota, "memory")
+			f.says(test.end)
+			counts(Size{2, 128})
+			f.change(createVM("next"))
+		})
+	}
+}

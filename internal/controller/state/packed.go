@@ -173,6 +173,8 @@ func (v *VM) pack(p *packer) {
 	}
 	p.flag(&v.Force)
 	p.flag(&v.Resumes)
+	packNumber(p, &v.Held.CPUs)
+	packNumber(p, &v.Held.MemoryMiB)
 	packNumber(p, &v.Disk)
 	packNumber(p, &v.NextDisk)
 	if v.NextDisk != 0 {

@@ -255,7 +255,7 @@ func checkIndexes(t *testing.T, s *State) {
 	}
 	for _, v := range byKey(&s.vms) {
 		u := usage[v.Tenant]
-		u.VMs, u.Size = u.VMs+1, u.plus(v.Size)
+		u.VMs, u.Size = u.VMs+1, u.plus(v.taken())
 		u.TextBytes += v.textBytes()
 		u.DiskMiB += v.DiskMiB
 		usage[v.Tenant], used[v.Host] = u, used[v.Host].plus(v.footprint())

@@ -67,6 +67,7 @@ type header struct {
 	FormerPools        []formerPool               `cbor:"21,keyasint,omitempty"`
 	Network            network                    `cbor:"370,keyasint,omitzero"`
 	Retired            map[id.Tenant][]secretMark `cbor:"80,keyasint,omitempty"`
+	ForgottenFailure   id.Version                 `cbor:"61,keyasint,omitempty"`
 	KeyTicks           []id.Version               `cbor:"730,keyasint,omitempty"`
 }
 
@@ -86,7 +87,8 @@ func (s *State) Snapshot() func(io.Writer) error {
 		head := header{
 			Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Network: s.network, Images: s.images.Values(),
 			Controllers: s.controllers, ControllersChanged: s.controllersChanged, KeyTicks: keyTicks, RemovedImages: s.removedImages,
-			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
+			ForgottenFailure: s.operations.forgotten,
+			Followers:        maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
 		}
 		hosts := make([]Host, 0, s.hosts.Len())
 		for _, h := range byKey(&s.hosts) {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -79,7 +80,7 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 	case v.Reported == vm.Paused:
 		return StatusPaused, v.Reason
 	case v.Reported == vm.Ignored:
-		return StatusRunning, "its guest has not obeyed the power button, and may yet; to cut its power, stop or reboot it with force"
+		return StatusRunning, v.describeIgnored()
 	case v.Stopped:
 		return StatusStopping, ""
 	case !s.rolledOut(v.Tenant, v.Placed) || !s.rolledOut(v.Tenant, s.ledger.Host(v.Host).RoutedAt):
@@ -90,6 +91,14 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusStarting, "its host has not yet reported it running"
 	}
 	return StatusRunning, v.Reason
+}
+
+func (v *VM) describeIgnored() string {
+	const ignored = "its guest has not obeyed the power button, and may yet; to cut its power, stop or reboot it with force"
+	if v.Held == (Size{}) {
+		return ignored
+	}
+	return fmt.Sprintf("%s; until it has ended, it counts for %d CPUs and %d MiB of memory", ignored, v.taken().CPUs, v.taken().MemoryMiB)
 }
 
 // isOff reports whether its host has said that no guest runs.

@@ -31,6 +31,8 @@ type VM struct {
 	// Force and Resumes are those of this Boot's vm.Spec.
 	Force   bool `cbor:"61,keyasint,omitempty"`
 	Resumes bool `cbor:"62,keyasint,omitempty"`
+	// Held is the size of a guest that may still run from before the VM was made smaller. See taken.
+	Held Size `cbor:"63,keyasint,omitzero"`
 	// Placed is the version that put it on Host. Its network opens when that is enforced.
 	Placed id.Version `cbor:"16,keyasint"`
 	Pinned bool       `cbor:"17,keyasint,omitempty"` // an operator chose Host
@@ -60,6 +62,11 @@ type VM struct {
 	// Heard is of the last report that was applied.
 	Heard Sent  `cbor:"73,keyasint,omitzero"`
 	Asked Asked `cbor:"60,keyasint,omitzero"`
+}
+
+// taken is what the VM counts for, on its host and in its tenant's quota. A guest that ignores its power button keeps its former size.
+func (v *VM) taken() Size {
+	return Size{max(v.Size.CPUs, v.Held.CPUs), max(v.Size.MemoryMiB, v.Held.MemoryMiB)}
 }
 
 func (v *VM) textBytes() int {

@@ -55,7 +55,7 @@ func each[T, U any](list []T, convert func(T) U) (out []U) {
 
 var shownKinds = []shownKind{
 	kindOf("VMs", "Tenant Created Version Placed HasRun Reported Reason Serial Unclaimed Restored DiskRestored LastCrash Heard Asked "+
-		"NextDisk Host Transfer Boot Force Resumes", // these show only against a stored host or an earlier record: see TestWhatTheTrailSaysOfAVM in package api
+		"NextDisk Host Transfer Boot Force Resumes Held", // these show only against a stored host or an earlier record: see TestWhatTheTrailSaysOfAVM in package api
 		func(s *State, v *VM) any { return []any{recorderOf(s).vm(Diff[VM]{After: v})} },
 		func(s *State) []*VM { return byKey(&s.vms) }, func(v *VM) any { return v.ID }),
 	kindOf("Groups", "Tenant Created Version RuleDescriptions", // descriptions show only beside their rules
@@ -86,7 +86,7 @@ var shownKinds = []shownKind{
 
 func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
 	const noEffects = "Header End Ledger Requests Receipts RecentReceipts UndatedReceipts KeyTicks LongAnswers Audit Operations Debts Disks format1Part " +
-		"Issued Freed ControllersChanged Followers Awaited FormerPools RemovedImages Retired"
+		"Issued Freed ControllersChanged Followers Awaited FormerPools RemovedImages Retired ForgottenFailure"
 	for _, stored := range []reflect.Type{reflect.TypeFor[part](), reflect.TypeFor[header]()} {
 		for field := range stored.Fields() {
 			if !slices.Contains(strings.Fields(noEffects), field.Name) && !slices.ContainsFunc(shownKinds, func(k shownKind) bool { return k.part == field.Name }) {

@@ -65,9 +65,9 @@ func (v *VM) endTransfer() {
 	v.NextDisk, v.Transfer = 0, Transfer{}
 }
 
-// restartKeepingForce is restart for a step that the owner did not ask for, which must not soften a forced stop of theirs.
+// restartKeepingForce is restart for a step that must not soften the owner's forced stop.
 func (v *VM) restartKeepingForce() {
-	force := v.Force && v.Stopped
+	force := v.Force && v.Stopped && !v.isOff()
 	v.restart()
 	v.Force = force
 }
