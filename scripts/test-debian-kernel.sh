@@ -22,7 +22,7 @@ cat >root/init <<END
 #!/bin/busybox sh
 /bin/busybox --install -s /bin
 mount -t proc proc /proc; mount -t sysfs sys /sys; mount -t devtmpfs dev /dev
-depmod; modprobe veth; modprobe vxlan; modprobe tun; modprobe br_netfilter; uname -r
+depmod; modprobe veth; modprobe vxlan; modprobe tun; modprobe br_netfilter; uname -r; ulimit -n 1048576
 ulimit -n 65536
 PALISADE_REQUIRE_KERNEL_TESTS=1 /tests ${*@Q}
 poweroff -f
