@@ -32,7 +32,7 @@ The agent turned `ip_forward` on, so any neighbour could route through a host in
 | A drop in nftables' forward hook | `nft flush ruleset` opens it until the agent looks, and for good while the agent is away. |
 | Routing rules for each uplink, which lead only to the gate | Tried first. A rule that is added with no priority, as by `wg-quick`, goes before them and opens the host. |
 | Those rules at priority 0 | Later rules would all get priority 0 too, in the opposite order to the one that `wg-quick` relies on. Not tried. |
-| **Both guards** | Chosen. The host routes only if both are lost at once, which is a known issue: an earlier routing rule, and then a flush. The routing rules are marked as the kernel's, because systemd-networkd deletes other rules that it did not make. |
+| **Both guards** | Chosen. With fixed priorities, one earlier rule and any later flush still opened the host, so the agent also keeps its rules ahead of all others. The routing rules are marked as the kernel's, because systemd-networkd deletes other rules that it did not make. |
 
 An agent must know which devices its predecessor turned on. At first it read that from the rules, so if they were flushed during a restart it took the forwarding for the operator's, and never guarded it again.
 The mark is now the setting's own value, 7704, which cannot be lost while the forwarding stays. It also solves Docker, which a guard would break: turning `ip_forward` on overwrites every device's value.

@@ -14,7 +14,6 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
@@ -93,6 +92,13 @@ func TestAHostForwardsOnlyForItsVMs(t *testing.T) {
 	s.h1.do(func() error { return netlink.RuleAdd(earlier) })
 	inward.sendForbidden("after an earlier rule")
 	s.connect(s.world, s.near)
+	must(t, s.h1.wire(s.h1.look))
+	must(t, s.h1.Close())
+	s.h1.do(flushRuleset)
+	inward.sendForbidden("after an earlier rule and a flush, while the agent is away")
+	s.connect(s.world, s.host())
+	s.h1.open()
+	s.connect(s.world, s.near)
 
 	// Docker does this, and then needs the host to route.
 	s.set("ipv4/ip_forward", "1")
@@ -156,20 +162,4 @@ func TestAFirewallThatPassesNothingOfVMsIsReported(t *testing.T) {
 		}
 		s.reaches(s.near, s.world)
 	}
-}
-
-func TestKnownAFlushOpensAHostWithAnEarlierRoutingRule(t *testing.T) {
-	s := newSite(t)
-	office := s.backOffice()
-	s.set("ipv4/ip_forward", "1")
-	s.set("ipv4/ip_forward", "0")
-	earlier := netlink.NewRule()
-	earlier.Table = unix.RT_TABLE_MAIN
-	must(t, s.h1.Close())
-	s.h1.do(func() error { return errors.Join(netlink.RuleAdd(earlier), flushRuleset()) })
-	inward := s.lane(s.world, office)
-	inward.sendForbidden("while the agent is away")
-	_, got := hears(inward.to, "", patience)
-	known.Issue(t, got != nil)
-	s.h1.open()
 }

@@ -18,26 +18,29 @@ import (
 
 // Linux forwards what arrives on a device either to anywhere or not at all. So before the agent turns that on for an uplink,
 // it guards the device twice. Routing rules lead only to the host itself and to the gate, and no flush of a firewall touches them.
-// An nftables rule drops the rest too, in case another routing rule comes first, or the device is renamed while the agent is away.
+// An nftables rule drops the rest too, in case those are removed or passed, or the device is renamed, before the agent looks.
 // A device that forwarded already is the operator's to guard.
 
 const (
 	// gateTable has a copy of each route to the gate.
 	gateTable = 7704
-	// guardPriority is that of a guard's first routing rule.
+	// guardPriority is that of a guard's first routing rule, unless it must go ahead of another's.
 	guardPriority = 1100
 	// guarded is what the agent sets a device's forwarding to. Linux takes any number but zero for on, so this one tells the next agent
 	// whose doing it is. Whoever turns the device's forwarding or ip_forward on, as Docker does, overwrites it and so ends the guard.
 	guarded = 7704
 )
 
-func guardRules(device string) []netlink.Rule {
-	// The host's own addresses come first, in case another program has moved their rule to a later place.
-	rules := make([]netlink.Rule, 3)
-	for i, table := range []int{unix.RT_TABLE_LOCAL, gateTable, unix.RT_TABLE_UNSPEC} {
+// guardTables are those of a guard's rules, of which the last drops.
+// The host's own addresses come first, in case another program has moved their rule to a later place.
+var guardTables = [...]int{unix.RT_TABLE_LOCAL, gateTable, unix.RT_TABLE_UNSPEC}
+
+func guardRules(device string, priority int) []netlink.Rule {
+	rules := make([]netlink.Rule, len(guardTables))
+	for i, table := range guardTables {
 		r := netlink.NewRule()
 		// systemd-networkd deletes every rule that it did not make, but for the kernel's.
-		r.Family, r.Priority, r.IifName, r.Table, r.Protocol = netlink.FAMILY_V4, guardPriority+i, device, table, unix.RTPROT_KERNEL
+		r.Family, r.Priority, r.IifName, r.Table, r.Protocol = netlink.FAMILY_V4, priority+i, device, table, unix.RTPROT_KERNEL
 		if table == unix.RT_TABLE_UNSPEC {
 			r.Type = unix.FR_ACT_BLACKHOLE
 		}
@@ -63,11 +66,20 @@ func sameRule(a netlink.Rule) func(netlink.Rule) bool {
 	}
 }
 
-func presentGuards(h *netlink.Handle) ([]netlink.Rule, error) {
+// presentGuards also returns the priority at which a guard is ahead of every rule that could route a packet.
+// Linux puts a rule that is given no priority, as wg-quick's are, before all others.
+func presentGuards(h *netlink.Handle) (guards []netlink.Rule, priority int, _ error) {
 	rules, err := ListAgain(func() ([]netlink.Rule, error) { return h.RuleList(netlink.FAMILY_V4) })
-	return slices.DeleteFunc(rules, func(r netlink.Rule) bool {
-		return r.Protocol != unix.RTPROT_KERNEL || !slices.ContainsFunc(guardRules(r.IifName), sameRule(r))
-	}), err
+	priority = guardPriority
+	for _, r := range rules {
+		switch {
+		case r.Protocol == unix.RTPROT_KERNEL && r.IifName != "" && slices.Contains(guardTables[:], r.Table):
+			guards = append(guards, r)
+		case r.Goto > 0 || r.Table != unix.RT_TABLE_LOCAL && r.Table != unix.RT_TABLE_UNSPEC:
+			priority = max(0, min(priority, r.Priority-len(guardTables)))
+		}
+	}
+	return guards, priority, err
 }
 
 func forwardingOf(device string) string { return "ipv4/conf/" + device + "/forwarding" }
@@ -85,7 +97,7 @@ func (s *Switch) Forward(n HostNetwork, uplinks map[int]bool, vms int) error {
 }
 
 func (s *Switch) forwardForGate(links []netlink.Link, uplinks map[int]bool) error {
-	present, err := presentGuards(s.Host)
+	present, priority, err := presentGuards(s.Host)
 	router, routerErr := readSetting("ipv4/ip_forward")
 	if err = errors.Join(err, routerErr); err != nil {
 		return err
@@ -104,8 +116,12 @@ func (s *Switch) forwardForGate(links []netlink.Link, uplinks map[int]bool) erro
 		if needed {
 			off = append(off, name)
 		}
-		if needed || setting == guarded {
-			devices, wanted = append(devices, index), append(wanted, guardRules(name)...)
+		if !needed && setting != guarded {
+			continue
+		}
+		devices = append(devices, index)
+		if link.Type() != "vrf" { // Its own addresses are in a table that the rules would hide.
+			wanted = append(wanted, guardRules(name, priority)...)
 		}
 	}
 	if err := errors.Join(s.Rules.guard(devices), replaceRules(s.Host, present, wanted)); err != nil {
@@ -163,7 +179,7 @@ func replaceRules(h *netlink.Handle, present, wanted []netlink.Rule) error {
 func stopForwarding() error {
 	var here netlink.Handle
 	links, err := ListAgain(here.LinkList)
-	present, rulesErr := presentGuards(&here)
+	present, _, rulesErr := presentGuards(&here)
 	for _, link := range links {
 		name := forwardingOf(link.Attrs().Name)
 		if setting, _ := readSetting(name); setting == guarded { // A device that has gone forwards nothing.
