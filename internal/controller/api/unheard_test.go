@@ -36,9 +36,14 @@ func TestAnUnknownVMSaysWhatWasLastKnown(t *testing.T) {
 
 func TestAHostThatIsNotHeardNeitherFailsAWaitNorEndsIt(t *testing.T) {
 	c, acme := withVM(t)
-	c.Set(apitest.Faults{HostsUnheard: true, HostsSilent: true})
 	wait := "POST /v1/tenants/self/vms/a/start?timeout=20ms"
-	if got := send(t, c, acme.Token.Secret, wait, ""); got.err.Code != client.CodeWaitTimeout {
+	// The VM was last reported as running, which is enough while its host is heard.
+	c.Set(apitest.Faults{HostsSilent: true})
+	if got := send(t, c, acme.Token.Secret, wait, ""); got.err.Code != "" {
+		t.Errorf("with its host heard, got %s", got.body)
+	}
+	c.Set(apitest.Faults{HostsUnheard: true, HostsSilent: true})
+	if got := send(t, c, acme.Token.Secret, wait, ""); got.err.Code != client.CodeWaitTimeout || len(got.err.Change.PendingVMs) != 1 {
 		t.Errorf("got %s", got.body)
 	}
 	c.Set(apitest.Faults{})

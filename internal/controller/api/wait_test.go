@@ -81,16 +81,20 @@ func TestWritesWaitForTheirVMs(t *testing.T) {
 }
 
 func TestAWaitGivesUpOnAHostOnlyWhenItsLeaseIsLost(t *testing.T) {
-	c, acme := withVM(t)
-	host := must(c.Operator.Tenant(acme.ID).VM(t.Context(), "a")).HostName
-	c.Set(apitest.Faults{HostsSilent: true})
-	stop := must(acme.Change(t.Context(), []client.Edit{{StopVM: "a"}}, client.NoWait()))
-	wait := fmt.Sprintf("GET /v1/tenants/self/changes/%d?timeout=0", stop.Version)
-	for _, want := range []client.Code{client.CodeWaitTimeout, client.CodeVMFailed} {
-		c.Fence(host)
-		if got := send(t, c, acme.Token.Secret, wait, ""); got.err.Code != want {
-			t.Errorf("got %s, want %s", got.body, want)
-		}
+	for name, edit := range map[string]client.Edit{"a stop": {StopVM: "a"}, "a reboot": {RebootVM: "a"}, "a start of a VM that was running": {StartVM: "a"}} {
+		t.Run(name, func(t *testing.T) {
+			c, acme := withVM(t)
+			host := must(c.Operator.Tenant(acme.ID).VM(t.Context(), "a")).HostName
+			c.Set(apitest.Faults{HostsSilent: true, HostsUnheard: true})
+			asked := must(acme.Change(t.Context(), []client.Edit{edit}, client.NoWait()))
+			wait := fmt.Sprintf("GET /v1/tenants/self/changes/%d?timeout=0", asked.Version)
+			for _, want := range []client.Code{client.CodeWaitTimeout, client.CodeVMFailed} {
+				c.Fence(host)
+				if got := send(t, c, acme.Token.Secret, wait, ""); got.err.Code != want {
+					t.Errorf("got %s, want %s", got.body, want)
+				}
+			}
+		})
 	}
 }
 

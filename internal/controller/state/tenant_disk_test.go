@@ -428,6 +428,8 @@ func TestAnOldReportChangesNothing(t *testing.T) {
 	again := report(3, vm.Running, "")
 	again.Sent.At++
 	equal(t, "the same status, sent again, is logged", f.ReportChanges(again), false)
+	after("a late crash", vm.Running, report(2, vm.Crashed, ""))
+	equal(t, "it has made the VM wanted off", f.vm("a").Stopped, false)
 	after("a failure", vm.Failed, report(5, vm.Failed, ""), report(4, vm.Running, ""))
 	another := report(6, vm.Running, "")
 	another.Status.Instance.Serial++
@@ -442,4 +444,5 @@ func TestAnOldReportChangesNothing(t *testing.T) {
 	f.join(v.Host)
 	after("a lost session", vm.Failed, late)
 	after("a clock that began again", vm.Running, report(1, vm.Running, ""))
+	after("a crash", vm.Crashed, report(5, vm.Crashed, ""), report(4, vm.Running, ""), report(6, vm.Running, ""))
 }

@@ -69,6 +69,30 @@ func TestADarkHostThatTakesChangesIsNotLit(t *testing.T) {
 	w.is(t, "after a late copy of a dark one", true, HostLeased)
 }
 
+func TestAShortLapseIsNotListedAsDown(t *testing.T) {
+	w := newWatched()
+	w.hears(1, true, false)
+	w.hears(2, true, true)
+	w.is(t, "at its first dark request", false, HostUnknown)
+}
+
+func TestAWordSpeaksOnlyForItsOwnHostAndSession(t *testing.T) {
+	var s Sightings
+	now := time.Unix(1e9, 0)
+	s.Hear(now, 1, wire.LeaseWord{Session: 5, At: 9, State: wire.LeaseRunning})
+	for _, ref := range []SessionRef{{Host: 1, Session: 5}, {Host: 1, Session: 6}, {Host: 2, Session: 5}} {
+		if lit := s.Of(now, ref).Lit(); lit != (ref == SessionRef{Host: 1, Session: 5}) {
+			t.Errorf("%+v is lit: %v", ref, lit)
+		}
+	}
+	// The host has rebooted, so its clock has begun again.
+	s.Hear(now, 1, wire.LeaseWord{Session: 6, At: 1, State: wire.LeaseOver})
+	s.Hear(now, 1, wire.LeaseWord{Session: 5, At: 10, State: wire.LeaseRunning})
+	if old, current := s.Of(now, SessionRef{Host: 1, Session: 5}), s.Of(now, SessionRef{Host: 1, Session: 6}); old.Lit() || current.Lease != wire.LeaseOver {
+		t.Errorf("after a late word of the old session, that is %+v, and the new one %+v", old, current)
+	}
+}
+
 func TestAHostThatHasNotRejoinedAfterARestoreMayHaveALease(t *testing.T) {
 	w := newWatched()
 	w.ledger.Next()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,20 +15,40 @@ import (
 // A host is cut off twice, for longer than the controllers keep changes. Only the second time does its VM's address leave and come back.
 func TestASnapshotEndsTheFlowsOfADetachmentThatItsHostMissed(t *testing.T) {
 	t.Parallel()
-	w := newWorld(1, nil)
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { missesADetachment(t, seed) })
+	}
+}
+
+func missesADetachment(t *testing.T, seed uint64) {
+	t.Parallel()
+	w := newWorld(seed, nil)
 	ideal(w)
 	w.voters, w.fleet, w.latePool, w.history = 3, 8, 0, 2*time.Second
 	w.act(w.startControllers, w.found, func() {
 		w.pass(recovery + time.Second)
 		tenant, h := w.tenants[0], w.ordinary()
 		vm := state.VMRef{ID: w.vmsOf(tenant.id)[0].ID}
+		// A rule that the seed drew could admit the answer as a new flow.
 		var allow draft
+		for _, g := range tenant.groups {
+			allow.edits = append(allow.edits, state.Edit{SetRules: &state.SetRules{Group: state.GroupRef{ID: g}}})
+		}
 		allow.addRule(tenant.groups[0], policy.Rule{Direction: policy.Egress, Proto: policy.UDP, Hi: 65535})
 		w.changeNow(tenant, append(allow.edits, state.Edit{Take: &state.Take{VM: &vm}})...)
 		a := w.truth.FindVM(vm.ID).Floating
 		g := h.guests[slices.IndexFunc(h.guests, func(g *guest) bool { return g.ID == vm.ID })]
 		call := packet.Header{Src: g.Addr, Dst: outside, Proto: packet.UDP, SrcPort: 40000, DstPort: 53}
 		answer := packet.Header{Src: outside, Dst: a, Proto: packet.UDP, SrcPort: 53, DstPort: 40000}
+		answered := func() bool {
+			before, _ := h.filter.Drops(vm.ID)
+			h.filter.FromUplink(answer.Append(nil, nil))
+			after, _ := h.filter.Drops(vm.ID)
+			return before == after
+		}
+		if answered() {
+			w.fail(Progress, "an answer passed before its call")
+		}
 		g.port.Send(call.Append(nil, nil))
 		answeredAfter := func(missed ...state.Edit) bool {
 			heal := w.net.sever([]*node{h.node}, slices.Concat(w.machineNodes(), w.controllerNodes(nil)))
@@ -45,10 +66,7 @@ func TestASnapshotEndsTheFlowsOfADetachmentThatItsHostMissed(t *testing.T) {
 			if !w.outcome.Paths[FellBehind] {
 				w.fail(Progress, "the host needed no snapshot")
 			}
-			before, _ := h.filter.Drops(vm.ID)
-			h.filter.FromUplink(answer.Append(nil, nil))
-			after, _ := h.filter.Drops(vm.ID)
-			return before == after
+			return answered()
 		}
 		if !answeredAfter() {
 			w.fail(Progress, "a snapshot ended a flow")

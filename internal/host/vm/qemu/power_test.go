@@ -3,6 +3,9 @@ package qemu
 import (
 	"context"
 	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -115,6 +118,36 @@ func TestAGuestIsNotOfferedSuspend(t *testing.T) {
 	must(t, h.Start(t.Context(), spec))
 	if text := h.awaitConsole(spec.ID, " only"); !strings.Contains(text, "offered: [s2idle] only") {
 		t.Error(text)
+	}
+}
+
+// An earlier release started QEMU with suspend on, and such a guest outlives the upgrade. This test sets PATH, so it runs alone.
+func TestAGuestThatSuspendsItselfIsWokenAndKeepsItsPower(t *testing.T) {
+	if imagePath == "" {
+		t.Skip("it boots a guest: run make test-qemu")
+	}
+	content, err := os.ReadFile(imagePath)
+	must(t, err)
+	installed, err := exec.LookPath(emulator)
+	must(t, err)
+	dir := t.TempDir()
+	wrapper := "#!/bin/bash\nexec " + installed + ` "${@/disable_s3=1/disable_s3=0}"`
+	must(t, errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o755), os.WriteFile(filepath.Join(dir, emulator), []byte(wrapper), 0o755)))
+	t.Setenv("PATH", dir+":"+os.Getenv("PATH"))
+
+	h, spec := newHost(t), specOf(0x38, serve(t, content), "echo drowsy; sleep 3; echo mem >/sys/power/state; echo awake")
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "drowsy")
+	g, pid := h.find(spec.ID), h.pid(spec.ID)
+	h.restartAround(func() {
+		eventually(t, func() (bool, any) {
+			status, _ := g.monitor(t.Context(), patience, "query-status")
+			return status == "suspended", status
+		})
+	})
+	h.awaitConsole(spec.ID, "awake")
+	if h.pid(spec.ID) != pid || h.List()[0].Phase != vm.Running {
+		t.Errorf("the guest is %+v", h.List())
 	}
 }
 
