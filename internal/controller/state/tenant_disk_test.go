@@ -333,6 +333,14 @@ func TestAHostIsNotRemovedWithDisksThatCouldBeSaved(t *testing.T) {
 	}
 }
 
+func TestAPausedGuestStaysPausedWhenItIsToldToStop(t *testing.T) {
+	f := guestFixture(t)
+	f.runGuest("db")
+	f.change(Edit{StopVM: &VMRef{Name: "db"}})
+	f.report(f.vm("db"), vm.Ignored, vm.NoRoom)
+	equal(t, "its status", f.status("db"), StatusPaused)
+}
+
 func TestGrowingADiskWaitsForTheGuestToSeeIt(t *testing.T) {
 	f := guestFixture(t)
 	d := f.runGuest("db")

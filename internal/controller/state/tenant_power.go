@@ -79,6 +79,8 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusUnreachable, "its host holds no lease"
 	case v.Reported == vm.Paused:
 		return StatusPaused, v.Reason
+	case v.Reported == vm.Ignored && v.Reason == vm.NoRoom:
+		return StatusPaused, "it cannot obey the power button while its host's store is full; to cut its power, use force"
 	case v.Reported == vm.Ignored:
 		return StatusRunning, v.describeIgnored()
 	case v.Stopped:

@@ -165,6 +165,16 @@ func (k *tracked) after(d time.Duration, want string, edits ...edit) {
 
 func (k *tracked) end(f *Failure) { k.Finished(k.now, k.step.Begin[0], f) }
 
+func TestAStopThatAFullStoreHoldsUpSaysSo(t *testing.T) {
+	k := &tracked{scene: newScene(), t: t}
+	k.after(0, "stop 7!", stop, func(s *scene) { s.seen.VMs[0].Reason = vm.NoRoom })
+	k.end(&Failure{Phase: vm.Ignored})
+	k.after(0, "ignored")
+	if got := k.step.VMs[0].Reason; got != vm.NoRoom {
+		t.Errorf("the reason is %q", got)
+	}
+}
+
 func TestOnlyForceCutsThePowerOfAGuestThatIgnoresItsButton(t *testing.T) {
 	k, ignored := &tracked{scene: newScene(), t: t}, &Failure{Phase: vm.Ignored}
 	k.after(0, "stop 7!", stop)

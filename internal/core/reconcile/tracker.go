@@ -70,7 +70,7 @@ func (t *Tracker) Next(now time.Time, want *vm.Assignment, seen Seen) Step {
 	step.Begin = t.begin(now, plan.Actions)
 	for _, a := range plan.Actions {
 		if f, failed := t.failed[a]; failed {
-			step.addFailure(a, f.Failure, want)
+			step.addFailure(a, f.Failure, want, seen)
 		}
 	}
 	return step
@@ -126,12 +126,15 @@ func (t *Tracker) begin(now time.Time, actions []Action) (begun []Action) {
 	return begun
 }
 
-func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment) {
+func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 	spec := want.Spec(a.VM)
+	paused := func(v vm.Status) bool { return v.ID == a.VM && v.Reason == vm.NoRoom }
 	switch {
 	case a.Task == Fill:
 		s.Disks = append(s.Disks, vm.DiskStatus{ID: a.Disk, Condition: vm.DiskReserved, Reason: f.Reason})
 	case spec == nil || a.Disk != spec.Disk || a.Task == Grow || a.Task == Destroy:
+	case f.Phase == vm.Ignored && a.Task == Stop && slices.ContainsFunc(seen.VMs, paused):
+		s.VMs = append(s.VMs, statusOf(spec, vm.Ignored, vm.NoRoom))
 	case f.Phase == vm.Ignored && a.Task == Stop:
 		s.VMs = append(s.VMs, statusOf(spec, vm.Ignored, ""))
 	case !spec.Stopped: // one that could not be stopped may still run, so it has no status but that it is stopping

@@ -99,3 +99,39 @@ func TestAStoreThatMovesFillsAndGoesMissing(t *testing.T) {
 		return len(disks) == 1 && disks[0].State == client.DiskReady && disks[0].Problem == "", disks
 	})
 }
+
+func TestAnAgentWhoseWholeFolderIsFullStartsAndHoldsItsLease(t *testing.T) {
+	c := startCluster(t)
+	c.run("", "tenant create red")
+	host, volume := c.Hosts[0], t.TempDir()
+	must(t, syscall.Mount("tmpfs", volume, "tmpfs", 0, "size=160m,mode=700"))
+	t.Cleanup(func() { must(t, syscall.Unmount(volume, syscall.MNT_DETACH)) })
+	must(t, host.Stop())
+	must(t, exec.CommandContext(t.Context(), "cp", "-aT", host.Dir, volume).Run())
+	must(t, syscall.Mount(volume, host.Dir, "", syscall.MS_BIND, ""))
+	t.Cleanup(func() { must(t, syscall.Unmount(host.Dir, syscall.MNT_DETACH)) })
+	must(t, host.Start())
+	c.run("", "status --wait 1m")
+	idle := c.create("red", "idle", "host-1", "")
+	spare := c.create("red", "spare", "host-1", "")
+	idle.await("boot 1 is up")
+	spare.await("boot 1 is up")
+
+	must(t, host.Stop())
+	if os.WriteFile(filepath.Join(volume, "filler"), make([]byte, 160<<20), 0o600) == nil {
+		t.Fatal("the folder is not full")
+	}
+	must(t, host.Start())
+	c.awaitOutput("status", "host-1: its store is full")
+	idle.awaitState(client.VMRunning) // which no VM is on a host without a lease
+	c.run("", "-t red vm delete spare")
+	eventually(t, func() (bool, any) {
+		left, err := os.ReadDir(filepath.Join(volume, "qemu", "guests"))
+		return err == nil && len(left) == 1, left
+	})
+	must(t, os.Remove(filepath.Join(volume, "filler")))
+	c.run("", "status --wait 1m")
+	idle.do("reboot")
+	idle.await("boot 2 is up")
+	idle.do("stop")
+}
