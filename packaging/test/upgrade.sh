@@ -77,15 +77,29 @@ echo "=== Commands that the new controllers must replay to the same result"
 create acme early host-6
 create acme late host-6 --group doomed
 for n in 3 6 7; do palisade host cordon host-$n; done
-acme vm create bulk --count 12 --label a=1
+labels=(--label a=1)
+[ "$OLD" != 0.2.3 ] || labels+=(--label A=2) # which is now refused
+acme vm create bulk --count 12 "${labels[@]}"
 acme vm delete bulk-1 bulk-2
 acme vm stop bulk-3
 palisade host drain host-4
 acme token create brief --ttl 1h --save brief.json
 acme token create gone --save gone.json
-acme token revoke "$(acme token list -o json | jq -r '.[] | select(.name == "gone") | .id')"
-for n in 3 6; do palisade host uncordon host-$n; done
-for vm in web near db vault stranger early late; do find_first_process $vm; done
+revoker=acme.json
+if [ "$OLD" = 0.2.3 ]; then # A token could then revoke one that outlives it, and that took no child along.
+	palisade --config gone.json token create child --save child.json
+	revoker=brief.json
+fi
+palisade --config $revoker token revoke "$(acme token list -o json | jq -r '.[] | select(.name == "gone") | .id')"
+[ "$OLD" = 0.2.3 ] || acme vm quarantine bulk-4 --reason test
+palisade tenant create passing
+palisade -t passing vm create a --count 2
+if [ "$OLD" = 0.2.3 ]; then palisade -t passing vm delete a-1 a-2 && palisade tenant delete passing; else palisade tenant delete passing --with-vms; fi
+for n in 3 4 6; do palisade host uncordon host-$n; done
+create acme first host-4 # A host's gap can grow with its VMs.
+palisade -t acme vm create crowd --count 28 --host host-4
+create acme last host-4
+for vm in web near db vault stranger early late first; do find_first_process $vm; done
 qemu=$(pgrep qemu-system)
 
 allowed=()
@@ -97,6 +111,8 @@ for to in "${address[near]}" "${address[db]}" "${address[guest]}" 192.0.2.100 10
 	stream web "$to"
 	allowed+=("web-to-$to")
 done
+stream first "${address[last]}"
+allowed+=("first-to-${address[last]}")
 for from in web db early; do
 	for to in "${address[vault]}" "${address[stranger]}" 192.0.2.12; do stream $from "$to"; done
 done
@@ -193,7 +209,8 @@ for n in 1 2 3 4 5 6; do
 done
 states_agree
 
-expect "VMs' states" "$(palisade --config brief.json vm list -o json | jq -r '.[].state' | sort -u | xargs)" "running stopped"
+expect "VMs that do not run" "$(palisade --config brief.json vm list -o json | jq -r '.[] | select(.state != "running") | .name, .state' | xargs)" "bulk-3 stopped"
+[ "$OLD" != 0.2.3 ] || palisade --config child.json vm list >/dev/null
 if palisade --config gone.json vm list; then fail "a token that $OLD revoked works again"; fi
 
 create acme new host-6 # so addresses are handed out again
@@ -223,4 +240,9 @@ acme vm stop $guest
 disk=$(kept) bash -euc "$(commands backups | sed -n "s/^Use a kept disk\t[0-9]*\t//p" | sed "s/import db/import $guest/")"
 acme vm start $guest
 await guest_says "the disk says: kept"
+old_disks() { [ "$(ssh host-3 "find /var/lib/palisade/host -path '*/$old_guest*' -name 'disk.qcow2'" | wc -l)" = "$1" ]; }
+old_guest=$(acme vm show guest -o json | jq -r .id)
+old_disks 1
+acme vm delete guest
+await old_disks 0
 echo "The upgrade from $OLD works as written."
