@@ -30,6 +30,13 @@ A failed start is retried by its host, and an ignored stop may be obeyed late. S
 and becomes final only when a crash or a later change makes the condition impossible.
 The state keeps a tenant's last 256 final failures. Dropping them at once would have turned a late wait into a success, and keeping all has no bound.
 Beyond those a wait says that it cannot tell.
+At first only a wait that named the tenant did, so an operator's wait called a failed version enforced once its tenant was deleted. The state now also keeps the newest version that any tenant has forgotten.
+One tenant can so turn an operator's wait for an older version into `no_history`. Reading the trail instead would miss writes that change nothing, which have no entry.
+
+## A smaller size
+
+A resize restarts the guest, and nothing cuts its power. So a guest of 1,024 MiB that ignored its button ran on while its tenant's quota and its host counted 128, and the rest could be given to others.
+Refusing to shrink a running VM would have brought back Terraform's stop and start. So the VM keeps its former size in `Held`, which counts until its host reports anything but an ignored button.
 
 ## A wrong guess
 

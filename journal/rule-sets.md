@@ -43,6 +43,12 @@ Neither may write, and both must plan nothing. So the resource gets an id for a 
 Its first update moves them, in one change. An old state's id is a hash of its group's, since the run that moves the rules may die before it saves.
 An `import` block plans that update at once, because the same apply may destroy the resource that made the adopted set.
 
+## The work of one change
+
+Quotas are checked after the last edit, and each edit of a set sorted its group's whole union again. A tenant on default quotas grew a group to 43,000 rules within one change, and added 500 small edits of a set.
+The change was bound to be refused, but no tenant could write for 18 s while three controllers applied it.
+A set is now merged in one pass. A change may go through 400,000 rules in all, and may edit no set of a group with over 4,000. Checking the quota after each edit would have forbidden moving rules between the sets of a full group.
+
 ## Rejected
 
 - **Replacing the resource when its group changes.** It needs no search for a moved set. But a group that is referred to by name and renamed would lose its rules for a moment.

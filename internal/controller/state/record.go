@@ -297,8 +297,9 @@ func (r recorder) vm(d Diff[VM]) VMChange {
 		return c
 	}
 	c.Disk = r.diskChange(was, now)
-	// A transfer restarts a guest by itself, and the values say how far it has come.
-	moved, restarted := was.Host != now.Host, was.Boot != now.Boot && !was.halted() && !now.halted()
+	// A transfer's step may restart a guest by itself, and the values say how far it has come.
+	byTransfer := (was.halted() || now.halted()) && (was.Transfer != now.Transfer || was.NextDisk != now.NextDisk)
+	moved, restarted := was.Host != now.Host, was.Boot != now.Boot && !byTransfer
 	for _, did := range [...]struct {
 		verb string
 		so   bool

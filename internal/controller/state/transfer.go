@@ -214,7 +214,7 @@ func (w *write) advance(v *VM, staged *Disk) {
 	case why != "":
 		w.abandonTransfer(v, why)
 	case step == TransferPreparing && (staged.Prepared || w.Disk(v.Disk).State == vm.DiskClaimed) && w.hasTurn(v):
-		w.stepTransfer(v, "stop VM "+v.Name+" to move it with its disk", func(v *VM) {
+		w.stepTransfer(v, "ask the guest of VM "+v.Name+" to shut down, to move it with its disk", func(v *VM) {
 			v.Transfer.Step = TransferStopping
 			v.restartKeepingForce()
 		})

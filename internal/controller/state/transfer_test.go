@@ -326,3 +326,11 @@ func TestAnImageTakesANewURLAndHostsHearOfItsRemoval(t *testing.T) {
 		equal(t, "how many images hosts may drop", len(reload(t, f.State).Assignment(host).RemovedImages), set(i == 2))
 	}
 }
+
+func TestTheTrailNamesARebootThatOvertakesAMove(t *testing.T) {
+	f, _, to := moveFixture(t)
+	f.change(moveTo("db", to))
+	f.prepared("db")
+	reboot := f.change(Edit{RebootVM: &VMRef{Name: "db"}})
+	equal(t, "what it did", fmt.Sprint(reboot.Records[0].VMs[0].Did), "[reboot]")
+}
