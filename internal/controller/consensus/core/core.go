@@ -196,9 +196,7 @@ func New(cfg Config, now time.Time) (*Core, error) {
 	c.observe()
 	c.resetElectionTimer()
 	c.election.quiet = loyalTicks
-	// The stored term is no sign of an election. To wait for one could take many seconds, since the wait goes by
-	// the voters' last writes, which may have been slow long ago.
-	c.election.underWay = false
+	c.election.underWay = false // the stored term is no sign of an election
 	if alone {
 		c.campaign() // nobody else holds a vote of ours
 	} else {
@@ -406,7 +404,7 @@ type Peer struct {
 // Status returns the replica's view of the cluster.
 func (c *Core) Status() Status {
 	s := Status{ID: c.cfg.ID, Leader: c.leader, Term: c.term, Sure: c.sure, Commit: c.hard.GetCommit(), Membership: c.members, Outpaced: c.outpaced()}
-	if len(c.disk.pending) > 0 {
+	if c.writing() {
 		s.Writing = c.uptime - c.disk.pending[0].issued
 	}
 	for _, member := range c.members.Members {

@@ -51,19 +51,23 @@ func (c *Core) tickElection() {
 		_ = c.raft.ForgetLeader() // cannot fail
 		c.observe()
 	}
+	// Votes may still be on their way to disk. How long earlier writes took says nothing of when these will end.
+	if e.underWay && (c.writing() || c.quorumIsWriting()) {
+		e.quiet = 0
+	}
 	// A campaign cannot be won before our own vote is on disk, so a new one would only undo it.
-	if e.quiet >= e.timeout+c.electionDelay() && c.members.isVoter(c.cfg.ID) && len(c.disk.pending) == 0 {
+	if e.quiet >= e.timeout+c.electionDelay() && c.members.isVoter(c.cfg.ID) && !c.writing() {
 		c.campaign()
 	}
 }
 
-// electionDelay gives an election that is under way the time for its votes and their recount, and spreads the
-// next campaigns as widely, or slow voters would split their votes for ever. The loss of a leader is noticed no later for it.
+// electionDelay gives an election that is under way the time for its written votes to arrive and be recounted, and spreads the
+// next campaigns as widely, or distant voters would split their votes for ever. The loss of a leader is noticed no later for it.
 func (c *Core) electionDelay() int {
 	if !c.election.underWay {
 		return 0
 	}
-	trip := int(c.quorumTime() / TickInterval)
+	trip := int(c.quorumTrip() / TickInterval)
 	return 2*trip + trip*(c.election.timeout-minElectionTicks)/2
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 )
 
@@ -136,6 +138,31 @@ func TestARestartedVoterDoesNotWaitForDisksThatWereSlow(t *testing.T) {
 			restarted := w.now
 			w.await("a leader", newest.leads)
 			require(w.now-restarted < core.Silence+time.Second, fmt.Sprint("the election took ", w.now-restarted))
+		}).play(seed)
+		if promise != nil {
+			t.Errorf("seed %d: %v", seed, promise)
+		}
+	}
+}
+
+// Both voters campaign at once, while their disks are slow, so that neither can win that term. Nothing is written afterwards.
+func TestAnElectionFollowsASplitVoteOnceItsWritesAreDone(t *testing.T) {
+	const slow, longestTimeout = 3 * time.Second, 500 * time.Millisecond
+	for seed := range uint64(20) {
+		promise := scenario(func(w *world, third, a, b *node) {
+			a.slowDisk, b.slowDisk = slow, slow
+			w.write(third, 3)
+			third.paused = true
+			w.isolate(third)
+			_, term := a.Leader()
+			w.drops = func(m core.Message) bool { return m.Raft.GetType() == pb.MsgVote }
+			w.await("a new term", func() bool { return a.Status().Term > term || b.Status().Term > term })
+			w.await("both to have met it", func() bool { return a.Status().Term > term && b.Status().Term > term })
+			w.drops, a.slowDisk, b.slowDisk = nil, 0, 0
+			w.await("their writes", func() bool { return !a.Dirty() && !b.Dirty() })
+			written := w.now
+			w.await("a leader", func() bool { return a.leads() || b.leads() })
+			require(w.now-written < 3*longestTimeout, fmt.Sprint("the election took ", w.now-written))
 		}).play(seed)
 		if promise != nil {
 			t.Errorf("seed %d: %v", seed, promise)

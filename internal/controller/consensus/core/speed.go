@@ -27,6 +27,8 @@ type Probe struct {
 	// Echo is the Sent of the receiver's last probe, plus the time since that arrived. It is 0 before the first.
 	Echo         time.Duration
 	Disk, Commit time.Duration
+	// Writing says that the sender's disk has yet to finish some write.
+	Writing bool
 }
 
 // speed is what a replica has timed.
@@ -84,7 +86,7 @@ func (c *Core) probe() {
 	disk, commit, votes := c.diskTime(), max(c.commitTime(), c.speed.writes[0], c.speed.writes[1]), c.members.isVoter(c.cfg.ID)
 	for _, member := range c.members.Members {
 		if (votes || member.Voter) && member.ID != c.cfg.ID {
-			p := &Probe{Disk: disk, Commit: commit}
+			p := &Probe{Disk: disk, Commit: commit, Writing: c.writing()}
 			if v, heard := c.speed.voters[member.ID]; heard {
 				p.Echo = v.sent + c.uptime - v.arrived
 			}
@@ -93,9 +95,11 @@ func (c *Core) probe() {
 	}
 }
 
+func (c *Core) writing() bool { return len(c.disk.pending) > 0 }
+
 func (c *Core) diskTime() time.Duration {
 	took := min(c.speed.writes[0], c.speed.writes[1])
-	if len(c.disk.pending) > 0 {
+	if c.writing() {
 		took = max(took, c.uptime-c.disk.pending[0].issued)
 	}
 	return took
@@ -119,12 +123,32 @@ func (c *Core) commitTime() time.Duration {
 
 // quorumTime is how long the quickest quorum of those that are heard takes to write and answer, or 0 if there is none.
 func (c *Core) quorumTime() time.Duration {
+	return c.leastOfAnyQuorum(func(v timed) time.Duration { return v.roundTrip + v.Disk })
+}
+
+// quorumTrip is the round trip to the nearest quorum of those that are heard, or 0 if there is none.
+func (c *Core) quorumTrip() time.Duration {
+	return c.leastOfAnyQuorum(func(v timed) time.Duration { return v.roundTrip })
+}
+
+// quorumIsWriting reports whether some quorum is heard, and each such quorum has a voter that is still writing.
+func (c *Core) quorumIsWriting() bool {
+	return c.leastOfAnyQuorum(func(v timed) time.Duration {
+		if v.Writing {
+			return 1
+		}
+		return 0
+	}) > 0
+}
+
+// leastOfAnyQuorum is the least cost that no voter of some quorum exceeds. It counts only those that are heard, and is 0 if they are no quorum.
+func (c *Core) leastOfAnyQuorum(cost func(timed) time.Duration) time.Duration {
 	spare := c.agreed(c.members, func(id NodeID) (uint64, bool) {
 		if id == c.cfg.ID {
-			return all - uint64(c.diskTime()), c.sure
+			return all - uint64(cost(timed{Probe: Probe{Disk: c.diskTime(), Writing: c.writing()}})), c.sure
 		}
 		if v, heard := c.speed.voters[id]; heard && c.overdue(v) < slowTime {
-			return all - uint64(v.roundTrip+v.Disk), v.sure
+			return all - uint64(cost(v)), v.sure
 		}
 		return 0, false
 	})
