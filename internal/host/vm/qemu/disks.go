@@ -187,7 +187,7 @@ func (g *guest) mendBase(ctx context.Context, disk *store.Disk, spec vm.Spec) er
 		return nil
 	}
 	if _, err := diskfile.Check(disk.Path(store.BaseFile)); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, diskfile.ErrCutShort) {
-		return nil //nolint:nilerr // formatOfBase judges the rest
+		return nil // formatOfBase judges any other fault.
 	}
 	image := vm.Image{SHA256: disk.Image()}
 	if spec.Image != nil && spec.Image.SHA256 == image.SHA256 {
