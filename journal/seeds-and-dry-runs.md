@@ -25,6 +25,10 @@ nothing could lift. A replacement keeps all, because a disk is at stake.
 
 Under `-replace` or a taint the provider sees only a create. A VM that has the name now is then taken for the one that would go.
 
+Checking each replacement alone was not enough. Two VMs whose memory grew with their user data each fitted the quota, both were destroyed, and one was refused.
+Each plan of a replacement now leaves a note in the run's folder, and makes a dry run of all the notes. New and resized VMs are left out: Terraform plans those
+again during the apply, when the notes are half carried out, and a false refusal then would fail a sound apply.
+
 ## Digests
 
 A digest with a public salt would let a read-only token guess offline at a password in a known template. So the key stays on the controllers, differs by tenant,

@@ -76,6 +76,7 @@ type connection struct {
 	quota               client.Quota
 	sets                setsSeen
 	deletedSets         deletedSets
+	replacements        replacements
 }
 
 func (s settings) connect(ctx context.Context) (*connection, error) {
@@ -106,6 +107,7 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	return &connection{
 		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
+		replacements: replacements{runFolderOf(identity, "replacement")},
 	}, nil
 }
 

@@ -47,12 +47,36 @@ func TestNoVMIsDestroyedForAReplacementThatWouldBeRefused(t *testing.T) {
 	w.apply(vmWith("a", "groups = [palisade_group.g.name, palisade_group.h.id]")+groupWith("g", "")+groupWith("h", ""), "1 destroyed")
 }
 
+func TestNoVMsAreDestroyedForReplacementsThatFitOnlyOneByOne(t *testing.T) {
+	w := newWorkspace(t)
+	must(operator.Tenant(must(w.Get(t.Context())).ID).SetQuota(t.Context(), client.Quota{CPUs: new(6)}))
+	three := func(name, userData string, cpus int) string {
+		return fmt.Sprintf("resource \"palisade_vm\" \"a\" {\n count = 3\n name = \"%s\"\n user_data = %q\n cpus = %d\n}", name, userData, cpus)
+	}
+	const numbered = "a${count.index}"
+	w.apply(three(numbered, "old", 1))
+	w.fails("apply", three(numbered, "new", 3), "the quota is 6")
+	w.fails("apply", three("same", "new", 1), "called same already")
+	w.apply(three(numbered, "old", 1), "No changes")
+	w.apply(three(numbered, "new", 2), "3 destroyed")
+}
+
 // Terraform plans a tainted resource as a new one, so nothing ties the new name to the VM that it destroys.
 func TestKnownATaintedVMThatIsRenamedIsDestroyedBeforeItsReplacementIsRefused(t *testing.T) {
 	w := newWorkspace(t)
 	w.apply(vmWith("a", ""))
 	w.tofu("taint", "palisade_vm.a")
 	w.fails("apply", "resource \"palisade_vm\" \"a\" {\n name = \"b\"\n groups = [\"none\"]\n}", "no group")
+	_, err := w.VM(t.Context(), "a")
+	known.Issue(t, isMissing(err))
+}
+
+// Terraform destroys the old VM before it asks the provider about the value.
+func TestKnownAVMIsDestroyedBeforeAValueThatIsKnownLateIsRefused(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(vmWith("a", ""))
+	late := "resource \"terraform_data\" \"key\" { input = \"no key\" }\n"
+	w.fails("apply", late+vmWith("a", "ssh_keys = [terraform_data.key.output]"), "not a whole public key")
 	_, err := w.VM(t.Context(), "a")
 	known.Issue(t, isMissing(err))
 }

@@ -28,6 +28,9 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 	if was == nil {
 		return v.checkCreate(ctx, p)
 	}
+	if err := p.replacements.forget(was.id()); err != nil {
+		return err
+	}
 	if !was.Unsettled.IsNull() || slices.ContainsFunc(was.groups(), func(ref client.GroupID) bool { return p.groupNames.has(string(ref)) }) {
 		v.GroupIDs, v.State = types.SetUnknown(types.StringType), types.StringUnknown()
 	}
@@ -73,11 +76,19 @@ func checkSeed(s client.Seed) error {
 	return cmp.Or(badKeys, badData)
 }
 
-// tryCreate makes a dry run of the create, after the given edits. It leaves out what is not known yet, and the groups that this plan names anew.
+// tryCreate makes a dry run of the create, after the given edits.
 func (v *vm) tryCreate(ctx context.Context, p *planning, before ...client.Edit) error {
 	if err := checkSeed(v.seed()); err != nil {
 		return err
 	}
+	if len(v.groups()) > *p.quota.GroupsPerVM {
+		return fmt.Errorf("the VM would be in %d groups, and the quota is %d", len(v.groups()), *p.quota.GroupsPerVM)
+	}
+	return p.Check(ctx, append(before, client.Edit{CreateVM: v.knownSpec(ctx, p)}))
+}
+
+// knownSpec leaves out what is not known yet, and the groups that this plan names anew.
+func (v *vm) knownSpec(ctx context.Context, p *planning) *client.VMSpec {
 	spec := v.spec()
 	var size types.Int64 // a replacement does not inherit the size that the old disk has come to
 	p.diagnostics.Append(p.config.GetAttribute(ctx, path.Root("disk_mib"), &size)...)
@@ -85,14 +96,11 @@ func (v *vm) tryCreate(ctx context.Context, p *planning, before ...client.Edit) 
 	if v.Image.IsUnknown() {
 		spec.DiskMiB = 0
 	}
-	if len(spec.Groups) > *p.quota.GroupsPerVM {
-		return fmt.Errorf("the VM would be in %d groups, and the quota is %d", len(spec.Groups), *p.quota.GroupsPerVM)
-	}
 	spec.Groups = slices.DeleteFunc(spec.Groups, func(ref client.GroupID) bool { return p.groupNames.has(string(ref)) })
 	if v.Groups.IsUnknown() || slices.ContainsFunc(v.Groups.Elements(), attr.Value.IsUnknown) {
 		spec.Groups = slices.DeleteFunc(spec.Groups, func(ref client.GroupID) bool { return ref == "" })
 	}
-	return p.Check(ctx, append(before, client.Edit{CreateVM: spec}))
+	return spec
 }
 
 // checkCreate is also all that a provider sees of a replacement that the user asks for, or of a tainted VM's.
@@ -119,7 +127,10 @@ func (v *vm) checkReplacement(ctx context.Context, p *planning, old client.VMID)
 	if e, ok := errors.AsType[*client.Error](err); ok && strings.HasPrefix(e.Field, "edits[0]") { // it is gone already, or will not go
 		return v.sureRefusal(p, v.tryCreate(ctx, p))
 	}
-	if err != nil && sureRefusal(err) == nil {
+	if err == nil {
+		return p.replacements.checkTogether(ctx, p.connection, old, *v.knownSpec(ctx, p))
+	}
+	if sureRefusal(err) == nil {
 		return fmt.Errorf("%w\n\nThe VM would be destroyed, and its replacement refused. If other changes of this plan mend that, apply them first, with -target", err)
 	}
 	return err

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// replacements has a file for each VM that the plan in hand replaces. Terraform plans each resource alone,
+// but VMs that fit a quota or the hosts one by one may not fit together.
+type replacements struct{ runFolder }
+
+type replacement struct {
+	Old client.VMID
+	New client.VMSpec
+}
+
+// forget takes back what an earlier plan of the same run has noted, as under `tofu test`.
+func (r replacements) forget(old client.VMID) error {
+	if err := os.Remove(r.file(string(old))); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// checkTogether makes a dry run of one replacement with all that have been planned so far.
+// Each is noted before the others are read, so the last to be planned sees them all.
+func (r replacements) checkTogether(ctx context.Context, c *connection, old client.VMID, spec client.VMSpec) error {
+	spec.SSHKeys, spec.UserData = nil, "" // they may be secret, and take no room
+	note, err := json.Marshal(replacement{old, spec})
+	if err != nil {
+		return err
+	}
+	if err := r.write(r.file(string(old)), note); err != nil {
+		return err
+	}
+	deletes, creates, err := r.edits()
+	if err != nil || len(creates) < 2 {
+		return err
+	}
+	err = c.Check(ctx, append(deletes, creates...))
+	if code := client.CodeOf(err); code == client.CodeQuota || code == client.CodeNoCapacity || code == client.CodeNameTaken {
+		return fmt.Errorf("%w\n\nThis plan would destroy several VMs, and not all of their replacements could be made. If its other changes mend that, apply them first, with -target", err)
+	}
+	return nil // each has passed alone, so any other refusal is of the joint request, which the apply never makes
+}
+
+func (r replacements) edits() (deletes, creates []client.Edit, _ error) {
+	files, err := os.ReadDir(r.folder)
+	for _, file := range files {
+		var planned replacement
+		// A file that cannot be read is being written or removed. Its writer then makes a check of its own.
+		if note, err := os.ReadFile(filepath.Join(r.folder, file.Name())); err == nil && json.Unmarshal(note, &planned) == nil {
+			deletes, creates = append(deletes, client.Edit{DeleteVM: planned.Old}), append(creates, client.Edit{CreateVM: &planned.New})
+		}
+	}
+	return deletes, creates, err
+}
