@@ -29,6 +29,9 @@ const (
 	minRSABits = 1024
 )
 
+// privateMarks show a private key: PEM's armour, PuTTY's header, and the first bytes of OpenSSH's form in base64, which a paste may have without its armour.
+var privateMarks = []string{"PRIVATE KEY", "PuTTY-User-Key-File", "b3BlbnNzaC1rZXktdjE"}
+
 var errPrivateKey = errors.New("that is a private key; give the public one, from the .pub file or from `ssh-keygen -y`")
 
 // Keys returns a line of authorized_keys for each distinct public key in the texts.
@@ -55,7 +58,7 @@ func parseKeys(texts []string) ([]key, error) {
 		return nil, fmt.Errorf("the SSH keys are over %d KiB long, which is the limit", maxKeyText>>10)
 	}
 	text = plainLines.Replace(text)
-	if strings.Contains(text, "PRIVATE KEY") || strings.Contains(text, "PuTTY-User-Key-File") {
+	if slices.ContainsFunc(privateMarks, func(mark string) bool { return strings.Contains(text, mark) }) {
 		return nil, errPrivateKey
 	}
 	lines := strings.Split(text, "\n")
@@ -127,22 +130,13 @@ func isArmour(line, word string) bool {
 	return strings.HasPrefix(line, "----") && strings.HasPrefix(strings.TrimLeft(line, "- "), word)
 }
 
-// sshdOptions are those that a line of authorized_keys may begin with. sshd ignores a line that has any other.
-var sshdOptions = []string{
-	"agent-forwarding", "cert-authority", "command", "environment", "expiry-time", "from", "no-agent-forwarding",
-	"no-port-forwarding", "no-pty", "no-touch-required", "no-user-rc", "no-x11-forwarding", "permitlisten", "permitopen",
-	"port-forwarding", "principals", "pty", "restrict", "tunnel", "user-rc", "verify-required", "x11-forwarding",
-}
-
 func parseOpenSSH(line string) (public ssh.PublicKey, comment string, options []string, _ error) {
 	public, comment, options, _, err := ssh.ParseAuthorizedKey([]byte(line))
 	if err != nil {
 		return nil, "", nil, errors.New(`is not a whole public key: give the contents of a .pub file, such as "ssh-ed25519 AAAA… name", with each key on one line`)
 	}
-	for _, option := range options {
-		if name, _, _ := strings.Cut(option, "="); !slices.Contains(sshdOptions, strings.ToLower(name)) {
-			return nil, "", nil, fmt.Errorf("has text before %s that is no option of authorized_keys: remove it", public.Type())
-		}
+	if err := checkOptions(options, public.Type()); err != nil {
+		return nil, "", nil, err
 	}
 	// A file that lacks its last newline, joined to another, makes the second key a comment of the first.
 	for word := range strings.FieldsSeq(comment) {

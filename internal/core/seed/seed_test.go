@@ -46,7 +46,7 @@ func rfc4716(line string) string {
 
 func TestKeysAreReadInEveryForm(t *testing.T) {
 	a, b, old := line(1), line(2), &must(rsa.GenerateKey(rand.Reader, 1024)).PublicKey
-	limited := `from="192.0.2.1",command="echo a b",no-pty ` + a
+	limited := `from="192.0.2.1",command="echo \"a b\"",No-Pty,environment="A=1",environment="B=",expiry-time="203012312359Z",cert-authority,principals="me" ` + a
 	for name, c := range map[string]struct{ given, want []string }{
 		"nothing":             {[]string{"", " \n"}, nil},
 		"a file from Windows": {[]string{"\ufeff" + a + "\tme@pc \r\n\r\n# old\r\n" + b + "\r\n"}, []string{a + " me@pc", b}},
@@ -81,10 +81,18 @@ func TestAKeyThatLetsNobodyInIsRefusedWithoutBeingQuoted(t *testing.T) {
 		private: "private key",
 		a + " " + strings.ReplaceAll(private, "\n", " "):                   "private key",
 		"PuTTY-User-Key-File-3: ssh-ed25519\nPrivate-Lines: 1\nAAAAsecret": "private key",
-		strings.Join(strings.Split(private, "\n")[1:4], "\n"):              "line 1 of the SSH keys is not a whole public key",
+		strings.Join(strings.Split(private, "\n")[1:4], "\n"):              "private key",
+		a + " " + strings.Join(strings.Split(private, "\n")[1:4], ""):      "private key",
 		a + "\n\n" + line(2)[:50] + "\n" + line(2)[50:]:                    "line 3 of the SSH keys is not a whole public key",
 		"~/.ssh/id_ed25519.pub":                                            "the contents of a .pub file",
 		"example.com " + a:                                                 "no option of authorized_keys",
+		"from=192.0.2.1 " + a:                                              "straight quotes",
+		"from=“192.0.2.1” " + a:                                            "straight quotes",
+		"command " + a:                                                     `like command="uptime"`,
+		`expiry-time="2030-12-31" ` + a:                                    `like expiry-time="20301231"`,
+		`no-pty="yes" ` + a:                                                "takes none",
+		`from="a",from="b" ` + a:                                           "twice",
+		`principals="me" ` + a:                                             "only with cert-authority",
 		a + " me@pc" + line(2):                                             "two keys",
 		"# " + a:                                                           "only comments",
 		"---- BEGIN SSH2 PUBLIC KEY ----\nAAAA":                            "no END line",
@@ -114,11 +122,14 @@ func b64(text string) string { return base64.StdEncoding.EncodeToString([]byte(t
 
 func TestUserDataArrivesInEveryForm(t *testing.T) {
 	const script, mime = "#!/bin/sh\necho hello\n", "Content-Type: multipart/mixed; boundary=x\n\n--x--\n"
+	const batch = "rem cmd\r\necho hello\r\n"
+	utf16 := "\xff\xfe" + strings.Join(strings.Split(script, ""), "\x00") + "\x00"
 	large, binary, packed := script+strings.Repeat("true\n", 20_000), script+"\xe9\x00", b64(gzipped(script))
 	for file, want := range map[string]string{
 		"": "", script: script, "\ufeff" + script: script, binary: binary,
 		gzipped(script): script, gzipped(large): large, gzipped("echo plain"): "echo plain", gzipped("\ufeff" + script): script,
 		packed: script, b64(packed): script, "  " + packed[:20] + "\r\n  " + strings.TrimRight(packed[20:], "=") + "\n": script,
+		b64(utf16): script, gzipped(utf16): script, b64(batch): batch,
 		b64(script): script, b64(mime): mime,
 		"echo hello": "echo hello", "I like it": "I like it", "xxxxxxxxxxxxxxxx": "xxxxxxxxxxxxxxxx",
 	} {

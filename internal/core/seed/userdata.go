@@ -10,6 +10,9 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // User data is sent and stored as text, so what is not text is in base64. The VM's host unpacks it for the guest.
@@ -29,7 +32,7 @@ const (
 )
 
 // beginnings are those of the formats that guests read: scripts and cloud-init's own, MIME, Ignition's JSON and Windows' tags.
-var beginnings = []string{"#", "content-type:", "mime-version:", "from ", "{", "<powershell>", "<script>"}
+var beginnings = []string{"#", "content-type:", "mime-version:", "from ", "{", "<powershell>", "<script>", "rem cmd"}
 
 // unreadPackings are the magic numbers of the other ways in which people pack a file. cloud-init reads none of them.
 var unreadPackings = [][2]string{{"xz", "\xfd7zXZ"}, {"bzip2", "BZh91AY"}, {"zstd", "\x28\xb5\x2f\xfd"}, {"zip", "PK\x03\x04"}}
@@ -63,7 +66,7 @@ func UserData(text string) ([]byte, error) {
 		if err != nil || !packed {
 			return inner, err
 		}
-		data = bytes.TrimPrefix(inner, []byte(byteOrderMark))
+		data = unmarked(inner)
 	}
 	return nil, fmt.Errorf("the user data is packed over %d times", maxLayers)
 }
@@ -130,6 +133,12 @@ func unreadPacking(data []byte) (name string) {
 	return ""
 }
 
+// unmarked takes off a byte order mark, and turns the UTF-16 that Windows saves into UTF-8. cloud-init reads neither.
+func unmarked(data []byte) []byte {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), data) // these decoders replace what is malformed, and do not fail
+	return text
+}
+
 func isText(data []byte) bool { return utf8.Valid(data) && !bytes.Contains(data, []byte{0}) }
 
 // isRecognised reports whether data begins as user data does. A word that happens to be base64 decodes to noise, which does not.
@@ -138,7 +147,7 @@ func isRecognised(data []byte) bool {
 		return true
 	}
 	const telling = 8 // so many bytes of noise are seldom all text
-	data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte(byteOrderMark)))
+	data = bytes.TrimSpace(unmarked(data))
 	head := strings.ToLower(string(data[:min(len(data), 2*telling)]))
 	return len(data) >= telling && isText(data[:telling]) &&
 		slices.ContainsFunc(beginnings, func(beginning string) bool { return strings.HasPrefix(head, beginning) })
