@@ -116,7 +116,7 @@ func (ed *editor) placeMoves(p *placer) *Error {
 		staged.Host = p.choose(v, v.Host)
 		v.Transfer.To = staged.Host
 		if staged.Host == 0 {
-			return p.noRoom(v)
+			return p.noRoom(v, v.Host)
 		}
 	}
 	return nil

@@ -24,7 +24,7 @@ func (s *State) chooseAll(vms []*VM, avoid id.Host) (map[id.VM]id.Host, *Error) 
 			continue
 		}
 		if !s.holds(revision.DiskRecords) {
-			return nil, p.noRoom(v)
+			return nil, p.noRoom(v, avoid)
 		}
 		return s.packAll(vms, avoid)
 	}
@@ -48,7 +48,7 @@ func (p *placer) largestFirst(vms []*VM) []*VM {
 func (s *State) packAll(vms []*VM, avoid id.Host) (map[id.VM]id.Host, *Error) {
 	for _, v := range vms {
 		if p := s.newPlacer(); p.choose(v, avoid) == 0 {
-			return nil, p.noRoom(v)
+			return nil, p.noRoom(v, avoid)
 		}
 	}
 	search := packing{placer: s.newPlacer(), avoid: avoid, effort: packingEffort, chosen: map[id.VM]id.Host{}}

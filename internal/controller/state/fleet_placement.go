@@ -162,20 +162,28 @@ func (p *placer) choose(v *VM, avoid id.Host) (chosen id.Host) {
 	return chosen
 }
 
-func (p *placer) noRoom(v *VM) *Error {
+// noRoom says why choose found no host.
+func (p *placer) noRoom(v *VM, avoid id.Host) *Error {
 	if p.open.Len() == 0 {
 		return refuse(CodeNoCapacity, "", "no host is live and open to new VMs, so VM %s has nowhere to run", v.Name)
+	}
+	if !p.base.holds(revision.DiskRecords) {
+		avoid = 0 // refusals are stored, so an old log must give the old words
 	}
 	n, suitable := p.need(v), false
 	if least, _ := p.open.Min(); p.fits(least, n) && p.crowded(least) {
 		return refuse(CodeNoCapacity, "", "no host can take VM %s: those with room have VMs of %d tenants, which is the limit", v.Name, policy.MaxTenants)
 	}
 	for s := range p.open.All() {
-		suitable = suitable || s.takes(n)
+		suitable = suitable || s.host != avoid && s.takes(n)
 	}
 	switch {
 	case suitable:
 		return refuse(CodeNoCapacity, "", "no host that could take VM %s has %s free", v.Name, n)
+	case avoid != 0 && n.guest:
+		return refuse(CodeNoCapacity, "", "VM %s has an image, and no other host that is open to new VMs can start a real guest", v.Name)
+	case avoid != 0:
+		return refuse(CodeNoCapacity, "", "no other host is open to VMs without an image, such as %s", v.Name)
 	case n.guest:
 		return refuse(CodeNoCapacity, "image", "VM %s has an image, and no host that is open to new VMs can start a real guest", v.Name)
 	}
@@ -226,7 +234,7 @@ func (ed *editor) placeVMs() *Error {
 			avoid = diff.Before.Host
 		}
 		if diff.After.Host = p.choose(diff.After, avoid); diff.After.Host == 0 {
-			return p.noRoom(diff.After)
+			return p.noRoom(diff.After, avoid)
 		}
 	}
 	return ed.placeMoves(p)

@@ -215,6 +215,8 @@ func TestPlacementObeysAHostsKind(t *testing.T) {
 	f.change(createGuest("a"), createGuest("b"), createVM("plain"))
 	equal(t, "hosts", fmt.Sprint(f.vm("a").Host, f.vm("b").Host, f.vm("plain").Host), fmt.Sprint(guests, guests, others))
 	f.refused(f.edits(Edit{CreateVM: &CreateVM{Image: "debian", Host: others}}), CodeConflict, "netns")
+	f.refused(Command{DrainHost: &DrainHost{Host: others}}, CodeNoCapacity, "no other host is open to VMs without an image")
+	f.refused(Command{DrainHost: &DrainHost{Host: guests}}, CodeNoCapacity, "no other host that is open to new VMs can start a real guest")
 	f.noteStore(guests, vm.StoreStatus{Problem: "its store is away"})
 	f.refused(f.edits(createGuest("c")), CodeNoCapacity, "real guest")
 	f.refused(f.edits(Edit{CreateVM: &CreateVM{Image: "debian", Host: guests}}), CodeConflict, "its store is away")
