@@ -25,7 +25,7 @@ import (
 const (
 	layerBytes = 24 << 20
 	// onImage makes a disk whose layer overwrites some of its base with data, and some with zeros.
-	onImage = `qemu-img create -q -f qcow2 base 8M; qemu-io -c 'write -q -P 1 0 8M' base
+	onImage = `qemu-img create -q -f qcow2 base 8M; qemu-io -c 'write -q -P 1 0 8M' -c 'write -q -P 0x55 510 1' -c 'write -q -P 0xaa 511 1' base
 		qemu-img create -q -f qcow2 incoming.qcow2 1G; qemu-io -c 'write -q -P 2 1M 1M' -c 'write -q -z 4M 1M' -c 'write -q -P 3 500M 23M' incoming.qcow2`
 )
 

@@ -161,6 +161,31 @@ func checkRaw(file *os.File, length int64) error {
 	return errors.New("the file is not a disk in qcow2, VMDK, VHD, VHDX or VDI format, nor a raw disk with a boot sector")
 }
 
+// checkBoots looks at the disk in a qcow2 file as a BIOS would. Images for UEFI or for other processors have a partition table, and no code before it.
+func checkBoots(file *os.File) error {
+	disk, err := openImage(file)
+	if err != nil {
+		return err
+	}
+	head := make([]byte, headBytes)
+	if err := disk.read(head, 0); err != nil {
+		return err
+	}
+	const bootCodeBytes = 440
+	switch {
+	case !bootSector.in(head):
+		for _, form := range otherForms {
+			if form.in(head) {
+				return fmt.Errorf("the disk in the file is %s: %s", form.name, adviceDisk)
+			}
+		}
+		return fmt.Errorf("the disk in the file has no boot sector: %s", adviceDisk)
+	case bytes.Equal(head[:bootCodeBytes], zeroBlock[:bootCodeBytes]):
+		return errors.New("the disk in the file has no boot code for a BIOS, so it may be for UEFI or for another processor: use an amd64 image that boots by BIOS")
+	}
+	return nil
+}
+
 // sectorsClaimed is how long a raw disk must be, going by its partition table, or by the FAT file system that fills it.
 func sectorsClaimed(head []byte) (sectors uint64) {
 	le := binary.LittleEndian

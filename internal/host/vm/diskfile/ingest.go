@@ -55,6 +55,8 @@ type Options struct {
 	KeepQcow2 bool
 	// AnyRaw takes a file of no known format for a raw disk, even if it could not boot.
 	AnyRaw bool
+	// MustBoot refuses a disk, in any format, on which a BIOS would find nothing to run.
+	MustBoot bool
 	// LayerOn, if set, is the checksum of the image that the file lies on. The file must then be qcow2, and is left as it is.
 	// Otherwise a file that Palisade made as a layer is refused, since it would read as other bytes than its guest wrote.
 	LayerOn string
@@ -62,11 +64,11 @@ type Options struct {
 
 // job is what the worker is told.
 type job struct {
-	Tool              string
-	User              int
-	MaxSize           int64
-	KeepQcow2, AnyRaw bool
-	LayerOn           string
+	Tool                        string
+	User                        int
+	MaxSize                     int64
+	KeepQcow2, AnyRaw, MustBoot bool
+	LayerOn                     string
 }
 
 // A message comes from the worker. All but the last ask for room.
@@ -104,7 +106,7 @@ func Ingest(ctx context.Context, from io.Reader, path string, o Options) (size i
 		}
 		scratch[i] = file
 	}
-	last, err := runWorker(ctx, job{tool, user, min(o.MaxSize, MaxSize), o.KeepQcow2 || o.LayerOn != "", o.AnyRaw, o.LayerOn}, from, scratch, o.Reserve)
+	last, err := runWorker(ctx, job{tool, user, min(o.MaxSize, MaxSize), o.KeepQcow2 || o.LayerOn != "", o.AnyRaw, o.MustBoot, o.LayerOn}, from, scratch, o.Reserve)
 	switch {
 	case err != nil:
 		return 0, err

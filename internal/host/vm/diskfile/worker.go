@@ -105,10 +105,13 @@ func (w *worker) run() error {
 	if err := w.inspect(form, length); err != nil {
 		return err
 	}
-	if form == qcow2 && w.KeepQcow2 {
-		return nil
+	if form != qcow2 || !w.KeepQcow2 {
+		err = w.convert(form)
 	}
-	return w.convert(form)
+	if err != nil || !w.MustBoot {
+		return err
+	}
+	return checkBoots(w.input())
 }
 
 // unpack returns the length of the innermost file.

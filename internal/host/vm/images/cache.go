@@ -61,9 +61,15 @@ type Cache struct {
 }
 
 type fetch struct {
-	done chan struct{}
-	err  error
+	done   chan struct{}
+	err    error
+	cancel context.CancelCauseFunc
 }
+
+// movedError ends a download whose image has a new URL.
+type movedError struct{ to vm.Image }
+
+func (movedError) Error() string { return "the image has a new URL" }
 
 // Base describes an image that is ready for use.
 type Base struct {
@@ -104,7 +110,7 @@ func (c *Cache) path(sum string) string { return filepath.Join(c.cfg.Dir, sum) }
 // sealTime is the modification time of a file that has been verified. Any write or truncation, through any link, changes it.
 var sealTime = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// Get fetches an image unless the host has a sound copy. The download goes on if ctx ends.
+// Get fetches an image unless the host has a sound copy. The download goes on if ctx ends, until Follow ends it.
 func (c *Cache) Get(ctx context.Context, image vm.Image) (Base, error) {
 	return c.use(ctx, image, func() error { return nil })
 }
@@ -128,14 +134,8 @@ func (c *Cache) use(ctx context.Context, image vm.Image, do func() error) (Base,
 	defer c.want(image.SHA256, -1)
 	base, err := c.inspect(image.SHA256)
 	if err != nil {
-		f := c.begin(image)
-		select {
-		case <-ctx.Done():
-			return Base{}, ctx.Err()
-		case <-f.done:
-		}
-		if f.err != nil {
-			return Base{}, f.err
+		if err := c.await(ctx, image); err != nil {
+			return Base{}, err
 		}
 		base, err = c.inspect(image.SHA256)
 	}
@@ -143,6 +143,45 @@ func (c *Cache) use(ctx context.Context, image vm.Image, do func() error) (Base,
 		return Base{}, err
 	}
 	return base, do()
+}
+
+// await fetches an image, from whichever URL it comes to have.
+func (c *Cache) await(ctx context.Context, image vm.Image) error {
+	for {
+		f := c.begin(image)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-f.done:
+		}
+		moved, hasMoved := errors.AsType[movedError](f.err)
+		if hasMoved {
+			image = moved.to
+		} else if !errors.Is(f.err, errUnwanted) {
+			return f.err
+		}
+	}
+}
+
+// errUnwanted ends a download that nothing needs. A call that joins it as it ends starts another.
+var errUnwanted = errors.New("nothing needs the image")
+
+// Follow ends the downloads that the host's VMs no longer ask for, which gives their room back.
+// One whose image has a new URL starts again from there, since a slow server is a common reason for the change.
+func (c *Cache) Follow(specs []vm.Spec) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for image, f := range c.fetches {
+		if image.URL == "" || slices.ContainsFunc(specs, func(s vm.Spec) bool { return s.Image != nil && *s.Image == image }) {
+			continue
+		}
+		same := slices.IndexFunc(specs, func(s vm.Spec) bool { return s.Image != nil && s.Image.SHA256 == image.SHA256 && s.Image.URL != "" })
+		if same >= 0 {
+			f.cancel(movedError{*specs[same].Image})
+		} else if c.wanted[image.SHA256] == 0 {
+			f.cancel(errUnwanted)
+		}
+	}
 }
 
 func (c *Cache) want(sum string, by int) {
@@ -179,10 +218,16 @@ func (c *Cache) begin(image vm.Image) *fetch {
 		close(f.done)
 		return f
 	}
-	c.fetches[image] = f
+	ctx, cancel := context.WithCancelCause(c.ctx)
+	c.fetches[image], f.cancel = f, cancel
 	c.work.Go(func() {
-		f.err = c.obtain(image)
-		if f.err != nil && image.URL != "" {
+		defer cancel(nil)
+		f.err = c.obtain(ctx, image)
+		calledOff := context.Cause(ctx)
+		if f.err != nil && calledOff != nil {
+			f.err = calledOff
+		}
+		if f.err != nil && calledOff == nil && image.URL != "" {
 			close(f.done)
 			_ = pause.For(c.ctx, retryAfter)
 		} else {

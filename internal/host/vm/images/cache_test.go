@@ -259,3 +259,64 @@ func TestAnyProgressKeepsADownloadAlive(t *testing.T) {
 		}
 	})
 }
+
+func TestAnImageWithNothingToBootIsRefused(t *testing.T) {
+	h := newHost(t)
+	uefi, bare := bytes.Clone(disk), make([]byte, len(disk))
+	clear(uefi[:440])
+	copy(bare, "XFSB")
+	for want, content := range map[string][]byte{"UEFI": uefi, "bare XFS": bare, "no boot sector": make([]byte, len(disk))} {
+		must(t, os.WriteFile(filepath.Join(h.dir, "raw"), content, 0o600))
+		for _, format := range []string{"qcow2", "vmdk"} {
+			file := diskfiletest.Shell(t, h.dir, "qemu-img convert -f raw -O "+format+" raw out; cat out")
+			if err := h.link(h.serve([]byte(file)), "base"); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("%s: got %v, want %q", format, err, want)
+			}
+		}
+	}
+}
+
+// serveSlowly sends most of a disk and then nothing. It tells of each request once that much is sent, and again when the request ends.
+func (h *host) serveSlowly() (_ vm.Image, events <-chan struct{}) {
+	told := make(chan struct{}, 2)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = w.Write(disk[:len(disk)-1])
+		told <- struct{}{}
+		<-r.Context().Done()
+		told <- struct{}{}
+	}))
+	h.t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
+	return vm.Image{URL: server.URL, SHA256: fmt.Sprintf("%x", sha256.Sum256(disk))}, told
+}
+
+func TestASlowDownloadGivesWayToANewURL(t *testing.T) {
+	h := newHost(t)
+	slow, events := h.serveSlowly()
+	linked := make(chan error, 1)
+	go func() { linked <- h.link(slow, "base") }()
+	<-events
+	fast := h.serve(disk)
+	h.Follow([]vm.Spec{{}, {Image: &fast}})
+	must(t, <-linked)
+	h.holds("base", disk)
+}
+
+func TestADownloadThatNothingNeedsEndsAndGivesItsRoomBack(t *testing.T) {
+	h := newHost(t)
+	slow, events := h.serveSlowly()
+	ctx, giveUp := context.WithCancel(t.Context())
+	go func() { <-events; giveUp() }()
+	_, _ = h.Get(ctx, slow)
+	f := h.begin(slow)
+	h.Follow([]vm.Spec{{Image: &slow}})
+	select {
+	case <-events:
+		t.Fatal("the download for a stopped VM has ended")
+	case <-time.After(100 * time.Millisecond):
+	}
+	h.Follow(nil)
+	<-f.done
+	if !errors.Is(f.err, errUnwanted) || h.used() != 0 {
+		t.Errorf("it ended with %v, and left %d bytes", f.err, h.used())
+	}
+}

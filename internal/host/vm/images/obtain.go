@@ -19,40 +19,40 @@ import (
 )
 
 // obtain gives the cache a sound copy of an image.
-func (c *Cache) obtain(image vm.Image) error {
+func (c *Cache) obtain(ctx context.Context, image vm.Image) error {
 	if err := c.makeDirs(); err != nil {
 		return err
 	}
-	if c.holdsPublished(image.SHA256) {
-		return c.takeIn(image.SHA256)
+	if c.holdsPublished(ctx, image.SHA256) {
+		return c.takeIn(ctx, image.SHA256)
 	}
 	if image.URL == "" {
 		return ErrNotCached
 	}
-	body, err := download(c.ctx, image.URL)
+	body, err := download(ctx, image.URL)
 	if err != nil {
 		return fmt.Errorf("fetching the image: %w", err)
 	}
 	defer body.Close()
-	if err := c.ingest(image.SHA256, body, false); err != nil {
+	if err := c.ingest(ctx, image.SHA256, body, false); err != nil {
 		return fmt.Errorf("fetching the image: %w", err)
 	}
 	return nil
 }
 
 // holdsPublished reports whether the cache has the very file that was published. Earlier releases left those, and other hosts bring them.
-func (c *Cache) holdsPublished(sum string) bool {
+func (c *Cache) holdsPublished(ctx context.Context, sum string) bool {
 	file, err := os.Open(c.path(sum))
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	got, err := checksum(c.ctx, file)
+	got, err := checksum(ctx, file)
 	return err == nil && got == sum
 }
 
 // takeIn makes a published file ready. It may have been booted as a raw disk before, so it needs no boot sector.
-func (c *Cache) takeIn(sum string) error {
+func (c *Cache) takeIn(ctx context.Context, sum string) error {
 	if _, err := diskfile.Check(c.path(sum)); err == nil {
 		return os.Chtimes(c.path(sum), time.Time{}, sealTime)
 	}
@@ -61,19 +61,19 @@ func (c *Cache) takeIn(sum string) error {
 		return err
 	}
 	defer file.Close()
-	if err := c.ingest(sum, file, true); err != nil {
+	if err := c.ingest(ctx, sum, file, true); err != nil {
 		return fmt.Errorf("unpacking the image: %w", err)
 	}
 	return nil
 }
 
-func (c *Cache) ingest(sum string, published io.Reader, anyRaw bool) error {
+func (c *Cache) ingest(ctx context.Context, sum string, published io.Reader, anyRaw bool) error {
 	reserve, release := c.room.Share()
 	defer release()
 	partial := filepath.Join(c.partialDir(), rand.Text())
 	defer os.Remove(partial)
 	checked := &verifier{from: published, hash: sha256.New(), want: sum}
-	_, err := diskfile.Ingest(c.ctx, checked, partial, diskfile.Options{MaxSize: diskfile.MaxSize, Reserve: reserve, KeepQcow2: true, AnyRaw: anyRaw})
+	_, err := diskfile.Ingest(ctx, checked, partial, diskfile.Options{MaxSize: diskfile.MaxSize, Reserve: reserve, KeepQcow2: true, AnyRaw: anyRaw, MustBoot: !anyRaw})
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 
 // Survey implements driver.Disks. Unused images give way as soon as a disk could need their room.
 func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
+	d.images.Follow(want.Specs)
 	d.images.Forget(want.RemovedImages)
 	found := d.store.Survey(want)
 	// Nothing is read from a store that may be an old copy, since a disk that is copied out of it would boot.

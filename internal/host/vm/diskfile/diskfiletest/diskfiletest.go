@@ -44,6 +44,7 @@ func Raw(seed uint64, size int) []byte {
 	disk[partition+4] = linux
 	binary.LittleEndian.PutUint32(disk[partition+8:], 1)
 	binary.LittleEndian.PutUint32(disk[partition+12:], uint32(size/512-1))
+	copy(disk, "\xeb\xfe") // boot code that loops for ever
 	disk[510], disk[511] = 0x55, 0xaa
 	return disk
 }
