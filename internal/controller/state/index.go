@@ -96,8 +96,8 @@ var vmIndexes = [...]func(s *State, v, was, now *VM){
 			s.countOnHost(was, -1)
 			s.countOnHost(now, +1)
 		}
+		s.countTransfer(was, now)
 	},
-	(*State).countTransfer,
 	func(s *State, v, was, now *VM) {
 		t := s.editTenant(v.Tenant)
 		rename(s.gen, &t.vmNames, v.ID, was.Name, now.Name)

@@ -335,7 +335,7 @@ func (w *write) forgetTransfer(v *VM) *VM {
 }
 
 // countTransfer reserves a moving VM's CPUs and memory on its target.
-func (s *State) countTransfer(_, was, now *VM) {
+func (s *State) countTransfer(was, now *VM) {
 	if was.Transfer.To == now.Transfer.To {
 		return
 	}
