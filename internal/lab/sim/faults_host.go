@@ -141,6 +141,17 @@ func (w *world) restartWitnesses(h *host) {
 	})
 }
 
+// unseat revokes a witness while the panel vouches for it. The panel is then replaced, and only the old one knows how long that lease runs.
+func (w *world) unseat(*host) {
+	seats := w.truth.Ledger().Panel().Seats
+	if len(seats) == 0 {
+		return
+	}
+	witness, d := w.hostByID(pick(w.schedule, seats...).Host), w.between(time.Second, 8*time.Second)
+	w.cutAllFromHosts(d)
+	w.after(d-w.spread(time.Millisecond, time.Second), func() { w.shutOut(witness) })
+}
+
 func (w *world) isolate(h *host) {
 	var all []*node // with the clones that are yet to come
 	for i := range maxNodes {
