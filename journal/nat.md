@@ -78,12 +78,12 @@ Instead a VM that holds no port of a group of 32 may take its tenant up to three
 | The host's own VXLAN and Geneve tunnels lost three flows in ten. | Their source ports are hashes that nothing answers, so datagrams to those devices' ports may leave from any. |
 | Containers whose ports collided were given the VMs', and every retry kept that port. | The SYN is dropped before Linux confirms its entry, so the next one draws again. |
 | Two hosts could have one second address. | Neither masquerades. Refusing the join would darken hosts that rightly have one private address on separate networks. |
+| A second address that moved to another host brought 49 of 100 late answers to another tenant. | The ledger remembers who gave an address up, and the next host's route tells its filter to wait 190 s. Handing over the ports would need the old machine, which may be dead. |
 
-Three parts remain, as known issues:
+Two other ways to survive a flush were rejected. A table with the `owner` flag does not outlive the agent, and a saved ruleset that lists it fails to load. Sending from the gate straight to the uplink would pass by the operator's firewall and IPsec.
+So a host with a second address has the leaving program too, and can no longer do with a plain ingress qdisc. On a host that `status` faults for that qdisc, a floating VM's packets go unchecked.
 
-- A table with the `owner` flag outlives a flush, but not the agent, and a saved ruleset that lists it fails to load. Sending from the gate straight to the uplink would pass by the operator's firewall and IPsec. So a host with a second address, which has no program on its uplinks, depends on the repair.
-- A container's port cannot be chosen once Linux has translated it. Letting it keep one of the VMs' would bring back the claims.
-- A rest across hosts needs the old host's ports, which a dead machine cannot give, or else three minutes with no masquerading on the new one.
+A container's port cannot be chosen once Linux has translated it, and letting it keep one of the VMs' would bring back the claims. That remains a known issue.
 
 ## Room for floating addresses from inside
 

@@ -42,7 +42,7 @@ func openKernel(h *node.Host, flags natFlags, log *slog.Logger, kind vm.Kind, op
 	if err != nil {
 		return dataPlane{}, err
 	}
-	f, err := kernel.Open(kernel.Config{Host: h.ID, Tunnel: h.Tunnel, NAT: masquerading, NATIsRouted: flags.address != "", Log: log})
+	f, err := kernel.Open(kernel.Config{Host: h.ID, Tunnel: h.Tunnel, NAT: masquerading, NATIsNamed: flags.address != "", Log: log})
 	if err != nil {
 		return dataPlane{}, err
 	}

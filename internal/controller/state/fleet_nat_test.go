@@ -4,9 +4,26 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
+
+func TestANATAddressThatWasAnotherHostsMustRest(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/30")
+	a, b := f.hostAt("192.0.2.1"), f.hostAt("192.0.2.2")
+	join := func(h id.Host, nat string) (rests bool) {
+		was := f.ledger.Host(h)
+		f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: was.Latest, Tunnel: was.Tunnel, NAT: addr(nat)}}})
+		return reload(t, f.State).ledger.Host(h).Route().RestsFor == policy.Tag(1)
+	}
+	equal(t, "a new address", join(a, "192.0.2.77"), false)
+	equal(t, "another new one", join(a, "192.0.2.78"), false)
+	equal(t, "the host's own last", join(a, "192.0.2.77"), false)
+	equal(t, "one that another has left", join(b, "192.0.2.78"), true)
+	equal(t, "the same at its next join", join(b, "192.0.2.78"), true)
+	equal(t, "a new one after that", join(b, "192.0.2.79"), false)
+}
 
 func TestANATAddressIsTheHostsAndNoTenants(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/30")

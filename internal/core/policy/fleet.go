@@ -36,7 +36,13 @@ type Route struct {
 	// NAT is the address that the host masquerades as, or zero if that is its tunnel's. No VM may reach either:
 	// two tenants could otherwise call each other's masquerading ports.
 	NAT Addr
+	// RestsFor is zero, unless that address was last another host's. It is then the Tag of the filter that took it over, which must let it rest first.
+	// A filter of a later boot need not.
+	RestsFor uint32
 }
+
+// Tag is a short name for the filter that has a token. It is never zero.
+func Tag(token id.Token) uint32 { return uint32(token>>1) | 1<<31 }
 
 // Fleet is what every host knows of the network, whatever its tenants.
 type Fleet struct {

@@ -27,6 +27,8 @@ type Host struct {
 	Expected policy.Addr `cbor:"730,keyasint,omitempty"`
 	// NAT is the address that it masquerades as, as of the latest join. It is zero for a host that has no way to the outside.
 	NAT policy.Addr `cbor:"380,keyasint,omitempty"`
+	// NATRestsFor is its Route's RestsFor.
+	NATRestsFor uint32 `cbor:"381,keyasint,omitempty"`
 	// Sessions are those whose lease is not lost, oldest first. All but the last are fenced.
 	Sessions []Session `cbor:"4,keyasint,omitempty"`
 	// Latest and Token are those of the latest join, whatever became of it.
@@ -73,7 +75,7 @@ func (h *Host) Live() *Session {
 func (h *Host) Route() policy.Route {
 	r := policy.Route{Host: h.ID, Tunnel: h.Tunnel}
 	if h.NAT != h.Tunnel.Addr {
-		r.NAT = h.NAT
+		r.NAT, r.RestsFor = h.NAT, h.NATRestsFor
 	}
 	return r
 }
@@ -210,6 +212,7 @@ func (l *Ledger) RemoveHost(host id.Host) error {
 	}
 	l.setExpected(h, 0)
 	l.hold(l.windows[id.Fleet], h, -1)
+	l.giveNAT(h, 0, 0)
 	delete(l.hosts, host)
 	l.slots[h.slot] = nil
 	l.changed(h)
@@ -310,7 +313,7 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 		}
 	}
 	l.setExpected(h, 0)
-	h.NAT = j.NAT
+	l.giveNAT(h, j.NAT, j.Token)
 	h.Latest, h.Token, h.Tunnel, h.Off, h.Awaited = id.Session(l.version), j.Token, j.Tunnel, false, false
 	h.Sessions = append(h.Sessions, Session{ID: h.Latest, Token: j.Token, Lease: j.Lease, Witness: j.Witness})
 	l.markSeats(h.ID, func(s *Seat) { s.Off = s.Off && s.Addr != j.Witness })

@@ -36,6 +36,7 @@ type storedLedger struct {
 	Restorations  []restoration `cbor:"60,keyasint,omitempty"`
 	OnlyUpgrading bool          `cbor:"61,keyasint,omitempty"`
 	Former        []Panel       `cbor:"140,keyasint,omitempty"`
+	Vacated       []vacatedNAT  `cbor:"380,keyasint,omitempty"`
 	Rotation      rotation      `cbor:"370,keyasint,omitzero"`
 }
 
@@ -62,7 +63,7 @@ func must[T any](v T, err error) T {
 func (l *Ledger) Snapshot() func() []byte {
 	s := storedLedger{
 		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, OnlyUpgrading: l.onlyUpgrading, Protocol: l.protocol, Starts: l.starts,
-		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations, Former: l.former,
+		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations, Former: l.former, Vacated: l.vacated,
 		Hosts: make([]Host, 0, len(l.hosts)), Windows: make([]storedWindow, 0, len(l.windows)),
 	}
 	s.Rotation, s.Network.Secrets = l.rotation, policy.Secrets{}
@@ -101,7 +102,7 @@ func LoadLedger(data []byte, rules revision.Number) (*Ledger, error) {
 	l := NewLedger()
 	l.epoch, l.secret, l.version, l.held, l.protocol, l.starts = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol, s.Starts
 	l.network, l.networkAt, l.panel, l.previous, l.restorations = s.Network, s.NetworkAt, s.Panel, s.Previous, s.Restorations
-	l.former, l.onlyUpgrading, l.revision = s.Former, s.OnlyUpgrading, rules
+	l.former, l.vacated, l.onlyUpgrading, l.revision = s.Former, s.Vacated, s.OnlyUpgrading, rules
 	l.rotation = s.Rotation
 	l.deriveSecrets()
 	for i := range s.Hosts {

@@ -161,7 +161,7 @@ type Entry struct {
 
 // AppendEntry adds an entry to Update.Directory.
 func AppendEntry(b []byte, e Entry) []byte {
-	b = binary.AppendUvarint(appendEndpoint(le.AppendUint32(b, uint32(e.Host)), e.Tunnel), uint64(e.NAT)) // one byte, for most hosts
+	b = binary.AppendUvarint(appendEndpoint(le.AppendUint32(b, uint32(e.Host)), e.Tunnel), uint64(e.RestsFor)<<32|uint64(e.NAT)) // one byte, for most hosts
 	return binary.AppendUvarint(b, uint64(e.Session))
 }
 
@@ -169,7 +169,10 @@ func AppendEntry(b []byte, e Entry) []byte {
 func ParseEntries(b []byte) (list []Entry, err error) {
 	r := reader{rest: b}
 	for len(r.rest) > 0 {
-		list = append(list, Entry{policy.Route{Host: id.Host(r.fixed(4)), Tunnel: r.endpoint(), NAT: policy.Addr(r.varint())}, id.Session(r.varint())})
+		route := policy.Route{Host: id.Host(r.fixed(4)), Tunnel: r.endpoint()}
+		nat := r.varint()
+		route.NAT, route.RestsFor = policy.Addr(nat), uint32(nat>>32)
+		list = append(list, Entry{route, id.Session(r.varint())})
 	}
 	return list, r.err()
 }

@@ -15,16 +15,16 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
 )
 
-// awaitStatus waits until the output of status has the text.
-func (u user) awaitStatus(text string) {
+// awaitOutput waits until the output of a command has the text.
+func (u user) awaitOutput(text, command string) {
 	u.Helper()
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		out, _ := u.command("status").CombinedOutput() // It fails while there is a problem.
+		out, _ := u.command("%s", command).CombinedOutput() // Status fails while there is a problem.
 		if strings.Contains(string(out), text) {
 			return
 		}
 		if time.Since(began) > 30*time.Second {
-			u.Fatalf("status never says %q: %s", text, out)
+			u.Fatalf("%s never says %q: %s", command, text, out)
 		}
 	}
 }
@@ -44,12 +44,10 @@ func TestAnOperatorSetsUpMasquerading(t *testing.T) {
 	u.create("acme", "other", "host-2")
 	comesFrom := func(want string) {
 		t.Helper()
+		u.awaitOutput(fmt.Sprintf(`"nat_address": %q`, want), "host show host-1 -o json")
 		u.run("status --wait 30s")
 		if got := u.run("vm exec web curl -s --noproxy * -m 20 http://%s", outside); !strings.HasPrefix(got, "hello "+want+":") {
 			t.Errorf("the server says %q, want a call from %s", got, want)
-		}
-		if shown := u.run("host show host-1 -o json"); !strings.Contains(shown, fmt.Sprintf(`"nat_address": %q`, want)) {
-			t.Errorf("the host is shown as %s", shown)
 		}
 	}
 	args := host.Args
@@ -66,7 +64,7 @@ func TestAnOperatorSetsUpMasquerading(t *testing.T) {
 		return err
 	}))
 	defer database.Close()
-	u.awaitStatus("--host-ports 27017")
+	u.awaitOutput("--host-ports 27017", "status")
 	restartWith("--host-ports", "27017")
 	comesFrom(host.Address.String())
 	conn, err := net.DialTimeout("tcp", netip.AddrPortFrom(host.Address, 27017).String(), 20*time.Second)
@@ -74,10 +72,10 @@ func TestAnOperatorSetsUpMasquerading(t *testing.T) {
 	u.ok(conn.Close())
 
 	restartWith("--nat-address", "10.64.0.99")
-	u.awaitStatus("host-1 (10.64.0.99)")
+	u.awaitOutput("host-1 (10.64.0.99)", "status")
 
 	restartWith("--nat-address", cluster.Hosts[1].Address.String())
-	u.awaitStatus("another host has its NAT address")
+	u.awaitOutput("another host has its NAT address", "status")
 	if out := u.run("explain web %s tcp/80", outside.Addr()); !strings.Contains(out, "masquerades nothing") {
 		t.Errorf("on a host that masquerades nothing, explain says %s", out)
 	}
@@ -93,4 +91,10 @@ func TestAnOperatorSetsUpMasquerading(t *testing.T) {
 	if drops := u.run("vm drops other"); !strings.Contains(drops, "reserved") {
 		t.Errorf("the calls to another host's NAT address are counted as %s", drops)
 	}
+
+	restartWith("--host-ports", "27017")
+	comesFrom(host.Address.String())
+	host, args = cluster.Hosts[1], cluster.Hosts[1].Args
+	restartWith("--nat-address", second)
+	u.awaitOutput("was another host's", "status")
 }

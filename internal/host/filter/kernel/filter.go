@@ -44,9 +44,9 @@ type Config struct {
 	Tunnel netip.AddrPort
 	// NAT is how the host masquerades. Its address is the tunnel's if it is zero, and the tunnel's port always stays the host's.
 	NAT nat.Config
-	// NATIsRouted says that the host need not have that address, since the network routes it here.
-	NATIsRouted bool
-	Log         *slog.Logger // optional
+	// NATIsNamed says that the operator gave that address. The host need not have it then, since the network may route it here.
+	NATIsNamed bool
+	Log        *slog.Logger // optional
 }
 
 // Filter drives the kernel's filter of one network namespace.
@@ -115,7 +115,7 @@ func (f *Filter) open() (err error) {
 	if f.net, err = device.Open(policy.EndpointFrom(f.cfg.Tunnel), f.cfg.NAT); err != nil {
 		return err
 	}
-	f.uplinks.Routed, f.gateRoutes = f.cfg.NATIsRouted, &device.Routes{Host: f.net.Host, NATAddr: f.cfg.NAT.Addr}
+	f.gateRoutes = &device.Routes{Host: f.net.Host, NATAddr: f.cfg.NAT.Addr}
 	if f.routes, err = announce.Open(); err != nil {
 		return err
 	}
@@ -137,11 +137,11 @@ func lockHost() (net.PacketConn, error) {
 // begin takes over the pinned instance or starts a new one, and puts its program on every device.
 func (f *Filter) begin() error {
 	dir := filepath.Join(f.net.Dir, device.MapsDir)
-	in, err := openInstance(dir, f.cfg.Host, f.cfg.NAT)
+	in, err := openInstance(dir, f.cfg)
 	if errors.Is(err, errForeign) || errors.Is(err, ebpf.ErrMapIncompatible) {
 		f.cfg.Log.Warn("replacing the maps that were left", "err", err)
 		if err = unpin(dir); err == nil {
-			in, err = openInstance(dir, f.cfg.Host, f.cfg.NAT)
+			in, err = openInstance(dir, f.cfg)
 		}
 	}
 	if err != nil {

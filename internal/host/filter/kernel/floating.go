@@ -83,7 +83,7 @@ func (f *Filter) announceSoon() {
 		all, addrs = f.instance.tables.FloatingHere()
 		f.routeFloating(all)
 		f.instance.noteAttached(addrs)
-		f.uplinks.Disputed.Store(f.instance.tables.AnotherHostHas(f.cfg.NAT.Addr))
+		f.instance.nat.FollowFleet(f.instance.tables.Holders(f.cfg.NAT.Addr))
 	}
 	until := time.Unix(0, int64(f.instance.state.Lease-f.instance.state.Skew))
 	if last != nil && slices.Equal(addrs, last.addrs) && (len(addrs) == 0 || until.Equal(last.until)) {

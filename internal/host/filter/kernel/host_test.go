@@ -95,6 +95,21 @@ func (s *site) load(h *testHost) {
 	h.lease(time.Hour)
 }
 
+func (h *testHost) route() policy.Route {
+	r := policy.Route{Host: h.config.Host, Tunnel: h.Tunnel()}
+	if h.config.NATIsNamed {
+		r.NAT = h.config.NAT.Addr
+	}
+	return r
+}
+
+// name restarts the first host with a NAT address, and has it join.
+func (s *site) name(addr policy.Addr) {
+	s.h1.config.NAT.Addr, s.h1.config.NATIsNamed = addr, true
+	s.h1.restart()
+	s.load(s.h1)
+}
+
 func (s *site) snapshot(second policy.Endpoint) *policy.Update {
 	ops := []policy.Op{addRule(1, allEgress), addRule(1, policy.Rule{Direction: policy.Ingress, Proto: policy.AnyProto, Hi: 65535})}
 	for _, v := range siteVMs {
@@ -104,7 +119,7 @@ func (s *site) snapshot(second policy.Endpoint) *policy.Update {
 	must(s, err)
 	return &policy.Update{
 		Epoch: 1, To: 1, Reset: true, Network: &policy.Network{Pools: []policy.Prefix{filtertest.Pool}},
-		Routes: []policy.Route{{Host: 1, Tunnel: s.h1.Tunnel()}, {Host: 2, Tunnel: second}}, Loads: []policy.Load{{Tenant: 1, Table: table}},
+		Routes: []policy.Route{s.h1.route(), {Host: 2, Tunnel: second}}, Loads: []policy.Load{{Tenant: 1, Table: table}},
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
@@ -70,16 +69,16 @@ type instance struct {
 var errForeign = errors.New("the maps are of another host or another format")
 
 // openInstance takes over the maps in dir, or makes ones that pass nothing.
-func openInstance(dir string, host id.Host, masquerading nat.Config) (*instance, error) {
+func openInstance(dir string, cfg Config) (*instance, error) {
 	in := &instance{dir: dir, attached: map[policy.Attachment]id.VM{}}
-	if err := in.open(host, masquerading); err != nil {
+	if err := in.open(cfg); err != nil {
 		in.Close()
 		return nil, err
 	}
 	return in, nil
 }
 
-func (in *instance) open(host id.Host, masquerading nat.Config) error {
+func (in *instance) open(cfg Config) error {
 	fresh := !in.pinned()
 	if fresh {
 		if err := unpin(in.dir); err != nil {
@@ -99,8 +98,8 @@ func (in *instance) open(host id.Host, masquerading nat.Config) error {
 	in.state = &state[0].HostState
 	in.Defer(func() { bpf.Unshare(state) })
 	if fresh {
-		*in.state = layout.HostState{Format: layout.Format, Host: host, Token: id.Token(rand.Uint64() | 1)}
-	} else if in.state.Format != layout.Format || in.state.Host != host {
+		*in.state = layout.HostState{Format: layout.Format, Host: cfg.Host, Token: id.Token(rand.Uint64() | 1)}
+	} else if in.state.Format != layout.Format || in.state.Host != cfg.Host {
 		return errForeign
 	}
 	var m memo
@@ -128,7 +127,7 @@ func (in *instance) open(host id.Host, masquerading nat.Config) error {
 	if in.program, err = in.Load("palisade", bpf.DualLicence, program.Assemble(&in.Maps)); err != nil {
 		return err
 	}
-	if in.nat, err = masquerade.Open(&in.Resources, in.dir, &in.Maps, in.state, masquerading); err != nil {
+	if in.nat, err = masquerade.Open(&in.Resources, in.dir, &in.Maps, in.state, cfg.NAT, cfg.NATIsNamed); err != nil {
 		return err
 	}
 	if in.rooms.sweeper, err = program.LoadSweeper(&in.Resources, &in.Maps, &in.nat.NATMaps); err != nil {

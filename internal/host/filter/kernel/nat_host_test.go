@@ -278,9 +278,8 @@ func TestRefusedAnswersLeaveNoFragmentsInTheHostsQueue(t *testing.T) {
 
 func TestAHostDoesNotMasqueradeAsAnothersAddress(t *testing.T) {
 	s := newSite(t)
-	second := policy.AddrFrom(netip.MustParseAddr("198.18.5.1"))
 	for _, taken := range []policy.Addr{second, s.h2.Tunnel().Addr} {
-		s.h1.config.NAT.Addr, s.h1.config.NATIsRouted = taken, true
+		s.h1.config.NAT.Addr, s.h1.config.NATIsNamed = taken, true
 		s.h1.restart()
 		u := s.snapshot(s.h2.Tunnel())
 		u.Routes[0].NAT, u.Routes[1].NAT = taken, second
@@ -296,10 +295,16 @@ func TestAHostDoesNotMasqueradeAsAnothersAddress(t *testing.T) {
 			t.Errorf("as %s, the host is cut off from the other", taken)
 		}
 	}
-	s.h1.config.NAT.Addr = second
-	s.h1.restart()
-	if s.load(s.h1); s.faults() != "" {
-		t.Errorf("once the address is its alone, the host has the faults %q", s.faults())
+	s.load(s.h1)
+	s.name(second)
+	if s.faults() != "" {
+		t.Errorf("at an address that is its alone, the host has the faults %q", s.faults())
+	}
+	u := s.snapshot(s.h2.Tunnel())
+	u.Routes[1].NAT = second
+	must(t, s.h1.Apply(u))
+	if s.load(s.h1); !strings.Contains(s.faults(), "was another host's") {
+		t.Errorf("once the other has given the address up, the host has the faults %q", s.faults())
 	}
 }
 
@@ -386,40 +391,62 @@ func TestPortsRestWhenTheKernelsStateIsReplaced(t *testing.T) {
 	}
 }
 
-func TestKnownASecondAddressThatMovesToAnotherHostHasNoRest(t *testing.T) {
+func TestAnAddressThatWasAnotherHostsRestsFirst(t *testing.T) {
 	s := newSite(t)
-	server, second := s.udp(s.world), policy.AddrFrom(netip.MustParseAddr("198.18.5.1"))
-	s.h1.config.NAT.Addr, s.h1.config.NATIsRouted = second, true
+	client, server := s.udp(s.neighbour), s.udp(s.world)
+	earlier := s.call(client, server)
+	s.routeSecond()
+	s.h1.config.NAT.Addr, s.h1.config.NATIsNamed = second, true
 	s.h1.restart()
-	for range 100 {
-		s.send(s.udp(s.neighbour), server.LocalAddr(), "acme's")
-		s.hearsFirst(server, "acme's")
+	closed := func(when string) {
+		s.send(s.udp(s.neighbour), server.LocalAddr(), when)
+		s.send(s.udp(s.host()), server.LocalAddr(), "the host's")
+		s.hearsFirst(server, "the host's")
+		s.send(server, &net.UDPAddr{IP: second.IP().AsSlice(), Port: earlier.Port}, "for the last host's tenant, "+when)
+		s.send(s.udp(s.near), client.LocalAddr(), "a neighbour's")
+		s.hearsFirst(client, "a neighbour's")
 	}
-	old := s.holders(s.h1.instance.nat.Mappings, endOf(server))
-	// A host with no kernel state stands for the next machine.
-	must(t, s.h1.Close())
-	s.h1.do(device.Remove)
-	s.h1.open()
-	s.load(s.h1)
-	s.flood(2, endOf(server), 8000)
-	taken := false
-	for k := range s.holders(s.h1.instance.nat.Mappings, endOf(server)) {
-		taken = taken || old[k] != 0
+	closed("before the join")
+	u := s.snapshot(s.h2.Tunnel())
+	u.Routes[0].RestsFor = policy.Tag(s.h1.instance.state.Token)
+	must(t, s.h1.Apply(u))
+	s.Sleep(nat.Rest - time.Minute)
+	s.h1.restart()
+	closed("during the rest")
+	if faults := s.faults(); !strings.Contains(faults, "was another host's") {
+		t.Errorf("the host has the faults %q", faults)
 	}
-	known.Issue(t, taken)
+	s.Sleep(2 * time.Minute)
+	if seen := s.exchange(s.udp(s.neighbour), server); device.AddrOf(seen.IP) != second || s.faults() != "" {
+		t.Errorf("after the rest a call comes from %s, and the host has the faults %q", seen, s.faults())
+	}
 }
 
-func TestKnownAFlushLetsTheOperatorsRuleMasqueradeOnAHostWithASecondAddress(t *testing.T) {
+var second = policy.AddrFrom(netip.MustParseAddr("198.18.5.1"))
+
+func (s *site) routeSecond() {
+	must(s, s.hub.Do(func() error {
+		return netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(second.IP().AsSlice()), Gw: s.host().addr.AsSlice()})
+	}))
+}
+
+func TestNoRuleOfTheOperatorsGivesAVMItsHostsAddressBesideASecond(t *testing.T) {
 	s := newFloatingSite(t)
-	s.h1.config.NAT.Addr, s.h1.config.NATIsRouted = policy.AddrFrom(netip.MustParseAddr("198.18.5.1")), true
+	s.h1.config.NAT.Addr, s.h1.config.NATIsNamed = second, true
 	s.h1.restart()
+	head := s.h1.instance.tables.Held.Head
+	must(t, s.h1.Apply(&policy.Update{Epoch: 1, From: head, To: head + 1, Routes: []policy.Route{s.h1.route()}}))
 	must(t, s.h1.Close())
 	s.h1.do(flushRuleset)
 	s.addTable("saved", nftables.ChainTypeNAT, nftables.ChainHookPostrouting, nftables.ChainPriorityNATSource, []expr.Any{&expr.Masq{}})
 	server := s.udp(s.world)
-	seen, _ := s.arrives(s.udp(s.neighbour), server, server.LocalAddr(), 1).(*net.UDPAddr)
-	known.Issue(t, seen != nil && seen.AddrPort().Addr().Unmap() == s.host().addr)
+	s.send(s.udp(s.neighbour), server.LocalAddr(), "a floating VM's")
+	s.send(s.udp(s.near), server.LocalAddr(), "a masqueraded VM's")
+	s.send(s.udp(s.host()), server.LocalAddr(), "the host's")
+	s.hearsFirst(server, "the host's")
 	s.h1.open()
+	s.send(s.udp(s.near), server.LocalAddr(), "after the repair")
+	s.hearsFirst(server, "after the repair")
 }
 
 func TestKnownAContainerLosesAFlowThatLinuxGivesAMasqueradingPort(t *testing.T) {

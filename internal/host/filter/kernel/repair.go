@@ -88,7 +88,7 @@ func (f *Filter) openOutside(gate netlink.Link) error {
 // routeVMs leads each address that is or stands for a VM of this host to the gate, and no other.
 func (f *Filter) routeVMs() error {
 	var addrs []policy.Addr
-	if !f.uplinks.Shared && !f.uplinks.Disputed.Load() {
+	if !f.uplinks.Shared && !f.instance.nat.Disputed() {
 		addrs = append(addrs, f.cfg.NAT.Addr)
 	}
 	for _, r := range f.instance.rooms.byVM {

@@ -98,14 +98,17 @@ func AttachBeside(h *netlink.Handle, link netlink.Link, hooks ...Hook) error {
 func CheckQdisc(h *netlink.Handle, link netlink.Link) error {
 	qdiscs, _ := ListAgain(func() ([]netlink.Qdisc, error) { return h.QdiscList(link) }) // If that fails, so does the next request.
 	if slices.ContainsFunc(qdiscs, func(q netlink.Qdisc) bool { return q.Type() == "ingress" }) {
-		return fmt.Errorf("the device %s has a plain ingress qdisc: replace that with clsact, or give the host a second address with --nat-address", link.Attrs().Name)
+		return fmt.Errorf("the device %s has a plain ingress qdisc: replace that with clsact", link.Attrs().Name)
 	}
 	return nil
 }
 
-// DetachBeside undoes AttachBeside.
-func DetachBeside(h *netlink.Handle, link netlink.Link) (err error) {
+// DetachBeside undoes AttachBeside, but for the directions that these hooks have.
+func DetachBeside(h *netlink.Handle, link netlink.Link, kept ...Hook) (err error) {
 	for _, parent := range []uint32{netlink.HANDLE_MIN_INGRESS, netlink.HANDLE_MIN_EGRESS} {
+		if slices.ContainsFunc(kept, func(k Hook) bool { return k.parent == parent }) {
+			continue
+		}
 		filters, _ := h.FilterList(link, parent) // The device may have gone.
 		for _, f := range filters {
 			if b, ok := f.(*netlink.BpfFilter); ok && b.Handle == besideHandle {

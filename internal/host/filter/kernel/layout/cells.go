@@ -59,7 +59,7 @@ const (
 	SecretsKey                            // one, so that the fact is present, and then policy.Secrets
 	TenantKey                             // by tenant: its StoreRef, its floor and a checkpoint
 	LocalKey                              // by address of a VM on this host: its tenant and, if that is a floating address, its own
-	RouteKey                              // by host: its tunnel's address and port
+	RouteKey                              // by host: its tunnel's address and port, its NAT address and RestsFor
 	TunnelAddrKey                         // by address: how many routes have it
 	TunnelPortKey                         // by port: the same
 	PoolsKey                              // a tree

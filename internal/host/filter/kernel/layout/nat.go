@@ -102,9 +102,12 @@ type Mapping struct {
 // TCPPosition is how far a sender has come. Its timestamp is zero if it sends none.
 type TCPPosition struct{ Seq, Stamp uint32 }
 
-// NATSettings is what the uplinks' programs need besides the configuration, which is in their code.
+// NATSettings is what the programs need besides the configuration, which is in their code.
 type NATSettings struct {
 	Gate uint32
+	// Addr is the NAT address, and nothing is masqueraded or answered there before OpensAt.
+	Addr    policy.Addr
+	OpensAt uint64
 	// TunnelPorts has the UDP ports that the host's own tunnels send to, and then zeros. Their source ports are hashes, and get no answers.
 	TunnelPorts [8]uint16
 	// Refused has answers whose first fragments have just come, each at a place that its name gives.

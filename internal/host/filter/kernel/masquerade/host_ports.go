@@ -56,7 +56,7 @@ func Check(config nat.Config) (faults []string, _ error) {
 	}
 	defer h.Close()
 	n, err := device.ReadHostNetwork(h)
-	if err != nil || !n.Has(config.Addr) {
+	if err != nil {
 		return nil, err
 	}
 	uplinks := n.Uplinks()
@@ -67,6 +67,9 @@ func Check(config nat.Config) (faults []string, _ error) {
 		if err := device.CheckQdisc(h, link); err != nil {
 			faults = append(faults, "its VMs would not be masqueraded: "+err.Error())
 		}
+	}
+	if !n.Has(config.Addr) {
+		return faults, nil
 	}
 	shadowed, err := shadowedPorts(config)
 	if shadowed != "" {

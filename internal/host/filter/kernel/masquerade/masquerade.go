@@ -27,14 +27,17 @@ type Table struct {
 	// uplinkPrograms has a pair for each linkLen.
 	uplinkPrograms map[int]uplinkPrograms
 	state          *layout.HostState
+	// named says that the operator gave the address. The host need not have it then, since the network may route it here.
+	named bool
 }
 
 // Open takes over the maps in dir, or makes them. They go with the filter's other maps, and are let go of with r.
-func Open(r *bpf.Resources, dir string, maps *layout.Maps, state *layout.HostState, config nat.Config) (*Table, error) {
-	t := &Table{NATMaps: layout.NATMaps{Config: config, Ranges: config.Ranges()}, state: state, uplinkPrograms: map[int]uplinkPrograms{}}
+func Open(r *bpf.Resources, dir string, maps *layout.Maps, state *layout.HostState, config nat.Config, named bool) (*Table, error) {
+	t := &Table{NATMaps: layout.NATMaps{Config: config, Ranges: config.Ranges()}, state: state, named: named, uplinkPrograms: map[int]uplinkPrograms{}}
 	if err := t.openMaps(r, dir); err != nil {
 		return nil, err
 	}
+	t.takeAddress()
 	var err error
 	load := func(name, licence string, code asm.Instructions) *bpf.Loaded {
 		p, failed := r.Load(name, licence, code)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
-	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 // ForgetRested frees the memory of ports whose rest is over, and their part of an allowance. The gate does not wait for that to use them.
@@ -37,5 +36,5 @@ func hasRested(seen, now uint32) bool {
 
 // ticks is the time as the programs keep it.
 func (t *Table) ticks() uint32 {
-	return uint32((uint64(boottime.Now().UnixNano()) + t.state.Skew) >> layout.TickShift)
+	return uint32(t.now() >> layout.TickShift)
 }

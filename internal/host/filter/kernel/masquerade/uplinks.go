@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -22,15 +21,11 @@ import (
 
 // Uplinks keeps the host ready to masquerade. An uplink is a device by which masqueraded packets may leave, and answers come.
 type Uplinks struct {
-	// Routed says that the host need not have the NAT address, since the network routes it here.
-	Routed bool
-	// Shared says that the NAT address is one of the host's own, so that the uplinks need their programs.
+	// Shared says that the NAT address is one of the host's own, so that the uplinks must pick out the answers.
 	// It stays set while the address is away, as in a restart of the host's networking.
 	Shared bool
 	// Known has the devices that have been uplinks since the agent started, so a route that flaps costs no packet. It is nil before the first look.
 	Known map[int]bool
-	// Disputed says that another host has the NAT address too. It may be set at any time.
-	Disputed atomic.Bool
 	// shadowed is what shadowedPorts said at ListedAt.
 	shadowed string
 	ListedAt time.Time
@@ -38,10 +33,13 @@ type Uplinks struct {
 
 type uplinkPrograms struct{ in, out *bpf.Loaded }
 
-func (p uplinkPrograms) hooks(link netlink.Link) []device.Hook {
-	hooks := []device.Hook{device.Arriving(p.in), device.Leaving(p.out)}
-	if link.Attrs().Index == program.LoopbackDevice {
-		return hooks[:1]
+// hooks are those that an uplink needs. Every host's must check what leaves.
+func (p uplinkPrograms) hooks(link netlink.Link, shared bool) (hooks []device.Hook) {
+	if shared {
+		hooks = append(hooks, device.Arriving(p.in))
+	}
+	if link.Attrs().Index != program.LoopbackDevice {
+		hooks = append(hooks, device.Leaving(p.out))
 	}
 	return hooks
 }
@@ -60,7 +58,7 @@ func (u *Uplinks) Repair(t *Table, s *device.Switch, n device.HostNetwork, gate 
 	h := s.Host
 	first, wanted := u.Known == nil, n.Uplinks()
 	maps.Copy(wanted, u.Known)
-	u.Shared = u.Shared || !u.Routed || n.Has(t.Config.Addr)
+	u.Shared = u.Shared || !t.named || n.Has(t.Config.Addr)
 	u.Known = map[int]bool{}
 	t.Shared.Gate = uint32(gate.Attrs().Index)
 	var tunnelPorts [len(t.Shared.TunnelPorts)]uint16
@@ -68,11 +66,16 @@ func (u *Uplinks) Repair(t *Table, s *device.Switch, n device.HostNetwork, gate 
 	t.Shared.TunnelPorts = tunnelPorts
 	for _, link := range n.Links {
 		isUplink := wanted[link.Attrs().Index] && link.Attrs().Name != device.GateName
+		var hooks []device.Hook
+		if isUplink {
+			hooks = t.uplinkPrograms[linkLen(link)].hooks(link, u.Shared)
+		}
 		var failed error
-		if isUplink && u.Shared {
-			failed = device.AttachBeside(h, link, t.uplinkPrograms[linkLen(link)].hooks(link)...)
-		} else if first {
-			err = errors.Join(err, device.DetachBeside(h, link))
+		if len(hooks) > 0 {
+			failed = device.AttachBeside(h, link, hooks...)
+		}
+		if first {
+			err = errors.Join(err, device.DetachBeside(h, link, hooks...))
 		}
 		if failed != nil && !errors.Is(failed, unix.ENODEV) {
 			faults = append(faults, nat.Stopped+failed.Error())
@@ -81,12 +84,8 @@ func (u *Uplinks) Repair(t *Table, s *device.Switch, n device.HostNetwork, gate 
 			u.Known[link.Attrs().Index] = true
 		}
 	}
-	if !u.Routed && !n.Has(t.Config.Addr) {
+	if !t.named && !n.Has(t.Config.Addr) {
 		faults = append(faults, fmt.Sprintf("%sit no longer has its NAT address %s: restart its agent with another --nat-address", nat.Stopped, t.Config.Addr))
-	}
-	// Hosts that each have the address on a device are on networks of their own. A routed one would take answers to another host's tenants.
-	if !u.Shared && u.Disputed.Load() {
-		faults = append(faults, fmt.Sprintf("%sanother host has its NAT address %s too: give one of them another --nat-address, or remove the other", nat.Stopped, t.Config.Addr))
 	}
 	open := u.Known
 	if len(faults) > 0 {
@@ -99,6 +98,7 @@ func (u *Uplinks) Repair(t *Table, s *device.Switch, n device.HostNetwork, gate 
 		u.findShadowed(t.Config)
 		return errors.Join(admitOwnAddress(h, n, gate), reservePorts())
 	}))
+	faults = append(faults, t.addressFaults()...)
 	if u.shadowed != "" {
 		faults = append(faults, u.shadowed)
 	}

@@ -28,6 +28,7 @@ func AssembleGateOut(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 		g.Set(&g.room, shr(&g.at.Place, layout.PlaceBits))
 		reason := g.function("leave", func() {
 			g.ReturnIf(ne(&g.eth.from.mark, layout.MarkMasquerade), 0)
+			g.ReturnIf(g.addressIsClosed(), packet.NoRoute)
 			g.measure()
 			g.ReturnIf(either(g.isFragment(), not(g.namesFlow(initiator))), packet.NeedsFloating)
 		})
@@ -96,6 +97,7 @@ func AssembleGateIn(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 		g.ReturnIf(either(ne(&g.eth.kind, unix.ETH_P_IP), ne(&g.ip.dst, nat.Config.Addr)), Pass)
 		g.measure()
 		g.ReturnIf(either(ne(&g.ip.version, plainIPv4), gt(add(&g.ip.length, EthLen), &g.skb.len), not(g.isAnswer())), bpf.Drop)
+		g.ReturnIf(g.addressIsClosed(), bpf.Drop) // A flow from an earlier address of this host could match an answer to the last host's.
 		portAt := g.readFlow(responder, &g.key.Port)
 		g.ifMapped(&g.key, func(m *layout.Mapping) {
 			g.If(g.isFragment(), func() {
@@ -116,6 +118,8 @@ func AssembleGateIn(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 		g.Return(bpf.Drop)
 	})
 }
+
+func (g *gateProgram) addressIsClosed() bpf.Cond { return lt(&g.now, &g.settings().OpensAt) }
 
 // wasMasqueraded holds, in the switch, for a packet that came to the NAT address.
 func (p *program) wasMasqueraded() bpf.Cond {

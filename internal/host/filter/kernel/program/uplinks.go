@@ -15,7 +15,7 @@ import (
 )
 
 // If the NAT address is one of the host's own, each uplink has two programs that divide its ports between the VMs and the host.
-// They see all of the host's traffic, so they read little of it, and change none.
+// They see all of the host's traffic, so they read little of it, and change none. With a second address only the leaving one is there.
 
 // nextFilter is the verdict that leaves a packet to the device's other filters.
 const nextFilter = math.MaxUint32

@@ -159,13 +159,14 @@ func (t *Tables) Write(u *policy.Update) error {
 	return errors.Join(t.editFleet(u), t.editTenants(u))
 }
 
-// AnotherHostHas reports whether an address is the tunnel's or the NAT address of any host but this one.
-func (t *Tables) AnotherHostHas(a policy.Addr) bool {
-	routes, own := t.fleet.fact(layout.TunnelAddrKey | layout.Key(a))[0], t.fleet.fact(layout.RouteKey|layout.Key(t.state.Host))
-	if own[0] == uint64(a) || own[2] == uint64(a) {
-		return routes > 1
+// Holders says whether this host's route has an address, as its tunnel's or its NAT address, and whether another's has.
+// rests says that this filter has taken it over from another host.
+func (t *Tables) Holders(a policy.Addr) (own, others, rests bool) {
+	routes, route := t.fleet.fact(layout.TunnelAddrKey | layout.Key(a))[0], t.fleet.fact(layout.RouteKey|layout.Key(t.state.Host))
+	if route[0] == uint64(a) || route[2] == uint64(a) {
+		return true, routes > 1, route[3] == uint64(policy.Tag(t.state.Token))
 	}
-	return routes > 0
+	return false, routes > 0, false
 }
 
 // RefOf is zero for a tenant that has no store.
@@ -205,7 +206,7 @@ func (t *Tables) editFleet(u *policy.Update) error {
 	for _, r := range u.Routes {
 		k := layout.RouteKey | layout.Key(r.Host)
 		count(k, ^uint64(0))
-		err = errors.Join(err, s.setFact(k, uint64(r.Tunnel.Addr), uint64(r.Tunnel.Port), uint64(r.NAT)))
+		err = errors.Join(err, s.setFact(k, uint64(r.Tunnel.Addr), uint64(r.Tunnel.Port), uint64(r.NAT), uint64(r.RestsFor)))
 		count(k, 1)
 	}
 	return err

@@ -1,0 +1,35 @@
+package rollout
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// vacatedKept is how many NAT addresses are remembered after their hosts have given them up. The ledger has no clock to forget them by.
+const vacatedKept = 1024
+
+// vacatedNAT is an address that a host has masqueraded as. Peers may still be answering that host's tenants there.
+type vacatedNAT struct {
+	Addr policy.Addr `cbor:"1,keyasint"`
+	Host id.Host     `cbor:"2,keyasint"`
+}
+
+// giveNAT changes a host's NAT address, and has the filter with this token let it rest if it was last another's.
+func (l *Ledger) giveNAT(h *Host, addr policy.Addr, token id.Token) {
+	if h.NAT == addr {
+		return
+	}
+	h.NATRestsFor = 0
+	if slices.ContainsFunc(l.vacated, func(v vacatedNAT) bool { return v.Addr == addr && v.Host != h.ID }) {
+		h.NATRestsFor = policy.Tag(token)
+	}
+	if h.NAT != 0 {
+		// An earlier host's entry stays, since this one may have given the address up during its rest.
+		left := vacatedNAT{h.NAT, h.ID}
+		vacated := append(slices.DeleteFunc(slices.Clone(l.vacated), func(v vacatedNAT) bool { return v == left }), left)
+		l.vacated = vacated[max(0, len(vacated)-vacatedKept):]
+	}
+	h.NAT = addr
+}
