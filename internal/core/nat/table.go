@@ -101,7 +101,9 @@ func ends(p *packet.Packet, fromVM bool) (far service, own policy.Addr, port uin
 // Out translates a whole datagram that a VM sends in a flow that it opened.
 func (t *Table) Out(owner Owner, p *packet.Packet, now time.Duration) (packet.Packet, packet.Reason) {
 	far, _, port, ok := ends(p, true)
-	if !ok || len(p.Bytes) > t.MTU {
+	// A peer keeps one path MTU for the whole address, so a VM that lowered it would have its neighbours' answers cut up.
+	lowersMTU := p.Proto == packet.ICMP && p.Type == packet.Unreachable && p.Code == packet.TooBig
+	if !ok || len(p.Bytes) > t.MTU || lowersMTU {
 		return *p, packet.NeedsFloating
 	}
 	own := inner{owner, far, port}

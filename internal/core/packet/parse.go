@@ -32,6 +32,9 @@ const (
 	EchoRequest = 8
 )
 
+// TooBig is the code of Unreachable that means "fragmentation needed".
+const TooBig = 4
+
 // MaxLen is the length of the longest IPv4 datagram.
 const MaxLen = 65535
 

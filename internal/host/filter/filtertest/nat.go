@@ -143,6 +143,11 @@ func errorsAreMasqueraded(w *world) {
 			w.t.Errorf("%s got an error about %+v", f.back, quoted)
 		}
 
+		tag, payload := w.tagged()
+		tooBig := packet.Header{Src: a.Addr, Dst: stranger, Proto: packet.ICMP, Type: packet.Unreachable, Code: packet.TooBig}
+		a.port.Send(tooBig.Append(nil, slices.Concat(answer[:28], payload)))
+		w.forbid(tag, "an error that would lower the path MTU for all of the host's VMs")
+
 		foreign := slices.Clone(request)
 		foreign[15]++ // the last byte of its source
 		w.forbid(router.errorAbout(foreign), "an error about a packet from another address")

@@ -155,6 +155,20 @@ func TestPiecesThatAnOffloadCutsAreJudged(t *testing.T) {
 	})
 }
 
+func TestNoFrameBecomesThousandsOfSegments(t *testing.T) {
+	eitherWay(t, func(s *site) {
+		const tcpSumOffset = 16
+		h := packet.Header{Src: policy.AddrFrom(s.near.addr), Dst: policy.AddrFrom(s.far.addr), Proto: packet.TCP, SrcPort: 7000, DstPort: 80, Flags: packet.ACK}
+		o := offload{Flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, Kind: unix.VIRTIO_NET_HDR_GSO_TCPV4, SegmentSize: 8, SumStart: transportAt, SumOffset: tcpSumOffset}
+		_, err := s.giveNearATap().Write(o.frame(h.Append(nil, make([]byte, 60_000))))
+		must(s, err)
+		s.call(s.udp(s.neighbour), s.udp(s.world))
+		if drops := s.dropsOf(1).From; drops[packet.Malformed] != 1 {
+			s.Errorf("the frame is counted as %v", drops)
+		}
+	})
+}
+
 func TestHonestOffloadsWork(t *testing.T) {
 	eitherWay(t, func(s *site) {
 		s.finishAtUplink()

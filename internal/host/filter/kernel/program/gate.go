@@ -31,6 +31,8 @@ func AssembleGateOut(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 			g.ReturnIf(g.addressIsClosed(), packet.NoRoute)
 			g.measure()
 			g.ReturnIf(either(g.isFragment(), not(g.namesFlow(initiator))), packet.NeedsFloating)
+			icmp := bpf.As[icmpHeader](&g.transport)
+			g.ReturnIf(all(g.is(packet.ICMP), eq(&icmp.kind, packet.Unreachable), eq(&icmp.code, packet.TooBig)), packet.NeedsFloating)
 		})
 		g.If(eq(reason, 0), func() { g.Set(reason, g.findRoute()) })
 		g.If(all(eq(reason, 0), eq(&g.eth.from.mark, layout.MarkMasquerade)), func() { g.Set(reason, g.masquerade()) })

@@ -27,7 +27,7 @@ func (p *program) finishFirst() {
 		ready := p.Var(0)
 		p.If(ne(p.lacksChecksum(), 0), func() { p.Set(ready, p.hasUsualOffload()) }, func() { p.SetIf(eq(&p.skb.gsoSize, 0), ready, 1) })
 		p.If(eq(ready, 0), func() {
-			p.If(either(finished, all(ne(&p.skb.gsoSize, 0), gt(&p.skb.len, mul(&p.skb.gsoSize, mostSegments)))), func() {
+			p.If(either(finished, p.hasTooManySegments()), func() {
 				p.enter(or(layout.DeviceKey, &p.sentBy))
 				p.count(packet.Malformed)
 				p.Return(bpf.Drop)
@@ -36,6 +36,10 @@ func (p *program) finishFirst() {
 			p.Return(p.send(layout.PlainInDevice))
 		})
 	})
+}
+
+func (p *program) hasTooManySegments() bpf.Cond {
+	return all(ne(&p.skb.gsoSize, 0), gt(&p.skb.len, mul(&p.skb.gsoSize, mostSegments)))
 }
 
 // lacksChecksum gives one if a device is to write a checksum. Just then does the kernel ignore a change to one.
@@ -67,6 +71,7 @@ func (p *program) hasUsualOffload() *uint64 {
 		p.ReturnIf(either(ne(start, EthLen+IPLen), ne(add(start, peek[uint16](p, skb, at.sumOffset)), sumAt)), 0)
 		p.ReturnIf(eq(&p.skb.gsoSize, 0), 1)
 		p.ReturnIf(either(not(p.is(packet.TCP)), ne(add(&p.ip.length, EthLen), &p.skb.len), gt(add(&p.skb.gsoSize, IPLen, p.tcpHeaderLen()), &p.host.MTU)), 0)
+		p.ReturnIf(p.hasTooManySegments(), 0)
 		kind := peek[uint32](p, add(head, peek[uint32](p, skb, at.end)), at.gsoType)
 		p.ReturnIf(eq(or(kind, gsoDodgy|gsoECN), gsoTCPv4|gsoDodgy|gsoECN), 1)
 	})
