@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -29,6 +30,8 @@ var oldRulesTable = &nftables.Table{Family: nftables.TableFamilyIPv4, Name: "pal
 
 // Rules are the filter's part of the host's nftables.
 type Rules struct {
+	// mu guards conn, on which one request could take another's reply. A glance runs beside repairs.
+	mu     sync.Mutex
 	conn   *nftables.Conn
 	chains []chain
 	// guarded lists the devices of the guard's chain. The last agent's chain stays until this one knows them.
@@ -123,6 +126,8 @@ func (r *Rules) guard(devices []int) error {
 
 // Repair writes the rules, in one transaction, unless the kernel has them.
 func (r *Rules) Repair() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	damaged := func(c chain) bool {
 		rules, err := r.conn.GetRules(c.Table, c.Chain)
 		return err == nil && len(rules) != len(c.rules) || errors.Is(err, unix.ENOENT)
@@ -147,12 +152,16 @@ func (r *Rules) Repair() error {
 
 // exist is a quick check for a flush.
 func (r *Rules) exist() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	_, err := r.conn.ListTableOfFamily(rulesTable.Name, rulesTable.Family)
 	return err == nil
 }
 
 // LinuxMasquerades reports whether the host still has the rules of release 0.3.0, which alone had Linux translate. Repair removes them.
 func (r *Rules) LinuxMasquerades() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	_, err := r.conn.ListChain(oldRulesTable, "masquerade")
 	return err == nil
 }
