@@ -32,6 +32,8 @@ type firewall struct {
 
 // FirewallFaults names a firewall that drops by default, has dropped VMs' packets, and has passed none.
 func (r *Rules) FirewallFaults() ([]string, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	entered, err := r.count(beforeFirewall)
 	passed, passedErr := r.count(afterFirewall)
 	if err = errors.Join(err, passedErr); err != nil {
