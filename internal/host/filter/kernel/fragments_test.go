@@ -153,7 +153,9 @@ func TestAVMsFragmentsWaitInNoQueueButItsOwn(t *testing.T) {
 			s.inject(from, whole.Split(1200)[i])
 		}
 	}
+	masqueraded := datagramOf(s.near, 7000, endOf(server))
 	for range 20 {
+		send(s.near, &masqueraded, "cut short", 0, 1)
 		send(s.neighbour, &out, "cut short", 0, 1)
 		send(s.world, &back, "cut short", 0, 1)
 	}

@@ -8,8 +8,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 func (c *cluster) awaitOutput(line, want string) {
@@ -123,7 +125,13 @@ func TestAnAgentWhoseWholeFolderIsFullStartsAndHoldsItsLease(t *testing.T) {
 	}
 	must(t, host.Start())
 	c.awaitOutput("status", "host-1: its store is full")
-	idle.awaitState(client.VMRunning) // which no VM is on a host without a lease
+	// No VM is running on a host without a lease. The one from before the restart would end within this time.
+	idle.awaitState(client.VMRunning)
+	for end := time.Now().Add(timing.Lease + time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if v := idle.show(); v.State != client.VMRunning {
+			t.Fatalf("the guest is %+v", v)
+		}
+	}
 	c.run("", "-t red vm delete spare")
 	eventually(t, func() (bool, any) {
 		left, err := os.ReadDir(filepath.Join(volume, "qemu", "guests"))
