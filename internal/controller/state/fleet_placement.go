@@ -52,9 +52,9 @@ func (p *placer) need(v *VM) need {
 	return need{load{v.taken().withOverhead(), vm.LayerRoomMiB(v.DiskMiB) + base.sizeMiB}, true, base}
 }
 
-// on returns what a VM takes of one host. It counts no image that comes there by the same command, and so errs on the safe side.
+// on returns what a VM takes of one host. An image that is there, or that the same command brings there, needs no more room.
 func (p *placer) on(h id.Host, n need) need {
-	if n.base.image != 0 && p.base.hosts.Get(h).bases.Get(n.base) > 0 {
+	if n.base.image != 0 && (p.base.hosts.Get(h).bases.Get(n.base) > 0 || p.arriving[baseOnHost{n.base, h}] > 0) {
 		n.diskMiB -= n.base.sizeMiB
 	}
 	return n
@@ -110,12 +110,19 @@ type placer struct {
 	open    cow.Set[slot]
 	gen     cow.Generation // its own, so that it writes to nothing of the state's
 	changed map[id.Host]slot
+	// arriving counts the VMs that have been placed, by their image and host.
+	arriving map[baseOnHost]int
 	// oneTenant says that the command is a tenant's change.
 	oneTenant bool
 }
 
+type baseOnHost struct {
+	base baseFile
+	host id.Host
+}
+
 func (s *State) newPlacer() *placer {
-	return &placer{base: s, open: s.openHosts, gen: cow.Next(), changed: map[id.Host]slot{}}
+	return &placer{base: s, open: s.openHosts, gen: cow.Next(), changed: map[id.Host]slot{}, arriving: map[baseOnHost]int{}}
 }
 
 func (p *placer) slot(h id.Host) slot {
@@ -128,7 +135,15 @@ func (p *placer) slot(h id.Host) slot {
 // count adds a VM to a host, or with by = -1 takes it off.
 func (p *placer) count(h id.Host, n need, by int) {
 	was := p.slot(h)
+	// The first VM to come brings the image, and it is the last to be taken off.
+	image := baseOnHost{n.base, h}
+	if by < 0 && p.arriving[image] > 0 {
+		p.arriving[image]--
+	}
 	now := was.with(p.on(h, n), by)
+	if by > 0 && n.guest {
+		p.arriving[image]++
+	}
 	p.changed[h] = now
 	if p.open.Delete(p.gen, was) {
 		p.open.Add(p.gen, now)

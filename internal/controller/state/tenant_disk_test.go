@@ -205,6 +205,19 @@ func TestDisksOnOneImageReserveItsRoomOnce(t *testing.T) {
 	equal(t, "reserved for the one that is left", f.hosts.Get(f.hostIDs[0]).ReservedMiB, both-vm.LayerRoomMiB(imageMiB))
 }
 
+func TestADrainCountsAnImageOnceOnEachHostThatItComesTo(t *testing.T) {
+	f := guestFixture(t)
+	old := f.hostIDs[0]
+	f.runGuest("a")
+	f.runGuest("b")
+	empty, both := f.addGuestHost(1000), 2*vm.LayerRoomMiB(imageMiB)+imageFileMiB
+	f.must(Command{UpdateHost: &UpdateHost{Host: empty, DiskMiB: new(both - 1)}})
+	f.refused(Command{DrainHost: &DrainHost{Host: old}}, CodeNoCapacity)
+	f.must(Command{UpdateHost: &UpdateHost{Host: empty, DiskMiB: new(both)}})
+	f.must(Command{DrainHost: &DrainHost{Host: old}})
+	equal(t, "reserved", f.hosts.Get(empty).ReservedMiB, both)
+}
+
 func TestPlacementObeysAHostsKind(t *testing.T) {
 	f := guestFixture(t)
 	guests := f.hostIDs[0]
