@@ -90,3 +90,23 @@ A container's port cannot be chosen once Linux has translated it, and letting it
 This is not built. Such a call would leave by the uplink as its host's NAT address, and the callee's host would have to know that source for what it is, so that only a rule for `0.0.0.0/0` admits it.
 Each host therefore has one fixed NAT address, which is in its record and in every host's routes. A new one is an ordinary change of the fleet, so a barrier can wait for it.
 Today VMs are barred from all of that address. Answers need only its masquerading ports, which are the same ranges on every host.
+
+## Packet rates
+
+Release 0.3.1 and 06248152 took turns on a quiet 32-core machine, with the same benchmarks. These are medians of three runs, in % of the plain hosts' rate.
+
+| | small packets | TCP throughput | new connections |
+| --- | --- | --- | --- |
+| two hosts, 0.3.1 | 86 | 82 | 89 |
+| the same with the host's rules flushed | 89 | 90 | 84 |
+| two hosts, now | 89 | 88 | 91 |
+| the same with the host's rules flushed | 93 | 91 | 94 |
+| masqueraded, 0.3.1 | 54 | 59 | 62 |
+| masqueraded, now | 61 | 75 | 68 |
+| taps on two hosts, 0.3.1 | 78 | 87 | |
+| taps on two hosts, now | 83 | 83 | |
+
+Before 0.3.1 the first row was 99, 97 and 105, on another day's machine. The chains were the suspects for that loss, but they explain only a part of it: 0.3.1 stays at 90 or below without them.
+The present rules cost 3 or 4 points. The other 6 to 9 are not traced. Since the earlier figures each packet has gained the check of offloads, which reads the kernel's memory, and a tunnelled one now passes a program on each uplink.
+
+A masqueraded packet is judged in the switch, crosses to the gate, and has its route looked up there and again by the host. A profile shows no one large cost.
