@@ -128,28 +128,26 @@ func TestFloatingAddresses(t *testing.T) {
 		}
 		return string(out)
 	}
-	// With no VM, nothing may answer.
 	curlFinds := func(u user, address, vm string) {
 		u.Helper()
-		if got := curl(address, map[bool]string{true: "0.5", false: "20"}[vm == ""]); got != vm {
+		if got := curl(address, "20"); got != vm {
 			u.Errorf("curl %s is answered by %q, want %q", address, got, vm)
 		}
 	}
-	// hold opens a connection from the outside, and returns a way to learn whether it still works.
-	hold := func(u user, address string) (works func() bool) {
-		var conn net.Conn
+	blue, green, red, spy := guest{"acme", "blue"}, guest{"acme", "green"}, guest{"acme", "red"}, guest{"rival", "spy"}
+	callReaches := func(u user, address, want string) {
+		u.Helper()
+		u.expectReached("a call to "+address, u.callReaches(outside, outsideAddr, address, blue, green, red, spy), want)
+	}
+	// hold opens a connection from the outside, which has been answered once.
+	hold := func(u user, address string) (conn net.Conn) {
 		u.ok(outside.Do(func() (err error) { conn, err = net.Dial("tcp", address+":80"); return err }))
 		u.Cleanup(func() { conn.Close() })
-		ask := func(patience time.Duration) bool {
-			_ = conn.SetDeadline(time.Now().Add(patience))
-			fmt.Fprint(conn, "HEAD / HTTP/1.1\r\nHost: site\r\n\r\n")
-			n, _ := conn.Read(make([]byte, 1500))
-			return n > 0
-		}
-		if !ask(20 * time.Second) {
-			u.Fatalf("%s does not answer", address)
-		}
-		return func() bool { return ask(500 * time.Millisecond) }
+		u.ok(conn.SetReadDeadline(time.Now().Add(20 * time.Second)))
+		fmt.Fprint(conn, headRequest)
+		_, err := conn.Read(make([]byte, 1500))
+		u.ok(err)
+		return conn
 	}
 	allLeased := func(u user) {
 		u.ok(cluster.Await(u.ctx, "a new lease", func(s *client.Status) bool { return s.Hosts[client.LeaseHeld] == 3 }))
@@ -173,14 +171,19 @@ func TestFloatingAddresses(t *testing.T) {
 		u.run("vm exec blue ping -n -c 1 -W 20 -s 5000 %s", outsideAddr)
 	})
 
-	step("ARemovedPoolIsTheOutsideAgain", func(u user) {
-		reaches := func() bool { return strings.Contains(u.run("vm probe green %s icmp", outsideAddr), "and answered") }
-		u.run("pool add %s --floating", outsideAddr)
-		during := reaches()
-		u.run("pool remove %s", outsideAddr)
-		if after := reaches(); during || !after {
-			u.Errorf("reached in a pool: %v; after its removal: %v", during, after)
+	// If this failed, the other steps could miss a leak.
+	step("TheMarkersOvertakeNoPacket", func(u user) {
+		for range 3 {
+			callReaches(u, site, "acme/blue")
+			u.expectReached("a request", u.request(hold(u, spySite), spy)(), "rival/spy")
 		}
+	})
+
+	step("ARemovedPoolIsTheOutsideAgain", func(u user) {
+		u.run("pool add %s --floating", outsideAddr)
+		u.pingIsDropped("acme", "green", outsideAddr, "green")
+		u.run("pool remove %s", outsideAddr)
+		u.run(oneEcho, "green", outsideAddr)
 	})
 
 	step("TwoTenantsSendESPToOneGateway", func(u user) {
@@ -216,14 +219,10 @@ func TestFloatingAddresses(t *testing.T) {
 
 	step("Quarantine", func(u user) {
 		for _, whole := range []string{"vm", "tenant"} {
-			works := hold(u, site)
+			conn := hold(u, site)
 			u.run("%s quarantine %s", whole, site)
-			u.countsDrops("acme", "blue", 1, func() {
-				if works() {
-					u.Errorf("a connection outlives the %s's quarantine", whole)
-				}
-			})
-			u.countsDrops("acme", "blue", 1, func() { curlFinds(u, site, "") })
+			u.countsDrops("acme", "blue", 1, func() { u.expectReached("a request in the "+whole+"'s quarantine", u.request(conn, blue)(), "") })
+			u.countsDrops("acme", "blue", 1, func() { callReaches(u, site, "") })
 			u.pingIsDropped("acme", "blue", outsideAddr, "blue")
 			curlFinds(u, spySite, "spy")
 			u.run("%s unquarantine %s", whole, site)
@@ -232,7 +231,7 @@ func TestFloatingAddresses(t *testing.T) {
 	})
 
 	step("MoveUnderCurl", func(u user) {
-		works := hold(u, site)
+		conn := hold(u, site)
 		move := u.command("floating attach %s green", site)
 		u.ok(move.Start())
 		moved, began := make(chan error, 1), time.Now()
@@ -250,9 +249,7 @@ func TestFloatingAddresses(t *testing.T) {
 		}
 		u.ok(<-moved)
 		u.awaitRoute(site, cluster.Hosts[1])
-		if works() {
-			u.Error("a connection to blue outlives the move")
-		}
+		u.expectReached("a request on a connection from before the move", u.request(conn, blue)(), "")
 		if out := u.run("vm exec blue curl -sS --noproxy * http://%s", outsideAddr); !strings.Contains(out, "hello "+cluster.Hosts[0].Address.String()) {
 			u.Errorf("once it has lost the address, curl gets %q", out)
 		}
@@ -274,7 +271,7 @@ func TestFloatingAddresses(t *testing.T) {
 		u.run("-t rival floating detach %s", spySite)
 		u.fails("waiting for hosts", "-t rival floating take spy")
 		u.run("rule add default ingress icmp from default") // a grant returns once the detachment has cleared
-		curlFinds(u, site, "")
+		callReaches(u, site, "")
 		u.run("-t rival floating take spy")
 		u.awaitRoute(site, cluster.Hosts[0])
 		curlFinds(u, site, "spy")
@@ -291,7 +288,7 @@ func TestFloatingAddresses(t *testing.T) {
 	step("ReuseWhileItsHostReachesOnlyTheOutside", func(u user) {
 		u.run("-t rival floating attach %s spy", site)
 		u.awaitRoute(site, cluster.Hosts[0])
-		works, host := hold(u, site), cluster.Hosts[0].Address
+		conn, host := hold(u, site), cluster.Hosts[0].Address
 		u.atTheHub(beforeRouting, "tcp sport 179 accept; tcp dport 179 accept; ip saddr %s drop", host)
 		curlFinds(u, site, "spy")
 		u.run("-t rival floating detach %s", site)
@@ -299,17 +296,13 @@ func TestFloatingAddresses(t *testing.T) {
 		u.run("floating take green")
 		// A router that has yet to hear of it still sends to the host that is cut off.
 		u.ok(exec.Command("ip", "route", "add", site, "via", host.String()).Run())
-		if works() {
-			u.Error("the last tenant's connection still works")
-		}
-		curlFinds(u, site, "")
+		reached := u.request(conn, spy)
+		u.expectReached("a request on the last tenant's connection", reached(), "")
+		callReaches(u, site, "")
 		u.ok(exec.Command("ip", "route", "del", site, "via", host.String()).Run())
 		u.awaitRoute(site, cluster.Hosts[1])
 		curlFinds(u, site, "green")
-		// The host that is cut off cannot be asked for its counters, but a late answer would be waiting by now.
-		if works() {
-			u.Error("the last tenant has answered")
-		}
+		u.expectReached("that request, or a repeat of it,", reached(), "")
 	})
 	allLeased(u)
 

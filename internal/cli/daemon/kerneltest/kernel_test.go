@@ -245,21 +245,28 @@ func TestCluster(t *testing.T) {
 	})
 
 	step("AHostsFurtherAddresses", func(u user) {
-		const public = "198.51.100.9"
+		const forVMs = "198.51.100.53"
 		host := cluster.Hosts[1]
 		for i := range 9 {
 			u.ok(host.Net.Do(ip("address add 10.9.0.%d dev lo", i)))
 		}
-		u.ok(errors.Join(ip("route add 10.9.0.0/24 via %s", host.Address)(), ip("route add %s via %s", public, host.Address)()))
+		u.ok(errors.Join(ip("route add 10.9.0.0/24 via %s", host.Address)(), ip("route add 198.51.100.0/24 via %s", host.Address)()))
 		u.pingIsDropped("acme", "web", "10.9.0.8", "web")
-		u.ok(host.Net.Do(ip("address add %s dev lo", public)))
-		for u.command("status").Run() == nil && u.ctx.Err() == nil {
+		// Each later report must leave this address out.
+		u.ok(host.Net.Do(ip("address add %s dev lo scope host", forVMs)))
+		for device, public := range map[string]string{"lo": "198.51.100.9", namespace.Uplink: "198.51.100.10"} {
+			u.ok(host.Net.Do(ip("address add %s dev %s", public, device)))
+			u.awaitOutput(public, "status")
+			u.fails("host-2 ("+public+")", "status")
+			u.run(oneEcho, "web", public)
+			u.run("network close %s/32", public)
+			u.pingIsDropped("acme", "web", public, "web")
+			if out := u.run("explain web %s icmp", public); !strings.Contains(out, "closed to VMs") {
+				u.Errorf("explain says %q", out)
+			}
+			u.run("status")
 		}
-		u.fails("host-2 ("+public+")", "status")
-		u.run(oneEcho, "web", public)
-		u.run("network close 198.51.100.0/24")
-		u.pingIsDropped("acme", "web", public, "web")
-		u.run("status")
+		u.run(oneEcho, "web", forVMs)
 	})
 
 	step("TheWall", func(u user) {
@@ -280,10 +287,13 @@ func TestCluster(t *testing.T) {
 		u.start("vm exec web iperf3 --client %s --time 120 --bitrate 100M --bidir", db)
 		for strings.Contains(server.await("[RX-S]"), " 0.00 Bytes") {
 		}
-		u.run("rule remove " + rule)
 		// This is InSegs, the TCP segments that the VM has received.
 		arrived := func() string { return u.run("vm exec web awk /^Tcp:.[0-9]/{print($11)} /proc/net/snmp") }
-		before := arrived()
+		var before string
+		u.countsDrops("acme", "db", 1, func() {
+			u.run("rule remove " + rule)
+			before = arrived()
+		})
 		for range 3 {
 			for !strings.Contains(server.await("[RX-S]"), " 0.00 Bytes") {
 			}

@@ -87,10 +87,8 @@ func TestAnOperatorSetsUpMasquerading(t *testing.T) {
 	if out := u.run("explain other %s udp/20000", second); !strings.HasPrefix(out, "denied") {
 		t.Errorf("of a call to another host's NAT address, explain says %s", out)
 	}
-	u.fails(allLost, noEcho, "other", second)
-	if drops := u.run("vm drops other"); !strings.Contains(drops, "reserved") {
-		t.Errorf("the calls to another host's NAT address are counted as %s", drops)
-	}
+	u.pingIsDropped("acme", "other", second, "other")
+	u.expectDropped("other", "reserved")
 
 	restartWith("--host-ports", "27017")
 	comesFrom(host.Address.String())

@@ -48,10 +48,20 @@ func TestARestoreGivesNoFloatingAddressToTwoTenants(t *testing.T) {
 		u.ok(u.ctx.Err())
 	}
 
-	// answers reports whether a tenant's VM answers as the address, when the router sends to its host.
-	answers := func(tenant, seconds string) bool {
+	routeTo := func(tenant string) {
 		u.ok(exec.Command("ip", "route", "replace", site, "via", hosts[tenant].Address.String()).Run())
-		return exec.Command("curl", "-s", "--noproxy", "*", "-m", seconds, "--interface", namespace.HubAddr(200).String(), "http://"+site).Run() == nil
+	}
+	hub, err := namespace.Current()
+	u.ok(err)
+	defer hub.Close()
+	// gets reports whether a tenant's VM gets a call to the address when the router sends that to its host, and answers whether it serves one.
+	gets := func(tenant string) bool {
+		routeTo(tenant)
+		return u.callReaches(hub, namespace.HubAddr(200), site, guest{tenant, "web"}) != ""
+	}
+	answers := func(tenant string) bool {
+		routeTo(tenant)
+		return exec.Command("curl", "-s", "--noproxy", "*", "-m", "20", "--interface", namespace.HubAddr(200).String(), "http://"+site).Run() == nil
 	}
 	t.Cleanup(func() { u.ok(exec.Command("ip", "route", "del", site).Run()) })
 	announces := func(tenant string) (found bool) {
@@ -64,7 +74,7 @@ func TestARestoreGivesNoFloatingAddressToTwoTenants(t *testing.T) {
 	}
 	holdsAlone := func(t *testing.T, holder, other string) {
 		t.Helper()
-		if answers(other, "0.3") || announces(other) || !answers(holder, "20") || !announces(holder) {
+		if gets(other) || announces(other) || !answers(holder) || !gets(holder) || !announces(holder) {
 			t.Fatalf("the %s tenant does not hold the address alone", holder)
 		}
 	}
