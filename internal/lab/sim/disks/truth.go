@@ -103,6 +103,13 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 // checkRecovery does as the manual says for VMs that found no room, and for disks that a restore has left missing. It then wants all in order.
 func (w *world) checkRecovery() {
 	w.settle()
+	// More room could hide a fault, so whatever has no need of it is judged first.
+	w.checkRoom()
+	for _, v := range w.vms() {
+		if d := w.log.Disk(v.Disk); d.Refusal == "" && d.Fault == "" {
+			w.checkRuns(v)
+		}
+	}
 	for _, h := range w.hosts {
 		w.apply(state.Command{UpdateHost: &state.UpdateHost{Host: h.id, DiskMiB: new(100 * storeMiB), Overcommit: true}})
 	}
@@ -117,9 +124,7 @@ func (w *world) checkRecovery() {
 	}
 	w.settle()
 	for _, v := range w.vms() {
-		if d := w.log.Disk(v.Disk); !v.Stopped && v.Reported != vm.Running {
-			w.fail(Recovers, "%s is in phase %d (%s), with the disk %+v", v.Name, v.Reported, v.Reason, d)
-		}
+		w.checkRuns(v)
 	}
 	for _, h := range w.hosts {
 		for _, f := range h.store.sorted() {
@@ -131,6 +136,25 @@ func (w *world) checkRecovery() {
 			if d.State != vm.DiskKept || h.store.folders[d.ID] == nil {
 				w.fail(Recovers, "the record %+v is left over", d)
 			}
+		}
+	}
+}
+
+func (w *world) checkRuns(v *state.VM) {
+	if !v.Stopped && v.Reported != vm.Running {
+		w.fail(Recovers, "%s is in phase %d (%s), with the disk %+v", v.Name, v.Reported, v.Reason, w.log.Disk(v.Disk))
+	}
+}
+
+// checkRoom wants no host to hold more room than the disks on record would need with an image each.
+func (w *world) checkRoom() {
+	for _, h := range w.hosts {
+		most := 0
+		for _, d := range w.log.Disks(h.id, "", 1000, func(d *state.Disk) bool { return d.State != vm.DiskDeleting }).Items {
+			most += vm.LayerRoomMiB(d.SizeMiB) + imageFileMiB
+		}
+		if record, _ := w.log.Host(h.id); record.ReservedMiB > most {
+			w.fail(Recovers, "%s has reserved %d MiB for disks that need at most %d", h.name, record.ReservedMiB, most)
 		}
 	}
 }
