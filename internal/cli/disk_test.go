@@ -1,9 +1,11 @@
 package cli_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -40,4 +42,22 @@ func TestDisksAreSizedListedResetAndDeleted(t *testing.T) {
 	operator.sees("disk list --kept", `^ID[^\n]*\n`+stray+` +kept,stray +1GiB +- +vm-0000000009 +host-1 [^\n]*\n$`)
 	operator.sees("disk delete "+stray, "told to delete")
 	operator.sees("disk list", stray+` +deleting.* db `)
+}
+
+func TestADrainLosesADiskOnlyIfItIsToldTo(t *testing.T) {
+	c, operator, acme := setUp(t)
+	c.RunGuests("host-1", "host-2")
+	operator.sees("image add debian https://images.example/d.qcow2 "+strings.Repeat("AB", 32), "registered")
+	operator.sees("vm create db --image debian --host host-1 -t acme", "enforced")
+	listed, _, _ := acme.run("", "disk", "list")
+	disk, ok := id.ParseDisk(regexp.MustCompile(`d-\w+`).FindString(listed))
+	if !ok {
+		t.Fatal(listed)
+	}
+	c.ReportDisk("host-1", vm.DiskStatus{ID: disk, Condition: vm.DiskPresent, Generation: 1, SizeMiB: 100})
+	c.ReportDisk("host-1", vm.DiskStatus{ID: disk, Condition: vm.DiskUnusable, Reason: "it is cut short"})
+	operator.fails("host drain host-1", `(?s)acme/db.*would_lose_disks`)
+	acme.sees("disk list", disk.String())
+	operator.sees("host drain host-1 --discard-disks", "enforced")
+	operator.sees("vm list -t acme", `db .*host-2`)
 }

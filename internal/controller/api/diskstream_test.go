@@ -43,6 +43,20 @@ func TestAnExportThatIsCutShortIsAnError(t *testing.T) {
 	}
 }
 
+func TestAnExportAsksForNoOlderCopyThanTheLogKnows(t *testing.T) {
+	_, acme, host := withStoppedGuest(t)
+	var asked atomic.Value
+	host.HandleFunc(bulk.ExportPath, func(w http.ResponseWriter, r *http.Request) {
+		var request bulk.DiskRequest
+		_ = json.Unmarshal([]byte(r.URL.Query().Get(bulk.RequestParameter)), &request)
+		asked.Store(request.Generation)
+		_, _ = w.Write([]byte("disk"))
+	})
+	if err := acme.ExportDisk(t.Context(), "db", io.Discard); err != nil || asked.Load() != vm.Generation(1) {
+		t.Errorf("it asked for generation %v: %v", asked.Load(), err)
+	}
+}
+
 type writerFunc func([]byte) (int, error)
 
 func (f writerFunc) Write(p []byte) (int, error) { return f(p) }

@@ -46,6 +46,21 @@ func TestExplainFollowsTheOpenNetworksAndTheResolvers(t *testing.T) {
 	}
 }
 
+func TestExplainFollowsAPublicNetworkThatIsClosed(t *testing.T) {
+	c, acme := withVM(t)
+	ctx := t.Context()
+	must(acme.AddRule(ctx, "web", rule("egress tcp/1 to 0.0.0.0/0")))
+	moments := []time.Time{tick()}
+	must(c.Operator.CloseNetwork(ctx, "192.0.2.0/24"))
+	moments = append(moments, tick())
+	must(c.Operator.OpenNetwork(ctx, "192.0.2.0/24"))
+	for i, at := range append(moments, tick()) {
+		if got := must(acme.ExplainAt(ctx, client.AtTime(at), "a", "192.0.2.7", "tcp/1")); got.Allowed != (i != 1) {
+			t.Errorf("after %d changes: got %+v", i, got)
+		}
+	}
+}
+
 func TestAClosureIsConfirmedOnlyOnceHostsEnforceIt(t *testing.T) {
 	t.Parallel()
 	c, ctx := apitest.Start(t), t.Context()

@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -89,15 +88,27 @@ func TestAReadOnlyTokenChangesNothing(t *testing.T) {
 	ctx := t.Context()
 	token := must(c.Operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleOperator, ReadOnly: true}))
 	fill := strings.NewReplacer("{tenant}", string(acme.ID), "{token}", string(acme.Token.ID), "{", "", "}", "")
+	// Every other route is open if its method is GET.
+	exceptions := []string{
+		"GET /v1/backup", "GET /v1/disks/{disk}/content", "GET /v1/tenants/{tenant}/vms/{vm}/disk",
+		"POST /v1/tenants/{tenant}/policy/plan", "POST /v1/tenants/{tenant}/changes/check", "POST /v1/tenants/{tenant}/seed-digests",
+	}
 	for _, route := range routesOf(c) {
-		open := strings.HasPrefix(route, "GET") && !regexp.MustCompile(`/(backup|disk|content)$`).MatchString(route) || regexp.MustCompile(`/(plan|check|seed-digests)$`).MatchString(route)
+		open := strings.HasPrefix(route, "GET") != slices.Contains(exceptions, route)
 		if got := send(t, c, token.Secret, fill.Replace(route), "{}"); open == (got.status == http.StatusForbidden) {
 			t.Errorf("%s: got %d %.200s", route, got.status, got.body)
 		}
 	}
-	reader := c.Operator.WithToken(token.Secret).Tenant(acme.ID)
+	reader, before := c.Operator.WithToken(token.Secret).Tenant(acme.ID), must(c.Operator.Status(ctx)).Version
 	if plan := must(reader.Plan(ctx, "groups: {web: {}, db: {}}")); !slices.Equal(plan.Creates, []string{"db"}) {
 		t.Errorf("the plan is %+v", plan)
+	}
+	if err := reader.Check(ctx, []client.Edit{{DeleteVM: "a"}}); err != nil {
+		t.Error(err)
+	}
+	must(acme.VM(ctx, "a"))
+	if after := must(c.Operator.Status(ctx)).Version; after != before {
+		t.Errorf("the version has gone from %d to %d", before, after)
 	}
 }
 

@@ -46,6 +46,33 @@ func TestNoTenantIsGivenTheAddressOfAMachine(t *testing.T) {
 	equal(t, "clashes once a controller has come to a VM's address", len(f.AddressClashes()), 1)
 }
 
+// Only an earlier release lets a host into a pool.
+func TestNoTenantIsGivenTheAddressOfAHostThatIsInAPool(t *testing.T) {
+	f := &fixture{State: New(), t: t}
+	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, Revision: revision.Release031}}).Token
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("10.0.0.0/30")}})
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.0/31"), Floating: true}})
+	f.clear(id.Fleet)
+	f.tenant = f.newTenant("acme")
+	f.hostAt("10.0.0.1")
+	f.hostAt("203.0.113.0")
+	f.change(createVM("web"))
+	f.hostAt(f.vm("web").Addr.String())
+	f.must(Command{Revision: revision.Current})
+	for _, h := range f.hostIDs {
+		was := f.ledger.Host(h)
+		f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 2, After: was.Latest, Lease: time.Second, Tunnel: was.Tunnel}}})
+	}
+	f.must(Command{Rollout: &rollout.Command{Resume: true}})
+	f.clear(id.Fleet)
+	equal(t, "the VMs' addresses", fmt.Sprint(f.change(createVMs("a", 2)).Addrs), "[10.0.0.2 10.0.0.3]")
+	equal(t, "the floating address", fmt.Sprint(f.change(Edit{Take: &Take{}}).Floating), "[203.0.113.1]")
+	f.State = reload(t, f.State)
+	f.refused(f.edits(createVM("b")), CodePoolDry)
+	f.refused(f.edits(Edit{Take: &Take{}}), CodePoolDry)
+	equal(t, "clashes, with the host that came to a VM's address", len(f.AddressClashes()), 1)
+}
+
 func TestNoVMReachesAControllerWhereItListens(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	bound := prefix("172.16.0.9/32").Addr

@@ -88,8 +88,12 @@ func TestAHostCannotMoveIntoAPool(t *testing.T) {
 	refused := move(f.vm("web").Addr)
 	equal(t, "its address", refused.Tunnel.Addr, addr("192.0.2.1"))
 	equal(t, "the one that status names", refused.Misplaced, f.vm("web").Addr)
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.7/32"), Floating: true}})
+	equal(t, "its address after a move to a floating one", move(addr("203.0.113.7")).Tunnel.Addr, addr("192.0.2.1"))
 	equal(t, "once it is mended", move(addr("192.0.2.2")).Misplaced, 0)
-	equal(t, "a new host there has a session", f.ledger.Live(f.hostAt("10.0.0.3")), false)
+	for _, ip := range []string{f.vm("web").Addr.String(), "10.0.0.3", "203.0.113.7"} {
+		equal(t, "a new host at "+ip+" has a session", f.ledger.Live(f.hostAt(ip)), false)
+	}
 }
 
 func TestAHostThatAnEarlierReleaseLetIntoAPoolJoinsAgain(t *testing.T) {

@@ -94,6 +94,30 @@ func TestAMoveStopsCopiesSwitchesAndStarts(t *testing.T) {
 	equal(t, "the move", f.outcome(move), "done")
 }
 
+func TestAMoveAsksForNoOlderCopyThanTheLogKnows(t *testing.T) {
+	f, _, to := moveFixture(t)
+	f.change(moveTo("db", to))
+	f.prepared("db")
+	equal(t, "the generation in the order", f.order("db").Generation, 2)
+	f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 3})
+	f.report(f.vm("db"), vm.Stopped, "")
+	equal(t, "the one after a later boot", f.order("db").Generation, 3)
+}
+
+func TestAMoveSwitchesToNoDiskThatIsNotWhole(t *testing.T) {
+	for _, status := range []vm.DiskStatus{
+		{Condition: vm.DiskReserved}, {Condition: vm.DiskAbsent}, {Condition: vm.DiskUnusable}, {Condition: vm.DiskUnusable, Reason: "it is cut short"},
+	} {
+		f, from, to := moveFixture(t)
+		old := f.disk("db")
+		f.change(moveTo("db", to))
+		moveSteps[0](f, "db")
+		moveSteps[1](f, "db")
+		f.reportDisk(f.staged("db"), status)
+		equal(t, fmt.Sprintf("its host and disk after %+v", status), fmt.Sprint(f.vm("db").Host, f.vm("db").Disk, f.stateOf(old)), fmt.Sprint(from, old.ID, vm.DiskReady))
+	}
+}
+
 func TestWhateverEndsAMoveEarlyLeavesTheVMItsDisk(t *testing.T) {
 	for want, end := range map[string]func(f *fixture, from, to id.Host){
 		"called off": func(f *fixture, from, _ id.Host) { f.change(moveTo("db", from)) },
@@ -228,6 +252,7 @@ func TestADiskThatCannotBeCopiedIsNotLeftBehindUnasked(t *testing.T) {
 	f, from, to := moveFixture(t)
 	f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskAbsent})
 	f.refused(f.edits(moveTo("db", to)), CodeWouldLoseDisks, "missing")
+	f.refused(Command{DrainHost: &DrainHost{Host: from}}, CodeWouldLoseDisks, "acme/db", "missing")
 	f.lose(from)
 	f.refused(Command{DrainHost: &DrainHost{Host: from}}, CodeWouldLoseDisks, "/db is down")
 }

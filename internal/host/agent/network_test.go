@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -19,5 +20,23 @@ func TestAHostReportsAnOpenAddressHoweverManyAreClosed(t *testing.T) {
 	c.SetAddresses(append(addrs, c.Tunnel.Addr, public+201))
 	if got := fmt.Sprint(*c.exposed()); got != "[198.51.100.201]" {
 		t.Errorf("it reports %s", got)
+	}
+}
+
+// The controllers take only a full report as a sign that there may be more.
+func TestAHostWithTooManyOpenAddressesReportsTheRestOnceTheFirstAreClosed(t *testing.T) {
+	const public = 198<<24 | 51<<16 | 100<<8
+	c := &Core{profile: &wire.Profile{}}
+	var addrs []policy.Addr
+	for i := range policy.Addr(wire.MaxExposed + 1) {
+		addrs = append(addrs, public+i)
+	}
+	c.SetAddresses(addrs)
+	first := *c.exposed()
+	for _, a := range first {
+		c.profile.Network.Outside.Closed = append(c.profile.Network.Outside.Closed, policy.Prefix{Addr: a, Bits: 32})
+	}
+	if rest := *c.exposed(); len(first) != wire.MaxExposed || !slices.Equal(slices.Concat(first, rest), addrs) {
+		t.Errorf("it reports %v, and then %v", first, rest)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -116,6 +118,24 @@ func TestBytesThatReadBackWronglyFailTheCopy(t *testing.T) {
 	if err := r.receive(t.Context(), &stream); err == nil || !strings.Contains(err.Error(), "read back wrongly") {
 		t.Error(err)
 	}
+}
+
+func TestAFileThatChangesWhileItIsSentIsNotTaken(t *testing.T) {
+	t.Parallel()
+	from, to := newHost(t), newHost(t)
+	d := from.give(1, "", onImage+"; rm base; qemu-io -c 'write -q -P 4 600M 64M' incoming.qcow2")
+	source := orderCopy(from, 1, to, 2, true)
+	target, err := os.Create(filepath.Join(t.TempDir(), "target"))
+	must(t, err)
+	defer target.Close()
+	// The sender is still at work by then, since the layer is larger than its buffers and the connection's.
+	change := sync.OnceValue(func() error { return os.Chtimes(d.Path(store.LayerFile), time.Time{}, time.Now().Add(time.Hour)) })
+	r := receiver{file: target, progress: func(int64, int64) { _ = change() }}
+	disk := remote{from.peer(to.Credentials.DiskClientTLS(from.key)), bulk.DiskRequest{Disk: 1, Generation: source.Generation}}
+	if err := disk.pull(t.Context(), bulk.LayerPath, &r); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("the copy gave %v", err)
+	}
+	must(t, change())
 }
 
 // hold has QEMU's own driver open a disk for writing until the test ends.

@@ -34,6 +34,15 @@ func privateNetworksAreClosedUntilOpened(w *world) {
 	for _, addr := range []policy.Addr{Office.Addr - 1, machines.Addr, machines.Addr + 2, machines.Last(), Office.Last() + 1} {
 		w.refusedBothWays(a, outsider(w.h1, addr))
 	}
+
+	// Closing a VM's address costs that VM nothing, and opening a machine's lets no VM reach it.
+	b := w.boot(red, w.h2, spare)
+	only := func(addr policy.Addr) policy.Prefix { return policy.Prefix{Addr: addr, Bits: 32} }
+	w.setOutside(policy.Outside{Opened: []policy.Prefix{only(w.h2.Tunnel().Addr), only(controller)}, Closed: []policy.Prefix{only(a.Addr), only(b.Addr)}})
+	w.openAll(a, b)
+	w.openAll(b, a)
+	w.refused(a, outsider(w.h1, w.h2.Tunnel().Addr), dns)
+	w.refused(a, outsider(w.h1, controller), dns)
 }
 
 func closingANetworkCutsItsFlows(w *world) {

@@ -150,6 +150,23 @@ func TestABombEndsAtTheLimit(t *testing.T) {
 	}
 }
 
+// Each of these meets only one of the two limits that a packed disk meets.
+func TestWhatIsNotPackedOrNotStoredEndsAtTheLimitToo(t *testing.T) {
+	for name, script := range map[string]string{
+		"a plain file":              "truncate -s 64M out",
+		"an archive's other member": "truncate -s 64M notes; tar -cf - notes disk.raw | gzip -1 >out",
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, file := made(t, script)
+			rest := bytes.NewReader(file)
+			err := refusal(t, rest, Options{MaxSize: testSize, Reserve: roomy.Reserve})
+			if _, tooLarge := errors.AsType[*TooLargeError](err); !tooLarge || rest.Len() == 0 {
+				t.Errorf("got %v, with %d bytes unread", err, rest.Len())
+			}
+		})
+	}
+}
+
 func TestNothingIsWrittenWithoutRoom(t *testing.T) {
 	_, file := made(t, "xz <disk.raw >out")
 	dir, errFull := t.TempDir(), errors.New("full")
