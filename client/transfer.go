@@ -79,7 +79,7 @@ type DiskImport struct {
 }
 
 // ImportDisk replaces the disk of a stopped or failed VM with the one in a file. The VM keeps its old disk until the new one is whole.
-// A file can be read only once, so the upload is not retried, and takes no IdempotencyKey. To repeat it does no harm.
+// A file can be read only once, so the upload is not retried. A call that is repeated with the same IdempotencyKey and file acts once.
 func (t *TenantClient) ImportDisk(ctx context.Context, vm VMID, from DiskImport, opts ...WriteOption) (*Change, error) {
 	// This finds a controller that serves.
 	via := new(thread)
@@ -87,19 +87,23 @@ func (t *TenantClient) ImportDisk(ctx context.Context, vm VMID, from DiskImport,
 		return nil, err
 	}
 	path := withQuery(t.diskPath(vm), url.Values{"layer_on": {string(from.LayerOn)}, "wait": {string(Committed)}})
-	change, err := t.c.upload(ctx, via.at.base+path, from.File)
-	if o := optionsOf(opts); err == nil && !o.noWait {
+	o := optionsOf(opts)
+	change, err := t.c.upload(ctx, via.at.base+path, from.File, o)
+	if err == nil && !o.noWait {
 		return t.c.wait(ctx, change, o, via)
 	}
 	return change, err
 }
 
-func (c *Client) upload(ctx context.Context, address string, file io.Reader) (*Change, error) {
+func (c *Client) upload(ctx context.Context, address string, file io.Reader, o *writeOptions) (*Change, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPut, address, io.NopCloser(file))
 	if err != nil {
 		return nil, err
 	}
-	(&call{contentType: "application/octet-stream"}).setHeaders(req.Header, c.authorization)
+	(&call{contentType: "application/octet-stream", key: o.key, ifMatch: o.ifMatch}).setHeaders(req.Header, c.authorization)
+	if o.sentAfter != nil {
+		req.Header[VersionHeader] = o.sentAfter
+	}
 	// On a shared connection, an upload that waits for its host would use up the window of every other write.
 	// A controller also reads HTTP/1 faster, where it knows that nothing else comes with the file.
 	alone := *c.http
@@ -128,7 +132,7 @@ func (c *Client) upload(ctx context.Context, address string, file io.Reader) (*C
 	if resp.StatusCode != http.StatusOK {
 		e := refusal(resp, answer)
 		e.InDoubt = e.Code == CodeUnavailable
-		return nil, e
+		return e.Change, e
 	}
 	change := new(Change)
 	return change, json.Unmarshal(answer, change)

@@ -92,9 +92,6 @@ func diskImport() *cobra.Command {
 				return s.Tenant.ImportKeptDisk(ctx, vm, client.DiskID(args[1]), opts...)
 			})
 		}
-		if s.Flags().Changed("idempotency-key") {
-			return errors.New("an upload takes no --idempotency-key: to repeat it does no harm")
-		}
 		file, length, err := openDiskFile(s, args[1])
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // Clients reach no host, so a controller relays exports and imports. It reads nothing of them, and holds only a buffer.
@@ -26,6 +28,8 @@ const (
 	relayCost = 2 << 20
 	// relayIdle is how long a client may stop sending or taking a disk.
 	relayIdle = time.Minute
+	// relayRecheck is how often a transfer is authorised anew.
+	relayRecheck = time.Second
 
 	diskMediaType = "application/octet-stream"
 )
@@ -136,18 +140,33 @@ func (s *Server) export(ctx context.Context, find func(*state.State, *caller) (*
 		defer resp.Body.Close()
 		out.SetHeader("Content-Type", diskMediaType)
 		out.SetHeader("Content-Length", strconv.FormatInt(resp.ContentLength, 10))
-		if err := c.relayOut(resp.Body); err != nil {
+		if err := c.relayOut(resp.Body, disk.ID); err != nil {
 			s.opts.Log.Warn("an export broke off", "disk", disk.ID, "err", err)
 			panic(http.ErrAbortHandler) // The client must not take the part for the whole.
 		}
 	}}, nil
 }
 
-func (c *caller) relayOut(from io.Reader) error {
+// mayGoOnExporting refuses a disk that has left the caller's reach. One that is being deleted has no room reserved, which its open file would hold.
+func (c *caller) mayGoOnExporting(st *state.State, disk id.Disk) error {
+	d := st.Disk(disk)
+	if d == nil || d.State == vm.DiskDeleting {
+		return fail(client.CodeConflict, "", "the disk has been deleted")
+	}
+	if !c.token.Handles(st.FindVM(d.VM)) {
+		return fail(client.CodeForbidden, "vm", "the VM has left the groups to which the token is limited")
+	}
+	return nil
+}
+
+func (c *caller) relayOut(from io.Reader, disk id.Disk) error {
 	c.answer.large = true
 	c.answer.begin()
-	keep := relay{c, func() { c.answer.allow(relayIdle) }, from, time.Time{}}
-	_, err := io.CopyBuffer(struct{ io.Writer }{c.answer.ResponseWriter}, &keep, make([]byte, relayBuffer))
+	body := &relay{
+		caller: c, from: from, extend: func() { c.answer.allow(relayIdle) },
+		allowed: func(st *state.State) error { return c.mayGoOnExporting(st, disk) },
+	}
+	_, err := io.CopyBuffer(struct{ io.Writer }{c.answer.ResponseWriter}, body, make([]byte, relayBuffer))
 	return err
 }
 
@@ -155,15 +174,14 @@ func (c *caller) relayOut(from io.Reader) error {
 type relay struct {
 	*caller
 	extend  func()
+	allowed func(*state.State) error
 	from    io.Reader
 	checked time.Time
 }
 
 func (r *relay) Read(p []byte) (int, error) {
-	if time.Since(r.checked) >= time.Second {
-		var err error
-		r.server.backend.Peek(func(st *state.State) { err = r.authenticate(st) })
-		if err != nil {
+	if time.Since(r.checked) >= relayRecheck {
+		if err := r.recheck(); err != nil {
 			return 0, err
 		}
 		r.checked = time.Now()
@@ -172,12 +190,65 @@ func (r *relay) Read(p []byte) (int, error) {
 	return r.from.Read(p)
 }
 
-func (s *Server) importDisk(ctx context.Context, in *struct {
+// recheck needs a quorum, since a controller that is cut off hears of no revocation. It waits for one, so that an election ends no transfer.
+func (r *relay) recheck() error {
+	ctx, began := context.WithValue(r.request.Context(), callerKey{}, r.caller), time.Now()
+	for {
+		r.extend()
+		err := r.server.read(ctx, r.allowed)
+		if client.CodeOf(err) != client.CodeUnavailable || time.Since(began) > relayIdle || pause.For(ctx, relayRecheck/10) != nil {
+			return err
+		}
+	}
+}
+
+// uploadBody is the request's body, for as long as its token holds. The log judges the rest when the import is committed.
+func (c *caller) uploadBody() io.Reader {
+	return &relay{
+		caller: c, from: c.request.Body, extend: func() { c.allowReadUntil(time.Now().Add(relayIdle)) },
+		allowed: func(*state.State) error { return nil },
+	}
+}
+
+func (c *caller) allowReadUntil(deadline time.Time) {
+	_ = http.NewResponseController(c.answer.ResponseWriter).SetReadDeadline(deadline) // only a test's writer has none
+}
+
+// skipUpload reads the rest of a file that no host is to get, because an idempotency key's answer is bound to all of its request.
+func (c *caller) skipUpload() error {
+	defer c.widenIntake()()
+	if _, err := io.Copy(io.Discard, c.uploadBody()); err != nil {
+		return uploadCutShort(err)
+	}
+	c.allowReadUntil(time.Time{})
+	return nil
+}
+
+func uploadCutShort(err error) error {
+	if client.CodeOf(err) != "" {
+		return err
+	}
+	return fail(client.CodeMalformed, "", "the request's body is cut short, or stood still for %v", relayIdle)
+}
+
+type diskUpload struct {
 	InTenant
 	InVM
+	Keyed
 	Waiting
 	LayerOn client.ImageID `query:"layer_on" doc:"Only for a file that is the bare layer of a disk: the image that it was made on."`
-}) (*reply[client.Change], error) {
+}
+
+func (s *Server) importDisk(ctx context.Context, in *diskUpload) (*reply[client.Change], error) {
+	c := callerOf(ctx)
+	out, err := s.importFile(ctx, in)
+	if _, refused := errors.AsType[*state.Error](err); c.attempt != nil && !c.attempt.settled && err != nil && (refused || client.CodeOf(err).Settles()) {
+		return nil, cmp.Or(c.skipUpload(), err)
+	}
+	return out, err
+}
+
+func (s *Server) importFile(ctx context.Context, in *diskUpload) (*reply[client.Change], error) {
 	c := callerOf(ctx)
 	if _, _, err := in.hold(); err != nil {
 		return nil, err
@@ -185,8 +256,12 @@ func (s *Server) importDisk(ctx context.Context, in *struct {
 	edit := &state.ImportDisk{VM: vmRef(in.VM), Upload: vm.Upload(rand.Uint64() | 1)}
 	request := bulk.UploadRequest{Upload: edit.Upload, Tenant: c.tenant}
 	var host bulk.Peer
-	var byQuota bool
+	var byQuota, answered bool
 	err := s.read(ctx, func(st *state.State) error {
+		answered = c.attempt != nil && st.Answered(c.token, c.attempt.key)
+		if answered {
+			return nil
+		}
 		v, err := c.findVM(st, in.VM)
 		if err != nil {
 			return err
@@ -212,10 +287,19 @@ func (s *Server) importDisk(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
+	if answered { // The log repeats the key's answer. If it has forgotten that by then, it refuses an edit that names no host.
+		if err := c.skipUpload(); err != nil {
+			return nil, err
+		}
+		c.began = time.Now()
+		return s.commitImport(ctx, in.Waiting, edit)
+	}
 	size, err := c.relayIn(ctx, host, request)
 	switch tooLarge := bulk.StatusOf(err) == http.StatusRequestEntityTooLarge; {
 	case tooLarge && byQuota:
 		return nil, fail(client.CodeQuota, "", "%v, the most that the tenant's quota leaves for this VM", err)
+	case tooLarge && !c.isOperator(): // the host's figure would tell how much room other tenants take
+		return nil, fail(client.CodeNoCapacity, "", "the file holds a larger disk than the VM's host has room for")
 	case tooLarge:
 		return nil, fail(client.CodeNoCapacity, "", "%v, the most that the VM's host has room for", err)
 	case err != nil:
@@ -238,9 +322,6 @@ func (c *caller) relayIn(ctx context.Context, host bulk.Peer, request bulk.Uploa
 		return 0, err
 	}
 	defer c.widenIntake()()
-	control := http.NewResponseController(c.answer.ResponseWriter)
-	// Only a test's writer has no deadline.
-	body := &relay{caller: c, from: c.request.Body, extend: func() { _ = control.SetReadDeadline(time.Now().Add(relayIdle)) }}
 	pipe, feed := io.Pipe()
 	var uploaded bulk.Uploaded
 	answered := make(chan error, 1)
@@ -248,10 +329,10 @@ func (c *caller) relayIn(ctx context.Context, host bulk.Peer, request bulk.Uploa
 		answered <- host.Call(ctx, bulk.UploadPath, request, pipe, &uploaded)
 		pipe.Close()
 	}()
-	_, sendErr := io.CopyBuffer(feed, body, make([]byte, relayBuffer))
+	_, sendErr := io.CopyBuffer(feed, c.uploadBody(), make([]byte, relayBuffer))
 	feed.CloseWithError(sendErr)
 	if sendErr == nil {
-		_ = control.SetReadDeadline(time.Time{}) // Converting takes as long as it takes.
+		c.allowReadUntil(time.Time{}) // Converting takes as long as it takes.
 	}
 	err := <-answered
 	switch {
@@ -261,10 +342,8 @@ func (c *caller) relayIn(ctx context.Context, host bulk.Peer, request bulk.Uploa
 		return 0, err
 	case bulk.StatusOf(err) != 0 || sendErr == nil || errors.Is(sendErr, io.ErrClosedPipe):
 		return 0, c.hostRefusal(err)
-	case client.CodeOf(sendErr) != "":
-		return 0, sendErr
 	}
-	return 0, fail(client.CodeMalformed, "", "the request's body is cut short, or stood still for %v", relayIdle)
+	return 0, uploadCutShort(sendErr)
 }
 
 func (s *Server) importKeptDisk(ctx context.Context, in *struct {

@@ -133,7 +133,7 @@ func (c *caller) hasBegun(st *state.State) bool {
 // settle makes a refusal that was reached outside the log the answer of the
 // request's key, and returns what to tell the caller: the key may have an answer already.
 func (c *caller) settle(err error) error {
-	if c.attempt == nil || c.attempt.settled {
+	if c.attempt == nil || c.attempt.settled || c.attempt.cutShort {
 		return err
 	}
 	own, ok := errors.AsType[*client.Error](err)

@@ -36,7 +36,8 @@ func (t *Token) permits(c *Command) *Error {
 		e := &c.Change.Edits[i]
 		if set(e.UpdateGroup != nil, e.AddRule != nil, e.RemoveRule != nil, e.SetRules != nil, e.PutRuleSet != nil, e.DeleteRuleSet != nil,
 			e.AddMember != nil, e.RemoveMember != nil,
-			e.CreateVM != nil, e.UpdateVM != nil, e.StartVM != nil, e.StopVM != nil, e.RebootVM != nil, e.DeleteVM != nil) == 0 {
+			e.CreateVM != nil, e.UpdateVM != nil, e.StartVM != nil, e.StopVM != nil, e.RebootVM != nil, e.DeleteVM != nil,
+			e.ResetDisk != nil, e.ImportDisk != nil) == 0 {
 			return &Error{Code: CodeForbidden, Edit: i + 1, Message: "this token is limited to some groups, and can only edit their rules and their VMs"}
 		}
 	}
