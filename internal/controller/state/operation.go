@@ -97,6 +97,7 @@ type operations struct {
 
 	// The rest is indexes.
 	conditions cow.Set[conditionKey]
+	openCount  cow.Map[id.Tenant, int]          // of the conditions
 	nearlyPaid cow.Set[tenantVM]                // of the debts that say so
 	failed     cow.Map[id.Tenant, []id.Version] // ascending, and replaced whole
 }
@@ -191,6 +192,7 @@ func (s *tenancy) storeOperation(op operation) {
 // endCondition ends one, which has failed unless failure is nil.
 func (w *write) endCondition(key conditionKey, failure *Failure) {
 	w.operations.conditions.Delete(w.gen, key)
+	cow.Count(&w.operations.openCount, w.gen, key.tenant, -1)
 	if op, _ := w.operations.find(key.tenant, key.version); failure != nil && op.Failure == nil {
 		op.Failure = failure
 		w.storeOperation(op)

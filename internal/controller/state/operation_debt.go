@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -41,6 +42,9 @@ func (d *draft) askTransfer(v *VM) {
 // MaxOpenAsks is how many writes may wait for one VM. Only a host that does not answer lets that many gather.
 const MaxOpenAsks = 256
 
+// maxOpenConditions bounds a tenant's asks together, since one command can end them all. Beyond it, each VM still takes a first one.
+const maxOpenConditions = 200_000
+
 // ask makes the write wait for the draft's copy of a VM. It comes before the edit.
 func (d *draft) ask(v *VM) {
 	if d.base.holds(revision.StoredOperations) {
@@ -52,10 +56,16 @@ func (d *draft) ask(v *VM) {
 
 // checkRoomToAsk refuses an edit that would add to a debt which is at its bound.
 func (ed *editor) checkRoomToAsk(v *VM) *Error {
-	if owed := ed.base.operations.debt.Get(v.ID); owed == nil || len(owed.Asks) < MaxOpenAsks || ed.base.reportedTrouble(ed.base.FindVM(v.ID)) != "" {
+	owed := ed.base.operations.debt.Get(v.ID)
+	switch {
+	case owed == nil || ed.base.reportedTrouble(ed.base.FindVM(v.ID)) != "":
 		return nil
+	case len(owed.Asks) >= MaxOpenAsks:
+		return refuse(CodeWindowFull, "vm", "%d changes are waiting for the host of VM %s; try again once it has answered", MaxOpenAsks, v.Name)
+	case ed.base.operations.openCount.Get(v.Tenant) >= maxOpenConditions:
+		return refuse(CodeWindowFull, "vm", "too many of this tenant's starts and stops are waiting for hosts; try again once that of VM %s has answered", v.Name)
 	}
-	return refuse(CodeWindowFull, "vm", "%d changes are waiting for the host of VM %s; try again once it has answered", MaxOpenAsks, v.Name)
+	return nil
 }
 
 // storeAsks follows the storing of a draft.
@@ -84,7 +94,7 @@ func (w *write) addAsk(v *VM, a ask) {
 	}
 	owed.Asks = append(owed.Asks, a)
 	w.storeDebt(&owed)
-	w.operations.conditions.Add(w.gen, conditionKey{a.Version, v.Tenant, v.ID})
+	w.openCondition(conditionKey{a.Version, v.Tenant, v.ID})
 	w.toReview = append(w.toReview, v.ID)
 }
 
@@ -100,8 +110,13 @@ func (s *tenancy) storeDebt(owed *debt) {
 func (s *tenancy) loadDebt(owed *debt) {
 	s.storeDebt(owed)
 	for _, a := range owed.Asks {
-		s.operations.conditions.Add(s.gen, conditionKey{a.Version, owed.Tenant, owed.VM})
+		s.openCondition(conditionKey{a.Version, owed.Tenant, owed.VM})
 	}
+}
+
+func (s *tenancy) openCondition(key conditionKey) {
+	s.operations.conditions.Add(s.gen, key)
+	cow.Count(&s.operations.openCount, s.gen, key.tenant, +1)
 }
 
 // followDebt comes before an edit of a VM is stored. One that outdates a report of trouble makes that the earlier writes' outcome.
