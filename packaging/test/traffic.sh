@@ -65,7 +65,7 @@ stored() {
 		palisade $list -o json | jq -rs --arg list "$list" 'paths(scalars) as $p | "\($list): \($p | join(".")) = \(getpath($p))"'
 	done | sed -E '/^(host|controller) list: .*\.(lease|acked|lag_ms|heard_ago_ms|witness|leader) =/d; /vm list: .*\.state =/d
 		s/(summary = \S+).*/\1/; /vm list: /s/etag = "vm-/etag = "/
-		s/\.details\.[0-9]+\./.details./; /^host list: 0\.2\.used_memory_mib =/d' | sort
+		s/\.details\.[0-9]+\./.details./; /^host list: 0\.[26]\.used_memory_mib =/d' | sort
 }
 
 # add_image serves the test guest, and writes user data that has it keep a note on its disk and echo on two ports.

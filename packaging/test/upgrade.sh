@@ -1,7 +1,7 @@
 #!/bin/bash
 # Builds a cluster with the package of the release that OLD names, and upgrades it by the commands in docs/upgrade.md while
-# allowed and denied traffic flows. Two hosts are not on the guide's list: host-6 is upgraded late, and host-7 has lost
-# its power. Run it by `make test-upgrade`.
+# allowed and denied traffic flows. Two hosts are not on the guide's list: host-6 is upgraded late, and host-7 too
+# early, before it loses its power. Run it by `make test-upgrade`.
 source "$(dirname "$0")/machines.sh"
 source "$repo/packaging/test/traffic.sh"
 
@@ -31,6 +31,7 @@ add_hosts() {
 	done
 	palisade status --wait 1m
 }
+give_up_host_7() { palisade host declare-off host-7 && palisade tenant delete hasty --with-vms --no-wait; }
 witnesses() { palisade host list -o json | jq -r '.[] | select(.witness) | .name' | xargs; }
 first_five_witness() { [ "$(witnesses)" = "host-1 host-2 host-3 host-4 host-5" ]; }
 
@@ -39,7 +40,7 @@ dpkg --install "$repo/bin/palisade_$OLD.deb"
 for n in 1 2 3; do make_machine ctl-$n 192.0.2.$n; done
 for n in 1 2 3 4 5 6 7; do make_machine host-$n 192.0.2.1$n; done
 [ "$OLD" != 0.2.3 ] || ssh host-1 "echo 'PALISADE_AGENT_FLAGS=\"--filter nftables\"' >/etc/default/palisade-agent"
-ssh host-3 "echo 'PALISADE_AGENT_FLAGS=\"--vms qemu\"' >/etc/default/palisade-agent"
+for n in 3 7; do ssh host-$n "echo 'PALISADE_AGENT_FLAGS=\"--vms qemu\"' >/etc/default/palisade-agent"; done
 mkdir -p ~/.config/palisade
 ssh ctl-1 palisade init --address 192.0.2.1
 start_first_controller
@@ -74,6 +75,8 @@ await first_five_witness
 add_hosts 6 7
 
 echo "=== Commands that the new controllers must replay to the same result"
+palisade tenant create hasty
+create hasty premature host-7 --image tiny --memory 192
 create acme early host-6
 create acme late host-6 --group doomed
 for n in 3 6 7; do palisade host cordon host-$n; done
@@ -147,6 +150,15 @@ kill $service
 follow upgrade "Check what would be cut off"
 inside web ping -nq -c 1 10.21.0.1
 [ "$OLD" != 0.2.3 ] || follow upgrade "From 0.2.3"
+# The old controllers refuse an agent of the new release, so it gets no lease and changes no VM.
+logged=$(($(wc -l <"$MACHINES/host-7/home/palisade-agent.log") + 1))
+ssh host-7 systemctl restart palisade-agent
+await sh -c "palisade host show host-7 -o json | jq -e '.lease != \"held\"'"
+expect "the guests' QEMUs after an early agent's start" "$(pgrep qemu-system)" "$qemu"
+expect "the early agent's disks" "$(ssh host-7 "ls /var/lib/palisade/host/qemu/guests/*/disk.qcow2 | wc -l")" 1
+if grep -q '"msg":"leased"' <(tail -n +"$logged" "$MACHINES/host-7/home/palisade-agent.log"); then fail "the old controllers gave a new agent a lease"; fi
+ip link set host-7 down
+ssh host-7 systemctl stop palisade-agent
 # Were the releases to share a log, each would apply the other's commands in its own way.
 ssh ctl-1 systemctl restart palisade-controller
 await grep "speaks protocol" "$MACHINES/ctl-1/home/palisade-controller.log"
@@ -155,8 +167,6 @@ for n in 1 2 3; do await grep -rq "palisade state, format 5" "$MACHINES/ctl-$n/l
 stored >stored.after
 expect "stored fields, of $(wc -l <stored.before), that are lost or changed" "$(comm -23 stored.before stored.after)" ""
 
-ip link set host-7 down
-ssh host-7 systemctl stop palisade-agent
 (acme rule remove doomed ingress icmp from default && pinged inside late >confirmed) &
 revocation=$!
 sleep 12 # over two leases
@@ -174,14 +184,14 @@ follow upgrade "Restart the agents" 1
 all_flow
 if [ "$OLD" = 0.2.3 ]; then # its witnesses followed other rules, so the hold waits for every host
 	await waits_for "host-6, host-7"
-	palisade host declare-off host-7
+	give_up_host_7
 	sleep 7 # over a lease
 	waits_for host-6 || fail "the status does not name the last host of 0.2.3"
 	[ ! -e confirmed ] || fail "a revocation was confirmed on behalf of a host of 0.2.3"
 else
 	wait $revocation # without host-6 and host-7, whose leases have run out
 	if is_pinged late early 1; then fail "host-6 passes what is confirmed as revoked"; fi
-	palisade host declare-off host-7
+	give_up_host_7
 fi
 nothing_denied_arrived "with hosts of both releases"
 ssh host-6 systemctl restart palisade-agent
@@ -229,7 +239,7 @@ lost=$(acme vm show $guest -o json | jq -r .id)
 follow operations Restore &
 procedure=$!
 await waits_for host-7
-palisade host declare-off host-7
+give_up_host_7
 wait $procedure
 acme vm probe web db tcp/5000
 nothing_denied_arrived "after restoring the backup that $OLD made"

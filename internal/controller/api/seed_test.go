@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -38,7 +39,12 @@ func TestAVMsSeedIsCheckedAndCanBeCompared(t *testing.T) {
 	for n := range 200 {
 		many = append(many, client.Edit{CreateVM: &client.VMSpec{UserData: packed(fmt.Sprint(n, strings.Repeat("x", 250<<10)))}})
 	}
-	refusal(t, acme.Check(ctx, many), client.CodeInvalid, "at most 32 MiB")
+	// Under the race detector, unpacking that much takes longer than the Go client waits for a sign of life.
+	body := must(json.Marshal(client.ChangeRequest{Edits: many}))
+	got := send(t, c, acme.Token.Secret, "POST /v1/tenants/self/changes/check", string(body))
+	if got.err.Code != client.CodeInvalid || !strings.Contains(got.err.Message, "at most 32 MiB") {
+		t.Errorf("got %s", got.body)
+	}
 
 	must(acme.CreateVM(ctx, client.VMSpec{Name: "b", SSHKeys: []string{publicKey(0) + " me\r\n" + publicKey(1) + "\r\n"}, UserData: packed("#cloud-config\n")}))
 	same := client.Seed{SSHKeys: []string{publicKey(1), publicKey(0)}, UserData: "#cloud-config\n"}

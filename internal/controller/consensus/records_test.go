@@ -166,7 +166,16 @@ func TestSalvageNoticesThatTheLastSegmentIsGone(t *testing.T) {
 func TestSalvageCountsTheLastWriteAsCommitted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1).start(1)
-	c.write(1, 3)
+	for i := range 3 { // each only once, or a slow run would commit copies too
+		command, r := fmt.Sprint("command ", i), c.replicas[1]
+		var err error
+		c.await("a leader", func() bool {
+			err = r.Propose([]byte(command))
+			return !errors.Is(err, ErrNoLeader)
+		})
+		check(t, err)
+		c.await(command+" is applied", func() bool { return slices.Contains(r.list.all(), command) })
+	}
 	c.crash(1)
 	if got := ok(Salvage(c.replicas[1].cfg, &list{}))(t).Committed; got != 3 {
 		t.Errorf("%d of 3 acknowledged commands count as committed", got)
