@@ -45,7 +45,7 @@ func (e *ImportDisk) apply(ed *editor) *Error {
 	case v.NextDisk != 0:
 		return inTransfer(v)
 	case !v.isOff():
-		return refuse(CodeConflict, "vm", "VM %s must be stopped before its disk is replaced", v.Name)
+		return notOff(v, "replaced")
 	case v.Disk == 0 || e.Upload != 0 && e.Host != v.Host:
 		return refuse(CodeConflict, "vm", "VM %s has been placed anew since the import began", v.Name)
 	case !h.reachesStore():
@@ -126,7 +126,7 @@ func (s *State) Exportable(v *VM) (*Disk, *Error) {
 	case v.NextDisk != 0 && v.Transfer.To == 0:
 		return nil, inTransfer(v)
 	case !v.isOff():
-		return nil, refuse(CodeConflict, "vm", "VM %s must be stopped before its disk is exported", v.Name)
+		return nil, notOff(v, "exported")
 	case !d.mayHoldData():
 		return nil, refuse(CodeConflict, "vm", "VM %s has never been started, so its disk holds nothing", v.Name)
 	default:

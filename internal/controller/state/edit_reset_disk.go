@@ -19,7 +19,7 @@ func (e *resetDiskEdit) apply(ed *editor) *Error {
 	case v.Disk == 0: // this change has given it a blank one already
 		return nil
 	case !v.isOff(): // a guest that is to be off may have ignored its button
-		return refuse(CodeConflict, "vm", "VM %s must be stopped before its disk is reset", v.Name)
+		return notOff(v, "reset")
 	case !ed.base.hosts.Get(v.Host).reachesStore(): // the disk may seem to be missing only for that reason
 		return refuse(CodeConflict, "vm", "the host of VM %s is away or lacks its store, so the disk cannot be reset now", v.Name)
 	}

@@ -108,6 +108,14 @@ func (v *VM) isOff() bool {
 	return v.Reported == vm.Stopped || v.Reported == vm.Failed || v.Reported == vm.Crashed
 }
 
+// notOff refuses to touch the disk of a VM that may be running.
+func notOff(v *VM, deed string) *Error {
+	if v.Stopped {
+		return refuse(CodeConflict, "vm", "VM %s must be stopped before its disk is %s, and its host has not said that it is: `palisade vm show` says why", v.Name, deed)
+	}
+	return refuse(CodeConflict, "vm", "VM %s must be stopped before its disk is %s", v.Name, deed)
+}
+
 // obeyed reports whether its host has said that it is as it is wanted.
 func (v *VM) obeyed() bool {
 	if v.Stopped {

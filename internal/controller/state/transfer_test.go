@@ -283,7 +283,7 @@ func TestAnImportReplacesADiskOnlyOnceItIsWhole(t *testing.T) {
 	f.refused(upload(200), CodeConflict, "must be stopped")
 	f.change(Edit{StopVM: &db})
 	f.report(f.vm("db"), vm.Ignored, "")
-	f.refused(upload(200), CodeConflict, "must be stopped")
+	f.refused(upload(200), CodeConflict, "must be stopped", "its host has not said")
 	f.report(f.vm("db"), vm.Stopped, "")
 	fits, byQuota := f.LargestImport(f.vm("db"))
 	f.refused(upload(fits+1), CodeNoCapacity)
