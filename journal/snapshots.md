@@ -70,6 +70,16 @@ The same calls ran `kestrel-peak` for 15 s at 4,000 changes a second. In the qui
 The p99 of each five seconds was 65 to 82 ms before, and **85 to 125 after**. The bench called the other four runs inconclusive, so one pair is all that we have.
 Since then the applier wakes no goroutine that has nothing to test. That was not timed.
 
+All of 0.4.0's changes up to 22c056be were then run in turn with c68e61d, by `palisade-lab bench workloads/kestrel-peak.json --duration 20s --seed 41`. Every promise held, and nothing was refused.
+The machine's host was busy during the first two pairs, so only the third says much. This does not tell the frozen copies' cost from that of the other changes.
+
+| three runs | c68e61d | 22c056be |
+| --- | --- | --- |
+| p99, ms | 96, 100, 50 | 104, 68, 57 |
+| p99 of small tenants, ms | 60, 62, 27 | 70, 46, 37 |
+| controllers' cores | 5.9, 5.6, 6.2 | 6.4, 6.5, 6.5 |
+| seconds that the cores waited for the host | 97, 158, 14 | 49, 16, 3 |
+
 ## What still takes the replica's locks
 
 Acknowledgements and leases are the link's, and not in the state. Until the link publishes them too, three kinds of read take its locks, each for a bounded time.
