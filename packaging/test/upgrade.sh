@@ -152,11 +152,14 @@ inside web ping -nq -c 1 10.21.0.1
 [ "$OLD" != 0.2.3 ] || follow upgrade "From 0.2.3"
 # The old controllers refuse an agent of the new release, so it gets no lease and changes no VM.
 logged=$(($(wc -l <"$MACHINES/host-7/home/palisade-agent.log") + 1))
+early_agent_says() { tail -n +"$logged" "$MACHINES/host-7/home/palisade-agent.log" | grep -F "$1"; }
 ssh host-7 systemctl restart palisade-agent
+await early_agent_says "cannot pull from a controller"
 await sh -c "palisade host show host-7 -o json | jq -e '.lease != \"held\"'"
 expect "the guests' QEMUs after an early agent's start" "$(pgrep qemu-system)" "$qemu"
 expect "the early agent's disks" "$(ssh host-7 "ls /var/lib/palisade/host/qemu/guests/*/disk.qcow2 | wc -l")" 1
-if grep -q '"msg":"leased"' <(tail -n +"$logged" "$MACHINES/host-7/home/palisade-agent.log"); then fail "the old controllers gave a new agent a lease"; fi
+ssh host-7 'kill -0 "$(cat /run/palisade-agent.pid)"' || fail "the early agent has ended"
+if early_agent_says '"msg":"leased"'; then fail "the old controllers gave a new agent a lease"; fi
 ip link set host-7 down
 ssh host-7 systemctl stop palisade-agent
 # Were the releases to share a log, each would apply the other's commands in its own way.
