@@ -97,6 +97,9 @@ func (d *daemon) prepare(read func(*wire.Pulled) error) (*Pulled, error) {
 	if err := read(answer); err != nil {
 		return nil, err
 	}
+	if d.OnPulled != nil {
+		d.OnPulled(answer)
+	}
 	pulled, err := d.decodeInTurn(answer)
 	if slow, ok := d.Filter.(filter.Preparer); ok && err == nil {
 		for _, load := range pulled.Loads {

@@ -18,12 +18,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// Config sets up an agent. ControllersFile, Certificate, Resolvers, Addresses, Now, OnLease and OnStatus are optional.
+// Config sets up an agent. ControllersFile, Certificate, Resolvers, Addresses, Now, OnLease, OnPulled and OnStatus are optional.
 type Config struct {
 	Host id.Host
 	Kind vm.Kind
@@ -52,6 +53,8 @@ type Config struct {
 	// Now is the filter's clock.
 	Now     func() time.Time
 	OnLease func(vouched bool)
+	// OnPulled sees each answer to a pull before it is decoded, and may alter it. The bench's stub hosts empty its snapshots.
+	OnPulled func(*wire.Pulled)
 	// OnStatus is told of each change of the status, but for its Head. It must not block.
 	OnStatus func(Status)
 }
