@@ -34,6 +34,8 @@ The server cannot say who took a rule away. The run therefore notes the rules of
 
 ## Knowing a replacement
 
+*For VMs, [A replacement that is refused](terraform-replacements.md) goes further.*
+
 With `-replace` or `replace_triggered_by`, the provider sees an update and then a plain create. It found the old VM by its name, so a replacement that was also renamed lost its disk and was then refused.
 Terraform passes the first plan's private state to the second, and that now carries the old id. A tainted resource gets no first plan, so its name is still all there is.
 

@@ -179,11 +179,11 @@ func (f *floatingAddress) update(ctx context.Context, c *call, was *floatingAddr
 
 func (f *floatingAddress) delete(ctx context.Context, c *call) error {
 	if f.isUnanswered() {
-		result, made, err := c.recall(ctx, f.ID.ValueString(), f.creation())
+		results, made, err := c.recall(ctx, f.ID.ValueString(), f.creation())
 		if !made {
 			return err
 		}
-		f.made(result)
+		f.made(results[0])
 	}
 	held, err := f.find(ctx, c)
 	if err != nil {

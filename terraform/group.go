@@ -133,11 +133,11 @@ func (g *group) changeFrom(was *group) []client.Edit {
 func (g *group) delete(ctx context.Context, c *call) error {
 	target := g.id()
 	if g.isUnanswered() {
-		result, made, err := c.recall(ctx, g.ID.ValueString(), g.creation())
+		results, made, err := c.recall(ctx, g.ID.ValueString(), g.creation())
 		if !made {
 			return err
 		}
-		target = result.Group
+		target = results[0].Group
 	}
 	err := c.change(ctx, client.Edit{DeleteGroup: target})
 	if client.CodeOf(err) == client.CodeInUse {

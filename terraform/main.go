@@ -60,6 +60,9 @@ func (palisade) Configure(ctx context.Context, in provider.ConfigureRequest, out
 		return
 	}
 	tenant, err := s.connect(ctx)
+	if err == nil {
+		err = warnOfRetired(ctx, &call{connection: tenant, diagnostics: &out.Diagnostics})
+	}
 	report(&out.Diagnostics, "Cannot use the cluster", err)
 	out.ResourceData = tenant
 }

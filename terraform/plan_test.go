@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 func key(n int) string {
@@ -59,26 +58,6 @@ func TestNoVMsAreDestroyedForReplacementsThatFitOnlyOneByOne(t *testing.T) {
 	w.fails("apply", three("same", "new", 1), "called same already")
 	w.apply(three(numbered, "old", 1), "No changes")
 	w.apply(three(numbered, "new", 2), "3 destroyed")
-}
-
-// Terraform plans a tainted resource as a new one, so nothing ties the new name to the VM that it destroys.
-func TestKnownATaintedVMThatIsRenamedIsDestroyedBeforeItsReplacementIsRefused(t *testing.T) {
-	w := newWorkspace(t)
-	w.apply(vmWith("a", ""))
-	w.tofu("taint", "palisade_vm.a")
-	w.fails("apply", "resource \"palisade_vm\" \"a\" {\n name = \"b\"\n groups = [\"none\"]\n}", "no group")
-	_, err := w.VM(t.Context(), "a")
-	known.Issue(t, isMissing(err))
-}
-
-// Terraform destroys the old VM before it asks the provider about the value.
-func TestKnownAVMIsDestroyedBeforeAValueThatIsKnownLateIsRefused(t *testing.T) {
-	w := newWorkspace(t)
-	w.apply(vmWith("a", ""))
-	late := "resource \"terraform_data\" \"key\" { input = \"no key\" }\n"
-	w.fails("apply", late+vmWith("a", "ssh_keys = [terraform_data.key.output]"), "not a whole public key")
-	_, err := w.VM(t.Context(), "a")
-	known.Issue(t, isMissing(err))
 }
 
 func TestAPlanRefusesWhatTheAPIIsSureTo(t *testing.T) {

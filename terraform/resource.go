@@ -51,6 +51,8 @@ type model[M any] interface {
 type call struct {
 	*connection
 	diagnostics *diag.Diagnostics
+	// successor is set for the destroy that begins a replacement. It is the note that the plan of the create left.
+	successor []byte
 }
 
 func (c *call) warn(summary, format string, args ...any) {
@@ -72,6 +74,14 @@ type planning struct {
 // replacesKey holds an object's id in a plan's private state. Terraform plans a replacement twice, as an update and then as a create,
 // and passes only that state from one to the other.
 const replacesKey = "replaces"
+
+// successorKey holds a note in the private state of a create's plan. If a destroy is to come before that create, Terraform passes it the same state.
+const successorKey = "successor"
+
+// succeeding is a model whose destroy needs to know of the create that will follow it.
+type succeeding interface {
+	noteForPredecessor(context.Context, *planning) ([]byte, error)
+}
 
 func (p *planning) replaceIf(differs bool, attribute string) {
 	if differs {
@@ -109,7 +119,8 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 	var was *M
 	if !in.State.Raw.IsNull() {
 		was = new(M)
-		out.Diagnostics = in.State.Get(ctx, was)
+		// A destroy that failed has left its note in the state.
+		out.Diagnostics = append(in.State.Get(ctx, was), out.Private.SetKey(ctx, successorKey, nil)...)
 	}
 	if in.Plan.Raw.IsNull() {
 		if m, ok := any(was).(interface{ planDelete() error }); ok && was != nil {
@@ -125,7 +136,7 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 	if out.Diagnostics.HasError() {
 		return
 	}
-	p := &planning{call: &call{r.connection, &out.Diagnostics}, config: in.Config, changes: !in.Plan.Raw.Equal(in.State.Raw)}
+	p := &planning{call: &call{connection: r.connection, diagnostics: &out.Diagnostics}, config: in.Config, changes: !in.Plan.Raw.Equal(in.State.Raw)}
 	if was != nil {
 		out.Diagnostics.Append(out.Private.SetKey(ctx, replacesKey, []byte(strconv.Quote(P(was).shared().ID.ValueString())))...)
 	} else {
@@ -134,6 +145,11 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 		p.replaces, _ = strconv.Unquote(string(quoted)) // it is absent for a plain create
 	}
 	report(&out.Diagnostics, "Cannot plan palisade_"+r.name, P(&m).plan(ctx, p, was))
+	if next, ok := any(&m).(succeeding); ok && was == nil {
+		note, err := next.noteForPredecessor(ctx, p)
+		report(&out.Diagnostics, "Cannot plan palisade_"+r.name, err)
+		out.Diagnostics.Append(out.Private.SetKey(ctx, successorKey, note)...)
+	}
 	out.Diagnostics.Append(out.Plan.Set(ctx, &m)...)
 	out.RequiresReplace = p.replacing
 	if !out.Plan.Raw.Equal(in.State.Raw) {
@@ -147,7 +163,7 @@ func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, o
 	if out.Diagnostics.HasError() {
 		return
 	}
-	err := P(&m).create(ctx, &call{r.connection, &out.Diagnostics})
+	err := P(&m).create(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics})
 	if !P(&m).shared().ID.IsUnknown() {
 		out.Diagnostics.Append(out.State.Set(ctx, &m)...)
 	}
@@ -160,7 +176,7 @@ func (r *managed[M, P]) Read(ctx context.Context, in resource.ReadRequest, out *
 	if out.Diagnostics.HasError() || P(&m).shared().isUnanswered() {
 		return
 	}
-	err := P(&m).read(ctx, &call{r.connection, &out.Diagnostics})
+	err := P(&m).read(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics})
 	gone := isMissing(err)
 	if err == nil || gone {
 		err = r.awaitEnforced(ctx)
@@ -181,7 +197,7 @@ func (r *managed[M, P]) Update(ctx context.Context, in resource.UpdateRequest, o
 	if out.Diagnostics.HasError() {
 		return
 	}
-	err := P(&m).update(ctx, &call{r.connection, &out.Diagnostics}, &was)
+	err := P(&m).update(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics}, &was)
 	if err != nil {
 		m = was // the next read finds what was committed
 	}
@@ -195,7 +211,9 @@ func (r *managed[M, P]) Delete(ctx context.Context, in resource.DeleteRequest, o
 	if out.Diagnostics.HasError() {
 		return
 	}
-	err := P(&m).delete(ctx, &call{r.connection, &out.Diagnostics})
+	successor, diagnostics := in.Private.GetKey(ctx, successorKey)
+	out.Diagnostics.Append(diagnostics...)
+	err := P(&m).delete(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics, successor: successor})
 	if isMissing(err) {
 		err = r.awaitEnforced(ctx)
 	}

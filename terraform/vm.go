@@ -96,31 +96,57 @@ func (v *vm) spec() *client.VMSpec {
 	}
 }
 
-func (v *vm) creation() []client.Edit {
-	edits := []client.Edit{{CreateVM: v.spec()}}
+// creation returns the edits that make the VM in place of an old one, if there is one, and the index of the edit that makes it.
+func (v *vm) creation(old client.VMID) (edits []client.Edit, index int) {
+	if old != "" {
+		edits = append(edits, client.Edit{DeleteVM: old})
+	}
+	index = len(edits)
+	edits = append(edits, client.Edit{CreateVM: v.spec()})
 	if v.Stopped.ValueBool() {
 		edits = append(edits, client.Edit{StopVM: client.VMID(v.Name.ValueString())})
 	}
-	return edits
+	return edits, index
 }
 
 func (v *vm) create(ctx context.Context, c *call) error {
+	v.GroupIDs, v.Address, v.State = types.SetNull(types.StringType), types.StringNull(), types.StringNull()
+	if v.DiskMiB.IsUnknown() {
+		v.DiskMiB = types.Int64Null()
+	}
+	retired, err := retiredVMs(ctx, c.connection)
+	if err != nil {
+		return err
+	}
+	old := predecessor(retired, v.Name.ValueString())
+	err = freeName(ctx, c, retired, v.Name.ValueString(), old)
+	if err == nil {
+		err = v.createInPlaceOf(ctx, c, old)
+	}
+	if old != "" && v.ID.IsUnknown() {
+		return v.keepPredecessor(old, err)
+	}
+	return err
+}
+
+func (v *vm) createInPlaceOf(ctx context.Context, c *call, old client.VMID) error {
+	if err := checkSeed(v.seed()); err != nil {
+		return err
+	}
 	groups, err := resolve(ctx, c.connection, v.groups())
 	if err != nil {
 		return err
 	}
-	v.GroupIDs, v.Address, v.State = setOf(groups), types.StringNull(), types.StringNull()
-	if v.DiskMiB.IsUnknown() {
-		v.DiskMiB = types.Int64Null()
-	}
-	change, standIn, err := c.commitCreation(ctx, v.creation())
+	edits, index := v.creation(old)
+	change, standIn, err := c.commitCreation(ctx, edits)
 	if standIn != "" {
-		v.ID = types.StringValue(standIn)
+		v.ID = types.StringValue(strings.TrimSuffix(standIn+replacingMark+string(old), replacingMark))
 	}
 	if err != nil {
 		return err
 	}
-	v.ID, v.Address = types.StringValue(string(change.Results[0].VM)), types.StringValue(change.Results[0].Address)
+	made := change.Results[index]
+	v.ID, v.Address, v.GroupIDs = types.StringValue(string(made.VM)), types.StringValue(made.Address), setOf(groups)
 	if _, err = c.cluster.Wait(ctx, change); err != nil {
 		return err
 	}
@@ -242,6 +268,15 @@ func (v *vm) update(ctx context.Context, c *call, was *vm) error {
 	if err != nil {
 		return err
 	}
+	if !v.Name.Equal(was.Name) {
+		retired, err := retiredVMs(ctx, c.connection)
+		if err == nil {
+			err = freeName(ctx, c, retired, v.Name.ValueString(), v.id())
+		}
+		if err != nil {
+			return err
+		}
+	}
 	// A resize keeps the power as it is. It comes after a stop and before a start, so that the guest boots once at most.
 	edits := []client.Edit{{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: v.patch(was)}}}
 	switch {
@@ -322,11 +357,20 @@ func (v *vm) regroup(ctx context.Context, c *call, was *vm) (edits []client.Edit
 func (v *vm) delete(ctx context.Context, c *call) error {
 	target := v.id()
 	if v.isUnanswered() {
-		result, made, err := c.recall(ctx, v.ID.ValueString(), v.creation())
-		if !made {
+		standIn, old, _ := strings.Cut(v.ID.ValueString(), replacingMark)
+		edits, index := v.creation(client.VMID(old))
+		results, made, err := c.recall(ctx, standIn, edits)
+		switch {
+		case made:
+			target = results[index].VM
+		case err != nil || old == "":
 			return err
+		default:
+			target = client.VMID(old)
 		}
-		target = result.VM
+	}
+	if c.successor != nil {
+		return retire(ctx, c, target)
 	}
 	return c.change(ctx, client.Edit{DeleteVM: target})
 }

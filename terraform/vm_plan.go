@@ -26,7 +26,7 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 		return err
 	}
 	if was == nil {
-		return v.checkCreate(ctx, p)
+		return v.deferRefusal(ctx, p, v.checkCreate(ctx, p))
 	}
 	if err := p.replacements.forget(was.id()); err != nil {
 		return err
@@ -121,7 +121,7 @@ func (v *vm) checkCreate(ctx context.Context, p *planning) error {
 	return v.sureRefusal(p, v.tryCreate(ctx, p))
 }
 
-// checkReplacement refuses even what the rest of the apply might make possible, since a disk would be lost if it did not.
+// checkReplacement refuses even what the rest of the apply might make possible, since the VM would be stopped for nothing if it did not.
 func (v *vm) checkReplacement(ctx context.Context, p *planning, old client.VMID) error {
 	err := v.tryCreate(ctx, p, client.Edit{DeleteVM: old})
 	if e, ok := errors.AsType[*client.Error](err); ok && strings.HasPrefix(e.Field, "edits[0]") { // it is gone already, or will not go

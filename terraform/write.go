@@ -57,10 +57,10 @@ func (c *connection) commitCreation(ctx context.Context, edits []client.Edit) (_
 }
 
 // recall repeats an unanswered create under its key. That tells what it made, and leaves no attempt that could still take effect.
-func (c *connection) recall(ctx context.Context, standIn string, edits []client.Edit) (_ client.EditResult, made bool, _ error) {
+func (c *connection) recall(ctx context.Context, standIn string, edits []client.Edit) (_ []client.EditResult, made bool, _ error) {
 	key, date, _ := strings.Cut(strings.TrimPrefix(standIn, unanswered), "@")
 	if role, _, _ := strings.Cut(key, "-"); role != string(c.token.Role) || c.token.ReadOnly {
-		return client.EditResult{}, false, fmt.Errorf("a change of this resource got no answer, and this token cannot learn what became of it: run this once with a token of the role %s that may write", role)
+		return nil, false, fmt.Errorf("a change of this resource got no answer, and this token cannot learn what became of it: run this once with a token of the role %s that may write", role)
 	}
 	options := []client.WriteOption{client.NoWait(), client.IdempotencyKey(key)}
 	if version, err := strconv.ParseUint(date, 10, 64); err == nil {
@@ -69,16 +69,16 @@ func (c *connection) recall(ctx context.Context, standIn string, edits []client.
 	change, err := c.Change(ctx, edits, options...)
 	switch code := client.CodeOf(err); {
 	case err == nil:
-		return change.Results[0], true, nil
+		return change.Results, true, nil
 	case code == client.CodeOutdated && date != "":
-		return client.EditResult{}, false, errors.New("the create of this resource got no answer, and the cluster may have forgotten its key since: " +
+		return nil, false, errors.New("the create of this resource got no answer, and the cluster may have forgotten its key since: " +
 			"remove the resource from the state, and import or delete whatever it made")
 	case code == client.CodeAlreadyApplied && len(c.token.Groups) > 0:
-		return client.EditResult{}, false, fmt.Errorf("%w\n\nRun this once with a token that is not limited to groups", err)
+		return nil, false, fmt.Errorf("%w\n\nRun this once with a token that is not limited to groups", err)
 	case inDoubt(err), !code.Settles(), code == client.CodeKeyReused, code == client.CodeAlreadyApplied:
-		return client.EditResult{}, false, err
+		return nil, false, err
 	}
-	return client.EditResult{}, false, nil
+	return nil, false, nil
 }
 
 // sureRefusal filters the verdict of a dry run. It keeps what no other part of the apply can lift: an invalid value, or one
@@ -104,12 +104,18 @@ type unansweredError struct {
 
 func (e unansweredError) Unwrap() error { return e.error }
 
-// change makes the edits, and waits until they are enforced.
-func (c *connection) change(ctx context.Context, edits ...client.Edit) error {
+// submit makes the edits, and does not wait for hosts.
+func (c *connection) submit(ctx context.Context, edits ...client.Edit) (*client.Change, error) {
 	change, standIn, err := c.commit(ctx, edits)
 	if standIn != "" {
-		return unansweredError{err, standIn}
+		return nil, unansweredError{err, standIn}
 	}
+	return change, err
+}
+
+// change makes the edits, and waits until they are enforced.
+func (c *connection) change(ctx context.Context, edits ...client.Edit) error {
+	change, err := c.submit(ctx, edits...)
 	if err == nil {
 		_, err = c.cluster.Wait(ctx, change)
 	}

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/hashicorp/terraform-plugin-framework/types"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+)
+
+// Terraform replaces a VM by a destroy and then a create, and the create may be refused. So that destroy only retires the VM:
+// it is stopped and cut off, and keeps its disk, its room and its quota. The create then deletes it and makes its successor in one change.
+// journal/terraform-replacements.md has the reasons.
+
+// successorLabel marks a retired VM. Its value is the name of its successor, since Terraform passes nothing from a destroy to its create.
+const successorLabel = "terraform-successor"
+
+// replacingMark joins the stand-in of an unanswered create to the id of the VM that the same change would delete.
+const replacingMark = " replacing "
+
+// noteForPredecessor says what the plan knows of a new VM. Its keys and user data have been checked already, and may be secret.
+func (v *vm) noteForPredecessor(ctx context.Context, p *planning) ([]byte, error) {
+	spec := v.knownSpec(ctx, p)
+	spec.SSHKeys, spec.UserData = nil, ""
+	return json.Marshal(spec)
+}
+
+// retire is the destroy that begins a replacement. It leaves the VM as it is if what is known of its successor would be refused now.
+func retire(ctx context.Context, c *call, old client.VMID) error {
+	var successor client.VMSpec
+	if err := json.Unmarshal(c.successor, &successor); err != nil {
+		return err
+	}
+	if _, err := c.VM(ctx, old); err != nil {
+		return err
+	}
+	if successor.Name == "" {
+		return errors.New("the name of this VM's replacement is not known yet, so its disk could not be kept until that is made: " +
+			"give the resource create_before_destroy = true in its lifecycle, or first apply what the name depends on, with -target")
+	}
+	err := c.Check(ctx, []client.Edit{{DeleteVM: old}, {CreateVM: &successor}})
+	if e, ok := errors.AsType[*client.Error](err); ok && e.Code.Settles() {
+		// The error is not wrapped, since a missing group would then be taken for a missing VM.
+		return fmt.Errorf("%s\n\nThe VM is left as it is, since its replacement would be refused", e.Message)
+	}
+	if err != nil {
+		return err
+	}
+	patch := client.VMPatch{Labels: &map[string]string{successorLabel: successor.Name}}
+	if len(c.token.Groups) == 0 { // a token that is limited to groups can handle no VM outside them
+		patch.Groups = &[]client.GroupID{}
+	}
+	if _, err := c.submit(ctx, client.Edit{UpdateVM: &client.UpdateVM{VM: old, VMPatch: patch}}, client.Edit{StopVM: old, Force: true}); err != nil {
+		return err
+	}
+	return c.awaitEnforced(ctx) // a dead host would never report the stop
+}
+
+func retiredVMs(ctx context.Context, c *connection) ([]client.VM, error) {
+	return client.All(c.VMs(ctx, client.VMFilter{Label: successorLabel}))
+}
+
+// predecessor returns the retired VM that waits for one of this name. If several do, nothing tells which is meant, so all stay.
+func predecessor(retired []client.VM, name string) (found client.VMID) {
+	for _, old := range retired {
+		// A VM that someone has started again is in use.
+		if !old.Stopped || fold.Text(old.Labels[successorLabel]) != fold.Text(name) {
+			continue
+		}
+		if found != "" {
+			return ""
+		}
+		found = old.ID
+	}
+	return found
+}
+
+// freeName renames a retired VM whose name another is to have, since Terraform takes that VM for gone.
+func freeName(ctx context.Context, c *call, retired []client.VM, name string, except client.VMID) error {
+	for _, old := range retired {
+		if old.ID != except && fold.Text(old.Name) == fold.Text(name) {
+			_, err := c.submit(ctx, client.Edit{UpdateVM: &client.UpdateVM{VM: old.ID, VMPatch: client.VMPatch{Name: new("retired-" + string(old.ID))}}})
+			return err
+		}
+	}
+	return nil
+}
+
+// deferRefusal drops a plan's refusal of a successor whose predecessor is retired already. Terraform has forgotten that VM,
+// and only a create that fails can put it back into the state.
+func (v *vm) deferRefusal(ctx context.Context, p *planning, refusal error) error {
+	if refusal == nil {
+		return nil
+	}
+	retired, err := retiredVMs(ctx, p.connection)
+	if err != nil || predecessor(retired, v.Name.ValueString()) == "" {
+		return refusal
+	}
+	return nil
+}
+
+// keepPredecessor makes the state name the old VM after its successor was refused. Terraform taints it.
+func (v *vm) keepPredecessor(old client.VMID, refusal error) error {
+	v.ID, v.SSHKeys, v.UserData = types.StringValue(string(old)), types.ListNull(types.StringType), types.StringNull()
+	return fmt.Errorf("%w\n\nThe old VM, %s, is stopped and has its disk. Mend this and apply again to replace it. "+
+		"To run it again instead, put its configuration back, untaint it, and apply", refusal, old)
+}
+
+// warnOfRetired names the VMs that an apply left between their destroy and their create, since no state may have them.
+func warnOfRetired(ctx context.Context, c *call) error {
+	retired, err := retiredVMs(ctx, c.connection)
+	var lines []string
+	for _, old := range retired {
+		lines = append(lines, fmt.Sprintf("VM %s (%s) waits for one called %s.", old.Name, old.ID, old.Labels[successorLabel]))
+	}
+	if lines != nil {
+		c.warn("A replacement is not finished", "%s\n\nSuch a VM keeps its disk until an apply makes its replacement. If none will, import it or delete it.", strings.Join(lines, "\n"))
+	}
+	return err
+}
