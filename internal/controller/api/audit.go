@@ -23,6 +23,8 @@ const (
 	detailCost = 1 << 10
 	// historyTime is under the client's AttemptTimeout.
 	historyTime = 2 * time.Second
+	// pageTime ends a page early too. A slow controller would otherwise run out of time on the same page at every attempt.
+	pageTime = historyTime / 4
 )
 
 // AuditRange is the input of the audit routes.
@@ -156,12 +158,12 @@ func readPage(ctx context.Context, v *history.View, q history.Query, shows func(
 		q.After = max(q.After, from.version-1)
 	}
 	var at place
-	details := 0
+	details, began := 0, time.Now()
 	err := v.Scan(ctx, q, func(r *state.Record) bool {
 		if r.Version != at.version {
 			at = place{version: r.Version}
 		}
-		if len(records) == limit || details > detailsPerPage {
+		if len(records) == limit || details > detailsPerPage || details > 0 && time.Since(began) > pageTime {
 			next = at
 			return false
 		}

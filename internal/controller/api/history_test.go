@@ -396,10 +396,14 @@ func TestEntriesThatAreLeftOutEndAPage(t *testing.T) {
 		}
 		must(acme.Change(t.Context(), []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "db", GroupPatch: client.GroupPatch{Rules: &rules}}}, {RebootVM: "a"}}))
 	}
+	var got answer
+	for got.status == 0 || got.err.Code == client.CodeUnavailable { // as a client does, while the history catches up
+		got = send(t, c, acme.Token.Secret, "GET /v1/tenants/self/audit?group=db&vm=a", "")
+	}
 	var page client.AuditPage
-	must(0, json.Unmarshal([]byte(send(t, c, acme.Token.Secret, "GET /v1/tenants/self/audit?group=db&vm=a", "").body), &page))
+	must(0, json.Unmarshal([]byte(got.body), &page))
 	if len(page.Items) > 0 || page.Next == "" {
-		t.Errorf("the page has %d entries, and the cursor %q", len(page.Items), page.Next)
+		t.Errorf("the page is %s", got.body)
 	}
 }
 
