@@ -57,6 +57,20 @@ The other direction needed more. The VM cuts such a datagram in two, and the swi
 A replaced instance's flows end, but their peers may go on sending. Resting every port for 3 minutes would stop all masquerading for that long.
 So the new agent finds the old maps through the program that is still on the gate, and reads only their keys, whose layout is now fixed. The program goes last, so an agent that is killed halfway loses nothing.
 
+## Ports across a reboot
+
+A reboot leaves no program to lead to the old maps. A tenant that then sprayed one service could take the port of a neighbour's stream, and hear the rest of it.
+
+| option | why not |
+| --- | --- |
+| Rest the whole address for 3 minutes after each boot | Guests would boot with no DNS and no clock. |
+| Save the mappings | It would take a write before each new flow, or miss the last ones at a power cut. |
+| Keep some shared ports fallow for the next boot | It costs ports for good. Thirty tenants asking one resolver use up 256 of them, and two quick reboots need a third set. |
+| **Save who is dealt each block of private ports** | Chosen. It costs one write when a tenant first comes to a host, and holds over any number of reboots. |
+
+The price is that a tenant has only its private ports, 128 towards each service on most hosts, for 3 minutes.
+A block that changes hands is marked as anyone's, since its last tenant may still have a flow on it. A review each minute clears that mark.
+
 ## Fragments
 
 The ring of 256 pieces kept every piece for 30 s, so three answers of 65,000 bytes overran it, and 512 stray pieces cost any datagram that was under way.

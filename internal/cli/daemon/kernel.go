@@ -38,11 +38,12 @@ type closingDriver interface {
 
 // openKernel puts a driver's VMs behind the kernel filter. Both outlive the agent.
 func openKernel(h *node.Host, flags natFlags, log *slog.Logger, kind vm.Kind, openDriver func(*node.Host, driver.Network) (closingDriver, error)) (dataPlane, error) {
-	masquerading, err := flags.config(filepath.Dir(h.DataDir()), h.HostNetwork, true)
+	dir := filepath.Dir(h.DataDir())
+	masquerading, err := flags.config(dir, h.HostNetwork, true)
 	if err != nil {
 		return dataPlane{}, err
 	}
-	f, err := kernel.Open(kernel.Config{Host: h.ID, Tunnel: h.Tunnel, NAT: masquerading, NATIsNamed: flags.address != "", Log: log})
+	f, err := kernel.Open(kernel.Config{Host: h.ID, Dir: dir, Tunnel: h.Tunnel, NAT: masquerading, NATIsNamed: flags.address != "", Log: log})
 	if err != nil {
 		return dataPlane{}, err
 	}

@@ -23,6 +23,9 @@ func TestANATAddressThatWasAnotherHostsMustRest(t *testing.T) {
 	equal(t, "one that another has left", join(b, "192.0.2.78"), true)
 	equal(t, "the same at its next join", join(b, "192.0.2.78"), true)
 	equal(t, "a new one after that", join(b, "192.0.2.79"), false)
+	join(b, "192.0.2.1")
+	join(b, "192.0.2.2")
+	equal(t, "a tunnel's address that another has left", join(a, "192.0.2.1"), true)
 }
 
 func TestANATAddressIsTheHostsAndNoTenants(t *testing.T) {

@@ -73,9 +73,9 @@ func (h *Host) Live() *Session {
 
 // Route is what other hosts are told of it.
 func (h *Host) Route() policy.Route {
-	r := policy.Route{Host: h.ID, Tunnel: h.Tunnel}
+	r := policy.Route{Host: h.ID, Tunnel: h.Tunnel, RestsFor: h.NATRestsFor}
 	if h.NAT != h.Tunnel.Addr {
-		r.NAT, r.RestsFor = h.NAT, h.NATRestsFor
+		r.NAT = h.NAT
 	}
 	return r
 }

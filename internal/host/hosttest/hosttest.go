@@ -27,7 +27,7 @@ func New(t testing.TB) Host {
 	var f *kernel.Filter
 	if err == nil {
 		err = n.Do(func() (err error) {
-			f, err = kernel.Open(kernel.Config{Host: 1, Tunnel: netip.AddrPortFrom(namespace.HubAddr(1), 4789)})
+			f, err = kernel.Open(kernel.Config{Host: 1, Dir: t.TempDir(), Tunnel: netip.AddrPortFrom(namespace.HubAddr(1), 4789)})
 			return err
 		})
 	}

@@ -66,7 +66,7 @@ func (k *kernelPath) arrived(b []byte) {
 }
 
 func (k *kernelPath) open() (leasedFilter, func(), error) {
-	f, err := kernel.Open(kernel.Config{Host: k.host.ID, Tunnel: k.host.Tunnel, Log: k.host.worker.log})
+	f, err := kernel.Open(kernel.Config{Host: k.host.ID, Dir: k.host.dir, Tunnel: k.host.Tunnel, Log: k.host.worker.log})
 	if err != nil {
 		return nil, nil, err
 	}

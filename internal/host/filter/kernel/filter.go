@@ -40,6 +40,8 @@ import (
 // Config sets up a Filter.
 type Config struct {
 	Host id.Host
+	// Dir is the host's folder, which outlasts a reboot.
+	Dir string
 	// Tunnel is an IPv4 address of this host, and the UDP port for VXLAN.
 	Tunnel netip.AddrPort
 	// NAT is how the host masquerades. Its address is the tunnel's if it is zero, and the tunnel's port always stays the host's.

@@ -66,6 +66,8 @@ type instance struct {
 	attached map[policy.Attachment]id.VM
 }
 
+const portUsersFile = "nat-ports"
+
 var errForeign = errors.New("the maps are of another host or another format")
 
 // openInstance takes over the maps in dir, or makes ones that pass nothing.
@@ -127,7 +129,7 @@ func (in *instance) open(cfg Config) error {
 	if in.program, err = in.Load("palisade", bpf.DualLicence, program.Assemble(&in.Maps)); err != nil {
 		return err
 	}
-	if in.nat, err = masquerade.Open(&in.Resources, in.dir, &in.Maps, in.state, cfg.NAT, cfg.NATIsNamed); err != nil {
+	if in.nat, err = masquerade.Open(&in.Resources, in.dir, filepath.Join(cfg.Dir, portUsersFile), &in.Maps, in.state, cfg.NAT, cfg.NATIsNamed); err != nil {
 		return err
 	}
 	if in.rooms.sweeper, err = program.LoadSweeper(&in.Resources, &in.Maps, &in.nat.NATMaps); err != nil {

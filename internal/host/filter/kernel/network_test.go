@@ -201,7 +201,7 @@ func (n *testNetwork) addHost(host id.Host) *testHost {
 
 func (n *testNetwork) addHostAt(host id.Host, port uint16) *testHost {
 	addr := namespace.MachineAddr(len(n.hosts))
-	h := &testHost{testNetwork: n, config: Config{Host: host, Tunnel: netip.AddrPortFrom(addr, port), Log: slog.New(slog.DiscardHandler)}}
+	h := &testHost{testNetwork: n, config: Config{Host: host, Dir: n.t.TempDir(), Tunnel: netip.AddrPortFrom(addr, port), Log: slog.New(slog.DiscardHandler)}}
 	var err error
 	h.netns, err = n.hub.Add(addr)
 	must(n.t, err)

@@ -134,7 +134,7 @@ func (f *Filter) repairPorts() error {
 			err = errors.Join(err, f.instance.rooms.release(v))
 		}
 	}
-	return err
+	return errors.Join(err, f.instance.rooms.deal())
 }
 
 // identifyByPolicy gives a port its alias, once the policy has its VM on this host. The VM has the smallest room until it next starts.

@@ -101,10 +101,29 @@ func (f *Filter) forgetRested(ctx context.Context) {
 	for pause.For(ctx, time.Minute) == nil {
 		f.mu.RLock()
 		if f.instance != nil {
-			if err := f.instance.nat.ForgetRested(ctx, f.instance.rooms.sweeper); err != nil {
+			if err := errors.Join(f.instance.nat.ForgetRested(ctx, f.instance.rooms.sweeper), f.reviewPortUsers(ctx)); err != nil && ctx.Err() == nil {
 				f.cfg.Log.Error("cannot forget the ports of ended flows", "err", err)
 			}
 		}
 		f.mu.RUnlock()
 	}
+}
+
+// reviewPortUsers frees, for the next boot, the private ports that their last tenants have left. The caller holds mu.
+func (f *Filter) reviewPortUsers(ctx context.Context) error {
+	table := f.instance.nat
+	f.wiring.Lock()
+	due := table.Dealer.BeginReview()
+	f.wiring.Unlock()
+	if !due {
+		return nil
+	}
+	found, err := table.FindUsers(ctx)
+	if err != nil {
+		return err
+	}
+	f.wiring.Lock()
+	defer f.wiring.Unlock()
+	table.Dealer.EndReview(found)
+	return nil
 }

@@ -40,6 +40,9 @@ type PortRest struct {
 // PortRests has one for each private port.
 type PortRests [nat.PrivateCount]PortRest
 
+// MaxStrays bounds the memory that strangers' packets can take while the shared ports rest.
+const MaxStrays = 1 << 18
+
 // RestTicks is nat.Rest as the programs keep time.
 const RestTicks = nat.Rest >> TickShift
 
@@ -104,10 +107,15 @@ type TCPPosition struct{ Seq, Stamp uint32 }
 
 // NATSettings is what the programs need besides the configuration, which is in their code.
 type NATSettings struct {
-	Gate uint32
+	// SharedOpenAt is when the shared ports have rested from a table that was lost. Until then a packet that comes to one puts it to rest, and Strays counts those.
+	// It stays the first field, since inherit reads that of any release.
+	SharedOpenAt, Strays uint64
+	Gate                 uint32
 	// Addr is the NAT address, and nothing is masqueraded or answered there before OpensAt.
 	Addr    policy.Addr
 	OpensAt uint64
+	// Unvetted is one until the fleet has said whether an address that the host chose for itself has been another's.
+	Unvetted uint64
 	// TunnelPorts has the UDP ports that the host's own tunnels send to, and then zeros. Their source ports are hashes, and get no answers.
 	TunnelPorts [8]uint16
 	// Refused has answers whose first fragments have just come, each at a place that its name gives.

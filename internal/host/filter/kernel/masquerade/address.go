@@ -12,7 +12,7 @@ import (
 
 // An address that the operator has named can move between hosts, and the next knows nothing of the last one's ports.
 // So the gate uses it only once the fleet has it as this host's alone, and after a rest if it has been another's.
-// An address that a host chose for itself is not held to that, since hosts on separate networks may rightly have the same.
+// An address that a host chose for itself rests too, once. It is never disputed, since hosts on separate networks may rightly have the same.
 
 // OpensAt has these while no time is set.
 const unconfirmed, disputed uint64 = math.MaxUint64 - 1, math.MaxUint64
@@ -20,12 +20,15 @@ const unconfirmed, disputed uint64 = math.MaxUint64 - 1, math.MaxUint64
 // addressRest allows for a last host that goes on until its lease ends.
 const addressRest = nat.Rest + 10*time.Second
 
-// takeAddress keeps what the last agent knew of the same address.
-func (t *Table) takeAddress() {
-	if !t.named {
-		atomic.StoreUint64(&t.Shared.OpensAt, 0)
-	} else if t.Shared.Addr != t.Config.Addr {
+// takeAddress keeps what the last agent knew of the same address. hadVMs says that the host has masqueraded before, perhaps with another table.
+func (t *Table) takeAddress(hadVMs bool) {
+	switch last := t.Shared.Addr; {
+	case t.named && last != t.Config.Addr:
 		atomic.StoreUint64(&t.Shared.OpensAt, unconfirmed)
+	case t.named || last == 0 && hadVMs:
+	case last != t.Config.Addr || t.Shared.OpensAt >= unconfirmed:
+		t.Shared.Unvetted = 1
+		atomic.StoreUint64(&t.Shared.OpensAt, 0)
 	}
 	t.Shared.Addr = t.Config.Addr
 }
@@ -33,6 +36,11 @@ func (t *Table) takeAddress() {
 // FollowFleet takes what store.Tables.Holders says of the address, after each update.
 func (t *Table) FollowFleet(own, others, rests bool) {
 	switch opensAt := &t.Shared.OpensAt; {
+	case !t.named && own && t.Shared.Unvetted != 0:
+		if others || rests {
+			atomic.StoreUint64(opensAt, t.now()+uint64(addressRest))
+		}
+		t.Shared.Unvetted = 0
 	case !t.named:
 	case others:
 		atomic.StoreUint64(opensAt, disputed)
@@ -46,13 +54,20 @@ func (t *Table) FollowFleet(own, others, rests bool) {
 // Disputed reports whether another host has the address too.
 func (t *Table) Disputed() bool { return atomic.LoadUint64(&t.Shared.OpensAt) == disputed }
 
+func (t *Table) addressRests() bool {
+	opensAt := atomic.LoadUint64(&t.Shared.OpensAt)
+	return t.now() < opensAt && opensAt < unconfirmed
+}
+
 // addressFaults says why the address is not in use. It says nothing until the host has joined with it.
 func (t *Table) addressFaults() []string {
-	switch opensAt := atomic.LoadUint64(&t.Shared.OpensAt); {
-	case opensAt == disputed:
+	switch {
+	case t.Disputed():
 		return []string{fmt.Sprintf("%sanother host has its NAT address %s too: give one of them another --nat-address, or remove the other", nat.Stopped, t.Config.Addr)}
-	case opensAt != unconfirmed && opensAt > t.now():
+	case t.addressRests():
 		return []string{fmt.Sprintf("%sits NAT address %s was another host's, and rests for %s: wait", nat.Stopped, t.Config.Addr, addressRest)}
+	case t.Dealer.unsaved != nil:
+		return []string{fmt.Sprintf("tenants that are new to it are not masqueraded, since it cannot record their ports: %v", t.Dealer.unsaved)}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package masquerade
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -76,6 +77,12 @@ func (t *Table) inherit(id ebpf.MapID) error {
 		return err
 	}
 	switch info.Name {
+	case "nat_settings": // Nothing has been forgotten, unless the old table had forgotten it.
+		settings, err := old.LookupBytes(uint32(0))
+		if err == nil && t.Shared.SharedOpenAt != 0 {
+			t.Shared.SharedOpenAt = min(t.Shared.SharedOpenAt, binary.LittleEndian.Uint64(settings))
+		}
+		return err
 	case "nat_private":
 		rests := unsafe.Pointer(new(layout.PortRests))
 		return errors.Join(old.Lookup(uint32(0), rests), t.Private.Put(uint32(0), rests))

@@ -32,12 +32,19 @@ type Table struct {
 }
 
 // Open takes over the maps in dir, or makes them. They go with the filter's other maps, and are let go of with r.
-func Open(r *bpf.Resources, dir string, maps *layout.Maps, state *layout.HostState, config nat.Config, named bool) (*Table, error) {
+// usersPath names the file that keeps the BlockUsers across a reboot.
+func Open(r *bpf.Resources, dir, usersPath string, maps *layout.Maps, state *layout.HostState, config nat.Config, named bool) (*Table, error) {
 	t := &Table{NATMaps: layout.NATMaps{Config: config, Ranges: config.Ranges()}, state: state, named: named, uplinkPrograms: map[int]uplinkPrograms{}}
 	if err := t.openMaps(r, dir); err != nil {
 		return nil, err
 	}
-	t.takeAddress()
+	users := readUsers(usersPath)
+	if isNew := t.Shared.Addr == 0; isNew && users != nil {
+		if err := t.recall(users); err != nil {
+			return nil, err
+		}
+	}
+	t.takeAddress(users != nil)
 	var err error
 	load := func(name, licence string, code asm.Instructions) *bpf.Loaded {
 		p, failed := r.Load(name, licence, code)
@@ -52,7 +59,7 @@ func Open(r *bpf.Resources, dir string, maps *layout.Maps, state *layout.HostSta
 			out: load("palisade_out", bpf.OwnLicence, program.AssembleUplinkOut(maps, &t.NATMaps, linkLen)),
 		}
 	}
-	return t, errors.Join(err, t.Dealer.open(t))
+	return t, errors.Join(err, t.Dealer.open(t, usersPath, users))
 }
 
 func (t *Table) openMaps(r *bpf.Resources, dir string) error {

@@ -21,6 +21,12 @@ type Dealer struct {
 	byTenant map[id.Tenant]layout.PortShare
 	// free has the first ports of the other blocks, and starts with the one that has been free longest.
 	free []uint16
+
+	usersPath string
+	// users is what the file has, and unsaved is why it could not last be written.
+	users       BlockUsers
+	unsaved     error
+	dealtLately BlockUsers
 }
 
 const (
@@ -30,8 +36,8 @@ const (
 	restsPerRecord = 4
 )
 
-func (d *Dealer) open(t *Table) error {
-	d.nat, d.byTenant = t, map[id.Tenant]layout.PortShare{}
+func (d *Dealer) open(t *Table, usersPath string, saved *BlockUsers) error {
+	d.nat, d.usersPath, d.byTenant = t, usersPath, map[id.Tenant]layout.PortShare{}
 	var k layout.TenantRef
 	var held layout.PortShare
 	dealt, each := map[uint16]bool{}, d.nat.Shares.Iterate()
@@ -45,6 +51,11 @@ func (d *Dealer) open(t *Table) error {
 		if first := nat.Private.First + uint16(i); !dealt[first] && d.isForVMs(first) {
 			d.free = append(d.free, first)
 		}
+	}
+	if saved != nil {
+		d.users = *saved
+	} else if len(dealt) > 0 { // The file has been deleted.
+		d.record(usedByAnyone())
 	}
 	return each.Err()
 }
@@ -72,32 +83,87 @@ func (d *Dealer) Deal(records map[id.Tenant]uint64) error {
 		}
 		d.free = append(d.free, given...)
 	}
+	return errors.Join(d.topUp(records, due), d.closeAccounts())
+}
+
+// topUp gives free blocks to the tenants that have fewer than are due. It gives none until the file says so.
+func (d *Dealer) topUp(records map[id.Tenant]uint64, due uint32) error {
 	rests := new(layout.PortRests)
 	if err := d.nat.Private.Lookup(uint32(0), unsafe.Pointer(rests)); err != nil {
 		return err
 	}
+	free, users, now := slices.Clone(d.free), d.users, d.nat.ticks()
+	if d.nat.addressRests() {
+		users = usedByAnyone()
+	}
+	shares := map[id.Tenant]layout.PortShare{}
 	for _, tenant := range slices.Sorted(maps.Keys(records)) {
-		held, now := d.byTenant[tenant], d.nat.ticks()
-		if held.Count == due {
-			continue
-		}
 		isUsable := func(first uint16) bool {
 			return !slices.ContainsFunc(rests[first%nat.PrivateCount:][:layout.BlockSize], func(r layout.PortRest) bool {
 				return r.Tenant != 0 && r.Tenant != tenant && !hasRested(r.Seen, now)
 			})
 		}
-		free := slices.Clone(d.free)
-		for held.Allowance = restsPerRecord * records[tenant]; held.Count < due && len(free) > 0; held.Count++ {
-			i := max(slices.IndexFunc(free, isUsable), 0)
+		held := d.byTenant[tenant]
+		held.Allowance = restsPerRecord * records[tenant]
+		for ; held.Count < due && len(free) > 0; held.Count++ {
+			i := slices.IndexFunc(free, func(first uint16) bool { return *users.of(first) == tenant && isUsable(first) })
+			if i < 0 {
+				i = slices.IndexFunc(free, isUsable)
+			}
+			if i < 0 && d.nat.now() < d.nat.Shared.SharedOpenAt {
+				break // The others are all that their own tenants will have, when those come back.
+			}
+			i = max(i, 0)
 			held.Blocks[held.Count] = free[i]
+			addUser(users.of(free[i]), tenant)
+			addUser(d.dealtLately.of(free[i]), tenant)
 			free = slices.Delete(free, i, i+1)
+		}
+		shares[tenant] = held
+	}
+	if !d.record(users) {
+		return nil
+	}
+	for tenant, held := range shares {
+		if d.byTenant[tenant] == held {
+			continue
 		}
 		if err := d.put(tenant, held); err != nil {
 			return err
 		}
-		d.free = free
+		d.free = slices.DeleteFunc(d.free, func(first uint16) bool { return slices.Contains(held.Blocks[:], first) })
 	}
-	return d.closeAccounts()
+	return nil
+}
+
+// record reports whether the file has these users.
+func (d *Dealer) record(users BlockUsers) bool {
+	if users != d.users || d.unsaved != nil {
+		d.unsaved = users.write(d.usersPath)
+	}
+	if d.unsaved == nil {
+		d.users = users
+	}
+	return d.unsaved == nil
+}
+
+// BeginReview reports whether the file names users that no longer have their blocks. If so, call Table.FindUsers, and then EndReview.
+func (d *Dealer) BeginReview() bool {
+	d.dealtLately = BlockUsers{}
+	for tenant, held := range d.byTenant {
+		for _, first := range held.Blocks[:held.Count] {
+			*d.dealtLately.of(first) = tenant
+		}
+	}
+	return d.dealtLately != d.users && !d.nat.addressRests()
+}
+
+// EndReview forgets the users that were not found, and have not been dealt their blocks since the review began.
+func (d *Dealer) EndReview(found BlockUsers) {
+	for i, tenant := range d.dealtLately {
+		addUser(&found[i], tenant)
+	}
+	d.record(found)
 }
 
 // put removes a share that has no allowance.

@@ -51,9 +51,21 @@ func (g *gateProgram) endRest(k *layout.MappingKey) {
 
 // prolongRest is for a packet that has come to the key's port, and found no mapping.
 func (g *gateProgram) prolongRest() {
-	bpf.IfFound(g.Builder, g.nat.Resting, &g.key, func(m *layout.Mapping) { g.Set(&m.Seen, shr(&g.now, layout.TickShift)) })
+	rests := g.Var(0)
+	bpf.IfFound(g.Builder, g.nat.Resting, &g.key, func(m *layout.Mapping) {
+		g.Set(&m.Seen, shr(&g.now, layout.TickShift))
+		g.Set(rests, 1)
+	})
+	g.If(all(eq(rests, 0), g.sharedPortsRest(), within(nat.Shared, &g.key.Port), lt(&g.settings().Strays, layout.MaxStrays)), func() {
+		unowned := bpf.New[layout.Mapping](g.Builder)
+		g.Set(&unowned.Seen, shr(&g.now, layout.TickShift))
+		g.Atomic(asm.AddAtomic, &g.settings().Strays, 1)
+		g.Put(g.nat.Resting, &g.key, unowned)
+	})
 	g.ifPrivate(&g.key, func(r *layout.PortRest) { g.SetIf(g.restsForAnother(r, 0), &r.Seen, shr(&g.now, layout.TickShift)) })
 }
+
+func (g *gateProgram) sharedPortsRest() bpf.Cond { return lt(&g.now, &g.settings().SharedOpenAt) }
 
 func (g *gateProgram) restsForAnother(r *layout.PortRest, tenant any) bpf.Cond {
 	return all(ne(&r.Tenant, 0), ne(&r.Tenant, tenant), lt(g.since(&r.Seen), Lag+layout.RestTicks))
@@ -71,7 +83,7 @@ func (g *gateProgram) hasAllowance() bpf.Cond {
 	allowance, within := g.Var(0), g.Var(0)
 	g.ifShare(&g.own.Tenant, func(s *layout.PortShare) { g.Set(allowance, &s.Allowance) })
 	bpf.IfFound(g.Builder, g.nat.Charges, g.keyOf(&g.own.Tenant), func(n *uint64) { g.SetIf(lt(add(n, bias), add(allowance, bias)), within, 1) })
-	return ne(within, 0)
+	return all(ne(within, 0), not(g.sharedPortsRest()))
 }
 
 func (g *gateProgram) charge(tenant, entries any) {
