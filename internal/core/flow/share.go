@@ -30,7 +30,7 @@ func (r *Room) judge(p *Passage, k key) policy.Verdict {
 		r.paidAt = max(r.paidAt, p.Now) + time.Duration(effort-freeEffort)*EffortPrice
 	}
 	if v == policy.Allow && (first != 0 || effort > notedEffort) {
-		r.allowed.note(p.Policy.Table(r.Tenant), f, p.Policy.Head, r.Size)
+		r.allowed.note(p.Policy.Table(r.Tenant), f, p.Policy.HeadOf(r.Tenant), r.Size)
 	}
 	return v
 }

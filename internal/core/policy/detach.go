@@ -26,7 +26,8 @@ func (s *Set) Detached(u *Update, attachments []Attachment) (ended []Attachment)
 		if slices.ContainsFunc(attachments[:i], func(b Attachment) bool { return b.Tenant == a.Tenant }) {
 			continue
 		}
-		if followed[a.Tenant] = s.Head; s.Table(a.Tenant) == nil {
+		followed[a.Tenant] = s.HeadOf(a.Tenant)
+		if s.Table(a.Tenant) == nil {
 			followed[a.Tenant] = s.followed[a.Tenant]
 		}
 		head := followed[a.Tenant]

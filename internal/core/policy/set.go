@@ -21,6 +21,9 @@ type Update struct {
 	Drops   []id.Tenant
 	Loads   []Load
 	Edits   []Edit
+	// Behind lists every held tenant that lacks changes up to To once the update is made.
+	// A later update brings those, and need not move the head to do so.
+	Behind Lags
 	// Attached goes with Reset or Loads, since a table forgets what happened below its floor.
 	Attached Attached
 }
@@ -52,7 +55,9 @@ const MaxTenants = 8000
 type Set struct {
 	Epoch id.Epoch
 	Head  id.Version // never goes down within an epoch
-	Fleet Fleet
+	// Behind is that of the last Update.
+	Behind Lags
+	Fleet  Fleet
 
 	tables  flat.Map[id.Tenant, *Table]
 	decoder Decoder
@@ -90,7 +95,7 @@ func (s *Set) Apply(u *Update) error {
 	if u.Reset {
 		*s = Set{Epoch: u.Epoch, followed: s.followed}
 	}
-	s.Head = u.To
+	s.Head, s.Behind = u.To, append(s.Behind[:0], u.Behind...)
 	if u.Network != nil {
 		s.Fleet.Network = *u.Network
 	}

@@ -56,7 +56,9 @@ type State struct {
 	Token id.Token // never zero
 	Epoch id.Epoch
 	Head  id.Version
-	Memo  []byte
+	// Behind is that of the last update. It is stored in the same commit as the head.
+	Behind policy.Lags
+	Memo   []byte
 	// Tenants are those that it holds, in no order.
 	Tenants []id.Tenant
 	// NATAddr is the address that the host's VMs are masqueraded as, or zero if the filter has no way to the outside.

@@ -134,6 +134,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"WipeStartsANewLife", wipeStartsANewLife},
 		{"ResetKeepsLeaseAndFlows", resetKeepsLeaseAndFlows},
 		{"UpdatesOutOfOrderAreRefused", updatesOutOfOrderAreRefused},
+		{"ATenantCatchesUpBehindTheHead", aTenantCatchesUpBehindTheHead},
 
 		{"TheWall", theWall},
 		{"StaleHostCannotReachTheNextOwner", staleHostCannotReachTheNextOwner},

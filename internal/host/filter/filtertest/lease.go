@@ -136,3 +136,26 @@ func updatesOutOfOrderAreRefused(w *world) {
 		w.reset(w.h1)
 	}
 }
+
+func aTenantCatchesUpBehindTheHead(w *world) {
+	a, b := w.pair(w.h1)
+	w.allowServices()
+	h, cut := w.h1, w.open(a, b, https)
+	behind := policy.Lags{{Tenant: red, Head: h.head}}
+	w.change(red, remove(servers, from(clients, https)))
+	w.net.Settle()
+	w.must(h.Apply(&policy.Update{Epoch: epoch, From: h.head, To: w.head(), Behind: behind}))
+	cut.back.passes()
+	if s := w.state(h); s.Head != w.head() || !slices.Equal(s.Behind, behind) {
+		w.t.Errorf("with a tenant left behind, the state is %+v", s)
+	}
+
+	w.net.Settle()
+	edits := []policy.Edit{{Tenant: red, Floor: h.floor, Ops: w.opsAfter(red, h.head)}}
+	h.head = w.head()
+	w.must(h.Apply(&policy.Update{Epoch: epoch, From: h.head, To: h.head, Edits: edits}))
+	cut.dropped()
+	if s := w.state(h); len(s.Behind) > 0 {
+		w.t.Errorf("%v are still behind", s.Behind)
+	}
+}

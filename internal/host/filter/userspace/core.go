@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,7 +78,7 @@ func (c *Core) State() (filter.State, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return filter.State{
-		Token: c.cfg.Token, Epoch: c.set.Epoch, Head: c.set.Head, Memo: bytes.Clone(c.memo),
+		Token: c.cfg.Token, Epoch: c.set.Epoch, Head: c.set.Head, Behind: slices.Clone(c.set.Behind), Memo: bytes.Clone(c.memo),
 		Tenants: c.set.Tenants(), LeasedUntil: c.until,
 	}, nil
 }

@@ -62,6 +62,7 @@ const (
 	RouteKey                              // by host: its tunnel's address and port, its NAT address and RestsFor
 	TunnelAddrKey                         // by address: how many routes have it
 	TunnelPortKey                         // by port: the same
+	BehindKey                             // by tenant that lacks changes up to the head: one, and its own head
 	PoolsKey                              // a tree
 	ReservedKey                           // a tree of the controllers, and of the blocks that are not unicast
 	ClosedKey                             // a tree of the closed networks

@@ -68,6 +68,9 @@ func (t *Tables) open(slots []uint32) (err error) {
 		if k.Kind() == layout.LocalKey && t.fleet.fact(k)[1] != 0 {
 			t.floating[policy.Addr(k)] = struct{}{}
 		}
+		if k.Kind() == layout.BehindKey && t.fleet.fact(k)[0] != 0 {
+			held.Behind = append(held.Behind, policy.Lag{Tenant: id.Tenant(k), Head: id.Version(t.fleet.fact(k)[1])})
+		}
 		if f := t.fleet.fact(k); k.Kind() == layout.TenantKey && f[0] != 0 {
 			s, err := openStore(t.outerMap, layout.StoreRef(f[0]), t.committed())
 			if err != nil {
@@ -79,13 +82,14 @@ func (t *Tables) open(slots []uint32) (err error) {
 		}
 	}
 	t.outerMap.Retire(slices.DeleteFunc(slots, func(slot uint32) bool { return inUse[slot] })...)
+	slices.SortFunc(held.Behind, func(a, b policy.Lag) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	return t.hold(held)
 }
 
 func (t *Tables) committed() uint64 { return t.state.Commit >> layout.RefBits }
 
 func (t *Tables) hold(u *policy.Update) error {
-	outline := policy.Update{Epoch: u.Epoch, From: u.From, To: u.To, Reset: u.Reset, Drops: u.Drops}
+	outline := policy.Update{Epoch: u.Epoch, From: u.From, To: u.To, Reset: u.Reset, Drops: u.Drops, Behind: u.Behind}
 	for _, l := range u.Loads {
 		outline.Loads = append(outline.Loads, policy.Load{Tenant: l.Tenant, Table: policy.NewTable()})
 	}
@@ -156,7 +160,7 @@ func (t *Tables) Apply(u *policy.Update) error {
 // Write is the part of apply that comes before the commit, and so has no effect on packets.
 func (t *Tables) Write(u *policy.Update) error {
 	t.fleet.update = t.committed() + 1
-	return errors.Join(t.editFleet(u), t.editTenants(u))
+	return errors.Join(t.editFleet(u), t.noteBehind(u.Behind), t.editTenants(u))
 }
 
 // Holders says whether this host's route has an address, as its tunnel's or its NAT address, and whether another's has.
@@ -208,6 +212,19 @@ func (t *Tables) editFleet(u *policy.Update) error {
 		count(k, ^uint64(0))
 		err = errors.Join(err, s.setFact(k, uint64(r.Tunnel.Addr), uint64(r.Tunnel.Port), uint64(r.NAT), uint64(r.RestsFor)))
 		count(k, 1)
+	}
+	return err
+}
+
+// noteBehind replaces the list of tenants that are behind the head. Only the next agent reads it.
+func (t *Tables) noteBehind(behind policy.Lags) (err error) {
+	for _, was := range t.Held.Behind {
+		if behind.HeadOf(was.Tenant, id.Forever) == id.Forever {
+			err = errors.Join(err, t.fleet.setFact(layout.BehindKey|layout.Key(was.Tenant)))
+		}
+	}
+	for _, l := range behind {
+		err = errors.Join(err, t.fleet.setFact(layout.BehindKey|layout.Key(l.Tenant), 1, uint64(l.Head)))
 	}
 	return err
 }
