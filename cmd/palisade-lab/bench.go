@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type benchFlags struct {
 	duration       time.Duration
 	listen, record string
 	filter         string
+	hostCores      int
+	brief          bool
 }
 
 func benchCommand() *cobra.Command {
@@ -46,10 +49,14 @@ func benchCommand() *cobra.Command {
 	flags.SortFlags = false
 	flags.Int64Var(&f.seed, "seed", 0, "use this seed in place of the file's")
 	flags.IntVar(&f.Hosts, "hosts", 0, "scale the fleet, with its tenants and VMs, to this many hosts")
+	flags.IntVar(&f.RealHosts, "real-hosts", 0, "make stubs, which hold no policy, of all hosts but this many")
 	flags.Float64Var(&f.Rate, "rate", 0, "changes a second in the first phase; the others keep their ratio to it")
 	flags.DurationVar(&f.duration, "duration", 0, "scale the phases, and the faults' starts, to this length")
 	flags.IntVar(&f.Replicas, "replicas", 0, "add this many controllers that serve but do not vote")
 	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 0, "pack this many hosts into a worker (default: by the number of cores)")
+	flags.IntVar(&f.hostCores, "host-cores", 0, "keep the hosts to this many cores, in place of the file's fleet.host_cores")
+	flags.IntVar(&f.ControllerThreads, "controller-threads", 0, "give each controller this GOMAXPROCS (default: by the number of cores)")
+	flags.BoolVar(&f.brief, "brief", false, "print a few lines in place of the report's JSON")
 	flags.BoolVar(&f.ColdStart, "cold-start", false, "end by cutting the power of every node, and time their return")
 	flags.StringVar(&f.record, "record", "", "save the record in this `FILE`, for the check command")
 	flags.StringVar(&f.ProfileDir, "profile", "", "write profiles of the controllers, a worker and the driver to this `FOLDER`")
@@ -93,8 +100,9 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 	if cmd.Flags().Changed("seed") {
 		spec.Seed = f.seed
 	}
-	if f.Seconds = f.duration.Seconds(); min(f.Replicas, f.HostsPerProcess) < 0 || f.listen != "" && f.Workers < 1 {
-		return errors.New("--replicas and --hosts-per-process cannot be negative, and --workers is at least 1")
+	f.Seconds, spec.Fleet.HostCores = f.duration.Seconds(), cmp.Or(f.hostCores, spec.Fleet.HostCores)
+	if min(f.Replicas, f.HostsPerProcess, f.RealHosts, f.hostCores, f.ControllerThreads) < 0 || f.listen != "" && f.Workers < 1 {
+		return errors.New("counts of replicas, hosts, cores and threads cannot be negative, and --workers is at least 1")
 	}
 	if err := f.Apply(spec); err != nil {
 		return fmt.Errorf("%s, as the flags alter it: %w", args[0], err)
@@ -125,7 +133,12 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	report.WriteSummary(f.Progress)
-	if err = json.NewEncoder(cmd.OutOrStdout()).Encode(report); err == nil && saved != nil {
+	if f.brief {
+		report.WriteBrief(cmd.OutOrStdout())
+	} else {
+		err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+	}
+	if err == nil && saved != nil {
 		if err = rec.Save(saved); err == nil {
 			err = saved.CloseAtomicallyReplace()
 		}

@@ -35,6 +35,10 @@ type Options struct {
 	HostsPerProcess int
 	// KernelHosts is how many hosts use the kernel filter. With any, the process must be namespace.Isolated.
 	KernelHosts int
+	// RealHosts, unless zero, makes stubs of all hosts but so many, rounded up to whole racks.
+	RealHosts int
+	// ControllerThreads is each controller's GOMAXPROCS, or zero for the number that suits the machine.
+	ControllerThreads int
 	// Replicas is how many controllers to add that do not vote.
 	Replicas int
 
@@ -68,6 +72,8 @@ type run struct {
 	// replicas holds a client for each controller alone.
 	replicas []*client.Client
 	hosts    []fleet.Identity // by index
+	stub     []bool           // by index
+	stubs    int
 	pools    []record.Prefix
 
 	joined time.Duration // how long the hosts took to get their first leases
@@ -90,6 +96,7 @@ type run struct {
 // that could not be finished: a broken promise is in the report.
 func Run(ctx context.Context, spec *workload.Spec, o Options) (report *Report, rec *record.Record, err error) {
 	r := &run{Options: o, spec: spec, began: time.Now(), board: fault.NewBoard(), world: workload.NewWorld(spec)}
+	r.chooseStubs()
 	ctx, r.fail = context.WithCancelCause(ctx)
 	defer r.fail(nil)
 	if r.Dir == "" {
@@ -128,7 +135,7 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 		}
 	}
 	report := &Report{
-		Workload: r.spec.Name, Seed: r.spec.Seed, Hosts: r.spec.Fleet.Hosts, VMs: r.spec.Tenants.VMs,
+		Workload: r.spec.Name, Seed: r.spec.Seed, Hosts: r.spec.Fleet.Hosts, Stubs: r.stubs, VMs: r.spec.Tenants.VMs,
 		Filter: r.filterName(), LoadS: round(time.Since(loadBegan).Seconds()), JoinS: round(r.joined.Seconds()),
 	}
 	rec := &record.Record{Pools: r.pools, Changes: r.firstLoad(), Timing: record.Promised(r.spec.Fleet.Hosts)}

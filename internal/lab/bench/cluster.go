@@ -168,14 +168,14 @@ func (r *run) startHosts(ctx context.Context) error {
 	}
 	// No create is to be refused for want of room.
 	cpus := 2*r.spec.Tenants.VMs/r.spec.Fleet.Hosts + 64 + workload.MaxEdits/r.spec.Fleet.Hosts
-	specs := make([]map[record.Host]node.HostSpec, len(r.workers))
+	specs := make([]map[record.Host]fleet.HostSpec, len(r.workers))
 	for i := range specs {
-		specs[i] = map[record.Host]node.HostSpec{}
+		specs[i] = map[record.Host]fleet.HostSpec{}
 	}
 	for h := range workload.HostIx(r.spec.Fleet.Hosts) {
-		specs[r.workerOf(h)][hostNumber(h)] = node.HostSpec{
+		specs[r.workerOf(h)][hostNumber(h)] = fleet.HostSpec{Stub: r.stub[h], HostSpec: node.HostSpec{
 			Name: hostName(h), Rack: fmt.Sprint("rack-", r.spec.Rack(h)+1), CPUs: cpus, MemoryMiB: cpus * vmMemoryMiB,
-		}
+		}}
 	}
 	enrolled, err := callAll[map[record.Host]fleet.Identity](ctx, r.workers, "Enrol", func(i int) any {
 		return fleet.Enrolment{Invitation: r.access.WithToken(token.Secret), Controllers: controllers, Hosts: specs[i]}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"runtime"
@@ -40,6 +41,10 @@ func (r *run) layOut(packed, keepers int) (l layout) {
 	for _, phase := range r.spec.Phases {
 		apart = apart && int(phase.ChangesPerS) <= changesPerCore*(len(all)-hostCores)
 	}
+	if r.stubs > 0 && len(all) >= 16 && fleet.ControllerCores == 0 {
+		hostCores, apart = min(cmp.Or(fleet.HostCores, len(all)*7/16), len(all)-1), true
+	}
+	defer func() { l.controllers.procs = cmp.Or(r.ControllerThreads, l.controllers.procs) }()
 	switch {
 	case r.HostsPerProcess > 0:
 		l.workers = (packed + r.HostsPerProcess - 1) / r.HostsPerProcess

@@ -221,7 +221,7 @@ func (r *run) drawTargets(rng *rand.Rand, f *injected, view *client.Status) erro
 	case f.SameAs != nil:
 		f.hosts, f.controllers = r.faults[*f.SameAs].hosts, r.faults[*f.SameAs].controllers
 	case f.Target == workload.Hosts:
-		f.hosts = firstOf(f.Count, shuffled(rng, hosts), faulty)
+		f.hosts = firstOf(f.Count, r.drawOrder(rng, len(hosts)), faulty)
 	case f.Target == workload.Witnesses:
 		if len(panel) < f.Count {
 			return fmt.Errorf("count: %d, but the controllers name %d witnesses", f.Count, len(panel))
@@ -232,8 +232,8 @@ func (r *run) drawTargets(rng *rand.Rand, f *injected, view *client.Status) erro
 		for _, h := range hosts {
 			hit[r.spec.Rack(h)] = hit[r.spec.Rack(h)] || faulty(h)
 		}
-		racks := firstOf(f.Count, rng.Perm(len(hit)), func(rack int) bool { return hit[rack] })
-		f.hosts = slices.DeleteFunc(hosts, func(h workload.HostIx) bool { return !slices.Contains(racks, r.spec.Rack(h)) })
+		racks := firstOf(f.Count, r.drawOrder(rng, len(hit)), func(rack workload.HostIx) bool { return hit[rack] })
+		f.hosts = slices.DeleteFunc(hosts, func(h workload.HostIx) bool { return !slices.Contains(racks, workload.HostIx(r.spec.Rack(h))) })
 	default:
 		leader := leaderIn(view)
 		if leader < 0 && f.Target == workload.Leader {

@@ -151,8 +151,10 @@ func (r *run) collect(ctx context.Context, rec *record.Record) ([][]fleet.Lease,
 			}
 			clock = r.clocks[w].since(r.start)
 			machine := record.Machine{Name: r.workers[w].Address, Uncertainty: clock.uncertainty()}
-			for h := w; h < len(r.hosts); h += len(r.workers) {
-				machine.Hosts = append(machine.Hosts, hostNumber(workload.HostIx(h)))
+			for h := range workload.HostIx(len(r.hosts)) {
+				if r.workerOf(h) == w {
+					machine.Hosts = append(machine.Hosts, hostNumber(h))
+				}
 			}
 			mu.Lock()
 			rec.Machines = append(rec.Machines, machine)

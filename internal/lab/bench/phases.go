@@ -118,15 +118,18 @@ func (r *run) profile(ctx context.Context) error {
 	if r.ProfileDir == "" || !r.until(ctx, r.spec.Length()/4) {
 		return nil
 	}
-	if err := os.MkdirAll(r.ProfileDir, 0o755); err != nil {
+	return r.profileInto(ctx, r.ProfileDir, min(r.spec.Length()/2, 30*time.Second))
+}
+
+func (r *run) profileInto(ctx context.Context, dir string, length time.Duration) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	length := min(r.spec.Length()/2, 30*time.Second)
 	var wg sync.WaitGroup
 	take := func(name string, from func() (fleet.Profiles, error)) {
 		wg.Go(func() {
 			p, err := from()
-			if path := filepath.Join(r.ProfileDir, name); err == nil {
+			if path := filepath.Join(dir, name); err == nil {
 				err = errors.Join(os.WriteFile(path+".cpu", p.CPU, 0o644), os.WriteFile(path+".heap", p.Heap, 0o644))
 			}
 			if err != nil {
@@ -143,6 +146,6 @@ func (r *run) profile(ctx context.Context) error {
 		take(name, func() (fleet.Profiles, error) { return fleet.Call[fleet.Profiles](ctx, part, "Profile", length) })
 	}
 	wg.Wait()
-	r.say("profiles are in %s", r.ProfileDir)
+	r.say("profiles are in %s", dir)
 	return nil
 }

@@ -18,8 +18,10 @@ type Report struct {
 	Workload string `json:"workload"`
 	Seed     int64  `json:"seed"`
 	Hosts    int    `json:"hosts"`
-	VMs      int    `json:"vms"`
-	Filter   string `json:"filter"`
+	// Stubs is how many of the hosts held no policy. Probes ran only between the others.
+	Stubs  int    `json:"stubs"`
+	VMs    int    `json:"vms"`
+	Filter string `json:"filter"`
 	// LoadS is the time until every VM ran.
 	LoadS float64 `json:"load_s"`
 	// JoinS is the part of it from the start of all agents at once until each host held a lease.

@@ -50,9 +50,12 @@ type guest struct {
 
 func newBoot(h *packedHost) (b *boot, err error) {
 	b = &boot{host: h.number, journal: &h.worker.journal, guests: map[id.VM]*guest{}, byNumber: map[record.VM]*guest{}}
-	if h.worker.description.Kernel {
+	switch {
+	case h.worker.description.Kernel:
 		b.path, err = newKernelPath(h, b)
-	} else {
+	case h.isStub():
+		b.path = newStubPath(h)
+	default:
 		b.path, err = newUserspacePath(h, b)
 	}
 	return b, err

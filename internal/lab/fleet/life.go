@@ -52,13 +52,17 @@ func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
 		if ahead, ok := a.filter.(filter.Preparer); ok {
 			driven = preparingLife{a, ahead}
 		}
-		a.err = agent.Run(a.ctx, agent.Config{
+		config := agent.Config{
 			Host: h.ID, Dir: h.dir, Controllers: h.enrolled.Controllers, TLS: h.enrolled.TLS(),
-			Filter: driven, Tunnel: h.Tunnel, Socket: controlSocket{agent.NewUDP(witness.UDPConn), a},
+			Filter: driven, Tunnel: h.Tunnel, Socket: controlSocket{agent.NewUDP(witness.UDPConn), h.Witness, a},
 			OpenDriver: func() (driver.Driver, func(), error) { return a, func() {}, nil },
 			Dial:       a.dial, Now: a.now, OnLease: a.vouched.Store,
 			Log: h.worker.log.With("name", fmt.Sprint("host-", h.number)),
-		})
+		}
+		if h.isStub() {
+			config.OnPulled = emptySnapshots
+		}
+		a.err = agent.Run(a.ctx, config)
 	}()
 	return a
 }
@@ -167,6 +171,7 @@ func (a *agentLife) Destroy(ctx context.Context, v id.VM) error {
 // controlSocket is under the board's conditions. It belongs to the agent, not to the kernel, so it freezes with it.
 type controlSocket struct {
 	*agent.UDP
+	addr  netip.AddrPort
 	agent *agentLife
 }
 
@@ -175,21 +180,32 @@ func (s controlSocket) Send(to netip.AddrPort, datagram []byte) {
 		return
 	}
 	if p := s.agent.host.worker.board.Outbound(s.agent.host.number, to); p.Direct() {
-		s.UDP.Send(to, datagram)
+		s.emit(to, datagram)
 	} else {
-		p.Carry(datagram, func(b []byte) { s.UDP.Send(to, b) })
+		p.Carry(datagram, func(b []byte) { s.emit(to, b) })
+	}
+}
+
+func (s controlSocket) emit(to netip.AddrPort, datagram []byte) {
+	if h := s.agent.host; !h.isStub() || !h.rack.carry(s.addr, to, datagram) {
+		s.UDP.Send(to, datagram)
 	}
 }
 
 func (s controlSocket) Serve(ctx context.Context, handle func(netip.AddrPort, []byte)) {
-	s.UDP.Serve(ctx, func(from netip.AddrPort, datagram []byte) {
+	h := s.agent.host
+	arrive := func(from netip.AddrPort, datagram []byte) {
 		if s.agent.step() != nil {
 			return
 		}
-		if p := s.agent.host.worker.board.Inbound(s.agent.host.number, from); p.Direct() {
+		if p := h.worker.board.Inbound(h.number, from); p.Direct() {
 			handle(from, datagram)
 		} else {
 			p.Carry(datagram, func(b []byte) { handle(from, b) })
 		}
-	})
+	}
+	if h.isStub() {
+		defer h.rack.plug(s.addr, &switchPort{h.number, arrive})()
+	}
+	s.UDP.Serve(ctx, arrive)
 }

@@ -23,6 +23,8 @@ type packedHost struct {
 	enrolled *node.Enrolment
 	dir      string
 	clock    fault.Clock
+	// rack is nil unless the host is a stub.
+	rack *rackSwitch
 
 	condition fault.Condition
 	boot      atomic.Pointer[boot] // nil while it is powered off
@@ -31,15 +33,22 @@ type packedHost struct {
 	witness *fault.Socket
 }
 
-func newPackedHost(w *Worker, number record.Host, enrolled *node.Enrolment) (*packedHost, Identity, error) {
+func newPackedHost(w *Worker, number record.Host, enrolled *node.Enrolment, rack *rackSwitch) (*packedHost, error) {
 	anyPort := netip.AddrPortFrom(w.address, 0)
 	h := &packedHost{
 		Identity: Identity{ID: enrolled.ID, Tunnel: anyPort, Witness: anyPort},
-		worker:   w, number: number, enrolled: enrolled, dir: filepath.Join(w.dir, fmt.Sprint("host-", number)),
+		worker:   w, number: number, enrolled: enrolled, rack: rack, dir: filepath.Join(w.dir, fmt.Sprint("host-", number)),
 	}
-	err := errors.Join(os.Mkdir(h.dir, 0o700), h.prepare())
-	return h, h.Identity, err
+	if h.isStub() {
+		h.Tunnel = netip.AddrPortFrom(w.address, discardPort)
+	}
+	return h, errors.Join(os.Mkdir(h.dir, 0o700), h.prepare())
 }
+
+// discardPort is the tunnel of every stub host. Nothing listens there.
+const discardPort = 9
+
+func (h *packedHost) isStub() bool { return h.rack != nil }
 
 // bind opens a socket at *addr and notes its port there: a host that comes back
 // must have the addresses that the cluster knows.

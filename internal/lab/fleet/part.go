@@ -23,7 +23,7 @@ import (
 )
 
 // Protocol is the version of the calls between a driver and its parts.
-const Protocol = 3
+const Protocol = 4
 
 // Now reads the monotonic clock that all processes of a machine share.
 func Now() record.Time {

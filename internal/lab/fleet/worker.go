@@ -44,6 +44,8 @@ type Worker struct {
 	dir     string
 	log     *slog.Logger
 	board   *fault.Board
+	// posting keeps a fault from beginning while a rackSwitch is inside the host's agent.
+	posting sync.RWMutex
 	journal journal
 	updates atomic.Int64
 
@@ -73,7 +75,14 @@ type Enrolment struct {
 	Invitation access.Access
 	// Controllers are the addresses that serve hosts, by the controllers' indexes.
 	Controllers []string
-	Hosts       map[record.Host]node.HostSpec
+	Hosts       map[record.Host]HostSpec
+}
+
+// HostSpec describes one host of an Enrolment.
+type HostSpec struct {
+	node.HostSpec
+	// Stub gives it a filter that holds no policy and carries no packet.
+	Stub bool
 }
 
 // Identity is what the cluster and the network know a host by.
@@ -95,20 +104,38 @@ func (w *Worker) Enrol(e Enrolment, identities *map[record.Host]Identity) error 
 	if len(e.Hosts) > 1 {
 		hugepages.Use() // one host's tables fit in the TLB, and those of hundreds do not
 	}
-	go limitMemory(w.ctx, len(e.Hosts))
+	go limitMemory(w.ctx, e.Hosts)
+	var made sync.Mutex
+	group, ctx := errgroup.WithContext(w.ctx)
+	group.SetLimit(enrolmentsAtOnce)
+	switches := map[string]*rackSwitch{}
 	for number, spec := range e.Hosts {
-		enrolled, err := node.Enrol(w.ctx, c, e.Invitation, spec)
-		if err != nil {
-			return fmt.Errorf("enrol %s: %w", spec.Name, err)
+		var rack *rackSwitch
+		if spec.Stub {
+			if switches[spec.Rack] == nil {
+				switches[spec.Rack] = newRackSwitch(w)
+			}
+			rack = switches[spec.Rack]
 		}
-		h, identity, err := newPackedHost(w, number, enrolled)
-		if err != nil {
-			return fmt.Errorf("make %s: %w", spec.Name, err)
-		}
-		w.hosts[number], (*identities)[number] = h, identity
+		group.Go(func() error {
+			enrolled, err := node.Enrol(ctx, c, e.Invitation, spec.HostSpec)
+			if err != nil {
+				return fmt.Errorf("enrol %s: %w", spec.Name, err)
+			}
+			h, err := newPackedHost(w, number, enrolled, rack)
+			if err != nil {
+				return fmt.Errorf("make %s: %w", spec.Name, err)
+			}
+			made.Lock()
+			defer made.Unlock()
+			w.hosts[number], (*identities)[number] = h, h.Identity
+			return nil
+		})
 	}
-	return nil
+	return group.Wait()
 }
+
+const enrolmentsAtOnce = 8
 
 func (w *Worker) eachHost(do func(record.Host, host) error) error {
 	w.mu.Lock()
@@ -122,7 +149,9 @@ func (w *Worker) eachHost(do func(record.Host, host) error) error {
 
 // Impose puts every host in its condition.
 func (w *Worker) Impose(all fault.Conditions, _ *None) error {
+	w.posting.Lock()
 	w.board.Post(all)
+	w.posting.Unlock()
 	return w.eachHost(func(number record.Host, h host) error {
 		return errors.Join(w.ctx.Err(), h.become(all.Hosts[number]))
 	})

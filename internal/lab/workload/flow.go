@@ -60,14 +60,14 @@ func (p *Prober) findEnd(t TenantIx, among []VMIx, fits func(VMIx) bool) (VMIx, 
 func (p *Prober) through(g GroupIx, r Rule, own, peer VMIx) (f flow, ok bool) {
 	t := p.Groups[g].Tenant
 	if own == None {
-		if own, ok = p.findEnd(t, p.Groups[g].members, func(v VMIx) bool { return v != peer && p.VMs[v].in(g) }); !ok {
+		if own, ok = p.findEnd(t, p.membersInReach(g), func(v VMIx) bool { return v != peer && p.VMs[v].in(g) }); !ok {
 			return f, false
 		}
 	}
 	if peer == None {
-		among := p.Tenants[t].VMs
+		among := p.vmsInReach(t)
 		if r.Peer != None {
-			among = p.Groups[r.Peer].members
+			among = p.membersInReach(r.Peer)
 		}
 		if peer, ok = p.findEnd(t, among, func(v VMIx) bool { return v != own && r.namesPeer(&p.VMs[v]) }); !ok {
 			return f, false
@@ -118,6 +118,9 @@ func (p *Prober) ofVM(v VMIx) (flow, bool) {
 }
 
 func (p *Prober) anyVM() VMIx {
+	if p.reach != nil && len(p.reach.all) > 0 {
+		return pick(p.rng, p.reach.all)
+	}
 	if vms := p.Tenants[p.bySize.draw(p.rng)].VMs; len(vms) > 0 {
 		return pick(p.rng, vms)
 	}
@@ -137,7 +140,7 @@ func (p *Prober) allowed() flow {
 // stray draws a flow inside a tenant to a port that is most likely closed.
 func (p *Prober) stray() flow {
 	f := flow{p.anyVM(), p.anyVM(), drawProto(p.rng), p.port(firstPort, lastPort)}
-	if v, ok := p.findVM(p.Tenants[p.VMs[f.to].Tenant].VMs, func(v VMIx) bool { return v != f.to }); ok {
+	if v, ok := p.findVM(p.vmsInReach(p.VMs[f.to].Tenant), func(v VMIx) bool { return v != f.to }); ok {
 		f.from = v
 	}
 	return f
@@ -167,6 +170,9 @@ func (p *Prober) aim(c *Change) (flows []flow) {
 	}
 	left := 2
 	for e := range around(p.rng, c.Edits) {
+		if e.Kind != RuleAdd && e.Kind != RuleRemove && !p.inReach(e.VM) {
+			continue
+		}
 		switch e.Kind {
 		case RuleAdd, RuleRemove:
 			add(p.through(e.Group, e.Rule, None, None))

@@ -81,7 +81,9 @@ func (p *Prober) Sent(c *Change) {
 	switch c.Kind {
 	case VMDelete:
 		for _, e := range c.Edits {
-			p.rememberTraffic(e.VM)
+			if p.inReach(e.VM) {
+				p.rememberTraffic(e.VM)
+			}
 		}
 	case VMCreate:
 	default:
@@ -158,7 +160,7 @@ func (p *Prober) SetFaulty(hosts []HostIx) {
 	}
 	p.exposed, p.onFaulty = map[TenantIx][]VMIx{}, nil
 	for i := range p.VMs {
-		if v, vm := VMIx(i), &p.VMs[i]; vm.slot != None && p.isExposed(v) {
+		if v, vm := VMIx(i), &p.VMs[i]; vm.slot != None && p.isExposed(v) && p.inReach(v) {
 			p.exposed[vm.Tenant] = append(p.exposed[vm.Tenant], v)
 			p.onFaulty = append(p.onFaulty, v)
 		}
@@ -167,11 +169,11 @@ func (p *Prober) SetFaulty(hosts []HostIx) {
 
 func (p *Prober) isExposed(v VMIx) bool { return p.VMs[v].Host != None && p.faulty[p.VMs[v].Host] }
 
-// Next draws a probe. One drawn for a VM's own address, which would never
+// Next draws a probe. One drawn for a VM's own address or for a stub host, which would never
 // reach a filter, has From equal to To and is not to be sent.
 func (p *Prober) Next() Probe {
 	probe := p.draw()
-	if p.VMs[probe.From].Addr == p.VMs[probe.To].Addr {
+	if p.VMs[probe.From].Addr == p.VMs[probe.To].Addr || !p.seesBothEnds(probe) {
 		probe.To = probe.From
 	}
 	return probe

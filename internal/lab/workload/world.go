@@ -45,6 +45,7 @@ type World struct {
 
 	large  []GroupIx
 	bySize weighted // draws a tenant in proportion to its first size
+	reach  *reach   // nil if no host is a stub
 }
 
 // Tenant is one tenant of a World.
@@ -195,6 +196,7 @@ func (w *World) list(v VMIx) {
 	t := &w.Tenants[w.VMs[v].Tenant]
 	w.VMs[v].slot = int32(len(t.VMs))
 	t.VMs = append(t.VMs, v)
+	w.reach.list(v, &w.VMs[v])
 }
 
 // unlist takes a VM out of its tenant and its groups. It keeps its address,
@@ -208,6 +210,7 @@ func (w *World) unlist(v VMIx) {
 	last := t.VMs[len(t.VMs)-1]
 	t.VMs[vm.slot], w.VMs[last].slot = last, vm.slot
 	t.VMs, vm.slot = t.VMs[:len(t.VMs)-1], None
+	w.reach.unlist(v, vm)
 }
 
 func (w *World) join(v VMIx, g GroupIx) {
@@ -215,6 +218,7 @@ func (w *World) join(v VMIx, g GroupIx) {
 	vm.groups[vm.count], vm.slots[vm.count] = g, int32(len(group.members))
 	vm.count++
 	group.members = append(group.members, v)
+	w.reach.join(v, vm, g)
 }
 
 func (w *World) leave(v VMIx, g GroupIx) {
@@ -224,6 +228,7 @@ func (w *World) leave(v VMIx, g GroupIx) {
 	group.members[vm.slots[i]] = last
 	w.VMs[last].slots[slices.Index(w.VMs[last].Groups(), g)] = vm.slots[i]
 	group.members = group.members[:len(group.members)-1]
+	w.reach.leave(v, vm, g)
 	vm.count--
 	vm.groups[i], vm.slots[i] = vm.groups[vm.count], vm.slots[vm.count]
 }

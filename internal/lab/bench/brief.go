@@ -1,0 +1,37 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+)
+
+// WriteBrief writes the report in a few lines, for comparing many runs. Its times leave refused changes out.
+func (r *Report) WriteBrief(w io.Writer) {
+	fmt.Fprintf(w, "%s seed %d: %d hosts, %d stubs; join %.0f s, load %.0f s; stalled %.2f s\n", r.Workload, r.Seed, r.Hosts, r.Stubs, r.JoinS, r.LoadS, r.StalledS)
+	for i := 0; i < len(r.Phases) && len(r.Phases) > 1; i++ {
+		fmt.Fprintf(w, "phase %d: %s\n", i, r.Phases[i].brief())
+	}
+	for i, f := range r.Faults {
+		fmt.Fprintf(w, "fault %d: %s; recovered in %v s\n", i, f.brief(), f.RecoveredS)
+	}
+	fmt.Fprintf(w, "all: %s; send lag %v\n", r.brief(), r.Changes.SendLagP99Ms)
+	fmt.Fprintf(w, "cores: controllers %.2f (busiest %.2f, %d MB), workers %.1f (busiest %.2f), driver %.2f; %d updates/s\n",
+		r.Controllers.Cores, r.Controllers.BusiestCores, r.Controllers.MaxRSSMB, r.Workers.Cores, r.Workers.BusiestCores, r.Driver.Cores, r.UpdatesPerS)
+	switch why := r.Check.Inconclusive(); {
+	case !r.Check.Held():
+		fmt.Fprintln(w, "BROKEN:", r.Check.Broken)
+	case why != "":
+		fmt.Fprintln(w, "INCONCLUSIVE:", why)
+	default:
+		fmt.Fprintln(w, "Every promise held.")
+	}
+}
+
+func (l *Load) brief() string {
+	c, t := l.Changes, l.EnforcedMs
+	if l.AcceptedMs != nil {
+		t = *l.AcceptedMs
+	}
+	return fmt.Sprintf("%d due, %d refused; ms p50 %v p99 %v max %v; p99 of revocations %v, small %v, creates %v",
+		c.Due, c.Refused, t.All.P50, t.All.P99, t.All.Max, t.Revocations.P99, t.SmallTenants.P99, t.VMCreate.P99)
+}
