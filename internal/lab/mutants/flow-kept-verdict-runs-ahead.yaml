@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/flow/share.go
     old: |
-      f, p.Policy.Head, r.Size)
+      f, p.Policy.HeadOf(r.Tenant), r.Size)
     new: |
-      f, p.Policy.Head+2, r.Size)
+      f, p.Policy.HeadOf(r.Tenant)+2, r.Size)
