@@ -68,14 +68,15 @@ func (c *Client) DeleteDisk(ctx context.Context, disk DiskID) error {
 
 // HostPatch alters the fields that are set. What is in use beyond a new offer stays, and cannot grow.
 type HostPatch struct {
-	CPUs        int  `json:"cpus,omitempty"`
-	MemoryMiB   int  `json:"memory_mib,omitempty"`
-	DiskMiB     *int `json:"disk_mib,omitempty" doc:"0 offers nine tenths of what its store holds."`
-	Overcommit  bool `json:"overcommit,omitempty" doc:"With disk_mib: it may be more than the store holds. If the store fills, guests that write are paused."`
-	AcceptStore bool `json:"accept_store,omitempty" doc:"Take what is in the host's qemu/ now as its store, even if that is empty or an old copy."`
+	Zone        string `json:"zone,omitempty"`
+	CPUs        int    `json:"cpus,omitempty"`
+	MemoryMiB   int    `json:"memory_mib,omitempty"`
+	DiskMiB     *int   `json:"disk_mib,omitempty" doc:"0 offers nine tenths of what its store holds."`
+	Overcommit  bool   `json:"overcommit,omitempty" doc:"With disk_mib: it may be more than the store holds. If the store fills, guests that write are paused."`
+	AcceptStore bool   `json:"accept_store,omitempty" doc:"Take what is in the host's qemu/ now as its store, even if that is empty or an old copy."`
 }
 
-// UpdateHost changes what a host offers.
+// UpdateHost changes what a host offers, or its zone.
 func (c *Client) UpdateHost(ctx context.Context, host HostID, patch HostPatch) (*Host, error) {
 	return fetch[Host](ctx, c, call{method: http.MethodPatch, path: hostPath(host), in: patch})
 }

@@ -11,6 +11,7 @@ import (
 type EnrolHostRequest struct {
 	Name      string `json:"name"`
 	Rack      string `json:"rack,omitempty"`
+	Zone      string `json:"zone,omitempty" doc:"A host that is enrolled again without one keeps the one that it had."`
 	CPUs      int    `json:"cpus"`
 	MemoryMiB int    `json:"memory_mib"`
 	Store     string `json:"store,omitempty" doc:"The id of the store that was made for its disks."`
@@ -45,6 +46,7 @@ type Addresses struct {
 type Controller struct {
 	ID          ControllerID `json:"id"`
 	Name        string       `json:"name"`
+	Zone        string       `json:"zone,omitempty"`
 	Addresses   Addresses    `json:"addresses"`
 	Voter       bool         `json:"voter"`
 	Leader      bool         `json:"leader,omitempty"`
@@ -57,6 +59,7 @@ type Controller struct {
 type EnrolControllerRequest struct {
 	ID        ControllerID `json:"id" doc:"Drawn at random by the caller, so that a repeated request adds one controller." example:"c-5f0c1d2e3a4b6978"`
 	Name      string       `json:"name"`
+	Zone      string       `json:"zone,omitempty"`
 	Addresses Addresses    `json:"addresses"`
 	Bound     []string     `json:"bound,omitempty" doc:"Further IPv4 addresses at which it will listen, as behind NAT."`
 }

@@ -25,6 +25,7 @@ const (
 type Host struct {
 	ID            HostID   `json:"id"`
 	Name          string   `json:"name"`
+	Zone          string   `json:"zone,omitempty"`
 	Rack          string   `json:"rack,omitempty"`
 	CPUs          int      `json:"cpus"`
 	MemoryMiB     int      `json:"memory_mib"`

@@ -23,6 +23,7 @@ type Status struct {
 	Hosts        map[Lease]int  `json:"hosts" doc:"How many hosts are in each lease state."`
 	HostReleases map[string]int `json:"host_releases" doc:"How many hosts run each release, or an unknown one."`
 	Witnesses    []string       `json:"witnesses" doc:"Names of hosts."`
+	Zones        []ZoneStatus   `json:"zones,omitempty" doc:"Absent if no machine has a zone."`
 	KeptDisks    map[string]int `json:"kept_disks,omitempty" doc:"How many disks each host has set aside, since the cluster has no VM for them there."`
 	OldTokens    int            `json:"old_tokens,omitempty" doc:"How many working tokens have no recorded maker, and await the operator's review."`
 	Tenants      int            `json:"tenants" required:"false"`

@@ -91,7 +91,7 @@ func (o *diskOffer) Set(text string) error {
 func hostUpdate() *cobra.Command {
 	var patch client.HostPatch
 	var disk diskOffer
-	cmd := Command("update HOST", "Change what a host offers, or accept its store", func(s *Session, args []string) error {
+	cmd := Command("update HOST", "Change a host's zone or what it offers, or accept its store", func(s *Session, args []string) error {
 		if err := s.checkAtLeastOne("cpus", "memory"); err != nil {
 			return err
 		}
@@ -106,6 +106,7 @@ func hostUpdate() *cobra.Command {
 	f.Var(&disk, "disk", "the room to offer to disks, in MiB or such as 2T; auto is nine tenths of its store")
 	f.BoolVar(&patch.Overcommit, "overcommit", false, "let --disk be more than its store holds; if that fills, guests that write are paused")
 	f.BoolVar(&patch.AcceptStore, "accept-store", false, "take what is in its qemu/ now as its store, even if that is empty or an old copy")
-	cmd.MarkFlagsOneRequired("cpus", "memory", "disk", "accept-store")
+	f.StringVar(&patch.Zone, "zone", "", "the zone that it stands in")
+	cmd.MarkFlagsOneRequired("cpus", "memory", "disk", "accept-store", "zone")
 	return cmd
 }

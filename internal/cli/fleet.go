@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const hostHeader = "NAME ID RACK LEASE LAG VMS CPUS MIB NOTES HEARD RELEASE KIND DISK"
+const hostHeader = "NAME ID RACK LEASE LAG VMS CPUS MIB NOTES HEARD RELEASE KIND DISK ZONE"
 
 func hostRow(h client.Host) []any {
 	var notes []string
@@ -27,7 +27,7 @@ func hostRow(h client.Host) []any {
 	return []any{
 		h.Name, h.ID, h.Rack, h.Lease, age(h.LagMS), h.VMs,
 		fmt.Sprintf("%d/%d", h.UsedCPUs, h.CPUs), fmt.Sprintf("%d/%d", h.UsedMemoryMiB, h.MemoryMiB), strings.Join(notes, ","),
-		age(h.HeardAgoMS), cmp.Or(h.Release, unknown), cmp.Or(h.Kind, unknown), hostDisk(h),
+		age(h.HeardAgoMS), cmp.Or(h.Release, unknown), cmp.Or(h.Kind, unknown), hostDisk(h), h.Zone,
 	}
 }
 

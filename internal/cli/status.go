@@ -85,6 +85,13 @@ func drawStatus(t Table, status *client.Status) {
 	t.Row("VMs", status.VMs)
 	t.Row("addresses", fmt.Sprintf("%d of %d free, %d waiting for reuse", status.Addresses.Free, status.Addresses.Total, status.Addresses.Waiting))
 	t.Row("changes in flight", status.Pending)
+	if len(status.Zones) > 0 {
+		t.Line("")
+		t.header("ZONE HOSTS LEASED VMS VOTERS WITNESSES")
+	}
+	for _, z := range status.Zones {
+		t.Row(z.Name, z.Hosts, z.Leased, z.VMs, z.Voters, z.Witnesses)
+	}
 	if len(status.Rollouts) == 0 {
 		return
 	}

@@ -119,7 +119,7 @@ func TestADeadHostShowsNoMadeUpFigures(t *testing.T) {
 	operator.sees("host show host-1", `held +0s `)
 	c.Set(apitest.Faults{HostsSilent: true})
 	operator.sees("host show host-1", `quiet +unknown .* 1m0s `)
-	operator.sees("host declare-off host-1", `off +unknown .* unknown +unknown +unknown +-\n`)
+	operator.sees("host declare-off host-1", `off +unknown .* unknown +unknown +unknown +- +-\n`)
 	c.Set(apitest.Faults{})
 	out, _, healthy := operator.run("", "status")
 	if healthy || !strings.Contains(out, "host host-1 is declared off (start it, or drain it): acme/web\n") {

@@ -30,8 +30,8 @@ const (
 
 // HostSpec is what a host tells the cluster of itself when it enrols.
 type HostSpec struct {
-	Name, Rack      string
-	CPUs, MemoryMiB int
+	Name, Zone, Rack string
+	CPUs, MemoryMiB  int
 	// MakeStore, unless nil, is called once the host's folder exists. It returns the id of the store for its disks, if there is one.
 	MakeStore func() (id.Store, error)
 }
@@ -103,7 +103,7 @@ func enrol(ctx context.Context, c *client.Client, spec HostSpec, address string,
 		}
 	}
 	return c.EnrolHost(ctx, client.EnrolHostRequest{
-		Name: spec.Name, Rack: spec.Rack, CPUs: spec.CPUs, MemoryMiB: spec.MemoryMiB, Store: store, CSR: string(request), Address: address,
+		Name: spec.Name, Zone: spec.Zone, Rack: spec.Rack, CPUs: spec.CPUs, MemoryMiB: spec.MemoryMiB, Store: store, CSR: string(request), Address: address,
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/hugepages"
@@ -50,20 +51,23 @@ func controllerCommand() *cobra.Command {
 	flags.register(cmd, controllerDir)
 	cmd.Flags().Var(&period, "history-period", "how long history is kept")
 	cmd.Flags().StringVar(&size, "history-size", size, "the most disk that history takes")
-	cmd.AddCommand(controllerJoinCommand(), controllerListCommand(), controllerRemoveCommand(), localStatusCommand(), newTokenCommand(), declareGoneCommand(), salvageCommand())
+	cmd.AddCommand(controllerJoinCommand(), controllerListCommand(), controllerUpdateCommand(), controllerRemoveCommand(), localStatusCommand(), newTokenCommand(), declareGoneCommand(), salvageCommand())
 	return cmd
 }
 
+const zoneUsage = "the zone: a hall or a building that may lose its power or network as one"
+
 // controllerFlags describe a new controller.
 type controllerFlags struct {
-	dir, name, address, listen string
-	apiNames                   []string
+	dir, name, zone, address, listen string
+	apiNames                         []string
 }
 
 func (f *controllerFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.dir, "dir", controllerDir, "the folder to make")
 	flags.StringVar(&f.name, "name", machineName(), "the controller's name")
+	flags.StringVar(&f.zone, "zone", "", zoneUsage)
 	flags.StringVar(&f.address, "address", "", fmt.Sprintf("the `IP[:PORT]` at which others reach its API (port %d); hosts use the next port, and controllers the one after", node.APIPort))
 	flags.StringVar(&f.listen, "listen", "", "the `IP[:PORT]` to bind, if it is not --address")
 	flags.StringSliceVar(&f.apiNames, "api-name", nil, "a further DNS `name` or address for the API's certificate")
@@ -73,7 +77,10 @@ func (f *controllerFlags) register(cmd *cobra.Command) {
 var apiName = regexp.MustCompile(`^[a-z0-9-]+(\.[a-z0-9-]+)*$`)
 
 func (f *controllerFlags) spec(voter bool) (spec home.ControllerSpec, err error) {
-	spec = home.ControllerSpec{Name: fold.Text(f.name), Voter: voter}
+	spec = home.ControllerSpec{Name: fold.Text(f.name), Zone: f.zone, Voter: voter}
+	if err := state.CheckZone(f.zone); err != nil {
+		return spec, fmt.Errorf("--zone: %w", err)
+	}
 	for _, name := range f.apiNames {
 		if name = fold.Text(name); !apiName.MatchString(name) {
 			return spec, fmt.Errorf("--api-name: %q is not a DNS name or an IPv4 address; give it with no scheme or port", name)

@@ -32,14 +32,14 @@ func controllerListCommand() *cobra.Command {
 				return err
 			}
 		}
-		return cli.PrintList(s, s.Client.Controllers(s.Context()), "NAME ID ROLE API HOSTS PEERS", func(c client.Controller) []any {
+		return cli.PrintList(s, s.Client.Controllers(s.Context()), "NAME ID ROLE API HOSTS PEERS ZONE", func(c client.Controller) []any {
 			role := "non-voting"
 			if c.Leader {
 				role = "leader"
 			} else if c.Voter {
 				role = "voter"
 			}
-			return []any{c.Name, c.ID, role, c.Addresses.API, c.Addresses.Hosts, c.Addresses.Peers}
+			return []any{c.Name, c.ID, role, c.Addresses.API, c.Addresses.Hosts, c.Addresses.Peers, c.Zone}
 		})
 	})
 	cmd.Flags().BoolVar(&save, "save", false, "write their addresses to your config file, so that the CLI works while any of them is up")
@@ -56,6 +56,20 @@ func saveEndpoints(s *cli.Session) error {
 		return err
 	}
 	return saved.Save(path)
+}
+
+func controllerUpdateCommand() *cobra.Command {
+	var patch client.ControllerPatch
+	cmd := cli.Command("update CONTROLLER", "Give a controller a zone", func(s *cli.Session, args []string) error {
+		c, err := s.Client.UpdateController(s.Context(), client.ControllerID(args[0]), patch)
+		if err != nil {
+			return err
+		}
+		return s.Print(c, func(t cli.Table) { t.Line("Controller %s is in zone %s.", c.Name, c.Zone) })
+	})
+	cmd.Flags().StringVar(&patch.Zone, "zone", "", zoneUsage)
+	cobra.CheckErr(cmd.MarkFlagRequired("zone"))
+	return cmd
 }
 
 func controllerRemoveCommand() *cobra.Command {

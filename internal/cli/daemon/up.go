@@ -78,6 +78,7 @@ func upCommand() *cobra.Command {
 	flags.IntVar(&cfg.Voters, "controllers", 3, "voting controllers: 1, 3 or 5")
 	flags.IntVar(&cfg.Replicas, "replicas", 0, "further controllers that do not vote")
 	flags.IntVar(&cfg.Hosts, "hosts", 6, "hosts")
+	flags.IntVar(&cfg.Zones, "zones", 0, "zones, to which a new cluster's hosts and controllers are dealt in turn")
 	flags.StringVar(&cfg.Pool, "pool", "10.64.0.0/16", "the first address pool")
 	return cmd
 }

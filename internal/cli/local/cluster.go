@@ -47,6 +47,7 @@ type Config struct {
 	Voters   int // 1, 3 or 5
 	Replicas int // controllers that do not vote
 	Hosts    int
+	Zones    int // machines are dealt to them in turn
 	// Kernel makes each host a network namespace, with the kernel filter. The process must be namespace.Isolated.
 	Kernel bool
 	// AgentArgs are added to each agent's own.
@@ -64,6 +65,8 @@ func (cfg Config) Check() error {
 		return fmt.Errorf("a local cluster has 0 to %d non-voting replicas, not %d", MaxReplicas, cfg.Replicas)
 	case cfg.Hosts < 0 || cfg.Hosts > MaxHosts:
 		return fmt.Errorf("a local cluster has 0 to %d hosts, not %d", MaxHosts, cfg.Hosts)
+	case cfg.Zones < 0 || cfg.Zones > cfg.Hosts:
+		return fmt.Errorf("%d hosts can be in 0 to %d zones, not %d", cfg.Hosts, cfg.Hosts, cfg.Zones)
 	}
 	return nil
 }
@@ -93,6 +96,7 @@ type Host struct {
 	*Process
 	// Address is its tunnel's, and the source of its connections to controllers.
 	Address netip.Addr
+	Zone    string
 }
 
 // Start starts the cluster in cfg.Dir, making it first if need be. It returns once every host holds a lease.
@@ -136,7 +140,7 @@ func (c *Cluster) start(ctx context.Context) error {
 		c.Controllers = append(c.Controllers, &Controller{NewController(c.cfg.Binary, c.dir(spec.Name)), spec, spec.Name})
 	}
 	for i := range l.Hosts {
-		c.Hosts = append(c.Hosts, &Host{NewAgent(c.cfg.Binary, c.dir(fmt.Sprintf("host-%d", i+1))), l.address(firstHostAddress + i + 1)})
+		c.Hosts = append(c.Hosts, &Host{NewAgent(c.cfg.Binary, c.dir(fmt.Sprintf("host-%d", i+1))), l.address(firstHostAddress + i + 1), l.zone(i)})
 	}
 	if l.Kernel {
 		if err := c.addMachines(); err != nil {
@@ -191,7 +195,7 @@ func (c *Cluster) startHosts(ctx context.Context) error {
 				}
 				invitation = c.Access.WithToken(token.Secret)
 			}
-			spec := node.HostSpec{Name: h.Name, Rack: fmt.Sprintf("rack-%d", i%racks+1), CPUs: 64, MemoryMiB: 256 << 10}
+			spec := node.HostSpec{Name: h.Name, Zone: h.Zone, Rack: fmt.Sprintf("rack-%d", i%racks+1), CPUs: 64, MemoryMiB: 256 << 10}
 			network := node.HostNetwork{
 				Tunnel: netip.AddrPortFrom(h.Address, tunnelPort), Witness: netip.AddrPortFrom(h.Address, node.WitnessPort), Source: h.Address,
 			}

@@ -20,6 +20,7 @@ type layout struct {
 	Block       netip.Addr            `json:"block"`
 	Controllers []home.ControllerSpec `json:"controllers"`
 	Hosts       int                   `json:"hosts"`
+	Zones       int                   `json:"zones,omitempty"`
 	Kernel      bool                  `json:"kernel,omitempty"`
 }
 
@@ -27,6 +28,14 @@ func (l layout) address(n int) netip.Addr {
 	b := l.Block.As4()
 	b[3] = byte(n)
 	return netip.AddrFrom4(b)
+}
+
+// zone is that of the host, or the controller, with an index.
+func (l layout) zone(i int) string {
+	if l.Zones == 0 {
+		return ""
+	}
+	return fmt.Sprint("zone-", i%l.Zones+1)
 }
 
 // loadOrFound sets c.Access, and makes the controllers' folders if the cluster is new.
@@ -41,14 +50,14 @@ func (c *Cluster) loadOrFound() (layout, error) {
 		return l, err
 	}
 
-	l = layout{Format: format, Block: LoopbackBlock(), Hosts: c.cfg.Hosts, Kernel: c.cfg.Kernel}
+	l = layout{Format: format, Block: LoopbackBlock(), Hosts: c.cfg.Hosts, Zones: c.cfg.Zones, Kernel: c.cfg.Kernel}
 	var founders []home.Founder
 	for i := range c.cfg.Voters + c.cfg.Replicas {
 		listen := node.AddressesAt(netip.AddrPortFrom(l.address(i+1), node.APIPort))
 		if l.Kernel {
 			listen = reachableFromMachines(listen, i+1)
 		}
-		spec := home.ControllerSpec{Name: fmt.Sprintf("controller-%d", i+1), Voter: i < c.cfg.Voters, Listen: listen, Advertise: listen}
+		spec := home.ControllerSpec{Name: fmt.Sprintf("controller-%d", i+1), Zone: l.zone(i), Voter: i < c.cfg.Voters, Listen: listen, Advertise: listen}
 		l.Controllers = append(l.Controllers, spec)
 		founders = append(founders, home.Founder{Dir: c.dir(spec.Name), ControllerSpec: spec})
 	}

@@ -28,6 +28,7 @@ func (s *Server) controllerRoutes() {
 				return page(c, st, found, func(c client.Controller) client.Controller { return c }), cmp.Or(announced(st), err)
 			})
 		})
+	route(s, op("update-controller", "PATCH /v1/controllers/{controller}", operators, "Give a controller a zone"), s.updateController)
 	route(s, op("remove-controller", "DELETE /v1/controllers/{controller}", operators, "Remove a controller for good"), s.removeController)
 	route(s, op("backup", "GET /v1/backup", operators, "Download a backup: a zip archive of the state and the cluster's keys"), s.backup)
 }
@@ -41,6 +42,17 @@ func announced(st *state.State) error {
 	return nil
 }
 
+// findController returns zero for a name that no controller has. It does not check an id.
+func findController(st *state.State, ref string) consensus.NodeID {
+	for _, record := range st.Controllers() {
+		if fold.Text(record.Name) == fold.Text(ref) {
+			return consensus.NodeID(record.Node)
+		}
+	}
+	target, _ := home.ParseID(client.ControllerID(ref))
+	return target
+}
+
 func (s *Server) removeController(ctx context.Context, in *struct {
 	Keyed
 	Controller string `path:"controller" doc:"An id or a name."`
@@ -51,12 +63,7 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 	var gone bool
 	err := s.read(ctx, func(st *state.State) error {
 		// A join that broke off may have left a record with no member, and a founder that never ran has no record.
-		target, _ = home.ParseID(client.ControllerID(in.Controller))
-		for _, record := range st.Controllers() {
-			if fold.Text(record.Name) == fold.Text(in.Controller) {
-				target = consensus.NodeID(record.Node)
-			}
-		}
+		target = findController(st, in.Controller)
 		_, known := s.backend.Consensus().Status().Find(target)
 		if version, gone = st.Ledger().Version(), !known && controllerRecord(st, target) == nil; gone && !c.hasBegun(st) {
 			return missing("controller", in.Controller)

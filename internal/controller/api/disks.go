@@ -119,7 +119,7 @@ func (s *Server) updateHost(ctx context.Context, in *struct {
 	patch := in.Body
 	result, err := s.submit(ctx, &state.Command{UpdateHost: &state.UpdateHost{
 		Host: h, Capacity: state.Size{CPUs: patch.CPUs, MemoryMiB: patch.MemoryMiB},
-		DiskMiB: patch.DiskMiB, Overcommit: patch.Overcommit, AcceptStore: patch.AcceptStore,
+		DiskMiB: patch.DiskMiB, Overcommit: patch.Overcommit, AcceptStore: patch.AcceptStore, Zone: patch.Zone,
 	}})
 	if err != nil {
 		return nil, err

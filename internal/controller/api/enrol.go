@@ -31,7 +31,7 @@ func (s *Server) enrolHost(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, fail(client.CodeInvalid, "csr", "%.200s", err)
 	}
-	enrol := &state.EnrolHost{Name: fold.Text(in.Body.Name), Rack: fold.Text(in.Body.Rack), Capacity: state.Size{CPUs: in.Body.CPUs, MemoryMiB: in.Body.MemoryMiB}}
+	enrol := &state.EnrolHost{Name: fold.Text(in.Body.Name), Zone: in.Body.Zone, Rack: fold.Text(in.Body.Rack), Capacity: state.Size{CPUs: in.Body.CPUs, MemoryMiB: in.Body.MemoryMiB}}
 	var named bool
 	if enrol.Store, named = id.ParseStore(in.Body.Store); !named && in.Body.Store != "" {
 		return nil, fail(client.CodeInvalid, "store", "%.80q is not a store's id", in.Body.Store)
@@ -139,7 +139,7 @@ func (s *Server) enrolController(ctx context.Context, in *struct {
 	// holds a hash that only this request's own retries can match.
 	record := &state.Controller{
 		Node: uint64(joiner), Name: fold.Text(in.Body.Name), APIAddr: at.API, HostsAddr: at.Hosts, PeerAddr: at.Peers, Bound: bound,
-		Key: sha256.Sum256([]byte(cmp.Or(in.IdempotencyKey, rand.Text()))),
+		Zone: in.Body.Zone, Key: sha256.Sum256([]byte(cmp.Or(in.IdempotencyKey, rand.Text()))),
 	}
 	result, err := s.submit(ctx, &state.Command{PutController: record})
 	if err != nil {

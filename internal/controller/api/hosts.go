@@ -260,7 +260,7 @@ func statusOfHost(fleet rollout.Overview, h id.Host) rollout.HostStatus {
 func (s *Server) describeHost(h state.Host, fleet rollout.Overview) client.Host {
 	status := statusOfHost(fleet, h.ID)
 	out := client.Host{
-		ID: client.HostID(h.ID.String()), Name: h.Name, Rack: h.Rack,
+		ID: client.HostID(h.ID.String()), Name: h.Name, Zone: h.Zone, Rack: h.Rack,
 		CPUs: h.Capacity.CPUs, MemoryMiB: h.Capacity.MemoryMiB, UsedCPUs: h.Used.CPUs, UsedMemoryMiB: h.Used.MemoryMiB, VMs: h.VMs,
 		Kind: h.Kind.String(), DiskMiB: h.OfferedMiB(), UsedDiskMiB: h.ReservedMiB, StoreMiB: h.Store.HoldsMiB, Overcommit: h.Store.Overcommit, StoreProblem: h.StoreProblem(),
 		Cordoned: h.Cordoned, Revoked: h.Revoked, Suspended: h.Suspended,

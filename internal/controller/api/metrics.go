@@ -106,9 +106,11 @@ func (s *Server) scrape(ctx context.Context, _ *struct{}) (*huma.StreamResponse,
 	}}, nil
 }
 
+type gaugeFunc func(name, help string, value float64, labels prometheus.Labels)
+
 // gaugeWriter returns the functions by which a collector gives out its gauges. No label names a host or a
 // tenant, since thousands of series would cost more than they tell.
-func gaugeWriter(out chan<- prometheus.Metric, withheld bool) (gauge func(name, help string, value float64, labels prometheus.Labels), flag func(name, help string, on bool)) {
+func gaugeWriter(out chan<- prometheus.Metric, withheld bool) (gauge gaugeFunc, flag func(name, help string, on bool)) {
 	gauge = func(name, help string, value float64, labels prometheus.Labels) {
 		if withheld {
 			value, help = unknownGauge, help+" It is -1, for unknown, while this controller has no quorum."
@@ -188,4 +190,9 @@ func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
 	for use, n := range map[string]int{"used": counts.VMs, "free": counts.AddressesFree, "waiting": counts.AddressesWaiting} {
 		gauge("addresses", "Pool addresses. A waiting one has lost its VM, but some host may still allow it.", float64(n), prometheus.Labels{"state": use})
 	}
+	if g.withheld { // the labels of the rest would tell of hosts
+		return
+	}
+	cluster := g.backend.Consensus().Status()
+	g.backend.Peek(func(st *state.State) { zoneGauges(describeZones(st, fleet, describeControllers(st, cluster)), gauge) })
 }

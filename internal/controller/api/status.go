@@ -135,6 +135,8 @@ func (s *Server) checkCluster() client.Status {
 			unreviewed := st.Unreviewed()
 			out.OldTokens = unreviewed.OldTokens
 			out.Problems = slices.Concat(out.Problems, reviewProblems(unreviewed), certificateProblems(st, fleet, s.backend.Time()), hostProblems(st, fleet), storeProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out))
+			out.Zones = describeZones(st, fleet, out.Controllers)
+			out.Problems = append(out.Problems, zoneProblems(out.Zones)...)
 		}
 	})
 	if out.Quorum {
@@ -158,7 +160,7 @@ func describeControllers(st *state.State, cluster consensus.Status, rollCall ...
 			Addresses: client.Addresses{Peers: m.Addr}, Voter: m.Voter, Leader: m.ID == cluster.Leader,
 		}
 		if record := controllerRecord(st, m.ID); record != nil {
-			out[i].Addresses.API, out[i].Addresses.Hosts = record.APIAddr, record.HostsAddr
+			out[i].Addresses.API, out[i].Addresses.Hosts, out[i].Zone = record.APIAddr, record.HostsAddr, record.Zone
 		}
 		for _, p := range rollCall {
 			if p.ID == m.ID {

@@ -37,6 +37,8 @@ const (
 // ControllerSpec describes a controller.
 type ControllerSpec struct {
 	Name string `json:"name"`
+	// Zone is the one that it begins with. From then on the cluster's record counts.
+	Zone string `json:"zone,omitempty"`
 	// Voter says whether it is meant to vote. One that joins a running cluster does so once it has caught up.
 	Voter bool `json:"voter"`
 	// Listen is where it binds, and Advertise where others connect.
@@ -150,7 +152,7 @@ func (c *Controller) Genesis() *state.Command {
 
 // Record is the controller as the replicated state should describe it.
 func (c *Controller) Record() (state.Controller, error) {
-	record := state.Controller{Node: uint64(c.ID), Name: c.Name, APIAddr: c.Advertise.API, HostsAddr: c.Advertise.Hosts, PeerAddr: c.Advertise.Peers}
+	record := state.Controller{Node: uint64(c.ID), Name: c.Name, Zone: c.Zone, APIAddr: c.Advertise.API, HostsAddr: c.Advertise.Hosts, PeerAddr: c.Advertise.Peers}
 	if c.Listen == c.Advertise {
 		return record, nil
 	}

@@ -163,7 +163,7 @@ func JoinController(ctx context.Context, dir string, invitation access.Access, s
 	if err != nil {
 		return "", err
 	}
-	request := client.EnrolControllerRequest{ID: FormatID(s.ID), Name: spec.Name, Addresses: client.Addresses(spec.Advertise)}
+	request := client.EnrolControllerRequest{ID: FormatID(s.ID), Name: spec.Name, Zone: spec.Zone, Addresses: client.Addresses(spec.Advertise)}
 	for _, a := range record.Bound {
 		request.Bound = append(request.Bound, a.String())
 	}

@@ -138,6 +138,8 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.putController(*c.PutController)
 	case c.RemoveController != nil:
 		return w.removeController(c.RemoveController.Node)
+	case c.UpdateController != nil:
+		return w.updateController(c.UpdateController)
 	case c.CreateTenant != nil:
 		return w.createTenant(c.CreateTenant)
 	case c.SetQuotas != nil:

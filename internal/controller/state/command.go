@@ -85,6 +85,7 @@ type Command struct {
 
 	// The rest need an operator's token.
 	RemoveController *RemoveController `cbor:"14,keyasint,omitempty"` // or no actor: the leader forgetting a removed member
+	UpdateController *UpdateController `cbor:"840,keyasint,omitempty"`
 	Resume           *Resume           `cbor:"734,keyasint,omitempty"`
 	CreateTenant     *CreateTenant     `cbor:"15,keyasint,omitempty"`
 	SetQuotas        *SetQuotas        `cbor:"16,keyasint,omitempty"`
@@ -215,6 +216,8 @@ type EnrolHost struct {
 	Capacity Size     `cbor:"3,keyasint"`
 	Key      [32]byte `cbor:"4,keyasint"` // fingerprint of its public key
 	Store    id.Store `cbor:"70,keyasint,omitempty"`
+	// An empty Zone leaves a host that is enrolled again in the one that it had.
+	Zone string `cbor:"840,keyasint,omitempty"`
 	// Tunnel, unless zero, is where it means to join from.
 	Tunnel policy.Endpoint `cbor:"730,keyasint,omitzero"`
 }

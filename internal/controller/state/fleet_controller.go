@@ -24,6 +24,8 @@ type Controller struct {
 	Key [32]byte `cbor:"6,keyasint"`
 	// Bound has the further addresses at which it listens, as it does behind NAT.
 	Bound []policy.Addr `cbor:"50,keyasint,omitempty"`
+	// Zone is that of its first record, until UpdateController sets another.
+	Zone string `cbor:"840,keyasint,omitempty"`
 }
 
 // Controllers returns the replicas' records, by node id. The caller must not modify them.
@@ -57,6 +59,9 @@ func (w *write) putController(c Controller) *Error {
 	if c.Name, err = cleanWord("name", c.Name); err != nil {
 		return err
 	}
+	if c.Zone, err = cleanZone(c.Zone); err != nil {
+		return err
+	}
 	if c.Node == 0 {
 		return refuse(CodeInvalid, "node", "a controller's node id cannot be zero")
 	}
@@ -74,6 +79,7 @@ func (w *write) putController(c Controller) *Error {
 		case old.Node == c.Node && w.actor != nil && w.actor.Role.Joins():
 			return refuse(CodeConflict, "node", "node %d is controller %s already", c.Node, old.Name)
 		case old.Node == c.Node:
+			c.Zone = old.Zone
 		case fold.Text(old.Name) == fold.Text(c.Name):
 			return refuse(CodeNameTaken, "name", "there is a controller called %s already; choose another name, or remove that one first", c.Name)
 		case old.PeerAddr == c.PeerAddr && w.actor != nil && w.holds(revision.CheckedControllers):
@@ -139,7 +145,7 @@ func (c *Controller) ips() []policy.Addr {
 	return ips
 }
 
-// Equal reports whether two records say the same.
+// Equal reports whether two records say the same of all that a controller decides itself, which its zone is not.
 func (c *Controller) Equal(d *Controller) bool {
 	return c.Node == d.Node && c.Name == d.Name && c.APIAddr == d.APIAddr && c.HostsAddr == d.HostsAddr && c.PeerAddr == d.PeerAddr &&
 		c.Key == d.Key && slices.Equal(c.Bound, d.Bound)

@@ -18,6 +18,7 @@ type Host struct {
 	ID       id.Host  `cbor:"1,keyasint"`
 	Name     string   `cbor:"2,keyasint"`
 	Rack     string   `cbor:"3,keyasint,omitempty"`
+	Zone     string   `cbor:"840,keyasint,omitempty"`
 	Enrolled Time     `cbor:"4,keyasint"`
 	Capacity Size     `cbor:"5,keyasint"`
 	Key      [32]byte `cbor:"6,keyasint"`
@@ -136,6 +137,10 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 	if err != nil {
 		return err
 	}
+	zone, err := cleanZone(e.Zone)
+	if err != nil {
+		return err
+	}
 	if err := e.Capacity.check(); err != nil {
 		return err
 	}
@@ -165,6 +170,9 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 		w.updateHost(h, func() { h.Key, h.Rack, h.Capacity, h.Enrolled, h.Revoked = e.Key, rack, e.Capacity, w.at, false })
 	}
 	w.ledger.AddHost(known, rack)
+	if zone != "" {
+		w.setZone(w.editHost(known), zone)
+	}
 	w.unbind(w.editHost(known))
 	w.enrolStore(w.editHost(known), e.Store)
 	w.result.Host = known

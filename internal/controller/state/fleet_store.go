@@ -134,6 +134,8 @@ type UpdateHost struct {
 	Overcommit bool `cbor:"4,keyasint,omitempty"`
 	// AcceptStore takes whatever is in the store's place for the store, and its disks as they are, even if they are old copies.
 	AcceptStore bool `cbor:"5,keyasint,omitempty"`
+	// An empty Zone is left as it is.
+	Zone string `cbor:"840,keyasint,omitempty"`
 }
 
 func (w *write) updateHostOffer(h *host, u *UpdateHost) *Error {
@@ -152,7 +154,15 @@ func (w *write) updateHostOffer(h *host, u *UpdateHost) *Error {
 	case u.DiskMiB != nil && !u.Overcommit && store.HoldsMiB > 0 && store.OfferMiB > store.HoldsMiB:
 		return refuse(CodeInvalid, "disk_mib", "the store of host %s holds only %d MiB; to offer more, say that it may be overcommitted", h.Name, store.HoldsMiB)
 	}
+	zone, err := cleanZone(cmp.Or(u.Zone, h.Zone))
+	if err != nil {
+		return err
+	}
 	var did []string
+	if zone != h.Zone {
+		did = append(did, "put it in zone "+zone)
+		w.setZone(h, zone)
+	}
 	if capacity != h.Capacity {
 		did = append(did, fmt.Sprintf("offer %d CPUs and %d MiB of memory", capacity.CPUs, capacity.MemoryMiB))
 	}

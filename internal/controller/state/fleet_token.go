@@ -88,7 +88,7 @@ func (t *Token) String() string {
 func (s *fleet) authorise(c *Command) (*Token, *Error) {
 	kinds := set(c.Change != nil, c.CreateToken != nil, c.RevokeToken != nil, c.EnrolHost != nil, c.PutController != nil,
 		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
-		c.UpdateHost != nil, c.DeleteDisk != nil,
+		c.UpdateHost != nil, c.UpdateController != nil, c.DeleteDisk != nil,
 		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil, c.RemovePool != nil,
 		c.DecideNetwork != nil, c.SetNetwork != nil,
 		c.AddImage != nil, c.RemoveImage != nil, c.Settle != nil, c.RootToken != nil, c.Resume != nil)

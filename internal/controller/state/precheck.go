@@ -34,9 +34,13 @@ func (c *Command) Check() *Error {
 	case c.CreateTenant != nil:
 		return refusal(cleanName(c.CreateTenant.Name, id.ParseTenant))
 	case c.EnrolHost != nil:
-		return cmp.Or(refusal(cleanName(c.EnrolHost.Name, id.ParseHost)), refusal(cleanText("rack", c.EnrolHost.Rack, MaxNameLength)))
+		return cmp.Or(refusal(cleanName(c.EnrolHost.Name, id.ParseHost)), refusal(cleanText("rack", c.EnrolHost.Rack, MaxNameLength)), refusal(cleanZone(c.EnrolHost.Zone)))
+	case c.UpdateHost != nil:
+		return refusal(cleanZone(c.UpdateHost.Zone))
+	case c.UpdateController != nil:
+		return refusal(cleanZone(c.UpdateController.Zone))
 	case c.PutController != nil:
-		return refusal(cleanWord("name", c.PutController.Name))
+		return cmp.Or(refusal(cleanWord("name", c.PutController.Name)), refusal(cleanZone(c.PutController.Zone)))
 	case c.AddImage != nil:
 		return cmp.Or(refusal(cleanWord("name", c.AddImage.Name)), refusal(cleanText("url", c.AddImage.URL, maxURLLength)))
 	case c.RemoveImage != nil && tooLong(c.RemoveImage.Name):

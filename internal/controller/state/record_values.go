@@ -147,7 +147,7 @@ func fingerprints(keys []string) (list []string) {
 }
 
 func (h *Host) values() values {
-	out := values{"rack": h.Rack}
+	out := values{"rack": h.Rack, "zone": h.Zone}
 	out.number("cpus", h.Capacity.CPUs)
 	out.number("memory_mib", h.Capacity.MemoryMiB)
 	out.number("disk_mib", h.Store.OfferMiB)
@@ -196,7 +196,7 @@ func (i *Image) values() values {
 }
 
 func (c *Controller) values() values {
-	out := values{"api": c.APIAddr, "hosts": c.HostsAddr, "peers": c.PeerAddr, "bound": joined(c.Bound)}
+	out := values{"api": c.APIAddr, "hosts": c.HostsAddr, "peers": c.PeerAddr, "bound": joined(c.Bound), "zone": c.Zone}
 	out.flag("joining", c.Key != [32]byte{})
 	return out
 }

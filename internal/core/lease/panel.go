@@ -11,7 +11,7 @@ import (
 )
 
 // nextPanel returns a better panel than the present one, or nil. It keeps the
-// witnesses that answer, and spreads the seats over the racks as evenly as it can.
+// witnesses that answer, and spreads the seats over the zones, and then over the racks, as evenly as it can.
 func (l *Leader) nextPanel(now time.Time) *rollout.PanelChange {
 	panel := l.ledger.Panel()
 	if l.ledger.PanelChanging() {
@@ -35,10 +35,11 @@ func (l *Leader) nextPanel(now time.Time) *rollout.PanelChange {
 			sitting = append(sitting, h)
 		}
 	}
-	if len(sitting) == rollout.PanelSize && racks(sitting) == rollout.PanelSize {
-		return nil
-	}
+	full, worst := len(sitting) == rollout.PanelSize, mostCrowded(sitting)
 	for h := range l.ledger.Hosts() {
+		if near := seatsNear(h, sitting); full && near.zone+1 >= worst.zone && near.rack+1 >= worst.rack {
+			continue // it would spread the panel no better
+		}
 		// The first panel does not wait to hear from its hosts. A fleet that joins all at once could not change it until all are in.
 		if v := heard(h, timing.Late); v != nil && (v.Head != 0 || len(panel.Seats) == 0) && !slices.Contains(sitting, h) {
 			others = append(others, h)
@@ -65,20 +66,38 @@ func (l *Leader) nextPanel(now time.Time) *rollout.PanelChange {
 	return change
 }
 
-// spread picks a panel, taking earlier hosts first, but no second from a rack while another rack has none.
-func spread(hosts []*rollout.Host) []*rollout.Host {
-	var chosen []*rollout.Host
-	seats := map[string]int{}
-	for perRack := 1; perRack <= rollout.PanelSize; perRack++ {
-		for _, h := range hosts {
-			if len(chosen) == rollout.PanelSize {
-				return chosen
-			}
-			if seats[h.Rack] < perRack && !slices.Contains(chosen, h) {
-				seats[h.Rack]++
-				chosen = append(chosen, h)
-			}
+// crowding counts the seats in one host's zone and in its rack.
+type crowding struct{ zone, rack int }
+
+func seatsNear(h *rollout.Host, seated []*rollout.Host) (near crowding) {
+	for _, s := range seated {
+		if s.Zone == h.Zone {
+			near.zone++
 		}
+		if s.RackID() == h.RackID() {
+			near.rack++
+		}
+	}
+	return near
+}
+
+func mostCrowded(seated []*rollout.Host) (worst crowding) {
+	for _, h := range seated {
+		near := seatsNear(h, seated)
+		worst = crowding{max(worst.zone, near.zone), max(worst.rack, near.rack)}
+	}
+	return worst
+}
+
+// spread picks a panel. Each seat goes to a zone that has the fewest, then to a rack that has the fewest, and then to the earliest host.
+func spread(hosts []*rollout.Host) (chosen []*rollout.Host) {
+	for len(chosen) < rollout.PanelSize && len(hosts) > 0 {
+		next := slices.MinFunc(hosts, func(a, b *rollout.Host) int {
+			nearA, nearB := seatsNear(a, chosen), seatsNear(b, chosen)
+			return cmp.Or(cmp.Compare(nearA.zone, nearB.zone), cmp.Compare(nearA.rack, nearB.rack))
+		})
+		chosen = append(chosen, next)
+		hosts = slices.DeleteFunc(hosts, func(h *rollout.Host) bool { return h == next })
 	}
 	return chosen
 }
@@ -93,12 +112,4 @@ func keeping(chosen, sitting []*rollout.Host, stay int) []*rollout.Host {
 		}
 	}
 	return chosen
-}
-
-func racks(hosts []*rollout.Host) int {
-	seen := map[string]bool{}
-	for _, h := range hosts {
-		seen[h.Rack] = true
-	}
-	return len(seen)
 }

@@ -21,6 +21,7 @@ const supersededKept = 8
 type Host struct {
 	ID   id.Host `cbor:"1,keyasint"`
 	Rack string  `cbor:"2,keyasint,omitempty"`
+	Zone string  `cbor:"840,keyasint,omitempty"`
 	// Tunnel is as of the latest join. Before the first it is zero, or as Expect gave it.
 	Tunnel policy.Endpoint `cbor:"3,keyasint,omitzero"`
 	// Expected is the other address from which it means to join next, or zero.

@@ -2,7 +2,7 @@ import { controllerTime, get, path } from "./api.js";
 import { latencyChart } from "./chart.js";
 import { badge, card, duration, el, empty, figure, link, muted, number, plural } from "./dom.js";
 import { hostMap } from "./hosts.js";
-import { live } from "./live.js";
+import { live, numeric, table } from "./live.js";
 
 const rolloutsShown = 4;
 const holdersShown = 3;
@@ -45,7 +45,21 @@ function summary(status) {
       ],
       figure("Controllers answering", number(answering.length), `of ${status.controllers.length}, ${leader ? `${leader.name} leads` : "no leader known"}`)),
     problems.length > 0 && el("ul", { class: "problems" }, problems.map((problem) => el("li", {}, problem))),
+    status.zones && zones(status),
   ];
+}
+
+function zones(status) {
+  const controllers = (zone) => status.controllers.filter((controller) => (controller.zone ?? "") === zone.name).map(({ name }) => name).join(", ");
+  return card("Zones", null, table([
+    { title: "Zone", cell: (zone) => zone.name || muted("no zone") },
+    { title: "Controllers", cell: controllers },
+    numeric("Voters", (zone) => zone.voters),
+    numeric("Witnesses", (zone) => zone.witnesses),
+    numeric("Hosts", (zone) => zone.hosts),
+    numeric("Renewing", (zone) => zone.leased),
+    numeric("VMs", (zone) => zone.vms),
+  ], status.zones));
 }
 
 function rollouts(status) {

@@ -21,6 +21,7 @@ const states = {
 const stateOf = (host) => (host.lease === "held" && host.lag_ms >= laggingMS ? "lagging" : host.lease);
 const marksOf = (host) => ["witness", "cordoned", "revoked", "cloned", "awaited"].filter((mark) => host[mark]);
 const byName = new Intl.Collator("en", { numeric: true }).compare;
+const groupsOf = (hosts, place) => [...Map.groupBy(hosts, (host) => host[place] ?? `no ${place}`)].sort(([a], [b]) => byName(a, b));
 
 const describe = (host) =>
   [host.name, states[stateOf(host)][0], `lag ${duration(host.lag_ms)}`, plural(host.vms, "VM"), ...marksOf(host)].join(" · ");
@@ -36,16 +37,19 @@ export function hostMap() {
   function build(hosts) {
     const named = hosts.length <= namedUpTo;
     cells = new Map(hosts.map((host) => [host.id, el("a", { href: path`#/hosts/${host.id}`, tabindex: !named && "-1" }, named && host.name)]));
-    const byRack = [...Map.groupBy(hosts, (host) => host.rack ?? "no rack")].sort(([a], [b]) => byName(a, b));
-    racks.className = named ? "racks named" : "racks";
-    put(racks, byRack.map(([rack, members]) => el("div", { class: "rack" },
-      el("h3", { title: rack }, rack),
-      el("div", { class: "cells" }, members.sort((a, b) => byName(a.name, b.name)).map((host) => cells.get(host.id))))));
+    const rack = ([name, members]) => el("div", { class: "rack" },
+      el("h3", { title: name }, name),
+      el("div", { class: "cells" }, members.sort((a, b) => byName(a.name, b.name)).map((host) => cells.get(host.id))));
+    const zoned = hosts.some((host) => host.zone);
+    put(racks, groupsOf(hosts, "zone").map(([zone, members]) => [
+      zoned && el("h3", { class: "zone" }, zone, " ", muted(plural(members.length, "host"))),
+      el("div", { class: named ? "racks named" : "racks" }, groupsOf(members, "rack").map(rack)),
+    ]));
   }
 
   function draw(hosts) {
     if (hosts.length === 0) return empty("No host is enrolled yet.");
-    if (layout !== (layout = JSON.stringify(hosts.map((host) => [host.id, host.rack])))) build(hosts);
+    if (layout !== (layout = JSON.stringify(hosts.map((host) => [host.id, host.zone, host.rack])))) build(hosts);
     for (const host of hosts) {
       const cell = cells.get(host.id);
       const look = ["cell", stateOf(host), ...marksOf(host)].join(" ");
@@ -68,7 +72,7 @@ export function hostPage(name) {
   const summary = (host) => [
     el("div", { class: "title" },
       el("h1", {}, host.name), badge(...states[stateOf(host)]), marksOf(host).map((mark) => badge(mark)),
-      muted([host.rack, host.id, `release ${host.release ?? "unknown"}`].filter(Boolean).join(" · "))),
+      muted([host.zone, host.rack, host.id, `release ${host.release ?? "unknown"}`].filter(Boolean).join(" · "))),
     el("dl", { class: "figures card" },
       figure("Lag", duration(host.lag_ms), host.acked > 0 && `at version ${number(host.acked)}`),
       figure("Last heard", duration(host.heard_ago_ms), "heard_ago_ms" in host && "ago"),

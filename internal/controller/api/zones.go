@@ -1,0 +1,135 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+// zonesToOutlastOne is the fewest zones over which a majority can be spread so that it outlasts the loss of any.
+const zonesToOutlastOne = 3
+
+func (s *Server) updateController(ctx context.Context, in *struct {
+	Keyed
+	Controller string `path:"controller" doc:"An id or a name."`
+	Body       client.ControllerPatch
+}) (*reply[client.Controller], error) {
+	var target consensus.NodeID
+	err := s.read(ctx, func(st *state.State) error {
+		target = findController(st, in.Controller)
+		if target == 0 {
+			return missing("controller", in.Controller)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.submit(ctx, &state.Command{UpdateController: &state.UpdateController{Node: uint64(target), Zone: in.Body.Zone}})
+	if err != nil {
+		return nil, err
+	}
+	var all []client.Controller
+	s.backend.Peek(func(st *state.State) { all = describeControllers(st, s.backend.Consensus().Status()) })
+	i := slices.IndexFunc(all, func(c client.Controller) bool { return c.ID == home.FormatID(target) })
+	if i < 0 {
+		return nil, callerOf(ctx).alreadyApplied(result.Version)
+	}
+	return &reply[client.Controller]{Body: all[i]}, nil
+}
+
+// describeZones returns the zones by name, or nil if no machine has one.
+func describeZones(st *state.State, fleet rollout.Overview, controllers []client.Controller) (list []client.ZoneStatus) {
+	zones := map[string]*client.ZoneStatus{}
+	zone := func(name string) *client.ZoneStatus {
+		if zones[name] == nil {
+			zones[name] = &client.ZoneStatus{Name: name}
+		}
+		return zones[name]
+	}
+	for _, status := range fleet.Hosts {
+		h, exists := st.Host(status.Host)
+		if !exists {
+			continue
+		}
+		z := zone(h.Zone)
+		z.Hosts, z.VMs = z.Hosts+1, z.VMs+h.VMs
+		if status.State == rollout.HostLeased {
+			z.Leased++
+		}
+		if status.Witness {
+			z.Witnesses++
+		}
+	}
+	for _, c := range controllers {
+		if c.Voter {
+			zone(c.Zone).Voters++
+		}
+	}
+	if len(zones) == 1 && zones[""] != nil {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(zones)) {
+		list = append(list, *zones[name])
+	}
+	return list
+}
+
+func voters(z client.ZoneStatus) int    { return z.Voters }
+func witnesses(z client.ZoneStatus) int { return z.Witnesses }
+
+// vitalZone returns a zone whose loss would leave no majority of some seats, although there are zones enough to avoid that.
+func vitalZone(zones []client.ZoneStatus, seats func(client.ZoneStatus) int) (vital client.ZoneStatus, of int, found bool) {
+	named := 0
+	for _, z := range zones {
+		of += seats(z)
+		if seats(z) > seats(vital) {
+			vital = z
+		}
+		if z.Name != "" {
+			named++
+		}
+	}
+	return vital, of, named >= zonesToOutlastOne && of > 0 && 2*seats(vital) >= of
+}
+
+func zoneProblems(zones []client.ZoneStatus) (problems []string) {
+	switch z, of, found := vitalZone(zones, voters); {
+	case found && z.Name == "":
+		problems = append(problems, fmt.Sprintf("%d of the %d voters have no zone, so the loss of one zone may stop every change: give each its own with `palisade controller update`", z.Voters, of))
+	case found:
+		problems = append(problems, fmt.Sprintf("zone %s holds %d of the %d voters, so its loss would stop every change: spread the voters over the zones", z.Name, z.Voters, of))
+	}
+	switch z, of, found := vitalZone(zones, witnesses); {
+	case found && z.Name == "":
+		problems = append(problems, fmt.Sprintf("%d of the %d witnesses have no zone, so the loss of one zone may hold up every revocation: give each host its own with `palisade host update`", z.Witnesses, of))
+	case found:
+		problems = append(problems, fmt.Sprintf("zone %s holds %d of the %d witnesses, so its loss would hold up every revocation: seats move by themselves once the other zones have hosts with leases", z.Name, z.Witnesses, of))
+	}
+	return problems
+}
+
+func zoneGauges(zones []client.ZoneStatus, gauge gaugeFunc) {
+	for _, z := range zones {
+		labels := prometheus.Labels{"zone": z.Name}
+		gauge("zone_hosts", "Hosts in each zone.", float64(z.Hosts), labels)
+		gauge("zone_hosts_leased", "Hosts that hold a lease, in each zone.", float64(z.Leased), labels)
+		gauge("zone_vms", "VMs in each zone.", float64(z.VMs), labels)
+		gauge("zone_voters", "Voting controllers in each zone.", float64(z.Voters), labels)
+		gauge("zone_witnesses", "Witnesses in each zone.", float64(z.Witnesses), labels)
+	}
+	for name, seats := range map[string]func(client.ZoneStatus) int{"voters": voters, "witnesses": witnesses} {
+		if z, _, found := vitalZone(zones, seats); found {
+			gauge("zone_vital", "Present if there are three zones or more, and the loss of this one would leave no majority of these seats.", 1, prometheus.Labels{"zone": z.Name, "seats": name})
+		}
+	}
+}
