@@ -49,7 +49,6 @@ require (
 require (
 	github.com/diskfs/go-diskfs v1.9.6
 	github.com/google/uuid v1.6.0
-	github.com/puzpuzpuz/xsync/v4 v4.5.0
 )
 
 require github.com/djherbis/times v1.6.0 // indirect

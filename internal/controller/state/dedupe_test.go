@@ -68,7 +68,7 @@ func TestARefusalIsItsKeysAnswer(t *testing.T) {
 
 func TestAnAttemptCannotOutliveTheAnswerToItsKey(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	f.receipts.share, f.receipts.recent.share = 0, 0 // only the newest keys are kept
+	f.receipts.share, f.receipts.recent.least, f.receipts.recent.most = 0, 0, 0 // only the newest keys are kept
 	token := f.tenantToken(f.tenant)
 	attempt := func(key string, edit Edit) Command {
 		c := f.edits(edit)

@@ -77,7 +77,7 @@ func (f *fixture) must(c Command) Result {
 func (f *fixture) refused(c Command, code Code, words ...string) Error {
 	f.t.Helper()
 	untouched := reload(f.t, f.State)
-	untouched.receipts.retention, untouched.receipts.recent.retention = f.receipts.retention, f.receipts.recent.retention
+	untouched.receipts.retention, untouched.receipts.recent.least, untouched.receipts.recent.most = f.receipts.retention, f.receipts.recent.least, f.receipts.recent.most
 	r := f.run(c)
 	if r.Err == nil || r.Err.Code != code {
 		f.t.Fatalf("got %+v, want a refusal with %s", r.Err, code)
@@ -100,6 +100,7 @@ func skipRefused(s *State, c Command, refusal *Error) {
 		c.IdempotencyKey = ""
 	}
 	s.Apply(&Command{
+		At:      c.At,
 		Request: c.Request, Actor: c.Actor, IdempotencyKey: c.IdempotencyKey, Digest: c.Digest, SentAfter: c.SentAfter,
 		Settle: &Settle{Refusal: refusal},
 	})

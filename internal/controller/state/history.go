@@ -97,6 +97,14 @@ func (es entries) find(v id.Version) []byte {
 	return nil
 }
 
+func (es *entries) push(e packedEntry) {
+	m := mark{version: e.version, weight: e.weight}
+	if len(es.marks) > 0 {
+		m.start = es.marks[0].start + uint32(len(es.bytes))
+	}
+	es.marks, es.bytes = appendTight(es.marks, m), appendTight(es.bytes, e.bytes...)
+}
+
 func (es entries) clone() entries { return entries{slices.Clone(es.marks), slices.Clone(es.bytes)} }
 
 // appendTight is append with a third to spare, where that would leave up to as much again.
@@ -149,15 +157,13 @@ func (h *history) alter(t id.Tenant, q *queue, edit func() int) {
 
 // push copies in an entry that is newer than the tenant's others, and drops what that leaves no room for.
 func (h *history) push(t id.Tenant, e packedEntry) {
-	q, m := h.queues[t], mark{version: e.version, weight: e.weight}
+	q := h.queues[t]
 	if q == nil {
 		q = new(queue)
 		h.queues[t] = q
-	} else {
-		m.start = q.marks[0].start + uint32(len(q.bytes))
 	}
 	h.alter(t, q, func() int {
-		q.marks, q.bytes = appendTight(q.marks, m), appendTight(q.bytes, e.bytes...)
+		q.push(e)
 		if i := len(q.marks) - 1 - h.keptFor(t); i >= 0 {
 			return int(q.marks[i].weight)
 		}

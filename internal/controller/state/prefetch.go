@@ -101,7 +101,7 @@ func (p *prefetcher) readChanges(s *State) {
 		}
 	}
 	for _, c := range p.changes {
-		p.sum += int(s.receipts.versionOf(c.key))
+		p.sum += int(s.receipts.byKey.get(c.key))
 	}
 	for _, c := range p.changes {
 		if q := c.receipts; q != nil {

@@ -109,6 +109,9 @@ func (w *write) keep(owner id.Tenant, r *receipt) {
 		refusal.Field, refusal.Message = cut(refusal.Field, MaxTextLength), cut(refusal.Message, MaxMessage)
 		r.Answer = cbor.ByteString(marshal(refusal))
 	}
+	if w.holds(revision.KeysLastMinutes) {
+		w.receipts.recent.date(r.Version, w.at)
+	}
 	w.receipts.addRecent(owner, *r)
 }
 
@@ -123,8 +126,7 @@ func (s *State) Outdated(actor *Token, key string, sentAfter *id.Version) *Error
 
 // Answered reports whether an idempotency key has an answer. A frozen copy answers for the present.
 func (s *State) Answered(actor *Token, key string) bool {
-	_, found := s.answered.Load(scopedKey(actor, key))
-	return found
+	return s.answered.get(scopedKey(actor, key)) != 0
 }
 
 // LeavesKeyOpen reports whether the command, having met err (or none), is no answer to its idempotency key.

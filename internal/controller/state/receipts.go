@@ -4,46 +4,34 @@ import (
 	"errors"
 
 	"github.com/fxamacker/cbor/v2"
-	"github.com/puzpuzpuz/xsync/v4"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 const (
-	// recentKeys is over three minutes' worth at 2,000 changes a second.
-	recentKeys = 400_000
 	// shortAnswer is the most bytes of an answer that stay with a recent key whatever happens.
 	shortAnswer = 64
 	// receiptWeight is the weight of an older receipt, but for its answer.
 	receiptWeight = 56
 )
 
-// receipts remembers idempotency keys. Each is recent until recentKeys more have come, whoever sends them and however
+// receipts remembers idempotency keys. Each is recent for a while, whoever sends others and however
 // long their answers are. It then joins its tenant's older ones. Room for those, and for the long answers of recent
 // keys, is made at the cost of the tenant that has most. Release 0.3.0 had only the older ones, and dropped the oldest.
 type receipts struct {
-	*history          // the older ones
-	recent   *history // one queue, under id.Fleet, of receipts that end with their tenant
+	*history // the older ones
+	recent   recentKeys
 	long     *history // answers
 	undated  *undatedKeys
 	// byKey needs no tenant: a key's scope decides whose queue it is in.
 	byKey   *keyIndex
+	exists  func(id.Tenant) bool
 	scratch []byte
 }
 
-// keyIndex has the version of each key's receipt. Readers look keys up while the applier writes, and neither waits.
-// A cow.Map would do, but every change adds a key and drops one, which would double what it costs to publish.
-type keyIndex = xsync.Map[[16]byte, id.Version]
-
-func (rs *receipts) versionOf(key [16]byte) id.Version {
-	v, _ := rs.byKey.Load(key)
-	return v
-}
-
 func newReceipts(exists func(id.Tenant) bool) *receipts {
-	rs := &receipts{byKey: xsync.NewMap[[16]byte, id.Version](), undated: newUndatedKeys()}
+	rs := &receipts{recent: recentKeys{least: leastRecentKeys, most: mostRecentKeys}, byKey: new(keyIndex), exists: exists, undated: newUndatedKeys()}
 	rs.history = newHistory(retention{kept: 16, keptForFleet: 10_000, share: 14 << 20, budget: 28 << 20}, rs.unlist)
-	rs.recent = newHistory(retention{share: recentKeys, budget: recentKeys}, func(e packedEntry) { rs.age(e, exists) })
 	rs.long = newHistory(retention{kept: 16, keptForFleet: 16, share: 32 << 20, budget: 32 << 20}, func(packedEntry) {})
 	rs.long.beFair()
 	return rs
@@ -55,11 +43,11 @@ func keyOf(packedReceipt packedEntry) (key [16]byte) {
 }
 
 // current reports whether an entry is its key's newest.
-func (rs *receipts) current(e packedEntry) bool { return rs.versionOf(keyOf(e)) == e.version }
+func (rs *receipts) current(e packedEntry) bool { return rs.byKey.get(keyOf(e)) == e.version }
 
 func (rs *receipts) unlist(e packedEntry) {
 	if rs.current(e) {
-		rs.byKey.Delete(keyOf(e))
+		rs.byKey.delete(keyOf(e))
 	}
 }
 
@@ -72,7 +60,7 @@ func (rs *receipts) add(t id.Tenant, r *receipt) {
 }
 
 func (rs *receipts) addPacked(t id.Tenant, e packedEntry) {
-	rs.byKey.Store(keyOf(e), e.version)
+	rs.byKey.set(keyOf(e), e.version)
 	rs.push(t, e)
 }
 
@@ -86,11 +74,16 @@ func (rs *receipts) addRecent(t id.Tenant, r receipt) {
 	packNumber(&p, &t)
 	rs.scratch = p.bytes
 	rs.addPackedRecent(id.Fleet, packedEntry{r.Version, 1, p.bytes})
+	for range 2 { // so that a burst's keys go in time, but not all in one command
+		if e, isOld := rs.recent.popOld(); isOld {
+			rs.age(e)
+		}
+	}
 }
 
 func (rs *receipts) addPackedRecent(_ id.Tenant, e packedEntry) {
-	rs.byKey.Store(keyOf(e), e.version)
-	rs.recent.push(id.Fleet, e)
+	rs.byKey.set(keyOf(e), e.version)
+	rs.recent.push(e)
 }
 
 // gist is what is left of a long answer once it is lost.
@@ -115,12 +108,12 @@ func (rs *receipts) unpackRecent(v id.Version, packed []byte) (r *receipt, t id.
 }
 
 // age takes a receipt that is no longer recent.
-func (rs *receipts) age(e packedEntry, exists func(id.Tenant) bool) {
+func (rs *receipts) age(e packedEntry) {
 	r, t := rs.unpackRecent(e.version, e.bytes)
 	if rs.long.find(t, e.version) != nil {
 		rs.long.pop(t)
 	}
-	if !rs.current(e) || !exists(t) {
+	if !rs.current(e) || !rs.exists(t) {
 		rs.unlist(e)
 		return
 	}
@@ -129,11 +122,11 @@ func (rs *receipts) age(e packedEntry, exists func(id.Tenant) bool) {
 }
 
 func (rs *receipts) lookUp(t id.Tenant, key [16]byte) *receipt {
-	v, ok := rs.byKey.Load(key)
-	if !ok {
+	v := rs.byKey.get(key)
+	if v == 0 {
 		return rs.undated.lookUp(t, key)
 	}
-	if packed := rs.recent.find(id.Fleet, v); packed != nil {
+	if packed := rs.recent.find(v); packed != nil {
 		r, _ := rs.unpackRecent(v, packed)
 		return r
 	}

@@ -53,7 +53,7 @@ func TestKeysMakeRoomAtTheCostOfWhoeverFloods(t *testing.T) {
 	}
 	shrink := func() {
 		rs := f.receipts
-		rs.recent.share, rs.long.budget, rs.share, rs.budget = 300, 20_000, 50_000, 100_000
+		rs.recent.least, rs.recent.most, rs.long.budget, rs.share, rs.budget = 300, 300, 20_000, 50_000, 100_000
 	}
 	shrink()
 	create := f.keyed(quiet, "create", createVMs("", 30))
@@ -74,7 +74,31 @@ func TestKeysMakeRoomAtTheCostOfWhoeverFloods(t *testing.T) {
 	}
 	f.flood(quiet, 300, "no")
 	equal(t, "tenants with keys or answers", len(f.receipts.queues)+len(f.receipts.long.queues), 1)
-	equal(t, "keys", f.receipts.byKey.Size(), 1+120+300)
+	keys := 0
+	for i := range f.receipts.byKey {
+		keys += len(f.receipts.byKey[i].versions)
+	}
+	equal(t, "keys", keys, 1+120+300)
+}
+
+func TestAKeyLastsThreeMinutesHoweverManyFollowIt(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	actor, start := f.tenantToken(f.tenant), Time(2e12)
+	send := func(key string, at Time) {
+		f.receipts.recent.least, f.receipts.share = 100, 0
+		f.Apply(&Command{At: at, Actor: actor, IdempotencyKey: key, Settle: &Settle{Refusal: refuse(CodeInvalid, "", "no")}})
+	}
+	const every = 20 // ms
+	for at := start; at < start+2*keyLife; at += every {
+		send(fmt.Sprint(at), at)
+		if at == start+keyLife/2 {
+			f.State = reload(t, f.State)
+		}
+		if oldest := max(start, at-keyLife); f.receipts.lookUp(f.tenant, scopedKey(f.Token(actor), fmt.Sprint(oldest))) == nil {
+			t.Fatalf("a key is forgotten after %d ms", at-oldest)
+		}
+	}
+	equal(t, "older keys are forgotten", f.receipts.recent.count <= int((keyLife+keyDateEvery)/every)+1, true)
 }
 
 func TestAHugeRefusalOfAnEarlierReleaseIsNotCopiedAgain(t *testing.T) {

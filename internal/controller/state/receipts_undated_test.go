@@ -26,7 +26,7 @@ func TestAnUndatedKeyIsKeptForADayWhateverTheLoad(t *testing.T) {
 	token := f.tenantToken(f.tenant)
 	evict := func() {
 		f.State = reload(t, f.State)
-		f.receipts.recent.share, f.receipts.share, f.receipts.budget = 300, 50_000, 100_000
+		f.receipts.recent.least, f.receipts.recent.most, f.receipts.share, f.receipts.budget = 300, 300, 50_000, 100_000
 		f.floodDated(token, 5000)
 	}
 	create := f.keyed(token, "create", createVM(""))

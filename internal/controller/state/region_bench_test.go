@@ -46,7 +46,7 @@ func (f *fixture) toggleRules(tenants []id.Tenant) {
 		for i, t := range tenants {
 			nonce := uint64(version) + uint64(i)
 			changes[i] = &Command{
-				Request: RequestID{After: version, Nonce: nonce}, Actor: f.operator, IdempotencyKey: fmt.Sprint(nonce), SentAfter: &version,
+				Request: RequestID{After: version, Nonce: nonce}, At: Time(2e12 + nonce/2), Actor: f.operator, IdempotencyKey: fmt.Sprint(nonce), SentAfter: &version,
 				Change: &Change{Tenant: t, Edits: []Edit{edit}},
 			}
 			last := version + id.Version(len(tenants))
@@ -63,7 +63,7 @@ func BenchmarkRegion(b *testing.B) {
 	r := rand.New(rand.NewPCG(1, 1))
 	r.Shuffle(len(tenants), func(i, j int) { tenants[i], tenants[j] = tenants[j], tenants[i] })
 	some := func(n int) []id.Tenant { return tenants[r.IntN(len(tenants)-n):][:n] }
-	for range recentKeys / 32 { // fills the receipts
+	for range leastRecentKeys / 32 { // fills the receipts
 		f.toggleRules(some(32))
 	}
 	for _, run := range []int{1, 4, 32} {

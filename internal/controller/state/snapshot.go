@@ -69,6 +69,7 @@ type header struct {
 	Retired            map[id.Tenant][]secretMark `cbor:"80,keyasint,omitempty"`
 	ForgottenFailure   id.Version                 `cbor:"61,keyasint,omitempty"`
 	KeyTicks           []id.Version               `cbor:"730,keyasint,omitempty"`
+	KeyDates           []keyDate                  `cbor:"731,keyasint,omitempty"`
 }
 
 // Snapshot captures the state without copying its records or histories. It needs the applier's state, and not a frozen copy.
@@ -78,7 +79,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 	ledger, frozen := s.ledger.Snapshot(), s.Freeze()
 	s.copying.Unlock()
 	requests, receipts := s.requests.recent, s.receipts.capture()
-	recent, long := s.receipts.recent.capture(), s.receipts.long.capture()
+	recent, keyDates, long := s.receipts.recent.capture(), s.receipts.recent.dates, s.receipts.long.capture()
 	undated, keyTicks := s.receipts.undated.capture(), s.receipts.undated.ticks
 	format := formats[s.ledger.Revision()]
 
@@ -86,7 +87,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		s := frozen
 		head := header{
 			Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Network: s.network, Images: s.images.Values(),
-			Controllers: s.controllers, ControllersChanged: s.controllersChanged, KeyTicks: keyTicks, RemovedImages: s.removedImages,
+			Controllers: s.controllers, ControllersChanged: s.controllersChanged, KeyTicks: keyTicks, KeyDates: keyDates, RemovedImages: s.removedImages,
 			ForgottenFailure: s.operations.forgotten,
 			Followers:        maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
 		}
@@ -165,7 +166,7 @@ func writePacked[T any](w *partWriter, records []T, pack func(*T, *packer), wrap
 }
 
 func writeRuns(w *partWriter, runs []run, wrap func([]byte) part) {
-	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.tenant, b.tenant) })
+	slices.SortStableFunc(runs, func(a, b run) int { return cmp.Compare(a.tenant, b.tenant) })
 	var last lastEntry
 	for _, r := range runs {
 		for i := range r.marks {

@@ -59,6 +59,8 @@ const (
 	ControllersPassBarrier = Rule(Release040)
 	// UndatedKeysKept keeps the answer to an idempotency key with no date for a day, or refuses the request.
 	UndatedKeysKept = Rule(Release040)
+	// KeysLastMinutes keeps an idempotency key for three minutes, also if more than 400,000 follow it.
+	KeysLastMinutes = Rule(Release040)
 	// ValuesInTrail records every altered value of an object, and when a revoked host has gone dark.
 	ValuesInTrail = Rule(Release040)
 	// ClosedNetworks closes the private networks to VMs, and ends the reports of hosts' other addresses.

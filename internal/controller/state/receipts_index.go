@@ -1,0 +1,39 @@
+package state
+
+import (
+	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// keyIndex has the version of each key's receipt. Readers look keys up while the applier writes, and hold a 256th of it for that one look.
+// It has millions of entries, so they hold no pointer for the collector to follow, as those of the libraries' concurrent maps do.
+type keyIndex [256]struct {
+	sync.Mutex
+	versions map[[16]byte]id.Version
+}
+
+// get returns zero for a key that has no receipt.
+func (x *keyIndex) get(key [16]byte) id.Version {
+	shard := &x[key[0]]
+	shard.Lock()
+	defer shard.Unlock()
+	return shard.versions[key]
+}
+
+func (x *keyIndex) set(key [16]byte, v id.Version) {
+	shard := &x[key[0]]
+	shard.Lock()
+	defer shard.Unlock()
+	if shard.versions == nil {
+		shard.versions = map[[16]byte]id.Version{}
+	}
+	shard.versions[key] = v
+}
+
+func (x *keyIndex) delete(key [16]byte) {
+	shard := &x[key[0]]
+	shard.Lock()
+	defer shard.Unlock()
+	delete(shard.versions, key)
+}
