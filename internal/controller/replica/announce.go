@@ -24,7 +24,7 @@ func (r *Replica) announce(now time.Time, commands []*state.Command, results []A
 	events.Compact()
 	r.profiles.copyCommon(r.state)
 	r.noteStart()
-	r.tracker.Applied(now, events)
+	r.tracker.Applied(now, r.State().Ledger(), events)
 	r.rounds.grow(int32(ledger.Slots() - 1))
 	wake := func(host id.Host) {
 		if slot, ok := r.tracker.SlotOf(host); ok {

@@ -97,7 +97,7 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 	r.published.Store(s.Freeze())
 	r.state, r.feed, r.epochKey = s, newFeed(now, ledger), wire.EpochKey(ledger.Secret(), ledger.Epoch())
 	r.sharedSecret = r.epochKey.ForShared()
-	r.tracker, r.stepper, r.renewals = rollout.NewTracker(now, ledger), stepper{}, renewals{count: r.renewals.count}
+	r.tracker, r.stepper, r.renewals = rollout.NewTracker(now, s.Freeze().Ledger()), stepper{}, renewals{count: r.renewals.count}
 	r.tracker.Sightings = &r.sightings // they need no state, so they outlast a snapshot
 	r.rounds, r.profiles, r.epoch = newRounds(now, &r.cfg, r.tracker), profiles{at: ledger.Version(), controllers: s.HostsAddrs(0)}, 0
 	r.revoked, r.fetches.open = revocations{channels: map[id.Host][]wire.Channel{}}, nil

@@ -50,14 +50,14 @@ func (w *world) addHosts(n id.Host) {
 
 // lead starts a leader that has heard nothing.
 func (w *world) lead() {
-	w.tracker = rollout.NewTracker(w.now, w.Ledger)
+	w.tracker = rollout.NewTracker(w.now, w.Freeze())
 	w.leader, w.planner = NewLeader(w.now, w.tracker), rollout.Planner{}
 }
 
 func (w *world) do(command func()) id.Version {
 	v := w.Next()
 	command()
-	w.tracker.Applied(w.now, w.Events())
+	w.tracker.Applied(w.now, w.Freeze(), w.Events())
 	return v
 }
 

@@ -9,12 +9,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// The ledger changes its hosts and windows in place, since each round of updates reads them.
+// The ledger changes its hosts and windows in place, since a copy for each command would cost too much.
 // It notes which have changed, and Freeze publishes an immutable copy of just those.
 
 // published is what frozen ledgers have in place of hosts and windows.
 type published struct {
 	hosts cow.Map[id.Host, *Host]
+	// slots names the host that has, or had, each slot. It is only appended to.
+	slots []id.Host
 	// A window is in rolling while it has unconfirmed changes, and that entry hides any in settled.
 	// So the large map takes one write for each rollout, and not two for each change.
 	rolling, settled cow.Map[id.Tenant, *frozenWindow]
@@ -27,10 +29,13 @@ type unpublished struct {
 }
 
 type frozenWindow struct {
-	floor        id.Version
-	unconfirmed  []id.Version
-	edits, hosts int
-	facts        []byte
+	floor       id.Version
+	unconfirmed []id.Version
+	pending     []pending
+	edits       int
+	members     []slot
+	before      id.Version
+	facts       []byte
 	// loaded is made from facts by the first reader who needs it. Few do.
 	loaded struct {
 		sync.Once
@@ -44,7 +49,7 @@ func (w *frozenWindow) table() *policy.Table {
 }
 
 // Freeze returns a copy of the ledger that never changes, at a cost that depends only on what has changed since the last.
-// The copy has no slots and no events, which are for the replica's link to its hosts.
+// The copy has no events.
 func (l *Ledger) Freeze() *Ledger {
 	g, p := cow.Next(), &l.published
 	for host := range l.unpublished.hosts {
@@ -73,8 +78,10 @@ func (p *published) putWindow(g cow.Generation, t id.Tenant, w *window) {
 		p.settled.Delete(g, t)
 		return
 	}
-	frozen := &frozenWindow{floor: w.table.Floor(), unconfirmed: w.unconfirmed, edits: w.edits, hosts: len(w.members), facts: w.facts}
+	frozen := &frozenWindow{floor: w.table.Floor(), unconfirmed: w.unconfirmed, edits: w.edits, members: w.members, before: w.before, facts: w.facts}
+	w.published, w.membersShared = len(w.pending), true
 	if len(w.pending) > 0 {
+		frozen.pending = w.pending
 		p.rolling.Set(g, t, frozen)
 	} else {
 		p.rolling.Delete(g, t)
@@ -113,7 +120,21 @@ func (l *Ledger) republishWindow(w *window) {
 func (l *Ledger) own(w *window) {
 	l.republishWindow(w)
 	if w.shared {
-		w.table, w.pending, w.shared = w.table.Clone(), slices.Clone(w.pending), false
+		w.table, w.shared = w.table.Clone(), false
+	}
+}
+
+// ownPending must also come before a write to the pending changes from an index on. An append needs none.
+func (w *window) ownPending(from int) {
+	if from < w.published {
+		w.pending, w.published = slices.Clone(w.pending), 0
+	}
+}
+
+// ownMembers must come before any write to the members but an append.
+func (w *window) ownMembers() {
+	if w.membersShared {
+		w.members, w.membersShared = slices.Clone(w.members), false
 	}
 }
 

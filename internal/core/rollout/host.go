@@ -52,6 +52,9 @@ type Host struct {
 
 	slot    slot
 	tenants []id.Tenant // sorted
+	// before has, for each of those, the version before the host got the first of its VMs, or zero if the ledger was loaded since.
+	// The host has none of them until it is past that version, so no barrier up to it waits for the host.
+	before []id.Version
 }
 
 // Session is one join of a host. It counts in the barriers logged after it, until its lease is lost.
@@ -85,6 +88,7 @@ func (h *Host) Route() policy.Route {
 func (h *Host) Clone() *Host {
 	c := *h
 	c.Sessions, c.Superseded, c.tenants = slices.Clone(h.Sessions), slices.Clone(h.Superseded), slices.Clone(h.tenants)
+	c.before = slices.Clone(h.before)
 	return &c
 }
 
@@ -99,6 +103,12 @@ func (l *Ledger) changed(h *Host) {
 // Tenants returns the tenants that the host must hold, in order.
 func (h *Host) Tenants() []id.Tenant { return h.tenants }
 
+// hadTenant reports whether the host holds a tenant, and has done so since a version.
+func (h *Host) hadTenant(t id.Tenant, since id.Version) bool {
+	i, holds := slices.BinarySearch(h.tenants, t)
+	return t == id.Fleet || holds && h.before[i] < since
+}
+
 func (l *Ledger) setTenant(h *Host, t id.Tenant, held bool) {
 	if t == id.Fleet {
 		return
@@ -107,9 +117,9 @@ func (l *Ledger) setTenant(h *Host, t id.Tenant, held bool) {
 	l.events.TenantsChanged = append(l.events.TenantsChanged, h.slot)
 	l.republishHost(h)
 	if held {
-		h.tenants = slices.Insert(h.tenants, i, t)
+		h.tenants, h.before = slices.Insert(h.tenants, i, t), slices.Insert(h.before, i, 0)
 	} else {
-		h.tenants = slices.Delete(h.tenants, i, i+1)
+		h.tenants, h.before = slices.Delete(h.tenants, i, i+1), slices.Delete(h.before, i, i+1)
 	}
 }
 
@@ -122,10 +132,18 @@ func (l *Ledger) Host(h id.Host) *Host {
 }
 
 // HostAt returns the host in a slot, or nil if it was removed.
-func (l *Ledger) HostAt(slot int32) *Host { return l.slots[slot] }
+func (l *Ledger) HostAt(slot int32) *Host {
+	if !l.frozen {
+		return l.slots[slot]
+	}
+	if h := l.Host(l.published.slots[slot]); h != nil && h.slot == slot {
+		return h
+	}
+	return nil
+}
 
 // Slots is one more than the highest Slot.
-func (l *Ledger) Slots() int { return len(l.slots) }
+func (l *Ledger) Slots() int { return len(l.published.slots) }
 
 // Hosts yields every host, in an order that differs between replicas.
 func (l *Ledger) Hosts() iter.Seq[*Host] {
@@ -187,6 +205,7 @@ func (l *Ledger) setExpected(h *Host, addr policy.Addr) {
 func (l *Ledger) insert(h *Host) {
 	h.slot = slot(len(l.slots))
 	l.slots, l.hosts[h.ID] = append(l.slots, h), h
+	l.published.slots = append(l.published.slots, h.ID)
 	l.hold(l.windows[id.Fleet], h, +1)
 	l.republishHost(h)
 }

@@ -65,20 +65,19 @@ func (ls loads) index(s slot, views []View) {
 // loaders yields the hosts that hold a grant's barrier because they are loading the tenant, or cannot say which they are.
 // None does for longer than a dead host could: it starts none of the tenant's VMs meanwhile, so it denies nothing that is granted.
 // But those that it kept off the network through a restore's hold are running, so the restore waits to the end.
-func (t *Tracker) loaders(now time.Time, w *window, version id.Version) iter.Seq[slot] {
+func (t *Tracker) loaders(now time.Time, of id.Tenant, w *frozenWindow, version id.Version) iter.Seq[slot] {
 	patient := w.find(t.ledger.RestoredAt()) != nil
 	return func(yield func(slot) bool) {
 		if !patient && t.Age(now, version) >= timing.Lease {
 			return // a slow host may have said only just now that it is loading
 		}
-		for _, tenant := range [...]id.Tenant{w.tenant, id.Fleet} {
+		for _, tenant := range [...]id.Tenant{of, id.Fleet} {
 			holds := func(v View) bool {
 				i := v.load(tenant)
 				return i >= 0 && (v.Leased || v.ID.Joined() < version) && (patient || now.Sub(v.loading[i].began) < timing.Lease)
 			}
 			for s := range t.loads.hosts[tenant] {
-				held, member := w.holds[s]
-				if member && w.before[held.index] < version && slices.ContainsFunc(t.Sessions(s), holds) && !yield(s) {
+				if t.hosts[s].hadTenant(of, version) && slices.ContainsFunc(t.Sessions(s), holds) && !yield(s) {
 					return
 				}
 			}

@@ -73,8 +73,9 @@ func (l *Ledger) PanelChanging() bool {
 
 // PanelKnown reports whether every host with a lease knows the newest panel.
 func (t *Tracker) PanelKnown() bool {
-	cleared, _ := t.cleared(t.ledger.windows[id.Fleet], 0)
-	return cleared >= t.ledger.panel.ID
+	var v watch
+	v.clear(t, t.ledger.published.window(id.Fleet))
+	return v.Cleared >= t.ledger.panel.ID
 }
 
 // spares reports whether the panel could still acknowledge a fence without this host.
@@ -87,7 +88,7 @@ func (l *Ledger) Sits(h id.Host) bool { return l.panel.sits(h) || l.previous.sit
 
 // Vacates reports whether a resignation would turn a seat off. One from before the host's latest join is void.
 func (l *Ledger) Vacates(r *Resignation) bool {
-	h, seat := l.hosts[r.Host], Seat{Host: r.Host, Addr: r.Addr}
+	h, seat := l.Host(r.Host), Seat{Host: r.Host, Addr: r.Addr}
 	return l.revision.Has(revision.SeatsGivenUp) && h != nil && h.Latest.Joined() <= r.RevokedAt && (slices.Contains(l.panel.Seats, seat) || slices.Contains(l.previous.Seats, seat))
 }
 

@@ -21,6 +21,8 @@ type Planner struct {
 type watch struct {
 	Advance         // as far as is known
 	revoker, opener blocker
+	// everywhere is a version up to which no host of the tenant holds any barrier.
+	everywhere id.Version
 	// seenAt is when it was last looked at, or zero if it must be now. proposedAt is zero if Advance has not been.
 	seenAt, proposedAt time.Time
 }
@@ -29,6 +31,8 @@ type watch struct {
 type blocker struct {
 	host    slot
 	version id.Version
+	// index is the host's place in the list that was searched. The next search begins there.
+	index int
 }
 
 var noBlocker = blocker{version: id.Forever}
@@ -46,7 +50,7 @@ func (p *Planner) Advances(now time.Time, t *Tracker) (list []Advance) {
 	}
 	changed := maps.Keys(t.changed)
 	if p.index == nil {
-		p.index, changed = map[id.Tenant]int{}, maps.Keys(t.ledger.rolling)
+		p.index, changed = map[id.Tenant]int{}, t.ledger.Rolling()
 	}
 	for tenant := range changed {
 		i, known := p.index[tenant]
@@ -63,7 +67,7 @@ func (p *Planner) Advances(now time.Time, t *Tracker) (list []Advance) {
 		if v.seenAt.After(stale) && !t.passed(v.revoker) && !t.passed(v.opener) {
 			continue
 		}
-		if w := t.ledger.rolling[v.Tenant]; w == nil {
+		if w := t.ledger.published.rolling.Get(v.Tenant); w == nil {
 			last := len(p.watches) - 1
 			p.index[p.watches[last].Tenant] = i
 			delete(p.index, v.Tenant)
@@ -77,12 +81,11 @@ func (p *Planner) Advances(now time.Time, t *Tracker) (list []Advance) {
 }
 
 // look reports whether the advance should be proposed.
-func (v *watch) look(now time.Time, t *Tracker, w *window) bool {
+func (v *watch) look(now time.Time, t *Tracker, w *frozenWindow) bool {
 	was, first := v.Advance, &w.pending[0]
-	v.Cleared, v.revoker = t.cleared(w, v.Cleared)
-	v.Opened, v.opener = t.opened(now, w, v.Opened)
+	v.revoker, v.opener = v.clear(t, w), v.open(now, t, w)
 	switch v.seenAt = now; {
-	case v.Cleared <= w.table.Floor() && (first.FloorAt == 0 || v.Opened < first.FloorAt):
+	case v.Cleared <= w.floor && (first.FloorAt == 0 || v.Opened < first.FloorAt):
 		v.proposedAt = time.Time{}
 	case v.Advance != was || now.Sub(v.proposedAt) >= timing.Retry:
 		v.proposedAt = now
@@ -93,63 +96,64 @@ func (v *watch) look(now time.Time, t *Tracker, w *window) bool {
 	return false
 }
 
-// cleared continues from a version up to which the tenant's revocations are known to have cleared.
-func (t *Tracker) cleared(w *window, known id.Version) (id.Version, blocker) {
-	i, _ := slices.BinarySearchFunc(w.pending, max(known, w.table.Floor())+1, byVersion)
+// clear moves Cleared over the revocations that have passed their barriers, and returns what holds the next.
+func (v *watch) clear(t *Tracker, w *frozenWindow) blocker {
+	i, _ := slices.BinarySearchFunc(w.pending, max(v.Cleared, w.floor)+1, byVersion)
 	for ; i < len(w.pending); i++ {
 		p := &w.pending[i]
 		if p.Effect.Revokes {
-			if b := t.blocker(w, p, p.Version); b != noBlocker {
-				return known, b
+			if b := v.blocker(t, w, p, p.Version, v.revoker.index); b != noBlocker {
+				return b
 			}
 		}
-		known = p.Version
+		v.Cleared = p.Version
 	}
-	return known, noBlocker
+	return noBlocker
 }
 
-// opened continues from a version up to which the tenant's floors are known to have reached their grants' hosts.
+// open moves Opened over the floors that have reached their grants' hosts, and returns what holds the next.
 // Grants are confirmed in order, since a later one may concern no host only because an earlier one allows the same.
-func (t *Tracker) opened(now time.Time, w *window, known id.Version) (id.Version, blocker) {
-	for i := range w.pending[:w.reached()] {
+func (v *watch) open(now time.Time, t *Tracker, w *frozenWindow) blocker {
+	for i := 0; i < len(w.pending) && w.pending[i].Version <= w.floor; i++ {
 		p := &w.pending[i]
-		if p.FloorAt <= known {
+		if p.FloorAt <= v.Opened {
 			continue
 		}
-		if b := t.blocker(w, p, p.FloorAt); b != noBlocker {
-			return known, b
+		if b := v.blocker(t, w, p, p.FloorAt, v.opener.index); b != noBlocker {
+			return b
 		}
-		for range t.loaders(now, w, p.FloorAt) {
-			return known, blocker{}
+		for range t.loaders(now, v.Tenant, w, p.FloorAt) {
+			return blocker{}
 		}
 		// One command's floor can pass several grants.
 		if i+1 == len(w.pending) || w.pending[i+1].FloorAt != p.FloorAt {
-			known = p.FloorAt
+			v.Opened = p.FloorAt
 		}
 	}
-	return known, noBlocker
+	return noBlocker
 }
 
-// holds reports whether a barrier of the tenant at a version waits for the host.
-func (t *Tracker) holds(w *window, s slot, version id.Version) bool {
-	if t.reached[s] >= version {
-		return false
+// blocker finds a host that a change concerns, and that has yet to acknowledge a version. It searches from an index, and then round.
+func (v *watch) blocker(t *Tracker, w *frozenWindow, p *pending, version id.Version, from int) blocker {
+	if version <= v.everywhere {
+		return noBlocker
 	}
-	held, member := w.holds[s]
-	return member && w.before[held.index] < version
-}
-
-// blocker finds a host that a change concerns, and that has yet to acknowledge a version.
-func (t *Tracker) blocker(w *window, p *pending, version id.Version) blocker {
-	hosts := w.concerned(p)
-	from := min(p.scope.blocker, len(hosts))
+	hosts, least := p.scope.hosts, t.ledger.version
+	if p.scope.all {
+		hosts = w.members
+	}
+	from = min(from, len(hosts))
 	for _, part := range [...][2]int{{from, len(hosts)}, {0, from}} {
 		for i := part[0]; i < part[1]; i++ {
-			if t.holds(w, hosts[i], version) {
-				p.scope.blocker = i
-				return blocker{hosts[i], version}
+			s := hosts[i]
+			if t.reached[s] < version && t.hosts[s].hadTenant(v.Tenant, version) {
+				return blocker{s, version, i}
 			}
+			least = min(least, t.reached[s])
 		}
+	}
+	if p.scope.all {
+		v.everywhere = least // one round passes many of a wide tenant's barriers, and this spares a search for each
 	}
 	return noBlocker
 }

@@ -28,7 +28,7 @@ func (l *Ledger) Prefetch(places []Place) (sum int) {
 			}
 		}
 	}
-	each(func(_ *Place, w *window) { sum += len(w.pending) + len(w.before) })
+	each(func(_ *Place, w *window) { sum += len(w.pending) + len(w.members) })
 	each(func(_ *Place, w *window) { sum += int(w.table.Floor()) + len(w.groups) + len(w.holds) })
 	each(func(p *Place, w *window) {
 		if p.group = w.groups[p.Group]; cap(w.pending) > 0 {

@@ -91,7 +91,7 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 	if t.ledger.held {
 		return t.ledger.rejoining()
 	}
-	w := t.ledger.rolling[tenant]
+	w := t.ledger.published.rolling.Get(tenant)
 	if w == nil || w.find(v) == nil {
 		return progress
 	}
@@ -101,10 +101,10 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 	needed, furthest := max(v, p.FloorAt), make([]slot, 0, MaxWaiting+1)
 	var loaders []slot
 	if p.Effect.Grants {
-		loaders = slices.Sorted(t.loaders(now, w, needed))
+		loaders = slices.Sorted(t.loaders(now, tenant, w, needed))
 	}
-	for m, s := range members {
-		if holds := t.reached[s] < needed && t.reached[s] < t.newest[s] && w.before[m] < needed; !holds && !has(loaders, s) {
+	for _, s := range members {
+		if holds := t.reached[s] < needed && t.reached[s] < t.newest[s] && (w.before < needed || t.hosts[s].hadTenant(tenant, needed)); !holds && !has(loaders, s) {
 			continue
 		}
 		progress.Done--
@@ -118,7 +118,7 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 	}
 	for _, s := range furthest {
 		oldest := &t.Sessions(s)[0]
-		waiting := Waiting{Host: t.ledger.slots[s].ID, Fenced: oldest.FencedAt != 0}
+		waiting := Waiting{Host: t.hosts[s].ID, Fenced: oldest.FencedAt != 0}
 		if !oldest.LostAt.IsZero() {
 			waiting.LosesLeaseIn = max(oldest.LostAt.Sub(now), time.Millisecond)
 		}
@@ -143,7 +143,7 @@ type Countdown struct {
 func (t *Tracker) Countdowns(now time.Time) (all []Countdown) {
 	for _, s := range t.Fenced() {
 		if v := &t.Sessions(s)[0]; !v.LostAt.IsZero() {
-			all = append(all, Countdown{Session: SessionRef{t.ledger.slots[s].ID, v.ID}, Left: v.LostAt.Sub(now)})
+			all = append(all, Countdown{Session: SessionRef{t.hosts[s].ID, v.ID}, Left: v.LostAt.Sub(now)})
 		}
 	}
 	return all
@@ -162,11 +162,13 @@ func (t *Tracker) HearCountdowns(now time.Time, all []Countdown) {
 
 // rejoining is the progress of every change during the hold, which waits for hosts whatever their tenants.
 func (l *Ledger) rejoining() Progress {
-	progress := Progress{Hosts: len(l.hosts)}
-	for h := range l.Hosts() {
-		if !l.HoldsFor(h) {
+	progress := Progress{Hosts: l.published.hosts.Len()}
+	for s := range slot(l.Slots()) {
+		switch h := l.HostAt(s); {
+		case h == nil:
+		case !l.HoldsFor(h):
 			progress.Done++
-		} else if len(progress.Waiting) < MaxWaiting {
+		case len(progress.Waiting) < MaxWaiting:
 			progress.Waiting = append(progress.Waiting, Waiting{Host: h.ID})
 		}
 	}
@@ -176,10 +178,10 @@ func (l *Ledger) rejoining() Progress {
 // Rollouts is an Overview with no Hosts, and no Progress in its rollouts.
 func (t *Tracker) Rollouts(now time.Time) Overview {
 	o := Overview{SilentWitnesses: t.silentWitnesses(now.Add(-timing.Late))}
-	for _, w := range t.ledger.rolling {
+	for tenant, w := range t.ledger.published.rolling.All() {
 		first := w.pending[0].Version
 		o.Pending += len(w.pending)
-		o.Rollouts = append(o.Rollouts, Rollout{Tenant: w.tenant, Version: first, Age: t.Age(now, first), dateMS: w.pending[0].DateMS, Pending: len(w.pending)})
+		o.Rollouts = append(o.Rollouts, Rollout{Tenant: tenant, Version: first, Age: t.Age(now, first), dateMS: w.pending[0].DateMS, Pending: len(w.pending)})
 	}
 	slices.SortFunc(o.Rollouts, func(a, b Rollout) int { return cmp.Compare(a.Version, b.Version) })
 	o.Rollouts = o.Rollouts[:min(len(o.Rollouts), MaxRollouts)]
@@ -188,8 +190,8 @@ func (t *Tracker) Rollouts(now time.Time) Overview {
 
 // AppendHosts appends the status of the hosts from one slot up to another.
 func (t *Tracker) AppendHosts(to []HostStatus, now time.Time, from, end int32) []HostStatus {
-	for s := from; s < min(end, slot(len(t.ledger.slots))); s++ {
-		if h := t.ledger.slots[s]; h != nil {
+	for s := from; s < min(end, slot(t.ledger.Slots())); s++ {
+		if h := t.ledger.HostAt(s); h != nil {
 			to = append(to, t.hostStatus(now, h))
 		}
 	}
@@ -214,7 +216,7 @@ func (t *Tracker) WitnessesHeard(since time.Time) bool {
 }
 
 func (t *Tracker) seatHeard(seat Seat, since time.Time) bool {
-	h := t.ledger.hosts[seat.Host]
+	h := t.ledger.Host(seat.Host)
 	if h != nil && len(h.Sessions) == 0 { // a revoked one answers for its seat, and cannot join again
 		return t.HeardSince(h.slot, since)
 	}

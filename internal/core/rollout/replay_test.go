@@ -14,7 +14,7 @@ func TestCopiesOfOldRequestsDoNotMakeAHostDark(t *testing.T) {
 	l.Next()
 	l.AddHost(1, "")
 	l.Apply(&Command{Join: &Join{Host: 1, Token: 1, Lease: timing.Lease}})
-	tracker := NewTracker(now, l)
+	tracker := NewTracker(now, l.Freeze())
 	hear := func(asked time.Duration, dark bool) {
 		tracker.HearDark(now, 0, &wire.Request{ID: wire.RequestID{At: int64(asked)}, Session: l.Host(1).Latest, Dark: dark})
 	}
@@ -29,11 +29,11 @@ func TestCopiesOfOldRequestsDoNotMakeAHostDark(t *testing.T) {
 
 func TestAHostWhoseJoinWasOnlyReplayedIsNotSaidToHaveNoLease(t *testing.T) {
 	l, now := NewLedger(), time.Unix(1e9, 0)
-	tracker := NewTracker(now, l)
+	tracker := NewTracker(now, l.Freeze())
 	l.Next()
 	l.AddHost(1, "")
 	l.Apply(&Command{Join: &Join{Host: 1, Token: 1, Lease: timing.Lease}})
-	tracker.Applied(now, l.Events())
+	tracker.Applied(now, l.Freeze(), l.Events())
 	if state := tracker.AppendHosts(nil, now.Add(timing.Renew), 0, 1)[0].State; state != HostQuiet {
 		t.Errorf("it is %s", state)
 	}
@@ -44,7 +44,7 @@ func TestARolloutsAgeOutlastsASnapshotButNotARestore(t *testing.T) {
 	for rules, want := range map[revision.Number]time.Duration{revision.Release030: 0, revision.Current: time.Hour} {
 		l := NewLedger()
 		age := func() time.Duration {
-			return NewTracker(now, must(LoadLedger(l.Snapshot()(), rules))).Rollouts(now).AgedAt(now).Rollouts[0].Age
+			return NewTracker(now, must(LoadLedger(l.Snapshot()(), rules)).Freeze()).Rollouts(now).AgedAt(now).Rollouts[0].Age
 		}
 		l.Begin(1, [32]byte{}, rules)
 		l.Next()

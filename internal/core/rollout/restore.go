@@ -32,6 +32,7 @@ func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	l.restorations = append(l.restorations, restoration{Backup: backup, At: l.version})
 	for _, w := range l.rolling { // their waits begin again, however old the backup
 		l.own(w)
+		w.ownPending(0)
 		for i := range w.pending {
 			w.pending[i].DateMS = l.date()
 		}

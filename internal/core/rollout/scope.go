@@ -17,8 +17,6 @@ import (
 type scope struct {
 	all   bool // every host that holds the tenant
 	hosts []slot
-	// blocker is where the latest search for a host that holds the barrier ended, and the next begins.
-	blocker int
 }
 
 // scoper gathers the scope of one change.
@@ -201,14 +199,6 @@ func (l *Ledger) concernResponders(w *window, r *policy.Rule) {
 	case slices.ContainsFunc(l.network.Pools, overlaps):
 		l.scoper.all = true
 	}
-}
-
-// concerned returns a change's hosts. They are valid until the next command.
-func (w *window) concerned(p *pending) []slot {
-	if p.scope.all {
-		return w.members
-	}
-	return p.scope.hosts
 }
 
 // wake tells the replica that a confirmation waits for the change's hosts to acknowledge the present version.

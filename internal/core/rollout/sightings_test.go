@@ -11,16 +11,17 @@ import (
 // watched is one joined host, as a replica hears it.
 type watched struct {
 	*Tracker
-	now time.Time
+	now  time.Time
+	live *Ledger
 }
 
 func newWatched() *watched {
 	l, now := NewLedger(), time.Unix(1e9, 0)
-	w := &watched{NewTracker(now, l), now}
+	w := &watched{NewTracker(now, l.Freeze()), now, l}
 	l.Next()
 	l.AddHost(1, "")
 	l.Apply(&Command{Join: &Join{Host: 1, Token: 1, Lease: timing.Lease}})
-	w.Applied(now, l.Events())
+	w.Applied(now, l.Freeze(), l.Events())
 	return w
 }
 
@@ -58,8 +59,8 @@ func TestADarkHostThatTakesChangesIsNotLit(t *testing.T) {
 	w.hears(1, true, false)
 	for at := timing.Renew; at <= 2*timing.Lease; at += timing.Renew {
 		w.now = w.now.Add(timing.Renew)
-		w.ledger.Next()
-		w.Applied(w.now, w.ledger.Events())
+		w.live.Next()
+		w.Applied(w.now, w.live.Freeze(), w.live.Events())
 		w.hears(at, true, true)
 	}
 	w.is(t, "while it says that it is dark", false, HostDown)
@@ -95,8 +96,8 @@ func TestAWordSpeaksOnlyForItsOwnHostAndSession(t *testing.T) {
 
 func TestAHostThatHasNotRejoinedAfterARestoreMayHaveALease(t *testing.T) {
 	w := newWatched()
-	w.ledger.Next()
-	w.ledger.Restore(2, 0)
-	w.Tracker = NewTracker(w.now, w.ledger) // as a replica that loads the restored state
+	w.live.Next()
+	w.live.Restore(2, 0)
+	w.Tracker = NewTracker(w.now, w.live.Freeze()) // as a replica that loads the restored state
 	w.is(t, "during the hold", false, HostUnknown)
 }

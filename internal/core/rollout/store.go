@@ -73,7 +73,7 @@ func (l *Ledger) Snapshot() func() []byte {
 		s.Hosts = append(s.Hosts, c)
 	}
 	for t, w := range l.windows {
-		w.shared = true
+		w.shared, w.published = true, len(w.pending)
 		s.Windows = append(s.Windows, storedWindow{Tenant: t, Pending: w.pending, table: w.table})
 	}
 	return func() []byte {

@@ -13,15 +13,16 @@ import (
 // Tracker is one replica's knowledge of how far hosts have got. All that it holds
 // stays true whoever leads, so every replica keeps one, and a new leader starts informed.
 //
-// SlotOf, Hear, HearCountdowns, Heard, HeardSince, Head, Owes and Ack do not read the ledger, and so may run beside its commands.
+// It follows frozen copies of the ledger, and so runs beside its commands.
 type Tracker struct {
 	Timeline
 	Sightings *Sightings
-	ledger    *Ledger
+	ledger    *Ledger // each Applied overwrites it
 	slotOf    map[id.Host]slot
 
-	// These are indexed by slot. All but the first are small and flat, so that nearly every acknowledgement,
+	// These are indexed by slot. All but the first two are small and flat, so that nearly every acknowledgement,
 	// and a scan of a tenant's hosts, stays in the cache. Read views only through Sessions.
+	hosts    []*Host // as of the last change of their sessions or tenants
 	views    [][]View
 	contacts []contact
 	reached  []id.Version // up to which no session of the host holds a barrier
@@ -82,23 +83,23 @@ type View struct {
 // A session has no lease before it is up to date, so those before its join do not wait for it.
 func (v *View) reached() id.Version { return max(v.Head, v.ID.Joined(), v.cleared) }
 
-// NewTracker starts to follow a ledger. Call Applied after its commands, before anything else reads it.
+// NewTracker starts from a frozen ledger.
 func NewTracker(now time.Time, l *Ledger) *Tracker {
 	t := &Tracker{
-		Timeline: Timeline{[]sample{{l.version, now, now}}}, ledger: l, slotOf: map[id.Host]slot{}, loads: newLoads(), Sightings: new(Sightings),
+		Timeline: Timeline{[]sample{{l.version, now, now}}}, ledger: new(*l), slotOf: map[id.Host]slot{}, loads: newLoads(), Sightings: new(Sightings),
 		fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, panel: l.panel.ID, previous: l.previous, off: map[id.Host]time.Time{},
 	}
 	t.grow()
 	for h := range l.Hosts() {
 		t.follow(now, h)
 	}
-	for _, w := range l.rolling {
+	for w := range l.published.rolling.Values() {
 		t.charge(w.members, l.version)
 	}
 	return t
 }
 
-// Ledger is the one that it follows.
+// Ledger is the frozen one that it has reached. The same pointer shows the next after each Applied.
 func (t *Tracker) Ledger() *Ledger { return t.ledger }
 
 // SlotOf is a host's Slot.
@@ -107,13 +108,14 @@ func (t *Tracker) SlotOf(h id.Host) (int32, bool) {
 	return s, ok
 }
 
-// Applied takes the events of all commands since the last call, which were committed no later than now.
-func (t *Tracker) Applied(now time.Time, events *Events) {
+// Applied takes the events of all commands since the last call, which were committed no later than now, and the frozen ledger that they left.
+func (t *Tracker) Applied(now time.Time, l *Ledger, events *Events) {
+	*t.ledger = *l
 	t.grow()
 	for _, host := range events.Hosts {
-		h := t.ledger.hosts[host]
-		if s, known := t.slotOf[host]; known && t.ledger.slots[s] == nil {
-			t.views[s] = nil
+		h := l.Host(host)
+		if s, known := t.slotOf[host]; known && l.HostAt(s) == nil {
+			t.hosts[s], t.views[s] = nil, nil
 			delete(t.fenced, s)
 			delete(t.slotOf, host)
 			t.loads.index(s, nil)
@@ -122,6 +124,9 @@ func (t *Tracker) Applied(now time.Time, events *Events) {
 		if h != nil {
 			t.follow(now, h)
 		}
+	}
+	for _, s := range events.TenantsChanged {
+		t.hosts[s] = l.HostAt(s)
 	}
 	for _, host := range events.Off {
 		t.off[host] = now
@@ -181,7 +186,8 @@ func (t *Tracker) retirePanel(now time.Time) {
 
 // grow gives each of the ledger's slots a place, as one that owes nothing: its host may have come and gone unseen.
 func (t *Tracker) grow() {
-	for s := slot(len(t.views)); int(s) < len(t.ledger.slots); s++ {
+	for s := slot(len(t.views)); int(s) < t.ledger.Slots(); s++ {
+		t.hosts = Grown(t.hosts, s)
 		t.views, t.reached, t.contacts = Grown(t.views, s), Grown(t.reached, s), Grown(t.contacts, s)
 		t.paid, t.oldest, t.newest = Grown(t.paid, s), Grown(t.oldest, s), Grown(t.newest, s)
 		t.summarise(s)
@@ -190,7 +196,7 @@ func (t *Tracker) grow() {
 
 // follow brings the view of a host into line with its sessions in the ledger.
 func (t *Tracker) follow(now time.Time, h *Host) {
-	t.slotOf[h.ID] = h.slot
+	t.slotOf[h.ID], t.hosts[h.slot] = h.slot, h
 	old, next := t.Sessions(h.slot), make([]View, len(h.Sessions))
 	for i, s := range h.Sessions {
 		next[i] = View{Seen: now, Heard: now, OldPanels: now, OlderPanels: now}

@@ -20,8 +20,10 @@ type window struct {
 	table  *policy.Table
 	// pending is in the order of versions. Those that the floor has reached come first.
 	pending []pending
-	edits   int // the sum of pending's Edits
-	// shared says that a snapshot may be reading table and pending.
+	// published is how many of pending a frozen ledger or a snapshot may be reading.
+	published int
+	edits     int // the sum of pending's Edits
+	// shared says that a snapshot may be reading table.
 	shared bool
 
 	// Frozen ledgers share these two, so they are only appended to, or replaced.
@@ -31,10 +33,11 @@ type window struct {
 	stale       bool         // it has changed since it was last published
 
 	// members are the slots of the hosts that have a VM of the tenant at any version of the window.
-	members []slot
-	// before has, for each member, the version before it got the first of those VMs, or zero if the ledger was loaded since.
-	// It has none of them until it is past that version, so no barrier up to it waits for the host.
-	before []id.Version
+	// Frozen ledgers share them too.
+	members       []slot
+	membersShared bool
+	// before is the latest of the members' entries in Host.before.
+	before id.Version
 	holds  map[slot]hold
 	groups map[id.Group]*group
 }
@@ -69,7 +72,7 @@ func (w *window) reached() int {
 
 func byVersion(p pending, v id.Version) int { return cmp.Compare(p.Version, v) }
 
-func (w *window) find(v id.Version) *pending {
+func (w *frozenWindow) find(v id.Version) *pending {
 	if i, ok := slices.BinarySearchFunc(w.pending, v, byVersion); ok {
 		return &w.pending[i]
 	}
@@ -84,15 +87,16 @@ func (l *Ledger) hold(w *window, h *Host, delta int) {
 	switch {
 	case !was:
 		held.index = len(w.members)
-		w.members, w.before = append(w.members, h.slot), append(w.before, 0)
+		w.members = append(w.members, h.slot)
 		l.setTenant(h, w.tenant, true)
 	case held.forms == 0:
 		last := w.members[len(w.members)-1]
-		w.members[held.index], w.before[held.index] = last, w.before[len(w.before)-1]
+		w.ownMembers()
+		w.members[held.index] = last
 		moved := w.holds[last]
 		moved.index = held.index
 		w.holds[last] = moved
-		w.members, w.before = w.members[:len(w.members)-1], w.before[:len(w.before)-1]
+		w.members = w.members[:len(w.members)-1]
 		delete(w.holds, h.slot)
 		l.setTenant(h, w.tenant, false)
 		return
@@ -119,8 +123,9 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 		w.table.Apply(l.version, op)
 		if op.Kind == policy.PutVM {
 			l.countForm(w, &op.VM, +1)
-			if held := w.holds[l.hosts[op.VM.Host].slot]; held.forms == 1 {
-				w.before[held.index] = l.version - 1
+			if h := l.hosts[op.VM.Host]; w.holds[h.slot].forms == 1 {
+				i, _ := slices.BinarySearch(h.tenants, t)
+				h.before[i], w.before = l.version-1, l.version-1
 			}
 		}
 	}
@@ -150,11 +155,11 @@ func (l *Ledger) open(w *window) {
 func (l *Ledger) raise(w *window, cleared id.Version) (freed []policy.Addr) {
 	floor := w.table.Floor()
 	for i := w.reached(); i < len(w.pending) && !l.held; i++ {
-		p := &w.pending[i]
-		if p.Effect.Revokes && p.Version > cleared {
+		if p := &w.pending[i]; p.Effect.Revokes && p.Version > cleared {
 			break
 		}
-		p.FloorAt, floor = l.version, p.Version
+		w.ownPending(i)
+		w.pending[i].FloorAt, floor = l.version, w.pending[i].Version
 	}
 	w.table.Advance(floor, func(vm *policy.VM) {
 		l.countForm(w, vm, -1)
@@ -181,6 +186,7 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 			}
 		}
 	}
+	w.ownPending(0)
 	w.pending = slices.DeleteFunc(w.pending, func(p pending) bool {
 		done := p.FloorAt != 0 && (!p.Effect.Grants || p.FloorAt <= a.Opened)
 		if done {
@@ -290,17 +296,12 @@ func (l *Ledger) Rolling() iter.Seq[id.Tenant] {
 }
 
 // Reach is how many hosts hold the tenant.
-func (l *Ledger) Reach(t id.Tenant) int {
-	if l.frozen {
-		return l.published.window(t).hosts
-	}
-	return len(l.Members(t))
-}
+func (l *Ledger) Reach(t id.Tenant) int { return len(l.Members(t)) }
 
 // Members returns the Slot of each host that holds the tenant. It is valid until the next command.
 func (l *Ledger) Members(t id.Tenant) []int32 {
 	if l.frozen {
-		panic("rollout: a frozen ledger has no slots")
+		return l.published.window(t).members
 	}
 	if w := l.windows[t]; w != nil {
 		return w.members

@@ -3,6 +3,6 @@ sim: No needless drop
 edits:
   - file: internal/core/rollout/planner.go
     old: |
-      t.blocker(w, p, p.FloorAt)
+      v.blocker(t, w, p, p.FloorAt,
     new: |
-      t.blocker(w, p, p.Version)
+      v.blocker(t, w, p, p.Version,

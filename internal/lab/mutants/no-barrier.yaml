@@ -4,6 +4,6 @@ cluster: One firewall
 edits:
   - file: internal/core/rollout/planner.go
     old: |
-      if t.reached[s] >= version {
+      if version <= v.everywhere {
     new: |
       if true {
