@@ -26,6 +26,8 @@ type Disk struct {
 	BaseMiB int `cbor:"10,keyasint,omitempty"`
 	// SeenMiB is the size at which its host last found it, which is behind SizeMiB until it has grown.
 	SeenMiB int `cbor:"18,keyasint,omitempty"`
+	// GrowthFault is why its host last failed to grow it under its running guest.
+	GrowthFault string `cbor:"19,keyasint,omitempty"`
 	// Shared, unless zero, names the image whose file it shares with the host's other disks on that image.
 	Shared vm.ImageKey `cbor:"17,keyasint,omitempty"`
 	// Fault is why its host last found that it could not boot, or could not fill it.

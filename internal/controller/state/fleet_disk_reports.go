@@ -51,6 +51,7 @@ func (d *Disk) after(status vm.DiskStatus) *Disk {
 		now.Fault, now.Prepared = cut(status.Reason, maxReasonLength), status.Reason == ""
 	case status.Condition == vm.DiskPresent || status.Condition == vm.DiskUnusable:
 		now.Fault, now.Inherited, now.Refusal = cut(status.Reason, maxReasonLength), false, ""
+		now.GrowthFault = cut(status.GrowthFault, maxReasonLength)
 		now.Filled = d.State == vm.DiskStaged && status.Condition == vm.DiskPresent
 		if d.InUse() {
 			now.State = vm.DiskReady
@@ -90,6 +91,7 @@ func (w *write) followReport(was *Disk, status vm.DiskStatus) {
 	if now.InUse() {
 		w.noteDiskSize(w.FindVM(now.VM), now.SizeMiB)
 		w.reviewLater(now.VM)
+		w.touch(now.Tenant)
 	}
 }
 

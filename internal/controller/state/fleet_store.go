@@ -93,6 +93,9 @@ func (w *write) noteStore(h *host, n *HostNote) {
 	}
 	if h.Store.Lost != was.Lost {
 		w.followTransfersOfHost(h.ID)
+		for _, t := range w.ledger.Host(h.ID).Tenants() { // A wait for a disk to grow may end with this.
+			w.touch(t)
+		}
 	}
 	w.touch(id.Fleet)
 }

@@ -235,8 +235,12 @@ func (s *State) trouble(target id.VM, asked id.Version) string {
 	if why := s.reportedTrouble(v); why != "" {
 		return why
 	}
-	if status, reason := s.Status(v); status == StatusUnreachable {
+	status, reason := s.Status(v)
+	if status == StatusUnreachable {
 		return describeVM(v, status, reason)
+	}
+	if why := s.growthTrouble(v); why != "" {
+		return describeVM(v, status, why)
 	}
 	return ""
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -182,6 +183,22 @@ func (ed *editor) growDisk(v *VM, sizeMiB int) *Error {
 func (s *State) diskGrows(v *VM) bool {
 	d := s.Disk(v.Disk)
 	return d != nil && v.Reported == vm.Running && d.SeenMiB != 0 && d.SeenMiB < v.DiskMiB
+}
+
+// growthTrouble says why a running guest's disk does not grow, if its host has given a cause.
+func (s *State) growthTrouble(v *VM) string {
+	if !s.diskGrows(v) {
+		return ""
+	}
+	d := s.Disk(v.Disk)
+	cause := cmp.Or(d.Fault, d.GrowthFault)
+	if s.hosts.Get(v.Host).Store.Lost {
+		cause = "its host lacks its store"
+	}
+	if cause == "" {
+		return ""
+	}
+	return fmt.Sprintf("its disk still has %d of %d MiB, and its host keeps trying to grow it: %s", d.SeenMiB, v.DiskMiB, cause)
 }
 
 // DiskChange is what a change did to the disk of a VM that lives on.

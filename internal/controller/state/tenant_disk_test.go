@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -371,6 +372,30 @@ func TestGrowingADiskWaitsForTheGuestToSeeIt(t *testing.T) {
 	f.change(Edit{StopVM: &VMRef{Name: "db"}})
 	f.report(f.vm("db"), vm.Stopped, "")
 	equal(t, "of a guest that is off", f.stands(grow(imageMiB+2)), "done")
+}
+
+func TestADiskThatDoesNotGrowGivesTheCause(t *testing.T) {
+	for cause, status := range map[string]vm.DiskStatus{
+		"no space left":   {Condition: vm.DiskPresent, SizeMiB: imageMiB, GrowthFault: "no space left"},
+		"it is cut short": {Condition: vm.DiskUnusable, Reason: "it is cut short"},
+		"it is missing":   {Condition: vm.DiskAbsent},
+		"lacks its store": {},
+	} {
+		f := guestFixture(t)
+		d := f.runGuest("db")
+		grow := f.change(Edit{UpdateVM: &UpdateVM{VM: VMRef{Name: "db"}, DiskMiB: imageMiB + 1}}).Version
+		f.clear(f.tenant)
+		if status.Condition == 0 {
+			f.must(Command{Note: &HostNote{Host: d.Host, Store: vm.StoreStatus{Problem: "gone"}}})
+		} else {
+			f.reportDisk(d, status)
+		}
+		f.outcomeHas(grow, cause)
+		_, reason := f.Status(f.vm("db"))
+		equal(t, "the VM's status gives the cause", strings.Contains(reason, cause), true)
+		f.reportDisk(d, vm.DiskStatus{Condition: vm.DiskPresent, SizeMiB: imageMiB + 1})
+		equal(t, "the write, once the disk has grown", f.outcome(grow), "done")
+	}
 }
 
 func TestTheDisksOfEarlierReleasesGetRecords(t *testing.T) {

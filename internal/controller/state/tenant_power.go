@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -92,7 +93,7 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 	case v.Reported != vm.Running:
 		return StatusStarting, "its host has not yet reported it running"
 	}
-	return StatusRunning, v.Reason
+	return StatusRunning, cmp.Or(v.Reason, s.growthTrouble(v))
 }
 
 func (v *VM) describeIgnored() string {

@@ -369,6 +369,8 @@ func (s *State) TransferTrouble(v *VM) string {
 		return fmt.Sprintf("the host that gets the disk of VM %s is down or lacks its store; the copy goes on once it is back", v.Name)
 	case down(cmp.Or(staged.Source.Host, v.Host)):
 		return fmt.Sprintf("the host that has the disk of VM %s is down or lacks its store; the copy goes on once it is back", v.Name)
+	case v.halted() && v.Reported == vm.Ignored && v.Reason == vm.NoRoom:
+		return fmt.Sprintf("the guest of VM %s is paused, since its host's store is full, and so cannot shut down; the copy goes on once it has had room to do so, or once force cuts its power", v.Name)
 	case v.halted() && v.Reported == vm.Ignored:
 		return fmt.Sprintf("the guest of VM %s has not obeyed the power button; the copy goes on once it has, or once force cuts its power", v.Name)
 	}

@@ -359,3 +359,12 @@ func TestTheTrailNamesARebootThatOvertakesAMove(t *testing.T) {
 	reboot := f.change(Edit{RebootVM: &VMRef{Name: "db"}})
 	equal(t, "what it did", fmt.Sprint(reboot.Records[0].VMs[0].Did), "[reboot]")
 }
+
+func TestTheMoveOfAPausedGuestNamesTheFullStore(t *testing.T) {
+	f, _, to := moveFixture(t)
+	f.report(f.vm("db"), vm.Paused, vm.NoRoom)
+	move := f.change(moveTo("db", to)).Version
+	f.prepared("db")
+	f.report(f.vm("db"), vm.Ignored, vm.NoRoom)
+	f.outcomeHas(move, "open: the guest of VM db is paused, since its host's store is full")
+}

@@ -219,3 +219,22 @@ func TestAStopCallsOffADownload(t *testing.T) {
 	k.Finished(k.now, making, nil)
 	k.after(0, "stopped")
 }
+
+func TestAGrowthThatFailsIsReportedUntilOneSucceeds(t *testing.T) {
+	s, now := newScene(), time.Unix(1, 0)
+	s.want.Specs[0].DiskMiB = 50
+	var tracker Tracker
+	grow := tracker.Next(now, &s.want, s.seen).Begin[0]
+	tracker.Finished(now, grow, &Failure{Phase: vm.Failed, Reason: "no space left"})
+	for _, at := range []time.Time{now, now.Add(Retry)} {
+		step := tracker.Next(at, &s.want, s.seen)
+		if step.Disks[0].GrowthFault != "no space left" || len(step.VMs) != 1 || step.VMs[0].Phase != vm.Running {
+			t.Errorf("the report is %+v, want a running guest and the cause", step.Report)
+		}
+	}
+	tracker.Finished(now.Add(Retry), grow, nil)
+	s.seen.Store.Folders[0].SizeMiB = 50
+	if step := tracker.Next(now.Add(Retry), &s.want, s.seen); step.Disks[0].GrowthFault != "" {
+		t.Errorf("the report of the grown disk is %+v", step.Disks)
+	}
+}

@@ -132,7 +132,11 @@ func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 	switch {
 	case a.Task == Fill:
 		s.Disks = append(s.Disks, vm.DiskStatus{ID: a.Disk, Condition: vm.DiskReserved, Reason: f.Reason})
-	case spec == nil || a.Disk != spec.Disk || a.Task == Grow || a.Task == Destroy:
+	case a.Task == Grow:
+		if i := slices.IndexFunc(s.Disks, func(d vm.DiskStatus) bool { return d.ID == a.Disk }); i >= 0 {
+			s.Disks[i].GrowthFault = f.Reason
+		}
+	case spec == nil || a.Disk != spec.Disk || a.Task == Destroy:
 	case f.Phase == vm.Ignored && a.Task == Stop && slices.ContainsFunc(seen.VMs, paused):
 		s.VMs = append(s.VMs, statusOf(spec, vm.Ignored, vm.NoRoom))
 	case f.Phase == vm.Ignored && a.Task == Stop:

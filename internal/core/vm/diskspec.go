@@ -97,6 +97,8 @@ type DiskStatus struct {
 	Shared ImageKey `cbor:"10,keyasint,omitempty"`
 	// Reason says why it is unusable, or why the last attempt to fill a staged disk failed.
 	Reason string `cbor:"6,keyasint,omitempty"`
+	// GrowthFault says why the last attempt to grow it under its running guest failed.
+	GrowthFault string `cbor:"11,keyasint,omitempty"`
 	// Stray says that the host was told of no such disk. Tenant and VM are then what its folder says, which proves
 	// nothing, since a log that is rolled back issues their ids again.
 	Stray  bool      `cbor:"7,keyasint,omitempty"`

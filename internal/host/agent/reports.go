@@ -101,7 +101,7 @@ func (c *Core) Report(now time.Time, all reconcile.Report) {
 	}
 	list := make([]*report, 0, len(all.VMs)+len(all.Disks))
 	add := func(s subject) {
-		s.Reason, s.disk.Reason = shortened(s.Reason), shortened(s.disk.Reason)
+		s.Reason, s.disk.Reason, s.disk.GrowthFault = shortened(s.Reason), shortened(s.disk.Reason), shortened(s.disk.GrowthFault)
 		r := known[s]
 		if r == nil {
 			s.Since = now.UnixNano()
@@ -168,7 +168,7 @@ func fitting(list []*report) []*report {
 	const overhead = 56 // of one in CBOR
 	room := wire.MaxUpdate
 	for i, s := range list {
-		room -= overhead + len(s.Reason) + len(s.disk.Reason)
+		room -= overhead + len(s.Reason) + len(s.disk.Reason) + len(s.disk.GrowthFault)
 		if room < 0 {
 			return list[:i]
 		}
