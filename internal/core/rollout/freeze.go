@@ -36,6 +36,8 @@ type frozenWindow struct {
 	members     []slot
 	before      id.Version
 	facts       []byte
+	// live is the window's own table. Only a snapshot may read it, since only that has the ledger copy it before the next write.
+	live *policy.Table `cow:"live"`
 	// loaded is made from facts by the first reader who needs it. Few do.
 	loaded struct {
 		sync.Once
@@ -78,7 +80,7 @@ func (p *published) putWindow(g cow.Generation, t id.Tenant, w *window) {
 		p.settled.Delete(g, t)
 		return
 	}
-	frozen := &frozenWindow{floor: w.table.Floor(), unconfirmed: w.unconfirmed, edits: w.edits, members: w.members, before: w.before, facts: w.facts}
+	frozen := &frozenWindow{floor: w.table.Floor(), unconfirmed: w.unconfirmed, edits: w.edits, members: w.members, before: w.before, facts: w.facts, live: w.table}
 	w.published, w.membersShared = len(w.pending), true
 	if len(w.pending) > 0 {
 		frozen.pending = w.pending
@@ -102,6 +104,15 @@ func (p *published) window(t id.Tenant) *frozenWindow {
 	return &noWindow
 }
 
+func (p *published) windows(yield func(id.Tenant, *frozenWindow) bool) {
+	for t, w := range p.settled.All() {
+		if p.rolling.Get(t) == nil && !yield(t, w) {
+			return
+		}
+	}
+	p.rolling.All()(yield)
+}
+
 // republishHost must follow any write to a host. changed does that too.
 func (l *Ledger) republishHost(h *Host) {
 	if l.unpublished.hosts == nil {
@@ -119,8 +130,8 @@ func (l *Ledger) republishWindow(w *window) {
 // own must come before any write to a window's table or its pending changes.
 func (l *Ledger) own(w *window) {
 	l.republishWindow(w)
-	if w.shared {
-		w.table, w.shared = w.table.Clone(), false
+	if w.snapshots != l.snapshots {
+		w.table, w.snapshots = w.table.Clone(), l.snapshots
 	}
 }
 

@@ -57,6 +57,7 @@ type working struct {
 
 	// Derived, and local to this replica.
 	unpublished unpublished
+	snapshots   uint64  // how many have been taken
 	slots       []*Host // nil where a host was removed
 	rolling     map[id.Tenant]*window
 	dateMS      int64 // of the present command
@@ -67,11 +68,13 @@ type working struct {
 
 // NewLedger returns the ledger of a cluster that has applied no command.
 func NewLedger() *Ledger {
-	return &Ledger{revision: revision.Current, working: &working{
+	l := &Ledger{revision: revision.Current, working: &working{
 		hosts:   map[id.Host]*Host{},
 		windows: map[id.Tenant]*window{id.Fleet: newWindow(id.Fleet, policy.NewTable())},
 		rolling: map[id.Tenant]*window{},
 	}}
+	l.republishWindow(l.windows[id.Fleet])
+	return l
 }
 
 // Begin starts the first epoch, under a revision's rules. Hosts' keys derive from the secret.

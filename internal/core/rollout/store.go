@@ -58,25 +58,25 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// Snapshot captures the ledger, and counts as a write to it. The function that it
+// Snapshot captures the ledger at the cost of a Freeze, and counts as a write to it. The function that it
 // returns encodes the capture, the same on every replica, and can run beside later commands.
 func (l *Ledger) Snapshot() func() []byte {
 	s := storedLedger{
 		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, OnlyUpgrading: l.onlyUpgrading, Protocol: l.protocol, Starts: l.starts,
 		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations, Former: l.former, Vacated: l.vacated,
-		Hosts: make([]Host, 0, len(l.hosts)), Windows: make([]storedWindow, 0, len(l.windows)),
 	}
 	s.Rotation, s.Network.Secrets = l.rotation, policy.Secrets{}
-	for h := range l.Hosts() {
-		c := *h
-		c.Sessions, c.Superseded = slices.Clone(h.Sessions), slices.Clone(h.Superseded)
-		s.Hosts = append(s.Hosts, c)
-	}
-	for t, w := range l.windows {
-		w.shared, w.published = true, len(w.pending)
-		s.Windows = append(s.Windows, storedWindow{Tenant: t, Pending: w.pending, table: w.table})
-	}
+	p := l.Freeze().published
+	l.snapshots++
 	return func() []byte {
+		s := s
+		s.Hosts, s.Windows = make([]Host, 0, p.hosts.Len()), make([]storedWindow, 0, p.settled.Len()+p.rolling.Len())
+		for h := range p.hosts.Values() {
+			s.Hosts = append(s.Hosts, *h)
+		}
+		for t, w := range p.windows {
+			s.Windows = append(s.Windows, storedWindow{Tenant: t, Pending: w.pending, table: w.live})
+		}
 		slices.SortFunc(s.Hosts, func(a, b Host) int { return cmp.Compare(a.ID, b.ID) })
 		slices.SortFunc(s.Windows, func(a, b storedWindow) int { return cmp.Compare(a.Tenant, b.Tenant) })
 		size := 128 * len(s.Hosts) // a guess, so that the buffer seldom has to grow

@@ -23,8 +23,8 @@ type window struct {
 	// published is how many of pending a frozen ledger or a snapshot may be reading.
 	published int
 	edits     int // the sum of pending's Edits
-	// shared says that a snapshot may be reading table.
-	shared bool
+	// A snapshot may be reading table, unless snapshots is as high as the ledger's.
+	snapshots uint64
 
 	// Frozen ledgers share these two, so they are only appended to, or replaced.
 	unconfirmed []id.Version // the versions of pending
@@ -112,7 +112,7 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 	w := l.windows[t]
 	if w == nil {
 		w = newWindow(t, policy.NewTable())
-		l.windows[t] = w
+		w.snapshots, l.windows[t] = l.snapshots, w
 	}
 	l.own(w)
 	effect := w.table.Effect(ops)
