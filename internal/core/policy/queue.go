@@ -9,8 +9,8 @@ type queue[T any] struct {
 	first uint32
 }
 
-// keptChanges is the most memory, in changes, that an empty queue keeps.
-const keptChanges = 256
+// keptChanges is the most memory, in changes, that an empty queue keeps. It keeps only what it has filled a few times over, since most tenants seldom change.
+const keptChanges, timesFilled = 256, 4
 
 // none is a number that no change has.
 func (q *queue[T]) none() uint32 { return q.first - 1 }
@@ -40,7 +40,7 @@ func (q *queue[T]) popWhile(settle func(n uint32, item *T) bool) {
 		return
 	}
 	q.items, q.first = q.items[:copy(q.items, q.items[done:])], q.first+uint32(done)
-	if len(q.items) == 0 && cap(q.items) > keptChanges {
+	if len(q.items) == 0 && uint32(cap(q.items)) > min(keptChanges, q.first/timesFilled) {
 		q.items = nil
 	}
 }
