@@ -70,6 +70,9 @@ type Filter struct {
 	uplinks    masquerade.Uplinks
 	gateRoutes *device.Routes
 
+	// portsAwaitPolicy says that the last look left a port whose VM the policy has yet to name.
+	portsAwaitPolicy atomic.Bool
+
 	// faults is for State, as of the last look.
 	faults atomic.Pointer[[]string]
 

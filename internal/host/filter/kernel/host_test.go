@@ -344,7 +344,7 @@ func TestWithNoProgramNothingPassesUntilTheRepair(t *testing.T) {
 		return s.h1.net.Net.Do(func() error { return namespace.DeleteDevice(device.TunnelName) })
 	}))
 	for _, p := range pairs {
-		for start := time.Now(); !s.reaches(p[0], p[1]); time.Sleep(glanceEvery) {
+		for start := time.Now(); !s.reaches(p[0], p[1]); time.Sleep(betweenGlances) {
 			if time.Since(start) > patience {
 				t.Fatalf("%s never reaches %s again", p[0].addr, p[1].addr)
 			}

@@ -118,8 +118,10 @@ func (f *Filter) repairPorts() error {
 		return err
 	}
 	present := map[id.VM]bool{}
+	f.portsAwaitPolicy.Store(false)
 	for _, link := range links {
 		if link.Attrs().Alias == device.Unidentified {
+			f.portsAwaitPolicy.Store(true)
 			err = errors.Join(err, f.identifyByPolicy(link))
 		}
 		if port, ok := device.Identify(link); ok {
@@ -134,7 +136,7 @@ func (f *Filter) repairPorts() error {
 			err = errors.Join(err, f.instance.rooms.release(v))
 		}
 	}
-	return errors.Join(err, f.instance.rooms.deal())
+	return err
 }
 
 // identifyByPolicy gives a port its alias, once the policy has its VM on this host. The VM has the smallest room until it next starts.

@@ -14,29 +14,40 @@ import (
 )
 
 // A repair must be done within a second, and may take the kernel a good part of that while VMs come and go.
-// So the devices that all VMs share are glanced at several times in one, and a look at everything does not wait for the last one's end.
+// So a change gets a glance at the devices that all VMs share at once, and a look at everything with the next survey.
 const (
-	glanceEvery    = 100 * time.Millisecond
-	glancesPerLook = 8
+	betweenGlances = 100 * time.Millisecond
+	surveyEvery    = 800 * time.Millisecond
 )
 
 // watch repairs what others remove.
 func (f *Filter) watch(ctx context.Context) {
-	glances := time.NewTicker(glanceEvery)
-	defer glances.Stop()
+	surveys := time.NewTicker(surveyEvery)
+	defer surveys.Stop()
+	var changed bool
 	var failed error
-	for looked := time.Now(); ; {
+	do := func(work func() error) {
+		if failed = f.wire(work); failed != nil {
+			f.cfg.Log.Error("cannot repair the kernel filter", "err", failed)
+		}
+	}
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-glances.C:
-		}
-		if time.Since(looked) < glancesPerLook*glanceEvery && (failed != nil || f.sharedDevicesWork() && !f.net.RoutingChanged()) {
-			continue
-		}
-		looked = time.Now()
-		if failed = f.wire(f.look); failed != nil {
-			f.cfg.Log.Error("cannot repair the kernel filter", "err", failed)
+		case <-f.net.Changed:
+			changed = true
+			if failed == nil && (!f.sharedDevicesWork() || f.net.RoutingChanged()) {
+				do(f.look)
+			}
+			_ = pause.For(ctx, betweenGlances) // The loop sees an end.
+		case <-surveys.C:
+			if changed || failed != nil || f.portsAwaitPolicy.Load() {
+				do(f.look)
+			} else {
+				do(f.survey)
+			}
+			changed = false
 		}
 	}
 }
@@ -49,7 +60,6 @@ func (f *Filter) sharedDevicesWork() bool {
 
 // look repairs everything. An instance whose maps are gone is not mended: State replaces it.
 func (f *Filter) look() error {
-	f.instance.tables.ForgetAbandoned()
 	if !f.instance.pinned() {
 		return nil
 	}
@@ -65,7 +75,21 @@ func (f *Filter) repair() error {
 	}
 	in.state.TunnelAddr, in.state.TunnelDevice, in.state.OutsideDevice = policy.AddrFrom(f.cfg.Tunnel.Addr()), uint32(d.Tunnel.Attrs().Index), uint32(d.Outside.Attrs().Index)
 	// The switch comes before the gate. A replaced instance then opens no more flows by the time that its ports are put to rest.
-	return errors.Join(f.net.Connect(d, in.program, in.mtu()), f.repairPorts(), f.openOutside(d.Gate), f.routeVMs())
+	return errors.Join(f.net.Connect(d, in.program, in.mtu()), f.repairPorts(), f.openOutside(d.Gate), f.routeVMs(), f.survey())
+}
+
+// survey attends to what changes with no word from the kernel: pins, settings, sockets, counters and the time.
+func (f *Filter) survey() error {
+	in := f.instance
+	in.tables.ForgetAbandoned()
+	err := errors.Join(f.net.Pin(), in.rooms.deal())
+	if f.gateRoutes.Outdated(f.routedAddrs(), in.mtu()) {
+		err = errors.Join(err, f.net.Fit(in.mtu()), f.routeVMs())
+	}
+	faults, natErr := f.uplinks.Survey(in.nat, f.net)
+	refused, countErr := f.net.Rules.FirewallFaults()
+	f.faults.Store(new(append(faults, refused...)))
+	return errors.Join(err, natErr, countErr)
 }
 
 // openOutside has the host forward between the outside and the gate, and masquerade. Losing any of this stops only the traffic with the outside.
@@ -78,23 +102,20 @@ func (f *Filter) openOutside(gate netlink.Link) error {
 	if err != nil {
 		return err
 	}
-	rulesErr := f.net.Rules.Repair()
-	faults, err := f.uplinks.Repair(f.instance.nat, f.net, n, gate)
-	refused, countErr := f.net.Rules.FirewallFaults()
-	f.faults.Store(new(append(faults, refused...)))
-	return errors.Join(rulesErr, err, countErr, f.net.Forward(n, f.uplinks.Known, len(f.instance.rooms.byVM)))
+	return errors.Join(f.net.Rules.Repair(), f.uplinks.Repair(f.instance.nat, f.net, n, gate), f.net.Forward(n, f.uplinks.Known, len(f.instance.rooms.byVM)))
 }
 
 // routeVMs leads each address that is or stands for a VM of this host to the gate, and no other.
-func (f *Filter) routeVMs() error {
-	var addrs []policy.Addr
+func (f *Filter) routeVMs() error { return f.gateRoutes.Repair(f.routedAddrs(), f.instance.mtu()) }
+
+func (f *Filter) routedAddrs() (addrs []policy.Addr) {
 	if !f.uplinks.Shared && !f.instance.nat.Disputed() {
 		addrs = append(addrs, f.cfg.NAT.Addr)
 	}
 	for _, r := range f.instance.rooms.byVM {
 		addrs = append(addrs, r.Addr)
 	}
-	return f.gateRoutes.Repair(addrs, f.instance.mtu())
+	return addrs
 }
 
 func (f *Filter) forgetRested(ctx context.Context) {

@@ -24,6 +24,25 @@ type Routes struct {
 	// mu guards floating. Updates wait for it, so no slow work is done under it.
 	mu       sync.Mutex
 	floating []policy.Addr
+	// made and mtu are of the last repair, unless an address has been routed since.
+	made map[policy.Addr]bool
+	mtu  int
+}
+
+// wanted needs mu.
+func (r *Routes) wanted(addrs []policy.Addr) map[policy.Addr]bool {
+	wanted := map[policy.Addr]bool{}
+	for _, a := range slices.Concat(addrs, r.floating) {
+		wanted[a] = true
+	}
+	return wanted
+}
+
+// Outdated reports whether Repair would ask for other routes than it last did. It does not ask the kernel.
+func (r *Routes) Outdated(addrs []policy.Addr, mtu int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.made == nil || mtu != r.mtu || !maps.Equal(r.made, r.wanted(addrs))
 }
 
 // Repair leads these addresses and the floating ones to the gate, and no other.
@@ -32,11 +51,9 @@ func (r *Routes) Repair(addrs []policy.Addr, mtu int) error {
 	if err != nil {
 		return err
 	}
-	wanted := map[policy.Addr]bool{}
 	r.mu.Lock()
-	for _, a := range slices.Concat(addrs, r.floating) {
-		wanted[a] = true
-	}
+	wanted := r.wanted(addrs)
+	r.made, r.mtu = wanted, mtu
 	r.mu.Unlock()
 	for _, table := range routeTables {
 		err = errors.Join(err, r.routeIn(table, gate, maps.Clone(wanted), mtu))
@@ -74,6 +91,7 @@ func (r *Routes) SetFloating(addrs []policy.Addr, mtu int) (err error) {
 		if slices.Contains(r.floating, a) {
 			continue
 		}
+		r.made = nil
 		gate, failed := r.Host.LinkByName(GateName)
 		for _, table := range routeTables {
 			if failed == nil {

@@ -5,6 +5,7 @@ package device
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -45,7 +46,10 @@ type Switch struct {
 	HostNet, Net *namespace.Net
 	Host, Inside *netlink.Handle
 	Rules        *Rules
-	tunnel       policy.Endpoint
+	// Changed is signalled after anyone has changed the networking of the host or the switch.
+	Changed       <-chan struct{}
+	subscriptions []io.Closer
+	tunnel        policy.Endpoint
 	// router is ip_forward as of the last look.
 	router atomic.Int64
 }
@@ -94,7 +98,7 @@ func (s *Switch) open(masquerading nat.Config) (err error) {
 	if s.Inside, err = s.Net.Netlink(); err != nil {
 		return err
 	}
-	err = errors.Join(s.Net.Pin(filepath.Join(s.Dir, SwitchFile)), s.Net.Do(func() error { return namespace.DisableIPv6("default") }))
+	err = errors.Join(s.Pin(), s.Net.Do(func() error { return namespace.DisableIPv6("default") }))
 	if err != nil {
 		return err
 	}
@@ -102,12 +106,17 @@ func (s *Switch) open(masquerading nat.Config) (err error) {
 	if err = s.clearRelease023(); err != nil {
 		return err
 	}
-	s.Rules, err = openRules(s.tunnel, masquerading)
-	return err
+	if s.Rules, err = openRules(s.tunnel, masquerading); err != nil {
+		return err
+	}
+	return s.subscribe()
 }
 
 // Close lets go of the switch, which stays as it is.
 func (s *Switch) Close() {
+	for _, each := range s.subscriptions {
+		each.Close()
+	}
 	if s.Rules != nil {
 		s.Rules.close()
 	}
@@ -209,9 +218,12 @@ func (s *Switch) MakeShared() (d Shared, err error) {
 	return d, err
 }
 
-// Connect pins the switch, and puts the program on all of its devices but the ports.
+// Pin keeps the switch for the next agent.
+func (s *Switch) Pin() error { return s.Net.Pin(filepath.Join(s.Dir, SwitchFile)) }
+
+// Connect puts the program on all of the switch's devices but the ports.
 func (s *Switch) Connect(d Shared, program *bpf.Loaded, mtu int) error {
-	return errors.Join(s.Net.Pin(filepath.Join(s.Dir, SwitchFile)), Attach(s.Inside, d.Tunnel, Arriving(program)), s.openPlainWay(program), s.Fit(mtu),
+	return errors.Join(Attach(s.Inside, d.Tunnel, Arriving(program)), s.openPlainWay(program), s.Fit(mtu),
 		Attach(s.Inside, d.Outside, Arriving(program)))
 }
 

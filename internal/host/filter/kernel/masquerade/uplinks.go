@@ -26,6 +26,8 @@ type Uplinks struct {
 	Shared bool
 	// Known has the devices that have been uplinks since the agent started, so a route that flaps costs no packet. It is nil before the first look.
 	Known map[int]bool
+	// faults are those that the last repair left.
+	faults []string
 	// shadowed is what shadowedPorts said at ListedAt.
 	shadowed string
 	ListedAt time.Time
@@ -53,9 +55,10 @@ func linkLen(link netlink.Link) int {
 }
 
 // Repair lets masqueraded packets leave by the host's uplinks. If one of those cannot have its programs, it lets none leave:
-// the host could send from a VM's port there, and the VM would get the answer. The faults are what the operator must mend.
-func (u *Uplinks) Repair(t *Table, s *device.Switch, n device.HostNetwork, gate netlink.Link) (faults []string, err error) {
+// the host could send from a VM's port there, and the VM would get the answer.
+func (u *Uplinks) Repair(t *Table, s *device.Switch, n device.HostNetwork, gate netlink.Link) (err error) {
 	h := s.Host
+	var faults []string
 	first, wanted := u.Known == nil, n.Uplinks()
 	maps.Copy(wanted, u.Known)
 	u.Shared = u.Shared || !t.named || n.Has(t.Config.Addr)
@@ -91,21 +94,29 @@ func (u *Uplinks) Repair(t *Table, s *device.Switch, n device.HostNetwork, gate 
 	if len(faults) > 0 {
 		open = nil
 	}
-	err = errors.Join(err, t.openUplinks(open), s.HostNet.Do(func() error {
-		if !u.Shared {
-			return nil
-		}
-		u.findShadowed(t.Config)
-		return errors.Join(admitOwnAddress(h, n, gate), reservePorts())
-	}))
-	faults = append(faults, t.addressFaults()...)
+	u.faults = faults
+	if u.Shared && !n.Has(gateAddr) {
+		err = errors.Join(err, h.AddrReplace(gate, &netlink.Addr{IPNet: netlink.NewIPNet(gateAddr.IP().AsSlice()), Scope: unix.RT_SCOPE_HOST}))
+	}
+	return errors.Join(err, t.openUplinks(open))
+}
+
+// Survey keeps the host's settings as masquerading needs them. The faults are what the operator must mend.
+func (u *Uplinks) Survey(t *Table, s *device.Switch) (faults []string, err error) {
+	if u.Shared {
+		err = s.HostNet.Do(func() error {
+			u.findShadowed(t.Config)
+			return errors.Join(admitOwnAddress(), reservePorts())
+		})
+	}
+	faults = slices.Concat(u.faults, t.addressFaults())
 	if u.shadowed != "" {
 		faults = append(faults, u.shadowed)
 	}
 	return faults, err
 }
 
-// findShadowed does not look each time, since Linux walks all of the machine's connections to answer.
+// findShadowed does not look each time, since Linux walks the machine's tables of sockets to answer.
 func (u *Uplinks) findShadowed(config nat.Config) {
 	const every = 2 * time.Second
 	if time.Since(u.ListedAt) < every {
@@ -122,13 +133,9 @@ func (u *Uplinks) findShadowed(config nat.Config) {
 const gateAddr policy.Addr = 169<<24 | 254<<16 | 2<<8 | 1
 
 // admitOwnAddress has the host forward what comes from the gate with one of its own addresses as the source.
-func admitOwnAddress(h *netlink.Handle, n device.HostNetwork, gate netlink.Link) error {
+func admitOwnAddress() error {
 	const loose = 2 // Linux goes by the higher of the device's rp_filter and the host's.
-	err := errors.Join(device.RaiseSetting("ipv4/conf/"+device.GateName+"/accept_local", 1), device.RaiseSetting("ipv4/conf/"+device.GateName+"/rp_filter", loose))
-	if !n.Has(gateAddr) {
-		err = errors.Join(err, h.AddrReplace(gate, &netlink.Addr{IPNet: netlink.NewIPNet(gateAddr.IP().AsSlice()), Scope: unix.RT_SCOPE_HOST}))
-	}
-	return err
+	return errors.Join(device.RaiseSetting("ipv4/conf/"+device.GateName+"/accept_local", 1), device.RaiseSetting("ipv4/conf/"+device.GateName+"/rp_filter", loose))
 }
 
 // reservePorts keeps the host's sockets from being given the VMs' ports, however wide its own range is.
