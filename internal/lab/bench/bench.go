@@ -88,6 +88,8 @@ type run struct {
 	log     changeLog
 	reads   []record.Read
 	faults  []injected
+	// unawaited are some changes of a cold load, whose VMs are yet to run.
+	unawaited []*client.Change
 	// edited is the last change sent, for reads to aim at.
 	edited *workload.Change
 }
@@ -129,7 +131,11 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 		return nil, nil, err
 	}
 	loadBegan, watch := time.Now(), fleet.WatchStalls(ctx)
-	for _, step := range []func(context.Context) error{r.startControllers, r.startHosts, r.load} {
+	steps := []func(context.Context) error{r.startControllers, r.enrolHosts, r.startHosts, r.load, r.awaitVMs}
+	if r.loadsCold() {
+		steps = []func(context.Context) error{r.startControllers, r.enrolHosts, r.load, r.startHosts, r.awaitVMs}
+	}
+	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return nil, nil, err
 		}
@@ -139,7 +145,7 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 		Filter: r.filterName(), LoadS: round(time.Since(loadBegan).Seconds()), JoinS: round(r.joined.Seconds()),
 	}
 	rec := &record.Record{Pools: r.pools, Changes: r.firstLoad(), Timing: record.Promised(r.spec.Fleet.Hosts)}
-	rec.Timing.RoundTrip = workload.Seconds(r.spec.Fleet.RTTMs / 1000)
+	rec.Timing.RoundTrip = workload.Seconds((r.spec.Fleet.RTTMs + r.spec.Fleet.ZoneRTTMs) / 1000)
 	for i, k := range r.keepers {
 		if k.InMemory {
 			rec.InMemory = append(rec.InMemory, controllerName(i))

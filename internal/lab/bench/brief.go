@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 )
@@ -12,7 +13,8 @@ func (r *Report) WriteBrief(w io.Writer) {
 		fmt.Fprintf(w, "phase %d: %s\n", i, r.Phases[i].brief())
 	}
 	for i, f := range r.Faults {
-		fmt.Fprintf(w, "fault %d: %s; recovered in %v s\n", i, f.brief(), f.RecoveredS)
+		fmt.Fprintf(w, "fault %d: %s, bystanders %v, after 12 s %v, on return %v; recovered in %v s\n",
+			i, f.brief(), f.accepted().Bystanders.P99, f.After12S.accepted().All.P99, f.Return.accepted().All.P99, f.RecoveredS)
 	}
 	fmt.Fprintf(w, "all: %s; send lag %v\n", r.brief(), r.Changes.SendLagP99Ms)
 	fmt.Fprintf(w, "cores: controllers %.2f (busiest %.2f, %d MB), workers %.1f (busiest %.2f), driver %.2f; %d updates/s\n",
@@ -27,11 +29,10 @@ func (r *Report) WriteBrief(w io.Writer) {
 	}
 }
 
+func (l *Load) accepted() *Classes { return cmp.Or(l.AcceptedMs, &l.EnforcedMs) }
+
 func (l *Load) brief() string {
-	c, t := l.Changes, l.EnforcedMs
-	if l.AcceptedMs != nil {
-		t = *l.AcceptedMs
-	}
+	c, t := l.Changes, l.accepted()
 	return fmt.Sprintf("%d due, %d refused; ms p50 %v p99 %v max %v; p99 of revocations %v, small %v, creates %v",
 		c.Due, c.Refused, t.All.P50, t.All.P99, t.All.Max, t.Revocations.P99, t.SmallTenants.P99, t.VMCreate.P99)
 }

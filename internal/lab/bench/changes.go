@@ -191,7 +191,7 @@ func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, req
 	var made []createdVM
 	var err error
 	var route *route
-	if slices.ContainsFunc(r.spec.Faults, func(f workload.Fault) bool { return f.Target.IsController() }) {
+	if slices.ContainsFunc(r.spec.Faults, func(f workload.Fault) bool { return f.Target.HasControllers() }) {
 		answering, route = r.follow(answering)
 	}
 	if o.sent = fleet.Now(); c.Kind == workload.VMCreate {

@@ -35,7 +35,7 @@ func (r *run) addresses(i int) node.Addresses {
 
 // hitsControllers tells whether the workload has a controller fault of one of some kinds.
 func hitsControllers(spec *workload.Spec, kinds ...workload.FaultKind) bool {
-	return slices.ContainsFunc(spec.Faults, func(f workload.Fault) bool { return f.Target.IsController() && slices.Contains(kinds, f.Kind) })
+	return slices.ContainsFunc(spec.Faults, func(f workload.Fault) bool { return f.Target.HasControllers() && slices.Contains(kinds, f.Kind) })
 }
 
 // kept returns the keepers that must last the run. An outside fault may end any of
@@ -52,8 +52,8 @@ func (r *run) startControllers(ctx context.Context) error {
 	defer os.RemoveAll(staging)
 	founders := make([]home.Founder, len(r.keepers))
 	for i := range founders {
-		spec := home.ControllerSpec{Name: controllerName(i), Voter: i < r.spec.Fleet.Controllers, Listen: r.addresses(i), Advertise: r.addresses(i)}
-		if r.spec.Fleet.RTTMs > 0 || hitsControllers(r.spec, workload.Partition, workload.Isolate, workload.Slow) {
+		spec := home.ControllerSpec{Name: controllerName(i), Zone: r.zoneName(r.spec.ControllerZone(i)), Voter: i < r.spec.Fleet.Controllers, Listen: r.addresses(i), Advertise: r.addresses(i)}
+		if r.spec.Fleet.RTTMs+r.spec.Fleet.ZoneRTTMs > 0 || hitsControllers(r.spec, workload.Partition, workload.Isolate, workload.Mute, workload.Deaf, workload.Slow) {
 			spec.Listen = fleet.BehindProxy(spec.Advertise)
 		}
 		founders[i] = home.Founder{Dir: filepath.Join(staging, spec.Name), ControllerSpec: spec}
@@ -157,7 +157,7 @@ func (r *run) watchParts(ctx context.Context) {
 	}
 }
 
-func (r *run) startHosts(ctx context.Context) error {
+func (r *run) enrolHosts(ctx context.Context) error {
 	token, err := r.operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleHostJoin})
 	if err != nil {
 		return fmt.Errorf("make a join token: %w", err)
@@ -174,7 +174,7 @@ func (r *run) startHosts(ctx context.Context) error {
 	}
 	for h := range workload.HostIx(r.spec.Fleet.Hosts) {
 		specs[r.workerOf(h)][hostNumber(h)] = fleet.HostSpec{Stub: r.stub[h], HostSpec: node.HostSpec{
-			Name: hostName(h), Rack: fmt.Sprint("rack-", r.spec.Rack(h)+1), CPUs: cpus, MemoryMiB: cpus * vmMemoryMiB,
+			Name: hostName(h), Zone: r.zoneName(r.spec.HostZone(h)), Rack: fmt.Sprint("rack-", r.spec.Rack(h)+1), CPUs: cpus, MemoryMiB: cpus * vmMemoryMiB,
 		}}
 	}
 	enrolled, err := callAll[map[record.Host]fleet.Identity](ctx, r.workers, "Enrol", func(i int) any {
@@ -187,8 +187,15 @@ func (r *run) startHosts(ctx context.Context) error {
 		r.hosts = append(r.hosts, enrolled[r.workerOf(h)][hostNumber(h)])
 	}
 	r.say("%d controllers are up, and %d hosts in %d processes are enrolled", len(r.keepers), len(r.hosts), len(r.workers))
+	return nil
+}
+
+// startHosts returns once every host holds a lease.
+func (r *run) startHosts(ctx context.Context) error {
 	defer func(began time.Time) { r.joined = time.Since(began) }(time.Now())
-	if err := tell(ctx, r.workers, "Impose", r.conditions()); err != nil {
+	first := r.conditions()
+	first.Zones = r.zones()
+	if err := tell(ctx, slices.Concat(r.keepers, r.workers), "Impose", first); err != nil {
 		return err
 	}
 	return r.awaitHosts(ctx, 0)
@@ -221,7 +228,7 @@ func (r *run) checkpoint(ctx context.Context) error {
 			return err
 		}
 	}
-	if slices.ContainsFunc(r.spec.Faults, func(f workload.Fault) bool { return f.Kind == workload.Rollback && !f.Target.IsController() }) {
+	if slices.ContainsFunc(r.spec.Faults, func(f workload.Fault) bool { return f.Kind == workload.Rollback && f.Target.HasHosts() }) {
 		return tell(ctx, r.workers, "Checkpoint", fleet.None{})
 	}
 	return nil

@@ -34,21 +34,22 @@ type injected struct {
 	beginning, begun, undoing, undone record.Time
 }
 
-var losses = map[workload.FaultKind]fault.Loss{workload.Reboot: fault.Memory, workload.Rollback: fault.RecentDisk, workload.Wipe: fault.WholeDisk}
+var losses = map[workload.FaultKind]fault.Loss{workload.Reboot: fault.Memory, workload.Shutdown: fault.Memory, workload.Rollback: fault.RecentDisk, workload.Wipe: fault.WholeDisk}
 
 // worsen adds fault number n to a node's condition.
 func (f *injected) worsen(c fault.Condition, n int) fault.Condition {
 	switch delay := workload.Seconds(f.DelayMs / 1000); f.Kind {
-	case workload.Kill, workload.Reboot, workload.Wipe, workload.Rollback:
-		c.Down, c.Loses = true, max(c.Loses, losses[f.Kind])
+	case workload.Kill, workload.Reboot, workload.Shutdown, workload.Wipe, workload.Rollback:
+		c.Down, c.Warned, c.Loses = true, f.Kind == workload.Shutdown, max(c.Loses, losses[f.Kind])
 	case workload.Pause:
 		c.Frozen = true
 	case workload.Partition:
 		c.Partitioned = true
 	case workload.Cut:
 		c.Cut = true
-	case workload.Isolate:
-		c.Island = n + 1
+	case workload.Isolate, workload.Mute, workload.Deaf:
+		whole := c.Island == 0
+		c.Island, c.Hears, c.Heard = n+1, (whole || c.Hears) && f.Kind == workload.Mute, (whole || c.Heard) && f.Kind == workload.Deaf
 	case workload.Slow:
 		c.Delay += delay
 	case workload.Scramble:
@@ -158,7 +159,7 @@ func (r *run) markOutside(n int, begins bool) {
 // for what some controller last knew, and returns nil if none answers.
 func (r *run) look(ctx context.Context, f *injected) (view *client.Status) {
 	wait := 300 * time.Millisecond
-	if f.Target.IsController() {
+	if f.Target.HasControllers() {
 		wait = 3 * time.Second // an election may be under way
 	}
 	var reachable []*client.Client
@@ -234,6 +235,11 @@ func (r *run) drawTargets(rng *rand.Rand, f *injected, view *client.Status) erro
 		}
 		racks := firstOf(f.Count, r.drawOrder(rng, len(hit)), func(rack workload.HostIx) bool { return hit[rack] })
 		f.hosts = slices.DeleteFunc(hosts, func(h workload.HostIx) bool { return !slices.Contains(racks, workload.HostIx(r.spec.Rack(h))) })
+	case f.Target == workload.Zones, f.Target == workload.OtherZones:
+		if leaderIn(view) < 0 {
+			return errors.New("target: there is no leader whose zone to hit or to spare")
+		}
+		f.hosts, f.controllers = r.drawZones(rng, f, leaderIn(view))
 	default:
 		leader := leaderIn(view)
 		if leader < 0 && f.Target == workload.Leader {
@@ -265,12 +271,12 @@ func (f *injected) describeTargets() string {
 	if f.Kind == workload.Outside {
 		return string(f.Target)
 	}
-	if len(f.hosts) > 5 {
-		return fmt.Sprint(len(f.hosts), " hosts")
-	}
 	var names []string
 	for _, h := range f.hosts {
 		names = append(names, hostName(h))
+	}
+	if len(names) > 5 {
+		names = []string{fmt.Sprint(len(names), " hosts")}
 	}
 	for _, i := range f.controllers {
 		names = append(names, controllerName(i))

@@ -23,7 +23,7 @@ func (r *run) recordFaults(rec *record.Record, leases [][]fleet.Lease) {
 	for i := range r.faults {
 		f := &r.faults[i]
 		entry := record.Fault{
-			Kind: record.FaultKind(f.Kind), From: f.begun, To: f.undoing, Rate: f.Rate, Delay: workload.Seconds(f.DelayMs / 1000), Control: f.Target.IsController(),
+			Kind: record.FaultKind(f.Kind), From: f.begun, To: f.undoing, Rate: f.Rate, Delay: workload.Seconds(f.DelayMs / 1000), Control: f.Target.HasControllers(),
 		}
 		quorum := quorumAfter(f.undone, r.faults, r.spec.Fleet.Controllers)
 		for _, h := range f.hosts {
@@ -33,9 +33,7 @@ func (r *run) recordFaults(rec *record.Record, leases [][]fleet.Lease) {
 			}
 		}
 		rec.Faults = append(rec.Faults, entry)
-		if outage, is := r.outageOf(f); is {
-			rec.Outages = append(rec.Outages, outage)
-		}
+		rec.Outages = append(rec.Outages, r.outagesOf(f)...)
 	}
 	for _, ofHost := range leases {
 		rec.Lapses = appendLapses(rec.Lapses, ofHost, rec.End)
@@ -47,20 +45,25 @@ func (r *run) recordFaults(rec *record.Record, leases [][]fleet.Lease) {
 	}
 }
 
-// outageOf tells whether a fault took the leader, the quorum, every host's way to them, or the witnesses' majority.
-func (r *run) outageOf(f *injected) (o record.Outage, is bool) {
-	o = record.Outage{From: f.beginning, To: f.undone}
-	switch {
-	case f.Kind == workload.Outside, f.Kind == workload.Partition && len(f.hosts) == len(r.hosts):
-		return o, true
-	case !f.Target.IsController():
-		o.Witnesses = true
-		return o, f.witnesses > 0 && 2*f.witnesses >= f.seats
-	case f.Kind == workload.Clock:
-		return o, f.leader && (f.Rate < 0.99 || f.Rate > 1.01)
+// outagesOf tells for how long a fault took the leader, the quorum, every host's way to them, or the witnesses' majority.
+func (r *run) outagesOf(f *injected) (outages []record.Outage) {
+	if f.Kind == workload.Outside || f.Kind == workload.Partition && len(f.hosts) == len(r.hosts) {
+		return []record.Outage{{From: f.beginning, To: f.undone}}
 	}
-	o.To = quorumAfter(f.begun, r.faults, r.spec.Fleet.Controllers)
-	return o, f.leader || o.To > f.begun
+	if f.Target.HasHosts() && f.witnesses > 0 && 2*f.witnesses >= f.seats {
+		outages = append(outages, record.Outage{From: f.beginning, To: f.undone, Witnesses: true})
+	}
+	quorum := quorumAfter(f.begun, r.faults, r.spec.Fleet.Controllers)
+	switch {
+	case !f.Target.HasControllers():
+	case f.Kind == workload.Clock:
+		if f.leader && (f.Rate < 0.99 || f.Rate > 1.01) {
+			outages = append(outages, record.Outage{From: f.beginning, To: f.undone})
+		}
+	case f.leader || quorum > f.begun:
+		outages = append(outages, record.Outage{From: f.beginning, To: quorum})
+	}
+	return outages
 }
 
 // sickens tells whether the fault's hosts cease to be healthy.
@@ -98,7 +101,11 @@ func quorumAfter(t record.Time, faults []injected, voters int) record.Time {
 		for _, f := range faults {
 			if c := f.worsen(fault.Condition{}, 0); f.lasts(at) && (c.Down || c.Frozen || c.Partitioned || c.Island != 0) {
 				for _, i := range f.controllers {
-					if out[i] = true; c.Down {
+					if i >= voters {
+						continue
+					}
+					out[i] = true
+					if c.Down {
 						unsure[i] = true
 					}
 				}
@@ -142,7 +149,7 @@ func appendLapses(to []record.Span, leases []fleet.Lease, end record.Time) []rec
 func (r *run) recovery(f *injected, leases [][]fleet.Lease) (longest time.Duration) {
 	for i, ofHost := range leases {
 		h := workload.HostIx(i)
-		if !f.Target.IsController() && !slices.Contains(f.hosts, h) {
+		if !f.Target.HasControllers() && !slices.Contains(f.hosts, h) {
 			continue
 		}
 		at := record.Forever

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"runtime"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -13,11 +14,15 @@ import (
 )
 
 // tenantsAtOnce is how many tenants are loaded, or read back, at a time.
-func (r *run) tenantsAtOnce() int { return max(128, 32*len(r.keepers)) }
+func (r *run) tenantsAtOnce() int { return max(128, 16*runtime.NumCPU(), 32*len(r.keepers)) }
 
-// load makes the world in the cluster, and returns once all of it is enforced and runs.
+// loadsCold tells whether the tenants are made before any agent starts. Each host then takes its policy once,
+// and no change waits for a round. That is several times quicker, which is what a run on stubs is for.
+func (r *run) loadsCold() bool { return r.stubs > 0 }
+
+// load makes the world in the cluster.
 func (r *run) load(ctx context.Context) error {
-	r.say("every host holds a lease; loading %d tenants with %d groups and %d VMs", len(r.world.Tenants), len(r.world.Groups), len(r.world.VMs))
+	r.say("loading %d tenants with %d groups and %d VMs", len(r.world.Tenants), len(r.world.Groups), len(r.world.VMs))
 	if err := r.addPools(ctx); err != nil {
 		return err
 	}
@@ -42,7 +47,22 @@ func (r *run) load(ctx context.Context) error {
 	for h, host := range r.hosts {
 		r.names.hostOf[client.HostID(host.ID.String())] = workload.HostIx(h)
 	}
-	return r.awaitHosts(ctx, len(w.VMs))
+	r.say("the tenants are loaded")
+	return nil
+}
+
+// awaitVMs returns once every VM of the load runs, and the controllers have heard so.
+func (r *run) awaitVMs(ctx context.Context) error {
+	if err := r.awaitHosts(ctx, len(r.world.VMs)); err != nil {
+		return err
+	}
+	// A host reports all its VMs together, so the largest changes stand for the rest.
+	return forEach(ctx, len(r.unawaited), 16, func(ctx context.Context, i int) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		_, err := r.operator.Wait(ctx, r.unawaited[i])
+		return err
+	})
 }
 
 // addPools adds exactly as many addresses as the workload has: one pool for
@@ -129,12 +149,21 @@ func (r *run) loadEdits(ctx context.Context, api *client.TenantClient, edits []w
 			request[i].CreateVM.Host = client.HostID(r.hosts[r.world.VMs[e.VM].Host].ID.String())
 		}
 	}
-	change, err := api.Change(ctx, request)
+	var options []client.WriteOption
+	if r.loadsCold() {
+		options = append(options, client.NoWait())
+	}
+	change, err := api.Change(ctx, request, options...)
 	for refusedAsOverloaded(err) { // all tenants create their VMs at once, and must take turns
-		change, err = api.Change(ctx, request)
+		change, err = api.Change(ctx, request, options...)
 	}
 	if err != nil {
 		return err
+	}
+	if r.loadsCold() && len(edits) == workload.MaxEdits {
+		r.mu.Lock()
+		r.unawaited = append(r.unawaited, &client.Change{Tenant: change.Tenant, Epoch: change.Epoch, Version: change.Version})
+		r.mu.Unlock()
 	}
 	for i, e := range edits {
 		if e.Kind == workload.VMCreate {

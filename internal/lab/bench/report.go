@@ -160,6 +160,10 @@ type FaultReport struct {
 	Load
 	// After3S leaves out the first seconds, in which work is still moving off the faulty node.
 	After3S Load `json:"after_3s"`
+	// After12S also leaves out a failover, the wait for the hosts' leases, and the backlog of those.
+	After12S Load `json:"after_12s"`
+	// Return covers the 15 s after the fault's end.
+	Return Load `json:"return"`
 	// RecoveredS runs from the fault's end until its hosts hold a lease that they asked a replica for since. Up to 1 s means no delay.
 	RecoveredS Figure `json:"recovered_s"`
 }
@@ -263,8 +267,10 @@ func (r *run) summarise(report *Report, outcomes []outcome, leases [][]fleet.Lea
 		f := &r.faults[i]
 		report.Faults = append(report.Faults, FaultReport{
 			Kind: f.Kind, Targets: f.describeTargets(), RecoveredS: figure(r.recovery(f, leases), time.Second),
-			Load:    r.loadOf(outcomes, func(o *outcome) bool { return f.lasts(o.due) }),
-			After3S: r.loadOf(outcomes, func(o *outcome) bool { return f.lasts(o.due) && o.due >= f.beginning.Add(3*time.Second) }),
+			Load:     r.loadOf(outcomes, func(o *outcome) bool { return f.lasts(o.due) }),
+			After3S:  r.loadOf(outcomes, func(o *outcome) bool { return f.lasts(o.due) && o.due >= f.beginning.Add(3*time.Second) }),
+			After12S: r.loadOf(outcomes, func(o *outcome) bool { return f.lasts(o.due) && o.due >= f.beginning.Add(12*time.Second) }),
+			Return:   r.loadOf(outcomes, func(o *outcome) bool { return f.undoing <= o.due && o.due < f.undone.Add(15*time.Second) }),
 		})
 	}
 }

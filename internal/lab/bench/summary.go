@@ -53,8 +53,10 @@ func (r *Report) WriteSummary(w io.Writer) {
 	for i, f := range r.Faults {
 		row(fmt.Sprint("during fault ", i), f.EnforcedMs.All)
 		row("  after 3 s", f.After3S.EnforcedMs.All)
+		row("  after 12 s", f.After12S.EnforcedMs.All)
 		row("  bystanders", f.EnforcedMs.Bystanders)
 		row("  by other controllers", f.EnforcedMs.OtherControllers)
+		row("  in the 15 s after it", f.Return.EnforcedMs.All)
 	}
 	if r.RefusedMs != nil {
 		row("accepted changes", r.AcceptedMs.All)

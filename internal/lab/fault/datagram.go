@@ -32,11 +32,14 @@ func (b *Board) Outbound(host record.Host, to netip.AddrPort) Passage {
 	if c.quiet() {
 		return Passage{}
 	}
+	h := c.host(host)
 	to = netip.AddrPortFrom(to.Addr().Unmap(), to.Port())
 	if i := slices.Index(c.ControllerAddrs, to); i >= 0 {
-		return c.controllerPassage(c.Hosts[host], c.Controllers[i])
+		p := c.passage(h, c.controller(i))
+		p.lost = p.lost || h.Partitioned
+		return p
 	}
-	return c.passage(c.Hosts[host], c.Hosts[c.Sockets[to]])
+	return c.passage(h, c.socket(to))
 }
 
 // Inbound gives the passage of a control datagram that has reached a host's socket.
@@ -45,26 +48,20 @@ func (b *Board) Inbound(host record.Host, from netip.AddrPort) Passage {
 	if c.quiet() {
 		return Passage{}
 	}
-	h := c.Hosts[host]
+	h := c.host(host)
 	i := slices.Index(c.ControllerAddrs, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()))
 	if i < 0 {
 		// The sender may be in a process that has not heard of the cut yet.
 		return Passage{lost: h.Cut, scramble: h.Scramble}
 	}
-	p := c.controllerPassage(h, c.Controllers[i])
-	p.scramble = max(h.Scramble, c.Controllers[i].Scramble)
+	p := c.passage(c.controller(i), h)
+	p.lost, p.scramble = p.lost || h.Partitioned, max(h.Scramble, c.Controllers[i].Scramble)
 	return p
 }
 
-func (c *Conditions) passage(a, b Condition) Passage {
-	blocked, delay := c.between(a, b)
-	return Passage{lost: blocked || a.Cut || b.Cut, loss: c.PacketLoss, delay: delay}
-}
-
-func (c *Conditions) controllerPassage(host, controller Condition) Passage {
-	p := c.passage(host, controller)
-	p.lost = p.lost || host.Partitioned
-	return p
+func (c *Conditions) passage(from, to end) Passage {
+	blocked, delay := c.oneWay(from, to)
+	return Passage{lost: blocked || from.Cut || to.Cut, loss: c.PacketLoss, delay: delay}
 }
 
 // Direct reports whether the datagram goes on at once, and once. A caller that then passes it on by itself needs no closure.

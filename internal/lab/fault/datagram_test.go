@@ -34,23 +34,33 @@ func TestEachFaultReachesDatagrams(t *testing.T) {
 	const d = time.Second
 	lost, late, mixed := Passage{lost: true}, Passage{delay: d}, Passage{scramble: d}
 	onController := func(c Condition) Conditions { return Conditions{Controllers: map[int]Condition{0: c}} }
+	zones := func(host2, controller Zone) Conditions {
+		return Conditions{Zones: &Zones{
+			RTT: 2 * d, OfHost: map[record.Host]Zone{1: 1, 2: host2}, OfController: map[int]Zone{0: controller},
+			OfSocket: map[netip.AddrPort]Zone{hostAddrs[1]: 1, hostAddrs[2]: host2},
+		}}
+	}
 	// To the controller, from it, to host 2, and from host 2 at its end and at this one.
 	for name, c := range map[string]struct {
 		Conditions
 		want [5]Passage
 	}{
-		"none":                   {},
-		"rtt":                    {Conditions{RTT: 2 * d}, [5]Passage{late, late, late, late}},
-		"partition":              {on(1, Condition{Partitioned: true}), [5]Passage{lost, lost}},
-		"cut":                    {on(1, Condition{Cut: true}), [5]Passage{lost, lost, lost, lost, lost}},
-		"isolate":                {on(1, Condition{Island: 1}), [5]Passage{lost, lost, lost, lost}},
-		"slow":                   {on(1, Condition{Delay: d}), [5]Passage{late, late, late, late}},
-		"scramble":               {on(1, Condition{Scramble: d}), [5]Passage{1: mixed, 4: mixed}},
-		"controller partitioned": {onController(Condition{Partitioned: true}), [5]Passage{}},
-		"controller isolated":    {onController(Condition{Island: 1}), [5]Passage{lost, lost}},
-		"controller slow":        {onController(Condition{Delay: d}), [5]Passage{late, late}},
-		"controller scrambled":   {onController(Condition{Scramble: d}), [5]Passage{1: mixed}},
-		"loss":                   {Conditions{PacketLoss: 1}, [5]Passage{{loss: 1}, {loss: 1}, {loss: 1}, {loss: 1}}},
+		"none":                       {},
+		"rtt":                        {Conditions{RTT: 2 * d}, [5]Passage{late, late, late, late}},
+		"partition":                  {on(1, Condition{Partitioned: true}), [5]Passage{lost, lost}},
+		"cut":                        {on(1, Condition{Cut: true}), [5]Passage{lost, lost, lost, lost, lost}},
+		"isolate":                    {on(1, Condition{Island: 1}), [5]Passage{lost, lost, lost, lost}},
+		"mute":                       {on(1, Condition{Island: 1, Hears: true}), [5]Passage{0: lost, 2: lost}},
+		"deaf":                       {on(1, Condition{Island: 1, Heard: true}), [5]Passage{1: lost, 3: lost}},
+		"controller in another zone": {zones(1, 2), [5]Passage{late, late}},
+		"host in another zone":       {zones(2, 1), [5]Passage{2: late, 3: late}},
+		"slow":                       {on(1, Condition{Delay: d}), [5]Passage{late, late, late, late}},
+		"scramble":                   {on(1, Condition{Scramble: d}), [5]Passage{1: mixed, 4: mixed}},
+		"controller partitioned":     {onController(Condition{Partitioned: true}), [5]Passage{}},
+		"controller isolated":        {onController(Condition{Island: 1}), [5]Passage{lost, lost}},
+		"controller slow":            {onController(Condition{Delay: d}), [5]Passage{late, late}},
+		"controller scrambled":       {onController(Condition{Scramble: d}), [5]Passage{1: mixed}},
+		"loss":                       {Conditions{PacketLoss: 1}, [5]Passage{{loss: 1}, {loss: 1}, {loss: 1}, {loss: 1}}},
 	} {
 		b := boardWith(c.Conditions)
 		got := [5]Passage{b.Outbound(1, controllerAddr), b.Inbound(1, controllerAddr), b.Outbound(1, hostAddrs[2]), b.Outbound(2, hostAddrs[1]), b.Inbound(1, hostAddrs[2])}

@@ -20,7 +20,7 @@ type Socket struct {
 // WriteToUDPAddrPort reports success for a datagram that is lost or held.
 func (s Socket) WriteToUDPAddrPort(p []byte, to netip.AddrPort) (int, error) {
 	c := s.Board.Now()
-	switch blocked, delay := c.between(c.Hosts[s.Host], c.Hosts[c.Sockets[to]]); {
+	switch blocked, delay := c.oneWay(c.host(s.Host), c.socket(to)); {
 	case blocked:
 	case delay > 0:
 		held := bytes.Clone(p)

@@ -166,6 +166,11 @@ func (k *Keeper) Impose(all fault.Conditions, _ *None) error {
 		}
 	}
 	if is.Down {
+		if is.Warned && !was.Down {
+			if err := k.process.Stop(); err != nil {
+				return err
+			}
+		}
 		k.process.Kill()
 		return loseDisk(k.process.DataDir(), was.Loses, is.Loses)
 	}

@@ -146,17 +146,17 @@ func (k *kernelPath) impose(c *fault.Conditions) error {
 	rule := func(verdict expr.VerdictKind, tests ...expr.Any) {
 		conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: append(tests, &expr.Verdict{Kind: verdict})})
 	}
-	island := c.Hosts[k.host.number].Island
+	own := c.Hosts[k.host.number]
 	for socket, host := range c.Sockets {
 		verdict := expr.VerdictDrop
-		if c.Hosts[host].Island == island {
+		if own.Reaches(c.Hosts[host]) {
 			verdict = expr.VerdictAccept
 		}
 		rule(verdict,
 			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: 16, Len: 4}, &expr.Cmp{Register: 1, Data: socket.Addr().AsSlice()},
 			&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2}, &expr.Cmp{Register: 1, Data: binary.BigEndian.AppendUint16(nil, socket.Port())})
 	}
-	if island != 0 {
+	if !own.Reaches(fault.Condition{}) {
 		rule(expr.VerdictDrop, &expr.Meta{Register: 1, Key: expr.MetaKeyL4PROTO}, &expr.Cmp{Register: 1, Data: []byte{unix.IPPROTO_UDP}})
 	}
 	return conn.Flush()

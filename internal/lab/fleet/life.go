@@ -31,8 +31,10 @@ type agentLife struct {
 
 	ctx    context.Context
 	cancel context.CancelFunc
-	done   chan struct{}
-	err    error // set before done is closed
+	// ask is the signal that the agent may handle. Its calls still have their effect afterwards.
+	ask  context.CancelCauseFunc
+	done chan struct{}
+	err  error // set before done is closed
 
 	// vouched says that the next Extend comes from the witnesses.
 	vouched atomic.Bool
@@ -41,6 +43,8 @@ type agentLife struct {
 func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
 	a := &agentLife{host: h, boot: b, witness: witness, done: make(chan struct{})}
 	a.ctx, a.cancel = context.WithCancel(h.worker.ctx)
+	var running context.Context
+	running, a.ask = context.WithCancelCause(a.ctx)
 	go func() {
 		defer close(a.done)
 		var release func()
@@ -62,9 +66,15 @@ func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
 		if h.isStub() {
 			config.OnPulled = emptySnapshots
 		}
-		a.err = agent.Run(a.ctx, config)
+		a.err = agent.Run(running, config)
 	}()
 	return a
+}
+
+// shutDown ends the agent as its host's shutdown would.
+func (a *agentLife) shutDown() {
+	a.ask(driver.ErrHostShutdown)
+	<-a.done
 }
 
 func (a *agentLife) kill() {

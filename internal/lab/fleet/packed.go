@@ -87,7 +87,11 @@ func (h *packedHost) become(is fault.Condition) error {
 		}
 	}
 	if is.Down {
-		if h.kill(); is.Loses >= fault.Memory {
+		if is.Warned && !is.Frozen && h.agent != nil {
+			h.agent.shutDown()
+		}
+		h.kill()
+		if is.Loses >= fault.Memory {
 			h.powerOff()
 		}
 		return loseDisk(h.dir, was.Loses, is.Loses)

@@ -47,6 +47,9 @@ type Fleet struct {
 	Hosts int `json:"hosts" minimum:"1" maximum:"1000000"`
 	// Hosts are dealt to Racks in turn.
 	Racks int `json:"racks" minimum:"1"`
+	// Racks and controllers are dealt to Zones in turn. ZoneRTTMs is added to every round trip between two of those. Clients are in none.
+	Zones     int     `json:"zones" required:"false" minimum:"0" maximum:"100"`
+	ZoneRTTMs float64 `json:"zone_rtt_ms" required:"false" minimum:"0" maximum:"60000"`
 	// RTTMs is added to every round trip.
 	RTTMs float64 `json:"rtt_ms" required:"false" minimum:"0" maximum:"60000"`
 	// LossPercent of control packets to or from a host are lost, each way. Streams lose them
@@ -127,12 +130,15 @@ type FaultKind string
 const (
 	Kill      FaultKind = "kill"
 	Reboot    FaultKind = "reboot"
+	Shutdown  FaultKind = "shutdown"
 	Wipe      FaultKind = "wipe"
 	Rollback  FaultKind = "rollback"
 	Pause     FaultKind = "pause"
 	Partition FaultKind = "partition"
 	Cut       FaultKind = "cut"
 	Isolate   FaultKind = "isolate"
+	Mute      FaultKind = "mute"
+	Deaf      FaultKind = "deaf"
 	Slow      FaultKind = "slow"
 	Scramble  FaultKind = "scramble"
 	Clock     FaultKind = "clock"
@@ -151,10 +157,16 @@ const (
 	Leader      Target = "leader"
 	Followers   Target = "followers"
 	Controllers Target = "controllers"
+	// Zones and OtherZones are hosts and controllers together. Of Zones, the leader's is first. OtherZones leaves that out.
+	Zones      Target = "zones"
+	OtherZones Target = "other_zones"
 )
 
-// IsController tells whether the target is controllers rather than hosts.
-func (t Target) IsController() bool { return t == Leader || t == Followers || t == Controllers }
+// HasHosts tells whether the target includes hosts.
+func (t Target) HasHosts() bool { return t != Leader && t != Followers && t != Controllers }
+
+// HasControllers tells whether the target includes controllers.
+func (t Target) HasControllers() bool { return !t.HasHosts() || t == Zones || t == OtherZones }
 
 // Fault is one entry of a workload's faults. After Parse, a fault with SameAs
 // also carries the Target and Count of the fault that it names.
@@ -162,9 +174,9 @@ type Fault struct {
 	// AtS counts from the start of the first phase.
 	AtS  float64   `json:"at_s" minimum:"0" maximum:"1000000"`
 	ForS float64   `json:"for_s" minimum:"0" maximum:"1000000"`
-	Kind FaultKind `json:"kind" enum:"kill,reboot,wipe,rollback,pause,partition,cut,isolate,slow,scramble,clock,outside"`
+	Kind FaultKind `json:"kind" enum:"kill,reboot,shutdown,wipe,rollback,pause,partition,cut,isolate,mute,deaf,slow,scramble,clock,outside"`
 	// Nodes of the Target that are already under a fault are drawn last. Of Controllers, the leader is first.
-	Target Target `json:"target" required:"false" enum:"hosts,racks,witnesses,leader,followers,controllers"`
+	Target Target `json:"target" required:"false" enum:"hosts,racks,witnesses,leader,followers,controllers,zones,other_zones"`
 	// Count is 1 by default.
 	Count int `json:"count" required:"false" minimum:"1"`
 	// SameAs, in place of both, hits the nodes of the fault with that index again.

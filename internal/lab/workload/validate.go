@@ -16,6 +16,8 @@ const (
 	MaxEdits = 1000
 
 	panelSeats = 5
+	// fewestProbes a second are left to a fleet that is scaled down, so that its run still proves something.
+	fewestProbes = 2000
 )
 
 func (s *Spec) resolveTargets() error {
@@ -41,6 +43,12 @@ func (s *Spec) resolveTargets() error {
 func (s *Spec) validate() error {
 	if s.Fleet.Racks > s.Fleet.Hosts {
 		return fmt.Errorf("fleet.racks: %d racks for only %d hosts", s.Fleet.Racks, s.Fleet.Hosts)
+	}
+	if s.Fleet.Zones > s.Fleet.Racks {
+		return fmt.Errorf("fleet.zones: %d zones for only %d racks", s.Fleet.Zones, s.Fleet.Racks)
+	}
+	if s.Fleet.ZoneRTTMs > 0 && s.Fleet.Zones < 2 {
+		return fmt.Errorf("fleet.zone_rtt_ms: is %v, but fleet.zones is %d", s.Fleet.ZoneRTTMs, s.Fleet.Zones)
 	}
 	if err := cmp.Or(s.Tenants.validate(), s.Groups.validate(s.Tenants.Largest)); err != nil {
 		return err
@@ -118,6 +126,7 @@ func (f Fault) validate(s *Spec) error {
 	exist := map[Target]int{
 		Hosts: s.Fleet.Hosts, Racks: s.Fleet.Racks, Witnesses: min(panelSeats, s.Fleet.Hosts),
 		Leader: 1, Followers: s.Fleet.Controllers - 1, Controllers: s.Fleet.Controllers,
+		Zones: s.Fleet.Zones, OtherZones: max(0, s.Fleet.Zones-1),
 	}[f.Target]
 	switch {
 	case f.Count > exist:
@@ -126,8 +135,8 @@ func (f Fault) validate(s *Spec) error {
 		return fmt.Errorf("at_s: %v is after the last phase, which ends at %v", f.AtS, s.Length().Seconds())
 	case (f.DelayMs > 0) != (f.Kind == Slow || f.Kind == Scramble):
 		return fmt.Errorf("delay_ms: slow and scramble need it, and no other kind takes it (kind is %s)", f.Kind)
-	case f.Kind == Cut && f.Target.IsController():
-		return fmt.Errorf("target: cut takes only hosts, and %q are controllers; use partition or isolate", f.Target)
+	case f.Kind == Cut && f.Target.HasControllers():
+		return fmt.Errorf("target: cut takes only hosts, and %q has controllers; use partition or isolate", f.Target)
 	case f.Kind == Outside && f.Target != Controllers:
 		return fmt.Errorf("target: outside takes only %q", Controllers)
 	case (f.Rate > 0) != (f.Kind == Clock):
@@ -138,8 +147,8 @@ func (f Fault) validate(s *Spec) error {
 
 // Override changes a workload's size or pace. A zero field changes nothing.
 type Override struct {
-	// Hosts scales racks, tenants, VMs, large groups, spare addresses and the
-	// counts of host faults with it. Rates stay.
+	// Hosts scales racks, tenants, VMs, large groups, spare addresses, VM churn, probes and
+	// the counts of host faults with it. The rate of changes stays.
 	Hosts int
 	// Rate is the first phase's changes a second. Later phases keep their ratio to it.
 	Rate float64
@@ -181,7 +190,11 @@ func (s *Spec) scaleFleet(hosts int) {
 	scale := func(n *int) { *n = max(min(*n, 1), int(math.Round(float64(*n)*factor))) }
 	s.Fleet.Hosts = hosts
 	scale(&s.Fleet.Racks)
-	s.Fleet.Racks = max(s.Fleet.Racks, min(panelSeats, hosts))
+	s.Fleet.Racks = max(s.Fleet.Racks, min(max(panelSeats, 2*s.Fleet.Zones), hosts))
+	s.ProbesPerS = max(s.ProbesPerS*factor, min(s.ProbesPerS, fewestProbes))
+	for i := range s.Phases {
+		s.Phases[i].VMChurnPerMin *= factor
+	}
 	scale(&s.SpareAddresses)
 	for i := range s.Groups.Large {
 		scale(&s.Groups.Large[i])

@@ -132,6 +132,12 @@ func NewWorld(spec *Spec) *World {
 // Rack says which rack a host stands in.
 func (s *Spec) Rack(h HostIx) int { return int(h) % s.Fleet.Racks }
 
+// HostZone says which zone a host stands in.
+func (s *Spec) HostZone(h HostIx) int { return s.Rack(h) % max(1, s.Fleet.Zones) }
+
+// ControllerZone says which zone the controller with an index stands in.
+func (s *Spec) ControllerZone(i int) int { return i % max(1, s.Fleet.Zones) }
+
 // tenantSizes gives the largest tenants their sizes, and shares the other VMs
 // by rank: the greatest c for which the sizes c/rank^zipf, held between 1 and
 // size_max, do not exceed the total.
