@@ -153,5 +153,12 @@ func (c *Client) WithRetryFor(d time.Duration) *Client {
 	return &other
 }
 
+// WithNoRetryOverloaded returns a client with Config.NoRetryOverloaded, over the same connections.
+func (c *Client) WithNoRetryOverloaded() *Client {
+	other := *c
+	other.cfg.NoRetryOverloaded = true
+	return &other
+}
+
 // Close drops the idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }

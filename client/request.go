@@ -79,6 +79,11 @@ func (c *Client) Do(ctx context.Context, method, path string, in, out any) error
 	return c.do(ctx, call{method: method, path: path, in: in, out: out, slow: MaxHold})
 }
 
+// Get is Do for a read that does not wait, so a silent controller is given up sooner.
+func (c *Client) Get(ctx context.Context, path string, out any) error {
+	return c.do(ctx, call{method: http.MethodGet, path: path, out: out})
+}
+
 func (c *Client) do(ctx context.Context, r call) error {
 	body, raw := r.in.([]byte)
 	if !raw && r.in != nil {

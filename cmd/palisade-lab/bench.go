@@ -31,6 +31,7 @@ type benchFlags struct {
 	listen, record string
 	filter         string
 	hostCores      int
+	reads          float64
 	brief          bool
 }
 
@@ -51,6 +52,8 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&f.Hosts, "hosts", 0, "scale the fleet, with its tenants and VMs, to this many hosts")
 	flags.IntVar(&f.RealHosts, "real-hosts", 0, "make stubs, which hold no policy, of all hosts but this many")
 	flags.Float64Var(&f.Rate, "rate", 0, "changes a second in the first phase; the others keep their ratio to it")
+	flags.Float64SliceVar(&f.Sweep, "sweep", nil, "run only the first phase, once at each of these `RATES`, such as 2000,5000")
+	flags.Float64Var(&f.reads, "reads", 0, "reads a second in every phase, in place of the file's")
 	flags.DurationVar(&f.duration, "duration", 0, "scale the phases, and the faults' starts, to this length")
 	flags.IntVar(&f.Replicas, "replicas", 0, "add this many controllers that serve but do not vote")
 	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 0, "pack this many hosts into a worker (default: by the number of cores)")
@@ -66,6 +69,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&f.Workers, "workers", 0, "with --listen, how many hosts commands to wait for")
 	palisadeFlag(cmd, &f.Palisade)
 	f.registerKernel(cmd)
+	cmd.MarkFlagsMutuallyExclusive("rate", "sweep")
 	cmd.MarkFlagsRequiredTogether("listen", "workers")
 	cmd.MarkFlagsMutuallyExclusive("listen", "hosts-per-process")
 	cmd.MarkFlagsMutuallyExclusive("listen", "address")
@@ -99,6 +103,9 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 	}
 	if cmd.Flags().Changed("seed") {
 		spec.Seed = f.seed
+	}
+	if cmd.Flags().Changed("reads") {
+		f.Reads = &f.reads
 	}
 	f.Seconds, spec.Fleet.HostCores = f.duration.Seconds(), cmp.Or(f.hostCores, spec.Fleet.HostCores)
 	if min(f.Replicas, f.HostsPerProcess, f.RealHosts, f.hostCores, f.ControllerThreads) < 0 || f.listen != "" && f.Workers < 1 {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -58,7 +59,13 @@ func (c *controller) Await(ctx context.Context, tenant id.Tenant, done func(*sta
 
 // AwaitEnforced returns once a write to the tenant is in force on every host.
 func (c *controller) AwaitEnforced(ctx context.Context, tenant id.Tenant, v id.Version) error {
-	return c.enforcing.await(ctx, tenant, &waiter{from: v, done: func(s *state.State) bool { return s.Enforced(tenant, v) }})
+	return c.enforcing.await(ctx, tenant, &waiter{from: v, done: func(s *state.State) bool {
+		enforced := s.Enforced(tenant, v)
+		if !enforced && s.Ledger().Floor(tenant) >= v {
+			api.NoteFloor(ctx)
+		}
+		return enforced
+	}})
 }
 
 func (ws *waiters) await(ctx context.Context, tenant id.Tenant, w *waiter) error {

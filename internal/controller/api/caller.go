@@ -26,6 +26,7 @@ type caller struct {
 	header  http.Header // of the response
 	began   time.Time
 	queued  time.Duration // for the log
+	reached milestones
 
 	epoch   id.Epoch
 	version id.Version // that dates the answer

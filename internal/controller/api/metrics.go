@@ -28,6 +28,7 @@ const (
 
 type metrics struct {
 	toEnforced          prometheus.Histogram
+	stages              stageTimes
 	refusals            *prometheus.CounterVec
 	joins, fences, lost prometheus.Counter
 	recent              series
@@ -44,7 +45,7 @@ func newMetrics(s *Server) *metrics {
 		toEnforced: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name:    "palisade_time_to_enforced_seconds",
 			Help:    "Time from a write's arrival at this controller until every host enforced it.",
-			Buckets: []float64{.005, .01, .02, .03, .05, .1, .25, .5, 1, 3, 7, 15, 40, 100},
+			Buckets: enforcedBuckets[:],
 		}),
 		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "palisade_api_errors_total", Help: "Requests that this controller answered with an error, by code.",
@@ -56,7 +57,7 @@ func newMetrics(s *Server) *metrics {
 	for code := range statuses {
 		m.refusals.WithLabelValues(string(code)) // so that the first one shows as an increase
 	}
-	s.opts.Registry.MustRegister(m.toEnforced, m.refusals, ownGauges{s},
+	s.opts.Registry.MustRegister(m.toEnforced, &m.stages, m.refusals, ownGauges{s},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.fleet.MustRegister(m.joins, m.fences, m.lost, fleetGauges{Server: s})
 	m.withheld.MustRegister(fleetGauges{Server: s, withheld: true})

@@ -58,6 +58,8 @@ type goal struct {
 // result into a goal and the edits' results.
 func (s *Server) commit(ctx context.Context, w Waiting, cmd *state.Command,
 	describe func(*state.Result) (goal, []client.EditResult)) (*reply[client.Change], error) {
+	c := callerOf(ctx)
+	c.reached.parsed = time.Now()
 	hold, waits, err := w.hold()
 	if err != nil {
 		return nil, err
@@ -71,12 +73,12 @@ func (s *Server) commit(ctx context.Context, w Waiting, cmd *state.Command,
 		endTurn(nil)
 		return nil, err
 	}
+	c.reached.committed = time.Now()
 	g, results := describe(&result)
 	g.version, g.plain = result.Version, !result.WaitsForVMs && !result.Replayed
 	g.ofVMs = result.WaitsForVMs || len(result.VMs)+len(result.Handled) > 0
 	endTurn(&g)
 
-	c := callerOf(ctx)
 	if waits {
 		// If the queue used up the hold, every change of an overload would cost a second request.
 		ctx, cancel := context.WithDeadline(ctx, c.began.Add(c.queued+hold))
@@ -84,6 +86,7 @@ func (s *Server) commit(ctx context.Context, w Waiting, cmd *state.Command,
 		if s.awaitEnforced(ctx, &g) {
 			if !result.Replayed {
 				s.metrics.enforced(c.began)
+				s.metrics.stages.add(c)
 			}
 			s.awaitVMs(ctx, c, &g)
 			return s.report(c, &g, results, waits)

@@ -79,6 +79,8 @@ type run struct {
 	joined time.Duration // how long the hosts took to get their first leases
 	start  record.Time   // of the first phase
 
+	readLog fleet.Shelf[readOutcome]
+
 	// mu guards all below, and the world from the first phase on.
 	mu      sync.Mutex
 	world   *workload.World
@@ -164,6 +166,9 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	r.mu.Lock()
 	rec.Start, rec.End, rec.Reads = r.start, fleet.Now(), r.reads
 	r.mu.Unlock()
+	reads := r.readLog.TakeAll()
+	rec.Glances = glancesOf(reads)
+	report.setReads(reads)
 	outcomes := r.log.outcomes.TakeAll()
 	r.chargeDetours(outcomes)
 	rec.Changes = appendChanges(append(rec.Changes, r.log.moves...), outcomes, r.log.edits.TakeAll())

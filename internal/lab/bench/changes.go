@@ -112,16 +112,14 @@ type answer struct {
 // Only this goroutine and one that takes the answers need the lock. If every request took it,
 // thousands would queue for it in a burst, and the next change would be late behind them.
 func (r *run) sendChanges(ctx, answering context.Context, flying *sync.WaitGroup) {
-	answers, idle := make(chan answer, 1<<14), make(chan func() answer)
-	var callers sync.WaitGroup
+	answers, callers := make(chan answer, 1<<14), newCrew()
 	flying.Go(func() {
 		for a := range answers {
 			r.settle(a)
 		}
 	})
 	defer flying.Go(func() {
-		close(idle)
-		callers.Wait()
+		callers.dismiss()
 		close(answers)
 	})
 	for a := range r.spec.Arrivals() {
@@ -134,18 +132,11 @@ func (r *run) sendChanges(ctx, answering context.Context, flying *sync.WaitGroup
 		if c == nil {
 			continue
 		}
-		call := func() answer { return r.makeChange(ctx, answering, c, request, o) }
-		select {
-		case idle <- call: // A used goroutine has the stack that a request needs.
-		default:
-			callers.Go(func() {
-				for more := true; more; call, more = <-idle {
-					if a := call(); ctx.Err() == nil {
-						answers <- a
-					}
-				}
-			})
-		}
+		callers.start(func() {
+			if a := r.makeChange(ctx, answering, c, request, o); ctx.Err() == nil {
+				answers <- a
+			}
+		})
 	}
 }
 

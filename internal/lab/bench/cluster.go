@@ -167,7 +167,7 @@ func (r *run) enrolHosts(ctx context.Context) error {
 		controllers = append(controllers, r.addresses(i).Hosts)
 	}
 	// No create is to be refused for want of room.
-	cpus := 2*r.spec.Tenants.VMs/r.spec.Fleet.Hosts + 64 + workload.MaxEdits/r.spec.Fleet.Hosts
+	cpus := 2*(r.spec.Tenants.VMs+r.spec.JobVMs())/r.spec.Fleet.Hosts + 64 + workload.MaxEdits/r.spec.Fleet.Hosts
 	specs := make([]map[record.Host]fleet.HostSpec, len(r.workers))
 	for i := range specs {
 		specs[i] = map[record.Host]fleet.HostSpec{}

@@ -29,7 +29,8 @@ func (r *run) load(ctx context.Context) error {
 	w := r.world
 	r.names = names{
 		tenants: make([]*client.TenantClient, len(w.Tenants)), asOperator: make([]*client.TenantClient, len(w.Tenants)),
-		groups: make([]client.GroupID, len(w.Groups)), vms: make([]client.VMID, len(w.VMs)),
+		readers: make([]tenantReader, len(w.Tenants)),
+		groups:  make([]client.GroupID, len(w.Groups)), vms: make([]client.VMID, len(w.VMs)),
 		groupOf: map[client.GroupID]workload.GroupIx{}, hostOf: map[client.HostID]workload.HostIx{},
 	}
 	err := forEach(ctx, len(w.Tenants), r.tenantsAtOnce(), func(ctx context.Context, t int) error {
@@ -68,7 +69,7 @@ func (r *run) awaitVMs(ctx context.Context) error {
 // addPools adds exactly as many addresses as the workload has: one pool for
 // each bit of their number.
 func (r *run) addPools(ctx context.Context) error {
-	want := uint32(r.spec.Tenants.VMs + r.spec.SpareAddresses)
+	want := uint32(r.spec.Tenants.VMs + r.spec.SpareAddresses + r.spec.JobVMs())
 	for made := uint32(0); made < want; {
 		size := bits.Len32(want-made) - 1
 		pool := prefix(workload.PoolBase+made, 32-size)
@@ -117,7 +118,9 @@ func (r *run) loadTenant(ctx context.Context, t workload.TenantIx) error {
 		return err
 	}
 	api, tenant := c.Tenant(created.ID), &r.world.Tenants[t]
-	r.names.asOperator[t], r.names.tenants[t] = api, c.WithToken(token.Secret).Tenant(created.ID)
+	own := c.WithToken(token.Secret)
+	r.names.asOperator[t], r.names.tenants[t] = api, own.Tenant(created.ID)
+	r.names.readers[t] = tenantReader{own.WithNoRetryOverloaded(), "/v1/tenants/" + string(created.ID)}
 
 	for groups := range slices.Chunk(allGroups(tenant), workload.MaxEdits) {
 		edits := make([]client.Edit, len(groups))

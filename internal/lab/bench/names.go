@@ -2,6 +2,7 @@ package bench
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/netip"
 	"strconv"
@@ -24,6 +25,9 @@ func vmNumber(v workload.VMIx) record.VM             { return record.VM(v + 1) }
 func hostName(h workload.HostIx) string   { return fmt.Sprint("host-", hostNumber(h)) }
 func groupName(g workload.GroupIx) string { return fmt.Sprint("group-", groupNumber(g)) }
 
+// defaultGroup is the one that every tenant is born with. The load leaves it empty.
+const defaultGroup = "default"
+
 // vmMemoryMiB is the size of every VM, which has one CPU.
 const vmMemoryMiB = 512
 
@@ -32,6 +36,7 @@ type names struct {
 	tenants []*client.TenantClient // each with its own token
 	// asOperator also sees where VMs are.
 	asOperator []*client.TenantClient
+	readers    []tenantReader
 	groups     []client.GroupID
 	vms        []client.VMID
 
@@ -40,6 +45,8 @@ type names struct {
 }
 
 var protocols = map[uint8]client.Protocol{workload.Any: client.Any, workload.TCP: client.TCP, workload.UDP: client.UDP}
+
+var protocolNumbers = map[client.Protocol]uint8{client.Any: workload.Any, client.TCP: workload.TCP, client.UDP: workload.UDP}
 
 func prefix(addr uint32, bits int) netip.Prefix {
 	return netip.PrefixFrom(netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, addr))), bits)
@@ -133,7 +140,7 @@ func lookUp[ID ~string, Ix any](in map[ID]Ix, key ID) (Ix, error) {
 	return ix, nil
 }
 
-// appendReadVM appends the facts of a VM that the API listed to an operator.
+// appendReadVM appends the facts of a VM that the API listed. Only an operator is told its host.
 func (n *names) appendReadVM(to []record.Edit, vm *client.VM) ([]record.Edit, error) {
 	number, err := fleet.ParseVMName(vm.Name)
 	if err != nil {
@@ -149,7 +156,10 @@ func (n *names) appendReadVM(to []record.Edit, vm *client.VM) ([]record.Edit, er
 			return nil, err
 		}
 	}
-	host, err := lookUp(n.hostOf, vm.Host)
+	host := workload.HostIx(workload.None)
+	if vm.Host != "" {
+		host, err = lookUp(n.hostOf, vm.Host)
+	}
 	return appendVM(to, number, addr, host, groups), err
 }
 
@@ -171,19 +181,18 @@ func (n *names) appendReadRules(to []record.Edit, group *client.Group) ([]record
 
 func (n *names) readRule(r client.Rule) (record.Rule, error) {
 	rule := record.Rule{Egress: r.Direction == client.Egress}
-	for number, name := range protocols {
-		if name == r.Protocol {
-			rule.Proto = record.Proto(number)
-		}
-	}
+	rule.Proto = record.Proto(protocolNumbers[r.Protocol])
 	if r.Protocol != client.Any {
-		ports := string(r.Ports)
-		if !strings.Contains(ports, "-") {
-			ports += "-" + ports
+		first, last, isRange := strings.Cut(string(r.Ports), "-")
+		if !isRange {
+			last = first
 		}
-		if _, err := fmt.Sscanf(ports, "%d-%d", &rule.Low, &rule.High); err != nil {
+		low, badLow := strconv.ParseUint(first, 10, 16)
+		high, badHigh := strconv.ParseUint(last, 10, 16)
+		if err := errors.Join(badLow, badHigh); err != nil {
 			return rule, err
 		}
+		rule.Low, rule.High = uint16(low), uint16(high)
 	}
 	if r.PeerGroup != "" {
 		peer, err := lookUp(n.groupOf, r.PeerGroup)

@@ -19,8 +19,8 @@ const (
 	readPatience = 10 * time.Second
 )
 
-// sendReads reads objects that are being changed, to put linearizability to the test.
-func (r *run) sendReads(ctx context.Context) error {
+// raceReads reads objects that are being changed, to put linearizability to the test.
+func (r *run) raceReads(ctx context.Context) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	for at := readGap; at < r.spec.Length() && r.until(ctx, at); at += readGap {
@@ -91,8 +91,7 @@ func (r *run) readFinal(ctx context.Context, rec *record.Record) error {
 
 func (n *names) readTenant(ctx context.Context, api *client.TenantClient) (facts []record.Edit, err error) {
 	for group, err := range api.Groups(ctx) {
-		// Every tenant is born with the group "default", which the load leaves empty.
-		if err == nil && group.Name != "default" {
+		if err == nil && group.Name != defaultGroup {
 			facts, err = n.appendReadRules(facts, &group)
 		}
 		if err != nil {

@@ -39,6 +39,8 @@ func (r *run) phases(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
+	report.Phases = make([]PhaseReport, len(r.spec.Phases))
+	staged := r.scrapeStages(ctx)
 	r.start = fleet.Now()
 
 	answering, giveUp := context.WithCancel(ctx)
@@ -46,8 +48,9 @@ func (r *run) phases(ctx context.Context, report *Report) error {
 	var jobs, flying sync.WaitGroup
 	for _, job := range []func(context.Context) error{
 		func(ctx context.Context) error { r.sendChanges(ctx, answering, &flying); return nil },
-		r.sendProbes, r.sendReads, r.injectFaults, r.profile, r.showProgress,
+		r.sendProbes, r.sendReads, r.raceReads, r.injectFaults, r.profile, r.showProgress,
 		func(ctx context.Context) error { return r.followUsage(ctx, before, report) },
+		func(ctx context.Context) error { r.followStages(ctx, staged, report); return nil },
 	} {
 		jobs.Go(func() {
 			if err := job(ctx); err != nil {
@@ -87,14 +90,14 @@ func (r *run) usage(ctx context.Context) (usages, error) {
 // followUsage takes a reading at the end of each phase.
 func (r *run) followUsage(ctx context.Context, first usages, report *Report) error {
 	last, at := first, time.Duration(0)
-	for _, p := range r.spec.Phases {
+	for i, p := range r.spec.Phases {
 		at += workload.Seconds(p.Seconds)
 		r.until(ctx, at)
 		now, err := r.usage(ctx)
 		if err != nil {
 			return err
 		}
-		report.Phases, last = append(report.Phases, PhaseReport{Controllers: resources(last.controllers, now.controllers, now.at.Sub(last.at))}), now
+		report.Phases[i].Controllers, last = resources(last.controllers, now.controllers, now.at.Sub(last.at)), now
 	}
 	report.setUsage(first, last)
 	return nil

@@ -29,6 +29,8 @@ type Report struct {
 	// ColdStartS, if it was asked for, is the time from a power cut of every node until every VM ran again.
 	ColdStartS float64 `json:"cold_start_s,omitempty"`
 	Load
+	Reads    *Reads       `json:"reads,omitempty"`
+	StagesMs *StageReport `json:"stages_ms,omitempty"`
 	// NotEnforced counts the changes that were not enforced, by cause.
 	NotEnforced map[string]int `json:"not_enforced,omitempty"`
 
@@ -94,6 +96,8 @@ type Classes struct {
 	// SmallTenants have up to 100 VMs.
 	SmallTenants Times `json:"small_tenants"`
 	VMCreate     Times `json:"vm_create"`
+	// BesideJob are the revocations that other tenants made in a phase with a job.
+	BesideJob Times `json:"beside_job"`
 	// Bystanders are changes during a fault of hosts whose tenant had no VM on those.
 	Bystanders Times `json:"bystanders"`
 	// OtherControllers are changes during a controller's fault whose client never turned to that controller.
@@ -150,7 +154,9 @@ type PerHost struct {
 // PhaseReport covers the changes that were due in one phase. The controllers' memory is their most by its end.
 type PhaseReport struct {
 	Load
-	Controllers Resources `json:"controllers"`
+	Reads       *Reads       `json:"reads,omitempty"`
+	StagesMs    *StageReport `json:"stages_ms,omitempty"`
+	Controllers Resources    `json:"controllers"`
 }
 
 // FaultReport covers the changes that were due while one fault lasted.
@@ -210,7 +216,7 @@ func (r *run) loadOf(outcomes []outcome, keep func(*outcome) bool) (l Load) {
 }
 
 func (r *run) classesOf(outcomes []*outcome, took func(*outcome) time.Duration) Classes {
-	var all, revocations, grants, large, small, creates, bystanders, others []time.Duration
+	var all, revocations, grants, large, small, creates, besideJob, bystanders, others []time.Duration
 	for _, o := range outcomes {
 		if all = append(all, took(o)); o.tenant == workload.None {
 			continue
@@ -220,7 +226,9 @@ func (r *run) classesOf(outcomes []*outcome, took func(*outcome) time.Duration) 
 				*class = append(*class, took(o))
 			}
 		}
-		count(&revocations, o.kind != workload.RuleAdd && o.kind != workload.MemberAdd && o.kind != workload.VMCreate)
+		revokes, phase := o.kind != workload.RuleAdd && o.kind != workload.MemberAdd && o.kind != workload.VMCreate, &r.spec.Phases[o.phase]
+		count(&revocations, revokes)
+		count(&besideJob, revokes && phase.JobVMsPerS > 0 && int(o.tenant) != phase.JobTenant)
 		count(&grants, o.kind != workload.RuleRemove && o.kind != workload.MemberRemove && o.kind != workload.VMDelete)
 		count(&large, o.large)
 		count(&small, r.world.Tenants[o.tenant].Size <= smallTenant)
@@ -228,7 +236,7 @@ func (r *run) classesOf(outcomes []*outcome, took func(*outcome) time.Duration) 
 		count(&bystanders, r.isBystander(o))
 		count(&others, o.detour == 0 && slices.ContainsFunc(r.faults, func(f injected) bool { return len(f.controllers) > 0 && f.lasts(o.due) }))
 	}
-	return Classes{timesOf(all), timesOf(revocations), timesOf(grants), timesOf(large), timesOf(small), timesOf(creates), timesOf(bystanders), timesOf(others)}
+	return Classes{timesOf(all), timesOf(revocations), timesOf(grants), timesOf(large), timesOf(small), timesOf(creates), timesOf(besideJob), timesOf(bystanders), timesOf(others)}
 }
 
 func (f *injected) lasts(at record.Time) bool { return f.beginning <= at && at < f.undone }

@@ -1,16 +1,11 @@
 package bench
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -35,14 +30,9 @@ func (s stalls) all() []record.Span {
 // term is the newest that any controller knows.
 func (r *run) term(ctx context.Context) (newest float64, err error) {
 	for i, replica := range r.replicas {
-		var text []byte
-		if err := replica.Do(ctx, http.MethodGet, "/metrics", nil, &text); err != nil {
-			return 0, fmt.Errorf("ask %s for its term: %w", controllerName(i), err)
-		}
-		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
+		families, err := scrape(ctx, replica)
 		if err != nil {
-			return 0, fmt.Errorf("read %s's metrics: %w", controllerName(i), err)
+			return 0, fmt.Errorf("ask %s for its term: %w", controllerName(i), err)
 		}
 		for _, m := range families["palisade_term"].GetMetric() {
 			newest = max(newest, m.GetGauge().GetValue())

@@ -41,6 +41,7 @@ func (r *Report) WriteSummary(w io.Writer) {
 	row("large groups", e.LargeGroup)
 	row("small tenants", e.SmallTenants)
 	row("VM creates", e.VMCreate)
+	row("revocations beside a job", e.BesideJob)
 	row("bystanders", e.Bystanders)
 	for i := 0; i < len(r.Phases) && len(r.Phases) > 1; i++ {
 		row(fmt.Sprint("phase ", i), r.Phases[i].EnforcedMs.All)
@@ -69,6 +70,8 @@ func (r *Report) WriteSummary(w io.Writer) {
 	table.Flush()
 
 	fmt.Fprintln(w)
+	r.Reads.write(w)
+	r.StagesMs.write(w)
 	for i, f := range r.Faults {
 		fmt.Fprintf(w, "fault %d, %s of %s: seconds to recover: %v\n", i, f.Kind, f.Targets, f.RecoveredS)
 	}

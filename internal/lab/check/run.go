@@ -40,8 +40,9 @@ func Run(rec *record.Record) *Result {
 		t.checkWaits()
 		t.checkFinal()
 		t.checkReads()
+		t.checkGlances()
 	})
-	c.result.ReadsSkipped = len(rec.Reads) - c.result.ReadsChecked
+	c.result.ReadsSkipped = len(rec.Reads) + len(rec.Glances) - c.result.ReadsChecked
 	c.checkRefusals()
 	c.checkLeases()
 	c.checkDigests()
@@ -71,6 +72,7 @@ type tenant struct {
 	changes []*record.Change
 	refused []*record.Change
 	reads   []*record.Read
+	glances []*record.Glance
 	final   *record.Final
 	flights []flight
 	reuses  []*reuse // of addresses that this tenant gave up
@@ -106,6 +108,10 @@ func (c *checker) splitChanges() {
 	for i := range c.rec.Reads {
 		t := c.tenant(c.rec.Reads[i].Tenant)
 		t.reads = append(t.reads, &c.rec.Reads[i])
+	}
+	for i := range c.rec.Glances {
+		t := c.tenant(c.rec.Glances[i].Tenant)
+		t.glances = append(t.glances, &c.rec.Glances[i])
 	}
 	for i := range c.rec.Final {
 		c.tenant(c.rec.Final[i].Tenant).final = &c.rec.Final[i]

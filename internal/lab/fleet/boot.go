@@ -3,6 +3,8 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -13,19 +15,21 @@ import (
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
-// vmName is the pattern of VMs' names. A guest knows itself by its name, so
+// vmPrefix begins VMs' names. A guest knows itself by its name, so
 // the record does not rest on the ids that the product gives.
-const vmName = "vm-%d"
+const vmPrefix = "vm-"
 
 // VMName is the name to give the VM that the record calls v.
-func VMName(v record.VM) string { return fmt.Sprintf(vmName, v) }
+func VMName(v record.VM) string { return vmPrefix + strconv.FormatUint(uint64(v), 10) }
 
 // ParseVMName is the inverse of VMName.
-func ParseVMName(name string) (v record.VM, err error) {
-	if _, err := fmt.Sscanf(name, vmName, &v); err != nil {
+func ParseVMName(name string) (record.VM, error) {
+	digits, ok := strings.CutPrefix(name, vmPrefix)
+	v, err := strconv.ParseUint(digits, 10, 64)
+	if !ok || err != nil {
 		return 0, fmt.Errorf("%q is not one of the bench's VMs", name)
 	}
-	return v, nil
+	return record.VM(v), nil
 }
 
 // A boot is what a packed host has from power-on to power-off: a filter and

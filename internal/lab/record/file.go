@@ -28,9 +28,12 @@ func (r *Record) Save(w io.Writer) error {
 		}
 	}
 	rest := *r
-	rest.Changes, rest.Sends, rest.Fates = nil, nil, nil
+	rest.Changes, rest.Glances, rest.Sends, rest.Fates = nil, nil, nil, nil
 	for changes := range slices.Chunk(r.Changes, chunk) {
 		put(frame{Part: Record{Changes: changes}})
+	}
+	for glances := range slices.Chunk(r.Glances, chunk) {
+		put(frame{Part: Record{Glances: glances}})
 	}
 	for sends := range slices.Chunk(r.Sends, chunk) {
 		put(frame{Part: Record{Sends: sends}})

@@ -55,6 +55,7 @@ type Record struct {
 	Networks []NetworkChange
 	Changes  []Change
 	Reads    []Read
+	Glances  []Glance
 	Sends    []Send
 	Fates    []Fate
 
@@ -180,6 +181,7 @@ func (r *Record) Merge(part *Record) {
 	r.Networks = append(r.Networks, part.Networks...)
 	r.Changes = append(r.Changes, part.Changes...)
 	r.Reads = append(r.Reads, part.Reads...)
+	r.Glances = append(r.Glances, part.Glances...)
 	r.Sends = append(r.Sends, part.Sends...)
 	r.Fates = append(r.Fates, part.Fates...)
 	r.Faults = append(r.Faults, part.Faults...)

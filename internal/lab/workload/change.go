@@ -90,6 +90,9 @@ func (g *Generator) Draw(a Arrival) *Change {
 	for try := range tries {
 		if a.kind != policyChange {
 			c.Kind, c.Tenant = a.kind, TenantIx(g.bySize.draw(g.rng))
+			if a.job {
+				c.Tenant = TenantIx(phase.JobTenant)
+			}
 			// Deletes that were cut short would free fewer addresses than the creates take.
 			if a.kind == VMCreate || len(g.Tenants[c.Tenant].VMs) >= phase.VMBatch || try >= tries/2 {
 				g.fill(c, None, phase.VMBatch)

@@ -105,6 +105,24 @@ type Phase struct {
 	Mix             Mix     `json:"mix"`
 	// Bulk, by default 1, is the rules or members in each change, as far as there are that many and they fit in 1,000 edits.
 	Bulk int `json:"bulk" required:"false" minimum:"1"`
+	// ReadsPerS have Poisson arrivals, and pick their tenants as changes do. Half are of VMs, and half of groups.
+	// ListShare of them ask for the first page of a list, and the rest for one object.
+	ReadsPerS float64 `json:"reads_per_s" required:"false" minimum:"0" maximum:"10000000"`
+	ListShare float64 `json:"list_share" required:"false" minimum:"0" maximum:"1"`
+	// JobVMsPerS are created by the tenant with the index JobTenant, VMBatch at a time, and stay. The pools grow to hold them.
+	JobVMsPerS float64 `json:"job_vms_per_s" required:"false" minimum:"0" maximum:"1000000"`
+	JobTenant  int     `json:"job_tenant" required:"false" minimum:"0"`
+}
+
+// jobRequests is how many creates the phase's job makes.
+func (p *Phase) jobRequests() int { return int(p.JobVMsPerS*p.Seconds) / p.VMBatch }
+
+// JobVMs is how many VMs the jobs of all phases add.
+func (s *Spec) JobVMs() (vms int) {
+	for _, p := range s.Phases {
+		vms += p.jobRequests() * p.VMBatch
+	}
+	return vms
 }
 
 // Mix weighs the kinds of policy change. A rule is replaced by one that overlaps it.

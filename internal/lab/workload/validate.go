@@ -116,6 +116,8 @@ func (p Phase) validate(s *Spec) error {
 		return fmt.Errorf("mix: has no weight, but changes_per_s is %v", p.ChangesPerS)
 	case p.ChangesPerS > 0 && p.LargeGroupShare > 0 && len(s.Groups.Large) == 0:
 		return fmt.Errorf("large_group_share: is %v, but groups.large is empty", p.LargeGroupShare)
+	case p.JobTenant >= s.Tenants.Count:
+		return fmt.Errorf("job_tenant: %d, but there are only %d tenants, counted from 0", p.JobTenant, s.Tenants.Count)
 	case p.VMBatch > MaxEdits:
 		return fmt.Errorf("vm_batch: one change holds at most %d VMs", MaxEdits)
 	}
@@ -147,11 +149,15 @@ func (f Fault) validate(s *Spec) error {
 
 // Override changes a workload's size or pace. A zero field changes nothing.
 type Override struct {
-	// Hosts scales racks, tenants, VMs, large groups, spare addresses, VM churn, probes and
+	// Hosts scales racks, tenants, VMs, large groups, spare addresses, VM churn, jobs, reads, probes and
 	// the counts of host faults with it. The rate of changes stays.
 	Hosts int
 	// Rate is the first phase's changes a second. Later phases keep their ratio to it.
 	Rate float64
+	// Sweep replaces the phases with a copy of the first for each of these rates of changes.
+	Sweep []float64
+	// Reads, unless nil, is the reads a second of every phase.
+	Reads *float64
 	// Seconds is the length of all phases. Faults keep their lengths, because
 	// those are measured against the lease, and start proportionally.
 	Seconds float64
@@ -159,8 +165,8 @@ type Override struct {
 
 // Apply overrides s in place and validates it again.
 func (o Override) Apply(s *Spec) error {
-	if o.Hosts < 0 || o.Rate < 0 || o.Seconds < 0 {
-		return fmt.Errorf("hosts, rate and duration cannot be negative")
+	if o.Hosts < 0 || o.Rate < 0 || o.Seconds < 0 || o.Reads != nil && *o.Reads < 0 || len(o.Sweep) > 0 && slices.Min(o.Sweep) < 0 {
+		return fmt.Errorf("hosts, rates and duration cannot be negative")
 	}
 	if o.Hosts > 0 {
 		s.scaleFleet(o.Hosts)
@@ -173,6 +179,15 @@ func (o Override) Apply(s *Spec) error {
 				p.ChangesPerS *= o.Rate / first
 			}
 		}
+	}
+	if len(o.Sweep) > 0 {
+		s.Phases = slices.Repeat(s.Phases[:1], len(o.Sweep))
+		for i, rate := range o.Sweep {
+			s.Phases[i].ChangesPerS = rate
+		}
+	}
+	for i := 0; o.Reads != nil && i < len(s.Phases); i++ {
+		s.Phases[i].ReadsPerS = *o.Reads
 	}
 	if factor := o.Seconds / s.Length().Seconds(); factor > 0 {
 		for i := range s.Phases {
@@ -193,7 +208,8 @@ func (s *Spec) scaleFleet(hosts int) {
 	s.Fleet.Racks = max(s.Fleet.Racks, min(max(panelSeats, 2*s.Fleet.Zones), hosts))
 	s.ProbesPerS = max(s.ProbesPerS*factor, min(s.ProbesPerS, fewestProbes))
 	for i := range s.Phases {
-		s.Phases[i].VMChurnPerMin *= factor
+		p := &s.Phases[i]
+		p.VMChurnPerMin, p.JobVMsPerS, p.ReadsPerS = p.VMChurnPerMin*factor, p.JobVMsPerS*factor, p.ReadsPerS*factor
 	}
 	scale(&s.SpareAddresses)
 	for i := range s.Groups.Large {

@@ -28,6 +28,7 @@ const (
 	changeStream
 	probeStream
 	FaultStream
+	readStream
 )
 
 // Rand returns the start of one of the seed's streams.

@@ -1,0 +1,45 @@
+package bench_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/lab/conclusive"
+	"github.com/palisade-cloud/palisade/internal/lab/workload"
+)
+
+func TestARegionOnStubsLosesAZone(t *testing.T) {
+	inParallel(t)
+	conclusive.Run(t, regionOnStubsLosesAZone)
+}
+
+func regionOnStubsLosesAZone(t *testing.T) {
+	spec := load(t, "region.json")
+	if err := (workload.Override{Hosts: 48, Rate: 40, Seconds: 10}).Apply(spec); err != nil {
+		t.Fatal(err)
+	}
+	spec.Faults = []workload.Fault{{AtS: 9, ForS: 1, Kind: workload.Reboot, Target: workload.Zones, Count: 1}}
+	o := options(t)
+	o.RealHosts = 24
+	report, rec := mustPass(t, spec, o)
+	mustEnforceAll(t, report)
+
+	if targets := report.Faults[0].Targets; report.Stubs != 24 || !strings.HasPrefix(targets, "16 hosts, controller-") {
+		t.Errorf("there were %d stubs, and the fault hit %s", report.Stubs, targets)
+	}
+	for _, send := range rec.Sends {
+		if spec.Rack(workload.HostIx(send.Host-1)) >= spec.Fleet.Racks/2 {
+			t.Fatalf("host %d is a stub, but sent a probe", send.Host)
+		}
+	}
+	if job := report.Phases[3].EnforcedMs.VMCreate.Count; job < spec.JobVMs() || spec.JobVMs() == 0 {
+		t.Errorf("the job of %d VMs made %d creates", spec.JobVMs(), job)
+	}
+	if reads := report.Reads; reads.Failed > 0 || reads.PageMs.Count == 0 || report.Check.ReadsChecked < reads.Due {
+		missed(t, report, "%d reads were checked, of %+v", report.Check.ReadsChecked, reads)
+	}
+	// No zone holds a majority, so each commit takes a round trip between two.
+	if stages := report.Phases[0].StagesMs; stages == nil || float64(stages.All["commit"]) < spec.Fleet.ZoneRTTMs || stages.All["second_barrier"] == 0 {
+		missed(t, report, "the first phase's stages: %+v", stages)
+	}
+}
