@@ -11,11 +11,11 @@ import (
 func sample() *Record {
 	r := &Record{
 		Start: 5, End: 9, Timing: Timing{Lease: time.Second},
-		Pools:     []Prefix{{0x0a000000, 8}},
-		Networks:  []NetworkChange{{Network: Prefix{0xc0a80000, 16}, Open: true, Version: 1, Sent: 2, Confirmed: 3}},
-		Machines:  []Machine{{"far", []Host{1}, time.Millisecond}},
-		Changes:   []Change{{Tenant: 1, Outcome: Enforced, Edits: []Edit{{Op: DeleteVM, VM: 4}}}},
-		Reads:     []Read{{Tenant: 1, VM: 4}},
+		Pools:    []Prefix{{0x0a000000, 8}},
+		Networks: []NetworkChange{{Network: Prefix{0xc0a80000, 16}, Open: true, Version: 1, Sent: 2, Confirmed: 3}},
+		Machines: []Machine{{"far", []Host{1}, time.Millisecond}},
+		Changes:  []Change{{Tenant: 1, Outcome: Enforced, Edits: []Edit{{Op: DeleteVM, VM: 4}}}},
+		Glances:  []Glance{{Sum: 1}}, Reads: []Read{{Tenant: 1, VM: 4}},
 		Fates:     []Fate{{Tag: 1, Verdict: Delivered}},
 		Faults:    []Fault{{Kind: Partition, Hosts: []Host{1}}},
 		Unhealthy: []Span{{1, 2, 3}},
