@@ -7,8 +7,8 @@ const (
 	maxTokens    = 4 // the first boot, the clone, two reboots
 )
 
-// Leases models one host's leases: joins, grants, fences, witnesses and changes of panel, with restarts, reboots, a
-// clone and changes of leader. It asks whether a leader can stop waiting for a lease that still runs.
+// Leases models one host's leases: joins, grants, fences, witnesses and changes of panel, with restarts, reboots,
+// shutdowns, a clone and changes of leader. It asks whether a leader can stop waiting for a lease that still runs.
 //
 // Any such failure involves one request and one leader, so the search picks those two and leaves the rest out.
 // The request is armed at any moment, and its lease never ends. Other requests could only make noted times later.
@@ -27,9 +27,11 @@ type Leases struct {
 	Changes int
 	// Reboots of the host; its agent may restart without limit.
 	Reboots int
+	// Returns is how often the host gives its lease back. Another agent may then start on the same filter.
+	Returns int
 	// Clone starts a second machine with the host's identity and an empty filter.
 	Clone bool
-	// WitnessFaults is how often witnesses restart, with or without their times and rosters, are revoked, or are switched and declared off.
+	// WitnessFaults is how often witnesses restart, with or without their times and rosters, are revoked, shut down, or are switched and declared off.
 	WitnessFaults int
 	// Failover lets the leader take office late and be deposed. Otherwise it leads throughout.
 	Failover bool
@@ -49,6 +51,9 @@ const (
 	AckBeforeMemo      LeaseFlaw = "an agent acknowledges before the filter holds the new panel"
 	PanelWithoutFence  LeaseFlaw = "an update names a new panel but not an earlier fence"
 	JoinWithoutCompare LeaseFlaw = "a join need not follow the latest session"
+	ReturnBeforeClose  LeaseFlaw = "a host gives its lease back while its filter is open"
+	AnswerAfterReturn  LeaseFlaw = "a host uses an answer that comes after it has given its lease back"
+	ReturnedResumes    LeaseFlaw = "an agent takes up a session that was given back"
 )
 
 // Faults of replicas and leaders.
@@ -71,6 +76,7 @@ const (
 	OldPanelSkipped    LeaseFlaw = "a fence waits only for the newest panel"
 	OffNeverVouched    LeaseFlaw = "a seat that is declared off is taken never to have vouched"
 	SeatStaysOff       LeaseFlaw = "a seat stays off after its host has joined again"
+	ReturnEndsLatest   LeaseFlaw = "a return ends whichever session is the host's latest"
 )
 
 // Faults of witnesses.
@@ -88,7 +94,7 @@ const (
 	OldRosterStands   LeaseFlaw = "a witness acknowledges a fence that the roster which it has kept lacks"
 	RosterKeptTooSoon LeaseFlaw = "a witness keeps a roster before a replica has renewed it"
 	RosterOutlastsOff LeaseFlaw = "a witness that was switched off resumes from its roster"
-	ResignedVouches   LeaseFlaw = "a revoked witness resigns, and goes on vouching"
+	ResignedVouches   LeaseFlaw = "a witness resigns, and goes on vouching"
 	ResignationStands LeaseFlaw = "a resignation is logged after its witness has joined again"
 	CloneAcksForSeat  LeaseFlaw = "a witness's clone acknowledges for its seat"
 )
@@ -117,6 +123,7 @@ type LeaseState struct {
 	cloned     bool
 	off        Mask                 // seats
 	joins      [maxTokens + 1]uint8 // by token: the session that a join on its way to the log follows, or 0
+	returned   Mask                 // the sessions whose return is on its way to the log
 
 	machines  [2]machine
 	request   request
@@ -224,6 +231,13 @@ func (m Leases) logSteps(s LeaseState, visit func(Step, LeaseState)) {
 			visit(Step{"the join of token %[1]d is logged", token, 0}, next)
 		}
 	}
+	for session := uint8(1); session <= now.latest; session++ { // so does a return
+		if s.returned.has(int(session)) {
+			next := s
+			m.takeBack(&next, session)
+			visit(Step{"the return of session %[1]d is logged", int(session), 0}, next)
+		}
+	}
 	if int(s.changes) < m.Changes {
 		next := s
 		next.changes++
@@ -259,4 +273,16 @@ func (m Leases) admit(s *LeaseState, token uint8) {
 	}
 	s.tokens[now.latest+1] = token
 	s.append(view{now.latest + 1, false, now.panel})
+}
+
+// takeBack fences a session, and calls it lost with no wait.
+func (m Leases) takeBack(s *LeaseState, session uint8) {
+	now := s.now()
+	if m.Flaw == ReturnEndsLatest {
+		session = now.latest
+	}
+	if session > now.fences() {
+		s.append(view{now.latest, true, now.panel})
+	}
+	s.leader.lost |= Of(int(session))
 }

@@ -4,6 +4,7 @@ package model
 type machine struct {
 	token, head    uint8
 	session, panel uint8 // session is 0 once it is known to be fenced
+	returned       uint8 // the latest session that it gave back
 }
 
 // request is the one request for a lease that the search follows.
@@ -22,7 +23,7 @@ type request struct {
 
 func (r request) armed() bool { return r.armedAt != 0 }
 
-// machineSteps covers updates from replicas that lag by any amount, joins and reboots.
+// machineSteps covers updates from replicas that lag by any amount, joins, shutdowns and reboots.
 func (m Leases) machineSteps(s LeaseState, i int, visit func(Step, LeaseState)) {
 	h := s.machines[i]
 	for version := uint8(1); version <= s.version; version++ {
@@ -45,6 +46,12 @@ func (m Leases) machineSteps(s LeaseState, i int, visit func(Step, LeaseState)) 
 		next.joins[h.token] = s.views[h.head].latest
 		visit(Step{"machine %[1]d asks to join", i, 0}, next)
 	}
+	if h.session != 0 && s.returned.size() < m.Returns && m.leaseOutlastsReturn(s.request, i) {
+		next := s
+		next.returned |= Of(int(h.session))
+		next.machines[i].session, next.machines[i].returned = 0, h.session
+		visit(Step{"machine %[1]d gives session %[2]d back", i, int(h.session)}, next)
+	}
 	if int(s.reboots) < m.Reboots && (!s.request.armed() || int(s.request.machine) != i) { // else the lease would end
 		s.machines[i] = machine{token: 3 + s.reboots}
 		s.reboots++
@@ -52,11 +59,24 @@ func (m Leases) machineSteps(s LeaseState, i int, visit func(Step, LeaseState)) 
 	}
 }
 
+// leaseOutlastsReturn reports whether the request that the search follows could still give a lease after a machine's return.
+// Closing a filter ends its lease and voids its requests, and the search has no use for such a run.
+func (m Leases) leaseOutlastsReturn(r request, machine int) bool {
+	switch {
+	case !r.armed() || int(r.machine) != machine:
+		return true
+	case r.used:
+		return m.Flaw == ReturnBeforeClose
+	}
+	return m.Flaw == AnswerAfterReturn
+}
+
 // update applies a version and acknowledges it.
 func (m Leases) update(s *LeaseState, i int, version uint8) {
 	h, v, r := &s.machines[i], s.views[version], &s.request
 	if m.Flaw != PanelWithoutFence || v.panel == h.panel {
-		if h.session = 0; !v.fenced && s.tokens[v.latest] == h.token {
+		h.session = 0
+		if !v.fenced && s.tokens[v.latest] == h.token && (v.latest > h.returned || m.Flaw == ReturnedResumes) {
 			h.session = v.latest
 		}
 	}

@@ -28,6 +28,9 @@ func TestLeases(t *testing.T) {
 		"panel changes": {Leases{Panels: []Mask{three, Of(1, 2, 3), Of(2, 3)}, Sessions: 1}, []LeaseFlaw{
 			AckBeforeMemo, PanelWithoutFence, OldPanelForgotten, OldPanelSkipped,
 		}},
+		"return": {Leases{Panels: []Mask{Of(0)}, Sessions: 3, Changes: 1, Returns: 2}, []LeaseFlaw{
+			ReturnBeforeClose, AnswerAfterReturn, ReturnedResumes, ReturnEndsLatest,
+		}},
 		"clone":  {Leases{Panels: []Mask{Of(0)}, Sessions: 2, Clone: true}, []LeaseFlaw{AnyTokenAcks}},
 		"reboot": {Leases{Panels: []Mask{Of(0)}, Sessions: 4, Reboots: 1}, []LeaseFlaw{JoinWithoutCompare}},
 	} {
@@ -42,6 +45,8 @@ func TestLeases(t *testing.T) {
 	holds(t, "large: five seats", Leases{Panels: []Mask{Of(0, 1, 2, 3, 4), Of(1, 2, 3, 4, 5)}, Sessions: 1})
 	holds(t, "large: growing fleet", Leases{Panels: []Mask{0, Of(0), Of(0, 1)}, Sessions: 2, Reboots: 1, WitnessFaults: 1})
 	holds(t, "large: panel change, witness fault, failover", Leases{Panels: []Mask{Of(0, 1), Of(1, 2)}, Sessions: 1, WitnessFaults: 1, Failover: true})
+	holds(t, "large: return, clone, failover", Leases{Panels: []Mask{Of(0)}, Sessions: 3, Returns: 1, Clone: true, Failover: true})
+	holds(t, "large: return, panel change, witness fault", Leases{Panels: []Mask{Of(0, 1), Of(1, 2)}, Sessions: 2, Returns: 1, WitnessFaults: 1})
 	holds(t, "large: every fault", Leases{Panels: []Mask{Of(0)}, Sessions: 2, Reboots: 1, Clone: true, WitnessFaults: 1, Failover: true})
 }
 
@@ -62,6 +67,10 @@ func TestTiming(t *testing.T) {
 	holds(t, "a healthy host keeps its lease", Health{})
 	for _, flaw := range []TimingFlaw{HastyFence, FenceUnheard, NoVouches} {
 		fails(t, flaw, Health{flaw})
+	}
+	holds(t, "patience is for hosts that show life", Patience{})
+	for _, flaw := range []TimingFlaw{PatienceForAll, RequestShowsLife, OneVouchShowsLife, WitnessesNotAsked, GrantShowsNoLife, LifeFromLastGrant, OldWordCounts} {
+		fails(t, flaw, Patience{flaw})
 	}
 }
 

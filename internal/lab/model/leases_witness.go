@@ -8,7 +8,7 @@ type witness struct {
 	vouched, lostTimes bool
 	// kept is one more than the fences in the roster that its filter names, or 0 if that names none.
 	kept uint8
-	// resigned says that it was told of its revocation, and that no machine has joined from its address since.
+	// resigned says that it was told of its revocation or gave its lease back, and that no machine has joined from its address since.
 	resigned bool
 }
 
@@ -98,7 +98,7 @@ func (m Leases) witnessSteps(s LeaseState, w int, visit func(Step, LeaseState)) 
 	told := s
 	told.witnesses[w].kept, told.witnesses[w].resigned = 0, true
 	told.witnesses[w].restarted = seat.restarted || m.Flaw != ResignedVouches
-	visit(Step{"witness %[1]d is told that it is revoked", w, 0}, told)
+	visit(Step{"witness %[1]d is told that it is revoked, or gives its lease back", w, 0}, told)
 	if m.Flaw == CloneAcksForSeat {
 		next := s
 		next.leader.refusals[w] = Mask(2<<fences - 2)

@@ -1,6 +1,6 @@
 package model
 
-// Waits and Health model the times of leases and fences, in ticks of half a second and with no drift.
+// Waits, Health and Patience model the times of leases and fences, in ticks of half a second and with no drift.
 const (
 	leaseTicks   = 10
 	renewTicks   = 2
