@@ -39,6 +39,7 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Join: &rollout.Join{
 			Host: h.ID, Token: q.token, After: q.Join.After, Lease: timing.Lease, Tunnel: q.Join.Tunnel, NAT: q.Join.NAT, Witness: q.Addr,
 		}}})
+		q.joining = true
 	}
 	if live := h.Live(); live == nil || live.ID != q.Session {
 		return

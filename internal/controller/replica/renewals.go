@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/lease"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -28,8 +29,8 @@ type request struct {
 	head          id.Version
 	start         wire.Start
 	*wire.Request // nil for a ping
-	// reported says that the state showed all of its reports.
-	reported bool
+	// reported says that the state showed all of its reports, and joining that its join was proposed.
+	reported, joining bool
 }
 
 type batch struct {
@@ -47,15 +48,8 @@ type batchID struct {
 
 // renewalBatch is a batch as the leader hears of it, and renewalReply its reply.
 type renewalBatch struct {
-	ID       batchID `cbor:"1,keyasint"`
-	Requests []asker `cbor:"2,keyasint"`
-}
-
-type asker struct {
-	_       struct{} `cbor:",toarray"`
-	Host    id.Host
-	Session id.Session
-	At      int64
+	ID       batchID         `cbor:"1,keyasint"`
+	Requests []lease.Renewal `cbor:"2,keyasint"`
 }
 
 type renewalReply struct {
@@ -88,7 +82,7 @@ func (g *renewals) next(now time.Time, salt uint64, leader Peer) (*renewalBatch,
 	ask := &renewalBatch{ID: b.id}
 	for _, r := range b.requests {
 		if r.Request != nil {
-			ask.Requests = append(ask.Requests, asker{Host: r.host, Session: r.Session, At: r.ID.At})
+			ask.Requests = append(ask.Requests, lease.Renewal{Host: r.host, Session: r.Session, Asked: r.ID.At, Unanswered: r.Unanswered})
 		}
 	}
 	return ask, b.requests
@@ -148,7 +142,7 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 		u.From, u.Omitted = u.To, false // the grant waits for the round, and the host pulls nothing
 		r.rounds.wake([]int32{slot}, false)
 	}
-	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID}
+	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining}
 	if live := r.profiles.hosts[slot].Live(); live != nil && live.ID == q.Session && live.Token == q.token {
 		u.Answer.Granted = live.ID
 	}

@@ -235,7 +235,7 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 	}
 	if m.Ask != nil {
 		for _, q := range m.Ask.Requests {
-			leading.leases.Note(now, q.Host, q.Session, q.At)
+			leading.leases.Note(now, q)
 		}
 		if out.Read == nil {
 			out.Read = &Read{leading.term, m.Epoch, map[Peer][]batchID{}}

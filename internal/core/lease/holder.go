@@ -24,8 +24,8 @@ type Holder struct {
 	missed int
 	// These are when the host asked for its newest lease, for its newest from a replica, and for its newest answer.
 	from, granted, answered time.Time
-	// began is when it first asked.
-	began time.Time
+	// began is when it first asked, and waiting when it first did since it last heard an answer, or zero.
+	began, waiting time.Time
 	// took is how long the first answer from a replica took, to the newest request that has had one, made at timed.
 	took  time.Duration
 	timed time.Time
@@ -45,6 +45,8 @@ type Attempt struct {
 	Witnesses bool
 	// Overdue says that a whole renewal has brought no grant that the host could use.
 	Overdue bool
+	// Unanswered is the request's.
+	Unanswered time.Duration
 }
 
 // Ask arms a lease that runs from now. While no answer comes, attempts try other replicas, and then the witnesses too.
@@ -53,6 +55,10 @@ func (h *Holder) Ask(now time.Time) Attempt {
 	if h.began.IsZero() {
 		h.began = now
 	}
+	if h.waiting.IsZero() {
+		h.waiting = now
+	}
+	a.Unanswered = now.Sub(h.waiting)
 	a.Overdue = now.Sub(later(h.began, h.granted)) > timing.Renew*3/2
 	first := timing.Retry
 	if !h.Seated {
@@ -78,13 +84,19 @@ func (h *Holder) Asked(request wire.RequestID) (time.Time, bool) {
 // Time notes how long a replica has taken to answer.
 func (h *Holder) Time(now, asked time.Time) {
 	if asked.After(h.timed) {
-		h.timed, h.took = asked, now.Sub(asked)
+		h.timed, h.took, h.waiting = asked, now.Sub(asked), time.Time{}
 	}
 }
 
 // Rest takes an answer that is worth no lease, so that the host waits before it asks again.
 func (h *Holder) Rest(now time.Time, pause time.Duration) {
 	h.Due, h.tries, h.missed = now.Add(pause), 0, 0
+}
+
+// Proposed takes a replica's word that it has sent the host's join to the log. That may yet be lost, so the host asks again
+// once it should have heard of its session. A replica that is slow to answer is given longer, so that no join is doubled for that.
+func (h *Holder) Proposed(now, asked time.Time) {
+	h.Rest(now, min(timing.Retry+4*now.Sub(asked), timing.Renew))
 }
 
 // Granted takes a replica's grant, once the filter holds the version that came with it. It returns the lease's end.
@@ -115,7 +127,7 @@ func (h *Holder) NewPanel() { h.vouched = nil }
 
 func (h *Holder) extend(from time.Time) time.Time {
 	if from.After(h.from) {
-		h.from = from
+		h.from, h.waiting = from, time.Time{}
 		h.settle(from)
 	}
 	return from.Add(timing.Lease)

@@ -24,15 +24,18 @@ type Leader struct {
 	// elected is no earlier than any grant of an earlier leader.
 	elected time.Time
 	// witnesses has the latest word from each seat.
-	witnesses map[rollout.Seat]*witnessReport
-	readings  readings
+	witnesses  map[rollout.Seat]*witnessReport
+	dependants map[rollout.Seat]dependants
+	readings   readings
+	// answered has, by slot, the time until which each host is known to have had its requests answered.
+	answered []time.Time
 
 	reviewed, scanned time.Time
 	stuckAt           int32 // the last slot that Stuck looked at
 	// late and live are the hosts that were late, and the number with a live session, at the last scan.
 	late []int32
 	live int
-	// witnessesMissed is when the leader last failed to hear enough witnesses, and massFault when many hosts were last late.
+	// witnessesMissed is when the leader last failed to hear enough witnesses, and massFault when many hosts that show life were last late.
 	witnessesMissed, massFault time.Time
 	// rejoined is when the last host came back after a restore or an upgrade, or zero.
 	rejoined time.Time
@@ -50,23 +53,41 @@ type witnessReport struct {
 
 // NewLeader starts a term. It is called once the election is won.
 func NewLeader(now time.Time, t *rollout.Tracker) *Leader {
-	return &Leader{tracker: t, ledger: t.Ledger(), elected: now, witnessesMissed: now, reviewed: now, witnesses: map[rollout.Seat]*witnessReport{}}
+	return &Leader{
+		tracker: t, ledger: t.Ledger(), elected: now, witnessesMissed: now, reviewed: now,
+		witnesses: map[rollout.Seat]*witnessReport{}, dependants: map[rollout.Seat]dependants{},
+	}
+}
+
+// Renewal is what the leader needs of a wire.Request.
+type Renewal struct {
+	_       struct{} `cbor:",toarray"`
+	Host    id.Host
+	Session id.Session
+	// Asked is on the host's clock.
+	Asked      int64
+	Unanswered time.Duration
 }
 
 // Note must come before the read behind a session's grant, and that read must confirm this leader in this term.
-// asked is on the host's clock. A request no newer than one already noted gives no later lease, so a replay adds to no wait.
-func (l *Leader) Note(now time.Time, host id.Host, session id.Session, asked int64) {
-	if slot, ok := l.tracker.SlotOf(host); ok {
-		if v := l.tracker.Latest(slot); v != nil && v.ID == session && v.FencedAt == 0 && (v.Granted.IsZero() || asked > v.Asked) {
-			v.Granted, v.Asked = now, asked
-			l.readings.add(now, v.Token, asked) // any host may be given a seat
-		}
+// A request no newer than one already noted gives no later lease, so a replay adds to no wait.
+func (l *Leader) Note(now time.Time, r Renewal) {
+	slot, ok := l.tracker.SlotOf(r.Host)
+	if !ok {
+		return
+	}
+	if v := l.tracker.Latest(slot); v != nil && v.ID == r.Session && v.FencedAt == 0 && (v.Granted.IsZero() || r.Asked > v.Asked) {
+		v.Granted, v.Asked = now, r.Asked
+		l.readings.add(now, v.Token, r.Asked) // any host may be given a seat
+		l.answered = rollout.Grown(l.answered, slot)
+		l.answered[slot] = now.Add(-r.Unanswered)
 	}
 }
 
 // Hear takes a witness's acknowledgement of the fences up to head. Time that it spent on its way only makes vouches look later.
 func (l *Leader) Hear(now time.Time, host id.Host, head id.Version, v *wire.Vouches) {
 	seat := rollout.Seat{Host: host, Addr: v.Addr}
+	l.hearDependants(now, seat, v)
 	if last := l.witnesses[seat]; last != nil && last.head > head {
 		return
 	}
@@ -147,57 +168,6 @@ func (l *Leader) Stuck(now time.Time, after time.Duration) (hosts []id.Host) {
 		}
 	}
 	return hosts
-}
-
-// lateness is how long a host has gone without a grant or a lease, or held a barrier. It is zero unless the host has a live session.
-func (l *Leader) lateness(now time.Time, slot int32) time.Duration {
-	v := l.tracker.Latest(slot)
-	if v == nil || v.FencedAt != 0 {
-		return 0
-	}
-	return max(now.Sub(l.granted(v)), v.Dark(now), l.tracker.Age(now, l.tracker.Owes(slot)))
-}
-
-func (l *Leader) scan(now time.Time) {
-	l.scanned, l.late, l.live = now, l.late[:0], 0
-	// One that will be late before the next scan is listed too.
-	since := now.Add(timing.WitnessRenew - timing.Late)
-	upTo := l.tracker.VersionAt(since)
-	for slot := range int32(l.ledger.Slots()) {
-		if v := l.tracker.Latest(slot); v != nil && v.FencedAt == 0 {
-			if l.live++; !l.granted(v).After(since) || v.Dark(now) > 0 || l.tracker.Owes(slot) <= upTo {
-				l.late = append(l.late, slot)
-			}
-		}
-	}
-}
-
-// Prompt reports whether a host that holds a barrier will be fenced as soon as it has held it for timing.Fence.
-func (l *Leader) Prompt(now time.Time) bool {
-	return now.Sub(later(l.massFault, l.witnessesMissed)) >= timing.Fence
-}
-
-func (l *Leader) fences(now time.Time) (due []rollout.SessionRef) {
-	late := 0
-	for _, slot := range l.late {
-		if l.lateness(now, slot) >= timing.Late {
-			late++
-		}
-	}
-	if late > max(2, l.live/20) {
-		l.massFault = now
-	}
-	patience := timing.Fence
-	// The stragglers of a mass return get the time that any host gets.
-	if !l.massFault.IsZero() && now.Sub(l.massFault) < timing.Fence {
-		patience = timing.MassFence
-	}
-	for _, slot := range l.late {
-		if now.Sub(l.witnessesMissed) >= patience && l.lateness(now, slot) >= patience {
-			due = append(due, rollout.SessionRef{Host: l.ledger.HostAt(slot).ID, Session: l.tracker.Latest(slot).ID})
-		}
-	}
-	return due
 }
 
 // granted is no earlier than the time from which any grant of the session runs.

@@ -108,20 +108,6 @@ func TestNoOneIsBlamedForTheLeadersOwnPause(t *testing.T) {
 	}
 }
 
-func TestManyQuietHostsGetThirtySeconds(t *testing.T) {
-	w := newWorld(t, 40)
-	quiet := []id.Host{34, 36, 38, 40}
-	w.place(1, quiet...)
-	for _, h := range quiet {
-		w.silent[h] = true
-	}
-	v := w.rule(1, policy.RemoveRule)
-	if w.run(29 * time.Second); len(w.seen.Fenced) > 0 {
-		t.Fatalf("fenced %v", w.seen.Fenced)
-	}
-	w.enforcedAfter(1, v, 0, 1100*time.Millisecond)
-}
-
 func TestThePanelSpansRacksAndReplacesADeadWitness(t *testing.T) {
 	w := newWorld(t, 12)
 	if got := w.witnesses(); !slices.Equal(got, []id.Host{1, 3, 5, 7, 9}) {

@@ -27,7 +27,7 @@ func (w *world) vouch(witnesses ...id.Host) {
 }
 
 func (w *world) witnessReport(h *rollout.Host) *wire.Vouches {
-	v := &wire.Vouches{Addr: h.Live().Witness, Others: timing.Horizon}
+	v := &wire.Vouches{Addr: h.Live().Witness, Others: timing.Horizon, At: w.now.UnixNano(), Dependants: new(w.dependants[h.ID])}
 	if last, ok := w.vouched[h.ID]; ok {
 		v.Recent = []wire.Vouched{{Session: last.session, Ago: w.now.Sub(last.at)}}
 	}
@@ -77,7 +77,7 @@ func TestABarrierIsClearBeforeTheLeaseIsLostUnlessWitnessesVouched(t *testing.T)
 	for _, vouched := range []bool{false, true} {
 		w, v := silentHost(t)
 		w.run(3 * time.Second)
-		w.leader.Note(w.now, 12, w.Host(12).Latest, w.now.UnixNano())
+		w.leader.Note(w.now, Renewal{Host: 12, Session: w.Host(12).Latest, Asked: w.now.UnixNano()})
 		wait := lease - 3*time.Second
 		if vouched {
 			w.vouch(1, 3, 5)
@@ -132,7 +132,7 @@ func TestADeadHostThatIsGivenAVMHoldsUpNoEarlierChange(t *testing.T) {
 func TestAHostThatComesAndGoesDoesNotProlongAMassWait(t *testing.T) {
 	w := newWorld(t, 40)
 	w.place(1, 38, 40)
-	w.silent[36], w.silent[38], w.silent[40] = true, true, true
+	w.keepLit(36, 38, 40)
 	v := w.rule(1, policy.RemoveRule)
 	for range 5 {
 		w.stillPending(1, v, 5*time.Second)

@@ -28,6 +28,8 @@ type Witness struct {
 	// forgotten is no earlier than any vouch that is in neither.
 	forgotten time.Time
 	relayed   map[id.Host]relayed
+	// askedAt is when any host last asked.
+	askedAt time.Time
 }
 
 // packedSession needs no padding beside a host's id. Every host has one for every other.
@@ -135,7 +137,7 @@ func (w *Witness) Asked(now time.Time, host id.Host, session id.Session, unserve
 	if now.Sub(run.last) > 2*timing.MaxRetry {
 		run.first = now
 	}
-	w.relayed[host] = relayed{run.first, now}
+	w.relayed[host], w.askedAt = relayed{run.first, now}, now
 	if !w.renewed || !w.whole || session == 0 || w.fenced(host, session) || !unserved && now.Sub(run.first) < timing.WitnessSilence {
 		return !unserved, false
 	}
@@ -148,6 +150,34 @@ func (w *Witness) Asked(now time.Time, host id.Host, session id.Session, unserve
 
 // Answered says that a replica has settled a host's request through this witness.
 func (w *Witness) Answered(host id.Host) { delete(w.relayed, host) }
+
+// Dependants is the value of wire.Vouches.Dependants. It also lists a host that has asked twice with no answer from a replica,
+// since its vouch is about to come.
+func (w *Witness) Dependants(now time.Time) *[]id.Host {
+	hosts := []id.Host{}
+	if now.Sub(w.askedAt) >= timing.Fence {
+		return &hosts
+	}
+	for host, v := range w.vouched {
+		if now.Sub(v.at) < timing.Fence {
+			hosts = append(hosts, host)
+		}
+		if len(hosts) > mostListed {
+			return nil
+		}
+	}
+	for host, run := range w.relayed {
+		if run.last.After(run.first) && now.Sub(run.last) <= 2*timing.MaxRetry {
+			hosts = append(hosts, host)
+		}
+	}
+	slices.Sort(hosts)
+	hosts = slices.Compact(hosts)
+	if len(hosts) > mostListed {
+		return nil
+	}
+	return &hosts
+}
 
 // Vouches is the witness's acknowledgement of the fences up to its head.
 func (w *Witness) Vouches(now time.Time) *wire.Vouches {

@@ -18,21 +18,22 @@ import (
 // world is a leader and hosts that acknowledge everything and renew at once, unless they are silent.
 type world struct {
 	*rollout.Ledger
-	t       *testing.T
-	now     time.Time
-	tracker *rollout.Tracker
-	leader  *Leader
-	planner rollout.Planner
-	vouched map[id.Host]vouch
-	silent  map[id.Host]bool
-	loading map[id.Host][]id.Tenant
-	seen    rollout.Outcome // all commands' outcomes so far
+	t          *testing.T
+	now        time.Time
+	tracker    *rollout.Tracker
+	leader     *Leader
+	planner    rollout.Planner
+	vouched    map[id.Host]vouch
+	dependants map[id.Host][]id.Host // by witness
+	silent     map[id.Host]bool
+	loading    map[id.Host][]id.Tenant
+	seen       rollout.Outcome // all commands' outcomes so far
 }
 
 // newWorld has hosts 1 to n, two to a rack, joined and with a settled panel.
 func newWorld(t *testing.T, n id.Host) *world {
 	w := &world{Ledger: rollout.NewLedger(), t: t, now: time.Unix(1e9, 0), silent: map[id.Host]bool{}, loading: map[id.Host][]id.Tenant{}}
-	w.vouched = map[id.Host]vouch{}
+	w.vouched, w.dependants = map[id.Host]vouch{}, map[id.Host][]id.Host{}
 	w.Begin(1, [32]byte{}, revision.Current)
 	w.lead()
 	w.run(step)
@@ -101,7 +102,7 @@ func (w *world) run(d time.Duration) {
 			if !w.silent[h.ID] && h.Live() != nil {
 				w.tracker.Hear(w.now, h.Slot(), &wire.Ack{Token: h.Token, Head: w.Version(), Leased: true, Loading: w.loading[h.ID]})
 				w.leader.Hear(w.now, h.ID, w.Version(), w.witnessReport(h))
-				w.leader.Note(w.now, h.ID, h.Latest, w.now.UnixNano())
+				w.leader.Note(w.now, Renewal{Host: h.ID, Session: h.Latest, Asked: w.now.UnixNano()})
 			}
 		}
 		var c rollout.Command

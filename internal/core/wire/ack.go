@@ -74,6 +74,8 @@ type Request struct {
 	Faults []string `cbor:"380,keyasint,omitempty"`
 	// Resolvers are those that the host's guests are told of.
 	Resolvers []policy.Addr `cbor:"371,keyasint,omitempty"`
+	// Unanswered is how long the host has been asking without hearing a grant or a majority's vouches.
+	Unanswered time.Duration `cbor:"9,keyasint,omitempty"`
 }
 
 // MaxExposed bounds Request.Exposed.
@@ -101,6 +103,9 @@ type Vouches struct {
 	// At is the witness's clock, as in a RequestID, that the ages count back from. Token is its filter's.
 	At    int64    `cbor:"140,keyasint,omitempty"`
 	Token id.Token `cbor:"141,keyasint,omitempty"`
+	// Dependants lists, in order, the hosts that it has vouched for within timing.Fence. It comes only with a request.
+	// It is nil if they are too many to list, or if no replica serves the witness, which then vouches for any host.
+	Dependants *[]id.Host `cbor:"5,keyasint,omitzero"`
 }
 
 // Vouched is the time since a vouch for a session.

@@ -79,10 +79,15 @@ func (c *Core) ask(now time.Time) {
 	a.Request = &wire.Request{
 		ID: attempt.ID, Session: c.memo.Session, Addr: c.Addr, Release: release.Number,
 		CutOff: c.route.cutOff || c.cannotPull(now), Dark: c.memo.Leased && now.After(c.leasedUntil),
-		Behind: len(c.grants) > 0, Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
+		// A host that has gone deaf since its grant is pulling nothing, and a vouch would only lengthen the wait for it.
+		Behind:     len(c.grants) > 0 && attempt.Unanswered < timing.Renew,
+		Unanswered: attempt.Unanswered, Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
 		Exposed: c.exposed(), Resolvers: c.Resolvers, Faults: c.faults,
 	}
 	a.Request.Reports, a.Request.Disks = c.unreported(now)
+	if a.Vouches != nil && !c.holder.Unserved(now) {
+		a.Vouches.Dependants = c.witness.Dependants(now)
+	}
 	if c.Certificate != nil {
 		a.Request.CertificateEnds = c.Certificate.Expires().Unix()
 	}
@@ -115,8 +120,10 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 	asked, own := c.holder.Asked(a.Request)
 	switch {
 	case !own:
+	case c.memo.Session == 0 && a.Joining:
+		c.holder.Proposed(now, asked)
 	case c.memo.Session == 0 && c.leasedUntil.IsZero():
-		c.holder.Rest(now, timing.Renew) // it may have to wait its turn, and is told when it has joined
+		c.holder.Rest(now, timing.Renew) // it must wait its turn
 	case c.memo.Session == 0:
 		c.holder.Rest(now, timing.MaxRetry)
 	case a.Granted == c.memo.Session:

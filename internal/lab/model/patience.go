@@ -37,7 +37,7 @@ type PatienceState struct {
 	restarted               bool  // since its last answer
 	sinceAnswer, sinceGrant uint8 // as the host has had them
 	sinceVouch              uint8 // by a majority
-	// unanswered is one more than the age of its oldest request since the last grant, or 0 if it has made none.
+	// unanswered is one more than the age of its oldest request since the last answer, or 0 if it has made none.
 	unanswered uint8
 
 	// The leader knows these: until when the host had its requests answered, and the witnesses' word.
@@ -81,7 +81,7 @@ func (m Patience) Next(s PatienceState, visit func(Step, PatienceState)) {
 		s.sinceAnswer, s.sinceGrant, s.restarted, s.unanswered = 0, 0, false, 0
 	})
 	when(asks, "no replica hears the host's request, and the witnesses vouch", func(s *PatienceState) {
-		s.sinceAnswer, s.sinceVouch, s.restarted, s.unanswered = 0, 0, false, max(s.unanswered, 1)
+		s.sinceAnswer, s.sinceVouch, s.restarted, s.unanswered = 0, 0, false, 0
 	})
 	when(s.host == deaf, "a replica grants a request, and the host does not hear", m.note)
 	when(true, "the witnesses say whom they vouch for", func(s *PatienceState) {

@@ -4,8 +4,8 @@ tests:
     run: TestAnAgentRestartsWhileAnOutage
     says: seed
 edits:
-  - file: internal/core/lease/leader.go
+  - file: internal/core/lease/patience.go
     old: |
-      patience := timing.Fence
+      blamed < timing.Fence
     new: |
-      patience := timing.Late
+      blamed < timing.Late

@@ -4,7 +4,7 @@ tests:
     run: TestAHostThatCannotPullHoldsABarrierNoLonger
     says: for a change to be confirmed
 edits:
-  - file: internal/core/lease/leader.go
+  - file: internal/core/lease/patience.go
     old: |
       l.tracker.Age(now, l.tracker.Owes(slot))
     new: |

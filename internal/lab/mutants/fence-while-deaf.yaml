@@ -4,8 +4,8 @@ tests:
     run: TestNoOneIsBlamedForTheLeadersOwnPause
     says: fenced [
 edits:
-  - file: internal/core/lease/leader.go
+  - file: internal/core/lease/patience.go
     old: |
-      now.Sub(l.witnessesMissed) >= patience
+      min(l.lateness(now, slot), now.Sub(l.witnessesMissed))
     new: |
-      true
+      l.lateness(now, slot)

@@ -3,6 +3,6 @@ sim: No lease outlives its session
 edits:
   - file: internal/core/lease/leader.go
     old: |
-      v.Granted, v.Asked = now, asked
+      v.Granted, v.Asked = now, r.Asked
     new: |
       _ = now

@@ -1,11 +1,11 @@
 about: Many late hosts are fenced as soon as one would be.
 tests:
   - package: internal/lab/sim
-    run: TestManyDeadHostsHoldABarrier
+    run: TestManySlowHostsHoldABarrier
     says: a host was fenced
 edits:
-  - file: internal/core/lease/leader.go
+  - file: internal/core/lease/patience.go
     old: |
-      patience = timing.MassFence
+      patient := now.Sub(l.massFault) < timing.Fence
     new: |
-      patience = timing.Fence
+      patient := false

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/lease/leader.go
     old: |
-      asked > v.Asked
+      r.Asked > v.Asked
     new: |
       true

@@ -143,12 +143,27 @@ func TestRemovedHostsCountForNothing(t *testing.T) {
 	})
 }
 
-func TestManyDeadHostsHoldABarrierForThirtySixSeconds(t *testing.T) {
+func TestManyDeadHostsHoldABarrierNoLongerThanOne(t *testing.T) {
 	scriptOn(t, roomy, func(w *world) {
 		w.ordinary()
 		for _, h := range w.hosts {
 			if !w.truth.Ledger().Panel().Has(h.id) {
-				w.lasting(40*time.Second, w.begin("reboot", true, h), h.powerOff())
+				w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
+			}
+		}
+		w.expectConfirmed(bound)
+	})
+}
+
+// They hear every grant, but cannot pull the updates that make one usable.
+func TestManySlowHostsHoldABarrierForThirtySixSeconds(t *testing.T) {
+	scriptOn(t, func(w *world) { oneRack(w); w.maxUpdate = 1 }, func(w *world) {
+		w.fillRack()
+		for _, h := range w.hosts {
+			if !w.truth.Ledger().Panel().Has(h.id) {
+				h.pullTime = 40 * time.Second
+				w.lasting(40*time.Second, func() { h.pullTime = 0 })
+				w.lasting(80*time.Second, w.begin("slow-pulls", true, h))
 			}
 		}
 		w.after(28*time.Second, w.expectNoFence)

@@ -1,0 +1,11 @@
+about: A host that asks shows life, though it hears no answer.
+tests:
+  - package: internal/core/lease
+    run: TestManyLateHostsThatAsk
+    says: deaf is true
+edits:
+  - file: internal/core/lease/leader.go
+    old: |
+      now.Add(-r.Unanswered)
+    new: |
+      now
