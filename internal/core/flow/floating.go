@@ -28,7 +28,7 @@ func (r *Room) Detach() {
 			}
 		}
 	}
-	r.records.floating = 0
+	r.records.floating, r.detached = 0, true
 }
 
 // find returns the flow's record, or a new one if it has none under the packet's address.

@@ -34,6 +34,8 @@ type Room struct {
 	// paidAt is when the VM will have paid for its costly verdicts.
 	paidAt  time.Duration
 	allowed allowed
+	// detached says that the VM has lost a floating address since the Room was made.
+	detached bool
 }
 
 // Passage is one packet between a Room's VM and a peer. The caller has checked the

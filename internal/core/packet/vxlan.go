@@ -23,6 +23,7 @@ const (
 const (
 	MarkInitiator = 0x22
 	MarkReply     = 0x62
+	MarkRelayed   = 0xa2
 )
 
 // Tunnel is the header of a packet between hosts. It is VXLAN: the network identifier is the tenant, and the
@@ -32,6 +33,8 @@ type Tunnel struct {
 	From, To id.VM
 	// Reply says that the sender's host has the record of the packet's flow, and has judged it.
 	Reply bool
+	// Relayed says that the packet came from the outside, to the host of a moving VM on which its guest does not run. From is then zero.
+	Relayed bool
 }
 
 // Masked returns the header as it is sent under a secret.
@@ -50,8 +53,13 @@ func (t Tunnel) Mask(tenant id.Tenant, from id.VM) policy.Secret {
 func (t Tunnel) Append(dst, inner []byte) []byte {
 	dst = be.AppendUint32(be.AppendUint32(dst, vxlanHasVNI), uint32(t.Tenant)<<8)
 	to, from := t.To.MAC(), t.From.MAC()
-	if from[0] = MarkInitiator; t.Reply {
+	switch {
+	case t.Relayed:
+		from[0] = MarkRelayed
+	case t.Reply:
 		from[0] = MarkReply
+	default:
+		from[0] = MarkInitiator
 	}
 	dst = append(append(dst, to[:]...), from[:]...)
 	return append(be.AppendUint16(dst, etherIPv4), inner...)
@@ -59,16 +67,17 @@ func (t Tunnel) Append(dst, inner []byte) []byte {
 
 // ParseTunnel splits a datagram into its header and the packet that it carries.
 func ParseTunnel(b []byte) (Tunnel, []byte, error) {
-	if len(b) < TunnelLen || be.Uint32(b) != vxlanHasVNI || b[14] != MarkInitiator && b[14] != MarkReply {
+	if len(b) < TunnelLen || be.Uint32(b) != vxlanHasVNI || b[14] != MarkInitiator && b[14] != MarkReply && b[14] != MarkRelayed {
 		return Tunnel{}, nil, ErrMalformed
 	}
 	if be.Uint16(b[20:]) != etherIPv4 {
 		return Tunnel{}, nil, ErrNotIPv4
 	}
 	return Tunnel{
-		Tenant: id.Tenant(be.Uint32(b[4:]) >> 8),
-		To:     id.VMFromMAC([6]byte(b[8:])),
-		From:   id.VMFromMAC([6]byte(b[14:])),
-		Reply:  b[14] == MarkReply,
+		Tenant:  id.Tenant(be.Uint32(b[4:]) >> 8),
+		To:      id.VMFromMAC([6]byte(b[8:])),
+		From:    id.VMFromMAC([6]byte(b[14:])),
+		Reply:   b[14] == MarkReply,
+		Relayed: b[14] == MarkRelayed,
 	}, b[TunnelLen:], nil
 }

@@ -13,7 +13,7 @@ type vmChange struct {
 	addr          Addr
 	previous      uint32 // the address's last change
 	before, after packedVM
-	// The address has had this VM on this host from placed on, and with this floating address from floated on.
+	// The address has had this VM, in forms that continue each other, from placed on, and with this floating address from floated on.
 	placed, floated id.Version
 	tenures         Tenures
 }
@@ -26,7 +26,7 @@ func (t *Table) inherit(c *vmChange) {
 		last = new(vmChange)
 	}
 	c.placed, c.floated, c.tenures = c.version, c.version, last.tenures.Next(was.Groups, is.Groups, c.version-last.version)
-	if was.ID == is.ID && was.Host == is.Host {
+	if is.Continues(&was) {
 		if c.placed = last.placed; was.Floating == is.Floating {
 			c.floated = last.floated
 		}
@@ -138,7 +138,7 @@ func (t *Table) Newest(a Addr) VM {
 	var buf [packedGroups]id.Group
 	b := t.newest(a)
 	vm := t.unpack(a, &b.vm, &buf)
-	return VM{ID: vm.ID, Addr: a, Host: vm.Host, Groups: slices.Clone(vm.Groups), Floating: vm.Floating}
+	return VM{ID: vm.ID, Addr: a, Host: vm.Host, Second: vm.Second, Groups: slices.Clone(vm.Groups), Floating: vm.Floating}
 }
 
 // VMTurns is how many versions after the floor changed the address's VM, counted no further than most.
@@ -156,7 +156,7 @@ func (t *Table) Spans(a Addr) (spans []VMSpan) {
 	var buf [packedGroups]id.Group
 	for b, to, more := t.newest(a), id.Forever, true; more; more = t.older(&b) {
 		if vm := t.unpack(a, &b.vm, &buf); vm.ID != 0 {
-			kept := VM{ID: vm.ID, Addr: a, Host: vm.Host, Groups: slices.Clone(vm.Groups), Floating: vm.Floating}
+			kept := VM{ID: vm.ID, Addr: a, Host: vm.Host, Second: vm.Second, Groups: slices.Clone(vm.Groups), Floating: vm.Floating}
 			spans = append(spans, VMSpan{kept, Span{b.since(), to}})
 		}
 		to = b.since()

@@ -12,13 +12,16 @@ func AppendForHost(b, facts []byte, host id.Host) ([]byte, error) {
 	}
 	local := map[id.Group]bool{}
 	var op Op
+	isSecond := false // of the VM that comes next
 	for rest := facts; len(rest) > 0; rest = rest[opSize(rest):] {
-		if op.Kind = OpKind(rest[0]); op.Kind == PutVM && id.Host(le.Uint32(rest[putVMHostAt:])) == host {
+		op.Kind = OpKind(rest[0])
+		if op.Kind == PutVM && (isSecond || id.Host(le.Uint32(rest[putVMHostAt:])) == host) {
 			op.decode(rest[1:opSize(rest)])
 			for _, g := range op.VM.Groups {
 				local[g] = true
 			}
 		}
+		isSecond = op.Kind == opSecond && id.Host(le.Uint32(rest[1:])) == host
 	}
 	for len(facts) > 0 {
 		kind, n := OpKind(facts[0]), opSize(facts)

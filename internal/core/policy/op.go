@@ -20,6 +20,7 @@ const (
 	opFloating OpKind = 6 // sets VM.Floating for the PutVM that follows
 	// ClearIngress removes all of Group's ingress rules from one host's copy. No change is made of it.
 	ClearIngress OpKind = 7
+	opSecond     OpKind = 8 // sets VM.Second for the PutVM that follows
 )
 
 // Op is one edit of a tenant's facts.
@@ -39,6 +40,7 @@ const (
 	putVMSize    = 18
 	deleteVMSize = 5
 	floatingSize = 5
+	secondSize   = 5
 	ruleSize     = 16
 	clearSize    = 5
 )
@@ -64,6 +66,9 @@ func AppendChange(b []byte, v id.Version, ops ...Op) []byte {
 func AppendOp(b []byte, op *Op) []byte {
 	if op.Kind == PutVM && op.VM.Floating != 0 {
 		b = le.AppendUint32(append(b, byte(opFloating)), uint32(op.VM.Floating))
+	}
+	if op.Kind == PutVM && op.VM.Second != 0 {
+		b = le.AppendUint32(append(b, byte(opSecond)), uint32(op.VM.Second))
 	}
 	b = append(b, byte(op.Kind))
 	switch op.Kind {
@@ -103,6 +108,8 @@ func opSize(b []byte) int {
 		n = deleteVMSize
 	case opFloating:
 		n = floatingSize
+	case opSecond:
+		n = secondSize
 	case AddRule, RemoveRule:
 		n = ruleSize
 	case ClearIngress:
@@ -115,7 +122,7 @@ func opSize(b []byte) int {
 }
 
 // opCounts counts encoded ops by kind.
-type opCounts [ClearIngress + 1]int
+type opCounts [opSecond + 1]int
 
 // countOps checks them too.
 func countOps(b []byte) (counts opCounts, err error) {
@@ -143,6 +150,7 @@ func (d *Decoder) Reset(b []byte) { d.rest, d.Version = b, 0 }
 // Next reads the next op. It returns false at the end, and at the first malformed op.
 func (d *Decoder) Next() bool {
 	var floating Addr
+	var second id.Host
 	for len(d.rest) > 0 {
 		n := opSize(d.rest)
 		if n == 0 {
@@ -155,10 +163,12 @@ func (d *Decoder) Next() bool {
 			d.Version = id.Version(le.Uint64(b))
 		case opFloating:
 			floating = Addr(le.Uint32(b))
+		case opSecond:
+			second = id.Host(le.Uint32(b))
 		default:
 			d.Op.Kind = kind
 			d.Op.decode(b)
-			d.Op.VM.Floating = floating
+			d.Op.VM.Floating, d.Op.VM.Second = floating, second
 			return true
 		}
 	}

@@ -29,10 +29,11 @@ const (
 	lastAlias    alias = markChanging - 1
 )
 
-// wideVM is the rest of a VM that has many groups, or a floating address.
+// wideVM is the rest of a VM that has many groups, a floating address or a second host.
 type wideVM struct {
 	groups   []id.Group
 	floating Addr
+	second   id.Host
 }
 
 func (p *packedVM) bits() uint64      { return uint64(p.rest[1])<<32 | uint64(p.rest[0]) }
@@ -66,14 +67,14 @@ func (t *Table) pack(vm *VM, was *packedVM) packedVM {
 		t.sweepAliases()
 	}
 	var bits uint64
-	fits := len(vm.Groups) <= packedGroups && vm.Floating == 0 && t.aliased.used()+packedGroups <= int(lastAlias)
+	fits := len(vm.Groups) <= packedGroups && vm.Floating == 0 && vm.Second == 0 && t.aliased.used()+packedGroups <= int(lastAlias)
 	if fits {
 		for i, name := range vm.Groups {
 			bits |= uint64(t.aliasOf(name, was)) << (i * aliasBits)
 		}
 	} else {
 		i := t.wide.take()
-		t.wide.items[i] = wideVM{append(t.wide.items[i].groups[:0], vm.Groups...), vm.Floating}
+		t.wide.items[i] = wideVM{append(t.wide.items[i].groups[:0], vm.Groups...), vm.Floating, vm.Second}
 		bits = uint64(i)<<aliasBits | uint64(markWide)
 	}
 	return packedVM{vm.Host, uint32(vm.ID), [2]uint32{uint32(bits), uint32(bits>>32) | uint32(vm.ID>>32)<<24}}
@@ -104,7 +105,7 @@ func (t *Table) unpack(a Addr, p *packedVM, buf *[packedGroups]id.Group) VM {
 	vm := VM{ID: p.id(), Addr: a, Host: p.host}
 	if p.alias(0) == markWide {
 		wide := &t.wide.items[p.wideIndex()]
-		vm.Groups, vm.Floating = wide.groups, wide.floating
+		vm.Groups, vm.Floating, vm.Second = wide.groups, wide.floating, wide.second
 		return vm
 	}
 	n := 0

@@ -76,11 +76,13 @@ func (r *Rule) Matches(d Direction, proto Proto, port uint16, peer Addr, peerGro
 
 // VM is all that policy knows of a VM: its binding, its placement and its memberships.
 type VM struct {
-	ID     id.VM
-	Addr   Addr
-	Host   id.Host
+	ID   id.VM
+	Addr Addr
+	Host id.Host
+	// Second, unless zero, is the other host of a VM that is moving. Its guest runs on one of the two, and only they know which.
+	Second id.Host
 	Groups []id.Group // at most MaxGroups, and never modified
-	// Floating, unless zero, stands for Addr towards the outside. Only Host needs to know it.
+	// Floating, unless zero, stands for Addr towards the outside. Only its hosts need to know it.
 	Floating Addr
 }
 

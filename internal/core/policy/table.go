@@ -103,7 +103,9 @@ func (t *Table) Effect(ops []Op) Effect {
 			e.Grants = true
 			continue
 		}
-		replaced := old.ID != op.VM.ID || old.Host != op.VM.Host
+		replaced := !op.VM.Continues(&old)
+		e.Revokes = e.Revokes || old.Second != 0 && !op.VM.On(old.Second)
+		e.Grants = e.Grants || op.VM.Second != 0 && op.VM.Second != old.Second
 		e.Revokes = e.Revokes || replaced || !subset(old.Groups, op.VM.Groups)
 		e.Grants = e.Grants || replaced || !subset(op.VM.Groups, old.Groups)
 		if old.Floating != op.VM.Floating {

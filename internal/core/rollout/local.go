@@ -83,9 +83,14 @@ type crossing struct {
 
 // countForm takes note of a form of a VM that enters the window, or leaves it.
 func (l *Ledger) countForm(w *window, vm *policy.VM, delta int) {
-	h := l.hosts[vm.Host]
+	for host := range vm.Hosts {
+		l.countFormOn(w, l.hosts[host], vm.Groups, delta)
+	}
+}
+
+func (l *Ledger) countFormOn(w *window, h *Host, groups []id.Group, delta int) {
 	l.hold(w, h, delta)
-	for _, g := range vm.Groups {
+	for _, g := range groups {
 		if w.countMember(g, h.slot, int32(delta)) {
 			l.crossings = append(l.crossings, crossing{g, h.slot, delta < 0 && len(w.hostsOf(g)) == l.narrowGroup()})
 		}

@@ -159,15 +159,22 @@ func (l *Ledger) concern(w *window, op *policy.Op) {
 	if op.Kind == policy.DeleteVM {
 		is = policy.VM{}
 	}
-	if was.ID != 0 && was.ID == is.ID && was.Host == is.Host {
-		l.concernMemberships(w, l.hosts[is.Host].slot, was.Groups, is.Groups)
+	if was.ID != 0 && was.ID == is.ID && was.Host == is.Host && was.Second == is.Second {
+		l.concernHostsOf(&is)
+		l.concernMemberships(w, was.Groups, is.Groups)
 	} else {
 		l.scoper.all = true // every host checks bindings
 	}
 }
 
-func (l *Ledger) concernMemberships(w *window, host slot, was, is []id.Group) {
-	l.scoper.add(host)
+// concernHostsOf adds both hosts of a VM that is moving, since either may be the one that judges its flows.
+func (l *Ledger) concernHostsOf(vm *policy.VM) {
+	for host := range vm.Hosts {
+		l.scoper.add(l.hosts[host].slot)
+	}
+}
+
+func (l *Ledger) concernMemberships(w *window, was, is []id.Group) {
 	sendsEverywhere := func(groups []id.Group) bool {
 		return slices.ContainsFunc(groups, func(g id.Group) bool { return w.groups[g] != nil && slices.Contains(w.groups[g].egress, everywhere) })
 	}
@@ -194,7 +201,7 @@ func (l *Ledger) concernResponders(w *window, r *policy.Rule) {
 		l.scoper.addGroup(w.groups[r.Peer])
 	case r.CIDR.Bits == 32:
 		if vm := w.table.Newest(r.CIDR.Addr); vm.ID != 0 {
-			l.scoper.add(l.hosts[vm.Host].slot)
+			l.concernHostsOf(&vm)
 		}
 	case slices.ContainsFunc(l.network.Pools, overlaps):
 		l.scoper.all = true

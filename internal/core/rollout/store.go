@@ -153,13 +153,15 @@ func (l *Ledger) loadWindow(s *storedWindow) loadedWindow {
 		if d.Op.Kind != policy.PutVM {
 			continue
 		}
-		h := l.hosts[d.Op.VM.Host]
-		if h == nil {
-			return loadedWindow{err: fmt.Errorf("%s is on %s, which is unknown", d.Op.VM.ID, d.Op.VM.Host)}
-		}
-		w.forms = append(w.forms, h)
-		for _, g := range d.Op.VM.Groups {
-			w.countMember(g, h.slot, +1)
+		for host := range d.Op.VM.Hosts {
+			h := l.hosts[host]
+			if h == nil {
+				return loadedWindow{err: fmt.Errorf("%s is on %s, which is unknown", d.Op.VM.ID, host)}
+			}
+			w.forms = append(w.forms, h)
+			for _, g := range d.Op.VM.Groups {
+				w.countMember(g, h.slot, +1)
+			}
 		}
 	}
 	w.indexRules()

@@ -123,9 +123,11 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 		w.table.Apply(l.version, op)
 		if op.Kind == policy.PutVM {
 			l.countForm(w, &op.VM, +1)
-			if h := l.hosts[op.VM.Host]; w.holds[h.slot].forms == 1 {
-				i, _ := slices.BinarySearch(h.tenants, t)
-				h.before[i], w.before = l.version-1, l.version-1
+			for host := range op.VM.Hosts {
+				if h := l.hosts[host]; w.holds[h.slot].forms == 1 {
+					i, _ := slices.BinarySearch(h.tenants, t)
+					h.before[i], w.before = l.version-1, l.version-1
+				}
 			}
 		}
 	}

@@ -46,6 +46,7 @@ type Network interface {
 type Host interface {
 	filter.Filter
 	filter.Meter
+	filter.Mover
 	// Tunnel is where other hosts reach this one. Its address is the host's NAT address too.
 	Tunnel() policy.Endpoint
 	// Plug connects a VM, with room for flow.MinRoom records. The policy may not know it yet, or ever.
@@ -158,6 +159,13 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"ADetachmentDuringALoadEndsItsFlows", aDetachmentDuringALoadEndsItsFlows},
 		{"AFloatingAddressMovesWithTheFloor", aFloatingAddressMovesWithTheFloor},
 		{"TheWallHoldsThroughFloatingAddresses", theWallHoldsThroughFloatingAddresses},
+
+		{"FlowsSurviveALiveMove", flowsSurviveALiveMove},
+		{"CarriedFlowsAreJudgedAfresh", carriedFlowsAreJudgedAfresh},
+		{"CarriedFlowsKeepTheirAge", carriedFlowsKeepTheirAge},
+		{"AMoveThatIsCalledOffLosesNothing", aMoveThatIsCalledOffLosesNothing},
+		{"FloatingFlowsMoveAndMasqueradedOnesEnd", floatingFlowsMoveAndMasqueradedOnesEnd},
+		{"ADetachmentDuringAMoveEndsItsFlows", aDetachmentDuringAMoveEndsItsFlows},
 
 		{"TwinFlowsGetPortsOfTheirOwn", twinFlowsGetPortsOfTheirOwn},
 		{"TheNATAddressOnlyAnswers", theNATAddressOnlyAnswers},

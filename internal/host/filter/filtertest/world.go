@@ -40,6 +40,7 @@ type world struct {
 	t      *testing.T
 	net    Network
 	h1, h2 *host
+	more   []*host  // that a case has added
 	log    []change // log[v-1] is version v
 	vms    uint32
 	ports  uint16
@@ -88,7 +89,7 @@ func newWorld(t *testing.T, newNetwork NewNetwork) *world {
 	return w
 }
 
-func (w *world) hosts() []*host   { return []*host{w.h1, w.h2} }
+func (w *world) hosts() []*host   { return append([]*host{w.h1, w.h2}, w.more...) }
 func (w *world) head() id.Version { return id.Version(len(w.log)) }
 
 func (w *world) must(err error) {

@@ -73,6 +73,9 @@ type Filter struct {
 	// portsAwaitPolicy says that the last look left a port whose VM the policy has yet to name.
 	portsAwaitPolicy atomic.Bool
 
+	// seconded is for ImportFlows: see followSeconded.
+	seconded atomic.Pointer[map[id.VM]policy.Addr]
+
 	// faults is for State, as of the last look.
 	faults atomic.Pointer[[]string]
 

@@ -83,6 +83,7 @@ func (f *Filter) announceSoon() {
 		all, addrs = f.instance.tables.FloatingHere()
 		f.routeFloating(all)
 		f.instance.noteAttached(addrs)
+		addrs = f.followSeconded(addrs)
 		f.instance.nat.FollowFleet(f.instance.tables.Holders(f.cfg.NAT.Addr))
 	}
 	until := time.Unix(0, int64(f.instance.state.Lease-f.instance.state.Skew))

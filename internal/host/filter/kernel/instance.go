@@ -39,7 +39,7 @@ func mapSpecs() *ebpf.CollectionSpec {
 		"stores":    {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: layout.MaxStores, InnerMap: storeSpec},
 		"store_ids": bpf.ArraySpec[[layout.MaxStores]uint32]("", unix.BPF_F_MMAPABLE),
 		"rooms":     {Type: ebpf.ArrayOfMaps, KeySize: 4, ValueSize: 4, MaxEntries: layout.MaxRooms, InnerMap: roomSpec},
-		"ports":     {Type: ebpf.Hash, KeySize: 8, ValueSize: 4, MaxEntries: 2 * layout.MaxRooms, Flags: unix.BPF_F_NO_PREALLOC},
+		"ports":     {Type: ebpf.Hash, KeySize: 8, ValueSize: 4, MaxEntries: 3 * layout.MaxRooms, Flags: unix.BPF_F_NO_PREALLOC},
 	}
 	for name, spec := range specs {
 		spec.Name, spec.Pinning = name, ebpf.PinByName

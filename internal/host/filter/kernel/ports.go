@@ -84,7 +84,9 @@ func (f *Filter) Unplug(v id.VM) error {
 	if err := f.deletePort(v); err != nil {
 		return err
 	}
-	return f.wireVM(func() error { return errors.Join(f.instance.rooms.release(v), f.routeVMs()) })
+	return f.wireVM(func() error {
+		return errors.Join(f.instance.rooms.release(v), f.instance.rooms.standBy(v, false), f.routeVMs())
+	})
 }
 
 // deletePort returns once the device is gone. The kernel takes tens of milliseconds more, for which the host's next VM would wait.

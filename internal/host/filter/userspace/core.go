@@ -51,6 +51,8 @@ type Core struct {
 	memo  []byte
 	until time.Time // the end of the lease; never goes down
 	ports map[id.VM]*Port
+	// standby has the VMs for which the host stands by.
+	standby map[id.VM]bool
 }
 
 var (
@@ -70,7 +72,7 @@ type Drop struct {
 
 // NewCore returns a filter with no policy and no lease, which passes nothing.
 func NewCore(cfg Config) *Core {
-	return &Core{cfg: cfg, birth: cfg.Now(), ports: map[id.VM]*Port{}}
+	return &Core{cfg: cfg, birth: cfg.Now(), ports: map[id.VM]*Port{}, standby: map[id.VM]bool{}}
 }
 
 // State implements filter.Filter.
@@ -89,13 +91,13 @@ func (c *Core) Apply(u *policy.Update) error {
 	defer c.mu.Unlock()
 	var attachments []policy.Attachment
 	for _, p := range c.ports {
-		if a, ok := p.room.Attachment(); ok {
+		if a, ok := c.attachment(p); ok {
 			attachments = append(attachments, a)
 		}
 	}
 	for _, ended := range c.set.Detached(u, attachments) {
 		for _, p := range c.ports {
-			if a, _ := p.room.Attachment(); a == ended {
+			if a, _ := c.attachment(p); a == ended {
 				p.room.Detach()
 			}
 		}

@@ -31,11 +31,11 @@ type journey struct {
 	mtu    int
 }
 
-// hop has at most one field set.
+// hop is a port, the uplink, or the one or two hosts of a VM.
 type hop struct {
-	port   *Port
-	remote policy.Endpoint
-	uplink bool
+	port         *Port
+	remote, twin policy.Endpoint
+	uplink       bool
 }
 
 // vm is the VM of this host that the packet has reached.
@@ -109,7 +109,7 @@ func (c *Core) fromVM(j *journey, p *Port) packet.Reason {
 	if r := c.checkPlaced(p); r != 0 {
 		return r
 	}
-	to, host := c.set.Table(p.room.Tenant).Lookup(j.Dst)
+	to, host, second := c.locate(c.set.Table(p.room.Tenant), j.Dst)
 	j.Peer, j.tunnel.To = policy.End{Addr: j.Dst, VM: to}, to
 	whole, r := p.room.GatherSent(&j.Passage)
 	if !whole {
@@ -131,7 +131,7 @@ func (c *Core) fromVM(j *journey, p *Port) packet.Reason {
 		j.inbound = true
 		return c.toVM(j)
 	default:
-		j.next.remote, _ = c.set.Fleet.Tunnel(host)
+		j.next = c.toHosts(host, second)
 	}
 	if j.next == (hop{}) {
 		return packet.NoRoute
@@ -147,16 +147,19 @@ func (c *Core) fromTunnel(j *journey, masked packet.Tunnel, sender policy.Addr) 
 	if table == nil {
 		return packet.Unbound
 	}
-	from, host := table.Lookup(j.Src)
-	remote, known := c.set.Fleet.Tunnel(host)
+	if masked.Relayed {
+		return c.fromRelay(j, table, masked, sender)
+	}
+	from, host, second := c.locate(table, j.Src)
+	back := c.toHosts(host, second)
 	// Only the address is compared: VXLAN senders choose their source port freely.
-	if from == 0 || !known || remote.Addr != sender {
+	if from == 0 || sender == 0 || back.remote.Addr != sender && back.twin.Addr != sender {
 		return packet.Unbound
 	}
 	if !c.set.Fleet.Secrets.Accepts(masked.Mask(j.tunnel.Tenant, from)) {
 		return packet.Spoofed
 	}
-	j.tunnel.From, j.back.remote = from, remote
+	j.tunnel.From, j.back = from, back
 	return c.toVM(j)
 }
 
@@ -166,19 +169,27 @@ func (c *Core) fromOutside(j *journey) packet.Reason {
 	}
 	// A deleted VM may still be plugged in with the address, but only one port is bound to it.
 	for _, p := range c.ports {
-		if c.checkPlaced(p) != 0 || p.room.VM.Addr != j.Dst && (j.Dst == 0 || p.room.Floating(&c.set) != j.Dst) {
-			continue
+		if c.answersTo(p, j.Dst) {
+			return c.fromOutsideTo(j, p)
 		}
-		if j.Dst != p.room.VM.Addr {
-			j.Floating, j.Packet = j.Dst, j.WithDst(p.room.VM.Addr)
-		}
-		j.tunnel, j.back.uplink = packet.Tunnel{Tenant: p.room.Tenant, To: p.room.VM.VM}, c.cfg.Uplink != nil
-		if c.set.Fleet.InPool(j.Src) {
-			return packet.Spoofed
-		}
-		return c.toVM(j)
 	}
-	return packet.Unbound
+	return c.relay(j)
+}
+
+// answersTo reports whether the outside reaches a port at an address.
+func (c *Core) answersTo(p *Port, a policy.Addr) bool {
+	return c.checkPlaced(p) == 0 && (p.room.VM.Addr == a || a != 0 && p.room.Floating(&c.set) == a)
+}
+
+func (c *Core) fromOutsideTo(j *journey, p *Port) packet.Reason {
+	if j.Dst != p.room.VM.Addr {
+		j.Floating, j.Packet = j.Dst, j.WithDst(p.room.VM.Addr)
+	}
+	j.tunnel, j.back.uplink = packet.Tunnel{Tenant: p.room.Tenant, To: p.room.VM.VM}, c.cfg.Uplink != nil
+	if c.set.Fleet.InPool(j.Src) {
+		return packet.Spoofed
+	}
+	return c.toVM(j)
 }
 
 func (c *Core) fromNAT(j *journey) packet.Reason {
@@ -222,7 +233,7 @@ func (c *Core) checkPlaced(p *Port) packet.Reason {
 		return packet.NotRunning
 	}
 	if table := c.set.Table(p.room.Tenant); table != nil {
-		if vm, host := table.Lookup(p.room.VM.Addr); vm == p.room.VM.VM && host == c.cfg.Host {
+		if vm, host, _ := c.locate(table, p.room.VM.Addr); vm == p.room.VM.VM && host == c.cfg.Host {
 			return 0
 		}
 	}
@@ -236,8 +247,8 @@ func (c *Core) finish(j *journey) {
 		c.forward(j)
 		return
 	}
-	// The wall holds for counters too.
-	if p := c.ports[j.vm()]; p != nil && p.room.Tenant == j.tunnel.Tenant {
+	// The wall holds for counters too. A host that stands by gets a copy of every packet, whose loss is none of the VM's.
+	if p := c.ports[j.vm()]; p != nil && p.room.Tenant == j.tunnel.Tenant && !c.standby[j.vm()] {
 		p.count(j.inbound, j.dropped)
 	}
 	c.mu.Unlock()
@@ -259,8 +270,8 @@ func (c *Core) forward(j *journey) {
 		c.cfg.Uplink(j.WithSrc(j.Floating).Bytes)
 	case j.next.uplink:
 		c.cfg.Uplink(j.Bytes)
-	case j.next.remote == policy.Endpoint{}:
-	case len(j.Bytes) <= j.mtu:
+	case j.next == hop{}:
+	case len(j.Bytes) <= j.mtu || j.IsFragment(): // Only a relayed packet can be a fragment here.
 		c.sendTunnelled(j, j.Bytes)
 	default:
 		for _, fragment := range j.Split(j.mtu) {
@@ -275,6 +286,10 @@ var datagramBuffers = sync.Pool{New: func() any { return new(datagramBuffer) }}
 
 func (c *Core) sendTunnelled(j *journey, inner []byte) {
 	buf := datagramBuffers.Get().(*datagramBuffer)
-	c.cfg.Send(j.next.remote.IP(), j.tunnel.Masked(j.secret).Append(buf[:0], inner))
+	for _, to := range [...]policy.Endpoint{j.next.remote, j.next.twin} {
+		if to != (policy.Endpoint{}) {
+			c.cfg.Send(to.IP(), j.tunnel.Masked(j.secret).Append(buf[:0], inner))
+		}
+	}
 	datagramBuffers.Put(buf)
 }

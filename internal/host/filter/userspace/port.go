@@ -40,6 +40,7 @@ func (p *Port) Close() {
 	defer c.mu.Unlock()
 	if c.ports[p.room.VM.VM] == p {
 		c.release(p.room.VM.VM)
+		delete(c.standby, p.room.VM.VM)
 	}
 }
 

@@ -90,7 +90,7 @@ type Binding struct {
 	// The address has had this VM on this host from Since on, and these groups from From on.
 	Since, From id.Version
 	Host        id.Host
-	_           id.Host // room for the second host of a VM that is moving: see journal/cells.md
+	Second      id.Host // as in policy.VM
 	Older       uint32  // the form before From, unless that is Since
 	// Groups are in order, and end at a zero. If they do not fit they go on in a second cell.
 	// A form that follows another within the window has that cell, and its policy.Tenures in a third.
@@ -100,6 +100,9 @@ type Binding struct {
 const EndedFlag id.VM = 1 << 63
 
 func (b *Binding) Ended() bool { return b.VM&EndedFlag != 0 }
+
+// On reports whether the address has a VM that is bound to the host.
+func (b *Binding) On(host id.Host) bool { return !b.Ended() && (b.Host == host || b.Second == host) }
 
 type MoreGroups [16]id.Group
 

@@ -52,6 +52,9 @@ var _ [DropReasons - packet.Reasons]struct{}
 // The ports map leads to a room from its VM's id, and from its device above this.
 const DeviceKey = 1 << id.VMBits
 
+// The ports map has a VM's id above StandbyKey, with no room, while the host stands by for that VM.
+const StandbyKey = 2 << id.VMBits
+
 // FlowKey is flow's key in two words.
 type FlowKey struct {
 	Who   uint64 // the peer's VM or, if it is outside, zero, and in a record any floating address and the room's detachments; the two flags; the protocol

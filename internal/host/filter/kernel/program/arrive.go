@@ -35,10 +35,7 @@ func (p *program) arriveFromPort() {
 }
 
 func (p *program) arriveFromTunnel() {
-	via := &p.cameVia
-	p.ReturnIf(ne(p.Helper(asm.FnSkbGetTunnelKey, bpf.Packet, bpf.Address(via), unsafe.Sizeof(*via), 0), 0), packet.Malformed)
-	// The socket listens on all of the host's addresses, and only the tunnel's is closed to VMs on every port.
-	p.ReturnIf(ne(&via.local, &p.host.TunnelAddr), packet.Unbound)
+	p.readTunnel()
 	p.SetIf(eq(&p.eth.from.mark, packet.MarkReply), &p.reply, 1)
 	p.ReturnIf(all(eq(&p.reply, 0), ne(&p.eth.from.mark, packet.MarkInitiator)), packet.Malformed)
 	p.Set(&p.inbound, 1)
@@ -48,11 +45,26 @@ func (p *program) arriveFromTunnel() {
 	p.bindOwn(&p.to)
 	p.bind(&p.from, &p.ip.src)
 	p.ReturnIf(either(ne(&p.ip.dst, &p.to.addr), eq(&p.from.vm, 0)), packet.Unbound)
-	p.ReturnIf(ne(p.fact(layout.RouteKey, &p.from.host)[0], &via.remote), packet.Unbound)
-	// This is packet.Tunnel.Mask.
-	mask := p.Var(or(shl(xor(&via.id, &p.tenant), id.VMBits), xor(vmOf(&p.eth.from), &p.from.vm)))
-	p.ReturnIf(not(p.accepts(mask)), packet.Spoofed)
+	p.If(not(p.cameFrom(&p.from.host)), func() { p.ReturnIf(not(p.cameFrom(&p.from.second)), packet.Unbound) })
+	p.checkSecret()
 	p.Return(0)
+}
+
+func (p *program) readTunnel() {
+	via := &p.cameVia
+	p.ReturnIf(ne(p.Helper(asm.FnSkbGetTunnelKey, bpf.Packet, bpf.Address(via), unsafe.Sizeof(*via), 0), 0), packet.Malformed)
+	// The socket listens on all of the host's addresses, and only the tunnel's is closed to VMs on every port.
+	p.ReturnIf(ne(&via.local, &p.host.TunnelAddr), packet.Unbound)
+}
+
+func (p *program) cameFrom(host *id.Host) bpf.Cond {
+	return all(ne(host, 0), eq(p.fact(layout.RouteKey, host)[0], &p.cameVia.remote))
+}
+
+// checkSecret is packet.Tunnel.Mask.
+func (p *program) checkSecret() {
+	mask := p.Var(or(shl(xor(&p.cameVia.id, &p.tenant), id.VMBits), xor(vmOf(&p.eth.from), &p.from.vm)))
+	p.ReturnIf(not(p.accepts(mask)), packet.Spoofed)
 }
 
 // arriveFromOutside is the one place at which a packet comes in from the outside.
@@ -65,6 +77,8 @@ func (p *program) arriveFromOutside() {
 	p.Set(&p.port.Tenant, tenant)
 	p.must(p.openTenant())
 	p.bind(&p.to, own)
+	p.setOutside(&p.from, &p.ip.src)
+	p.If(ne(&p.relayed, 0), p.checkRelay, func() { p.returnToRelay(own) })
 	p.ReturnIf(either(not(p.isLocal(&p.to)), all(p.wasMasqueraded(), ne(vmOf(&p.eth.to), &p.to.vm))), packet.Unbound)
 	p.If(ne(&p.floating, 0), func() {
 		p.ReturnIf(ne(p.floatingOf(own), &p.floating), packet.Unbound)
@@ -72,7 +86,6 @@ func (p *program) arriveFromOutside() {
 	})
 	p.must(p.reachNeighbour())
 	p.ReturnIf(p.inBlocks(layout.PoolsKey, &p.ip.src), packet.Spoofed)
-	p.setOutside(&p.from, &p.ip.src)
 	p.Return(0)
 }
 
@@ -109,6 +122,7 @@ func (p *program) enter(portKey any) *uint64 {
 // bindOwn refuses the room's VM unless the whole window has it at its address on this host.
 func (p *program) bindOwn(e *end) {
 	p.bind(e, &p.port.Addr)
+	p.SetIf(p.standsBy(e), &p.room, 0) // This host gets a copy of every packet, whose loss is none of the VM's.
 	p.ReturnIf(either(ne(&e.vm, &p.port.VM), not(p.isLocal(e))), packet.Unbound)
 	p.Set(&e.device, &p.port.Device)
 }

@@ -309,6 +309,7 @@ func (p *program) release(device any) {
 			p.If(ne(device, 0), func() { p.Helper(asm.FnCloneRedirect, bpf.Packet, device, 0) })
 			p.become(waiting)
 			p.If(ne(device, 0), p.translateOut)
+			p.If(all(ne(device, 0), ne(&p.routes[1].addr, 0)), p.aimAtHosts)
 		})
 	}, device)
 }

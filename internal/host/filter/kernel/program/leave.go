@@ -1,8 +1,6 @@
 package program
 
 import (
-	"unsafe"
-
 	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
 
@@ -33,20 +31,19 @@ func (p *program) address() *uint64 {
 			p.addressToOutside()
 			done(&p.host.OutsideDevice)
 		})
-		route, via := p.fact(layout.RouteKey, &p.to.host), &p.sentVia
-		p.ReturnIf(eq(route[0], 0), 0)
-		secret := p.Var(&p.secrets().Send)
+		p.findRoutes()
+		p.ReturnIf(eq(&p.routes[0].addr, 0), 0)
+		secret, via := p.Var(&p.secrets().Send), &p.sentVia
 		p.Set(&via.id, xor(&p.tenant, shr(secret, id.VMBits)))
-		p.Set(&via.remote, route[0])
 		p.Set(&via.local, &p.host.TunnelAddr)
 		p.Set(&via.ttl, initialTTL)
-		p.ReturnIf(ne(p.Helper(asm.FnSkbSetTunnelKey, bpf.Packet, bpf.Address(via), unsafe.Sizeof(*via), unix.BPF_F_ZERO_CSUM_TX), 0), 0)
-		// No helper sets the port, so a rule of the host's takes it from here.
-		p.Set(&p.skb.priority, or(layout.TunnelPriority, shr(route[1], 8), shl(and(route[1], 0xff), 8)))
 		p.setMAC(&p.eth.to, vmMark, &p.to.vm)
 		p.setMAC(&p.eth.from, packet.MarkInitiator, xor(&p.from.vm, secret))
 		p.SetIf(ne(&p.reply, 0), &p.eth.from.mark, packet.MarkReply)
-		done(&p.host.TunnelDevice)
+		p.SetIf(eq(&p.from.vm, 0), &p.eth.from.mark, packet.MarkRelayed)
+		p.write(0, &p.eth, EthLen)
+		p.aimAtHosts()
+		p.Return(&p.host.TunnelDevice)
 	})
 }
 

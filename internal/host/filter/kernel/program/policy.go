@@ -88,7 +88,7 @@ func (p *program) openTenant() *uint64 {
 
 func (p *program) setOutside(e *end, addr any) {
 	p.Set(&e.addr, addr)
-	for _, field := range []any{&e.vm, &e.host, &e.binding, &e.device} {
+	for _, field := range []any{&e.vm, &e.host, &e.second, &e.binding, &e.device} {
 		p.Set(field, 0)
 	}
 }
@@ -102,7 +102,9 @@ func (p *program) bind(e *end, addr any) {
 		p.If(all(lt(&b.VM, layout.EndedFlag), le(&b.Since, &p.floor)), func() {
 			p.Set(&e.vm, &b.VM)
 			p.Set(&e.host, &b.Host)
+			p.Set(&e.second, &b.Second)
 			p.Set(&e.binding, found)
+			p.If(ne(&e.second, 0), func() { p.orderHosts(e) })
 		})
 	})
 }

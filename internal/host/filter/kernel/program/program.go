@@ -50,6 +50,10 @@ type packetState struct {
 
 	from, to end
 	reply    uint64
+	// relayed says that the packet is from the outside, and has come through the tunnel.
+	relayed uint64
+	// routes lead to the receiver's host, and to its second.
+	routes [2]route
 	// floating stands for the VM on the outside, unless it is zero. The frame has the VM's own address.
 	floating uint64
 	// room is that of the VM on this host that the packet has reached, which is the receiver if inbound.
@@ -69,11 +73,12 @@ type packetState struct {
 
 // end is one end of the packet. All but its address is zero for the outside.
 type end struct {
-	vm      id.VM
-	addr    uint32
-	host    id.Host
-	binding uint32
-	device  uint32 // if it is on this host
+	vm   id.VM
+	addr uint32
+	// If this host is one of a moving VM's two, host is the one that may be running its guest.
+	host, second id.Host
+	binding      uint32
+	device       uint32 // if it is on this host
 }
 
 func newProgram(b *bpf.Builder, m *layout.Maps) *program {
@@ -87,9 +92,11 @@ func Assemble(m *layout.Maps) asm.Instructions {
 		try := func(reason any) { p.If(ne(reason, 0), func() { p.Return(p.drop(reason)) }) }
 
 		p.begin()
+		p.SetIf(all(p.fromTunnel(), eq(&p.eth.from.mark, packet.MarkRelayed)), &p.relayed, 1)
 		p.If(p.isARP(), func() { p.Return(p.answerARP()) })
 		p.finishFirst()
 		try(p.arrive())
+		p.If(all(eq(&p.from.vm, 0), not(p.isLocal(&p.to))), func() { p.Return(p.send(p.address())) }) // The VM's other host judges it.
 		p.If(p.isFragment(), func() {
 			try(p.sequence())
 			p.ReturnIf(eq(&p.ring, 0), bpf.Drop)
@@ -117,7 +124,7 @@ func Assemble(m *layout.Maps) asm.Instructions {
 
 // begin reads the lease before the policy, since a lease is of use only with the update that came with it.
 func (p *program) begin() {
-	for _, v := range []*uint64{&p.reply, &p.floating, &p.room, &p.inbound, &p.ring} {
+	for _, v := range []*uint64{&p.reply, &p.floating, &p.room, &p.inbound, &p.ring, &p.relayed, &p.routes[1].addr} {
 		p.Set(v, 0)
 	}
 	state := bpf.Lookup[layout.HostState](p.Builder, p.maps.State, p.Abort, 0)
@@ -134,8 +141,14 @@ func (p *program) begin() {
 	p.do(asm.FnSkbLoadBytes, bpf.Packet, 0, bpf.Address(&p.frame), bpf.Clamp(&p.skb.len, 1, EthLen+IPLen+8+IPLen+8))
 }
 
-func (p *program) fromTunnel() bpf.Cond    { return eq(&p.skb.device, &p.host.TunnelDevice) }
-func (p *program) fromOutside() bpf.Cond   { return eq(&p.skb.device, &p.host.OutsideDevice) }
+func (p *program) fromTunnel() bpf.Cond {
+	return all(eq(&p.skb.device, &p.host.TunnelDevice), eq(&p.relayed, 0))
+}
+
+func (p *program) fromOutside() bpf.Cond {
+	return either(eq(&p.skb.device, &p.host.OutsideDevice), ne(&p.relayed, 0))
+}
+
 func (p *program) isLocal(e *end) bpf.Cond { return eq(&e.host, &p.host.Host) }
 
 // function calls a function that has no parameters.

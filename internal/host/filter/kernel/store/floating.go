@@ -38,7 +38,7 @@ func (t *Tables) FloatingHere() (all, inForce []policy.Addr) {
 		}
 		b, _ := tenant.binding(own)
 		switch f := tenant.fact(layout.FloatingKey | layout.Key(own)); {
-		case b.Ended() || b.Host != tenant.host || policy.Addr(f[0]) != a:
+		case !b.On(tenant.host) || policy.Addr(f[0]) != a:
 			delete(t.floating, a)
 		case max(b.Since, id.Version(f[1])) <= tenant.floor:
 			inForce = append(inForce, a)
@@ -54,4 +54,10 @@ func (t *Tables) Attachment(floating policy.Addr) (policy.Attachment, id.VM) {
 	a := policy.Attachment{Tenant: id.Tenant(way[0]), Own: policy.Addr(way[1]), Floating: floating}
 	b, _ := t.tenants[a.Tenant].binding(a.Own)
 	return a, b.VM
+}
+
+// IsSecond reports whether this host is only the second of an attachment's VM.
+func (t *Tables) IsSecond(a policy.Attachment) bool {
+	b, _ := t.tenants[a.Tenant].binding(a.Own)
+	return b.Second == t.state.Host
 }

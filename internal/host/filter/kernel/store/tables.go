@@ -286,7 +286,7 @@ func (t *Tables) editTenant(e policy.Edit) error {
 	settled := tenant.checkpoint()
 	err = errors.Join(err, t.fleet.setFact(layout.TenantKey|layout.Key(e.Tenant), uint64(tenant.ref), uint64(tenant.floor), settled.Update, uint64(settled.Version)))
 	for _, a := range tenant.moved {
-		if b, _ := tenant.binding(a); !b.Ended() && b.Host == tenant.host {
+		if b, _ := tenant.binding(a); b.On(tenant.host) {
 			err = errors.Join(err, t.fleet.setFact(layout.LocalKey|layout.Key(a), uint64(e.Tenant)), t.leadTo(e.Tenant, a))
 		}
 	}

@@ -61,7 +61,7 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 		}
 		if op.Kind == policy.PutVM || op.Kind == policy.DeleteVM {
 			err := t.rebind(d.Version, op)
-			if err == nil && op.Kind == policy.PutVM && op.VM.Host == t.host {
+			if err == nil && op.Kind == policy.PutVM && op.VM.On(t.host) {
 				err = t.float(d.Version, &op.VM)
 			}
 			if err != nil {
@@ -109,11 +109,11 @@ func (t *tenant) rebind(v id.Version, op *policy.Op) error {
 	case op.Kind == policy.DeleteVM && was.Ended():
 		return nil
 	case op.Kind == policy.DeleteVM:
-		*b = layout.Binding{VM: was.VM | layout.EndedFlag, Host: was.Host, Since: was.Since, From: v, Older: n}
-	case was.VM&^layout.EndedFlag == vm.ID && was.Host == vm.Host && (!was.Ended() || was.From == v):
-		*b = layout.Binding{VM: vm.ID, Host: vm.Host, Since: was.Since, From: v, Older: n}
+		*b = layout.Binding{VM: was.VM | layout.EndedFlag, Host: was.Host, Second: was.Second, Since: was.Since, From: v, Older: n}
+	case vm.Continues(&policy.VM{ID: was.VM &^ layout.EndedFlag, Host: was.Host, Second: was.Second}) && (!was.Ended() || was.From == v):
+		*b = layout.Binding{VM: vm.ID, Host: vm.Host, Second: vm.Second, Since: was.Since, From: v, Older: n}
 	default:
-		*b = layout.Binding{VM: vm.ID, Host: vm.Host, Since: v, From: v}
+		*b = layout.Binding{VM: vm.ID, Host: vm.Host, Second: vm.Second, Since: v, From: v}
 	}
 	groups := unsafe.Slice(&b.Groups[0], layout.MostGroups)
 	if copy(groups, vm.Groups) < len(vm.Groups) {
@@ -128,7 +128,7 @@ func (t *tenant) rebind(v id.Version, op *policy.Op) error {
 		}
 		*bpf.As[policy.Tenures](&cells[2]), size = t.tenures(b.Older, groups[:len(vm.Groups)], v), 3
 	}
-	if b.Host == t.host {
+	if b.On(t.host) {
 		t.moved = append(t.moved, vm.Addr)
 	}
 	return t.put(layout.BindingKey|layout.Key(vm.Addr), cells[:size])
