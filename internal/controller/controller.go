@@ -268,6 +268,9 @@ func (c *controller) noteOutcomes(results []replica.Applied) {
 		if len(r.Outcome.Fenced) > 0 {
 			c.Log.Warn("fenced hosts", "hosts", fmt.Sprint(r.Outcome.Fenced), "version", r.Version)
 		}
+		if len(r.Outcome.Returned) > 0 {
+			c.Log.Info("hosts have shut down, and given their lease back", "hosts", fmt.Sprint(r.Outcome.Returned), "version", r.Version)
+		}
 		if len(r.Outcome.Lost) > 0 {
 			c.Log.Warn("hosts have lost their lease", "hosts", fmt.Sprint(r.Outcome.Lost), "version", r.Version)
 		}

@@ -41,6 +41,9 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 		}}})
 		q.joining = true
 	}
+	if h.Session(q.Returns, q.token) != nil {
+		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Return: &rollout.Return{Host: h.ID, Session: q.Returns, Token: q.token}}})
+	}
 	if live := h.Live(); live == nil || live.ID != q.Session {
 		return
 	}

@@ -146,6 +146,9 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 	if live := r.profiles.hosts[slot].Live(); live != nil && live.ID == q.Session && live.Token == q.token {
 		u.Answer.Granted = live.ID
 	}
+	if r.profiles.hosts[slot].Session(q.Returns, q.token) == nil {
+		u.Answer.Returned = q.Returns
+	}
 	if q.reported {
 		u.Answer.Reported = len(q.Reports) + len(q.Disks)
 	}

@@ -61,7 +61,8 @@ func (w *write) rollOut(c *rollout.Command) {
 	w.recordMachines(tunnel, w.tunnelOf(joining))
 	w.result.Outcome = outcome
 	w.addresses.freed = append(w.addresses.freed, outcome.Freed...)
-	for _, h := range slices.Concat(outcome.Joined, outcome.Fenced, outcome.Lost) {
+	dark := slices.Concat(outcome.Lost, outcome.Returned)
+	for _, h := range slices.Concat(outcome.Joined, outcome.Fenced, dark) {
 		if w.hosts.Get(h) != nil {
 			w.followLease(w.editHost(h))
 		}
@@ -86,10 +87,10 @@ func (w *write) rollOut(c *rollout.Command) {
 		}
 	}
 	w.confirmRecords(id.Fleet)
-	for _, h := range slices.Concat(outcome.Lost, outcome.Rebooted) {
+	for _, h := range slices.Concat(dark, outcome.Rebooted) {
 		w.forgetRunning(w.editHost(h))
 	}
-	w.rescue(outcome.Lost)
+	w.rescue(dark)
 }
 
 // forgetRunning is for a host that has gone dark. Its VMs count as running

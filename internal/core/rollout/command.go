@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// Command is rollout's entry in the replicated log. Any replica proposes a Join; the
+// Command is rollout's entry in the replicated log. Any replica proposes what a host asks for; the
 // rest comes from the leader. Each part states a fact that stays true, so applying
 // a command late or twice does no harm.
 type Command struct {
@@ -24,8 +24,9 @@ type Command struct {
 	Upgrade bool `cbor:"7,keyasint,omitempty"`
 	// Start is any replica's first command: see Starts.
 	Start uint64 `cbor:"8,keyasint,omitempty"`
-	// Resignation is proposed by any replica.
+	// Resignation and Return are proposed by any replica.
 	Resignation *Resignation `cbor:"140,keyasint,omitempty"`
+	Return      *Return      `cbor:"141,keyasint,omitempty"`
 	// RetireSecret is a value of Ledger.SecretToRetire, once the packets that were sent under the older secret have arrived.
 	RetireSecret id.Version `cbor:"370,keyasint,omitempty"`
 }
@@ -79,6 +80,8 @@ type Outcome struct {
 	Enforced []Mark
 	// Lost lists the hosts that are left with no lease at all.
 	Joined, Fenced, Lost []id.Host
+	// Returned is like Lost, for the hosts that gave their last lease back.
+	Returned []id.Host
 	// Rebooted lists those of Joined whose filter is not the one that joined before.
 	Rebooted []id.Host
 	// Resumed says that the hold has ended.
@@ -107,6 +110,9 @@ func (l *Ledger) Apply(c *Command) Outcome {
 	}
 	if c.Resignation != nil {
 		l.resign(c.Resignation)
+	}
+	if c.Return != nil {
+		l.takeBack(c.Return, &out)
 	}
 	for _, ref := range c.Fences {
 		l.fence(ref, &out)

@@ -23,7 +23,7 @@ type Panel struct {
 type Seat struct {
 	Host id.Host         `cbor:"1,keyasint"`
 	Addr policy.Endpoint `cbor:"2,keyasint"`
-	// Off says that nothing vouches here: the operator has declared the host off, or it has resigned.
+	// Off says that nothing vouches here: the operator has declared the host off, or it has resigned or shut down.
 	Off bool `cbor:"3,keyasint,omitempty"`
 }
 
@@ -95,9 +95,14 @@ func (l *Ledger) Vacates(r *Resignation) bool {
 // resign keeps a revoked witness's word for later fences and leaders, since its machine may never answer at that address again.
 func (l *Ledger) resign(r *Resignation) {
 	if l.Vacates(r) {
-		l.markSeats(r.Host, func(s *Seat) { s.Off = s.Off || s.Addr == r.Addr })
-		l.events.Off = append(l.events.Off, r.Host)
+		l.vacate(r.Host, r.Addr)
 	}
+}
+
+// vacate turns off a host's seats at one address.
+func (l *Ledger) vacate(host id.Host, addr policy.Endpoint) {
+	l.markSeats(host, func(s *Seat) { s.Off = s.Off || s.Addr == addr })
+	l.events.Off = append(l.events.Off, host)
 }
 
 func (l *Ledger) markSeats(host id.Host, mark func(*Seat)) {

@@ -74,6 +74,8 @@ type Request struct {
 	Faults []string `cbor:"380,keyasint,omitempty"`
 	// Resolvers are those that the host's guests are told of.
 	Resolvers []policy.Addr `cbor:"371,keyasint,omitempty"`
+	// Returns, unless zero, is a session that the host gives back as it shuts down: see rollout.Return.
+	Returns id.Session `cbor:"10,keyasint,omitempty"`
 	// Unanswered is how long the host has been asking without hearing a grant or a majority's vouches.
 	Unanswered time.Duration `cbor:"9,keyasint,omitempty"`
 }

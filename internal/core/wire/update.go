@@ -101,6 +101,8 @@ type Answer struct {
 	Granted id.Session `cbor:"2,keyasint,omitempty"`
 	// Reported is the number of the request's reports if the state shows them all, or else zero.
 	Reported int `cbor:"3,keyasint,omitempty"`
+	// Returned repeats the request's Returns once the log no longer has that session.
+	Returned id.Session `cbor:"11,keyasint,omitempty"`
 	// Joining says that the replica has proposed the request's Join. Otherwise a host that asked to join must wait its turn.
 	Joining bool `cbor:"10,keyasint,omitempty"`
 }

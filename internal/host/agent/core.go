@@ -76,6 +76,8 @@ type memo struct {
 	Leased bool       `cbor:"5,keyasint,omitempty"`
 	Panel  wire.Panel `cbor:"6,keyasint"`
 	Seated bool       `cbor:"7,keyasint,omitempty"`
+	// Returned is the newest session that the host has given back. No agent takes it up again.
+	Returned id.Session `cbor:"10,keyasint,omitempty"`
 	// Vouched is no earlier than this machine's last vouch, in nanoseconds.
 	Vouched int64      `cbor:"8,keyasint"`
 	Start   wire.Start `cbor:"9,keyasint,omitzero"`
@@ -127,6 +129,7 @@ type Core struct {
 	grants      []grant
 	leasedUntil time.Time
 	served      bool
+	departure   departure
 	route       route
 	prompter    prompter
 

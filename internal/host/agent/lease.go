@@ -81,7 +81,7 @@ func (c *Core) ask(now time.Time) {
 		CutOff: c.route.cutOff || c.cannotPull(now), Dark: c.memo.Leased && now.After(c.leasedUntil),
 		// A host that has gone deaf since its grant is pulling nothing, and a vouch would only lengthen the wait for it.
 		Behind:     len(c.grants) > 0 && attempt.Unanswered < timing.Renew,
-		Unanswered: attempt.Unanswered, Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
+		Unanswered: attempt.Unanswered, Returns: c.returning(), Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
 		Exposed: c.exposed(), Resolvers: c.Resolvers, Faults: c.faults,
 	}
 	a.Request.Reports, a.Request.Disks = c.unreported(now)
@@ -92,7 +92,7 @@ func (c *Core) ask(now time.Time) {
 		a.Request.CertificateEnds = c.Certificate.Expires().Unix()
 	}
 	// A host joins only once its filter is up to date, so that a long load holds up no barrier.
-	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned {
+	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned && c.departure == staying {
 		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel, NAT: c.natAddr}
 	}
 	c.send(c.nthReplica(attempt.Replica), c.link.Seal(c.out[:0], a))
@@ -120,6 +120,10 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 	asked, own := c.holder.Asked(a.Request)
 	switch {
 	case !own:
+	case c.returning() != 0:
+		if a.Returned == c.returning() {
+			c.departure = left
+		}
 	case c.memo.Session == 0 && a.Joining:
 		c.holder.Proposed(now, asked)
 	case c.memo.Session == 0 && c.leasedUntil.IsZero():

@@ -43,6 +43,12 @@ func (g *leaseGate) Extend(t time.Time) error {
 	return g.Filter.Extend(t)
 }
 
+// EndLease implements filter.Filter.
+func (g *leaseGate) EndLease() error {
+	g.held = nil
+	return g.Filter.EndLease()
+}
+
 func (g *leaseGate) open() (err error) {
 	for _, t := range g.held {
 		err = errors.Join(err, g.Filter.Extend(t))

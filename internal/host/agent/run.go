@@ -24,7 +24,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// Config sets up an agent. ControllersFile, Certificate, Resolvers, Addresses, Now, OnLease, OnPulled and OnStatus are optional.
+// Config sets up an agent. ControllersFile, Certificate, Resolvers, Addresses, Now, HostStops, OnLease, OnPulled and OnStatus are optional.
 type Config struct {
 	Host id.Host
 	Kind vm.Kind
@@ -55,6 +55,8 @@ type Config struct {
 	OnLease func(vouched bool)
 	// OnPulled sees each answer to a pull before it is decoded, and may alter it. The bench's stub hosts empty its snapshots.
 	OnPulled func(*wire.Pulled)
+	// HostStops is asked once Run's context has ended. It tells the host's shutdown from the end of the agent alone.
+	HostStops func() bool
 	// OnStatus is told of each change of the status, but for its Head. It must not block.
 	OnStatus func(Status)
 }
@@ -104,7 +106,7 @@ func newStage(ctx context.Context) *stage {
 	return s
 }
 
-// Run is the agent. It returns when ctx ends, and leaves the filter and the VMs running.
+// Run is the agent. It returns when ctx ends, and leaves the filter and the VMs running. Only if the host stops too does it give the lease back.
 // Renewals begin first and end last, so that no slow work adds to the gap of a restart.
 func Run(ctx context.Context, cfg Config) error {
 	d := newDaemon(context.WithoutCancel(ctx), cfg)
@@ -119,7 +121,11 @@ func Run(ctx context.Context, cfg Config) error {
 	d.alive.Go(d.catchUp)
 	d.alive.Go(d.watchAddresses)
 	d.transfers.Go(d.keepSaved)
-	return d.runVMs(ctx)
+	err := d.runVMs(ctx)
+	if ctx.Err() != nil && d.HostStops != nil && d.HostStops() {
+		d.giveBack()
+	}
+	return err
 }
 
 func (d *daemon) runVMs(ctx context.Context) error {

@@ -260,7 +260,7 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 		m.Keys = pulled.Keys
 	}
 	m.At, m.Panel, m.Seated, m.Start = u.To, profile.Panel, profile.Seated, profile.Start
-	session := profile.Session
+	session := c.usable(&m, profile.Session)
 	if profile.Tunnel != c.Tunnel || profile.Addr != c.Addr || profile.NAT != c.natAddr {
 		session = 0 // an agent that comes back at other addresses must join again to make them known
 	}
@@ -283,8 +283,8 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	if err := c.remember(m); err != nil {
 		return err
 	}
-	if m.Session == 0 && c.profile != nil && profile.Latest != c.profile.Latest {
-		c.holder.Hurry() // its last request to join named another session
+	if m.Session == 0 && (c.profile == nil || profile.Latest != c.profile.Latest) {
+		c.holder.Hurry() // its last request could not ask to join, or named another session
 	}
 	c.profile, c.profileAt, p.Network = profile, u.To, new(profile.Network)
 	p.Network.Secrets = m.Secrets

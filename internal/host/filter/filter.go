@@ -31,6 +31,9 @@ type Filter interface {
 	// It never shortens the lease in force. An instance begins only in State, so between the loss of
 	// the tables and that call, Apply, Remember and Extend give the next instance nothing.
 	Extend(until time.Time) error
+
+	// EndLease ends the lease at once, as if it had never had one. When it returns nil, no packet that is judged from then on passes.
+	EndLease() error
 }
 
 // Meter counts what a filter drops. It may be called at any time, from any goroutine.
@@ -65,6 +68,6 @@ type State struct {
 	NATAddr policy.Addr
 	// Faults say what the operator must mend on the host. Each reads on from the host's name. The caller must not modify them.
 	Faults []string
-	// LeasedUntil is the latest deadline that Extend was given in this instance, or else zero.
+	// LeasedUntil is the latest deadline that Extend was given in this instance since the last EndLease, or else zero.
 	LeasedUntil time.Time
 }

@@ -90,6 +90,11 @@ func (f leasedKernel) Extend(until time.Time) error {
 	return f.Filter.Extend(until)
 }
 
+func (f leasedKernel) EndLease() error {
+	f.path.until.Store(0)
+	return f.Filter.EndLease()
+}
+
 func (k *kernelPath) deadline(t time.Time) time.Time {
 	return boottime.Now().Add(k.host.clock.Real(t.Sub(k.host.clock.Now())))
 }

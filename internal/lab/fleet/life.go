@@ -32,7 +32,7 @@ type agentLife struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// ask is the signal that the agent may handle. Its calls still have their effect afterwards.
-	ask  context.CancelCauseFunc
+	ask  context.CancelFunc
 	done chan struct{}
 	err  error // set before done is closed
 
@@ -44,7 +44,7 @@ func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
 	a := &agentLife{host: h, boot: b, witness: witness, done: make(chan struct{})}
 	a.ctx, a.cancel = context.WithCancel(h.worker.ctx)
 	var running context.Context
-	running, a.ask = context.WithCancelCause(a.ctx)
+	running, a.ask = context.WithCancel(a.ctx)
 	go func() {
 		defer close(a.done)
 		var release func()
@@ -61,7 +61,8 @@ func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
 			Filter: driven, Tunnel: h.Tunnel, Socket: controlSocket{agent.NewUDP(witness.UDPConn), h.Witness, a},
 			OpenDriver: func() (driver.Driver, func(), error) { return a, func() {}, nil },
 			Dial:       a.dial, Now: a.now, OnLease: a.vouched.Store,
-			Log: h.worker.log.With("name", fmt.Sprint("host-", h.number)),
+			HostStops: func() bool { return a.ctx.Err() == nil }, // or else it is being killed
+			Log:       h.worker.log.With("name", fmt.Sprint("host-", h.number)),
 		}
 		if h.isStub() {
 			config.OnPulled = emptySnapshots
@@ -73,7 +74,7 @@ func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
 
 // shutDown ends the agent as its host's shutdown would.
 func (a *agentLife) shutDown() {
-	a.ask(driver.ErrHostShutdown)
+	a.ask()
 	<-a.done
 }
 
@@ -150,6 +151,18 @@ func (a *agentLife) Extend(until time.Time) error {
 	if left > 0 {
 		lease.Asked = Now().Add(a.host.clock.Real(until.Sub(a.host.clock.Now()) - timing.Lease))
 		a.journal.leases.Put(lease)
+	}
+	return err
+}
+
+// EndLease implements filter.Filter.
+func (a *agentLife) EndLease() error {
+	if err := a.step(); err != nil {
+		return err
+	}
+	err := a.filter.EndLease()
+	if err == nil {
+		a.journal.leases.Put(Lease{Host: a.host.number, At: Now(), Until: Now()})
 	}
 	return err
 }

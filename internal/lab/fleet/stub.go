@@ -80,6 +80,13 @@ func (s *stubPath) Extend(until time.Time) error {
 	return nil
 }
 
+func (s *stubPath) EndLease() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state.LeasedUntil = time.Time{}
+	return nil
+}
+
 func (s *stubPath) LeaseLeft() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -123,6 +123,11 @@ const (
 	Cut       FaultKind = "cut"
 	Isolate   FaultKind = "isolate"
 	Clock     FaultKind = "clock"
+	// Deaf hosts hear no controller that has a quorum, nor most witnesses. Mute ones are not heard by those.
+	Deaf FaultKind = "deaf"
+	Mute FaultKind = "mute"
+	// ShutDown is a stop in good order, in which a host gives its lease back.
+	ShutDown FaultKind = "shutdown"
 	// Stall is no injected fault: the run's own machine held these hosts up for longer than a healthy host pauses,
 	// or a controller for long enough to start an election.
 	Stall FaultKind = "stall"

@@ -123,7 +123,7 @@ func (w *world) strikeControl() {
 // react counts what a command did, and often strikes within the moments after it,
 // which faults drawn at random times would almost never hit.
 func (w *world) react(o *rollout.Outcome, newPanel bool) {
-	for path, happened := range map[Path]bool{Fenced: len(o.Fenced) > 0, LeaseLost: len(o.Lost) > 0, PanelChanged: newPanel} {
+	for path, happened := range map[Path]bool{Fenced: len(o.Fenced) > 0, LeaseLost: len(o.Lost) > 0, LeaseReturned: len(o.Returned) > 0, PanelChanged: newPanel} {
 		if happened {
 			w.saw(path)
 		}
@@ -145,7 +145,7 @@ func (w *world) react(o *rollout.Outcome, newPanel bool) {
 			w.saw(HealthyFenced)
 		}
 	}
-	concerned := slices.Concat(o.Fenced, o.Joined, o.Lost)
+	concerned := slices.Concat(o.Fenced, o.Joined, o.Lost, o.Returned)
 	if w.healing || len(concerned) == 0 && !newPanel || w.ambushes == 0 || !w.chance(0.5) {
 		return
 	}

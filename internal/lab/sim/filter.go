@@ -78,6 +78,11 @@ func (p *process) Remember(memo []byte) error {
 	return p.write(func() error { return p.filter.Remember(memo) })
 }
 
+// EndLease implements filter.Filter.
+func (p *process) EndLease() error {
+	return p.write(func() error { return p.filter.EndLease() })
+}
+
 // Extend implements filter.Filter.
 func (p *process) Extend(t time.Time) error {
 	return p.write(func() error {

@@ -7,6 +7,7 @@ type Path string
 const (
 	Fenced              Path = "a session was fenced"
 	LeaseLost           Path = "a lease was waited out"
+	LeaseReturned       Path = "a lease was given back"
 	PanelChanged        Path = "the panel changed"
 	Vouched             Path = "witnesses extended a lease"
 	OutageOutlasted     Path = "a healthy host outlasted a lease with no controller"

@@ -77,7 +77,7 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 	} else if c.Request.Nonce != 0 {
 		w.saw(RequestLoggedTwice)
 	}
-	if len(result.Outcome.Lost) > 0 || c.DeclareHostOff != nil || c.Note != nil {
+	if len(result.Outcome.Lost)+len(result.Outcome.Returned) > 0 || c.DeclareHostOff != nil || c.Note != nil {
 		w.recordRescues(result.Version)
 	}
 	t.unconfirmed = slices.DeleteFunc(t.unconfirmed, func(i int) bool {

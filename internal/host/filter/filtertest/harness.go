@@ -131,6 +131,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 
 		{"NothingPassesWithoutALease", nothingPassesWithoutALease},
 		{"LeaseEndsAtItsDeadline", leaseEndsAtItsDeadline},
+		{"EndLeaseStopsAllAtOnce", endLeaseStopsAllAtOnce},
 		{"ExtendNeverShortens", extendNeverShortens},
 		{"WipeStartsANewLife", wipeStartsANewLife},
 		{"ResetKeepsLeaseAndFlows", resetKeepsLeaseAndFlows},

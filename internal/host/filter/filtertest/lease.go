@@ -52,6 +52,27 @@ func leaseEndsAtItsDeadline(w *world) {
 	}
 }
 
+func endLeaseStopsAllAtOnce(w *world) {
+	a, b := w.pair(w.h2)
+	w.allowServices()
+	w.enforce(red, add(clients, allIngress))
+	flows := append(w.openAll(a, b), w.openAll(b, a)...)
+	before := w.state(w.h1)
+	w.must(w.h1.EndLease())
+	for _, f := range flows {
+		f.dropped()
+	}
+	w.refused(a, b, https)
+	w.refused(b, a, https)
+	if s := w.state(w.h1); !s.LeasedUntil.IsZero() || s.Token != before.Token || s.Head != before.Head {
+		w.t.Errorf("the state went from %+v to %+v", before, s)
+	}
+
+	// A later session's lease counts, though it ends sooner than the one that was given back.
+	w.lease(w.h1, shortLease)
+	w.open(a, b, https)
+}
+
 func extendNeverShortens(w *world) {
 	a, b := w.pair(w.h2)
 	w.allowServices()

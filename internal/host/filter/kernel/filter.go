@@ -279,6 +279,16 @@ func (f *Filter) Extend(until time.Time) error {
 	return nil
 }
 
+// EndLease implements filter.Filter.
+func (f *Filter) EndLease() error {
+	if f.instance == nil {
+		return errNoLife
+	}
+	atomic.StoreUint64(&f.instance.state.Lease, 0)
+	f.announceSoon()
+	return nil
+}
+
 // Drops implements filter.Meter.
 func (f *Filter) Drops(vm id.VM) (drops packet.Drops, _ error) {
 	f.mu.RLock()

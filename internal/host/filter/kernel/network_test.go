@@ -297,6 +297,11 @@ func (h *testHost) Extend(until time.Time) error {
 	return h.Filter.Extend(until)
 }
 
+func (h *testHost) EndLease() error {
+	h.Settle()
+	return h.Filter.EndLease()
+}
+
 func (h *testHost) Tunnel() policy.Endpoint { return policy.EndpointFrom(h.config.Tunnel) }
 
 // FromOutside spares what is not for the NAT address the host's own checks, so that the filter's are tested.

@@ -49,7 +49,7 @@ type Core struct {
 	mu    sync.Mutex
 	set   policy.Set
 	memo  []byte
-	until time.Time // the end of the lease; never goes down
+	until time.Time // the end of the lease
 	ports map[id.VM]*Port
 	// standby has the VMs for which the host stands by.
 	standby map[id.VM]bool
@@ -123,6 +123,14 @@ func (c *Core) Extend(until time.Time) error {
 	if until.After(c.until) {
 		c.until = until
 	}
+	return nil
+}
+
+// EndLease implements filter.Filter.
+func (c *Core) EndLease() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.until = time.Time{}
 	return nil
 }
 

@@ -25,13 +25,28 @@ const haltedFile = "halted"
 func (g *guest) halted() bool { return !missing(g.path(haltedFile)) }
 
 // shutdownMark keeps the agent from starting guests. Its name holds the host's boot id, so it ends with that boot.
-func (d *Driver) shutdownMark() string {
-	return filepath.Join(d.cfg.Dir, shutdownPrefix+strings.TrimSpace(d.hostBoot))
+func shutdownMark(dir, hostBoot string) string {
+	return filepath.Join(dir, shutdownPrefix+strings.TrimSpace(hostBoot))
 }
 
 const shutdownPrefix = "shutting-down-"
 
-func (d *Driver) shuttingDown() bool { return !missing(d.shutdownMark()) }
+func (d *Driver) shuttingDown() bool { return !missing(shutdownMark(d.cfg.Dir, d.hostBoot)) }
+
+// MarkShutdown notes in any folder that the host is shutting down. The mark ends with the host's boot, or with Resume.
+func MarkShutdown(dir string) error {
+	hostBoot, err := readHostBoot()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(shutdownMark(dir, hostBoot), nil, 0o600)
+}
+
+// ShuttingDown reports whether a folder has that mark.
+func ShuttingDown(dir string) bool {
+	hostBoot, err := readHostBoot()
+	return err == nil && !missing(shutdownMark(dir, hostBoot))
+}
 
 func readHostBoot() (string, error) {
 	text, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
@@ -49,7 +64,7 @@ func ShutDown(ctx context.Context, dir string, log *slog.Logger) error {
 		return err
 	}
 	d := &Driver{cfg: Config{Dir: dir, Log: log}, hostBoot: hostBoot, grace: math.MaxInt64} // ctx is the only deadline
-	markErr := os.WriteFile(d.shutdownMark(), nil, 0o600)                                   // the guests are better shut down even without it
+	markErr := MarkShutdown(dir)                                                            // the guests are better shut down even without it
 	folders, err := d.folders()
 	errs := make([]error, len(folders))
 	var guests sync.WaitGroup
