@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +18,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 // VersionHeader dates an attempt at a write, with the value from an earlier
@@ -88,7 +90,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 	body, raw := r.in.([]byte)
 	if !raw && r.in != nil {
 		var err error
-		if body, err = json.Marshal(r.in); err != nil {
+		if body, err = jsonv1.Marshal(r.in); err != nil {
 			return fmt.Errorf("encode the request: %w", err)
 		}
 	}
@@ -288,12 +290,15 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	case *[]byte:
 		*out = answer
 	default:
-		if err := json.Unmarshal(answer, out); err != nil {
+		if err := json.Unmarshal(answer, out, lenient); err != nil {
 			return &Error{Status: http.StatusInternalServerError, Code: CodeInternal, Message: "cannot read the answer: " + err.Error(), cause: err}
 		}
 	}
 	return nil
 }
+
+// lenient reads what encoding/json does, without that package's first pass over the text.
+var lenient = json.JoinOptions(jsonv1.DefaultOptionsV1(), jsonv1.ReportErrorsWithLegacySemantics(false))
 
 var jsonType = []string{"application/json"}
 
@@ -321,7 +326,7 @@ func (r *call) setHeaders(h http.Header, authorization []string) {
 // refusal reads an error's body. One that is not the API's came from a proxy on the way.
 func refusal(resp *http.Response, body []byte) *Error {
 	e := &Error{}
-	if json.Unmarshal(body, e) != nil || e.Code == "" {
+	if json.Unmarshal(body, e, lenient) != nil || e.Code == "" {
 		e = &Error{Code: CodeMalformed, Message: "the server answered " + resp.Status + ", and not as Palisade's API does", foreign: true}
 		if resp.StatusCode >= http.StatusInternalServerError {
 			e.Code = CodeUnavailable

@@ -115,8 +115,7 @@ func (l *load) run(ctx context.Context, length time.Duration) {
 }
 
 func (l *load) change(ctx context.Context, t *client.TenantClient, due time.Time) {
-	rules := []client.Rule{{Direction: client.Ingress, Protocol: client.TCP, Ports: client.Ports(strconv.Itoa(rand.IntN(1 << 16))), CIDR: "192.0.2.0/24"}}
-	_, err := t.Change(ctx, []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "default", GroupPatch: client.GroupPatch{Rules: &rules}}}})
+	err := swapRule(ctx, t)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if err != nil {

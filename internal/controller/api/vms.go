@@ -75,6 +75,9 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 		return nil, err
 	}
 	return viewVMs(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
+		if len(labels) == 0 && in.State == "" {
+			return c.vmPage(st, st.VMs(c.tenant, in.last, in.Limit, nil)), c.continues(st, &in.Paged)
+		}
 		keep := func(v *state.VM) bool {
 			if !labels.keeps(v) {
 				return false

@@ -3,7 +3,6 @@
 package id
 
 import (
-	"fmt"
 	"log/slog"
 	"math"
 	"strconv"
@@ -90,8 +89,11 @@ func ParseHost(s string) (Host, bool) { return parse[Host]("h-", s, 32) }
 // ParseRule reads what Rule.String writes, in any letter case.
 func ParseRule(s string) (Rule, bool) { return parse[Rule]("r-", s, 64) }
 
+// format is on the path of every id in every answer, where package fmt showed in profiles.
 func format(prefix string, n uint64, bits int) string {
-	return fmt.Sprintf("%s%0*x", prefix, bits/4, n)
+	const zeros = "0000000000000000"
+	digits := strconv.AppendUint(make([]byte, 0, len(zeros)), n, 16)
+	return prefix + zeros[:max(0, bits/4-len(digits))] + string(digits)
 }
 
 func parse[T ~uint32 | ~uint64](prefix, s string, bits int) (T, bool) {

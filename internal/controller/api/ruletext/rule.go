@@ -177,7 +177,7 @@ func Describe(r policy.Rule) client.Rule {
 	case r.Lo == r.Hi:
 		out.Ports = client.Ports(strconv.Itoa(int(r.Lo)))
 	default:
-		out.Ports = client.Ports(fmt.Sprintf("%d-%d", r.Lo, r.Hi))
+		out.Ports = client.Ports(strconv.Itoa(int(r.Lo)) + "-" + strconv.Itoa(int(r.Hi)))
 	}
 	if r.Peer != 0 {
 		out.PeerGroup = client.GroupID(r.Peer.String())

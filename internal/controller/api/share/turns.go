@@ -15,6 +15,8 @@ import (
 type Turns struct {
 	all     chan struct{}
 	waiting atomic.Int64
+	// spareLines are empty. Their clocks keep old readings, since only differences count.
+	spareLines sync.Pool
 
 	mu      sync.Mutex
 	tenants map[id.Tenant]*line
@@ -33,52 +35,88 @@ type line struct {
 
 // NewTurns returns n turns, at least two.
 func NewTurns(n int) *Turns {
-	return &Turns{all: make(chan struct{}, n), tenants: map[id.Tenant]*line{}, tokens: map[Holder]*line{}}
+	t := &Turns{all: make(chan struct{}, n), tenants: map[id.Tenant]*line{}, tokens: map[Holder]*line{}}
+	t.spareLines.New = func() any { return &line{slots: make(chan struct{}, n/2)} }
+	return t
 }
 
 // Take waits for a turn, and returns the function that ends it. It returns nil if ctx ends first, or if it stands
 // behind its own tenant's requests while those have turns for longer than patience. Other tenants' never cost it its turn.
 func (t *Turns) Take(ctx context.Context, who Holder, patience time.Duration) (end func()) {
 	t.mu.Lock()
-	token, tenant := join(t.tokens, who, cap(t.all)/2), join(t.tenants, who.Tenant, cap(t.all)/2)
+	p := &place{turns: t, who: who, token: join(t, t.tokens, who), tenant: join(t, t.tenants, who.Tenant)}
 	t.mu.Unlock()
-	queues, passed := [...]chan struct{}{token.slots, tenant.slots, t.all}, 0
-	quit := func() {
-		for _, q := range queues[:passed] {
-			<-q
-		}
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		leave(t.tokens, who)
-		leave(t.tenants, who.Tenant)
+	if !p.passFree() && !p.wait(ctx, patience) {
+		p.quit()
+		return nil
 	}
+	t.clock(p.tenant, 1)
+	return func() {
+		t.clock(p.tenant, -1)
+		p.quit()
+	}
+}
+
+// A place is one request's in the three queues.
+type place struct {
+	turns         *Turns
+	who           Holder
+	token, tenant *line
+	passed        int
+}
+
+func (p *place) queues() []chan struct{} {
+	return []chan struct{}{p.token.slots, p.tenant.slots, p.turns.all}
+}
+
+// passFree reports whether all the queues had room. They mostly do, and the request then needs no timer.
+func (p *place) passFree() bool {
+	for _, q := range p.queues() {
+		select {
+		case q <- struct{}{}:
+			p.passed++
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+func (p *place) wait(ctx context.Context, patience time.Duration) (hasTurn bool) {
+	t, queues := p.turns, p.queues()
 	t.waiting.Add(1)
 	defer t.waiting.Add(-1)
-	came, overdue := t.clock(tenant, 0), time.NewTimer(patience)
+	came, overdue := t.clock(p.tenant, 0), time.NewTimer(patience)
 	defer overdue.Stop()
-	for passed < len(queues) {
-		if queues[passed] == t.all {
+	for p.passed < len(queues) {
+		if queues[p.passed] == t.all {
 			overdue.Stop()
 		}
 		select {
-		case queues[passed] <- struct{}{}:
-			passed++
-			continue
+		case queues[p.passed] <- struct{}{}:
+			p.passed++
 		case <-overdue.C:
-			if left := patience - (t.clock(tenant, 0) - came); left > patience/10 {
-				overdue.Reset(left)
-				continue
+			left := patience - (t.clock(p.tenant, 0) - came)
+			if left <= patience/10 {
+				return false
 			}
+			overdue.Reset(left)
 		case <-ctx.Done():
+			return false
 		}
-		quit()
-		return nil
 	}
-	t.clock(tenant, 1)
-	return func() {
-		t.clock(tenant, -1)
-		quit()
+	return true
+}
+
+func (p *place) quit() {
+	for _, q := range p.queues()[:p.passed] {
+		<-q
 	}
+	t := p.turns
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	leave(t, t.tokens, p.who)
+	leave(t, t.tenants, p.who.Tenant)
 }
 
 // clock reads a tenant's clock, and adds to the number of its requests that have a turn.
@@ -96,16 +134,21 @@ func (t *Turns) clock(tenant *line, more int) time.Duration {
 // Waiting is how many requests wait for a turn.
 func (t *Turns) Waiting() int { return int(t.waiting.Load()) }
 
-func join[K comparable](lines map[K]*line, key K, slots int) *line {
-	if lines[key] == nil {
-		lines[key] = &line{slots: make(chan struct{}, slots)}
+func join[K comparable](t *Turns, lines map[K]*line, key K) *line {
+	l := lines[key]
+	if l == nil {
+		l = t.spareLines.Get().(*line)
+		lines[key] = l
 	}
-	lines[key].users++
-	return lines[key]
+	l.users++
+	return l
 }
 
-func leave[K comparable](lines map[K]*line, key K) {
-	if lines[key].users--; lines[key].users == 0 {
+func leave[K comparable](t *Turns, lines map[K]*line, key K) {
+	l := lines[key]
+	l.users--
+	if l.users == 0 {
 		delete(lines, key)
+		t.spareLines.Put(l)
 	}
 }
