@@ -43,6 +43,7 @@ type Config struct {
 type controller struct {
 	Config
 	replica    *replica.Replica
+	puller     *puller
 	api        *api.Server
 	history    recorder
 	log        *consensus.Node
@@ -97,7 +98,9 @@ func Run(ctx context.Context, cfg Config) error {
 	c.contact.hear(c.Now())
 	c.replica = replica.New(c.Now(), replica.Config{
 		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, WantStep: c.stepWanted.raise, WantSend: c.sendWanted.raise, Behind: c.behind,
+		Pulled: c.pulled,
 	})
+	c.puller = newPuller(c.replica)
 	c.enforcing, c.watching, c.overviews = newWaiters(c.replica.State), newWaiters(c.replica.State), c.newOverviews()
 	closeHistory, err := c.openHistory()
 	if err != nil {
@@ -151,6 +154,7 @@ func (c *controller) run(ctx context.Context) error {
 	group.Go(func() error { return c.serveLocally(ctx) })
 	group.Go(func() error { c.api.WatchForPauses(ctx); return nil })
 	group.Go(func() error { c.sendLoop(ctx, socket); return nil })
+	group.Go(func() error { c.servePulls(ctx, socket); return nil })
 	group.Go(func() error { return c.receiveLoop(ctx, socket) })
 	group.Go(func() error { return c.serveHosts(ctx, share.Listen(listeners[1], hostConnections, 2)) })
 	group.Go(func() error { return c.serveAPI(ctx, listeners[2]) })

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -18,19 +17,22 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
-// maxHostRequest holds a console's text, or the tenants of any host.
+// maxHostRequest holds a console's text.
 const maxHostRequest = 4 << 20
 
-// serveHosts serves what does not fit in datagrams, and renews certificates.
+// serveHosts gives hosts their keys and their VMs' calls, and renews certificates.
 func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
-	var fetching sync.WaitGroup
-	defer fetching.Wait()
-	serving, stop := context.WithCancel(ctx)
-	defer stop()
-	fetching.Go(func() { c.answerFetches(serving) })
-
 	mux := http.NewServeMux()
-	handleHost(mux, wire.PullPath, newPuller(c).serve)
+	handleHost(mux, wire.KeysPath, func(w http.ResponseWriter, r hostRequest, _ *struct{}) error {
+		if err := c.log.Read(r); err != nil {
+			return err
+		}
+		keys, err := c.replica.Keys(r.host, r.key)
+		if err == nil {
+			_, err = w.Write(wire.Marshal(keys))
+		}
+		return err
+	})
 	handleHost(mux, wire.CallsPath, func(w http.ResponseWriter, r hostRequest, _ *struct{}) error {
 		if !c.admits(r) {
 			return errNotAdmitted

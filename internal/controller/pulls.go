@@ -1,95 +1,79 @@
 package controller
 
 import (
-	"cmp"
 	"context"
-	"net/http"
-	"strconv"
+	"math/rand/v2"
+	"net"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/palisade-cloud/palisade/internal/controller/pulls"
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
-	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/node/outlet"
 )
 
-const (
-	// pullMemory bounds the large answers that are being written at once. A small one does not queue behind them.
-	pullMemory, smallPull = 128 << 20, 64 << 10
-	// pullWindow is how many bytes of updates, and as many of loads, leave in one round trip of a datagram.
-	pullWindow = 4 << 20
-)
-
-// puller answers hosts' pulls.
+// puller is the server of hosts' pulls, and the signals that wake its goroutines.
 type puller struct {
-	*controller
-	memory *semaphore.Weighted
-	// An update may hold a revocation, so loads wait for updates, and never the reverse.
-	updates, loads pacer
+	*pulls.Server
+	readWanted signal
+	sendWanted [pulls.Classes]signal
 }
 
-func newPuller(c *controller) *puller {
-	return &puller{c, semaphore.NewWeighted(pullMemory), newPacer(), newPacer()}
-}
-
-func (s *puller) serve(w http.ResponseWriter, r hostRequest, p *wire.Pull) error {
-	if err := s.log.Read(r); err != nil {
-		return err
+func newPuller(source pulls.Source) *puller {
+	p := &puller{readWanted: newSignal()}
+	cfg := pulls.Config{Source: source, WantRead: p.readWanted.raise, WantSend: func(class pulls.Class) { p.sendWanted[class].raise() }}
+	for class := range pulls.Classes {
+		p.sendWanted[class], cfg.Salts[class] = newSignal(), rand.Uint64()
 	}
-	var answer *wire.Pulled
-	var err error
-	pull := func() int {
-		answer, err = s.replica.Pull(s.Now(), r.host, r.key, p)
-		return answer.Size()
-	}
-	// A long round trip may be slow hosts rather than a queue, and must not keep an update back until its host is fenced.
-	if trip := s.replica.Trip(); !p.Tenants {
-		s.updates.do(r, min(trip, timing.Beat), pull)
-	} else {
-		s.loads.do(r, min(trip, timing.Retry), func() int {
-			s.updates.do(r, 0, func() int { return 0 })
-			return pull()
-		})
-	}
-	if answer == nil {
-		return cmp.Or(err, r.Err())
-	}
-	size := answer.Size()
-	if weight := min(int64(size), pullMemory); size > smallPull && p.Tenants {
-		if err := s.memory.Acquire(r, weight); err != nil {
-			return err
-		}
-		defer s.memory.Release(weight)
-	}
-	// Only a host that has stopped reading takes so long. It sees an answer that is cut short.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(timing.Transfer))
-	body := wire.Marshal(answer)
-	w.Header().Set("Content-Length", strconv.Itoa(len(body))) // the host then reads it into one buffer
-	_, _ = w.Write(body)
-	return nil
-}
-
-// pacer gives thousands of connections one window. Each by itself would take what it could, and together they would
-// fill the controller's link until datagrams and the log's heartbeats were lost. Datagrams wait in the same queue,
-// so their round trip grows with it, and slows the pace. It holds the time at which all that has been sent will have left.
-type pacer chan time.Time
-
-func newPacer() pacer {
-	p := make(pacer, 1)
-	p <- time.Time{}
+	p.Server = pulls.New(cfg)
 	return p
 }
 
-// do calls send in its turn, unless ctx ends first. That returns how many bytes are about to leave.
-func (p pacer) do(ctx context.Context, trip time.Duration, send func() int) {
-	select {
-	case <-ctx.Done():
-	case gone := <-p:
-		if ahead := time.Until(gone); ahead > timing.Step {
-			time.Sleep(ahead)
-		} else if ahead < 0 {
-			gone = time.Now()
+func (c *controller) pulled(now time.Time, from policy.Endpoint, relay id.Host, datagram []byte) bool {
+	return c.puller.Receive(now, from, relay, datagram)
+}
+
+func (c *controller) servePulls(ctx context.Context, conn *net.UDPConn) {
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	for class := range pulls.Classes {
+		senders.Go(func() { c.sendPulls(ctx, conn, class) })
+	}
+	for {
+		select {
+		case <-c.puller.readWanted:
+		case <-ctx.Done():
+			return
 		}
-		p <- gone.Add(trip * time.Duration(send()) / pullWindow)
+		done := c.puller.BeginRead()
+		reading, cancel := context.WithTimeout(ctx, timing.Lease)
+		done(c.log.Read(reading) == nil)
+		cancel()
+	}
+}
+
+func (c *controller) sendPulls(ctx context.Context, conn *net.UDPConn, class pulls.Class) {
+	poster := poster{outlet: outlet.New(conn)}
+	defer poster.outlet.Close()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var due []replica.Datagram
+	add := func(to policy.Endpoint, b []byte) { due = append(due, replica.Datagram{Addr: to, Data: b}) }
+	for ctx.Err() == nil {
+		due = due[:0]
+		wait := c.puller.Send(c.Now(), class, add)
+		poster.post(due)
+		if wait == 0 {
+			continue
+		}
+		timer.Reset(wait)
+		select {
+		case <-c.puller.sendWanted[class]:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
 	}
 }

@@ -125,22 +125,6 @@ func (f *tenantFeed) appendLocal(b []byte, slot int32, v id.Version) []byte {
 	return b
 }
 
-// snapshot is a tenant's window as of a version.
-type snapshot struct {
-	version id.Version
-	bytes   []byte
-}
-
-// snapshot returns one that the changeLog continues. Hosts share it until it has fallen well behind.
-func (f *tenantFeed) snapshot(l *rollout.Ledger) snapshot {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if c := f.cached; c.bytes == nil || c.version < f.base || len(f.since(c.version)) > len(c.bytes)/32 {
-		f.cached = snapshot{l.Version(), l.Table(f.tenant).Encode()}
-	}
-	return f.cached
-}
-
 // feed turns the ledger's events into bytes for hosts.
 type feed struct {
 	// tenants keeps one that has no facts left until its changes are forgotten, in case it comes back.

@@ -2,13 +2,11 @@ package replica
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -19,73 +17,79 @@ var (
 	ErrNotServing  = errors.New("the cluster has not started yet")
 )
 
-// Pull answers a host that has proved that it holds the key. A linearizable read must come first.
+// Keys returns those of a host that has proved that it holds the key with which it enrolled. A linearizable read must come first.
+func (r *Replica) Keys(host id.Host, enrolled [32]byte) (wire.EpochKeys, error) {
+	s := r.State()
+	if err := admit(s, host, enrolled); err != nil {
+		return wire.EpochKeys{}, err
+	}
+	root := wire.EpochKey(s.Ledger().Secret(), s.Ledger().Epoch())
+	return wire.EpochKeys{Epoch: s.Ledger().Epoch(), Keys: wire.Keys{Link: root.ForHost(host, enrolled), Witness: root.ForWitness(host)}}, nil
+}
+
+func admit(s *state.State, host id.Host, enrolled [32]byte) error {
+	record, _ := s.Host(host)
+	switch {
+	case !s.Ledger().Serves():
+		return ErrNotServing
+	case record.Suspended && record.Key == enrolled:
+		return errSuspended
+	case !s.Admits(host, enrolled):
+		return ErrNotEnrolled
+	}
+	return nil
+}
+
+// LinkKey returns the key of a host's datagrams. It takes no lock.
+func (r *Replica) LinkKey(host id.Host) (wire.Key, error) { return linkKey(r.State(), host) }
+
+func linkKey(s *state.State, host id.Host) (wire.Key, error) {
+	record, _ := s.Host(host)
+	return wire.EpochKey(s.Ledger().Secret(), s.Ledger().Epoch()).ForHost(host, record.Key), admit(s, host, record.Key)
+}
+
+// Pull answers a host that has asked under a key of the link. A linearizable read must come first.
 // Nothing ever overwrites the bytes of the answer.
-func (r *Replica) Pull(now time.Time, host id.Host, key [32]byte, p *wire.Pull) (*wire.Pulled, error) {
+func (r *Replica) Pull(now time.Time, host id.Host, key wire.Key, p *wire.Pull) (*wire.Pulled, error) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	ledger := r.state.Ledger()
-	switch record, _ := r.state.Host(host); {
-	case !ledger.Serves():
-		return nil, ErrNotServing
-	case record.Suspended && record.Key == key:
-		return nil, errSuspended
-	case !r.state.Admits(host, key):
+	present, err := linkKey(r.state, host)
+	switch {
+	case err != nil:
+		return nil, err
+	case key != present:
 		return nil, ErrNotEnrolled
 	case p.Epoch == ledger.Epoch() && r.lacks(host, p.Start, p.Head, ledger.Version()):
 		return nil, errBehind
 	}
-	out := r.answerPull(now, host, key, p, p.Epoch != ledger.Epoch())
-	// Nothing holds a flood back for a host with no session, so it might never catch up edit by edit.
-	if edits := len(out.Update.Edits); p.Dark && edits > longBacklog*r.cfg.MaxUpdate {
-		full := *p
-		full.Bare = false
-		if whole := r.answerPull(now, host, key, &full, true); whole.Size()+textSize(whole.VMs) < edits {
-			return whole, nil
+	return r.answerPull(now, host, p), nil
+}
+
+func (r *Replica) answerPull(now time.Time, host id.Host, p *wire.Pull) *wire.Pulled {
+	ledger := r.state.Ledger()
+	h := ledger.Host(host)
+	out := &wire.Pulled{
+		Epoch: ledger.Epoch(), Reset: p.Epoch != ledger.Epoch() || p.Head < r.feed.directory.base,
+		Update: wire.Update{Token: p.Token, To: ledger.Version(), Profile: r.profile(h.Slot(), p.Token)},
+	}
+	switch u := &out.Update; {
+	case !out.Reset:
+		u.From, u.Directory = p.Head, r.feed.directory.since(p.Head)
+		r.deferLargest(u, h.Slot(), r.feedsOf(h), r.cfg.MaxUpdate)
+		u.Omitted = len(u.Deferred) > 0
+		out.Tenants = r.catchups(h, p)
+	case !p.Bare:
+		for _, tenant := range h.Tenants() {
+			out.Tenants = append(out.Tenants, r.feed.tenants[tenant].whole(ledger, h.Slot()))
 		}
 	}
-	return out, nil
-}
-
-// longBacklog is how many full datagrams of edits make it worth the work to see whether a reset is smaller.
-const longBacklog = 8
-
-func textSize(specs []vm.Spec) (size int) {
-	for i := range specs {
-		size += specs[i].TextSize()
-	}
-	return size
-}
-
-func (r *Replica) answerPull(now time.Time, host id.Host, key [32]byte, p *wire.Pull, reset bool) *wire.Pulled {
-	ledger := r.state.Ledger()
-	h, to := ledger.Host(host), ledger.Version()
-	tenants := r.feedsOf(h)
-	out := &wire.Pulled{
-		Epoch: ledger.Epoch(), Keys: wire.Keys{Link: r.epochKey.ForHost(host, key), Witness: r.epochKey.ForWitness(host)},
-		Update: wire.Update{From: p.Head, To: to},
-	}
-	if reset || !r.addChanges(&out.Update, h.Slot(), tenants, math.MaxInt, false) {
-		out.Reset, out.Update = true, wire.Update{To: to}
-	}
-	out.Update.Token, out.Update.Profile = p.Token, r.profile(h.Slot(), p.Token)
 	if ledger.Restoring() {
 		r.soft.Lock()
 		out.RestoredAgo = r.tracker.Age(now, ledger.RestoredAt())
 		r.soft.Unlock()
 	}
-	for _, i := range tenants {
-		t := r.feed.byIndex[i]
-		if _, held := slices.BinarySearch(p.Held, t.tenant); out.Reset && !p.Bare || !out.Reset && p.Tenants && !held {
-			s := t.snapshot(ledger)
-			since := t.since(s.version)
-			if local := t.appendLocal(nil, h.Slot(), s.version); local != nil {
-				since = policy.Merge(nil, since, local)
-			}
-			out.Snapshots = append(out.Snapshots, wire.Snapshot{Tenant: t.tenant, Floor: t.floor, Facts: s.bytes, Since: since})
-		}
-	}
-	if out.Reset || len(out.Snapshots) > 0 {
+	if out.Reset || slices.ContainsFunc(out.Tenants, func(c wire.Catchup) bool { return c.From == 0 }) {
 		out.Attached = r.state.Attached(host)
 	}
 	if out.Reset || p.Directory {
@@ -95,7 +99,8 @@ func (r *Replica) answerPull(now time.Time, host id.Host, key [32]byte, p *wire.
 			}
 		}
 	}
-	if out.NoVMs = !out.Reset && (p.NoVMs || p.VMsAt == out.Update.Profile.VMsAt); !out.NoVMs {
+	out.NoVMs = !out.Reset && (!p.VMs || p.VMsAt == out.Update.Profile.VMsAt)
+	if !out.NoVMs {
 		assigned := r.state.Assignment(host)
 		out.VMs, out.Disks, out.Store, out.RemovedImages = assigned.Specs, assigned.Disks, assigned.Store, assigned.RemovedImages
 		if p.Epoch == out.Epoch {

@@ -19,13 +19,20 @@ func (r *Replica) Receive(now time.Time, datagrams []Datagram) {
 		switch wire.KindOf(d.Data) {
 		case wire.KindAck:
 			r.receive(now, route{addr: d.Addr}, d.Data)
+		case wire.KindPull:
+			if !r.cfg.Pulled(now, d.Addr, 0, d.Data) {
+				r.noteUnopened(d.Addr)
+			}
 		case wire.KindPing:
 			// Pings may fill only half of the room for requests.
 			r.ask(request{from: route{addr: d.Addr}}, len(r.rounds.links))
 		case wire.KindGathered:
 			wire.EachGathered(d.Data, func(relay id.Host, datagram []byte) {
-				if wire.KindOf(datagram) == wire.KindAck {
+				switch wire.KindOf(datagram) {
+				case wire.KindAck:
 					r.receive(now, route{d.Addr, relay}, datagram)
+				case wire.KindPull:
+					r.cfg.Pulled(now, d.Addr, relay, datagram)
 				}
 			})
 		}
@@ -61,8 +68,8 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 		body, opened = channel.Open(datagram)
 	}
 	if !opened {
-		if from.relay == 0 && host != 0 && len(r.renewals.unopened) < updatesAtOnce {
-			r.renewals.unopened = append(r.renewals.unopened, from.addr)
+		if from.relay == 0 && host != 0 {
+			r.noteUnopened(from.addr)
 		}
 		return
 	}
@@ -71,9 +78,6 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 	}
 	if a.Request != nil {
 		r.ask(request{host: host, from: from, token: a.Token, head: a.Head, start: a.Start, Request: a.Request}, 2*len(r.rounds.links))
-	}
-	if a.Fetch != nil {
-		r.fetch(now, from, host, slot, a.Fetch)
 	}
 	if !r.inHistory(host, a) {
 		return
@@ -84,5 +88,12 @@ func (r *Replica) receive(now time.Time, from route, datagram []byte) {
 	r.heard(now, host, slot, a, awaited)
 	if awaited || a.Vouches != nil {
 		r.cfg.WantStep()
+	}
+}
+
+// noteUnopened has the sender of a datagram that could not be opened told to ask for its keys.
+func (r *Replica) noteUnopened(from policy.Endpoint) {
+	if len(r.renewals.unopened) < updatesAtOnce {
+		r.renewals.unopened = append(r.renewals.unopened, from)
 	}
 }

@@ -136,13 +136,16 @@ func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
 	}
 	u := out.add(to)
 	r.update(u, slot, q.token, q.head, limit, false)
+	partial := r.partialLimit()
 	if q.Small && q.from.relay == 0 {
 		omitBeyondAPacket(u)
+		partial = min(partial, onePacket)
 	} else if u.Omitted && elseInRound {
 		u.From, u.Omitted = u.To, false // the grant waits for the round, and the host pulls nothing
 		r.rounds.wake([]int32{slot}, false)
 	}
-	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining}
+	r.fillOmitted(u, slot, partial)
+	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining, Overdue: r.overdue(now, slot)}
 	if live := r.profiles.hosts[slot].Live(); live != nil && live.ID == q.Session && live.Token == q.token {
 		u.Answer.Granted = live.ID
 	}

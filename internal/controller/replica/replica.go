@@ -16,6 +16,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -33,6 +34,8 @@ type Config struct {
 	WantStep, WantSend func()
 	// Behind says that a host has applied versions which the log lacks. The controller must stop for good.
 	Behind func(id.Host)
+	// Pulled is given each datagram of a pull, and says whether it was under its host's key. relay is the host that passed it on, or zero.
+	Pulled func(now time.Time, from policy.Endpoint, relay id.Host, datagram []byte) (opened bool)
 	// These are zero for wire.MaxUpdate, smallTenant and timing.Retain. A simulation's tenants would never reach those.
 	MaxUpdate, SmallTenant int
 	Retain                 time.Duration
@@ -70,7 +73,6 @@ type Replica struct {
 	start    ownStart
 	scratch  scratch
 	revoked  revocations
-	fetches  fetches
 
 	// Apply uses these again, since new memory is never in the cache.
 	commands [applyRun]*state.Command
@@ -78,7 +80,6 @@ type Replica struct {
 
 	proposals proposals // only Step uses them
 	inbox     inbox
-	begun     chan *Fetch
 	gauges    gauges
 	swampers  swampers
 }
@@ -87,7 +88,7 @@ type Replica struct {
 func New(now time.Time, cfg Config) *Replica {
 	cfg.MaxUpdate, cfg.Retain = cmp.Or(cfg.MaxUpdate, wire.MaxUpdate), cmp.Or(cfg.Retain, timing.Retain)
 	cfg.SmallTenant = cmp.Or(cfg.SmallTenant, smallTenant)
-	r := &Replica{cfg: cfg, sealer: wire.Sender{Salt: cfg.Salt}, start: ownStart{logged: make(chan struct{})}, begun: make(chan *Fetch, mostFetches)}
+	r := &Replica{cfg: cfg, sealer: wire.Sender{Salt: cfg.Salt}, start: ownStart{logged: make(chan struct{})}}
 	r.adopt(now, state.New())
 	return r
 }
@@ -100,7 +101,7 @@ func (r *Replica) adopt(now time.Time, s *state.State) {
 	r.tracker, r.stepper, r.renewals = rollout.NewTracker(now, s.Freeze().Ledger()), stepper{}, renewals{count: r.renewals.count}
 	r.tracker.Sightings = &r.sightings // they need no state, so they outlast a snapshot
 	r.rounds, r.profiles, r.epoch = newRounds(now, &r.cfg, r.tracker), profiles{at: ledger.Version(), controllers: s.HostsAddrs(0)}, 0
-	r.revoked, r.fetches.open = revocations{channels: map[id.Host][]wire.Channel{}}, nil
+	r.revoked = revocations{channels: map[id.Host][]wire.Channel{}}
 	r.swampers.tenants.Clear()
 	r.profiles.copyCommon(s)
 	r.noteStart()

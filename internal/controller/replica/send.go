@@ -28,7 +28,6 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 	s.chase(now)
 	// Answers, prompt updates and rounds each have their share, so that none can starve the next.
 	r.answer(now, out)
-	r.sendParts(out)
 	sent := 0
 	for full := len(out.parcels) + updatesAtOnce; sent < len(s.prompt) && len(out.parcels) < full; sent++ {
 		r.sendAlone(now, s.prompt[sent], out)
@@ -49,8 +48,7 @@ func (r *Replica) Send(at time.Time, out *Outbox) time.Duration {
 }
 
 func (r *Replica) hasDue() bool {
-	return len(r.rounds.prompt)+len(r.revoked.toTell) > 0 || r.rounds.maySend() || r.renewals.ready(r.tracker.Version()) ||
-		slices.ContainsFunc(r.fetches.open, (*Fetch).due)
+	return len(r.rounds.prompt)+len(r.revoked.toTell) > 0 || r.rounds.maySend() || r.renewals.ready(r.tracker.Version())
 }
 
 func (r *Replica) wantSend() {
@@ -98,10 +96,10 @@ func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 		return
 	case asking:
 		u.From, u.Omitted, l.called = u.To, false, false
-		r.addAhead(u, slot)
+		r.overtake(u, slot)
 	case u.Omitted && elseInRound && !s.sendsTo(slot): // another's host is being probed, and need only answer
 		u.From, u.Omitted = u.To, false
-		r.addAhead(u, slot)
+		r.overtake(u, slot)
 		return
 	case u.Omitted && l.omittedFrom == 0: // a round can carry more, so neither a lost datagram nor a slow host need cost a pull
 		out.retract()
@@ -109,9 +107,8 @@ func (r *Replica) sendAlone(now time.Duration, slot int32, out *Outbox) {
 		return
 	default:
 		s.marks[slot] &^= gathered
-		if s.noteSent(now, slot, u, 0); u.Omitted {
-			r.addAhead(u, slot)
-		}
+		s.noteSent(now, slot, u, 0)
+		r.fillOmitted(u, slot, r.partialLimit())
 	}
 	failures, seats := int(s.links[slot].failures), r.profiles.panel.Seats
 	if failures > 0 && failures%2 == 0 && len(seats) > 0 {
@@ -163,9 +160,7 @@ func (r *Replica) sendThrough(now time.Duration, relay recipient, slots []int32,
 	first, allowed := len(out.parcels), min(timing.Retry*time.Duration(len(shared))/wire.MaxUpdate, timing.MaxRetry)
 	for _, slot := range slots {
 		if u := r.nextUpdate(now, slot, r.cfg.MaxUpdate, len(shared) > 0, out); u != nil {
-			if u.Omitted {
-				r.addAhead(u, slot)
-			}
+			r.fillOmitted(u, slot, r.partialLimit())
 			s.noteSent(now+allowed, slot, u, len(shared))
 			s.takeOff(&s.links[slot], len(u.Edits)+len(u.Directory)+len(shared)/len(slots))
 		}

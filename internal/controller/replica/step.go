@@ -138,7 +138,7 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 
 func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *renewalBatch, messages []*message) (out Effects) {
 	s := &r.stepper
-	if r.fetches.forgetIdle(now); leader != r.cfg.Self {
+	if leader != r.cfg.Self {
 		s.leading = nil
 	} else if s.leading == nil || s.leading.term != term {
 		r.gauges.leader.Store(0)

@@ -12,7 +12,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
-	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // floods is a fleet of quick hosts and one other, which a loud and a quiet tenant share. A far tenant is as loud, elsewhere.
@@ -75,15 +74,6 @@ func (f *floods) beat(direction policy.Direction) {
 	f.run(timing.Beat)
 }
 
-// pull is what the slow host lacks.
-func (f *floods) pull(head id.Version) *wire.Update {
-	pulled, err := f.Pull(f.now, f.slow, state.HashToken("host-0"), &wire.Pull{Token: 77, Epoch: 1, Head: head})
-	if err != nil {
-		f.t.Fatal(err)
-	}
-	return &pulled.Update
-}
-
 // longestLag floods a host that can apply one part in so many of what the loud tenant asks for. It takes all that it lacks at once.
 func (f *floods) longestLag(direction policy.Direction, parts int, answersMeanwhile bool) (longest time.Duration) {
 	f.beat(direction) // the first has less to remove
@@ -91,16 +81,16 @@ func (f *floods) longestLag(direction policy.Direction, parts int, answersMeanwh
 	f.acknowledge(f.slow, head)
 	f.beat(direction)
 	f.beat(direction)
-	perByte := time.Duration(parts) * 2 * timing.Beat / time.Duration(len(f.pull(head).Edits))
+	perByte := time.Duration(parts) * 2 * timing.Beat / time.Duration(f.lacks(head))
 	for end := f.now.Add(3 * timing.Recovery); f.now.Before(end) && longest < timing.Fence; {
-		u := f.pull(head)
-		for done := f.now.Add(perByte * time.Duration(len(u.Edits))); !f.now.After(done) && longest < timing.Fence; {
+		to := f.state.Ledger().Version()
+		for done := f.now.Add(perByte * time.Duration(f.lacks(head))); !f.now.After(done) && longest < timing.Fence; {
 			if f.beat(direction); answersMeanwhile {
 				f.acknowledge(f.slow, head)
 			}
 			longest = max(longest, f.tracker.Age(f.now, head+1))
 		}
-		head = u.To
+		head = to
 		f.acknowledge(f.slow, head)
 	}
 	return longest

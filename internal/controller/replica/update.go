@@ -46,13 +46,15 @@ func (r *Replica) limitAlone(slot int32) (limit int, elseInRound bool) {
 // packetsPerUpdate is about how many packets of an ordinary network the largest update takes.
 const packetsPerUpdate = 24
 
+const onePacket = wire.MaxUpdate / packetsPerUpdate
+
 // omitBeyondAPacket leaves an update that the network would split to be pulled.
 func omitBeyondAPacket(u *wire.Update) {
 	size := len(u.Edits) + len(u.Directory)
 	if u.Profile != nil {
 		size += len(wire.Marshal(u.Profile))
 	}
-	if size > wire.MaxUpdate/packetsPerUpdate {
+	if size > onePacket {
 		u.Omitted, u.Edits, u.Directory, u.Profile = true, u.Edits[:0], nil, nil
 	}
 }

@@ -20,15 +20,18 @@ const (
 	Retry = Renew / 10
 	// MaxRetry ends every back-off between datagrams.
 	MaxRetry = 4 * Retry
-	// Connect is how long a pull may take to connect. TCP would back off, and so miss the end of a cut by many seconds.
+	// Connect is how long a host may take to connect to a controller. TCP would back off, and so miss the end of a cut by many seconds.
 	Connect = 2 * Renew
-	// DeadLink is how long a controller's kernel may leave a host's connection unanswered. Another pull then still beats the Fence.
+	// DeadLink is how long a controller's kernel may leave a host's connection unanswered.
 	DeadLink = Lease / 2
-	// Transfer is how long each step of a pull may take. Pings find a lost replica long before, so this only frees what it held.
+	// Transfer is how long each step of a host's request over TLS may take. Pings find a lost replica long before, so this only frees what it held.
 	Transfer = 2 * MassFence
 
 	// Fence is how long a session may go without a grant, or hold a barrier. It is under a lease, so it adds nothing to a wait.
 	Fence = Lease - Renew
+	// Shed is how long a host may hold a barrier before it is told to deny the tenants that it is behind with.
+	// That leaves time for its next request, and a slow round trip, before the Fence.
+	Shed = Fence - Renew*3/2
 	// Late is when a host begins to count towards a mass fault: well before the first of them is due a fence.
 	Late = Fence / 2
 	// Off is how long a host must have been silent before the operator may declare it off: it would have asked three times.

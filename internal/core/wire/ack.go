@@ -25,7 +25,6 @@ type Ack struct {
 	Request *Request
 	// Start says which log Head is of. It is zero if the host does not know, and in a list.
 	Start Start
-	Fetch *Fetch // nil in a list
 	// Word is only in a list, and only if the host has made a request since the last.
 	Word LeaseWord
 }
@@ -53,7 +52,7 @@ type Request struct {
 	Release string          `cbor:"4,keyasint,omitempty"`
 	Join    *Join           `cbor:"5,keyasint,omitempty"`
 	Reports []vm.Status     `cbor:"6,keyasint,omitempty"`
-	// CutOff says that the host cannot pull a new VM: only witnesses get its requests answered, or its pulls keep failing.
+	// CutOff says that the host should get no new VM: only witnesses get its requests answered, or its pulls keep failing.
 	CutOff bool `cbor:"7,keyasint,omitempty"`
 	// Behind says that the host has a grant and lacks its version. Only vouches can keep its lease while it pulls that.
 	Behind bool `cbor:"8,keyasint,omitempty"`
@@ -120,8 +119,7 @@ type Vouched struct {
 func (*Ack) kind() Kind { return KindAck }
 
 func (a *Ack) appendTo(b []byte) []byte {
-	b = le.AppendUint64(binary.AppendUvarint(a.appendListed(b), uint64(a.Start.At)), a.Start.Nonce)
-	return appendOptional(b, a.Fetch)
+	return le.AppendUint64(binary.AppendUvarint(a.appendListed(b), uint64(a.Start.At)), a.Start.Nonce)
 }
 
 func (a *Ack) appendListed(b []byte) []byte {
@@ -147,7 +145,6 @@ func (a *Ack) Parse(body []byte) error {
 	r := reader{rest: body}
 	a.read(&r)
 	a.Start = Start{At: id.Version(r.varint()), Nonce: r.fixed(8)}
-	a.Fetch = readOptional[Fetch](&r)
 	return r.err()
 }
 

@@ -104,18 +104,3 @@ func readOptional[T any](r *reader) *T {
 	r.bad = r.bad || Unmarshal(b, part) != nil
 	return part
 }
-
-// appendLast writes a part that ends a message, and takes no room if it is not there.
-func appendLast[T any](b []byte, part *T) []byte {
-	if part == nil {
-		return b
-	}
-	return appendOptional(b, part)
-}
-
-func readLast[T any](r *reader) *T {
-	if len(r.rest) == 0 {
-		return nil
-	}
-	return readOptional[T](r)
-}

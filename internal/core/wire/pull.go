@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -11,42 +12,45 @@ import (
 // These are the paths of a replica's HTTPS service to hosts. Each takes a POST. Bodies are CBOR, and
 // the client's certificate says which host asks.
 const (
-	PullPath   = "/3/pull"   // a Pull, for a Pulled
+	KeysPath   = "/3/keys"   // nothing, for EpochKeys
 	CallsPath  = "/3/calls"  // nothing, for a list of Call
 	ResultPath = "/3/result" // a Result, for nothing
 )
 
-// Pull asks for what a host lacks.
+// MaxPulls is how many an agent keeps open.
+const MaxPulls = 10
+
+// Pull asks for what a host lacks. Every answer has an update from Head, and the other fields ask for more.
 type Pull struct {
 	Token id.Token `cbor:"1,keyasint"`
 	// Epoch and Head are what an update can continue from. Epoch is zero if the host needs a reset.
 	Epoch id.Epoch   `cbor:"2,keyasint,omitempty"`
 	Head  id.Version `cbor:"3,keyasint,omitempty"`
-	// Tenants asks for a snapshot of each tenant that the host should have, and that is not in Held.
-	Tenants bool        `cbor:"4,keyasint,omitempty"`
-	Held    []id.Tenant `cbor:"5,keyasint,omitempty"` // sorted
+	Start Start      `cbor:"4,keyasint,omitzero"` // as in an Ack
+	// Tenants asks for each one's changes after its head, or for its snapshot if that head is zero.
+	// A tenant whose answer is large is left out, unless it is the only one.
+	Tenants policy.Lags `cbor:"5,keyasint,omitempty"`
+	// Stride is about how many bytes of one tenant's changes the host can apply at once.
+	Stride int `cbor:"6,keyasint,omitempty"`
+	// VMs asks for the host's VMs, unless they are still those of VMsAt. With their user data they can be megabytes.
+	VMs   bool       `cbor:"7,keyasint,omitempty"`
+	VMsAt id.Version `cbor:"8,keyasint,omitempty"`
 	// Directory asks for the entries of all hosts.
-	Directory bool `cbor:"6,keyasint,omitempty"`
-	// VMsAt is the Profile.VMsAt of the VMs that the host knows, or zero.
-	VMsAt id.Version `cbor:"7,keyasint,omitempty"`
-	Start Start      `cbor:"8,keyasint,omitzero"` // as in an Ack
+	Directory bool `cbor:"9,keyasint,omitempty"`
 	// Bare asks that a reset come without snapshots. The host then loads its tenants while it follows their changes, however long that takes.
-	Bare bool `cbor:"230,keyasint,omitempty"`
-	// NoVMs leaves the host's VMs out of all but a reset. With their user data they can be megabytes, which no update should wait for.
-	NoVMs bool `cbor:"362,keyasint,omitempty"`
-	// Dark says that the host has no lease. It takes a reset with its snapshots in place of a longer backlog of edits.
-	Dark bool `cbor:"432,keyasint,omitempty"`
+	Bare bool `cbor:"10,keyasint,omitempty"`
+	// Cold says that the host has neither a lease nor a session. No traffic and no barrier waits for it, so other hosts go first.
+	Cold bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Pulled is all as of Update.To, which is at least what was committed when the host asked.
 type Pulled struct {
 	Epoch id.Epoch `cbor:"1,keyasint"`
-	Keys  Keys     `cbor:"2,keyasint"`
 	// Reset says that this replaces all that the host holds. The update then has only its To and its profile.
 	Reset         bool          `cbor:"3,keyasint,omitempty"`
-	Update        Update        `cbor:"4,keyasint"` // always with a profile
-	Snapshots     []Snapshot    `cbor:"5,keyasint,omitempty"`
-	Directory     []byte        `cbor:"6,keyasint,omitempty"`
+	Update        Update        `cbor:"4,keyasint"`           // always with a profile
+	Tenants       []Catchup     `cbor:"5,keyasint,omitempty"` // in order
+	Directory     []byte        `cbor:"-"`
 	VMs           []vm.Spec     `cbor:"7,keyasint,omitempty"`  // by id, unless the host knows them
 	Disks         []vm.DiskSpec `cbor:"70,keyasint,omitempty"` // with VMs
 	Store         vm.StoreSpec  `cbor:"71,keyasint,omitzero"`  // with VMs
@@ -55,22 +59,56 @@ type Pulled struct {
 	NoVMs bool `cbor:"363,keyasint,omitempty"`
 	// TextKept names those of VMs whose keys and user data are left out.
 	TextKept []id.VM `cbor:"431,keyasint,omitempty"`
-	// Attached goes with Snapshots, and with Reset.
+	// Attached goes with snapshots, and with Reset.
 	Attached policy.Attached `cbor:"256,keyasint,omitempty"`
 	// RestoredAgo goes with Profile.Restoring. At least so long has passed since the restore.
 	RestoredAgo time.Duration `cbor:"60,keyasint,omitempty"`
 }
 
-// Size is about how many bytes it takes. It is zero for nil.
-func (p *Pulled) Size() int {
-	if p == nil {
-		return 0
+// bulk lists the fields that travel after the CBOR, as they are. A replica sends most of them to many hosts from one copy.
+func (p *Pulled) bulk() []*[]byte {
+	fields := []*[]byte{&p.Directory}
+	for i := range p.Tenants {
+		t := &p.Tenants[i]
+		fields = append(fields, &t.Snapshot, &t.Common, &t.Local)
 	}
-	size := len(p.Update.Edits) + len(p.Directory)
-	for _, s := range p.Snapshots {
-		size += len(s.Facts) + len(s.Since)
+	return fields
+}
+
+// Encode returns the answer as chunks to send one after another. The large ones are p's own fields, and not copies.
+func (p *Pulled) Encode() [][]byte {
+	chunks := [][]byte{appendBytes(nil, Marshal(p))}
+	for _, field := range p.bulk() {
+		chunks[0] = binary.AppendUvarint(chunks[0], uint64(len(*field)))
+		if len(*field) > 0 {
+			chunks = append(chunks, *field)
+		}
 	}
-	return size
+	return chunks
+}
+
+// Decode reads all the chunks of Encode, which the answer goes on pointing into.
+func (p *Pulled) Decode(b []byte) error {
+	r := reader{rest: b}
+	if err := Unmarshal(r.bytes(), p); err != nil {
+		return err
+	}
+	fields := p.bulk()
+	sizes := make([]uint64, len(fields))
+	for i := range sizes {
+		sizes[i] = r.varint()
+	}
+	for i, field := range fields {
+		*field = r.take(sizes[i])
+	}
+	r.bad = r.bad || p.Update.Profile == nil
+	return r.err()
+}
+
+// EpochKeys are all that a host gets over TLS before it can use datagrams.
+type EpochKeys struct {
+	Epoch id.Epoch `cbor:"1,keyasint"`
+	Keys  Keys     `cbor:"2,keyasint"`
 }
 
 // Keys are a host's own.
@@ -79,13 +117,20 @@ type Keys struct {
 	Witness Key `cbor:"2,keyasint"`
 }
 
-// Snapshot is a tenant's window. Facts are shared by many hosts, and Since continues them.
-type Snapshot struct {
-	Tenant id.Tenant  `cbor:"1,keyasint"`
-	Floor  id.Version `cbor:"2,keyasint,omitempty"`
-	Facts  []byte     `cbor:"3,keyasint,omitempty"`
-	Since  []byte     `cbor:"4,keyasint,omitempty"`
+// Catchup brings one tenant of a host up to a version.
+type Catchup struct {
+	Tenant id.Tenant `cbor:"1,keyasint"`
+	// From is the head that the changes continue from. If it is zero, they continue Snapshot, which replaces what the host has.
+	From id.Version `cbor:"2,keyasint,omitempty"`
+	// To is short of the update's if the changes did not fit the host's stride.
+	To    id.Version `cbor:"3,keyasint"`
+	Floor id.Version `cbor:"4,keyasint,omitempty"`
+	// Common has the changes that all of the tenant's hosts are sent, and Local those for this host alone.
+	Snapshot, Common, Local []byte `cbor:"-"`
 }
+
+// Size is about how many bytes it takes.
+func (c *Catchup) Size() int { return len(c.Snapshot) + len(c.Common) + len(c.Local) }
 
 // CallID ties a Result to its Call.
 type CallID uint64

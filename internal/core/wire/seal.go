@@ -1,7 +1,7 @@
 // Package wire is the protocol between hosts and replicas, and among hosts. It does no I/O.
 //
 // Updates, acknowledgements and requests for a lease are sealed datagrams. Any of them may be lost,
-// repeated, reordered or replayed without harm. What does not fit in one is pulled over TLS.
+// repeated, reordered or replayed without harm. What does not fit in one is pulled, in as many as it takes.
 package wire
 
 import (
@@ -28,10 +28,12 @@ const (
 	KindBundle                      // replica to relay
 	KindAsk                         // host to witness
 	KindVouch                       // witness to host
+	KindPull                        // host to replica
+	KindParts                       // replica to host
 	KindVia                         // between a relay and a host, either way
 	KindGathered                    // relay to replica
-	KindUnknown                     // replica to host: it could not open a datagram, so the host should pull its key
-	KindPing                        // host to replica, which sends it back after a read, and so shows that it can serve a pull
+	KindUnknown                     // replica to host: it could not open a datagram, so the host should ask for its keys
+	KindPing                        // host to replica, which sends it back after a read, and so shows that it can give the host its keys
 )
 
 // A sealed datagram is its kind, the host, three zeros, the sender's salt and counter, the body, and the tag.

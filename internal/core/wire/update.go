@@ -19,7 +19,10 @@ type Update struct {
 	Token    id.Token
 	Stamp    Stamp
 	From, To id.Version
-	// Omitted says that the changes since From are too many or too old for a datagram, and are left out.
+	// Deferred are the tenants, in order, whose edits are left out. The update is whole for all others, and shares no edits.
+	Deferred []id.Tenant
+	// Omitted says that the host must pull what is left out, since it is too much or too old for a datagram.
+	// If no tenant is deferred, everything since From is left out.
 	Omitted bool
 	// Called says that the sender has calls for the host's VMs.
 	Called bool
@@ -32,16 +35,6 @@ type Update struct {
 	// Profile is nil unless it may have changed since From.
 	Profile *Profile
 	Answer  *Answer
-	// Part answers a Fetch. The update then has nothing else, and is not acknowledged.
-	Part *Part
-	// Ahead may come with an update that has no edits.
-	Ahead *Ahead
-}
-
-// Ahead has all the changes of some tenants, from From to the update's To, so that their revocations wait for no neighbour's. It moves no floor.
-type Ahead struct {
-	From  id.Version `cbor:"1,keyasint"`
-	Edits []byte     `cbor:"2,keyasint"`
 }
 
 // Profile is what concerns one host alone, and what is small and seldom changes.
@@ -105,6 +98,8 @@ type Answer struct {
 	Returned id.Session `cbor:"11,keyasint,omitempty"`
 	// Joining says that the replica has proposed the request's Join. Otherwise a host that asked to join must wait its turn.
 	Joining bool `cbor:"10,keyasint,omitempty"`
+	// Overdue, unless zero, is a version that the host must acknowledge at once, or be fenced.
+	Overdue id.Version `cbor:"40,keyasint,omitempty"`
 }
 
 const omittedBit, calledBit, sharedBit, revokedBit = 1, 2, 4, 8
@@ -119,11 +114,15 @@ func (u *Update) appendTo(b []byte) []byte {
 	}
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(u.To)), uint64(u.To-u.From))
 	b = appendBytes(appendBytes(b, u.Edits), u.Directory)
-	if b = appendOptional(appendOptional(b, u.Profile), u.Answer); u.Ahead == nil {
-		return appendLast(b, u.Part)
+	b = appendOptional(appendOptional(b, u.Profile), u.Answer)
+	for _, t := range u.Deferred {
+		b = binary.AppendUvarint(b, uint64(t))
 	}
-	return appendOptional(appendOptional(b, u.Part), u.Ahead)
+	return b
 }
+
+// Empty reports whether the update leaves out everything since From.
+func (u *Update) Empty() bool { return u.Omitted && len(u.Deferred) == 0 }
 
 // Parse reads an opened datagram, which Edits and Directory go on pointing into.
 func (u *Update) Parse(body []byte) error {
@@ -138,7 +137,10 @@ func (u *Update) Parse(body []byte) error {
 	u.From = u.To - id.Version(r.varint())
 	u.Edits, u.Directory = r.bytes(), r.bytes()
 	u.Profile, u.Answer = readOptional[Profile](&r), readOptional[Answer](&r)
-	u.Part, u.Ahead = readLast[Part](&r), readLast[Ahead](&r)
+	u.Deferred = u.Deferred[:0]
+	for len(r.rest) > 0 {
+		u.Deferred = append(u.Deferred, id.Tenant(r.varint()))
+	}
 	return r.err()
 }
 

@@ -201,7 +201,7 @@ func FuzzDecoders(f *testing.F) {
 		for piece := range bytes.SplitSeq(b, []byte{0xff}) {
 			a.Add(piece, b[:len(piece)%2])
 		}
-		_, _ = Unmarshal(b, new(Pull)), Unmarshal(b, new(Pulled))
+		_, _, _ = Unmarshal(b, new(PullRequest)), new(Pulled).Decode(b), new(Parts).Parse(b)
 		EachGathered(b, func(id.Host, []byte) {})
 		(&Bundle{Parcels: b}).EachParcel(func(policy.Endpoint, []byte) {})
 	})

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
-// newClient keeps a connection only while pulls come one after another, as when VMs are being created.
+// newClient keeps a connection only while calls come one after another.
 func newClient(cfg Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
@@ -46,78 +46,85 @@ func (d *daemon) post(ctx context.Context, to policy.Endpoint, path string, in, 
 		return err
 	}
 	defer response.Body.Close()
-	const trustedLength = 64 << 20
-	body := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, trustedLength)+bytes.MinRead))
-	switch _, err := body.ReadFrom(response.Body); {
+	body, err := io.ReadAll(response.Body)
+	switch {
 	case err != nil:
 		return err
 	case response.StatusCode != http.StatusOK:
-		return errors.New(string(bytes.TrimSpace(body.Bytes())))
+		return errors.New(string(bytes.TrimSpace(body)))
 	case out == nil:
 		return nil
 	}
-	return wire.Unmarshal(body.Bytes(), out)
+	return wire.Unmarshal(body, out)
 }
 
-func (d *daemon) Pull(p *Pull) {
+func (d *daemon) AskForKeys(request *KeyRequest) {
+	if d.transfers.ctx.Err() != nil {
+		return
+	}
 	ctx, cancel := context.WithCancel(d.transfers.ctx)
-	d.pulls[p.lane] = cancel
-	d.obtain(p, func(answer *wire.Pulled) error {
+	d.abandon = cancel
+	d.transfers.Go(func() {
 		defer cancel()
-		return d.post(ctx, p.From, wire.PullPath, &p.Pull, answer)
+		var keys wire.EpochKeys
+		err := d.post(ctx, request.From, wire.KeysPath, nil, &keys)
+		d.client.CloseIdleConnections()
+		if err == nil && d.isNew(keys.Epoch) {
+			d.disk.Lock()
+			defer d.disk.Unlock() // or a save that lacks the epoch could come between
+			err = d.saveEpoch(keys.Epoch)
+		}
+		d.conclude(func(time.Time) { d.core.Keyed(request, keys, err) })
 	})
 }
 
-func (d *daemon) Fetched(p *Pull, parts [][]byte) {
-	d.obtain(p, func(answer *wire.Pulled) error { return wire.Unmarshal(slices.Concat(parts...), answer) })
+func (d *daemon) Abandon(*KeyRequest) { d.abandon() }
+
+// conclude gives the core the outcome of a transfer, unless the agent is stopping.
+func (d *daemon) conclude(event func(now time.Time)) {
+	if d.transfers.ctx.Err() == nil {
+		d.do(event)
+	}
 }
 
-// obtain reads a pull's answer, and gives the core the outcome.
-func (d *daemon) obtain(p *Pull, read func(*wire.Pulled) error) {
+func (d *daemon) Decode(p *Pull, answer []byte) {
 	if d.transfers.ctx.Err() != nil {
 		return
 	}
 	d.transfers.Go(func() {
-		pulled, err := d.prepare(read)
-		if err == nil && d.isNew(pulled.Epoch) {
-			d.disk.Lock()
-			defer d.disk.Unlock() // or a save that lacks the epoch could come between
-			err = d.saveEpoch(pulled.Epoch)
-		}
-		if d.transfers.ctx.Err() == nil {
-			d.do(func(now time.Time) { d.core.Pulled(now, p, pulled, err) })
-		}
+		pulled, err := d.prepare(answer)
+		d.conclude(func(now time.Time) { d.core.Pulled(now, p, pulled, err) })
 	})
 }
 
-func (d *daemon) Abandon(p *Pull) { d.pulls[p.lane]() }
-
-func (d *daemon) prepare(read func(*wire.Pulled) error) (*Pulled, error) {
+func (d *daemon) prepare(encoded []byte) (*Pulled, error) {
 	answer := new(wire.Pulled)
-	if err := read(answer); err != nil {
+	if err := answer.Decode(encoded); err != nil {
 		return nil, err
 	}
 	if d.OnPulled != nil {
 		d.OnPulled(answer)
 	}
-	pulled, err := d.decodeInTurn(answer)
-	if slow, ok := d.Filter.(filter.Preparer); ok && err == nil {
-		for _, load := range pulled.Loads {
-			slow.Prepare(load.Tenant, load.Table)
-		}
-		edits, _ := tenantsEdits(nil, nil, answer.Update.Edits, answer.Update.From) // the core reports what is malformed
-		for _, e := range edits {
-			slow.PrepareEdit(e)
+	pulled, err := d.decodeInTurn(answer, len(encoded))
+	slow, prepares := d.Filter.(filter.Preparer)
+	if err != nil || !prepares {
+		return pulled, err
+	}
+	for _, k := range pulled.Catchups {
+		if k.Table != nil {
+			slow.Prepare(k.Tenant, k.Table)
+		} else {
+			slow.PrepareEdit(k.Edit)
 		}
 	}
-	return pulled, err
+	return pulled, nil
 }
 
-// decoding keeps snapshots to a part of the process's cores, so that renewals never queue behind them.
+// decoding keeps large answers to a part of the process's cores, so that renewals never queue behind them.
 var decoding = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
-func (d *daemon) decodeInTurn(answer *wire.Pulled) (*Pulled, error) {
-	if len(answer.Snapshots) > 0 {
+func (d *daemon) decodeInTurn(answer *wire.Pulled, size int) (*Pulled, error) {
+	if size > wire.MaxDatagram {
 		decoding <- struct{}{}
 		defer func() { <-decoding }()
 	}

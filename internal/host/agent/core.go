@@ -22,18 +22,18 @@ import (
 type Env interface {
 	// Send does not keep the datagram.
 	Send(to policy.Endpoint, datagram []byte)
-	// Pull starts a pull. Core.Pulled follows.
-	Pull(*Pull)
-	// Fetched gives the parts of a pull's answer, which came in datagrams. Core.Pulled follows.
-	Fetched(p *Pull, parts [][]byte)
-	// Abandon ends a pull whose outcome no longer matters.
-	Abandon(*Pull)
+	// Decode gives the bytes of a pull's answer, to be decoded and prepared for the filter. Core.Pulled follows.
+	Decode(p *Pull, answer []byte)
+	// AskForKeys starts a request. Core.Keyed follows.
+	AskForKeys(*KeyRequest)
+	// Abandon ends a request whose outcome no longer matters.
+	Abandon(*KeyRequest)
 	// Called says that a replica has calls for the host's VMs.
 	Called(policy.Endpoint)
 	// Assign gives the whole list of VMs that the host should have.
 	Assign(vm.Assignment)
 	// Save stores what it is given, without waiting. The controllers that it names are for SetControllers.
-	// A new epoch must be on disk already: it is stored before Core.Pulled is given the answer that names it.
+	// A new epoch must be on disk already: it is stored before Core.Keyed is given its keys.
 	Save(Saved)
 }
 
@@ -62,6 +62,8 @@ type CoreConfig struct {
 	OnLease func(vouched bool)
 	// Certificate, unless nil, has its end reported, so that the status can name it.
 	Certificate Certificate
+	// LongestStride is zero for the product's. A simulation's tenants would never reach that.
+	LongestStride int
 }
 
 // memo is what the filter keeps for the next agent, so that a restart during an outage costs no lease.
@@ -88,7 +90,6 @@ type memo struct {
 	// Tenants is how many the filter should hold.
 	Tenants int       `cbor:"62,keyasint,omitempty"`
 	Roster  rosterLog `cbor:"190,keyasint,omitzero"`
-	Ahead   ahead     `cbor:"230,keyasint,omitzero"`
 	// Secrets are those that the filter has been given for the tunnel.
 	Secrets policy.Secrets `cbor:"370,keyasint,omitzero"`
 }
@@ -105,10 +106,11 @@ type Core struct {
 	profileAt id.Version
 
 	// epoch is zero unless updates can continue from head: not at first, and not after any error.
-	epoch   id.Epoch
-	head    id.Version
-	held    []id.Tenant // sorted
-	loading []loading   // sorted
+	epoch id.Epoch
+	position
+	// storedBehind is what the filter was last told of the tenants that are behind.
+	storedBehind policy.Lags
+	stride       stride
 	// resetTo is the head that the last reset gave.
 	resetTo id.Version
 
@@ -133,7 +135,8 @@ type Core struct {
 	route       route
 	prompter    prompter
 
-	pulls     [lanes]lane
+	keys      keyring
+	pulls     pulls
 	relay     relay
 	assembly  wire.Assembly
 	reports   reports
@@ -173,14 +176,19 @@ func (c *Core) checkFilter(now time.Time) error {
 	if c.token != 0 {
 		c.Log.Warn("the filter lost its tables; loading them again")
 	}
-	c.token, c.head, c.held, c.leasedUntil = s.Token, s.Head, slices.Sorted(slices.Values(s.Tenants)), s.LeasedUntil
-	c.epoch, c.loading, c.profile, c.holder = s.Epoch, nil, nil, nil
+	c.token, c.leasedUntil, c.epoch, c.profile, c.holder = s.Token, s.LeasedUntil, s.Epoch, nil, nil
+	c.position, c.storedBehind = position{head: s.Head, held: slices.Sorted(slices.Values(s.Tenants))}, s.Behind
+	for _, l := range s.Behind {
+		c.leaveAt(now, l.Tenant, l.Head).wanted = true
+	}
+	c.settle()
+	c.cancelPulls(func(*Pull) bool { return true })
 	var m memo
 	if wire.Unmarshal(s.Memo, &m) != nil || m.Epoch != s.Epoch {
 		c.epoch, m = 0, memo{Vouched: c.memo.Vouched}
 	}
-	if m.Ahead.InDoubt {
-		c.epoch = 0
+	if m.Epoch != 0 { // an agent whose filter was wiped keeps the keys that it has
+		c.useKeys(wire.EpochKeys{Epoch: m.Epoch, Keys: m.Keys})
 	}
 	c.profileAt = max(m.At, s.Head)
 	c.setMemo(m)
@@ -225,7 +233,7 @@ func (c *Core) newHolder() {
 
 // SetControllers gives the addresses of the replicas, and others at which one may be.
 func (c *Core) SetControllers(present []policy.Endpoint, former ...policy.Endpoint) {
-	c.controllers, c.present = slices.Concat(present, former), len(present)
+	c.controllers, c.present, c.pulls.unplanned = slices.Concat(present, former), len(present), true
 	if len(present) > 0 && !slices.Contains(c.controllers, c.replica) {
 		c.replica = present[c.Rand.IntN(len(present))]
 	}
@@ -244,11 +252,8 @@ func (c *Core) nthReplica(n int) policy.Endpoint {
 
 // Datagram handles one, which it overwrites and does not keep.
 func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
-	if wire.KindOf(b) == wire.KindPing {
-		c.pinged(now, from)
-	}
-	if c.memo.Epoch == 0 {
-		return // it has no keys
+	if c.takePulled(now, from, b) || c.memo.Epoch == 0 {
+		return
 	}
 	switch wire.KindOf(b) {
 	case wire.KindUpdate:
@@ -259,7 +264,7 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 		}
 	case wire.KindVia:
 		via, shared, inner := wire.ParseVia(b)
-		if wire.KindOf(inner) == wire.KindAck {
+		if kind := wire.KindOf(inner); kind == wire.KindAck || kind == wire.KindPull {
 			c.gather(now, via, inner)
 		} else if ack := c.receive(now, via.Replica, inner, shared, via.Append(c.out[:0], nil)); ack != nil {
 			if c.update.Omitted {
@@ -275,9 +280,28 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 		c.asked(now, from, b)
 	case wire.KindVouch:
 		c.vouched(b)
-	case wire.KindUnknown:
-		c.pulls[updateLane].wanted = true
 	}
+}
+
+// takePulled handles the datagrams that a host with no policy needs, and reports whether this was one.
+func (c *Core) takePulled(now time.Time, from policy.Endpoint, b []byte) bool {
+	switch wire.KindOf(b) {
+	case wire.KindPing:
+		c.pinged(now, from)
+	case wire.KindUnknown:
+		c.keys.doubted = true
+	case wire.KindParts:
+		c.takeParts(now, from, policy.Endpoint{}, b)
+	case wire.KindVia:
+		via, _, inner := wire.ParseVia(b)
+		if wire.KindOf(inner) != wire.KindParts {
+			return false
+		}
+		c.takeParts(now, via.Replica, from, inner)
+	default:
+		return false
+	}
+	return true
 }
 
 // send takes a datagram that was built in c.out.
@@ -297,12 +321,18 @@ func (c *Core) Due() time.Time {
 	for i := range c.relay.open {
 		sooner(c.relay.open[i].due)
 	}
-	for i := range c.pulls {
-		if c.laneHasWork(i) {
-			sooner(c.pulls[i].due)
-			if f := &c.pulls[i].fetch; f.running() {
-				sooner(f.due)
-			}
+	if c.stride.timed > 0 {
+		sooner(c.stride.began)
+	}
+	if c.needsKeys() {
+		sooner(c.keys.due)
+	}
+	if c.pulls.unplanned {
+		sooner(c.pulls.due)
+	}
+	for _, p := range c.pulls.open {
+		if !p.whole() {
+			sooner(p.due)
 		}
 	}
 	return due
@@ -310,29 +340,34 @@ func (c *Core) Due() time.Time {
 
 // Tick does what is due.
 func (c *Core) Tick(now time.Time) {
+	c.endStride(now)
 	c.answerGathered(now)
 	if !c.holder.Due.After(now) {
 		c.ask(now)
 		c.keepRoster()
 	}
-	for i := range c.pulls {
-		if c.laneHasWork(i) && !c.pulls[i].due.After(now) {
-			c.tickLane(now, i)
+	if c.needsKeys() && !c.keys.due.After(now) {
+		c.tickKeys(now)
+	}
+	for _, p := range c.pulls.open {
+		if !p.whole() && !p.due.After(now) {
+			c.tickTransfer(now, p)
 		}
-		if c.laneHasWork(i) {
-			c.tickFetch(now, i)
-		}
+	}
+	if c.pulls.unplanned && !c.pulls.due.After(now) {
+		c.planPulls(now)
 	}
 }
 
 // Status is an agent's own view of how it stands.
 type Status struct {
 	Session id.Session
-	Head    id.Version
+	// Head is the version that the host acknowledges.
+	Head id.Version
 	// Served says that a replica has given this agent a lease for the session.
 	Served  bool
 	Replica policy.Endpoint
 }
 
 // Status reports how the agent stands.
-func (c *Core) Status() Status { return Status{c.memo.Session, c.head, c.served, c.replica} }
+func (c *Core) Status() Status { return Status{c.memo.Session, c.complete, c.served, c.replica} }

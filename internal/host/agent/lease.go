@@ -28,7 +28,7 @@ const unansweredToWarn = int(timing.Lease / timing.MaxRetry)
 type route struct {
 	// relayed is the time of the first request that a witness got an answer to, since one last came direct.
 	relayed int64
-	// cutOff says that a later renewal went the same way. The host stays current, but can only fetch.
+	// cutOff says that a later renewal went the same way. The host then pulls through witnesses too.
 	cutOff bool
 	// witness relayed the latest.
 	witness policy.Endpoint
@@ -82,7 +82,7 @@ func (c *Core) ask(now time.Time) {
 		// A host that has gone deaf since its grant is pulling nothing, and a vouch would only lengthen the wait for it.
 		Behind:     len(c.grants) > 0 && attempt.Unanswered < timing.Renew,
 		Unanswered: attempt.Unanswered, Returns: c.returning(), Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
-		Exposed: c.exposed(), Resolvers: c.Resolvers, Faults: c.faults,
+		Exposed: c.exposed(), Resolvers: c.Resolvers, Faults: c.reportedFaults(),
 	}
 	a.Request.Reports, a.Request.Disks = c.unreported(now)
 	if a.Vouches != nil && !c.holder.Unserved(now) {
@@ -137,7 +137,7 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 		if asked.Add(timing.Lease).After(c.leasedUntil) {
 			c.replica = replica
 		}
-		if c.epoch != 0 && u.From > c.head {
+		if !c.needsReset() && u.From > c.complete {
 			c.holder.Promised(asked)
 		}
 	}
@@ -159,15 +159,15 @@ func (c *Core) revoked(at id.Version) {
 func (c *Core) useGrants(now time.Time) {
 	// A host that is dark comes back only with the tenants whose grants did not wait for it.
 	// One whose lease still runs keeps it: it denies what it is loading, and its other tenants must not suffer.
-	if len(c.grants) == 0 || now.After(c.leasedUntil) && slices.ContainsFunc(c.loading, func(l loading) bool { return l.old }) {
+	if len(c.grants) == 0 || now.After(c.leasedUntil) && c.awaitsLoads() {
 		return
 	}
 	var asked time.Time
 	c.grants = slices.DeleteFunc(c.grants, func(g grant) bool {
-		if g.version <= c.head && g.asked.After(asked) {
+		if g.version <= c.complete && g.asked.After(asked) {
 			asked = g.asked
 		}
-		return g.version <= c.head
+		return g.version <= c.complete
 	})
 	if asked.IsZero() || !c.extend(c.holder.Granted(asked), false) {
 		return

@@ -66,12 +66,14 @@ func serve(t *testing.T, f *userspace.Core, driver driver.Driver, vms ...id.VM) 
 	d.do(func(now time.Time) {
 		const tenant = 1
 		profile := &wire.Profile{Session: 1, Tunnel: d.core.Tunnel, Addr: d.core.Addr, Tenants: []id.Tenant{tenant}}
-		answer := &wire.Pulled{Epoch: 1, Keys: keys, Reset: true, Update: wire.Update{To: 1, Profile: profile}, VMs: of(vms...).Specs}
+		answer := &wire.Pulled{Epoch: 1, Reset: true, Update: wire.Update{To: 1, Profile: profile}, VMs: of(vms...).Specs}
 		for i := range answer.VMs {
 			answer.VMs[i].Tenant = tenant
 		}
-		d.core.pulls[updateLane].open = &Pull{Pull: wire.Pull{Token: 1}}
-		d.core.Pulled(now, d.core.pulls[updateLane].open, &Pulled{Pulled: answer, Loads: []policy.Load{{Tenant: tenant, Table: policy.NewTable()}}}, nil)
+		d.core.useKeys(wire.EpochKeys{Epoch: 1, Keys: keys})
+		d.core.pulls.open = []*Pull{{}}
+		loaded := Catchup{Edit: policy.Edit{Tenant: tenant}, To: 1, Table: policy.NewTable()}
+		d.core.Pulled(now, d.core.pulls.open[0], &Pulled{Pulled: answer, Catchups: []Catchup{loaded}}, nil)
 	})
 	synctest.Wait()
 	return c

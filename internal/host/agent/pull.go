@@ -1,7 +1,7 @@
 package agent
 
 import (
-	"errors"
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,120 +12,247 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// Pull is one request, over TLS or in a fetch.
+// Pull is one request for what updates do not bring: a reset, large changes, tenants' snapshots or the host's VMs.
+// Several run side by side, so that nothing small waits for something large.
 type Pull struct {
 	wire.Pull
 	From policy.Endpoint
-	lane int
+	transfer
+	// moves counts the replicas that were tried since the one that served the host last, which was served.
+	moves  int
+	served policy.Endpoint
+	// forUpdate says that it asks for nothing more than the update. alone says that its one tenant is known to be large.
+	forUpdate, alone bool
 }
 
-// Pulled is an answer, with its snapshots decoded.
+// pulls are a host's open pulls, and what it has yet to pull.
+type pulls struct {
+	open    []*Pull
+	channel wire.Channel
+	// wantsUpdate says that not even a partial update would fit a datagram.
+	wantsUpdate bool
+	// large are the tenants that a replica left out of an answer, since they would have held the others up.
+	large []id.Tenant
+	// unplanned says that what the host lacks may have changed since pulls were last begun.
+	unplanned bool
+	// failures counts the answers in a row that could not be used, since failingSince. No pull begins before due.
+	failures          int
+	failingSince, due time.Time
+}
+
+// tenantsPerPull keeps a request within one packet.
+const tenantsPerPull = 64
+
+func (ps *pulls) find(id wire.PullID) *Pull {
+	for _, p := range ps.open {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+func (ps *pulls) count(is func(*Pull) bool) (n int) {
+	for _, p := range ps.open {
+		if is(p) {
+			n++
+		}
+	}
+	return n
+}
+
+// Pulled is an answer, decoded.
 type Pulled struct {
 	*wire.Pulled
-	Loads []policy.Load
+	Catchups []Catchup
+}
+
+// Catchup is a wire.Catchup, decoded. It has either the tenant's whole table, or its changes after From.
+type Catchup struct {
+	policy.Edit
+	From, To id.Version
+	Table    *policy.Table
 }
 
 // Decode does the work on an answer that need not hold up the Core.
 func Decode(answer *wire.Pulled, host id.Host) (*Pulled, error) {
 	p := &Pulled{Pulled: answer}
-	if answer.Update.Profile == nil {
-		return nil, wire.ErrMalformed
-	}
-	for i, s := range answer.Snapshots {
-		facts, err := policy.AppendForHost(make([]byte, 0, len(s.Facts)+len(s.Since)), s.Facts, host)
+	for _, t := range answer.Tenants {
+		k := Catchup{Edit: policy.Edit{Tenant: t.Tenant, Floor: t.Floor}, From: t.From, To: t.To}
+		ops, err := policy.AppendForHost(make([]byte, 0, t.Size()), t.Snapshot, host)
 		if err != nil {
 			return nil, err
 		}
-		table, err := policy.LoadTable(append(facts, s.Since...), s.Floor)
-		if err != nil {
+		ops = policy.Merge(ops, t.Common, t.Local)
+		if t.From != 0 {
+			k.Ops = ops
+		} else if k.Table, err = policy.LoadTable(ops, t.Floor); err != nil {
 			return nil, err
 		}
-		p.Loads, answer.Snapshots[i] = append(p.Loads, policy.Load{Tenant: s.Tenant, Table: table}), wire.Snapshot{}
+		p.Catchups = append(p.Catchups, k)
 	}
 	return p, nil
 }
 
-func (c *Core) mustPull(i int) bool {
-	switch {
-	case c.replica == policy.Endpoint{}:
-		return false
-	case i == updateLane:
-		return c.epoch != 0 && c.pulls[i].wanted
-	case i == vmLane:
-		load := &c.pulls[loadLane]
-		// VMs come with a load, but do not wait to start or stop behind one that is long, or fails: a load is not sure to be fetched.
-		return c.epoch != 0 && c.lacksVMs() && (load.heard.Sub(load.began) >= timing.Renew || load.failures > 0)
-	}
-	return c.epoch == 0 || len(c.loading) > 0 || c.lacksVMs() || !c.witness.Informed()
-}
+// needsReset is true at first, and after any error. No update can continue from the filter's head then.
+func (c *Core) needsReset() bool { return c.epoch == 0 }
 
 // lacksVMs is true of a new agent too, since no datagram repeats a profile that the last one had.
 func (c *Core) lacksVMs() bool { return c.profile == nil || c.profile.VMsAt > c.reports.vmsAt }
 
-func (c *Core) newPull(i int, from policy.Endpoint) *Pull {
-	p := &Pull{Pull: wire.Pull{Token: c.token, Epoch: c.epoch, Head: c.head, VMsAt: c.reports.vmsAt, NoVMs: i == updateLane, Start: c.start()}, From: from, lane: i}
-	p.Dark = c.checkedAt.After(c.leasedUntil)
-	// If no changes continue its last reset, the same would befall the next. A dark host loses nothing by denying its tenants.
-	p.Bare = c.epoch != 0 && c.head == c.resetTo && p.Dark
-	if i == loadLane {
-		p.Tenants, p.Held, p.Directory = true, slices.Clone(c.held), !c.witness.Informed()
-	}
-	return p
+// cannotPull reports that for a lease's time, no controller's answer could be used.
+func (c *Core) cannotPull(now time.Time) bool {
+	return c.pulls.failures > max(c.present-1, 1) && now.Sub(c.pulls.failingSince) >= timing.Lease
 }
 
-func (c *Core) pull(i int) {
-	l := &c.pulls[i]
-	p := c.newPull(i, l.from)
-	l.open, l.wanted = p, false
-	if i == loadLane {
-		for j := range c.loading {
-			c.loading[j].since, c.loading[j].ops = c.head, nil
+// planPulls begins a pull for each thing that the host lacks, and that no open pull asks for.
+func (c *Core) planPulls(now time.Time) {
+	ps := &c.pulls
+	ps.unplanned = false
+	if c.keys.Epoch == 0 || c.replica == (policy.Endpoint{}) {
+		return
+	}
+	if c.epoch != c.keys.Epoch {
+		if len(ps.open) == 0 {
+			ps.wantsUpdate = false
+			c.beginPull(now, new(Pull))
+		}
+		return
+	}
+	if ps.wantsUpdate && ps.count(func(p *Pull) bool { return p.forUpdate }) == 0 {
+		ps.wantsUpdate = false
+		c.beginPull(now, &Pull{forUpdate: true})
+	}
+	c.pullTenants(now)
+	if (c.lacksVMs() || !c.witness.Informed()) && ps.count(func(p *Pull) bool { return p.VMs }) == 0 {
+		c.beginPull(now, &Pull{Pull: wire.Pull{VMs: true, Directory: !c.witness.Informed()}})
+	}
+	if len(ps.open) == 0 {
+		ps.failures = 0
+	}
+}
+
+// pullTenants asks for the small ones together, and for each large one by itself.
+func (c *Core) pullTenants(now time.Time) {
+	ps := &c.pulls
+	var lacking policy.Lags
+	for _, l := range c.behind {
+		if l.wanted && ps.count(func(p *Pull) bool { return p.asksFor(l.tenant, false) }) == 0 {
+			lacking = append(lacking, policy.Lag{Tenant: l.tenant, Head: l.head})
 		}
 	}
-	c.Env.Pull(p)
+	for i := range c.loading {
+		l := &c.loading[i]
+		if ps.count(func(p *Pull) bool { return p.asksFor(l.tenant, true) }) == 0 {
+			c.restartLoad(l, c.head)
+			lacking = append(lacking, policy.Lag{Tenant: l.tenant})
+		}
+	}
+	var small policy.Lags
+	for _, l := range lacking {
+		switch _, lags := c.searchLag(l.Tenant); {
+		case l.Head != 0 && !lags:
+		case !slices.Contains(ps.large, l.Tenant):
+			small = append(small, l)
+		case ps.count(func(p *Pull) bool { return p.alone && p.Tenants[0].Head == 0 == (l.Head == 0) }) < largePulls:
+			c.beginPull(now, &Pull{Pull: wire.Pull{Tenants: policy.Lags{l}}, alone: true})
+		}
+	}
+	for tenants := range slices.Chunk(small, tenantsPerPull) {
+		if ps.count(func(p *Pull) bool { return len(p.Tenants) > 0 && !p.alone }) == smallPulls {
+			break
+		}
+		slices.SortFunc(tenants, func(a, b policy.Lag) int { return cmp.Compare(a.Tenant, b.Tenant) })
+		c.beginPull(now, &Pull{Pull: wire.Pull{Tenants: tenants}})
+	}
 }
 
-// Pulled takes the outcome of a pull.
+// Besides one for an update and one for its VMs, a host has so many pulls open for large changes, as many for large snapshots, and the rest for small ones.
+const largePulls, smallPulls = 2, wire.MaxPulls - 2 - 2*largePulls
+
+// asksFor reports whether the pull asks for a tenant's snapshot, or else for its changes.
+func (p *Pull) asksFor(t id.Tenant, snapshot bool) bool {
+	head := p.Tenants.HeadOf(t, id.Forever)
+	return head != id.Forever && (head == 0) == snapshot
+}
+
+func (c *Core) beginPull(now time.Time, p *Pull) {
+	c.pulls.open = append(c.pulls.open, p)
+	p.served, p.moves = c.replica, c.pulls.failures
+	c.restartPull(now, p, c.nthReplica(p.moves))
+}
+
+// restartPull asks a replica for a new answer, from where the host stands now.
+func (c *Core) restartPull(now time.Time, p *Pull, from policy.Endpoint) {
+	dark := now.After(c.leasedUntil)
+	p.Token, p.Epoch, p.Head, p.Start = c.token, c.epoch, c.head, c.start()
+	p.Stride, p.VMsAt, p.Cold = c.strideBytes(), c.reports.vmsAt, dark && c.memo.Session == 0 && !c.memo.Seated
+	// If no changes continue its last reset, the same would befall the next. A dark host loses nothing by denying its tenants.
+	p.Bare = !c.needsReset() && c.head == c.resetTo && dark
+	p.From, p.transfer = from, transfer{id: wire.PullID(c.Rand.Uint64()), began: now}
+	p.nextTurn()
+	c.request(now, p)
+}
+
+// cancelPulls ends the open pulls that a function picks. Their replicas forget them in time.
+func (c *Core) cancelPulls(picks func(*Pull) bool) {
+	c.pulls.open, c.pulls.unplanned = slices.DeleteFunc(c.pulls.open, picks), true
+}
+
+// Pulled takes a pull's decoded answer.
 func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
-	l := &c.pulls[p.lane]
-	fetched, relay := l.fetch.pull == p, l.fetch.relay
-	if l.open != p && !fetched {
+	ps := &c.pulls
+	if !slices.Contains(ps.open, p) {
 		return
 	}
-	if p.Token != c.token {
-		*l = lane{}
-		return
-	}
+	c.cancelPulls(func(open *Pull) bool { return open == p })
 	if err == nil {
 		err = c.pulled(now, p, answer)
 	}
-	switch {
-	case err != nil && fetched:
-		c.Log.Warn("cannot use what was fetched from a controller", "controller", p.From.String(), "err", err)
-		l.fetch = fetch{fruitless: l.fetch.fruitless + 1, due: now.Add(timing.Renew)}
+	if err != nil {
+		c.pullFailed(now, p, err)
 		return
-	case err != nil:
-		c.failed(l, err)
-		return
-	case !fetched:
-		relay = policy.Endpoint{}
-	case l.open != nil:
-		c.Env.Abandon(l.open)
 	}
-	*l, c.replica = lane{wanted: l.wanted && !fetched}, p.From
+	ps.failures, c.replica = 0, p.From
+	c.noteLarge(p, answer)
 	c.useGrants(now)
 	// A barrier may be waiting for what has just come.
-	c.sendAck(c.replica, relay, c.acknowledgement(now, 0))
+	c.sendSealed(&c.link, p.From, p.relay, c.acknowledgement(now, 0))
 }
 
-var errOldEpoch = errors.New("the controller is of an epoch that a restore has replaced: shut it down")
+func (c *Core) pullFailed(now time.Time, p *Pull, err error) {
+	ps := &c.pulls
+	if ps.failures&(ps.failures+1) == 0 { // ever more seldom
+		c.Log.Warn("cannot use what was pulled from a controller", "controller", p.From.String(), "err", err)
+	}
+	if ps.failures == 0 {
+		ps.failingSince = now
+	}
+	ps.due, ps.wantsUpdate = p.began.Add(c.pauseAfter(ps.failures)), ps.wantsUpdate || p.forUpdate
+	ps.failures++
+}
+
+// noteLarge keeps the list of the tenants that must be pulled alone, for as long as the host lacks anything of them.
+func (c *Core) noteLarge(p *Pull, answer *Pulled) {
+	ps := &c.pulls
+	for _, l := range p.Tenants {
+		answered := slices.ContainsFunc(answer.Catchups, func(k Catchup) bool { return k.Tenant == l.Tenant })
+		if !answered && !slices.Contains(ps.large, l.Tenant) {
+			ps.large = append(ps.large, l.Tenant)
+		}
+	}
+	ps.large = slices.DeleteFunc(ps.large, func(t id.Tenant) bool {
+		_, lags := c.searchLag(t)
+		return !lags && c.findLoading(t) == nil
+	})
+}
 
 func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 	u := &answer.Update
 	if answer.Epoch == c.epoch && u.To < c.head {
 		// Another replica has brought the host further meanwhile. The snapshots are still of use.
 		answer.Reset = false
-	} else if !answer.Reset && (answer.Epoch != c.epoch || u.From > c.head) {
+	} else if answer.Epoch != c.keys.Epoch || !answer.Reset && (answer.Epoch != c.epoch || u.From > c.head) {
 		return policy.ErrOutOfOrder
 	}
 	if err := c.enter(answer.Epoch); err != nil {
@@ -133,13 +260,6 @@ func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 	}
 	if err := c.apply(now, u, nil, answer); err != nil {
 		return err
-	}
-	if answer.Keys != c.memo.Keys {
-		m := c.memo
-		m.Keys = answer.Keys
-		if err := c.remember(m); err != nil {
-			return err
-		}
 	}
 	if p.Directory && !c.witness.Informed() {
 		entries, err := wire.ParseEntries(answer.Directory)
@@ -154,19 +274,5 @@ func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 		}
 		c.assign(now, at, vm.Assignment{Specs: answer.VMs, Disks: answer.Disks, Store: answer.Store, RemovedImages: answer.RemovedImages})
 	}
-	return nil
-}
-
-// enter records an epoch, unless the host has left it.
-func (c *Core) enter(epoch id.Epoch) error {
-	seen := c.Saved.Epochs
-	switch i := slices.Index(seen, epoch); {
-	case i >= 0 && i == len(seen)-1:
-		return nil
-	case i >= 0:
-		return errOldEpoch
-	}
-	c.Saved.Epochs = append(slices.Clone(seen), epoch)
-	c.Env.Save(c.Saved)
 	return nil
 }

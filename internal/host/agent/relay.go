@@ -40,7 +40,7 @@ func (c *Core) handOn(now time.Time, replica policy.Endpoint, datagram []byte) {
 		if bundle.Answers {
 			c.witness.Answered(host)
 		}
-		if len(update) > 0 {
+		if wire.KindOf(update) == wire.KindUpdate {
 			g.missing++
 		}
 		if to == c.Addr {
@@ -52,7 +52,9 @@ func (c *Core) handOn(now time.Time, replica policy.Endpoint, datagram []byte) {
 	if g.few = g.missing / 4; g.missing > 0 {
 		c.relay.open = append(c.relay.open, g)
 	}
-	if ack := c.receive(now, replica, own, piece, c.out[:0]); ack != nil {
+	if wire.KindOf(own) == wire.KindParts {
+		c.takeParts(now, replica, c.Addr, own)
+	} else if ack := c.receive(now, replica, own, piece, c.out[:0]); ack != nil {
 		c.gather(now, g.via, ack)
 	}
 }

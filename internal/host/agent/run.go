@@ -90,7 +90,8 @@ type daemon struct {
 	status Status
 	timer  *time.Timer
 	due    time.Time
-	pulls  [lanes]context.CancelFunc
+	// abandon ends the latest request for keys.
+	abandon context.CancelFunc
 }
 
 // stage is goroutines that end together.

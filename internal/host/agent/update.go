@@ -1,8 +1,6 @@
 package agent
 
 import (
-	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -10,28 +8,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
-
-// loading is a tenant that the host should hold, and denies until its snapshot has come.
-type loading struct {
-	tenant id.Tenant
-	// ops are its changes after since, which bring a snapshot of that version or later up to the head.
-	since, floor id.Version
-	ops          []byte
-	// old says that it was loading when the session began, or has been since a reset. Grants from before then did not wait for it.
-	old bool
-}
-
-func (c *Core) findLoading(t id.Tenant) *loading {
-	if i, ok := slices.BinarySearchFunc(c.loading, t, func(l loading, t id.Tenant) int { return cmp.Compare(l.tenant, t) }); ok {
-		return &c.loading[i]
-	}
-	return nil
-}
-
-func has(sorted []id.Tenant, t id.Tenant) bool {
-	_, ok := slices.BinarySearch(sorted, t)
-	return ok
-}
 
 // receive handles a replica's update, and appends its acknowledgement to b. It returns nil if there is none.
 func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, b []byte) []byte {
@@ -43,11 +19,7 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 	if body, ok := c.link.Open(datagram); !ok || u.Parse(body) != nil || u.Token != c.token {
 		return nil
 	}
-	if u.Part != nil {
-		c.takePart(now, u.Part)
-		return nil
-	}
-	if u.Shared != (wire.Key{}) && u.To > c.head {
+	if u.Shared != (wire.Key{}) && u.To > c.complete && len(u.Deferred) == 0 {
 		edits, ok := wire.OpenShared(u.Shared, shared)
 		if !ok {
 			return nil
@@ -62,13 +34,14 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 	switch {
 	case u.Revoked:
 		c.revoked(u.To)
-	case c.epoch == 0 || u.From > c.head || u.To < c.head:
-	case u.To < c.profileAt:
+	case c.needsReset() || u.From > c.head || u.To < c.complete:
+	case max(u.To, c.head) < c.profileAt:
 		// The last agent died between the memo and the filter. This update's profile is too old to take, and its edits are whole only with it.
-	case u.Omitted:
+	case u.Empty():
 		// From any later head, the sender tries again.
-		if u.From == c.head {
-			c.replica, c.pulls[updateLane].wanted = replica, true
+		if u.From >= c.complete {
+			c.replica = replica
+			c.wantEverything()
 		}
 	default:
 		if u.To > c.head {
@@ -78,21 +51,38 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 			c.Log.Error("cannot apply an update; loading the filter again", "err", err)
 		}
 	}
-	if err := c.applyAhead(u); err != nil {
-		c.Log.Error("cannot apply revocations ahead of an update", "err", err)
-	}
 	if u.Answer != nil {
 		c.answered(now, replica, u)
 	}
 	c.useGrants(now)
+	if len(c.grants) > 0 && u.Answer != nil && len(c.behind) > 0 {
+		c.shedIfDue(now, u.Answer, u.To)
+		c.useGrants(now)
+	}
 	return c.link.Seal(b, c.acknowledgement(now, u.Stamp))
+}
+
+// wantEverything has the host pull an update, and every tenant that is behind.
+func (c *Core) wantEverything() {
+	c.pulls.wantsUpdate, c.pulls.unplanned = true, true
+	for i := range c.behind {
+		c.behind[i].wanted = true
+	}
+}
+
+// loseHead follows an error, after which only a reset can help.
+func (c *Core) loseHead() {
+	c.epoch = 0
+	c.cancelPulls(func(*Pull) bool { return true })
 }
 
 func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 	a := &c.ack
-	*a = wire.Ack{Token: c.token, Head: c.head, Stamp: stamp, Leased: c.memo.Leased, Loading: a.Loading[:0], Start: c.start()}
+	*a = wire.Ack{Token: c.token, Head: c.complete, Stamp: stamp, Leased: c.memo.Leased, Loading: a.Loading[:0], Start: c.start()}
 	for i := range c.loading {
-		a.Loading = append(a.Loading, c.loading[i].tenant)
+		if l := &c.loading[i]; !l.shed { // the host is as good as dark for a tenant that it has shed, so no grant waits for it
+			a.Loading = append(a.Loading, l.tenant)
+		}
 	}
 	if c.profile == nil && len(c.held) < c.memo.Tenants { // only the last agent knew which
 		a.Loading = append(a.Loading, id.Fleet)
@@ -106,7 +96,7 @@ func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 
 // start is zero while the memo may be of another epoch than the head.
 func (c *Core) start() wire.Start {
-	if c.epoch == 0 {
+	if c.needsReset() {
 		return wire.Start{}
 	}
 	return c.memo.Start
@@ -119,8 +109,9 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 	*p = policy.Update{Epoch: c.epoch, From: c.head, To: max(u.To, c.head), Edits: p.Edits[:0]}
 	defer func() {
 		clear(p.Edits)
-		if *p = (policy.Update{Edits: p.Edits}); err != nil {
-			c.epoch = 0
+		*p = policy.Update{Edits: p.Edits}
+		if err != nil {
+			c.loseHead()
 		}
 	}()
 	directory := u.Directory
@@ -144,21 +135,29 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 		if err := c.amendRoster(entries, p.Reset); err != nil {
 			return err
 		}
-		if err := c.sortEdits(shared, u.Edits, p); err != nil {
+	}
+	if u.To > c.complete && !p.Reset {
+		if err := c.takeEdits(now, u, shared, p); err != nil {
 			return err
 		}
 	}
+	c.boundLoads(p.To)
 	if pulled != nil {
-		c.addLoads(pulled, p)
+		c.takeCatchups(now, pulled, p)
 	}
-	if p.To == c.head && p.Network == nil && len(p.Loads) == 0 {
+	c.prune(p.To)
+	c.pulls.unplanned = c.pulls.unplanned || p.Network != nil || len(c.behind) > 0
+	if p.To == c.head && p.Network == nil && len(p.Loads) == 0 && slices.Equal(c.heldBehind(), c.storedBehind) {
+		c.settle()
 		return nil
 	}
-	if err := c.toFilter(p); err != nil {
+	if err := c.toFilter(now, p); err != nil {
 		return err
 	}
 	c.finishLoads(now, p.Loads)
-	if c.epoch, c.head = p.Epoch, p.To; p.Reset {
+	c.epoch, c.head = p.Epoch, p.To
+	c.settle()
+	if p.Reset {
 		c.resetTo = p.To
 		c.witness.Reset(p.To, entries)
 	} else {
@@ -167,68 +166,15 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 	return nil
 }
 
-// tenantsEdits gives each tenant one edit, of its changes after a version, in the memory of an empty list.
-func tenantsEdits(list []policy.Edit, shared, own []byte, after id.Version) ([]policy.Edit, error) {
-	edits, sharedErr := wire.ParseEdits(list, shared)
-	edits, ownErr := wire.ParseEdits(edits, own)
-	slices.SortStableFunc(edits, func(a, b policy.Edit) int { return cmp.Compare(a.Tenant, b.Tenant) })
-	list = edits[:0]
-	for i := 0; i < len(edits); i++ {
-		e := edits[i]
-		if e.Ops = policy.After(e.Ops, after); i+1 < len(edits) && edits[i+1].Tenant == e.Tenant {
-			i++
-			local := policy.After(edits[i].Ops, after)
-			e.Ops = policy.Merge(make([]byte, 0, len(e.Ops)+len(local)), e.Ops, local)
-		}
-		list = append(list, e)
+// toFilter applies an update, with the tenants that it leaves behind. Only then may the host acknowledge what it brings.
+func (c *Core) toFilter(now time.Time, p *policy.Update) error {
+	p.Behind = c.heldBehind(p.Loads...)
+	c.stride.begin(now, p.Edits)
+	if err := c.Filter.Apply(p); err != nil {
+		return err
 	}
-	clear(edits[len(list):])
-	return list, errors.Join(sharedErr, ownErr)
-}
-
-// sortEdits gives the filter the edits of held tenants, and keeps those of loading ones.
-func (c *Core) sortEdits(shared, own []byte, p *policy.Update) error {
-	edits, err := tenantsEdits(p.Edits, shared, own, c.head)
-	p.Edits = edits[:0]
-	for _, e := range edits {
-		if has(c.held, e.Tenant) {
-			e.Ops = policy.After(e.Ops, c.headOf(e.Tenant))
-			p.Edits = append(p.Edits, e)
-		} else if l := c.findLoading(e.Tenant); l != nil {
-			l.ops, l.floor = append(l.ops, policy.After(e.Ops, l.since)...), max(l.floor, e.Floor)
-		}
-	}
-	clear(edits[len(p.Edits):])
-	c.boundLoads(p.To)
-	return err
-}
-
-// keptForLoads is minutes of a whole cluster's changes.
-const keptForLoads = 64 << 20
-
-// boundLoads gives up the edits of the tenants that have most. Each then needs a snapshot of head or later.
-func (c *Core) boundLoads(head id.Version) {
-	kept := 0
-	for i := range c.loading {
-		kept += len(c.loading[i].ops)
-	}
-	for kept > keptForLoads {
-		most := c.findLoading(slices.MaxFunc(c.loading, func(a, b loading) int { return cmp.Compare(len(a.ops), len(b.ops)) }).tenant)
-		kept -= len(most.ops)
-		most.since, most.ops = head, nil
-	}
-}
-
-// addLoads adds the snapshots that the kept edits continue.
-func (c *Core) addLoads(pulled *Pulled, p *policy.Update) {
-	at := pulled.Update.To
-	p.Attached = pulled.Attached
-	for _, load := range pulled.Loads {
-		if l := c.findLoading(load.Tenant); l != nil && l.since <= at {
-			load.Ops, load.Floor = policy.After(l.ops, at), l.floor
-			p.Loads = append(p.Loads, load)
-		}
-	}
+	c.storedBehind = p.Behind
+	return nil
 }
 
 // finishLoads must wait until the filter has taken them, since reports, acknowledgements and a dark host's return all rest on it.
@@ -239,7 +185,8 @@ func (c *Core) finishLoads(now time.Time, loads []policy.Load) {
 	if len(loads) > 0 {
 		slices.Sort(c.held)
 		c.loading = slices.DeleteFunc(c.loading, func(l loading) bool { return has(c.held, l.tenant) })
-		if c.reportAgain(now, true); len(c.reports.assignment.Unloaded) > 0 {
+		c.reportAgain(now, true)
+		if len(c.reports.assignment.Unloaded) > 0 {
 			c.handOver(c.reports.assignment)
 		}
 		c.holder.Hurry() // grants wait to hear of this, and only a request is repeated if it is lost
@@ -257,7 +204,7 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	tenants := m.tenants(profile)
 	m.Tenants = len(tenants)
 	if pulled != nil {
-		m.Keys = pulled.Keys
+		m.Keys = c.keys.Keys
 	}
 	m.At, m.Panel, m.Seated, m.Start = u.To, profile.Panel, profile.Seated, profile.Start
 	session := c.usable(&m, profile.Session)
@@ -289,25 +236,7 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	c.profile, c.profileAt, p.Network = profile, u.To, new(profile.Network)
 	p.Network.Secrets = m.Secrets
 
-	if p.Reset {
-		c.held, c.loading = nil, nil
-	}
-	c.held = slices.DeleteFunc(c.held, func(t id.Tenant) bool {
-		if !has(tenants, t) {
-			p.Drops = append(p.Drops, t)
-		}
-		return !has(tenants, t)
-	})
-	var next []loading
-	for _, t := range tenants {
-		if has(c.held, t) {
-			continue
-		}
-		l := *cmp.Or(c.findLoading(t), &loading{tenant: t, since: p.To})
-		l.old = l.old || joined || p.Reset
-		next = append(next, l)
-	}
-	c.loading = next
+	c.follow(tenants, p, joined || p.Reset)
 	c.reportAgain(now, false)
 
 	if len(profile.Controllers) > 0 && !slices.Equal(profile.Controllers, c.Saved.Controllers) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/lease"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
@@ -85,17 +86,19 @@ func TestAnAgentThatDiedWithinAnUpdateMissesNoRevocation(t *testing.T) {
 
 func TestEditsThatWaitForALoadAreBounded(t *testing.T) {
 	const busy, quiet = 1, 2
-	c := &Core{loading: []loading{{tenant: busy}, {tenant: quiet, ops: []byte{0}}}}
+	c := &Core{position: position{loading: []loading{{tenant: busy}, {tenant: quiet, ops: []byte{0}}}}, epoch: 1}
+	c.Filter, c.witness = &lasting{set: policy.Set{Epoch: 1}}, lease.NewWitness(0, time.Time{})
 	rules := slices.Repeat([]policy.Op{{Kind: policy.AddRule, Group: 1, Rule: policy.Rule{Direction: policy.Egress}}}, 200_000)
-	for sent := 0; sent < keptForLoads*3/2; c.head++ {
+	for sent := 0; sent < keptForLoads*3/2; {
 		edit := policy.Edit{Tenant: busy, Ops: policy.AppendChange(nil, c.head+1, rules...)}
-		if err := c.sortEdits(nil, wire.AppendEdit(nil, edit), &policy.Update{To: c.head + 1}); err != nil {
+		if err := c.apply(time.Time{}, &wire.Update{From: c.head, To: c.head + 1, Edits: wire.AppendEdit(nil, edit)}, nil, nil); err != nil {
 			t.Fatal(err)
 		}
 		sent += len(edit.Ops)
 	}
 	var p policy.Update
-	c.addLoads(&Pulled{Pulled: &wire.Pulled{Update: wire.Update{To: 1}}, Loads: []policy.Load{{Tenant: busy}}}, &p)
+	stale := Catchup{Edit: policy.Edit{Tenant: busy}, To: 1, Table: policy.NewTable()}
+	c.takeCatchups(time.Time{}, &Pulled{Pulled: new(wire.Pulled), Catchups: []Catchup{stale}}, &p)
 	if kept := len(c.loading[0].ops); kept > keptForLoads || len(p.Loads) > 0 || c.loading[1].since != 0 {
 		t.Errorf("%d bytes are kept, %d snapshots that they do not continue are taken, and another tenant's count from %d", kept, len(p.Loads), c.loading[1].since)
 	}

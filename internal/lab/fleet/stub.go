@@ -3,6 +3,7 @@ package fleet
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,8 +31,9 @@ func newStubPath(h *packedHost) *stubPath {
 
 // emptySnapshots spares a stub host the building of tables that its filter would drop.
 func emptySnapshots(answer *wire.Pulled) {
-	for i := range answer.Snapshots {
-		answer.Snapshots[i].Facts, answer.Snapshots[i].Since = nil, nil
+	for i := range answer.Tenants {
+		t := &answer.Tenants[i]
+		t.Snapshot, t.Common, t.Local = nil, nil, nil
 	}
 }
 
@@ -54,7 +56,7 @@ func (s *stubPath) Apply(u *policy.Update) error {
 	} else if u.Epoch != s.state.Epoch || u.From != s.state.Head {
 		return policy.ErrOutOfOrder
 	}
-	s.state.Epoch, s.state.Head = u.Epoch, u.To
+	s.state.Epoch, s.state.Head, s.state.Behind = u.Epoch, u.To, slices.Clone(u.Behind)
 	for _, t := range u.Drops {
 		delete(s.tenants, t)
 	}

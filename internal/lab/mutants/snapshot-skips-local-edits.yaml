@@ -4,8 +4,8 @@ tests:
     run: TestASharedSnapshotComesWithTheHostsOwnEdits
     says: "and after: true"
 edits:
-  - file: internal/controller/replica/pull.go
+  - file: internal/controller/replica/catchup.go
     old: |
-      since = policy.Merge(nil, since, local)
+      Local: f.appendLocal(nil, slot, s.version),
     new: |
-      since = policy.Merge(nil, since, nil)
+      Local: nil,

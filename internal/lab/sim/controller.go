@@ -35,6 +35,7 @@ type controller struct {
 	// The rest belongs to one run of the process.
 	raft                       *memory.Replica // nil while it is down
 	replica                    *replica.Replica
+	puller                     *puller
 	stepping, syncing, sending bool
 	// sendAt is when Send is next due, or zero.
 	sendAt time.Time
@@ -65,7 +66,11 @@ func (c *controller) start() {
 		Self: replica.Peer(c.id), Salt: w.rng.Uint64() | 1, WantStep: c.wantStep, WantSend: c.wantSend,
 		MaxUpdate: w.maxUpdate, SmallTenant: w.smallTenant, Retain: w.history,
 		Behind: func(h id.Host) { w.fail(check.NothingLost, "%s takes itself to be behind host %d", c.name, h) },
+		Pulled: func(now time.Time, from policy.Endpoint, relay id.Host, b []byte) bool {
+			return c.puller.server.Receive(now, from, relay, b)
+		},
 	})
+	c.puller = c.newPuller()
 	var err error
 	c.raft, err = memory.Start(memory.Config{
 		ID: c.id, Members: w.members, Disk: &c.disk, Machine: c, Rand: w.fork(), SnapshotEvery: w.snapshotEvery,
@@ -80,7 +85,7 @@ func (c *controller) start() {
 // stop cuts the power, which loses the writes that were not synced.
 func (c *controller) stop() (restart func()) { return c.halt(c.chance(0.5)) }
 
-// halt is a stop that, if silent, leaves the agents' pulls hanging.
+// halt is a stop that, if silent, leaves the agents' requests for keys hanging.
 func (c *controller) halt(silently bool) (restart func()) {
 	if c.stops++; c.stops == 1 {
 		c.endProcess()
@@ -198,10 +203,6 @@ func (c *controller) receive(from policy.Endpoint, b []byte) {
 	if c.raft != nil {
 		c.do(func() {
 			c.replica.Receive(c.clock(), []replica.Datagram{{Addr: from, Data: b}})
-			for begun := c.replica.Fetches(); len(begun) > 0; {
-				f := <-begun
-				c.read(func() { c.replica.AnswerFetch(c.clock(), f) })
-			}
 		})
 	}
 }

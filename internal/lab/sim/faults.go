@@ -16,7 +16,7 @@ var (
 		(*world).partition, (*world).partition, (*world).isolate, (*world).cutOneWay, (*world).slow, (*world).scramble,
 		(*world).wildClock, (*world).clone, (*world).declareOff, (*world).slowLoads, (*world).cut, (*world).cut, (*world).lose,
 		(*world).starve, (*world).killRelay, (*world).restartWitnesses, (*world).deafen, (*world).stutterAgent,
-		(*world).passThrough, (*world).shutOut, (*world).unseat,
+		(*world).passThrough, (*world).shutOut, (*world).unseat, (*world).slowPulls,
 	}
 	controlFaults = []func(*world, *controller){
 		(*world).crash, (*world).damage, (*world).damage, (*world).pauseController, (*world).depose, (*world).cutPeer,

@@ -216,6 +216,18 @@ func (w *world) slowLoads(h *host) {
 	})
 }
 
+// slowPulls makes a host slow with whatever does not fit a datagram, so it takes short strides, and may have to shed tenants.
+func (w *world) slowPulls(h *host) {
+	if h.pullTime != 0 || h.agent == nil || h.agent.core == nil {
+		return
+	}
+	d, core := w.length(), h.agent.core
+	stride := core.LongestStride
+	h.pullTime, core.LongestStride = w.spread(100*time.Millisecond, 6*time.Second), 1
+	w.lasting(d, func() { h.pullTime, core.LongestStride = 0, stride })
+	w.lasting(d+h.pullTime, w.begin("slow-pulls", true, h))
+}
+
 // wildClock runs a host's clock far outside the assumed rates, which may cost only that host its promises.
 func (w *world) wildClock(h *host) {
 	if w.now <= h.wildUntil {

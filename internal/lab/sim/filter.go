@@ -65,12 +65,31 @@ func (p *process) Apply(u *policy.Update) error {
 		if u.Reset && p.leased() {
 			p.w.saw(ResetUnderLease)
 		}
+		p.observeUpdate(u)
 		err := p.filter.Apply(u)
 		if err == nil && u.Network != nil {
 			p.secrets = u.Network.Secrets
 		}
 		return err
 	})
+}
+
+// observeUpdate notes the paths that an update takes, and holds the agent up for as long as its filter needs for it.
+func (p *process) observeUpdate(u *policy.Update) {
+	if len(u.Behind) > 0 {
+		p.w.saw(TenantLeftBehind)
+	}
+	if len(u.Drops) > 0 && u.Network == nil {
+		p.w.saw(TenantShed)
+	}
+	var takes time.Duration
+	for _, e := range u.Edits {
+		takes += p.applyTime * time.Duration(len(e.Ops))
+	}
+	if takes > 0 {
+		p.busyUntil = p.now.Add(takes)
+		p.after(takes, p.pause())
+	}
 }
 
 // Remember implements filter.Filter.

@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/known"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
-// heavy is a tenant with many groups of 200 rules, on a host that another tenant shares, and that reaches only witnesses.
+// heavy is a tenant with many groups of 200 rules, on a host that another tenant shares.
 type heavy struct {
 	*world
 	host           *host
@@ -22,20 +22,29 @@ type heavy struct {
 
 func twoTenants(w *world) { ideal(w); w.tenantCount, w.pool.Bits = 2, 28 }
 
-func (w *world) newHeavy(groups int, lag time.Duration) *heavy {
+func (w *world) newHeavy(groups int) *heavy {
 	l := &heavy{world: w, host: w.ordinary(), tenant: w.tenants[1], groups: groups}
 	w.bring(l.tenant, l.host)
+	l.addGroups()
+	return l
+}
+
+func (l *heavy) addGroups() {
 	var d draft
-	for g := range groups {
+	for g := range l.groups {
 		d.edits = append(d.edits, state.Edit{CreateGroup: &state.CreateGroup{Name: fmt.Sprint("large-", g)}})
 	}
-	w.send(l.tenant, d)
-	w.pass(timing.Renew)
+	l.send(l.tenant, d)
+	l.pass(timing.Renew)
 	l.replaceRules()
-	w.pass(timing.Late)
-	w.cutOff(record.Partition, 25*time.Second, w.controllerNodes(nil), l.host)
+	l.pass(timing.Late)
+}
+
+// relayed leaves the host only its witnesses, and puts it far from them.
+func (l *heavy) relayed(lag time.Duration) *heavy {
+	l.cutOff(record.Partition, 25*time.Second, l.controllerNodes(nil), l.host)
 	l.host.lag = lag
-	w.pass(timing.Lease)
+	l.pass(timing.Lease)
 	return l
 }
 
@@ -56,24 +65,115 @@ func (l *heavy) replaceRules() {
 	l.send(l.tenant, d)
 }
 
-// The host keeps its lease while it fetches, but holds a barrier. Only a fence frees that.
-func TestKnownOneChangeThatTakesAHostFourSecondsCostsItsLease(t *testing.T) {
-	t.Parallel()
-	darkens := func(groups int) bool {
-		return inAnySeed(t, twoTenants, func(w *world) (dark bool) {
-			l := w.newHeavy(groups, 150*time.Millisecond)
-			l.replaceRules()
-			for range 2 * timing.Lease / timing.Beat {
-				w.pass(timing.Beat)
-				dark = dark || !l.host.leased()
-			}
-			return dark
+// expectLit fails if the host loses its lease, or its session, within a time.
+func (l *heavy) expectLit(d time.Duration) {
+	for range d / timing.Beat {
+		l.pass(timing.Beat)
+		if !l.host.leased() || !l.host.holds(l.tenants[0].id) {
+			l.fail(Progress, "the host is dark for the other tenant")
+			return
+		}
+	}
+	l.expectNoFence()
+}
+
+// expectShed says whether the host must have shed the tenant, or must not.
+func (l *heavy) expectShed(want bool) {
+	if l.outcome.Paths[TenantShed] != want {
+		l.fail(Progress, "whether the tenant was shed is not %v", want)
+	}
+}
+
+func TestAFarHostTakesALargeChangeThroughAWitnessAndDeniesNothing(t *testing.T) {
+	scriptOn(t, twoTenants, func(w *world) {
+		l := w.newHeavy(80).relayed(150 * time.Millisecond)
+		l.replaceRules()
+		l.expectLit(2 * timing.Lease)
+		l.expectShed(false)
+	})
+}
+
+// The change is 512 KB, and the link needs 8 s for that.
+func TestAChangeThatTakesAHostTooLongCostsOnlyItsTenant(t *testing.T) {
+	for name, lag := range map[string]time.Duration{"direct": 0, "through witnesses": 20 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, twoTenants, func(w *world) {
+				l := w.newHeavy(80)
+				if lag > 0 {
+					l.relayed(lag)
+				}
+				end := w.begin("scripted", true, l.host)
+				l.host.byteTime = 8 * time.Second / 512_000
+				l.replaceRules()
+				l.expectLit(timing.Lease)
+				l.expectShed(true)
+				if floor, change := w.truth.Ledger().Floor(l.tenant.id), w.rec.Changes[len(w.rec.Changes)-1]; floor < id.Version(change.Version) {
+					w.fail(Progress, "the revocation still waits for the host")
+				}
+				l.expectLit(3 * timing.Lease)
+				if !l.host.holds(l.tenant.id) {
+					w.fail(Progress, "the tenant was not loaded again")
+				}
+				l.host.byteTime, l.host.lag = 0, 0
+				end()
+			})
 		})
 	}
-	if darkens(5) {
-		t.Fatal("a small change does too")
+}
+
+// Nothing holds these floods back, and the host is silent while its filter works.
+func TestAFloodCostsAFarSlowerHostNoLease(t *testing.T) {
+	const change, gap = 400 * 16, timing.Beat
+	for _, slower := range []time.Duration{5, 8} {
+		t.Run(fmt.Sprint(int(slower), " times"), func(t *testing.T) {
+			scriptOn(t, twoTenants, func(w *world) {
+				l, floods := w.newHeavy(1), true
+				end := w.begin("starve", true, l.host)
+				l.host.applyTime = slower * gap / change
+				w.every(func() time.Duration { return gap }, func() bool { l.replaceRules(); return floods })
+				l.expectLit(2 * timing.Lease)
+				floods, l.host.applyTime = false, 0
+				w.await(timing.Lease, "the tenant to be loaded again", func() bool { return l.host.holds(l.tenant.id) })
+				end()
+			})
+		})
 	}
-	known.Issue(t, darkens(80))
+}
+
+// The controllers go while the host pulls, so it can never finish. Nobody is waiting for it either.
+func TestNoTenantIsShedInAnOutage(t *testing.T) {
+	scriptOn(t, twoTenants, func(w *world) {
+		l := w.newHeavy(80)
+		l.host.losesDatagram = allParts
+		w.lasting(timing.Renew, w.begin("loss", false, l.host))
+		l.replaceRules()
+		w.pass(timing.Renew)
+		w.blackout(3*timing.Lease, true)
+		l.host.losesDatagram = nil
+		l.expectLit(4 * timing.Lease)
+		l.expectShed(false)
+	})
+}
+
+// To shed would deny the tenant everywhere, and add snapshots to what the controllers cannot send.
+func TestNoTenantIsShedWhileEveryHostIsSlowToGetItsChange(t *testing.T) {
+	scriptOn(t, oneRack, func(w *world) {
+		tenant := w.fillRack()
+		l := &heavy{world: w, host: w.ordinary(), tenant: tenant, groups: 80}
+		l.addGroups()
+		end := w.begin("scripted", true, w.hosts...)
+		for _, h := range w.hosts {
+			h.pullTime = 7 * time.Second
+		}
+		l.replaceRules()
+		l.expectLit(timing.Lease)
+		for _, h := range w.hosts {
+			h.pullTime = 0
+		}
+		l.expectLit(timing.Lease)
+		l.expectShed(false)
+		end()
+	})
 }
 
 // darkAfterAPause is for how long the host then has no lease. While it is silent, and has no session, nothing holds a flood back.
@@ -96,25 +196,17 @@ func (l *heavy) darkAfterAPause(floods bool) (dark time.Duration) {
 	return dark
 }
 
-// rejoining is a second for a fetch that the replica has forgotten, and several round trips.
+// rejoining is a second for a pull that the replica has forgotten, and several round trips.
 const rejoining = 3 * timing.Renew
 
 func TestARelayedHostThatIsFencedUnderAFloodSoonComesBack(t *testing.T) {
-	scriptOn(t, twoTenants, func(w *world) {
-		if w.newHeavy(20, 30*time.Millisecond).darkAfterAPause(true) > rejoining {
-			w.fail(Progress, "it is still dark")
-		}
-	})
-}
-
-// It needs a reset to join, and another for what has come meanwhile.
-func TestKnownAFloodKeepsAFencedHostThatIsFarAwayDarkForSeconds(t *testing.T) {
-	t.Parallel()
-	staysDark := func(floods bool) bool {
-		return inAnySeed(t, twoTenants, func(w *world) bool { return w.newHeavy(20, 150*time.Millisecond).darkAfterAPause(floods) > rejoining })
+	for _, lag := range []time.Duration{30 * time.Millisecond, 150 * time.Millisecond} {
+		t.Run(lag.String(), func(t *testing.T) {
+			scriptOn(t, twoTenants, func(w *world) {
+				if w.newHeavy(20).relayed(lag).darkAfterAPause(true) > rejoining {
+					w.fail(Progress, "it is still dark")
+				}
+			})
+		})
 	}
-	if staysDark(false) {
-		t.Fatal("it does with no flood too")
-	}
-	known.Issue(t, staysDark(true))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
@@ -60,9 +61,13 @@ type machine struct {
 	loadTime time.Duration
 	// refusesLoads makes the filter fail each update that loads a tenant.
 	refusesLoads bool
-	// pulling is when a pull began, until the agent has had the answer to one, and else zero.
-	pulling record.Time
-	// pullTime is how long a replica keeps each of its pulls waiting.
+	// pulledAt is when the agent last asked for a pull's parts, or will have decoded an answer.
+	pulledAt record.Time
+	// partsFrom is where the last parts of a pull came from.
+	partsFrom policy.Endpoint
+	// applyTime is how long the filter takes over each byte of edits. The agent does nothing else meanwhile.
+	applyTime time.Duration
+	// pullTime is how long the agent takes to decode the answer to any pull.
 	pullTime time.Duration
 	// reportTime, unless zero, is how long after an assignment its VMs are reported.
 	reportTime time.Duration
@@ -154,11 +159,11 @@ func (m *machine) endpoint() policy.Endpoint { return policy.Endpoint{Addr: m.ad
 func (m *machine) leased() bool { return m.filter != nil && m.filter.LeaseLeft() > 0 }
 
 func (m *machine) startAgent() {
-	p := &process{machine: m, pulls: map[*agent.Pull]*pull{}}
+	p := &process{machine: m}
 	m.agent = p
 	cfg := agent.CoreConfig{
 		Host: m.host.id, Saved: m.saved, Filter: p, Env: p, Rand: m.fork(), Log: m.w.logger(m.name),
-		Tunnel: policy.Endpoint{Addr: m.addr, Port: tunnelPort}, Addr: m.endpoint(),
+		Tunnel: policy.Endpoint{Addr: m.addr, Port: tunnelPort}, Addr: m.endpoint(), LongestStride: 32 * m.w.maxUpdate,
 	}
 	var controllers []policy.Endpoint
 	for _, c := range m.w.controllers {
@@ -204,7 +209,10 @@ type process struct {
 	*machine
 	core    *agent.Core
 	timerAt time.Time
-	pulls   map[*agent.Pull]*pull
+	// keyRequest is the latest.
+	keyRequest *keyRequest
+	// busyUntil is when the filter will have applied what it was last given.
+	busyUntil record.Time
 	// handling is the kind of the datagram in hand, or zero.
 	handling wire.Kind
 }
@@ -218,6 +226,10 @@ func (p *process) handle(event func(now time.Time)) {
 	}
 	p.do(func() {
 		event(p.clock())
+		if p.busyUntil > p.now {
+			p.handle(func(time.Time) {}) // once the filter is done
+			return
+		}
 		if !p.core.Due().After(p.clock()) {
 			p.core.Tick(p.clock())
 		}
@@ -245,12 +257,20 @@ func (p *process) Send(to policy.Endpoint, b []byte) {
 	}
 	if wire.KindOf(b) == wire.KindVouch {
 		// A grant is of no use to a host that cannot pull its update. Witnesses then vouch, and the host may never hear it.
-		if h := p.w.hostByID(wire.HostOf(b)); h.pulling != 0 {
+		if h := p.w.hostByID(wire.HostOf(b)); h.pulledAt != 0 && p.now.Sub(h.pulledAt) < timing.MaxRetry {
 			p.w.vouchedFor(h)
 		}
 	}
 	if wire.KindOf(b) == wire.KindAck && len(p.guests) > 0 && !p.flushed {
 		p.checkReports(b)
+	}
+	if _, _, inner := wire.ParseVia(b); wire.KindOf(b) == wire.KindPull || wire.KindOf(b) == wire.KindVia && wire.KindOf(inner) == wire.KindPull {
+		p.pulledAt = max(p.pulledAt, p.now)
+	}
+	if p.busyUntil > p.now {
+		b = slices.Clone(b)
+		p.after(p.busyUntil.Sub(p.now), func() { p.w.sendDatagram(p.node, p.endpoint(), to, b) })
+		return
 	}
 	p.w.sendDatagram(p.node, p.endpoint(), to, b)
 }
@@ -284,6 +304,9 @@ func (m *machine) receive(from policy.Endpoint, b []byte) {
 	}
 	if m.tap != nil {
 		m.tap(b)
+	}
+	if kind == wire.KindParts && len(b) > wire.PartSize {
+		m.partsFrom = from
 	}
 	if _, shared, update := wire.ParseVia(b); kind == wire.KindVia && len(shared) > 0 {
 		if m.w.saw(EditsShared); len(update) == 0 {

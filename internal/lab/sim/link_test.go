@@ -128,21 +128,50 @@ func TestASlowPullIsNotBegunAgain(t *testing.T) {
 	})
 }
 
-// TCP tries again after 0.2, 0.6, 1.4 and 3 s, so a cut that just outlasts one try would cost as long again.
+// pullSlowly has a host begin to pull a reset of 80 KB, over a link that needs 8 s for it. It returns the replica that sends it.
+func (w *world) pullSlowly(h *host) *controller {
+	w.addGroups(w.tenants[0], 25)
+	w.pass(timing.Renew)
+	h.byteTime = 8 * time.Second / 80_000
+	w.flushFilter(h)
+	h.partsFrom = policy.Endpoint{}
+	w.await(timing.Lease, "a part", func() bool { return h.partsFrom != policy.Endpoint{} })
+	return w.controllerAt(h.partsFrom)
+}
+
 func TestAPullThatACutInterruptsEndsSoonAfterIt(t *testing.T) {
+	const ms = time.Millisecond
+	for _, d := range []time.Duration{700 * ms, 1450 * ms, 1700 * ms, 3100 * ms, 6100 * ms} {
+		t.Run(d.String(), func(t *testing.T) {
+			scriptOn(t, roomy, func(w *world) {
+				h := w.ordinary()
+				end := w.begin("scripted", true, h)
+				w.pullSlowly(h)
+				w.cutAllFromHosts(d)
+				w.pass(d)
+				h.byteTime = 0
+				w.await(returnTime, "the pull to end", h.leased)
+				end()
+			})
+		})
+	}
+}
+
+// TCP tries again after 0.2, 0.6, 1.4 and 3 s, so a cut that just outlasts one try would cost as long again.
+func TestARequestForKeysThatACutInterruptsEndsSoonAfterIt(t *testing.T) {
 	const ms = time.Millisecond
 	for _, d := range []time.Duration{700 * ms, 1450 * ms, 1700 * ms, 3100 * ms} {
 		t.Run(d.String(), func(t *testing.T) {
 			scriptOn(t, roomy, func(w *world) {
 				h := w.ordinary()
 				end := w.begin("scripted", true, h)
-				h.pullTime = 30 * time.Millisecond
-				w.flushFilter(h)
-				w.await(2*time.Second, "a pull", func() bool { return len(h.agent.pulls) > 0 })
+				h.powerOff()()
+				h.lag = 20 * ms
+				w.await(2*time.Second, "a connection", func() bool { return h.agent.keyRequest != nil && h.agent.keyRequest.down.used })
 				w.cutAllFromHosts(d)
+				h.lag = 0
 				w.pass(d)
-				w.await(returnTime, "the pull to end", h.leased)
-				h.pullTime = 0
+				w.await(returnTime, "a lease", h.leased)
 				end()
 			})
 		})
@@ -152,16 +181,12 @@ func TestAPullThatACutInterruptsEndsSoonAfterIt(t *testing.T) {
 func TestAPullLeavesAReplicaThatFallsSilent(t *testing.T) {
 	scriptOn(t, roomy, func(w *world) {
 		h := w.ordinary()
-		h.pullTime = time.Minute
-		w.flushFilter(h)
-		w.await(2*time.Second, "a pull", func() bool { return len(h.agent.pulls) > 0 })
-		w.pass(50 * time.Millisecond)
-		for _, l := range h.agent.pulls {
-			w.lasting(5*time.Second, w.control("scripted", l.server), w.net.sever([]*node{l.server.node}, w.machineNodes()))
-			break
-		}
-		h.pullTime = 0
+		end := w.begin("scripted", true, h)
+		server := w.pullSlowly(h)
+		w.lasting(5*time.Second, w.control("scripted", server), w.net.sever([]*node{server.node}, w.machineNodes()))
+		h.byteTime = 0
 		w.await(time.Second, "a pull from another replica", h.leased)
+		end()
 	})
 }
 

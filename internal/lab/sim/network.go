@@ -82,7 +82,7 @@ func (w *world) sendDatagram(sender *node, from, to policy.Endpoint, b []byte) {
 		w.fail(NoCrash, "%s sends a datagram of %d bytes", sender.name, len(b))
 	}
 	receiver, receive := w.listener(to)
-	if receiver == nil || receiver.noFragments && len(b) > onePacket {
+	if receiver == nil || receiver.noFragments && len(b) > onePacket || receiver.losesDatagram != nil && receiver.losesDatagram(b) {
 		return
 	}
 	loss, b := w.linkLoss, slices.Clone(b)
@@ -94,9 +94,23 @@ func (w *world) sendDatagram(sender *node, from, to policy.Endpoint, b []byte) {
 	}
 	w.net.datagram(sender, receiver, loss, func() {
 		if receiver.muted == 0 {
-			receive(from, slices.Clone(b))
+			receiver.carry(len(b), func() { receive(from, slices.Clone(b)) })
 		}
 	})
+}
+
+// linkQueue is the longest that a datagram waits for a slow link. One that would wait longer is lost.
+const linkQueue = 300 * time.Millisecond
+
+// carry delivers a datagram over the node's own link.
+func (n *node) carry(size int, deliver func()) {
+	switch {
+	case n.byteTime == 0:
+		deliver()
+	case n.linkFreeAt.Sub(n.now) <= linkQueue:
+		n.linkFreeAt = max(n.linkFreeAt, n.now).Add(n.byteTime * time.Duration(size))
+		n.after(n.linkFreeAt.Sub(n.now), deliver)
+	}
 }
 
 func (w *world) listener(at policy.Endpoint) (*node, func(from policy.Endpoint, b []byte)) {

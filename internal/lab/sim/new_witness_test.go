@@ -8,7 +8,7 @@ import (
 )
 
 // The only way to the controllers is a witness that was seated during the cut, by an update that must be pulled.
-func TestAHostFetchesThroughAWitnessThatItHasNotHeardOf(t *testing.T) {
+func TestAHostPullsThroughAWitnessThatItHasNotHeardOf(t *testing.T) {
 	scriptOn(t, func(w *world) { ideal(w); w.fleet, w.maxUpdate = 3, 40 }, func(w *world) {
 		h, other, late := w.hosts[0], w.hosts[1], w.hosts[2]
 		w.bring(w.tenants[0], h)

@@ -18,8 +18,12 @@ const (
 	Relayed             Path = "a relay answered for a rack"
 	EditsShared         Path = "a relay handed on edits that its rack shares"
 	EditsInPieces       Path = "those edits came in pieces"
-	Fetched             Path = "a host pulled in datagrams"
-	PullAbandoned       Path = "a host left a pull for another replica"
+	PullRelayed         Path = "a host pulled through a witness"
+	TenantLeftBehind    Path = "an update left a tenant behind the host's head"
+	CatchupCut          Path = "a tenant caught up in several strides"
+	TenantReplaced      Path = "a snapshot took the place of a tenant's changes"
+	TenantShed          Path = "a host shed a tenant to keep its lease"
+	KeysAskedElsewhere  Path = "a host left a request for its keys for another replica"
 	RelayDied           Path = "a relay failed with a bundle in hand"
 	GrantRelayed        Path = "a partitioned host had a grant through a witness"
 	ConfirmedBeforeLoss Path = "a change was confirmed while one of its tenant's hosts was fenced"
@@ -41,7 +45,8 @@ const HealthyFenced Path = "a healthy host was fenced"
 
 // RarePaths lists the paths that must be taken.
 var RarePaths = []Path{
-	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled, PullAbandoned, Fetched,
+	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled, KeysAskedElsewhere,
+	PullRelayed, TenantLeftBehind, CatchupCut, TenantReplaced, TenantShed,
 	Relayed, EditsShared, EditsInPieces, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,
 	HostRemoved,

@@ -2,155 +2,110 @@ package sim
 
 import (
 	"cmp"
-	"errors"
-	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/pulls"
+	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
-	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
-var (
-	errRefused  = errors.New("connection refused")
-	errNoAnswer = errors.New("it did not answer in time")
-)
-
-// pull is one request of an agent, on a connection of its own.
-type pull struct {
-	*agent.Pull
-	agent    *process
-	server   *controller
-	up, down pipe
-	began    record.Time
-	// settled says that the agent has had an answer, or has given up.
-	settled bool
+// puller is a controller's server of pulls, for one run of its process. It is also that server's pulls.Source.
+type puller struct {
+	*replica.Replica
+	c      *controller
+	server *pulls.Server
+	// wakes counts the planned calls of Send, of which only the latest is made.
+	wakes   [pulls.Classes]int
+	sending [pulls.Classes]bool
 }
 
-// Pull implements agent.Env.
-func (p *process) Pull(request *agent.Pull) {
-	if p.ended() {
-		return
+func (c *controller) newPuller() *puller {
+	p := &puller{Replica: c.replica, c: c}
+	cfg := pulls.Config{Source: p, WantRead: p.wantRead, WantSend: p.wantSend}
+	for class := range cfg.Salts {
+		cfg.Salts[class] = c.rng.Uint64()
 	}
-	p.pulling = cmp.Or(p.pulling, p.now)
-	c := p.w.controllerAt(request.From)
-	if c == nil || p.refusesStreams {
-		p.after(0, func() { p.handle(func(now time.Time) { p.core.Pulled(now, request, nil, errRefused) }) })
-		return
+	p.server = pulls.New(cfg)
+	return p
+}
+
+// Pull notes what kind of answer the replica gives.
+func (p *puller) Pull(now time.Time, host id.Host, key wire.Key, request *wire.Pull) (*wire.Pulled, error) {
+	answer, err := p.Replica.Pull(now, host, key, request)
+	if err != nil {
+		return nil, err
 	}
-	l := &pull{
-		Pull: request, agent: p, server: c, began: p.now,
-		up: pipe{net: p.w.net, from: p.node, to: c.node}, down: pipe{net: p.w.net, from: c.node, to: p.node},
+	w := p.c.w
+	if answer.Reset && request.Epoch == answer.Epoch {
+		w.saw(FellBehind)
+	} else if !answer.Reset && !request.VMs && len(request.Tenants) == 0 {
+		w.saw(UpdatePulled)
 	}
-	p.pulls[request] = l
-	p.after(p.until(p.clock().Add(timing.Connect)), func() {
-		if !l.down.used {
-			l.settle(nil, errNoAnswer)
+	for _, t := range answer.Tenants {
+		switch {
+		case t.From == 0 && request.Tenants.HeadOf(t.Tenant, 0) != 0 && !answer.Reset:
+			w.saw(TenantReplaced)
+		case t.To < answer.Update.To:
+			w.saw(CatchupCut)
+			fallthrough
+		case t.From != 0:
+			w.saw(UpdatePulled)
 		}
-	})
-	// One round trip stands for the handshakes.
-	l.toServer(func() { l.down.send(func() { l.toServer(l.serve) }) })
-}
-
-// Abandon implements agent.Env.
-func (p *process) Abandon(request *agent.Pull) {
-	if l := p.pulls[request]; l != nil {
-		p.w.saw(PullAbandoned)
-		l.settle(nil, errNoAnswer)
 	}
+	return answer, nil
 }
 
-func (l *pull) toServer(receive func()) {
-	l.up.send(func() {
-		switch c := l.server; {
-		case l.settled:
-		case c.raft != nil:
-			l.keepAlive(c.life)
-			c.do(receive)
-		case c.silent:
-			l.keepAlive(-1)
-		default:
-			l.answer(nil, errRefused)
-		}
+func (p *puller) wantRead() {
+	p.c.later(0, func() {
+		done := p.server.BeginRead()
+		p.c.read(func() { done(true) })
 	})
 }
 
-// keepAlive resets the connection once the server's machine is up, and the process that had it is gone.
-func (l *pull) keepAlive(life int) {
-	c := l.server
-	c.w.every(func() time.Duration { return timing.Renew }, func() bool {
-		if c.life != life && (c.raft != nil || !c.silent) && c.w.net.open(l.agent.node, c.node) {
-			l.answer(nil, errRefused)
+func (p *puller) wantSend(class pulls.Class) {
+	if !p.sending[class] {
+		p.sending[class] = true
+		p.sendAfter(p.c.between(0, 300*time.Microsecond), class)
+	}
+}
+
+func (p *puller) sendAfter(wait time.Duration, class pulls.Class) {
+	p.wakes[class]++
+	c, wake := p.c, p.wakes[class]
+	c.later(wait, func() {
+		if p.wakes[class] != wake {
+			return
 		}
-		return !l.settled && !l.agent.ended()
+		p.sending[class] = false
+		post := func(to policy.Endpoint, b []byte) { c.w.sendDatagram(c.node, c.endpoint(), to, b) }
+		p.sendAfter(max(p.server.Send(c.clock(), class, post), timing.Step/100), class)
 	})
 }
 
-func (l *pull) serve() {
-	c, h := l.server, l.agent.host
-	request := new(wire.Pull)
-	c.w.must(wire.Unmarshal(wire.Marshal(&l.Pull.Pull), request))
-	c.read(func() {
-		answer, err := c.replica.Pull(c.clock(), h.id, h.key, request)
-		if err == nil && answer.Reset && request.Epoch == answer.Epoch {
-			c.w.saw(FellBehind)
-		} else if err == nil && !request.Tenants {
-			c.w.saw(UpdatePulled)
+// Decode implements agent.Env.
+func (p *process) Decode(request *agent.Pull, encoded []byte) {
+	answer := new(wire.Pulled)
+	p.w.must(answer.Decode(encoded))
+	pulled, err := agent.Decode(answer, p.host.id)
+	p.w.must(err)
+	if p.handling == wire.KindVia {
+		p.w.saw(PullRelayed)
+	}
+	takes := p.pullTime
+	for _, k := range pulled.Catchups {
+		if k.Table == nil {
+			continue
 		}
-		body := wire.Marshal(answer)
-		c.later(l.agent.pullTime, func() { l.answer(body, err) })
-	})
-}
-
-func (l *pull) answer(body []byte, err error) {
-	if l.agent.noStreams {
-		l.server.later(timing.Renew, func() { l.answer(body, err) })
-		return
-	}
-	l.down.send(func() { l.settle(body, err) })
-}
-
-func (l *pull) settle(body []byte, err error) {
-	if l.settled {
-		return
-	}
-	l.settled = true
-	delete(l.agent.pulls, l.Pull)
-	if w := l.agent.w; errors.Is(err, errNoAnswer) && !w.controlWell() {
-		// Only a timeout shows that a controller is silent, so to this host it was a slow one.
-		w.rec.Faults = append(w.rec.Faults, record.Fault{Kind: "unanswered-pull", Control: true, From: l.began, To: w.now, Delay: timing.Retry})
-	}
-	l.agent.finishPull(l.Pull, body, err)
-}
-
-// Fetched implements agent.Env. A host whose pulls are kept waiting gains nothing by it.
-func (p *process) Fetched(request *agent.Pull, parts [][]byte) {
-	p.w.saw(Fetched)
-	p.after(p.pullTime, func() { p.finishPull(request, slices.Concat(parts...), nil) })
-}
-
-func (p *process) finishPull(request *agent.Pull, body []byte, err error) {
-	var takes time.Duration
-	var pulled *agent.Pulled
-	if err == nil {
-		answer := new(wire.Pulled)
-		p.w.must(wire.Unmarshal(body, answer))
-		pulled, err = agent.Decode(answer, p.host.id)
-		p.w.must(err)
-		if len(pulled.Loads) > 0 && !pulled.Reset {
+		if !pulled.Reset {
 			p.w.saw(Loading)
 		}
-		if len(pulled.Loads) > 0 {
-			takes = cmp.Or(p.loadTime, p.spread(10*time.Microsecond, 30*time.Millisecond))
-		}
+		takes += cmp.Or(p.loadTime, p.spread(10*time.Microsecond, 30*time.Millisecond))
+		break
 	}
-	p.after(takes, func() {
-		p.handle(func(now time.Time) {
-			if err == nil && len(p.pulls) == 0 {
-				p.pulling = 0
-			}
-			p.core.Pulled(now, request, pulled, err)
-		})
-	})
+	p.pulledAt = max(p.pulledAt, p.now.Add(takes))
+	p.after(takes, func() { p.handle(func(now time.Time) { p.core.Pulled(now, request, pulled, nil) }) })
 }

@@ -110,6 +110,11 @@ type node struct {
 	lag, scramble time.Duration
 	// muted counts the faults that stop its control messages, and lossy those that lose a third of them.
 	muted, lossy int
+	// byteTime, unless zero, is how long its link takes over each byte of a datagram for it. The link is busy until linkFreeAt.
+	byteTime   time.Duration
+	linkFreeAt record.Time
+	// losesDatagram, unless nil, picks datagrams for it to lose.
+	losesDatagram func([]byte) bool
 	// noFragments stops the datagrams for it that need more than a packet.
 	noFragments bool
 	// noStreams leaves its connections open, and loses their answers.

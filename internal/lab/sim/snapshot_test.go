@@ -31,13 +31,15 @@ func TestASharedSnapshotComesWithTheHostsOwnEdits(t *testing.T) {
 		pullAfter := func(d draft) (facts []byte, holds bool) {
 			w.send(tenant, d)
 			w.pass(time.Second)
-			answer, err := w.leader().replica.Pull(w.leader().clock(), h.id, h.key, &wire.Pull{})
+			key, err := w.leader().replica.LinkKey(h.id)
 			w.must(err)
-			i := slices.IndexFunc(answer.Snapshots, func(s wire.Snapshot) bool { return s.Tenant == tenant.id })
-			facts = answer.Snapshots[i].Facts
+			answer, err := w.leader().replica.Pull(w.leader().clock(), h.id, key, &wire.Pull{})
+			w.must(err)
+			i := slices.IndexFunc(answer.Tenants, func(s wire.Catchup) bool { return s.Tenant == tenant.id })
+			facts = answer.Tenants[i].Snapshot
 			pulled, err := agent.Decode(answer, h.id)
 			w.must(err)
-			return facts, slices.ContainsFunc(pulled.Loads[i].Table.Rules(group), func(r policy.RuleSpan) bool { return r.Rule == revoked && r.To == id.Forever })
+			return facts, slices.ContainsFunc(pulled.Catchups[i].Table.Rules(group), func(r policy.RuleSpan) bool { return r.Rule == revoked && r.To == id.Forever })
 		}
 		first, held := pullAfter(grow)
 		second, holds := pullAfter(revoke)

@@ -41,13 +41,13 @@ func TestAPartitionedHostTakesAChangeThatFitsNoDatagram(t *testing.T) {
 		w.send(w.tenants[0], bulk(w.tenants[0], 150, true))
 		w.pass(timing.Retry)
 		w.expectConfirmed(2 * time.Second)
-		if w.expectNoFence(); !w.outcome.Paths[Fetched] {
-			w.fail(Progress, "nothing was fetched")
+		if w.expectNoFence(); !w.outcome.Paths[PullRelayed] {
+			w.fail(Progress, "nothing was pulled through a witness")
 		}
 	})
 }
 
-func TestAHostWhosePullsHangFollowsItsVMs(t *testing.T) {
+func TestAHostWhoseConnectionsHangFollowsItsVMs(t *testing.T) {
 	scriptOn(t, roomy, func(w *world) {
 		h := w.ordinary()
 		end := w.begin("scripted", true, h)
@@ -58,7 +58,7 @@ func TestAHostWhosePullsHangFollowsItsVMs(t *testing.T) {
 	})
 }
 
-func TestAHostWhosePullsAreRefusedFollowsItsVMs(t *testing.T) {
+func TestAHostWhoseConnectionsAreRefusedFollowsItsVMs(t *testing.T) {
 	scriptOn(t, roomy, func(w *world) {
 		h := w.ordinary()
 		w.await(timing.Lease, "its VMs to run", func() bool { return len(h.guests) > 0 })
@@ -70,7 +70,7 @@ func TestAHostWhosePullsAreRefusedFollowsItsVMs(t *testing.T) {
 	})
 }
 
-// With their user data, a host's VMs can take that long to fetch.
+// With their user data, a host's VMs can take that long to pull.
 func TestAnUpdateWaitsForNoListOfVMs(t *testing.T) {
 	scriptOn(t, func(w *world) { ideal(w); w.maxUpdate = 256 }, func(w *world) {
 		h, tenant := w.ordinary(), w.tenants[0]
@@ -175,7 +175,7 @@ func TestAnAgentThatRestartsWithoutTCPFollowsItsVMs(t *testing.T) {
 				runs := func() bool { return slices.ContainsFunc(h.guests, func(g *guest) bool { return g.ID == gone }) }
 				w.await(timing.Lease, "the VM to run", runs)
 				end := w.begin("scripted", true, h)
-				h.noStreams, h.refusesStreams = !refused, refused
+				h.noStreams, h.refusesStreams, h.losesDatagram = !refused, refused, allParts
 				var d draft
 				d.deleteVM(gone)
 				w.send(tenant, d)
@@ -183,6 +183,7 @@ func TestAnAgentThatRestartsWithoutTCPFollowsItsVMs(t *testing.T) {
 					w.fail(Progress, "the VM was gone before the restart")
 				}
 				h.stopAgent()()
+				h.losesDatagram = nil
 				w.await(timing.Lease, "the VM to be gone", func() bool { return !runs() })
 				h.noStreams, h.refusesStreams = false, false
 				end()

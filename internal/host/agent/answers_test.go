@@ -24,25 +24,12 @@ func withOneVM(t *testing.T, play func(*testing.T, time.Time, *Core)) {
 	})
 }
 
-func TestFetchesThatBeginInOneTickHaveTheirOwnIDs(t *testing.T) {
-	withOneVM(t, func(t *testing.T, now time.Time, c *Core) {
-		ids := map[wire.RequestID]bool{}
-		for i := range lanes {
-			c.beginFetch(now, i, false)
-			ids[c.pulls[i].fetch.id] = true
-		}
-		if len(ids) != lanes {
-			t.Errorf("the ids are %v", ids)
-		}
-	})
-}
-
 func TestAnAnswerThatLeavesTheVMsOutRemovesNone(t *testing.T) {
 	withOneVM(t, func(t *testing.T, now time.Time, c *Core) {
 		profile := *c.profile
 		profile.VMsAt = 2
-		answer := &wire.Pulled{Epoch: 1, Keys: c.memo.Keys, NoVMs: true, Update: wire.Update{From: 1, To: 2, Profile: &profile}}
-		err := c.pulled(now, &Pull{lane: loadLane}, &Pulled{Pulled: answer})
+		answer := &wire.Pulled{Epoch: 1, NoVMs: true, Update: wire.Update{From: 1, To: 2, Profile: &profile}}
+		err := c.pulled(now, new(Pull), &Pulled{Pulled: answer})
 		if specs := c.reports.assignment.Specs; err != nil || len(specs) != 1 || !c.lacksVMs() {
 			t.Errorf("it has %v, as of version %d: %v", specs, c.reports.vmsAt, err)
 		}
@@ -53,9 +40,9 @@ func TestAnAnswerThatLeavesOutTextWhichTheHostLacksIsNotUsed(t *testing.T) {
 	withOneVM(t, func(t *testing.T, now time.Time, c *Core) {
 		profile, had := *c.profile, c.reports.assignment.Specs[0]
 		profile.VMsAt = 2
-		answer := &wire.Pulled{Epoch: 1, Keys: c.memo.Keys, Update: wire.Update{From: 1, To: 2, Profile: &profile}}
+		answer := &wire.Pulled{Epoch: 1, Update: wire.Update{From: 1, To: 2, Profile: &profile}}
 		answer.VMs, answer.TextKept = []vm.Spec{had, {ID: had.ID + 1}}, []id.VM{had.ID + 1}
-		err := c.pulled(now, &Pull{lane: loadLane}, &Pulled{Pulled: answer})
+		err := c.pulled(now, new(Pull), &Pulled{Pulled: answer})
 		if specs := c.reports.assignment.Specs; !errors.Is(err, errTextGone) || len(specs) != 1 || !c.lacksVMs() {
 			t.Errorf("it has %v, as of version %d: %v", specs, c.reports.vmsAt, err)
 		}
@@ -85,8 +72,9 @@ func TestANewEpochsResetBringsItsVMsOrIsAskedForAgain(t *testing.T) {
 			c.Filter, c.reports.vmsAt = &failing{Filter: c.Filter, at: at}, 9
 			profile, keys := *c.profile, c.memo.Keys
 			keys.Link[0]++
-			answer := &wire.Pulled{Epoch: 2, Reset: true, Keys: keys, Update: wire.Update{To: 100, Profile: &profile}}
-			failed = c.pulled(now, &Pull{Pull: wire.Pull{Directory: true}, lane: loadLane}, &Pulled{Pulled: answer}) != nil
+			c.useKeys(wire.EpochKeys{Epoch: 2, Keys: keys})
+			answer := &wire.Pulled{Epoch: 2, Reset: true, Update: wire.Update{To: 100, Profile: &profile}}
+			failed = c.pulled(now, &Pull{Pull: wire.Pull{Directory: true}}, &Pulled{Pulled: answer}) != nil
 			if failed && c.epoch != 0 || !failed && (at == 1 || c.reports.vmsAt != profile.VMsAt) {
 				t.Errorf("call %d failed: %v; it is in epoch %d, with the VMs of version %d", at, failed, c.epoch, c.reports.vmsAt)
 			}

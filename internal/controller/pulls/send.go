@@ -1,0 +1,183 @@
+package pulls
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+const (
+	// window is how many bytes of one class leave in one round trip of an update. Each host by itself would take what it could,
+	// and together they would fill the controller's link until updates and the log's heartbeats were lost.
+	// Updates wait in the same queue, so their round trip grows with it, and slows the pace.
+	window = 4 << 20
+	// memory is how much the open answers may hold before no more are made. Cold ones leave half of it to warm ones.
+	memory = 128 << 20
+)
+
+// longestTrip bounds the round trip that paces each class. A long one may be slow hosts rather than
+// a queue, and must not keep a warm pull back until its host is fenced.
+var longestTrip = [Classes]time.Duration{Warm: timing.Beat, Cold: timing.Retry}
+
+// Post sends a datagram. Its bytes are valid until the next Send of the same class.
+type Post func(to policy.Endpoint, datagram []byte)
+
+// Send posts the next turn of a class. One goroutine for each class calls it again at WantSend, or after the time returned.
+func (s *Server) Send(now time.Time, class Class, post Post) time.Duration {
+	out := &s.senders[class]
+	out.bytes, out.post = out.bytes[:0], post
+
+	s.mu.Lock()
+	var replies []reply
+	if class == Warm {
+		replies, s.replies = s.replies, nil
+	}
+	s.sweep(now)
+	t, wait := s.next(now, class)
+	var job transfer
+	if t != nil {
+		job = *t
+	}
+	s.mu.Unlock()
+
+	for i := range replies {
+		out.send(replies[i].way, &replies[i].Parts)
+	}
+	if t != nil {
+		s.serve(now, t, &job)
+	}
+	return wait
+}
+
+// next takes the transfer whose turn it is off its queue, or says how long to wait for one.
+func (s *Server) next(now time.Time, class Class) (*transfer, time.Duration) {
+	q := &s.queues[class]
+	for len(q.waiting) > 0 && q.waiting[0].closed {
+		q.waiting = q.waiting[1:]
+	}
+	if len(q.waiting) == 0 {
+		return nil, timing.Renew // for the sweep
+	}
+	if ahead := max(q.gone.Sub(now), s.queues[Warm].gone.Sub(now)); ahead > timing.Step {
+		return nil, ahead
+	}
+	full := s.held >= memory>>class
+	i := slices.IndexFunc(q.waiting, func(t *transfer) bool { return !t.closed && (t.answer != nil || !full) })
+	if i < 0 {
+		return nil, timing.Batch
+	}
+	t := q.waiting[i]
+	q.waiting = slices.Delete(q.waiting, i, i+1)
+	return t, 0
+}
+
+// serve sends a transfer's turn from job, which is a copy of it, so that no lock is held meanwhile.
+// An answer is made only now, so it is no older for its wait in the queue.
+func (s *Server) serve(now time.Time, t, job *transfer) {
+	if job.answer == nil {
+		if pulled, err := s.cfg.Source.Pull(now, job.way.to.host, job.way.to.key, job.pull); err == nil {
+			job.answer = newAnswer(s.cfg.Salts[Warm]+job.number, pulled)
+		}
+	}
+	sent := 0
+	if job.answer != nil {
+		sent = s.senders[job.class].sendTurn(job)
+	}
+	takes := min(s.cfg.Source.Trip(), longestTrip[job.class]) * time.Duration(sent) / window
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	q := &s.queues[job.class]
+	q.gone = now.Add(max(q.gone.Sub(now), 0) + takes)
+	if job.answer == nil || t.closed {
+		s.close(t) // a host that is refused learns why when it asks for its keys
+		return
+	}
+	if t.answer == nil {
+		t.answer = job.answer
+		s.held += t.answer.own
+	}
+	t.sent, t.queued = t.sent+sent, false
+	if t.turn.number > job.turn.number {
+		s.enqueue(t)
+	}
+}
+
+// answer is an encoded wire.Pulled.
+type answer struct {
+	name   uint64
+	chunks [][]byte
+	ends   []int // of each chunk, from the start of the first
+	// own is the size of the chunks that were made for this answer alone.
+	own int
+}
+
+func newAnswer(name uint64, p *wire.Pulled) *answer {
+	a := &answer{name: name, chunks: p.Encode()}
+	size := 0
+	for _, chunk := range a.chunks {
+		size += len(chunk)
+		a.ends = append(a.ends, size)
+	}
+	a.own = len(a.chunks[0])
+	for i := range p.Tenants {
+		a.own += len(p.Tenants[i].Local)
+	}
+	return a
+}
+
+func (a *answer) size() int { return a.ends[len(a.ends)-1] }
+
+// appendRange appends the answer's bytes from one offset up to another.
+func (a *answer) appendRange(b []byte, from, to int) []byte {
+	for i, _ := slices.BinarySearch(a.ends, from+1); from < to; i++ {
+		start, end := a.ends[i]-len(a.chunks[i]), min(to, a.ends[i])
+		b, from = append(b, a.chunks[i][from-start:end-start]...), end
+	}
+	return b
+}
+
+// sender seals the datagrams of one class. Its memory is used again.
+type sender struct {
+	sealer                      wire.Sender
+	post                        Post
+	bytes, run, sealed, parcels []byte
+}
+
+// sendTurn returns how many bytes of the answer it has sent.
+func (o *sender) sendTurn(t *transfer) (sent int) {
+	a := t.answer
+	parts := wire.Parts{ID: t.id, Turn: t.turn.number, Answer: a.name, Size: a.size()}
+	run, left := min(max(t.turn.run, 1), wire.MaxRun), wire.MaxWindow
+	for _, span := range t.turn.spans {
+		end := min(span.End, wire.CountParts(a.size()))
+		for first := max(span.First, 0); first < end && left > 0; first += run {
+			count := min(run, end-first, left)
+			o.run = a.appendRange(o.run[:0], first*wire.PartSize, min((first+count)*wire.PartSize, a.size()))
+			parts.First, parts.Bytes = first, o.run
+			o.send(t.way, &parts)
+			sent, left = sent+len(o.run), left-count
+		}
+	}
+	return sent
+}
+
+func (o *sender) send(w way, parts *wire.Parts) {
+	first, body := w.to, wire.Body(parts)
+	if w.relay != (hop{}) {
+		o.sealed = o.seal(o.sealed[:0], w.to, parts)
+		o.parcels = wire.AppendParcel(o.parcels[:0], w.to.addr, o.sealed)
+		first, body = w.relay, &wire.Bundle{Parcels: o.parcels}
+	}
+	start := len(o.bytes)
+	o.bytes = o.seal(o.bytes, first, body)
+	o.post(first.addr, o.bytes[start:])
+}
+
+func (o *sender) seal(b []byte, to hop, body wire.Body) []byte {
+	channel := o.sealer.Channel(to.host, to.key)
+	return channel.Seal(b, body)
+}

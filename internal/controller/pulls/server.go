@@ -1,0 +1,279 @@
+// Package pulls serves hosts' pulls, which bring whatever does not fit an update's datagram. Package wire describes the transfer.
+//
+// It shares no lock with the rounds. It does no I/O, has no clock of its own and starts no goroutine.
+package pulls
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// Source is the replica whose state answers the pulls.
+type Source interface {
+	// LinkKey returns the key of a host's datagrams, unless the host is not admitted. It must not block.
+	LinkKey(id.Host) (wire.Key, error)
+	// Pull answers a host that asked under a key. Nothing may overwrite the answer's bytes.
+	Pull(now time.Time, host id.Host, key wire.Key, p *wire.Pull) (*wire.Pulled, error)
+	// Trip is the usual time from an update to its acknowledgement.
+	Trip() time.Duration
+}
+
+// Class says how urgent a pull is. Each class has a queue and a sender of its own.
+type Class int
+
+// The classes, the more urgent first.
+const (
+	// Warm pulls come from hosts that have a lease or a session, so traffic or a barrier may be waiting.
+	Warm Class = iota
+	// Cold pulls get the room that warm ones leave.
+	Cold
+	Classes
+)
+
+// Config sets up a Server. Its functions must not block, or call the Server.
+type Config struct {
+	Source Source
+	// Salts are random, and new at each start.
+	Salts [Classes]uint64
+	// WantRead asks for a call of BeginRead, and WantSend for one of Send.
+	WantRead func()
+	WantSend func(Class)
+}
+
+// Server is safe for concurrent use.
+type Server struct {
+	cfg     Config
+	senders [Classes]sender
+
+	mu     sync.Mutex
+	open   map[id.Host][]*transfer // oldest first
+	count  uint64                  // of all that have been opened
+	unread []*transfer
+	queues [Classes]queue
+	// replies are the small datagrams that wait for no queue.
+	replies []reply
+	// held is the memory of the open answers, but for what they share with the source.
+	held    int
+	sweptAt time.Time
+}
+
+// transfer is one pull, from its first request until its host is done or falls silent.
+type transfer struct {
+	id     wire.PullID
+	pull   *wire.Pull
+	class  Class
+	number uint64
+	// read says that a linearizable read has followed the first request. queued says that the latest turn has yet to be sent.
+	read, queued, closed bool
+
+	// The latest request gave these.
+	heard time.Time
+	way   way
+	turn  turn
+
+	// answer is nil until its first turn is sent. sent counts the bytes of all turns.
+	answer *answer
+	sent   int
+}
+
+// turn is the parts that one request asks for.
+type turn struct {
+	number, run int
+	spans       []wire.Span
+}
+
+// way is how a datagram gets back to a host. relay is zero if it goes direct.
+type way struct{ to, relay hop }
+
+type hop struct {
+	host id.Host
+	addr policy.Endpoint
+	key  wire.Key
+}
+
+// reply tells a host the state of its turn.
+type reply struct {
+	way
+	wire.Parts
+}
+
+const (
+	// perHost is twice as many pulls as an agent keeps open. Past it, the oldest is closed.
+	perHost = 2 * wire.MaxPulls
+	// mostReplies bounds those that wait. A host asks again for one that is dropped.
+	mostReplies = 4096
+)
+
+// New returns a Server with no pulls.
+func New(cfg Config) *Server {
+	s := &Server{cfg: cfg, open: map[id.Host][]*transfer{}}
+	for class, salt := range cfg.Salts {
+		s.senders[class].sealer.Salt = salt
+	}
+	return s
+}
+
+// Receive takes a host's datagram, which it overwrites and does not keep. relay is the host that passed it on, or zero.
+// It returns false if the datagram is not under its host's key.
+func (s *Server) Receive(now time.Time, from policy.Endpoint, relay id.Host, datagram []byte) (opened bool) {
+	host := wire.HostOf(datagram)
+	key, err := s.cfg.Source.LinkKey(host)
+	if err != nil {
+		return false
+	}
+	channel := new(wire.Sender).Channel(host, key)
+	body, opened := channel.Open(datagram)
+	var q wire.PullRequest
+	if !opened || wire.Unmarshal(body, &q) != nil {
+		return opened
+	}
+	back := way{to: hop{host, from, key}}
+	if relay != 0 {
+		relayKey, err := s.cfg.Source.LinkKey(relay)
+		if err != nil {
+			return true
+		}
+		back.to.addr, back.relay = q.Addr, hop{relay, from, relayKey}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.request(now, back, &q)
+	return true
+}
+
+func (s *Server) request(now time.Time, back way, q *wire.PullRequest) {
+	var t *transfer
+	if i := slices.IndexFunc(s.open[back.to.host], func(t *transfer) bool { return t.id == q.ID }); i >= 0 {
+		t = s.open[back.to.host][i]
+	}
+	switch {
+	case len(q.Spans) == 0:
+		if t != nil {
+			s.close(t)
+		}
+		return
+	case t == nil && q.Pull == nil:
+		s.reply(back, q, wire.Forgotten)
+		return
+	case t == nil:
+		t = s.begin(back, q)
+	}
+	t.heard, t.way = now, back
+	switch {
+	case q.Turn > t.turn.number:
+		t.turn = turn{q.Turn, q.Run, q.Spans}
+		s.enqueue(t)
+	case q.Turn < t.turn.number:
+	case !t.read: // silence sends the host to a replica that can reach the leader
+	case t.queued:
+		s.reply(back, q, wire.Queued)
+	default:
+		s.reply(back, q, wire.Sent)
+	}
+}
+
+func (s *Server) begin(back way, q *wire.PullRequest) *transfer {
+	host := back.to.host
+	if len(s.open[host]) == perHost {
+		s.close(s.open[host][0])
+	}
+	s.count++
+	t := &transfer{id: q.ID, pull: q.Pull, number: s.count}
+	if q.Pull.Cold {
+		t.class = Cold
+	}
+	s.open[host], s.unread = append(s.open[host], t), append(s.unread, t)
+	s.cfg.WantRead()
+	return t
+}
+
+func (s *Server) close(t *transfer) {
+	if t.closed {
+		return
+	}
+	host := t.way.to.host
+	s.open[host] = slices.DeleteFunc(s.open[host], func(other *transfer) bool { return other == t })
+	if len(s.open[host]) == 0 {
+		delete(s.open, host)
+	}
+	if t.answer != nil {
+		s.held -= t.answer.own
+	}
+	t.closed, t.answer = true, nil
+}
+
+func (s *Server) reply(back way, q *wire.PullRequest, state wire.TurnState) {
+	if len(s.replies) < mostReplies {
+		s.replies = append(s.replies, reply{back, wire.Parts{ID: q.ID, Turn: q.Turn, State: state}})
+		s.cfg.WantSend(Warm)
+	}
+}
+
+// BeginRead is called before a linearizable read, and the function that it returns after it, with whether the read succeeded.
+// One read serves all the pulls that came before it.
+func (s *Server) BeginRead() (done func(ok bool)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	batch := s.unread
+	s.unread = nil
+	return func(ok bool) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, t := range batch {
+			if ok {
+				t.read = true
+				s.enqueue(t)
+			} else {
+				s.close(t) // its host's next request begins it again
+			}
+		}
+	}
+}
+
+// sweep closes the transfers whose hosts have fallen silent.
+func (s *Server) sweep(now time.Time) {
+	if now.Sub(s.sweptAt) < timing.Renew {
+		return
+	}
+	s.sweptAt = now
+	for _, list := range s.open {
+		for _, t := range slices.Clone(list) {
+			if now.Sub(t.heard) > timing.Lease {
+				s.close(t)
+			}
+		}
+	}
+}
+
+// queue is the transfers of one class that have a turn to send, in order.
+type queue struct {
+	waiting []*transfer
+	// gone is when all that the class has sent will have left, at its pace.
+	gone time.Time
+}
+
+func (s *Server) enqueue(t *transfer) {
+	if !t.read || t.queued || t.closed {
+		return
+	}
+	q := &s.queues[t.class]
+	i, _ := slices.BinarySearchFunc(q.waiting, t, inTurn)
+	q.waiting, t.queued = slices.Insert(q.waiting, i, t), true
+	s.cfg.WantSend(t.class)
+}
+
+// inTurn orders a queue. The warm transfer that has had least goes first, so a small pull waits behind no large one.
+// Cold ones go in the order in which they began, so that hosts come back one after another, and not all at the end.
+func inTurn(a, b *transfer) int {
+	if a.class == Cold {
+		return cmp.Compare(a.number, b.number)
+	}
+	return cmp.Or(cmp.Compare(a.sent, b.sent), cmp.Compare(a.number, b.number))
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// catchups answers for the tenants that a pull names. It leaves out any that would hold the others up, and the host then pulls that one alone.
+func (r *Replica) catchups(h *rollout.Host, p *wire.Pull) (list []wire.Catchup) {
+	ledger := r.state.Ledger()
+	edits := 0
+	for _, l := range p.Tenants {
+		if _, holds := slices.BinarySearch(h.Tenants(), l.Tenant); !holds {
+			continue
+		}
+		c := r.feed.tenants[l.Tenant].catchup(ledger, h.Slot(), l.Head, p.Stride, longBacklog*r.cfg.MaxUpdate)
+		if len(p.Tenants) > 1 && (c.Size() > r.cfg.MaxUpdate || c.From != 0 && edits > p.Stride) {
+			continue
+		}
+		if c.From != 0 {
+			edits += c.Size()
+		}
+		list = append(list, c)
+	}
+	return list
+}
+
+// longBacklog is how many full datagrams of edits make it worth the work to see whether a snapshot is smaller.
+const longBacklog = 8
+
+// catchup continues from a host's head of the tenant, unless a snapshot is the only way or the shorter one.
+func (f *tenantFeed) catchup(l *rollout.Ledger, slot int32, head id.Version, stride, long int) wire.Catchup {
+	if head == 0 || head < f.base {
+		return f.whole(l, slot)
+	}
+	if backlog := f.bytesFor(slot, head, id.Forever); backlog > long {
+		if whole := f.whole(l, slot); whole.Size() < backlog {
+			return whole
+		}
+	}
+	common := f.since(head)
+	c := wire.Catchup{Tenant: f.tenant, From: head, To: min(l.Version(), policy.Fitting(common, stride))}
+	first := sort.Search(len(f.locals), func(i int) bool { return f.locals[i].version > head })
+	for _, change := range f.locals[first:] {
+		if len(c.Local) > 0 && len(c.Local)+change.SizeFor(slot) > stride {
+			c.To = min(c.To, change.version-1)
+		}
+		if change.version > c.To {
+			break
+		}
+		c.Local = change.Append(c.Local, slot)
+	}
+	c.Common, c.Local, c.Floor = policy.Until(common, c.To), policy.Until(c.Local, c.To), min(f.floor, c.To)
+	return c
+}
+
+// whole is the snapshot that the tenant's hosts share, and the changes since.
+func (f *tenantFeed) whole(l *rollout.Ledger, slot int32) wire.Catchup {
+	s := f.snapshot(l)
+	return wire.Catchup{
+		Tenant: f.tenant, To: l.Version(), Floor: f.floor,
+		Snapshot: s.bytes, Common: f.since(s.version), Local: f.appendLocal(nil, slot, s.version),
+	}
+}
+
+// snapshot is a tenant's window as of a version.
+type snapshot struct {
+	version, floor id.Version
+	bytes          []byte
+	// pending is how many of those bytes are of changes above the floor.
+	pending int
+}
+
+// snapshot returns one that the changeLog continues. Hosts share it until a new one would be a good deal shorter.
+func (f *tenantFeed) snapshot(l *rollout.Ledger) snapshot {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	c := &f.cached
+	if c.bytes == nil || c.version < f.base || len(f.since(c.version)) > len(c.bytes)/32 || f.floor > c.floor && c.pending > len(c.bytes)/4 {
+		*c = snapshot{version: l.Version(), floor: f.floor, bytes: l.Table(f.tenant).Encode()}
+		c.pending = len(policy.After(c.bytes, 0))
+	}
+	return *c
+}

@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// ask pulls as the slow host.
+func (f *floods) ask(p wire.Pull) *wire.Pulled {
+	f.t.Helper()
+	key, _ := f.LinkKey(f.slow)
+	p.Token, p.Stride = 77, cmp.Or(p.Stride, math.MaxInt)
+	pulled, err := f.Pull(f.now, f.slow, key, &p)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return pulled
+}
+
+// lacks is how many bytes of edits the slow host lacks after a head.
+func (f *floods) lacks(head id.Version) (size int) {
+	slot, _ := f.tracker.SlotOf(f.slow)
+	for _, s := range []*sender{f.loud, f.quiet} {
+		size += f.feed.tenants[s.tenant].bytesFor(slot, head, id.Forever)
+	}
+	return size
+}
+
+// fallBehind returns a head after which the slow host lacks over so many bytes. Floors move meanwhile, as they do once a lease is lost.
+func (f *floods) fallBehind(direction policy.Direction, size int) id.Version {
+	f.up = append(f.up, f.slow)
+	head := f.State().Ledger().Version()
+	for f.lacks(head) <= size {
+		f.beat(direction)
+	}
+	return head
+}
+
+func TestVMsComeOnlyWithThePullThatAsksForThem(t *testing.T) {
+	f := newFloods(t)
+	for _, asks := range []bool{false, true} {
+		pulled := f.ask(wire.Pull{Epoch: 1, Head: f.State().Ledger().Version(), VMs: asks})
+		if (len(pulled.VMs) > 0) != asks || pulled.NoVMs == asks {
+			t.Errorf("VMs is %v, and the answer %+v", asks, pulled)
+		}
+	}
+}
+
+func TestALargeTenantIsLeftOutOfItsNeighboursAnswers(t *testing.T) {
+	f := newFloods(t)
+	head := f.fallBehind(policy.Egress, 2*wire.MaxUpdate)
+	pulled := f.ask(wire.Pull{Epoch: 1, Head: head, Tenants: policy.Lags{{Tenant: f.loud.tenant, Head: head}, {Tenant: f.quiet.tenant, Head: head}}})
+	edits, _ := wire.ParseEdits(nil, pulled.Update.Edits)
+	if !slices.Equal(pulled.Update.Deferred, []id.Tenant{f.loud.tenant}) || len(edits) != 1 || edits[0].Tenant != f.quiet.tenant {
+		t.Errorf("the update defers %v, and has %d edits", pulled.Update.Deferred, len(edits))
+	}
+	if len(pulled.Tenants) != 1 || pulled.Tenants[0].Tenant != f.quiet.tenant {
+		t.Errorf("it answers for %d tenants", len(pulled.Tenants))
+	}
+}
+
+func TestStridesAddUpToAllOfATenantsChanges(t *testing.T) {
+	const stride = 20_000
+	for _, direction := range []policy.Direction{policy.Egress, policy.Ingress} {
+		f := newFloods(t)
+		head := f.fallBehind(direction, 4*stride)
+		ask := func(head id.Version, stride int) wire.Catchup {
+			return f.ask(wire.Pull{Epoch: 1, Head: head, Stride: stride, Tenants: policy.Lags{{Tenant: f.loud.tenant, Head: head}}}).Tenants[0]
+		}
+		all := ask(head, 0)
+		var sum []byte
+		for head < all.To {
+			c := ask(head, stride)
+			if c.Size() > stride || c.To <= head || c.Floor > c.To {
+				t.Fatalf("a stride from %d to %d has %d bytes, and the floor %d", head, c.To, c.Size(), c.Floor)
+			}
+			sum, head = policy.Merge(sum, c.Common, c.Local), c.To
+		}
+		if !bytes.Equal(sum, policy.Merge(nil, all.Common, all.Local)) {
+			t.Errorf("the strides have %d bytes, and all the changes %d", len(sum), all.Size())
+		}
+	}
+}
+
+func TestASnapshotTakesThePlaceOfALongerBacklog(t *testing.T) {
+	for _, long := range []bool{false, true} {
+		f, size := newFloods(t), 2*wire.MaxUpdate
+		if long {
+			size = 2 * longBacklog * wire.MaxUpdate
+		}
+		head := f.fallBehind(policy.Egress, size)
+		pulled := f.ask(wire.Pull{Epoch: 1, Head: head, Tenants: policy.Lags{{Tenant: f.loud.tenant, Head: head}}})
+		if c := pulled.Tenants[0]; pulled.Reset || (c.From == 0) != long {
+			t.Errorf("for %d bytes of edits, the answer continues from %d; reset: %v", size, c.From, pulled.Reset)
+		}
+	}
+}
+
+// A host ends the flows of an address that is said to be attached since after its head.
+func TestAResetTellsOfADetachment(t *testing.T) {
+	for _, detaches := range []bool{false, true} {
+		f := newFloods(t)
+		f.up = append(f.up, f.slow)
+		a := policy.Addr(12<<24 + 1)
+		f.apply(&state.Command{Actor: f.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: a, Bits: 32}, Floating: true}})
+		f.run(timing.Renew)
+		change := func(e state.Edit) {
+			f.apply(&state.Command{Actor: f.operator(), Change: &state.Change{Tenant: f.quiet.tenant, Edits: []state.Edit{e}}})
+			f.run(timing.Renew)
+		}
+		change(state.Edit{CreateVM: &state.CreateVM{Name: "a", Host: f.slow}})
+		v := state.VMRef{Name: "a"}
+		change(state.Edit{Take: &state.Take{VM: &v}})
+		head := f.state.Ledger().Version()
+		if detaches {
+			change(state.Edit{Detach: &a})
+			change(state.Edit{Attach: &state.Attach{Addr: a, VM: v}})
+		}
+		for what, p := range map[string]wire.Pull{"a reset": {}, "a load": {Epoch: 1, Head: head, Tenants: policy.Lags{{Tenant: f.quiet.tenant}}}} {
+			if at := f.ask(p).Attached[a]; at == 0 || at > head != detaches {
+				t.Errorf("detached: %v; yet %s says that it is attached since %d, to a host at %d", detaches, what, at, head)
+			}
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// A lease is for all of a host's tenants, so a host that cannot keep up with one tenant's changes would go dark for all.
+// It sheds that tenant instead: it denies it whole, which enforces all its revocations, acknowledges, and loads it again.
+//
+// That costs the tenant its traffic on the host, so it is the last resort. Only a replica's grant sets it off. So no
+// tenant is shed in an outage, or while so many hosts are late that the leader waits for them and witnesses vouch.
+
+// lastChance is how little of a lease may be left before the next answer would come too late.
+const lastChance = timing.MaxRetry + 2*timing.Retry
+
+// shedIfDue follows an answer that granted a lease at a version.
+func (c *Core) shedIfDue(now time.Time, a *wire.Answer, granted id.Version) {
+	needed := a.Overdue
+	if left := c.leasedUntil.Sub(now); left > 0 && left < lastChance {
+		needed = granted
+	}
+	var tenants []id.Tenant
+	for _, l := range c.behind {
+		// A host that has only just woken, or been reached again, first gets the time to pull.
+		if l.head < needed && now.Sub(l.began) >= timing.Renew {
+			tenants = append(tenants, l.tenant)
+		}
+	}
+	if len(tenants) == 0 || c.needsReset() {
+		return
+	}
+	c.Log.Warn("cannot keep up with some tenants' changes; denying their traffic until they are loaded again", "tenants", tenants)
+	if err := c.shed(now, tenants); err != nil {
+		c.Log.Error("cannot drop tenants; loading the filter again", "err", err)
+		c.loseHead()
+	}
+}
+
+func (c *Core) shed(now time.Time, tenants []id.Tenant) error {
+	p := &policy.Update{Epoch: c.epoch, From: c.head, To: c.head}
+	for _, t := range tenants {
+		if has(c.held, t) {
+			p.Drops, c.loading = append(p.Drops, t), append(c.loading, loading{tenant: t})
+		}
+	}
+	slices.SortFunc(c.loading, func(a, b loading) int { return cmp.Compare(a.tenant, b.tenant) })
+	c.held = slices.DeleteFunc(c.held, func(t id.Tenant) bool { return has(tenants, t) })
+	for _, t := range tenants {
+		l := c.findLoading(t)
+		l.shed = true
+		c.restartLoad(l, c.head)
+	}
+	c.cancelPulls(func(open *Pull) bool { return len(open.Tenants) == 1 && has(tenants, open.Tenants[0].Tenant) })
+	if err := c.toFilter(now, p); err != nil {
+		return err
+	}
+	c.settle()
+	// The floor can move once the host has acknowledged, and a snapshot then no longer holds the changes that were too much.
+	c.pulls.due = now.Add(timing.Retry)
+	c.reportAgain(now, false)
+	if len(c.reports.assignment.Specs) > 0 {
+		c.handOver(c.reports.assignment)
+	}
+	return nil
+}
+
+// reportedFaults adds the tenants that are shed to the filter's faults, so that the status names them.
+func (c *Core) reportedFaults() []string {
+	i := slices.IndexFunc(c.loading, func(l loading) bool { return l.shed })
+	if i < 0 || len(c.faults) == wire.MaxFaults {
+		return c.faults
+	}
+	const text = "is too slow for the changes of tenant %s, and denies its traffic until it has loaded it again: give its agent more CPU or bandwidth"
+	return append(slices.Clip(c.faults), fmt.Sprintf(text, c.loading[i].tenant))
+}

@@ -1,0 +1,244 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// transfer is the host's end of one pull's datagrams. Package wire describes the protocol.
+type transfer struct {
+	id wire.PullID
+
+	// The first parts to come give these. answer is nil until then.
+	name    uint64
+	answer  []byte
+	have    []bool
+	missing int
+	// firstTook is how long they took to come, from the first request to any replica.
+	firstTook time.Duration
+
+	turn
+	// window is how many parts the next turn may ask for.
+	window int
+	// lossy says that parts have been lost. Each datagram then fits one packet, since the loss of any fragment loses all.
+	lossy bool
+
+	// began is when the first request left, and heard when the replica last answered.
+	began, heard time.Time
+	// unanswered counts the requests since then, of which the first left at askedAt.
+	unanswered int
+	askedAt    time.Time
+	// relay is the host through which the last answer came, or zero if it came direct.
+	relay policy.Endpoint
+	due   time.Time
+}
+
+// turn is the parts that the latest request asked for.
+type turn struct {
+	number int
+	spans  []wire.Span
+	// asked counts the parts, and got those that have come, from firstAt to lastAt.
+	asked, got      int
+	firstAt, lastAt time.Time
+	// over says that the replica has sent them all.
+	over bool
+}
+
+const (
+	// firstWindow is about TCP's. leastWindow leaves enough parts in a turn to time the link by.
+	firstWindow, leastWindow = 16, 4
+	// turnTime is how long a turn may occupy the link, and so delay an update or a lease behind it.
+	turnTime = timing.Retry
+	// reordering is how long parts may trail the word that they were sent.
+	reordering = timing.MinChase
+	// witnessTries is how many requests go through the witness that relays the host's renewals, before others are tried.
+	witnessTries = 4
+)
+
+func (t *transfer) whole() bool { return t.answer != nil && t.missing == 0 }
+
+// patience is how long the replica may be silent. To leave it costs nothing before its first part.
+// After that, the more work it has done, the more there is to lose.
+func (t *transfer) patience() time.Duration {
+	if t.answer == nil {
+		return timing.MaxRetry
+	}
+	return min(timing.MaxRetry+t.firstTook+t.heard.Sub(t.began)/4, timing.Fence)
+}
+
+// nextTurn asks for the first parts that are missing.
+func (t *transfer) nextTurn() {
+	if t.answer == nil {
+		t.turn, t.window = turn{number: t.number + 1, spans: []wire.Span{{End: firstWindow}}, asked: firstWindow}, firstWindow
+		return
+	}
+	t.adapt()
+	t.turn = turn{number: t.number + 1}
+	for i := 0; i < len(t.have) && t.asked < t.window; i++ {
+		switch last := len(t.spans) - 1; {
+		case t.have[i]:
+			continue
+		case last >= 0 && t.spans[last].End == i:
+			t.spans[last].End++
+		case len(t.spans) == wire.MaxSpans:
+			return
+		default:
+			t.spans = append(t.spans, wire.Span{First: i, End: i + 1})
+		}
+		t.asked++
+	}
+}
+
+// adapt sets the window by how the last turn went. After a loss it is what got through. Otherwise it grows until a turn takes turnTime.
+func (t *transfer) adapt() {
+	next := 4 * t.window
+	if t.got < t.asked {
+		next, t.lossy = max(t.window*t.got/t.asked, t.window/2), true
+	}
+	if took := t.lastAt.Sub(t.firstAt); took > 0 && t.got >= leastWindow {
+		next = min(next, int(time.Duration(t.got)*turnTime/took))
+	}
+	t.window = min(max(next, leastWindow), wire.MaxWindow)
+}
+
+// run is how many parts may share a datagram. Large ones cost both ends far less, but only a link that has carried much is given them.
+func (t *transfer) run() int {
+	if t.lossy || t.window <= firstWindow {
+		return 1
+	}
+	return min(t.window/leastWindow, wire.MaxRun)
+}
+
+// take stores a datagram's parts, unless they are of another answer than the first.
+func (t *transfer) take(now time.Time, p *wire.Parts) {
+	if t.answer == nil {
+		count := wire.CountParts(p.Size)
+		t.name, t.answer, t.have, t.missing = p.Answer, make([]byte, p.Size), make([]bool, count), count
+		t.asked, t.firstTook = min(t.asked, count), now.Sub(t.began)
+	}
+	if p.Answer != t.name || p.First*wire.PartSize+len(p.Bytes) > len(t.answer) {
+		return
+	}
+	copy(t.answer[p.First*wire.PartSize:], p.Bytes)
+	for i := range wire.CountParts(len(p.Bytes)) {
+		if t.have[p.First+i] {
+			continue
+		}
+		if t.got == 0 {
+			t.firstAt = now
+		}
+		t.have[p.First+i], t.missing, t.got, t.lastAt = true, t.missing-1, t.got+1, now
+	}
+}
+
+// takeParts handles a replica's datagram. relay is the host that handed it on, or zero.
+func (c *Core) takeParts(now time.Time, replica, relay policy.Endpoint, datagram []byte) {
+	var parts wire.Parts
+	body, ok := c.pulls.channel.Open(datagram)
+	if !ok || parts.Parse(body) != nil {
+		return
+	}
+	p := c.pulls.find(parts.ID)
+	// The first replica to send parts keeps the pull, even if the host had given up on it.
+	if p == nil || p.whole() || replica != p.From && (p.answer != nil || parts.State != wire.Sending) {
+		return
+	}
+	if parts.State != wire.Sending && parts.Turn != p.number {
+		return
+	}
+	p.From, p.heard, p.unanswered, p.relay = replica, now, 0, relay
+	switch parts.State {
+	case wire.Sending:
+		p.take(now, &parts)
+		p.due = now.Add(reordering + 2*p.lastAt.Sub(p.firstAt)/time.Duration(max(p.got, 1)))
+	case wire.Queued:
+		p.due = now.Add(min(now.Sub(p.began), timing.Renew)) // thousands of hosts may be waiting
+	case wire.Sent:
+		p.over, p.due = true, now.Add(reordering)
+	case wire.Forgotten:
+		c.restartPull(now, p, p.From)
+		return
+	}
+	switch {
+	case p.whole():
+		c.sendRequest(p, relay, &wire.PullRequest{ID: p.id})
+		c.Env.Decode(p, p.answer)
+	case p.got >= p.asked:
+		p.nextTurn()
+		c.request(now, p)
+	}
+}
+
+// tickTransfer is called when a turn's parts are overdue.
+func (c *Core) tickTransfer(now time.Time, p *Pull) {
+	switch {
+	case p.over:
+		p.nextTurn()
+	case p.unanswered == 0 || now.Sub(p.askedAt) < p.patience():
+	case p.answer != nil:
+		c.restartPull(now, p, c.nextReplica(p))
+		return
+	default:
+		p.From, p.askedAt = c.nextReplica(p), now
+	}
+	c.request(now, p)
+}
+
+// nextReplica is the one to try when a pull's has fallen silent. The host's renewals may have found it already.
+func (c *Core) nextReplica(p *Pull) policy.Endpoint {
+	p.moves++
+	if c.replica != p.served {
+		p.served, p.moves = c.replica, 0
+	}
+	if c.nthReplica(p.moves) == p.From {
+		p.moves++
+	}
+	return c.nthReplica(p.moves)
+}
+
+// request asks for the present turn. To repeat it only asks how the turn stands.
+func (c *Core) request(now time.Time, p *Pull) {
+	q := &wire.PullRequest{ID: p.id, Turn: p.number, Addr: c.Addr, Spans: p.spans, Run: p.run()}
+	if p.answer == nil {
+		q.Pull = &p.Pull
+	}
+	if p.unanswered == 0 {
+		p.askedAt = now
+	}
+	c.sendRequest(p, c.relayFor(now, p), q)
+	p.due = now.Add(min(timing.Backoff(timing.Beat, p.unanswered, timing.MaxRetry/2), p.patience()-now.Sub(p.askedAt)))
+	p.unanswered++
+}
+
+// relayFor returns the host that a pull's next request goes through, or zero. The parts come back the same way,
+// so a host that has no sign of a cut never asks a witness: thousands of them would fill its link.
+func (c *Core) relayFor(now time.Time, p *Pull) policy.Endpoint {
+	seats := c.memo.Panel.Seats
+	switch {
+	case c.prompter.addr != policy.Endpoint{} && p.unanswered >= 2 && p.unanswered%2 == 0 && now.Sub(p.heard) >= timing.MaxRetry:
+		return c.prompter.addr
+	case p.relay != policy.Endpoint{} && now.Sub(p.heard) < timing.MaxRetry:
+		return p.relay
+	case !c.route.cutOff || len(seats) == 0:
+		return policy.Endpoint{}
+	case p.unanswered < witnessTries:
+		return c.route.witness
+	}
+	return seats[c.Rand.IntN(len(seats))].Addr
+}
+
+func (c *Core) sendRequest(p *Pull, relay policy.Endpoint, q *wire.PullRequest) {
+	c.sendSealed(&c.pulls.channel, p.From, relay, q)
+}
+
+// sendSealed goes direct if relay is zero.
+func (c *Core) sendSealed(channel *wire.Channel, replica, relay policy.Endpoint, m wire.Body) {
+	if relay == (policy.Endpoint{}) {
+		c.send(replica, channel.Seal(c.out[:0], m))
+	} else {
+		c.send(relay, channel.Seal(wire.Via{Replica: replica}.Append(c.out[:0], nil), m))
+	}
+}

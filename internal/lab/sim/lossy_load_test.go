@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// addGroups gives a tenant so many more groups of 200 rules, or 3.2 KB, each.
+func (w *world) addGroups(tenant *tenant, groups int) {
+	for i := range groups {
+		g := &state.CreateGroup{Name: fmt.Sprint("unused-", i)}
+		for _, e := range bulk(tenant, 200, true).edits {
+			g.Rules = append(g.Rules, e.AddRule.Rule)
+		}
+		w.send(tenant, draft{edits: []state.Edit{{CreateGroup: g}}})
+		w.pass(timing.Retry)
+	}
+}
+
+func allParts(b []byte) bool { return wire.KindOf(b) == wire.KindParts }
+
+// losingParts loses the datagrams of pulls that have these numbers, counted from one.
+func losingParts(numbers ...int) func([]byte) bool {
+	count := 0
+	return func(b []byte) bool {
+		if wire.KindOf(b) != wire.KindParts {
+			return false
+		}
+		count++
+		return slices.Contains(numbers, count)
+	}
+}
+
+// The audit gives a grant 250 ms. Two packets lost in a row would stop TCP for 400 ms.
+func TestAGrantDoesNotWaitForALoadThatLostPackets(t *testing.T) {
+	for _, groups := range []int{0, 5, 25} {
+		for _, lost := range [][]int{{1, 2, 3, 4}, {16, 17, 18, 19, 20}, {3, 22, 23, 60, 77, 78, 79}} {
+			t.Run(fmt.Sprint(groups, lost), func(t *testing.T) {
+				scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
+					h, tenant := w.alone()
+					w.addGroups(tenant, groups)
+					w.evict(tenant, h)
+					h.noStreams, h.losesDatagram = true, losingParts(lost...)
+					w.bring(tenant, h)
+					w.pass(20 * time.Millisecond)
+					w.expectConfirmed(250 * time.Millisecond)
+					h.noStreams, h.losesDatagram = false, nil
+				})
+			})
+		}
+	}
+}
+
+func TestALoadOnASlowLinkIsSentOnlyOnce(t *testing.T) {
+	const groups, size = 50, 50 * 3200
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
+		h, tenant := w.alone()
+		w.addGroups(tenant, groups)
+		w.evict(tenant, h)
+		end, sent := w.begin("scripted", false, h), 0
+		h.lag, h.byteTime = 60*time.Millisecond, 4*time.Second/size
+		h.losesDatagram = func(b []byte) bool {
+			if wire.KindOf(b) == wire.KindParts {
+				sent += len(b)
+			}
+			return false
+		}
+		w.bring(tenant, h)
+		w.await(10*time.Second, "the load", func() bool { return h.holds(tenant.id) })
+		if sent > size*5/4 {
+			w.fail(Progress, "%d bytes were sent for %d", sent, size)
+		}
+		h.lag, h.byteTime = 0, 0
+		end()
+	})
+}
+
+func TestALoadWaitsForNoUserData(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
+		h, tenant := w.alone()
+		w.evict(tenant, h)
+		end := w.begin("scripted", true, h)
+		h.losesDatagram = func(b []byte) bool { return wire.KindOf(b) == wire.KindParts && len(b) > wire.PartSize }
+		create := &state.CreateVM{Host: h.id, Groups: []state.GroupRef{{ID: tenant.groups[0]}}, UserData: strings.Repeat("x", state.MaxUserData)}
+		w.send(tenant, draft{edits: []state.Edit{{CreateVM: create}}})
+		w.await(250*time.Millisecond, "the tenant to be loaded", func() bool { return h.holds(tenant.id) })
+		h.losesDatagram = nil
+		end()
+	})
+}
