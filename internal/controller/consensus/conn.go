@@ -5,10 +5,12 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -120,9 +122,30 @@ func (t *transport) dial(to NodeID, purpose lane) (*conn, error) {
 		return nil, fmt.Errorf("%s is replica %d, not %d", addr, c.peer, to)
 	}
 	if purpose != linksLane {
-		t.spawn(c.watchKeepalive)
+		t.spawn(func() {
+			c.watchKeepalive()
+			if purpose == beatLane {
+				t.checkOn(to)
+			}
+		})
 	}
 	return c, nil
+}
+
+// checkOn finds out whether a connection ended because its peer did. A proxy in between hangs up where a machine would refuse.
+func (t *transport) checkOn(peer NodeID) {
+	c, err := t.dial(peer, sideLane)
+	if err == nil {
+		c.close()
+		return
+	}
+	refusals := []error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EPIPE, io.EOF}
+	if !slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) }) {
+		return
+	}
+	if t.do(func(time.Time) { t.core.Down(peer) }) == nil && t.cfg.OnDown != nil {
+		t.cfg.OnDown(peer)
+	}
 }
 
 func (c *conn) sendKeepalive() {

@@ -80,7 +80,9 @@ type Config struct {
 	// OnLeader is told, in order, of each new leader or term, and of 0 when no leader is known. Proposals made
 	// before may be lost. A new leader's machine may still lack commands; Read waits for them.
 	OnLeader func(leader NodeID, term uint64)
-	Log      *slog.Logger
+	// OnDown is told of a member whose process seems to have ended. One that loses power or is cut off only falls silent.
+	OnDown func(NodeID)
+	Log    *slog.Logger
 
 	// SnapshotEvery is the least number of commands between snapshots; 0 means 250,000.
 	SnapshotEvery int
@@ -401,18 +403,15 @@ func (n *Node) Err() error { return context.Cause(n.ctx) }
 // Close hands over the leadership if it can, stops the replica and waits for the machine and the callbacks.
 func (n *Node) Close() error { return n.close() }
 
+// Leave hands over the leadership if it can, and keeps this replica from being offered it. It serves as before until Close.
+func (n *Node) Leave(ctx context.Context) {
+	_ = n.until(ctx, func() (bool, error) { return n.core.Leave(), nil }) // without a successor the others hold an election
+}
+
 func (n *Node) shutDown() error {
 	ctx, cancel := context.WithTimeout(n.ctx, time.Second)
 	defer cancel()
-	resigned := false
-	_ = n.until(ctx, func() (bool, error) { // without a successor the others hold an election
-		leader, _ := n.core.Leader()
-		if leader == n.cfg.ID {
-			resigned = n.core.Resign()
-			return !resigned, nil
-		}
-		return !resigned || leader != 0, nil // the successor may need our vote
-	})
+	n.Leave(ctx)
 	n.stop(ErrClosed)
 	n.transport.seal()
 	n.workers.Wait()

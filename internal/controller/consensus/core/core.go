@@ -38,7 +38,6 @@ const (
 	Silence = 2 * voteLifetime
 
 	heartbeatTicks   = 2
-	loyalTicks       = 11 // a follower refuses other candidates for this long after it heard its leader
 	minElectionTicks = 12
 	maxElectionTicks = 20
 	retryTicks       = 6 // for markers and member lists
@@ -132,6 +131,8 @@ type Core struct {
 	silentUntil time.Time
 	sure        bool
 	sureTerm    uint64 // no vote is cast at or below it
+	leaving     bool
+	resigned    bool // it began a handover in order to leave
 
 	// A copy of the library's state, refreshed by observe.
 	term   uint64
@@ -195,8 +196,8 @@ func New(cfg Config, now time.Time) (*Core, error) {
 	}
 	c.observe()
 	c.resetElectionTimer()
-	c.election.quiet = loyalTicks
-	c.election.underWay = false // the stored term is no sign of an election
+	c.election.quiet = minElectionTicks - 1 // its silence has lasted longer than any timeout
+	c.election.underWay = false             // the stored term is no sign of an election
 	if alone {
 		c.campaign() // nobody else holds a vote of ours
 	} else {
@@ -243,6 +244,10 @@ func (c *Core) Receive(now time.Time, m Message) {
 		c.probed(now.Sub(c.started), m)
 	case m.Recount != nil:
 		c.recount(m)
+	case m.SteppedDown != 0:
+		if m.SteppedDown == c.term && m.From == c.leader {
+			c.loseLeader()
+		}
 	case c.leads():
 		c.serve(m)
 	}
@@ -272,6 +277,7 @@ func (c *Core) receiveRaft(now time.Time, m Message) {
 		}
 	case pb.MsgPreVote:
 		if c.hasAllApplied(m.Raft) {
+			c.meetRival(m)
 			c.step(m.Raft)
 		}
 	case pb.MsgReadIndexResp:
@@ -339,7 +345,7 @@ func (c *Core) request(m Message) {
 
 func (c *Core) seal(to NodeID, m Message) Message {
 	m.From, m.To, m.Boot, m.Sure, m.MembersVersion = c.cfg.ID, to, c.boot, c.sure, c.members.Version
-	m.Sent, m.Echo = c.uptime, c.election.echo
+	m.Sent, m.Echo, m.Leaving = c.uptime, c.election.echo, c.leaving
 	return m
 }
 
@@ -365,6 +371,7 @@ func (c *Core) observe() {
 		c.resetElectionTimer()
 	}
 	c.term, c.leader = term, leader
+	c.election.vacant, c.election.first = false, false
 	c.lead = leaderState{began: c.ticks}
 	c.reads.retryAt = 0
 	if leader != 0 {

@@ -75,6 +75,7 @@ func (p Position) asSnapshot() *pb.Snapshot {
 func (c *Core) Effects(now time.Time) Effects {
 	c.uptime = now.Sub(c.started)
 	for c.err == nil {
+		c.fillVacancy()
 		c.sendRead()
 		c.forward(now)
 		if c.leads() {

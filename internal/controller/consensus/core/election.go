@@ -15,15 +15,18 @@ type election struct {
 	echo           time.Duration // when that leader sent its latest message, by its clock
 	underWay       bool          // it has met a new term since it last heard a leader or campaigned
 	ballot         *ballot
+	longestSilence int  // in ticks, that a leader has lately broken
+	vacant, first  bool // it has lost its leader, and has yet to campaign; it is in the campaign that followed
 }
 
 // ballot is one round of pre-votes or votes.
 type ballot struct {
-	answer pb.MessageType
-	term   uint64
-	lapses time.Time
-	votes  map[NodeID]vote
-	late   map[NodeID]vote // the votes that made a quorum too late; votes then holds those that were repeated
+	request *pb.Message
+	answer  pb.MessageType
+	term    uint64
+	lapses  time.Time
+	votes   map[NodeID]vote
+	late    map[NodeID]vote // the votes that made a quorum too late; votes then holds those that were repeated
 }
 
 type vote struct {
@@ -47,9 +50,14 @@ func (c *Core) resetElectionTimer() {
 func (c *Core) tickElection() {
 	e := &c.election
 	e.quiet++
-	if e.quiet >= loyalTicks && c.leader != 0 {
-		_ = c.raft.ForgetLeader() // cannot fail
-		c.observe()
+	if c.ticks%forgiveTicks == 0 {
+		e.longestSilence = max(e.longestSilence-1, 0)
+	}
+	if c.leader != 0 {
+		if e.quiet >= e.patience() {
+			c.loseLeader()
+		}
+		return
 	}
 	// Votes may still be on their way to disk. How long earlier writes took says nothing of when these will end.
 	if e.underWay && (c.writing() || c.quorumIsWriting()) {
@@ -73,6 +81,7 @@ func (c *Core) electionDelay() int {
 
 func (c *Core) campaign() {
 	c.resetElectionTimer()
+	c.election.vacant, c.election.first = false, false
 	c.election.underWay = false // a pre-vote that fails disturbs nobody, and only a new term needs time
 	_ = c.raft.Campaign()       // cannot fail
 	c.observe()
@@ -97,6 +106,12 @@ func (c *Core) follow(m *pb.Message, sent time.Duration) {
 		m.Snapshot.Metadata.ConfState = c.shape()
 	default:
 	}
+	if e := &c.election; m.GetTerm() == c.term && e.echo != 0 {
+		e.longestSilence = max(e.longestSilence, e.quiet)
+		if c.leader == 0 { // it was given up too soon
+			e.longestSilence = minElectionTicks
+		}
+	}
 	c.step(m)
 	if m.GetTerm() == c.term {
 		c.election.quiet, c.election.echo, c.election.underWay = 0, max(c.election.echo, sent), false
@@ -111,7 +126,7 @@ func (c *Core) mayVote(term uint64) bool {
 
 // hasAllApplied reports whether the candidate of a request for votes has all that this replica ever applied.
 func (c *Core) hasAllApplied(request *pb.Message) bool {
-	return Position{request.GetIndex(), request.GetLogTerm()}.covers(c.cfg.Applied)
+	return logOf(request).covers(c.cfg.Applied)
 }
 
 // last is where the durable log ends.
@@ -126,7 +141,7 @@ func (c *Core) requestVotes(now time.Time, request *pb.Message) {
 	if !c.hasAllApplied(request) {
 		return
 	}
-	b := &ballot{answer: pb.MsgVoteResp, term: request.GetTerm(), lapses: now.Add(voteLifetime), votes: map[NodeID]vote{}}
+	b := &ballot{request: request, answer: pb.MsgVoteResp, term: request.GetTerm(), lapses: now.Add(voteLifetime), votes: map[NodeID]vote{}}
 	if request.GetType() == pb.MsgPreVote {
 		b.answer = pb.MsgPreVoteResp
 	}

@@ -104,6 +104,9 @@ func (s *storm) fault() {
 	if s.changing && n.runs() {
 		s.change(n)
 	}
+	if told := s.any(); told.runs() && told != n { // the report may be false
+		told.Down(s.clock(told), n.id)
+	}
 	switch s.rand.IntN(16) {
 	case 0:
 		n.Replica = nil

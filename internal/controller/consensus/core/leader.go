@@ -50,6 +50,8 @@ type trial struct {
 type follower struct {
 	boot        Boot
 	sure        bool
+	leaving     bool
+	down        bool          // since it was last heard
 	match, read uint64        // log index; the library's count of reads
 	heard       uint64        // tick
 	echo        time.Duration // it was still in this term after this uptime of ours
@@ -253,6 +255,7 @@ func (c *Core) acknowledged(m Message) {
 		f = follower{boot: m.Boot}
 	}
 	f.sure, f.heard, f.echo = f.sure || m.Sure, c.ticks, max(f.echo, m.Echo)
+	f.leaving, f.down = f.leaving || m.Leaving, false
 	if read := m.Raft.GetContext(); len(read) == 8 {
 		f.read = max(f.read, binary.LittleEndian.Uint64(read))
 	}
@@ -296,7 +299,9 @@ func (c *Core) tally() {
 	}
 }
 
-func (c *Core) reachable(f follower) bool { return f.boot != 0 && c.ticks-f.heard < minElectionTicks }
+func (c *Core) reachable(f follower) bool {
+	return f.boot != 0 && !f.down && c.ticks-f.heard < minElectionTicks
+}
 
 func (c *Core) quorumReachable(m Membership) bool {
 	return all == c.agreed(m, func(id NodeID) (uint64, bool) {
@@ -334,12 +339,13 @@ func (c *Core) tickLeader() {
 	c.observe()
 	if !c.leads() {
 		c.cfg.Log.Warn("stepped down: no quorum answers")
+		c.sendVoters(Message{SteppedDown: c.term})
 	}
 }
 
 func (c *Core) fitToLead(id NodeID) bool {
 	f := c.lead.followers[id]
-	return c.members.isVoter(id) && f.sure && c.reachable(f)
+	return c.members.isVoter(id) && f.sure && !f.leaving && c.reachable(f)
 }
 
 // handOver replaces the library's leadership transfer, which refuses what it takes for a learner.

@@ -20,6 +20,7 @@ type Message struct {
 	Boot           Boot   `cbor:"1,keyasint"`
 	Sure           bool   `cbor:"2,keyasint,omitempty"` // when the message was made, which may be before it is sent
 	MembersVersion uint64 `cbor:"3,keyasint,omitempty"`
+	Leaving        bool   `cbor:"13,keyasint,omitempty"` // the sender is about to stop
 
 	// Sent is the sender's uptime, and Echo the latest Sent that it has had from this term's leader.
 	Sent time.Duration `cbor:"9,keyasint,omitempty"`
@@ -29,6 +30,8 @@ type Message struct {
 	Members *Membership `cbor:"4,keyasint,omitempty"` // a committed list that the receiver may lack
 	Probe   *Probe      `cbor:"11,keyasint,omitempty"`
 	Recount *Recount    `cbor:"12,keyasint,omitempty"`
+	// SteppedDown is a term in which the sender no longer leads. One that hears nobody may still be heard.
+	SteppedDown uint64 `cbor:"14,keyasint,omitempty"`
 
 	// Requests to the leader.
 	Commands [][]byte    `cbor:"5,keyasint,omitempty"`
@@ -95,7 +98,13 @@ func must(b []byte, err error) []byte {
 	return b
 }
 
-// IsBeat reports whether the message only shows that its sender is there. It may overtake entries, and must not wait for them.
+// IsBeat reports whether the message may overtake entries, and must not wait for them. Probes keep the connection
+// for these in use, so an election finds it open.
 func (m Message) IsBeat() bool {
-	return m.Probe != nil || m.Recount != nil || m.Raft != nil && (m.Raft.GetType() == pb.MsgHeartbeat || m.Raft.GetType() == pb.MsgHeartbeatResp)
+	switch m.Raft.GetType() {
+	case pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
+		return true
+	default:
+		return m.Probe != nil || m.Recount != nil || m.SteppedDown != 0
+	}
 }

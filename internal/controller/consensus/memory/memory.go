@@ -200,6 +200,18 @@ func (r *Replica) HandTo(id core.NodeID) {
 	r.settle(r.now)
 }
 
+// Down is Core.Down.
+func (r *Replica) Down(now time.Time, id core.NodeID) {
+	r.core.Down(id)
+	r.settle(now)
+}
+
+// Leave is Core.Leave.
+func (r *Replica) Leave() (done bool) {
+	defer r.settle(r.now)
+	return r.core.Leave()
+}
+
 // Leader returns the leader, or 0 if none is known, and the present term.
 func (r *Replica) Leader() (core.NodeID, uint64) { return r.core.Leader() }
 
