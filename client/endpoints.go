@@ -33,6 +33,8 @@ type endpoint struct {
 	base       string
 	standing   atomic.Int32
 	answeredAt atomic.Int64 // as a time.Duration since the pool began
+	// answers counts those to calls, since the last comparison began.
+	answers atomic.Int64
 	// lateBefore says that it was late in the last comparison. Once is no reason to leave it out.
 	lateBefore bool
 	// calls ends when the endpoint is found silent, and is then replaced.
@@ -97,6 +99,14 @@ func (c *Client) scout(ctx context.Context, giveUp time.Time) bool {
 	return true
 }
 
+// suspect follows a call's wait for an endpoint. If that was answering many calls and has stopped, earlier comparisons are no reason to put the next off.
+func (c *Client) suspect(e *endpoint) {
+	if e.answers.Load() >= spread && time.Since(c.began)-time.Duration(e.answeredAt.Load()) >= suspectAfter && !c.overloaded() {
+		c.compareGap.Store(0)
+	}
+	c.compareEvery(suspectAfter)
+}
+
 // compareEvery starts a comparison in the background, unless one is under way or ended too lately. Comparisons that
 // find nothing, or that find all busy, grow rarer: behind a dead host or in an overload they would outnumber the calls.
 func (c *Client) compareEvery(least time.Duration) {
@@ -123,11 +133,13 @@ func (c *Client) compare() (quickest time.Duration, alike bool) {
 	type answer struct {
 		from  *endpoint
 		ready bool
+		took  time.Duration
 	}
 	began, answers, silent := time.Now(), make(chan answer, len(c.endpoints)), map[*endpoint]bool{}
 	for _, e := range c.endpoints {
 		silent[e] = true
-		go func() { answers <- answer{e, c.ready(ctx, e)} }()
+		e.answers.Store(0)
+		go func() { answers <- answer{e, c.ready(ctx, e), time.Since(began)} }()
 	}
 	var timely time.Duration
 	alike = true
@@ -135,13 +147,15 @@ func (c *Client) compare() (quickest time.Duration, alike bool) {
 		select {
 		case a := <-answers:
 			delete(silent, a.from)
-			took := time.Since(began)
 			if a.ready && enough == nil {
-				quickest, timely = took, took+min(2*took, suspectAfter)+suspectAfter/2
-				enough = time.After(timely - took + max(leftBehind, spread*took))
+				quickest = c.usualTime(ctx, a.from, a.took)
+				timely = a.took + min(2*quickest, suspectAfter) + suspectAfter/2
+				// Silence during an election counts, since whoever lives answers as it ends.
+				election := a.took - quickest
+				enough = time.After(timely - a.took + max(leftBehind-election, suspectAfter/2, spread*quickest))
 			}
-			a.from.rank(a.ready, took > timely)
-			alike = alike && a.ready && took <= timely
+			a.from.rank(a.ready, a.took > timely)
+			alike = alike && a.ready && a.took <= timely
 		case <-enough:
 			for e := range silent {
 				if e.rank(true, true); time.Duration(e.answeredAt.Load()) < began.Add(timely).Sub(c.began) && !c.overloaded() {
@@ -153,6 +167,14 @@ func (c *Client) compare() (quickest time.Duration, alike bool) {
 		}
 	}
 	return quickest, alike
+}
+
+// usualTime is how long a ready controller takes to say so. If it took long it is asked again, since it may only have waited for an election.
+func (c *Client) usualTime(ctx context.Context, e *endpoint, took time.Duration) time.Duration {
+	if began := time.Now(); took > suspectAfter/2 && c.ready(ctx, e) {
+		return min(took, time.Since(began))
+	}
+	return took
 }
 
 // overloaded reports a recent 429. A silent controller is then likelier busy than dead, and its calls would be refused elsewhere.

@@ -260,6 +260,7 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	}
 	defer func() { _ = resp.Body.Close() }()
 	to.answeredAt.Store(int64(time.Since(c.began)))
+	to.answers.Add(1)
 	if resp.StatusCode == http.StatusTooManyRequests {
 		c.overloadedUntil.Store(int64(time.Since(c.began) + c.cfg.AttemptTimeout))
 	}

@@ -25,6 +25,8 @@ type watchdog struct {
 	patience time.Duration
 	first    bool // the call's first attempt
 	end      func()
+	// dropped ends if the endpoint is found silent after the attempt began.
+	dropped context.Context
 
 	mu       sync.Mutex
 	timer    *time.Timer // nil once stopped
@@ -37,6 +39,7 @@ type watchdog struct {
 
 func (c *Client) watch(to *endpoint, patience time.Duration, first bool, end func()) *watchdog {
 	w := &watchdog{client: c, to: to, patience: patience, first: first, end: end, gap: suspectAfter, deadline: time.Now().Add(patience)}
+	w.dropped = to.calls.Load().ctx
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.timer = time.AfterFunc(min(suspectAfter, patience), w.wake)
@@ -53,9 +56,9 @@ func (w *watchdog) wake() {
 	if left > 0 {
 		// Only a first attempt is dropped early, so that one which is slow to upload still gets through.
 		if w.first {
-			w.first, w.unfollow = false, context.AfterFunc(w.to.calls.Load().ctx, w.fire)
+			w.first, w.unfollow = false, context.AfterFunc(w.dropped, w.fire)
 		}
-		c.compareEvery(suspectAfter)
+		c.suspect(w.to)
 		w.gap *= 2
 		left = min(left, w.gap)
 	} else if w.spared++; w.spared <= reprieves {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -131,6 +132,10 @@ func (c *controller) run(ctx context.Context) error {
 		defer l.Close()
 		listeners[i] = l
 	}
+	admitClients, err := refuseConnections(listeners[2])
+	if err != nil {
+		return err
+	}
 	socket, err := listenForDatagrams(ctx, c.Node.Listen.Hosts)
 	if err != nil {
 		return err
@@ -146,7 +151,26 @@ func (c *controller) run(ctx context.Context) error {
 	defer c.log.Close()
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
+	// The loops outlive a request to stop, until the clients have been answered and the others have taken over.
+	serving, stopServing := context.WithCancel(ctx)
+	defer stopServing()
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, stopServing)
+	group.Go(func() error {
+		var handing sync.WaitGroup
+		handing.Go(func() {
+			<-serving.Done()
+			c.handOver(ctx)
+		})
+		if err := c.serveAPI(serving, listeners[2], admitClients); err != nil {
+			return err
+		}
+		handing.Wait()
+		stop()
+		return nil
+	})
 	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.ageKeys, c.writeHistory, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
@@ -157,7 +181,6 @@ func (c *controller) run(ctx context.Context) error {
 	group.Go(func() error { c.servePulls(ctx, socket); return nil })
 	group.Go(func() error { return c.receiveLoop(ctx, socket) })
 	group.Go(func() error { return c.serveHosts(ctx, share.Listen(listeners[1], hostConnections, 2)) })
-	group.Go(func() error { return c.serveAPI(ctx, listeners[2]) })
 	group.Go(func() error {
 		select {
 		case <-c.log.Done():
@@ -181,25 +204,6 @@ func (c *controller) behind(host id.Host) {
 // Anyone who can reach a port can hold connections to it. Past these, the oldest of the address that has most is closed.
 // Those of other controllers do not count once they have proved who they are.
 const peerConnections, hostConnections = 512, 16384
-
-// apiDrain is how long requests get to finish at a shutdown. Clients retry the rest elsewhere.
-const apiDrain = 300 * time.Millisecond
-
-func (c *controller) serveAPI(ctx context.Context, l net.Listener) error {
-	server := api.NewServer(c.api, c.Node.APITLS())
-	server.ErrorLog = slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)
-	failed := make(chan error, 1)
-	go func() { failed <- server.ServeTLS(c.api.Listen(l), "", "") }()
-	select {
-	case err := <-failed:
-		return fmt.Errorf("serving the API: %w", err)
-	case <-ctx.Done():
-	}
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), apiDrain)
-	defer cancel()
-	_ = server.Shutdown(drain)
-	return server.Close()
-}
 
 // machine is the replica as the log sees it.
 type machine struct{ *controller }

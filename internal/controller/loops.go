@@ -20,6 +20,7 @@ type leadership struct {
 func (c *controller) stepLoop(ctx context.Context) {
 	var reads sync.WaitGroup
 	defer reads.Wait()
+	recent := recentProposals{to: c.log.Propose}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -38,8 +39,9 @@ func (c *controller) stepLoop(ctx context.Context) {
 		if out.Lead != nil {
 			c.propose(c.log.ProposeAsLeader, out.Lead)
 		}
+		recent.follow(c.Now(), *is)
 		for i := range out.Propose {
-			c.propose(c.log.Propose, &out.Propose[i])
+			c.propose(recent.propose, &out.Propose[i])
 		}
 		if out.ToLeader != nil {
 			c.log.Send(is.leader, out.ToLeader)

@@ -20,8 +20,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/access"
 )
 
-// withClock runs so many controllers, and returns a client of the first alone, and what its wall clock is off by.
-func withClock(t *testing.T, n int) (*client.Client, *atomic.Int64) {
+// found makes the folders of so many voters.
+func found(t *testing.T, n int) ([]home.Founder, access.Access) {
 	var founders []home.Founder
 	for i, addr := 0, local.LoopbackBlock().Next(); i < n; i, addr = i+1, addr.Next() {
 		at := node.AddressesAt(netip.AddrPortFrom(addr, node.APIPort))
@@ -29,6 +29,12 @@ func withClock(t *testing.T, n int) (*client.Client, *atomic.Int64) {
 	}
 	var operator access.Access
 	apitest.Must(0, home.Found(func(a access.Access) error { operator = a; return nil }, founders...))
+	return founders, operator
+}
+
+// withClock runs so many controllers, and returns a client of the first alone, and what its wall clock is off by.
+func withClock(t *testing.T, n int) (*client.Client, *atomic.Int64) {
+	founders, operator := found(t, n)
 	var off atomic.Int64
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
