@@ -3,6 +3,7 @@ package boottime
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,8 +13,9 @@ import (
 // still hold its old lease. Readings compare only within one boot of one machine.
 func Now() time.Time {
 	var ts unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &ts); err != nil {
-		panic(err) // every kernel that Go runs on has this clock
+	// unix.ClockGettime tells the scheduler of the call, which wakes its monitor thread in a process that was idle.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&ts)), 0); errno != 0 {
+		panic(errno) // every kernel that Go runs on has this clock
 	}
 	return time.Unix(ts.Unix())
 }
