@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -42,6 +43,15 @@ type kernelPath struct {
 	until  atomic.Int64 // the lease, which outlasts agents
 }
 
+// toTunnelPort keeps the agent's own datagrams from waking a tap.
+var toTunnelPort = []bpf.Instruction{
+	bpf.LoadMemShift{Off: namespace.EthernetLen},
+	bpf.LoadIndirect{Off: namespace.EthernetLen + 2, Size: 2},
+	bpf.JumpIf{Val: node.TunnelPort, SkipFalse: 1},
+	bpf.RetConstant{Val: packet.MaxLen},
+	bpf.RetConstant{},
+}
+
 func newKernelPath(h *packedHost, b *boot) (_ *kernelPath, err error) {
 	h.Tunnel = netip.AddrPortFrom(h.Tunnel.Addr(), node.TunnelPort)
 	k := &kernelPath{host: h, boot: b}
@@ -49,7 +59,7 @@ func newKernelPath(h *packedHost, b *boot) (_ *kernelPath, err error) {
 		return nil, err
 	}
 	for _, device := range []string{namespace.Uplink, "lo"} {
-		tap, err := namespace.Tap(device)
+		tap, err := namespace.Tap(device, toTunnelPort...)
 		if err != nil {
 			return nil, err
 		}

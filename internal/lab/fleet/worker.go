@@ -66,7 +66,11 @@ func NewWorker(dir string, address netip.Addr, kernel bool, log *slog.Logger) *W
 	w := &Worker{address: address, dir: dir, log: log, board: fault.NewBoard(), hosts: map[record.Host]host{}}
 	w.description.Address, w.description.Kernel = address.String(), kernel
 	w.ctx, w.stop = context.WithCancel(context.Background())
-	w.watch = WatchStalls(w.ctx)
+	// Each kernel host is a process, and dozens of watches would cause the stalls that they look for. So no stall excuses those hosts.
+	w.watch = new(StallWatch)
+	if !kernel {
+		w.watch = WatchStalls(w.ctx)
+	}
 	return w
 }
 
