@@ -46,6 +46,8 @@ type write struct {
 	toReview []id.VM
 	// toAdvance are the hosts whose transfers may be able to take a step.
 	toAdvance []id.Host
+	// toWake are single VMs of which the same holds.
+	toWake []id.VM
 	// A change is worked out here, and not in new memory, which is never in the cache.
 	editor editor
 	draft  draft

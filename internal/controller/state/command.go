@@ -238,6 +238,7 @@ type DrainHost struct {
 	Host      id.Host `cbor:"1,keyasint"`
 	LoseDisks bool    `cbor:"2,keyasint,omitempty"`
 	Force     bool    `cbor:"3,keyasint,omitempty"` // as in MoveVM
+	Live      bool    `cbor:"4,keyasint,omitempty"` // as in MoveVM
 }
 
 // RemoveController forgets a controller's record.

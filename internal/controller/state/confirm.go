@@ -106,5 +106,6 @@ func (w *write) confirm(t id.Tenant) {
 	}
 	w.confirmRecords(t)
 	w.reviewNearlyPaid(t)
+	w.wakeSeconded(t)
 	w.touch(t)
 }

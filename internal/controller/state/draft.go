@@ -29,6 +29,7 @@ type draft struct {
 	// transfers are those of the asked whose transfers it waits for too. finishes says that it ends transfers that have done their work.
 	transfers []id.VM
 	finishes  bool
+	staying   []id.VM // those of the transfers that it calls off
 	outcome   effect
 }
 
@@ -115,6 +116,7 @@ func (d *draft) newGroup(t id.Tenant, name string) *Group {
 func (d *draft) move(v *VM, to id.Host, pinned bool) {
 	v = d.vms.edit(v.ID, v)
 	v.Host, v.Pinned, v.Placed, v.Held = to, pinned, d.version, Size{}
+	v.Second = SecondHost{}
 	v.blankDisk()
 	v.restart()
 }
@@ -160,11 +162,11 @@ func (d *draft) effect() *effect {
 	for _, diff := range e.vms {
 		was, v := diff.Before, diff.either()
 		ops := e.of(v.Tenant)
-		op := policy.Op{Kind: policy.DeleteVM, VM: policy.VM{ID: v.ID, Addr: v.Addr, Host: v.Host, Groups: v.groupsInForce(), Floating: v.Floating}}
+		op := policy.Op{Kind: policy.DeleteVM, VM: policy.VM{ID: v.ID, Addr: v.Addr, Host: v.Host, Second: v.Second.Host, Groups: v.groupsInForce(), Floating: v.Floating}}
 		if diff.After != nil {
 			op.Kind, v.Version = policy.PutVM, d.version
 		}
-		if was == nil || diff.After == nil || was.Host != v.Host || was.Floating != v.Floating || !slices.Equal(was.groupsInForce(), op.VM.Groups) {
+		if was == nil || diff.After == nil || was.Host != v.Host || was.Second.Host != v.Second.Host || was.Floating != v.Floating || !slices.Equal(was.groupsInForce(), op.VM.Groups) {
 			*ops = append(*ops, op)
 		}
 	}
@@ -199,6 +201,9 @@ func (w *write) store(d *draft, e *effect) {
 		w.noteAttachment(was, now)
 		if was != nil && (now == nil || now.Host != was.Host || was.Floating != 0 && now.Floating != was.Floating) {
 			w.unbind(w.editHost(was.Host))
+		}
+		if was != nil && was.Second.Host != 0 && (now == nil || now.Second.Host == 0) {
+			w.unbind(w.editHost(was.Second.Host))
 		}
 		stays := was != nil && now != nil
 		if (stays || w.holds(revision.GroupsVersion)) && !slices.Equal(was.groups(), now.groups()) {

@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// MoveVM restarts a VM on another host, with its address and its disk. It is for operators.
+// MoveVM takes a VM to another host, with its address and its disk. It is for operators.
 // To repeat it resumes a move that is under way, and to name the VM's own host calls that off.
 type MoveVM struct {
 	VM       VMRef   `cbor:"1,keyasint"`
@@ -16,6 +16,8 @@ type MoveVM struct {
 	LoseDisk bool    `cbor:"3,keyasint,omitempty"`
 	// Force cuts the guest's power, where the move would ask it to shut down.
 	Force bool `cbor:"4,keyasint,omitempty"`
+	// Live moves a running guest without shutting it down, or else fails.
+	Live bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (m *MoveVM) check() *Error {
@@ -36,6 +38,10 @@ func (m *MoveVM) apply(ed *editor) *Error {
 		return err
 	}
 	switch {
+	case m.Host != 0 && m.Host == v.Host && v.mayHaveLeft():
+		v.Transfer.Step, v.Transfer.Recalled = TransferRecalling, "a later change has called off its move"
+		ed.askTransfer(v)
+		ed.staying = append(ed.staying, v.ID)
 	case m.Host != 0 && m.Host == v.Host:
 		if v.Transfer.To != 0 || v.NextDisk == unnamedDisk {
 			v.endTransfer()
@@ -45,12 +51,12 @@ func (m *MoveVM) apply(ed *editor) *Error {
 	case !ed.base.holds(revision.MovesKeepDisks):
 		return wouldLoseDisksBefore040([]string{v.Name})
 	case m.Host != 0 && m.Host == v.Transfer.To || m.Host == 0 && ed.base.isBoundForLiveHost(v):
-		ed.resumeMove(v, m.Force)
+		ed.resumeMove(v, m.Force, m.Live)
 	default:
 		if err := ed.base.checkCopyable(v, v.Name); err != nil {
 			return err
 		}
-		ed.stageMove(v, m.Host, m.Host != 0, m.Force)
+		ed.stageMove(v, Transfer{To: m.Host, Pin: m.Host != 0, Force: m.Force, Live: m.Live})
 	}
 	return nil
 }
@@ -76,6 +82,8 @@ func (s *State) checkCopyable(v *VM, name string) *Error {
 		return inTransfer(v)
 	case !s.hosts.Get(v.Host).reachesStore():
 		return refuse(CodeWouldLoseDisks, "", "the host of VM %s is down or lacks its store, so the disk cannot be copied until it is back; %s", name, discard)
+	case v.mayHaveLeft():
+		return refuse(CodeConflict, "", "VM %s is being handed to another host; wait for that, or call it off by moving the VM to the host that it is on", name)
 	case d.Fault != "":
 		return refuse(CodeWouldLoseDisks, "", "the disk of VM %s cannot be copied, since %s; %s", name, d.Fault, discard)
 	}
@@ -83,17 +91,18 @@ func (s *State) checkCopyable(v *VM, name string) *Error {
 }
 
 // stageMove begins to move a VM of the draft with its disk. With no host, placeMoves chooses one.
-func (d *draft) stageMove(v *VM, to id.Host, pin, force bool) {
-	t := Transfer{Step: TransferPreparing, To: to, Pin: pin, Force: force}
-	d.stageTransfer(v, t, to, v.DiskMiB, d.base.Disk(v.Disk).baseFile(), vm.Source{Disk: v.Disk, Host: v.Host})
+func (d *draft) stageMove(v *VM, t Transfer) {
+	t.Step = TransferPreparing
+	d.stageTransfer(v, t, t.To, v.DiskMiB, d.base.Disk(v.Disk).baseFile(), vm.Source{Disk: v.Disk, Host: v.Host})
 }
 
 // resumeMove asks a guest that has yet to stop once more, if it has ignored the last request or is now to be forced.
-func (d *draft) resumeMove(v *VM, force bool) {
+func (d *draft) resumeMove(v *VM, force, live bool) {
 	if v.Transfer.Step == TransferStopping && (v.Reported == vm.Ignored || force && !v.Transfer.Force) {
 		v.restartKeepingForce()
 	}
 	v.Transfer.Force = v.Transfer.Force || force
+	v.Transfer.Live = v.Transfer.Live && live
 	d.askTransfer(v)
 }
 

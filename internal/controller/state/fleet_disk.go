@@ -44,6 +44,11 @@ type Disk struct {
 	// Prepared and Filled are its host's word on a staged disk: that only the frozen source is lacking, and that the disk is whole.
 	Prepared bool `cbor:"30,keyasint,omitempty"`
 	Filled   bool `cbor:"31,keyasint,omitempty"`
+	// Handover is the staged disk of the last handover that the log has allowed from this disk, or to it. Verdict is its host's word on that.
+	Handover id.Disk    `cbor:"32,keyasint,omitempty"`
+	Verdict  vm.Verdict `cbor:"33,keyasint,omitzero"`
+	// Reclaimed is vm.Departure's Reclaim.
+	Reclaimed bool `cbor:"34,keyasint,omitempty"`
 }
 
 func (d *Disk) mayHoldData() bool { return d.State != vm.DiskNew || d.Inherited }
@@ -184,6 +189,7 @@ func (w *write) restoreDisks(h *host) {
 		if d.InUse() {
 			restored := *d
 			restored.State, restored.Refusal = vm.DiskReady, ""
+			restored.Reclaimed = true
 			w.putDisk(&restored)
 		} else {
 			w.dropDisk(d)

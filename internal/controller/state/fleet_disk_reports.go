@@ -53,6 +53,9 @@ func (d *Disk) after(status vm.DiskStatus) *Disk {
 		now.Fault, now.Inherited, now.Refusal = cut(status.Reason, maxReasonLength), false, ""
 		now.GrowthFault = cut(status.GrowthFault, maxReasonLength)
 		now.Filled = d.State == vm.DiskStaged && status.Condition == vm.DiskPresent
+		if d.Handover != 0 && status.Verdict.On == d.Handover {
+			now.Verdict = status.Verdict
+		}
 		if d.InUse() {
 			now.State = vm.DiskReady
 		}

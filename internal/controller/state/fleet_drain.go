@@ -30,9 +30,9 @@ func (w *write) drainHost(h *host, c *DrainHost) *Error {
 		d.ask(v)
 		switch {
 		case resumed(v):
-			d.resumeMove(v, c.Force)
+			d.resumeMove(v, c.Force, c.Live)
 		case copied(v):
-			d.stageMove(v, targets[v.ID], false, c.Force)
+			d.stageMove(v, Transfer{To: targets[v.ID], Force: c.Force, Live: c.Live})
 		default:
 			blanked += set(v.Disk != 0 && w.Disk(v.Disk).mayHoldData())
 			d.move(v, targets[v.ID], false)

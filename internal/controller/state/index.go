@@ -97,6 +97,7 @@ var vmIndexes = [...]func(s *State, v, was, now *VM){
 			s.countOnHost(now, +1)
 		}
 		s.countTransfer(was, now)
+		s.indexSecond(v, was, now)
 	},
 	func(s *State, v, was, now *VM) {
 		t := s.editTenant(v.Tenant)

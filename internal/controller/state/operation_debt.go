@@ -29,9 +29,14 @@ type ask struct {
 	Off     bool // it wants the VM off, so a crash meets it
 	// Staged, unless zero, is the disk of the transfer that it asks for. While that goes on, nothing else meets it or fails it.
 	Staged id.Disk
+	// Stay says that it wants that transfer called off.
+	Stay bool
 }
 
-func (a ask) awaitsTransfer(v *VM) bool { return a.Staged != 0 && v != nil && v.NextDisk == a.Staged }
+// awaitsTransfer holds after a live move too, until the guest's former host passes none of its traffic.
+func (a ask) awaitsTransfer(v *VM) bool {
+	return a.Staged != 0 && v != nil && (v.NextDisk == a.Staged || v.Disk == a.Staged && v.Second.Former)
+}
 
 // askTransfer is ask for a write that also waits for the VM's transfer.
 func (d *draft) askTransfer(v *VM) {
@@ -77,7 +82,7 @@ func (w *write) storeAsks(d *draft) {
 		if v := w.FindVM(asked); v != nil { // one that the same write deletes needs only that to be enforced
 			a := ask{Version: w.version, Off: v.Stopped}
 			if slices.Contains(d.transfers, asked) {
-				a.Staged = v.NextDisk
+				a.Staged, a.Stay = v.NextDisk, slices.Contains(d.staying, asked)
 			}
 			w.addAsk(v, a)
 		}
@@ -140,21 +145,27 @@ func (w *write) followDebt(was, now *VM) {
 
 // abandon fails the open conditions on a VM for good, but for those that wait for its transfer.
 func (w *write) abandon(v id.VM, why string) {
-	w.endDebt(v, false, func(ask) *Failure { return &Failure{v, why} })
+	w.endDebt(v, w.isOfPower(v), func(ask) *Failure { return &Failure{v, why} })
 }
 
-// failTransferAsks fails those.
+// isOfPower picks the conditions on a VM that wait for no transfer.
+func (w *write) isOfPower(v id.VM) func(ask) bool {
+	stored := w.FindVM(v)
+	return func(a ask) bool { return !a.awaitsTransfer(stored) }
+}
+
+// failTransferAsks fails the conditions that want the VM's transfer to be finished.
 func (w *write) failTransferAsks(v id.VM, why string) {
-	w.endDebt(v, true, func(ask) *Failure { return &Failure{v, why} })
+	staged := w.FindVM(v).NextDisk
+	w.endDebt(v, func(a ask) bool { return a.Staged == staged && !a.Stay }, func(ask) *Failure { return &Failure{v, why} })
 }
 
-// endDebt ends either the conditions that wait for the VM's transfer, or all the others.
-func (w *write) endDebt(v id.VM, ofTransfer bool, failure func(ask) *Failure) {
-	owed, stored := w.operations.debt.Get(v), w.FindVM(v)
+// endDebt ends some of the conditions on a VM.
+func (w *write) endDebt(v id.VM, ends func(ask) bool, failure func(ask) *Failure) {
+	owed := w.operations.debt.Get(v)
 	if owed == nil {
 		return
 	}
-	ends := func(a ask) bool { return a.awaitsTransfer(stored) == ofTransfer }
 	rest := *owed
 	rest.Asks = slices.DeleteFunc(slices.Clone(owed.Asks), ends)
 	if len(rest.Asks) > 0 {
@@ -207,7 +218,7 @@ func (w *write) review(target id.VM) {
 	}
 	switch {
 	case paid:
-		w.endDebt(target, false, func(a ask) *Failure {
+		w.endDebt(target, w.isOfPower(target), func(a ask) *Failure {
 			if v != nil && v.Reported == vm.Crashed && !a.Off {
 				return &Failure{target, w.reportedTrouble(v)}
 			}

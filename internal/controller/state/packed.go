@@ -182,6 +182,14 @@ func (v *VM) pack(p *packer) {
 		packNumber(p, &v.Transfer.To)
 		p.flag(&v.Transfer.Force)
 		p.flag(&v.Transfer.Pin)
+		p.flag(&v.Transfer.Live)
+		packNumber(p, &v.Transfer.Boot)
+		packText(p, &v.Transfer.Recalled)
+	}
+	packNumber(p, &v.Second.Since)
+	if v.Second.Since != 0 {
+		packNumber(p, &v.Second.Host)
+		p.flag(&v.Second.Former)
 	}
 	packNumber(p, &v.DiskMiB)
 }

@@ -23,6 +23,7 @@ type tenancy struct {
 	groupUses   cow.Map[id.Group, *groupUse]
 	holders     cow.Map[policy.Addr, id.VM] // of own and floating addresses
 	imageUses   cow.Map[string, int]
+	seconded    cow.Set[tenantVM] // the VMs whose Second is not zero
 	ruleCount   int
 	atFlowLimit int // VMs
 }

@@ -84,12 +84,16 @@ func (w *write) followDisk(d *draft, was, now *VM) {
 
 // releaseDisks ends the disks that a VM no longer names.
 func (w *write) releaseDisks(was, now *VM) {
+	undecided := was.mayHaveLeft() && !w.hasStayed(was) // The guest may have written to the staged disk.
 	if was.Disk != now.Disk {
 		discarded := now != &noVM && now.Disk == 0
 		w.retireDisk(w.Disk(was.Disk), discarded)
 	}
 	if was.NextDisk != 0 && was.NextDisk != now.NextDisk && was.NextDisk != now.Disk {
 		w.retireDisk(w.Disk(was.NextDisk), false)
+		if undecided && now != &noVM {
+			w.keepDisk(was.NextDisk)
+		}
 	}
 }
 
@@ -135,6 +139,7 @@ func (w *write) restoreVMs(h *host) {
 	h.Discards = nil
 	for _, v := range w.vmsOn(h) {
 		v = w.forgetTransfer(v)
+		w.wake(v)
 		restored := *v
 		restored.Restored, restored.HasRun, restored.Unclaimed = true, v.HasRun || v.Image != "", false
 		restored.DiskRestored = v.Image != "" && !w.holds(revision.DiskRecords)

@@ -68,6 +68,8 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusMoving, "it is held off while its disk is copied to another host, and will then start there"
 	case v.isHeldOff() && !v.Stopped && s.ledger.Live(v.Host):
 		return StatusStarting, "its disk is being imported"
+	case s.isBetweenHosts(v):
+		return StatusMoving, "its guest has been handed to another host, which has yet to say that it runs there"
 	case v.Reported == vm.Failed:
 		return StatusFailed, v.Reason
 	case v.Reported == vm.Stopped && !v.halted():

@@ -45,9 +45,10 @@ type VM struct {
 	Quarantines []Quarantine `cbor:"22,keyasint,omitempty"`
 
 	// Disk is the only one from which it may boot. NextDisk, unless zero, is being filled to take that one's place.
-	Disk     id.Disk  `cbor:"74,keyasint,omitempty"`
-	NextDisk id.Disk  `cbor:"75,keyasint,omitempty"`
-	Transfer Transfer `cbor:"77,keyasint,omitzero"`
+	Disk     id.Disk    `cbor:"74,keyasint,omitempty"`
+	NextDisk id.Disk    `cbor:"75,keyasint,omitempty"`
+	Transfer Transfer   `cbor:"77,keyasint,omitzero"`
+	Second   SecondHost `cbor:"90,keyasint,omitzero"`
 	// DiskMiB is zero if it has no disk, or if that has its image's size and no host has fetched the image yet.
 	DiskMiB int `cbor:"76,keyasint,omitempty"`
 	// Serial is that of its Instance, and is the id of its Disk if it has one. It is random, so that no other history of the log repeats it.
@@ -89,7 +90,7 @@ func (v *VM) groups() []id.Group {
 
 func sameVM(a, b *VM) bool {
 	return sameSpec(a, b) && slices.Equal(a.Groups, b.Groups) && maps.Equal(a.Labels, b.Labels) &&
-		a.Floating == b.Floating && slices.Equal(a.Quarantines, b.Quarantines)
+		a.Floating == b.Floating && a.Second == b.Second && slices.Equal(a.Quarantines, b.Quarantines)
 }
 
 // sameSpec reports whether the VM's host has nothing new to learn of how to run it.

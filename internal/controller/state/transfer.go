@@ -25,6 +25,13 @@ const (
 	TransferStopping TransferStep = 2
 	// TransferCopying still holds it off, so the source is frozen. It ends when the target says that it has the disk.
 	TransferCopying TransferStep = 3
+
+	// A live move takes these in place of the last two. TransferBinding waits until the VM's second host is enforced.
+	TransferBinding TransferStep = 4
+	// TransferMirroring lets the hosts hand the guest over. Only the source's verdict ends that.
+	TransferMirroring TransferStep = 5
+	// TransferRecalling asks for that verdict.
+	TransferRecalling TransferStep = 6
 )
 
 // Transfer is zero unless its VM has a NextDisk.
@@ -35,22 +42,36 @@ type Transfer struct {
 	// Force cuts the guest's power, and Pin says that an operator chose To.
 	Force bool `cbor:"3,keyasint,omitempty"`
 	Pin   bool `cbor:"4,keyasint,omitempty"`
+	// Live says that a guest which runs must not be shut down for the move.
+	Live bool `cbor:"5,keyasint,omitempty"`
+	// Boot is the VM's when its handover was allowed.
+	Boot uint32 `cbor:"6,keyasint,omitempty"`
+	// Recalled is why the move fails if the guest has stayed. If it is empty, the move then begins again.
+	Recalled string `cbor:"7,keyasint,omitempty"`
 }
 
 // String is empty for the zero value.
 func (t Transfer) String() string {
-	step := map[TransferStep]string{TransferPreparing: "preparing", TransferStopping: "stopping", TransferCopying: "copying"}[t.Step]
+	step := map[TransferStep]string{
+		TransferPreparing: "preparing", TransferStopping: "stopping", TransferCopying: "copying",
+		TransferBinding: "binding", TransferMirroring: "mirroring", TransferRecalling: "recalling",
+	}[t.Step]
+	if t.Live {
+		return step + ", live"
+	}
 	if t.Force {
 		return step + ", with force"
 	}
 	return step
 }
 
-// maxTurns is how many guests a host's moves keep down at a time, in each direction. More would only share its disk and its link.
+// maxTurns is how many guests a host's moves copy at a time, in each direction. More would only share its disk and its link.
 const maxTurns = 2
 
 // halted reports whether a transfer holds the guest off.
-func (v *VM) halted() bool { return v.Transfer.Step >= TransferStopping }
+func (v *VM) halted() bool {
+	return v.Transfer.Step == TransferStopping || v.Transfer.Step == TransferCopying
+}
 
 // isHeldOff is halted, but for a guest that has not obeyed its power button. Its transfer goes on waiting, since it may only be slow,
 // and would otherwise be left off by that very press.
@@ -149,6 +170,7 @@ func (s *State) addOrders(spec *vm.DiskSpec, d *Disk) {
 	if to := s.copyOf(d); to != nil && !s.hosts.Get(to.Host).Revoked {
 		spec.Reader = s.hosts.Get(to.Host).Key
 	}
+	spec.Departure = s.departure(d)
 	if d.Source == nil || d.Source.Disk == 0 {
 		return
 	}
@@ -157,6 +179,9 @@ func (s *State) addOrders(spec *vm.DiskSpec, d *Disk) {
 	if original := s.Disk(source.Disk); original.State != vm.DiskClaimed || source.Frozen {
 		source.Addr, source.Key, _ = s.DiskServer(source.Host)
 		source.Generation = original.LeastGeneration()
+	}
+	if v := s.FindVM(d.VM); v.mayHaveLeft() {
+		source.Guest = vm.Arrival{Addr: v.Addr, Size: vm.Size{CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB)}}
 	}
 	spec.Source = &source
 }
@@ -171,6 +196,9 @@ func (w *write) followTransfersOfDisk(was, now *Disk) {
 			w.reassign(w.editHost(to.Host))
 			w.toAdvance = append(w.toAdvance, to.Host)
 		}
+		if d.Handover != 0 {
+			w.toWake = append(w.toWake, d.VM)
+		}
 		if d.State != vm.DiskStaged {
 			continue
 		}
@@ -183,6 +211,9 @@ func (w *write) followTransfersOfDisk(was, now *Disk) {
 
 // followTransfersOfHost follows a change in whether, or where, a host can be reached.
 func (w *write) followTransfersOfHost(target id.Host) {
+	for _, t := range w.ledger.Host(target).Tenants() {
+		w.wakeSeconded(t)
+	}
 	for _, d := range w.stagedAt(target) {
 		w.reassign(w.editHost(d.Host))
 		w.followTransfersOfDisk(nil, d)
@@ -192,9 +223,12 @@ func (w *write) followTransfersOfHost(target id.Host) {
 
 // advanceTransfers is among the last steps of every command. One transfer's end may give another its turn.
 func (w *write) advanceTransfers() {
-	for len(w.toAdvance) > 0 {
-		hosts := sortedSet(w.toAdvance)
-		w.toAdvance = nil
+	for len(w.toAdvance)+len(w.toWake) > 0 {
+		hosts, woken := sortedSet(w.toAdvance), sortedSet(w.toWake)
+		w.toAdvance, w.toWake = nil, nil
+		for _, v := range woken {
+			w.advanceSeconded(v)
+		}
 		for _, h := range hosts {
 			for _, d := range w.stagedAt(h) {
 				if v := w.FindVM(d.VM); v != nil && v.NextDisk == d.ID {
@@ -209,10 +243,16 @@ func (w *write) advanceTransfers() {
 func (w *write) advance(v *VM, staged *Disk) {
 	step := v.Transfer.Step
 	switch why := w.obstacle(v, staged); {
+	case v.mayHaveLeft():
+		w.advanceHandover(v, staged, why)
+	case step == TransferCopying && w.ledger.Floor(v.Tenant) == w.version:
+		w.awaitOwnVersion(v)
 	case staged.Fault == vm.NeverMade && v.Transfer.To != 0 && w.Disk(v.Disk).State == vm.DiskClaimed && staged.Source.Frozen:
 		w.finishTransfer(v, "its disk had yet to be made", func(d *draft, v *VM) { d.move(v, v.Transfer.To, v.Transfer.Pin) })
 	case why != "":
 		w.abandonTransfer(v, why)
+	case step == TransferBinding || step == TransferPreparing && v.staysUp():
+		w.approachHandover(v, staged)
 	case step == TransferPreparing && (staged.Prepared || w.Disk(v.Disk).State == vm.DiskClaimed) && w.hasTurn(v):
 		w.stepTransfer(v, "ask the guest of VM "+v.Name+" to shut down, to move it with its disk", func(v *VM) {
 			v.Transfer.Step = TransferStopping
@@ -243,12 +283,12 @@ func (w *write) obstacle(v *VM, staged *Disk) string {
 	return ""
 }
 
-// hasTurn reports whether a move's hosts are both up, and keep few enough guests down.
+// hasTurn reports whether a move's hosts are both up, and are copying few enough guests.
 func (w *write) hasTurn(v *VM) bool {
 	free := func(target id.Host, isTurnOf func(*VM) bool) bool {
 		turns := 0
 		for _, d := range w.stagedAt(target) {
-			if other := w.FindVM(d.VM); other.isHeldOff() && other.Transfer.To != 0 && isTurnOf(other) {
+			if other := w.FindVM(d.VM); (other.isHeldOff() || other.Transfer.Step >= TransferBinding) && other.Transfer.To != 0 && isTurnOf(other) {
 				turns++
 			}
 		}
@@ -268,6 +308,7 @@ func (w *write) stepTransfer(v *VM, what string, step func(*VM)) {
 	w.reassign(w.editHost(v.Host))
 	w.touch(v.Tenant)
 	w.toAdvance = append(w.toAdvance, v.Host)
+	w.wake(v)
 	w.recordDiffs(w.record(v.Tenant, what), nil, []Diff[VM]{{v, &next}})
 }
 
@@ -277,7 +318,7 @@ func (w *write) switchToStaged(v *VM, staged *Disk) {
 	case refusal != nil:
 		w.abandonTransfer(v, refusal.Message)
 	case v.Transfer.To != 0 && p.crowded(p.slot(v.Transfer.To)):
-		w.abandonTransfer(v, fmt.Sprintf("the host that it was bound for now has VMs of %d tenants, which is the limit", policy.MaxTenants))
+		w.abandonTransfer(v, targetCrowded)
 	case v.Transfer.To != 0:
 		w.finishTransfer(v, "its disk has been copied and verified", func(d *draft, v *VM) {
 			pin := v.Transfer.Pin
@@ -365,6 +406,11 @@ func (s *State) TransferTrouble(v *VM) string {
 	switch staged := s.Disk(v.NextDisk); {
 	case staged == nil:
 		return ""
+	case v.mayHaveLeft() && s.hasLeft(v) && (down(staged.Host) || staged.Fault == faultAbsent):
+		return fmt.Sprintf("the guest of VM %s has been handed to a host that is down or lacks its disk; it runs once that host is back, or is declared off", v.Name)
+	case v.mayHaveLeft() && down(v.Host):
+		return fmt.Sprintf("the host of VM %s is down or lacks its store, and only it can say whether the guest has left; the move ends once it is back", v.Name)
+	case v.mayHaveLeft():
 	case down(staged.Host):
 		return fmt.Sprintf("the host that gets the disk of VM %s is down or lacks its store; the copy goes on once it is back", v.Name)
 	case down(cmp.Or(staged.Source.Host, v.Host)):

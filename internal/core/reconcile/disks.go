@@ -79,6 +79,8 @@ func (d *decision) decideDisk(disk *vm.DiskSpec) {
 	empty := folder == nil || folder.Blank
 	switch {
 	case disk.State == vm.DiskDeleting && folder != nil:
+	case disk.Arrives() && empty:
+		d.receiveGuest(disk)
 	case disk.State == vm.DiskStaged && folder != nil && folder.Prepared && disk.Source.Disk != 0 && !disk.Source.Frozen:
 		d.Disks = append(d.Disks, vm.DiskStatus{ID: disk.ID, Condition: vm.DiskReserved})
 	case disk.State == vm.DiskStaged && empty:
@@ -89,6 +91,7 @@ func (d *decision) decideDisk(disk *vm.DiskSpec) {
 	case disk.State == vm.DiskClaimed && folder != nil && empty:
 	default:
 		d.Disks = append(d.Disks, condition(disk, folder))
+		d.answerRecall(disk)
 		spec := d.want.Spec(disk.VM)
 		if !empty && !folder.Attached && spec != nil && spec.Disk == disk.ID && d.isInPlace(spec) {
 			d.do(Action{Task: Attach, VM: spec.ID, Disk: disk.ID})
@@ -116,7 +119,7 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	case folder.Generation < disk.Generation:
 		status.Reason = fmt.Sprintf("it is an old copy, of generation %d, and generation %d has been in use", folder.Generation, disk.Generation)
 	default:
-		status.Condition = vm.DiskPresent
+		status.Condition, status.Verdict = vm.DiskPresent, folder.Verdict
 	}
 	return status
 }

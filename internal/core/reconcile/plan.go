@@ -49,10 +49,22 @@ const (
 	Adopt
 	// Raise adds one to the store's generation.
 	Raise
+
+	// HandOver sends a running guest to the target that asks for it. It ends with the guest running here, or with its disk given up.
+	HandOver
+	// Keep stores the verdict that a disk's guest stays.
+	Keep
+	// Receive fills a staged disk from a running guest, and takes that guest over. It resumes the guest only on the source's word.
+	Receive
+	// Resume lets a guest go on that has been received, and that the log now has here.
+	Resume
 )
 
 func (t Task) String() string {
-	return [...]string{"", "start", "stop", "cut power", "destroy", "set aside", "reserve", "make", "fill", "attach", "grow", "delete", "adopt", "raise"}[t]
+	return [...]string{
+		"", "start", "stop", "cut power", "destroy", "set aside", "reserve", "make", "fill", "attach", "grow", "delete", "adopt", "raise",
+		"hand over", "keep", "receive", "resume",
+	}[t]
 }
 
 // Action is one piece of work. Two that share a VM or a disk never run at the same time.
@@ -63,6 +75,8 @@ type Action struct {
 	// Serial and Boot are those of the spec that it is a step towards, if any.
 	Serial uint64
 	Boot   uint32
+	// For is the staged disk of a HandOver or a Keep.
+	For id.Disk
 }
 
 // Report is all that a host has to say. A VM or a disk that is between two states is left out.

@@ -34,7 +34,7 @@ type failure struct {
 type Tracker struct {
 	busy   map[Action]time.Time // since when
 	failed map[Action]failure
-	held   map[Action]time.Time // since when each start has waited for other VMs to end
+	held   map[Action]time.Time // since when each action has been put off
 }
 
 // Step is what a host should do now.
@@ -67,7 +67,7 @@ func (t *Tracker) Next(now time.Time, want *vm.Assignment, seen Seen) Step {
 		}
 	}
 	slices.SortFunc(step.Cancel, func(a, b Action) int { return cmp.Or(cmp.Compare(a.VM, b.VM), cmp.Compare(a.Disk, b.Disk)) })
-	step.Begin = t.begin(now, plan.Actions)
+	step.Begin = t.begin(now, plan.Actions, want)
 	for _, a := range plan.Actions {
 		if f, failed := t.failed[a]; failed {
 			step.addFailure(a, f.Failure, want, seen)
@@ -82,7 +82,9 @@ func outdated(a Action, planned bool, want *vm.Assignment) bool {
 	case Start: // a driver may list the VM as running just before its start returns
 		spec := want.Spec(a.VM)
 		return spec == nil || spec.Serial != a.Serial || spec.Boot != a.Boot
-	case Stop, SetAside, Reserve, Make, Fill:
+	case Receive: // Its disk is whole before it ends.
+		return !want.Disk(a.Disk).Arrives()
+	case Stop, SetAside, Reserve, Make, Fill, HandOver:
 		return !planned
 	}
 	return false
@@ -90,16 +92,21 @@ func outdated(a Action, planned bool, want *vm.Assignment) bool {
 
 // withoutBusy leaves out what an action under way may be about to change.
 func (t *Tracker) withoutBusy(r Report) Report {
-	vms, disks := map[id.VM]bool{}, map[id.Disk]bool{}
+	vms, disks := map[id.VM]Task{}, map[id.Disk]Task{}
 	for a := range t.busy {
-		vms[a.VM], disks[a.Disk] = vms[a.VM] || a.Task != Grow && a.Task != Attach, true
+		vms[a.VM], disks[a.Disk] = a.Task, a.Task
 	}
-	r.VMs = slices.DeleteFunc(r.VMs, func(s vm.Status) bool { return vms[s.ID] })
-	r.Disks = slices.DeleteFunc(r.Disks, func(s vm.DiskStatus) bool { return disks[s.ID] && s.Condition == vm.DiskAbsent })
+	r.VMs = slices.DeleteFunc(r.VMs, func(s vm.Status) bool {
+		task := vms[s.ID]
+		return task != 0 && task != Grow && task != Attach && (task != HandOver || s.Phase != vm.Running)
+	})
+	r.Disks = slices.DeleteFunc(r.Disks, func(s vm.DiskStatus) bool {
+		return disks[s.ID] == Receive || disks[s.ID] != 0 && s.Condition == vm.DiskAbsent
+	})
 	return r
 }
 
-func (t *Tracker) begin(now time.Time, actions []Action) (begun []Action) {
+func (t *Tracker) begin(now time.Time, actions []Action, want *vm.Assignment) (begun []Action) {
 	vms, disks, clearing := map[id.VM]bool{}, map[id.Disk]bool{}, false
 	occupy := func(a Action, since time.Time) {
 		vms[a.VM], disks[a.Disk] = a.VM != 0, a.Disk != 0
@@ -115,7 +122,8 @@ func (t *Tracker) begin(now time.Time, actions []Action) (begun []Action) {
 		if busy || vms[a.VM] || disks[a.Disk] || failed && (f.Phase == vm.Ignored || now.Sub(f.at) < Retry) {
 			continue
 		}
-		if since := cmp.Or(t.held[a], now); a.Task == Start && clearing && now.Sub(since) < ClearPatience {
+		since := cmp.Or(t.held[a], now)
+		if a.Task == Start && clearing && now.Sub(since) < ClearPatience || lingers(a, want) && now.Sub(since) < Linger {
 			held[a] = since
 			continue
 		}
@@ -130,7 +138,8 @@ func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 	spec := want.Spec(a.VM)
 	paused := func(v vm.Status) bool { return v.ID == a.VM && v.Reason == vm.NoRoom }
 	switch {
-	case a.Task == Fill:
+	case a.Task == HandOver || a.Task == Keep: // The guest is none the worse, and the target gives the cause.
+	case a.Task == Fill || a.Task == Receive:
 		s.Disks = append(s.Disks, vm.DiskStatus{ID: a.Disk, Condition: vm.DiskReserved, Reason: f.Reason})
 	case a.Task == Grow:
 		if i := slices.IndexFunc(s.Disks, func(d vm.DiskStatus) bool { return d.ID == a.Disk }); i >= 0 {

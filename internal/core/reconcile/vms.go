@@ -19,7 +19,7 @@ func (d *decision) clearUnwanted() {
 	here := slices.AppendSeq(slices.Collect(maps.Keys(d.listed)), maps.Keys(d.occupant))
 	slices.Sort(here)
 	for _, v := range slices.Compact(here) {
-		if spec := d.want.Spec(v); spec == nil || !d.isInPlace(spec) {
+		if spec := d.want.Spec(v); (spec == nil || !d.isInPlace(spec)) && !d.isArriving(v) {
 			d.clear(v)
 		}
 	}
@@ -49,9 +49,15 @@ func (d *decision) decideVM(spec *vm.Spec) {
 	}
 	s := d.listed[spec.ID]
 	switch phase, reason := reached(spec, s); {
+	case d.hasLeft(spec):
+	case s.Phase == vm.Running && s.Reason == vm.Arriving:
+		d.step(spec, Resume)
 	case phase != 0:
 		d.say(spec, phase, reason)
 		d.growRunning(spec, s)
+		if phase == vm.Running {
+			d.offerGuest(spec)
+		}
 	case !spec.Stopped && d.want.Waits(*spec):
 	case (spec.Stopped || s.Phase == vm.Running) && spec.Force && d.seen.Store != nil:
 		d.step(spec, CutPower)

@@ -52,7 +52,8 @@ type DiskSpec struct {
 	// Source is set while it is DiskStaged.
 	Source *Source `cbor:"10,keyasint,omitempty"`
 	// Reader is the one other host that may copy it, if there is any.
-	Reader HostKey `cbor:"20,keyasint,omitzero"`
+	Reader    HostKey   `cbor:"20,keyasint,omitzero"`
+	Departure Departure `cbor:"21,keyasint,omitzero"`
 }
 
 // LayerRoomMiB is the most that a disk of a size takes in its store, without its image. It allows for the file's tables, the seed and the logs.
@@ -99,6 +100,8 @@ type DiskStatus struct {
 	Reason string `cbor:"6,keyasint,omitempty"`
 	// GrowthFault says why the last attempt to grow it under its running guest failed.
 	GrowthFault string `cbor:"11,keyasint,omitempty"`
+	// Verdict is its Folder's.
+	Verdict Verdict `cbor:"12,keyasint,omitzero"`
 	// Stray says that the host was told of no such disk. Tenant and VM are then what its folder says, which proves
 	// nothing, since a log that is rolled back issues their ids again.
 	Stray  bool      `cbor:"7,keyasint,omitempty"`

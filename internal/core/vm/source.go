@@ -28,4 +28,6 @@ type Source struct {
 	Key  HostKey         `cbor:"6,keyasint,omitzero"`
 	// Generation is the least that Disk's files may have.
 	Generation Generation `cbor:"7,keyasint,omitempty"`
+	// Guest is set once the log allows the disk's running guest to come with it.
+	Guest Arrival `cbor:"8,keyasint,omitzero"`
 }

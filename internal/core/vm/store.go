@@ -87,6 +87,8 @@ type Folder struct {
 	// SizeMiB is that of its image while it is blank, and zero if it has none yet.
 	SizeMiB, BaseMiB uint32
 	Shared           ImageKey // see DiskStatus
+	// Verdict is on the last handover from this disk or, as the source told it, on the one to this disk.
+	Verdict Verdict
 	// Damage is why its files cannot boot.
 	Damage string
 }

@@ -191,6 +191,14 @@ func (r *reconciler) perform(ctx context.Context, a reconcile.Action, want *vm.A
 		return r.disks.Delete(a.Disk)
 	case reconcile.Adopt:
 		return r.disks.Adopt(ctx, want)
+	case reconcile.HandOver:
+		return r.disks.HandOver(ctx, *disk)
+	case reconcile.Keep:
+		return r.disks.Keep(a.Disk, a.For)
+	case reconcile.Receive:
+		return r.disks.Receive(ctx, *disk)
+	case reconcile.Resume:
+		return r.disks.Resume(ctx, a.VM)
 	case reconcile.Raise:
 		return r.disks.Raise()
 	}

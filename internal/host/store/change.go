@@ -62,29 +62,46 @@ func (s *Store) move(d *Disk, to string) error {
 // Commit makes a blank disk's IncomingFile its layer. The caller has checked that file, and has synced the BaseFile that
 // it lies on. With no base the disk stands alone. image is the base's checksum, or empty if that is not known.
 func (s *Store) Commit(disk id.Disk, image string) error {
-	d, err := s.Find(disk)
+	d, err := s.Label(disk, image)
 	if err != nil {
 		return err
 	}
+	if err := s.Complete(d); err != nil {
+		return err
+	}
+	return d.Settle()
+}
+
+// Label is the first step of Commit. A QEMU may then fill the IncomingFile, since nothing else writes to it again.
+func (s *Store) Label(disk id.Disk, image string) (*Disk, error) {
+	d, err := s.Find(disk)
+	if err != nil {
+		return nil, err
+	}
 	if !d.Blank {
-		return fmt.Errorf("disk %s has held data, and cannot be given other content", disk)
+		return nil, fmt.Errorf("disk %s has held data, and cannot be given other content", disk)
 	}
 	incoming := d.Path(IncomingFile)
 	err = writeMark(incoming, mark{disk, 1})
-	if d.manifest.Unmarked = errors.Is(err, errNoPlace); d.manifest.Unmarked {
+	d.manifest.Unmarked = errors.Is(err, errNoPlace)
+	if d.manifest.Unmarked {
 		err = syncFile(incoming)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	d.manifest.Standalone, d.manifest.Image = missing(d.Path(BaseFile)), image
 	// The manifest describes the layer before that appears, and the folder stays blank until it has.
-	if err := d.save(); err != nil {
-		return err
-	}
-	if err := errors.Join(os.Rename(incoming, d.Path(LayerFile)), s.syncDir(d.Dir)); err != nil {
-		return err
-	}
+	return d, d.save()
+}
+
+// Complete is the second step, after which the disk counts as whole. The caller has synced all that was written since the first.
+func (s *Store) Complete(d *Disk) error {
+	return errors.Join(os.Rename(d.Path(IncomingFile), d.Path(LayerFile)), s.syncDir(d.Dir))
+}
+
+// Settle is the last step, after which the folder would not count as blank even if it lost its layer.
+func (d *Disk) Settle() error {
 	d.manifest.Blank = false
 	return d.save()
 }

@@ -46,7 +46,9 @@ type manifest struct {
 // Disk is one folder, as it was when it was found.
 type Disk struct {
 	vm.Folder
-	Dir      string
+	Dir string
+	// Bytes is the size that SizeMiB rounds up.
+	Bytes    int64
 	manifest manifest
 	// listed says that the folder has its manifest. Otherwise that was worked out from its other files.
 	listed bool
@@ -137,6 +139,9 @@ func (s *Store) read(parent, name string) (*Disk, error) {
 		return nil, err
 	}
 	d.inspect()
+	if d.Verdict, err = readVerdict(d.Dir); err != nil {
+		return nil, err
+	}
 	return d, nil
 }
 
@@ -180,7 +185,7 @@ func (d *Disk) inspect() {
 	if d.Damage == "" && baseErr != nil && !d.manifest.Standalone && d.manifest.Image == "" {
 		d.Damage = "its file " + BaseFile + " is gone, and nothing says which image that was"
 	}
-	d.SizeMiB = toMiB(layer.size)
+	d.SizeMiB, d.Bytes = toMiB(layer.size), int64(layer.size)
 }
 
 func toMiB(bytes uint64) uint32 { return uint32(min((bytes+1<<20-1)>>20, 1<<31)) }

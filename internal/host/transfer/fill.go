@@ -52,7 +52,7 @@ func (s *Service) Fill(ctx context.Context, disk id.Disk) error {
 	}
 	c := &copying{Service: s, to: d, advanced: time.Now()}
 	defer c.forgetProgress()
-	return c.run(ctx)
+	return c.run(ctx, c.attempt)
 }
 
 // copying is one call of Fill for a disk of another host's.
@@ -64,7 +64,7 @@ type copying struct {
 	advanced time.Time
 }
 
-func (c *copying) run(ctx context.Context) error {
+func (c *copying) run(ctx context.Context, attempt func(context.Context, *vm.Source) error) error {
 	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
 		source := c.spec(c.to.Disk).Source
 		if source == nil {
@@ -73,7 +73,7 @@ func (c *copying) run(ctx context.Context) error {
 		if source.Addr == (policy.Endpoint{}) {
 			c.advanced = time.Now()
 			c.tellTrouble("waiting for its source")
-		} else if done, err := c.judge(ctx, source, c.attempt(ctx, source)); done {
+		} else if done, err := c.judge(ctx, source, attempt(ctx, source)); done {
 			return err
 		}
 		if err := pause.For(ctx, wait); err != nil {
@@ -247,17 +247,18 @@ func (from remote) pull(ctx context.Context, path string, into *receiver) error 
 		return err
 	}
 	defer resp.Body.Close()
-	return into.receive(ctx, watched{resp.Body, stall})
+	return into.receive(ctx, watched{resp.Body, stall, stallTimeout})
 }
 
 // watched counts only the time that is spent waiting for the source, since this host's disk may be the slow one.
 type watched struct {
 	from  io.Reader
 	stall *time.Timer
+	limit time.Duration
 }
 
 func (w watched) Read(p []byte) (int, error) {
-	w.stall.Reset(stallTimeout)
+	w.stall.Reset(w.limit)
 	defer w.stall.Stop()
 	return w.from.Read(p)
 }

@@ -63,12 +63,14 @@ type Service struct {
 	progress map[id.Disk]bulk.Progress
 	// busy has the tenants that are uploading or exporting, so that none takes all the slots.
 	busy map[tenantWork]int
+	// offers has the guests that wait for their targets, by staged disk.
+	offers map[id.Disk]*offer
 }
 
 // New touches no file.
 func New(cfg Config) *Service {
 	return &Service{
-		Config: cfg, patience: 15 * time.Second, progress: map[id.Disk]bulk.Progress{}, busy: map[tenantWork]int{},
+		Config: cfg, patience: 15 * time.Second, progress: map[id.Disk]bulk.Progress{}, busy: map[tenantWork]int{}, offers: map[id.Disk]*offer{},
 		sends: make(slots, maxSends), pulls: make(slots, maxPulls), exports: make(slots, maxExports), uploads: make(slots, maxUploads),
 		// Disks that move together mostly share an image, which the second then finds in the cache.
 		basePulls: make(slots, 1),
@@ -114,6 +116,7 @@ func (s *Service) serve(ctx context.Context, l net.Listener) error {
 	handle(mux, bulk.DescribePath, s.isReader, s.describe)
 	handle(mux, bulk.BasePath, s.isReader, s.sendBase)
 	handle(mux, bulk.LayerPath, s.isReader, s.sendLayer)
+	handle(mux, bulk.GuestPath, s.isTarget, s.connectLane)
 	handle(mux, bulk.ExportPath, isController, s.export)
 	handle(mux, bulk.UploadPath, isController, s.upload)
 	handle(mux, bulk.DiscardPath, isController, s.discard)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/netip"
@@ -25,6 +26,8 @@ const (
 	DescribePath = "/disk/describe"
 	BasePath     = "/disk/base"
 	LayerPath    = "/disk/layer"
+	// GuestPath is for the Reader too. It takes a GuestRequest, and turns its connection into a Stream.
+	GuestPath = "/disk/guest"
 
 	// Only controllers may call the rest.
 	ExportPath   = "/disk/export"    // it takes a DiskRequest, and answers with a qcow2 file
@@ -43,6 +46,14 @@ type DiskRequest struct {
 	SizeMiB int
 }
 
+// GuestRequest asks for one of the connections over which a disk's running guest is handed over.
+type GuestRequest struct {
+	DiskRequest
+	// For is the staged disk that the target fills.
+	For  id.Disk
+	Lane int
+}
+
 // UploadRequest describes the file that follows it.
 type UploadRequest struct {
 	Upload vm.Upload
@@ -59,7 +70,9 @@ type Uploaded struct{ Size int64 }
 // Progress is how far a copy has come.
 type Progress struct {
 	// Image says that the bytes are those of the disk's image, which goes first.
-	Image       bool
+	Image bool
+	// Memory says that they are those of a running guest's memory, which goes last.
+	Memory      bool
 	Done, Total int64
 	// Trouble is why the last attempt broke off, until another gets further.
 	Trouble string
@@ -100,6 +113,25 @@ type Peer struct {
 
 // Open makes a request on a connection of its own, and returns the answer if that is a success. body may be nil.
 func (p Peer) Open(ctx context.Context, path string, request any, body io.Reader) (*http.Response, error) {
+	return p.open(ctx, path, request, body, nil)
+}
+
+// Switched is the answer that begins a Stream.
+const Switched = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: palisade\r\n\r\n"
+
+// Stream makes a request whose connection then carries bytes both ways, until it is closed. ctx bounds only the request.
+func (p Peer) Stream(ctx context.Context, path string, request any) (io.ReadWriteCloser, error) {
+	resp, err := p.open(ctx, path, request, nil, http.Header{"Connection": {"Upgrade"}, "Upgrade": {"palisade"}})
+	if err != nil {
+		return nil, err
+	}
+	if stream, switched := resp.Body.(io.ReadWriteCloser); switched {
+		return stream, nil
+	}
+	return nil, errors.Join(errors.New("the host answered "+resp.Status), resp.Body.Close())
+}
+
+func (p Peer) open(ctx context.Context, path string, request any, body io.Reader, header http.Header) (*http.Response, error) {
 	encoded, err := json.Marshal(request)
 	if err != nil {
 		return nil, err
@@ -109,9 +141,10 @@ func (p Peer) Open(ctx context.Context, path string, request any, body io.Reader
 	if err != nil {
 		return nil, err
 	}
+	maps.Copy(req.Header, header)
 	transport := &http.Transport{DialContext: dial, TLSClientConfig: p.TLS, TLSHandshakeTimeout: ConnectTimeout, DisableKeepAlives: true, DisableCompression: true}
 	resp, err := transport.RoundTrip(req)
-	if err != nil || resp.StatusCode == http.StatusOK {
+	if err != nil || resp.StatusCode == http.StatusOK || resp.StatusCode == http.StatusSwitchingProtocols {
 		return resp, err
 	}
 	defer resp.Body.Close()

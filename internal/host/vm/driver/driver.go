@@ -50,4 +50,9 @@ type Disks interface {
 	Attach(disk vm.DiskSpec) error
 	Grow(ctx context.Context, spec vm.Spec) error
 	Delete(disk id.Disk) error
+
+	HandOver(ctx context.Context, disk vm.DiskSpec) error
+	Keep(disk, from id.Disk) error
+	Receive(ctx context.Context, disk vm.DiskSpec) error
+	Resume(ctx context.Context, vm id.VM) error
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
@@ -17,6 +18,7 @@ var GatewayMAC = net.HardwareAddr{0xfe, 0x70, 0x61, 0x6c, 0x69, 0x01}
 
 // Network is a filter for VMs that have a network device, their port. Its methods may run at the same time.
 type Network interface {
+	filter.Mover
 	// Plug has create make the port, as AtPort would, and leave it down. It then brings it up behind the filter.
 	Plug(spec vm.Spec, create func(name string) error) error
 	// MTU is that of a VM which is plugged in now.

@@ -88,20 +88,20 @@ func (d *Driver) Make(ctx context.Context, spec vm.DiskSpec, image vm.Image) err
 	if err != nil {
 		return err
 	}
-	if err := createLayer(ctx, disk.Path(store.IncomingFile), max(int64(spec.SizeMiB), (base.Size+1<<20-1)>>20)); err != nil {
+	if err := createLayer(ctx, disk.Path(store.IncomingFile), max(int64(spec.SizeMiB), (base.Size+1<<20-1)>>20)<<20); err != nil {
 		return err
 	}
 	return d.store.Commit(spec.ID, image.SHA256)
 }
 
 // createLayer makes a file that names no backing file, since QEMU's command line joins the two.
-func createLayer(ctx context.Context, path string, sizeMiB int64) error {
+func createLayer(ctx context.Context, path string, size int64) error {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	create := exec.CommandContext(ctx, diskTool, "create", "-q", "-f", "qcow2", "/proc/self/fd/3", fmt.Sprintf("%dM", sizeMiB))
+	create := exec.CommandContext(ctx, diskTool, "create", "-q", "-f", "qcow2", "/proc/self/fd/3", fmt.Sprint(size))
 	create.ExtraFiles = []*os.File{file}
 	if out, err := create.CombinedOutput(); err != nil {
 		return fmt.Errorf("creating the disk: %w: %s", err, bytes.TrimSpace(out))

@@ -56,6 +56,7 @@ type Driver struct {
 	images    *images.Cache
 	transfers *transfer.Service
 	accel     accelerator
+	cpu       string // as QEMU's option has it
 	hostBoot  string
 	grace     time.Duration
 
@@ -87,7 +88,7 @@ func Open(cfg Config) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Driver{cfg: cfg, hostBoot: hostBoot, grace: shutdownGrace, store: store.Open(cfg.Dir), guests: map[id.VM]*guest{}}
+	d := &Driver{cfg: cfg, cpu: "max", hostBoot: hostBoot, grace: shutdownGrace, store: store.Open(cfg.Dir), guests: map[id.VM]*guest{}}
 	if d.accel, err = kvm(); err != nil {
 		cfg.Log.Warn("guests will be emulated, which is slow", "because", err)
 		d.accel = emulation
@@ -181,6 +182,9 @@ func (d *Driver) List() []vm.Status {
 		status := vm.Status{ID: g.id, Boot: r.Boot, Phase: r.Phase, Reason: r.Reason, Instance: r.instance, Size: r.Size}
 		if r.Phase == vm.Running && g.paused.Load() {
 			status.Reason = vm.NoRoom
+		}
+		if r.Phase == vm.Running && r.Arriving {
+			status.Reason = vm.Arriving
 		}
 		list = append(list, status)
 	}

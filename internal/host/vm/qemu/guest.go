@@ -39,6 +39,8 @@ type guest struct {
 	disk            *store.Disk  // as it was when this agent first saw the guest's QEMU alive
 	button          *powerButton // of the request to shut down that is in hand, if any
 	buttonEnabledAt time.Time    // see noteButton
+	// unsettled says that a handover may have been broken off, and left the guest standing still.
+	unsettled bool
 }
 
 func newGuest(d *Driver, vmID id.VM) *guest {
@@ -116,6 +118,7 @@ func (g *guest) resume(ctx context.Context) error {
 		g.log.Error("cannot serve a guest's DHCP", "err", err)
 	}
 	g.watch()
+	g.unsettled = !g.record.Load().Arriving
 	return g.check(ctx)
 }
 
@@ -152,13 +155,13 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	if err := writeSeed(g.path(seedFile), spec); err != nil {
 		return err
 	}
-	pid, err := g.launch(spec, disk)
+	pid, err := g.launch(spec, disk, model{machine: newestMachine, cpu: g.driver.cpu})
 	if err != nil {
 		return err
 	}
 	err = g.update(func(r *record) {
 		r.Boot, r.Addr, r.Size, r.PID, r.HostBoot = spec.Boot, spec.Addr, spec.Size(), pid, g.driver.hostBoot
-		r.Started, r.Pressed, r.IgnoredAt = time.Now(), false, time.Time{}
+		r.Started, r.Pressed, r.IgnoredAt, r.Arriving = time.Now(), false, time.Time{}, false
 	})
 	if err != nil {
 		return err
@@ -234,6 +237,9 @@ var endings = map[string]string{
 
 // check ends a running guest's life if it is over.
 func (g *guest) check(ctx context.Context) error {
+	if g.unsettled && g.settle(ctx) {
+		return g.end(ctx, vm.Stopped, "")
+	}
 	// This comes first, since a QEMU that dies takes its tap along. A driver that closes only lets go of it.
 	unplugged := (g.dhcp == nil || !g.dhcp.wire.Attached()) && g.driver.ctx.Err() == nil
 	status, err := g.monitor(ctx, monitorTimeout, "query-status")
@@ -275,7 +281,8 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 		return err
 	}
 	if err := g.update(func(r *record) {
-		r.Phase, r.Reason, r.Stopping, r.Pressed, r.PID = phase, reason, false, false, 0
+		r.Phase, r.Reason, r.PID = phase, reason, 0
+		r.Stopping, r.Pressed, r.Arriving = false, false, false
 	}); err != nil {
 		g.log.Warn("cannot save a guest's record", "err", err)
 	}
@@ -298,6 +305,7 @@ func (g *guest) cutPower(ctx context.Context) error {
 	}
 	g.unwatch, g.dhcp, g.button, g.buttonEnabledAt = nil, nil, nil, time.Time{}
 	g.paused.Store(false)
+	g.unsettled = false
 	g.releaseDisk()
 	return nil
 }

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -19,23 +22,23 @@ const (
 	maxMonitorReply = 1 << 20
 )
 
-// atMonitor calls use with an address of the guest's QMP socket. It goes through
+// atSocket calls use with an address of a socket in the guest's folder. It goes through
 // a descriptor of the folder, because a socket's path has room for only 107 bytes.
-func (g *guest) atMonitor(use func(*net.UnixAddr) error) error {
+func (g *guest) atSocket(name string, use func(*net.UnixAddr) error) error {
 	dir, err := os.Open(g.folder())
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	return use(&net.UnixAddr{Net: "unix", Name: fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), monitorFile)})
+	return use(&net.UnixAddr{Net: "unix", Name: fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), name)})
 }
 
-// listenMonitor makes the socket on which QEMU will accept.
-func (g *guest) listenMonitor() (f *os.File, err error) {
-	if err := os.Remove(g.path(monitorFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// listen makes a socket on which QEMU will accept.
+func (g *guest) listen(name string) (f *os.File, err error) {
+	if err := os.Remove(g.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	err = g.atMonitor(func(addr *net.UnixAddr) error {
+	err = g.atSocket(name, func(addr *net.UnixAddr) error {
 		l, err := net.ListenUnix("unix", addr)
 		if err != nil {
 			return err
@@ -55,40 +58,121 @@ func (g *guest) monitor(ctx context.Context, timeout time.Duration, command stri
 	return result.Status, err
 }
 
+func (g *guest) dial(name string) (conn *net.UnixConn, err error) {
+	err = g.atSocket(name, func(addr *net.UnixAddr) error {
+		conn, err = net.DialUnix("unix", nil, addr)
+		return err
+	})
+	return conn, err
+}
+
 // execute runs one QMP command on a connection of its own.
 func (g *guest) execute(ctx context.Context, timeout time.Duration, command string, arguments, result any) error {
-	request, err := json.Marshal(map[string]any{"execute": command, "id": command, "arguments": arguments})
+	return g.converse(ctx, timeout, func(q *qmp) error { return q.run(command, arguments, result) })
+}
+
+// qmp is a connection to QEMU's monitor, which serves one at a time.
+type qmp struct {
+	conn    *net.UnixConn
+	replies *json.Decoder
+	// failed is the first error of do.
+	failed error
+	// stirred says that an event has come since it was last cleared.
+	stirred bool
+}
+
+// object is the arguments of a command.
+type object = map[string]any
+
+// converse fails if talk does, or any command that it gives to do.
+func (g *guest) converse(ctx context.Context, timeout time.Duration, talk func(*qmp) error) error {
+	conn, err := g.dial(monitorFile)
 	if err != nil {
 		return err
 	}
-	return g.atMonitor(func(addr *net.UnixAddr) error {
-		conn, err := net.DialUnix("unix", nil, addr)
-		if err != nil {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	q := &qmp{conn: conn, replies: json.NewDecoder(io.LimitReader(conn, maxMonitorReply))}
+	q.failed = conn.SetDeadline(time.Now().Add(timeout))
+	q.do("qmp_capabilities", object{})
+	err = talk(q)
+	return cmp.Or(q.failed, err)
+}
+
+// do runs a command whose result does not matter. Once one has failed, no other command is run.
+func (q *qmp) do(command string, arguments object, files ...*os.File) {
+	q.failed = q.run(command, arguments, new(any), files...)
+}
+
+// give passes a file to QEMU under a name, and closes it.
+func (q *qmp) give(name string, file *os.File) {
+	defer file.Close()
+	q.do("getfd", object{"fdname": name}, file)
+}
+
+type qmpMessage struct {
+	ID     string
+	Return json.RawMessage
+	Error  *struct{ Desc string }
+}
+
+func (q *qmp) run(command string, arguments, result any, files ...*os.File) error {
+	request, err := json.Marshal(object{"execute": command, "id": command, "arguments": arguments})
+	if err = cmp.Or(q.failed, err); err != nil {
+		return err
+	}
+	var rights []byte
+	for _, f := range files {
+		rights = append(rights, unix.UnixRights(int(f.Fd()))...)
+	}
+	if _, _, err := q.conn.WriteMsgUnix(request, rights, nil); err != nil {
+		return err
+	}
+	for {
+		var reply qmpMessage
+		switch err := q.replies.Decode(&reply); {
+		case err != nil:
 			return err
+		case reply.ID != command: // It is the greeting, or an event.
+			q.stirred = true
+		case reply.Error != nil:
+			return fmt.Errorf("QEMU refused %s: %s", command, reply.Error.Desc)
+		default:
+			return json.Unmarshal(reply.Return, result)
 		}
-		defer conn.Close()
-		defer context.AfterFunc(ctx, func() { conn.Close() })()
-		if err := conn.SetDeadline(time.Now().Add(timeout)); err != nil {
-			return err
-		}
-		if _, err := fmt.Fprintf(conn, `{"execute":"qmp_capabilities"}%s`, request); err != nil {
-			return err
-		}
-		for replies := json.NewDecoder(io.LimitReader(conn, maxMonitorReply)); ; {
-			var reply struct {
-				ID     string
-				Return json.RawMessage
-				Error  *struct{ Desc string }
+	}
+}
+
+// lookEvery is how long await keeps the monitor, and the guest's turn, from those who look after the guest.
+const lookEvery = 100 * time.Millisecond
+
+// await asks whether QEMU has reached a state after each of its events, and at least every lookEvery.
+func (g *guest) await(ctx context.Context, reached func(*qmp) (bool, error)) (err error) {
+	for done := false; !done && err == nil; {
+		err = g.talk(ctx, func(q *qmp) (err error) {
+			for end := time.Now().Add(lookEvery); ; {
+				q.stirred = false
+				done, err = reached(q)
+				if done || err != nil || !q.awaitEvent(end) {
+					return err
+				}
 			}
-			switch err := replies.Decode(&reply); {
-			case err != nil:
-				return err
-			case reply.ID != command: // the greeting, or an event
-			case reply.Error != nil:
-				return fmt.Errorf("QEMU refused %s: %s", command, reply.Error.Desc)
-			default:
-				return json.Unmarshal(reply.Return, result)
-			}
-		}
-	})
+		})
+	}
+	return err
+}
+
+// awaitEvent reports whether there has been one in time. If not, the connection is of no more use.
+func (q *qmp) awaitEvent(until time.Time) bool {
+	if !time.Now().Before(until) {
+		return false
+	}
+	late := time.AfterFunc(time.Until(until), func() { q.conn.Close() })
+	heard := q.stirred || q.replies.Decode(new(qmpMessage)) == nil
+	return late.Stop() && heard
+}
+
+// talk is converse as one step of the guest's life.
+func (g *guest) talk(ctx context.Context, talk func(*qmp) error) error {
+	return g.step(ctx, func() error { return g.converse(ctx, stallLimit, talk) })
 }

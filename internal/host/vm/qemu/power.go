@@ -48,10 +48,10 @@ func (g *guest) stop(ctx context.Context) error {
 
 // askToStop joins a shutdown that is under way, so that a stop which follows a reboot presses nothing again.
 func (g *guest) askToStop(ctx context.Context) error {
-	switch g.record.Load().Phase {
-	case vm.Stopped:
+	switch r := g.record.Load(); {
+	case r.Phase == vm.Stopped:
 		return nil
-	case vm.Running:
+	case r.Phase == vm.Running && !r.Arriving:
 		// A full disk must not keep a guest from being stopped, so the edit need not be saved.
 		_ = g.update(func(r *record) { r.Stopping = true })
 		g.takeButton()

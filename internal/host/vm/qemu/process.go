@@ -48,7 +48,7 @@ const killTimeout = 10 * time.Second
 //
 // The disks are a graph that is spelt out in full, so QEMU probes no format and
 // follows no file name that an image may hold.
-func arguments(spec vm.Spec, base baseFormat, accel accelerator) []string {
+func arguments(spec vm.Spec, base baseFormat, accel accelerator, m model) []string {
 	mac := spec.ID.MAC()
 	node := func(name string, fd int, options string) string {
 		return fmt.Sprintf(`{"node-name":%q,%s,"file":{"driver":"file","filename":"/dev/fdset/%d"}}`, name, options, fd)
@@ -64,7 +64,7 @@ func arguments(spec vm.Spec, base baseFormat, accel accelerator) []string {
 	args := []string{
 		"-name", spec.ID.String(), "-uuid", systemUUID(spec).String(), "-S", "-nodefaults", "-no-user-config", "-display", "none",
 		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
-		"-machine", "q35,graphics=off", "-accel", accel.option, "-cpu", "max",
+		"-machine", m.machine + ",graphics=off", "-accel", accel.option, "-cpu", m.cpu,
 		"-smp", strconv.Itoa(int(spec.CPUs)), "-m", strconv.Itoa(int(spec.MemoryMB)),
 		"-global", "ICH9-LPC.disable_s3=1", "-global", "ICH9-LPC.disable_s4=1", // nobody could wake a guest that suspended itself
 		"-action", "shutdown=pause,panic=pause", "-device", "pvpanic-pci", "-device", "virtio-rng-pci",
@@ -74,6 +74,9 @@ func arguments(spec vm.Spec, base baseFormat, accel accelerator) []string {
 		"-device", "virtio-blk-pci,bootindex=0,drive=" + diskNode, "-device", "virtio-blk-pci,drive=seed",
 		"-netdev", fmt.Sprintf("tap,id=net,fd=%d", tapFD),
 		"-device", fmt.Sprintf("virtio-net-pci,netdev=net,romfile=,mac=%s", net.HardwareAddr(mac[:])),
+	}
+	if m.incoming {
+		args = append(args, "-incoming", "defer")
 	}
 	passed := []int{diskFD, seedFD}
 	if base != noBase {
@@ -87,7 +90,7 @@ func arguments(spec vm.Spec, base baseFormat, accel accelerator) []string {
 }
 
 // launch starts QEMU as the guest's own user, with no network but its tap, in a session that outlives the agent.
-func (g *guest) launch(spec vm.Spec, disk *store.Disk) (pid int, err error) {
+func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err error) {
 	base, err := formatOfBase(disk)
 	if err != nil {
 		return 0, err
@@ -103,15 +106,15 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk) (pid int, err error) {
 		}
 	}()
 	const logFlags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
-	cmd := exec.Command(emulator, arguments(spec, base, g.driver.accel)...)
+	cmd := exec.Command(emulator, arguments(spec, base, g.driver.accel, m)...)
 	cmd.Dir, cmd.Env = "/", []string{}
 	cmd.Stdout = keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
 	cmd.Stderr = keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
 	cmd.ExtraFiles = []*os.File{
-		diskFD - 3:    keep(os.OpenFile(disk.Path(store.LayerFile), os.O_RDWR, 0)),
+		diskFD - 3:    keep(os.OpenFile(disk.Path(m.layerFile()), os.O_RDWR, 0)),
 		seedFD - 3:    keep(os.Open(g.path(seedFile))),
 		tapFD - 3:     keep(createTap(g.driver.cfg.Network, spec)),
-		monitorFD - 3: keep(g.listenMonitor()),
+		monitorFD - 3: keep(g.listen(monitorFile)),
 		aliveFD - 3:   keep(g.lockAlive()),
 		homeFD - 3:    keep(openFolder(g.dir)),
 	}

@@ -21,7 +21,8 @@ const (
 	consoleFile = "console.log"
 	errorsFile  = "qemu.log"
 	monitorFile = "qmp.sock"
-	aliveFile   = "alive" // locked for as long as QEMU lives
+	mirrorFile  = "nbd.sock" // on which the target of a live move takes the disk
+	aliveFile   = "alive"    // locked for as long as QEMU lives
 )
 
 const recordFormat = 1
@@ -43,6 +44,8 @@ type record struct {
 	Size     vm.Size     `json:"size,omitzero"`
 	UID      uint32      `json:"uid"`
 	PID      int         `json:"pid,omitempty"`
+	// Arriving says that its QEMU takes the guest over from another host, and may not let it run yet.
+	Arriving bool `json:"arriving,omitempty"`
 	// HostBoot tells a reboot of the host, after which the guest is started again, from a crash of QEMU.
 	HostBoot string `json:"host_boot"`
 	// instance is what the disk's manifest says.

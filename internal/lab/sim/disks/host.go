@@ -46,13 +46,17 @@ type assignment struct {
 type job struct {
 	reconcile.Action
 	want *assignment
+	// These are of a HandOver or a Receive.
+	handover *handover
+	tries    int
 }
 
 type guest struct {
 	vm.Status
-	name  string
-	epoch id.Epoch
-	disk  *folder // while it runs
+	name      string
+	epoch     id.Epoch
+	disk      *folder // while it has a QEMU
+	pausedFor *handover
 }
 
 func (w *world) enrol(name string) *host {
@@ -104,7 +108,7 @@ func (h *host) reconcile() {
 		}
 	}
 	for _, a := range step.Begin {
-		h.busy = append(h.busy, job{a, h.want})
+		h.busy = append(h.busy, job{Action: a, want: h.want})
 	}
 	h.said = step.Report
 }
@@ -138,7 +142,11 @@ func (h *host) work() {
 	}
 	i := h.w.IntN(len(h.busy))
 	if h.w.IntN(20) > 0 {
+		x := h.busy[i].handover
 		h.perform(i)
+		if x != nil {
+			h.w.disturbHandover(x)
+		}
 		return
 	}
 	h.tracker.Finished(h.w.now, h.busy[i].Action, &reconcile.Failure{Phase: vm.Failed, Reason: "an input or output error"})
@@ -147,12 +155,27 @@ func (h *host) work() {
 
 // perform does as it is told, with none of the driver's own checks, so that only the reconciler keeps the promises.
 func (h *host) perform(i int) {
+	var failure *reconcile.Failure
+	done := true
+	switch j := &h.busy[i]; j.Task {
+	case reconcile.HandOver:
+		done = h.send(j)
+	case reconcile.Receive:
+		done, failure = h.receive(j)
+	}
+	if !done {
+		return
+	}
 	j, v := h.busy[i], h.volume()
 	h.busy = slices.Delete(h.busy, i, i+1)
 	h.w.saw(j.Task.String(), h.name, j.VM, j.Disk)
 	spec, disk, f := j.want.Spec(j.VM), j.want.Disk(j.Disk), v.folders[j.Disk]
-	var failure *reconcile.Failure
 	switch j.Task {
+	case reconcile.HandOver, reconcile.Receive:
+	case reconcile.Keep:
+		f.Verdict = vm.Verdict{On: j.For}
+	case reconcile.Resume:
+		h.resume(h.guests[j.VM])
 	case reconcile.Start:
 		h.start(spec, j.want.epoch, v.occupant(j.VM))
 	case reconcile.Stop, reconcile.CutPower:
@@ -191,7 +214,7 @@ func (h *host) start(spec *vm.Spec, epoch id.Epoch, f *folder) {
 	}
 	f.Generation, f.SizeMiB = f.Generation+1, max(f.SizeMiB, spec.DiskMiB)
 	status := vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Running, Instance: spec.Instance(), Size: spec.Size()}
-	h.guests[spec.ID] = &guest{status, spec.Name, epoch, f}
+	h.guests[spec.ID] = &guest{Status: status, name: spec.Name, epoch: epoch, disk: f}
 	f.source = 0
 	h.w.write(f, epoch)
 }
@@ -199,7 +222,7 @@ func (h *host) start(spec *vm.Spec, epoch id.Epoch, f *folder) {
 // fill takes one step of a copy. Where the real one waits for its source, this ends, and is begun again.
 func (h *host) fill(disk *vm.DiskSpec) *reconcile.Failure {
 	h.volume().reserve(disk)
-	from := h.w.hosts[slices.IndexFunc(h.w.hosts, func(other *host) bool { return other.id == disk.Source.Host })]
+	from := h.w.host(disk.Source.Host)
 	if disk.Source.Addr == (policy.Endpoint{}) || h.cut || from.cut || from.want == nil || !from.want.Store.Admits(from.volume().survey(false)) {
 		return nil
 	}
@@ -215,24 +238,32 @@ func (h *host) fill(disk *vm.DiskSpec) *reconcile.Failure {
 	case !disk.Source.Frozen:
 		f.Prepared = true
 	default:
-		h.w.saw("a disk is copied", original.Disk, f.Disk)
-		f.Blank, f.Prepared, f.Generation, f.SizeMiB, f.BaseMiB = false, false, 1, original.SizeMiB, original.BaseMiB
-		f.owner, f.made, f.last, f.source = original.owner, original.made, original.last, original.Disk
-		h.w.truth.latest[f.Disk] = f.last
+		h.w.copyDisk(original, f)
 	}
 	return nil
+}
+
+func (w *world) host(target id.Host) *host {
+	return w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return h.id == target })]
+}
+
+func (w *world) copyDisk(original, f *folder) {
+	w.saw("a disk is copied", original.Disk, f.Disk)
+	f.Blank, f.Prepared, f.Generation, f.SizeMiB, f.BaseMiB = false, false, 1, original.SizeMiB, original.BaseMiB
+	f.owner, f.made, f.last, f.source = original.owner, original.made, original.last, original.Disk
+	w.truth.latest[f.Disk] = f.last
 }
 
 func (h *host) end(v id.VM) {
 	if g := h.guests[v]; g != nil && g.disk != nil {
 		g.disk.Generation++
-		g.Phase, g.disk = vm.Stopped, nil
+		g.Phase, g.Reason, g.disk = vm.Stopped, "", nil
 	}
 }
 
 func (h *host) guestsWrite() {
 	for _, g := range h.guests {
-		if g.disk != nil {
+		if g.runs() {
 			h.w.write(g.disk, g.epoch)
 		}
 	}

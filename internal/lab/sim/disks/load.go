@@ -18,7 +18,8 @@ func (w *world) request() {
 	ref := &state.VMRef{ID: v.ID}
 	switch w.IntN(14) {
 	case 10, 11, 12:
-		w.edit(v, "move", state.Edit{MoveVM: &state.MoveVM{VM: *ref, Host: h.id, Force: w.IntN(2) == 0}})
+		how := w.IntN(4)
+		w.edit(v, "move", state.Edit{MoveVM: &state.MoveVM{VM: *ref, Host: h.id, Force: how == 0, Live: how > 1}})
 	case 13:
 		w.drain(h, false)
 	case 0:
@@ -75,7 +76,7 @@ func (w *world) reset(v *state.VM) {
 
 func (w *world) drain(h *host, discard bool) {
 	vms := w.log.HostVMs(h.id, "", 1000).Items
-	if w.apply(state.Command{DrainHost: &state.DrainHost{Host: h.id, LoseDisks: discard}}).Err != nil {
+	if w.apply(state.Command{DrainHost: &state.DrainHost{Host: h.id, LoseDisks: discard, Live: w.IntN(2) == 0}}).Err != nil {
 		return
 	}
 	w.saw("asked: drain", h.name)

@@ -138,7 +138,7 @@ func (w *world) deliver() {
 // enforce has the network's rollout catch up, which this simulation does not model.
 func (w *world) enforce() {
 	for range 2 { // one round moves the floors, and the next acknowledges them
-		var c rollout.Command
+		c := rollout.Command{Resume: true}
 		for _, t := range append([]id.Tenant{id.Fleet}, w.tenants...) {
 			c.Advances = append(c.Advances, rollout.Advance{Tenant: t, Cleared: w.log.Ledger().Version(), Opened: w.log.Ledger().Version()})
 		}
@@ -153,7 +153,7 @@ func (w *world) settle() {
 	}
 	const rounds = 16 // more than the steps from a drain to a boot
 	for quiet, total := 0, 0; quiet < rounds && total < 20*rounds; quiet, total = quiet+1, total+1 {
-		if slices.ContainsFunc(w.vms(), func(v *state.VM) bool { return v.NextDisk != 0 }) {
+		if slices.ContainsFunc(w.vms(), func(v *state.VM) bool { return v.NextDisk != 0 || v.Second.Since != 0 }) {
 			quiet = 0
 		}
 		w.now = w.now.Add(time.Minute)
@@ -161,8 +161,8 @@ func (w *world) settle() {
 		for _, h := range w.hosts {
 			h.pull()
 			h.reconcile()
-			for len(h.busy) > 0 {
-				h.perform(0)
+			for _, j := range slices.Clone(h.busy) {
+				h.perform(slices.IndexFunc(h.busy, func(other job) bool { return other.Action == j.Action }))
 			}
 			h.reconcile()
 			h.report()

@@ -34,6 +34,7 @@ func TestDisksKeepTheirPromises(t *testing.T) {
 		"set aside", "a disk is copied", "grow", "delete", "asked: reset", "asked: drain", "asked: delete a kept disk", "a VM is moved unasked",
 		"a disk is given up on a dead host", "a mount is missing", "an old store shows", "an old folder is put back",
 		"the log is rolled back", "a restore has left a disk missing",
+		"a guest is given up", "a guest goes on at its target", "resume", "keep", "a host is declared off in a handover",
 	} {
 		if seen[path] == 0 {
 			t.Errorf("no seed took the path %q", path)

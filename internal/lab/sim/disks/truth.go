@@ -31,10 +31,12 @@ type truth struct {
 	blankAsked map[string][]id.Epoch
 	// latest is the newest write to each disk.
 	latest map[id.Disk]*write
+	// declaredOff are the disks whose hosts were declared off in a handover. Their guests may go on without their last writes.
+	declaredOff map[id.Disk]bool
 }
 
 func newTruth() truth {
-	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}}
+	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]bool{}}
 }
 
 func (w *world) fail(p Promise, format string, args ...any) {
@@ -76,7 +78,7 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 	case f.last != w.truth.latest[f.Disk] || h.unmounted:
 		w.fail(NotOld, "%s boots %s on a copy of %s", h.name, spec.Name, f.Disk)
 	}
-	if theirs := w.truth.latest[f.source]; theirs != nil && theirs != f.last && theirs.epoch <= epoch {
+	if theirs := w.truth.latest[f.source]; theirs != nil && theirs != f.last && theirs.epoch <= epoch && !w.truth.declaredOff[f.source] {
 		w.fail(NotOld, "%s boots %s on %s, which lacks writes to its source %s", h.name, spec.Name, f.Disk, f.source)
 	}
 	// A host that is behind may boot a disk that has since been given up. Its VM's network is another's by then.
@@ -93,7 +95,7 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 	// No disk ever has two guests. A backup cannot know of a later disk of its VM, whose guest runs until its host hears of the restore.
 	for _, other := range w.hosts {
 		for _, g := range other.guests {
-			if g.disk != nil && (g.disk.Disk == f.Disk || g.name == spec.Name && g.epoch == epoch && current && !w.truth.abandoned[g.disk.Disk]) {
+			if g.runs() && (g.disk.Disk == f.Disk || g.name == spec.Name && g.epoch == epoch && current && !w.truth.abandoned[g.disk.Disk]) {
 				w.fail(NotTwice, "%s boots %s, which runs on %s", h.name, spec.Name, other.name)
 			}
 		}
@@ -141,6 +143,9 @@ func (w *world) checkRecovery() {
 }
 
 func (w *world) checkRuns(v *state.VM) {
+	if v.Second.Since != 0 {
+		w.fail(Recovers, "%s is left with the second host %+v, in the move %+v from %+v to %+v", v.Name, v.Second, v.Transfer, w.log.Disk(v.Disk), w.log.Disk(v.NextDisk))
+	}
 	if !v.Stopped && v.Reported != vm.Running {
 		w.fail(Recovers, "%s is in phase %d (%s), with the disk %+v", v.Name, v.Reported, v.Reason, w.log.Disk(v.Disk))
 	}

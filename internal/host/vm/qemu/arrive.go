@@ -1,0 +1,238 @@
+package qemu
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/host/transfer"
+)
+
+// Receive implements driver.Disks. If it fails once the disk is whole, the source may have given its copy up.
+// So it then leaves the guest standing still, for the log to have it resumed or destroyed.
+func (d *Driver) Receive(ctx context.Context, spec vm.DiskSpec) error {
+	if d.shuttingDown() {
+		return errTargetShutdown
+	}
+	link, err := d.transfers.AskForGuest(ctx, spec.ID)
+	if err != nil {
+		return err
+	}
+	a := &arriving{guest: d.guest(spec.VM), link: link, spec: spec}
+	err = link.End(a.run(link.Context()))
+	if err != nil && !a.whole {
+		return errors.Join(err, d.CutPower(d.ctx, spec.VM))
+	}
+	return err
+}
+
+var errTargetShutdown = errors.New("its target is shutting down")
+
+// Resume implements driver.Disks.
+func (d *Driver) Resume(ctx context.Context, vmID id.VM) error {
+	g := d.guest(vmID)
+	return g.step(ctx, func() error {
+		if !g.running() {
+			return nil
+		}
+		if err := d.cfg.Network.StandBy(vmID, false); err != nil {
+			return err
+		}
+		if _, err := g.monitor(ctx, startTimeout, "cont"); err != nil {
+			return err
+		}
+		_ = g.update(func(r *record) { r.Arriving = false }) // At worst the next agent resumes it once more.
+		return nil
+	})
+}
+
+// arriving is one attempt to take a guest over.
+type arriving struct {
+	*guest
+	link   *transfer.Link
+	spec   vm.DiskSpec
+	about  outline
+	staged *store.Disk
+	// whole says that the store may count the disk as whole.
+	whole bool
+}
+
+func (a *arriving) run(ctx context.Context) error {
+	if err := a.link.Receive(&a.about); err != nil {
+		return err
+	}
+	if err := a.step(ctx, func() error { return a.prepare(ctx) }); err != nil {
+		return err
+	}
+	// A sync reports only the errors that have come since its file was opened.
+	layer, err := os.Open(a.staged.Path(store.IncomingFile))
+	if err != nil {
+		return err
+	}
+	defer layer.Close()
+	if err := a.take(ctx, layer); err != nil {
+		return err
+	}
+	if a.driver.shuttingDown() {
+		return errTargetShutdown
+	}
+	a.whole = true
+	if err := a.driver.store.Complete(a.staged); err != nil {
+		return err
+	}
+	err = cmp.Or(a.link.Send(synced{}), a.link.Receive(new(givenUp)))
+	if err == nil { // The link ends now, so the rest is bounded only by the driver's life.
+		err = errors.Join(a.driver.Resume(a.driver.ctx, a.id), a.driver.store.Decide(a.staged, vm.Verdict{On: a.spec.ID, Left: true}))
+	}
+	return errors.Join(err, a.step(a.driver.ctx, func() error {
+		if a.running() {
+			a.holdDisk()
+		}
+		return a.staged.Settle()
+	}))
+}
+
+// prepare leaves a QEMU that waits for the disk and the memory.
+func (a *arriving) prepare(ctx context.Context) error {
+	if !machineName.MatchString(a.about.Hardware.Machine) {
+		return fmt.Errorf("its guest runs on the unknown machine %q", a.about.Hardware.Machine)
+	}
+	if err := a.prepareFolder(ctx); err != nil {
+		return err
+	}
+	m := model{machine: a.about.Hardware.Machine, cpu: a.driver.cpu, incoming: true}
+	here, err := a.startQEMU(ctx, m)
+	// A newer kernel, QEMU or microcode offers features that the guest has never seen.
+	if extra := here.beyond(a.about.Hardware); err == nil && len(extra) > 0 {
+		m.cpu += "," + strings.Join(extra, "=off,") + "=off"
+		here, err = a.startQEMU(ctx, m)
+	}
+	if err = cmp.Or(err, here.checkCanRun(a.about.Hardware)); err != nil {
+		return err
+	}
+	if err := errors.Join(a.serveDHCP(), a.update(func(r *record) { r.Phase, r.Reason = vm.Running, "" })); err != nil {
+		return err
+	}
+	a.watch()
+	return a.converse(ctx, startTimeout, a.joinLanes)
+}
+
+func (a *arriving) prepareFolder(ctx context.Context) error {
+	found, err := a.driver.store.Find(a.spec.ID)
+	if err != nil {
+		return err
+	}
+	a.whole = !found.Blank
+	if !found.Prepared {
+		return errors.New("its target has lost what it had prepared for the disk")
+	}
+	if err := errors.Join(a.driver.Attach(a.spec), a.cutPower(ctx)); err != nil {
+		return err
+	}
+	a.releaseHome()
+	a.driver.assignUID(a.guest)
+	err = errors.Join(createLayer(ctx, a.path(store.IncomingFile), a.about.DiskBytes), os.WriteFile(a.path(seedFile), a.about.Seed, 0o600))
+	if err == nil {
+		a.staged, err = a.driver.store.Label(a.spec.ID, a.about.Image)
+	}
+	return err
+}
+
+// startQEMU replaces any that the guest has. The host stands by before the port exists, or it would reset the guest's connections.
+func (a *arriving) startQEMU(ctx context.Context, m model) (here hardware, err error) {
+	a.note(func(r *record) { r.Phase, r.Reason = vm.Failed, reasonInterrupted })
+	if err := errors.Join(a.cutPower(ctx), a.driver.cfg.Network.StandBy(a.id, true)); err != nil {
+		return here, err
+	}
+	guest := a.spec.Source.Guest
+	pid, err := a.launch(vm.Spec{ID: a.id, Tenant: a.spec.Tenant, Addr: guest.Addr, CPUs: guest.Size.CPUs, MemoryMB: guest.Size.MemoryMB}, a.staged, m)
+	if err != nil {
+		return here, err
+	}
+	a.note(func(r *record) {
+		r.Boot, r.Addr, r.Size, r.PID, r.HostBoot = a.about.Boot, guest.Addr, guest.Size, pid, a.driver.hostBoot
+		r.Started, r.IgnoredAt, r.Arriving = a.about.Started, a.about.IgnoredAt, true
+	})
+	err = a.converse(ctx, startTimeout, func(q *qmp) (err error) {
+		here, err = q.readHardware(a.driver.accel)
+		return err
+	})
+	if err != nil {
+		return here, fmt.Errorf("the target's QEMU did not start as the machine %s: %s", m.machine, a.lastError(err))
+	}
+	return here, nil
+}
+
+func (a *arriving) joinLanes(q *qmp) error {
+	listener, err := a.listen(mirrorFile)
+	if err != nil {
+		return err
+	}
+	q.give("disk", listener)
+	q.do("nbd-server-start", object{"addr": object{"type": "fd", "data": object{"str": "disk"}}})
+	q.do("block-export-add", object{"type": "nbd", "id": mirrorJob, "node-name": diskNode, "writable": true})
+	q.enable("events", "late-block-activate")
+	q.do("migrate-set-parameters", object{"announce-rounds": 0}) // No switch has to learn where the guest is.
+	q.giveLane("memory", a.link, transfer.MemoryLane)
+	q.do("migrate-incoming", object{"uri": "fd:memory"})
+	conn, err := a.dial(mirrorFile)
+	if err != nil {
+		return err
+	}
+	a.link.Join(transfer.DiskLane, conn)
+	return os.Remove(a.path(mirrorFile))
+}
+
+// take returns once the guest could go on here, with its flows, and with nothing lost in a power cut.
+func (a *arriving) take(ctx context.Context, layer *os.File) error {
+	var syncErr error
+	sync := func() { syncErr = cmp.Or(syncErr, layer.Sync()) }
+	stopSyncing := keepUp(ctx, sync)
+	defer stopSyncing()
+	if err := a.link.Send(ready{}); err != nil {
+		return err
+	}
+	if err := a.takeFlows(); err != nil {
+		return err
+	}
+	err := a.await(ctx, func(q *qmp) (bool, error) {
+		done, err := q.hasMigrated()
+		if done {
+			q.do("nbd-server-stop", object{})
+			q.do("stop", object{}) // The guest stands still already, but this also has QEMU write out the disk's tables.
+		}
+		return done, err
+	})
+	if err != nil {
+		return fmt.Errorf("the target's QEMU did not take the guest: %s", a.lastError(err))
+	}
+	stopSyncing()
+	sync()
+	return syncErr
+}
+
+func (a *arriving) takeFlows() error {
+	for known := (knownFlows{}); ; {
+		var news flowNews
+		if err := a.link.Receive(&news); err != nil {
+			return err
+		}
+		known.follow(news)
+		if !news.Last {
+			continue
+		}
+		if err := a.driver.cfg.Network.ImportFlows(a.id, flow.Cargo{Now: news.Now, Records: slices.Collect(maps.Keys(known))}); err != nil {
+			return fmt.Errorf("its target cannot take its flows: %w", err)
+		}
+		return nil
+	}
+}

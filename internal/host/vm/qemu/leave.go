@@ -1,0 +1,308 @@
+package qemu
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/host/transfer"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+	"github.com/palisade-cloud/palisade/internal/node/bulk"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
+)
+
+const (
+	// lastCopy is how long QEMU expects to need for the memory that is left when it stops the guest.
+	lastCopy = 50 * time.Millisecond
+	// pauseLimit is how long a guest may stand still before its source takes it back.
+	pauseLimit = 5 * time.Second
+	// A guest that changes its memory too fast is slowed, by up to mostThrottle percent. The move fails once it has sent that memory mostCopies times.
+	mostThrottle, mostCopies = 90, 8
+
+	// These are QEMU's names for the target's disk, and for the job that copies to it.
+	targetNode, mirrorJob = "target", "mirror"
+)
+
+// HandOver implements driver.Disks.
+func (d *Driver) HandOver(ctx context.Context, spec vm.DiskSpec) error {
+	link, err := d.transfers.Offer(ctx, spec.Departure.Offer)
+	if err != nil {
+		return err
+	}
+	l := &leaving{guest: d.guest(spec.VM), link: link, spec: spec, flows: knownFlows{}}
+	err = link.End(l.run(link.Context()))
+	return errors.Join(err, l.step(d.ctx, func() error {
+		if !l.running() {
+			return nil
+		}
+		l.unsettled = true
+		return l.check(d.ctx)
+	}))
+}
+
+// Keep implements driver.Disks.
+func (d *Driver) Keep(disk, from id.Disk) error {
+	found, err := d.store.Find(disk)
+	if err != nil || found.Verdict.On == from {
+		return err
+	}
+	return d.store.Decide(found, vm.Verdict{On: from})
+}
+
+// leaving is one attempt to hand a guest over.
+type leaving struct {
+	*guest
+	link  *transfer.Link
+	spec  vm.DiskSpec
+	flows knownFlows
+	// sent is the count of bytes that QEMU last gave, and sentAt is when that last changed.
+	sent   int64
+	sentAt time.Time
+}
+
+func (l *leaving) run(ctx context.Context) error {
+	disk, err := l.driver.store.Find(l.spec.ID)
+	if err != nil {
+		return err
+	}
+	if err := l.introduce(ctx, disk); err != nil {
+		return err
+	}
+	if err := l.mirrorDisk(ctx); err != nil {
+		return err
+	}
+	stopFlows := keepUp(ctx, func() {
+		if err := l.sendFlows(false); err != nil {
+			l.link.Break(err)
+		}
+	})
+	defer stopFlows()
+	if err := l.copyMemory(ctx); err != nil {
+		return err
+	}
+
+	paused := time.Now()
+	limit := time.AfterFunc(pauseLimit, func() { l.link.Break(fmt.Errorf("its guest stood still for %v, and goes on where it was", pauseLimit)) })
+	defer limit.Stop()
+	stopFlows()
+	if err := l.sendRest(ctx); err != nil {
+		return err
+	}
+	if err := l.giveUp(ctx, disk); err != nil {
+		return err
+	}
+	l.log.Info("a guest has been handed to another host", "stood_still", time.Since(paused))
+	return nil
+}
+
+func (l *leaving) introduce(ctx context.Context, disk *store.Disk) error {
+	seed, err := os.ReadFile(disk.Path(seedFile))
+	if err != nil {
+		return err
+	}
+	r := l.record.Load()
+	about := outline{DiskBytes: disk.Bytes, Image: disk.Image(), Seed: seed, Boot: r.Boot, Started: r.Started, IgnoredAt: r.IgnoredAt}
+	err = l.talk(ctx, func(q *qmp) (err error) {
+		about.Hardware, err = q.readHardware(l.driver.accel)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return l.ask(about, new(ready))
+}
+
+func (l *leaving) ask(message, answer any) error {
+	if err := l.link.Send(message); err != nil {
+		return err
+	}
+	return l.link.Receive(answer)
+}
+
+// mirrorDisk returns once the target has all of the disk. From then on each of the guest's writes waits for the target, so it stays so.
+func (l *leaving) mirrorDisk(ctx context.Context) error {
+	err := l.talk(ctx, func(q *qmp) error {
+		q.giveLane("disk", l.link, transfer.DiskLane)
+		q.do("blockdev-add", object{"driver": "nbd", "node-name": targetNode, "server": object{"type": "fd", "str": "disk"}, "export": diskNode, "discard": "unmap"})
+		q.do("blockdev-mirror", object{"job-id": mirrorJob, "device": diskNode, "target": targetNode, "sync": "top", "copy-mode": "write-blocking", "auto-dismiss": false})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	l.sentAt = time.Now()
+	return l.await(ctx, func(q *qmp) (bool, error) {
+		j, err := q.mirror()
+		l.link.Progressed(bulk.Progress{Done: j.Done, Total: j.Total})
+		return j.Status == "ready", cmp.Or(err, j.failure(), l.advanced(j.Done))
+	})
+}
+
+// copyMemory returns once QEMU has stopped the guest, with little memory left to send.
+func (l *leaving) copyMemory(ctx context.Context) error {
+	err := l.talk(ctx, func(q *qmp) error {
+		q.giveLane("memory", l.link, transfer.MemoryLane)
+		q.enable("events", "pause-before-switchover", "auto-converge")
+		q.do("migrate-set-parameters", object{
+			"downtime-limit": lastCopy.Milliseconds(), "max-bandwidth": int64(1) << 40, // The link itself yields to other traffic.
+			"cpu-throttle-initial": mostThrottle / 3, "cpu-throttle-increment": mostThrottle / 3, "max-cpu-throttle": mostThrottle,
+		})
+		q.do("migrate", object{"uri": "fd:memory"})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return l.await(ctx, func(q *qmp) (bool, error) {
+		m, err := q.migration()
+		l.link.Progressed(bulk.Progress{Memory: true, Done: m.RAM.Total - m.RAM.Remaining, Total: m.RAM.Total})
+		switch {
+		case err != nil || m.Status == "pre-switchover":
+			return true, err
+		case m.RAM.Transferred > mostCopies*m.RAM.Total && m.RAM.Total > 0:
+			return false, errors.New("its guest changes its memory faster than that can be copied; move it when it is less busy, or cold")
+		}
+		return false, l.advanced(m.RAM.Transferred)
+	})
+}
+
+func (l *leaving) advanced(sent int64) error {
+	if sent != l.sent {
+		l.sent, l.sentAt = sent, time.Now()
+	}
+	if time.Since(l.sentAt) > stallLimit {
+		return fmt.Errorf("its target took nothing for %v", stallLimit)
+	}
+	return nil
+}
+
+// sendRest returns once the target has all of the guest, and has synced its disk.
+func (l *leaving) sendRest(ctx context.Context) error {
+	if err := l.driver.cfg.Network.StandBy(l.id, true); err != nil {
+		return err
+	}
+	// To cancel a mirror that is ready completes it. Only its error tells whether it did: one that failed may have counted every byte.
+	cancelled := false
+	err := l.await(ctx, func(q *qmp) (bool, error) {
+		j, err := q.mirror()
+		switch err = cmp.Or(err, j.failure()); {
+		case err != nil:
+		case !cancelled:
+			cancelled = true
+			q.do("block-job-cancel", object{"device": mirrorJob})
+		case j.Status == "concluded":
+			q.do("job-dismiss", object{"id": mirrorJob})
+			q.do("blockdev-del", object{"node-name": targetNode})
+			q.do("migrate-continue", object{"state": "pre-switchover"})
+			return true, nil
+		}
+		return false, err
+	})
+	if err != nil {
+		return err
+	}
+	if err := l.await(ctx, (*qmp).hasMigrated); err != nil {
+		return err
+	}
+	if err := l.sendFlows(true); err != nil {
+		return err
+	}
+	return l.link.Receive(new(synced))
+}
+
+func (l *leaving) sendFlows(last bool) error {
+	cargo, err := l.driver.cfg.Network.ExportFlows(l.id)
+	if err != nil {
+		return fmt.Errorf("its flows cannot be read: %w", err)
+	}
+	news := l.flows.newsOf(cargo)
+	news.Last = last
+	return l.link.Send(news)
+}
+
+// giveUp is the point of no return.
+func (l *leaving) giveUp(ctx context.Context, disk *store.Disk) error {
+	err := l.step(ctx, func() error {
+		if l.halted() { // It has had its button pressed, and the target would take its end for a crash.
+			return driver.ErrHostShutdown
+		}
+		if !l.running() {
+			return vm.ErrNotRunning
+		}
+		return l.driver.store.Decide(disk, vm.Verdict{On: l.spec.Departure.Offer, Left: true})
+	})
+	if err != nil {
+		return err
+	}
+	return l.link.Send(givenUp{})
+}
+
+// job is QEMU's account of the mirror. It is zero if there is none.
+type job struct {
+	ID, Status, Error string
+	Done              int64 `json:"current-progress"`
+	Total             int64 `json:"total-progress"`
+}
+
+func (j job) failure() error {
+	if j.Error == "" {
+		return nil
+	}
+	return fmt.Errorf("QEMU could not copy its disk to the target: %s", j.Error)
+}
+
+func (q *qmp) mirror() (job, error) {
+	var jobs []job
+	err := q.run("query-jobs", object{}, &jobs)
+	if i := slices.IndexFunc(jobs, func(j job) bool { return j.ID == mirrorJob }); i >= 0 {
+		return jobs[i], nil
+	}
+	return job{}, err
+}
+
+// settle follows a handover that has ended at any step, under this agent or the last. It reports whether the guest has been given up,
+// and otherwise lets it go on. Only the verdict in its folder decides that. Whatever fails here is tried again at the guest's next check.
+func (g *guest) settle(ctx context.Context) (left bool) {
+	left, err := store.IsGivenUp(g.folder())
+	if left || err != nil {
+		return left
+	}
+	err = g.converse(ctx, monitorTimeout, func(q *qmp) error {
+		q.do("migrate_cancel", object{})
+		for q.failed == nil && !q.undoHandover() {
+			q.failed = cmp.Or(q.failed, pause.For(ctx, 5*time.Millisecond))
+		}
+		return nil
+	})
+	g.unsettled = errors.Join(err, g.driver.cfg.Network.StandBy(g.id, false)) != nil
+	return false
+}
+
+// undoHandover takes the next steps back to a guest that runs on its own disk alone, and reports whether none was left.
+// QEMU refuses those that come too early, or that it has just taken by itself.
+func (q *qmp) undoHandover() (undone bool) {
+	try := func(command string, arguments object) { _ = q.run(command, arguments, new(any)) }
+	var state struct{ Status string }
+	j, err := q.mirror()
+	q.failed = cmp.Or(err, q.run("query-status", object{}, &state))
+	stands := state.Status == "finish-migrate" || state.Status == "postmigrate"
+	switch j.Status {
+	case "":
+		try("blockdev-del", object{"node-name": targetNode})
+	case "concluded":
+		try("job-dismiss", object{"id": mirrorJob})
+	default:
+		try("job-cancel", object{"id": mirrorJob})
+	}
+	if stands {
+		try("cont", object{})
+	}
+	return j.Status == "" && !stands
+}

@@ -1,0 +1,89 @@
+package qemu
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/host/store"
+)
+
+// newestMachine is what a guest boots on. One that is moved live keeps the version that it booted on, and the features of that CPU.
+const newestMachine = "q35"
+
+// model is the machine that a QEMU is to show its guest.
+type model struct {
+	machine, cpu string
+	// incoming says that the guest comes running from another host, with its disk.
+	incoming bool
+}
+
+func (m model) layerFile() string {
+	if m.incoming {
+		return store.IncomingFile
+	}
+	return store.LayerFile
+}
+
+// hardware is what a running QEMU does show.
+type hardware struct {
+	Machine string
+	// Processor has what no option can make up for.
+	Processor string
+	Features  map[string]bool
+}
+
+// A QEMU that its guest has taken over may say anything, and its machine's name reaches the target's command line.
+var machineName = regexp.MustCompile(`^pc-q35-[a-z0-9.-]+$`)
+
+func (q *qmp) readHardware(accel accelerator) (hardware, error) {
+	var cpus []struct {
+		Path string `json:"qom-path"`
+	}
+	var known struct {
+		Model struct{ Props map[string]any }
+	}
+	q.failed = q.run("query-cpus-fast", object{}, &cpus)
+	q.failed = q.run("query-cpu-model-expansion", object{"type": "full", "model": object{"name": "max"}}, &known)
+	if len(cpus) == 0 {
+		return hardware{}, errors.New("QEMU lists no processor")
+	}
+	get := func(path, property string) (value any) {
+		q.failed = q.run("qom-get", object{"path": path, "property": property}, &value)
+		return value
+	}
+	cpu := cpus[0].Path
+	kind, _, _ := strings.Cut(accel.option, ",")
+	h := hardware{
+		Machine:   strings.TrimSuffix(fmt.Sprint(get("/machine", "type")), "-machine"),
+		Processor: fmt.Sprintf("%v family %v model %v with %v address bits under %s", get(cpu, "vendor"), get(cpu, "family"), get(cpu, "model"), get(cpu, "phys-bits"), kind),
+		Features:  map[string]bool{},
+	}
+	for name, value := range known.Model.Props {
+		if _, isFlag := value.(bool); isFlag && get(cpu, name) == true {
+			h.Features[name] = true
+		}
+	}
+	return h, q.failed
+}
+
+// beyond lists the features that other lacks.
+func (h hardware) beyond(other hardware) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(h.Features)), func(name string) bool { return other.Features[name] })
+}
+
+// checkCanRun says why a guest that has seen other hardware could not go on here.
+func (h hardware) checkCanRun(seen hardware) error {
+	const advice = "move it cold, or to a host like its own"
+	const mostNamed = 8
+	if h.Processor != seen.Processor {
+		return fmt.Errorf("the hosts' CPUs differ: its guest runs on %s, and the target has %s; %s", seen.Processor, h.Processor, advice)
+	}
+	if lacking := seen.beyond(h); len(lacking) > 0 {
+		return fmt.Errorf("the hosts' CPUs differ: the target's lacks %s; %s", strings.Join(lacking[:min(len(lacking), mostNamed)], ", "), advice)
+	}
+	return nil
+}

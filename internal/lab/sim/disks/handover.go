@@ -1,0 +1,130 @@
+package disks
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// A handover is the connection between one HandOver and one Receive. Each end takes its steps only while its own action lasts,
+// so a kill or a cancellation can fall between any two.
+type handover struct {
+	from, to *host
+	guest    *guest
+	original *folder
+	stage    stage
+}
+
+type stage uint8
+
+const (
+	connected stage = iota // the target has a QEMU that waits
+	paused                 // the source's guest stands still
+	synced                 // the target has committed its disk
+	givenUp                // the source has stored that
+	told                   // and has said so
+)
+
+// send takes the source's next step, and reports whether its action has ended.
+func (h *host) send(j *job) (done bool) {
+	x := j.handover
+	switch {
+	case x == nil:
+	case x.stage < givenUp && (x.guest.disk == nil || x.stage < synced && !x.to.takesPart(x)):
+		return true
+	case x.stage == connected:
+		x.stage, x.guest.pausedFor = paused, x
+	case x.stage == synced:
+		h.w.saw("a guest is given up", h.name, j.VM)
+		x.stage, x.original.Verdict = givenUp, vm.Verdict{On: j.For, Left: true}
+		h.end(j.VM)
+	case x.stage == givenUp:
+		x.stage = told
+		return true
+	}
+	return false
+}
+
+func (h *host) takesPart(x *handover) bool {
+	return slices.ContainsFunc(h.busy, func(j job) bool { return j.handover == x })
+}
+
+// runs is false while the guest stands still. A source resumes it as soon as its action has ended, or its agent has restarted.
+func (g *guest) runs() bool {
+	return g.disk != nil && g.Reason != vm.Arriving && (g.pausedFor == nil || !g.pausedFor.from.takesPart(g.pausedFor))
+}
+
+// receive is send for the target.
+func (h *host) receive(j *job) (done bool, _ *reconcile.Failure) {
+	broken := &reconcile.Failure{Phase: vm.Failed, Reason: "the source does not answer"}
+	x, disk := j.handover, j.want.Disk(j.Disk)
+	f := h.volume().folders[j.Disk]
+	switch {
+	case x == nil:
+		j.tries++
+		return f == nil || !h.connect(j, disk, f) && j.tries > 8, broken
+	case x.stage == told:
+		h.resume(h.guests[j.VM])
+		if h.w.IntN(4) > 0 { // Otherwise the note fails.
+			f.Verdict = vm.Verdict{On: f.Disk, Left: true}
+		}
+		return true, nil
+	case !x.from.takesPart(x):
+		return true, broken
+	case x.stage == paused:
+		h.w.copyDisk(x.original, f)
+		x.stage = synced
+	}
+	return false, nil
+}
+
+func (h *host) connect(j *job, disk *vm.DiskSpec, f *folder) bool {
+	from := h.w.host(disk.Source.Host)
+	i := slices.IndexFunc(from.busy, func(j job) bool { return j.Task == reconcile.HandOver && j.For == disk.ID && j.handover == nil })
+	if i < 0 {
+		return false
+	}
+	leaving := from.guests[disk.VM]
+	j.handover = &handover{from: from, to: h, guest: leaving, original: leaving.disk}
+	from.busy[i].handover = j.handover
+	status := leaving.Status
+	status.Reason, status.Instance.Serial = vm.Arriving, uint64(disk.ID)
+	f.Attached, h.guests[disk.VM] = true, &guest{Status: status, name: leaving.name, epoch: leaving.epoch, disk: f}
+	return true
+}
+
+func (h *host) resume(g *guest) {
+	h.w.saw("a guest goes on at its target", h.name, g.ID)
+	h.w.checkBoot(h, &vm.Spec{Name: g.name, Tenant: g.Instance.Tenant}, g.epoch, g.disk)
+	g.Reason, g.disk.source = "", 0
+	h.w.write(g.disk, g.epoch)
+}
+
+// declareOff is for a host that is in fact off.
+func (w *world) declareOff(h *host) {
+	h.powerOff()
+	w.fence(h)
+	for _, v := range w.vms() {
+		if v.Transfer.Step >= state.TransferMirroring && (v.Host == h.id || v.Transfer.To == h.id) {
+			w.saw("a host is declared off in a handover", h.name, v.ID)
+			w.truth.declaredOff[v.Disk] = v.Host == h.id || w.truth.declaredOff[v.Disk]
+		}
+	}
+	w.apply(state.Command{DeclareHostOff: &state.HostCommand{Host: h.id}})
+}
+
+// disturbHandover aims a fault at the few steps in which a guest stands still.
+func (w *world) disturbHandover(x *handover) {
+	switch h := pick(w, []*host{x.from, x.to}); w.IntN(30) {
+	case 0, 1:
+		h.agent = agent{}
+	case 2:
+		h.powerOff()
+	case 3:
+		w.declareOff(h)
+	case 4:
+		w.fence(h)
+	}
+}
