@@ -74,7 +74,7 @@ func TestAHostIsDeclaredOffOnlyAfterAWholeSilenceUnderOneLeader(t *testing.T) {
 		c := &controller{Config: Config{Node: new(home.Controller), Now: time.Now, Log: slog.New(slog.DiscardHandler)}}
 		c.Node.ID = 1
 		c.large = spacing.New(func() consensus.NodeID { return 0 }, func() bool { return false }, func(consensus.NodeID, []byte) {})
-		c.replica = replica.New(c.Now(), replica.Config{Self: 1, WantStep: func() {}, WantSend: func() {}})
+		c.replica = replica.New(c.Now(), replica.Config{Self: 1})
 		for _, step := range []struct {
 			what  string
 			is    leadership

@@ -56,7 +56,8 @@ type controller struct {
 	// applying is closed once the latest commands to reach the applier have been applied.
 	applying atomic.Pointer[chan struct{}]
 
-	stepWanted, sendWanted signal
+	stepWanted signal
+	turnWanted []signal // by lane
 	// ahead has the first host that was found to hold versions which the log lacks.
 	ahead chan id.Host
 
@@ -92,14 +93,17 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.Node.CheckNotBehind(); err != nil {
 		return err
 	}
-	c := &controller{Config: cfg, stepWanted: newSignal(), sendWanted: newSignal(), ahead: make(chan id.Host, 1)}
+	c := &controller{Config: cfg, stepWanted: newSignal(), ahead: make(chan id.Host, 1)}
 	c.leadership.Store(new(leadership))
 	c.large = spacing.New(c.keeperOfTurns, func() bool { return c.log.Status().Outpaced }, func(to consensus.NodeID, payload []byte) { c.log.Send(to, payload) })
 	c.contact.replaying = true
 	c.contact.hear(c.Now())
+	for range laneCount() {
+		c.turnWanted = append(c.turnWanted, newSignal())
+	}
 	c.replica = replica.New(c.Now(), replica.Config{
-		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, WantStep: c.stepWanted.raise, WantSend: c.sendWanted.raise, Behind: c.behind,
-		Pulled: c.pulled,
+		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled,
+		Lanes: len(c.turnWanted), WantStep: c.stepWanted.raise, WantTurn: func(lane int) { c.turnWanted[lane].raise() },
 	})
 	c.puller = newPuller(c.replica)
 	c.enforcing, c.watching, c.overviews = newWaiters(c.replica.State), newWaiters(c.replica.State), c.newOverviews()
@@ -177,7 +181,9 @@ func (c *controller) run(ctx context.Context) error {
 	group.Go(func() error { c.takeSeat(ctx, record); return nil })
 	group.Go(func() error { return c.serveLocally(ctx) })
 	group.Go(func() error { c.api.WatchForPauses(ctx); return nil })
-	group.Go(func() error { c.sendLoop(ctx, socket); return nil })
+	for lane := range c.turnWanted {
+		group.Go(func() error { return c.laneLoop(ctx, socket, lane) })
+	}
 	group.Go(func() error { c.servePulls(ctx, socket); return nil })
 	group.Go(func() error { return c.receiveLoop(ctx, socket) })
 	group.Go(func() error { return c.serveHosts(ctx, share.Listen(listeners[1], hostConnections, 2)) })

@@ -2,12 +2,9 @@ package controller
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
-	"slices"
-	"sync"
-	"syscall"
+	"runtime"
 	"time"
 
 	"golang.org/x/net/ipv4"
@@ -20,9 +17,6 @@ import (
 
 const (
 	datagramsPerRead = 32
-	// bytesPerTurn is how much one hold of the replica's lock takes in: a few milliseconds' work. The lock goes
-	// round by turns, so with less than all that has come, a controller that is busy applying would hardly hear.
-	bytesPerTurn = 256 << 10
 	// socketBuffer holds an acknowledgement from each of thousands of hosts. The kernel may give less, and chases make up for that.
 	socketBuffer = 8 << 20
 )
@@ -44,52 +38,48 @@ func (c *controller) receiveLoop(ctx context.Context, conn *net.UDPConn) error {
 	for i := range messages {
 		messages[i].Buffers = [][]byte{make([]byte, wire.MaxDatagram)}
 	}
-	var datagrams []replica.Datagram
-	var bytes []byte
+	datagrams := make([]replica.Datagram, datagramsPerRead)
 	for {
-		datagrams, bytes = datagrams[:0], bytes[:0]
-		for n, flags := len(messages), 0; n == len(messages) && len(bytes) < bytesPerTurn; flags = syscall.MSG_DONTWAIT {
-			var err error
-			if n, err = socket.ReadBatch(messages, flags); errors.Is(err, syscall.EAGAIN) {
-				break
-			} else if err != nil {
-				return fmt.Errorf("receiving from hosts: %w", err)
-			}
-			for _, m := range messages[:n] {
-				bytes = append(bytes, m.Buffers[0][:m.N]...)
-				from := policy.EndpointFrom(m.Addr.(*net.UDPAddr).AddrPort())
-				datagrams = append(datagrams, replica.Datagram{Addr: from, Data: slices.Clip(bytes[len(bytes)-m.N:])})
-			}
+		n, err := socket.ReadBatch(messages, 0)
+		if err != nil {
+			return fmt.Errorf("receiving from hosts: %w", err)
 		}
-		c.replica.Receive(c.Now(), datagrams)
+		for i, m := range messages[:n] {
+			datagrams[i] = replica.Datagram{Addr: policy.EndpointFrom(m.Addr.(*net.UDPAddr).AddrPort()), Data: m.Buffers[0][:m.N]}
+		}
+		c.replica.Receive(datagrams[:n])
 	}
 }
 
-// sendLoop posts one outbox at a time, in order. In a wide round it fills the next meanwhile, which takes about as long.
-func (c *controller) sendLoop(ctx context.Context, conn *net.UDPConn) {
-	out, spare, poster := new(replica.Outbox), new(replica.Outbox), poster{outlet: outlet.New(conn)}
-	defer poster.outlet.Close()
-	var posting sync.WaitGroup
-	defer posting.Wait()
+// laneCount leaves half the processors to the log and the API. A lane that is dealt no rack costs next to nothing.
+func laneCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 16) }
+
+// laneLoop gives a lane its turns, and sends what each leaves.
+func (c *controller) laneLoop(ctx context.Context, conn *net.UDPConn, lane int) error {
+	socket, err := outlet.Beside(conn)
+	if err != nil {
+		return fmt.Errorf("opening a socket to hosts: %w", err)
+	}
+	defer socket.Close()
+	out, poster := new(replica.Outbox), poster{outlet: socket}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
-		again := c.replica.Send(c.Now(), out)
-		if posting.Wait(); again == 0 {
-			full := out
-			out, spare = spare, out
-			posting.Go(func() { poster.post(full.Seal()) })
+		again := c.replica.Lanes()[lane].Turn(c.Now(), out)
+		poster.post(out.Seal())
+		if again == 0 {
 			continue
 		}
-		if poster.post(out.Seal()); again > 0 {
+		if again > 0 {
 			timer.Reset(again)
 		}
 		select {
-		case <-c.sendWanted:
+		case <-c.turnWanted[lane]:
 		case <-timer.C:
 		case <-ctx.Done():
 		}
 	}
+	return nil
 }
 
 type poster struct {

@@ -19,7 +19,7 @@ import (
 func TestAChangeIsNotAgedWhileTheLogIsReplayed(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	clock, then := func() time.Time { return now }, state.TimeOf(now.Add(-time.Hour))
-	c := &controller{Config: Config{Now: clock, Wall: clock, Node: new(home.Controller)}, replica: replica.New(now, replica.Config{WantStep: func() {}, WantSend: func() {}})}
+	c := &controller{Config: Config{Now: clock, Wall: clock, Node: new(home.Controller)}, replica: replica.New(now, replica.Config{})}
 	c.leadership.Store(new(leadership))
 	apply := func(command state.Command) replica.Applied {
 		command.At = then
@@ -42,7 +42,7 @@ func TestAChangeIsNotAgedWhileTheLogIsReplayed(t *testing.T) {
 
 // If a reader held a lock for which the applier waits, this would hang.
 func TestCommandsApplyWhileReadersAreStuck(t *testing.T) {
-	c := &controller{Config: Config{Now: time.Now}, replica: replica.New(time.Now(), replica.Config{WantStep: func() {}, WantSend: func() {}})}
+	c := &controller{Config: Config{Now: time.Now}, replica: replica.New(time.Now(), replica.Config{})}
 	c.enforcing, c.watching = newWaiters(c.replica.State), newWaiters(c.replica.State)
 	store, err := history.Open(t.TempDir(), history.Retention{}, nil)
 	if err != nil {
@@ -80,7 +80,7 @@ func TestCommandsApplyWhileReadersAreStuck(t *testing.T) {
 func TestAControllerThatWasOutOfTouchCallsNoHostQuiet(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	clock := func() time.Time { return now }
-	c := &controller{Config: Config{Now: clock, Wall: clock, Node: new(home.Controller)}, replica: replica.New(now, replica.Config{WantStep: func() {}, WantSend: func() {}})}
+	c := &controller{Config: Config{Now: clock, Wall: clock, Node: new(home.Controller)}, replica: replica.New(now, replica.Config{})}
 	c.leadership.Store(&leadership{leader: 2, term: 1})
 	apply := func(command state.Command) replica.Applied {
 		results, err := c.replica.Apply(now, [][]byte{command.Encode()})

@@ -43,7 +43,7 @@ func TestALargeCommandIsNotSentAgainAsSoonAsASmallOne(t *testing.T) {
 		Members: []consensus.Member{{ID: 1, Addr: listener.Addr().String(), Voter: true}}, ServerTLS: &tls.Config{}, ClientTLS: &tls.Config{},
 	}))}
 	defer c.log.Close()
-	c.replica = replica.New(time.Now(), replica.Config{Salt: 1, WantStep: func() {}, WantSend: func() {}})
+	c.replica = replica.New(time.Now(), replica.Config{Salt: 1})
 	genesis, start := state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}, state.Command{Rollout: &rollout.Command{Start: 1}}
 	apitest.Must(c.replica.Apply(time.Now(), [][]byte{genesis.Encode(), start.Encode()}))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

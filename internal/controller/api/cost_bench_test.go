@@ -23,7 +23,7 @@ func BenchmarkRequestCost(b *testing.B) {
 	c := must(local.Start(ctx, local.Config{Dir: b.TempDir(), Binary: *program, Voters: 1, Hosts: 1, Pool: "10.64.0.0/16"}))
 	b.Cleanup(func() { _ = c.Stop() })
 	type user struct {
-		reader *client.Client
+		reader        *client.Client
 		own, readOnly *client.TenantClient
 	}
 	users := make([]user, 16)

@@ -81,7 +81,7 @@ func leadAfter(t *testing.T, log [][]byte, batchSize int, throughSnapshots bool)
 		}
 	}
 	now := time.Unix(1e9, 0)
-	r := New(now, Config{Self: 1, WantStep: func() {}, WantSend: func() {}})
+	r := New(now, Config{Self: 1})
 	for batch := range slices.Chunk(log, batchSize) {
 		if throughSnapshots {
 			var saved bytes.Buffer
@@ -95,7 +95,7 @@ func leadAfter(t *testing.T, log [][]byte, batchSize int, throughSnapshots bool)
 	must(r.Snapshot()(&saved))
 	for end := now.Add(timing.Renew); now.Before(end); now = now.Add(timing.Retry) {
 		proposed = append(proposed, r.Step(func() time.Time { return now }, 1, 1).Lead)
-		r.Send(now, new(Outbox))
+		r.Lanes()[0].Turn(now, new(Outbox))
 	}
 	r.Overview(now)
 	return saved.Bytes(), proposed
@@ -127,6 +127,7 @@ func TestAHostThatIsDeclaredOffAndRemovedInOneBatchIsDated(t *testing.T) {
 	if _, err := s.Apply(s.now, [][]byte{off.Encode(), remove.Encode()}); err != nil || s.state.Ledger().Host(host.Host) != nil {
 		t.Fatal("the host was not removed:", err)
 	}
+	s.follow()
 	if at := s.tracker.DeclaredOff(host.Host); !at.Equal(s.now) {
 		t.Errorf("it counts as off since %v before it was", s.now.Sub(at))
 	}

@@ -11,14 +11,14 @@ import (
 )
 
 // catchups answers for the tenants that a pull names. It leaves out any that would hold the others up, and the host then pulls that one alone.
-func (r *Replica) catchups(h *rollout.Host, p *wire.Pull) (list []wire.Catchup) {
-	ledger := r.state.Ledger()
+func (r *Replica) catchups(ledger *rollout.Ledger, h *hostCopy, p *wire.Pull) (list []wire.Catchup) {
 	edits := 0
 	for _, l := range p.Tenants {
-		if _, holds := slices.BinarySearch(h.Tenants(), l.Tenant); !holds {
+		i, holds := slices.BinarySearch(h.Tenants(), l.Tenant)
+		if !holds {
 			continue
 		}
-		c := r.feed.tenants[l.Tenant].catchup(ledger, h.Slot(), l.Head, p.Stride, longBacklog*r.cfg.MaxUpdate)
+		c := h.feeds[i].catchup(ledger, h.Slot(), l.Head, p.Stride, longBacklog*r.cfg.MaxUpdate)
 		if len(p.Tenants) > 1 && (c.Size() > r.cfg.MaxUpdate || c.From != 0 && edits > p.Stride) {
 			continue
 		}
@@ -35,18 +35,19 @@ const longBacklog = 8
 
 // catchup continues from a host's head of the tenant, unless a snapshot is the only way or the shorter one.
 func (f *tenantFeed) catchup(l *rollout.Ledger, slot int32, head id.Version, stride, long int) wire.Catchup {
-	if head == 0 || head < f.base {
+	t := f.asOf(l)
+	if head == 0 || head < t.base {
 		return f.whole(l, slot)
 	}
-	if backlog := f.bytesFor(slot, head, id.Forever); backlog > long {
+	if backlog := t.bytesFor(slot, head, id.Forever); backlog > long {
 		if whole := f.whole(l, slot); whole.Size() < backlog {
 			return whole
 		}
 	}
-	common := f.since(head)
-	c := wire.Catchup{Tenant: f.tenant, From: head, To: min(l.Version(), policy.Fitting(common, stride))}
-	first := sort.Search(len(f.locals), func(i int) bool { return f.locals[i].version > head })
-	for _, change := range f.locals[first:] {
+	common := t.since(head)
+	c := wire.Catchup{Tenant: t.tenant, From: head, To: min(l.Version(), policy.Fitting(common, stride))}
+	first := sort.Search(len(t.locals), func(i int) bool { return t.locals[i].version > head })
+	for _, change := range t.locals[first:] {
 		if len(c.Local) > 0 && len(c.Local)+change.SizeFor(slot) > stride {
 			c.To = min(c.To, change.version-1)
 		}
@@ -55,16 +56,17 @@ func (f *tenantFeed) catchup(l *rollout.Ledger, slot int32, head id.Version, str
 		}
 		c.Local = change.Append(c.Local, slot)
 	}
-	c.Common, c.Local, c.Floor = policy.Until(common, c.To), policy.Until(c.Local, c.To), min(f.floor, c.To)
+	c.Common, c.Local, c.Floor = policy.Until(common, c.To), policy.Until(c.Local, c.To), min(t.floor, c.To)
 	return c
 }
 
 // whole is the snapshot that the tenant's hosts share, and the changes since.
 func (f *tenantFeed) whole(l *rollout.Ledger, slot int32) wire.Catchup {
-	s := f.snapshot(l)
+	t := f.asOf(l)
+	s := f.snapshot(l, t)
 	return wire.Catchup{
-		Tenant: f.tenant, To: l.Version(), Floor: f.floor,
-		Snapshot: s.bytes, Common: f.since(s.version), Local: f.appendLocal(nil, slot, s.version),
+		Tenant: t.tenant, To: l.Version(), Floor: t.floor,
+		Snapshot: s.bytes, Common: t.since(s.version), Local: t.appendLocal(nil, slot, s.version),
 	}
 }
 
@@ -77,13 +79,15 @@ type snapshot struct {
 }
 
 // snapshot returns one that the changeLog continues. Hosts share it until a new one would be a good deal shorter.
-func (f *tenantFeed) snapshot(l *rollout.Ledger) snapshot {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	c := &f.cached
-	if c.bytes == nil || c.version < f.base || len(f.since(c.version)) > len(c.bytes)/32 || f.floor > c.floor && c.pending > len(c.bytes)/4 {
-		*c = snapshot{version: l.Version(), floor: f.floor, bytes: l.Table(f.tenant).Encode()}
+func (f *tenantFeed) snapshot(l *rollout.Ledger, t *tenantLog) *snapshot {
+	f.filling.Lock()
+	defer f.filling.Unlock()
+	c := f.cached.Load()
+	continued := c != nil && t.base <= c.version && c.version <= l.Version()
+	if !continued || len(t.since(c.version)) > len(c.bytes)/32 || t.floor > c.floor && c.pending > len(c.bytes)/4 {
+		c = &snapshot{version: l.Version(), floor: t.floor, bytes: l.Facts(t.tenant)}
 		c.pending = len(policy.After(c.bytes, 0))
+		f.cached.Store(c)
 	}
-	return *c
+	return c
 }

@@ -42,13 +42,13 @@ func (s *stepper) hearShared(m *message) {
 	if s.sharers == nil {
 		s.sharers = sharers{}
 	}
-	if s.sharers[m.from] = m; s.leading != nil && len(m.Acks) > 0 {
+	if s.sharers[m.from] = m; s.leading != nil && !m.empty() {
 		s.leading.shared = append(s.leading.shared, m)
 	}
 }
 
 // appendHearsay adds the acknowledgements that a follower has missed. It keeps the others for as long as that may take to show.
-func (s *stepper) appendHearsay(acks []byte, now time.Time) []byte {
+func (s *stepper) appendHearsay(to *report, now time.Time) {
 	s.sharers.forgetSilent(now)
 	s.leading.shared = slices.DeleteFunc(s.leading.shared, func(m *message) bool {
 		if now.Sub(m.came) > inTouch+2*timing.Share {
@@ -56,9 +56,9 @@ func (s *stepper) appendHearsay(acks []byte, now time.Time) []byte {
 		}
 		missed := s.sharers.missed(m.from)
 		if missed {
-			acks = append(acks, m.Acks...)
+			to.Acks = append(to.Acks, m.Acks...)
+			to.Tallies.Join(m.Tallies)
 		}
 		return missed
 	})
-	return acks
 }

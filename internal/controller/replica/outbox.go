@@ -14,7 +14,6 @@ type Datagram struct {
 }
 
 // Outbox is datagrams to send. Its memory is used again.
-// Updates are chosen under the replica's lock, and sealed after it, since sealing is much of their cost.
 type Outbox struct {
 	datagrams []Datagram
 
@@ -80,7 +79,7 @@ func (o *Outbox) through(relay recipient, first int, wait time.Duration, shared 
 	return b
 }
 
-// Seal returns the datagrams, once after each Send. Two outboxes of one replica must not be sealed at the same time, or a nonce could repeat.
+// Seal returns the datagrams, once after each Turn. Two outboxes of one lane must not be sealed at the same time, or a nonce could repeat.
 func (o *Outbox) Seal() []Datagram {
 	next := 0
 	direct := func(end int) {

@@ -8,14 +8,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
-// hostsPerLook is how many hosts Overview reads while commands and acknowledgements wait. That takes tens of microseconds.
+// hostsPerLook is how many hosts Overview reads while Step waits. That takes tens of microseconds.
 const hostsPerLook = 256
 
 // Overview reports on the whole fleet. It reads the tracker a little at a time, so its parts may be some commands apart.
 func (r *Replica) Overview(now time.Time) (o rollout.Overview) {
 	var first *rollout.Tracker
 	var slots int32
-	r.track(func() { first, slots, o = r.tracker, int32(r.state.Ledger().Slots()), r.tracker.Rollouts(now) })
+	r.track(func() { first, slots, o = r.tracker, int32(len(r.hosts)), r.tracker.Rollouts(now) })
 	for i := range o.Rollouts {
 		o.Rollouts[i].Progress = r.Progress(now, o.Rollouts[i].Tenant, o.Rollouts[i].Version)
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -14,8 +13,9 @@ type message struct {
 	from  Peer
 	came  time.Time
 	Epoch id.Epoch `cbor:"1,keyasint"`
-	// Acks is written by wire.AppendAck.
-	Acks    []byte          `cbor:"2,keyasint,omitempty"`
+	report
+	// ToAll says that every other replica is sent this.
+	ToAll   bool            `cbor:"8,keyasint,omitempty"`
 	Ask     *renewalBatch   `cbor:"3,keyasint,omitempty"`
 	Answers []renewalReply  `cbor:"4,keyasint,omitempty"`
 	Beat    *heartbeat      `cbor:"5,keyasint,omitempty"`
@@ -47,12 +47,6 @@ type heartbeatReply struct {
 	Unanswered time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
-// inbox is what other replicas have left for Step.
-type inbox struct {
-	mu       sync.Mutex
-	messages []*message
-}
-
 // Hear takes what another replica, or this one, gave in a Message. It is brief.
 func (r *Replica) Hear(now time.Time, from Peer, payload []byte) error {
 	m := &message{from: from, came: now}
@@ -62,18 +56,4 @@ func (r *Replica) Hear(now time.Time, from Peer, payload []byte) error {
 	r.inbox.post(m)
 	r.cfg.WantStep()
 	return nil
-}
-
-func (in *inbox) post(m *message) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.messages = append(in.messages, m)
-}
-
-func (in *inbox) take() []*message {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	messages := in.messages
-	in.messages = nil
-	return messages
 }

@@ -72,8 +72,8 @@ func (p *proposals) considerResignation(s *state.State, r *rollout.Resignation) 
 	}
 }
 
-func (s *rounds) boots() int {
-	return int(bootsPerRetry*timing.Beat/max(s.trip, timing.Beat)) / max(1, len(s.live))
+func (r *Replica) boots() int {
+	return int(bootsPerRetry*timing.Beat/max(r.Trip(), timing.Beat)) / max(1, len(r.orders.Load().live))
 }
 
 func (p *proposals) admitsBoot(now time.Time, ledger *rollout.Ledger, h *rollout.Host, boots int) bool {

@@ -51,46 +51,43 @@ func linkKey(s *state.State, host id.Host) (wire.Key, error) {
 // Pull answers a host that has asked under a key of the link. A linearizable read must come first.
 // Nothing ever overwrites the bytes of the answer.
 func (r *Replica) Pull(now time.Time, host id.Host, key wire.Key, p *wire.Pull) (*wire.Pulled, error) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	ledger := r.state.Ledger()
-	present, err := linkKey(r.state, host)
+	e := r.newest.Load()
+	ledger := e.state.Ledger()
+	present, err := linkKey(e.state, host)
 	switch {
 	case err != nil:
 		return nil, err
 	case key != present:
 		return nil, ErrNotEnrolled
-	case p.Epoch == ledger.Epoch() && r.lacks(host, p.Start, p.Head, ledger.Version()):
+	case p.Epoch == ledger.Epoch() && r.lacks(e, host, p.Start, p.Head):
 		return nil, errBehind
 	}
-	return r.answerPull(now, host, p), nil
+	return r.answerPull(now, e, host, p), nil
 }
 
-func (r *Replica) answerPull(now time.Time, host id.Host, p *wire.Pull) *wire.Pulled {
-	ledger := r.state.Ledger()
-	h := ledger.Host(host)
+func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pull) *wire.Pulled {
+	ledger := e.state.Ledger()
+	h := e.hosts.Get(host)
 	out := &wire.Pulled{
-		Epoch: ledger.Epoch(), Reset: p.Epoch != ledger.Epoch() || p.Head < r.feed.directory.base,
-		Update: wire.Update{Token: p.Token, To: ledger.Version(), Profile: r.profile(h.Slot(), p.Token)},
+		Epoch: ledger.Epoch(), Reset: p.Epoch != ledger.Epoch() || p.Head < e.directory.base,
+		Update: wire.Update{Token: p.Token, To: ledger.Version(), Profile: e.profile(h, p.Token)},
 	}
 	switch u := &out.Update; {
 	case !out.Reset:
-		u.From, u.Directory = p.Head, r.feed.directory.since(p.Head)
-		r.deferLargest(u, h.Slot(), r.feedsOf(h), r.cfg.MaxUpdate)
+		u.From, u.Directory = p.Head, e.directory.since(p.Head)
+		deferLargest(u, h.Slot(), e.logsOf(h), r.cfg.MaxUpdate)
 		u.Omitted = len(u.Deferred) > 0
-		out.Tenants = r.catchups(h, p)
+		out.Tenants = r.catchups(ledger, h, p)
 	case !p.Bare:
-		for _, tenant := range h.Tenants() {
-			out.Tenants = append(out.Tenants, r.feed.tenants[tenant].whole(ledger, h.Slot()))
+		for _, feed := range h.feeds {
+			out.Tenants = append(out.Tenants, feed.whole(ledger, h.Slot()))
 		}
 	}
 	if ledger.Restoring() {
-		r.soft.Lock()
-		out.RestoredAgo = r.tracker.Age(now, ledger.RestoredAt())
-		r.soft.Unlock()
+		out.RestoredAgo = max(now.Sub(e.began), 0)
 	}
 	if out.Reset || slices.ContainsFunc(out.Tenants, func(c wire.Catchup) bool { return c.From == 0 }) {
-		out.Attached = r.state.Attached(host)
+		out.Attached = e.state.Attached(host)
 	}
 	if out.Reset || p.Directory {
 		for other := range ledger.Hosts() {
@@ -101,19 +98,19 @@ func (r *Replica) answerPull(now time.Time, host id.Host, p *wire.Pull) *wire.Pu
 	}
 	out.NoVMs = !out.Reset && (!p.VMs || p.VMsAt == out.Update.Profile.VMsAt)
 	if !out.NoVMs {
-		assigned := r.state.Assignment(host)
+		assigned := e.state.Assignment(host)
 		out.VMs, out.Disks, out.Store, out.RemovedImages = assigned.Specs, assigned.Disks, assigned.Store, assigned.RemovedImages
 		if p.Epoch == out.Epoch {
-			r.leaveOutText(out, p.VMsAt)
+			e.leaveOutText(out, p.VMsAt)
 		}
 	}
 	return out
 }
 
 // leaveOutText spares the keys and user data of the VMs that have been on their host since a version.
-func (r *Replica) leaveOutText(out *wire.Pulled, since id.Version) {
+func (e *edition) leaveOutText(out *wire.Pulled, since id.Version) {
 	for i := range out.VMs {
-		if s := &out.VMs[i]; s.TextSize() > 0 && r.state.FindVM(s.ID).Placed <= since {
+		if s := &out.VMs[i]; s.TextSize() > 0 && e.state.FindVM(s.ID).Placed <= since {
 			s.SSHKeys, s.UserData, out.TextKept = nil, "", append(out.TextKept, s.ID)
 		}
 	}

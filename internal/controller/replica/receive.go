@@ -1,43 +1,33 @@
 package replica
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// Receive handles datagrams from hosts, which it overwrites and does not keep.
-func (r *Replica) Receive(now time.Time, datagrams []Datagram) {
-	r.soft.Lock()
-	defer r.soft.Unlock()
-	if r.epoch == 0 {
-		return
-	}
+// Receive hands copies of datagrams from hosts to their lanes.
+func (r *Replica) Receive(datagrams []Datagram) {
+	e := r.newest.Load()
 	for _, d := range datagrams {
-		switch wire.KindOf(d.Data) {
-		case wire.KindAck:
-			r.receive(now, route{addr: d.Addr}, d.Data)
-		case wire.KindPull:
-			if !r.cfg.Pulled(now, d.Addr, 0, d.Data) {
-				r.noteUnopened(d.Addr)
-			}
-		case wire.KindPing:
-			// Pings may fill only half of the room for requests.
-			r.ask(request{from: route{addr: d.Addr}}, len(r.rounds.links))
-		case wire.KindGathered:
-			wire.EachGathered(d.Data, func(relay id.Host, datagram []byte) {
-				switch wire.KindOf(datagram) {
-				case wire.KindAck:
-					r.receive(now, route{d.Addr, relay}, datagram)
-				case wire.KindPull:
-					r.cfg.Pulled(now, d.Addr, relay, datagram)
-				}
-			})
-		}
+		r.deal(e, route{addr: d.Addr}, d.Data)
 	}
-	r.wantSend()
+}
+
+// deal gives a datagram to the lane of the host that it claims to be from, or else to the first.
+func (r *Replica) deal(e *edition, from route, datagram []byte) {
+	lane := 0
+	if h := e.hosts.Get(wire.SenderOf(datagram)); h != nil {
+		lane = h.lane
+	}
+	if r.lanes[lane].arrivals.post(from, datagram) {
+		r.cfg.WantTurn(lane)
+	}
 }
 
 // route is the way that a datagram came, and so the way back.
@@ -46,54 +36,118 @@ type route struct {
 	relay id.Host // zero if it came direct
 }
 
+// arrivals is the datagrams that wait for a lane. Two buffers take turns, so none is allocated.
+type arrivals struct {
+	mu             sync.Mutex
+	waiting, taken struct {
+		list  []arrival
+		bytes []byte
+	}
+}
+
+type arrival struct {
+	from route
+	data []byte
+}
+
+// Past these a lane loses datagrams, as a full socket would.
+const mostArrivals, mostArrivalBytes = 1 << 16, 8 << 20
+
+// post reports whether the datagram is the only one that waits.
+func (a *arrivals) post(from route, datagram []byte) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	w := &a.waiting
+	if start := len(w.bytes); len(w.list) < mostArrivals && start < mostArrivalBytes {
+		w.bytes = append(w.bytes, datagram...)
+		w.list = append(w.list, arrival{from, slices.Clip(w.bytes[start:])})
+	}
+	return len(w.list) == 1
+}
+
+// take returns datagrams that are valid until its next call.
+func (a *arrivals) take() []arrival {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.waiting, a.taken = a.taken, a.waiting
+	a.waiting.list, a.waiting.bytes = a.waiting.list[:0], a.waiting.bytes[:0]
+	return a.taken.list
+}
+
+func (l *Lane) receiveAll(now time.Time, datagrams []arrival) {
+	if l.edition.epoch == 0 {
+		return
+	}
+	clock := l.rounds.clock(now)
+	for _, d := range datagrams {
+		switch wire.KindOf(d.data) {
+		case wire.KindAck:
+			if slot, own := l.slotOf[wire.HostOf(d.data)]; own {
+				l.receive(clock, d.from, slot, d.data)
+			} else {
+				l.cannotOpen(d.from, d.data)
+			}
+		case wire.KindPull:
+			if !l.cfg.Pulled(now, d.from.addr, 0, d.data) {
+				l.cannotOpen(d.from, d.data)
+			}
+		case wire.KindPing:
+			l.tidings.asked = append(l.tidings.asked, request{from: d.from, lane: l.index})
+		case wire.KindGathered:
+			wire.EachGathered(d.data, func(relay id.Host, datagram []byte) {
+				slot, own := l.slotOf[wire.HostOf(datagram)]
+				switch from := (route{d.from.addr, relay}); {
+				case wire.KindOf(datagram) == wire.KindPull:
+					l.cfg.Pulled(now, from.addr, relay, datagram)
+				case wire.KindOf(datagram) != wire.KindAck:
+				case own:
+					l.receive(clock, from, slot, datagram)
+				default: // a witness relays for any rack
+					l.replica.deal(l.edition, from, datagram)
+				}
+			})
+		}
+	}
+}
+
 // wayBack returns where an answer goes, for a host with a socket at addr. relay is zero if it goes direct.
-func (r *Replica) wayBack(from route, addr policy.Endpoint, channel wire.Channel) (to, relay recipient, ok bool) {
+func (l *Lane) wayBack(from route, addr policy.Endpoint, channel wire.Channel) (to, relay recipient, ok bool) {
 	if from.relay == 0 {
 		return recipient{from.addr, channel}, relay, true
 	}
-	through, _ := r.channel(from.relay)
-	if through == nil {
-		return to, relay, false
-	}
-	return recipient{addr, channel}, recipient{from.addr, *through}, true
+	through := l.channelTo(l.edition.hosts.Get(from.relay))
+	return recipient{addr, channel}, recipient{from.addr, through}, through != wire.Channel{}
 }
 
-func (r *Replica) receive(now time.Time, from route, datagram []byte) {
-	host, a := wire.HostOf(datagram), &r.scratch.ack
-	r.receiveRevoked(now, from, datagram)
-	var body []byte
-	channel, slot := r.channel(host)
-	opened := channel != nil
-	if opened {
-		body, opened = channel.Open(datagram)
+// cannotOpen has the sender of a datagram told to ask for its keys.
+func (l *Lane) cannotOpen(from route, datagram []byte) {
+	if from.relay == 0 && wire.HostOf(datagram) != 0 && len(l.answers.unopened) < updatesAtOnce {
+		l.answers.unopened = append(l.answers.unopened, from.addr)
 	}
+}
+
+func (l *Lane) receive(now time.Duration, from route, slot int32, datagram []byte) {
+	host, a, k := wire.HostOf(datagram), &l.scratch.ack, &l.rounds.links[slot]
+	l.receiveRevoked(from, datagram)
+	body, opened := k.channel.Open(datagram)
 	if !opened {
-		if from.relay == 0 && host != 0 {
-			r.noteUnopened(from.addr)
-		}
+		l.cannotOpen(from, datagram)
 		return
 	}
 	if a.Parse(body) != nil {
 		return
 	}
 	if a.Request != nil {
-		r.ask(request{host: host, from: from, token: a.Token, head: a.Head, start: a.Start, Request: a.Request}, 2*len(r.rounds.links))
+		l.tidings.asked = append(l.tidings.asked, request{host: host, lane: l.index, from: from, token: a.Token, head: a.Head, start: a.Start, Request: a.Request})
 	}
-	if !r.inHistory(host, a) {
+	if !l.replica.inHistory(l.edition, host, a) {
 		return
 	}
-	// Waking a goroutine costs more than all the rest, so Step is left asleep for what can wait for the next Share.
-	awaited := r.tracker.Hear(now, slot, a)
-	r.rounds.acknowledged(r.rounds.clock(now), slot, a, from.relay == 0 || from.relay == host)
-	r.heard(now, host, slot, a, awaited)
-	if awaited || a.Vouches != nil {
-		r.cfg.WantStep()
+	// An old answer may be a copy, which the network has kept since before a cut.
+	if a.Stamp != 0 && age(a.Stamp, now) < max(timing.Retry, 2*l.rounds.patience()) {
+		l.tidings.answered = true
 	}
-}
-
-// noteUnopened has the sender of a datagram that could not be opened told to ask for its keys.
-func (r *Replica) noteUnopened(from policy.Endpoint) {
-	if len(r.renewals.unopened) < updatesAtOnce {
-		r.renewals.unopened = append(r.renewals.unopened, from)
-	}
+	awaited := l.rounds.awaits(slot, a)
+	l.rounds.acknowledged(now, slot, a, from.relay == 0 || from.relay == host)
+	l.note(host, slot, a, awaited)
 }

@@ -6,24 +6,22 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/lease"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // renewals takes hosts' requests to the leader in batches. The leader notes each, confirms with a read that it
-// still leads, and names its version. Once this replica has that version, it answers from its own state.
+// still leads, and names its version. Once the host's lane has that version, it answers from its own edition.
 type renewals struct {
 	asked   []request
 	batches []batch // oldest first
 	count   uint64  // of batches
 	sentAt  time.Time
-	// unopened are the senders of what could not be opened.
-	unopened []policy.Endpoint
 }
 
 type request struct {
 	host          id.Host
+	lane          int // that heard it
 	from          route
 	token         id.Token
 	head          id.Version
@@ -31,13 +29,13 @@ type request struct {
 	*wire.Request // nil for a ping
 	// reported says that the state showed all of its reports, and joining that its join was proposed.
 	reported, joining bool
+	overdue           id.Version // for its answer
 }
 
 type batch struct {
 	id       batchID
 	sentAt   time.Time
 	requests []request
-	version  id.Version // zero until the leader has answered
 }
 
 // batchID never repeats, so an answer to an earlier start's batch means nothing.
@@ -57,12 +55,14 @@ type renewalReply struct {
 	Version id.Version `cbor:"2,keyasint"`
 }
 
-// ask drops a request if too many are waiting, since hosts ask again.
-func (r *Replica) ask(q request, room int) {
-	if g := &r.renewals; len(g.asked) < room+updatesAtOnce {
-		if g.asked = append(g.asked, q); len(g.asked) == 1 {
-			r.cfg.WantStep()
-		}
+// ask drops a request if too many are waiting, since hosts ask again. Pings may fill only half of the room.
+func (g *renewals) ask(q request, hosts int) {
+	room := hosts + updatesAtOnce
+	if q.Request != nil {
+		room += hosts
+	}
+	if len(g.asked) < room {
+		g.asked = append(g.asked, q)
 	}
 }
 
@@ -88,76 +88,26 @@ func (g *renewals) next(now time.Time, salt uint64, leader Peer) (*renewalBatch,
 	return ask, b.requests
 }
 
-func (g *renewals) confirm(a renewalReply) {
-	if i := slices.IndexFunc(g.batches, func(b batch) bool { return b.id == a.ID }); i >= 0 {
-		g.batches[i].version = a.Version
-	}
-}
-
-func (g *renewals) ready(applied id.Version) bool {
-	return len(g.unopened) > 0 || slices.ContainsFunc(g.batches, func(b batch) bool { return b.version != 0 && b.version <= applied })
-}
-
-// answer sends some of the answers that are ready.
-func (r *Replica) answer(now time.Duration, out *Outbox) {
+// confirm hands a batch that the leader has answered back to the lanes.
+func (r *Replica) confirm(now time.Time, a renewalReply) {
 	g := &r.renewals
-	for _, addr := range g.unopened {
-		out.datagrams = append(out.datagrams, Datagram{addr, []byte{byte(wire.KindUnknown)}})
+	i := slices.IndexFunc(g.batches, func(b batch) bool { return b.id == a.ID })
+	if i < 0 {
+		return
 	}
-	g.unopened = g.unopened[:0]
-	r.tellRevoked(out)
-	for i := range g.batches {
-		b := &g.batches[i]
-		for ; b.version != 0 && b.version <= r.tracker.Version() && len(b.requests) > 0 && len(out.parcels) < updatesAtOnce; b.requests = b.requests[1:] {
-			r.answerRequest(now, &b.requests[0], out)
+	byLane := make([][]request, len(r.lanes))
+	for _, q := range g.batches[i].requests {
+		if slot, ok := r.tracker.SlotOf(q.host); ok {
+			q.overdue = r.overdue(now, slot)
 		}
+		byLane[q.lane] = append(byLane[q.lane], q)
 	}
-	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return len(b.requests) == 0 })
-}
-
-func (r *Replica) answerRequest(now time.Duration, q *request, out *Outbox) {
-	if q.Request == nil {
-		out.datagrams = append(out.datagrams, Datagram{q.from.addr, []byte{byte(wire.KindPing)}})
-		return
-	}
-	channel, slot := r.channel(q.host)
-	if channel == nil || q.start.At != 0 && r.lacks(q.host, q.start, q.head, r.tracker.Version()) {
-		return
-	}
-	limit, elseInRound := r.cfg.MaxUpdate, false
-	if token, head := r.tracker.Head(slot); token == q.token {
-		if q.head = max(q.head, head); q.from.relay == 0 {
-			limit, elseInRound = r.limitAlone(slot)
+	g.batches = slices.Delete(g.batches, i, i+1)
+	for i, l := range r.lanes {
+		if len(byLane[i]) > 0 {
+			l.post(r.edition.epoch, func(now time.Time) {
+				l.answers.confirmed = append(l.answers.confirmed, confirmed{byLane[i], a.Version, l.rounds.clock(now)})
+			})
 		}
-	}
-	to, relay, ok := r.wayBack(q.from, q.Addr, *channel)
-	if !ok {
-		return
-	}
-	u := out.add(to)
-	r.update(u, slot, q.token, q.head, limit, false)
-	partial := r.partialLimit()
-	if q.Small && q.from.relay == 0 {
-		omitBeyondAPacket(u)
-		partial = min(partial, onePacket)
-	} else if u.Omitted && elseInRound {
-		u.From, u.Omitted = u.To, false // the grant waits for the round, and the host pulls nothing
-		r.rounds.wake([]int32{slot}, false)
-	}
-	r.fillOmitted(u, slot, partial)
-	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining, Overdue: r.overdue(now, slot)}
-	if live := r.profiles.hosts[slot].Live(); live != nil && live.ID == q.Session && live.Token == q.token {
-		u.Answer.Granted = live.ID
-	}
-	if r.profiles.hosts[slot].Session(q.Returns, q.token) == nil {
-		u.Answer.Returned = q.Returns
-	}
-	if q.reported {
-		u.Answer.Reported = len(q.Reports) + len(q.Disks)
-	}
-	if q.from.relay != 0 {
-		// Witnesses vouch for a host while it pulls, but not for one that is on its way to a fence: they would add a lease to the wait.
-		holdsBarrier := r.stepper.beat.Prompt && r.tracker.Owes(slot) != id.Forever
-		out.through(relay, len(out.parcels)-1, r.rounds.relayWait(), nil).answers = !u.Omitted || !q.Behind || holdsBarrier
 	}
 }

@@ -30,87 +30,101 @@ type Config struct {
 	Self Peer
 	// Salt is random, not zero, and new at each start.
 	Salt uint64
-	// WantStep and WantSend say that Step, or Send, has work.
-	WantStep, WantSend func()
+	// Lanes is how many there are, or zero for one.
+	Lanes int
+	// WantStep and WantTurn say that Step, or a lane's Turn, has work. A caller that polls may leave both out.
+	WantStep func()
+	WantTurn func(lane int)
 	// Behind says that a host has applied versions which the log lacks. The controller must stop for good.
 	Behind func(id.Host)
-	// Pulled is given each datagram of a pull, and says whether it was under its host's key. relay is the host that passed it on, or zero.
+	// Pulled is given each datagram of a pull, by any lane, and says whether it was under its host's key. relay is the host that passed it on, or zero.
 	Pulled func(now time.Time, from policy.Endpoint, relay id.Host, datagram []byte) (opened bool)
-	// These are zero for wire.MaxUpdate, smallTenant and timing.Retain. A simulation's tenants would never reach those.
-	MaxUpdate, SmallTenant int
-	Retain                 time.Duration
+	// These are zero for wire.MaxUpdate, timing.Retain and the constants of the same names. A simulation would never reach those.
+	MaxUpdate, SmallTenant, RacksPerDeal, EditionsPerTurn int
+	Retain                                                time.Duration
 }
 
-// Replica is one controller's state, and its work for hosts. Locks are taken in the order mu, soft, inbox.
+// editionsPerTurn keeps a lane that has fallen behind answering its hosts while it catches up.
+const editionsPerTurn = 256
+
+// Replica is one controller's state, and its work for hosts. That work has three kinds of owner, and none waits for another:
 //
-// Commands need only mu, and rounds and acknowledgements only soft, so the two run side by side.
-// After each run of commands, announce copies under both what the rounds need.
+//   - The applier runs commands, and publishes an edition after each run of them.
+//   - Each Lane sends updates to the hosts of some racks, and hears them.
+//   - Step tracks all hosts, talks to the other replicas and, on the leader, plans what to log.
 type Replica struct {
+	cfg   Config
+	lanes []*Lane
+
+	// Any goroutine may use these.
+	newest    atomic.Pointer[edition]
+	orders    atomic.Pointer[orders]
+	inbox     mailbox[*message]
+	tidings   mailbox[tidings]
 	sightings rollout.Sightings
+	started   chan struct{}
+	gauges    gauges
+	// leads says that Step needs each edition at once. batching says that it will soon look for requests unasked.
+	leads, batching atomic.Bool
 
-	cfg Config
-	// published is the state as of the last run of commands. It is stored under mu, and read under no lock.
-	published atomic.Pointer[state.State]
-
-	// mu guards the state, and all that must change together with it.
-	mu     stateLock
-	state  *state.State
-	events rollout.Events // since the last announce
-
-	// Either lock is enough to read these, and both are needed to write them.
-	feed                   *feed
-	epoch                  id.Epoch // zero until the ledger serves hosts
-	epochKey, sharedSecret wire.Key
-	profiles               profiles
-
-	// soft guards what is not replicated.
-	soft     sync.Mutex
-	sealer   wire.Sender
-	tracker  *rollout.Tracker
-	rounds   rounds
-	renewals renewals
-	stepper  stepper
-	start    ownStart
-	scratch  scratch
-	revoked  revocations
-
+	// These are the applier's. It holds applying only against View.
+	applying  sync.Mutex
+	state     *state.State
+	publisher publisher
 	// Apply uses these again, since new memory is never in the cache.
 	commands [applyRun]*state.Command
 	results  []Applied
 
-	proposals proposals // only Step uses them
-	inbox     inbox
-	gauges    gauges
+	// These are Step's. Progress and Overview take tracking for short looks.
+	tracking  sync.Mutex
+	edition   *edition
+	hosts     []*hostCopy // by slot
+	steppedAt time.Time
+	tracker   *rollout.Tracker
+	renewals  renewals
+	stepper   stepper
 	swampers  swampers
+	proposals proposals
 }
 
 // New returns a replica that has applied nothing.
 func New(now time.Time, cfg Config) *Replica {
 	cfg.MaxUpdate, cfg.Retain = cmp.Or(cfg.MaxUpdate, wire.MaxUpdate), cmp.Or(cfg.Retain, timing.Retain)
-	cfg.SmallTenant = cmp.Or(cfg.SmallTenant, smallTenant)
-	r := &Replica{cfg: cfg, sealer: wire.Sender{Salt: cfg.Salt}, start: ownStart{logged: make(chan struct{})}}
-	r.adopt(now, state.New())
+	cfg.SmallTenant, cfg.Lanes = cmp.Or(cfg.SmallTenant, smallTenant), max(cfg.Lanes, 1)
+	cfg.RacksPerDeal, cfg.EditionsPerTurn = cmp.Or(cfg.RacksPerDeal, racksPerDeal), cmp.Or(cfg.EditionsPerTurn, editionsPerTurn)
+	if cfg.WantStep == nil {
+		cfg.WantStep, cfg.WantTurn = func() {}, func(int) {}
+	}
+	r := &Replica{cfg: cfg, state: state.New(), started: make(chan struct{})}
+	r.publisher.cfg = &r.cfg
+	first := r.publisher.begin(now, r.state.Freeze())
+	r.newest.Store(first)
+	r.orders.Store(new(orders))
+	r.takeIn(first)
+	for i := range cfg.Lanes {
+		// No two lanes share a salt, so none repeats another's nonce.
+		l := &Lane{replica: r, cfg: &r.cfg, index: i, sealer: wire.Sender{Salt: cfg.Salt + uint64(i)}}
+		l.takeIn(now, first)
+		r.lanes = append(r.lanes, l)
+	}
 	return r
 }
 
-func (r *Replica) adopt(now time.Time, s *state.State) {
-	ledger := s.Ledger()
-	r.published.Store(s.Freeze())
-	r.state, r.feed, r.epochKey = s, newFeed(now, ledger), wire.EpochKey(ledger.Secret(), ledger.Epoch())
-	r.sharedSecret = r.epochKey.ForShared()
-	r.tracker, r.stepper, r.renewals = rollout.NewTracker(now, s.Freeze().Ledger()), stepper{}, renewals{count: r.renewals.count}
-	r.tracker.Sightings = &r.sightings // they need no state, so they outlast a snapshot
-	r.rounds, r.profiles, r.epoch = newRounds(now, &r.cfg, r.tracker), profiles{at: ledger.Version(), controllers: s.HostsAddrs(0)}, 0
-	r.revoked = revocations{channels: map[id.Host][]wire.Channel{}}
-	r.swampers.tenants.Clear()
-	r.profiles.copyCommon(s)
-	r.noteStart()
-	for h := range ledger.Hosts() {
-		r.follow(h)
+// Lanes returns them in the order by which Config.WantTurn names them.
+func (r *Replica) Lanes() []*Lane { return r.lanes }
+
+// Trip is the usual time from an update to its acknowledgement.
+func (r *Replica) Trip() time.Duration {
+	var sum, weights int64
+	for _, l := range r.lanes {
+		if trip, weight := l.trip.Load(), 1+l.sends.Load(); trip != 0 {
+			sum, weights = sum+trip*weight, weights+weight
+		}
 	}
-	if r.events.Clear(); ledger.Serves() {
-		r.epoch = ledger.Epoch()
+	if weights == 0 {
+		return firstTrip
 	}
+	return time.Duration(sum / weights)
 }
 
 // Applied is a command's result.
@@ -133,7 +147,7 @@ func (r *Replica) workOf(c *state.Command) Work {
 	return Work{Tenant: c.Change.Tenant, Edits: c.Change.Impact(state.Holdings{}).Edits, Hosts: len(r.state.Ledger().Members(c.Change.Tenant))}
 }
 
-// applyRun is how many commands are applied in one hold of the lock.
+// applyRun is how many commands are applied for one edition at most.
 const applyRun = 128
 
 // Apply runs committed commands in order. One goroutine calls it, and the results are valid until its next call.
@@ -159,81 +173,79 @@ func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
 }
 
 func (r *Replica) run(now time.Time, commands []*state.Command, results []Applied) []Applied {
-	r.state.Prefetch(commands) // only this goroutine writes, so it needs no lock to read
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	first := len(results)
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	r.state.Prefetch(commands)
+	var did deeds
 	for _, c := range commands {
 		ledger := r.state.Ledger()
 		epoch, served := ledger.Epoch(), ledger.Serves()
 		work := r.workOf(c)
 		results = append(results, Applied{c.Request, r.state.Apply(c), work})
-		if r.events.Add(ledger.Events()); ledger.Epoch() != epoch || ledger.Serves() != served {
-			r.soft.Lock()
-			r.adopt(now, r.state)
-			r.soft.Unlock()
+		did.add(c, &results[len(results)-1].Result, ledger.Events())
+		if ledger.Epoch() != epoch || ledger.Serves() != served {
+			r.publish(r.publisher.begin(now, r.state.Freeze()))
+			did = deeds{}
 		}
 	}
-	r.published.Store(r.state.Freeze())
-	r.soft.Lock()
-	defer r.soft.Unlock()
-	r.announce(now, commands, results[first:])
-	r.events.Clear()
-	r.feed.trim(now, r.state.Ledger().Version(), r.cfg.Retain)
-	if r.wantSend(); r.stepper.leading != nil {
-		r.cfg.WantStep()
-	}
+	r.publish(r.publisher.continueWith(now, r.state.Freeze(), &did))
 	return results
 }
 
-// Snapshot captures the state. The function that it returns can run beside later commands.
-func (r *Replica) Snapshot() func(io.Writer) error {
-	r.mu.RLockAhead()
-	defer r.mu.RUnlock()
-	return r.state.Snapshot()
+// publish makes an edition the newest, and wakes those who cannot wait to find it.
+func (r *Replica) publish(e *edition) {
+	last := r.newest.Load()
+	last.next.Store(e)
+	r.newest.Store(e)
+	if e.started && !last.started {
+		close(r.started)
+	}
+	wakes := len(e.barriers)+len(e.prompt)+len(e.behind) > 0
+	for i, l := range r.lanes {
+		if e.fresh || len(e.events.Hosts) > 0 || wakes && l.sends.Load() > 0 || l.impatient.Load() {
+			r.cfg.WantTurn(i)
+		}
+	}
+	if r.leads.Load() {
+		r.cfg.WantStep()
+	}
 }
 
-// Restore replaces the state with a snapshot.
+// Snapshot captures the state. The function that it returns can run beside later commands.
+func (r *Replica) Snapshot() (write func(io.Writer) error) {
+	r.View(func(s *state.State) { write = s.Snapshot() })
+	return write
+}
+
+// Restore replaces the state with a snapshot. Only the applier calls it.
 func (r *Replica) Restore(now time.Time, from io.Reader) error {
 	s, err := state.Load(from)
 	if err != nil {
 		return err
 	}
-	s.Freeze() // the first copy takes in every host and window, so it is made before the locks are taken
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.soft.Lock()
-	defer r.soft.Unlock()
-	r.adopt(now, s)
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	r.state = s
+	r.publish(r.publisher.begin(now, s.Freeze()))
 	return nil
 }
 
 // State returns a frozen copy that holds every command for which Apply has returned. It takes no lock.
-func (r *Replica) State() *state.State { return r.published.Load() }
+func (r *Replica) State() *state.State { return r.newest.Load().state }
 
 // View calls read with the applier's own state, which it must neither modify nor keep. Commands wait
 // meanwhile, so nothing that serves a client may use it.
 func (r *Replica) View(read func(*state.State)) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
+	r.applying.Lock()
+	defer r.applying.Unlock()
 	read(r.state)
 }
 
-// lock is for work on the soft state that every rollout waits for.
-func (r *Replica) lock() {
-	r.mu.RLockAhead()
-	r.soft.Lock()
-}
-
-func (r *Replica) unlock() {
-	r.soft.Unlock()
-	r.mu.RUnlock()
-}
-
+// track calls use with a tracker that has every command for which Apply has returned.
 func (r *Replica) track(use func()) {
-	r.mu.RLock()
-	r.soft.Lock()
-	defer r.unlock()
+	r.tracking.Lock()
+	defer r.tracking.Unlock()
+	r.follow()
 	use()
 }
 

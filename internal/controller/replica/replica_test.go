@@ -34,8 +34,13 @@ func (s *sole) apply(c *state.Command) state.Result {
 func (s *sole) acknowledge(host id.Host, head id.Version) {
 	h := s.state.Ledger().Host(host)
 	ack := &wire.Ack{Token: h.Token, Head: head, Request: &wire.Request{ID: wire.RequestID{At: s.now.UnixNano()}, Session: h.Latest}}
-	channel, _ := s.channel(host)
-	s.Receive(s.now, []Datagram{{Data: channel.Seal(nil, ack)}})
+	s.hearFrom(host, ack)
+}
+
+func (s *sole) hearFrom(host id.Host, ack *wire.Ack) {
+	channel := s.lanes[0].channelTo(s.newest.Load().hosts.Get(host))
+	s.Receive([]Datagram{{Data: channel.Seal(nil, ack)}})
+	s.lanes[s.newest.Load().hosts.Get(host).lane].Turn(s.now, new(Outbox))
 }
 
 func (s *sole) run(d time.Duration) {
@@ -61,7 +66,7 @@ func upgraded(t *testing.T) *sole {
 	}
 	defer snapshot.Close()
 	s := &sole{t: t, now: time.Unix(1e9, 0)}
-	s.Replica = New(s.now, Config{Self: 1, Salt: 1, WantStep: func() {}, WantSend: func() {}})
+	s.Replica = New(s.now, Config{Self: 1, Salt: 1})
 	if err := s.Restore(s.now, snapshot); err != nil {
 		t.Fatal(err)
 	}
@@ -77,7 +82,7 @@ func TestAfterAnUpgradeNothingIsConfirmedUntilEveryHostHasJoinedOrIsOff(t *testi
 		if s.run(2 * timing.MassFence); pending == 0 || s.Overview(s.now).Pending < pending {
 			t.Fatalf("with %d of %d hosts back, %d of %d changes are unconfirmed", i, len(hosts), s.Overview(s.now).Pending, pending)
 		}
-		if channel, _ := s.channel(h.ID); channel == nil { // it is revoked, and cannot join
+		if record, _ := s.state.Host(h.ID); record.Revoked { // it cannot join
 			s.apply(&state.Command{Actor: s.operator(), DeclareHostOff: &state.HostCommand{Host: h.ID}})
 			continue
 		}
@@ -93,21 +98,21 @@ func TestAfterAnUpgradeNothingIsConfirmedUntilEveryHostHasJoinedOrIsOff(t *testi
 	}
 }
 
-// A step can wait long for the state. Were its time older than a request that it notes, the wait for that lease would be short.
+// Were a step's time older than a request that it notes, the wait for that lease would be short.
 func TestAStepKnowsNothingNewerThanItsTime(t *testing.T) {
 	s := upgraded(t)
 	s.run(timing.Renew)
 	ask := wire.Marshal(&message{Epoch: s.state.Ledger().Epoch(), Ask: &renewalBatch{}})
 	out := s.Step(func() time.Time {
-		if s.mu.TryLock() {
-			s.mu.Unlock()
-			t.Error("a command could be applied after the step has read its clock")
-		}
+		s.apply(&state.Command{Rollout: new(rollout.Command)})
 		if err := s.Hear(s.now, 2, ask); err != nil {
 			t.Error(err)
 		}
 		return s.now
 	}, 1, 1)
+	if s.tracker.Version() == s.state.Ledger().Version() {
+		t.Error("the step knows of a command that was applied after it had read its clock")
+	}
 	if next := s.Step(func() time.Time { return s.now }, 1, 1); out.Read != nil || next.Read == nil {
 		t.Errorf("a request that came after the clock was read: noted by that step %v, by the next %v", out.Read != nil, next.Read != nil)
 	}

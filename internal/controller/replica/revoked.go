@@ -2,10 +2,7 @@ package replica
 
 import (
 	"bytes"
-	"slices"
-	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -15,12 +12,11 @@ import (
 // vouch for each other for ever, and no fence could be acknowledged. So a revoked machine is told one thing,
 // that it is shut out. It then vouches for no one, and its word for that is the one thing heard from it.
 
-// revocations are a replica's dealings with revoked machines.
+// revocations are a lane's dealings with revoked machines.
 type revocations struct {
 	// channels has those of each host's revoked keys.
 	channels map[id.Host][]wire.Channel
 	toTell   []shutOut
-	resigned []rollout.Resignation
 }
 
 // shutOut is a revoked machine that is about to be told so.
@@ -31,62 +27,53 @@ type shutOut struct {
 	at id.Version
 }
 
-func (r *Replica) followRevoked(h *state.Host) {
-	keys := h.FormerKeys
-	if h.Revoked {
-		keys = append(slices.Clone(keys), h.Key)
-	}
-	for _, key := range keys {
-		r.revoked.channels[h.ID] = append(r.revoked.channels[h.ID], r.sealer.Channel(h.ID, r.epochKey.ForHost(h.ID, key)))
+func (l *Lane) followRevoked(h *hostCopy) {
+	delete(l.revoked.channels, h.ID)
+	for _, key := range h.revokedKeys {
+		l.revoked.channels[h.ID] = append(l.revoked.channels[h.ID], l.sealer.Channel(h.ID, key))
 	}
 }
 
 // receiveRevoked takes a datagram that is under a revoked key, and leaves any other as it is.
-func (r *Replica) receiveRevoked(now time.Time, from route, datagram []byte) {
+func (l *Lane) receiveRevoked(from route, datagram []byte) {
 	host := wire.HostOf(datagram)
-	for _, channel := range r.revoked.channels[host] {
+	for _, channel := range l.revoked.channels[host] {
 		if body, opened := channel.Open(bytes.Clone(datagram)); opened {
 			if a := new(wire.Ack); a.Parse(body) == nil {
-				r.heardRevoked(now, from, host, channel, a)
+				l.heardRevoked(from, host, channel, a)
 			}
 			return
 		}
 	}
 }
 
-func (r *Replica) heardRevoked(now time.Time, from route, host id.Host, channel wire.Channel, a *wire.Ack) {
-	g := &r.revoked
+func (l *Lane) heardRevoked(from route, host id.Host, channel wire.Channel, a *wire.Ack) {
+	g, t := &l.revoked, &l.tidings
 	if a.Request != nil && len(g.toTell) < updatesAtOnce {
-		if to, relay, ok := r.wayBack(from, a.Request.Addr, channel); ok {
-			g.toTell = append(g.toTell, shutOut{to, relay, a.Token, r.tracker.Version()})
+		if to, relay, ok := l.wayBack(from, a.Request.Addr, channel); ok {
+			g.toTell = append(g.toTell, shutOut{to, relay, a.Token, l.edition.version})
 		}
 	}
 	if a.Vouches == nil {
 		return
 	}
-	if a.Request != nil && a.Vouches.RevokedAt != 0 && len(g.resigned) < updatesAtOnce {
-		g.resigned = append(g.resigned, rollout.Resignation{Host: host, Addr: a.Vouches.Addr, RevokedAt: a.Vouches.RevokedAt})
+	if a.Request != nil && a.Vouches.RevokedAt != 0 && len(t.resigned) < updatesAtOnce {
+		t.resigned = append(t.resigned, rollout.Resignation{Host: host, Addr: a.Vouches.Addr, RevokedAt: a.Vouches.RevokedAt})
 	}
 	// Once the host is enrolled again, only its new machine is a sign of its life.
-	if slot, known := r.tracker.SlotOf(host); known && r.rounds.links[slot].channel == (wire.Channel{}) {
-		r.heard(now, host, slot, &wire.Ack{Token: a.Token, Vouches: a.Vouches}, false)
+	if slot, known := l.slotOf[host]; known && l.rounds.links[slot].channel == (wire.Channel{}) {
+		t.whole = append(t.whole, wholeAck{host: host, Ack: wire.Ack{Token: a.Token, Vouches: a.Vouches}, revoked: true})
 	}
-	r.cfg.WantStep()
+	t.urgent = true
 }
 
-func (r *Replica) tellRevoked(out *Outbox) {
-	for _, s := range r.revoked.toTell {
+func (l *Lane) tellRevoked(out *Outbox) {
+	for _, s := range l.revoked.toTell {
 		u := out.add(s.to)
 		*u = wire.Update{Token: s.token, From: s.at, To: s.at, Revoked: true, Edits: u.Edits[:0]}
 		if s.relay != (recipient{}) {
-			out.through(s.relay, len(out.parcels)-1, r.rounds.relayWait(), nil)
+			out.through(s.relay, len(out.parcels)-1, l.rounds.relayWait(), nil)
 		}
 	}
-	r.revoked.toTell = r.revoked.toTell[:0]
-}
-
-func (g *revocations) takeResigned() []rollout.Resignation {
-	resigned := g.resigned
-	g.resigned = nil
-	return resigned
+	l.revoked.toTell = l.revoked.toTell[:0]
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"hash/fnv"
 	"slices"
 	"time"
 
@@ -12,21 +11,26 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// rounds decides which hosts this replica sends to, and when. They clock themselves: what is due
+// rounds decides which of its hosts a lane sends to, and when. They clock themselves: what is due
 // leaves at once while little is in flight, and gathers only while a wide round is out.
 type rounds struct {
-	self    Peer
-	tracker *rollout.Tracker
-	began   time.Time
-	heavy   int // the bytes that make an update so
+	self  Peer
+	began time.Time
+	heavy int // the bytes that make an update so
 	// live are the replicas that share the racks, as the leader last said.
 	live  []Peer
-	racks map[string]*rack
+	racks map[uint64]*rack
 
-	// These are indexed by slot. A wide change reads only marks.
+	// These are indexed by slot. Another lane's host has no mark, and an empty link.
 	marks []mark
 	links []link
 	mine  int // hosts with that mark
+
+	// owed is, by slot, the newest edition that a barrier has asked of the host, and owedByAll the same for all hosts of a large tenant.
+	owed      []id.Version
+	owedByAll map[id.Tenant]id.Version
+	// wholes has the latest such barrier of each tenant since the last round began.
+	wholes []*barrier
 
 	// prompt are the hosts that wait for no round. The racks of the others that are due are in gathered or, once their round has begun, in going.
 	prompt          []int32
@@ -39,7 +43,8 @@ type rounds struct {
 	unacked  []int32
 	chasedAt time.Duration
 	// trip is about the median time from an update to its acknowledgement.
-	trip time.Duration
+	trip  time.Duration
+	timed bool // or trip is only a guess
 }
 
 type mark uint8
@@ -48,8 +53,6 @@ const (
 	mine mark = 1 << iota
 	gathered
 	prompt
-	unshared // in stepper.unshared
-	unsaid   // its newest word on its lease came here, and the other replicas lack it
 )
 
 // rack is hosts that one replica sends to, and that relay for each other. A host that names no rack is one by itself.
@@ -59,13 +62,16 @@ type rack struct {
 	listed bool // in gathered or going
 }
 
-// link is this replica's dealings with one host. It holds all that sending needs, in two lines of the cache.
+// link is a lane's dealings with one host. It holds all that sending needs.
 type link struct {
-	channel wire.Channel // zero if the host is revoked
-	tenants []int32      // indexes of feeds, or nil if they must be listed again
-	// profileAt is no earlier than the last change of what is in this host's profile alone.
-	profileAt id.Version
-	rack      *rack
+	host *hostCopy
+	// token is that of the host's latest session, or zero. head is the newest version that it is known to have acknowledged.
+	token        id.Token
+	head, joined id.Version
+	channel      wire.Channel // zero if the host is revoked
+	tenants      []int32      // indexes of logs, or nil if they must be listed again
+	profileAt    id.Version   // the host's
+	rack         *rack
 
 	// sent is the newest version sent, at sentAt. waitingSince is zero once that is acknowledged.
 	sent                 id.Version
@@ -85,43 +91,87 @@ type link struct {
 	heavy  bool
 	listed bool // in unacked
 	called bool
+	// sole says that the host has one session, which is not fenced. plain says that a tally could stand for its last acknowledgement.
+	sole, plain bool
 }
 
-func newRounds(now time.Time, cfg *Config, t *rollout.Tracker) rounds {
-	return rounds{self: cfg.Self, heavy: cfg.MaxUpdate / 4, tracker: t, began: now, racks: map[string]*rack{}, trip: timing.MinChase / tripsPerChase}
+func (k *link) setHost(h *hostCopy) { k.host, k.profileAt, k.tenants = h, h.profileAt, nil }
+
+// indexes lists those of the logs of the host's tenants.
+func (k *link) indexes() []int32 {
+	if k.tenants == nil {
+		k.tenants = make([]int32, len(k.host.feeds))
+		for i, f := range k.host.feeds {
+			k.tenants[i] = f.index
+		}
+	}
+	return k.tenants
+}
+
+func newRounds(now time.Time, cfg *Config) rounds {
+	return rounds{
+		self: cfg.Self, heavy: cfg.MaxUpdate / 4, began: now, trip: firstTrip, racks: map[uint64]*rack{}, owedByAll: map[id.Tenant]id.Version{},
+	}
 }
 
 func (s *rounds) grow(slot int32) {
-	s.marks, s.links = rollout.Grown(s.marks, slot), rollout.Grown(s.links, slot)
+	s.marks, s.links, s.owed = rollout.Grown(s.marks, slot), rollout.Grown(s.links, slot), rollout.Grown(s.owed, slot)
 }
 
-// follow takes note of a host that is new, or whose rack or address may have changed.
-func (s *rounds) follow(h *rollout.Host) *link {
-	slot := h.Slot()
-	s.grow(slot)
-	name := h.Rack
-	if name == "" {
-		name = "\x00" + h.ID.String()
+// follow takes note of a host that is new, or whose rack or sessions may have changed.
+func (s *rounds) follow(h *hostCopy) {
+	if s.racks[h.rackHash] == nil {
+		s.racks[h.rackHash] = &rack{hash: h.rackHash}
 	}
-	if s.racks[name] == nil {
-		hash := fnv.New64a()
-		hash.Write([]byte(name))
-		s.racks[name] = &rack{hash: hash.Sum64()}
-	}
-	l := &s.links[slot]
-	l.rack, l.failures = s.racks[name], 0
+	k := &s.links[h.Slot()]
+	k.setHost(h)
+	k.rack, k.failures, k.sole = s.racks[h.rackHash], 0, len(h.Sessions) == 1 && h.Live() != nil
+	var latest rollout.Session
 	if n := len(h.Sessions); n > 0 {
-		l.addr = h.Sessions[n-1].Witness
+		latest = h.Sessions[n-1]
 	}
-	s.assign(slot)
-	return l
+	if latest.Token != k.token {
+		k.head = 0
+	}
+	k.token, k.joined, k.addr = latest.Token, latest.ID.Joined(), latest.Witness
+	s.assign(h.Slot())
+}
+
+// forget is for a host that has been removed, or has gone to another lane. Lists that still have it find no one to send to.
+func (s *rounds) forget(slot int32) {
+	if s.sendsTo(slot) {
+		s.marks[slot], s.mine = s.marks[slot]&^mine, s.mine-1
+	}
+	k := &s.links[slot]
+	k.host, k.token, k.channel = nil, 0, wire.Channel{}
+}
+
+// await has a barrier's hosts sent an edition.
+func (s *rounds) await(b *barrier, v id.Version) {
+	if b.whole {
+		s.owedByAll[b.tenant] = v
+		s.wholes = append(slices.DeleteFunc(s.wholes, func(old *barrier) bool { return old.tenant == b.tenant }), b)
+		return
+	}
+	for _, slot := range b.hosts {
+		s.owed[slot] = v
+	}
+	s.wake(b.hosts, b.prompt)
+}
+
+// owes reports whether a barrier may be waiting for a host's latest session. It only says how soon to send or report.
+func (s *rounds) owes(slot int32) bool {
+	k := &s.links[slot]
+	paid := max(k.head, k.joined)
+	owesAll := func(t id.Tenant) bool { return paid < s.owedByAll[t] }
+	return k.token != 0 && (paid < s.owed[slot] || owesAll(id.Fleet) || slices.ContainsFunc(k.host.Tenants(), owesAll))
 }
 
 // sender picks a rack's replica by rendezvous hashing, so that one that comes or goes moves only its own racks.
-func (k *rack) sender(live []Peer) (best Peer) {
+func (r *rack) sender(live []Peer) (best Peer) {
 	var highest uint64
 	for _, p := range live {
-		x := (k.hash ^ uint64(p)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+		x := (r.hash ^ uint64(p)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
 		x = (x ^ x>>31) * 0x94d049bb133111eb
 		if x ^= x >> 29; x >= highest {
 			best, highest = p, x
@@ -139,7 +189,7 @@ func (s *rounds) assign(slot int32) {
 		s.mine--
 		return
 	}
-	if s.mine++; s.tracker.Owes(slot) != id.Forever {
+	if s.mine++; s.owes(slot) {
 		s.enqueue(slot, false)
 	}
 }
@@ -150,7 +200,7 @@ func (s *rounds) setLive(live []Peer) {
 	}
 	s.live = live
 	for slot := range s.links {
-		if s.links[slot].rack != nil {
+		if s.links[slot].host != nil {
 			s.assign(int32(slot))
 		}
 	}
@@ -169,24 +219,14 @@ func (s *rounds) wake(slots []int32, atOnce bool) {
 	}
 }
 
-// stepIn sends to the hosts that the leader misses, if it is this replica's turn: their own sender may be at fault.
-func (s *rounds) stepIn(hosts []id.Host, turn uint64) {
-	for _, host := range hosts {
-		slot, ok := s.tracker.SlotOf(host)
-		if ok && len(s.live) > 0 && s.live[(s.links[slot].rack.hash+turn)%uint64(len(s.live))] == s.self {
-			s.enqueue(slot, false)
-		}
-	}
-}
-
 func (s *rounds) enqueue(slot int32, atOnce bool) {
-	l := &s.links[slot]
+	k := &s.links[slot]
 	switch {
-	case (l.failures > 0 || l.heavy) && l.waitingSince != 0:
-		if l.again = true; atOnce && (l.omittedFrom != 0 || l.absorbing(s.chasedAt)) {
+	case (k.failures > 0 || k.heavy) && k.waitingSince != 0:
+		if k.again = true; atOnce && (k.omittedFrom != 0 || k.absorbing(s.chasedAt)) {
 			s.enqueuePrompt(slot) // its revocations go ahead of what is large
 		}
-	case atOnce || l.failures > 0:
+	case atOnce || k.failures > 0:
 		s.enqueuePrompt(slot)
 	default:
 		s.gather(slot)
@@ -195,10 +235,10 @@ func (s *rounds) enqueue(slot int32, atOnce bool) {
 
 // gather puts a host in the next round.
 func (s *rounds) gather(slot int32) {
-	if l := &s.links[slot]; s.marks[slot]&gathered == 0 {
+	if k := &s.links[slot]; s.marks[slot]&gathered == 0 {
 		s.marks[slot] |= gathered
-		if l.rack.due = append(l.rack.due, slot); !l.rack.listed {
-			l.rack.listed, s.gathered = true, append(s.gathered, l.rack)
+		if k.rack.due = append(k.rack.due, slot); !k.rack.listed {
+			k.rack.listed, s.gathered = true, append(s.gathered, k.rack)
 		}
 	}
 }
@@ -212,70 +252,79 @@ func (s *rounds) enqueuePrompt(slot int32) {
 
 // mayBegin lets no stragglers, such as the racks that have lost a datagram, hold up the next round.
 func (s *rounds) mayBegin() bool {
-	return len(s.gathered) > 0 && s.inFlight <= max(s.mine/8, minBundle)
+	return len(s.going) == 0 && len(s.gathered)+len(s.wholes) > 0 && s.inFlight <= max(s.mine/8, minBundle)
+}
+
+func (s *rounds) begin() {
+	for _, b := range s.wholes {
+		v := s.owedByAll[b.tenant]
+		for _, slot := range b.hosts {
+			if s.marks[slot] == mine && s.links[slot].sent < v {
+				s.enqueue(slot, false)
+			}
+		}
+	}
+	s.wholes, s.going, s.gathered = nil, s.gathered, nil
 }
 
 // roundWindow is the most bytes in flight. A round of large updates would otherwise leave faster than any link takes it.
 const roundWindow = 4 << 20
 
-func (s *rounds) maySend() bool {
-	return (len(s.going) > 0 || s.mayBegin()) && s.bytesInFlight < roundWindow
-}
+func (s *rounds) maySend() bool { return len(s.going) > 0 && s.bytesInFlight < roundWindow }
 
-// nextRack returns the next rack of the round that is going out, which it may begin. Call it only if maySend.
+// nextRack returns the next rack of the round that is going out. Call it only if maySend.
 func (s *rounds) nextRack() *rack {
-	if len(s.going) == 0 {
-		s.going, s.gathered = s.gathered, nil
-	}
-	k := s.going[0]
-	s.going, k.listed = s.going[1:], false
-	return k
+	r := s.going[0]
+	s.going, r.listed = s.going[1:], false
+	return r
 }
 
 // inRound reports whether a round, of any replica, will bring the host its changes, or may be doing so. A round can carry more than a datagram.
 func (s *rounds) inRound(slot int32) bool {
-	l := &s.links[slot]
-	others := !s.sendsTo(slot) && s.tracker.Owes(slot) != id.Forever
-	usual := l.failures == 0 && (l.inFlight || others)
-	return l.omittedFrom == 0 && !l.called && (usual || l.heavy && l.waitingSince != 0 || s.marks[slot]&gathered != 0)
+	k := &s.links[slot]
+	usual := k.failures == 0 && (k.inFlight || s.owes(slot))
+	due := s.marks[slot]&gathered != 0 || s.sendsTo(slot) && k.waitingSince == 0 && s.owes(slot)
+	return k.omittedFrom == 0 && !k.called && (usual || due || k.heavy && k.waitingSince != 0)
 }
 
 // noteSent records that a host has been sent an update, whose acknowledgement is awaited from now on.
 func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update, shared int) {
-	l := &s.links[slot]
-	l.heavy = !u.Omitted && len(u.Edits)+len(u.Directory)+shared > s.heavy
-	if l.sent, l.sentAt, l.again, l.called, l.omittedFrom = u.To, now, false, false, 0; u.Omitted {
-		l.omittedFrom = u.From + 1
+	k := &s.links[slot]
+	k.heavy = !u.Omitted && len(u.Edits)+len(u.Directory)+shared > s.heavy
+	if k.sent, k.sentAt, k.again, k.called, k.omittedFrom = u.To, now, false, false, 0; u.Omitted {
+		k.omittedFrom = u.From + 1
 	}
-	if l.waitingSince == 0 {
-		l.waitingSince = now
-		if !l.listed {
-			l.listed, s.unacked = true, append(s.unacked, slot)
+	if k.waitingSince == 0 {
+		k.waitingSince = now
+		if !k.listed {
+			k.listed, s.unacked = true, append(s.unacked, slot)
 		}
 	}
 }
 
 // absorbing reports that a heavy update may still be on its way, or being applied.
-func (l *link) absorbing(now time.Duration) bool {
-	return l.heavy && l.waitingSince != 0 && now-l.sentAt < timing.Renew
+func (k *link) absorbing(now time.Duration) bool {
+	return k.heavy && k.waitingSince != 0 && now-k.sentAt < timing.Renew
 }
 
-func (s *rounds) takeOff(l *link, bytes int) {
-	s.leaveFlight(l)
-	l.inFlight, l.bytes = true, int32(bytes)
+func (s *rounds) takeOff(k *link, bytes int) {
+	s.leaveFlight(k)
+	k.inFlight, k.bytes = true, int32(bytes)
 	s.inFlight, s.bytesInFlight = s.inFlight+1, s.bytesInFlight+bytes
 }
 
-func (s *rounds) leaveFlight(l *link) {
-	if l.inFlight {
-		l.inFlight = false
-		s.inFlight, s.bytesInFlight = s.inFlight-1, s.bytesInFlight-int(l.bytes)
+func (s *rounds) leaveFlight(k *link) {
+	if k.inFlight {
+		k.inFlight = false
+		s.inFlight, s.bytesInFlight = s.inFlight-1, s.bytesInFlight-int(k.bytes)
 	}
 }
 
 const (
 	// tripsPerChase covers the spread of round trips within a wide round.
 	tripsPerChase = 4
+	// firstTrip is assumed until one has been timed.
+	firstTrip = timing.MinChase / tripsPerChase
 	// chasesAtOnce keeps a stall of many hosts, or of the network, from being answered with a flood.
 	chasesAtOnce = 64
 	// fewUnacked hosts are cheap to chase early, so that other hosts' slowness does not delay the repair of a loss.
@@ -285,9 +334,11 @@ const (
 )
 
 // patience is how long an acknowledgement may take.
-func (s *rounds) patience() time.Duration {
-	return min(max(tripsPerChase*s.trip, timing.MinChase), timing.MaxRetry)
+func patience(trip time.Duration) time.Duration {
+	return min(max(tripsPerChase*trip, timing.MinChase), timing.MaxRetry)
 }
+
+func (s *rounds) patience() time.Duration { return patience(s.trip) }
 
 // clock turns a time into the form that links keep, which is never zero.
 func (s *rounds) clock(now time.Time) time.Duration { return now.Sub(s.began) + 1 }
@@ -298,47 +349,56 @@ func age(sent wire.Stamp, now time.Duration) time.Duration {
 	return time.Duration(stamp(now)-sent) * time.Microsecond
 }
 
-// acknowledged follows the tracker's hearing of an acknowledgement. One that another replica passed on has no stamp.
+// awaits reports whether a barrier may be waiting for an acknowledgement.
+func (s *rounds) awaits(slot int32, a *wire.Ack) bool {
+	k := &s.links[slot]
+	return k.token == a.Token && a.Head > k.head && (k.waitingSince != 0 || s.owes(slot))
+}
+
+// acknowledged takes an acknowledgement, however late. One that another replica passed on has no stamp.
 func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct bool) {
-	l := &s.links[slot]
-	chases := l.failures
+	k := &s.links[slot]
+	chases := k.failures
 	if a.Stamp != 0 {
 		took := age(a.Stamp, now)
 		// An answer to an update that held nothing shows only that the host is there. It is pulling, and its chases back off.
-		if took < s.patience() && (l.omittedFrom == 0 || a.Head >= l.omittedFrom) {
-			l.failures, l.unfit = 0, l.unfit && !direct
+		if took < s.patience() && (k.omittedFrom == 0 || a.Head >= k.omittedFrom) {
+			k.failures, k.unfit = 0, k.unfit && !direct
 		}
 		// Equal steps up and down settle at the median, whatever a few slow hosts do.
 		step := s.trip / time.Duration(min(4+s.mine, 256))
 		if took < s.trip {
 			step = -step
 		}
-		s.trip = min(max(s.trip+step, timing.Step/10), timing.Lease)
+		s.trip, s.timed = min(max(s.trip+step, timing.Step/10), timing.Lease), true
 	}
-	switch token, head := s.tracker.Head(slot); {
-	case token != a.Token || l.waitingSince == 0:
-	case head >= l.sent:
+	if k.token != a.Token {
+		return
+	}
+	switch k.head = max(k.head, a.Head); {
+	case k.waitingSince == 0:
+	case k.head >= k.sent:
 		s.settle(slot)
-	case l.omittedFrom != 0 && head >= l.omittedFrom:
+	case k.omittedFrom != 0 && k.head >= k.omittedFrom:
 		// It has pulled. Sent alone, what has come since might again be too much, and it would never stop pulling.
-		l.omittedFrom, l.failures, l.waitingSince = 0, 0, now
+		k.omittedFrom, k.failures, k.waitingSince = 0, 0, now
 		s.enqueue(slot, false)
-	case l.heavy && chases > 0 && a.Stamp != 0 && int32(a.Stamp-stamp(l.sentAt)) > 0:
-		l.heavy, l.waitingSince = false, now // it has answered something later, so that update was lost
+	case k.heavy && chases > 0 && a.Stamp != 0 && int32(a.Stamp-stamp(k.sentAt)) > 0:
+		k.heavy, k.waitingSince = false, now // it has answered something later, so that update was lost
 		if !direct {
-			l.failures = chases // which sends it the way that the chase went, since no other may reach the host
+			k.failures = chases // which sends it the way that the chase went, since no other may reach the host
 		}
 		s.enqueuePrompt(slot)
-	case a.Stamp != 0 && l.failures == 0:
-		l.waitingSince = max(l.waitingSince, l.sentAt) // this answers an earlier update
+	case a.Stamp != 0 && k.failures == 0:
+		k.waitingSince = max(k.waitingSince, k.sentAt) // this answers an earlier update
 	}
 }
 
 func (s *rounds) settle(slot int32) {
-	l := &s.links[slot]
-	s.leaveFlight(l)
-	if l.waitingSince = 0; l.again {
-		l.again = false
+	k := &s.links[slot]
+	s.leaveFlight(k)
+	if k.waitingSince = 0; k.again {
+		k.again = false
 		s.enqueue(slot, false)
 	}
 }
@@ -353,28 +413,28 @@ func (s *rounds) chase(now time.Duration) time.Duration {
 		s.chasedAt = now
 		var chased []int32
 		s.unacked = slices.DeleteFunc(s.unacked, func(slot int32) bool {
-			l, longest := &s.links[slot], timing.MaxRetry
-			if l.failures < earlyChases {
+			k, longest := &s.links[slot], timing.MaxRetry
+			if k.failures < earlyChases {
 				longest = early
 			}
-			if l.waitingSince != 0 && now-l.waitingSince < timing.Backoff(patience, int(l.failures), longest) {
+			if k.waitingSince != 0 && now-k.waitingSince < timing.Backoff(patience, int(k.failures), longest) {
 				return false
 			}
-			if token, head := s.tracker.Head(slot); token == 0 || head >= l.sent {
+			if k.token == 0 || k.head >= k.sent {
 				s.settle(slot) // another replica may have heard it
 			}
-			if s.leaveFlight(l); l.waitingSince == 0 || !s.sendsTo(slot) && !l.again && !l.absorbing(now) {
-				l.waitingSince, l.listed = 0, false // one that only stepped in will again, if it is asked to
+			if s.leaveFlight(k); k.waitingSince == 0 || !s.sendsTo(slot) && !k.again && !k.absorbing(now) {
+				k.waitingSince, k.listed = 0, false // one that only stepped in will again, if it is asked to
 				return true
 			}
 			if len(chased) == chasesAtOnce {
 				return false
 			}
 			// The count goes on alternating once the back-off is at its limit.
-			if l.failures++; l.failures == 0 {
-				l.failures = 128
+			if k.failures++; k.failures == 0 {
+				k.failures = 128
 			}
-			l.unfit, l.waitingSince, chased = true, now, append(chased, slot)
+			k.unfit, k.waitingSince, chased = true, now, append(chased, slot)
 			s.enqueuePrompt(slot)
 			return true
 		})

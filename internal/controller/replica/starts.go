@@ -14,49 +14,34 @@ import (
 
 var errBehind = errors.New("this host has applied versions that the controller's log lacks")
 
-// ownStart is this replica's entry among rollout.Starts.
-type ownStart struct {
-	logged     chan struct{}
-	isLogged   bool
-	proposedAt time.Time
-}
-
 // Started is closed once this replica's start is in the log. Only Genesis may be proposed before.
-func (r *Replica) Started() <-chan struct{} { return r.start.logged }
-
-// noteStart follows each change of the profiles.
-func (r *Replica) noteStart() {
-	if !r.start.isLogged && r.profiles.starts.Has(r.cfg.Salt) {
-		r.start.isLogged = true
-		close(r.start.logged)
-	}
-}
+func (r *Replica) Started() <-chan struct{} { return r.started }
 
 // startFirst puts the start, while that is due, in place of all that a step would propose.
 // The first start of a new release also raises the log's revision.
 func (r *Replica) startFirst(now time.Time, leader Peer, out *Effects) (due bool) {
-	if r.start.isLogged || !r.profiles.begun {
+	if r.edition.started || r.edition.state.Ledger().Epoch() == 0 {
 		return false
 	}
 	out.Lead = nil
-	if leader != 0 && now.Sub(r.start.proposedAt) >= timing.Retry {
-		r.start.proposedAt, out.Propose = now, []state.Command{{Revision: revision.Current, Rollout: &rollout.Command{Start: r.cfg.Salt}}}
+	if leader != 0 && now.Sub(r.stepper.startProposedAt) >= timing.Retry {
+		r.stepper.startProposedAt, out.Propose = now, []state.Command{{Revision: revision.Current, Rollout: &rollout.Command{Start: r.cfg.Salt}}}
 	}
 	return true
 }
 
 // inHistory reports whether an acknowledgement is known to speak of this log's versions.
 // Once this replica has started, a host that is ahead of it has only heard from a quicker one.
-func (r *Replica) inHistory(host id.Host, a *wire.Ack) bool {
-	if v := r.tracker.Version(); a.Start.At > v || a.Start.At != 0 && a.Head > v && !r.start.isLogged {
+func (r *Replica) inHistory(e *edition, host id.Host, a *wire.Ack) bool {
+	if a.Start.At > e.version || a.Start.At != 0 && a.Head > e.version && !e.started {
 		return false
 	}
-	return !r.behind(host, r.profiles.starts.Contradict(a.Start, a.Head))
+	return !r.behind(host, e.state.Ledger().Starts().Contradict(a.Start, a.Head))
 }
 
 // lacks reports whether a host has versions that the log has not. A linearizable read must have followed its word.
-func (r *Replica) lacks(host id.Host, latest wire.Start, head, version id.Version) bool {
-	return r.behind(host, max(head, latest.At) > version || r.profiles.starts.Contradict(latest, head))
+func (r *Replica) lacks(e *edition, host id.Host, latest wire.Start, head id.Version) bool {
+	return r.behind(host, max(head, latest.At) > e.version || e.state.Ledger().Starts().Contradict(latest, head))
 }
 
 func (r *Replica) behind(host id.Host, is bool) bool {

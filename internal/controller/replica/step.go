@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -20,9 +21,15 @@ type stepper struct {
 	sharers sharers
 
 	// forLeader and forOthers have acknowledgements since the last step. unshared lists the hosts heard since sharedAt.
-	forLeader, forOthers []byte
+	forLeader, forOthers report
 	unshared             []int32
 	sharedAt             time.Time
+	untold               []untold // by slot
+	// early has tallies that must wait for an edition, one in each message.
+	early []*message
+
+	resigned        []rollout.Resignation
+	startProposedAt time.Time
 }
 
 // leaderState is one term of leadership.
@@ -34,43 +41,6 @@ type leaderState struct {
 	shared    []*message // by followers, lately, and not passed on
 	// beatAt is zero until the first beat, which only asks who is there.
 	beatAt, stuckAt time.Time
-}
-
-// heard takes an acknowledgement that came to this replica. awaited says that a barrier may have been waiting for it.
-func (r *Replica) heard(now time.Time, host id.Host, slot int32, a *wire.Ack, awaited bool) {
-	s := &r.stepper
-	// An old answer may be a copy, which the network has kept since before a cut.
-	if a.Stamp != 0 && age(a.Stamp, r.rounds.clock(now)) < max(timing.Retry, 2*r.rounds.patience()) {
-		s.reach.answered = now
-	}
-	// The leader has heard its own hosts already, but for what they say as witnesses.
-	if awaited && s.leading == nil || a.Vouches != nil {
-		passed := *a
-		passed.Stamp, passed.Request = 0, nil
-		s.forLeader = wire.AppendAck(s.forLeader, host, &passed)
-	}
-	if q := a.Request; q != nil && r.tracker.HearDark(now, slot, q) {
-		passed := r.tracker.Ack(slot)
-		passed.Request = &wire.Request{ID: q.ID, Session: q.Session, Dark: true}
-		s.forOthers = wire.AppendAck(s.forOthers, host, &passed)
-	}
-	var newer, changed bool
-	if a.Request != nil {
-		newer, changed = r.sightings.Hear(now, host, a.SaysOfLease())
-	}
-	if newer {
-		r.rounds.marks[slot] |= unsaid
-	}
-	switch token, _ := r.tracker.Head(slot); {
-	case token != a.Token:
-	case changed:
-		r.share(slot) // at once, so that no replica logs a report from this request and still calls its VM unknown
-	case awaited && !r.rounds.sendsTo(slot):
-		r.share(slot) // until the host's own sender hears this, it holds back the host's next update, and perhaps a round
-	case r.rounds.marks[slot]&unshared == 0:
-		r.rounds.marks[slot] |= unshared
-		s.unshared = append(s.unshared, slot)
-	}
 }
 
 // Effects is what a Step asks of its caller. Any of it may be lost.
@@ -95,126 +65,132 @@ type Read struct {
 }
 
 // Step passes acknowledgements and requests on and, on the leader, plans what to log. One goroutine calls it,
-// with the leader and its term as consensus has them. It takes a clock, not a time, because it may have to wait for the state.
+// with the leader and its term as consensus has them. It takes a clock, which it reads once it has the newest edition.
 func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects {
-	messages := r.inbox.take()
-	// Only a leader needs both locks, and not for this part, which is most of its work.
-	r.soft.Lock()
-	r.hearAcks(messages...)
-	r.soft.Unlock()
-
-	unlock := r.soft.Unlock
-	if leader == r.cfg.Self {
-		r.lock()
-		unlock = r.unlock
-	} else {
-		r.soft.Lock()
-	}
+	r.batching.Store(false)
+	tidings, messages := r.tidings.take(), r.inbox.take()
+	r.tracking.Lock()
+	r.follow()
 	// Waits for leases count from now, which must therefore come after all that this step knows.
 	now := clock()
+	r.steppedAt = now
+	r.setRole(now, leader, term)
+	for i := range tidings {
+		r.hearTidings(&tidings[i])
+	}
+	r.hearEarly()
+	for _, m := range messages {
+		r.hearReport(m)
+	}
 	ask, requests := r.renewals.next(now, r.cfg.Salt, leader)
-	out, boots := r.step(now, leader, term, ask, messages), r.rounds.boots()
-	starting, resigned := r.startFirst(now, leader, &out), r.revoked.takeResigned()
-	if unlock(); starting {
+	if len(r.renewals.asked) > 0 {
+		r.batching.Store(true)
+	}
+	out, boots, frozen := r.step(now, leader, ask, messages), r.boots(), r.edition.state
+	starting, resigned := r.startFirst(now, leader, &out), r.stepper.resigned
+	r.stepper.resigned = nil
+	r.tracking.Unlock()
+	if starting {
 		return out
 	}
 
 	// No answer to the batch can come before this returns.
-	if len(requests)+len(resigned) > 0 {
-		r.mu.RLockAhead()
-		defer r.mu.RUnlock()
-	}
 	for i := range requests {
 		if requests[i].Request != nil {
-			r.proposals.consider(now, r.state, &requests[i], boots)
+			r.proposals.consider(now, frozen, &requests[i], boots)
 		}
 	}
 	for i := range resigned {
-		r.proposals.considerResignation(r.state, &resigned[i])
+		r.proposals.considerResignation(frozen, &resigned[i])
 	}
 	out.Propose = r.proposals.take()
 	return out
 }
 
-func (r *Replica) step(now time.Time, leader Peer, term uint64, ask *renewalBatch, messages []*message) (out Effects) {
+// follow brings the tracker up to the newest edition.
+func (r *Replica) follow() {
+	for e := r.edition.next.Load(); e != nil; e = e.next.Load() {
+		r.takeIn(e)
+	}
+}
+
+func (r *Replica) takeIn(e *edition) {
+	// A request for a session that the tracker lacked was not noted. So the session must be seen no earlier than any step so far.
+	now := e.at
+	if r.steppedAt.After(now) {
+		now = r.steppedAt
+	}
+	ledger := e.state.Ledger()
+	if r.edition = e; e.fresh {
+		r.tracker, r.hosts, r.stepper, r.renewals = rollout.NewTracker(now, ledger), nil, stepper{}, renewals{count: r.renewals.count}
+		r.tracker.Sightings = &r.sightings // they need no state, so they outlast a snapshot
+		r.swampers.tenants.Clear()
+	} else {
+		r.tracker.Applied(now, ledger, &e.events)
+	}
+	last := int32(ledger.Slots() - 1)
+	r.hosts, r.stepper.untold = rollout.Grown(r.hosts, last), rollout.Grown(r.stepper.untold, last)
+	for _, h := range e.copies {
+		r.hosts[h.Slot()] = h
+	}
+}
+
+func (r *Replica) setRole(now time.Time, leader Peer, term uint64) {
 	s := &r.stepper
+	r.leads.Store(leader == r.cfg.Self)
 	if leader != r.cfg.Self {
 		s.leading = nil
 	} else if s.leading == nil || s.leading.term != term {
 		r.gauges.leader.Store(0)
 		s.leading = &leaderState{term: term, leases: lease.NewLeader(now, r.tracker), followers: followers{}}
 	}
+}
 
-	toLeader := &message{from: r.cfg.Self, came: now, Epoch: r.epoch, Acks: s.forLeader, Ask: ask}
-	toOthers := &message{Epoch: r.epoch}
+func (r *Replica) step(now time.Time, leader Peer, ask *renewalBatch, messages []*message) (out Effects) {
+	s := &r.stepper
+	toLeader := &message{from: r.cfg.Self, came: now, Epoch: r.edition.epoch, report: s.forLeader, Ask: ask}
+	toOthers := &message{Epoch: r.edition.epoch, ToAll: true}
 	if s.leading != nil {
-		r.hearAcks(toLeader)
+		r.hearReport(toLeader)
 		messages = append(messages, toLeader)
 	}
 	for _, m := range messages {
-		if m.Epoch == r.epoch {
+		if m.Epoch == r.edition.epoch {
 			r.hear(now, m, toLeader, &out)
 		}
 	}
-	if s.leading == nil && leader != 0 && (len(toLeader.Acks) > 0 || toLeader.Ask != nil || toLeader.Echo != nil) {
+	if s.leading == nil && leader != 0 && (!toLeader.empty() || toLeader.Ask != nil || toLeader.Echo != nil) {
 		out.ToLeader = wire.Marshal(toLeader)
 	}
-	s.forLeader = s.forLeader[:0]
+	s.forLeader = report{}
 
-	// This also makes up for any that the leader missed.
 	sharing := now.Sub(s.sharedAt) >= timing.Share
 	if sharing {
-		for _, slot := range s.unshared {
-			r.share(slot)
-			r.rounds.marks[slot] &^= unshared
-		}
-		s.sharedAt, s.unshared = now, s.unshared[:0]
+		r.shareAll(now)
+		r.wakeLanes() // an idle one must let go of old editions too
 	}
-	toOthers.Acks, s.forOthers = s.forOthers, s.forOthers[:0]
+	toOthers.report, s.forOthers = s.forOthers, report{}
 	if out.Again = now.Add(timing.Beat); s.leading != nil {
 		if out.Lead, toOthers.Beat = r.lead(now); toOthers.Beat != nil {
-			toOthers.Acks = s.appendHearsay(toOthers.Acks, now)
+			s.appendHearsay(&toOthers.report, now)
 		}
 		out.Again = s.leading.beatAt.Add(timing.Beat)
-	} else if sharing || len(toOthers.Acks) > 0 {
+	} else if sharing || !toOthers.empty() {
 		toOthers.Hears = s.sharers.hears(now, r.cfg.Self)
 	}
-	if len(toOthers.Acks) > 0 || toOthers.Beat != nil || toOthers.Hears != nil {
+	if !toOthers.empty() || toOthers.Beat != nil || toOthers.Hears != nil {
 		out.ToOthers = wire.Marshal(toOthers)
 	}
 	if next := r.renewals.sentAt.Add(timing.Batch); len(r.renewals.asked) > 0 && next.Before(out.Again) {
 		out.Again = next
 	}
-	r.wantSend()
 	return out
-}
-
-func (r *Replica) hearAcks(messages ...*message) {
-	for _, m := range messages {
-		// Peers have proved who they are, so only another release could send a list that cannot be read.
-		_ = wire.EachAck(m.Acks, func(host id.Host, a *wire.Ack) {
-			if m.Epoch == r.epoch {
-				r.sightings.Hear(m.came, host, a.Word)
-			}
-			if slot, ok := r.tracker.SlotOf(host); ok && m.Epoch == r.epoch {
-				if r.tracker.Hear(m.came, slot, a); a.Vouches != nil && r.stepper.leading != nil {
-					r.stepper.leading.leases.Hear(m.came, host, max(a.Head, a.Vouches.RevokedAt), a.Vouches)
-				}
-				if a.Request != nil && a.Request.Dark {
-					r.tracker.HearDark(m.came, slot, a.Request)
-				}
-				if r.rounds.sendsTo(slot) {
-					r.rounds.acknowledged(r.rounds.clock(m.came), slot, a, false)
-				}
-			}
-		})
-	}
 }
 
 func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 	leading := r.stepper.leading
 	for _, a := range m.Answers {
-		r.renewals.confirm(a)
+		r.confirm(now, a)
 	}
 	if m.Hears != nil {
 		r.stepper.hearShared(m)
@@ -224,7 +200,7 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 		r.gauges.leader.Store(int64(r.tracker.Age(now, m.Beat.Version+1)))
 		toLeader.Echo = &heartbeatReply{m.Beat.Term, m.Beat.At, r.tracker.Version(), r.probe(now)}
 		if leading == nil {
-			toLeader.Acks = r.appendMissed(toLeader.Acks, now, m.Beat.Stuck)
+			r.appendMissed(&toLeader.report, now, m.Beat.Stuck)
 		}
 	}
 	if leading == nil {
@@ -250,36 +226,55 @@ func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 	if b.Term < last.Term || b.Term == last.Term && b.At <= last.At {
 		return false
 	}
-	if *last = *b; b.Live != nil {
-		r.rounds.setLive(b.Live)
+	*last = *b
+	was, is := r.orders.Load(), &orders{b.Live, b.Prompt}
+	if b.Live == nil {
+		is.live = was.live
 	}
-	r.gauges.hosts.Store(int64(r.rounds.hostLag(now)))
+	r.orders.Store(is)
+	if !slices.Equal(was.live, is.live) {
+		r.wakeLanes()
+	}
+	r.gauges.hosts.Store(int64(r.hostLag(now)))
 	r.findSwampers(now)
-	r.rounds.stepIn(b.Stuck, uint64(b.At/int64(timing.StepIn)))
+	r.stepIn(b.Stuck, uint64(b.At/int64(timing.StepIn)))
 	return true
 }
 
-// appendMissed repeats what the leader has missed of the hosts that it calls stuck. To step in would not tell it, since only news is passed on.
-// The leader takes each for a sign of life, so a host that has fallen silent is left out.
-func (r *Replica) appendMissed(acks []byte, now time.Time, stuck []id.Host) []byte {
-	for _, host := range stuck {
-		slot, ok := r.tracker.SlotOf(host)
-		if ok && r.tracker.HeardSince(slot, now.Add(-timing.Share)) && r.tracker.Owes(slot) > r.tracker.VersionAt(now.Add(-timing.Retry)) {
-			a := r.tracker.Ack(slot)
-			acks = wire.AppendAck(acks, host, &a)
-		}
-	}
-	return acks
+// orders is what lanes need of the latest beat.
+type orders struct {
+	live   []Peer
+	prompt bool
 }
 
-// share has the next step tell the other replicas all that is known of a host.
-func (r *Replica) share(slot int32) {
-	a, host := r.tracker.Ack(slot), r.profiles.hosts[slot].ID
-	if r.rounds.marks[slot]&unsaid != 0 { // an old word would pass for fresh evidence
-		r.rounds.marks[slot] &^= unsaid
-		a.Word = r.sightings.Word(host)
+func (r *Replica) wakeLanes() {
+	for i := range r.lanes {
+		r.cfg.WantTurn(i)
 	}
-	r.stepper.forOthers = wire.AppendAck(r.stepper.forOthers, host, &a)
+}
+
+// stepIn sends to the hosts that the leader misses, if it is this replica's turn: their own sender may be at fault.
+func (r *Replica) stepIn(hosts []id.Host, turn uint64) {
+	live := r.orders.Load().live
+	for _, host := range hosts {
+		slot, ok := r.tracker.SlotOf(host)
+		if ok && len(live) > 0 && live[(r.hosts[slot].rackHash+turn)%uint64(len(live))] == r.cfg.Self {
+			r.sendTo(host, func(s *rounds, slot int32) { s.enqueue(slot, false) })
+		}
+	}
+}
+
+// sendTo has a host's lane queue an update, from the newest head that this replica knows of.
+func (r *Replica) sendTo(host id.Host, enqueue func(s *rounds, slot int32)) {
+	if slot, ok := r.tracker.SlotOf(host); ok {
+		token, head := r.tracker.Head(slot)
+		r.postFor(r.edition, host, func(l *Lane, slot int32) {
+			if k := &l.rounds.links[slot]; k.token == token {
+				k.head = max(k.head, head)
+			}
+			enqueue(&l.rounds, slot)
+		})
+	}
 }
 
 func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
@@ -290,7 +285,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
 		leading.leases.Review(now, &cmd)
 		b.Prompt = leading.leases.Prompt(now)
 		if now.Sub(leading.stuckAt) >= timing.StepIn {
-			b.Stuck, leading.stuckAt = leading.leases.Stuck(now, max(timing.Retry, 2*r.rounds.patience())), now
+			b.Stuck, leading.stuckAt = leading.leases.Stuck(now, max(timing.Retry, 2*patience(r.Trip()))), now
 			b.Countdowns = r.tracker.Countdowns(now)
 		}
 		if !leading.beatAt.IsZero() {
@@ -299,7 +294,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
 		leading.beatAt = now
 		r.followBeat(now, b)
 	}
-	if r.state.Ledger().Serves() {
+	if r.tracker.Ledger().Serves() {
 		cmd.Advances = leading.planner.Advances(now, r.tracker)
 	}
 	if len(cmd.Advances)+len(cmd.Fences)+len(cmd.Losses) > 0 || cmd.Panel != nil || cmd.Resume || cmd.RetireSecret != 0 {
@@ -310,16 +305,14 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
 
 // Confirm returns the answers, for each replica's Hear, to the batches of a read that this one confirmed as leader of a term.
 func (r *Replica) Confirm(read *Read, term uint64) map[Peer][]byte {
-	r.mu.RLockAhead()
-	defer r.mu.RUnlock()
-	ledger, payloads := r.state.Ledger(), map[Peer][]byte{}
-	if term != read.term || r.epoch != read.epoch {
+	e, payloads := r.newest.Load(), map[Peer][]byte{}
+	if term != read.term || e.epoch != read.epoch {
 		return nil
 	}
 	for peer, batches := range read.batches {
 		m := message{Epoch: read.epoch}
 		for _, batch := range batches {
-			m.Answers = append(m.Answers, renewalReply{batch, ledger.Version()})
+			m.Answers = append(m.Answers, renewalReply{batch, e.version})
 		}
 		payloads[peer] = wire.Marshal(&m)
 	}

@@ -24,7 +24,7 @@ const (
 	swampedRate, swampedBurst = 256, 64
 )
 
-// swampers are the tenants that have lately swamped a host. Replica.soft guards it, but other tenants need not take that.
+// swampers are the tenants that have lately swamped a host. Replica.tracking guards it, but other tenants need not take that.
 type swampers struct {
 	tenants sync.Map // of id.Tenant to *swamper
 	next    int32    // the slot to look at
@@ -46,14 +46,15 @@ func (r *Replica) Admits(now time.Time, tenant id.Tenant, edits int) bool {
 	if _, swamps := r.swampers.tenants.Load(tenant); !swamps {
 		return true
 	}
-	r.soft.Lock()
-	defer r.soft.Unlock()
-	s, feed := r.swampers.find(tenant), r.feed.tenants[tenant]
-	if s == nil || feed == nil {
+	r.tracking.Lock()
+	defer r.tracking.Unlock()
+	s := r.swampers.find(tenant)
+	if s == nil {
 		return true
 	}
 	head, answers := r.answering(now, s.host)
-	if !answers || !slices.Contains(r.feedsAt(s.host), feed.index) || feed.bytesFor(s.host, head, r.tracker.Version()) <= s.window {
+	i, holds := slices.BinarySearch(r.hosts[s.host].Tenants(), tenant)
+	if !answers || !holds || r.hosts[s.host].feeds[i].newest.Load().bytesFor(s.host, head, r.tracker.Version()) <= s.window {
 		return true
 	}
 	if head < r.tracker.VersionAt(now.Add(-timing.Behind)) {
@@ -65,8 +66,8 @@ func (r *Replica) Admits(now time.Time, tenant id.Tenant, edits int) bool {
 // AdmitsNarrowing lets in one change that only narrows rules, of any size, and the next once that is paid for.
 // Unlike removal, narrowing can go on for ever. Small ones have an allowance of their own, so that they wait for no large one.
 func (r *Replica) AdmitsNarrowing(now time.Time, tenant id.Tenant, edits int) bool {
-	r.soft.Lock()
-	defer r.soft.Unlock()
+	r.tracking.Lock()
+	defer r.tracking.Unlock()
 	s := r.swampers.find(tenant)
 	if s == nil || s.small.AllowN(now, edits) {
 		return true
@@ -94,7 +95,7 @@ func (r *Replica) answering(now time.Time, slot int32) (id.Version, bool) {
 
 // findSwampers looks at the next beat's part of the hosts.
 func (r *Replica) findSwampers(now time.Time) {
-	s, slots, stale := &r.swampers, len(r.rounds.links), r.tracker.VersionAt(now.Add(-timing.Behind))
+	s, slots, stale := &r.swampers, len(r.hosts), r.tracker.VersionAt(now.Add(-timing.Behind))
 	for tenant, t := range s.tenants.Range {
 		if now.After(t.(*swamper).until) {
 			s.tenants.Delete(tenant)
@@ -113,19 +114,19 @@ func (r *Replica) findSwampers(now time.Time) {
 
 // chargeTenants gives a window to each that has more than its share of what a late host lacks up to a version.
 func (r *Replica) chargeTenants(now time.Time, slot int32, head, upTo id.Version) {
-	tenants := r.feedsAt(slot)
+	tenants := r.edition.logsOf(r.hosts[slot])
 	lacks := make([]int, len(tenants))
-	for i, index := range tenants {
-		if r.feed.touched[index] > head {
-			lacks[i] = r.feed.byIndex[index].bytesFor(slot, head, upTo)
+	for i, log := range tenants {
+		if log.touched > head {
+			lacks[i] = log.bytesFor(slot, head, upTo)
 		}
 	}
 	share := fairShare(lacks, swampUpdates*r.cfg.MaxUpdate)
-	for i, index := range tenants {
+	for i, log := range tenants {
 		if lacks[i] <= share {
 			continue
 		}
-		tenant := r.feed.byIndex[index].tenant
+		tenant := log.tenant
 		s := r.swampers.find(tenant)
 		if s == nil {
 			s = &swamper{host: slot, beyond: rate.NewLimiter(swampedRate, swampedBurst), small: rate.NewLimiter(swampedRate, swampedBurst)}
@@ -150,7 +151,7 @@ func fairShare(amounts []int, room int) int {
 }
 
 // bytesFor is the size of a host's edits after one version and up to another, or of those that are kept.
-func (f *tenantFeed) bytesFor(slot int32, after, upTo id.Version) int {
+func (f *tenantLog) bytesFor(slot int32, after, upTo id.Version) int {
 	size := len(f.since(after)) - len(f.since(upTo))
 	for i := len(f.locals) - 1; i >= 0 && f.locals[i].version > after; i-- {
 		if f.locals[i].version <= upTo {

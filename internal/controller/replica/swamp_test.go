@@ -33,7 +33,7 @@ func newFloods(t *testing.T) *floods {
 
 func floodsIn(t *testing.T, genesis state.Genesis) *floods {
 	s := &sole{t: t, now: time.Unix(1e9, 0)}
-	s.Replica = New(s.now, Config{Self: 1, Salt: 1, WantStep: func() {}, WantSend: func() {}})
+	s.Replica = New(s.now, Config{Self: 1, Salt: 1})
 	s.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
 	s.apply(&state.Command{Rollout: &rollout.Command{Upgrade: true}})
 	s.apply(&state.Command{Rollout: &rollout.Command{Start: 1}})

@@ -33,6 +33,7 @@ type Tracker struct {
 	loads   loads
 	changed map[id.Tenant]struct{} // tenants that a Planner has yet to look at
 	began   time.Time
+	joined  id.Version // the beginning of the latest session
 	panel   id.Version // the ID of the newest
 	// previous is the ledger's as of the last Applied. retired is empty, or the one panel that the last retirement ended.
 	previous, retired Panel
@@ -42,12 +43,13 @@ type Tracker struct {
 
 // contact is what changes with each acknowledgement of a host's latest session.
 type contact struct {
-	token id.Token // zero if it has no session
-	head  id.Version
+	token        id.Token // zero if it has no session
+	head, joined id.Version
 	// heard is from began until the host was last heard, or zero.
 	heard time.Duration
 	// plain says that the session is the only one, is leased and is loading nothing. ahead says that its View lacks head and heard.
 	plain, ahead bool
+	live         bool // not fenced
 }
 
 // View is what a replica knows of a session.
@@ -203,7 +205,7 @@ func (t *Tracker) follow(now time.Time, h *Host) {
 		if j := slices.IndexFunc(old, func(v View) bool { return v.ID == s.ID }); j >= 0 {
 			next[i] = old[j]
 		}
-		next[i].Session = s
+		next[i].Session, t.joined = s, max(t.joined, s.ID.Joined())
 	}
 	t.views[h.slot] = next
 	t.loads.index(h.slot, next)
@@ -215,19 +217,23 @@ func (t *Tracker) follow(now time.Time, h *Host) {
 
 func (t *Tracker) summarise(s slot) {
 	c := &t.contacts[s]
-	c.token, c.head, t.paid[s], c.plain, c.ahead, t.reached[s] = 0, 0, id.Forever, false, false, id.Forever
+	*c, t.paid[s], t.reached[s] = contact{heard: c.heard}, id.Forever, id.Forever
 	for i := range t.views[s] {
 		v := &t.views[s][i]
 		c.token, c.head, t.paid[s], c.plain = v.Token, v.Head, v.reached(), i == 0 && v.Leased && len(v.loading) == 0
-		t.reached[s] = min(t.reached[s], t.paid[s])
+		c.joined, c.live, t.reached[s] = v.ID.Joined(), v.FencedAt == 0, min(t.reached[s], t.paid[s])
 	}
 }
 
 // Hear records an acknowledgement, however late. It stands for every session of the same filter.
 // It reports whether a barrier may have been waiting for it.
 func (t *Tracker) Hear(now time.Time, s int32, a *wire.Ack) bool {
+	return t.hear(now.Sub(t.began), s, a)
+}
+
+func (t *Tracker) hear(sinceBegan time.Duration, s slot, a *wire.Ack) bool {
 	c := &t.contacts[s]
-	heard := max(c.heard, now.Sub(t.began)+1) // calls may overtake each other
+	heard := max(c.heard, sinceBegan+1) // calls may overtake each other
 	if newPanel := c.head < t.panel && a.Head >= t.panel; c.plain && c.token == a.Token && len(a.Loading) == 0 && !newPanel {
 		awaited := t.paid[s] < min(t.newest[s], a.Head)
 		c.head, t.paid[s], c.heard, c.ahead = max(c.head, a.Head), max(t.paid[s], a.Head), heard, true
@@ -244,7 +250,7 @@ func (t *Tracker) Hear(now time.Time, s int32, a *wire.Ack) bool {
 		leased := v.Leased || a.Leased && a.Head >= v.ID.Joined()
 		moved = moved || a.Head > v.Head || leased != v.Leased
 		// At one head the list of loading tenants only shrinks.
-		if (a.Head > v.Head || a.Head == v.Head && len(a.Loading) < len(v.loading)) && v.setLoading(now, a.Loading) {
+		if (a.Head > v.Head || a.Head == v.Head && len(a.Loading) < len(v.loading)) && v.setLoading(t.began.Add(sinceBegan), a.Loading) {
 			moved = true
 			t.loads.index(s, views)
 		}

@@ -239,6 +239,12 @@ func (l *Ledger) Table(t id.Tenant) *policy.Table {
 	return noFacts
 }
 
+// Facts is the encoding of a frozen ledger's Table, which it does not keep.
+func (l *Ledger) Facts(t id.Tenant) []byte {
+	w := l.published.window(t)
+	return must(policy.LoadTable(w.facts, w.floor)).Encode()
+}
+
 // Floor is the version at or below which every revocation of the tenant has cleared.
 func (l *Ledger) Floor(t id.Tenant) id.Version {
 	if l.frozen {

@@ -74,6 +74,14 @@ func BeginGathered(b []byte, relay id.Host) []byte {
 	return le.AppendUint32(append(b, byte(KindGathered)), uint32(relay))
 }
 
+// SenderOf is HostOf, or the relay that a datagram of KindGathered claims to be from.
+func SenderOf(datagram []byte) id.Host {
+	if r := (reader{rest: datagram}); Kind(r.fixed(1)) == KindGathered {
+		return id.Host(r.fixed(4))
+	}
+	return HostOf(datagram)
+}
+
 // AppendGathered adds a host's datagram.
 func AppendGathered(b, datagram []byte) []byte { return appendBytes(b, datagram) }
 

@@ -4,8 +4,8 @@ tests:
     run: TestAFencedSessionIsRefused
     says: is granted after its fence
 edits:
-  - file: internal/controller/replica/renewals.go
+  - file: internal/controller/replica/answers.go
     old: |
-      if live := r.profiles.hosts[slot].Live(); live != nil && live.ID == q.Session && live.Token == q.token { u.Answer.Granted = live.ID }
+      if live := k.host.Live(); live != nil && live.ID == q.Session && live.Token == q.token { u.Answer.Granted = live.ID }
     new: |
       u.Answer.Granted = q.Session

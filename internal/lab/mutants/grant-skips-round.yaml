@@ -1,7 +1,7 @@
 about: A grant that leaves its edits to the rack's round moves the host's head all the same.
 sim: One firewall
 edits:
-  - file: internal/controller/replica/renewals.go
+  - file: internal/controller/replica/answers.go
     old: |
       u.From, u.Omitted = u.To, false
     new: |

@@ -3,12 +3,11 @@ sim: No lease without what was confirmed
 edits:
   - file: internal/controller/replica/receive.go
     old: |
-      awaited := r.tracker.Hear(now, slot, a)
+      l.note(host, slot, a, awaited)
     new: |
-      awaited := r.tracker.Hear(now, slot, a)
-      for other, l := range r.rounds.links {
-        if from.relay == host && l.rack == r.rounds.links[slot].rack {
-          theirs, _ := r.tracker.Head(int32(other))
-          r.tracker.Hear(now, int32(other), &wire.Ack{Token: theirs, Head: min(a.Head, l.sent)})
+      l.note(host, slot, a, awaited)
+      for _, other := range l.rounds.links {
+        if from.relay == host && other.host != nil && other.rack == k.rack {
+          l.tidings.awaited.Add(other.host.ID, min(a.Head, other.sent), l.edition.joined)
         }
       }

@@ -4,8 +4,8 @@ tests:
     run: TestABackOffEndsOnceAnyReplicaHasHeardTheHost
     says: Progress once healed
 edits:
-  - file: internal/controller/replica/step.go
+  - file: internal/controller/replica/tidings.go
     old: |
-      case awaited && !r.rounds.sendsTo(slot):
+      case awaited && w.stepsIn:
     new: |
       case false:

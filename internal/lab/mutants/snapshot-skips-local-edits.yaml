@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/replica/catchup.go
     old: |
-      Local: f.appendLocal(nil, slot, s.version),
+      Local: t.appendLocal(nil, slot, s.version),
     new: |
       Local: nil,

@@ -33,13 +33,11 @@ type controller struct {
 	loses func(to *controller, payload []byte) bool
 
 	// The rest belongs to one run of the process.
-	raft                       *memory.Replica // nil while it is down
-	replica                    *replica.Replica
-	puller                     *puller
-	stepping, syncing, sending bool
-	// sendAt is when Send is next due, or zero.
-	sendAt time.Time
-	outbox replica.Outbox
+	raft              *memory.Replica // nil while it is down
+	replica           *replica.Replica
+	puller            *puller
+	stepping, syncing bool
+	lanes             []lane
 }
 
 const (
@@ -61,9 +59,10 @@ func (w *world) controllerAt(e policy.Endpoint) *controller {
 
 func (c *controller) start() {
 	w := c.w
-	c.stepping, c.syncing, c.sending, c.sendAt = false, false, false, time.Time{}
+	c.stepping, c.syncing, c.lanes = false, false, make([]lane, w.lanes)
 	c.replica = replica.New(c.clock(), replica.Config{
-		Self: replica.Peer(c.id), Salt: w.rng.Uint64() | 1, WantStep: c.wantStep, WantSend: c.wantSend,
+		Self: replica.Peer(c.id), Salt: w.rng.Uint64() | 1, WantStep: c.wantStep, WantTurn: c.wantTurn,
+		Lanes: w.lanes, RacksPerDeal: 1, EditionsPerTurn: w.editionsPerTurn,
 		MaxUpdate: w.maxUpdate, SmallTenant: w.smallTenant, Retain: w.history,
 		Behind: func(h id.Host) { w.fail(check.NothingLost, "%s takes itself to be behind host %d", c.name, h) },
 		Pulled: func(now time.Time, from policy.Endpoint, relay id.Host, b []byte) bool {
@@ -164,34 +163,6 @@ func (c *controller) confirm(read *replica.Read) {
 	})
 }
 
-func (c *controller) wantSend() {
-	if !c.sending {
-		c.sending = true
-		c.later(c.between(0, 300*time.Microsecond), func() {
-			c.sending = false
-			c.sendDue()
-		})
-	}
-}
-
-func (c *controller) sendDue() {
-	wait := c.replica.Send(c.clock(), &c.outbox)
-	for _, d := range c.outbox.Seal() {
-		c.w.sendDatagram(c.node, c.endpoint(), d.Addr, d.Data)
-	}
-	if again := c.clock().Add(wait); wait == 0 {
-		c.wantSend()
-	} else if wait > 0 && (c.sendAt.IsZero() || again.Before(c.sendAt)) {
-		c.sendAt = again
-		c.later(c.until(again), func() {
-			if c.sendAt.Equal(again) {
-				c.sendAt = time.Time{}
-				c.sendDue()
-			}
-		})
-	}
-}
-
 func (c *controller) receive(from policy.Endpoint, b []byte) {
 	gathered := 0
 	if wire.KindOf(b) == wire.KindGathered {
@@ -201,9 +172,7 @@ func (c *controller) receive(from policy.Endpoint, b []byte) {
 		c.w.saw(Relayed)
 	}
 	if c.raft != nil {
-		c.do(func() {
-			c.replica.Receive(c.clock(), []replica.Datagram{{Addr: from, Data: b}})
-		})
+		c.do(func() { c.replica.Receive([]replica.Datagram{{Addr: from, Data: b}}) })
 	}
 }
 

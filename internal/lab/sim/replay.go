@@ -32,7 +32,7 @@ func (w *world) dismiss(visitor *state.HostCommand) {
 // replay has a new replica apply the whole log in batches of some size, perhaps through a snapshot, and then lead.
 func (w *world) replay() {
 	now, size := time.Unix(1e9, 0), pick(w.schedule, 2, 16, len(w.truth.log))
-	r := replica.New(now, replica.Config{Self: 1, WantStep: func() {}, WantSend: func() {}})
+	r := replica.New(now, replica.Config{Self: 1})
 	for batch := range slices.Chunk(w.truth.log, size) {
 		_, err := r.Apply(now, batch)
 		if w.must(err); w.chance(0.02) {
@@ -43,7 +43,7 @@ func (w *world) replay() {
 	}
 	for end := now.Add(timing.Renew); now.Before(end); now = now.Add(timing.Retry) {
 		r.Step(func() time.Time { return now }, 1, 1)
-		r.Send(now, new(replica.Outbox))
+		r.Lanes()[0].Turn(now, new(replica.Outbox))
 	}
 	r.Overview(now)
 	r.View(func(s *state.State) { w.digest(fmt.Sprint("a replay in batches of ", size), s) })

@@ -68,6 +68,8 @@ type world struct {
 	voters, nonVoters         int
 	fleet, racks, tenantCount int
 	maxUpdate, smallTenant    int
+	lanes, editionsPerTurn    int
+	laneStalls                float64 // the chance that a turn comes late
 	history                   time.Duration
 	pool                      policy.Prefix
 	latePool                  time.Duration // when its upper half comes
@@ -101,6 +103,7 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	if w.fleet = 1 + w.rng.IntN(8); w.chance(0.1) {
 		w.fleet, w.racks = 9+w.rng.IntN(6), 1+w.rng.IntN(2)
 	}
+	w.laneStalls = pick(w.schedule, 0, 0.05)
 	return w.play(w.storm)
 }
 
@@ -168,6 +171,7 @@ func (w *world) draw() {
 	// A run with few kinds of fault piles them up in ways that an even mix never would.
 	w.hostMenu, w.controlMenu = some(s, 1+w.rng.IntN(8), hostFaults), some(s, 1+w.rng.IntN(5), controlFaults)
 	w.controlShare, w.ambushes = pick(s, 0, 0.2, 0.5, 0.9), pick(s, 0, 1, 3, 6)
+	w.lanes, w.editionsPerTurn = pick(s, 1, 2, 3), pick(s, 0, 1)
 }
 
 func (w *world) startControllers() {

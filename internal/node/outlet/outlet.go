@@ -33,6 +33,12 @@ func New(conn *net.UDPConn) *Outlet {
 	return o
 }
 
+// Beside is New, but sends from a socket of its own with the same address. So several can send at once.
+func Beside(conn *net.UDPConn) (*Outlet, error) {
+	o := New(conn)
+	return o, o.takeOver()
+}
+
 func (o *Outlet) use(conn *net.UDPConn) {
 	if o.conn != nil && o.conn != o.bound {
 		o.conn.Close()

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// racked has racks of hosts that have joined, with a lane for each rack.
+func racked(t *testing.T, racks, hostsEach int) *sole {
+	s := &sole{t: t, now: time.Unix(1e9, 0)}
+	s.Replica = New(s.now, Config{Self: 1, Salt: 1, Lanes: racks, RacksPerDeal: 1})
+	s.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
+	s.apply(&state.Command{Rollout: &rollout.Command{Start: 1}})
+	for i := range racks * hostsEach {
+		name, at := fmt.Sprint("host-", i), policy.Endpoint{Addr: 11<<24 + policy.Addr(i), Port: 1}
+		enrol := &state.EnrolHost{Name: name, Rack: fmt.Sprint("rack-", i/hostsEach), Key: state.HashToken(name), Capacity: state.Size{CPUs: 8, MemoryMiB: 8192}}
+		host := s.apply(&state.Command{Actor: s.operator(), EnrolHost: enrol}).Host
+		s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 77, Lease: timing.Lease, Tunnel: at, Witness: at}}})
+		s.up = append(s.up, host)
+	}
+	s.run(timing.Renew)
+	return s
+}
+
+func (s *sole) step() Effects { return s.Step(func() time.Time { return s.now }, 1, 1) }
+
+func (s *sole) headOf(host id.Host) id.Version {
+	slot, _ := s.tracker.SlotOf(host)
+	_, head := s.tracker.Head(slot)
+	return head
+}
+
+func TestALaneTalliesOnlyTheSessionsOwnFilter(t *testing.T) {
+	s := racked(t, 2, 2)
+	host, v := s.up[3], s.apply(&state.Command{Rollout: new(rollout.Command)}).Version
+	s.hearFrom(host, &wire.Ack{Token: 78, Head: v, Leased: true})
+	s.step()
+	if s.headOf(host) == v {
+		t.Error("a clone's acknowledgement counts for the session")
+	}
+	s.hearFrom(host, &wire.Ack{Token: 77, Head: v, Leased: true})
+	s.step()
+	if s.headOf(host) != v {
+		t.Error("the session's own acknowledgement does not count")
+	}
+}
+
+func TestCommandsApplyWhileStepAndTheLanesAreBusy(t *testing.T) {
+	s := racked(t, 2, 2)
+	var v id.Version
+	s.track(func() { v = s.apply(&state.Command{Rollout: new(rollout.Command)}).Version })
+	for _, l := range s.lanes {
+		behind := l.edition.version < v
+		l.Turn(s.now, new(Outbox))
+		if !behind || l.edition.version != v {
+			t.Errorf("lane %d was behind: %v, and is now at %d of %d", l.index, behind, l.edition.version, v)
+		}
+	}
+}

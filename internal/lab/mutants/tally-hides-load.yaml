@@ -1,0 +1,8 @@
+about: A tally stands for a host that is still loading a tenant.
+sim: No needless drop
+edits:
+  - file: internal/controller/replica/tidings.go
+    old: |
+      a.Leased && len(a.Loading) == 0
+    new: |
+      a.Leased
