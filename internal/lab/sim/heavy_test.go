@@ -90,6 +90,7 @@ func TestAFarHostTakesALargeChangeThroughAWitnessAndDeniesNothing(t *testing.T) 
 		l.replaceRules()
 		l.expectLit(2 * timing.Lease)
 		l.expectShed(false)
+		l.host.lag = 0 // or it would outlast the recorded fault, and its round trip alone is more than a wait's slack
 	})
 }
 
