@@ -245,7 +245,11 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 			r.revoke(51*second, 51300*ms)
 			r.Strained = []span{{51 * second, 52 * second}}
 		}, []string{bystanders}},
-		"grant behind one dead host":             {func(r *record) { r.Changes[5].Confirmed += 251 * ms }, []string{boundedWait}},
+		"grant behind one dead host":    {func(r *record) { r.Changes[5].Confirmed += 251 * ms }, []string{boundedWait}},
+		"grant behind three dead hosts": {func(r *record) { r.Faults[0].Hosts = r.Hosts; r.Changes[5].Confirmed += 251 * ms }, []string{boundedWait}},
+		"grant behind three fitful hosts": {func(r *record) {
+			r.Faults[0].Hosts, r.Faults[0].Silent, r.Changes[5].Confirmed = r.Hosts, false, 32*second
+		}, nil},
 		"grant behind a fitful host":             {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 31*second }, nil},
 		"grant behind a third barrier":           {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 32*second }, []string{boundedWait}},
 		"load over a lossy link":                 {func(r *record) { r.Lossy, r.Changes[7].Confirmed = []span{{0, forever}}, 42*second }, []string{prompt}},

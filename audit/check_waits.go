@@ -121,33 +121,36 @@ func (c *checker) behindLoad(ch *change) bool {
 	return false
 }
 
-// bound is the longest wait for a host between two times.
-func (c *checker) bound(from, to instant) instant {
+// bound is the longest wait between two times for the hosts of some faults. Only hosts that show life get, or earn others, a longer one.
+func (c *checker) bound(from, to instant, holders ...*fault) instant {
 	late := map[string]bool{}
 	for _, f := range c.Faults {
 		for _, host := range f.Hosts {
-			if f.overlaps(from, to, 0) {
+			// Until a wait after an election, the leader cannot tell that a host shows none.
+			if f.overlaps(from, to, 0) && (f.showsLife() || touch(c.leaderless, from-oneWait, to)) {
 				late[host] = true
 			}
 		}
 	}
-	if len(late) > 2 && 20*len(late) > len(c.Hosts) {
+	if len(late) > 2 && 20*len(late) > len(c.Hosts) && slices.ContainsFunc(holders, (*fault).showsLife) {
 		return massWait
 	}
 	return oneWait
 }
 
+func (f *fault) showsLife() bool { return !f.Silent && !f.Deaf }
+
 // cleared is when a barrier must be clear that began between two times.
 func (c *checker) cleared(earliest, latest instant, holders []*fault) instant {
 	due := latest
 	for _, f := range holders {
-		switch wait := c.bound(earliest, latest+oneWait); {
+		switch wait := c.bound(earliest, latest+oneWait, f); {
 		case f.Start > latest+slack:
 		case f.Silent && latest+slack < f.End: // It renews no lease, so it is out for good after one wait.
 			out := f.Begun + wait
 			for _, l := range c.leaderless {
 				if l.From <= out && f.Start <= l.To && l.To < earliest {
-					out = max(out, l.To) + wait
+					out = max(out, l.To+wait)
 				}
 			}
 			due = max(due, out)
@@ -158,16 +161,14 @@ func (c *checker) cleared(earliest, latest instant, holders []*fault) instant {
 	return due
 }
 
-// afterElections adds to a change's time each election that it met, and one more wait if there is a host to wait for.
-func (c *checker) afterElections(ch *change, due instant, holders []*fault) instant {
+// afterElections puts a barrier's end off to each election that it met, and one more wait if there is a host to wait for.
+func (c *checker) afterElections(due instant, holders []*fault) instant {
 	for _, l := range c.leaderless {
 		wait := catchingUp
 		if len(holders) > 0 {
-			wait = c.bound(l.From, l.To)
+			wait = c.bound(l.From, l.To, holders...)
 		}
-		if l.From <= due+slack && ch.Answered <= l.To {
-			due = max(due, l.To) + wait
-		} else if l.To < ch.Answered {
+		if l.From <= due+slack {
 			due = max(due, l.To+wait)
 		}
 	}
@@ -180,12 +181,10 @@ func (c *checker) waits() {
 		confirmed := cmp.Or(ch.Confirmed, ch.Answered) // verdicts reports one that never was
 		holders := c.holders(ch, confirmed)
 		first := c.cleared(ch.Asked, ch.Answered, holders)
-		calm, due := first, c.afterElections(ch, first, holders)
+		calm, due := first, c.afterElections(first, holders)
 		if !c.onlyRevokes(ch) { // A grant may pass one barrier for the revocations before it, and one for its floor.
 			calm = c.cleared(ch.Asked, first, holders)
-			// An election counts once. If it delays the first barrier, the second may meet a host that has failed since.
-			since := slices.DeleteFunc(slices.Clone(holders), func(f *fault) bool { return f.Start <= first+slack })
-			due = max(c.afterElections(ch, calm, holders), c.cleared(ch.Asked, due, since))
+			due = c.afterElections(c.cleared(ch.Asked, due, holders), holders)
 		}
 		figure := "for a faulty host"
 		if due > calm {

@@ -176,7 +176,7 @@ var hostFaults = []faultKind{
 	ofHosts(fault{Kind: "host-partitioned"}, func(s scene) error { return s.apart(s.victims, s.controllers) }),
 	ofHosts(fault{Kind: "host-cut", Silent: true}, func(s scene) error { return s.apart(s.victims, s.everyone()) }),
 	ofHosts(fault{Kind: "three-agents-paused", Silent: true, Mass: true}, func(s scene) error { return s.frozen(s.victims, ages) }),
-	ofHosts(fault{Kind: "host-deaf"}, func(s scene) error { return s.oneWay(s.everyone(), s.victims) }),
+	ofHosts(fault{Kind: "host-deaf", Deaf: true}, func(s scene) error { return s.oneWay(s.everyone(), s.victims) }),
 	ofHosts(fault{Kind: "host-mute", Silent: true}, func(s scene) error { return s.oneWay(s.victims, s.everyone()) }),
 	ofHosts(fault{Kind: "host-rebooted", Silent: true}, func(s scene) error {
 		return errors.Join(each(s.victims, (*machine).powerOff, (*machine).rollBack), s.hold(brief), each(s.victims, (*machine).powerOn, (*machine).start))

@@ -152,7 +152,8 @@ type fault struct {
 	Hosts, Voters     []string // those that it touched; Voters only if someone else caused it
 	Harmless          bool     // its hosts stay healthy
 	Silent            bool     // no word of its hosts gets out
-	Mass              bool     // it has too many hosts for the short wait
+	Deaf              bool     // no word reaches them
+	Mass              bool     // it has so many hosts that they would get patience if they showed life
 	Flush             bool     // it removes the host's own forwarding and NAT, so it is not harmless to traffic with the outside
 	Overload          bool     // a tenant outside the record floods the API and its hosts
 	Controllers       bool

@@ -36,7 +36,7 @@ type hostIndex struct {
 	timing  record.Timing
 	hazards map[record.Host][]hazard
 	vouches map[record.Host][]record.Time // in order
-	// mass is when many hosts may have been late. It, strained and outages are in the order of their starts.
+	// mass is when many hosts may have been late and shown life. It, strained and outages are in the order of their starts.
 	mass, strained  []record.Span
 	outages         []record.Outage
 	slowControllers []record.Fault
@@ -60,7 +60,7 @@ func indexHosts(rec *record.Record) *hostIndex {
 		x.disturbed.add(s.Host, s.From, s.To)
 	}
 	for _, f := range rec.Faults {
-		x.addFault(f)
+		x.addFault(f, rec.Faults)
 	}
 	for _, s := range rec.Unhealthy {
 		// An outage may keep a host from recovering, or make it unhealthy with no fault of its own.
@@ -71,29 +71,73 @@ func indexHosts(rec *record.Record) *hostIndex {
 	for _, v := range slices.SortedFunc(slices.Values(rec.Vouches), func(a, b record.Vouch) int { return cmp.Compare(a.At, b.At) }) {
 		x.vouches[v.Host] = append(x.vouches[v.Host], v.At)
 	}
-	x.mass = massSpans(x.disturbed, rec.Timing.Hosts)
+	x.mass = massSpans(x.lateAndAlive(), rec.Timing.Hosts)
 	return x
 }
 
-// lastFaultBy is the end of the last silence within a host's span, or else its start.
+// lateAndAlive is when each host may have been late and shown life.
+// Through an outage and the wait after it, the leader cannot tell that a host shows none.
+func (x *hostIndex) lateAndAlive() spans {
+	alive := spans{}
+	for h, hazards := range x.hazards {
+		for _, z := range hazards {
+			if !z.lifeless {
+				alive.add(h, z.From, z.To)
+				continue
+			}
+			for _, o := range x.outages {
+				if from, to := max(z.From, o.From), min(z.To, x.settled(o)); from <= to {
+					alive.add(h, from, to)
+				}
+			}
+		}
+	}
+	return alive
+}
+
+// settled is the end of the election and the wait that follow an outage.
+func (x *hostIndex) settled(o record.Outage) record.Time {
+	return x.oneWait(o.To.Add(x.timing.Election))
+}
+
+// givesBack reports whether a fault is a shutdown that no outage, and no other fault of the host, came within a wait of.
+func (x *hostIndex) givesBack(f record.Fault, h record.Host, faults []record.Fault) bool {
+	if f.Kind != record.ShutDown {
+		return false
+	}
+	near := func(from, to record.Time) bool { return from <= x.oneWait(f.From) && f.From <= to }
+	own := 0
+	for _, other := range faults {
+		if near(other.From, x.oneWait(other.To)) && slices.Contains(other.Hosts, h) {
+			own++
+		}
+	}
+	return own == 1 && !slices.ContainsFunc(x.outages, func(o record.Outage) bool { return near(o.From, x.settled(o)) })
+}
+
+// lastFaultBy is the end of the last silence or deafness within a host's span, or else its start.
 func (x *hostIndex) lastFaultBy(s record.Span) record.Time {
 	from := s.From
 	for _, z := range x.hazards[s.Host] {
-		if z.silent && s.From <= z.To && z.To <= s.To {
+		if z.lifeless && s.From <= z.To && z.To <= s.To {
 			from = max(from, z.To)
 		}
 	}
 	return from
 }
 
-func (x *hostIndex) addFault(f record.Fault) {
+func (x *hostIndex) addFault(f record.Fault, all []record.Fault) {
 	if f.Control && f.Delay > 0 {
 		x.slowControllers = append(x.slowControllers, f)
 	}
 	recovered := f.To.Add(x.timing.Lease)
 	for _, h := range f.Hosts {
 		x.disturbed.add(h, f.From, recovered)
-		x.hazards[h] = append(x.hazards[h], hazard{record.Span{Host: h, From: f.From, To: f.To}, f.Kind.Silences()}, hazard{Span: record.Span{Host: h, From: f.To, To: f.To.Add(x.timing.Wait)}})
+		during := hazard{
+			Span:   record.Span{Host: h, From: f.From, To: f.To},
+			silent: f.Kind.Silences(), lifeless: f.Kind.Silences() || f.Kind == record.Deaf, returned: x.givesBack(f, h, all),
+		}
+		x.hazards[h] = append(x.hazards[h], during, hazard{Span: record.Span{Host: h, From: f.To, To: f.To.Add(x.timing.Wait)}})
 		switch {
 		case f.Kind == record.Cut || f.Kind == record.Isolate:
 			x.cut.add(h, f.From, f.To)

@@ -19,6 +19,10 @@ type hazard struct {
 	record.Span
 	// silent says that it renews no lease meanwhile, so that it is out for good after one wait.
 	silent bool
+	// lifeless says that it is silent or deaf, and so gets no patience however many hosts are late.
+	lifeless bool
+	// returned says that it shut down with nothing to keep it from giving its lease back, so that no change may wait for it.
+	returned bool
 }
 
 // precedes reports whether the same host falls silent again after this hazard has ended, and by a time.
@@ -52,7 +56,8 @@ func (t *tenant) hazards() (all []hazard) {
 	}
 	add := func(hazards []hazard, tenancies []record.Span) {
 		for _, z := range hazards {
-			part := hazard{record.Span{Host: z.Host, From: record.Forever}, z.silent}
+			part := z
+			part.From, part.To = record.Forever, 0
 			for _, s := range tenancies {
 				if s.From <= z.To && z.From <= s.To {
 					part.From, part.To = min(part.From, max(s.From, z.From)), max(part.To, min(s.To, z.To))
@@ -158,17 +163,10 @@ func (t *tenant) checkWait(c *record.Change, barriers int, hazards []hazard) {
 type inTime func(fault, due record.Time) bool
 
 // due is when a change must have passed all its stages.
-// Outages count once, but at whichever stage they cost most: a later one may then meet a new fault.
 func (c *checker) due(began record.Time, stages [][]hazard, meets inTime) record.Time {
 	due := began
-	for struck := range stages {
-		at := began
-		for i, stage := range stages {
-			if at = c.cleared(began, at, meets, stage); i == struck {
-				at = c.afterOutages(began, at, meets)
-			}
-		}
-		due = max(due, at)
+	for _, stage := range stages {
+		due = c.cleared(began, due, meets, stage)
 	}
 	return due
 }
@@ -180,41 +178,32 @@ func (c *checker) reached(change *record.Change) record.Time {
 
 // cleared is when a barrier must be clear that began between two times.
 func (c *checker) cleared(earliest, latest record.Time, meets inTime, hazards []hazard) record.Time {
-	due := latest
+	due := c.afterOutages(latest, meets, c.hosts.oneWait)
+	// An outage keeps the barrier from sound hosts too, which may fail before they have had it.
+	spread := c.afterOutages(latest, meets, func(elected record.Time) record.Time { return elected.Add(catchUp) })
 	for _, z := range hazards {
-		if !meets(z.From, latest) || z.To < earliest {
+		if z.returned || !meets(z.From, spread) || z.To < earliest {
 			continue
 		}
-		since := max(latest, z.From)
+		since, wait := max(latest, z.From), c.hosts.patientWait
+		if z.lifeless {
+			wait = c.hosts.oneWait
+		}
 		// One that comes back in time has a new lease, and may fail again.
-		if z.silent && !slices.ContainsFunc(hazards, func(next hazard) bool { return z.precedes(next, c.hosts.waitFrom(z.From)) }) {
+		if z.silent && !slices.ContainsFunc(hazards, func(next hazard) bool { return z.precedes(next, wait(z.From)) }) {
 			since = z.From
 		}
-		out := c.hosts.waitFrom(since)
-		out = max(out, c.hosts.waitFrom(c.hosts.lastVouch(z.Host, since, out)))
-		if z.silent && z.From < earliest {
-			out = c.afterOutagesUntil(z.From, earliest, out, meets)
-		}
-		due = max(due, out)
+		out := c.afterOutages(wait(since), meets, wait)
+		due = max(due, out, c.afterOutages(wait(c.hosts.lastVouch(z.Host, since, out)), meets, wait))
 	}
 	return due
 }
 
-// afterOutages puts off a time that is due by an election and one more wait, for each outage that comes between.
-func (c *checker) afterOutages(from, due record.Time, meets inTime) record.Time {
-	return c.afterOutagesUntil(from, record.Forever, due, meets)
-}
-
-// afterOutagesUntil counts only the outages whose election was over by a time.
-func (c *checker) afterOutagesUntil(from, until, due record.Time, meets inTime) record.Time {
+// afterOutages puts off a time that is due until a wait has followed the election, for each outage that begins before it.
+func (c *checker) afterOutages(due record.Time, meets inTime, wait func(elected record.Time) record.Time) record.Time {
 	for _, o := range c.hosts.outages {
-		elected := o.To.Add(c.rec.Timing.Election)
-		switch {
-		case !meets(o.From, due) || elected >= until && until != record.Forever:
-		case elected >= from:
-			due = c.hosts.waitFrom(max(due, o.To).Add(c.rec.Timing.Election))
-		default: // The new leader's own wait may not be over.
-			due = max(due, c.hosts.waitFrom(elected))
+		if meets(o.From, due) {
+			due = max(due, wait(o.To.Add(c.rec.Timing.Election)))
 		}
 	}
 	return due
@@ -252,9 +241,12 @@ func (w *firewall) checkPromptness(f *flight, at step) {
 	}
 }
 
-// waitFrom is the end of the longest wait for a host that counts from a time.
-func (x *hostIndex) waitFrom(t record.Time) record.Time {
-	due := t.Add(x.timing.Wait)
+// oneWait is the end of a wait for a host that counts from a time.
+func (x *hostIndex) oneWait(t record.Time) record.Time { return t.Add(x.timing.Wait) }
+
+// patientWait is oneWait for a host that may show life.
+func (x *hostIndex) patientWait(t record.Time) record.Time {
+	due := x.oneWait(t)
 	for _, s := range x.mass {
 		if s.From <= due && t <= s.To {
 			due = max(due, min(t.Add(x.timing.MassWait), s.To.Add(x.timing.Wait)))
@@ -291,7 +283,7 @@ func (x *hostIndex) stalled(from, to record.Time) (sum time.Duration) {
 	return sum
 }
 
-// massSpans finds when over 5% of the hosts, and more than two, may have been late.
+// massSpans finds when over 5% of the hosts, and more than two, may have been late and shown life.
 func massSpans(disturbed spans, hosts int) (mass []record.Span) {
 	type event struct {
 		at   record.Time

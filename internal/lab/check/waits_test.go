@@ -42,6 +42,10 @@ func TestBoundedWait(t *testing.T) {
 	under := func(kind record.FaultKind, host record.Host, from int, change func(*script, int)) func(*script, int) {
 		return func(s *script, at int) { s.fault(kind, host, from, end); change(s, at) }
 	}
+	six := []record.Host{2, 5, 6, 7, 8, 9}
+	several := func(kind record.FaultKind, change func(*script, int), hosts ...record.Host) func(*script, int) {
+		return func(s *script, at int) { s.fault(kind, hosts[0], t0, end).Hosts = hosts; change(s, at) }
+	}
 	grantBehind := func(s *script, at int) { s.change(t0, t0+wait, revoke(80)); s.change(t0, at, allow(81)) }
 	follower := func(s *script, at int) {
 		s.Faults = append(s.Faults, record.Fault{Kind: "pause", Control: true, From: ms(t0 - sec), To: ms(end)})
@@ -85,19 +89,22 @@ func TestBoundedWait(t *testing.T) {
 			s.Vouches = []record.Vouch{{Host: 2, At: ms(t0 + 3*sec)}, {Host: 1, At: ms(t0 + 4*sec)}, {Host: 2, At: ms(t0 + 6*sec)}}
 			revocation(s, at)
 		})},
-		{"five hosts in a hundred", wait, func(s *script, at int) {
-			s.fault("kill", 2, t0, end).Hosts = []record.Host{2, 5, 6, 7, 8}
-			revocation(s, at)
-		}},
-		{"six", 36 * sec, func(s *script, at int) {
-			s.fault("kill", 2, t0, end).Hosts = []record.Host{2, 5, 6, 7, 8, 9}
-			revocation(s, at)
-		}},
+		{"five slow hosts in a hundred", wait, several("slow", revocation, 2, 5, 6, 7, 8)},
+		{"six", 36 * sec, several("slow", revocation, six...)},
+		{"six dead ones", wait, several("kill", revocation, six...)},
+		{"six mute ones", wait, several(record.Mute, grantBehind, six...)},
+		{"six deaf ones", wait, several(record.Deaf, revocation, six...)},
+		{"a grant behind those", 2 * wait, several(record.Deaf, grantBehind, six...)},
+		{"six dead ones and the leader", 3*sec + wait, several("reboot", outage(t0, t0), six...)},
+		{"a slow host beside six dead ones", wait, under("slow", 2, t0, several("kill", revocation, 5, 6, 7, 8, 9, 10))},
+		{"a dead host beside six slow ones", wait, under("kill", 2, t0, several("slow", revocation, 5, 6, 7, 8, 9, 10))},
+		{"a host that shuts down", 0, under(record.ShutDown, 2, t0, revocation)},
+		{"one that shuts down while it is cut off", wait, under(record.ShutDown, 2, t0, under(record.Cut, 2, t0-sec, revocation))},
 		{"a follower's fault", 0, follower},
 		{"that and a dead host", wait, under("kill", 2, t0, follower)},
 		{"a try at that follower", 2 * sec, func(s *script, at int) { follower(s, at); s.Changes[2].Detour = 2 * time.Second }},
 		{"a client that stays there", 2 * wait, func(s *script, at int) { follower(s, at); s.Changes[2].Detour = time.Hour }},
-		{"a new leader", wait + 3*sec + wait, under("kill", 2, t0, outage(t0+sec, t0+sec))},
+		{"a new leader", sec + 3*sec + wait, under("kill", 2, t0, outage(t0+sec, t0+sec))},
 		{"a host that dies while a grant waits for a new leader", 2*sec + wait, under("kill", 2, t0+2*sec, func(s *script, at int) {
 			s.Outages = []record.Outage{{From: ms(t0 - 5*sec), To: ms(t0 - 5*sec)}}
 			s.change(t0, t0+3*sec, revoke(80))

@@ -126,6 +126,8 @@ const (
 	// Deaf hosts hear no controller that has a quorum, nor most witnesses. Mute ones are not heard by those.
 	Deaf FaultKind = "deaf"
 	Mute FaultKind = "mute"
+	// ZoneCut is both at once, for hosts that still reach each other and their own zone's controllers.
+	ZoneCut FaultKind = "zone-cut"
 	// ShutDown is a stop in good order, in which a host gives its lease back.
 	ShutDown FaultKind = "shutdown"
 	// Stall is no injected fault: the run's own machine held these hosts up for longer than a healthy host pauses,
@@ -136,7 +138,7 @@ const (
 // Silences reports whether the kind stops a host from its start to its end. Under any other a host may answer now and then.
 func (k FaultKind) Silences() bool {
 	switch k {
-	case Cut, Isolate, Stall, "kill", "kill-in-call", "pause", "pause-in-call", "reboot", "wipe", "rollback", "flush", "declare-off":
+	case Cut, Isolate, Mute, ZoneCut, ShutDown, Stall, "kill", "kill-in-call", "pause", "pause-in-call", "reboot", "wipe", "rollback", "flush", "declare-off":
 		return true
 	}
 	return false

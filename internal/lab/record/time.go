@@ -5,7 +5,8 @@ import "time"
 // Timing holds the constants that the promises about time refer to.
 type Timing struct {
 	Lease time.Duration
-	// Wait is the longest that a host may hold a barrier. MassWait replaces it while over 5% of Hosts, and more than two, are late.
+	// Wait is the longest that a host may hold a barrier. MassWait replaces it for a host that shows life,
+	// while over 5% of Hosts, and more than two, are late and do.
 	Wait, MassWait time.Duration
 	Hosts          int
 	// Election is the longest that the controllers may take to get a leader, given a quorum.

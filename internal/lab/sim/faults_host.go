@@ -283,7 +283,7 @@ func (w *world) shutOutFor(h *host, d time.Duration) {
 		record, _ := w.truth.Host(h.id)
 		restart := h.stopAgent()
 		h.key[0]++
-		w.submit(state.Command{EnrolHost: &state.EnrolHost{Name: record.Name, Rack: record.Rack, Key: h.key, Capacity: record.Capacity}}, func(state.Result) {
+		w.submit(state.Command{EnrolHost: &state.EnrolHost{Name: record.Name, Zone: record.Zone, Rack: record.Rack, Key: h.key, Capacity: record.Capacity}}, func(state.Result) {
 			restart()
 			end()
 		})

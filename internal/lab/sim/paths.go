@@ -1,5 +1,7 @@
 package sim
 
+import "github.com/palisade-cloud/palisade/internal/lab/record"
+
 // Path is something rare that a run did. Each kind of fault is one too.
 type Path string
 
@@ -8,6 +10,7 @@ const (
 	Fenced              Path = "a session was fenced"
 	LeaseLost           Path = "a lease was waited out"
 	LeaseReturned       Path = "a lease was given back"
+	ZoneLost            Path = "a zone lost its power, and returned cold"
 	PanelChanged        Path = "the panel changed"
 	Vouched             Path = "witnesses extended a lease"
 	OutageOutlasted     Path = "a healthy host outlasted a lease with no controller"
@@ -49,7 +52,7 @@ var RarePaths = []Path{
 	PullRelayed, TenantLeftBehind, CatchupCut, TenantReplaced, TenantShed,
 	Relayed, EditsShared, EditsInPieces, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,
-	HostRemoved,
+	HostRemoved, LeaseReturned, ZoneLost, Path(record.ZoneCut), Path(record.Deaf), Path(record.Mute),
 }
 
 func (w *world) saw(p Path) { w.outcome.Paths[p] = true }

@@ -67,6 +67,7 @@ type world struct {
 	members                   []core.Member
 	voters, nonVoters         int
 	fleet, racks, tenantCount int
+	zones                     int // zero if none is named
 	maxUpdate, smallTenant    int
 	lanes, editionsPerTurn    int
 	laneStalls                float64 // the chance that a turn comes late
@@ -104,6 +105,13 @@ func Run(seed uint64, trace io.Writer) Outcome {
 		w.fleet, w.racks = 9+w.rng.IntN(6), 1+w.rng.IntN(2)
 	}
 	w.laneStalls = pick(w.schedule, 0, 0.05)
+	if w.chance(0.25) {
+		w.zones, w.fleet = pick(w.schedule, 2, 3, 3, 3), max(w.fleet, 3+w.rng.IntN(10))
+		w.hostMenu = append(w.hostMenu, some(w.schedule, 1+w.rng.IntN(4), zoneFaults)...)
+	}
+	if w.chance(0.25) {
+		w.hostMenu = append(w.hostMenu, (*world).shutDown)
+	}
 	return w.play(w.storm)
 }
 
@@ -217,7 +225,7 @@ func (w *world) found() {
 		name := fmt.Sprint("host-", i+1)
 		h := &host{key: state.HashToken(name), health: health{excused: 1}}
 		h.id = w.administer(state.Command{EnrolHost: &state.EnrolHost{
-			Name: name, Rack: fmt.Sprint("rack-", i%w.racks), Key: h.key, Capacity: state.Size{CPUs: 64, MemoryMiB: 1 << 20},
+			Name: name, Zone: w.zoneName(i), Rack: fmt.Sprint("rack-", i%w.racks), Key: h.key, Capacity: state.Size{CPUs: 64, MemoryMiB: 1 << 20},
 		}}).Host
 		w.tracef("%s is host %d", name, h.id)
 		h.machine = w.newMachine(h, name)
