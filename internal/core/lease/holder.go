@@ -31,10 +31,18 @@ type Holder struct {
 	timed time.Time
 	// vouched is, for each seat of the panel, when the host made the newest request that it vouched for.
 	vouched []time.Time
+	// appealed is when it first asked the witnesses, since it has been waiting. replies has each seat's latest.
+	appealed time.Time
+	replies  map[int]reply
 }
 
+// reply is a witness's vouch or receipt.
+type reply struct{ asked, came time.Time }
+
 // NewHolder returns one that asks at once. Answers to any other's requests mean nothing to it.
-func NewHolder(rand *rand.Rand) *Holder { return &Holder{salt: rand.Uint64(), rand: rand} }
+func NewHolder(rand *rand.Rand) *Holder {
+	return &Holder{salt: rand.Uint64(), rand: rand, replies: map[int]reply{}}
+}
 
 // Attempt says whom to send a request to.
 type Attempt struct {
@@ -57,6 +65,9 @@ func (h *Holder) Ask(now time.Time) Attempt {
 	}
 	if h.waiting.IsZero() {
 		h.waiting = now
+	}
+	if a.Witnesses && h.appealed.Before(h.waiting) {
+		h.appealed = now
 	}
 	a.Unanswered = now.Sub(h.waiting)
 	a.Overdue = now.Sub(later(h.began, h.granted)) > timing.Renew*3/2
@@ -123,7 +134,26 @@ func (h *Holder) Vouched(seat, seats int, asked time.Time) (time.Time, bool) {
 }
 
 // NewPanel forgets the vouches of the last one.
-func (h *Holder) NewPanel() { h.vouched = nil }
+func (h *Holder) NewPanel() {
+	h.vouched = nil
+	clear(h.replies)
+}
+
+// Replied takes a seat's vouch or receipt.
+func (h *Holder) Replied(now time.Time, seat int, asked time.Time) {
+	if asked.After(h.replies[seat].asked) {
+		h.replies[seat] = reply{asked, now}
+	}
+}
+
+// replyTime is how long a witness may take to reply. It is shorter than a witness gives the replicas before it vouches.
+const replyTime = timing.WitnessSilence - timing.WitnessRenew
+
+// MayHear reports whether to ask a seat for its vouch, in the attempt that Ask has just returned. A witness replies
+// to every request, so a host that has had no reply would not hear a vouch either. That would only lengthen the wait for it.
+func (h *Holder) MayHear(now time.Time, seat int) bool {
+	return now.Sub(h.appealed) < replyTime || now.Sub(h.replies[seat].came) < timing.Late
+}
 
 func (h *Holder) extend(from time.Time) time.Time {
 	if from.After(h.from) {

@@ -23,10 +23,10 @@ type Leader struct {
 	ledger  *rollout.Ledger
 	// elected is no earlier than any grant of an earlier leader.
 	elected time.Time
-	// witnesses has the latest word from each seat.
-	witnesses  map[rollout.Seat]*witnessReport
-	dependants map[rollout.Seat]dependants
-	readings   readings
+	// witnesses has the latest word from each seat, and lastWords the latest that it gave on being unseated.
+	witnesses, lastWords map[rollout.Seat]*witnessReport
+	dependants           map[rollout.Seat]dependants
+	readings             readings
 	// answered has, by slot, the time until which each host is known to have had its requests answered.
 	answered []time.Time
 
@@ -46,16 +46,18 @@ type Leader struct {
 
 // witnessReport is a witness's Vouches, on the leader's clock.
 type witnessReport struct {
-	head   id.Version
+	head   id.Version // of a last word, its UnseatedAt
 	recent map[id.Session]time.Time
 	others time.Time
 }
+
+func (t *witnessReport) lastFor(v *rollout.View) time.Time { return later(t.recent[v.ID], t.others) }
 
 // NewLeader starts a term. It is called once the election is won.
 func NewLeader(now time.Time, t *rollout.Tracker) *Leader {
 	return &Leader{
 		tracker: t, ledger: t.Ledger(), elected: now, witnessesMissed: now, reviewed: now,
-		witnesses: map[rollout.Seat]*witnessReport{}, dependants: map[rollout.Seat]dependants{},
+		witnesses: map[rollout.Seat]*witnessReport{}, lastWords: map[rollout.Seat]*witnessReport{}, dependants: map[rollout.Seat]dependants{},
 	}
 }
 
@@ -88,7 +90,11 @@ func (l *Leader) Note(now time.Time, r Renewal) {
 func (l *Leader) Hear(now time.Time, host id.Host, head id.Version, v *wire.Vouches) {
 	seat := rollout.Seat{Host: host, Addr: v.Addr}
 	l.hearDependants(now, seat, v)
-	if last := l.witnesses[seat]; last != nil && last.head > head {
+	reports := l.witnesses
+	if v.UnseatedAt != 0 {
+		reports, head = l.lastWords, v.UnseatedAt
+	}
+	if last := reports[seat]; last != nil && last.head > head {
 		return
 	}
 	date := func(ago time.Duration) time.Time { return now.Add(-ago) }
@@ -100,7 +106,7 @@ func (l *Leader) Hear(now time.Time, host id.Host, head id.Version, v *wire.Vouc
 	for _, r := range v.Recent {
 		t.recent[r.Session] = later(t.recent[r.Session], date(r.Ago))
 	}
-	l.witnesses[seat] = t
+	reports[seat] = t
 }
 
 func later(a, b time.Time) time.Time {
@@ -196,7 +202,7 @@ func (l *Leader) waitOut(now time.Time, slot int32, v *rollout.View) bool {
 // It cannot know a later panel than its fence: the update that names one also says that it is fenced.
 func (l *Leader) lastVouch(v *rollout.View) (last time.Time, known bool) {
 	last = v.OldPanels
-	// A slow host is late to say that it has left a panel. Most of that panel usually sit on the next, and can tell better.
+	// A slow host is late to say that it has left a panel. That panel's witnesses can tell better.
 	if vouched, known := l.vouchedBy(l.tracker.RetiredPanel(), v); known && vouched.Before(last) {
 		last = later(vouched, v.OlderPanels)
 	}
@@ -217,10 +223,8 @@ func (l *Leader) lastVouch(v *rollout.View) (last time.Time, known bool) {
 func (l *Leader) vouchedBy(panel rollout.Panel, v *rollout.View) (last time.Time, known bool) {
 	var times []time.Time
 	for _, seat := range panel.Seats {
-		if h := l.ledger.Host(seat.Host); seat.Off || h != nil && h.Off {
-			times = append(times, l.tracker.DeclaredOff(seat.Host))
-		} else if t := l.witnesses[seat]; t != nil && t.head >= v.FencedAt {
-			times = append(times, later(t.recent[v.ID], t.others))
+		if at, known := l.vouchedAt(seat, panel.ID, v); known {
+			times = append(times, at)
 		}
 	}
 	enough := rollout.Blocking(len(panel.Seats)) // any so many will do, and so the earliest
@@ -229,6 +233,20 @@ func (l *Leader) vouchedBy(panel rollout.Panel, v *rollout.View) (last time.Time
 	}
 	slices.SortFunc(times, time.Time.Compare)
 	return times[enough-1], true
+}
+
+// vouchedAt bounds the last vouch that a fenced session can use from one seat of a panel.
+func (l *Leader) vouchedAt(seat rollout.Seat, panel id.Version, v *rollout.View) (last time.Time, known bool) {
+	if h := l.ledger.Host(seat.Host); seat.Off || h != nil && (h.Off || h.ShutDownAt == seat.Addr) {
+		return l.tracker.DeclaredOff(seat.Host), true
+	}
+	if t := l.witnesses[seat]; t != nil && t.head >= v.FencedAt {
+		return t.lastFor(v), true
+	}
+	if t := l.lastWords[seat]; t != nil && t.head > panel {
+		return t.lastFor(v), true
+	}
+	return last, false
 }
 
 // mayResume reports whether every lease from before a restore or an upgrade has run out.

@@ -30,6 +30,9 @@ type Witness struct {
 	relayed   map[id.Host]relayed
 	// askedAt is when any host last asked.
 	askedAt time.Time
+	// unseatedAt and unseated are the version and the time of the latest Unseat.
+	unseatedAt id.Version
+	unseated   time.Time
 }
 
 // packedSession needs no padding beside a host's id. Every host has one for every other.
@@ -189,5 +192,25 @@ func (w *Witness) Vouches(now time.Time) *wire.Vouches {
 	for _, e := range w.ended {
 		v.Recent = append(v.Recent, wire.Vouched{Session: e.session, Ago: now.Sub(e.at)})
 	}
+	return v
+}
+
+// Unseat says that at a version the host has a seat no more. Every host with a lease has left its panel by then, so no later vouch
+// is of use. The leader may still need the earlier ones, for a host whose word of having left was slow to come.
+func (w *Witness) Unseat(now time.Time, at id.Version) {
+	w.unseated, w.unseatedAt = now, at
+	for _, host := range slices.Sorted(maps.Keys(w.vouched)) {
+		w.ended = append(w.ended, w.vouched[host])
+	}
+	clear(w.vouched)
+}
+
+// LastWord takes the place of Vouches for a lease after Unseat, and is otherwise nil.
+func (w *Witness) LastWord(now time.Time) *wire.Vouches {
+	if w.unseatedAt == 0 || now.Sub(w.unseated) > timing.Lease {
+		return nil
+	}
+	v := w.Vouches(now)
+	v.UnseatedAt = w.unseatedAt
 	return v
 }

@@ -31,7 +31,8 @@ func (l *Ledger) takeBack(r *Return, out *Outcome) {
 	}
 	ended := *h.Session(r.Session, r.Token)
 	h.Sessions = slices.DeleteFunc(h.Sessions, func(s Session) bool { return s.ID == ended.ID })
-	if h.Latest == ended.ID && l.Sits(h.ID) {
+	if h.Latest == ended.ID {
+		h.ShutDownAt = ended.Witness
 		l.vacate(h.ID, ended.Witness)
 	}
 	l.changed(h)

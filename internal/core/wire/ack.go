@@ -101,6 +101,9 @@ type Vouches struct {
 	Others time.Duration `cbor:"3,keyasint,omitempty"`
 	// RevokedAt stands in for the Head of a witness that has been revoked. It vouches for no one unless it is enrolled again, which comes later.
 	RevokedAt id.Version `cbor:"4,keyasint,omitempty"`
+	// UnseatedAt, unless zero, is a version at which the host had lost its seat. This is then its last word:
+	// it acknowledges no fence, and Recent and Others cover every vouch that it had given by then.
+	UnseatedAt id.Version `cbor:"6,keyasint,omitempty"`
 	// At is the witness's clock, as in a RequestID, that the ages count back from. Token is its filter's.
 	At    int64    `cbor:"140,keyasint,omitempty"`
 	Token id.Token `cbor:"141,keyasint,omitempty"`
@@ -167,7 +170,7 @@ func EachAck(list []byte, visit func(id.Host, *Ack)) error {
 	return r.err()
 }
 
-// Ask is a host's request to a witness, which passes Relay on to a replica or else answers with a Vouch.
+// Ask is a host's request to a witness, which passes Relay on to a replica or else answers with a Vouch. With no Session it asks for none.
 type Ask struct {
 	Vouch
 	Relay []byte // a sealed Ack with a Request
@@ -179,8 +182,12 @@ type Vouch struct {
 	Session id.Session
 }
 
-func (*Ask) kind() Kind   { return KindAsk }
-func (*Vouch) kind() Kind { return KindVouch }
+// Receipt answers an Ask that gets no Vouch. It names no session, and shows only that the host can hear the witness.
+type Receipt struct{ Vouch }
+
+func (*Receipt) kind() Kind { return KindReceipt }
+func (*Ask) kind() Kind     { return KindAsk }
+func (*Vouch) kind() Kind   { return KindVouch }
 
 func (v *Vouch) appendTo(b []byte) []byte {
 	b = le.AppendUint64(le.AppendUint64(b, v.Request.Salt), uint64(v.Request.At))
@@ -189,7 +196,7 @@ func (v *Vouch) appendTo(b []byte) []byte {
 
 func (a *Ask) appendTo(b []byte) []byte { return append(a.Vouch.appendTo(b), a.Relay...) }
 
-// Parse reads an opened Ask or Vouch, which Relay goes on pointing into.
+// Parse reads an opened Ask, Vouch or Receipt, which Relay goes on pointing into.
 func (a *Ask) Parse(body []byte) error {
 	r := reader{rest: body}
 	a.Vouch = Vouch{RequestID{Salt: r.fixed(8), At: int64(r.fixed(8))}, id.Session(r.fixed(8))}

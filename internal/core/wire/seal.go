@@ -28,6 +28,7 @@ const (
 	KindBundle                      // replica to relay
 	KindAsk                         // host to witness
 	KindVouch                       // witness to host
+	KindReceipt                     // witness to host
 	KindPull                        // host to replica
 	KindParts                       // replica to host
 	KindVia                         // between a relay and a host, either way

@@ -278,8 +278,8 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 		c.handOn(now, from, b)
 	case wire.KindAsk:
 		c.asked(now, from, b)
-	case wire.KindVouch:
-		c.vouched(b)
+	case wire.KindVouch, wire.KindReceipt:
+		c.replied(now, b)
 	}
 }
 

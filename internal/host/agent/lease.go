@@ -107,10 +107,11 @@ func (c *Core) ask(now time.Time) {
 		a.Request.Reports, a.Request.Disks = nil, nil
 	}
 	ask := &wire.Ask{Vouch: wire.Vouch{Request: attempt.ID}, Relay: c.link.Seal(nil, a)}
-	if c.memo.Leased {
-		ask.Session = c.memo.Session
-	}
 	for i, seat := range c.memo.Panel.Seats {
+		ask.Session = 0
+		if c.memo.Leased && c.holder.MayHear(now, i) {
+			ask.Session = c.memo.Session
+		}
 		c.send(seat.Addr, c.seats[i].Seal(c.out[:0], ask))
 	}
 }
@@ -202,19 +203,28 @@ func (c *Core) extend(until time.Time, vouched bool) bool {
 	return true
 }
 
-// vouched handles a witness's vouch. Only the key that opens it says whose it is.
-func (c *Core) vouched(datagram []byte) {
+// replied handles a witness's vouch or receipt. Only the key that opens it says whose it is.
+func (c *Core) replied(now time.Time, datagram []byte) {
 	for i := range c.seats {
 		var v wire.Ask
-		if body, ok := c.seats[i].Open(bytes.Clone(datagram)); !ok || v.Parse(body) != nil {
-			continue
+		if body, ok := c.seats[i].Open(bytes.Clone(datagram)); ok && v.Parse(body) == nil {
+			c.takeReply(now, i, v.Vouch)
+			return
 		}
-		if asked, own := c.holder.Asked(v.Request); own && v.Session == c.memo.Session {
-			if until, ok := c.holder.Vouched(i, len(c.seats), asked); ok {
-				c.extend(until, true)
-			}
-		}
+	}
+}
+
+func (c *Core) takeReply(now time.Time, seat int, v wire.Vouch) {
+	asked, own := c.holder.Asked(v.Request)
+	if !own {
 		return
+	}
+	c.holder.Replied(now, seat, asked)
+	if v.Session == 0 || v.Session != c.memo.Session {
+		return
+	}
+	if until, ok := c.holder.Vouched(seat, len(c.seats), asked); ok {
+		c.extend(until, true)
 	}
 }
 
@@ -230,6 +240,7 @@ func (c *Core) asked(now time.Time, from policy.Endpoint, datagram []byte) {
 		c.send(c.replica, wire.AppendGathered(wire.BeginGathered(c.out[:0], c.Host), ask.Relay))
 	}
 	if !vouch {
+		c.send(from, channel.Seal(c.out[:0], &wire.Receipt{Vouch: wire.Vouch{Request: ask.Request}}))
 		return
 	}
 	if m := c.memo; now.UnixNano() > m.Vouched {

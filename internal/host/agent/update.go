@@ -89,6 +89,10 @@ func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 	}
 	if c.memo.Seated || c.revokedAt != 0 { // it may have been revoked before it heard of its seat
 		a.Vouches = c.witness.Vouches(now)
+	} else {
+		a.Vouches = c.witness.LastWord(now)
+	}
+	if a.Vouches != nil {
 		a.Vouches.Addr, a.Vouches.RevokedAt, a.Vouches.Token = c.Addr, c.revokedAt, c.token
 	}
 	return a
@@ -205,6 +209,11 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	m.Tenants = len(tenants)
 	if pulled != nil {
 		m.Keys = c.keys.Keys
+	}
+	if m.Seated && !profile.Seated {
+		c.witness.Unseat(now, u.To)
+	} else if m.Epoch != c.memo.Epoch {
+		c.witness.Unseat(now, 0) // a version of the last epoch means nothing in this one
 	}
 	m.At, m.Panel, m.Seated, m.Start = u.To, profile.Panel, profile.Seated, profile.Start
 	session := c.usable(&m, profile.Session)

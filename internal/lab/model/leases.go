@@ -51,6 +51,7 @@ const (
 	AckBeforeMemo      LeaseFlaw = "an agent acknowledges before the filter holds the new panel"
 	PanelWithoutFence  LeaseFlaw = "an update names a new panel but not an earlier fence"
 	JoinWithoutCompare LeaseFlaw = "a join need not follow the latest session"
+	LeftPanelCounts    LeaseFlaw = "a host uses the vouches of a panel that it has left"
 	ReturnBeforeClose  LeaseFlaw = "a host gives its lease back while its filter is open"
 	AnswerAfterReturn  LeaseFlaw = "a host uses an answer that comes after it has given its lease back"
 	ReturnedResumes    LeaseFlaw = "an agent takes up a session that was given back"
@@ -96,6 +97,8 @@ const (
 	RosterOutlastsOff LeaseFlaw = "a witness that was switched off resumes from its roster"
 	ResignedVouches   LeaseFlaw = "a witness resigns, and goes on vouching"
 	ResignationStands LeaseFlaw = "a resignation is logged after its witness has joined again"
+	LastWordTooSoon   LeaseFlaw = "a witness gives its last word before its panel is retired"
+	LastWordOmitsLive LeaseFlaw = "a witness's last word leaves out the sessions that are not fenced"
 	CloneAcksForSeat  LeaseFlaw = "a witness's clone acknowledges for its seat"
 )
 

@@ -16,7 +16,7 @@ type request struct {
 	read    uint8  // the version of a read that is not yet confirmed
 	granted uint8  // the version of a grant
 
-	panels           Mask // those that the host has asked
+	panels           Mask // those whose vouches the host would use
 	relayed, vouched Mask // witnesses
 	used             bool
 }
@@ -79,6 +79,9 @@ func (m Leases) update(s *LeaseState, i int, version uint8) {
 		if !v.fenced && s.tokens[v.latest] == h.token && (v.latest > h.returned || m.Flaw == ReturnedResumes) {
 			h.session = v.latest
 		}
+	}
+	if r.armed() && int(r.machine) == i && v.panel != h.panel && m.Flaw != LeftPanelCounts {
+		r.panels = 0
 	}
 	h.head, h.panel = version, v.panel
 	s.leader.acked[h.token] = max(s.leader.acked[h.token], version)

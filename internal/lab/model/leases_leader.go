@@ -20,6 +20,8 @@ type leaderState struct {
 	elected, granted bool
 	// refusals are, by seat, the sessions whose fence was acknowledged with a time from before the request was armed.
 	refusals [maxWitnesses]Mask
+	// lastWords are, by seat, the retired panels for which it has reported no vouch since then.
+	lastWords [maxWitnesses]Mask
 	// offEarly are the seats that were declared off before then.
 	offEarly Mask
 	// By token: the newest version acknowledged, and the newest panel acknowledged before then.
@@ -141,7 +143,7 @@ func (m Leases) unvouched(s *LeaseState, session, newest uint8, off Mask) bool {
 		seats := m.Panels[panel]
 		rest := seats &^ (off & l.offEarly)
 		for w, refused := range l.refusals {
-			if refused.has(int(session)) {
+			if refused.has(int(session)) || l.lastWords[w].has(int(panel)) {
 				rest &^= Of(w)
 			}
 		}

@@ -26,7 +26,7 @@ func TestLeases(t *testing.T) {
 			FencesLostAtStart, CloneAcksForSeat, OldRosterStands, RosterKeptTooSoon, RosterOutlastsOff, ResignedVouches, ResignationStands,
 		}},
 		"panel changes": {Leases{Panels: []Mask{three, Of(1, 2, 3), Of(2, 3)}, Sessions: 1}, []LeaseFlaw{
-			AckBeforeMemo, PanelWithoutFence, OldPanelForgotten, OldPanelSkipped,
+			AckBeforeMemo, PanelWithoutFence, OldPanelForgotten, OldPanelSkipped, LeftPanelCounts, LastWordTooSoon, LastWordOmitsLive,
 		}},
 		"return": {Leases{Panels: []Mask{Of(0)}, Sessions: 3, Changes: 1, Returns: 2}, []LeaseFlaw{
 			ReturnBeforeClose, AnswerAfterReturn, ReturnedResumes, ReturnEndsLatest,

@@ -75,6 +75,14 @@ func (m Leases) witnessSteps(s LeaseState, w int, visit func(Step, LeaseState)) 
 		}
 		visit(Step{"witness %[1]d joins if it must, and a replica renews it", w, 0}, next)
 	}
+	for panel := range s.now().panel {
+		vouched := seat.lostTimes || seat.vouched && m.Flaw != LastWordOmitsLive
+		if m.Panels[panel].has(w) && !vouched && (s.retired(panel) || m.Flaw == LastWordTooSoon) {
+			next := s
+			next.leader.lastWords[w] |= Of(int(panel))
+			visit(Step{"witness %[1]d gives its last word for panel %[2]d", w, int(panel)}, next)
+		}
+	}
 	if seat.resigned {
 		next := s
 		m.turnOff(&next, w)
@@ -113,6 +121,16 @@ func (m Leases) witnessSteps(s LeaseState, w int, visit func(Step, LeaseState)) 
 		s.witnesses[w].kept = seat.kept
 	}
 	visit(Step{"witness %[1]d is switched and declared off", w, 0}, s)
+}
+
+// retired reports whether every session that is not lost has acknowledged a later panel.
+func (s *LeaseState) retired(panel uint8) bool {
+	for session := uint8(1); session <= s.now().latest; session++ {
+		if !s.leader.lost.has(int(session)) && s.views[s.leader.acked[s.tokens[session]]].panel <= panel {
+			return false
+		}
+	}
+	return true
 }
 
 func (m Leases) turnOff(s *LeaseState, w int) {

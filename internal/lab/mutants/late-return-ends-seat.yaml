@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/rollout/returns.go
     old: |
-      h.Latest == ended.ID && l.Sits(h.ID)
+      h.Latest == ended.ID
     new: |
-      l.Sits(h.ID)
+      true

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -138,13 +137,23 @@ func TestAPanelThatIsRetiredWholeAddsToNoWait(t *testing.T) {
 	})
 }
 
-// Bug 80. Those that have lost their seats run on, and acknowledge no fence.
-func TestKnownUnseatingMostWitnessesHoldsABarrierPastTheBound(t *testing.T) {
-	t.Parallel()
-	known.Issue(t, inAnySeed(t, oneTenantOnTenHosts, func(w *world) bool {
-		w.slowThroughAChange(w.unseatMost)
-		v := w.barrier()
-		w.pass(bound)
-		return !w.truth.Enforced(w.tenants[0].id, v)
-	}))
+// Those that have lost their seats run on, and acknowledge no fence. Their last words stand in for that.
+func TestUnseatingMostWitnessesAddsToNoWait(t *testing.T) {
+	scriptOn(t, oneTenantOnTenHosts, func(w *world) {
+		heal := w.slowThroughAChange(w.unseatMost)
+		w.expectConfirmed(bound)
+		heal()
+	})
+}
+
+func TestReplacingMostWitnessesAsTheyShutDownAddsToNoWait(t *testing.T) {
+	scriptOn(t, oneTenantOnTenHosts, func(w *world) {
+		heal := w.slowThroughAChange(func(*host) {
+			for _, witness := range w.witnesses()[:3] {
+				w.shutDownFor(20*time.Second, witness, witness.powerOff)
+			}
+		})
+		w.expectConfirmed(bound)
+		heal()
+	})
 }
