@@ -14,7 +14,7 @@ import (
 // A seed replays a fault only on the commit that it was found at. These scripts place the
 // same faults by hand, so they outlast any change. Their seeds choose only delays and clocks.
 
-const scriptSeeds = 4
+var scriptSeeds = flag.Uint64("script-seeds", 4, "how many seeds each script is played on")
 
 var traced = flag.Bool("story", false, "trace the scripts")
 
@@ -28,7 +28,7 @@ func script(t *testing.T, story func(w *world)) {
 func scriptOn(t *testing.T, shape, story func(w *world)) {
 	t.Helper()
 	t.Parallel()
-	for seed := range uint64(scriptSeeds) {
+	for seed := range *scriptSeeds {
 		var trace io.Writer
 		if *traced {
 			trace = t.Output()
