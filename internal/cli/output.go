@@ -51,6 +51,9 @@ func jsonEscape(r rune) (text string) {
 }
 
 func escape(text, keep string, spell func(rune) string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return text
+	}
 	var b strings.Builder
 	for _, r := range text {
 		if unicode.IsGraphic(r) || strings.ContainsRune(keep, r) {

@@ -13,11 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-const (
-	maxHits = 50
-	// tenantsPerTurn is how many tenants an operator's search covers before it lets other reads go first.
-	tenantsPerTurn = 1000
-)
+const maxHits = 50
 
 func (s *Server) searchRoutes() {
 	route(s, op("search", "GET /v1/search", members, "Find VMs, groups, hosts and tenants by address, id or the start of a name"), s.search)
@@ -49,6 +45,9 @@ func (s *Server) search(ctx context.Context, in *struct {
 	var found *state.State
 	err := s.read(ctx, func(st *state.State) error {
 		found = st
+		if owner, ok := st.OwnerOf(q.text); ok && !scoped { // an id says which tenant to look in
+			scope, scoped = owner.ID.String(), true
+		}
 		if !scoped {
 			q.inFleet(st)
 			return nil
@@ -63,7 +62,7 @@ func (s *Server) search(ctx context.Context, in *struct {
 	})
 	for cursor, left := "", !scoped && q.addr == 0; left && err == nil; left = cursor != "" {
 		err = c.inTurn(ctx, s.reads, func() error {
-			tenants := found.Tenants(cursor, tenantsPerTurn)
+			tenants := found.TenantsNaming(q.text, cursor, client.MaxPage)
 			for _, t := range tenants.Items {
 				q.inTenant(found, t)
 			}

@@ -14,6 +14,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/klauspost/compress/flate"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
@@ -49,6 +51,7 @@ type Backup struct {
 func Write(w io.Writer, authority *pki.Authority, taken time.Time, doubtedFrom id.Version, snapshot, history func(io.Writer) error) error {
 	now := time.Now().UTC()
 	archive := zip.NewWriter(w)
+	archive.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.BestSpeed) })
 	data := func(b []byte) func(io.Writer) error {
 		return func(w io.Writer) error { _, err := w.Write(b); return err }
 	}
@@ -92,9 +95,10 @@ func Parse(data []byte) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
+	archive.RegisterDecompressor(zip.Deflate, flate.NewReader)
 	entries := map[string][]byte{}
 	for _, name := range []string{manifestEntry, authorityEntry, keyEntry, stateEntry, historyEntry} {
-		if entries[name], err = fs.ReadFile(archive, name); err != nil && (name != historyEntry || !errors.Is(err, fs.ErrNotExist)) {
+		if entries[name], err = readEntry(archive, name, len(data)); err != nil && (name != historyEntry || !errors.Is(err, fs.ErrNotExist)) {
 			return nil, err
 		}
 	}
@@ -107,4 +111,20 @@ func Parse(data []byte) (*Backup, error) {
 	}
 	authority, err := pki.LoadAuthority(entries[authorityEntry], entries[keyEntry])
 	return &Backup{Taken: m.Taken, DoubtedFrom: m.DoubtedFrom, Authority: authority, State: entries[stateEntry], History: entries[historyEntry]}, err
+}
+
+// readEntry makes room for all of an entry at once. It trusts the stated size only as far as an archive of that length makes it likely.
+func readEntry(archive *zip.Reader, name string, archiveBytes int) ([]byte, error) {
+	file, err := archive.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	content := bytes.NewBuffer(make([]byte, 0, min(uint64(info.Size()), 8*uint64(archiveBytes))+bytes.MinRead))
+	_, err = content.ReadFrom(file)
+	return content.Bytes(), err
 }
