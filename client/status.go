@@ -25,6 +25,7 @@ type Status struct {
 	Witnesses    []string       `json:"witnesses" doc:"Names of hosts."`
 	Zones        []ZoneStatus   `json:"zones,omitempty" doc:"Absent if no machine has a zone."`
 	KeptDisks    map[string]int `json:"kept_disks,omitempty" doc:"How many disks each host has set aside, since the cluster has no VM for them there."`
+	FailedVMs    int            `json:"failed_vms,omitempty" doc:"How many VMs have crashed or failed."`
 	OldTokens    int            `json:"old_tokens,omitempty" doc:"How many working tokens have no recorded maker, and await the operator's review."`
 	Tenants      int            `json:"tenants" required:"false"`
 	VMs          int            `json:"vms" required:"false"`

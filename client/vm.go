@@ -53,6 +53,10 @@ type VM struct {
 	DiskMiB         int               `json:"disk_mib,omitempty" doc:"Absent if it has no image, or until a host has fetched the image whose size it takes."`
 	Image           ImageID           `json:"image,omitempty"`
 	Labels          map[string]string `json:"labels,omitempty"`
+	Zone            string            `json:"zone,omitempty" doc:"That of its host."`
+	ZoneRequired    bool              `json:"zone_required,omitempty" doc:"It has asked for that zone, and so is never moved out of it."`
+	SpreadGroup     string            `json:"spread_group,omitempty"`
+	SpreadOver      SpreadOver        `json:"spread_over,omitempty" enum:"hosts,zones"`
 	Host            HostID            `json:"host,omitempty" doc:"Shown to operators only."`
 	HostName        string            `json:"host_name,omitempty" doc:"Shown to operators only."`
 	Created         time.Time         `json:"created"`
@@ -61,16 +65,19 @@ type VM struct {
 
 // VMSpec describes a new VM. Every field has a default.
 type VMSpec struct {
-	Name      string            `json:"name,omitempty"`
-	Groups    []GroupID         `json:"groups,omitzero" doc:"Absent means the group named default."`
-	CPUs      int               `json:"cpus,omitempty"`
-	MemoryMiB int               `json:"memory_mib,omitempty"`
-	DiskMiB   int               `json:"disk_mib,omitempty" doc:"Only with an image. Absent means the size of the disk in that."`
-	Labels    map[string]string `json:"labels,omitempty"`
-	Image     ImageID           `json:"image,omitempty"`
-	SSHKeys   []string          `json:"ssh_keys,omitempty" doc:"Public keys, or whole files of them: OpenSSH, RFC 4716 or PEM."`
-	UserData  string            `json:"user_data,omitempty" doc:"For cloud-init: text, or base64 of text, bytes or gzip."`
-	Host      HostID            `json:"host,omitempty" doc:"Operators only: where to place it."`
+	Name        string            `json:"name,omitempty"`
+	Groups      []GroupID         `json:"groups,omitzero" doc:"Absent means the group named default."`
+	CPUs        int               `json:"cpus,omitempty"`
+	MemoryMiB   int               `json:"memory_mib,omitempty"`
+	DiskMiB     int               `json:"disk_mib,omitempty" doc:"Only with an image. Absent means the size of the disk in that."`
+	Labels      map[string]string `json:"labels,omitempty"`
+	Image       ImageID           `json:"image,omitempty"`
+	SSHKeys     []string          `json:"ssh_keys,omitempty" doc:"Public keys, or whole files of them: OpenSSH, RFC 4716 or PEM."`
+	UserData    string            `json:"user_data,omitempty" doc:"For cloud-init: text, or base64 of text, bytes or gzip."`
+	Zone        string            `json:"zone,omitempty" doc:"The zone that it must be in. Absent means any."`
+	SpreadGroup string            `json:"spread_group,omitempty" doc:"A name of your choice. VMs that have the same one never share a host."`
+	SpreadOver  SpreadOver        `json:"spread_over,omitempty" enum:"hosts,zones" doc:"With zones, they never share a zone either. Absent means hosts. All the VMs of a group must say the same."`
+	Host        HostID            `json:"host,omitempty" doc:"Operators only: where to place it."`
 }
 
 // VMPatch alters the fields that are set.
@@ -83,13 +90,16 @@ type VMPatch struct {
 	CPUs         int                `json:"cpus,omitempty" doc:"A new size restarts a VM that is not stopped."`
 	MemoryMiB    int                `json:"memory_mib,omitempty" doc:"A new size restarts a VM that is not stopped."`
 	DiskMiB      int                `json:"disk_mib,omitempty" doc:"A disk only grows. That needs no restart."`
+	RequiredZone *string            `json:"required_zone,omitempty" doc:"Keeps it in this zone, where it must be already. The empty name frees it."`
+	Spread       *Spread            `json:"spread,omitempty" doc:"Replaces its spread group. That moves nothing, so its host must suit the new one. The empty object leaves the group."`
 }
 
 // VMFilter narrows a list of VMs. The zero value keeps them all.
 type VMFilter struct {
-	Label  string   // "key" or "key=value"
-	Labels []string // more of the same; a VM must have them all
-	State  VMState
+	Label             string   // "key" or "key=value"
+	Labels            []string // more of the same; a VM must have them all
+	State             VMState
+	Zone, SpreadGroup string
 }
 
 // VMs lists the tenant's VMs.
@@ -103,7 +113,18 @@ func (t *TenantClient) VMs(ctx context.Context, f VMFilter) iter.Seq2[VM, error]
 	if f.Label != "" {
 		labels = append([]string{f.Label}, labels...)
 	}
-	return list[VM](ctx, t.c, t.path+"/vms", url.Values{"label": labels, "state": {string(f.State)}})
+	return list[VM](ctx, t.c, t.path+"/vms", url.Values{"label": labels, "state": {string(f.State)}, "zone": {f.Zone}, "spread_group": {f.SpreadGroup}})
+}
+
+// FailedVM is a VM that has crashed or failed.
+type FailedVM struct {
+	VM
+	TenantName string `json:"tenant_name"`
+}
+
+// FailedVMs lists those of all tenants. Operators only.
+func (c *Client) FailedVMs(ctx context.Context) iter.Seq2[FailedVM, error] {
+	return list[FailedVM](ctx, c, "/v1/failed-vms", nil)
 }
 
 // VM reads one VM.

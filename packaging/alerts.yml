@@ -90,3 +90,24 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "New connections are refused for VMs that have filled their room. Their agents' logs name them. More memory gives a VM more room."
+      - alert: PalisadeVMsFailed
+        expr: max(palisade_vms_failed and on (instance) palisade_is_leader == 1) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "VMs that are to run cannot be started: {{ $value }}. `palisade host failed-vms` lists them, with the reasons."
+      - alert: PalisadeVMsCrashed
+        # A guest that powers itself off counts too, and its tenant may leave it so. Hence only a rise is raised.
+        expr: >-
+          max(palisade_vms_crashed and on (instance) palisade_is_leader == 1)
+            - min_over_time(max(palisade_vms_crashed >= 0 and on (instance) palisade_is_leader == 1)[1h:]) > 0
+        for: 5m
+        labels: {severity: info}
+        annotations:
+          summary: "VMs have crashed within the last hour, and are still off: {{ $value }}. `palisade host failed-vms` lists them."
+      - alert: PalisadeZoneVital
+        expr: max by (zone, seats) (palisade_zone_vital and on (instance) palisade_is_leader == 1) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Half or more of the {{ $labels.seats }} {{ with $labels.zone }}are in zone {{ . }}{{ else }}have no zone{{ end }}, so the loss of one zone could stop changes."

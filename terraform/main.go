@@ -64,7 +64,7 @@ func (palisade) Configure(ctx context.Context, in provider.ConfigureRequest, out
 		err = warnOfRetired(ctx, &call{connection: tenant, diagnostics: &out.Diagnostics})
 	}
 	report(&out.Diagnostics, "Cannot use the cluster", err)
-	out.ResourceData = tenant
+	out.ResourceData, out.DataSourceData = tenant, tenant
 }
 
 // connection is what the provider gives its resources.
@@ -114,7 +114,9 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	}, nil
 }
 
-func (palisade) DataSources(context.Context) []func() datasource.DataSource { return nil }
+func (palisade) DataSources(context.Context) []func() datasource.DataSource {
+	return []func() datasource.DataSource{func() datasource.DataSource { return new(zones) }}
+}
 
 func (palisade) Resources(context.Context) []func() resource.Resource {
 	return []func() resource.Resource{

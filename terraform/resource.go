@@ -17,6 +17,7 @@ import (
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
 // common is the attributes that every resource has.
@@ -282,4 +283,12 @@ func text(written types.String, held string) types.String {
 		return types.StringNull()
 	}
 	return types.StringValue(held)
+}
+
+// foldedText is text for a name whose letter case does not count.
+func foldedText(written types.String, held string) types.String {
+	if fold.Text(written.ValueString()) == fold.Text(held) {
+		return written
+	}
+	return text(written, held)
 }

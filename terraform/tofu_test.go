@@ -52,7 +52,7 @@ func TestMain(m *testing.M) {
 	// With this as its only source of providers, OpenTofu asks no registry.
 	check(os.WriteFile(filepath.Join(folder, "tofurc"), fmt.Appendf(nil, "provider_installation {\n filesystem_mirror { path = %q }\n}\n", filepath.Join(folder, "plugins")), 0o600))
 
-	up := exec.Command(filepath.Join(folder, "palisade"), "up", "--hosts", "3", "--dir", filepath.Join(folder, "cluster"))
+	up := exec.Command(filepath.Join(folder, "palisade"), "up", "--hosts", "3", "--zones", "3", "--dir", filepath.Join(folder, "cluster"))
 	up.Stderr, up.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	ready := bufio.NewReader(must(up.StdoutPipe()))
 	check(up.Start())

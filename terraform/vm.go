@@ -38,6 +38,10 @@ type vm struct {
 	Image     types.String `tfsdk:"image"`
 	SSHKeys   types.List   `tfsdk:"ssh_keys"`
 	UserData  types.String `tfsdk:"user_data"`
+
+	Zone        types.String `tfsdk:"zone"`
+	SpreadGroup types.String `tfsdk:"spread_group"`
+	SpreadOver  types.String `tfsdk:"spread_over"`
 }
 
 func (*vm) schema() schema.Schema {
@@ -71,6 +75,10 @@ func (*vm) schema() schema.Schema {
 			"image":     schema.StringAttribute{Optional: true, Description: replaces},
 			"ssh_keys":  schema.ListAttribute{ElementType: types.StringType, Optional: true, Description: "Public keys, or whole files of them. " + replaces},
 			"user_data": schema.StringAttribute{Optional: true, Sensitive: true, Description: "Text, or gzip in base64. " + replaces},
+
+			"zone":         schema.StringAttribute{Optional: true, Description: "The zone that it must be in. One that it is not in replaces the VM, and its disk."},
+			"spread_group": schema.StringAttribute{Optional: true, Description: "VMs that have the same one never share a host. A change moves nothing, and is refused unless the VM's host suits it."},
+			"spread_over":  schema.StringAttribute{Optional: true, Description: "What the VMs of the spread group never share: hosts, which is the default, or zones."},
 		},
 	}
 }
@@ -88,11 +96,20 @@ func (v *vm) seed() client.Seed {
 	return client.Seed{SSHKeys: texts[string](v.SSHKeys.Elements()), UserData: v.UserData.ValueString()}
 }
 
+// spread is zero unless all of it is known.
+func (v *vm) spread() client.Spread {
+	if v.SpreadGroup.ValueString() == "" || v.SpreadOver.IsUnknown() {
+		return client.Spread{}
+	}
+	return client.Spread{Group: fold.Text(v.SpreadGroup.ValueString()), Over: cmp.Or(client.SpreadOver(fold.Text(v.SpreadOver.ValueString())), client.OverHosts)}
+}
+
 func (v *vm) spec() *client.VMSpec {
 	seed := v.seed()
 	return &client.VMSpec{
 		Name: v.Name.ValueString(), Groups: v.groups(), CPUs: int(v.CPUs.ValueInt64()), MemoryMiB: int(v.MemoryMiB.ValueInt64()), Labels: textsByKey(v.Labels),
 		Image: client.ImageID(v.Image.ValueString()), DiskMiB: int(v.DiskMiB.ValueInt64()), SSHKeys: seed.SSHKeys, UserData: seed.UserData,
+		Zone: v.Zone.ValueString(), SpreadGroup: v.spread().Group, SpreadOver: v.spread().Over,
 	}
 }
 
@@ -200,8 +217,15 @@ func (v *vm) read(ctx context.Context, c *call) error {
 	v.CPUs, v.MemoryMiB, v.DiskMiB = types.Int64Value(int64(held.CPUs)), types.Int64Value(int64(held.MemoryMiB)), diskSize(held)
 	v.Stopped, v.State, v.GroupIDs = types.BoolValue(held.Stopped), types.StringValue(string(held.State)), setOf(held.Groups)
 	warnOfState(c, held)
-	if fold.Text(v.Image.ValueString()) != fold.Text(held.Image) {
-		v.Image = text(v.Image, string(held.Image))
+	v.Image, v.Zone = foldedText(v.Image, string(held.Image)), foldedText(v.Zone, held.Zone)
+	if !held.ZoneRequired {
+		v.Zone = types.StringNull()
+	}
+	if v.spread() != (client.Spread{Group: held.SpreadGroup, Over: held.SpreadOver}) {
+		v.SpreadGroup, v.SpreadOver = foldedText(v.SpreadGroup, held.SpreadGroup), types.StringNull()
+		if held.SpreadOver == client.OverZones {
+			v.SpreadOver = types.StringValue(string(held.SpreadOver))
+		}
 	}
 	if !maps.EqualFunc(textsByKey(v.Labels), held.Labels, func(written, held string) bool { return strings.TrimSpace(written) == held }) {
 		v.Labels = types.MapNull(types.StringType)
@@ -312,6 +336,12 @@ func (v *vm) patch(was *vm) client.VMPatch {
 	}
 	if !v.DiskMiB.Equal(was.DiskMiB) {
 		patch.DiskMiB = int(v.DiskMiB.ValueInt64())
+	}
+	if !v.Zone.Equal(was.Zone) {
+		patch.RequiredZone = new(v.Zone.ValueString())
+	}
+	if v.spread() != was.spread() {
+		patch.Spread = new(v.spread())
 	}
 	labels, formerLabels := textsByKey(v.Labels), textsByKey(was.Labels)
 	for key, value := range labels {

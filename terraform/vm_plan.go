@@ -22,6 +22,9 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 	if !v.Name.IsUnknown() && strings.TrimSpace(v.Name.ValueString()) == "" {
 		return errors.New("the VM's name is empty")
 	}
+	if err := v.checkPlacement(); err != nil {
+		return err
+	}
 	if err := p.vmNames.give(cmp.Or(was, &vm{}).Name, v.Name); err != nil {
 		return err
 	}
@@ -38,7 +41,7 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 		return nil
 	}
 	p.replaceIf(v.Image.IsUnknown() || fold.Text(v.Image.ValueString()) != fold.Text(was.Image.ValueString()), "image")
-	if err := v.planSeed(ctx, p, was); err != nil {
+	if err := cmp.Or(v.planSeed(ctx, p, was), v.planZone(ctx, p, was)); err != nil {
 		return err
 	}
 	if p.replacing != nil {
@@ -48,6 +51,27 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 		return fmt.Errorf("the VM would be in %d groups, and the quota is %d", len(v.groups()), *p.quota.GroupsPerVM)
 	}
 	return v.sureRefusal(p, p.Check(ctx, []client.Edit{{UpdateVM: &client.UpdateVM{VM: was.id(), VMPatch: v.patch(was)}}}))
+}
+
+// checkPlacement refuses what would silently leave a VM with no zone or no spread group, as an unset variable does.
+func (v *vm) checkPlacement() error {
+	switch empty := types.StringValue(""); {
+	case v.Zone.Equal(empty), v.SpreadGroup.Equal(empty), v.SpreadOver.Equal(empty):
+		return errors.New("zone, spread_group and spread_over cannot be empty: give a value, or null")
+	case v.SpreadGroup.IsNull() && !v.SpreadOver.IsNull():
+		return errors.New("spread_over needs a spread_group")
+	}
+	return nil
+}
+
+// planZone replaces the VM only if it is not in the zone that it now asks for.
+func (v *vm) planZone(ctx context.Context, p *planning, was *vm) error {
+	if v.Zone.IsNull() || v.Zone.Equal(was.Zone) {
+		return nil
+	}
+	held, err := p.VM(ctx, was.id())
+	p.replaceIf(err == nil && (v.Zone.IsUnknown() || held.Zone != fold.Text(v.Zone.ValueString())), "zone")
+	return err
 }
 
 // planSeed replaces the VM only if it has other keys or user data than those that are now given. The state may not know them, as after an import.
@@ -136,9 +160,9 @@ func (v *vm) checkReplacement(ctx context.Context, p *planning, old client.VMID)
 	return err
 }
 
-// sureRefusal knows that no resource makes an image, and that nothing makes room for a VM that alone is over a quota.
+// sureRefusal knows that no resource makes an image or a zone, and that nothing makes room for a VM that alone is over a quota.
 func (v *vm) sureRefusal(p *planning, err error) error {
-	if e, ok := errors.AsType[*client.Error](err); ok && strings.HasSuffix(e.Field, ".image") {
+	if e, ok := errors.AsType[*client.Error](err); ok && (strings.HasSuffix(e.Field, ".image") || strings.HasSuffix(e.Field, ".zone") && e.Code == client.CodeNotFound) {
 		return err
 	}
 	if *p.quota.VMs == 0 || int(v.CPUs.ValueInt64()) > *p.quota.CPUs || int(v.MemoryMiB.ValueInt64()) > *p.quota.MemoryMiB || int(v.DiskMiB.ValueInt64()) > *p.quota.DiskMiB {

@@ -62,7 +62,7 @@ func hostCommand() *cobra.Command {
 	off := action("declare-off", "Vouch that a host is powered off, so that nothing waits for it", (*client.Client).DeclareHostOff)
 	off.Long = off.Short + ".\n\nIf it is in fact running, it may go on passing traffic that has been revoked. Check its power first."
 
-	return parent("host", "Watch, drain and remove hosts", hostDrain(), off, hostUpdate(),
+	return parent("host", "Watch, drain and remove hosts", hostDrain(), off, hostUpdate(), hostFailedVMs(),
 		action("show", "Show a host", (*client.Client).Host),
 		action("cordon", "Keep new VMs off a host", (*client.Client).CordonHost),
 		action("uncordon", "Let a host take new VMs again", (*client.Client).UncordonHost),

@@ -53,6 +53,9 @@ func drawStatus(t Table, status *client.Status) {
 	if len(status.KeptDisks) > 0 {
 		t.Line("note: hosts keep disks that no VM has (see `palisade disk list --kept`): %s", counted(status.KeptDisks, "%d on %s"))
 	}
+	if status.FailedVMs > 0 {
+		t.Line("note: VMs that have crashed or failed (see `palisade host failed-vms`): %d", status.FailedVMs)
+	}
 	if status.OldTokens > 0 {
 		t.Line("note: tokens that have no recorded maker (keep or revoke each that `palisade review list` shows): %d", status.OldTokens)
 	}

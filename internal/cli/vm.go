@@ -19,7 +19,7 @@ func vmCommand() *cobra.Command {
 		return editCommand(name+" VM...", short, func(_ *Session, args []string) ([]client.Edit, error) { return each(args, edit), nil })
 	}
 	cmd := parent("vm", "Create, run and delete VMs",
-		vmCreate(), vmList(), vmShow(), vmUpdate(), vmMove(), vmMoves(), vmConsoleLog(), vmProbe(), vmDrops(),
+		vmCreate(), vmList(), vmShow(), vmUpdate(), vmSpreadGroups(), vmMove(), vmMoves(), vmConsoleLog(), vmProbe(), vmDrops(),
 		action("start", "Start VMs", func(v client.VMID) client.Edit { return client.Edit{StartVM: v} }),
 		vmPower("stop", "Shut VMs down, keeping their addresses and disks", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} }),
 		vmPower("reboot", "Shut VMs down and start them again", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} }),
@@ -94,6 +94,9 @@ func vmCreate() *cobra.Command {
 	f.StringVar((*string)(&spec.Image), "image", "", "the image to boot")
 	f.StringArrayVar(&keyFiles, "ssh-key", nil, "a `file` of public keys: OpenSSH, RFC 4716 or PEM")
 	f.StringVar(&userDataFile, "user-data", "", "a `file` for cloud-init, which may be in gzip or base64")
+	f.StringVar(&spec.Zone, "zone", "", "the zone that it must be in (default: any)")
+	f.StringVar(&spec.SpreadGroup, "spread-group", "", "a `name` of your choice; VMs that have the same one never share a host")
+	f.StringVar((*string)(&spec.SpreadOver), "spread-over", "", spreadOverUsage)
 	f.StringVar((*string)(&spec.Host), "host", "", "the host to place it on (operators only)")
 	return cmd
 }
@@ -120,7 +123,8 @@ func groupIDs(names []string) []client.GroupID {
 
 func vmUpdate() *cobra.Command {
 	var patch client.VMPatch
-	var name string
+	var name, zone string
+	var spread client.Spread
 	var groups []string
 	var labels labels
 	cmd := editCommand("update VM", "Change a VM's name, labels, groups or size", func(s *Session, args []string) (_ []client.Edit, err error) {
@@ -133,6 +137,12 @@ func vmUpdate() *cobra.Command {
 		if s.Flags().Changed("group") {
 			patch.Groups = new(groupIDs(groups))
 		}
+		if s.Flags().Changed("zone") {
+			patch.RequiredZone = &zone
+		}
+		if s.Flags().Changed("spread-group") || spread.Over != "" {
+			patch.Spread = &spread
+		}
 		return []client.Edit{{UpdateVM: &client.UpdateVM{VM: client.VMID(args[0]), VMPatch: patch}}}, s.checkSize()
 	})
 	f := cmd.Flags()
@@ -143,7 +153,10 @@ func vmUpdate() *cobra.Command {
 	f.IntVar(&patch.CPUs, "cpus", 0, "virtual CPUs; restarts it unless it is stopped")
 	f.Var((*mebibytes)(&patch.MemoryMiB), "memory", "memory, in MiB or such as 8G; restarts it unless it is stopped")
 	f.Var((*mebibytes)(&patch.DiskMiB), "disk", "a larger size for its disk, in MiB or such as 40G")
-	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory", "disk")
+	f.StringVar(&zone, "zone", "", `the zone that it is in, to keep it there ("" to let it be moved to any)`)
+	f.StringVar(&spread.Group, "spread-group", "", `a spread group that its present host suits ("" for none)`)
+	f.StringVar((*string)(&spread.Over), "spread-over", "", spreadOverUsage)
+	cmd.MarkFlagsOneRequired("name", "group", "label", "remove-label", "cpus", "memory", "disk", "zone", "spread-group")
 	return cmd
 }
 
@@ -155,18 +168,20 @@ func vmList() *cobra.Command {
 	})
 	cmd.Flags().VarP((*labels)(&filter.Labels), "label", "l", "only VMs with all these labels, each as key or key=value")
 	cmd.Flags().StringVar((*string)(&filter.State), "state", "", "only VMs in this state")
+	cmd.Flags().StringVar(&filter.Zone, "zone", "", "only VMs in this zone")
+	cmd.Flags().StringVar(&filter.SpreadGroup, "spread-group", "", "only VMs of this spread group")
 	return cmd
 }
 
 func (s *Session) printVMs(vms iter.Seq2[client.VM, error]) error {
-	return PrintList(s, vms, "NAME ID STATE ADDRESS CPUS MIB GROUPS HOST FLOATING LABELS", func(v client.VM) []any {
+	return PrintList(s, vms, "NAME ID STATE ADDRESS CPUS MIB GROUPS HOST FLOATING LABELS ZONE", func(v client.VM) []any {
 		if len(v.Quarantines) > 0 {
 			v.State += client.VMState("," + quarantineMark(v.Quarantines))
 		}
 		if v.AtFlowLimit {
 			v.State += ",at-flow-limit"
 		}
-		return []any{v.Name, v.ID, v.State, v.Address, v.CPUs, v.MemoryMiB, strings.Join(v.GroupNames, ","), v.HostName, v.FloatingAddress, labelText(v.Labels)}
+		return []any{v.Name, v.ID, v.State, v.Address, v.CPUs, v.MemoryMiB, strings.Join(v.GroupNames, ","), v.HostName, v.FloatingAddress, labelText(v.Labels), v.Zone}
 	})
 }
 
@@ -205,6 +220,7 @@ func vmShow() *cobra.Command {
 				t.Row("disk", diskSize(v.DiskMiB))
 			}
 			t.Row("labels", labelText(v.Labels))
+			drawPlacement(t, v)
 			if v.Host != "" {
 				t.Row("host", v.HostName)
 			}

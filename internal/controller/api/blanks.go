@@ -10,7 +10,7 @@ import (
 
 // chosenIfAbsent are the fields for which the controller makes a choice when they are left out.
 // Decoding cannot tell that from "" or 0, which is more often a script's unset variable.
-var chosenIfAbsent = []string{"host", "vm", "pool", "tenant", "image", "secret_sha256", "uses", "count", "interval_ms", "if_match"}
+var chosenIfAbsent = []string{"host", "zone", "spread_group", "spread_over", "over", "vm", "pool", "tenant", "image", "secret_sha256", "uses", "count", "interval_ms", "if_match"}
 
 // checkBlanks refuses the values of a well-formed body that would pass for absent ones. Null is never a value.
 func checkBlanks(body []byte) error {

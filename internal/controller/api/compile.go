@@ -87,11 +87,19 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		out.RemoveMember = &state.Member{Group: groupRef(e.RemoveMember.Group), VM: vmRef(e.RemoveMember.VM)}
 	case e.CreateVM != nil:
 		out.CreateVM = compileVM(e.CreateVM)
-		if err = c.seeds.clean(out.CreateVM); err == nil {
+		out.CreateVM.Spread, err = compileSpread("spread_over", client.Spread{Group: e.CreateVM.SpreadGroup, Over: e.CreateVM.SpreadOver})
+		if err == nil {
+			err = c.seeds.clean(out.CreateVM)
+		}
+		if err == nil {
 			out.CreateVM.Host, err = c.host(e.CreateVM.Host)
 		}
 	case e.UpdateVM != nil:
 		out.UpdateVM = compileVMUpdate(e.UpdateVM)
+		if e.UpdateVM.Spread != nil {
+			out.UpdateVM.Spread = new(state.Spread)
+			*out.UpdateVM.Spread, err = compileSpread("spread.over", *e.UpdateVM.Spread)
+		}
 	case e.MoveVM != nil:
 		out.MoveVM = &state.MoveVM{VM: vmRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk, Force: e.MoveVM.Force}
 		out.MoveVM.Host, err = c.host(e.MoveVM.Host)
@@ -187,12 +195,12 @@ func compileVM(v *client.VMSpec) *state.CreateVM {
 	return &state.CreateVM{
 		Name: v.Name, Size: state.Size{CPUs: v.CPUs, MemoryMiB: v.MemoryMiB}, Labels: v.Labels,
 		Groups: groupRefs(v.Groups), NoGroups: v.Groups != nil && len(v.Groups) == 0,
-		Image: string(v.Image), DiskMiB: v.DiskMiB, SSHKeys: v.SSHKeys, UserData: v.UserData,
+		Image: string(v.Image), DiskMiB: v.DiskMiB, SSHKeys: v.SSHKeys, UserData: v.UserData, Zone: v.Zone,
 	}
 }
 
 func compileVMUpdate(u *client.UpdateVM) *state.UpdateVM {
-	out := &state.UpdateVM{VM: vmRef(u.VM), Name: u.Name, Labels: u.Labels, SetLabels: u.SetLabels, RemoveLabels: u.RemoveLabels, DiskMiB: u.DiskMiB}
+	out := &state.UpdateVM{VM: vmRef(u.VM), Name: u.Name, Labels: u.Labels, SetLabels: u.SetLabels, RemoveLabels: u.RemoveLabels, DiskMiB: u.DiskMiB, Zone: u.RequiredZone}
 	if u.Groups != nil {
 		out.Groups = new(groupRefs(*u.Groups))
 	}

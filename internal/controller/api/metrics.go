@@ -187,6 +187,8 @@ func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
 	gauge("tenants", "Tenants.", float64(counts.Tenants), nil)
 	gauge("vms", "VMs.", float64(counts.VMs), nil)
 	gauge("vms_at_flow_limit", "VMs for which a new flow was refused within the last minute, for want of room.", float64(counts.VMsAtFlowLimit), nil)
+	gauge("vms_crashed", "VMs that have crashed or powered themselves off, and that nobody has started or stopped since.", float64(counts.VMsCrashed), nil)
+	gauge("vms_failed", "VMs that are to run, and that their hosts cannot start.", float64(counts.VMsFailed), nil)
 	gauge("rules", "Rules.", float64(counts.Rules), nil)
 	for use, n := range map[string]int{"used": counts.VMs, "free": counts.AddressesFree, "waiting": counts.AddressesWaiting} {
 		gauge("addresses", "Pool addresses. A waiting one has lost its VM, but some host may still allow it.", float64(n), prometheus.Labels{"state": use})

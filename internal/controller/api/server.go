@@ -182,6 +182,7 @@ func (s *Server) routes() {
 	s.floatingRoutes()
 	s.quarantineRoutes()
 	s.imageRoutes()
+	s.zoneRoutes()
 	s.enrolRoutes()
 	s.controllerRoutes()
 	s.statusRoutes()

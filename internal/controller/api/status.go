@@ -106,7 +106,7 @@ func (s *Server) checkCluster() client.Status {
 	s.backend.Peek(func(st *state.State) {
 		counts := st.Counts()
 		out.Epoch, out.Version = epochOf(st), client.Version(st.Ledger().Version())
-		out.Tenants, out.VMs = counts.Tenants, counts.VMs
+		out.Tenants, out.VMs, out.FailedVMs = counts.Tenants, counts.VMs, counts.VMsCrashed+counts.VMsFailed
 		out.Addresses = client.AddressCounts{Total: counts.Addresses, Free: counts.AddressesFree, Waiting: counts.AddressesWaiting}
 		out.Controllers = describeControllers(st, cluster, rollCalled...)
 		for _, h := range fleet.Hosts {

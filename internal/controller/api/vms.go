@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -21,6 +22,7 @@ type vmRead struct {
 func (s *Server) vmRoutes() {
 	const vms, one = tenantPath + "/vms", tenantPath + "/vms/{vm}"
 	route(s, op("list-vms", "GET "+vms, members, "List VMs"), s.listVMs)
+	route(s, op("list-failed-vms", "GET /v1/failed-vms", operators, "List the crashed and the failed VMs of all tenants"), s.listFailedVMs)
 	route(s, op("get-vm", "GET "+one, members, "Read a VM"), s.getVM)
 	route(s, op("get-console-log", "GET "+one+"/console-log", members, "Read the end of a VM's console output"), s.consoleLog)
 	route(s, op("get-drops", "GET "+one+"/drops", members, "Count a running VM's dropped packets, by reason"), s.drops)
@@ -67,19 +69,22 @@ func (s *Server) vmRoutes() {
 func (s *Server) listVMs(ctx context.Context, in *struct {
 	InTenant
 	Paged
-	Labels []string `query:"label,explode" doc:"Only VMs with this label: key, or key=value, in any letter case. Repeat it, or put commas between them, to ask for up to 32."`
-	State  string   `query:"state" enum:"starting,running,paused,moving,stopping,stopped,failed,crashed,unreachable,unknown"`
+	Labels      []string `query:"label,explode" doc:"Only VMs with this label: key, or key=value, in any letter case. Repeat it, or put commas between them, to ask for up to 32."`
+	State       string   `query:"state" enum:"starting,running,paused,moving,stopping,stopped,failed,crashed,unreachable,unknown"`
+	Zone        string   `query:"zone" maxLength:"100"`
+	SpreadGroup string   `query:"spread_group" maxLength:"100"`
 }) (*reply[client.Page[client.VM]], error) {
 	labels, err := parseLabelFilter(in.Labels)
 	if err != nil {
 		return nil, err
 	}
+	zone, spreadGroup := fold.Text(in.Zone), fold.Text(in.SpreadGroup)
 	return viewVMs(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
 		if len(labels) == 0 && in.State == "" {
 			return c.vmPage(st, st.VMs(c.tenant, in.last, in.Limit, nil)), c.continues(st, &in.Paged)
 		}
 		keep := func(v *state.VM) bool {
-			if !labels.keeps(v) {
+			if !labels.keeps(v) || zone != "" && zone != st.ZoneOf(v) || spreadGroup != "" && spreadGroup != v.Spread.Group {
 				return false
 			}
 			if in.State == "" {
@@ -100,6 +105,15 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 			}
 		}
 		return c.vmPage(st, found), c.continues(st, &in.Paged)
+	})
+}
+
+func (s *Server) listFailedVMs(ctx context.Context, in *Paged) (*reply[client.Page[client.FailedVM]], error) {
+	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.FailedVM], error) {
+		return page(c, st, st.FailedVMs(in.last, in.Limit), func(v *state.VM) client.FailedVM {
+			t, _ := st.Tenant(v.Tenant)
+			return client.FailedVM{VM: c.describeVM(st, v), TenantName: t.Name}
+		}), nil
 	})
 }
 
@@ -140,6 +154,7 @@ func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
 		ID: client.VMID(v.ID.String()), Tenant: client.TenantID(v.Tenant.String()), Name: v.Name,
 		State: client.VMState(seen.Status), Stopped: v.Stopped, Reason: seen.Reason, LastReport: client.VMState(seen.Logged), AtFlowLimit: seen.Reason == vm.AtFlowLimit, Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),
 		CPUs: v.Size.CPUs, MemoryMiB: v.Size.MemoryMiB, DiskMiB: v.DiskMiB, Image: client.ImageID(v.Image), Labels: v.Labels,
+		Zone: st.ZoneOf(v), ZoneRequired: v.Zone != "", SpreadGroup: v.Spread.Group, SpreadOver: client.SpreadOver(v.Spread.Over()),
 		Created: v.Created.Time(), ETag: vmETag(v.Version), Quarantines: presentQuarantines(st, v.Tenant, v),
 	}
 	if seen.Sighting.Ago > 0 {

@@ -12,11 +12,42 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // zonesToOutlastOne is the fewest zones over which a majority can be spread so that it outlasts the loss of any.
 const zonesToOutlastOne = 3
+
+func (s *Server) zoneRoutes() {
+	route(s, op("list-zones", "GET /v1/zones", members, "List the zones that a VM can ask for"),
+		func(ctx context.Context, in *Paged) (*reply[client.Page[client.Zone]], error) {
+			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Zone], error) {
+				return page(c, st, st.Zones(in.last, in.Limit), func(z state.Zone) client.Zone { return client.Zone(z) }), nil
+			})
+		})
+	route(s, op("list-spread-groups", "GET "+tenantPath+"/spread-groups", members, "List spread groups"),
+		func(ctx context.Context, in *struct {
+			InTenant
+			Paged
+		}) (*reply[client.Page[client.SpreadGroup]], error) {
+			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.SpreadGroup], error) {
+				return page(c, st, st.SpreadGroups(c.tenant, in.last, in.Limit), func(g *state.SpreadGroup) client.SpreadGroup {
+					return client.SpreadGroup{Name: g.Group, Over: client.SpreadOver(g.Over()), VMs: g.VMs}
+				}), nil
+			})
+		})
+}
+
+func compileSpread(field string, s client.Spread) (state.Spread, error) {
+	switch over := client.SpreadOver(fold.Text(s.Over)); {
+	case over != "" && s.Group == "":
+		return state.Spread{}, fail(client.CodeInvalid, field, "to spread VMs, name their spread group")
+	case over == "", over == client.OverHosts, over == client.OverZones:
+		return state.Spread{Group: s.Group, OverZones: over == client.OverZones}, nil
+	}
+	return state.Spread{}, fail(client.CodeInvalid, field, "VMs are spread over hosts or zones, not %.40q", s.Over)
+}
 
 func (s *Server) updateController(ctx context.Context, in *struct {
 	Keyed
@@ -128,8 +159,10 @@ func zoneGauges(zones []client.ZoneStatus, gauge gaugeFunc) {
 		gauge("zone_witnesses", "Witnesses in each zone.", float64(z.Witnesses), labels)
 	}
 	for name, seats := range map[string]func(client.ZoneStatus) int{"voters": voters, "witnesses": witnesses} {
+		labels, value := prometheus.Labels{"zone": "", "seats": name}, 0.0
 		if z, _, found := vitalZone(zones, seats); found {
-			gauge("zone_vital", "Present if there are three zones or more, and the loss of this one would leave no majority of these seats.", 1, prometheus.Labels{"zone": z.Name, "seats": name})
+			labels["zone"], value = z.Name, 1
 		}
+		gauge("zone_vital", "Whether there are three zones or more, and the loss of one would leave no majority of these seats.", value, labels)
 	}
 }

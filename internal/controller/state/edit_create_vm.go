@@ -24,6 +24,9 @@ type CreateVM struct {
 	UserData string     `cbor:"9,keyasint,omitempty"`
 	// DiskMiB is zero for a disk of its image's size.
 	DiskMiB int `cbor:"70,keyasint,omitempty"`
+	// An empty Zone lets the VM go to any.
+	Zone   string `cbor:"840,keyasint,omitempty"`
+	Spread Spread `cbor:"841,keyasint,omitzero"`
 	// Host is for operators. The VM waits for that host even if it is down.
 	Host id.Host `cbor:"10,keyasint,omitempty"`
 }
@@ -38,7 +41,7 @@ func (c *CreateVM) check() *Error {
 		return noImage(c.Image)
 	}
 	return cmp.Or(refusal(cleanUserData(c.UserData)), checkLabels(c.Labels), refusal(cleanSSHKeys(c.SSHKeys)),
-		checkGroups(c.Groups), c.Size.or(DefaultSize()).check())
+		checkGroups(c.Groups), c.Size.or(DefaultSize()).check(), refusal(cleanZone(c.Zone)), refusal(cleanSpread(c.Spread)))
 }
 
 func (c *CreateVM) weigh(s *scale) {
@@ -99,6 +102,12 @@ func (ed *editor) modelVM(c *CreateVM) (v *VM, err *Error) {
 		v.Image = image.Name
 	}
 	if err := ed.sizeDisk(v, c.DiskMiB); err != nil {
+		return nil, err
+	}
+	if v.Zone, err = ed.base.knownZone(c.Zone); err != nil {
+		return nil, err
+	}
+	if v.Spread, err = cleanSpread(c.Spread); err != nil {
 		return nil, err
 	}
 	if v.Labels, err = cleanLabels(c.Labels); err != nil {

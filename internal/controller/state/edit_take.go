@@ -107,7 +107,11 @@ func takeReleased(pools []*Pool, fits func(Release) bool) policy.Addr {
 	for _, p := range pools {
 		if i := slices.IndexFunc(p.Released, fits); i >= 0 {
 			a := p.Released[i].Addr
-			p.Released = slices.Concat(p.Released[:i], p.Released[i+1:])
+			if i == 0 && len(p.Released) > 1 { // the usual case needs no copy
+				p.Released = p.Released[1:]
+			} else {
+				p.Released = slices.Concat(p.Released[:i], p.Released[i+1:])
+			}
 			return a
 		}
 	}

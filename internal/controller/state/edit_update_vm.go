@@ -19,6 +19,9 @@ type UpdateVM struct {
 	Size   *Size              `cbor:"5,keyasint,omitzero"`
 	// DiskMiB, unless zero, grows the disk. That needs no restart.
 	DiskMiB int `cbor:"70,keyasint,omitempty"`
+	// Zone and Spread move nothing, so they are refused unless the VM's host suits them. Their zero values free it.
+	Zone   *string `cbor:"840,keyasint,omitzero"`
+	Spread *Spread `cbor:"841,keyasint,omitzero"`
 	// These leave the other labels alone, and apply after Labels. Keys match in any letter case.
 	SetLabels    map[string]string `cbor:"6,keyasint,omitempty"`
 	RemoveLabels []string          `cbor:"7,keyasint,omitempty"`
@@ -31,6 +34,12 @@ func (u *UpdateVM) check() *Error {
 	}
 	if u.Groups != nil {
 		err = cmp.Or(err, checkGroups(*u.Groups))
+	}
+	if u.Zone != nil {
+		err = cmp.Or(err, refusal(cleanZone(*u.Zone)))
+	}
+	if u.Spread != nil {
+		err = cmp.Or(err, refusal(cleanSpread(*u.Spread)))
 	}
 	if slices.ContainsFunc(u.RemoveLabels, tooLong) {
 		err = cmp.Or(err, refuse(CodeInvalid, "remove_labels", "a label's key has at most %d characters", MaxNameLength))
@@ -69,6 +78,16 @@ func (u *UpdateVM) apply(ed *editor) *Error {
 	}
 	if u.Groups != nil {
 		if v.Groups, err = ed.groupSet(*u.Groups); err != nil {
+			return err
+		}
+	}
+	if u.Zone != nil {
+		if v.Zone, err = ed.base.knownZone(*u.Zone); err != nil {
+			return err
+		}
+	}
+	if u.Spread != nil {
+		if v.Spread, err = cleanSpread(*u.Spread); err != nil {
 			return err
 		}
 	}

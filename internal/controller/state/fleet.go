@@ -24,7 +24,9 @@ type fleet struct {
 
 	// The rest is indexes.
 	hostNames       cow.Sorted[string, id.Host]
-	openHosts       cow.Set[slot]
+	openHosts       openHosts
+	zones           cow.Sorted[string, int] // how many hosts each has
+	hostsInPools    cow.Map[id.Host, bool]
 	staged          cow.Sorted[id.Disk, *Disk]
 	copies          cow.Map[id.Disk, id.Disk] // the staged disk that is filled from each
 	tokenHashes     cow.Map[[32]byte, *Token]

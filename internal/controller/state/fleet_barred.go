@@ -75,6 +75,7 @@ func (w *write) barNewHost(host id.Host, tunnel policy.Endpoint) {
 	}
 	was := w.tunnelOf(host)
 	w.ledger.Expect(host, tunnel)
+	w.indexAddresses(host)
 	w.recordMachines(was, w.tunnelOf(host))
 	w.result.Affected = []id.Tenant{id.Fleet}
 	w.touch(id.Fleet)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -71,11 +72,12 @@ type host struct {
 	bases cow.Map[baseFile, int] // how many of them lie on each
 }
 
+// storeHost takes a host that is being loaded, or one that has yet to join and so is not open.
 func (s *fleet) storeHost(record Host) {
 	h := &host{Host: record}
 	cow.Add(&s.hosts, s.gen, h.ID, h)
 	s.hostNames.Set(s.gen, fold.Text(h.Name), h.ID)
-	s.updateHost(h, func() {})
+	s.countInZone(h.Zone, +1)
 }
 
 // editHost returns a host for writing, or nil. What hosts.Get returns may be in a frozen copy too.
@@ -87,10 +89,21 @@ func (s *fleet) updateHost(h *host, edit func()) {
 		edit()
 		return
 	}
-	s.openHosts.Delete(s.gen, h.slot())
+	was, wasOpen := h.slot(), h.open()
 	edit()
+	now := h.slot()
+	if now == was && h.open() == wasOpen {
+		return
+	}
+	if wasOpen {
+		s.openHosts.remove(s.gen, was)
+	}
+	s.listIfOpen(h)
+}
+
+func (s *fleet) listIfOpen(h *host) {
 	if h.open() {
-		s.openHosts.Add(s.gen, h.slot())
+		s.openHosts.add(s.gen, h.slot())
 	}
 }
 
@@ -156,7 +169,7 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 	case !h.Revoked:
 		return refuse(CodeNameTaken, "name", "there is a host called %s already; choose another name, or revoke that host first", name)
 	}
-	if err := w.checkStoreIsFree(e.Store, name); err != nil {
+	if err := cmp.Or(w.checkStoreIsFree(e.Store, name), w.checkZoneFor(h, zone)); err != nil {
 		return err
 	}
 	if err := w.spendJoinToken(); err != nil {
@@ -273,9 +286,13 @@ func (w *write) removeHost(h *host) *Error {
 	for _, d := range forgotten {
 		w.storeDisk(Diff[Disk]{Before: d})
 	}
-	w.openHosts.Delete(w.gen, h.slot())
+	if h.open() {
+		w.openHosts.remove(w.gen, h.slot())
+	}
+	w.countInZone(h.Zone, -1)
 	w.hostNames.Delete(w.gen, fold.Text(h.Name))
 	w.hosts.Delete(w.gen, h.ID)
+	w.indexAddresses(h.ID)
 	if !h.Revoked {
 		w.ledger.ReplaceSecret()
 	}

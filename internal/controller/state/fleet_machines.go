@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
@@ -22,10 +23,30 @@ func (s *fleet) PoolAt(a policy.Addr) (policy.Prefix, bool) {
 	return policy.Prefix{}, false
 }
 
+// indexAddresses follows whatever may have changed a host's addresses, or removed it.
+func (s *State) indexAddresses(host id.Host) {
+	inPool := func(a policy.Addr) bool {
+		_, found := s.PoolAt(a)
+		return found
+	}
+	if h := s.ledger.Host(host); h != nil && (inPool(h.Tunnel.Addr) || inPool(h.NAT)) {
+		s.hostsInPools.Set(s.gen, host, true)
+	} else if s.hostsInPools.Get(host) {
+		s.hostsInPools.Delete(s.gen, host)
+	}
+}
+
+func (s *State) indexAllAddresses() {
+	for h := range s.ledger.Hosts() {
+		s.indexAddresses(h.ID)
+	}
+}
+
 // machinesInPools names the hosts and the controllers whose addresses lie in pools.
 func (s *State) machinesInPools() map[policy.Addr]string {
 	names := map[policy.Addr]string{}
-	for h := range s.ledger.Hosts() {
+	for host := range s.hostsInPools.Keys() {
+		h := s.ledger.Host(host)
 		for _, a := range [...]policy.Addr{h.Tunnel.Addr, h.NAT} {
 			if _, inPool := s.PoolAt(a); inPool {
 				names[a] = "host " + s.hosts.Get(h.ID).Name

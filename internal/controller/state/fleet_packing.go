@@ -34,7 +34,7 @@ func (s *State) chooseAll(vms []*VM, avoid id.Host) (map[id.VM]id.Host, *Error) 
 // largestFirst orders VMs by the largest share that each takes of what the open hosts have of any resource.
 func (p *placer) largestFirst(vms []*VM) []*VM {
 	var all load
-	for s := range p.open.All() {
+	for s := range p.sorted().withRoom(load{}) {
 		all = all.plus(s.capacity, 1)
 	}
 	share := func(v *VM) int64 {
@@ -66,20 +66,24 @@ type packing struct {
 }
 
 // place tries each VM on the fullest host that has room for it, and goes back on a choice that leaves a later one over.
+// The VMs come from one host, so no two are in one spread group.
 func (k *packing) place(vms []*VM) bool {
 	if len(vms) == 0 {
 		return true
 	}
-	need := k.need(vms[0])
-	var candidates []slot
-	for s := range k.open.All() {
-		k.effort--
-		if s.host != k.avoid && k.fits(s, need) && !k.crowded(s) {
-			candidates = append(candidates, s)
+	need, b := k.need(vms[0]), k.base.boundsOf(vms[0], &k.spreads)
+	var candidates []*slot
+	k.effort -= k.sorted().count
+	for s := range k.open.withRoom(need.least()) {
+		if s.host != k.avoid && b.allowZone(s.zone) && b.allowHost(s.host) && k.fits(s, need) && !k.crowded(s) {
+			candidates = append(candidates, &s)
 		}
 	}
-	// Hosts that are alike lead to the same outcome.
-	candidates = slices.CompactFunc(candidates, func(a, b slot) bool { return a.used == b.used && a.capacity == b.capacity })
+	slices.SortFunc(candidates, compareSlots)
+	// Hosts that are alike lead to the same outcome, unless a later VM's bounds tell them apart.
+	if !slices.ContainsFunc(vms[1:], (*VM).isBounded) {
+		candidates = slices.CompactFunc(candidates, func(a, b *slot) bool { return a.used == b.used && a.capacity == b.capacity })
+	}
 	for _, s := range slices.Backward(candidates) {
 		if k.effort < 0 {
 			return false

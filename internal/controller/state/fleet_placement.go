@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -21,6 +22,12 @@ func (a load) plus(b load, times int) load {
 	return load{a.Size.plus(b.times(times)), a.diskMiB + times*b.diskMiB}
 }
 
+func (a load) covers(b load) bool { return b.within(a.Size) && b.diskMiB <= a.diskMiB }
+
+func (a load) orMore(b load) load {
+	return load{Size{max(a.CPUs, b.CPUs), max(a.MemoryMiB, b.MemoryMiB)}, max(a.diskMiB, b.diskMiB)}
+}
+
 // need is what a VM takes of its host.
 type need struct {
 	load
@@ -28,6 +35,9 @@ type need struct {
 	// base is part of the load, but a host that has it already needs no room for it.
 	base baseFile
 }
+
+// least is what the VM takes of a host that has its image.
+func (n need) least() load { return load{n.Size, n.diskMiB - n.base.sizeMiB} }
 
 // footprint is the VM's size with what its QEMU takes.
 func (v *VM) footprint() Size {
@@ -72,13 +82,16 @@ type slot struct {
 	vms            int
 	host           id.Host
 	used, capacity load
-	// guests says that it runs real guests and nothing else. sound says that it can start one.
-	guests, sound bool
+	class
 }
 
-func (a slot) Before(b slot) bool {
-	return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.vms, b.vms), cmp.Compare(a.host, b.host)) < 0
+func compareSlots(a, b *slot) int {
+	return cmp.Or(cmp.Compare(a.load, b.load), cmp.Compare(a.vms, b.vms), cmp.Compare(a.host, b.host))
 }
+
+func (a *slot) before(b *slot) bool { return compareSlots(a, b) < 0 }
+
+func (a *slot) free() load { return a.capacity.plus(a.used, -1).orMore(load{}) }
 
 // with returns the slot with a VM more, or with by = -1 one fewer.
 func (a slot) with(n need, by int) slot {
@@ -91,12 +104,12 @@ func (a slot) with(n need, by int) slot {
 }
 
 // takes reports whether the host could run such a VM, if it had the room.
-func (a slot) takes(n need) bool { return n.guest == a.guests && (a.sound || !n.guest) }
+func (a class) takes(n need) bool { return n.guest == a.guests && (a.sound || !n.guest) }
 
 func (h *Host) slot() slot {
 	return slot{
 		vms: h.VMs, host: h.ID, used: load{h.Used, h.ReservedMiB}, capacity: load{h.Capacity, h.OfferedMiB()},
-		guests: h.Kind == vm.Guests, sound: h.Store.Problem == "",
+		class: class{zone: h.Zone, guests: h.Kind == vm.Guests, sound: h.Store.Problem == ""},
 	}.with(need{}, 0)
 }
 
@@ -107,9 +120,12 @@ func (h *Host) open() bool { return h.Live && !h.CutOff && !h.Cordoned && !h.Rev
 // It is good only until a host is stored.
 type placer struct {
 	base    *State
-	open    cow.Set[slot]
+	open    openHosts
+	spreads spreadGroups
 	gen     cow.Generation // its own, so that it writes to nothing of the state's
 	changed map[id.Host]slot
+	// unsorted has the changes that open lacks. Most commands place one VM, and so never pay for sorting it in.
+	unsorted []Diff[slot]
 	// arriving counts the VMs that have been placed, by their image and host.
 	arriving map[baseOnHost]int
 	// oneTenant says that the command is a tenant's change.
@@ -122,7 +138,7 @@ type baseOnHost struct {
 }
 
 func (s *State) newPlacer() *placer {
-	return &placer{base: s, open: s.openHosts, gen: cow.Next(), changed: map[id.Host]slot{}, arriving: map[baseOnHost]int{}}
+	return &placer{base: s, open: s.openHosts, spreads: s.spreads, gen: cow.Next(), changed: map[id.Host]slot{}, arriving: map[baseOnHost]int{}}
 }
 
 func (p *placer) slot(h id.Host) slot {
@@ -145,9 +161,19 @@ func (p *placer) count(h id.Host, n need, by int) {
 		p.arriving[image]++
 	}
 	p.changed[h] = now
-	if p.open.Delete(p.gen, was) {
-		p.open.Add(p.gen, now)
+	if p.base.hosts.Get(h).open() {
+		p.unsorted = append(p.unsorted, Diff[slot]{&was, &now})
 	}
+}
+
+// sorted returns the open hosts, with all that has been counted.
+func (p *placer) sorted() *openHosts {
+	for _, diff := range p.unsorted {
+		p.open.remove(p.gen, *diff.Before)
+		p.open.add(p.gen, *diff.After)
+	}
+	p.unsorted = p.unsorted[:0]
+	return &p.open
 }
 
 // crowded reports whether one more VM could take the host past its limit of tenants. Each that the operator's command has moved there may be another's.
@@ -159,38 +185,87 @@ func (p *placer) crowded(s slot) bool {
 	return p.base.holds(revision.TenantsPerHost) && tenants >= policy.MaxTenants
 }
 
-// choose gives a VM the least loaded open host with room, or returns zero. That
-// is the first in order, unless the VM is too large for hosts that are less loaded.
-func (p *placer) choose(v *VM, avoid id.Host) (chosen id.Host) {
-	n := p.need(v)
-	for s := range p.open.All() {
-		if s.host != avoid && p.fits(s, n) && !p.crowded(s) {
-			chosen = s.host
-		}
-		if chosen != 0 || s.load >= 1e6 {
-			break
-		}
+// choose gives a VM the least loaded open host that has room and is within its bounds, or returns zero.
+func (p *placer) choose(v *VM, avoid id.Host) id.Host {
+	best := p.find(v, avoid)
+	if best != 0 {
+		p.count(best, p.need(v), +1)
+		p.spreads.edit(p.gen, v, func(g *SpreadGroup, gen cow.Generation, v *VM) { g.seats.Set(gen, best, v.ID) })
 	}
-	if chosen != 0 {
-		p.count(chosen, n, +1)
+	return best
+}
+
+func (p *placer) find(v *VM, avoid id.Host) id.Host {
+	n, b := p.need(v), p.base.boundsOf(v, &p.spreads)
+	var best slot
+	for _, t := range p.sorted().trees {
+		if !t.slot.takes(n) || !b.allowZone(t.slot.zone) {
+			continue
+		}
+		t.visit(n.least(), func(s slot) bool {
+			suits := s.host != avoid && s.load < 1e6 && b.allowHost(s.host) && p.fits(s, n) && !p.crowded(s)
+			if suits && (best.host == 0 || s.before(&best)) {
+				best = s
+			}
+			return !suits
+		})
 	}
-	return chosen
+	return best.host
+}
+
+// outOfBounds says why choose found no host for a VM that would have one but for its zone or its spread group. Otherwise it returns nil.
+func (p *placer) outOfBounds(v *VM, avoid id.Host) *Error {
+	host, name, freer := "host", v.Name, *v
+	if !p.oneTenant {
+		name = p.base.tenants.Get(v.Tenant).Name + "/" + name
+	}
+	if avoid != 0 {
+		host = "other host"
+	}
+	if v.Zone != "" {
+		host += " in zone " + v.Zone
+	}
+	freer.Spread = Spread{}
+	switch {
+	case p.find(&freer, avoid) == 0:
+	case v.Spread.OverZones:
+		return refuse(CodeNoCapacity, "spread_group", "VM %s needs a zone with no other VM of spread group %s, and no %s that has room for it is in one", name, v.Spread.Group, host)
+	default:
+		return refuse(CodeNoCapacity, "spread_group", "every %s that has room for VM %s has a VM of spread group %s already", host, name, v.Spread.Group)
+	}
+	freer.Zone = ""
+	if p.find(&freer, avoid) != 0 {
+		return refuse(CodeNoCapacity, "zone", "no %s can take VM %s, which must be in that zone and needs %s", host, name, p.need(v))
+	}
+	return nil
 }
 
 // noRoom says why choose found no host.
 func (p *placer) noRoom(v *VM, avoid id.Host) *Error {
-	if p.open.Len() == 0 {
+	if p.sorted().count == 0 {
 		return refuse(CodeNoCapacity, "", "no host is live and open to new VMs, so VM %s has nowhere to run", v.Name)
+	}
+	if v.isBounded() {
+		if err := p.outOfBounds(v, avoid); err != nil {
+			return err
+		}
 	}
 	if !p.base.holds(revision.DiskRecords) {
 		avoid = 0 // refusals are stored, so an old log must give the old words
 	}
 	n, suitable := p.need(v), false
-	if least, _ := p.open.Min(); p.fits(least, n) && p.crowded(least) {
-		return refuse(CodeNoCapacity, "", "no host can take VM %s: those with room have VMs of %d tenants, which is the limit", v.Name, policy.MaxTenants)
+	var least slot
+	for _, t := range p.open.trees {
+		t.visit(load{}, func(s slot) bool {
+			if least.host == 0 || s.before(&least) {
+				least = s
+			}
+			suitable = suitable || s.host != avoid && s.takes(n)
+			return s.host == avoid
+		})
 	}
-	for s := range p.open.All() {
-		suitable = suitable || s.host != avoid && s.takes(n)
+	if p.fits(least, n) && p.crowded(least) {
+		return refuse(CodeNoCapacity, "", "no host can take VM %s: those with room have VMs of %d tenants, which is the limit", v.Name, policy.MaxTenants)
 	}
 	switch {
 	case suitable:
@@ -215,9 +290,12 @@ func (n need) String() string {
 // placeVMs finds room for the VMs that a change creates, moves or resizes.
 func (ed *editor) placeVMs() *Error {
 	var leaving []*VM
-	var bound, free []Diff[VM]
+	var bound, free, reseated []Diff[VM]
 	for _, diff := range ed.vms.diffs {
 		was, now := diff.Before, diff.After
+		if !samePlace(cmp.Or(was, &noVM), cmp.Or(now, &noVM)) {
+			reseated = append(reseated, diff)
+		}
 		if was != nil && now != nil && was.Host == now.Host && was.Size == now.Size && was.DiskMiB == now.DiskMiB {
 			continue
 		}
@@ -230,11 +308,16 @@ func (ed *editor) placeVMs() *Error {
 			free = append(free, diff)
 		}
 	}
-	if len(bound)+len(free)+len(ed.staged) == 0 {
+	if len(bound)+len(free)+len(reseated)+len(ed.staged) == 0 {
 		return nil
 	}
 	p := ed.base.newPlacer()
 	p.oneTenant = true
+	if err := p.seat(reseated); err != nil {
+		return err
+	}
+	// A VM that may go to any zone must not take the only place of one that may not.
+	slices.SortStableFunc(free, func(a, b Diff[VM]) int { return set(a.After.Zone == "") - set(b.After.Zone == "") })
 	for _, v := range leaving {
 		p.count(v.Host, p.need(v), -1)
 	}

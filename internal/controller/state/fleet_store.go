@@ -161,6 +161,9 @@ func (w *write) updateHostOffer(h *host, u *UpdateHost) *Error {
 	if err != nil {
 		return err
 	}
+	if err := w.checkZoneFor(h, zone); err != nil {
+		return err
+	}
 	var did []string
 	if zone != h.Zone {
 		did = append(did, "put it in zone "+zone)

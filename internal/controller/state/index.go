@@ -115,9 +115,10 @@ var vmIndexes = [...]func(s *State, v, was, now *VM){
 	func(s *State, v, was, now *VM) {
 		s.readdress(v.ID, was.Addr, now.Addr)
 		s.readdress(v.ID, was.Floating, now.Floating)
+		s.indexSpread(was, now)
 	},
 	func(s *State, v, was, now *VM) {
-		s.countLimit(was, now)
+		s.indexTroubles(was, now)
 		if now == &noVM {
 			s.vms.Delete(s.gen, v.ID)
 		} else {

@@ -34,8 +34,9 @@ func Load(in io.Reader) (*State, error) {
 	}
 	l.loading = false
 	for h := range l.hosts.Values() {
-		l.updateHost(h, func() {})
+		l.listIfOpen(h)
 	}
+	l.indexAllAddresses()
 	l.loaded = l.ledger.Version()
 	l.publishKeyTicks()
 	return l.State, nil

@@ -192,6 +192,9 @@ func (v *VM) pack(p *packer) {
 		p.flag(&v.Second.Former)
 	}
 	packNumber(p, &v.DiskMiB)
+	packText(p, &v.Zone)
+	packText(p, &v.Spread.Group)
+	p.flag(&v.Spread.OverZones)
 }
 
 func (g *Group) pack(p *packer) {

@@ -325,11 +325,11 @@ func checkIndexes(t *testing.T, s *State) {
 		equal(t, "host's use", h.Used, used[h.ID])
 		equal(t, "host within capacity", h.Used.within(h.Capacity), true)
 		equal(t, "host's liveness", h.Live, s.ledger.Live(h.ID))
-		if slices.Contains(slices.Collect(s.openHosts.All()), h.slot()) && h.open() {
+		if slices.Contains(slices.Collect(s.openHosts.withRoom(load{})), h.slot()) && h.open() {
 			open = append(open, h.slot())
 		} else {
 			equal(t, "open host not listed", h.open(), false)
 		}
 	}
-	equal(t, "open hosts", s.openHosts.Len(), len(open))
+	equal(t, "open hosts", s.openHosts.count, len(open))
 }

@@ -85,7 +85,7 @@ const (
 
 // vmValues leaves out what VMFacts has. User data may hold secrets, so only its length is shown.
 func (s *State) vmValues(v *VM) values {
-	out := values{"image": v.Image}
+	out := values{"image": v.Image, "zone": v.Zone, "spread_group": v.Spread.Group, "spread_over": v.Spread.Over()}
 	if h := s.hosts.Get(v.Host); h != nil {
 		out[ValueHost] = h.Name
 	}

@@ -24,6 +24,7 @@ type tenancy struct {
 	holders     cow.Map[policy.Addr, id.VM] // of own and floating addresses
 	imageUses   cow.Map[string, int]
 	seconded    cow.Set[tenantVM] // the VMs whose Second is not zero
+	spreads     spreadGroups
 	ruleCount   int
-	atFlowLimit int // VMs
+	troubles    troubles
 }

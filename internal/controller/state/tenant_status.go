@@ -29,20 +29,10 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 	return specs, h.Reassigned
 }
 
-// countLimit keeps the number of VMs that are at their limit of flows.
-func (s *tenancy) countLimit(was, now *VM) {
-	if was.Reason == vm.AtFlowLimit {
-		s.atFlowLimit--
-	}
-	if now.Reason == vm.AtFlowLimit {
-		s.atFlowLimit++
-	}
-}
-
 // setPhase bypasses storeVM, since it changes no name, address, group or size.
 func (w *write) setPhase(v VM, phase vm.Phase, reason string) {
 	v.Reported, v.Reason = phase, reason
-	w.countLimit(w.FindVM(v.ID), &v)
+	w.indexTroubles(w.FindVM(v.ID), &v)
 	w.vms.Set(w.gen, v.ID, &v)
 	w.reviewLater(v.ID)
 	if v.NextDisk != 0 {
@@ -59,6 +49,7 @@ func (w *write) rollOut(c *rollout.Command) {
 	tunnel := w.tunnelOf(joining)
 	outcome := w.ledger.Apply(c)
 	w.recordMachines(tunnel, w.tunnelOf(joining))
+	w.indexAddresses(joining)
 	w.result.Outcome = outcome
 	w.addresses.freed = append(w.addresses.freed, outcome.Freed...)
 	dark := slices.Concat(outcome.Lost, outcome.Returned)
@@ -140,7 +131,11 @@ func (w *write) rescue(lost []id.Host) {
 			if v.Pinned {
 				w.setPhase(*v, vm.Failed, "the host that the operator chose lost its lease before it ran the VM")
 			} else if to := p.choose(v, h.ID); to == 0 {
-				w.setPhase(*v, vm.Failed, "its host lost its lease before it ran the VM, and no other host has room")
+				why := "its host lost its lease before it ran the VM, and no other host has room"
+				if v.isBounded() {
+					why += " where its zone and its spread group allow"
+				}
+				w.setPhase(*v, vm.Failed, why)
 			} else {
 				d.move(v, to, false)
 			}

@@ -37,6 +37,9 @@ type VM struct {
 	Placed id.Version `cbor:"16,keyasint"`
 	Pinned bool       `cbor:"17,keyasint,omitempty"` // an operator chose Host
 	HasRun bool       `cbor:"18,keyasint,omitempty"` // on Host, with its present disk if it has one
+	// Zone is the one that its owner has asked for, or empty. Host is always in it.
+	Zone   string `cbor:"840,keyasint,omitempty"`
+	Spread Spread `cbor:"841,keyasint,omitzero"`
 	// Reported and Reason are Host's last word on this Boot.
 	Reported vm.Phase `cbor:"19,keyasint,omitempty"`
 	Reason   string   `cbor:"20,keyasint,omitempty"`
@@ -89,7 +92,7 @@ func (v *VM) groups() []id.Group {
 }
 
 func sameVM(a, b *VM) bool {
-	return sameSpec(a, b) && slices.Equal(a.Groups, b.Groups) && maps.Equal(a.Labels, b.Labels) &&
+	return sameSpec(a, b) && samePlace(a, b) && slices.Equal(a.Groups, b.Groups) && maps.Equal(a.Labels, b.Labels) &&
 		a.Floating == b.Floating && a.Second == b.Second && slices.Equal(a.Quarantines, b.Quarantines)
 }
 

@@ -2,7 +2,8 @@ import { controllerTime, get, path } from "./api.js";
 import { latencyChart } from "./chart.js";
 import { badge, card, duration, el, empty, figure, link, muted, number, plural } from "./dom.js";
 import { hostMap } from "./hosts.js";
-import { live, numeric, table } from "./live.js";
+import { live, numeric, pagedTable, table } from "./live.js";
+import { vmColumns } from "./vms.js";
 
 const rolloutsShown = 4;
 const holdersShown = 3;
@@ -19,7 +20,14 @@ export function fleetPage() {
       card("Time to enforced", key, live({ load: latency, draw: latencyChart, everyMS: 1000 })),
       card("Rollouts in flight", muted("oldest first"), live({ load: status, draw: rollouts, everyMS: 1000 }))),
     hostMap(),
+    failedVMs(),
   ];
+}
+
+function failedVMs() {
+  const tenant = { title: "Tenant", cell: (vm) => link(path`/tenants/${vm.tenant}`, vm.tenant_name) };
+  const columns = vmColumns(true).filter(({ title }) => ["Name", "State", "Host"].includes(title));
+  return card("Crashed and failed VMs", null, pagedTable("/failed-vms", {}, [...columns, tenant], "No VM has crashed or failed."));
 }
 
 function summary(status) {

@@ -14,6 +14,7 @@ export function vmColumns(withHost) {
     { title: "Groups", cell: (vm) => chips(vm.groups.map(group(vm))) },
     { title: "Size", cell: (vm) => `${plural(vm.cpus, "CPU")}, ${memory(vm.memory_mib)}` },
     { title: "Labels", cell: (vm) => chips(Object.entries(vm.labels ?? {}).map(([key, value]) => badge(`${key}=${value}`))) },
+    { title: "Zone", cell: (vm) => chips(vm.zone, vm.zone_required && badge("required"), vm.spread_group && badge(`${vm.spread_group}: spread over ${vm.spread_over}`)) },
     withHost && { title: "Host", cell: (vm) => link(path`/hosts/${vm.host}`, vm.host_name) },
   ].filter(Boolean);
 }

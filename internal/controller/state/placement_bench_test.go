@@ -1,0 +1,76 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// step applies a command as a run of its own.
+func (f *fixture) step(c Command) Result {
+	c.Actor = f.operator
+	defer f.Freeze()
+	return f.Apply(&c)
+}
+
+func (f *fixture) enforce() {
+	for range 2 {
+		now := f.ledger.Version()
+		f.step(Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: f.tenant, Cleared: now, Opened: now}}}})
+	}
+}
+
+// cycle takes a VM through its create, its report and its delete, and has each enforced.
+func (f *fixture) cycle(create CreateVM) {
+	made := f.step(f.edits(Edit{CreateVM: &create}))
+	equal(f.t, "refusal", made.Err, nil)
+	v := f.FindVM(made.Made.VMs[0])
+	f.enforce()
+	f.step(Command{Reports: []VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Running}}}})
+	f.step(f.edits(Edit{DeleteVM: &VMRef{ID: v.ID}}))
+	f.enforce()
+}
+
+// BenchmarkPlacement should give about the same times at each size.
+func BenchmarkPlacement(b *testing.B) {
+	for _, size := range []struct{ hosts, vms int }{{300, 0}, {20_000, 0}, {20_000, 30_000}} {
+		b.Run(fmt.Sprintf("%d hosts, %d VMs", size.hosts, size.vms), func(b *testing.B) {
+			f := newFixture(b, size.hosts, "10.0.0.0/12")
+			for i, h := range f.hostIDs {
+				f.must(Command{UpdateHost: &UpdateHost{Host: h, Zone: fmt.Sprint("z", i%3)}})
+			}
+			quotas := DefaultQuotas()
+			quotas.VMs, quotas.CPUs, quotas.MemoryMiB, quotas.MembersPerGroup, quotas.Floating = 50_000, 50_000, 1<<30, 50_000, new(10)
+			f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Quotas: quotas}})
+			f.must(Command{AddPool: &AddPool{Prefix: prefix("198.18.0.0/16"), Floating: true}})
+			for range size.vms / MaxVMsPerChange {
+				f.change(createVMs("", MaxVMsPerChange))
+			}
+			f.clear(id.Fleet, f.tenant)
+			run := func(name string, do func()) {
+				b.Run(name, func(b *testing.B) {
+					for b.Loop() {
+						do()
+					}
+				})
+			}
+			run("plain", func() { f.cycle(CreateVM{}) })
+			run("in a zone", func() { f.cycle(CreateVM{Zone: "z1"}) })
+			for members, spread := range map[int]Spread{2: {"few", true}, MaxSpreadVMs - 1: {"many", false}} {
+				f.change(Edit{CreateVM: &CreateVM{Count: members, Spread: spread}})
+				run("spread over "+spread.Over(), func() { f.cycle(CreateVM{Spread: spread}) })
+			}
+			run("refused", func() {
+				equal(b, "refusal", f.step(f.edits(Edit{CreateVM: &CreateVM{Size: Size{CPUs: 65}}})).Err.Code, CodeNoCapacity)
+			})
+			run("floating", func() {
+				taken := f.step(f.edits(Edit{Take: &Take{}}))
+				f.step(f.edits(Edit{Release: &taken.Made.Floating[0]}))
+				f.enforce()
+			})
+		})
+	}
+}

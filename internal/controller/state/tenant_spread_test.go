@@ -1,0 +1,192 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// inZones has a host for each letter, in the zone of that name.
+func inZones(t *testing.T, zones string) *fixture {
+	f := newFixture(t, len(zones), "10.0.0.0/20")
+	for i, h := range f.hostIDs {
+		f.must(putInZone(h, zones[i:i+1]))
+	}
+	return f
+}
+
+func putInZone(h id.Host, zone string) Command {
+	return Command{UpdateHost: &UpdateHost{Host: h, Zone: zone}}
+}
+
+var overHosts, overZones = Spread{Group: "g"}, Spread{Group: "g", OverZones: true}
+
+func TestAVMIsCreatedWithinItsBoundsOrIsToldWhyNot(t *testing.T) {
+	f := inZones(t, "aab")
+	create := func(c CreateVM) Command { return f.edits(Edit{CreateVM: &c}) }
+	f.refused(create(CreateVM{Zone: "c"}), CodeNotFound, "choose from a, b")
+	f.refused(create(CreateVM{Count: 4, Spread: overHosts}), CodeNoCapacity, "has a VM of spread group g already")
+	f.refused(create(CreateVM{Count: 3, Spread: overHosts, Zone: "a"}), CodeNoCapacity, "every host in zone a")
+	f.refused(create(CreateVM{Count: 3, Spread: overZones}), CodeNoCapacity, "needs a zone with no other VM")
+	f.refused(create(CreateVM{Count: 2, Zone: "b", Size: Size{CPUs: 40}}), CodeNoCapacity, "no host in zone b")
+	f.refused(create(CreateVM{Zone: "b", Host: f.hostIDs[0]}), CodeConflict, "must be in zone b")
+	f.refused(create(CreateVM{Count: 2, Spread: overHosts, Host: f.hostIDs[0]}), CodeConflict, "share a host")
+	for _, zone := range []string{"a", " B "} { // the first VM leaves the second its zone, whichever that is
+		f.change(Edit{CreateVM: &CreateVM{Name: "any", Spread: overZones}}, Edit{CreateVM: &CreateVM{Name: "one", Zone: zone, Spread: Spread{"G", true}}})
+		f.refused(create(CreateVM{Spread: overHosts}), CodeConflict, "are spread over zones")
+		checkBounds(t, f.State)
+		f.change(deleteVM("any"), deleteVM("one"))
+	}
+	f.must(create(CreateVM{Count: 3, Spread: overHosts}))
+	f.tenant = f.newTenant("other")
+	f.must(create(CreateVM{Count: 2, Spread: overZones}))
+}
+
+func TestASpreadGroupHasALimit(t *testing.T) {
+	f := newFixture(t, MaxSpreadVMs+1, "10.0.0.0/20")
+	quotas := DefaultQuotas()
+	quotas.VMs, quotas.CPUs = 1000, 1000
+	f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Quotas: quotas}})
+	f.change(Edit{CreateVM: &CreateVM{Count: MaxSpreadVMs, Spread: overHosts}})
+	f.refused(f.edits(Edit{CreateVM: &CreateVM{Spread: overHosts}}), CodeQuota, "over 256 VMs")
+}
+
+func TestMovesDrainsAndNewZonesKeepToBounds(t *testing.T) {
+	f := inZones(t, "aabc")
+	a1, a2, b, c := f.hostIDs[0], f.hostIDs[1], f.hostIDs[2], f.hostIDs[3]
+	f.change(Edit{CreateVM: &CreateVM{Name: "x", Host: a1, Zone: "a", Spread: overZones}}, Edit{CreateVM: &CreateVM{Name: "y", Host: b, Spread: overZones}})
+	move := func(name string, to id.Host) Command {
+		return f.edits(Edit{MoveVM: &MoveVM{VM: VMRef{Name: name}, Host: to}})
+	}
+	f.refused(move("x", c), CodeConflict, "must be in zone a")
+	f.refused(move("y", a2), CodeConflict, "share zone a")
+	f.refused(putInZone(a1, "c"), CodeConflict, "acme/x", "must be in zone a")
+	f.refused(putInZone(b, "a"), CodeConflict, "acme/y", "share zone a")
+	f.must(Command{DrainHost: &DrainHost{Host: a1}})
+	f.must(Command{DrainHost: &DrainHost{Host: b}})
+	equal(t, "hosts", [2]id.Host{f.vm("x").Host, f.vm("y").Host}, [2]id.Host{a2, c})
+	f.refused(Command{DrainHost: &DrainHost{Host: a2}}, CodeNoCapacity, "no other host in zone a can take VM acme/x")
+	f.refused(Command{DrainHost: &DrainHost{Host: c}}, CodeNoCapacity, "acme/y", "spread group g")
+	f.lose(c)
+	equal(t, "a VM that cannot be rescued says why", f.vm("y").Host == c && strings.Contains(f.vm("y").Reason, "spread group"), true)
+	f.must(Command{RevokeHost: &HostCommand{Host: a2}})
+	f.refused(Command{EnrolHost: &EnrolHost{Name: "host-1", Zone: "b", Capacity: Size{64, 1 << 16}, Key: [32]byte{1}}}, CodeConflict, "must be in zone a")
+}
+
+func TestAVMThatIsMovingHasASeatOnBothHosts(t *testing.T) {
+	f, from, to := moveFixture(t)
+	f.must(putInZone(from, "a"))
+	f.must(putInZone(to, "b"))
+	f.change(Edit{UpdateVM: &UpdateVM{VM: VMRef{Name: "db"}, Zone: new("a"), Spread: &overHosts}})
+	f.refused(f.edits(moveTo("db", to)), CodeConflict, "must be in zone a")
+	f.refused(f.edits(moveTo("db", 0)), CodeNoCapacity, "no other host in zone a")
+	f.must(putInZone(to, "a"))
+	f.change(moveTo("db", 0))
+	second := f.edits(Edit{CreateVM: &CreateVM{Name: "second", Image: f.vm("db").Image, Spread: overHosts}})
+	for _, step := range moveSteps {
+		f.refused(second, CodeNoCapacity, "spread group g")
+		f.refused(putInZone(to, "b"), CodeConflict, "acme/db")
+		step(f, "db")
+	}
+	f.must(second)
+	equal(t, "its host", f.vm("second").Host, from)
+}
+
+func TestAVMTakesOnlyBoundsThatItsHostSuits(t *testing.T) {
+	f := inZones(t, "ab")
+	f.change(Edit{CreateVM: &CreateVM{Name: "v", Count: 2, Host: f.hostIDs[0]}})
+	update := func(name string, zone *string, spread *Spread) Command {
+		return f.edits(Edit{UpdateVM: &UpdateVM{VM: VMRef{Name: name}, Zone: zone, Spread: spread}})
+	}
+	f.refused(update("v-1", new("b"), nil), CodeConflict, "must be in zone b")
+	f.must(update("v-1", new("a"), &overHosts))
+	f.refused(update("v-2", nil, &overHosts), CodeConflict, "share a host")
+	f.must(update("v-1", new(""), &Spread{}))
+	f.must(update("v-2", nil, &overZones))
+	f.must(putInZone(f.hostIDs[0], "b"))
+}
+
+func TestRandomHistoriesKeepEveryVMWithinItsBounds(t *testing.T) {
+	bounded := 0
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			r := newRandomCommands(t, seed)
+			r.must(Command{AddPool: &AddPool{Prefix: prefix("10.9.0.0/24")}})
+			for step := range 1000 {
+				c := r.next()
+				if c.Change != nil {
+					r.addBounds(c.Change)
+				}
+				if step < 10 || r.IntN(20) == 0 {
+					c = putInZone(r.host(), r.name("z"))
+				}
+				r.run(c)
+				if step%100 == 0 {
+					checkBounds(t, reload(t, r.State))
+				}
+				bounded += checkBounds(t, r.State)
+				checkChoice(t, r.State, &VM{ID: 1, Size: Size{1 + r.IntN(64), 1 + r.IntN(16<<10)}, Zone: pick(r.Rand, []string{"", "z1"})})
+			}
+		})
+	}
+	equal(t, "many VMs had bounds", bounded > 5000, true)
+}
+
+func (r *randomCommands) addBounds(c *Change) {
+	for _, e := range c.Edits {
+		zone, spread := pick(r.Rand, []string{"", "", r.name("z")}), pick(r.Rand, []Spread{{}, overHosts, overZones, {"h", false}})
+		if e.CreateVM != nil {
+			e.CreateVM.Zone, e.CreateVM.Spread = zone, spread
+		} else if e.UpdateVM != nil {
+			e.UpdateVM.Zone, e.UpdateVM.Spread = &zone, &spread
+		}
+	}
+}
+
+// checkBounds compares the VMs' records in pairs, and then the indexes with them. It returns how many have bounds.
+func checkBounds(t *testing.T, s *State) (bounded int) {
+	t.Helper()
+	vms, members, seats, down := byKey(&s.vms), 0, 0, map[Status]int{}
+	for _, v := range vms {
+		bounded, members = bounded+set(v.isBounded()), members+set(v.Spread.Group != "")
+		status, _ := s.Status(v)
+		down[status]++
+		for _, h := range slices.DeleteFunc([]id.Host{v.Host, v.Transfer.To}, func(h id.Host) bool { return h == 0 }) {
+			zone := s.hosts.Get(h).Zone
+			seats += set(v.Spread.Group != "")
+			equal(t, "a VM is in its zone", v.Zone == "" || v.Zone == zone, true)
+			for _, other := range vms {
+				if other != v && other.Tenant == v.Tenant && v.Spread.Group != "" && other.Spread.Group == v.Spread.Group {
+					equal(t, "a group's way of spreading", other.Spread, v.Spread)
+					equal(t, "two members share a host", other.Host == h || other.Transfer.To == h, false)
+					equal(t, "two members share a zone", v.Spread.OverZones && (zone == "" || s.ZoneOf(other) == zone), false)
+				}
+			}
+		}
+	}
+	for groups := range s.spreads.Values() {
+		for _, g := range groups.All() {
+			members, seats = members-g.VMs, seats-g.seats.Len()
+		}
+	}
+	equal(t, "members and seats that are not indexed", [2]int{members, seats}, [2]int{})
+	equal(t, "crashed and failed VMs", [2]int{s.Counts().VMsCrashed, s.Counts().VMsFailed}, [2]int{down[StatusCrashed], down[StatusFailed]})
+	return bounded
+}
+
+// checkChoice compares placement with a look at every host.
+func checkChoice(t *testing.T, s *State, v *VM) {
+	t.Helper()
+	var best slot
+	for h := range s.hosts.Values() {
+		suits := h.open() && h.Kind != vm.Guests && h.Used.plus(v.Size).within(h.Capacity) && (v.Zone == "" || v.Zone == h.Zone)
+		if slot := h.slot(); suits && (best.host == 0 || slot.before(&best)) {
+			best = slot
+		}
+	}
+	equal(t, "the chosen host", s.newPlacer().find(v, 0), best.host)
+}
