@@ -52,7 +52,15 @@ type Host struct {
 	Awaited       bool     `json:"awaited,omitempty" doc:"It has not joined since a restore or an upgrade, so nothing can be confirmed."`
 	Cloned        bool     `json:"cloned,omitempty" doc:"Two machines have claimed to be this host."`
 
+	Slow               *Slowness  `json:"slow,omitempty" doc:"It has been late with changes for over a minute, and gets no new VM."`
 	CertificateExpires *time.Time `json:"certificate_expires,omitempty" doc:"As its agent last said. It renews the certificate eleven months before."`
+}
+
+// Slowness is what a slow host costs its tenants.
+type Slowness struct {
+	Since   time.Time `json:"since" doc:"When it was found slow."`
+	DelayMS int64     `json:"delay_ms" doc:"About how long a change waits for it."`
+	Tenants int       `json:"tenants" doc:"How many have a VM on it."`
 }
 
 // Hosts lists all hosts.

@@ -111,3 +111,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Half or more of the {{ $labels.seats }} {{ with $labels.zone }}are in zone {{ . }}{{ else }}have no zone{{ end }}, so the loss of one zone could stop changes."
+      - alert: PalisadeHostSlow
+        expr: max by (host, zone) (palisade_slow_host_delay_seconds and on (instance) palisade_is_leader == 1)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Host {{ $labels.host }} is slow: changes of the tenants on it
+            ({{ range query (printf "max(palisade_slow_host_tenants{host=%q})" $labels.host) }}{{ .Value }}{{ end }})
+            wait about {{ $value | humanizeDuration }}. Check its load and its network, or drain it.

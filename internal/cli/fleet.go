@@ -19,7 +19,7 @@ func hostRow(h client.Host) []any {
 	for _, note := range []struct {
 		text string
 		on   bool
-	}{{"witness", h.Witness}, {"cordoned", h.Cordoned}, {"revoked", h.Revoked}, {"suspended", h.Suspended}, {"cloned", h.Cloned}, {"awaited", h.Awaited}, {"no-new-guests", h.StoreProblem != ""}} {
+	}{{"witness", h.Witness}, {"cordoned", h.Cordoned}, {"slow", h.Slow != nil}, {"revoked", h.Revoked}, {"suspended", h.Suspended}, {"cloned", h.Cloned}, {"awaited", h.Awaited}, {"no-new-guests", h.StoreProblem != ""}} {
 		if note.on {
 			notes = append(notes, note.text)
 		}
@@ -47,6 +47,9 @@ func (s *Session) printHost(h *client.Host, err error) error {
 	return s.Print(h, func(t Table) {
 		t.header(hostHeader)
 		t.Row(hostRow(*h)...)
+		if h.Slow != nil {
+			t.Line("problem: it is slow, so changes of the tenants on it (%d) wait about %v", h.Slow.Tenants, age(&h.Slow.DelayMS))
+		}
 		if h.StoreProblem != "" {
 			t.Line("problem: %s", h.StoreProblem)
 		}

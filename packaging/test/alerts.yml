@@ -65,3 +65,29 @@ tests:
       - expr: ALERTS{alertname="PalisadeRolloutStuck"}
         eval_time: 3m
         exp_samples: []
+  - name: a slow host, a vital zone and new failures of VMs are raised, and an old crash is not
+    interval: 1m
+    input_series:
+      - {series: 'palisade_is_leader{instance="a"}', values: 1x90}
+      - {series: 'palisade_slow_host_delay_seconds{instance="a", host="h7", zone="east"}', values: 0.4x20}
+      - {series: 'palisade_slow_host_tenants{instance="a", host="h7", zone="east"}', values: 12x20}
+      - {series: 'palisade_zone_vital{instance="a", seats="voters", zone="east"}', values: 1x20}
+      - {series: 'palisade_zone_vital{instance="a", seats="witnesses"}', values: 0x90}
+      - {series: 'palisade_vms_failed{instance="a"}', values: 1x20 0x69}
+      - {series: 'palisade_vms_crashed{instance="a"}', values: 3x5 4x84}
+    alert_rule_test:
+      - alertname: PalisadeHostSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, host: h7, zone: east}
+            exp_annotations:
+              summary: "Host h7 is slow: changes of the tenants on it (12) wait about 400ms. Check its load and its network, or drain it."
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="PalisadeHostSlow"}', value: 1}
+          - {labels: '{alertname="PalisadeZoneVital"}', value: 1}
+          - {labels: '{alertname="PalisadeVMsFailed"}', value: 1}
+          - {labels: '{alertname="PalisadeVMsCrashed"}', value: 1}
+      - {expr: ALERTS, eval_time: 80m, exp_samples: []}

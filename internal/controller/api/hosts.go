@@ -268,6 +268,7 @@ func (s *Server) describeHost(h state.Host, fleet rollout.Overview) client.Host 
 		Witness: status.Witness, Cloned: status.Cloned, Awaited: status.Awaited, Faults: h.Faults,
 	}
 	s.backend.Peek(func(st *state.State) {
+		out.Slow = describeSlowness(st, h)
 		if joined := st.Ledger().Host(h.ID); joined != nil && joined.NAT != 0 {
 			out.NATAddress = joined.NAT.String()
 		}

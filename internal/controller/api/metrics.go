@@ -109,8 +109,8 @@ func (s *Server) scrape(ctx context.Context, _ *struct{}) (*huma.StreamResponse,
 
 type gaugeFunc func(name, help string, value float64, labels prometheus.Labels)
 
-// gaugeWriter returns the functions by which a collector gives out its gauges. No label names a host or a
-// tenant, since thousands of series would cost more than they tell.
+// gaugeWriter returns the functions by which a collector gives out its gauges. No label names a tenant, or a
+// host that is sound, since thousands of series would cost more than they tell.
 func gaugeWriter(out chan<- prometheus.Metric, withheld bool) (gauge gaugeFunc, flag func(name, help string, on bool)) {
 	gauge = func(name, help string, value float64, labels prometheus.Labels) {
 		if withheld {
@@ -184,6 +184,7 @@ func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
 
 	var counts state.Counts
 	g.backend.Peek(func(st *state.State) { counts = st.Counts() })
+	gauge("hosts_slow", "Hosts that have been late with changes for over a minute, and get no new VM.", float64(counts.SlowHosts), nil)
 	gauge("tenants", "Tenants.", float64(counts.Tenants), nil)
 	gauge("vms", "VMs.", float64(counts.VMs), nil)
 	gauge("vms_at_flow_limit", "VMs for which a new flow was refused within the last minute, for want of room.", float64(counts.VMsAtFlowLimit), nil)
@@ -197,5 +198,8 @@ func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
 		return
 	}
 	cluster := g.backend.Consensus().Status()
-	g.backend.Peek(func(st *state.State) { zoneGauges(describeZones(st, fleet, describeControllers(st, cluster)), gauge) })
+	g.backend.Peek(func(st *state.State) {
+		zoneGauges(describeZones(st, fleet, describeControllers(st, cluster)), gauge)
+		slowHostGauges(st, gauge)
+	})
 }

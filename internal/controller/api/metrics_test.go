@@ -13,6 +13,7 @@ import (
 
 func TestAlertsUseMetricsThatExist(t *testing.T) {
 	c, _ := withVM(t)
+	c.FindSlow("host-1")
 	metrics := send(t, c, c.Access.Token, "GET /metrics", "").body
 	names := regexp.MustCompile(`palisade_\w+`).FindAllString(string(must(os.ReadFile("../../../packaging/alerts.yml"))), -1)
 	for _, name := range names {

@@ -134,7 +134,7 @@ func (s *Server) checkCluster() client.Status {
 		if out.Problems = controllerProblems(st, cluster, rollCalled, out.Quorum, commits); out.Quorum {
 			unreviewed := st.Unreviewed()
 			out.OldTokens = unreviewed.OldTokens
-			out.Problems = slices.Concat(out.Problems, reviewProblems(unreviewed), certificateProblems(st, fleet, s.backend.Time()), hostProblems(st, fleet), storeProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out))
+			out.Problems = slices.Concat(out.Problems, reviewProblems(unreviewed), certificateProblems(st, fleet, s.backend.Time()), hostProblems(st, fleet), slowHostProblems(st), storeProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out))
 			out.Zones = describeZones(st, fleet, out.Controllers)
 			out.Problems = append(out.Problems, zoneProblems(out.Zones)...)
 		}

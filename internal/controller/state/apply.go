@@ -85,6 +85,9 @@ func (w *write) run(c *Command) *Error {
 	case c.Note != nil:
 		w.note(c.Note)
 		return nil
+	case c.SlowHosts != nil:
+		w.setSlowHosts(c.SlowHosts)
+		return nil
 	case c.Expired != nil:
 		w.expireTokens(c.Expired)
 		return nil

@@ -64,6 +64,7 @@ type Command struct {
 	Rollout     *rollout.Command `cbor:"7,keyasint,omitempty"`
 	Reports     []VMReport       `cbor:"8,keyasint,omitempty"`
 	Note        *HostNote        `cbor:"40,keyasint,omitempty"`
+	SlowHosts   *SlowHosts       `cbor:"841,keyasint,omitempty"`
 	Expired     []TokenID        `cbor:"80,keyasint,omitempty"`
 	// ConfirmExpiry is a token that has been shown after its end.
 	ConfirmExpiry TokenID    `cbor:"730,keyasint,omitempty"`

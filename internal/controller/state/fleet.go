@@ -26,6 +26,7 @@ type fleet struct {
 	hostNames       cow.Sorted[string, id.Host]
 	openHosts       openHosts
 	zones           cow.Sorted[string, int] // how many hosts each has
+	slowHosts       cow.Map[id.Host, struct{}]
 	hostsInPools    cow.Map[id.Host, bool]
 	staged          cow.Sorted[id.Disk, *Disk]
 	copies          cow.Map[id.Disk, id.Disk] // the staged disk that is filled from each

@@ -43,7 +43,8 @@ type Host struct {
 	// Release is that of its agent. Agents before 0.3.0 did not say.
 	Release string `cbor:"11,keyasint,omitempty"`
 	// CutOff says that it reaches the controllers only through witnesses, and so cannot start a new VM.
-	CutOff bool `cbor:"12,keyasint,omitempty"`
+	CutOff bool     `cbor:"12,keyasint,omitempty"`
+	Slow   Slowness `cbor:"841,keyasint,omitzero"`
 	// UnboundAt is a version since which no address has left its VMs.
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
 	// Darkening are the commands whose records wait for its leases to end. It is replaced whole.
@@ -78,6 +79,7 @@ func (s *fleet) storeHost(record Host) {
 	cow.Add(&s.hosts, s.gen, h.ID, h)
 	s.hostNames.Set(s.gen, fold.Text(h.Name), h.ID)
 	s.countInZone(h.Zone, +1)
+	s.setSlowness(h, h.Slow)
 }
 
 // editHost returns a host for writing, or nil. What hosts.Get returns may be in a frozen copy too.
@@ -290,6 +292,7 @@ func (w *write) removeHost(h *host) *Error {
 		w.openHosts.remove(w.gen, h.slot())
 	}
 	w.countInZone(h.Zone, -1)
+	w.slowHosts.Delete(w.gen, h.ID)
 	w.hostNames.Delete(w.gen, fold.Text(h.Name))
 	w.hosts.Delete(w.gen, h.ID)
 	w.indexAddresses(h.ID)

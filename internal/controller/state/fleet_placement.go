@@ -114,7 +114,9 @@ func (h *Host) slot() slot {
 }
 
 // open reports whether placement may choose the host.
-func (h *Host) open() bool { return h.Live && !h.CutOff && !h.Cordoned && !h.Revoked }
+func (h *Host) open() bool {
+	return h.Live && !h.CutOff && !h.Cordoned && !h.Revoked && h.Slow.Delay == 0
+}
 
 // placer chooses hosts for one command, on a copy of the open hosts that shares their memory.
 // It is good only until a host is stored.

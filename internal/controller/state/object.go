@@ -65,7 +65,7 @@ func (u Usage) TextMiB() int { return (u.TextBytes + 1<<20 - 1) >> 20 }
 
 // Counts sizes up the whole state.
 type Counts struct {
-	VMsCrashed, VMsFailed              int
+	SlowHosts, VMsCrashed, VMsFailed   int
 	Tenants, VMs, Groups, Rules, Hosts int
 	// Addresses = VMs + AddressesFree + AddressesWaiting. Floating pools do not count.
 	Addresses, AddressesFree int

@@ -36,7 +36,7 @@ func (s *State) Counts() Counts {
 	c := Counts{
 		Tenants: s.tenants.Len(), VMs: s.vms.Len(), Groups: s.groups.Len(), Rules: s.ruleCount, Hosts: s.hosts.Len(),
 		AddressesFree: len(s.addresses.freed), VMsAtFlowLimit: s.troubles.atFlowLimit,
-		VMsCrashed: s.troubles.crashed, VMsFailed: s.troubles.down.Len() - s.troubles.crashed,
+		SlowHosts: s.slowHosts.Len(), VMsCrashed: s.troubles.crashed, VMsFailed: s.troubles.down.Len() - s.troubles.crashed,
 	}
 	for _, p := range s.addresses.pools {
 		if !p.Floating {

@@ -18,8 +18,8 @@ const states = {
   off: ["declared off", ""],
 };
 
-const stateOf = (host) => (host.lease === "held" && host.lag_ms >= laggingMS ? "lagging" : host.lease);
-const marksOf = (host) => ["witness", "cordoned", "revoked", "cloned", "awaited"].filter((mark) => host[mark]);
+const stateOf = (host) => (host.lease === "held" && (host.slow || host.lag_ms >= laggingMS) ? "lagging" : host.lease);
+const marksOf = (host) => ["witness", "cordoned", "slow", "revoked", "cloned", "awaited"].filter((mark) => host[mark]);
 const byName = new Intl.Collator("en", { numeric: true }).compare;
 const groupsOf = (hosts, place) => [...Map.groupBy(hosts, (host) => host[place] ?? `no ${place}`)].sort(([a], [b]) => byName(a, b));
 
