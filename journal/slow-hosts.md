@@ -16,7 +16,7 @@ Placement went on giving those hosts new VMs, and so new tenants to delay.
 | **The leader looks every 50 ms for hosts that owe a change of over 150 ms** | Chosen. It reads two flat arrays, and measures what tenants wait for. |
 
 The first idea was the share of looks in which a host is late. But with one change in ten seconds that share is 3%, although the host delays every change.
-So only seconds with evidence count: a late one for the host's slowness, and one in which it was prompt against it.
+So only seconds with evidence count: a late one twice for the host's slowness, and one in which it was prompt against it.
 
 If over a tenth of the hosts are late, the whole second is void. Skipping only that look would blame the hosts that an overloaded controller serves last.
 

@@ -19,9 +19,9 @@ const (
 	slowLag = 150 * time.Millisecond
 	// slowAfter is how long a host must have been late to be called slow, and how long it stays so with no further evidence.
 	slowAfter = time.Minute
-	// A host gains a point for each second in which it is late, and loses one for each in which it is prompt.
+	// A host gains two points for each second in which it is late, and loses one for each in which it is prompt.
 	// It is slow from slowScore until it has none left.
-	slowScore, maxScore = 5, 20
+	slowScore, maxScore = 10, 20
 )
 
 // SlowHost is a host that has long been late.
@@ -90,7 +90,7 @@ func (l *Laggards) endSecond(now time.Time, t *Tracker) {
 		switch {
 		case l.void || !exists:
 		case h.worst > 0:
-			h.score, h.lastLate, h.usual = min(h.score+1, maxScore), now, (7*cmp.Or(h.usual, h.worst)+h.worst)/8
+			h.score, h.lastLate, h.usual = min(h.score+2, maxScore), now, (7*cmp.Or(h.usual, h.worst)+h.worst)/8
 		case min(t.newest[s], t.paid[s]) > h.charged:
 			h.score--
 		}

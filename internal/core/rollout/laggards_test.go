@@ -77,6 +77,6 @@ func TestNoHostIsSlowForWhatManyShareOrWhatSeldomHappens(t *testing.T) {
 		if slow := p.run(2*time.Second, LaggardsEvery, map[id.Host]time.Duration{1: time.Second}); slow != nil {
 			t.Fatalf("%v are slow, though mostly prompt", slow)
 		}
-		p.run(5*time.Second, LaggardsEvery, nil)
+		p.run(8*time.Second, LaggardsEvery, nil)
 	}
 }
