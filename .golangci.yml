@@ -105,6 +105,7 @@ linters:
             - "**/internal/core/**"
             - "**/internal/controller/state/**"
             - "**/internal/controller/replica/**"
+            - "**/internal/controller/scheduler/**"
             - "**/internal/controller/consensus/core/**"
             - "!$test"
           allow: [net/netip, net/url]
@@ -132,7 +133,7 @@ linters:
       - std-error-handling # unchecked Close, Flush and printing
     rules:
       - linters: [forbidigo]
-        path-except: internal/(core|controller/state|controller/replica|controller/consensus/core)/
+        path-except: internal/(core|controller/state|controller/replica|controller/scheduler|controller/consensus/core)/
       - linters: [forbidigo]
         path: _test\.go$
 

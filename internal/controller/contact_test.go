@@ -10,7 +10,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -73,7 +72,6 @@ func TestAHostIsDeclaredOffOnlyAfterAWholeSilenceUnderOneLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &controller{Config: Config{Node: new(home.Controller), Now: time.Now, Log: slog.New(slog.DiscardHandler)}}
 		c.Node.ID = 1
-		c.large = spacing.New(func() consensus.NodeID { return 0 }, func() bool { return false }, func(consensus.NodeID, []byte) {})
 		c.replica = replica.New(c.Now(), replica.Config{Self: 1})
 		for _, step := range []struct {
 			what  string

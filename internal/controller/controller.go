@@ -24,7 +24,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/controller/spacing"
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
@@ -61,7 +61,7 @@ type controller struct {
 	// ahead has the first host that was found to hold versions which the log lacks.
 	ahead chan id.Host
 
-	large       *spacing.Turns
+	writes      *admission.Queue
 	submissions submissions
 	// Changes that wait to be enforced are apart, so that no other kind of wait delays their answers.
 	enforcing, watching *waiters
@@ -95,7 +95,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	c := &controller{Config: cfg, stepWanted: newSignal(), ahead: make(chan id.Host, 1)}
 	c.leadership.Store(new(leadership))
-	c.large = spacing.New(c.keeperOfTurns, func() bool { return c.log.Status().Outpaced }, func(to consensus.NodeID, payload []byte) { c.log.Send(to, payload) })
+	c.writes = admission.New(func() bool { return c.log.Status().Outpaced }, func(e scheduler.Envelope) { c.log.Send(consensus.NodeID(e.To), e.Payload) })
 	c.contact.replaying = true
 	c.contact.hear(c.Now())
 	for range laneCount() {
@@ -114,7 +114,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer closeHistory()
 	c.api = api.New(c, api.Options{
 		Log: c.Log, Name: c.Node.Name, Authority: c.Node.CA, Cluster: c.Node.Cluster, History: c.history.Store, HistorySecret: c.Node.HistorySecret(), HistoryAt: c.historyAt,
-		DiskTLS: c.Node.DiskClientTLS,
+		DiskTLS: c.Node.DiskClientTLS, Writes: c.writes,
 	})
 	if err := c.run(ctx); ctx.Err() == nil {
 		return err
@@ -180,7 +180,7 @@ func (c *controller) run(ctx context.Context) error {
 	}
 	group.Go(func() error { c.takeSeat(ctx, record); return nil })
 	group.Go(func() error { return c.serveLocally(ctx) })
-	group.Go(func() error { c.api.WatchForPauses(ctx); return nil })
+	group.Go(func() error { c.writes.Run(ctx); return nil })
 	for lane := range c.turnWanted {
 		group.Go(func() error { return c.laneLoop(ctx, socket, lane) })
 	}
@@ -228,12 +228,11 @@ func (m machine) Apply(commands [][]byte) {
 			m.upgraded.Store(true)
 		}
 	}
-	others := m.submissions.resolve(results)
+	m.answer(commands, results)
 	m.submissions.date(m.replica.State())
 	m.tellWaiters(newsOf(results))
 	if m.submissions.current.Load() { // or else an old log is being replayed
 		m.noteOutcomes(results)
-		m.noteWork(commands, results, others)
 	}
 	m.history.applied(m.replica, results)
 }
@@ -259,17 +258,16 @@ func (c *controller) catchUp(ctx context.Context) {
 	}
 }
 
-// noteWork shows the queue of writes how much of the log each tenant uses through other controllers.
-func (c *controller) noteWork(commands [][]byte, results []replica.Applied, places []int) {
-	if len(places) == 0 {
-		return
+// answer gives results to the clients here, and shows the scheduler what every tenant's changes have cost.
+func (c *controller) answer(commands [][]byte, results []replica.Applied) {
+	current := c.submissions.current.Load()
+	for i := range results {
+		r := &results[i]
+		own := c.submissions.resolve(r)
+		if current && r.Cost.Edits > 0 {
+			c.writes.Applied(scheduler.Change{Cost: r.Cost, Version: r.Version, Bytes: len(commands[i]), Elsewhere: !own})
+		}
 	}
-	changes := make([]admission.Request, len(places))
-	for n, i := range places {
-		w := results[i].Work
-		changes[n] = admission.Request{Tenant: w.Tenant, Edits: w.Edits, Hosts: w.Hosts, Bytes: len(commands[i])}
-	}
-	c.api.Elsewhere(changes)
 }
 
 func (c *controller) noteOutcomes(results []replica.Applied) {
@@ -293,6 +291,7 @@ func (c *controller) noteOutcomes(results []replica.Applied) {
 
 func (c *controller) onLeader(leader consensus.NodeID, term uint64) {
 	c.leadership.Store(&leadership{leader, term})
+	c.writes.SetLeader(scheduler.Peer(leader))
 	if leader != 0 {
 		c.submissions.retryAll()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -49,6 +50,9 @@ func (c *controller) stepLoop(ctx context.Context) {
 		if out.ToOthers != nil {
 			c.broadcast(out.ToOthers)
 		}
+		if out.Backlog != nil {
+			c.writes.Hear(out.Backlog)
+		}
 		if out.Read != nil {
 			reads.Go(func() { c.confirm(ctx, out.Read) })
 		}
@@ -89,7 +93,14 @@ func (c *controller) onMessage(from consensus.NodeID, payload []byte) {
 	if is := c.leadership.Load(); from == is.leader {
 		c.contact.follow(c.Now(), is.term)
 	}
-	if c.contact.hear(c.Now()); c.hearClock(from, payload) || c.large.Hear(from, payload) {
+	c.contact.hear(c.Now())
+	if c.hearClock(from, payload) {
+		return
+	}
+	if scheduler.IsMessage(payload) {
+		if c.submissions.current.Load() { // until then the log may not be open to carry an answer
+			c.writes.Receive(scheduler.Peer(from), payload)
+		}
 		return
 	}
 	if err := c.replica.Hear(c.Now(), replica.Peer(from), payload); err != nil {

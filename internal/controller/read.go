@@ -71,17 +71,6 @@ func (c *controller) Sighting(s rollout.SessionRef) rollout.Sighting {
 	return c.replica.Sighting(c.Now(), s)
 }
 
-// Lag is how long the typical host of this controller takes over an update, or the leader to catch up, if that is longer.
-func (c *controller) Lag() time.Duration { return c.replica.Lag() }
-
-// Admits is replica.Replica.Admits.
-func (c *controller) Admits(t id.Tenant, edits int) bool { return c.replica.Admits(c.Now(), t, edits) }
-
-// AdmitsNarrowing is replica.Replica.AdmitsNarrowing.
-func (c *controller) AdmitsNarrowing(t id.Tenant, edits int) bool {
-	return c.replica.AdmitsNarrowing(c.Now(), t, edits)
-}
-
 // Snapshot is replica.Replica.Snapshot, with the state that it captured.
 func (c *controller) Snapshot() (of *state.State, write func(io.Writer) error) {
 	c.replica.View(func(s *state.State) { of, write = c.replica.State(), s.Snapshot() })

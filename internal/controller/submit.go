@@ -10,7 +10,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
-	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -63,19 +62,16 @@ func (s *submissions) result(sub *submission) *state.Result {
 	return sub.result
 }
 
-// resolve hands each submission the result of its first copy in the log. It returns the places of tenants' changes that are nobody's here.
-func (s *submissions) resolve(results []replica.Applied) (others []int) {
+// resolve hands a submission the result of its first copy in the log. It reports whether a client here waits for the command.
+func (s *submissions) resolve(applied *replica.Applied) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i := range results {
-		if sub := s.open[results[i].Request]; sub != nil && sub.result == nil {
-			sub.result = new(results[i].Result)
-			sub.wake.raise()
-		} else if sub == nil && results[i].Work.Edits > 0 {
-			others = append(others, i)
-		}
+	sub := s.open[applied.Request]
+	if sub != nil && sub.result == nil {
+		sub.result = new(applied.Result)
+		sub.wake.raise()
 	}
-	return others
+	return sub != nil
 }
 
 func (s *submissions) retryAll() {
@@ -137,17 +133,4 @@ func (c *controller) awaitStart(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// LargeTurn waits until no other large change is in the log.
-func (c *controller) LargeTurn(ctx context.Context, change spacing.Change, patience time.Duration) func() {
-	return c.large.Take(ctx, change, patience)
-}
-
-// keeperOfTurns is the leader, once the log is open.
-func (c *controller) keeperOfTurns() consensus.NodeID {
-	if !c.submissions.current.Load() {
-		return 0
-	}
-	return c.leadership.Load().leader
 }

@@ -6,34 +6,23 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
-// unenforced is a cluster whose hosts never take a change.
+// unenforced is a cluster in which one host never takes a change.
 type unenforced struct{ api.Backend }
 
 func (unenforced) AwaitEnforced(ctx context.Context, _ id.Tenant, _ id.Version) error {
 	<-ctx.Done()
 	return ctx.Err()
-}
-
-// spreading is one in which a further host takes it whenever someone looks.
-type spreading struct {
-	unenforced
-	done *atomic.Int64
-}
-
-func (s spreading) Progress(id.Tenant, id.Version) rollout.Progress {
-	return rollout.Progress{Hosts: 1000, Done: int(s.done.Add(1))}
 }
 
 // createLot returns the status of the answer.
@@ -53,7 +42,14 @@ func TestLotsThatWaitForADeadHostHoldUpNoOthers(t *testing.T) {
 		c.AddHost(fmt.Sprint("more-", i))
 	}
 	synctest.Test(t, func(t *testing.T) {
-		server := api.New(unenforced{c.Backend}, api.Options{})
+		writes := settledQueue(t)
+		go func() { // the median host has everything at once
+			for range 1000 {
+				time.Sleep(timing.Beat)
+				writes.Hear(&scheduler.Backlog{Spread: id.Forever - 1, Leader: id.Forever})
+			}
+		}()
+		server := api.New(lagging{unenforced{c.Backend}, writes}, api.Options{Writes: writes})
 		for i, secret := range []string{one, two, other, one} {
 			began := time.Now()
 			if status := createLot(t, server, secret, 100); status != http.StatusOK || time.Since(began) > time.Second/2 {
@@ -71,7 +67,8 @@ func TestATenantCreatesOneLotOfVMsAtATime(t *testing.T) {
 		c.AddHost(fmt.Sprint("more-", i))
 	}
 	synctest.Test(t, func(t *testing.T) {
-		server := api.New(spreading{unenforced{c.Backend}, new(atomic.Int64)}, api.Options{})
+		writes := settledQueue(t)
+		server := api.New(lagging{c.Backend, writes}, api.Options{Writes: writes})
 		create := func(what, secret string, count, want int) {
 			if got := createLot(t, server, secret, count); got != want {
 				t.Errorf("%s: got %d, want %d", what, got, want)
@@ -79,10 +76,10 @@ func TestATenantCreatesOneLotOfVMsAtATime(t *testing.T) {
 		}
 		create("the first lot", busy, 100, http.StatusOK)
 		create("a second, while hosts load the first", busy, 100, http.StatusTooManyRequests)
-		create("a few more", busy, 99, http.StatusOK)
+		create("a few more", busy, 5, http.StatusOK)
 		create("another tenant's lot", other, 100, http.StatusOK)
-		time.Sleep(timing.Lease)
-		create("a second, once the first has had its time", busy, 100, http.StatusOK)
+		writes.Hear(&scheduler.Backlog{Spread: id.Forever - 1, Leader: id.Forever})
+		create("a second, once hosts have the first", busy, 100, http.StatusOK)
 		time.Sleep(time.Hour)
 	})
 }

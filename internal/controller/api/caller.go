@@ -33,9 +33,6 @@ type caller struct {
 	hash    [32]byte
 	token   *state.Token // nil on a public route
 	tenant  id.Tenant    // the one in the path; id.Fleet if there is none
-	hosts   int          // that hold that tenant
-
-	holdings state.Holdings
 
 	// fresh says that this replica has caught up since the request came, so that Peek is as good as a read.
 	fresh bool
@@ -113,9 +110,7 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 	if !found {
 		return noTenant(ref)
 	}
-	c.tenant, c.hosts = tenant, st.Ledger().Reach(tenant)
-	t, _ := st.Tenant(tenant)
-	c.holdings = state.Holdings{Rules: t.Usage.Rules, RulesPerGroup: t.Quotas.RulesPerGroup}
+	c.tenant = tenant
 	return nil
 }
 

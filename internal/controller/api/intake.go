@@ -69,7 +69,7 @@ func (c *intakeConn) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	if busy {
-		server.writes.Scheduled(time.Since(came))
+		server.writes.SetRunQueue(time.Since(came))
 	}
 	return n, nil
 }

@@ -13,14 +13,35 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
-// lagging is a cluster whose hosts are far behind.
-type lagging struct{ api.Backend }
+// lagging is a cluster whose hosts acknowledge nothing.
+type lagging struct {
+	api.Backend
+	writes *admission.Queue
+}
 
-func (lagging) Lag() time.Duration { return time.Second }
+func (l lagging) Submit(ctx context.Context, cmd *state.Command) (state.Result, error) {
+	result, err := l.Backend.Submit(ctx, cmd)
+	l.Peek(func(st *state.State) {
+		l.writes.Applied(scheduler.Change{Cost: state.Cost{Tenant: cmd.Change.Tenant, Deliveries: st.Impact(cmd).Deliveries}, Version: result.Version})
+	})
+	return result, err
+}
+
+// settledQueue runs a queue whose start is too long ago to explain a backlog.
+func settledQueue(t *testing.T) *admission.Queue {
+	writes := admission.Alone()
+	go writes.Run(t.Context())
+	writes.Leave(must(writes.Enter(t.Context(), scheduler.Request{})), true, 1)
+	time.Sleep(timing.Recovery)
+	return writes
+}
 
 func TestWhenHostsLagOnlyTheFloodingTenantIsRefused(t *testing.T) {
 	c := apitest.Start(t)
@@ -29,13 +50,15 @@ func TestWhenHostsLagOnlyTheFloodingTenantIsRefused(t *testing.T) {
 		c.AddHost(fmt.Sprint("more-", i))
 		must(loud.CreateVM(t.Context(), client.VMSpec{}))
 	}
+	const grant = `{"edits": [{"add_rule": {"group": "default", "rule": {"direction": "egress", "protocol": "tcp", "ports": "80", "peer_group": "default"}}}]}`
 	synctest.Test(t, func(t *testing.T) {
-		server := api.New(lagging{c.Backend}, api.Options{})
+		writes := settledQueue(t)
+		server := api.New(lagging{c.Backend, writes}, api.Options{Writes: writes})
 		var mu sync.Mutex
 		var all sync.WaitGroup
 		answers := map[string]int{}
 		change := func(who, secret string) {
-			r := httptest.NewRequestWithContext(t.Context(), http.MethodPatch, "/v1/tenants/self/groups/default?wait=committed", strings.NewReader(`{"description": "x"}`))
+			r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/tenants/self/changes?wait=committed", strings.NewReader(grant))
 			r.Header.Set("Authorization", "Bearer "+secret)
 			w := httptest.NewRecorder()
 			server.ServeHTTP(w, r)

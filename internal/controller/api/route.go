@@ -99,7 +99,7 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 			return fail(client.CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", state.MaxTextLength)
 		}
 		if keyed {
-			if !c.inDoubt() && a.writes.Shut(c.account(), uint64(c.token.ID)) {
+			if !c.inDoubt() && a.writes.Shuts(c.account(), uint64(c.token.ID)) {
 				return overloaded()
 			}
 			growStack()

@@ -24,7 +24,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/console"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
-	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -38,8 +37,6 @@ type Backend interface {
 	// Submit fills in Request and At, and returns once the command has been applied here.
 	// After an error the command may still commit.
 	Submit(context.Context, *state.Command) (state.Result, error)
-	// LargeTurn is spacing.Turns.Take.
-	LargeTurn(context.Context, spacing.Change, time.Duration) (end func())
 	// Time is the time of day that the controllers agree on.
 	Time() time.Time
 	// Read shows a state that holds everything committed before the call.
@@ -59,12 +56,6 @@ type Backend interface {
 	AwaitFleet(context.Context, time.Duration) error
 	// Sighting is the evidence of whether a session passes traffic. It takes no lock.
 	Sighting(rollout.SessionRef) rollout.Sighting
-	// Lag is how long the typical host takes over an update.
-	Lag() time.Duration
-	// Admits reports whether a tenant's hosts can take some more of its edits, and counts them if so.
-	Admits(tenant id.Tenant, edits int) bool
-	// AdmitsNarrowing is a second chance for edits that only narrow rules.
-	AdmitsNarrowing(tenant id.Tenant, edits int) bool
 	CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error)
 	// Snapshot holds commands up for as long as it takes to list the hosts and tenants. write does not.
 	Snapshot() (of *state.State, write func(io.Writer) error)
@@ -87,6 +78,8 @@ type Options struct {
 	HistorySecret string
 	// HistoryAt, if set, reaches the history of the controller whose API is at host:port.
 	HistoryAt func(addr string) history.Peer
+	// Writes, if set, is a queue that the caller keeps told of hosts and of other controllers.
+	Writes *admission.Queue
 	// Registry, if set, is served at /metrics with the API's own collectors added.
 	Registry *prometheus.Registry
 }
@@ -107,9 +100,9 @@ type Server struct {
 	// logBudget keeps a flood of refusals from becoming a flood of log lines.
 	logBudget *rate.Limiter
 
-	memory                        *share.Budget
-	reads, files, lookBacks, bulk *share.Turns
-	hostCalls                     sync.Map // id.Host to *share.Budget
+	memory                  *share.Budget
+	reads, files, lookBacks *share.Turns
+	hostCalls               sync.Map // id.Host to *share.Budget
 
 	asking  *share.Turns // for Backend.Progress
 	checks  share.Batch[client.Status]
@@ -130,6 +123,9 @@ func New(backend Backend, opts Options) *Server {
 	if opts.Registry == nil {
 		opts.Registry = prometheus.NewRegistry()
 	}
+	if opts.Writes == nil {
+		opts.Writes = admission.Alone()
+	}
 	s := &Server{
 		backend:    backend,
 		opts:       opts,
@@ -139,9 +135,8 @@ func New(backend Backend, opts Options) *Server {
 		reads:      share.NewTurns(readTurns),
 		lookBacks:  share.NewTurns(readTurns),
 		files:      share.NewTurns(fileTurns),
-		bulk:       share.NewTurns(bulkTurns),
 		asking:     share.NewTurns(2),
-		writes:     admission.New(func() bool { return backend.Consensus().Status().Outpaced }),
+		writes:     opts.Writes,
 		unattended: share.NewBudget(unattendedChanges),
 	}
 	s.checks = share.Batch[client.Status]{Work: s.checkCluster, Rest: 1, MaxGap: checkGap}

@@ -7,8 +7,10 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // submit commits a command as the caller's. The state machine's refusal is returned as a *state.Error.
@@ -24,29 +26,15 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	if c.attempt != nil {
 		c.attempt.label(cmd)
 	}
-	arrived, impact := time.Now(), cmd.Impact(c.holdings)
-	paid, err := s.spareHosts(ctx, cmd)
+	ticket, err := s.awaitTurn(ctx, cmd)
 	if err != nil {
 		return state.Result{}, err
-	}
-	endTurn, err := s.largeTurn(ctx, cmd, impact, paid)
-	if err != nil {
-		return state.Result{}, err
-	}
-	defer endTurn()
-	ticket, err := s.writes.Enter(ctx, c.weigh(cmd, impact))
-	if c.queued += time.Since(arrived); errors.Is(err, admission.ErrOverloaded) {
-		return state.Result{}, overloaded()
-	} else if errors.Is(err, admission.ErrOutpaced) {
-		return state.Result{}, fail(client.CodeUnavailable, "", "this controller is much slower than the others: try another, and repeat the write with the same Idempotency-Key")
-	} else if err != nil {
-		return state.Result{}, noQuorum()
 	}
 	// A client that hangs up does not take its command out of the log, so it keeps its place in the window.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), quorumTimeout)
 	defer cancel()
 	result, err := s.backend.Submit(ctx, cmd)
-	s.writes.Leave(ticket, err == nil, s.backend.Lag())
+	s.writes.Leave(ticket, err == nil, result.Version)
 	if err != nil {
 		return result, noQuorum()
 	}
@@ -68,21 +56,29 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	return result, result.Err
 }
 
-// Elsewhere is admission.Queue.Elsewhere.
-func (s *Server) Elsewhere(changes []admission.Request) { s.writes.Elsewhere(changes) }
+// longestWait is how long a write may wait for its turn, unless its tenant is under its fair share.
+const longestWait = 3 * timing.Turn
 
-// WatchForPauses is admission.Queue.WatchForPauses.
-func (s *Server) WatchForPauses(ctx context.Context) { s.writes.WatchForPauses(ctx) }
-
-// weigh describes a command to the queue of writes.
-func (c *caller) weigh(cmd *state.Command, impact state.Impact) admission.Request {
-	r := admission.Request{Tenant: c.account(), Token: uint64(c.token.ID), Bytes: int(c.request.ContentLength), Patient: c.inDoubt()}
+// awaitTurn returns once the scheduler lets a command go to the log.
+func (s *Server) awaitTurn(ctx context.Context, cmd *state.Command) (*scheduler.Ticket, error) {
+	c, arrived := callerOf(ctx), time.Now()
+	r := scheduler.Request{
+		Tenant: c.account(), Token: uint64(c.token.ID), Deadline: arrived.Add(longestWait), Bytes: int(c.request.ContentLength), InDoubt: c.inDoubt(),
+	}
 	if r.Bytes < 0 || r.Bytes > smallBody { // a whole policy file may come to one edit
 		r.Bytes = len(cmd.Encode())
 	}
-	r.Revokes, r.Edits = impact.Revokes, impact.Edits
-	if cmd.Change != nil {
-		r.Hosts = c.hosts
+	s.backend.Peek(func(st *state.State) { r.Impact = st.Impact(cmd) })
+	r.Class = scheduler.ClassOf(r.Impact)
+	ticket, err := s.writes.Enter(ctx, r)
+	c.queued += time.Since(arrived)
+	switch {
+	case err == nil:
+		return ticket, nil
+	case errors.Is(err, admission.ErrOverloaded):
+		return nil, overloaded()
+	case errors.Is(err, admission.ErrOutpaced):
+		return nil, fail(client.CodeUnavailable, "", "this controller is much slower than the others: try another, and repeat the write with the same Idempotency-Key")
 	}
-	return r
+	return nil, noQuorum()
 }

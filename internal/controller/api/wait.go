@@ -64,20 +64,14 @@ func (s *Server) commit(ctx context.Context, w Waiting, cmd *state.Command,
 	if err != nil {
 		return nil, err
 	}
-	endTurn, err := s.bulkTurn(ctx, cmd)
-	if err != nil {
-		return nil, err
-	}
 	result, err := s.submit(ctx, cmd)
 	if err != nil {
-		endTurn(nil)
 		return nil, err
 	}
 	c.reached.committed = time.Now()
 	g, results := describe(&result)
 	g.version, g.plain = result.Version, !result.WaitsForVMs && !result.Replayed
 	g.ofVMs = result.WaitsForVMs || len(result.VMs)+len(result.Handled) > 0
-	endTurn(&g)
 
 	if waits {
 		// If the queue used up the hold, every change of an overload would cost a second request.

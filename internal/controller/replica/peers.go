@@ -26,9 +26,11 @@ type message struct {
 
 // heartbeat is the leader's word on who sends to whom.
 type heartbeat struct {
-	Term uint64 `cbor:"1,keyasint"`
-	At   int64  `cbor:"2,keyasint"` // on the leader's clock
-	Live []Peer `cbor:"3,keyasint,omitempty"`
+	// Spread is that of scheduler.Backlog, for the whole fleet.
+	Spread id.Version `cbor:"20,keyasint,omitempty"`
+	Term   uint64     `cbor:"1,keyasint"`
+	At     int64      `cbor:"2,keyasint"` // on the leader's clock
+	Live   []Peer     `cbor:"3,keyasint,omitempty"`
 	// Version is the leader's.
 	Version id.Version `cbor:"6,keyasint"`
 	// Stuck hosts have held a barrier for long enough that another replica should try.

@@ -63,7 +63,6 @@ type Replica struct {
 	tidings   mailbox[tidings]
 	sightings rollout.Sightings
 	started   chan struct{}
-	gauges    gauges
 	// leads says that Step needs each edition at once. batching says that it will soon look for requests unasked.
 	leads, batching atomic.Bool
 
@@ -83,7 +82,6 @@ type Replica struct {
 	tracker   *rollout.Tracker
 	renewals  renewals
 	stepper   stepper
-	swampers  swampers
 	proposals proposals
 }
 
@@ -131,20 +129,7 @@ func (r *Replica) Trip() time.Duration {
 type Applied struct {
 	Request state.RequestID
 	state.Result
-	Work Work
-}
-
-// Work is the extent of a tenant's change. It is zero for any other command.
-type Work struct {
-	Tenant       id.Tenant
-	Edits, Hosts int
-}
-
-func (r *Replica) workOf(c *state.Command) Work {
-	if c.Change == nil {
-		return Work{}
-	}
-	return Work{Tenant: c.Change.Tenant, Edits: c.Change.Impact(state.Holdings{}).Edits, Hosts: len(r.state.Ledger().Members(c.Change.Tenant))}
+	Cost state.Cost
 }
 
 // applyRun is how many commands are applied for one edition at most.
@@ -180,8 +165,8 @@ func (r *Replica) run(now time.Time, commands []*state.Command, results []Applie
 	for _, c := range commands {
 		ledger := r.state.Ledger()
 		epoch, served := ledger.Epoch(), ledger.Serves()
-		work := r.workOf(c)
-		results = append(results, Applied{c.Request, r.state.Apply(c), work})
+		result := r.state.Apply(c)
+		results = append(results, Applied{c.Request, result, r.state.CostOf(c)})
 		did.add(c, &results[len(results)-1].Result, ledger.Events())
 		if ledger.Epoch() != epoch || ledger.Serves() != served {
 			r.publish(r.publisher.begin(now, r.state.Freeze()))

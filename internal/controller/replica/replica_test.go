@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -20,6 +21,8 @@ type sole struct {
 	t   *testing.T
 	now time.Time
 	up  []id.Host
+	// backlog is the last step's.
+	backlog *scheduler.Backlog
 }
 
 func (s *sole) apply(c *state.Command) state.Result {
@@ -49,6 +52,7 @@ func (s *sole) run(d time.Duration) {
 			s.acknowledge(host, s.state.Ledger().Version())
 		}
 		out := s.Step(func() time.Time { return s.now }, 1, 1)
+		s.backlog = out.Backlog
 		for i := range out.Propose {
 			s.apply(&out.Propose[i])
 		}

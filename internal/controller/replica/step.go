@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/lease"
@@ -19,6 +20,7 @@ type stepper struct {
 	beat    heartbeat
 	reach   reach
 	sharers sharers
+	backlog backlog
 
 	// forLeader and forOthers have acknowledgements since the last step. unshared lists the hosts heard since sharedAt.
 	forLeader, forOthers report
@@ -53,6 +55,8 @@ type Effects struct {
 	ToLeader, ToOthers []byte
 	// Read, unless nil, is given to Confirm after a read that began later, and that this replica confirmed as leader.
 	Read *Read
+	// Backlog, unless nil, is for the scheduler.
+	Backlog *scheduler.Backlog
 	// Again is when Step must next be called, if WantStep does not come first.
 	Again time.Time
 }
@@ -124,7 +128,6 @@ func (r *Replica) takeIn(e *edition) {
 	if r.edition = e; e.fresh {
 		r.tracker, r.hosts, r.stepper, r.renewals = rollout.NewTracker(now, ledger), nil, stepper{}, renewals{count: r.renewals.count}
 		r.tracker.Sightings = &r.sightings // they need no state, so they outlast a snapshot
-		r.swampers.tenants.Clear()
 	} else {
 		r.tracker.Applied(now, ledger, &e.events)
 	}
@@ -141,7 +144,6 @@ func (r *Replica) setRole(now time.Time, leader Peer, term uint64) {
 	if leader != r.cfg.Self {
 		s.leading = nil
 	} else if s.leading == nil || s.leading.term != term {
-		r.gauges.leader.Store(0)
 		s.leading = &leaderState{term: term, leases: lease.NewLeader(now, r.tracker), followers: followers{}}
 	}
 }
@@ -184,6 +186,7 @@ func (r *Replica) step(now time.Time, leader Peer, ask *renewalBatch, messages [
 	if next := r.renewals.sentAt.Add(timing.Batch); len(r.renewals.asked) > 0 && next.Before(out.Again) {
 		out.Again = next
 	}
+	out.Backlog = r.reportBacklog(now)
 	return out
 }
 
@@ -197,7 +200,7 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 	}
 	if m.Beat != nil && r.followBeat(now, m.Beat) {
 		r.tracker.HearCountdowns(now, m.Beat.Countdowns)
-		r.gauges.leader.Store(int64(r.tracker.Age(now, m.Beat.Version+1)))
+		r.noteLeader(now, m.Beat)
 		toLeader.Echo = &heartbeatReply{m.Beat.Term, m.Beat.At, r.tracker.Version(), r.probe(now)}
 		if leading == nil {
 			r.appendMissed(&toLeader.report, now, m.Beat.Stuck)
@@ -235,8 +238,6 @@ func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 	if !slices.Equal(was.live, is.live) {
 		r.wakeLanes()
 	}
-	r.gauges.hosts.Store(int64(r.hostLag(now)))
-	r.findSwampers(now)
 	r.stepIn(b.Stuck, uint64(b.At/int64(timing.StepIn)))
 	return true
 }
@@ -281,7 +282,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
 	leading := r.stepper.leading
 	var cmd rollout.Command
 	if now.Sub(leading.beatAt) >= timing.Beat {
-		b = &heartbeat{Term: leading.term, At: now.UnixNano(), Version: r.tracker.Version()}
+		b = &heartbeat{Term: leading.term, At: now.UnixNano(), Version: r.tracker.Version(), Spread: r.spread(now, nil)}
 		leading.leases.Review(now, &cmd)
 		b.Prompt = leading.leases.Prompt(now)
 		if now.Sub(leading.stuckAt) >= timing.StepIn {

@@ -70,7 +70,7 @@ func (w *write) restatesPending(c *Change, ed *editor, ops []policy.Op) bool {
 		return ed.regrants
 	}
 	oldest := w.ledger.Oldest(c.Tenant)
-	if oldest == id.Forever || !c.WholePolicy && !c.Impact(Holdings{}).asks {
+	if oldest == id.Forever || !c.WholePolicy && !c.outline().asks {
 		return false
 	}
 	pending := max(ed.tenant.Lifted, w.ledger.RestoredAt()) >= oldest || c.WholePolicy && ed.tenant.PolicyVersion >= oldest ||

@@ -23,6 +23,7 @@ func (a *AddRule) weigh(s *scale) {
 		return
 	}
 	r, ok := s.state.resolveRule(s.change.Tenant, a.Rule)
+	s.editsRule(a.Group, r)
 	s.add(ok && anyCovers(s.removedFrom(a.Group), r))
 }
 

@@ -27,12 +27,20 @@ func (m *Member) check() *Error {
 }
 
 func (m *addMemberEdit) check() *Error           { return (*Member)(m).check() }
-func (*addMemberEdit) weigh(s *scale)            { s.grant() }
 func (m *addMemberEdit) apply(ed *editor) *Error { return ed.setMember((*Member)(m), true) }
 
+func (m *addMemberEdit) weigh(s *scale) {
+	s.grant()
+	s.editsMember(m.Group)
+}
+
 func (m *removeMemberEdit) check() *Error           { return (*Member)(m).check() }
-func (*removeMemberEdit) weigh(s *scale)            { s.Revokes = true }
 func (m *removeMemberEdit) apply(ed *editor) *Error { return ed.setMember((*Member)(m), false) }
+
+func (m *removeMemberEdit) weigh(s *scale) {
+	s.Revokes = true
+	s.editsMember(m.Group)
+}
 
 func (ed *editor) setMember(m *Member, in bool) *Error {
 	g, err := ed.group("group", m.Group)

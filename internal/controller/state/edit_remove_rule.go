@@ -19,8 +19,16 @@ func (rm *RemoveRule) check() *Error {
 	return cmp.Or(rm.Group.check("group"), rm.Rule.check().within("rule"))
 }
 
-func (*RemoveRule) weigh(s *scale) {
+func (rm *RemoveRule) weigh(s *scale) {
 	s.Revokes = true
+	if s.state == nil {
+		return
+	}
+	r := policy.Rule{Direction: policy.Ingress} // most are, and to find one by its id would hash the group's rules
+	if rm.Rule != nil {
+		r, _ = s.state.resolveRule(s.change.Tenant, *rm.Rule)
+	}
+	s.editsRule(rm.Group, r)
 }
 
 func (rm *RemoveRule) apply(ed *editor) *Error {

@@ -39,7 +39,12 @@ func (s *scale) replaces(group GroupRef, list []RuleSpec, replaced func(*Group, 
 	s.named += len(added) + len(removed) - 1
 	for _, r := range added {
 		s.add(anyCovers(removed, r))
+		s.editsRule(group, r)
 	}
+	for _, r := range removed {
+		s.editsRule(group, r)
+	}
+	s.scoped = true
 }
 
 func (set *SetRules) apply(ed *editor) *Error {

@@ -1,6 +1,10 @@
 package state
 
-import "github.com/palisade-cloud/palisade/internal/core/policy"
+import (
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
 
 // Impact says what a command may revoke and grant, and what it costs. It is known before the command is logged, and
 // only the command's turn depends on it. Safety rests on policy.Table.Effect, which judges the ops as they apply.
@@ -19,58 +23,138 @@ type Impact struct {
 	Ops int
 	// NewVMs is how many VMs it creates.
 	NewVMs int
+	// Hosts is about how many hosts it concerns, and Reach how many will hold its tenant.
+	Hosts, Reach int
+	// Deliveries is about how many ops all hosts together are sent. A host that gains the tenant is sent all of it.
+	Deliveries int
 
 	// asks says that it names something that is to be allowed, even if that is allowed already.
 	asks bool
 }
 
-// OnlyRemoves reports whether hosts are sent nothing that they do not have.
-func (i Impact) OnlyRemoves() bool { return !i.Grants && !i.Narrows }
-
-// Holdings bounds what an edit can remove without naming it.
-type Holdings struct {
-	Rules         int // that the tenant has
-	RulesPerGroup int // that a group may have in each direction
-}
-
-// Impact returns an upper bound, which takes no state to work out.
-func (c *Command) Impact(held Holdings) Impact {
+// Impact goes by this state, however old, since only time rests on it. What a list of rules or groups keeps is no grant, and costs hosts nothing.
+func (s *State) Impact(c *Command) Impact {
 	if c.Change == nil {
 		return Impact{Revokes: c.RevokeToken != nil || c.RevokeHost != nil || c.DeleteTenant != nil || c.DeclareHostOff != nil}
 	}
-	return c.Change.Impact(held)
+	sc := scale{change: c.Change, state: s}
+	facts := 0
+	if t := s.tenants.Get(c.Change.Tenant); t != nil {
+		sc.Rules, sc.RulesPerGroup, facts = t.Usage.Rules, t.Quotas.RulesPerGroup, t.Usage.Rules+t.Usage.VMs
+	}
+	sc.Reach = s.Ledger().Reach(c.Change.Tenant)
+	sc.weigh()
+	if !sc.Revokes && !sc.Grants { // hosts' filters hear nothing of it
+		sc.Hosts = 0
+		return sc.Impact
+	}
+	fleet := max(s.hosts.Len(), 1)
+	free := max(fleet-sc.Reach, 0)
+	gained := min(sc.NewVMs*free/fleet, free)
+	sc.Deliveries += max(sc.Ops-sc.localOps, 0)*(sc.Reach+gained) + gained*facts
+	sc.Hosts, sc.Reach = min(sc.Hosts, sc.Reach)+gained, sc.Reach+gained
+	return sc.Impact
 }
 
-// Impact is that of Command.
-func (c *Change) Impact(held Holdings) Impact { return (&scale{Holdings: held, change: c}).weigh() }
+// outline returns the parts of an Impact that take no state to work out: asks and Edits.
+func (c *Change) outline() Impact {
+	sc := scale{change: c}
+	sc.weigh()
+	return sc.Impact
+}
 
-// Impact tightens a change's bound: what a list of rules or groups keeps is no grant, and costs hosts nothing.
-func (s *State) Impact(c *Change, held Holdings) Impact {
-	return (&scale{Holdings: held, change: c, state: s}).weigh()
+// Cost is what a tenant's change turned out to cost, in the terms of Impact.
+type Cost struct {
+	Tenant                   id.Tenant
+	Edits, Hosts, Deliveries int
+}
+
+// CostOf takes the command that was applied last. The result is zero unless that is a tenant's change.
+func (s *State) CostOf(c *Command) Cost {
+	if c.Change == nil {
+		return Cost{}
+	}
+	cost := Cost{Tenant: c.Change.Tenant, Edits: len(c.Change.Edits)}
+	cost.Hosts, cost.Deliveries = s.Ledger().LastCost()
+	return cost
 }
 
 // scale adds up the Impact of a change's edits.
 type scale struct {
 	Impact
-	Holdings
 	change *Change
-	state  *State // nil for the bound
+	state  *State // nil for an outline
+	// Rules is how many the tenant has, and RulesPerGroup how many a group may have in each direction. They bound what an edit removes unnamed.
+	Rules, RulesPerGroup int
 	// named and unnamed count the rules that edits alter, by whether they list them. unnamedWork counts those that they go through unlisted.
 	named, unnamed, unnamedWork int
 	removed                     map[*Group][]policy.Rule // see removedFrom
+	// scoped says that the edit in hand has counted its hosts. Otherwise it concerns all of the tenant's.
+	scoped bool
+	// localOps are those that go only to their group's hosts.
+	localOps int
 }
 
-func (s *scale) weigh() Impact {
+func (s *scale) weigh() {
 	edits := s.change.Edits
 	for i := range edits {
-		if kind, err := edits[i].kind(); err == nil {
-			kind.weigh(s)
+		kind, err := edits[i].kind()
+		if err != nil {
+			continue
+		}
+		s.scoped = false
+		kind.weigh(s)
+		if !s.scoped {
+			s.Hosts = s.Reach
 		}
 	}
 	s.Edits += len(edits)
 	s.Work = s.Edits + min(s.unnamedWork, s.Rules)
-	s.Ops = len(edits) + s.named + min(s.unnamed, s.Rules)
-	return s.Impact
+	s.Ops = max(len(edits)+s.named+min(s.unnamed, s.Rules), s.NewVMs)
+}
+
+// members counts a group's VMs, which bounds its hosts.
+func (s *scale) members(ref GroupRef) int {
+	if g := s.state.Group(s.change.Tenant, ref); g != nil {
+		return s.state.MemberCount(g.ID)
+	}
+	return 0
+}
+
+// editsRule counts the hosts of one rule that is added or removed, much as package rollout will.
+func (s *scale) editsRule(group GroupRef, r policy.Rule) {
+	hosts := s.members(group)
+	s.scoped, s.Hosts = true, s.Hosts+hosts
+	if r.Direction == policy.Egress {
+		s.Hosts += s.state.MemberCount(r.Peer)
+	} else if hosts <= rollout.NarrowGroup(s.state.hosts.Len()) {
+		s.localOps, s.Deliveries = s.localOps+1, s.Deliveries+min(hosts, s.Reach)
+	}
+}
+
+// editsMember counts the VM's own host, and those of the groups whose rules name its group.
+func (s *scale) editsMember(group GroupRef) {
+	if s.state == nil || s.Hosts >= s.Reach {
+		return
+	}
+	s.scoped = true
+	s.Hosts++
+	g := s.state.Group(s.change.Tenant, group)
+	if g == nil {
+		return
+	}
+	use := s.state.groupUses.Get(g.ID)
+	if use == nil {
+		return
+	}
+	const mostReferrers = 32 // past which to count them would cost more than the edit
+	if use.referrers.Len() > mostReferrers {
+		s.Hosts = s.Reach
+		return
+	}
+	for referrer := range use.referrers.Keys() {
+		s.Hosts += s.state.MemberCount(referrer)
+	}
 }
 
 // list counts the rules of a list.

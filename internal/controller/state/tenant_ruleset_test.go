@@ -57,7 +57,7 @@ func TestAGroupAllowsTheUnionOfItsSets(t *testing.T) {
 			model[OwnRuleSet] = append(model[OwnRuleSet], slices.DeleteFunc(ports, func(p uint16) bool { return slices.Contains(allowed, p) })...)
 		}
 		c := f.edits(edit)
-		impact := f.Impact(c.Change, Holdings{})
+		impact := f.Impact(&c)
 		equal(t, "refused", f.run(c).Err != nil, refused)
 		f.clear(f.tenant)
 

@@ -15,7 +15,7 @@ import (
 
 // narrowGroup is the most hosts of such a group. A wider one's edits go to all the tenant's hosts, so that a rack shares a copy.
 // A group that the fleet's growth makes narrow may leave some hosts with rules that they never read.
-func (l *Ledger) narrowGroup() int { return min(256, len(l.hosts)/2) }
+func (l *Ledger) narrowGroup() int { return NarrowGroup(len(l.hosts)) }
 
 // Local is the ops of one change that only some hosts are sent. They follow those that all are. Nothing overwrites it.
 type Local struct {

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -36,6 +37,7 @@ type controller struct {
 	raft              *memory.Replica // nil while it is down
 	replica           *replica.Replica
 	puller            *puller
+	admission         *admission
 	stepping, syncing bool
 	lanes             []lane
 }
@@ -60,8 +62,10 @@ func (w *world) controllerAt(e policy.Endpoint) *controller {
 func (c *controller) start() {
 	w := c.w
 	c.stepping, c.syncing, c.lanes = false, false, make([]lane, w.lanes)
+	salt := w.rng.Uint64() | 1
+	c.admission = newAdmission(c, salt)
 	c.replica = replica.New(c.clock(), replica.Config{
-		Self: replica.Peer(c.id), Salt: w.rng.Uint64() | 1, WantStep: c.wantStep, WantTurn: c.wantTurn,
+		Self: replica.Peer(c.id), Salt: salt, WantStep: c.wantStep, WantTurn: c.wantTurn,
 		Lanes: w.lanes, RacksPerDeal: 1, EditionsPerTurn: w.editionsPerTurn,
 		MaxUpdate: w.maxUpdate, SmallTenant: w.smallTenant, Retain: w.history,
 		Behind: func(h id.Host) { w.fail(check.NothingLost, "%s takes itself to be behind host %d", c.name, h) },
@@ -140,6 +144,7 @@ func (c *controller) step() {
 			c.tell(peer, effects.ToOthers)
 		}
 	}
+	c.admission.hear(scheduler.Peer(leader), effects.Backlog)
 	if effects.Read != nil {
 		c.confirm(effects.Read)
 	}
@@ -207,6 +212,12 @@ func (c *controller) read(done func()) {
 	c.flush()
 }
 
+// propose ignores a refusal, since the client proposes again whatever is lost.
+func (c *controller) propose(command []byte) {
+	_ = c.raft.Propose(command)
+	c.flush()
+}
+
 // flush carries out what consensus has asked for.
 func (c *controller) flush() {
 	if err := c.raft.Err(); err != nil {
@@ -239,8 +250,9 @@ func (c *controller) Apply(commands [][]byte) {
 	for i, command := range commands {
 		c.w.committed(c, before+i, command)
 	}
-	_, err := c.replica.Apply(c.clock(), commands)
+	results, err := c.replica.Apply(c.clock(), commands)
 	c.w.must(err)
+	c.admission.applied(commands, results)
 }
 
 // Snapshot implements core.Machine.

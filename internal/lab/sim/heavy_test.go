@@ -129,6 +129,7 @@ func TestAFloodCostsAFarSlowerHostNoLease(t *testing.T) {
 		t.Run(fmt.Sprint(int(slower), " times"), func(t *testing.T) {
 			scriptOn(t, twoTenants, func(w *world) {
 				l, floods := w.newHeavy(1), true
+				w.unscheduled = true
 				end := w.begin("starve", true, l.host)
 				l.host.applyTime = slower * gap / change
 				w.every(func() time.Duration { return gap }, func() bool { l.replaceRules(); return floods })
@@ -180,7 +181,7 @@ func TestNoTenantIsShedWhileEveryHostIsSlowToGetItsChange(t *testing.T) {
 // darkAfterAPause is for how long the host then has no lease. While it is silent, and has no session, nothing holds a flood back.
 func (l *heavy) darkAfterAPause(floods bool) (dark time.Duration) {
 	l.every(func() time.Duration { return timing.Share }, func() bool {
-		if leader := l.leader(); floods && leader.replica.Admits(leader.clock(), l.tenant.id, 400*l.groups) {
+		if floods && len(l.truth.waiting) == 0 {
 			l.replaceRules()
 		}
 		return floods

@@ -392,6 +392,7 @@ func TestASlowHostIsSentNoLargeUpdateOnTopOfAnother(t *testing.T) {
 	for name, lag := range map[string]time.Duration{"chased": 0, "never chased": 20 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			scriptOn(t, func(w *world) { oneRack(w); w.maxUpdate, w.voters, w.nonVoters = 2000, 1, 0 }, func(w *world) {
+				w.unscheduled = true
 				w.controllers[0].lag = lag / 2
 				w.lasting(12*time.Second, w.control("scripted", w.controllers[0]), func() { w.controllers[0].lag = 0 })
 				tenant, h, got, edits := w.fillRack(), w.ordinary(), 0, 0

@@ -62,6 +62,7 @@ type world struct {
 	hosts       []*host
 	machines    []*machine // by address
 	tenants     []*tenant
+	demands     map[id.Tenant]demand
 
 	// The seed's choice of cluster.
 	members                   []core.Member
@@ -82,6 +83,8 @@ type world struct {
 	controlMenu  []func(*world, *controller)
 	controlShare float64
 	ambushes     int
+	// unscheduled lets a script flood the link with more than a scheduler would let in.
+	unscheduled bool
 	// restored says that the run has had its one restore.
 	restored bool
 
@@ -121,6 +124,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 		schedule: s, net: &network{schedule: s}, trace: trace, healing: true,
 		traffic: traffic{owners: map[policy.Addr][]id.VM{}},
 		truth:   truth{State: state.New(), waiting: map[uint64]func(state.Result){}},
+		demands: map[id.Tenant]demand{},
 		outcome: Outcome{Seed: seed, Paths: map[Path]bool{}},
 	}
 	w.draw()
@@ -302,6 +306,7 @@ func (w *world) heal() {
 			return err != nil || !slices.Equal(slices.Sorted(slices.Values(s.Tenants)), ledger.Host(h.id).Tenants())
 		})
 	})
+	w.await(timing.Lease, "every scheduler to get its credit back", w.schedulersIdle)
 	w.await(timing.Lease, "every replica to catch up", func() bool {
 		return len(w.truth.unconfirmed) == 0 && !slices.ContainsFunc(w.controllers, func(c *controller) (behind bool) {
 			c.replica.View(func(s *state.State) { behind = s.Ledger().Version() < ledger.Version() })

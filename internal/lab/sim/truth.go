@@ -37,14 +37,18 @@ func (w *world) submit(c state.Command, done func(state.Result)) {
 	c.Request, c.Actor = state.RequestID{After: w.truth.Ledger().Version(), Nonce: w.rng.Uint64() | 1}, w.truth.operator
 	w.truth.waiting[c.Request.Nonce] = done
 	encoded := c.Encode()
+	var last *attempt
 	propose := func() bool {
 		if w.truth.waiting[c.Request.Nonce] == nil {
 			return false
 		}
-		if via := pick(w.schedule, w.controllers...); via.raft != nil {
+		if via := pick(w.schedule, w.controllers...); via.raft != nil && !last.queued() {
 			via.later(0, func() {
-				_ = via.raft.Propose(encoded) // refused or lost, it is proposed again
-				via.flush()
+				if c.Change != nil && !w.unscheduled {
+					last = via.admission.submit(&c, encoded)
+				} else {
+					via.propose(encoded)
+				}
 			})
 		}
 		return true

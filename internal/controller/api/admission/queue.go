@@ -1,19 +1,18 @@
-// Package admission is the one queue in which clients' writes wait for the log. It is fair between tenants, and
-// then between a tenant's tokens, by what their writes cost, and revocations go first. A window of work may be in
-// flight, so the rate follows from how quick commits and hosts are. Who would wait too long is refused on arrival.
+// Package admission gives a controller's scheduler its clock and its lock, and has each write wait for that one's decision.
 package admission
 
 import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
-	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // Reasons why a request does not get its turn.
@@ -23,158 +22,176 @@ var (
 	ErrOutpaced   = errors.New("another controller is much quicker")
 )
 
-// Queue is safe for concurrent use.
+var reasons = map[scheduler.Outcome]error{scheduler.Overloaded: ErrOverloaded, scheduler.Stalled: ErrStalled, scheduler.Outpaced: ErrOutpaced}
+
+// Queue is safe for concurrent use. Its methods are those of scheduler.Scheduler.
 type Queue struct {
-	mu       sync.Mutex
-	schedule schedule
-	outpaced func() bool
-	timer    *time.Timer // for the next landing, while requests wait
+	send func(scheduler.Envelope)
+
+	mu        sync.Mutex
+	scheduler *scheduler.Scheduler
+	timer     *time.Timer
+	timerAt   time.Time // zero unless it runs
+
+	// applied has a lock of its own, so that the applier never waits for the scheduler.
+	applied struct {
+		sync.Mutex
+		changes, spare []scheduler.Change
+	}
+
+	backlog atomic.Pointer[scheduler.Backlog]
+	heard   chan struct{}
 
 	busyUntil atomic.Int64 // as a time.Duration since began
-	scheduled atomic.Int64 // a time.Duration
+	runQueue  atomic.Int64 // a time.Duration
 	began     time.Time
 }
 
-// New returns an empty queue. outpaced reports whether this controller is slow by a fault that others do not have.
-func New(outpaced func() bool) *Queue {
-	q := &Queue{schedule: schedule{window: maxWindow, down: true}, outpaced: outpaced, began: time.Now()}
-	q.timer = time.AfterFunc(math.MaxInt64, func() {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		q.advance(time.Now())
-	})
+// New returns an empty queue. outpaced is that of scheduler.Config. send must not wait.
+func New(outpaced func() bool, send func(scheduler.Envelope)) *Queue {
+	q := &Queue{scheduler: scheduler.New(scheduler.Config{Salt: rand.Uint64(), Outpaced: outpaced}), send: send, heard: make(chan struct{}, 1), began: time.Now()}
+	q.timer = time.AfterFunc(math.MaxInt64, func() { q.do(func(time.Time) { q.timerAt = time.Time{} }) })
 	return q
 }
 
-// WatchForPauses has a pause of this process count as an outage, until ctx ends. No write need time out in one.
-func (q *Queue) WatchForPauses(ctx context.Context) {
-	for pause.For(ctx, timing.Retry) == nil {
-		q.mu.Lock()
-		s, now := &q.schedule, time.Now()
-		s.down, s.ranAt = s.down || s.paused(now), now
-		q.mu.Unlock()
+// Alone returns a queue that knows of no other controller.
+func Alone() *Queue { return New(func() bool { return false }, func(scheduler.Envelope) {}) }
+
+// do tells the scheduler of an event, and carries out what follows.
+func (q *Queue) do(event func(now time.Time)) {
+	q.mu.Lock()
+	q.scheduler.Applied(q.takeApplied())
+	now := time.Now()
+	event(now)
+	out := q.scheduler.Step(now)
+	for _, t := range out.Decided {
+		close(t.Waiter.(chan struct{}))
+	}
+	if q.scheduler.Queueing() {
+		q.busyUntil.Store(int64(now.Sub(q.began) + timing.Turn))
+	}
+	if !out.Again.IsZero() && (q.timerAt.IsZero() || out.Again.Before(q.timerAt)) {
+		q.timerAt = out.Again
+		q.timer.Reset(out.Again.Sub(now))
+	}
+	q.mu.Unlock()
+	for _, e := range out.Send {
+		q.send(e)
 	}
 }
 
 // Enter waits for the request's turn. Unless it fails, the caller must Leave.
-func (q *Queue) Enter(ctx context.Context, r Request) (*Ticket, error) {
-	q.mu.Lock()
-	now := time.Now()
-	q.schedule.land(now)
-	t := q.schedule.arrive(now, r)
-	q.advance(now)
-	elsewhere := t == nil && q.betterElsewhere(now)
-	waits := t != nil && t.element != nil
-	if waits {
-		t.turn = make(chan struct{})
-		q.busyUntil.Store(int64(now.Sub(q.began) + timing.Turn))
+func (q *Queue) Enter(ctx context.Context, r scheduler.Request) (*scheduler.Ticket, error) {
+	var t *scheduler.Ticket
+	var outcome scheduler.Outcome
+	decided := make(chan struct{})
+	q.do(func(now time.Time) {
+		t, outcome = q.scheduler.Submit(now, r)
+		if t != nil {
+			t.Waiter = decided
+		}
+	})
+	if t == nil {
+		return nil, reasons[outcome]
 	}
-	q.mu.Unlock()
-	switch {
-	case elsewhere:
-		return nil, ErrOutpaced
-	case t == nil:
-		return nil, ErrOverloaded
-	case waits:
-		return t, q.wait(ctx, t)
+	select {
+	case <-decided:
+	case <-ctx.Done():
+		q.do(func(now time.Time) {
+			if t.Outcome == scheduler.Waiting {
+				q.scheduler.Withdraw(now, t)
+			}
+		})
 	}
-	return t, nil
+	if t.Outcome == scheduler.Withdrawn {
+		return nil, ctx.Err()
+	}
+	return t, reasons[t.Outcome]
 }
 
-// Shut reports whether Enter would refuse any request of a token, so that the caller need not decode one.
-func (q *Queue) Shut(tenant id.Tenant, token uint64) bool {
+// Leave reports that a request was applied at a version, or else timed out.
+func (q *Queue) Leave(t *scheduler.Ticket, applied bool, version id.Version) {
+	var runQueue time.Duration
+	if q.Busy() {
+		runQueue = time.Duration(q.runQueue.Load())
+	}
+	q.do(func(now time.Time) {
+		q.scheduler.SetRunQueue(runQueue)
+		q.scheduler.Finish(now, t, applied, version)
+	})
+}
+
+// Shuts reports whether Enter would refuse any write of a token.
+func (q *Queue) Shuts(tenant id.Tenant, token uint64) bool {
+	if !q.Busy() {
+		return false
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	now := time.Now()
-	return q.schedule.refuses(now, &Request{Tenant: tenant, Token: token, Revokes: true}) && q.schedule.refuses(now, &Request{Tenant: tenant, Token: token}) &&
-		!q.betterElsewhere(now)
+	return q.scheduler.Shuts(time.Now(), tenant, token)
 }
 
-// betterElsewhere reports that the line is this controller's fault. A refusal for overload would keep its clients here.
-func (q *Queue) betterElsewhere(now time.Time) bool { return q.schedule.slow(now) && q.outpaced() }
+// Applied notes a tenant's change that has just been applied.
+func (q *Queue) Applied(c scheduler.Change) {
+	c.At = time.Now()
+	q.applied.Lock()
+	defer q.applied.Unlock()
+	q.applied.changes = append(q.applied.changes, c)
+}
 
-func (q *Queue) wait(ctx context.Context, t *Ticket) error {
-	overdue := time.NewTimer(timing.Retry)
-	defer overdue.Stop()
+// takeApplied returns changes that are valid until its next call.
+func (q *Queue) takeApplied() []scheduler.Change {
+	a := &q.applied
+	a.Lock()
+	defer a.Unlock()
+	a.changes, a.spare = a.spare[:0], a.changes
+	return a.spare
+}
+
+// Hear hands Run what hosts and the leader have acknowledged. It never waits, and a later report replaces one that is unread.
+func (q *Queue) Hear(b *scheduler.Backlog) {
+	q.backlog.Store(b)
+	select {
+	case q.heard <- struct{}{}:
+	default:
+	}
+}
+
+// SetLeader says who leads, or that nobody does.
+func (q *Queue) SetLeader(leader scheduler.Peer) {
+	q.do(func(time.Time) { q.scheduler.SetLeader(leader) })
+}
+
+// Receive takes a message from a controller's scheduler.
+func (q *Queue) Receive(from scheduler.Peer, payload []byte) {
+	q.do(func(now time.Time) { q.scheduler.Receive(now, from, payload) })
+}
+
+// Run passes reports on, and lets the scheduler notice when this process has stood still, until ctx ends.
+func (q *Queue) Run(ctx context.Context) {
+	ticker := time.NewTicker(scheduler.TickInterval)
+	defer ticker.Stop()
 	for {
 		select {
-		case <-t.turn:
-			return nil
-		case <-overdue.C:
-			overdue.Reset(timing.Turn)
+		case <-q.heard:
+			q.do(func(now time.Time) { q.scheduler.Hear(now, q.backlog.Load()) })
+		case <-ticker.C:
+			q.do(q.scheduler.Tick)
 		case <-ctx.Done():
-		}
-		if err := q.giveUp(t, ctx.Err()); err != nil {
-			return err
+			return
 		}
 	}
 }
 
-// giveUp withdraws a request that still waits, if there is a reason to.
-func (q *Queue) giveUp(t *Ticket, reason error) error {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if t.element == nil {
-		return nil
-	}
-	if reason == nil && q.betterElsewhere(time.Now()) {
-		reason = ErrOutpaced
-	}
-	if reason == nil {
-		reason = q.schedule.overdue(time.Now(), t)
-	}
-	if reason != nil {
-		q.schedule.withdraw(time.Now(), t)
-	}
-	return reason
-}
-
-// Leave reports that a request was applied, or else timed out. lag is how long the typical host takes over an update.
-func (q *Queue) Leave(t *Ticket, applied bool, lag time.Duration) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	now := time.Now()
-	var scheduled time.Duration
-	if q.Busy() {
-		scheduled = time.Duration(q.scheduled.Load())
-	}
-	q.schedule.finish(now, t, applied, lag, scheduled)
-	q.advance(now)
-}
-
-// Elsewhere reports changes that other controllers took, as they are applied.
-func (q *Queue) Elsewhere(changes []Request) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	now := time.Now()
-	for i := range changes {
-		q.schedule.usage.addElsewhere(now, &changes[i])
-	}
-}
-
-// Busy reports whether a request has lately had to wait.
+// Busy reports whether a request has lately had to wait for the log.
 func (q *Queue) Busy() bool { return time.Since(q.began) < time.Duration(q.busyUntil.Load()) }
 
-// Scheduled reports, while the queue is Busy, how long some input waited for a processor.
-// Accepted writes must leave enough of those to refuse the rest, or that input would pile up unseen.
-func (q *Queue) Scheduled(after time.Duration) { q.scheduled.Store(int64(after)) }
+// SetRunQueue reports, while the queue is Busy, how long some input waited for a processor.
+func (q *Queue) SetRunQueue(waited time.Duration) { q.runQueue.Store(int64(waited)) }
 
 // Waiting returns the number of requests that wait for their turn.
 func (q *Queue) Waiting() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.schedule.waiting
-}
-
-func (q *Queue) advance(now time.Time) {
-	s := &q.schedule
-	landing := s.land(now)
-	for t := s.start(now); t != nil; t = s.start(now) {
-		if t.turn != nil {
-			close(t.turn)
-		}
-	}
-	if s.waiting > 0 && !landing.IsZero() {
-		q.timer.Reset(landing.Sub(now))
-	}
+	return q.scheduler.Waiting()
 }

@@ -13,23 +13,46 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
+
+// Request is a write as the tests describe it. Each of its edits goes to all its hosts.
+type Request struct {
+	Tenant              id.Tenant
+	Token               uint64
+	Edits, Bytes, Hosts int
+	Revokes, InDoubt    bool
+}
+
+func (r Request) forScheduler() scheduler.Request {
+	impact := state.Impact{Revokes: r.Revokes, Grants: !r.Revokes, Edits: r.Edits, Ops: r.Edits, Hosts: r.Hosts, Reach: r.Hosts, Deliveries: r.Edits * r.Hosts}
+	return scheduler.Request{
+		Tenant: r.Tenant, Token: r.Token, Impact: impact, Class: scheduler.ClassOf(impact), Deadline: time.Now().Add(3 * timing.Turn), Bytes: r.Bytes, InDoubt: r.InDoubt,
+	}
+}
 
 // plant is one controller's share of a cluster, on a simulated clock: a log and hosts that each work off one line.
 type plant struct {
 	*Queue
 	commit                  atomic.Int64 // a time.Duration
 	perCommand, perHostEdit time.Duration
-	faulty                  atomic.Bool // other controllers are much quicker
+	pause                   context.CancelFunc // until run is called again
+	faulty                  atomic.Bool        // other controllers are much quicker
 
 	mu                 sync.Mutex
 	rand               *rand.Rand
 	logFree, hostsFree time.Time
-	longestLogLine     time.Duration
-	all                sync.WaitGroup
+	// acknowledged says when hosts will have each version from 1 on. They have those up to spread.
+	acknowledged []time.Time
+	spread       int
+	// leaderLags has the hosts' line stand for the leader's applier.
+	leaderLags     bool
+	longestLogLine time.Duration
+	all            sync.WaitGroup
 }
 
 const peak = 700 // a controller's third of Kestrel's changes a second
@@ -41,7 +64,9 @@ func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
 			perCommand:  time.Second / time.Duration(logRate),
 			perHostEdit: 200 * time.Nanosecond, rand: rand.New(rand.NewPCG(1, 1)),
 		}
-		p.Queue = New(p.faulty.Load)
+		p.Queue = New(p.faulty.Load, nil)
+		p.run(t)
+		go p.report(t.Context())
 		p.commit.Store(int64(2 * time.Millisecond))
 		p.write(Request{}, new(tally))
 		time.Sleep(2 * timing.Lease)
@@ -49,13 +74,43 @@ func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
 		time.Sleep(timing.Turn)
 		p.Queue.mu.Lock()
 		defer p.Queue.mu.Unlock()
-		p.schedule.land(time.Now())
-		for _, all := range []*class{&p.schedule.revocations.all, &p.schedule.grants.all} {
-			if len(all.children)+len(all.turns)+all.queued+all.load != 0 {
-				t.Errorf("an idle queue still holds %+v", all)
-			}
+		if !p.scheduler.Idle() {
+			t.Errorf("an idle queue still holds something")
 		}
 	})
+}
+
+func (p *plant) run(t *testing.T) {
+	var ctx context.Context
+	ctx, p.pause = context.WithCancel(t.Context())
+	go p.Run(ctx)
+}
+
+// report tells the queue what hosts have acknowledged, as often as a replica does.
+func (p *plant) report(ctx context.Context) {
+	for pause.For(ctx, timing.Batch/2) == nil {
+		p.mu.Lock()
+		for p.spread < len(p.acknowledged) && !p.acknowledged[p.spread].After(time.Now()) {
+			p.spread++
+		}
+		b := &scheduler.Backlog{Spread: id.Version(p.spread), Leader: id.Forever}
+		if p.leaderLags {
+			b.Leader, b.Spread = b.Spread, id.Version(len(p.acknowledged))
+		}
+		p.mu.Unlock()
+		p.Hear(b)
+	}
+}
+
+// apply returns a change's version, and how long hosts take to have it.
+func (p *plant) apply(r Request, elsewhere bool) (id.Version, time.Duration) {
+	lag := 2*time.Millisecond + p.line(&p.hostsFree, p.perHostEdit*time.Duration(r.Edits*r.Hosts))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.acknowledged = append(p.acknowledged, time.Now().Add(lag))
+	version, cost := id.Version(len(p.acknowledged)), state.Cost{Tenant: r.Tenant, Edits: r.Edits, Hosts: r.Hosts, Deliveries: r.Edits * r.Hosts}
+	p.Applied(scheduler.Change{Cost: cost, Version: version, Bytes: r.Bytes, Elsewhere: elsewhere})
+	return version, lag
 }
 
 // tally is what became of some requests.
@@ -89,9 +144,9 @@ func (p *plant) line(free *time.Time, work time.Duration) time.Duration {
 
 func (p *plant) write(r Request, c *tally) {
 	began := time.Now()
-	ticket, err := (*Ticket)(nil), ErrOverloaded
-	if r.Patient || !p.Shut(r.Tenant, r.Token) {
-		ticket, err = p.Enter(context.Background(), r)
+	ticket, err := (*scheduler.Ticket)(nil), ErrOverloaded
+	if r.InDoubt || !p.Shuts(r.Tenant, r.Token) {
+		ticket, err = p.Enter(context.Background(), r.forScheduler())
 	}
 	if err == nil {
 		took := time.Duration(p.commit.Load()) + p.line(&p.logFree, p.perCommand*time.Duration(1+r.Edits/8))
@@ -99,8 +154,8 @@ func (p *plant) write(r Request, c *tally) {
 			err = ErrStalled
 			p.Leave(ticket, false, 0)
 		} else {
-			lag := 2*time.Millisecond + p.line(&p.hostsFree, p.perHostEdit*time.Duration(r.Edits*r.Hosts))
-			p.Leave(ticket, true, lag)
+			version, lag := p.apply(r, false)
+			p.Leave(ticket, true, version)
 			time.Sleep(lag)
 		}
 	}
@@ -230,7 +285,7 @@ func TestOverloadIsRefusedAtOnceAndSparesTheLight(t *testing.T) {
 		want(t, "its revocations", flood, p99(flood.revoked) < 2*timing.Retry)
 		want(t, "a light tenant's grants", grants, len(grants.refused) == 0 && p99(grants.served) < timing.Turn)
 		want(t, "a light tenant's revocations", revocations, len(revocations.refused) == 0 && p99(revocations.served) < 2*p.longestLogLine)
-		if most := maxWindow / requestCost * p.perCommand; p.longestLogLine > most {
+		if most := 512 * p.perCommand; p.longestLogLine > most {
 			t.Errorf("a command of the controllers could have waited %v, over %v", p.longestLogLine, most)
 		}
 	})
@@ -257,7 +312,7 @@ func TestStarvedHostsAreGivenLittleAtATime(t *testing.T) {
 
 func TestARunawayTenantSlowsOthersLittle(t *testing.T) {
 	t.Parallel()
-	for _, runaway := range []Request{{Edits: 1, Hosts: 4000}, {Edits: 1, Hosts: 1, Revokes: true}, {Edits: 1, Bytes: 64 << 10}, {Edits: 1, Hosts: 4000, Revokes: true, Patient: true}} {
+	for _, runaway := range []Request{{Edits: 1, Hosts: 4000}, {Edits: 1, Hosts: 1, Revokes: true}, {Edits: 1, Bytes: 64 << 10}, {Edits: 1, Hosts: 4000, Revokes: true, InDoubt: true}} {
 		simulate(t, 15*peak, func(t *testing.T, p *plant) {
 			runaway.Tenant = 10_000
 			others, its := p.offer(peak, 2*time.Second, p.kestrel), p.offer(15_000, 2*time.Second, always(runaway))
@@ -363,47 +418,25 @@ func TestAnOutageIsNoOverloadAndItsBacklogOfRevocationsIsServed(t *testing.T) {
 
 func TestTheRevocationsThatPiledUpInAPauseAreServed(t *testing.T) {
 	t.Parallel()
-	for _, paused := range []bool{true, false} {
+	for _, paused := range []time.Duration{5 * time.Second, 700 * time.Millisecond, 0} {
 		simulate(t, 7*peak, func(t *testing.T, p *plant) {
-			ctx, stop := context.WithCancel(t.Context())
-			defer stop()
-			go p.WatchForPauses(ctx)
-			if time.Sleep(timing.Turn); paused {
-				stop()
-			}
-			time.Sleep(5 * time.Second)
-			go p.WatchForPauses(t.Context())
+			p.pause()
+			time.Sleep(paused)
+			p.run(t)
 			backlog := p.offer(30*peak, time.Second, p.kestrel)
 			p.all.Wait()
-			want(t, fmt.Sprint("paused: ", paused), backlog, backlog.stalled == 0 && (backlog.refusedRevocations == 0) == paused)
+			want(t, fmt.Sprint("paused for ", paused), backlog, backlog.stalled == 0 && (backlog.refusedRevocations == 0) == (paused > 0))
 		})
 	}
-}
-
-func TestKnownAPauseOfUnderASecondCostsRevocationsARefusal(t *testing.T) {
-	t.Parallel()
-	var refused bool
-	simulate(t, 7*peak, func(t *testing.T, p *plant) {
-		ctx, stop := context.WithCancel(t.Context())
-		go p.WatchForPauses(ctx)
-		time.Sleep(5 * time.Second)
-		stop()
-		time.Sleep(timing.Turn * 7 / 10)
-		go p.WatchForPauses(t.Context())
-		backlog := p.offer(30*peak, time.Second, p.kestrel)
-		p.all.Wait()
-		refused = backlog.refusedRevocations > 0
-	})
-	known.Issue(t, refused)
 }
 
 func TestACallerThatGivesUpLeavesItsPlace(t *testing.T) {
 	t.Parallel()
 	simulate(t, peak, func(t *testing.T, p *plant) {
-		huge, _ := p.Enter(t.Context(), Request{Edits: 5000})
+		huge, _ := p.Enter(t.Context(), Request{Edits: 5000}.forScheduler())
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		if _, err := p.Enter(ctx, Request{Tenant: 1, Edits: 5000}); !errors.Is(err, context.DeadlineExceeded) || p.Waiting() != 0 {
+		if _, err := p.Enter(ctx, Request{Tenant: 1, Edits: 5000}.forScheduler()); !errors.Is(err, context.DeadlineExceeded) || p.Waiting() != 0 {
 			t.Errorf("got %v, and %d wait", err, p.Waiting())
 		}
 		p.Leave(huge, true, 0)
@@ -417,7 +450,7 @@ func TestWhatIsAcceptedIsServedThoughRevocationsAloneFillTheLog(t *testing.T) {
 			p.offer(15*peak, 3*time.Second, p.kestrel)
 			time.Sleep(3 * time.Second)
 			flood := p.offer(15*peak, 5*time.Second, p.kestrel)
-			inDoubt := p.offer(20, 5*time.Second, func() Request { r := p.kestrel(); r.Patient = true; return r })
+			inDoubt := p.offer(20, 5*time.Second, func() Request { r := p.kestrel(); r.InDoubt = true; return r })
 			p.all.Wait()
 			want(t, "writes in doubt", inDoubt, len(inDoubt.served) > 4*len(inDoubt.refused))
 			want(t, "the flood", flood, len(flood.served) > 4*capacity && p99(flood.refused) == 0 && p99(flood.served) < 5*timing.Turn/2)

@@ -1,12 +1,12 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -40,17 +40,21 @@ func TestALineThatOthersMadeLongRefusesNoTenantUnderItsShare(t *testing.T) {
 	})
 }
 
-// The fair share is then about one request a second, and who counts as over it is a matter of chance.
-func TestKnownAFloodFromThousandsOfTenantsCostsALightOneARefusal(t *testing.T) {
+// The fair share is then 1.4 requests a second, so chance alone takes a tenant that keeps to it over that in many a second.
+func TestAFloodFromThousandsOfTenantsCostsALightOneNoRefusal(t *testing.T) {
 	t.Parallel()
-	refused := 0
 	simulate(t, 7*peak, func(t *testing.T, p *plant) {
-		p.offer(15*peak, 8*time.Second, p.kestrel)
-		light := p.offer(2, 8*time.Second, always(Request{Tenant: 10_001, Edits: 1, Hosts: 5, Revokes: true}))
+		flood := p.offer(15*peak, 8*time.Second, p.kestrel)
+		steady := p.offer(2, 8*time.Second, always(Request{Tenant: 10_001, Edits: 1, Hosts: 5, Revokes: true}))
+		chance := rand.New(rand.NewPCG(2, 2))
+		uneven := p.offer(20, 8*time.Second, func() Request {
+			return Request{Tenant: 10_002 + id.Tenant(chance.IntN(40)), Edits: 1, Hosts: 5, Revokes: chance.IntN(2) == 0}
+		})
 		p.all.Wait()
-		refused = len(light.refused)
+		want(t, "the flood", flood, len(flood.refused) > 0)
+		want(t, "a steady tenant", steady, len(steady.refused) == 0)
+		want(t, "forty uneven ones", uneven, len(uneven.refused) == 0)
 	})
-	known.Race(t, refused > 0)
 }
 
 func TestASlowControllerSendsItsLineToTheOthers(t *testing.T) {
@@ -69,7 +73,7 @@ func TestASlowControllerSendsItsLineToTheOthers(t *testing.T) {
 func (p *plant) flood(length time.Duration, r Request) {
 	p.all.Go(func() {
 		for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-			p.Elsewhere([]Request{r})
+			p.apply(r, true)
 		}
 	})
 }
@@ -80,7 +84,11 @@ func TestAFloodThroughOtherControllersCostsALoneTenantNoRefusal(t *testing.T) {
 		simulate(t, 50*peak, func(t *testing.T, p *plant) {
 			p.commit.Store(int64(150 * time.Millisecond))
 			p.flood(10*time.Second, Request{Tenant: flooder, Edits: 4000, Bytes: 160_000, Hosts: 1, Revokes: true})
-			lone := p.offer(200, 10*time.Second, always(Request{Tenant: 2, Edits: 1, Bytes: 150, Hosts: 1, Revokes: true}))
+			rate := 200
+			if flooder == 2 {
+				rate = 1500 // more than one tenant is given
+			}
+			lone := p.offer(rate, 10*time.Second, always(Request{Tenant: 2, Edits: 1, Bytes: 150, Hosts: 1, Revokes: true}))
 			if p.all.Wait(); flooder == 2 {
 				want(t, "the tenant that floods the others itself", lone, len(lone.refused) > 0)
 			} else {

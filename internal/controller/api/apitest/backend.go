@@ -11,7 +11,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
-	"github.com/palisade-cloud/palisade/internal/controller/spacing"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/cow/cowtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -309,18 +308,6 @@ func (b *Backend) AwaitFleet(context.Context, time.Duration) error { return nil 
 
 // Time is this machine's.
 func (b *Backend) Time() time.Time { return time.Now() }
-
-// Lag is zero, since the played hosts take no time.
-func (b *Backend) Lag() time.Duration { return 0 }
-
-// Admits anything, for the same reason.
-func (b *Backend) Admits(id.Tenant, int) bool { return true }
-
-// AdmitsNarrowing always does.
-func (b *Backend) AdmitsNarrowing(id.Tenant, int) bool { return true }
-
-// LargeTurn is always free.
-func (b *Backend) LargeTurn(context.Context, spacing.Change, time.Duration) func() { return func() {} }
 
 // CallHost answers with the console.
 func (b *Backend) CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error) {

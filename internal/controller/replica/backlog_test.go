@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -19,6 +19,7 @@ type floods struct {
 	*sole
 	slow             id.Host
 	loud, quiet, far *sender
+	scheduler        *scheduler.Scheduler
 }
 
 type sender struct {
@@ -50,28 +51,42 @@ func floodsIn(t *testing.T, genesis state.Genesis) *floods {
 		s.apply(&state.Command{Actor: s.operator(), Change: &state.Change{Tenant: tenant, Edits: []state.Edit{{CreateVM: &state.CreateVM{Host: host}}}}})
 		return &sender{tenant: tenant, rules: rules}
 	}
-	f := &floods{s, s.up[0], on("loud", s.up[0], 200), on("quiet", s.up[0], 5), on("far", s.up[1], 200)}
+	f := &floods{s, s.up[0], on("loud", s.up[0], 200), on("quiet", s.up[0], 5), on("far", s.up[1], 200), scheduler.New(scheduler.Config{Outpaced: func() bool { return false }})}
 	s.run(timing.Renew)
 	s.up = s.up[1:]
 	return f
 }
 
-// beat has each tenant replace some rules, if it may.
+// beat has each tenant replace some rules, if the scheduler lets it at once.
 func (f *floods) beat(direction policy.Direction) {
+	f.scheduler.Hear(f.now, f.backlog)
 	for _, s := range []*sender{f.loud, f.quiet, f.far} {
-		if !f.Admits(f.now, s.tenant, 2*s.rules) {
-			s.refused++
-			continue
-		}
-		s.made++
 		set := &state.SetRules{Group: state.GroupRef{Name: state.DefaultGroupName}}
 		for i := range s.rules {
 			port := uint16(1 + i + s.made%2*s.rules)
 			set.Rules = append(set.Rules, state.RuleSpec{Rule: policy.Rule{Direction: direction, Proto: policy.TCP, Lo: port, Hi: port}})
 		}
-		f.apply(&state.Command{Actor: f.operator(), Change: &state.Change{Tenant: s.tenant, Edits: []state.Edit{{SetRules: set}}}})
+		if f.try(&state.Command{Actor: f.operator(), Change: &state.Change{Tenant: s.tenant, Edits: []state.Edit{{SetRules: set}}}}) {
+			s.made++
+		} else {
+			s.refused++
+		}
 	}
 	f.run(timing.Beat)
+}
+
+func (f *floods) try(c *state.Command) bool {
+	impact := f.State().Impact(c)
+	ticket, _ := f.scheduler.Submit(f.now, scheduler.Request{Tenant: c.Change.Tenant, Impact: impact, Class: scheduler.ClassOf(impact)})
+	f.scheduler.Step(f.now)
+	if ticket.Outcome != scheduler.Started {
+		f.scheduler.Withdraw(f.now, ticket)
+		return false
+	}
+	version := f.apply(c).Version
+	f.scheduler.Applied([]scheduler.Change{{Cost: f.state.CostOf(c), Version: version, At: f.now}})
+	f.scheduler.Finish(f.now, ticket, true, version)
+	return true
 }
 
 // longestLag floods a host that can apply one part in so many of what the loud tenant asks for. It takes all that it lacks at once.
@@ -102,8 +117,8 @@ func TestATenantThatSwampsAHostIsHeldToItsPace(t *testing.T) {
 		parts     int
 		answers   bool
 	}{
-		"edits for all its hosts":   {policy.Egress, 8, true},
-		"edits for that host alone": {policy.Ingress, 8, true},
+		"edits for all its hosts":   {policy.Egress, 6, true},
+		"edits for that host alone": {policy.Ingress, 6, true},
 		"a host that is silent":     {policy.Egress, 3, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -137,67 +152,14 @@ func TestADeadHostCostsNoTenantARefusal(t *testing.T) {
 	}
 }
 
-// It cannot be told from a slow host, which would stay dark if the flood were let in.
-func TestKnownAHostThatHearsNothingCostsRefusalsThoughItIsFenced(t *testing.T) {
-	f := newFloods(t)
-	head, host := f.state.Ledger().Version(), f.state.Ledger().Host(f.slow)
-	deaf := func() {
-		f.acknowledge(f.slow, head)
-		f.beat(policy.Egress)
-	}
-	for range timing.Renew / timing.Beat {
-		deaf()
-	}
-	if f.loud.refused == 0 {
-		t.Fatal("it was not taken for a slow host")
-	}
-	f.apply(&state.Command{Rollout: &rollout.Command{Fences: []rollout.SessionRef{{Host: f.slow, Session: host.Latest}}}})
-	f.loud.refused = 0
-	for range timing.Renew / timing.Beat {
-		deaf()
-	}
-	known.Issue(t, f.loud.refused > 0)
-}
-
-func TestNarrowingPastTheWindowMustBePaidFor(t *testing.T) {
+func TestAHostThatHearsNothingCostsNoTenantARefusal(t *testing.T) {
 	f := newFloods(t)
 	head := f.state.Ledger().Version()
-	for range timing.Renew / timing.Beat {
+	for range 2 * timing.Lease / timing.Beat {
 		f.acknowledge(f.slow, head)
 		f.beat(policy.Egress)
 	}
-	for _, try := range []struct {
-		after time.Duration
-		want  bool
-	}{{0, true}, {0, false}, {99 * time.Second, false}, {100 * time.Second, true}} {
-		if f.AdmitsNarrowing(f.now.Add(try.after), f.loud.tenant, 100*swampedRate) != try.want {
-			t.Errorf("after %v, it is not %v", try.after, try.want)
-		}
+	if f.loud.refused+f.quiet.refused+f.far.refused > 0 {
+		t.Errorf("loud %+v, quiet %+v, far %+v", *f.loud, *f.quiet, *f.far)
 	}
-}
-
-func TestASmallNarrowingWaitsForNoLargeOneAndNoGrant(t *testing.T) {
-	f := newFloods(t)
-	head := f.state.Ledger().Version()
-	for range timing.Renew / timing.Beat {
-		f.acknowledge(f.slow, head)
-		f.beat(policy.Egress)
-	}
-	admitted := func(admits func(time.Time, id.Tenant, int) bool) (edits int) {
-		for edits <= swampedRate && admits(f.now, f.loud.tenant, 2) {
-			edits += 2
-		}
-		return edits
-	}
-	if !f.AdmitsNarrowing(f.now, f.loud.tenant, 100*swampedRate) || admitted(f.Admits) != swampedBurst {
-		t.Fatal("the window is not shut")
-	}
-	if edits := admitted(f.AdmitsNarrowing); edits != swampedBurst {
-		t.Errorf("%d edits of one-rule narrowings pass at once", edits)
-	}
-}
-
-// Bug 78. Until a host has answered late, it cannot be told from a dead one, and what comes meanwhile may be too much.
-func TestKnownTheStartOfAFloodCanCostAFarSlowerHostItsLease(t *testing.T) {
-	known.Issue(t, newFloods(t).longestLag(policy.Egress, 5, false) >= timing.Fence)
 }

@@ -1,41 +1,67 @@
-package spacing
+package admission
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 const trip, apply = 2 * time.Millisecond, 50 * time.Millisecond
 
+// These are the scheduler's times.
+const repeat, silence, usualTurn, longestTurn = 50 * time.Millisecond, 300 * time.Millisecond, 200 * time.Millisecond, time.Second
+
 // cluster is controllers 1 to 3. Every fifth message is lost, unless it is a repeat.
 type cluster struct {
-	nodes                    [4]*Turns
-	leader, dead, slow, sent atomic.Uint64
-	seen                     sync.Map
+	nodes            [4]controller
+	dead, slow, sent atomic.Uint64
+	seen             sync.Map
 }
 
 func newCluster() *cluster {
 	c := new(cluster)
-	c.leader.Store(1)
 	for i := range c.nodes {
-		from := consensus.NodeID(i)
-		outpaced := func() bool { return c.slow.Load() == uint64(from) }
-		c.nodes[i] = New(func() consensus.NodeID { return consensus.NodeID(c.leader.Load()) }, outpaced, func(to consensus.NodeID, b []byte) {
-			_, repeated := c.seen.LoadOrStore(string(b), true)
-			if dead := consensus.NodeID(c.dead.Load()); (repeated || c.sent.Add(1)%5 != 0) && from != dead && to != dead {
-				time.AfterFunc(trip/2, func() { c.nodes[to].Hear(from, b) })
+		from := scheduler.Peer(i)
+		c.nodes[i].Queue = New(func() bool { return c.slow.Load() == uint64(from) }, func(e scheduler.Envelope) {
+			_, repeated := c.seen.LoadOrStore(string(e.Payload), true)
+			if dead := scheduler.Peer(c.dead.Load()); (repeated || c.sent.Add(1)%5 != 0) && from != dead && e.To != dead {
+				time.AfterFunc(trip/2, func() { c.nodes[e.To].Receive(from, e.Payload) })
 			}
 		})
 	}
+	c.setLeader(1)
 	return c
+}
+
+func (c *cluster) setLeader(leader scheduler.Peer) {
+	for _, node := range c.nodes {
+		node.SetLeader(leader)
+	}
+}
+
+type controller struct{ *Queue }
+
+// Change is one that needs the slot.
+type Change struct {
+	Tenant id.Tenant
+	Urgent bool
+}
+
+// Take returns what to call once the change has been applied, or nil if it did not start.
+func (c controller) Take(ctx context.Context, change Change, patience time.Duration) (end func()) {
+	impact := state.Impact{Revokes: change.Urgent, Work: 5000}
+	t, err := c.Enter(ctx, scheduler.Request{Tenant: change.Tenant, Impact: impact, Class: scheduler.ClassOf(impact), Deadline: time.Now().Add(patience)})
+	if err != nil {
+		return nil
+	}
+	return func() { c.Leave(t, true, 1) }
 }
 
 func TestLargeChangesGoOneAtATimeAndAQuietTenantsFirst(t *testing.T) {
@@ -98,7 +124,7 @@ func TestNoFaultHoldsUpTheLine(t *testing.T) {
 	}{
 		"the holder dies":  {func(c *cluster) { c.dead.Store(2) }, silence + 3*repeat},
 		"the leader dies":  {func(c *cluster) { c.dead.Store(1) }, silence + repeat},
-		"there is none":    {func(c *cluster) { c.leader.Store(0) }, 0},
+		"there is none":    {func(c *cluster) { c.setLeader(0) }, 0},
 		"the change hangs": {func(*cluster) {}, longestTurn + silence},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -111,27 +137,6 @@ func TestNoFaultHoldsUpTheLine(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 		})
-	}
-}
-
-func TestUrgentChangesGoFirstButShutNoOthersOut(t *testing.T) {
-	var l line
-	now, claims := time.Now(), uint64(0)
-	join := func(c Change) {
-		claims++
-		l.hear(now, 1, message{Claim: claims, Change: c})
-	}
-	for _, c := range []Change{{1, false}, {2, false}, {3, false}, {1, true}, {4, true}, {5, true}, {6, true}} {
-		join(c)
-	}
-	var order []Change
-	for len(l.places) > 0 {
-		p := l.places[slices.IndexFunc(l.places, func(p place) bool { return p.Stage == holding })]
-		order = append(order, p.Change)
-		l.hear(now, 1, message{Claim: p.Claim, Stage: done})
-	}
-	if want := []Change{{1, false}, {1, true}, {4, true}, {2, false}, {5, true}, {6, true}, {3, false}}; !slices.Equal(order, want) {
-		t.Errorf("the order was %v", order)
 	}
 }
 

@@ -1,0 +1,180 @@
+package scheduler
+
+import (
+	"maps"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// Whatever its hosts owe, a tenant may send each of them allowanceRate edits a second through each controller, and
+// allowanceBurst at once. That is more than the busiest sends at ten times the peak, so no fault of hosts holds ordinary work back.
+const allowanceRate, allowanceBurst = 256, 32
+
+// Change is a tenant's change that has been applied.
+type Change struct {
+	state.Cost
+	Version id.Version
+	At      time.Time
+	// Bytes is its size in the log.
+	Bytes int
+	// Elsewhere says that another controller took it.
+	Elsewhere bool
+}
+
+// Backlog is how far the work after a commit has got.
+type Backlog struct {
+	// Spread is the version up to which the median host owes nothing. Hosts that do not answer are left out.
+	Spread id.Version
+	// Leader is the version that the leader has applied, if that is behind. Otherwise it is id.Forever.
+	Leader id.Version
+	// Swampers are all the tenants that have lately sent some host more than it could apply.
+	Swampers []Swamper
+}
+
+// Swamper is a tenant that is held to the pace of one host.
+type Swamper struct {
+	Tenant id.Tenant
+	// Room is how many more of the tenant's edits that host may lack.
+	Room int
+}
+
+// credit is the hosts as a resource. A write is charged an estimate when it starts, and its true cost once it is
+// applied. Hosts' acknowledgements return that. Sums are in deliveries: edits, times the hosts that are sent each.
+type credit struct {
+	accounts map[id.Tenant]*account
+	owed     int // by all tenants
+	fleet    fleet
+	// rooms has each Swamper's Room, less what it has started here since.
+	rooms  map[id.Tenant]int
+	parked []*node
+
+	leaderAt         id.Version
+	heardAt, sweptAt time.Time
+}
+
+type account struct {
+	owed     int
+	inFlight int // edits that have started here, and are yet to be applied
+	// allowance is in edits for each host, as of refilledAt.
+	allowance  float64
+	refilledAt time.Time
+	// revokedAt is when a revocation last went past the allowance.
+	revokedAt time.Time
+}
+
+func newCredit() credit {
+	return credit{accounts: map[id.Tenant]*account{}, rooms: map[id.Tenant]int{}, fleet: fleet{usual: timing.Batch}}
+}
+
+func (c *credit) account(now time.Time, tenant id.Tenant) *account {
+	a := c.accounts[tenant]
+	if a == nil {
+		a = &account{allowance: allowanceBurst, refilledAt: now}
+		c.accounts[tenant] = a
+	}
+	if now.After(a.refilledAt) {
+		a.allowance, a.refilledAt = min(a.allowance+allowanceRate*now.Sub(a.refilledAt).Seconds(), allowanceBurst), now
+	}
+	return a
+}
+
+// swamps reports whether a request would add to what a host already has too much of.
+func (c *credit) swamps(r *Request) bool {
+	room, limited := c.rooms[r.Tenant]
+	return limited && room <= 0 && r.Class != Revocation
+}
+
+// perHost is what a request takes from the allowance: the edits that the average host of its tenant is sent, or all if one is swamped.
+func (c *credit) perHost(r *Request) float64 {
+	if c.swamps(r) {
+		return float64(r.Impact.Ops)
+	}
+	return float64(r.Impact.Deliveries) / float64(max(r.Impact.Reach, 1))
+}
+
+// covers reports whether hosts can take a request now.
+func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
+	if r.Impact.Deliveries == 0 {
+		return true
+	}
+	a := c.account(now, r.Tenant)
+	switch {
+	case c.perHost(r) <= a.allowance:
+		return true
+	case c.swamps(r):
+		return false
+	}
+	// A tenant that owes a small part of the budget is not why hosts are behind.
+	budget := c.fleet.budget(commit)
+	return a.owed == 0 || c.owed < budget || a.owed+r.Impact.Deliveries < budget/32 || r.Class == Revocation && now.Sub(a.revokedAt) >= timing.Retry
+}
+
+// reserve charges the estimate of a request that starts.
+func (c *credit) reserve(now time.Time, r *Request) {
+	if r.Impact.Deliveries == 0 {
+		return
+	}
+	a := c.account(now, r.Tenant)
+	if edits := c.perHost(r); edits <= a.allowance {
+		a.allowance -= edits
+	} else {
+		c.fleet.floodedAt = now
+		if r.Class == Revocation {
+			a.revokedAt = now
+		}
+	}
+	c.owe(a, r.Impact.Deliveries)
+	a.inFlight += r.Impact.Ops
+	if _, limited := c.rooms[r.Tenant]; limited {
+		c.rooms[r.Tenant] -= r.Impact.Ops
+	}
+}
+
+// unreserve takes the estimate back.
+func (c *credit) unreserve(r *Request) {
+	if r.Impact.Deliveries > 0 {
+		a := c.accounts[r.Tenant]
+		c.owe(a, -r.Impact.Deliveries)
+		a.inFlight -= r.Impact.Ops
+	}
+}
+
+func (c *credit) owe(a *account, deliveries int) {
+	a.owed += deliveries
+	c.owed += deliveries
+}
+
+// charge takes a change's true cost.
+func (c *credit) charge(change *Change) {
+	if change.Deliveries > 0 {
+		a := c.account(change.At, change.Tenant)
+		c.fleet.add(change, a)
+		c.owe(a, change.Deliveries)
+	}
+}
+
+func (c *credit) hear(now time.Time, b *Backlog) {
+	c.leaderAt, c.heardAt = b.Leader, now
+	for _, d := range c.fleet.acknowledge(now, b.Spread) {
+		c.owe(d.account, -d.deliveries)
+	}
+	clear(c.rooms)
+	for _, s := range b.Swampers {
+		c.rooms[s.Tenant] = s.Room - c.account(now, s.Tenant).inFlight
+	}
+	if now.Sub(c.sweptAt) >= timing.Turn {
+		c.sweptAt = now
+		maps.DeleteFunc(c.accounts, func(_ id.Tenant, a *account) bool { return a.owed == 0 && now.Sub(a.refilledAt) >= timing.Turn })
+	}
+}
+
+// leader returns the version past which writes wait for the leader. One that is not heard of holds nothing up.
+func (c *credit) leader(now time.Time) id.Version {
+	if now.Sub(c.heardAt) > timing.SlowCommit {
+		return id.Forever
+	}
+	return c.leaderAt
+}

@@ -1,0 +1,55 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// recovery tells a backlog from an overload. Requests pile up while nothing can be served, in an outage, an election or a
+// pause of this process. A controller with a tenth of its capacity to spare needs ten times as long to work them off.
+type recovery struct {
+	// down says that no write has been applied since the start, or since one timed out in a log that stood still.
+	down bool
+	// electing says that the leader has changed since a write was last applied.
+	electing bool
+	// until is when the last backlog should be gone.
+	until time.Time
+	// ranAt is when this process was last seen to run, if that is watched.
+	ranAt time.Time
+}
+
+func (r *recovery) lose(now time.Time, lost time.Duration) {
+	if until := now.Add(min(10*lost, timing.Recovery)); until.After(r.until) {
+		r.until = until
+	}
+}
+
+// notePause looks for a pause that has just ended. Any call shows that the process runs, so a Tick that is only late for want of a processor is none.
+func (r *recovery) notePause(now time.Time) {
+	if r.ranAt.IsZero() {
+		return
+	}
+	if lost := now.Sub(r.ranAt) - TickInterval; lost > timing.Retry {
+		r.lose(now, lost)
+	}
+	r.ranAt = now
+}
+
+// finish takes the end of a write, and for how long the log had finished nothing.
+func (r *recovery) finish(now time.Time, applied bool, stood time.Duration) {
+	switch {
+	case !applied:
+		r.down = r.down || stood > timing.Turn
+		return
+	case r.down:
+		r.lose(now, timing.Recovery)
+	case r.electing, stood > timing.Turn/2:
+		// The old leader's clients come here too, once they have given it up.
+		r.lose(now, max(stood, timing.Turn/2))
+	}
+	r.down, r.electing = false, false
+}
+
+// active reports that a backlog may remain.
+func (r *recovery) active(now time.Time) bool { return r.down || r.electing || now.Before(r.until) }

@@ -1,0 +1,142 @@
+package scheduler
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// smallBacklog is gone after a few quick commits, however slow the last ones were.
+const smallBacklog = 8 * maxWindow
+
+// Shuts reports whether Submit would find any write of a token Overloaded, so that the caller need not decode this one.
+func (s *Scheduler) Shuts(now time.Time, tenant id.Tenant, token uint64) bool {
+	s.wake(now)
+	shut := s.logRefuses(now, &Request{Tenant: tenant, Token: token, Class: Revocation}) &&
+		s.logRefuses(now, &Request{Tenant: tenant, Token: token}) && !s.betterElsewhere(now)
+	if shut {
+		s.usage.ask(tenant, logCost(1, 0))
+	}
+	return shut
+}
+
+// refuses reports whether a request that has just come would wait too long.
+func (s *Scheduler) refuses(now time.Time, r *Request) bool {
+	return !r.InDoubt && (s.hostsRefuse(now, r) || s.logRefuses(now, r))
+}
+
+// logRefuses lets a line stand only where it may pass. Revocations that alone are more
+// than a sound log can take would gain nothing by waiting, and must not be held up.
+func (s *Scheduler) logRefuses(now time.Time, r *Request) bool {
+	l, w := s.lane(r), &s.window
+	if l.all.queued == 0 || l.pace.age < timing.Retry || s.recovery.active(now) {
+		return false
+	}
+	tenant := l.find(&l.all, uint64(r.Tenant))
+	token := l.find(tenant, r.Token)
+	limit := timing.Turn
+	switch {
+	case (token == nil || token.next == nil) && s.load() < w.size && !s.credit.fleet.drowning(now, s.credit.owed):
+		return false
+	case s.sheds(now, r, token) || s.sheds(now, r, &l.all):
+		limit = timing.Retry / 3 // so that few wait until they are overdue
+	case r.urgent() && !w.hindered(now):
+		limit = timing.Retry
+	case w.crowded(now):
+		limit = timing.Turn / 4
+	case max(s.urgent.pace.age, s.ordinary.pace.age) <= 2*timing.Turn && s.queued() < smallBacklog:
+		return false // it may be a burst, or a slow leader that will hand over
+	}
+	whole, own := l.overfull(tenant, token, r.price(), limit)
+	if !own || s.underShare(now, r, false) {
+		return false
+	}
+	if whole {
+		l.all.refusedAt = now
+	} else if token != nil {
+		token.refusedAt = now
+	}
+	return true
+}
+
+// hostsRefuse reports whether a request would wait too long behind its own flow, which hosts hold back. The first of a flow never does.
+func (s *Scheduler) hostsRefuse(now time.Time, r *Request) bool {
+	if len(s.credit.parked) == 0 || s.recovery.active(now) || neverRefused(r) {
+		return false
+	}
+	l := s.lane(r)
+	flow := l.find(l.find(l.tenant(r.Tenant), r.Token), r.flow())
+	limit := timing.Turn
+	if r.urgent() {
+		limit = timing.Retry
+	}
+	if flow == nil || flow.heldSince.IsZero() || flow.queued < s.usage.servedIn(r.Tenant, limit) {
+		return false
+	}
+	if held := now.Sub(flow.heldSince); held < timing.Retry || held < limit && flow.queued < smallBacklog {
+		return false // credit takes some round trips to grow
+	}
+	flow.refusedAt = now
+	return true
+}
+
+// neverRefused is true of a huge revocation, such as a quarantine. The slot already spaces those out.
+func neverRefused(r *Request) bool { return r.Class == Revocation && r.needsSlot() }
+
+// checkWaits looks at each request once for each timing.Retry that it waits.
+func (s *Scheduler) checkWaits(now time.Time) {
+	for len(s.checks) > 0 && !now.Before(s.checks[0].at) {
+		t := s.checks[0].ticket
+		s.checks[0], s.checks = check{}, s.checks[1:]
+		if t.Outcome != Waiting {
+			continue
+		}
+		if outcome := s.overdue(now, t); outcome != Waiting {
+			s.drop(now, t, outcome)
+			s.decided = append(s.decided, t)
+			continue
+		}
+		s.checks = append(s.checks, check{t, now.Add(timing.Retry)})
+		if skipsSlot(now, t) {
+			s.urgent.setParked(now, t.flow, false)
+		}
+	}
+}
+
+// overdue returns why a request may wait no longer, or else Waiting. Only a wrong guess of its wait leads to Overloaded.
+func (s *Scheduler) overdue(now time.Time, t *Ticket) Outcome {
+	switch {
+	case t.flow.heldSince.IsZero() && !t.needsSlot() && s.betterElsewhere(now):
+		return Outpaced
+	case now.Sub(s.window.workedAt) > 2*timing.Turn:
+		return Stalled
+	case neverRefused(&t.Request):
+		return Waiting
+	}
+	late := !now.Before(t.Deadline) || s.sheds(now, &t.Request, t.flow)
+	var refused bool
+	switch {
+	case !t.flow.heldSince.IsZero() && !s.credit.covers(now, &t.Request, s.window.commit):
+		refused = late && (s.credit.swamps(&t.Request) || !s.recovery.active(now))
+	case t.needsSlot(): // only its own tenant's slots count against it
+		refused = t.flow.slotsLasted-t.slotsBefore > t.Deadline.Sub(t.arrived)
+	default:
+		refused = late && !s.recovery.active(now) && !s.underShare(now, &t.Request, true)
+	}
+	if refused {
+		return Overloaded
+	}
+	return Waiting
+}
+
+// sheds reports whether a request is urgent, and in a line that has lately had to refuse one.
+// Its sender then learns at once whether it will be in force soon.
+func (s *Scheduler) sheds(now time.Time, r *Request, line *node) bool {
+	return r.urgent() && !r.InDoubt && line.refusing(now) && !s.window.hindered(now)
+}
+
+// betterElsewhere reports that the line is this controller's fault. A refusal for overload would keep its clients here.
+func (s *Scheduler) betterElsewhere(now time.Time) bool {
+	return s.window.slow(now) && s.cfg.Outpaced()
+}

@@ -1,0 +1,357 @@
+// Package scheduler decides when each of the clients' writes goes to the log, and which are refused. docs/admission.md has the design.
+//
+// Writes wait in one queue, which is fair between tenants and then between their tokens, and in which revocations go first.
+// A write starts once it has three resources: a place in the log's window, credit at its hosts and, if it is huge, the cluster's one slot.
+//
+// It does no I/O, has no clock of its own and starts no goroutine. It is not safe for concurrent use.
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// urgentPerOrdinary is the lanes' shares while both are full. The slot is shared in the same way.
+const urgentPerOrdinary = 2
+
+// TickInterval is how often Tick is called.
+const TickInterval = timing.Beat
+
+// Peer names a controller. Zero is none.
+type Peer uint64
+
+// Config sets up a Scheduler.
+type Config struct {
+	// Salt is random, and new at each start.
+	Salt uint64
+	// Outpaced reports whether this controller is slow by a fault that others do not have. It must not block.
+	Outpaced func() bool
+}
+
+// Scheduler is one controller's. After any other call that takes the time, Step says what has followed from it.
+type Scheduler struct {
+	cfg              Config
+	urgent, ordinary lane
+	passed           int // the price of urgent writes that have passed others, less those others' share
+	usage            usage
+	recovery         recovery
+
+	window window
+	credit credit
+	slot   slot
+
+	// aheadOfLeader are writes that this replica has applied, while the leader is behind and has not.
+	aheadOfLeader []*Ticket
+	// checks has each waiting request once, in the order of when to ask next whether it may wait on.
+	checks  []check
+	tickets uint64
+	waiting int
+	decided []*Ticket
+}
+
+type check struct {
+	ticket *Ticket
+	at     time.Time
+}
+
+// New returns a scheduler with nothing in it.
+func New(cfg Config) *Scheduler {
+	return &Scheduler{
+		cfg:      cfg,
+		urgent:   lane{nodes: map[nodeName]*node{}},
+		ordinary: lane{nodes: map[nodeName]*node{}},
+		usage:    newUsage(),
+		recovery: recovery{down: true},
+		window:   window{size: maxWindow},
+		credit:   newCredit(),
+		slot:     slot{lastClaim: cfg.Salt, outpaced: cfg.Outpaced},
+	}
+}
+
+// Effects is what a Step asks of its caller. Its slices are valid until the next call of the Scheduler.
+type Effects struct {
+	// Decided have stopped waiting. The caller must Finish each that has Started.
+	Decided []*Ticket
+	// Send goes to other schedulers' Receive, or to this one's. Any of it may be lost.
+	Send []Envelope
+	// Again is when Step must next be called, or zero.
+	Again time.Time
+}
+
+// Submit queues a request, unless it is refused at once. Then there is no ticket.
+func (s *Scheduler) Submit(now time.Time, r Request) (*Ticket, Outcome) {
+	s.wake(now)
+	refused := s.refuses(now, &r)
+	s.usage.ask(r.Tenant, r.price())
+	switch {
+	case refused && s.betterElsewhere(now):
+		return nil, Outpaced
+	case refused:
+		return nil, Overloaded
+	}
+	s.tickets++
+	s.waiting++
+	l := s.lane(&r)
+	t := &Ticket{Request: r, number: s.tickets, flow: l.join(&r), arrived: now}
+	t.slotsBefore = t.flow.slotsLasted
+	if r.InDoubt {
+		t.element = t.flow.line.PushFront(t)
+	} else {
+		t.element = t.flow.line.PushBack(t)
+	}
+	l.queue(now, t.flow, t.price())
+	t.flow.review()
+	s.checks = append(s.checks, check{t, now.Add(timing.Retry)})
+	return t, Waiting
+}
+
+// Withdraw takes back a request that still waits.
+func (s *Scheduler) Withdraw(now time.Time, t *Ticket) { s.drop(now, t, Withdrawn) }
+
+// Finish reports that a request was applied here, at a version, or else timed out.
+func (s *Scheduler) Finish(now time.Time, t *Ticket, applied bool, version id.Version) {
+	s.wake(now)
+	s.credit.unreserve(&t.Request)
+	s.slot.finish(now, t.claim)
+	t.version = version
+	if applied && version > s.credit.leader(now) {
+		s.aheadOfLeader = append(s.aheadOfLeader, t)
+	} else {
+		s.vacate(now, t, applied)
+	}
+}
+
+// Applied takes the tenants' changes that this replica has applied, in order, whichever controllers took them.
+func (s *Scheduler) Applied(changes []Change) {
+	for i := range changes {
+		c := &changes[i]
+		s.credit.charge(c)
+		if c.Elsewhere {
+			s.usage.addElsewhere(c.At, c.Tenant, price(c.Edits, c.Bytes, c.Hosts))
+		}
+	}
+}
+
+// Hear takes what hosts and the leader have acknowledged, which returns credit.
+func (s *Scheduler) Hear(now time.Time, b *Backlog) {
+	s.wake(now)
+	s.credit.hear(now, b)
+	s.unpark(now, &s.credit.parked)
+}
+
+// SetLeader says who leads, or that nobody does.
+func (s *Scheduler) SetLeader(leader Peer) {
+	s.recovery.electing = s.recovery.electing || leader != s.slot.leader
+	s.slot.leader = leader
+}
+
+// SetRunQueue reports how long some input has just waited for a processor.
+// Accepted writes must leave enough processors to refuse the rest, or that input would pile up unseen.
+func (s *Scheduler) SetRunQueue(waited time.Duration) { s.window.runQueue = waited }
+
+// Tick says that this process runs. If it is ever called, a longer gap than TickInterval counts as a pause.
+func (s *Scheduler) Tick(now time.Time) {
+	s.wake(now)
+	s.recovery.ranAt = now
+	s.unpark(now, &s.credit.parked) // allowances have grown
+}
+
+// Waiting returns the number of requests that wait for their turn.
+func (s *Scheduler) Waiting() int { return s.waiting }
+
+// Queueing reports whether any of them waits for the log.
+func (s *Scheduler) Queueing() bool { return s.queued() > 0 }
+
+// Idle reports that no request waits, or holds a place or credit.
+func (s *Scheduler) Idle() bool {
+	return len(s.urgent.nodes)+len(s.ordinary.nodes) == 0 && s.queued() == 0 && s.load() == 0 && s.window.large == 0 && s.credit.owed == 0
+}
+
+// Step starts what may start, and refuses what may wait no longer.
+func (s *Scheduler) Step(now time.Time) Effects {
+	s.wake(now)
+	s.catchLeaderUp(now)
+	s.slot.step(now)
+	s.checkWaits(now)
+	for s.unpark(now, &s.slot.woken); s.startNext(now); {
+		s.unpark(now, &s.slot.woken)
+	}
+	for len(s.checks) > 0 && s.checks[0].ticket.Outcome != Waiting {
+		s.checks[0], s.checks = check{}, s.checks[1:]
+	}
+	out := Effects{Decided: s.decided, Send: s.slot.outbox, Again: s.slot.again}
+	if len(s.checks) > 0 {
+		out.Again = earlier(out.Again, s.checks[0].at)
+	}
+	s.decided, s.slot.outbox = s.decided[:0], nil
+	return out
+}
+
+// earlier takes zero for never.
+func earlier(a, b time.Time) time.Time {
+	if a.IsZero() || b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// wake keeps time in which the log had nothing to do, or this process stood still, from counting against anyone.
+func (s *Scheduler) wake(now time.Time) {
+	s.recovery.notePause(now)
+	if s.queued()+s.load() == 0 {
+		s.window.workedAt = now
+	}
+}
+
+func (s *Scheduler) lane(r *Request) *lane {
+	if r.urgent() {
+		return &s.urgent
+	}
+	return &s.ordinary
+}
+
+func (s *Scheduler) load() int { return s.urgent.all.load + s.ordinary.all.load }
+
+func (s *Scheduler) queued() int { return s.urgent.all.queued + s.ordinary.all.queued }
+
+// mayStart keeps a tenant to a part of what is in flight. One whose line has stood for a while gets
+// less, or a few that ask without end would let each other fill the window.
+func (s *Scheduler) mayStart(now time.Time, n *node) bool {
+	if n.next.large() && s.window.large >= s.window.size {
+		return false
+	}
+	own := s.window.own()
+	if n.load < own {
+		return true
+	}
+	tenant := id.Tenant(n.name)
+	others := s.load() - s.urgent.tenant(tenant).load - s.ordinary.tenant(tenant).load + s.usage.rivalsLoad(tenant, s.window.commit)
+	if now.Sub(n.since) > timing.SlowCommit+s.window.commit {
+		return n.load < own+others/16
+	}
+	return n.load < own+others/2
+}
+
+// startNext starts the request whose turn it is, or parks its flow if it lacks credit or the slot. It reports whether there was one.
+func (s *Scheduler) startNext(now time.Time) bool {
+	if s.queued() == 0 || s.load()-s.window.large >= s.window.size || s.credit.fleet.drowning(now, s.credit.owed) {
+		return false
+	}
+	mayStart := func(tenant *node) bool { return s.mayStart(now, tenant) }
+	urgent, ordinary := s.urgent.next(mayStart), s.ordinary.next(mayStart)
+	t, passed := cmp.Or(urgent, ordinary), 0
+	switch {
+	case t == nil:
+		return false
+	case urgent == nil || ordinary == nil:
+	case s.passed >= urgentPerOrdinary*ordinary.price():
+		t, passed = ordinary, s.passed-urgentPerOrdinary*ordinary.price()
+	default:
+		passed = s.passed + t.price()
+	}
+	l := s.lane(&t.Request)
+	if !s.acquire(now, t) {
+		l.setParked(now, t.flow, true)
+		return true
+	}
+	s.passed = passed
+	t.started, t.ahead = now, s.load()
+	l.charge(t)
+	s.usage.serve(t.Tenant, t.price())
+	s.carry(t, t.logCost())
+	s.dequeue(now, t, Started)
+	s.decided = append(s.decided, t)
+	return true
+}
+
+// acquire takes a request's credit and slot, or neither. Then the one that it lacks will wake its flow.
+func (s *Scheduler) acquire(now time.Time, t *Ticket) bool {
+	if !s.credit.covers(now, &t.Request, s.window.commit) {
+		s.slot.giveUp(now, &t.Request) // other tenants must not wait for this one's hosts
+		s.credit.parked = append(s.credit.parked, t.flow)
+		t.flow.heldSince = cmp.Or(t.flow.heldSince, now)
+		return false
+	}
+	if !s.slot.take(now, t) {
+		return false
+	}
+	s.credit.reserve(now, &t.Request)
+	return true
+}
+
+// unpark has some flows try again, and empties their list.
+func (s *Scheduler) unpark(now time.Time, flows *[]*node) {
+	for _, flow := range *flows {
+		if first := flow.line.Front(); first != nil {
+			s.lane(&first.Value.(*Ticket).Request).setParked(now, flow, false)
+		}
+	}
+	clear(*flows)
+	*flows = (*flows)[:0]
+}
+
+// carry adds a request's cost to what is in flight, or takes it away.
+func (s *Scheduler) carry(t *Ticket, cost int) {
+	t.flow.carry(cost)
+	if t.large() {
+		s.window.large += cost
+	}
+}
+
+// dequeue takes a request out of its line.
+func (s *Scheduler) dequeue(now time.Time, t *Ticket, outcome Outcome) {
+	flow := t.flow
+	flow.line.Remove(t.element)
+	t.element, t.Outcome = nil, outcome
+	s.waiting--
+	s.lane(&t.Request).queue(now, flow, -t.price())
+	if flow.line.Len() == 0 {
+		flow.parked, flow.heldSince = false, time.Time{}
+	}
+	flow.review()
+}
+
+// drop ends a request that never started.
+func (s *Scheduler) drop(now time.Time, t *Ticket, outcome Outcome) {
+	s.dequeue(now, t, outcome)
+	if t.flow.line.Len() == 0 {
+		s.slot.giveUp(now, &t.Request)
+	}
+	s.lane(&t.Request).leave(t.flow)
+}
+
+// vacate ends a request's time in the log's window.
+func (s *Scheduler) vacate(now time.Time, t *Ticket, applied bool) {
+	w := &s.window
+	stood := now.Sub(w.workedAt)
+	w.adapt(now, t, s.load(), s.recovery.active(now))
+	s.recovery.finish(now, applied, stood)
+	if applied && stood > 0 {
+		// These clocks nearly stand while the log does, so an election is not taken for overload.
+		gap := min(stood, timing.SlowCommit/2)
+		w.workedAt = now
+		s.usage.tick(now, gap)
+		s.urgent.tick(gap, s.load())
+		s.ordinary.tick(gap, s.load())
+	}
+	s.carry(t, -t.logCost())
+	s.lane(&t.Request).leave(t.flow)
+}
+
+// catchLeaderUp frees the places of the writes that the leader has applied. It confirms every change, so its pace is the log's.
+func (s *Scheduler) catchLeaderUp(now time.Time) {
+	leader := s.credit.leader(now)
+	if len(s.aheadOfLeader) == 0 || s.aheadOfLeader[0].version > leader {
+		return
+	}
+	s.aheadOfLeader = slices.DeleteFunc(s.aheadOfLeader, func(t *Ticket) bool {
+		if t.version <= leader {
+			s.vacate(now, t, true)
+		}
+		return t.version <= leader
+	})
+}

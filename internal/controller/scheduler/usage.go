@@ -1,0 +1,211 @@
+package scheduler
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// usage remembers what tenants have lately asked for and been given, in both lanes together. A long line says that someone
+// must be refused, and this says who may be. Each sum is halved after each timing.Turn of the log's work, so an election forgets nothing.
+type usage struct {
+	tenants map[id.Tenant]use
+	age     time.Duration // since they were halved
+
+	// elsewhere is what other controllers gave them.
+	elsewhere    map[id.Tenant]int
+	elsewhereAge time.Duration
+	elsewhereAt  time.Time
+	// rival is the tenant that has had most through other controllers. It slows the log as it would from here.
+	// The rest of their work is left out, or the line that all under their share may form here would grow with the number of controllers.
+	rival id.Tenant
+
+	// These are as last worked out. overdue is for urgent requests that have waited too long already.
+	// rivalled is the fair share among this controller's tenants and the rival.
+	urgent, ordinary, overdue shares
+	rivalled                  int
+	sharesAt                  time.Time
+	scratch                   []use
+}
+
+// use is in units of price. asked includes what was refused.
+type use struct{ asked, served int }
+
+// shares says who may not be refused.
+type shares struct {
+	// light is the most that a tenant may have asked for, and still be given all of it.
+	light int
+	// fair is what any other may have taken.
+	fair int
+}
+
+func newUsage() usage { return usage{tenants: map[id.Tenant]use{}, elsewhere: map[id.Tenant]int{}} }
+
+func (u *usage) ask(tenant id.Tenant, price int) {
+	was := u.tenants[tenant]
+	u.tenants[tenant] = use{was.asked + price, was.served}
+}
+
+func (u *usage) serve(tenant id.Tenant, price int) {
+	was := u.tenants[tenant]
+	u.tenants[tenant] = use{was.asked, was.served + price}
+}
+
+// servedIn is at most what a tenant has lately been given in so much time. What has not faded is of up to two turns.
+func (u *usage) servedIn(tenant id.Tenant, d time.Duration) int {
+	return part(u.tenants[tenant].served, d)
+}
+
+func part(unfaded int, d time.Duration) int {
+	return int(float64(unfaded) * d.Seconds() / (2 * timing.Turn).Seconds())
+}
+
+// forgotten is a sum that is too small to keep.
+const forgotten = requestCost / 4
+
+func (u *usage) tick(now time.Time, d time.Duration) {
+	u.fadeElsewhere(now)
+	u.age += d
+	if u.age < timing.Turn {
+		return
+	}
+	for tenant, was := range u.tenants {
+		u.tenants[tenant] = use{was.asked / 2, was.served / 2}
+	}
+	maps.DeleteFunc(u.tenants, func(_ id.Tenant, is use) bool { return max(is.asked, is.served) < forgotten })
+	u.age, u.sharesAt = 0, time.Time{}
+}
+
+func (u *usage) addElsewhere(now time.Time, tenant id.Tenant, price int) {
+	u.fadeElsewhere(now)
+	u.elsewhere[tenant] += price
+	if u.elsewhere[tenant] > u.elsewhere[u.rival] {
+		u.rival = tenant
+	}
+}
+
+// fadeElsewhere is for each change that is applied, whichever controller took it.
+func (u *usage) fadeElsewhere(now time.Time) {
+	if now.After(u.elsewhereAt) {
+		u.elsewhereAge += min(now.Sub(u.elsewhereAt), timing.SlowCommit)
+		u.elsewhereAt = now
+	}
+	if u.elsewhereAge < timing.Turn {
+		return
+	}
+	for tenant := range u.elsewhere {
+		u.elsewhere[tenant] /= 2
+	}
+	maps.DeleteFunc(u.elsewhere, func(_ id.Tenant, price int) bool { return price < forgotten })
+	u.elsewhereAge = 0
+}
+
+// rivalsLoad guesses what a tenant's rival has in flight, from its rate and the time of a commit.
+func (u *usage) rivalsLoad(tenant id.Tenant, commit time.Duration) int {
+	if tenant == u.rival {
+		return 0
+	}
+	return part(u.elsewhere[u.rival], commit)
+}
+
+// underShare reports whether the tenant of a request, with all that it has waiting, is within its fair share.
+func (s *Scheduler) underShare(now time.Time, r *Request, waited bool) bool {
+	u, tenant := &s.usage, r.Tenant
+	// Working the shares out takes about 0.2 µs a tenant, and may have a fiftieth of the time.
+	if now.Sub(u.sharesAt) >= min(time.Duration(len(u.tenants))*10*time.Microsecond+timing.Step, timing.Retry/2) {
+		s.workOutShares(now)
+	}
+	own, shares := u.tenants[tenant], u.ordinary
+	switch {
+	case r.urgent() && waited:
+		shares = u.overdue
+	case r.urgent():
+		shares = u.urgent
+	}
+	price := r.price()
+	if waited {
+		price = 0 // it has been counted
+	}
+	taken := own.served + s.urgent.tenant(tenant).queued + s.ordinary.tenant(tenant).queued + price
+	return own.asked+price <= shares.light || taken < shares.fair || taken+u.elsewhere[tenant] < u.rivalled
+}
+
+func (s *Scheduler) workOutShares(now time.Time) {
+	u, capacity := &s.usage, 0
+	all := u.scratch[:0]
+	for _, each := range u.tenants {
+		all, capacity = append(all, each), capacity+each.served
+	}
+	slices.SortFunc(all, func(a, b use) int { return cmp.Compare(a.asked, b.asked) })
+	u.scratch = all
+
+	both := divide(all, capacity)
+	// If the light tenants alone form a long line, its lane can now do less than it lately did.
+	within := func(l *lane, limit time.Duration) shares {
+		if excess := s.lightWait(l, both.light) / limit.Seconds(); excess > 1 {
+			return divide(all, int(float64(capacity)/(excess*excess)))
+		}
+		return both
+	}
+	u.ordinary, u.urgent, u.overdue, u.rivalled = within(&s.ordinary, timing.Turn), both, both, 0
+	if !s.window.hindered(now) {
+		u.urgent, u.overdue = within(&s.urgent, timing.Retry), within(&s.urgent, timing.Retry/3)
+	}
+	if rivals := u.elsewhere[u.rival]; rivals > 0 {
+		u.rivalled = fairShare(all, capacity+rivals, rivals+u.tenants[u.rival].asked)
+	}
+	u.sharesAt = now
+}
+
+// lightWait is how many seconds a lane would need for the first request of each tenant that has asked for no more than light.
+func (s *Scheduler) lightWait(l *lane, light int) float64 {
+	work := 0
+	for _, tenant := range l.all.turns {
+		if s.usage.tenants[id.Tenant(tenant.name)].asked <= light {
+			work += min(tenant.next.price(), ownWindow)
+		}
+	}
+	return float64(work) * l.pace.took.Seconds() / float64(max(l.pace.served, 1))
+}
+
+// divide shares a capacity among tenants, which are in the order of what they asked for.
+//
+// A tenant that keeps to its share still sends a few more in some seconds, by chance. Where a share is only a few requests,
+// that is most of what is seen of it. So it is given three standard deviations, for which the heaviest give up most of their share.
+func divide(tenants []use, left int) (out shares) {
+	even := fairShare(tenants, left, 0)
+	doubtful := even + 3*int(math.Sqrt(float64(even)*requestCost))
+	for len(tenants) > 0 && tenants[0].asked <= doubtful && left-tenants[0].asked >= (len(tenants)-1)*even/4 {
+		out.light, left, tenants = tenants[0].asked, left-tenants[0].asked, tenants[1:]
+	}
+	if len(tenants) > 0 {
+		out.light = min(tenants[0].asked-1, doubtful)
+	}
+	out.fair = fairShare(tenants, left, 0)
+	return out
+}
+
+// fairShare is the most that each tenant could have had of a capacity, once lighter ones had all that they asked for.
+// They are in that order. If another asks for something, it is one more.
+func fairShare(tenants []use, left, another int) int {
+	share := left
+	for n := len(tenants) + min(another, 1); n > 0; n-- {
+		asked := another
+		if len(tenants) > 0 && (another == 0 || tenants[0].asked < another) {
+			asked, tenants = tenants[0].asked, tenants[1:]
+		} else {
+			another = 0
+		}
+		share = left / n
+		if asked >= share {
+			break
+		}
+		left -= asked
+	}
+	return share
+}
