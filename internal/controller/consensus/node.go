@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -119,7 +120,8 @@ type Node struct {
 	deposed chan struct{} // closed, and replaced, at the next
 	members uint64        // the version that the transport has
 	readers []readers
-	wakeAt  time.Time // of the last timer set for the core
+	wake    *time.Timer // for the core
+	wakeAt  time.Time   // zero once it has fired
 }
 
 type leadership struct {
@@ -152,6 +154,8 @@ func Open(cfg Config) (*Node, error) {
 		}
 		return nil, err
 	}
+	n.wake = time.AfterFunc(math.MaxInt64, func() { n.post(func(time.Time) { n.wakeAt = time.Time{} }) })
+	n.wake.Stop()
 	n.transport = newTransport(n)
 	n.transport.setMembers(n.core.Members().Members)
 	n.post(func(time.Time) {})
@@ -234,7 +238,7 @@ func (n *Node) do(f func(now time.Time)) (err error) {
 	}
 	if !effects.Wake.IsZero() && !effects.Wake.Equal(n.wakeAt) {
 		n.wakeAt = effects.Wake
-		time.AfterFunc(n.wakeAt.Sub(now), func() { n.post(func(time.Time) {}) })
+		n.wake.Reset(n.wakeAt.Sub(now))
 	}
 	n.writes.push(effects.Writes...)
 	n.tasks.push(effects.Tasks...)

@@ -171,7 +171,9 @@ func New(cfg Config, now time.Time) (*Core, error) {
 		if alone {
 			return nil, fmt.Errorf("%w; %s", old, oldDiskRemedy)
 		}
-		cfg.Log.Warn("waiting for a leader with a newer log; if no voter has one, "+oldDiskRemedy, "why", old)
+		if c.members.isVoter(cfg.ID) { // any other applies entries before it writes them
+			cfg.Log.Warn("waiting for a leader with a newer log; if no voter has one, "+oldDiskRemedy, "why", old)
+		}
 	}
 	c.cfg.Saved = Saved{} // so that compaction frees the entries
 	var err error
@@ -212,9 +214,11 @@ func (c *Core) Tick(now time.Time) {
 		return
 	}
 	c.ticks, c.uptime = c.ticks+1, now.Sub(c.started)
-	if c.speed.pauses.tick(c.uptime); c.ticks%probeTicks == 0 {
+	c.speed.pauses.tick(c.uptime)
+	if c.ticks%probeTicks == 0 {
 		c.probe()
 	}
+	c.catchUpDisk()
 	if c.leads() {
 		c.tickLeader()
 	} else {
@@ -244,6 +248,8 @@ func (c *Core) Receive(now time.Time, m Message) {
 		c.probed(now.Sub(c.started), m)
 	case m.Recount != nil:
 		c.recount(m)
+	case m.ReadIndex != nil:
+		c.confirmRead(*m.ReadIndex)
 	case m.SteppedDown != 0:
 		if m.SteppedDown == c.term && m.From == c.leader {
 			c.loseLeader()
@@ -271,17 +277,11 @@ func (c *Core) receiveRaft(now time.Time, m Message) {
 			c.settledAt = c.uptime + settleTime
 			c.step(m.Raft)
 		}
-	case pb.MsgReadIndex:
-		if c.leads() {
-			c.step(m.Raft)
-		}
 	case pb.MsgPreVote:
 		if c.hasAllApplied(m.Raft) {
 			c.meetRival(m)
 			c.step(m.Raft)
 		}
-	case pb.MsgReadIndexResp:
-		c.step(m.Raft)
 	default:
 	}
 }

@@ -40,16 +40,31 @@ type Task struct {
 // disk follows the writes that the driver has in hand.
 type disk struct {
 	pending  []pendingWrite
-	last     uint64 // the log's last index, durable or not
-	snapshot uint64 // the newest snapshot's index, durable or not
-	previous uint64 // the durable snapshot's index
+	later    pendingWrite // put off, by a member with no vote
+	last     uint64       // the log's last index, durable or not
+	snapshot uint64       // the newest snapshot's index, durable or not
+	previous uint64       // the durable snapshot's index
 }
 
 type pendingWrite struct {
 	Write
-	issued  time.Duration // uptime
-	answers []Message     // what may be said only once the write is durable
+	issued   time.Duration // uptime
+	answers  []Message     // what may be said only once the write is durable
+	mirrored bool          // memory has its entries already
 }
+
+// answer adds one. An acceptance of entries takes the place of the one before it, which it implies.
+func (w *pendingWrite) answer(m Message) {
+	if n := len(w.answers); n > 0 {
+		last := w.answers[n-1].Raft
+		if accepts(last) && accepts(m.Raft) && last.GetTerm() == m.Raft.GetTerm() && last.GetTo() == m.Raft.GetTo() && last.GetIndex() <= m.Raft.GetIndex() {
+			w.answers = w.answers[:n-1]
+		}
+	}
+	w.answers = append(w.answers, m)
+}
+
+func accepts(m *pb.Message) bool { return m.GetType() == pb.MsgAppResp && !m.GetReject() }
 
 func (c *Core) load(saved Saved) error {
 	c.log = memoryLog{raft.NewMemoryStorage(), c}
@@ -76,7 +91,6 @@ func (c *Core) Effects(now time.Time) Effects {
 	c.uptime = now.Sub(c.started)
 	for c.err == nil {
 		c.fillVacancy()
-		c.sendRead()
 		c.forward(now)
 		if c.leads() {
 			c.tally()
@@ -84,22 +98,20 @@ func (c *Core) Effects(now time.Time) Effects {
 		}
 		if !c.raft.HasReady() {
 			c.tellSuccessor()
-			c.releaseReads()
+			c.sendCommitted()
+			c.advanceReads(now)
 			break
 		}
 		ready := c.raft.Ready()
 		if ready.HardState != nil {
 			c.hard = ready.HardState
 		}
-		for _, answer := range ready.ReadStates {
-			c.confirmRead(answer)
-		}
 		for _, m := range ready.Messages {
 			c.route(now, m, &ready)
 		}
 	}
 	out := c.out
-	c.out, c.lead.beat = Effects{}, false
+	c.out = Effects{}
 	return out
 }
 
@@ -114,9 +126,9 @@ func (c *Core) route(now time.Time, m *pb.Message, ready *raft.Ready) {
 	case kind == pb.MsgPreVote || kind == pb.MsgVote:
 		c.requestVotes(now, m)
 	case m.GetTo() == proxy:
-		c.asked(m)
-	case kind == pb.MsgHeartbeat && !c.lead.beat && !c.members.isVoter(to):
-		// A learner has no say in a read.
+	case kind == pb.MsgApp && c.Leads(m.GetTerm()) && (!c.members.isVoter(to) || c.lead.held[to] != nil):
+		c.lighten(m)
+		c.holdBack(m)
 	case kind == pb.MsgSnap:
 		c.send(to, Message{Raft: m, Members: new(c.members)})
 	default:
@@ -138,12 +150,9 @@ func (c *Core) write(m *pb.Message, ready *raft.Ready) {
 			c.lead.large = d.last
 		}
 	}
-	if ready.MustSync || w.Replace {
-		c.issue(w)
-	}
 	var answers []Message
 	for _, r := range m.GetResponses() {
-		if r.GetType() == pb.MsgAppResp && !r.GetReject() && r.GetTerm() == c.term && !c.leads() {
+		if accepts(r) && r.GetTerm() == c.term && !c.leads() {
 			if r.GetIndex() == c.election.matched && ready.HardState != nil {
 				continue // it only told of a commit; a leader that lacks our answer asks again without one
 			}
@@ -151,14 +160,36 @@ func (c *Core) write(m *pb.Message, ready *raft.Ready) {
 		}
 		answers = append(answers, c.seal(NodeID(r.GetTo()), Message{Raft: r}))
 	}
-	if n := len(d.pending); n > 0 {
-		d.pending[n-1].answers = append(d.pending[n-1].answers, answers...)
-	} else {
+	if c.mayPutOff(w) {
+		c.putOff(w, answers)
+		return
+	}
+	if ready.MustSync || w.Replace {
+		c.issue(w)
+	}
+	newest := d.newest()
+	if newest == nil {
 		c.release(answers)
+		return
+	}
+	for _, m := range answers {
+		newest.answer(m)
 	}
 }
 
+// newest is the last write that is not yet durable, or nil.
+func (d *disk) newest() *pendingWrite {
+	if len(d.later.Entries) > 0 {
+		return &d.later
+	}
+	if n := len(d.pending); n > 0 {
+		return &d.pending[n-1]
+	}
+	return nil
+}
+
 func (c *Core) issue(w Write) {
+	c.catchUpDisk()
 	c.disk.pending = append(c.disk.pending, pendingWrite{Write: w, issued: c.uptime})
 	c.out.Writes = append(c.out.Writes, w)
 }
@@ -181,6 +212,9 @@ func (c *Core) Written(n int) {
 		d.pending[0] = pendingWrite{}
 		d.pending = d.pending[1:]
 		c.speed.writes = [2]time.Duration{c.uptime - w.issued, c.speed.writes[0]}
+		if w.mirrored {
+			w.Entries = nil
+		}
 		if err := c.record(w.Write); err != nil {
 			c.err = err
 			return

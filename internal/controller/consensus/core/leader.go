@@ -1,7 +1,6 @@
 package core
 
 import (
-	"encoding/binary"
 	"maps"
 	"time"
 
@@ -22,13 +21,13 @@ type leaderState struct {
 	began        uint64 // tick
 	followers    map[NodeID]follower
 	census       census
-	match, read  uint64   // what the proxy has acknowledged
-	asked        uint64   // the reads that the library has asked to have confirmed
+	match        uint64                 // what the proxy has acknowledged
+	held         map[NodeID]*pb.Message // appends for members with no vote
+	readers      readers
 	waiting      [][]byte // commands for the next entry
 	waitingBytes int
 	lastEntry    time.Time
 	urgent       bool          // a waiting command is the leader's own
-	beat         bool          // the heartbeats now queued are the timer's, not a read's
 	slow         time.Duration // for which another voter would have been quicker, less the rest
 	large        uint64        // the index of the last entry of over maxBatchBytes
 
@@ -52,7 +51,7 @@ type follower struct {
 	sure        bool
 	leaving     bool
 	down        bool          // since it was last heard
-	match, read uint64        // log index; the library's count of reads
+	match, read uint64        // log index; round of heartbeats for reads
 	heard       uint64        // tick
 	echo        time.Duration // it was still in this term after this uptime of ours
 }
@@ -81,26 +80,15 @@ func (c *Core) Propose(command []byte) error {
 type forwards struct {
 	waiting [][]byte
 	bytes   int
-	since   time.Time
-	sent    int // messages since then
+	pacer   pacer
 }
-
-// forwardsPerPace is how many messages of commands leave at once in one Pace. Further commands gather for the next.
-const forwardsPerPace = 3
 
 func (c *Core) forward(now time.Time) {
 	f := &c.forwards
-	if len(f.waiting) == 0 {
-		return
+	if len(f.waiting) > 0 && (f.bytes >= maxBatchBytes || c.mayGo(&f.pacer, now, forwardsPerPace)) {
+		c.request(Message{Commands: f.waiting})
+		f.waiting, f.bytes = nil, 0
 	}
-	if due := f.since.Add(c.cfg.Pace); !now.Before(due) {
-		f.since, f.sent = now, 0
-	} else if f.sent >= forwardsPerPace && f.bytes < maxBatchBytes {
-		c.out.Wake = due
-		return
-	}
-	c.request(Message{Commands: f.waiting})
-	f.waiting, f.bytes, f.sent = nil, 0, f.sent+1
 }
 
 // ProposeAsLeader is Propose for a command that must be logged in this replica's present term or not at all.
@@ -146,6 +134,9 @@ func (c *Core) serve(m Message) {
 	for _, command := range m.Commands {
 		_ = c.enqueue(command) // the proposer retries
 	}
+	if m.Read != nil {
+		c.noteRead(m)
+	}
 	if m.Mark && c.lead.successor == 0 {
 		c.append(record{Marker: m.Boot})
 	}
@@ -178,7 +169,7 @@ func (c *Core) logWaiting(now time.Time) {
 		paces--
 	}
 	if due := lead.lastEntry.Add(c.cfg.Pace * time.Duration(paces)); now.Before(due) {
-		c.out.Wake = due
+		c.wakeAt(due)
 		return
 	}
 	lead.lastEntry, lead.urgent = now, false
@@ -256,17 +247,18 @@ func (c *Core) acknowledged(m Message) {
 	}
 	f.sure, f.heard, f.echo = f.sure || m.Sure, c.ticks, max(f.echo, m.Echo)
 	f.leaving, f.down = f.leaving || m.Leaving, false
-	if read := m.Raft.GetContext(); len(read) == 8 {
-		f.read = max(f.read, binary.LittleEndian.Uint64(read))
-	}
-	if m.Raft.GetType() == pb.MsgAppResp && !m.Raft.GetReject() {
+	round := roundOf(m.Raft)
+	f.read = max(f.read, round)
+	if accepts(m.Raft) {
 		f.match = max(f.match, m.Raft.GetIndex())
 	}
 	if lead.followers == nil {
 		lead.followers = map[NodeID]follower{}
 	}
 	lead.followers[m.From] = f
-	c.step(m.Raft)
+	if round == 0 { // the library would follow each such answer with an empty append
+		c.step(m.Raft)
+	}
 }
 
 // agreedBy applies the quorum rule to one measure of the followers. The leader has reached own.
@@ -286,16 +278,12 @@ func (c *Core) agreedBy(m Membership, own uint64, measure func(follower) uint64)
 	return max(in(census{c.uptime, c.lead.followers}), in(c.lead.census))
 }
 
-// tally tells the library what a quorum holds and has confirmed. The library waits for our own disk itself.
+// tally tells the library what a quorum holds. The library waits for our own disk itself.
 func (c *Core) tally() {
 	lead := &c.lead
 	if match := min(c.disk.last, c.agreedBy(c.members, all, func(f follower) uint64 { return f.match })); match > lead.match {
 		lead.match = match
 		c.speak(pb.MsgAppResp, c.term, &pb.Message{Index: new(match)})
-	}
-	if read := min(lead.asked, c.agreedBy(c.members, all, func(f follower) uint64 { return f.read })); read > lead.read {
-		lead.read = read
-		c.speak(pb.MsgHeartbeatResp, c.term, &pb.Message{Context: binary.LittleEndian.AppendUint64(nil, read)})
 	}
 }
 
@@ -317,7 +305,6 @@ func (c *Core) quorumReachable(m Membership) bool {
 
 func (c *Core) tickLeader() {
 	lead := &c.lead
-	lead.beat = true
 	answerTime := c.quorumTime()
 	if c.quorumReachable(c.members) || c.ticks-lead.began < uint64(answerTime/TickInterval) {
 		c.speak(pb.MsgHeartbeatResp, c.term, &pb.Message{})
@@ -367,11 +354,4 @@ func (c *Core) tellSuccessor() {
 func (c *Core) sentAll(to NodeID) bool {
 	p := c.progress(to)
 	return p.State == tracker.StateReplicate && p.Next > c.disk.last
-}
-
-// asked notes a heartbeat addressed to the proxy, which carries the count of reads that await a quorum.
-func (c *Core) asked(m *pb.Message) {
-	if read := m.GetContext(); len(read) == 8 && m.GetTerm() == c.term {
-		c.lead.asked = binary.LittleEndian.Uint64(read)
-	}
 }

@@ -26,18 +26,20 @@ type Message struct {
 	Sent time.Duration `cbor:"9,keyasint,omitempty"`
 	Echo time.Duration `cbor:"10,keyasint,omitempty"`
 
-	Raft    *pb.Message `cbor:"-"`
-	Members *Membership `cbor:"4,keyasint,omitempty"` // a committed list that the receiver may lack
-	Probe   *Probe      `cbor:"11,keyasint,omitempty"`
-	Recount *Recount    `cbor:"12,keyasint,omitempty"`
+	Raft      *pb.Message `cbor:"-"`
+	Members   *Membership `cbor:"4,keyasint,omitempty"` // a committed list that the receiver may lack
+	Probe     *Probe      `cbor:"11,keyasint,omitempty"`
+	Recount   *Recount    `cbor:"12,keyasint,omitempty"`
+	ReadIndex *ReadIndex  `cbor:"16,keyasint,omitempty"`
 	// SteppedDown is a term in which the sender no longer leads. One that hears nobody may still be heard.
 	SteppedDown uint64 `cbor:"14,keyasint,omitempty"`
 
 	// Requests to the leader.
-	Commands [][]byte    `cbor:"5,keyasint,omitempty"`
-	Mark     bool        `cbor:"6,keyasint,omitempty"` // log a marker for Boot
-	Change   *Membership `cbor:"7,keyasint,omitempty"`
-	HandTo   NodeID      `cbor:"8,keyasint,omitempty"`
+	Commands [][]byte     `cbor:"5,keyasint,omitempty"`
+	Read     *ReadRequest `cbor:"15,keyasint,omitempty"`
+	Mark     bool         `cbor:"6,keyasint,omitempty"` // log a marker for Boot
+	Change   *Membership  `cbor:"7,keyasint,omitempty"`
+	HandTo   NodeID       `cbor:"8,keyasint,omitempty"`
 }
 
 // Snapshot returns the snapshot that must travel with the message, if any. The receiver stores it durably

@@ -1,10 +1,8 @@
 package core
 
 import (
-	"encoding/binary"
 	"slices"
-
-	"go.etcd.io/raft/v3"
+	"time"
 )
 
 // Ticket numbers a batch of reads. A batch that completes, completes all earlier ones: it began after them.
@@ -14,6 +12,7 @@ type Ticket uint64
 type reads struct {
 	wanted, sent, confirmed Ticket
 	retryAt                 uint64 // tick
+	pacer                   pacer
 	behind                  []confirmedRead
 }
 
@@ -42,27 +41,47 @@ func (c *Core) LeaderRead() (_ Ticket, term uint64, _ error) {
 // Leads reports whether this replica leads, in the given term.
 func (c *Core) Leads(term uint64) bool { return c.leads() && c.term == term }
 
-func (c *Core) sendRead() {
+// ReadRequest asks the leader how far the log has committed. Term is the sender's, after its reads began.
+type ReadRequest struct {
+	_      struct{} `cbor:",toarray"`
+	Ticket Ticket
+	Term   uint64
+}
+
+// ReadIndex is the answer. Boot keeps a late answer to an earlier run from being taken for this one's.
+type ReadIndex struct {
+	_      struct{} `cbor:",toarray"`
+	Boot   Boot
+	Ticket Ticket
+	Index  uint64
+}
+
+func (c *Core) advanceReads(now time.Time) {
+	c.answerReads()
+	if c.sendRead(now) {
+		c.answerReads()
+	}
+	c.beginRound(now)
+	c.releaseReads()
+}
+
+func (c *Core) sendRead(now time.Time) (sent bool) {
 	r := &c.reads
 	inFlight := r.sent > r.confirmed && c.ticks < r.retryAt
-	if r.wanted <= r.confirmed || inFlight || c.leader == 0 {
-		return
+	if r.wanted <= r.confirmed || inFlight || c.leader == 0 || !c.leads() && !c.mayGo(&r.pacer, now, readsPerPace) {
+		return false
 	}
 	r.sent++
 	// Revocations wait for reads, so a lost one may cost only a tick. A late answer to an earlier try still counts.
 	r.retryAt = c.ticks + 1
-	// The boot keeps a late answer to an earlier run from being taken for this one's.
-	c.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(c.boot)), uint64(r.sent)))
+	c.request(Message{Read: &ReadRequest{Ticket: r.sent, Term: c.term}})
+	return true
 }
 
-func (c *Core) confirmRead(answer raft.ReadState) {
-	r := &c.reads
-	if len(answer.RequestCtx) != 16 || Boot(binary.BigEndian.Uint64(answer.RequestCtx)) != c.boot {
-		return
-	}
-	if ticket := Ticket(binary.BigEndian.Uint64(answer.RequestCtx[8:])); ticket > r.confirmed {
-		r.confirmed = ticket
-		r.behind = append(r.behind, confirmedRead{ticket, answer.Index})
+func (c *Core) confirmRead(answer ReadIndex) {
+	if r := &c.reads; answer.Boot == c.boot && answer.Ticket > r.confirmed {
+		r.confirmed = answer.Ticket
+		r.behind = append(r.behind, confirmedRead{answer.Ticket, answer.Index})
 	}
 }
 

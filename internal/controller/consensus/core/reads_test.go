@@ -4,20 +4,21 @@ import (
 	"fmt"
 	"testing"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 )
 
 // A host's pull waits for a read, and a revocation may wait for that pull.
 func TestALostReadCostsATick(t *testing.T) {
 	const losses, trips = 3, 4 * 3 * quantum
-	for _, kind := range []pb.MessageType{pb.MsgReadIndex, pb.MsgReadIndexResp} {
+	for kind, is := range map[string]func(core.Message) bool{
+		"request": func(m core.Message) bool { return m.Read != nil },
+		"answer":  func(m core.Message) bool { return m.ReadIndex != nil },
+	} {
 		for seed := range uint64(10) {
 			promise := scenario(func(w *world, _, follower, _ *node) {
 				lost := 0
 				w.drops = func(m core.Message) bool {
-					if m.Raft.GetType() != kind {
+					if !is(m) {
 						return false
 					}
 					lost++

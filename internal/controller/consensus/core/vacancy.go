@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -69,6 +70,10 @@ func logOf(request *pb.Message) Position { return Position{request.GetIndex(), r
 // It reports whether that is done, or cannot be.
 func (c *Core) Leave() (done bool) {
 	c.leaving = true
+	c.catchUpDisk()
+	if !c.members.isVoter(c.cfg.ID) {
+		return !slices.ContainsFunc(c.disk.pending, func(w pendingWrite) bool { return w.mirrored })
+	}
 	if c.leads() {
 		c.resigned = c.Resign()
 		return !c.resigned
