@@ -148,6 +148,7 @@ func (c *controller) run(ctx context.Context) error {
 	logConfig := c.Node.Consensus(share.Listen(listeners[0], peerConnections, 8))
 	logConfig.Machine, logConfig.OnMessage, logConfig.OnLeader, logConfig.Log = machine{c}, c.onMessage, c.onLeader, c.Log
 	logConfig.Stamp = c.stamp
+	logConfig.OnDown = func(peer consensus.NodeID) { c.replica.PeerDown(replica.Peer(peer)) }
 	logConfig.SnapshotAsked = func() bool { return c.upgraded.Swap(false) }
 	if c.log, err = consensus.Open(logConfig); err != nil {
 		return err

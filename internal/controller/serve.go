@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 const (
@@ -83,5 +84,13 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener, admit func() 
 func (c *controller) handOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, handOverTime)
 	defer cancel()
+	c.replica.Leave()
+	var left, relieved bool
+	for !left && c.log.Leader() != 0 && pause.For(ctx, timing.Batch) == nil {
+		left, relieved = c.replica.Left()
+	}
 	c.log.Leave(ctx)
+	if left && relieved {
+		_ = pause.For(ctx, timing.Share) // for the answers to its last rounds, and for its hosts to hear from their new senders
+	}
 }

@@ -22,6 +22,7 @@ type follower struct {
 	fellBehind time.Time
 	// silentBeats have been sent since an answer last came. Neither its distance nor a stall of the leader adds to them.
 	silentBeats int
+	leaving     bool
 }
 
 func (fs followers) hear(from Peer, e *heartbeatReply) {
@@ -32,7 +33,22 @@ func (fs followers) hear(from Peer, e *heartbeatReply) {
 	}
 	if at := time.Unix(0, e.At); at.After(f.echoed) {
 		f.echoed, f.version, f.unanswered, f.silentBeats = at, e.Version, e.Unanswered, 0
+		f.leaving = e.Leaving
 	}
+}
+
+// leaving lists the replicas that are about to stop.
+func (fs followers) leaving(self Peer, selfLeaves bool) (peers []Peer) {
+	if selfLeaves {
+		peers = append(peers, self)
+	}
+	for peer, f := range fs {
+		if f.leaving {
+			peers = append(peers, peer)
+		}
+	}
+	slices.Sort(peers)
+	return peers
 }
 
 // leaderSendsUpTo is the most replicas among which the leader takes racks. It also hears every acknowledgement, and plans.
@@ -44,8 +60,9 @@ const silentFor = 3
 // live is called once for each beat. It leaves out a follower that is well behind the best, or far behind at all, until it has kept up for a while.
 // An only follower has no better, so it is also left out while it is silent.
 // When all are slow together, moving their work to the leader would only make it worse. Of those that
-// keep up, and the leader, it leaves out any that hosts do not answer while they answer another.
-func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *rollout.Tracker) []Peer {
+// keep up, and the leader, it leaves out any that hosts do not answer while they answer another,
+// and those that are leaving, unless all are.
+func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *rollout.Tracker, leaving []Peer) []Peer {
 	lag := func(f *follower) time.Duration { return max(now.Sub(f.echoed), t.Age(now, f.version+1)) }
 	maps.DeleteFunc(fs, func(_ Peer, f *follower) bool { return now.Sub(f.echoed) > timing.Lease })
 	allowed := timing.MaxRetry
@@ -65,6 +82,11 @@ func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *
 		}
 	}
 	maps.DeleteFunc(keepUp, func(_ Peer, d time.Duration) bool { return d > 2*unanswered+timing.Retry })
+	staying := maps.Clone(keepUp)
+	maps.DeleteFunc(staying, func(peer Peer, _ time.Duration) bool { return slices.Contains(leaving, peer) })
+	if len(staying) > 0 {
+		keepUp = staying
+	}
 	if len(keepUp) > leaderSendsUpTo {
 		delete(keepUp, self)
 	}

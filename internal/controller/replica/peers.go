@@ -31,6 +31,8 @@ type heartbeat struct {
 	Term   uint64     `cbor:"1,keyasint"`
 	At     int64      `cbor:"2,keyasint"` // on the leader's clock
 	Live   []Peer     `cbor:"3,keyasint,omitempty"`
+	// Leaving are the replicas that have said that they are about to stop.
+	Leaving []Peer `cbor:"21,keyasint,omitempty"`
 	// Version is the leader's.
 	Version id.Version `cbor:"6,keyasint"`
 	// Stuck hosts have held a barrier for long enough that another replica should try.
@@ -47,6 +49,7 @@ type heartbeatReply struct {
 	Version id.Version `cbor:"3,keyasint"`
 	// Unanswered is how long any host's answer to the replica has been overdue.
 	Unanswered time.Duration `cbor:"4,keyasint,omitempty"`
+	Leaving    bool          `cbor:"20,keyasint,omitempty"`
 }
 
 // Hear takes what another replica, or this one, gave in a Message. It is brief.

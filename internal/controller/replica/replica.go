@@ -65,6 +65,7 @@ type Replica struct {
 	started   chan struct{}
 	// leads says that Step needs each edition at once. batching says that it will soon look for requests unasked.
 	leads, batching atomic.Bool
+	departures      departures
 
 	// These are the applier's. It holds applying only against View.
 	applying  sync.Mutex

@@ -21,6 +21,8 @@ type stepper struct {
 	reach   reach
 	sharers sharers
 	backlog backlog
+	greeted uint64 // the last term whose leader was known
+	down    []Peer // since the last beat
 
 	// forLeader and forOthers have acknowledgements since the last step. unshared lists the hosts heard since sharedAt.
 	forLeader, forOthers report
@@ -83,6 +85,9 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 		r.hearTidings(&tidings[i])
 	}
 	r.hearEarly()
+	if leader != 0 {
+		r.greet(now, term)
+	}
 	for _, m := range messages {
 		r.hearReport(m)
 	}
@@ -165,6 +170,7 @@ func (r *Replica) step(now time.Time, leader Peer, ask *renewalBatch, messages [
 		out.ToLeader = wire.Marshal(toLeader)
 	}
 	s.forLeader = report{}
+	r.hearDepartures(now)
 
 	sharing := now.Sub(s.sharedAt) >= timing.Share
 	if sharing {
@@ -201,7 +207,7 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 	if m.Beat != nil && r.followBeat(now, m.Beat) {
 		r.tracker.HearCountdowns(now, m.Beat.Countdowns)
 		r.noteLeader(now, m.Beat)
-		toLeader.Echo = &heartbeatReply{m.Beat.Term, m.Beat.At, r.tracker.Version(), r.probe(now)}
+		toLeader.Echo = &heartbeatReply{m.Beat.Term, m.Beat.At, r.tracker.Version(), r.probe(now), r.departures.leaving.Load()}
 		if leading == nil {
 			r.appendMissed(&toLeader.report, now, m.Beat.Stuck)
 		}
@@ -229,8 +235,8 @@ func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 	if b.Term < last.Term || b.Term == last.Term && b.At <= last.At {
 		return false
 	}
-	*last = *b
-	was, is := r.orders.Load(), &orders{b.Live, b.Prompt}
+	*last, r.stepper.down = *b, nil
+	was, is := r.orders.Load(), &orders{b.Live, b.Prompt, slices.Contains(b.Leaving, r.cfg.Self)}
 	if b.Live == nil {
 		is.live = was.live
 	}
@@ -246,6 +252,8 @@ func (r *Replica) followBeat(now time.Time, b *heartbeat) bool {
 type orders struct {
 	live   []Peer
 	prompt bool
+	// released says that the leader knows that this replica is about to stop.
+	released bool
 }
 
 func (r *Replica) wakeLanes() {
@@ -289,8 +297,11 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
 			b.Stuck, leading.stuckAt = leading.leases.Stuck(now, max(timing.Retry, 2*patience(r.Trip()))), now
 			b.Countdowns = r.tracker.Countdowns(now)
 		}
-		if !leading.beatAt.IsZero() {
-			b.Live = leading.followers.live(now, r.cfg.Self, r.probe(now), r.tracker)
+		if leading.beatAt.IsZero() {
+			b.Live = r.inherited()
+		} else {
+			b.Leaving = leading.followers.leaving(r.cfg.Self, r.departures.leaving.Load())
+			b.Live = leading.followers.live(now, r.cfg.Self, r.probe(now), r.tracker, b.Leaving)
 		}
 		leading.beatAt = now
 		r.followBeat(now, b)

@@ -93,6 +93,9 @@ func (c *controller) halt(silently bool) (restart func()) {
 	if c.stops++; c.stops == 1 {
 		c.endProcess()
 		c.raft, c.replica, c.silent = nil, nil, silently
+		if !silently {
+			c.hangUp()
+		}
 	}
 	return func() {
 		if c.stops--; c.stops == 0 {

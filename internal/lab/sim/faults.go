@@ -19,7 +19,7 @@ var (
 		(*world).passThrough, (*world).shutOut, (*world).unseat, (*world).slowPulls,
 	}
 	controlFaults = []func(*world, *controller){
-		(*world).crash, (*world).damage, (*world).damage, (*world).pauseController, (*world).depose, (*world).cutPeer,
+		(*world).crash, (*world).restartCleanly, (*world).damage, (*world).damage, (*world).pauseController, (*world).depose, (*world).cutPeer,
 		(*world).outage, (*world).cutFromHosts, (*world).slowDisk, (*world).handOver, (*world).lateReplica, (*world).restore,
 		(*world).stutterController,
 	}
