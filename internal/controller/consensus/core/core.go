@@ -366,6 +366,7 @@ func (c *Core) observe() {
 	}
 	if term != c.term {
 		c.election.matched, c.election.echo, c.election.underWay = 0, 0, true
+		c.election.inStep = false
 	}
 	if term != c.term || c.leader == c.cfg.ID {
 		c.resetElectionTimer()

@@ -151,7 +151,12 @@ func (c *Core) write(m *pb.Message, ready *raft.Ready) {
 		}
 	}
 	var answers []Message
+	streamed := c.election.inStep
 	for _, r := range m.GetResponses() {
+		if r.GetType() == pb.MsgAppResp {
+			c.election.inStep = accepts(r) && r.GetTerm() == c.term
+			streamed = streamed && c.election.inStep
+		}
 		if accepts(r) && r.GetTerm() == c.term && !c.leads() {
 			if r.GetIndex() == c.election.matched && ready.HardState != nil {
 				continue // it only told of a commit; a leader that lacks our answer asks again without one
@@ -160,32 +165,21 @@ func (c *Core) write(m *pb.Message, ready *raft.Ready) {
 		}
 		answers = append(answers, c.seal(NodeID(r.GetTo()), Message{Raft: r}))
 	}
-	if c.mayPutOff(w) {
+	if streamed && c.mayPutOff(w) {
 		c.putOff(w, answers)
 		return
 	}
 	if ready.MustSync || w.Replace {
 		c.issue(w)
 	}
-	newest := d.newest()
-	if newest == nil {
-		c.release(answers)
-		return
-	}
-	for _, m := range answers {
-		newest.answer(m)
-	}
-}
-
-// newest is the last write that is not yet durable, or nil.
-func (d *disk) newest() *pendingWrite {
-	if len(d.later.Entries) > 0 {
-		return &d.later
+	if len(answers) > 0 {
+		c.catchUpDisk()
 	}
 	if n := len(d.pending); n > 0 {
-		return &d.pending[n-1]
+		d.pending[n-1].answers = append(d.pending[n-1].answers, answers...)
+	} else {
+		c.release(answers)
 	}
-	return nil
 }
 
 func (c *Core) issue(w Write) {

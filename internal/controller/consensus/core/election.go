@@ -14,6 +14,7 @@ type election struct {
 	matched        uint64        // the log agrees with this term's leader's up to here
 	echo           time.Duration // when that leader sent its latest message, by its clock
 	underWay       bool          // it has met a new term since it last heard a leader or campaigned
+	inStep         bool          // it accepted that leader's last append. Until then the leader sends nothing more without an answer.
 	ballot         *ballot
 	longestSilence int  // in ticks, that a leader has lately broken
 	vacant, first  bool // it has lost its leader, and has yet to campaign; it is in the campaign that followed
