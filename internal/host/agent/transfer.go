@@ -209,7 +209,11 @@ func (c *Core) request(now time.Time, p *Pull) {
 		p.askedAt = now
 	}
 	c.sendRequest(p, c.relayFor(now, p), q)
-	p.due = now.Add(min(timing.Backoff(timing.Beat, p.unanswered, timing.MaxRetry/2), p.patience()-now.Sub(p.askedAt)))
+	doublings := p.unanswered
+	if p.answer != nil { // the replica has done its work, so silence is likelier loss than load
+		doublings /= 2
+	}
+	p.due = now.Add(min(timing.Backoff(timing.Beat, doublings, timing.MaxRetry/2), p.patience()-now.Sub(p.askedAt)))
 	p.unanswered++
 }
 
