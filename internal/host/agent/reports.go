@@ -47,6 +47,8 @@ type part struct {
 	asked   time.Time
 	reports []*report
 	partial bool // others did not fit
+	// early says that the request acknowledged a version from before the VMs. A replica that lacks them finds nothing to log, and cannot tell.
+	early bool
 }
 
 // maxReason is more of a failure's text than the state keeps.
@@ -151,7 +153,7 @@ func (c *Core) unreported(now time.Time) (vms []vm.Status, disks []vm.DiskStatus
 			return cmp.Or(a.answered.Compare(b.answered), cmp.Compare(a.Since, b.Since), cmp.Compare(a.ID, b.ID))
 		})
 	}
-	p := part{now, slices.Clone(fitting(r.unconfirmed)), partial}
+	p := part{now, slices.Clone(fitting(r.unconfirmed)), partial, c.complete < r.vmsAt}
 	r.sent = append(r.sent, p)
 	for _, s := range p.reports {
 		if s.disk.ID != 0 {
@@ -188,7 +190,7 @@ func (c *Core) reported(asked time.Time, count int) {
 		if asked.After(s.answered) {
 			s.answered = asked
 		}
-		if count == len(p.reports) && asked.After(s.confirmed) {
+		if count == len(p.reports) && !p.early && asked.After(s.confirmed) {
 			s.confirmed = asked
 		}
 	}
