@@ -122,7 +122,7 @@ func newAnswer(name uint64, p *wire.Pulled) *answer {
 		size += len(chunk)
 		a.ends = append(a.ends, size)
 	}
-	a.own = len(a.chunks[0])
+	a.own = len(a.chunks[0]) + len(p.Update.Edits)
 	for i := range p.Tenants {
 		a.own += len(p.Tenants[i].Local)
 	}

@@ -85,8 +85,10 @@ func (f *tenantFeed) snapshot(l *rollout.Ledger, t *tenantLog) *snapshot {
 	c := f.cached.Load()
 	continued := c != nil && t.base <= c.version && c.version <= l.Version()
 	if !continued || len(t.since(c.version)) > len(c.bytes)/32 || t.floor > c.floor && c.pending > len(c.bytes)/4 {
-		c = &snapshot{version: l.Version(), floor: t.floor, bytes: l.Facts(t.tenant)}
-		c.pending = len(policy.After(c.bytes, 0))
+		// The ledger's own table would stay in memory. The facts are well formed, since the ledger wrote them.
+		table, _ := policy.LoadTable(l.Facts(t.tenant), t.floor)
+		c = &snapshot{version: l.Version(), floor: t.floor}
+		c.bytes, c.pending = table.Image()
 		f.cached.Store(c)
 	}
 	return c

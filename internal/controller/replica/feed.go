@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -55,6 +54,7 @@ type feed struct {
 	// Editions share wide, so it is replaced and never changed.
 	wide            []int32
 	directory       changeLog
+	entries         entries
 	unsentDirectory unsent
 
 	trimmedAt  time.Time
@@ -65,7 +65,7 @@ type feed struct {
 
 func newFeed(now time.Time, l *rollout.Ledger) *feed {
 	v := l.Version()
-	f := &feed{tenants: map[id.Tenant]*tenantFeed{}, directory: changeLog{base: v}, trimmedAt: now, trimTo: v, nextTrimTo: v}
+	f := &feed{tenants: map[id.Tenant]*tenantFeed{}, directory: changeLog{base: v}, entries: entriesOfHosts(l), trimmedAt: now, trimTo: v, nextTrimTo: v}
 	for _, t := range l.Tenants() {
 		log := f.draft(f.of(t))
 		log.touched, log.floor = v, l.Floor(t)
@@ -125,7 +125,11 @@ func (f *feed) record(l *rollout.Ledger, events *rollout.Events) (backlogs []id.
 		}
 	}
 	for _, h := range events.Hosts {
-		entry := appendEntry(nil, h, l.Host(h))
+		news, changed := f.entries.update(h, l.Host(h))
+		if !changed {
+			continue
+		}
+		entry := wire.AppendEntry(nil, news)
 		f.directory.add(l.Version(), entry)
 		if f.unsentDirectory.add(len(entry)) {
 			backlogs = append(backlogs, id.Fleet)
@@ -149,18 +153,6 @@ func (f *feed) sentToAll(tenant id.Tenant) {
 	if t := f.tenants[tenant]; t != nil {
 		t.unsent = 0
 	}
-}
-
-// appendEntry describes a host, which is nil if it was removed.
-func appendEntry(b []byte, host id.Host, h *rollout.Host) []byte {
-	e := wire.Entry{Route: policy.Route{Host: host}}
-	if h != nil {
-		e.Route = h.Route()
-		if h.Live() != nil {
-			e.Session = h.Live().ID
-		}
-	}
-	return wire.AppendEntry(b, e)
 }
 
 // trimAtOnce is how many tenants one call trims, since commands wait meanwhile.

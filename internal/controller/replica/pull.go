@@ -69,16 +69,18 @@ func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pu
 	ledger := e.state.Ledger()
 	h := e.hosts.Get(host)
 	out := &wire.Pulled{
-		Epoch: ledger.Epoch(), Reset: p.Epoch != ledger.Epoch() || p.Head < e.directory.base,
+		Epoch: ledger.Epoch(), Reset: p.Epoch != ledger.Epoch(), NewDirectory: p.Head < e.directory.base,
 		Update: wire.Update{Token: p.Token, To: ledger.Version(), Profile: e.profile(h, p.Token)},
 	}
-	switch u := &out.Update; {
-	case !out.Reset:
-		u.From, u.Directory = p.Head, e.directory.since(p.Head)
+	if u := &out.Update; !out.Reset {
+		u.From = p.Head
+		if !out.NewDirectory {
+			u.Directory = e.directory.since(p.Head)
+		}
 		deferLargest(u, h.Slot(), e.logsOf(h), r.cfg.MaxUpdate)
 		u.Omitted = len(u.Deferred) > 0
 		out.Tenants = r.catchups(ledger, h, p)
-	case !p.Bare:
+	} else {
 		for _, feed := range h.feeds {
 			out.Tenants = append(out.Tenants, feed.whole(ledger, h.Slot()))
 		}
@@ -89,12 +91,8 @@ func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pu
 	if out.Reset || slices.ContainsFunc(out.Tenants, func(c wire.Catchup) bool { return c.From == 0 }) {
 		out.Attached = e.state.Attached(host)
 	}
-	if out.Reset || p.Directory {
-		for other := range ledger.Hosts() {
-			if other.Latest != 0 { // one that has never joined has no route and no session
-				out.Directory = appendEntry(out.Directory, other.ID, other)
-			}
-		}
+	if out.Reset || out.NewDirectory || p.Directory {
+		out.Directory, out.DirectorySince = r.directory.asOf(e)
 	}
 	out.NoVMs = !out.Reset && (!p.VMs || p.VMsAt == out.Update.Profile.VMsAt)
 	if !out.NoVMs {

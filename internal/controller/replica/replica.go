@@ -53,8 +53,9 @@ const editionsPerTurn = 256
 //   - Each Lane sends updates to the hosts of some racks, and hears them.
 //   - Step tracks all hosts, talks to the other replicas and, on the leader, plans what to log.
 type Replica struct {
-	cfg   Config
-	lanes []*Lane
+	directory wholeDirectory
+	cfg       Config
+	lanes     []*Lane
 
 	// Any goroutine may use these.
 	newest    atomic.Pointer[edition]

@@ -108,11 +108,14 @@ func (w *Witness) Reset(head id.Version, entries []wire.Entry) {
 
 // Inform gives the entries of all hosts, from a read that began after the agent started, at a version no later than the head.
 func (w *Witness) Inform(entries []wire.Entry) {
+	newer := w.live
+	w.live = flat.Map[id.Host, packedSession]{}
 	w.live.Reserve(len(entries))
 	for _, e := range entries {
-		if w.live.Find(e.Host) == nil {
-			*w.live.At(e.Host) = pack(e.Session)
-		}
+		*w.live.At(e.Host) = pack(e.Session)
+	}
+	for host, session := range newer.All() {
+		*w.live.At(host) = *session
 	}
 	w.whole = true
 	for _, host := range slices.Sorted(maps.Keys(w.vouched)) {

@@ -210,3 +210,21 @@ func BenchmarkColdRound(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkLoadForAHost(b *testing.B) {
+	table, _ := LoadTable(newSample(100_000).snapshot(true, true), 0)
+	facts := table.Encode()
+	image, _ := table.Image()
+	b.Run("ops", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = LoadTable(FactsForHost(facts, 1), 0)
+		}
+		b.ReportMetric(float64(len(facts)), "bytes")
+	})
+	b.Run("image", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = LoadImage(image, 1, nil, 0)
+		}
+		b.ReportMetric(float64(len(image)), "bytes")
+	})
+}

@@ -5,12 +5,12 @@ import "github.com/palisade-cloud/palisade/internal/core/id"
 // A flow is judged at its responder's host. So a host reads a group's ingress rules only at the versions at which
 // it has a member, and at any other version its table may lack them, or have stale ones. journal/scoped-delivery.md has the gain.
 
-// AppendForHost appends what Encode wrote, but for the ingress rules of groups that have no member on the host.
-func AppendForHost(b, facts []byte, host id.Host) ([]byte, error) {
+// appendForHost appends what Encode wrote, but for the ingress rules of groups that have no member on the host.
+// local has the groups that are known to have one, and it adds those that the facts show.
+func appendForHost(b, facts []byte, host id.Host, local map[id.Group]bool) ([]byte, error) {
 	if _, err := countOps(facts); err != nil {
 		return nil, err
 	}
-	local := map[id.Group]bool{}
 	var op Op
 	isSecond := false // of the VM that comes next
 	for rest := facts; len(rest) > 0; rest = rest[opSize(rest):] {

@@ -17,10 +17,12 @@ type Update struct {
 	// Reset says that the update holds all that the host needs, and replaces all that it had. From is then ignored.
 	Reset   bool
 	Network *Network // nil if unchanged
-	Routes  []Route
-	Drops   []id.Tenant
-	Loads   []Load
-	Edits   []Edit
+	// AllRoutes says that Routes replace all that the host had, as they do in a reset.
+	AllRoutes bool
+	Routes    []Route
+	Drops     []id.Tenant
+	Loads     []Load
+	Edits     []Edit
 	// Behind lists every held tenant that lacks changes up to To once the update is made.
 	// A later update brings those, and need not move the head to do so.
 	Behind Lags
@@ -98,6 +100,9 @@ func (s *Set) Apply(u *Update) error {
 	s.Head, s.Behind = u.To, append(s.Behind[:0], u.Behind...)
 	if u.Network != nil {
 		s.Fleet.Network = *u.Network
+	}
+	if u.AllRoutes {
+		s.Fleet = Fleet{Network: s.Fleet.Network}
 	}
 	s.Fleet.tunnels.Reserve(len(u.Routes))
 	for _, r := range u.Routes {

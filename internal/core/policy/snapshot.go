@@ -10,20 +10,27 @@ import (
 // Encode writes the window as the ops that rebuild it: the facts at the floor, at
 // version zero, then each later edit. Later changes can be appended to the result.
 func (t *Table) Encode() []byte {
+	size := (putVMSize+3*4)*t.Len() + t.ruleBytes() // most VMs have at most three groups
+	return t.appendFacts(make([]byte, 0, size), slices.AppendSeq(make([]Addr, 0, t.Len()), t.Addrs()))
+}
+
+// ruleBytes is the size of the encoded rules that live over the whole window.
+func (t *Table) ruleBytes() (size int) {
+	for _, g := range t.groups.All() {
+		size += ruleSize * len(g.rules)
+	}
+	return size
+}
+
+// appendFacts encodes all rules, and the VMs at some addresses, which it sorts.
+func (t *Table) appendFacts(b []byte, addrs []Addr) []byte {
 	type edit struct {
 		version id.Version
 		op      Op
 	}
 	var later []edit
-	addrs := slices.AppendSeq(make([]Addr, 0, t.Len()), t.Addrs())
-	groups := slices.Collect(t.Groups())
+	groups := slices.Sorted(t.Groups())
 	slices.Sort(addrs)
-	slices.Sort(groups)
-	size := (putVMSize + 3*4) * len(addrs) // most VMs have at most three groups
-	for _, g := range t.groups.All() {
-		size += ruleSize * len(g.rules)
-	}
-	b := make([]byte, 0, size)
 	add := func(life Span, start, end Op) {
 		if life.From <= t.floor {
 			b = AppendOp(b, &start)
@@ -58,15 +65,25 @@ func (t *Table) Encode() []byte {
 
 // LoadTable rebuilds a table from what Encode wrote and the changes appended to it.
 func LoadTable(ops []byte, floor id.Version) (*Table, error) {
-	counts, err := countOps(ops)
-	if err != nil {
+	t := NewTable()
+	if err := t.load(ops, floor); err != nil {
 		return nil, err
 	}
-	t := NewTable()
-	t.vms.Reserve(counts[PutVM])
+	return t, nil
+}
+
+// load adds what Encode wrote to a table that has no rules and no changes.
+func (t *Table) load(ops []byte, floor id.Version) error {
+	counts, err := countOps(ops)
+	if err != nil {
+		return err
+	}
+	if counts[PutVM] > t.Len()/16 { // a table that is made for its VMs has room for a few more
+		t.vms.Reserve(t.Len() + counts[PutVM])
+	}
 	t.reserveRules(ops)
 	t.edit(new(Decoder), ops, floor)
-	return t, nil
+	return nil
 }
 
 // reserveRules makes room for the rules at the floor, which Encode writes group by group.

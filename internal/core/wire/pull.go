@@ -37,8 +37,6 @@ type Pull struct {
 	VMsAt id.Version `cbor:"8,keyasint,omitempty"`
 	// Directory asks for the entries of all hosts.
 	Directory bool `cbor:"9,keyasint,omitempty"`
-	// Bare asks that a reset come without snapshots. The host then loads its tenants while it follows their changes, however long that takes.
-	Bare bool `cbor:"10,keyasint,omitempty"`
 	// Cold says that the host has neither a lease nor a session. No traffic and no barrier waits for it, so other hosts go first.
 	Cold bool `cbor:"11,keyasint,omitempty"`
 }
@@ -47,10 +45,13 @@ type Pull struct {
 type Pulled struct {
 	Epoch id.Epoch `cbor:"1,keyasint"`
 	// Reset says that this replaces all that the host holds. The update then has only its To and its profile.
-	Reset         bool          `cbor:"3,keyasint,omitempty"`
-	Update        Update        `cbor:"4,keyasint"`           // always with a profile
-	Tenants       []Catchup     `cbor:"5,keyasint,omitempty"` // in order
-	Directory     []byte        `cbor:"-"`
+	Reset   bool      `cbor:"3,keyasint,omitempty"`
+	Update  Update    `cbor:"4,keyasint"`           // always with a profile
+	Tenants []Catchup `cbor:"5,keyasint,omitempty"` // in order
+	// Directory has the entries of all hosts as of some version, and DirectorySince those after it.
+	Directory, DirectorySince []byte `cbor:"-"`
+	// NewDirectory says that they replace the host's, as with a reset, because the update cannot continue from those.
+	NewDirectory  bool          `cbor:"6,keyasint,omitempty"`
 	VMs           []vm.Spec     `cbor:"7,keyasint,omitempty"`  // by id, unless the host knows them
 	Disks         []vm.DiskSpec `cbor:"70,keyasint,omitempty"` // with VMs
 	Store         vm.StoreSpec  `cbor:"71,keyasint,omitzero"`  // with VMs
@@ -67,7 +68,7 @@ type Pulled struct {
 
 // bulk lists the fields that travel after the CBOR, as they are. A replica sends most of them to many hosts from one copy.
 func (p *Pulled) bulk() []*[]byte {
-	fields := []*[]byte{&p.Directory}
+	fields := []*[]byte{&p.Directory, &p.DirectorySince, &p.Update.Directory, &p.Update.Edits}
 	for i := range p.Tenants {
 		t := &p.Tenants[i]
 		fields = append(fields, &t.Snapshot, &t.Common, &t.Local)
@@ -125,7 +126,7 @@ type Catchup struct {
 	// To is short of the update's if the changes did not fit the host's stride.
 	To    id.Version `cbor:"3,keyasint"`
 	Floor id.Version `cbor:"4,keyasint,omitempty"`
-	// Common has the changes that all of the tenant's hosts are sent, and Local those for this host alone.
+	// Snapshot is a policy.Table's image. Common has the changes that all of the tenant's hosts are sent, and Local those for this host alone.
 	Snapshot, Common, Local []byte `cbor:"-"`
 }
 

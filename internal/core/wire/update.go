@@ -29,7 +29,7 @@ type Update struct {
 	// Revoked says that the host is shut out as of To. The update has nothing else.
 	Revoked bool
 	// Edits is written by AppendEdit, and Directory by AppendEntry. A tenant's second edit, which may follow a shared one, has the ops for this host alone.
-	Edits, Directory []byte
+	Edits, Directory []byte `cbor:"-"`
 	// Shared, unless zero, is the key of further edits, which come with the update from a relay.
 	Shared Key
 	// Profile is nil unless it may have changed since From.
@@ -154,31 +154,6 @@ func ParseEdits(list []policy.Edit, b []byte) ([]policy.Edit, error) {
 	r := reader{rest: b}
 	for len(r.rest) > 0 {
 		list = append(list, policy.Edit{Tenant: id.Tenant(r.varint()), Floor: id.Version(r.varint()), Ops: r.bytes()})
-	}
-	return list, r.err()
-}
-
-// Entry is what every host knows of another. A later entry for a host replaces an earlier one.
-type Entry struct {
-	policy.Route
-	// Session is the one that is not fenced, or zero.
-	Session id.Session
-}
-
-// AppendEntry adds an entry to Update.Directory.
-func AppendEntry(b []byte, e Entry) []byte {
-	b = binary.AppendUvarint(appendEndpoint(le.AppendUint32(b, uint32(e.Host)), e.Tunnel), uint64(e.RestsFor)<<32|uint64(e.NAT)) // one byte, for most hosts
-	return binary.AppendUvarint(b, uint64(e.Session))
-}
-
-// ParseEntries reads Update.Directory.
-func ParseEntries(b []byte) (list []Entry, err error) {
-	r := reader{rest: b}
-	for len(r.rest) > 0 {
-		route := policy.Route{Host: id.Host(r.fixed(4)), Tunnel: r.endpoint()}
-		nat := r.varint()
-		route.NAT, route.RestsFor = policy.Addr(nat), uint32(nat>>32)
-		list = append(list, Entry{route, id.Session(r.varint())})
 	}
 	return list, r.err()
 }

@@ -81,3 +81,18 @@ func TestANewEpochsResetBringsItsVMsOrIsAskedForAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAPullBeginsAgainIfItsReplicaHasMadeAnotherAnswer(t *testing.T) {
+	withOneVM(t, func(t *testing.T, now time.Time, c *Core) {
+		p := new(Pull)
+		c.beginPull(now, p)
+		first := p.id
+		for answer := range uint64(2) {
+			parts := &wire.Parts{ID: first, Turn: 1, Answer: answer, Size: 2 * wire.PartSize, Bytes: make([]byte, wire.PartSize)}
+			c.Datagram(now, p.From, c.pulls.channel.Seal(nil, parts))
+		}
+		if p.id == first || p.answer != nil {
+			t.Error("it waits for parts of an answer that no replica has")
+		}
+	})
+}

@@ -89,7 +89,7 @@ type memo struct {
 	Withholds bool       `cbor:"61,keyasint,omitempty"`
 	// Tenants is how many the filter should hold.
 	Tenants int       `cbor:"62,keyasint,omitempty"`
-	Roster  rosterLog `cbor:"190,keyasint,omitzero"`
+	Roster  rosterLog `cbor:"193,keyasint,omitzero"`
 	// Secrets are those that the filter has been given for the tunnel.
 	Secrets policy.Secrets `cbor:"370,keyasint,omitzero"`
 }
@@ -111,8 +111,6 @@ type Core struct {
 	// storedBehind is what the filter was last told of the tenants that are behind.
 	storedBehind policy.Lags
 	stride       stride
-	// resetTo is the head that the last reset gave.
-	resetTo id.Version
 
 	sealer wire.Sender
 	link   wire.Channel

@@ -38,6 +38,7 @@ type try struct {
 	began, heard time.Time
 	// missed is when the first ping since then left, and rivalled when another replica first answered. Either may be zero.
 	missed, rivalled time.Time
+	pings            int // since missed
 }
 
 func (k *keyring) trying() bool { return !k.began.IsZero() }
@@ -80,6 +81,7 @@ func (c *Core) tickKeys(now time.Time) {
 	k.pingWithin(now, timing.MaxRetry) // so that it takes many lost in a row to look like a cut
 	ping := []byte{byte(wire.KindPing)}
 	c.Env.Send(k.from, ping)
+	k.pings++
 	if k.missed.IsZero() {
 		k.missed = now
 		return
@@ -112,11 +114,11 @@ func (k *keyring) movesTo(now time.Time, answered policy.Endpoint) bool {
 	switch {
 	case k.missed.IsZero():
 	case answered == k.from:
-		// After so long a cut, TCP has backed off as long again.
-		if k.open == nil || now.Sub(k.missed) >= timing.Backoff(timing.Renew, k.abandoned, timing.MassFence) {
+		// After so long a cut, TCP has backed off as long again. A host that has sent few pings meanwhile was only held up itself.
+		if k.open == nil || k.pings > 2 && now.Sub(k.missed) >= timing.Backoff(timing.Renew, k.abandoned, timing.MassFence) {
 			return true
 		}
-		k.heard, k.missed, k.rivalled = now, time.Time{}, time.Time{}
+		k.heard, k.missed, k.rivalled, k.pings = now, time.Time{}, time.Time{}, 0
 		k.pingWithin(now, timing.Renew)
 	case k.open == nil:
 		return true

@@ -65,6 +65,8 @@ func (ps *pulls) count(is func(*Pull) bool) (n int) {
 type Pulled struct {
 	*wire.Pulled
 	Catchups []Catchup
+	// Entries are those of all hosts, if the answer has them.
+	Entries []wire.Entry
 }
 
 // Catchup is a wire.Catchup, decoded. It has either the tenant's whole table, or its changes after From.
@@ -76,18 +78,20 @@ type Catchup struct {
 
 // Decode does the work on an answer that need not hold up the Core.
 func Decode(answer *wire.Pulled, host id.Host) (*Pulled, error) {
-	p := &Pulled{Pulled: answer}
+	entries, err := wire.ParseEntries(answer.Directory, answer.DirectorySince)
+	if err != nil {
+		return nil, err
+	}
+	p := &Pulled{Pulled: answer, Entries: entries}
 	for _, t := range answer.Tenants {
 		k := Catchup{Edit: policy.Edit{Tenant: t.Tenant, Floor: t.Floor}, From: t.From, To: t.To}
-		ops, err := policy.AppendForHost(make([]byte, 0, t.Size()), t.Snapshot, host)
-		if err != nil {
-			return nil, err
-		}
-		ops = policy.Merge(ops, t.Common, t.Local)
-		if t.From != 0 {
-			k.Ops = ops
-		} else if k.Table, err = policy.LoadTable(ops, t.Floor); err != nil {
-			return nil, err
+		k.Ops = policy.Merge(make([]byte, 0, len(t.Common)+len(t.Local)), t.Common, t.Local)
+		if t.From == 0 {
+			table, err := policy.LoadImage(t.Snapshot, host, k.Ops, t.Floor)
+			if err != nil {
+				return nil, err
+			}
+			k.Table, k.Ops = table, nil
 		}
 		p.Catchups = append(p.Catchups, k)
 	}
@@ -187,8 +191,6 @@ func (c *Core) restartPull(now time.Time, p *Pull, from policy.Endpoint) {
 	dark := now.After(c.leasedUntil)
 	p.Token, p.Epoch, p.Head, p.Start = c.token, c.epoch, c.head, c.start()
 	p.Stride, p.VMsAt, p.Cold = c.strideBytes(), c.reports.vmsAt, dark && c.memo.Session == 0 && !c.memo.Seated
-	// If no changes continue its last reset, the same would befall the next. A dark host loses nothing by denying its tenants.
-	p.Bare = !c.needsReset() && c.head == c.resetTo && dark
 	p.From, p.transfer = from, transfer{id: wire.PullID(c.Rand.Uint64()), began: now}
 	p.nextTurn()
 	c.request(now, p)
@@ -262,11 +264,7 @@ func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 		return err
 	}
 	if p.Directory && !c.witness.Informed() {
-		entries, err := wire.ParseEntries(answer.Directory)
-		if err != nil {
-			return err
-		}
-		c.witness.Inform(entries)
+		c.witness.Inform(answer.Entries)
 	}
 	if at := u.Profile.VMsAt; answer.Reset || !answer.NoVMs && at > c.reports.vmsAt {
 		if err := c.reports.fillText(answer.VMs, answer.TextKept); err != nil {

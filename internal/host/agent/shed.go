@@ -23,14 +23,16 @@ const lastChance = timing.MaxRetry + 2*timing.Retry
 
 // shedIfDue follows an answer that granted a lease at a version.
 func (c *Core) shedIfDue(now time.Time, a *wire.Answer, granted id.Version) {
-	needed := a.Overdue
-	if left := c.leasedUntil.Sub(now); left > 0 && left < lastChance {
-		needed = granted
-	}
+	left := c.leasedUntil.Sub(now)
 	var tenants []id.Tenant
 	for _, l := range c.behind {
+		needed, lasted := a.Overdue, now.Sub(l.began)
+		// A host that is dark already may be one of thousands that return together, and to load again would only slow them.
+		if left < lastChance && (left > 0 || lasted >= timing.Recovery) {
+			needed = granted
+		}
 		// A host that has only just woken, or been reached again, first gets the time to pull.
-		if l.head < needed && now.Sub(l.began) >= timing.Renew {
+		if l.head < needed && lasted >= timing.Renew {
 			tenants = append(tenants, l.tenant)
 		}
 	}

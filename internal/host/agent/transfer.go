@@ -112,14 +112,14 @@ func (t *transfer) run() int {
 	return min(t.window/leastWindow, wire.MaxRun)
 }
 
-// take stores a datagram's parts, unless they are of another answer than the first.
+// take stores a datagram's parts.
 func (t *transfer) take(now time.Time, p *wire.Parts) {
 	if t.answer == nil {
 		count := wire.CountParts(p.Size)
 		t.name, t.answer, t.have, t.missing = p.Answer, make([]byte, p.Size), make([]bool, count), count
 		t.asked, t.firstTook = min(t.asked, count), now.Sub(t.began)
 	}
-	if p.Answer != t.name || p.First*wire.PartSize+len(p.Bytes) > len(t.answer) {
+	if p.First*wire.PartSize+len(p.Bytes) > len(t.answer) {
 		return
 	}
 	copy(t.answer[p.First*wire.PartSize:], p.Bytes)
@@ -145,6 +145,10 @@ func (c *Core) takeParts(now time.Time, replica, relay policy.Endpoint, datagram
 	// The first replica to send parts keeps the pull, even if the host had given up on it.
 	if p == nil || p.whole() || replica != p.From && (p.answer != nil || parts.State != wire.Sending) {
 		return
+	}
+	// The replica has forgotten the first answer, and a late copy of the first request has made it begin another.
+	if parts.State == wire.Sending && p.answer != nil && parts.Answer != p.name {
+		parts.State = wire.Forgotten
 	}
 	if parts.State != wire.Sending && parts.Turn != p.number {
 		return

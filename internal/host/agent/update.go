@@ -118,9 +118,8 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 			c.loseHead()
 		}
 	}()
-	directory := u.Directory
 	if pulled != nil && pulled.Reset {
-		p.Reset, p.Epoch, p.To, directory = true, pulled.Epoch, u.To, pulled.Directory
+		p.Reset, p.Epoch, p.To = true, pulled.Epoch, u.To
 		c.profile, c.profileAt = nil, 0
 	}
 	if u.Profile != nil && (u.To > c.profileAt || u.To == c.profileAt && c.profile == nil) {
@@ -130,13 +129,7 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 	}
 	var entries []wire.Entry
 	if u.To > c.head || p.Reset {
-		if entries, err = wire.ParseEntries(directory); err != nil {
-			return err
-		}
-		for _, e := range entries {
-			p.Routes = append(p.Routes, e.Route)
-		}
-		if err := c.amendRoster(entries, p.Reset); err != nil {
+		if entries, err = c.takeDirectory(u, pulled, p); err != nil {
 			return err
 		}
 	}
@@ -161,13 +154,29 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 	c.finishLoads(now, p.Loads)
 	c.epoch, c.head = p.Epoch, p.To
 	c.settle()
-	if p.Reset {
-		c.resetTo = p.To
+	if p.AllRoutes {
 		c.witness.Reset(p.To, entries)
 	} else {
 		c.witness.Update(p.To, entries)
 	}
 	return nil
+}
+
+// takeDirectory adds an update's routes to the filter's, and returns its entries for the witness.
+func (c *Core) takeDirectory(u *wire.Update, pulled *Pulled, p *policy.Update) ([]wire.Entry, error) {
+	entries, err := wire.ParseEntries(u.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if p.Reset || pulled != nil && pulled.NewDirectory {
+		entries, p.AllRoutes, p.Routes = pulled.Entries, true, make([]policy.Route, 0, len(pulled.Entries))
+	}
+	for i := range entries {
+		if entries[i].Routed {
+			p.Routes = append(p.Routes, entries[i].Route)
+		}
+	}
+	return entries, c.amendRoster(entries, p.AllRoutes)
 }
 
 // toFilter applies an update, with the tenants that it leaves behind. Only then may the host acknowledge what it brings.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -79,4 +80,29 @@ func TestARevocationGoesAheadOfANeighboursLargeChange(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A reset would take the host longer than its lease.
+func TestAHostThatMissedForgottenEntriesLoadsNoTenantAgain(t *testing.T) {
+	const kept = time.Second
+	scriptOn(t, func(w *world) { ideal(w); w.history = kept }, func(w *world) {
+		h := w.ordinary()
+		other := w.hosts[slices.IndexFunc(w.hosts, func(o *host) bool { return o != h && !w.truth.Ledger().Panel().Has(o.id) })]
+		end, boot := w.begin("declare-off", true, other), other.powerOff()
+		w.pass(timing.Fence)
+		w.cutAllFromHosts(5 * kept)
+		w.lasting(15*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
+		h.loadTime = 6 * time.Second
+		clear(w.outcome.Paths)
+		w.administer(state.Command{EnrolHost: &state.EnrolHost{Name: "new", Key: state.HashToken("new"), Capacity: state.Size{CPUs: 1, MemoryMiB: 1}, Tunnel: policy.Endpoint{Addr: firstMachine + 99, Port: tunnelPort}}})
+		for range 8 {
+			w.pass(kept / 2)
+			w.administer(state.Command{DeclareHostOff: &state.HostCommand{Host: other.id}})
+		}
+		w.pass(2 * timing.Lease)
+		if paths := w.outcome.Paths; !paths[FellBehind] || paths[ResetUnderLease] {
+			w.fail(Progress, "it took the paths %v", paths)
+		}
+		w.lasting(0, end, boot)
+	})
 }

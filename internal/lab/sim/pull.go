@@ -40,7 +40,7 @@ func (p *puller) Pull(now time.Time, host id.Host, key wire.Key, request *wire.P
 		return nil, err
 	}
 	w := p.c.w
-	if answer.Reset && request.Epoch == answer.Epoch {
+	if answer.NewDirectory && !answer.Reset {
 		w.saw(FellBehind)
 	} else if !answer.Reset && !request.VMs && len(request.Tenants) == 0 {
 		w.saw(UpdatePulled)

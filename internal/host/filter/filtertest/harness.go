@@ -176,6 +176,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"FragmentsNeedAFloatingAddress", fragmentsNeedAFloatingAddress},
 		{"MasqueradingPortsAreNeverTheHosts", masqueradingPortsAreNeverTheHosts},
 		{"NoVMCallsANATAddress", noVMCallsANATAddress},
+		{"AllRoutesReplaceTheOld", allRoutesReplaceTheOld},
 		{"AnEndedFlowsPortRests", anEndedFlowsPortRests},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -292,3 +292,18 @@ func noVMCallsANATAddress(w *world) {
 	w.refused(a, outsider(w.h1, stranger+1), dns)
 	w.refused(a, outsider(w.h1, w.h2.Tunnel().Addr), dns)
 }
+
+func allRoutesReplaceTheOld(w *world) {
+	a, _ := w.twoTenants()
+	open, routes := w.masqueraded(a, dns), w.snapshot(0).Routes
+	route := func(u policy.Update) {
+		w.net.Settle()
+		u.Epoch, u.From, u.To = epoch, w.h1.head, w.h1.head
+		w.must(w.h1.Apply(&u))
+	}
+	route(policy.Update{Routes: []policy.Route{{Host: 99, Tunnel: policy.Endpoint{Addr: stranger, Port: w.h2.Tunnel().Port}}}})
+	open.dropped()
+	route(policy.Update{Routes: routes, AllRoutes: true})
+	open.isMasqueraded()
+	w.refused(a, outsider(w.h1, w.h2.Tunnel().Addr), dns)
+}

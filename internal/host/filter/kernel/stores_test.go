@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cilium/ebpf"
@@ -60,5 +61,19 @@ func TestSnapshotsThatFailKeepNoSlots(t *testing.T) {
 	}
 	if n := c.instance.stores.InUse(); n > 15 || !c.passes(53) {
 		t.Errorf("%d slots are taken, or the old version is gone", n)
+	}
+}
+
+func TestTheNextAgentKnowsWhichTenantsAreBehind(t *testing.T) {
+	t.Parallel()
+	c := newCouple(t)
+	u := c.reload(3)
+	must(t, c.Apply(u))
+	for _, behind := range []policy.Lags{{{Tenant: 1, Head: 3}, {Tenant: 2, Head: 4}}, {{Tenant: 2, Head: 5}}, nil} {
+		must(t, c.Apply(&policy.Update{Epoch: u.Epoch, From: u.To, To: u.To, Behind: behind}))
+		c.restart()
+		if s, err := c.State(); err != nil || !slices.Equal(s.Behind, behind) {
+			t.Errorf("it is told of %v, and not of %v: %v", s.Behind, behind, err)
+		}
 	}
 }

@@ -207,13 +207,30 @@ func (t *Tables) editFleet(u *policy.Update) error {
 			}
 		}
 	}
-	for _, r := range u.Routes {
+	for _, r := range slices.Concat(t.droppedRoutes(u), u.Routes) {
 		k := layout.RouteKey | layout.Key(r.Host)
 		count(k, ^uint64(0))
 		err = errors.Join(err, s.setFact(k, uint64(r.Tunnel.Addr), uint64(r.Tunnel.Port), uint64(r.NAT), uint64(r.RestsFor)))
 		count(k, 1)
 	}
 	return err
+}
+
+// droppedRoutes returns a removal for each route that an update replaces with none.
+func (t *Tables) droppedRoutes(u *policy.Update) (removals []policy.Route) {
+	if !u.AllRoutes {
+		return nil
+	}
+	kept := make(map[id.Host]bool, len(u.Routes))
+	for _, r := range u.Routes {
+		kept[r.Host] = true
+	}
+	for k := range t.fleet.all {
+		if k.Kind() == layout.RouteKey && !kept[id.Host(k)] {
+			removals = append(removals, policy.Route{Host: id.Host(k)})
+		}
+	}
+	return removals
 }
 
 // noteBehind replaces the list of tenants that are behind the head. Only the next agent reads it.
