@@ -88,7 +88,7 @@ func TestAPullBeginsAgainIfItsReplicaHasMadeAnotherAnswer(t *testing.T) {
 		c.beginPull(now, p)
 		first := p.id
 		for answer := range uint64(2) {
-			parts := &wire.Parts{ID: first, Turn: 1, Answer: answer, Size: 2 * wire.PartSize, Bytes: make([]byte, wire.PartSize)}
+			parts := &wire.Parts{ID: first, Turn: p.number, Answer: answer, Size: 2 * wire.PartSize, Bytes: make([]byte, wire.PartSize)}
 			c.Datagram(now, p.From, c.pulls.channel.Seal(nil, parts))
 		}
 		if p.id == first || p.answer != nil {

@@ -29,6 +29,9 @@ type Pull struct {
 type pulls struct {
 	open    []*Pull
 	channel wire.Channel
+	// path is that of the last pull to end, at pathAt.
+	path   path
+	pathAt time.Time
 	// wantsUpdate says that not even a partial update would fit a datagram.
 	wantsUpdate bool
 	// large are the tenants that a replica left out of an answer, since they would have held the others up.
@@ -141,7 +144,8 @@ func (c *Core) pullTenants(now time.Time) {
 	ps := &c.pulls
 	var lacking policy.Lags
 	for _, l := range c.behind {
-		if l.wanted && ps.count(func(p *Pull) bool { return p.asksFor(l.tenant, false) }) == 0 {
+		wanted := l.wanted || now.After(c.leasedUntil) // a dark host does not wait to see what the next update brings
+		if wanted && ps.count(func(p *Pull) bool { return p.asksFor(l.tenant, false) }) == 0 {
 			lacking = append(lacking, policy.Lag{Tenant: l.tenant, Head: l.head})
 		}
 	}
@@ -191,7 +195,10 @@ func (c *Core) restartPull(now time.Time, p *Pull, from policy.Endpoint) {
 	dark := now.After(c.leasedUntil)
 	p.Token, p.Epoch, p.Head, p.Start = c.token, c.epoch, c.head, c.start()
 	p.Stride, p.VMsAt, p.Cold = c.strideBytes(), c.reports.vmsAt, dark && c.memo.Session == 0 && !c.memo.Seated
-	p.From, p.transfer = from, transfer{id: wire.PullID(c.Rand.Uint64()), began: now}
+	p.From, p.transfer = from, transfer{id: wire.PullID(c.Rand.Uint64()), began: now, path: path{window: firstWindow}}
+	if now.Sub(c.pulls.pathAt) < timing.MaxRetry { // one pull goes on where the last left off
+		p.path, c.pulls.pathAt = c.pulls.path, time.Time{}
+	}
 	p.nextTurn()
 	c.request(now, p)
 }
@@ -215,7 +222,7 @@ func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
 		c.pullFailed(now, p, err)
 		return
 	}
-	ps.failures, c.replica = 0, p.From
+	ps.failures, ps.path, ps.pathAt, c.replica = 0, p.path, now, p.From
 	c.noteLarge(p, answer)
 	c.useGrants(now)
 	// A barrier may be waiting for what has just come.

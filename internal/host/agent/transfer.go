@@ -21,10 +21,7 @@ type transfer struct {
 	firstTook time.Duration
 
 	turn
-	// window is how many parts the next turn may ask for.
-	window int
-	// lossy says that parts have been lost. Each datagram then fits one packet, since the loss of any fragment loses all.
-	lossy bool
+	path
 
 	// began is when the first request left, and heard when the replica last answered.
 	began, heard time.Time
@@ -34,6 +31,14 @@ type transfer struct {
 	// relay is the host through which the last answer came, or zero if it came direct.
 	relay policy.Endpoint
 	due   time.Time
+}
+
+// path is what a transfer has learnt of the network.
+type path struct {
+	// window is how many parts the next turn may ask for.
+	window int
+	// lossy says that parts have been lost. Each datagram then fits one packet, since the loss of any fragment loses all.
+	lossy bool
 }
 
 // turn is the parts that the latest request asked for.
@@ -72,7 +77,10 @@ func (t *transfer) patience() time.Duration {
 // nextTurn asks for the first parts that are missing.
 func (t *transfer) nextTurn() {
 	if t.answer == nil {
-		t.turn, t.window = turn{number: t.number + 1, spans: []wire.Span{{End: firstWindow}}, asked: firstWindow}, firstWindow
+		if t.number > 0 { // all of the first turn was lost
+			t.path = path{min(t.window, firstWindow), true}
+		}
+		t.turn = turn{number: t.number + 1, spans: []wire.Span{{End: t.window}}, asked: t.window}
 		return
 	}
 	t.adapt()

@@ -89,12 +89,11 @@ func TestAHostThatMissedForgottenEntriesLoadsNoTenantAgain(t *testing.T) {
 		h := w.ordinary()
 		other := w.hosts[slices.IndexFunc(w.hosts, func(o *host) bool { return o != h && !w.truth.Ledger().Panel().Has(o.id) })]
 		end, boot := w.begin("declare-off", true, other), other.powerOff()
-		w.pass(timing.Fence)
+		w.pass(timing.Off)
 		w.cutAllFromHosts(5 * kept)
 		w.lasting(15*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
 		h.loadTime = 6 * time.Second
 		clear(w.outcome.Paths)
-		w.administer(state.Command{EnrolHost: &state.EnrolHost{Name: "new", Key: state.HashToken("new"), Capacity: state.Size{CPUs: 1, MemoryMiB: 1}, Tunnel: policy.Endpoint{Addr: firstMachine + 99, Port: tunnelPort}}})
 		for range 8 {
 			w.pass(kept / 2)
 			w.administer(state.Command{DeclareHostOff: &state.HostCommand{Host: other.id}})
