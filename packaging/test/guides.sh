@@ -50,7 +50,7 @@ firewall() {
 }
 
 dpkg --install "$package"
-systemd-analyze verify /lib/systemd/system/palisade-{controller,agent}.service
+systemd-analyze verify /lib/systemd/system/palisade-{controller,agent,guests}.service
 for setting in KillMode=process TasksMax=infinity OOMPolicy=continue; do
 	grep -qx $setting /lib/systemd/system/palisade-agent.service
 done
@@ -78,6 +78,17 @@ acme rule add default ingress icmp from default
 begin_stream
 follow operations "Restart"
 end_stream "through a restart of every controller and agent"
+
+returned() { cat "$MACHINES"/host-*/home/palisade-agent.log | grep -c "has given its lease back" || true; }
+expect "leases given back by restarts" "$(returned)" 0
+follow operations "Shut a host down"
+expect "leases given back by a shutdown" "$(returned)" 1
+expect "the lease of the host that shut down" "$(palisade host show host-1 -o json | jq -r .lease)" none
+expect "answers from a VM that outlived its host's shutdown" "$(answered tcp/5432)" 0
+ssh host-1 systemctl start palisade-agent
+palisade status --wait 1m
+acme vm start db
+expect "answers once the host is back" "$(answered tcp/5432)" 1
 
 follow operations "Drain a host"
 expect "VMs left on the drained host" "$(palisade host show host-1 -o json | jq .vms)" 0

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -95,12 +94,14 @@ func TestAResignationIsOfOneSeatAndVoidAfterAJoin(t *testing.T) {
 	}
 }
 
-func TestKnownWitnessesThatMoveUnrevokedHoldChangesUp(t *testing.T) {
+// The machines at their old addresses may be vouching still.
+func TestWitnessesThatMoveUnrevokedHoldChangesUpUntilTheyAreDeclaredOff(t *testing.T) {
 	w := newWorld(t, 3)
 	w.place(1, 1)
 	w.joinElsewhere(1)
 	w.joinElsewhere(2)
 	v := w.rule(1, policy.RemoveRule)
-	w.run(time.Minute)
-	known.Issue(t, !w.Enforced(1, v))
+	w.stillPending(1, v, time.Minute)
+	w.do(func() { w.DeclareOff(2) })
+	w.enforcedAfter(1, v, lease, boundedWait)
 }

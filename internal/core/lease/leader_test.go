@@ -188,7 +188,30 @@ func TestWithoutWitnessesABarrierWaitsForTheOperator(t *testing.T) {
 	v := w.rule(1, policy.RemoveRule)
 	w.stillPending(1, v, 2*time.Minute)
 	w.do(func() { w.DeclareOff(1) })
-	w.enforcedAfter(1, v, lease, 37*time.Second)
+	w.enforcedAfter(1, v, lease, boundedWait)
+}
+
+// One of two racks has most seats. Its loss looks just like a cut behind which its witnesses go on vouching.
+func TestOfTwoRacksOnlyTheOneWithFewerSeatsCanBeLostWithNoOperator(t *testing.T) {
+	const hosts = 12
+	for _, most := range []bool{false, true} {
+		w := newWorld(t, 0)
+		for h := id.Host(1); h <= hosts; h++ {
+			w.do(func() { w.AddHost(h, []string{"even", "odd"}[h%2]) })
+			w.join(h, id.Token(h))
+		}
+		w.run(5 * time.Second)
+		w.place(1, hosts-1, hosts)
+		for h := id.Host(1); h <= hosts; h++ {
+			w.silent[h] = (h%2 == 1) == most
+		}
+		v := w.rule(1, policy.RemoveRule)
+		if most {
+			w.stillPending(1, v, 2*time.Minute)
+			w.do(func() { w.DeclareOff(1) })
+		}
+		w.enforcedAfter(1, v, lease, boundedWait)
+	}
 }
 
 func TestSmallFleetsFenceTheirOwnWitnesses(t *testing.T) {

@@ -33,7 +33,7 @@ func TestRevokedWitnessesAcknowledgeLaterFences(t *testing.T) {
 			w.shutOutFor(witness, 12*timing.Lease)
 		}
 		w.cutFor(12*timing.Lease, h)
-		w.expectLost(h, timing.MassFence+2*timing.Lease)
+		w.expectLost(h, 2*timing.Lease)
 	})
 }
 
