@@ -107,11 +107,13 @@ type UpdateVM struct {
 	VMPatch
 }
 
-// MoveVM restarts a VM on another host, with its address and its disk. Operators only.
+// MoveVM takes a VM to another host, with its address and its disk. Operators only.
+// A guest that runs goes on running, and keeps its connections but for the masqueraded ones. A VM with no disk is restarted.
 // To repeat it resumes a move that is under way, and to name the VM's own host calls that off.
 type MoveVM struct {
 	VM          VMID   `json:"vm"`
 	Host        HostID `json:"host,omitempty" doc:"Absent lets placement choose."`
 	DiscardDisk bool   `json:"discard_disk,omitempty" doc:"Leave its disk behind, so that it starts again from its image."`
-	Force       bool   `json:"force,omitempty" doc:"Cut its power before its disk is copied, instead of asking it to shut down."`
+	Cold        bool   `json:"cold,omitempty" doc:"Shut its guest down for the move, instead of moving it live."`
+	Force       bool   `json:"force,omitempty" doc:"Move it cold, and cut its power instead of asking it to shut down."`
 }

@@ -109,10 +109,11 @@ func (c *Client) RemoveHost(ctx context.Context, host HostID) error {
 // DrainRequest says how to drain a host.
 type DrainRequest struct {
 	DiscardDisks bool `json:"discard_disks,omitempty" doc:"Leave the VMs' disks behind, so that they start again from their images."`
-	Force        bool `json:"force,omitempty" doc:"Cut each guest's power before its disk is copied, instead of asking it to shut down."`
+	Cold         bool `json:"cold,omitempty" doc:"Shut each guest down for its move, instead of moving it live."`
+	Force        bool `json:"force,omitempty" doc:"Move each guest cold, and cut its power instead of asking it to shut down."`
 }
 
-// DrainHost cordons a host and restarts its VMs elsewhere, with their addresses and disks. To repeat it resumes it.
+// DrainHost cordons a host and moves its VMs elsewhere, each as MoveVM would. To repeat it resumes it.
 func (c *Client) DrainHost(ctx context.Context, host HostID, r DrainRequest, opts ...WriteOption) (*Change, error) {
 	return c.write(ctx, call{method: http.MethodPost, path: hostPath(host) + "/drain", in: r}, opts)
 }

@@ -15,12 +15,16 @@ import (
 // MoveStep is how far a move has come.
 type MoveStep string
 
-// The steps of a move. Its guest runs on until MoveStopping.
+// The steps of a move. A cold move stops its guest and copies the disk, and a live one takes the steps after those.
 const (
 	MovePreparing MoveStep = "preparing" // the target is getting the disk's image
 	MoveQueued    MoveStep = "queued"    // it waits for other moves of its hosts
 	MoveStopping  MoveStep = "stopping"
 	MoveCopying   MoveStep = "copying"
+	MoveBinding   MoveStep = "binding"   // the tenant's hosts are learning of the target
+	MoveMirroring MoveStep = "mirroring" // the disk is being copied under the running guest
+	MoveMigrating MoveStep = "migrating" // its memory is being copied
+	MoveRecalling MoveStep = "recalling" // the source is asked whether the guest has left
 )
 
 // Move is a disk that is on its way from one host to another.
@@ -33,8 +37,8 @@ type Move struct {
 	FromName   string   `json:"from_name"`
 	To         HostID   `json:"to"`
 	ToName     string   `json:"to_name"`
-	Step       MoveStep `json:"step" enum:"preparing,queued,stopping,copying"`
-	Copied     int64    `json:"copied_bytes" doc:"Of the image while it is preparing, and then of the disk."`
+	Step       MoveStep `json:"step" enum:"preparing,queued,stopping,copying,binding,mirroring,migrating,recalling"`
+	Copied     int64    `json:"copied_bytes" doc:"Of the image while it is preparing, of the memory while it is migrating, and otherwise of the disk."`
 	Total      int64    `json:"total_bytes" doc:"It is 0 if no copy is under way, or if this controller cannot reach the target."`
 	Problem    string   `json:"problem,omitempty" doc:"What holds it up. It goes on by itself once that has passed."`
 }

@@ -26,22 +26,37 @@ func copyCommand(use, short string, run func(s *Session, args []string) error) *
 	return cmd
 }
 
-const forceMove = "cut the power instead of asking for a shutdown; a guest loses what it has not yet written"
+const (
+	coldMove  = "shut a guest down for its move, and start it again afterwards"
+	forceMove = "move cold, and cut the power instead of asking for a shutdown; a guest loses what it has not yet written"
+)
+
+// noteMasqueraded comes before a live move.
+func (s *Session) noteMasqueraded() {
+	fmt.Fprintln(s.ErrOrStderr(), "a running guest keeps its connections to other VMs and at its floating address; those that its host masquerades will end")
+}
 
 func vmMove() *cobra.Command {
 	var move client.MoveVM
-	cmd := copyCommand("move VM [HOST]", "Restart a VM on another host, with its disk and address (operators only)", func(s *Session, args []string) error {
+	cmd := copyCommand("move VM [HOST]", "Move a VM to another host, with its disk and address (operators only)", func(s *Session, args []string) error {
 		move.VM = client.VMID(args[0])
 		if len(args) > 1 {
 			move.Host = client.HostID(args[1])
+		}
+		// The move itself reports whatever keeps the VM from being read.
+		v, err := s.Tenant.VM(s.Context(), move.VM)
+		leaves := err == nil && move.Host != v.Host && !strings.EqualFold(string(move.Host), v.HostName)
+		if leaves && v.Image != "" && v.State != client.VMStopped && !move.Cold && !move.Force && !move.DiscardDisk {
+			s.noteMasqueraded()
 		}
 		return s.writeWatchingMoves("", func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
 			return s.Tenant.Change(ctx, []client.Edit{{MoveVM: &move}}, opts...)
 		})
 	})
-	cmd.Long = cmd.Short + ".\n\nThe guest is shut down, its disk is copied and verified, and it starts on the other host. The move goes on if this command ends,\n" +
+	cmd.Long = cmd.Short + ".\n\nA running guest is moved live. If that cannot be done, it runs on where it is. The move goes on if this command ends,\n" +
 		"and running the command again waits for it. To call a move off, move the VM to the host that it is on."
 	cmd.Flags().BoolVar(&move.DiscardDisk, "discard-disk", false, "leave its disk behind, so that it starts again from its image")
+	cmd.Flags().BoolVar(&move.Cold, "cold", false, coldMove)
 	cmd.Flags().BoolVar(&move.Force, "force", false, forceMove)
 	return cmd
 }
@@ -50,12 +65,17 @@ func hostDrain() *cobra.Command {
 	var request client.DrainRequest
 	cmd := copyCommand("drain HOST", "Cordon a host and move its VMs elsewhere, with their disks and addresses", func(s *Session, args []string) error {
 		host := client.HostID(args[0])
+		h, err := s.Client.Host(s.Context(), host)
+		if err == nil && h.Kind == "qemu" && h.VMs > 0 && request == (client.DrainRequest{}) {
+			s.noteMasqueraded()
+		}
 		return s.writeWatchingMoves(host, func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
 			return s.Client.DrainHost(ctx, host, request, opts...)
 		})
 	})
-	cmd.Long = cmd.Short + ".\n\nGuests run until their turn to be copied. The drain goes on if this command ends, and running the command again resumes it."
+	cmd.Long = cmd.Short + ".\n\nRunning guests are moved live, two at a time. The drain goes on if this command ends, and running the command again resumes it."
 	cmd.Flags().BoolVar(&request.DiscardDisks, "discard-disks", false, "leave their disks behind, so that they start again from their images")
+	cmd.Flags().BoolVar(&request.Cold, "cold", false, coldMove)
 	cmd.Flags().BoolVar(&request.Force, "force", false, forceMove)
 	return cmd
 }
@@ -128,7 +148,9 @@ func describeMoves(vms []client.VMID, moves []client.Move) string {
 		case !slices.Contains(vms, m.VM):
 		case m.Problem != "" && len(parts) < 2:
 			parts = append(parts, name+": "+m.Problem)
-		case m.Step == client.MoveCopying:
+		case m.Step == client.MoveMigrating:
+			parts = append(parts, "memory of "+name+" "+bar(m.Copied, m.Total))
+		case m.Step == client.MoveCopying || m.Step == client.MoveMirroring:
 			parts = append(parts, name+" "+bar(m.Copied, m.Total))
 		case m.Step == client.MoveStopping:
 			parts = append(parts, name+": shutting down")

@@ -101,7 +101,7 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 			*out.UpdateVM.Spread, err = compileSpread("spread.over", *e.UpdateVM.Spread)
 		}
 	case e.MoveVM != nil:
-		out.MoveVM = &state.MoveVM{VM: vmRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk, Force: e.MoveVM.Force}
+		out.MoveVM = &state.MoveVM{VM: vmRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk, Force: e.MoveVM.Force, Live: !e.MoveVM.Cold && !e.MoveVM.Force}
 		out.MoveVM.Host, err = c.host(e.MoveVM.Host)
 	case e.StartVM != "":
 		out.StartVM = new(vmRef(e.StartVM))

@@ -150,7 +150,8 @@ func (s *Server) drainHost(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	drain := &state.DrainHost{Host: h, LoseDisks: in.Body != nil && in.Body.DiscardDisks, Force: in.Body != nil && in.Body.Force}
+	how := cmp.Or(in.Body, new(client.DrainRequest))
+	drain := &state.DrainHost{Host: h, LoseDisks: how.DiscardDisks, Force: how.Force, Live: !how.Cold && !how.Force}
 	return s.commit(ctx, in.Waiting, &state.Command{DrainHost: drain}, func(r *state.Result) (goal, []client.EditResult) {
 		moved := make([]client.EditResult, len(r.VMs))
 		for i, v := range r.VMs {

@@ -38,7 +38,7 @@ func (s *Server) listMoves(ctx context.Context, in *struct {
 		staged = found.Items
 		return page(c, st, found, func(d *state.Disk) client.Move {
 			move := describeMove(st, d)
-			busy := move.Step == client.MovePreparing || move.Step == client.MoveCopying
+			busy := move.Step == client.MovePreparing || move.Step == client.MoveCopying || move.Step == client.MoveMirroring
 			if peer, err := s.diskHost(st, d.Host); err == nil && busy && len(targets) < maxHostsAsked {
 				targets[d.Host] = peer
 			}
@@ -55,6 +55,9 @@ func (s *Server) listMoves(ctx context.Context, in *struct {
 		if p.Image == (move.Step == client.MovePreparing) {
 			move.Copied, move.Total = p.Done, p.Total
 		}
+		if p.Memory && move.Step == client.MoveMirroring {
+			move.Step = client.MoveMigrating
+		}
 		move.Problem = cmp.Or(move.Problem, p.Trouble)
 	}
 	return out, nil
@@ -65,6 +68,7 @@ func describeMove(st *state.State, d *state.Disk) client.Move {
 	tenant, _ := st.Tenant(v.Tenant)
 	step := map[state.TransferStep]client.MoveStep{
 		state.TransferPreparing: client.MovePreparing, state.TransferStopping: client.MoveStopping, state.TransferCopying: client.MoveCopying,
+		state.TransferBinding: client.MoveBinding, state.TransferMirroring: client.MoveMirroring, state.TransferRecalling: client.MoveRecalling,
 	}[v.Transfer.Step]
 	if step == client.MovePreparing && d.Prepared {
 		step = client.MoveQueued

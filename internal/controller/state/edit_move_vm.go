@@ -46,6 +46,9 @@ func (m *MoveVM) apply(ed *editor) *Error {
 		if v.Transfer.To != 0 || v.NextDisk == unnamedDisk {
 			v.endTransfer()
 		}
+		if v.Second.Former {
+			ed.askArrival(v)
+		}
 	case m.LoseDisk || !ed.base.takesDiskAlong(v):
 		ed.move(v, m.Host, m.Host != 0)
 	case !ed.base.holds(revision.MovesKeepDisks):

@@ -77,7 +77,7 @@ func (w *write) awaitDrain(h *host) {
 	for _, moved := range h.Drained {
 		if v := w.FindVM(moved); v != nil && v.Placed != w.version && w.isStillArriving(v, h) {
 			w.result.VMs, tenants = append(w.result.VMs, v.ID), append(tenants, v.Tenant)
-			d.ask(d.vms.edit(v.ID, v))
+			d.askArrival(d.vms.edit(v.ID, v))
 		}
 	}
 	w.storeAsks(d)

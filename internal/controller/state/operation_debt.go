@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -82,7 +83,7 @@ func (w *write) storeAsks(d *draft) {
 		if v := w.FindVM(asked); v != nil { // one that the same write deletes needs only that to be enforced
 			a := ask{Version: w.version, Off: v.Stopped}
 			if slices.Contains(d.transfers, asked) {
-				a.Staged, a.Stay = v.NextDisk, slices.Contains(d.staying, asked)
+				a.Staged, a.Stay = cmp.Or(v.NextDisk, v.Disk), slices.Contains(d.staying, asked)
 			}
 			w.addAsk(v, a)
 		}

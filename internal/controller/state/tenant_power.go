@@ -88,7 +88,7 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusRunning, v.describeIgnored()
 	case v.Stopped:
 		return StatusStopping, ""
-	case !s.rolledOut(v.Tenant, v.Placed) || !s.rolledOut(v.Tenant, s.ledger.Host(v.Host).RoutedAt):
+	case !s.rolledOut(v.Tenant, v.Placed) && !v.Second.Former || !s.rolledOut(v.Tenant, s.ledger.Host(v.Host).RoutedAt):
 		return StatusStarting, "its network is not yet enforced on every host"
 	case v.Reported != vm.Running && s.hosts.Get(v.Host).CutOff:
 		return StatusStarting, "its host is cut off from the controllers"

@@ -33,7 +33,7 @@ type VM struct {
 	Resumes bool `cbor:"62,keyasint,omitempty"`
 	// Held is the size of a guest that may still run from before the VM was made smaller. See taken.
 	Held Size `cbor:"63,keyasint,omitzero"`
-	// Placed is the version that put it on Host. Its network opens when that is enforced.
+	// Placed is the version that put it on Host. Its network opens when that is enforced, unless it was moved live.
 	Placed id.Version `cbor:"16,keyasint"`
 	Pinned bool       `cbor:"17,keyasint,omitempty"` // an operator chose Host
 	HasRun bool       `cbor:"18,keyasint,omitempty"` // on Host, with its present disk if it has one

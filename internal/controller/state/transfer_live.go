@@ -119,7 +119,7 @@ func (w *write) followGuest(v *VM) {
 	w.endDebt(v.ID, func(a ask) bool { return a.Stay && a.Staged == v.NextDisk }, func(ask) *Failure { return tooLate })
 	w.finishTransfer(v, why, func(_ *draft, v *VM) {
 		v.Host, v.Second, v.Pinned = v.Transfer.To, SecondHost{v.Host, w.version, true}, v.Transfer.Pin
-		v.Disk, v.NextDisk = v.NextDisk, 0
+		v.Disk, v.NextDisk, v.Placed = v.NextDisk, 0, w.version
 		v.Reported, v.Reason, v.Heard = 0, "", Sent{}
 	})
 	if !told { // The source may have resumed the guest, and taken more writes.

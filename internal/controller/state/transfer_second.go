@@ -113,3 +113,12 @@ func (w *write) stillRelays(v *VM) bool {
 	}
 	return false
 }
+
+// askArrival is ask for a write that repeats a move. After a live one it waits for the former host too, as the first write does.
+func (d *draft) askArrival(v *VM) {
+	if v.Second.Former && v.NextDisk == 0 {
+		d.askTransfer(v)
+	} else {
+		d.ask(v)
+	}
+}

@@ -45,7 +45,7 @@ const (
 	noneAnswered = "2 packets transmitted, 0 packets received"
 )
 
-// cluster is two hosts that run guests, driven through the command line.
+// cluster is hosts that run guests, driven through the command line.
 type cluster struct {
 	*local.Cluster
 	t   *testing.T
@@ -55,14 +55,16 @@ type cluster struct {
 // oneCluster is held by the test whose cluster has the process's one hub.
 var oneCluster sync.Mutex
 
-func startCluster(t *testing.T) *cluster {
+func startCluster(t *testing.T) *cluster { return startHosts(t, 2) }
+
+func startHosts(t *testing.T, hosts int) *cluster {
 	image := guestImage(t)
 	oneCluster.Lock()
 	t.Cleanup(oneCluster.Unlock)
 	c := &cluster{t: t, dir: t.TempDir()}
 	var err error
 	c.Cluster, err = local.Start(t.Context(), local.Config{
-		Dir: c.dir, Binary: programPath, Voters: 1, Hosts: 2, Pool: "10.64.0.0/24", Kernel: true, AgentArgs: []string{"--vms", "qemu"},
+		Dir: c.dir, Binary: programPath, Voters: 1, Hosts: hosts, Pool: "10.64.0.0/24", Kernel: true, AgentArgs: []string{"--vms", "qemu"},
 	})
 	must(t, err)
 	t.Cleanup(func() {

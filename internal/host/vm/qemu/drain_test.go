@@ -91,7 +91,7 @@ func TestADrainKeepsEveryGuestsDataWhoeverIsKilledAtAnyStep(t *testing.T) {
 		t.Helper()
 		meanwhile()
 		// The command fails while a host that it waits for has no lease.
-		eventually(t, func() (bool, any) { _, err := c.try("", "host drain "+from.Name); return err == nil, err })
+		eventually(t, func() (bool, any) { _, err := c.try("", "host drain --cold "+from.Name); return err == nil, err })
 		for _, g := range guests {
 			g.hasItsData()
 			if on := g.show().HostName; on != to.Name {
@@ -113,7 +113,7 @@ func TestADrainKeepsEveryGuestsDataWhoeverIsKilledAtAnyStep(t *testing.T) {
 		}
 		drain(func() {
 			must(t, to.Freeze()) // so that it is not prepared yet
-			c.run("", "host drain --no-wait "+from.Name)
+			c.run("", "host drain --cold --no-wait "+from.Name)
 			kill()
 			must(t, to.Signal(syscall.SIGCONT))
 			for _, step := range []client.MoveStep{client.MoveStopping, client.MoveCopying} {
@@ -127,12 +127,12 @@ func TestADrainKeepsEveryGuestsDataWhoeverIsKilledAtAnyStep(t *testing.T) {
 
 	t.Log("both hosts are down for longer than a lease in the middle of a copy, and the target loses some of what it wrote")
 	drain(func() {
-		c.run("", "host drain --no-wait "+from.Name)
+		c.run("", "host drain --cold --no-wait "+from.Name)
 		c.awaitStep(client.MoveCopying)
 		from.Kill()
 		to.Kill()
 		diskfiletest.Shell(t, to.Dir, "for f in qemu/*/*/"+store.IncomingFile+"; do fallocate --punch-hole --offset 300K --length 1M $f; done")
-		if _, err := c.try("", "host drain --timeout 6s "+from.Name); err == nil {
+		if _, err := c.try("", "host drain --cold --timeout 6s "+from.Name); err == nil {
 			t.Fatal("the drain passed with both hosts down")
 		}
 		must(t, from.Start())

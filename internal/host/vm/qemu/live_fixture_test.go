@@ -1,0 +1,178 @@
+package qemu
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/cli/local"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+)
+
+// scribe appends numbered records to a disk that is mounted with sync, and tells its peer of each once it is written.
+// It reads them all back from the disk every so often. After a boot it goes on from the last that it finds.
+const scribe = `
+cd /disk # so that a shutdown cannot unmount it from under the last record
+n=$(tail -n 1 /disk/log 2>/dev/null)
+(echo "boot ${n:-0}."; while echo $((n += 1)) >>/disk/log; do
+	echo "record $n."
+	[ $((n %% 25)) = 0 ] && { echo 3 >/proc/sys/vm/drop_caches; seq $n | cmp -s - /disk/log || echo "damage $n."; }
+	sleep 0.02
+done) | nc %s 6000
+`
+
+// traffic is a cluster with a router that learns floating addresses by BGP, and a machine on the outside.
+type traffic struct {
+	*cluster
+	outside *namespace.Net
+}
+
+const routerConfig = `
+router id 198.18.0.1;
+protocol device {}
+protocol kernel { learn; scan time 1; ipv4 { import all; export where source = RTS_BGP; }; }
+protocol bgp { local 198.18.0.1 as 64512; neighbor range 198.18.1.0/24 as 64512; error wait time 1, 5; ipv4 { import all; export none; }; }
+`
+
+func startTraffic(t *testing.T) *traffic {
+	c := &traffic{cluster: startHosts(t, 3)}
+	hub, err := namespace.OwnHub()
+	must(t, err)
+	t.Cleanup(func() { hub.Close() })
+	c.outside, err = hub.Add(namespace.MachineAddr(300))
+	must(t, err)
+	t.Cleanup(func() { c.outside.Close() })
+	c.startBIRD(hub.Net, "router", routerConfig)
+	config, err := os.ReadFile("../../../../packaging/bird.conf")
+	must(t, err)
+	for _, h := range c.Hosts {
+		c.startBIRD(h.Net, h.Name, strings.Replace(string(config), "198.18.1.1", h.Address.String(), 1))
+	}
+	c.run("", "pool add 203.0.113.0/28 --floating")
+	c.run("", "tenant create red")
+	for _, rule := range []string{"tcp/6000 from default", "tcp/5000 from 0.0.0.0/0", "tcp/5001 from 0.0.0.0/0", "icmp from 0.0.0.0/0"} {
+		c.run("", "-t red rule add default ingress "+rule)
+	}
+	return c
+}
+
+func (c *cluster) startBIRD(in *namespace.Net, name, config string) {
+	must(c.t, os.WriteFile(filepath.Join(c.dir, name+".conf"), []byte(config), 0o600))
+	bird := exec.Command("bird", "-f", "-c", name+".conf", "-s", name+".ctl")
+	bird.Dir = c.dir
+	must(c.t, in.Do(bird.Start))
+	c.t.Cleanup(func() { _, _ = bird.Process.Kill(), bird.Wait() })
+}
+
+// A ledger is a scribe and its peer.
+type ledger struct{ scribe, peer clusterGuest }
+
+func (c *cluster) startLedger(scribeHost, peerHost string) ledger {
+	peer := c.create("red", "peer", peerHost, "nc -ll -p 6000 -e sh -c 'cat >/dev/console'")
+	peer.await("listening")
+	l := ledger{c.create("red", "scribe", scribeHost, scribe, peer.addr), peer}
+	l.goesOn()
+	return l
+}
+
+// goesOn waits for more records, and returns how often the scribe has booted. A write that was lost, or a second copy
+// that ran, would repeat a number. A connection that was cut would end them.
+func (l ledger) goesOn() (boots int) {
+	t := l.peer.t
+	t.Helper()
+	records := l.peer.awaitMore(`record (\d+)\.`, 26)
+	for i := 1; i < len(records); i++ {
+		if records[i] <= records[i-1] {
+			t.Fatalf("record %d follows record %d", records[i], records[i-1])
+		}
+	}
+	if damage := l.peer.numbers(`damage (\d+)\.`); damage != nil {
+		t.Fatalf("the scribe's disk lacked some of its first %d records", damage[0])
+	}
+	return len(l.peer.numbers(`boot (\d+)\.`))
+}
+
+// float gives a guest a floating address.
+func (g clusterGuest) float() string {
+	g.run("", fmt.Sprintf("-t %s floating take %s", g.tenant, g.name))
+	return g.show().FloatingAddress
+}
+
+// A call is a connection from the outside to a guest's echo.
+type call struct {
+	net.Conn
+	t *testing.T
+}
+
+func (c *traffic) call(address string) (conn call) {
+	conn.t = c.t
+	eventually(c.t, func() (bool, any) {
+		err := c.outside.Do(func() (err error) {
+			conn.Conn, err = net.DialTimeout("tcp", address, time.Second)
+			return err
+		})
+		return err == nil, err
+	})
+	c.t.Cleanup(func() { conn.Close() })
+	conn.echoes()
+	return conn
+}
+
+func (c call) echo(wait time.Duration) error {
+	_ = c.SetDeadline(time.Now().Add(wait))
+	if _, err := io.WriteString(c, "hello\n"); err != nil {
+		return err
+	}
+	_, err := io.ReadFull(c, make([]byte, len("hello\n")))
+	return err
+}
+
+func (c call) echoes() {
+	c.t.Helper()
+	must(c.t, c.echo(patience))
+}
+
+// guestOn is a guest as its host's driver would find it.
+func (g clusterGuest) guestOn(h *local.Host) *guest {
+	vmID, _ := id.ParseVM(string(g.show().ID))
+	return newGuest(&Driver{cfg: Config{Dir: filepath.Join(h.Dir, "qemu"), Log: slog.Default()}}, vmID)
+}
+
+// watchGaps reads the hub's port to a host, and returns a function that gives the longest time since its last call for which no echo reply came from a VM.
+func (c *cluster) watchGaps(at *local.Host, from string) (longest func() time.Duration) {
+	port, err := net.InterfaceByName(namespace.PortOf(at.Address))
+	must(c.t, err)
+	const allProtocols = unix.ETH_P_ALL << 8
+	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	must(c.t, err)
+	must(c.t, unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: allProtocols, Ifindex: port.Index}))
+	tap := os.NewFile(uintptr(fd), port.Name)
+	c.t.Cleanup(func() { tap.Close() })
+	var gap atomic.Int64
+	go func() {
+		const outer = 20 + 8 + packet.TunnelLen
+		for frame, last := make([]byte, 2048), time.Now(); ; {
+			n, err := tap.Read(frame)
+			if err != nil {
+				return
+			}
+			if p, err := packet.Parse(frame[min(outer, n):n]); err == nil && p.Proto == packet.ICMP && p.Src.String() == from {
+				gap.Store(max(gap.Load(), int64(time.Since(last))))
+				last = time.Now()
+			}
+		}
+	}()
+	return func() time.Duration { return time.Duration(gap.Swap(0)) }
+}

@@ -1,0 +1,243 @@
+package qemu
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/vishvananda/netlink"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/cli/local"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile/diskfiletest"
+)
+
+var (
+	liveMoves = flag.Int("moves", 3, "how often to move a guest whose gaps are measured")
+	allFaults = flag.Bool("all-faults", false, "try every fault at every step of a live move, and not only one step for each")
+)
+
+func (c *cluster) slowLinks(rate string) {
+	for _, h := range c.Hosts {
+		diskfiletest.Shell(c.t, "/", "tc qdisc replace dev "+namespace.PortOf(h.Address)+" root tbf rate "+rate+" burst 64kb latency 1s")
+	}
+}
+
+// It also measures the gap, which it does not judge.
+func TestALiveMoveKeepsAGuestAndItsConnections(t *testing.T) {
+	c := startTraffic(t)
+	l := c.startLedger("host-1", "host-3")
+	pinger := c.create("red", "pinger", "host-3", "stream %[1]s 5000 & ping -q -i 0.005 %[1]s", l.scribe.addr)
+	const echoed = `5000:(\d+)\.`
+	pinger.awaitMore(echoed, 3)
+	longestGap, on := c.watchGaps(c.Hosts[2], l.scribe.addr), 0
+	move := func(flags string) {
+		on = 1 - on
+		c.run("", "-t red vm move --timeout "+patience.String()+" scribe "+c.Hosts[on].Name+flags)
+	}
+	var gaps, times []time.Duration
+	for range *liveMoves {
+		longestGap()
+		began := time.Now()
+		move("")
+		times = append(times, time.Since(began))
+		pinger.awaitMore(echoed, 2)
+		gaps = append(gaps, longestGap())
+	}
+	slices.Sort(gaps)
+	slices.Sort(times)
+	n := len(gaps)
+	t.Logf("%d moves took %v at the median; their gaps: median %v, p99 %v, longest %v", n, times[n/2], gaps[n/2], gaps[(n*99+99)/100-1], gaps[n-1])
+	l.goesOn()
+
+	t.Log("a floating connection survives, and one that is revoked in the middle of the move does not")
+	site := l.scribe.float()
+	kept, revoked := c.call(site+":5000"), c.call(site+":5001")
+	c.slowLinks("200mbit")
+	move(" --no-wait")
+	c.awaitStep(client.MoveMigrating)
+	revoked.echoes()
+	c.run("", "-t red rule remove default ingress tcp/5001 from 0.0.0.0/0")
+	for l.scribe.show().HostName != c.Hosts[on].Name {
+		kept.echoes()
+	}
+	kept.echoes()
+	c.holdsDisks(c.Hosts[1-on], 0)
+	kept.echoes()
+	if revoked.echo(time.Second) == nil {
+		t.Error("the revoked connection passes at the target")
+	}
+	if boots := l.goesOn(); boots != 1 {
+		t.Errorf("the guest has booted %d times", boots)
+	}
+
+	t.Log("the guest obeys its button at its target, and boots from all that it wrote")
+	l.scribe.do("reboot")
+	l.scribe.await("boot 2 is up")
+	l.goesOn()
+}
+
+func TestAGuestThatIsTooBusyToMoveRunsOn(t *testing.T) {
+	c := startCluster(t)
+	c.run("", "tenant create red")
+	busy := c.create("red", "busy", "host-1", "yes | head -c 20000000 >/a; echo busy; while :; do dd if=/a of=/b bs=1M conv=notrunc 2>/dev/null; done")
+	busy.await("busy\r")
+	c.slowLinks("400mbit")
+	if _, err := c.try("", "-t red vm move busy"); err == nil || !strings.Contains(err.Error(), "faster than that can be copied") || !strings.Contains(err.Error(), "masquerades will end") {
+		t.Fatalf("the move ends with %v", err)
+	}
+	busy.awaitMore(`pinged (\d+) times`, 2)
+	c.holdsDisks(c.Hosts[1], 0)
+	c.run("", "-t red vm move busy --cold")
+	busy.await("boot 2 is up")
+}
+
+// A liveStep waits for a move to reach it, and calls then.
+type liveStep struct {
+	name  string
+	reach func(c *cluster, source, target *guest, then func())
+}
+
+// inState holds the source's monitor while it calls then, so the move gets no further meanwhile.
+func inState(states ...string) func(*cluster, *guest, *guest, func()) {
+	return func(c *cluster, source, _ *guest, then func()) {
+		for reached := false; !reached; {
+			err := source.converse(c.t.Context(), patience, func(q *qmp) error {
+				var state struct{ Status string }
+				err := q.run("query-status", object{}, &state)
+				if reached = slices.Contains(states, state.Status); reached {
+					then()
+				}
+				return err
+			})
+			must(c.t, err)
+		}
+	}
+}
+
+// spin is for steps that are a sync apart.
+func spin(c *cluster, until func() bool) {
+	for start := time.Now(); !until(); {
+		if time.Since(start) > patience {
+			c.t.Fatal("the move does not get there")
+		}
+	}
+}
+
+var liveSteps = []liveStep{
+	{"the memory is being copied", func(c *cluster, _, _ *guest, then func()) { c.awaitStep(client.MoveMigrating); then() }},
+	{"the guest has stopped", inState("finish-migrate", "postmigrate")},
+	{"the source has sent all", inState("postmigrate")},
+	{"the target has synced", func(c *cluster, _, target *guest, then func()) {
+		spin(c, func() bool { return !missing(target.path(store.LayerFile)) })
+		then()
+	}},
+	{"the source has given up", func(c *cluster, source, _ *guest, then func()) {
+		spin(c, func() bool { left, _ := store.IsGivenUp(source.dir); return left || missing(source.dir) })
+		then()
+	}},
+}
+
+func TestALiveMoveRunsOneCopyAndLosesNoWriteWhateverFailsAtAnyStep(t *testing.T) {
+	c := startHosts(t, 3)
+	c.run("", "tenant create red")
+	c.run("", "-t red rule add default ingress tcp/6000 from default")
+	l := c.startLedger("host-1", "host-3")
+	c.slowLinks("1gbit")
+
+	// Each fault returns its end. Only one that ends a QEMU, or outlasts a lease, may cost the guest its memory or its connection.
+	type fault func(*local.Host, *guest) (mend func())
+	kill := func(p *local.Process) func() {
+		p.Kill()
+		return func() { must(t, p.Start()) }
+	}
+	outlast := func(mend func()) func() {
+		return func() {
+			time.Sleep(pauseLimit + 2*time.Second)
+			mend()
+		}
+	}
+	faults := []struct {
+		name    string
+		do      fault
+		reboots bool
+	}{
+		{"its agent is killed", func(h *local.Host, _ *guest) func() { return kill(h.Process) }, false},
+		{"its agent is paused", func(h *local.Host, _ *guest) func() {
+			must(t, h.Freeze())
+			return outlast(func() { must(t, h.Signal(syscall.SIGCONT)) })
+		}, false},
+		{"it is cut off", func(h *local.Host, _ *guest) func() {
+			port, err := netlink.LinkByName(namespace.PortOf(h.Address))
+			must(t, err)
+			hole := &netlink.GenericQdisc{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: port.Attrs().Index, Handle: netlink.MakeHandle(9, 0), Parent: netlink.HANDLE_ROOT}, QdiscType: "blackhole"}
+			must(t, netlink.QdiscReplace(hole))
+			return outlast(func() {
+				must(t, netlink.QdiscDel(hole))
+				c.slowLinks("1gbit")
+			})
+		}, false},
+		{"its agent and its QEMU are killed", func(h *local.Host, g *guest) func() {
+			mend := kill(h.Process)
+			g.loadRecord()
+			if qemu := g.lockHolder(); qemu != nil {
+				qemu.signal(syscall.SIGKILL)
+				qemu.close()
+			}
+			return mend
+		}, true},
+		{"the controller is killed", func(*local.Host, *guest) func() { return kill(c.Controllers[0].Process) }, false},
+	}
+	boots := 1
+	for i, f := range faults {
+		for party, role := range []string{"source", "target"} {
+			for j, step := range liveSteps {
+				if !*allFaults && i > 0 && j != (i+2*party)%len(liveSteps) {
+					continue
+				}
+				hosts := []*local.Host{c.Hosts[0], c.Hosts[1]}
+				if l.scribe.show().HostName != hosts[0].Name {
+					slices.Reverse(hosts)
+				}
+				guests := []*guest{l.scribe.guestOn(hosts[0]), l.scribe.guestOn(hosts[1])}
+				began := time.Now()
+				c.run("", "-t red vm move --no-wait scribe "+hosts[1].Name)
+				var mend func()
+				step.reach(c, guests[0], guests[1], func() { mend = f.do(hosts[party], guests[party]) })
+				mend()
+				c.awaitRest()
+				if f.reboots {
+					eventually(t, func() (bool, any) {
+						_, err := c.try("", "-t red vm start scribe")
+						return err == nil && (guests[0].alive() || guests[1].alive()), err
+					})
+				}
+				on, booted := l.scribe.show().HostName, l.goesOn()
+				for _, h := range hosts {
+					c.holdsDisks(h, map[bool]int{true: 1}[h.Name == on])
+				}
+				t.Logf("once %s, at the %s %s: moved %v, rebooted %v, in %v", step.name, role, f.name, on == hosts[1].Name, booted > boots, time.Since(began).Round(time.Second))
+				if booted > boots && !f.reboots {
+					t.Fatal("the guest has rebooted")
+				}
+				boots = booted
+			}
+		}
+	}
+}
+
+// awaitRest returns once no move is under way, and the cluster is healthy.
+func (c *cluster) awaitRest() {
+	c.t.Helper()
+	eventually(c.t, func() (bool, any) {
+		moves, err := client.All(c.Client.Moves(c.t.Context(), ""))
+		out, sick := c.try("", "status")
+		return err == nil && sick == nil && len(moves) == 0, fmt.Sprint(moves, err, out, sick)
+	})
+}
