@@ -146,13 +146,19 @@ func (w *firewall) keeps(call, f *flight) bool {
 	if keeper.vm == 0 {
 		keeper = call.sender()
 	}
-	if w.hosts.unhealthy.touch(keeper.host, call.start, f.end) || w.hosts.wild.touch(keeper.host, call.start, f.end) {
-		return false
+	hosts := w.hostsOf(keeper, call, f)
+	if len(hosts) > 1 && call.fate.VM == 0 && call.Floating == 0 {
+		return false // A live move ends a masqueraded flow.
 	}
-	if slices.ContainsFunc(w.rec.Stops, func(s record.Stop) bool {
-		return s.VM == keeper.vm && s.Host == keeper.host && call.start <= s.At && s.At <= f.end
-	}) {
-		return false
+	for _, host := range hosts {
+		if w.hosts.unhealthy.touch(host, call.start, f.end) || w.hosts.wild.touch(host, call.start, f.end) {
+			return false
+		}
+		if slices.ContainsFunc(w.rec.Stops, func(s record.Stop) bool {
+			return s.VM == keeper.vm && s.Host == host && call.start <= s.At && s.At <= f.end
+		}) {
+			return false
+		}
 	}
 	if (call.From == 0 || call.fate.VM == 0) && f.any(func(g *flight) bool { return g.end >= call.start && !g.mayShareAddress(call) }) {
 		return false // the same ports have one record, whichever address they use
@@ -163,6 +169,7 @@ func (w *firewall) keeps(call, f *flight) bool {
 		if !stayed {
 			return false
 		}
+		keeper.host = v.followed(keeper, k)
 		k = next
 	}
 	return true

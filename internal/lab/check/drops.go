@@ -16,7 +16,10 @@ func (w *firewall) checkDrop(f *flight) {
 	if !owedBy(f.opening(receiver)) && (f.previous == nil || !owedBy(f.answering(receiver))) {
 		return
 	}
-	if w.hosts.unhealthy.touch(f.Host, f.start, f.end) || w.hosts.unhealthy.touch(receiver.host, f.start, f.end) || w.loadHindered(f) {
+	if w.outlivesSecond(f, receiver) {
+		return
+	}
+	if w.hosts.unhealthy.touch(f.Host, f.start, f.end) || w.anyUnhealthy(w.hostsOf(receiver, f, f), f) || w.loadHindered(f) {
 		if f.ended(record.DroppedAtSource) || f.ended(record.DroppedAtDestination) {
 			w.probes.DeniedAtFaultyHosts++
 		}

@@ -51,6 +51,7 @@ type vmState struct {
 	// Zero stands for any address or host, and comes only from a doubt.
 	addr     record.Addr
 	host     record.Host
+	second   record.Host // unless zero, it may run there instead
 	groups   []record.Group
 	floating record.Addr
 	cutOff   bool
@@ -132,7 +133,13 @@ func editVM(v vmState, e *record.Edit) vmState {
 	case record.DeleteVM:
 		v.deleted, v.groups, v.floating = true, nil, 0
 	case record.MoveVM:
-		v.host = e.Host
+		if v.host != e.Host {
+			v.host, v.second = e.Host, 0
+		}
+	case record.BindSecond:
+		v.second = e.Host
+	case record.SwapHosts:
+		v.host, v.second = v.second, v.host
 	case record.Quarantine, record.Lift:
 		v.cutOff = e.Op == record.Quarantine
 	case record.Float:
@@ -223,6 +230,7 @@ func (h *history) apply(k step, c *record.Change) (did effect) {
 		default:
 			timelineOf(h.vms, e.VM).edit(k, func(old vmState) vmState {
 				v := editVM(old, e)
+				did.grants = did.grants || v.second != old.second && v.second != 0
 				did.grants = did.grants || len(v.groups) > len(old.groups) || v.host != old.host || old.cutOff && !v.cutOff || v.floating != old.floating && !v.deleted
 				same := h.reach(e.VM, &v, k) == h.reach(e.VM, &old, k) && v.floating == old.floating
 				did.repeats = did.repeats || same && v.host == old.host && v.deleted == old.deleted

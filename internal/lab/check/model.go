@@ -78,7 +78,7 @@ func (v *view) resolve(e end, k step) (groups []record.Group, genuine bool, next
 	}
 	state, next := v.vm(e.vm, k)
 	whole, wholeNext := v.vm(0, k)
-	genuine = state.exists() && (state.addr == e.addr || state.addr == 0) && (state.host == e.host || state.host == 0 || e.host == 0) &&
+	genuine = state.exists() && (state.addr == e.addr || state.addr == 0) && (state.host == e.host || state.second == e.host || state.host == 0 || e.host == 0) &&
 		(state.floating == e.floating || e.floating == 0) && !state.cutOff && !whole.cutOff
 	return state.groups, genuine, min(next, wholeNext)
 }

@@ -47,6 +47,9 @@ func (t *tenant) hazards() (all []hazard) {
 			if v.exists() {
 				hold(v.host, t.steps[l.from[i]].earliest, until)
 			}
+			if v.exists() && v.second != 0 {
+				hold(v.second, t.steps[l.from[i]].earliest, until)
+			}
 		}
 		for _, d := range l.doubts {
 			if d.edit.Op == record.CreateVM || d.edit.Op == record.MoveVM {
@@ -123,6 +126,9 @@ func (t *tenant) checkWaits() {
 }
 
 func revokes(e record.Edit) bool {
+	if e.Op == record.BindSecond || e.Op == record.SwapHosts {
+		return e.Op == record.BindSecond && e.Host == 0
+	}
 	return e.Op != record.AddRule && e.Op != record.AddMember && e.Op != record.CreateVM && e.Op != record.Lift
 }
 

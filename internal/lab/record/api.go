@@ -57,6 +57,9 @@ const (
 	Quarantine // VM, or zero for the whole tenant
 	Lift       // the same
 	Float      // Addr goes to VM, or with zero to none
+	// So are these two, which are the steps of a live move.
+	BindSecond // Host becomes the second of VM, or with zero it has none
+	SwapHosts  // the second host of VM becomes its first
 )
 
 // Edit is one part of a change.
@@ -86,6 +89,10 @@ func (e Edit) String() string {
 		return fmt.Sprintf("delete VM %d", e.VM)
 	case MoveVM:
 		return fmt.Sprintf("move VM %d to host %d", e.VM, e.Host)
+	case BindSecond:
+		return fmt.Sprintf("give VM %d the second host %d", e.VM, e.Host)
+	case SwapHosts:
+		return fmt.Sprintf("swap the hosts of VM %d", e.VM)
 	case Quarantine:
 		return fmt.Sprintf("quarantine VM %d", e.VM)
 	case Lift:

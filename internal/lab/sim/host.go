@@ -109,6 +109,9 @@ func (m *machine) newFilter() {
 // observe takes a drop. The record shows where a VM is placed, and not where it runs, so a packet
 // that found no VM to go to or come from is recorded as lost on the way, unless its host may drop anything.
 func (m *machine) observe(d userspace.Drop) {
+	if m.w.live != nil && m.takesCopysDrop(d) {
+		return
+	}
 	if probe, ok := packet.ParseProbe(d.Packet); ok && (d.Reason == packet.NotRunning || d.Reason == packet.Unbound) && m.host.excused == 0 {
 		sent := &m.w.sent[probe.Tag]
 		staleRoute := sent.From == 0 && !m.w.placed(sent.To, m)
@@ -165,6 +168,9 @@ func (m *machine) startAgent() {
 		Host: m.host.id, Saved: m.saved, Filter: p, Env: p, Rand: m.fork(), Log: m.w.logger(m.name),
 		Tunnel: policy.Endpoint{Addr: m.addr, Port: tunnelPort}, Addr: m.endpoint(), LongestStride: 32 * m.w.maxUpdate,
 	}
+	if m.w.live != nil {
+		cfg.Kind = vm.Guests
+	}
 	var controllers []policy.Endpoint
 	for _, c := range m.w.controllers {
 		controllers = append(controllers, c.endpoint())
@@ -209,6 +215,8 @@ type process struct {
 	*machine
 	core    *agent.Core
 	timerAt time.Time
+	// assignment is the last, in a run with live moves.
+	assignment vm.Assignment
 	// keyRequest is the latest.
 	keyRequest *keyRequest
 	// busyUntil is when the filter will have applied what it was last given.
@@ -337,6 +345,9 @@ func (p *process) Assign(a vm.Assignment) {
 		return
 	}
 	specs := a.Specs
+	if p.w.live != nil {
+		specs = p.followOrders(a)
+	}
 	p.guests = slices.DeleteFunc(p.guests, func(g *guest) bool {
 		gone := !slices.ContainsFunc(specs, func(s vm.Spec) bool { return g.ID == s.ID && g.Boot == s.Boot })
 		if gone && p.wanted(g) {
@@ -359,13 +370,21 @@ func (p *process) Assign(a vm.Assignment) {
 		p.guests = append(p.guests, g)
 		p.plug(g)
 	}
+	p.reportLater()
+}
+
+func (p *process) reportLater() {
 	p.after(cmp.Or(p.reportTime, p.spread(time.Millisecond, 2*time.Second)), func() {
 		p.handle(func(now time.Time) {
 			var statuses []vm.Status
 			for _, g := range p.guests {
 				statuses = append(statuses, vm.Status{ID: g.ID, Boot: g.Boot, Phase: vm.Running})
 			}
-			p.core.Report(now, reconcile.Report{VMs: statuses})
+			report := reconcile.Report{VMs: statuses}
+			if p.w.live != nil {
+				p.reportDisks(&report)
+			}
+			p.core.Report(now, report)
 		})
 	})
 }

@@ -134,7 +134,7 @@ func (w *world) change(t *tenant) {
 	case len(vms) == 0 || draw < 14:
 		w.createVM(t)
 		return
-	case draw >= 126:
+	case draw >= 126 && w.live == nil:
 		w.drainTwice(pick(s, w.hosts...))
 		return
 	case draw >= 114:
@@ -231,6 +231,9 @@ func (w *world) revoke(t *tenant, g id.Group, r policy.Rule) {
 
 func (w *world) createVM(t *tenant) {
 	create := &state.CreateVM{}
+	if w.live != nil {
+		create.Image = guestImage
+	}
 	for _, g := range some(w.schedule, 1+w.rng.IntN(2), t.groups) {
 		create.Groups = append(create.Groups, state.GroupRef{ID: g})
 	}

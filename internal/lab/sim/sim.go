@@ -63,6 +63,7 @@ type world struct {
 	machines    []*machine // by address
 	tenants     []*tenant
 	demands     map[id.Tenant]demand
+	live        *liveMoves
 
 	// The seed's choice of cluster.
 	members                   []core.Member
@@ -225,6 +226,9 @@ func (w *world) found() {
 		w.submit(state.Command{AddPool: &state.AddPool{Prefix: half}}, func(state.Result) {})
 	})
 	w.submit(state.Command{AddPool: &state.AddPool{Prefix: floatingPool, Floating: true}}, func(state.Result) {})
+	if w.live != nil {
+		w.administer(state.Command{AddImage: &state.Image{Name: guestImage, URL: "https://images.example/image", SHA256: state.HashToken(guestImage)}})
+	}
 	for i := range w.fleet {
 		name := fmt.Sprint("host-", i+1)
 		h := &host{key: state.HashToken(name), health: health{excused: 1}}
@@ -289,6 +293,7 @@ func (w *world) heal() {
 		w.change(t)
 	}
 	w.pass(watchEvery + time.Second)
+	w.awaitLiveMoves()
 	ledger := w.truth.Ledger()
 	w.await(2*timing.Lease, "every change to be confirmed", func() bool { return len(w.truth.waiting)+len(w.truth.unconfirmed) == 0 })
 	w.await(2*timing.Lease, "a full panel, and one session a host", func() bool {

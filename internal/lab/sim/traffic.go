@@ -24,8 +24,10 @@ type probe struct {
 	record.Send
 	at     *machine
 	tenant id.Tenant
-	// inTransit says that the network has it, and has handed it to no filter.
-	inTransit bool
+	// inTransit counts its copies that the network has, and has handed to no filter.
+	inTransit int
+	// copies counts those that were sent into a tunnel, less those that found no guest.
+	copies int
 }
 
 type traffic struct {
@@ -89,12 +91,15 @@ func (w *world) probe() {
 
 // emit sends a probe, if its sender still runs where it did. That may be a VM which was deleted or moved long ago.
 func (w *world) emit(p probe) {
+	if w.live != nil {
+		w.followGuest(&p)
+	}
 	m := p.at
 	i := slices.IndexFunc(m.guests, func(g *guest) bool { return record.VM(g.ID) == p.From || p.From == 0 && record.VM(g.ID) == p.To })
-	if i < 0 {
+	if i < 0 && (p.From != 0 || !w.relays(p.To, m)) {
 		return
 	}
-	p.Tag, p.At, p.Host, p.inTransit = record.Tag(len(w.sent)), w.now, record.Host(m.host.id), false
+	p.Tag, p.At, p.Host, p.inTransit, p.copies = record.Tag(len(w.sent)), w.now, record.Host(m.host.id), 0, 0
 	switch {
 	case p.From != 0:
 		p.Floating = 0 // its host chooses
@@ -138,16 +143,17 @@ func (m *machine) tunnel(to netip.AddrPort, datagram []byte) {
 	if w.chance(0.1) && !w.healing {
 		held = w.spread(time.Millisecond, 12*time.Second)
 	}
-	carried := func(inTransit bool) {
+	carried := func(by int) {
 		if p, ok := packet.ParseProbe(datagram[packet.TunnelLen:]); ok {
-			w.sent[p.Tag].inTransit = inTransit
+			w.sent[p.Tag].inTransit += by
+			w.sent[p.Tag].copies += max(by, 0)
 		}
 	}
-	carried(true)
+	carried(+1)
 	w.net.datagram(m.node, peer.node, 0, func() {
 		w.after(held, func() {
 			if peer.filter != nil {
-				carried(false)
+				carried(-1)
 				peer.filter.Receive(netip.AddrPortFrom(m.addr.IP(), tunnelPort), datagram)
 			}
 		})
@@ -157,7 +163,7 @@ func (m *machine) tunnel(to netip.AddrPort, datagram []byte) {
 // recordSends ends the record of the traffic. What the network never handed over, it has lost.
 func (w *world) recordSends() {
 	for _, p := range w.sent {
-		if w.rec.Sends = append(w.rec.Sends, p.Send); p.inTransit {
+		if w.rec.Sends = append(w.rec.Sends, p.Send); p.inTransit > 0 {
 			w.rec.Fates = append(w.rec.Fates, record.Fate{Tag: p.Tag, At: p.At, Host: p.Host, Verdict: record.Lost})
 		}
 	}

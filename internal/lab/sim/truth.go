@@ -84,6 +84,9 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 	if len(result.Outcome.Lost)+len(result.Outcome.Returned) > 0 || c.DeclareHostOff != nil || c.Note != nil {
 		w.recordRescues(result.Version)
 	}
+	if w.live != nil {
+		w.recordBindings(t.Ledger().Version())
+	}
 	t.unconfirmed = slices.DeleteFunc(t.unconfirmed, func(i int) bool {
 		change := &w.rec.Changes[i]
 		tenant, v := id.Tenant(change.Tenant), id.Version(change.Version)
@@ -140,7 +143,7 @@ func (w *world) recordRescues(v id.Version) {
 	for _, t := range w.tenants {
 		var moves []record.Edit
 		for _, vm := range w.vmsOf(t.id) {
-			if vm.Placed == v {
+			if vm.Placed == v && !vm.Second.Former {
 				w.saw(Rescued)
 				moves = append(moves, record.Edit{Op: record.MoveVM, VM: record.VM(vm.ID), Host: record.Host(vm.Host)})
 			}
@@ -179,7 +182,7 @@ func heldThrough(l *rollout.Ledger, tenant id.Tenant, host id.Host) bool {
 	}
 	table := l.Table(tenant)
 	for a := range table.Addrs() {
-		if slices.ContainsFunc(table.Spans(a), func(s policy.VMSpan) bool { return s.Host == host && s.From < l.Version() }) {
+		if slices.ContainsFunc(table.Spans(a), func(s policy.VMSpan) bool { return s.On(host) && s.From < l.Version() }) {
 			return true
 		}
 	}

@@ -110,9 +110,13 @@ func (q *qmp) enable(capabilities ...string) {
 
 // migration is QEMU's account of the memory that it sends or takes.
 type migration struct {
-	Status string
-	Error  string `json:"error-desc"`
-	RAM    struct{ Transferred, Remaining, Total int64 }
+	Status   string
+	Error    string `json:"error-desc"`
+	Throttle int    `json:"cpu-throttle-percentage"`
+	RAM      struct {
+		Transferred, Remaining, Total int64
+		Passes                        int `json:"dirty-sync-count"`
+	}
 }
 
 func (q *qmp) migration() (m migration, err error) {

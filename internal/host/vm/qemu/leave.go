@@ -23,8 +23,9 @@ const (
 	lastCopy = 50 * time.Millisecond
 	// pauseLimit is how long a guest may stand still before its source takes it back.
 	pauseLimit = 5 * time.Second
-	// A guest that changes its memory too fast is slowed, by up to mostThrottle percent. The move fails once it has sent that memory mostCopies times.
-	mostThrottle, mostCopies = 90, 8
+	// A guest that changes its memory too fast is slowed, by up to mostThrottle percent.
+	// The move fails after mostPasses over the memory at that pace, or once it has sent mostCopies times the memory's size.
+	mostThrottle, mostPasses, mostCopies = 90, 20, 8
 
 	// These are QEMU's names for the target's disk, and for the job that copies to it.
 	targetNode, mirrorJob = "target", "mirror"
@@ -160,13 +161,17 @@ func (l *leaving) copyMemory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	unthrottled := 0 // passes
 	return l.await(ctx, func(q *qmp) (bool, error) {
 		m, err := q.migration()
+		if m.Throttle < mostThrottle {
+			unthrottled = m.RAM.Passes
+		}
 		l.link.Progressed(bulk.Progress{Memory: true, Done: m.RAM.Total - m.RAM.Remaining, Total: m.RAM.Total})
 		switch {
 		case err != nil || m.Status == "pre-switchover":
 			return true, err
-		case m.RAM.Transferred > mostCopies*m.RAM.Total && m.RAM.Total > 0:
+		case m.RAM.Passes > unthrottled+mostPasses || m.RAM.Transferred > mostCopies*m.RAM.Total:
 			return false, errors.New("its guest changes its memory faster than that can be copied; move it when it is less busy, or cold")
 		}
 		return false, l.advanced(m.RAM.Transferred)

@@ -86,9 +86,15 @@ func TestALiveMoveKeepsAGuestAndItsConnections(t *testing.T) {
 func TestAGuestThatIsTooBusyToMoveRunsOn(t *testing.T) {
 	c := startCluster(t)
 	c.run("", "tenant create red")
-	busy := c.create("red", "busy", "host-1", "yes | head -c 20000000 >/a; echo busy; while :; do dd if=/a of=/b bs=1M conv=notrunc 2>/dev/null; done")
-	busy.await("busy\r")
-	c.slowLinks("400mbit")
+	busy := c.create("red", "busy", "host-1", "yes | head -c 1000000 >/a; echo dirtying; while :; do dd if=/a of=/b bs=1M conv=notrunc 2>/dev/null; done")
+	busy.await("dirtying")
+	c.slowLinks("100mbit")
+	c.run("", "-t red vm move busy --no-wait")
+	eventually(t, func() (bool, any) {
+		moves, _ := client.All(c.Client.Moves(t.Context(), ""))
+		return len(moves) == 1 && moves[0].Step == client.MoveMigrating && moves[0].Copied > moves[0].Total*9/10, moves
+	})
+	c.slowLinks("30mbit")
 	if _, err := c.try("", "-t red vm move busy"); err == nil || !strings.Contains(err.Error(), "faster than that can be copied") || !strings.Contains(err.Error(), "masquerades will end") {
 		t.Fatalf("the move ends with %v", err)
 	}

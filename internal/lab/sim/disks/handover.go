@@ -15,6 +15,8 @@ type handover struct {
 	guest    *guest
 	original *folder
 	stage    stage
+	// disturbed is the last stage that has had its chance of a fault.
+	disturbed stage
 }
 
 type stage uint8
@@ -117,7 +119,11 @@ func (w *world) declareOff(h *host) {
 
 // disturbHandover aims a fault at the few steps in which a guest stands still.
 func (w *world) disturbHandover(x *handover) {
-	switch h := pick(w, []*host{x.from, x.to}); w.IntN(30) {
+	if x.stage == x.disturbed {
+		return
+	}
+	x.disturbed = x.stage
+	switch h := pick(w, []*host{x.from, x.to}); w.IntN(20) {
 	case 0, 1:
 		h.agent = agent{}
 	case 2:
@@ -126,5 +132,25 @@ func (w *world) disturbHandover(x *handover) {
 		w.declareOff(h)
 	case 4:
 		w.fence(h)
+	case 5:
+		if v := w.log.FindVM(x.guest.ID); v != nil {
+			ref := &state.VMRef{ID: v.ID}
+			w.edit(v, "interrupt", pick(w, []state.Edit{{StopVM: ref}, {RebootVM: ref}, {MoveVM: &state.MoveVM{VM: *ref, Host: v.Host}}}))
+		}
+	}
+}
+
+// playHandover moves a running guest live, with few faults but those that are aimed at it. Under the full load, few moves get that far.
+func (w *world) playHandover() {
+	if w.Violation != "" {
+		return
+	}
+	w.settle()
+	if v := pick(w, slices.DeleteFunc(w.vms(), func(v *state.VM) bool { return v.Reported != vm.Running })); v != nil {
+		w.edit(v, "move", state.Edit{MoveVM: &state.MoveVM{VM: state.VMRef{ID: v.ID}, Live: true}})
+	}
+	w.calm = 20
+	for i := 0; i < steps/2 && w.Violation == ""; i++ {
+		w.step()
 	}
 }

@@ -32,7 +32,9 @@ func (w *world) request() {
 		w.edit(v, "grow", state.Edit{UpdateVM: &state.UpdateVM{VM: *ref, DiskMiB: max(v.DiskMiB, imageMiB) + 10}})
 	case 5:
 		if w.edit(v, "delete", state.Edit{DeleteVM: ref}) {
-			w.truth.erasable[v.Disk], w.truth.abandoned[v.Disk] = true, true
+			for _, disk := range disksInUse(v) {
+				w.truth.erasable[disk], w.truth.abandoned[disk] = true, true
+			}
 		}
 	case 6:
 		w.reset(v)
@@ -90,10 +92,21 @@ func (w *world) drain(h *host, discard bool) {
 
 // giveUp notes that a VM's owner or the operator has asked for it to go on without its data. A host that is dead must keep that.
 func (w *world) giveUp(v *state.VM) {
-	w.truth.blankAsked[v.Name], w.truth.abandoned[v.Disk] = append(w.truth.blankAsked[v.Name], w.epoch), true
+	w.truth.blankAsked[v.Name] = append(w.truth.blankAsked[v.Name], w.epoch)
+	for _, disk := range disksInUse(v) {
+		w.truth.abandoned[disk] = true
+	}
 	if w.log.Ledger().Live(v.Host) {
 		w.truth.erasable[v.Disk] = true
 	} else {
 		w.saw("a disk is given up on a dead host")
 	}
+}
+
+// disksInUse are those on which a VM's guest may be running.
+func disksInUse(v *state.VM) []id.Disk {
+	if v.Transfer.Step >= state.TransferMirroring {
+		return []id.Disk{v.Disk, v.NextDisk}
+	}
+	return []id.Disk{v.Disk}
 }

@@ -19,6 +19,7 @@ import (
 const (
 	hostCount = 3
 	steps     = 1500
+	handovers = 6
 	// The one image holds a disk of imageMiB, and its file takes imageFileMiB.
 	imageMiB, imageFileMiB = 100, 20
 	storeMiB               = 1000
@@ -64,6 +65,9 @@ func Run(seed uint64, trace func(string)) Outcome {
 			return w.Outcome
 		}
 		w.step()
+	}
+	for range handovers {
+		w.playHandover()
 	}
 	w.checkRecovery()
 	return w.Outcome

@@ -1,0 +1,11 @@
+about: The log ends a recalled move with no word from the source.
+tests:
+  - package: internal/lab/sim/disks
+    run: TestDisksKeepTheirPromises
+    says: "seed "
+edits:
+  - file: internal/controller/state/transfer_live.go
+    old: |
+      case w.hasStayed(v):
+    new: |
+      case v.Transfer.Step == TransferRecalling:
