@@ -12,7 +12,7 @@ The old format had no room for them. A binding filled its 64 bytes, and the inde
 - A word of the index has 6 bits for the kind and 26 for the cell. That is 63 kinds, of which 15 are used, and 4 GiB a store.
 - A binding's "ended" mark is the top bit of its VM's id. That frees four bytes for a second host, and three groups still fit in the first cell.
 
-No code reads the free room.
+[Live moves](live-moves.md) now use the second host. They did not need the target's version that is planned below.
 
 ## How each feature would use it
 
