@@ -90,6 +90,15 @@ Acknowledgements and leases are the link's, and not in the state. Until the link
 | the fleet's overview | 256 hosts at a time, or one pass over the tenants with rollouts | all callers share one, which rests nine times as long as it ran |
 | a digest or a backup, for operators | the capture above | callers of a digest share one; a backup is charged 60 MiB of the API's memory |
 
+## The pause of a capture, and keys
+
+Capturing a snapshot marked every window and copied every host, which was the 22 ms above. The frozen copy now points at each window's own table, and the ledger counts its snapshots.
+A window whose count is behind copies its table before the next write. So a capture is a freeze, and one pass over the tenants' queues of receipts.
+
+A key lasted for 400,000 writes, which is 20 s at 20,000 a second. Raising that count would have cost a quiet cluster 500 MB in the end, and a clock alone could be set forward.
+So a key now lasts for the longer of 400,000 writes and three minutes. With millions of keys, one array would have been copied for about 100 ms whenever it grew (by estimate), so the queue is in chunks.
+The concurrent map had a heap object for each key, which was already 8% of all objects at 400,000. The index is now 256 built-in maps with no pointers.
+
 ## Catching a writer
 
 A write through a pointer from `Get` compiles, and shows only as a rare wrong read. So `cowtest.Guard` takes a checksum of all that a copy reaches, and checks it after the next command.

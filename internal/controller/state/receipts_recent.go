@@ -13,9 +13,10 @@ const (
 	// mostRecentKeys bounds their memory, at about 500 MB. It is three minutes' worth at 27,000 writes a second.
 	mostRecentKeys = 5_000_000
 
-	keyDateEvery Time = 1000
-	keysPerChunk      = 4096
+	keysPerChunk = 4096
 )
+
+const keyDateEvery Time = 1000
 
 // recentKeys is one queue of receipts, each of which ends with its tenant. It is kept in chunks, so that it grows without a long copy.
 type recentKeys struct {
