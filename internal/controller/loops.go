@@ -37,12 +37,12 @@ func (c *controller) stepLoop(ctx context.Context) {
 			c.contact.follow(c.Now(), is.term)
 		}
 		out := c.replica.Step(c.Now, replica.Peer(is.leader), is.term)
-		if out.Lead != nil {
-			c.propose(c.log.ProposeAsLeader, out.Lead)
+		if out.Lead != nil && c.propose(c.log.ProposeAsLeader, out.Lead) != nil {
+			c.replica.Refused()
 		}
 		recent.follow(c.Now(), *is)
 		for i := range out.Propose {
-			c.propose(recent.propose, &out.Propose[i])
+			_ = c.propose(recent.propose, &out.Propose[i]) // the replica, or the agent, asks again for whatever does not reach the log
 		}
 		if out.ToLeader != nil {
 			c.log.Send(is.leader, out.ToLeader)
@@ -63,10 +63,9 @@ func (c *controller) stepLoop(ctx context.Context) {
 	}
 }
 
-// propose ignores errors: the replica, or the agent, asks again for whatever does not reach the log.
-func (c *controller) propose(to func([]byte) error, command *state.Command) {
+func (c *controller) propose(to func([]byte) error, command *state.Command) error {
 	command.At = state.TimeOf(c.Time())
-	_ = to(command.Encode())
+	return to(command.Encode())
 }
 
 // confirm answers the requests for leases that this replica has noted, if it still leads.

@@ -24,6 +24,7 @@ func (r *Replica) startFirst(now time.Time, leader Peer, out *Effects) (due bool
 		return false
 	}
 	out.Lead = nil
+	r.refused()
 	if leader != 0 && now.Sub(r.stepper.startProposedAt) >= timing.Retry {
 		r.stepper.startProposedAt, out.Propose = now, []state.Command{{Revision: revision.Current, Rollout: &rollout.Command{Start: r.cfg.Salt}}}
 	}

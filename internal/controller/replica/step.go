@@ -47,7 +47,7 @@ type leaderState struct {
 	beatAt, stuckAt time.Time
 }
 
-// Effects is what a Step asks of its caller. Any of it may be lost.
+// Effects is what a Step asks of its caller. Any of it may be lost, but Refused must follow if the log does not take Lead.
 type Effects struct {
 	// Propose goes to the log through whichever replica leads, and Lead only if this one does.
 	// The caller dates them.
@@ -313,6 +313,15 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
 		command = &state.Command{Rollout: &cmd}
 	}
 	return command, b
+}
+
+// Refused says that the log did not take the last step's Lead.
+func (r *Replica) Refused() { r.track(r.refused) }
+
+func (r *Replica) refused() {
+	if leading := r.stepper.leading; leading != nil {
+		leading.planner.Refused(r.steppedAt)
+	}
 }
 
 // Confirm returns the answers, for each replica's Hear, to the batches of a read that this one confirmed as leader of a term.

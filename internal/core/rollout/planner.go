@@ -11,10 +11,12 @@ import (
 )
 
 // Planner finds the floors that the leader can move and the changes that it can confirm. The zero value is ready.
-// It looks at a tenant again only when that has changed, or a host that held it up has moved on, or what it proposed seems lost.
+// It looks at a tenant again only when that has changed, or a host that held it up has moved on.
 type Planner struct {
 	watches []watch
 	index   map[id.Tenant]int // in watches; nil until the first call
+	// repeatAt is zero, or when all that is not yet logged must be proposed again.
+	repeatAt time.Time
 }
 
 // watch is a tenant that has unconfirmed changes, or lately had.
@@ -23,8 +25,10 @@ type watch struct {
 	revoker, opener blocker
 	// everywhere is a version up to which no host of the tenant holds any barrier.
 	everywhere id.Version
-	// seenAt is when it was last looked at, or zero if it must be now. proposedAt is zero if Advance has not been.
-	seenAt, proposedAt time.Time
+	// seenAt is when it was last looked at, or zero if it must be now.
+	seenAt time.Time
+	// proposed says that Advance is on its way into the log.
+	proposed bool
 }
 
 // blocker is a host that has yet to reach a version. The zero value counts as having done so.
@@ -42,7 +46,7 @@ func (t *Tracker) passed(b blocker) bool {
 }
 
 // Advances lists the tenants whose hosts have got further since the last call. It does not wait for an earlier list
-// to be logged, and repeats what seems lost.
+// to be logged. The log keeps what a leader has given it for as long as that term lasts, so it repeats nothing until Refused.
 func (p *Planner) Advances(now time.Time, t *Tracker) (list []Advance) {
 	if t.ledger.held {
 		*p = Planner{}
@@ -60,7 +64,15 @@ func (p *Planner) Advances(now time.Time, t *Tracker) (list []Advance) {
 		}
 		p.watches[i].seenAt = time.Time{}
 	}
-	t.changed = map[id.Tenant]struct{}{}
+	if len(t.changed) > 0 {
+		t.changed = map[id.Tenant]struct{}{} // a cleared map would keep the size of the largest burst, and be slow to range over
+	}
+	if !p.repeatAt.IsZero() && !now.Before(p.repeatAt) {
+		p.repeatAt = time.Time{}
+		for i := range p.watches {
+			p.watches[i].seenAt, p.watches[i].proposed = time.Time{}, false
+		}
+	}
 	stale := now.Add(-timing.Retry)
 	for i := len(p.watches) - 1; i >= 0; i-- {
 		v := &p.watches[i]
@@ -80,20 +92,17 @@ func (p *Planner) Advances(now time.Time, t *Tracker) (list []Advance) {
 	return list
 }
 
+// Refused says that the log did not take a list.
+func (p *Planner) Refused(now time.Time) { p.repeatAt = cmp.Or(p.repeatAt, now.Add(timing.Retry)) }
+
 // look reports whether the advance should be proposed.
 func (v *watch) look(now time.Time, t *Tracker, w *frozenWindow) bool {
 	was, first := v.Advance, &w.pending[0]
 	v.revoker, v.opener = v.clear(t, w), v.open(now, t, w)
-	switch v.seenAt = now; {
-	case v.Cleared <= w.floor && (first.FloorAt == 0 || v.Opened < first.FloorAt):
-		v.proposedAt = time.Time{}
-	case v.Advance != was || now.Sub(v.proposedAt) >= timing.Retry:
-		v.proposedAt = now
-		return true
-	default:
-		v.seenAt = v.proposedAt
-	}
-	return false
+	moves := v.Cleared > w.floor || first.FloorAt != 0 && v.Opened >= first.FloorAt
+	news := v.Advance != was || !v.proposed
+	v.seenAt, v.proposed = now, moves
+	return moves && news
 }
 
 // clear moves Cleared over the revocations that have passed their barriers, and returns what holds the next.

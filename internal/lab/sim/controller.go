@@ -132,10 +132,10 @@ func (c *controller) wantStep() {
 func (c *controller) step() {
 	leader, term := c.raft.Leader()
 	effects := c.replica.Step(c.clock, replica.Peer(leader), term)
-	// A refused proposal is one more that was lost.
-	if effects.Lead != nil {
-		_ = c.raft.ProposeAsLeader(effects.Lead.Encode())
+	if effects.Lead != nil && c.raft.ProposeAsLeader(effects.Lead.Encode()) != nil {
+		c.replica.Refused()
 	}
+	// A refused proposal is one more that was lost.
 	for i := range effects.Propose {
 		_ = c.raft.Propose(effects.Propose[i].Encode())
 	}
