@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,5 +65,24 @@ func TestCommandsApplyWhileStepAndTheLanesAreBusy(t *testing.T) {
 		if !behind || l.edition.version != v {
 			t.Errorf("lane %d was behind: %v, and is now at %d of %d", l.index, behind, l.edition.version, v)
 		}
+	}
+}
+
+func TestALostBundleIsRepeatedThroughAnotherRelayAndThenToEachHost(t *testing.T) {
+	const hosts = 40
+	s := racked(t, 3, hosts)
+	for _, host := range slices.Concat(s.up, s.up) { // which settles the last probe of a witness
+		s.acknowledge(host, s.state.Ledger().Version())
+	}
+	turn := func() []Datagram {
+		out := new(Outbox)
+		s.lanes[0].Turn(s.now, out)
+		s.now = s.now.Add(timing.MinChase)
+		return out.Seal()
+	}
+	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	first, second, third := turn(), turn(), turn()
+	if len(first) != 1 || len(second) != 1 || first[0].Addr == second[0].Addr || len(third) != hosts {
+		t.Errorf("the round took %d datagrams, and its chases %d and %d", len(first), len(second), len(third))
 	}
 }

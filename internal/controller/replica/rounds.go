@@ -59,7 +59,8 @@ const (
 type rack struct {
 	hash   uint64
 	due    []int32
-	listed bool // in gathered or going
+	relay  int32 // the slot of the latest
+	listed bool  // in gathered or going
 }
 
 // link is a lane's dealings with one host. It holds all that sending needs.
@@ -84,6 +85,8 @@ type link struct {
 	failures uint8
 	// again says that the host was woken meanwhile.
 	again, inFlight bool
+	// relayed says that the last update went in its rack's bundle, and repeated that it was chased in one.
+	relayed, repeated bool
 	// unfit keeps the host from being a relay, from a chase until it has answered promptly and directly.
 	unfit bool
 	// heavy says that the last update was large. The next would repeat all of it, so a host that is short of time
@@ -290,7 +293,7 @@ func (s *rounds) inRound(slot int32) bool {
 // noteSent records that a host has been sent an update, whose acknowledgement is awaited from now on.
 func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update, shared int) {
 	k := &s.links[slot]
-	k.heavy = !u.Omitted && len(u.Edits)+len(u.Directory)+shared > s.heavy
+	k.relayed, k.heavy = false, !u.Omitted && len(u.Edits)+len(u.Directory)+shared > s.heavy
 	if k.sent, k.sentAt, k.again, k.called, k.omittedFrom = u.To, now, false, false, 0; u.Omitted {
 		k.omittedFrom = u.From + 1
 	}
@@ -320,26 +323,6 @@ func (s *rounds) leaveFlight(k *link) {
 	}
 }
 
-const (
-	// tripsPerChase covers the spread of round trips within a wide round.
-	tripsPerChase = 4
-	// firstTrip is assumed until one has been timed.
-	firstTrip = timing.MinChase / tripsPerChase
-	// chasesAtOnce keeps a stall of many hosts, or of the network, from being answered with a flood.
-	chasesAtOnce = 64
-	// fewUnacked hosts are cheap to chase early, so that other hosts' slowness does not delay the repair of a loss.
-	fewUnacked = 16
-	// earlyChases of such a host are at most a timing.Retry apart. So few in a row may be chance, and its revocations wait for them.
-	earlyChases = 8
-)
-
-// patience is how long an acknowledgement may take.
-func patience(trip time.Duration) time.Duration {
-	return min(max(tripsPerChase*trip, timing.MinChase), timing.MaxRetry)
-}
-
-func (s *rounds) patience() time.Duration { return patience(s.trip) }
-
 // clock turns a time into the form that links keep, which is never zero.
 func (s *rounds) clock(now time.Time) time.Duration { return now.Sub(s.began) + 1 }
 
@@ -363,7 +346,7 @@ func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct
 		took := age(a.Stamp, now)
 		// An answer to an update that held nothing shows only that the host is there. It is pulling, and its chases back off.
 		if took < s.patience() && (k.omittedFrom == 0 || a.Head >= k.omittedFrom) {
-			k.failures, k.unfit = 0, k.unfit && !direct
+			k.failures, k.repeated, k.unfit = 0, false, k.unfit && !direct
 		}
 		// Equal steps up and down settle at the median, whatever a few slow hosts do.
 		step := s.trip / time.Duration(min(4+s.mine, 256))
@@ -401,47 +384,4 @@ func (s *rounds) settle(slot int32) {
 		k.again = false
 		s.enqueue(slot, false)
 	}
-}
-
-// chase sends again to the hosts whose acknowledgement is overdue. It returns when to call it next, or zero.
-func (s *rounds) chase(now time.Duration) time.Duration {
-	patience, early := s.patience(), timing.MaxRetry
-	if len(s.unacked) <= fewUnacked {
-		patience, early = min(patience, timing.Retry), timing.Retry
-	}
-	if now-s.chasedAt >= patience/4 {
-		s.chasedAt = now
-		var chased []int32
-		s.unacked = slices.DeleteFunc(s.unacked, func(slot int32) bool {
-			k, longest := &s.links[slot], timing.MaxRetry
-			if k.failures < earlyChases {
-				longest = early
-			}
-			if k.waitingSince != 0 && now-k.waitingSince < timing.Backoff(patience, int(k.failures), longest) {
-				return false
-			}
-			if k.token == 0 || k.head >= k.sent {
-				s.settle(slot) // another replica may have heard it
-			}
-			if s.leaveFlight(k); k.waitingSince == 0 || !s.sendsTo(slot) && !k.again && !k.absorbing(now) {
-				k.waitingSince, k.listed = 0, false // one that only stepped in will again, if it is asked to
-				return true
-			}
-			if len(chased) == chasesAtOnce {
-				return false
-			}
-			// The count goes on alternating once the back-off is at its limit.
-			if k.failures++; k.failures == 0 {
-				k.failures = 128
-			}
-			k.unfit, k.waitingSince, chased = true, now, append(chased, slot)
-			s.enqueuePrompt(slot)
-			return true
-		})
-		s.unacked = append(s.unacked, chased...)
-	}
-	if len(s.unacked) == 0 {
-		return 0
-	}
-	return s.chasedAt + patience/4
 }

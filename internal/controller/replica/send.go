@@ -140,12 +140,17 @@ func (l *Lane) sendRack(now time.Duration, slots []int32, out *Outbox) {
 		return !due
 	})
 	var relay recipient
-	if len(slots) >= minBundle && slices.ContainsFunc(slots, func(slot int32) (ok bool) {
+	fit := slices.IndexFunc(slots, func(slot int32) (ok bool) {
 		relay, ok = l.recipient(slot)
 		return ok && !s.links[slot].unfit
-	}) {
+	})
+	if len(slots) >= minBundle && fit >= 0 {
 		l.prefetch(slots)
 		l.sendThrough(now, relay, slots, out)
+		s.links[slots[fit]].rack.relay = slots[fit]
+		for _, slot := range slots {
+			s.links[slot].relayed = true
+		}
 		return
 	}
 	for i, slot := range slots {
