@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"runtime"
 	"time"
 
@@ -11,12 +12,13 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/node/outlet"
 )
 
 const (
-	datagramsPerRead = 32
+	// A read of fewer datagrams than trickle, within a nap of the last, is followed by one. More might fill a small socket meanwhile.
+	trickle, nap = 32, timing.Step / 4
 	// socketBuffer holds an acknowledgement from each of thousands of hosts. The kernel may give less, and chases make up for that.
 	socketBuffer = 8 << 20
 )
@@ -31,24 +33,18 @@ func listenForDatagrams(ctx context.Context, addr string) (*net.UDPConn, error) 
 	return udp, nil
 }
 
-func (c *controller) receiveLoop(ctx context.Context, conn *net.UDPConn) error {
-	socket := ipv4.NewPacketConn(conn)
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	messages := make([]ipv4.Message, datagramsPerRead)
-	for i := range messages {
-		messages[i].Buffers = [][]byte{make([]byte, wire.MaxDatagram)}
-	}
-	datagrams := make([]replica.Datagram, datagramsPerRead)
-	for {
-		n, err := socket.ReadBatch(messages, 0)
-		if err != nil {
-			return fmt.Errorf("receiving from hosts: %w", err)
+// receiveLoop deals out what hosts send. While datagrams trickle in, it naps between reads, as a network card spaces its
+// interrupts: to wake this goroutine and then a lane's costs several times as much as the datagram does.
+func (c *controller) receiveLoop(ctx context.Context, conn *net.UDPConn) {
+	var last time.Time
+	outlet.Receive(ctx, conn, func(from netip.AddrPort, datagram []byte) {
+		c.replica.Receive(replica.Datagram{Addr: policy.EndpointFrom(from), Data: datagram})
+	}, func(datagrams int) {
+		if 0 < datagrams && datagrams < trickle && time.Since(last) < nap {
+			time.Sleep(nap)
 		}
-		for i, m := range messages[:n] {
-			datagrams[i] = replica.Datagram{Addr: policy.EndpointFrom(m.Addr.(*net.UDPAddr).AddrPort()), Data: m.Buffers[0][:m.N]}
-		}
-		c.replica.Receive(datagrams[:n])
-	}
+		last = time.Now()
+	})
 }
 
 // laneCount leaves half the processors to the log and the API. A lane that is dealt no rack costs next to nothing.

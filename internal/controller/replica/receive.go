@@ -11,13 +11,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// Receive hands copies of datagrams from hosts to their lanes.
-func (r *Replica) Receive(datagrams []Datagram) {
-	e := r.newest.Load()
-	for _, d := range datagrams {
-		r.deal(e, route{addr: d.Addr}, d.Data)
-	}
-}
+// Receive hands a copy of a host's datagram to its lane.
+func (r *Replica) Receive(d Datagram) { r.deal(r.newest.Load(), route{addr: d.Addr}, d.Data) }
 
 // deal gives a datagram to the lane of the host that it claims to be from, or else to the first.
 func (r *Replica) deal(e *edition, from route, datagram []byte) {

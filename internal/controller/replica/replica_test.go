@@ -42,7 +42,7 @@ func (s *sole) acknowledge(host id.Host, head id.Version) {
 
 func (s *sole) hearFrom(host id.Host, ack *wire.Ack) {
 	channel := s.lanes[0].channelTo(s.newest.Load().hosts.Get(host))
-	s.Receive([]Datagram{{Data: channel.Seal(nil, ack)}})
+	s.Receive(Datagram{Data: channel.Seal(nil, ack)})
 	s.lanes[s.newest.Load().hosts.Get(host).lane].Turn(s.now, new(Outbox))
 }
 

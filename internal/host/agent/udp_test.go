@@ -35,7 +35,7 @@ func TestUDPLeavesNoDatagramWaiting(t *testing.T) {
 			got <- bytes.Clone(b)
 		})
 	}()
-	for burst := range 3 * batchSize {
+	for burst := range 24 {
 		want := [][]byte{bytes.Repeat([]byte{1}, wire.MaxDatagram)}
 		for i := range burst {
 			want = append(want, bytes.Repeat([]byte{byte(burst)}, i))

@@ -180,7 +180,7 @@ func (c *controller) receive(from policy.Endpoint, b []byte) {
 		c.w.saw(Relayed)
 	}
 	if c.raft != nil {
-		c.do(func() { c.replica.Receive([]replica.Datagram{{Addr: from, Data: b}}) })
+		c.do(func() { c.replica.Receive(replica.Datagram{Addr: from, Data: b}) })
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package outlet sends a UDP socket's datagrams so that those to dead machines hold up no others.
+// Package outlet reads a UDP socket, and sends its datagrams so that those to dead machines hold up no others.
 //
 // The kernel keeps a datagram for three seconds while it asks for a neighbour's address, and charges it to the socket
 // that sent it. One dead neighbour can fill a socket, and only root can make one larger. So a socket that is full and

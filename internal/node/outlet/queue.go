@@ -64,7 +64,7 @@ func (q *Queue) Send(to netip.AddrPort, datagram []byte) {
 // refuses sends a datagram, or reports that the socket is full.
 func (q *Queue) refuses(to netip.AddrPort, datagram []byte) bool {
 	q.to, q.datagram, q.errno = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: to.Addr().As4()}, datagram, 0
-	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&q.to.Port))[:], to.Port())
+	binary.BigEndian.PutUint16(port(&q.to), to.Port())
 	_ = q.outlet.raw.Control(q.write)
 	q.datagram = nil
 	return q.errno == unix.EAGAIN
