@@ -17,13 +17,18 @@ import (
 
 // racked has racks of hosts that have joined, with a lane for each rack.
 func racked(t *testing.T, racks, hostsEach int) *sole {
+	return rackedIn(t, Config{Lanes: racks, RacksPerDeal: 1}, racks, hostsEach)
+}
+
+func rackedIn(t testing.TB, cfg Config, racks, hostsEach int) *sole {
+	cfg.Self, cfg.Salt = 1, 1
 	s := &sole{t: t, now: time.Unix(1e9, 0)}
-	s.Replica = New(s.now, Config{Self: 1, Salt: 1, Lanes: racks, RacksPerDeal: 1})
+	s.Replica = New(s.now, cfg)
 	s.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
 	s.apply(&state.Command{Rollout: &rollout.Command{Start: 1}})
 	for i := range racks * hostsEach {
 		name, at := fmt.Sprint("host-", i), policy.Endpoint{Addr: 11<<24 + policy.Addr(i), Port: 1}
-		enrol := &state.EnrolHost{Name: name, Rack: fmt.Sprint("rack-", i/hostsEach), Key: state.HashToken(name), Capacity: state.Size{CPUs: 8, MemoryMiB: 8192}}
+		enrol := &state.EnrolHost{Name: name, Rack: fmt.Sprint("rack-", i/hostsEach), Key: state.HashToken(name), Capacity: state.Size{CPUs: 128, MemoryMiB: 1 << 20}}
 		host := s.apply(&state.Command{Actor: s.operator(), EnrolHost: enrol}).Host
 		s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 77, Lease: timing.Lease, Tunnel: at, Witness: at}}})
 		s.up = append(s.up, host)

@@ -18,7 +18,7 @@ import (
 // sole is a cluster of one replica, whose hosts of this release acknowledge everything at once.
 type sole struct {
 	*Replica
-	t   *testing.T
+	t   testing.TB
 	now time.Time
 	up  []id.Host
 	// backlog is the last step's.
