@@ -41,7 +41,7 @@ func (l *Leader) nextPanel(now time.Time) *rollout.PanelChange {
 			continue // it would spread the panel no better
 		}
 		// The first panel does not wait to hear from its hosts. A fleet that joins all at once could not change it until all are in.
-		if v := heard(h, timing.Late); v != nil && (v.Head != 0 && l.hears(now, h.Slot(), timing.Late) || len(panel.Seats) == 0) && !slices.Contains(sitting, h) {
+		if v := heard(h, timing.Late); v != nil && (v.Leased && l.hears(now, h.Slot(), timing.Late) || len(panel.Seats) == 0) && !slices.Contains(sitting, h) {
 			others = append(others, h)
 		}
 	}

@@ -177,7 +177,7 @@ func (l *Ledger) rejoining() Progress {
 
 // Rollouts is an Overview with no Hosts, and no Progress in its rollouts.
 func (t *Tracker) Rollouts(now time.Time) Overview {
-	o := Overview{SilentWitnesses: t.silentWitnesses(now.Add(-timing.Late))}
+	o := Overview{SilentWitnesses: t.silentWitnesses(now)}
 	for tenant, w := range t.ledger.published.rolling.All() {
 		first := w.pending[0].Version
 		o.Pending += len(w.pending)
@@ -223,9 +223,16 @@ func (t *Tracker) seatHeard(seat Seat, since time.Time) bool {
 	return h != nil && slices.ContainsFunc(t.Sessions(h.slot), func(v View) bool { return v.Witness == seat.Addr && v.Heard.After(since) })
 }
 
-// silentWitnesses lists those that have not been heard since a time, of each panel that needs some of them.
-func (t *Tracker) silentWitnesses(since time.Time) (hosts []id.Host) {
-	heard := func(seat Seat) bool { return t.seatHeard(seat, since) }
+// stoppedAsking reports whether a host's live session has made no new request lately. What else is heard of it may be copies of old datagrams.
+func (t *Tracker) stoppedAsking(now time.Time, host id.Host) bool {
+	return t.ledger.Live(host) && t.Sightings.Of(now, SessionRef{Host: host, Session: t.ledger.Host(host).Live().ID}).Ago > timing.Late
+}
+
+// silentWitnesses lists those that have not been heard lately, of each panel that needs some of them.
+func (t *Tracker) silentWitnesses(now time.Time) (hosts []id.Host) {
+	heard := func(seat Seat) bool {
+		return t.seatHeard(seat, now.Add(-timing.Late)) && !t.stoppedAsking(now, seat.Host)
+	}
 	for _, panel := range [...]Panel{t.ledger.panel, t.ledger.previous} {
 		if panel.Blocked(heard) {
 			continue

@@ -30,18 +30,33 @@ func TestNoWitnessVouchesForADeafHost(t *testing.T) {
 		joiner := w.hosts[slices.IndexFunc(w.hosts, func(other *host) bool { return other != h && !slices.Contains(witnesses, other) })]
 		w.deafenFor(10*time.Second, h)
 		w.flushFilter(joiner)
-		for _, witness := range witnesses {
-			witness.tap = func(b []byte) {
-				if wire.KindOf(b) == wire.KindVouch && wire.HostOf(b) == h.id {
-					w.fail(Progress, "%s vouches for a deaf host", witness.name)
-				}
+		w.expectNoVouchFor(h, timing.Fence)
+	})
+}
+
+func TestAnElectionEarnsADeafHostNoVouch(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		h := w.ordinary()
+		w.deafenFor(10*time.Second, h)
+		w.pass(timing.Late)
+		w.blackout(timing.Late, true)
+		w.expectNoVouchFor(h, timing.Fence)
+	})
+}
+
+func (w *world) expectNoVouchFor(deaf *host, d time.Duration) {
+	witnesses := w.witnesses()
+	for _, witness := range witnesses {
+		witness.tap = func(b []byte) {
+			if wire.KindOf(b) == wire.KindVouch && wire.HostOf(b) == deaf.id {
+				w.fail(Progress, "%s vouches for a deaf host", witness.name)
 			}
 		}
-		w.pass(timing.Fence)
-		for _, witness := range witnesses {
-			witness.tap = nil
-		}
-	})
+	}
+	w.pass(d)
+	for _, witness := range witnesses {
+		witness.tap = nil
+	}
 }
 
 // When many are slow the controllers are likelier at fault, and witnesses keep the hosts lit.

@@ -137,6 +137,10 @@ func (c *controller) step() {
 	}
 	// A refused proposal is one more that was lost.
 	for i := range effects.Propose {
+		if r := effects.Propose[i].Rollout; r != nil && r.Join != nil && c.w.joinsToLose > 0 {
+			c.w.joinsToLose--
+			continue
+		}
 		_ = c.raft.Propose(effects.Propose[i].Encode())
 	}
 	for _, peer := range c.w.controllers {

@@ -86,6 +86,8 @@ type world struct {
 	ambushes     int
 	// unscheduled lets a script flood the link with more than a scheduler would let in.
 	unscheduled bool
+	// joinsToLose are lost on their way to the log.
+	joinsToLose int
 	// restored says that the run has had its one restore.
 	restored bool
 

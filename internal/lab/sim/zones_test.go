@@ -78,3 +78,14 @@ func (w *world) expectWaits(changes []record.Change, revocations, grants time.Du
 		w.fail(Progress, "no change waited over %v", longest)
 	}
 }
+
+func TestAHostWhoseJoinIsLostAsksAgainSoon(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		h := w.ordinary()
+		w.joinsToLose = 1
+		w.begin("reboot", true, h)()
+		h.powerOff()()
+		w.await(time.Second, "its join", func() bool { return w.joinsToLose == 0 })
+		w.await(timing.MaxRetry, "its lease", h.leased)
+	})
+}
