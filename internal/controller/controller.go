@@ -53,8 +53,6 @@ type controller struct {
 	leadership atomic.Pointer[leadership]
 	// upgraded asks for a snapshot, so that no later start replays an older release's log.
 	upgraded atomic.Bool
-	// applying is closed once the latest commands to reach the applier have been applied.
-	applying atomic.Pointer[chan struct{}]
 
 	stepWanted signal
 	turnWanted []signal // by lane
@@ -216,10 +214,7 @@ const peerConnections, hostConnections = 512, 16384
 type machine struct{ *controller }
 
 func (m machine) Apply(commands [][]byte) {
-	applied := make(chan struct{})
-	m.applying.Store(&applied)
 	results, err := m.replica.Apply(m.Now(), commands)
-	close(applied)
 	if err != nil {
 		// To return would be to skip commands, and then to answer from and save a wrong state.
 		panic(fmt.Errorf("cannot apply the log: %w", err))

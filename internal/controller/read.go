@@ -32,13 +32,6 @@ func (c *controller) readLog(ctx context.Context) error {
 // Peek shows this replica's state, however old.
 func (c *controller) Peek(read func(*state.State)) { read(c.replica.State()) }
 
-// YieldToApplier returns once the commands that are being applied, if any, have been.
-func (c *controller) YieldToApplier() {
-	if applied := c.applying.Load(); applied != nil {
-		<-*applied
-	}
-}
-
 // Progress reports on one change.
 func (c *controller) Progress(t id.Tenant, v id.Version) rollout.Progress {
 	return c.replica.Progress(c.Now(), t, v)

@@ -1,3 +1,5 @@
 package api
 
 var ChangeMembers = (*Server).changeMembers
+
+func (s *Server) SetYield(yield func()) { s.yield = yield }

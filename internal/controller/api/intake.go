@@ -5,7 +5,6 @@ import (
 	"net"
 	"runtime"
 	"sync/atomic"
-	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/node/coalesce"
@@ -18,11 +17,14 @@ import (
 const (
 	maxConnections = 2048
 	intakeBytes    = 2 << 10
+	// A turn lasts until all else has run, and often takes in one request. With too few, a backlog would stand unseen in the sockets.
+	turnsPerProcessor = 8
 )
 
 // Listen bounds the connections that the API's clients may hold, and what they move at a time.
 func (s *Server) Listen(l net.Listener) net.Listener {
-	return &intake{Listener: share.Listen(l, maxConnections, 4), server: s, turns: share.NewTurns(max(2, runtime.GOMAXPROCS(0)))}
+	processors := max(2, runtime.GOMAXPROCS(0))
+	return &intake{Listener: share.Listen(l, maxConnections, 4), server: s, turns: share.NewTurnsOf(turnsPerProcessor*processors, processors/2)}
 }
 
 type intake struct {
@@ -55,28 +57,17 @@ func (c *intakeConn) Read(p []byte) (int, error) {
 	if err != nil {
 		return n, err
 	}
-	server, came := c.intake.server, time.Now()
-	busy := server.writes.Busy()
-	err = c.shared.InTurn(c.intake.turns, func() {
-		// Those that wait for the log's lock are as good as ready, and so is the applier while it has commands in hand.
-		runtime.Gosched()
-		server.backend.Consensus().Status()
-		if busy {
-			server.backend.YieldToApplier()
-		}
-	})
+	waited, err := c.shared.InTurn(c.intake.turns, c.intake.server.yield)
 	if err != nil {
 		return 0, err
 	}
-	if busy {
-		server.writes.SetRunQueue(time.Since(came))
-	}
+	c.intake.server.writes.NoteRunQueue(waited)
 	return n, nil
 }
 
 func (c *intakeConn) Write(p []byte) (int, error) {
 	if len(p) > smallAnswer {
-		if err := c.shared.InTurn(c.intake.turns, runtime.Gosched); err != nil {
+		if _, err := c.shared.InTurn(c.intake.turns, c.intake.server.yield); err != nil {
 			return 0, err
 		}
 	}

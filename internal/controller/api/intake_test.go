@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"context"
 	"net"
 	"net/netip"
 	"runtime"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
-	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
 // talkers accepts connections that always have more to read, from the address that it last was given.
@@ -34,29 +32,14 @@ type talker struct {
 func (c talker) RemoteAddr() net.Addr     { return c.from }
 func (talker) Read(p []byte) (int, error) { return len(p), nil }
 
-// crowded is a cluster that commits nothing, and whose applier is always busy.
-type crowded struct{ slowViews }
-
-func (crowded) Submit(ctx context.Context, _ *state.Command) (state.Result, error) {
-	<-ctx.Done()
-	return state.Result{}, ctx.Err()
-}
-
-func (crowded) YieldToApplier() { time.Sleep(100 * time.Millisecond) }
-
 func TestAConnectionIsReadBeforeMostOfAnotherClientsMany(t *testing.T) {
 	t.Parallel()
 	c := apitest.Start(t)
-	loud := c.NewTenant("loud")
 	synctest.Test(t, func(t *testing.T) {
-		server := api.New(crowded{slowViews{c.Backend}}, api.Options{})
+		server := api.New(c.Backend, api.Options{})
+		server.SetYield(func() { time.Sleep(100 * time.Millisecond) })
 		var all sync.WaitGroup
 		defer all.Wait()
-		for range 100 {
-			all.Go(func() { statusOf(t.Context(), server, loud.Token.Secret, "DELETE /v1/tenants/self/vms/none") })
-		}
-		time.Sleep(500 * time.Millisecond) // writes now wait
-
 		clients := &talkers{from: "192.0.2.1:1"}
 		l := server.Listen(clients)
 		for range min(20*runtime.GOMAXPROCS(0), 2000) {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -43,8 +44,6 @@ type Backend interface {
 	Read(context.Context, func(*state.State)) error
 	// Peek shows this replica's state, however old.
 	Peek(func(*state.State))
-	// YieldToApplier returns once the commands that are being applied, if any, have been.
-	YieldToApplier()
 	// Await returns once done holds. It tries again whenever a command touches the tenant,
 	// on a goroutine that all waits share, so done must be brief.
 	Await(ctx context.Context, tenant id.Tenant, done func(*state.State) bool) error
@@ -113,6 +112,8 @@ type Server struct {
 
 	writes     *admission.Queue
 	unattended *share.Budget
+	// yield lets all else that is ready run.
+	yield func()
 }
 
 // New returns the API of a replica.
@@ -137,6 +138,7 @@ func New(backend Backend, opts Options) *Server {
 		files:      share.NewTurns(fileTurns),
 		asking:     share.NewTurns(2),
 		writes:     opts.Writes,
+		yield:      runtime.Gosched,
 		unattended: share.NewBudget(unattendedChanges),
 	}
 	s.checks = share.Batch[client.Status]{Work: s.checkCluster, Rest: 1, MaxGap: checkGap}

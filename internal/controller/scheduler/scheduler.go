@@ -28,6 +28,8 @@ type Peer uint64
 type Config struct {
 	// Salt is random, and new at each start.
 	Salt uint64
+	// Processors is how many this controller has.
+	Processors int
 	// Outpaced reports whether this controller is slow by a fault that others do not have. It must not block.
 	Outpaced func() bool
 }
@@ -66,7 +68,7 @@ func New(cfg Config) *Scheduler {
 		ordinary: lane{nodes: map[nodeName]*node{}},
 		usage:    newUsage(),
 		recovery: recovery{down: true},
-		window:   window{size: maxWindow},
+		window:   window{size: maxWindow, least: min(max(cfg.Processors, 1)*leastWindow, maxWindow/4)},
 		credit:   newCredit(),
 		slot:     slot{lastClaim: cfg.Salt, outpaced: cfg.Outpaced},
 	}

@@ -16,14 +16,14 @@ const (
 	ownRate = 1000
 	// slowWindow is the least that slow commits leave.
 	slowWindow = 2 * ownWindow
-	// leastWindow is what a lack of processors leaves.
-	leastWindow = 4 * requestCost
+	// leastWindow is what a lack of processors leaves, for each of them. Smaller batches would cost as much in all, and serve fewer.
+	leastWindow = 8 * requestCost
 )
 
 // window is the log as a resource. A write holds a place in it from its start until it is applied, and never while it waits for a barrier.
 type window struct {
-	size  int
-	large int // the part of the load that large requests make
+	size, least int
+	large       int // the part of the load that large requests make
 	// commit is the time that disks and distance explain. A write spends any more behind other writes.
 	commit time.Duration
 	// quickest is that of the last write that was alone in the log, or of any quicker one since.
@@ -52,9 +52,9 @@ func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
 	}
 	switch {
 	case w.runQueue > timing.Crowded && !backlog:
-		w.size, w.narrowedAt, w.crowdedAt = max(narrower, leastWindow), now, now
+		w.size, w.narrowedAt, w.crowdedAt = max(narrower, w.least), now, now
 	case took > timing.SlowCommit, took > w.commit+timing.Retry/2:
-		w.size, w.narrowedAt = max(narrower, min(w.size, slowWindow)), now
+		w.size, w.narrowedAt = max(narrower, min(w.size, max(slowWindow, w.least))), now
 	case backlog, w.runQueue < timing.Crowded/2 && now.Sub(w.narrowedAt) >= timing.Turn:
 		w.size = min(w.size+cost, maxWindow)
 	case w.runQueue < timing.Crowded/2:

@@ -60,8 +60,8 @@ const (
 	Turn = Lease / 5
 	// SlowCommit is more than any disk or distance explains, since an election begins after little more.
 	SlowCommit = 2 * Retry
-	// Crowded is a wait for a processor that makes a slow commit of the twenty or so that a change meets.
-	Crowded = SlowCommit / 20
+	// Crowded is a wait for a processor that makes a slow commit of the several that a change meets.
+	Crowded = SlowCommit / 8
 	// Repropose is how long a write may go unanswered under one leader before it is taken for lost. It outlasts an election.
 	Repropose = 7 * Retry
 	// Recovery is how long after an outage its backlog of revocations may wait for the log without a refusal.

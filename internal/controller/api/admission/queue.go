@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,7 +50,7 @@ type Queue struct {
 
 // New returns an empty queue. outpaced is that of scheduler.Config. send must not wait.
 func New(outpaced func() bool, send func(scheduler.Envelope)) *Queue {
-	q := &Queue{scheduler: scheduler.New(scheduler.Config{Salt: rand.Uint64(), Outpaced: outpaced}), send: send, heard: make(chan struct{}, 1), began: time.Now()}
+	q := &Queue{scheduler: scheduler.New(scheduler.Config{Salt: rand.Uint64(), Processors: runtime.GOMAXPROCS(0), Outpaced: outpaced}), send: send, heard: make(chan struct{}, 1), began: time.Now()}
 	q.timer = time.AfterFunc(math.MaxInt64, func() { q.do(func(time.Time) { q.timerAt = time.Time{} }) })
 	return q
 }
@@ -111,10 +112,7 @@ func (q *Queue) Enter(ctx context.Context, r scheduler.Request) (*scheduler.Tick
 
 // Leave reports that a request was applied at a version, or else timed out.
 func (q *Queue) Leave(t *scheduler.Ticket, applied bool, version id.Version) {
-	var runQueue time.Duration
-	if q.Busy() {
-		runQueue = time.Duration(q.runQueue.Load())
-	}
+	runQueue := time.Duration(q.runQueue.Load())
 	q.do(func(now time.Time) {
 		q.scheduler.SetRunQueue(runQueue)
 		q.scheduler.Finish(now, t, applied, version)
@@ -186,8 +184,10 @@ func (q *Queue) Run(ctx context.Context) {
 // Busy reports whether a request has lately had to wait for the log.
 func (q *Queue) Busy() bool { return time.Since(q.began) < time.Duration(q.busyUntil.Load()) }
 
-// SetRunQueue reports, while the queue is Busy, how long some input waited for a processor.
-func (q *Queue) SetRunQueue(waited time.Duration) { q.runQueue.Store(int64(waited)) }
+// NoteRunQueue takes how long some input waited for a processor into a moving average.
+func (q *Queue) NoteRunQueue(waited time.Duration) {
+	q.runQueue.Add((int64(waited) - q.runQueue.Load()) / 32)
+}
 
 // Waiting returns the number of requests that wait for their turn.
 func (q *Queue) Waiting() int {

@@ -240,9 +240,6 @@ func (b *Backend) shown() *state.State {
 	return b.frozen
 }
 
-// YieldToApplier has nothing to wait for.
-func (b *Backend) YieldToApplier() {}
-
 // Await tests done after every command.
 func (b *Backend) Await(ctx context.Context, _ id.Tenant, done func(*state.State) bool) error {
 	for {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // ownFiles is how many descriptors no listener may count on. They are for the log, the history, and the process's own sockets.
@@ -95,17 +96,19 @@ func (c *Conn) Keep() {
 }
 
 // InTurn waits for a turn of its holder's, and does some work in it. It gives up only if the connection is closed.
-func (c *Conn) InTurn(turns *Turns, work func()) error {
+// It returns how long that took, but for the wait behind the holder's own connections.
+func (c *Conn) InTurn(turns *Turns, work func()) (time.Duration, error) {
 	c.listener.mu.Lock()
 	who := c.holder
 	c.listener.mu.Unlock()
-	end := turns.Take(c.open, who, math.MaxInt64)
-	if end == nil {
-		return net.ErrClosed
+	p := turns.take(c.open, who, math.MaxInt64)
+	if p == nil {
+		return 0, net.ErrClosed
 	}
-	defer end()
+	defer p.end()
+	began := time.Now()
 	work()
-	return nil
+	return p.behindOthers + time.Since(began), nil
 }
 
 // Close makes room for another.

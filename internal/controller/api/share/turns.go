@@ -9,7 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// Turns lets a few requests work at once, and half of those be one tenant's. A request passes three
+// Turns lets a few requests work at once, and some of those be one tenant's. A request passes three
 // queues, each in order of arrival: its token's, its tenant's and the common one. So it waits behind
 // only a few of each other token's, or tenant's, however many they send.
 type Turns struct {
@@ -33,16 +33,26 @@ type line struct {
 	workedAt time.Time
 }
 
-// NewTurns returns n turns, at least two.
-func NewTurns(n int) *Turns {
+// NewTurns returns n turns, at least two, of which a tenant may have half.
+func NewTurns(n int) *Turns { return NewTurnsOf(n, n/2) }
+
+// NewTurnsOf returns n turns, of which a tenant may have some.
+func NewTurnsOf(n, perTenant int) *Turns {
 	t := &Turns{all: make(chan struct{}, n), tenants: map[id.Tenant]*line{}, tokens: map[Holder]*line{}}
-	t.spareLines.New = func() any { return &line{slots: make(chan struct{}, n/2)} }
+	t.spareLines.New = func() any { return &line{slots: make(chan struct{}, perTenant)} }
 	return t
 }
 
 // Take waits for a turn, and returns the function that ends it. It returns nil if ctx ends first, or if it stands
 // behind its own tenant's requests while those have turns for longer than patience. Other tenants' never cost it its turn.
 func (t *Turns) Take(ctx context.Context, who Holder, patience time.Duration) (end func()) {
+	if p := t.take(ctx, who, patience); p != nil {
+		return p.end
+	}
+	return nil
+}
+
+func (t *Turns) take(ctx context.Context, who Holder, patience time.Duration) *place {
 	t.mu.Lock()
 	p := &place{turns: t, who: who, token: join(t, t.tokens, who), tenant: join(t, t.tenants, who.Tenant)}
 	t.mu.Unlock()
@@ -51,10 +61,12 @@ func (t *Turns) Take(ctx context.Context, who Holder, patience time.Duration) (e
 		return nil
 	}
 	t.clock(p.tenant, 1)
-	return func() {
-		t.clock(p.tenant, -1)
-		p.quit()
-	}
+	return p
+}
+
+func (p *place) end() {
+	p.turns.clock(p.tenant, -1)
+	p.quit()
 }
 
 // A place is one request's in the three queues.
@@ -63,6 +75,8 @@ type place struct {
 	who           Holder
 	token, tenant *line
 	passed        int
+	// behindOthers is how long it stood in the common queue.
+	behindOthers time.Duration
 }
 
 func (p *place) queues() []chan struct{} {
@@ -91,6 +105,8 @@ func (p *place) wait(ctx context.Context, patience time.Duration) (hasTurn bool)
 	for p.passed < len(queues) {
 		if queues[p.passed] == t.all {
 			overdue.Stop()
+			began := time.Now()
+			defer func() { p.behindOthers = time.Since(began) }()
 		}
 		select {
 		case queues[p.passed] <- struct{}{}:
