@@ -63,6 +63,8 @@ type account struct {
 	refilledAt time.Time
 	// revokedAt is when a revocation last went past the allowance.
 	revokedAt time.Time
+	// heldFrom and heldUntil span the latest run of its requests that hosts have held for long.
+	heldFrom, heldUntil time.Time
 }
 
 func newCredit() credit {
@@ -107,9 +109,22 @@ func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
 	case c.swamps(r):
 		return false
 	}
+	if r.Class == Revocation && (r.needsSlot() || now.Sub(a.revokedAt) >= timing.Turn) {
+		return true // only a run of revocations is a flood, and the slot spaces out huge ones
+	}
 	// A tenant that owes a small part of the budget is not why hosts are behind.
 	budget := c.fleet.budget(commit)
-	return a.owed == 0 || c.owed < budget || a.owed+r.Impact.Deliveries < budget/32 || r.Class == Revocation && now.Sub(a.revokedAt) >= timing.Retry
+	return a.owed == 0 || c.owed < budget || a.owed+r.Impact.Deliveries < budget/32
+}
+
+// heldAgain notes that hosts have held a tenant's request for long. It reports whether that has gone on for longer than a hiccup.
+func (c *credit) heldAgain(now time.Time, tenant id.Tenant) bool {
+	a := c.account(now, tenant)
+	if now.Sub(a.heldUntil) > timing.Turn {
+		a.heldFrom = now
+	}
+	a.heldUntil = now
+	return now.Sub(a.heldFrom) > timing.Behind
 }
 
 // reserve charges the estimate of a request that starts.

@@ -71,7 +71,7 @@ func (f *fleet) measure(now time.Time, d *debt) {
 	took := now.Sub(d.at)
 	f.done += d.deliveries
 	if d.alone || took < f.least {
-		f.least = min(took, timing.Retry)
+		f.least = min(took, timing.Retry/2)
 	}
 	if d.at.Sub(f.floodedAt) > timing.Retry+2*took { // no flood was ahead of it
 		f.usualOf += d.deliveries - f.usualOf/1024

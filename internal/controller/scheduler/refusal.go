@@ -118,6 +118,8 @@ func (s *Scheduler) overdue(now time.Time, t *Ticket) Outcome {
 	var refused bool
 	switch {
 	case !t.flow.heldSince.IsZero() && !s.credit.covers(now, &t.Request, s.window.commit):
+		floods := s.credit.heldAgain(now, t.Tenant)
+		late = late || floods && t.urgent() && !t.InDoubt && !t.needsSlot()
 		refused = late && (s.credit.swamps(&t.Request) || !s.recovery.active(now))
 	case t.needsSlot(): // only its own tenant's slots count against it
 		refused = t.flow.slotsLasted-t.slotsBefore > t.Deadline.Sub(t.arrived)
