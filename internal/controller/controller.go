@@ -39,6 +39,8 @@ type Config struct {
 	// Wall is this machine's time of day.
 	Wall      func() time.Time
 	Retention history.Retention
+	// RequestMemory is api.Options.Memory.
+	RequestMemory *share.Budget
 }
 
 type controller struct {
@@ -112,7 +114,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer closeHistory()
 	c.api = api.New(c, api.Options{
 		Log: c.Log, Name: c.Node.Name, Authority: c.Node.CA, Cluster: c.Node.Cluster, History: c.history.Store, HistorySecret: c.Node.HistorySecret(), HistoryAt: c.historyAt,
-		DiskTLS: c.Node.DiskClientTLS, Writes: c.writes,
+		DiskTLS: c.Node.DiskClientTLS, Memory: c.RequestMemory, Writes: c.writes,
 	})
 	if err := c.run(ctx); ctx.Err() == nil {
 		return err

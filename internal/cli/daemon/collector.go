@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -23,32 +24,69 @@ func gogcFor(liveBytes uint64) int {
 	return min(max(int(100*heapGoal/float64(liveBytes+1))-100, leastGOGC), mostGOGC)
 }
 
-// memoryLimitFor counts what GOGC does not: stacks, and the holes that large requests leave in the heap. The runtime gives
-// holes back and maps more, up to half as much again, and that too must fit in 1 GiB above a controller's idle size.
-// The limit grows only past what a flooded controller of 4,000 hosts holds.
-//
-// Only what has stayed live earns ample room for garbage. A burst of requests is gone before that room would be filled.
-func memoryLimitFor(lastingBytes, liveBytes uint64) int64 {
-	const least, flooded = 750e6, 530e6
-	return int64(max(least+3.125*max(float64(lastingBytes)-flooded, 0), 1.5*float64(liveBytes)))
+// held is the bytes of heap and stacks that were live at three times.
+type held struct {
+	now uint64
+	// lasting is the least of the last 5 s.
+	lasting uint64
+	// calm is from the last collection during which requests held little, and so is the state's own.
+	calm uint64
 }
 
-// paceCollector follows the live heap until ctx ends. An operator's GOGC or GOMEMLIMIT stands.
-func paceCollector(ctx context.Context) {
+// memoryLimit counts what GOGC does not: stacks, and the holes that large requests leave in the heap. The runtime gives
+// holes back and maps more, up to half as much again, and that too must fit in 1 GiB above a controller's idle size.
+//
+// The state earns ample room for garbage, since each collection must mark all of it. What a flood holds earns that
+// only past what a flooded controller can hold, and only if it lasts: a burst is gone before the room would be filled.
+func (h held) memoryLimit() int64 {
+	const least, flooded = 750e6, 530e6
+	const ofFlood, ofState = 3.125, 3.75
+	return int64(max(least+ofFlood*max(float64(h.lasting)-flooded, 0), 1.5*float64(h.now), ofState*float64(h.calm)))
+}
+
+// calmRequests is what some 2,500 small requests hold while they wait.
+const calmRequests = 32 << 20
+
+// heapWatch follows the live heap, from a reading every quarter of a second.
+type heapWatch struct {
+	held
+	recent []uint64
+	cycles uint64
+	// flooded says that requests have held much since the last collection.
+	flooded bool
+}
+
+func (w *heapWatch) note(live, cycles uint64, requests int) {
+	w.recent = append(w.recent[max(0, len(w.recent)-19):], live)
+	w.now, w.lasting = live, slices.Min(w.recent)
+	floodedNow := requests > calmRequests
+	if cycles == w.cycles {
+		w.flooded = w.flooded || floodedNow
+		return
+	}
+	if !w.flooded && !floodedNow || live < w.calm {
+		w.calm = live
+	}
+	w.cycles, w.flooded = cycles, floodedNow
+}
+
+// paceCollector sets the collector's goals until ctx ends. An operator's GOGC or GOMEMLIMIT stands.
+func paceCollector(ctx context.Context, requests *share.Budget) {
 	if os.Getenv("GOGC")+os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	live, set, limit := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}, 0, int64(0)
-	var recent []uint64 // of heap and stacks, for 5 s
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	var watch heapWatch
+	set, limit := 0, int64(0)
 	for {
-		metrics.Read(live)
-		held := live[0].Value.Uint64() + live[1].Value.Uint64()
-		recent = append(recent[max(0, len(recent)-19):], held)
-		if want := gogcFor(live[0].Value.Uint64()); want != set { // setting it stops the world
+		metrics.Read(samples)
+		heap, stacks, cycles := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		watch.note(heap+stacks, cycles, requests.Used())
+		if want := gogcFor(heap); want != set { // setting it stops the world
 			set = want
 			debug.SetGCPercent(want)
 		}
-		if want := memoryLimitFor(slices.Min(recent), held) &^ (32<<20 - 1); want != limit { // so does this
+		if want := watch.memoryLimit() &^ (32<<20 - 1); want != limit { // so does this
 			limit = want
 			debug.SetMemoryLimit(want)
 		}

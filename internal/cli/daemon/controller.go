@@ -15,6 +15,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/controller"
+	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -43,8 +44,9 @@ func controllerCommand() *cobra.Command {
 			defer n.Close()
 			return flags.run(cmd, n.Name, func(ctx context.Context, log *slog.Logger) error {
 				hugepages.Use()
-				go paceCollector(ctx)
-				return controller.Run(ctx, controller.Config{Node: n, Log: log, Retention: history.Retention{Period: time.Duration(period), Bytes: bytes}})
+				requests := api.NewRequestMemory()
+				go paceCollector(ctx, requests)
+				return controller.Run(ctx, controller.Config{Node: n, Log: log, RequestMemory: requests, Retention: history.Retention{Period: time.Duration(period), Bytes: bytes}})
 			})
 		},
 	}

@@ -3,6 +3,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -79,6 +80,8 @@ type Options struct {
 	HistoryAt func(addr string) history.Peer
 	// Writes, if set, is a queue that the caller keeps told of hosts and of other controllers.
 	Writes *admission.Queue
+	// Memory, if set, is from NewRequestMemory, and lets the caller watch what open requests hold.
+	Memory *share.Budget
 	// Registry, if set, is served at /metrics with the API's own collectors added.
 	Registry *prometheus.Registry
 }
@@ -116,6 +119,9 @@ type Server struct {
 	yield func()
 }
 
+// NewRequestMemory returns the budget that open requests are charged to.
+func NewRequestMemory() *share.Budget { return share.NewBudget(requestMemory) }
+
 // New returns the API of a replica.
 func New(backend Backend, opts Options) *Server {
 	if opts.Log == nil {
@@ -132,7 +138,7 @@ func New(backend Backend, opts Options) *Server {
 		opts:       opts,
 		mux:        http.NewServeMux(),
 		logBudget:  rate.NewLimiter(20, 200),
-		memory:     share.NewBudget(requestMemory),
+		memory:     cmp.Or(opts.Memory, NewRequestMemory()),
 		reads:      share.NewTurns(readTurns),
 		lookBacks:  share.NewTurns(readTurns),
 		files:      share.NewTurns(fileTurns),
