@@ -83,11 +83,25 @@ func (r *run) gather(ctx context.Context) (err error) {
 	}
 	slices.SortFunc(r.keepers, func(a, b *fleet.Remote) int { return cmp.Compare(a.Controller, b.Controller) })
 	if r.Listener != nil {
+		// An order that is known beforehand lets machines be put where their hosts' zones are.
+		slices.SortStableFunc(r.workers, func(a, b *fleet.Remote) int { return cmp.Compare(a.Address, b.Address) })
+		r.workers = dealtInTurn(r.workers)
 		for _, w := range r.workers {
 			r.clocks = append(r.clocks, followClock(ctx, w))
 		}
 	}
 	return nil
+}
+
+// dealtInTurn takes one worker from each address, and then another, so that a machine's workers are a whole round apart.
+func dealtInTurn(sorted []*fleet.Remote) []*fleet.Remote {
+	turn, seen := map[*fleet.Remote]int{}, map[string]int{}
+	for _, w := range sorted {
+		turn[w] = seen[w.Address]
+		seen[w.Address]++
+	}
+	slices.SortStableFunc(sorted, func(a, b *fleet.Remote) int { return cmp.Compare(turn[a], turn[b]) })
+	return sorted
 }
 
 // spawn starts all parts on this machine, and returns where they will call.
