@@ -67,6 +67,9 @@ func upCommand() *cobra.Command {
 				return errors.Join(fmt.Errorf("%s holds a cluster of %d controllers and %d hosts; for another size, remove it or choose another --dir",
 					cfg.Dir, len(cluster.Controllers), len(cluster.Hosts)), cluster.Stop())
 			}
+			if flags.Changed("zones") && cluster.Zones != cfg.Zones {
+				return errors.Join(fmt.Errorf("%s holds a cluster that was made with %d zones; use `palisade host update`, or choose another --dir", cfg.Dir, cluster.Zones), cluster.Stop())
+			}
 			fmt.Fprintf(cmd.OutOrStdout(), upUsage, len(cluster.Controllers), len(cluster.Hosts), cfg.Dir, cluster.Access.Endpoints[0], shellWord(local.AccessPath(cfg.Dir)))
 			reportFailures(ctx, cmd, cluster)
 			return cluster.Stop()

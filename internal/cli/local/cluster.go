@@ -76,6 +76,7 @@ type Cluster struct {
 	// Controllers has the voters first.
 	Controllers []*Controller
 	Hosts       []*Host
+	Zones       int // as it was made
 	// Access and Client are the operator's.
 	Access access.Access
 	Client *client.Client
@@ -139,6 +140,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	for _, spec := range l.Controllers {
 		c.Controllers = append(c.Controllers, &Controller{NewController(c.cfg.Binary, c.dir(spec.Name)), spec, spec.Name})
 	}
+	c.Zones = l.Zones
 	for i := range l.Hosts {
 		c.Hosts = append(c.Hosts, &Host{NewAgent(c.cfg.Binary, c.dir(fmt.Sprintf("host-%d", i+1))), l.address(firstHostAddress + i + 1), l.zone(i)})
 	}

@@ -118,7 +118,7 @@ func describeZones(st *state.State, fleet rollout.Overview, controllers []client
 func voters(z client.ZoneStatus) int    { return z.Voters }
 func witnesses(z client.ZoneStatus) int { return z.Witnesses }
 
-// vitalZone returns a zone whose loss would leave no majority of some seats, although there are zones enough to avoid that.
+// vitalZone returns a zone that holds most of some seats, although there are zones enough to avoid that.
 func vitalZone(zones []client.ZoneStatus, seats func(client.ZoneStatus) int) (vital client.ZoneStatus, of int, found bool) {
 	named := 0
 	for _, z := range zones {
@@ -130,7 +130,7 @@ func vitalZone(zones []client.ZoneStatus, seats func(client.ZoneStatus) int) (vi
 			named++
 		}
 	}
-	return vital, of, named >= zonesToOutlastOne && of > 0 && 2*seats(vital) >= of
+	return vital, of, named >= zonesToOutlastOne && 2*seats(vital) > of
 }
 
 func zoneProblems(zones []client.ZoneStatus) (problems []string) {
@@ -163,6 +163,6 @@ func zoneGauges(zones []client.ZoneStatus, gauge gaugeFunc) {
 		if z, _, found := vitalZone(zones, seats); found {
 			labels["zone"], value = z.Name, 1
 		}
-		gauge("zone_vital", "Whether there are three zones or more, and the loss of one would leave no majority of these seats.", value, labels)
+		gauge("zone_vital", "Whether there are three zones or more, and one holds most of these seats.", value, labels)
 	}
 }

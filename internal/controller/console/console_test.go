@@ -31,7 +31,7 @@ func startCluster(t *testing.T) *local.Cluster {
 	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "github.com/palisade-cloud/palisade/cmd/palisade").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	cluster, err := local.Start(t.Context(), local.Config{Dir: t.TempDir(), Binary: binary, Voters: 3, Hosts: 3, Pool: "10.64.0.0/24"})
+	cluster, err := local.Start(t.Context(), local.Config{Dir: t.TempDir(), Binary: binary, Voters: 3, Hosts: 3, Zones: 3, Pool: "10.64.0.0/24"})
 	check(t, err)
 	t.Cleanup(func() { check(t, cluster.Stop()) })
 	return cluster
@@ -50,7 +50,7 @@ func TestOnARealCluster(t *testing.T) {
 	made := apitest.Must(acme.Change(ctx, []client.Edit{
 		{CreateGroup: &client.GroupSpec{Name: "web", Description: markup}},
 		{AddRule: &client.AddRule{Group: "web", Rule: client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "443", PeerGroup: "default"}}},
-		{CreateVM: &client.VMSpec{Name: "front", Host: "host-1", Groups: []client.GroupID{"web"}, Labels: map[string]string{"note": markup}}},
+		{CreateVM: &client.VMSpec{Name: "front", Host: "host-1", Zone: "zone-1", SpreadGroup: "edge", Groups: []client.GroupID{"web"}, Labels: map[string]string{"note": markup}}},
 		// An ingress rule concerns only the hosts of its group's members.
 		{CreateVM: &client.VMSpec{Name: "app-1", Host: "host-2", Groups: []client.GroupID{"default", "web"}}},
 		{CreateVM: &client.VMSpec{Name: "app-2", Host: "host-3", Groups: []client.GroupID{"default", "web"}}},
@@ -62,6 +62,10 @@ func TestOnARealCluster(t *testing.T) {
 	b.enter("token", " "+cluster.Access.Token+" \r")
 	b.seeCount(".racks .cell.held", 3)
 	b.see(".racks", "rack-3")
+	b.seeCount("h3.zone", 3)
+	b.see("td[data-title=Controllers]", "controller-2")
+	b.see("main", "No VM has crashed or failed")
+	b.photograph("zones")
 	b.see("main", "Every change is enforced", "Last busy second")
 	b.seeCount(".chart path[d^=M]", 2)
 	b.click("host-2")
@@ -69,7 +73,8 @@ func TestOnARealCluster(t *testing.T) {
 
 	b.click("Tenants")
 	b.click("acme")
-	b.see("table", "front", "app-2", made.Results[2].Address, "note="+markup)
+	b.see("table", "front", "app-2", made.Results[2].Address, "note="+markup, "zone-3", "edge: spread over hosts")
+	b.photograph("placed")
 	b.seeCount("#made", 0)
 	apitest.Must(acme.Probe(ctx, client.ProbeRequest{From: "app-1", To: "front", Traffic: "udp/53", Count: 7, IntervalMS: 1}))
 	b.click("front")

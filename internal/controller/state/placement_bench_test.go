@@ -27,7 +27,7 @@ func (f *fixture) enforce() {
 func (f *fixture) cycle(create CreateVM) {
 	made := f.step(f.edits(Edit{CreateVM: &create}))
 	equal(f.t, "refusal", made.Err, nil)
-	v := f.FindVM(made.Made.VMs[0])
+	v := f.FindVM(made.VMs[0])
 	f.enforce()
 	f.step(Command{Reports: []VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Running}}}})
 	f.step(f.edits(Edit{DeleteVM: &VMRef{ID: v.ID}}))
@@ -68,9 +68,35 @@ func BenchmarkPlacement(b *testing.B) {
 			})
 			run("floating", func() {
 				taken := f.step(f.edits(Edit{Take: &Take{}}))
-				f.step(f.edits(Edit{Release: &taken.Made.Floating[0]}))
+				f.step(f.edits(Edit{Release: &taken.Floating[0]}))
 				f.enforce()
 			})
+		})
+	}
+}
+
+// BenchmarkJob has one tenant create 30,000 VMs one by one, while the hosts' confirmations are so many creates behind.
+func BenchmarkJob(b *testing.B) {
+	const vms, perRound = 30_000, 50
+	for _, behind := range []int{perRound, 5000} {
+		b.Run(fmt.Sprint(behind, " behind"), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				f := newFixture(b, 12_000, "10.0.0.0/12")
+				b.StartTimer()
+				var versions []id.Version
+				for n := range vms {
+					made := f.step(f.edits(Edit{CreateVM: &CreateVM{}}))
+					v := f.FindVM(made.VMs[0])
+					f.step(Command{Reports: []VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: vm.Running}}}})
+					versions = append(versions, made.Version)
+					if n >= behind && n%perRound == 0 {
+						upTo := versions[n-behind]
+						f.step(Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: f.tenant, Cleared: upTo, Opened: upTo}}}})
+					}
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(vms*b.N), "µs/VM")
 		})
 	}
 }
