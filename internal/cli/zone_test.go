@@ -13,11 +13,12 @@ func TestVMsAskForZonesAndSpreadGroups(t *testing.T) {
 	acme.fails("vm create db-3 --spread-group db --spread-over zones", "needs a zone with no other VM")
 	acme.fails("vm create db-3 --spread-over zones", "name their spread group")
 	acme.sees("vm spread-groups", "db +zones +2")
-	acme.sees("vm list --zone B --spread-group db", `ZONE\ndb-. .* b\n$`)
+	acme.sees("vm list --zone B", `ZONE\ndb-[^\n]* b\n$`)
 	acme.sees("vm create near --zone b", "enforced")
 	acme.sees("vm show near", "zone +b, as asked")
 	acme.fails("vm update near --zone a", "must be in zone a")
 	operator.fails("host drain host-3", "acme/")
 	acme.sees("vm update near --zone= --spread-group web", "enforced")
+	acme.sees("vm list --spread-group Web", `ZONE\nnear [^\n]*\n$`)
 	acme.sees("audit", "spread_group db, spread_over zones.*spread_group web, spread_over hosts, zone from b to none")
 }

@@ -80,7 +80,7 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 	}
 	zone, spreadGroup := fold.Text(in.Zone), fold.Text(in.SpreadGroup)
 	return viewVMs(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
-		if len(labels) == 0 && in.State == "" {
+		if len(labels) == 0 && in.State == "" && zone == "" && spreadGroup == "" {
 			return c.vmPage(st, st.VMs(c.tenant, in.last, in.Limit, nil)), c.continues(st, &in.Paged)
 		}
 		keep := func(v *state.VM) bool {
