@@ -25,6 +25,14 @@ These are single runs on four cores of a busy machine, so differences under a th
 The placer also no longer sorts a chosen host back in, unless it has another VM to place. With the new tree that took a VM's life from 67 KB of allocations to 47.
 What still grows is the depth of the trees that are copied.
 
+## A job that outruns its confirmations
+
+One VM at a time hid another cost. Each confirmation of a tenant's changes looked at all its VMs that had reported and still waited for one.
+So the further the hosts fell behind a job, the slower the log became. A waiting VM is now filed under the version that it awaits.
+
+`BenchmarkJob` creates 30,000 VMs on 12,000 hosts, each with its report, and confirms 50 at a time. With confirmations 5,000 behind, a VM took 210 µs, and now takes 101 to 109. With none behind it takes 80, before and after.
+Stopping at the first version that is still pending would not do alone, since a delete can be confirmed before an earlier create.
+
 ## Options for the open hosts
 
 | option | outcome |

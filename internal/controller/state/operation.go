@@ -98,7 +98,7 @@ type operations struct {
 	// The rest is indexes.
 	conditions cow.Set[conditionKey]
 	openCount  cow.Map[id.Tenant, int]          // of the conditions
-	nearlyPaid cow.Set[tenantVM]                // of the debts that say so
+	nearlyPaid cow.Set[debtKey]                 // of the debts that say so
 	failed     cow.Map[id.Tenant, []id.Version] // ascending, and replaced whole
 }
 

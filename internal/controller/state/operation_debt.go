@@ -21,7 +21,22 @@ type debt struct {
 	Deleted id.Version `cbor:"4,keyasint,omitempty"`
 	// NearlyPaid says that the VM's host has done its part, so the end of a rollout may end the debt.
 	NearlyPaid bool `cbor:"5,keyasint,omitempty"`
+	// Awaits, unless zero, is the very rollout that must end first. The ends of others then cost the debt no look.
+	Awaits id.Version `cbor:"6,keyasint,omitempty"`
 }
+
+// debtKey orders a tenant's debts by what they await.
+type debtKey struct {
+	tenant id.Tenant
+	awaits id.Version
+	vm     id.VM
+}
+
+func (a debtKey) Before(b debtKey) bool {
+	return cmp.Or(cmp.Compare(a.tenant, b.tenant), cmp.Compare(a.awaits, b.awaits), cmp.Compare(a.vm, b.vm)) < 0
+}
+
+func (d *debt) key() debtKey { return debtKey{d.Tenant, d.Awaits, d.VM} }
 
 // ask is one write's condition.
 type ask struct {
@@ -105,11 +120,16 @@ func (w *write) addAsk(v *VM, a ask) {
 }
 
 func (s *tenancy) storeDebt(owed *debt) {
+	s.unlistDebt(s.operations.debt.Get(owed.VM))
 	s.operations.debt.Set(s.gen, owed.VM, owed)
-	if key := (tenantVM{owed.Tenant, owed.VM}); owed.NearlyPaid {
-		s.operations.nearlyPaid.Add(s.gen, key)
-	} else {
-		s.operations.nearlyPaid.Delete(s.gen, key)
+	if owed.NearlyPaid {
+		s.operations.nearlyPaid.Add(s.gen, owed.key())
+	}
+}
+
+func (s *tenancy) unlistDebt(owed *debt) {
+	if owed != nil && owed.NearlyPaid {
+		s.operations.nearlyPaid.Delete(s.gen, owed.key())
 	}
 }
 
@@ -173,7 +193,7 @@ func (w *write) endDebt(v id.VM, ends func(ask) bool, failure func(ask) *Failure
 		w.storeDebt(&rest)
 	} else {
 		w.operations.debt.Delete(w.gen, v)
-		w.operations.nearlyPaid.Delete(w.gen, tenantVM{owed.Tenant, v})
+		w.unlistDebt(owed)
 	}
 	for _, a := range owed.Asks {
 		if ends(a) {
@@ -189,13 +209,16 @@ func (w *write) reviewLater(v id.VM) {
 	}
 }
 
-// reviewNearlyPaid is reviewLater for the tenant's VMs that wait for nothing from their hosts.
-func (w *write) reviewNearlyPaid(t id.Tenant) {
+// reviewNearlyPaid is reviewLater for the tenant's VMs that wait for nothing from their hosts, and for no rollout that is still pending.
+func (w *write) reviewNearlyPaid(t id.Tenant) { w.reviewAwaiting(t, 0, w.ledger.Oldest(t)-1) }
+
+// reviewAwaiting is reviewLater for the tenant's nearly paid debts that await a version in a range.
+func (w *write) reviewAwaiting(t id.Tenant, first, last id.Version) {
 	if w.operations.nearlyPaid.Len() == 0 {
 		return
 	}
-	for key := range w.operations.nearlyPaid.From(tenantVM{tenant: t}) {
-		if key.tenant != t {
+	for key := range w.operations.nearlyPaid.From(debtKey{tenant: t, awaits: first}) {
+		if key.tenant != t || key.awaits > last {
 			break
 		}
 		w.toReview = append(w.toReview, key.vm)
@@ -209,13 +232,19 @@ func (w *write) review(target id.VM) {
 		return
 	}
 	var paid bool
-	nearlyPaid := true
+	nearlyPaid, awaits := true, owed.Deleted
 	if v == nil {
 		paid = w.Enforced(owed.Tenant, owed.Deleted)
 	} else {
 		status, _ := w.Status(v)
 		nearlyPaid = v.obeyed() && !w.diskGrows(v)
 		paid = nearlyPaid && (status == StatusRunning || status == StatusStopped || status == StatusCrashed && w.rolledOut(v.Tenant, v.Placed))
+		if nearlyPaid && !v.Second.Former {
+			awaits = v.Placed
+		}
+	}
+	if w.ledger.Enforced(owed.Tenant, awaits) {
+		awaits = 0
 	}
 	switch {
 	case paid:
@@ -225,9 +254,9 @@ func (w *write) review(target id.VM) {
 			}
 			return nil
 		})
-	case nearlyPaid != owed.NearlyPaid:
+	case nearlyPaid != owed.NearlyPaid || awaits != owed.Awaits:
 		next := *owed
-		next.NearlyPaid = nearlyPaid
+		next.NearlyPaid, next.Awaits = nearlyPaid, awaits
 		w.storeDebt(&next)
 	}
 }

@@ -227,6 +227,7 @@ func TestRandomHistories(t *testing.T) {
 func checkIndexes(t *testing.T, s *State) {
 	t.Helper()
 	checkDisks(t, s)
+	checkDebts(t, s)
 	usage, used, members := map[id.Tenant]Usage{}, map[id.Host]Size{}, map[id.Group]int{}
 	referrers, owners := map[id.Group]map[id.Group]int{}, map[policy.Addr]id.VM{}
 	for _, g := range byKey(&s.groups) {
@@ -332,4 +333,15 @@ func checkIndexes(t *testing.T, s *State) {
 		}
 	}
 	equal(t, "open hosts", s.openHosts.count, len(open))
+}
+
+// checkDebts finds any debt that has slept through the end of the rollout that it awaits.
+func checkDebts(t *testing.T, s *State) {
+	t.Helper()
+	nearlyPaid := 0
+	for owed := range s.operations.debt.Values() {
+		nearlyPaid += set(owed.NearlyPaid)
+		equal(t, "a debt awaits what is enforced", owed.Awaits != 0 && s.ledger.Enforced(owed.Tenant, owed.Awaits), false)
+	}
+	equal(t, "nearly paid debts", s.operations.nearlyPaid.Len(), nearlyPaid)
 }

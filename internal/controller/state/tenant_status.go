@@ -59,6 +59,7 @@ func (w *write) rollOut(c *rollout.Command) {
 		}
 	}
 	for i, mark := range outcome.Enforced {
+		w.reviewAwaiting(mark.Tenant, mark.Version, mark.Version) // A revocation may be confirmed before an earlier grant.
 		if i == 0 || mark.Tenant != outcome.Enforced[i-1].Tenant {
 			w.confirm(mark.Tenant)
 		}
