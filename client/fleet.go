@@ -39,6 +39,7 @@ type Host struct {
 	StoreProblem  string   `json:"store_problem,omitempty" doc:"Why it can start no new guest."`
 	VMs           int      `json:"vms"`
 	Cordoned      bool     `json:"cordoned,omitempty" doc:"It gets no new VM."`
+	Maintenance   bool     `json:"maintenance,omitempty" doc:"No tenant can start a VM there until it is uncordoned."`
 	Revoked       bool     `json:"revoked,omitempty" doc:"Its certificate is no longer accepted."`
 	Suspended     bool     `json:"suspended,omitempty" doc:"It is not served since a restore, until the operator resumes it."`
 	Lease         Lease    `json:"lease" enum:"none,off,held,quiet,fenced,unknown"`
@@ -111,6 +112,7 @@ type DrainRequest struct {
 	DiscardDisks bool `json:"discard_disks,omitempty" doc:"Leave the VMs' disks behind, so that they start again from their images."`
 	Cold         bool `json:"cold,omitempty" doc:"Shut each guest down for its move, instead of moving it live."`
 	Force        bool `json:"force,omitempty" doc:"Move each guest cold, and cut its power instead of asking it to shut down."`
+	Maintenance  bool `json:"maintenance,omitempty" doc:"Also keep tenants from starting a VM there, until the host is uncordoned."`
 }
 
 // DrainHost cordons a host and moves its VMs elsewhere, each as MoveVM would. To repeat it resumes it.

@@ -19,7 +19,7 @@ func hostRow(h client.Host) []any {
 	for _, note := range []struct {
 		text string
 		on   bool
-	}{{"witness", h.Witness}, {"cordoned", h.Cordoned}, {"slow", h.Slow != nil}, {"revoked", h.Revoked}, {"suspended", h.Suspended}, {"cloned", h.Cloned}, {"awaited", h.Awaited}, {"no-new-guests", h.StoreProblem != ""}} {
+	}{{"witness", h.Witness}, {"cordoned", h.Cordoned}, {"maintenance", h.Maintenance}, {"slow", h.Slow != nil}, {"revoked", h.Revoked}, {"suspended", h.Suspended}, {"cloned", h.Cloned}, {"awaited", h.Awaited}, {"no-new-guests", h.StoreProblem != ""}} {
 		if note.on {
 			notes = append(notes, note.text)
 		}
@@ -65,7 +65,7 @@ func hostCommand() *cobra.Command {
 	off := action("declare-off", "Vouch that a host is powered off, so that nothing waits for it", (*client.Client).DeclareHostOff)
 	off.Long = off.Short + ".\n\nIf it is in fact running, it may go on passing traffic that has been revoked. Check its power first."
 
-	return parent("host", "Watch, drain and remove hosts", hostDrain(), off, hostUpdate(), hostFailedVMs(),
+	return parent("host", "Watch, drain and remove hosts", hostDrain(), hostMaintenance(), off, hostUpdate(), hostFailedVMs(),
 		action("show", "Show a host", (*client.Client).Host),
 		action("cordon", "Keep new VMs off a host", (*client.Client).CordonHost),
 		action("uncordon", "Let a host take new VMs again", (*client.Client).UncordonHost),

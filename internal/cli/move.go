@@ -62,19 +62,28 @@ func vmMove() *cobra.Command {
 }
 
 func hostDrain() *cobra.Command {
-	var request client.DrainRequest
-	cmd := copyCommand("drain HOST", "Cordon a host and move its VMs elsewhere, with their disks and addresses", func(s *Session, args []string) error {
+	request := new(client.DrainRequest)
+	cmd := drainCommand("drain HOST", "Cordon a host and move its VMs elsewhere, with their disks and addresses", request)
+	cmd.Flags().BoolVar(&request.DiscardDisks, "discard-disks", false, "leave their disks behind, so that they start again from their images")
+	return cmd
+}
+
+func hostMaintenance() *cobra.Command {
+	return drainCommand("maintenance HOST", "Empty a host, and let no tenant start a VM there until it is uncordoned", &client.DrainRequest{Maintenance: true})
+}
+
+func drainCommand(use, short string, request *client.DrainRequest) *cobra.Command {
+	cmd := copyCommand(use, short, func(s *Session, args []string) error {
 		host := client.HostID(args[0])
 		h, err := s.Client.Host(s.Context(), host)
-		if err == nil && h.Kind == "qemu" && h.VMs > 0 && request == (client.DrainRequest{}) {
+		if err == nil && h.Kind == "qemu" && h.VMs > 0 && !request.Cold && !request.Force && !request.DiscardDisks {
 			s.noteMasqueraded()
 		}
 		return s.writeWatchingMoves(host, func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
-			return s.Client.DrainHost(ctx, host, request, opts...)
+			return s.Client.DrainHost(ctx, host, *request, opts...)
 		})
 	})
 	cmd.Long = cmd.Short + ".\n\nRunning guests are moved live, two at a time. The drain goes on if this command ends, and running the command again resumes it."
-	cmd.Flags().BoolVar(&request.DiscardDisks, "discard-disks", false, "leave their disks behind, so that they start again from their images")
 	cmd.Flags().BoolVar(&request.Cold, "cold", false, coldMove)
 	cmd.Flags().BoolVar(&request.Force, "force", false, forceMove)
 	return cmd
@@ -132,7 +141,7 @@ func (w *moveWatch) update(note func()) {
 		return
 	}
 	if text := describeMoves(w.change.PendingVMs, w.moves); text != "" {
-		w.line.print(text)
+		w.line.print(fmt.Sprintf("%d left: %s", len(w.change.PendingVMs), text))
 	} else {
 		w.line.show(w.change)
 	}

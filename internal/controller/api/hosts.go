@@ -151,7 +151,7 @@ func (s *Server) drainHost(ctx context.Context, in *struct {
 		return nil, err
 	}
 	how := cmp.Or(in.Body, new(client.DrainRequest))
-	drain := &state.DrainHost{Host: h, LoseDisks: how.DiscardDisks, Force: how.Force, Live: !how.Cold && !how.Force}
+	drain := &state.DrainHost{Host: h, LoseDisks: how.DiscardDisks, Force: how.Force, Live: !how.Cold && !how.Force, Maintenance: how.Maintenance}
 	return s.commit(ctx, in.Waiting, &state.Command{DrainHost: drain}, func(r *state.Result) (goal, []client.EditResult) {
 		moved := make([]client.EditResult, len(r.VMs))
 		for i, v := range r.VMs {
@@ -264,7 +264,7 @@ func (s *Server) describeHost(h state.Host, fleet rollout.Overview) client.Host 
 		ID: client.HostID(h.ID.String()), Name: h.Name, Zone: h.Zone, Rack: h.Rack,
 		CPUs: h.Capacity.CPUs, MemoryMiB: h.Capacity.MemoryMiB, UsedCPUs: h.Used.CPUs, UsedMemoryMiB: h.Used.MemoryMiB, VMs: h.VMs,
 		Kind: h.Kind.String(), DiskMiB: h.OfferedMiB(), UsedDiskMiB: h.ReservedMiB, StoreMiB: h.Store.HoldsMiB, Overcommit: h.Store.Overcommit, StoreProblem: h.StoreProblem(),
-		Cordoned: h.Cordoned, Revoked: h.Revoked, Suspended: h.Suspended,
+		Cordoned: h.Cordoned, Maintenance: h.Maintenance, Revoked: h.Revoked, Suspended: h.Suspended,
 		Lease: leases[status.State], Acked: client.Version(status.Acked), Release: h.Release,
 		Witness: status.Witness, Cloned: status.Cloned, Awaited: status.Awaited, Faults: h.Faults,
 	}

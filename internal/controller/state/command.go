@@ -240,6 +240,8 @@ type DrainHost struct {
 	LoseDisks bool    `cbor:"2,keyasint,omitempty"`
 	Force     bool    `cbor:"3,keyasint,omitempty"` // as in MoveVM
 	Live      bool    `cbor:"4,keyasint,omitempty"` // as in MoveVM
+	// Maintenance also sets the host's.
+	Maintenance bool `cbor:"5,keyasint,omitempty"`
 }
 
 // RemoveController forgets a controller's record.

@@ -1,5 +1,7 @@
 package state
 
+import "cmp"
+
 // rebootVMEdit stops a running VM and starts it again.
 type rebootVMEdit VMRef
 
@@ -17,7 +19,7 @@ func (ref *rebootVMEdit) apply(ed *editor) *Error {
 	if v.Stopped && !ed.base.offByCrash(v) {
 		return refuse(CodeConflict, "vm", "VM %s is stopped; start it instead", v.Name)
 	}
-	if err := ed.checkRoomToAsk(v); err != nil {
+	if err := cmp.Or(ed.checkRoomToAsk(v), ed.startElsewhere(v)); err != nil {
 		return err
 	}
 	v.restart()

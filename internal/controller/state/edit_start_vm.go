@@ -1,6 +1,10 @@
 package state
 
-import "github.com/palisade-cloud/palisade/internal/core/vm"
+import (
+	"cmp"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
 
 // startVMEdit starts a VM that is stopped, or has failed or crashed. It also calls off a stop or a reboot that the guest has ignored.
 type startVMEdit VMRef
@@ -16,7 +20,7 @@ func (ref *startVMEdit) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
-	if err := ed.checkRoomToAsk(v); err != nil {
+	if err := cmp.Or(ed.checkRoomToAsk(v), ed.startElsewhere(v)); err != nil {
 		return err
 	}
 	resumes := v.Reported == vm.Ignored || v.Reported == vm.Running && !v.Stopped && ed.unseen

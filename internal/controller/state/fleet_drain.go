@@ -10,7 +10,7 @@ import (
 
 func (w *write) drainHost(h *host, c *DrainHost) *Error {
 	vms := w.vmsOn(h)
-	if h.Cordoned && len(vms) == 0 {
+	if h.Cordoned && len(vms) == 0 && (h.Maintenance || !c.Maintenance) {
 		w.awaitDrain(h)
 		return nil
 	}
@@ -39,11 +39,14 @@ func (w *write) drainHost(h *host, c *DrainHost) *Error {
 		}
 		w.result.VMs = append(w.result.VMs, v.ID)
 	}
-	w.updateHost(h, func() { h.Cordoned = true })
+	w.updateHost(h, func() { h.Cordoned, h.Maintenance = true, h.Maintenance || c.Maintenance })
 	w.followTransfersOfHost(h.ID)
 	w.result.Affected = w.commitMoves(d, "the operator drained the host")
 	w.awaitDrain(h)
 	what := fmt.Sprintf("drain host %s, moving %d VMs", h.Name, len(vms))
+	if c.Maintenance {
+		what += ", for its maintenance"
+	}
 	if blanked > 0 {
 		what += fmt.Sprintf(", and discarding the disks of %d", blanked)
 	}
@@ -93,4 +96,18 @@ func (w *write) isStillArriving(v *VM, from *host) bool {
 		return !v.HasRun && !v.Stopped || !w.Enforced(v.Tenant, v.Placed)
 	}
 	return v.Host != from.ID && (w.operations.debt.Get(v.ID) != nil || !w.Enforced(v.Tenant, v.Placed))
+}
+
+// startElsewhere comes before a tenant starts a VM. If its host is in maintenance, the VM's move takes a turn at once and holds it off,
+// so that it starts on its target.
+func (ed *editor) startElsewhere(v *VM) *Error {
+	h := ed.base.hosts.Get(v.Host)
+	switch {
+	case h == nil || !h.Maintenance || !v.isOff() || v.halted():
+	case v.Transfer.Step == TransferPreparing && v.NextDisk != unnamedDisk:
+		v.Transfer.Step = TransferStopping
+	case !ed.operator:
+		return refuse(CodeConflict, "vm", "the host of VM %s is in maintenance; the VM can start once the operator has moved it, or has ended that", v.Name)
+	}
+	return nil
 }

@@ -24,7 +24,9 @@ type Host struct {
 	Capacity Size     `cbor:"5,keyasint"`
 	Key      [32]byte `cbor:"6,keyasint"`
 	Cordoned bool     `cbor:"7,keyasint,omitempty"`
-	Revoked  bool     `cbor:"8,keyasint,omitempty"`
+	// Maintenance says that no tenant may start a VM there. It ends with the cordon.
+	Maintenance bool `cbor:"190,keyasint,omitempty"`
+	Revoked     bool `cbor:"8,keyasint,omitempty"`
 	// Suspended says that it may have been revoked after the backup that was restored. It is not served until the operator resumes it.
 	Suspended bool `cbor:"730,keyasint,omitempty"`
 	// CertificateEnds is as its agent last said, or zero.
@@ -215,7 +217,7 @@ func (w *write) cordonHost(h *host, cordoned bool) *Error {
 	if h.Cordoned == cordoned {
 		return nil
 	}
-	w.updateHost(h, func() { h.Cordoned, h.Drained = cordoned, nil })
+	w.updateHost(h, func() { h.Cordoned, h.Maintenance, h.Drained = cordoned, false, nil })
 	w.followTransfersOfHost(h.ID)
 	if cordoned {
 		w.record(id.Fleet, "cordon host "+h.Name)

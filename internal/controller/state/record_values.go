@@ -154,6 +154,7 @@ func (h *Host) values() values {
 	out.flag("overcommit", h.Store.Overcommit)
 	out.key("key", h.Key)
 	out.flag("cordoned", h.Cordoned)
+	out.flag("maintenance", h.Maintenance)
 	out.flag("slow", h.Slow != Slowness{})
 	out.flag("revoked", h.Revoked)
 	out.flag("suspended", h.Suspended)

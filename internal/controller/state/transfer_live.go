@@ -46,13 +46,15 @@ func (s *State) departure(d *Disk) vm.Departure {
 	return vm.Departure{}
 }
 
+const pausedForRoom = "its guest is paused, since its host's store is full; free some room, or cut its power with a forced move"
+
 // approachHandover takes the steps at which the move can still be given up at once.
 func (w *write) approachHandover(v *VM, staged *Disk) {
 	switch step := v.Transfer.Step; {
 	case !v.staysUp():
 		w.stepTransfer(v, "move VM "+v.Name+" with its guest off after all", func(v *VM) { v.Transfer.Step = TransferPreparing })
 	case v.Reason == vm.NoRoom:
-		w.abandonTransfer(v, "its guest is paused, since its host's store is full; free some room, or cut its power with a forced move")
+		w.abandonTransfer(v, pausedForRoom)
 	case v.Reported == vm.Ignored:
 		w.abandonTransfer(v, "its guest has yet to obey a reboot; start the VM to call that off, or move it cold")
 	case w.growthTrouble(v) != "":
@@ -91,6 +93,8 @@ func (w *write) advanceHandover(v *VM, staged *Disk, obstacle string) {
 	case w.hasLeft(v) || v.Transfer.Step == TransferRecalling:
 	case !v.staysUp() || v.Boot != v.Transfer.Boot:
 		w.recall(v, "")
+	case v.Reason == vm.NoRoom:
+		w.recall(v, pausedForRoom)
 	case obstacle != "":
 		w.recall(v, obstacle)
 	case !targetUp:

@@ -154,3 +154,28 @@ func TestALiveMoveOfAPausedGuestFailsAtOnce(t *testing.T) {
 	f.report(f.vm("db"), vm.Paused, vm.NoRoom)
 	f.outcomeHas(f.change(moveLive("db", to)).Version, "failed: VM db stays where it is, with its disk: its guest is paused")
 }
+
+func TestNoTenantStartsAVMOnAHostInMaintenance(t *testing.T) {
+	f, from, to := moveFixture(t)
+	db := &VMRef{Name: "db"}
+	start := f.edits(Edit{StartVM: db})
+	start.Actor = f.tenantToken(f.tenant)
+	maintain := Command{DrainHost: &DrainHost{Host: from, Live: true, Maintenance: true}}
+	f.change(Edit{StopVM: db})
+	f.report(f.vm("db"), vm.Stopped, "")
+	f.must(maintain)
+	f.reportDisk(f.staged("db"), vm.DiskStatus{Condition: vm.DiskReserved, Reason: "no route"})
+	f.refused(start, CodeConflict, "is in maintenance")
+
+	f.must(maintain)
+	started := f.must(start).Version
+	for _, step := range moveSteps[1:] {
+		equal(t, "it is held off, and the start", fmt.Sprint(f.spec("db").Stopped, f.outcome(started)), "trueopen")
+		step(f, "db")
+	}
+	f.clear(f.tenant)
+	f.report(f.vm("db"), vm.Running, "")
+	equal(t, "its host, and the start", fmt.Sprint(f.vm("db").Host, f.outcome(started)), fmt.Sprint(to, "done"))
+	f.must(Command{CordonHost: &CordonHost{Host: from}})
+	equal(t, "its maintenance, once it is uncordoned", f.hosts.Get(from).Maintenance, false)
+}

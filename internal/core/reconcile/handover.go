@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -52,9 +53,10 @@ func (d *decision) isArriving(v id.VM) bool {
 	return d.want.Disk(disk).Arrives()
 }
 
-// receiveGuest waits for an earlier disk of the VM to be cleared out of its place.
+// receiveGuest waits for an earlier disk of the VM to be cleared out of its place, and for the filter to have its tenant.
 func (d *decision) receiveGuest(disk *vm.DiskSpec) {
-	if occupant := d.occupant[disk.VM]; occupant == nil || occupant.Disk == disk.ID {
+	occupant := d.occupant[disk.VM]
+	if (occupant == nil || occupant.Disk == disk.ID) && !slices.Contains(d.want.Unloaded, disk.Tenant) {
 		d.do(Action{Task: Receive, VM: disk.VM, Disk: disk.ID})
 	}
 }

@@ -36,7 +36,7 @@ type Assignment struct {
 	Store StoreSpec
 	// RemovedImages are the checksums of some images that the host need no longer keep.
 	RemovedImages [][32]byte
-	// Unloaded are the tenants of Specs that the host's filter still denies, in order. The agent fills it in.
+	// Unloaded are the tenants of Specs, and of arriving guests, that the host's filter still denies, in order. The agent fills it in.
 	Unloaded []id.Tenant
 }
 

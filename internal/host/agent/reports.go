@@ -88,6 +88,11 @@ func (c *Core) handOver(a vm.Assignment) {
 			a.Unloaded = append(a.Unloaded, spec.Tenant)
 		}
 	}
+	for _, disk := range a.Disks {
+		if disk.Arrives() && !has(c.held, disk.Tenant) {
+			a.Unloaded = append(a.Unloaded, disk.Tenant)
+		}
+	}
 	slices.Sort(a.Unloaded)
 	c.reports.assignment = a
 	c.Env.Assign(a)

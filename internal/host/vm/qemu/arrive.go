@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/flow"
@@ -109,7 +107,7 @@ func (a *arriving) prepare(ctx context.Context) error {
 	if err := a.prepareFolder(ctx); err != nil {
 		return err
 	}
-	m := model{machine: a.about.Hardware.Machine, cpu: a.driver.cpu, incoming: true}
+	m := model{machine: a.about.Hardware.Machine, cpu: fullestCPU, incoming: true}
 	here, err := a.startQEMU(ctx, m)
 	// A newer kernel, QEMU or microcode offers features that the guest has never seen.
 	if extra := here.beyond(a.about.Hardware); err == nil && len(extra) > 0 {
@@ -221,16 +219,16 @@ func (a *arriving) take(ctx context.Context, layer *os.File) error {
 }
 
 func (a *arriving) takeFlows() error {
-	for known := (knownFlows{}); ; {
+	for known := new(flow.Replica); ; {
 		var news flowNews
 		if err := a.link.Receive(&news); err != nil {
 			return err
 		}
-		known.follow(news)
+		known.Follow(news.News)
 		if !news.Last {
 			continue
 		}
-		if err := a.driver.cfg.Network.ImportFlows(a.id, flow.Cargo{Now: news.Now, Records: slices.Collect(maps.Keys(known))}); err != nil {
+		if err := a.driver.cfg.Network.ImportFlows(a.id, known.Cargo()); err != nil {
 			return fmt.Errorf("its target cannot take its flows: %w", err)
 		}
 		return nil

@@ -56,7 +56,6 @@ type Driver struct {
 	images    *images.Cache
 	transfers *transfer.Service
 	accel     accelerator
-	cpu       string // as QEMU's option has it
 	hostBoot  string
 	grace     time.Duration
 
@@ -88,7 +87,7 @@ func Open(cfg Config) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Driver{cfg: cfg, cpu: "max", hostBoot: hostBoot, grace: shutdownGrace, store: store.Open(cfg.Dir), guests: map[id.VM]*guest{}}
+	d := &Driver{cfg: cfg, hostBoot: hostBoot, grace: shutdownGrace, store: store.Open(cfg.Dir), guests: map[id.VM]*guest{}}
 	if d.accel, err = kvm(); err != nil {
 		cfg.Log.Warn("guests will be emulated, which is slow", "because", err)
 		d.accel = emulation

@@ -155,7 +155,7 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	if err := writeSeed(g.path(seedFile), spec); err != nil {
 		return err
 	}
-	pid, err := g.launch(spec, disk, model{machine: newestMachine, cpu: g.driver.cpu})
+	pid, err := g.launch(spec, disk, model{machine: newestMachine, cpu: fullestCPU})
 	if err != nil {
 		return err
 	}
@@ -239,6 +239,9 @@ var endings = map[string]string{
 func (g *guest) check(ctx context.Context) error {
 	if g.unsettled && g.settle(ctx) {
 		return g.end(ctx, vm.Stopped, "")
+	}
+	if g.record.Load().Arriving { // A filter that has been rebuilt has forgotten that, and would reset the guest's connections.
+		_ = g.driver.cfg.Network.StandBy(g.id, true)
 	}
 	// This comes first, since a QEMU that dies takes its tap along. A driver that closes only lets go of it.
 	unplugged := (g.dhcp == nil || !g.dhcp.wire.Attached()) && g.driver.ctx.Err() == nil

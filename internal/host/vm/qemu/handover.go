@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,7 +23,8 @@ import (
 //	mirrors the disk, then sends the memory
 //	flowNews ------------------------------->
 //	the guest stands still
-//	flowNews, the last  -------------------->   takes the flows, and syncs the disk
+//	flowNews, the last  -------------------->   takes the flows
+//	ends the mirror, then sends the last memory   syncs the disk
 //	         <-------------------------------   synced
 //	stores that it has given its copy up
 //	givenUp  ------------------------------->   lets the guest go on
@@ -52,37 +51,10 @@ const (
 	keepUpEvery = time.Second
 )
 
-// flowNews is how the guest's flow records have changed since the last.
+// flowNews is how the guest's flow records have changed. The Last is read while the source stands by.
 type flowNews struct {
-	Now        time.Duration
-	Gone, Come []flow.Carried
-	// Last also says that the source's QEMU has sent all of the disk and the memory.
+	flow.News
 	Last bool
-}
-
-// knownFlows is what the target has been told.
-type knownFlows map[flow.Carried]bool
-
-func (known knownFlows) newsOf(cargo flow.Cargo) flowNews {
-	news, gone := flowNews{Now: cargo.Now}, maps.Clone(known)
-	for _, record := range cargo.Records {
-		if !known[record] {
-			news.Come = append(news.Come, record)
-		}
-		delete(gone, record)
-	}
-	news.Gone = slices.Collect(maps.Keys(gone))
-	known.follow(news)
-	return news
-}
-
-func (known knownFlows) follow(news flowNews) {
-	for _, record := range news.Gone {
-		delete(known, record)
-	}
-	for _, record := range news.Come {
-		known[record] = true
-	}
 }
 
 // keepUp calls work every keepUpEvery, until the function that it returns has.

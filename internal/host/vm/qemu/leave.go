@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
@@ -37,7 +38,7 @@ func (d *Driver) HandOver(ctx context.Context, spec vm.DiskSpec) error {
 	if err != nil {
 		return err
 	}
-	l := &leaving{guest: d.guest(spec.VM), link: link, spec: spec, flows: knownFlows{}}
+	l := &leaving{guest: d.guest(spec.VM), link: link, spec: spec}
 	err = link.End(l.run(link.Context()))
 	return errors.Join(err, l.step(d.ctx, func() error {
 		if !l.running() {
@@ -62,7 +63,7 @@ type leaving struct {
 	*guest
 	link  *transfer.Link
 	spec  vm.DiskSpec
-	flows knownFlows
+	flows flow.Replica
 	// sent is the count of bytes that QEMU last gave, and sentAt is when that last changed.
 	sent   int64
 	sentAt time.Time
@@ -193,6 +194,16 @@ func (l *leaving) sendRest(ctx context.Context) error {
 	if err := l.driver.cfg.Network.StandBy(l.id, true); err != nil {
 		return err
 	}
+	flowsSent := make(chan error)
+	go func() { flowsSent <- l.sendFlows(true) }()
+	if err := cmp.Or(l.finishCopies(ctx), <-flowsSent); err != nil {
+		return err
+	}
+	return l.link.Receive(new(synced))
+}
+
+// finishCopies sends the last of the memory only once the mirror has ended well, so a target that has all the memory has all the disk.
+func (l *leaving) finishCopies(ctx context.Context) error {
 	// To cancel a mirror that is ready completes it. Only its error tells whether it did: one that failed may have counted every byte.
 	cancelled := false
 	err := l.await(ctx, func(q *qmp) (bool, error) {
@@ -213,13 +224,7 @@ func (l *leaving) sendRest(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := l.await(ctx, (*qmp).hasMigrated); err != nil {
-		return err
-	}
-	if err := l.sendFlows(true); err != nil {
-		return err
-	}
-	return l.link.Receive(new(synced))
+	return l.await(ctx, (*qmp).hasMigrated)
 }
 
 func (l *leaving) sendFlows(last bool) error {
@@ -227,9 +232,7 @@ func (l *leaving) sendFlows(last bool) error {
 	if err != nil {
 		return fmt.Errorf("its flows cannot be read: %w", err)
 	}
-	news := l.flows.newsOf(cargo)
-	news.Last = last
-	return l.link.Send(news)
+	return l.link.Send(flowNews{l.flows.Revise(cargo), last})
 }
 
 // giveUp is the point of no return.

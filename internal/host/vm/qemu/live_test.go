@@ -1,8 +1,12 @@
 package qemu
 
 import (
+	"errors"
 	"flag"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -102,6 +106,33 @@ func TestAGuestThatIsTooBusyToMoveRunsOn(t *testing.T) {
 	c.holdsDisks(c.Hosts[1], 0)
 	c.run("", "-t red vm move busy --cold")
 	busy.await("boot 2 is up")
+}
+
+func TestAGuestMovesOnlyToACPUThatHasAllItHasSeen(t *testing.T) {
+	c := startCluster(t)
+	// Guests' own users must be able to run this stand-in, which leaves a feature out of the second host's CPU.
+	dir, err := os.MkdirTemp("/var/tmp", "older-cpu")
+	must(t, err)
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	genuine, err := exec.LookPath(emulator)
+	must(t, errors.Join(err, os.Chmod(dir, 0o755)))
+	must(t, os.WriteFile(filepath.Join(dir, emulator), []byte("#!/bin/sh\nexec "+genuine+` "$@" -cpu max,avx2=off`), 0o755))
+	older := c.Hosts[1]
+	older.Kill()
+	older.Env = append(older.Env, "PATH="+dir+":"+os.Getenv("PATH"))
+	must(t, older.Start())
+
+	c.run("", "tenant create red")
+	spoilt, modest := c.create("red", "spoilt", "host-1", ""), c.create("red", "modest", "host-2", "")
+	if _, err := c.try("", "-t red vm move spoilt"); err == nil || !strings.Contains(err.Error(), "CPUs differ: the target's lacks avx2") {
+		t.Fatalf("the move ends with %v", err)
+	}
+	modest.await("listening")
+	modest.do("move")
+	modest.do("move") // It can go back only if the better CPU was hidden from it.
+	for _, g := range []clusterGuest{spoilt, modest} {
+		g.awaitMore(`pinged (\d+) times`, 2)
+	}
 }
 
 // A liveStep waits for a move to reach it, and calls then.

@@ -11,8 +11,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/store"
 )
 
-// newestMachine is what a guest boots on. One that is moved live keeps the version that it booted on, and the features of that CPU.
-const newestMachine = "q35"
+// A guest boots on these. One that is moved live keeps the version of the machine that it booted on, and the features of that CPU.
+const newestMachine, fullestCPU = "q35", "max"
 
 // model is the machine that a QEMU is to show its guest.
 type model struct {
@@ -34,6 +34,8 @@ type hardware struct {
 	// Processor has what no option can make up for.
 	Processor string
 	Features  map[string]bool
+	// Devices lists the PCI devices and their places.
+	Devices string
 }
 
 // A QEMU that its guest has taken over may say anything, and its machine's name reaches the target's command line.
@@ -48,6 +50,13 @@ func (q *qmp) readHardware(accel accelerator) (hardware, error) {
 	}
 	q.failed = q.run("query-cpus-fast", object{}, &cpus)
 	q.failed = q.run("query-cpu-model-expansion", object{"type": "full", "model": object{"name": "max"}}, &known)
+	var buses []struct {
+		Devices []struct {
+			Slot, Function int
+			ID             struct{ Vendor, Device int }
+		}
+	}
+	q.failed = q.run("query-pci", object{}, &buses)
 	if len(cpus) == 0 {
 		return hardware{}, errors.New("QEMU lists no processor")
 	}
@@ -61,6 +70,7 @@ func (q *qmp) readHardware(accel accelerator) (hardware, error) {
 		Machine:   strings.TrimSuffix(fmt.Sprint(get("/machine", "type")), "-machine"),
 		Processor: fmt.Sprintf("%v family %v model %v with %v address bits under %s", get(cpu, "vendor"), get(cpu, "family"), get(cpu, "model"), get(cpu, "phys-bits"), kind),
 		Features:  map[string]bool{},
+		Devices:   fmt.Sprint(buses),
 	}
 	for name, value := range known.Model.Props {
 		if _, isFlag := value.(bool); isFlag && get(cpu, name) == true {
@@ -79,6 +89,9 @@ func (h hardware) beyond(other hardware) []string {
 func (h hardware) checkCanRun(seen hardware) error {
 	const advice = "move it cold, or to a host like its own"
 	const mostNamed = 8
+	if h.Devices != seen.Devices {
+		return errors.New("its guest was started by a release that gave it other devices; reboot it first, or move it cold")
+	}
 	if h.Processor != seen.Processor {
 		return fmt.Errorf("the hosts' CPUs differ: its guest runs on %s, and the target has %s; %s", seen.Processor, h.Processor, advice)
 	}
