@@ -64,6 +64,7 @@ type pool struct {
 	scouts     chan struct{}
 	parked     atomic.Int32 // calls that wait for the scouts. Behind any, a new one does not try first.
 	backlog    backlog
+	holds      holds
 	comparing  atomic.Bool
 	comparedAt atomic.Int64 // as a time.Duration since began
 	compareGap atomic.Int64 // the least time.Duration until the next

@@ -135,7 +135,10 @@ func (c *Client) do(ctx context.Context, r call) error {
 			to = c.pick(failures)
 		}
 		r.thread.at = to
-		err := c.attempt(ctx, to, &r, body, attempt == 0)
+		err := c.holds.find(&r)
+		if err == nil {
+			err = c.attempt(ctx, to, &r, body, attempt == 0)
+		}
 		tried()
 		if err != nil && err.Code == CodeUntrusted && !impostors.add(to, err, len(c.endpoints)) {
 			err = &Error{Code: CodeUnavailable, Message: err.Message, cause: err.cause, unsent: true}
@@ -284,7 +287,9 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		return unreachable(err)
 	}
 	if resp.StatusCode >= http.StatusMultipleChoices {
-		return refusal(resp, answer)
+		refused := refusal(resp, answer)
+		c.holds.note(r, resp.Header, refused)
+		return refused
 	}
 	switch out := r.out.(type) {
 	case nil:

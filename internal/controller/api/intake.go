@@ -24,7 +24,7 @@ const (
 // Listen bounds the connections that the API's clients may hold, and what they move at a time.
 func (s *Server) Listen(l net.Listener) net.Listener {
 	processors := max(2, runtime.GOMAXPROCS(0))
-	return &intake{Listener: share.Listen(l, maxConnections, 4), server: s, turns: share.NewTurnsOf(turnsPerProcessor*processors, processors/2)}
+	return &intake{Listener: share.Listen(l, maxConnections, 4), server: s, turns: share.NewTurns(turnsPerProcessor * processors)}
 }
 
 type intake struct {

@@ -99,8 +99,8 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 			return fail(client.CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", state.MaxTextLength)
 		}
 		if keyed {
-			if !c.inDoubt() && a.writes.Shuts(c.account(), uint64(c.token.ID)) {
-				return overloaded()
+			if err := a.writes.Shuts(c.account(), uint64(c.token.ID)); err != nil && !c.inDoubt() {
+				return c.gotNoTurn(err)
 			}
 			growStack()
 		}

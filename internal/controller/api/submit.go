@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"strconv"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -72,13 +73,22 @@ func (s *Server) awaitTurn(ctx context.Context, cmd *state.Command) (*scheduler.
 	r.Class = scheduler.ClassOf(r.Impact)
 	ticket, err := s.writes.Enter(ctx, r)
 	c.queued += time.Since(arrived)
-	switch {
-	case err == nil:
-		return ticket, nil
-	case errors.Is(err, admission.ErrOverloaded):
-		return nil, overloaded()
-	case errors.Is(err, admission.ErrOutpaced):
-		return nil, fail(client.CodeUnavailable, "", "this controller is much slower than the others: try another, and repeat the write with the same Idempotency-Key")
+	if err != nil {
+		return nil, c.gotNoTurn(err)
 	}
-	return nil, noQuorum()
+	return ticket, nil
+}
+
+// gotNoTurn words one of package admission's errors.
+func (c *caller) gotNoTurn(err error) error {
+	if held, _ := errors.AsType[admission.Held](err); held.For > 0 {
+		c.header.Set(client.HoldHeader, strconv.FormatInt(held.For.Milliseconds()+1, 10))
+	}
+	switch {
+	case errors.Is(err, admission.ErrOverloaded):
+		return overloaded()
+	case errors.Is(err, admission.ErrOutpaced):
+		return fail(client.CodeUnavailable, "", "this controller is much slower than the others: try another, and repeat the write with the same Idempotency-Key")
+	}
+	return noQuorum()
 }

@@ -15,11 +15,17 @@ type recovery struct {
 	electing bool
 	// until is when the last backlog should be gone.
 	until time.Time
+	// overloadedAt is when a whole lane was last too long.
+	overloadedAt time.Time
 	// ranAt is when this process was last seen to run, if that is watched.
 	ranAt time.Time
 }
 
+// lose takes time that has just been lost. A controller that was overloaded before has nothing to spare, and would only build up a line.
 func (r *recovery) lose(now time.Time, lost time.Duration) {
+	if !r.down && now.Sub(r.overloadedAt) < lost+timing.Turn {
+		return
+	}
 	if until := now.Add(min(10*lost, timing.Recovery)); until.After(r.until) {
 		r.until = until
 	}

@@ -21,6 +21,15 @@ func (s *Scheduler) Shuts(now time.Time, tenant id.Tenant, token uint64) bool {
 	return shut
 }
 
+// Hold follows a refusal. It returns for how long even a small write of that token and class would be refused too:
+// about until the tenant's next turn. A client that keeps to that spares the processors which accepted writes need.
+func (s *Scheduler) Hold(now time.Time, r *Request) time.Duration {
+	if !s.logRefuses(now, &Request{Tenant: r.Tenant, Token: r.Token, Class: r.Class}) {
+		return 0
+	}
+	return min(timing.Turn*requestCost/time.Duration(max(s.usage.servedIn(r.Tenant, timing.Turn), 1)), timing.Turn/2)
+}
+
 // refuses reports whether a request that has just come would wait too long.
 func (s *Scheduler) refuses(now time.Time, r *Request) bool {
 	return !r.InDoubt && (s.hostsRefuse(now, r) || s.logRefuses(now, r))
@@ -53,7 +62,7 @@ func (s *Scheduler) logRefuses(now time.Time, r *Request) bool {
 		return false
 	}
 	if whole {
-		l.all.refusedAt = now
+		l.all.refusedAt, s.recovery.overloadedAt = now, now
 	} else if token != nil {
 		token.refusedAt = now
 	}

@@ -148,7 +148,7 @@ func (s *Scheduler) workOutShares(now time.Time) {
 	// If the light tenants alone form a long line, its lane can now do less than it lately did.
 	within := func(l *lane, limit time.Duration) shares {
 		if excess := s.lightWait(l, both.light) / limit.Seconds(); excess > 1 {
-			return divide(all, int(float64(capacity)/(excess*excess)))
+			return divide(all, int(float64(capacity)/min(excess*excess, 4)))
 		}
 		return both
 	}

@@ -33,7 +33,7 @@ type window struct {
 
 	// workedAt is when the log last finished anything, or had nothing to do.
 	workedAt time.Time
-	// slowAt is when the log was last slow but for no queue, crowdedAt when processors were last short, and narrowedAt when the window last shrank.
+	// slowAt is when the log was last slow but for no queue and no lack of processors, crowdedAt when processors were last short, and narrowedAt when the window last shrank.
 	slowAt, crowdedAt, narrowedAt time.Time
 }
 
@@ -41,7 +41,7 @@ type window struct {
 func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
 	cost, took, unhindered := t.logCost(), now.Sub(t.started), t.ahead < slowWindow
 	narrower := min(w.size, load) - cost/2
-	if (unhindered || cost > slowWindow) && took > timing.SlowCommit/2 {
+	if (unhindered || cost > slowWindow) && took > timing.SlowCommit/2 && took > 16*w.runQueue {
 		w.slowAt = now
 	}
 	if unhindered || took < w.commit {

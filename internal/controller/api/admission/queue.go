@@ -23,6 +23,12 @@ var (
 	ErrOutpaced   = errors.New("another controller is much quicker")
 )
 
+// Held is ErrOverloaded, with the time for which the like would be refused too.
+type Held struct{ For time.Duration }
+
+func (Held) Error() string { return ErrOverloaded.Error() }
+func (Held) Unwrap() error { return ErrOverloaded }
+
 var reasons = map[scheduler.Outcome]error{scheduler.Overloaded: ErrOverloaded, scheduler.Stalled: ErrStalled, scheduler.Outpaced: ErrOutpaced}
 
 // Queue is safe for concurrent use. Its methods are those of scheduler.Scheduler.
@@ -84,16 +90,22 @@ func (q *Queue) do(event func(now time.Time)) {
 // Enter waits for the request's turn. Unless it fails, the caller must Leave.
 func (q *Queue) Enter(ctx context.Context, r scheduler.Request) (*scheduler.Ticket, error) {
 	var t *scheduler.Ticket
-	var outcome scheduler.Outcome
+	var refusal error
 	decided := make(chan struct{})
 	q.do(func(now time.Time) {
+		var outcome scheduler.Outcome
 		t, outcome = q.scheduler.Submit(now, r)
-		if t != nil {
+		switch outcome {
+		case scheduler.Waiting:
 			t.Waiter = decided
+		case scheduler.Overloaded:
+			refusal = Held{q.scheduler.Hold(now, &r)}
+		default:
+			refusal = reasons[outcome]
 		}
 	})
 	if t == nil {
-		return nil, reasons[outcome]
+		return nil, refusal
 	}
 	select {
 	case <-decided:
@@ -119,14 +131,18 @@ func (q *Queue) Leave(t *scheduler.Ticket, applied bool, version id.Version) {
 	})
 }
 
-// Shuts reports whether Enter would refuse any write of a token.
-func (q *Queue) Shuts(tenant id.Tenant, token uint64) bool {
+// Shuts returns the error with which Enter would refuse any write of a token, or nil.
+func (q *Queue) Shuts(tenant id.Tenant, token uint64) error {
 	if !q.Busy() {
-		return false
+		return nil
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.scheduler.Shuts(time.Now(), tenant, token)
+	now := time.Now()
+	if !q.scheduler.Shuts(now, tenant, token) {
+		return nil
+	}
+	return Held{q.scheduler.Hold(now, &scheduler.Request{Tenant: tenant, Token: token})}
 }
 
 // Applied notes a tenant's change that has just been applied.

@@ -145,7 +145,7 @@ func (p *plant) line(free *time.Time, work time.Duration) time.Duration {
 func (p *plant) write(r Request, c *tally) {
 	began := time.Now()
 	ticket, err := (*scheduler.Ticket)(nil), ErrOverloaded
-	if r.InDoubt || !p.Shuts(r.Tenant, r.Token) {
+	if r.InDoubt || p.Shuts(r.Tenant, r.Token) == nil {
 		ticket, err = p.Enter(context.Background(), r.forScheduler())
 	}
 	if err == nil {

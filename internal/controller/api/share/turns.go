@@ -9,7 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// Turns lets a few requests work at once, and some of those be one tenant's. A request passes three
+// Turns lets a few requests work at once, and half of those be one tenant's. A request passes three
 // queues, each in order of arrival: its token's, its tenant's and the common one. So it waits behind
 // only a few of each other token's, or tenant's, however many they send.
 type Turns struct {
@@ -33,13 +33,10 @@ type line struct {
 	workedAt time.Time
 }
 
-// NewTurns returns n turns, at least two, of which a tenant may have half.
-func NewTurns(n int) *Turns { return NewTurnsOf(n, n/2) }
-
-// NewTurnsOf returns n turns, of which a tenant may have some.
-func NewTurnsOf(n, perTenant int) *Turns {
+// NewTurns returns n turns, at least two.
+func NewTurns(n int) *Turns {
 	t := &Turns{all: make(chan struct{}, n), tenants: map[id.Tenant]*line{}, tokens: map[Holder]*line{}}
-	t.spareLines.New = func() any { return &line{slots: make(chan struct{}, perTenant)} }
+	t.spareLines.New = func() any { return &line{slots: make(chan struct{}, n/2)} }
 	return t
 }
 

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// HoldHeader comes with a 429 from the queue of writes. It says for how many milliseconds the tenant's
+// further writes of that kind would be refused too. To refuse one costs a quarter of what it costs to serve it.
+const HoldHeader = "Palisade-Hold-Ms"
+
+// holds are the refusals that still stand. A write that one covers is not sent.
+type holds struct {
+	mu      sync.Mutex
+	current map[holdKey]hold
+	sweptAt time.Time
+}
+
+type holdKey struct {
+	tenant  string
+	revokes bool
+}
+
+type hold struct {
+	refusal Error
+	until   time.Time
+}
+
+// holdKey is false for a call that is always sent: one that is no tenant's change, may have been applied, or is a quarantine.
+func (r *call) holdKey() (holdKey, bool) {
+	change, ok := r.in.(ChangeRequest)
+	if !ok || r.onlyReads || r.inDoubt || slices.ContainsFunc(change.Edits, func(e Edit) bool { return e.Quarantine != nil }) {
+		return holdKey{}, false
+	}
+	tenant, _, _ := strings.Cut(r.path, "?")
+	return holdKey{tenant, r.revokes()}, true
+}
+
+// note takes a refusal's header.
+func (h *holds) note(r *call, header http.Header, refusal *Error) {
+	ms, err := strconv.Atoi(header.Get(HoldHeader))
+	key, ok := r.holdKey()
+	if err != nil || !ok {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := time.Now()
+	if h.current == nil {
+		h.current = map[holdKey]hold{}
+	}
+	if now.Sub(h.sweptAt) > time.Second {
+		maps.DeleteFunc(h.current, func(_ holdKey, old hold) bool { return now.After(old.until) })
+		h.sweptAt = now
+	}
+	h.current[key] = hold{*refusal, now.Add(min(time.Duration(ms)*time.Millisecond, refusal.RetryAfter))}
+}
+
+// find returns a copy of the refusal that covers a call, or nil.
+func (h *holds) find(r *call) *Error {
+	key, ok := r.holdKey()
+	if !ok {
+		return nil
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if held := h.current[key]; time.Now().Before(held.until) {
+		return &held.refusal
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+package client_test
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+func TestAHoldKeepsBackOnlyTheLikeOfWhatWasRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sent := 0
+		tenant, _ := connect(t, client.Config{NoRetryOverloaded: true}, func(w http.ResponseWriter, r *http.Request) {
+			sent++
+			w.Header().Set("Retry-After", "1")
+			w.Header().Set(client.HoldHeader, "200")
+			answering(http.StatusTooManyRequests, client.Error{Code: client.CodeOverloaded})(w, r)
+		})
+		for _, try := range []struct {
+			what  string
+			after time.Duration
+			edit  client.Edit
+			sent  bool
+		}{
+			{"a start", 0, client.Edit{StartVM: "a"}, true},
+			{"another", 100 * time.Millisecond, client.Edit{StartVM: "b"}, false},
+			{"a revocation", 0, client.Edit{DeleteVM: "a"}, true},
+			{"another", 0, client.Edit{DeleteVM: "b"}, false},
+			{"a quarantine", 0, client.Edit{Quarantine: &client.AddQuarantine{}}, true},
+			{"a start after the hold", 100 * time.Millisecond, client.Edit{StartVM: "b"}, true},
+		} {
+			time.Sleep(try.after)
+			before := sent
+			_, err := tenant.Change(t.Context(), []client.Edit{try.edit})
+			if client.CodeOf(err) != client.CodeOverloaded || (sent > before) != try.sent {
+				t.Errorf("%s was sent %d times, and got %v", try.what, sent-before, err)
+			}
+		}
+	})
+}
