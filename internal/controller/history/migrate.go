@@ -22,16 +22,21 @@ func (h *head) indexes(keys []Key) bool {
 	return h.Format == format || h.Format == format031 && !byName
 }
 
-// spanOf030 reads the one share and the one lack for which that format had room.
+// spanOf030 reads the one lack for which that format had room.
 func spanOf030(h head) span {
 	s := span{head: h}
-	if h.Heaviest != 0 {
-		s.shares = []share{{h.Heaviest, uint32(h.HeaviestBytes)}}
-	}
 	if h.Without != 0 {
 		s.lacks = []lack{{h.Without, h.Through, h.Latest}}
 	}
 	return s
+}
+
+// sharesOf030 likewise reads the one share.
+func sharesOf030(h head) []share {
+	if h.Heaviest == 0 {
+		return nil
+	}
+	return []share{{h.Heaviest, uint32(h.HeaviestBytes)}}
 }
 
 // migrate spends a while on converting files, the newest first. A file stays as it is until its copy is durable.

@@ -83,12 +83,17 @@ func (s *Store) makeRoom() bool {
 	s.rewriting.Lock()
 	defer s.rewriting.Unlock()
 	sealed := s.sealedNow()
-	if i, losers := crowded(sealed); losers != nil {
-		err := s.thin(sealed[:i+1], losers)
-		if err != nil {
-			s.log.Error("cannot thin a file of the history", "file", sealed[i].path(s.dir), "error", err)
-		}
-		return err == nil
+	i, losers, err := s.crowded(sealed)
+	if losers != nil {
+		err = s.thin(sealed[:i+1], losers)
+	}
+	if err != nil {
+		s.log.Error("cannot thin a file of the history", "error", err)
+		s.sweep, s.flood = sweep{}, sweep{} // or the next try would pass over these tenants' oldest records
+		return false
+	}
+	if losers != nil {
+		return true
 	}
 	if len(sealed) > 0 { // no tenant has anything to give up
 		s.mu.Lock()
@@ -96,40 +101,6 @@ func (s *Store) makeRoom() bool {
 		s.removeOldest()
 	}
 	return len(sealed) > 0
-}
-
-// crowded chooses the tenants that have most, and the oldest segment that is worth rewriting without them.
-// A tenant with over half of all loses alone. One with under a third of an equal share never does.
-func crowded(sealed []span) (at int, losers []id.Tenant) {
-	held := map[id.Tenant]int64{}
-	var all, most int64
-	for i := range sealed {
-		for _, share := range sealed[i].shares {
-			held[share.Tenant] += int64(share.Bytes)
-			all, most = all+int64(share.Bytes), max(most, held[share.Tenant])
-		}
-	}
-	line := most / 2
-	if most > all/2 {
-		line = most - 1
-	}
-	for ; line > 0; line /= 2 {
-		for i := range sealed {
-			var gain, rest int64
-			losers = losers[:0]
-			for _, share := range sealed[i].shares {
-				if held[share.Tenant] > line {
-					gain, losers = gain+int64(share.Bytes), append(losers, share.Tenant)
-				} else {
-					rest += int64(share.Bytes)
-				}
-			}
-			if gain > rest/16 {
-				return i, losers
-			}
-		}
-	}
-	return 0, nil
 }
 
 // thin replaces the last of some segments with one that lacks the losers. It joins that to a small
@@ -150,6 +121,9 @@ func (s *Store) thin(sealed []span, losers []id.Tenant) error {
 			want.Earliest, want.Latest = min(cmp.Or(before.Earliest, want.Earliest), want.Earliest), max(before.Latest, want.Latest)
 		}
 	}
+	for i := range sources {
+		s.discount(&sources[i])
+	}
 	_, err := s.rewrite(sources, &want)
 	if diskFull(err) {
 		s.spendReserve()
@@ -168,6 +142,7 @@ func furthest(newer, older []lack) []lack {
 
 func (s *Store) removeOldest() {
 	s.pruned = max(s.pruned, s.sealed[0].Through)
+	s.discount(&s.sealed[0])
 	s.remove(&s.sealed[0])
 }
 

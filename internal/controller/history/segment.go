@@ -150,9 +150,10 @@ func (w *writer) seal(dir string) (span, error) {
 
 // tail is what sealing puts after the frames.
 func (w *writer) tail() (span, []byte) {
-	sealed := w.span
+	sealed, shares := w.span, make([]share, 0, len(w.weights))
+	sealed.tenants = len(w.weights)
 	for _, t := range slices.Sorted(maps.Keys(w.weights)) {
-		sealed.shares = append(sealed.shares, share{t, uint32(min(w.weights[t], math.MaxUint32))})
+		shares = append(shares, share{t, uint32(min(w.weights[t], math.MaxUint32))})
 	}
-	return sealed, append(packIndex(w.postings, w.blocks), sealed.trailer()...)
+	return sealed, append(packIndex(w.postings, w.blocks), sealed.trailer(shares)...)
 }

@@ -43,8 +43,8 @@ type head struct {
 // span describes a segment.
 type span struct {
 	head
-	shares []share
-	lacks  []lack // in the order of their tenants
+	tenants int    // that its trailer has shares of
+	lacks   []lack // in the order of their tenants
 	// spared is how many bytes of a damaged end lie between the frames and the index. See keepEnd.
 	spared int64
 }
@@ -65,7 +65,7 @@ type lack struct {
 var headSize, shareSize, lackSize = int64(binary.Size(head{})), int64(binary.Size(share{})), int64(binary.Size(lack{}))
 
 func (s *span) size() int64 {
-	return s.Frames + s.indexSize() + s.sumsSize() + shareSize*int64(len(s.shares)) + lackSize*int64(len(s.lacks))
+	return s.Frames + s.indexSize() + s.sumsSize() + shareSize*int64(s.tenants) + lackSize*int64(len(s.lacks))
 }
 
 func (s *span) indexAt() int64 { return s.Frames + s.spared }
@@ -113,8 +113,8 @@ func pack(to []byte, values ...any) []byte {
 }
 
 // trailer ends a sealed file: the shares, the lacks, their numbers, the head, and a checksum of all those.
-func (s *span) trailer() []byte {
-	b := pack(nil, s.shares, s.lacks, uint32(len(s.shares)), uint32(len(s.lacks)), &s.head)
+func (s *span) trailer(shares []share) []byte {
+	b := pack(nil, shares, s.lacks, uint32(len(shares)), uint32(len(s.lacks)), &s.head)
 	return pack(b, crc32.Checksum(b, castagnoli))
 }
 
@@ -137,45 +137,51 @@ func readAt(from io.ReaderAt, at int64, values ...any) error {
 	return nil
 }
 
-// readSpan checks what a sealed file says of itself.
-func readSpan(path string) (s span, _ error) {
+func readSpan(path string) (span, error) {
+	s, _, err := readTrailer(path)
+	return s, err
+}
+
+// readTrailer checks what a sealed file says of itself.
+func readTrailer(path string) (s span, shares []share, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return s, err
+		return s, nil, err
 	}
 	defer file.Close()
 	h, at, err := readHead(file)
 	if err != nil {
-		return s, err
+		return s, nil, err
 	}
 	start := at
 	switch s.head = h; {
 	case h.Format == format030:
-		s = spanOf030(h)
+		s, shares = spanOf030(h), sharesOf030(h)
 	case h.Format > format030 && h.Format <= format && at >= 8:
-		var shares, lacks uint32
-		if err := readAt(file, at-8, &shares, &lacks); err != nil {
-			return s, err
+		var tenants, lacks uint32
+		if err := readAt(file, at-8, &tenants, &lacks); err != nil {
+			return s, nil, err
 		}
-		if start -= 8 + shareSize*int64(shares) + lackSize*int64(lacks); start < 0 {
-			return s, errDamaged
+		if start -= 8 + shareSize*int64(tenants) + lackSize*int64(lacks); start < 0 {
+			return s, nil, errDamaged
 		}
-		s.shares, s.lacks = make([]share, shares), make([]lack, lacks)
-		if err := readAt(file, start, s.shares, s.lacks); err != nil {
-			return s, err
+		shares, s.lacks = make([]share, tenants), make([]lack, lacks)
+		if err := readAt(file, start, shares, s.lacks); err != nil {
+			return s, nil, err
 		}
 	default:
-		return s, errDamaged
+		return s, nil, errDamaged
 	}
 	trailer, sum := make([]byte, at+headSize-start), uint32(0)
 	if err := readAt(file, start, trailer, &sum); err != nil {
-		return s, err
+		return s, nil, err
 	}
 	s.spared = start - s.Frames - s.indexSize() - s.sumsSize()
 	if crc32.Checksum(trailer, castagnoli) != sum || s.spared < 0 || path != s.path(filepath.Dir(path)) {
-		return s, errDamaged
+		return s, nil, errDamaged
 	}
-	return s, nil
+	s.tenants = len(shares)
+	return s, shares, nil
 }
 
 // preface comes before a segment's frames in a backup, or on the way to another controller.

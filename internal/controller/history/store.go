@@ -41,7 +41,10 @@ type Store struct {
 	// rewriting is held to replace or remove a sealed file. It comes before mu.
 	rewriting sync.Mutex
 	ages      ages
-	scrubber  scrubber
+	accounts  accounts
+	// flood is the sweep of a tenant that has over half.
+	sweep, flood sweep
+	scrubber     scrubber
 
 	// mu is held while the open segment is written, and so for as long as the disk hangs.
 	mu     sync.Mutex
