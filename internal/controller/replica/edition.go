@@ -93,6 +93,7 @@ type enrolment struct {
 	// linkKey is zero if the host is revoked. revokedKeys are the link's keys of the machines that were.
 	linkKey     wire.Key
 	revokedKeys []wire.Key
+	panel       *atomic.Pointer[wire.Panel] // filled by panelFor
 	rackHash    uint64
 	lane        int // or noLane, once the host is removed
 }

@@ -91,3 +91,40 @@ func TestALostBundleIsRepeatedThroughAnotherRelayAndThenToEachHost(t *testing.T)
 		t.Errorf("the round took %d datagrams, and its chases %d and %d", len(first), len(second), len(third))
 	}
 }
+
+func TestAHostThatIsOnlyALittleSlowIsNoRelay(t *testing.T) {
+	s := racked(t, 3, 40)
+	sent, v := stamp(s.lanes[0].rounds.clock(s.now)), s.state.Ledger().Version()
+	for _, host := range slices.Backward(s.up[:40]) {
+		s.now = s.now.Add(timing.MinChase / 50)
+		s.hearFrom(host, &wire.Ack{Token: 77, Head: v, Stamp: sent, Leased: true})
+	}
+	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	out := new(Outbox)
+	s.lanes[0].Turn(s.now, out)
+	if quickest := s.state.Ledger().Host(s.up[39]).Tunnel; len(out.bundles) != 1 || out.bundles[0].relay.addr != quickest {
+		t.Errorf("the round did not go through %v", quickest)
+	}
+}
+
+func TestOnlyRoundsThatNeverPauseAreSpaced(t *testing.T) {
+	s := rackedIn(t, Config{}, 30, 4)
+	s.now = s.now.Add(timing.Retry)
+	var begun []bool
+	for i := range 40 {
+		for _, host := range s.up {
+			s.hearFrom(host, &wire.Ack{Token: 77, Head: s.lanes[0].rounds.links[s.lanes[0].slotOf[host]].sent, Leased: true})
+		}
+		s.now = s.now.Add(timing.Step)
+		s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: policy.Addr(10<<24 + i<<8), Bits: 24}}})
+		out := new(Outbox)
+		wait := s.lanes[0].Turn(s.now, out)
+		begun = append(begun, len(out.bundles) > 0)
+		if wait < 0 || wait > timing.MinChase {
+			t.Fatalf("the next turn is in %v", wait)
+		}
+	}
+	if slices.Contains(begun[:2], false) || !slices.Contains(begun[30:], false) || !slices.Contains(begun[30:], true) {
+		t.Errorf("of a change each millisecond, these began a round: %v", begun)
+	}
+}

@@ -12,7 +12,7 @@ func (s *standing) profile(h *hostCopy, token id.Token) *wire.Profile {
 	network, _ := ledger.Network()
 	p := &wire.Profile{
 		Latest: h.Latest, Cloned: h.Cloned, Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt,
-		Panel: wire.Panel{ID: panel.ID}, Seated: panel.Has(h.ID) || ledger.PreviousPanel().Has(h.ID), Network: network, Controllers: s.controllers,
+		Panel: s.panelFor(h), Seated: panel.Has(h.ID) || ledger.PreviousPanel().Has(h.ID), Network: network, Controllers: s.controllers,
 		Start: ledger.Starts().Latest(), InheritsSecrets: ledger.InheritsSecrets(),
 	}
 	if ledger.Restoring() {
@@ -21,8 +21,19 @@ func (s *standing) profile(h *hostCopy, token id.Token) *wire.Profile {
 	if live := h.Live(); live != nil && live.Token == token {
 		p.Session, p.Tunnel, p.Addr, p.NAT = live.ID, h.Tunnel, live.Witness, h.NAT
 	}
-	for _, seat := range panel.Seats {
-		p.Panel.Seats = append(p.Panel.Seats, wire.Seat{Host: seat.Host, Addr: seat.Addr, Key: s.epochKey.ForWitness(seat.Host).ForAsker(h.ID)})
+	return p
+}
+
+// panelFor derives a host's keys for the witnesses only once. That takes ten HMACs, and each change of the host's VMs sends its profile again.
+func (s *standing) panelFor(h *hostCopy) wire.Panel {
+	panel := s.state.Ledger().Panel()
+	if known := h.panel.Load(); known != nil && known.ID == panel.ID {
+		return *known
 	}
+	p := wire.Panel{ID: panel.ID}
+	for _, seat := range panel.Seats {
+		p.Seats = append(p.Seats, wire.Seat{Host: seat.Host, Addr: seat.Addr, Key: s.epochKey.ForWitness(seat.Host).ForAsker(h.ID)})
+	}
+	h.panel.Store(&p)
 	return p
 }

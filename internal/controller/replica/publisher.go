@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -172,6 +173,7 @@ func (p *publisher) follow(host id.Host) {
 	}
 	record, _ := e.state.Host(host)
 	h.enrolment = enrolment{entryAt: e.version, key: record.Key, linkKey: e.epochKey.ForHost(host, record.Key), rackHash: rackHash(h.Host)}
+	h.panel = new(atomic.Pointer[wire.Panel])
 	for _, key := range record.FormerKeys {
 		h.revokedKeys = append(h.revokedKeys, e.epochKey.ForHost(host, key))
 	}

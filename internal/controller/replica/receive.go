@@ -143,6 +143,6 @@ func (l *Lane) receive(now time.Duration, from route, slot int32, datagram []byt
 		l.tidings.answered = true
 	}
 	awaited := l.rounds.awaits(slot, a)
-	l.rounds.acknowledged(now, slot, a, from.relay == 0 || from.relay == host)
+	l.rounds.acknowledged(now, slot, a, from)
 	l.note(host, slot, a, awaited)
 }

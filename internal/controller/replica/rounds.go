@@ -39,6 +39,9 @@ type rounds struct {
 	// bytesInFlight is about what they were sent.
 	inFlight, bytesInFlight int
 
+	// restedAt is when the rounds so far will have been paid for: see rest.
+	restedAt time.Duration
+
 	// unacked lists, the longest unchased first, the hosts that may not have acknowledged what they were sent.
 	unacked  []int32
 	chasedAt time.Duration
@@ -66,6 +69,7 @@ type rack struct {
 // link is a lane's dealings with one host. It holds all that sending needs.
 type link struct {
 	host *hostCopy
+	id   id.Host
 	// token is that of the host's latest session, or zero. head is the newest version that it is known to have acknowledged.
 	token        id.Token
 	head, joined id.Version
@@ -77,6 +81,8 @@ type link struct {
 	// sent is the newest version sent, at sentAt. waitingSince is zero once that is acknowledged.
 	sent                 id.Version
 	sentAt, waitingSince time.Duration
+	// direct is the latest round trip that passed no relay.
+	direct time.Duration
 	// omittedFrom, unless zero, is one more than the head from which the changes did not fit. A newer head may do.
 	omittedFrom id.Version
 	addr        policy.Endpoint // of the latest session
@@ -98,7 +104,7 @@ type link struct {
 	sole, plain bool
 }
 
-func (k *link) setHost(h *hostCopy) { k.host, k.profileAt, k.tenants = h, h.profileAt, nil }
+func (k *link) setHost(h *hostCopy) { k.host, k.id, k.profileAt, k.tenants = h, h.ID, h.profileAt, nil }
 
 // indexes lists those of the logs of the host's tenants.
 func (k *link) indexes() []int32 {
@@ -258,7 +264,7 @@ func (s *rounds) mayBegin() bool {
 	return len(s.going) == 0 && len(s.gathered)+len(s.wholes) > 0 && s.inFlight <= max(s.mine/8, minBundle)
 }
 
-func (s *rounds) begin() {
+func (s *rounds) begin(now time.Duration) {
 	for _, b := range s.wholes {
 		v := s.owedByAll[b.tenant]
 		for _, slot := range b.hosts {
@@ -268,6 +274,26 @@ func (s *rounds) begin() {
 		}
 	}
 	s.wholes, s.going, s.gathered = nil, s.gathered, nil
+	s.restedAt = max(s.restedAt, now-savedRest) + rest(s.going)
+}
+
+// Rounds that followed each other at once would take every processor, here and on hosts, and leave none for the log.
+// So each must be paid for with some time before the next begins. journal/lanes.md has the trade.
+const (
+	// restPerHost is about twice what an update and its acknowledgement cost a lane.
+	restPerHost = 8 * time.Microsecond
+	// restPerRack lets enough of a rack's hosts gather to share a datagram. It counts for the first restingRacks.
+	restPerRack, restingRacks = 200 * time.Microsecond, 20
+	// savedRest is the most that an idle lane has in hand. So a lone change never waits, nor does its floor.
+	savedRest = timing.MinChase
+)
+
+func rest(round []*rack) time.Duration {
+	hosts := 0
+	for _, r := range round {
+		hosts += len(r.due)
+	}
+	return time.Duration(hosts)*restPerHost + time.Duration(min(len(round), restingRacks))*restPerRack
 }
 
 // roundWindow is the most bytes in flight. A round of large updates would otherwise leave faster than any link takes it.
@@ -339,11 +365,15 @@ func (s *rounds) awaits(slot int32, a *wire.Ack) bool {
 }
 
 // acknowledged takes an acknowledgement, however late. One that another replica passed on has no stamp.
-func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, direct bool) {
+func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, from route) {
 	k := &s.links[slot]
+	direct := from.relay == 0 || from.relay == k.id
 	chases := k.failures
 	if a.Stamp != 0 {
 		took := age(a.Stamp, now)
+		if from.relay == 0 {
+			k.direct = took
+		}
 		// An answer to an update that held nothing shows only that the host is there. It is pulling, and its chases back off.
 		if took < s.patience() && (k.omittedFrom == 0 || a.Head >= k.omittedFrom) {
 			k.failures, k.repeated, k.unfit = 0, false, k.unfit && !direct

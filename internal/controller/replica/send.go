@@ -25,8 +25,8 @@ func (l *Lane) send(at time.Time, out *Outbox) time.Duration {
 	s.chase(now)
 	// Answers, prompt updates and rounds each have their share, so that none can starve the next.
 	l.answer(now, out)
-	if s.mayBegin() {
-		s.begin()
+	if s.mayBegin() && now >= s.restedAt {
+		s.begin(now)
 	}
 	sent := 0
 	for full := len(out.parcels) + updatesAtOnce; sent < len(s.prompt) && len(out.parcels) < full; sent++ {
@@ -40,15 +40,14 @@ func (l *Lane) send(at time.Time, out *Outbox) time.Duration {
 		}
 		rack.due = rack.due[:0]
 	}
-	if next := s.chase(now); !l.hasDue() {
-		return next - now
+	next := s.chase(now)
+	switch {
+	case len(s.prompt) > 0 || s.maySend() || l.answers.ready(l.edition.version):
+		return 0
+	case s.mayBegin() && (next == 0 || s.restedAt < next):
+		return max(s.restedAt-now, 0)
 	}
-	return 0
-}
-
-func (l *Lane) hasDue() bool {
-	s := &l.rounds
-	return len(s.prompt) > 0 || s.maySend() || s.mayBegin() || l.answers.ready(l.edition.version)
+	return next - now
 }
 
 func (l *Lane) recipient(slot int32) (to recipient, ok bool) {
@@ -140,14 +139,11 @@ func (l *Lane) sendRack(now time.Duration, slots []int32, out *Outbox) {
 		return !due
 	})
 	var relay recipient
-	fit := slices.IndexFunc(slots, func(slot int32) (ok bool) {
-		relay, ok = l.recipient(slot)
-		return ok && !s.links[slot].unfit
-	})
-	if len(slots) >= minBundle && fit >= 0 {
+	if quickest, ok := l.quickest(slots); ok && len(slots) >= minBundle {
+		relay, _ = l.recipient(quickest)
 		l.prefetch(slots)
 		l.sendThrough(now, relay, slots, out)
-		s.links[slots[fit]].rack.relay = slots[fit]
+		s.links[quickest].rack.relay = quickest
 		for _, slot := range slots {
 			s.links[slot].relayed = true
 		}
@@ -165,6 +161,17 @@ func (l *Lane) sendRack(now time.Duration, slots []int32, out *Outbox) {
 			s.takeOff(&s.links[slot], len(u.Edits)+len(u.Directory))
 		}
 	}
+}
+
+// quickest picks a relay. The whole rack waits for that host twice, so it must not be one that is even a little slow.
+func (l *Lane) quickest(slots []int32) (best int32, found bool) {
+	links := l.rounds.links
+	for _, slot := range slots {
+		if _, ok := l.recipient(slot); ok && !links[slot].unfit && (!found || links[slot].direct < links[best].direct) {
+			best, found = slot, true
+		}
+	}
+	return best, found
 }
 
 func (l *Lane) sendThrough(now time.Duration, relay recipient, slots []int32, out *Outbox) {

@@ -139,7 +139,7 @@ func (l *Lane) hearHeads(now time.Time, heads []knownHead) {
 	clock := l.rounds.clock(now)
 	for _, h := range heads {
 		if slot, ok := l.slotOf[h.host]; ok {
-			l.rounds.acknowledged(clock, slot, &wire.Ack{Token: h.token, Head: h.head}, false)
+			l.rounds.acknowledged(clock, slot, &wire.Ack{Token: h.token, Head: h.head}, route{})
 		}
 	}
 }
