@@ -62,7 +62,8 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 	limit, elseInRound := l.cfg.MaxUpdate, false
 	if k.token == q.token {
 		q.head = max(q.head, k.head)
-		if q.from.relay == 0 {
+		// Only its own rounds are sure to reach the version that the grant needs.
+		if q.from.relay == 0 && l.rounds.sendsTo(slot) {
 			limit, elseInRound = l.limitAlone(slot)
 		}
 	}

@@ -128,3 +128,27 @@ func TestOnlyRoundsThatNeverPauseAreSpaced(t *testing.T) {
 		t.Errorf("of a change each millisecond, these began a round: %v", begun)
 	}
 }
+
+func TestAGrantNeverWaitsForAnotherReplicasRound(t *testing.T) {
+	s := racked(t, 1, 1)
+	host, l := s.up[0], s.lanes[0]
+	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	s.run(timing.Retry)
+	tenant := s.apply(&state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant
+	change := func(e state.Edit) id.Version {
+		return s.apply(&state.Command{Actor: s.operator(), Change: &state.Change{Tenant: tenant, Edits: []state.Edit{e}}}).Version
+	}
+	head := change(state.Edit{CreateVM: &state.CreateVM{Host: host}})
+	for port := range uint16(150) {
+		rule := policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: port, Hi: port}
+		change(state.Edit{AddRule: &state.AddRule{Group: state.GroupRef{Name: state.DefaultGroupName}, Rule: state.RuleSpec{Rule: rule}}})
+	}
+	s.orders.Store(&orders{live: []Peer{2}})
+	out := new(Outbox)
+	l.Turn(s.now, out)
+	out.reset(wire.Key{}, wire.MaxUpdate)
+	l.answerRequest(l.rounds.clock(s.now), &request{host: host, token: 77, head: head, Request: new(wire.Request)}, out)
+	if u := out.parcels[0].Update; u.From != head || len(u.Edits) <= onePacket {
+		t.Errorf("the host is at %d, and its answer has %d bytes from %d", head, len(u.Edits), u.From)
+	}
+}
