@@ -82,6 +82,8 @@ The machine's host was busy during the first two pairs, so only the third says m
 
 ## What still takes the replica's locks
 
+[lanes.md](lanes.md) supersedes this section.
+
 Acknowledgements and leases are the link's, and not in the state. Until the link publishes them too, three kinds of read take its locks, each for a bounded time.
 
 | read | holds commands up for | bounded by |
