@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 )
+
+// deafRenewals is how long a host that has gone deaf may go on asking for leases.
+const deafRenewals = 2 * time.Second
 
 type span struct{ From, To instant }
 
@@ -154,6 +158,8 @@ func (c *checker) cleared(earliest, latest instant, holders []*fault) instant {
 				}
 			}
 			due = max(due, out)
+		case f.Deaf && f.Begun+deafRenewals < latest && latest+slack < f.End: // It has stopped asking for leases.
+			due = max(due, f.Begun+deafRenewals+wait)
 		default:
 			due = max(due, max(latest, f.Begun)+wait)
 		}

@@ -20,5 +20,5 @@ The first replaces a test of the same fault that allowed 9.5 s.
 
 **Cost.** A lone host that needs over 4 s to pull what a barrier waits for goes dark when its lease ends, and not 4 s later. The bound cannot be kept otherwise. Spreading a panel can take four changes.
 
-**What is left.** Three witnesses still lose their seats at once if all three were silent for a lease. They acknowledge no fence when they return, so for the next 5 s the wait for a slow host counts from its acknowledgement of the new panel.
+**What was left** is mended in [patience.md](patience.md#replacing-witnesses). Three witnesses still lose their seats at once if all three were silent for a lease. They acknowledge no fence when they return, so for the next 5 s the wait for a slow host counts from its acknowledgement of the new panel.
 `TestKnownUnseatingMostWitnessesHoldsABarrierPastTheBound` shows that, with a panel that the test names. To keep them seated would leave the fleet with no witnesses if they never return.

@@ -39,7 +39,7 @@ suspected only when the first had been waited out, and the tenant would wait two
 **The leader doubts itself first.** It blames no host for time before it last had a reason to: its election, a gap of half a second in its own loop, the end of a
 spell in which many hosts were quiet. The last matters when a replica's hosts move: as they return, the quiet share falls below 5%, and the stragglers would all be overdue
 at once. Hosts count as quiet from half the time to suspect them, because the first of a mass partition fall due a few milliseconds before the rest, and would be under 5%.
-"Over 5%" also needs "more than two", or one dead host in a fleet of ten would cost 30 s.
+"Over 5%" also needs "more than two", or one dead host in a fleet of ten would cost 30 s. [Only hosts that show life](patience.md) now get that patience.
 
 **A host is summoned before it is suspected.** See [summons.md](summons.md).
 

@@ -83,7 +83,7 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 	}
 	l.fillOmitted(u, slot, partial)
 	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining, Overdue: q.overdue}
-	if live := k.host.Live(); live != nil && live.ID == q.Session && live.Token == q.token {
+	if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token {
 		u.Answer.Granted = live.ID
 	}
 	if k.host.Session(q.Returns, q.token) == nil {

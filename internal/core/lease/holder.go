@@ -34,6 +34,8 @@ type Holder struct {
 	// appealed is when it first asked the witnesses, since it has been waiting. replies has each seat's latest.
 	appealed time.Time
 	replies  map[int]reply
+	// doubted says that it has seemed deaf since the last Ungranted.
+	doubted bool
 }
 
 // reply is a witness's vouch or receipt.
@@ -153,6 +155,30 @@ const replyTime = timing.WitnessSilence - timing.WitnessRenew
 // to every request, so a host that has had no reply would not hear a vouch either. That would only lengthen the wait for it.
 func (h *Holder) MayHear(now time.Time, seat int) bool {
 	return now.Sub(h.appealed) < replyTime || now.Sub(h.replies[seat].came) < timing.Late
+}
+
+// SeemsDeaf reports whether the attempt that Ask has just returned should ask for no lease at all.
+func (h *Holder) SeemsDeaf(now time.Time, seats int) bool {
+	if seats == 0 || h.appealed.Before(h.waiting) {
+		return false
+	}
+	heard := 0
+	for seat := range seats {
+		if h.MayHear(now, seat) {
+			heard++
+		}
+	}
+	h.doubted = h.doubted || heard < rollout.Majority(seats)
+	return heard < rollout.Majority(seats)
+}
+
+// Ungranted takes a replica's answer that has no grant for the session. A host that seemed deaf is not, and so asks again at once.
+func (h *Holder) Ungranted(now, asked time.Time) {
+	if h.doubted && asked.After(h.timed) {
+		h.Time(now, asked)
+		h.doubted, h.Due = false, time.Time{}
+		h.missed = max(h.missed-1, 0) // which picks the same replica again
+	}
 }
 
 func (h *Holder) extend(from time.Time) time.Time {

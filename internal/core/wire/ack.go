@@ -75,8 +75,19 @@ type Request struct {
 	Resolvers []policy.Addr `cbor:"371,keyasint,omitempty"`
 	// Returns, unless zero, is a session that the host gives back as it shuts down: see rollout.Return.
 	Returns id.Session `cbor:"10,keyasint,omitempty"`
+	// Deaf says that the host hears neither the replicas nor most witnesses. It asks only for an answer, since a grant
+	// that may have arrived would have to be waited out.
+	Deaf bool `cbor:"11,keyasint,omitempty"`
 	// Unanswered is how long the host has been asking without hearing a grant or a majority's vouches.
 	Unanswered time.Duration `cbor:"9,keyasint,omitempty"`
+}
+
+// Renews is the session for which the request asks a lease, or zero.
+func (q *Request) Renews() id.Session {
+	if q.Deaf {
+		return 0
+	}
+	return q.Session
 }
 
 // MaxExposed bounds Request.Exposed.

@@ -81,7 +81,7 @@ func (c *Core) ask(now time.Time) {
 		CutOff: c.route.cutOff || c.cannotPull(now), Dark: c.memo.Leased && now.After(c.leasedUntil),
 		// A host that has gone deaf since its grant is pulling nothing, and a vouch would only lengthen the wait for it.
 		Behind:     len(c.grants) > 0 && attempt.Unanswered < timing.Renew,
-		Unanswered: attempt.Unanswered, Returns: c.returning(), Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
+		Unanswered: attempt.Unanswered, Deaf: c.holder.SeemsDeaf(now, len(c.seats)), Returns: c.returning(), Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
 		Exposed: c.exposed(), Resolvers: c.Resolvers, Faults: c.reportedFaults(),
 	}
 	a.Request.Reports, a.Request.Disks = c.unreported(now)
@@ -141,6 +141,8 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 		if !c.needsReset() && u.From > c.complete {
 			c.holder.Promised(asked)
 		}
+	default:
+		c.holder.Ungranted(now, asked)
 	}
 }
 

@@ -81,7 +81,7 @@ func (x *hostIndex) lateAndAlive() spans {
 	alive := spans{}
 	for h, hazards := range x.hazards {
 		for _, z := range hazards {
-			if !z.lifeless {
+			if !z.silent {
 				alive.add(h, z.From, z.To)
 				continue
 			}
@@ -115,11 +115,11 @@ func (x *hostIndex) givesBack(f record.Fault, h record.Host, faults []record.Fau
 	return own == 1 && !slices.ContainsFunc(x.outages, func(o record.Outage) bool { return near(o.From, x.settled(o)) })
 }
 
-// lastFaultBy is the end of the last silence or deafness within a host's span, or else its start.
+// lastFaultBy is the end of the last silence within a host's span, or else its start.
 func (x *hostIndex) lastFaultBy(s record.Span) record.Time {
 	from := s.From
 	for _, z := range x.hazards[s.Host] {
-		if z.lifeless && s.From <= z.To && z.To <= s.To {
+		if z.silent && s.From <= z.To && z.To <= s.To {
 			from = max(from, z.To)
 		}
 	}
@@ -133,9 +133,9 @@ func (x *hostIndex) addFault(f record.Fault, all []record.Fault) {
 	recovered := f.To.Add(x.timing.Lease)
 	for _, h := range f.Hosts {
 		x.disturbed.add(h, f.From, recovered)
-		during := hazard{
-			Span:   record.Span{Host: h, From: f.From, To: f.To},
-			silent: f.Kind.Silences(), lifeless: f.Kind.Silences() || f.Kind == record.Deaf, returned: x.givesBack(f, h, all),
+		during := hazard{Span: record.Span{Host: h, From: f.From, To: f.To}, silent: f.Kind.Silences(), returned: x.givesBack(f, h, all)}
+		if f.Kind == record.Deaf {
+			during.silent, during.noticing = true, deafRenewals
 		}
 		x.hazards[h] = append(x.hazards[h], during, hazard{Span: record.Span{Host: h, From: f.To, To: f.To.Add(x.timing.Wait)}})
 		switch {

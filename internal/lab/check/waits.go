@@ -14,13 +14,16 @@ const trips = 6
 // catchUp is how long a new leader may take to make every live host current.
 const catchUp = 2 * time.Second
 
+// deafRenewals is how long a host that has gone deaf may go on asking for leases.
+const deafRenewals = 2 * time.Second
+
 // A hazard is a stretch in which one of a tenant's hosts may fail to acknowledge.
 type hazard struct {
 	record.Span
-	// silent says that it renews no lease meanwhile, so that it is out for good after one wait.
+	// silent says that it renews no lease meanwhile, once it has noticed. So it is out for good after one wait, however many hosts are late.
 	silent bool
-	// lifeless says that it is silent or deaf, and so gets no patience however many hosts are late.
-	lifeless bool
+	// noticing is how long that takes.
+	noticing time.Duration
 	// returned says that it shut down with nothing to keep it from giving its lease back, so that no change may wait for it.
 	returned bool
 }
@@ -192,12 +195,13 @@ func (c *checker) cleared(earliest, latest record.Time, meets inTime, hazards []
 			continue
 		}
 		since, wait := max(latest, z.From), c.hosts.patientWait
-		if z.lifeless {
+		if z.silent {
 			wait = c.hosts.oneWait
 		}
+		noticed := z.From.Add(z.noticing)
 		// One that comes back in time has a new lease, and may fail again.
-		if z.silent && !slices.ContainsFunc(hazards, func(next hazard) bool { return z.precedes(next, wait(z.From)) }) {
-			since = z.From
+		if z.silent && !slices.ContainsFunc(hazards, func(next hazard) bool { return z.precedes(next, wait(noticed)) }) {
+			since = min(since, noticed)
 		}
 		out := c.afterOutages(wait(since), meets, wait)
 		due = max(due, out, c.afterOutages(wait(c.hosts.lastVouch(z.Host, since, out)), meets, wait))

@@ -94,7 +94,7 @@ func TestBoundedWait(t *testing.T) {
 		{"six dead ones", wait, several("kill", revocation, six...)},
 		{"six mute ones", wait, several(record.Mute, grantBehind, six...)},
 		{"six deaf ones", wait, several(record.Deaf, revocation, six...)},
-		{"a grant behind those", 2 * wait, several(record.Deaf, grantBehind, six...)},
+		{"a grant behind those", 2*sec + wait, several(record.Deaf, grantBehind, six...)},
 		{"six dead ones and the leader", 3*sec + wait, several("reboot", outage(t0, t0), six...)},
 		{"a slow host beside six dead ones", wait, under("slow", 2, t0, several("kill", revocation, 5, 6, 7, 8, 9, 10))},
 		{"a dead host beside six slow ones", wait, under("kill", 2, t0, several("slow", revocation, 5, 6, 7, 8, 9, 10))},

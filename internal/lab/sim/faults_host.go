@@ -172,7 +172,7 @@ func (w *world) cutOneWay(h *host) {
 func (w *world) deafen(h *host) { w.deafenFor(w.length(), h) }
 
 func (w *world) deafenFor(d time.Duration, h *host) {
-	w.lasting(d, w.begin("one-way-cut", true, h), w.net.cut(append(w.controllerNodes(nil), w.machineNodes()...), []*node{h.node}))
+	w.lasting(d, w.begin(record.Deaf, true, h), w.net.cut(append(w.controllerNodes(nil), w.machineNodes()...), []*node{h.node}))
 }
 
 // stutterAgent lets an agent run only for a moment now and then. Its socket overflows meanwhile.

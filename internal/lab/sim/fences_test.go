@@ -134,3 +134,23 @@ func TestAWitnessThatWasDeclaredOffVouchesOnlyOnceItIsBack(t *testing.T) {
 		w.expectLost(h, bound)
 	})
 }
+
+// The leader has noted none of its requests since it began to seem deaf, so that answer must be worth no lease.
+func TestADeafHostThatHearsOneAnswerHasNoLeaseFromIt(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		h, all := w.ordinary(), append(w.controllerNodes(nil), w.machineNodes()...)
+		w.lasting(15*time.Second, w.begin("one-way-cut", true, h))
+		hear := w.net.cut(all, []*node{h.node})
+		w.pass(timing.Off)
+		channel := w.channel(h)
+		h.tap = func(b []byte) {
+			var a wire.Ack
+			if body, ok := channel.Open(bytes.Clone(b)); ok && wire.KindOf(b) == wire.KindAck && a.Parse(body) == nil && a.Request != nil {
+				h.tap = nil
+				hear()
+				w.after(0, func() { w.lasting(10*time.Second, w.net.cut([]*node{h.node}, all)) })
+			}
+		}
+		w.expectLost(h, bound)
+	})
+}

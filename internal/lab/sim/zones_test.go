@@ -32,9 +32,7 @@ func (w *world) toggle(d time.Duration) {
 // The run's own checks hold the other zones' hosts to their leases and their packets, and the lost zone to its return.
 func TestChangesAreConfirmedSoonAfterAZoneIsLost(t *testing.T) {
 	const d = 20 * time.Second
-	for kind, grants := range map[record.FaultKind]time.Duration{
-		"power": 8 * time.Second, record.ZoneCut: 8 * time.Second, record.Mute: 8 * time.Second, record.Deaf: 12 * time.Second,
-	} {
+	for _, kind := range []record.FaultKind{"power", record.ZoneCut, record.Mute, record.Deaf} {
 		for _, fleet := range []int{3, 15} {
 			t.Run(fmt.Sprint(kind, " of ", fleet), func(t *testing.T) {
 				shape := func(w *world) { w.zones, w.fleet, w.tenantCount, w.pool.Bits = 3, fleet, 1, 27 }
@@ -50,7 +48,7 @@ func TestChangesAreConfirmedSoonAfterAZoneIsLost(t *testing.T) {
 					})
 					w.toggle(d - 4*time.Second)
 					w.pass(time.Second)
-					w.expectWaits(w.rec.Changes[first:], 8*time.Second, grants)
+					w.expectWaits(w.rec.Changes[first:], 8*time.Second)
 					panel := w.truth.Ledger().Panel()
 					if slices.ContainsFunc(z.hosts, func(h *host) bool { return panel.Has(h.id) || h.leased() }) || len(panel.Seats) != min(fleet-1, rollout.PanelSize) {
 						w.fail(Progress, "the lost zone has a lease or a seat: the panel is %v", panel)
@@ -62,13 +60,10 @@ func TestChangesAreConfirmedSoonAfterAZoneIsLost(t *testing.T) {
 }
 
 // expectWaits counts from each change's request. One of them must have waited for a lease, or the story has shown nothing.
-func (w *world) expectWaits(changes []record.Change, revocations, grants time.Duration) {
+func (w *world) expectWaits(changes []record.Change, limit time.Duration) {
 	var longest time.Duration
 	for _, c := range changes {
-		took, limit := c.Confirmed.Sub(c.Sent), revocations
-		if c.Edits[0].Op == record.AddRule {
-			limit = grants
-		}
+		took := c.Confirmed.Sub(c.Sent)
 		if c.Outcome != record.Enforced || took > limit {
 			w.fail(Progress, "version %d %v was not confirmed in %v: it is %v after %v", c.Version, c.Edits, limit, c.Outcome, took)
 		}
