@@ -34,16 +34,17 @@ func (c *Core) sendCommitted() {
 			continue
 		}
 		after := held.GetIndex()
-		if member.Voter || after+uint64(len(held.GetEntries())) <= commit {
+		switch {
+		case member.Voter || after+uint64(len(held.GetEntries())) <= commit:
 			delete(c.lead.held, member.ID)
-		} else if after < commit {
+		case after < commit:
 			n := commit - after
 			c.lead.held[member.ID] = &pb.Message{
 				Type: held.Type, From: held.From, To: held.To, Term: held.Term,
 				Index: new(commit), LogTerm: held.Entries[n-1].Term, Entries: held.Entries[n:],
 			}
 			held.Entries = held.Entries[:n]
-		} else {
+		default:
 			continue
 		}
 		held.Commit = new(commit)
