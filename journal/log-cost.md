@@ -5,7 +5,7 @@
 Raft, the peers' transport, the WAL and Go's wake-ups were a quarter of the controllers' CPU at `kestrel-peak`, and nine controllers served 0.6 times what three did on the same cores.
 A region adds 25,000 reads a second.
 
-The cost is in messages and syncs, and not in commands: a sync takes about 140 µs of CPU, and a message about 60 at its two ends. So the roofline is a count.
+The cost is in messages and syncs, and not in commands: a sync takes about 140 µs of CPU, and a message, by estimate, about 60 at its two ends. So the roofline is a count.
 An entry needs three messages and a sync for each follower that votes, and one message for any other.
 
 Two things exceeded that. Each member's batch of reads caused its own heartbeats to every voter, as fast as the last batch returned, and the library followed many of their answers with an empty append.
