@@ -17,6 +17,9 @@ func (r *Report) WriteBrief(w io.Writer) {
 			i, f.brief(), f.accepted().Bystanders.P99, f.After12S.accepted().All.P99, f.Return.accepted().All.P99, f.RecoveredS)
 	}
 	fmt.Fprintf(w, "all: %s; send lag %v\n", r.brief(), r.Changes.SendLagP99Ms)
+	if len(r.NotEnforced) > 0 {
+		fmt.Fprintln(w, "not enforced:", r.NotEnforced)
+	}
 	r.Reads.write(w)
 	r.StagesMs.write(w)
 	fmt.Fprintf(w, "cores: controllers %.2f (busiest %.2f, %d MB), workers %.1f (busiest %.2f), driver %.2f; %d updates/s\n",
