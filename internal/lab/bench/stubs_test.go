@@ -19,6 +19,7 @@ func regionOnStubsLosesAZone(t *testing.T) {
 		t.Fatal(err)
 	}
 	spec.Faults = []workload.Fault{{AtS: 9, ForS: 1, Kind: workload.Reboot, Target: workload.Zones, Count: 1}}
+	spec.Phases[4].VMChurnPerMin = 0 // a create may rightly fail with its host
 	o := options(t)
 	o.RealHosts = 24
 	report, rec := mustPass(t, spec, o)
