@@ -9,18 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-const (
-	// window is how many bytes of one class leave in one round trip of an update. Each host by itself would take what it could,
-	// and together they would fill the controller's link until updates and the log's heartbeats were lost.
-	// Updates wait in the same queue, so their round trip grows with it, and slows the pace.
-	window = 4 << 20
-	// memory is how much the open answers may hold before no more are made. Cold ones leave half of it to warm ones.
-	memory = 128 << 20
-)
-
-// longestTrip bounds the round trip that paces each class. A long one may be slow hosts rather than
-// a queue, and must not keep a warm pull back until its host is fenced.
-var longestTrip = [Classes]time.Duration{Warm: timing.Beat, Cold: timing.Retry}
+// memory is how much the open answers may hold before no more are made. Cold ones leave half of it to warm ones.
+const memory = 128 << 20
 
 // Post sends a datagram. Its bytes are valid until the next Send of the same class.
 type Post func(to policy.Endpoint, datagram []byte)
@@ -86,12 +76,12 @@ func (s *Server) serve(now time.Time, t, job *transfer) {
 	if job.answer != nil {
 		sent = s.senders[job.class].sendTurn(job)
 	}
-	takes := min(s.cfg.Source.Trip(), longestTrip[job.class]) * time.Duration(sent) / window
+	usualTrip := s.cfg.Source.Trip()
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	q := &s.queues[job.class]
-	q.gone = now.Add(max(q.gone.Sub(now), 0) + takes)
+	q.gone = now.Add(max(q.gone.Sub(now), 0) + s.pace.timeFor(now, sent, usualTrip))
 	if job.answer == nil || t.closed {
 		s.close(t) // a host that is refused learns why when it asks for its keys
 		return
@@ -100,7 +90,7 @@ func (s *Server) serve(now time.Time, t, job *transfer) {
 		t.answer = job.answer
 		s.held += t.answer.own
 	}
-	t.sent, t.queued = t.sent+sent, false
+	t.sent, t.sentAt, t.queued = t.sent+sent, now, false
 	if t.turn.number > job.turn.number {
 		s.enqueue(t)
 	}

@@ -57,6 +57,7 @@ type Server struct {
 	count  uint64                  // of all that have been opened
 	unread []*transfer
 	queues [Classes]queue
+	pace   pace
 	// replies are the small datagrams that wait for no queue.
 	replies []reply
 	// held is the memory of the open answers, but for what they share with the source.
@@ -78,9 +79,10 @@ type transfer struct {
 	way   way
 	turn  turn
 
-	// answer is nil until its first turn is sent. sent counts the bytes of all turns.
+	// answer is nil until its first turn is sent. sent counts the bytes of all turns, the last of which left at sentAt.
 	answer *answer
 	sent   int
+	sentAt time.Time
 }
 
 // turn is the parts that one request asks for.
@@ -168,6 +170,9 @@ func (s *Server) request(now time.Time, back way, q *wire.PullRequest) {
 	t.heard, t.way = now, back
 	switch {
 	case q.Turn > t.turn.number:
+		if t.sent > 0 && !t.queued {
+			s.pace.note(now, now.Sub(t.sentAt))
+		}
 		t.turn = turn{q.Turn, q.Run, q.Spans}
 		s.enqueue(t)
 	case q.Turn < t.turn.number:

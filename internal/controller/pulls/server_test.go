@@ -184,3 +184,18 @@ func TestColdAnswersLeaveMemoryForWarmOnes(t *testing.T) {
 		t.Errorf("once two were done, %v were served", got)
 	}
 }
+
+func TestSlowHostsDoNotSetThePaceWhileOneIsQuick(t *testing.T) {
+	const hosts = 100
+	r := newRig(1 << 20)
+	r.trip = timing.MaxRetry
+	r.ask(hosts+1, true, 1, wire.Span{End: 1})
+	r.readAndSend(timing.Step)
+	r.ask(hosts+1, true, 2, wire.Span{End: 1})
+	for h := range id.Host(hosts) {
+		r.ask(h+1, true, 1, fullWindow)
+	}
+	if served := len(hostsOf(r.readAndSend(timing.Beat))); served <= hosts {
+		t.Errorf("%d hosts were served", served)
+	}
+}

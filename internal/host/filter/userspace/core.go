@@ -51,6 +51,8 @@ type Core struct {
 	memo  []byte
 	until time.Time // the end of the lease
 	ports map[id.VM]*Port
+	// mayFloat is false while no port can have an attachment. Most hosts have none, and to visit every port was a tenth of an update's cost.
+	mayFloat bool
 	// standby has the VMs for which the host stands by.
 	standby map[id.VM]bool
 }
@@ -89,6 +91,14 @@ func (c *Core) State() (filter.State, error) {
 func (c *Core) Apply(u *policy.Update) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.mayFloat {
+		c.endDetached(u)
+	}
+	return c.set.Apply(u)
+}
+
+// endDetached ends the flows of the floating addresses that an update takes from their VMs.
+func (c *Core) endDetached(u *policy.Update) {
 	var attachments []policy.Attachment
 	for _, p := range c.ports {
 		if a, ok := c.attachment(p); ok {
@@ -102,7 +112,7 @@ func (c *Core) Apply(u *policy.Update) error {
 			}
 		}
 	}
-	return c.set.Apply(u)
+	c.mayFloat = len(attachments)+len(c.standby) > 0
 }
 
 // Remember implements filter.Filter.

@@ -16,7 +16,7 @@ func (c *Core) StandBy(v id.VM, standsBy bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if standsBy {
-		c.standby[v] = true
+		c.standby[v], c.mayFloat = true, true
 	} else {
 		delete(c.standby, v)
 	}
@@ -43,6 +43,7 @@ func (c *Core) ImportFlows(v id.VM, cargo flow.Cargo) error {
 	case !c.cfg.Now().Before(c.until) || c.set.Table(c.ports[v].room.Tenant) == nil:
 		return filter.ErrDark
 	}
+	c.mayFloat = true
 	c.ports[v].room.Import(cargo, &c.set, c.cfg.Now().Sub(c.birth))
 	return nil
 }

@@ -242,6 +242,7 @@ func (c *Core) checkPlaced(p *Port) packet.Reason {
 
 // finish gives up the lock, and sends the packet, or its reset, on its way.
 func (c *Core) finish(j *journey) {
+	c.mayFloat = c.mayFloat || j.Floating != 0
 	if j.dropped == 0 {
 		c.mu.Unlock()
 		c.forward(j)
