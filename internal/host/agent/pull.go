@@ -18,9 +18,9 @@ type Pull struct {
 	wire.Pull
 	From policy.Endpoint
 	transfer
-	// moves counts the replicas that were tried since the one that served the host last, which was served.
-	moves  int
-	served policy.Endpoint
+	// moves counts the replicas that were tried since the one that served the host last, which was served. left counts all that were left.
+	moves, left int
+	served      policy.Endpoint
 	// forUpdate says that it asks for nothing more than the update. alone says that its one tenant is known to be large.
 	forUpdate, alone bool
 }

@@ -61,17 +61,23 @@ const (
 	reordering = timing.MinChase
 	// witnessTries is how many requests go through the witness that relays the host's renewals, before others are tried.
 	witnessTries = 4
+	// leastTries is how many requests a replica must leave unanswered. A host that was itself held up has sent fewer.
+	leastTries = 3
 )
 
 func (t *transfer) whole() bool { return t.answer != nil && t.missing == 0 }
 
-// patience is how long the replica may be silent. To leave it costs nothing before its first part.
-// After that, the more work it has done, the more there is to lose.
-func (t *transfer) patience() time.Duration {
-	if t.answer == nil {
-		return timing.MaxRetry
+// patience is how long the replica may be silent. A grant may be waiting, and a follower's crash must not delay that, so the first move comes soon.
+// To leave a replica costs nothing before its first part. After that, the more work it has done, the more there is to lose.
+func (p *Pull) patience() time.Duration {
+	patience := timing.Backoff(timing.Retry, p.left, timing.MaxRetry)
+	if p.Cold {
+		patience = timing.MaxRetry
 	}
-	return min(timing.MaxRetry+t.firstTook+t.heard.Sub(t.began)/4, timing.Fence)
+	if p.answer != nil {
+		patience += p.firstTook + p.heard.Sub(p.began)/4
+	}
+	return min(patience, timing.Fence)
 }
 
 // nextTurn asks for the first parts that are missing.
@@ -189,7 +195,7 @@ func (c *Core) tickTransfer(now time.Time, p *Pull) {
 	switch {
 	case p.over:
 		p.nextTurn()
-	case p.unanswered == 0 || now.Sub(p.askedAt) < p.patience():
+	case p.unanswered < leastTries || now.Sub(p.askedAt) < p.patience():
 	case p.answer != nil:
 		c.restartPull(now, p, c.nextReplica(p))
 		return
@@ -201,7 +207,7 @@ func (c *Core) tickTransfer(now time.Time, p *Pull) {
 
 // nextReplica is the one to try when a pull's has fallen silent. The host's renewals may have found it already.
 func (c *Core) nextReplica(p *Pull) policy.Endpoint {
-	p.moves++
+	p.moves, p.left = p.moves+1, p.left+1
 	if c.replica != p.served {
 		p.served, p.moves = c.replica, 0
 	}
@@ -225,7 +231,7 @@ func (c *Core) request(now time.Time, p *Pull) {
 	if p.answer != nil { // the replica has done its work, so silence is likelier loss than load
 		doublings /= 2
 	}
-	p.due = now.Add(min(timing.Backoff(timing.Beat, doublings, timing.MaxRetry/2), p.patience()-now.Sub(p.askedAt)))
+	p.due = now.Add(min(timing.Backoff(timing.Beat, doublings, timing.MaxRetry/2), max(p.patience()-now.Sub(p.askedAt), timing.Beat)))
 	p.unanswered++
 }
 
