@@ -19,7 +19,7 @@ func (r *Replica) catchups(ledger *rollout.Ledger, h *hostCopy, p *wire.Pull) (l
 			continue
 		}
 		c := h.feeds[i].catchup(ledger, h.Slot(), l.Head, p.Stride, longBacklog*r.cfg.MaxUpdate)
-		if len(p.Tenants) > 1 && (c.Size() > r.cfg.MaxUpdate || c.From != 0 && edits > p.Stride) {
+		if len(p.Tenants) > 1 && (c.Size() > r.smallPull() || c.From != 0 && edits > p.Stride) {
 			continue
 		}
 		if c.From != 0 {
@@ -29,6 +29,9 @@ func (r *Replica) catchups(ledger *rollout.Ledger, h *hostCopy, p *wire.Pull) (l
 	}
 	return list
 }
+
+// smallPull is the most bytes that an answer carries for one tenant beside others. To leave out less than a packet would only cost a round trip.
+func (r *Replica) smallPull() int { return max(r.cfg.MaxUpdate, wire.PartSize) }
 
 // longBacklog is how many full datagrams of edits make it worth the work to see whether a snapshot is smaller.
 const longBacklog = 8

@@ -77,7 +77,7 @@ func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pu
 		if !out.NewDirectory {
 			u.Directory = e.directory.since(p.Head)
 		}
-		deferLargest(u, h.Slot(), e.logsOf(h), r.cfg.MaxUpdate)
+		deferLargest(u, h.Slot(), e.logsOf(h), r.smallPull())
 		u.Omitted = len(u.Deferred) > 0
 		out.Tenants = r.catchups(ledger, h, p)
 	} else {

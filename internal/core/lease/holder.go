@@ -101,6 +101,9 @@ func (h *Holder) Time(now, asked time.Time) {
 	}
 }
 
+// Took is how long a replica took to answer the newest request that has had an answer.
+func (h *Holder) Took() time.Duration { return h.took }
+
 // Rest takes an answer that is worth no lease, so that the host waits before it asks again.
 func (h *Holder) Rest(now time.Time, pause time.Duration) {
 	h.Due, h.tries, h.missed = now.Add(pause), 0, 0

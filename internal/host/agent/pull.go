@@ -21,7 +21,7 @@ type Pull struct {
 	// moves counts the replicas that were tried since the one that served the host last, which was served. left counts all that were left.
 	moves, left int
 	served      policy.Endpoint
-	// forUpdate says that it asks for nothing more than the update. alone says that its one tenant is known to be large.
+	// forUpdate says that it asks for nothing more than the update. alone says that its one tenant is taken to be large.
 	forUpdate, alone bool
 }
 
@@ -149,6 +149,7 @@ func (c *Core) pullTenants(now time.Time) {
 			lacking = append(lacking, policy.Lag{Tenant: l.tenant, Head: l.head})
 		}
 	}
+	few := len(lacking) <= largePulls // an update defers its largest tenants, so a few are best not asked for together first
 	for i := range c.loading {
 		l := &c.loading[i]
 		if ps.count(func(p *Pull) bool { return p.asksFor(l.tenant, true) }) == 0 {
@@ -158,12 +159,15 @@ func (c *Core) pullTenants(now time.Time) {
 	}
 	var small policy.Lags
 	for _, l := range lacking {
-		switch _, lags := c.searchLag(l.Tenant); {
-		case l.Head != 0 && !lags:
-		case !slices.Contains(ps.large, l.Tenant):
-			small = append(small, l)
-		case ps.count(func(p *Pull) bool { return p.alone && p.Tenants[0].Head == 0 == (l.Head == 0) }) < largePulls:
+		_, lags := c.searchLag(l.Tenant)
+		snapshot, large := l.Head == 0, slices.Contains(ps.large, l.Tenant)
+		room := ps.count(func(p *Pull) bool { return p.alone && p.asksFor(p.Tenants[0].Tenant, snapshot) }) < largePulls
+		switch {
+		case !snapshot && !lags: // its load has just begun again
+		case room && (large || few && !snapshot):
 			c.beginPull(now, &Pull{Pull: wire.Pull{Tenants: policy.Lags{l}}, alone: true})
+		case !large:
+			small = append(small, l)
 		}
 	}
 	for tenants := range slices.Chunk(small, tenantsPerPull) {
@@ -195,7 +199,7 @@ func (c *Core) restartPull(now time.Time, p *Pull, from policy.Endpoint) {
 	dark := now.After(c.leasedUntil)
 	p.Token, p.Epoch, p.Head, p.Start = c.token, c.epoch, c.head, c.start()
 	p.Stride, p.VMsAt, p.Cold = c.strideBytes(), c.reports.vmsAt, dark && c.memo.Session == 0 && !c.memo.Seated
-	p.From, p.transfer = from, transfer{id: wire.PullID(c.Rand.Uint64()), began: now, path: path{window: firstWindow}}
+	p.From, p.transfer = from, transfer{id: wire.PullID(c.Rand.Uint64()), first: from, began: now, trip: min(c.holder.Took(), timing.MaxRetry), path: path{window: firstWindow}}
 	if now.Sub(c.pulls.pathAt) < timing.MaxRetry { // one pull goes on where the last left off
 		p.path, c.pulls.pathAt = c.pulls.path, time.Time{}
 	}

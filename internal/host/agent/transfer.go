@@ -11,14 +11,16 @@ import (
 // transfer is the host's end of one pull's datagrams. Package wire describes the protocol.
 type transfer struct {
 	id wire.PullID
+	// first is the replica that was asked first.
+	first policy.Endpoint
 
 	// The first parts to come give these. answer is nil until then.
 	name    uint64
 	answer  []byte
 	have    []bool
 	missing int
-	// firstTook is how long they took to come, from the first request to any replica.
-	firstTook time.Duration
+	// trip is how long they took to come, from the first request to any replica. Until then it is that of the host's last renewal.
+	trip time.Duration
 
 	turn
 	path
@@ -75,9 +77,9 @@ func (p *Pull) patience() time.Duration {
 		patience = timing.MaxRetry
 	}
 	if p.answer != nil {
-		patience += p.firstTook + p.heard.Sub(p.began)/4
+		patience += p.heard.Sub(p.began) / 4
 	}
-	return min(patience, timing.Fence)
+	return min(patience+p.trip, timing.Fence)
 }
 
 // nextTurn asks for the first parts that are missing.
@@ -131,7 +133,7 @@ func (t *transfer) take(now time.Time, p *wire.Parts) {
 	if t.answer == nil {
 		count := wire.CountParts(p.Size)
 		t.name, t.answer, t.have, t.missing = p.Answer, make([]byte, p.Size), make([]bool, count), count
-		t.asked, t.firstTook = min(t.asked, count), now.Sub(t.began)
+		t.asked, t.trip = min(t.asked, count), now.Sub(t.began)
 	}
 	if p.First*wire.PartSize+len(p.Bytes) > len(t.answer) {
 		return
@@ -170,6 +172,9 @@ func (c *Core) takeParts(now time.Time, replica, relay policy.Endpoint, datagram
 	p.From, p.heard, p.unanswered, p.relay = replica, now, 0, relay
 	switch parts.State {
 	case wire.Sending:
+		if p.answer == nil && replica != p.first {
+			p.asked = leastWindow
+		}
 		p.take(now, &parts)
 		p.due = now.Add(reordering + 2*p.lastAt.Sub(p.firstAt)/time.Duration(max(p.got, 1)))
 	case wire.Queued:
@@ -222,6 +227,9 @@ func (c *Core) request(now time.Time, p *Pull) {
 	q := &wire.PullRequest{ID: p.id, Turn: p.number, Addr: c.Addr, Spans: p.spans, Run: p.run()}
 	if p.answer == nil {
 		q.Pull = &p.Pull
+	}
+	if p.answer == nil && p.From != p.first { // the first may only be slow, and both would then fill the link
+		q.Spans = []wire.Span{{End: leastWindow}}
 	}
 	if p.unanswered == 0 {
 		p.askedAt = now

@@ -212,3 +212,19 @@ func TestARelayedHostThatIsFencedUnderAFloodSoonComesBack(t *testing.T) {
 		})
 	}
 }
+
+// Each round trip costs this host a second, so it has time for the word that it is behind, and for two more.
+func TestAHostThatIsShortOfCPUCatchesUpBeforeItMustShed(t *testing.T) {
+	scriptOn(t, func(w *world) { twoTenants(w); w.maxUpdate = 2000 }, func(w *world) {
+		l := w.newHeavy(6)
+		other := &heavy{world: w, host: l.host, tenant: w.tenants[0], groups: l.groups}
+		other.addGroups()
+		l.host.starved = timing.Renew
+		w.lasting(2*timing.Lease, w.begin("starve", false, l.host), func() { l.host.starved = 0 })
+		w.pass(timing.Late)
+		l.replaceRules()
+		other.replaceRules()
+		l.expectLit(2 * timing.Lease)
+		l.expectShed(false)
+	})
+}
