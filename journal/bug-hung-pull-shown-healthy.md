@@ -1,5 +1,7 @@
 # `status` is healthy while a pull hangs
 
+*Superseded by [One way to pull](pulls.md).*
+
 Found by a model tester of the fix of bug 64.
 
 **How it showed.** Full-sized TCP packets to a host were dropped. Its new VM stayed `starting`, and `status` said healthy.

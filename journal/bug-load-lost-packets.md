@@ -1,5 +1,7 @@
 # A grant waited for a load that had lost packets
 
+*Superseded by [One way to pull](pulls.md).*
+
 The lossy load of bug 82. The audit found it, and its limit was [loosened at the time](bug-limits-loosened.md).
 
 **How it showed.** A host got its first VM of a tenant while packets were being lost, and that tenant's next grant took 400 ms or more. The audit allows 250 ms.

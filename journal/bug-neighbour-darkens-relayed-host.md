@@ -1,5 +1,7 @@
 # One tenant's large change darkens a relayed host
 
+*Superseded by [One way to pull](pulls.md).*
+
 Found by a model tester of the core, after 0.3.0.
 
 **How it showed.** A host reached only witnesses. One tenant added 2,000 rules in one change, and the host was dark for all its tenants until the cut ended.

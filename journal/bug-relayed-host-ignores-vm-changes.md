@@ -1,5 +1,7 @@
 # A relayed host never stops or deletes a VM
 
+*Superseded by [One way to pull](pulls.md).*
+
 Found by a model tester of the core, after 0.3.0.
 
 **How it showed.** A host reached only witnesses. A VM there was deleted and ran on, dark. Another was stopped, and passed traffic for as long as the cut lasted.

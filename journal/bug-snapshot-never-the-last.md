@@ -1,5 +1,7 @@
 # A slow snapshot was never the last
 
+*Superseded by [One way to pull](pulls.md).*
+
 Part of bugs 78 and 82. The simulation found it, and the case was then left out of its seeds.
 
 **How it showed.** A host that took longer over a snapshot than replicas keep changes (30 s) needed another at once, and stayed dark for as long as changes went on.

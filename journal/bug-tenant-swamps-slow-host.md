@@ -1,5 +1,7 @@
 # One tenant's edits darkened a host that was short of CPU
 
+*What it leaves open about leases is superseded by [A flooded host sheds the tenant](shedding.md).*
+
 Part of bug 78. The bench showed it at 4,000 hosts ([host-lag.md](host-lag.md#which-hosts-count)).
 
 **How it showed.** On three controllers and three kernel hosts, one agent shared its core with 40 busy loops. A tenant there added and removed 200 rules, up to 200 times a second, for 25 s.

@@ -1,5 +1,7 @@
 # The link: sealed datagrams that any replica can send
 
+*Its part on pulls is superseded by [One way to pull](pulls.md).*
+
 ## The problem
 
 In 0.2.3 one paced TCP stream to one replica carried a host's policy and its lease. A lost packet stalled it for 200 ms, and a round to 4,000 hosts nearly always lost one:
