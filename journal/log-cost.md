@@ -40,6 +40,10 @@ The first form had a member with no vote put off every answer. A leader that loo
 At `kestrel-peak` on a quiet machine (af13c3b7; 7.7 cores), reading peers' messages took 6.4% of the controllers' CPU, writing the log 3.6% and proposing 1.6%. That is 0.9 cores, with the replicas' reports to the leader.
 Go's scheduler took 12%, for all parts together. A commit took 2.4 ms on average. **With three voters and few reads, nothing here made an entry cheaper.**
 
+**Nine controllers were not shown to serve more than three.** The one pair of runs, at 10,000 changes a second on 400 hosts, was on a machine with no cores to spare, and nine refused 16% against 2.5%. Only its shares mean anything.
+On a member with no vote, messages and the log took 6 to 7%, and applying 47 to 58%. So the applier is what repeats now. A tenth of that was the history's queue, which copied its records as it grew. It now begins with room for as many as the last flush took, which was not timed.
+Cutting it into short runs was tried first, and dropped: each run writes a mark, which changed what a torn file keeps.
+
 | option | why it was not built |
 | --- | --- |
 | Reads under a leader's lease | Their safety would rest on clocks, and an election could no longer start on a refusal. |

@@ -19,6 +19,8 @@ const (
 	flushEvery = time.Second
 	// maxQueued is about how many bytes wait for a disk that hangs or fails. Past that they are given up, and leave a gap.
 	maxQueued = 256 << 20
+	// longRun is about as many records as gather between two flushes while the disk keeps up.
+	longRun = 32 << 10
 	// stallTime is how long records may wait before that is reported.
 	stallTime = 10 * time.Second
 )
@@ -36,6 +38,8 @@ type queue struct {
 	runs    []run
 	bytes   int
 	applied id.Version
+	// lastRun is how many records the latest run has. The next begins with room for as many, or the applier would copy each several times.
+	lastRun int
 	// loaded is the version of the last snapshot. Until that is written, the gap before it is not known.
 	loaded id.Version
 	// Sync waits for settled, up to which records are durable or given up, to reach wanted.
@@ -87,13 +91,14 @@ func (s *Store) Add(through id.Version, records []state.Record) {
 		q.runs, q.bytes, q.settled = nil, 0, q.applied
 	}
 	if len(q.runs) == 0 {
-		q.runs = append(q.runs, run{after: q.applied})
+		q.runs = append(q.runs, run{after: q.applied, records: make([]state.Record, 0, q.lastRun+q.lastRun/8)})
 	}
 	if q.waiting.IsZero() {
 		q.waiting = time.Now()
 	}
 	last := &q.runs[len(q.runs)-1]
 	last.through, last.records = through, append(last.records, records...)
+	q.lastRun = min(len(last.records), longRun)
 	if q.bytes, q.applied = q.bytes+weigh(through-q.applied, records), through; q.bytes > maxQueued/16 {
 		s.flushSoon()
 	}

@@ -30,6 +30,7 @@ func zipf(r *rand.Rand, tenants int) func() id.Tenant {
 func TestAFullHistoryOfManyTenantsIsThinnedCheaplyAndFairly(t *testing.T) {
 	const size, tenants, changes = 1 << 20, 200, 10_000
 	s := open(t, t.TempDir(), size)
+	s.flushing.Store(true) // a flush in the background would end files at other places in each run
 	draw, made, filling := zipf(rand.New(rand.NewPCG(1, 1)), tenants), map[id.Tenant]int{}, 0
 	for v := id.Version(1); v <= changes; v++ {
 		tenant := draw()
