@@ -30,6 +30,8 @@ const (
 	hostsPerBusyCore = 100
 	// changesPerCore is as many a second as the controllers and the driver can take on one of their own.
 	changesPerCore = 750
+	// readsPerThread is as many a second as a thread of the driver can make and check, with time to spare.
+	readsPerThread = 2500
 )
 
 // layOut keeps a large fleet off the controllers' cores, as machines of its own would, with a worker of one thread for
@@ -38,7 +40,9 @@ func (r *run) layOut(packed, keepers int) (l layout) {
 	all, fleet := allowedCores(), &r.spec.Fleet
 	hostCores := len(all) * 5 / 8
 	apart := len(all) >= 16 && packed >= hostsPerBusyCore*hostCores && fleet.HostCores+fleet.ControllerCores == 0
+	reads := 0
 	for _, phase := range r.spec.Phases {
+		reads = max(reads, int(phase.ReadsPerS))
 		apart = apart && int(phase.ChangesPerS) <= changesPerCore*(len(all)-hostCores)
 	}
 	if r.stubs > 0 && len(all) >= 16 && fleet.ControllerCores == 0 {
@@ -57,7 +61,7 @@ func (r *run) layOut(packed, keepers int) (l layout) {
 	if apart {
 		rest := all[hostCores:]
 		l.hosts = share{all[:hostCores], max(1, hostCores/l.workers)}
-		l.controllers, l.driver = share{rest, max(4, len(rest)/keepers)}, share{rest, max(4, len(rest)/3)}
+		l.controllers, l.driver = share{rest, max(4, len(rest)/keepers)}, share{rest, max(4, len(rest)/3, min(reads/readsPerThread, len(rest)/2))}
 		return l
 	}
 	take := func(n int) (cores []int) {
