@@ -9,3 +9,8 @@ edits:
       Behind: len(c.grants) > 0
     new: |
       Behind: true
+  - file: internal/core/lease/holder.go
+    old: |
+      now.Sub(h.appealed) < replyTime
+    new: |
+      true

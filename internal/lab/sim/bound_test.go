@@ -152,6 +152,27 @@ func TestAPanelThatIsRetiredWholeAddsToNoWait(t *testing.T) {
 	})
 }
 
+// Those that have lost their seats die before they can give a last word.
+func TestAPanelThatIsRetiredWholeAndDiesAddsToNoWait(t *testing.T) {
+	scriptOn(t, oneTenantOnTenHosts, func(w *world) {
+		h, unseated := w.onlyHost(), w.truth.Ledger().Panel().Seats[1:]
+		w.deafenFor(20*time.Second, w.hostByID(unseated[0].Host))
+		w.unseatMost(h)
+		w.every(func() time.Duration { return timing.Step }, func() bool {
+			if w.truth.Ledger().PanelChanging() {
+				return true
+			}
+			for _, seat := range unseated {
+				w.reboot(w.hostByID(seat.Host))
+			}
+			return false
+		})
+		w.pass(2 * time.Second)
+		w.deafenFor(12*time.Second, h)
+		w.expectConfirmed(bound)
+	})
+}
+
 // Those that have lost their seats run on, and acknowledge no fence. Their last words stand in for that.
 func TestUnseatingMostWitnessesAddsToNoWait(t *testing.T) {
 	scriptOn(t, oneTenantOnTenHosts, func(w *world) {
