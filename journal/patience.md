@@ -46,7 +46,8 @@ They cost the most, since whatever is sent to them may have arrived.
 | --- | --- | --- |
 | As first built, simulated, on the seed that lost two batches in a row | 7.9 s | 9.2 s |
 | The same on the bench, 30 hosts; 4,000 hosts on a busy machine | | 9.4 s; 11.5 s |
-| A host that hears no witness asks for no vouch and no grant | 5.5 s at most | 7.5 s at most |
+| A host that hears no witness asks for no vouch and no grant: the bound | 5.5 s | 7.5 s |
+| The same on the bench, 30 hosts | | 6.8 s |
 
 In the first row all witnesses relayed to one replica, its batches were lost for 750 ms, and so they vouched, which began the wait again. Among thousands of deaf hosts any such hiccup finds one.
 A witness cannot simply refuse a host that has missed its answers, for that host may be well again, in an outage. So a witness replies to every request, with a receipt if not a vouch, and the host decides.
@@ -62,6 +63,17 @@ Keeping unseated witnesses informed of fences would also have worked, but needs 
 
 A host with no session rested a second after any answer, since it might have to wait its turn. If its join was proposed and lost, that second was wasted, and one seed in about 450 of `TestAHostFlushedInAnOutageIsServedSoonAfterIt` failed.
 The answer now says whether the join was proposed, and the host then asks again after 100 ms and four round trips.
+
+## Measured
+
+The slowest accepted change that was due during the fault. Each is one run, on a shared machine so busy that the bench called its times inconclusive. None allowed a packet wrongly where that count was kept.
+
+| fault | 30 hosts, 50 changes a second | 4,000 hosts, most of them stubs, 2,000 a second |
+| --- | --- | --- |
+| A zone loses power with the leader | 5.3 s | 7.0 s |
+| A zone is not heard | 5.9 s | 6.0 s, but 10 s as it returned |
+
+The large runs came before the scheduler, and refused thousands of changes. Their zones also took 10 and 24 s to return, and dropped allowed packets meanwhile.
 
 ## What it costs
 

@@ -1,8 +1,8 @@
 about: A host that goes on asking is never fenced, whatever it holds up.
 tests:
-  - package: internal/lab/sim
-    run: TestAHostThatCannotPullHoldsABarrierNoLonger
-    says: for a change to be confirmed
+  - package: internal/core/lease
+    run: TestDeadHostsEarnASlowOneNoPatience
+    says: enforced is false
 edits:
   - file: internal/core/lease/patience.go
     old: |

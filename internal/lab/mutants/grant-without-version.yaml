@@ -1,7 +1,7 @@
 about: A host uses a grant before its filter holds the version that came with it.
 tests:
   - package: internal/lab/sim
-    run: TestAHostThatCannotPullHoldsABarrierNoLonger
+    run: TestManySlowHostsHoldABarrier
     says: No lease without what was confirmed
 edits:
   - file: internal/host/agent/lease.go

@@ -168,6 +168,11 @@ func TestManySlowHostsHoldABarrierForThirtySixSeconds(t *testing.T) {
 		}
 		w.after(28*time.Second, w.expectNoFence)
 		w.expectConfirmed(36 * time.Second)
+		for _, h := range w.hosts {
+			if h.pullTime != 0 && h.leased() && h.holds(w.tenants[0].id) {
+				w.fail(StaleLease, "%s has a lease and the tenant, though it cannot have pulled the change", h.name)
+			}
+		}
 	})
 }
 
