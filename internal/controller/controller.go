@@ -182,6 +182,7 @@ func (c *controller) run(ctx context.Context) error {
 	group.Go(func() error { c.takeSeat(ctx, record); return nil })
 	group.Go(func() error { return c.serveLocally(ctx) })
 	group.Go(func() error { c.writes.Run(ctx); return nil })
+	group.Go(func() error { c.writes.WatchProcessors(ctx); return nil })
 	for lane := range c.turnWanted {
 		group.Go(func() error { return c.laneLoop(ctx, socket, lane) })
 	}

@@ -112,9 +112,11 @@ func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
 	if r.Class == Revocation && (r.needsSlot() || now.Sub(a.revokedAt) >= timing.Turn) {
 		return true // only a run of revocations is a flood, and the slot spaces out huge ones
 	}
+	// Other controllers see the same room, and what they start shows only once it is applied. So each takes a part.
+	const sharers = 3
+	budget, reserved := c.fleet.budget(sharers*commit), c.owed-c.fleet.sent
 	// A tenant that owes a small part of the budget is not why hosts are behind.
-	budget := c.fleet.budget(commit)
-	return a.owed == 0 || c.owed < budget || a.owed+r.Impact.Deliveries < budget/32
+	return a.owed == 0 || c.fleet.sent+sharers*reserved < budget || a.owed+r.Impact.Deliveries < budget/32
 }
 
 // heldAgain notes that hosts have held a tenant's request for long. It reports whether that has gone on for longer than a hiccup.

@@ -41,6 +41,9 @@ func (f *fleet) add(c *Change, a *account) {
 	}
 	f.unacknowledged = append(f.unacknowledged, debt{c.Version, c.At, a, c.Deliveries, f.sent < c.Deliveries})
 	f.sent += c.Deliveries
+	if c.Deliveries > allowanceBurst*c.Reach { // whichever controller took it
+		f.floodedAt = c.At
+	}
 }
 
 // acknowledge returns the debts that have ended.
@@ -75,7 +78,7 @@ func (f *fleet) measure(now time.Time, d *debt) {
 	}
 	if d.at.Sub(f.floodedAt) > timing.Retry+2*took { // no flood was ahead of it
 		f.usualOf += d.deliveries - f.usualOf/1024
-		f.usual += time.Duration(float64(took-f.usual) * float64(d.deliveries) / float64(f.usualOf))
+		f.usual += time.Duration(float64(min(took, timing.Retry)-f.usual) * float64(d.deliveries) / float64(f.usualOf))
 	}
 }
 

@@ -15,19 +15,42 @@ type recovery struct {
 	electing bool
 	// until is when the last backlog should be gone.
 	until time.Time
+	// calmAt is when the backlog is taken to be gone, unless a line stands before then.
+	calmAt time.Time
 	// overloadedAt is when a whole lane was last too long.
 	overloadedAt time.Time
+	// starved says that short stalls are for want of a core, which is overload.
+	starved bool
 	// ranAt is when this process was last seen to run, if that is watched.
 	ranAt time.Time
 }
 
 // lose takes time that has just been lost. A controller that was overloaded before has nothing to spare, and would only build up a line.
 func (r *recovery) lose(now time.Time, lost time.Duration) {
-	if !r.down && now.Sub(r.overloadedAt) < lost+timing.Turn {
+	overloaded := now.Sub(r.overloadedAt) < lost+timing.Turn || r.starved && lost < timing.Turn/2
+	if overloaded && !r.down {
 		return
 	}
 	if until := now.Add(min(10*lost, timing.Recovery)); until.After(r.until) {
 		r.until = until
+	}
+	// Clients come back within about the time for which they were kept waiting.
+	r.keepWatch(now.Add(lost + timing.Turn/2))
+}
+
+func (r *recovery) keepWatch(until time.Time) {
+	if until.After(r.calmAt) {
+		r.calmAt = until
+	}
+}
+
+// noteLine says whether a line stands. A grace that outlasted its backlog would let the next flood in.
+func (r *recovery) noteLine(now time.Time, stands bool) {
+	switch {
+	case now.After(r.calmAt):
+		r.until = time.Time{}
+	case stands:
+		r.keepWatch(now.Add(timing.Turn / 2))
 	}
 }
 

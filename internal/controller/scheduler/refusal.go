@@ -50,7 +50,7 @@ func (s *Scheduler) logRefuses(now time.Time, r *Request) bool {
 		return false
 	case s.sheds(now, r, token) || s.sheds(now, r, &l.all):
 		limit = timing.Retry / 3 // so that few wait until they are overdue
-	case r.urgent() && !w.hindered(now):
+	case r.urgent() && !s.hindered(now):
 		limit = timing.Retry
 	case w.crowded(now):
 		limit = timing.Turn / 4
@@ -83,7 +83,7 @@ func (s *Scheduler) hostsRefuse(now time.Time, r *Request) bool {
 	if flow == nil || flow.heldSince.IsZero() || flow.queued < s.usage.servedIn(r.Tenant, limit) {
 		return false
 	}
-	if held := now.Sub(flow.heldSince); held < timing.Retry || held < limit && flow.queued < smallBacklog {
+	if held := now.Sub(flow.heldSince); held < timing.Retry || held < limit && flow.line.Len()*r.logCost() < smallBacklog {
 		return false // credit takes some round trips to grow
 	}
 	flow.refusedAt = now
@@ -126,7 +126,7 @@ func (s *Scheduler) overdue(now time.Time, t *Ticket) Outcome {
 	late := !now.Before(t.Deadline) || s.sheds(now, &t.Request, t.flow)
 	var refused bool
 	switch {
-	case !t.flow.heldSince.IsZero() && !s.credit.covers(now, &t.Request, s.window.commit):
+	case !t.flow.heldSince.IsZero() && !s.hasCredit(now, &t.Request):
 		floods := s.credit.heldAgain(now, t.Tenant)
 		late = late || floods && t.urgent() && !t.InDoubt && !t.needsSlot()
 		refused = late && (s.credit.swamps(&t.Request) || !s.recovery.active(now))
@@ -144,7 +144,13 @@ func (s *Scheduler) overdue(now time.Time, t *Ticket) Outcome {
 // sheds reports whether a request is urgent, and in a line that has lately had to refuse one.
 // Its sender then learns at once whether it will be in force soon.
 func (s *Scheduler) sheds(now time.Time, r *Request, line *node) bool {
-	return r.urgent() && !r.InDoubt && line.refusing(now) && !s.window.hindered(now)
+	return r.urgent() && !r.InDoubt && line.refusing(now) && !s.hindered(now)
+}
+
+// hindered reports that revocations should wait, since the log is slow for a reason that will pass.
+// Once their line has stood for longer than an election or a handover takes, the log is simply that slow.
+func (s *Scheduler) hindered(now time.Time) bool {
+	return s.window.stopped(now) || s.window.hindered(now) && s.urgent.pace.age < 2*timing.Turn
 }
 
 // betterElsewhere reports that the line is this controller's fault. A refusal for overload would keep its clients here.

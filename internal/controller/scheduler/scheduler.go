@@ -155,6 +155,9 @@ func (s *Scheduler) SetLeader(leader Peer) {
 // Accepted writes must leave enough processors to refuse the rest, or that input would pile up unseen.
 func (s *Scheduler) SetRunQueue(waited time.Duration) { s.window.runQueue = waited }
 
+// SetStarved reports whether other processes keep this one from its cores.
+func (s *Scheduler) SetStarved(starved bool) { s.window.starved, s.recovery.starved = starved, starved }
+
 // Tick says that this process runs. If it is ever called, a longer gap than TickInterval counts as a pause.
 func (s *Scheduler) Tick(now time.Time) {
 	s.wake(now)
@@ -185,6 +188,7 @@ func (s *Scheduler) Step(now time.Time) Effects {
 	for len(s.checks) > 0 && s.checks[0].ticket.Outcome != Waiting {
 		s.checks[0], s.checks = check{}, s.checks[1:]
 	}
+	s.recovery.noteLine(now, s.urgent.pace.age+s.ordinary.pace.age > timing.Beat)
 	out := Effects{Decided: s.decided, Send: s.slot.outbox, Again: s.slot.again}
 	if len(s.checks) > 0 {
 		out.Again = earlier(out.Again, s.checks[0].at)
@@ -232,7 +236,7 @@ func (s *Scheduler) mayStart(now time.Time, n *node) bool {
 	}
 	tenant := id.Tenant(n.name)
 	others := s.load() - s.urgent.tenant(tenant).load - s.ordinary.tenant(tenant).load + s.usage.rivalsLoad(tenant, s.window.commit)
-	if now.Sub(n.since) > timing.SlowCommit+s.window.commit {
+	if now.Sub(n.since) > timing.SlowCommit+s.window.commit && !s.recovery.active(now) {
 		return n.load < own+others/16
 	}
 	return n.load < own+others/2
@@ -272,7 +276,7 @@ func (s *Scheduler) startNext(now time.Time) bool {
 
 // acquire takes a request's credit and slot, or neither. Then the one that it lacks will wake its flow.
 func (s *Scheduler) acquire(now time.Time, t *Ticket) bool {
-	if !s.credit.covers(now, &t.Request, s.window.commit) {
+	if !s.hasCredit(now, &t.Request) {
 		s.slot.giveUp(now, &t.Request) // other tenants must not wait for this one's hosts
 		s.credit.parked = append(s.credit.parked, t.flow)
 		t.flow.heldSince = cmp.Or(t.flow.heldSince, now)
@@ -283,6 +287,14 @@ func (s *Scheduler) acquire(now time.Time, t *Ticket) bool {
 	}
 	s.credit.reserve(now, &t.Request)
 	return true
+}
+
+// hasCredit lets the small writes of a backlog pass, since they stand for all the allowance that its tenants could not use.
+func (s *Scheduler) hasCredit(now time.Time, r *Request) bool {
+	if s.recovery.active(now) && r.Impact.Ops <= allowanceBurst && !s.credit.swamps(r) {
+		return true
+	}
+	return s.credit.covers(now, r, s.window.commit)
 }
 
 // unpark has some flows try again, and empties their list.

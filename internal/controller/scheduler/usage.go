@@ -153,7 +153,7 @@ func (s *Scheduler) workOutShares(now time.Time) {
 		return both
 	}
 	u.ordinary, u.urgent, u.overdue, u.rivalled = within(&s.ordinary, timing.Turn), both, both, 0
-	if !s.window.hindered(now) {
+	if !s.hindered(now) {
 		u.urgent, u.overdue = within(&s.urgent, timing.Retry), within(&s.urgent, timing.Retry/3)
 	}
 	if rivals := u.elsewhere[u.rival]; rivals > 0 {

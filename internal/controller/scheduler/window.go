@@ -30,6 +30,7 @@ type window struct {
 	quickest time.Duration
 	// runQueue is how long input last waited for a processor.
 	runQueue time.Duration
+	starved  bool
 
 	// workedAt is when the log last finished anything, or had nothing to do.
 	workedAt time.Time
@@ -41,7 +42,7 @@ type window struct {
 func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
 	cost, took, unhindered := t.logCost(), now.Sub(t.started), t.ahead < slowWindow
 	narrower := min(w.size, load) - cost/2
-	if (unhindered || cost > slowWindow) && took > timing.SlowCommit/2 && took > 16*w.runQueue {
+	if (unhindered || cost > slowWindow) && took > timing.SlowCommit/2 && took > 16*w.runQueue && !w.starved {
 		w.slowAt = now
 	}
 	if unhindered || took < w.commit {
@@ -51,9 +52,9 @@ func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
 		w.quickest = took
 	}
 	switch {
-	case w.runQueue > timing.Crowded && !backlog:
+	case !backlog && (w.runQueue > timing.Crowded || w.starved && took > timing.Retry/2+2*w.quickest):
 		w.size, w.narrowedAt, w.crowdedAt = max(narrower, w.least), now, now
-	case took > timing.SlowCommit, took > w.commit+timing.Retry/2:
+	case took > timing.SlowCommit, took > w.commit+timing.Retry/2 && !backlog:
 		w.size, w.narrowedAt = max(narrower, min(w.size, max(slowWindow, w.least))), now
 	case backlog, w.runQueue < timing.Crowded/2 && now.Sub(w.narrowedAt) >= timing.Turn:
 		w.size = min(w.size+cost, maxWindow)
@@ -68,10 +69,11 @@ func (w *window) own() int {
 	return max(ownWindow, min(int(ownRate*requestCost*w.quickest.Seconds()), w.size/2))
 }
 
+func (w *window) stopped(now time.Time) bool { return now.Sub(w.workedAt) > timing.SlowCommit/2 }
+
 // hindered reports that the log is slow for a reason that refusals would not cure, such as an election or a huge change.
 func (w *window) hindered(now time.Time) bool {
-	stopped := now.Sub(w.workedAt) > timing.SlowCommit/2
-	return stopped || now.Sub(w.slowAt) < 2*timing.Turn && !w.crowded(now)
+	return now.Sub(w.slowAt) < 2*timing.Turn && !w.crowded(now)
 }
 
 // slow reports that even a write with little ahead of it takes long.

@@ -65,8 +65,8 @@ func (c *Change) outline() Impact {
 
 // Cost is what a tenant's change turned out to cost, in the terms of Impact.
 type Cost struct {
-	Tenant                   id.Tenant
-	Edits, Hosts, Deliveries int
+	Tenant                          id.Tenant
+	Edits, Hosts, Reach, Deliveries int
 }
 
 // CostOf takes the command that was applied last. The result is zero unless that is a tenant's change.
@@ -74,7 +74,7 @@ func (s *State) CostOf(c *Command) Cost {
 	if c.Change == nil {
 		return Cost{}
 	}
-	cost := Cost{Tenant: c.Change.Tenant, Edits: len(c.Change.Edits)}
+	cost := Cost{Tenant: c.Change.Tenant, Edits: len(c.Change.Edits), Reach: s.Ledger().Reach(c.Change.Tenant)}
 	cost.Hosts, cost.Deliveries = s.Ledger().LastCost()
 	return cost
 }

@@ -38,7 +38,7 @@ func (r Request) forScheduler() scheduler.Request {
 // plant is one controller's share of a cluster, on a simulated clock: a log and hosts that each work off one line.
 type plant struct {
 	*Queue
-	commit                  atomic.Int64 // a time.Duration
+	commit, trip            atomic.Int64 // each a time.Duration
 	perCommand, perHostEdit time.Duration
 	pause                   context.CancelFunc // until run is called again
 	faulty                  atomic.Bool        // other controllers are much quicker
@@ -68,6 +68,7 @@ func simulate(t *testing.T, logRate int, play func(*testing.T, *plant)) {
 		p.run(t)
 		go p.report(t.Context())
 		p.commit.Store(int64(2 * time.Millisecond))
+		p.trip.Store(int64(2 * time.Millisecond))
 		p.write(Request{}, new(tally))
 		time.Sleep(2 * timing.Lease)
 		play(t, p)
@@ -104,11 +105,11 @@ func (p *plant) report(ctx context.Context) {
 
 // apply returns a change's version, and how long hosts take to have it.
 func (p *plant) apply(r Request, elsewhere bool) (id.Version, time.Duration) {
-	lag := 2*time.Millisecond + p.line(&p.hostsFree, p.perHostEdit*time.Duration(r.Edits*r.Hosts))
+	lag := time.Duration(p.trip.Load()) + p.line(&p.hostsFree, p.perHostEdit*time.Duration(r.Edits*r.Hosts))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.acknowledged = append(p.acknowledged, time.Now().Add(lag))
-	version, cost := id.Version(len(p.acknowledged)), state.Cost{Tenant: r.Tenant, Edits: r.Edits, Hosts: r.Hosts, Deliveries: r.Edits * r.Hosts}
+	version, cost := id.Version(len(p.acknowledged)), state.Cost{Tenant: r.Tenant, Edits: r.Edits, Hosts: r.Hosts, Reach: r.Hosts, Deliveries: r.Edits * r.Hosts}
 	p.Applied(scheduler.Change{Cost: cost, Version: version, Bytes: r.Bytes, Elsewhere: elsewhere})
 	return version, lag
 }
@@ -506,6 +507,76 @@ func TestOneTenantsHugeRevocationsCostOthersNoRefusal(t *testing.T) {
 			others := p.offer(peak, 5*time.Second, p.kestrel)
 			p.all.Wait()
 			want(t, "the others", others, len(others.refused) == 0 && len(its.refused) > 0)
+		})
+	}
+}
+
+func TestAChangeOfLeaderCostsNoRefusalAndLetsNoLaterFloodIn(t *testing.T) {
+	t.Parallel()
+	for _, calm := range []time.Duration{0, 2 * time.Second} {
+		simulate(t, 7*peak, func(t *testing.T, p *plant) {
+			p.SetLeader(2)
+			p.write(Request{}, new(tally))
+			time.Sleep(calm)
+			burst := p.offer(20*peak, time.Second, p.kestrel)
+			p.all.Wait()
+			want(t, fmt.Sprint("a burst after ", calm), burst, (len(burst.refused) == 0) == (calm == 0))
+		})
+	}
+}
+
+func TestAChangeOfLeaderDoesNotStopTheSheddingOfAFlood(t *testing.T) {
+	t.Parallel()
+	simulate(t, 4*peak, func(t *testing.T, p *plant) {
+		p.offer(15*peak, 2*time.Second, p.kestrel)
+		time.Sleep(2 * time.Second)
+		p.SetLeader(2)
+		flood := p.offer(15*peak, 2*time.Second, p.kestrel)
+		p.all.Wait()
+		want(t, "the flood", flood, p99(flood.revoked) < 250*time.Millisecond)
+	})
+}
+
+func TestHostsThatAreAllFarOrSilentHoldNoOrdinaryWorkBack(t *testing.T) {
+	t.Parallel()
+	for _, trip := range []time.Duration{400 * time.Millisecond, 1500 * time.Millisecond, timing.Lease} {
+		simulate(t, 10*peak, func(t *testing.T, p *plant) {
+			all := p.offer(2*peak, 10*time.Second, p.kestrel)
+			time.Sleep(time.Second)
+			p.trip.Store(int64(trip))
+			p.all.Wait()
+			want(t, trip.String(), all, len(all.refused)+all.stalled == 0 && p99(all.served) < trip+timing.Retry)
+		})
+	}
+}
+
+func TestAJobGetsAllThatHostsCanTake(t *testing.T) {
+	t.Parallel()
+	for _, edits := range []int{1, 100, 5000} {
+		simulate(t, 30*peak, func(t *testing.T, p *plant) {
+			p.perHostEdit = 25 * time.Nanosecond // the job takes half of each host's time
+			p.trip.Store(int64(20 * time.Millisecond))
+			others := p.offer(peak, 7*time.Second, p.kestrel)
+			time.Sleep(time.Second)
+			job := p.offer(5000/edits, 6*time.Second, always(Request{Tenant: 10_000, Edits: edits, Hosts: 4000}))
+			p.all.Wait()
+			want(t, "the job", job, len(job.refused) == 0 && p99(job.served) < time.Second)
+			want(t, "the others", others, len(others.refused) == 0 && p99(others.revoked) < 600*time.Millisecond)
+		})
+	}
+}
+
+func TestAStallForWantOfACoreIsNoPause(t *testing.T) {
+	t.Parallel()
+	for _, starved := range []bool{false, true} {
+		simulate(t, 7*peak, func(t *testing.T, p *plant) {
+			p.do(func(time.Time) { p.scheduler.SetStarved(starved) })
+			p.pause()
+			time.Sleep(300 * time.Millisecond)
+			p.run(t)
+			burst := p.offer(30*peak, time.Second/2, p.kestrel)
+			p.all.Wait()
+			want(t, fmt.Sprint("starved: ", starved), burst, (burst.refusedRevocations > 0) == starved)
 		})
 	}
 }
