@@ -14,6 +14,9 @@ type backlog struct {
 	mu          sync.Mutex
 	revocations int
 	done        chan struct{} // closed when none of those is left
+
+	others     chan struct{} // closed once the other controllers have had their moment
+	releasedAt time.Time     // when a call last left it
 }
 
 // hold counts a revocation as held back, until its next attempt has ended and it calls the result.
@@ -44,6 +47,47 @@ func (b *backlog) yield(ctx context.Context, most time.Duration) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// largeBacklog is how many held calls are worth spreading over the controllers.
+const largeBacklog = 64
+
+// awaitOthers gives the other controllers a moment to come back, before the first call of a large backlog leaves.
+// They return within that of each other, and the first would otherwise get all of it.
+func (c *Client) awaitOthers() {
+	b := &c.backlog
+	b.mu.Lock()
+	first := time.Since(b.releasedAt) > c.cfg.AttemptTimeout && c.parked.Load() >= largeBacklog
+	if first {
+		b.others = make(chan struct{})
+	}
+	others := b.others
+	b.releasedAt = time.Now()
+	b.mu.Unlock()
+	if first {
+		c.findOthers()
+		close(others)
+	} else if others != nil {
+		<-others
+	}
+}
+
+func (c *Client) findOthers() {
+	ctx, cancel := context.WithTimeout(context.Background(), leftBehind)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, e := range c.endpoints {
+		all.Go(func() {
+			for e.standing.Load() == failed {
+				if c.ready(ctx, e) {
+					e.standing.Store(working)
+				} else if !sleep(ctx, leftBehind/8) {
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
 }
 
 // revokes reports whether a call may take access away.

@@ -54,3 +54,41 @@ func TestAnOutagesGrantsWaitForItsRevocationsButNotForLong(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOutagesBacklogIsSpreadOverControllersThatReturnTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls, outage = 900, 5 * time.Second
+		var served [3]atomic.Int32
+		var firstAnswer atomic.Pointer[time.Time]
+		back := time.Now().Add(outage)
+		controller := func(i int) http.HandlerFunc {
+			return func(w http.ResponseWriter, r *http.Request) {
+				if now := time.Now(); i == 0 && now.After(back) {
+					firstAnswer.CompareAndSwap(nil, &now)
+				}
+				if first := firstAnswer.Load(); first == nil || time.Since(*first) < time.Duration(i)*100*time.Millisecond {
+					noQuorum(w, r)
+					return
+				}
+				served[i].Add(1)
+				enforced(w, r)
+			}
+		}
+		tenant, _ := connect(t, client.Config{}, controller(0), controller(1), controller(2))
+		var all sync.WaitGroup
+		for range calls {
+			all.Go(func() {
+				if _, err := tenant.Change(t.Context(), []client.Edit{{DeleteVM: "a"}}); err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(outage / calls)
+		}
+		all.Wait()
+		for i := range served {
+			if n := served[i].Load(); n < calls/4 {
+				t.Errorf("controller %d got %d of %d calls", i, n, calls)
+			}
+		}
+	})
+}

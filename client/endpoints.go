@@ -93,6 +93,7 @@ func (c *Client) scout(ctx context.Context, giveUp time.Time) bool {
 		return false
 	}
 	if c.anyWorks() {
+		c.awaitOthers()
 		<-c.scouts // which lets the next call find that out
 		return false
 	}

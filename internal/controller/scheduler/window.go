@@ -54,6 +54,8 @@ func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
 	switch {
 	case !backlog && (w.runQueue > timing.Crowded || w.starved && took > timing.Retry/2+2*w.quickest):
 		w.size, w.narrowedAt, w.crowdedAt = max(narrower, w.least), now, now
+	case backlog && took > timing.SlowCommit:
+		w.size = max(narrower, min(w.size, maxWindow/4))
 	case took > timing.SlowCommit, took > w.commit+timing.Retry/2 && !backlog:
 		w.size, w.narrowedAt = max(narrower, min(w.size, max(slowWindow, w.least))), now
 	case backlog, w.runQueue < timing.Crowded/2 && now.Sub(w.narrowedAt) >= timing.Turn:
