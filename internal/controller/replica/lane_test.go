@@ -152,3 +152,15 @@ func TestAGrantNeverWaitsForAnotherReplicasRound(t *testing.T) {
 		t.Errorf("the host is at %d, and its answer has %d bytes from %d", head, len(u.Edits), u.From)
 	}
 }
+
+func TestALaneTalliesNoHostThatIsLoading(t *testing.T) {
+	s := racked(t, 1, 1)
+	v := s.apply(&state.Command{Rollout: new(rollout.Command)}).Version
+	for _, loading := range [][]id.Tenant{{5}, nil} {
+		s.hearFrom(s.up[0], &wire.Ack{Token: 77, Head: v, Leased: true, Loading: loading})
+		s.step()
+		if known := s.tracker.Ack(0).Loading; !slices.Equal(known, loading) {
+			t.Errorf("it has said %v, and the step takes it that it is loading %v", loading, known)
+		}
+	}
+}

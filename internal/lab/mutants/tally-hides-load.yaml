@@ -1,5 +1,8 @@
 about: A tally stands for a host that is still loading a tenant.
-sim: No needless drop
+tests:
+  - package: internal/controller/replica
+    run: TestALaneTalliesNoHostThatIsLoading
+    says: is loading []
 edits:
   - file: internal/controller/replica/tidings.go
     old: |
