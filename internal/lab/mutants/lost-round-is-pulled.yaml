@@ -1,7 +1,7 @@
-about: A host that has lost one round of large edits must pull them.
+about: A host that has lost a round of large edits twice must pull them.
 tests:
   - package: internal/lab/sim
-    run: TestARoundThatIsLostIsRepeatedWithNoPull
+    run: TestARoundThatIsLostTwice
     says: a host pulled an update
 edits:
   - file: internal/controller/replica/send.go

@@ -236,6 +236,13 @@ func TestARoundThatIsLostIsRepeatedWithNoPull(t *testing.T) {
 	})
 }
 
+// The second loss has its hosts chased one by one.
+func TestARoundThatIsLostTwiceIsRepeatedWithNoPull(t *testing.T) {
+	scriptOn(t, func(w *world) { oneRack(w); w.maxUpdate, w.voters, w.nonVoters = 200, 1, 0 }, func(w *world) {
+		w.expectNoPull(func() { w.after(2*timing.MinChase, w.net.cut(w.controllerNodes(nil), w.machineNodes())) })
+	})
+}
+
 func TestADeadRelayCostsItsRackOneChase(t *testing.T) {
 	scriptOn(t, oneRack, func(w *world) {
 		tenant := w.fillRack()
