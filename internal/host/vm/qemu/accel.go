@@ -12,9 +12,13 @@ import (
 type accelerator struct {
 	option string
 	groups []uint32 // that QEMU's user needs for it
+	// oddKiB is added to a guest's memory.
+	oddKiB int
 }
 
-var emulation = accelerator{option: "tcg,tb-size=64"}
+// Before release 9.0, an emulating QEMU loses some of a guest's writes to memory in a live move, if the memory's size is a
+// multiple of 256 KiB. It takes a slower path for any other size, which is sound. See journal/live-moves.md.
+var emulation = accelerator{option: "tcg,tb-size=64", oddKiB: 8}
 
 var hardwareVirtualization = regexp.MustCompile(`(?m)^flags\s*:.* (vmx|svm)( |$)`)
 

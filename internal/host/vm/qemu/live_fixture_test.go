@@ -1,6 +1,8 @@
 package qemu
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -8,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -83,6 +86,14 @@ func (c *cluster) startLedger(scribeHost, peerHost string) ledger {
 	peer := c.create("red", "peer", peerHost, "nc -ll -p 6000 -e sh -c 'cat >/dev/console'")
 	peer.await("listening")
 	l := ledger{c.create("red", "scribe", scribeHost, scribe, peer.addr), peer}
+	c.t.Cleanup(func() {
+		if !c.t.Failed() {
+			return
+		}
+		for _, verb := range []string{"show", "drops", "console-log"} {
+			c.t.Log(c.try("", "-t red vm "+verb+" scribe"))
+		}
+	})
 	l.goesOn()
 	return l
 }
@@ -175,4 +186,35 @@ func (c *cluster) watchGaps(at *local.Host, from string) (longest func() time.Du
 		}
 	}()
 	return func() time.Duration { return time.Duration(gap.Swap(0)) }
+}
+
+// compareMemory is for a source that has sent all, and has yet to give its guest up.
+func (c *cluster) compareMemory(source *qmp, target *guest) {
+	dir, err := os.MkdirTemp("/var/tmp", "memory") // Guests' own users write to it.
+	must(c.t, errors.Join(err, os.Chmod(dir, 0o777)))
+	defer os.RemoveAll(dir)
+	read := func(q *qmp, name string) []byte {
+		q.do("pmemsave", object{"val": 0, "size": 192 << 20, "filename": filepath.Join(dir, name)})
+		memory, err := os.ReadFile(filepath.Join(dir, name))
+		must(c.t, errors.Join(q.failed, err))
+		return memory
+	}
+	var taken []byte
+	must(c.t, target.await(c.t.Context(), func(q *qmp) (done bool, err error) {
+		if done, err = q.hasMigrated(); done {
+			taken = read(q, "target")
+		}
+		return done, err
+	}))
+	const page = 4096
+	stale := 0
+	for sent := range slices.Chunk(read(source, "source"), page) {
+		if !bytes.Equal(sent, taken[:page]) {
+			stale++
+		}
+		taken = taken[page:]
+	}
+	if stale > 0 {
+		c.t.Errorf("%d pages of the guest's memory differ at its target", stale)
+	}
 }

@@ -87,6 +87,18 @@ func TestALiveMoveKeepsAGuestAndItsConnections(t *testing.T) {
 	l.goesOn()
 }
 
+// The guest runs one process, so that nothing makes its CPU forget which pages it has been writing to.
+func TestTheTargetHasEveryPageAsTheSourceLeftIt(t *testing.T) {
+	c := startCluster(t)
+	c.run("", "tenant create red")
+	g := c.create("red", "counter", "host-1", "kill %%1; echo counting; dd if=/dev/urandom of=/dev/null bs=1M")
+	g.await("counting")
+	c.slowLinks("100mbit") // so that its memory takes several passes
+	c.run("", "-t red vm move --no-wait counter")
+	target := g.guestOn(c.Hosts[1])
+	inState("postmigrate")(c, g.guestOn(c.Hosts[0]), target, func(q *qmp) { c.compareMemory(q, target) })
+}
+
 func TestAGuestThatIsTooBusyToMoveRunsOn(t *testing.T) {
 	c := startCluster(t)
 	c.run("", "tenant create red")
@@ -135,21 +147,21 @@ func TestAGuestMovesOnlyToACPUThatHasAllItHasSeen(t *testing.T) {
 	}
 }
 
-// A liveStep waits for a move to reach it, and calls then.
+// A liveStep waits for a move to reach it, and calls then, with the source's monitor if it holds that.
 type liveStep struct {
 	name  string
-	reach func(c *cluster, source, target *guest, then func())
+	reach func(c *cluster, source, target *guest, then func(*qmp))
 }
 
 // inState holds the source's monitor while it calls then, so the move gets no further meanwhile.
-func inState(states ...string) func(*cluster, *guest, *guest, func()) {
-	return func(c *cluster, source, _ *guest, then func()) {
+func inState(states ...string) func(*cluster, *guest, *guest, func(*qmp)) {
+	return func(c *cluster, source, _ *guest, then func(*qmp)) {
 		for reached := false; !reached; {
 			err := source.converse(c.t.Context(), patience, func(q *qmp) error {
 				var state struct{ Status string }
 				err := q.run("query-status", object{}, &state)
 				if reached = slices.Contains(states, state.Status); reached {
-					then()
+					then(q)
 				}
 				return err
 			})
@@ -168,16 +180,16 @@ func spin(c *cluster, until func() bool) {
 }
 
 var liveSteps = []liveStep{
-	{"the memory is being copied", func(c *cluster, _, _ *guest, then func()) { c.awaitStep(client.MoveMigrating); then() }},
+	{"the memory is being copied", func(c *cluster, _, _ *guest, then func(*qmp)) { c.awaitStep(client.MoveMigrating); then(nil) }},
 	{"the guest has stopped", inState("finish-migrate", "postmigrate")},
 	{"the source has sent all", inState("postmigrate")},
-	{"the target has synced", func(c *cluster, _, target *guest, then func()) {
+	{"the target has synced", func(c *cluster, _, target *guest, then func(*qmp)) {
 		spin(c, func() bool { return !missing(target.path(store.LayerFile)) })
-		then()
+		then(nil)
 	}},
-	{"the source has given up", func(c *cluster, source, _ *guest, then func()) {
+	{"the source has given up", func(c *cluster, source, _ *guest, then func(*qmp)) {
 		spin(c, func() bool { left, _ := store.IsGivenUp(source.dir); return left || missing(source.dir) })
-		then()
+		then(nil)
 	}},
 }
 
@@ -246,7 +258,7 @@ func TestALiveMoveRunsOneCopyAndLosesNoWriteWhateverFailsAtAnyStep(t *testing.T)
 				began := time.Now()
 				c.run("", "-t red vm move --no-wait scribe "+hosts[1].Name)
 				var mend func()
-				step.reach(c, guests[0], guests[1], func() { mend = f.do(hosts[party], guests[party]) })
+				step.reach(c, guests[0], guests[1], func(*qmp) { mend = f.do(hosts[party], guests[party]) })
 				mend()
 				c.awaitRest()
 				if f.reboots {

@@ -34,7 +34,7 @@ type hardware struct {
 	// Processor has what no option can make up for.
 	Processor string
 	Features  map[string]bool
-	// Devices lists the PCI devices and their places.
+	// Devices lists the PCI devices and their places, and the exact size of the memory.
 	Devices string
 }
 
@@ -57,6 +57,8 @@ func (q *qmp) readHardware(accel accelerator) (hardware, error) {
 		}
 	}
 	q.failed = q.run("query-pci", object{}, &buses)
+	var memory map[string]int64
+	q.failed = q.run("query-memory-size-summary", object{}, &memory)
 	if len(cpus) == 0 {
 		return hardware{}, errors.New("QEMU lists no processor")
 	}
@@ -70,7 +72,7 @@ func (q *qmp) readHardware(accel accelerator) (hardware, error) {
 		Machine:   strings.TrimSuffix(fmt.Sprint(get("/machine", "type")), "-machine"),
 		Processor: fmt.Sprintf("%v family %v model %v with %v address bits under %s", get(cpu, "vendor"), get(cpu, "family"), get(cpu, "model"), get(cpu, "phys-bits"), kind),
 		Features:  map[string]bool{},
-		Devices:   fmt.Sprint(buses),
+		Devices:   fmt.Sprint(buses, memory),
 	}
 	for name, value := range known.Model.Props {
 		if _, isFlag := value.(bool); isFlag && get(cpu, name) == true {

@@ -65,7 +65,7 @@ func arguments(spec vm.Spec, base baseFormat, accel accelerator, m model) []stri
 		"-name", spec.ID.String(), "-uuid", systemUUID(spec).String(), "-S", "-nodefaults", "-no-user-config", "-display", "none",
 		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
 		"-machine", m.machine + ",graphics=off", "-accel", accel.option, "-cpu", m.cpu,
-		"-smp", strconv.Itoa(int(spec.CPUs)), "-m", strconv.Itoa(int(spec.MemoryMB)),
+		"-smp", strconv.Itoa(int(spec.CPUs)), "-m", fmt.Sprintf("%dK", int(spec.MemoryMB)<<10+accel.oddKiB),
 		"-global", "ICH9-LPC.disable_s3=1", "-global", "ICH9-LPC.disable_s4=1", // nobody could wake a guest that suspended itself
 		"-action", "shutdown=pause,panic=pause", "-device", "pvpanic-pci", "-device", "virtio-rng-pci",
 		"-chardev", "stdio,id=console,signal=off", "-serial", "chardev:console",
