@@ -81,7 +81,7 @@ func (c *Client) findOthers() {
 			for e.standing.Load() == failed {
 				if c.ready(ctx, e) {
 					e.standing.Store(working)
-				} else if !sleep(ctx, leftBehind/8) {
+				} else if !sleep(ctx, 2*leftBehind/5) {
 					return
 				}
 			}
