@@ -32,7 +32,7 @@ test-excess:
 # Guests outlive whoever starts them, so a process namespace ends any that a failed test leaves.
 test-qemu: build bin/guest.qcow2
 	PALISADE_TEST_GUEST=$(CURDIR)/bin/guest.qcow2 PALISADE_TEST_PROGRAM=$(CURDIR)/bin/palisade PALISADE_REQUIRE_KERNEL_TESTS=1 \
-		go test -count 1 -timeout 20m -v -exec 'unshare --pid --mount-proc --kill-child' ./internal/host/vm/qemu
+		go test -count 1 -timeout 20m -v -exec 'unshare --pid --mount-proc --kill-child' ./internal/host/vm/qemu $(TESTFLAGS)
 
 bin/guest.qcow2: $(wildcard internal/host/vm/qemu/testdata/*.sh)
 	internal/host/vm/qemu/testdata/build-guest.sh $@

@@ -1,5 +1,7 @@
 # Moving a disk between hosts
 
+This page is about cold moves. [Live moves](live-moves.md) came later, and are the default.
+
 ## The problem
 
 A drain or a move was refused unless it was told to erase the guests' disks. Hosts had no stream between them, and their certificates could not serve.

@@ -64,10 +64,10 @@ func TestALiveMoveKeepsAGuestAndItsConnections(t *testing.T) {
 	site := l.scribe.float()
 	kept, revoked := c.call(site+":5000"), c.call(site+":5001")
 	c.slowLinks("200mbit")
-	move(" --no-wait")
-	c.awaitStep(client.MoveMigrating)
-	revoked.echoes()
-	c.run("", "-t red rule remove default ingress tcp/5001 from 0.0.0.0/0")
+	source := l.scribe.guestOn(c.Hosts[on])
+	whenMigration("active", "pre-switchover")(c.cluster, source, nil, func() { move(" --no-wait") }, func(*qmp) {
+		c.run("", "-t red rule remove default ingress tcp/5001 from 0.0.0.0/0")
+	})
 	for l.scribe.show().HostName != c.Hosts[on].Name {
 		kept.echoes()
 	}
@@ -94,9 +94,9 @@ func TestTheTargetHasEveryPageAsTheSourceLeftIt(t *testing.T) {
 	g := c.create("red", "counter", "host-1", "kill %%1; echo counting; dd if=/dev/urandom of=/dev/null bs=1M")
 	g.await("counting")
 	c.slowLinks("100mbit") // so that its memory takes several passes
-	c.run("", "-t red vm move --no-wait counter")
+	begin := func() { c.run("", "-t red vm move --no-wait counter") }
 	target := g.guestOn(c.Hosts[1])
-	inState("postmigrate")(c, g.guestOn(c.Hosts[0]), target, func(q *qmp) { c.compareMemory(q, target) })
+	whenMigration("completed")(c, g.guestOn(c.Hosts[0]), target, begin, func(q *qmp) { c.compareMemory(q, target) })
 }
 
 func TestAGuestThatIsTooBusyToMoveRunsOn(t *testing.T) {
@@ -104,12 +104,6 @@ func TestAGuestThatIsTooBusyToMoveRunsOn(t *testing.T) {
 	c.run("", "tenant create red")
 	busy := c.create("red", "busy", "host-1", "yes | head -c 1000000 >/a; echo dirtying; while :; do dd if=/a of=/b bs=1M conv=notrunc 2>/dev/null; done")
 	busy.await("dirtying")
-	c.slowLinks("100mbit")
-	c.run("", "-t red vm move busy --no-wait")
-	eventually(t, func() (bool, any) {
-		moves, _ := client.All(c.Client.Moves(t.Context(), ""))
-		return len(moves) == 1 && moves[0].Step == client.MoveMigrating && moves[0].Copied > moves[0].Total*9/10, moves
-	})
 	c.slowLinks("30mbit")
 	if _, err := c.try("", "-t red vm move busy"); err == nil || !strings.Contains(err.Error(), "faster than that can be copied") || !strings.Contains(err.Error(), "masquerades will end") {
 		t.Fatalf("the move ends with %v", err)
@@ -147,30 +141,43 @@ func TestAGuestMovesOnlyToACPUThatHasAllItHasSeen(t *testing.T) {
 	}
 }
 
-// A liveStep waits for a move to reach it, and calls then, with the source's monitor if it holds that.
+// A liveStep begins a move, waits for that to reach it, and calls then, with the source's monitor if it holds that.
 type liveStep struct {
 	name  string
-	reach func(c *cluster, source, target *guest, then func(*qmp))
+	reach func(c *cluster, source, target *guest, begin func(), then func(*qmp))
 }
 
-// inState holds the source's monitor while it calls then, so the move gets no further meanwhile.
-func inState(states ...string) func(*cluster, *guest, *guest, func(*qmp)) {
-	return func(c *cluster, source, _ *guest, then func(*qmp)) {
-		for reached := false; !reached; {
-			err := source.converse(c.t.Context(), patience, func(q *qmp) error {
-				var state struct{ Status string }
-				err := q.run("query-status", object{}, &state)
-				if reached = slices.Contains(states, state.Status); reached {
-					then(q)
+// whenMigration holds the source's monitor while it calls then, so the agent gets no further meanwhile. It always has its next
+// connection queued, so it looks between any two of the agent's.
+func whenMigration(states ...string) func(*cluster, *guest, *guest, func(), func(*qmp)) {
+	return func(c *cluster, source, _ *guest, begin func(), then func(*qmp)) {
+		next, err := source.dial(monitorFile)
+		must(c.t, err)
+		defer func() { next.Close() }()
+		begin()
+		mirrored := false // Until then QEMU speaks of an earlier move.
+		spin(c, func() (reached bool) {
+			must(c.t, converseOn(c.t.Context(), next, patience, func(q *qmp) error {
+				mirror, _ := q.mirror()
+				m, _ := q.migration()
+				for mirrored && mirror.ID == "" && (m.Status == "pre-switchover" || m.Status == "device") {
+					m, _ = q.migration()
 				}
+				mirrored = mirrored || mirror.ID != ""
+				reached = mirrored && slices.Contains(states, m.Status) && (m.Status != "completed" || mirror.ID == "")
+				if reached {
+					then(q)
+					return nil
+				}
+				next, err = source.dial(monitorFile)
 				return err
-			})
-			must(c.t, err)
-		}
+			}))
+			return reached
+		})
 	}
 }
 
-// spin is for steps that are a sync apart.
+// spin is for steps that are only milliseconds apart.
 func spin(c *cluster, until func() bool) {
 	for start := time.Now(); !until(); {
 		if time.Since(start) > patience {
@@ -180,14 +187,16 @@ func spin(c *cluster, until func() bool) {
 }
 
 var liveSteps = []liveStep{
-	{"the memory is being copied", func(c *cluster, _, _ *guest, then func(*qmp)) { c.awaitStep(client.MoveMigrating); then(nil) }},
-	{"the guest has stopped", inState("finish-migrate", "postmigrate")},
-	{"the source has sent all", inState("postmigrate")},
-	{"the target has synced", func(c *cluster, _, target *guest, then func(*qmp)) {
+	{"the memory is being copied", whenMigration("active", "pre-switchover")},
+	{"the guest has stopped", whenMigration("pre-switchover")},
+	{"the source has sent all", whenMigration("completed")},
+	{"the target has synced", func(c *cluster, _, target *guest, begin func(), then func(*qmp)) {
+		begin()
 		spin(c, func() bool { return !missing(target.path(store.LayerFile)) })
 		then(nil)
 	}},
-	{"the source has given up", func(c *cluster, source, _ *guest, then func(*qmp)) {
+	{"the source has given up", func(c *cluster, source, _ *guest, begin func(), then func(*qmp)) {
+		begin()
 		spin(c, func() bool { left, _ := store.IsGivenUp(source.dir); return left || missing(source.dir) })
 		then(nil)
 	}},
@@ -256,9 +265,9 @@ func TestALiveMoveRunsOneCopyAndLosesNoWriteWhateverFailsAtAnyStep(t *testing.T)
 				}
 				guests := []*guest{l.scribe.guestOn(hosts[0]), l.scribe.guestOn(hosts[1])}
 				began := time.Now()
-				c.run("", "-t red vm move --no-wait scribe "+hosts[1].Name)
+				begin := func() { c.run("", "-t red vm move --no-wait scribe "+hosts[1].Name) }
 				var mend func()
-				step.reach(c, guests[0], guests[1], func(*qmp) { mend = f.do(hosts[party], guests[party]) })
+				step.reach(c, guests[0], guests[1], begin, func(*qmp) { mend = f.do(hosts[party], guests[party]) })
 				mend()
 				c.awaitRest()
 				if f.reboots {

@@ -90,12 +90,16 @@ func (g *guest) converse(ctx context.Context, timeout time.Duration, talk func(*
 	if err != nil {
 		return err
 	}
+	return converseOn(ctx, conn, timeout, talk)
+}
+
+func converseOn(ctx context.Context, conn *net.UnixConn, timeout time.Duration, talk func(*qmp) error) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	q := &qmp{conn: conn, replies: json.NewDecoder(io.LimitReader(conn, maxMonitorReply))}
 	q.failed = conn.SetDeadline(time.Now().Add(timeout))
 	q.do("qmp_capabilities", object{})
-	err = talk(q)
+	err := talk(q)
 	return cmp.Or(q.failed, err)
 }
 
