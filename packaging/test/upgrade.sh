@@ -154,7 +154,7 @@ inside web ping -nq -c 1 10.21.0.1
 logged=$(($(wc -l <"$MACHINES/host-7/home/palisade-agent.log") + 1))
 early_agent_says() { tail -n +"$logged" "$MACHINES/host-7/home/palisade-agent.log" | grep -F "$1"; }
 ssh host-7 systemctl restart palisade-agent
-await early_agent_says "cannot pull from a controller"
+await early_agent_says "cannot get the host's keys from a controller"
 await sh -c "palisade host show host-7 -o json | jq -e '.lease != \"held\"'"
 expect "the guests' QEMUs after an early agent's start" "$(pgrep qemu-system)" "$qemu"
 expect "the early agent's disks" "$(ssh host-7 "ls /var/lib/palisade/host/qemu/guests/*/disk.qcow2 | wc -l")" 1

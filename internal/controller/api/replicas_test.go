@@ -64,7 +64,7 @@ func TestHistorySurvivesTheLossOfEachControllersDisk(t *testing.T) {
 		return string(must(json.Marshal(must(client.All(entries))))), whole
 	}
 	want, _ := read(c.Controllers[0])
-	sawGap := false
+	bySnapshot := false
 	for _, controller := range c.Controllers {
 		controller.Kill()
 		must(0, os.RemoveAll(controller.DataDir()))
@@ -72,7 +72,6 @@ func TestHistorySurvivesTheLossOfEachControllersDisk(t *testing.T) {
 		must(0, controller.Start())
 		got, whole := read(controller)
 		for began := time.Now(); !whole && time.Since(began) < time.Minute; got, whole = read(controller) {
-			sawGap = true
 			time.Sleep(100 * time.Millisecond)
 		}
 		if got != want {
@@ -81,8 +80,9 @@ func TestHistorySurvivesTheLossOfEachControllersDisk(t *testing.T) {
 		if !must(only(c, controller).Tenant("acme").ExplainAt(ctx, client.AtVersion(allowed), "192.0.2.1", "a", "tcp/22")).Allowed {
 			t.Errorf("%s has forgotten the rule", controller.Name)
 		}
+		bySnapshot = bySnapshot || strings.Contains(string(must(os.ReadFile(controller.LogPath()))), "loading the leader's snapshot")
 	}
-	if !sawGap {
+	if !bySnapshot {
 		t.Error("no controller came back by a snapshot")
 	}
 	if err := c.Client.Do(ctx, "GET", "/internal/history?after=0&through=99&since=0", nil, nil); err == nil {

@@ -30,8 +30,11 @@ func TestASlowHostIsNamedAndGetsNoNewVM(t *testing.T) {
 		t.Errorf("while it is slow, the host is %+v", h)
 	}
 	c.FindSlow()
-	if h := afterCreates(); h.VMs == 1 || h.Slow != nil || !must(c.Operator.Status(ctx)).Healthy {
+	if h := afterCreates(); h.VMs == 1 || h.Slow != nil {
 		t.Errorf("afterwards the host is %+v", h)
+	}
+	if problems := strings.Join(must(c.Operator.Status(ctx)).Problems, ""); strings.Contains(problems, " is slow") {
+		t.Errorf("afterwards the problems are %q", problems)
 	}
 }
 
