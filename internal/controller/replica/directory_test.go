@@ -3,10 +3,14 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -37,6 +41,65 @@ func TestHostsAreToldOnlyWhatHasChangedOfAnother(t *testing.T) {
 		}
 		if listed := step.is != nil && step.is.Tunnel == at; !slices.Equal(got, step.want) || listed != (all.Len() == 1) {
 			t.Errorf("when a host %s, others are told %+v, and %d are listed", step.name, got, all.Len())
+		}
+	}
+}
+
+// Replicas apply the log in different runs, so a host's head may lie inside one. It must still hear of what was undone later in that run.
+func TestAHostInTheMiddleOfARunHearsOfTheRest(t *testing.T) {
+	home, away := policy.Endpoint{Addr: 11<<24 + 1, Port: 1}, policy.Endpoint{Addr: 11<<24 + 2, Port: 1}
+	truth, log := state.New(), [][]byte(nil)
+	var operator state.TokenID
+	run := func(c state.Command) state.Result {
+		c.Actor = operator
+		log = append(log, c.Encode())
+		result := truth.Apply(&c)
+		if result.Err != nil {
+			t.Fatal(result.Err)
+		}
+		return result
+	}
+	operator = run(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
+	run(state.Command{Rollout: &rollout.Command{Upgrade: true}})
+	host := run(state.Command{EnrolHost: &state.EnrolHost{Name: "roamer", Key: [32]byte{1}, Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
+
+	// held is the host's entry as another host has it at each head.
+	held, first := map[id.Version]wire.Entry{}, truth.Ledger().Version()+1
+	for i, at := range []policy.Endpoint{home, home, away, home} {
+		join := &rollout.Join{Host: host, Token: id.Token(i + 1), After: truth.Ledger().Host(host).Latest, Lease: timing.Lease, Tunnel: at, Witness: at}
+		joined := run(state.Command{Rollout: &rollout.Command{Join: join}}).Version
+		session, route := id.Session(joined), truth.Ledger().Host(host).Route()
+		fenced := run(state.Command{Rollout: &rollout.Command{Fences: []rollout.SessionRef{{Host: host, Session: session}}}}).Version
+		held[joined], held[fenced] = wire.Entry{Route: route, Session: session}, wire.Entry{Route: route}
+	}
+	last := truth.Ledger().Version()
+
+	for split := first; split < last; split++ {
+		now := time.Unix(1e9, 0)
+		r := New(now, Config{Self: 1})
+		for _, commands := range [][][]byte{log[:split], log[split:]} {
+			if _, err := r.Apply(now, commands); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for head := first; head < last; head++ {
+			news, err := wire.ParseEntries(r.newest.Load().directory.since(head))
+			if err != nil {
+				t.Fatal(err)
+			}
+			entry := held[head]
+			for _, e := range news {
+				entry.Session = e.Session
+				if e.Routed {
+					entry.Route = e.Route
+				}
+			}
+			if entry.Route != held[last].Route {
+				t.Errorf("after a run from version %d, a host at %d keeps a stale route", split, head)
+			}
+			if entry.Session != 0 {
+				t.Errorf("after a run from version %d, a witness at %d still vouches for a fenced session", split, head)
+			}
 		}
 	}
 }

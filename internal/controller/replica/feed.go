@@ -107,7 +107,7 @@ func (f *feed) publish() []*tenantLog {
 	return logs
 }
 
-// record takes in the ledger's latest commands. It returns the tenants whose hosts, concerned or not, should now catch up.
+// record takes in the edits of a run of commands. It returns the tenants whose hosts, concerned or not, should now catch up.
 func (f *feed) record(l *rollout.Ledger, events *rollout.Events) (backlogs []id.Tenant) {
 	for _, e := range events.Edits {
 		t := f.of(e.Tenant)
@@ -124,7 +124,15 @@ func (f *feed) record(l *rollout.Ledger, events *rollout.Events) (backlogs []id.
 			log.addLocal(e.Version, e.Local)
 		}
 	}
-	for _, h := range events.Hosts {
+	return backlogs
+}
+
+// recordHosts adds the ledger's last command to the directory, and reports whether every host should now catch up.
+//
+// It must follow each command, and not each run of them. Replicas apply the log in different runs, so a host
+// may have heard from another replica of a session or a route that comes and goes within one of this replica's.
+func (f *feed) recordHosts(l *rollout.Ledger) (backlog bool) {
+	for _, h := range l.Events().Hosts {
 		news, changed := f.entries.update(h, l.Host(h))
 		if !changed {
 			continue
@@ -132,10 +140,10 @@ func (f *feed) record(l *rollout.Ledger, events *rollout.Events) (backlogs []id.
 		entry := wire.AppendEntry(nil, news)
 		f.directory.add(l.Version(), entry)
 		if f.unsentDirectory.add(len(entry)) {
-			backlogs = append(backlogs, id.Fleet)
+			backlog = true
 		}
 	}
-	return backlogs
+	return backlog
 }
 
 func (f *feed) setWide(log *tenantLog, wide bool) {

@@ -62,6 +62,8 @@ type deeds struct {
 	events rollout.Events
 	// These hosts' VMs have changed, or their reports have been logged.
 	reassigned, reporting []id.Host
+	// directoryBacklog says that the directory has grown so much that every host should catch up.
+	directoryBacklog bool
 }
 
 func (d *deeds) add(c *state.Command, result *state.Result, events *rollout.Events) {
@@ -80,7 +82,7 @@ func (p *publisher) continueWith(now time.Time, frozen *state.State, did *deeds)
 	for _, tenant := range p.feed.record(ledger, events) {
 		e.behind = append(e.behind, ledger.Members(tenant))
 	}
-	if events.Fleet {
+	if events.Fleet || did.directoryBacklog {
 		e.behind = append(e.behind, ledger.Members(id.Fleet))
 	}
 	p.listBarriers()

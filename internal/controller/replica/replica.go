@@ -170,6 +170,9 @@ func (r *Replica) run(now time.Time, commands []*state.Command, results []Applie
 		result := r.state.Apply(c)
 		results = append(results, Applied{c.Request, result, r.state.CostOf(c)})
 		did.add(c, &results[len(results)-1].Result, ledger.Events())
+		if r.publisher.feed.recordHosts(ledger) {
+			did.directoryBacklog = true
+		}
 		if ledger.Epoch() != epoch || ledger.Serves() != served {
 			r.publish(r.publisher.begin(now, r.state.Freeze()))
 			did = deeds{}
