@@ -1,8 +1,5 @@
 about: A host acknowledges its head, though it has left a tenant behind.
-tests:
-  - package: internal/lab/sim
-    run: TestARevocationGoesAheadOfANeighboursLargeChange
-    says: a grant opened before its barrier
+sim: No lease without what was confirmed
 edits:
   - file: internal/host/agent/position.go
     old: |

@@ -198,7 +198,11 @@ func (w *world) checkLease(m *machine) {
 	if !slices.ContainsFunc(w.truth.Ledger().Host(m.host.id).Sessions, func(s rollout.Session) bool { return s.Token == m.token }) {
 		w.fail(LeaseOutlived, "%s has %v of lease left, and the log calls all its sessions lost", m.name, m.filter.LeaseLeft())
 	}
-	if s, err := m.filter.State(); err == nil && s.Head < m.host.owes && len(w.outcome.Violations) == 0 {
+	s, err := m.filter.State()
+	for _, l := range s.Behind {
+		s.Head = min(s.Head, l.Head)
+	}
+	if err == nil && s.Head < m.host.owes && len(w.outcome.Violations) == 0 {
 		// The run goes on, so that the checker can show what packets this lets through.
 		w.report(StaleLease, "%s has %v of lease left at version %d, and version %d is confirmed", m.name, m.filter.LeaseLeft(), s.Head, m.host.owes)
 	}
