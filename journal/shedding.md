@@ -26,6 +26,7 @@ A change of 512 KB over a link that needs 8 s for it costs only its own tenant.
 ## Wrong guesses
 
 - **That the replica should name the oldest version owed.** A host that creeps forward is past it by the time it hears, and was fenced. It names the newest that is 2.5 s old.
+- **That a tenant which is behind for long is the cause.** On the real programs, a slow host shed six small tenants with the flooding one, since the partial updates had left them out too. A tenant is now shed only if its own changes are cut by the stride, or are over 56 KB and will not arrive in time. A host that is only late is fenced, as before.
 - **That a shed tenant is loading like any other.** Its grants then waited 3 s for the shed and 5 s more for the load. They no longer wait for that host.
 - **That one stride for each update was enough.** Five updates were queued, and each took its stride. A tenant that is already behind takes its strides only from pulls.
 - **That the host should load again at once.** The snapshot then held the old rules and the change, four times the size. The host waits 100 ms for the floor to move, and the shared snapshot is built again once it has.

@@ -12,6 +12,10 @@ import (
 // memory is how much the open answers may hold before no more are made. Cold ones leave half of it to warm ones.
 const memory = 128 << 20
 
+// mostCold is how many cold answers may be in progress. Each host holds all of its answer until it is
+// whole, and each answer grows older meanwhile. So to begin more than fill the window only delays them all.
+const mostCold = 128
+
 // Post sends a datagram. Its bytes are valid until the next Send of the same class.
 type Post func(to policy.Endpoint, datagram []byte)
 
@@ -54,9 +58,11 @@ func (s *Server) next(now time.Time, class Class) (*transfer, time.Duration) {
 	if ahead := max(q.gone.Sub(now), s.queues[Warm].gone.Sub(now)); ahead > timing.Step {
 		return nil, ahead
 	}
-	full := s.held >= memory>>class
-	i := slices.IndexFunc(q.waiting, func(t *transfer) bool { return !t.closed && (t.answer != nil || !full) })
-	if i < 0 {
+	full := s.held >= memory>>class || class == Cold && q.answers >= mostCold
+	i := slices.IndexFunc(q.waiting, func(t *transfer) bool {
+		return !t.closed && (t.answer != nil || !full || class == Cold) // cold ones that have an answer come first
+	})
+	if i < 0 || full && q.waiting[i].answer == nil {
 		return nil, timing.Batch
 	}
 	t := q.waiting[i]
@@ -89,6 +95,7 @@ func (s *Server) serve(now time.Time, t, job *transfer) {
 	if t.answer == nil {
 		t.answer = job.answer
 		s.held += t.answer.own
+		q.answers++
 	}
 	t.sent, t.sentAt, t.queued = t.sent+sent, now, false
 	if t.turn.number > job.turn.number {

@@ -210,6 +210,10 @@ func (s *Server) close(t *transfer) {
 	}
 	if t.answer != nil {
 		s.held -= t.answer.own
+		s.queues[t.class].answers--
+		if len(s.queues[t.class].waiting) > 0 {
+			s.cfg.WantSend(t.class)
+		}
 	}
 	t.closed, t.answer = true, nil
 }
@@ -260,6 +264,8 @@ func (s *Server) sweep(now time.Time) {
 // queue is the transfers of one class that have a turn to send, in order.
 type queue struct {
 	waiting []*transfer
+	// answers counts those of its open transfers that have one.
+	answers int
 	// gone is when all that the class has sent will have left, at its pace.
 	gone time.Time
 }
@@ -275,10 +281,10 @@ func (s *Server) enqueue(t *transfer) {
 }
 
 // inTurn orders a queue. The warm transfer that has had least goes first, so a small pull waits behind no large one.
-// Cold ones go in the order in which they began, so that hosts come back one after another, and not all at the end.
+// Cold ones go in the order in which they began, those in progress first, so that hosts come back one after another, and not all at the end.
 func inTurn(a, b *transfer) int {
 	if a.class == Cold {
-		return cmp.Compare(a.number, b.number)
+		return cmp.Or(cmp.Compare(min(b.sent, 1), min(a.sent, 1)), cmp.Compare(a.number, b.number))
 	}
 	return cmp.Or(cmp.Compare(a.sent, b.sent), cmp.Compare(a.number, b.number))
 }

@@ -199,3 +199,16 @@ func TestSlowHostsDoNotSetThePaceWhileOneIsQuick(t *testing.T) {
 		t.Errorf("%d hosts were served", served)
 	}
 }
+
+func TestOnlySoManyColdAnswersAreInProgress(t *testing.T) {
+	r := newRig(1 << 20)
+	for h := range id.Host(2 * mostCold) {
+		r.ask(h+1, true, 1, wire.Span{End: 1})
+	}
+	r.readAndSend(timing.Retry)
+	r.ask(mostCold, true, 2, fullWindow)
+	r.ask(1, true, 2)
+	if got := hostsOf(r.send(timing.Retry)); !slices.Equal(got, []id.Host{mostCold, mostCold + 1}) {
+		t.Errorf("once one was done, %v were served", got)
+	}
+}

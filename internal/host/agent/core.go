@@ -319,7 +319,7 @@ func (c *Core) Due() time.Time {
 	for i := range c.relay.open {
 		sooner(c.relay.open[i].due)
 	}
-	if c.stride.timed > 0 {
+	if !c.stride.began.IsZero() {
 		sooner(c.stride.began)
 	}
 	if c.needsKeys() {
@@ -342,6 +342,9 @@ func (c *Core) Tick(now time.Time) {
 	c.answerGathered(now)
 	if !c.holder.Due.After(now) {
 		c.ask(now)
+		for i := range c.behind {
+			c.behind[i].asks++
+		}
 		c.keepRoster()
 	}
 	if c.needsKeys() && !c.keys.due.After(now) {

@@ -90,7 +90,8 @@ func (c *Core) takeEdit(e policy.Edit, p *policy.Update) {
 // reach notes how far an update takes a tenant. cut says that the changes were cut short, so that the rest must be pulled.
 func (c *Core) reach(now time.Time, t id.Tenant, head id.Version, cut bool, p *policy.Update) {
 	if _, lags := c.searchLag(t); lags || head < p.To {
-		c.leaveAt(now, t, head).wanted = cut
+		l := c.leaveAt(now, t, head)
+		l.wanted, l.cut = cut, cut
 	}
 }
 

@@ -122,6 +122,7 @@ func (k *keyring) movesTo(now time.Time, answered policy.Endpoint) bool {
 		k.pingWithin(now, timing.Renew)
 	case k.open == nil:
 		return true
+	case k.pings <= 2: // as above, and a busy replica answers some pings before others
 	case k.rivalled.IsZero():
 		k.rivalled = now
 	default:

@@ -40,6 +40,10 @@ type lag struct {
 	began  time.Time
 	// wanted says that no update will bring them, so the host must pull them.
 	wanted bool
+	// cut says that the last changes to come were more than a stride.
+	cut bool
+	// asks counts the host's requests for its lease since began.
+	asks int
 }
 
 func (p *position) findLoading(t id.Tenant) *loading {

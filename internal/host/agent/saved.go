@@ -52,7 +52,7 @@ func (d *daemon) load() Saved {
 		d.disk.known, saved.Controllers = f.known, f.Present
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		d.Log.Warn("starting without the saved controllers", "err", err)
-	} else if len(saved.Controllers) > 0 {
+	} else if d.ControllersFile != "" && len(saved.Controllers) > 0 {
 		d.disk.due <- struct{}{}
 	}
 	d.known = d.disk.known.naming(saved.Controllers)

@@ -18,21 +18,27 @@ import (
 // That costs the tenant its traffic on the host, so it is the last resort. Only a replica's grant sets it off. So no
 // tenant is shed in an outage, or while so many hosts are late that the leader waits for them and witnesses vouch.
 
-// lastChance is how little of a lease may be left before the next answer would come too late.
-const lastChance = timing.MaxRetry + 2*timing.Retry
+const (
+	// lastChance is how little of a lease may be left before the next answer would come too late.
+	lastChance = timing.MaxRetry + 2*timing.Retry
+	// bulky is the size from which a tenant's own changes can be why a host is late.
+	bulky = 2 * wire.MaxUpdate
+	// asksBeforeShed is how often a host must have asked for its lease while a tenant was behind. One that stood still has not, and first gets the time to pull.
+	asksBeforeShed = 4
+)
 
 // shedIfDue follows an answer that granted a lease at a version.
 func (c *Core) shedIfDue(now time.Time, a *wire.Answer, granted id.Version) {
 	left := c.leasedUntil.Sub(now)
 	var tenants []id.Tenant
 	for _, l := range c.behind {
-		needed, lasted := a.Overdue, now.Sub(l.began)
-		// A host that is dark already may be one of thousands that return together, and to load again would only slow them.
-		if left < lastChance && (left > 0 || lasted >= timing.Recovery) {
-			needed = granted
+		needed, spare, lasted := a.Overdue, timing.MaxRetry, now.Sub(l.began)
+		if left > 0 && left < lastChance {
+			needed, spare = granted, 0
 		}
-		// A host that has only just woken, or been reached again, first gets the time to pull.
-		if l.head < needed && lasted >= timing.Renew {
+		// A dark host denies the tenant already. But it may be one of thousands that return together, and to load again early would only slow them.
+		stuckDark := left <= 0 && l.head < granted && lasted >= timing.Recovery
+		if stuckDark || l.head < needed && lasted >= timing.Renew && c.overwhelms(now, l, spare) {
 			tenants = append(tenants, l.tenant)
 		}
 	}
@@ -44,6 +50,14 @@ func (c *Core) shedIfDue(now time.Time, a *wire.Answer, granted id.Version) {
 		c.Log.Error("cannot drop tenants; loading the filter again", "err", err)
 		c.loseHead()
 	}
+}
+
+// overwhelms reports whether a tenant's own changes are more than the host can take within a time: either they
+// need more strides, or they are bulky and their transfer needs that long. A tenant that is only late is never shed.
+func (c *Core) overwhelms(now time.Time, l lag, within time.Duration) bool {
+	return l.cut || l.asks >= asksBeforeShed && slices.ContainsFunc(c.pulls.open, func(p *Pull) bool {
+		return len(p.Tenants) == 1 && p.asksFor(l.tenant, false) && len(p.answer) > bulky && p.timeLeft(now) >= within
+	})
 }
 
 func (c *Core) shed(now time.Time, tenants []id.Tenant) error {

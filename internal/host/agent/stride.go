@@ -12,44 +12,61 @@ import (
 // stride is how much of one tenant's changes the host applies at once. The core answers nobody while its filter works,
 // so a host that is short of CPU takes short strides, and does not look dead.
 type stride struct {
-	// limit is zero until a long update has been timed.
-	limit int
-	// timed is the size of the last update, which began at began, until the next Tick has timed it.
-	timed int
+	// large and small are the last updates of each kind to be timed. The small one shows what an update costs whatever its size.
+	large, small sample
+	// last is the update that began at began, which is zero once the next Tick has timed it.
+	last  sample
 	began time.Time
+}
+
+type sample struct {
+	size int // of its edits
+	took time.Duration
 }
 
 const (
 	shortestStride, longestStride = wire.MaxUpdate, 32 * wire.MaxUpdate
+	largeSample                   = shortestStride / 8
 	// strideTime is about how long a stride should take.
 	strideTime = timing.MaxRetry
 )
 
 func (c *Core) strideBytes() int {
-	longest := cmp.Or(c.LongestStride, longestStride)
-	return min(cmp.Or(c.stride.limit, longest), longest)
+	return min(c.stride.bytes(), cmp.Or(c.LongestStride, longestStride))
 }
 
-// begin is called as the filter is given some edits. A few would show only the fixed cost of an update.
+func (s *stride) bytes() int {
+	forEdits := s.large.took - s.small.took
+	if forEdits <= 0 {
+		return longestStride
+	}
+	return min(max(int(time.Duration(s.large.size)*strideTime/forEdits), shortestStride), longestStride)
+}
+
+// begin is called as the filter is given some edits. A host that is quick enough times only its large updates.
 func (s *stride) begin(now time.Time, edits []policy.Edit) {
 	size := 0
 	for i := range edits {
 		size += len(edits[i].Ops)
 	}
-	if size >= shortestStride/8 {
-		s.timed, s.began = size, now
+	if size >= largeSample || s.large.took > timing.Step {
+		s.last, s.began = sample{size: size}, now
 	}
 }
 
-// endStride sets the next stride by the time that the last one took.
+// endStride times the last update.
 func (c *Core) endStride(now time.Time) {
 	s := &c.stride
-	if s.timed == 0 {
+	if s.began.IsZero() {
 		return
 	}
-	took := max(now.Sub(s.began), 1)
-	s.limit, s.timed = max(int(time.Duration(s.timed)*strideTime/took), shortestStride), 0
-	if took > strideTime && len(c.behind) > 0 { // the host must hear whether it is overdue before it falls silent again
+	s.last.took, s.began = now.Sub(s.began), time.Time{}
+	if s.last.size < largeSample {
+		s.small = s.last
+		return
+	}
+	s.large = s.last
+	if s.large.took > strideTime && len(c.behind) > 0 { // the host must hear whether it is overdue before it falls silent again
 		c.holder.Hurry()
 		c.pulls.due = now.Add(timing.Retry)
 	}

@@ -69,6 +69,11 @@ const (
 
 func (t *transfer) whole() bool { return t.answer != nil && t.missing == 0 }
 
+// timeLeft is how long the missing parts will take, at the rate so far. Some must have come.
+func (t *transfer) timeLeft(now time.Time) time.Duration {
+	return now.Sub(t.began) * time.Duration(t.missing) / time.Duration(max(len(t.have)-t.missing, 1))
+}
+
 // patience is how long the replica may be silent. A grant may be waiting, and a follower's crash must not delay that, so the first move comes soon.
 // To leave a replica costs nothing before its first part. After that, the more work it has done, the more there is to lose.
 func (p *Pull) patience() time.Duration {

@@ -104,9 +104,13 @@ func dealtInTurn(sorted []*fleet.Remote) []*fleet.Remote {
 	return sorted
 }
 
+// hostsPerAddress is how many hosts fit the ports that Linux gives out at one address. A larger fleet has an address for each worker.
+const hostsPerAddress = 12_000
+
 // spawn starts all parts on this machine, and returns where they will call.
 func (r *run) spawn(keepers int) (net.Listener, error) {
-	if !r.Address.IsValid() {
+	ownBlock := !r.Address.IsValid()
+	if ownBlock {
 		// An address of its own keeps other programs from the ports of a node that is down.
 		r.Address = local.LoopbackBlock().Next()
 	}
@@ -136,8 +140,12 @@ func (r *run) spawn(keepers int) (net.Listener, error) {
 		p := describe(fmt.Sprint("controller-", i+1), "controller", "--address", address.String(), "--palisade", r.Palisade)
 		err = start(r.layout.controllers.confine(p))
 	}
+	address := r.Address
 	for i := 0; i < r.layout.workers && err == nil; i++ {
-		p := describe(fmt.Sprint("worker-", i+1), "hosts", "--address", r.Address.String())
+		if ownBlock && r.spec.Fleet.Hosts > hostsPerAddress {
+			address = address.Next()
+		}
+		p := describe(fmt.Sprint("worker-", i+1), "hosts", "--address", address.String())
 		err = start(r.layout.worker(i).confine(p))
 	}
 	if err != nil {

@@ -2,7 +2,7 @@ about: Hosts are told to shed a tenant even while so many are late that none wil
 tests:
   - package: internal/lab/sim
     run: TestNoTenantIsShedWhileEveryHostIsSlowToGetItsChange
-    says: whether the tenant was shed
+    says: the host is dark for the other tenant
 edits:
   - file: internal/controller/replica/partial.go
     old: |

@@ -125,13 +125,13 @@ func TestAChangeThatTakesAHostTooLongCostsOnlyItsTenant(t *testing.T) {
 // Nothing holds these floods back, and the host is silent while its filter works.
 func TestAFloodCostsAFarSlowerHostNoLease(t *testing.T) {
 	const change, gap = 400 * 16, timing.Beat
-	for _, slower := range []time.Duration{5, 8} {
-		t.Run(fmt.Sprint(int(slower), " times"), func(t *testing.T) {
+	for _, slower := range []int{5, 8} {
+		t.Run(fmt.Sprint(slower, " times"), func(t *testing.T) {
 			scriptOn(t, twoTenants, func(w *world) {
 				l, floods := w.newHeavy(1), true
 				w.unscheduled = true
 				end := w.begin("starve", true, l.host)
-				l.host.applyTime = slower * gap / change
+				l.host.applyTime = time.Duration(slower) * gap / change
 				w.every(func() time.Duration { return gap }, func() bool { l.replaceRules(); return floods })
 				l.expectLit(2 * timing.Lease)
 				floods, l.host.applyTime = false, 0
@@ -226,5 +226,44 @@ func TestAHostThatIsShortOfCPUCatchesUpBeforeItMustShed(t *testing.T) {
 		other.replaceRules()
 		l.expectLit(2 * timing.Lease)
 		l.expectShed(false)
+	})
+}
+
+// Its pull is so late that the host loses its session. But it lacks little, and to deny the tenant would be for nothing.
+func TestATenantThatIsOnlyLateIsNotShed(t *testing.T) {
+	scriptOn(t, func(w *world) { twoTenants(w); w.maxUpdate = 200 }, func(w *world) {
+		l := w.newHeavy(1)
+		l.host.pullTime = timing.Lease
+		w.lasting(timing.Lease, w.begin("slow-pulls", true, l.host), func() { l.host.pullTime = 0 })
+		l.replaceRules()
+		w.pass(2 * timing.Lease)
+		if !w.outcome.Paths[Fenced] {
+			w.fail(Progress, "the host was never overdue")
+		}
+		l.expectShed(false)
+	})
+}
+
+// The neighbour's change is too large for a partial update too, and shares the slow link.
+func TestOnlyTheTenantWithTheBulkIsShed(t *testing.T) {
+	scriptOn(t, twoTenants, func(w *world) {
+		l := w.newHeavy(80)
+		neighbour, kept := &heavy{world: w, host: l.host, tenant: w.tenants[0], groups: 1}, true
+		neighbour.addGroups()
+		end := w.begin("starve", true, l.host)
+		w.unscheduled, l.host.byteTime, l.host.pullTime = true, 8*time.Second/512_000, 3*time.Second
+		l.replaceRules()
+		neighbour.replaceRules()
+		for range timing.Lease / timing.Beat {
+			w.pass(timing.Beat)
+			kept = kept && l.host.holds(neighbour.tenant.id)
+		}
+		if !kept {
+			w.fail(Progress, "the neighbour was shed too")
+		}
+		l.expectShed(true)
+		l.host.byteTime, l.host.pullTime = 0, 0
+		w.pass(timing.Lease)
+		end()
 	})
 }
