@@ -117,7 +117,7 @@ func (r *run) injectFaults(ctx context.Context) error {
 			continue
 		}
 		if s.begins {
-			if fresh := r.look(ctx, f); fresh != nil {
+			if fresh := r.look(ctx, f, view); fresh != nil {
 				view = fresh
 			}
 			if err := r.drawTargets(rng, f, view); err != nil {
@@ -157,10 +157,10 @@ func (r *run) markOutside(n int, begins bool) {
 
 // look asks who leads and who the witnesses are. Without a quorum it settles
 // for what some controller last knew, and returns nil if none answers.
-func (r *run) look(ctx context.Context, f *injected) (view *client.Status) {
+func (r *run) look(ctx context.Context, f *injected, last *client.Status) (view *client.Status) {
 	wait := 300 * time.Millisecond
-	if f.Target.HasControllers() {
-		wait = 3 * time.Second // an election may be under way
+	if f.Target.HasControllers() || f.Target == workload.Witnesses && len(last.Witnesses) == 0 {
+		wait = 3 * time.Second // An election may be under way, and no earlier view can stand in.
 	}
 	var reachable []*client.Client
 	for i, replica := range r.replicas {
