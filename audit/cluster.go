@@ -84,6 +84,10 @@ func (c *cluster) open(ctx context.Context) error {
 			return err
 		}
 	}
+	// The status fails while a VM could reach any address of a host.
+	if _, err := c.operator.CloseNetwork(ctx, gateway+"/32"); err != nil {
+		return err
+	}
 	// Floating addresses are to pass between tenants within a run.
 	if _, err := c.operator.SetNetwork(ctx, client.NetworkSettings{FloatingRestSeconds: new(0)}); err != nil {
 		return err

@@ -18,9 +18,11 @@ var (
 	floatingPool   = netip.MustParsePrefix("203.0.113.0/30")
 )
 
+// gateway is each host's own address towards its outside.
+const gateway = "198.51.100.2"
+
 // makeOutside runs in a helper. The namespace that it makes is also the host's router for both pools, and turns their packets back.
 func makeOutside() (ns *os.File, err error) {
-	const gateway = "198.51.100.2"
 	err = within(func() (err error) {
 		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
 			ns, err = os.Open("/proc/thread-self/ns/net")
