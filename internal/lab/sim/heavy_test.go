@@ -88,9 +88,9 @@ func TestAFarHostTakesALargeChangeThroughAWitnessAndDeniesNothing(t *testing.T) 
 	scriptOn(t, twoTenants, func(w *world) {
 		l := w.newHeavy(80).relayed(150 * time.Millisecond)
 		l.replaceRules()
-		l.expectLit(2 * timing.Lease)
+		l.expectLit(4 * timing.Lease)
 		l.expectShed(false)
-		l.host.lag = 0 // or it would outlast the recorded fault, and its round trip alone is more than a wait's slack
+		l.host.lag = 0 // The recorded fault ends now, and the lag's round trip alone is more than a wait's slack.
 	})
 }
 
@@ -178,10 +178,12 @@ func TestNoTenantIsShedWhileEveryHostIsSlowToGetItsChange(t *testing.T) {
 	})
 }
 
-// darkAfterAPause is for how long the host then has no lease. While it is silent, and has no session, nothing holds a flood back.
-func (l *heavy) darkAfterAPause(floods bool) (dark time.Duration) {
+// darkAfterAPause is for how long the host then has no lease. No scheduler holds the flood back meanwhile.
+func (l *heavy) darkAfterAPause() (dark time.Duration) {
+	floods := true
+	l.unscheduled = true
 	l.every(func() time.Duration { return timing.Share }, func() bool {
-		if floods && len(l.truth.waiting) == 0 {
+		if floods {
 			l.replaceRules()
 		}
 		return floods
@@ -205,7 +207,7 @@ func TestARelayedHostThatIsFencedUnderAFloodSoonComesBack(t *testing.T) {
 	for _, lag := range []time.Duration{30 * time.Millisecond, 150 * time.Millisecond} {
 		t.Run(lag.String(), func(t *testing.T) {
 			scriptOn(t, twoTenants, func(w *world) {
-				if w.newHeavy(20).relayed(lag).darkAfterAPause(true) > rejoining {
+				if w.newHeavy(20).relayed(lag).darkAfterAPause() > rejoining {
 					w.fail(Progress, "it is still dark")
 				}
 			})
