@@ -236,10 +236,13 @@ func (p *placer) outOfBounds(v *VM, avoid id.Host) *Error {
 		return refuse(CodeNoCapacity, "spread_group", "every %s that has room for VM %s has a VM of spread group %s already", host, name, v.Spread.Group)
 	}
 	freer.Zone = ""
-	if p.find(&freer, avoid) != 0 {
-		return refuse(CodeNoCapacity, "zone", "no %s can take VM %s, which must be in that zone and needs %s", host, name, p.need(v))
+	switch {
+	case p.find(&freer, avoid) == 0:
+		return nil
+	case !slices.ContainsFunc(p.sorted().trees, func(t *slotTree) bool { return t.slot.zone == v.Zone }):
+		return refuse(CodeNoCapacity, "zone", "no %s can take VM %s, which must be in that zone: none is live and open to new VMs", host, name)
 	}
-	return nil
+	return refuse(CodeNoCapacity, "zone", "no %s can take VM %s, which must be in that zone and needs %s", host, name, p.need(v))
 }
 
 // noRoom says why choose found no host.

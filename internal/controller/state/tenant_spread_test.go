@@ -25,6 +25,13 @@ func putInZone(h id.Host, zone string) Command {
 
 var overHosts, overZones = Spread{Group: "g"}, Spread{Group: "g", OverZones: true}
 
+// A smaller VM would be refused too, so the refusal must not blame the size.
+func TestACreateInAZoneThatIsAwaySaysSo(t *testing.T) {
+	f := inZones(t, "ab")
+	f.must(Command{CordonHost: &CordonHost{f.hostIDs[1], true}})
+	f.refused(f.edits(Edit{CreateVM: &CreateVM{Zone: "b"}}), CodeNoCapacity, "no host in zone b", "none is live and open")
+}
+
 func TestAVMIsCreatedWithinItsBoundsOrIsToldWhyNot(t *testing.T) {
 	f := inZones(t, "aab")
 	create := func(c CreateVM) Command { return f.edits(Edit{CreateVM: &c}) }
