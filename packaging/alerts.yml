@@ -110,7 +110,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Most of the {{ $labels.seats }} {{ with $labels.zone }}are in zone {{ . }}{{ else }}have no zone{{ end }}, so the loss of one zone could stop changes."
+          summary: "Too many of the {{ $labels.seats }} {{ with $labels.zone }}are in zone {{ . }}{{ else }}have no zone{{ end }}, so the loss of one zone could stop changes."
       - alert: PalisadeHostSlow
         expr: max by (host, zone) (palisade_slow_host_delay_seconds and on (instance) palisade_is_leader == 1)
         for: 2m

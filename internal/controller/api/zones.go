@@ -115,22 +115,30 @@ func describeZones(st *state.State, fleet rollout.Overview, controllers []client
 	return list
 }
 
-func voters(z client.ZoneStatus) int    { return z.Voters }
-func witnesses(z client.ZoneStatus) int { return z.Witnesses }
+// seatKind says how many seats of one kind a zone holds, and how many of them all must answer if changes are to go on.
+type seatKind struct {
+	in     func(client.ZoneStatus) int
+	quorum func(all int) int
+}
 
-// vitalZone returns a zone that holds most of some seats, although there are zones enough to avoid that.
-func vitalZone(zones []client.ZoneStatus, seats func(client.ZoneStatus) int) (vital client.ZoneStatus, of int, found bool) {
+var (
+	voters    = seatKind{func(z client.ZoneStatus) int { return z.Voters }, rollout.Majority}
+	witnesses = seatKind{func(z client.ZoneStatus) int { return z.Witnesses }, rollout.Blocking}
+)
+
+// vitalZone returns a zone whose loss would leave some seats no quorum, although there are zones enough to avoid that.
+func vitalZone(zones []client.ZoneStatus, seats seatKind) (vital client.ZoneStatus, of int, found bool) {
 	named := 0
 	for _, z := range zones {
-		of += seats(z)
-		if seats(z) > seats(vital) {
+		of += seats.in(z)
+		if seats.in(z) > seats.in(vital) {
 			vital = z
 		}
 		if z.Name != "" {
 			named++
 		}
 	}
-	return vital, of, named >= zonesToOutlastOne && 2*seats(vital) > of
+	return vital, of, named >= zonesToOutlastOne && of > 0 && of-seats.in(vital) < seats.quorum(of)
 }
 
 func zoneProblems(zones []client.ZoneStatus) (problems []string) {
@@ -158,11 +166,11 @@ func zoneGauges(zones []client.ZoneStatus, gauge gaugeFunc) {
 		gauge("zone_voters", "Voting controllers in each zone.", float64(z.Voters), labels)
 		gauge("zone_witnesses", "Witnesses in each zone.", float64(z.Witnesses), labels)
 	}
-	for name, seats := range map[string]func(client.ZoneStatus) int{"voters": voters, "witnesses": witnesses} {
+	for name, seats := range map[string]seatKind{"voters": voters, "witnesses": witnesses} {
 		labels, value := prometheus.Labels{"zone": "", "seats": name}, 0.0
 		if z, _, found := vitalZone(zones, seats); found {
 			labels["zone"], value = z.Name, 1
 		}
-		gauge("zone_vital", "Whether there are three zones or more, and one holds most of these seats.", value, labels)
+		gauge("zone_vital", "Whether there are three zones or more, and the loss of one would leave too few of these seats.", value, labels)
 	}
 }
