@@ -39,4 +39,13 @@ Only the configuration reaches both steps, so the new VM's name ties them. Let t
 The provider sees the same calls whichever of the two succeeded, and must delete another disk in each case. So the destroy refuses such a replacement, and asks for `create_before_destroy`, which is safe by its order.
 For the same reason, if a configuration gives one name to two resources, the first that is made counts as the replacement.
 
-If the apply ends between the two steps, Terraform has forgotten the VM, and a later `destroy` makes no call for it. The VM stays, and every run warns of it.
+If the apply ends between the two steps, Terraform has forgotten the VM, and a later `destroy` makes no call for it. The VM stays. Later runs warn of it only if Terraform starts the provider,
+which it did not for a `destroy` whose state had none of its resources. So the destroy step warns too, though that shows in every replacement.
+
+## A later run deleted the disk unseen
+
+At first any create of the successor's name deleted the retired VM. With a real guest, Ctrl-C between the steps and an apply of the *old* configuration then said
+"1 added, 0 destroyed" and erased the disk. That is just what a user does who sees a replacement begin by mistake.
+
+Now a create deletes only a VM that its own run has retired. Any other goes back into the state as tainted, so the next plan shows its destroy. That costs one more apply.
+Comparing the configuration with the retired VM would spare that apply, but it cannot see an `ignore_changes` or a `prevent_destroy` that was added meanwhile.

@@ -80,6 +80,7 @@ type connection struct {
 	sets                setsSeen
 	deletedSets         deletedSets
 	replacements        replacements
+	retirements         retirements
 }
 
 func (s settings) connect(ctx context.Context) (*connection, error) {
@@ -110,7 +111,7 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	return &connection{
 		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
-		replacements: replacements{runFolderOf(identity, "replacement")},
+		replacements: replacements{runFolderOf(identity, "replacement")}, retirements: retirements{runFolderOf(identity, "retirement")},
 	}, nil
 }
 

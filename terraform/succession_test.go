@@ -102,18 +102,32 @@ func TestAVMOutlastsAReplacementWhoseQuotaTheSamePlanTakes(t *testing.T) {
 	w.vm(old)
 }
 
-func TestTheNextApplyFinishesAReplacementThatNeverCameToItsCreate(t *testing.T) {
-	w, old := withVM(t)
+func TestAReplacementThatNeverCameToItsCreateIsNotFinishedUnseen(t *testing.T) {
 	config := func(command string) string {
 		return fmt.Sprintf("resource \"terraform_data\" \"late\" {\n input = %q\n provisioner \"local-exec\" { command = %q }\n}\n", key(0), command) + vmWith("a", lateKey)
 	}
-	w.fails("apply", config("exit 1"), "exit status 1")
-	w.vm(old)
-	w.apply(config("exit 0"), "A replacement is not finished", string(old))
-	w.hasVMs("a")
-	if w.vm("a").ID == old {
-		t.Error("the VM was not replaced")
+	halfway := func(t *testing.T, next string) (*workspace, client.VMID) {
+		w, old := withVM(t)
+		w.fails("apply", config("exit 1"), "exit status 1", "palisade vm delete "+string(old))
+		w.fails("apply", next, "A replacement is not finished", "did not show that the old VM would be deleted")
+		return w, old
 	}
+	t.Run("it is finished", func(t *testing.T) {
+		w, old := halfway(t, config("exit 0"))
+		w.apply(config("exit 0"), "1 to destroy")
+		w.hasVMs("a")
+		if w.vm("a").ID == old {
+			t.Error("the VM was not replaced")
+		}
+	})
+	t.Run("it is called off", func(t *testing.T) {
+		w, old := halfway(t, vmWith("a", ""))
+		w.tofu("untaint", "palisade_vm.a")
+		w.apply(vmWith("a", ""))
+		if v := w.vm(old); v.State != client.VMRunning {
+			t.Errorf("the VM is %+v", v)
+		}
+	})
 }
 
 func TestReplacedVMsGiveUpTheirNamesAndGroups(t *testing.T) {
@@ -125,7 +139,9 @@ func TestReplacedVMsGiveUpTheirNamesAndGroups(t *testing.T) {
 	stop := "\nresource \"terraform_data\" \"stop\" {\n provisioner \"local-exec\" { command = \"exit 1\" }\n}"
 	w.fails("apply", vmCalled("a", "x", held)+vmCalled("b", "y", held)+vmWith("c", "")+stop, "palisade_group.g: Destruction complete")
 	const last = "depends_on = [palisade_vm.c, palisade_vm.d]"
-	w.apply(vmCalled("a", "x", last) + vmCalled("b", "y", last) + vmCalled("c", "a", "") + vmCalled("d", "b", ""))
+	next := vmCalled("a", "x", last) + vmCalled("b", "y", last) + vmCalled("c", "a", "") + vmCalled("d", "b", "")
+	w.fails("apply", next, "palisade_vm.c: Modifications complete", "palisade_vm.d: Creation complete", "ended halfway")
+	w.apply(next)
 	w.hasVMs("a", "b", "x", "y")
 }
 

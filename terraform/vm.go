@@ -136,6 +136,9 @@ func (v *vm) create(ctx context.Context, c *call) error {
 		return err
 	}
 	old := predecessor(retired, v.Name.ValueString())
+	if old != "" && !c.retirements.has(old) {
+		return v.keepPredecessor(old, errRetiredEarlier)
+	}
 	err = freeName(ctx, c, retired, v.Name.ValueString(), old)
 	if err == nil {
 		err = v.createInPlaceOf(ctx, c, old)

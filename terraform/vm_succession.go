@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/types"
@@ -22,6 +23,19 @@ const successorLabel = "terraform-successor"
 
 // replacingMark joins the stand-in of an unanswered create to the id of the VM that the same change would delete.
 const replacingMark = " replacing "
+
+// retirements has an empty file for each VM that this run has retired. Only those may be deleted by its creates:
+// the plan of a later run shows no destroy, and its user may have called the replacement off.
+type retirements struct{ runFolder }
+
+func (r retirements) add(old client.VMID) error { return r.write(r.file(string(old)), nil) }
+
+func (r retirements) has(old client.VMID) bool {
+	_, err := os.Stat(r.file(string(old)))
+	return err == nil
+}
+
+var errRetiredEarlier = errors.New("an earlier apply ended halfway through this VM's replacement, and this plan did not show that the old VM would be deleted")
 
 // noteForPredecessor says what the plan knows of a new VM. Its keys and user data have been checked already, and may be secret.
 func (v *vm) noteForPredecessor(ctx context.Context, p *planning) ([]byte, error) {
@@ -51,6 +65,9 @@ func retire(ctx context.Context, c *call, old client.VMID) error {
 	if err != nil {
 		return err
 	}
+	if err := c.retirements.add(old); err != nil {
+		return err
+	}
 	patch := client.VMPatch{Labels: &map[string]string{successorLabel: successor.Name}}
 	if len(c.token.Groups) == 0 { // a token that is limited to groups can handle no VM outside them
 		patch.Groups = &[]client.GroupID{}
@@ -58,6 +75,9 @@ func retire(ctx context.Context, c *call, old client.VMID) error {
 	if _, err := c.submit(ctx, client.Edit{UpdateVM: &client.UpdateVM{VM: old, VMPatch: patch}}, client.Edit{StopVM: old, Force: true}); err != nil {
 		return err
 	}
+	// If the apply ends here and the resource is then taken out, Terraform may never start the provider again.
+	c.warn("A VM is kept until its replacement is made", "If this apply does not make %s, the old VM %s stays, stopped and with its disk. "+
+		"Then apply again, or delete it with: palisade vm delete %[2]s", successor.Name, old)
 	return c.awaitEnforced(ctx) // a dead host would never report the stop
 }
 
@@ -119,7 +139,7 @@ func warnOfRetired(ctx context.Context, c *call) error {
 		lines = append(lines, fmt.Sprintf("VM %s (%s) waits for one called %s.", old.Name, old.ID, old.Labels[successorLabel]))
 	}
 	if lines != nil {
-		c.warn("A replacement is not finished", "%s\n\nSuch a VM keeps its disk until an apply makes its replacement. If none will, import it or delete it.", strings.Join(lines, "\n"))
+		c.warn("A replacement is not finished", "%s\n\nSuch a VM keeps its disk until it is replaced. An apply that is to make a VM of that name puts it back into the state. If none will, import it or delete it.", strings.Join(lines, "\n"))
 	}
 	return err
 }
