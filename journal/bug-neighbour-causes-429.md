@@ -1,5 +1,7 @@
 # A quiet tenant got 429 beside a busy one
 
+[One scheduler](scheduler.md) has since replaced the admission that this page describes.
+
 Bug 74. Model testers of the record and of the clients found it.
 
 **How it showed.** With commits of 50 ms, one tenant sent revocations of 5,000 edits from 96 connections. Another asked for a thirtieth of what that one was served, and had 1,038 of 14,119 writes refused.

@@ -1,5 +1,7 @@
 # A controller that had been paused refused revocations
 
+[One scheduler](scheduler.md) has since replaced the admission that this page describes.
+
 Found by a model tester.
 
 **How it showed.** On three cores, one tenant sent a follower 200 revocations a second. The follower was stopped for 5 s. Of the 1,327 that it answered in the next 4 s, 742 got 429.

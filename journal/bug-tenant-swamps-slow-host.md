@@ -1,5 +1,7 @@
 # One tenant's edits darkened a host that was short of CPU
 
+[One scheduler](scheduler.md) has since replaced the admission that this page describes.
+
 *What it leaves open about leases is superseded by [A flooded host sheds the tenant](shedding.md).*
 
 Part of bug 78. The bench showed it at 4,000 hosts ([host-lag.md](host-lag.md#which-hosts-count)).

@@ -1,5 +1,7 @@
 # One fair queue, and what stands before it
 
+[One scheduler](scheduler.md) has since replaced the admission that this page describes.
+
 The queue replaced the gate and the throttle of [admission.md](admission.md). Those guessed what kind of overload they faced, by
 thresholds tied to Kestrel's peak. The queue knows no peak: a window of work may be in flight, tenants and then tokens take turns by cost, and a write that would wait too long is refused on arrival.
 

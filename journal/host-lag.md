@@ -1,5 +1,7 @@
 # Knowing that hosts have fallen behind
 
+[One scheduler](scheduler.md) has since replaced the admission that this page describes.
+
 ## The problem
 
 The link kept every promise at the peak, and in the simulation. Run at 4,000 hosts on separate machines (e8b9a7a), four other shapes broke it:

@@ -17,7 +17,7 @@ const (
 	// slowWindow is the least that slow commits leave.
 	slowWindow = 2 * ownWindow
 	// leastWindow is what a lack of processors leaves, for each of them. Smaller batches would cost as much in all, and serve fewer.
-	leastWindow = 8 * requestCost
+	leastWindow = 24 * requestCost
 )
 
 // window is the log as a resource. A write holds a place in it from its start until it is applied, and never while it waits for a barrier.
@@ -57,7 +57,11 @@ func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
 	case backlog && took > timing.SlowCommit:
 		w.size = max(narrower, min(w.size, maxWindow/4))
 	case took > timing.SlowCommit, took > w.commit+timing.Retry/2 && !backlog:
-		w.size, w.narrowedAt = max(narrower, min(w.size, max(slowWindow, w.least))), now
+		floor := slowWindow
+		if w.crowded(now) {
+			floor = w.least
+		}
+		w.size, w.narrowedAt = max(narrower, min(w.size, floor)), now
 	case backlog, w.runQueue < timing.Crowded/2 && now.Sub(w.narrowedAt) >= timing.Turn:
 		w.size = min(w.size+cost, maxWindow)
 	case w.runQueue < timing.Crowded/2:
