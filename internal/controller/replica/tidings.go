@@ -76,6 +76,12 @@ func (r *Replica) hearTidings(t *tidings) {
 	if t.answered && t.at.After(s.reach.answered) {
 		s.reach.answered = t.at
 	}
+	// These go first, since only news is passed on, and a tally of the same turn may repeat what they say.
+	for i := range t.whole {
+		if slot, ok := r.tracker.SlotOf(t.whole[i].host); ok {
+			r.hearWhole(t.at, slot, &t.whole[i])
+		}
+	}
 	for _, tallies := range [...]rollout.Tallies{t.awaited, t.others} {
 		for i := range tallies {
 			r.tracker.HearTally(t.at, &tallies[i], s.noteUnshared)
@@ -83,11 +89,6 @@ func (r *Replica) hearTidings(t *tidings) {
 	}
 	if s.leading == nil {
 		s.forLeader.Tallies.Join(t.awaited)
-	}
-	for i := range t.whole {
-		if slot, ok := r.tracker.SlotOf(t.whole[i].host); ok {
-			r.hearWhole(t.at, slot, &t.whole[i])
-		}
 	}
 	for _, q := range t.asked {
 		r.renewals.ask(q, len(r.hosts))

@@ -169,7 +169,9 @@ const maxStuck = 256
 func (l *Leader) Stuck(now time.Time, after time.Duration) (hosts []id.Host) {
 	upTo, slots := l.tracker.VersionAt(now.Add(-after)), int32(l.ledger.Slots())
 	for n := slots; n > 0 && len(hosts) < maxStuck; n-- {
-		if l.stuckAt = (l.stuckAt + 1) % slots; l.tracker.Owes(l.stuckAt) <= upTo && l.tracker.Latest(l.stuckAt).FencedAt == 0 {
+		l.stuckAt = (l.stuckAt + 1) % slots
+		holds := l.tracker.Owes(l.stuckAt) <= upTo || l.tracker.StillLoads(now, l.stuckAt, after)
+		if holds && l.tracker.Latest(l.stuckAt).FencedAt == 0 {
 			hosts = append(hosts, l.ledger.HostAt(l.stuckAt).ID)
 		}
 	}

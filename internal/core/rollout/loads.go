@@ -62,6 +62,17 @@ func (ls loads) index(s slot, views []View) {
 	}
 }
 
+// StillLoads reports whether a host's latest session has been loading a tenant for some time, and grants still wait for that.
+func (t *Tracker) StillLoads(now time.Time, s int32, after time.Duration) bool {
+	if c := &t.contacts[s]; c.plain || c.token == 0 {
+		return false
+	}
+	return slices.ContainsFunc(t.Latest(s).loading, func(l load) bool {
+		lasted := now.Sub(l.began)
+		return lasted >= after && lasted < timing.Lease
+	})
+}
+
 // loaders yields the hosts that hold a grant's barrier because they are loading the tenant, or cannot say which they are.
 // None does for longer than a dead host could: it starts none of the tenant's VMs meanwhile, so it denies nothing that is granted.
 // But those that it kept off the network through a restore's hold are running, so the restore waits to the end.
