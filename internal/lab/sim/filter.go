@@ -66,11 +66,19 @@ func (p *process) Apply(u *policy.Update) error {
 			p.w.saw(ResetUnderLease)
 		}
 		p.observeUpdate(u)
-		err := p.filter.Apply(u)
-		if err == nil && u.Network != nil {
+		if err := p.filter.Apply(u); err != nil {
+			return err
+		}
+		if u.Network != nil {
 			p.secrets = u.Network.Secrets
 		}
-		return err
+		for _, load := range u.Loads {
+			p.tables[load.Tenant] = load.Table
+		}
+		if len(u.Loads) > 0 {
+			p.w.checkLease(p.machine)
+		}
+		return nil
 	})
 }
 

@@ -31,8 +31,7 @@ type host struct {
 	id     id.Host
 	key    [32]byte
 	cloned bool
-	// owes is the newest confirmed change that concerned it.
-	owes id.Version
+	owes   debts
 }
 
 // machine is a server. Its filter and VMs stand for the kernel and its guests, and outlive the agent.
@@ -75,6 +74,8 @@ type machine struct {
 	starved time.Duration
 	// renewedAt is when a replica's grant last extended the lease.
 	renewedAt record.Time
+	// tables are those that the filter was last given for each tenant. It edits them in place.
+	tables map[id.Tenant]*policy.Table
 	// secrets are those that the filter was last given.
 	secrets policy.Secrets
 	// wildUntil is when a lease that a faulty clock timed has surely ended.
@@ -97,6 +98,7 @@ func (w *world) newMachine(h *host, name string) *machine {
 // newFilter starts a new life of the filter, as a boot or a flush of its tables does.
 func (m *machine) newFilter() {
 	m.token, m.flushed = id.Token(m.rng.Uint64()|1), false
+	m.tables = map[id.Tenant]*policy.Table{}
 	m.filter = userspace.NewCore(userspace.Config{
 		Host: m.host.id, Token: m.token, Now: m.clock, Send: m.tunnel, Observe: m.observe,
 		Uplink: func(b []byte) { m.arrived(0, b) },

@@ -44,7 +44,7 @@ func restoreStory(t *testing.T, since, story func(w *world, first, second *host)
 		w.truth.State, w.truth.log = restored, w.truth.log[:restored.Ledger().Version()]
 		w.administer(state.Command{Restore: &state.Restore{Epoch: restored.Ledger().Epoch() + 2, Revision: revision.Current}})
 		for _, h := range w.hosts {
-			h.owes = 0
+			h.owes = debts{}
 		}
 		first()
 		story(w, hosts[0], hosts[1])

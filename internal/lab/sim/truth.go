@@ -26,6 +26,8 @@ type truth struct {
 	unconfirmed []int
 	// floored is when the floor reached each of those changes.
 	floored []record.Time
+	// grants says of each that it then waited for that floor to reach its hosts.
+	grants []bool
 	// awaited has the hosts that each of those changes concerns, while they hold its tenant.
 	awaited [][]*host
 	// draining says that a drain has yet to uncordon its host.
@@ -92,13 +94,13 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 		tenant, v := id.Tenant(change.Tenant), id.Version(change.Version)
 		enforced := t.Enforced(tenant, v)
 		if t.floored[i] == record.Forever && (enforced || t.Ledger().Floor(tenant) >= v) {
-			t.floored[i] = w.now
+			t.floored[i], t.grants[i] = w.now, !t.Ledger().Enforced(tenant, v)
 		}
 		if enforced {
 			change.Outcome, change.Confirmed = record.Enforced, w.now
 			w.burst(tenant)
 			for _, h := range t.awaited[i] {
-				h.owes = max(h.owes, v)
+				h.owes.add(tenant, v, t.grants[i])
 			}
 		}
 		t.awaited[i] = slices.DeleteFunc(t.awaited[i], func(h *host) bool { return !heldThrough(t.Ledger(), tenant, h.id) })
@@ -119,7 +121,7 @@ func (w *world) recordChange(tenant id.Tenant, sent record.Time, v id.Version, e
 	w.checkSpread(tenant, v)
 	w.truth.awaited = append(w.truth.awaited, w.concerned(tenant))
 	w.truth.unconfirmed = append(w.truth.unconfirmed, len(w.rec.Changes))
-	w.truth.floored = append(w.truth.floored, record.Forever)
+	w.truth.floored, w.truth.grants = append(w.truth.floored, record.Forever), append(w.truth.grants, false)
 	w.rec.Changes = append(w.rec.Changes, record.Change{
 		Tenant: record.Tenant(tenant), Outcome: record.Committed, Version: record.Version(v), Due: sent, Sent: sent, Answered: w.now, Edits: edits,
 	})
@@ -187,23 +189,4 @@ func heldThrough(l *rollout.Ledger, tenant id.Tenant, host id.Host) bool {
 		}
 	}
 	return false
-}
-
-// checkLease holds the invariants on which every barrier rests: a filter has no lease once the log has
-// no session for its token, or while it lacks a confirmed change that concerns it.
-func (w *world) checkLease(m *machine) {
-	if !m.leased() || w.now <= m.wildUntil || w.truth.Ledger().Held() {
-		return
-	}
-	if !slices.ContainsFunc(w.truth.Ledger().Host(m.host.id).Sessions, func(s rollout.Session) bool { return s.Token == m.token }) {
-		w.fail(LeaseOutlived, "%s has %v of lease left, and the log calls all its sessions lost", m.name, m.filter.LeaseLeft())
-	}
-	s, err := m.filter.State()
-	for _, l := range s.Behind {
-		s.Head = min(s.Head, l.Head)
-	}
-	if err == nil && s.Head < m.host.owes && len(w.outcome.Violations) == 0 {
-		// The run goes on, so that the checker can show what packets this lets through.
-		w.report(StaleLease, "%s has %v of lease left at version %d, and version %d is confirmed", m.name, m.filter.LeaseLeft(), s.Head, m.host.owes)
-	}
 }

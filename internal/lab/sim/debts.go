@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+// debts are the confirmed changes that have concerned a host.
+type debts struct {
+	newest id.Version
+	// grants has each tenant's newest grant, which only a floor opens.
+	grants map[id.Tenant]id.Version
+}
+
+func (d *debts) add(tenant id.Tenant, v id.Version, grants bool) {
+	d.newest = max(d.newest, v)
+	if d.grants == nil {
+		d.grants = map[id.Tenant]id.Version{}
+	}
+	if grants {
+		d.grants[tenant] = max(d.grants[tenant], v)
+	}
+}
+
+// checkLease holds the invariants on which every barrier rests: a filter has no lease once the log has
+// no session for its token, or while it lacks a confirmed change that concerns it.
+func (w *world) checkLease(m *machine) {
+	if !m.leased() || w.now <= m.wildUntil || w.truth.Ledger().Held() {
+		return
+	}
+	if !slices.ContainsFunc(w.truth.Ledger().Host(m.host.id).Sessions, func(s rollout.Session) bool { return s.Token == m.token }) {
+		w.fail(LeaseOutlived, "%s has %v of lease left, and the log calls all its sessions lost", m.name, m.filter.LeaseLeft())
+	}
+	s, err := m.filter.State()
+	w.must(err)
+	expect := func(what string, tenant id.Tenant, has, confirmed id.Version) {
+		// The run goes on, so that the checker can show what packets this lets through.
+		if has < confirmed && len(w.outcome.Violations) == 0 {
+			const text = "%s has %v of lease left with the %s of tenant %d at version %d, and version %d is confirmed"
+			w.report(StaleLease, text, m.name, m.filter.LeaseLeft(), what, tenant, has, confirmed)
+		}
+	}
+	expect("head", id.Fleet, s.Head, m.host.owes.newest)
+	// A tenant that is shed or loading owes nothing, since it is denied whole.
+	for _, tenant := range slices.Sorted(slices.Values(s.Tenants)) {
+		expect("head", tenant, s.Behind.HeadOf(tenant, s.Head), m.host.owes.newest)
+		expect("floor", tenant, m.tables[tenant].Floor(), m.host.owes.grants[tenant])
+	}
+}
