@@ -69,6 +69,7 @@ func TestHistorySurvivesTheLossOfEachControllersDisk(t *testing.T) {
 		controller.Kill()
 		must(0, os.RemoveAll(controller.DataDir()))
 		must(0, os.RemoveAll(filepath.Join(controller.Dir, "history")))
+		must(0, os.Remove(controller.LogPath())) // It may tell of a snapshot from before the loss.
 		must(0, controller.Start())
 		got, whole := read(controller)
 		for began := time.Now(); !whole && time.Since(began) < time.Minute; got, whole = read(controller) {
