@@ -81,7 +81,7 @@ func paceCollector(ctx context.Context, requests *share.Budget) {
 	for {
 		metrics.Read(samples)
 		heap, stacks, cycles := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-		watch.note(heap+stacks, cycles, requests.Used())
+		watch.note(heap+stacks, cycles, requests.Held())
 		if want := gogcFor(heap); want != set { // setting it stops the world
 			set = want
 			debug.SetGCPercent(want)

@@ -17,6 +17,8 @@ import (
 const (
 	maxConnections = 2048
 	intakeBytes    = 2 << 10
+	// connectionCost stands for its buffers, and for headers that have yet to end. The collector must not take those for the state.
+	connectionCost = 64 << 10
 	// A turn lasts until all else has run, and often takes in one request. With too few, a backlog would stand unseen in the sockets.
 	turnsPerProcessor = 8
 )
@@ -38,6 +40,8 @@ func (l *intake) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.server.memory.NoteBeside(connectionCost)
+	conn.(*share.Conn).AfterClose(func() { l.server.memory.NoteBeside(-connectionCost) })
 	return &intakeConn{Conn: coalesce.Conn{Conn: conn}, shared: conn.(*share.Conn), intake: l}, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -32,6 +33,8 @@ func Stranger(remote string) Holder {
 // greedy, there is room for one that is not.
 type Budget struct {
 	total int
+	// beside is what clients hold before they can be charged for it.
+	beside atomic.Int64
 
 	mu      sync.Mutex
 	used    int
@@ -69,6 +72,12 @@ func (b *Budget) Return(who Holder, n int) {
 	reduce(b.tenants, who.Tenant, n)
 	reduce(b.tokens, who, n)
 }
+
+// NoteBeside adds to what clients hold outside the budget, or takes from it.
+func (b *Budget) NoteBeside(n int) { b.beside.Add(int64(n)) }
+
+// Held is Used, and what has been noted beside it.
+func (b *Budget) Held() int { return b.Used() + int(b.beside.Load()) }
 
 // Used is how much is held in all.
 func (b *Budget) Used() int {

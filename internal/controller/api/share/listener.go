@@ -111,6 +111,9 @@ func (c *Conn) InTurn(turns *Turns, work func()) (time.Duration, error) {
 	return p.behindOthers + time.Since(began), nil
 }
 
+// AfterClose has a function called once the connection is closed, by whomever.
+func (c *Conn) AfterClose(f func()) { context.AfterFunc(c.open, f) }
+
 // Close makes room for another.
 func (c *Conn) Close() error {
 	c.shut()
