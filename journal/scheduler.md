@@ -78,6 +78,7 @@ One run each at 172d78b3, on 32 cores. The first had 201 core-seconds taken by i
 | `bulk-members` | 33% | 5,194 | 34 allowed packets dropped |
 | `starved-controllers` | 35% | 3,254 | those about time and neighbours broke |
 
+- **Later runs** of `kestrel-peak` on stubs, at 48e8f6f7, refused 3 to 5% at 20,000 a second.
 - **The backlog** went mostly to whichever controller answered first: 6,000 waited there while another had none. The client now gives the others 300 ms. A backlog also no longer narrows the window or needs credit.
 - **`hot-tenant`** is within capacity, so nothing holds it back. Its neighbours' time goes in barriers, and not in the queue or the log.
 - **`bulk-members`** needs 80 million edits a second from 20 cores, or 250 ns each. A worker's profile is flat: the table has 57%, of which no part has over a quarter. So the refusals stay.

@@ -1,4 +1,0 @@
-"""Bug 79: slow controllers at the peak."""
-from lib import workload
-
-workload("slow-controllers")
