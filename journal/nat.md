@@ -93,6 +93,9 @@ Instead a VM that holds no port of a group of 32 may take its tenant up to three
 | Containers whose ports collided were given the VMs', and every retry kept that port. | The SYN is dropped before Linux confirms its entry, so the next one draws again. |
 | Two hosts could have one second address. | Neither masquerades. Refusing the join would darken hosts that rightly have one private address on separate networks. |
 | A second address that moved to another host brought 49 of 100 late answers to another tenant. | The ledger remembers who gave an address up, and the next host's route tells its filter to wait 190 s. Handing over the ports would need the old machine, which may be dead. |
+| A new machine at a removed host's own address did not rest, and another tenant got 46 of 100 answers. | The filter took the first route that it saw as the verdict, but an agent loads the fleet before its join orders the rest. The test had applied only the later route. The filter now heeds the order whenever it comes. |
+| A machine that was installed anew under its old name did not rest: 41 of 100. | The ledger compared hosts' ids. After a new enrolment, a join with another filter's token now counts as another machine. |
+| A resting address dropped answers without noting them, so a long stream's port was free after 190 s. | It notes them as strays, as after a reboot. |
 
 Two other ways to survive a flush were rejected. A table with the `owner` flag does not outlive the agent, and a saved ruleset that lists it fails to load. Sending from the gate straight to the uplink would pass by the operator's firewall and IPsec.
 So a host with a second address has the leaving program too, and can no longer do with a plain ingress qdisc. On a host that `status` faults for that qdisc, a floating VM's packets go unchecked.

@@ -28,6 +28,30 @@ func TestANATAddressThatWasAnotherHostsMustRest(t *testing.T) {
 	equal(t, "a tunnel's address that another has left", join(a, "192.0.2.1"), true)
 }
 
+func TestANATAddressRestsForAnotherMachineOfTheSameHost(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/30")
+	h := f.hostAt("192.0.2.1")
+	join := func(token id.Token) (rests bool) {
+		was := f.ledger.Host(h)
+		f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: token, After: was.Latest, Tunnel: was.Tunnel, NAT: was.Tunnel.Addr}}})
+		return reload(t, f.State).ledger.Host(h).Route().RestsFor == policy.Tag(token)
+	}
+	enrolAgain := func() {
+		was := *f.hosts.Get(h)
+		was.Key[1]++
+		f.must(Command{RevokeHost: &HostCommand{Host: h}})
+		f.must(Command{EnrolHost: &EnrolHost{Name: was.Name, Capacity: was.Capacity, Key: was.Key}})
+	}
+	join(10)
+	equal(t, "after a reboot", join(20), false)
+	enrolAgain()
+	equal(t, "the same filter with a new key", join(20), false)
+	equal(t, "its next boot", join(30), false)
+	enrolAgain()
+	equal(t, "another machine", join(40), true)
+	equal(t, "that one's next boot", join(50), false)
+}
+
 func TestANATAddressIsTheHostsAndNoTenants(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/30")
 	h, second := f.hostAt("192.0.2.1"), addr("198.51.100.7")

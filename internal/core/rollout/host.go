@@ -30,6 +30,8 @@ type Host struct {
 	NAT policy.Addr `cbor:"380,keyasint,omitempty"`
 	// NATRestsFor is its Route's RestsFor.
 	NATRestsFor uint32 `cbor:"381,keyasint,omitempty"`
+	// NATInDoubt says that the host has been enrolled again since it joined with NAT, so another machine may join next.
+	NATInDoubt bool `cbor:"382,keyasint,omitempty"`
 	// Sessions are those whose lease is not lost, oldest first. All but the last are fenced.
 	Sessions []Session `cbor:"4,keyasint,omitempty"`
 	// Latest and Token are those of the latest join, whatever became of it.
@@ -167,12 +169,12 @@ func (l *Ledger) Live(h id.Host) bool {
 	return known != nil && known.Live() != nil
 }
 
-// AddHost enrols a host, or changes its rack.
+// AddHost enrols a host, or enrols it again.
 func (l *Ledger) AddHost(h id.Host, rack string) {
 	if l.hosts[h] == nil {
 		l.insert(&Host{ID: h})
 	}
-	l.hosts[h].Rack = rack
+	l.hosts[h].Rack, l.hosts[h].NATInDoubt = rack, l.hosts[h].NAT != 0
 	l.changed(l.hosts[h])
 }
 

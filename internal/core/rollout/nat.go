@@ -11,6 +11,7 @@ import (
 const vacatedKept = 1024
 
 // vacatedNAT is an address that a host has masqueraded as. Peers may still be answering that host's tenants there.
+// Host is zero for a machine that another has replaced under the same id.
 type vacatedNAT struct {
 	Addr policy.Addr `cbor:"1,keyasint"`
 	Host id.Host     `cbor:"2,keyasint"`
@@ -18,6 +19,12 @@ type vacatedNAT struct {
 
 // giveNAT changes a host's NAT address, and has the filter with this token let it rest if it was last another's.
 func (l *Ledger) giveNAT(h *Host, addr policy.Addr, token id.Token) {
+	if h.NATInDoubt && token != h.Token {
+		// A machine that has been installed anew knows nothing of the last one's ports.
+		l.vacateNAT(vacatedNAT{Addr: h.NAT})
+		h.NAT, h.NATRestsFor = 0, 0
+	}
+	h.NATInDoubt = false
 	if h.NAT == addr {
 		return
 	}
@@ -26,10 +33,13 @@ func (l *Ledger) giveNAT(h *Host, addr policy.Addr, token id.Token) {
 		h.NATRestsFor = policy.Tag(token)
 	}
 	if h.NAT != 0 {
-		// An earlier host's entry stays, since this one may have given the address up during its rest.
-		left := vacatedNAT{h.NAT, h.ID}
-		vacated := append(slices.DeleteFunc(slices.Clone(l.vacated), func(v vacatedNAT) bool { return v == left }), left)
-		l.vacated = vacated[max(0, len(vacated)-vacatedKept):]
+		l.vacateNAT(vacatedNAT{h.NAT, h.ID})
 	}
 	h.NAT = addr
+}
+
+// vacateNAT keeps an earlier host's entry, since this one may have given the address up during its rest.
+func (l *Ledger) vacateNAT(left vacatedNAT) {
+	vacated := append(slices.DeleteFunc(slices.Clone(l.vacated), func(v vacatedNAT) bool { return v == left }), left)
+	l.vacated = vacated[max(0, len(vacated)-vacatedKept):]
 }

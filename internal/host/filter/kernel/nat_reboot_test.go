@@ -111,19 +111,42 @@ func TestNoPortIsUsedThatTheNextBootWouldNotKnowOf(t *testing.T) {
 	s.hearsFirst(server, "recorded")
 }
 
+func TestASecondAddressRestsThoughTheLastMachinesRouteHadIt(t *testing.T) {
+	s := newSite(t)
+	s.routeSecond()
+	s.h1.config.NAT.Addr, s.h1.config.NATIsNamed = second, true
+	s.h1.restart()
+	must(t, s.h1.Apply(s.snapshot(s.h2.Tunnel())))
+	joined := s.snapshot(s.h2.Tunnel())
+	joined.Routes[0].RestsFor = policy.Tag(s.h1.instance.state.Token)
+	must(t, s.h1.Apply(joined))
+	if faults := s.faults(); !strings.Contains(faults, "was another host's") {
+		t.Errorf("the host has the faults %q", faults)
+	}
+}
+
 func TestANewMachineAtAnOldHostsOwnAddressRestsFirst(t *testing.T) {
 	s := newSite(t)
+	stream := s.udp(s.world)
+	streaming := s.call(s.udp(s.neighbour), stream)
 	must(t, s.h1.Close())
 	s.h1.do(device.Remove)
 	s.h1.config.Dir = t.TempDir()
 	s.h1.open()
+	must(t, s.h1.Apply(s.snapshot(s.h2.Tunnel()))) // An agent loads the fleet before it joins.
 	u := s.snapshot(s.h2.Tunnel())
 	u.Routes[0].RestsFor = policy.Tag(s.h1.instance.state.Token)
 	must(t, s.h1.Apply(u))
 	s.h1.lease(time.Hour)
 	server, send := s.udp(s.world), s.stranger(2)
 	send(1, endOf(server), "during the rest")
-	s.Sleep(nat.Rest + time.Minute)
+	s.Sleep(nat.Rest)
+	s.send(stream, streaming, "the rest of the stream")
+	s.Settle()
+	s.Sleep(time.Minute)
 	send(2, endOf(server), "after it")
 	s.hearsFirst(server, "after it")
+	if resting := s.holders(s.h1.instance.nat.Resting, endOf(stream)); len(resting) != 1 {
+		t.Errorf("%d ports rest for the peer that goes on sending", len(resting))
+	}
 }

@@ -114,8 +114,8 @@ type NATSettings struct {
 	// Addr is the NAT address, and nothing is masqueraded or answered there before OpensAt.
 	Addr    policy.Addr
 	OpensAt uint64
-	// Unvetted is one until the fleet has said whether an address that the host chose for itself has been another's.
-	Unvetted uint64
+	// Vetting says how far the host has come in learning whether the address has been another's.
+	Vetting uint64
 	// TunnelPorts has the UDP ports that the host's own tunnels send to, and then zeros. Their source ports are hashes, and get no answers.
 	TunnelPorts [8]uint16
 	// Refused has answers whose first fragments have just come, each at a place that its name gives.

@@ -17,6 +17,13 @@ import (
 // OpensAt has these while no time is set.
 const unconfirmed, disputed uint64 = math.MaxUint64 - 1, math.MaxUint64
 
+// These are the values of Vetting. A host has a route before it joins, and only its join can order the rest.
+const (
+	vetted uint64 = iota
+	awaitsRoute
+	mayYetRest
+)
+
 // addressRest allows for a last host that goes on until its lease ends.
 const addressRest = nat.Rest + 10*time.Second
 
@@ -24,10 +31,11 @@ const addressRest = nat.Rest + 10*time.Second
 func (t *Table) takeAddress(hadVMs bool) {
 	switch last := t.Shared.Addr; {
 	case t.named && last != t.Config.Addr:
+		t.Shared.Vetting = awaitsRoute
 		atomic.StoreUint64(&t.Shared.OpensAt, unconfirmed)
 	case t.named || last == 0 && hadVMs:
 	case last != t.Config.Addr || t.Shared.OpensAt >= unconfirmed:
-		t.Shared.Unvetted = 1
+		t.Shared.Vetting = awaitsRoute
 		atomic.StoreUint64(&t.Shared.OpensAt, 0)
 	}
 	t.Shared.Addr = t.Config.Addr
@@ -35,19 +43,17 @@ func (t *Table) takeAddress(hadVMs bool) {
 
 // FollowFleet takes what store.Tables.Holders says of the address, after each update.
 func (t *Table) FollowFleet(own, others, rests bool) {
-	switch opensAt := &t.Shared.OpensAt; {
-	case !t.named && own && t.Shared.Unvetted != 0:
-		if others || rests {
-			atomic.StoreUint64(opensAt, t.now()+uint64(addressRest))
-		}
-		t.Shared.Unvetted = 0
-	case !t.named:
-	case others:
+	opensAt, vetting := &t.Shared.OpensAt, &t.Shared.Vetting
+	switch {
+	case t.named && others:
 		atomic.StoreUint64(opensAt, disputed)
-	case own && (*opensAt == disputed || *opensAt == unconfirmed && rests):
+	case !own:
+	case *opensAt == disputed, rests && *vetting != vetted, others && *vetting == awaitsRoute:
 		atomic.StoreUint64(opensAt, t.now()+uint64(addressRest))
-	case own && *opensAt == unconfirmed:
+		*vetting = vetted
+	case *vetting == awaitsRoute:
 		atomic.StoreUint64(opensAt, 0)
+		*vetting = mayYetRest
 	}
 }
 

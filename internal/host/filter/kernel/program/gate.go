@@ -99,9 +99,9 @@ func AssembleGateIn(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 		g.ReturnIf(either(ne(&g.eth.kind, unix.ETH_P_IP), ne(&g.ip.dst, nat.Config.Addr)), Pass)
 		g.measure()
 		g.ReturnIf(either(ne(&g.ip.version, plainIPv4), gt(add(&g.ip.length, EthLen), &g.skb.len), not(g.isAnswer())), bpf.Drop)
-		g.ReturnIf(g.addressIsClosed(), bpf.Drop) // A flow from an earlier address of this host could match an answer to the last host's.
 		portAt := g.readFlow(responder, &g.key.Port)
 		g.ifMapped(&g.key, func(m *layout.Mapping) {
+			g.ReturnIf(g.addressIsClosed(), bpf.Drop) // A flow from an earlier address of this host could match an answer to the last host's.
 			g.If(g.isFragment(), func() {
 				g.Set(&g.room, shr(&m.Place, layout.PlaceBits))
 				g.Set(&g.inbound, 1)

@@ -56,7 +56,8 @@ func (g *gateProgram) prolongRest() {
 		g.Set(&m.Seen, shr(&g.now, layout.TickShift))
 		g.Set(rests, 1)
 	})
-	g.If(all(eq(rests, 0), g.sharedPortsRest(), within(nat.Shared, &g.key.Port), lt(&g.settings().Strays, layout.MaxStrays)), func() {
+	mayBeForgotten := either(g.addressIsClosed(), all(g.sharedPortsRest(), within(nat.Shared, &g.key.Port)))
+	g.If(all(eq(rests, 0), mayBeForgotten, lt(&g.settings().Strays, layout.MaxStrays)), func() {
 		unowned := bpf.New[layout.Mapping](g.Builder)
 		g.Set(&unowned.Seen, shr(&g.now, layout.TickShift))
 		g.Atomic(asm.AddAtomic, &g.settings().Strays, 1)
