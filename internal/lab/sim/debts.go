@@ -36,10 +36,9 @@ func (w *world) checkLease(m *machine) {
 	s, err := m.filter.State()
 	w.must(err)
 	expect := func(what string, tenant id.Tenant, has, confirmed id.Version) {
-		// The run goes on, so that the checker can show what packets this lets through.
-		if has < confirmed && len(w.outcome.Violations) == 0 {
+		if has < confirmed {
 			const text = "%s has %v of lease left with the %s of tenant %d at version %d, and version %d is confirmed"
-			w.report(StaleLease, text, m.name, m.filter.LeaseLeft(), what, tenant, has, confirmed)
+			w.reportOnce(StaleLease, text, m.name, m.filter.LeaseLeft(), what, tenant, has, confirmed)
 		}
 	}
 	expect("head", id.Fleet, s.Head, m.host.owes.newest)

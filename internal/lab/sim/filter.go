@@ -72,6 +72,7 @@ func (p *process) Apply(u *policy.Update) error {
 		if u.Network != nil {
 			p.secrets = u.Network.Secrets
 		}
+		p.checkRoutes(u)
 		for _, load := range u.Loads {
 			p.tables[load.Tenant] = load.Table
 		}

@@ -76,7 +76,8 @@ type machine struct {
 	renewedAt record.Time
 	// tables are those that the filter was last given for each tenant. It edits them in place.
 	tables map[id.Tenant]*policy.Table
-	// secrets are those that the filter was last given.
+	// routes and secrets are those that the filter was last given.
+	routes  routes
 	secrets policy.Secrets
 	// wildUntil is when a lease that a faulty clock timed has surely ended.
 	wildUntil record.Time
@@ -266,6 +267,7 @@ func (p *process) Send(to policy.Endpoint, b []byte) {
 		p.tap(b)
 	}
 	if wire.KindOf(b) == wire.KindVouch {
+		p.checkVouch(b)
 		// A grant is of no use to a host that cannot pull its update. Witnesses then vouch, and the host may never hear it.
 		if h := p.w.hostByID(wire.HostOf(b)); h.pulledAt != 0 && p.now.Sub(h.pulledAt) < timing.MaxRetry {
 			p.w.vouchedFor(h)

@@ -29,6 +29,7 @@ import (
 const (
 	LeaseOutlived   check.Promise = "No lease outlives its session"
 	StaleLease      check.Promise = "No lease without what was confirmed"
+	TrueDirectory   check.Promise = "A host's directory is the log's at its head"
 	FloorInForce    check.Promise = "The floor is the version in force"
 	RunningIsLoaded check.Promise = "No VM is reported before its tenant is loaded"
 	StaysRunning    check.Promise = "No VM is stopped unasked"
@@ -163,6 +164,13 @@ func (w *world) fail(p check.Promise, format string, args ...any) {
 
 func (w *world) report(p check.Promise, format string, args ...any) {
 	w.outcome.Violations = append(w.outcome.Violations, check.Violation{Promise: p, At: time.Duration(w.now), Text: fmt.Sprintf(format, args...)})
+}
+
+// reportOnce lets the run go on, so that the other checks can show what a broken invariant leads to.
+func (w *world) reportOnce(p check.Promise, format string, args ...any) {
+	if !slices.ContainsFunc(w.outcome.Violations, func(v check.Violation) bool { return v.Promise == p }) {
+		w.report(p, format, args...)
+	}
 }
 
 func (w *world) must(err error) {

@@ -30,6 +30,8 @@ type truth struct {
 	grants []bool
 	// awaited has the hosts that each of those changes concerns, while they hold its tenant.
 	awaited [][]*host
+	// directories has one for each version.
+	directories []directory
 	// draining says that a drain has yet to uncordon its host.
 	draining bool
 }
@@ -73,6 +75,7 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 	w.must(err)
 	panel := t.Ledger().Panel().ID
 	result := t.Apply(c)
+	t.recordDirectory()
 	if r := c.Rollout; r != nil && r.Join != nil && t.Ledger().Events().Fleet {
 		w.hostByID(r.Join.Host).movedAt = w.now
 	}
