@@ -14,7 +14,7 @@ import (
 const second = record.Time(time.Second)
 
 func TestChangesThatFailedCountAsSlowest(t *testing.T) {
-	r := &run{world: &workload.World{Tenants: []workload.Tenant{{Size: 5}}}}
+	r := &run{spec: &workload.Spec{Phases: []workload.Phase{{}}}, world: &workload.World{Tenants: []workload.Tenant{{Size: 5}}}}
 	var outcomes []outcome
 	for i := range record.Time(98) {
 		outcomes = append(outcomes, outcome{due: second, sent: 2 * second, answered: (i + 2) * second, state: record.Enforced})
