@@ -1,5 +1,7 @@
 # What a write costs
 
+[request-cost.md](request-cost.md) supersedes what this says of HTTP.
+
 ## The roofline
 
 One change, on three controllers, at the least:

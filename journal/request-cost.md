@@ -1,0 +1,64 @@
+# What a request costs
+
+This supersedes what [write-path.md](write-path.md) says of HTTP.
+
+## The problem
+
+A request cost a controller about 255 µs, against a roofline of 25: one read and one write of a socket, and a little TLS and JSON. At 20,000 changes a second that is five cores.
+`BenchmarkRequestCost` now sends one controller each kind of request, 1,000 to 5,000 a second. These are µs of its processor time, on four cores of a busy machine. Each pair of rows is the mean of two alternating runs, so compare only within a pair.
+
+| | `/healthz` | a refused write | a change | a VM | a group | 20 VMs | 20 groups |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 216 | 237 | 329 | 303 | 283 | 580 | 1,106 |
+| ids without `fmt`, and turns without a timer | 199 | 262 | 321 | 266 | 268 | 584 | 1,152 |
+| that again | 173 | 225 | 294 | 237 | 237 | 413 | 872 |
+| an HTTP/2 server of our own | 116 | 142 | 219 | 155 | 195 | 328 | 714 |
+
+**A request that does nothing costs two thirds of a change,** mostly in waking goroutines and threads. So a refusal cannot be made cheap in the handler, and the small changes there are within the noise.
+The client decodes the page of groups in 1,275 µs, down from 1,566, now that it reads the text once. A page of 100 VMs of a large tenant also looked up 1,100; that fix was not timed by itself.
+
+## The collector was the limit
+
+At 20,000 changes a second, HTTP and the handlers were 37% of the controllers' profile, **and the collector 27%.** The memory limit, which keeps a flood within 1 GiB, stayed at 750 MB until 530 MB were live.
+Kestrel's 370 MB thus left about 200 MB for garbage, and the requests that queued in an overload took that too. Each collection then slowed the controller, and more queued.
+
+The limit now tells the state from a flood. What is live at a collection during which requests held little is the state's, and earns 3.75 times its size.
+
+`kestrel-peak --real-hosts 500 --sweep 10000,20000 --duration 14s`, on 32 cores, in turn, with three seeds. The machine's own host was busy in the first run of the first two rows.
+
+| | p99 at 10,000, ms | refused at 20,000 | p99 of the rest, ms | cores | largest controller, MB |
+| --- | --- | --- | --- | --- | --- |
+| the old limit | 252, 124, 108 | 74%, 65%, 56% | 4,430, 3,659, 3,215 | 12.0, 12.6, 12.8 | 930, 826, 843 |
+| **the new limit** (48e8f6f7) | 180, 76, 152 | 21%, 2.7%, 4.6% | 1,879, 687, 922 | 10.6, 11.5, 11.7 | 1,385, 1,472, 1,510 |
+| and our own HTTP/2 server | 82, 58, 181 | 2.2%, 2.2%, 3.2% | 625, 526, 728 | 11.1, 11.3, 11.2 | 1,402, 1,571, 1,398 |
+
+None of these runs passed: the first of each row was inconclusive, and the others broke Bounded wait. They compare designs, and are no figures of the product. The driver took 3.2 cores, and in the quiet runs sent 25 to 205 ms late at p99.
+
+The price is 650 MB for each controller at Kestrel's size. The first version also took unfinished headers, for which nobody is charged, for the state. Connections now count as held memory,
+so a controller that has over 500 of them open for all its life keeps the old limit.
+
+## An HTTP/2 server of our own was built, and rejected
+
+It is in the commit "Serve HTTP/2 with two goroutines to a request", which the next one reverts. It keeps package `http2`'s framer, sends each answer from its handler's goroutine, and uses those goroutines again.
+It saves a quarter to a third of a small request, but only 2 to 4% of a loaded cluster's cores and a fifth of the p99 in overload. Its 650 lines would face hostile clients, and lack trailers, `100-continue` and any tests of abuse.
+It is worth another look once requests are most of a controller's work.
+
+## Tried, with no gain
+
+- Not yielding after a short read of a connection: a read of a VM took 258 µs, against 253.
+- Dropping the server's timers for reads, writes and idleness too: 263 µs.
+
+## Routes at a region's size
+
+We timed about 70 requests and 20 commands on 12,000 hosts, 100,000 tenants and 600,000 VMs. Three controllers and the client shared four busy cores. No agent ran, and the history held only the load's 450,000 versions.
+
+| | before | after | why |
+| --- | --- | --- | --- |
+| `backup` | 28 and 32 s | 14 to 16 s | A quicker level of deflate, for a file 9% larger. The rest is mostly loading the state, to prove that it can be restored. |
+| an operator's search for an id | 398 ms | 1 ms | It is looked up, where every tenant was searched. |
+| for a name that nothing has | 627 ms | 161 ms | A tenant costs two seeks. An index of all names would cost every create. |
+| `audit`, whole, 43 to 55 MB of text; `vm list` of 100,000; `tenant list` | 5 s; 2.6 s; 1.5 s | no better | These are bound by their output. |
+| the digest | 1.8 s | not changed | It reads the whole state. |
+
+Every other request took under 100 ms, but for other searches by name. `status` took 80, a past `explain` 9, and a page of `audit` 18. On 40 hosts the slowest was `backup`, at 190 ms.
+Huge pages for the backup's check made it slower, at 21 to 24 s.
