@@ -40,7 +40,7 @@ so a controller that has over 500 of them open for all its life keeps the old li
 ## An HTTP/2 server of our own was built, and rejected
 
 It is in the commit "Serve HTTP/2 with two goroutines to a request", which the next one reverts. It keeps package `http2`'s framer, sends each answer from its handler's goroutine, and uses those goroutines again.
-It saves a quarter to a third of a small request, but only 2 to 4% of a loaded cluster's cores and a fifth of the p99 in overload. Its 650 lines would face hostile clients, and lack trailers, `100-continue` and any tests of abuse.
+It saves a quarter to a third of a small request, but only 2 to 4% of a loaded cluster's cores and a fifth of the p99 in overload. Its 600 lines would face hostile clients, and lack trailers, `100-continue` and any tests of abuse.
 It is worth another look once requests are most of a controller's work.
 
 ## Tried, with no gain
