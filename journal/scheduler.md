@@ -29,6 +29,7 @@ These went wrong on the way. The times are other tenants' p99 on the simulated c
 | A burst of 64 edits in the allowance | 39.6 ms, where 35 are allowed | 32 |
 | The usual time began at 25 ms, and a flood from the start never corrected it | 57 ms | It begins at 10 ms, and a change that is alone also counts |
 | Lots that came through other controllers counted as usual | Found by reading | Any large change that is applied stops the sampling |
+| A change of over 32 edits could never use the allowance | One host that was 300 ms slow cost 13 of 1,198 changes a 429, at 200 to 500 edits a second | A tenant saves up to 1,024 for a swamped host |
 | A held line was judged by its price, which is seven times higher for a wide tenant | 1,208 of a job's 30,000 creates were refused while credit grew | It is judged by its cost to the log |
 
 **One host** holds a flood back only while its head advances, so a deaf one never does. That finds a slow host one acknowledgement later than before: the scheduler alone now saves one that is six times too slow, and not eight.

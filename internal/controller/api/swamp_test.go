@@ -30,6 +30,8 @@ func swamped(t *testing.T, c *apitest.Cluster, name client.TenantID, lasts time.
 	time.AfterFunc(lasts, func() { writes.Hear(&scheduler.Backlog{Leader: id.Forever}) })
 	synctest.Wait()
 	oneEdit := scheduler.Request{Tenant: tenant, Impact: state.Impact{Grants: true, Ops: 1, Deliveries: 1}}
+	saved := scheduler.Request{Tenant: tenant, Impact: state.Impact{Grants: true, Ops: 1024, Deliveries: 1024}}
+	writes.Leave(must(writes.Enter(t.Context(), saved)), true, 1)
 	for range 32 - allowance {
 		writes.Leave(must(writes.Enter(t.Context(), oneEdit)), true, 1)
 	}

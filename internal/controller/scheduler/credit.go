@@ -13,6 +13,10 @@ import (
 // allowanceBurst at once. That is more than the busiest sends at ten times the peak, so no fault of hosts holds ordinary work back.
 const allowanceRate, allowanceBurst = 256, 32
 
+// swampedBurst is what a tenant may save up, at that rate, for larger changes to a host that it has swamped.
+// The host may be late only because it is far away, and a tenant within its allowance is no flood, whatever the size of its changes.
+const swampedBurst = 4 * allowanceRate
+
 // Change is a tenant's change that has been applied.
 type Change struct {
 	state.Cost
@@ -58,9 +62,9 @@ type credit struct {
 type account struct {
 	owed     int
 	inFlight int // edits that have started here, and are yet to be applied
-	// allowance is in edits for each host, as of refilledAt.
-	allowance  float64
-	refilledAt time.Time
+	// allowance is in edits for each host, and saved in edits for a swamped one. Both are as of refilledAt.
+	allowance, saved float64
+	refilledAt       time.Time
 	// revokedAt is when a revocation last went past the allowance.
 	revokedAt time.Time
 	// heldFrom and heldUntil span the latest run of its requests that hosts have held for long.
@@ -74,11 +78,13 @@ func newCredit() credit {
 func (c *credit) account(now time.Time, tenant id.Tenant) *account {
 	a := c.accounts[tenant]
 	if a == nil {
-		a = &account{allowance: allowanceBurst, refilledAt: now}
+		a = &account{allowance: allowanceBurst, saved: swampedBurst, refilledAt: now}
 		c.accounts[tenant] = a
 	}
 	if now.After(a.refilledAt) {
-		a.allowance, a.refilledAt = min(a.allowance+allowanceRate*now.Sub(a.refilledAt).Seconds(), allowanceBurst), now
+		earned := allowanceRate * now.Sub(a.refilledAt).Seconds()
+		a.saved = min(a.saved+max(a.allowance+earned-allowanceBurst, 0), swampedBurst)
+		a.allowance, a.refilledAt = min(a.allowance+earned, allowanceBurst), now
 	}
 	return a
 }
@@ -106,7 +112,7 @@ func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
 	switch {
 	case c.perHost(r) <= a.allowance:
 		return true
-	case c.swamps(r):
+	case c.swamps(r) && c.perHost(r) > a.saved:
 		return false
 	}
 	if r.Class == Revocation && (r.needsSlot() || now.Sub(a.revokedAt) >= timing.Turn) {
@@ -139,6 +145,9 @@ func (c *credit) reserve(now time.Time, r *Request) {
 		a.allowance -= edits
 	} else {
 		c.fleet.floodedAt = now
+		if c.swamps(r) {
+			a.saved -= edits
+		}
 		if r.Class == Revocation {
 			a.revokedAt = now
 		}
@@ -184,7 +193,7 @@ func (c *credit) hear(now time.Time, b *Backlog) {
 	}
 	if now.Sub(c.sweptAt) >= timing.Turn {
 		c.sweptAt = now
-		maps.DeleteFunc(c.accounts, func(_ id.Tenant, a *account) bool { return a.owed == 0 && now.Sub(a.refilledAt) >= timing.Turn })
+		maps.DeleteFunc(c.accounts, func(_ id.Tenant, a *account) bool { return a.owed == 0 && now.Sub(a.refilledAt) >= timing.Fence })
 	}
 }
 

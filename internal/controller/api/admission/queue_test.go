@@ -49,6 +49,7 @@ type plant struct {
 	// acknowledged says when hosts will have each version from 1 on. They have those up to spread.
 	acknowledged []time.Time
 	spread       int
+	swampers     []scheduler.Swamper
 	// leaderLags has the hosts' line stand for the leader's applier.
 	leaderLags     bool
 	longestLogLine time.Duration
@@ -94,7 +95,7 @@ func (p *plant) report(ctx context.Context) {
 		for p.spread < len(p.acknowledged) && !p.acknowledged[p.spread].After(time.Now()) {
 			p.spread++
 		}
-		b := &scheduler.Backlog{Spread: id.Version(p.spread), Leader: id.Forever}
+		b := &scheduler.Backlog{Spread: id.Version(p.spread), Leader: id.Forever, Swampers: p.swampers}
 		if p.leaderLags {
 			b.Leader, b.Spread = b.Spread, id.Version(len(p.acknowledged))
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -107,4 +108,18 @@ func TestALoneTenantThatMustWaitForAFloodElsewhereIsStillUnderItsShare(t *testin
 		p.all.Wait()
 		want(t, "the lone tenant", lone, len(lone.refused) == 0 && p99(lone.served) > timing.Turn)
 	})
+}
+
+func TestASwampedHostHoldsBackNoTenantWithinItsAllowance(t *testing.T) {
+	t.Parallel()
+	for rate, refused := range map[int]bool{1: false, 10: true} {
+		simulate(t, 50*peak, func(t *testing.T, p *plant) {
+			p.mu.Lock()
+			p.swampers = []scheduler.Swamper{{Tenant: 1}}
+			p.mu.Unlock()
+			its := p.offer(rate, 20*time.Second, always(Request{Tenant: 1, Edits: 200, Hosts: 3}))
+			p.all.Wait()
+			want(t, "changes of 200 edits", its, (len(its.refused) > 0) == refused && len(its.served) >= 20)
+		})
+	}
 }
