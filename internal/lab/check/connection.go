@@ -111,6 +111,9 @@ func (w *firewall) surelyEnded(call, f *flight, responder end) bool {
 	syn := f.latest(func(g *flight) bool {
 		// A VM that has moved may run on at its old host for a while, where it has no record to end.
 		atRecord := responder.vm == 0 || g.Host == call.fate.Host
+		if responder.vm == 0 && len(w.hostsOf(call.sender(), g, g)) > 1 {
+			atRecord = g.delivered() // It may have been relayed, and lost on its way to the record.
+		}
 		return g.isSYN() && g.isFrom(responder) && atRecord && g.fate != nil && !g.ended(record.DroppedAtSource)
 	})
 	return syn != nil && call.end < syn.start && w.keeps(call, f)

@@ -150,9 +150,14 @@ func (m *machine) tunnel(to netip.AddrPort, datagram []byte) {
 		}
 	}
 	carried(+1)
+	arrived := false
 	w.net.datagram(m.node, peer.node, 0, func() {
 		w.after(held, func() {
 			if peer.filter != nil {
+				if arrived { // The network has made another copy.
+					carried(+1)
+				}
+				arrived = true
 				carried(-1)
 				peer.filter.Receive(netip.AddrPortFrom(m.addr.IP(), tunnelPort), datagram)
 			}
