@@ -30,9 +30,13 @@ test-excess:
 
 # Boots real guests. It needs root, and the packages that build-guest.sh and docs/guests.md name.
 # Guests outlive whoever starts them, so a process namespace ends any that a failed test leaves.
+# A process holds one cluster at a time, so three share the tests. QEMU_TESTS has the flags of each.
+LIVE_TESTS = LiveMove|EveryPage
+FLEET_TESTS = Recipe|TooBusy|ToACPU
+QEMU_TESTS = '-run $(LIVE_TESTS)' '-run $(FLEET_TESTS)' '-skip $(LIVE_TESTS)|$(FLEET_TESTS)'
 test-qemu: build bin/guest.qcow2
-	PALISADE_TEST_GUEST=$(CURDIR)/bin/guest.qcow2 PALISADE_TEST_PROGRAM=$(CURDIR)/bin/palisade PALISADE_REQUIRE_KERNEL_TESTS=1 \
-		go test -count 1 -timeout 20m -v -exec 'unshare --pid --mount-proc --kill-child' ./internal/host/vm/qemu $(TESTFLAGS)
+	printf '%s\n' $(QEMU_TESTS) | PALISADE_TEST_GUEST=$(CURDIR)/bin/guest.qcow2 PALISADE_TEST_PROGRAM=$(CURDIR)/bin/palisade PALISADE_REQUIRE_KERNEL_TESTS=1 \
+		xargs -L 1 -P 3 go test -count 1 -timeout 20m -v -exec 'unshare --pid --mount-proc --kill-child' ./internal/host/vm/qemu
 
 bin/guest.qcow2: $(wildcard internal/host/vm/qemu/testdata/*.sh)
 	internal/host/vm/qemu/testdata/build-guest.sh $@

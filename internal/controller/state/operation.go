@@ -249,7 +249,8 @@ func (w *write) settleOperations() {
 	for _, v := range sortedSet(w.toReview) {
 		w.review(v)
 	}
-	w.result.WaitsForVMs = w.operations.isOpen(id.Fleet, w.version)
+	// A condition can fail in the very command that opens it, and the write's answer must then still look at it.
+	w.result.WaitsForVMs = w.operations.isOpen(id.Fleet, w.version) || w.operations.failureOf(id.Fleet, w.version) != nil
 	for i := range w.result.Records {
 		r := &w.result.Records[i]
 		if r.IsEntry() && w.operations.isOpen(r.Tenant, w.version) {

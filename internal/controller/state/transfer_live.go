@@ -89,7 +89,8 @@ func (w *write) advanceHandover(v *VM, staged *Disk, obstacle string) {
 		reclaimed := *w.Disk(v.Disk)
 		reclaimed.Reclaimed = true
 		w.putDisk(&reclaimed)
-		w.abandonTransfer(v, "the host that took its guest is declared off, so it boots from its disk as that was at the handover; that host keeps any later writes")
+		w.setPhase(*v, 0, "") // Its host's last word was of the guest that has left.
+		w.abandonTransfer(w.FindVM(v.ID), "the host that took its guest is declared off, so it boots from its disk as that was at the handover; that host keeps any later writes")
 	case w.hasLeft(v) || v.Transfer.Step == TransferRecalling:
 	case !v.staysUp() || v.Boot != v.Transfer.Boot:
 		w.recall(v, "")
@@ -100,7 +101,7 @@ func (w *write) advanceHandover(v *VM, staged *Disk, obstacle string) {
 	case !targetUp:
 		w.recall(v, "the host that it was bound for is down or lacks its store")
 	case staged.Filled: // A target says so only once it has heard the verdict, or has ceased to wait for it.
-		w.recall(v, "its hosts lost each other in the handover")
+		w.recall(v, "its host did not give the guest up: it is shutting down, or the two hosts lost each other in the handover")
 	}
 }
 

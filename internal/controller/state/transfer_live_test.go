@@ -132,6 +132,8 @@ func TestTheDiskThatTheLogTurnsAwayFromUnsureIsKept(t *testing.T) {
 	f.must(Command{DeclareHostOff: &HostCommand{Host: to}})
 	equal(t, "with the target off, its host and new disk", fmt.Sprint(f.vm("db").Host, f.stateOf(staged)), fmt.Sprint(from, vm.DiskKept))
 	equal(t, "the order", f.departure(f.disk("db")), vm.Departure{Reclaim: true})
+	status, _ := f.Status(f.vm("db"))
+	equal(t, "its status until it has booted", status, StatusStarting)
 }
 
 func TestOneCommandChangesATenantsBindingsOnce(t *testing.T) {
@@ -150,9 +152,13 @@ func TestOneCommandChangesATenantsBindingsOnce(t *testing.T) {
 }
 
 func TestALiveMoveOfAPausedGuestFailsAtOnce(t *testing.T) {
-	f, _, to := moveFixture(t)
+	f, from, to := moveFixture(t)
 	f.report(f.vm("db"), vm.Paused, vm.NoRoom)
-	f.outcomeHas(f.change(moveLive("db", to)).Version, "failed: VM db stays where it is, with its disk: its guest is paused")
+	for _, c := range []Command{f.edits(moveLive("db", to)), {DrainHost: &DrainHost{Host: from, Live: true}}} {
+		result := f.must(c)
+		equal(t, "its answer depends on its VMs", result.WaitsForVMs, true)
+		f.outcomeHas(result.Version, "failed: VM db stays where it is, with its disk: its guest is paused")
+	}
 }
 
 func TestNoTenantStartsAVMOnAHostInMaintenance(t *testing.T) {

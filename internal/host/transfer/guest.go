@@ -23,7 +23,7 @@ type arrivedLane struct {
 	number int
 }
 
-// Offer waits for the host that fills a staged disk to ask for that disk's running guest.
+// Offer waits for the host that fills a staged disk to ask for that disk's running guest. ctx bounds only the wait.
 func (s *Service) Offer(ctx context.Context, staged id.Disk) (*Link, error) {
 	o := &offer{make(chan arrivedLane), make(chan struct{})}
 	s.mu.Lock()
@@ -44,6 +44,8 @@ func (s *Service) Offer(ctx context.Context, staged id.Disk) (*Link, error) {
 				have = nil
 			}
 			if lane.number == len(have) {
+				// The target asks for the next lane on this answer, so none can overtake another. The link notices one that is broken.
+				_, _ = io.WriteString(lane, bulk.Switched)
 				have = append(have, lane)
 			} else {
 				lane.Close()
@@ -53,7 +55,7 @@ func (s *Service) Offer(ctx context.Context, staged id.Disk) (*Link, error) {
 			return nil, ctx.Err()
 		}
 	}
-	return newLink(ctx, have, "its target", func(bulk.Progress) {}), nil
+	return newLink(context.WithoutCancel(ctx), have, "its target", func(bulk.Progress) {}), nil
 }
 
 func (s *Service) isTarget(conn tls.ConnectionState, request bulk.GuestRequest) bool {
@@ -71,7 +73,6 @@ func (s *Service) connectLane(x *exchange, request bulk.GuestRequest) error {
 	if err != nil {
 		return err
 	}
-	_, _ = io.WriteString(conn, bulk.Switched) // The link notices a connection that is broken.
 	select {
 	case o.arrived <- arrivedLane{conn, request.Lane}:
 	case <-o.ended:

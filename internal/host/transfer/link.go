@@ -149,8 +149,12 @@ func (l *Link) Join(lane Lane, qemu io.ReadWriteCloser) {
 	}
 }
 
-// Break ends the link at once, with a cause.
-func (l *Link) Break(why error) { l.cancel(why) }
+// Break ends the link with a cause. It tells the other agent of that, unless that would take longer than a beat.
+func (l *Link) Break(why error) {
+	defer time.AfterFunc(beatEvery, func() { l.cancel(why) }).Stop()
+	_ = l.send(word{Failure: why.Error()})
+	l.cancel(why)
+}
 
 // End tells the other agent of any failure, and closes the link. It returns the first cause, if the link had ended before the failure.
 func (l *Link) End(failure error) error {
@@ -160,7 +164,7 @@ func (l *Link) End(failure error) error {
 		failure = context.Cause(l.ctx)
 	default:
 		failure = cause(failure)
-		_ = l.send(word{Failure: failure.Error()}) // Otherwise it hears only that the link broke off.
+		l.Break(failure)
 	}
 	l.cancel(failure)
 	l.work.Wait()

@@ -133,7 +133,10 @@ func (a *arriving) prepareFolder(ctx context.Context) error {
 	if !found.Prepared {
 		return errors.New("its target has lost what it had prepared for the disk")
 	}
-	if err := errors.Join(a.driver.Attach(a.spec), a.cutPower(ctx)); err != nil {
+	if !found.Attached { // An earlier attempt may have come this far.
+		err = a.driver.Attach(a.spec)
+	}
+	if err := errors.Join(err, a.cutPower(ctx)); err != nil {
 		return err
 	}
 	a.releaseHome()

@@ -39,7 +39,8 @@ func (d *Driver) HandOver(ctx context.Context, spec vm.DiskSpec) error {
 		return err
 	}
 	l := &leaving{guest: d.guest(spec.VM), link: link, spec: spec}
-	err = link.End(l.run(link.Context()))
+	defer context.AfterFunc(ctx, func() { link.Break(l.explain(errors.New("its source has broken the move off"))) })()
+	err = link.End(l.explain(l.run(link.Context())))
 	return errors.Join(err, l.step(d.ctx, func() error {
 		if !l.running() {
 			return nil
@@ -102,6 +103,20 @@ func (l *leaving) run(ctx context.Context) error {
 	}
 	l.log.Info("a guest has been handed to another host", "stood_still", time.Since(paused))
 	return nil
+}
+
+// explain puts a failure's cause in place of its symptom.
+func (l *leaving) explain(err error) error {
+	switch {
+	case err == nil:
+	case l.paused.Load():
+		return errors.New("its guest is paused, since " + vm.NoRoom)
+	case l.driver.shuttingDown():
+		return driver.ErrHostShutdown
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return errors.New("its QEMU does not answer")
+	}
+	return err
 }
 
 func (l *leaving) introduce(ctx context.Context, disk *store.Disk) error {

@@ -281,6 +281,9 @@ func TestALiveMoveRunsOneCopyAndLosesNoWriteWhateverFailsAtAnyStep(t *testing.T)
 					c.holdsDisks(h, map[bool]int{true: 1}[h.Name == on])
 				}
 				t.Logf("once %s, at the %s %s: moved %v, rebooted %v, in %v", step.name, role, f.name, on == hosts[1].Name, booted > boots, time.Since(began).Round(time.Second))
+				if i == 0 && role == "target" && j == 0 && on != hosts[1].Name {
+					t.Fatal("the target's next agent has not taken the guest")
+				}
 				if booted > boots && !f.reboots {
 					t.Fatal("the guest has rebooted")
 				}
