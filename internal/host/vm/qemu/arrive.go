@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/transfer"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // Receive implements driver.Disks. If it fails once the disk is whole, the source may have given its copy up.
@@ -46,6 +47,10 @@ func (d *Driver) Resume(ctx context.Context, vmID id.VM) error {
 			return err
 		}
 		if _, err := g.monitor(ctx, startTimeout, "cont"); err != nil {
+			// A QEMU that dies closes its monitor a moment before its lock. That is a crash, and no failure of this step.
+			if pause.For(ctx, pollEvery) == nil && !g.alive() {
+				return g.check(ctx)
+			}
 			return err
 		}
 		_ = g.update(func(r *record) { r.Arriving = false }) // At worst the next agent resumes it once more.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile/diskfiletest"
@@ -301,4 +302,13 @@ func (c *cluster) awaitRest() {
 		out, sick := c.try("", "status")
 		return err == nil && sick == nil && len(moves) == 0, fmt.Sprint(moves, err, out, sick)
 	})
+}
+
+func TestAGuestThatDiesJustBeforeItIsResumedHasCrashed(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x91, image, "")
+	must(t, h.Start(t.Context(), spec))
+	must(t, syscall.Kill(h.pid(spec.ID), syscall.SIGKILL))
+	must(t, h.Resume(t.Context(), spec.ID))
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: reasonDied})
 }
