@@ -391,6 +391,10 @@ func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, from r
 	switch k.head = max(k.head, a.Head); {
 	case k.waitingSince == 0:
 	case k.head >= k.sent:
+		// With no stamp, the host was reached some other way. The way of the last chase may be dead, so chases begin again with the direct one.
+		if a.Stamp == 0 {
+			k.failures = min(k.failures, 1)
+		}
 		s.settle(slot)
 	case k.omittedFrom != 0 && k.head >= k.omittedFrom:
 		// It has pulled. Sent alone, what has come since might again be too much, and it would never stop pulling.
