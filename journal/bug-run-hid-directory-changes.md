@@ -22,6 +22,7 @@ It acknowledges the fence and goes on vouching, so a majority of such witnesses 
 The rest of an edition was read for the same mistake. Tenants' logs are written by version, and profiles follow events or versions. The one other comparison of two ends, whether a restore holds, begins with a fresh edition.
 
 The packets of one seed in thousands showed this bug. So the simulation now compares each filter's routes with the log's after every update, and each vouch with the sessions at the witness's head.
+Those checks catch cruder mutants within 20 seeds. They did not catch this bug in 2,000, since seeds seldom draw such a run, so a scripted test guards it.
 
 ## A create that waited 1.1 s with no fault (seed 3009991)
 
@@ -44,3 +45,12 @@ A host acknowledges only up to its tenant that is furthest behind. It acknowledg
 Grants wait up to a lease for a loading tenant, and by design not at all for a shed one.
 
 The first version of the check took any change that was confirmed later than its floor for a grant, and failed 12 of 200 seeds. The two that were read were revocations which asked again for an earlier, unconfirmed grant. It now asks the ledger.
+
+## What 9,000 fresh seeds then found, at commit 7ca3565d
+
+**A pull that never ended (seed 5506176).** A host was paused with one of an answer's two parts. The replica forgot the pull, and a repeat of the first request made it answer afresh, in one part.
+The host asked for the second part for ever, and was told each time that its turn was sent. Only parts named their answer, so it never learnt of the change, and never loaded the tenant. That word now names the answer too.
+
+**A healthy host that was sent everything through a dead witness (seed 5507578).** A cut had left the host's count of chases at eight, which picks one witness and a back-off of 400 ms. That witness was partitioned.
+Other replicas stepped in within 200 ms, so the back-off never ran out, and the count neither rose nor fell. Nine seconds after the cut, each barrier still waited for them.
+Now the count falls to one when a host is reached some other way, so the next update goes direct.

@@ -162,7 +162,7 @@ func (s *Server) request(now time.Time, back way, q *wire.PullRequest) {
 		}
 		return
 	case t == nil && q.Pull == nil:
-		s.reply(back, q, wire.Forgotten)
+		s.reply(back, q, wire.Forgotten, 0)
 		return
 	case t == nil:
 		t = s.begin(back, q)
@@ -178,9 +178,9 @@ func (s *Server) request(now time.Time, back way, q *wire.PullRequest) {
 	case q.Turn < t.turn.number:
 	case !t.read: // silence sends the host to a replica that can reach the leader
 	case t.queued:
-		s.reply(back, q, wire.Queued)
+		s.reply(back, q, wire.Queued, 0)
 	default:
-		s.reply(back, q, wire.Sent)
+		s.reply(back, q, wire.Sent, t.answer.name)
 	}
 }
 
@@ -218,9 +218,9 @@ func (s *Server) close(t *transfer) {
 	t.closed, t.answer = true, nil
 }
 
-func (s *Server) reply(back way, q *wire.PullRequest, state wire.TurnState) {
+func (s *Server) reply(back way, q *wire.PullRequest, state wire.TurnState, answer uint64) {
 	if len(s.replies) < mostReplies {
-		s.replies = append(s.replies, reply{back, wire.Parts{ID: q.ID, Turn: q.Turn, State: state}})
+		s.replies = append(s.replies, reply{back, wire.Parts{ID: q.ID, Turn: q.Turn, State: state, Answer: answer}})
 		s.cfg.WantSend(Warm)
 	}
 }

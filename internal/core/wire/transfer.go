@@ -56,9 +56,9 @@ type Parts struct {
 	ID    PullID
 	Turn  int
 	State TurnState
-	// Answer tells apart the answers to one pull, which several replicas may have been asked. Size is the answer's, in bytes.
+	// Answer tells apart the answers to one pull, which several replicas may have been asked. Sent comes with it too.
 	Answer uint64
-	Size   int
+	Size   int // of the answer, in bytes
 	// First is the number of the part that Bytes begin with.
 	First int
 	Bytes []byte

@@ -168,7 +168,9 @@ func (c *Core) takeParts(now time.Time, replica, relay policy.Endpoint, datagram
 		return
 	}
 	// The replica has forgotten the first answer, and a late copy of the first request has made it begin another.
-	if parts.State == wire.Sending && p.answer != nil && parts.Answer != p.name {
+	// That one may be too short to have any part that the host asks for.
+	named := parts.State == wire.Sending || parts.State == wire.Sent
+	if named && p.answer != nil && parts.Answer != p.name {
 		parts.State = wire.Forgotten
 	}
 	if parts.State != wire.Sending && parts.Turn != p.number {

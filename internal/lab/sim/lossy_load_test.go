@@ -95,3 +95,49 @@ func TestALoadWaitsForNoUserData(t *testing.T) {
 		end()
 	})
 }
+
+// The replica forgets the pull of a paused host, and a late copy of the first request makes it answer afresh.
+// That answer leaves the tenant out, and so has none of the parts that the host still lacks of the first.
+func TestAPullBeginsAgainIfItsReplicaHasAShorterAnswer(t *testing.T) {
+	const groups, partsTaken = 5, 4
+	scriptOn(t, oneTenant, func(w *world) {
+		h, tenant := w.withoutTenant(), w.tenants[0]
+		w.addGroups(tenant, groups)
+		var requests [][]byte
+		h.tap = func(b []byte) {
+			if wire.KindOf(b) == wire.KindPull {
+				requests = append(requests, slices.Clone(b))
+			}
+		}
+		var wake func()
+		parts := 0
+		h.losesDatagram = func(b []byte) bool {
+			if !allParts(b) {
+				return false
+			}
+			parts++
+			if parts == partsTaken {
+				w.after(timing.Step, func() { wake = h.pause() })
+			}
+			return parts > partsTaken
+		}
+		end := w.begin("pause", true, h)
+		w.giveTenant(h)
+		w.pass(timing.Retry)
+		var d draft
+		for _, v := range w.vmsOf(tenant.id) {
+			if v.Host == h.id {
+				d.deleteVM(v.ID)
+			}
+		}
+		w.send(tenant, d)
+		w.pass(timing.Lease + 3*timing.Renew)
+		w.sendDatagram(h.node, h.endpoint(), h.partsFrom, requests[0])
+		w.pass(timing.Retry)
+		h.tap, h.losesDatagram = nil, nil
+		w.giveTenant(h)
+		wake()
+		end()
+		w.await(timing.Renew, "the tenant to be loaded", func() bool { return h.holds(tenant.id) })
+	})
+}
