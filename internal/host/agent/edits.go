@@ -115,6 +115,7 @@ func (c *Core) takeCatchups(now time.Time, pulled *Pulled, p *policy.Update) {
 		case l == nil:
 			p.Loads = append(p.Loads, policy.Load{Tenant: k.Tenant, Table: k.Table})
 			c.reach(now, k.Tenant, k.To, false, p)
+			c.leaveAt(now, k.Tenant, k.To).replaced = true
 		}
 	}
 }

@@ -37,7 +37,7 @@ func (c *Core) shedIfDue(now time.Time, a *wire.Answer, granted id.Version) {
 			needed, spare = granted, 0
 		}
 		// A dark host denies the tenant already. But it may be one of thousands that return together, and to load again early would only slow them.
-		stuckDark := left <= 0 && l.head < granted && lasted >= timing.Recovery
+		stuckDark := left <= 0 && l.head < granted && lasted >= timing.Recovery && (l.replaced || c.overwhelms(now, l, 0))
 		if stuckDark || l.head < needed && lasted >= timing.Renew && c.overwhelms(now, l, spare) {
 			tenants = append(tenants, l.tenant)
 		}
