@@ -22,6 +22,13 @@ That alone let every cold host have its first turn at once, and each then holds 
 
 Starved hosts also gave up on their handshakes, 3,138 times among 3,000 packed hosts, since their own stall looked like a cut. They now do so only after three unanswered pings.
 
+## Where it stands
+
+`third-lost`, cut to 24 s with a fault of 11, ran once on 32 cores that waited 118 s for their host. That was before the changes of pace above.
+The 1,320 hosts were served in 7.2 s, where the goal is 5. No healthy host lost its lease, and 472 allowed packets were dropped.
+
+`mass-enrolment --hosts 2560 --hosts-per-process 100` on four busy cores, or 640 hosts to a core, kept every promise in two runs of two. Its 20,000 hosts and `region-zone-returns` have not been run to their end.
+
 ## One real agent
 
 `palisade agent` on the kernel filter held tenants of 100,000, 40,000, 24,000 and 21,000 VMs, with 11 rules for each 25 VMs. For 90 s it was sent 100 changes a second, which replaced 300 VMs and made 200 other edits.
