@@ -79,7 +79,13 @@ One run each at 172d78b3, on 32 cores. The first had 201 core-seconds taken by i
 | `bulk-members` | 33% | 5,194 | 34 allowed packets dropped |
 | `starved-controllers` | 35% | 3,254 | those about time and neighbours broke |
 
-- **Later runs** of `kestrel-peak` on stubs, at 48e8f6f7, refused 3 to 5% at 20,000 a second.
+At 61791b1e, again one run each. A second run of `outage-backlog` was cut short, so what the changes below gain there is not known.
+
+| workload | refused | p99 of accepted, ms | promises |
+| --- | --- | --- | --- |
+| `kestrel-peak` on stubs at 10,000, 20,000 and 40,000 a second | 10 of 59,760; 7%; 54%, counting those that the client held. So 18,540 and then 18,450 a second were accepted | 144; 1,192; 2,597. Refusals took 20 at the median, and 1,212 at p99 | 68 broke Bounded wait |
+| `region` at a fifth of its size, with no reads | none | 76. Creates during the job took 94, and others' revocations 80 | held |
+
 - **The backlog** went mostly to whichever controller answered first: 6,000 waited there while another had none. The client now gives the others 300 ms. A backlog also no longer narrows the window or needs credit.
 - **`hot-tenant`** is within capacity, so nothing holds it back. Its neighbours' time goes in barriers, and not in the queue or the log.
 - **`bulk-members`** needs 80 million edits a second from 20 cores, or 250 ns each. A worker's profile is flat: the table has 57%, of which no part has over a quarter. So the refusals stay.
