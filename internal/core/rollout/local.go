@@ -21,6 +21,15 @@ func (l *Ledger) narrowGroup() int { return NarrowGroup(len(l.hosts)) }
 type Local struct {
 	ops   []byte
 	parts []part // by host, and then in order
+	// sieve has a bit for each of those hosts, which many others share. An update looks through every change that
+	// its host lacks, and in a wide tenant hardly any is for that host. This spares most of those searches.
+	sieve [sieveBits / 64]uint64
+}
+
+const sieveBits = 1024
+
+func (l *Local) bitOf(host slot) (word *uint64, bit uint64) {
+	return &l.sieve[host%sieveBits/64], 1 << (host % 64)
 }
 
 type part struct {
@@ -54,6 +63,9 @@ func (l *Local) SizeFor(host int32) (size int) {
 }
 
 func (l *Local) partsOf(host slot) []part {
+	if word, bit := l.bitOf(host); *word&bit == 0 {
+		return nil
+	}
 	first := sort.Search(len(l.parts), func(i int) bool { return l.parts[i].host >= host })
 	end := first
 	for end < len(l.parts) && l.parts[end].host == host {
@@ -69,6 +81,8 @@ func (l *Local) add(v id.Version, hosts []slot, ops ...policy.Op) {
 	from := len(l.ops)
 	l.ops, l.parts = policy.AppendChange(l.ops, v, ops...), slices.Grow(l.parts, len(hosts))
 	for _, host := range hosts {
+		word, bit := l.bitOf(host)
+		*word |= bit
 		l.parts = append(l.parts, part{host, int32(from), int32(len(l.ops))})
 	}
 }
