@@ -43,7 +43,7 @@ func (c *controller) Fleet() rollout.Overview {
 	return fleet
 }
 
-// newOverviews lets the callers of Fleet, however many, hold the replica's locks for a tenth of the time at most.
+// newOverviews lets the callers of Fleet, however many, hold the replica's step up for a tenth of the time at most.
 func (c *controller) newOverviews() *share.Batch[rollout.Overview] {
 	return &share.Batch[rollout.Overview]{Work: c.overview, Rest: 9, MaxGap: 100 * time.Millisecond}
 }

@@ -108,7 +108,7 @@ func TestAHostThatIsOnlyALittleSlowIsNoRelay(t *testing.T) {
 }
 
 func TestOnlyRoundsThatNeverPauseAreSpaced(t *testing.T) {
-	s := rackedIn(t, Config{}, 30, 4)
+	s := rackedIn(t, Config{}, 10, 40)
 	s.now = s.now.Add(timing.Retry)
 	var begun []bool
 	for i := range 40 {

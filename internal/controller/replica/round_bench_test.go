@@ -31,7 +31,7 @@ func newRegion(b *testing.B, racks int) *region {
 	hosts, random, operator := r.up, rand.New(rand.NewPCG(1, 1)), r.operator()
 	r.apply(&state.Command{Actor: operator, AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 12}}})
 	r.run(timing.Retry)
-	for rank := range len(hosts) {
+	for rank := range hosts {
 		create := &state.CreateTenant{Name: fmt.Sprint("tenant-", rank), Quotas: &state.Quotas{
 			VMs: 100_000, CPUs: 1 << 20, MemoryMiB: 1 << 30, Groups: 10, Rules: 1000, RulesPerGroup: 10, GroupsPerVM: 2, MembersPerGroup: 100_000,
 		}}
@@ -124,6 +124,7 @@ func BenchmarkRound(b *testing.B) {
 			q := &wire.Request{ID: wire.RequestID{At: r.now.UnixNano()}, Session: h.Latest, Addr: h.Tunnel}
 			r.Receive(Datagram{Addr: h.Tunnel, Data: r.sealAck(nil, h.ID, q)})
 		}
+		r.lanes[0].rounds.restedAt = 0 // this one lane stands for several
 		r.settle()
 	}
 	perUpdate := func(d time.Duration) float64 { return float64(d.Nanoseconds()) / float64(r.updates) }

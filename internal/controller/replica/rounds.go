@@ -282,8 +282,6 @@ func (s *rounds) begin(now time.Duration) {
 const (
 	// restPerHost is about twice what an update and its acknowledgement cost a lane.
 	restPerHost = 8 * time.Microsecond
-	// restPerRack lets enough of a rack's hosts gather to share a datagram. It counts for the first restingRacks.
-	restPerRack, restingRacks = 200 * time.Microsecond, 20
 	// savedRest is the most that an idle lane has in hand. So a lone change never waits, nor does its floor.
 	savedRest = timing.MinChase
 )
@@ -293,7 +291,7 @@ func rest(round []*rack) time.Duration {
 	for _, r := range round {
 		hosts += len(r.due)
 	}
-	return time.Duration(hosts)*restPerHost + time.Duration(min(len(round), restingRacks))*restPerRack
+	return time.Duration(hosts) * restPerHost
 }
 
 // roundWindow is the most bytes in flight. A round of large updates would otherwise leave faster than any link takes it.
