@@ -1,5 +1,7 @@
 # Rounds, relays and scoped delivery
 
+[lanes.md](lanes.md) supersedes the single sender and the unspaced rounds of this page.
+
 ## The problem
 
 In 0.2.3 a host heard from its controller every 32 ms, a message cost the controller about 25 µs, and every host of a tenant applied all of its changes.
