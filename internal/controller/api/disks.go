@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -71,7 +70,7 @@ func (c *caller) diskPage(st *state.State, p state.Page[*state.Disk]) client.Pag
 
 func (c *caller) describeDisk(st *state.State, d *state.Disk) client.Disk {
 	out := client.Disk{
-		ID: client.DiskID(d.ID.String()), State: diskStates[d.State], Problem: cmp.Or(d.Refusal, d.Fault), VM: client.VMID(d.VM.String()), VMName: d.VMName,
+		ID: client.DiskID(d.ID.String()), State: diskStates[d.State], Problem: d.Problem(), VM: client.VMID(d.VM.String()), VMName: d.VMName,
 		Stray: d.Stray, SizeMiB: d.SizeMiB, Generation: uint64(d.Generation), Created: d.Created.Time(),
 	}
 	if d.Tenant != 0 {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -52,6 +53,14 @@ type Disk struct {
 }
 
 func (d *Disk) mayHoldData() bool { return d.State != vm.DiskNew || d.Inherited }
+
+// Problem is why the disk cannot boot, be made or grow, if it cannot.
+func (d *Disk) Problem() string {
+	if d.Fault == "" && d.GrowthFault != "" {
+		return "it cannot grow: " + d.GrowthFault
+	}
+	return cmp.Or(d.Refusal, d.Fault)
+}
 
 // InUse reports whether it is the disk from which its VM boots.
 func (d *Disk) InUse() bool {

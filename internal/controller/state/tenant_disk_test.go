@@ -389,6 +389,7 @@ func TestADiskThatDoesNotGrowGivesTheCause(t *testing.T) {
 			f.must(Command{Note: &HostNote{Host: d.Host, Store: vm.StoreStatus{Problem: "gone"}}})
 		} else {
 			f.reportDisk(d, status)
+			equal(t, "the disk gives the cause", strings.Contains(f.Disk(d.ID).Problem(), cause), true)
 		}
 		f.outcomeHas(grow, cause)
 		_, reason := f.Status(f.vm("db"))

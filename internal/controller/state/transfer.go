@@ -354,8 +354,14 @@ func (w *write) abandonTransfer(v *VM, why string) {
 }
 
 // followReplacedTransfer comes before an edit of a VM is stored, and fails the writes that waited for a transfer which the edit ends.
-// A VM that is deleted fails none, since a drain wants only that it leave.
+// A VM that is deleted fails no drain, since that wants only that it leave.
 func (w *write) followReplacedTransfer(d *draft, was, now *VM) {
+	if was.Transfer.To != 0 && now == nil {
+		isMove := func(a ask) bool { return a.Staged == was.NextDisk && !w.AwaitsVMs(id.Fleet, a.Version) }
+		w.endDebt(was.ID, isMove, func(ask) *Failure {
+			return &Failure{was.ID, fmt.Sprintf("VM %s was deleted before it had moved", was.Name)}
+		})
+	}
 	if was.NextDisk != 0 && now != nil && now.NextDisk != was.NextDisk && !d.finishes {
 		w.failTransferAsks(was.ID, fmt.Sprintf("a later change has called off the copy of the disk of VM %s", was.Name))
 	}

@@ -185,3 +185,11 @@ func TestNoTenantStartsAVMOnAHostInMaintenance(t *testing.T) {
 	f.must(Command{CordonHost: &CordonHost{Host: from}})
 	equal(t, "its maintenance, once it is uncordoned", f.hosts.Get(from).Maintenance, false)
 }
+
+func TestADeletionFailsAMoveButNoDrain(t *testing.T) {
+	f, from, _, move := handoverFixture(t)
+	drain := f.must(Command{DrainHost: &DrainHost{Host: from, Live: true}}).Version
+	f.change(deleteVM("db"))
+	f.clear(f.tenant)
+	equal(t, "the move and the drain", f.outcome(move)+"; "+f.outcome(drain), "failed: VM db was deleted before it had moved; done")
+}
