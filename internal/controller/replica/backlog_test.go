@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -162,4 +163,12 @@ func TestAHostThatHearsNothingCostsNoTenantARefusal(t *testing.T) {
 	if f.loud.refused+f.quiet.refused+f.far.refused > 0 {
 		t.Errorf("loud %+v, quiet %+v, far %+v", *f.loud, *f.quiet, *f.far)
 	}
+}
+
+// The scheduler lets in too much of the flood's start. Only by shedding the tenant can the host keep its lease.
+func TestKnownAFloodIsNotHeldToThePaceOfAHostEightTimesTooSlow(t *testing.T) {
+	overdue := func(direction policy.Direction) bool {
+		return newFloods(t).longestLag(direction, 8, true) >= timing.Fence
+	}
+	known.Issue(t, overdue(policy.Egress) || overdue(policy.Ingress))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -122,4 +123,17 @@ func TestASwampedHostHoldsBackNoTenantWithinItsAllowance(t *testing.T) {
 			want(t, "changes of 200 edits", its, (len(its.refused) > 0) == refused && len(its.served) >= 20)
 		})
 	}
+}
+
+func TestKnownATenantThatFloodsOtherControllersIsNotRefusedAtAModestRate(t *testing.T) {
+	t.Parallel()
+	var refused int
+	simulate(t, 50*peak, func(_ *testing.T, p *plant) {
+		p.commit.Store(int64(150 * time.Millisecond))
+		p.flood(10*time.Second, Request{Tenant: 2, Edits: 4000, Bytes: 160_000, Hosts: 1, Revokes: true})
+		its := p.offer(200, 10*time.Second, always(Request{Tenant: 2, Edits: 1, Bytes: 150, Hosts: 1, Revokes: true}))
+		p.all.Wait()
+		refused = len(its.refused)
+	})
+	known.Issue(t, refused == 0)
 }
