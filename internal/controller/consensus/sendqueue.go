@@ -88,7 +88,7 @@ func (q *sendQueue[T]) sendAll(connected bool) {
 func (q *sendQueue[T]) redial() bool {
 	var err error
 	if q.conn, err = q.dial(q.to, q.purpose); err != nil {
-		if !q.complained && q.purpose == raftLane && q.Err() == nil {
+		if !q.complained && q.purpose == beatLane && q.Err() == nil {
 			q.cfg.Log.Warn("cannot reach a replica", "replica", q.to, "error", err)
 		}
 		_ = pause.For(q.ctx, redialAfter)
