@@ -216,7 +216,7 @@ func (w *world) slowLoads(h *host) {
 	})
 }
 
-// slowPulls makes a host slow with whatever does not fit a datagram, so it takes short strides, and may have to shed tenants.
+// slowPulls makes a host slow with whatever does not fit a datagram, so it takes short strides. One tenant then makes a burst of changes, and may have to be shed.
 func (w *world) slowPulls(h *host) {
 	if h.pullTime != 0 || h.agent == nil || h.agent.core == nil {
 		return
@@ -226,6 +226,10 @@ func (w *world) slowPulls(h *host) {
 	h.pullTime, core.LongestStride = w.spread(100*time.Millisecond, 6*time.Second), 1
 	w.lasting(d, func() { h.pullTime, core.LongestStride = 0, stride })
 	w.lasting(d+h.pullTime, w.begin("slow-pulls", true, h))
+	busy := pick(w.schedule, w.tenants...)
+	for range 40 {
+		w.after(w.between(0, 20*time.Millisecond), func() { w.change(busy) })
+	}
 }
 
 // wildClock runs a host's clock far outside the assumed rates, which may cost only that host its promises.
