@@ -162,6 +162,9 @@ func (l *leaving) mirrorDisk(ctx context.Context) error {
 	})
 }
 
+// longestLastCopy is for a guest that is still too busy when it has been slowed as far as it may be. A longer pause beats a move that fails.
+const longestLastCopy = 200 * time.Millisecond
+
 // copyMemory returns once QEMU has stopped the guest, with little memory left to send.
 func (l *leaving) copyMemory(ctx context.Context) error {
 	err := l.talk(ctx, func(q *qmp) error {
@@ -182,6 +185,8 @@ func (l *leaving) copyMemory(ctx context.Context) error {
 		m, err := q.migration()
 		if m.Throttle < mostThrottle {
 			unthrottled = m.RAM.Passes
+		} else {
+			q.do("migrate-set-parameters", object{"downtime-limit": longestLastCopy.Milliseconds()})
 		}
 		l.link.Progressed(bulk.Progress{Memory: true, Done: m.RAM.Total - m.RAM.Remaining, Total: m.RAM.Total})
 		switch {
