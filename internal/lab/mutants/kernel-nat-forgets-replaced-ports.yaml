@@ -9,3 +9,8 @@ edits:
       if !slices.Contains(own, id) {
     new: |
       if !slices.Contains(own, id) && id == 0 {
+  - file: internal/host/filter/kernel/program/resting.go
+    old: |
+      all(ne(within, 0), not(g.sharedPortsRest()))
+    new: |
+      ne(within, 0)

@@ -4,12 +4,14 @@ tests:
     run: TestAReplicaThatIsCutFromItsPeersGrantsNothing
     says: No lease outlives its session
 edits:
-  - file: internal/controller/replica/renewals.go
+  - file: internal/controller/replica/step.go
     old: |
-      g.batches = append(g.batches, b)
+      ask, requests := r.renewals.next(now, r.cfg.Salt, leader)
     new: |
-      b.version = 1
-      g.batches = append(g.batches, b)
+      ask, requests := r.renewals.next(now, r.cfg.Salt, leader)
+      if ask != nil {
+        r.confirm(now, renewalReply{ID: ask.ID, Version: 1})
+      }
   - file: internal/controller/replica/renewals.go
     old: |
       leader == 0

@@ -159,23 +159,30 @@ func TestNoTenantIsShedInAnOutage(t *testing.T) {
 
 // To shed would deny the tenant everywhere, and add snapshots to what the controllers cannot send.
 func TestNoTenantIsShedWhileEveryHostIsSlowToGetItsChange(t *testing.T) {
-	scriptOn(t, oneRack, func(w *world) {
-		tenant := w.fillRack()
-		l := &heavy{world: w, host: w.ordinary(), tenant: tenant, groups: 80}
-		l.addGroups()
-		end := w.begin("scripted", true, w.hosts...)
-		for _, h := range w.hosts {
-			h.pullTime = 7 * time.Second
-		}
-		l.replaceRules()
-		l.expectLit(timing.Lease)
-		for _, h := range w.hosts {
-			h.pullTime = 0
-		}
-		l.expectLit(timing.Lease)
-		l.expectShed(false)
-		end()
-	})
+	for name, slow := range map[string]func(*host){
+		"to decode it":  func(h *host) { h.pullTime = 7 * time.Second },
+		"to receive it": func(h *host) { h.byteTime = 8 * time.Second / 512_000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, oneRack, func(w *world) {
+				tenant := w.fillRack()
+				l := &heavy{world: w, host: w.ordinary(), tenant: tenant, groups: 80}
+				l.addGroups()
+				end := w.begin("scripted", true, w.hosts...)
+				for _, h := range w.hosts {
+					slow(h)
+				}
+				l.replaceRules()
+				l.expectLit(timing.Lease)
+				for _, h := range w.hosts {
+					h.pullTime, h.byteTime = 0, 0
+				}
+				l.expectLit(timing.Lease)
+				l.expectShed(false)
+				end()
+			})
+		})
+	}
 }
 
 // darkAfterAPause is for how long the host then has no lease. No scheduler holds the flood back meanwhile.
