@@ -27,7 +27,7 @@ Starved hosts also gave up on their handshakes, 3,138 times among 3,000 packed h
 `third-lost`, cut to 24 s with a fault of 11, ran once on 32 cores that waited 118 s for their host. That was before the changes of pace above.
 The 1,320 hosts were served in 7.2 s, where the goal is 5. No healthy host lost its lease, and 472 allowed packets were dropped.
 
-`mass-enrolment --hosts 2560 --hosts-per-process 100` on four busy cores, or 640 hosts to a core, kept every promise in two runs of two. Its 20,000 hosts and `region-zone-returns` have not been run to their end.
+`mass-enrolment --hosts 2560 --hosts-per-process 100` on four busy cores, or 640 hosts to a core, kept every promise in two runs of two. Its 20,000 hosts joined in 51 s in one run, with 329 fence commands and no packet misjudged. A worker stalled for 5.7 s, so that run was inconclusive. `region-zone-returns` has not been run to its end.
 
 ## One real agent
 
