@@ -63,6 +63,7 @@ func benchCommand() *cobra.Command {
 	flags.BoolVar(&f.ColdStart, "cold-start", false, "end by cutting the power of every node, and time their return")
 	flags.StringVar(&f.record, "record", "", "save the record in this `FILE`, for the check command")
 	flags.StringVar(&f.ProfileDir, "profile", "", "write profiles of the controllers, a worker and the driver to this `FOLDER`")
+	flags.BoolVar(&f.ProfilePhases, "profile-phases", false, "with --profile, profile each phase by itself")
 	flags.StringVar(&f.Dir, "dir", "", "keep the nodes' disks and logs in this new `FOLDER` (default: a temporary one)")
 	flags.TextVar(&f.Address, "address", netip.Addr{}, "the `IP` that controllers and hosts bind (default: a random one on loopback)")
 	flags.StringVar(&f.listen, "listen", "", "start no parts, and wait at this `IP:PORT` for those of the controller and hosts commands")

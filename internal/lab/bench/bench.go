@@ -49,6 +49,8 @@ type Options struct {
 
 	// ProfileDir, if set, receives profiles of the controllers, a worker and the driver.
 	ProfileDir string
+	// ProfilePhases gives each phase profiles of its own, in a folder within ProfileDir.
+	ProfilePhases bool
 	// ColdStart ends the run by cutting the power of everything and timing its return.
 	ColdStart bool
 	// Progress receives a line now and then.

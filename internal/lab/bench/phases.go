@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -97,7 +98,7 @@ func (r *run) followUsage(ctx context.Context, first usages, report *Report) err
 		if err != nil {
 			return err
 		}
-		report.Phases[i].Controllers, last = resources(last.controllers, now.controllers, now.at.Sub(last.at)), now
+		report.Phases[i].Use, last = useBetween(last, now), now
 	}
 	report.setUsage(first, last)
 	return nil
@@ -116,12 +117,30 @@ func (r *run) showProgress(ctx context.Context) error {
 	return nil
 }
 
-// profile profiles the middle half of the phases, for at most 30 s.
 func (r *run) profile(ctx context.Context) error {
-	if r.ProfileDir == "" || !r.until(ctx, r.spec.Length()/4) {
+	if r.ProfileDir == "" {
 		return nil
 	}
-	return r.profileInto(ctx, r.ProfileDir, min(r.spec.Length()/2, 30*time.Second))
+	if !r.ProfilePhases {
+		return r.profileMiddle(ctx, r.ProfileDir, 0, r.spec.Length())
+	}
+	var from time.Duration
+	for i, p := range r.spec.Phases {
+		length := workload.Seconds(p.Seconds)
+		if err := r.profileMiddle(ctx, filepath.Join(r.ProfileDir, fmt.Sprint("phase-", i)), from, length); err != nil {
+			return err
+		}
+		from += length
+	}
+	return nil
+}
+
+// profileMiddle profiles the middle half of a stretch of the run, for at most 30 s.
+func (r *run) profileMiddle(ctx context.Context, dir string, from, length time.Duration) error {
+	if !r.until(ctx, from+length/4) {
+		return nil
+	}
+	return r.profileInto(ctx, dir, min(length/2, 30*time.Second))
 }
 
 func (r *run) profileInto(ctx context.Context, dir string, length time.Duration) error {

@@ -45,12 +45,7 @@ type Report struct {
 	// TunnelOverflows counts the packets that found a host's socket full. It may explain a lost probe, but the checker knows nothing of it.
 	TunnelOverflows int `json:"tunnel_overflows"`
 
-	// UpdatesPerS is how many updates all hosts together received.
-	UpdatesPerS int `json:"updates_per_s"`
-
-	Controllers Resources `json:"controllers"`
-	Workers     Resources `json:"workers"`
-	Driver      Resources `json:"driver"`
+	Use
 	// PerHost is the workers' use, shared out over their hosts.
 	PerHost PerHost `json:"per_host"`
 
@@ -136,6 +131,16 @@ func figure(d, unit time.Duration) Figure {
 
 func round(x float64) float64 { return math.Round(x*100) / 100 }
 
+// Use is the work that some stretch of time took.
+type Use struct {
+	// UpdatesPerS is how many updates all hosts together received.
+	UpdatesPerS int `json:"updates_per_s"`
+
+	Controllers Resources `json:"controllers"`
+	Workers     Resources `json:"workers"`
+	Driver      Resources `json:"driver"`
+}
+
 // Resources are the mean cores of some processes together over the phases, and
 // the most memory that any one of them has held.
 type Resources struct {
@@ -154,9 +159,9 @@ type PerHost struct {
 // PhaseReport covers the changes that were due in one phase. The controllers' memory is their most by its end.
 type PhaseReport struct {
 	Load
-	Reads       *Reads       `json:"reads,omitempty"`
-	StagesMs    *StageReport `json:"stages_ms,omitempty"`
-	Controllers Resources    `json:"controllers"`
+	Reads    *Reads       `json:"reads,omitempty"`
+	StagesMs *StageReport `json:"stages_ms,omitempty"`
+	Use
 }
 
 // FaultReport covers the changes that were due while one fault lasted.
@@ -293,15 +298,27 @@ func resources(before, after []fleet.Status, over time.Duration) (r Resources) {
 	return r
 }
 
-func (r *Report) setUsage(before, after usages) {
+func useBetween(before, after usages) Use {
 	over := after.at.Sub(before.at)
-	r.Controllers, r.Workers, r.Driver = resources(before.controllers, after.controllers, over), resources(before.workers, after.workers, over), resources(before.driver, after.driver, over)
-	var updates, memory int64
+	var updates int64
 	for i, s := range after.workers {
-		updates, memory = updates+s.Updates-before.workers[i].Updates, memory+s.MaxRSS
+		updates += s.Updates - before.workers[i].Updates
+	}
+	return Use{
+		UpdatesPerS: int(float64(updates) / over.Seconds()),
+		Controllers: resources(before.controllers, after.controllers, over),
+		Workers:     resources(before.workers, after.workers, over),
+		Driver:      resources(before.driver, after.driver, over),
+	}
+}
+
+func (r *Report) setUsage(before, after usages) {
+	r.Use = useBetween(before, after)
+	var memory int64
+	for _, s := range after.workers {
+		memory += s.MaxRSS
 		r.TunnelOverflows += s.Overflows
 	}
-	r.UpdatesPerS = int(float64(updates) / over.Seconds())
 	r.PerHost = PerHost{round(1000 * r.Workers.Cores / float64(r.Hosts)), round(float64(memory) / (1 << 20) / float64(r.Hosts))}
 }
 
