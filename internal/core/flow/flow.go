@@ -57,7 +57,9 @@ func (r *Room) Send(p *Passage) (reply bool, drop packet.Reason) {
 	if p.Peer.VM != 0 {
 		return r.answers(p, inbound)
 	}
-	if v := p.Policy.Fleet.Bars(p.Peer.Addr, policy.Proto(p.Proto), p.DstPort); v != policy.Allow {
+	// A NAT address may be answered. Any other packet to one fails its verdict.
+	fleet := &p.Policy.Fleet
+	if v := fleet.Bars(p.Peer.Addr, policy.Proto(p.Proto), p.DstPort); v != policy.Allow && !fleet.IsNAT(p.Peer.Addr) {
 		return false, packet.Denial(v)
 	}
 	if reply, drop = r.answers(p, inbound); reply || drop != 0 {

@@ -19,6 +19,8 @@ func (r *Room) judge(p *Passage, k key) policy.Verdict {
 	f := policy.Flow{From: k.peer(), To: r.VM, Proto: policy.Proto(k.proto), Port: k.service}
 	if k.way == outbound {
 		f.From, f.To = f.To, f.From
+	} else if p.Floating != 0 {
+		f.Masqueraded = p.Policy.Fleet.Masquerades(&f, k.caller)
 	}
 	limit := policy.MaxEffort
 	if r.paidAt > p.Now+MostOwed {

@@ -32,14 +32,17 @@ const Stopped = "its VMs are not masqueraded: "
 type Ports struct{ First, Last uint16 }
 
 // The sizes of the two ranges.
-const SharedCount, PrivateCount = 1 << 14, 1 << 12
+const (
+	SharedCount  = policy.LastSharedPort - policy.FirstSharedPort + 1
+	PrivateCount = policy.LastPrivatePort - policy.FirstPrivatePort + 1
+)
 
 // VMs get ports on both sides of those that Linux gives to sockets.
 var (
 	// Shared ports go to whichever tenant asks, within its share.
-	Shared = Ports{1 << 14, 1<<14 + SharedCount - 1}
+	Shared = Ports{policy.FirstSharedPort, policy.LastSharedPort}
 	// Private ports are dealt out beforehand, so that no neighbour can leave a tenant with none.
-	Private = Ports{1<<16 - PrivateCount, 1<<16 - 1}
+	Private = Ports{policy.FirstPrivatePort, policy.LastPrivatePort}
 )
 
 // Has reports whether the port is in the range.

@@ -16,6 +16,10 @@ type Network struct {
 	Outside     Outside  `cbor:"5,keyasint,omitzero"`
 	// Expected are the addresses from which hosts that have enrolled again are yet to join. Their routes still have the old ones.
 	Expected []Addr `cbor:"6,keyasint,omitempty"`
+	// Floating are those of the pools that VMs call as they would the outside.
+	Floating []Prefix `cbor:"7,keyasint,omitempty"`
+	// KnownNAT differs from host to host, and is never stored. It is the host's NAT address once every other knows that, or else zero.
+	KnownNAT Addr `cbor:"8,keyasint,omitempty"`
 	// MTU is that of the network between hosts. Zero stands for DefaultMTU.
 	MTU uint16 `cbor:"4,keyasint,omitempty"`
 }
@@ -49,8 +53,8 @@ type Fleet struct {
 	Network
 	tunnels  flat.Map[id.Host, Endpoint]
 	natAddrs flat.Map[id.Host, Addr]
-	// hostAddrs and hostPorts count the routes that have each address, and each port.
-	hostAddrs, hostPorts tally
+	// hostAddrs and hostPorts count the routes that have each address, and each port. masquerades counts those that masquerade as each address.
+	hostAddrs, hostPorts, masquerades tally
 }
 
 // Tunnel returns where to send packets for a host's VMs.
@@ -78,7 +82,7 @@ var NotUnicastBlocks = [...]Prefix{{0, 8}, {127 << 24, 8}, {169<<24 | 254<<16, 1
 // So on a tunnel's port, anywhere, it could pass for a host's own.
 func (f *Fleet) Bars(a Addr, proto Proto, port uint16) Verdict {
 	switch {
-	case f.InPool(a):
+	case f.InPool(a) && !f.InFloatingPool(a):
 		return Unbound
 	case f.Reserved(a):
 		return Reserved
@@ -97,6 +101,7 @@ func (f *Fleet) Judge(flow Flow) Verdict {
 	switch {
 	case flow.Proto == ICMP && IsICMPError(uint8(flow.Port>>8)):
 		return ICMPError
+	case flow.Masqueraded:
 	case flow.From.VM == 0:
 		return f.Bars(flow.From.Addr, AnyProto, 0)
 	case flow.To.VM == 0:
@@ -110,6 +115,7 @@ func (f *Fleet) Route(r Route) {
 	count := func(e Endpoint, nat Addr, by int32) {
 		f.hostAddrs.add(uint32(e.Addr), by)
 		f.hostPorts.add(uint32(e.Port), by)
+		f.masquerades.add(uint32(cmp.Or(nat, e.Addr)), by)
 		if nat != 0 {
 			f.hostAddrs.add(uint32(nat), by)
 		}

@@ -17,6 +17,8 @@ type Flow struct {
 	From, To End
 	Proto    Proto
 	Port     uint16 // the responder's port, or ICMPPort, or zero
+	// Masqueraded says that a VM of this cloud calls To's floating address, and that From is only its host's NAT address.
+	Masqueraded bool
 }
 
 // Verdict is a window's answer for a flow. The zero value denies.
@@ -78,7 +80,7 @@ func (t *Table) JudgeSince(first id.Version, f Flow, limit int) (Verdict, int) {
 	if fromVM != f.From.VM || toVM != f.To.VM || fromVM|toVM == 0 {
 		return Unbound, 0
 	}
-	s := sweep{Table: t, floor: max(t.floor, first), proto: f.Proto, port: f.Port, limit: limit}
+	s := sweep{Table: t, floor: max(t.floor, first), proto: f.Proto, port: f.Port, masqueraded: f.Masqueraded, limit: limit}
 	// Each side is allowed from its version on.
 	egress, ingress := id.Forever, id.Forever
 	if fromVM == 0 {
@@ -115,6 +117,7 @@ type sweep struct {
 	floor         id.Version // where the way ends
 	proto         Proto
 	port          uint16
+	masqueraded   bool
 	effort, limit int
 	// formsSince is when the forms began with which each side was last extended.
 	formsSince [Egress + 1]id.Version
@@ -138,7 +141,7 @@ func (s *sweep) extend(reached id.Version, d Direction, own, peer *binding, peer
 	newForms := atHead || reached <= s.formsSince[d]
 	s.formsSince[d] = max(own.since(), peer.since())
 	try := func(p *packedRule, from id.Version) {
-		if r := p.unpack(); r.Matches(d, s.proto, s.port, peerAddr, peerGroups) {
+		if r := p.unpack(); r.Matches(d, s.proto, s.port, peerAddr, peerGroups) && (!s.masqueraded || r.AdmitsAnyone()) {
 			if r.Peer != 0 {
 				from = max(from, peer.joined(slices.Index(peerGroups, r.Peer)))
 			}

@@ -310,15 +310,16 @@ func theWallHoldsThroughFloatingAddresses(w *world) {
 		for _, own := range []policy.Addr{otherSite, 0} {
 			w.enforce(blue, rival.floats(own))
 			for _, s := range services {
-				direct := w.flow(rival, a, s).out
-				direct.header.Dst = site
-				direct.dropped()
+				w.refused(rival, a, s)
 			}
 		}
 		// These are the sources that its packets could have if a router sent them back in.
 		for _, src := range []policy.Addr{otherSite, rival.Addr, h.Tunnel().Addr} {
-			w.flow(outsider(w.h1, src), a, dns).via(site).out.dropped()
+			call := w.flow(outsider(w.h1, src), a, dns).out
+			call.header.SrcPort = policy.FirstSharedPort
+			call.dropped()
 		}
+		w.flow(outsider(w.h1, rival.Addr), a, dns).via(site).out.dropped()
 		for _, g := range []*guest{rival, a} {
 			forged := w.flow(g, outsider(h, stranger), dns).out
 			forged.header.Src = site

@@ -26,8 +26,8 @@ var (
 type Deliver func(packet []byte)
 
 // NewNetwork makes an empty network that lasts as long as the test. It gives
-// outside every packet that a host sends on to Outside and, if it can, every
-// packet that a VM gets through to a host itself.
+// outside every packet that a host sends on to Outside or FloatingPool and, if it can, every packet
+// that a VM gets through to a host itself. One for which MayAnswerNAT holds goes to that host's filter instead.
 type NewNetwork func(t *testing.T, outside Deliver) Network
 
 // Network joins hosts.
@@ -160,6 +160,15 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"ADetachmentDuringALoadEndsItsFlows", aDetachmentDuringALoadEndsItsFlows},
 		{"AFloatingAddressMovesWithTheFloor", aFloatingAddressMovesWithTheFloor},
 		{"TheWallHoldsThroughFloatingAddresses", theWallHoldsThroughFloatingAddresses},
+
+		{"VMsCallFloatingAddresses", vmsCallFloatingAddresses},
+		{"EachFlightIsJudgedAtItsOwnEnd", eachFlightIsJudgedAtItsOwnEnd},
+		{"OnlyARuleForAnyoneAdmitsAMasqueradedCaller", onlyARuleForAnyoneAdmitsAMasqueradedCaller},
+		{"AStrangersFlowEndsWhenAHostTakesItsAddress", aStrangersFlowEndsWhenAHostTakesItsAddress},
+		{"OnlyMasqueradingPortsAreAnswered", onlyMasqueradingPortsAreAnswered},
+		{"ANewNATAddressCallsNoPoolUntilItIsKnown", aNewNATAddressCallsNoPoolUntilItIsKnown},
+		{"ErrorsAndLargeDatagramsMakeBothFlights", errorsAndLargeDatagramsMakeBothFlights},
+		{"ACallFollowsAnAddressThatLeavesItsHost", aCallFollowsAnAddressThatLeavesItsHost},
 
 		{"FlowsSurviveALiveMove", flowsSurviveALiveMove},
 		{"CarriedFlowsAreJudgedAfresh", carriedFlowsAreJudgedAfresh},

@@ -280,14 +280,10 @@ func anEndedFlowsPortRests(w *world) {
 // Two tenants' VMs could otherwise open a way to each other, each by calling the other's port.
 func noVMCallsANATAddress(w *world) {
 	a, _ := w.twoTenants()
-	masqueradesAs := func(addr policy.Addr) {
-		w.net.Settle()
-		w.must(w.h1.Apply(&policy.Update{Epoch: epoch, From: w.h1.head, To: w.h1.head, Routes: []policy.Route{{Host: w.h2.id, Tunnel: w.h2.Tunnel(), NAT: addr}}}))
-	}
 	open := w.masqueraded(a, dns)
-	masqueradesAs(stranger)
+	w.tellOfNAT(stranger)
 	w.counts(a, packet.Reserved, false, open.dropped)
-	masqueradesAs(stranger + 1)
+	w.tellOfNAT(stranger + 1)
 	open.isMasqueraded()
 	w.refused(a, outsider(w.h1, stranger+1), dns)
 	w.refused(a, outsider(w.h1, w.h2.Tunnel().Addr), dns)

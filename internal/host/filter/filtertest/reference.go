@@ -50,6 +50,18 @@ type goHost struct {
 func (h *goHost) Tunnel() policy.Endpoint { return h.tunnel }
 func (h *goHost) FromOutside(b []byte)    { h.FromUplink(b) }
 
+// route does what a host's kernel and the network between hosts do with a packet that has left the filter.
+func (h *goHost) route(b []byte) {
+	p, _ := packet.Parse(b) // The filter has parsed it.
+	for _, to := range h.net.hosts {
+		if to == h && FloatingPool.Contains(p.Dst) && h.HasFloating(p.Dst) || p.Dst == to.tunnel.Addr && MayAnswerNAT(b) {
+			to.FromUplink(b)
+			return
+		}
+	}
+	h.net.outside(b)
+}
+
 func (h *goHost) FromHost(b []byte) {
 	if p, err := packet.Parse(b); err == nil && h.nat.FromHost(&p, h.net.Now().Sub(h.born)) {
 		h.net.outside(b)
@@ -61,7 +73,7 @@ func (h *goHost) Wipe() {
 	h.born = h.net.Now()
 	h.nat = &nat.Table{Config: nat.Config{Addr: h.tunnel.Addr}, MTU: uplinkMTU, Rand: rand.New(rand.NewPCG(uint64(h.net.lives), 0))}
 	h.Core = userspace.NewCore(userspace.Config{
-		Host: h.id, Token: h.net.lives, Uplink: h.net.outside, NAT: h.nat,
+		Host: h.id, Token: h.net.lives, Uplink: h.route, NAT: h.nat,
 		Now: h.net.Now,
 		Send: func(to netip.AddrPort, datagram []byte) {
 			for _, other := range h.net.hosts {

@@ -44,7 +44,7 @@ func Transcript(t *testing.T, newNetwork NewNetwork, seed uint64, steps int) (li
 }
 
 // stream is hostile traffic among a few VMs and ports, so that flows collide, on hosts whose windows differ.
-// What it draws never depends on what the filters do.
+// What it draws depends on nothing that two filters may rightly do in different ways.
 type stream struct {
 	*world
 	rng     *rand.Rand
@@ -56,17 +56,20 @@ type stream struct {
 	// sending is the call that this step's packet belongs to, and toNAT says that the packet goes to a NAT address.
 	sending callKey
 	toNAT   bool
+	// answer is nil until a VM has been called at its floating address by another. It may have a port that its filter drew.
+	answer *half
 }
 
 // A callKey is a flow as the VM that opens it has it.
 type callKey struct {
 	vm            id.VM
+	peer          policy.Addr
 	proto         uint8
 	port, service uint16
 }
 
 func (h *half) call() callKey {
-	return callKey{h.from.ID, h.header.Proto, ownPort(h.header), h.header.DstPort}
+	return callKey{h.from.ID, h.header.Dst, h.header.Proto, ownPort(h.header), h.header.DstPort}
 }
 
 func newStream(t *testing.T, newNetwork NewNetwork, seed uint64) *stream {
@@ -92,6 +95,10 @@ func (s *stream) step() (did, result string) {
 		did = s.upset()
 	case n < 27 || len(s.flows) == 0:
 		did = s.begin()
+	case n < 32 && s.answer != nil:
+		did, s.sending = fmt.Sprint(s.answer.from.ID, " answers a public call"), s.answer.call()
+		s.toNAT = !FloatingPool.Contains(s.answer.header.Dst)
+		s.answer.from.port.Send(s.answer.header.Append(nil, nil))
 	default:
 		did = s.carryOn(pick(s.rng, s.flows[max(0, len(s.flows)-8):]...))
 	}
@@ -101,11 +108,12 @@ func (s *stream) step() (did, result string) {
 // outcome is what has arrived, and what has been dropped, since it was last called.
 func (s *stream) outcome() string {
 	var results []string
-	for _, a := range s.taken() {
+	for _, a := range s.routed(s.hostOf) {
 		p, err := packet.Parse(a.packet)
 		isHostsAnswer := s.toNAT && a.at == 0 && p.Proto == packet.ICMP // A request to the NAT address is for the host itself.
 		if err == nil && !isHostsAnswer {
 			p.IPID = 0
+			s.noteCalled(a.at, p.Header)
 			s.unmask(&p.Header)
 			results = append(results, fmt.Sprintf("%s got %+v with %d bytes", a.at, p.Header, len(p.Payload)))
 		}
@@ -116,6 +124,22 @@ func (s *stream) outcome() string {
 		s.toNAT = false
 	}
 	return strings.Join(append(results, drops...), "; ")
+}
+
+// hostOf is where the router sends a floating address.
+func (s *stream) hostOf(floating policy.Addr) *host {
+	if i := slices.IndexFunc(s.guests, func(g *guest) bool { return g.Floating == floating }); i >= 0 {
+		return s.host(s.guests[i])
+	}
+	return s.h1
+}
+
+// noteCalled keeps the answer to the last packet that one VM has sent to another's floating address.
+func (s *stream) noteCalled(at id.VM, p packet.Header) {
+	i := slices.IndexFunc(s.guests, func(g *guest) bool { return g.ID == at })
+	if i >= 0 && p.Src != stranger && !Pool.Contains(p.Src) && !p.IsICMPError() {
+		s.answer = &half{w: s.world, from: s.guests[i], header: packet.Probe{Header: p}.Answered().Header}
+	}
 }
 
 // unmask notes the port of a packet that was masqueraded, and leaves its host's id in place of that and the address.
@@ -225,7 +249,7 @@ func (s *stream) upset() string {
 func (s *stream) ends() (a, b *guest) {
 	order := s.rng.Perm(len(s.reds()))
 	a, b = s.guests[order[0]], s.guests[order[1]]
-	switch s.rng.IntN(12) {
+	switch s.rng.IntN(14) {
 	case 0:
 		b = s.guests[len(s.guests)-1]
 	case 1:
@@ -234,6 +258,9 @@ func (s *stream) ends() (a, b *guest) {
 		b = outsider(s.host(a), stranger)
 	case 4, 5:
 		a = outsider(s.host(b), stranger)
+	case 6, 7:
+		a = pick(s.rng, s.guests...)
+		b = outsider(s.host(a), pick(s.rng, site, otherSite))
 	}
 	return a, b
 }
@@ -245,7 +272,7 @@ func (s *stream) begin() string {
 	f := s.flow(a, b, pick(s.rng, ping, service{policy.TCP, port}, service{policy.TCP, port}, service{policy.UDP, port}, service{proto: 47}))
 	f.out.header.Seq, f.back.header.Seq = s.rng.Uint32(), s.rng.Uint32()
 	s.readdress(f.out, f.back)
-	if b.ID != 0 || b.Addr == stranger {
+	if b.ID != 0 || b.Addr == stranger || FloatingPool.Contains(b.Addr) {
 		s.flows = append(s.flows, f)
 	}
 	did := f.out.String()

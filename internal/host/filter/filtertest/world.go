@@ -138,7 +138,9 @@ func (w *world) raiseFloor(floor id.Version, hosts ...*host) {
 func (w *world) reset(h *host) {
 	w.t.Helper()
 	w.net.Settle()
-	w.must(h.Apply(w.snapshot(h.floor)))
+	u := w.snapshot(h.floor)
+	u.Network.KnownNAT = h.Tunnel().Addr
+	w.must(h.Apply(u))
 	h.head = w.head()
 }
 
@@ -182,16 +184,20 @@ func (w *world) snapshot(floor id.Version) *policy.Update {
 
 // firstNetwork is the one that hosts start with.
 func firstNetwork() *policy.Network {
-	return &policy.Network{Pools: []policy.Prefix{Pool, FloatingPool}, Controllers: []policy.Addr{controller}, Secrets: policy.Secrets{Send: firstSecret}}
+	return &policy.Network{
+		Pools: []policy.Prefix{Pool, FloatingPool}, Floating: []policy.Prefix{FloatingPool},
+		Controllers: []policy.Addr{controller}, Secrets: policy.Secrets{Send: firstSecret},
+	}
 }
 
 // setNetwork gives some hosts a variation of the first network, until their next reset.
 func (w *world) setNetwork(vary func(*policy.Network), hosts ...*host) {
 	w.t.Helper()
 	w.net.Settle()
-	network := firstNetwork()
-	vary(network)
 	for _, h := range hosts {
+		network := firstNetwork()
+		network.KnownNAT = h.Tunnel().Addr
+		vary(network)
 		w.must(h.Apply(&policy.Update{Epoch: epoch, From: h.head, To: h.head, Network: network}))
 	}
 }

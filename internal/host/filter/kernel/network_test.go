@@ -225,7 +225,7 @@ func (n *testNetwork) addHostAt(host id.Host, port uint16) *testHost {
 // joinOutside gives the outside what leaves for its addresses, and also whatever else comes as far as the gate.
 func (h *testHost) joinOutside() {
 	const name = "world"
-	blocks := []policy.Prefix{filtertest.Outside, filtertest.Office}
+	blocks := []policy.Prefix{filtertest.Outside, filtertest.Office, filtertest.FloatingPool}
 	far, router := fmt.Sprint(name, guestDevices.Add(1)), net.IPv4(169, 254, 9, 1)
 	h.do(func() error {
 		err := errors.Join(namespace.Link(namespace.End{Name: name, MAC: namespace.UplinkMAC}, namespace.End{Name: far, MAC: namespace.HubMAC}, h.guests, 1500), namespace.DisableIPv6(name))
@@ -237,7 +237,7 @@ func (h *testHost) joinOutside() {
 		h.own, rawErr = unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
 		h.t.Cleanup(func() { unix.Close(h.own) })
 		h.gate, err = h.tap(device.GateName, func(b []byte) {
-			if len(b) < program.IPLen || !slices.ContainsFunc(blocks, func(p policy.Prefix) bool { return p.Contains(device.AddrOf(b[dstAt:][:4])) }) {
+			if len(b) < program.IPLen || !filtertest.MayAnswerNAT(b) && !slices.ContainsFunc(blocks, func(p policy.Prefix) bool { return p.Contains(device.AddrOf(b[dstAt:][:4])) }) {
 				h.outside(b)
 			}
 		})

@@ -94,6 +94,21 @@ func (c *Core) relay(j *journey) packet.Reason {
 	return packet.Unbound
 }
 
+// HasFloating reports whether the newest version gives the address to a VM of this host. A kernel host then routes it to itself.
+func (c *Core) HasFloating(floating policy.Addr) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, tenant := range c.set.Tenants() {
+		table := c.set.Table(tenant)
+		for a := range table.Addrs() {
+			if v := table.Newest(a); v.Floating == floating && v.On(c.cfg.Host) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // fromRelay takes a packet as from the outside, once it is known to come from the VM's other host.
 func (c *Core) fromRelay(j *journey, table *policy.Table, masked packet.Tunnel, sender policy.Addr) packet.Reason {
 	p := c.ports[masked.To]

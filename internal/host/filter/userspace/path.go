@@ -122,6 +122,9 @@ func (c *Core) fromVM(j *journey, p *Port) packet.Reason {
 		return r
 	case to == 0:
 		if c.cfg.NAT != nil && !j.tunnel.Reply && j.Floating == 0 {
+			if !c.set.Fleet.MayMasquerade(c.cfg.NAT.Addr, j.Dst) {
+				return packet.NoRoute
+			}
 			if j.Packet, r = c.cfg.NAT.Out(nat.Owner{Tenant: p.room.Tenant, End: p.room.VM}, &j.Packet, j.Now); r != 0 {
 				return r
 			}
@@ -186,7 +189,7 @@ func (c *Core) fromOutsideTo(j *journey, p *Port) packet.Reason {
 		j.Floating, j.Packet = j.Dst, j.WithDst(p.room.VM.Addr)
 	}
 	j.tunnel, j.back.uplink = packet.Tunnel{Tenant: p.room.Tenant, To: p.room.VM.VM}, c.cfg.Uplink != nil
-	if c.set.Fleet.InPool(j.Src) {
+	if c.set.Fleet.Forged(j.Src, j.Floating != 0) {
 		return packet.Spoofed
 	}
 	return c.toVM(j)

@@ -82,24 +82,28 @@ func (r *Routes) routeIn(table int, gate netlink.Link, missing map[policy.Addr]b
 	return err
 }
 
-// SetFloating routes the floating addresses that have just come.
-// Repair removes the routes of those that have left, and makes any that could not be made here.
+// SetFloating routes the floating addresses that have just come, and ends the routes of those that have left,
+// which would keep this host's VMs from their next holders. Repair does whatever could not be done here.
 func (r *Routes) SetFloating(addrs []policy.Addr, mtu int) (err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, a := range addrs {
-		if slices.Contains(r.floating, a) {
-			continue
-		}
-		r.made = nil
-		gate, failed := r.Host.LinkByName(GateName)
-		for _, table := range routeTables {
-			if failed == nil {
-				failed = r.Host.RouteReplace(r.routeTo(table, gate, a, mtu))
+	forEach := func(these, except []policy.Addr, change func(*netlink.Route) error) {
+		for _, a := range these {
+			if slices.Contains(except, a) {
+				continue
 			}
+			r.made = nil
+			gate, failed := r.Host.LinkByName(GateName)
+			for _, table := range routeTables {
+				if failed == nil {
+					failed = change(r.routeTo(table, gate, a, mtu))
+				}
+			}
+			err = cmp.Or(err, failed)
 		}
-		err = cmp.Or(err, failed)
 	}
+	forEach(addrs, r.floating, r.Host.RouteReplace)
+	forEach(r.floating, addrs, r.remove)
 	r.floating = addrs
 	return err
 }
@@ -111,7 +115,15 @@ func (r *Routes) closeRoute(route *netlink.Route) error {
 	if slices.Contains(r.floating, AddrOf(route.Dst.IP)) {
 		return nil
 	}
-	return r.Host.RouteDel(route)
+	return r.remove(route)
+}
+
+// remove takes a route that has gone for removed, since an update and a repair may each try.
+func (r *Routes) remove(route *netlink.Route) error {
+	if err := r.Host.RouteDel(route); !errors.Is(err, unix.ESRCH) {
+		return err
+	}
+	return nil
 }
 
 func (r *Routes) routeTo(table int, gate netlink.Link, addr policy.Addr, mtu int) *netlink.Route {

@@ -55,18 +55,20 @@ const (
 
 // The kinds of record in the fleet's store. All but the trees are facts.
 const (
-	HeadKey       Key = (iota + 32) << 32 // the epoch and the head
-	SecretsKey                            // one, so that the fact is present, and then policy.Secrets
-	TenantKey                             // by tenant: its StoreRef, its floor and a checkpoint
-	LocalKey                              // by address of a VM on this host: its tenant and, if that is a floating address, its own
-	RouteKey                              // by host: its tunnel's address and port, its NAT address and RestsFor
-	TunnelAddrKey                         // by address: how many routes have it
-	TunnelPortKey                         // by port: the same
-	BehindKey                             // by tenant that lacks changes up to the head: one, and its own head
-	PoolsKey                              // a tree
-	ReservedKey                           // a tree of the controllers, and of the blocks that are not unicast
-	ClosedKey                             // a tree of the closed networks
-	ResolversKey                          // a tree
+	HeadKey          Key = (iota + 32) << 32 // the epoch and the head
+	SecretsKey                               // one, so that the fact is present, and then policy.Secrets
+	TenantKey                                // by tenant: its StoreRef, its floor and a checkpoint
+	LocalKey                                 // by address of a VM on this host: its tenant and, if that is a floating address, its own
+	RouteKey                                 // by host: its tunnel's address and port, its NAT address and RestsFor
+	TunnelAddrKey                            // by address: how many routes have it, and how many masquerade as it
+	TunnelPortKey                            // by port: how many routes have it
+	BehindKey                                // by tenant that lacks changes up to the head: one, and its own head
+	KnownNATKey                              // policy.Network.KnownNAT
+	PoolsKey                                 // a tree of the pools that are not floating
+	FloatingPoolsKey                         // a tree
+	ReservedKey                              // a tree of the controllers, and of the blocks that are not unicast
+	ClosedKey                                // a tree of the closed networks
+	ResolversKey                             // a tree
 )
 
 // Record starts every record. Nothing in a record changes once the index leads to it.

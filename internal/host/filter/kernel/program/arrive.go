@@ -86,6 +86,7 @@ func (p *program) arriveFromOutside() {
 	})
 	p.must(p.reachNeighbour())
 	p.ReturnIf(p.inBlocks(layout.PoolsKey, &p.ip.src), packet.Spoofed)
+	p.If(all(eq(&p.floating, 0), not(p.wasMasqueraded())), func() { p.ReturnIf(p.inBlocks(layout.FloatingPoolsKey, &p.ip.src), packet.Spoofed) })
 	p.Return(0)
 }
 

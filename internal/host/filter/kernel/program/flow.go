@@ -12,8 +12,10 @@ type flowVars struct {
 	proto, caller, service uint64
 	// recordable is zero for ICMP that is no part of an echo.
 	recordable uint64
-	key        layout.FlowKey
-	buckets    [2]uint64
+	// masqueraded is policy.Flow.Masqueraded.
+	masqueraded uint64
+	key         layout.FlowKey
+	buckets     [2]uint64
 	// These are of its record. control is zero if it has none.
 	place, control, ack, floating uint64
 }
@@ -67,7 +69,11 @@ func (p *program) setEnds(sender role) (senderEnd *end) {
 // denial judges the flow, unless its record says that the tenant's present window allows it.
 func (p *program) denial() *uint64 {
 	f, reason := &p.flow, p.Var(0)
-	p.If(eq(&f.from.vm, 0), func() { p.Set(reason, p.bars(&f.from.addr, 0, 0)) })
+	p.Set(&f.masqueraded, 0)
+	p.If(eq(&f.from.vm, 0), func() {
+		p.Set(reason, p.bars(&f.from.addr, 0, 0))
+		p.If(all(eq(reason, packet.Reserved), ne(&p.floating, 0)), func() { p.Set(reason, p.barsUnlessMasqueraded()) })
+	})
 	p.If(eq(&f.to.vm, 0), func() { p.Set(reason, p.bars(&f.to.addr, &f.proto, &f.service)) })
 	p.If(all(eq(reason, 0), ne(shr(&f.control, layout.StampShift), &p.stamp)), func() { p.Set(reason, p.judgeWithinShare()) })
 	return reason

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
@@ -29,6 +30,7 @@ func AssembleGateOut(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 		reason := g.function("leave", func() {
 			g.ReturnIf(ne(&g.eth.from.mark, layout.MarkMasquerade), 0)
 			g.ReturnIf(g.addressIsClosed(), packet.NoRoute)
+			g.returnUnlessKnown()
 			g.measure()
 			g.ReturnIf(either(g.isFragment(), not(g.namesFlow(initiator))), packet.NeedsFloating)
 			icmp := bpf.As[icmpHeader](&g.transport)
@@ -40,6 +42,8 @@ func AssembleGateOut(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 			g.count(reason)
 			g.Return(bpf.Drop)
 		})
+		// The host would not forward to its own address, and would answer any other packet that it sent straight back with a redirect.
+		g.If(ne(&g.turnsBack, 0), func() { g.Return(g.send(&g.skb.device)) })
 		g.If(eq(&g.eth.from.mark, layout.MarkMasquerade), func() { g.Set(&g.skb.class, g.seal(nat.Config.Addr, &g.key.Port)) },
 			func() { g.Set(&g.skb.class, g.seal(&g.ip.src, 0)) })
 		g.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
@@ -51,6 +55,22 @@ func AssembleGateOut(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 func (g *gateProgram) findRoute() *uint64 {
 	return g.function("find_route", func() {
 		q, masqueraded := bpf.New[routeQuery](g.Builder), eq(&g.eth.from.mark, layout.MarkMasquerade)
+		turnBackIf := func(c bpf.Cond) {
+			g.If(c, func() {
+				g.Set(&g.turnsBack, 1)
+				g.Return(0)
+			})
+		}
+		isRoute := func(found *uint64) bpf.Cond {
+			return either(eq(found, unix.BPF_FIB_LKUP_RET_SUCCESS), eq(found, unix.BPF_FIB_LKUP_RET_NO_NEIGH))
+		}
+		lookUp := func() *uint64 {
+			found := g.Helper(asm.FnFibLookup, bpf.Packet, bpf.Address(q), unsafe.Sizeof(*q), 0)
+			turnBackIf(all(isRoute(found), eq(&q.device, &g.skb.device)))
+			return found
+		}
+		g.Set(&g.turnsBack, 0)
+		turnBackIf(all(not(masqueraded), eq(&g.ip.dst, g.nat.Config.Addr)))
 		g.Set(&q.family, unix.AF_INET)
 		g.Set(&q.device, &g.skb.device)
 		g.Set(&q.src, &g.ip.src)
@@ -60,13 +80,18 @@ func (g *gateProgram) findRoute() *uint64 {
 			g.Set(&q.length, &g.ip.length)
 			g.SetIf(ne(&g.skb.gsoSize, 0), &q.length, add(&g.skb.gsoSize, IPLen, g.tcpHeaderLen()))
 		})
-		found := g.Helper(asm.FnFibLookup, bpf.Packet, bpf.Address(q), unsafe.Sizeof(*q), 0)
+		found := lookUp()
 		g.If(eq(found, unix.BPF_FIB_LKUP_RET_FRAG_NEEDED), func() {
-			g.ReturnIf(all(masqueraded, eq(and(&g.ip.fragment, dontFragment), 0)), packet.NeedsFloating)
-			g.Return(0) // The host cuts it up, or tells the VM the path's MTU.
+			g.ReturnIf(either(not(masqueraded), ne(and(&g.ip.fragment, dontFragment), 0)), 0) // The host cuts it up, or tells the VM the path's MTU.
+			// The route to a neighbour has the VMs' MTU. What would reach another host whole must reach the neighbour too.
+			g.If(le(&g.ip.length, add(&g.host.MTU, policy.TunnelOverhead)), func() {
+				g.Set(&q.length, IPLen)
+				lookUp()
+			})
+			g.Return(packet.NeedsFloating)
 		})
 		g.ReturnIf(eq(found, unix.BPF_FIB_LKUP_RET_UNSUPP_LWT), 0) // The route wraps the packet, and names no device.
-		g.ReturnIf(all(ne(found, unix.BPF_FIB_LKUP_RET_SUCCESS), ne(found, unix.BPF_FIB_LKUP_RET_NO_NEIGH)), packet.NoRoute)
+		g.ReturnIf(not(isRoute(found)), packet.NoRoute)
 		// The query now has the route's device and next hop.
 		g.If(masqueraded, func() { bpf.Lookup[uint32](g.Builder, g.nat.Uplinks, func() { g.Return(packet.NoRoute) }, &q.device) })
 		g.If(eq(found, unix.BPF_FIB_LKUP_RET_NO_NEIGH), func() { g.Return(g.askForNeighbour(&q.dst)) })

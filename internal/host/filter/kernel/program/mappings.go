@@ -30,6 +30,8 @@ type gateState struct {
 	// opening is of the packet, if that is a SYN.
 	opening layout.TCPPosition
 	choice  portChoice
+	// turnsBack says that the packet is for an address of this host's own VMs.
+	turnsBack uint64
 }
 
 func newGateProgram(b *bpf.Builder, m *layout.Maps, nat *layout.NATMaps) *gateProgram {

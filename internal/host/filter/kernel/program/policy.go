@@ -127,6 +127,7 @@ func (p *program) bars(addr, proto, port any) *uint64 {
 func (p *program) inBlocks(tree layout.Key, addr any) bpf.Cond {
 	q := &p.query
 	p.Set(&q.addr, addr)
+	p.Set(&q.lastAddr, addr)
 	for _, field := range []any{&q.peer.groups[0], &q.service, &q.joined, &q.effort} {
 		p.Set(field, 0)
 	}
@@ -140,7 +141,9 @@ func (p *program) inBlocks(tree layout.Key, addr any) bpf.Cond {
 
 // query asks a tree how far back from reached its rules allow a service with a peer, but no further than joined.
 type query struct {
-	addr, service   uint32
+	// A rule must cover all the addresses from addr to lastAddr.
+	addr, lastAddr  uint32
+	service         uint32
 	peer            form
 	reached, joined id.Version
 	effort, limit   uint64
@@ -154,7 +157,7 @@ func (p *program) search(store, root any) {
 		visit := func(n *layout.Node) {
 			p.SetIf(eq(last, 0), last, add(at, &n.Cells)) // It is the root.
 			within := all(le(&q.service, &n.Services.Last), lt(&n.From, &q.reached), le(&q.reached, &n.To),
-				either(all(le(&n.Addrs.First, &q.addr), le(&q.addr, &n.Addrs.Last)), anyWithin(q.peer.groups[:layout.MostGroups], &n.Groups)))
+				either(all(le(&n.Addrs.First, &q.addr), le(&q.lastAddr, &n.Addrs.Last)), anyWithin(q.peer.groups[:layout.MostGroups], &n.Groups)))
 			step := p.Var(&n.Cells)
 			p.SetIf(all(lt(&q.addr, &n.Addrs.First), ne(&n.RestByAddr, 0)), step, &n.RestByAddr)
 			p.If(lt(&q.service, &n.Services.First), func() { p.Set(step, &n.Rest) }, func() {

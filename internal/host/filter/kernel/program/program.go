@@ -103,7 +103,7 @@ func Assemble(m *layout.Maps) asm.Instructions {
 		})
 		// The outside has no host, so this one plays the part of the sender's, and of the receiver's, for it.
 		p.If(not(p.fromTunnel()), func() {
-			p.If(eq(&p.to.vm, 0), func() { try(p.bars(&p.to.addr, &p.ip.proto, &p.dstPort)) })
+			p.If(eq(&p.to.vm, 0), func() { try(p.barsEvenAnswers()) })
 			try(p.answers())
 			p.If(all(eq(&p.reply, 0), p.wasMasqueraded()), func() { try(packet.NoFlow) })
 			p.If(all(eq(&p.inbound, 0), p.isLocal(&p.to)), func() { try(p.reachNeighbour()) })
@@ -130,15 +130,19 @@ func (p *program) begin() {
 	state := bpf.Lookup[layout.HostState](p.Builder, p.maps.State, p.Abort, 0)
 	p.Set(&p.now, add(p.Helper(asm.FnKtimeGetBootNs), &state.Skew))
 	p.Set(&p.host.Lease, &state.Lease)
-	commit := p.Var(&state.Commit)
-	p.Set(&p.update, shr(commit, layout.RefBits))
-	p.Set(&p.fleet, and(commit, 1<<layout.RefBits-1))
+	p.readCommit(state)
 	p.Set(&p.host.Host, &state.Host)
 	p.Set(&p.host.TunnelAddr, &state.TunnelAddr)
 	p.Set(&p.host.TunnelDevice, &state.TunnelDevice)
 	p.Set(&p.host.OutsideDevice, &state.OutsideDevice)
 	p.Set(&p.host.MTU, &state.MTU)
 	p.do(asm.FnSkbLoadBytes, bpf.Packet, 0, bpf.Address(&p.frame), bpf.Clamp(&p.skb.len, 1, EthLen+IPLen+8+IPLen+8))
+}
+
+func (p *program) readCommit(state *layout.HostState) {
+	commit := p.Var(&state.Commit)
+	p.Set(&p.update, shr(commit, layout.RefBits))
+	p.Set(&p.fleet, and(commit, 1<<layout.RefBits-1))
 }
 
 func (p *program) fromTunnel() bpf.Cond {

@@ -32,7 +32,10 @@ func AssembleUplinkIn(m *layout.Maps, nat *layout.NATMaps, linkLen int) asm.Inst
 		g.If(ne(and(&g.ip.fragment, offsetMask), 0), func() { g.ReturnIf(g.followsRefusedStart(), bpf.Drop) })
 		g.ReturnIf(not(g.isAnswer()), nextFilter)
 		g.readFlow(responder, &g.key.Port)
-		g.ReturnIf(not(g.masquerades()), nextFilter)
+		g.If(not(g.masquerades()), func() {
+			g.dropAnswersToHost()
+			g.Return(nextFilter)
+		})
 		// A tagged frame comes by again on its VLAN's device.
 		g.ReturnIf(either(ne(&g.skb.kind, unix.PACKET_HOST), ne(&g.skb.vlanPresent, 0), all(eq(&g.skb.device, LoopbackDevice), not(g.isICMPError()))), nextFilter)
 		g.readClock()

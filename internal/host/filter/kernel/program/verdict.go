@@ -68,7 +68,7 @@ func (p *program) firstUnjudged() *uint64 {
 	first, found := p.Var(&p.floor), p.find(&p.fleet, or(layout.TenantKey, &p.tenant))
 	p.If(eq(found, 0), p.Abort)
 	c := bpf.As[layout.Checkpoint](&cellOf[layout.Fact](p, &p.fleet, found).Values[2])
-	p.SetIf(all(ge(shr(&p.flow.control, layout.StampShift), &c.Update), gt(&c.Version, first)), first, &c.Version)
+	p.SetIf(all(ge(shr(&p.flow.control, layout.StampShift), &c.Update), gt(&c.Version, first), eq(&p.flow.masqueraded, 0)), first, &c.Version)
 	return first
 }
 
@@ -120,7 +120,7 @@ func (p *program) spend(effort int) {
 // extend lowers a side's version as far as own's rules allow the flow. It ends the verdict if the version before denies it.
 func (p *program) extend(side, floor *uint64, rules layout.Key, own, peer *form, peerEnd *end, denial packet.Reason) {
 	q := &p.query
-	p.Set(&q.addr, &peerEnd.addr)
+	p.askAbout(peerEnd)
 	bpf.Copy(p.Builder, &q.peer, peer)
 	p.Loop(len(own.groups), func(i *uint64) {
 		group := p.Var(bpf.Element(p.Builder, own.groups[:], i))

@@ -197,7 +197,9 @@ func (s *store) needs(k layout.Key, n uint32) bool {
 	case layout.BindingKey:
 		b := at[layout.Binding](s, n)
 		return !b.Ended() || b.From > s.floor
-	case layout.IngressKey, layout.EgressKey, layout.PoolsKey, layout.ReservedKey, layout.ClosedKey, layout.ResolversKey:
+	case layout.PoolsKey, layout.FloatingPoolsKey, layout.ReservedKey, layout.ClosedKey, layout.ResolversKey:
+		return true // The program drops a packet that finds one of these missing, even if it was empty.
+	case layout.IngressKey, layout.EgressKey:
 		return at[layout.Node](s, n).To > s.floor
 	case layout.FloatingKey:
 		b := s.find(layout.BindingKey | layout.Key(uint32(k)))

@@ -198,12 +198,16 @@ func (t *Tables) editFleet(u *policy.Update) error {
 		err = errors.Join(err, t.setNetwork(cmp.Or(u.Network, &policy.Network{})))
 	}
 	count := func(route layout.Key, by uint64) {
-		add := func(k layout.Key) { err = errors.Join(err, s.setFact(k, s.fact(k)[0]+by)) }
+		add := func(k layout.Key, asNAT uint64) {
+			err = errors.Join(err, s.setFact(k, s.fact(k)[0]+by, s.fact(k)[1]+asNAT))
+		}
 		if tunnel := s.fact(route); tunnel[0] != 0 {
-			add(layout.TunnelAddrKey | layout.Key(tunnel[0]))
-			add(layout.TunnelPortKey | layout.Key(tunnel[1]))
+			add(layout.TunnelPortKey|layout.Key(tunnel[1]), 0)
 			if nat := tunnel[2]; nat != 0 {
-				add(layout.TunnelAddrKey | layout.Key(nat))
+				add(layout.TunnelAddrKey|layout.Key(tunnel[0]), 0)
+				add(layout.TunnelAddrKey|layout.Key(nat), by)
+			} else {
+				add(layout.TunnelAddrKey|layout.Key(tunnel[0]), by)
 			}
 		}
 	}
@@ -247,9 +251,13 @@ func (t *Tables) noteBehind(behind policy.Lags) (err error) {
 }
 
 func (t *Tables) setNetwork(n *policy.Network) error {
-	var pools, reserved, closed, resolvers []layout.Box
+	var pools, floating, reserved, closed, resolvers []layout.Box
 	for _, p := range n.Pools {
-		pools = append(pools, rangeBox(p.Addr, p.Last()))
+		if slices.Contains(n.Floating, p) {
+			floating = append(floating, rangeBox(p.Addr, p.Last()))
+		} else {
+			pools = append(pools, rangeBox(p.Addr, p.Last()))
+		}
 	}
 	for _, p := range policy.NotUnicastBlocks {
 		reserved = append(reserved, rangeBox(p.Addr, p.Last()))
@@ -266,6 +274,7 @@ func (t *Tables) setNetwork(n *policy.Network) error {
 	atomic.StoreUint32(&t.state.MTU, uint32(n.GuestMTU()))
 	s, others := t.fleet, n.Secrets.Others
 	return errors.Join(s.put(layout.PoolsKey, newTree(pools, 0)), s.put(layout.ReservedKey, newTree(reserved, 0)),
+		s.put(layout.FloatingPoolsKey, newTree(floating, 0)), s.setFact(layout.KnownNATKey, uint64(n.KnownNAT)),
 		s.put(layout.ClosedKey, newTree(closed, 0)), s.put(layout.ResolversKey, newTree(resolvers, 0)),
 		s.setFact(layout.SecretsKey, 1, uint64(n.Secrets.Send), uint64(others[0]), uint64(others[1]), uint64(others[2])))
 }
