@@ -45,6 +45,9 @@ type Config struct {
 	// NoRetryOverloaded returns a 429 to the caller instead of retrying after
 	// Retry-After. A write that is in doubt is retried all the same.
 	NoRetryOverloaded bool
+	// IgnoreHolds sends even the writes that HoldHeader says will be refused. That costs an overloaded controller
+	// up to a third of what it serves, so set it only to measure other clients' behaviour: see journal/scheduler.md.
+	IgnoreHolds bool
 }
 
 // Client is safe for concurrent use. Share one: it holds the connections.

@@ -288,7 +288,9 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	}
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		refused := refusal(resp, answer)
-		c.holds.note(r, resp.Header, refused)
+		if !c.cfg.IgnoreHolds {
+			c.holds.note(r, resp.Header, refused)
+		}
 		return refused
 	}
 	switch out := r.out.(type) {

@@ -59,6 +59,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&f.HostsPerProcess, "hosts-per-process", 0, "pack this many hosts into a worker (default: by the number of cores)")
 	flags.IntVar(&f.hostCores, "host-cores", 0, "keep the hosts to this many cores, in place of the file's fleet.host_cores")
 	flags.IntVar(&f.ControllerThreads, "controller-threads", 0, "give each controller this GOMAXPROCS (default: by the number of cores)")
+	flags.BoolVar(&f.IgnoreHolds, "ignore-holds", false, "send every change, as a client does that ignores Palisade-Hold-Ms")
 	flags.BoolVar(&f.brief, "brief", false, "print a few lines in place of the report's JSON")
 	flags.BoolVar(&f.ColdStart, "cold-start", false, "end by cutting the power of every node, and time their return")
 	flags.StringVar(&f.record, "record", "", "save the record in this `FILE`, for the check command")

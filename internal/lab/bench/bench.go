@@ -41,6 +41,8 @@ type Options struct {
 	ControllerThreads int
 	// Replicas is how many controllers to add that do not vote.
 	Replicas int
+	// IgnoreHolds is that of client.Config.
+	IgnoreHolds bool
 
 	// Listener, if set, is where parts that someone else starts will call: one
 	// keeper for each controller, and Workers workers.

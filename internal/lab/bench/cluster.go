@@ -112,7 +112,7 @@ func (r *run) connect() (err error) {
 	config := client.Config{
 		Endpoints: r.access.Endpoints, Token: r.access.Token, TLS: &tls.Config{RootCAs: roots},
 		// A change is retried through any outage, so that its outcome becomes known.
-		RetryFor: r.spec.Length() + patience,
+		RetryFor: r.spec.Length() + patience, IgnoreHolds: r.IgnoreHolds,
 		Dial: func(ctx context.Context, _, addr string) (net.Conn, error) {
 			return r.board.Dial(ctx, fault.ClientToController(slices.Index(r.access.Endpoints, addr)), addr)
 		},
