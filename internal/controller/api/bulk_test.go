@@ -14,7 +14,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -77,29 +76,14 @@ func TestATenantCreatesOneLotOfVMsAtATime(t *testing.T) {
 		}
 		create("the first lot", busy, 100, http.StatusOK)
 		create("a second, while hosts load the first", busy, 100, http.StatusTooManyRequests)
-		create("a few more", busy, 5, http.StatusOK)
+		create("a few more", busy, 99, http.StatusOK)
 		create("another tenant's lot", other, 100, http.StatusOK)
 		writes.Hear(&scheduler.Backlog{Spread: id.Forever - 1, Leader: id.Forever})
 		create("a second, once hosts have the first", busy, 100, http.StatusOK)
+		create("a few more, straight after that", busy, 99, http.StatusOK)
+		time.Sleep(timing.Lease)
+		writes.Hear(&scheduler.Backlog{Leader: id.Forever})
+		create("a third, once the second has had its time", busy, 100, http.StatusOK)
 		time.Sleep(time.Hour)
 	})
-}
-
-func TestKnownFewerVMsThanALotAreRefusedWhileHostsLoadALot(t *testing.T) {
-	c := apitest.Start(t)
-	busy := c.NewTenant("busy").Token.Secret
-	for i := range 100 {
-		c.AddHost(fmt.Sprint("more-", i))
-	}
-	var status int
-	synctest.Test(t, func(t *testing.T) {
-		writes := settledQueue(t)
-		server := api.New(lagging{c.Backend, writes}, api.Options{Writes: writes})
-		if first := createLot(t, server, busy, 100); first != http.StatusOK {
-			t.Errorf("the first lot got %d", first)
-		}
-		status = createLot(t, server, busy, 99)
-		time.Sleep(time.Hour)
-	})
-	known.Issue(t, status == http.StatusTooManyRequests)
 }

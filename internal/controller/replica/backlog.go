@@ -44,8 +44,8 @@ type backlog struct {
 type progress struct {
 	token id.Token
 	head  id.Version
-	// at is when either last changed, and joined when the token did.
-	at, joined time.Time
+	// at is when either last changed. slowAt is when the host last joined, or advanced its head and was still late.
+	at, slowAt time.Time
 }
 
 // swamper is a tenant that has lately swamped a host. To stop it only while the host is
@@ -118,15 +118,19 @@ func (r *Replica) findSwampers(now time.Time) {
 		b.next = (b.next + 1) % int32(slots)
 		token, head := r.tracker.Head(b.next)
 		p, heard := &b.progress[b.next], r.tracker.Heard(b.next)
+		advanced := head != p.head
 		switch {
 		case token != p.token:
 			*p = progress{token, head, now, now}
-		case head != p.head:
+		case advanced:
 			p.head, p.at = head, heard
-		case now.Sub(p.joined) > timing.Renew: // one that has just joined has heard its answer, and is catching up
+		case now.Sub(p.at) > timing.Renew:
 			continue
 		}
 		if owes := r.tracker.Owes(b.next); token != 0 && owes <= late && owes <= r.tracker.VersionAt(heard.Add(-timing.Behind)) {
+			if advanced {
+				p.slowAt = now
+			}
 			r.chargeTenants(now, b.next, head, r.tracker.VersionAt(heard))
 			reads++
 		}
@@ -158,9 +162,14 @@ func (r *Replica) chargeTenants(now time.Time, slot int32, head, upTo id.Version
 }
 
 // working returns a host's head, and whether it has lately shown that it works.
+// One that has yet to show itself slow may have gone deaf instead, and so is believed only briefly.
 func (r *Replica) working(now time.Time, slot int32) (id.Version, bool) {
 	token, head := r.tracker.Head(slot)
-	return head, token != 0 && now.Sub(r.stepper.backlog.progress[slot].at) < timing.Fence
+	p, patience := &r.stepper.backlog.progress[slot], timing.Renew
+	if now.Sub(p.slowAt) < timing.Recovery {
+		patience = timing.Fence
+	}
+	return head, token != 0 && now.Sub(p.at) < patience
 }
 
 // swampersRooms works out how much more each may send.

@@ -8,7 +8,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -118,8 +117,8 @@ func TestATenantThatSwampsAHostIsHeldToItsPace(t *testing.T) {
 		parts     int
 		answers   bool
 	}{
-		"edits for all its hosts":   {policy.Egress, 6, true},
-		"edits for that host alone": {policy.Ingress, 6, true},
+		"edits for all its hosts":   {policy.Egress, 8, true},
+		"edits for that host alone": {policy.Ingress, 8, true},
 		"a host that is silent":     {policy.Egress, 3, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -165,10 +164,15 @@ func TestAHostThatHearsNothingCostsNoTenantARefusal(t *testing.T) {
 	}
 }
 
-// The scheduler lets in too much of the flood's start. Only by shedding the tenant can the host keep its lease.
-func TestKnownAFloodIsNotHeldToThePaceOfAHostEightTimesTooSlow(t *testing.T) {
-	overdue := func(direction policy.Direction) bool {
-		return newFloods(t).longestLag(direction, 8, true) >= timing.Fence
+func TestAHostThatGoesDeafInAFloodHoldsItForUnderASecond(t *testing.T) {
+	f := newFloods(t)
+	f.beat(policy.Egress)
+	head := f.state.Ledger().Version()
+	for range timing.Lease / timing.Beat {
+		f.acknowledge(f.slow, head)
+		f.beat(policy.Egress)
 	}
-	known.Issue(t, overdue(policy.Egress) || overdue(policy.Ingress))
+	if held := time.Duration(f.loud.refused) * timing.Beat; held >= timing.Turn || f.quiet.refused+f.far.refused > 0 {
+		t.Errorf("loud %+v, quiet %+v, far %+v", *f.loud, *f.quiet, *f.far)
+	}
 }

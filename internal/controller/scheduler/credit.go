@@ -13,9 +13,13 @@ import (
 // allowanceBurst at once. That is more than the busiest sends at ten times the peak, so no fault of hosts holds ordinary work back.
 const allowanceRate, allowanceBurst = 256, 32
 
-// swampedBurst is what a tenant may save up, at that rate, for larger changes to a host that it has swamped.
-// The host may be late only because it is far away, and a tenant within its allowance is no flood, whatever the size of its changes.
-const swampedBurst = 4 * allowanceRate
+// savedBurst is how much of its allowance a tenant may save up, for a host that it has swamped or for changes that no burst holds.
+// Hosts may be late only because they are far away, and a tenant within its allowance is no flood, whatever the size of its changes.
+// All that it sends past its allowance uses the savings up, so a flood has none left by the time that it is noticed.
+const savedBurst = 4 * allowanceRate
+
+// lot is the number of edits from which one change keeps the whole fleet so busy that savings do not cover it.
+const lot = 100
 
 // Change is a tenant's change that has been applied.
 type Change struct {
@@ -62,7 +66,7 @@ type credit struct {
 type account struct {
 	owed     int
 	inFlight int // edits that have started here, and are yet to be applied
-	// allowance is in edits for each host, and saved in edits for a swamped one. Both are as of refilledAt.
+	// allowance and saved are in edits for each host, as of refilledAt.
 	allowance, saved float64
 	refilledAt       time.Time
 	// revokedAt is when a revocation last went past the allowance.
@@ -78,12 +82,12 @@ func newCredit() credit {
 func (c *credit) account(now time.Time, tenant id.Tenant) *account {
 	a := c.accounts[tenant]
 	if a == nil {
-		a = &account{allowance: allowanceBurst, saved: swampedBurst, refilledAt: now}
+		a = &account{allowance: allowanceBurst, saved: savedBurst, refilledAt: now}
 		c.accounts[tenant] = a
 	}
 	if now.After(a.refilledAt) {
 		earned := allowanceRate * now.Sub(a.refilledAt).Seconds()
-		a.saved = min(a.saved+max(a.allowance+earned-allowanceBurst, 0), swampedBurst)
+		a.saved = min(a.saved+max(a.allowance+earned-allowanceBurst, 0), savedBurst)
 		a.allowance, a.refilledAt = min(a.allowance+earned, allowanceBurst), now
 	}
 	return a
@@ -109,10 +113,10 @@ func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
 		return true
 	}
 	a := c.account(now, r.Tenant)
-	switch {
-	case c.perHost(r) <= a.allowance:
+	switch edits := c.perHost(r); {
+	case edits <= a.allowance, edits > allowanceBurst && r.Impact.Ops < lot && edits <= a.saved:
 		return true
-	case c.swamps(r) && c.perHost(r) > a.saved:
+	case c.swamps(r) && max(edits, float64(-c.rooms[r.Tenant])) > a.saved: // savings must also cover what the host lacks past its room
 		return false
 	}
 	if r.Class == Revocation && (r.needsSlot() || now.Sub(a.revokedAt) >= timing.Turn) {
@@ -145,9 +149,7 @@ func (c *credit) reserve(now time.Time, r *Request) {
 		a.allowance -= edits
 	} else {
 		c.fleet.floodedAt = now
-		if c.swamps(r) {
-			a.saved -= edits
-		}
+		a.saved = max(a.saved-edits, 0)
 		if r.Class == Revocation {
 			a.revokedAt = now
 		}

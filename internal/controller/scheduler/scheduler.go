@@ -230,11 +230,11 @@ func (s *Scheduler) mayStart(now time.Time, n *node) bool {
 	if n.next.large() && s.window.large >= s.window.size {
 		return false
 	}
-	own := s.window.own()
-	if n.load < own {
+	if n.load < ownWindow {
 		return true
 	}
 	tenant := id.Tenant(n.name)
+	own := s.window.own(part(s.usage.elsewhere[tenant], s.window.quickest))
 	others := s.load() - s.urgent.tenant(tenant).load - s.ordinary.tenant(tenant).load + s.usage.rivalsLoad(tenant, s.window.commit)
 	if now.Sub(n.since) > timing.SlowCommit+s.window.commit && !s.recovery.active(now) {
 		return n.load < own+others/16

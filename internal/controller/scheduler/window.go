@@ -71,8 +71,9 @@ func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
 }
 
 // own is what one tenant may have in flight in a lane, whatever the others have.
-func (w *window) own() int {
-	return max(ownWindow, min(int(ownRate*requestCost*w.quickest.Seconds()), w.size/2))
+// Its rate is for the whole cluster, so what it has in flight through other controllers counts against that.
+func (w *window) own(elsewhere int) int {
+	return max(ownWindow, min(int(ownRate*requestCost*w.quickest.Seconds())-elsewhere, w.size/2))
 }
 
 func (w *window) stopped(now time.Time) bool { return now.Sub(w.workedAt) > timing.SlowCommit/2 }

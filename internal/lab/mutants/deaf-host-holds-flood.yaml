@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/replica/backlog.go
     old: |
-      case head != p.head:
+      case advanced:
     new: |
       case heard.After(p.at):

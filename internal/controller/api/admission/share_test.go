@@ -8,7 +8,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -86,11 +85,7 @@ func TestAFloodThroughOtherControllersCostsALoneTenantNoRefusal(t *testing.T) {
 		simulate(t, 50*peak, func(t *testing.T, p *plant) {
 			p.commit.Store(int64(150 * time.Millisecond))
 			p.flood(10*time.Second, Request{Tenant: flooder, Edits: 4000, Bytes: 160_000, Hosts: 1, Revokes: true})
-			rate := 200
-			if flooder == 2 {
-				rate = 1500 // more than one tenant is given
-			}
-			lone := p.offer(rate, 10*time.Second, always(Request{Tenant: 2, Edits: 1, Bytes: 150, Hosts: 1, Revokes: true}))
+			lone := p.offer(200, 10*time.Second, always(Request{Tenant: 2, Edits: 1, Bytes: 150, Hosts: 1, Revokes: true}))
 			if p.all.Wait(); flooder == 2 {
 				want(t, "the tenant that floods the others itself", lone, len(lone.refused) > 0)
 			} else {
@@ -123,17 +118,4 @@ func TestASwampedHostHoldsBackNoTenantWithinItsAllowance(t *testing.T) {
 			want(t, "changes of 200 edits", its, (len(its.refused) > 0) == refused && len(its.served) >= 20)
 		})
 	}
-}
-
-func TestKnownATenantThatFloodsOtherControllersIsNotRefusedAtAModestRate(t *testing.T) {
-	t.Parallel()
-	var refused int
-	simulate(t, 50*peak, func(_ *testing.T, p *plant) {
-		p.commit.Store(int64(150 * time.Millisecond))
-		p.flood(10*time.Second, Request{Tenant: 2, Edits: 4000, Bytes: 160_000, Hosts: 1, Revokes: true})
-		its := p.offer(200, 10*time.Second, always(Request{Tenant: 2, Edits: 1, Bytes: 150, Hosts: 1, Revokes: true}))
-		p.all.Wait()
-		refused = len(its.refused)
-	})
-	known.Issue(t, refused == 0)
 }
