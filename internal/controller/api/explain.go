@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 func (s *Server) explainRoutes() {
@@ -192,6 +193,9 @@ func (q *question) answer(s *Server) (out client.Explanation, holdUp string) {
 		for _, e := range []end{q.from, q.to} {
 			if e.vm == nil {
 				continue
+			}
+			if host, _ := q.st.Host(e.vm.Host); wire.MayHaveShed(host.Faults, q.tenant) {
+				out.Obstacles = append(out.Obstacles, fmt.Sprintf("the host of VM %s could not keep up with the tenant's changes, and denies its traffic until it has loaded them", e))
 			}
 			seen := q.st.Seen(e.vm, s.backend.Sighting)
 			if status, reason := seen.Status, seen.Reason; status != state.StatusRunning {

@@ -7,28 +7,34 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // load is a tenant that a host is loading. Each is timed by itself: a busy host may never be without one.
 type load struct {
 	tenant id.Tenant
 	began  time.Time
+	shed   bool
 }
+
+// awaited reports whether the tenant's grants still wait for the load.
+func (l load) awaited(now time.Time) bool { return l.shed || now.Sub(l.began) < timing.Lease }
 
 func (v *View) load(tenant id.Tenant) int {
 	return slices.IndexFunc(v.loading, func(l load) bool { return l.tenant == tenant })
 }
 
 // setLoading reports whether that changed anything.
-func (v *View) setLoading(now time.Time, tenants []id.Tenant) bool {
-	if slices.EqualFunc(v.loading, tenants, func(l load, t id.Tenant) bool { return l.tenant == t }) {
+func (v *View) setLoading(now time.Time, a *wire.Ack) bool {
+	same := func(l load, t id.Tenant) bool { return l.tenant == t && l.shed == slices.Contains(a.Shed, t) }
+	if slices.EqualFunc(v.loading, a.Loading, same) {
 		return false
 	}
 	var next []load
-	for _, tenant := range tenants {
-		l := load{tenant, now}
+	for _, tenant := range a.Loading {
+		l := load{tenant, now, slices.Contains(a.Shed, tenant)}
 		if i := v.load(tenant); i >= 0 {
-			l = v.loading[i]
+			l.began = v.loading[i].began
 		}
 		next = append(next, l)
 	}
@@ -68,24 +74,25 @@ func (t *Tracker) StillLoads(now time.Time, s int32, after time.Duration) bool {
 		return false
 	}
 	return slices.ContainsFunc(t.Latest(s).loading, func(l load) bool {
-		lasted := now.Sub(l.began)
-		return lasted >= after && lasted < timing.Lease
+		return now.Sub(l.began) >= after && l.awaited(now)
 	})
 }
 
 // loaders yields the hosts that hold a grant's barrier because they are loading the tenant, or cannot say which they are.
 // None does for longer than a dead host could: it starts none of the tenant's VMs meanwhile, so it denies nothing that is granted.
-// But those that it kept off the network through a restore's hold are running, so the restore waits to the end.
+// But the VMs of a tenant that it has shed are running, as are those that it kept off the network through a restore's hold. Those loads are awaited to the end.
 func (t *Tracker) loaders(now time.Time, of id.Tenant, w *frozenWindow, version id.Version) iter.Seq[slot] {
-	patient := w.find(t.ledger.RestoredAt()) != nil
+	restoring := w.find(t.ledger.RestoredAt()) != nil
 	return func(yield func(slot) bool) {
-		if !patient && t.Age(now, version) >= timing.Lease {
-			return // a slow host may have said only just now that it is loading
-		}
+		fresh := t.Age(now, version) < timing.Lease // a slow host may have said only just now that it is loading
 		for _, tenant := range [...]id.Tenant{of, id.Fleet} {
 			holds := func(v View) bool {
 				i := v.load(tenant)
-				return i >= 0 && (v.Leased || v.ID.Joined() < version) && (patient || now.Sub(v.loading[i].began) < timing.Lease)
+				if i < 0 {
+					return false
+				}
+				l := v.loading[i]
+				return l.shed || (v.Leased || v.ID.Joined() < version) && (restoring || fresh && l.awaited(now))
 			}
 			for s := range t.loads.hosts[tenant] {
 				if t.hosts[s].hadTenant(of, version) && slices.ContainsFunc(t.Sessions(s), holds) && !yield(s) {

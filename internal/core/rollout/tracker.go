@@ -250,7 +250,7 @@ func (t *Tracker) hear(sinceBegan time.Duration, s slot, a *wire.Ack) bool {
 		leased := v.Leased || a.Leased && a.Head >= v.ID.Joined()
 		moved = moved || a.Head > v.Head || leased != v.Leased
 		// At one head the list of loading tenants only shrinks.
-		if (a.Head > v.Head || a.Head == v.Head && len(a.Loading) < len(v.loading)) && v.setLoading(t.began.Add(sinceBegan), a.Loading) {
+		if (a.Head > v.Head || a.Head == v.Head && len(a.Loading) < len(v.loading)) && v.setLoading(t.began.Add(sinceBegan), a) {
 			moved = true
 			t.loads.index(s, views)
 		}
@@ -304,6 +304,9 @@ func (t *Tracker) Ack(s int32) wire.Ack {
 		a.Leased = v.Leased
 		for _, l := range v.loading {
 			a.Loading = append(a.Loading, l.tenant)
+			if l.shed {
+				a.Shed = append(a.Shed, l.tenant)
+			}
 		}
 	}
 	return a

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -21,6 +22,8 @@ type Ack struct {
 	// are loaded, which clears their revocations but opens none of their grants.
 	// id.Fleet stands for some that a restarted agent cannot name yet.
 	Loading []id.Tenant
+	// Shed are those of Loading that the host has given up. Their VMs may be running, so their grants wait for the whole load.
+	Shed    []id.Tenant
 	Vouches *Vouches // only from a witness
 	Request *Request
 	// Start says which log Head is of. It is zero if the host does not know, and in a list.
@@ -141,7 +144,7 @@ func (a *Ack) appendListed(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, flag(a.Leased, 1)), uint64(a.Head))
 	b = binary.AppendUvarint(b, uint64(len(a.Loading)))
 	for _, t := range a.Loading {
-		b = binary.AppendUvarint(b, uint64(t))
+		b = append(binary.AppendUvarint(b, uint64(t)), flag(slices.Contains(a.Shed, t), 1))
 	}
 	return appendOptional(appendOptional(b, a.Vouches), a.Request)
 }
@@ -149,7 +152,11 @@ func (a *Ack) appendListed(b []byte) []byte {
 func (a *Ack) read(r *reader) {
 	*a = Ack{Token: id.Token(r.fixed(8)), Stamp: Stamp(r.fixed(4)), Leased: r.fixed(1) != 0, Head: id.Version(r.varint())}
 	for n := r.varint(); n > 0 && !r.bad; n-- {
-		a.Loading = append(a.Loading, id.Tenant(r.varint()))
+		t := id.Tenant(r.varint())
+		a.Loading = append(a.Loading, t)
+		if r.fixed(1) != 0 {
+			a.Shed = append(a.Shed, t)
+		}
 	}
 	a.Vouches, a.Request = readOptional[Vouches](r), readOptional[Request](r)
 }

@@ -90,6 +90,8 @@ type memo struct {
 	// Tenants is how many the filter should hold.
 	Tenants int       `cbor:"62,keyasint,omitempty"`
 	Roster  rosterLog `cbor:"193,keyasint,omitzero"`
+	// Shed says that some of those which it lacks were shed.
+	Shed bool `cbor:"63,keyasint,omitempty"`
 	// Secrets are those that the filter has been given for the tunnel.
 	Secrets policy.Secrets `cbor:"370,keyasint,omitzero"`
 }

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 
 // A lease is for all of a host's tenants, so a host that cannot keep up with one tenant's changes would go dark for all.
 // It sheds that tenant instead: it denies it whole, which enforces all its revocations, acknowledges, and loads it again.
+// The tenant's grants wait for that load.
 //
 // That costs the tenant its traffic on the host, so it is the last resort. Only a replica's grant sets it off. So no
 // tenant is shed in an outage, or while so many hosts are late that the leader waits for them and witnesses vouch.
@@ -75,6 +75,9 @@ func (c *Core) shed(now time.Time, tenants []id.Tenant) error {
 		c.restartLoad(l, c.head)
 	}
 	c.cancelPulls(func(open *Pull) bool { return len(open.Tenants) == 1 && has(tenants, open.Tenants[0].Tenant) })
+	if err := c.rememberSheds(); err != nil {
+		return err
+	}
 	if err := c.toFilter(now, p); err != nil {
 		return err
 	}
@@ -88,12 +91,37 @@ func (c *Core) shed(now time.Time, tenants []id.Tenant) error {
 	return nil
 }
 
-// reportedFaults adds the tenants that are shed to the filter's faults, so that the status names them.
+func (p *position) shedTenants() (tenants []id.Tenant) {
+	for i := range p.loading {
+		if p.loading[i].shed {
+			tenants = append(tenants, p.loading[i].tenant)
+		}
+	}
+	return tenants
+}
+
+// presumeShed is for an agent that knows only from the memo that some tenant was shed.
+func (p *position) presumeShed() {
+	for i := range p.loading {
+		p.loading[i].shed = true
+	}
+}
+
+// rememberSheds tells the next agent whether a tenant is shed. Without a profile, this one cannot tell that none is.
+func (c *Core) rememberSheds() error {
+	m := c.memo
+	m.Shed = len(c.shedTenants()) > 0 || m.Shed && c.profile == nil
+	if m.Shed == c.memo.Shed {
+		return nil
+	}
+	return c.remember(m)
+}
+
+// reportedFaults adds the tenants that are shed to the filter's faults, so that `status` and `explain` name them.
 func (c *Core) reportedFaults() []string {
-	i := slices.IndexFunc(c.loading, func(l loading) bool { return l.shed })
-	if i < 0 || len(c.faults) == wire.MaxFaults {
+	shed := c.shedTenants()
+	if len(shed) == 0 {
 		return c.faults
 	}
-	const text = "is too slow for the changes of tenant %s, and denies its traffic until it has loaded it again: give its agent more CPU or bandwidth"
-	return append(slices.Clip(c.faults), fmt.Sprintf(text, c.loading[i].tenant))
+	return append(slices.Clip(c.faults[:min(len(c.faults), wire.MaxFaults-1)]), wire.ShedFault(shed))
 }

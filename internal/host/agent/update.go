@@ -80,12 +80,14 @@ func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 	a := &c.ack
 	*a = wire.Ack{Token: c.token, Head: c.complete, Stamp: stamp, Leased: c.memo.Leased, Loading: a.Loading[:0], Start: c.start()}
 	for i := range c.loading {
-		if l := &c.loading[i]; !l.shed { // the host is as good as dark for a tenant that it has shed, so no grant waits for it
-			a.Loading = append(a.Loading, l.tenant)
-		}
+		a.Loading = append(a.Loading, c.loading[i].tenant)
 	}
+	a.Shed = c.shedTenants()
 	if c.profile == nil && len(c.held) < c.memo.Tenants { // only the last agent knew which
 		a.Loading = append(a.Loading, id.Fleet)
+		if c.memo.Shed {
+			a.Shed = append(a.Shed, id.Fleet)
+		}
 	}
 	if c.memo.Seated || c.revokedAt != 0 { // it may have been revoked before it heard of its seat
 		a.Vouches = c.witness.Vouches(now)
@@ -159,7 +161,7 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 	} else {
 		c.witness.Update(p.To, entries)
 	}
-	return nil
+	return c.rememberSheds()
 }
 
 // takeDirectory adds an update's routes to the filter's, and returns its entries for the witness.
@@ -251,10 +253,14 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	if m.Session == 0 && (c.profile == nil || profile.Latest != c.profile.Latest) {
 		c.holder.Hurry() // its last request could not ask to join, or named another session
 	}
+	forgotSheds := m.Shed && c.profile == nil
 	c.profile, c.profileAt, p.Network = profile, u.To, new(profile.Network)
 	p.Network.Secrets = m.Secrets
 
 	c.follow(tenants, p, joined || p.Reset)
+	if forgotSheds {
+		c.presumeShed()
+	}
 	c.reportAgain(now, false)
 
 	if len(profile.Controllers) > 0 && !slices.Equal(profile.Controllers, c.Saved.Controllers) {

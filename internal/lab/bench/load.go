@@ -29,8 +29,8 @@ func (r *run) load(ctx context.Context) error {
 	w := r.world
 	r.names = names{
 		tenants: make([]*client.TenantClient, len(w.Tenants)), asOperator: make([]*client.TenantClient, len(w.Tenants)),
-		readers: make([]tenantReader, len(w.Tenants)),
-		groups:  make([]client.GroupID, len(w.Groups)), vms: make([]client.VMID, len(w.VMs)),
+		readers: make([]tenantReader, len(w.Tenants)), tenantIDs: make([]client.TenantID, len(w.Tenants)),
+		groups: make([]client.GroupID, len(w.Groups)), vms: make([]client.VMID, len(w.VMs)),
 		groupOf: map[client.GroupID]workload.GroupIx{}, hostOf: map[client.HostID]workload.HostIx{},
 	}
 	err := forEach(ctx, len(w.Tenants), r.tenantsAtOnce(), func(ctx context.Context, t int) error {
@@ -120,6 +120,7 @@ func (r *run) loadTenant(ctx context.Context, t workload.TenantIx) error {
 	api, tenant := c.Tenant(created.ID), &r.world.Tenants[t]
 	own := c.WithToken(token.Secret)
 	r.names.asOperator[t], r.names.tenants[t] = api, own.Tenant(created.ID)
+	r.names.tenantIDs[t] = created.ID
 	r.names.readers[t] = tenantReader{own.WithNoRetryOverloaded(), "/v1/tenants/" + string(created.ID)}
 
 	for groups := range slices.Chunk(allGroups(tenant), workload.MaxEdits) {

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
@@ -37,6 +39,7 @@ type names struct {
 	// asOperator also sees where VMs are.
 	asOperator []*client.TenantClient
 	readers    []tenantReader
+	tenantIDs  []client.TenantID
 	groups     []client.GroupID
 	vms        []client.VMID
 
@@ -204,4 +207,9 @@ func (n *names) readRule(r client.Rule) (record.Rule, error) {
 		rule.CIDR = record.PrefixOf(cidr)
 	}
 	return rule, err
+}
+
+// numberOf returns the record's number for a tenant of the cluster.
+func (n *names) numberOf(t id.Tenant) record.Tenant {
+	return tenantNumber(workload.TenantIx(slices.Index(n.tenantIDs, client.TenantID(t.String()))))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
@@ -171,12 +172,17 @@ func (r *run) collect(ctx context.Context, rec *record.Record) ([][]fleet.Lease,
 			for i := range e.Fates {
 				e.Fates[i].At = clock.local(e.Fates[i].At)
 			}
+			for i := range e.Sheddings {
+				s := &e.Sheddings[i]
+				s.At, s.Tenant = clock.local(s.At), r.names.numberOf(id.Tenant(s.Tenant))
+			}
 			for _, l := range e.Leases {
 				l.Asked, l.At, l.Until = clock.local(l.Asked), clock.local(l.At), clock.local(l.Until)
 				leases[l.Host-1] = append(leases[l.Host-1], l)
 				caughtUp = caughtUp || l.At > rec.End
 			}
 			mu.Lock()
+			rec.Sheddings = append(rec.Sheddings, e.Sheddings...)
 			rec.Sends, rec.Fates = append(rec.Sends, e.Sends...), append(rec.Fates, e.Fates...)
 			mu.Unlock()
 		}

@@ -19,7 +19,7 @@ func (w *firewall) checkDrop(f *flight) {
 	if w.outlivesSecond(f, receiver) {
 		return
 	}
-	if w.hosts.unhealthy.touch(f.Host, f.start, f.end) || w.anyUnhealthy(w.hostsOf(receiver, f, f), f) || w.loadHindered(f) {
+	if w.hosts.unhealthy.touch(f.Host, f.start, f.end) || w.anyUnhealthy(w.hostsOf(receiver, f, f), f) || w.loadHindered(f) || w.shedFor(f) {
 		if f.ended(record.DroppedAtSource) || f.ended(record.DroppedAtDestination) {
 			w.probes.DeniedAtFaultyHosts++
 		}

@@ -30,6 +30,7 @@ func Run(rec *record.Record) *Result {
 		}
 	}
 	c.splitChanges()
+	c.splitSheddings()
 	c.eachTenant((*tenant).replay)
 	c.checkVersions()
 	c.checkBindings()
@@ -75,6 +76,7 @@ type tenant struct {
 	glances []*record.Glance
 	final   *record.Final
 	flights []flight
+	sheds   []record.Span
 	reuses  []*reuse // of addresses that this tenant gave up
 }
 

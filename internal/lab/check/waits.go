@@ -95,14 +95,18 @@ func (t *tenant) checkWaits() {
 	}
 	var hazards []hazard
 	known, revoked := false, record.Time(0) // when the revocations so far had all been confirmed
-	judge := func(c *record.Change, barriers int) {
+	judge := func(c *record.Change, barriers int, opens bool) {
 		if max(c.Answered, c.Confirmed).Sub(c.Sent) <= t.rec.Timing.Slack {
 			return
 		}
 		if !known {
 			hazards, known = t.hazards(), true
 		}
-		t.checkWait(c, barriers, hazards)
+		began := t.reached(c)
+		if opens {
+			began = t.reloaded(began, max(c.Answered, c.Confirmed))
+		}
+		t.checkWait(c, began, barriers, hazards)
 	}
 	for _, s := range t.steps[1:] {
 		if slices.ContainsFunc(s.change.Edits, revokes) {
@@ -114,16 +118,16 @@ func (t *tenant) checkWaits() {
 		if (s.grants || s.repeats) && revoked > s.change.Sent {
 			barriers++
 		}
-		judge(s.change, barriers)
+		judge(s.change, barriers, s.grants || s.repeats)
 	}
 	for _, c := range t.changes {
 		if c.Outcome == record.Unknown {
-			judge(c, 2)
+			judge(c, 2, true)
 		}
 	}
 	for _, c := range t.refused {
 		if isRevocation(c) {
-			judge(c, 0)
+			judge(c, 0, false)
 		}
 	}
 }
@@ -135,8 +139,8 @@ func revokes(e record.Edit) bool {
 	return e.Op != record.AddRule && e.Op != record.AddMember && e.Op != record.CreateVM && e.Op != record.Lift
 }
 
-func (t *tenant) checkWait(c *record.Change, barriers int, hazards []hazard) {
-	timing, began, ended := t.rec.Timing, t.reached(c), max(c.Answered, c.Confirmed)
+func (t *tenant) checkWait(c *record.Change, began record.Time, barriers int, hazards []hazard) {
+	timing, ended := t.rec.Timing, max(c.Answered, c.Confirmed)
 	// Round trips count only where no wait is due. The bound on a wait includes them.
 	margin := timing.Slack + trips*timing.RoundTrip
 	// Without this margin a host that is merely overworked could not be told from one of another tenant.

@@ -19,13 +19,16 @@ type Entries struct {
 	Sends  []record.Send
 	Fates  []record.Fate
 	Leases []Lease
+	// Sheddings have the cluster's ids of tenants, which only the driver can turn into the record's.
+	Sheddings []record.Shedding
 }
 
 // Empty tells whether there are none.
-func (e *Entries) Empty() bool { return len(e.Sends)+len(e.Fates)+len(e.Leases) == 0 }
+func (e *Entries) Empty() bool { return len(e.Sends)+len(e.Fates)+len(e.Leases)+len(e.Sheddings) == 0 }
 
 type journal struct {
-	sends  Shelf[record.Send]
-	fates  Shelf[record.Fate]
-	leases Shelf[Lease]
+	sends     Shelf[record.Send]
+	fates     Shelf[record.Fate]
+	leases    Shelf[Lease]
+	sheddings Shelf[record.Shedding]
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
 // An agentLife is one run of a packed host's agent. It stands between the agent
@@ -127,7 +128,13 @@ func (a *agentLife) Apply(u *policy.Update) error {
 		return err
 	}
 	a.host.worker.updates.Add(1)
-	return a.filter.Apply(u)
+	if err := a.filter.Apply(u); err != nil {
+		return err
+	}
+	a.host.shed.Observe(u, func(t id.Tenant, ends bool) {
+		a.journal.sheddings.Put(record.Shedding{Host: a.host.number, Tenant: record.Tenant(t), At: Now(), Ends: ends})
+	})
+	return nil
 }
 
 // Remember implements filter.Filter.

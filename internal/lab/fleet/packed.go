@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/lab/fault"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/lab/sheds"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
 
@@ -26,6 +27,7 @@ type packedHost struct {
 	// rack is nil unless the host is a stub.
 	rack *rackSwitch
 
+	shed      sheds.Watch
 	condition fault.Condition
 	boot      atomic.Pointer[boot] // nil while it is powered off
 	agent     *agentLife           // nil while it is down

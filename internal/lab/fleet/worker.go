@@ -212,7 +212,7 @@ func (w *Worker) Status(_ None, s *Status) error {
 
 // Collect hands over the oldest entries of the journal.
 func (w *Worker) Collect(_ None, e *Entries) error {
-	*e = Entries{w.journal.sends.Take(), w.journal.fates.Take(), w.journal.leases.Take()}
+	*e = Entries{w.journal.sends.Take(), w.journal.fates.Take(), w.journal.leases.Take(), w.journal.sheddings.Take()}
 	return nil
 }
 

@@ -24,6 +24,7 @@ func sample() *Record {
 		Outages:   []Outage{{1, 2, true}},
 		Vouches:   []Vouch{{1, 2}},
 		Stops:     []Stop{{1, 2, 3}},
+		Sheddings: []Shedding{{1, 2, 3, true}},
 		Strained:  []Span{{0, 2, 3}},
 		Final:     []Final{{Tenant: 1}},
 		Digests:   []Digest{{"a", 1, "x"}},

@@ -59,10 +59,11 @@ type Record struct {
 	Sends    []Send
 	Fates    []Fate
 
-	Faults  []Fault
-	Outages []Outage
-	Vouches []Vouch
-	Stops   []Stop
+	Faults    []Fault
+	Outages   []Outage
+	Vouches   []Vouch
+	Stops     []Stop
+	Sheddings []Shedding
 	// Strained holds the spans in which some machine of the run was too busy to run a timer, or to sync its disk, on time.
 	Strained []Span
 	// Unhealthy holds the spans in which the promises to healthy hosts did not
@@ -157,6 +158,8 @@ type Fault struct {
 	Delay time.Duration
 	// Rate is the speed of the clock, for Clock.
 	Rate float64
+	// Overwhelms, unless zero, is a tenant whose changes the fault makes too much for its hosts. They may shed that one, and no other.
+	Overwhelms Tenant
 }
 
 // Final is one tenant's state, as the edits that would build it from nothing:
@@ -194,6 +197,7 @@ func (r *Record) Merge(part *Record) {
 	r.Faults = append(r.Faults, part.Faults...)
 	r.Outages = append(r.Outages, part.Outages...)
 	r.Vouches = append(r.Vouches, part.Vouches...)
+	r.Sheddings = append(r.Sheddings, part.Sheddings...)
 	r.Stops = append(r.Stops, part.Stops...)
 	r.Strained = append(r.Strained, part.Strained...)
 	r.InMemory = append(r.InMemory, part.InMemory...)

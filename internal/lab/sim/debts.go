@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
 // debts are the confirmed changes that have concerned a host.
@@ -46,5 +47,27 @@ func (w *world) checkLease(m *machine) {
 	for _, tenant := range slices.Sorted(slices.Values(s.Tenants)) {
 		expect("head", tenant, s.Behind.HeadOf(tenant, s.Head), m.host.owes.newest)
 		expect("floor", tenant, m.tables[tenant].Floor(), m.host.owes.grants[tenant])
+	}
+}
+
+func (m *machine) noteShedding(t id.Tenant, ends bool) {
+	m.w.saw(TenantShed)
+	m.w.rec.Sheddings = append(m.w.rec.Sheddings, record.Shedding{Host: record.Host(m.host.id), Tenant: record.Tenant(t), At: m.w.now, Ends: ends})
+}
+
+// checkSheds takes a grant that has just been confirmed. No host may have a lease, and run a VM of its tenant, that had shed the tenant before the grant was made.
+func (w *world) checkSheds(grant *record.Change) {
+	tenant := id.Tenant(grant.Tenant)
+	for _, m := range w.machines {
+		if !m.leased() || w.now <= m.wildUntil || !slices.Contains(m.shed, tenant) {
+			continue
+		}
+		since := func(s record.Shedding) bool {
+			return s.Host == record.Host(m.host.id) && s.Tenant == grant.Tenant && s.At >= grant.Answered
+		}
+		runs := func(g *guest) bool { return g.Tenant == tenant && m.wanted(g) }
+		if !slices.ContainsFunc(w.rec.Sheddings, since) && slices.ContainsFunc(m.guests, runs) {
+			w.reportOnce(StaleLease, "%s has shed tenant %d, and its grant of version %d is confirmed", m.name, tenant, grant.Version)
+		}
 	}
 }

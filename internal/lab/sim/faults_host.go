@@ -217,6 +217,7 @@ func (w *world) slowLoads(h *host) {
 }
 
 // slowPulls makes a host slow with whatever does not fit a datagram, so it takes short strides. One tenant then makes a burst of changes, and may have to be shed.
+// The host stays healthy for the others, unless its pulls are so slow that a few of them outlast a barrier.
 func (w *world) slowPulls(h *host) {
 	if h.pullTime != 0 || h.agent == nil || h.agent.core == nil {
 		return
@@ -225,12 +226,16 @@ func (w *world) slowPulls(h *host) {
 	stride := core.LongestStride
 	h.pullTime, core.LongestStride = w.spread(100*time.Millisecond, 6*time.Second), 1
 	w.lasting(d, func() { h.pullTime, core.LongestStride = 0, stride })
-	w.lasting(d+h.pullTime, w.begin("slow-pulls", true, h))
+	w.lasting(d+h.pullTime, w.begin("slow-pulls", h.pullTime > renewal, h))
 	busy := pick(w.schedule, w.tenants...)
+	w.blame(busy)
 	for range 40 {
 		w.after(w.between(0, 20*time.Millisecond), func() { w.change(busy) })
 	}
 }
+
+// blame lets the hosts of the fault that has just begun shed a tenant.
+func (w *world) blame(t *tenant) { w.rec.Faults[len(w.rec.Faults)-1].Overwhelms = record.Tenant(t.id) }
 
 // wildClock runs a host's clock far outside the assumed rates, which may cost only that host its promises.
 func (w *world) wildClock(h *host) {

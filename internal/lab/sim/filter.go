@@ -73,6 +73,7 @@ func (p *process) Apply(u *policy.Update) error {
 			p.secrets = u.Network.Secrets
 		}
 		p.checkRoutes(u)
+		p.shed.Observe(u, p.noteShedding)
 		for _, load := range u.Loads {
 			p.tables[load.Tenant] = load.Table
 		}
@@ -87,9 +88,6 @@ func (p *process) Apply(u *policy.Update) error {
 func (p *process) observeUpdate(u *policy.Update) {
 	if len(u.Behind) > 0 {
 		p.w.saw(TenantLeftBehind)
-	}
-	if len(u.Drops) > 0 && u.Network == nil {
-		p.w.saw(TenantShed)
 	}
 	var takes time.Duration
 	for _, e := range u.Edits {

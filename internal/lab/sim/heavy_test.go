@@ -276,3 +276,33 @@ func TestOnlyTheTenantWithTheBulkIsShed(t *testing.T) {
 		end()
 	})
 }
+
+// The load takes over a lease, which is as long as a grant waits for a tenant that is new to a host.
+func TestAGrantWaitsUntilItsShedTenantIsLoadedAgain(t *testing.T) {
+	for name, restarts := range map[string]bool{"by the same agent": false, "by the next": true} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, twoTenants, func(w *world) {
+				l := w.newHeavy(80)
+				end := w.begin("scripted", restarts, l.host)
+				w.blame(l.tenant)
+				l.host.byteTime = 20 * time.Second / 512_000
+				l.replaceRules()
+				w.await(timing.Lease, "the tenant to be shed", func() bool { return !l.host.holds(l.tenant.id) })
+				if restarts {
+					l.host.stopAgent()()
+				}
+				var d draft
+				d.addRule(l.tenant.groups[0], policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 2999, Hi: 2999})
+				w.send(l.tenant, d)
+				l.expectLit(timing.Lease + timing.Renew)
+				if l.host.holds(l.tenant.id) || w.truth.Settled(l.tenant.id) {
+					w.fail(Progress, "the load has ended, or the grant has not waited for it")
+				}
+				w.await(timing.MassFence, "the tenant to be loaded again", func() bool { return l.host.holds(l.tenant.id) })
+				w.await(timing.Renew, "the grant to be confirmed", func() bool { return w.truth.Settled(l.tenant.id) })
+				l.host.byteTime = 0
+				end()
+			})
+		})
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
+	"github.com/palisade-cloud/palisade/internal/lab/sheds"
 )
 
 const (
@@ -79,6 +80,7 @@ type machine struct {
 	// routes and secrets are those that the filter was last given.
 	routes  routes
 	secrets policy.Secrets
+	shed    sheds.Watch
 	// wildUntil is when a lease that a faulty clock timed has surely ended.
 	wildUntil record.Time
 }

@@ -101,6 +101,9 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 		}
 		if enforced {
 			change.Outcome, change.Confirmed = record.Enforced, w.now
+			if t.grants[i] {
+				w.checkSheds(change)
+			}
 			w.burst(tenant)
 			for _, h := range t.awaited[i] {
 				h.owes.add(tenant, v, t.grants[i])
