@@ -22,6 +22,8 @@ import (
 const (
 	// lastCopy is how long QEMU expects to need for the memory that is left when it stops the guest.
 	lastCopy = 50 * time.Millisecond
+	// longestLastCopy is for a guest that is still too busy when it has been slowed as far as it may be. A longer pause beats a move that fails.
+	longestLastCopy = 200 * time.Millisecond
 	// pauseLimit is how long a guest may stand still before its source takes it back.
 	pauseLimit = 5 * time.Second
 	// A guest that changes its memory too fast is slowed, by up to mostThrottle percent.
@@ -162,9 +164,6 @@ func (l *leaving) mirrorDisk(ctx context.Context) error {
 	})
 }
 
-// longestLastCopy is for a guest that is still too busy when it has been slowed as far as it may be. A longer pause beats a move that fails.
-const longestLastCopy = 200 * time.Millisecond
-
 // copyMemory returns once QEMU has stopped the guest, with little memory left to send.
 func (l *leaving) copyMemory(ctx context.Context) error {
 	err := l.talk(ctx, func(q *qmp) error {
@@ -180,23 +179,41 @@ func (l *leaving) copyMemory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	unthrottled := 0 // passes
+	var pace convergence
 	return l.await(ctx, func(q *qmp) (bool, error) {
 		m, err := q.migration()
-		if m.Throttle < mostThrottle {
-			unthrottled = m.RAM.Passes
-		} else {
-			q.do("migrate-set-parameters", object{"downtime-limit": longestLastCopy.Milliseconds()})
-		}
 		l.link.Progressed(bulk.Progress{Memory: true, Done: m.RAM.Total - m.RAM.Remaining, Total: m.RAM.Total})
 		switch {
 		case err != nil || m.Status == "pre-switchover":
 			return true, err
-		case m.RAM.Passes > unthrottled+mostPasses || m.RAM.Transferred > mostCopies*m.RAM.Total:
+		case pace.isHopeless(m):
 			return false, errors.New("its guest changes its memory faster than that can be copied; move it when it is less busy, or cold")
 		}
+		pace.follow(q, m)
 		return false, l.advanced(m.RAM.Transferred)
 	})
+}
+
+// convergence follows the passes over a guest's memory.
+type convergence struct {
+	// unthrottled counts those that began before the guest had been slowed as far as it may be.
+	unthrottled int
+	// lengthened says that QEMU has been allowed longestLastCopy.
+	lengthened bool
+}
+
+// follow allows the longer pause, once, when no more slowing is left.
+func (c *convergence) follow(q *qmp, m migration) {
+	if m.Throttle < mostThrottle {
+		c.unthrottled = m.RAM.Passes
+	} else if !c.lengthened {
+		q.do("migrate-set-parameters", object{"downtime-limit": longestLastCopy.Milliseconds()})
+		c.lengthened = true
+	}
+}
+
+func (c *convergence) isHopeless(m migration) bool {
+	return c.lengthened && m.RAM.Passes > c.unthrottled+mostPasses || m.RAM.Transferred > mostCopies*m.RAM.Total
 }
 
 func (l *leaving) advanced(sent int64) error {
