@@ -47,6 +47,7 @@ require (
 )
 
 require (
+	github.com/coder/websocket v1.8.17
 	github.com/diskfs/go-diskfs v1.9.6
 	github.com/google/uuid v1.6.0
 )

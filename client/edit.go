@@ -26,6 +26,8 @@ type Edit struct {
 	StopVM       VMID         `json:"stop_vm,omitempty"`
 	RebootVM     VMID         `json:"reboot_vm,omitempty"`
 	ResetDisk    VMID         `json:"reset_disk,omitempty"`
+	RescueVM     *RescueVM    `json:"rescue_vm,omitempty"`
+	UnrescueVM   VMID         `json:"unrescue_vm,omitempty"`
 	MoveVM       *MoveVM      `json:"move_vm,omitempty"`
 	DeleteVM     VMID         `json:"delete_vm,omitempty"`
 
@@ -39,7 +41,7 @@ type Edit struct {
 	PutRuleSet    *PutRuleSet    `json:"put_rule_set,omitempty"`
 	DeleteRuleSet *DeleteRuleSet `json:"delete_rule_set,omitempty"`
 
-	Force   bool       `json:"force,omitempty" doc:"With stop_vm or reboot_vm: cut the power without asking the guest, which loses what it has not yet written."`
+	Force   bool       `json:"force,omitempty" doc:"With stop_vm, reboot_vm, rescue_vm or unrescue_vm: cut the power without asking the guest, which loses what it has not yet written."`
 	IfTaken *time.Time `json:"if_taken,omitempty" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`
 }
 

@@ -99,6 +99,23 @@ func (t *TenantClient) ImportDisk(ctx context.Context, vm VMID, from DiskImport,
 	return change, err
 }
 
+// alone returns an HTTP client whose requests go by HTTP/1, on connections of their own.
+func (c *Client) alone() (_ *http.Client, release func()) {
+	shared, ok := c.http.Transport.(*http.Transport)
+	if !ok {
+		return c.http, func() {}
+	}
+	own := shared.Clone()
+	own.Protocols = new(http.Protocols)
+	own.Protocols.SetHTTP1(true)
+	if own.TLSClientConfig != nil {
+		own.TLSClientConfig.NextProtos = nil
+	}
+	alone := *c.http
+	alone.Transport = own
+	return &alone, own.CloseIdleConnections
+}
+
 func (c *Client) upload(ctx context.Context, address string, file io.Reader, o *writeOptions) (*Change, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPut, address, io.NopCloser(file))
 	if err != nil {
@@ -110,17 +127,8 @@ func (c *Client) upload(ctx context.Context, address string, file io.Reader, o *
 	}
 	// On a shared connection, an upload that waits for its host would use up the window of every other write.
 	// A controller also reads HTTP/1 faster, where it knows that nothing else comes with the file.
-	alone := *c.http
-	if shared, ok := alone.Transport.(*http.Transport); ok {
-		own := shared.Clone()
-		own.Protocols = new(http.Protocols)
-		own.Protocols.SetHTTP1(true)
-		if own.TLSClientConfig != nil {
-			own.TLSClientConfig.NextProtos = nil
-		}
-		defer own.CloseIdleConnections()
-		alone.Transport = own
-	}
+	alone, release := c.alone()
+	defer release()
 	resp, err := alone.Do(req)
 	var answer []byte
 	if err == nil {

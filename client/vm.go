@@ -52,6 +52,7 @@ type VM struct {
 	MemoryMiB       int               `json:"memory_mib"`
 	DiskMiB         int               `json:"disk_mib,omitempty" doc:"Absent if it has no image, or until a host has fetched the image whose size it takes."`
 	Image           ImageID           `json:"image,omitempty"`
+	Rescue          *Rescue           `json:"rescue,omitempty" doc:"Present while it is to boot a rescue system in place of its own disk."`
 	Labels          map[string]string `json:"labels,omitempty"`
 	Zone            string            `json:"zone,omitempty" doc:"That of its host."`
 	ZoneRequired    bool              `json:"zone_required,omitempty" doc:"It has asked for that zone, and so is never moved out of it."`

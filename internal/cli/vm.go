@@ -19,7 +19,7 @@ func vmCommand() *cobra.Command {
 		return editCommand(name+" VM...", short, func(_ *Session, args []string) ([]client.Edit, error) { return each(args, edit), nil })
 	}
 	cmd := parent("vm", "Create, run and delete VMs",
-		vmCreate(), vmList(), vmShow(), vmUpdate(), vmSpreadGroups(), vmMove(), vmMoves(), vmConsoleLog(), vmProbe(), vmDrops(),
+		vmCreate(), vmList(), vmShow(), vmUpdate(), vmSpreadGroups(), vmMove(), vmMoves(), vmConsole(), vmConsoleLog(), vmRescue(), vmUnrescue(), vmProbe(), vmDrops(),
 		action("start", "Start VMs", func(v client.VMID) client.Edit { return client.Edit{StartVM: v} }),
 		vmPower("stop", "Shut VMs down, keeping their addresses and disks", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} }),
 		vmPower("reboot", "Shut VMs down and start them again", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} }),
@@ -28,6 +28,8 @@ func vmCommand() *cobra.Command {
 	cmd.AddCommand(vmQuarantineCommands()...)
 	return cmd
 }
+
+const forceUsage = "cut the power at once; a guest loses what it has not yet written"
 
 func vmPower(name, short string, edit func(client.VMID) client.Edit) *cobra.Command {
 	var force bool
@@ -39,7 +41,7 @@ func vmPower(name, short string, edit func(client.VMID) client.Edit) *cobra.Comm
 		return edits, nil
 	})
 	cmd.Long = short + ".\n\nThis presses a guest's power button. If the guest still runs a minute later, the command fails, and the guest keeps its power."
-	cmd.Flags().BoolVar(&force, "force", false, "cut the power at once; a guest loses what it has not yet written")
+	cmd.Flags().BoolVar(&force, "force", false, forceUsage)
 	return cmd
 }
 
@@ -178,6 +180,9 @@ func (s *Session) printVMs(vms iter.Seq2[client.VM, error]) error {
 		if len(v.Quarantines) > 0 {
 			v.State += client.VMState("," + quarantineMark(v.Quarantines))
 		}
+		if v.Rescue != nil {
+			v.State += ",rescue"
+		}
 		if v.AtFlowLimit {
 			v.State += ",at-flow-limit"
 		}
@@ -218,6 +223,10 @@ func vmShow() *cobra.Command {
 			t.Row("image", v.Image)
 			if v.Image != "" {
 				t.Row("disk", diskSize(v.DiskMiB))
+			}
+			if v.Rescue != nil {
+				t.Row("rescue image", v.Rescue.Image)
+				t.Row("rescue disk", diskSize(v.Rescue.DiskMiB))
 			}
 			t.Row("labels", labelText(v.Labels))
 			drawPlacement(t, v)

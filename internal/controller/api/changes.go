@@ -166,7 +166,7 @@ func outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []cl
 		case e.CreateVM != nil:
 			r.VM, made.VMs = client.VMID(made.VMs[0].String()), made.VMs[1:]
 			r.Address, made.Addrs = made.Addrs[0].String(), made.Addrs[1:]
-		case e.StartVM != "", e.StopVM != "", e.RebootVM != "", e.ResetDisk != "", e.MoveVM != nil,
+		case e.StartVM != "", e.StopVM != "", e.RebootVM != "", e.ResetDisk != "", e.MoveVM != nil, e.RescueVM != nil, e.UnrescueVM != "",
 			e.Quarantine != nil && e.Quarantine.VM != "", e.LiftQuarantine != nil && e.LiftQuarantine.VM != "":
 			r.VM, made.Handled = client.VMID(made.Handled[0].String()), made.Handled[1:]
 		case e.TakeAddress != nil:

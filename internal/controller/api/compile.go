@@ -32,6 +32,7 @@ func kindOf(e *client.Edit) (string, error) {
 		{"create_vm", e.CreateVM != nil}, {"update_vm", e.UpdateVM != nil}, {"move_vm", e.MoveVM != nil},
 		{"start_vm", e.StartVM != ""}, {"stop_vm", e.StopVM != ""}, {"reboot_vm", e.RebootVM != ""}, {"delete_vm", e.DeleteVM != ""},
 		{"reset_disk", e.ResetDisk != ""},
+		{"rescue_vm", e.RescueVM != nil}, {"unrescue_vm", e.UnrescueVM != ""},
 		{"quarantine", e.Quarantine != nil}, {"lift_quarantine", e.LiftQuarantine != nil},
 		{"take_address", e.TakeAddress != nil}, {"attach_address", e.AttachAddress != nil},
 		{"detach_address", e.DetachAddress != ""}, {"release_address", e.ReleaseAddress != ""},
@@ -54,8 +55,8 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 	if kind, err = kindOf(e); err != nil {
 		return "", err
 	}
-	if e.Force && e.StopVM == "" && e.RebootVM == "" {
-		return kind, fail(client.CodeInvalid, "", "force goes only with stop_vm or reboot_vm")
+	if e.Force && e.StopVM == "" && e.RebootVM == "" && e.RescueVM == nil && e.UnrescueVM == "" {
+		return kind, fail(client.CodeInvalid, "", "force goes only with stop_vm, reboot_vm, rescue_vm or unrescue_vm")
 	}
 	out := state.Edit{Force: e.Force}
 	if e.IfTaken != nil {
@@ -111,6 +112,10 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		out.RebootVM = new(vmRef(e.RebootVM))
 	case e.ResetDisk != "":
 		out.ResetDisk = new(vmRef(e.ResetDisk))
+	case e.RescueVM != nil:
+		out.RescueVM, err = c.compileRescue(e.RescueVM)
+	case e.UnrescueVM != "":
+		out.UnrescueVM = new(vmRef(e.UnrescueVM))
 	case e.DeleteVM != "":
 		out.DeleteVM = new(vmRef(e.DeleteVM))
 	case e.Quarantine != nil:

@@ -21,11 +21,13 @@ func shownValues(values []state.Value, operator bool) valuesLeft {
 
 // valuesOfVerbs has the names, or the starts of the names, of the values that go with each of a VMChange's verbs.
 var valuesOfVerbs = map[string][]string{
-	"stop":    {state.ValueForce, state.ValueCrash},
-	"reboot":  {state.ValueForce},
-	"resize":  {"cpus", "memory_mib"},
-	"move":    {state.ValueHost, state.ValuePinned},
-	"relabel": {state.ValueLabel},
+	"stop":     {state.ValueForce, state.ValueCrash},
+	"reboot":   {state.ValueForce},
+	"rescue":   {state.ValueForce, "rescue_"},
+	"unrescue": {state.ValueForce, "rescue_"},
+	"resize":   {"cpus", "memory_mib"},
+	"move":     {state.ValueHost, state.ValuePinned},
+	"relabel":  {state.ValueLabel},
 }
 
 func (left *valuesLeft) takeFor(verb string) (taken []state.Value) {

@@ -83,6 +83,9 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 				return err
 			}
 		}
+		if o.OperationID == openConsole {
+			takeOfferedToken(r.Header)
+		}
 		if err := c.admit(who, hasTenant); err != nil {
 			if client.CodeOf(err) == client.CodeNotFound { // the tenant may exist for another attempt
 				return c.settleUnread(err)

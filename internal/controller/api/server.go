@@ -105,6 +105,7 @@ type Server struct {
 	memory                  *share.Budget
 	reads, files, lookBacks *share.Turns
 	hostCalls               sync.Map // id.Host to *share.Budget
+	consoles                consoles
 
 	asking  *share.Turns // for Backend.Progress
 	checks  share.Batch[client.Status]
@@ -169,6 +170,8 @@ func (s *Server) routes() {
 	s.groupRoutes()
 	s.ruleSetRoutes()
 	s.vmRoutes()
+	s.rescueRoutes()
+	s.consoleRoutes()
 	s.seedRoutes()
 	s.dryRunRoutes()
 	s.policyRoutes()

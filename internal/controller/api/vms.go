@@ -14,6 +14,11 @@ type InVM struct {
 	VM client.VMID `path:"vm" doc:"An id or a name."`
 }
 
+// Forcing is the input of the routes that shut a guest down.
+type Forcing struct {
+	Force bool `query:"force" doc:"Cut the power without asking the guest, which loses what it has not yet written."`
+}
+
 type vmRead struct {
 	InTenant
 	InVM
@@ -54,7 +59,7 @@ func (s *Server) vmRoutes() {
 		route(s, op(name, pattern, members, summary), func(ctx context.Context, in *struct {
 			Editing
 			InVM
-			Force bool `query:"force" doc:"Cut the power without asking the guest, which loses what it has not yet written."`
+			Forcing
 		}) (*reply[client.Change], error) {
 			e := edit(in.VM)
 			e.Force = in.Force
@@ -63,6 +68,7 @@ func (s *Server) vmRoutes() {
 	}
 	power("stop-vm", "POST "+one+"/stop", "Stop a VM, keeping its address and disk", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} })
 	power("reboot-vm", "POST "+one+"/reboot", "Reboot a VM", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} })
+	power("unrescue-vm", "POST "+one+"/unrescue", "End a VM's rescue", func(v client.VMID) client.Edit { return client.Edit{UnrescueVM: v} })
 	action("delete-vm", "DELETE "+one, "Delete a VM", func(v client.VMID) client.Edit { return client.Edit{DeleteVM: v} })
 }
 
@@ -155,7 +161,7 @@ func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
 		State: client.VMState(seen.Status), Stopped: v.Stopped, Reason: seen.Reason, LastReport: client.VMState(seen.Logged), AtFlowLimit: seen.Reason == vm.AtFlowLimit, Address: v.Addr.String(), Groups: make([]client.GroupID, len(v.Groups)),
 		CPUs: v.Size.CPUs, MemoryMiB: v.Size.MemoryMiB, DiskMiB: v.DiskMiB, Image: client.ImageID(v.Image), Labels: v.Labels,
 		Zone: st.ZoneOf(v), ZoneRequired: v.Zone != "", SpreadGroup: v.Spread.Group, SpreadOver: client.SpreadOver(v.Spread.Over()),
-		Created: v.Created.Time(), ETag: vmETag(v.Version), Quarantines: presentQuarantines(st, v.Tenant, v),
+		Created: v.Created.Time(), ETag: vmETag(v.Version), Quarantines: presentQuarantines(st, v.Tenant, v), Rescue: presentRescue(v.Rescue),
 	}
 	if seen.Sighting.Ago > 0 {
 		out.HeardAgoMS = new(seen.Sighting.Ago.Milliseconds())

@@ -93,6 +93,9 @@ func (w *write) run(c *Command) *Error {
 		return nil
 	case c.ConfirmExpiry != 0:
 		return w.confirmExpiry(c.ConfirmExpiry)
+	case c.CloseConsole != nil:
+		w.closeConsole(c.CloseConsole)
+		return nil
 	case c.KeyTick != nil:
 		w.tickKeys(c.KeyTick)
 		return nil
@@ -129,6 +132,8 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.createToken(c.CreateToken)
 	case c.RevokeToken != nil:
 		return w.revokeToken(c.RevokeToken)
+	case c.OpenConsole != nil:
+		return w.openConsole(c.OpenConsole)
 	case c.RootToken != nil:
 		return w.createRootToken(c.RootToken)
 	case c.Resume != nil:

@@ -107,7 +107,7 @@ func (ed *editor) checkQuotas() *Error {
 		}
 	}
 	for _, diff := range ed.vms.diffs {
-		now.DiskMiB += cmp.Or(diff.After, &noVM).DiskMiB - cmp.Or(diff.Before, &noVM).DiskMiB
+		now.DiskMiB += cmp.Or(diff.After, &noVM).allDisksMiB() - cmp.Or(diff.Before, &noVM).allDisksMiB()
 		if v := diff.Before; v != nil {
 			now.VMs, now.Size, now.TextBytes = now.VMs-1, now.minus(v.taken()), now.TextBytes-v.textBytes()
 		}

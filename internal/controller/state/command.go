@@ -71,6 +71,8 @@ type Command struct {
 	RootToken     *RootToken `cbor:"731,keyasint,omitempty"`
 	KeyTick       *KeyTick   `cbor:"732,keyasint,omitempty"`
 	Suspend       *Suspend   `cbor:"733,keyasint,omitempty"`
+	// CloseConsole comes from the controller that relayed the session.
+	CloseConsole *CloseConsole `cbor:"411,keyasint,omitempty"`
 
 	// Any token may issue this.
 	Settle *Settle `cbor:"29,keyasint,omitempty"`
@@ -79,6 +81,7 @@ type Command struct {
 	Change      *Change      `cbor:"9,keyasint,omitempty"`
 	CreateToken *CreateToken `cbor:"10,keyasint,omitempty"`
 	RevokeToken *RevokeToken `cbor:"11,keyasint,omitempty"`
+	OpenConsole *OpenConsole `cbor:"410,keyasint,omitempty"`
 
 	// A join token of the matching role may issue these.
 	EnrolHost     *EnrolHost  `cbor:"12,keyasint,omitempty"`

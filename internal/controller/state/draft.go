@@ -116,7 +116,7 @@ func (d *draft) newGroup(t id.Tenant, name string) *Group {
 func (d *draft) move(v *VM, to id.Host, pinned bool) {
 	v = d.vms.edit(v.ID, v)
 	v.Host, v.Pinned, v.Placed, v.Held = to, pinned, d.version, Size{}
-	v.Second = SecondHost{}
+	v.Second, v.Rescue = SecondHost{}, nil
 	v.blankDisk()
 	v.restart()
 }

@@ -42,7 +42,7 @@ type Edit struct {
 	IfVersion id.Version `cbor:"1,keyasint,omitempty"`
 	// IfTaken, if set, must be when the edited floating address was taken.
 	IfTaken *Time `cbor:"255,keyasint,omitzero"`
-	// Force has a StopVM or a RebootVM cut the power, and not ask the guest to shut down.
+	// Force has an edit that stops or restarts a VM cut the power, and not ask the guest to shut down.
 	Force bool `cbor:"256,keyasint,omitempty"`
 	// Unseen says that the submitter of a StartVM has no fresh evidence of the VM, so an old report that it runs does not end the wait.
 	Unseen bool `cbor:"257,keyasint,omitempty"`
@@ -65,6 +65,8 @@ type Edit struct {
 	ResetDisk    *VMRef       `cbor:"70,keyasint,omitempty"`
 
 	ImportDisk *ImportDisk `cbor:"75,keyasint,omitempty"`
+	RescueVM   *RescueVM   `cbor:"410,keyasint,omitempty"`
+	UnrescueVM *VMRef      `cbor:"411,keyasint,omitempty"`
 
 	Cut     *Cut         `cbor:"17,keyasint,omitzero"`
 	Lift    *Lift        `cbor:"18,keyasint,omitzero"`
@@ -105,6 +107,8 @@ func (e *Edit) kind() (editKind, *Error) {
 	k.offer(e.StartVM != nil, (*startVMEdit)(e.StartVM))
 	k.offer(e.StopVM != nil, (*stopVMEdit)(e.StopVM))
 	k.offer(e.RebootVM != nil, (*rebootVMEdit)(e.RebootVM))
+	k.offer(e.RescueVM != nil, e.RescueVM)
+	k.offer(e.UnrescueVM != nil, (*unrescueVMEdit)(e.UnrescueVM))
 	k.offer(e.MoveVM != nil, e.MoveVM)
 	k.offer(e.DeleteVM != nil, (*deleteVMEdit)(e.DeleteVM))
 	k.offer(e.ResetDisk != nil, (*resetDiskEdit)(e.ResetDisk))
@@ -115,7 +119,7 @@ func (e *Edit) kind() (editKind, *Error) {
 	k.offer(e.Attach != nil, e.Attach)
 	k.offer(e.Detach != nil, (*detachEdit)(e.Detach))
 	k.offer(e.Release != nil, (*releaseEdit)(e.Release))
-	if e.Force && e.StopVM == nil && e.RebootVM == nil {
+	if e.Force && e.StopVM == nil && e.RebootVM == nil && e.RescueVM == nil && e.UnrescueVM == nil {
 		return nil, refuse(CodeInvalid, "force", "only a stop or a reboot can be forced")
 	}
 	if k.count != 1 {

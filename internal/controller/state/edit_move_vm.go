@@ -87,6 +87,8 @@ func (s *State) checkCopyable(v *VM, name string) *Error {
 		return refuse(CodeWouldLoseDisks, "", "the host of VM %s is down or lacks its store, so the disk cannot be copied until it is back; %s", name, discard)
 	case v.mayHaveLeft():
 		return refuse(CodeConflict, "", "VM %s is being handed to another host; wait for that, or call it off by moving the VM to the host that it is on", name)
+	case v.Rescue != nil:
+		return inRescue(name)
 	case d.Fault != "":
 		return refuse(CodeWouldLoseDisks, "", "the disk of VM %s cannot be copied, since %s; %s", name, d.Fault, discard)
 	}

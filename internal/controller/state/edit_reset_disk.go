@@ -16,6 +16,8 @@ func (e *resetDiskEdit) apply(ed *editor) *Error {
 		return noDisk(v)
 	case v.NextDisk != 0:
 		return inTransfer(v)
+	case v.Rescue != nil:
+		return inRescue(v.Name)
 	case v.Disk == 0: // this change has given it a blank one already
 		return nil
 	case !v.isOff(): // a guest that is to be off may have ignored its button

@@ -29,6 +29,8 @@ func (t *Token) permits(c *Command) *Error {
 		return nil
 	case t.ReadOnly:
 		return refuse(CodeForbidden, "", "this token is read-only; use one that may write")
+	case c.OpenConsole != nil: // CheckConsole judges the VM.
+		return nil
 	case c.Change == nil:
 		return refuse(CodeForbidden, "", "this token is limited to some groups, and can only edit those and their VMs")
 	}
@@ -37,7 +39,7 @@ func (t *Token) permits(c *Command) *Error {
 		if set(e.UpdateGroup != nil, e.AddRule != nil, e.RemoveRule != nil, e.SetRules != nil, e.PutRuleSet != nil, e.DeleteRuleSet != nil,
 			e.AddMember != nil, e.RemoveMember != nil,
 			e.CreateVM != nil, e.UpdateVM != nil, e.StartVM != nil, e.StopVM != nil, e.RebootVM != nil, e.DeleteVM != nil,
-			e.ResetDisk != nil, e.ImportDisk != nil) == 0 {
+			e.RescueVM != nil, e.UnrescueVM != nil, e.ResetDisk != nil, e.ImportDisk != nil) == 0 {
 			return &Error{Code: CodeForbidden, Edit: i + 1, Message: "this token is limited to some groups, and can only edit their rules and their VMs"}
 		}
 	}

@@ -35,7 +35,7 @@ func (s *State) DiskReportChanges(r DiskReport) bool {
 		return d.Refusal == "" && (status.SizeMiB != 0 || s.imageOf(d).DiskMiB != 0)
 	}
 	now := d.after(status)
-	return now == nil || *now != *d
+	return now == nil || *now != *d || s.measuresRescue(d, status.Rescue)
 }
 
 // after returns the record as a report leaves it, which is nil if it ends.
@@ -91,6 +91,9 @@ func (w *write) followReport(was *Disk, status vm.DiskStatus) {
 		return
 	}
 	w.putDisk(now)
+	if w.measuresRescue(now, status.Rescue) {
+		w.claimRescue(w.FindVM(now.VM), status.Rescue)
+	}
 	if now.InUse() {
 		w.noteDiskSize(w.FindVM(now.VM), now.SizeMiB)
 		w.reviewLater(now.VM)
@@ -119,13 +122,7 @@ func (w *write) keepStray(on id.Host, status vm.DiskStatus) {
 // claimDisk lets a host make a disk that it has reserved. The first host to fetch an image says how large that is, so
 // only then may it turn out that the disk is too small for its image, over its tenant's quota, or too large for this host.
 func (w *write) claimDisk(d *Disk, status vm.DiskStatus) {
-	v, image := w.FindVM(d.VM), w.imageOf(d)
-	if image.DiskMiB == 0 {
-		measured := *image
-		measured.DiskMiB, measured.FileMiB = int(status.SizeMiB), int(status.BaseMiB)
-		image = &measured
-		w.images.Set(w.gen, fold.Text(image.Name), image)
-	}
+	v, image := w.FindVM(d.VM), w.measureImage(w.imageOf(d), status.SizeMiB, status.BaseMiB)
 	claimed, t, h := *d, w.tenants.Get(v.Tenant), w.hosts.Get(d.Host)
 	claimed.State, claimed.SizeMiB, claimed.BaseMiB, claimed.Inherited = vm.DiskClaimed, cmp.Or(v.DiskMiB, image.DiskMiB), image.FileMiB, false
 	usage, growth := t.Usage.DiskMiB+claimed.SizeMiB-v.DiskMiB, h.roomFor(claimed.SizeMiB, image.baseFile())-vm.LayerRoomMiB(d.SizeMiB)
@@ -148,6 +145,17 @@ func (w *write) claimDisk(d *Disk, status vm.DiskStatus) {
 		return
 	}
 	w.putDisk(&refused)
+}
+
+// measureImage returns the image with its sizes, which it takes from a host's word unless they are known.
+func (w *write) measureImage(image *Image, diskMiB, fileMiB uint32) *Image {
+	if image.DiskMiB != 0 {
+		return image
+	}
+	measured := *image
+	measured.DiskMiB, measured.FileMiB = int(diskMiB), int(fileMiB)
+	w.images.Set(w.gen, fold.Text(image.Name), &measured)
+	return &measured
 }
 
 func tooSmallFor(image *Image, sizeMiB int) string {

@@ -90,7 +90,7 @@ func (s *fleet) authorise(c *Command) (*Token, *Error) {
 		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
 		c.UpdateHost != nil, c.UpdateController != nil, c.DeleteDisk != nil,
 		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil, c.RemovePool != nil,
-		c.DecideNetwork != nil, c.SetNetwork != nil,
+		c.DecideNetwork != nil, c.SetNetwork != nil, c.OpenConsole != nil,
 		c.AddImage != nil, c.RemoveImage != nil, c.Settle != nil, c.RootToken != nil, c.Resume != nil)
 	if kinds != 1 {
 		return nil, refuse(CodeInvalid, "", "a command must ask for one thing, and this asks for %d", kinds)
@@ -106,7 +106,7 @@ func (s *fleet) authorise(c *Command) (*Token, *Error) {
 	case c.RootToken != nil:
 		return nil, refuse(CodeForbidden, "", "only root on a controller can do this")
 	case t.Role == RoleOperator, c.Settle != nil,
-		t.Role == RoleTenant && (c.Change != nil || c.CreateToken != nil || c.RevokeToken != nil),
+		t.Role == RoleTenant && (c.Change != nil || c.OpenConsole != nil || c.CreateToken != nil || c.RevokeToken != nil),
 		t.Role == RoleJoinHost && c.EnrolHost != nil,
 		t.Role == RoleJoinController && c.PutController != nil:
 		return t, t.permits(c)

@@ -92,7 +92,7 @@ var noVM VM
 // vmIndexes each write a part of the state that no other does, so Load runs them side by side. v is now, or else was.
 var vmIndexes = [...]func(s *State, v, was, now *VM){
 	func(s *State, v, was, now *VM) {
-		if was.Host != now.Host || was.footprint() != now.footprint() {
+		if was.Host != now.Host || was.footprint() != now.footprint() || was.Rescue != now.Rescue {
 			s.countOnHost(was, -1)
 			s.countOnHost(now, +1)
 		}
@@ -103,7 +103,7 @@ var vmIndexes = [...]func(s *State, v, was, now *VM){
 		t := s.editTenant(v.Tenant)
 		rename(s.gen, &t.vmNames, v.ID, was.Name, now.Name)
 		t.Usage.TextBytes += now.textBytes() - was.textBytes()
-		t.Usage.DiskMiB += now.DiskMiB - was.DiskMiB
+		t.Usage.DiskMiB += now.allDisksMiB() - was.allDisksMiB()
 		t.Usage.VMs += set(now != &noVM) - set(was != &noVM)
 		t.Usage.Size = t.Usage.plus(now.taken()).minus(was.taken())
 	},
@@ -150,6 +150,7 @@ func (s *State) countOnHost(v *VM, by int) {
 	h := s.editHost(v.Host)
 	s.updateHost(h, func() { h.Used, h.VMs = h.Used.plus(v.footprint().times(by)), h.VMs+by })
 	include(s.gen, &h.vms, v.ID, by > 0)
+	s.countRescue(v, by)
 	if v.Image != "" {
 		cow.Count(&s.imageUses, s.gen, v.Image, by)
 	}

@@ -195,6 +195,12 @@ func (v *VM) pack(p *packer) {
 	packText(p, &v.Zone)
 	packText(p, &v.Spread.Group)
 	p.flag(&v.Spread.OverZones)
+	if packOptional(p, &v.Rescue) {
+		v.Rescue.pack(p)
+	}
+	if packOptional(p, &v.Console) {
+		v.Console.pack(p)
+	}
 }
 
 func (g *Group) pack(p *packer) {

@@ -103,7 +103,7 @@ type VMChange struct {
 	Left   []NamedGroup `cbor:"5,keyasint,omitempty"`
 	// Values are those that changed, beside the facts. Releases before 0.4.0 recorded none.
 	Values []Value `cbor:"7,keyasint,omitempty"`
-	// Did has the verbs for all else: start, stop, reboot, move, resize and relabel.
+	// Did has the verbs for all else: start, stop, reboot, rescue, unrescue, move, resize and relabel.
 	Did  []string    `cbor:"6,keyasint,omitempty"`
 	Disk *DiskChange `cbor:"70,keyasint,omitempty"`
 }
@@ -304,8 +304,9 @@ func (r recorder) vm(d Diff[VM]) VMChange {
 		verb string
 		so   bool
 	}{
-		{"stop", now.Stopped && (!was.Stopped || restarted && !moved)}, {"resize", was.Size != now.Size}, {"move", moved}, {"start", was.Stopped && !now.Stopped || restarted && now.Resumes},
-		{"reboot", restarted && !moved && !was.Stopped && !now.Stopped && !now.Resumes}, {"relabel", !maps.Equal(was.Labels, now.Labels)},
+		{"rescue", was.Rescue != now.Rescue && now.Rescue != nil}, {"unrescue", was.Rescue != nil && now.Rescue == nil},
+		{"stop", now.Stopped && (!was.Stopped || restarted && !moved && was.Rescue == now.Rescue)}, {"resize", was.Size != now.Size}, {"move", moved}, {"start", was.Stopped && !now.Stopped || restarted && now.Resumes},
+		{"reboot", restarted && !moved && !was.Stopped && !now.Stopped && !now.Resumes && was.Rescue == now.Rescue}, {"relabel", !maps.Equal(was.Labels, now.Labels)},
 	} {
 		if did.so {
 			c.Did = append(c.Did, did.verb)

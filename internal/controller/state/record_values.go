@@ -93,6 +93,7 @@ func (s *State) vmValues(v *VM) values {
 		out[ValueTarget] = h.Name
 	}
 	out["disk_transfer"] = v.Transfer.String()
+	v.Rescue.addValues(out)
 	out.flag(ValuePinned, v.Pinned)
 	out.number("cpus", v.Size.CPUs)
 	out.number("memory_mib", v.Size.MemoryMiB)

@@ -63,6 +63,10 @@ type VM struct {
 	DiskRestored bool   `cbor:"500,keyasint,omitempty"`
 	LastCrash    uint32 `cbor:"501,keyasint,omitempty"`
 
+	// Rescue, unless nil, is what it boots in place of Disk.
+	Rescue  *Rescue         `cbor:"410,keyasint,omitempty"`
+	Console *ConsoleSession `cbor:"411,keyasint,omitempty"`
+
 	// Heard is of the last report that was applied.
 	Heard Sent  `cbor:"73,keyasint,omitzero"`
 	Asked Asked `cbor:"60,keyasint,omitzero"`
@@ -74,7 +78,7 @@ func (v *VM) taken() Size {
 }
 
 func (v *VM) textBytes() int {
-	n := len(v.UserData)
+	n := len(v.UserData) + v.Rescue.textBytes()
 	for _, key := range v.SSHKeys {
 		n += len(key)
 	}
@@ -99,7 +103,7 @@ func sameVM(a, b *VM) bool {
 // sameSpec reports whether the VM's host has nothing new to learn of how to run it.
 func sameSpec(a, b *VM) bool {
 	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot && a.Stopped == b.Stopped &&
-		a.Disk == b.Disk && a.NextDisk == b.NextDisk && a.Transfer == b.Transfer && a.DiskMiB == b.DiskMiB
+		a.Disk == b.Disk && a.NextDisk == b.NextDisk && a.Transfer == b.Transfer && a.DiskMiB == b.DiskMiB && a.Rescue == b.Rescue
 }
 
 // FindVM returns a VM of any tenant, or nil.

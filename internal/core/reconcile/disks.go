@@ -111,7 +111,7 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	}
 	status := vm.DiskStatus{
 		ID: disk.ID, Condition: vm.DiskUnusable, Generation: folder.Generation,
-		SizeMiB: folder.SizeMiB, BaseMiB: folder.BaseMiB, Shared: folder.Shared,
+		SizeMiB: folder.SizeMiB, BaseMiB: folder.BaseMiB, Shared: folder.Shared, Rescue: folder.Rescue,
 	}
 	switch {
 	case folder.Damage != "":

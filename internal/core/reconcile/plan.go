@@ -45,6 +45,11 @@ const (
 	// Delete removes a disk that is not attached.
 	Delete
 
+	// MakeRescue puts a rescue disk in the folder of a VM's own disk.
+	MakeRescue
+	// DropRescue deletes one that no guest runs on.
+	DropRescue
+
 	// Adopt makes a store of what is in the store's place.
 	Adopt
 	// Raise adds one to the store's generation.
@@ -62,7 +67,7 @@ const (
 
 func (t Task) String() string {
 	return [...]string{
-		"", "start", "stop", "cut power", "destroy", "set aside", "reserve", "make", "fill", "attach", "grow", "delete", "adopt", "raise",
+		"", "start", "stop", "cut power", "destroy", "set aside", "reserve", "make", "fill", "attach", "grow", "delete", "make rescue", "drop rescue", "adopt", "raise",
 		"hand over", "keep", "receive", "resume",
 	}[t]
 }

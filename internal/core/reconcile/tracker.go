@@ -84,7 +84,7 @@ func outdated(a Action, planned bool, want *vm.Assignment) bool {
 		return spec == nil || spec.Serial != a.Serial || spec.Boot != a.Boot
 	case Receive: // Its disk is whole before it ends.
 		return !want.Disk(a.Disk).Arrives()
-	case Stop, SetAside, Reserve, Make, Fill, HandOver:
+	case Stop, SetAside, Reserve, Make, MakeRescue, Fill, HandOver:
 		return !planned
 	}
 	return false

@@ -55,6 +55,7 @@ func (d *decision) decideVM(spec *vm.Spec) {
 	case phase != 0:
 		d.say(spec, phase, reason)
 		d.growRunning(spec, s)
+		d.tidyStopped(spec)
 		if phase == vm.Running {
 			d.offerGuest(spec)
 		}
@@ -75,7 +76,7 @@ func (d *decision) decideVM(spec *vm.Spec) {
 
 // reached returns what to report if there is nothing more to do for a spec, and otherwise zero. s is zero if the VM is not here.
 func reached(spec *vm.Spec, s vm.Status) (_ vm.Phase, reason string) {
-	resumed := spec.Resumes && (s.Size == spec.Size() || s.Size == vm.Size{})
+	resumed := spec.Resumes && (s.Size == spec.Size() || s.Size == vm.Size{}) && s.Rescue == spec.RescueID()
 	booted := s.Boot == spec.Boot || resumed || spec.Restored && s.Boot > spec.Boot && s.Size == spec.Size()
 	switch {
 	case spec.Stopped && (s.Phase == 0 || s.Phase == vm.Stopped):
@@ -119,7 +120,7 @@ func (d *decision) towardsStart(spec *vm.Spec) (_ Task, obstacle string) {
 	case !folder.Attached || folder.VM != spec.ID:
 		return 0, ""
 	}
-	return Start, ""
+	return towardsBoot(spec, folder)
 }
 
 func (d *decision) growRunning(spec *vm.Spec, s vm.Status) {

@@ -100,8 +100,9 @@ type DiskStatus struct {
 	Reason string `cbor:"6,keyasint,omitempty"`
 	// GrowthFault says why the last attempt to grow it under its running guest failed.
 	GrowthFault string `cbor:"11,keyasint,omitempty"`
-	// Verdict is its Folder's.
-	Verdict Verdict `cbor:"12,keyasint,omitzero"`
+	// Verdict and Rescue are its Folder's.
+	Verdict Verdict    `cbor:"12,keyasint,omitzero"`
+	Rescue  RescueDisk `cbor:"410,keyasint,omitzero"`
 	// Stray says that the host was told of no such disk. Tenant and VM are then what its folder says, which proves
 	// nothing, since a log that is rolled back issues their ids again.
 	Stray  bool      `cbor:"7,keyasint,omitempty"`

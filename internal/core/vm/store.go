@@ -89,6 +89,8 @@ type Folder struct {
 	Shared           ImageKey // see DiskStatus
 	// Verdict is on the last handover from this disk or, as the source told it, on the one to this disk.
 	Verdict Verdict
+	// Rescue is zero unless the folder also holds a rescue disk.
+	Rescue RescueDisk
 	// Damage is why its files cannot boot.
 	Damage string
 }

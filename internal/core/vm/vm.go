@@ -34,6 +34,8 @@ type Spec struct {
 	DiskMiB uint32  `cbor:"15,keyasint,omitempty"`
 	// Restored says that Boot is a backup's. A VM that runs under a higher number has no restart to make up.
 	Restored bool `cbor:"73,keyasint,omitempty"`
+	// Rescue, unless nil, is what it boots in place of Disk.
+	Rescue *Rescue `cbor:"410,keyasint,omitempty"`
 }
 
 // Size is what a VM runs with.
@@ -101,4 +103,6 @@ type Status struct {
 	Since int64 `cbor:"71,keyasint,omitempty"`
 	// Size is what the VM was started with, if its driver knows. Agents leave it out of their reports.
 	Size Size `cbor:"72,keyasint,omitzero"`
+	// Rescue is the one that the VM was started in, if any. Agents leave that out too.
+	Rescue RescueID `cbor:"410,keyasint,omitempty"`
 }

@@ -189,6 +189,10 @@ func (r *reconciler) perform(ctx context.Context, a reconcile.Action, want *vm.A
 		return r.disks.Grow(ctx, *spec)
 	case reconcile.Delete:
 		return r.disks.Delete(a.Disk)
+	case reconcile.MakeRescue:
+		return r.disks.MakeRescue(ctx, *spec)
+	case reconcile.DropRescue:
+		return r.disks.DropRescue(a.Disk)
 	case reconcile.Adopt:
 		return r.disks.Adopt(ctx, want)
 	case reconcile.HandOver:

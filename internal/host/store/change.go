@@ -172,6 +172,9 @@ func (s *Store) Detach(disk id.Disk) error {
 	if err != nil || !d.Attached {
 		return err
 	}
+	if err := d.DropRescue(); err != nil {
+		return err
+	}
 	if !d.listed { // its id may rest on its place
 		if err := d.save(); err != nil {
 			return err

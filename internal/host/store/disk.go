@@ -139,6 +139,9 @@ func (s *Store) read(parent, name string) (*Disk, error) {
 		return nil, err
 	}
 	d.inspect()
+	if err := d.readRescue(); err != nil {
+		return nil, err
+	}
 	if d.Verdict, err = readVerdict(d.Dir); err != nil {
 		return nil, err
 	}

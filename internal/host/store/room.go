@@ -39,6 +39,11 @@ func (r *room) promise(want *vm.Assignment, disks []*Disk) {
 		dirs[d.Disk] = d.Dir
 	}
 	r.promises = nil
+	for _, d := range disks {
+		if d.Rescue.SizeMiB != 0 && !want.Store.Overcommit {
+			r.promises = append(r.promises, promise{d.Path(rescueDir), int64(vm.LayerRoomMiB(int(d.Rescue.SizeMiB))) << 20})
+		}
+	}
 	for _, spec := range want.Disks {
 		if !want.Store.Overcommit && spec.State != vm.DiskKept && spec.State != vm.DiskDeleting {
 			r.promises = append(r.promises, promise{dirs[spec.ID], int64(vm.LayerRoomMiB(int(spec.SizeMiB))) << 20})

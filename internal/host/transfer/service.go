@@ -2,6 +2,7 @@
 //
 // It fills staged disks, from another host or from a client's upload, and serves this host's disks to the hosts that the log
 // names and to controllers. It decides nothing: which copy may boot is the log's word alone.
+// Controllers also reach guests' serial consoles over its link.
 package transfer
 
 import (
@@ -57,6 +58,8 @@ type Service struct {
 	patience time.Duration
 
 	sends, pulls, basePulls, exports, uploads slots
+
+	consoles consoles
 
 	mu       sync.Mutex
 	disks    map[id.Disk]vm.DiskSpec // nil until the first assignment
@@ -120,6 +123,7 @@ func (s *Service) serve(ctx context.Context, l net.Listener) error {
 	handle(mux, bulk.ExportPath, isController, s.export)
 	handle(mux, bulk.UploadPath, isController, s.upload)
 	handle(mux, bulk.DiscardPath, isController, s.discard)
+	handle(mux, bulk.ConsolePath, isController, s.console)
 	handle(mux, bulk.ProgressPath, isController, s.tellProgress)
 	server := &http.Server{
 		Handler: mux, ReadHeaderTimeout: bulk.ConnectTimeout, IdleTimeout: bulk.ConnectTimeout, MaxHeaderBytes: 16 << 10,

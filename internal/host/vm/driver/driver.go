@@ -50,6 +50,8 @@ type Disks interface {
 	Attach(disk vm.DiskSpec) error
 	Grow(ctx context.Context, spec vm.Spec) error
 	Delete(disk id.Disk) error
+	MakeRescue(ctx context.Context, spec vm.Spec) error
+	DropRescue(of id.Disk) error
 
 	HandOver(ctx context.Context, disk vm.DiskSpec) error
 	Keep(disk, from id.Disk) error

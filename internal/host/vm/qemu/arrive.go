@@ -167,6 +167,7 @@ func (a *arriving) startQEMU(ctx context.Context, m model) (here hardware, err e
 	a.note(func(r *record) {
 		r.Boot, r.Addr, r.Size, r.PID, r.HostBoot = a.about.Boot, guest.Addr, guest.Size, pid, a.driver.hostBoot
 		r.Started, r.IgnoredAt, r.Arriving = a.about.Started, a.about.IgnoredAt, true
+		r.Rescue, r.DiskWithheld = 0, false
 	})
 	err = a.converse(ctx, startTimeout, func(q *qmp) (err error) {
 		here, err = q.readHardware(a.driver.accel)

@@ -56,10 +56,11 @@ func listenDHCP(n driver.Network, vmID id.VM, addr policy.Addr, dns []net.IP) (*
 }
 
 // serve returns when ctx ends.
-func (s *dhcpServer) serve(ctx context.Context) {
+func (s *dhcpServer) serve(ctx context.Context, beforeAnswer func(context.Context)) {
 	context.AfterFunc(ctx, func() { s.wire.Close() })
 	handle := func(b []byte) {
 		if reply := s.answer(b); reply != nil {
+			beforeAnswer(ctx)
 			_ = s.wire.Send(s.mac, driver.GatewayMAC, unix.ETH_P_IP, reply) // the guest asks again
 		}
 		time.Sleep(dhcpPause)

@@ -162,6 +162,7 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	err = g.update(func(r *record) {
 		r.Boot, r.Addr, r.Size, r.PID, r.HostBoot = spec.Boot, spec.Addr, spec.Size(), pid, g.driver.hostBoot
 		r.Started, r.Pressed, r.IgnoredAt, r.Arriving = time.Now(), false, time.Time{}, false
+		r.Rescue, r.DiskWithheld = spec.RescueID(), spec.Rescue != nil && !spec.Rescue.AttachAtBoot
 	})
 	if err != nil {
 		return err
@@ -196,7 +197,7 @@ func (g *guest) serveDHCP() error {
 	}
 	ctx := g.whileItRuns()
 	g.dhcp = dhcp
-	g.driver.watches.Go(func() { dhcp.serve(ctx) })
+	g.driver.watches.Go(func() { dhcp.serve(ctx, g.attachOwnDisk) })
 	return nil
 }
 

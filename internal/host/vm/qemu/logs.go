@@ -15,14 +15,19 @@ import (
 // QEMU appends to its logs directly, so that no output is lost, and no guest
 // stalls, while the agent restarts.
 
-// trimLog frees the disk space of all but a log's last vm.MaxConsole bytes. A
-// hole keeps every offset, so it cannot race with QEMU's appends.
+// trimLog is for a guest that has no trimmer, because an earlier release started it or because that has been killed.
 func trimLog(path string) error {
 	f, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
+	return trim(f)
+}
+
+// trim frees the disk space of all but a log's last vm.MaxConsole bytes. A
+// hole keeps every offset, so it cannot race with QEMU's appends.
+func trim(f *os.File) error {
 	var st unix.Stat_t
 	if err := unix.Fstat(int(f.Fd()), &st); err != nil || st.Blocks*512 <= 2*vm.MaxConsole || st.Size <= vm.MaxConsole {
 		return err

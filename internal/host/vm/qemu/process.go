@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+	"github.com/palisade-cloud/palisade/internal/host/vm/serial"
 )
 
 // The descriptors that QEMU inherits. It opens no file of the guest by name.
@@ -29,6 +30,9 @@ const (
 	monitorFD
 	aliveFD
 	homeFD
+	trimmerFD
+	rescueBaseFD
+	rescueFD
 )
 
 // diskNode is QEMU's name for the disk that the guest sees.
@@ -54,10 +58,15 @@ func arguments(spec vm.Spec, base baseFormat, accel accelerator, m model) []stri
 		return fmt.Sprintf(`{"node-name":%q,%s,"file":{"driver":"file","filename":"/dev/fdset/%d"}}`, name, options, fd)
 	}
 	const readOnlyRaw = `"driver":"raw","read-only":true`
+	const readOnlyQcow2, layerOn = `"driver":"qcow2","read-only":true,"backing":null`, `"driver":"qcow2","discard":"unmap","backing":`
+	bootNode := diskNode
+	if spec.Rescue != nil {
+		bootNode = rescueNode
+	}
 	baseOptions, backing := readOnlyRaw, `"base"`
 	switch base {
 	case qcow2Base:
-		baseOptions = `"driver":"qcow2","read-only":true,"backing":null`
+		baseOptions = readOnlyQcow2
 	case noBase:
 		backing = "null"
 	}
@@ -71,7 +80,7 @@ func arguments(spec vm.Spec, base baseFormat, accel accelerator, m model) []stri
 		"-chardev", "stdio,id=console,signal=off", "-serial", "chardev:console",
 		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d,server=on,wait=off", monitorFD), "-mon", "monitor,mode=control",
 		"-blockdev", node("seed", seedFD, readOnlyRaw),
-		"-device", "virtio-blk-pci,bootindex=0,drive=" + diskNode, "-device", "virtio-blk-pci,drive=seed",
+		"-device", "virtio-blk-pci,bootindex=0,drive=" + bootNode, "-device", "virtio-blk-pci,drive=seed",
 		"-netdev", fmt.Sprintf("tap,id=net,fd=%d", tapFD),
 		"-device", fmt.Sprintf("virtio-net-pci,netdev=net,romfile=,mac=%s", net.HardwareAddr(mac[:])),
 	}
@@ -82,7 +91,11 @@ func arguments(spec vm.Spec, base baseFormat, accel accelerator, m model) []stri
 	if base != noBase {
 		args, passed = append(args, "-blockdev", node("base", baseFD, baseOptions)), append(passed, baseFD)
 	}
-	args = append(args, "-blockdev", node(diskNode, diskFD, `"driver":"qcow2","discard":"unmap","backing":`+backing))
+	args = append(args, "-blockdev", node(diskNode, diskFD, layerOn+backing))
+	if spec.Rescue != nil {
+		args = append(args, "-blockdev", node("rescue-base", rescueBaseFD, readOnlyQcow2), "-blockdev", node(rescueNode, rescueFD, layerOn+`"rescue-base"`))
+		args, passed = append(args, rescueArguments(spec.Rescue)...), append(passed, rescueBaseFD, rescueFD)
+	}
 	for _, fd := range passed {
 		args = append(args, "-add-fd", fmt.Sprintf("fd=%d,set=%d", fd, fd))
 	}
@@ -108,8 +121,9 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err er
 	const logFlags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
 	cmd := exec.Command(emulator, arguments(spec, base, g.driver.accel, m)...)
 	cmd.Dir, cmd.Env = "/", []string{}
-	cmd.Stdout = keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
-	cmd.Stderr = keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
+	console := keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
+	errorLog := keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = keep(serial.MakeInput(g.folder())), console, errorLog
 	cmd.ExtraFiles = []*os.File{
 		diskFD - 3:    keep(os.OpenFile(disk.Path(m.layerFile()), os.O_RDWR, 0)),
 		seedFD - 3:    keep(os.Open(g.path(seedFile))),
@@ -117,6 +131,10 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err er
 		monitorFD - 3: keep(g.listen(monitorFile)),
 		aliveFD - 3:   keep(g.lockAlive()),
 		homeFD - 3:    keep(openFolder(g.dir)),
+		trimmerFD - 3: keep(startTrimmer(console, errorLog)),
+	}
+	if spec.Rescue != nil {
+		cmd.ExtraFiles = append(cmd.ExtraFiles, keep(os.Open(disk.RescuePath(store.BaseFile))), keep(os.OpenFile(disk.RescuePath(store.LayerFile), os.O_RDWR, 0)))
 	}
 	if base != noBase {
 		cmd.ExtraFiles[baseFD-3] = keep(os.Open(disk.Path(store.BaseFile)))

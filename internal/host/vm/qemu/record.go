@@ -12,13 +12,14 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/serial"
 )
 
 // The files of a guest's QEMU, which lie in the folder of its disk. Only root can open them: QEMU inherits descriptors.
 const (
 	recordFile  = "guest.json"
 	seedFile    = "seed.iso"
-	consoleFile = "console.log"
+	consoleFile = serial.LogFile
 	errorsFile  = "qemu.log"
 	monitorFile = "qmp.sock"
 	mirrorFile  = "nbd.sock" // on which the target of a live move takes the disk
@@ -46,6 +47,9 @@ type record struct {
 	PID      int         `json:"pid,omitempty"`
 	// Arriving says that its QEMU takes the guest over from another host, and may not let it run yet.
 	Arriving bool `json:"arriving,omitempty"`
+	// Rescue is the one that it was started in, if any. DiskWithheld says that this has yet to get the VM's own disk.
+	Rescue       vm.RescueID `json:"rescue,omitempty"`
+	DiskWithheld bool        `json:"disk_withheld,omitempty"`
 	// HostBoot tells a reboot of the host, after which the guest is started again, from a crash of QEMU.
 	HostBoot string `json:"host_boot"`
 	// instance is what the disk's manifest says.

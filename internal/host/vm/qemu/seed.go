@@ -17,12 +17,13 @@ import (
 // writeSeed writes cloud-init's NoCloud disk, the only way in which a tenant's text reaches its guest.
 // Its files are gathered beside it, so that the text never leaves the guest's folder.
 func writeSeed(path string, spec vm.Spec) error {
+	instance, keys, userData := seedOf(spec)
 	// JSON is YAML, and quotes whatever the text holds.
 	metaData, err := json.Marshal(struct {
 		ID   string   `json:"instance-id"`
 		Name string   `json:"local-hostname,omitempty"`
 		Keys []string `json:"public-keys,omitempty"`
-	}{spec.ID.String(), spec.Name, spec.SSHKeys})
+	}{instance, spec.Name, keys})
 	if err != nil {
 		return err
 	}
@@ -31,7 +32,7 @@ func writeSeed(path string, spec vm.Spec) error {
 	err = errors.Join(
 		os.RemoveAll(files), os.Mkdir(files, 0o700),
 		os.WriteFile(filepath.Join(files, "meta-data"), metaData, 0o600),
-		os.WriteFile(filepath.Join(files, "user-data"), seed.ForGuest(spec.UserData), 0o600),
+		os.WriteFile(filepath.Join(files, "user-data"), seed.ForGuest(userData), 0o600),
 	)
 	if err == nil {
 		err = writeISO(path, files)

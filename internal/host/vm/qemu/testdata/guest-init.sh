@@ -8,6 +8,7 @@ mount -t devtmpfs dev /dev
 depmod
 modprobe -a virtio_pci virtio_blk virtio_net isofs vfat nls_cp437 nls_ascii evdev button pvpanic-pci
 
+echo guest: disks "$(echo /dev/vd?)."
 mount -t vfat -o sync /dev/vda /disk
 echo >>/disk/boots
 mount -t iso9660 -o ro "$(findfs LABEL=cidata)" /seed

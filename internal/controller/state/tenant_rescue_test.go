@@ -1,0 +1,103 @@
+package state
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+var (
+	tools    = Image{Name: "tools", URL: "https://images.example/tools", SHA256: HashToken("tools")}
+	unrescue = Edit{UnrescueVM: &VMRef{Name: "db"}}
+)
+
+func rescueFrom(name, image string) Edit {
+	return Edit{RescueVM: &RescueVM{VM: VMRef{Name: name}, Image: image}}
+}
+
+// disksCounted returns the tenant's use and the first host's. It also checks that a snapshot has the same.
+func (f *fixture) disksCounted() [2]int {
+	f.t.Helper()
+	counts := func(s *State) [2]int {
+		return [2]int{s.tenants.Get(f.tenant).Usage.DiskMiB, s.hosts.Get(f.hostIDs[0]).ReservedMiB}
+	}
+	equal(f.t, "the counts in a snapshot", counts(reload(f.t, f.State)), counts(f.State))
+	return counts(f.State)
+}
+
+func (f *fixture) madeRescue(name string, sizeMiB uint32) {
+	d := f.disk(name)
+	f.reportDisk(d, vm.DiskStatus{
+		Condition: vm.DiskPresent, Generation: d.Generation, SizeMiB: imageMiB, BaseMiB: imageFileMiB, Shared: d.Shared,
+		Rescue: vm.RescueDisk{ID: f.vm(name).Rescue.ID, SizeMiB: sizeMiB, BaseMiB: 10},
+	})
+}
+
+func TestARescueDiskCountsUntilTheRescueEnds(t *testing.T) {
+	f := guestFixture(t)
+	own, before := f.runGuest("db"), f.disksCounted()
+	for range 2 {
+		earlier := f.spec("db")
+		did := f.change(rescueFrom("db", "debian")).Records[0].VMs[0].Did
+		equal(t, "the trail says rescue", slices.Equal(did, []string{"rescue"}), true)
+		equal(t, "it has a new disk, which may boot", f.spec("db").Rescue.Granted && f.spec("db").Rescue.ID != earlier.RescueID(), true)
+		equal(t, "the counts", f.disksCounted(), [2]int{before[0] + imageMiB, before[1] + vm.LayerRoomMiB(imageMiB)})
+	}
+	f.change(Edit{StopVM: &VMRef{Name: "db"}})
+	equal(t, "the trail", strings.Join(f.change(unrescue).Records[0].VMs[0].Did, " "), "unrescue")
+	equal(t, "it stays off, with its disk", f.spec("db").Stopped && f.spec("db").Rescue == nil && f.spec("db").Disk == own.ID, true)
+	equal(t, "the counts", f.disksCounted(), before)
+}
+
+func TestARescueWaitsUntilItsImageIsMeasured(t *testing.T) {
+	for refusal, test := range map[string]struct{ sizeMiB, quota int }{"": {50, 150}, "the quota is 149": {50, 149}, "has no room": {800, 1000}} {
+		f := guestFixture(t)
+		f.runGuest("db")
+		f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Patch: &QuotaPatch{}, PatchDiskMiB: &test.quota}})
+		f.must(Command{AddImage: new(tools)})
+		want := f.disksCounted()
+		f.change(rescueFrom("db", "tools"))
+		f.refused(Command{RemoveImage: &RemoveImage{Name: "tools"}}, CodeInUse)
+		equal(t, "it may boot unmeasured", f.spec("db").Rescue.Granted, false)
+		f.madeRescue("db", uint32(test.sizeMiB))
+		told := f.spec("db").Rescue
+		equal(t, "the refusal "+told.Refusal, told.Granted == (refusal == "") && strings.Contains(told.Refusal, refusal), true)
+		if told.Granted {
+			want = [2]int{want[0] + 50, want[1] + vm.LayerRoomMiB(50) + 10}
+		} else {
+			equal(t, "a second try is refused at once", f.run(f.edits(rescueFrom("db", "tools"))).Err != nil, true)
+		}
+		equal(t, "the counts", f.disksCounted(), want)
+		f.change(unrescue)
+		f.must(Command{RemoveImage: &RemoveImage{Name: "tools"}})
+	}
+}
+
+func TestOneChangeDoesNotGiveARescuesRoomAway(t *testing.T) {
+	f := guestFixture(t)
+	f.runGuest("db")
+	f.refused(f.edits(rescueFrom("db", "debian"), createSized("large", 700)), CodeNoCapacity, "rescue disk")
+	f.change(rescueFrom("db", "debian"), createSized("large", 600))
+}
+
+func TestADiskStaysWhereItIsDuringARescue(t *testing.T) {
+	f, from, to := moveFixture(t)
+	db := VMRef{Name: "db"}
+	f.refused(f.edits(moveTo("db", to), rescueFrom("db", "debian")), CodeConflict, "being moved")
+	f.refused(f.edits(createGuest("new"), rescueFrom("new", "debian")), CodeConflict, "never been started")
+	f.change(rescueFrom("db", "debian"))
+	f.change(Edit{UpdateVM: &UpdateVM{VM: db, DiskMiB: 200, Size: &Size{CPUs: 2}}}, Edit{RebootVM: &db}, Edit{StopVM: &db})
+	f.report(f.vm("db"), vm.Stopped, "")
+	for _, edit := range []Edit{moveTo("db", to), {ResetDisk: &db}, {ImportDisk: &ImportDisk{VM: db, Upload: 1, Host: from, SizeMiB: 1}}} {
+		f.refused(f.edits(edit), CodeConflict, "is in rescue")
+	}
+	f.refused(Command{DrainHost: &DrainHost{Host: from}}, CodeConflict, "/db is in rescue")
+	exported, _ := f.Exportable(f.vm("db"))
+	equal(t, "the disk that is exported", exported, f.disk("db"))
+
+	f.change(Edit{MoveVM: &MoveVM{VM: db, Host: to, LoseDisk: true}})
+	equal(t, "the rescue of a discarded disk", f.vm("db").Rescue, nil)
+	equal(t, "the counts", f.disksCounted(), [2]int{200, 0})
+}
