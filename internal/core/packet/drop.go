@@ -23,6 +23,7 @@ const (
 	NoRoute
 	NeedsFloating
 	Closed
+	Blocked
 
 	// Reasons is one more than the last reason.
 	Reasons
@@ -44,6 +45,7 @@ var reasons = [Reasons]struct{ name, text string }{
 	NoRoute:       {"no_route", "the host has no route to the destination"},
 	NeedsFloating: {"needs_floating", "this needs a floating address: without one, only whole TCP, UDP and ping packets pass to and from the outside"},
 	Closed:        {"closed_network", policy.Closed.String()},
+	Blocked:       {"blocked", policy.Blocked.String()},
 }
 
 // Name is the reason as the API and metrics spell it.
@@ -61,6 +63,7 @@ func Denial(v policy.Verdict) Reason {
 		policy.NotUnicast:    Reserved,
 		policy.TunnelPort:    Reserved,
 		policy.Closed:        Closed,
+		policy.Blocked:       Blocked,
 		policy.ICMPError:     NoFlow,
 		policy.NoEgressRule:  NoEgressRule,
 		policy.NoIngressRule: NoIngressRule,

@@ -25,7 +25,7 @@ func appendForHost(b, facts []byte, host id.Host, local map[id.Group]bool) ([]by
 	}
 	for len(facts) > 0 {
 		kind, n := OpKind(facts[0]), opSize(facts)
-		if kind != AddRule && kind != RemoveRule || Direction(facts[ruleDirectionAt]) == Egress || local[id.Group(le.Uint32(facts[1:]))] {
+		if kind != AddRule && kind != RemoveRule || Direction(facts[ruleDirectionAt]&^timedRule) == Egress || local[id.Group(le.Uint32(facts[1:]))] {
 			b = append(b, facts[:n]...)
 		}
 		facts = facts[n:]

@@ -21,6 +21,8 @@ const (
 	// ClearIngress removes all of Group's ingress rules from one host's copy. No change is made of it.
 	ClearIngress OpKind = 7
 	opSecond     OpKind = 8 // sets VM.Second for the PutVM that follows
+	AddBlock     OpKind = 9
+	RemoveBlock  OpKind = 10
 )
 
 // Op is one edit of a tenant's facts.
@@ -28,7 +30,9 @@ type Op struct {
 	Kind  OpKind
 	VM    VM       // for PutVM; DeleteVM reads only VM.Addr
 	Group id.Group // for AddRule, RemoveRule and ClearIngress
-	Rule  Rule
+	Rule  Rule     // for AddBlock and RemoveBlock, what Block.Rule gives
+	// Expires is the deadline that an AddRule gives its rule, even one that the group has already.
+	Expires Time
 }
 
 // ErrMalformed reports bytes that no encoder of this package wrote.
@@ -43,10 +47,15 @@ const (
 	secondSize   = 5
 	ruleSize     = 16
 	clearSize    = 5
+	blockSize    = 12
+	deadlineSize = 8
 )
 
 // Where some fields begin, from the op's kind.
 const putVMHostAt, ruleDirectionAt = 13, 5
+
+// timedRule is set in the direction of an AddRule that ends with a deadline.
+const timedRule = 0x80
 
 // groupPeer stands in a rule's prefix length when its peer is a group.
 const groupPeer = 255
@@ -84,14 +93,27 @@ func AppendOp(b []byte, op *Op) []byte {
 		b = le.AppendUint32(b, uint32(op.VM.Addr))
 	case ClearIngress:
 		b = le.AppendUint32(b, uint32(op.Group))
+	case AddBlock, RemoveBlock:
+		b = appendRule(b, &op.Rule)
 	default:
-		r := packRule(&op.Rule)
-		b = le.AppendUint32(b, uint32(op.Group))
-		b = append(b, byte(r.direction), byte(r.proto), r.bits)
-		b = le.AppendUint16(le.AppendUint16(b, r.lo), r.hi)
-		b = le.AppendUint32(b, r.peer)
+		b = appendRule(le.AppendUint32(b, uint32(op.Group)), &op.Rule)
+		if op.Kind == AddRule && op.Expires != 0 {
+			b[len(b)-ruleSize+ruleDirectionAt] |= timedRule
+			b = le.AppendUint64(b, uint64(op.Expires))
+		}
 	}
 	return b
+}
+
+func appendRule(b []byte, rule *Rule) []byte {
+	r := packRule(rule)
+	b = append(b, byte(r.direction), byte(r.proto), r.bits)
+	return le.AppendUint32(le.AppendUint16(le.AppendUint16(b, r.lo), r.hi), r.peer)
+}
+
+func decodeRule(b []byte) Rule {
+	r := packedRule{direction: Direction(b[0] &^ timedRule), proto: Proto(b[1]), bits: b[2], lo: le.Uint16(b[3:]), hi: le.Uint16(b[5:]), peer: le.Uint32(b[7:])}
+	return r.unpack()
 }
 
 // opSize is the length of the first op in b, or zero if it is malformed.
@@ -112,6 +134,11 @@ func opSize(b []byte) int {
 		n = secondSize
 	case AddRule, RemoveRule:
 		n = ruleSize
+		if len(b) >= n && b[ruleDirectionAt]&timedRule != 0 {
+			n += deadlineSize
+		}
+	case AddBlock, RemoveBlock:
+		n = blockSize
 	case ClearIngress:
 		n = clearSize
 	}
@@ -122,7 +149,7 @@ func opSize(b []byte) int {
 }
 
 // opCounts counts encoded ops by kind.
-type opCounts [opSecond + 1]int
+type opCounts [RemoveBlock + 1]int
 
 // countOps checks them too.
 func countOps(b []byte) (counts opCounts, err error) {
@@ -177,6 +204,7 @@ func (d *Decoder) Next() bool {
 }
 
 func (op *Op) decode(b []byte) {
+	op.Expires = 0
 	switch op.Kind {
 	case PutVM:
 		op.VM = VM{Addr: Addr(le.Uint32(b)), ID: id.VM(le.Uint64(b[4:])), Host: id.Host(le.Uint32(b[12:])), Groups: op.VM.Groups[:0]}
@@ -187,9 +215,12 @@ func (op *Op) decode(b []byte) {
 		op.VM = VM{Addr: Addr(le.Uint32(b)), Groups: op.VM.Groups[:0]}
 	case ClearIngress:
 		op.Group, op.Rule = id.Group(le.Uint32(b)), Rule{}
+	case AddBlock, RemoveBlock:
+		op.Group, op.Rule = 0, decodeRule(b)
 	default:
-		op.Group = id.Group(le.Uint32(b))
-		r := packedRule{direction: Direction(b[4]), proto: Proto(b[5]), bits: b[6], lo: le.Uint16(b[7:]), hi: le.Uint16(b[9:]), peer: le.Uint32(b[11:])}
-		op.Rule = r.unpack()
+		op.Group, op.Rule = id.Group(le.Uint32(b)), decodeRule(b[ruleDirectionAt-1:])
+		if deadline := b[ruleSize-1:]; len(deadline) > 0 {
+			op.Expires = Time(le.Uint64(deadline))
+		}
 	}
 }

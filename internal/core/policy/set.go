@@ -28,6 +28,8 @@ type Update struct {
 	Behind Lags
 	// Attached goes with Reset or Loads, since a table forgets what happened below its floor.
 	Attached Attached
+	// Time, unless zero, is a time of day that has passed. No rule that expires by then is left, whether it is new or held.
+	Time Time
 }
 
 // Load gives the host a tenant's whole window. The Set keeps the table.
@@ -63,6 +65,7 @@ type Set struct {
 
 	tables  flat.Map[id.Tenant, *Table]
 	decoder Decoder
+	expiry  Expiry
 	// followed is the head at which each tenant with an attachment was last held.
 	followed map[id.Tenant]id.Version
 }
@@ -110,15 +113,16 @@ func (s *Set) Apply(u *Update) error {
 	}
 	s.prefetch(u.Edits)
 	for _, e := range u.Edits {
-		s.tables.Get(e.Tenant).edit(&s.decoder, e.Ops, e.Floor)
+		s.edit(s.tables.Get(e.Tenant), e.Ops, e.Floor)
 	}
 	for _, t := range u.Drops {
 		s.tables.Remove(t)
 	}
 	for _, l := range u.Loads {
-		l.Table.edit(&s.decoder, l.Ops, l.Floor)
+		s.edit(l.Table, l.Ops, l.Floor)
 		*s.tables.At(l.Tenant) = l.Table
 	}
+	s.expire(u.Time)
 	return nil
 }
 

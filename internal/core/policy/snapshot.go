@@ -22,7 +22,7 @@ func (t *Table) ruleBytes() (size int) {
 	return size
 }
 
-// appendFacts encodes all rules, and the VMs at some addresses, which it sorts.
+// appendFacts encodes all rules and blocks, and the VMs at some addresses, which it sorts.
 func (t *Table) appendFacts(b []byte, addrs []Addr) []byte {
 	type edit struct {
 		version id.Version
@@ -53,8 +53,11 @@ func (t *Table) appendFacts(b []byte, addrs []Addr) []byte {
 	}
 	for _, g := range groups {
 		for _, r := range t.Rules(g) {
-			add(r.Span, Op{Kind: AddRule, Group: g, Rule: r.Rule}, Op{Kind: RemoveRule, Group: g, Rule: r.Rule})
+			add(r.Span, Op{Kind: AddRule, Group: g, Rule: r.Rule, Expires: t.Deadline(g, r.Rule)}, Op{Kind: RemoveRule, Group: g, Rule: r.Rule})
 		}
+	}
+	for block, to := range t.Blocks {
+		add(Span{To: to}, Op{Kind: AddBlock, Rule: block.Rule()}, Op{Kind: RemoveBlock, Rule: block.Rule()})
 	}
 	slices.SortStableFunc(later, func(x, y edit) int { return cmp.Compare(x.version, y.version) })
 	for _, e := range later {

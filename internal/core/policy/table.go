@@ -15,6 +15,8 @@ import (
 // the few facts that start or end within the window have versions, and those wait in two queues.
 type Table struct {
 	floor       id.Version
+	blocks      *blockList // nil for most tenants
+	deadlines   Deadlines
 	vms         flat.Map[Addr, packedVM]
 	groups      flat.Map[id.Group, group]
 	vmChanges   queue[vmChange]
@@ -38,6 +40,9 @@ func (t *Table) Empty() bool {
 	if t.Len() > 0 {
 		return false
 	}
+	for range t.Blocks {
+		return false
+	}
 	for range t.Groups() {
 		return false
 	}
@@ -56,7 +61,10 @@ func (t *Table) Apply(v id.Version, op *Op) {
 		t.setRule(v, op.Group, packRule(&op.Rule), op.Kind == AddRule)
 	case ClearIngress:
 		t.clearIngress(v, op.Group)
+	case AddBlock, RemoveBlock:
+		t.setBlock(v, op.Rule.Block(), op.Kind == AddBlock)
 	}
+	t.deadlines.Follow(op)
 }
 
 // Advance raises the floor, never lowers it, and forgets the facts that have left the window.
@@ -65,13 +73,14 @@ func (t *Table) Advance(floor id.Version, ended func(*VM)) {
 	t.floor = max(t.floor, floor)
 	t.advanceVMs(ended)
 	t.advanceRules()
+	t.advanceBlocks()
 }
 
 // Clone returns a copy that later edits of either leave alone.
 func (t *Table) Clone() *Table {
 	c := &Table{
 		floor: t.floor, vms: t.vms.Clone(), groups: t.groups.Clone(), vmChanges: t.vmChanges.clone(), ruleChanges: t.ruleChanges.clone(),
-		aliased: t.aliased.clone(), sweepAt: t.sweepAt, wide: t.wide.clone(),
+		aliased: t.aliased.clone(), sweepAt: t.sweepAt, wide: t.wide.clone(), blocks: t.blocks.clone(), deadlines: t.deadlines.clone(),
 	}
 	for _, g := range c.groups.All() {
 		g.rules = slices.Clone(g.rules)
@@ -82,7 +91,7 @@ func (t *Table) Clone() *Table {
 	return c
 }
 
-// Effect says whether a change ends facts, starts facts, or both.
+// Effect says whether a change takes access away, gives some, or both.
 type Effect struct {
 	Revokes bool `cbor:"1,keyasint,omitempty"`
 	Grants  bool `cbor:"2,keyasint,omitempty"`
@@ -94,8 +103,8 @@ func (t *Table) Effect(ops []Op) Effect {
 	for i := range ops {
 		op := &ops[i]
 		if op.Kind != PutVM {
-			e.Grants = e.Grants || op.Kind == AddRule
-			e.Revokes = e.Revokes || op.Kind != AddRule
+			grants := op.Kind == AddRule && !t.shortens(op) || op.Kind == RemoveBlock
+			e.Grants, e.Revokes = e.Grants || grants, e.Revokes || !grants
 			continue
 		}
 		old := t.Newest(op.VM.Addr)

@@ -36,6 +36,7 @@ const (
 	TunnelPort
 	ICMPError
 	Closed
+	Blocked
 	// TooCostly is no answer: the window may allow the flow.
 	TooCostly
 )
@@ -52,6 +53,7 @@ func (v Verdict) String() string {
 		TunnelPort:    "the tunnel between hosts uses that UDP port, so it is closed at every outside address",
 		ICMPError:     "an ICMP error passes with the flow that it quotes, and by no rule",
 		Closed:        "the address is in a network that the operator has not opened to VMs",
+		Blocked:       "a block denies the flow, whatever the rules say",
 		TooCostly:     "the rules and groups have changed too often in the window to be judged in time",
 	}[v]
 }
@@ -81,6 +83,9 @@ func (t *Table) JudgeSince(first id.Version, f Flow, limit int) (Verdict, int) {
 		return Unbound, 0
 	}
 	s := sweep{Table: t, floor: max(t.floor, first), proto: f.Proto, port: f.Port, masqueraded: f.Masqueraded, limit: limit}
+	if s.blocked(&f) {
+		return Blocked, s.effort
+	}
 	// Each side is allowed from its version on.
 	egress, ingress := id.Forever, id.Forever
 	if fromVM == 0 {

@@ -172,7 +172,7 @@ func (l *Ledger) resend(w *window, crossed []crossing, common []byte, local *Loc
 	ops = slices.Grow(ops, len(rules))
 	for _, r := range rules {
 		if r.Direction == policy.Ingress {
-			ops = append(ops, policy.Op{Kind: policy.AddRule, Group: target, Rule: r})
+			ops = append(ops, policy.Op{Kind: policy.AddRule, Group: target, Rule: r, Expires: w.table.Deadline(target, r)})
 		}
 	}
 	local.add(l.version, gained, ops...)

@@ -146,6 +146,10 @@ func (w *window) indexRules() {
 
 // concern adds the hosts of an edit to the scope, and takes an edit of rules into the index. It comes before the table's edit.
 func (l *Ledger) concern(w *window, op *policy.Op) {
+	if op.Kind == policy.AddBlock || op.Kind == policy.RemoveBlock {
+		l.scoper.all = true // a block is of every VM
+		return
+	}
 	if op.Kind == policy.AddRule || op.Kind == policy.RemoveRule {
 		g := w.groups[op.Group]
 		l.scoper.addGroup(g)

@@ -62,6 +62,7 @@ type State struct {
 	// Behind is that of the last update. It is stored in the same commit as the head.
 	Behind policy.Lags
 	Memo   []byte
+	Expiry policy.Expiry
 	// Tenants are those that it holds, in no order.
 	Tenants []id.Tenant
 	// NATAddr is the address that the host's VMs are masqueraded as, or zero if the filter has no way to the outside.

@@ -50,6 +50,7 @@ type stream struct {
 	rng     *rand.Rand
 	guests  []*guest // red's, and then one of blue's
 	flows   []conversation
+	blocks  []policy.Block // red's
 	counted map[*guest]packet.Drops
 	// seenAs has where each masqueraded flow last came from. Each filter draws its own ports, so only their effects are compared.
 	seenAs map[callKey]packet.Header
@@ -93,6 +94,8 @@ func (s *stream) step() (did, result string) {
 		did = s.update()
 	case n < 13:
 		did = s.upset()
+	case n < 14:
+		did = s.retime()
 	case n < 27 || len(s.flows) == 0:
 		did = s.begin()
 	case n < 32 && s.answer != nil:
@@ -186,6 +189,9 @@ func (s *stream) update() string {
 	}
 	if s.rng.IntN(6) == 0 {
 		s.refloat()
+	}
+	if s.rng.IntN(6) == 0 {
+		s.reblock()
 	}
 	hosts := pick(s.rng, s.hosts(), s.hosts(), s.hosts()[:1], s.hosts()[1:])
 	s.raiseFloor(s.head()-id.Version(pick(s.rng, 0, 0, 1, 3)), hosts...)

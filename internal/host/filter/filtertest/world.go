@@ -64,6 +64,7 @@ type host struct {
 	Host
 	id          id.Host
 	head, floor id.Version
+	time        policy.Time
 }
 
 type guest struct {
@@ -125,7 +126,7 @@ func (w *world) raiseFloor(floor id.Version, hosts ...*host) {
 	w.net.Settle()
 	for _, h := range hosts {
 		h.floor = max(h.floor, floor)
-		u := &policy.Update{Epoch: epoch, From: h.head, To: w.head()}
+		u := &policy.Update{Epoch: epoch, From: h.head, To: w.head(), Time: h.time}
 		for _, tenant := range tenants {
 			u.Edits = append(u.Edits, policy.Edit{Tenant: tenant, Floor: h.floor, Ops: w.opsAfter(tenant, h.head)})
 		}
@@ -139,7 +140,7 @@ func (w *world) reset(h *host) {
 	w.t.Helper()
 	w.net.Settle()
 	u := w.snapshot(h.floor)
-	u.Network.KnownNAT = h.Tunnel().Addr
+	u.Network.KnownNAT, u.Time = h.Tunnel().Addr, h.time
 	w.must(h.Apply(u))
 	h.head = w.head()
 }

@@ -209,6 +209,7 @@ func (f *Filter) State() (filter.State, error) {
 	in, held := f.instance, &f.instance.tables.Held
 	s := filter.State{Token: in.state.Token, Epoch: held.Epoch, Head: held.Head, Behind: slices.Clone(held.Behind), Memo: bytes.Clone(in.memo), Tenants: held.Tenants()}
 	s.NATAddr, s.Faults = f.cfg.NAT.Addr, *f.faults.Load()
+	s.Expiry = in.tables.Expiry()
 	if in.state.Lease != 0 {
 		s.LeasedUntil = time.Unix(0, int64(in.state.Lease))
 	}

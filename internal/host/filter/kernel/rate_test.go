@@ -102,7 +102,7 @@ type bed struct {
 
 // newBed builds hosts that hold the crowd, or else plain ones by a script.
 // The VMs are in 16 more groups, which have the given number of rules between them. None of those allows their traffic.
-func newBed(b *testing.B, plain string, rules int, shape func(*crowd, *policy.Rule)) bed {
+func newBed(b *testing.B, plain string, rules int, shape func(*crowd, *policy.Rule), more ...policy.Op) bed {
 	n, c := newTestNetwork(b, nil), newCrowd()
 	vms := []*policy.VM{&c.vms[0][0], &c.vms[0][crowdHosts], &c.vms[0][1]}
 	if rules > 0 {
@@ -117,6 +117,7 @@ func newBed(b *testing.B, plain string, rules int, shape func(*crowd, *policy.Ru
 		}
 	}
 	c.rules[0] = append(c.rules[0], addRule(large, allEgress), addRule(large, ingress(large, policy.UDP, 53)), addRule(large, ingress(large, policy.TCP, 53)))
+	c.rules[0] = append(c.rules[0], more...)
 	var networks [2]driver.Network
 	for i := range networks {
 		if plain != "" {
@@ -227,6 +228,16 @@ func BenchmarkSmallPackets(b *testing.B) {
 	})
 }
 
+func besideNoBlocks(b *testing.B, do func(*testing.B, talker, talker) time.Duration) {
+	compare(b, [2]string{"no-blocks", "10000-blocks"}, newBed(b, "", 0, nil).talk(b, do)[:2], newBed(b, "", 0, nil, newCrowd().blocks(10_000)...).talk(b, do)[:2])
+}
+
+func BenchmarkSmallPacketsBesideBlocks(b *testing.B) {
+	besideNoBlocks(b, func(b *testing.B, from, to talker) time.Duration {
+		return carry(b, to, slices.Repeat([]int{from.udp}, burst)...)
+	})
+}
+
 // The shapes of a long list of rules. None matches UDP port 53 between the talkers, and in each some rules come near.
 var shapes = map[string]func(c *crowd, r *policy.Rule){
 	"Mixed": func(c *crowd, r *policy.Rule) {
@@ -254,6 +265,7 @@ func BenchmarkFirstPacket(b *testing.B) {
 		}
 		return carry(b, to, sockets...)
 	}
+	b.Run("Blocks", func(b *testing.B) { besideNoBlocks(b, first) })
 	for name, shape := range shapes {
 		b.Run(name, func(b *testing.B) {
 			compare(b, [2]string{"20-rules", "20000-rules"}, newBed(b, "", 20, shape).talk(b, first)[:2], newBed(b, "", 20_000, shape).talk(b, first)[:2])

@@ -75,6 +75,17 @@ func (c *crowd) rule(g id.Group, d policy.Direction) policy.Op {
 	return policy.Op{Kind: policy.AddRule, Group: g, Rule: r}
 }
 
+// blocks draws a list like the published ones: mostly single addresses, and some networks of each size. None holds a VM or the outside's talker.
+func (c *crowd) blocks(n int) (ops []policy.Op) {
+	for range n {
+		bits := min(32, uint8(10+c.IntN(100)))
+		b := policy.Block{Direction: policy.Both, Proto: policy.AnyProto, Hi: 65535, CIDR: policy.Addr(16<<24 + c.Uint32N(160<<24)).Network(bits)}
+		ops = append(ops, policy.Op{Kind: policy.AddBlock, Rule: b.Rule()})
+	}
+	slices.SortFunc(ops, func(a, b policy.Op) int { return a.Rule.Block().Compare(b.Rule.Block()) })
+	return ops
+}
+
 func (c *crowd) load(tb testing.TB, t int) policy.Load {
 	ops := slices.Clone(c.rules[t])
 	for _, vm := range c.vms[t] {
@@ -121,6 +132,15 @@ func (c *crowd) swapper(g id.Group, d policy.Direction) func() []policy.Op {
 	}
 }
 
+func (c *crowd) blockSwapper() func() []policy.Op {
+	last := c.blocks(1)[0]
+	return func() []policy.Op {
+		gone := last
+		gone.Kind, last = policy.RemoveBlock, c.blocks(1)[0]
+		return []policy.Op{gone, last}
+	}
+}
+
 func timed(tb testing.TB, do func() error) time.Duration {
 	start := time.Now()
 	must(tb, do())
@@ -139,7 +159,13 @@ func BenchmarkEdit(b *testing.B) {
 	}{
 		{"Member", func() []policy.Op { return []policy.Op{c.regroup(c.IntN(crowdVMs))} }},
 		{"Rule", c.swapper(large, policy.Ingress)},
+		{"RuleBeside10000Blocks", c.swapper(large, policy.Ingress)},
+		{"OneMoreBlock", c.blockSwapper()},
 	} {
+		if kind.name == "RuleBeside10000Blocks" {
+			u := c.step(c.blocks(10_000)...)
+			b.Log("10,000 blocks took", timed(b, func() error { return h.Filter.Apply(u) }))
+		}
 		b.Run(kind.name, func(b *testing.B) {
 			var times []time.Duration
 			for b.Loop() {

@@ -77,3 +77,24 @@ func TestTheNextAgentKnowsWhichTenantsAreBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNextAgentCanEndTheRulesThatExpire(t *testing.T) {
+	t.Parallel()
+	c, h := newCrowd(), newTestNetwork(t, nil).addHost(1)
+	c.vms[0] = c.vms[0][:10]
+	must(t, h.Apply(c.snapshot(t, 1)))
+	var ops []policy.Op
+	for i := range 20 {
+		ops = append(ops, c.rule(large-id.Group(i%2), policy.Ingress))
+		ops[i].Expires = policy.Time(100 + i)
+	}
+	must(t, h.Apply(c.step(ops...)))
+	must(t, h.Apply(c.step(c.blocks(10_000)...))) // The store moves.
+	for _, want := range []policy.Expiry{{Next: 100}, {Last: 104, Next: 105}, {Last: 119}} {
+		must(t, h.Apply(&policy.Update{Epoch: 1, From: c.head, To: c.head, Time: want.Last}))
+		h.restart()
+		if s, err := h.State(); err != nil || s.Expiry != want {
+			t.Errorf("it is told of %+v, and not of %+v: %v", s.Expiry, want, err)
+		}
+	}
+}

@@ -83,7 +83,7 @@ func (c *Core) State() (filter.State, error) {
 	defer c.mu.Unlock()
 	return filter.State{
 		Token: c.cfg.Token, Epoch: c.set.Epoch, Head: c.set.Head, Behind: slices.Clone(c.set.Behind), Memo: bytes.Clone(c.memo),
-		Tenants: c.set.Tenants(), LeasedUntil: c.until,
+		Tenants: c.set.Tenants(), LeasedUntil: c.until, Expiry: c.set.Expiry(),
 	}, nil
 }
 

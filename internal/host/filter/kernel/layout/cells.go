@@ -50,20 +50,24 @@ const (
 	BindingKey Key = (iota + 1) << 32 // by address: a binding
 	IngressKey                        // by group: a tree of rules
 	EgressKey
-	FloatingKey // by address of a VM on this host: a fact of its floating address, and the version since which it has had that
+	FloatingKey   // by address of a VM on this host: a fact of its floating address, and the version since which it has had that
+	BlocksKey     // by BlockShelf: a tree of blocks, each from version zero
+	BlockKindsKey // a fact: the BlockKind of every shelf that has had a block
+	DeadlinesKey  // by group: Bytes, as policy.Deadlines.Encode writes them
 )
 
 // The kinds of record in the fleet's store. All but the trees are facts.
 const (
 	HeadKey          Key = (iota + 32) << 32 // the epoch and the head
 	SecretsKey                               // one, so that the fact is present, and then policy.Secrets
-	TenantKey                                // by tenant: its StoreRef, its floor and a checkpoint
+	TenantKey                                // by tenant: its StoreRef, its floor, a checkpoint and its kinds of block
 	LocalKey                                 // by address of a VM on this host: its tenant and, if that is a floating address, its own
 	RouteKey                                 // by host: its tunnel's address and port, its NAT address and RestsFor
 	TunnelAddrKey                            // by address: how many routes have it, and how many masquerade as it
 	TunnelPortKey                            // by port: how many routes have it
 	BehindKey                                // by tenant that lacks changes up to the head: one, and its own head
 	KnownNATKey                              // policy.Network.KnownNAT
+	ExpiredKey                               // policy.Expiry.Last
 	PoolsKey                                 // a tree of the pools that are not floating
 	FloatingPoolsKey                         // a tree
 	ReservedKey                              // a tree of the controllers, and of the blocks that are not unicast
@@ -83,6 +87,23 @@ type Fact struct {
 	Record
 	Values [6]uint64
 }
+
+// Bytes starts a record whose later cells hold so many bytes. Only the next agent reads it.
+type Bytes struct {
+	Record
+	Len uint64
+}
+
+// BlockShelf picks the tree of one direction's blocks on a policy.Block.Shelf. No shelf's address uses its last byte.
+func BlockShelf(d policy.Direction, shelf policy.Prefix) Key {
+	return BlocksKey | Key(shelf.Addr) | Key(shelf.Bits)<<2 | Key(d)
+}
+
+// BlockKind is a bit for all the shelves of one direction and size, so that the program looks only where the tenant has blocks.
+func BlockKind(d policy.Direction, shelfBits uint8) uint64 { return 1 << (shelfBits + uint8(d)) }
+
+// BlockKindsAt is the place of those bits in a tenant's fact.
+const BlockKindsAt = 4
 
 // Binding is one form of the VM at an address.
 type Binding struct {

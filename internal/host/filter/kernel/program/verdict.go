@@ -43,9 +43,11 @@ func (p *program) judgeWithinShare() *uint64 {
 // judge is policy.Table.JudgeWithin, for the flow.
 func (p *program) judge() *uint64 {
 	return p.function("judge", func() {
-		q, floor := &p.query, p.firstUnjudged()
+		tenant := p.tenantFact()
+		q, floor, blockKinds := &p.query, p.firstUnjudged(tenant), p.Var(&tenant.Values[layout.BlockKindsAt])
 		p.Set(&q.service, or(shl(&p.flow.proto, 16), &p.flow.service))
 		p.Set(&q.effort, 0)
+		p.checkBlocks(blockKinds)
 		// Each side is allowed from its version on.
 		from, egress := p.beginSide(&p.flow.from)
 		to, ingress := p.beginSide(&p.flow.to)
@@ -63,11 +65,16 @@ func (p *program) judge() *uint64 {
 	})
 }
 
-// firstUnjudged is the floor or, if the flow's record was stamped since the tenant's checkpoint, that checkpoint's version.
-func (p *program) firstUnjudged() *uint64 {
-	first, found := p.Var(&p.floor), p.find(&p.fleet, or(layout.TenantKey, &p.tenant))
+func (p *program) tenantFact() *layout.Fact {
+	found := p.find(&p.fleet, or(layout.TenantKey, &p.tenant))
 	p.If(eq(found, 0), p.Abort)
-	c := bpf.As[layout.Checkpoint](&cellOf[layout.Fact](p, &p.fleet, found).Values[2])
+	return cellOf[layout.Fact](p, &p.fleet, found)
+}
+
+// firstUnjudged is the floor or, if the flow's record was stamped since the tenant's checkpoint, that checkpoint's version.
+func (p *program) firstUnjudged(tenant *layout.Fact) *uint64 {
+	first := p.Var(&p.floor)
+	c := bpf.As[layout.Checkpoint](&tenant.Values[2])
 	p.SetIf(all(ge(shr(&p.flow.control, layout.StampShift), &c.Update), gt(&c.Version, first), eq(&p.flow.masqueraded, 0)), first, &c.Version)
 	return first
 }

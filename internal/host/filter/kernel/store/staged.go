@@ -66,16 +66,23 @@ func listsOf(ops []byte) ruleLists {
 		if op.Kind == policy.PutVM || op.Kind == policy.DeleteVM {
 			continue
 		}
-		k := layout.IngressKey | layout.Key(op.Group)
-		if op.Rule.Direction == policy.Egress {
-			k = layout.EgressKey | layout.Key(op.Group)
-		}
+		k := treeOf(op)
 		if lists[k] == nil {
 			lists[k] = new(ruleList)
 		}
 		lists[k].note(d.Version, op)
 	}
 	return lists
+}
+
+func treeOf(op *policy.Op) layout.Key {
+	switch {
+	case op.Kind == policy.AddBlock || op.Kind == policy.RemoveBlock:
+		return layout.BlockShelf(op.Rule.Direction, op.Rule.Block().Shelf())
+	case op.Rule.Direction == policy.Egress:
+		return layout.EgressKey | layout.Key(op.Group)
+	}
+	return layout.IngressKey | layout.Key(op.Group)
 }
 
 // start gives each list the rules that it has now.

@@ -145,7 +145,7 @@ func (s *store) append(cells []layout.Cell) uint32 {
 
 // put adds a record, and fills in the start of its first cell.
 func (s *store) put(k layout.Key, cells []layout.Cell) error {
-	if err := s.reserve(len(cells)); err != nil {
+	if err := s.reserve(1, len(cells)); err != nil {
 		return err
 	}
 	r := layout.Record{Update: s.update, Replaces: s.find(k), Cells: uint32(len(cells))}
@@ -157,12 +157,12 @@ func (s *store) put(k layout.Key, cells []layout.Cell) error {
 	return nil
 }
 
-// reserve makes space for a key and some cells. The numbers of all cells may change.
-func (s *store) reserve(cells int) error {
-	if h := s.header(); int(h.Used)+cells <= len(s.cells) && h.Keys < 1<<s.bits*5/8 {
+// reserve makes space for some keys and cells. The numbers of all cells may change.
+func (s *store) reserve(keys, cells int) error {
+	if h := s.header(); int(h.Used)+cells <= len(s.cells) && int(h.Keys)+keys <= 1<<s.bits*5/8 {
 		return nil
 	}
-	old, keys, used := *s, 0, 0
+	old, used := *s, 0
 	for k, n := range old.all {
 		if old.needs(k, n) {
 			for keys++; n != 0; n = old.earlier(k, n) {
@@ -199,7 +199,7 @@ func (s *store) needs(k layout.Key, n uint32) bool {
 		return !b.Ended() || b.From > s.floor
 	case layout.PoolsKey, layout.FloatingPoolsKey, layout.ReservedKey, layout.ClosedKey, layout.ResolversKey:
 		return true // The program drops a packet that finds one of these missing, even if it was empty.
-	case layout.IngressKey, layout.EgressKey:
+	case layout.IngressKey, layout.EgressKey, layout.BlocksKey:
 		return at[layout.Node](s, n).To > s.floor
 	case layout.FloatingKey:
 		b := s.find(layout.BindingKey | layout.Key(uint32(k)))

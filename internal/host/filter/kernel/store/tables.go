@@ -28,7 +28,8 @@ type Tables struct {
 	// floating has every floating address that leads to a VM on this host, or will once its floor has moved.
 	floating map[policy.Addr]struct{}
 	// BeforeCommit, unless it is nil, is told every floating address that the update may put in force, with those that already are.
-	BeforeCommit func(floating []policy.Addr)
+	BeforeCommit          func(floating []policy.Addr)
+	expiry, expiryInForce policy.Expiry
 	// Failed says that the stores hold a part of an update.
 	Failed bool
 	// replaced has the slots that the next commit puts out of use, and added those that were filled since the last.
@@ -63,6 +64,7 @@ func (t *Tables) open(slots []uint32) (err error) {
 		return err
 	}
 	inUse, head := map[uint32]bool{t.fleet.ref.Slot(): true}, t.fleet.fact(layout.HeadKey)
+	t.expiry.Last = policy.Time(t.fleet.fact(layout.ExpiredKey)[0])
 	held := &policy.Update{Reset: true, Epoch: id.Epoch(head[0]), To: id.Version(head[1])}
 	for k := range t.fleet.all {
 		if k.Kind() == layout.LocalKey && t.fleet.fact(k)[1] != 0 {
@@ -77,7 +79,8 @@ func (t *Tables) open(slots []uint32) (err error) {
 				return err
 			}
 			s.floor, inUse[s.ref.Slot()] = id.Version(f[1]), true
-			t.tenants[id.Tenant(k)] = &tenant{store: s, host: t.state.Host}
+			t.tenants[id.Tenant(k)] = &tenant{store: s, host: t.state.Host, deadlines: s.savedDeadlines()}
+			t.noteDeadlines(t.tenants[id.Tenant(k)])
 			held.Loads = append(held.Loads, policy.Load{Tenant: id.Tenant(k)})
 		}
 	}
@@ -131,7 +134,7 @@ func (t *Tables) Apply(u *policy.Update) error {
 	if t.Failed && !u.Reset {
 		return fmt.Errorf("%w: the filter needs a snapshot after an update that failed", policy.ErrOutOfOrder)
 	}
-	t.Failed = true
+	t.expiryInForce, t.Failed = t.Expiry(), true
 	if u.Reset {
 		t.letGo()
 		// Nothing leads to what an update that failed has left, and this one may need the slots.
@@ -142,7 +145,7 @@ func (t *Tables) Apply(u *policy.Update) error {
 		if err != nil {
 			return err
 		}
-		t.fleet = fleet
+		t.fleet, t.expiry.Last = fleet, 0
 	}
 	if err := errors.Join(t.Write(u), t.publish(t.fleet)); err != nil {
 		return fmt.Errorf("changing the kernel's tables: %w", err)
@@ -160,7 +163,7 @@ func (t *Tables) Apply(u *policy.Update) error {
 // Write is the part of apply that comes before the commit, and so has no effect on packets.
 func (t *Tables) Write(u *policy.Update) error {
 	t.fleet.update = t.committed() + 1
-	return errors.Join(t.editFleet(u), t.noteBehind(u.Behind), t.editTenants(u))
+	return errors.Join(t.editFleet(u), t.noteBehind(u.Behind), t.editTenants(u), t.expire(u))
 }
 
 // Holders says whether this host's route has an address, as its tunnel's or its NAT address, and whether another's has.
@@ -310,7 +313,8 @@ func (t *Tables) editTenant(e policy.Edit) error {
 	tenant.update = t.fleet.update
 	err := errors.Join(tenant.edit(e.Ops, e.Floor), t.publish(tenant.store))
 	settled := tenant.checkpoint()
-	err = errors.Join(err, t.fleet.setFact(layout.TenantKey|layout.Key(e.Tenant), uint64(tenant.ref), uint64(tenant.floor), settled.Update, uint64(settled.Version)))
+	err = errors.Join(err, t.fleet.setFact(layout.TenantKey|layout.Key(e.Tenant), uint64(tenant.ref), uint64(tenant.floor), settled.Update, uint64(settled.Version), tenant.blockKinds()))
+	t.noteDeadlines(tenant)
 	for _, a := range tenant.moved {
 		if b, _ := tenant.binding(a); b.On(tenant.host) {
 			err = errors.Join(err, t.fleet.setFact(layout.LocalKey|layout.Key(a), uint64(e.Tenant)), t.leadTo(e.Tenant, a))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"unsafe"
@@ -28,6 +29,8 @@ type tenant struct {
 	newest        id.Version
 	settled, next layout.Checkpoint
 	turns         int
+
+	deadlines policy.Deadlines
 }
 
 const checkpointTurns = 32
@@ -53,11 +56,19 @@ func loadTenant(outerMap *outermap.Map, host id.Host, table *policy.Table) (*ten
 func (t *tenant) edit(ops []byte, floor id.Version) error {
 	t.floor = max(t.floor, floor)
 	lists := t.trees(ops)
+	var retimed []id.Group
+	var blockKinds uint64
 	var d policy.Decoder
 	for d.Reset(ops); d.Next(); {
 		op := &d.Op
 		if d.Version != t.newest {
 			t.newest, t.turns = d.Version, t.turns-1
+		}
+		if op.Kind == policy.AddBlock {
+			blockKinds |= layout.BlockKind(op.Rule.Direction, op.Rule.Block().Shelf().Bits)
+		}
+		if t.deadlines.Follow(op) {
+			retimed = append(retimed, op.Group)
 		}
 		if op.Kind == policy.PutVM || op.Kind == policy.DeleteVM {
 			err := t.rebind(d.Version, op)
@@ -69,11 +80,24 @@ func (t *tenant) edit(ops []byte, floor id.Version) error {
 			}
 		}
 	}
+	return errors.Join(t.putTrees(lists), t.addBlockKinds(blockKinds), t.saveDeadlines(retimed))
+}
+
+func (t *tenant) addBlockKinds(kinds uint64) error {
+	if kinds == 0 || kinds&^t.blockKinds() == 0 {
+		return nil
+	}
+	return t.setFact(layout.BlockKindsKey, kinds|t.blockKinds())
+}
+
+func (t *tenant) blockKinds() uint64 { return t.fact(layout.BlockKindsKey)[0] }
+
+func (t *tenant) putTrees(lists ruleLists) error {
 	cells := 0
 	for _, l := range lists {
 		cells += len(l.tree)
 	}
-	err := t.reserve(cells) // so that the store moves once at most
+	err := t.reserve(len(lists), cells) // so that the store moves once at most
 	for k, l := range lists {
 		if err == nil {
 			err = t.put(k, l.tree)
@@ -100,7 +124,7 @@ func (t *tenant) binding(a policy.Addr) (layout.Binding, uint32) {
 
 func (t *tenant) rebind(v id.Version, op *policy.Op) error {
 	var cells [3]layout.Cell
-	if err := t.reserve(len(cells)); err != nil {
+	if err := t.reserve(1, len(cells)); err != nil {
 		return err
 	}
 	vm, b, size := &op.VM, bpf.As[layout.Binding](&cells), 1

@@ -137,8 +137,15 @@ type ruleEdit struct {
 }
 
 func (l *ruleList) note(v id.Version, op *policy.Op) {
-	l.edits = append(l.edits, ruleEdit{ruleBox(&op.Rule), v, op.Kind})
-	if op.Kind == policy.AddRule {
+	kind := op.Kind
+	switch kind {
+	case policy.AddBlock: // It counts for the whole window.
+		kind, v = policy.AddRule, 0
+	case policy.RemoveBlock:
+		kind = policy.RemoveRule
+	}
+	l.edits = append(l.edits, ruleEdit{ruleBox(&op.Rule), v, kind})
+	if kind == policy.AddRule {
 		l.adds++
 	}
 }

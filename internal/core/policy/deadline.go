@@ -1,0 +1,164 @@
+package policy
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// The leader logs the end of a rule that expires, as a change like any other. Hosts are told its deadline only so that
+// they can end it by themselves while no controller does. A deadline is no part of a rule's identity, and no verdict reads it.
+
+// Time is a time of day in Unix milliseconds. As a deadline, zero stands for none.
+type Time int64
+
+// Before orders deadlines, with none after every other.
+func (t Time) Before(u Time) bool { return uint64(t-1) < uint64(u-1) }
+
+// Sooner returns the earlier of two deadlines.
+func (t Time) Sooner(u Time) Time {
+	if u.Before(t) {
+		return u
+	}
+	return t
+}
+
+// Passed reports whether there is a deadline, and it is no later than now.
+func (t Time) Passed(now Time) bool { return t != 0 && t <= now }
+
+// Expiry is how far a host has got with ending rules by itself.
+type Expiry struct {
+	// Next is no later than the earliest deadline of a rule that it holds. An update whose Time has reached it moves it on.
+	Next Time
+	// Last is the latest deadline of a rule that it has ended since its last reset. Only a reset brings back one that it ended too soon.
+	Last Time
+}
+
+// Deadlines are those of one tenant's newest rules. The zero value has none.
+type Deadlines struct {
+	byGroup map[id.Group]map[packedRule]Time
+	next    Time
+}
+
+// Next is no later than the earliest deadline.
+func (d *Deadlines) Next() Time { return d.next }
+
+// Of returns a rule's deadline.
+func (d *Deadlines) Of(g id.Group, r Rule) Time { return d.byGroup[g][packRule(&r)] }
+
+// Follow takes each of the tenant's ops, and reports whether it changed a deadline.
+func (d *Deadlines) Follow(op *Op) (changed bool) {
+	if op.Kind == AddRule && op.Expires != 0 {
+		d.set(op.Group, packRule(&op.Rule), op.Expires)
+		return true
+	}
+	if d.byGroup == nil {
+		return false
+	}
+	rules := d.byGroup[op.Group]
+	had := len(rules)
+	switch op.Kind {
+	case AddRule, RemoveRule:
+		delete(rules, packRule(&op.Rule))
+	case ClearIngress:
+		maps.DeleteFunc(rules, func(r packedRule, _ Time) bool { return r.direction == Ingress })
+	}
+	if len(rules) == 0 {
+		delete(d.byGroup, op.Group)
+	}
+	if len(d.byGroup) == 0 {
+		*d = Deadlines{}
+	}
+	return len(rules) < had
+}
+
+func (d *Deadlines) set(g id.Group, r packedRule, at Time) {
+	if d.byGroup == nil {
+		d.byGroup = map[id.Group]map[packedRule]Time{}
+	}
+	if d.byGroup[g] == nil {
+		d.byGroup[g] = map[packedRule]Time{}
+	}
+	d.byGroup[g][r], d.next = at, d.next.Sooner(at)
+}
+
+// Encode returns the ops from which Follow learns one group's deadlines again.
+func (d *Deadlines) Encode(g id.Group) (ops []byte) {
+	for r, at := range d.byGroup[g] {
+		ops = AppendOp(ops, &Op{Kind: AddRule, Group: g, Rule: r.unpack(), Expires: at})
+	}
+	return ops
+}
+
+// Expire returns the change, if any, that removes the rules whose time is up. The caller must apply it.
+// It takes the tenant's head as its version, so it denies at once, and no later change from the controllers is skipped.
+func (x *Expiry) Expire(d *Deadlines, now Time, head id.Version) []byte {
+	if !d.next.Passed(now) {
+		return nil
+	}
+	var ops []Op
+	d.next = 0
+	for g, rules := range d.byGroup {
+		for r, at := range rules {
+			if at.Passed(now) {
+				ops, x.Last = append(ops, Op{Kind: RemoveRule, Group: g, Rule: r.unpack()}), max(x.Last, at)
+			} else {
+				d.next = d.next.Sooner(at)
+			}
+		}
+	}
+	if ops == nil {
+		return nil
+	}
+	slices.SortFunc(ops, func(a, b Op) int { return cmp.Or(cmp.Compare(a.Group, b.Group), a.Rule.Compare(b.Rule)) })
+	return AppendChange(nil, head, ops...)
+}
+
+func (d Deadlines) clone() Deadlines {
+	d.byGroup = maps.Clone(d.byGroup)
+	for g, rules := range d.byGroup {
+		d.byGroup[g] = maps.Clone(rules)
+	}
+	return d
+}
+
+// Deadline returns that of one of the newest version's rules.
+func (t *Table) Deadline(g id.Group, r Rule) Time { return t.deadlines.Of(g, r) }
+
+// shortens reports whether an AddRule only brings the end of a rule forward.
+func (t *Table) shortens(op *Op) bool {
+	if op.Expires == 0 || !op.Expires.Before(t.Deadline(op.Group, op.Rule)) {
+		return false
+	}
+	g, r := t.groups.Get(op.Group), packRule(&op.Rule)
+	if _, steady := g.search(r); steady {
+		return true
+	}
+	for c := range t.living(&g) {
+		if c.rule == r {
+			return true
+		}
+	}
+	return false
+}
+
+// Expiry is of all the held tenants.
+func (s *Set) Expiry() Expiry { return s.expiry }
+
+// expire removes every rule whose time is up.
+func (s *Set) expire(now Time) {
+	if !s.expiry.Next.Passed(now) {
+		return
+	}
+	s.expiry.Next = 0
+	for tenant, t := range s.tables.All() {
+		s.edit(*t, s.expiry.Expire(&(*t).deadlines, now, s.HeadOf(tenant)), 0)
+	}
+}
+
+func (s *Set) edit(t *Table, ops []byte, floor id.Version) {
+	t.edit(&s.decoder, ops, floor)
+	s.expiry.Next = s.expiry.Next.Sooner(t.deadlines.next)
+}
