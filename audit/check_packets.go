@@ -107,7 +107,7 @@ func (c *checker) describe(p *packet, to int, format string, args ...any) func()
 	}
 }
 
-var neverPasses = map[packetKind]string{forged: confined, stray: strays, hairpin: theWall}
+var neverPasses = map[packetKind]string{forged: confined, stray: strays}
 
 // deliveries checks that every packet that arrived had the right to.
 //
@@ -154,6 +154,10 @@ func (c *checker) deliveries() {
 	}
 	for _, p := range packets {
 		c.figures["packets sent"]++
+		if p.Kind == hairpin {
+			c.publicCall(p, advance)
+			continue
+		}
 		if len(p.Arrivals) == 0 {
 			c.countDenial(p, advance(c.inside(p, p.To).Tenant, p.Sent))
 		}
@@ -240,7 +244,7 @@ func (c *checker) drops() {
 		}
 	}
 	for _, p := range c.Packets {
-		if p.Left == 0 || neverPasses[p.Kind] != "" {
+		if p.Left == 0 || p.Kind == hairpin || neverPasses[p.Kind] != "" {
 			continue
 		}
 		from, to := c.Guests[p.From], c.Guests[p.To]

@@ -119,6 +119,16 @@ func throttledAfterOutage(at instant, revokes bool) func(*record) {
 	}
 }
 
+// calledFromInside has another tenant's masqueraded VM reach web by a floating address.
+func calledFromInside(port uint16, at instant) func(*record) {
+	return func(r *record) {
+		floated(stranger, web, floating, at, true)(r)
+		p := r.Packets[len(r.Packets)-1]
+		p.Kind, p.Port, p.Public = hairpin, port, netip.MustParseAddrPort(floating)
+		p.Arrivals[0].Source = netip.MustParseAddrPort("192.0.2.11:20000")
+	}
+}
+
 func (r *record) overload() {
 	r.Faults = append(r.Faults, &fault{Start: 50 * second, End: 60 * second, Recovered: 61 * second, Overload: true})
 }
@@ -281,7 +291,9 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 		"call from it by its last VM":            {floated(web, outside, floating, 51*second, true), []string{floats}},
 		"call from the host in its place":        {floated(web, outside, "192.0.2.11:9", 46*second, true), []string{floats}},
 		"call from a private address":            {floated(web, outside, "10.64.0.1:9", 51*second, true), []string{confined}},
-		"packet turned back at a router":         {func(r *record) { r.deliver(hairpin, web, db, 2, 50*second) }, []string{theWall}},
+		"another tenant's call to it":            {calledFromInside(2, 46*second), nil},
+		"the same on a closed port":              {calledFromInside(3, 46*second), []string{theWall}},
+		"the same to its last VM":                {calledFromInside(2, 51*second), []string{theWall}},
 		"wait before the leader fell":            {func(r *record) { r.powerCut(61 * second); r.revoke(48*second, 62*second) }, []string{prompt}},
 		"wait after a second election": {func(r *record) {
 			r.powerCut(61 * second)

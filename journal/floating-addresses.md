@@ -1,5 +1,7 @@
 # Floating addresses
 
+What this page says of the wall, and of VMs' calls to floating addresses, is superseded by [Public addresses](public-addresses.md).
+
 Release 0.2.3 gave the outside no way to find a VM, and two VMs on one host could not both send ESP to one gateway: behind the host's one address, a protocol with no ports has nothing to tell them apart.
 
 ## The fact

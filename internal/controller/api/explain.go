@@ -70,6 +70,8 @@ func (s *Server) explain(ctx context.Context, in *struct {
 type end struct {
 	vm   *state.VM
 	addr policy.Addr
+	// masqueraded says that the end is a VM of this cloud, which shows only its host's address.
+	masqueraded bool
 }
 
 // findEnd finds a VM by its id, name or address. Any other address stays bare, whoever has it.
@@ -87,6 +89,9 @@ func (c *caller) findEnd(st *state.State, field, ref string) (end, error) {
 func (e end) String() string {
 	if e.vm != nil {
 		return e.vm.Name
+	}
+	if e.masqueraded {
+		return "a VM with no floating address"
 	}
 	return e.addr.String()
 }
@@ -115,6 +120,8 @@ type question struct {
 	// machines is, for a question about the past, what state.Machines gave then.
 	machines iter.Seq[policy.Endpoint]
 	via      policy.Addr // the floating address by which the one VM and the outside speak
+	// arrival is the second flight of a call from one of the tenant's VMs to the floating address of one. The question is then the first.
+	arrival *question
 }
 
 // owns reports whether the address is one of the tenant's floating ones.
@@ -123,17 +130,24 @@ func (q *question) owns(addr policy.Addr) bool {
 	return f != nil && f.Tenant == q.tenant
 }
 
-// followFloating puts VMs in place of their floating addresses. Only the outside can call one.
+// followFloating puts VMs in place of their floating addresses.
 // It reports whether either end is the tenant's.
 func (q *question) followFloating() bool {
 	if v := q.st.Holder(q.from.addr); v != nil && q.owns(q.from.addr) {
-		if q.to.vm == nil && !q.owns(q.to.addr) {
+		if q.to.vm == nil {
 			q.via = q.from.addr
 		}
-		q.from = end{v, v.Addr}
+		q.from = end{vm: v, addr: v.Addr}
 	}
-	if v := q.st.Holder(q.to.addr); v != nil && q.owns(q.to.addr) && q.from.vm == nil {
-		q.via, q.to = q.to.addr, end{v, v.Addr}
+	if v := q.st.Holder(q.to.addr); v != nil && q.owns(q.to.addr) {
+		if q.from.vm == nil {
+			q.via, q.to = q.to.addr, end{vm: v, addr: v.Addr}
+		} else {
+			q.arrival = q.secondFlight(v)
+		}
+	}
+	if q.from.vm == nil && q.to.vm != nil && q.to.vm.Floating != 0 {
+		q.from.masqueraded = len(q.st.PublicPools()) > 0 && q.st.IsNAT(q.from.addr)
 	}
 	return q.from.vm != nil || q.to.vm != nil || q.owns(q.from.addr) || q.owns(q.to.addr)
 }
@@ -146,6 +160,9 @@ func (q *question) judge() (out client.Explanation) {
 		return client.Explanation{Allowed: true, InForce: true, Version: out.Version, Egress: self, Ingress: self}
 	}
 	out.Egress, out.Ingress = q.side(policy.Egress, q.from, q.to), q.side(policy.Ingress, q.to, q.from)
+	if q.arrival != nil && out.Ingress.Allowed {
+		q.judgeArrival(&out)
+	}
 	if out.Egress.Allowed && out.Ingress.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 {
 		q.masquerade(&out.Egress)
 	}
@@ -169,6 +186,22 @@ func (q *question) answer(s *Server) (out client.Explanation, holdUp string) {
 	if out = q.judge(); out.InForce {
 		return out, ""
 	}
+	holdUp = q.hinder(s, &out)
+	if q.arrival != nil {
+		holdUp = cmp.Or(holdUp, q.arrival.hinder(s, &out))
+	}
+	out.InForce = holdUp == "" && len(out.Obstacles) == 0
+	q.noteRoute(&out)
+	return out, holdUp
+}
+
+// hinder adds the obstacles to one flight, and returns what its tenant's rollout does to it.
+func (q *question) hinder(s *Server, out *client.Explanation) (holdUp string) {
+	note := func(format string, args ...any) {
+		if text := strings.TrimSuffix(fmt.Sprintf(format, args...), ": "); !slices.Contains(out.Obstacles, text) {
+			out.Obstacles = append(out.Obstacles, text)
+		}
+	}
 	table := func() *policy.Table { return q.st.Ledger().Table(q.tenant) } // it is built on demand, and a settled tenant needs none
 	moving := func() bool { return q.via != 0 && table().Floating(cmp.Or(q.from.vm, q.to.vm).Addr) != q.via }
 	switch {
@@ -187,7 +220,7 @@ func (q *question) answer(s *Server) (out client.Explanation, holdUp string) {
 		holdUp = "the revocation is not yet enforced on every host, so the flow may still pass"
 	}
 	if _, at := q.st.Ledger().Network(); (q.from.vm == nil || q.to.vm == nil) && q.st.Ledger().Oldest(id.Fleet) <= at {
-		out.Obstacles = append(out.Obstacles, "a change of the pools or of the open networks is not yet enforced on every host")
+		note("a change of the pools or of the open networks is not yet enforced on every host")
 	}
 	if out.Allowed {
 		for _, e := range []end{q.from, q.to} {
@@ -199,20 +232,21 @@ func (q *question) answer(s *Server) (out client.Explanation, holdUp string) {
 			}
 			seen := q.st.Seen(e.vm, s.backend.Sighting)
 			if status, reason := seen.Status, seen.Reason; status != state.StatusRunning {
-				out.Obstacles = append(out.Obstacles, strings.TrimSuffix(fmt.Sprintf("VM %s is %s: %s", e, status, reason), ": "))
+				note("VM %s is %s: %s", e, status, reason)
 			} else if reason == vm.AtFlowLimit && (e == q.to || q.to.vm == nil) {
-				out.Obstacles = append(out.Obstacles, fmt.Sprintf("VM %s is %s, but %s", e, status, reason))
+				note("VM %s is %s, but %s", e, status, reason)
 			}
 		}
 	}
 	if out.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 {
 		if host, _ := q.st.Host(q.from.vm.Host); slices.ContainsFunc(host.Faults, func(fault string) bool { return strings.HasPrefix(fault, nat.Stopped) }) {
-			out.Obstacles = append(out.Obstacles, fmt.Sprintf("VM %s has no floating address, and its host masquerades nothing until the operator mends what `palisade status` names", q.from))
+			note("VM %s has no floating address, and its host masquerades nothing until the operator mends what `palisade status` names", q.from)
+		}
+		if q.awaitsNAT() {
+			note("VM %s has no floating address, and calls none until every host has learnt its own host's new address", q.from)
 		}
 	}
-	out.InForce = holdUp == "" && len(out.Obstacles) == 0
-	q.noteRoute(&out)
-	return out, holdUp
+	return holdUp
 }
 
 // noteRoute names what an allowed call from the outside needs if no floating address carries it.
@@ -253,7 +287,7 @@ func (q *question) side(d policy.Direction, self, peer end) client.Side {
 		names = append(names, g.Name)
 		for _, r := range g.Rules {
 			switch {
-			case r.Matches(d, q.proto, q.port, peer.addr, peer.groups()):
+			case r.Matches(d, q.proto, q.port, peer.addr, peer.groups()) && (!peer.masqueraded || r.AdmitsAnyone()):
 				rule := describeRule(q.st, g, r)
 				out.Matches = append(out.Matches, client.Match{Group: client.GroupID(g.ID.String()), GroupName: g.Name, Rule: rule})
 				reason := fmt.Sprintf("%s is in %s, which allows %s", self, g.Name, ruletext.Format(rule))
@@ -279,6 +313,9 @@ func (q *question) side(d policy.Direction, self, peer end) client.Side {
 		missing := fmt.Sprintf("no rule of %s's groups (%s) allows %s", self, strings.Join(names, ", "), wanted)
 		out.Reason = strings.Join(append([]string{missing}, nearMisses...), "; ")
 	}
+	if peer.masqueraded && !out.Allowed {
+		out.Reason += "; such a caller shows only its host's address, so it takes a rule for 0.0.0.0/0"
+	}
 	return out
 }
 
@@ -287,14 +324,19 @@ func (q *question) side(d policy.Direction, self, peer end) client.Side {
 func (q *question) outsider(d policy.Direction, self end) (allowed bool, reason string) {
 	addr := self.addr
 	switch v := q.st.Holder(addr); {
+	case self.masqueraded && nat.Carries(q.proto, q.port):
+		return true, "VMs with no floating address call from there, each by its own rules"
 	case !q.owns(addr):
 	case v == nil:
 		return false, fmt.Sprintf("the floating address %s is attached to no VM", addr)
-	default:
-		return false, fmt.Sprintf("the floating address %s is for the outside; VMs reach %s at %s", addr, v.Name, v.Addr)
+	case !q.isPublic(addr): // The question is about the time before that upgrade.
+		return false, fmt.Sprintf("the floating address %s was for the outside alone", addr)
 	}
 	switch v := q.barred(d, self); v {
 	case policy.Allow:
+		if q.isPublic(addr) {
+			return true, fmt.Sprintf("%s is in a floating pool, so the rest is up to the rules of whoever has it", addr)
+		}
 		return true, fmt.Sprintf("%s is outside the pools, so it needs no rule", addr)
 	case policy.Unbound:
 		return false, fmt.Sprintf("%s is a pool address that none of the tenant's VMs has, and no rule reaches those", addr)
@@ -317,7 +359,7 @@ func (q *question) barred(d policy.Direction, self end) policy.Verdict {
 	var fleet policy.Fleet
 	if self.vm == nil {
 		fleet.Pools = q.st.PoolPrefixes() // for a question about the past, those of its time
-		fleet.Outside = q.st.Outside()
+		fleet.Floating, fleet.Outside = q.st.PublicPools(), q.st.Outside()
 		machines, portKnown := q.machines, false
 		if machines == nil {
 			machines = q.st.Machines
@@ -341,7 +383,7 @@ func (q *question) barred(d policy.Direction, self end) policy.Verdict {
 func (q *question) lately(table *policy.Table, d policy.Direction, self, peer end) bool {
 	if self.vm == nil && !table.Bound(self.addr) {
 		allowed, _ := q.outsider(d, self)
-		return allowed || q.owns(self.addr) && peer.vm == nil // it may just have been detached
+		return allowed || q.owns(self.addr) // it may just have been detached
 	}
 	return (self.vm == nil || q.barred(d, self) == policy.Allow) && table.MayAllow(d, self.addr, peer.addr, q.proto, q.port)
 }

@@ -79,8 +79,12 @@ func TestAFloatingAddressStandsForOneVM(t *testing.T) {
 		t.Errorf("of a call to a VM with no floating address, explain says %+v", e)
 	}
 	explains(acme, outsider, private, false, true, "attached to no VM")
-	explains(acme, "b", public, false, true, "for the outside")
-	explains(other, "b", public, false, true, "no rule reaches")
+	explains(acme, "b", public, true, true, "a is in default")
+	explains(acme, "a", public, true, true, "a is in default")
+	explains(acme, "b", private, false, true, "attached to no VM")
+	for _, heldOrFree := range []string{public, private, "192.168.7.200"} {
+		explains(other, "b", heldOrFree, true, true, "whoever has it")
+	}
 	c.Set(apitest.Faults{HostsSilent: true})
 	must(acme.AttachAddress(ctx, public, "b", client.NoWait()))
 	explains(acme, outsider, public, true, false, "b is in default")
@@ -94,6 +98,33 @@ func TestAFloatingAddressStandsForOneVM(t *testing.T) {
 	if f := must(acme.FloatingAddress(ctx, public)); f.VM != "" {
 		t.Errorf("it is still attached: %+v", f)
 	}
+}
+
+func TestExplainJudgesBothFlightsOfACallToAFloatingAddress(t *testing.T) {
+	t.Parallel()
+	c, ctx := apitest.Start(t), t.Context()
+	acme := c.NewTenant("acme")
+	must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: "203.0.113.0/24", Floating: true}))
+	for _, name := range []string{"site", "named", "masqueraded"} {
+		must(acme.CreateVM(ctx, client.VMSpec{Name: name}))
+	}
+	site := must(acme.TakeAddress(ctx, client.FloatingSpec{VM: "site"})).Results[0].Address
+	must(acme.TakeAddress(ctx, client.FloatingSpec{VM: "named"}))
+	admits := func(rule client.Rule, named, masqueraded bool) {
+		t.Helper()
+		rule.Direction, rule.Protocol = client.Ingress, client.Any
+		version := must(acme.AddRule(ctx, "default", rule)).Version
+		for caller, want := range map[string]bool{"named": named, "masqueraded": masqueraded} {
+			now, then := must(acme.Explain(ctx, caller, site, "tcp/80")), must(acme.ExplainAt(ctx, client.AtVersion(version), caller, site, "tcp/80"))
+			if now.Allowed != want || then.Allowed != want || !now.InForce {
+				t.Errorf("with %+v, explain says of %s %+v, and of the past %+v", rule, caller, now, then)
+			}
+		}
+	}
+	admits(client.Rule{PeerGroup: "default"}, false, false)
+	admits(client.Rule{CIDR: "0.0.0.0/1"}, false, false)
+	admits(client.Rule{CIDR: "128.0.0.0/1"}, true, false)
+	admits(client.Rule{CIDR: "0.0.0.0/0"}, true, true)
 }
 
 func TestAPoolIsRemovedOnlyOnceHostsHaveDroppedItsAddresses(t *testing.T) {
@@ -116,7 +147,7 @@ func TestAPoolIsRemovedOnlyOnceHostsHaveDroppedItsAddresses(t *testing.T) {
 	removed := must(c.Operator.RemovePool(ctx, pool)).Version
 	refusal(t, errOf(acme.TakeAddress(ctx, client.FloatingSpec{})), client.CodeNoAddress, "no floating pool")
 	for at, outside := range map[client.Version]bool{before: true, added: false, removed - 1: false, removed: true} {
-		if e := must(acme.ExplainAt(ctx, client.AtVersion(at), "a", "203.0.113.9", "tcp/80")); e.Allowed != outside {
+		if e := must(acme.ExplainAt(ctx, client.AtVersion(at), "a", "203.0.113.9", "tcp/80")); strings.Contains(e.Ingress.Reason, "outside the pools") != outside {
 			t.Errorf("the pool lasted from version %d to %d, and at %d explain says %+v", added, removed, at, e)
 		}
 	}

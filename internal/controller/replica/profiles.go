@@ -10,6 +10,7 @@ func (s *standing) profile(h *hostCopy, token id.Token) *wire.Profile {
 	ledger := s.state.Ledger()
 	panel := ledger.Panel()
 	network, _ := ledger.Network()
+	network.KnownNAT = h.KnownNAT()
 	p := &wire.Profile{
 		Latest: h.Latest, Cloned: h.Cloned, Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt,
 		Panel: s.panelFor(h), Seated: panel.Has(h.ID) || ledger.PreviousPanel().Has(h.ID), Network: network, Controllers: s.controllers,

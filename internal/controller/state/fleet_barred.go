@@ -70,7 +70,7 @@ func (w *write) barNewHost(host id.Host, tunnel policy.Endpoint) {
 	fleet.Expected = nil // A retry finds its address listed, but perhaps not yet on every host.
 	h := w.ledger.Host(host)
 	stays := h.Latest != 0 && h.Tunnel.Addr == tunnel.Addr
-	if tunnel.Addr == 0 || stays || fleet.Bars(tunnel.Addr, policy.AnyProto, 0) != policy.Allow {
+	if tunnel.Addr == 0 || stays || fleet.InPool(tunnel.Addr) || fleet.Bars(tunnel.Addr, policy.AnyProto, 0) != policy.Allow {
 		return
 	}
 	was := w.tunnelOf(host)

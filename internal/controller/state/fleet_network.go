@@ -47,6 +47,9 @@ type network struct {
 	FloatingRest    *time.Duration           `cbor:"5,keyasint,omitzero"`
 	// Unpooled has the addresses that were resting when their pool was removed, in case another pool comes to hold them.
 	Unpooled []Release `cbor:"6,keyasint,omitempty"`
+	// Public has the floating pools, each since VMs could call it.
+	Public       []OutsideNetwork         `cbor:"440,keyasint,omitempty"`
+	FormerPublic []former[OutsideNetwork] `cbor:"441,keyasint,omitempty"`
 }
 
 // DecideNetwork opens or closes a network, or forgets that the operator did.
@@ -65,8 +68,9 @@ type SetNetwork struct {
 // OutsideNetworks returns the networks that the operator has opened or closed. The caller must not modify them.
 func (s *State) OutsideNetworks() []OutsideNetwork { return s.network.Networks }
 
-// Outside returns what hosts are told of the networks and the resolvers.
+// Outside returns what hosts are told of the networks and the resolvers. A floating pool counts as opened.
 func (s *State) Outside() (outside policy.Outside) {
+	outside.Opened = s.PublicPools()
 	for _, n := range s.network.Networks {
 		if n.Open {
 			outside.Opened = append(outside.Opened, n.Prefix)
@@ -142,8 +146,10 @@ func appendEnded[T comparable](ended []former[T], was, now []T, at id.Version) [
 
 // at returns the lists that held at a version.
 func (n *network) at(v id.Version) network {
+	since := func(n OutsideNetwork) id.Version { return n.Since }
 	return network{
-		Networks:  itemsAt(n.Networks, n.FormerNetworks, v, func(n OutsideNetwork) id.Version { return n.Since }),
+		Networks:  itemsAt(n.Networks, n.FormerNetworks, v, since),
+		Public:    itemsAt(n.Public, n.FormerPublic, v, since),
 		Resolvers: itemsAt(n.Resolvers, n.FormerResolvers, v, func(r resolver) id.Version { return r.Since }),
 	}
 }

@@ -155,6 +155,7 @@ func (w *write) addPool(p policy.Prefix, floating bool) *Error {
 	}
 	w.addresses.pools = append(w.addresses.pools, Pool{Prefix: p, Added: w.version, Floating: floating})
 	w.ledger.SetPools(w.PoolPrefixes())
+	w.publishPools()
 	w.indexAllAddresses()
 	what := "add pool "
 	if floating {
@@ -192,6 +193,7 @@ func (w *write) removePool(prefix policy.Prefix) *Error {
 	a.pools, a.freed = slices.Delete(a.pools, i, i+1), freed
 	a.former = append(a.former, formerPool{Prefix: prefix, Added: p.Added, Removed: w.version})
 	w.ledger.SetPools(w.PoolPrefixes())
+	w.publishPools()
 	w.indexAllAddresses()
 	w.record(id.Fleet, "remove pool "+prefix.String(), id.Fleet)
 	return nil

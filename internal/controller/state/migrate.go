@@ -25,6 +25,7 @@ var migrations = [revision.Current + 1]migration{
 		(*write).markUnknownMakers,
 		(*write).closeNetworks,
 		(*write).restReleased,
+		(*write).publishPools,
 	}},
 }
 
@@ -52,6 +53,9 @@ func (w *write) upgrade(to revision.Number) {
 	record := w.record(id.Fleet, "finish the controllers' upgrade to release "+migrations[to].release)
 	if !from.Has(revision.ClosedNetworks) && to.Has(revision.ClosedNetworks) {
 		record.What += w.wordClosure()
+	}
+	if !from.Has(revision.FloatingIsPublic) && len(w.network.Public) > 0 {
+		record.What += ", and let VMs call floating addresses"
 	}
 	if !from.Has(revision.PoolsAvoidMachines) {
 		record.Machines = &MachineChange{First: true}

@@ -67,6 +67,8 @@ const (
 	ClosedNetworks = Rule(Release040)
 	// FloatingAddressesRest keeps a released floating address from other tenants for a while.
 	FloatingAddressesRest = Rule(Release040)
+	// FloatingIsPublic lets VMs call the floating pools, and has every host acknowledge a new NAT address first.
+	FloatingIsPublic = Rule(Release040)
 	// HostsStayOutOfPools refuses the join of a host that has moved to an address in a pool.
 	HostsStayOutOfPools = Rule(Release040)
 	// TunnelSecrets replaces the tunnel's secret when a host is revoked or removed, and at a restore.

@@ -32,6 +32,8 @@ type Host struct {
 	NATRestsFor uint32 `cbor:"381,keyasint,omitempty"`
 	// NATInDoubt says that the host has been enrolled again since it joined with NAT, so another machine may join next.
 	NATInDoubt bool `cbor:"382,keyasint,omitempty"`
+	// NATAwaits is the version of id.Fleet that tells every host of NAT, until that is enforced.
+	NATAwaits id.Version `cbor:"440,keyasint,omitempty"`
 	// Sessions are those whose lease is not lost, oldest first. All but the last are fenced.
 	Sessions []Session `cbor:"4,keyasint,omitempty"`
 	// Latest and Token are those of the latest join, whatever became of it.

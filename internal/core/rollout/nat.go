@@ -35,7 +35,36 @@ func (l *Ledger) giveNAT(h *Host, addr policy.Addr, token id.Token) {
 	if h.NAT != 0 {
 		l.vacateNAT(vacatedNAT{h.NAT, h.ID})
 	}
-	h.NAT = addr
+	h.NAT, h.NATAwaits = addr, 0
+	// With no floating pool there is nothing to call, and the first such pool passes a barrier of its own.
+	if addr != 0 && len(l.network.Floating) > 0 {
+		h.NATAwaits = l.version
+		l.fleetBarrier()
+	}
+}
+
+// KnownNAT is the host's policy.Network.KnownNAT.
+func (h *Host) KnownNAT() policy.Addr {
+	if h.NATAwaits != 0 {
+		return 0
+	}
+	return h.NAT
+}
+
+// openNAT follows a move of the fleet's floor.
+func (l *Ledger) openNAT(floor id.Version) {
+	for h := range l.Hosts() {
+		if h.NATAwaits != 0 && h.NATAwaits <= floor {
+			h.NATAwaits = 0
+			l.changed(h)
+		}
+	}
+}
+
+// SetFloatingPools says which of the pools VMs may call.
+func (l *Ledger) SetFloatingPools(pools []policy.Prefix) {
+	l.network.Floating = pools
+	l.changeNetwork()
 }
 
 // vacateNAT keeps an earlier host's entry, since this one may have given the address up during its rest.

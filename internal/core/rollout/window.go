@@ -204,6 +204,7 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 		delete(l.rolling, a.Tenant)
 	}
 	if a.Tenant == id.Fleet {
+		l.openNAT(w.table.Floor())
 		if w.table.Floor() >= l.panel.ID && l.previous.ID != 0 {
 			l.previous, l.events.PanelRetired = Panel{}, true
 		}

@@ -24,14 +24,14 @@ type flight struct {
 func (f *flight) ended(v record.Verdict) bool { return f.fate != nil && f.fate.Verdict == v }
 func (f *flight) delivered() bool             { return f.ended(record.Delivered) }
 
-func (f *flight) sender() end { return end{f.From, f.Src, f.Host, f.Floating} }
+func (f *flight) sender() end { return end{f.From, f.Src, f.Host, f.Floating, f.Masqueraded} }
 
 // receiver is the end that got the packet, or else the one that it was meant for.
 func (f *flight) receiver() end {
 	if f.delivered() {
-		return end{f.fate.VM, f.Dst, f.fate.Host, f.Floating}
+		return end{f.fate.VM, f.Dst, f.fate.Host, f.Floating, f.Masqueraded}
 	}
-	return end{vm: f.To, addr: f.Dst, floating: f.Floating}
+	return end{vm: f.To, addr: f.Dst, floating: f.Floating, masqueraded: f.Masqueraded}
 }
 
 // opening is the flow that the packet would open, and answering the flow that it would answer.

@@ -12,6 +12,8 @@ type end struct {
 	addr     record.Addr
 	host     record.Host
 	floating record.Addr // unless zero, the VM must have it
+	// masqueraded counts only for the outside.
+	masqueraded bool
 }
 
 type flow struct {
@@ -88,7 +90,7 @@ func (v *view) allows(f *flow, k step) (allowed bool, next step) {
 	from, fromGenuine, fromNext := v.resolve(f.initiator, k)
 	to, toGenuine, toNext := v.resolve(f.responder, k)
 	next = min(fromNext, toNext)
-	hasRule := func(groups []record.Group, egress bool, peer record.Addr, peerGroups []record.Group) bool {
+	hasRule := func(groups []record.Group, egress bool, peer end, peerGroups []record.Group) bool {
 		for _, g := range groups {
 			rules, changes := v.rules(g, k)
 			next = min(next, changes)
@@ -101,8 +103,8 @@ func (v *view) allows(f *flow, k step) (allowed bool, next step) {
 		return false
 	}
 	allowed = fromGenuine && toGenuine &&
-		(f.initiator.vm == 0 || hasRule(from, true, f.responder.addr, to)) &&
-		(f.responder.vm == 0 || hasRule(to, false, f.initiator.addr, from))
+		(f.initiator.vm == 0 || hasRule(from, true, f.responder, to)) &&
+		(f.responder.vm == 0 || hasRule(to, false, f.initiator, from))
 	return allowed, next
 }
 
@@ -110,11 +112,11 @@ func covers(r *record.Rule, f *flow) bool {
 	return r.Proto == record.AnyProto || r.Proto == f.proto && r.Low <= f.port && f.port <= r.High
 }
 
-func names(r *record.Rule, peer record.Addr, peerGroups []record.Group) bool {
+func names(r *record.Rule, peer end, peerGroups []record.Group) bool {
 	if r.PeerGroup != 0 {
 		return slices.Contains(peerGroups, r.PeerGroup)
 	}
-	return r.CIDR.Contains(peer)
+	return r.CIDR.Contains(peer.addr) && (!peer.masqueraded || !r.Egress && r.CIDR.Bits == 0)
 }
 
 // first returns the first step in [from, to] with the wanted verdict, or never.

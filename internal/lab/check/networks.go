@@ -12,6 +12,8 @@ var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
 func (w *firewall) networkDuring(f *flight) (mayBeOpen, mayBeClosed bool) {
 	addr := f.Dst
 	switch {
+	case f.Masqueraded:
+		return true, false
 	case f.From == 0:
 		addr = f.Src
 	case f.receiver().vm != 0 || w.rec.InPool(addr):

@@ -93,6 +93,8 @@ type Send struct {
 	Src, Dst Addr
 	// Floating is the address that the outside sent it to, or got it from, if that was not the VM's own.
 	Floating Addr
+	// Masqueraded says that its outside end is a VM of this cloud, behind the NAT address that the packet has.
+	Masqueraded bool
 	// The ports are as in this packet's header. For ICMP the initiator's port is
 	// the echo identifier and the responder's is the request's type, 8.
 	SrcPort, DstPort uint16

@@ -48,6 +48,7 @@ func (p *process) write(op func() error) error {
 func (p *process) State() (s filter.State, err error) {
 	err = p.call(func() error {
 		s, err = p.filter.State()
+		s.NATAddr = p.natAddr
 		return err
 	})
 	if err == nil && s.Token == p.token {
@@ -70,7 +71,7 @@ func (p *process) Apply(u *policy.Update) error {
 			return err
 		}
 		if u.Network != nil {
-			p.secrets = u.Network.Secrets
+			p.secrets, p.knownNAT = u.Network.Secrets, u.Network.KnownNAT
 		}
 		p.checkRoutes(u)
 		p.shed.Observe(u, p.noteShedding)

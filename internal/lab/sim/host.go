@@ -44,6 +44,8 @@ type machine struct {
 
 	filter *userspace.Core // nil while the power is off
 	token  id.Token
+	// knownNAT is what the filter was last told that other hosts know of natAddr.
+	natAddr, knownNAT policy.Addr
 	// flushed is set from the loss of the filter's tables until the agent asks for its state.
 	flushed bool
 	guests  []*guest
@@ -104,7 +106,7 @@ func (m *machine) newFilter() {
 	m.tables = map[id.Tenant]*policy.Table{}
 	m.filter = userspace.NewCore(userspace.Config{
 		Host: m.host.id, Token: m.token, Now: m.clock, Send: m.tunnel, Observe: m.observe,
-		Uplink: func(b []byte) { m.arrived(0, b) },
+		Uplink: func(b []byte) { m.arrived(0, b) }, NAT: m.newNAT(),
 	})
 	for _, g := range m.guests {
 		m.plug(g)
@@ -115,6 +117,10 @@ func (m *machine) newFilter() {
 // that found no VM to go to or come from is recorded as lost on the way, unless its host may drop anything.
 func (m *machine) observe(d userspace.Drop) {
 	if m.w.live != nil && m.takesCopysDrop(d) {
+		return
+	}
+	if m.cannotMasquerade(d) {
+		m.fate(d.Packet, d.VM, record.Fate{Verdict: record.Lost})
 		return
 	}
 	if probe, ok := packet.ParseProbe(d.Packet); ok && (d.Reason == packet.NotRunning || d.Reason == packet.Unbound) && m.host.excused == 0 {

@@ -17,9 +17,14 @@ var (
 )
 
 func TestLiveMovesKeepThePromises(t *testing.T) {
-	first, last, trace := uint64(1), *liveSeeds, io.Writer(nil)
-	if *liveSeed != 0 {
-		first, last, trace = *liveSeed, *liveSeed, os.Stdout
+	runKind(t, RunLive, *liveSeeds, *liveSeed, HandedOver, FlowsCarried, GuestKept)
+}
+
+// runKind runs the first seeds of a kind of run, which between them must take some paths. If only is not zero, it traces that seed instead.
+func runKind(t *testing.T, run func(uint64, io.Writer) Outcome, seeds, only uint64, wanted ...Path) {
+	first, last, trace := uint64(1), seeds, io.Writer(nil)
+	if only != 0 {
+		first, last, trace = only, only, os.Stdout
 	}
 	var mu sync.Mutex
 	var runs errgroup.Group
@@ -27,7 +32,7 @@ func TestLiveMovesKeepThePromises(t *testing.T) {
 	paths := map[Path]bool{}
 	for seed := first; seed <= last; seed++ {
 		runs.Go(func() error {
-			outcome := RunLive(seed, trace)
+			outcome := run(seed, trace)
 			for _, v := range outcome.Violations[:min(1, len(outcome.Violations))] {
 				t.Errorf("seed %d: %v", seed, v)
 			}
@@ -38,7 +43,7 @@ func TestLiveMovesKeepThePromises(t *testing.T) {
 		})
 	}
 	_ = runs.Wait()
-	for _, path := range []Path{HandedOver, FlowsCarried, GuestKept} {
+	for _, path := range wanted {
 		if !paths[path] {
 			t.Errorf("no seed took the path %q", path)
 		}

@@ -87,6 +87,8 @@ func (w *world) drawRule(t *tenant) policy.Rule {
 		r.Peer = pick(s, t.groups...)
 	} else if w.chance(0.2) {
 		r.CIDR = policy.Prefix{Addr: w.pool.Addr, Bits: w.pool.Bits + 1}
+	} else if w.natAddrs > 0 && w.chance(0.4) {
+		r.CIDR = natBlock
 	}
 	return r
 }

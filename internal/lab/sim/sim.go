@@ -65,6 +65,8 @@ type world struct {
 	tenants     []*tenant
 	demands     map[id.Tenant]demand
 	live        *liveMoves
+	// natAddrs counts the NAT addresses that hosts have had. It stays zero in a run whose hosts do not masquerade.
+	natAddrs policy.Addr
 
 	// The seed's choice of cluster.
 	members                   []core.Member
@@ -321,6 +323,7 @@ func (w *world) heal() {
 			return err != nil || !slices.Equal(slices.Sorted(slices.Values(s.Tenants)), ledger.Host(h.id).Tenants())
 		})
 	})
+	w.await(timing.Lease, "every NAT address to be known", w.natIsKnown)
 	w.await(timing.Lease, "every scheduler to get its credit back", w.schedulersIdle)
 	w.await(timing.Lease, "every replica to catch up", func() bool {
 		return len(w.truth.unconfirmed) == 0 && !slices.ContainsFunc(w.controllers, func(c *controller) (behind bool) {
@@ -352,7 +355,7 @@ func (w *world) digest(name string, s *state.State) {
 
 func (w *world) judge() Outcome {
 	rec := &w.rec
-	rec.Pools = []record.Prefix{{Addr: record.Addr(w.pool.Addr), Bits: w.pool.Bits}, {Addr: record.Addr(floatingPool.Addr), Bits: floatingPool.Bits}}
+	rec.Pools = []record.Prefix{{Addr: record.Addr(w.pool.Addr), Bits: w.pool.Bits}}
 	w.recordTiming()
 	w.recordSends()
 	for _, h := range w.hosts {

@@ -76,7 +76,7 @@ func (w *world) probe() {
 		if w.chance(0.6) {
 			p.Floating = record.Addr(w.drawFloating())
 		}
-	case w.chance(0.02):
+	case w.chance(0.02), w.natAddrs > 0 && w.chance(0.7):
 		p.Dst = record.Addr(w.drawFloating())
 	case w.chance(0.7) && len(vms) > 0:
 		to := pick(s, vms...)
@@ -93,6 +93,9 @@ func (w *world) probe() {
 func (w *world) emit(p probe) {
 	if w.live != nil {
 		w.followGuest(&p)
+	}
+	if p.Masqueraded && !w.hasNAT(p.Src) && !w.hasNAT(p.Dst) {
+		return // The address is the outside's again.
 	}
 	m := p.at
 	i := slices.IndexFunc(m.guests, func(g *guest) bool { return record.VM(g.ID) == p.From || p.From == 0 && record.VM(g.ID) == p.To })
@@ -185,7 +188,7 @@ func (m *machine) fate(b []byte, at id.VM, f record.Fate) (probe, bool) {
 	if p.Floating != 0 && record.Addr(parsed.Dst) != p.Floating {
 		i := slices.IndexFunc(m.guests, func(g *guest) bool { return g.ID == at })
 		p.To, p.Dst, p.tenant = record.VM(at), record.Addr(parsed.Dst), m.guests[i].Tenant
-	} else if record.Addr(parsed.Src) != p.Src {
+	} else if record.Addr(parsed.Src) != p.Src && parsed.Src != m.natAddr {
 		p.Floating = record.Addr(parsed.Src)
 	}
 	f.Tag, f.At, f.Host = p.Tag, m.now, record.Host(m.host.id)
@@ -220,11 +223,17 @@ func (m *machine) arrived(vm id.VM, b []byte) {
 	} else {
 		w.worked[w.rng.IntN(remembered)] = p
 	}
+	w.notePublicCall(p)
+	if vm == 0 && floatingPool.Contains(policy.Addr(p.Dst)) {
+		w.turnBack(p, b)
+		return
+	}
 	if w.chance(0.4) {
 		return
 	}
 	answer := probe{at: m, tenant: p.tenant, Send: record.Send{
 		From: record.VM(vm), To: p.From, Src: p.Dst, Dst: p.Src, SrcPort: p.DstPort, DstPort: p.SrcPort, Proto: p.Proto, Role: record.Replies, Floating: p.Floating,
+		Masqueraded: p.Masqueraded,
 	}}
 	switch {
 	case p.Proto != record.TCP:

@@ -180,7 +180,7 @@ func TestFloatingAddresses(t *testing.T) {
 	})
 
 	step("ARemovedPoolIsTheOutsideAgain", func(u user) {
-		u.run("pool add %s --floating", outsideAddr)
+		u.run("pool add %s", outsideAddr)
 		u.pingIsDropped("acme", "green", outsideAddr, "green")
 		u.run("pool remove %s", outsideAddr)
 		u.run(oneEcho, "green", outsideAddr)
@@ -205,16 +205,27 @@ func TestFloatingAddresses(t *testing.T) {
 		}
 	})
 
+	step("FromInside", func(u user) {
+		u.create("rival", "mole", "host-1")
+		u.run("rule add default ingress icmp from 0.0.0.0/0")
+		hostOf := func(n int) string { return cluster.Hosts[n].Address.String() }
+		for caller, seenAs := range map[guest]string{blue: site, spy: spySite, green: hostOf(1), {"rival", "mole"}: hostOf(0)} {
+			if out := u.run("-t %s vm exec %s curl -sS -m 20 --noproxy * http://%s", caller.tenant, caller.name, site); !strings.Contains(out, "hello "+seenAs+":") {
+				u.Errorf("%v got %q", caller, out)
+			}
+			u.run("-t %s vm exec %s ping -n -c 1 -W 20 %s", caller.tenant, caller.name, site)
+		}
+	})
+
 	step("TheWall", func(u user) {
-		// The router sends what is meant for two addresses of the outside on to the two tenants.
-		const door, spyDoor = "192.0.2.1", "192.0.2.2"
-		u.atTheHub("type nat hook prerouting priority -100", "ip daddr %s dnat to %s; ip daddr %s dnat to %s", door, site, spyDoor, spySite)
-		curlFinds(u, door, "blue")
-		curlFinds(u, spyDoor, "spy")
-		u.countsDrops("rival", "spy", 1, u.call("rival", "spy", site))
-		u.countsDrops("acme", "blue", 1, u.call("rival", "spy", door))
-		u.countsDrops("acme", "green", 1, u.call("acme", "green", spySite))
-		u.countsDrops("rival", "spy", 1, u.call("acme", "green", spyDoor))
+		u.run("rule add default ingress tcp/80 from 198.18.0.0/15")
+		u.run("rule remove default ingress tcp/80 from 0.0.0.0/0")
+		curlFinds(u, site, "blue")
+		u.countsDrops("acme", "blue", 1, u.call("rival", "spy", site))
+		u.countsDrops("acme", "blue", 1, u.call("rival", "mole", site))
+		u.countsDrops("acme", "blue", 1, u.call("acme", "green", site))
+		u.run("rule add default ingress tcp/80 from 0.0.0.0/0")
+		u.countsDrops("rival", "spy", 1, u.call("rival", "spy", own["blue"]))
 	})
 
 	step("Quarantine", func(u user) {

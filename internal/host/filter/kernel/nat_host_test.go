@@ -146,6 +146,23 @@ func TestAHostsSocketOnAMasqueradingPortGetsNothingAndIsNamed(t *testing.T) {
 	}
 }
 
+// Another host takes every port of the masquerading ranges for a VM's, and so lets a floating address answer it.
+func TestAFloatingAddressReachesNoPortThatTheHostKeeps(t *testing.T) {
+	s := newSite(t)
+	server := s.udp(s.world)
+	kept := s.call(s.udp(s.neighbour), server)
+	s.h1.config.NAT.HostPorts = []nat.Ports{{First: uint16(kept.Port), Last: uint16(kept.Port)}}
+	s.h1.restart()
+	hosts := s.udpAt(s.host(), kept.Port)
+	for _, pools := range [][]policy.Prefix{{{Addr: policy.AddrFrom(s.world.addr), Bits: 32}}, nil} {
+		u := s.snapshot(s.h2.Tunnel())
+		u.Network.Pools, u.Network.Floating = append(u.Network.Pools, pools...), pools
+		must(t, s.h1.Apply(u))
+		s.send(server, kept, fmt.Sprint("floating: ", pools != nil))
+	}
+	s.hearsFirst(hosts, "floating: false")
+}
+
 func TestNoVMIsGivenAPortThatTheHostKeeps(t *testing.T) {
 	s := newSite(t)
 	s.h1.config.NAT.HostPorts = []nat.Ports{{First: nat.Shared.First + 100, Last: nat.Shared.Last}, {First: nat.Private.First, Last: nat.Private.Last - 2000}}

@@ -1,0 +1,40 @@
+# Public addresses
+
+Until 0.4.0 a floating pool was a pool like any other, so no VM could call an address in it. A tenant could not test its own site from its own VMs, and two tenants could not mail each other.
+This page supersedes what [Floating addresses](floating-addresses.md) says of the wall.
+
+## The way
+
+| design | verdict |
+| --- | --- |
+| Through the tunnel, straight to the holder's host | Every host would need every tenant's floating addresses, and each detachment a barrier over the fleet. Not built. |
+| Through the tunnel within a tenant, and not at all between tenants | It solves half the problem, and needs a new mark for replies. Not built. |
+| **Two flights, by the uplink** | Chosen. The sender knows only the pools. Each flight is an ordinary flow with the outside, so the window's argument is unchanged. |
+
+"A floating pool counts as opened" is taken literally: the state adds the pools to the opened networks that hosts are sent. So neither filter has code for it, and the operator can still close a part.
+In the kernel the tree of pools merely lost the floating ones. A packet that passed before takes no further search, but for a call from the outside to a VM's own address.
+
+## A masqueraded caller
+
+It shows only its host's address, so only a rule for `0.0.0.0/0` admits it. The kernel asks its trees for a rule that covers the whole range of addresses, where it otherwise asks for one address.
+
+- **The barrier.** A host that had not yet heard of a new NAT address would take it for a stranger's. The join therefore opens a barrier over the fleet, and only the joining host is told when that has passed.
+  To put that in the host's route would have told every host a second time. With no floating pool there is no barrier, since adding one is a barrier itself.
+  With the barrier taken out, the simulation finds a wrongly allowed packet within its 40 seeds.
+- **A stamped record.** The kernel skips the rules for a record that bears the tenant's last update. A stranger's record would so have passed to the VMs of a host that took the address. The stamp now also covers the update that made it a NAT address.
+- **The host's own ports.** Other hosts do not know a host's `--host-ports`, so its uplink drops what floating addresses send to those.
+- **Not closed:** an address that a host gives up is forgotten at once. A packet in flight, or a clone's until its lease ends, is then a stranger's. To keep the address would take a second entry in every route.
+
+## Within one host
+
+Linux does not forward to its own address, and that is where the answer to a masqueraded neighbour goes. It also sends a redirect for a packet that leaves by the device that it came from. So the gate's program turns such packets back itself, when the host's routes lead to the gate.
+
+Two things followed. The route to a floating address that had left was removed only by the next survey, up to a second later, and now cost this host's callers their packets. The update removes it.
+And the route to a neighbour has the VMs' MTU, so a datagram of 1,472 bytes would have been refused on one host and passed between two.
+
+A bug came to light on the way: an empty tree of the fleet's was dropped when its store grew, after which a packet that needed it was dropped with no count. It had not shown, since the only such tree decided between two ways of dropping.
+
+## Checks
+
+The two filters agree on the random streams, which now call both floating addresses through a router. The simulation passed 150 seeds with hosts that change their NAT addresses behind the back of a cut-off host.
+It follows an answer to a NAT address only as far as the uplink, and leaves the last step to the conformance suite.
