@@ -46,6 +46,8 @@ type Store struct {
 
 	// mu is held while folders are listed, renamed or given a manifest, so that no survey misses one.
 	mu sync.Mutex
+	// admitted is the folder that the last survey found, if that was the log's store.
+	admitted os.FileInfo
 	// raisedIn is the folder in which this agent last raised the generation, and raisedWith is what that held.
 	raisedIn   os.FileInfo
 	raisedWith map[id.Disk]vm.Generation
@@ -86,10 +88,6 @@ func (s *Store) readIdentity() (id.Store, vm.Generation, error) {
 	return store, saved.Generation, nil
 }
 
-func (s *Store) writeIdentity(store id.Store, generation vm.Generation) error {
-	return settings.Write(filepath.Join(s.dir, identityFile), identity{format, store.String(), generation})
-}
-
 // Create makes the store of a host that enrols, unless dir is one already, and returns its id.
 // It returns zero for the folder of an earlier release, which the agent adopts once the log has told it of the disks there.
 func Create(dir string) (id.Store, error) {
@@ -107,17 +105,20 @@ func (s *Store) create() (id.Store, error) {
 	var random [8]byte
 	rand.Read(random[:])
 	store := id.Store(binary.BigEndian.Uint64(random[:]) | 1)
-	return store, errors.Join(s.writeIdentity(store, 1), s.syncDir(filepath.Dir(s.dir)))
+	err := settings.Write(filepath.Join(s.dir, identityFile), identity{format, store.String(), 1})
+	return store, errors.Join(err, s.syncDir(filepath.Dir(s.dir)))
 }
 
 // Raise adds one to the store's generation, which exposes every copy that was taken of it before.
+// It writes only to the folder that the last survey admitted: an old copy that a lost mount has laid bare must stay old.
 func (s *Store) Raise() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	here, err := os.Stat(s.dir)
+	dir, err := os.OpenRoot(s.dir)
 	if err != nil {
 		return err
 	}
+	defer dir.Close()
 	store, generation, err := s.readIdentity()
 	if store == 0 {
 		return cmp.Or(err, errors.New("the store has gone"))
@@ -126,11 +127,20 @@ func (s *Store) Raise() error {
 	if err != nil {
 		return err
 	}
-	if err := s.writeIdentity(store, generation+1); err != nil {
+	if opened, _ := dir.Stat("."); !os.SameFile(opened, s.admitted) || !os.SameFile(s.folder(), s.admitted) {
+		return errors.New("another folder has taken the store's place")
+	}
+	if err := settings.WriteIn(dir, identityFile, identity{format, store.String(), generation + 1}); err != nil {
 		return err
 	}
-	s.raisedIn, s.raisedWith = here, generations(disks)
+	s.raisedIn, s.raisedWith = s.admitted, generations(disks)
 	return nil
+}
+
+// folder identifies what is in the store's place now. It is nil, and so the same as no folder, if that cannot be read.
+func (s *Store) folder() os.FileInfo {
+	info, _ := os.Stat(s.dir)
+	return info
 }
 
 func generations(disks []*Disk) map[id.Disk]vm.Generation {
@@ -145,8 +155,17 @@ func generations(disks []*Disk) map[id.Disk]vm.Generation {
 func (s *Store) Survey(want *vm.Assignment) *vm.Inventory {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.survey(want)
+}
+
+func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
+	here := s.folder()
 	store, generation, identityErr := s.readIdentity()
 	disks, err := s.list()
+	if now := s.folder(); (here != nil || now != nil) && !os.SameFile(here, now) {
+		return s.survey(want) // One folder's id must not be reported with another's disks.
+	}
+	s.admitted = nil
 	if err = cmp.Or(identityErr, err); err != nil {
 		return &vm.Inventory{Unreadable: err.Error()}
 	}
@@ -154,8 +173,10 @@ func (s *Store) Survey(want *vm.Assignment) *vm.Inventory {
 	for _, d := range disks {
 		found.Folders = append(found.Folders, d.Folder)
 	}
+	if want.Store.Admits(found) {
+		s.admitted = here
+	}
 	if store != 0 {
-		here, _ := os.Stat(s.dir) // a folder that cannot be read is not the one of the last raise
 		found.Fresh = !os.SameFile(here, s.raisedIn) || !maps.Equal(generations(disks), s.raisedWith)
 		s.room.promise(want, disks)
 		found.HoldsMiB, found.Problem = s.room.measure(s.dir, time.Now())

@@ -152,11 +152,47 @@ func TestOnlyACommandMakesAStore(t *testing.T) {
 	}
 }
 
+// assigned is the log's word that the store, as it is now, is the host's.
+func assigned(s *Store) *vm.Assignment {
+	found := s.Survey(&vm.Assignment{})
+	return &vm.Assignment{Store: vm.StoreSpec{ID: found.ID, Generation: found.Generation}}
+}
+
+func TestAnOldCopyThatTakesTheStoresPlaceIsNotRaised(t *testing.T) {
+	s := newStore(t)
+	shell(t, filepath.Dir(s.dir), "cp -a qemu beneath")
+	s.Survey(assigned(s))
+	must(t, s.Raise())
+	want := assigned(s)
+	s.Survey(want)
+	shell(t, filepath.Dir(s.dir), "mv qemu volume; mv beneath qemu")
+	for range 2 {
+		if err, found := s.Raise(), s.Survey(want); err == nil || want.Store.Admits(found) {
+			t.Fatalf("the raise gave %v, and left the old copy as %+v", err, found)
+		}
+	}
+}
+
+func TestASurveyMixesNoTwoFolders(t *testing.T) {
+	s := newStore(t)
+	attachNew(t, s, vm.DiskSpec{ID: 7, Tenant: 1, VM: 2})
+	want := assigned(s)
+	// The pipe holds the survey between the store's id and its disks.
+	shell(t, s.dir, "mv store.json id; mkfifo store.json")
+	found := make(chan *vm.Inventory)
+	go func() { found <- s.Survey(want) }()
+	shell(t, filepath.Dir(s.dir), "exec >qemu/store.json; mv qemu volume; mkdir qemu; cat volume/id")
+	if got := <-found; want.Store.Admits(got) {
+		t.Errorf("an empty folder passes for the store: %+v", got)
+	}
+}
+
 func TestAStoreIsFreshInEachNewPlaceAndAfterEachBoot(t *testing.T) {
 	s := newStore(t)
+	want := assigned(s)
 	expect := func(fresh bool, generation vm.Generation) {
 		t.Helper()
-		if found := s.Survey(&vm.Assignment{}); found.Fresh != fresh || found.Generation != generation {
+		if found := s.Survey(want); found.Fresh != fresh || found.Generation != generation {
 			t.Fatalf("the store is %+v", found)
 		}
 	}

@@ -7,8 +7,12 @@ import (
 )
 
 // Dir returns once the files that were made, renamed or removed in a folder would survive a power cut.
-func Dir(path string) error {
-	dir, err := os.Open(path)
+func Dir(path string) error { return syncAndClose(os.Open(path)) }
+
+// Root is Dir for a folder that is open.
+func Root(root *os.Root) error { return syncAndClose(root.Open(".")) }
+
+func syncAndClose(dir *os.File, err error) error {
 	if err != nil {
 		return err
 	}

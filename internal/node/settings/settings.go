@@ -52,11 +52,25 @@ func Read(path string, format int, into any) error {
 
 // Write writes a file for Read.
 func Write(path string, value any) error {
-	data, err := json.MarshalIndent(value, "", "  ")
+	data, err := encode(value)
 	if err != nil {
 		return err
 	}
-	return WriteFile(path, append(data, '\n'))
+	return WriteFile(path, data)
+}
+
+// WriteIn is Write for a folder that is open, whatever has taken that folder's place since.
+func WriteIn(dir *os.Root, name string, value any) error {
+	data, err := encode(value)
+	if err != nil {
+		return err
+	}
+	return replace(dir, name, data)
+}
+
+func encode(value any) ([]byte, error) {
+	data, err := json.MarshalIndent(value, "", "  ")
+	return append(data, '\n'), err
 }
 
 // WriteFile replaces a file in one step with one that only its owner can read, and returns once that
@@ -66,8 +80,20 @@ func WriteFile(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
+	dir, err := os.OpenRoot(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := replace(dir, filepath.Base(path), data); err != nil {
+		return fmt.Errorf("cannot write %s: %w", path, err)
+	}
+	return nil
+}
+
+func replace(dir *os.Root, name string, data []byte) error {
 	// renameio.WriteFile would keep the permissions of a file that is already there.
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
+	file, err := renameio.NewPendingFile(name, renameio.WithRoot(dir), renameio.WithPermissions(0o600))
 	if err != nil {
 		return err
 	}
@@ -78,7 +104,7 @@ func WriteFile(path string, data []byte) error {
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	return fsync.Dir(filepath.Dir(path))
+	return fsync.Root(dir)
 }
 
 // follow returns the ordinary file that a path stands for, which need not exist.
