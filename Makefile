@@ -36,7 +36,7 @@ FLEET_TESTS = Recipe|TooBusy|ToACPU
 QEMU_TESTS = '-run $(LIVE_TESTS)' '-run $(FLEET_TESTS)' '-skip $(LIVE_TESTS)|$(FLEET_TESTS)'
 test-qemu: build bin/guest.qcow2
 	printf '%s\n' $(QEMU_TESTS) | PALISADE_TEST_GUEST=$(CURDIR)/bin/guest.qcow2 PALISADE_TEST_PROGRAM=$(CURDIR)/bin/palisade PALISADE_REQUIRE_KERNEL_TESTS=1 \
-		xargs -L 1 -P 3 go test -count 1 -timeout 20m -v -exec 'unshare --pid --mount-proc --kill-child' ./internal/host/vm/qemu
+		xargs -L 1 -P 3 go test -count 1 -timeout 20m -exec 'unshare --pid --mount-proc --kill-child' ./internal/host/vm/qemu
 
 bin/guest.qcow2: $(wildcard internal/host/vm/qemu/testdata/*.sh)
 	internal/host/vm/qemu/testdata/build-guest.sh $@
