@@ -109,14 +109,30 @@ func (w *firewall) surelyEnded(call, f *flight, responder end) bool {
 		return false
 	}
 	syn := f.latest(func(g *flight) bool {
-		// A VM that has moved may run on at its old host for a while, where it has no record to end.
-		atRecord := responder.vm == 0 || g.Host == call.fate.Host
-		if responder.vm == 0 && len(w.hostsOf(call.sender(), g, g)) > 1 {
-			atRecord = g.delivered() // It may have been relayed, and lost on its way to the record.
-		}
-		return g.isSYN() && g.isFrom(responder) && atRecord && g.fate != nil && !g.ended(record.DroppedAtSource)
+		return g.isSYN() && g.isFrom(responder) && g.fate != nil && !g.ended(record.DroppedAtSource) && w.metRecord(g, call)
 	})
 	return syn != nil && call.end < syn.start && w.keeps(call, f)
+}
+
+// metRecord reports whether a packet surely passed the host that then had the record of a delivered call.
+// A VM that has moved cold may run on at its old host for a while, and a packet that one host relays to another may be lost on its way.
+func (w *firewall) metRecord(f, call *flight) bool {
+	host, keeper := call.fate.Host, call.keeper().vm
+	if last := w.lastHandover(keeper, call.start, f.end); last != nil {
+		if last.At >= f.start {
+			return f.From == 0 && f.delivered()
+		}
+		host = last.To
+	}
+	return f.Host == host || f.From == 0 && f.fate.Host == host && !f.ended(record.Lost)
+}
+
+// keeper is the end of a delivered call whose host keeps its record.
+func (f *flight) keeper() end {
+	if receiver := f.receiver(); receiver.vm != 0 {
+		return receiver
+	}
+	return f.sender()
 }
 
 // surelyBelongs reports whether the packet is one of this flow's, so long as the flow is allowed.
@@ -145,15 +161,11 @@ func (w *firewall) surelyBelongs(f *flight, to *flow) bool {
 
 // keeps reports whether the VM whose host recorded a delivered call stayed there, on a sound host, until the packet's end.
 func (w *firewall) keeps(call, f *flight) bool {
-	keeper := call.receiver()
-	if keeper.vm == 0 {
-		keeper = call.sender()
+	keeper := call.keeper()
+	if call.fate.VM == 0 && call.Floating == 0 && w.lastHandover(keeper.vm, call.start, f.end) != nil {
+		return false // A handover ends a masqueraded flow.
 	}
-	hosts := w.hostsOf(keeper, call, f)
-	if len(hosts) > 1 && call.fate.VM == 0 && call.Floating == 0 {
-		return false // A live move ends a masqueraded flow.
-	}
-	for _, host := range hosts {
+	for _, host := range w.hostsOf(keeper, call, f) {
 		if w.hosts.unhealthy.touch(host, call.start, f.end) || w.hosts.wild.touch(host, call.start, f.end) {
 			return false
 		}

@@ -6,8 +6,17 @@ import (
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
-// While a VM has two hosts, the record does not say on which it runs. Either may deliver its packets, both must be healthy for any to be
-// owed, and its flows go along when the two are swapped.
+// While a VM has two hosts, either may deliver its packets, both must be healthy for any to be owed, and its flows go along with its guest.
+
+// lastHandover returns the VM's last handover in a span of time, or nil.
+func (w *firewall) lastHandover(vm record.VM, from, to record.Time) *record.Handover {
+	for i, h := range slices.Backward(w.rec.Handovers) {
+		if h.VM == vm && from <= h.At && h.At <= to {
+			return &w.rec.Handovers[i]
+		}
+	}
+	return nil
+}
 
 // places reports whether an edit is of a kind that the controllers make for several tenants in one command.
 func places(e record.Edit) bool {

@@ -25,6 +25,7 @@ func sample() *Record {
 		Vouches:   []Vouch{{1, 2}},
 		Stops:     []Stop{{1, 2, 3}},
 		Sheddings: []Shedding{{1, 2, 3, true}},
+		Handovers: []Handover{{1, 2, 3}},
 		Strained:  []Span{{0, 2, 3}},
 		Final:     []Final{{Tenant: 1}},
 		Digests:   []Digest{{"a", 1, "x"}},

@@ -64,6 +64,8 @@ type Record struct {
 	Vouches   []Vouch
 	Stops     []Stop
 	Sheddings []Shedding
+	// Handovers are in order of time.
+	Handovers []Handover
 	// Strained holds the spans in which some machine of the run was too busy to run a timer, or to sync its disk, on time.
 	Strained []Span
 	// Unhealthy holds the spans in which the promises to healthy hosts did not
@@ -105,6 +107,13 @@ type Machine struct {
 type Span struct {
 	Host     Host
 	From, To Time
+}
+
+// A Handover is when a running guest went from one host to another in a live move, with the records of its flows.
+type Handover struct {
+	VM VM
+	To Host
+	At Time
 }
 
 // A Stop is when a host stopped a VM that had been moved away or deleted, which ends the flows that it recorded for that VM.
@@ -199,6 +208,7 @@ func (r *Record) Merge(part *Record) {
 	r.Vouches = append(r.Vouches, part.Vouches...)
 	r.Sheddings = append(r.Sheddings, part.Sheddings...)
 	r.Stops = append(r.Stops, part.Stops...)
+	r.Handovers = append(r.Handovers, part.Handovers...)
 	r.Strained = append(r.Strained, part.Strained...)
 	r.InMemory = append(r.InMemory, part.InMemory...)
 	r.Unhealthy = append(r.Unhealthy, part.Unhealthy...)

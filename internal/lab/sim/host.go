@@ -151,6 +151,9 @@ func (m *machine) loading(target record.VM) bool {
 
 // wanted reports whether the log has this very boot of a VM on the host.
 func (m *machine) wanted(g *guest) bool {
+	if live := m.w.live; live != nil && (&vm.Folder{Disk: g.Disk, Verdict: live.verdicts[g.Disk]}).GivenUp() {
+		return false // A clone shares its host's verdicts, and must stop its copy of a guest that has left.
+	}
 	return m.w.placed(record.VM(g.ID), m) && m.w.truth.FindVM(g.ID).Boot == g.Boot
 }
 

@@ -155,6 +155,7 @@ func (m *machine) takeGuest(source *machine, leaving *guest, staged id.Disk) {
 	}
 	w.tracef("VM %d goes from %s to %s, with %d flows", g.ID, source.name, m.name, len(cargo.Records))
 	w.saw(HandedOver)
+	w.rec.Handovers = append(w.rec.Handovers, record.Handover{VM: record.VM(g.ID), To: record.Host(m.host.id), At: w.now})
 	if cargo.Records != nil {
 		w.saw(FlowsCarried)
 	}

@@ -111,7 +111,9 @@ func (w *world) declareOff(h *host) {
 	for _, v := range w.vms() {
 		if v.Transfer.Step >= state.TransferMirroring && (v.Host == h.id || v.Transfer.To == h.id) {
 			w.saw("a host is declared off in a handover", h.name, v.ID)
-			w.truth.declaredOff[v.Disk] = v.Host == h.id || w.truth.declaredOff[v.Disk]
+			if _, synced := w.truth.latest[v.NextDisk]; synced && v.Host == h.id {
+				w.truth.leftBehind[v.NextDisk] = w.truth.latest[v.Disk]
+			}
 		}
 	}
 	w.apply(state.Command{DeclareHostOff: &state.HostCommand{Host: h.id}})

@@ -31,12 +31,13 @@ type truth struct {
 	blankAsked map[string][]id.Epoch
 	// latest is the newest write to each disk.
 	latest map[id.Disk]*write
-	// declaredOff are the disks whose hosts were declared off in a handover. Their guests may go on without their last writes.
-	declaredOff map[id.Disk]bool
+	// leftBehind is for each copy that a handover had synced when its source's host was declared off. It has the source's last write then.
+	// That copy may go on without the writes from the sync up to that one.
+	leftBehind map[id.Disk]*write
 }
 
 func newTruth() truth {
-	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]bool{}}
+	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]*write{}}
 }
 
 func (w *world) fail(p Promise, format string, args ...any) {
@@ -78,7 +79,7 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 	case f.last != w.truth.latest[f.Disk] || h.unmounted:
 		w.fail(NotOld, "%s boots %s on a copy of %s", h.name, spec.Name, f.Disk)
 	}
-	if theirs := w.truth.latest[f.source]; theirs != nil && theirs != f.last && theirs.epoch <= epoch && !w.truth.declaredOff[f.source] {
+	if theirs := w.truth.latest[f.source]; theirs != nil && theirs != f.last && theirs.epoch <= epoch && theirs != w.truth.leftBehind[f.Disk] {
 		w.fail(NotOld, "%s boots %s on %s, which lacks writes to its source %s", h.name, spec.Name, f.Disk, f.source)
 	}
 	// A host that is behind may boot a disk that has since been given up. Its VM's network is another's by then.
