@@ -46,7 +46,7 @@ type Config struct {
 	// Retry-After. A write that is in doubt is retried all the same.
 	NoRetryOverloaded bool
 	// IgnoreHolds sends even the writes that HoldHeader says will be refused. That costs an overloaded controller
-	// up to a third of what it serves, so set it only to measure other clients' behaviour: see journal/scheduler.md.
+	// up to a third of what it serves, so set it only to measure other clients' behaviour: see journal/decisions/scheduler.md.
 	IgnoreHolds bool
 }
 

@@ -16,7 +16,7 @@ import (
 
 // Terraform replaces a VM by a destroy and then a create, and the create may be refused. So that destroy only retires the VM:
 // it is stopped and cut off, and keeps its disk, its room and its quota. The create then deletes it and makes its successor in one change.
-// journal/terraform-replacements.md has the reasons.
+// journal/decisions/terraform-replacements.md has the reasons.
 
 // successorLabel marks a retired VM. Its value is the name of its successor, since Terraform passes nothing from a destroy to its create.
 const successorLabel = "terraform-successor"

@@ -14,7 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// A request is charged for the memory that it holds, before it takes it. journal/exhaustion.md has the measurements.
+// A request is charged for the memory that it holds, before it takes it. journal/decisions/exhaustion.md has the measurements.
 const (
 	requestMemory = 480 << 20
 	// openCost is that of a small request: mostly its goroutine's stack.

@@ -278,7 +278,7 @@ func (s *rounds) begin(now time.Duration) {
 }
 
 // Rounds that followed each other at once would take every processor, here and on hosts, and leave none for the log.
-// So each must be paid for with some time before the next begins. journal/lanes.md has the trade.
+// So each must be paid for with some time before the next begins. journal/decisions/lanes.md has the trade.
 const (
 	// restPerHost is about twice what an update and its acknowledgement cost a lane.
 	restPerHost = 8 * time.Microsecond

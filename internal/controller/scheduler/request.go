@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// These costs are round numbers from profiles. journal/fair-queue.md explains them.
+// These costs are round numbers from profiles. journal/decisions/fair-queue.md explains them.
 const (
 	requestCost  = 512
 	editCost     = requestCost / 8

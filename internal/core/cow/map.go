@@ -8,7 +8,7 @@ import (
 )
 
 // Map is a hash trie. The first write to a key in a generation copies the path to it, which is under a kilobyte in
-// a map of a million. journal/snapshots.md compares it with the libraries' maps.
+// a map of a million. journal/decisions/snapshots.md compares it with the libraries' maps.
 type Map[K comparable, V any] struct {
 	root  *node[K, V]
 	count int

@@ -3,7 +3,7 @@ package policy
 import "github.com/palisade-cloud/palisade/internal/core/id"
 
 // A flow is judged at its responder's host. So a host reads a group's ingress rules only at the versions at which
-// it has a member, and at any other version its table may lack them, or have stale ones. journal/scoped-delivery.md has the gain.
+// it has a member, and at any other version its table may lack them, or have stale ones. journal/decisions/scoped-delivery.md has the gain.
 
 // appendForHost appends what Encode wrote, but for the ingress rules of groups that have no member on the host.
 // local has the groups that are known to have one, and it adds those that the facts show.

@@ -35,7 +35,7 @@ const (
 )
 
 // layOut keeps a large fleet off the controllers' cores, as machines of its own would, with a worker of one thread for
-// each of its own. journal/host-apply.md compares other layouts.
+// each of its own. journal/measurements/host-apply.md compares other layouts.
 func (r *run) layOut(packed, keepers int) (l layout) {
 	all, fleet := allowedCores(), &r.spec.Fleet
 	hostCores := len(all) * 5 / 8

@@ -30,7 +30,7 @@ type Queue struct {
 	held    int
 	closed  bool
 
-	// These are write's, which makes its own system call. journal/host-apply.md has the gain over package net.
+	// These are write's, which makes its own system call. journal/measurements/host-apply.md has the gain over package net.
 	to       unix.RawSockaddrInet4
 	datagram []byte
 	errno    unix.Errno

@@ -17,7 +17,7 @@ import (
 // Whenever it has emptied the socket, it tells drained how many datagrams that took.
 //
 // It makes its own system calls. None of them blocks, so the scheduler need not hear of them, and a batch that comes
-// back short saves the read that would find nothing. journal/host-apply.md has the gain over package net.
+// back short saves the read that would find nothing. journal/measurements/host-apply.md has the gain over package net.
 func Receive(ctx context.Context, conn *net.UDPConn, handle func(netip.AddrPort, []byte), drained func(datagrams int)) {
 	raw, _ := conn.SyscallConn() // only nil fails
 	_ = conn.SetReadDeadline(time.Time{})

@@ -9,7 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// Bug 55. Every version of the window allows the flows, which begin a millisecond apart, each to another port.
+// Every version of the window allows the flows, which begin a millisecond apart, each to another port.
 func TestKnownManyFlowsThatAreHandedBetweenGroupsUseUpTheirVMsShare(t *testing.T) {
 	limited := func(turns int) bool {
 		w := newWorld(t, Reference)

@@ -1,0 +1,56 @@
+package docs
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	code        = regexp.MustCompile("(?s)```.*?```")
+	localLink   = regexp.MustCompile(`\]\(([^):#\s]*)(?:#([^)\s]+))?\)`)
+	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	punctuation = regexp.MustCompile(`[^\pL\pN _-]`)
+)
+
+func TestEveryLinkLeadsToAFileAndAHeading(t *testing.T) {
+	repository := os.DirFS("..")
+	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/*/*.md", "journal/bugs/*/*.md"} {
+		pages, err := fs.Glob(repository, pattern)
+		if len(pages) == 0 {
+			t.Fatalf("no page matches %s: %v", pattern, err)
+		}
+		for _, page := range pages {
+			for _, link := range localLink.FindAllStringSubmatch(prose(t, repository, page), -1) {
+				target, anchor := page, link[2]
+				if link[1] != "" {
+					target = path.Join(path.Dir(page), link[1])
+				}
+				if _, err := fs.Stat(repository, target); err != nil {
+					t.Errorf("%s: %v", page, err)
+				} else if anchor != "" && !slices.Contains(anchors(prose(t, repository, target)), anchor) {
+					t.Errorf("%s: %s has no heading #%s", page, target, anchor)
+				}
+			}
+		}
+	}
+}
+
+func prose(t *testing.T, repository fs.FS, page string) string {
+	text, err := fs.ReadFile(repository, page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return code.ReplaceAllString(string(text), "")
+}
+
+func anchors(text string) (all []string) {
+	for _, match := range heading.FindAllStringSubmatch(text, -1) {
+		all = append(all, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
+	}
+	return all
+}

@@ -1,0 +1,413 @@
+# The journal
+
+The journal records how Palisade came to its design: each problem, the options that were tried, their numbers, and what failed.
+A page describes the code as it was when the page was written. [The manual](../README.md#pages) describes it as it is.
+A page is marked as superseded if its design has since been replaced, and it then links to its successor.
+
+After adding a page, run `journal/index.sh` to update this index.
+
+## Decisions
+
+- [Admission: what to refuse, and when](decisions/admission.md) (partly superseded)
+- [The API and its client](decisions/api.md)
+- [What a token may do](decisions/authority.md)
+- [The bench](decisions/bench.md)
+- [Room in the kernel's cells](decisions/cells.md)
+- [The checker](decisions/checker.md)
+- [CI](decisions/ci.md)
+- [Closing networks, not addresses](decisions/closed-networks.md)
+- [A cold return](decisions/cold-return.md)
+- [A trail with every effect](decisions/complete-trail.md)
+- [Reading and writing disk files](decisions/disk-files.md)
+- [Moving a disk between hosts](decisions/disk-moves.md)
+- [Disks and stores are records](decisions/disk-records.md)
+- [Serving hosts from event loops](decisions/event-loops.md)
+- [What one client can take](decisions/exhaustion.md)
+- [One fair queue, and what stands before it](decisions/fair-queue.md) (partly superseded)
+- [Floating addresses](decisions/floating-addresses.md) (partly superseded)
+- [One record of a flow](decisions/flows.md)
+- [Real guests](decisions/guests.md)
+- [What a controller's stop or loss costs](decisions/handover.md)
+- [A full history is thinned in sweeps](decisions/history-sweeps.md)
+- [Keeping history](decisions/history.md)
+- [Knowing that hosts have fallen behind](decisions/host-lag.md) (partly superseded)
+- [Identity: who may speak, and how a machine gets in](decisions/identity.md)
+- [What a change revokes, grants and costs](decisions/impact.md)
+- [A whole fleet joins at once](decisions/joins.md)
+- [The kernel filter in eBPF](decisions/kernel-filter.md)
+- [Editions, lanes and tallies](decisions/lanes.md)
+- [Leases that count from the last grant](decisions/last-grant.md)
+- [The layout, and a cold review of it](decisions/layout.md)
+- [The lease](decisions/lease.md)
+- [The link: sealed datagrams that any replica can send](decisions/link.md) (partly superseded)
+- [Live moves](decisions/live-moves.md)
+- [The models](decisions/model.md)
+- [Mutants as overlays](decisions/mutants.md)
+- [Masquerading without guesses](decisions/nat.md)
+- [The nftables filter](decisions/nftables.md) (superseded)
+- [One way to upgrade](decisions/one-way-to-upgrade.md)
+- [Storing what a write still asks](decisions/operations.md)
+- [Getting 2,000 changes a second to 4,000 hosts](decisions/pacing.md)
+- [The packet path of the userspace filter](decisions/packet-path.md)
+- [Applying tenants in parallel](decisions/parallel-apply.md)
+- [Patience only for hosts that show life](decisions/patience.md)
+- [Placement: zones, spread groups and a large fleet](decisions/placement.md)
+- [Never cutting a guest's power unasked](decisions/power.md)
+- [Public addresses](decisions/public-addresses.md)
+- [One way to pull](decisions/pulls.md)
+- [Quarantine](decisions/quarantine.md)
+- [The restarted voter](decisions/restarted-voter.md)
+- [A restore reopens nothing](decisions/restore-review.md)
+- [Backup and restore](decisions/restore.md)
+- [A host that shuts down gives its lease back](decisions/returned-leases.md)
+- [Rounds, relays and scoped delivery](decisions/rounds.md) (partly superseded)
+- [Rule sets: what does a Terraform resource own?](decisions/rule-sets.md)
+- [The CLI and the console: say only what is known](decisions/saying-only-what-is-known.md)
+- [One scheduler in place of five throttles](decisions/scheduler.md)
+- [A whole tenant, or only what a host needs](decisions/scoped-delivery.md)
+- [Keys, user data and dry runs](decisions/seeds-and-dry-runs.md)
+- [Callers of `status` share a check](decisions/shared-status.md)
+- [A flooded host sheds the tenant](decisions/shedding.md)
+- [The simulation](decisions/simulation.md)
+- [Finding a host that is slow](decisions/slow-hosts.md)
+- [Readers get frozen copies of the state](decisions/snapshots.md) (partly superseded)
+- [The state machine](decisions/state-machine.md) (partly superseded)
+- [The store](decisions/store.md)
+- [Stub hosts](decisions/stub-hosts.md)
+- [Summonses: a healthy host is not fenced for its controller](decisions/summons.md)
+- [Terraform: a replacement that is refused](decisions/terraform-replacements.md)
+- [Terraform: what is a resource?](decisions/terraform.md) (partly superseded)
+- [Judging tokens on facts that hold](decisions/token-authority.md)
+- [The tunnel's secret](decisions/tunnel-secret.md)
+- [How a change reaches the hosts](decisions/update-scheme.md)
+- [The upgrade from 0.2.3](decisions/upgrade.md) (superseded)
+- [Witnesses](decisions/witnesses.md)
+
+## Measurements and audits
+
+- [The audit up to release 0.2.3](measurements/audit-0.2.md)
+- [An audit from the outside](measurements/audit.md)
+- [The baseline](measurements/baseline.md)
+- [What the fixes of 0.3.1 cost](measurements/cost-of-0.3.1.md)
+- [The fault workloads at 4,000 hosts](measurements/faults-at-size.md)
+- [Five times Kestrel on five controllers](measurements/five-times-kestrel.md)
+- [What a question about the past costs](measurements/history-parts.md)
+- [What an update costs a packed host](measurements/host-apply.md)
+- [Why kernel hosts were slower than packed ones](measurements/kernel-hosts.md)
+- [What the log costs its leader](measurements/log-cost.md)
+- [Faults on separate machines](measurements/machine-faults.md)
+- [Which machine's figure to give](measurements/measuring.md)
+- [The backlog after an outage](measurements/outage-backlog.md)
+- [The manual on a real system](measurements/real-systems.md)
+- [What a request costs](measurements/request-cost.md)
+- [Reviews of changed tests](measurements/reviews.md)
+- [Five times Kestrel, and faults on real machines](measurements/scale.md)
+- [A region, and 20,000 hosts, on separate machines](measurements/separate-machines.md)
+- [Hosts that are short of CPU](measurements/starved-hosts.md)
+- [What a write costs](measurements/write-path.md) (partly superseded)
+
+## Bugs: api
+
+- [Reads, merges and checks outside the log](bugs/api/checks-outside-the-log.md)
+- [A command fails though its retry learns that it took effect](bugs/api/cli-fails-on-already-applied.md)
+- [A cut-off controller gave every new client a date that the others refused](bugs/api/cut-off-controller-gave-old-date.md)
+- [A write that took effect got a refusal](bugs/api/done-but-refused.md)
+- [A write failed over, and then gave up on the working controller's 428](bugs/api/failover-ends-in-outdated.md)
+- [Two requests on a new HTTP/2 connection broke it](bugs/api/http2-header-table.md)
+- [`If-Match` was ignored on some routes, and missed some members](bugs/api/if-match-ignored.md)
+- [A JSON export could not be applied, and one untrusted endpoint stopped failover](bugs/api/json-export-and-untrusted-endpoint.md)
+- [Idempotency keys were forgotten in seconds](bugs/api/keys-forgotten.md)
+- [A list was confirmed before a grant that it kept](bugs/api/list-confirmed-before-its-grant.md)
+- [Lists dropped or repeated a renamed VM or group](bugs/api/list-skips-renamed.md)
+- [A membership's routes ignored the group's etag](bugs/api/member-if-match.md)
+- [Null, empty and zero passed for absent](bugs/api/null-for-absent.md)
+- [One controller's clock revived or deleted tokens](bugs/api/one-clock-judged-tokens.md)
+- [A dry run said that a change may have been made](bugs/api/plan-and-probe-in-doubt.md)
+- [As a controller restarted, one clock set a token's life](bugs/api/restart-set-token-life.md)
+- [A second drain said enforced at once](bugs/api/second-drain-says-enforced.md)
+- [Three small wrong answers](bugs/api/small-wrong-answers.md)
+- [A lagging replica resolved names, and listed leases, in its old state](bugs/api/stale-names.md)
+- [A tenant's deletion was confirmed while its VMs talked](bugs/api/tenant-delete-confirmed-early.md)
+- [A leaked token's child outlived its revocation](bugs/api/token-sheds-children.md)
+- [`wait` failed for a VM that the change never touched](bugs/api/wait-blamed-unrelated-vm.md) (superseded)
+- [`wait` called another tenant's version enforced](bugs/api/wait-for-another-tenants-version.md)
+- [`wait` succeeded while the change's VM still ran, or never started](bugs/api/wait-forgets-vms.md) (superseded)
+
+## Bugs: disks
+
+- [A host deleted every disk that its list lacked](bugs/disks/absence-deleted-disks.md) (superseded)
+- [A copy over a guest was forgotten when its QEMU ended](bugs/disks/copy-forgotten-with-its-qemu.md) (superseded)
+- [A disk booted on another image than its own](bugs/disks/disk-booted-on-another-image.md) (superseded)
+- [Another tenant got a guest's disk and console](bugs/disks/disk-given-away.md) (superseded)
+- [A finished order deleted a folder that was put back](bugs/disks/finished-order-deleted-disk.md) (superseded)
+- [With no watch, a copy of a guest's whole folder can go unseen (open)](bugs/disks/folder-copy-unseen-with-no-watch.md) (superseded)
+- [One guest's trouble stopped the agent](bugs/disks/full-disk-stopped-agent.md)
+- [A guest booted blank and showed as running](bugs/disks/guest-booted-blank.md) (superseded)
+- [A guest booted on half an image](bugs/disks/guest-booted-on-half-an-image.md) (superseded)
+- [A guest that had run was moved, and its disk deleted](bugs/disks/guest-moved-after-it-ran.md)
+- [A guest ran on a disk that had been replaced](bugs/disks/guest-ran-on-unlinked-disk.md) (superseded)
+- [A healthy guest was crashed for a copy that nobody made](bugs/disks/healthy-guest-crashed-as-copied.md) (superseded)
+- [A redirect's URL reached a tenant, and unused images stayed](bugs/disks/image-url-and-pruning.md)
+- [Mounting `qemu/` late buried the guests that were made meanwhile](bugs/disks/late-mount-buries-new-guests.md) (superseded)
+- [After a late mount, a delete left the disk for ever](bugs/disks/late-mount-leaked-disk.md) (superseded)
+- [A running guest that lost its folder showed as crashed](bugs/disks/lost-folder-showed-crashed.md) (superseded)
+- [A disk that was copied over a guest booted with no crash shown](bugs/disks/mixed-disk-booted-unseen.md) (superseded)
+- [A power cut lost a new guest's base](bugs/disks/power-cut-lost-base.md)
+- [Copying a missing folder back booted a blank disk](bugs/disks/put-back-booted-blank.md) (superseded)
+- [Copying a missing folder back booted half a disk](bugs/disks/put-back-booted-half.md) (superseded)
+- [Copying one guest's folder back damaged other tenants' disks](bugs/disks/put-back-damaged-neighbours.md) (superseded)
+- [A guest that was placed with no claim booted blank](bugs/disks/unclaimed-first-run-booted-blank.md) (superseded)
+- [A host without its mount reported a deleted VM's disk gone](bugs/disks/unmounted-host-kept-deleted-disk.md) (superseded)
+
+## Bugs: filter
+
+- [A connection outlived the detachment of its floating address](bugs/filter/connection-outlived-detach.md)
+- [A VM reached a controller at its `--listen` address, and other hosts at their second ones](bugs/filter/controller-behind-nat.md) (partly superseded)
+- [One tenant's floating addresses held up every revocation on their host](bugs/filter/detach-stalled-host.md)
+- [The kernel filter failed open](bugs/filter/filter-failed-open.md)
+- [One VM's fragments took its host dark](bugs/filter/fragments-darkened-host.md)
+- [Half datagrams left for the outside](bugs/filter/half-datagrams-left.md)
+- [Partial datagrams still left a host](bugs/filter/halves-still-leave.md)
+- [A piece that was too large left the rest of its datagram outside](bugs/filter/large-piece-split-datagram.md)
+- [One lost fragment marked a VM as at its limit of connections](bugs/filter/lost-fragment-showed-flow-limit.md)
+- [An agent could not start once its pins were removed, nor repair a renamed gate](bugs/filter/lost-switch-and-renamed-gate.md)
+- [A host of over 4,095 tenants could never load a snapshot](bugs/filter/many-tenants.md)
+- [`window_full` refused the narrowing of a rule](bugs/filter/narrowing-refused.md)
+- [A VM reached ports that no rule allows, through its checksum offload](bugs/filter/offloaded-checksum-rewrites-port.md)
+- [A tenant was given a host's address](bugs/filter/pool-holds-a-machine.md) (partly superseded)
+- [Another qdisc, or a lack of descriptors, stopped the agent](bugs/filter/qdisc-and-descriptors-stopped-agent.md)
+- [Repairs and restarts waited for NAT sweeps and VMs' work](bugs/filter/repair-waited-for-vm-work.md)
+- [One VM's sweep of its host's network cost other tenants their packets](bugs/filter/sweep-filled-neighbour-table.md)
+- [A verdict's cost grew with the window](bugs/filter/verdict-cost.md)
+
+## Bugs: guests
+
+- [A dead guest showed as running for ever](bugs/guests/dead-guest-shown-running.md)
+- [With most witnesses down, a dead host's VMs showed `running` for good](bugs/guests/dead-hosts-vms-shown-running.md) (superseded)
+- [A guest whose tap was deleted showed as running](bugs/guests/lost-tap-showed-running.md)
+- [A reboot on a dead host answered only at its timeout](bugs/guests/reboot-on-dead-host-hangs.md)
+- [A host whose pulls were refused never stopped its VMs](bugs/guests/refused-pull-never-stopped-vm.md)
+- [A relayed host never stops or deletes a VM](bugs/guests/relayed-host-ignores-vm-changes.md) (superseded)
+- [On a host with over 512 VMs, a neighbour's reboots kept reports from arriving](bugs/guests/reports-starved-on-full-host.md)
+- [Old reports and old numbers passed for new](bugs/guests/reports-without-order.md)
+- [An agent that restarted without TCP never fetched its VMs](bugs/guests/restarted-agent-never-fetches-vms.md)
+- [A waiting stop succeeded while the VM sent, if a drain, move or delete overtook it](bugs/guests/stop-confirmed-by-drain.md)
+- [After a restore undid a stop, the next stop cut the power at once](bugs/guests/stop-cut-power-at-once.md) (superseded)
+- [A stop waited for the image's download](bugs/guests/stop-waited-for-download.md)
+- [Stopped and deleted VMs ran on](bugs/guests/stopped-vm-ran-on.md)
+
+## Bugs: history
+
+- [`audit` left out what a change did](bugs/history/audit-hid-details.md)
+- [`audit` by a revoked token's name gets 503 behind large changes](bugs/history/audit-revoked-token-times-out.md) (superseded)
+- [The CLI's `--until` and `--at` left out a change at the time shown for it](bugs/history/cli-until-excludes-shown-time.md)
+- [`explain` and the console called a change in force too soon](bugs/history/explain-misses-rollout.md)
+- [`audit --follow` missed the deletion of a replaced VM](bugs/history/followed-name-passed-on.md)
+- [Damaged or deleted history goes unnoticed](bugs/history/history-damage-unseen.md)
+- [A wrong clock, or a flood, erases history](bugs/history/history-erased.md)
+- [A hung history disk stops the log's applier](bugs/history/hung-history-disk.md)
+- [A start destroys what follows damage in the open history file](bugs/history/open-history-file-cut-off.md)
+- [Answers for a past time are wrong](bugs/history/past-out-of-order.md)
+- [`controller remove` trusted history that nobody had read](bugs/history/remove-trusted-unread-history.md)
+- [Replacing the controllers loses the history](bugs/history/replacing-loses-history.md)
+- [A history that could not be asked was taken for copied](bugs/history/silent-history-taken-for-copied.md)
+- [A clock set back by under a minute falsifies the past](bugs/history/small-clock-step.md)
+- [`status` passed before a new controller had any history](bugs/history/status-passed-before-history-was-copied.md)
+- [One controller's shortage of room ends in history lost on all](bugs/history/thinned-history-spreads.md)
+- [Thinning on a full disk lost whole files](bugs/history/thinning-lost-whole-files.md)
+- [A history file with a bad sector is never copied again](bugs/history/unreadable-history.md)
+
+## Bugs: leases
+
+- [A barrier was held past 5.5 s](bugs/leases/barrier-held-past-bound.md)
+- [A clone took its host's lease, and the mark never cleared](bugs/leases/clone-not-refused.md) (partly superseded)
+- [A dead rack freezes the witnesses and relays](bugs/leases/dead-neighbours.md)
+- [A witness's fast clock ended another host's wait early](bugs/leases/fast-witness-clock.md)
+- [A follower declared another follower's host off](bugs/leases/follower-declared-anothers-host-off.md)
+- [Hosts lose their first leases as a large fleet joins](bugs/leases/leases-lost-as-fleet-joins.md)
+- [A host was fenced although a new witness could reach it](bugs/leases/new-witness-cannot-serve.md)
+- [No witnesses in a hold, after their restarts, or once a rack is lost](bugs/leases/panel-gaps.md)
+- [Witnesses that came back at new addresses hung every change](bugs/leases/renumbered-witnesses.md)
+- [Revoked witnesses stay lit if their names are enrolled again first](bugs/leases/replaced-witnesses-stay-lit.md)
+- [Copies of old requests get a sound host fenced](bugs/leases/replay-fences-sound-host.md)
+- [A controller that had just restarted declared a running host off](bugs/leases/restarted-controller-declared-off.md)
+- [Revoked witnesses vouch for each other for ever](bugs/leases/revoked-witnesses.md)
+- [An agent's restart darkens its host behind VM work](bugs/leases/slow-agent-restart.md)
+- [A witness that once failed to save never tries again](bugs/leases/witness-never-saves-again.md)
+
+## Bugs: link
+
+- [Hosts never find a restored or replaced controller](bugs/link/controllers-never-found.md)
+- [A replica that is cut off from hosts keeps its racks too long](bugs/link/cut-off-replica-keeps-racks.md)
+- [One dead TCP connection keeps a host dark for minutes](bugs/link/dead-connection.md)
+- [A VM was `running` while its peers dropped its packets](bugs/link/first-join-wakes-no-peer.md)
+- [A grant was confirmed while a slow host denied its tenant](bugs/link/grant-confirmed-while-host-loads.md)
+- [A host whose clock is two years behind cannot pull](bugs/link/host-clock-years-off.md)
+- [With no fault, a change was half a second late](bugs/link/late-with-no-fault.md)
+- [A grant waited for a load that had lost packets](bugs/link/load-lost-packets.md) (superseded)
+- [One tenant's large change darkens a relayed host](bugs/link/neighbour-darkens-relayed-host.md) (superseded)
+- [A run of commands hid changes of the directory](bugs/link/run-hid-directory-changes.md)
+- [A large change could not be sent over a slow link](bugs/link/slow-uplink.md)
+- [A slow snapshot was never the last](bugs/link/snapshot-never-the-last.md) (superseded)
+- [A neighbour's reboot darkened a host that must fetch](bugs/link/user-data-darkened-host.md)
+
+## Bugs: log
+
+- [An abandoned `declare-gone` removes a healthy voter later](bugs/log/abandoned-declare-gone.md)
+- [A kill as a snapshot is noted destroys the data at the start after next](bugs/log/crash-while-noting-snapshot.md)
+- [An election came nine seconds after the last fault](bugs/log/election-long-after-a-cut.md)
+- [An election waits for the writes that are under way](bugs/log/election-waits-for-writes.md)
+- [A lone voter that loses `data/` founds an empty cluster](bugs/log/emptied-lone-voter.md)
+- [A new controller adopts another cluster's history](bugs/log/foreign-history-adopted.md)
+- [A full disk is reported as a corrupt log](bugs/log/full-disk-called-corrupt.md)
+- [Large changes depose the leader on slow links](bugs/log/large-change-deposes-leader.md)
+- [The lead went round voters whose disks were equally slow](bugs/log/lead-passed-round-slow-disks.md)
+- [One bad bit in a padding count makes a start erase the rest of the log](bugs/log/log-padding-bit.md)
+- [One bad bit makes a replica drop a committed change](bugs/log/log-record-type.md)
+- [The newest folder stops as an old copy](bugs/log/newest-folder-stops-as-old-copy.md)
+- [A controller on an old disk confirms what no host applies](bugs/log/old-disk.md)
+- [A change is late when the only follower dies](bugs/log/only-follower-dies.md)
+- [`controller remove` takes a voter that the quorum needs](bugs/log/remove-leaves-no-quorum.md)
+- [Every controller panics as it becomes leader](bugs/log/restart-panics.md)
+- [A restarted voter waited for disks that had been slow](bugs/log/restarted-voter-waited-for-old-disks.md)
+- [Slow voters elect nobody](bugs/log/slow-voters-elect-nobody.md)
+- [A stalled log reader stops a leader, or darkens a host](bugs/log/stalled-log.md)
+
+## Bugs: nat
+
+- [One tenant's answers went to another](bugs/nat/answers-went-to-another-tenant.md) (superseded)
+- [A host whose uplink is a bridge dropped every masqueraded answer](bugs/nat/bridged-uplink-lost-answers.md) (superseded)
+- [A busy VM keeps its tenant's other VM from a server](bugs/nat/busy-vm-locks-sibling-out.md) (superseded)
+- [A busy VM's streams went to another tenant](bugs/nat/busy-vms-streams-go-to-another-tenant.md) (superseded)
+- [Copying the sets of flows held up an agent's start and stop](bugs/nat/copy-of-sets-held-up-agent.md) (superseded)
+- [Dead connections kept their ports for five days](bugs/nat/dead-connections-kept-ports.md) (superseded)
+- [A deleted VM's streams went to another tenant](bugs/nat/deleted-vms-streams.md) (superseded)
+- [Denied fragments push out those of a VM's answers](bugs/nat/denied-fragments-evict-answers.md) (superseded)
+- [Five tenants' DNS left their neighbours few ports, or none](bugs/nat/dns-starves-neighbours.md) (superseded)
+- [A flush while the agent was away let private addresses out](bugs/nat/flush-let-private-address-out.md) (superseded)
+- [The host's own ICMP errors missed masqueraded flows](bugs/nat/host-errors-missed-flows.md) (superseded)
+- [A socket that the host binds to a VM's port takes its answers](bugs/nat/hosts-new-socket-takes-answers.md) (superseded)
+- [The host's pings took a VM's replies](bugs/nat/hosts-ping-took-replies.md) (superseded)
+- [Two large answers that reached a masqueraded VM at once were lost](bugs/nat/large-answers-at-once-were-lost.md) (superseded)
+- [Smaller faults of masquerading](bugs/nat/masquerading-leftovers.md) (superseded)
+- [Masquerading lost flows that were allowed](bugs/nat/nat-lost-allowed-flows.md) (superseded)
+- [One tenant's fragmented sends cost another its fragmented answers](bugs/nat/neighbours-fragments-evicted-notes.md) (superseded)
+- [A new address on the uplink reset connections](bugs/nat/new-address-reset-connections.md) (superseded)
+- [An address's next owner got the old VM's masqueraded flows](bugs/nat/next-owner-inherited-nat.md) (superseded)
+- [New flows were refused when two CPUs reused ports](bugs/nat/parallel-flows-refused.md) (superseded)
+- [A claim that had ended kept a VM from its tunnel](bugs/nat/passing-claim-kept-vms-tunnel.md) (superseded)
+- [A piece of one tenant's answer went to another](bugs/nat/piece-went-to-another-tenant.md) (superseded)
+- [A reused port met the server's TIME_WAIT](bugs/nat/port-reuse-met-time-wait.md) (superseded)
+- [A VM's packets left with its private address](bugs/nat/private-address-left-host.md) (superseded)
+- [A masqueraded answer whose fragments came out of order was lost](bugs/nat/reordered-answer-lost.md) (superseded)
+- [A restart handed the host's own tunnel to a VM](bugs/nat/restart-handed-tunnel-to-vm.md) (superseded)
+- [A restart ended a stream with no ports](bugs/nat/restart-lost-portless-stream.md) (superseded)
+- [A slow guest left its flows to its address's next owner](bugs/nat/slow-guest-left-nat.md) (superseded)
+- [Stray packets kept a new table learning for good](bugs/nat/stray-packets-kept-table-learning.md) (superseded)
+- [A flow's large datagrams leave from another uplink's address](bugs/nat/two-uplinks-split-a-flow.md) (superseded)
+- [The host's "unreachable" gave one tenant's packet to another](bugs/nat/unreachable-quoted-another-tenant.md) (superseded)
+- [One VM filled its host's table of flows, or took all its ports](bugs/nat/vm-filled-hosts-nat.md) (superseded)
+- [A VM that sent first got its host's tunnel](bugs/nat/vm-sent-first-got-hosts-tunnel.md) (superseded)
+- [A VM received what was meant for its host](bugs/nat/vm-shadowed-host-port.md) (superseded)
+- [A VM took a tunnel that its host only received](bugs/nat/vm-took-hosts-inbound-tunnel.md) (superseded)
+
+## Bugs: overload
+
+- [An outage's backlog, and controllers short of CPU, make revocations late](bugs/overload/backlog-and-short-cpu.md)
+- [Large changes of members are late or refused](bugs/overload/bulk-members-refused.md)
+- [A careless client killed a controller, and held up its neighbours](bugs/overload/careless-client.md)
+- [A large revocation waited in line behind neighbours' policy files](bugs/overload/large-revocation-waited-in-line.md)
+- [A quiet tenant got 429 beside a busy one](bugs/overload/neighbour-causes-429.md)
+- [One tenant's large changes made another's revocations late](bugs/overload/neighbour-delays-revocation.md) (partly superseded)
+- [A controller that had been paused refused revocations](bugs/overload/paused-controller-refused-revocations.md)
+- [A small policy file took gigabytes, or minutes](bugs/overload/policy-file-cost.md)
+- [A slowed controller refused writes](bugs/overload/slow-controller-refuses.md)
+- [One tenant's edits darkened a host that was short of CPU](bugs/overload/tenant-swamps-slow-host.md) (partly superseded)
+
+## Bugs: restore
+
+- [Two VMs held one address after a restore](bugs/restore/address-held-twice-after-restore.md)
+- [A backup does not name what was thinned](bugs/restore/backup-hides-thinning.md)
+- [`backup` replaces a link or a pipe](bugs/restore/backup-replaces-link.md)
+- [A backup succeeds and cannot be restored](bugs/restore/backup-unrestorable.md)
+- [A cloned witness let a lease outlive a restore](bugs/restore/clone-outlived-restore.md)
+- [During a restore's hold, `explain` and the trail called the backup in force](bugs/restore/explain-in-force-during-restore.md)
+- [A restore that broke off cannot be run again](bugs/restore/restore-cannot-be-rerun.md)
+- [A restore's hold confirmed what the backup already satisfied](bugs/restore/restore-confirms-no-op.md)
+- [After a restore, `--at` answers for no earlier moment](bugs/restore/restore-ends-past-answers.md)
+- [A change that was pending in a backup never shows when it was enforced](bugs/restore/restore-loses-enforced-time.md)
+- [After a restore, `status` says that hosts which hold leases have not joined](bugs/restore/restore-misnames-moved-witnesses.md)
+- [In a restore, VMs' packets reached the controller](bugs/restore/restore-opens-controller.md)
+- [`restore` refused a freshly formatted disk](bugs/restore/restore-refused-fresh-disk.md)
+- [`salvage` writes uncommitted changes into the live history](bugs/restore/salvage-forges-history.md)
+- [`restore` dates a salvaged state by when `salvage` ran](bugs/restore/salvage-misdates-state.md)
+- [`salvage` does not notice that the log has lost its end](bugs/restore/salvage-misses-lost-end.md)
+- [`salvage` of a deposed leader replaces a newer backup](bugs/restore/salvage-prefers-deposed-leader.md)
+- [`salvage` silently stops at damage in an earlier segment](bugs/restore/salvage-stops-at-earlier-segment.md)
+- [After a second restore, a copied-over guest fails one more start](bugs/restore/second-restore-copy-crashes-twice.md)
+- [An address has two holders after a second restore, or an upgrade in the hold](bugs/restore/second-restore-doubles-address.md)
+- [After a salvage, `wait` confirms a change that the restore undid](bugs/restore/wait-confirms-undone-after-salvage.md)
+
+## Bugs: status
+
+- [The console's forms refused what its pages showed](bugs/status/console-forms.md)
+- [The console showed old data as new](bugs/status/console-showed-old-health.md)
+- [A follower raised alerts about a healthy fleet](bugs/status/false-alerts.md)
+- [A sound controller 180 ms away "cannot be reached"](bugs/status/far-controller-unreachable.md)
+- [`status` is healthy while a pull hangs](bugs/status/hung-pull-shown-healthy.md) (superseded)
+- [A restart reset the age of a stuck rollout](bugs/status/restart-reset-rollouts-age.md)
+- [A cut-off controller shows its status to a revoked token](bugs/status/revoked-token-reads-status.md)
+- [`status` and `/readyz` assumed health](bugs/status/status-assumed-health.md)
+- [One lost SYN makes `status` name a cut](bugs/status/status-fails-on-one-lost-syn.md)
+- [`status` missed a stuck voter](bugs/status/status-missed-stuck-voter.md)
+- [The leader's `status` misses a cut between two followers](bugs/status/status-misses-cut-between-followers.md)
+- [`status` named nobody for a tenant's deletion that waited](bugs/status/status-named-no-deleted-tenant.md)
+- [With no quorum, `status` timed out for a distant operator](bugs/status/status-times-out-from-afar.md)
+- [A controller that is catching up shows healthy hosts with no lease](bugs/status/wiped-controller-shows-no-lease.md)
+- [A frozen leader fired `PalisadeRolloutStuck` as it woke](bugs/status/woken-leader-fired-alert.md)
+
+## Bugs: terraform
+
+- [Terraform said "No changes" of a crashed VM](bugs/terraform/terraform-crashed-vm.md) (superseded)
+- [After a killed apply, Terraform revoked nothing](bugs/terraform/terraform-disowned-rules.md) (superseded)
+- [Terraform said "destroyed" once an unanswered create's key was forgotten](bugs/terraform/terraform-forgotten-create.md)
+- [An import shared its former owner's mark](bugs/terraform/terraform-import-shared-mark.md) (superseded)
+- [One Ctrl-C orphaned VMs and addresses](bugs/terraform/terraform-interrupt-orphans.md)
+- [After one Ctrl-C, a destroy released another's address](bugs/terraform/terraform-interrupted-take.md)
+- [With no refresh, an interrupted apply's membership stayed](bugs/terraform/terraform-kept-membership.md)
+- [An unanswered grant took effect after its destroy](bugs/terraform/terraform-late-grant.md)
+- [An interrupted update arrived late, and undid a revocation](bugs/terraform/terraform-late-update.md)
+- [A limited token's run orphaned an unanswered floating address](bugs/terraform/terraform-limited-token-orphan.md)
+- [Terraform left access open and said "No changes"](bugs/terraform/terraform-said-no-changes.md)
+- [With a provider alias, a reference by name stayed with the old object](bugs/terraform/terraform-second-provider-old-name.md)
+- [Tainted rules with `create_before_destroy` could not revoke](bugs/terraform/terraform-tainted-rules-cannot-revoke.md) (superseded)
+- [Terraform destroyed or changed what was not its to change](bugs/terraform/terraform-took-what-was-not-its-own.md)
+- [A Terraform update of a label undid a revocation](bugs/terraform/terraform-update-undid-revocation.md)
+- [A successful Terraform apply wiped groups' rules](bugs/terraform/terraform-wiped-rules.md) (superseded)
+
+## Bugs: tests
+
+- [The bench's tests failed on a busy machine](bugs/tests/bench-failed-when-busy.md)
+- [The checks excused late changes](bugs/tests/checks-excused-lateness.md)
+- [Limits were loosened after failures](bugs/tests/limits-loosened.md)
+
+## Bugs: upgrades
+
+- [An agent that is upgraded before the controllers deletes no disk](bugs/upgrades/early-agent-keeps-disks.md) (superseded)
+- [A restart and a later flush reset connections from 0.3.0](bugs/upgrades/flush-reset-upgraded-connections.md) (superseded)
+- [A retried `tenant delete` was confirmed early in a half-upgraded cluster](bugs/upgrades/half-upgraded-confirms-tenant-delete.md) (superseded)
+- [The host's connections killed VMs' older ones](bugs/upgrades/host-reset-upgraded-connections.md) (superseded)
+- [A restore during the upgrade deleted a guest's disk](bugs/upgrades/old-order-deleted-new-disk.md) (superseded)
+- [A VM that reboots in the upgrade's takeover loses answers for seconds](bugs/upgrades/reboot-in-takeover-loses-answers.md) (superseded)
+- [A reboot waited for the whole takeover](bugs/upgrades/reboot-waited-for-takeover.md) (superseded)
+- [A kept folder of 0.3.0 is not taken back](bugs/upgrades/unlabelled-folder-stays-kept.md) (superseded)
+- [The upgrade gave one tenant's answers to another](bugs/upgrades/upgrade-crossed-tenants-flows.md) (superseded)
+- [The upgrade drops some SYNs of new connections](bugs/upgrades/upgrade-drops-new-connections.md) (superseded)
+- [After the upgrade, a VM got answers meant for its host's containers](bugs/upgrades/upgrade-gave-containers-answers-to-vm.md) (superseded)
+- [The upgrade handed the host's own connections to a VM](bugs/upgrades/upgrade-gave-hosts-connection-to-vm.md) (superseded)
+- [A neighbour's new connections ended old ones during the upgrade](bugs/upgrades/upgrade-lets-neighbour-end-connections.md) (superseded)
+- [The upgrade lost UDP flows that opened during it](bugs/upgrades/upgrade-lost-datagrams.md) (superseded)
+- [In the upgrade, an address's next owner got the old VM's masqueraded flows](bugs/upgrades/upgrade-next-owner-inherited-nat.md) (superseded)
+- [Across the upgrade, a retry was refused as another request](bugs/upgrades/upgrade-refused-retry.md) (superseded)
+- [Connections that opened during the upgrade were reset](bugs/upgrades/upgrade-reset-new-connections.md) (superseded)
+- [The upgrade brought a discarded disk back](bugs/upgrades/upgrade-revived-disk.md) (superseded)

@@ -1,13 +1,0 @@
-# An agent that is upgraded before the controllers deletes no disk
-
-*Superseded by [Disks and stores are records](disk-records.md).*
-
-Open. Found by a model tester of the fix for bug 28, which caused it.
-
-**How it shows.** An agent restarts into 0.3.1 before the controllers' upgrade is finished. A guest that is deleted there meanwhile is set aside in `qemu/kept/`, and stays. `status` notes it after the upgrade.
-
-**Cause.** The agent deletes only by order, and a log that 0.3.0 may follow can hold none.
-
-**Why it stays.** All that such controllers send is a list that lacks the VM. They send the same after a rollback (bug 28), and after moving a guest unasked (bug 27), so deleting would bring those back. Orders cannot be made up later: the state keeps no trace of a deleted VM, and a rolled-back log issues ids again. The manual now installs the package on hosts only after the controllers' turn, so no agent is early.
-
-**Test.** `TestKnownADeleteBeforeTheControllersUpgradeKeepsTheDisk` in `agent`, expected to fail.

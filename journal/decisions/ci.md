@@ -1,0 +1,52 @@
+# CI
+
+Its tests of clusters judge promises in real time, and its searches take every core. At first all ran side by side, and the searches starved the clusters.
+Now the linter runs beside the build, the clusters next, and the mutants last. In `make test` the bench and the two simulations run after the rest, without the race detector.
+That took the simulations from 930 s of CPU to 160, and the bench's median change from 107 ms to 12 to 21. The price is that no test looks for races in the bench's driver.
+
+## Runs
+
+All were on one 32-core VM with the packages already installed, and other work beside them. Times are in seconds.
+
+| commit | build cache | load | build | lint | test | dist | upgrade | terraform | qemu | api | mutants | in all | failed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 68c345e | cold | up to 270 | 135 | 146 | 387 | 40 | 100 | 24 | 46 | 66 | 448 | 970 | test, dist, mutants |
+| 736d9f7 | warm | 16 to 84 | 47 | 31 | 139 | 100 | 95 | 14 | 45 | 7 | 116 | 312 | test |
+| b9c63ae | cold | 57 to 121 | 112 | 102 | 180 | 95 | 96 | 35 | 62 | 25 | 146 | 442 | test |
+| 69a8d10 | warm | 74 to 170 | 33 | 18 | 145 | 112 | 120 | 25 | 60 | 13 | 125 | 352 | lint, test |
+| 4c7f9ed | warm | 29 to 88 | 19 | 9 | 175 | 97 | 97 | 13 | 41 | 7 | 79 | 274 | nothing |
+
+The failed `test` stages of the third and fourth runs stopped before the bench and the simulations, which take about 70 s more.
+
+## What failed, and why
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| The demo said that an address was reused too early. | Its cut was a signal, and we infer that the host acknowledged the delete before it handled that. | The cut is a file, read at each datagram. 24 of 24 demos then passed, eight at a time. |
+| The console showed a frozen host as done. | The same with SIGSTOP, which took up to 3.6 ms to stop a controller. | `Process.Freeze` waits for the stop. |
+| The largest policy ended in a 429. | The client gave an apply 2.5 s, and its retry was refused while the first attempt still held the turn. | Calls on a whole policy get 30 s more. Under the race detector that was still too little, so the test's client has no limit to speak of. |
+| A write after `Close` gave another error. | A late flush replaced it. 400 runs did not repeat this. | `Close` forgets what waits. |
+| A bystander's change took 289 ms, where 250 are allowed. | Four drivers shared one process under the race detector. | Above. No limit, workload or seed changed. |
+| Three mutants were not caught as their files said. | The files had fallen behind the code. | They were fitted again. |
+| At a load of 250, `TestPartsStartedApart` lost six healthy leases and `TestAddressReuse` waited 8.7 s. | Its hosts ran under the race detector, and controllers had lost their majority for a while in the second. | [The bench measures its stalls](../bugs/tests/bench-failed-when-busy.md). |
+
+## A search for other flaky tests
+
+After curl's two wordings of a timeout (194064c), we read most tests that keep real time. Those of the API's real clusters and of consensus also ran five and four times, with the test's process stopped for up to 0.4 s about once a second. None failed so.
+
+| weakness | seen? | change |
+| --- | --- | --- |
+| The kernel tests left programs in their VMs, and so every VM. One `iperf3` was still running after five minutes. | in both runs that we checked | They end each program's group. |
+| `TestPartsStartedApart`: a bystander's create took 292 ms, and the bench saw no strain. | 1 run of 13, at idle priority and a load of 30 | The limit stays. CI runs the bench's tests and the simulations after its other stages, which we expect to add 40 s. |
+| The rolling restart looked for a word that agents no longer log, and so could not see a fence. | by reading | It counts each agent's sessions. |
+| Ping waits only briefly for its last answer, and one test took an overtaken answer for a lost one. | by reading | Tests count sequence numbers. A restart of 5.2 s fails them. |
+| The demo dated an address's reuse by the start of the request, so a slow one looked too early. | by reading | It takes the commit's answer, which is later by one request. |
+| Two of some 25 local clusters draw the same loopback block in about one run of 200. | by calculation | A process claims its blocks. |
+| A salvage read a follower that may have been behind. The upgrade compared three digests of different instants, and gave a ping 0.3 s. | by reading | They wait for the condition. |
+| A bench test kept its controllers in `/tmp`, and is inconclusive where that is in memory. | with `TMPDIR` in memory | It uses `/var/tmp`, as the bench does. |
+
+## Two failures that were not the product's
+
+- curl words a timeout in two ways, and a test looked for one. It now looks for the code, 28.
+- The client's tests once died in the race detector. Go 1.26 runs an expired timer of a `synctest` bubble on whichever thread reads it, all under one context of the detector, and the client makes pauses of zero.
+  We read that from the runtime's source and take it for golang/go#78156; it was not reproduced. Those tests now run on one processor.

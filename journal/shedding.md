@@ -1,38 +1,0 @@
-# A flooded host sheds the tenant
-
-## The problem
-
-A lease is for all of a host's tenants, and a barrier must end in 5.5 s. So a host that needed 4 s for one tenant's changes went dark for all.
-Admission cannot prevent that, since it must let revocations in, and cannot tell a slow host from a dead one until it has answered.
-
-[An earlier try](bug-tenant-swamps-slow-host.md#one-change-that-takes-4-s) had the host give up after 2.5 s by its own clock. It was dropped, because it denied flows that would have lost nothing, and did not help a host that was silent inside its filter.
-
-## The decision
-
-The host denies the tenant, acknowledges, and loads it again. The earlier try's case no longer comes to that: [a pull's window grows](pulls.md), so the same far host takes 16,000 replaced rules in time.
-
-| who decides | outcome |
-| --- | --- |
-| The host, by its own clock | If the controllers' link is what is slow, every host sheds at once, and asks for a snapshot too. It would also shed in an outage. |
-| The host, once its lease is nearly over | The fence comes first. It is kept as a second trigger. |
-| **The replica, which knows whether the leader will fence** | Chosen. Scripts hold it to shedding nothing in an outage, or while every host is late. |
-
-Silence is bounded by strides. The host times each large update, and takes only as much of a tenant as it can apply in 400 ms, or 28 KB if that is more.
-A lower limit would starve a host whose cost is for each update and not for each byte.
-
-In the simulation, a host that is silent while it works keeps its lease and its session under floods of five and eight times what it can apply. Before, five times fenced it, even with admission's window.
-A change of 512 KB over a link that needs 8 s for it costs only its own tenant.
-
-## Wrong guesses
-
-- **That the replica should name the oldest version owed.** A host that creeps forward is past it by the time it hears, and was fenced. It names the newest that is 2.5 s old.
-- **That a tenant which is behind for long is the cause.** On the real programs, a slow host shed six small tenants with the flooding one, since the partial updates had left them out too. A tenant is now shed only if its own changes are cut by the stride, or are over 56 KB and will not arrive in time. A host that is only late is fenced, as before.
-- **That a shed tenant is loading like any other.** Its grants then waited 3 s for the shed and 5 s more for the load. They no longer wait for that host.
-- **That one stride for each update was enough.** Five updates were queued, and each took its stride. A tenant that is already behind takes its strides only from pulls.
-- **That the host should load again at once.** The snapshot then held the old rules and the change, four times the size. The host waits 100 ms for the floor to move, and the shared snapshot is built again once it has.
-
-## What is left
-
-- The host's other tenants wait up to 2.5 s for their confirmations, though their changes are applied at once.
-- One change is applied whole. The kernel filter builds its trees beside other updates, but a filter that then needs over a second for it can still be fenced.
-- A shed costs its tenant the whole time of a load. To keep the old table and go on with the changes would be quicker for a large tenant, but each filter would need a way to deny a tenant that it holds.
