@@ -11,9 +11,10 @@ import (
 
 // proposals are what hosts have asked to have logged. A host asks again for whatever does not get there.
 type proposals struct {
-	commands []state.Command
-	reports  []state.VMReport
-	disks    []state.DiskReport
+	commands  []state.Command
+	reports   []state.VMReport
+	disks     []state.DiskReport
+	snapshots []state.SnapshotReport
 	// booted counts the joins of new filters since a time.
 	booted int
 	since  time.Time
@@ -59,6 +60,11 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 			p.reports, q.reported = append(p.reports, report), false
 		}
 	}
+	for _, status := range q.Snapshots {
+		if report := (state.SnapshotReport{Host: h.ID, Status: status}); s.SnapshotReportChanges(report) {
+			p.snapshots, q.reported = append(p.snapshots, report), false
+		}
+	}
 	for _, status := range q.Disks {
 		if report := (state.DiskReport{Host: h.ID, Status: status, Session: q.Session}); s.DiskReportChanges(report) {
 			p.disks, q.reported = append(p.disks, report), false
@@ -94,7 +100,10 @@ func (p *proposals) take() []state.Command {
 	for reports := range slices.Chunk(p.reports, reportsPerCommand) {
 		commands = append(commands, state.Command{Reports: reports})
 	}
+	for reports := range slices.Chunk(p.snapshots, reportsPerCommand) {
+		commands = append(commands, state.Command{SnapshotReports: reports})
+	}
 	commands = append(commands, p.commands...)
-	p.commands, p.reports, p.disks = nil, nil, nil
+	p.commands, p.reports, p.disks, p.snapshots = nil, nil, nil, nil
 	return commands
 }

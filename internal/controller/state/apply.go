@@ -24,6 +24,7 @@ func (s *State) Apply(c *Command) Result {
 		return Result{Version: w.result.Version, Err: err, Replayed: w.result.Replayed}
 	}
 	w.advanceTransfers()
+	w.tellTidings()
 	if before != nil {
 		w.recordObjects(before)
 	}
@@ -48,6 +49,7 @@ type write struct {
 	toAdvance []id.Host
 	// toWake are single VMs of which the same holds.
 	toWake []id.VM
+	toTell []tiding
 	// A change is worked out here, and not in new memory, which is never in the cache.
 	editor editor
 	draft  draft
@@ -81,6 +83,9 @@ func (w *write) run(c *Command) *Error {
 		return nil
 	case c.DiskReports != nil:
 		w.reportDisks(c.DiskReports)
+		return nil
+	case c.SnapshotReports != nil:
+		w.reportSnapshots(c.SnapshotReports)
 		return nil
 	case c.Note != nil:
 		w.note(c.Note)
@@ -162,6 +167,12 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.onHost(c.UpdateHost.Host, func(h *host) *Error { return w.updateHostOffer(h, c.UpdateHost) })
 	case c.DeleteDisk != nil:
 		return w.deleteDisk(c.DeleteDisk.Disk)
+	case c.SetRepository != nil:
+		return w.setRepository(c.SetRepository)
+	case c.CreateSnapshot != nil:
+		return w.createSnapshot(c.CreateSnapshot)
+	case c.DeleteSnapshot != nil:
+		return w.deleteSnapshot(c.DeleteSnapshot)
 	case c.DrainHost != nil:
 		return w.onHost(c.DrainHost.Host, func(h *host) *Error { return w.drainHost(h, c.DrainHost) })
 	case c.RevokeHost != nil:
@@ -218,6 +229,7 @@ func (w *write) restore(r *Restore) *Error {
 	if r.Successor != nil { // Hosts are served before it has recorded itself, which ends this.
 		w.ledger.SetControllers(sortedSet(append(barred, r.Successor.ips()...)))
 	}
+	w.forgetSnapshotsUnderWay()
 	for _, h := range w.hostNames.Values() {
 		w.followLease(w.editHost(h))
 		w.restoreVMs(w.editHost(h))

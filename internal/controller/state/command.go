@@ -66,6 +66,8 @@ type Command struct {
 	Note        *HostNote        `cbor:"40,keyasint,omitempty"`
 	SlowHosts   *SlowHosts       `cbor:"841,keyasint,omitempty"`
 	Expired     []TokenID        `cbor:"80,keyasint,omitempty"`
+
+	SnapshotReports []SnapshotReport `cbor:"420,keyasint,omitempty"`
 	// ConfirmExpiry is a token that has been shown after its end.
 	ConfirmExpiry TokenID    `cbor:"730,keyasint,omitempty"`
 	RootToken     *RootToken `cbor:"731,keyasint,omitempty"`
@@ -81,7 +83,10 @@ type Command struct {
 	Change      *Change      `cbor:"9,keyasint,omitempty"`
 	CreateToken *CreateToken `cbor:"10,keyasint,omitempty"`
 	RevokeToken *RevokeToken `cbor:"11,keyasint,omitempty"`
-	OpenConsole *OpenConsole `cbor:"410,keyasint,omitempty"`
+
+	CreateSnapshot *CreateSnapshot `cbor:"421,keyasint,omitempty"`
+	DeleteSnapshot *DeleteSnapshot `cbor:"422,keyasint,omitempty"`
+	OpenConsole    *OpenConsole    `cbor:"410,keyasint,omitempty"`
 
 	// A join token of the matching role may issue these.
 	EnrolHost     *EnrolHost  `cbor:"12,keyasint,omitempty"`
@@ -97,6 +102,7 @@ type Command struct {
 	CordonHost       *CordonHost       `cbor:"18,keyasint,omitempty"`
 	UpdateHost       *UpdateHost       `cbor:"71,keyasint,omitempty"`
 	DeleteDisk       *DeleteDisk       `cbor:"72,keyasint,omitempty"`
+	SetRepository    *SetRepository    `cbor:"423,keyasint,omitempty"`
 	DrainHost        *DrainHost        `cbor:"19,keyasint,omitempty"`
 	RevokeHost       *HostCommand      `cbor:"20,keyasint,omitempty"`
 	DeclareHostOff   *HostCommand      `cbor:"21,keyasint,omitempty"`
@@ -179,12 +185,15 @@ type SetQuotas struct {
 	// Patch, if set, applies to the tenant's present quotas in place of Quotas.
 	Patch        *QuotaPatch `cbor:"80,keyasint,omitzero"`
 	PatchDiskMiB *int        `cbor:"70,keyasint,omitzero"` // goes with Patch, an array that has no place for it
+	// These go with it too.
+	PatchSnapshots   *int `cbor:"420,keyasint,omitzero"`
+	PatchSnapshotMiB *int `cbor:"421,keyasint,omitzero"`
 }
 
-// DeleteTenant removes a tenant with its VMs, groups and tokens.
+// DeleteTenant removes a tenant with its VMs, snapshots, groups and tokens.
 type DeleteTenant struct {
 	Tenant  id.Tenant `cbor:"1,keyasint"`
-	IfEmpty bool      `cbor:"80,keyasint,omitempty"` // of VMs
+	IfEmpty bool      `cbor:"80,keyasint,omitempty"` // of VMs and snapshots
 }
 
 // CreateToken records a token by its hash. A replay (Result.Replayed) names the

@@ -22,6 +22,8 @@ type CreateVM struct {
 	Image    string     `cbor:"7,keyasint,omitempty"`
 	SSHKeys  []string   `cbor:"8,keyasint,omitempty"`
 	UserData string     `cbor:"9,keyasint,omitempty"`
+	// Snapshot takes the place of Image.
+	Snapshot SnapshotRef `cbor:"420,keyasint,omitzero"`
 	// DiskMiB is zero for a disk of its image's size.
 	DiskMiB int `cbor:"70,keyasint,omitempty"`
 	// An empty Zone lets the VM go to any.
@@ -40,7 +42,10 @@ func (c *CreateVM) check() *Error {
 	if tooLong(c.Image) {
 		return noImage(c.Image)
 	}
-	return cmp.Or(refusal(cleanUserData(c.UserData)), checkLabels(c.Labels), refusal(cleanSSHKeys(c.SSHKeys)),
+	if c.Image != "" && c.Snapshot != (SnapshotRef{}) {
+		return refuse(CodeInvalid, "image", "a snapshot holds the whole disk, so give an image or a snapshot, and not both")
+	}
+	return cmp.Or(c.Snapshot.check(), refusal(cleanUserData(c.UserData)), checkLabels(c.Labels), refusal(cleanSSHKeys(c.SSHKeys)),
 		checkGroups(c.Groups), c.Size.or(DefaultSize()).check(), refusal(cleanZone(c.Zone)), refusal(cleanSpread(c.Spread)))
 }
 
@@ -82,6 +87,23 @@ func (c *CreateVM) apply(ed *editor) *Error {
 	return nil
 }
 
+// startFrom gives a new VM the snapshot of which its disk is made, if any is named.
+func (ed *editor) startFrom(v *VM, ref SnapshotRef, sizeMiB int) *Error {
+	if ref == (SnapshotRef{}) {
+		return nil
+	}
+	origin, err := ed.readySnapshot(ref)
+	if err != nil {
+		err.Field = "from_snapshot"
+		return err
+	}
+	if sizeMiB != 0 && sizeMiB < origin.SizeMiB {
+		return refuse(CodeInvalid, "disk_mib", "a disk of %d MiB is too small for snapshot %s, which needs %d MiB", sizeMiB, origin.Name, origin.SizeMiB)
+	}
+	v.Snapshot, v.DiskMiB = origin.ID, origin.SizeMiB
+	return nil
+}
+
 // modelVM returns all that the new VMs have in common.
 func (ed *editor) modelVM(c *CreateVM) (v *VM, err *Error) {
 	v = &VM{
@@ -100,6 +122,8 @@ func (ed *editor) modelVM(c *CreateVM) (v *VM, err *Error) {
 			return nil, noImage(c.Image)
 		}
 		v.Image = image.Name
+	} else if err := ed.startFrom(v, c.Snapshot, c.DiskMiB); err != nil {
+		return nil, err
 	}
 	if err := ed.sizeDisk(v, c.DiskMiB); err != nil {
 		return nil, err

@@ -1,13 +1,14 @@
 package state
 
 import (
+	"cmp"
 	"sort"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// ImportDisk gives a VM that is off another disk in place of its own: an Upload, or a copy of a Kept disk.
+// ImportDisk gives a VM that is off another disk in place of its own: an Upload, a copy of a Kept disk, or one made of a Snapshot.
 type ImportDisk struct {
 	VM VMRef `cbor:"1,keyasint"`
 	// Host has made a disk of SizeMiB of the Upload.
@@ -16,14 +17,18 @@ type ImportDisk struct {
 	SizeMiB int       `cbor:"4,keyasint,omitempty"`
 	// Kept is for operators, since nothing proves whose a kept disk was.
 	Kept id.Disk `cbor:"5,keyasint,omitempty"`
+
+	Snapshot SnapshotRef `cbor:"6,keyasint,omitzero"`
 }
 
 func (e *ImportDisk) check() *Error {
-	if (e.Upload == 0) == (e.Kept == 0) || e.SizeMiB < 0 || e.SizeMiB > maxDiskMiB {
+	if set(e.Upload != 0, e.Kept != 0, e.restores()) != 1 || e.SizeMiB < 0 || e.SizeMiB > maxDiskMiB {
 		return refuse(CodeInvalid, "disk", "an import needs either a file or a kept disk, of at most %d MiB", maxDiskMiB)
 	}
-	return e.VM.check()
+	return cmp.Or(e.VM.check(), e.Snapshot.check())
 }
+
+func (e *ImportDisk) restores() bool { return e.Snapshot != SnapshotRef{} }
 
 func (*ImportDisk) weigh(*scale) {}
 
@@ -35,11 +40,18 @@ func (e *ImportDisk) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
+	snapshot := new(DiskSnapshot)
+	if e.restores() {
+		snapshot, err = ed.readySnapshot(e.Snapshot)
+	}
+	if err := cmp.Or(err, ed.base.checkNotCapturing(v)); err != nil {
+		return err
+	}
 	h := ed.base.hosts.Get(v.Host)
 	switch staged := ed.base.Disk(v.NextDisk); {
-	case v.Image == "":
+	case !v.hasDisk():
 		return noDisk(v)
-	case staged != nil && staged.Source.Disk == e.Kept && staged.Source.Upload == e.Upload:
+	case staged != nil && staged.Source.Disk == e.Kept && staged.Source.Upload == e.Upload && staged.Snapshot == snapshot.ID:
 		ed.askTransfer(v)
 		return nil
 	case v.NextDisk != 0:
@@ -51,7 +63,7 @@ func (e *ImportDisk) apply(ed *editor) *Error {
 	case !h.reachesStore():
 		return refuse(CodeConflict, "vm", "the host of VM %s is down or lacks its store", v.Name)
 	}
-	from, sizeMiB, base := vm.Source{Upload: e.Upload}, e.SizeMiB, baseFile{}
+	from, sizeMiB, base := vm.Source{Upload: e.Upload}, cmp.Or(snapshot.SizeMiB, e.SizeMiB), baseFile{}
 	if e.Kept != 0 {
 		kept, err := ed.base.KeptDisk(e.Kept)
 		if err != nil {
@@ -70,6 +82,7 @@ func (e *ImportDisk) apply(ed *editor) *Error {
 		return refuse(CodeNoCapacity, "", "the host of VM %s has no room for a disk of %d MiB beside the one that the VM has", v.Name, sizeMiB)
 	}
 	ed.stageTransfer(v, Transfer{Step: TransferStopping}, v.Host, sizeMiB, base, from)
+	ed.staged[len(ed.staged)-1].Snapshot = snapshot.ID
 	return nil
 }
 

@@ -32,7 +32,7 @@ func (e *RescueVM) apply(ed *editor) *Error {
 	}
 	image := ed.base.Image(e.Image)
 	switch disk := ed.base.Disk(v.Disk); {
-	case disk == nil && v.Image == "":
+	case !v.hasDisk():
 		return noDisk(v)
 	case disk == nil || disk.State != vm.DiskReady:
 		return refuse(CodeConflict, "vm", "VM %s has never been started, so its disk holds nothing to rescue", v.Name)

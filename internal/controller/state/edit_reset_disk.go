@@ -1,5 +1,7 @@
 package state
 
+import "cmp"
+
 // resetDiskEdit deletes a VM's disk, and gives it a blank one on the same host.
 type resetDiskEdit VMRef
 
@@ -12,7 +14,7 @@ func (e *resetDiskEdit) apply(ed *editor) *Error {
 	switch {
 	case err != nil:
 		return err
-	case v.Image == "":
+	case !v.hasDisk():
 		return noDisk(v)
 	case v.NextDisk != 0:
 		return inTransfer(v)
@@ -24,8 +26,10 @@ func (e *resetDiskEdit) apply(ed *editor) *Error {
 		return notOff(v, "reset")
 	case !ed.base.hosts.Get(v.Host).reachesStore(): // the disk may seem to be missing only for that reason
 		return refuse(CodeConflict, "vm", "the host of VM %s is away or lacks its store, so the disk cannot be reset now", v.Name)
+	case !ed.base.hasOrigin(v):
+		return refuse(CodeConflict, "vm", "the disk of VM %s cannot be reset: %s", v.Name, originGone)
 	}
 	v.blankDisk()
 	v.restart()
-	return ed.sizeDisk(v, 0)
+	return cmp.Or(ed.base.checkNotCapturing(v), ed.sizeDisk(v, 0))
 }

@@ -17,6 +17,7 @@ type editor struct {
 	*draft
 	tenant   *tenant
 	operator bool
+	scope    Scope
 	// The names that the change has taken, and with a zero id those that it has given up.
 	groupNames         map[string]id.Group
 	vmNames            map[string]id.VM
@@ -131,7 +132,7 @@ func parseAddr(text string) policy.Addr {
 	return policy.AddrFrom(a)
 }
 
-func missing[ID id.Group | id.VM](field, kind string, key ID, name string) *Error {
+func missing[ID id.Group | id.VM | id.Snapshot](field, kind string, key ID, name string) *Error {
 	if key != 0 {
 		return refuse(CodeNotFound, field, "there is no %s %v", kind, key)
 	}

@@ -13,7 +13,8 @@ type fleet struct {
 	disks              cow.Sorted[id.Disk, *Disk]
 	images             cow.Sorted[string, *Image] // by fold.Text(Name)
 	removedImages      [][32]byte                 // the latest, and replaced whole
-	controllers        []*Controller              // by Node, and replaced whole
+	repository         Repository
+	controllers        []*Controller // by Node, and replaced whole
 	controllersChanged id.Version
 	addresses          addresses
 	network            network
@@ -30,6 +31,7 @@ type fleet struct {
 	hostsInPools    cow.Map[id.Host, bool]
 	staged          cow.Sorted[id.Disk, *Disk]
 	copies          cow.Map[id.Disk, id.Disk] // the staged disk that is filled from each
+	snapshotReaders cow.Map[id.Snapshot, int] // how many disks are still to be made of each
 	tokenHashes     cow.Map[[32]byte, *Token]
 	tokensOf        cow.Map[id.Tenant, cow.Sorted[TokenID, *Token]]
 	expiring        cow.Map[TokenID, *Token]

@@ -50,6 +50,8 @@ type Disk struct {
 	Verdict  vm.Verdict `cbor:"33,keyasint,omitzero"`
 	// Reclaimed is vm.Departure's Reclaim.
 	Reclaimed bool `cbor:"34,keyasint,omitempty"`
+	// Snapshot, unless zero, is the one that it is made of, or was.
+	Snapshot id.Snapshot `cbor:"420,keyasint,omitempty"`
 }
 
 func (d *Disk) mayHoldData() bool { return d.State != vm.DiskNew || d.Inherited }
@@ -127,6 +129,7 @@ func (s *fleet) storeDisk(diff Diff[Disk]) {
 		h.disks.Set(s.gen, d.ID, d)
 	}
 	s.indexStaged(diff)
+	s.countReaders(diff)
 	kept := func(d *Disk) int { return set(d != nil && d.State == vm.DiskKept) }
 	s.updateHost(h, func() {
 		s.reserve(h, diff.Before, -1)
@@ -240,6 +243,7 @@ func (s *State) Assignment(target id.Host) (a vm.Assignment) {
 		a.RemovedImages = s.removedImages
 	}
 	a.Store = vm.StoreSpec{ID: h.Store.ID, Generation: h.Store.Generation, Adopt: h.Store.Adopt, Overcommit: h.Store.Overcommit}
+	a.Snapshots = s.snapshotWork(h)
 	for _, d := range h.disks.All() {
 		a.Disks = append(a.Disks, vm.DiskSpec{
 			ID: d.ID, Tenant: d.Tenant, VM: d.VM, State: d.State, Generation: d.Generation, SizeMiB: uint32(d.SizeMiB),
@@ -251,4 +255,12 @@ func (s *State) Assignment(target id.Host) (a vm.Assignment) {
 }
 
 // imageOf is for a disk that is InUse.
-func (s *State) imageOf(d *Disk) *Image { return s.Image(s.FindVM(d.VM).Image) }
+func (s *State) imageOf(d *Disk) *Image { return s.originOf(s.FindVM(d.VM)) }
+
+// originOf returns the image of a VM that has a disk. A snapshot counts as an image that has been measured, and that takes no room.
+func (s *State) originOf(v *VM) *Image {
+	if v.Snapshot != 0 {
+		return &Image{DiskMiB: v.DiskMiB}
+	}
+	return s.Image(v.Image)
+}

@@ -90,6 +90,10 @@ func (w *write) followReport(was *Disk, status vm.DiskStatus) {
 		w.touch(id.Fleet)
 		return
 	}
+	w.noteDamage(was, now.Fault)
+	if was.readsSnapshot() && status.Condition == vm.DiskPresent {
+		w.noteSound(was)
+	}
 	w.putDisk(now)
 	if w.measuresRescue(now, status.Rescue) {
 		w.claimRescue(w.FindVM(now.VM), status.Rescue)

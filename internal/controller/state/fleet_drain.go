@@ -106,6 +106,7 @@ func (ed *editor) startElsewhere(v *VM) *Error {
 	case h == nil || !h.Maintenance || !v.isOff() || v.halted():
 	case v.Transfer.Step == TransferPreparing && v.NextDisk != unnamedDisk:
 		v.Transfer.Step = TransferStopping
+		return ed.base.checkNotCapturing(v)
 	case !ed.operator:
 		return refuse(CodeConflict, "vm", "the host of VM %s is in maintenance; the VM can start once the operator has moved it, or has ended that", v.Name)
 	}

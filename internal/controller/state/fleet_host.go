@@ -286,6 +286,7 @@ func (w *write) removeHost(h *host) *Error {
 	for _, d := range w.stagedAt(h.ID) {
 		w.abandonTransfer(w.FindVM(d.VM), "one of its hosts has been removed")
 	}
+	w.releaseSnapshotsAt(h)
 	forgotten := h.disks.Values()
 	for _, d := range forgotten {
 		w.storeDisk(Diff[Disk]{Before: d})

@@ -52,10 +52,10 @@ func (a Size) withOverhead() Size {
 }
 
 func (p *placer) need(v *VM) need {
-	if v.Image == "" || !p.base.holds(revision.DiskRecords) {
+	if !v.hasDisk() || !p.base.holds(revision.DiskRecords) {
 		return need{load: load{Size: v.taken()}}
 	}
-	base := p.base.Image(v.Image).baseFile()
+	base := p.base.originOf(v).baseFile()
 	if d := p.base.Disk(v.Disk); d != nil && d.mayHoldData() {
 		base = d.baseFile()
 	}

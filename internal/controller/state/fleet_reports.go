@@ -73,6 +73,9 @@ func (w *write) report(reports []VMReport) {
 			w.storeVM(Diff[VM]{w.FindVM(v.ID), new(v)})
 		}
 		w.setPhase(v, phase, cut(r.Status.Reason, maxReasonLength))
+		if phase == vm.Failed {
+			w.noteDamage(w.Disk(v.Disk), r.Status.Reason)
+		}
 		if phase == vm.Crashed {
 			crashed = append(crashed, v.ID)
 		}

@@ -22,6 +22,8 @@ type Store struct {
 	// OfferMiB is what the operator offers to disks, or zero for nine tenths of what it holds. With Overcommit it may be more than that.
 	OfferMiB   int  `cbor:"7,keyasint,omitempty"`
 	Overcommit bool `cbor:"8,keyasint,omitempty"`
+	// Repository is the host's last word on the snapshot repository.
+	Repository vm.RepositoryStatus `cbor:"420,keyasint,omitzero"`
 }
 
 // OfferedMiB is how much of its store placement may reserve.
@@ -70,6 +72,9 @@ func (s Store) heard(status vm.StoreStatus) Store {
 		return s
 	}
 	s.Problem = cut(status.Problem, maxReasonLength)
+	if found := status.Repository; found.Version != 0 {
+		s.Repository = vm.RepositoryStatus{Version: found.Version, Problem: cut(found.Problem, maxReasonLength)}
+	}
 	return s
 }
 
@@ -91,6 +96,7 @@ func (w *write) noteStore(h *host, n *HostNote) {
 	if h.Store.Lost {
 		w.keepDiscarded(h)
 	}
+	w.followSnapshotsOfHost(h)
 	if h.Store.Lost != was.Lost {
 		w.followTransfersOfHost(h.ID)
 		for _, t := range w.ledger.Host(h.ID).Tenants() { // A wait for a disk to grow may end with this.

@@ -88,7 +88,7 @@ func (t *Token) String() string {
 func (s *fleet) authorise(c *Command) (*Token, *Error) {
 	kinds := set(c.Change != nil, c.CreateToken != nil, c.RevokeToken != nil, c.EnrolHost != nil, c.PutController != nil,
 		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
-		c.UpdateHost != nil, c.UpdateController != nil, c.DeleteDisk != nil,
+		c.UpdateHost != nil, c.UpdateController != nil, c.DeleteDisk != nil, c.SetRepository != nil, c.CreateSnapshot != nil, c.DeleteSnapshot != nil,
 		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil, c.RemovePool != nil,
 		c.DecideNetwork != nil, c.SetNetwork != nil, c.OpenConsole != nil,
 		c.AddImage != nil, c.RemoveImage != nil, c.Settle != nil, c.RootToken != nil, c.Resume != nil)
@@ -107,6 +107,7 @@ func (s *fleet) authorise(c *Command) (*Token, *Error) {
 		return nil, refuse(CodeForbidden, "", "only root on a controller can do this")
 	case t.Role == RoleOperator, c.Settle != nil,
 		t.Role == RoleTenant && (c.Change != nil || c.OpenConsole != nil || c.CreateToken != nil || c.RevokeToken != nil),
+		t.Role == RoleTenant && (c.CreateSnapshot != nil || c.DeleteSnapshot != nil),
 		t.Role == RoleJoinHost && c.EnrolHost != nil,
 		t.Role == RoleJoinController && c.PutController != nil:
 		return t, t.permits(c)

@@ -88,7 +88,7 @@ func (l *loader) load(p *part) error {
 		s.network = h.Network
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
 		s.followers, s.awaited, s.retired = cow.Collect(s.gen, h.Followers), cow.Collect(s.gen, h.Awaited), cow.Collect(s.gen, h.Retired)
-		s.removedImages = h.RemovedImages
+		s.removedImages, s.repository = h.RemovedImages, h.Repository
 		for _, image := range h.Images {
 			s.images.Set(s.gen, fold.Text(image.Name), image)
 		}
@@ -104,6 +104,9 @@ func (l *loader) load(p *part) error {
 	}
 	for _, t := range p.Tenants {
 		s.storeTenant(t)
+	}
+	for _, snapshot := range p.DiskSnapshots {
+		s.storeSnapshot(Diff[DiskSnapshot]{After: snapshot})
 	}
 	for _, t := range p.Tokens {
 		s.storeToken(t)

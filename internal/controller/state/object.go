@@ -49,13 +49,16 @@ type Quotas struct {
 	Floating *int `cbor:"9,keyasint,omitzero"`
 	TextMiB  *int `cbor:"10,keyasint,omitzero"`
 	DiskMiB  *int `cbor:"70,keyasint,omitzero"`
+
+	Snapshots   *int `cbor:"420,keyasint,omitzero"`
+	SnapshotMiB *int `cbor:"421,keyasint,omitzero"`
 }
 
 // Usage is what a tenant holds.
 type Usage struct {
 	VMs, Groups, Rules, Floating int
 	Size
-	DiskMiB int
+	DiskMiB, Snapshots, SnapshotMiB int
 	// TextBytes are those of its VMs' labels, SSH keys and user data, which every controller holds in memory.
 	TextBytes int
 }

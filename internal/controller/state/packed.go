@@ -192,6 +192,7 @@ func (v *VM) pack(p *packer) {
 		p.flag(&v.Second.Former)
 	}
 	packNumber(p, &v.DiskMiB)
+	packNumber(p, &v.Snapshot)
 	packText(p, &v.Zone)
 	packText(p, &v.Spread.Group)
 	p.flag(&v.Spread.OverZones)

@@ -41,6 +41,12 @@ func (c *Command) Check() *Error {
 		return refusal(cleanZone(c.UpdateController.Zone))
 	case c.PutController != nil:
 		return cmp.Or(refusal(cleanWord("name", c.PutController.Name)), refusal(cleanZone(c.PutController.Zone)))
+	case c.CreateSnapshot != nil:
+		return c.CreateSnapshot.check()
+	case c.DeleteSnapshot != nil:
+		return c.DeleteSnapshot.Snapshot.check()
+	case c.SetRepository != nil:
+		return refusal(cleanLocation(c.SetRepository.Location))
 	case c.AddImage != nil:
 		return cmp.Or(refusal(cleanWord("name", c.AddImage.Name)), refusal(cleanText("url", c.AddImage.URL, maxURLLength)))
 	case c.RemoveImage != nil && tooLong(c.RemoveImage.Name):

@@ -92,6 +92,10 @@ func (c *Command) tenant() id.Tenant {
 		return c.SetQuotas.Tenant
 	case c.DeleteTenant != nil:
 		return c.DeleteTenant.Tenant
+	case c.CreateSnapshot != nil:
+		return c.CreateSnapshot.Tenant
+	case c.DeleteSnapshot != nil:
+		return c.DeleteSnapshot.Tenant
 	case c.Settle != nil:
 		return c.Settle.Tenant
 	}

@@ -84,6 +84,9 @@ func (w *write) recordObjects(before *objects) {
 	for _, key := range sortedSet(after.images.Written(&before.images)) {
 		compare("image", before.image(key), after.image(key))
 	}
+	if before.repository != after.repository {
+		compare("repository", before.shownRepository(), after.shownRepository())
+	}
 	if !slices.Equal(before.controllers, after.controllers) {
 		for _, node := range sortedSet(append(before.nodes(), after.nodes()...)) {
 			compare("controller", before.controller(node), after.controller(node))

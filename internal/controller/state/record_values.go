@@ -92,6 +92,9 @@ func (s *State) vmValues(v *VM) values {
 	if h := s.hosts.Get(v.Transfer.To); h != nil {
 		out[ValueTarget] = h.Name
 	}
+	if v.Snapshot != 0 {
+		out["from_snapshot"] = v.Snapshot.String()
+	}
 	out["disk_transfer"] = v.Transfer.String()
 	v.Rescue.addValues(out)
 	out.flag(ValuePinned, v.Pinned)
@@ -168,7 +171,7 @@ func (t *Tenant) values() values {
 	for name, limit := range map[string]int{
 		"vms": q.VMs, "cpus": q.CPUs, "memory_mib": q.MemoryMiB, "groups": q.Groups, "rules": q.Rules, "rules_per_group": q.RulesPerGroup,
 		"groups_per_vm": q.GroupsPerVM, "members_per_group": q.MembersPerGroup, "floating_addresses": q.FloatingLimit(), "text_mib": q.TextLimit(),
-		"disk_mib": q.DiskLimit(),
+		"disk_mib": q.DiskLimit(), "snapshots": q.SnapshotLimit(), "snapshot_mib": q.SnapshotMiBLimit(),
 	} {
 		out["quota "+name] = strconv.Itoa(limit)
 	}

@@ -47,6 +47,8 @@ type Made struct {
 	// Independent are the tokens that those of Revoked made, and that stay. Suspended are old ones that they may have made.
 	Independent []Revoked `cbor:"730,keyasint,omitempty"`
 	Suspended   []Revoked `cbor:"731,keyasint,omitempty"`
+
+	Snapshot id.Snapshot `cbor:"420,keyasint,omitempty"` // that it created or deleted
 	// Taken tells this holding of Floating from a later one.
 	Taken Time `cbor:"160,keyasint,omitempty"`
 }

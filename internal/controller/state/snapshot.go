@@ -50,6 +50,8 @@ type part struct {
 	Debts           []*debt     `cbor:"31,keyasint,omitempty"`
 	UndatedReceipts []byte      `cbor:"730,keyasint,omitempty"`
 	Disks           []*Disk     `cbor:"70,keyasint,omitempty"`
+
+	DiskSnapshots []*DiskSnapshot `cbor:"420,keyasint,omitempty"`
 	format1Part
 }
 
@@ -60,6 +62,7 @@ type header struct {
 	Freed              []policy.Addr              `cbor:"4,keyasint,omitempty"`
 	Images             []*Image                   `cbor:"5,keyasint,omitempty"`
 	RemovedImages      [][32]byte                 `cbor:"75,keyasint,omitempty"`
+	Repository         Repository                 `cbor:"420,keyasint,omitzero"`
 	Controllers        []*Controller              `cbor:"6,keyasint,omitempty"`
 	ControllersChanged id.Version                 `cbor:"7,keyasint,omitempty"`
 	Followers          map[id.Tenant][]id.Version `cbor:"8,keyasint,omitempty"`
@@ -88,8 +91,8 @@ func (s *State) Snapshot() func(io.Writer) error {
 		head := header{
 			Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Network: s.network, Images: s.images.Values(),
 			Controllers: s.controllers, ControllersChanged: s.controllersChanged, KeyTicks: keyTicks, KeyDates: keyDates, RemovedImages: s.removedImages,
-			ForgottenFailure: s.operations.forgotten,
-			Followers:        maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
+			ForgottenFailure: s.operations.forgotten, Repository: s.repository,
+			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
 		}
 		hosts := make([]Host, 0, s.hosts.Len())
 		for _, h := range byKey(&s.hosts) {
@@ -108,6 +111,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		writeAll(&w, hosts, func(some []Host) part { return part{Hosts: some} })
 		writeAll(&w, s.disks.Values(), func(some []*Disk) part { return part{Disks: some} })
 		writeAll(&w, tenants, func(some []Tenant) part { return part{Tenants: some} })
+		writeAll(&w, s.snapshots.all.Values(), func(some []*DiskSnapshot) part { return part{DiskSnapshots: some} })
 		writeAll(&w, byKey(&s.tokens), func(some []*Token) part { return part{Tokens: some} })
 		writeAll(&w, byKey(&s.floating), func(some []*Floating) part { return part{Floating: some} })
 		writePacked(&w, byKey(&s.groups), func(g **Group, p *packer) { (*g).pack(p) }, func(b []byte) part { return part{Groups: b} })

@@ -17,6 +17,7 @@ type tenancy struct {
 	followers  cow.Map[id.Tenant, []id.Version] // see Enforced; only appended to and cut from the front
 	awaited    cow.Map[id.Tenant, []awaited]    // in order; only appended to, or replaced
 	operations operations
+	snapshots  diskSnapshots
 
 	// The rest is indexes.
 	tenantNames cow.Sorted[string, id.Tenant]

@@ -90,9 +90,9 @@ func (w *write) createTenant(c *CreateTenant) *Error {
 		return refuse(CodeQuota, "", "there are %d tenants already, which is the limit", MaxTenants)
 	}
 
-	// A deleted tenant's window can outlive it.
+	// A deleted tenant's window and snapshots can outlive it.
 	t := issue(w.State, &w.issued.Tenants, id.TenantBits, func(t id.Tenant) bool {
-		return w.tenants.Get(t) != nil || !w.ledger.Table(t).Empty()
+		return w.tenants.Get(t) != nil || !w.ledger.Table(t).Empty() || w.DiskSnapshots(t, "", 1, nil).Items != nil
 	})
 	d := w.newDraft()
 	g := d.newGroup(t, DefaultGroupName)
@@ -133,6 +133,7 @@ func (w *write) setQuotas(c *SetQuotas) *Error {
 	if c.Patch != nil {
 		quotas = c.Patch.Over(t.Quotas)
 		quotas.DiskMiB = cmp.Or(c.PatchDiskMiB, quotas.DiskMiB)
+		quotas.Snapshots, quotas.SnapshotMiB = cmp.Or(c.PatchSnapshots, t.Quotas.Snapshots), cmp.Or(c.PatchSnapshotMiB, t.Quotas.SnapshotMiB)
 	}
 	if err := quotas.check(); err != nil {
 		return err
@@ -154,6 +155,9 @@ func (w *write) deleteTenant(c *DeleteTenant) *Error {
 	}
 	if c.IfEmpty && t.Usage.VMs > 0 {
 		return refuse(CodeInUse, "tenant", "tenant %s has VMs (%d)", t.Name, t.Usage.VMs)
+	}
+	if n := len(w.liveSnapshots(target)); c.IfEmpty && n > 0 {
+		return refuse(CodeInUse, "tenant", "tenant %s has snapshots (%d)", t.Name, n)
 	}
 	d := w.newDraft()
 	for _, v := range t.vmNames.Values() {
@@ -177,6 +181,7 @@ func (w *write) deleteTenant(c *DeleteTenant) *Error {
 	for _, token := range w.tokensOwnedBy(target) {
 		w.dropToken(token)
 	}
+	w.deleteSnapshotsOf(target)
 	w.tenants.Delete(w.gen, target)
 	w.tenantNames.Delete(w.gen, fold.Text(t.Name))
 	w.retired.Delete(w.gen, target)

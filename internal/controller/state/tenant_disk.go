@@ -14,6 +14,18 @@ func (v *VM) Instance() vm.Instance {
 	return vm.Instance{Tenant: v.Tenant, Serial: cmp.Or(v.Serial, mix(mix(uint64(v.Created))^uint64(v.Placed))|1)}
 }
 
+// hasDisk reports whether the VM is a real guest.
+func (v *VM) hasDisk() bool { return v.Image != "" || v.Snapshot != 0 }
+
+// originGone is why a VM can have no blank disk.
+const originGone = "the snapshot that it was created from is deleted; restore another, or import a disk"
+
+// hasOrigin reports whether a new disk can be made for a VM that has one.
+func (s *State) hasOrigin(v *VM) bool {
+	origin := s.snapshots.all.Get(v.Snapshot)
+	return v.Snapshot == 0 || origin != nil && origin.State == SnapshotReady
+}
+
 // mayHaveRun reports whether moving the VM could cost its tenant data. That no report says so proves nothing.
 func (w *write) mayHaveRun(v *VM) bool {
 	if !w.holds(revision.DiskRecords) {
@@ -54,12 +66,15 @@ func (d *draft) switchDisk(v *VM) {
 // bootJump bounds the numbers that a VM's Boot skips after a restore.
 const bootJump = 1 << 20
 
+// random is the same on every replica, and no other history of the log repeats it.
+func (w *write) random() uint64 { return mix(w.nonce ^ mix(uint64(w.version))) }
+
 // followDisk completes a VM's diff before it is stored, and makes the records of its disks agree with it.
 func (w *write) followDisk(d *draft, was, now *VM) {
 	if !w.holds(revision.NamedDisks) {
 		return
 	}
-	random := mix(w.nonce ^ mix(uint64(w.version)))
+	random := w.random()
 	// The lost history has used the next numbers, and the VM may be running under any of them.
 	if was != nil && now != nil && was.Restored && now.Boot != was.Boot {
 		now.Boot, now.Restored = now.Boot+uint32(random%bootJump), false
@@ -70,7 +85,7 @@ func (w *write) followDisk(d *draft, was, now *VM) {
 	if now != nil && now.Placed == w.version {
 		now.Serial = mix(now.Instance().Serial^random^uint64(now.ID)) | 1
 	}
-	if !w.holds(revision.DiskRecords) || cmp.Or(now, was).Image == "" {
+	if !w.holds(revision.DiskRecords) || !cmp.Or(now, was).hasDisk() {
 		return
 	}
 	if was != nil {
@@ -88,6 +103,7 @@ func (w *write) releaseDisks(was, now *VM) {
 	if was.Disk != now.Disk {
 		discarded := now != &noVM && now.Disk == 0
 		w.retireDisk(w.Disk(was.Disk), discarded)
+		w.failCaptureOf(was)
 	}
 	if was.NextDisk != 0 && was.NextDisk != now.NextDisk && was.NextDisk != now.Disk {
 		w.retireDisk(w.Disk(was.NextDisk), false)
@@ -116,8 +132,12 @@ func (w *write) provideDisks(d *draft, was, now *VM, random uint64) {
 	}
 	if now.Disk == 0 {
 		now.Disk = draw()
-		base := w.Image(now.Image).baseFile()
-		w.putDisk(&Disk{ID: now.Disk, Host: now.Host, Tenant: now.Tenant, VM: now.ID, State: vm.DiskNew, Created: w.at, BaseMiB: base.sizeMiB, Shared: base.image})
+		base := w.originOf(now).baseFile()
+		blank := &Disk{ID: now.Disk, Host: now.Host, Tenant: now.Tenant, VM: now.ID, State: vm.DiskNew, Created: w.at, BaseMiB: base.sizeMiB, Shared: base.image}
+		if w.hasOrigin(now) {
+			blank.Snapshot = now.Snapshot
+		}
+		w.putDisk(blank)
 	}
 	now.Serial = uint64(now.Disk)
 	disk := *w.Disk(now.Disk)
@@ -126,6 +146,9 @@ func (w *write) provideDisks(d *draft, was, now *VM, random uint64) {
 	}
 	if now.Boot != was.Boot || now.DiskMiB != was.DiskMiB {
 		disk.Refusal = "" // the host's claim is judged afresh
+	}
+	if disk.State == vm.DiskNew && !w.hasOrigin(now) {
+		disk.Refusal = originGone
 	}
 	disk.SizeMiB, disk.VMName = now.DiskMiB, now.Name
 	w.putDisk(&disk)
@@ -141,7 +164,7 @@ func (w *write) restoreVMs(h *host) {
 		v = w.forgetTransfer(v)
 		w.wake(v)
 		restored := *v
-		restored.Restored, restored.HasRun, restored.Unclaimed = true, v.HasRun || v.Image != "", false
+		restored.Restored, restored.HasRun, restored.Unclaimed = true, v.HasRun || v.hasDisk(), false
 		restored.DiskRestored = v.Image != "" && !w.holds(revision.DiskRecords)
 		w.setPhase(restored, 0, "")
 	}
@@ -153,7 +176,7 @@ const maxDiskMiB = 2 << 20
 
 // sizeDisk gives a VM of the draft the size of disk that was asked for. Zero asks only that it hold the VM's image.
 func (ed *editor) sizeDisk(v *VM, sizeMiB int) *Error {
-	image := ed.base.Image(v.Image)
+	image := ed.base.originOf(v)
 	switch {
 	case sizeMiB == 0 && image != nil:
 		v.DiskMiB = max(v.DiskMiB, image.DiskMiB)
@@ -170,6 +193,7 @@ func (ed *editor) sizeDisk(v *VM, sizeMiB int) *Error {
 		return refuse(CodeInvalid, "disk_mib", "%s", tooSmallFor(image, sizeMiB))
 	default:
 		v.DiskMiB = sizeMiB
+		return ed.base.checkNotCapturing(v)
 	}
 	return nil
 }

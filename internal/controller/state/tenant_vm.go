@@ -52,6 +52,8 @@ type VM struct {
 	NextDisk id.Disk    `cbor:"75,keyasint,omitempty"`
 	Transfer Transfer   `cbor:"77,keyasint,omitzero"`
 	Second   SecondHost `cbor:"90,keyasint,omitzero"`
+	// Snapshot, unless zero, is the one that it was created from, in place of an Image. It may have been deleted since.
+	Snapshot id.Snapshot `cbor:"420,keyasint,omitempty"`
 	// DiskMiB is zero if it has no disk, or if that has its image's size and no host has fetched the image yet.
 	DiskMiB int `cbor:"76,keyasint,omitempty"`
 	// Serial is that of its Instance, and is the id of its Disk if it has one. It is random, so that no other history of the log repeats it.

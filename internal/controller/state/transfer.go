@@ -171,6 +171,9 @@ func (s *State) addOrders(spec *vm.DiskSpec, d *Disk) {
 		spec.Reader = s.hosts.Get(to.Host).Key
 	}
 	spec.Departure = s.departure(d)
+	if d.readsSnapshot() {
+		spec.Snapshot = new(s.snapshots.all.Get(d.Snapshot).Ref())
+	}
 	if d.Source == nil || d.Source.Disk == 0 {
 		return
 	}
@@ -283,7 +286,7 @@ func (w *write) obstacle(v *VM, staged *Disk) string {
 	return ""
 }
 
-// hasTurn reports whether a move's hosts are both up, and are copying few enough guests.
+// hasTurn reports whether a move's hosts are both up, and are copying few enough guests. It also waits for a snapshot of its VM.
 func (w *write) hasTurn(v *VM) bool {
 	free := func(target id.Host, isTurnOf func(*VM) bool) bool {
 		turns := 0
@@ -294,7 +297,7 @@ func (w *write) hasTurn(v *VM) bool {
 		}
 		return w.hosts.Get(target).reachesStore() && turns < maxTurns
 	}
-	return free(v.Host, func(other *VM) bool { return other.Host == v.Host }) &&
+	return w.capturing(v.ID) == nil && free(v.Host, func(other *VM) bool { return other.Host == v.Host }) &&
 		free(v.Transfer.To, func(other *VM) bool { return other.Transfer.To == v.Transfer.To })
 }
 
@@ -341,8 +344,11 @@ func (w *write) finishTransfer(v *VM, why string, finish func(*draft, *VM)) {
 		w.commitMoves(d, why)
 		return
 	}
-	diffs := w.commit(d).vms
-	w.recordDiffs(w.record(v.Tenant, fmt.Sprintf("replace disk %s of VM %s, which is deleted, with the imported disk %s", v.Disk, v.Name, now.Disk)), nil, diffs)
+	diffs, replacement := w.commit(d).vms, fmt.Sprint("the imported disk ", now.Disk)
+	if snapshot := w.snapshots.all.Get(w.Disk(now.Disk).Snapshot); snapshot != nil {
+		replacement = fmt.Sprintf("disk %s, made of %s", now.Disk, snapshot)
+	}
+	w.recordDiffs(w.record(v.Tenant, fmt.Sprintf("replace disk %s of VM %s, which is deleted, with %s", v.Disk, v.Name, replacement)), nil, diffs)
 	w.touch(v.Tenant)
 }
 
@@ -402,13 +408,15 @@ func (t Transfer) failure(name, why string) string {
 	return fmt.Sprintf("VM %s keeps the disk that it had: %s", name, why)
 }
 
+// isDown reports whether a host is of no use for its disks. One that is only fenced joins again within a lease, or else loses it.
+func (s *State) isDown(target id.Host) bool {
+	h := s.hosts.Get(target)
+	return h != nil && (h.Store.Lost || !h.Live && len(s.ledger.Host(target).Sessions) == 0)
+}
+
 // TransferTrouble says what a VM's transfer waits for, if that may never come. It names no host, since a tenant may be waiting.
 func (s *State) TransferTrouble(v *VM) string {
-	down := func(target id.Host) bool {
-		h := s.hosts.Get(target)
-		// A host that is only fenced joins again within a lease, or else loses it.
-		return h != nil && (h.Store.Lost || !h.Live && len(s.ledger.Host(target).Sessions) == 0)
-	}
+	down := s.isDown
 	switch staged := s.Disk(v.NextDisk); {
 	case staged == nil:
 		return ""

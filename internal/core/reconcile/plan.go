@@ -34,7 +34,7 @@ const (
 
 	// Reserve makes a blank folder for a disk, and fetches its image if that is unmeasured.
 	Reserve
-	// Make gives a blank folder an empty layer over its VM's image.
+	// Make gives a blank folder an empty layer over its VM's image, or the content of its snapshot.
 	Make
 	// Fill gives a blank folder the content of a staged disk's source.
 	Fill
@@ -63,16 +63,21 @@ const (
 	Receive
 	// Resume lets a guest go on that has been received, and that the log now has here.
 	Resume
+
+	// Capture stores one instant of a disk in the repository.
+	Capture
+	// Sweep deletes from the repository what only one snapshot needed.
+	Sweep
 )
 
 func (t Task) String() string {
 	return [...]string{
 		"", "start", "stop", "cut power", "destroy", "set aside", "reserve", "make", "fill", "attach", "grow", "delete", "make rescue", "drop rescue", "adopt", "raise",
-		"hand over", "keep", "receive", "resume",
+		"hand over", "keep", "receive", "resume", "capture", "sweep",
 	}[t]
 }
 
-// Action is one piece of work. Two that share a VM or a disk never run at the same time.
+// Action is one piece of work. Two that share a VM, a disk or a snapshot never run at the same time.
 type Action struct {
 	Task Task
 	VM   id.VM
@@ -80,14 +85,16 @@ type Action struct {
 	// Serial and Boot are those of the spec that it is a step towards, if any.
 	Serial uint64
 	Boot   uint32
-	// For is the staged disk of a HandOver or a Keep.
-	For id.Disk
+	// For is the staged disk of a HandOver or a Keep, or the disk that a Capture reads.
+	For      id.Disk
+	Snapshot id.Snapshot
 }
 
 // Report is all that a host has to say. A VM or a disk that is between two states is left out.
 type Report struct {
-	VMs   []vm.Status
-	Disks []vm.DiskStatus
+	VMs       []vm.Status
+	Disks     []vm.DiskStatus
+	Snapshots []vm.SnapshotStatus
 	// Store is zero if the host has none, or has yet to know what to say of it.
 	Store vm.StoreStatus
 }
@@ -132,6 +139,7 @@ func Decide(want *vm.Assignment, seen Seen, unadoptable string) Plan {
 	if d.trusted {
 		d.decideDisks()
 	}
+	d.decideSnapshots()
 	return d.Plan
 }
 

@@ -35,6 +35,8 @@ type Tracker struct {
 	busy   map[Action]time.Time // since when
 	failed map[Action]failure
 	held   map[Action]time.Time // since when each action has been put off
+	// concluded is for Concluded.
+	concluded map[Action]vm.SnapshotStatus
 }
 
 // Step is what a host should do now.
@@ -49,7 +51,7 @@ type Step struct {
 // Next decides, and leaves out of the plan what is under way, or has only just failed.
 func (t *Tracker) Next(now time.Time, want *vm.Assignment, seen Seen) Step {
 	if t.busy == nil {
-		t.busy, t.failed = map[Action]time.Time{}, map[Action]failure{}
+		t.busy, t.failed, t.concluded = map[Action]time.Time{}, map[Action]failure{}, map[Action]vm.SnapshotStatus{}
 	}
 	plan := Decide(want, seen, t.failed[Action{Task: Adopt}].Reason)
 	planned := make(map[Action]bool, len(plan.Actions))
@@ -60,17 +62,23 @@ func (t *Tracker) Next(now time.Time, want *vm.Assignment, seen Seen) Step {
 		runs := func(s vm.Status) bool { return s.ID == a.VM && s.Phase == vm.Running }
 		return !planned[a] || f.Phase == vm.Ignored && !slices.ContainsFunc(seen.VMs, runs)
 	})
+	maps.DeleteFunc(t.concluded, func(a Action, _ vm.SnapshotStatus) bool { return !isOrdered(a, want) })
 	step := Step{Report: t.withoutBusy(plan.Report)}
 	for a := range t.busy {
 		if outdated(a, planned[a], want) {
 			step.Cancel = append(step.Cancel, a)
 		}
 	}
-	slices.SortFunc(step.Cancel, func(a, b Action) int { return cmp.Or(cmp.Compare(a.VM, b.VM), cmp.Compare(a.Disk, b.Disk)) })
+	slices.SortFunc(step.Cancel, func(a, b Action) int {
+		return cmp.Or(cmp.Compare(a.VM, b.VM), cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Snapshot, b.Snapshot))
+	})
 	step.Begin = t.begin(now, plan.Actions, want)
 	for _, a := range plan.Actions {
 		if f, failed := t.failed[a]; failed {
 			step.addFailure(a, f.Failure, want, seen)
+		}
+		if status, concluded := t.concluded[a]; concluded {
+			step.Snapshots = append(step.Snapshots, status)
 		}
 	}
 	return step
@@ -84,6 +92,8 @@ func outdated(a Action, planned bool, want *vm.Assignment) bool {
 		return spec == nil || spec.Serial != a.Serial || spec.Boot != a.Boot
 	case Receive: // Its disk is whole before it ends.
 		return !want.Disk(a.Disk).Arrives()
+	case Capture, Sweep:
+		return !isOrdered(a, want)
 	case Stop, SetAside, Reserve, Make, MakeRescue, Fill, HandOver:
 		return !planned
 	}
@@ -122,6 +132,9 @@ func (t *Tracker) begin(now time.Time, actions []Action, want *vm.Assignment) (b
 		if busy || vms[a.VM] || disks[a.Disk] || failed && (f.Phase == vm.Ignored || now.Sub(f.at) < Retry) {
 			continue
 		}
+		if f.Reason == vm.SnapshotDamaged || t.awaitsSnapshots(a) {
+			continue
+		}
 		since := cmp.Or(t.held[a], now)
 		if a.Task == Start && clearing && now.Sub(since) < ClearPatience || lingers(a, want) && now.Sub(since) < Linger {
 			held[a] = since
@@ -141,6 +154,8 @@ func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 	case a.Task == HandOver || a.Task == Keep: // The guest is none the worse, and the target gives the cause.
 	case a.Task == Fill || a.Task == Receive:
 		s.Disks = append(s.Disks, vm.DiskStatus{ID: a.Disk, Condition: vm.DiskReserved, Reason: f.Reason})
+	case a.Task == Sweep:
+		s.Snapshots = append(s.Snapshots, vm.SnapshotStatus{ID: a.Snapshot, Sweep: true, Failure: f.Reason})
 	case a.Task == Grow:
 		if i := slices.IndexFunc(s.Disks, func(d vm.DiskStatus) bool { return d.ID == a.Disk }); i >= 0 {
 			s.Disks[i].GrowthFault = f.Reason

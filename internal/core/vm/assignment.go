@@ -32,8 +32,9 @@ type Assignment struct {
 	// Specs are in the order of their ids.
 	Specs []Spec
 	// Disks are all that the log has in its store, in the order of their ids.
-	Disks []DiskSpec
-	Store StoreSpec
+	Disks     []DiskSpec
+	Store     StoreSpec
+	Snapshots SnapshotWork
 	// RemovedImages are the checksums of some images that the host need no longer keep.
 	RemovedImages [][32]byte
 	// Unloaded are the tenants of Specs, and of arriving guests, that the host's filter still denies, in order. The agent fills it in.

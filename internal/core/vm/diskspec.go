@@ -54,6 +54,8 @@ type DiskSpec struct {
 	// Reader is the one other host that may copy it, if there is any.
 	Reader    HostKey   `cbor:"20,keyasint,omitzero"`
 	Departure Departure `cbor:"21,keyasint,omitzero"`
+	// Snapshot is set while the disk is still to be made of one. It takes the place of its VM's image, or of its Source's content.
+	Snapshot *SnapshotRef `cbor:"420,keyasint,omitempty"`
 }
 
 // LayerRoomMiB is the most that a disk of a size takes in its store, without its image. It allows for the file's tables, the seed and the logs.

@@ -53,6 +53,8 @@ type StoreStatus struct {
 	HoldsMiB uint64 `cbor:"3,keyasint,omitempty"`
 	// Problem is why the host cannot start a new guest.
 	Problem string `cbor:"4,keyasint,omitempty"`
+	// Repository is zero until the host has looked at that.
+	Repository RepositoryStatus `cbor:"5,keyasint,omitzero"`
 }
 
 // Inventory is what a host finds where its store should be.
@@ -69,6 +71,8 @@ type Inventory struct {
 	Problem  string
 	HoldsMiB uint64
 	Folders  []Folder
+	// Repository is what the host last found of the snapshot repository.
+	Repository RepositoryStatus
 }
 
 // Folder is what a store has of one disk.

@@ -64,6 +64,8 @@ type Request struct {
 	// Disks are confirmed together with Reports.
 	Disks []vm.DiskStatus `cbor:"70,keyasint,omitempty"`
 	Kind  vm.Kind         `cbor:"71,keyasint,omitempty"`
+	// Snapshots are confirmed with them too.
+	Snapshots []vm.SnapshotStatus `cbor:"420,keyasint,omitempty"`
 	// Store is zero if the host has none, or has yet to look at it.
 	Store vm.StoreStatus `cbor:"72,keyasint,omitzero"`
 	// CertificateEnds is when the host's certificate expires, in Unix seconds.

@@ -56,6 +56,8 @@ type Pulled struct {
 	Disks         []vm.DiskSpec `cbor:"70,keyasint,omitempty"` // with VMs
 	Store         vm.StoreSpec  `cbor:"71,keyasint,omitzero"`  // with VMs
 	RemovedImages [][32]byte    `cbor:"75,keyasint,omitempty"` // with VMs
+	// Snapshots goes with VMs too.
+	Snapshots vm.SnapshotWork `cbor:"420,keyasint,omitzero"`
 	// NoVMs says that they were left out, which must never be taken for an empty list.
 	NoVMs bool `cbor:"363,keyasint,omitempty"`
 	// TextKept names those of VMs whose keys and user data are left out.

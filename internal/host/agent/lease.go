@@ -84,7 +84,7 @@ func (c *Core) ask(now time.Time) {
 		Unanswered: attempt.Unanswered, Deaf: c.holder.SeemsDeaf(now, len(c.seats)), Returns: c.returning(), Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
 		Exposed: c.exposed(), Resolvers: c.Resolvers, Faults: c.reportedFaults(),
 	}
-	a.Request.Reports, a.Request.Disks = c.unreported(now)
+	a.Request.Reports, a.Request.Disks, a.Request.Snapshots = c.unreported(now)
 	if a.Vouches != nil && !c.holder.Unserved(now) {
 		a.Vouches.Dependants = c.witness.Dependants(now)
 	}

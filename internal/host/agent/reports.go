@@ -29,10 +29,11 @@ type reports struct {
 	more bool
 }
 
-// subject is the status of a VM, or else of a disk.
+// subject is the status of a VM, or else of a disk or a snapshot.
 type subject struct {
 	vm.Status
-	disk vm.DiskStatus
+	disk     vm.DiskStatus
+	snapshot vm.SnapshotStatus
 }
 
 // report lasts for as long as its VM or disk keeps the status.
@@ -122,6 +123,10 @@ func (c *Core) Report(now time.Time, all reconcile.Report) {
 	for _, s := range all.Disks {
 		add(subject{disk: s})
 	}
+	for _, s := range all.Snapshots {
+		s.Failure = shortened(s.Failure)
+		add(subject{snapshot: s})
+	}
 	slices.SortStableFunc(list, func(a, b *report) int { return cmp.Compare(a.ID, b.ID) })
 	c.reports.statuses = list
 	all.Store.Problem = shortened(all.Store.Problem)
@@ -146,11 +151,11 @@ func (c *Core) reportAgain(now time.Time, atOnce bool) {
 // unreported returns as many as fit in the request that is made now, and none while the host is dark.
 // If some must wait, news goes first, and the others take turns. The turns go by answers and not by confirmations,
 // since one VM that keeps changing keeps every request from being confirmed.
-func (c *Core) unreported(now time.Time) (vms []vm.Status, disks []vm.DiskStatus) {
+func (c *Core) unreported(now time.Time) (vms []vm.Status, disks []vm.DiskStatus, snapshots []vm.SnapshotStatus) {
 	r := &c.reports
 	r.sent = slices.DeleteFunc(r.sent, func(p part) bool { return now.Sub(p.asked) > timing.Lease })
 	if !c.served || now.After(c.leasedUntil) || len(r.unconfirmed) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	partial := len(fitting(r.unconfirmed)) < len(r.unconfirmed)
 	if partial {
@@ -161,13 +166,16 @@ func (c *Core) unreported(now time.Time) (vms []vm.Status, disks []vm.DiskStatus
 	p := part{now, slices.Clone(fitting(r.unconfirmed)), partial, c.complete < r.vmsAt}
 	r.sent = append(r.sent, p)
 	for _, s := range p.reports {
-		if s.disk.ID != 0 {
+		switch {
+		case s.disk.ID != 0:
 			disks = append(disks, s.disk)
-		} else {
+		case s.snapshot.ID != 0:
+			snapshots = append(snapshots, s.snapshot)
+		default:
 			vms = append(vms, s.Status)
 		}
 	}
-	return vms, disks
+	return vms, disks, snapshots
 }
 
 // fitting returns the first of a list, as many as a request has room for.
@@ -176,6 +184,9 @@ func fitting(list []*report) []*report {
 	room := wire.MaxUpdate
 	for i, s := range list {
 		room -= overhead + len(s.Reason) + len(s.disk.Reason) + len(s.disk.GrowthFault)
+		if s.snapshot.ID != 0 {
+			room -= len(s.snapshot.Stored.Sum) + len(s.snapshot.Failure)
+		}
 		if room < 0 {
 			return list[:i]
 		}

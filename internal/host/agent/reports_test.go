@@ -35,7 +35,7 @@ func withFullHost(t *testing.T, play func(*testing.T, *fullHost)) {
 func (h *fullHost) renew() (hurries bool) {
 	h.now = h.now.Add(time.Millisecond)
 	request := h.holder.Ask(h.now).ID
-	sent, _ := h.unreported(h.now)
+	sent, _, _ := h.unreported(h.now)
 	a := &wire.Answer{Request: request, Granted: h.memo.Session, Reported: len(sent)}
 	for _, s := range sent {
 		if h.logged[s.ID] != s {
@@ -84,7 +84,7 @@ func TestAFullHostsReportsDoNotWaitForRenewals(t *testing.T) {
 		for range 16 {
 			h.renew()
 		}
-		if left, _ := h.unreported(h.now); len(left) > 0 {
+		if left, _, _ := h.unreported(h.now); len(left) > 0 {
 			t.Errorf("%d are still sent after all were confirmed", len(left))
 		}
 	})
@@ -93,7 +93,7 @@ func TestAFullHostsReportsDoNotWaitForRenewals(t *testing.T) {
 func TestALateAnswerConfirmsNoReport(t *testing.T) {
 	withFullHost(t, func(t *testing.T, h *fullHost) {
 		asked := h.now.Add(time.Millisecond)
-		sent, _ := h.unreported(asked)
+		sent, _, _ := h.unreported(asked)
 		h.reportAgain(asked.Add(time.Millisecond), false)
 		if h.reported(asked, len(sent)); len(h.reports.unconfirmed) != len(h.vms) {
 			t.Errorf("only %d of %d will be sent again", len(h.reports.unconfirmed), len(h.vms))

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,9 @@ type reconciler struct {
 
 type outcome struct {
 	reconcile.Action
-	err error
+	err       error
+	stored    vm.Stored // by a Capture
+	calledOff bool
 }
 
 func newReconciler(d driver.Driver, report func(reconcile.Report), log *slog.Logger) *reconciler {
@@ -98,6 +101,14 @@ func (r *reconciler) finish(o outcome) {
 	delete(r.cancels, o.Action)
 	var failure *reconcile.Failure
 	switch {
+	case o.calledOff: // The next pass sees how far it came.
+	case o.Snapshot != 0 && o.err == nil:
+		r.tracker.Concluded(o.Action, o.stored, "")
+		return
+	case o.Task == reconcile.Capture:
+		r.log.Error("cannot take a snapshot", "snapshot", o.Snapshot, "disk", o.For, "err", o.err)
+		r.tracker.Concluded(o.Action, vm.Stored{}, o.err.Error())
+		return
 	case errors.Is(o.err, driver.ErrIgnored):
 		failure = &reconcile.Failure{Phase: vm.Ignored}
 	case errors.Is(o.err, driver.ErrHostShutdown):
@@ -137,7 +148,8 @@ func (r *reconciler) reconcile(ctx context.Context) {
 	if r.booting && len(step.VMs) < len(r.want.Specs) && time.Since(r.firstAssigned) < bootPatience {
 		return
 	}
-	if last := r.reported; last == nil || last.Store != step.Store || !slices.Equal(last.VMs, step.VMs) || !slices.Equal(last.Disks, step.Disks) {
+	if last := r.reported; last == nil || last.Store != step.Store || !slices.Equal(last.VMs, step.VMs) || !slices.Equal(last.Disks, step.Disks) ||
+		!slices.Equal(last.Snapshots, step.Snapshots) {
 		r.booting, r.reported = false, &step.Report
 		r.report(step.Report)
 	}
@@ -149,12 +161,15 @@ func (r *reconciler) begin(ctx context.Context, a reconcile.Action) {
 	want := r.want
 	r.workers.Go(func() {
 		defer cancel()
-		err := r.perform(workCtx, a, &want)
-		if workCtx.Err() != nil {
-			err = nil // it was called off, and the next pass sees how far it came
+		o := outcome{Action: a}
+		if a.Task == reconcile.Capture {
+			o.stored, o.err = r.disks.Capture(workCtx, want.Snapshots.Repository, *want.Snapshots.Order(a.Snapshot))
+		} else {
+			o.err = r.perform(workCtx, a, &want)
 		}
+		o.calledOff = workCtx.Err() != nil
 		select {
-		case r.finished <- outcome{a, err}:
+		case r.finished <- o:
 		case <-ctx.Done():
 		}
 	})
@@ -163,6 +178,9 @@ func (r *reconciler) begin(ctx context.Context, a reconcile.Action) {
 // perform takes the assignment that the action was decided on, which has the spec and the disk that its task needs.
 func (r *reconciler) perform(ctx context.Context, a reconcile.Action, want *vm.Assignment) error {
 	spec, disk := want.Spec(a.VM), want.Disk(a.Disk)
+	if (a.Task == reconcile.Make || a.Task == reconcile.Fill) && disk.Snapshot != nil {
+		return r.disks.Restore(ctx, want.Snapshots.Repository, *disk)
+	}
 	switch a.Task {
 	case reconcile.Start:
 		return r.driver.Start(ctx, *spec)
@@ -178,7 +196,7 @@ func (r *reconciler) perform(ctx context.Context, a reconcile.Action, want *vm.A
 	case reconcile.SetAside:
 		return r.disks.SetAside(ctx, a.VM, a.Disk)
 	case reconcile.Reserve:
-		return r.disks.Reserve(ctx, *disk, *spec.Image)
+		return r.disks.Reserve(ctx, *disk, *cmp.Or(spec.Image, new(vm.Image)))
 	case reconcile.Make:
 		return r.disks.Make(ctx, *disk, *spec.Image)
 	case reconcile.Fill:
@@ -203,6 +221,8 @@ func (r *reconciler) perform(ctx context.Context, a reconcile.Action, want *vm.A
 		return r.disks.Receive(ctx, *disk)
 	case reconcile.Resume:
 		return r.disks.Resume(ctx, a.VM)
+	case reconcile.Sweep:
+		return r.disks.Sweep(ctx, &want.Snapshots, *want.Snapshots.Order(a.Snapshot))
 	case reconcile.Raise:
 		return r.disks.Raise()
 	}

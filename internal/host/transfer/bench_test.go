@@ -25,31 +25,37 @@ func BenchmarkCopy(b *testing.B) {
 	from, to := newHost(b), newHost(b)
 	layer := from.give(1, "", fmt.Sprintf("qemu-img create -q -f qcow2 incoming.qcow2 %dG; seq -f 'write -q -P 7 %%gM 16M' 0 16 %d | qemu-io -t unsafe incoming.qcow2",
 		2**benchGiB, *benchGiB<<10-1)).Path(store.LayerFile)
-	timed := func(do func() error) time.Duration {
-		file, err := os.Open(layer)
-		must(b, err)
-		defer file.Close()
-		unix.Sync()
-		must(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
-		began := time.Now()
-		must(b, do())
-		return time.Since(began)
-	}
 	var plain, move time.Duration
 	for b.Loop() {
 		path := filepath.Join(to.dir, "plain")
-		plain += timed(func() error { return copyPlainly(from, layer, to, path) })
+		plain += timedFromDisk(b, layer, func() error { return copyPlainly(from, layer, to, path) })
 		must(b, os.Remove(path))
 		orderCopy(from, 1, to, 2, true)
-		move += timed(func() error { return to.Fill(b.Context(), 2) })
+		move += timedFromDisk(b, layer, func() error { return to.Fill(b.Context(), 2) })
 		must(b, to.Store.Delete(2))
 	}
-	var usage unix.Rusage
-	must(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	megabytes := float64(int64(b.N)**benchGiB<<30) / 1e6
 	b.ReportMetric(megabytes/plain.Seconds(), "plain-MB/s")
 	b.ReportMetric(megabytes/move.Seconds(), "move-MB/s")
 	b.ReportMetric(100*plain.Seconds()/move.Seconds(), "%-of-plain")
+	reportPeak(b)
+}
+
+// timedFromDisk times work that reads a file, none of which is cached.
+func timedFromDisk(b *testing.B, layer string, do func() error) time.Duration {
+	file, err := os.Open(layer)
+	must(b, err)
+	defer file.Close()
+	unix.Sync()
+	must(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+	began := time.Now()
+	must(b, do())
+	return time.Since(began)
+}
+
+func reportPeak(b *testing.B) {
+	var usage unix.Rusage
+	must(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(usage.Maxrss<<10)/1e6, "peak-MB")
 }
 

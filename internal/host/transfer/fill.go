@@ -93,19 +93,19 @@ func (c *copying) judge(ctx context.Context, source *vm.Source, err error) (done
 	case err == nil || ctx.Err() != nil || status == http.StatusUnprocessableEntity:
 		return true, err
 	case ofStore:
-		return true, fmt.Errorf("the target cannot store the disk: %w", cause(err))
+		return true, fmt.Errorf("the target cannot store the disk: %w", Cause(err))
 	case status == http.StatusTooManyRequests:
 		c.advanced = time.Now()
 	case time.Since(c.advanced) > patience:
-		return true, fmt.Errorf("the target got nothing from TCP port %d of the source for %v: %w", source.Addr.Port, patience, cause(err))
+		return true, fmt.Errorf("the target got nothing from TCP port %d of the source for %v: %w", source.Addr.Port, patience, Cause(err))
 	}
 	c.Log.Debug("a copy broke off", "disk", c.to.Disk, "err", err)
 	c.tellTrouble(err.Error())
 	return false, nil
 }
 
-// cause leaves the addresses and paths out of an error, since the VM's tenant may come to see it.
-func cause(err error) error {
+// Cause leaves the addresses and paths out of an error, since the VM's tenant may come to see it.
+func Cause(err error) error {
 	if network, ok := errors.AsType[*net.OpError](err); ok {
 		return network.Err
 	}

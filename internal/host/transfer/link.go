@@ -108,7 +108,7 @@ func (l *Link) send(w word) error {
 	l.mu.Unlock()
 	l.sending.Lock()
 	defer l.sending.Unlock()
-	return cause(l.encoder.Encode(w))
+	return Cause(l.encoder.Encode(w))
 }
 
 // Progressed has the other end told how far the guest has come.
@@ -163,7 +163,7 @@ func (l *Link) End(failure error) error {
 	case l.ctx.Err() != nil:
 		failure = context.Cause(l.ctx)
 	default:
-		failure = cause(failure)
+		failure = Cause(failure)
 		l.Break(failure)
 	}
 	l.cancel(failure)

@@ -1,7 +1,7 @@
 // Package transfer brings disks into a host's store, and out of it.
 //
-// It fills staged disks, from another host or from a client's upload, and serves this host's disks to the hosts that the log
-// names and to controllers. It decides nothing: which copy may boot is the log's word alone.
+// It fills staged disks, from another host, a client's upload or a snapshot. It gives this host's disks to the hosts that the log
+// names, to controllers and to the snapshot repository. It decides nothing: which copy may boot is the log's word alone.
 // Controllers also reach guests' serial consoles over its link.
 package transfer
 
@@ -20,6 +20,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/repository"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/images"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
@@ -33,6 +34,8 @@ const (
 	maxPulls   = 2
 	maxExports = 8
 	maxUploads = 4
+	// maxSnapshots counts those that are taken, restored or swept.
+	maxSnapshots = 2
 )
 
 // Credentials are a host's.
@@ -58,6 +61,9 @@ type Service struct {
 	patience time.Duration
 
 	sends, pulls, basePulls, exports, uploads slots
+	snapshots                                 turns
+
+	Repository repository.Watch
 
 	consoles consoles
 
@@ -77,6 +83,7 @@ func New(cfg Config) *Service {
 		sends: make(slots, maxSends), pulls: make(slots, maxPulls), exports: make(slots, maxExports), uploads: make(slots, maxUploads),
 		// Disks that move together mostly share an image, which the second then finds in the cache.
 		basePulls: make(slots, 1),
+		snapshots: turns{all: make(slots, maxSnapshots)},
 	}
 }
 

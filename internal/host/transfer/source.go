@@ -86,6 +86,35 @@ func openStill(path string) (stillFile, error) {
 	return f, err
 }
 
+// A stillDisk is a layer and its base, if it has one.
+type stillDisk struct {
+	*diskfile.Disk
+	layer, base stillFile
+}
+
+func openStillDisk(d *store.Disk) (_ *stillDisk, err error) {
+	disk := new(stillDisk)
+	disk.layer, err = openStill(d.Path(store.LayerFile))
+	if err == nil && !d.Standalone() {
+		disk.base, err = openStill(d.Path(store.BaseFile))
+	}
+	if err != nil {
+		disk.close()
+		return nil, err
+	}
+	disk.Disk, err = diskfile.Open(disk.layer.File, disk.base.File)
+	if err != nil {
+		disk.close()
+		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "%v", err)
+	}
+	return disk, nil
+}
+
+func (d *stillDisk) close() {
+	d.layer.Close()
+	d.base.Close()
+}
+
 // qemuWriteLock is the byte that QEMU locks in a file for as long as it may write to it.
 const qemuWriteLock = 101
 
@@ -177,25 +206,17 @@ func (s *Service) export(x *exchange, request bulk.DiskRequest) error {
 	if err != nil {
 		return err
 	}
-	layer, err := openStill(d.Path(store.LayerFile))
+	disk, err := openStillDisk(d)
 	if err != nil {
 		return err
 	}
-	defer layer.Close()
-	var base stillFile
-	if !d.Standalone() {
-		base, err = openStill(d.Path(store.BaseFile))
-		if err != nil {
-			return err
-		}
-		defer base.Close()
-	}
-	flat, err := diskfile.Flatten(layer.File, base.File, request.SizeMiB)
+	defer disk.close()
+	flat, err := disk.Flatten(request.SizeMiB)
 	if err != nil {
 		return bulk.Refuse(http.StatusUnprocessableEntity, "%v", err)
 	}
 	x.response.Header().Set("Content-Length", strconv.FormatInt(flat.Length(), 10))
-	if _, err := flat.WriteTo(checkedWriter{x, layer.confirm}); err != nil {
+	if _, err := flat.WriteTo(checkedWriter{x, disk.layer.confirm}); err != nil {
 		x.response.Header().Del("Content-Length")
 		return fmt.Errorf("exporting the disk: %w", err)
 	}

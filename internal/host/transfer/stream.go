@@ -153,12 +153,17 @@ func (c *chunk) prepare(file *os.File, index uint32, have []uint64) (err error) 
 	if err != nil || c.isIn(have) {
 		return err
 	}
+	c.findBlocks()
+	return nil
+}
+
+// findBlocks notes those that are not all zeros.
+func (c *chunk) findBlocks() {
 	for i := range chunkBlocks {
 		if !bytes.Equal(c.data[i*blockBytes:][:blockBytes], zeroBlock[:]) {
 			c.Blocks |= 1 << i
 		}
 	}
-	return nil
 }
 
 // A storeError is a fault of the receiver's own disk, which another attempt would not mend.
@@ -207,6 +212,19 @@ func (r *receiver) receive(ctx context.Context, from io.Reader) error {
 	if err := binary.Read(from, order, &length); err != nil {
 		return err
 	}
+	return r.take(ctx, length, func(c *chunk) error {
+		if err := binary.Read(from, order, &c.frame); err != nil || c.Chunk == lastFrame {
+			return err
+		}
+		if c.offset() >= length {
+			return errors.New("the other host sent a chunk past the file's end")
+		}
+		return c.eachRun(c.Blocks, func(run []byte, _ int64) error { _, err := io.ReadFull(from, run); return err })
+	})
+}
+
+// take is receive for the chunks that next gives, up to the lastFrame.
+func (r *receiver) take(ctx context.Context, length int64, next func(*chunk) error) error {
 	// Reading ahead would fetch the chunks that other writers have yet to forget.
 	_ = unix.Fadvise(int(r.file.Fd()), 0, 0, unix.FADV_RANDOM)
 	free := newChunks(writers)
@@ -219,13 +237,7 @@ func (r *receiver) receive(ctx context.Context, from io.Reader) error {
 				return ctx.Err()
 			case c = <-free:
 			}
-			if err := binary.Read(from, order, &c.frame); err != nil || c.Chunk == lastFrame {
-				return err
-			}
-			if c.offset() >= length {
-				return errors.New("the other host sent a chunk past the file's end")
-			}
-			if err := c.eachRun(c.Blocks, func(run []byte, _ int64) error { _, err := io.ReadFull(from, run); return err }); err != nil {
+			if err := next(c); err != nil || c.Chunk == lastFrame {
 				return err
 			}
 			r.progress(min(c.offset()+chunkBytes, length), length)

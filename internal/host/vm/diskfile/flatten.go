@@ -3,7 +3,6 @@ package diskfile
 import (
 	"bufio"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"math/bits"
 	"os"
@@ -23,56 +22,64 @@ const (
 // Its clusters are the header, the L1 table, the refcount table, the refcount blocks, the L2 tables and then the data,
 // all of which follow from knowing which of the disk's clusters hold data.
 type Flat struct {
-	disk *layer
-	size uint64
-	// stored has a bit for each of the disk's clusters, and is padded to whole L2 tables.
-	stored []uint64
+	*Plan
+	read func(cluster []byte, at int64) error
 
 	// These count the file's clusters of each kind.
 	l1, refcountTable, refcountBlocks, l2, data uint64
 }
 
-// Flatten reads the tables of a disk, and of the image that it lies on unless that is nil. Neither file may change while the Flat is in use.
-// A disk that has yet to be grown to sizeMiB ends in zeros.
-func Flatten(disk, image *os.File, sizeMiB int) (*Flat, error) {
-	top, err := openQcow2(disk)
-	if err != nil {
-		return nil, fmt.Errorf("the disk: %w", err)
-	}
-	f := &Flat{disk: &layer{qcow2File: top}, size: top.Size}
-	if divideUp(top.Size, 1<<20) < uint64(sizeMiB) {
-		f.size = uint64(sizeMiB) << 20
-	}
-	if image != nil {
-		f.disk.below, err = openImage(image)
-		if err != nil {
-			return nil, fmt.Errorf("the disk's image: %w", err)
-		}
-	}
-	if err := f.survey(); err != nil {
-		return nil, err
-	}
-	f.layOut()
-	return f, nil
+// Plan says which parts of a disk hold data.
+type Plan struct {
+	size uint64
+	// stored has a bit for each of the disk's clusters, and is padded to whole L2 tables.
+	stored []uint64
 }
 
-func (f *Flat) survey() error {
-	f.stored = make([]uint64, f.tables()*flatEntries/64)
-	for at := uint64(0); at < f.size; {
-		e, err := f.disk.locate(at, f.size-at)
-		if err != nil {
-			return err
-		}
-		for c := at / flatCluster; e.in != nil && c*flatCluster < at+e.length; c++ {
-			f.stored[c/64] |= 1 << (c % 64)
-		}
-		at += e.length
+// NewPlan is for a disk of a size. One that has yet to be grown to sizeMiB ends in zeros.
+func NewPlan(size int64, sizeMiB int) *Plan {
+	p := &Plan{size: uint64(size)}
+	if divideUp(p.size, 1<<20) < uint64(sizeMiB) {
+		p.size = uint64(sizeMiB) << 20
 	}
-	return nil
+	p.stored = make([]uint64, p.tables()*flatEntries/64)
+	return p
+}
+
+// Store adds a part.
+func (p *Plan) Store(at, length int64) {
+	for c := at / flatCluster; c*flatCluster < at+length; c++ {
+		p.stored[c/64] |= 1 << (c % 64)
+	}
+}
+
+// Flat returns the file. As that is written, read is asked for each cluster of those parts, in order.
+func (p *Plan) Flat(read func(cluster []byte, at int64) error) *Flat {
+	f := &Flat{Plan: p, read: read}
+	f.layOut()
+	return f
+}
+
+// Flatten is Open and then Disk.Flatten.
+func Flatten(disk, image *os.File, sizeMiB int) (*Flat, error) {
+	d, err := Open(disk, image)
+	if err != nil {
+		return nil, err
+	}
+	return d.Flatten(sizeMiB)
+}
+
+// Flatten reads the disk's tables. sizeMiB is as for NewPlan.
+func (d *Disk) Flatten(sizeMiB int) (*Flat, error) {
+	plan := NewPlan(d.Size(), sizeMiB)
+	if err := d.eachStored(0, d.Size(), plan.Store); err != nil {
+		return nil, err
+	}
+	return plan.Flat(func(cluster []byte, at int64) error { return d.top.read(cluster, uint64(at)) }), nil
 }
 
 // tables is the number of entries in the L1 table.
-func (f *Flat) tables() uint64 { return divideUp(f.size, flatEntries*flatCluster) }
+func (p *Plan) tables() uint64 { return divideUp(p.size, flatEntries*flatCluster) }
 
 // storedIn counts the clusters with data that one L2 table describes.
 func (f *Flat) storedIn(table uint64) (n uint64) {
@@ -113,7 +120,7 @@ func (f *Flat) WriteTo(to io.Writer) (int64, error) {
 		if !f.isStored(c) {
 			continue
 		}
-		if err := f.disk.read(cluster, c*flatCluster); err != nil {
+		if err := f.read(cluster, int64(c*flatCluster)); err != nil {
 			return w.written, err
 		}
 		w.write(cluster)

@@ -57,4 +57,9 @@ type Disks interface {
 	Keep(disk, from id.Disk) error
 	Receive(ctx context.Context, disk vm.DiskSpec) error
 	Resume(ctx context.Context, vm id.VM) error
+
+	Capture(ctx context.Context, to vm.Repository, order vm.SnapshotOrder) (vm.Stored, error)
+	Sweep(ctx context.Context, work *vm.SnapshotWork, order vm.SnapshotOrder) error
+	// Restore is Make, or Fill, for a disk that has a Snapshot.
+	Restore(ctx context.Context, from vm.Repository, disk vm.DiskSpec) error
 }

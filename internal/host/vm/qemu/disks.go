@@ -21,6 +21,7 @@ func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
 	d.images.Follow(want.Specs)
 	d.images.Forget(want.RemovedImages)
 	found := d.store.Survey(want)
+	found.Repository = d.transfers.Repository.Status(d.ctx, &want.Snapshots)
 	// Nothing is read from a store that may be an old copy, since a disk that is copied out of it would boot.
 	if want.Store.Admits(found) {
 		d.transfers.Assign(want.Disks)

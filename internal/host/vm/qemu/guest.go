@@ -41,6 +41,8 @@ type guest struct {
 	buttonEnabledAt time.Time    // see noteButton
 	// unsettled says that a handover may have been broken off, and left the guest standing still.
 	unsettled bool
+	// mayHoldInstant says that its QEMU may still hold an instant of the disk, for a snapshot that has ended.
+	mayHoldInstant bool
 }
 
 func newGuest(d *Driver, vmID id.VM) *guest {
@@ -119,6 +121,7 @@ func (g *guest) resume(ctx context.Context) error {
 	}
 	g.watch()
 	g.unsettled = !g.record.Load().Arriving
+	g.mayHoldInstant = true
 	return g.check(ctx)
 }
 
@@ -241,6 +244,7 @@ func (g *guest) check(ctx context.Context) error {
 	if g.unsettled && g.settle(ctx) {
 		return g.end(ctx, vm.Stopped, "")
 	}
+	g.dropInstant(ctx)
 	if g.record.Load().Arriving { // A filter that has been rebuilt has forgotten that, and would reset the guest's connections.
 		_ = g.driver.cfg.Network.StandBy(g.id, true)
 	}
@@ -309,7 +313,7 @@ func (g *guest) cutPower(ctx context.Context) error {
 	}
 	g.unwatch, g.dhcp, g.button, g.buttonEnabledAt = nil, nil, nil, time.Time{}
 	g.paused.Store(false)
-	g.unsettled = false
+	g.unsettled, g.mayHoldInstant = false, false
 	g.releaseDisk()
 	return nil
 }

@@ -78,7 +78,7 @@ func (g *guest) attachOwnDisk(ctx context.Context) {
 		var devices []property
 		q.failed = q.run("qom-list", object{"path": "/machine/peripheral"}, &devices)
 		if !slices.Contains(devices, property{ownDevice}) {
-			q.do("device_add", object{"driver": "virtio-blk-pci", "id": ownDevice, "bus": ownSlot, "drive": diskNode, "serial": ownSerial})
+			q.do("device_add", object{"driver": "virtio-blk-pci", "id": ownDevice, "bus": ownSlot, "drive": q.topNode(), "serial": ownSerial})
 		}
 		if q.failed != nil {
 			return q.failed

@@ -1,0 +1,142 @@
+package state
+
+import (
+	"cmp"
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// Repository is where the cluster keeps snapshots. It is zero until the operator has named a place.
+type Repository struct {
+	vm.Repository `cbor:"1,keyasint"`
+	// Marked says that the mark is there. Until then only Marker, the host that is to put it there, is told of the repository.
+	Marked bool    `cbor:"2,keyasint,omitempty"`
+	Marker id.Host `cbor:"3,keyasint,omitempty"`
+}
+
+// Repository returns the cluster's.
+func (s *fleet) Repository() Repository { return s.repository }
+
+// RepositoryStatus is zero unless the host has looked at the repository since that last changed.
+func (s *fleet) RepositoryStatus(h *Host) vm.RepositoryStatus {
+	if h.Store.Repository.Version != s.repository.Version {
+		return vm.RepositoryStatus{}
+	}
+	return h.Store.Repository
+}
+
+// SetRepository names the place for snapshots, or gives it new keys. While there are snapshots, the place must hold those.
+type SetRepository struct {
+	Location vm.Location `cbor:"1,keyasint"`
+	// Accept takes the place as it is, even if it lacks them.
+	Accept bool `cbor:"2,keyasint,omitempty"`
+}
+
+// cleanLocation never quotes its input, where a secret may have been put by mistake.
+func cleanLocation(l vm.Location) (vm.Location, *Error) {
+	address, addressErr := cleanText("address", l.Address, maxURLLength)
+	region, regionErr := cleanText("region", l.Region, MaxNameLength)
+	access, accessErr := cleanText("access_key", l.AccessKey, MaxTextLength)
+	secret, secretErr := cleanText("secret_key", string(l.SecretKey), MaxTextLength)
+	if err := cmp.Or(addressErr, regionErr, accessErr, secretErr); err != nil {
+		return l, err
+	}
+	l = vm.Location{Address: strings.TrimPrefix(address, "file://"), Region: region, AccessKey: access, SecretKey: vm.Secret(secret)}
+	switch u, err := url.Parse(l.Address); {
+	case l.IsFolder() && region+access+secret != "":
+		return l, refuse(CodeInvalid, "address", "a folder has no region and no keys")
+	case l.IsFolder():
+		l.Address = path.Clean(l.Address)
+	case err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || strings.Trim(u.Path, "/") == "":
+		return l, refuse(CodeInvalid, "address", "give a folder's absolute path, or a bucket as https://SERVER/BUCKET, such as https://s3.eu-west-1.amazonaws.com/snapshots")
+	case u.User != nil || u.RawQuery != "" || u.Fragment != "":
+		return l, refuse(CodeInvalid, "address", "a bucket's URL has only its server, its name and any prefix; its keys and its region are given apart")
+	case access == "" || secret == "":
+		return l, refuse(CodeInvalid, "secret_key", "a bucket needs an access key and its secret key")
+	default:
+		l.Address = strings.TrimRight(u.String(), "/")
+	}
+	return l, nil
+}
+
+func (w *write) setRepository(c *SetRepository) *Error {
+	location, err := cleanLocation(c.Location)
+	if err != nil {
+		return err
+	}
+	was := w.repository
+	moved := location.Address != was.Location.Address
+	w.repository.Location, w.repository.Version = location, w.version
+	what := "keep snapshots at " + location.Address
+	if c.Accept {
+		what += ", whatever that holds now"
+	}
+	w.record(id.Fleet, what)
+	if c.Accept || !was.Marked || moved && w.snapshots.stored == 0 {
+		w.chooseMarker(w.anyHostForSnapshots())
+	}
+	if moved || c.Accept {
+		for _, s := range w.snapshotsUnderWay() {
+			w.failSnapshot(s, "the operator has changed the snapshot repository")
+		}
+	}
+	w.reassignGuestHosts()
+	return nil
+}
+
+// chooseMarker draws another mark, so that no two hosts ever put the same one in two places.
+func (w *write) chooseMarker(marker id.Host) {
+	r := &w.repository
+	r.Marked, r.Marker, r.Mark, r.Version = false, marker, mix(r.Mark^w.random())|1, w.version
+	if marker != 0 {
+		w.reassign(w.editHost(marker))
+	}
+}
+
+// followMarker follows any change in what a host can do.
+func (w *write) followMarker(h *host) {
+	switch r := &w.repository; {
+	case r.Version == 0 || r.Marked:
+	case r.Marker == 0 && h.takesSnapshotWork():
+		w.chooseMarker(h.ID)
+	case r.Marker != h.ID:
+	case !h.takesSnapshotWork():
+		w.chooseMarker(w.anyHostForSnapshots())
+	case h.Store.Repository == vm.RepositoryStatus{Version: r.Version}:
+		r.Marked, r.Marker = true, 0
+		w.reassignGuestHosts()
+	}
+}
+
+func (h *Host) takesSnapshotWork() bool { return h.Kind == vm.Guests && h.reachesStore() && !h.Revoked }
+
+// sweeps reports whether a host can be expected to sweep now.
+func (s *fleet) sweeps(h *host) bool {
+	return h.takesSnapshotWork() && s.RepositoryStatus(&h.Host).Problem == ""
+}
+
+// anyHostForSnapshots returns zero if no host sweeps.
+func (s *fleet) anyHostForSnapshots() id.Host {
+	for _, h := range s.hostNames.All() {
+		if s.sweeps(s.hosts.Get(h)) {
+			return h
+		}
+	}
+	return 0
+}
+
+// values leaves out the secret key.
+func (r *Repository) values() values {
+	return values{"address": r.Location.Address, "region": r.Location.Region, "access_key": r.Location.AccessKey}
+}
+
+func (o *objects) shownRepository() shownObject {
+	if o.repository.Version == 0 {
+		return shownObject{}
+	}
+	return shownObject{"", "snapshots", o.repository.values(), []id.Tenant{id.Fleet}}
+}

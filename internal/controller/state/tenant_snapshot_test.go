@@ -1,0 +1,226 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+var bucket = vm.Location{Address: "https://s3.example/snapshots", AccessKey: "access", SecretKey: "hunter2"}
+
+// snapshotFixture has a repository, and the running guest db on the first of two hosts.
+func snapshotFixture(t *testing.T) *fixture {
+	f := guestFixture(t)
+	f.runGuest("db")
+	f.addGuestHost(1000)
+	f.must(Command{SetRepository: &SetRepository{Location: bucket}})
+	f.findsRepository(f.repository.Marker, "")
+	return f
+}
+
+func (f *fixture) findsRepository(h id.Host, problem string) {
+	f.noteStore(h, vm.StoreStatus{ID: id.Store(h), HoldsMiB: 1000, Repository: vm.RepositoryStatus{Version: f.repository.Version, Problem: problem}})
+}
+
+func (f *fixture) snapshotOfDB(name string) Command {
+	return Command{CreateSnapshot: &CreateSnapshot{Tenant: f.tenant, VM: VMRef{Name: "db"}, Name: name}}
+}
+
+func (f *fixture) deletion(name string) Command {
+	return Command{DeleteSnapshot: &DeleteSnapshot{Tenant: f.tenant, Snapshot: SnapshotRef{Name: name}}}
+}
+
+// shot also checks that the state comes back the same from its own snapshot.
+func (f *fixture) shot(name string) *DiskSnapshot {
+	f.t.Helper()
+	loaded := reload(f.t, f.State)
+	equal(f.t, "the usage when loaded", loaded.tenants.Get(f.tenant).Usage, f.tenants.Get(f.tenant).Usage)
+	for _, h := range f.hostIDs {
+		equal(f.t, "the orders when loaded", fmt.Sprint(loaded.Assignment(h).Snapshots), fmt.Sprint(f.Assignment(h).Snapshots))
+	}
+	return f.DiskSnapshot(f.tenant, SnapshotRef{Name: name})
+}
+
+func (f *fixture) ends(s *DiskSnapshot, failure string) {
+	status := vm.SnapshotStatus{ID: s.ID, Sweep: s.State != SnapshotCreating, Failure: failure, Stored: vm.Stored{Sum: HashToken(s.Name), Bytes: 10 << 20}}
+	f.must(Command{SnapshotReports: []SnapshotReport{{s.Host, status}}})
+}
+
+func (f *fixture) takeSnapshot(name string) *DiskSnapshot {
+	f.must(f.snapshotOfDB(name))
+	f.ends(f.shot(name), "")
+	return f.shot(name)
+}
+
+func createFrom(name, snapshot string) Edit {
+	return Edit{CreateVM: &CreateVM{Name: name, Snapshot: SnapshotRef{Name: snapshot}}}
+}
+
+func TestASnapshotCountsForItsDiskAndThenForItsData(t *testing.T) {
+	f := snapshotFixture(t)
+	quota := func(count, mib int) {
+		f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Patch: &QuotaPatch{}, PatchSnapshots: &count}})
+		f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Patch: &QuotaPatch{}, PatchSnapshotMiB: &mib}})
+	}
+	quota(2, imageMiB+9)
+	f.must(f.snapshotOfDB("a"))
+	equal(t, "the charge", f.tenants.Get(f.tenant).Usage.SnapshotMiB, imageMiB)
+	f.ends(f.shot("a"), "")
+	f.refused(f.snapshotOfDB("b"), CodeQuota, "10 MiB of snapshots")
+	quota(1, 1000)
+	f.refused(f.snapshotOfDB("b"), CodeQuota, "quota is 1")
+	f.must(f.deletion("A"))
+	f.ends(f.shot("a"), "")
+	equal(t, "the usage", f.tenants.Get(f.tenant).Usage.Snapshots+f.tenants.Get(f.tenant).Usage.SnapshotMiB, 0)
+}
+
+func TestARetryReplacesAFailedSnapshot(t *testing.T) {
+	f := snapshotFixture(t)
+	f.must(f.snapshotOfDB("a"))
+	failed := f.shot("a")
+	f.ends(failed, "the repository is full")
+	f.ends(failed, "") // This word is of an earlier agent's attempt, and comes too late.
+	equal(t, "its state", fmt.Sprint(f.shot("a").State, ": ", f.shot("a").Problem), "failed: the repository is full")
+	equal(t, "the new one is another", f.takeSnapshot("a").ID != failed.ID, true)
+	equal(t, "the failed one", f.snapshots.all.Get(failed.ID).State, SnapshotDeleting)
+	f.refused(f.snapshotOfDB("A"), CodeNameTaken)
+}
+
+func TestASnapshotInHandHoldsItsDiskStill(t *testing.T) {
+	f, db := snapshotFixture(t), VMRef{Name: "db"}
+	f.must(f.snapshotOfDB("a"))
+	f.refused(f.snapshotOfDB("b"), CodeConflict, "is being taken")
+	f.refused(f.edits(Edit{UpdateVM: &UpdateVM{VM: db, DiskMiB: 200}}), CodeConflict, "is being taken")
+	f.change(Edit{MoveVM: &MoveVM{VM: db}})
+	f.prepared("db")
+	equal(t, "the move's step", f.vm("db").Transfer.Step, TransferPreparing)
+	f.ends(f.shot("a"), "")
+	equal(t, "the move's step", f.vm("db").Transfer.Step, TransferStopping)
+	f.refused(f.snapshotOfDB("b"), CodeConflict, "being moved")
+}
+
+func TestASnapshotFailsWithItsVMItsHostOrItsRepository(t *testing.T) {
+	for why, fault := range map[string]func(*fixture){
+		"was deleted": func(f *fixture) { f.change(Edit{DeleteVM: &VMRef{Name: "db"}}) },
+		"went down":   func(f *fixture) { f.lose(f.hostIDs[0]) },
+		"has changed": func(f *fixture) {
+			f.must(Command{SetRepository: &SetRepository{Location: vm.Location{Address: "/mnt"}}})
+		},
+	} {
+		f := snapshotFixture(t)
+		f.takeSnapshot("a")
+		f.must(f.snapshotOfDB("b"))
+		fault(f)
+		equal(t, why, fmt.Sprint(f.shot("a").State, f.shot("b").State, strings.Contains(f.shot("b").Problem, why)), "ready failed true")
+	}
+}
+
+func TestOnlyItsTenantAndItsGroupsReachASnapshot(t *testing.T) {
+	f := snapshotFixture(t)
+	ref, other := SnapshotRef{ID: f.takeSnapshot("a").ID}, f.newTenant("other")
+	web := f.change(Edit{CreateGroup: &CreateGroup{Name: "web"}}).Groups
+	limited := f.must(Command{CreateToken: &CreateToken{Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("web"), Scope: Scope{Groups: web}}}).Token
+	for _, who := range []struct {
+		token  TokenID
+		tenant id.Tenant
+		code   Code
+	}{{f.tenantToken(other), other, CodeNotFound}, {f.tenantToken(other), f.tenant, CodeNotFound}, {limited, f.tenant, CodeForbidden}} {
+		create := Edit{CreateVM: &CreateVM{Snapshot: ref, Groups: []GroupRef{{ID: web[0]}}}}
+		f.refused(Command{Actor: who.token, Change: &Change{Tenant: who.tenant, Edits: []Edit{create}}}, who.code)
+		f.refused(Command{Actor: who.token, DeleteSnapshot: &DeleteSnapshot{who.tenant, ref}}, who.code)
+		f.refused(Command{Actor: who.token, CreateSnapshot: &CreateSnapshot{Tenant: who.tenant, VM: VMRef{ID: f.vm("db").ID}}}, who.code)
+	}
+	f.refused(Command{Change: &Change{Tenant: other, Edits: []Edit{{CreateVM: &CreateVM{Snapshot: ref}}}}}, CodeNotFound, "no snapshot")
+	equal(t, "the other's list", len(f.DiskSnapshots(other, "", 10, nil).Items), 0)
+}
+
+func TestAVMNeedsItsSnapshotOnlyUntilItsDiskIsMade(t *testing.T) {
+	f, twin := snapshotFixture(t), VMRef{Name: "twin"}
+	a := f.takeSnapshot("a")
+	f.change(Edit{DeleteVM: &VMRef{Name: "db"}})
+	f.must(Command{RemoveImage: &RemoveImage{Name: "debian"}})
+	f.change(createFrom("twin", "a"))
+	f.reportDisk(f.disk("twin"), vm.DiskStatus{Condition: vm.DiskReserved})
+	told := f.Assignment(f.vm("twin").Host)
+	equal(t, "what it is made of", *told.Disk(f.vm("twin").Disk).Snapshot, a.Ref())
+	f.refused(f.deletion("a"), CodeInUse)
+	f.reportDisk(f.disk("twin"), vm.DiskStatus{Condition: vm.DiskPresent, SizeMiB: imageMiB})
+	f.must(f.deletion("a"))
+	f.report(f.vm("twin"), vm.Failed, "")
+	f.refused(f.edits(Edit{ResetDisk: &twin}), CodeConflict, "is deleted")
+	f.change(Edit{MoveVM: &MoveVM{VM: twin, LoseDisk: true}})
+	equal(t, "its next disk", f.disk("twin").Refusal, originGone)
+}
+
+func TestASeriesEndsWithDamageOrARestoreOfTheCluster(t *testing.T) {
+	f := snapshotFixture(t)
+	a := f.takeSnapshot("a")
+	equal(t, "the parent", f.takeSnapshot("b").Parent, a.ID)
+	f.change(createFrom("twin", "a"))
+	f.report(f.vm("twin"), vm.Failed, vm.SnapshotDamaged)
+	equal(t, "its problem", f.shot("a").Problem, vm.SnapshotDamaged)
+	equal(t, "the parent after damage", f.takeSnapshot("c").Parent, 0)
+	f.must(f.snapshotOfDB("d"))
+	f.restore()
+	equal(t, "orders to sweep what may have become ready", len(f.Assignment(f.hostIDs[0]).Snapshots.Orders), 0)
+	equal(t, "the parent after a restore", f.takeSnapshot("d").Parent, 0)
+}
+
+func TestADeletedTenantsSnapshotsAreSweptByAnyHost(t *testing.T) {
+	f := snapshotFixture(t)
+	a := f.takeSnapshot("a")
+	f.change(Edit{DeleteVM: &VMRef{Name: "db"}})
+	f.refused(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant, IfEmpty: true}}, CodeInUse, "snapshots")
+	f.lose(f.hostIDs[0])
+	f.lose(f.hostIDs[1])
+	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}})
+	f.State = reload(t, f.State)
+	f.join(f.hostIDs[1])
+	equal(t, "the orders", len(f.Assignment(f.hostIDs[1]).Snapshots.Orders), 1)
+	f.ends(f.snapshots.all.Get(a.ID), "")
+	equal(t, "the records", f.snapshots.all.Len(), 0)
+}
+
+func TestOneHostMarksTheRepositoryAndNoneDoesWhileItHoldsSnapshots(t *testing.T) {
+	f := snapshotFixture(t)
+	move := func(to string, accept bool) Repository {
+		f.must(Command{SetRepository: &SetRepository{vm.Location{Address: to}, accept}})
+		return f.repository
+	}
+	first := move("/mnt/a/", false)
+	equal(t, "the other host is told", f.Assignment(f.hostIDs[1]).Snapshots.Repository, vm.Repository{})
+	f.lose(first.Marker)
+	equal(t, "another host puts another mark", f.repository.Marker == f.hostIDs[1] && f.repository.Mark != first.Mark, true)
+	f.findsRepository(f.hostIDs[1], "")
+	f.join(first.Marker)
+	f.takeSnapshot("a")
+	mark := f.repository.Mark
+	equal(t, "the mark of a new place", move("/mnt/b", false).Mark, mark)
+	equal(t, "it is marked anew once it is accepted", move("/mnt/b", true).Marked, false)
+}
+
+func TestTheSecretKeyIsInNoRecordOrRefusal(t *testing.T) {
+	f := snapshotFixture(t)
+	said := fmt.Sprintf("%+v", f.Assignment(f.hostIDs[0]))
+	for _, address := range []string{"https://s3.example/other", "https://access:hunter2@s3.example/b", "https://s3.example/b?key=hunter2", "s3://hunter2", "https://s3.example", "mnt"} {
+		at := bucket
+		at.Address = address
+		result := f.run(Command{SetRepository: &SetRepository{Location: at}})
+		equal(t, address+" is taken", result.Err == nil, strings.HasSuffix(address, "other"))
+		said += fmt.Sprintf("%s %v", marshal(result.Records), result.Err)
+	}
+	equal(t, "the secret shows", strings.Contains(said, "hunter2"), false)
+}
+
+func TestSnapshotsAreListedByNameInPages(t *testing.T) {
+	f := snapshotFixture(t)
+	for _, name := range []string{"b", "a-1", "A", "c"} {
+		f.takeSnapshot(name)
+	}
+	first := f.DiskSnapshots(f.tenant, "", 3, nil)
+	rest := f.DiskSnapshots(f.tenant, first.Next, 3, nil)
+	equal(t, "the list", fmt.Sprint(each(append(first.Items, rest.Items...), func(s *DiskSnapshot) string { return s.Name }), rest.Next), "[A a-1 b c]")
+}

@@ -1,0 +1,277 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/cow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// Hosts do all the work of snapshots. The log gives them orders that are safe to carry out at any later time, and follows their reports.
+
+// snapshotWork is a host's part of its Assignment.
+func (s *State) snapshotWork(h *host) (work vm.SnapshotWork) {
+	r := &s.repository
+	if h.Kind != vm.Guests || !r.Marked && r.Marker != h.ID {
+		return work
+	}
+	work.Repository, work.Marks = r.Repository, !r.Marked
+	for _, snapshot := range s.snapshots.at(h.ID) {
+		order := vm.SnapshotOrder{ID: snapshot.ID, Series: snapshot.Ref().Series, Writer: snapshot.Version}
+		switch {
+		case snapshot.State == SnapshotCreating:
+			order.Disk, order.Title = snapshot.Disk, s.titleOf(snapshot)
+			if snapshot.Parent != 0 {
+				order.Parent = s.snapshots.all.Get(snapshot.Parent).Ref().Manifest
+			}
+		case s.isParent(snapshot):
+			continue
+		case work.Kept == nil:
+			work.Kept = map[id.Snapshot][]vm.Object{snapshot.Series: s.kept(snapshot)}
+		case work.Kept[snapshot.Series] == nil:
+			work.Kept[snapshot.Series] = s.kept(snapshot)
+		}
+		work.Orders = append(work.Orders, order)
+	}
+	slices.SortFunc(work.Orders, func(a, b vm.SnapshotOrder) int { return cmp.Compare(a.ID, b.ID) })
+	return work
+}
+
+func (s *State) titleOf(snapshot *DiskSnapshot) string {
+	return fmt.Sprintf("%s/%s of VM %s at %s", s.tenants.Get(snapshot.Tenant).Name, snapshot.Name, snapshot.VMName, snapshot.Created.Time().Format(time.RFC3339))
+}
+
+// isParent reports whether a snapshot that is being taken may share this one's objects. If this one is deleted, its sweep waits.
+func (s *tenancy) isParent(snapshot *DiskSnapshot) bool {
+	return s.snapshots.children.Get(snapshot.ID) > 0
+}
+
+// kept lists the manifests of a snapshot's series that must stay whole. It is never nil.
+func (s *tenancy) kept(of *DiskSnapshot) []vm.Object {
+	kept := []vm.Object{}
+	for _, other := range s.snapshots.seriesOf(of) {
+		if other.State == SnapshotReady || s.isParent(other) {
+			kept = append(kept, other.Ref().Manifest)
+		}
+	}
+	return kept
+}
+
+// putSnapshot tells the hosts whose orders it changes.
+func (w *write) putSnapshot(now *DiskSnapshot) {
+	w.changeSnapshot(Diff[DiskSnapshot]{w.snapshots.all.Get(now.ID), now})
+}
+
+func (w *write) changeSnapshot(diff Diff[DiskSnapshot]) {
+	w.storeSnapshot(diff)
+	w.touch(diff.either().Tenant)
+	for _, s := range [...]*DiskSnapshot{diff.Before, diff.After} {
+		if s != nil && s.Host != 0 {
+			w.reassign(w.editHost(s.Host))
+		}
+	}
+}
+
+// followSeries tells those who sweep a snapshot's series that what they must keep has changed.
+func (w *write) followSeries(of *DiskSnapshot) {
+	for _, s := range w.snapshots.seriesOf(of) {
+		if s.Host != 0 {
+			w.reassign(w.editHost(s.Host))
+		}
+	}
+}
+
+// retireSnapshot deletes one. A failed one that has been swept has nothing left to delete.
+func (w *write) retireSnapshot(s *DiskSnapshot) {
+	if s.State == SnapshotFailed && s.Host == 0 {
+		w.changeSnapshot(Diff[DiskSnapshot]{Before: s})
+		return
+	}
+	retired := *s
+	retired.State, retired.Problem, retired.Host = SnapshotDeleting, "", w.sweeperFor(s)
+	w.putSnapshot(&retired)
+}
+
+// sweeperFor prefers the host that may still be writing the snapshot, which ends that first. Its VM's host comes next, which spreads the work.
+func (s *State) sweeperFor(snapshot *DiskSnapshot) id.Host {
+	for _, candidate := range [...]id.Host{snapshot.Host, cmp.Or(s.FindVM(snapshot.VM), &noVM).Host} {
+		if h := s.hosts.Get(candidate); h != nil && s.sweeps(h) {
+			return candidate
+		}
+	}
+	return s.anyHostForSnapshots()
+}
+
+// failSnapshot leaves the sweep to the host that was taking it, however long that is away. No other can tell when it has stopped writing.
+func (w *write) failSnapshot(s *DiskSnapshot, why string) {
+	failed := *s
+	failed.State, failed.Problem = SnapshotFailed, why
+	w.endCapture(&failed, fmt.Sprintf("%s has failed: %s", s, why))
+}
+
+func (w *write) endCapture(s *DiskSnapshot, what string) {
+	w.toAdvance = append(w.toAdvance, w.snapshots.all.Get(s.ID).Host) // The VM's move has waited for this.
+	w.putSnapshot(s)
+	w.followSeries(s)
+	w.toTell = append(w.toTell, tiding{s.Tenant, what})
+}
+
+// A tiding is an effect that a command's own handler does not know of. It joins the command's entry once that is made.
+type tiding struct {
+	tenant id.Tenant
+	what   string
+}
+
+func (s *tenancy) snapshotsUnderWay() (creating []*DiskSnapshot) {
+	for key := range s.snapshots.byHost.All() {
+		if found := s.snapshots.all.Get(key.snapshot); found.State == SnapshotCreating {
+			creating = append(creating, found)
+		}
+	}
+	return creating
+}
+
+// forgetSnapshotsUnderWay is for a restore. Each may have become ready since the backup, so none may be swept as a failed one is.
+func (w *write) forgetSnapshotsUnderWay() {
+	for _, s := range w.snapshotsUnderWay() {
+		w.changeSnapshot(Diff[DiskSnapshot]{Before: s})
+		w.toTell = append(w.toTell, tiding{s.Tenant, fmt.Sprintf("forget %s, which was being taken then", s)})
+	}
+}
+
+// readsSnapshot reports whether the disk is still to be made of one.
+func (d *Disk) readsSnapshot() bool {
+	return d != nil && d.Snapshot != 0 && (d.State == vm.DiskNew || d.State == vm.DiskClaimed || d.State == vm.DiskStaged)
+}
+
+// countReaders follows storeDisk.
+func (s *fleet) countReaders(diff Diff[Disk]) {
+	if by := set(diff.After.readsSnapshot()) - set(diff.Before.readsSnapshot()); by != 0 {
+		cow.Count(&s.snapshotReaders, s.gen, diff.either().Snapshot, by)
+	}
+}
+
+// failCaptureOf follows the end of the disk that a VM had.
+func (w *write) failCaptureOf(v *VM) {
+	if s := w.capturing(v.ID); s != nil {
+		w.failSnapshot(s, "its VM was deleted, or lost its disk, before the snapshot was whole")
+	}
+}
+
+// noteDamage follows a host's word on why it cannot make a disk. Any snapshot of the series may share what is damaged.
+func (w *write) noteDamage(d *Disk, why string) {
+	if why != vm.SnapshotDamaged || !d.readsSnapshot() {
+		return
+	}
+	for _, s := range w.snapshots.seriesOf(w.snapshots.all.Get(d.Snapshot)) {
+		suspect := *s
+		suspect.Suspect = true
+		if s.ID == d.Snapshot {
+			suspect.Problem = why
+		}
+		w.putSnapshot(&suspect)
+	}
+}
+
+// noteSound follows a disk's having been made. The repository may have been mended since its snapshot was found damaged.
+func (w *write) noteSound(d *Disk) {
+	if s := w.snapshots.all.Get(d.Snapshot); s != nil && s.State == SnapshotReady && s.Problem != "" {
+		sound := *s
+		sound.Problem = ""
+		w.putSnapshot(&sound)
+	}
+}
+
+// followSnapshotsOfHost follows any change in whether a host reaches its store or the repository.
+func (w *write) followSnapshotsOfHost(h *host) {
+	if w.repository.Version == 0 {
+		return
+	}
+	w.followMarker(h)
+	handOn := func(s *DiskSnapshot, to id.Host) {
+		moved := *s
+		moved.Host = to
+		w.putSnapshot(&moved)
+	}
+	if w.sweeps(h) {
+		for _, s := range w.snapshots.at(0) {
+			handOn(s, h.ID)
+		}
+		return
+	}
+	other := sync.OnceValue(w.anyHostForSnapshots)
+	for _, s := range w.snapshots.at(h.ID) {
+		if s.State == SnapshotDeleting {
+			handOn(s, other())
+		} else if s.State == SnapshotCreating && w.isDown(h.ID) {
+			w.failSnapshot(s, "its VM's host went down, or lost its store, before the snapshot was whole")
+		}
+	}
+}
+
+// releaseSnapshotsAt is for a host that is removed. It is down, so it has only the sweeps of failed snapshots.
+func (w *write) releaseSnapshotsAt(h *host) {
+	for _, s := range w.snapshots.at(h.ID) {
+		w.retireSnapshot(s)
+		w.toTell = append(w.toTell, tiding{s.Tenant, fmt.Sprintf("delete the failed %s", s)})
+	}
+}
+
+// SnapshotReport is what a host says of one of its orders.
+type SnapshotReport struct {
+	Host   id.Host           `cbor:"1,keyasint"`
+	Status vm.SnapshotStatus `cbor:"2,keyasint"`
+}
+
+// SnapshotReportChanges reports whether applying the report would change anything.
+func (s *State) SnapshotReportChanges(r SnapshotReport) bool {
+	found := s.snapshots.all.Get(r.Status.ID)
+	switch {
+	case found == nil || found.Host != r.Host || r.Status.Sweep == (found.State == SnapshotCreating):
+		return false
+	case r.Status.Sweep && r.Status.Failure != "":
+		return found.State == SnapshotDeleting && found.Problem != cut(r.Status.Failure, maxReasonLength)
+	}
+	return true
+}
+
+func (w *write) reportSnapshots(reports []SnapshotReport) {
+	for _, r := range reports {
+		if !w.SnapshotReportChanges(r) {
+			continue
+		}
+		was, failure := w.snapshots.all.Get(r.Status.ID), cut(r.Status.Failure, maxReasonLength)
+		switch now := *was; {
+		case was.State == SnapshotCreating && failure != "":
+			w.failSnapshot(was, failure)
+		case was.State == SnapshotCreating:
+			now.State, now.Stored, now.Host = SnapshotReady, r.Status.Stored, 0
+			w.endCapture(&now, fmt.Sprintf("%s is stored", was))
+		case failure != "":
+			now.Problem = failure
+			w.storeSnapshot(Diff[DiskSnapshot]{was, &now})
+			w.touch(was.Tenant)
+		case was.State == SnapshotFailed:
+			now.Host = 0
+			w.putSnapshot(&now)
+		default:
+			w.changeSnapshot(Diff[DiskSnapshot]{Before: was})
+			w.toTell = append(w.toTell, tiding{was.Tenant, fmt.Sprintf("the data of %s is deleted", was)})
+		}
+	}
+}
+
+// tellTidings is among the last steps of every command. A tenant's trail ends with its deletion, so later news is the operator's.
+func (w *write) tellTidings() {
+	for _, t := range w.toTell {
+		if w.tenants.Get(t.tenant) == nil {
+			t.tenant = id.Fleet
+		}
+		w.tell(t.tenant, t.what)
+	}
+}

@@ -1,0 +1,71 @@
+package reconcile
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func (d *decision) decideSnapshots() {
+	for _, order := range d.want.Snapshots.Orders {
+		if order.Disk == 0 {
+			d.do(Action{Task: Sweep, Snapshot: order.ID})
+		} else if d.trusted {
+			d.decideCapture(order)
+		}
+	}
+}
+
+// decideCapture takes no snapshot of a disk that must not boot, since a restore of that would.
+func (d *decision) decideCapture(order vm.SnapshotOrder) {
+	switch disk := d.want.Disk(order.Disk); {
+	case d.sound(disk) == nil:
+		d.Snapshots = append(d.Snapshots, vm.SnapshotStatus{ID: order.ID, Failure: "its disk is missing from its host, or is not fit to boot"})
+	case !slices.ContainsFunc(d.Actions, func(a Action) bool { return a.VM == disk.VM && (a.Task == Attach || a.Task == Resume) }):
+		d.do(Action{Task: Capture, Snapshot: order.ID, For: disk.ID})
+	}
+}
+
+// isOrdered reports whether the order for a Capture or a Sweep stands.
+func isOrdered(a Action, want *vm.Assignment) bool {
+	order := want.Snapshots.Order(a.Snapshot)
+	return order != nil && order.Disk == a.For
+}
+
+// rearranged returns the disk whose nodes an action changes in a running QEMU, if any.
+func (a Action) rearranged() id.Disk {
+	switch a.Task {
+	case Capture:
+		return a.For
+	case Grow, HandOver, Receive:
+		return a.Disk
+	}
+	return 0
+}
+
+// awaitsSnapshots reports whether an action has been concluded, or would get in the way of one on the same snapshot or QEMU.
+// A Capture holds up nothing else, so that no repository can delay a start or a stop.
+func (t *Tracker) awaitsSnapshots(a Action) bool {
+	if a.Snapshot == 0 && a.rearranged() == 0 {
+		return false
+	}
+	for other := range t.busy {
+		if a.Snapshot != 0 && a.Snapshot == other.Snapshot || a.rearranged() != 0 && a.rearranged() == other.rearranged() {
+			return true
+		}
+		if a.Task == Capture && a.For == other.Disk { // A start or a stop that is under way would only break it off.
+			return true
+		}
+	}
+	_, concluded := t.concluded[a]
+	return concluded
+}
+
+// Concluded is Finished for a Capture that has ended either way, or for a Sweep that has succeeded. Nothing on the host shows
+// that, so the tracker reports it for as long as the order stands.
+func (t *Tracker) Concluded(a Action, stored vm.Stored, failure string) {
+	delete(t.busy, a)
+	delete(t.failed, a)
+	t.concluded[a] = vm.SnapshotStatus{ID: a.Snapshot, Sweep: a.Task == Sweep, Stored: stored, Failure: failure}
+}

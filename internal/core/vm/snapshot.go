@@ -1,0 +1,123 @@
+package vm
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// A snapshot is a disk at one instant, as a tree of objects in the cluster's repository. The snapshots of a series share the
+// objects that have not changed between them. docs/snapshots.md has the whole design.
+
+// Secret is text that no log or message may show.
+type Secret string
+
+func (Secret) String() string { return "(secret)" }
+
+// MarshalJSON keeps it out of structured logs too.
+func (Secret) MarshalJSON() ([]byte, error) { return []byte(`"(secret)"`), nil }
+
+// Location is where snapshots are kept, and what it takes to get at them.
+type Location struct {
+	// Address is a folder's absolute path, or a URL whose path is a bucket and then any prefix.
+	Address   string `cbor:"1,keyasint"`
+	Region    string `cbor:"2,keyasint,omitempty"`
+	AccessKey string `cbor:"3,keyasint,omitempty"`
+	SecretKey Secret `cbor:"4,keyasint,omitempty"`
+}
+
+// IsFolder reports whether it is no bucket.
+func (l Location) IsFolder() bool { return l.Address != "" && l.Address[0] == '/' }
+
+// Repository is the cluster's, as hosts are told of it. It is zero if the operator has named none.
+type Repository struct {
+	Location Location `cbor:"1,keyasint"`
+	// Mark names an object that one host has put there. A host that does not find it has some other place, such as a bare mount point.
+	Mark uint64 `cbor:"2,keyasint"`
+	// Version is that of the last change to the rest.
+	Version id.Version `cbor:"3,keyasint"`
+}
+
+// RepositoryStatus is a host's word on the Repository of one Version.
+type RepositoryStatus struct {
+	Version id.Version `cbor:"1,keyasint"`
+	// Problem is empty if the host has found the mark.
+	Problem string `cbor:"2,keyasint,omitempty"`
+}
+
+// Series names the snapshots that may share objects. They are all of one VM, and are taken one after another.
+type Series struct {
+	_      struct{} `cbor:",toarray"`
+	Tenant id.Tenant
+	First  id.Snapshot
+}
+
+// Object names one in a series. Only one snapshot ever writes it, so one that has become garbage stays garbage.
+type Object struct {
+	_ struct{} `cbor:",toarray"`
+	// Writer is the version at which that snapshot was asked for.
+	Writer id.Version
+	// Sum is the SHA-256 of its content.
+	Sum [32]byte
+}
+
+// SnapshotRef is all that it takes to read a snapshot, and to check every byte of it.
+type SnapshotRef struct {
+	Series   Series `cbor:"1,keyasint"`
+	Manifest Object `cbor:"2,keyasint"`
+}
+
+// SnapshotOrder has a host take a snapshot or, with no Disk, sweep up what only that snapshot needed.
+type SnapshotOrder struct {
+	ID     id.Snapshot `cbor:"1,keyasint"`
+	Series Series      `cbor:"2,keyasint"`
+	// Writer is that of the objects to write. A sweep spares those of any later one.
+	Writer id.Version `cbor:"3,keyasint"`
+	Disk   id.Disk    `cbor:"4,keyasint,omitempty"`
+	// Parent, unless zero, is the manifest whose objects it may share.
+	Parent Object `cbor:"5,keyasint,omitzero"`
+	// Title goes in the manifest, for an operator who has only the repository.
+	Title string `cbor:"6,keyasint,omitempty"`
+}
+
+// SnapshotWork is a host's part in snapshots.
+type SnapshotWork struct {
+	Repository Repository `cbor:"1,keyasint"`
+	// Marks says that this host is the one to put the repository's mark there.
+	Marks bool `cbor:"2,keyasint,omitempty"`
+	// Orders are in the order of their ids.
+	Orders []SnapshotOrder `cbor:"3,keyasint,omitempty"`
+	// Kept has the manifests that the sweeps must leave whole, by the First of their series.
+	Kept map[id.Snapshot][]Object `cbor:"4,keyasint,omitempty"`
+}
+
+// Order returns nil if the host has none for the snapshot.
+func (w *SnapshotWork) Order(s id.Snapshot) *SnapshotOrder {
+	if i, ok := slices.BinarySearchFunc(w.Orders, s, func(o SnapshotOrder, s id.Snapshot) int { return cmp.Compare(o.ID, s) }); ok {
+		return &w.Orders[i]
+	}
+	return nil
+}
+
+// Stored describes a snapshot that is whole in the repository.
+type Stored struct {
+	// Sum is its manifest's.
+	Sum [32]byte `cbor:"1,keyasint"`
+	// Bytes is the room that its data takes, and SentBytes the part that its parent did not have.
+	Bytes     int64 `cbor:"2,keyasint,omitempty"`
+	SentBytes int64 `cbor:"3,keyasint,omitempty"`
+}
+
+// SnapshotStatus is what became of a SnapshotOrder.
+type SnapshotStatus struct {
+	ID id.Snapshot `cbor:"1,keyasint"`
+	// Sweep says which kind of order it was.
+	Sweep bool `cbor:"2,keyasint,omitempty"`
+	// Failure is empty if it succeeded.
+	Failure string `cbor:"3,keyasint,omitempty"`
+	Stored  Stored `cbor:"4,keyasint,omitzero"`
+}
+
+// SnapshotDamaged is why no disk can be made of a snapshot. It is stored, and never changes.
+const SnapshotDamaged = "the snapshot is damaged: a part of it is missing from the repository, or does not match its checksum"

@@ -1,0 +1,100 @@
+package repository
+
+import (
+	"context"
+	"iter"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// Snapshot is one that is being read. Every byte that it gives has been checked against the reference that it was opened by.
+type Snapshot struct {
+	Manifest
+	from   *Repository
+	series vm.Series
+}
+
+// Snapshot reads a manifest.
+func (r *Repository) Snapshot(ctx context.Context, ref vm.SnapshotRef) (*Snapshot, error) {
+	m, err := r.readManifest(ctx, ref, r.newBuffer())
+	return &Snapshot{m, r, ref.Series}, err
+}
+
+// Chunk is a part of a disk that is not all zeros.
+type Chunk struct {
+	At, Length int64
+	// Data is good until the next chunk is asked for.
+	Data []byte
+
+	dir    string
+	object vm.Object
+}
+
+// Outline yields the chunks in order, without their data.
+func (s *Snapshot) Outline(ctx context.Context) iter.Seq2[Chunk, error] {
+	return func(yield func(Chunk, error) bool) {
+		b, chunkBytes := s.from.newBuffer(), int64(s.from.ChunkBytes)
+		for _, index := range s.Indexes {
+			chunks, err := s.from.readIndex(ctx, s.series, index, b)
+			if err != nil {
+				yield(Chunk{}, err)
+				return
+			}
+			dir := segmentDir(s.series, index.Place)
+			for _, c := range chunks {
+				at := int64(index.Place)*s.from.segmentBytes() + int64(c.Place)*chunkBytes
+				if !yield(Chunk{At: at, Length: min(chunkBytes, s.Size-at), dir: dir, object: c.Object}, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// A fetch is a chunk that is on its way.
+type fetch struct {
+	Chunk
+	buffer *buffer
+	done   chan error
+}
+
+// Chunks is Outline with the data. It ends after its first error.
+func (s *Snapshot) Chunks(ctx context.Context) iter.Seq2[Chunk, error] {
+	return func(yield func(Chunk, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var ahead []*fetch
+		deliver := func(f *fetch) bool {
+			err := <-f.done
+			return yield(f.Chunk, err) && err == nil
+		}
+		var spare *buffer
+		for c, err := range s.Outline(ctx) {
+			if err != nil {
+				yield(c, err)
+				return
+			}
+			f := &fetch{c, spare, make(chan error, 1)}
+			if spare == nil {
+				f.buffer = s.from.newBuffer()
+			}
+			go func() {
+				var err error
+				f.Data, err = s.from.read(ctx, f.dir, f.object, f.buffer)
+				f.done <- err
+			}()
+			ahead = append(ahead, f)
+			if len(ahead) == s.from.Workers {
+				if !deliver(ahead[0]) {
+					return
+				}
+				spare, ahead = ahead[0].buffer, ahead[1:]
+			}
+		}
+		for _, f := range ahead {
+			if !deliver(f) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,171 @@
+// Package repository keeps snapshots in a bucket or a folder. It decides nothing: the log says what to take, and what to keep.
+//
+//	marks/MARK                         shows a host that this is the cluster's repository
+//	TENANT/SERIES/manifests/OBJECT     lists the indexes of one snapshot
+//	TENANT/SERIES/SEGMENT/OBJECT       a chunk of one segment of the disk, or an index that lists that segment's chunks
+//
+// Each object is compressed, and is named by its writer and its checksum. So no name ever gets other content.
+package repository
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"path"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// Backend holds objects by their keys, which are paths. Its methods may run at the same time.
+type Backend interface {
+	// Put returns once the object is durable, and is known to have arrived as it was sent.
+	Put(ctx context.Context, key string, data []byte) error
+	// Get reads as much of an object as fits. It fails with fs.ErrNotExist if there is none.
+	Get(ctx context.Context, key string, into []byte) (n int, _ error)
+	// List returns the lengths of a folder's objects by their names, with those of the folders in it. A missing folder is empty.
+	List(ctx context.Context, dir string) (map[string]int64, error)
+	// Delete succeeds if there is no such object.
+	Delete(ctx context.Context, key string) error
+	Close() error
+}
+
+// Repository reads and writes snapshots. Its errors name no address and no path, since tenants see them.
+type Repository struct {
+	Backend
+	// Workers is how many objects one call has on their way at a time. Each takes about two chunks of memory.
+	Workers int
+	Geometry
+}
+
+// Geometry is how disks are cut up. Only tests and the simulation have another than Open gives, which is part of the stored format.
+type Geometry struct {
+	// ChunkBytes is the unit that snapshots share, and SegmentChunks how many of those one index lists.
+	ChunkBytes, SegmentChunks int
+}
+
+func (g Geometry) segmentBytes() int64 { return int64(g.ChunkBytes) * int64(g.SegmentChunks) }
+
+// patience is how long one object may take.
+const patience = 30 * time.Second
+
+var (
+	// ErrDamaged says that an object is missing, or is not what its name says.
+	ErrDamaged  = errors.New(vm.SnapshotDamaged)
+	errUnmarked = errors.New("the snapshot repository lacks this cluster's mark, so it is not mounted, or is not the one that the other hosts have")
+)
+
+// Open makes nothing, since a folder that is missing may be a mount that is.
+func Open(ctx context.Context, at vm.Location) (_ *Repository, err error) {
+	r := &Repository{Workers: 6, Geometry: Geometry{ChunkBytes: 1 << 20, SegmentChunks: 1024}}
+	if at.IsFolder() {
+		r.Backend, err = openFolder(ctx, at.Address)
+	} else {
+		r.Backend, err = openBucket(at)
+	}
+	return r, fault("opened", err)
+}
+
+// fault words an error of the backend.
+func fault(deed string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if request, ok := errors.AsType[*url.Error](err); ok {
+		err = request.Err
+	}
+	if network, ok := errors.AsType[*net.OpError](err); ok {
+		err = network.Err
+	}
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
+		err = errors.New(lookup.Err)
+	}
+	if number, ok := errors.AsType[syscall.Errno](err); ok {
+		err = number
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("it gave no answer for %v", patience)
+	}
+	return fmt.Errorf("the snapshot repository cannot be %s: %w", deed, err)
+}
+
+func markKey(mark uint64) string { return fmt.Sprintf("marks/%016x", mark) }
+
+// Mark makes the place the cluster's repository.
+func (r *Repository) Mark(ctx context.Context, mark uint64) error {
+	return fault("written", r.Put(ctx, markKey(mark), []byte("A Palisade cluster keeps its snapshots here.\n")))
+}
+
+// Check fails unless the place is the cluster's repository.
+func (r *Repository) Check(ctx context.Context, mark uint64) error {
+	_, err := r.Get(ctx, markKey(mark), make([]byte, 1))
+	if errors.Is(err, fs.ErrNotExist) {
+		return errUnmarked
+	}
+	return fault("read", err)
+}
+
+func seriesDir(s vm.Series) string { return path.Join(s.Tenant.String(), s.First.String()) }
+
+func manifestsDir(s vm.Series) string { return path.Join(seriesDir(s), "manifests") }
+
+func segmentDir(s vm.Series, segment int) string {
+	return path.Join(seriesDir(s), strconv.Itoa(segment))
+}
+
+func nameOf(o vm.Object) string { return fmt.Sprintf("%d-%x", o.Writer, o.Sum) }
+
+// parseName also takes the name of a file that was to become an object.
+func parseName(name string) (o vm.Object, ok bool) {
+	name, _, _ = strings.Cut(name, ".")
+	writer, sum, _ := strings.Cut(name, "-")
+	version, _ := strconv.ParseUint(writer, 10, 64)
+	decoded, _ := hex.DecodeString(sum)
+	o.Writer = id.Version(version)
+	copy(o.Sum[:], decoded)
+	return o, nameOf(o) == name
+}
+
+// A buffer has room for any one object, both as it is and compressed.
+type buffer struct{ plain, packed []byte }
+
+func (g Geometry) newBuffer() *buffer {
+	const smallManifest = 1 << 10
+	size := max(g.ChunkBytes, smallManifest)
+	return &buffer{make([]byte, size), make([]byte, s2.MaxEncodedLen(size))}
+}
+
+// write stores content under its name, and returns the room that it takes.
+func (r *Repository) write(ctx context.Context, dir string, o vm.Object, content []byte, b *buffer) (int64, error) {
+	packed := s2.Encode(b.packed, content)
+	return int64(len(packed)), fault("written", r.Put(ctx, path.Join(dir, nameOf(o)), packed))
+}
+
+// read returns an object's content, which lies in the buffer.
+func (r *Repository) read(ctx context.Context, dir string, o vm.Object, b *buffer) ([]byte, error) {
+	n, err := r.Get(ctx, path.Join(dir, nameOf(o)), b.packed)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrDamaged
+	} else if err != nil {
+		return nil, fault("read", err)
+	}
+	if length, err := s2.DecodedLen(b.packed[:n]); err != nil || length > len(b.plain) {
+		return nil, ErrDamaged
+	}
+	content, err := s2.Decode(b.plain, b.packed[:n])
+	if err != nil || sha256.Sum256(content) != o.Sum {
+		return nil, ErrDamaged
+	}
+	return content, nil
+}

@@ -1,0 +1,287 @@
+package repository
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/repository/repositorytest"
+	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
+)
+
+const mib = 1 << 20
+
+var series = vm.Series{Tenant: 7, First: 1}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func fails(t *testing.T, err error, words string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), words) || strings.Contains(err.Error(), "/") || strings.Contains(err.Error(), "127.") {
+		t.Fatalf("got the error %v, and want one with %q and with no path or address", err, words)
+	}
+}
+
+type memory []byte
+
+func (m memory) Size() int64 { return int64(len(m)) }
+
+func (m memory) ReadData(p []byte, at int64) (bool, error) { return copy(p, m[at:]) > 0, nil }
+
+// with returns a copy that has random bytes in a range.
+func (m memory) with(at, length int) memory {
+	m = slices.Clone(m)
+	_, _ = rand.NewChaCha8([32]byte{byte(at / mib), byte(length)}).Read(m[at:][:length])
+	return m
+}
+
+// someDisk has three segments, of which the second is empty. It ends in part of a cluster.
+func someDisk() memory { return make(memory, 10*mib+512).with(100, 3*mib).with(9*mib, mib+512) }
+
+func open(t testing.TB, at vm.Location) *Repository {
+	r, err := Open(t.Context(), at)
+	must(t, err)
+	t.Cleanup(func() { r.Close() })
+	r.SegmentChunks = 4
+	return r
+}
+
+func take(t *testing.T, r *Repository, writer id.Version, parent vm.Object, disk memory) (_ vm.Object, sentMiB int64) {
+	t.Helper()
+	stored, err := r.Take(t.Context(), vm.SnapshotOrder{ID: id.Snapshot(writer), Series: series, Writer: writer, Parent: parent}, disk)
+	must(t, err)
+	return vm.Object{Writer: writer, Sum: stored.Sum}, (stored.SentBytes + mib/2) / mib
+}
+
+// restore goes by way of a qcow2 file.
+func restore(t *testing.T, r *Repository, manifest vm.Object) (memory, error) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "disk"))
+	must(t, err)
+	defer file.Close()
+	s, err := r.Snapshot(t.Context(), vm.SnapshotRef{Series: series, Manifest: manifest})
+	if err == nil {
+		err = s.AsQcow2(t.Context(), 0, func(flat *diskfile.Flat) error { _, err := flat.WriteTo(file); return err })
+	}
+	if err != nil {
+		return nil, err
+	}
+	disk, err := diskfile.Open(file, nil)
+	must(t, err)
+	read := make(memory, disk.Size())
+	_, err = disk.ReadData(read, 0)
+	return read, err
+}
+
+func holds(t *testing.T, r *Repository, manifest vm.Object, want memory) {
+	t.Helper()
+	if got, err := restore(t, r, manifest); err != nil || !bytes.Equal(got, want) {
+		t.Fatalf("the snapshot of writer %d does not read as its disk did: %v", manifest.Writer, err)
+	}
+}
+
+func sweep(t *testing.T, r *Repository, of vm.Object, kept ...vm.Object) error {
+	return r.Sweep(t.Context(), vm.SnapshotOrder{Series: series, Writer: of.Writer}, kept)
+}
+
+// playSeries takes three snapshots, and deletes them from the middle outwards.
+func playSeries(t *testing.T, r *Repository) {
+	fails(t, r.Check(t.Context(), 5), "lacks this cluster's mark")
+	must(t, errors.Join(r.Mark(t.Context(), 5), r.Check(t.Context(), 5)))
+	disks := []memory{someDisk(), someDisk().with(mib+5, 10), someDisk().with(mib+5, 10)}
+	clear(disks[2][8*mib:])
+	var taken [3]vm.Object
+	for i, wantSent := range []int64{4, 1, 0} {
+		var sent int64
+		taken[i], sent = take(t, r, id.Version(i+9), taken[max(0, i-1)], disks[i])
+		if sent != wantSent {
+			t.Errorf("snapshot %d sent %d MiB, want %d", i, sent, wantSent)
+		}
+	}
+	var found []id.Snapshot
+	must(t, r.Find(t.Context(), func(f Found) { found = append(found, f.ID) }))
+	if len(found) != 3 {
+		t.Errorf("found the snapshots %v", found)
+	}
+	holds(t, r, taken[1], disks[1])
+	must(t, sweep(t, r, taken[1], taken[0], taken[2]))
+	holds(t, r, taken[0], disks[0])
+	must(t, sweep(t, r, taken[0])) // A restored log does not know of the third.
+	holds(t, r, taken[2], disks[2])
+	must(t, sweep(t, r, taken[2]))
+	for _, dir := range []string{manifestsDir(series), segmentDir(series, 0), segmentDir(series, 2)} {
+		if left, err := r.names(t.Context(), dir); err != nil || len(left) > 0 {
+			t.Errorf("%s still has %v: %v", dir, left, err)
+		}
+	}
+}
+
+func TestASeriesInAFolder(t *testing.T) {
+	dir := t.TempDir()
+	playSeries(t, open(t, vm.Location{Address: dir}))
+	if _, err := os.Stat(filepath.Join(dir, series.Tenant.String())); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the tenant's folder is left: %v", err)
+	}
+	_, err := Open(t.Context(), vm.Location{Address: filepath.Join(dir, "missing")})
+	fails(t, err, "no such file or directory")
+}
+
+func TestASeriesInABucket(t *testing.T) {
+	at := repositorytest.Seaweed(t)
+	playSeries(t, open(t, at))
+
+	wrongKey, wrongBucket := at, at
+	wrongKey.SecretKey, wrongBucket.Address = "wrong", strings.Replace(at.Address, "snapshots", "other", 1)
+	fails(t, open(t, wrongKey).Check(t.Context(), 5), "SignatureDoesNotMatch")
+	fails(t, open(t, wrongBucket).Check(t.Context(), 5), "NoSuchBucket")
+
+	server, _ := url.Parse(at.Address)
+	flipsABit := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = server.Scheme, server.Host
+		if r.In.Method == http.MethodPut {
+			body, _ := io.ReadAll(r.Out.Body)
+			body[len(body)/2] ^= 1
+			r.Out.Body = io.NopCloser(bytes.NewReader(body))
+		}
+	}})
+	defer flipsABit.Close()
+	at.Address = flipsABit.URL + server.Path
+	fails(t, open(t, at).Mark(t.Context(), 6), "Digest")
+}
+
+func TestDamageToAnyObjectIsFound(t *testing.T) {
+	dir := t.TempDir()
+	r := open(t, vm.Location{Address: dir})
+	manifest, _ := take(t, r, 1, vm.Object{}, make(memory, 5*mib).with(0, 100).with(4*mib, 101))
+	files, _ := filepath.Glob(filepath.Join(dir, "*/*/*/*"))
+	if len(files) != 5 {
+		t.Fatal(files)
+	}
+	for i, file := range files {
+		sound, err := os.ReadFile(file)
+		must(t, err)
+		other, err := os.ReadFile(files[(i+1)%len(files)])
+		must(t, err)
+		for _, damaged := range [][]byte{memory(sound).with(20, 9), sound[:len(sound)-1], other, {}, nil} {
+			must(t, os.WriteFile(file, damaged, 0o600))
+			if damaged == nil {
+				must(t, os.Remove(file))
+			}
+			if _, err := restore(t, r, manifest); err == nil || err.Error() != vm.SnapshotDamaged {
+				t.Fatalf("with %d bytes in %s, the restore gave %v", len(damaged), file, err)
+			}
+		}
+		must(t, os.WriteFile(file, sound, 0o600))
+	}
+}
+
+func TestAChildSendsWhatItsParentHasLost(t *testing.T) {
+	disk := make(memory, 2*mib).with(0, 100)
+	for lost := range 3 {
+		dir := t.TempDir()
+		r := open(t, vm.Location{Address: dir})
+		parent, _ := take(t, r, 1, vm.Object{}, disk)
+		files, _ := filepath.Glob(filepath.Join(dir, "*/*/*/*"))
+		must(t, os.Truncate(files[lost], 10))
+		child, _ := take(t, r, 2, parent, disk)
+		holds(t, r, child, disk)
+	}
+}
+
+func TestASweepDeletesNothingWhileAKeptManifestIsAway(t *testing.T) {
+	dir := t.TempDir()
+	r := open(t, vm.Location{Address: dir})
+	first, _ := take(t, r, 1, vm.Object{}, someDisk())
+	second, _ := take(t, r, 2, first, someDisk())
+	file, away := path.Join(dir, manifestsDir(series), nameOf(second)), path.Join(dir, "away")
+	must(t, os.Rename(file, away))
+	fails(t, sweep(t, r, first, second), ErrKeptDamaged.Error())
+	must(t, os.Rename(away, file))
+	holds(t, r, second, someDisk())
+}
+
+func TestAFolderThatIsReplacedGetsNoWrites(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "mount")
+	must(t, os.Mkdir(dir, 0o700))
+	r := open(t, vm.Location{Address: dir})
+	must(t, errors.Join(os.Rename(dir, dir+".real"), os.Mkdir(dir, 0o700)))
+	manifest, _ := take(t, r, 1, vm.Object{}, someDisk())
+	holds(t, open(t, vm.Location{Address: dir + ".real"}), manifest, someDisk())
+}
+
+// fullAfter is a backend that has room for so many objects.
+type fullAfter struct {
+	Backend
+	room chan struct{}
+}
+
+func (f fullAfter) Put(ctx context.Context, key string, data []byte) error {
+	select {
+	case f.room <- struct{}{}:
+		return f.Backend.Put(ctx, key, data)
+	default:
+		return &fs.PathError{Op: "write", Path: key, Err: syscall.ENOSPC}
+	}
+}
+
+func TestASnapshotFailsIfAnyObjectIsNotStored(t *testing.T) {
+	for room := range 5 {
+		r := open(t, vm.Location{Address: t.TempDir()})
+		r.Backend = fullAfter{r.Backend, make(chan struct{}, room)}
+		_, err := r.Take(t.Context(), vm.SnapshotOrder{Series: series, Writer: 1}, make(memory, 5*mib).with(0, 100).with(4*mib, 100))
+		fails(t, err, "the snapshot repository cannot be written: no space left on device")
+	}
+}
+
+func TestACallThatHangsIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := abandonable(t.Context(), func() (int, error) { time.Sleep(time.Hour); return 0, nil })
+		fails(t, fault("read", err), "no answer for 30s")
+		time.Sleep(time.Hour)
+	})
+}
+
+func TestAWatchNoticesAMountThatGoesAndDoesNotMarkWhatIsBeneath(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "mount")
+	must(t, os.Mkdir(dir, 0o700))
+	synctest.Test(t, func(t *testing.T) {
+		var w Watch
+		work := &vm.SnapshotWork{Repository: vm.Repository{Location: vm.Location{Address: dir}, Mark: 1, Version: 3}, Marks: true}
+		finds := func(after time.Duration, problem string) {
+			t.Helper()
+			time.Sleep(after + time.Second)
+			w.Status(t.Context(), work)
+			synctest.Wait()
+			if got := w.Status(t.Context(), work); got != (vm.RepositoryStatus{Version: 3, Problem: problem}) {
+				t.Fatalf("it found %+v, want %q", got, problem)
+			}
+		}
+		finds(0, "")
+		must(t, errors.Join(os.Rename(dir, dir+".real"), os.Mkdir(dir, 0o700)))
+		finds(lookEvery, errUnmarked.Error())
+		must(t, errors.Join(os.Remove(dir), os.Rename(dir+".real", dir)))
+		finds(lookAgain, "")
+	})
+}

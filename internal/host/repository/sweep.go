@@ -1,0 +1,112 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// ErrKeptDamaged ends a sweep that cannot tell what another snapshot needs.
+var ErrKeptDamaged = errors.New("another snapshot of the same VM is damaged or gone, so the data that they may share is kept until that one is deleted too")
+
+// Sweep deletes the objects of the order's writer, and of earlier ones, that no kept snapshot needs.
+//
+// It is safe however late it runs, and whatever runs beside it. A snapshot that comes after the order writes under a later
+// writer, and shares only what a kept one has. The sweep also spares what any later manifest that it finds needs, since a
+// log that has been restored from a backup does not know them all.
+func (r *Repository) Sweep(ctx context.Context, order vm.SnapshotOrder, kept []vm.Object) error {
+	s := &sweeping{Repository: r, order: order, buffer: r.newBuffer()}
+	needed := map[vm.Object]bool{}
+	for _, o := range kept {
+		m, err := r.readManifest(ctx, vm.SnapshotRef{Series: order.Series, Manifest: o}, s.buffer)
+		if err != nil {
+			return ofKept(err)
+		}
+		needed[o], s.roots = true, append(s.roots, root{m.Indexes, true})
+	}
+	err := r.findAfter(ctx, order.Series, order.Writer, func(f Found) {
+		if !needed[f.Ref.Manifest] {
+			s.roots = append(s.roots, root{f.Indexes, false})
+		}
+	})
+	if err != nil {
+		return err
+	}
+	// Manifests go first, so that a sweep which is cut short leaves none that lacks its data.
+	if err := s.deleteAllBut(ctx, manifestsDir(order.Series), needed); err != nil {
+		return err
+	}
+	dirs, err := r.names(ctx, seriesDir(order.Series))
+	for _, dir := range dirs {
+		if place, notSegment := strconv.Atoi(dir); notSegment == nil && err == nil {
+			err = s.sweepSegment(ctx, place)
+		}
+	}
+	return err
+}
+
+func ofKept(err error) error {
+	if errors.Is(err, ErrDamaged) {
+		return ErrKeptDamaged
+	}
+	return err
+}
+
+// sweeping is one call of Sweep. It holds the names of one segment at a time.
+type sweeping struct {
+	*Repository
+	order  vm.SnapshotOrder
+	roots  []root // those that are kept come first
+	buffer *buffer
+}
+
+// A root is a snapshot whose objects stay. One that is not kept may be half deleted.
+type root struct {
+	indexes table
+	kept    bool
+}
+
+func (s *sweeping) sweepSegment(ctx context.Context, place int) error {
+	needed, read := map[vm.Object]bool{}, map[vm.Object]bool{}
+	for _, root := range s.roots {
+		index := root.indexes.at(place)
+		if read[index.Object] {
+			continue
+		}
+		chunks, err := s.readIndex(ctx, s.order.Series, index, s.buffer)
+		if err != nil && (root.kept || !errors.Is(err, ErrDamaged)) {
+			return ofKept(err)
+		}
+		needed[index.Object], read[index.Object] = true, true
+		for _, c := range chunks {
+			needed[c.Object] = true
+		}
+	}
+	return s.deleteAllBut(ctx, segmentDir(s.order.Series, place), needed)
+}
+
+func (s *sweeping) deleteAllBut(ctx context.Context, dir string, needed map[vm.Object]bool) error {
+	names, err := s.names(ctx, dir)
+	if err != nil {
+		return err
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(s.Workers)
+	for _, name := range names {
+		if o, ours := parseName(name); !ours || o.Writer > s.order.Writer || needed[o] {
+			continue
+		}
+		workers.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return s.Delete(ctx, path.Join(dir, name))
+		})
+	}
+	return fault("written", workers.Wait())
+}

@@ -1,0 +1,233 @@
+package qemu
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/host/transfer"
+	"github.com/palisade-cloud/palisade/internal/host/vm/nbd"
+)
+
+// For a snapshot, QEMU holds an instant of a running guest's disk. A filter copies each cluster to a scratch file in the host's own
+// store before the guest first overwrites it, and the agent reads the instant at its own pace. So the guest never waits for the
+// repository or for the agent. If the scratch file cannot be written, QEMU gives up the instant, and not the guest's write.
+//
+//	device --> filterNode --> diskNode
+//	              ^  `------> scratchNode
+//	agent --> instantNode
+const (
+	filterNode, scratchNode, instantNode = "capture", "scratch", "instant"
+	instantFile                          = "instant.sock"
+)
+
+var (
+	errStoppedInCapture = errors.New("its guest was stopped or rebooted before the snapshot was whole")
+	errNoScratch        = errors.New("its host has no room to spare for what the guest overwrites while the snapshot is taken")
+)
+
+// Capture implements driver.Disks.
+func (d *Driver) Capture(ctx context.Context, to vm.Repository, order vm.SnapshotOrder) (vm.Stored, error) {
+	return d.transfers.Capture(ctx, to, order, func(ctx context.Context, disk *store.Disk, read transfer.Reading) error {
+		if g := d.find(disk.VM); g != nil && disk.Attached {
+			return g.readInstant(ctx, disk, read)
+		}
+		return transfer.ReadStill(ctx, disk, read)
+	})
+}
+
+// Sweep implements driver.Disks.
+func (d *Driver) Sweep(ctx context.Context, work *vm.SnapshotWork, order vm.SnapshotOrder) error {
+	return d.transfers.Sweep(ctx, work, order)
+}
+
+// Restore implements driver.Disks.
+func (d *Driver) Restore(ctx context.Context, from vm.Repository, disk vm.DiskSpec) error {
+	return d.transfers.Restore(ctx, from, disk)
+}
+
+// instant is one that a guest's QEMU holds.
+type instant struct {
+	*nbd.Client
+	conn    net.Conn
+	scratch *os.File
+}
+
+func (g *guest) readInstant(ctx context.Context, disk *store.Disk, read transfer.Reading) error {
+	var held *instant
+	var lives context.Context
+	err := g.step(ctx, func() error {
+		if !g.running() {
+			return nil
+		}
+		held, lives, g.mayHoldInstant = new(instant), g.whileItRuns(), false
+		return g.hold(ctx, held, disk.Bytes)
+	})
+	if held == nil && err == nil {
+		return transfer.ReadStill(ctx, disk, read)
+	} else if held == nil {
+		return err
+	}
+	if err == nil {
+		err = g.readHeld(ctx, held, read)
+	}
+	held.close()
+	_ = g.step(lives, func() error { // The guest's next check tries again, and a QEMU that has ended holds nothing.
+		if lives.Err() != nil {
+			return nil
+		}
+		g.mayHoldInstant = true
+		return g.check(g.driver.ctx)
+	})
+	if err != nil && lives.Err() != nil {
+		return errStoppedInCapture
+	}
+	return err
+}
+
+// readHeld gives the snapshot up if its scratch file takes room that is promised to disks.
+func (g *guest) readHeld(ctx context.Context, held *instant, read transfer.Reading) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(ctx, func() { held.conn.Close() })()
+	checkRoom := func() {
+		var st unix.Stat_t
+		if unix.Fstat(int(held.scratch.Fd()), &st) == nil && st.Blocks > 0 && g.driver.store.Spare() < 0 {
+			cancel(errNoScratch)
+		}
+	}
+	defer keepUp(ctx, checkRoom)()
+	if err := read(ctx, held); err != nil {
+		checkRoom()
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+func (i *instant) ReadData(p []byte, at int64) (bool, error) {
+	filled, err := i.Client.ReadData(p, at)
+	if err != nil {
+		return false, fmt.Errorf("QEMU could not read the disk, or keep what the guest overwrote: %w", transfer.Cause(err))
+	}
+	return filled, nil
+}
+
+func (i *instant) close() {
+	if i.conn != nil {
+		i.conn.Close()
+	}
+	i.scratch.Close()
+}
+
+// hold fills in as much of an instant as it can. The scratch file has no name, so no crash leaves it behind.
+func (g *guest) hold(ctx context.Context, i *instant, size int64) (err error) {
+	i.scratch, err = os.CreateTemp(g.folder(), scratchNode)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(os.Remove(i.scratch.Name()), i.scratch.Truncate(size)); err != nil {
+		return err
+	}
+	listener, err := g.listen(instantFile)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	defer os.Remove(g.path(instantFile))
+	err = g.converse(ctx, stallLimit, func(q *qmp) error { return q.holdInstant(i.scratch, listener) })
+	if err != nil {
+		return err
+	}
+	conn, err := g.dial(instantFile)
+	if err != nil {
+		return err
+	}
+	i.conn = conn
+	i.Client, err = nbd.Open(conn, instantNode)
+	if err == nil && i.Size() != size {
+		return errors.New("QEMU gives the disk another size than its file does")
+	}
+	return err
+}
+
+func (q *qmp) holdInstant(scratch, listener *os.File) error {
+	if err := q.releaseInstant(); err != nil {
+		return err
+	}
+	q.do("add-fd", object{"fdset-id": scratchSet}, scratch)
+	q.do("blockdev-add", object{"node-name": scratchNode, "driver": "file", "filename": fmt.Sprint("/dev/fdset/", scratchSet), "locking": "off", "discard": "unmap"})
+	q.do("blockdev-add", object{
+		"node-name": filterNode, "driver": "copy-before-write", "file": diskNode, "target": scratchNode, "on-cbw-error": "break-snapshot", "discard": "unmap",
+	})
+	q.replug(diskNode, filterNode)
+	q.do("blockdev-add", object{"node-name": instantNode, "driver": "snapshot-access", "file": filterNode, "discard": "unmap"})
+	q.give(instantNode, listener)
+	q.do("nbd-server-start", object{"addr": object{"type": "fd", "data": object{"str": instantNode}}})
+	q.do("block-export-add", object{"type": "nbd", "id": instantNode, "node-name": instantNode, "writable": true}) // Only that lets the agent trim it.
+	return nil
+}
+
+// scratchSet is above the numbers of the descriptors that QEMU inherits, which name its other sets.
+const scratchSet = 1000
+
+// replug gives the device that has one node another.
+func (q *qmp) replug(from, to string) {
+	var devices []struct {
+		Path     string `json:"qdev"`
+		Inserted node
+	}
+	q.failed = q.run("query-block", object{}, &devices)
+	for _, device := range devices {
+		if device.Inserted.Name == from {
+			q.do("qom-set", object{"path": device.Path, "property": "drive", "value": to})
+		}
+	}
+}
+
+type node struct {
+	Name string `json:"node-name"`
+}
+
+func (q *qmp) nodes() (nodes []node) {
+	q.failed = q.run("query-named-block-nodes", object{"flat": true}, &nodes)
+	return nodes
+}
+
+// topNode is the one through which a new device must reach the disk.
+func (q *qmp) topNode() string {
+	if slices.Contains(q.nodes(), node{filterNode}) {
+		return filterNode
+	}
+	return diskNode
+}
+
+// releaseInstant undoes however much of holdInstant this agent, or an earlier one, has done.
+func (q *qmp) releaseInstant() error {
+	nodes := q.nodes()
+	if slices.Contains(nodes, node{instantNode}) {
+		_ = q.run("nbd-server-stop", object{}, new(any)) // It may never have been started.
+	}
+	for _, name := range []string{instantNode, filterNode, scratchNode} {
+		if slices.Contains(nodes, node{name}) {
+			q.replug(name, diskNode)
+			q.do("blockdev-del", object{"node-name": name})
+		}
+	}
+	_ = q.run("remove-fd", object{"fdset-id": scratchSet}, new(any)) // QEMU may have dropped the set by itself.
+	return q.failed
+}
+
+// dropInstant is part of a guest's check.
+func (g *guest) dropInstant(ctx context.Context) {
+	if g.mayHoldInstant {
+		g.mayHoldInstant = g.converse(ctx, monitorTimeout, (*qmp).releaseInstant) != nil
+	}
+}
