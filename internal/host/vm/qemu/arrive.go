@@ -188,7 +188,8 @@ func (a *arriving) joinLanes(q *qmp) error {
 	q.do("nbd-server-start", object{"addr": object{"type": "fd", "data": object{"str": "disk"}}})
 	q.do("block-export-add", object{"type": "nbd", "id": mirrorJob, "node-name": diskNode, "writable": true})
 	q.enable("events", "late-block-activate")
-	q.do("migrate-set-parameters", object{"announce-rounds": 0}) // No switch has to learn where the guest is.
+	// No switch has to learn where the guest is. But with no rounds at all, QEMU crashes when the guest next resets its network card.
+	q.do("migrate-set-parameters", object{"announce-rounds": 1})
 	q.giveLane("memory", a.link, transfer.MemoryLane)
 	q.do("migrate-incoming", object{"uri": "fd:memory"})
 	conn, err := a.dial(mirrorFile)

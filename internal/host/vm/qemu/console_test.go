@@ -146,6 +146,9 @@ func TestAGuestIsTypedAtAndRescued(t *testing.T) {
 	s = db.openConsole(c.Client)
 	s.enter("echo still $secret", "still sesame")
 
+	t.Log("a guest that has been moved can reset its network card, as it does when it reboots")
+	s.enter("rmmod virtio_net && echo re'set'", "reset")
+
 	db.isRescuedBefore(s)
 
 	db.do("delete")
