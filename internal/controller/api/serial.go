@@ -74,7 +74,7 @@ func (s *Server) console(ctx context.Context, in *struct {
 		session.wanted.VM, session.wanted.Disk = v.ID, v.Disk
 		session.peer, err = s.diskHost(st, v.Host)
 		if err != nil {
-			return fail(client.CodeHostUnreachable, "", "the host of VM %s is down, or lacks its store", v.Name)
+			return consoleHostDown(v)
 		}
 		return nil
 	})
@@ -95,6 +95,10 @@ func (s *Server) console(ctx context.Context, in *struct {
 			session.run(ctx, viewer)
 		}
 	}}, nil
+}
+
+func consoleHostDown(v *state.VM) error {
+	return fail(client.CodeHostUnreachable, "", "the host of VM %s is down, or lacks its store", v.Name)
 }
 
 // upgrade returns nil once it has answered a handshake that is not sound.
@@ -131,6 +135,17 @@ func (s *Server) awaitFresh(ctx context.Context) (fresh *state.State) {
 		}
 	}
 	return fresh
+}
+
+// endIfOpened follows an opening that got no answer, and that the log may have all the same.
+func (s *Server) endIfOpened(ctx context.Context, open *state.OpenConsole) {
+	st := s.awaitFresh(ctx)
+	if st == nil {
+		return
+	}
+	if v := st.FindVM(open.VM); v != nil && v.Console != nil && v.Console.Relay == open.Relay {
+		s.logConsoleEnd(ctx, state.CloseConsole{Tenant: v.Tenant, VM: v.ID, Opened: v.Console.Opened, Why: "it never began, since its controller lost its quorum"}, 0)
+	}
 }
 
 // EndLostConsoles puts in the trail the end of each session that this controller had when it last stopped.

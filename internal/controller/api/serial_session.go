@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -20,9 +21,9 @@ import (
 )
 
 const (
-	// A controller that is cut off hears of no revocation. So a session asks a quorum every consoleRecheck,
-	// and lasts only for consoleLease from the asking of the last question that was answered. That outlasts an election.
-	consoleRecheck, consoleLease = 500 * time.Millisecond, 3 * time.Second
+	// A controller that is cut off hears of no revocation. So bytes pass only for consoleLease after it last asked a quorum.
+	// An idle session is judged every consoleRecheck.
+	consoleLease, consoleRecheck = time.Second, 250 * time.Millisecond
 	// consoleInput is the most input that is on its way to a guest.
 	consoleInput = 4 << 10
 	// viewerPatience is how long a viewer may take to accept a message or to answer a ping, and viewerFarewell to accept the last message.
@@ -53,19 +54,17 @@ func hostLost() error {
 	return fail(client.CodeHostUnreachable, "", "the controller has no connection to the VM's host, whose agent may be restarting: open the console again")
 }
 
-func leaseLapsed() error {
-	return fail(client.CodeUnavailable, "", "the controller has reached no quorum for %v, and so cannot tell that the token still holds: open the console again", consoleLease)
-}
-
 // run returns once the session has ended, and the trail says so.
 func (s *consoleSession) run(ctx context.Context, viewer *websocket.Conn) {
 	s.viewer, s.taken = viewer, make(chan struct{}, 1)
 	viewer.SetReadLimit(-1) // A message is passed on in parts.
-	opened, err := s.server.submit(ctx, &state.Command{OpenConsole: &state.OpenConsole{
-		Tenant: s.tenant, VM: s.wanted.VM, Controller: s.server.opts.Name, Run: s.server.consoles.run,
-	}})
+	open := &state.OpenConsole{Tenant: s.tenant, VM: s.wanted.VM, Relay: state.ConsoleRelay{Controller: s.server.opts.Name, Run: s.server.consoles.run, Attempt: rand.Uint64()}}
+	opened, err := s.server.submit(ctx, &state.Command{OpenConsole: open})
 	if err != nil {
 		s.dismiss(whyEnded(err))
+		if client.CodeOf(err) == client.CodeUnavailable {
+			s.server.endIfOpened(ctx, open)
+		}
 		return
 	}
 	s.wanted.Session = opened.Version
@@ -105,14 +104,10 @@ func (s *consoleSession) relay(ctx context.Context, parts *sync.WaitGroup) error
 		return err
 	}
 	defer s.host.Close()
-	// The log and the host may have been slow, so the lease begins only now.
-	if err := s.renewLease(ctx); err != nil {
-		return err
-	}
 	if s.tell(client.ConsoleEvent{Opened: true}) != nil {
 		return viewerLeft()
 	}
-	for _, part := range []func(context.Context) error{s.passInput, s.passOutput, s.keepLease, s.watchLease, s.watchViewer} {
+	for _, part := range []func(context.Context) error{s.passInput, s.passOutput, s.watchLease, s.watchViewer} {
 		parts.Go(func() { end(part(ctx)) })
 	}
 	<-ctx.Done()
@@ -142,44 +137,34 @@ func (s *consoleSession) judge(st *state.State) error {
 	if refusal := st.CheckConsole(token, s.tenant, s.wanted.VM); refusal != nil {
 		return refusal
 	}
-	switch v := st.FindVM(s.wanted.VM); {
+	v := st.FindVM(s.wanted.VM)
+	switch _, _, hostUp := st.DiskServer(v.Host); {
 	case !v.HasConsoleSession(s.wanted.Session):
 		return fail(client.CodeConflict, "", bulk.ConsoleTakenOver)
 	case v.Disk != s.wanted.Disk:
 		return fail(client.CodeConflict, "", "VM %s has been moved to another host, or has been given another disk: open the console again", v.Name)
+	case !hostUp:
+		return consoleHostDown(v)
 	}
 	return nil
 }
 
-// mayPass comes before any byte passes either way. So a controller that wakes from a pause passes nothing that waited for it.
-func (s *consoleSession) mayPass() (err error) {
-	s.server.backend.Peek(func(st *state.State) { err = s.judge(st) })
-	if err == nil && time.Since(s.began) > time.Duration(s.leasedUntil.Load()) {
-		return leaseLapsed()
-	}
-	return err
-}
-
-// renewLease brings this controller's state up to date, in which mayPass then looks.
-func (s *consoleSession) renewLease(ctx context.Context) error {
-	asked := time.Since(s.began)
-	return s.server.readFresh(ctx, func(*state.State) { s.leasedUntil.Store(int64(asked + consoleLease)) })
-}
-
-func (s *consoleSession) keepLease(ctx context.Context) error {
-	for wait := consoleRecheck; pause.For(ctx, wait) == nil; {
-		wait = consoleRecheck
-		if s.renewLease(ctx) != nil {
-			wait /= 10
+// mayPass comes before any byte passes either way. Once the lease has lapsed, it waits for a quorum for as long as an election may take.
+func (s *consoleSession) mayPass(ctx context.Context) (err error) {
+	if asked := time.Since(s.began); asked >= time.Duration(s.leasedUntil.Load()) {
+		if s.server.readFresh(ctx, func(*state.State) {}) != nil {
+			return fail(client.CodeUnavailable, "", "the controller reaches no quorum, and so cannot tell that the token still holds: open the console again")
 		}
+		s.leasedUntil.Store(int64(asked + consoleLease))
 	}
-	return ctx.Err()
+	s.server.backend.Peek(func(st *state.State) { err = s.judge(st) })
+	return err
 }
 
 // watchLease ends a session in which nothing passes.
 func (s *consoleSession) watchLease(ctx context.Context) error {
-	for pause.For(ctx, consoleRecheck/2) == nil {
-		if err := s.mayPass(); err != nil {
+	for pause.For(ctx, consoleRecheck) == nil {
+		if err := s.mayPass(ctx); err != nil {
 			return err
 		}
 	}
@@ -207,11 +192,11 @@ func (s *consoleSession) tell(event client.ConsoleEvent) error {
 	return patiently(func(ctx context.Context) error { return wsjson.Write(ctx, s.viewer, event) })
 }
 
-func (s *consoleSession) passOutput(context.Context) error {
+func (s *consoleSession) passOutput(ctx context.Context) error {
 	for messages := json.NewDecoder(s.host); ; {
 		var m bulk.ConsoleMessage
 		lost := messages.Decode(&m)
-		err := s.mayPass()
+		err := s.mayPass(ctx)
 		switch {
 		case err != nil:
 			return err
@@ -254,7 +239,7 @@ func (s *consoleSession) passInput(ctx context.Context) error {
 
 // typeKeys returns once the guest has them.
 func (s *consoleSession) typeKeys(ctx context.Context, keys []byte) error {
-	if err := s.mayPass(); err != nil || len(keys) == 0 {
+	if err := s.mayPass(ctx); err != nil || len(keys) == 0 {
 		return err
 	}
 	_ = json.NewEncoder(s.host).Encode(bulk.ConsoleMessage{Data: keys}) // passOutput learns why a host has hung up.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -116,6 +117,22 @@ func TestAControllerThatIsCutOffEndsItsConsoles(t *testing.T) {
 	refusal(t, errOf(io.ReadAll(console)), client.CodeUnavailable, "no quorum")
 	c.Set(apitest.Faults{})
 	awaitEntry(t, acme.TenantClient, "no quorum")
+}
+
+func TestASessionThatIsLoggedUnansweredGetsItsEnd(t *testing.T) {
+	c, acme := withConsole(t, echoing)
+	c.Set(apitest.Faults{LoseAnswers: 1})
+	refusal(t, errOf(openDB(t, acme.TenantClient)), client.CodeUnavailable)
+	awaitEntry(t, acme.TenantClient, "it never began")
+}
+
+func TestATokensConsolesAreBounded(t *testing.T) {
+	c, acme := withConsole(t, echoing)
+	for _, made := range must(acme.Change(t.Context(), slices.Repeat([]client.Edit{{CreateVM: &client.VMSpec{Image: "debian"}}}, 128))).Results {
+		defer must(acme.OpenConsole(t.Context(), made.VM, client.ConsoleOptions{})).Close()
+	}
+	refusal(t, errOf(openDB(t, acme.TenantClient)), client.CodeInUse, "as many consoles")
+	must(openDB(t, c.Operator.Tenant(acme.ID)))
 }
 
 func TestAViewerThatReadsNothingIsStillRevoked(t *testing.T) {

@@ -11,24 +11,30 @@ import (
 // ConsoleSession is the one that has a VM's serial console. A stored one is never written to.
 type ConsoleSession struct {
 	// Opened is the version that logged it, by which the trail names it.
-	Opened id.Version `cbor:"1,keyasint"`
-	// Controller relays it. Run is drawn at each start of that controller, which then ends the sessions of its other runs.
-	Controller string `cbor:"2,keyasint,omitempty"`
-	Run        uint64 `cbor:"3,keyasint,omitempty"`
+	Opened id.Version   `cbor:"1,keyasint"`
+	Relay  ConsoleRelay `cbor:"2,keyasint"`
+}
+
+// ConsoleRelay lets a controller know its own sessions.
+type ConsoleRelay struct {
+	Controller string `cbor:"1,keyasint,omitempty"`
+	// Run is drawn at each start of the controller, which then ends the sessions of its other runs. Attempt is drawn for each session.
+	Run     uint64 `cbor:"2,keyasint,omitempty"`
+	Attempt uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 func (c *ConsoleSession) pack(p *packer) {
 	packNumber(p, &c.Opened)
-	packText(p, &c.Controller)
-	packWord(p, &c.Run)
+	packText(p, &c.Relay.Controller)
+	packWord(p, &c.Relay.Run)
+	packWord(p, &c.Relay.Attempt)
 }
 
 // OpenConsole begins a session, and ends any other that the VM has. No byte passes before it is logged.
 type OpenConsole struct {
-	Tenant     id.Tenant `cbor:"1,keyasint"`
-	VM         id.VM     `cbor:"2,keyasint"`
-	Controller string    `cbor:"3,keyasint,omitempty"`
-	Run        uint64    `cbor:"4,keyasint,omitempty"`
+	Tenant id.Tenant    `cbor:"1,keyasint"`
+	VM     id.VM        `cbor:"2,keyasint"`
+	Relay  ConsoleRelay `cbor:"3,keyasint"`
 }
 
 // CloseConsole notes that a session has ended. It has no actor, since the session's token may be gone.
@@ -74,7 +80,7 @@ func (w *write) openConsole(c *OpenConsole) *Error {
 	if v.Console != nil {
 		what += fmt.Sprintf(", and so end session %d", v.Console.Opened)
 	}
-	w.setConsole(v, &ConsoleSession{w.version, c.Controller, c.Run}, what)
+	w.setConsole(v, &ConsoleSession{w.version, c.Relay}, what)
 	return nil
 }
 
@@ -105,7 +111,7 @@ func (w *write) setConsole(v *VM, session *ConsoleSession, what string) {
 // LostConsoles returns the commands that end the sessions of a controller's other runs. It looks at every VM.
 func (s *State) LostConsoles(controller string, run uint64) (ends []*CloseConsole) {
 	for _, v := range s.vms.All() {
-		if c := v.Console; c != nil && c.Controller == controller && c.Run != run {
+		if c := v.Console; c != nil && c.Relay.Controller == controller && c.Relay.Run != run {
 			ends = append(ends, &CloseConsole{Tenant: v.Tenant, VM: v.ID, Opened: c.Opened, Why: "it ended when its controller stopped, which has now started again"})
 		}
 	}

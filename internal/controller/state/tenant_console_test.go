@@ -10,7 +10,7 @@ func TestEachConsoleSessionEndsOnceInTheTrail(t *testing.T) {
 	f := guestFixture(t)
 	f.runGuest("db")
 	db, token := f.vm("db"), f.tenantToken(f.tenant)
-	open := Command{Actor: token, OpenConsole: &OpenConsole{Tenant: f.tenant, VM: db.ID, Controller: "one", Run: 1}}
+	open := Command{Actor: token, OpenConsole: &OpenConsole{Tenant: f.tenant, VM: db.ID, Relay: ConsoleRelay{Controller: "one", Run: 1}}}
 	entries := func(opened id.Version) int {
 		return len(f.must(Command{CloseConsole: &CloseConsole{Tenant: f.tenant, VM: db.ID, Opened: opened}}).Records)
 	}
