@@ -56,7 +56,7 @@ func (m *MoveVM) apply(ed *editor) *Error {
 	case m.Host != 0 && m.Host == v.Transfer.To || m.Host == 0 && ed.base.isBoundForLiveHost(v):
 		ed.resumeMove(v, m.Force, m.Live)
 	default:
-		if err := ed.base.checkCopyable(v, v.Name); err != nil {
+		if err := ed.base.checkCopyable(v, v.Name, m.Live); err != nil {
 			return err
 		}
 		ed.stageMove(v, Transfer{To: m.Host, Pin: m.Host != 0, Force: m.Force, Live: m.Live})
@@ -78,7 +78,7 @@ func (s *State) isBoundForLiveHost(v *VM) bool {
 }
 
 // checkCopyable refuses to begin a move that could not copy the disk.
-func (s *State) checkCopyable(v *VM, name string) *Error {
+func (s *State) checkCopyable(v *VM, name string, live bool) *Error {
 	const discard = "a move that discards the disk starts the VM again from its image"
 	switch d := s.Disk(v.Disk); {
 	case v.NextDisk != 0 && v.NextDisk != unnamedDisk && v.Transfer.To == 0:
@@ -87,8 +87,8 @@ func (s *State) checkCopyable(v *VM, name string) *Error {
 		return refuse(CodeWouldLoseDisks, "", "the host of VM %s is down or lacks its store, so the disk cannot be copied until it is back; %s", name, discard)
 	case v.mayHaveLeft():
 		return refuse(CodeConflict, "", "VM %s is being handed to another host; wait for that, or call it off by moving the VM to the host that it is on", name)
-	case v.Rescue != nil:
-		return inRescue(name)
+	case v.Rescue != nil && live:
+		return refuse(CodeConflict, "", "VM %s is in rescue, and so can only be moved cold; that restarts its rescue system on a new rescue disk", name)
 	case d.Fault != "":
 		return refuse(CodeWouldLoseDisks, "", "the disk of VM %s cannot be copied, since %s; %s", name, d.Fault, discard)
 	}

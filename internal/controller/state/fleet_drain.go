@@ -17,7 +17,7 @@ func (w *write) drainHost(h *host, c *DrainHost) *Error {
 	copied := func(v *VM) bool { return !c.LoseDisks && w.takesDiskAlong(v) }
 	resumed := func(v *VM) bool { return copied(v) && w.isBoundForLiveHost(v) }
 	toPlace := slices.DeleteFunc(slices.Clone(vms), resumed)
-	if err := w.checkAllCopyable(slices.DeleteFunc(slices.Clone(toPlace), func(v *VM) bool { return !copied(v) })); err != nil {
+	if err := w.checkAllCopyable(slices.DeleteFunc(slices.Clone(toPlace), func(v *VM) bool { return !copied(v) }), c.Live); err != nil {
 		return err
 	}
 	targets, err := w.chooseAll(toPlace, h.ID)
@@ -54,13 +54,13 @@ func (w *write) drainHost(h *host, c *DrainHost) *Error {
 	return nil
 }
 
-func (w *write) checkAllCopyable(vms []*VM) *Error {
+func (w *write) checkAllCopyable(vms []*VM, live bool) *Error {
 	var names []string
 	for _, v := range vms {
 		name := w.tenants.Get(v.Tenant).Name + "/" + v.Name
 		if !w.holds(revision.MovesKeepDisks) {
 			names = append(names, name)
-		} else if err := w.checkCopyable(v, name); err != nil {
+		} else if err := w.checkCopyable(v, name, live); err != nil {
 			return err
 		}
 	}

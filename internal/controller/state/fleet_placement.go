@@ -59,7 +59,7 @@ func (p *placer) need(v *VM) need {
 	if d := p.base.Disk(v.Disk); d != nil && d.mayHoldData() {
 		base = d.baseFile()
 	}
-	return need{load{v.taken().withOverhead(), vm.LayerRoomMiB(v.DiskMiB) + base.sizeMiB}, true, base}
+	return need{load{v.taken().withOverhead(), vm.LayerRoomMiB(v.DiskMiB) + base.sizeMiB + v.Rescue.roomMiB()}, true, base}
 }
 
 // on returns what a VM takes of one host. An image that is there, or that the same command brings there, needs no more room.

@@ -56,7 +56,9 @@ func (d *draft) switchDisk(v *VM) {
 	next := d.base.Disk(v.NextDisk)
 	v = d.vms.edit(v.ID, v)
 	if next.Host != v.Host {
+		rescue := v.Rescue.elsewhere()
 		d.move(v, next.Host, false)
+		v.Rescue = rescue
 	} else {
 		v.restart()
 	}

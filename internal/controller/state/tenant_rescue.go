@@ -50,6 +50,24 @@ func (r *Rescue) disk() *Disk {
 	return &Disk{SizeMiB: r.SizeMiB, BaseMiB: r.BaseMiB, Shared: r.Shared}
 }
 
+// roomMiB is the most that it takes of any store.
+func (r *Rescue) roomMiB() int {
+	if r.disk() == nil {
+		return 0
+	}
+	return vm.LayerRoomMiB(r.SizeMiB) + r.BaseMiB
+}
+
+// elsewhere is the rescue of a VM that has been moved. Its new host makes a rescue disk of its own, and claims that one's room.
+func (r *Rescue) elsewhere() *Rescue {
+	if r == nil {
+		return nil
+	}
+	moved := *r
+	moved.SizeMiB, moved.BaseMiB, moved.Refusal = 0, 0, ""
+	return &moved
+}
+
 func (r *Rescue) textBytes() (n int) {
 	if r == nil {
 		return 0
@@ -97,18 +115,18 @@ func (s *State) countRescue(v *VM, by int) {
 	}
 }
 
-// inRescue refuses to move or replace the disk of a VM that is being rescued.
+// inRescue refuses to replace the disk of a VM that is being rescued.
 func inRescue(name string) *Error {
-	return refuse(CodeConflict, "vm", "VM %s is in rescue, so its disk cannot be moved or replaced; end that with `palisade vm unrescue`, after `palisade vm stop` if its own disk must not boot", name)
+	return refuse(CodeConflict, "vm", "VM %s is in rescue, so its disk cannot be replaced; end that with `palisade vm unrescue`, after `palisade vm stop` if its own disk must not boot", name)
 }
 
-// checkRescues comes after placeVMs. It finds room for the rescues that a change begins, and keeps any edit from staging a disk during one.
+// checkRescues comes after placeVMs. It finds room for the rescues that a change begins, and keeps any edit from replacing a disk during one.
 func (ed *editor) checkRescues() *Error {
 	var begun []*VM
 	for _, diff := range ed.vms.diffs {
 		switch v := diff.After; {
 		case v == nil || v.Rescue == nil:
-		case v.NextDisk != 0:
+		case v.NextDisk != 0 && v.Transfer.To == 0:
 			return inRescue(v.Name)
 		case v.Rescue != diff.Before.Rescue && v.Rescue.SizeMiB != 0:
 			begun = append(begun, v)

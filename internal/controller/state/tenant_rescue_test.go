@@ -82,7 +82,22 @@ func TestOneChangeDoesNotGiveARescuesRoomAway(t *testing.T) {
 	f.change(rescueFrom("db", "debian"), createSized("large", 600))
 }
 
-func TestADiskStaysWhereItIsDuringARescue(t *testing.T) {
+func TestAColdDrainTakesARescueAlong(t *testing.T) {
+	f, from, to := moveFixture(t)
+	f.change(rescueFrom("db", "debian"))
+	before := f.disksCounted()
+	f.must(Command{DrainHost: &DrainHost{Host: from}})
+	for _, step := range moveSteps {
+		step(f, "db")
+	}
+	equal(t, "it is in rescue on its target", f.vm("db").Host == to && f.spec("db").Rescue != nil, true)
+	f.madeRescue("db", imageMiB)
+	equal(t, "it may boot", f.spec("db").Rescue.Granted, true)
+	equal(t, "the counts", f.disksCounted(), [2]int{before[0], 0})
+	equal(t, "the target's room", f.hosts.Get(to).ReservedMiB >= before[1], true)
+}
+
+func TestWhatARescueRefuses(t *testing.T) {
 	f, from, to := moveFixture(t)
 	db := VMRef{Name: "db"}
 	f.refused(f.edits(moveTo("db", to), rescueFrom("db", "debian")), CodeConflict, "being moved")
@@ -90,10 +105,10 @@ func TestADiskStaysWhereItIsDuringARescue(t *testing.T) {
 	f.change(rescueFrom("db", "debian"))
 	f.change(Edit{UpdateVM: &UpdateVM{VM: db, DiskMiB: 200, Size: &Size{CPUs: 2}}}, Edit{RebootVM: &db}, Edit{StopVM: &db})
 	f.report(f.vm("db"), vm.Stopped, "")
-	for _, edit := range []Edit{moveTo("db", to), {ResetDisk: &db}, {ImportDisk: &ImportDisk{VM: db, Upload: 1, Host: from, SizeMiB: 1}}} {
+	for _, edit := range []Edit{{MoveVM: &MoveVM{VM: db, Live: true}}, {ResetDisk: &db}, {ImportDisk: &ImportDisk{VM: db, Upload: 1, Host: from, SizeMiB: 1}}} {
 		f.refused(f.edits(edit), CodeConflict, "is in rescue")
 	}
-	f.refused(Command{DrainHost: &DrainHost{Host: from}}, CodeConflict, "/db is in rescue")
+	f.refused(Command{DrainHost: &DrainHost{Host: from, Live: true}}, CodeConflict, "/db is in rescue")
 	exported, _ := f.Exportable(f.vm("db"))
 	equal(t, "the disk that is exported", exported, f.disk("db"))
 

@@ -149,7 +149,7 @@ func TestAGuestIsTypedAtAndRescued(t *testing.T) {
 	t.Log("a guest that has been moved can reset its network card, as it does when it reboots")
 	s.enter("rmmod virtio_net && echo re'set'", "reset")
 
-	db.isRescuedBefore(s)
+	s = db.goesThroughRescue(s)
 
 	db.do("delete")
 	s.await("has been deleted")
@@ -159,8 +159,8 @@ func TestAGuestIsTypedAtAndRescued(t *testing.T) {
 	})
 }
 
-// isRescuedBefore takes a guest through a rescue from its own image, while one session watches.
-func (g clusterGuest) isRescuedBefore(s *screen) {
+// goesThroughRescue rescues a guest from its own image while a session watches, and returns the last session.
+func (g clusterGuest) goesThroughRescue(s *screen) *screen {
 	t := g.t
 	const key = "ssh-ed25519 AAAAC3NzaC1lZDI1NTE5AAAAIAECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwdHh8g"
 	keyFile := filepath.Join(t.TempDir(), "key.pub")
@@ -172,14 +172,20 @@ func (g clusterGuest) isRescuedBefore(s *screen) {
 	s.await("guest: shutting down", "guest: disks /dev/vda /dev/vdb.", "-rescue-", key, "boot 1 is up", "ready> ")
 	s.enter("mkdir /own; until mount -t vfat /dev/vdc /own; do sleep 0.1; done; echo $(cat /sys/block/vdc/serial) has $(cat /own/note)", "palisade-disk has 42")
 	s.enter("echo mended >/own/note; umount /own; echo un'mounted'", "unmounted")
-	for _, line := range []string{"-t red vm move db", "-t red vm move db --cold", "host drain host-2", "-t red disk reset db"} {
+	for _, line := range []string{"-t red vm move db", "host drain host-2", "-t red disk reset db"} {
 		if _, err := g.try("", line); err == nil || !strings.Contains(err.Error(), "is in rescue") {
 			t.Errorf("%s gave %v", line, err)
 		}
 	}
 
+	t.Log("a cold move takes the rescue along")
+	g.do("move --cold")
+	s.await("has been moved")
+	g.await("ready> ")
+	s = g.openConsole(g.Client)
+
 	t.Log("its end boots the own disk, for only the second time, and deletes the rescue disk")
-	folder := filepath.Join(g.Hosts[1].Dir, "qemu", "guests", string(g.show().ID), "rescue")
+	folder := filepath.Join(g.Hosts[0].Dir, "qemu", "guests", string(g.show().ID), "rescue")
 	if missing(folder) || !strings.Contains(g.run("", "-t red vm list"), ",rescue") {
 		t.Errorf("the VM is not in rescue: %+v", g.show())
 	}
@@ -189,6 +195,7 @@ func (g clusterGuest) isRescuedBefore(s *screen) {
 	if !missing(folder) || g.show().Rescue != nil {
 		t.Errorf("the VM is still in rescue: %+v", g.show())
 	}
+	return s
 }
 
 func TestARescueImageThatDoesNotBootLeavesTheOwnDiskUnbooted(t *testing.T) {
