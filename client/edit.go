@@ -38,10 +38,13 @@ type Edit struct {
 	DetachAddress  string          `json:"detach_address,omitempty"`
 	ReleaseAddress string          `json:"release_address,omitempty"`
 
+	SuspendTenant *SuspendTenant `json:"suspend_tenant,omitempty" doc:"For operators only."`
+	ResumeTenant  bool           `json:"resume_tenant,omitempty" doc:"For operators only."`
+
 	PutRuleSet    *PutRuleSet    `json:"put_rule_set,omitempty"`
 	DeleteRuleSet *DeleteRuleSet `json:"delete_rule_set,omitempty"`
 
-	Force   bool       `json:"force,omitempty" doc:"With stop_vm, reboot_vm, rescue_vm or unrescue_vm: cut the power without asking the guest, which loses what it has not yet written."`
+	Force   bool       `json:"force,omitempty" doc:"With stop_vm, reboot_vm, suspend_tenant, rescue_vm or unrescue_vm: cut the power without asking the guest, which loses what it has not yet written."`
 	IfTaken *time.Time `json:"if_taken,omitempty" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`
 }
 

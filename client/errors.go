@@ -13,6 +13,7 @@ const (
 	CodeMalformed       Code = "malformed"              // 400: the request cannot be parsed
 	CodeUnauthorized    Code = "unauthorized"           // 401: no token, or an unknown, expired or revoked one
 	CodeForbidden       Code = "forbidden"              // 403: the route or field is the operator's
+	CodeSuspended       Code = "tenant_suspended"       // 403: the operator has suspended the tenant
 	CodeNotFound        Code = "not_found"              // 404: missing, or another tenant's
 	CodeWrongMethod     Code = "method_not_allowed"     // 405: the Allow header lists the path's methods
 	CodeConflict        Code = "conflict"               // 409: not possible in the object's present state

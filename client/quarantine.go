@@ -10,6 +10,7 @@ type Quarantine struct {
 	By          Role      `json:"by" enum:"tenant,operator" doc:"A tenant cannot lift the operator's."`
 	WholeTenant bool      `json:"whole_tenant,omitempty" doc:"It covers all the tenant's VMs, new ones too."`
 	ByRestore   bool      `json:"by_restore,omitempty" doc:"A restore has closed the tenant. No lift ends that: the operator resumes the tenant."`
+	Suspends    bool      `json:"suspends,omitempty" doc:"This is the tenant's suspension. No lift ends that either."`
 	Since       time.Time `json:"since"`
 	Reason      string    `json:"reason,omitempty"`
 	Pending     bool      `json:"pending,omitempty" doc:"It is not yet enforced on every host, so packets may still pass."`
@@ -48,6 +49,9 @@ func (q Quarantine) String() string {
 	text := "the " + string(q.By) + "'s quarantine"
 	if q.WholeTenant {
 		text += " of the whole tenant"
+	}
+	if q.Suspends {
+		text = "the operator's suspension of the tenant"
 	}
 	if q.Reason != "" {
 		text += " (" + q.Reason + ")"

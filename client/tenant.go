@@ -16,6 +16,7 @@ type Tenant struct {
 	Created time.Time `json:"created"`
 
 	Quarantines []Quarantine `json:"quarantines,omitempty" doc:"Those of the whole tenant."`
+	Suspension  *Suspension  `json:"suspension,omitempty" doc:"It is listed among the quarantines too."`
 }
 
 // Quota caps what a tenant may hold. In a request, a nil field keeps its present value or the default.

@@ -46,6 +46,7 @@ type VM struct {
 	FloatingAddress string            `json:"floating_address,omitempty"`
 	FloatingPending bool              `json:"floating_pending,omitempty" doc:"The floating address's attachment is not yet enforced."`
 	Quarantines     []Quarantine      `json:"quarantines,omitempty" doc:"While it has any, no packet passes."`
+	Suspended       bool              `json:"suspended,omitempty" doc:"Only the tenant's suspension has stopped it, so it starts when that ends."`
 	Groups          []GroupID         `json:"groups"`
 	GroupNames      []string          `json:"group_names,omitempty" doc:"In the order of groups."`
 	CPUs            int               `json:"cpus"`

@@ -20,12 +20,28 @@ func vmQuarantineCommands() []*cobra.Command {
 
 func tenantQuarantineCommands() []*cobra.Command {
 	return quarantineCommands("TENANT", "a whole tenant, by name or address,", func(s *Session, args []string) ([]client.QuarantineTarget, error) {
-		s.Tenant = s.Client.Tenant(client.TenantID(args[0]))
-		_, err := s.Tenant.Get(s.Context()) // a tenant's name may look like an address
-		if client.CodeOf(err) == client.CodeNotFound {
-			err = s.useOwnerOf(args)
+		return []client.QuarantineTarget{{WholeTenant: true}}, s.useTenantOrOwner(args[0])
+	})
+}
+
+// useTenantOrOwner turns the session to a tenant that is given by its name, its id or one of its addresses.
+func (s *Session) useTenantOrOwner(ref string) error {
+	s.Tenant = s.Client.Tenant(client.TenantID(ref))
+	_, err := s.Tenant.Get(s.Context()) // a tenant's name may look like an address
+	if client.CodeOf(err) == client.CodeNotFound {
+		return s.useOwnerOf([]string{ref})
+	}
+	return err
+}
+
+// lift makes edits that each end a quarantine, and names those that remain.
+func (s *Session) lift(edits []client.Edit) error {
+	return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+		change, err := s.Tenant.Change(ctx, edits, opts...)
+		if err == nil {
+			s.noteQuarantinesLeft(change.Results)
 		}
-		return []client.QuarantineTarget{{WholeTenant: true}}, err
+		return change, err
 	})
 }
 
@@ -50,13 +66,7 @@ func quarantineCommands(use, what string, find func(*Session, []string) ([]clien
 		for _, t := range targets {
 			edits = append(edits, client.Edit{LiftQuarantine: &client.LiftQuarantine{QuarantineTarget: t, All: all}})
 		}
-		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
-			change, err := s.Tenant.Change(ctx, edits, opts...)
-			if err == nil {
-				s.noteQuarantinesLeft(change.Results)
-			}
-			return change, err
-		})
+		return s.lift(edits)
 	})
 	lift.Flags().BoolVar(&all, "all", false, "end the tenant's own quarantine too (operators only)")
 	return []*cobra.Command{cut, lift}
@@ -139,7 +149,12 @@ func (s *Session) quarantinesLeft(ctx context.Context, lift client.EditResult) (
 
 // quarantineMark is the word for a list, which is not empty, in a table.
 func quarantineMark(list []client.Quarantine) string {
-	if list[0].Pending {
+	switch suspended := slices.ContainsFunc(list, func(q client.Quarantine) bool { return q.Suspends }); {
+	case suspended && list[0].Pending:
+		return "suspension-pending"
+	case suspended:
+		return "suspended"
+	case list[0].Pending:
 		return "quarantine-pending"
 	}
 	return "quarantined"

@@ -52,3 +52,30 @@ func TestQuarantineOfATenantByAnAddress(t *testing.T) {
 	operator.sees("tenant quarantine "+web, "enforced")
 	operator.sees("tenant list", `\n`+web+` [^\n]* quarantined\nacme [^\n]* -\nrival [^\n]* -\n`)
 }
+
+func TestASuspendedTenantReadsButDoesNotWrite(t *testing.T) {
+	_, operator, tenant := setUp(t)
+	web := strings.Fields(tenant.sees("vm create web spare", "enforced"))[1]
+	tenant.sees("vm stop spare", "enforced")
+	tenant.fails("tenant suspend acme", "only an operator")
+
+	operator.sees("tenant suspend "+web+" --reason unpaid", "enforced")
+	operator.sees("tenant list", `acme .* suspended\n`)
+	tenant.sees("vm list", `web +\S+ +stopped,suspended `)
+	tenant.sees("tenant show", `suspension of the tenant \(unpaid\)`)
+	tenant.sees("explain web 198.51.100.9 tcp/443", `denied.*suspension of the tenant \(unpaid\)`)
+	for _, write := range []string{"vm start web", "vm delete web", "group create g", "tenant unquarantine acme", "tenant resume acme", "token create more"} {
+		tenant.fails(write, "suspended tenant acme since")
+	}
+	operator.fails("vm start web -t acme", "tenant resume")
+	operator.fails("tenant unquarantine acme --all", "tenant resume")
+
+	operator.sees("tenant resume acme", "enforced")
+	operator.sees("tenant resume acme", "enforced")
+	tenant.sees("vm list", `spare +\S+ +stopped .*web +\S+ +running `)
+	tenant.sees("explain web 198.51.100.9 tcp/443", "allowed")
+	tenant.sees("audit", "suspend the tenant: unpaid")
+	tenant.sees("audit", "resume the tenant")
+	tenant.sees("tenant quarantine acme", "enforced")
+	operator.fails("tenant resume acme", "not suspended, but in quarantine")
+}

@@ -41,7 +41,7 @@ func tenantCommand() *cobra.Command {
 		return s.printTenant(s.Tenant.Get(s.Context()))
 	})
 	show.Annotations[takesTenant] = "yes"
-	cmd := parent("tenant", "Create tenants and set their quotas", create, quota, show, tenantDelete(),
+	cmd := parent("tenant", "Create tenants and set their quotas", create, quota, show, tenantDelete(), tenantSuspend(), tenantResume(),
 		Command("list", "List tenants", func(s *Session, _ []string) error {
 			return PrintList(s, s.Client.Tenants(s.Context()), "NAME ID VMS GROUPS RULES CREATED NOTES", func(t client.Tenant) []any {
 				notes := ""

@@ -34,6 +34,7 @@ func kindOf(e *client.Edit) (string, error) {
 		{"reset_disk", e.ResetDisk != ""},
 		{"rescue_vm", e.RescueVM != nil}, {"unrescue_vm", e.UnrescueVM != ""},
 		{"quarantine", e.Quarantine != nil}, {"lift_quarantine", e.LiftQuarantine != nil},
+		{"suspend_tenant", e.SuspendTenant != nil}, {"resume_tenant", e.ResumeTenant},
 		{"take_address", e.TakeAddress != nil}, {"attach_address", e.AttachAddress != nil},
 		{"detach_address", e.DetachAddress != ""}, {"release_address", e.ReleaseAddress != ""},
 	} {
@@ -55,8 +56,8 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 	if kind, err = kindOf(e); err != nil {
 		return "", err
 	}
-	if e.Force && e.StopVM == "" && e.RebootVM == "" && e.RescueVM == nil && e.UnrescueVM == "" {
-		return kind, fail(client.CodeInvalid, "", "force goes only with stop_vm, reboot_vm, rescue_vm or unrescue_vm")
+	if e.Force && e.SuspendTenant == nil && e.StopVM == "" && e.RebootVM == "" && e.RescueVM == nil && e.UnrescueVM == "" {
+		return kind, fail(client.CodeInvalid, "", "force goes only with stop_vm, reboot_vm, suspend_tenant, rescue_vm or unrescue_vm")
 	}
 	out := state.Edit{Force: e.Force}
 	if e.IfTaken != nil {
@@ -124,6 +125,10 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 	case e.LiftQuarantine != nil:
 		out.Lift = &state.Lift{All: e.LiftQuarantine.All}
 		out.Lift.VM, err = compileTarget(e.LiftQuarantine.QuarantineTarget)
+	case e.SuspendTenant != nil:
+		out.SuspendTenant = &state.SuspendTenant{Reason: e.SuspendTenant.Reason}
+	case e.ResumeTenant:
+		out.ResumeTenant = new(state.ResumeTenant)
 	case e.TakeAddress != nil:
 		out.Take, err = compileTake(e.TakeAddress)
 	case e.AttachAddress != nil:

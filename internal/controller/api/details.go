@@ -175,9 +175,9 @@ func (all *details) vm(c *state.VMChange, operator bool) {
 func (all *details) quarantines(about client.AuditDetail, name string, was, now []state.Quarantine) {
 	for _, q := range was {
 		switch {
-		case slices.ContainsFunc(now, func(other state.Quarantine) bool {
-			return other.ByOperator == q.ByOperator && other.ByRestore == q.ByRestore
-		}):
+		case slices.ContainsFunc(now, q.SameKind):
+		case q.Suspends:
+			all.add(about, "resume_tenant", "resume %s", name)
 		case q.ByRestore:
 			all.add(about, "resume", "resume %s, which a restore had closed", name)
 		default:
@@ -185,7 +185,11 @@ func (all *details) quarantines(about client.AuditDetail, name string, was, now 
 		}
 	}
 	for _, q := range now {
-		if !slices.Contains(was, q) {
+		switch {
+		case slices.Contains(was, q):
+		case q.Suspends:
+			all.add(about, "suspend_tenant", "%s", strings.TrimSuffix("suspend "+name+": "+q.Reason, ": "))
+		default:
 			all.add(about, "quarantine", "%s", strings.TrimSuffix("quarantine "+name+": "+q.Reason, ": "))
 		}
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -23,6 +24,18 @@ func (s *Server) quarantineRoutes() {
 		}) (*reply[client.Change], error) {
 			return s.editOne(ctx, &in.Editing, "", client.Edit{LiftQuarantine: &in.Body})
 		})
+	route(s, op("suspend-tenant", "POST "+tenantPath+"/suspend", operators, "Cut a tenant off as a revocation, stop its VMs and refuse its writes"),
+		func(ctx context.Context, in *struct {
+			Editing
+			Force bool `query:"force" doc:"Cut the power without asking the guests, which lose what they have not yet written."`
+			Body  *client.SuspendTenant
+		}) (*reply[client.Change], error) {
+			return s.editOne(ctx, &in.Editing, "", client.Edit{SuspendTenant: cmp.Or(in.Body, new(client.SuspendTenant)), Force: in.Force})
+		})
+	route(s, op("resume-tenant", "POST "+tenantPath+"/resume", operators, "End a tenant's suspension, and start the VMs that it stopped"),
+		func(ctx context.Context, in *Editing) (*reply[client.Change], error) {
+			return s.editOne(ctx, in, "", client.Edit{ResumeTenant: true})
+		})
 }
 
 // compileTarget gives nil for the whole tenant, which an empty name must never mean.
@@ -43,7 +56,7 @@ func describeQuarantines(ofTenant, ofVM []state.Quarantine) (out []client.Quaran
 			if q.ByOperator {
 				by = client.RoleOperator
 			}
-			out = append(out, client.Quarantine{By: by, ByRestore: q.ByRestore, WholeTenant: i == 0, Since: q.Since.Time(), Reason: q.Reason})
+			out = append(out, client.Quarantine{By: by, ByRestore: q.ByRestore, Suspends: q.Suspends, WholeTenant: i == 0, Since: q.Since.Time(), Reason: q.Reason})
 		}
 	}
 	return out
@@ -69,4 +82,12 @@ func cutOff(st *state.State, v *state.VM) string {
 		return v.Name + " is cut off by " + all[0].String()
 	}
 	return ""
+}
+
+func presentSuspension(st *state.State, t *state.Tenant) *client.Suspension {
+	q := t.Suspension()
+	if q == nil {
+		return nil
+	}
+	return &client.Suspension{Since: q.Since.Time(), Reason: q.Reason, Pending: !st.CutOff(t.ID, nil)}
 }

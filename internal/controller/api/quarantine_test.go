@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"io"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -121,4 +123,21 @@ func TestQuarantineOfATenantCoversWhatItMakesLater(t *testing.T) {
 	must(operator.LiftQuarantine(ctx, client.LiftQuarantine{QuarantineTarget: wholeTenant}))
 	wantFlows(t, c, acme, true, kept...)
 	wantFlows(t, c, acme, false, "a b")
+}
+
+func TestAConsoleEndsWhenItsTenantIsSuspended(t *testing.T) {
+	c, acme := withConsole(t, echoing)
+	console := must(openDB(t, acme.TenantClient))
+	for _, request := range []string{"POST /v1/tenants/acme/suspend?force=true", "POST /v1/tenants/acme/resume"} {
+		if got := send(t, c, c.Access.Token, request, ""); got.status != http.StatusOK {
+			t.Fatal(got.body)
+		}
+		if must(acme.Get(t.Context())).Suspension != nil {
+			refusal(t, errOf(io.ReadAll(console)), client.CodeSuspended)
+			console = nil
+		}
+	}
+	if console != nil || must(acme.VM(t.Context(), "db")).Stopped {
+		t.Error("the tenant was never suspended, or its VM has stayed off")
+	}
 }

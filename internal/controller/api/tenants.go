@@ -96,6 +96,7 @@ func describeTenant(st *state.State, t state.Tenant) client.Tenant {
 	q, u := &t.Quotas, t.Usage
 	return client.Tenant{
 		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: t.Created.Time(), Quarantines: presentQuarantines(st, t.ID, nil),
+		Suspension: presentSuspension(st, &t),
 		Quota: client.Quota{
 			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,
 			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,

@@ -75,6 +75,9 @@ type Edit struct {
 	Detach  *policy.Addr `cbor:"21,keyasint,omitzero"`
 	Release *policy.Addr `cbor:"22,keyasint,omitzero"`
 
+	SuspendTenant *SuspendTenant `cbor:"440,keyasint,omitzero"`
+	ResumeTenant  *ResumeTenant  `cbor:"441,keyasint,omitzero"`
+
 	PutRuleSet    *PutRuleSet    `cbor:"23,keyasint,omitzero"`
 	DeleteRuleSet *DeleteRuleSet `cbor:"24,keyasint,omitzero"`
 }
@@ -115,11 +118,13 @@ func (e *Edit) kind() (editKind, *Error) {
 	k.offer(e.ImportDisk != nil, e.ImportDisk)
 	k.offer(e.Cut != nil, e.Cut)
 	k.offer(e.Lift != nil, e.Lift)
+	k.offer(e.SuspendTenant != nil, e.SuspendTenant)
+	k.offer(e.ResumeTenant != nil, e.ResumeTenant)
 	k.offer(e.Take != nil, e.Take)
 	k.offer(e.Attach != nil, e.Attach)
 	k.offer(e.Detach != nil, (*detachEdit)(e.Detach))
 	k.offer(e.Release != nil, (*releaseEdit)(e.Release))
-	if e.Force && e.StopVM == nil && e.RebootVM == nil && e.RescueVM == nil && e.UnrescueVM == nil {
+	if e.Force && e.SuspendTenant == nil && e.StopVM == nil && e.RebootVM == nil && e.RescueVM == nil && e.UnrescueVM == nil {
 		return nil, refuse(CodeInvalid, "force", "only a stop or a reboot can be forced")
 	}
 	if k.count != 1 {

@@ -28,12 +28,16 @@ func (c *Cut) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
-	q := Quarantine{ByOperator: ed.operator, Since: ed.at}
-	if q.Reason, err = cleanText("reason", c.Reason, MaxTextLength); err != nil {
+	return place(list, Quarantine{ByOperator: ed.operator, Since: ed.at, Reason: c.Reason})
+}
+
+// place adds a quarantine to a draft's list, or gives its reason to the one of its kind.
+func place(list *[]Quarantine, q Quarantine) (err *Error) {
+	if q.Reason, err = cleanText("reason", q.Reason, MaxTextLength); err != nil {
 		return err
 	}
 	*list = slices.Clone(*list)
-	if i := slices.IndexFunc(*list, ed.placed); i < 0 {
+	if i := slices.IndexFunc(*list, q.SameKind); i < 0 {
 		*list = append(*list, q)
 	} else if q.Reason != "" {
 		(*list)[i].Reason = q.Reason

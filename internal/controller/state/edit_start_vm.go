@@ -20,13 +20,17 @@ func (ref *startVMEdit) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(ed.checkRoomToAsk(v), ed.startElsewhere(v)); err != nil {
+	return cmp.Or(ed.checkRoomToAsk(v), ed.start(v))
+}
+
+func (ed *editor) start(v *VM) *Error {
+	if err := ed.startElsewhere(v); err != nil {
 		return err
 	}
 	resumes := v.Reported == vm.Ignored || v.Reported == vm.Running && !v.Stopped && ed.unseen
 	if v.Stopped || v.isOff() || resumes {
 		v.restartKeepingForce() // the host may never hear of a forced stop that this overtakes
-		v.Stopped, v.Resumes = false, resumes
+		v.Stopped, v.Suspended, v.Resumes = false, false, resumes
 	}
 	return nil
 }

@@ -18,11 +18,20 @@ func (ref *stopVMEdit) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
+	if !ed.stop(v) {
+		return ed.checkRoomToAsk(v)
+	}
+	return nil
+}
+
+// stop reports whether it asks anything new of the VM's host. The VM stays off when its tenant is resumed.
+func (ed *editor) stop(v *VM) bool {
+	v.Suspended = false
 	wanted := v.Stopped && v.Reported != vm.Ignored && !ed.base.offByCrash(v)
 	if wanted && (!ed.force || v.Force || v.isOff()) {
-		return ed.checkRoomToAsk(v)
+		return false
 	}
 	v.restart()
 	v.Stopped, v.Force = true, ed.force
-	return nil
+	return true
 }

@@ -85,7 +85,7 @@ func (t *Token) String() string {
 
 // authorise returns the command's actor, if it may issue that kind of command.
 // Handlers check that a tenant's token touches only its own tenant.
-func (s *fleet) authorise(c *Command) (*Token, *Error) {
+func (s *State) authorise(c *Command) (*Token, *Error) {
 	kinds := set(c.Change != nil, c.CreateToken != nil, c.RevokeToken != nil, c.EnrolHost != nil, c.PutController != nil,
 		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
 		c.UpdateHost != nil, c.UpdateController != nil, c.DeleteDisk != nil, c.SetRepository != nil, c.CreateSnapshot != nil, c.DeleteSnapshot != nil,
@@ -101,6 +101,10 @@ func (s *fleet) authorise(c *Command) (*Token, *Error) {
 	t := s.Token(c.Actor)
 	if t == nil || t.Expired(c.At) || t.Suspended {
 		return nil, refuse(CodeUnauthenticated, "", "the token is unknown, revoked or expired; ask for a new one")
+	}
+	// A suspended tenant can still shut out a token that has leaked.
+	if err := s.CheckNotSuspended(t); err != nil && c.Settle == nil && c.RevokeToken == nil {
+		return t, err
 	}
 	switch {
 	case c.RootToken != nil:

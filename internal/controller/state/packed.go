@@ -151,6 +151,7 @@ func (v *VM) pack(p *packer) {
 		p.flag(&q.ByOperator)
 		if p.format >= format5 {
 			p.flag(&q.ByRestore)
+			p.flag(&q.Suspends)
 		}
 		packNumber(p, &q.Since)
 		packText(p, &q.Reason)
@@ -173,6 +174,7 @@ func (v *VM) pack(p *packer) {
 	}
 	p.flag(&v.Force)
 	p.flag(&v.Resumes)
+	p.flag(&v.Suspended)
 	packNumber(p, &v.Held.CPUs)
 	packNumber(p, &v.Held.MemoryMiB)
 	packNumber(p, &v.Disk)

@@ -98,6 +98,7 @@ func (s *State) vmValues(v *VM) values {
 	out["disk_transfer"] = v.Transfer.String()
 	v.Rescue.addValues(out)
 	out.flag(ValuePinned, v.Pinned)
+	out.flag("suspended", v.Suspended)
 	out.number("cpus", v.Size.CPUs)
 	out.number("memory_mib", v.Size.MemoryMiB)
 	out.number("user_data_bytes", len(v.UserData))

@@ -72,6 +72,7 @@ const (
 	CodeInvalid         Code = "invalid"
 	CodeUnauthenticated Code = "unauthenticated" // the token is unknown, revoked, expired or used up
 	CodeForbidden       Code = "forbidden"
+	CodeSuspended       Code = "tenant_suspended"
 	CodeNotFound        Code = "not_found" // also for another tenant's object
 	CodeNameTaken       Code = "name_taken"
 	CodeInUse           Code = "in_use"

@@ -31,14 +31,14 @@ type Suspend struct {
 
 func byRestore(q Quarantine) bool { return q.ByRestore }
 
-// Suspended reports whether a restore has closed the tenant.
-func (t *Tenant) Suspended() bool { return slices.ContainsFunc(t.Quarantines, byRestore) }
+// AwaitsReview reports whether a restore has closed the tenant.
+func (t *Tenant) AwaitsReview() bool { return slices.ContainsFunc(t.Quarantines, byRestore) }
 
 // suspendAll closes all that the backup allowed.
 func (w *write) suspendAll(c *Suspend) {
 	closed := Quarantine{ByOperator: true, ByRestore: true, Since: w.at, Reason: "closed since a restore from a backup, until the operator has reviewed it"}
 	for _, key := range w.tenantNames.Values() {
-		if t := w.editTenant(key); !t.Suspended() {
+		if t := w.editTenant(key); !t.AwaitsReview() {
 			w.setQuarantines(t, append(slices.Clone(t.Quarantines), closed))
 		}
 	}
@@ -102,7 +102,7 @@ func (w *write) resume(c *Resume) *Error {
 		return err
 	}
 	for _, key := range c.Tenants {
-		if t := w.editTenant(key); t.Suspended() {
+		if t := w.editTenant(key); t.AwaitsReview() {
 			w.setQuarantines(t, slices.DeleteFunc(slices.Clone(t.Quarantines), byRestore))
 		} else {
 			w.follow(key)
@@ -198,7 +198,7 @@ func (s *State) Unreviewed() Unreviewed {
 	}
 	u.Networks = len(s.SuspendedNetworks())
 	for t := range s.tenants.Values() {
-		u.Tenants += set(t.Suspended())
+		u.Tenants += set(t.AwaitsReview())
 	}
 	for h := range s.hosts.Values() {
 		u.Hosts += set(h.Suspended)
@@ -221,7 +221,7 @@ func (s *State) SuspendedNetworks() []OutsideNetwork {
 func (s *State) SuspendedTenants(cursor string, limit int) Page[Tenant] {
 	return page(&s.tenantNames, cursor, limit, fold.Text, func(_ string, key id.Tenant) (Tenant, bool) {
 		t := s.tenants.Get(key)
-		return t.Tenant, t.Suspended()
+		return t.Tenant, t.AwaitsReview()
 	})
 }
 

@@ -54,6 +54,9 @@ func (v *VM) HasConsoleSession(opened id.Version) bool {
 
 // CheckConsole says why a token cannot have a VM's console, be it to open a session or to go on with one.
 func (s *State) CheckConsole(t *Token, tenant id.Tenant, target id.VM) *Error {
+	if err := s.CheckNotSuspended(t); err != nil {
+		return err
+	}
 	switch v := s.VM(tenant, VMRef{ID: target}); {
 	case v == nil || !t.reaches(tenant):
 		return refuse(CodeNotFound, "vm", "VM %s has been deleted", target)

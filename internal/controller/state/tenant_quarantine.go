@@ -17,6 +17,13 @@ type Quarantine struct {
 	Reason     string `cbor:"3,keyasint,omitempty"`
 	// ByRestore marks a third kind, which only a whole tenant can have, and which only Resume ends.
 	ByRestore bool `cbor:"4,keyasint,omitempty"`
+	// Suspends marks a fourth kind, also of a whole tenant, which only ResumeTenant ends.
+	Suspends bool `cbor:"5,keyasint,omitempty"`
+}
+
+// SameKind reports whether two would take the same place in a list.
+func (q Quarantine) SameKind(other Quarantine) bool {
+	return q.ByOperator == other.ByOperator && q.ByRestore == other.ByRestore && q.Suspends == other.Suspends
 }
 
 // quarantinesOf returns the draft's list for a VM or the tenant, and what to call its owner.
@@ -31,8 +38,6 @@ func (ed *editor) quarantinesOf(ref *VMRef) (*[]Quarantine, string, *Error) {
 	ed.made.Handled = append(ed.made.Handled, v.ID)
 	return &v.Quarantines, "VM " + v.Name, nil
 }
-
-func (ed *editor) placed(q Quarantine) bool { return q.ByOperator == ed.operator && !q.ByRestore }
 
 // groupsInForce returns the groups that hosts are told of.
 func (v *VM) groupsInForce() []id.Group {

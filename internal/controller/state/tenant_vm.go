@@ -26,6 +26,8 @@ type VM struct {
 	SSHKeys  []string          `cbor:"12,keyasint,omitempty"`
 	UserData string            `cbor:"13,keyasint,omitempty"`
 	Stopped  bool              `cbor:"14,keyasint,omitempty"` // what is wanted: its owner has stopped it, or it has crashed
+	// Suspended says that only its tenant's suspension has stopped it.
+	Suspended bool `cbor:"440,keyasint,omitempty"`
 	// Boot grows with every start, stop, reboot and move, and so outdates earlier reports.
 	Boot uint32 `cbor:"15,keyasint"`
 	// Force and Resumes are those of this Boot's vm.Spec.
@@ -99,7 +101,7 @@ func (v *VM) groups() []id.Group {
 
 func sameVM(a, b *VM) bool {
 	return sameSpec(a, b) && samePlace(a, b) && slices.Equal(a.Groups, b.Groups) && maps.Equal(a.Labels, b.Labels) &&
-		a.Floating == b.Floating && a.Second == b.Second && slices.Equal(a.Quarantines, b.Quarantines)
+		a.Floating == b.Floating && a.Suspended == b.Suspended && a.Second == b.Second && slices.Equal(a.Quarantines, b.Quarantines)
 }
 
 // sameSpec reports whether the VM's host has nothing new to learn of how to run it.

@@ -42,11 +42,15 @@ func (w *world) quarantine(t *tenant, vm *state.VM) {
 	if w.chance(0.4) {
 		ref, target = nil, 0
 	}
+	cut, lift := state.Edit{Cut: &state.Cut{VM: ref}}, state.Edit{Lift: &state.Lift{VM: ref}}
+	if ref == nil && w.suspends {
+		cut, lift = state.Edit{SuspendTenant: new(state.SuspendTenant)}, state.Edit{ResumeTenant: new(state.ResumeTenant)}
+	}
 	w.send(t, draft{
-		edits: []state.Edit{{Cut: &state.Cut{VM: ref}}}, record: []record.Edit{{Op: record.Quarantine, VM: target}},
+		edits: []state.Edit{cut}, record: []record.Edit{{Op: record.Quarantine, VM: target}},
 		then: func() {
 			w.after(w.spread(time.Millisecond, 2*time.Second), func() {
-				w.send(t, draft{edits: []state.Edit{{Lift: &state.Lift{VM: ref}}}, record: []record.Edit{{Op: record.Lift, VM: target}}})
+				w.send(t, draft{edits: []state.Edit{lift}, record: []record.Edit{{Op: record.Lift, VM: target}}})
 			})
 		},
 	})

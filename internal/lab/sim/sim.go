@@ -87,6 +87,8 @@ type world struct {
 	controlMenu  []func(*world, *controller)
 	controlShare float64
 	ambushes     int
+	// suspends has the operator suspend a tenant where it would quarantine it whole.
+	suspends bool
 	// unscheduled lets a script flood the link with more than a scheduler would let in.
 	unscheduled bool
 	// joinsToLose are lost on their way to the log.

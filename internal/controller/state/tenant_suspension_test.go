@@ -1,0 +1,83 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+var (
+	suspendTenant = Edit{SuspendTenant: &SuspendTenant{Reason: "unpaid"}}
+	resumeTenant  = Edit{ResumeTenant: new(ResumeTenant)}
+)
+
+func TestASuspensionIsEnforcedThoughAGuestIgnoresIt(t *testing.T) {
+	f := guestFixture(t)
+	disk := f.runGuest("db")
+	f.clear(f.tenant)
+	suspended := f.change(suspendTenant)
+	equal(t, "cut off before the barrier", f.CutOff(f.tenant, nil), false)
+	f.report(f.vm("db"), vm.Ignored, "")
+	f.clear(f.tenant)
+	equal(t, "cut off", f.CutOff(f.tenant, nil) && f.Enforced(f.tenant, suspended.Version), true)
+	op := f.Operation(f.tenant, suspended.Version)
+	equal(t, "the wait names the guest", op.Problem() != "", true)
+
+	f.change(Edit{SuspendTenant: new(SuspendTenant), Force: true})
+	tenant, _ := f.Tenant(f.tenant)
+	equal(t, "the reason", tenant.Suspension().Reason, "unpaid")
+	equal(t, "its power is cut", f.vm("db").Force, true)
+	f.report(f.vm("db"), vm.Stopped, "")
+
+	f.State = reload(t, f.State)
+	f.change(resumeTenant)
+	equal(t, "stopped", f.vm("db").Stopped, false)
+	equal(t, "its disk", f.vm("db").Disk, disk.ID)
+	equal(t, "the disk's state", f.stateOf(disk), vm.DiskReady)
+}
+
+func TestResumingStartsOnlyWhatTheSuspensionStopped(t *testing.T) {
+	f := newFixture(t, 2, "10.0.0.0/24")
+	f.change(createVM("ran"), createVM("stopped"), createVM("stopping"), createVM("crashed"), createVM("abuser"), createVM("crashes-later"))
+	stop := func(name string) Edit { return Edit{StopVM: &VMRef{Name: name}} }
+	f.change(stop("stopped"), stop("stopping"))
+	f.report(f.vm("stopped"), vm.Stopped, "")
+	f.report(f.vm("crashed"), vm.Crashed, "")
+
+	f.change(createVM("new"), suspendTenant)
+	f.report(f.vm("crashes-later"), vm.Crashed, "")
+	f.change(suspendTenant, stop("abuser"))
+	f.refused(f.edits(createVM("more")), CodeSuspended)
+	f.change(resumeTenant)
+	for name, runs := range map[string]bool{"ran": true, "new": true, "crashes-later": true, "stopped": false, "stopping": false, "crashed": false, "abuser": false} {
+		equal(t, name+" is to run", !f.vm(name).Stopped, runs)
+	}
+}
+
+func TestASuspendedTenantCanOnlyRevokeTokens(t *testing.T) {
+	f := guestFixture(t)
+	f.runGuest("db")
+	token, leaked := f.tenantToken(f.tenant), f.tenantToken(f.tenant)
+	f.change(suspendTenant)
+	for _, c := range []Command{f.edits(deleteVM("db")), f.edits(resumeTenant), {OpenConsole: &OpenConsole{Tenant: f.tenant, VM: f.vm("db").ID}}} {
+		c.Actor = token
+		f.refused(c, CodeSuspended, "unpaid")
+	}
+	f.must(Command{Actor: leaked, RevokeToken: &RevokeToken{Token: leaked}})
+	other := f.newTenant("other")
+	f.must(Command{Actor: f.tenantToken(other), Change: &Change{Tenant: other, Edits: []Edit{createGroup("g")}}})
+}
+
+func BenchmarkSuspendAndResumeTheLargestTenant(b *testing.B) {
+	f := newFixture(b, 4000, "10.0.0.0/15")
+	for _, name := range "abcdefghijklmnopqrstuvwxy" {
+		for _, part := range "abcd" {
+			f.change(createVMs(string(name)+string(part), 1000))
+		}
+		f.clear(f.tenant)
+	}
+	for b.Loop() {
+		f.change(suspendTenant)
+		f.change(resumeTenant)
+	}
+}
