@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -19,10 +20,7 @@ func TestAConsoleKeepsToItsRoomWhileNoAgentRuns(t *testing.T) {
 		eventually(t, func() (bool, any) {
 			var st syscall.Stat_t
 			must(t, syscall.Stat(console, &st))
-			if st.Blocks*512 > 4*vm.MaxConsole {
-				t.Errorf("the log takes %d bytes", st.Blocks*512)
-			}
-			return t.Failed() || st.Size > 4*vm.MaxConsole, st.Size
+			return st.Size > 4*vm.MaxConsole && st.Blocks*512 <= 2*vm.MaxConsole, fmt.Sprintf("%d of %d bytes are stored", st.Blocks*512, st.Size)
 		})
 	})
 
