@@ -25,7 +25,7 @@ Input goes 4 KiB at a time, and is acknowledged once the pipe is empty. So a ses
 | A pipe that the agent drains | A full one stalls the guest. |
 | A sealed memfd that the agent drains | It keeps the oldest output and drops the newest. |
 | A process that output passes through | Output is lost if it dies, and the guest stalls if it is stopped. |
-| **A process beside each QEMU that only punches holes** | Nothing depends on it. The agent still trims too, for guests of earlier releases. |
+| **A process beside each QEMU that only punches holes** | Nothing depends on it. It has 2.8 MB of its own memory. The agent still trims too, for guests of earlier releases. |
 
 ## Ending with the token
 

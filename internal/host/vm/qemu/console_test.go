@@ -178,9 +178,12 @@ func (g clusterGuest) goesThroughRescue(s *screen) *screen {
 		}
 	}
 
+	t.Log("a reboot from within does not start the rescue system beside the own disk")
+	s.enter("reboot -f", "VM db is off")
+
 	t.Log("a cold move takes the rescue along")
 	g.do("move --cold")
-	s.await("has been moved")
+	g.do("start")
 	g.await("ready> ")
 	s = g.openConsole(g.Client)
 

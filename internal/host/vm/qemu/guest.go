@@ -252,6 +252,9 @@ func (g *guest) check(ctx context.Context) error {
 	unplugged := (g.dhcp == nil || !g.dhcp.wire.Attached()) && g.driver.ctx.Err() == nil
 	status, err := g.monitor(ctx, monitorTimeout, "query-status")
 	reason := endings[status]
+	if status == "shutdown" && g.record.Load().Rescue != 0 {
+		reason = reasonRescueEnded
+	}
 	if status == "running" {
 		g.noteButton(ctx)
 	}

@@ -60,13 +60,16 @@ const (
 )
 
 // rescueArguments come after those of the other disks. The firmware is strict, or it would go on to the VM's own disk if the image did not boot.
+// A reboot from within ends the guest, since it would start again with both disks.
 func rescueArguments(rescue *vm.Rescue) []string {
-	args := []string{"-boot", "strict=on", "-device", "pcie-root-port,chassis=1,id=" + ownSlot}
+	args := []string{"-boot", "strict=on", "-action", "reboot=shutdown", "-device", "pcie-root-port,chassis=1,id=" + ownSlot}
 	if rescue.AttachAtBoot {
 		args = append(args, "-device", fmt.Sprintf("virtio-blk-pci,id=%s,bus=%s,drive=%s,serial=%s", ownDevice, ownSlot, diskNode, ownSerial))
 	}
 	return args
 }
+
+const reasonRescueEnded = "its rescue system powered off or rebooted; `palisade vm start` starts that again"
 
 // attachOwnDisk comes before each answer to a guest's DHCP, so that no restart of the agent can fall between the two.
 func (g *guest) attachOwnDisk(ctx context.Context) {
