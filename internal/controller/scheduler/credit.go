@@ -69,8 +69,8 @@ type account struct {
 	// allowance and saved are in edits for each host, as of refilledAt.
 	allowance, saved float64
 	refilledAt       time.Time
-	// revokedAt is when a revocation last went past the allowance.
-	revokedAt time.Time
+	// floodedAt is when it last asked for more than its allowance, and revokedAt when a revocation last went past that.
+	floodedAt, revokedAt time.Time
 	// heldFrom and heldUntil span the latest run of its requests that hosts have held for long.
 	heldFrom, heldUntil time.Time
 }
@@ -119,12 +119,13 @@ func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
 	case c.swamps(r) && max(edits, float64(-c.rooms[r.Tenant])) > a.saved: // savings must also cover what the host lacks past its room
 		return false
 	}
+	a.floodedAt = now
 	if r.Class == Revocation && (r.needsSlot() || now.Sub(a.revokedAt) >= timing.Turn) {
 		return true // only a run of revocations is a flood, and the slot spaces out huge ones
 	}
 	// Other controllers see the same room, and what they start shows only once it is applied. So each takes a part.
 	const sharers = 3
-	budget, reserved := c.fleet.budget(sharers*commit), c.owed-c.fleet.sent
+	budget, reserved := c.fleet.budget(now, sharers*commit), c.owed-c.fleet.sent
 	// A tenant that owes a small part of the budget is not why hosts are behind.
 	return a.owed == 0 || c.fleet.sent+sharers*reserved < budget || a.owed+r.Impact.Deliveries < budget/32
 }

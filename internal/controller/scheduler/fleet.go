@@ -11,6 +11,7 @@ import (
 type fleet struct {
 	unacknowledged []debt // by version
 	sent           int    // the sum of those
+	ordinary       int    // the part of that whose tenants keep to their allowances
 	acknowledgedAt time.Time
 
 	// done is the deliveries that were lately acknowledged, and took the time for which some were owed.
@@ -21,8 +22,6 @@ type fleet struct {
 	usual     time.Duration
 	usualOf   int // deliveries, of about the last thousand changes
 	floodedAt time.Time
-	// least is how long the last change took that was alone, or any quicker one since. It follows distance during a flood.
-	least time.Duration
 	// stuckAt is one more than a spread that has stood still for long, or zero.
 	stuckAt id.Version
 }
@@ -32,18 +31,21 @@ type debt struct {
 	at         time.Time
 	account    *account
 	deliveries int
-	alone      bool // less than it was owed before it
+	ordinary   int // all of those, or none
 }
 
 func (f *fleet) add(c *Change, a *account) {
 	if len(f.unacknowledged) == 0 && c.At.After(f.acknowledgedAt) {
 		f.acknowledgedAt = c.At
 	}
-	f.unacknowledged = append(f.unacknowledged, debt{c.Version, c.At, a, c.Deliveries, f.sent < c.Deliveries})
-	f.sent += c.Deliveries
+	d := debt{c.Version, c.At, a, c.Deliveries, 0}
 	if c.Deliveries > allowanceBurst*c.Reach { // whichever controller took it
-		f.floodedAt = c.At
+		f.floodedAt, a.floodedAt = c.At, c.At
 	}
+	if c.At.Sub(a.floodedAt) > timing.Turn {
+		d.ordinary = c.Deliveries
+	}
+	f.unacknowledged, f.sent, f.ordinary = append(f.unacknowledged, d), f.sent+d.deliveries, f.ordinary+d.ordinary
 }
 
 // acknowledge returns the debts that have ended.
@@ -65,7 +67,7 @@ func (f *fleet) acknowledge(now time.Time, spread id.Version) (ended []debt) {
 	}
 	ended, f.unacknowledged = f.unacknowledged[:n], f.unacknowledged[n:]
 	for i := range ended {
-		f.sent -= ended[i].deliveries
+		f.sent, f.ordinary = f.sent-ended[i].deliveries, f.ordinary-ended[i].ordinary
 	}
 	return ended
 }
@@ -73,9 +75,6 @@ func (f *fleet) acknowledge(now time.Time, spread id.Version) (ended []debt) {
 func (f *fleet) measure(now time.Time, d *debt) {
 	took := now.Sub(d.at)
 	f.done += d.deliveries
-	if d.alone || took < f.least {
-		f.least = min(took, timing.Retry/2)
-	}
 	if d.at.Sub(f.floodedAt) > timing.Retry+2*took { // no flood was ahead of it
 		f.usualOf += d.deliveries - f.usualOf/1024
 		f.usual += time.Duration(float64(min(took, timing.Retry)-f.usual) * float64(d.deliveries) / float64(f.usualOf))
@@ -83,14 +82,22 @@ func (f *fleet) measure(now time.Time, d *debt) {
 }
 
 // budget is what hosts work off in twice their usual time, and while a write is in the log. Floods wait while more is owed.
-func (f *fleet) budget(commit time.Duration) int {
-	return f.doneIn(max(2*f.usual, 3*f.least/2)+timing.Batch/2+commit, f.took)
+// The usual time cannot be measured during a flood. But floods that owe no more than ordinary work does have at most doubled it.
+func (f *fleet) budget(now time.Time, commit time.Duration) int {
+	twice := f.doneIn(2*f.usual, f.took)
+	if !f.late(now) {
+		twice = max(twice, 2*f.ordinary)
+	}
+	return twice + f.doneIn(timing.Batch/2+commit, f.took)
+}
+
+func (f *fleet) late(now time.Time) bool {
+	return len(f.unacknowledged) > 0 && now.Sub(f.unacknowledged[0].at) > timing.Behind
 }
 
 // drowning reports that hosts work without a pause, and yet would soon be fenced for what they owe. Everyone then waits.
 func (f *fleet) drowning(now time.Time, owed int) bool {
-	late := len(f.unacknowledged) > 0 && now.Sub(f.unacknowledged[0].at) > timing.Behind
-	return late && now.Sub(f.acknowledgedAt) <= 2*timing.Beat && owed > f.doneIn(timing.Late, f.flowed)
+	return f.late(now) && now.Sub(f.acknowledgedAt) <= 2*timing.Beat && owed > f.doneIn(timing.Late, f.flowed)
 }
 
 func (f *fleet) doneIn(d, took time.Duration) int {

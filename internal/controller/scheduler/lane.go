@@ -128,7 +128,7 @@ func (l *lane) charge(t *Ticket) {
 
 // queue adds to the price of what waits below a node, or takes from it.
 func (l *lane) queue(now time.Time, n *node, price int) {
-	n.queue(now, price)
+	n.queue(price)
 	// A flood empties the line now and then, and is no new burst each time.
 	if l.all.queued == 0 && !l.all.refusing(now) {
 		l.pace = pace{}

@@ -27,7 +27,6 @@ type node struct {
 	load    int // the cost of all in flight
 
 	refusedAt time.Time // when its line was last too long
-	since     time.Time // when it last had nothing queued
 
 	// Only a flow has the rest.
 	line list.List // of *Ticket
@@ -51,11 +50,8 @@ func (n *node) carry(load int) {
 }
 
 // queue adds to the price of what waits. A parked flow keeps that to itself, since the log is not what it waits for.
-func (n *node) queue(now time.Time, price int) {
+func (n *node) queue(price int) {
 	for ; n != nil; n = n.parent {
-		if n.queued == 0 {
-			n.since = now
-		}
 		n.queued += price
 		if n.parked {
 			return

@@ -82,3 +82,30 @@ func (r *recovery) finish(now time.Time, applied bool, stood time.Duration) {
 
 // active reports that a backlog may remain.
 func (r *recovery) active(now time.Time) bool { return r.down || r.electing || now.Before(r.until) }
+
+// demand tells a loss of capacity from an overload. If a line forms though clients ask for no more than they did, a fault
+// is taking the controllers' or the hosts' time. Refusals would not cure that, and so none is made until it has lasted.
+type demand struct {
+	// usual is the price that was asked for in each of the last few seconds up to calmAt, when nobody waited. It is zero if any of that was refused.
+	usual   float64
+	calmAt  time.Time
+	asked   int // since then
+	refused bool
+}
+
+// calm says that nobody waits.
+func (d *demand) calm(now time.Time) {
+	if passed := now.Sub(d.calmAt); passed >= timing.Turn {
+		usual := (d.usual + float64(d.asked)/passed.Seconds()) / 2
+		if d.refused {
+			usual = 0
+		}
+		*d = demand{usual: usual, calmAt: now}
+	}
+}
+
+// steady allows a quarter for chance.
+func (d *demand) steady(now time.Time) bool {
+	passed := now.Sub(d.calmAt)
+	return passed < timing.Recovery && float64(d.asked) < 1.25*d.usual*(passed+timing.Retry).Seconds()
+}

@@ -16,7 +16,7 @@ func (s *Scheduler) Shuts(now time.Time, tenant id.Tenant, token uint64) bool {
 	shut := s.logRefuses(now, &Request{Tenant: tenant, Token: token, Class: Revocation}) &&
 		s.logRefuses(now, &Request{Tenant: tenant, Token: token}) && !s.betterElsewhere(now)
 	if shut {
-		s.usage.ask(tenant, logCost(1, 0))
+		s.ask(tenant, logCost(1, 0), true)
 	}
 	return shut
 }
@@ -30,6 +30,11 @@ func (s *Scheduler) Hold(now time.Time, r *Request) time.Duration {
 	return min(timing.Turn*requestCost/time.Duration(max(s.usage.servedIn(r.Tenant, timing.Turn), 1)), timing.Turn/2)
 }
 
+// passing reports that a line is the work of a fault, and will go with it.
+func (s *Scheduler) passing(now time.Time) bool {
+	return s.recovery.active(now) || s.demand.steady(now)
+}
+
 // refuses reports whether a request that has just come would wait too long.
 func (s *Scheduler) refuses(now time.Time, r *Request) bool {
 	return !r.InDoubt && (s.hostsRefuse(now, r) || s.logRefuses(now, r))
@@ -39,7 +44,7 @@ func (s *Scheduler) refuses(now time.Time, r *Request) bool {
 // than a sound log can take would gain nothing by waiting, and must not be held up.
 func (s *Scheduler) logRefuses(now time.Time, r *Request) bool {
 	l, w := s.lane(r), &s.window
-	if l.all.queued == 0 || l.pace.age < timing.Retry || s.recovery.active(now) {
+	if l.all.queued == 0 || l.pace.age < timing.Retry || s.passing(now) {
 		return false
 	}
 	tenant := l.find(&l.all, uint64(r.Tenant))
@@ -71,7 +76,7 @@ func (s *Scheduler) logRefuses(now time.Time, r *Request) bool {
 
 // hostsRefuse reports whether a request would wait too long behind its own flow, which hosts hold back. The first of a flow never does.
 func (s *Scheduler) hostsRefuse(now time.Time, r *Request) bool {
-	if len(s.credit.parked) == 0 || s.recovery.active(now) || neverRefused(r) {
+	if len(s.credit.parked) == 0 || s.passing(now) || neverRefused(r) {
 		return false
 	}
 	l := s.lane(r)
@@ -83,7 +88,11 @@ func (s *Scheduler) hostsRefuse(now time.Time, r *Request) bool {
 	if flow == nil || flow.heldSince.IsZero() || flow.queued < s.usage.servedIn(r.Tenant, limit) {
 		return false
 	}
-	if held := now.Sub(flow.heldSince); held < timing.Retry || held < limit && flow.line.Len()*r.logCost() < smallBacklog {
+	held := now.Sub(flow.heldSince)
+	if !flow.refusing(now) { // a line that never empties may still move quickly
+		held = min(held, now.Sub(flow.line.Front().Value.(*Ticket).arrived))
+	}
+	if held < timing.Retry || held < limit && flow.line.Len()*r.logCost() < smallBacklog {
 		return false // credit takes some round trips to grow
 	}
 	flow.refusedAt = now
@@ -129,11 +138,11 @@ func (s *Scheduler) overdue(now time.Time, t *Ticket) Outcome {
 	case !t.flow.heldSince.IsZero() && !s.hasCredit(now, &t.Request):
 		floods := s.credit.heldAgain(now, t.Tenant)
 		late = late || floods && t.urgent() && !t.InDoubt && !t.needsSlot()
-		refused = late && (s.credit.swamps(&t.Request) || !s.recovery.active(now))
+		refused = late && (s.credit.swamps(&t.Request) || !s.passing(now))
 	case t.needsSlot(): // only its own tenant's slots count against it
 		refused = t.flow.slotsLasted-t.slotsBefore > t.Deadline.Sub(t.arrived)
 	default:
-		refused = late && !s.recovery.active(now) && !s.underShare(now, &t.Request, true)
+		refused = late && !s.passing(now) && !s.underShare(now, &t.Request, true)
 	}
 	if refused {
 		return Overloaded

@@ -41,6 +41,7 @@ type Scheduler struct {
 	passed           int // the price of urgent writes that have passed others, less those others' share
 	usage            usage
 	recovery         recovery
+	demand           demand
 
 	window window
 	credit credit
@@ -88,7 +89,7 @@ type Effects struct {
 func (s *Scheduler) Submit(now time.Time, r Request) (*Ticket, Outcome) {
 	s.wake(now)
 	refused := s.refuses(now, &r)
-	s.usage.ask(r.Tenant, r.price())
+	s.ask(r.Tenant, r.price(), refused)
 	switch {
 	case refused && s.betterElsewhere(now):
 		return nil, Outpaced
@@ -188,6 +189,9 @@ func (s *Scheduler) Step(now time.Time) Effects {
 	for len(s.checks) > 0 && s.checks[0].ticket.Outcome != Waiting {
 		s.checks[0], s.checks = check{}, s.checks[1:]
 	}
+	if s.waiting == 0 {
+		s.demand.calm(now)
+	}
 	s.recovery.noteLine(now, s.urgent.pace.age+s.ordinary.pace.age > timing.Beat)
 	out := Effects{Decided: s.decided, Send: s.slot.outbox, Again: s.slot.again}
 	if len(s.checks) > 0 {
@@ -224,22 +228,12 @@ func (s *Scheduler) load() int { return s.urgent.all.load + s.ordinary.all.load 
 
 func (s *Scheduler) queued() int { return s.urgent.all.queued + s.ordinary.all.queued }
 
-// mayStart keeps a tenant to a part of what is in flight. One whose line has stood for a while gets
-// less, or a few that ask without end would let each other fill the window.
-func (s *Scheduler) mayStart(now time.Time, n *node) bool {
-	if n.next.large() && s.window.large >= s.window.size {
+// mayStart keeps a tenant to its part of the window, and large requests to theirs.
+func (s *Scheduler) mayStart(tenant *node) bool {
+	if tenant.next.large() && s.window.large >= s.window.size {
 		return false
 	}
-	if n.load < ownWindow {
-		return true
-	}
-	tenant := id.Tenant(n.name)
-	own := s.window.own(part(s.usage.elsewhere[tenant], s.window.quickest))
-	others := s.load() - s.urgent.tenant(tenant).load - s.ordinary.tenant(tenant).load + s.usage.rivalsLoad(tenant, s.window.commit)
-	if now.Sub(n.since) > timing.SlowCommit+s.window.commit && !s.recovery.active(now) {
-		return n.load < own+others/16
-	}
-	return n.load < own+others/2
+	return tenant.load < ownWindow || tenant.load < s.window.own(s.usage.elsewhere[id.Tenant(tenant.name)])+s.load()/8
 }
 
 // startNext starts the request whose turn it is, or parks its flow if it lacks credit or the slot. It reports whether there was one.
@@ -247,8 +241,7 @@ func (s *Scheduler) startNext(now time.Time) bool {
 	if s.queued() == 0 || s.load()-s.window.large >= s.window.size || s.credit.fleet.drowning(now, s.credit.owed) {
 		return false
 	}
-	mayStart := func(tenant *node) bool { return s.mayStart(now, tenant) }
-	urgent, ordinary := s.urgent.next(mayStart), s.ordinary.next(mayStart)
+	urgent, ordinary := s.urgent.next(s.mayStart), s.ordinary.next(s.mayStart)
 	t, passed := cmp.Or(urgent, ordinary), 0
 	switch {
 	case t == nil:
@@ -294,7 +287,7 @@ func (s *Scheduler) hasCredit(now time.Time, r *Request) bool {
 	if s.recovery.active(now) && r.Impact.Ops <= allowanceBurst && !s.credit.swamps(r) {
 		return true
 	}
-	return s.credit.covers(now, r, s.window.commit)
+	return s.credit.covers(now, r, max(s.window.commit, s.window.usual))
 }
 
 // unpark has some flows try again, and empties their list.
@@ -342,7 +335,7 @@ func (s *Scheduler) drop(now time.Time, t *Ticket, outcome Outcome) {
 func (s *Scheduler) vacate(now time.Time, t *Ticket, applied bool) {
 	w := &s.window
 	stood := now.Sub(w.workedAt)
-	w.adapt(now, t, s.load(), s.recovery.active(now))
+	w.adapt(now, t, s.load(), s.queued(), s.recovery.active(now))
 	s.recovery.finish(now, applied, stood)
 	if applied && stood > 0 {
 		// These clocks nearly stand while the log does, so an election is not taken for overload.

@@ -12,7 +12,7 @@ import (
 )
 
 // usage remembers what tenants have lately asked for and been given, in both lanes together. A long line says that someone
-// must be refused, and this says who may be. Each sum is halved after each timing.Turn of the log's work, so an election forgets nothing.
+// must be refused, and this says who may be. Each sum is halved after each halfLife of the log's work, so an election forgets nothing.
 type usage struct {
 	tenants map[id.Tenant]use
 	age     time.Duration // since they were halved
@@ -46,9 +46,10 @@ type shares struct {
 
 func newUsage() usage { return usage{tenants: map[id.Tenant]use{}, elsewhere: map[id.Tenant]int{}} }
 
-func (u *usage) ask(tenant id.Tenant, price int) {
-	was := u.tenants[tenant]
-	u.tenants[tenant] = use{was.asked + price, was.served}
+func (s *Scheduler) ask(tenant id.Tenant, price int, refused bool) {
+	was := s.usage.tenants[tenant]
+	s.usage.tenants[tenant] = use{was.asked + price, was.served}
+	s.demand.asked, s.demand.refused = s.demand.asked+price, s.demand.refused || refused
 }
 
 func (u *usage) serve(tenant id.Tenant, price int) {
@@ -56,14 +57,17 @@ func (u *usage) serve(tenant id.Tenant, price int) {
 	u.tenants[tenant] = use{was.asked, was.served + price}
 }
 
-// servedIn is at most what a tenant has lately been given in so much time. What has not faded is of up to two turns.
+// servedIn is at most what a tenant has lately been given in so much time. What has not faded is of up to two half-lives.
 func (u *usage) servedIn(tenant id.Tenant, d time.Duration) int {
 	return part(u.tenants[tenant].served, d)
 }
 
 func part(unfaded int, d time.Duration) int {
-	return int(float64(unfaded) * d.Seconds() / (2 * timing.Turn).Seconds())
+	return int(float64(unfaded) * d.Seconds() / (2 * halfLife).Seconds())
 }
+
+// halfLife is long enough that chance seldom doubles what a light tenant is seen to ask for.
+const halfLife = 2 * timing.Turn
 
 // forgotten is a sum that is too small to keep.
 const forgotten = requestCost / 4
@@ -71,7 +75,7 @@ const forgotten = requestCost / 4
 func (u *usage) tick(now time.Time, d time.Duration) {
 	u.fadeElsewhere(now)
 	u.age += d
-	if u.age < timing.Turn {
+	if u.age < halfLife {
 		return
 	}
 	for tenant, was := range u.tenants {
@@ -95,7 +99,7 @@ func (u *usage) fadeElsewhere(now time.Time) {
 		u.elsewhereAge += min(now.Sub(u.elsewhereAt), timing.SlowCommit)
 		u.elsewhereAt = now
 	}
-	if u.elsewhereAge < timing.Turn {
+	if u.elsewhereAge < halfLife {
 		return
 	}
 	for tenant := range u.elsewhere {
@@ -103,14 +107,6 @@ func (u *usage) fadeElsewhere(now time.Time) {
 	}
 	maps.DeleteFunc(u.elsewhere, func(_ id.Tenant, price int) bool { return price < forgotten })
 	u.elsewhereAge = 0
-}
-
-// rivalsLoad guesses what a tenant's rival has in flight, from its rate and the time of a commit.
-func (u *usage) rivalsLoad(tenant id.Tenant, commit time.Duration) int {
-	if tenant == u.rival {
-		return 0
-	}
-	return part(u.elsewhere[u.rival], commit)
 }
 
 // underShare reports whether the tenant of a request, with all that it has waiting, is within its fair share.

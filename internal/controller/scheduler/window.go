@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -10,10 +11,10 @@ const (
 	// maxWindow is the most cost that may be in flight. The window bounds the wait of the controllers' own
 	// commands and reads, which do not queue here.
 	maxWindow = 512 * requestCost
-	// ownWindow is what one tenant may have in flight in a lane, besides a part of what all others have.
+	// ownWindow is what one tenant may have in flight in a lane, besides an eighth of all that is.
 	ownWindow = 16 * requestCost
 	// ownRate is the requests a second for which that grows, where commits are slow for want of nothing but time.
-	ownRate = 1000
+	ownRate = 6000
 	// slowWindow is the least that slow commits leave.
 	slowWindow = 2 * ownWindow
 	// leastWindow is what a lack of processors leaves, for each of them. Smaller batches would cost as much in all, and serve fewer.
@@ -26,8 +27,10 @@ type window struct {
 	large       int // the part of the load that large requests make
 	// commit is the time that disks and distance explain. A write spends any more behind other writes.
 	commit time.Duration
-	// quickest is that of the last write that was alone in the log, or of any quicker one since.
-	quickest time.Duration
+	// usual is the mean time of the latest writes that were alone, or ended while none waited.
+	usual time.Duration
+	// delayedAt is when the present run of delayed writes began to end, or zero after a prompt one.
+	delayedAt time.Time
 	// runQueue is how long input last waited for a processor.
 	runQueue time.Duration
 	starved  bool
@@ -39,24 +42,32 @@ type window struct {
 }
 
 // adapt sizes the window by how long a write took. A backlog is late already, so only the rate counts while it drains.
-func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
+func (w *window) adapt(now time.Time, t *Ticket, load, queued int, backlog bool) {
 	cost, took, unhindered := t.logCost(), now.Sub(t.started), t.ahead < slowWindow
-	narrower := min(w.size, load) - cost/2
+	narrower := min(w.size, max(load, t.ahead)) - cost/2
 	if (unhindered || cost > slowWindow) && took > timing.SlowCommit/2 && took > 16*w.runQueue && !w.starved {
 		w.slowAt = now
 	}
 	if unhindered || took < w.commit {
 		w.commit = took
 	}
-	if t.ahead == 0 || took < w.quickest {
-		w.quickest = took
+	if t.ahead == 0 || queued == 0 {
+		w.usual += (took - w.usual) * time.Duration(cost) / time.Duration(cost+4*t.ahead)
+	}
+	w.usual = min(w.usual, w.commit+timing.Retry/2)
+	delayed := took > w.commit+timing.Retry/2 && !backlog
+	w.delayedAt = cmp.Or(w.delayedAt, now)
+	if !delayed {
+		w.delayedAt = time.Time{}
 	}
 	switch {
-	case !backlog && (w.runQueue > timing.Crowded || w.starved && took > timing.Retry/2+2*w.quickest):
+	case !backlog && (w.runQueue > timing.Crowded || w.starved && took > timing.Retry/2+2*w.usual):
 		w.size, w.narrowedAt, w.crowdedAt = max(narrower, w.least), now, now
 	case backlog && took > timing.SlowCommit:
 		w.size = max(narrower, min(w.size, maxWindow/4))
-	case took > timing.SlowCommit, took > w.commit+timing.Retry/2 && !backlog:
+	case delayed && t.started.Before(w.delayedAt) && took <= timing.SlowCommit:
+		// A hiccup delays the writes that are in flight. Only a line also delays those that start after them.
+	case delayed, took > timing.SlowCommit:
 		floor := slowWindow
 		if w.crowded(now) {
 			floor = w.least
@@ -70,10 +81,11 @@ func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
 	}
 }
 
-// own is what one tenant may have in flight in a lane, whatever the others have.
-// Its rate is for the whole cluster, so what it has in flight through other controllers counts against that.
+// own is ownWindow, or more where commits are slow.
+// Its rate is for the whole cluster, so what it has lately had through other controllers counts against that.
 func (w *window) own(elsewhere int) int {
-	return max(ownWindow, min(int(ownRate*requestCost*w.quickest.Seconds())-elsewhere, w.size/2))
+	rate := ownRate*requestCost - float64(elsewhere)/halfLife.Seconds()
+	return max(ownWindow, min(int(rate*w.usual.Seconds()), w.size/2))
 }
 
 func (w *window) stopped(now time.Time) bool { return now.Sub(w.workedAt) > timing.SlowCommit/2 }
