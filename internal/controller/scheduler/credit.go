@@ -15,7 +15,7 @@ const allowanceRate, allowanceBurst = 256, 32
 
 // savedBurst is how much of its allowance a tenant may save up, for a host that it has swamped or for changes that no burst holds.
 // Hosts may be late only because they are far away, and a tenant within its allowance is no flood, whatever the size of its changes.
-// All that it sends past its allowance uses the savings up, so a flood has none left by the time that it is noticed.
+// All that it sends past its allowance comes out of the savings, so a flood is in debt by the time that it is noticed.
 const savedBurst = 4 * allowanceRate
 
 // lot is the number of edits from which one change keeps the whole fleet so busy that savings do not cover it.
@@ -71,8 +71,6 @@ type account struct {
 	refilledAt       time.Time
 	// floodedAt is when it last asked for more than its allowance, and revokedAt when a revocation last went past that.
 	floodedAt, revokedAt time.Time
-	// heldFrom and heldUntil span the latest run of its requests that hosts have held for long.
-	heldFrom, heldUntil time.Time
 }
 
 func newCredit() credit {
@@ -116,7 +114,7 @@ func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
 	switch edits := c.perHost(r); {
 	case edits <= a.allowance, edits > allowanceBurst && r.Impact.Ops < lot && edits <= a.saved:
 		return true
-	case c.swamps(r) && max(edits, float64(-c.rooms[r.Tenant])) > a.saved: // savings must also cover what the host lacks past its room
+	case c.swamps(r) && edits > a.saved:
 		return false
 	}
 	a.floodedAt = now
@@ -130,16 +128,6 @@ func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
 	return a.owed == 0 || c.fleet.sent+sharers*reserved < budget || a.owed+r.Impact.Deliveries < budget/32
 }
 
-// heldAgain notes that hosts have held a tenant's request for long. It reports whether that has gone on for longer than a hiccup.
-func (c *credit) heldAgain(now time.Time, tenant id.Tenant) bool {
-	a := c.account(now, tenant)
-	if now.Sub(a.heldUntil) > timing.Turn {
-		a.heldFrom = now
-	}
-	a.heldUntil = now
-	return now.Sub(a.heldFrom) > timing.Behind
-}
-
 // reserve charges the estimate of a request that starts.
 func (c *credit) reserve(now time.Time, r *Request) {
 	if r.Impact.Deliveries == 0 {
@@ -150,7 +138,7 @@ func (c *credit) reserve(now time.Time, r *Request) {
 		a.allowance -= edits
 	} else {
 		c.fleet.floodedAt = now
-		a.saved = max(a.saved-edits, 0)
+		a.saved = max(a.saved-edits, -savedBurst)
 		if r.Class == Revocation {
 			a.revokedAt = now
 		}

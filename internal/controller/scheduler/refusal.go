@@ -136,8 +136,6 @@ func (s *Scheduler) overdue(now time.Time, t *Ticket) Outcome {
 	var refused bool
 	switch {
 	case !t.flow.heldSince.IsZero() && !s.hasCredit(now, &t.Request):
-		floods := s.credit.heldAgain(now, t.Tenant)
-		late = late || floods && t.urgent() && !t.InDoubt && !t.needsSlot()
 		refused = late && (s.credit.swamps(&t.Request) || !s.passing(now))
 	case t.needsSlot(): // only its own tenant's slots count against it
 		refused = t.flow.slotsLasted-t.slotsBefore > t.Deadline.Sub(t.arrived)

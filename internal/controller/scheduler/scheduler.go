@@ -233,7 +233,7 @@ func (s *Scheduler) mayStart(tenant *node) bool {
 	if tenant.next.large() && s.window.large >= s.window.size {
 		return false
 	}
-	return tenant.load < ownWindow || tenant.load < s.window.own(s.usage.elsewhere[id.Tenant(tenant.name)])+s.load()/8
+	return tenant.load < ownWindow || tenant.load < s.window.own(&s.usage, id.Tenant(tenant.name))+s.load()/8
 }
 
 // startNext starts the request whose turn it is, or parks its flow if it lacks credit or the slot. It reports whether there was one.
@@ -335,7 +335,8 @@ func (s *Scheduler) drop(now time.Time, t *Ticket, outcome Outcome) {
 func (s *Scheduler) vacate(now time.Time, t *Ticket, applied bool) {
 	w := &s.window
 	stood := now.Sub(w.workedAt)
-	w.adapt(now, t, s.load(), s.queued(), s.recovery.active(now))
+	w.measure(now, t, s.queued() > 0 || t.started.After(t.arrived))
+	w.adapt(now, t, s.load(), s.recovery.active(now))
 	s.recovery.finish(now, applied, stood)
 	if applied && stood > 0 {
 		// These clocks nearly stand while the log does, so an election is not taken for overload.

@@ -15,6 +15,7 @@ import (
 // must be refused, and this says who may be. Each sum is halved after each halfLife of the log's work, so an election forgets nothing.
 type usage struct {
 	tenants map[id.Tenant]use
+	served  int           // to all of them
 	age     time.Duration // since they were halved
 
 	// elsewhere is what other controllers gave them.
@@ -55,6 +56,7 @@ func (s *Scheduler) ask(tenant id.Tenant, price int, refused bool) {
 func (u *usage) serve(tenant id.Tenant, price int) {
 	was := u.tenants[tenant]
 	u.tenants[tenant] = use{was.asked, was.served + price}
+	u.served += price
 }
 
 // servedIn is at most what a tenant has lately been given in so much time. What has not faded is of up to two half-lives.
@@ -82,7 +84,7 @@ func (u *usage) tick(now time.Time, d time.Duration) {
 		u.tenants[tenant] = use{was.asked / 2, was.served / 2}
 	}
 	maps.DeleteFunc(u.tenants, func(_ id.Tenant, is use) bool { return max(is.asked, is.served) < forgotten })
-	u.age, u.sharesAt = 0, time.Time{}
+	u.served, u.age, u.sharesAt = u.served/2, 0, time.Time{}
 }
 
 func (u *usage) addElsewhere(now time.Time, tenant id.Tenant, price int) {
@@ -132,11 +134,8 @@ func (s *Scheduler) underShare(now time.Time, r *Request, waited bool) bool {
 }
 
 func (s *Scheduler) workOutShares(now time.Time) {
-	u, capacity := &s.usage, 0
-	all := u.scratch[:0]
-	for _, each := range u.tenants {
-		all, capacity = append(all, each), capacity+each.served
-	}
+	u, capacity := &s.usage, s.usage.served
+	all := slices.AppendSeq(u.scratch[:0], maps.Values(u.tenants))
 	slices.SortFunc(all, func(a, b use) int { return cmp.Compare(a.asked, b.asked) })
 	u.scratch = all
 

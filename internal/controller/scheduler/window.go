@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -19,6 +20,8 @@ const (
 	slowWindow = 2 * ownWindow
 	// leastWindow is what a lack of processors leaves, for each of them. Smaller batches would cost as much in all, and serve fewer.
 	leastWindow = 24 * requestCost
+	// delay is how long writes may stand behind each other in the log.
+	delay = timing.Retry / 2
 )
 
 // window is the log as a resource. A write holds a place in it from its start until it is applied, and never while it waits for a barrier.
@@ -27,7 +30,9 @@ type window struct {
 	large       int // the part of the load that large requests make
 	// commit is the time that disks and distance explain. A write spends any more behind other writes.
 	commit time.Duration
-	// usual is the mean time of the latest writes that were alone, or ended while none waited.
+	// quickest is that of the last write that was alone in the log, or of any quicker one since.
+	quickest time.Duration
+	// usual is the mean time of the latest writes that were alone, or began and ended with no line.
 	usual time.Duration
 	// delayedAt is when the present run of delayed writes began to end, or zero after a prompt one.
 	delayedAt time.Time
@@ -41,27 +46,35 @@ type window struct {
 	slowAt, crowdedAt, narrowedAt time.Time
 }
 
-// adapt sizes the window by how long a write took. A backlog is late already, so only the rate counts while it drains.
-func (w *window) adapt(now time.Time, t *Ticket, load, queued int, backlog bool) {
+// measure takes the time of a write that has ended. lined says that it, or the next, has had to wait.
+func (w *window) measure(now time.Time, t *Ticket, lined bool) {
 	cost, took, unhindered := t.logCost(), now.Sub(t.started), t.ahead < slowWindow
-	narrower := min(w.size, max(load, t.ahead)) - cost/2
 	if (unhindered || cost > slowWindow) && took > timing.SlowCommit/2 && took > 16*w.runQueue && !w.starved {
 		w.slowAt = now
 	}
 	if unhindered || took < w.commit {
 		w.commit = took
 	}
-	if t.ahead == 0 || queued == 0 {
+	if t.ahead == 0 || took < w.quickest {
+		w.quickest = took
+	}
+	if t.ahead == 0 || !lined {
 		w.usual += (took - w.usual) * time.Duration(cost) / time.Duration(cost+4*t.ahead)
 	}
-	w.usual = min(w.usual, w.commit+timing.Retry/2)
-	delayed := took > w.commit+timing.Retry/2 && !backlog
+	w.usual = min(w.usual, w.commit+delay)
+}
+
+// adapt sizes the window by how long a write took. A backlog is late already, so only the rate counts while it drains.
+func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
+	cost, took := t.logCost(), now.Sub(t.started)
+	narrower := min(w.size, max(load, t.ahead)) - cost/2
+	delayed := took > w.commit+delay && !backlog
 	w.delayedAt = cmp.Or(w.delayedAt, now)
 	if !delayed {
 		w.delayedAt = time.Time{}
 	}
 	switch {
-	case !backlog && (w.runQueue > timing.Crowded || w.starved && took > timing.Retry/2+2*w.usual):
+	case !backlog && (w.runQueue > timing.Crowded || w.starved && took > delay+2*w.quickest):
 		w.size, w.narrowedAt, w.crowdedAt = max(narrower, w.least), now, now
 	case backlog && took > timing.SlowCommit:
 		w.size = max(narrower, min(w.size, maxWindow/4))
@@ -81,11 +94,12 @@ func (w *window) adapt(now time.Time, t *Ticket, load, queued int, backlog bool)
 	}
 }
 
-// own is ownWindow, or more where commits are slow.
-// Its rate is for the whole cluster, so what it has lately had through other controllers counts against that.
-func (w *window) own(elsewhere int) int {
-	rate := ownRate*requestCost - float64(elsewhere)/halfLife.Seconds()
-	return max(ownWindow, min(int(rate*w.usual.Seconds()), w.size/2))
+// own is ownWindow, or more where commits are slow. Its rate is for the whole cluster, so what the tenant has had through other controllers counts against that.
+// On a log that is slower than that rate, the mean time is itself a line. So it counts only as far as the log has been seen to serve that much.
+func (w *window) own(u *usage, tenant id.Tenant) int {
+	rate := ownRate*requestCost - float64(u.elsewhere[tenant])/halfLife.Seconds()
+	own := max(int(rate*w.quickest.Seconds()), min(int(rate*w.usual.Seconds()), part(u.served, delay)))
+	return max(ownWindow, min(own, w.size/2))
 }
 
 func (w *window) stopped(now time.Time) bool { return now.Sub(w.workedAt) > timing.SlowCommit/2 }
