@@ -66,7 +66,7 @@ func (r *rig) relayPeers() (cut *[3][3]atomic.Bool) {
 			}
 		}
 		r.ok(os.WriteFile(path, content, 0o600))
-		r.ok(from.Start())
+		r.revive(from)
 		r.run("status", "--wait", "1m")
 	}
 	return cut

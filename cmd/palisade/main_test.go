@@ -132,6 +132,17 @@ func (r *rig) start(p *local.Process) *local.Process {
 	return p
 }
 
+// revive starts a controller again, and returns once it listens or has failed.
+func (r *rig) revive(c *local.Controller) {
+	r.Helper()
+	const started = `"msg":"started"`
+	log, _ := os.ReadFile(c.LogPath()) // A restored folder has none.
+	r.ok(c.Start())
+	r.eventually(c.Name+" listens", func() bool {
+		return r.logged(c.Process, started) > strings.Count(string(log), started) || c.Err() != nil
+	})
+}
+
 func (r *rig) eventually(what string, holds func() bool) {
 	r.Helper()
 	for giveUp := time.Now().Add(time.Minute); !holds(); time.Sleep(50 * time.Millisecond) {

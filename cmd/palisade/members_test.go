@@ -92,7 +92,7 @@ func TestAVoterGoneForGood(t *testing.T) {
 		c.Kill()
 	}
 	for _, c := range survivors {
-		r.ok(c.Start())
+		r.revive(c)
 	}
 	r.refused("quorum", "", "status", "--wait", "4s")
 
@@ -104,7 +104,7 @@ func TestAVoterGoneForGood(t *testing.T) {
 	}
 	r.refused("no majority", "", declare(survivors[0], ids["controller-2"])...)
 	for _, c := range survivors {
-		r.ok(c.Start())
+		r.revive(c)
 	}
 	r.awaitMembers("controller-1 controller-2")
 	if !r.answered("tcp/5432") {
@@ -161,7 +161,7 @@ func TestRollingRestartOfControllersDropsNothing(t *testing.T) {
 	for _, c := range r.Controllers {
 		r.ok(c.Stop())
 		r.refused(c.Name, "", "status")
-		r.ok(c.Start())
+		r.revive(c)
 		r.run("status", "--wait", "1m")
 	}
 	close(done)

@@ -18,7 +18,7 @@ func TestAControllerThatIsBehindItsHostsStops(t *testing.T) {
 	controller, old := r.Controllers[0], r.path("old")
 	r.ok(controller.Stop())
 	r.ok(os.CopyFS(old, os.DirFS(controller.Dir)))
-	r.ok(controller.Start())
+	r.revive(controller)
 	r.run("-t", "acme", "rule", "add", "default", "ingress tcp/22 from default")
 	for _, h := range r.Hosts {
 		r.ok(h.Freeze())
@@ -28,7 +28,7 @@ func TestAControllerThatIsBehindItsHostsStops(t *testing.T) {
 	r.ok(controller.Stop())
 	r.ok(os.RemoveAll(controller.Dir))
 	r.ok(os.Rename(old, controller.Dir))
-	r.ok(controller.Start())
+	r.revive(controller)
 	for port, version := 100, client.Version(0); version <= ahead.Version; port++ {
 		rule := client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: client.Ports(fmt.Sprint(port)), PeerGroup: "default"}
 		added, err := r.acme.Change(r.ctx, []client.Edit{{AddRule: &client.AddRule{Group: "default", Rule: rule}}}, client.NoWait())
@@ -46,7 +46,7 @@ func TestAControllerThatIsBehindItsHostsStops(t *testing.T) {
 	r.run("controller", "salvage", "--dir", controller.Dir, r.path("backup"))
 	r.run(r.restore(r.path("backup"), "new", "--old-cluster-is-off", "--resume-all")...)
 	r.Controllers[0].Process = local.NewController(self, r.path("new"))
-	r.ok(r.Controllers[0].Start())
+	r.revive(r.Controllers[0])
 	r.reconnect()
 	r.eventually("the salvaged rules are in force", func() bool { return r.answered("tcp/100") && !r.answered("tcp/22") })
 }
@@ -57,7 +57,7 @@ func TestTheNewestFolderStopsTooOnceAHostHasJoinedAnOldCopy(t *testing.T) {
 	controller, rebooted, old, newest := r.Controllers[0], r.Hosts[1], r.path("old"), r.path("newest")
 	r.ok(controller.Stop())
 	r.ok(os.CopyFS(old, os.DirFS(controller.Dir)))
-	r.ok(controller.Start())
+	r.revive(controller)
 	r.run("-t", "acme", "rule", "add", "default", "ingress tcp/22 from default")
 	r.ok(errors.Join(r.Hosts[0].Stop(), rebooted.Stop(), controller.Stop()))
 
@@ -74,7 +74,8 @@ func TestTheNewestFolderStopsTooOnceAHostHasJoinedAnOldCopy(t *testing.T) {
 	r.run("controller", "salvage", "--dir", controller.Dir, r.path("backup"))
 	r.run(r.restore(r.path("backup"), "new", "--old-cluster-is-off", "--resume-all")...)
 	r.Controllers[0].Process = local.NewController(self, r.path("new"))
-	r.ok(errors.Join(r.Controllers[0].Start(), r.Hosts[0].Start()))
+	r.revive(r.Controllers[0])
+	r.ok(r.Hosts[0].Start())
 	r.reconnect()
 	r.run("status", "--wait", "1m")
 	r.run("-t", "acme", "vm", "start", "web") // which waits until it runs

@@ -106,7 +106,7 @@ func TestSalvageKeepsWhatNoBackupHas(t *testing.T) {
 	}
 
 	// An old controller that wakes up knows the new one's address, and must get nowhere with it.
-	r.ok(r.Controllers[1].Start())
+	r.revive(r.Controllers[1])
 	r.join("second")
 	r.awaitMembers("new second")
 }
@@ -117,7 +117,7 @@ func TestSalvageSaysThatTheLogHasLostItsEnd(t *testing.T) {
 	log := filepath.Join(controller.Dir, "data", "log")
 	r.ok(controller.Stop())
 	r.ok(os.CopyFS(r.path("short"), os.DirFS(log)))
-	r.ok(controller.Start())
+	r.revive(controller)
 	r.run("-t", "acme", "rule", "remove", "default", "ingress tcp/5432 from default")
 	r.ok(controller.Stop())
 	const lost = "The log has lost its end"
