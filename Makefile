@@ -14,8 +14,9 @@ BENCH := ./internal/lab/bench
 
 test: test-race test-alone
 
+# Many of these packages run whole clusters in real time, so fewer run at once than there may be cores.
 test-race:
-	go test -race $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS) $(BENCH))")
+	go test -race -p $$(($$(nproc) / 4 + 1)) $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS) $(BENCH))")
 	@go test -race -run '^$$' -v ./internal/host/vm/netns | grep SKIPPED || true
 
 # The bench allows a bystander's change 250 ms, which other tests' work can use up.
