@@ -78,11 +78,15 @@ func option(kind uint32, data []byte) []byte {
 	return append(be.AppendUint32(be.AppendUint32(be.AppendUint64(nil, optionMagic), kind), uint32(len(data))), data...)
 }
 
-func (c *Client) exchange(request, answer any) error {
+func (c *Client) send(message any) error {
 	if err := c.conn.SetDeadline(time.Now().Add(patience)); err != nil {
 		return err
 	}
-	if err := binary.Write(c.conn, be, request); err != nil {
+	return binary.Write(c.conn, be, message)
+}
+
+func (c *Client) exchange(message, answer any) error {
+	if err := c.send(message); err != nil {
 		return err
 	}
 	return binary.Read(c.conn, be, answer)
@@ -109,66 +113,107 @@ func (c *Client) negotiate(kind uint32, data []byte) error {
 type request struct {
 	Magic          uint32
 	Flags, Command uint16
-	_              uint64
+	Cookie         uint64
 	At             int64
 	Length         uint32
 }
 
-// ask makes a request whose whole answer is one chunk of a kind and a length, and reads up to that chunk's payload.
+func (c *Client) request(requests ...request) error {
+	for i := range requests {
+		requests[i].Magic, requests[i].Cookie = requestMagic, uint64(i)
+	}
+	return c.send(requests)
+}
+
+// ask makes a request whose answer has a known kind and length, and reads up to that answer's payload.
 func (c *Client) ask(r request, kind uint16, length uint32) error {
-	r.Magic = requestMagic
+	if err := c.request(r); err != nil {
+		return err
+	}
+	got, err := c.answer(kind)
+	if err == nil && got != length {
+		return errProtocol
+	}
+	return err
+}
+
+// answer reads up to the payload of one that is a single chunk, and returns its length.
+func (c *Client) answer(kind uint16) (length uint32, _ error) {
 	var reply struct {
 		Magic       uint32
 		Flags, Kind uint16 // In a simple reply, these are its error.
 		_           uint64
 	}
-	if err := c.exchange(r, &reply); err != nil {
-		return err
-	}
-	if reply.Magic == simpleMagic && reply.Kind != 0 {
-		return syscall.Errno(reply.Kind)
-	} else if reply.Magic == simpleMagic && length == 0 {
-		return nil
-	}
-	var got, errno uint32
-	switch err := binary.Read(c.conn, be, &got); {
+	switch err := binary.Read(c.conn, be, &reply); {
 	case err != nil:
-		return err
-	case reply.Magic == chunkMagic && reply.Kind&chunkError != 0 && binary.Read(c.conn, be, &errno) == nil:
-		return syscall.Errno(errno)
-	case reply.Magic != chunkMagic || reply.Flags != lastChunk || reply.Kind != kind || got != length:
-		return errProtocol
+		return 0, err
+	case reply.Magic == simpleMagic && reply.Kind != 0:
+		return 0, syscall.Errno(reply.Kind)
+	case reply.Magic == simpleMagic:
+		return 0, nil
 	}
-	return nil
+	var errno uint32
+	switch err := binary.Read(c.conn, be, &length); {
+	case err != nil:
+		return 0, err
+	case reply.Magic == chunkMagic && reply.Kind&chunkError != 0 && binary.Read(c.conn, be, &errno) == nil:
+		return 0, syscall.Errno(errno)
+	case reply.Magic != chunkMagic || reply.Flags != lastChunk || reply.Kind != kind:
+		return 0, errProtocol
+	}
+	return length, nil
 }
 
 // Size is the disk's.
 func (c *Client) Size() int64 { return c.size }
 
-// ReadData fills p, unless QEMU knows that there are only zeros. Nothing before at may be read afterwards.
-func (c *Client) ReadData(p []byte, at int64) (filled bool, _ error) {
-	if at-c.released >= longestExtent {
-		if err := c.ask(request{Command: commandTrim, At: c.released, Length: uint32(at - c.released)}, 0, 0); err != nil {
-			return false, err
-		}
-		c.released = at
+// Release lets QEMU forget the disk up to a place. Nothing before that may be asked for afterwards.
+func (c *Client) Release(upTo int64) error {
+	if upTo-c.released < longestExtent {
+		return nil
 	}
+	trim := request{Command: commandTrim, At: c.released, Length: uint32(upTo - c.released)}
+	c.released = upTo
+	return c.ask(trim, 0, 0)
+}
+
+// SaysZeros reports whether QEMU says that a range holds only zeros. No call may ask about an earlier place than the last.
+func (c *Client) SaysZeros(at, length int64) (zeros bool, err error) {
 	if at >= c.known {
-		if err := c.learnExtent(at); err != nil {
-			return false, err
-		}
+		err = c.learnExtent(at)
 	}
-	if c.zeros && at+int64(len(p)) <= c.known {
-		return false, nil
+	return c.zeros && at+length <= c.known, err
+}
+
+// Read fills p. It asks for all of its pieces at once, each in a request of its own.
+func (c *Client) Read(p []byte, at int64, piece int) error {
+	var requests []request
+	for start := 0; start < len(p); start += piece {
+		requests = append(requests, request{Flags: dontFragment, Command: commandRead, At: at + int64(start), Length: uint32(min(piece, len(p)-start))})
 	}
-	var offset [8]byte
-	err := c.ask(request{Flags: dontFragment, Command: commandRead, At: at, Length: uint32(len(p))}, chunkData, uint32(len(offset)+len(p)))
-	for _, part := range [][]byte{offset[:], p} {
-		if err == nil {
-			_, err = io.ReadFull(c.conn, part)
-		}
+	err := c.request(requests...)
+	for left := len(p); left > 0 && err == nil; {
+		var n int
+		n, err = c.takePiece(p, at)
+		left -= n
 	}
-	return true, err
+	return err
+}
+
+func (c *Client) takePiece(p []byte, at int64) (int, error) {
+	var offset int64
+	length, err := c.answer(chunkData)
+	if err == nil {
+		err = binary.Read(c.conn, be, &offset)
+	}
+	if err != nil {
+		return 0, err
+	}
+	start, n := offset-at, int64(length)-int64(binary.Size(offset))
+	if start < 0 || n <= 0 || n > int64(len(p))-start {
+		return 0, errProtocol
+	}
+	return io.ReadFull(c.conn, p[start:][:n])
 }
 
 func (c *Client) learnExtent(at int64) error {

@@ -112,12 +112,25 @@ func (g *guest) readHeld(ctx context.Context, held *instant, read transfer.Readi
 	return nil
 }
 
+// filterCluster is the unit in which the filter copies.
+const filterCluster = 64 << 10
+
+// ReadData works around a fault of QEMU 7.2. If a request begins with clusters that the filter has copied, and goes on to one that it has not,
+// QEMU answers for the first from the live disk. So each cluster is read by itself, and zeros count only where the scratch file has no data either.
 func (i *instant) ReadData(p []byte, at int64) (bool, error) {
-	filled, err := i.Client.ReadData(p, at)
+	zeros, err := i.SaysZeros(at, int64(len(p)))
+	copied, seekErr := i.scratch.Seek(at, unix.SEEK_DATA)
+	zeros = zeros && (errors.Is(seekErr, unix.ENXIO) || copied >= at+int64(len(p)))
+	if err == nil && !zeros {
+		err = i.Read(p, at, filterCluster)
+	}
+	if err == nil {
+		err = i.Release(at)
+	}
 	if err != nil {
 		return false, fmt.Errorf("QEMU could not read the disk, or keep what the guest overwrote: %w", transfer.Cause(err))
 	}
-	return filled, nil
+	return !zeros, nil
 }
 
 func (i *instant) close() {

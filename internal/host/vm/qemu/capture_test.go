@@ -1,0 +1,93 @@
+package qemu
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile/diskfiletest"
+)
+
+// bareDisk is a QEMU that has a disk on an image, and runs no guest. The test writes in the guest's place.
+type bareDisk struct {
+	*guest
+	t *testing.T
+	// content is what the disk held at first: data, and then as many zeros.
+	content []byte
+}
+
+// startBareDisk takes a command that QEMU is run under, if any.
+func startBareDisk(t *testing.T, sizeMiB int, under ...string) *bareDisk {
+	diskfiletest.Needs(t)
+	d := &bareDisk{newGuest(&Driver{cfg: Config{Dir: t.TempDir(), Log: slog.Default()}}, 1), t, make([]byte, sizeMiB<<20)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(d.content[:len(d.content)/2])
+	must(t, os.MkdirAll(d.dir, 0o700))
+	must(t, os.WriteFile(d.path("base"), d.content[:len(d.content)/2], 0o600))
+	must(t, createLayer(t.Context(), d.path("layer"), int64(len(d.content))))
+	line := append(under, emulator, "-S", "-nodefaults", "-display", "none", "-qmp", "unix:"+monitorFile+",server=on,wait=off",
+		"-blockdev", "node-name=disk,driver=qcow2,discard=unmap,file.driver=file,file.filename=layer,backing.driver=file,backing.filename=base",
+		"-device", "virtio-blk-pci,id=device,drive=disk")
+	qemu := exec.Command(line[0], line[1:]...)
+	qemu.Dir = d.dir
+	output, err := os.Create(d.path(errorsFile))
+	must(t, err)
+	qemu.Stdout, qemu.Stderr = output, output
+	must(t, qemu.Start())
+	t.Cleanup(func() { _, _, _ = qemu.Process.Kill(), qemu.Wait(), output.Close() })
+	eventually(t, func() (bool, any) {
+		_, err := d.monitor(t.Context(), patience, "query-status")
+		return err == nil, err
+	})
+	return d
+}
+
+// io runs a command of qemu-io through the guest's device.
+func (d *bareDisk) io(format string, args ...any) {
+	d.t.Helper()
+	line := object{"command-line": fmt.Sprintf(`qemu-io -d device/virtio-backend "`+format+`"`, args...)}
+	var said string
+	must(d.t, d.execute(d.t.Context(), patience, "human-monitor-command", line, &said))
+	if output, _ := os.ReadFile(d.path(errorsFile)); said != "" || strings.Contains(string(output), "failed") {
+		d.t.Fatalf("%v: %s%s", line, said, output)
+	}
+}
+
+func TestAnInstantStandsWhateverTheGuestWritesOrDiscards(t *testing.T) {
+	d, random := startBareDisk(t, 160), rand.New(rand.NewPCG(1, 1))
+	var held instant
+	must(t, d.hold(t.Context(), &held, int64(len(d.content))))
+	defer held.close()
+	for at := 0; at < len(d.content); at += 1 << 20 {
+		anywhere := func(unit int) int { return random.IntN((len(d.content)-4<<20)/unit) * unit }
+		d.io("write -q -P 7 %d %d", anywhere(512), 512<<random.IntN(10))
+		if at%(8<<20) == 0 {
+			d.io("discard -q %d 3M", anywhere(1<<20))
+		}
+		read := make([]byte, 1<<20)
+		filled, err := held.ReadData(read, int64(at))
+		if err != nil || !bytes.Equal(read, d.content[at:][:1<<20]) {
+			t.Fatalf("MiB %d is not as it was (it was read: %v): %v", at>>20, filled, err)
+		}
+	}
+	must(t, d.converse(t.Context(), patience, (*qmp).releaseInstant))
+	d.io("write -q 0 1M")
+}
+
+func TestAScratchFileThatCannotBeWrittenCostsTheInstantAndNoWrite(t *testing.T) {
+	// QEMU may write only the first 8 MiB of a file. The layer is smaller, and the scratch file is as long as the disk.
+	d := startBareDisk(t, 64, "prlimit", fmt.Sprint("--fsize=", 8<<20), "stdbuf", "-o0")
+	var held instant
+	must(t, d.hold(t.Context(), &held, int64(len(d.content))))
+	defer held.close()
+	d.io("write -q -P 7 20M 64k")
+	d.io("read -q -P 7 20M 64k")
+	if _, err := held.ReadData(make([]byte, 1<<20), 0); err == nil {
+		t.Error("the instant can still be read")
+	}
+	must(t, d.converse(t.Context(), patience, (*qmp).releaseInstant))
+}
