@@ -49,6 +49,9 @@ type job struct {
 	// These are of a HandOver or a Receive.
 	handover *handover
 	tries    int
+	// These are of one that uses the repository.
+	task   *task
+	finish func(error)
 }
 
 type guest struct {
@@ -96,6 +99,7 @@ func (h *host) reconcile() {
 		return
 	}
 	seen := reconcile.Seen{Store: h.volume().survey(h.raised != h.volume())}
+	seen.Store.Repository.Version = h.want.Snapshots.Repository.Version
 	for _, v := range slices.Sorted(maps.Keys(h.guests)) {
 		seen.VMs = append(seen.VMs, h.guests[v].Status)
 	}
@@ -130,6 +134,11 @@ func (h *host) report() {
 	if disks != nil {
 		h.w.inFlight = append(h.w.inFlight, state.Command{DiskReports: disks})
 	}
+	for _, s := range h.said.Snapshots {
+		if report := (state.SnapshotReport{Host: h.id, Status: s}); h.w.log.SnapshotReportChanges(report) {
+			h.w.inFlight = append(h.w.inFlight, state.Command{SnapshotReports: []state.SnapshotReport{report}})
+		}
+	}
 	if vms != nil {
 		h.w.inFlight = append(h.w.inFlight, state.Command{Reports: vms})
 	}
@@ -155,6 +164,10 @@ func (h *host) work() {
 
 // perform does as it is told, with none of the driver's own checks, so that only the reconciler keeps the promises.
 func (h *host) perform(i int) {
+	if h.busy[i].usesRepository() {
+		h.workOnRepository(i)
+		return
+	}
 	var failure *reconcile.Failure
 	done := true
 	switch j := &h.busy[i]; j.Task {

@@ -31,11 +31,7 @@ func (w *world) request() {
 	case 4:
 		w.edit(v, "grow", state.Edit{UpdateVM: &state.UpdateVM{VM: *ref, DiskMiB: max(v.DiskMiB, imageMiB) + 10}})
 	case 5:
-		if w.edit(v, "delete", state.Edit{DeleteVM: ref}) {
-			for _, disk := range disksInUse(v) {
-				w.truth.erasable[disk], w.truth.abandoned[disk] = true, true
-			}
-		}
+		w.delete(v)
 	case 6:
 		w.reset(v)
 	case 7:
@@ -68,6 +64,18 @@ func (w *world) edit(v *state.VM, what string, e state.Edit) (accepted bool) {
 		w.saw("asked: "+what, v.Name, v.ID, v.Disk)
 	}
 	return accepted
+}
+
+func (w *world) delete(v *state.VM) {
+	if w.edit(v, "delete", state.Edit{DeleteVM: &state.VMRef{ID: v.ID}}) {
+		w.noteDeleted(v)
+	}
+}
+
+func (w *world) noteDeleted(v *state.VM) {
+	for _, disk := range disksInUse(v) {
+		w.truth.erasable[disk], w.truth.abandoned[disk] = true, true
+	}
 }
 
 func (w *world) reset(v *state.VM) {

@@ -1,4 +1,4 @@
-// Package disks simulates the lives of disks. It runs the product's state machine and reconciler in one goroutine, with
+// Package disks simulates the lives of disks. It runs the product's state machine, reconciler and repository, one step at a time, with
 // modelled stores and guests, and delays or loses what passes between them. A seed draws the load and the faults.
 package disks
 
@@ -50,27 +50,42 @@ type world struct {
 	calm  int
 	truth truth
 	trace func(string)
+
+	// objects is the repository. It is nil in a run without snapshots.
+	objects        map[string]string
+	tasks          []*task
+	deletedTenants []id.Tenant
+	settling       bool
 }
 
 // Run plays one seed. trace, unless nil, is told of each command, action and fault.
 func Run(seed uint64, trace func(string)) Outcome {
-	w := &world{
-		Rand: rand.New(rand.NewPCG(seed, 0)), Outcome: Outcome{Seen: map[string]int{}},
-		now: time.Unix(1e9, 0), log: state.New(), epoch: 1, truth: newTruth(), trace: trace,
-	}
-	w.calm = 1 + w.IntN(4)
-	w.found()
-	for range steps * w.calm {
-		if w.Violation != "" {
-			return w.Outcome
-		}
-		w.step()
+	w := newWorld(seed, trace)
+	w.play()
+	if w.Violation != "" {
+		return w.Outcome
 	}
 	for range handovers {
 		w.playHandover()
 	}
 	w.checkRecovery()
 	return w.Outcome
+}
+
+func newWorld(seed uint64, trace func(string)) *world {
+	w := &world{
+		Rand: rand.New(rand.NewPCG(seed, 0)), Outcome: Outcome{Seen: map[string]int{}},
+		now: time.Unix(1e9, 0), log: state.New(), epoch: 1, truth: newTruth(), trace: trace,
+	}
+	w.calm = 1 + w.IntN(4)
+	w.found()
+	return w
+}
+
+func (w *world) play() {
+	for i := 0; i < steps*w.calm && w.Violation == ""; i++ {
+		w.step()
+	}
 }
 
 func (w *world) found() {
@@ -90,6 +105,10 @@ func (w *world) step() {
 	w.now = w.now.Add(100 * time.Millisecond)
 	h := pick(w, w.hosts)
 	switch n := w.IntN(100); {
+	case w.objects != nil && w.IntN(20) == 0:
+		w.requestOfSnapshots()
+	case w.objects != nil && w.IntN(200) == 0:
+		w.wakeStraggler()
 	case n < 12:
 		h.pull()
 	case n < 32:
@@ -114,12 +133,15 @@ func (w *world) step() {
 // apply logs a command as the operator's, by way of its encoding.
 func (w *world) apply(c state.Command) state.Result {
 	c.At, c.Actor = state.TimeOf(w.now), w.operator
-	if c.Change != nil || c.DrainHost != nil {
+	if c.Change != nil || c.DrainHost != nil || c.CreateSnapshot != nil {
 		c.Request = state.RequestID{After: w.log.Ledger().Version(), Nonce: w.Uint64() | 1}
 	}
 	decoded, err := state.Decode(c.Encode())
 	if err != nil {
 		panic(err)
+	}
+	if c.SnapshotReports != nil {
+		defer w.checkReady(w.log.Freeze())
 	}
 	return w.log.Apply(decoded)
 }
@@ -143,7 +165,7 @@ func (w *world) deliver() {
 func (w *world) enforce() {
 	for range 2 { // one round moves the floors, and the next acknowledges them
 		c := rollout.Command{Resume: true}
-		for _, t := range append([]id.Tenant{id.Fleet}, w.tenants...) {
+		for _, t := range slices.Concat([]id.Tenant{id.Fleet}, w.tenants, w.deletedTenants) {
 			c.Advances = append(c.Advances, rollout.Advance{Tenant: t, Cleared: w.log.Ledger().Version(), Opened: w.log.Ledger().Version()})
 		}
 		w.apply(state.Command{Rollout: &c})
@@ -152,6 +174,8 @@ func (w *world) enforce() {
 
 // settle ends every fault, and lets the hosts and the log come to rest.
 func (w *world) settle() {
+	w.settling = true
+	defer func() { w.settling = false }()
 	for _, h := range w.hosts {
 		h.mend()
 	}

@@ -13,15 +13,34 @@ var (
 )
 
 func TestDisksKeepTheirPromises(t *testing.T) {
+	playSeeds(t, Run, *seeds, []string{
+		"set aside", "a disk is copied", "grow", "delete", "asked: reset", "asked: drain", "asked: delete a kept disk", "a VM is moved unasked",
+		"a disk is given up on a dead host", "a mount is missing", "an old store shows", "an old folder is put back",
+		"the log is rolled back", "a restore has left a disk missing",
+		"a guest is given up", "a guest goes on at its target", "resume", "keep", "a host is declared off in a handover",
+	})
+}
+
+func TestSnapshotsKeepTheirPromises(t *testing.T) {
+	playSeeds(t, RunWithSnapshots, *seeds/4, []string{
+		"a snapshot shares its parent's data", "asked: delete a snapshot that is creating", "asked: delete a snapshot that is failed",
+		"a disk is restored", "a disk is made of a snapshot", "a straggler goes on", "a tenant is deleted with a snapshot",
+		"a backup is restored", "a disk is copied", "the repository is emptied",
+	})
+}
+
+// playSeeds also wants each of some paths to be taken.
+func playSeeds(t *testing.T, run func(uint64, func(string)) Outcome, seeds uint64, paths []string) {
+	t.Parallel()
 	if *traced != 0 {
-		if broken := Run(*traced, func(line string) { fmt.Print(line) }).Violation; broken != "" {
+		if broken := run(*traced, func(line string) { fmt.Print(line) }).Violation; broken != "" {
 			t.Fatal(broken)
 		}
 		return
 	}
 	seen := map[string]int{}
-	for seed := uint64(1); seed <= *seeds; seed++ {
-		outcome := Run(seed, nil)
+	for seed := uint64(1); seed <= seeds; seed++ {
+		outcome := run(seed, nil)
 		if outcome.Violation != "" {
 			t.Fatalf("seed %d: %s", seed, outcome.Violation)
 		}
@@ -30,12 +49,7 @@ func TestDisksKeepTheirPromises(t *testing.T) {
 		}
 	}
 	t.Log(seen)
-	for _, path := range []string{
-		"set aside", "a disk is copied", "grow", "delete", "asked: reset", "asked: drain", "asked: delete a kept disk", "a VM is moved unasked",
-		"a disk is given up on a dead host", "a mount is missing", "an old store shows", "an old folder is put back",
-		"the log is rolled back", "a restore has left a disk missing",
-		"a guest is given up", "a guest goes on at its target", "resume", "keep", "a host is declared off in a handover",
-	} {
+	for _, path := range paths {
 		if seen[path] == 0 {
 			t.Errorf("no seed took the path %q", path)
 		}

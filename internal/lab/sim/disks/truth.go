@@ -34,10 +34,11 @@ type truth struct {
 	// leftBehind is for each copy that a handover had synced when its source's host was declared off. It has the source's last write then.
 	// That copy may go on without the writes from the sync up to that one.
 	leftBehind map[id.Disk]*write
+	snapshotTruth
 }
 
 func newTruth() truth {
-	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]*write{}}
+	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]*write{}, newSnapshotTruth()}
 }
 
 func (w *world) fail(p Promise, format string, args ...any) {
@@ -47,13 +48,14 @@ func (w *world) fail(p Promise, format string, args ...any) {
 }
 
 func (w *world) write(f *folder, epoch id.Epoch) {
-	f.last = &write{f.last, epoch}
+	f.writes++
+	f.last = &write{before: f.last, epoch: epoch, content: f.content().changed(f.Disk, f.writes)}
 	w.truth.latest[f.Disk] = f.last
 }
 
 // checkDeletion wants all that a deleted disk held to be in another, or in one that someone has asked to have deleted.
 func (w *world) checkDeletion(h *host, f *folder) {
-	if f == nil || f.last == nil {
+	if f == nil || f.last == nil || f.last.restored {
 		return
 	}
 	for disk := range w.truth.erasable {

@@ -1,6 +1,7 @@
 package disks
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -24,13 +25,19 @@ type folder struct {
 	last *write
 	// source is the disk that it was copied from, until its first boot.
 	source id.Disk
+	writes int
 }
 
 // write is one of a guest's, in one history of the log.
 type write struct {
 	before *write
 	epoch  id.Epoch
+	// content is what it left on the disk. restored says that a snapshot gave that, and no guest.
+	content  content
+	restored bool
 }
+
+func (f *folder) content() content { return cmp.Or(f.last, new(write)).content }
 
 func (f *folder) holds(wanted *write) bool {
 	w := f.last

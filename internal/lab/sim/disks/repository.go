@@ -1,0 +1,108 @@
+package disks
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/host/repository"
+)
+
+// Hosts run the product's own code on the repository, over disks of a few bytes. It stands still before each request,
+// so that any step of the world can fall between any two.
+
+// content is all that a disk holds.
+type content [64]byte
+
+var geometry = repository.Geometry{ChunkBytes: 8, SegmentChunks: 4}
+
+// A task is one call of package repository. It has a goroutine, which runs only while the world waits for it.
+type task struct {
+	// turn lets it make one request, or has that fail. It sends on parked before the next, and closes that at its end.
+	turn   chan error
+	parked chan struct{}
+	ended  bool
+	err    error
+	// writes is the series that it adds to, if any.
+	writes id.Snapshot
+}
+
+var errRepositoryDown = errors.New("the repository is down")
+
+func (w *world) begin(work func(context.Context, *repository.Repository) error) *task {
+	t := &task{turn: make(chan error), parked: make(chan struct{})}
+	w.tasks = append(w.tasks, t)
+	go func() {
+		defer close(t.parked)
+		t.err = work(context.Background(), w.repository(func(string) error {
+			t.parked <- struct{}{}
+			return <-t.turn
+		}))
+	}()
+	t.await()
+	return t
+}
+
+func (t *task) await() {
+	_, more := <-t.parked
+	t.ended = !more
+}
+
+// advance lets it make so many requests, which fail unless fault is nil.
+func (t *task) advance(requests int, fault error) {
+	for ; requests > 0 && !t.ended; requests-- {
+		t.turn <- fault
+		t.await()
+	}
+}
+
+// repository calls before ahead of each request.
+func (w *world) repository(before func(key string) error) *repository.Repository {
+	return &repository.Repository{Backend: backend{w, before}, Workers: 1, Geometry: geometry}
+}
+
+type backend struct {
+	w      *world
+	before func(key string) error
+}
+
+func (b backend) Put(_ context.Context, key string, data []byte) error {
+	err := b.before(key)
+	if err == nil || b.w.IntN(2) == 0 { // Only the answer may have been lost.
+		b.w.objects[key] = string(data)
+	}
+	return err
+}
+
+func (b backend) Get(_ context.Context, key string, into []byte) (int, error) {
+	err := b.before(key)
+	data, found := b.w.objects[key]
+	if err == nil && !found {
+		return 0, fs.ErrNotExist
+	}
+	return copy(into, data), err
+}
+
+func (b backend) List(_ context.Context, dir string) (map[string]int64, error) {
+	lengths, err := map[string]int64{}, b.before(dir)
+	for key, data := range b.w.objects {
+		if rest, inside := strings.CutPrefix(key, dir+"/"); inside {
+			name, _, _ := strings.Cut(rest, "/")
+			lengths[name] = int64(len(data))
+		}
+	}
+	return lengths, err
+}
+
+func (b backend) Delete(_ context.Context, key string) error {
+	err := b.before(key)
+	if err == nil {
+		delete(b.w.objects, key)
+		b.w.checkSwept(key)
+	}
+	return err
+}
+
+func (backend) Close() error { return nil }

@@ -1,0 +1,226 @@
+package disks
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/repository"
+)
+
+// RunWithSnapshots is Run for a cluster that has a repository, and whose tenants are mostly busy with snapshots.
+func RunWithSnapshots(seed uint64, trace func(string)) Outcome {
+	w := newWorld(seed, trace)
+	w.objects = map[string]string{}
+	w.apply(state.Command{SetRepository: &state.SetRepository{Location: vm.Location{Address: "/snapshots"}}})
+	w.settle()
+	w.play()
+	w.checkSnapshotsRecover()
+	for _, t := range w.tasks {
+		t.advance(math.MaxInt, errRepositoryDown)
+	}
+	return w.Outcome
+}
+
+// changed returns what a disk holds after one more write. That replaces a chunk, now and then with zeros.
+func (c content) changed(disk id.Disk, writes int) content {
+	random := rand.NewPCG(uint64(disk), uint64(writes)).Uint64()
+	binary.BigEndian.PutUint64(c[random%8*8:], random*min(random>>8%4, 1))
+	return c
+}
+
+func (w *world) snapshots() (all []*state.DiskSnapshot) {
+	for _, t := range slices.Concat(w.tenants, w.deletedTenants) {
+		all = append(all, w.log.DiskSnapshots(t, "", math.MaxInt, nil).Items...)
+	}
+	return all
+}
+
+// requestOfSnapshots favours one VM and its newest snapshots, since races need requests about one series.
+func (w *world) requestOfSnapshots() {
+	vms, snapshots := w.vms(), w.snapshots()
+	slices.SortFunc(snapshots, func(a, b *state.DiskSnapshot) int { return int(b.Version) - int(a.Version) })
+	if w.IntN(3) > 0 {
+		vms, snapshots = vms[:min(len(vms), 1)], snapshots[:min(len(snapshots), 3)]
+	}
+	v, s := pick(w, vms), pick(w, snapshots)
+	switch n := w.IntN(100); {
+	case v == nil:
+		w.create(pick(w, w.tenants), 0)
+	case n < 50 || s == nil:
+		if w.apply(state.Command{CreateSnapshot: &state.CreateSnapshot{Tenant: v.Tenant, VM: state.VMRef{ID: v.ID}}}).Err == nil {
+			w.saw("asked: take a snapshot", v.Name)
+		}
+	case n < 80:
+		w.deleteSnapshot(s)
+	case n < 90:
+		w.edit(v, "restore", state.Edit{ImportDisk: &state.ImportDisk{VM: state.VMRef{ID: v.ID}, Snapshot: state.SnapshotRef{ID: s.ID}}})
+	case n < 99:
+		w.created++
+		create := &state.CreateVM{Name: fmt.Sprint("twin-", w.created), Snapshot: state.SnapshotRef{ID: s.ID}}
+		w.edit(&state.VM{Tenant: pick(w, w.tenants), Name: create.Name}, "create from a snapshot", state.Edit{CreateVM: create})
+	case len(w.backups) == 0: // The world's list of tenants must hold in every backup.
+		w.replaceTenant(slices.Index(w.tenants, v.Tenant))
+	}
+}
+
+func (w *world) deleteSnapshot(s *state.DiskSnapshot) {
+	if w.apply(state.Command{DeleteSnapshot: &state.DeleteSnapshot{Tenant: s.Tenant, Snapshot: state.SnapshotRef{ID: s.ID}}}).Err == nil {
+		w.saw("asked: delete a snapshot that is "+s.State.String(), s.ID)
+		w.truth.deleted[s.ID] = true
+	}
+}
+
+func (w *world) replaceTenant(i int) {
+	old := w.tenants[i]
+	for _, v := range w.log.VMs(old, "", 1000, nil).Items {
+		w.noteDeleted(v)
+	}
+	for _, s := range w.log.DiskSnapshots(old, "", math.MaxInt, nil).Items {
+		w.saw("a tenant is deleted with a snapshot", s.ID)
+		w.truth.deleted[s.ID] = true
+	}
+	w.apply(state.Command{DeleteTenant: &state.DeleteTenant{Tenant: old}})
+	w.deletedTenants = append(w.deletedTenants, old)
+	w.tenants[i] = w.apply(state.Command{CreateTenant: &state.CreateTenant{Name: fmt.Sprint("heir-", len(w.deletedTenants))}}).Tenant
+}
+
+// wakeStraggler lets any task go on, even one whose agent has ended. That stands for a paused host, and for requests that arrive late.
+func (w *world) wakeStraggler() {
+	w.tasks = slices.DeleteFunc(w.tasks, func(t *task) bool { return t.ended })
+	t := pick(w, w.tasks)
+	owns := func(h *host) bool { return slices.ContainsFunc(h.busy, func(j job) bool { return j.task == t }) }
+	if t != nil && !slices.ContainsFunc(w.hosts, owns) {
+		w.saw("a straggler goes on")
+		w.truth.littered[t.writes] = true
+		t.advance(1+w.IntN(20), nil)
+	}
+}
+
+func (j *job) usesRepository() bool {
+	return j.Snapshot != 0 || (j.Task == reconcile.Make || j.Task == reconcile.Fill) && j.want.Disk(j.Disk).Snapshot != nil
+}
+
+// workOnRepository is perform for such a job.
+func (h *host) workOnRepository(i int) {
+	j, w := &h.busy[i], h.w
+	if j.task == nil {
+		h.beginTask(j)
+	}
+	switch {
+	case w.settling:
+		j.task.advance(math.MaxInt, nil)
+	case w.IntN(30) == 0:
+		j.task.advance(math.MaxInt, errRepositoryDown)
+	default:
+		j.task.advance(1+w.IntN(8), nil)
+	}
+	if ended := *j; ended.task.ended {
+		h.busy = slices.Delete(h.busy, i, i+1)
+		w.saw(ended.Task.String(), h.name, ended.Snapshot, ended.Disk, ended.task.err)
+		ended.finish(ended.task.err)
+	}
+}
+
+func (h *host) beginTask(j *job) {
+	a, work := j.Action, &j.want.Snapshots
+	retry := func(err error) {
+		h.tracker.Finished(h.w.now, a, &reconcile.Failure{Phase: vm.Failed, Reason: err.Error()})
+	}
+	switch order := work.Order(a.Snapshot); a.Task {
+	case reconcile.Capture:
+		h.beginCapture(j, *order)
+	case reconcile.Sweep:
+		j.task = h.w.begin(func(ctx context.Context, r *repository.Repository) error {
+			return r.Sweep(ctx, *order, work.Kept[order.Series.First])
+		})
+		j.finish = either(retry, func() { h.tracker.Concluded(a, vm.Stored{}, "") })
+	default:
+		var read content
+		want, disk := j.want, j.want.Disk(a.Disk)
+		h.volume().reserve(disk)
+		j.task = h.w.begin(func(ctx context.Context, r *repository.Repository) error { return read.load(ctx, r, *disk.Snapshot) })
+		j.finish = either(retry, func() {
+			h.commitRestored(want, disk, read)
+			h.tracker.Finished(h.w.now, a, nil)
+		})
+	}
+}
+
+func either(failed func(error), succeeded func()) func(error) {
+	return func(err error) {
+		if err != nil {
+			failed(err)
+		} else {
+			succeeded()
+		}
+	}
+}
+
+func (h *host) beginCapture(j *job, order vm.SnapshotOrder) {
+	a, w, f := j.Action, h.w, h.volume().folders[order.Disk]
+	if f == nil || f.last != w.truth.latest[f.Disk] || h.unmounted {
+		w.fail(NotOld, "%s takes a snapshot of a copy of %s", h.name, order.Disk)
+		f = new(folder)
+	}
+	held := instant{f.content(), f.owner}
+	var stored vm.Stored
+	j.task = w.begin(func(ctx context.Context, r *repository.Repository) (err error) {
+		stored, err = r.Take(ctx, order, held)
+		return err
+	})
+	j.task.writes = order.Series.First
+	j.finish = either(func(err error) { h.tracker.Concluded(a, vm.Stored{}, err.Error()) }, func() {
+		w.truth.instants[stored.Sum] = held
+		h.tracker.Concluded(a, stored, "")
+	})
+}
+
+// An instant is what a disk held when its snapshot began.
+type instant struct {
+	content
+	owner id.Tenant
+}
+
+func (c content) Size() int64 { return int64(len(c)) }
+
+func (c content) ReadData(p []byte, at int64) (bool, error) { return copy(p, c[at:]) > 0, nil }
+
+func (c *content) load(ctx context.Context, r *repository.Repository, ref vm.SnapshotRef) error {
+	snapshot, err := r.Snapshot(ctx, ref)
+	if err != nil {
+		return err
+	}
+	for chunk, err := range snapshot.Chunks(ctx) {
+		if err != nil {
+			return err
+		}
+		copy(c[chunk.At:], chunk.Data)
+	}
+	return nil
+}
+
+// commitRestored is the first moment at which the disk that a restore replaces may go.
+func (h *host) commitRestored(want *assignment, disk *vm.DiskSpec, read content) {
+	truth, f := &h.w.truth, h.volume().folders[disk.ID]
+	taken := truth.instants[disk.Snapshot.Manifest.Sum]
+	if read != taken.content {
+		h.w.fail(SnapshotsWhole, "%s makes %s of other bytes than its snapshot's", h.name, disk.ID)
+	}
+	f.Blank, f.Generation, f.SizeMiB = false, 1, disk.SizeMiB
+	f.owner, f.last = taken.owner, &write{epoch: want.epoch, content: read, restored: true}
+	truth.latest[f.Disk] = f.last
+	if disk.State == vm.DiskStaged {
+		h.w.saw("a disk is restored", disk.ID)
+		truth.erasable[want.Spec(disk.VM).Disk] = true
+	} else {
+		h.w.saw("a disk is made of a snapshot", disk.ID)
+	}
+}
