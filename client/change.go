@@ -142,6 +142,11 @@ func optionsOf(opts []WriteOption) *writeOptions {
 	return o
 }
 
+func (o *writeOptions) applyTo(r *call) {
+	r.key, r.ifMatch, r.noRetry, r.thread = o.key, o.ifMatch, o.noRetry, cmp.Or(r.thread, new(thread))
+	r.date, r.keepsDate = o.sentAfter, o.sentAfter != nil
+}
+
 // hold is how long one request waits, after so many earlier ones. It is short, so that a slow rollout can be told from a
 // controller that has stopped answering. It grows, so that the changes behind a dead host do not multiply the requests.
 // A wait for VMs is never cut into short ones, since it has no progress to show.
@@ -159,8 +164,7 @@ const firstHold = time.Second
 // the Change is returned even beside an error.
 func (c *Client) write(ctx context.Context, r call, opts []WriteOption) (*Change, error) {
 	o := optionsOf(opts)
-	r.key, r.ifMatch, r.noRetry, r.thread = o.key, o.ifMatch, o.noRetry, cmp.Or(r.thread, new(thread))
-	r.date, r.keepsDate = o.sentAfter, o.sentAfter != nil
+	o.applyTo(&r)
 	next := "?"
 	if strings.Contains(r.path, "?") {
 		next = "&"

@@ -25,6 +25,8 @@ type Quota struct {
 	CPUs            *int `json:"cpus,omitempty"`
 	MemoryMiB       *int `json:"memory_mib,omitempty"`
 	DiskMiB         *int `json:"disk_mib,omitempty" doc:"The sizes of all its VMs' disks."`
+	Snapshots       *int `json:"snapshots,omitempty"`
+	SnapshotMiB     *int `json:"snapshot_mib,omitempty" doc:"The stored data of all its snapshots, each counted whole. One that is being taken counts for its disk's size."`
 	Groups          *int `json:"groups,omitempty"`
 	Rules           *int `json:"rules,omitempty" doc:"In all its groups together."`
 	RulesPerGroup   *int `json:"rules_per_group,omitempty" doc:"Each way."`
@@ -44,6 +46,9 @@ type Usage struct {
 	Rules     int `json:"rules"`
 	Floating  int `json:"floating_addresses"`
 	TextMiB   int `json:"text_mib"`
+
+	Snapshots   int `json:"snapshots"`
+	SnapshotMiB int `json:"snapshot_mib"`
 }
 
 // TenantSpec describes a new tenant.
@@ -83,13 +88,13 @@ func (t *TenantClient) SetQuota(ctx context.Context, q Quota) (*Tenant, error) {
 	return fetch[Tenant](ctx, t.c, call{method: http.MethodPatch, path: t.path + "/quota", in: q})
 }
 
-// Delete deletes the tenant with its groups and tokens, or fails with CodeInUse if it has a VM. Operators only.
+// Delete deletes the tenant with its groups and tokens, or fails with CodeInUse if it has a VM or a snapshot. Operators only.
 // After a retry, or under the caller's idempotency key, the Change names no tenant.
 func (t *TenantClient) Delete(ctx context.Context, opts ...WriteOption) (*Change, error) {
 	return t.c.deleteTenant(ctx, t.path, opts)
 }
 
-// DeleteWithVMs is Delete, but deletes the tenant's VMs and their disks too.
+// DeleteWithVMs is Delete, but deletes the tenant's VMs, their disks and its snapshots too.
 func (t *TenantClient) DeleteWithVMs(ctx context.Context, opts ...WriteOption) (*Change, error) {
 	return t.c.deleteTenant(ctx, t.path+"?with_vms=true", opts)
 }

@@ -51,9 +51,10 @@ type VM struct {
 	GroupNames      []string          `json:"group_names,omitempty" doc:"In the order of groups."`
 	CPUs            int               `json:"cpus"`
 	MemoryMiB       int               `json:"memory_mib"`
-	DiskMiB         int               `json:"disk_mib,omitempty" doc:"Absent if it has no image, or until a host has fetched the image whose size it takes."`
+	DiskMiB         int               `json:"disk_mib,omitempty" doc:"Absent if it has no disk, or until a host has fetched the image whose size it takes."`
 	Image           ImageID           `json:"image,omitempty"`
 	Rescue          *Rescue           `json:"rescue,omitempty" doc:"Present while it is to boot a rescue system in place of its own disk."`
+	FromSnapshot    SnapshotID        `json:"from_snapshot,omitempty" doc:"The one that it was created from, in place of an image. It may have been deleted since."`
 	Labels          map[string]string `json:"labels,omitempty"`
 	Zone            string            `json:"zone,omitempty" doc:"That of its host."`
 	ZoneRequired    bool              `json:"zone_required,omitempty" doc:"It has asked for that zone, and so is never moved out of it."`
@@ -67,19 +68,20 @@ type VM struct {
 
 // VMSpec describes a new VM. Every field has a default.
 type VMSpec struct {
-	Name        string            `json:"name,omitempty"`
-	Groups      []GroupID         `json:"groups,omitzero" doc:"Absent means the group named default."`
-	CPUs        int               `json:"cpus,omitempty"`
-	MemoryMiB   int               `json:"memory_mib,omitempty"`
-	DiskMiB     int               `json:"disk_mib,omitempty" doc:"Only with an image. Absent means the size of the disk in that."`
-	Labels      map[string]string `json:"labels,omitempty"`
-	Image       ImageID           `json:"image,omitempty"`
-	SSHKeys     []string          `json:"ssh_keys,omitempty" doc:"Public keys, or whole files of them: OpenSSH, RFC 4716 or PEM."`
-	UserData    string            `json:"user_data,omitempty" doc:"For cloud-init: text, or base64 of text, bytes or gzip."`
-	Zone        string            `json:"zone,omitempty" doc:"The zone that it must be in. Absent means any."`
-	SpreadGroup string            `json:"spread_group,omitempty" doc:"A name of your choice. VMs that have the same one never share a host."`
-	SpreadOver  SpreadOver        `json:"spread_over,omitempty" enum:"hosts,zones" doc:"With zones, they never share a zone either. Absent means hosts. All the VMs of a group must say the same."`
-	Host        HostID            `json:"host,omitempty" doc:"Operators only: where to place it."`
+	Name         string            `json:"name,omitempty"`
+	Groups       []GroupID         `json:"groups,omitzero" doc:"Absent means the group named default."`
+	CPUs         int               `json:"cpus,omitempty"`
+	MemoryMiB    int               `json:"memory_mib,omitempty"`
+	DiskMiB      int               `json:"disk_mib,omitempty" doc:"Only with an image or a snapshot. Absent means the size of the disk in that."`
+	Labels       map[string]string `json:"labels,omitempty"`
+	Image        ImageID           `json:"image,omitempty"`
+	FromSnapshot SnapshotID        `json:"from_snapshot,omitempty" doc:"In place of an image: a snapshot to make its disk of."`
+	SSHKeys      []string          `json:"ssh_keys,omitempty" doc:"Public keys, or whole files of them: OpenSSH, RFC 4716 or PEM."`
+	UserData     string            `json:"user_data,omitempty" doc:"For cloud-init: text, or base64 of text, bytes or gzip."`
+	Zone         string            `json:"zone,omitempty" doc:"The zone that it must be in. Absent means any."`
+	SpreadGroup  string            `json:"spread_group,omitempty" doc:"A name of your choice. VMs that have the same one never share a host."`
+	SpreadOver   SpreadOver        `json:"spread_over,omitempty" enum:"hosts,zones" doc:"With zones, they never share a zone either. Absent means hosts. All the VMs of a group must say the same."`
+	Host         HostID            `json:"host,omitempty" doc:"Operators only: where to place it."`
 }
 
 // VMPatch alters the fields that are set.

@@ -96,6 +96,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "VMs that are to run cannot be started: {{ $value }}. `palisade host failed-vms` lists them, with the reasons."
+      - alert: PalisadeSnapshotRepositoryUnreachable
+        expr: max(palisade_hosts_without_snapshot_repository and on (instance) palisade_is_leader == 1) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Hosts that can take or restore no snapshot: {{ $value }}. `palisade snapshot-repository show` says why."
       - alert: PalisadeVMsCrashed
         # A guest that powers itself off counts too, and its tenant may leave it so. Hence only a rise is raised.
         expr: >-

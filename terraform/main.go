@@ -122,5 +122,6 @@ func (palisade) DataSources(context.Context) []func() datasource.DataSource {
 func (palisade) Resources(context.Context) []func() resource.Resource {
 	return []func() resource.Resource{
 		newResource[group]("group"), newResource[ruleSet]("rules"), newResource[vm]("vm"), newResource[floatingAddress]("floating_address"),
+		newResource[snapshot]("snapshot"),
 	}
 }

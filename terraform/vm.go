@@ -36,6 +36,7 @@ type vm struct {
 	Stopped   types.Bool   `tfsdk:"stopped"`
 	State     types.String `tfsdk:"state"`
 	Image     types.String `tfsdk:"image"`
+	Snapshot  types.String `tfsdk:"from_snapshot"`
 	SSHKeys   types.List   `tfsdk:"ssh_keys"`
 	UserData  types.String `tfsdk:"user_data"`
 
@@ -76,6 +77,8 @@ func (*vm) schema() schema.Schema {
 			"ssh_keys":  schema.ListAttribute{ElementType: types.StringType, Optional: true, Description: "Public keys, or whole files of them. " + replaces},
 			"user_data": schema.StringAttribute{Optional: true, Sensitive: true, Description: "Text, or gzip in base64. " + replaces},
 
+			"from_snapshot": schema.StringAttribute{Optional: true, Description: "In place of an image, the id of a snapshot to make its disk of. " + replaces},
+
 			"zone":         schema.StringAttribute{Optional: true, Description: "The zone that it must be in. One that it is not in replaces the VM, and its disk."},
 			"spread_group": schema.StringAttribute{Optional: true, Description: "VMs that have the same one never share a host. A change moves nothing, and is refused unless the VM's host suits it."},
 			"spread_over":  schema.StringAttribute{Optional: true, Description: "What the VMs of the spread group never share: hosts, which is the default, or zones."},
@@ -109,7 +112,7 @@ func (v *vm) spec() *client.VMSpec {
 	return &client.VMSpec{
 		Name: v.Name.ValueString(), Groups: v.groups(), CPUs: int(v.CPUs.ValueInt64()), MemoryMiB: int(v.MemoryMiB.ValueInt64()), Labels: textsByKey(v.Labels),
 		Image: client.ImageID(v.Image.ValueString()), DiskMiB: int(v.DiskMiB.ValueInt64()), SSHKeys: seed.SSHKeys, UserData: seed.UserData,
-		Zone: v.Zone.ValueString(), SpreadGroup: v.spread().Group, SpreadOver: v.spread().Over,
+		FromSnapshot: client.SnapshotID(v.Snapshot.ValueString()), Zone: v.Zone.ValueString(), SpreadGroup: v.spread().Group, SpreadOver: v.spread().Over,
 	}
 }
 
@@ -221,6 +224,7 @@ func (v *vm) read(ctx context.Context, c *call) error {
 	v.Stopped, v.State, v.GroupIDs = types.BoolValue(held.Stopped), types.StringValue(string(held.State)), setOf(held.Groups)
 	warnOfState(c, held)
 	v.Image, v.Zone = foldedText(v.Image, string(held.Image)), foldedText(v.Zone, held.Zone)
+	v.Snapshot = foldedText(v.Snapshot, string(held.FromSnapshot))
 	if !held.ZoneRequired {
 		v.Zone = types.StringNull()
 	}

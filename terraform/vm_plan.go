@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/seed"
 )
 
@@ -21,6 +22,9 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 	v.Unsettled = types.SetNull(types.StringType)
 	if !v.Name.IsUnknown() && strings.TrimSpace(v.Name.ValueString()) == "" {
 		return errors.New("the VM's name is empty")
+	}
+	if _, isID := id.ParseSnapshot(v.Snapshot.ValueString()); !isID && !v.Snapshot.IsNull() && !v.Snapshot.IsUnknown() {
+		return errors.New("from_snapshot takes a snapshot's id, since its name can pass to another: `palisade snapshot list` shows both")
 	}
 	if err := v.checkPlacement(); err != nil {
 		return err
@@ -41,6 +45,7 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 		return nil
 	}
 	p.replaceIf(v.Image.IsUnknown() || fold.Text(v.Image.ValueString()) != fold.Text(was.Image.ValueString()), "image")
+	p.replaceIf(v.Snapshot.IsUnknown() || fold.Text(v.Snapshot.ValueString()) != fold.Text(was.Snapshot.ValueString()), "from_snapshot")
 	if err := cmp.Or(v.planSeed(ctx, p, was), v.planZone(ctx, p, was)); err != nil {
 		return err
 	}
@@ -117,7 +122,7 @@ func (v *vm) knownSpec(ctx context.Context, p *planning) *client.VMSpec {
 	var size types.Int64 // a replacement does not inherit the size that the old disk has come to
 	p.diagnostics.Append(p.config.GetAttribute(ctx, path.Root("disk_mib"), &size)...)
 	spec.DiskMiB = int(size.ValueInt64())
-	if v.Image.IsUnknown() {
+	if v.Image.IsUnknown() || v.Snapshot.IsUnknown() {
 		spec.DiskMiB = 0
 	}
 	spec.Groups = slices.DeleteFunc(spec.Groups, func(ref client.GroupID) bool { return p.groupNames.has(string(ref)) })
@@ -162,7 +167,8 @@ func (v *vm) checkReplacement(ctx context.Context, p *planning, old client.VMID)
 
 // sureRefusal knows that no resource makes an image or a zone, and that nothing makes room for a VM that alone is over a quota.
 func (v *vm) sureRefusal(p *planning, err error) error {
-	if e, ok := errors.AsType[*client.Error](err); ok && (strings.HasSuffix(e.Field, ".image") || strings.HasSuffix(e.Field, ".zone") && e.Code == client.CodeNotFound) {
+	if e, ok := errors.AsType[*client.Error](err); ok && (strings.HasSuffix(e.Field, ".image") || strings.HasSuffix(e.Field, ".from_snapshot") ||
+		strings.HasSuffix(e.Field, ".zone") && e.Code == client.CodeNotFound) {
 		return err
 	}
 	if *p.quota.VMs == 0 || int(v.CPUs.ValueInt64()) > *p.quota.CPUs || int(v.MemoryMiB.ValueInt64()) > *p.quota.MemoryMiB || int(v.DiskMiB.ValueInt64()) > *p.quota.DiskMiB {

@@ -21,7 +21,7 @@ func diskExport() *cobra.Command {
 	var kept bool
 	cmd := Command("export VM FILE", "Save the disk of a stopped VM as one qcow2 file; - is standard output", func(s *Session, args []string) error {
 		var length int64
-		err := writeWhole(s, args[1], func(file io.Writer) error {
+		err := WriteWhole(s.Command, args[1], func(file io.Writer) error {
 			to := meteredFile{file, newMeter(s, "exporting", "", 0)}
 			defer func() { to.meter.end(); length = to.meter.done }()
 			if kept {
@@ -49,14 +49,14 @@ func (f meteredFile) Expect(length int64) { f.meter.total = length }
 
 func (f meteredFile) Write(p []byte) (int, error) { return io.MultiWriter(f.file, f.meter).Write(p) }
 
-// writeWhole replaces a file only once the new one is whole and synced, so a failed export never costs the one before.
+// WriteWhole replaces a file only once the new one is whole and synced, so a failed export never costs the one before.
 // Anything but a plain file, such as a pipe, is written in place.
-func writeWhole(s *Session, path string, write func(io.Writer) error) error {
+func WriteWhole(cmd *cobra.Command, path string, write func(io.Writer) error) error {
 	if path == "-" {
-		if out, ok := s.OutOrStdout().(*os.File); ok && term.IsTerminal(int(out.Fd())) {
+		if out, ok := cmd.OutOrStdout().(*os.File); ok && term.IsTerminal(int(out.Fd())) {
 			return errors.New("standard output is a terminal: give a file, or a pipe")
 		}
-		return write(s.OutOrStdout())
+		return write(cmd.OutOrStdout())
 	}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		special, err := os.OpenFile(path, os.O_WRONLY, 0)

@@ -51,9 +51,9 @@ func New(more ...func(root *cobra.Command)) *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
-	section(tenantSection, "Within a tenant:", vmCommand(), zoneCommand(), diskCommand(), floatingCommand(), groupCommand(), ruleCommand(), ruleSetCommand(), memberCommand(), applyCommand(), exportCommand(),
+	section(tenantSection, "Within a tenant:", vmCommand(), zoneCommand(), diskCommand(), snapshotCommand(), floatingCommand(), groupCommand(), ruleCommand(), ruleSetCommand(), memberCommand(), applyCommand(), exportCommand(),
 		explainCommand(), searchCommand(), auditCommand(), waitCommand(), tokenCommand(), rawCommand())
-	section(OperatorSection, "For operators:", statusCommand(), tenantCommand(), hostCommand(), poolCommand(), networkCommand(), ownerCommand(), reviewCommand(), imageCommand())
+	section(OperatorSection, "For operators:", statusCommand(), tenantCommand(), hostCommand(), poolCommand(), networkCommand(), ownerCommand(), reviewCommand(), imageCommand(), repositoryCommand())
 	for _, add := range more {
 		add(root)
 	}

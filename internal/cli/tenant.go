@@ -62,7 +62,9 @@ type limit struct {
 	used       any
 }
 
-func (l limit) isSize() bool { return l.flag == "memory" || l.flag == "disk" }
+func (l limit) isSize() bool {
+	return l.flag == "memory" || l.flag == "disk" || l.flag == "snapshot-data"
+}
 
 func limitsOf(q *client.Quota, u client.Usage) []limit {
 	return []limit{
@@ -70,6 +72,8 @@ func limitsOf(q *client.Quota, u client.Usage) []limit {
 		{"cpus", "CPUs", &q.CPUs, u.CPUs},
 		{"memory", "memory, in MiB or such as 64G", &q.MemoryMiB, u.MemoryMiB},
 		{"disk", "disk, in MiB or such as 2T", &q.DiskMiB, u.DiskMiB},
+		{"snapshots", "snapshots", &q.Snapshots, u.Snapshots},
+		{"snapshot-data", "data in snapshots, in MiB or such as 2T", &q.SnapshotMiB, u.SnapshotMiB},
 		{"groups", "groups", &q.Groups, u.Groups},
 		{"rules", "rules", &q.Rules, u.Rules},
 		{"floating", "floating addresses", &q.Floating, u.Floating},
@@ -125,6 +129,6 @@ func tenantDelete() *cobra.Command {
 			return change, err
 		})
 	})
-	cmd.Flags().BoolVar(&withVMs, "with-vms", false, "delete its VMs too")
+	cmd.Flags().BoolVar(&withVMs, "with-vms", false, "delete its VMs and its snapshots too")
 	return cmd
 }

@@ -19,7 +19,7 @@ func vmCommand() *cobra.Command {
 		return editCommand(name+" VM...", short, func(_ *Session, args []string) ([]client.Edit, error) { return each(args, edit), nil })
 	}
 	cmd := parent("vm", "Create, run and delete VMs",
-		vmCreate(), vmList(), vmShow(), vmUpdate(), vmSpreadGroups(), vmMove(), vmMoves(), vmConsole(), vmConsoleLog(), vmRescue(), vmUnrescue(), vmProbe(), vmDrops(),
+		vmCreate(), vmList(), vmShow(), vmUpdate(), vmSpreadGroups(), vmMove(), vmMoves(), vmRestore(), vmConsole(), vmConsoleLog(), vmRescue(), vmUnrescue(), vmProbe(), vmDrops(),
 		action("start", "Start VMs", func(v client.VMID) client.Edit { return client.Edit{StartVM: v} }),
 		vmPower("stop", "Shut VMs down, keeping their addresses and disks", func(v client.VMID) client.Edit { return client.Edit{StopVM: v} }),
 		vmPower("reboot", "Shut VMs down and start them again", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} }),
@@ -91,9 +91,10 @@ func vmCreate() *cobra.Command {
 	f.StringSliceVarP(&groups, "group", "g", nil, `its groups (default: the group named default; "" for none)`)
 	f.IntVar(&spec.CPUs, "cpus", 0, "virtual CPUs (default 1)")
 	f.Var((*mebibytes)(&spec.MemoryMiB), "memory", "memory, in MiB or such as 8G (default 512)")
-	f.Var((*mebibytes)(&spec.DiskMiB), "disk", "the size of its disk, in MiB or such as 40G (default: that of its image)")
+	f.Var((*mebibytes)(&spec.DiskMiB), "disk", "the size of its disk, in MiB or such as 40G (default: that of its image or snapshot)")
 	f.VarP(&labels, "label", "l", "labels, as key=value")
 	f.StringVar((*string)(&spec.Image), "image", "", "the image to boot")
+	f.StringVar((*string)(&spec.FromSnapshot), "from-snapshot", "", "a `snapshot` to make its disk of, in place of an image")
 	f.StringArrayVar(&keyFiles, "ssh-key", nil, "a `file` of public keys: OpenSSH, RFC 4716 or PEM")
 	f.StringVar(&userDataFile, "user-data", "", "a `file` for cloud-init, which may be in gzip or base64")
 	f.StringVar(&spec.Zone, "zone", "", "the zone that it must be in (default: any)")
@@ -221,7 +222,10 @@ func vmShow() *cobra.Command {
 			t.Row("groups", strings.Join(v.GroupNames, ", "))
 			t.Row("size", fmt.Sprintf("%d CPUs, %d MiB", v.CPUs, v.MemoryMiB))
 			t.Row("image", v.Image)
-			if v.Image != "" {
+			if v.FromSnapshot != "" {
+				t.Row("from snapshot", v.FromSnapshot)
+			}
+			if v.Image != "" || v.FromSnapshot != "" {
 				t.Row("disk", diskSize(v.DiskMiB))
 			}
 			if v.Rescue != nil {

@@ -51,27 +51,42 @@ func each[T ~string](args []string, edit func(T) client.Edit) []client.Edit {
 	return edits
 }
 
-// write runs a write with the command's flags and a progress line, and prints what became of it.
-func (s *Session) write(do func(context.Context, []client.WriteOption) (*client.Change, error)) error {
+// withWriteFlags runs work as the flags of a writeCommand say.
+func (s *Session) withWriteFlags(work func(context.Context, []client.WriteOption) error) error {
 	timeout, _ := s.Flags().GetDuration("timeout")
 	if timeout <= 0 {
 		return errors.New("--timeout must be more than zero; --no-wait returns at commit")
 	}
 	ctx, cancel := context.WithTimeout(s.Context(), timeout)
 	defer cancel()
-	line := newProgressLine(s)
 	key, _ := s.Flags().GetString("idempotency-key")
-	opts := []client.WriteOption{client.OnProgress(line.show), client.IdempotencyKey(key)}
-	noWait, _ := s.Flags().GetBool("no-wait")
-	if noWait {
+	opts := []client.WriteOption{client.IdempotencyKey(key)}
+	if s.noWait() {
 		opts = append(opts, client.NoWait())
 	}
+	return work(ctx, opts)
+}
+
+func (s *Session) noWait() bool {
+	set, _ := s.Flags().GetBool("no-wait")
+	return set
+}
+
+// write runs a write with the command's flags and a progress line, and prints what became of it.
+func (s *Session) write(do func(context.Context, []client.WriteOption) (*client.Change, error)) error {
+	return s.withWriteFlags(func(ctx context.Context, opts []client.WriteOption) error { return s.follow(ctx, opts, do) })
+}
+
+func (s *Session) follow(ctx context.Context, opts []client.WriteOption, do func(context.Context, []client.WriteOption) (*client.Change, error)) error {
+	line := newProgressLine(s)
+	opts = append(opts, client.OnProgress(line.show))
 
 	began := time.Now()
 	change, err := do(ctx, opts)
 	if change != nil && client.CodeOf(err) == client.CodeAlreadyApplied {
 		fmt.Fprintln(s.ErrOrStderr(), "an earlier attempt made this change; the ids of anything that it created are no longer known")
-		if err = nil; !noWait {
+		err = nil
+		if !s.noWait() {
 			change, err = s.waitForVersion(ctx, change.Tenant, change.Version, change.Epoch, opts)
 		}
 	}

@@ -44,6 +44,9 @@ func AddCommands(root *cobra.Command) {
 	vms, _, err := root.Find([]string{"vm"})
 	cobra.CheckErr(err)
 	vms.AddCommand(vmExecCommand())
+	repository, _, err := root.Find([]string{"snapshot-repository"})
+	cobra.CheckErr(err)
+	repository.AddCommand(repositoryCommands()...)
 }
 
 // serviceFlags are those that both daemons take.

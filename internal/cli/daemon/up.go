@@ -31,7 +31,7 @@ Ctrl-C stops them all; the same command starts them again. In another terminal:
 `
 
 func upCommand() *cobra.Command {
-	var cfg local.Config
+	cfg := local.Config{Snapshots: true}
 	var filter string
 	cmd := &cobra.Command{
 		Use:   "up",

@@ -54,6 +54,8 @@ type Config struct {
 	AgentArgs []string
 	// Pool, if set, is added unless the cluster has an address pool.
 	Pool string
+	// Snapshots gives the cluster a folder for those, unless it has a repository. Dir must then be absolute.
+	Snapshots bool
 }
 
 // Check refuses a shape that cannot be built.
@@ -170,6 +172,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.addPool(ctx, c.cfg.Pool); err != nil {
 		return err
 	}
+	if err := c.setRepository(ctx); err != nil {
+		return err
+	}
 	if err := c.startHosts(ctx); err != nil {
 		return err
 	}
@@ -183,6 +188,22 @@ func (c *Cluster) addPool(ctx context.Context, cidr string) error {
 	if err == nil && len(pools) == 0 && cidr != "" {
 		_, err = c.Client.AddPool(ctx, client.PoolSpec{CIDR: cidr})
 	}
+	return err
+}
+
+// setRepository keeps snapshots in the cluster's folder, unless the operator has named a place.
+func (c *Cluster) setRepository(ctx context.Context) error {
+	if !c.cfg.Snapshots {
+		return nil
+	}
+	if _, err := c.Client.Repository(ctx); client.CodeOf(err) != client.CodeNotFound {
+		return err
+	}
+	dir := c.dir("snapshots")
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	_, err := c.Client.SetRepository(ctx, client.RepositorySpec{Address: dir})
 	return err
 }
 

@@ -205,7 +205,7 @@ func compileVM(v *client.VMSpec) *state.CreateVM {
 	return &state.CreateVM{
 		Name: v.Name, Size: state.Size{CPUs: v.CPUs, MemoryMiB: v.MemoryMiB}, Labels: v.Labels,
 		Groups: groupRefs(v.Groups), NoGroups: v.Groups != nil && len(v.Groups) == 0,
-		Image: string(v.Image), DiskMiB: v.DiskMiB, SSHKeys: v.SSHKeys, UserData: v.UserData, Zone: v.Zone,
+		Image: string(v.Image), Snapshot: snapshotRef(v.FromSnapshot), DiskMiB: v.DiskMiB, SSHKeys: v.SSHKeys, UserData: v.UserData, Zone: v.Zone,
 	}
 }
 

@@ -126,19 +126,29 @@ func (s *Server) updateHost(ctx context.Context, in *struct {
 	return s.hostAfterWrite(ctx, h, result.Version)
 }
 
-// storeProblems names the hosts that can start no new guest, together where they have one cause.
-func storeProblems(st *state.State, fleet rollout.Overview) (problems []string) {
+func storeProblems(st *state.State, fleet rollout.Overview) []string {
+	return problemsByCause(st, fleet, "no new guest can start", func(h *state.Host) string {
+		cause := h.StoreProblem()
+		if cause != "" && h.Store.Lost {
+			cause += " (mount it; if it is gone for good, run `palisade host update HOST --accept-store`)"
+		}
+		return cause
+	})
+}
+
+// problemsByCause names the live hosts on which something fails, together where they have one cause.
+func problemsByCause(st *state.State, fleet rollout.Overview, what string, causeOn func(*state.Host) string) (problems []string) {
 	const causesShown = 5
 	var causes []string
 	hosts := map[string][]string{}
 	for _, h := range fleet.Hosts {
 		record, _ := st.Host(h.Host)
-		cause := record.StoreProblem()
-		if cause == "" || !record.Live {
+		if !record.Live {
 			continue
 		}
-		if record.Store.Lost {
-			cause += " (mount it; if it is gone for good, run `palisade host update HOST --accept-store`)"
+		cause := causeOn(&record)
+		if cause == "" {
+			continue
 		}
 		if hosts[cause] == nil {
 			causes = append(causes, cause)
@@ -148,13 +158,13 @@ func storeProblems(st *state.State, fleet rollout.Overview) (problems []string) 
 	var others []string
 	for i, cause := range causes {
 		if i < causesShown {
-			problems = append(problems, fmt.Sprintf("no new guest can start on %s: %s", firstFew(hosts[cause]), cause))
+			problems = append(problems, fmt.Sprintf("%s on %s: %s", what, firstFew(hosts[cause]), cause))
 		} else {
 			others = append(others, hosts[cause]...)
 		}
 	}
 	if others != nil {
-		problems = append(problems, fmt.Sprintf("no new guest can start on %s either: `palisade host show` says why", firstFew(others)))
+		problems = append(problems, fmt.Sprintf("%s on %s either, for other causes", what, firstFew(others)))
 	}
 	return problems
 }

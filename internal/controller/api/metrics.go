@@ -201,5 +201,6 @@ func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
 	g.backend.Peek(func(st *state.State) {
 		zoneGauges(describeZones(st, fleet, describeControllers(st, cluster)), gauge)
 		slowHostGauges(st, gauge)
+		snapshotGauges(st, fleet, gauge)
 	})
 }

@@ -183,6 +183,7 @@ func (s *Server) routes() {
 	s.diskRoutes()
 	s.diskStreamRoutes()
 	s.moveRoutes()
+	s.snapshotRoutes()
 	s.poolRoutes()
 	s.networkRoutes()
 	s.floatingRoutes()

@@ -135,6 +135,7 @@ func (s *Server) checkCluster() client.Status {
 			unreviewed := st.Unreviewed()
 			out.OldTokens = unreviewed.OldTokens
 			out.Problems = slices.Concat(out.Problems, reviewProblems(unreviewed), certificateProblems(st, fleet, s.backend.Time()), hostProblems(st, fleet), slowHostProblems(st), storeProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out))
+			out.Problems = append(out.Problems, describeRepository(st, fleet).Problems...)
 			out.Zones = describeZones(st, fleet, out.Controllers)
 			out.Problems = append(out.Problems, zoneProblems(out.Zones)...)
 		}

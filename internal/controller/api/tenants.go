@@ -31,14 +31,14 @@ func (s *Server) tenantRoutes() {
 			InTenant
 			Keyed
 			Waiting
-			WithVMs bool `query:"with_vms" doc:"Delete its VMs and their disks too. Without this, a tenant that has a VM is refused with in_use."`
+			WithVMs bool `query:"with_vms" doc:"Delete its VMs, their disks and its snapshots too. Without this, a tenant that has a VM or a snapshot is refused with in_use."`
 			IfEmpty bool `query:"if_empty" deprecated:"true" doc:"This is the default."`
 		}) (*reply[client.Change], error) {
 			tenant := callerOf(ctx).tenant
 			out, err := s.commit(ctx, in.Waiting, &state.Command{DeleteTenant: &state.DeleteTenant{Tenant: tenant, IfEmpty: in.IfEmpty || !in.WithVMs}},
 				func(*state.Result) (goal, []client.EditResult) { return goal{tenant: tenant}, nil })
 			if e, ok := errors.AsType[*state.Error](err); ok && e.Code == state.CodeInUse {
-				return nil, fail(client.CodeInUse, e.Field, "%s: to delete them and their disks too, set with_vms", e.Message)
+				return nil, fail(client.CodeInUse, e.Field, "%s: to delete its VMs, their disks and its snapshots too, set with_vms", e.Message)
 			}
 			return out, err
 		})
@@ -53,6 +53,7 @@ func (s *Server) createTenant(ctx context.Context, in *struct {
 	}
 	quotas := patchOf(in.Body.Quota).Over(state.DefaultQuotas())
 	quotas.DiskMiB = in.Body.Quota.DiskMiB
+	quotas.Snapshots, quotas.SnapshotMiB = in.Body.Quota.Snapshots, in.Body.Quota.SnapshotMiB
 	result, err := s.submit(ctx, &state.Command{CreateTenant: &state.CreateTenant{Name: in.Body.Name, Quotas: &quotas}})
 	if err != nil {
 		return nil, err
@@ -65,7 +66,8 @@ func (s *Server) setQuota(ctx context.Context, in *struct {
 	Keyed
 	Body client.Quota
 }) (*reply[client.Tenant], error) {
-	result, err := s.submit(ctx, &state.Command{SetQuotas: &state.SetQuotas{Tenant: callerOf(ctx).tenant, Patch: patchOf(in.Body), PatchDiskMiB: in.Body.DiskMiB}})
+	result, err := s.submit(ctx, &state.Command{SetQuotas: &state.SetQuotas{Tenant: callerOf(ctx).tenant, Patch: patchOf(in.Body), PatchDiskMiB: in.Body.DiskMiB,
+		PatchSnapshots: in.Body.Snapshots, PatchSnapshotMiB: in.Body.SnapshotMiB}})
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +103,9 @@ func describeTenant(st *state.State, t state.Tenant) client.Tenant {
 			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,
 			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,
 			Floating: new(q.FloatingLimit()), TextMiB: new(q.TextLimit()), DiskMiB: new(q.DiskLimit()),
+			Snapshots: new(q.SnapshotLimit()), SnapshotMiB: new(q.SnapshotMiBLimit()),
 		},
-		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, DiskMiB: u.DiskMiB, Groups: u.Groups, Rules: u.Rules, Floating: u.Floating, TextMiB: u.TextMiB()},
+		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, DiskMiB: u.DiskMiB, Snapshots: u.Snapshots, SnapshotMiB: u.SnapshotMiB,
+			Groups: u.Groups, Rules: u.Rules, Floating: u.Floating, TextMiB: u.TextMiB()},
 	}
 }

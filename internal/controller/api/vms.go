@@ -166,6 +166,9 @@ func (c *caller) describeVM(st *state.State, v *state.VM) client.VM {
 	if seen.Sighting.Ago > 0 {
 		out.HeardAgoMS = new(seen.Sighting.Ago.Milliseconds())
 	}
+	if v.Snapshot != 0 {
+		out.FromSnapshot = client.SnapshotID(v.Snapshot.String())
+	}
 	if v.Floating != 0 {
 		out.FloatingAddress, out.FloatingPending = v.Floating.String(), st.Moving(st.FindFloating(v.Floating))
 	}

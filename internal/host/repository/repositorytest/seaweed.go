@@ -2,6 +2,7 @@
 package repositorytest
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -58,7 +59,7 @@ func Seaweed(t testing.TB) vm.Location {
 	return vm.Location{Address: "http://" + address + "/snapshots/a/prefix", AccessKey: accessKey, SecretKey: secretKey}
 }
 
-// makeBucket returns once the server stores objects.
+// makeBucket returns once the server stores large objects. It takes small ones some seconds earlier.
 func makeBucket(ctx context.Context, address, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
@@ -68,7 +69,7 @@ func makeBucket(ctx context.Context, address, name string) error {
 	}
 	for ; ; time.Sleep(100 * time.Millisecond) {
 		_ = client.MakeBucket(ctx, name, minio.MakeBucketOptions{}) // The next call shows whether it is there.
-		_, err := client.PutObject(ctx, name, "ready", strings.NewReader("yes"), 3, minio.PutObjectOptions{})
+		_, err := client.PutObject(ctx, name, "ready", bytes.NewReader(make([]byte, 1<<20)), 1<<20, minio.PutObjectOptions{})
 		if err == nil || ctx.Err() != nil {
 			return err
 		}

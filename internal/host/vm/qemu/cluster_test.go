@@ -79,15 +79,21 @@ func startHosts(t *testing.T, hosts int) *cluster {
 		}
 	})
 
-	listener, err := net.Listen("tcp", netip.AddrPortFrom(namespace.HubAddr(200), 0).String())
-	must(t, err)
-	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := c.serveHosts(func(w http.ResponseWriter, r *http.Request) {
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(image))
-	})}
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(func() { server.Close() })
-	c.run("", fmt.Sprintf("image add tiny http://%s/tiny.qcow2 %x", listener.Addr(), sha256.Sum256(image)))
+	})
+	c.run("", fmt.Sprintf("image add tiny http://%s/tiny.qcow2 %x", server, sha256.Sum256(image)))
 	return c
+}
+
+// serveHosts returns an address that every host reaches.
+func (c *cluster) serveHosts(handle http.HandlerFunc) string {
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(namespace.HubAddr(200), 0).String())
+	must(c.t, err)
+	server := &http.Server{Handler: handle}
+	go func() { _ = server.Serve(listener) }()
+	c.t.Cleanup(func() { server.Close() })
+	return listener.Addr().String()
 }
 
 func (c *cluster) try(input, line string) (string, error) {

@@ -1,0 +1,167 @@
+package api
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// InSnapshot is the input of the routes about one snapshot.
+type InSnapshot struct {
+	InTenant
+	Snapshot client.SnapshotID `path:"snapshot" doc:"An id or a name."`
+}
+
+func (s *Server) snapshotRoutes() {
+	const all, one = tenantPath + "/snapshots", tenantPath + "/snapshots/{snapshot}"
+	route(s, op("list-snapshots", "GET "+all, members, "List snapshots"), s.listSnapshots)
+	route(s, op("get-snapshot", "GET "+one, members, "Read a snapshot"), s.getSnapshot)
+	route(s, op("create-snapshot", "POST "+all, members, "Begin a snapshot of a VM's disk; it is done once it reads as ready"), s.createSnapshot)
+	route(s, op("delete-snapshot", "DELETE "+one, members, "Delete a snapshot; it reads as deleting until its data is gone"), s.deleteSnapshot)
+	route(s, op("restore-vm", "POST "+tenantPath+"/vms/{vm}/restore", members, "Replace the disk of a stopped or failed VM with one made of a snapshot"), s.restoreVM)
+	route(s, op("get-snapshot-repository", "GET /v1/snapshot-repository", operators, "Say where snapshots are kept, and whether hosts reach that"), s.getRepository)
+	route(s, op("set-snapshot-repository", "PUT /v1/snapshot-repository", operators, "Name the bucket or the folder for snapshots, or give it new keys"), s.setRepository)
+}
+
+func snapshotRef(ref client.SnapshotID) state.SnapshotRef {
+	if s, ok := id.ParseSnapshot(string(ref)); ok {
+		return state.SnapshotRef{ID: s}
+	}
+	return state.SnapshotRef{Name: cmp.Or(fold.Text(ref), string(ref))} // Blanks must not pass for no snapshot.
+}
+
+func describeSnapshot(s *state.DiskSnapshot) client.Snapshot {
+	return client.Snapshot{
+		ID: client.SnapshotID(s.ID.String()), Tenant: client.TenantID(s.Tenant.String()), Name: s.Name,
+		State: client.SnapshotState(s.State.String()), Problem: s.Problem, VM: client.VMID(s.VM.String()), VMName: s.VMName,
+		SizeMiB: s.SizeMiB, StoredBytes: s.Stored.Bytes, SentBytes: s.Stored.SentBytes, Created: s.Created.Time(),
+	}
+}
+
+func (s *Server) listSnapshots(ctx context.Context, in *struct {
+	InTenant
+	Paged
+	VM client.VMID `query:"vm" maxLength:"100" doc:"Only those of this VM. A name also matches those of the VMs that had it then."`
+}) (*reply[client.Page[client.Snapshot]], error) {
+	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Snapshot], error) {
+		of := vmRef(in.VM)
+		if v := st.VM(c.tenant, of); v != nil {
+			of.ID = v.ID
+		}
+		keep := func(s *state.DiskSnapshot) bool {
+			return in.VM == "" || s.VM == of.ID || fold.Text(s.VMName) == of.Name
+		}
+		return page(c, st, st.DiskSnapshots(c.tenant, in.last, in.Limit, keep), describeSnapshot), nil
+	})
+}
+
+func (s *Server) getSnapshot(ctx context.Context, in *InSnapshot) (*reply[client.Snapshot], error) {
+	return view(ctx, s, func(st *state.State, c *caller) (client.Snapshot, error) {
+		if found := st.DiskSnapshot(c.tenant, snapshotRef(in.Snapshot)); found != nil {
+			return describeSnapshot(found), nil
+		}
+		return client.Snapshot{}, missing("snapshot", string(in.Snapshot))
+	})
+}
+
+func (s *Server) createSnapshot(ctx context.Context, in *struct {
+	InTenant
+	Keyed
+	Body client.SnapshotSpec
+}) (*reply[client.Snapshot], error) {
+	return s.writeSnapshot(ctx, &state.Command{CreateSnapshot: &state.CreateSnapshot{Tenant: callerOf(ctx).tenant, VM: vmRef(in.Body.VM), Name: in.Body.Name}})
+}
+
+func (s *Server) deleteSnapshot(ctx context.Context, in *struct {
+	InSnapshot
+	Keyed
+}) (*reply[client.Snapshot], error) {
+	return s.writeSnapshot(ctx, &state.Command{DeleteSnapshot: &state.DeleteSnapshot{Tenant: callerOf(ctx).tenant, Snapshot: snapshotRef(in.Snapshot)}})
+}
+
+// writeSnapshot answers with the command's snapshot as it is now. Of one that is gone already, only the id is known.
+func (s *Server) writeSnapshot(ctx context.Context, cmd *state.Command) (*reply[client.Snapshot], error) {
+	result, err := s.submit(ctx, cmd)
+	if err != nil {
+		return nil, err
+	}
+	tenant, out := callerOf(ctx).tenant, new(reply[client.Snapshot])
+	s.backend.Peek(func(st *state.State) {
+		gone := &state.DiskSnapshot{ID: result.Snapshot, Tenant: tenant, Name: result.Snapshot.String(), State: state.SnapshotDeleting}
+		out.Body = describeSnapshot(cmp.Or(st.DiskSnapshot(tenant, state.SnapshotRef{ID: result.Snapshot}), gone))
+	})
+	return out, nil
+}
+
+func (s *Server) restoreVM(ctx context.Context, in *struct {
+	InTenant
+	InVM
+	Keyed
+	Waiting
+	Body client.SnapshotRestore
+}) (*reply[client.Change], error) {
+	if in.Body.Snapshot == "" {
+		return nil, fail(client.CodeInvalid, "snapshot", "name the snapshot to restore")
+	}
+	return s.commitImport(ctx, in.Waiting, &state.ImportDisk{VM: vmRef(in.VM), Snapshot: snapshotRef(in.Body.Snapshot)})
+}
+
+func (s *Server) getRepository(ctx context.Context, _ *struct{}) (*reply[client.Repository], error) {
+	return view(ctx, s, func(st *state.State, _ *caller) (client.Repository, error) {
+		if st.Repository().Version == 0 {
+			return client.Repository{}, fail(client.CodeNotFound, "", "the cluster has no place for snapshots: name one with `palisade snapshot-repository set`")
+		}
+		return describeRepository(st, s.backend.Fleet()), nil
+	})
+}
+
+func (s *Server) setRepository(ctx context.Context, in *struct {
+	Keyed
+	Body client.RepositorySpec
+}) (*reply[client.Repository], error) {
+	at := vm.Location{Address: in.Body.Address, Region: in.Body.Region, AccessKey: in.Body.AccessKey, SecretKey: vm.Secret(in.Body.SecretKey)}
+	if _, err := s.submit(ctx, &state.Command{SetRepository: &state.SetRepository{Location: at, Accept: in.Body.Accept}}); err != nil {
+		return nil, err
+	}
+	fleet, out := s.backend.Fleet(), new(reply[client.Repository])
+	s.backend.Peek(func(st *state.State) { out.Body = describeRepository(st, fleet) })
+	return out, nil
+}
+
+func describeRepository(st *state.State, fleet rollout.Overview) client.Repository {
+	at := st.Repository().Location
+	out := client.Repository{Address: at.Address, Region: at.Region, AccessKey: at.AccessKey}
+	if at.Address == "" {
+		return out
+	}
+	out.Problems = problemsByCause(st, fleet, "no snapshot can be taken or restored", func(h *state.Host) string {
+		found := st.RepositoryStatus(h)
+		switch {
+		case h.Kind != vm.Guests || h.Store.Lost:
+		case found.Version == 0:
+			out.HostsUnchecked++
+		case found.Problem == "":
+			out.HostsReaching++
+		default:
+			out.HostsFailing++
+			return found.Problem
+		}
+		return ""
+	})
+	return out
+}
+
+func snapshotGauges(st *state.State, fleet rollout.Overview, gauge gaugeFunc) {
+	for in := state.SnapshotCreating; in <= state.SnapshotDeleting; in++ {
+		gauge("snapshots", "Snapshots of all tenants, by state.", float64(st.SnapshotCount(in)), prometheus.Labels{"state": in.String()})
+	}
+	gauge("hosts_without_snapshot_repository", "Hosts that do not reach the snapshot repository.", float64(describeRepository(st, fleet).HostsFailing), nil)
+}
