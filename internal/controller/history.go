@@ -18,16 +18,16 @@ import (
 // recorder feeds the history. Its methods are called as the log calls the machine.
 type recorder struct {
 	*history.Store
-	batch []state.Record
+	batch [][]state.Record
 	peers *http.Client
 }
 
 func (h *recorder) applied(r *replica.Replica, results []replica.Applied) {
 	h.batch = h.batch[:0]
 	for i := range results {
-		h.batch = append(h.batch, results[i].Records...)
+		h.batch = append(h.batch, results[i].Records)
 	}
-	h.Add(r.State().Ledger().Version(), h.batch)
+	h.Add(r.State().Ledger().Version(), h.batch...)
 	clear(h.batch)
 }
 

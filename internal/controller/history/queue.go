@@ -19,8 +19,6 @@ const (
 	flushEvery = time.Second
 	// maxQueued is about how many bytes wait for a disk that hangs or fails. Past that they are given up, and leave a gap.
 	maxQueued = 256 << 20
-	// longRun is about as many records as gather between two flushes while the disk keeps up.
-	longRun = 32 << 10
 	// stallTime is how long records may wait before that is reported.
 	stallTime = 10 * time.Second
 )
@@ -28,7 +26,7 @@ const (
 // run is all records of a range of versions.
 type run struct {
 	after, through id.Version
-	records        []state.Record
+	records        []*state.Record
 	old            bool // the trail of a release before 0.3.0
 }
 
@@ -38,8 +36,6 @@ type queue struct {
 	runs    []run
 	bytes   int
 	applied id.Version
-	// lastRun is how many records the latest run has. The next begins with room for as many, or the applier would copy each several times.
-	lastRun int
 	// loaded is the version of the last snapshot. Until that is written, the gap before it is not known.
 	loaded id.Version
 	// Sync waits for settled, up to which records are durable or given up, to reach wanted.
@@ -49,7 +45,7 @@ type queue struct {
 }
 
 // weigh estimates what so many commands keep in memory, here and in the log, until their records are written.
-func weigh(commands id.Version, records []state.Record) int {
+func weigh(commands id.Version, records []*state.Record) int {
 	bytes := 128*int(min(commands, maxQueued)) + 512*len(records)
 	for i := range records {
 		bytes += 256 * len(records[i].VMs)
@@ -82,8 +78,8 @@ func (q *queue) stalled() bool {
 	return !q.waiting.IsZero() && time.Since(q.waiting) > stallTime
 }
 
-// Add takes the records of all commands since the last call, up to a version. It never waits for the disk.
-func (s *Store) Add(through id.Version, records []state.Record) {
+// Add takes the records of all commands since the last call, up to a version. They must not change afterwards. It never waits for the disk.
+func (s *Store) Add(through id.Version, lists ...[]state.Record) {
 	q := &s.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -91,17 +87,29 @@ func (s *Store) Add(through id.Version, records []state.Record) {
 		q.runs, q.bytes, q.settled = nil, 0, q.applied
 	}
 	if len(q.runs) == 0 {
-		q.runs = append(q.runs, run{after: q.applied, records: make([]state.Record, 0, q.lastRun+q.lastRun/8)})
+		q.runs = append(q.runs, run{after: q.applied})
 	}
 	if q.waiting.IsZero() {
 		q.waiting = time.Now()
 	}
 	last := &q.runs[len(q.runs)-1]
-	last.through, last.records = through, append(last.records, records...)
-	q.lastRun = min(len(last.records), longRun)
-	if q.bytes, q.applied = q.bytes+weigh(through-q.applied, records), through; q.bytes > maxQueued/16 {
+	before := len(last.records)
+	for _, records := range lists {
+		last.records = appendEach(last.records, records)
+	}
+	q.bytes += weigh(through-q.applied, last.records[before:])
+	last.through, q.applied = through, through
+	if q.bytes > maxQueued/16 {
 		s.flushSoon()
 	}
+}
+
+// appendEach refers to the records where they are, since they are large and the applier would have to copy them.
+func appendEach(to []*state.Record, records []state.Record) []*state.Record {
+	for i := range records {
+		to = append(to, &records[i])
+	}
+	return to
 }
 
 // Loaded says that the state has gone to a version by a snapshot. oldTrail is that of state.TakeOldTrail. It never waits for the disk.
@@ -110,7 +118,7 @@ func (s *Store) Loaded(version id.Version, oldTrail []state.Record) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(oldTrail) > 0 {
-		q.runs = append(q.runs, run{through: version, records: oldTrail, old: true})
+		q.runs = append(q.runs, run{through: version, records: appendEach(nil, oldTrail), old: true})
 	}
 	q.runs, q.applied, q.loaded = append(q.runs, run{after: version, through: version}), version, version
 	s.flushSoon()
@@ -203,8 +211,8 @@ func (s *Store) writeRuns() error {
 }
 
 // nextOf returns as much of a run as is to be written at once, so that a backlog makes segments of the usual size.
-func (s *Store) nextOf(r *run) ([]state.Record, id.Version) {
-	fresh, _ := slices.BinarySearchFunc(r.records, s.reached+1, func(r state.Record, v id.Version) int { return cmp.Compare(r.Version, v) })
+func (s *Store) nextOf(r *run) ([]*state.Record, id.Version) {
+	fresh, _ := slices.BinarySearchFunc(r.records, s.reached+1, func(r *state.Record, v id.Version) int { return cmp.Compare(r.Version, v) })
 	records, bytes := r.records[fresh:], 0
 	for i := 1; i < len(records) && !r.old; i++ {
 		if bytes += weigh(0, records[i-1:i]); int64(bytes) > s.fullSegment() && records[i].Version > records[i-1].Version {
@@ -214,7 +222,7 @@ func (s *Store) nextOf(r *run) ([]state.Record, id.Version) {
 	return records, r.through
 }
 
-func (s *Store) write(records []state.Record, through id.Version) error {
+func (s *Store) write(records []*state.Record, through id.Version) error {
 	if s.open == nil {
 		file, err := s.create(fmt.Sprintf(openName, s.reached))
 		if err != nil {

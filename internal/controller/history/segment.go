@@ -72,14 +72,14 @@ func readWriter(file *os.File, after id.Version) (*writer, error) {
 }
 
 // append adds the records up to a version, all or none.
-func (w *writer) append(records []state.Record, through id.Version) error {
+func (w *writer) append(records []*state.Record, through id.Version) error {
 	if w.spared > 0 {
 		return errors.New("the file has a damaged end, which must not be overwritten")
 	}
 	w.frames.Reset()
 	offsets := append(make([]int64, 0, len(records)+1), w.Frames)
 	for i := range records {
-		appendFrame(&w.frames, &records[i])
+		appendFrame(&w.frames, records[i])
 		offsets = append(offsets, w.Frames+int64(w.frames.Len()))
 	}
 	appendFrame(&w.frames, &state.Record{Version: through})
@@ -90,7 +90,7 @@ func (w *writer) append(records []state.Record, through id.Version) error {
 		return err
 	}
 	for i := range records {
-		w.index(&records[i], offsets[i], w.frames.Bytes()[offsets[i]-w.Frames:offsets[i+1]-w.Frames])
+		w.index(records[i], offsets[i], w.frames.Bytes()[offsets[i]-w.Frames:offsets[i+1]-w.Frames])
 	}
 	w.Through, w.Frames = through, w.Frames+int64(w.frames.Len())
 	return nil

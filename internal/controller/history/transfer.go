@@ -153,7 +153,7 @@ func (s *Store) copySegment(temporary string, in io.Reader, want *span) (span, e
 			records = append(records, *r)
 		}
 		if len(records) >= 1024 || left <= 0 {
-			if err := w.append(records, want.Through); err != nil {
+			if err := w.append(appendEach(nil, records), want.Through); err != nil {
 				return span{}, err
 			}
 			records = records[:0]

@@ -121,7 +121,7 @@ func (f *feed) record(l *rollout.Ledger, events *rollout.Events) (backlogs []id.
 			backlogs = append(backlogs, e.Tenant)
 		}
 		if e.Local.Size() > 0 {
-			log.addLocal(e.Version, e.Local)
+			log.addLocal(e.Version, *e.Local)
 		}
 	}
 	return backlogs

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -18,10 +19,9 @@ type prefetcher struct {
 
 type changeAhead struct {
 	*Command
-	actor    *Token
-	tenant   *tenant
-	receipts *queue
-	key      [16]byte
+	actor  *Token
+	tenant *tenant
+	key    [16]byte
 }
 
 type editAhead struct {
@@ -30,6 +30,7 @@ type editAhead struct {
 	vmID    id.VM
 	used    id.Group // whose groupUse changes
 	group   *Group
+	peer    *Group // the one that is used
 	vm      *VM
 	use     *groupUse
 }
@@ -79,20 +80,15 @@ func (p *prefetcher) list(c *Command) {
 }
 
 func (p *prefetcher) readChanges(s *State) {
-	for i := range p.changes {
-		p.changes[i].actor = s.tokens.Get(p.changes[i].Actor)
-	}
-	for i := range p.changes {
-		c := &p.changes[i]
-		c.tenant, c.receipts = s.tenants.Get(c.Change.Tenant), s.receipts.queues[c.Change.Tenant]
-	}
+	cow.GetEach(&s.tokens, p.changes, func(c *changeAhead) TokenID { return c.Actor }, func(c *changeAhead, t *Token) { c.actor = t })
+	cow.GetEach(&s.tenants, p.changes, func(c *changeAhead) id.Tenant { return c.Change.Tenant }, func(c *changeAhead, t *tenant) { c.tenant = t })
 	for _, c := range p.changes {
 		_, seen := s.requests.seen[c.Request.Nonce]
 		p.sum += set(seen)
 	}
 	for _, c := range p.changes {
-		if c.actor != nil && c.tenant != nil && c.receipts != nil {
-			p.sum += int(c.actor.Expires) + int(c.actor.ID) + int(c.tenant.ID) + c.tenant.Quotas.Rules + c.tenant.Usage.Rules + len(c.receipts.marks)
+		if c.actor != nil && c.tenant != nil {
+			p.sum += int(c.actor.Expires) + int(c.actor.ID) + int(c.tenant.ID) + c.tenant.Quotas.Rules + c.tenant.Usage.Rules + len(c.actor.Name) + c.tenant.vmNames.Len() + c.tenant.floating.Len()
 		}
 	}
 	for i := range p.changes {
@@ -103,26 +99,13 @@ func (p *prefetcher) readChanges(s *State) {
 	for _, c := range p.changes {
 		p.sum += int(s.receipts.byKey.get(c.key))
 	}
-	for _, c := range p.changes {
-		if q := c.receipts; q != nil {
-			p.sum += int(q.marks[0].start) + int(q.marks[len(q.marks)-1].start) + int(q.bytes[len(q.bytes)-1])
-		}
-	}
 }
 
 func (p *prefetcher) readEdits(s *State) {
-	for i := range p.edits {
-		p.edits[i].group = s.findGroup(p.edits[i].groupID)
-	}
-	for i := range p.edits {
-		e := &p.edits[i]
-		if e.vmID != 0 {
-			e.vm = s.FindVM(e.vmID)
-		}
-		if e.used != 0 {
-			e.use = s.groupUses.Get(e.used)
-		}
-	}
+	cow.GetEach(&s.groups, p.edits, func(e *editAhead) id.Group { return e.groupID }, func(e *editAhead, g *Group) { e.group = g })
+	cow.GetEach(&s.groups, p.edits, func(e *editAhead) id.Group { return e.used }, func(e *editAhead, g *Group) { e.peer = g })
+	cow.GetEach(&s.vms, p.edits, func(e *editAhead) id.VM { return e.vmID }, func(e *editAhead, v *VM) { e.vm = v })
+	cow.GetEach(&s.groupUses, p.edits, func(e *editAhead) id.Group { return e.used }, func(e *editAhead, u *groupUse) { e.use = u })
 	for _, e := range p.edits {
 		place := rollout.Place{Tenant: e.tenant, Group: e.groupID}
 		if e.group != nil {
@@ -130,6 +113,9 @@ func (p *prefetcher) readEdits(s *State) {
 		}
 		if e.vm != nil {
 			place.Addr, p.sum = e.vm.Addr, p.sum+int(e.vm.ID)+len(e.vm.Quarantines)+len(e.vm.UserData)
+		}
+		if e.peer != nil {
+			p.sum += len(e.peer.Name)
 		}
 		if e.use != nil {
 			p.sum += e.use.referrers.Len()

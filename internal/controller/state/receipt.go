@@ -130,7 +130,7 @@ func (s *State) Outdated(actor *Token, key string, sentAfter *id.Version) *Error
 
 // Answered reports whether an idempotency key has an answer. A frozen copy answers for the present.
 func (s *State) Answered(actor *Token, key string) bool {
-	return s.answered.get(scopedKey(actor, key)) != 0
+	return s.answered.has(scopedKey(actor, key))
 }
 
 // LeavesKeyOpen reports whether the command, having met err (or none), is no answer to its idempotency key.

@@ -13,12 +13,15 @@ type keyIndex [256]struct {
 	versions map[[16]byte]id.Version
 }
 
-// get returns zero for a key that has no receipt.
-func (x *keyIndex) get(key [16]byte) id.Version {
+// get returns zero for a key that has no receipt. Only the applier may call it. It takes no lock, which would keep its cache misses from overlapping.
+func (x *keyIndex) get(key [16]byte) id.Version { return x[key[0]].versions[key] }
+
+// has is for any goroutine.
+func (x *keyIndex) has(key [16]byte) bool {
 	shard := &x[key[0]]
 	shard.Lock()
 	defer shard.Unlock()
-	return shard.versions[key]
+	return shard.versions[key] != 0
 }
 
 func (x *keyIndex) set(key [16]byte, v id.Version) {

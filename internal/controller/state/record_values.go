@@ -5,7 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
-	"maps"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -60,10 +60,18 @@ func joined[T any](list []T) string {
 
 // changedValues lists those that differ, by name.
 func changedValues(was, now values) (changed []Value) {
-	for _, name := range sortedSet(slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(now))) {
-		if was[name] != now[name] {
-			changed = append(changed, Value{Name: name, From: was[name], To: now[name]})
+	names := make([]string, 0, 32)
+	for _, side := range [...]values{was, now} {
+		for name := range side {
+			if was[name] != now[name] {
+				names = append(names, name)
+			}
 		}
+	}
+	names = sortedSet(names)
+	changed = slices.Grow(changed, len(names))
+	for _, name := range names {
+		changed = append(changed, Value{Name: name, From: was[name], To: now[name]})
 	}
 	return changed
 }
@@ -127,12 +135,20 @@ func (s *State) changedVMValues(was, now *VM) []Value {
 	if was == nil || now == nil {
 		return changedValues(s.wholeVMValues(was), s.wholeVMValues(now))
 	}
+	if onlyGroupsDiffer(*was, now) { // as in most changes of a VM, which would be dear to word only to find nothing
+		return nil
+	}
 	values := s.vmValues(now)
 	values.flag(ValueForce, now.Force && now.Boot != was.Boot)
 	if now.Stopped && !was.Stopped && s.offByCrash(now) {
 		values[ValueCrash] = strings.TrimSuffix("it crashed: "+now.Reason, ": ")
 	}
 	return changedValues(s.vmValues(was), values)
+}
+
+func onlyGroupsDiffer(was VM, now *VM) bool {
+	was.Groups, was.Version = now.Groups, now.Version
+	return reflect.DeepEqual(&was, now)
 }
 
 // fingerprints are those that ssh-keygen -l prints.

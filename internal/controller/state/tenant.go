@@ -50,6 +50,13 @@ func (s *tenancy) storeTenant(t Tenant) {
 // editTenant returns a tenant for writing, or nil. What tenants.Get returns may be in a frozen copy too.
 func (s *tenancy) editTenant(target id.Tenant) *tenant { return cow.Edit(&s.tenants, s.gen, target) }
 
+var emptyTenant tenant
+
+// tenantOrNone returns one that owns nothing if there is no such tenant.
+func (s *tenancy) tenantOrNone(target id.Tenant) *tenant {
+	return cmp.Or(s.tenants.Get(target), &emptyTenant)
+}
+
 // Tenant returns a tenant by id.
 func (s *tenancy) Tenant(target id.Tenant) (Tenant, bool) {
 	if t := s.tenants.Get(target); t != nil {

@@ -50,8 +50,8 @@ func (s *tenancy) findGroup(target id.Group) *Group { return s.groups.Get(target
 
 // Group returns one of a tenant's groups, or nil.
 func (s *tenancy) Group(owner id.Tenant, ref GroupRef) *Group {
-	if t := s.tenants.Get(owner); t != nil && ref.ID == 0 {
-		ref.ID = t.groupNames.Get(fold.Text(ref.Name))
+	if ref.ID == 0 {
+		ref.ID = s.tenantOrNone(owner).groupNames.Get(fold.Text(ref.Name))
 	}
 	if g := s.findGroup(ref.ID); g != nil && g.Tenant == owner {
 		return g

@@ -115,8 +115,8 @@ func (s *tenancy) FindVM(target id.VM) *VM { return s.vms.Get(target) }
 
 // VM returns one of a tenant's VMs, or nil.
 func (s *tenancy) VM(owner id.Tenant, ref VMRef) *VM {
-	if t := s.tenants.Get(owner); t != nil && ref.ID == 0 {
-		ref.ID = t.vmNames.Get(fold.Text(ref.Name))
+	if ref.ID == 0 {
+		ref.ID = s.tenantOrNone(owner).vmNames.Get(fold.Text(ref.Name))
 	}
 	if v := s.FindVM(ref.ID); v != nil && v.Tenant == owner {
 		return v

@@ -125,3 +125,22 @@ func BenchmarkMap(b *testing.B) {
 		}
 	})
 }
+
+func TestGetEachAgreesWithGet(t *testing.T) {
+	var m Map[int, int]
+	keys := make([]int, 1000)
+	for size := range keys {
+		keys[size] = size
+		visited := 0
+		GetEach(&m, keys[:size+1], func(key *int) int { return *key }, func(key *int, value int) {
+			if *key != visited || value != m.Get(*key) {
+				t.Fatalf("among %d keys, number %d was %d and had %d", size, visited, *key, value)
+			}
+			visited++
+		})
+		if visited != size+1 {
+			t.Fatalf("%d of %d keys were visited", visited, size+1)
+		}
+		m.Set(Next(), 2*size, size+1)
+	}
+}

@@ -26,7 +26,9 @@ const (
 // Slices in place of links and sizes would be safe, but would make each copy of a path three times as large.
 type node[K comparable, V any] struct {
 	owner Generation
-	// links[i] points to the first of sizes[i] entries or, if that is zero, to a node. Buckets are never written to.
+	// made has a bit for each bucket that the owner has made, and so may write to.
+	made uint16
+	// links[i] points to the first of sizes[i] entries or, if that is zero, to a node.
 	sizes [fanOut]uint8
 	links [fanOut]unsafe.Pointer
 }
@@ -56,6 +58,7 @@ func (n *node[K, V]) bucket(i uint64) []entry[K, V] {
 
 func (n *node[K, V]) setBucket(i uint64, bucket []entry[K, V]) {
 	n.links[i], n.sizes[i] = nil, uint8(len(bucket))
+	n.made |= 1 << i
 	if len(bucket) > 0 {
 		n.links[i] = unsafe.Pointer(&bucket[0])
 	}
@@ -111,7 +114,7 @@ func (n *node[K, V]) ownedBy(g Generation) *node[K, V] {
 		return n
 	}
 	owned := *n
-	owned.owner = g
+	owned.owner, owned.made = g, 0
 	return &owned
 }
 
@@ -125,9 +128,11 @@ func (n *node[K, V]) set(e entry[K, V], hash uint64, shift int) bool {
 	}
 	bucket := n.bucket(slot)
 	if i := indexOf(bucket, e.key); i >= 0 {
-		bucket = slices.Clone(bucket)
+		if n.made&(1<<slot) == 0 {
+			bucket = slices.Clone(bucket)
+			n.setBucket(slot, bucket)
+		}
 		bucket[i] = e
-		n.setBucket(slot, bucket)
 		return false
 	}
 	bucket = append(append(make([]entry[K, V], 0, len(bucket)+1), bucket...), e)

@@ -26,6 +26,9 @@ type Local struct {
 	sieve [sieveBits / 64]uint64
 }
 
+// noLocal is that of most edits. They share it, since a Local is large.
+var noLocal Local
+
 const sieveBits = 1024
 
 func (l *Local) bitOf(host slot) (word *uint64, bit uint64) {
@@ -119,7 +122,8 @@ func (w *window) hostsOf(target id.Group) []slot {
 }
 
 // split encodes the ops, if any, that the window has just taken in, and uses up its crossings.
-func (l *Ledger) split(w *window, ops []policy.Op) (common []byte, local Local) {
+func (l *Ledger) split(w *window, ops []policy.Op) (common []byte, _ *Local) {
+	var local Local
 	isIngress := func(op *policy.Op) bool {
 		return (op.Kind == policy.AddRule || op.Kind == policy.RemoveRule) && op.Rule.Direction == policy.Ingress
 	}
@@ -146,7 +150,10 @@ func (l *Ledger) split(w *window, ops []policy.Op) (common []byte, local Local) 
 	}
 	l.crossings = l.crossings[:0]
 	slices.SortFunc(local.parts, func(a, b part) int { return cmp.Or(cmp.Compare(a.host, b.host), cmp.Compare(a.from, b.from)) })
-	return common, local
+	if local.parts == nil {
+		return common, &noLocal
+	}
+	return common, new(local)
 }
 
 // resend puts right the hosts that crossed one group's edge.

@@ -1,5 +1,5 @@
 // Package h2 serves HTTP/2 with two goroutines to a request: its connection's reader, and its handler, which also sends the answer.
-// net/http passes each request among five, which costs more than most of the API's handlers do. See journal/request-cost.md.
+// net/http passes each request among five, which costs more than most of the API's handlers do. See journal/measurements/request-cost.md.
 //
 // Package http2 parses and checks every frame and header. Only the states of streams, and their windows, are kept here.
 // There is no push and no priority, and trailers are dropped.
