@@ -17,7 +17,8 @@ The options that lost were judged on paper, and not built.
 | Plug the disk in after a delay, or at the first write | A slow boot outlasts any delay, and GRUB writes too. |
 | **Plug it in at the guest's first DHCP request** | That comes after the root is mounted, and the agent already serves it. The disk goes in before the answer, so no restart of the agent can lose the event. |
 
-An image without DHCP or hot-plugging needs `--attach-at-boot`. The firmware is strict, or it would go on to the own disk then.
+An image without DHCP or hot-plugging needs `--attach-at-boot`. The firmware is strict, which even then hides the own disk from the boot loader.
+We had guessed that it was needed to keep the firmware from going on to the own disk, but SeaBIOS tries only its first disk anyway.
 The first version missed that a reboot from within keeps QEMU, and so the plugged disk. Such a reboot now ends the guest. It is not started again, since a QEMU that is asked later cannot tell a reboot from a power-off.
 A guest's record names the rescue that it was started in. Otherwise `vm start`, which calls off a reboot that the guest has ignored, would take the VM's own guest for the rescue system.
 

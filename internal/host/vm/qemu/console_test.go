@@ -206,12 +206,16 @@ func TestARescueImageThatDoesNotBootLeavesTheOwnDiskUnbooted(t *testing.T) {
 	spec := specOf(0x73, image, "")
 	must(t, h.Start(t.Context(), spec))
 	must(t, h.CutPower(t.Context(), spec.ID))
-	// This boot sector hands back to the firmware, by the instruction "int 0x18".
+	// This boot sector prints "#" and the firmware's count of disks, and then hands back to the firmware.
 	dud := make([]byte, 1<<20)
-	copy(dud, "\xcd\x18")
+	copy(dud, "\xba\xf8\x03\xb0#\xee"+ // mov dx, 0x3f8; mov al, '#'; out dx, al
+		"\xa0\x75\x04\x04\x30\xee"+ // mov al, [0x475]; add al, '0'; out dx, al
+		"\xcd\x18") // int 0x18
 	copy(dud[510:], "\x55\xaa")
 	spec.Boot, spec.Rescue = 2, &vm.Rescue{ID: 1, Image: serve(t, dud), AttachAtBoot: true}
 	must(t, h.MakeRescue(t.Context(), spec))
 	must(t, h.Start(t.Context(), spec))
-	h.awaitConsole(spec.ID, "No bootable device")
+	if text := h.awaitConsole(spec.ID, "No bootable device"); !strings.Contains(text, "#1") {
+		t.Errorf("the boot loader could see the own disk:\n%s", text)
+	}
 }

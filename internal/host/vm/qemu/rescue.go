@@ -59,7 +59,7 @@ const (
 	ownSerial = "palisade-disk"
 )
 
-// rescueArguments come after those of the other disks. The firmware is strict, or it would go on to the VM's own disk if the image did not boot.
+// rescueArguments come after those of the other disks. A strict firmware shows the boot loader no disk but the rescue disk.
 // A reboot from within ends the guest, since it would start again with both disks.
 func rescueArguments(rescue *vm.Rescue) []string {
 	args := []string{"-boot", "strict=on", "-action", "reboot=shutdown", "-device", "pcie-root-port,chassis=1,id=" + ownSlot}
