@@ -129,7 +129,7 @@ func wantQuietWhole(t *testing.T, s *Store) {
 
 func wantThinned(t *testing.T, s *Store) {
 	t.Helper()
-	if len(s.sealed[0].lacks) != 1 {
+	if s.sealed[0].lacks.count != 1 {
 		t.Errorf("the first file lacks %v", s.sealed[0].lacks)
 	}
 }

@@ -26,7 +26,7 @@ func (h *head) indexes(keys []Key) bool {
 func spanOf030(h head) span {
 	s := span{head: h}
 	if h.Without != 0 {
-		s.lacks = []lack{{h.Without, h.Through, h.Latest}}
+		s.lacks = listLacks([]lack{{h.Without, h.Through, h.Latest}})
 	}
 	return s
 }

@@ -107,16 +107,16 @@ func (s *Store) makeRoom() bool {
 // thinned one before it, so that the files do not grow in number.
 func (s *Store) thin(sealed []span, losers []id.Tenant) error {
 	last := sealed[len(sealed)-1]
-	alone := last
-	alone.lacks = nil
+	var lost []lack
 	for _, t := range losers {
-		alone.lacks = append(alone.lacks, lack{t, last.Through, last.Latest})
+		lost = append(lost, lack{t, last.Through, last.Latest})
 	}
-	alone.lacks = furthest(alone.lacks, last.lacks)
+	alone := last
+	alone.lacks = furthest(lost, last.lacks.all())
 	sources, want := []span{last}, alone
 	if n := len(sealed); n > 1 {
-		if before := sealed[n-2]; before.Through == want.After && before.Old == want.Old && len(before.lacks) > 0 && before.size() < s.fullSegment()/4 {
-			sources, want.lacks = sealed[n-2:], furthest(want.lacks, before.lacks)
+		if before := sealed[n-2]; before.Through == want.After && before.Old == want.Old && !before.lacks.empty() && before.size() < s.fullSegment()/4 {
+			sources, want.lacks = sealed[n-2:], furthest(want.lacks.all(), before.lacks.all())
 			want.After, want.Frames = before.After, before.Frames+want.Frames
 			want.Earliest, want.Latest = min(cmp.Or(before.Earliest, want.Earliest), want.Earliest), max(before.Latest, want.Latest)
 		}
@@ -133,11 +133,11 @@ func (s *Store) thin(sealed []span, losers []id.Tenant) error {
 	return err
 }
 
-// furthest has one lack for each tenant, in their order.
-func furthest(newer, older []lack) []lack {
+// furthest has one lack for each tenant.
+func furthest(newer, older []lack) lackList {
 	lacks := slices.Concat(newer, older)
 	slices.SortStableFunc(lacks, func(a, b lack) int { return cmp.Compare(a.Tenant, b.Tenant) })
-	return slices.CompactFunc(lacks, func(a, b lack) bool { return a.Tenant == b.Tenant })
+	return listLacks(slices.CompactFunc(lacks, func(a, b lack) bool { return a.Tenant == b.Tenant }))
 }
 
 func (s *Store) removeOldest() {

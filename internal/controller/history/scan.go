@@ -95,11 +95,9 @@ func (v *View) Gaps(q Query) []Gap {
 	for _, s := range v.spans {
 		var l lack
 		if within >= 0 {
-			l = s.lackOf(q.Keys[within].tenant)
+			l = s.lacks.of(q.Keys[within].tenant)
 		} else {
-			for _, one := range s.lacks {
-				l.Through, l.Until = max(l.Through, one.Through), max(l.Until, one.Until)
-			}
+			l = s.lacks.ofAny()
 		}
 		switch n := len(thinned); {
 		case l.Through == 0:
@@ -316,7 +314,7 @@ func (v *View) CompletedAt(ctx context.Context, r *state.Record) (state.Time, *s
 func (v *View) sequel(ctx context.Context, r *state.Record, key Key) (at state.Time, failure *state.Failure, _ error) {
 	q := Query{Keys: []Key{key}, After: r.Version, Through: v.reached}
 	first := sort.Search(len(v.spans), func(i int) bool { return v.spans[i].Through >= r.Version })
-	for i := first; i < len(v.spans) && at == 0 && v.spans[i].lackOf(r.Tenant).Through < r.Version; i++ {
+	for i := first; i < len(v.spans) && at == 0 && v.spans[i].lacks.of(r.Tenant).Through < r.Version; i++ {
 		if after := v.spans[i].After; i > first && after != v.spans[i-1].Through {
 			if restored, err := v.restoredAt(ctx, after+1); !restored {
 				return 0, nil, err

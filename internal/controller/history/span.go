@@ -43,8 +43,8 @@ type head struct {
 // span describes a segment.
 type span struct {
 	head
-	tenants int    // that its trailer has shares of
-	lacks   []lack // in the order of their tenants
+	tenants int // that its trailer has shares of
+	lacks   lackList
 	// spared is how many bytes of a damaged end lie between the frames and the index. See keepEnd.
 	spared int64
 }
@@ -55,17 +55,10 @@ type share struct {
 	Bytes  uint32
 }
 
-// lack says that a tenant's records were taken out, up to a version and a time.
-type lack struct {
-	Tenant  id.Tenant
-	Through id.Version
-	Until   state.Time
-}
-
 var headSize, shareSize, lackSize = int64(binary.Size(head{})), int64(binary.Size(share{})), int64(binary.Size(lack{}))
 
 func (s *span) size() int64 {
-	return s.Frames + s.indexSize() + s.sumsSize() + shareSize*int64(s.tenants) + lackSize*int64(len(s.lacks))
+	return s.Frames + s.indexSize() + s.sumsSize() + shareSize*int64(s.tenants) + lackSize*int64(s.lacks.count)
 }
 
 func (s *span) indexAt() int64 { return s.Frames + s.spared }
@@ -74,31 +67,24 @@ func (h *head) frames(file io.ReaderAt) *io.SectionReader {
 	return io.NewSectionReader(file, 0, h.Frames)
 }
 
-// lackOf returns the zero lack if all the tenant's records are there.
-func (s *span) lackOf(t id.Tenant) lack {
-	if i, found := slices.BinarySearchFunc(s.lacks, t, func(l lack, t id.Tenant) int { return cmp.Compare(l.Tenant, t) }); found {
-		return s.lacks[i]
-	}
-	return lack{}
-}
-
 // same holds for two segments with the same records.
 func (s *span) same(other span) bool {
-	return s.After == other.After && s.Through == other.Through && slices.Equal(s.lacks, other.lacks)
+	return s.After == other.After && s.Through == other.Through && s.lacks.equal(&other.lacks)
 }
 
 // clip narrows the span to the versions that are within a range too, and reports whether there are any.
 func (s *span) clip(after, through id.Version) bool {
 	s.After, s.Through = max(s.After, after), min(s.Through, through)
-	s.lacks = slices.DeleteFunc(slices.Clone(s.lacks), func(l lack) bool { return l.Through <= s.After })
-	for i := range s.lacks {
-		s.lacks[i].Through = min(s.lacks[i].Through, s.Through)
+	lacks := slices.DeleteFunc(s.lacks.all(), func(l lack) bool { return l.Through <= s.After })
+	for i := range lacks {
+		lacks[i].Through = min(lacks[i].Through, s.Through)
 	}
+	s.lacks = listLacks(lacks)
 	return s.After < s.Through
 }
 
 func (s *span) path(dir string) string {
-	if len(s.lacks) > 0 {
+	if !s.lacks.empty() {
 		return filepath.Join(dir, fmt.Sprintf(thinnedName, s.After, s.Through))
 	}
 	return filepath.Join(dir, fmt.Sprintf(sealedName, s.After, s.Through))
@@ -114,7 +100,7 @@ func pack(to []byte, values ...any) []byte {
 
 // trailer ends a sealed file: the shares, the lacks, their numbers, the head, and a checksum of all those.
 func (s *span) trailer(shares []share) []byte {
-	b := pack(nil, shares, s.lacks, uint32(len(shares)), uint32(len(s.lacks)), &s.head)
+	b := pack(nil, shares, s.lacks.all(), uint32(len(shares)), uint32(s.lacks.count), &s.head)
 	return pack(b, crc32.Checksum(b, castagnoli))
 }
 
@@ -165,10 +151,12 @@ func readTrailer(path string) (s span, shares []share, _ error) {
 		if start -= 8 + shareSize*int64(tenants) + lackSize*int64(lacks); start < 0 {
 			return s, nil, errDamaged
 		}
-		shares, s.lacks = make([]share, tenants), make([]lack, lacks)
-		if err := readAt(file, start, shares, s.lacks); err != nil {
+		shares = make([]share, tenants)
+		lacking := make([]lack, lacks)
+		if err := readAt(file, start, shares, lacking); err != nil {
 			return s, nil, err
 		}
+		s.lacks = listLacks(lacking)
 	default:
 		return s, nil, errDamaged
 	}
@@ -188,7 +176,7 @@ func readTrailer(path string) (s span, shares []share, _ error) {
 func (s *span) preface() []byte {
 	h := s.head
 	h.Format = format
-	return pack(nil, &h, uint32(len(s.lacks)), s.lacks)
+	return pack(nil, &h, uint32(s.lacks.count), s.lacks.all())
 }
 
 // readPreface returns io.EOF only between segments.
@@ -200,12 +188,14 @@ func readPreface(in io.Reader) (s span, err error) {
 	if s.Format < format031 || s.Format > format || binary.Read(in, binary.LittleEndian, &n) != nil {
 		return s, errDamaged
 	}
+	var lacks []lack
 	for range n {
 		var l lack
 		if binary.Read(in, binary.LittleEndian, &l) != nil {
 			return s, io.ErrUnexpectedEOF
 		}
-		s.lacks = append(s.lacks, l)
+		lacks = append(lacks, l)
 	}
+	s.lacks = listLacks(lacks)
 	return s, nil
 }

@@ -151,7 +151,7 @@ func (s *Store) reopen(path string, after id.Version) error {
 func (s *Store) unlock() {
 	var thinned []span
 	for i := range s.sealed {
-		if len(s.sealed[i].lacks) > 0 {
+		if !s.sealed[i].lacks.empty() {
 			thinned = append(thinned, s.sealed[i])
 		}
 	}

@@ -59,8 +59,8 @@ func (s *Store) gapOf(thinned *span) Gap {
 
 // addsTo reports whether a span within another has versions of a tenant that the other lacks.
 func (s *span) addsTo(other *span) bool {
-	return s.Old == other.Old && slices.ContainsFunc(other.lacks, func(l lack) bool {
-		return min(l.Through, s.Through) > max(s.After, s.lackOf(l.Tenant).Through)
+	return s.Old == other.Old && slices.ContainsFunc(other.lacks.all(), func(l lack) bool {
+		return min(l.Through, s.Through) > max(s.After, s.lacks.of(l.Tenant).Through)
 	})
 }
 
@@ -88,16 +88,17 @@ func (s *Store) copyBack(ours, theirs *span, frames io.Reader) error {
 	part.Earliest, part.Latest = cmp.Or(theirs.Earliest, ours.Earliest), cmp.Or(theirs.Latest, ours.Latest)
 	before.Latest, after.Earliest = max(ours.Earliest, cmp.Or(theirs.Earliest, ours.Latest)), min(ours.Latest, cmp.Or(theirs.Latest, ours.Earliest))
 	records = slices.DeleteFunc(records, func(r *state.Record) bool {
-		return r.Version <= part.After || r.Version > part.lackOf(r.Tenant).Through
+		return r.Version <= part.After || r.Version > part.lacks.of(r.Tenant).Through
 	})
 	records = append(records, kept...)
 	slices.SortStableFunc(records, func(a, b *state.Record) int { return cmp.Compare(a.Version, b.Version) })
-	for i, l := range part.lacks {
-		if other := theirs.lackOf(l.Tenant); other.Through < l.Through {
-			part.lacks[i] = other
+	lacks := part.lacks.all()
+	for i, l := range lacks {
+		if other := theirs.lacks.of(l.Tenant); other.Through < l.Through {
+			lacks[i] = other
 		}
 	}
-	part.lacks = slices.DeleteFunc(part.lacks, func(l lack) bool { return l.Through == 0 })
+	part.lacks = listLacks(slices.DeleteFunc(lacks, func(l lack) bool { return l.Through == 0 }))
 	var all bytes.Buffer
 	for _, r := range records {
 		appendFrame(&all, r)

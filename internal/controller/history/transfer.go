@@ -142,24 +142,24 @@ func (s *Store) copySegment(temporary string, in io.Reader, want *span) (span, e
 	defer file.Close()
 	w := newWriter(file, want.After)
 	w.Through, w.Old, w.lacks = want.Through, want.Old, want.lacks
-	var records []state.Record
+	var records []*state.Record
 	var frame bytes.Buffer
 	for left := want.Frames; left > 0; {
 		r, size, err := readFrame(in, &frame)
 		if err != nil {
 			return span{}, err
 		}
-		if left -= size; !isMark(r) && r.Version > max(want.After, want.lackOf(r.Tenant).Through) && r.Version <= want.Through {
-			records = append(records, *r)
+		if left -= size; !isMark(r) && r.Version > max(want.After, want.lacks.of(r.Tenant).Through) && r.Version <= want.Through {
+			records = append(records, r)
 		}
 		if len(records) >= 1024 || left <= 0 {
-			if err := w.append(appendEach(nil, records), want.Through); err != nil {
+			if err := w.append(records, want.Through); err != nil {
 				return span{}, err
 			}
 			records = records[:0]
 		}
 	}
-	if len(w.lacks) > 0 { // it may have no record left to date it
+	if !w.lacks.empty() { // it may have no record left to date it
 		w.Earliest, w.Latest = min(cmp.Or(w.Earliest, want.Earliest), want.Earliest), max(w.Latest, want.Latest)
 	}
 	sealed, err := w.seal(s.dir)
