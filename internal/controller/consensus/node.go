@@ -113,6 +113,8 @@ type Node struct {
 	taskBegan atomic.Pointer[time.Time]
 	// appliedIndex is where the machine stands.
 	appliedIndex atomic.Uint64
+	// gathering is nil, or readers whose batch has yet to be sent. Others join them without mu, for which a flood of reads would make commits wait.
+	gathering atomic.Pointer[readers]
 
 	mu      sync.Mutex // never held across I/O, but for the rare write of MembersFile
 	core    *core.Core
@@ -229,6 +231,9 @@ func (n *Node) do(f func(now time.Time)) (err error) {
 	now := boottime.Now()
 	f(now)
 	effects = n.core.Effects(now)
+	if r := n.gathering.Load(); r != nil && !n.core.Gathering(r.ticket) {
+		n.gathering.Store(nil) // before any of the effects, so that every reader of the batch began before it left
+	}
 	if members := n.core.Members(); members.Version != n.members {
 		n.members = members.Version
 		n.transport.setMembers(members.Members)
@@ -321,7 +326,11 @@ func (n *Node) propose(propose func([]byte) error, command []byte) error {
 // Read returns once the machine has applied everything that was committed before the call.
 func (n *Node) Read(ctx context.Context) error {
 	var done chan struct{}
-	n.post(func(time.Time) { done = n.awaitTicket(n.core.Read()) })
+	if r := n.gathering.Load(); r != nil {
+		done = r.done
+	} else {
+		n.post(func(time.Time) { done = n.awaitTicket(n.core.Read()) })
+	}
 	return n.await(ctx, done, nil)
 }
 
@@ -348,7 +357,9 @@ func (n *Node) LeaderRead(ctx context.Context) (term uint64, err error) {
 
 func (n *Node) awaitTicket(ticket core.Ticket) chan struct{} {
 	if len(n.readers) == 0 || n.readers[len(n.readers)-1].ticket != ticket {
-		n.readers = append(n.readers, readers{ticket, make(chan struct{})})
+		r := readers{ticket, make(chan struct{})}
+		n.readers = append(n.readers, r)
+		n.gathering.Store(&r)
 	}
 	return n.readers[len(n.readers)-1].done
 }

@@ -29,6 +29,9 @@ func (c *Core) Read() Ticket {
 	return c.reads.wanted
 }
 
+// Gathering reports whether a batch has yet to be sent, so that Read would only return its ticket again.
+func (c *Core) Gathering(ticket Ticket) bool { return ticket > c.reads.sent }
+
 // LeaderRead is Read for a leader, and returns its term. If the replica still Leads in that term when the read
 // completes, a quorum confirmed after this call that it led: no replica leads twice in one term.
 func (c *Core) LeaderRead() (_ Ticket, term uint64, _ error) {
