@@ -10,11 +10,16 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// Every host knows every other's route and session. Whatever an entry costs is therefore paid for each pair of hosts,
+// Every host knows every other's route and fences. Whatever an entry costs is therefore paid for each pair of hosts,
 // so hosts are told only what has changed, and all that start afresh share one encoding of the rest.
 
 // entries has the entry of each host that has a route or a session.
-type entries struct{ flat.Map[id.Host, wire.Entry] }
+type entries struct{ flat.Map[id.Host, entry] }
+
+type entry struct {
+	wire.Entry
+	live bool // Unfenced is a session, and not only a bound
+}
 
 func entriesOfHosts(l *rollout.Ledger) (all entries) {
 	all.Reserve(l.Slots())
@@ -26,23 +31,27 @@ func entriesOfHosts(l *rollout.Ledger) (all entries) {
 
 // update takes a host, which is nil if it was removed. It returns what other hosts must be told, if anything.
 func (all *entries) update(host id.Host, h *rollout.Host) (news wire.Entry, changed bool) {
-	blank := wire.Entry{Route: policy.Route{Host: host}, Routed: true}
+	blank := entry{Entry: wire.Entry{Route: policy.Route{Host: host}, Routed: true}}
 	was, is := blank, blank
 	if known := all.Find(host); known != nil {
 		was = *known
 	}
-	if h != nil {
-		is.Route = h.Route()
-		if h.Live() != nil {
-			is.Session = h.Live().ID
-		}
+	switch {
+	case h == nil:
+	case h.Live() != nil:
+		is.Route, is.Unfenced, is.live = h.Route(), h.Live().ID, true
+	case h.Route() != blank.Route:
+		is.Route, is.Unfenced = h.Route(), h.Latest+1
 	}
 	if is == blank {
 		all.Remove(host)
 	} else {
 		*all.At(host) = is
 	}
-	return wire.Entry{Route: is.Route, Routed: is.Route != was.Route, Session: is.Session}, is != was
+	news = is.Entry
+	news.Routed = is.Route != was.Route
+	// While a listed host has no session, none of it can end.
+	return news, news.Routed || is != was && (was.live || was == blank)
 }
 
 // wholeDirectory is the entries of all hosts as of a version, in the order in which a host's tables keep them.
@@ -61,8 +70,8 @@ func (d *wholeDirectory) asOf(e *edition) (whole, since []byte) {
 	if !continued || len(e.directory.since(d.version)) > len(d.bytes)/8 {
 		all := entriesOfHosts(e.state.Ledger())
 		d.epoch, d.version, d.bytes = e.epoch, e.version, nil
-		for _, entry := range all.All() {
-			d.bytes = wire.AppendEntry(d.bytes, *entry)
+		for _, listed := range all.All() {
+			d.bytes = wire.AppendEntry(d.bytes, listed.Entry)
 		}
 	}
 	return d.bytes, e.directory.since(d.version)

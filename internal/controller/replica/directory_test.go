@@ -26,10 +26,12 @@ func TestHostsAreToldOnlyWhatHasChangedOfAnother(t *testing.T) {
 	}{
 		{"is enrolled", &rollout.Host{}, nil},
 		// No VM may reach that address from now on, so a host that starts afresh must be told of it too.
-		{"is expected", &rollout.Host{Tunnel: at}, []wire.Entry{{Route: route, Routed: true}}},
-		{"joins", &rollout.Host{Tunnel: at, Sessions: []rollout.Session{{ID: 9}}}, []wire.Entry{{Route: route, Session: 9}}},
-		{"is fenced", &rollout.Host{Tunnel: at, Sessions: []rollout.Session{{ID: 9, FencedAt: 10}}}, []wire.Entry{{Route: route}}},
-		{"loses its lease", &rollout.Host{Tunnel: at}, nil},
+		{"is expected", &rollout.Host{Tunnel: at}, []wire.Entry{{Route: route, Routed: true, Unfenced: 1}}},
+		{"joins", &rollout.Host{Tunnel: at, Latest: 9, Sessions: []rollout.Session{{ID: 9}}}, nil},
+		{"is fenced", &rollout.Host{Tunnel: at, Latest: 9, Sessions: []rollout.Session{{ID: 9, FencedAt: 12}}}, []wire.Entry{{Route: route, Unfenced: 10}}},
+		{"loses its lease", &rollout.Host{Tunnel: at, Latest: 9}, nil},
+		{"returns", &rollout.Host{Tunnel: at, Latest: 20, Sessions: []rollout.Session{{ID: 20}}}, nil},
+		{"reboots before its fence", &rollout.Host{Tunnel: at, Latest: 30, Sessions: []rollout.Session{{ID: 20, FencedAt: 30}, {ID: 30}}}, []wire.Entry{{Route: route, Unfenced: 30}}},
 		{"is removed", nil, []wire.Entry{{Route: policy.Route{Host: host}, Routed: true}}},
 	} {
 		if step.is != nil {
@@ -70,7 +72,7 @@ func TestAHostInTheMiddleOfARunHearsOfTheRest(t *testing.T) {
 		joined := run(state.Command{Rollout: &rollout.Command{Join: join}}).Version
 		session, route := id.Session(joined), truth.Ledger().Host(host).Route()
 		fenced := run(state.Command{Rollout: &rollout.Command{Fences: []rollout.SessionRef{{Host: host, Session: session}}}}).Version
-		held[joined], held[fenced] = wire.Entry{Route: route, Session: session}, wire.Entry{Route: route}
+		held[joined], held[fenced] = wire.Entry{Route: route, Unfenced: session}, wire.Entry{Route: route, Unfenced: session + 1}
 	}
 	last := truth.Ledger().Version()
 
@@ -89,7 +91,7 @@ func TestAHostInTheMiddleOfARunHearsOfTheRest(t *testing.T) {
 			}
 			entry := held[head]
 			for _, e := range news {
-				entry.Session = e.Session
+				entry.Unfenced = e.Unfenced
 				if e.Routed {
 					entry.Route = e.Route
 				}
@@ -97,7 +99,7 @@ func TestAHostInTheMiddleOfARunHearsOfTheRest(t *testing.T) {
 			if entry.Route != held[last].Route {
 				t.Errorf("after a run from version %d, a host at %d keeps a stale route", split, head)
 			}
-			if entry.Session != 0 {
+			if entry.Unfenced != held[last].Unfenced {
 				t.Errorf("after a run from version %d, a witness at %d still vouches for a fenced session", split, head)
 			}
 		}

@@ -77,7 +77,7 @@ func TestALeaseRunsFromTheOldestRequestThatAMajorityVouchedFor(t *testing.T) {
 }
 
 func entry(h id.Host, s id.Session) []wire.Entry {
-	return []wire.Entry{{Route: policy.Route{Host: h}, Session: s}}
+	return []wire.Entry{{Route: policy.Route{Host: h}, Unfenced: s}}
 }
 
 func TestAWitnessVouchesOnlyAsTheLastResort(t *testing.T) {

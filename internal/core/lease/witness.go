@@ -14,11 +14,11 @@ import (
 
 // Witness is a host's side as a witness. Every host keeps one, so that any can be given a seat.
 type Witness struct {
-	// live has the sessions that were not fenced at head. Until whole it has only what has changed since
+	// unfenced has each host's wire.Entry.Unfenced at head. Until whole it has only what has changed since
 	// the agent started, zeros included, and an earlier agent may have acknowledged fences that it lacks.
-	live  flat.Map[id.Host, packedSession]
-	head  id.Version
-	whole bool
+	unfenced flat.Map[id.Host, packedSession]
+	head     id.Version
+	whole    bool
 	// renewed says that the host has had a grant since the agent started, or has resumed. Until then the log may have its seat as off, and no wait asks an off seat.
 	renewed bool
 
@@ -39,6 +39,8 @@ type Witness struct {
 type packedSession [2]uint32
 
 func pack(s id.Session) packedSession { return packedSession{uint32(s), uint32(s >> 32)} }
+
+func (p packedSession) unpack() id.Session { return id.Session(p[0]) | id.Session(p[1])<<32 }
 
 type vouch struct {
 	session id.Session
@@ -67,9 +69,9 @@ func (w *Witness) Roster() (entries []byte, ok bool) {
 	if !w.whole || !w.renewed {
 		return nil, false
 	}
-	for host, s := range w.live.All() {
+	for host, s := range w.unfenced.All() {
 		if *s != (packedSession{}) {
-			entries = wire.AppendEntry(entries, wire.Entry{Route: policy.Route{Host: host}, Session: id.Session(s[0]) | id.Session(s[1])<<32})
+			entries = wire.AppendEntry(entries, wire.Entry{Route: policy.Route{Host: host}, Unfenced: s.unpack()})
 		}
 	}
 	return entries, true
@@ -95,27 +97,27 @@ func (w *Witness) Retire() {
 func (w *Witness) Update(head id.Version, entries []wire.Entry) {
 	w.head = head
 	for _, e := range entries {
-		*w.live.At(e.Host) = pack(e.Session)
+		*w.unfenced.At(e.Host) = pack(e.Unfenced)
 		w.settle(e.Host)
 	}
 }
 
 // Reset takes the witness to a new head, with the entries of all hosts.
 func (w *Witness) Reset(head id.Version, entries []wire.Entry) {
-	w.head, w.live = head, flat.Map[id.Host, packedSession]{}
+	w.head, w.unfenced = head, flat.Map[id.Host, packedSession]{}
 	w.Inform(entries)
 }
 
 // Inform gives the entries of all hosts, from a read that began after the agent started, at a version no later than the head.
 func (w *Witness) Inform(entries []wire.Entry) {
-	newer := w.live
-	w.live = flat.Map[id.Host, packedSession]{}
-	w.live.Reserve(len(entries))
+	newer := w.unfenced
+	w.unfenced = flat.Map[id.Host, packedSession]{}
+	w.unfenced.Reserve(len(entries))
 	for _, e := range entries {
-		*w.live.At(e.Host) = pack(e.Session)
+		*w.unfenced.At(e.Host) = pack(e.Unfenced)
 	}
 	for host, session := range newer.All() {
-		*w.live.At(host) = *session
+		*w.unfenced.At(host) = *session
 	}
 	w.whole = true
 	for _, host := range slices.Sorted(maps.Keys(w.vouched)) {
@@ -125,7 +127,8 @@ func (w *Witness) Inform(entries []wire.Entry) {
 
 // fenced is false for a session newer than the head: the witness cannot have acknowledged its fence, which is newer still.
 func (w *Witness) fenced(host id.Host, session id.Session) bool {
-	return pack(session) != w.live.Get(host) && session.Joined() <= w.head
+	unfenced := w.unfenced.Get(host).unpack()
+	return (unfenced == 0 || session < unfenced) && session.Joined() <= w.head
 }
 
 func (w *Witness) settle(host id.Host) {

@@ -11,16 +11,17 @@ import (
 // Entry is what every host knows of another. A later entry for a host replaces an earlier one.
 type Entry struct {
 	policy.Route
-	// Routed says that the entry has the whole Route, and not only its Host. Fences and most joins leave
-	// the route as it was, and every host hears of each, so they take a third of the room and none of a filter's time.
+	// Routed says that the entry has the whole Route, and not only its Host. A fence leaves the route
+	// as it was, and every host hears of it, so it takes half the room and none of a filter's time.
 	Routed bool
-	// Session is the one that is not fenced, or zero.
-	Session id.Session
+	// Unfenced divides the host's sessions: all before it are fenced, and no other is. It is zero for a host that was removed.
+	// It stays true when a host that has no session joins, so no other host need hear of that.
+	Unfenced id.Session
 }
 
 // AppendEntry adds an entry to Update.Directory.
 func AppendEntry(b []byte, e Entry) []byte {
-	b = binary.AppendUvarint(le.AppendUint32(b, uint32(e.Host)), uint64(e.Session)<<1|uint64(flag(e.Routed, 1)))
+	b = binary.AppendUvarint(le.AppendUint32(b, uint32(e.Host)), uint64(e.Unfenced)<<1|uint64(flag(e.Routed, 1)))
 	if !e.Routed {
 		return b
 	}
@@ -46,7 +47,7 @@ func ParseEntries(directories ...[]byte) (list []Entry, err error) {
 func (r *reader) entry() (e Entry) {
 	e.Host = id.Host(r.fixed(4))
 	session := r.varint()
-	e.Session, e.Routed = id.Session(session>>1), session&1 != 0
+	e.Unfenced, e.Routed = id.Session(session>>1), session&1 != 0
 	if e.Routed {
 		e.Tunnel = r.endpoint()
 		nat := r.varint()

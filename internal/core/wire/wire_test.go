@@ -29,7 +29,7 @@ var (
 		},
 		&Update{
 			Token: 1, Stamp: 2, From: 3, To: 400, Shared: Key{14}, Omitted: true, Called: true,
-			Edits: AppendEdit(nil, policy.Edit{Tenant: 5, Floor: 6, Ops: []byte{7}}), Directory: AppendEntry(nil, Entry{Session: 8}),
+			Edits: AppendEdit(nil, policy.Edit{Tenant: 5, Floor: 6, Ops: []byte{7}}), Directory: AppendEntry(nil, Entry{Unfenced: 8}),
 			Profile: &Profile{Session: 9, Panel: Panel{ID: 10, Seats: []Seat{{Host: 11, Addr: here, Key: Key{12}}}}}, Answer: &Answer{Granted: 13},
 		},
 		&Bundle{Wait: time.Second, Answers: true, Shared: []byte{2}, Parcels: AppendParcel(nil, here, []byte{1})},

@@ -25,7 +25,7 @@ func TestAWitnessResumesOnlyIfTheMemoHasAllThatItsFileLacks(t *testing.T) {
 		c.witness.Resume(nil)
 		c.keepRoster()
 		for i := range lacks {
-			longest := wire.Entry{Route: policy.Route{Host: id.Host(i + 1)}, Session: id.Session(id.Forever)}
+			longest := wire.Entry{Route: policy.Route{Host: id.Host(i + 1)}, Unfenced: id.Session(id.Forever)}
 			if err := c.amendRoster([]wire.Entry{longest}, false); err != nil {
 				t.Fatal(err)
 			}

@@ -3,6 +3,6 @@ sim: A host's directory is the log's at its head
 edits:
   - file: internal/controller/replica/directory.go
     old: |
-      Routed: is.Route != was.Route,
+      news.Routed = is.Route != was.Route
     new: |
-      Routed: was == blank || is == blank,
+      news.Routed = was == blank || is == blank
