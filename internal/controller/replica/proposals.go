@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // proposals are what hosts have asked to have logged. A host asks again for whatever does not get there.
@@ -15,14 +16,15 @@ type proposals struct {
 	reports   []state.VMReport
 	disks     []state.DiskReport
 	snapshots []state.SnapshotReport
-	// booted counts the joins of new filters since a time.
+	recaps    recaps
+	// booted counts, since a time, the joins of new filters that other hosts are told of.
 	booted int
 	since  time.Time
 }
 
 const (
-	// Every host is told of every join, so a fleet that starts all at once makes work by the square of its size.
-	// The replicas together take this many new filters in a timing.Retry, and fewer while hosts are slow.
+	// Every host is told of a join that brings a new route or ends a session, so many of those make work by the square of their number.
+	// The replicas together take this many from new filters in a timing.Retry, and fewer while hosts are slow.
 	bootsPerRetry = 400
 	// reportsPerCommand keeps the start of a whole fleet from making one huge command.
 	reportsPerCommand = 2000
@@ -36,7 +38,7 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 	}
 	// A refused join is logged once, so that status can name its cause.
 	refused := q.Join != nil && (h.Misplaced == q.Join.Tunnel.Addr || h.Misplaced == q.Join.NAT) && s.Ledger().Misplaces(h, h.Misplaced)
-	if q.Join != nil && !refused && q.Join.After == h.Latest && (q.token == h.Token || p.admitsBoot(now, s.Ledger(), h, boots)) {
+	if q.Join != nil && !refused && q.Join.After == h.Latest && (q.token == h.Token || isUntold(h, q.Join) || p.admitsBoot(now, s.Ledger(), h, boots)) {
 		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Join: &rollout.Join{
 			Host: h.ID, Token: q.token, After: q.Join.After, Lease: timing.Lease, Tunnel: q.Join.Tunnel, NAT: q.Join.NAT, Witness: q.Addr,
 		}}})
@@ -51,14 +53,10 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 	sent := state.Sent{Session: q.Session, At: q.ID.At}
 	note := &state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kind: q.Kind, Store: q.Store, Exposed: q.Exposed, Resolvers: q.Resolvers, Faults: q.Faults, Sent: sent}
 	note.CertificateEnds = state.TimeOf(time.Unix(q.CertificateEnds, 0))
-	if s.NoteChanges(note) {
-		p.commands = append(p.commands, state.Command{Note: note})
-	}
 	q.reported = s.Ledger().Version() >= q.head // a replica that is behind may not know the VMs
-	for _, status := range q.Reports {
-		if report := (state.VMReport{Host: h.ID, Status: status, Sent: sent}); s.ReportChanges(report) {
-			p.reports, q.reported = append(p.reports, report), false
-		}
+	// A note can move the VMs that have not been reported, so it waits with them.
+	if p.considerReports(now, s, q, sent) && s.NoteChanges(note) {
+		p.commands = append(p.commands, state.Command{Note: note})
 	}
 	for _, status := range q.Snapshots {
 		if report := (state.SnapshotReport{Host: h.ID, Status: status}); s.SnapshotReportChanges(report) {
@@ -70,6 +68,32 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 			p.disks, q.reported = append(p.disks, report), false
 		}
 	}
+}
+
+// considerReports returns false if some of a request's reports of VMs must wait for a later one.
+func (p *proposals) considerReports(now time.Time, s *state.State, q *request, sent state.Sent) bool {
+	var recap []state.VMReport
+	for _, status := range q.Reports {
+		switch report := (state.VMReport{Host: q.host, Status: status, Sent: sent}); {
+		case !s.ReportChanges(report):
+			continue
+		case isRecap(s, report):
+			recap = append(recap, report)
+		default:
+			p.reports = append(p.reports, report)
+		}
+		q.reported = false
+	}
+	if len(recap) > 0 && !p.recaps.admit(now, s, recap) {
+		return false
+	}
+	p.reports = append(p.reports, recap...)
+	return true
+}
+
+// isUntold reports whether a join leaves the host's entry in the directory as it is.
+func isUntold(h *rollout.Host, j *wire.Join) bool {
+	return h.Live() == nil && h.Tunnel == j.Tunnel && (h.NAT == j.NAT || h.NAT == 0 && j.NAT == j.Tunnel.Addr)
 }
 
 func (p *proposals) considerResignation(s *state.State, r *rollout.Resignation) {
