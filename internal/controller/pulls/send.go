@@ -9,12 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// memory is how much the open answers may hold before no more are made. Cold ones leave half of it to warm ones.
-const memory = 128 << 20
-
-// mostCold is how many cold answers may be in progress. Each host holds all of its answer until it is
-// whole, and each answer grows older meanwhile. So to begin more than fill the window only delays them all.
-const mostCold = 128
+// memory is how much the open answers may hold before no more are made. Each class leaves half of its share to the more urgent ones.
+const memory = 256 << 20
 
 // Post sends a datagram. Its bytes are valid until the next Send of the same class.
 type Post func(to policy.Endpoint, datagram []byte)
@@ -26,7 +22,7 @@ func (s *Server) Send(now time.Time, class Class, post Post) time.Duration {
 
 	s.mu.Lock()
 	var replies []reply
-	if class == Warm {
+	if class == Urgent {
 		replies, s.replies = s.replies, nil
 	}
 	s.sweep(now)
@@ -55,10 +51,15 @@ func (s *Server) next(now time.Time, class Class) (*transfer, time.Duration) {
 	if len(q.waiting) == 0 {
 		return nil, timing.Renew // for the sweep
 	}
-	if ahead := max(q.gone.Sub(now), s.queues[Warm].gone.Sub(now)); ahead > timing.Step {
-		return nil, ahead
+	for c := range class + 1 {
+		if ahead := s.queues[c].gone.Sub(now); ahead > timing.Step {
+			return nil, ahead
+		}
 	}
-	full := s.held >= memory>>class || class == Cold && q.answers >= mostCold
+	if class == Cold && s.flight.full(now) {
+		return nil, timing.Batch
+	}
+	full := s.held >= memory>>class
 	i := slices.IndexFunc(q.waiting, func(t *transfer) bool {
 		return !t.closed && (t.answer != nil || !full || class == Cold) // cold ones that have an answer come first
 	})
@@ -75,7 +76,7 @@ func (s *Server) next(now time.Time, class Class) (*transfer, time.Duration) {
 func (s *Server) serve(now time.Time, t, job *transfer) {
 	if job.answer == nil {
 		if pulled, err := s.cfg.Source.Pull(now, job.way.to.host, job.way.to.key, job.pull); err == nil {
-			job.answer = newAnswer(s.cfg.Salts[Warm]+job.number, pulled)
+			job.answer = newAnswer(s.cfg.Salts[Urgent]+job.number, pulled)
 		}
 	}
 	sent := 0
@@ -95,9 +96,11 @@ func (s *Server) serve(now time.Time, t, job *transfer) {
 	if t.answer == nil {
 		t.answer = job.answer
 		s.held += t.answer.own
-		q.answers++
 	}
 	t.sent, t.sentAt, t.queued = t.sent+sent, now, false
+	if t.class == Cold {
+		s.flight.add(t, sent)
+	}
 	if t.turn.number > job.turn.number {
 		s.enqueue(t)
 	}

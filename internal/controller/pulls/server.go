@@ -25,17 +25,29 @@ type Source interface {
 	Trip() time.Duration
 }
 
-// Class says how urgent a pull is. Each class has a queue and a sender of its own.
+// Class says how urgent a pull is. Each class has a queue and a sender of its own, and gets the room that more urgent ones leave.
 type Class int
 
 // The classes, the more urgent first.
 const (
-	// Warm pulls come from hosts that have a lease or a session, so traffic or a barrier may be waiting.
-	Warm Class = iota
-	// Cold pulls get the room that warm ones leave.
+	// Urgent pulls ask only for changes. A barrier may be waiting for those, and the host can use no lease without them.
+	Urgent Class = iota
+	// Warm pulls ask for snapshots or VMs, and come from hosts that have a lease or a session.
+	Warm
+	// Cold pulls come from hosts that have neither.
 	Cold
 	Classes
 )
+
+func classOf(p *wire.Pull) Class {
+	switch {
+	case p.Cold:
+		return Cold
+	case p.Epoch == 0 || p.VMs || slices.ContainsFunc(p.Tenants, func(l policy.Lag) bool { return l.Head == 0 }):
+		return Warm
+	}
+	return Urgent
+}
 
 // Config sets up a Server. Its functions must not block, or call the Server.
 type Config struct {
@@ -58,6 +70,7 @@ type Server struct {
 	unread []*transfer
 	queues [Classes]queue
 	pace   pace
+	flight flight
 	// replies are the small datagrams that wait for no queue.
 	replies []reply
 	// held is the memory of the open answers, but for what they share with the source.
@@ -111,6 +124,8 @@ const (
 	perHost = 2 * wire.MaxPulls
 	// mostReplies bounds those that wait. A host asks again for one that is dropped.
 	mostReplies = 4096
+	// shortQueue is about as many cold pulls as keep a replica busy until waiting hosts ask again.
+	shortQueue = 64
 )
 
 // New returns a Server with no pulls.
@@ -164,6 +179,8 @@ func (s *Server) request(now time.Time, back way, q *wire.PullRequest) {
 	case t == nil && q.Pull == nil:
 		s.reply(back, q, wire.Forgotten, 0)
 		return
+	case t == nil && q.Elsewhere && len(s.queues[Cold].waiting)+len(s.unread) >= shortQueue:
+		return
 	case t == nil:
 		t = s.begin(back, q)
 	}
@@ -176,6 +193,7 @@ func (s *Server) request(now time.Time, back way, q *wire.PullRequest) {
 		t.turn = turn{q.Turn, q.Run, q.Spans}
 		s.enqueue(t)
 	case q.Turn < t.turn.number:
+	case q.Elsewhere:
 	case !t.read: // silence sends the host to a replica that can reach the leader
 	case t.queued:
 		s.reply(back, q, wire.Queued, 0)
@@ -190,10 +208,7 @@ func (s *Server) begin(back way, q *wire.PullRequest) *transfer {
 		s.close(s.open[host][0])
 	}
 	s.count++
-	t := &transfer{id: q.ID, pull: q.Pull, number: s.count}
-	if q.Pull.Cold {
-		t.class = Cold
-	}
+	t := &transfer{id: q.ID, pull: q.Pull, class: classOf(q.Pull), number: s.count}
 	s.open[host], s.unread = append(s.open[host], t), append(s.unread, t)
 	s.cfg.WantRead()
 	return t
@@ -210,7 +225,6 @@ func (s *Server) close(t *transfer) {
 	}
 	if t.answer != nil {
 		s.held -= t.answer.own
-		s.queues[t.class].answers--
 		if len(s.queues[t.class].waiting) > 0 {
 			s.cfg.WantSend(t.class)
 		}
@@ -221,7 +235,7 @@ func (s *Server) close(t *transfer) {
 func (s *Server) reply(back way, q *wire.PullRequest, state wire.TurnState, answer uint64) {
 	if len(s.replies) < mostReplies {
 		s.replies = append(s.replies, reply{back, wire.Parts{ID: q.ID, Turn: q.Turn, State: state, Answer: answer}})
-		s.cfg.WantSend(Warm)
+		s.cfg.WantSend(Urgent)
 	}
 }
 
@@ -264,8 +278,6 @@ func (s *Server) sweep(now time.Time) {
 // queue is the transfers of one class that have a turn to send, in order.
 type queue struct {
 	waiting []*transfer
-	// answers counts those of its open transfers that have one.
-	answers int
 	// gone is when all that the class has sent will have left, at its pace.
 	gone time.Time
 }
@@ -280,7 +292,7 @@ func (s *Server) enqueue(t *transfer) {
 	s.cfg.WantSend(t.class)
 }
 
-// inTurn orders a queue. The warm transfer that has had least goes first, so a small pull waits behind no large one.
+// inTurn orders a queue. The transfer that has had least goes first, so a small pull waits behind no large one.
 // Cold ones go in the order in which they began, those in progress first, so that hosts come back one after another, and not all at the end.
 func inTurn(a, b *transfer) int {
 	if a.class == Cold {

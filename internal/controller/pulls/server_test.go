@@ -28,7 +28,7 @@ func newRig(snapshotSize int) *rig {
 	snapshot := make([]byte, snapshotSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(snapshot)
 	r := &rig{now: time.Unix(1e9, 0), answer: &wire.Pulled{Tenants: []wire.Catchup{{Snapshot: snapshot, Local: []byte("local")}}}}
-	r.Server = New(Config{Source: r, Salts: [Classes]uint64{1, 2}, WantRead: func() {}, WantSend: func(Class) {}})
+	r.Server = New(Config{Source: r, Salts: [Classes]uint64{1, 2, 3}, WantRead: func() {}, WantSend: func(Class) {}})
 	return r
 }
 
@@ -50,6 +50,10 @@ func (r *rig) ask(h id.Host, cold bool, turn int, spans ...wire.Span) {
 	if turn == 1 {
 		q.Pull = &wire.Pull{Cold: cold}
 	}
+	r.request(h, q)
+}
+
+func (r *rig) request(h id.Host, q *wire.PullRequest) {
 	r.Receive(r.now, policy.Endpoint{Port: 1}, 0, channelOf(h).Seal(nil, q))
 }
 
@@ -58,7 +62,7 @@ type arrival struct {
 	wire.Parts
 }
 
-// send runs both senders for a time.
+// send runs all senders for a time.
 func (r *rig) send(d time.Duration) (got []arrival) {
 	post := func(_ policy.Endpoint, b []byte) {
 		a := arrival{host: wire.HostOf(b)}
@@ -67,7 +71,7 @@ func (r *rig) send(d time.Duration) (got []arrival) {
 		}
 	}
 	for end := r.now.Add(d); r.now.Before(end); {
-		r.now = r.now.Add(min(r.Send(r.now, Warm, post), r.Send(r.now, Cold, post), end.Sub(r.now)))
+		r.now = r.now.Add(min(r.Send(r.now, Urgent, post), r.Send(r.now, Warm, post), r.Send(r.now, Cold, post), end.Sub(r.now)))
 	}
 	return got
 }
@@ -164,7 +168,7 @@ func TestWarmPullsGoFirstAndSmallOnesBeforeLarge(t *testing.T) {
 }
 
 func TestColdAnswersLeaveMemoryForWarmOnes(t *testing.T) {
-	const size, hosts, warm = memory / 16, 20, 100
+	const size, hosts, warm = memory / 32, 20, 100
 	r := newRig(0)
 	r.answer.VMs = []vm.Spec{{UserData: strings.Repeat("x", size)}}
 	for h := range id.Host(hosts) {
@@ -189,26 +193,66 @@ func TestSlowHostsDoNotSetThePaceWhileOneIsQuick(t *testing.T) {
 	const hosts = 100
 	r := newRig(1 << 20)
 	r.trip = timing.MaxRetry
-	r.ask(hosts+1, true, 1, wire.Span{End: 1})
+	r.ask(hosts+1, false, 1, wire.Span{End: 1})
 	r.readAndSend(timing.Step)
-	r.ask(hosts+1, true, 2, wire.Span{End: 1})
+	r.ask(hosts+1, false, 2, wire.Span{End: 1})
 	for h := range id.Host(hosts) {
-		r.ask(h+1, true, 1, fullWindow)
+		r.ask(h+1, false, 1, fullWindow)
 	}
 	if served := len(hostsOf(r.readAndSend(timing.Beat))); served <= hosts {
 		t.Errorf("%d hosts were served", served)
 	}
 }
 
-func TestOnlySoManyColdAnswersAreInProgress(t *testing.T) {
+// coldAtOnce is how many large cold answers fill the flight.
+const coldAtOnce = coldWindow/(wire.MaxWindow*wire.PartSize) + 1
+
+// crowd has many cold hosts ask for a large answer, and lets the first be served.
+func crowd() *rig {
 	r := newRig(1 << 20)
-	for h := range id.Host(2 * mostCold) {
+	for h := range id.Host(coldAtOnce + shortQueue) {
 		r.ask(h+1, true, 1, wire.Span{End: 1})
 	}
 	r.readAndSend(timing.Retry)
-	r.ask(mostCold, true, 2, fullWindow)
+	return r
+}
+
+func TestColdHostsAreServedAsFastAsTheyAnswer(t *testing.T) {
+	r := crowd()
+	r.ask(coldAtOnce, true, 2, fullWindow)
 	r.ask(1, true, 2)
-	if got := hostsOf(r.send(timing.Retry)); !slices.Equal(got, []id.Host{mostCold, mostCold + 1}) {
+	if got := hostsOf(r.send(timing.Retry)); !slices.Equal(got, []id.Host{coldAtOnce, coldAtOnce + 1}) {
 		t.Errorf("once one was done, %v were served", got)
+	}
+	if got := hostsOf(r.send(timing.Renew)); len(got) != coldAtOnce {
+		t.Errorf("once those had fallen silent, %v were served", got)
+	}
+}
+
+func TestOnlyAShortQueueTakesAPullThatWaitsElsewhere(t *testing.T) {
+	const host = 1000
+	for r, takes := range map[*rig]bool{crowd(): false, newRig(10): true} {
+		r.request(host, &wire.PullRequest{ID: 1, Turn: 1, Spans: []wire.Span{{End: 1}}, Pull: &wire.Pull{Cold: true}, Elsewhere: true})
+		if served := slices.Contains(hostsOf(r.readAndSend(timing.Lease)), host); served != takes {
+			t.Errorf("served is %v, and should be %v", served, takes)
+		}
+	}
+}
+
+// A host that waits for changes can use no lease, so they must not wait for the snapshots of a job of new VMs.
+func TestChangesWaitForNoSnapshot(t *testing.T) {
+	const behind = 1000
+	r := newRig(0)
+	r.trip, r.answer.VMs = timing.Beat, []vm.Spec{{UserData: strings.Repeat("x", memory/32)}}
+	for h := range id.Host(40) {
+		r.ask(h+1, false, 1, fullWindow)
+	}
+	r.readAndSend(timing.Renew)
+	for turn := 1; turn <= 3; turn++ {
+		r.request(behind, &wire.PullRequest{ID: 1, Turn: turn, Spans: []wire.Span{fullWindow}, Pull: &wire.Pull{Epoch: 1, Tenants: policy.Lags{{Tenant: 1, Head: 5}}}})
+		r.ask(1, false, turn+1, wire.Span{End: 1})
+		if got := hostsOf(r.readAndSend(timing.Retry)); len(got) == 0 || got[0] != behind {
+			t.Fatalf("in turn %d, %v were served", turn, got)
+		}
 	}
 }

@@ -32,6 +32,8 @@ type PullRequest struct {
 	Spans []Span `cbor:"5,keyasint,omitempty"`
 	// Run is how many parts may share a datagram, which the network then has to split.
 	Run int `cbor:"6,keyasint,omitempty"`
+	// Elsewhere says that the pull waits in another replica's queue. This one takes it only if its own is short, and otherwise says nothing.
+	Elsewhere bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Span is the parts from First up to, but not including, End.

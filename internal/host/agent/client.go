@@ -2,11 +2,14 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"time"
 
@@ -21,13 +24,26 @@ import (
 func newClient(cfg Config) *http.Client {
 	return &http.Client{Transport: &http.Transport{
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, timing.Connect)
-			defer cancel()
-			return cfg.Dial(ctx, addr)
+			ctx, cancel := context.WithCancelCause(ctx)
+			defer cancel(nil)
+			timeout := time.AfterFunc(timing.Connect, func() {
+				yieldToReads()
+				cancel(fmt.Errorf("connecting to %s: %w", addr, os.ErrDeadlineExceeded))
+			})
+			defer timeout.Stop()
+			conn, err := cfg.Dial(ctx, addr)
+			if err != nil {
+				return nil, cmp.Or(context.Cause(ctx), err)
+			}
+			return conn, nil
 		},
 		TLSClientConfig: cfg.TLS, TLSHandshakeTimeout: timing.Transfer, IdleConnTimeout: timing.Lease, DisableCompression: true,
 	}}
 }
+
+// yieldToReads comes before a wait is given up. Go runs a timer that is due ahead of the goroutines whose sockets are ready,
+// so a host that is short of CPU would spend it on asking again for what it has already been sent.
+func yieldToReads() { runtime.Gosched() }
 
 // post sends a request to a replica, and decodes its answer into out unless that is nil.
 func (d *daemon) post(ctx context.Context, to policy.Endpoint, path string, in, out any) error {

@@ -39,6 +39,7 @@ type try struct {
 	// missed is when the first ping since then left, and rivalled when another replica first answered. Either may be zero.
 	missed, rivalled time.Time
 	pings            int // since missed
+	slack            time.Duration
 }
 
 func (k *keyring) trying() bool { return !k.began.IsZero() }
@@ -49,7 +50,7 @@ func (k *keyring) begin(now time.Time, from policy.Endpoint) {
 
 // pingWithin waits the longer, the longer the try has taken.
 func (k *keyring) pingWithin(now time.Time, most time.Duration) {
-	k.due = now.Add(min(max(now.Sub(k.began)/4, timing.Retry), most))
+	k.due = now.Add(k.slack + min(max(now.Sub(k.began)/4, timing.Retry), most))
 }
 
 func (c *Core) needsKeys() bool {
@@ -77,6 +78,8 @@ func (c *Core) tickKeys(now time.Time) {
 			c.askForKeys()
 			return
 		}
+	} else {
+		k.slack = slack(now, k.due)
 	}
 	k.pingWithin(now, timing.MaxRetry) // so that it takes many lost in a row to look like a cut
 	ping := []byte{byte(wire.KindPing)}

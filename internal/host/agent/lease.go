@@ -75,7 +75,11 @@ func (c *Core) ask(now time.Time) {
 		c.holder.Rest(now, timing.Renew)
 		return
 	}
+	due := c.holder.Due
 	attempt, a := c.holder.Ask(now), c.acknowledgement(now, 0)
+	if c.isCold(now) && !due.IsZero() {
+		c.holder.Due = c.holder.Due.Add(slack(now, due))
+	}
 	a.Request = &wire.Request{
 		ID: attempt.ID, Session: c.memo.Session, Addr: c.Addr, Release: release.Number,
 		CutOff: c.route.cutOff || c.cannotPull(now), Dark: c.memo.Leased && now.After(c.leasedUntil),

@@ -194,11 +194,15 @@ func (c *Core) beginPull(now time.Time, p *Pull) {
 	c.restartPull(now, p, c.nthReplica(p.moves))
 }
 
+// isCold reports that no traffic, barrier or fence waits for the host.
+func (c *Core) isCold(now time.Time) bool {
+	return now.After(c.leasedUntil) && c.memo.Session == 0 && !c.memo.Seated
+}
+
 // restartPull asks a replica for a new answer, from where the host stands now.
 func (c *Core) restartPull(now time.Time, p *Pull, from policy.Endpoint) {
-	dark := now.After(c.leasedUntil)
 	p.Token, p.Epoch, p.Head, p.Start = c.token, c.epoch, c.head, c.start()
-	p.Stride, p.VMsAt, p.Cold = c.strideBytes(), c.reports.vmsAt, dark && c.memo.Session == 0 && !c.memo.Seated
+	p.Stride, p.VMsAt, p.Cold = c.strideBytes(), c.reports.vmsAt, c.isCold(now)
 	p.From, p.transfer = from, transfer{id: wire.PullID(c.Rand.Uint64()), first: from, began: now, trip: min(c.holder.Took(), timing.MaxRetry), path: path{window: firstWindow}}
 	if now.Sub(c.pulls.pathAt) < timing.MaxRetry { // one pull goes on where the last left off
 		p.path, c.pulls.pathAt = c.pulls.path, time.Time{}
@@ -215,6 +219,7 @@ func (c *Core) cancelPulls(picks func(*Pull) bool) {
 // Pulled takes a pull's decoded answer.
 func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
 	ps := &c.pulls
+	c.sendRequest(p, p.relay, &wire.PullRequest{ID: p.id}) // only now, so that the replica's pace allows for the decoding
 	if !slices.Contains(ps.open, p) {
 		return
 	}

@@ -194,9 +194,20 @@ func (d *daemon) start() (err error) {
 	})
 	if err == nil {
 		d.core.SetAddresses(addresses)
-		d.timer = time.AfterFunc(0, func() { d.do(func(time.Time) { d.due = time.Time{} }) })
+		d.timer = time.AfterFunc(0, d.wake)
 	}
 	return err
+}
+
+// wake is the timer's. A renewal waits for nothing.
+func (d *daemon) wake() {
+	d.mu.Lock()
+	if d.core.Status().Session == 0 {
+		d.mu.Unlock()
+		yieldToReads()
+		d.mu.Lock()
+	}
+	d.doLocked(func(time.Time) { d.due = time.Time{} })
 }
 
 // do gives the core an event, then has it do whatever is due.

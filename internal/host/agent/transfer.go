@@ -33,6 +33,10 @@ type transfer struct {
 	// relay is the host through which the last answer came, or zero if it came direct.
 	relay policy.Endpoint
 	due   time.Time
+	// queued says that the replica's last word was that it serves other pulls first. offered says that the others have been asked too.
+	queued, offered bool
+	// slack lengthens each wait of a cold pull.
+	slack time.Duration
 }
 
 // path is what a transfer has learnt of the network.
@@ -78,13 +82,13 @@ func (t *transfer) timeLeft(now time.Time) time.Duration {
 // To leave a replica costs nothing before its first part. After that, the more work it has done, the more there is to lose.
 func (p *Pull) patience() time.Duration {
 	patience := timing.Backoff(timing.Retry, p.left, timing.MaxRetry)
-	if p.Cold {
+	switch {
+	case p.answer != nil:
+		patience += p.heard.Sub(p.began) / 4
+	case p.Cold:
 		patience = timing.MaxRetry
 	}
-	if p.answer != nil {
-		patience += p.heard.Sub(p.began) / 4
-	}
-	return min(patience+p.trip, timing.Fence)
+	return min(patience+p.trip+p.slack, timing.Fence)
 }
 
 // nextTurn asks for the first parts that are missing.
@@ -164,7 +168,13 @@ func (c *Core) takeParts(now time.Time, replica, relay policy.Endpoint, datagram
 	}
 	p := c.pulls.find(parts.ID)
 	// The first replica to send parts keeps the pull, even if the host had given up on it.
-	if p == nil || p.whole() || replica != p.From && (p.answer != nil || parts.State != wire.Sending) {
+	if p == nil || replica != p.From && p.answer != nil {
+		if parts.State == wire.Sending && parts.First == 0 { // that replica keeps room for the pull until it is told
+			c.sendSealed(&c.pulls.channel, replica, relay, &wire.PullRequest{ID: parts.ID})
+		}
+		return
+	}
+	if p.whole() || replica != p.From && parts.State != wire.Sending {
 		return
 	}
 	// The replica has forgotten the first answer, and a late copy of the first request has made it begin another.
@@ -177,24 +187,27 @@ func (c *Core) takeParts(now time.Time, replica, relay policy.Endpoint, datagram
 		return
 	}
 	p.From, p.heard, p.unanswered, p.relay = replica, now, 0, relay
+	p.queued = parts.State == wire.Queued
 	switch parts.State {
 	case wire.Sending:
 		if p.answer == nil && replica != p.first {
 			p.asked = leastWindow
 		}
+		if p.answer == nil && p.offered {
+			c.tellOtherReplicas(p, &wire.PullRequest{ID: p.id})
+		}
 		p.take(now, &parts)
-		p.due = now.Add(reordering + 2*p.lastAt.Sub(p.firstAt)/time.Duration(max(p.got, 1)))
+		p.due = now.Add(reordering + p.slack + 2*p.lastAt.Sub(p.firstAt)/time.Duration(max(p.got, 1)))
 	case wire.Queued:
-		p.due = now.Add(min(now.Sub(p.began), timing.Renew)) // thousands of hosts may be waiting
+		p.due = now.Add(min(now.Sub(p.began), max(now.Sub(p.began)/4, timing.MaxRetry), timing.Late) + p.slack) // thousands of hosts may be waiting
 	case wire.Sent:
-		p.over, p.due = true, now.Add(reordering)
+		p.over, p.due = true, now.Add(reordering+p.slack)
 	case wire.Forgotten:
 		c.restartPull(now, p, p.From)
 		return
 	}
 	switch {
 	case p.whole():
-		c.sendRequest(p, relay, &wire.PullRequest{ID: p.id})
 		c.Env.Decode(p, p.answer)
 	case p.got >= p.asked:
 		p.nextTurn()
@@ -202,8 +215,17 @@ func (c *Core) takeParts(now time.Time, replica, relay policy.Endpoint, datagram
 	}
 }
 
+// slack is how much longer a booting host waits for an answer, once it has got to a timer late. A host that is short of CPU
+// is as late to read its answers. To ask again on time would only add to its work, and make sound replicas look silent.
+func slack(now, due time.Time) time.Duration {
+	return min(8*min(now.Sub(due), timing.Late), timing.Late)
+}
+
 // tickTransfer is called when a turn's parts are overdue.
 func (c *Core) tickTransfer(now time.Time, p *Pull) {
+	if p.Cold {
+		p.slack = slack(now, p.due)
+	}
 	switch {
 	case p.over:
 		p.nextTurn()
@@ -242,11 +264,18 @@ func (c *Core) request(now time.Time, p *Pull) {
 		p.askedAt = now
 	}
 	c.sendRequest(p, c.relayFor(now, p), q)
+	// A zone's hosts come back with its controllers, so they first crowd the others, and unevenly.
+	if p.Cold && p.queued && p.answer == nil && p.unanswered == 0 {
+		q.Spans, q.Elsewhere, p.offered = []wire.Span{{End: leastWindow}}, true, true
+		c.tellOtherReplicas(p, q)
+	}
 	doublings := p.unanswered
 	if p.answer != nil { // the replica has done its work, so silence is likelier loss than load
 		doublings /= 2
+	} else if p.Cold { // nothing waits for the host, and thousands may be asking
+		doublings += 3
 	}
-	p.due = now.Add(min(timing.Backoff(timing.Beat, doublings, timing.MaxRetry/2), max(p.patience()-now.Sub(p.askedAt), timing.Beat)))
+	p.due = now.Add(p.slack + min(timing.Backoff(timing.Beat, doublings, timing.MaxRetry/2), max(p.patience()-now.Sub(p.askedAt), timing.Beat)))
 	p.unanswered++
 }
 
@@ -269,6 +298,14 @@ func (c *Core) relayFor(now time.Time, p *Pull) policy.Endpoint {
 
 func (c *Core) sendRequest(p *Pull, relay policy.Endpoint, q *wire.PullRequest) {
 	c.sendSealed(&c.pulls.channel, p.From, relay, q)
+}
+
+func (c *Core) tellOtherReplicas(p *Pull, q *wire.PullRequest) {
+	for _, replica := range c.controllers[:c.present] {
+		if replica != p.From {
+			c.sendSealed(&c.pulls.channel, replica, policy.Endpoint{}, q)
+		}
+	}
 }
 
 // sendSealed goes direct if relay is zero.
