@@ -190,40 +190,19 @@ func (r *run) enrolHosts(ctx context.Context) error {
 	return nil
 }
 
-// bootsAtOnce is the most stubs that one worker starts together. They share a core, so more would spend it all on retries.
-const bootsAtOnce = 300
-
-// startHosts returns once every host holds a lease.
+// startHosts starts them all at once, and returns once every one holds a lease.
 func (r *run) startHosts(ctx context.Context) error {
 	defer func(began time.Time) { r.joined = time.Since(began) }(time.Now())
-	waves := 1 + r.stubs/(bootsAtOnce*len(r.workers))
-	for wave := range waves {
-		next := r.conditions()
-		next.Zones = r.zones()
-		for h := range r.hosts {
-			if h%waves > wave {
-				next.Hosts[hostNumber(workload.HostIx(h))] = fault.Condition{Down: true}
-			}
-		}
-		if err := tell(ctx, slices.Concat(r.keepers, r.workers), "Impose", next); err != nil {
-			return err
-		}
-		if err := r.awaitLeases(ctx, len(r.hosts)-len(next.Hosts), 0); err != nil {
-			return err
-		}
-		if waves > 1 {
-			r.say("%d hosts hold a lease", len(r.hosts)-len(next.Hosts))
-		}
+	first := r.conditions()
+	first.Zones = r.zones()
+	if err := tell(ctx, slices.Concat(r.keepers, r.workers), "Impose", first); err != nil {
+		return err
 	}
-	return nil
+	return r.awaitHosts(ctx, 0)
 }
 
 // awaitHosts returns once every host holds a lease and they run so many VMs.
 func (r *run) awaitHosts(ctx context.Context, vms int) error {
-	return r.awaitLeases(ctx, len(r.hosts), vms)
-}
-
-func (r *run) awaitLeases(ctx context.Context, hosts, vms int) error {
 	var best fleet.Status
 	for advanced := time.Now(); time.Since(advanced) < patience; sleep(ctx, 100*time.Millisecond) {
 		all, err := statuses(ctx, r.workers)
@@ -231,14 +210,14 @@ func (r *run) awaitLeases(ctx context.Context, hosts, vms int) error {
 		for _, worker := range all {
 			s.Leased, s.VMs = s.Leased+worker.Leased, s.VMs+worker.VMs
 		}
-		if err != nil || s.Leased == hosts && s.VMs >= vms {
+		if err != nil || s.Leased == len(r.hosts) && s.VMs >= vms {
 			return err
 		}
 		if s.Leased+s.VMs > best.Leased+best.VMs {
 			best, advanced = s, time.Now()
 		}
 	}
-	return fmt.Errorf("only %d of %d hosts got a lease, and %d of %d VMs run", best.Leased, hosts, best.VMs, vms)
+	return fmt.Errorf("only %d of %d hosts got a lease, and %d of %d VMs run", best.Leased, len(r.hosts), best.VMs, vms)
 }
 
 // checkpoint saves the disks that a fault may roll back to.
