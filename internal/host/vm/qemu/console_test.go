@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -172,14 +173,24 @@ func (g clusterGuest) goesThroughRescue(s *screen) *screen {
 	s.await("guest: shutting down", "guest: disks /dev/vda /dev/vdb.", "-rescue-", key, "boot 1 is up", "ready> ")
 	s.enter("mkdir /own; until mount -t vfat /dev/vdc /own; do sleep 0.1; done; echo $(cat /sys/block/vdc/serial) has $(cat /own/note)", "palisade-disk has 42")
 	s.enter("echo mended >/own/note; umount /own; echo un'mounted'", "unmounted")
+
+	t.Log("a snapshot is of the own disk, which nothing may replace meanwhile")
+	repository, extracted := t.TempDir(), filepath.Join(g.dir, "extracted")
+	g.run("", "snapshot-repository set "+repository)
+	g.run("", "-t red snapshot create db mended")
+	var taken client.Snapshot
+	must(t, json.Unmarshal([]byte(g.run("", "-t red snapshot show mended -o json")), &taken))
+	g.run("", fmt.Sprint("snapshot-repository extract ", repository, " ", taken.ID, " ", extracted))
+	if content, _ := os.ReadFile(extracted); !strings.Contains(string(content), "mended\n\x00") {
+		t.Error("the snapshot lacks what the rescue system wrote to the own disk")
+	}
 	for _, line := range []string{"-t red vm move db", "host drain host-2", "-t red disk reset db"} {
-		if _, err := g.try("", line); err == nil || !strings.Contains(err.Error(), "is in rescue") {
-			t.Errorf("%s gave %v", line, err)
-		}
+		g.refuses(line, "is in rescue")
 	}
 
 	t.Log("a reboot from within does not start the rescue system beside the own disk")
 	s.enter("reboot -f", "VM db is off")
+	g.refuses("-t red vm restore db mended", "is in rescue")
 
 	t.Log("a cold move takes the rescue along")
 	g.do("move --cold")
