@@ -24,11 +24,11 @@ func (c *checker) splitSheddings() {
 
 // shedFor reports whether the packet met a host that a fault had made shed its tenant. Like a host that
 // a fault has left dark, that one has a lease's time from the end of the fault to get over it.
-// A host that the fault leaves healthy may shed only the tenant that the fault names.
+// A host that the fault leaves healthy may shed only the tenants that the fault names.
 func (w *firewall) shedFor(f *flight) bool {
 	return f.fate != nil && slices.ContainsFunc(w.sheds, func(s record.Span) bool {
 		return s.Host == f.fate.Host && s.From <= f.end && f.start <= s.To && slices.ContainsFunc(w.rec.Faults, func(x record.Fault) bool {
-			may := x.Overwhelms == w.id || w.hosts.unhealthy.touch(s.Host, s.From, s.From)
+			may := slices.Contains(x.Overwhelms, w.id) || w.hosts.unhealthy.touch(s.Host, s.From, s.From)
 			return may && slices.Contains(x.Hosts, s.Host) && x.From <= s.From && f.start <= x.To.Add(w.rec.Timing.Lease)
 		})
 	})

@@ -14,7 +14,7 @@ func (s *script) shed(from, to int) {
 func TestOnlyAFaultExplainsAShed(t *testing.T) {
 	mild := func(overwhelmed record.Tenant) func(*script) {
 		return func(s *script) {
-			s.fault("slow-pulls", 2, sec, 5*sec).Overwhelms = overwhelmed
+			s.fault("slow-pulls", 2, sec, 5*sec).Overwhelms = []record.Tenant{overwhelmed}
 			s.Unhealthy = nil
 			s.shed(3*sec, 6*sec)
 			s.packet(4*sec, 4*sec, 80, drop)

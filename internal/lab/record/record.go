@@ -167,8 +167,8 @@ type Fault struct {
 	Delay time.Duration
 	// Rate is the speed of the clock, for Clock.
 	Rate float64
-	// Overwhelms, unless zero, is a tenant whose changes the fault makes too much for its hosts. They may shed that one, and no other.
-	Overwhelms Tenant
+	// Overwhelms are the tenants whose changes the fault makes too much for its hosts. They may shed those, and no other.
+	Overwhelms []Tenant
 }
 
 // Final is one tenant's state, as the edits that would build it from nothing:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
@@ -226,16 +227,41 @@ func (w *world) slowPulls(h *host) {
 	stride := core.LongestStride
 	h.pullTime, core.LongestStride = w.spread(100*time.Millisecond, 6*time.Second), 1
 	w.lasting(d, func() { h.pullTime, core.LongestStride = 0, stride })
-	w.lasting(d+h.pullTime, w.begin("slow-pulls", h.pullTime > renewal, h))
+	w.lasting(d+h.pullTime, w.begin(slowPulls, h.pullTime > renewal, h))
 	busy := pick(w.schedule, w.tenants...)
-	w.blame(busy)
 	for range 40 {
 		w.after(w.between(0, 20*time.Millisecond), func() { w.change(busy) })
 	}
 }
 
-// blame lets the hosts of the fault that has just begun shed a tenant.
-func (w *world) blame(t *tenant) { w.rec.Faults[len(w.rec.Faults)-1].Overwhelms = record.Tenant(t.id) }
+const slowPulls record.FaultKind = "slow-pulls"
+
+// blameBacklogs takes the tenants that a filter is about to drop. Under slowPulls a stride is one change, so a tenant of which the host lacks several is too much for it.
+func (m *machine) blameBacklogs(tenants []id.Tenant) {
+	for _, t := range tenants {
+		s, err := m.filter.State()
+		m.w.must(err)
+		lacks := 0
+		for i := range m.w.rec.Changes {
+			if c := &m.w.rec.Changes[i]; id.Tenant(c.Tenant) == t && id.Version(c.Version) > s.Behind.HeadOf(t, s.Head) {
+				lacks++
+			}
+		}
+		if lacks > 1 {
+			m.w.blame(slowPulls, m.host, t)
+		}
+	}
+}
+
+// blame lets a host's latest fault of a kind, if it has had one, explain the shedding of a tenant.
+func (w *world) blame(kind record.FaultKind, h *host, t id.Tenant) {
+	for i, f := range slices.Backward(w.rec.Faults) {
+		if f.Kind == kind && slices.Contains(f.Hosts, record.Host(h.id)) {
+			w.rec.Faults[i].Overwhelms = append(f.Overwhelms, record.Tenant(t))
+			return
+		}
+	}
+}
 
 // wildClock runs a host's clock far outside the assumed rates, which may cost only that host its promises.
 func (w *world) wildClock(h *host) {

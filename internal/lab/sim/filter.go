@@ -67,6 +67,7 @@ func (p *process) Apply(u *policy.Update) error {
 			p.w.saw(ResetUnderLease)
 		}
 		p.observeUpdate(u)
+		p.blameBacklogs(u.Drops)
 		if err := p.filter.Apply(u); err != nil {
 			return err
 		}

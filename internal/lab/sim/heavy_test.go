@@ -284,7 +284,7 @@ func TestAGrantWaitsUntilItsShedTenantIsLoadedAgain(t *testing.T) {
 			scriptOn(t, twoTenants, func(w *world) {
 				l := w.newHeavy(80)
 				end := w.begin("scripted", restarts, l.host)
-				w.blame(l.tenant)
+				w.blame("scripted", l.host, l.tenant.id)
 				l.host.byteTime = 20 * time.Second / 512_000
 				l.replaceRules()
 				w.await(timing.Lease, "the tenant to be shed", func() bool { return !l.host.holds(l.tenant.id) })
