@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -21,12 +22,55 @@ func RunWithSnapshots(seed uint64, trace func(string)) Outcome {
 	w.objects = map[string]string{}
 	w.apply(state.Command{SetRepository: &state.SetRepository{Location: vm.Location{Address: "/snapshots"}}})
 	w.settle()
+	w.playSeries(false)
+	w.checkSnapshotsRecover()
 	w.play()
+	w.playSeries(true)
 	w.checkSnapshotsRecover()
 	for _, t := range w.tasks {
 		t.advance(math.MaxInt, errRepositoryDown)
 	}
 	return w.Outcome
+}
+
+// playSeries lets a few series grow between requests that overlap, with only the faults that bear on them.
+// Under the full load, few snapshots live to have children.
+func (w *world) playSeries(restores bool) {
+	for i := 0; i < 60 && w.Violation == ""; i++ {
+		switch n := w.IntN(20); {
+		case n == 0:
+			pick(w, w.hosts).moveStore()
+		case n == 1:
+			pick(w, w.hosts).putOldFoldersBack()
+		case n < 4:
+			pick(w, w.hosts).mend()
+		case n < 6 && restores:
+			w.backups = [][]byte{w.snapshot()}
+		case n < 8 && restores:
+			w.restore()
+		}
+		w.requestOfSnapshots()
+		for range w.IntN(8) {
+			w.tick()
+		}
+	}
+}
+
+// tick has every host take one step of each kind.
+func (w *world) tick() {
+	w.now = w.now.Add(time.Second)
+	w.enforce()
+	for _, h := range w.hosts {
+		for range len(w.inFlight) {
+			w.deliver()
+		}
+		h.pull()
+		h.reconcile()
+		h.work()
+		h.reconcile()
+		h.report()
+	}
+	pick(w, w.hosts).guestsWrite()
 }
 
 // changed returns what a disk holds after one more write. That replaces a chunk, now and then with zeros.
@@ -46,6 +90,9 @@ func (w *world) snapshots() (all []*state.DiskSnapshot) {
 // requestOfSnapshots favours one VM and its newest snapshots, since races need requests about one series.
 func (w *world) requestOfSnapshots() {
 	vms, snapshots := w.vms(), w.snapshots()
+	if w.IntN(8) > 0 {
+		snapshots = slices.DeleteFunc(snapshots, func(s *state.DiskSnapshot) bool { return s.State != state.SnapshotReady })
+	}
 	slices.SortFunc(snapshots, func(a, b *state.DiskSnapshot) int { return int(b.Version) - int(a.Version) })
 	if w.IntN(3) > 0 {
 		vms, snapshots = vms[:min(len(vms), 1)], snapshots[:min(len(snapshots), 3)]
@@ -54,13 +101,17 @@ func (w *world) requestOfSnapshots() {
 	switch n := w.IntN(100); {
 	case v == nil:
 		w.create(pick(w, w.tenants), 0)
-	case n < 50 || s == nil:
+	case n < 70 || s == nil:
 		if w.apply(state.Command{CreateSnapshot: &state.CreateSnapshot{Tenant: v.Tenant, VM: state.VMRef{ID: v.ID}}}).Err == nil {
 			w.saw("asked: take a snapshot", v.Name)
 		}
-	case n < 80:
+	case n < 88:
 		w.deleteSnapshot(s)
 	case n < 90:
+		w.edit(v, "stop", state.Edit{StopVM: &state.VMRef{ID: v.ID}})
+	case n < 92:
+		w.edit(v, "start", state.Edit{StartVM: &state.VMRef{ID: v.ID}})
+	case n < 97:
 		w.edit(v, "restore", state.Edit{ImportDisk: &state.ImportDisk{VM: state.VMRef{ID: v.ID}, Snapshot: state.SnapshotRef{ID: s.ID}}})
 	case n < 99:
 		w.created++
@@ -213,6 +264,9 @@ func (h *host) commitRestored(want *assignment, disk *vm.DiskSpec, read content)
 	taken := truth.instants[disk.Snapshot.Manifest.Sum]
 	if read != taken.content {
 		h.w.fail(SnapshotsWhole, "%s makes %s of other bytes than its snapshot's", h.name, disk.ID)
+	}
+	if taken.owner != disk.Tenant {
+		h.w.fail(OwnDisk, "%s makes %s of another tenant's snapshot", h.name, disk.ID)
 	}
 	f.Blank, f.Generation, f.SizeMiB = false, 1, disk.SizeMiB
 	f.owner, f.last = taken.owner, &write{epoch: want.epoch, content: read, restored: true}
