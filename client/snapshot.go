@@ -101,7 +101,7 @@ func (t *TenantClient) waitUntilGone(ctx context.Context, s *Snapshot) (*Snapsho
 	case CodeOf(err) == CodeNotFound:
 		return s, nil
 	case err == nil:
-		return s, snapshotFailed("snapshot %s can no longer be used, but its data is still there, and a host keeps trying to delete it: %s", s.Name, s.Problem)
+		return s, snapshotFailed("snapshot %s can no longer be used, but its data is still there, until a host can delete it: %s", s.Name, s.Problem)
 	}
 	return s, err
 }

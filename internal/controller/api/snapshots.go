@@ -41,7 +41,7 @@ func snapshotRef(ref client.SnapshotID) state.SnapshotRef {
 func describeSnapshot(s *state.DiskSnapshot) client.Snapshot {
 	return client.Snapshot{
 		ID: client.SnapshotID(s.ID.String()), Tenant: client.TenantID(s.Tenant.String()), Name: s.Name,
-		State: client.SnapshotState(s.State.String()), Problem: s.Problem, VM: client.VMID(s.VM.String()), VMName: s.VMName,
+		State: client.SnapshotState(s.State.String()), Problem: s.Trouble(), VM: client.VMID(s.VM.String()), VMName: s.VMName,
 		SizeMiB: s.SizeMiB, StoredBytes: s.Stored.Bytes, SentBytes: s.Stored.SentBytes, Created: s.Created.Time(),
 	}
 }

@@ -91,7 +91,7 @@ func noDisk(v *VM) *Error {
 }
 
 func inTransfer(v *VM) *Error {
-	return refuse(CodeConflict, "vm", "the disk of VM %s is being moved or imported; try again once that has ended", v.Name)
+	return refuse(CodeConflict, "vm", "the disk of VM %s is being moved, imported or restored; try again once that has ended", v.Name)
 }
 
 func (h *host) hasRoomFor(sizeMiB int, base baseFile) bool {

@@ -16,7 +16,13 @@ type Repository struct {
 	// Marked says that the mark is there. Until then only Marker, the host that is to put it there, is told of the repository.
 	Marked bool    `cbor:"2,keyasint,omitempty"`
 	Marker id.Host `cbor:"3,keyasint,omitempty"`
+	// Shared says that another host has found the mark too, and Missed that one has not.
+	Shared bool `cbor:"4,keyasint,omitempty"`
+	Missed bool `cbor:"5,keyasint,omitempty"`
 }
+
+// seemsLocal reports whether the marker may be the very host that lacks the mount. A snapshot there would die with that host.
+func (r *Repository) seemsLocal() bool { return r.Location.IsFolder() && r.Missed && !r.Shared }
 
 // Repository returns the cluster's.
 func (s *fleet) Repository() Repository { return s.repository }
@@ -76,10 +82,11 @@ func (w *write) setRepository(c *SetRepository) *Error {
 		what += ", whatever that holds now"
 	}
 	w.record(id.Fleet, what)
-	if c.Accept || !was.Marked || moved && w.snapshots.stored == 0 {
+	anew := c.Accept || !was.Marked || w.snapshots.stored == 0
+	if anew {
 		w.chooseMarker(w.anyHostForSnapshots())
 	}
-	if moved || c.Accept {
+	if moved || anew {
 		for _, s := range w.snapshotsUnderWay() {
 			w.failSnapshot(s, "the operator has changed the snapshot repository")
 		}
@@ -90,8 +97,8 @@ func (w *write) setRepository(c *SetRepository) *Error {
 
 // chooseMarker draws another mark, so that no two hosts ever put the same one in two places.
 func (w *write) chooseMarker(marker id.Host) {
-	r := &w.repository
-	r.Marked, r.Marker, r.Mark, r.Version = false, marker, mix(r.Mark^w.random())|1, w.version
+	was := w.repository
+	w.repository = Repository{Repository: vm.Repository{Location: was.Location, Mark: mix(was.Mark^w.random()) | 1, Version: w.version}, Marker: marker}
 	if marker != 0 {
 		w.reassign(w.editHost(marker))
 	}
@@ -99,15 +106,17 @@ func (w *write) chooseMarker(marker id.Host) {
 
 // followMarker follows any change in what a host can do.
 func (w *write) followMarker(h *host) {
-	switch r := &w.repository; {
-	case r.Version == 0 || r.Marked:
+	switch r, found := &w.repository, w.RepositoryStatus(&h.Host); {
+	case r.Marked && h.ID != r.Marker && found.Version != 0:
+		r.Shared, r.Missed = r.Shared || found.Problem == "", r.Missed || found.Problem != ""
+	case r.Marked:
 	case r.Marker == 0 && h.takesSnapshotWork():
 		w.chooseMarker(h.ID)
 	case r.Marker != h.ID:
 	case !h.takesSnapshotWork():
 		w.chooseMarker(w.anyHostForSnapshots())
-	case h.Store.Repository == vm.RepositoryStatus{Version: r.Version}:
-		r.Marked, r.Marker = true, 0
+	case found == vm.RepositoryStatus{Version: r.Version}:
+		r.Marked = true
 		w.reassignGuestHosts()
 	}
 }

@@ -67,7 +67,7 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 	case v.isHeldOff() && !v.Stopped && v.Transfer.To != 0 && s.ledger.Live(v.Host):
 		return StatusMoving, "it is held off while its disk is copied to another host, and will then start there"
 	case v.isHeldOff() && !v.Stopped && s.ledger.Live(v.Host):
-		return StatusStarting, "its disk is being imported"
+		return StatusStarting, "its disk is being imported or restored"
 	case s.isBetweenHosts(v):
 		return StatusMoving, "its guest has been handed to another host, which has yet to say that it runs there"
 	case v.Reported == vm.Failed:

@@ -61,6 +61,14 @@ func (s *DiskSnapshot) Ref() vm.SnapshotRef {
 	return vm.SnapshotRef{Series: vm.Series{Tenant: s.Tenant, First: s.Series}, Manifest: vm.Object{Writer: s.Version, Sum: s.Stored.Sum}}
 }
 
+// Trouble is its Problem, or what else its deletion waits for in vain.
+func (s *DiskSnapshot) Trouble() string {
+	if s.State == SnapshotDeleting && s.Host == 0 {
+		return "no host reaches the snapshot repository"
+	}
+	return s.Problem
+}
+
 func (s *DiskSnapshot) String() string { return fmt.Sprintf("snapshot %s (%s)", s.Name, s.ID) }
 
 // SnapshotRef names a snapshot as GroupRef names a group.

@@ -80,6 +80,8 @@ func (s *State) checkCapturable(v *VM) *Error {
 		return refuse(CodeConflict, "", "this cloud has no place for snapshots yet: the operator names one with `palisade snapshot-repository set`")
 	case !s.repository.Marked:
 		return refuse(CodeConflict, "", "no host has reached the snapshot repository yet: `palisade status` tells the operator why")
+	case s.repository.seemsLocal():
+		return refuse(CodeConflict, "", "the hosts do not share the folder for snapshots: the operator must mount it on all, and name it again")
 	case v.NextDisk != 0:
 		return inTransfer(v)
 	case d.State != vm.DiskReady:

@@ -178,6 +178,7 @@ func TestADeletedTenantsSnapshotsAreSweptByAnyHost(t *testing.T) {
 	f.lose(f.hostIDs[1])
 	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}})
 	f.State = reload(t, f.State)
+	equal(t, "its trouble", f.snapshots.all.Get(a.ID).Trouble(), "no host reaches the snapshot repository")
 	f.join(f.hostIDs[1])
 	equal(t, "the orders", len(f.Assignment(f.hostIDs[1]).Snapshots.Orders), 1)
 	f.ends(f.snapshots.all.Get(a.ID), "")
@@ -200,6 +201,22 @@ func TestOneHostMarksTheRepositoryAndNoneDoesWhileItHoldsSnapshots(t *testing.T)
 	mark := f.repository.Mark
 	equal(t, "the mark of a new place", move("/mnt/b", false).Mark, mark)
 	equal(t, "it is marked anew once it is accepted", move("/mnt/b", true).Marked, false)
+}
+
+func TestNoSnapshotGoesToAFolderThatOnlyItsMarkerHas(t *testing.T) {
+	f := snapshotFixture(t)
+	name := func(othersProblem string) {
+		f.must(Command{SetRepository: &SetRepository{Location: vm.Location{Address: "/mnt"}}})
+		f.findsRepository(f.hostIDs[0], "")
+		f.findsRepository(f.hostIDs[1], othersProblem)
+	}
+	name("it lacks the mark")
+	f.refused(f.snapshotOfDB("a"), CodeConflict, "do not share")
+	unshared := f.repository.Mark
+	name("")
+	equal(t, "the mark beneath the mount counts", f.repository.Mark == unshared, false)
+	f.findsRepository(f.hostIDs[1], "it lacks the mark")
+	f.takeSnapshot("a")
 }
 
 func TestTheSecretKeyIsInNoRecordOrRefusal(t *testing.T) {

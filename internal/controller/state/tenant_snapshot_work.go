@@ -195,7 +195,7 @@ func (w *write) followSnapshotsOfHost(h *host) {
 	w.followMarker(h)
 	handOn := func(s *DiskSnapshot, to id.Host) {
 		moved := *s
-		moved.Host = to
+		moved.Host, moved.Problem = to, ""
 		w.putSnapshot(&moved)
 	}
 	if w.sweeps(h) {
@@ -233,6 +233,8 @@ func (s *State) SnapshotReportChanges(r SnapshotReport) bool {
 	found := s.snapshots.all.Get(r.Status.ID)
 	switch {
 	case found == nil || found.Host != r.Host || r.Status.Sweep == (found.State == SnapshotCreating):
+		return false
+	case s.isParent(found): // No host has been told to sweep it.
 		return false
 	case r.Status.Sweep && r.Status.Failure != "":
 		return found.State == SnapshotDeleting && found.Problem != cut(r.Status.Failure, maxReasonLength)

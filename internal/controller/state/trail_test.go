@@ -77,7 +77,7 @@ var shownKinds = []shownKind{
 	kindOf("DiskSnapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Suspect",
 		func(_ *State, s *DiskSnapshot) any { return []any{s.ID, s.Name, s.State, s.VM, s.VMName} },
 		func(s *State) []*DiskSnapshot { return s.snapshots.all.Values() }, func(s *DiskSnapshot) any { return s.ID }),
-	kindOf("Repository", "Repository Marked Marker", func(_ *State, r *Repository) any { return r.values() },
+	kindOf("Repository", "Repository Marked Marker Shared Missed", func(_ *State, r *Repository) any { return r.values() },
 		func(s *State) []*Repository { return []*Repository{new(s.repository)} }, func(*Repository) any { return "snapshots" }),
 	kindOf("Controllers", "Node", func(_ *State, c *Controller) any { return []any{c.Name, c.values()} },
 		(*State).Controllers, func(c *Controller) any { return c.Name }),

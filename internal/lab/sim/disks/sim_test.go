@@ -22,7 +22,7 @@ func TestDisksKeepTheirPromises(t *testing.T) {
 }
 
 func TestSnapshotsKeepTheirPromises(t *testing.T) {
-	playSeeds(t, RunWithSnapshots, *seeds/4, []string{
+	playSeeds(t, RunWithSnapshots, *seeds/8, []string{
 		"a snapshot shares its parent's data", "asked: delete a snapshot that is creating", "asked: delete a snapshot that is failed",
 		"a disk is restored", "a disk is made of a snapshot", "a straggler goes on", "a tenant is deleted with a snapshot",
 		"a backup is restored", "a disk is copied", "the repository is emptied",

@@ -3,6 +3,7 @@ package disks
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -217,13 +218,16 @@ func either(failed func(error), succeeded func()) func(error) {
 
 func (h *host) beginCapture(j *job, order vm.SnapshotOrder) {
 	a, w, f := j.Action, h.w, h.volume().folders[order.Disk]
-	if f == nil || f.last != w.truth.latest[f.Disk] || h.unmounted {
+	if f != nil && (f.last != w.truth.latest[f.Disk] || h.unmounted) {
 		w.fail(NotOld, "%s takes a snapshot of a copy of %s", h.name, order.Disk)
-		f = new(folder)
 	}
-	held := instant{f.content(), f.owner}
+	var held instant
 	var stored vm.Stored
 	j.task = w.begin(func(ctx context.Context, r *repository.Repository) (err error) {
+		if f == nil {
+			return errors.New("the disk has been deleted since")
+		}
+		held = instant{f.content(), f.owner}
 		stored, err = r.Take(ctx, order, held)
 		return err
 	})
