@@ -93,10 +93,12 @@ func (s *Server) writeSnapshot(ctx context.Context, cmd *state.Command) (*reply[
 	if err != nil {
 		return nil, err
 	}
-	tenant, out := callerOf(ctx).tenant, new(reply[client.Snapshot])
+	tenant, name := callerOf(ctx).tenant, result.Snapshot.String()
+	out := &reply[client.Snapshot]{Body: client.Snapshot{ID: client.SnapshotID(name), Tenant: client.TenantID(tenant.String()), Name: name, State: client.SnapshotDeleting}}
 	s.backend.Peek(func(st *state.State) {
-		gone := &state.DiskSnapshot{ID: result.Snapshot, Tenant: tenant, Name: result.Snapshot.String(), State: state.SnapshotDeleting}
-		out.Body = describeSnapshot(cmp.Or(st.DiskSnapshot(tenant, state.SnapshotRef{ID: result.Snapshot}), gone))
+		if found := st.DiskSnapshot(tenant, state.SnapshotRef{ID: result.Snapshot}); found != nil {
+			out.Body = describeSnapshot(found)
+		}
 	})
 	return out, nil
 }

@@ -216,6 +216,8 @@ func (c *cluster) playFolder(g clusterGuest) {
 	if after := disks(); after != before || before == "" {
 		t.Errorf("the disks were %s, and are %s", before, after)
 	}
+	c.run("", "status --wait 2m")
+	c.run("", "-t red snapshot delete lost")
 	if fresh := c.snapshot("create twin fresh"); fresh.SentBytes != fresh.StoredBytes {
 		t.Errorf("the next snapshot shares data with the damaged one: %+v", fresh)
 	}
