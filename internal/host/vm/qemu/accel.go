@@ -16,8 +16,8 @@ type accelerator struct {
 	oddKiB int
 }
 
-// Before release 9.0, an emulating QEMU loses some of a guest's writes to memory in a live move, if the memory's size is a
-// multiple of 256 KiB. It takes a slower path for any other size, which is sound. See journal/decisions/live-moves.md.
+// Before release 9.0, an emulating QEMU loses many of a guest's writes to memory in a live move, if the memory's size is a
+// multiple of 256 KiB. It takes a slower path for any other size, which loses few. See journal/decisions/live-moves.md.
 var emulation = accelerator{option: "tcg,tb-size=64", oddKiB: 8}
 
 var hardwareVirtualization = regexp.MustCompile(`(?m)^flags\s*:.* (vmx|svm)( |$)`)

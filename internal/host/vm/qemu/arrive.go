@@ -65,6 +65,7 @@ type arriving struct {
 	spec   vm.DiskSpec
 	about  outline
 	staged *store.Disk
+	memory guestMemory
 	// whole says that the store may count the disk as whole.
 	whole bool
 }
@@ -180,6 +181,10 @@ func (a *arriving) startQEMU(ctx context.Context, m model) (here hardware, err e
 }
 
 func (a *arriving) joinLanes(q *qmp) error {
+	var err error
+	if a.memory, err = a.findMemory(q); err != nil {
+		return err
+	}
 	listener, err := a.listen(mirrorFile)
 	if err != nil {
 		return err
@@ -223,9 +228,11 @@ func (a *arriving) take(ctx context.Context, layer *os.File) error {
 	if err != nil {
 		return fmt.Errorf("the target's QEMU did not take the guest: %s", a.lastError(err))
 	}
+	mended := make(chan error)
+	go func() { mended <- a.memory.mend(a.link) }()
 	stopSyncing()
 	sync()
-	return syncErr
+	return cmp.Or(syncErr, <-mended)
 }
 
 func (a *arriving) takeFlows() error {

@@ -25,6 +25,9 @@ import (
 //	the guest stands still
 //	flowNews, the last  -------------------->   takes the flows
 //	ends the mirror, then sends the last memory   syncs the disk
+//	memorySums  ---------------------------->   compares its own
+//	         <-------------------------------   staleChunks
+//	a freshChunk for each  ----------------->
 //	         <-------------------------------   synced
 //	stores that it has given its copy up
 //	givenUp  ------------------------------->   lets the guest go on

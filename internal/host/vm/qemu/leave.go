@@ -64,9 +64,10 @@ func (d *Driver) Keep(disk, from id.Disk) error {
 // leaving is one attempt to hand a guest over.
 type leaving struct {
 	*guest
-	link  *transfer.Link
-	spec  vm.DiskSpec
-	flows flow.Replica
+	link   *transfer.Link
+	spec   vm.DiskSpec
+	flows  flow.Replica
+	memory guestMemory
 	// sent is the count of bytes that QEMU last gave, and sentAt is when that last changed.
 	sent   int64
 	sentAt time.Time
@@ -129,20 +130,23 @@ func (l *leaving) introduce(ctx context.Context, disk *store.Disk) error {
 	r := l.record.Load()
 	about := outline{DiskBytes: disk.Bytes, Image: disk.Image(), Seed: seed, Boot: r.Boot, Started: r.Started, IgnoredAt: r.IgnoredAt}
 	err = l.talk(ctx, func(q *qmp) (err error) {
+		if l.memory, err = l.findMemory(q); err != nil {
+			return err
+		}
 		about.Hardware, err = q.readHardware(l.driver.accel)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return l.ask(about, new(ready))
+	return ask(l.link, about, new(ready))
 }
 
-func (l *leaving) ask(message, answer any) error {
-	if err := l.link.Send(message); err != nil {
+func ask(link *transfer.Link, message, answer any) error {
+	if err := link.Send(message); err != nil {
 		return err
 	}
-	return l.link.Receive(answer)
+	return link.Receive(answer)
 }
 
 // mirrorDisk returns once the target has all of the disk. From then on each of the guest's writes waits for the target, so it stays so.
@@ -231,12 +235,20 @@ func (l *leaving) sendRest(ctx context.Context) error {
 	if err := l.driver.cfg.Network.StandBy(l.id, true); err != nil {
 		return err
 	}
-	flowsSent := make(chan error)
-	go func() { flowsSent <- l.sendFlows(true) }()
-	if err := cmp.Or(l.finishCopies(ctx), <-flowsSent); err != nil {
+	told := make(chan error)
+	go func() { told <- l.tellLast() }()
+	if err := cmp.Or(l.finishCopies(ctx), <-told); err != nil {
 		return err
 	}
 	return l.link.Receive(new(synced))
+}
+
+// tellLast sends what QEMU does not.
+func (l *leaving) tellLast() error {
+	if err := l.sendFlows(true); err != nil {
+		return err
+	}
+	return l.memory.offer(l.link)
 }
 
 // finishCopies sends the last of the memory only once the mirror has ended well, so a target that has all the memory has all the disk.

@@ -22,6 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/store"
 )
 
 // scribe appends numbered records to a disk that is mounted with sync, and tells its peer of each once it is written.
@@ -188,6 +189,24 @@ func (c *cluster) watchGaps(at *local.Host, from string) (longest func() time.Du
 	return func() time.Duration { return time.Duration(gap.Swap(0)) }
 }
 
+// writeUnseen changes a byte that has been sent, and that no guest uses, without QEMU's noticing.
+func (c *cluster) writeUnseen(source *guest, q *qmp) {
+	spin(c, func() bool {
+		m, err := q.migration()
+		must(c.t, err)
+		return m.RAM.Transferred > 1<<20
+	})
+	source.loadRecord()
+	memory, err := source.findMemory(q)
+	data := new([chunkBytes]byte)
+	must(c.t, err)
+	if memory.chunks > 0 {
+		must(c.t, memory.access(unix.ProcessVMReadv, 0, data))
+		data[0x600]++
+		must(c.t, memory.access(unix.ProcessVMWritev, 0, data))
+	}
+}
+
 // compareMemory is for a source that has sent all, and has yet to give its guest up.
 func (c *cluster) compareMemory(source *qmp, target *guest) {
 	dir, err := os.MkdirTemp("/var/tmp", "memory") // Guests' own users write to it.
@@ -200,11 +219,10 @@ func (c *cluster) compareMemory(source *qmp, target *guest) {
 		return memory
 	}
 	var taken []byte
-	must(c.t, target.await(c.t.Context(), func(q *qmp) (done bool, err error) {
-		if done, err = q.hasMigrated(); done {
-			taken = read(q, "target")
-		}
-		return done, err
+	spin(c, func() bool { return !missing(target.path(store.LayerFile)) })
+	must(c.t, target.talk(c.t.Context(), func(q *qmp) error {
+		taken = read(q, "target")
+		return nil
 	}))
 	const page = 4096
 	stale := 0

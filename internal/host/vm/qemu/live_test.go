@@ -96,8 +96,9 @@ func TestTheTargetHasEveryPageAsTheSourceLeftIt(t *testing.T) {
 	g.await("counting")
 	c.slowLinks("100mbit") // so that its memory takes several passes
 	begin := func() { c.run("", "-t red vm move --no-wait counter") }
-	target := g.guestOn(c.Hosts[1])
-	whenMigration("completed")(c, g.guestOn(c.Hosts[0]), target, begin, func(q *qmp) { c.compareMemory(q, target) })
+	source, target := g.guestOn(c.Hosts[0]), g.guestOn(c.Hosts[1])
+	whenMigration("active")(c, source, target, begin, func(q *qmp) { c.writeUnseen(source, q) })
+	whenMigration("completed")(c, source, target, func() {}, func(q *qmp) { c.compareMemory(q, target) })
 }
 
 func TestAGuestThatIsTooBusyToMoveRunsOn(t *testing.T) {
