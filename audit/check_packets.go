@@ -90,10 +90,12 @@ type greeting struct {
 // passes when its sender may open that flow, or when it answers a flow that its receiver opened and still may.
 func (c *checker) mayPass(p *packet, to int, at instant) func(policy) bool {
 	own, sender, receiver := c.allowedBy(p, to), c.Guests[p.From], c.Guests[to]
-	if greeted, ok := c.greeted[greeting{receiver.VM, sender.VM, p.Port, p.FromPort}]; p.Kind != peer || !ok || greeted > at {
-		return own
+	greeted, ok := c.greeted[greeting{receiver.VM, sender.VM, p.Port, p.FromPort}]
+	answers := p.Kind == peer && ok && greeted <= at
+	return func(s policy) bool {
+		s = s.atBest(p.Sent, at)
+		return own(s) || answers && s.allows(receiver, sender, p.Protocol, p.FromPort)
 	}
-	return func(s policy) bool { return own(s) || s.allows(receiver, sender, p.Protocol, p.FromPort) }
 }
 
 func (c *checker) describe(p *packet, to int, format string, args ...any) func() string {
@@ -275,7 +277,7 @@ func (c *checker) drops() {
 		// A change of a VM's floating address may catch its handshake, and moves its datagrams away from their answers.
 		movable := c.withOutside(p, p.To) && (p.Form == call || p.Protocol == client.UDP && p.fromResponder())
 		excused := func(s policy) bool {
-			return !allowed(s) || movable && s.floatingOf(vm.VM) != h.steps[oldest].floatingOf(vm.VM)
+			return !allowed(s.atWorst(end)) || movable && s.floatingOf(vm.VM) != h.steps[oldest].floatingOf(vm.VM)
 		}
 		if newest := h.allAsked.step(end); h.find(oldest, newest, excused) < 0 {
 			if c.withOutside(p, p.To) {

@@ -11,7 +11,7 @@ func (c *checker) publicCall(p *packet, inForce func(tenant int, at instant) int
 		to, source := c.Guests[a.Guest], a.Source.Addr()
 		allowedFor := func(g *guest, allows func(policy) bool) bool {
 			h := c.tenants[g.Tenant]
-			return h.find(inForce(g.Tenant, p.Sent), h.allAsked.step(a.At), allows) >= 0
+			return h.find(inForce(g.Tenant, p.Sent), h.allAsked.step(a.At), func(s policy) bool { return allows(s.atBest(p.Sent, a.At)) }) >= 0
 		}
 		// Of the audit's rules, only those for 0.0.0.0/0 hold the address that stands for a masqueraded caller.
 		caller := &guest{Tenant: outsider, Address: netip.IPv4Unspecified()}

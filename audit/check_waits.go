@@ -88,7 +88,7 @@ func (c *checker) slowestDuring(f *fault) {
 }
 
 func grants(e client.Edit) bool {
-	return e.AddRule != nil || e.AddMember != nil || e.CreateVM != nil || e.MoveVM != nil || e.LiftQuarantine != nil ||
+	return e.AddRule != nil || e.AddMember != nil || e.CreateVM != nil || e.MoveVM != nil || e.LiftQuarantine != nil || e.RemoveBlocks != nil ||
 		e.TakeAddress != nil || e.AttachAddress != nil || e.UpdateGroup != nil && e.UpdateGroup.Rules != nil
 }
 

@@ -23,6 +23,11 @@ type policy struct {
 	floating    netip.Addr
 	holder      string // the VM that it is attached to
 	quarantined bool
+
+	timed  map[timedRule]span
+	blocks map[client.Block]span
+	// atBest and atWorst set these.
+	ruleEnded, blockEnded func(span) bool
 }
 
 type modelVM struct {
@@ -33,7 +38,7 @@ type modelVM struct {
 }
 
 func newTenantPolicy() policy {
-	return policy{vms: map[string]modelVM{}, rules: map[client.GroupID][]client.Rule{
+	return policy{vms: map[string]modelVM{}, timed: map[timedRule]span{}, blocks: map[client.Block]span{}, rules: map[client.GroupID][]client.Rule{
 		"default": {{Direction: client.Egress, Protocol: client.Any, CIDR: "0.0.0.0/0"}},
 	}}
 }
@@ -60,7 +65,7 @@ func comparableRule(r client.Rule) client.Rule {
 type gaps struct{ vm, fact bool }
 
 func (p policy) apply(c *change) (policy, gaps) {
-	p.rules, p.vms = maps.Clone(p.rules), maps.Clone(p.vms)
+	p.rules, p.vms, p.timed, p.blocks = maps.Clone(p.rules), maps.Clone(p.vms), maps.Clone(p.timed), maps.Clone(p.blocks)
 	var missing gaps
 	alter := func(name client.VMID, f func(*modelVM)) {
 		vm, ok := p.vms[string(name)]
@@ -82,11 +87,20 @@ func (p policy) apply(c *change) (policy, gaps) {
 			p.rules[client.GroupID(e.CreateGroup.Name)] = nil
 		case e.UpdateGroup != nil && e.UpdateGroup.Rules != nil:
 			p.rules[e.UpdateGroup.Group] = nil
+			maps.DeleteFunc(p.timed, func(r timedRule, _ span) bool { return r.group == e.UpdateGroup.Group })
 			for _, r := range *e.UpdateGroup.Rules {
 				p.rules[e.UpdateGroup.Group] = with(p.rules[e.UpdateGroup.Group], comparableRule(r))
 			}
 		case e.UpdateGroup != nil:
 			p.stamp = *e.UpdateGroup.Description
+		case e.AddBlocks != nil:
+			p.addBlock(c, e.AddBlocks.Blocks[0])
+		case e.RemoveBlocks != nil:
+			delete(p.blocks, e.RemoveBlocks.Blocks[0])
+		case e.AddRule != nil && e.AddRule.Rule.TTLSeconds != nil:
+			r := timedRule{e.AddRule.Group, e.AddRule.Rule}
+			r.Term = client.Term{}
+			p.timed[r] = c.ending(e.AddRule.Rule.Term)
 		case e.AddRule != nil:
 			p.rules[e.AddRule.Group] = with(p.rules[e.AddRule.Group], comparableRule(e.AddRule.Rule))
 		case e.RemoveRule != nil:
@@ -179,7 +193,7 @@ func (p policy) effect() string {
 	if p.quarantined {
 		p.rules = nil
 	}
-	return p.text(true) + p.text(false)
+	return p.text(true) + p.text(false) + fmt.Sprint(p.sortedBlocks())
 }
 
 // allows judges a flow between two guests of this tenant, or one of them and the outside, which needs no rule.
@@ -189,23 +203,17 @@ func (p policy) allows(initiator, responder *guest, protocol client.Protocol, po
 		if other.Tenant == outsider {
 			peer.address = other.Address
 		}
-		return own.Tenant == outsider || vm.host == own.Host && !p.cutsOff(own.VM) && p.hasRule(vm, way, peer, protocol, port)
+		return own.Tenant == outsider || vm.host == own.Host && !p.cutsOff(own.VM) && p.hasRule(vm, way, peer, protocol, port) && !p.hasBlock(way, peer.address, protocol, port)
 	}
 	return lets(initiator, client.Egress, responder) && lets(responder, client.Ingress, initiator)
 }
 
 func (p policy) hasRule(vm modelVM, way client.Direction, peer modelVM, protocol client.Protocol, port uint16) bool {
-	for _, g := range vm.groups {
-		for _, r := range p.rules[g] {
-			if r.Direction != way || r.Protocol != client.Any && r.Protocol != protocol || !hasPort(r.Ports, port) {
-				continue
-			}
-			if slices.Contains(peer.groups, r.PeerGroup) || r.CIDR != "" && netip.MustParsePrefix(r.CIDR).Contains(peer.address) {
-				return true
-			}
-		}
+	matches := func(r client.Rule) bool {
+		return r.Direction == way && (r.Protocol == client.Any || r.Protocol == protocol) && hasPort(r.Ports, port) &&
+			(slices.Contains(peer.groups, r.PeerGroup) || r.CIDR != "" && netip.MustParsePrefix(r.CIDR).Contains(peer.address))
 	}
-	return false
+	return slices.ContainsFunc(vm.groups, func(g client.GroupID) bool { return slices.ContainsFunc(p.rules[g], matches) }) || p.hasTimedRule(vm, matches)
 }
 
 func hasPort(ports client.Ports, port uint16) bool {

@@ -36,7 +36,11 @@ func (a *audit) tryExplain(ctx context.Context) error {
 						if err != nil {
 							return fmt.Errorf("explain at version %d: %w", h.version(step), err)
 						}
-						want := s.allows(&guest{VM: from, Host: a1.host}, &guest{VM: to, Host: a2.host}, p.Protocol, p.Port)
+						caller, called := &guest{VM: from, Host: a1.host}, &guest{VM: to, Host: a2.host}
+						want := s.atWorst(forever).allows(caller, called, p.Protocol, p.Port)
+						if want != s.atBest(0, forever).allows(caller, called, p.Protocol, p.Port) {
+							continue // It depends on an expiry.
+						}
 						a.answer(explains, fmt.Sprint(from, " to ", to, " on ", traffic, " at version ", h.version(step)), fmt.Sprint(want), fmt.Sprint(got.Allowed))
 					}
 				}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -34,6 +35,7 @@ func (p *policy) readGroups(ctx context.Context, tenant *client.Client) (client.
 	var page client.Page[client.Group]
 	err := tenant.Do(ctx, http.MethodGet, "/v1/tenants/self/groups", nil, &page)
 	for _, g := range page.Items {
+		g.Rules = slices.DeleteFunc(g.Rules, func(r client.Rule) bool { return r.Term != client.Term{} })
 		for i, r := range g.Rules {
 			g.Rules[i].PeerGroup = client.GroupID(r.PeerName)
 		}

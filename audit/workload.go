@@ -22,7 +22,10 @@ const (
 	mostOpen    = 200 // unfinished changes of one tenant
 )
 
-var groups = []client.GroupID{"red", "green", "blue"}
+var (
+	groups       = []client.GroupID{"red", "green", "blue"}
+	ruleNetworks = []string{"0.0.0.0/0", "10.64.0.0/28", "10.64.0.16/28", "10.64.0.8/29"}
+)
 
 type tenant struct {
 	index int
@@ -88,7 +91,7 @@ func swapSteadyRules(rng *rand.Rand) client.Edit {
 func randomRule(rng *rand.Rand) client.Rule {
 	r := client.Rule{PeerGroup: pick(rng, groups)}
 	if rng.IntN(3) == 0 {
-		r = client.Rule{CIDR: pick(rng, []string{"0.0.0.0/0", "10.64.0.0/28", "10.64.0.16/28", "10.64.0.8/29"})}
+		r = client.Rule{CIDR: pick(rng, ruleNetworks)}
 	}
 	r.Direction = pick(rng, []client.Direction{client.Ingress, client.Egress})
 	r.Protocol = pick(rng, []client.Protocol{client.UDP, client.UDP, client.UDP, client.TCP, client.TCP, client.ICMP})
@@ -102,9 +105,13 @@ func randomRule(rng *rand.Rand) client.Rule {
 }
 
 func policyEdit(rng *rand.Rand, view policy) client.Edit {
-	g, n := pick(rng, groups), rng.IntN(10)
+	g, n := pick(rng, groups), rng.IntN(12)
 	rules := view.rules[g]
 	switch {
+	case n == 10:
+		return blockEdit(rng, view)
+	case n == 11:
+		return addTimedRule(rng, g)
 	case n == 0:
 		return swapSteadyRules(rng)
 	case n == 1:

@@ -52,6 +52,8 @@ type EditResult struct {
 	Rule    RuleID  `json:"rule,omitempty"`
 
 	Taken time.Time `json:"taken,omitzero" doc:"Of a floating address: when this change took it."`
+
+	Blocks BlockCounts `json:"blocks,omitzero"`
 }
 
 // Progress counts the hosts that apply a change.

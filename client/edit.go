@@ -44,6 +44,10 @@ type Edit struct {
 	PutRuleSet    *PutRuleSet    `json:"put_rule_set,omitempty"`
 	DeleteRuleSet *DeleteRuleSet `json:"delete_rule_set,omitempty"`
 
+	AddBlocks    *AddBlocks    `json:"add_blocks,omitempty"`
+	RemoveBlocks *RemoveBlocks `json:"remove_blocks,omitempty"`
+	SetBlocks    *BlockList    `json:"set_blocks,omitempty"`
+
 	Force   bool       `json:"force,omitempty" doc:"With stop_vm, reboot_vm, suspend_tenant, rescue_vm or unrescue_vm: cut the power without asking the guest, which loses what it has not yet written."`
 	IfTaken *time.Time `json:"if_taken,omitempty" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`
 }
@@ -59,6 +63,10 @@ func spelledOut(edits []Edit) []Edit {
 		if put := edits[i].PutRuleSet; put != nil {
 			put = new(*put)
 			edits[i].PutRuleSet, put.Rules = put, *orEmpty(&put.Rules)
+		}
+		if put := edits[i].SetBlocks; put != nil {
+			put = new(*put)
+			edits[i].SetBlocks, put.Blocks = put, *orEmpty(&put.Blocks)
 		}
 		if u := edits[i].UpdateVM; u != nil {
 			u = new(*u)
@@ -91,6 +99,7 @@ type AddRule struct {
 	Rule  Rule    `json:"rule"`
 
 	KeepDescription bool `json:"keep_description,omitempty" doc:"If the rule has no description, give it that of the rule which this change last removed."`
+	KeepExpiry      bool `json:"keep_expiry,omitempty" doc:"The same for its end."`
 }
 
 // RemoveRule removes a rule, given by its id or by its content, from every set of the group.

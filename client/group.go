@@ -71,6 +71,8 @@ type Rule struct {
 	PeerName  string    `json:"peer_name,omitempty" doc:"The peer group's present name. Ignored in requests."`
 
 	Description *string `json:"description,omitempty" doc:"No part of the rule's identity. Adding a rule that exists sets this, unless it is absent."`
+	// Term is no part of its identity either. Adding a rule that exists sets it, so one that is added with none no longer expires.
+	Term
 }
 
 // Group is a security group.
@@ -156,19 +158,22 @@ type ApplyRequest struct {
 
 // Plan is what applying a file would do.
 type Plan struct {
-	ETag    string   `json:"etag" doc:"Apply with this in If-Match to be sure of getting this plan."`
-	Creates []string `json:"creates" doc:"Names of groups."`
-	Deletes []string `json:"deletes" doc:"Names of groups."`
-	Opens   []Access `json:"opens"`
-	Closes  []Access `json:"closes"`
-	Edits   int      `json:"edits" doc:"Zero if the tenant already matches the file."`
+	ETag     string   `json:"etag" doc:"Apply with this in If-Match to be sure of getting this plan."`
+	Creates  []string `json:"creates" doc:"Names of groups."`
+	Deletes  []string `json:"deletes" doc:"Names of groups."`
+	Opens    []Access `json:"opens"`
+	Closes   []Access `json:"closes"`
+	Blocks   []string `json:"blocks,omitempty" doc:"Blocks that would be added. One whose end changes is in both lists."`
+	Unblocks []string `json:"unblocks,omitempty" doc:"Blocks that the tenant's own set would lose."`
+	Edits    int      `json:"edits" doc:"Zero if the tenant already matches the file."`
 }
 
 // Access is traffic that a group's rules would begin or cease to allow.
 type Access struct {
-	Group   string `json:"group"`
-	Members int    `json:"members"`
-	Rule    string `json:"rule" example:"ingress tcp/443 from 0.0.0.0/0"`
+	Group   string    `json:"group"`
+	Members int       `json:"members"`
+	Rule    string    `json:"rule" example:"ingress tcp/443 from 0.0.0.0/0"`
+	From    time.Time `json:"from,omitzero" doc:"If only the rule's end changes, the time from which that makes a difference."`
 }
 
 // policyTime is how long a whole policy may take to send and to work on. With less, a slow link or

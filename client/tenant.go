@@ -32,6 +32,7 @@ type Quota struct {
 	RulesPerGroup   *int `json:"rules_per_group,omitempty" doc:"Each way."`
 	GroupsPerVM     *int `json:"groups_per_vm,omitempty"`
 	MembersPerGroup *int `json:"members_per_group,omitempty"`
+	Blocks          *int `json:"blocks,omitempty" doc:"The operator's do not count."`
 	Floating        *int `json:"floating_addresses,omitempty"`
 	TextMiB         *int `json:"text_mib,omitempty" doc:"The labels, SSH keys and user data of all its VMs."`
 }
@@ -44,6 +45,7 @@ type Usage struct {
 	DiskMiB   int `json:"disk_mib"`
 	Groups    int `json:"groups"`
 	Rules     int `json:"rules"`
+	Blocks    int `json:"blocks"`
 	Floating  int `json:"floating_addresses"`
 	TextMiB   int `json:"text_mib"`
 

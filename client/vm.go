@@ -177,6 +177,7 @@ type Side struct {
 	Allowed bool    `json:"allowed"`
 	Reason  string  `json:"reason" doc:"What allows it, or what is missing."`
 	Matches []Match `json:"matches,omitempty"`
+	Blocks  []Block `json:"blocks,omitempty" doc:"The first few that deny it."`
 }
 
 // Match is a rule that allows a flow, and the group through which the VM has it.

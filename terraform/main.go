@@ -123,5 +123,6 @@ func (palisade) Resources(context.Context) []func() resource.Resource {
 	return []func() resource.Resource{
 		newResource[group]("group"), newResource[ruleSet]("rules"), newResource[vm]("vm"), newResource[floatingAddress]("floating_address"),
 		newResource[snapshot]("snapshot"),
+		newResource[blockSet]("blocks"),
 	}
 }

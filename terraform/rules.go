@@ -37,7 +37,7 @@ func (*ruleSet) schema() schema.Schema {
 			"id":    schema.StringAttribute{Computed: true, Description: "The group's."},
 			"group": schema.StringAttribute{Required: true, Description: "An id or a name."},
 			"rules": schema.MapAttribute{
-				ElementType: types.StringType, Required: true, Validators: []validator.Map{ruleValidator{}},
+				ElementType: types.StringType, Required: true, Validators: []validator.Map{lineValidator[client.Rule]{"rule", ruletext.Parse}},
 				Description: `Rules such as "ingress tcp/443 from 0.0.0.0/0", each with its description, which may be empty.`,
 			},
 			"set_id":         schema.StringAttribute{Computed: true, Description: "The rule set that this resource writes, and that its destroy deletes."},
@@ -111,23 +111,11 @@ func (s *ruleSet) read(ctx context.Context, c *call) error {
 
 // show puts all of a group's rules in the state, as the user wrote them where that means the same.
 func (s *ruleSet) show(g *client.Group, owned map[client.RuleID]bool) {
-	written, linesFor := s.Rules.Elements(), s.linesFor()
-	rules, peers := map[string]attr.Value{}, map[string]client.GroupID{}
+	shown := shownLines{s.Rules.Elements(), map[string]attr.Value{}, func(line string) client.Term { return ruleOf(line).Term }}
+	linesFor, peers := s.linesFor(), map[string]client.GroupID{}
 	var outside []string
 	for _, held := range g.Rules {
-		lines, description := linesFor(held), descriptionOf(held)
-		asWritten := slices.ContainsFunc(lines, func(line string) bool {
-			return strings.TrimSpace(written[line].(types.String).ValueString()) == description
-		})
-		if lines == nil {
-			lines = []string{ruletext.Format(held)}
-		}
-		for _, line := range lines {
-			rules[line] = types.StringValue(description)
-			if asWritten {
-				rules[line] = written[line]
-			}
-		}
+		lines := shown.add(linesFor(held), ruletext.Format(held), descriptionOf(held), held.Term)
 		if !owned[held.ID] {
 			outside = append(outside, lines...)
 		}
@@ -135,7 +123,7 @@ func (s *ruleSet) show(g *client.Group, owned map[client.RuleID]bool) {
 			peers[fold.Text(held.PeerName)] = held.PeerGroup
 		}
 	}
-	s.Rules, s.PeerIDs, s.Outside = types.MapValueMust(types.StringType, rules), mapOf(peers), types.ListNull(types.StringType)
+	s.Rules, s.PeerIDs, s.Outside = shown.withExpired(), mapOf(peers), types.ListNull(types.StringType)
 	if outside != nil {
 		s.Outside = types.ListValueMust(types.StringType, valuesOf(outside))
 	}
@@ -276,7 +264,7 @@ func (s *ruleSet) update(ctx context.Context, c *call, was *ruleSet) error {
 	}
 }
 
-// amend returns the edits that do what the plan showed, and no more: a rule that someone has since added, revoked or described stays so.
+// amend returns the edits that do what the plan showed, and no more: a rule that someone has since added, revoked, described or given another end stays so.
 // A rule that only another set held is taken in even if this run has just deleted that set.
 func (s *ruleSet) amend(c *call, g *client.Group, rules []client.Rule, was *ruleSet) ([]client.Edit, error) {
 	deleted, err := c.deletedSets.rulesOf(g)
@@ -286,6 +274,8 @@ func (s *ruleSet) amend(c *call, g *client.Group, rules []client.Rule, was *rule
 	shown, outside := was.shown()
 	wanted, held := descriptions(rules), descriptions(g.Rules)
 	var put []client.Rule
+	var edits []client.Edit
+	shownEnds, heldEnds := ends(was.shownRules()), ends(g.Rules)
 	for _, r := range rules {
 		key := keyOf(r)
 		_, isHeld := held[key]
@@ -296,9 +286,17 @@ func (s *ruleSet) amend(c *call, g *client.Group, rules []client.Rule, was *rule
 		if wasShown && isHeld && description == wanted[key] {
 			r.Description = nil
 		}
+		switch {
+		case !isHeld || r.Expires.Equal(heldEnds[key]):
+		case wasShown && r.Expires.Equal(shownEnds[key]):
+			r.Expires = heldEnds[key]
+		case wasShown: // Another set would keep it beyond its new end.
+			edits, heldEnds[key] = append(edits, client.Edit{RemoveRule: &client.RemoveRule{Group: g.ID, Rule: &r}}), r.Expires
+			r.Description = cmp.Or(r.Description, new(held[key]))
+		}
 		put = append(put, r)
 	}
-	edits := []client.Edit{s.put(g, put)}
+	edits = append(edits, s.put(g, put))
 
 	others := heldBy(slices.DeleteFunc(slices.Clone(g.Sets()), func(set client.RuleSet) bool { return set.ID == s.setID() }))
 	for _, r := range g.Rules {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
@@ -13,20 +14,22 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// This file relates the lines that a user writes to the rules that the cluster holds. Every line has passed ruleValidator, or came from the cluster.
+// This file relates the lines that a user writes to the rules that the cluster holds. Every line has passed lineValidator, or came from the cluster.
 
 func ruleOf(line string) client.Rule {
 	r, _ := ruletext.Parse(line)
 	return r
 }
 
-// parse gives every rule a description, which may be empty.
+// parse gives every rule a description, which may be empty. It leaves out those whose time has passed.
 func (s *ruleSet) parse() (rules []client.Rule) {
 	written := textsByKey(s.Rules)
 	for _, line := range slices.Sorted(maps.Keys(written)) {
 		r := ruleOf(line)
 		r.Description = new(written[line])
-		rules = append(rules, r)
+		if !isOver(r.Term) {
+			rules = append(rules, r)
+		}
 	}
 	return rules
 }
@@ -58,22 +61,38 @@ func descriptions(rules []client.Rule) map[ruletext.Key]string {
 
 // shown returns the rules that a state stands for, and those of them that are outside its set. Their peers' names may have passed on since.
 func (s *ruleSet) shown() (_ map[ruletext.Key]string, outside map[ruletext.Key]bool) {
+	byID := s.peersByID()
+	outside = map[ruletext.Key]bool{}
+	for _, line := range texts[string](s.Outside.Elements()) {
+		outside[keyOf(byID(ruleOf(line)))] = true
+	}
+	return descriptions(s.shownRules()), outside
+}
+
+func (s *ruleSet) peersByID() func(client.Rule) client.Rule {
 	peers := textsByKey(s.PeerIDs)
-	byID := func(r client.Rule) client.Rule {
+	return func(r client.Rule) client.Rule {
 		if peer, known := peers[peerName(r)]; known {
 			r.PeerGroup = client.GroupID(peer)
 		}
 		return r
 	}
-	rules := s.parse()
+}
+
+func (s *ruleSet) shownRules() []client.Rule {
+	rules, byID := s.parse(), s.peersByID()
 	for i, r := range rules {
 		rules[i] = byID(r)
 	}
-	outside = map[ruletext.Key]bool{}
-	for _, line := range texts[string](s.Outside.Elements()) {
-		outside[keyOf(byID(ruleOf(line)))] = true
+	return rules
+}
+
+func ends(rules []client.Rule) map[ruletext.Key]time.Time {
+	all := map[ruletext.Key]time.Time{}
+	for _, r := range rules {
+		all[keyOf(r)] = r.Expires
 	}
-	return descriptions(rules), outside
+	return all
 }
 
 // linesFor returns a way to find the lines that stand for a rule of the cluster's.

@@ -6,26 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hashicorp/terraform-plugin-framework/schema/validator"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 )
-
-// ruleValidator refuses a bad rule with no cluster at hand.
-type ruleValidator struct{}
-
-func (ruleValidator) Description(context.Context) string               { return "each key is a rule" }
-func (v ruleValidator) MarkdownDescription(ctx context.Context) string { return v.Description(ctx) }
-
-func (ruleValidator) ValidateMap(_ context.Context, in validator.MapRequest, out *validator.MapResponse) {
-	for line := range in.ConfigValue.Elements() {
-		if _, err := ruletext.Parse(line); err != nil {
-			out.Diagnostics.AddAttributeError(in.Path.AtMapKey(line), fmt.Sprintf("Invalid rule %q", line), err.Message)
-		}
-	}
-}
 
 func (s *ruleSet) plan(ctx context.Context, p *planning, was *ruleSet) error {
 	rules := s.parse()

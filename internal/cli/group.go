@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +17,8 @@ import (
 
 const ruleHelp = `A rule is "ingress TRAFFIC from PEER" or "egress TRAFFIC to PEER", with or without quotes.
 TRAFFIC is tcp/443, udp/5000-5100, tcp (all ports), icmp, icmp/8, any, or ip/47 for another IP protocol.
-PEER is a group, an address, or a block such as 0.0.0.0/0. Several rules make one atomic change.`
+PEER is a group, an address, or a network such as 0.0.0.0/0. A rule may end in "until 2030-03-01T14:00:00Z".
+Several rules make one atomic change.`
 
 func groupCommand() *cobra.Command {
 	return parent("group", "Create, show and delete security groups",
@@ -102,8 +104,9 @@ func groupUpdate() *cobra.Command {
 
 func ruleCommand() *cobra.Command {
 	add := editCommand("add GROUP RULE...", "Allow traffic", func(s *Session, args []string) ([]client.Edit, error) {
-		return additions(client.GroupID(args[0]), args[1:], s.description())
+		return s.additions(client.GroupID(args[0]), args[1:])
 	})
+	ttlFlag(add, "how long the rules last, such as 1h or 7d, even if they exist (default: for good)")
 	add.Flags().String("description", "", "what the rules are for; it also describes anew a rule that exists")
 	add.Example = "  palisade rule add db ingress tcp/5432 from web"
 	remove := editCommand("remove GROUP RULE...", "Revoke rules, given in full or by id", func(_ *Session, args []string) ([]client.Edit, error) {
@@ -118,13 +121,14 @@ func ruleCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		in, err := additions(group, rules[1:], s.description())
+		in, err := s.additions(group, rules[1:])
 		for _, e := range in {
-			e.AddRule.KeepDescription = e.AddRule.Rule.Description == nil
+			e.AddRule.KeepDescription, e.AddRule.KeepExpiry = e.AddRule.Rule.Description == nil, true
 		}
 		return append(out, in...), err
 	})
 	replace.Flags().String("description", "", "what the new rules are for (default: the old rule's)")
+	ttlFlag(replace, "how long the new rules last, such as 1h or 7d (default: as long as the old rule would have)")
 	list := Command("list GROUP", "List a group's rules", func(s *Session, args []string) error {
 		g, err := s.Tenant.Group(s.Context(), client.GroupID(args[0]))
 		if err != nil {
@@ -145,8 +149,20 @@ func (s *Session) description() *string {
 	return new(s.Flags().Lookup("description").Value.String())
 }
 
+func ttlFlag(cmd *cobra.Command, usage string) { cmd.Flags().Var(new(Lifetime), "ttl", usage) }
+
+func (s *Session) term() (client.Term, error) {
+	if !s.Flags().Changed("ttl") {
+		return client.Term{}, nil
+	}
+	var ttl Lifetime
+	_ = ttl.Set(s.Flags().Lookup("ttl").Value.String()) // the flag has read it once
+	seconds, err := TTLSeconds(s.Command, time.Duration(ttl))
+	return client.Term{TTLSeconds: &seconds}, err
+}
+
 // splitRules finds the rules among arguments, however they were quoted. A rule
-// ends with the word after "from" or "to", and an id is a rule by itself.
+// ends with the word after "from" or "to", or after "until", and an id is a rule by itself.
 func splitRules(args []string) (rules []string) {
 	words := strings.Fields(strings.Join(args, " "))
 	for len(words) > 0 {
@@ -155,6 +171,9 @@ func splitRules(args []string) (rules []string) {
 			n = 1
 		} else if i := slices.IndexFunc(words, isLink); i >= 0 {
 			n = min(n, i+2)
+		}
+		if n < len(words) && strings.EqualFold(words[n], "until") {
+			n = min(len(words), n+2)
 		}
 		rules, words = append(rules, strings.Join(words[:n], " ")), words[n:]
 	}
@@ -176,10 +195,14 @@ func parseRules(args []string) (rules []client.Rule, _ error) {
 	return rules, nil
 }
 
-func additions(group client.GroupID, args []string, description *string) (edits []client.Edit, _ error) {
+func (s *Session) additions(group client.GroupID, args []string) (edits []client.Edit, _ error) {
+	term, err := s.term()
+	if err != nil {
+		return nil, err
+	}
 	rules, err := parseRules(args)
 	for _, r := range rules {
-		r.Description = description
+		r.Description, r.TTLSeconds = s.description(), term.TTLSeconds
 		edits = append(edits, client.Edit{AddRule: &client.AddRule{Group: group, Rule: r}})
 	}
 	return edits, err

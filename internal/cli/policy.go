@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
@@ -43,7 +44,7 @@ func applyCommand() *cobra.Command {
 		}
 		return err
 	})
-	cmd.Long = cmd.Short + ".\n\nGroups that the file leaves out are deleted, except the default group, which is left alone.\n`palisade export` writes such a file."
+	cmd.Long = cmd.Short + ".\n\nGroups that the file leaves out are deleted, except the default group, which is left alone.\nA list of blocks replaces those of the tenant's own set, and a file with none leaves them alone.\n`palisade export` writes such a file."
 	cmd.Flags().StringVarP(&path, "file", "f", "", "the file, or - for standard input")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what access would open and close, and change nothing")
 	cmd.Flags().StringVar(&ifMatch, "if-match", "", "refuse if anything has changed since export or --dry-run printed this `etag`")
@@ -70,20 +71,34 @@ func (s *Session) plan(file, ifMatch string) error {
 			t.Row("delete", name)
 		}
 		for _, a := range plan.Closes {
-			t.Row("close", a.Group, a.Rule, fmt.Sprintf("VMs: %d", a.Members))
+			drawAccess(t, "close", a)
 		}
 		for _, a := range plan.Opens {
-			t.Row("open", a.Group, a.Rule, fmt.Sprintf("VMs: %d", a.Members))
+			drawAccess(t, "open", a)
+		}
+		for _, line := range plan.Unblocks {
+			t.Row("unblock", line)
+		}
+		for _, line := range plan.Blocks {
+			t.Row("block", line)
 		}
 		switch {
 		case plan.Edits == 0:
 			t.Line("the tenant already matches the file")
 			return
-		case len(plan.Opens)+len(plan.Closes) == 0:
+		case len(plan.Opens)+len(plan.Closes)+len(plan.Blocks)+len(plan.Unblocks) == 0:
 			t.Line("no access would open or close")
 		}
 		t.Line("nothing was changed; to apply exactly this, use --if-match %s", bareETag(plan.ETag))
 	})
+}
+
+func drawAccess(t Table, verb string, a client.Access) {
+	scope := fmt.Sprintf("VMs: %d", a.Members)
+	if !a.From.IsZero() {
+		scope += ", from " + a.From.Format(time.RFC3339)
+	}
+	t.Row(verb, a.Group, a.Rule, scope)
 }
 
 func exportCommand() *cobra.Command {

@@ -76,6 +76,7 @@ func limitsOf(q *client.Quota, u client.Usage) []limit {
 		{"snapshot-data", "data in snapshots, in MiB or such as 2T", &q.SnapshotMiB, u.SnapshotMiB},
 		{"groups", "groups", &q.Groups, u.Groups},
 		{"rules", "rules", &q.Rules, u.Rules},
+		{"blocks", "blocks of its own", &q.Blocks, u.Blocks},
 		{"floating", "floating addresses", &q.Floating, u.Floating},
 		{"text-mib", "MiB of VMs' labels, SSH keys and user data", &q.TextMiB, u.TextMiB},
 		{"rules-per-group", "rules a group, each way", &q.RulesPerGroup, ""},

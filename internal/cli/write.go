@@ -106,6 +106,8 @@ func (s *Session) follow(ctx context.Context, opts []client.WriteOption, do func
 				t.Row(r.Group)
 			case r.Rule != "":
 				t.Row(r.Rule)
+			case r.Blocks != client.BlockCounts{}:
+				t.Line("blocks added: %d, removed: %d", r.Blocks.Added, r.Blocks.Removed)
 			}
 		}
 		switch {

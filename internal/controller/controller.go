@@ -102,7 +102,7 @@ func Run(ctx context.Context, cfg Config) error {
 		c.turnWanted = append(c.turnWanted, newSignal())
 	}
 	c.replica = replica.New(c.Now(), replica.Config{
-		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled,
+		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, TimeOfDay: c.timePassed,
 		Lanes: len(c.turnWanted), WantStep: c.stepWanted.raise, WantTurn: func(lane int) { c.turnWanted[lane].raise() },
 	})
 	c.puller = newPuller(c.replica)
@@ -176,7 +176,7 @@ func (c *controller) run(ctx context.Context) error {
 		stop()
 		return nil
 	})
-	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.ageKeys, c.watchLaggards, c.writeHistory, c.repairHistory} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.ageKeys, c.watchLaggards, c.writeHistory, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.takeSeat(ctx, record); return nil })

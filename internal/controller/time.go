@@ -24,9 +24,11 @@ const (
 // Time is the time of day that the controllers agree on.
 func (c *controller) Time() time.Time { return c.agreed.Now(c.Wall(), c.Now()) }
 
+func (c *controller) timePassed() (time.Time, bool) { return c.agreed.Passed(c.Wall(), c.Now()) }
+
 // clockLoop has each voter tell the others its wall clock.
 func (c *controller) clockLoop(ctx context.Context) {
-	for pause.For(ctx, clockEvery) == nil {
+	for err := ctx.Err(); err == nil; err = pause.For(ctx, clockEvery) {
 		var voters []uint64
 		for _, m := range c.log.Status().Members {
 			if m.Voter {
@@ -59,6 +61,22 @@ func (c *controller) expireLoop(ctx context.Context) {
 		ended := expiry.Sweep(tokens, c.Time(), c.Now())
 		if len(ended) > 0 && c.leadership.Load().leader == c.Node.ID {
 			_, _ = c.Submit(ctx, &state.Command{Expired: ended[:min(len(ended), expiredAtOnce)]}) // else next time
+		}
+	}
+}
+
+// deadlineLoop has the leader end the rules and blocks whose time is up. The others watch too, as they may come to lead.
+// No scheduler admits these commands, so it keeps them to a few thousand tenants a second.
+func (c *controller) deadlineLoop(ctx context.Context) {
+	const pace = state.ExpiredAtOnce * time.Second / 2500
+	var deadlines clock.Deadlines
+	for wait := clockEvery; pause.For(ctx, wait) == nil; {
+		var due *state.Expire
+		c.Peek(func(s *state.State) { due = deadlines.Due(s, c.Time(), c.Now()) })
+		wait = clockEvery
+		if due != nil && c.leadership.Load().leader == c.Node.ID {
+			_, _ = c.Submit(ctx, &state.Command{Expire: due}) // else next time
+			wait = pace
 		}
 	}
 }

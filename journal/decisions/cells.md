@@ -19,7 +19,7 @@ The old format had no room for them. A binding filled its 64 bytes, and the inde
 | feature | records |
 | --- | --- |
 | A VM on two hosts | A peer needs only the second host's id, to send to both and accept both, and that goes in the free bytes. Only the target needs the version since which it has had the VM. That is a fact under a new kind, as a floating address is, so nobody else pays for it. |
-| Blocks | A block is a box of addresses and services with a span of versions, which is what a node of a rule tree is. A flow must be free of blocks in every version of the window, so a block is stored as valid from version 0 and looked up just above the floor. The tenant's fact has spare values for the roots, so a tenant with no block costs no lookup. |
+| Blocks | A block is a box of addresses and services with a span of versions, which is what a node of a rule tree is. A flow must be free of blocks in every version of the window, so a block is stored as valid from version 0 and looked up just above the floor. The tenant's fact has spare values for the roots, so a tenant with no block costs no lookup. [Shelves](blocks.md) have since replaced those roots. |
 | Expiry | None. The leader logs it as a change, and the agent's backstop is an update like any other. |
 
 ## Rejected, on paper

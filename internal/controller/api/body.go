@@ -83,7 +83,9 @@ func survey(body []byte) (cost int, _ error) {
 			objects++
 		}
 		switch kind, length := d.StackIndex(d.StackDepth()); {
-		case kind == '[' && length > state.MaxEdits:
+		case kind == '[' && length > state.MaxBlocksListed:
+			return 0, fail(client.CodeQuota, fieldAt(d.StackPointer().Parent()), "the list has %d blocks or more, and a tenant can have %d", length, state.MaxBlocks)
+		case kind == '[' && length == state.MaxEdits+1 && d.StackPointer().Parent().LastToken() != "blocks":
 			return 0, fail(client.CodeInvalid, fieldAt(d.StackPointer().Parent()), "the list has %d items or more, and the limit is %d: split the request into several", length, state.MaxEdits)
 		case kind == '{' && length > 2*state.MaxEdits:
 			return 0, fail(client.CodeInvalid, fieldAt(d.StackPointer().Parent()), "an object can have at most %d fields", state.MaxEdits)

@@ -163,6 +163,9 @@ func outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []cl
 			r.Group, made.Groups = client.GroupID(made.Groups[0].String()), made.Groups[1:]
 		case e.AddRule != nil:
 			r.Rule, made.Rules = client.RuleID(made.Rules[0].String()), made.Rules[1:]
+		case e.AddBlocks != nil, e.RemoveBlocks != nil, e.SetBlocks != nil:
+			n := made.Blocks[0]
+			r.Blocks, made.Blocks = client.BlockCounts{Added: n.Added, Removed: n.Removed, Outlasting: n.Outlasting}, made.Blocks[1:]
 		case e.CreateVM != nil:
 			r.VM, made.VMs = client.VMID(made.VMs[0].String()), made.VMs[1:]
 			r.Address, made.Addrs = made.Addrs[0].String(), made.Addrs[1:]

@@ -28,6 +28,7 @@ func kindOf(e *client.Edit) (string, error) {
 		{"create_group", e.CreateGroup != nil}, {"update_group", e.UpdateGroup != nil}, {"delete_group", e.DeleteGroup != ""},
 		{"add_rule", e.AddRule != nil}, {"remove_rule", e.RemoveRule != nil},
 		{"put_rule_set", e.PutRuleSet != nil}, {"delete_rule_set", e.DeleteRuleSet != nil},
+		{"add_blocks", e.AddBlocks != nil}, {"remove_blocks", e.RemoveBlocks != nil}, {"set_blocks", e.SetBlocks != nil},
 		{"add_member", e.AddMember != nil}, {"remove_member", e.RemoveMember != nil},
 		{"create_vm", e.CreateVM != nil}, {"update_vm", e.UpdateVM != nil}, {"move_vm", e.MoveVM != nil},
 		{"start_vm", e.StartVM != ""}, {"stop_vm", e.StopVM != ""}, {"reboot_vm", e.RebootVM != ""}, {"delete_vm", e.DeleteVM != ""},
@@ -75,7 +76,7 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 	case e.DeleteGroup != "":
 		out.DeleteGroup = new(groupRef(e.DeleteGroup))
 	case e.AddRule != nil:
-		out.AddRule = &state.AddRule{Group: groupRef(e.AddRule.Group), KeepDescription: e.AddRule.KeepDescription}
+		out.AddRule = &state.AddRule{Group: groupRef(e.AddRule.Group), KeepDescription: e.AddRule.KeepDescription, KeepExpiry: e.AddRule.KeepExpiry}
 		out.AddRule.Rule, err = compileRule("rule", e.AddRule.Rule)
 	case e.RemoveRule != nil:
 		out.RemoveRule, err = compileRemoval(e.RemoveRule)
@@ -83,6 +84,14 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		err = compilePutRuleSet(e.PutRuleSet, &out)
 	case e.DeleteRuleSet != nil:
 		err = compileDeleteRuleSet(e.DeleteRuleSet, &out)
+	case e.AddBlocks != nil:
+		out.AddBlocks, err = compileBlocks(&e.AddBlocks.BlockList, false)
+		out.AddBlocks.Shorten = e.AddBlocks.Shorten
+	case e.RemoveBlocks != nil:
+		out.RemoveBlocks, err = compileBlocks(&e.RemoveBlocks.BlockList, false)
+		out.RemoveBlocks.IfPresent = e.RemoveBlocks.IfPresent
+	case e.SetBlocks != nil:
+		out.SetBlocks, err = compileBlocks(e.SetBlocks, true)
 	case e.AddMember != nil:
 		out.AddMember = &state.Member{Group: groupRef(e.AddMember.Group), VM: vmRef(e.AddMember.VM)}
 	case e.RemoveMember != nil:
@@ -170,7 +179,11 @@ func compileRule(field string, r client.Rule) (state.RuleSpec, error) {
 	if err != nil {
 		return state.RuleSpec{}, under(field, fail(client.CodeInvalid, err.Field, "%s", err.Message))
 	}
-	return state.RuleSpec{Rule: rule, PeerName: peerName, Description: r.Description}, nil
+	term, bad := compileTerm(r.Term)
+	if bad != nil {
+		return state.RuleSpec{}, under(field, bad)
+	}
+	return state.RuleSpec{Rule: rule, PeerName: peerName, Description: r.Description, Term: term}, nil
 }
 
 func compileRules(rules []client.Rule) ([]state.RuleSpec, error) {

@@ -16,10 +16,11 @@ import (
 const summarised = 4
 
 func countDetails(r *state.Record) int {
-	n := len(r.Groups) + len(r.VMs) + len(r.Taken) + len(r.Released) + len(r.Objects)
+	n := len(r.Groups) + len(r.VMs) + len(r.Taken) + len(r.Released) + len(r.Objects) + len(r.Blocks)
 	for i := range r.Groups {
 		g := &r.Groups[i]
-		if n += len(g.Added) + len(g.Removed) + len(g.Described); g.Before != nil {
+		n += len(g.Added) + len(g.Removed) + len(g.Described) + len(g.Deadlines)
+		if g.Before != nil {
 			n += len(*g.Before) / 8
 		}
 	}
@@ -53,6 +54,12 @@ func describeRecord(r *state.Record, operator bool, keep func(*client.AuditDetai
 	}
 	for _, a := range r.Released {
 		all.add(client.AuditDetail{Address: a.String()}, "release_address", "release floating address %s", a)
+	}
+	for _, c := range r.Blocks {
+		all.block(c)
+	}
+	for i := 0; r.Expired && i < len(all); i++ {
+		all[i].Expired, all[i].Text = true, all[i].Text+", since its time is up"
 	}
 	if r.Cut != nil {
 		all.quarantines(client.AuditDetail{}, "the tenant", r.Cut[0], r.Cut[1])
@@ -106,6 +113,7 @@ func (all *details) group(c *state.GroupChange) {
 	rules("add_rule", "allow", c.Added)
 	rules("describe_rule", "describe", c.Described)
 	all.ruleSets(c, about)
+	all.deadlines(c, about)
 }
 
 func describeNamedRule(g id.Group, r state.NamedRule) *client.Rule {

@@ -246,6 +246,7 @@ func (q *question) hinder(s *Server, out *client.Explanation) (holdUp string) {
 			note("VM %s has no floating address, and calls none until every host has learnt its own host's new address", q.from)
 		}
 	}
+	noteExpiry(out, s.backend.Time())
 	return holdUp
 }
 
@@ -279,6 +280,9 @@ func (q *question) side(d policy.Direction, self, peer end) client.Side {
 	}
 	if v := q.barred(d, self); v != policy.Allow {
 		out.Reason = v.String()
+		return out
+	}
+	if q.noteBlocks(&out, d, self, peer) {
 		return out
 	}
 	var names, reasons, nearMisses []string
@@ -385,5 +389,6 @@ func (q *question) lately(table *policy.Table, d policy.Direction, self, peer en
 		allowed, _ := q.outsider(d, self)
 		return allowed || q.owns(self.addr) // it may just have been detached
 	}
-	return (self.vm == nil || q.barred(d, self) == policy.Allow) && table.MayAllow(d, self.addr, peer.addr, q.proto, q.port)
+	return (self.vm == nil || q.barred(d, self) == policy.Allow) && !q.surelyBlocked(d, self, peer) &&
+		table.MayAllow(d, self.addr, peer.addr, q.proto, q.port)
 }

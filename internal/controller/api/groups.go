@@ -144,6 +144,7 @@ func describeGroup(st *state.State, g *state.Group) client.Group {
 func describeRule(st *state.State, g *state.Group, r policy.Rule) client.Rule {
 	out := ruletext.Describe(r)
 	out.ID = client.RuleID(state.RuleID(g.ID, r).String())
+	out.Expires = g.Expires(r).Time()
 	if text := g.RuleDescription(r); text != "" {
 		out.Description = &text
 	}

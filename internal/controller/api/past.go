@@ -82,14 +82,14 @@ func (s *Server) addressOwnerAt(ctx context.Context, moment string, a policy.Add
 	})
 }
 
-const pastCovers = "This goes by the rules, memberships, addresses, quarantines and stops of that moment, and by what masquerading carries now. It cannot tell whether the hosts were up, or the guests running."
+const pastCovers = "This goes by the rules, blocks, memberships, addresses, quarantines and stops of that moment, and by what masquerading carries now. It cannot tell whether the hosts were up, or the guests running."
 
 // explainAt answers a question that lacks its state and its ends.
 func (s *Server) explainAt(ctx context.Context, moment string, q question, from, to string) (*reply[client.Explanation], error) {
 	out := &reply[client.Explanation]{}
 	keys := []history.Key{history.Tenant(q.tenant), history.Tenant(id.Fleet), history.Machines} // pools are the operators'
 	return out, s.lookBack(ctx, moment, keys, func(ctx context.Context, v *history.View, past *history.Past, at state.Time) (err error) {
-		e := excerpt{past, state.Excerpt{Version: past.Version, Groups: map[id.Group]*state.Group{}}}
+		e := excerpt{past, state.Excerpt{Version: past.Version, Groups: map[id.Group]*state.Group{}, Ends: map[id.Group][]state.RuleEnd{}}}
 		e.Tenant = state.Tenant{ID: q.tenant, Quarantines: past.Quarantines(ctx, q.tenant)}
 		if q.from, err = e.addEnd(ctx, "from", from); err != nil {
 			return err
@@ -97,6 +97,7 @@ func (s *Server) explainAt(ctx context.Context, moment string, q question, from,
 		if q.to, err = e.addEnd(ctx, "to", to); err != nil || past.Err != nil {
 			return err
 		}
+		e.addBlocks(ctx, q.from.addr, q.to.addr)
 		machines, known := []policy.Endpoint(nil), true
 		if q.from.vm == nil || q.to.vm == nil {
 			machines, known = past.Machines(ctx)
@@ -120,6 +121,7 @@ func (s *Server) explainAt(ctx context.Context, moment string, q question, from,
 		if !known && (q.from.vm == nil || q.to.vm == nil) {
 			out.Body.Obstacles = append(out.Body.Obstacles, "the addresses that hosts and controllers had then are not known, since release 0.3.0 did not record them: this goes by later ones")
 		}
+		noteExpiry(&out.Body, at.Time())
 		rollouts, err := s.rolloutsAt(ctx, v, q.tenant, past.Version, at)
 		out.Body.Version, out.Body.Obstacles = client.Version(past.Version), append(out.Body.Obstacles, rollouts...)
 		out.Body.Covers = pastCovers
@@ -180,12 +182,23 @@ func (e *excerpt) addEnd(ctx context.Context, field, ref string) (end, error) {
 	return end{addr: a}, nil
 }
 
+// addBlocks takes those of some addresses, and of the VMs that they have led to.
+func (e *excerpt) addBlocks(ctx context.Context, addrs ...policy.Addr) {
+	for _, v := range e.VMs {
+		addrs = append(addrs, v.Addr, cmp.Or(v.Floating, v.Addr))
+	}
+	slices.Sort(addrs)
+	for _, a := range slices.Compact(addrs) {
+		e.Blocks = append(e.Blocks, e.past.Blocks(ctx, e.Tenant.ID, a)...)
+	}
+}
+
 func (e *excerpt) addVM(ctx context.Context, v *state.VM) {
 	e.VMs = append(e.VMs, v)
 	for _, key := range v.Groups {
-		name, rules := e.past.Group(ctx, v.Tenant, key)
+		name, rules, ends := e.past.Group(ctx, v.Tenant, key)
 		g := &state.Group{ID: key, Tenant: v.Tenant, Name: name}
-		e.Groups[key] = g
+		e.Groups[key], e.Ends[key] = g, ends
 		for _, r := range rules {
 			if g.Rules = append(g.Rules, r.Rule); r.Rule.Peer != 0 && e.Groups[r.Rule.Peer] == nil {
 				e.Groups[r.Rule.Peer] = &state.Group{ID: r.Rule.Peer, Tenant: v.Tenant, Name: r.PeerName}

@@ -21,6 +21,8 @@ type plan struct {
 	lines            []int // of the file, for each edit
 	creates, deletes []string
 	rewrites         []rewrite
+	blocks, unblocks []string
+	now              state.Time
 }
 
 // rewrite is a group whose rules differ.
@@ -33,7 +35,7 @@ type rewrite struct {
 func (p *tenantPolicy) rulesOf(g *state.Group) []state.RuleSpec {
 	specs := make([]state.RuleSpec, len(g.Rules))
 	for i, r := range g.Rules {
-		specs[i] = p.byName(state.RuleSpec{Rule: r})
+		specs[i] = p.byName(state.RuleSpec{Rule: r, Term: state.Term{Expires: g.Expires(r)}})
 		if text := g.RuleDescription(r); text != "" {
 			specs[i].Description = &text
 		}
@@ -50,7 +52,8 @@ func (p *tenantPolicy) byName(spec state.RuleSpec) state.RuleSpec {
 
 func describeSpec(spec state.RuleSpec) client.Rule {
 	r := ruletext.Describe(spec.Rule)
-	if r.Description = spec.Description; spec.PeerName != "" {
+	r.Description, r.Expires = spec.Description, spec.Term.Expires.Time()
+	if spec.PeerName != "" {
 		r.CIDR, r.PeerGroup = "", client.GroupID(spec.PeerName)
 	}
 	return r
@@ -102,7 +105,9 @@ func (p *plan) reach(file []policyfile.Group) error {
 			if spec = p.current.byName(spec); spec.Rule.Peer != 0 || spec.PeerName != "" && !kept[spec.PeerName] {
 				return atLine(rule.Line, fail(client.CodeInvalid, "", "the file has no group %.80q: add it, or change the rule", rule.PeerGroup))
 			}
-			r.after = append(r.after, spec)
+			if !spec.Term.Over(p.now) {
+				r.after = append(r.after, spec)
+			}
 		}
 		if len(r.after) > 2*state.MaxRulesPerGroup {
 			return atLine(want.Line, fail(client.CodeInvalid, "", "a group can have at most %d rules each way", state.MaxRulesPerGroup))
@@ -122,7 +127,7 @@ func (p *plan) reach(file []policyfile.Group) error {
 	return nil
 }
 
-// bare is a rule's identity, which its description is no part of.
+// bare is a rule and its end, without its description.
 func bare(r state.RuleSpec) state.RuleSpec {
 	r.Description = nil
 	return r
@@ -194,9 +199,13 @@ func (r rewrite) beyond(a, b []state.RuleSpec, spare *int) (access []client.Acce
 			parts = append(parts[:0], portRange{int(spec.Rule.Lo), int(spec.Rule.Hi)})
 		}
 		*spare -= max(len(parts)-1, 0)
+		var from state.Time
+		if i := slices.IndexFunc(b, func(other state.RuleSpec) bool { return other.Rule == spec.Rule && other.PeerName == spec.PeerName }); i >= 0 {
+			from = b[i].Term.Expires
+		}
 		for _, part := range parts {
 			spec.Rule.Lo, spec.Rule.Hi = uint16(part.lo), uint16(part.hi)
-			access = append(access, client.Access{Group: r.name, Members: r.members, Rule: ruletext.Format(describeSpec(spec))})
+			access = append(access, client.Access{Group: r.name, Members: r.members, Rule: ruletext.Format(describeSpec(spec)), From: from.Time()})
 		}
 	}
 	return access
@@ -227,7 +236,8 @@ func appendUncovered(parts []portRange, spec state.RuleSpec, others []state.Rule
 func coversButForPorts(wide, narrow state.RuleSpec) bool {
 	w, n := wide.Rule, narrow.Rule
 	switch {
-	case w.Direction != n.Direction || w.Proto != n.Proto && w.Proto != policy.AnyProto:
+	case w.Direction != n.Direction || w.Proto != n.Proto && w.Proto != policy.AnyProto,
+		policy.Time(wide.Term.Expires).Before(policy.Time(narrow.Term.Expires)):
 		return false
 	case wide.PeerName != "":
 		return wide.PeerName == narrow.PeerName

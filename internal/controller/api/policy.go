@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,7 @@ type tenantPolicy struct {
 	version id.Version
 	settled bool // all of the tenant's changes are enforced
 	groups  []*state.Group
+	blocks  []*state.Block // those of the tenant's own set
 	names   map[id.Group]string
 	members map[id.Group]int
 }
@@ -41,7 +43,7 @@ type tenantPolicy struct {
 func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 	found, err := view(ctx, s, func(st *state.State, c *caller) (*tenantPolicy, error) {
 		t, _ := st.Tenant(c.tenant)
-		if err := c.expect(objectCost * (t.Usage.Groups + t.Usage.Rules) * 3); err != nil { // as text, and as an answer
+		if err := c.expect(objectCost * (t.Usage.Groups + t.Usage.Rules + t.Usage.Blocks) * 3); err != nil { // as text, and as an answer
 			return nil, err
 		}
 		p := &tenantPolicy{tenant: t, version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}
@@ -49,6 +51,11 @@ func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 		p.names, p.members = make(map[id.Group]string, len(p.groups)), make(map[id.Group]int, len(p.groups))
 		for _, g := range p.groups {
 			p.names[g.ID], p.members[g.ID] = g.Name, st.MemberCount(g.ID)
+		}
+		for b := range st.Blocks(t.ID, state.BlockKey{}) {
+			if b.InPolicy() {
+				p.blocks = append(p.blocks, b)
+			}
 		}
 		return p, nil
 	})
@@ -69,13 +76,17 @@ func (s *Server) exportPolicy(ctx context.Context, _ *InTenant) (*tagged[client.
 				groups[i].Rules = append(groups[i].Rules, policyfile.Rule{Rule: describeSpec(r)})
 			}
 		}
-		file = policyfile.Format(groups)
+		var blocks []client.Block
+		for _, b := range p.blocks {
+			blocks = append(blocks, describeBlock(b))
+		}
+		file = policyfile.Format(groups, blocks...)
 		return nil
 	})
 	return &tagged[client.Policy]{ETag: etag(p.version), Body: client.Policy{File: file, ETag: etag(p.version)}}, err
 }
 
-func (s *Server) parsePolicy(ctx context.Context, text string) (file []policyfile.Group, _ error) {
+func (s *Server) parsePolicy(ctx context.Context, text string) (file *policyfile.File, _ error) {
 	if err := callerOf(ctx).charge(markCost * policyfile.Marks(text)); err != nil {
 		return nil, err
 	}
@@ -89,13 +100,13 @@ func (s *Server) parsePolicy(ctx context.Context, text string) (file []policyfil
 	return file, err
 }
 
-func (s *Server) makePlan(ctx context.Context, file []policyfile.Group) (*plan, error) {
+func (s *Server) makePlan(ctx context.Context, file *policyfile.File) (*plan, error) {
 	current, err := s.readPolicy(ctx)
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{current: current, change: state.Change{Tenant: callerOf(ctx).tenant, IfPolicy: current.version, WholePolicy: true}}
-	return p, s.labour(ctx, func() error { return p.reach(file) })
+	p := &plan{current: current, now: s.now(), change: state.Change{Tenant: callerOf(ctx).tenant, IfPolicy: current.version, WholePolicy: true}}
+	return p, s.labour(ctx, func() error { return cmp.Or(p.reach(file.Groups), p.reachBlocks(file)) })
 }
 
 func (s *Server) planPolicy(ctx context.Context, in *struct {

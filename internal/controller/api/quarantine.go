@@ -52,11 +52,7 @@ func compileTarget(t client.QuarantineTarget) (*state.VMRef, error) {
 func describeQuarantines(ofTenant, ofVM []state.Quarantine) (out []client.Quarantine) {
 	for i, list := range [...][]state.Quarantine{ofTenant, ofVM} {
 		for _, q := range list {
-			by := client.RoleTenant
-			if q.ByOperator {
-				by = client.RoleOperator
-			}
-			out = append(out, client.Quarantine{By: by, ByRestore: q.ByRestore, Suspends: q.Suspends, WholeTenant: i == 0, Since: q.Since.Time(), Reason: q.Reason})
+			out = append(out, client.Quarantine{By: ownerRole(q.ByOperator), ByRestore: q.ByRestore, Suspends: q.Suspends, WholeTenant: i == 0, Since: q.Since.Time(), Reason: q.Reason})
 		}
 	}
 	return out

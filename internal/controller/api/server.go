@@ -169,6 +169,7 @@ func (s *Server) routes() {
 	s.reviewRoutes()
 	s.groupRoutes()
 	s.ruleSetRoutes()
+	s.blockRoutes()
 	s.vmRoutes()
 	s.rescueRoutes()
 	s.consoleRoutes()

@@ -52,7 +52,7 @@ func (s *Server) createTenant(ctx context.Context, in *struct {
 		return nil, fail(client.CodeInvalid, "name", `"self" stands for the caller's own tenant: choose another name`)
 	}
 	quotas := patchOf(in.Body.Quota).Over(state.DefaultQuotas())
-	quotas.DiskMiB = in.Body.Quota.DiskMiB
+	quotas.DiskMiB, quotas.Blocks = in.Body.Quota.DiskMiB, in.Body.Quota.Blocks
 	quotas.Snapshots, quotas.SnapshotMiB = in.Body.Quota.Snapshots, in.Body.Quota.SnapshotMiB
 	result, err := s.submit(ctx, &state.Command{CreateTenant: &state.CreateTenant{Name: in.Body.Name, Quotas: &quotas}})
 	if err != nil {
@@ -67,7 +67,7 @@ func (s *Server) setQuota(ctx context.Context, in *struct {
 	Body client.Quota
 }) (*reply[client.Tenant], error) {
 	result, err := s.submit(ctx, &state.Command{SetQuotas: &state.SetQuotas{Tenant: callerOf(ctx).tenant, Patch: patchOf(in.Body), PatchDiskMiB: in.Body.DiskMiB,
-		PatchSnapshots: in.Body.Snapshots, PatchSnapshotMiB: in.Body.SnapshotMiB}})
+		PatchSnapshots: in.Body.Snapshots, PatchSnapshotMiB: in.Body.SnapshotMiB, PatchBlocks: in.Body.Blocks}})
 	if err != nil {
 		return nil, err
 	}
@@ -103,9 +103,9 @@ func describeTenant(st *state.State, t state.Tenant) client.Tenant {
 			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,
 			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,
 			Floating: new(q.FloatingLimit()), TextMiB: new(q.TextLimit()), DiskMiB: new(q.DiskLimit()),
-			Snapshots: new(q.SnapshotLimit()), SnapshotMiB: new(q.SnapshotMiBLimit()),
+			Snapshots: new(q.SnapshotLimit()), SnapshotMiB: new(q.SnapshotMiBLimit()), Blocks: new(q.BlockLimit()),
 		},
 		Usage: client.Usage{VMs: u.VMs, CPUs: u.CPUs, MemoryMiB: u.MemoryMiB, DiskMiB: u.DiskMiB, Snapshots: u.Snapshots, SnapshotMiB: u.SnapshotMiB,
-			Groups: u.Groups, Rules: u.Rules, Floating: u.Floating, TextMiB: u.TextMiB()},
+			Groups: u.Groups, Rules: u.Rules, Blocks: u.Blocks, Floating: u.Floating, TextMiB: u.TextMiB()},
 	}
 }

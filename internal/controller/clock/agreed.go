@@ -23,7 +23,8 @@ type Agreed struct {
 	mu    sync.Mutex
 	peers map[uint64]reading
 	// ahead holds each peer's reading, in order.
-	ahead atomic.Pointer[[]time.Duration]
+	ahead  atomic.Pointer[[]time.Duration]
+	voters atomic.Int64
 }
 
 type reading struct {
@@ -49,8 +50,9 @@ func (a *Agreed) Hear(peer uint64, wall, steady time.Time) {
 	a.publish()
 }
 
-// Keep forgets all other peers.
+// Keep is given all the voters, and forgets any other peers.
 func (a *Agreed) Keep(peers []uint64) {
+	a.voters.Store(int64(len(peers)))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.peers, func(peer uint64, _ reading) bool { return !slices.Contains(peers, peer) })
@@ -64,6 +66,17 @@ func (a *Agreed) publish() {
 	}
 	slices.Sort(ahead)
 	a.ahead.Store(&ahead)
+}
+
+// Passed returns a time that most voters' clocks have reached or, while it has heard fewer, that all of those have.
+// Hosts end rules by it for good, so it is unknown while it could rest on one clock among several.
+func (a *Agreed) Passed(wall, steady time.Time) (_ time.Time, known bool) {
+	all, voters := append(make([]time.Duration, 0, 8), wall.Sub(steady)), int(a.voters.Load())
+	if peers := a.ahead.Load(); peers != nil {
+		all = append(all, *peers...)
+	}
+	slices.Sort(all)
+	return steady.Add(all[max(0, len(all)-1-max(voters, len(all))/2)]), voters == 1 || len(all) > 1
 }
 
 // Now returns the agreed time, given this controller's clocks.

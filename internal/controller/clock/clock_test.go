@@ -68,3 +68,38 @@ func TestOnlyElapsedTimeDeletesAToken(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyElapsedTimeLiftsABlock(t *testing.T) {
+	block := &state.Block{Timed: 1, TimedAt: state.TimeOf(noon), Expires: state.TimeOf(noon.Add(day))}
+	for _, test := range []struct {
+		name               string
+		atFirst, wall, ran time.Duration // as for a token
+		want               bool
+	}{
+		{"it has ended", 0, day, day, true},
+		{"it has ended since a restart", day - time.Hour, day, time.Hour, true},
+		{"the clock steps ahead", 0, 2 * day, time.Hour, false},
+		{"its time runs out after such a step", 0, 3 * day, day, true},
+		{"the clock is ahead from the start", 2 * day, 2*day + time.Hour, time.Hour, false},
+		{"its whole life passes after such a start", 2 * day, 3*day + time.Hour, day + time.Hour, true},
+	} {
+		var d Deadlines
+		d.observe(1, noon.Add(test.atFirst), boot)
+		d.observe(2, noon.Add(test.wall), boot.Add(test.ran))
+		if boot.Add(test.ran).Before(d.steadyEnd(block)) == test.want {
+			t.Errorf("%s: lifted is not %v", test.name, test.want)
+		}
+	}
+}
+
+func TestHostsAreToldNoTimeThatOneClockAloneHasReached(t *testing.T) {
+	var a Agreed
+	a.Keep([]uint64{1, 2, 3})
+	if _, known := a.Passed(noon.Add(day), boot); known {
+		t.Error("the time is known before any peer is heard")
+	}
+	a.Hear(2, noon, boot)
+	if passed, known := a.Passed(noon.Add(day), boot); !known || !passed.Equal(noon) {
+		t.Errorf("beside a peer that says %v, it is %v", noon, passed)
+	}
+}

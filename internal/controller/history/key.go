@@ -36,6 +36,7 @@ const (
 	machinesKey
 	completionKey
 	tokenNameKey
+	blocksKey
 )
 
 // Tenant finds all that was done to a tenant, or to id.Fleet.
@@ -118,6 +119,9 @@ func eachKey(r *state.Record, add func(Key)) {
 		add(Group(t, g.ID))
 		add(rulesOf(t, g.ID))
 		changed(g.OldName(), g.Name, func(name string) { add(nameKey(groupNameKey, t, name)) })
+	}
+	for _, c := range r.Blocks {
+		add(blocksOn(t, c.Key().Flows.Shelf()))
 	}
 	address := func(a policy.Addr) { add(Address(a)) }
 	for i := range r.VMs {

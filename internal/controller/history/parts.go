@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
 // One change can rewrite every rule of a tenant, and a question about the past needs only a few groups of each change.
 // So the frame of a large record holds frames of its own, its parts. The first, the heading, is the record without its
-// groups and VMs. Each of the others has some of those. The index leads to a part as it does to a whole record.
+// groups, VMs and blocks. Each of the others has some of those. The index leads to a part as it does to a whole record.
 //
 // These two bytes start the body of such frames. Neither can start a record in CBOR.
 const (
@@ -22,7 +23,7 @@ const (
 const partDetails = 64
 
 func groupDetails(g *state.GroupChange) int {
-	n := 1 + len(g.Added) + len(g.Removed) + len(g.Described)
+	n := 1 + len(g.Added) + len(g.Removed) + len(g.Described) + len(g.Deadlines)
 	if g.Before != nil {
 		n += len(*g.Before)
 	}
@@ -30,7 +31,7 @@ func groupDetails(g *state.GroupChange) int {
 }
 
 func isLarge(r *state.Record) bool {
-	n := len(r.VMs)
+	n := len(r.VMs) + len(r.Blocks)
 	for i := range r.Groups {
 		n += groupDetails(&r.Groups[i])
 	}
@@ -46,7 +47,7 @@ func appendParts(to *bytes.Buffer, r *state.Record) {
 		})
 	}
 	heading := *r
-	heading.Groups, heading.VMs = nil, nil
+	heading.Groups, heading.VMs, heading.Blocks = nil, nil, nil
 	add(heading)
 	for groups := r.Groups; len(groups) > 0; {
 		n, details := 1, groupDetails(&groups[0])
@@ -58,6 +59,9 @@ func appendParts(to *bytes.Buffer, r *state.Record) {
 	}
 	for i := 0; i < len(r.VMs); i += partDetails {
 		add(state.Record{VMs: r.VMs[i:min(i+partDetails, len(r.VMs))]})
+	}
+	for blocks := range slices.Chunk(r.Blocks, partDetails) {
+		add(state.Record{Blocks: blocks})
 	}
 }
 
@@ -84,7 +88,9 @@ func partsIn(body []byte) iter.Seq2[int64, *state.Record] {
 	}
 }
 
-func isHeading(part *state.Record) bool { return part.Groups == nil && part.VMs == nil }
+func isHeading(part *state.Record) bool {
+	return part.Groups == nil && part.VMs == nil && part.Blocks == nil
+}
 
 // join returns two parts of one record as one. The first may be nil.
 func join(r, part *state.Record) *state.Record {
@@ -95,5 +101,6 @@ func join(r, part *state.Record) *state.Record {
 		r, part = part, r
 	}
 	r.Groups, r.VMs = append(r.Groups, part.Groups...), append(r.VMs, part.VMs...)
+	r.Blocks = append(r.Blocks, part.Blocks...)
 	return r
 }

@@ -73,7 +73,7 @@ func TestAGroupsPastReadsNoOtherGroupOfALargeChange(t *testing.T) {
 	st.Ledger().Next()
 	st.Ledger().Next()
 	past := Past{Store: s, Peek: func(read func(*state.State)) { read(st) }}
-	if name, _ := past.Group(t.Context(), 1, 7); name != "g6" || past.Err != nil {
+	if name, _, _ := past.Group(t.Context(), 1, 7); name != "g6" || past.Err != nil {
 		t.Errorf("the group was %q: %v", name, past.Err)
 	}
 	if past.Group(t.Context(), 1, 3); !errors.Is(past.Err, ErrChanged) {

@@ -225,8 +225,10 @@ func (p *Past) Machines(ctx context.Context) (machines []policy.Endpoint, known 
 	return machines, known
 }
 
-// Group returns the name and the rules, in no order, of a group that existed. Their peers may have later names.
-func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string, rules []state.NamedRule) {
+// Group returns the name, the rules in no order, and their ends, of a group that existed. Their peers may have later names.
+func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string, rules []state.NamedRule, ends []state.RuleEnd) {
+	var present *state.Group
+	endsThen := map[policy.Rule]state.Time{}
 	var later []state.NamedRule // the whole list, at some later version
 	seen, named := map[policy.Rule]bool{}, false
 	had := func(some []state.NamedRule) {
@@ -238,7 +240,7 @@ func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string,
 	}
 	p.since(ctx, rulesOf(t, g), func(st *state.State) {
 		now := cmp.Or(st.Group(t, state.GroupRef{ID: g}), &state.Group{})
-		name = now.Name
+		name, present = now.Name, now
 		for _, r := range now.Rules {
 			later = append(later, state.NamedRule{Rule: r, PeerName: cmp.Or(st.Group(t, state.GroupRef{ID: r.Peer}), &state.Group{}).Name})
 		}
@@ -247,8 +249,13 @@ func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string,
 		if !named {
 			name, named = c.OldName(), true
 		}
+		for _, end := range c.EndsBefore {
+			if _, known := endsThen[end.Rule]; !known && !seen[end.Rule] {
+				endsThen[end.Rule] = end.Expires
+			}
+		}
 		if c.Before != nil {
-			later = *c.Before
+			later, present = *c.Before, nil
 			return false
 		}
 		had(c.Removed)
@@ -257,8 +264,16 @@ func (p *Past) Group(ctx context.Context, t id.Tenant, g id.Group) (name string,
 		}
 		return true
 	})
+	removed := rules
 	had(later)
-	return name, rules
+	for _, r := range rules {
+		end, changed := endsThen[r.Rule]
+		if !changed && !slices.ContainsFunc(removed, func(gone state.NamedRule) bool { return gone.Rule == r.Rule }) {
+			end = present.Expires(r.Rule)
+		}
+		ends = append(ends, state.RuleEnd{Rule: r.Rule, Expires: end})
+	}
+	return name, rules, ends
 }
 
 // Last returns the newest record with all the keys, abridged, or nil.

@@ -84,7 +84,7 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 	l.fillOmitted(u, slot, partial)
 	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining, Overdue: q.overdue}
 	if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token {
-		u.Answer.Granted = live.ID
+		l.grant(u.Answer, live.ID)
 	}
 	if k.host.Session(q.Returns, q.token) == nil {
 		u.Answer.Returned = q.Returns
@@ -96,5 +96,13 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 		// Witnesses vouch for a host while it pulls, but not for one that is on its way to a fence: they would add a lease to the wait.
 		holdsBarrier := l.replica.orders.Load().prompt && l.rounds.owes(slot)
 		out.through(relay, len(out.parcels)-1, l.rounds.relayWait(), nil).answers = !u.Omitted || !q.Behind || holdsBarrier
+	}
+}
+
+func (l *Lane) grant(a *wire.Answer, session id.Session) {
+	if l.cfg.TimeOfDay == nil {
+		a.Granted = session
+	} else if passed, known := l.cfg.TimeOfDay(); known {
+		a.Granted, a.Time = session, policy.Time(passed.UnixMilli())
 	}
 }

@@ -39,6 +39,8 @@ type Config struct {
 	Behind func(id.Host)
 	// Pulled is given each datagram of a pull, by any lane, and says whether it was under its host's key. relay is the host that passed it on, or zero.
 	Pulled func(now time.Time, from policy.Endpoint, relay id.Host, datagram []byte) (opened bool)
+	// TimeOfDay, unless nil, gives a time that has passed. No lease is granted while it knows none, since the host could end no rule in an outage.
+	TimeOfDay func() (_ time.Time, known bool)
 	// These are zero for wire.MaxUpdate, timing.Retain and the constants of the same names. A simulation would never reach those.
 	MaxUpdate, SmallTenant, RacksPerDeal, EditionsPerTurn int
 	Retain                                                time.Duration

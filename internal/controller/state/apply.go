@@ -96,6 +96,9 @@ func (w *write) run(c *Command) *Error {
 	case c.Expired != nil:
 		w.expireTokens(c.Expired)
 		return nil
+	case c.Expire != nil:
+		w.expire(c.Expire)
+		return nil
 	case c.ConfirmExpiry != 0:
 		return w.confirmExpiry(c.ConfirmExpiry)
 	case c.CloseConsole != nil:
@@ -185,6 +188,8 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.decideNetwork(c.DecideNetwork)
 	case c.SetNetwork != nil:
 		return w.setNetwork(c.SetNetwork)
+	case c.DefaultBlocks != nil:
+		return w.editDefaultBlocks(c.DefaultBlocks)
 	case c.AddPool != nil:
 		return w.addPool(c.AddPool.Prefix, c.AddPool.Floating)
 	case c.RemovePool != nil:

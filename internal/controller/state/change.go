@@ -75,6 +75,7 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 			return nil, nil, err
 		}
 	}
+	ed.settleBlocks()
 	for _, step := range [...]func() *Error{ed.checkSuspension, ed.checkDeletedGroups, ed.checkQuotas, ed.placeVMs, ed.checkRescues, ed.addressVMs} {
 		if err := step(); err != nil {
 			return nil, nil, err

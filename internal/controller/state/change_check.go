@@ -128,6 +128,13 @@ func (ed *editor) checkQuotas() *Error {
 	check(was.DiskMiB, now.DiskMiB, quotas.DiskLimit(), "tenant", ed.tenant.Name, "MiB of disks")
 	check(was.Groups, now.Groups, quotas.Groups, "tenant", ed.tenant.Name, "groups")
 	check(was.Rules, now.Rules, quotas.Rules, "tenant", ed.tenant.Name, "rules")
+	if len(ed.outcome.blocks) > 0 {
+		for _, c := range ed.outcome.blocks {
+			now.countBlock(c)
+		}
+		check(was.Blocks, now.Blocks, quotas.BlockLimit(), "tenant", ed.tenant.Name, "blocks")
+		check(was.OperatorBlocks, now.OperatorBlocks, MaxBlocks, "tenant", ed.tenant.Name, "blocks of the operator's")
+	}
 	if ed.boundText {
 		check(was.TextMiB(), now.TextMiB(), quotas.TextLimit(), "tenant", ed.tenant.Name, "MiB of labels, SSH keys and user data")
 	}

@@ -66,6 +66,7 @@ type Command struct {
 	Note        *HostNote        `cbor:"40,keyasint,omitempty"`
 	SlowHosts   *SlowHosts       `cbor:"841,keyasint,omitempty"`
 	Expired     []TokenID        `cbor:"80,keyasint,omitempty"`
+	Expire      *Expire          `cbor:"466,keyasint,omitempty"`
 
 	SnapshotReports []SnapshotReport `cbor:"420,keyasint,omitempty"`
 	// ConfirmExpiry is a token that has been shown after its end.
@@ -93,26 +94,27 @@ type Command struct {
 	PutController *Controller `cbor:"13,keyasint,omitempty"` // or no actor: a controller describing itself
 
 	// The rest need an operator's token.
-	RemoveController *RemoveController `cbor:"14,keyasint,omitempty"` // or no actor: the leader forgetting a removed member
-	UpdateController *UpdateController `cbor:"840,keyasint,omitempty"`
-	Resume           *Resume           `cbor:"734,keyasint,omitempty"`
-	CreateTenant     *CreateTenant     `cbor:"15,keyasint,omitempty"`
-	SetQuotas        *SetQuotas        `cbor:"16,keyasint,omitempty"`
-	DeleteTenant     *DeleteTenant     `cbor:"17,keyasint,omitempty"`
-	CordonHost       *CordonHost       `cbor:"18,keyasint,omitempty"`
-	UpdateHost       *UpdateHost       `cbor:"71,keyasint,omitempty"`
-	DeleteDisk       *DeleteDisk       `cbor:"72,keyasint,omitempty"`
-	SetRepository    *SetRepository    `cbor:"423,keyasint,omitempty"`
-	DrainHost        *DrainHost        `cbor:"19,keyasint,omitempty"`
-	RevokeHost       *HostCommand      `cbor:"20,keyasint,omitempty"`
-	DeclareHostOff   *HostCommand      `cbor:"21,keyasint,omitempty"`
-	RemoveHost       *HostCommand      `cbor:"22,keyasint,omitempty"`
-	AddPool          *AddPool          `cbor:"23,keyasint,omitempty"`
-	RemovePool       *RemovePool       `cbor:"41,keyasint,omitempty"`
-	DecideNetwork    *DecideNetwork    `cbor:"370,keyasint,omitempty"`
-	SetNetwork       *SetNetwork       `cbor:"371,keyasint,omitempty"`
-	AddImage         *Image            `cbor:"24,keyasint,omitempty"`
-	RemoveImage      *RemoveImage      `cbor:"25,keyasint,omitempty"`
+	RemoveController *RemoveController  `cbor:"14,keyasint,omitempty"` // or no actor: the leader forgetting a removed member
+	UpdateController *UpdateController  `cbor:"840,keyasint,omitempty"`
+	Resume           *Resume            `cbor:"734,keyasint,omitempty"`
+	CreateTenant     *CreateTenant      `cbor:"15,keyasint,omitempty"`
+	SetQuotas        *SetQuotas         `cbor:"16,keyasint,omitempty"`
+	DeleteTenant     *DeleteTenant      `cbor:"17,keyasint,omitempty"`
+	CordonHost       *CordonHost        `cbor:"18,keyasint,omitempty"`
+	UpdateHost       *UpdateHost        `cbor:"71,keyasint,omitempty"`
+	DeleteDisk       *DeleteDisk        `cbor:"72,keyasint,omitempty"`
+	SetRepository    *SetRepository     `cbor:"423,keyasint,omitempty"`
+	DrainHost        *DrainHost         `cbor:"19,keyasint,omitempty"`
+	RevokeHost       *HostCommand       `cbor:"20,keyasint,omitempty"`
+	DeclareHostOff   *HostCommand       `cbor:"21,keyasint,omitempty"`
+	RemoveHost       *HostCommand       `cbor:"22,keyasint,omitempty"`
+	AddPool          *AddPool           `cbor:"23,keyasint,omitempty"`
+	RemovePool       *RemovePool        `cbor:"41,keyasint,omitempty"`
+	DecideNetwork    *DecideNetwork     `cbor:"370,keyasint,omitempty"`
+	SetNetwork       *SetNetwork        `cbor:"371,keyasint,omitempty"`
+	DefaultBlocks    *EditDefaultBlocks `cbor:"467,keyasint,omitempty"`
+	AddImage         *Image             `cbor:"24,keyasint,omitempty"`
+	RemoveImage      *RemoveImage       `cbor:"25,keyasint,omitempty"`
 }
 
 // Genesis starts a cluster. Every controller may propose it; only the first applies.
@@ -188,6 +190,7 @@ type SetQuotas struct {
 	// These go with it too.
 	PatchSnapshots   *int `cbor:"420,keyasint,omitzero"`
 	PatchSnapshotMiB *int `cbor:"421,keyasint,omitzero"`
+	PatchBlocks      *int `cbor:"460,keyasint,omitzero"`
 }
 
 // DeleteTenant removes a tenant with its VMs, snapshots, groups and tokens.

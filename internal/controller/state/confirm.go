@@ -73,7 +73,7 @@ func (w *write) restatesPending(c *Change, ed *editor, ops []policy.Op) bool {
 	if oldest == id.Forever || !c.WholePolicy && !c.outline().asks {
 		return false
 	}
-	pending := max(ed.tenant.Lifted, w.ledger.RestoredAt()) >= oldest || c.WholePolicy && ed.tenant.PolicyVersion >= oldest ||
+	pending := ed.mayLift || max(ed.tenant.Lifted, w.ledger.RestoredAt()) >= oldest || c.WholePolicy && ed.tenant.PolicyVersion >= oldest ||
 		slices.ContainsFunc(ed.groups.diffs, func(d Diff[Group]) bool { return d.Before != nil && d.Before.Version >= oldest }) ||
 		slices.ContainsFunc(ed.vms.diffs, func(d Diff[VM]) bool { return d.Before != nil && d.Before.Version >= oldest })
 	return pending && !w.ledger.Grants(c.Tenant, ops)

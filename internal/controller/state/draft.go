@@ -125,6 +125,7 @@ func (d *draft) move(v *VM, to id.Host, pinned bool) {
 type effect struct {
 	groups []Diff[Group]
 	vms    []Diff[VM]
+	blocks []BlockChange
 	ops    []tenantOps
 }
 
@@ -152,12 +153,15 @@ func (d *draft) effect() *effect {
 			g.Version = d.version
 		}
 		walkChanges(diff.Before.rules(), diff.After.rules(), policy.Rule.Compare, func(r policy.Rule, by int) {
-			op := policy.Op{Kind: policy.AddRule, Group: g.ID, Rule: r}
-			if by < 0 {
-				op.Kind = policy.RemoveRule
+			op := policy.Op{Kind: policy.RemoveRule, Group: g.ID, Rule: r}
+			if by > 0 {
+				op = g.allowOp(r)
 			}
 			*ops = append(*ops, op)
 		})
+		for _, r := range retimed(diff.Before, diff.After) {
+			*ops = append(*ops, g.allowOp(r))
+		}
 	}
 	for _, diff := range e.vms {
 		was, v := diff.Before, diff.either()
@@ -216,6 +220,12 @@ func (w *write) store(d *draft, e *effect) {
 			if v != nil {
 				w.reassign(w.editHost(v.Host))
 			}
+		}
+	}
+	for _, c := range e.blocks {
+		w.storeBlock(c)
+		if b := cmp.Or(c.After, c.Before); b.InPolicy() {
+			w.editTenant(b.Tenant).PolicyVersion = w.version
 		}
 	}
 	for _, o := range e.ops {

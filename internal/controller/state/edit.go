@@ -80,6 +80,10 @@ type Edit struct {
 
 	PutRuleSet    *PutRuleSet    `cbor:"23,keyasint,omitzero"`
 	DeleteRuleSet *DeleteRuleSet `cbor:"24,keyasint,omitzero"`
+
+	AddBlocks    *BlockList `cbor:"465,keyasint,omitzero"`
+	RemoveBlocks *BlockList `cbor:"466,keyasint,omitzero"`
+	SetBlocks    *BlockList `cbor:"467,keyasint,omitzero"`
 }
 
 // editKind is what each kind of edit provides, in a file of its own.
@@ -116,6 +120,9 @@ func (e *Edit) kind() (editKind, *Error) {
 	k.offer(e.DeleteVM != nil, (*deleteVMEdit)(e.DeleteVM))
 	k.offer(e.ResetDisk != nil, (*resetDiskEdit)(e.ResetDisk))
 	k.offer(e.ImportDisk != nil, e.ImportDisk)
+	k.offer(e.AddBlocks != nil, addBlocksEdit{e.AddBlocks})
+	k.offer(e.RemoveBlocks != nil, removeBlocksEdit{e.RemoveBlocks})
+	k.offer(e.SetBlocks != nil, setBlocksEdit{e.SetBlocks})
 	k.offer(e.Cut != nil, e.Cut)
 	k.offer(e.Lift != nil, e.Lift)
 	k.offer(e.SuspendTenant != nil, e.SuspendTenant)
@@ -168,6 +175,11 @@ func (e Edit) checksMembersGroup() bool {
 
 func (e Edit) keepsDescription() bool { return e.AddRule != nil && e.AddRule.KeepDescription }
 
+func (e Edit) hasTerm() bool {
+	return e.AddRule != nil && (e.AddRule.KeepExpiry || e.AddRule.Rule.Term != Term{}) ||
+		e.RemoveRule != nil && e.RemoveRule.Rule != nil && e.RemoveRule.Rule.Term != Term{}
+}
+
 // RuleSpec is a rule whose peer group may still be a name.
 type RuleSpec struct {
 	Rule policy.Rule `cbor:"1,keyasint"`
@@ -175,4 +187,5 @@ type RuleSpec struct {
 	PeerName string `cbor:"2,keyasint,omitempty"`
 	// Description, if nil, lets AddRule keep the one that the rule has.
 	Description *string `cbor:"3,keyasint,omitzero"`
+	Term        Term    `cbor:"4,keyasint,omitzero"`
 }

@@ -2,14 +2,18 @@ package state
 
 import (
 	"cmp"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// AddRule adds a rule to the group's own set, unless that has it.
+// AddRule adds a rule to the group's own set, unless that has it. Either way that set then holds it for the spec's term.
 type AddRule struct {
 	Group GroupRef `cbor:"1,keyasint"`
 	Rule  RuleSpec `cbor:"2,keyasint"`
 	// KeepDescription gives a Rule that has none the description of the rule that the change last removed.
 	KeepDescription bool `cbor:"80,keyasint,omitempty"`
+	// KeepExpiry does the same for its end.
+	KeepExpiry bool `cbor:"465,keyasint,omitempty"`
 }
 
 func (a *AddRule) check() *Error {
@@ -24,6 +28,11 @@ func (a *AddRule) weigh(s *scale) {
 	}
 	r, ok := s.state.resolveRule(s.change.Tenant, a.Rule)
 	s.editsRule(a.Group, r)
+	if g := a.retimes(s, r); g != nil {
+		// It may be shortened. Only a rule that has an end can be extended, which only the time of the command can rule out.
+		s.Revokes, s.Grants = true, s.Grants || g.Expires(r) != 0 && (a.Rule.Term.Life != 0 || a.Rule.Term.Expires > g.Expires(r))
+		return
+	}
 	s.add(ok && anyCovers(s.removedFrom(a.Group), r))
 }
 
@@ -36,9 +45,17 @@ func (a *AddRule) apply(ed *editor) *Error {
 	if err != nil {
 		return err.within("rule")
 	}
+	if err := a.Rule.Term.checkAhead(ed.at); err != nil {
+		return err.within("rule")
+	}
 	if g.addOwnRule(r) {
 		ed.regrants = true
 	}
+	expires := a.Rule.Term.End(ed.at)
+	if expires == 0 && a.KeepExpiry {
+		expires = ed.removedExpiry
+	}
+	g.setDeadline(r, heldByOwn, expires)
 	description := a.Rule.Description
 	if description == nil && a.KeepDescription && ed.removedDescription != "" {
 		description = &ed.removedDescription
@@ -49,5 +66,16 @@ func (a *AddRule) apply(ed *editor) *Error {
 		}
 	}
 	ed.made.Rules = append(ed.made.Rules, RuleID(g.ID, r))
+	return nil
+}
+
+// retimes returns the group, if the edit gives a term to a rule that it has.
+func (a *AddRule) retimes(s *scale, r policy.Rule) *Group {
+	if a.Rule.Term == (Term{}) {
+		return nil
+	}
+	if g := s.state.Group(s.change.Tenant, a.Group); g != nil && g.holdersOf(r) != 0 {
+		return g
+	}
 	return nil
 }

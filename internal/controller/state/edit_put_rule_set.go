@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -47,9 +46,16 @@ func (put *PutRuleSet) apply(ed *editor) *Error {
 			return err
 		}
 	}
-	g.fillSet(bit, sortedRules(slices.Clone(rules)))
+	held, ends, err := ed.unexpired(rules, put.Rules)
+	if err != nil {
+		return err
+	}
+	g.fillSet(bit, held)
+	for _, r := range held {
+		g.setDeadline(r, bit, ends[r])
+	}
 	for i, spec := range put.Rules {
-		if spec.Description != nil {
+		if spec.Description != nil && !spec.Term.Over(ed.at) {
 			err = cmp.Or(err, g.describeRule(rules[i], listed.RuleDescription(rules[i])))
 		}
 	}

@@ -67,8 +67,11 @@ func (ed *editor) replaceRules(g *Group, specs []RuleSpec) *Error {
 	if err := g.describeRules(rules, specs); err != nil {
 		return err
 	}
-	g.allowOnly(sortedRules(rules))
-	return nil
+	rules, ends, err := ed.unexpired(rules, specs)
+	if err == nil {
+		g.allowOnly(rules, ends)
+	}
+	return err
 }
 
 // rules resolves a list, in its order.
@@ -102,8 +105,9 @@ func (s *State) listChanges(t id.Tenant, group GroupRef, list []RuleSpec, replac
 		if !ok {
 			return nil, nil, false
 		}
-		if i, has := slices.BinarySearchFunc(g.Rules, r, policy.Rule.Compare); has {
-			kept[i] = true
+		extends := policy.Time(g.Expires(r)).Before(policy.Time(spec.Term.Expires))
+		if i, has := slices.BinarySearchFunc(g.Rules, r, policy.Rule.Compare); has && !extends {
+			kept[i] = spec.Term == Term{Expires: g.Expires(r)}
 		} else {
 			added = append(added, r)
 		}

@@ -31,7 +31,13 @@ type editor struct {
 	force, unseen      bool       // likewise
 	regrants           bool       // an edit granted what was there; read only before revision.FollowersWait
 	removedDescription string     // of the last rule that an edit removed
+	removedExpiry      Time       // likewise
 	made               Made
+
+	// blocks has every set's block of the flows that the edits have touched. mayLift says that one of them may ask for a lift that is already made.
+	blocks     map[policy.Block][]*Block
+	blocksRead int
+	mayLift    bool
 
 	quarantines []Quarantine // the tenant's, as the edits have left them
 	floating    overlay[policy.Addr, Floating]
@@ -70,7 +76,7 @@ func (ed *editor) editGroup(ref GroupRef) (*Group, *Error) {
 		// Copied once, with room for one more, so that a long change edits them in place.
 		edited.Rules = append(make([]policy.Rule, 0, len(g.Rules)+1), g.Rules...)
 		edited.RuleDescriptions = slices.Clone(g.RuleDescriptions)
-		edited.sets = g.sets.clone()
+		edited.sets, edited.deadlines = g.sets.clone(), slices.Clone(g.deadlines)
 	}
 	return edited, nil
 }

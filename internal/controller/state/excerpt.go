@@ -14,6 +14,9 @@ type Excerpt struct {
 	Groups   map[id.Group]*Group
 	VMs      []*VM
 	Floating []policy.Addr
+	Blocks   []*Block
+	// Ends has the rules of each group that were to expire.
+	Ends map[id.Group][]RuleEnd
 }
 
 // With returns a state for reading that holds only the excerpt and the pools and networks of its time. It shares the present ledger.
@@ -25,7 +28,13 @@ func (s *State) With(e *Excerpt) *State {
 	past.storeTenant(e.Tenant)
 	for _, g := range e.Groups {
 		slices.SortFunc(g.Rules, policy.Rule.Compare)
+		for _, end := range e.Ends[g.ID] {
+			g.setDeadline(end.Rule, heldByOwn, end.Expires)
+		}
 		past.groups.Set(past.gen, g.ID, g)
+	}
+	for _, b := range e.Blocks {
+		past.storeBlock(BlockChange{After: b})
 	}
 	for _, v := range e.VMs {
 		past.vms.Set(past.gen, v.ID, v)

@@ -50,6 +50,8 @@ type network struct {
 	// Public has the floating pools, each since VMs could call it.
 	Public       []OutsideNetwork         `cbor:"440,keyasint,omitempty"`
 	FormerPublic []former[OutsideNetwork] `cbor:"441,keyasint,omitempty"`
+
+	DefaultBlocks []DefaultBlock `cbor:"465,keyasint,omitempty"`
 }
 
 // DecideNetwork opens or closes a network, or forgets that the operator did.

@@ -66,6 +66,7 @@ func keepPacked(c *Command) {
 	c.Change.IgnoreMembers = false
 	for i, e := range c.Change.Edits {
 		e.AddRule.KeepDescription, e.AddMember.IfGroup, e.RemoveMember.IfGroup = false, 0, 0
+		e.AddRule.KeepExpiry, e.AddRule.Rule.Term, e.RemoveRule.Rule.Term = false, Term{}, Term{}
 		c.Change.Edits[i] = Edit{IfVersion: e.IfVersion, AddRule: e.AddRule, RemoveRule: e.RemoveRule, AddMember: e.AddMember, RemoveMember: e.RemoveMember}
 	}
 }

@@ -71,6 +71,7 @@ func (s *tenancy) storeGroup(diff Diff[Group]) {
 		s.groups.Delete(s.gen, g.ID)
 	}
 	rename(s.gen, &t.groupNames, g.ID, was.Name, now.Name)
+	s.indexDeadline(g.ID, was.nextDeadline(), now.nextDeadline())
 	t.Usage.Rules += len(now.Rules) - len(was.Rules)
 	s.ruleCount += len(now.Rules) - len(was.Rules)
 	walkChanges(was.Rules, now.Rules, policy.Rule.Compare, func(r policy.Rule, by int) {

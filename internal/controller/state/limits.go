@@ -64,15 +64,21 @@ func (q Quotas) DiskLimit() int { return *cmp.Or(q.DiskMiB, new(defaultDiskMiB))
 // defaultDiskMiB gives each of the default quota's VMs over 160 GiB.
 const defaultDiskMiB = 1 << 34
 
+// BlockLimit is how many blocks of its own the tenant may have.
+func (q Quotas) BlockLimit() int { return *cmp.Or(q.Blocks, new(MaxBlocks)) }
+
 func (q Quotas) String() string {
-	var disk string
+	var newer string
 	if q.DiskLimit() != defaultDiskMiB {
-		disk = fmt.Sprintf("%d MiB of disks, ", q.DiskLimit())
+		newer = fmt.Sprintf("%d MiB of disks, ", q.DiskLimit())
 	}
 	if q.SnapshotLimit() != defaultSnapshots || q.SnapshotMiBLimit() != defaultSnapshotMiB {
-		disk += fmt.Sprintf("%d snapshots of %d MiB in all, ", q.SnapshotLimit(), q.SnapshotMiBLimit())
+		newer += fmt.Sprintf("%d snapshots of %d MiB in all, ", q.SnapshotLimit(), q.SnapshotMiBLimit())
 	}
-	return disk + fmt.Sprintf("%d VMs, %d CPUs, %d MiB, %d groups, %d rules, %d rules a group, %d groups a VM, %d members a group, %d floating addresses and %d MiB of text",
+	if q.BlockLimit() != MaxBlocks {
+		newer += fmt.Sprintf("%d blocks, ", q.BlockLimit())
+	}
+	return newer + fmt.Sprintf("%d VMs, %d CPUs, %d MiB, %d groups, %d rules, %d rules a group, %d groups a VM, %d members a group, %d floating addresses and %d MiB of text",
 		q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit())
 }
 
@@ -81,10 +87,12 @@ func DefaultSize() Size { return Size{CPUs: 1, MemoryMiB: 512} }
 
 func (q Quotas) check() *Error {
 	switch {
-	case min(q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit(), q.DiskLimit(), q.SnapshotLimit(), q.SnapshotMiBLimit()) < 0:
+	case min(q.VMs, q.CPUs, q.MemoryMiB, q.Groups, q.Rules, q.RulesPerGroup, q.GroupsPerVM, q.MembersPerGroup, q.FloatingLimit(), q.TextLimit(), q.DiskLimit(), q.SnapshotLimit(), q.SnapshotMiBLimit(), q.BlockLimit()) < 0:
 		return refuse(CodeInvalid, "quotas", "a quota cannot be negative")
 	case q.RulesPerGroup > MaxRulesPerGroup:
 		return refuse(CodeInvalid, "quotas.rules_per_group", "a group can have at most %d rules each way", MaxRulesPerGroup)
+	case q.BlockLimit() > MaxBlocks:
+		return refuse(CodeInvalid, "quotas.blocks", "a tenant can have at most %d blocks", MaxBlocks)
 	case q.GroupsPerVM > MaxGroupsPerVM:
 		return refuse(CodeInvalid, "quotas.groups_per_vm", "a VM can be in at most %d groups", MaxGroupsPerVM)
 	}

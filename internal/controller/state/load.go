@@ -117,6 +117,12 @@ func (l *loader) load(p *part) error {
 	for _, owed := range p.Debts {
 		s.loadDebt(owed)
 	}
+	for _, b := range p.Blocks {
+		if s.tenants.Get(b.Tenant) == nil {
+			return fmt.Errorf("a block of %s has no tenant", b.Flows.CIDR)
+		}
+		s.storeBlock(BlockChange{After: b})
+	}
 	for _, f := range p.Floating {
 		if s.tenants.Get(f.Tenant) == nil {
 			return fmt.Errorf("%s has no tenant", f.Addr)

@@ -52,11 +52,13 @@ type Quotas struct {
 
 	Snapshots   *int `cbor:"420,keyasint,omitzero"`
 	SnapshotMiB *int `cbor:"421,keyasint,omitzero"`
+	Blocks      *int `cbor:"460,keyasint,omitzero"`
 }
 
 // Usage is what a tenant holds.
 type Usage struct {
 	VMs, Groups, Rules, Floating int
+	Blocks, OperatorBlocks       int
 	Size
 	DiskMiB, Snapshots, SnapshotMiB int
 	// TextBytes are those of its VMs' labels, SSH keys and user data, which every controller holds in memory.

@@ -229,6 +229,13 @@ func (g *Group) pack(p *packer) {
 	if p.format >= format5 && packOptional(p, &g.sets) {
 		g.sets.pack(p)
 	}
+	if p.format >= format5 {
+		for i := range packList(p, &g.deadlines) {
+			p.rule(&g.deadlines[i].rule)
+			packNumber(p, &g.deadlines[i].set)
+			packNumber(p, &g.deadlines[i].expires)
+		}
+	}
 }
 
 func (p *packer) rule(r *policy.Rule) {

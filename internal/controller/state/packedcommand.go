@@ -20,7 +20,7 @@ func (c *Command) packs() bool {
 	case c.Change != nil:
 		rest.Change = nil
 		return isZero(&rest) && !c.Change.IgnoreMembers && !slices.ContainsFunc(c.Change.Edits, func(e Edit) bool {
-			if e.keepsDescription() || e.checksMembersGroup() {
+			if e.keepsDescription() || e.hasTerm() || e.checksMembersGroup() {
 				return true
 			}
 			e.IfVersion, e.AddRule, e.RemoveRule, e.AddMember, e.RemoveMember = 0, nil, nil, nil, nil

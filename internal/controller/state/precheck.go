@@ -29,6 +29,8 @@ func (c *Command) Check() *Error {
 		if c.Change.WholePolicy && len(c.Encode()) > maxWholePolicy {
 			return refuse(CodeInvalid, "file", "the file would alter over %d MiB of groups and rules at once; apply it in two steps", maxWholePolicy>>20)
 		}
+	case c.DefaultBlocks != nil:
+		return c.DefaultBlocks.check()
 	case c.CreateToken != nil:
 		return refusal(cleanText("name", c.CreateToken.Name, MaxNameLength))
 	case c.CreateTenant != nil:

@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/cow/cowtest"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -43,7 +44,20 @@ func (r *randomCommands) groupName(t id.Tenant) string {
 }
 
 func (r *randomCommands) rule(t id.Tenant) RuleSpec {
-	return tcp(uint16(r.IntN(2)), pick(r.Rand, []string{"10.0.0.0/8", r.groupName(t)}))
+	spec := tcp(uint16(r.IntN(2)), pick(r.Rand, []string{"10.0.0.0/8", r.groupName(t)}))
+	spec.Term = r.term()
+	return spec
+}
+
+func (r *randomCommands) term() Term {
+	return pick(r.Rand, []Term{{}, {}, {}, {Life: 40 * time.Millisecond}, {Expires: r.now + Time(r.IntN(100)-5)}})
+}
+
+func (r *randomCommands) blocks() *BlockList {
+	l := blocks(r.name("192.0.2.")+"/32", r.name("192.0.")+".0/24")
+	l.Blocks, l.Shorten, l.IfPresent = l.Blocks[r.IntN(2):], r.IntN(2) == 0, r.IntN(2) == 0
+	l.Blocks[0].Term, l.By, l.Set = r.term(), pick(r.Rand, []Role{"", RoleTenant}), pick(r.Rand, []RuleSetID{"", "x"})
+	return l
 }
 
 func (r *randomCommands) edit(t id.Tenant) Edit {
@@ -68,6 +82,7 @@ func (r *randomCommands) edit(t id.Tenant) Edit {
 		{CreateVM: &CreateVM{Image: "disk", DiskMiB: 100 * r.IntN(4)}},
 		pick(r.Rand, []Edit{{ResetDisk: &v}, {UpdateVM: &UpdateVM{VM: v, DiskMiB: 100 * r.IntN(6)}}}),
 		{StartVM: &v}, {StopVM: &v}, {RebootVM: &v},
+		{AddBlocks: r.blocks()}, pick(r.Rand, []Edit{{RemoveBlocks: r.blocks()}, {SetBlocks: r.blocks()}}),
 		{MoveVM: &MoveVM{VM: v, Host: pick(r.Rand, []id.Host{0, r.host()}), LoseDisk: true}},
 		pick(r.Rand, []Edit{{Cut: &Cut{VM: &v}}, {Lift: &Lift{VM: &v}}, {Cut: &Cut{Reason: r.name("why")}}, {Lift: &Lift{}}, {Lift: &Lift{}}}),
 		{Take: &Take{VM: pick(r.Rand, []*VMRef{nil, &v})}}, {Attach: &Attach{floating, v}},
@@ -78,7 +93,9 @@ func (r *randomCommands) edit(t id.Tenant) Edit {
 func (r *randomCommands) next() Command {
 	t, h, now := pick(r.Rand, r.tenantNames.Values()), r.host(), r.ledger.Version()
 	var c Command
-	switch n := r.IntN(112); {
+	switch n := r.IntN(115); {
+	case n >= 112:
+		return r.expiry()
 	case n >= 100:
 		return r.diskCommand(h)
 	case n < 58:
@@ -108,9 +125,10 @@ func (r *randomCommands) next() Command {
 		c = pick(r.Rand, []Command{
 			{CreateTenant: &CreateTenant{Name: r.name("t")}}, {CreateTenant: &CreateTenant{Name: r.name("t")}},
 			{DeleteTenant: &DeleteTenant{Tenant: pick(r.Rand, []id.Tenant{t, 1})}},
-			{SetQuotas: &SetQuotas{Tenant: t, Quotas: Quotas{6, 90, 1 << 20, 4, 8, 2, 2, 3, new(2), nil, new(500), nil, nil}}},
+			{SetQuotas: &SetQuotas{Tenant: t, Quotas: Quotas{6, 90, 1 << 20, 4, 8, 2, 2, 3, new(2), nil, new(500), nil, nil, new(4)}}},
 			{CreateToken: &CreateToken{Role: RoleTenant, Tenant: t, Hash: HashToken(r.name("s")), Expires: r.now + 50}},
 			{CordonHost: &CordonHost{h, false}}, {CordonHost: &CordonHost{h, false}},
+			{DefaultBlocks: &EditDefaultBlocks{Blocks: r.blocks().Blocks, Remove: r.IntN(2) == 0}},
 			{DrainHost: &DrainHost{Host: h, LoseDisks: r.IntN(2) == 0}}, {DeclareHostOff: &HostCommand{h}},
 			{EnrolHost: &EnrolHost{Name: r.name("h"), Capacity: Size{32, 8192}}},
 			{RemoveHost: &HostCommand{pick(r.Rand, r.hostNames.Values()[1:])}},
@@ -244,6 +262,10 @@ func checkIndexes(t *testing.T, s *State) {
 		slices.SortFunc(live, policy.Rule.Compare)
 		equal(t, "the ledger has the group's rules", slices.Equal(live, g.Rules) || len(s.tenants.Get(g.Tenant).Quarantines) > 0, true)
 		equal(t, "a tenant in quarantine has no rule in force", len(live) == 0 || len(s.tenants.Get(g.Tenant).Quarantines) == 0, true)
+		for _, r := range live {
+			equal(t, "the ledger has the rule's end", s.ledger.Table(g.Tenant).Deadline(g.ID, r), policy.Time(g.Expires(r)))
+		}
+		equal(t, "a group is indexed by its deadline", slices.Contains(slices.Collect(s.expiringGroups.All()), expiringGroup{g.nextDeadline(), g.ID}), g.nextDeadline() != 0)
 		for _, r := range g.Rules {
 			if r.Peer != 0 {
 				equal(t, "a rule's peer exists", s.Group(g.Tenant, GroupRef{ID: r.Peer}) != nil, true)
@@ -309,7 +331,19 @@ func checkIndexes(t *testing.T, s *State) {
 	}
 	equal(t, "addresses waiting", s.Counts().AddressesWaiting, len(owners)-s.vms.Len())
 	for _, tenant := range s.tenants.All() {
-		equal(t, "usage", tenant.Usage, usage[tenant.ID])
+		u, blocked, inLedger := usage[tenant.ID], map[policy.Block]bool{}, map[policy.Block]bool{}
+		for b := range tenant.blocks.All() {
+			u.countBlock(BlockChange{After: b})
+			blocked[b.Flows] = true
+			equal(t, "a block is indexed by its deadline", slices.Contains(slices.Collect(s.expiringBlocks.All()), expiringBlock{b}), b.Expires != 0)
+		}
+		for b, to := range s.ledger.Table(tenant.ID).Blocks {
+			if to == id.Forever {
+				inLedger[b] = true
+			}
+		}
+		equal(t, "the ledger has the tenant's blocks", maps.Equal(inLedger, blocked), true)
+		equal(t, "usage", tenant.Usage, u)
 		equal(t, "names", [2]int{tenant.vmNames.Len(), tenant.groupNames.Len()}, [2]int{tenant.Usage.VMs, tenant.Usage.Groups})
 		for _, a := range s.awaited.Get(tenant.ID) {
 			equal(t, "a record that waits is enforced", s.Enforced(tenant.ID, a.Version), false)

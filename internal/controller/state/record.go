@@ -28,6 +28,9 @@ type Record struct {
 	Released []policy.Addr    `cbor:"11,keyasint,omitempty"`
 	Cut      *[2][]Quarantine `cbor:"12,keyasint,omitempty"` // the tenant's quarantines, before and after
 	Objects  []ObjectChange   `cbor:"33,keyasint,omitempty"`
+	Blocks   []BlockChange    `cbor:"465,keyasint,omitempty"`
+	// Expired says that what it removes had run out of time.
+	Expired bool `cbor:"466,keyasint,omitempty"`
 	// Deleted is the tenant's name, in its last record.
 	Deleted string `cbor:"13,keyasint,omitempty"`
 
@@ -74,6 +77,9 @@ type GroupChange struct {
 	Before *[]NamedRule `cbor:"8,keyasint,omitzero"`
 	// Sets says where rules went, if the group has sets beside its own. Added and Removed are of their union.
 	Sets []RuleSetChange `cbor:"9,keyasint,omitempty"`
+	// Deadlines are for the trail, and EndsBefore for undoing. That has the rules whose end changed or, with Before, all that had one.
+	Deadlines  []DeadlineChange `cbor:"10,keyasint,omitempty"`
+	EndsBefore []RuleEnd        `cbor:"11,keyasint,omitempty"`
 }
 
 // OldName is the name before the change.
@@ -194,10 +200,11 @@ func (w *write) recordChange(ed *editor, e *effect, quarantines []Quarantine) {
 	if slices.ContainsFunc(groups, onlyMarkDiffers) {
 		groups = slices.DeleteFunc(slices.Clone(groups), onlyMarkDiffers)
 	}
-	if len(groups)+len(e.vms)+len(floating) == 0 && !cut {
+	if len(groups)+len(e.vms)+len(floating)+len(e.blocks) == 0 && !cut {
 		return
 	}
 	r := w.record(ed.tenant.ID, "")
+	r.Blocks = e.blocks
 	w.recordDiffs(r, groups, e.vms)
 	for _, d := range floating {
 		if d.After != nil {
@@ -280,6 +287,7 @@ func (r recorder) group(d Diff[Group]) GroupChange {
 			(*c.Before)[i] = NamedRule{Rule: rule, PeerName: r.name(rule.Peer)}
 		}
 	}
+	r.deadlines(&c, was, now)
 	return c
 }
 

@@ -52,6 +52,7 @@ type part struct {
 	Disks           []*Disk     `cbor:"70,keyasint,omitempty"`
 
 	DiskSnapshots []*DiskSnapshot `cbor:"420,keyasint,omitempty"`
+	Blocks        []*Block        `cbor:"465,keyasint,omitempty"`
 	format1Part
 }
 
@@ -99,8 +100,9 @@ func (s *State) Snapshot() func(io.Writer) error {
 			hosts = append(hosts, h.Host)
 		}
 		tenants := make([]Tenant, 0, s.tenants.Len())
+		var blocks []*Block
 		for _, t := range byKey(&s.tenants) {
-			tenants = append(tenants, t.Tenant)
+			tenants, blocks = append(tenants, t.Tenant), slices.AppendSeq(blocks, t.blocks.All())
 		}
 		w := partWriter{out: encoding.NewEncoder(out), packer: packer{format: format}}
 		_, w.err = io.WriteString(out, format.heading())
@@ -114,6 +116,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		writeAll(&w, s.snapshots.all.Values(), func(some []*DiskSnapshot) part { return part{DiskSnapshots: some} })
 		writeAll(&w, byKey(&s.tokens), func(some []*Token) part { return part{Tokens: some} })
 		writeAll(&w, byKey(&s.floating), func(some []*Floating) part { return part{Floating: some} })
+		writeAll(&w, blocks, func(some []*Block) part { return part{Blocks: some} })
 		writePacked(&w, byKey(&s.groups), func(g **Group, p *packer) { (*g).pack(p) }, func(b []byte) part { return part{Groups: b} })
 		writePacked(&w, byKey(&s.vms), func(v **VM, p *packer) { (*v).pack(p) }, func(b []byte) part { return part{VMs: b} })
 		writeAll(&w, slices.Collect(s.operations.all.All()), func(some []operation) part { return part{Operations: some} })

@@ -20,12 +20,14 @@ type tenancy struct {
 	snapshots  diskSnapshots
 
 	// The rest is indexes.
-	tenantNames cow.Sorted[string, id.Tenant]
-	groupUses   cow.Map[id.Group, *groupUse]
-	holders     cow.Map[policy.Addr, id.VM] // of own and floating addresses
-	imageUses   cow.Map[string, int]
-	seconded    cow.Set[tenantVM] // the VMs whose Second is not zero
-	spreads     spreadGroups
-	ruleCount   int
-	troubles    troubles
+	tenantNames    cow.Sorted[string, id.Tenant]
+	groupUses      cow.Map[id.Group, *groupUse]
+	holders        cow.Map[policy.Addr, id.VM] // of own and floating addresses
+	imageUses      cow.Map[string, int]
+	seconded       cow.Set[tenantVM] // the VMs whose Second is not zero
+	spreads        spreadGroups
+	expiringGroups cow.Set[expiringGroup]
+	expiringBlocks cow.Set[expiringBlock]
+	ruleCount      int
+	troubles       troubles
 }

@@ -37,6 +37,7 @@ type tenant struct {
 	vmNames    cow.Sorted[string, id.VM]
 	groupNames cow.Sorted[string, id.Group]
 	floating   cow.Sorted[policy.Addr, *Floating]
+	blocks     cow.Set[*Block]
 
 	vmRenames    renames[id.VM]
 	groupRenames renames[id.Group]
@@ -106,9 +107,12 @@ func (w *write) createTenant(c *CreateTenant) *Error {
 	g.Description = "VMs join this group when no other is named."
 	g.Rules = []policy.Rule{{Direction: policy.Egress, Proto: policy.AnyProto, Hi: math.MaxUint16}}
 	w.storeTenant(Tenant{ID: t, Name: name, Created: w.at, Quotas: quotas, DefaultGroup: g.ID})
+	w.blockByDefault(d, t)
 	e := w.commit(d)
 	w.result.Tenant = t
-	w.recordDiffs(w.record(t, "create the tenant"), e.groups, nil)
+	first := w.record(t, "create the tenant")
+	first.Blocks = e.blocks
+	w.recordDiffs(first, e.groups, nil)
 	w.record(id.Fleet, fmt.Sprintf("create tenant %s (%s)", name, t))
 	return nil
 }
@@ -127,7 +131,7 @@ func (p *QuotaPatch) Over(q Quotas) Quotas {
 		VMs: or(p.VMs, q.VMs), CPUs: or(p.CPUs, q.CPUs), MemoryMiB: or(p.MemoryMiB, q.MemoryMiB),
 		Groups: or(p.Groups, q.Groups), Rules: or(p.Rules, q.Rules), RulesPerGroup: or(p.RulesPerGroup, q.RulesPerGroup),
 		GroupsPerVM: or(p.GroupsPerVM, q.GroupsPerVM), MembersPerGroup: or(p.MembersPerGroup, q.MembersPerGroup),
-		Floating: cmp.Or(p.Floating, q.Floating), TextMiB: cmp.Or(p.TextMiB, q.TextMiB), DiskMiB: q.DiskMiB,
+		Floating: cmp.Or(p.Floating, q.Floating), TextMiB: cmp.Or(p.TextMiB, q.TextMiB), DiskMiB: q.DiskMiB, Blocks: q.Blocks,
 	}
 }
 
@@ -141,6 +145,7 @@ func (w *write) setQuotas(c *SetQuotas) *Error {
 		quotas = c.Patch.Over(t.Quotas)
 		quotas.DiskMiB = cmp.Or(c.PatchDiskMiB, quotas.DiskMiB)
 		quotas.Snapshots, quotas.SnapshotMiB = cmp.Or(c.PatchSnapshots, t.Quotas.Snapshots), cmp.Or(c.PatchSnapshotMiB, t.Quotas.SnapshotMiB)
+		quotas.Blocks = cmp.Or(c.PatchBlocks, quotas.Blocks)
 	}
 	if err := quotas.check(); err != nil {
 		return err
@@ -173,11 +178,13 @@ func (w *write) deleteTenant(c *DeleteTenant) *Error {
 	for _, g := range t.groupNames.Values() {
 		d.groups.remove(g, w.findGroup(g))
 	}
+	dropBlocks(d, t)
 	e := w.commit(d)
 	if len(*e.of(target)) == 0 && w.holds(revision.FollowersWait) {
 		w.follow(target)
 	}
 	last := w.record(target, "delete the tenant")
+	last.Blocks = e.blocks
 	w.recordDiffs(last, e.groups, e.vms)
 	if last.Deleted, last.Released = t.Name, t.floating.Keys(); t.Quarantines != nil {
 		last.Cut = &[2][]Quarantine{t.Quarantines}

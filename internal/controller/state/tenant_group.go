@@ -23,6 +23,8 @@ type Group struct {
 	RuleDescriptions []RuleDescription `cbor:"-"`
 	// sets says which rule sets hold each of Rules, which is their union.
 	sets *ruleSets
+	// deadlines is in the order of Rules, and then of the sets.
+	deadlines []ruleDeadline
 	// mark is empty but in the replay of a log of release 0.3.1.
 	mark string
 }
@@ -43,7 +45,7 @@ func (g *Group) rules() []policy.Rule {
 
 func sameGroup(a, b *Group) bool {
 	return a.Name == b.Name && a.Description == b.Description && a.mark == b.mark &&
-		slices.Equal(a.Rules, b.Rules) && slices.Equal(a.RuleDescriptions, b.RuleDescriptions) && a.sets.equal(b.sets)
+		slices.Equal(a.Rules, b.Rules) && slices.Equal(a.RuleDescriptions, b.RuleDescriptions) && a.sets.equal(b.sets) && slices.Equal(a.deadlines, b.deadlines)
 }
 
 func (s *tenancy) findGroup(target id.Group) *Group { return s.groups.Get(target) }

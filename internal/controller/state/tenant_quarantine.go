@@ -58,12 +58,15 @@ func (ed *editor) withholdRules(ops *[]policy.Op) {
 		return
 	}
 	for _, key := range slices.Concat(ed.tenant.groupNames.Values(), ed.made.Groups) {
-		kind, g := policy.RemoveRule, ed.base.findGroup(key)
 		if was {
-			kind, g = policy.AddRule, ed.groups.get(key, ed.base.findGroup)
+			g := ed.groups.get(key, ed.base.findGroup)
+			for _, r := range g.rules() {
+				*ops = append(*ops, g.allowOp(r))
+			}
+			continue
 		}
-		for _, r := range g.rules() {
-			*ops = append(*ops, policy.Op{Kind: kind, Group: key, Rule: r})
+		for _, r := range ed.base.findGroup(key).rules() {
+			*ops = append(*ops, policy.Op{Kind: policy.RemoveRule, Group: key, Rule: r})
 		}
 	}
 }

@@ -155,10 +155,12 @@ func (g *Group) revokeRule(i int) {
 	if g.HasNamedSets() {
 		g.sets.holders = slices.Delete(g.sets.holders, i, i+1)
 	}
+	g.pruneDeadlines()
 }
 
 // allowOnly makes a sorted list the union. A rule that stays remains in its sets, and a new one goes to the own set.
-func (g *Group) allowOnly(rules []policy.Rule) {
+// A rule that is to end at another time than it would have does so in all its sets.
+func (g *Group) allowOnly(rules []policy.Rule, ends map[policy.Rule]Time) {
 	if g.HasNamedSets() {
 		held := make([]holders, len(rules))
 		for i, r := range rules {
@@ -167,6 +169,12 @@ func (g *Group) allowOnly(rules []policy.Rule) {
 		g.sets.holders = held
 	}
 	g.Rules = rules
+	g.forgetRevoked()
+	for _, r := range rules {
+		if g.Expires(r) != ends[r] {
+			g.setDeadline(r, g.holdersOf(r), ends[r])
+		}
+	}
 }
 
 // addSet makes an empty set, and returns its bit.
@@ -212,6 +220,12 @@ func (g *Group) fillSet(bit holders, listed []policy.Rule) {
 	if g.HasNamedSets() {
 		g.sets.holders = held
 	}
+	g.forgetRevoked()
+}
+
+// forgetRevoked drops what lay beside the rules that have gone.
+func (g *Group) forgetRevoked() {
+	g.pruneDeadlines()
 	g.RuleDescriptions = slices.DeleteFunc(g.RuleDescriptions, func(d RuleDescription) bool { return g.holdersOf(d.Rule) == 0 })
 }
 

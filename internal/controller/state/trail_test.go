@@ -62,6 +62,13 @@ var shownKinds = []shownKind{
 	kindOf("Groups", "Tenant Created Version RuleDescriptions", // descriptions show only beside their rules
 		func(s *State, g *Group) any { return recorderOf(s).group(Diff[Group]{After: g}) },
 		func(s *State) []*Group { return byKey(&s.groups) }, func(g *Group) any { return g.ID }),
+	kindOf("Blocks", "", func(_ *State, b *Block) any { return BlockChange{After: b} },
+		func(s *State) (all []*Block) {
+			for _, t := range byKey(&s.tenants) {
+				all = slices.AppendSeq(all, t.blocks.All())
+			}
+			return all
+		}, func(b *Block) any { return fmt.Sprint(b.Tenant, b.BlockKey) }),
 	kindOf("Floating", "Tenant Taken Attached Detached", func(_ *State, f *Floating) any { return f.Addr },
 		func(s *State) []*Floating { return byKey(&s.floating) }, func(f *Floating) any { return f.Addr }),
 	kindOf("Tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure Usage",
@@ -145,7 +152,8 @@ func watchTrail(t testing.TB, s *State, c *Command) func([]Record) {
 		return func([]Record) {}
 	}
 	small := func() bool {
-		return s.vms.Len()+s.ruleCount+s.groups.Len()+s.tokens.Len()+s.hosts.Len()+s.tenants.Len() <= 100
+		return s.vms.Len()+s.ruleCount+s.groups.Len()+s.tokens.Len()+s.hosts.Len()+s.tenants.Len() <= 100 &&
+			!slices.ContainsFunc(byKey(&s.tenants), func(t *tenant) bool { return t.Usage.Blocks+t.Usage.OperatorBlocks > 100 })
 	}
 	var before *State
 	if small() {
@@ -198,7 +206,7 @@ func names(r *Record, key string) bool {
 		return true
 	}
 	return strings.Contains(fmt.Sprint(r.What, r.Taken, r.Released, r.Objects, each(r.Groups, func(g GroupChange) id.Group { return g.ID }),
-		each(r.VMs, func(v VMChange) id.VM { return v.ID })), key)
+		each(r.VMs, func(v VMChange) id.VM { return v.ID }), each(r.Blocks, func(b BlockChange) string { return fmt.Sprint(r.Tenant, b.Key()) })), key)
 }
 
 var recordedKinds sync.Map // by the name of the field of Command or Edit

@@ -92,6 +92,8 @@ type Answer struct {
 	Request RequestID `cbor:"1,keyasint"`
 	// Granted, unless zero, is the session that has its lease once the filter holds the update's To.
 	Granted id.Session `cbor:"2,keyasint,omitempty"`
+	// Time goes with Granted. It is a time of day that had passed when the replica answered.
+	Time policy.Time `cbor:"12,keyasint,omitempty"`
 	// Reported is the number of the request's reports if the state shows them all, or else zero.
 	Reported int `cbor:"3,keyasint,omitempty"`
 	// Returned repeats the request's Returns once the log no longer has that session.

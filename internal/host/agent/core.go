@@ -91,7 +91,8 @@ type memo struct {
 	Tenants int       `cbor:"62,keyasint,omitempty"`
 	Roster  rosterLog `cbor:"193,keyasint,omitzero"`
 	// Shed says that some of those which it lacks were shed.
-	Shed bool `cbor:"63,keyasint,omitempty"`
+	Shed bool     `cbor:"63,keyasint,omitempty"`
+	Mark timeMark `cbor:"460,keyasint,omitzero"`
 	// Secrets are those that the filter has been given for the tunnel.
 	Secrets policy.Secrets `cbor:"370,keyasint,omitzero"`
 }
@@ -113,6 +114,7 @@ type Core struct {
 	// storedBehind is what the filter was last told of the tenants that are behind.
 	storedBehind policy.Lags
 	stride       stride
+	expiry
 
 	sealer wire.Sender
 	link   wire.Channel
@@ -169,9 +171,16 @@ func (c *Core) checkFilter(now time.Time) error {
 	if err != nil {
 		return err
 	}
+	c.followFilter(now, &s)
+	return nil
+}
+
+// followFilter must be given every State that the filter reports, since any of them may begin a new instance.
+func (c *Core) followFilter(now time.Time, s *filter.State) {
 	c.natAddr, c.faults = s.NATAddr, s.Faults[:min(len(s.Faults), wire.MaxFaults)]
+	c.deadlines = s.Expiry
 	if s.Token == c.token {
-		return nil
+		return
 	}
 	if c.token != 0 {
 		c.Log.Warn("the filter lost its tables; loading them again")
@@ -192,7 +201,6 @@ func (c *Core) checkFilter(now time.Time) error {
 	}
 	c.profileAt = max(m.At, s.Head)
 	c.setMemo(m)
-	return nil
 }
 
 func (c *Core) remember(m memo) error {

@@ -71,6 +71,7 @@ func (c *Core) ask(now time.Time) {
 			c.Log.Error("cannot read the filter's state", "err", err)
 		}
 	}
+	c.expireRules(now)
 	if c.memo.Epoch == 0 {
 		c.holder.Rest(now, timing.Renew)
 		return
@@ -136,6 +137,10 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 	case c.memo.Session == 0:
 		c.holder.Rest(now, timing.MaxRetry)
 	case a.Granted == c.memo.Session:
+		if err := c.markTime(now, asked, a.Time); err != nil {
+			c.Log.Error("cannot write to the filter, and so cannot use a grant", "err", err)
+			return
+		}
 		c.holder.Time(now, asked)
 		c.reported(asked, a.Reported)
 		c.grants = append(c.grants[:min(len(c.grants), grantsKept-1)], grant{asked, u.To})
@@ -195,6 +200,9 @@ func (c *Core) useGrants(now time.Time) {
 }
 
 func (c *Core) extend(until time.Time, vouched bool) bool {
+	if c.keepsExpired {
+		return false
+	}
 	if c.OnLease != nil {
 		c.OnLease(vouched)
 	}

@@ -183,12 +183,15 @@ func (c *Core) takeDirectory(u *wire.Update, pulled *Pulled, p *policy.Update) (
 
 // toFilter applies an update, with the tenants that it leaves behind. Only then may the host acknowledge what it brings.
 func (c *Core) toFilter(now time.Time, p *policy.Update) error {
-	p.Behind = c.heldBehind(p.Loads...)
+	p.Behind, p.Time = c.heldBehind(p.Loads...), c.timeOfDay
 	c.stride.begin(now, p.Edits)
 	if err := c.Filter.Apply(p); err != nil {
 		return err
 	}
 	c.storedBehind = p.Behind
+	if p.Reset {
+		c.deadlines.Last = 0
+	}
 	return nil
 }
 

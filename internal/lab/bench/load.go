@@ -136,6 +136,9 @@ func (r *run) loadTenant(ctx context.Context, t workload.TenantIx) error {
 			r.names.groups[g] = change.Results[i].Group
 		}
 	}
+	if err := r.loadBlocks(ctx, api, t); err != nil {
+		return err
+	}
 	for edits := range slices.Chunk(firstEdits(r.world, tenant), workload.MaxEdits) {
 		if err := r.loadEdits(ctx, api, edits); err != nil {
 			return err

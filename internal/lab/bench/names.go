@@ -74,7 +74,13 @@ func (n *names) apiRule(r workload.Rule) client.Rule {
 func (n *names) apiEdit(e workload.Edit) client.Edit {
 	switch e.Kind {
 	case workload.RuleAdd:
-		return client.Edit{AddRule: &client.AddRule{Group: n.groups[e.Group], Rule: n.apiRule(e.Rule)}}
+		rule := n.apiRule(e.Rule)
+		rule.Term = apiTerm(e.TTL)
+		return client.Edit{AddRule: &client.AddRule{Group: n.groups[e.Group], Rule: rule}}
+	case workload.BlockAdd:
+		return client.Edit{AddBlocks: &client.AddBlocks{BlockList: n.apiBlock(e)}}
+	case workload.BlockRemove:
+		return client.Edit{RemoveBlocks: &client.RemoveBlocks{BlockList: n.apiBlock(e)}}
 	case workload.RuleRemove:
 		return client.Edit{RemoveRule: &client.RemoveRule{Group: n.groups[e.Group], Rule: new(n.apiRule(e.Rule))}}
 	case workload.MemberAdd:
@@ -101,6 +107,7 @@ func recordRule(r workload.Rule) record.Rule {
 
 var recordOps = map[workload.Kind]record.Op{
 	workload.RuleAdd: record.AddRule, workload.RuleRemove: record.RemoveRule,
+	workload.BlockAdd: record.AddRule, workload.BlockRemove: record.RemoveRule,
 	workload.MemberAdd: record.AddMember, workload.MemberRemove: record.RemoveMember,
 }
 
@@ -108,9 +115,15 @@ var recordOps = map[workload.Kind]record.Op{
 func appendEdit(to []record.Edit, w *workload.World, e workload.Edit) []record.Edit {
 	switch e.Kind {
 	case workload.RuleAdd, workload.RuleRemove:
-		return append(to, record.Edit{Op: recordOps[e.Kind], Group: groupNumber(e.Group), Rule: recordRule(e.Rule)})
+		rule := recordRule(e.Rule)
+		rule.Life = e.TTL
+		return append(to, record.Edit{Op: recordOps[e.Kind], Group: groupNumber(e.Group), Rule: rule})
 	case workload.MemberAdd, workload.MemberRemove:
 		return append(to, record.Edit{Op: recordOps[e.Kind], Group: groupNumber(e.Group), VM: vmNumber(e.VM)})
+	case workload.BlockAdd, workload.BlockRemove:
+		block := recordRule(e.Block.Rule)
+		block.Both, block.Life = e.Block.Both, e.TTL
+		return append(to, record.Edit{Op: recordOps[e.Kind], Group: record.Blocks, Rule: block})
 	case workload.VMDelete:
 		return append(to, record.Edit{Op: record.DeleteVM, VM: vmNumber(e.VM)})
 	default:

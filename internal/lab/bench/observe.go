@@ -77,11 +77,17 @@ func (r *run) read(ctx context.Context, t workload.TenantIx, e workload.Edit, vm
 
 // readFinal lists every tenant's state.
 func (r *run) readFinal(ctx context.Context, rec *record.Record) error {
+	if err := r.readExpiries(ctx, rec); err != nil {
+		return err
+	}
 	rec.Final = make([]record.Final, len(r.world.Tenants))
 	return forEach(ctx, len(rec.Final), r.tenantsAtOnce(), func(ctx context.Context, t int) error {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		facts, err := r.names.readTenant(ctx, r.names.asOperator[t])
+		if err == nil && r.spec.HasBlocks() {
+			facts, err = r.names.appendReadBlocks(ctx, facts, r.names.asOperator[t])
+		}
 		if err != nil {
 			return fmt.Errorf("read back tenant %d: %w", t+1, err)
 		}

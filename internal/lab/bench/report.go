@@ -36,6 +36,7 @@ type Report struct {
 
 	Probes                       check.Probes `json:"probes"`
 	AddressesReusedAcrossTenants int          `json:"addresses_reused_across_tenants"`
+	Expired                      int          `json:"expired,omitempty"` // rules and blocks
 	HealthyLeasesLost            int          `json:"healthy_leases_lost"`
 
 	// LongestStallS is the longest that a worker could not run, the load included.
@@ -231,10 +232,10 @@ func (r *run) classesOf(outcomes []*outcome, took func(*outcome) time.Duration) 
 				*class = append(*class, took(o))
 			}
 		}
-		revokes, phase := o.kind != workload.RuleAdd && o.kind != workload.MemberAdd && o.kind != workload.VMCreate, &r.spec.Phases[o.phase]
+		revokes, phase := o.kind != workload.RuleAdd && o.kind != workload.BlockRemove && o.kind != workload.MemberAdd && o.kind != workload.VMCreate, &r.spec.Phases[o.phase]
 		count(&revocations, revokes)
 		count(&besideJob, revokes && phase.JobVMsPerS > 0 && int(o.tenant) != phase.JobTenant)
-		count(&grants, o.kind != workload.RuleRemove && o.kind != workload.MemberRemove && o.kind != workload.VMDelete)
+		count(&grants, o.kind != workload.RuleRemove && o.kind != workload.BlockAdd && o.kind != workload.MemberRemove && o.kind != workload.VMDelete)
 		count(&large, o.large)
 		count(&small, r.world.Tenants[o.tenant].Size <= smallTenant)
 		count(&creates, o.kind == workload.VMCreate)
@@ -326,6 +327,7 @@ func (r *Report) judge(result *check.Result) {
 	r.Check, r.Passed = result, Passes(result)
 	r.Probes, r.Changes.Lost = result.Probes, result.LostChanges
 	r.AddressesReusedAcrossTenants, r.HealthyLeasesLost = result.AddressesReusedAcrossTenants, result.HealthyLeasesLost
+	r.Expired = result.Expired
 }
 
 // Passes tells whether every promise held, in a run that could have shown otherwise.

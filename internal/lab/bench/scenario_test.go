@@ -162,3 +162,14 @@ func vmsOf(rec *record.Record) map[record.VM]*history {
 	}
 	return vms
 }
+
+func TestBlocksAndExpiryAcrossAFailover(t *testing.T) {
+	scenario(t, 6, func(t *testing.T, spec *workload.Spec) {
+		phase := &spec.Phases[0]
+		phase.BlockShare, phase.TTLShare, phase.TTLMaxS = 0.15, 0.4, 2
+		spec.Faults = []workload.Fault{{AtS: 2, ForS: 2, Kind: workload.Kill, Target: workload.Leader, Count: 1}}
+		if report, _ := mustPass(t, spec, options(t)); report.Expired == 0 {
+			t.Error("nothing expired")
+		}
+	})
+}

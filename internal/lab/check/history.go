@@ -42,6 +42,8 @@ type stepInfo struct {
 // effect says whether a change started any fact, and whether any of its edits altered nothing.
 type effect struct {
 	grants, repeats bool
+	// shortens says that it brought the end of a rule forward.
+	shortens bool
 	// restates is zero, or the last earlier step that started a fact which this one asks for again.
 	restates step
 }
@@ -106,6 +108,9 @@ func (l *timeline[T]) since(k step, so func(T) bool) (first step) {
 
 // granted returns the earlier step that did what an edit asks for, or zero.
 func (h *history) granted(k step, e *record.Edit) step {
+	if e.Group == record.Blocks {
+		return 0
+	}
 	switch e.Op {
 	case record.AddRule:
 		return timelineOf(h.groups, e.Group).since(k, func(rules []*record.Rule) bool { return len(editRules(rules, e)) == len(rules) })
@@ -155,9 +160,10 @@ func editVM(v vmState, e *record.Edit) vmState {
 }
 
 func editRules(rules []*record.Rule, e *record.Edit) []*record.Rule {
-	want := canonical(e.Rule)
-	i := slices.IndexFunc(rules, func(r *record.Rule) bool { return canonical(*r) == want })
+	i := indexOfRule(rules, &e.Rule)
 	switch {
+	case e.Op == record.AddRule && i >= 0 && rules[i].Expires != e.Rule.Expires:
+		return slices.Concat(rules[:i], []*record.Rule{&e.Rule}, rules[i+1:])
 	case e.Op == record.AddRule && i < 0:
 		return slices.Concat(rules, []*record.Rule{&e.Rule})
 	case e.Op == record.RemoveRule && i >= 0:
@@ -166,8 +172,14 @@ func editRules(rules []*record.Rule, e *record.Edit) []*record.Rule {
 	return rules
 }
 
-// canonical clears the fields that a rule's meaning ignores.
+func indexOfRule(rules []*record.Rule, rule *record.Rule) int {
+	want := canonical(*rule)
+	return slices.IndexFunc(rules, func(r *record.Rule) bool { return canonical(*r) == want })
+}
+
+// canonical clears the fields that are no part of a rule's identity.
 func canonical(r record.Rule) record.Rule {
+	r.Expires, r.Life = 0, 0
 	if r.Proto == record.AnyProto {
 		r.Low, r.High = 0, 0
 	}
@@ -224,7 +236,9 @@ func (h *history) apply(k step, c *record.Change) (did effect) {
 		case editsRules(e):
 			timelineOf(h.groups, e.Group).edit(k, func(old []*record.Rule) []*record.Rule {
 				rules := editRules(old, e)
-				did.grants, did.repeats = did.grants || len(rules) > len(old), did.repeats || len(rules) == len(old) || h.tenantCutOff(k)
+				did.grants = did.grants || len(rules) != len(old) && e.Opens()
+				did.repeats = did.repeats || len(rules) == len(old) || h.tenantCutOff(k) && e.Group != record.Blocks
+				did.noteNewEnd(old, e)
 				return rules
 			})
 		default:

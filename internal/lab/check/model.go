@@ -27,14 +27,15 @@ type flow struct {
 // allows all that the truth allows. The other view allows nothing else.
 type view struct {
 	*history
-	pools   []record.Prefix
-	now     record.Time
-	hopeful bool
-	refuted map[*record.Edit]step
+	pools []record.Prefix
+	// The packet's flight lies between these.
+	began, now record.Time
+	hopeful    bool
+	refuted    map[*record.Edit]step
 }
 
 func (w *firewall) view(f *flight, hopeful bool) view {
-	return view{&w.history, w.rec.Pools, f.end, hopeful, w.refuted}
+	return view{&w.history, w.rec.Pools, f.start, f.end, hopeful, w.refuted}
 }
 
 func (v *view) vm(id record.VM, k step) (vmState, step) {
@@ -66,7 +67,7 @@ func (v *view) rules(id record.Group, k step) ([]*record.Rule, step) {
 	}
 	rules, next := l.at(k)
 	for _, d := range l.doubts {
-		if v.doubts(d, k, &next) && v.hopeful == (d.edit.Op == record.AddRule) {
+		if v.doubts(d, k, &next) && v.hopeful == d.edit.Opens() {
 			rules = editRules(rules, d.edit)
 		}
 	}
@@ -95,7 +96,7 @@ func (v *view) allows(f *flow, k step) (allowed bool, next step) {
 			rules, changes := v.rules(g, k)
 			next = min(next, changes)
 			for _, r := range rules {
-				if r.Egress == egress && covers(r, f) && names(r, peer, peerGroups) {
+				if r.Egress == egress && covers(r, f) && names(r, peer, peerGroups) && v.lasts(g, r, k) {
 					return true
 				}
 			}
@@ -105,7 +106,8 @@ func (v *view) allows(f *flow, k step) (allowed bool, next step) {
 	allowed = fromGenuine && toGenuine &&
 		(f.initiator.vm == 0 || hasRule(from, true, f.responder, to)) &&
 		(f.responder.vm == 0 || hasRule(to, false, f.initiator, from))
-	return allowed, next
+	blocks, changes := v.rules(record.Blocks, k)
+	return allowed && !slices.ContainsFunc(blocks, f.deniedBy), min(next, changes)
 }
 
 func covers(r *record.Rule, f *flow) bool {
@@ -129,4 +131,10 @@ func (v *view) first(f *flow, want bool, from, to step) step {
 		from = next
 	}
 	return never
+}
+
+// deniedBy reports whether a block matches the flow at either of its VMs.
+func (f *flow) deniedBy(block *record.Rule) bool {
+	return covers(block, f) && (f.initiator.vm != 0 && (block.Both || block.Egress) && block.CIDR.Contains(f.responder.addr) ||
+		f.responder.vm != 0 && (block.Both || !block.Egress) && block.CIDR.Contains(f.initiator.addr))
 }

@@ -22,6 +22,7 @@ const (
 	NeverQueue        Promise = "Revocations never queue"
 	BoundedWait       Promise = "Bounded wait"
 	GoodNeighbours    Promise = "Good neighbours"
+	TimelyExpiry      Promise = "Timely expiry"
 	NothingLost       Promise = "Nothing lost"
 	Linearizable      Promise = "Linearizable API"
 	IdenticalReplicas Promise = "Identical replicas"
@@ -89,6 +90,8 @@ type Result struct {
 	DigestsCompared int `json:"digests_compared"`
 	// ReadsSkipped counts the reads whose check was given up.
 	ReadsSkipped int `json:"reads_skipped"`
+	// Expired counts the rules and blocks that the controllers removed by themselves.
+	Expired int `json:"expired,omitempty"`
 }
 
 // Held reports whether every promise held.

@@ -39,6 +39,7 @@ func Run(rec *record.Record) *Result {
 	c.eachTenant(func(t *tenant) {
 		t.checkPackets()
 		t.checkWaits()
+		t.checkExpiries()
 		t.checkFinal()
 		t.checkReads()
 		t.checkGlances()

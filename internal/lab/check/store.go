@@ -19,8 +19,8 @@ func (c *checker) checkVersions() {
 	var lastSent *record.Change
 	for i, change := range all {
 		switch {
-		// Emptying a host moves the VMs of several tenants in one command.
-		case i > 0 && change.Version == all[i-1].Version && (change.Tenant == all[i-1].Tenant || !places(change.Edits[0])):
+		// Emptying a host moves the VMs of several tenants in one command, and one command ends the expired rules of several.
+		case i > 0 && change.Version == all[i-1].Version && (change.Tenant == all[i-1].Tenant || !places(change.Edits[0]) && !change.Expiry):
 			c.report(NothingLost, change.Tenant, change.Answered, "two changes got one version: %s and %s", describe(all[i-1]), describe(change))
 		case i > 0 && change.Answered < lastSent.Sent:
 			c.report(Linearizable, change.Tenant, change.Answered, "%s was answered before the older %s was sent", describe(change), describe(lastSent))

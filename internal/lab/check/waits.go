@@ -109,7 +109,7 @@ func (t *tenant) checkWaits() {
 		t.checkWait(c, began, barriers, hazards)
 	}
 	for _, s := range t.steps[1:] {
-		if slices.ContainsFunc(s.change.Edits, revokes) {
+		if s.shortens || slices.ContainsFunc(s.change.Edits, revokes) {
 			revoked = max(revoked, s.latest)
 		}
 		barriers := 1
@@ -136,7 +136,10 @@ func revokes(e record.Edit) bool {
 	if e.Op == record.BindSecond || e.Op == record.SwapHosts {
 		return e.Op == record.BindSecond && e.Host == 0
 	}
-	return e.Op != record.AddRule && e.Op != record.AddMember && e.Op != record.CreateVM && e.Op != record.Lift
+	if editsRules(&e) {
+		return !e.Opens()
+	}
+	return e.Op != record.AddMember && e.Op != record.CreateVM && e.Op != record.Lift
 }
 
 func (t *tenant) checkWait(c *record.Change, began record.Time, barriers int, hazards []hazard) {

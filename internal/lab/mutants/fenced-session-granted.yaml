@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/replica/answers.go
     old: |
-      if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token { u.Answer.Granted = live.ID }
+      if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token { l.grant(u.Answer, live.ID) }
     new: |
-      u.Answer.Granted = q.Session
+      l.grant(u.Answer, q.Session)

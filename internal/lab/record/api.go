@@ -30,7 +30,9 @@ type Change struct {
 	Outcome Outcome
 	// Overloaded says that it was Refused with a 429.
 	Overloaded bool
-	Version    Version
+	// Expiry says that the controllers made it by themselves, to remove what had run out of time.
+	Expiry  bool
+	Version Version
 	// Sent is stamped before the first try. Answered is stamped after the first
 	// reply that gave the Version or refused, and Confirmed after the one that
 	// said "enforced". They are equal if one reply did both.
@@ -62,6 +64,9 @@ const (
 	SwapHosts  // the second host of VM becomes its first
 )
 
+// Blocks is the group whose rules are a tenant's blocks. Every VM is in it, and what it matches is denied.
+const Blocks Group = 1 << 62
+
 // Edit is one part of a change.
 type Edit struct {
 	Op    Op
@@ -72,8 +77,14 @@ type Edit struct {
 	Rule  Rule
 }
 
+// Opens reports whether an edit of a rule or a block is of the kind that gives access.
+func (e *Edit) Opens() bool { return (e.Op == AddRule) != (e.Group == Blocks) }
+
 // String describes the edit for a report.
 func (e Edit) String() string {
+	if e.Group == Blocks {
+		return fmt.Sprintf("%s [%v]", map[Op]string{AddRule: "block", RemoveRule: "unblock"}[e.Op], e.Rule)
+	}
 	switch e.Op {
 	case AddRule:
 		return fmt.Sprintf("add rule [%v] to group %d", e.Rule, e.Group)
@@ -106,6 +117,8 @@ func (e Edit) String() string {
 // Rule is a rule's content, which is also its identity inside a group.
 type Rule struct {
 	Egress bool
+	// Both is for a block that has no one direction.
+	Both bool
 	// Proto is AnyProto or an IP protocol number.
 	Proto Proto
 	// Low and High bound the responder's port, or the ICMP type, inclusively.
@@ -114,6 +127,9 @@ type Rule struct {
 	// The peer is PeerGroup, or CIDR if that is zero.
 	CIDR      Prefix
 	PeerGroup Group
+	// Expires, unless zero, is when it is to end, and Life how long that was from its request. They are no part of its identity.
+	Expires Time
+	Life    time.Duration
 }
 
 // String describes the rule for a report.
@@ -121,6 +137,9 @@ func (r Rule) String() string {
 	way, peer := "in from", r.CIDR.String()
 	if r.Egress {
 		way = "out to"
+	}
+	if r.Both {
+		way = "with"
 	}
 	if r.PeerGroup != 0 {
 		peer = fmt.Sprint("group ", r.PeerGroup)

@@ -74,6 +74,9 @@ func (p *process) Apply(u *policy.Update) error {
 		if u.Network != nil {
 			p.secrets, p.knownNAT = u.Network.Secrets, u.Network.KnownNAT
 		}
+		if s, _ := p.filter.State(); s.Expiry.Last != 0 {
+			p.w.saw(RuleEndedByHost)
+		}
 		p.checkRoutes(u)
 		p.shed.Observe(u, p.noteShedding)
 		for _, load := range u.Loads {

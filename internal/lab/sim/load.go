@@ -189,6 +189,9 @@ func (w *world) moveOnOrOff(t *tenant, h *host) {
 
 // erase ends all of a tenant's facts, so that controllers and hosts forget it and must learn it anew.
 func (w *world) erase(t *tenant) (d draft) {
+	for b := range w.truth.Blocks(t.id, state.BlockKey{}) {
+		d.unblock(b.Flows)
+	}
 	for _, vm := range w.vmsOf(t.id) {
 		d.deleteVM(vm.ID)
 		w.after(w.spread(time.Millisecond, 3*time.Second), func() { w.createVM(t) })
@@ -278,6 +281,9 @@ func final(s *state.State, t *tenant) record.Final {
 		for _, g := range vm.Groups {
 			facts = append(facts, record.Edit{Op: record.AddMember, VM: record.VM(vm.ID), Group: record.Group(g)})
 		}
+	}
+	for b := range s.Blocks(t.id, state.BlockKey{}) {
+		facts = append(facts, recordBlock(record.AddRule, b.Flows))
 	}
 	return record.Final{Tenant: record.Tenant(t.id), Facts: facts}
 }

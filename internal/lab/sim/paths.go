@@ -39,6 +39,9 @@ const (
 	TenantForgotten     Path = "a tenant was left with no facts"
 	AddressReused       Path = "an address went to another tenant"
 	FloatingReused      Path = "a floating address went to another tenant"
+	RuleExpired         Path = "the leader ended a rule"
+	BlockExpired        Path = "the leader ended a block"
+	RuleEndedByHost     Path = "a host ended a rule before the leader did"
 	HostRemoved         Path = "a host was enrolled and removed"
 	HeldPacketDelivered Path = "a packet was delivered after over a lease in flight"
 )
@@ -52,6 +55,7 @@ var RarePaths = []Path{
 	PullRelayed, TenantLeftBehind, CatchupCut, TenantReplaced, TenantShed,
 	Relayed, EditsShared, EditsInPieces, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,
+	RuleExpired, BlockExpired, RuleEndedByHost,
 	HostRemoved, LeaseReturned, ZoneLost, Path(record.ZoneCut), Path(record.Deaf), Path(record.Mute),
 }
 

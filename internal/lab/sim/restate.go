@@ -23,12 +23,13 @@ func (w *world) keepRules(t *tenant, kept id.Group) {
 	d := draft{ifPolicy: tenant.PolicyVersion, wholePolicy: true}
 	for _, g := range t.groups {
 		set := &state.SetRules{Group: state.GroupRef{ID: g}}
-		for i, r := range w.truth.Group(t.id, set.Group).Rules {
-			op := record.RemoveRule
+		group := w.truth.Group(t.id, set.Group)
+		for i, r := range group.Rules {
+			op, recorded := record.RemoveRule, recordRule(r)
 			if g == kept || i > 0 {
-				op, set.Rules = record.AddRule, append(set.Rules, state.RuleSpec{Rule: r})
+				op, set.Rules = record.AddRule, append(set.Rules, state.RuleSpec{Rule: r, Term: until(group.Expires(r), longestLife, &recorded)})
 			}
-			d.record = append(d.record, record.Edit{Op: op, Group: record.Group(g), Rule: recordRule(r)})
+			d.record = append(d.record, record.Edit{Op: op, Group: record.Group(g), Rule: recorded})
 		}
 		if g != kept {
 			d.edits = append(d.edits, state.Edit{SetRules: set})

@@ -293,6 +293,14 @@ func (w *world) storm() {
 		w.strike(pick(s, w.hosts...))
 		return !w.healing
 	})
+	if w.chance(0.5) {
+		w.every(poisson(pick(s, 300*time.Millisecond, time.Second)), func() bool {
+			if !w.healing {
+				w.changeBlocksOrTerms(pick(s, w.tenants...))
+			}
+			return !w.healing
+		})
+	}
 	w.playOperator()
 	w.pass(w.between(5*time.Second, 30*time.Second))
 }
@@ -308,6 +316,7 @@ func (w *world) heal() {
 	}
 	w.pass(watchEvery + time.Second)
 	w.awaitLiveMoves()
+	w.awaitExpiries()
 	ledger := w.truth.Ledger()
 	w.await(2*timing.Lease, "every change to be confirmed", func() bool { return len(w.truth.waiting)+len(w.truth.unconfirmed) == 0 })
 	w.await(2*timing.Lease, "a full panel, and one session a host", func() bool {

@@ -89,6 +89,9 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 	if len(result.Outcome.Lost)+len(result.Outcome.Returned) > 0 || c.DeclareHostOff != nil || c.Note != nil {
 		w.recordRescues(result.Version)
 	}
+	if c.Expire != nil {
+		w.recordExpiries(&result)
+	}
 	if w.live != nil {
 		w.recordBindings(t.Ledger().Version())
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 // Kind says what a change or one of its edits does.
@@ -19,6 +20,8 @@ const (
 	MemberAdd
 	MemberRemove
 	MemberMove
+	BlockAdd
+	BlockRemove
 	VMCreate
 	VMDelete
 	policyChange // any of the first six, not drawn yet
@@ -33,6 +36,10 @@ type Edit struct {
 	VM     VMIx
 	Rule   Rule
 	Groups []GroupIx // of a VM to create
+	// Block cuts some of the flows that Rule gives Group.
+	Block Block
+	// TTL, unless zero, is how long a new rule or block lasts.
+	TTL time.Duration
 }
 
 // Change is one API request.
@@ -52,6 +59,9 @@ type Generator struct {
 	*World
 	rng    *rand.Rand
 	phases []phaseDraws
+	// expiring are the edits whose rules and blocks the cluster is to remove, and now is when the last arrival was due.
+	expiring []expiring
+	now      time.Duration
 }
 
 type phaseDraws struct {
@@ -87,6 +97,7 @@ func (g *Generator) Draw(a Arrival) *Change {
 	const triesForTenant, tries = 16, 1024
 	phase, draws := &g.Spec.Phases[a.Phase], &g.phases[a.Phase]
 	c := &Change{}
+	g.forgetExpired(a.Due)
 	for try := range tries {
 		if a.kind != policyChange {
 			c.Kind, c.Tenant = a.kind, TenantIx(g.bySize.draw(g.rng))
@@ -105,7 +116,11 @@ func (g *Generator) Draw(a Arrival) *Change {
 				}
 			}
 			c.Kind = Kind(draws.mix.draw(g.rng))
+			if phase.BlockShare > 0 && g.rng.Float64() < phase.BlockShare {
+				c.Kind = BlockAdd
+			}
 			g.fillPolicy(c, min(phase.Bulk, MaxEdits))
+			g.drawTTL(c, phase)
 		}
 		if len(c.Edits) > 0 {
 			return c
@@ -147,6 +162,8 @@ func (g *Generator) fill(c *Change, group GroupIx, n int) {
 			group, other = other, group
 		}
 		g.moveMembers(c, group, other, min(n, MaxEdits/2))
+	case BlockAdd, BlockRemove:
+		g.addOrLiftBlock(c, group)
 	case VMCreate:
 		g.createVMs(c, n)
 	case VMDelete:
@@ -253,6 +270,7 @@ func (g *Generator) Commit(c *Change) {
 		}
 	}
 	g.release(c, RuleRemove)
+	g.expectExpiry(c)
 }
 
 // Abort records that the cluster did not make the change and never will.
@@ -261,6 +279,10 @@ func (g *Generator) Abort(c *Change) { g.release(c, RuleAdd) }
 // release ends c's reservations, and forgets the rules of its edits of one kind.
 func (g *Generator) release(c *Change, forget Kind) {
 	for _, e := range c.Edits {
+		if e.ofBlock() {
+			g.Tenants[c.Tenant].releaseBlock(e.Block, (e.Kind == BlockAdd) == (forget == RuleAdd))
+			continue
+		}
 		if e.Kind != RuleAdd && e.Kind != RuleRemove {
 			g.VMs[e.VM].busy = false
 			continue

@@ -170,11 +170,11 @@ func (p *Prober) aim(c *Change) (flows []flow) {
 	}
 	left := 2
 	for e := range around(p.rng, c.Edits) {
-		if e.Kind != RuleAdd && e.Kind != RuleRemove && !p.inReach(e.VM) {
+		if e.Kind != RuleAdd && e.Kind != RuleRemove && !e.ofBlock() && !p.inReach(e.VM) {
 			continue
 		}
 		switch e.Kind {
-		case RuleAdd, RuleRemove:
+		case RuleAdd, RuleRemove, BlockAdd, BlockRemove:
 			add(p.through(e.Group, e.Rule, None, None))
 			add(p.through(e.Group, e.Rule, None, None))
 			add(p.inGroup(e.Group, None))

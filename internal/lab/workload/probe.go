@@ -44,6 +44,7 @@ type Prober struct {
 	confirmed recent[flow] // of the last changes
 	stale     recent[flow] // of the last changes, with an end on a faulty host
 	edited    recent[GroupIx]
+	timed     recent[flow] // of the last rules and blocks that expire
 
 	left   map[uint32][]Probe // by address: what its last owner sent and took
 	reused recent[Probe]
@@ -66,7 +67,7 @@ type longFlow struct {
 func NewProber(w *World) *Prober {
 	return &Prober{
 		World: w, rng: w.Spec.Rand(probeStream),
-		confirmed: recent[flow]{limit: 256}, stale: recent[flow]{limit: 1024},
+		confirmed: recent[flow]{limit: 256}, stale: recent[flow]{limit: 1024}, timed: recent[flow]{limit: 1 << 14},
 		edited: recent[GroupIx]{limit: 1024}, reused: recent[Probe]{limit: 512},
 		left:   map[uint32][]Probe{},
 		faulty: make([]bool, w.Spec.Fleet.Hosts),
@@ -112,6 +113,9 @@ func (p *Prober) Answered(c *Change, confirmed bool) {
 	for _, f := range c.flows {
 		p.fresh = append(p.fresh, f)
 		p.confirmed.put(f)
+		if c.Edits[0].TTL != 0 {
+			p.timed.put(f)
+		}
 		if p.isExposed(f.from) || p.isExposed(f.to) {
 			p.stale.put(f)
 		}
@@ -205,6 +209,8 @@ func (p *Prober) targeted() (Probe, bool) {
 	switch n := p.rng.IntN(20); {
 	case n < 2:
 		return p.reused.draw(p.rng)
+	case n >= 17 && p.Spec.HasExpiry():
+		f, ok = p.timed.draw(p.rng)
 	case n < 4 && len(p.onFaulty) > 0:
 		f, ok = p.ofVM(pick(p.rng, p.onFaulty))
 	case n < 7 && len(p.onFaulty) > 0:

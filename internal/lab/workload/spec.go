@@ -70,6 +70,8 @@ type Tenants struct {
 	Largest  []int   `json:"largest"`
 	SizeZipf float64 `json:"size_zipf" minimum:"0" maximum:"16"`
 	SizeMax  int     `json:"size_max" minimum:"1" maximum:"4000000"`
+	// Blocked gives each of the first tenants so many blocks of outside addresses, which no change touches.
+	Blocked []int `json:"blocked" required:"false"`
 }
 
 // Groups shapes the first policy.
@@ -105,6 +107,11 @@ type Phase struct {
 	Mix             Mix     `json:"mix"`
 	// Bulk, by default 1, is the rules or members in each change, as far as there are that many and they fit in 1,000 edits.
 	Bulk int `json:"bulk" required:"false" minimum:"1"`
+	// BlockShare of changes add or lift a block, in place of what Mix says. Each block cuts some of the flows of one rule.
+	BlockShare float64 `json:"block_share" required:"false" minimum:"0" maximum:"1"`
+	// TTLShare of the changes that only add rules or blocks have them expire, after 2 to TTLMaxS seconds, by default 10.
+	TTLShare float64 `json:"ttl_share" required:"false" minimum:"0" maximum:"1"`
+	TTLMaxS  int     `json:"ttl_max_s" required:"false" minimum:"2" maximum:"60"`
 	// ReadsPerS have Poisson arrivals, and pick their tenants as changes do. Half are of VMs, and half of groups.
 	// ListShare of them ask for the first page of a list, and the rest for one object.
 	ReadsPerS float64 `json:"reads_per_s" required:"false" minimum:"0" maximum:"10000000"`
@@ -248,6 +255,7 @@ func Parse(data []byte) (*Spec, error) {
 	for i := range spec.Phases {
 		p := &spec.Phases[i]
 		p.VMBatch, p.Bulk = cmp.Or(p.VMBatch, 1), cmp.Or(p.Bulk, 1)
+		p.TTLMaxS = cmp.Or(p.TTLMaxS, 10)
 	}
 	if err := spec.resolveTargets(); err != nil {
 		return nil, err

@@ -55,6 +55,7 @@ type Tenant struct {
 	VMs    []VMIx    // those that exist now
 	Groups []GroupIx // ordinary groups
 	Large  GroupIx   // or None
+	blocks []heldBlock
 }
 
 // Group is one security group of a World.

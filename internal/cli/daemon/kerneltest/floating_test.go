@@ -241,6 +241,18 @@ func TestFloatingAddresses(t *testing.T) {
 		}
 	})
 
+	step("Block", func(u user) {
+		conn := hold(u, site)
+		u.run("block add %s", outsideAddr)
+		u.countsDrops("acme", "blue", 1, func() { u.expectReached("a request from a blocked address", u.request(conn, blue)(), "") })
+		u.pingIsDropped("acme", "blue", outsideAddr, "blue")
+		u.pingIsDropped("acme", "green", outsideAddr, "green") // It is masqueraded.
+		u.expectDropped("green", "blocked")
+		curlFinds(u, spySite, "spy")
+		u.run("block remove %s", outsideAddr)
+		curlFinds(u, site, "blue")
+	})
+
 	step("MoveUnderCurl", func(u user) {
 		conn := hold(u, site)
 		move := u.command("floating attach %s green", site)

@@ -32,8 +32,8 @@ func TestSignsInsideJSONStringsAreNotMarks(t *testing.T) {
 	for i := range MaxMarks / 200 {
 		groups = append(groups, fmt.Sprintf(`"g%d": {"description": "\\\"%s"}`, i, strings.Repeat(":,", 120)))
 	}
-	if got, err := Parse("\ufeff" + `{"groups": {` + strings.Join(groups, ",") + "}}"); err != nil || len(got) != len(groups) {
-		t.Errorf("%d groups, %v", len(got), err)
+	if got, err := Parse("\ufeff" + `{"groups": {` + strings.Join(groups, ",") + "}}"); err != nil || len(got.Groups) != len(groups) {
+		t.Errorf("%v, %v", got, err)
 	}
 }
 

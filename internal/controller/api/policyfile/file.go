@@ -7,6 +7,9 @@
 //	      - ingress tcp/443 from 0.0.0.0/0
 //	      - {rule: ingress tcp/22 from 192.0.2.0/24, description: the office}
 //	      - {direction: egress, protocol: tcp, ports: 5432, peer_group: db}
+//	      - ingress tcp/22 from 198.51.100.7 until 2030-03-01T14:00:00Z
+//	blocks:
+//	  - 203.0.113.0/24
 //
 // JSON is YAML, so it needs no reader of its own.
 package policyfile
@@ -23,6 +26,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
+
+// File is what a file holds.
+type File struct {
+	Groups []Group
+	// Blocks is nil if the file has no list of them.
+	Blocks     []client.Block
+	BlocksLine int
+}
 
 // Group is a group as a file gives it. Line is zero unless it was read from one.
 type Group struct {
@@ -51,7 +62,7 @@ func wrong(n *yaml.Node, format string, args ...any) *Error {
 
 // Parse reads a file. Applying a file deletes what it leaves out, so nothing in it is ever skipped:
 // an empty file, a second document, and a repeated or unknown key are all errors.
-func Parse(text string) ([]Group, *Error) {
+func Parse(text string) (*File, *Error) {
 	admitted, err := admit(text)
 	if err == nil {
 		err = checkMargins(admitted)
@@ -59,14 +70,14 @@ func Parse(text string) ([]Group, *Error) {
 	if err != nil {
 		return nil, err
 	}
-	groups, err := parse(admitted)
+	file, err := parse(admitted)
 	if err != nil {
 		return nil, blame(err, admitted)
 	}
-	return groups, nil
+	return file, nil
 }
 
-func parse(text string) ([]Group, *Error) {
+func parse(text string) (*File, *Error) {
 	documents, invalid := decode(text)
 	switch {
 	case invalid != nil:
@@ -77,20 +88,24 @@ func parse(text string) ([]Group, *Error) {
 		return nil, wrong(documents[1], "a second document starts here: put all the groups in one")
 	}
 	root := documents[0]
-	top, err := fields(root, "groups")
+	top, err := fields(root, "groups", "blocks")
 	if err != nil {
 		return nil, err
 	}
 	if top["groups"] == nil || isNull(top["groups"]) {
 		return nil, wrong(root, `the file lists no groups: to delete them all, write "groups: {}"`)
 	}
-	var groups []Group
+	file := new(File)
 	err = eachPair(top["groups"], func(key, value *yaml.Node) *Error {
 		g, err := parseGroup(key, value)
-		groups = append(groups, g)
+		file.Groups = append(file.Groups, g)
 		return err
 	})
-	return groups, err
+	if list := top["blocks"]; list != nil && err == nil {
+		file.BlocksLine = list.Line
+		file.Blocks, err = parseBlocks(list)
+	}
+	return file, err
 }
 
 func parseGroup(name, body *yaml.Node) (Group, *Error) {
@@ -122,7 +137,7 @@ func parseRule(n *yaml.Node) (r client.Rule, _ *Error) {
 	if n.Kind == yaml.ScalarNode {
 		return parseLine(n)
 	}
-	f, err := fields(n, append([]string{"rule", "description"}, partKeys...)...)
+	f, err := fields(n, append([]string{"rule", "description", "expires"}, partKeys...)...)
 	if err != nil {
 		return r, err
 	}
@@ -139,7 +154,21 @@ func parseRule(n *yaml.Node) (r client.Rule, _ *Error) {
 	if description != "" {
 		r.Description = &description
 	}
+	if n := f["expires"]; n != nil && err == nil {
+		r.Term, err = parseExpiry(n, r.Term)
+	}
 	return r, err
+}
+
+func parseExpiry(n *yaml.Node, inLine client.Term) (client.Term, *Error) {
+	term, bad := ruletext.ParseExpiry(n.Value)
+	switch {
+	case bad != nil:
+		return term, wrong(n, "%s", bad.Message)
+	case !inLine.Expires.IsZero():
+		return term, wrong(n, "the rule's end is given both in its line and as expires: keep one")
+	}
+	return term, nil
 }
 
 func parseLine(n *yaml.Node) (client.Rule, *Error) {
@@ -247,6 +276,9 @@ func eachPair(n *yaml.Node, visit func(key, value *yaml.Node) *Error) *Error {
 func fields(n *yaml.Node, known ...string) (map[string]*yaml.Node, *Error) {
 	found := map[string]*yaml.Node{}
 	return found, eachPair(n, func(key, value *yaml.Node) *Error {
+		if strings.HasPrefix(fold.Text(key.Value), "ttl") {
+			return wrong(key, `a ttl would begin again each time that the file is applied: end the line with a time, as in "until 2030-03-01T14:00:00Z"`)
+		}
 		if !slices.Contains(known, fold.Text(key.Value)) {
 			return wrong(key, "%.80q is not a key here: use %s, and check the indentation", key.Value, strings.Join(known, ", "))
 		}

@@ -28,16 +28,16 @@ var variants = map[string]string{
 
 func TestFilesAsPeopleSaveThem(t *testing.T) {
 	for name, text := range variants {
-		groups, bad := Parse(text)
-		if got := Format(groups); bad != nil || got != clean {
+		file, bad := Parse(text)
+		if got := Format(file.Groups); bad != nil || got != clean {
 			t.Errorf("%s: %v\n%s", name, bad, got)
 		}
 	}
 }
 
 func TestJSONEscapes(t *testing.T) {
-	if groups, err := Parse(`{"groups": {"web": {"description": "\ud83d\ude00 \"a\\/b\""}}}`); err != nil || groups[0].Description != `😀 "a\/b"` {
-		t.Errorf("%+v, %v", groups, err)
+	if file, err := Parse(`{"groups": {"web": {"description": "\ud83d\ude00 \"a\\/b\""}}}`); err != nil || file.Groups[0].Description != `😀 "a\/b"` {
+		t.Errorf("%+v, %v", file, err)
 	}
 }
 
@@ -122,7 +122,7 @@ func FuzzFormat(f *testing.F) {
 		}
 		for _, escaped := range []string{"", marks + "-"} {
 			file := format([]Group{{Name: text, Description: text}}, escaped)
-			if got, err := Parse(file); err != nil || got[0].Name != text || got[0].Description != text {
+			if got, err := Parse(file); err != nil || got.Groups[0].Name != text || got.Groups[0].Description != text {
 				t.Errorf("%q reads back as %+v, %v", file, got, err)
 			}
 		}

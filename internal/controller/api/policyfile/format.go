@@ -7,16 +7,17 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
 // Format writes a file that Parse reads, with the groups in the order given.
-func Format(groups []Group) string {
-	if text := format(groups, ""); Marks(text) <= MaxMarks {
+func Format(groups []Group, blocks ...client.Block) string {
+	if text := format(groups, "") + formatBlocks(blocks, ""); Marks(text) <= MaxMarks {
 		return text
 	}
-	return format(groups, marks+"-")
+	return format(groups, marks+"-") + formatBlocks(blocks, marks+"-")
 }
 
 func format(groups []Group, escaped string) string {

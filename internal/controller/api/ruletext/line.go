@@ -13,9 +13,12 @@ import (
 
 const digits = "0123456789"
 
-// Parse reads and checks a line of the form "ingress TRAFFIC from PEER" or "egress TRAFFIC to PEER".
+// Parse reads and checks a line of the form "ingress TRAFFIC from PEER" or "egress TRAFFIC to PEER", which may end in "until TIME".
 func Parse(line string) (client.Rule, *Error) {
-	words := strings.Fields(strings.ToLower(line))
+	words, term, err := cutTerm(strings.Fields(strings.ToLower(line)))
+	if err != nil {
+		return client.Rule{}, err
+	}
 	if len(words) < 4 || (words[len(words)-2] != "from" && words[len(words)-2] != "to") {
 		return client.Rule{}, wrong("", `%.80q is not a rule such as "ingress tcp/443 from 0.0.0.0/0" or "egress any to web"`, line)
 	}
@@ -24,7 +27,7 @@ func Parse(line string) (client.Rule, *Error) {
 	if err != nil {
 		return r, err
 	}
-	r.Direction = direction
+	r.Direction, r.Term = direction, term
 	// No group's name is four numbers with dots between, or holds a slash or a colon.
 	if strings.ContainsAny(peer, "/:") || strings.Count(peer, ".") == 3 && strings.Trim(peer, digits+".") == "" {
 		r.CIDR = peer
@@ -107,6 +110,11 @@ func ParseFlow(text string) (proto policy.Proto, port uint16, _ *Error) {
 
 // Format writes a rule from Describe as a line that Parse reads. A peer group appears by name, if the rule carries that.
 func Format(r client.Rule) string {
+	peer := cmp.Or(r.PeerName, string(r.PeerGroup), r.CIDR)
+	return fmt.Sprintf("%s %s %s %s", r.Direction, formatTraffic(r), linkOf(r.Direction), peer) + formatTerm(r.Term)
+}
+
+func formatTraffic(r client.Rule) string {
 	traffic := string(r.Protocol)
 	if isNumber(traffic) {
 		traffic = "ip/" + traffic
@@ -119,5 +127,5 @@ func Format(r client.Rule) string {
 			traffic += "/" + strconv.Itoa(*n)
 		}
 	}
-	return fmt.Sprintf("%s %s %s %s", r.Direction, traffic, linkOf(r.Direction), cmp.Or(r.PeerName, string(r.PeerGroup), r.CIDR))
+	return traffic
 }

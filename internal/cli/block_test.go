@@ -1,0 +1,106 @@
+package cli_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	utf "golang.org/x/text/encoding/unicode"
+)
+
+func saved(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "list")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func versionIn(output string) string {
+	return regexp.MustCompile(`version (\d+)`).FindStringSubmatch(output)[1]
+}
+
+func TestABlockBeatsEveryRule(t *testing.T) {
+	_, operator, acme := setUp(t)
+	acme.sees("group create web ingress any from 0.0.0.0/0 egress any to 0.0.0.0/0", "enforced")
+	acme.sees("vm create web -g web", "enforced")
+	blocked := versionIn(acme.sees("block add tcp/22 from 198.51.100.0/24 --description scans", "enforced"))
+	acme.sees("explain 198.51.100.7 web tcp/22", `^denied.*no rule counts against.*198.51.100.0/24.*scans`)
+	acme.sees("explain 198.51.100.7 web tcp/80", `^allowed`)
+	acme.sees("explain web 198.51.100.7 tcp/22", `^allowed`)
+	acme.fails("block remove 198.51.100.7", "no block of exactly")
+	lifted := versionIn(acme.sees("block remove tcp/22 from 198.51.100.0/24", "enforced"))
+	acme.sees("explain 198.51.100.7 web tcp/22 --at "+blocked, `denied.*no rule counts against`)
+	acme.sees("explain 198.51.100.7 web tcp/22 --at "+lifted, `allowed`)
+	acme.sees("audit", `tcp/22 from 198.51.100.0/24.*tcp/22 from 198.51.100.0/24`)
+
+	operator.sees("block add egress tcp/25 -t acme --description spam", "enforced")
+	acme.sees("block list", `tcp/25[^\n]* operator [^\n]*spam`)
+	acme.sees("explain web 198.51.100.7 tcp/25", `^denied.*operator`)
+	acme.fails("block remove egress tcp/25", "only the operator")
+	acme.fails("block add egress tcp/25 --default", "not open to")
+	operator.sees("block add egress tcp/25 --default", "version")
+	operator.sees("tenant create newer", "newer")
+	operator.sees("block list -t newer", `tcp/25[^\n]* operator `)
+}
+
+func TestBlockListsAreReadAsPeopleSaveThem(t *testing.T) {
+	_, _, acme := setUp(t)
+	wide, _ := utf.UTF16(utf.LittleEndian, utf.UseBOM).NewEncoder().String("192.0.2.7\r\n198.51.100.0/24\r\n")
+	for _, text := range []string{
+		"\ufeff192.0.2.7 \r\n\r\n198.51.100.0/24\r\n192.0.2.7",
+		wide,
+		"; DROP list\n192.0.2.7/32 ; SBL1\n# more\n198.51.100.0/24\t# scans\n2001:db8::/32\n",
+		"seen,ip,why\nMonday,192.0.2.7,\"scans, floods\"\nFriday,198.51.100.0/24,\n,,\n",
+		"ip;why\n192.0.2.7;a\n198.51.100.0/24;b\n",
+		"192.0.2.7\n198.51.100.0 - 198.51.100.255\n",
+		`["192.0.2.7", "198.51.100.0/24"]`,
+		`{"cidr":"192.0.2.7/32","sblid":"SBL1"}` + "\n" + `{"cidr":"198.51.100.0/24"}` + "\n" + `{"type":"metadata"}`,
+	} {
+		acme.sees("block replace --set feed -f "+saved(t, text), "enforced")
+		acme.sees("block replace --set feed -f "+saved(t, acme.sees("block list -o json", "")), "version")
+		acme.sees("block list", `^BLOCK[^\n]*\n[^\n]*192.0.2.7[^\n]*\n[^\n]*198.51.100.0/24[^\n]*\n$`)
+		acme.sees("block replace --set feed --empty", "enforced")
+	}
+	for text, complaint := range map[string]string{
+		"":                           "no block is given",
+		"<html>\n<h1>Not Found</h1>": "line 2",
+		"192.0.2.7\n192.0.2.300\n":   "line 2",
+		"192.0.2.0 255.255.255.0\n":  "several addresses",
+	} {
+		acme.fails("block replace --set feed -f "+saved(t, text), complaint)
+	}
+}
+
+func TestTenThousandBlocksAreOneChange(t *testing.T) {
+	_, _, acme := setUp(t)
+	var list strings.Builder
+	for i := range 10_000 {
+		fmt.Fprintf(&list, "198.18.%d.%d # scanner %d\n", i>>8, i&255, i)
+	}
+	acme.sees("block add -f "+saved(t, list.String()), "enforced")
+	acme.sees("block list 198.18.39.15", "scanner 9999")
+	acme.fails("block add 192.0.2.7", "10000")
+}
+
+func TestPolicyFilesHaveBlocksAndEnds(t *testing.T) {
+	_, _, acme := setUp(t)
+	acme.sees("group create web", "enforced")
+	acme.sees("rule add web ingress tcp/22 from 192.0.2.9/32 --ttl 1h", "enforced")
+	acme.sees("block add 192.0.2.7 --ttl 7d", "enforced")
+	acme.sees("block add 192.0.2.8 --set feed", "enforced")
+	acme.sees("rule list web", "until 20")
+	file := acme.sees("export", `until.*blocks:.*192.0.2.7`)
+	acme.sees("apply --dry-run --exit-code -f "+saved(t, file), "")
+
+	past := time.Now().Add(-time.Hour).UTC().Format(time.RFC3339)
+	old := saved(t, regexp.MustCompile(`20\d\d-[\dT:.-]+Z`).ReplaceAllString(file, past))
+	acme.sees("apply -f "+old, "enforced")
+	acme.sees("apply --dry-run --exit-code -f "+old, "")
+	acme.sees("rule list web -o json", `^\[\]`)
+	acme.sees("block list", `^BLOCK[^\n]*\n[^\n]*192.0.2.8[^\n]*\n$`)
+}

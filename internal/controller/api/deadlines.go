@@ -1,0 +1,58 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+func compileTerm(t client.Term) (state.Term, *client.Error) {
+	const mostSeconds = int(state.MaxLife / time.Second)
+	switch {
+	case t.TTLSeconds == nil && t.Expires.IsZero():
+		return state.Term{}, nil
+	case t.TTLSeconds == nil:
+		return state.Term{Expires: max(state.TimeOf(t.Expires), 1)}, nil // zero would mean never
+	case !t.Expires.IsZero():
+		return state.Term{}, fail(client.CodeInvalid, "ttl_seconds", "give a time to end at or a length of time, and not both")
+	case *t.TTLSeconds < 1 || *t.TTLSeconds > mostSeconds:
+		return state.Term{}, fail(client.CodeInvalid, "ttl_seconds", "a ttl is from 1 second to %d days, and not %d seconds; leave it out to mean no expiry", mostSeconds/86400, *t.TTLSeconds)
+	}
+	return state.Term{Life: time.Duration(*t.TTLSeconds) * time.Second}, nil
+}
+
+func expiryValue(from, to state.Time) []state.Value {
+	text := func(t state.Time) string {
+		if t == 0 {
+			return ""
+		}
+		return t.Time().Format(time.RFC3339Nano)
+	}
+	return []state.Value{{Name: "expires", From: text(from), To: text(to)}}
+}
+
+func (all *details) deadlines(c *state.GroupChange, about client.AuditDetail) {
+	for _, d := range c.Deadlines {
+		about.Rule, about.RuleSet = describeNamedRule(c.ID, d.Rule), client.RuleSetID(d.Set)
+		where := "group " + about.GroupName
+		if d.Set != state.OwnRuleSet {
+			where = fmt.Sprintf("rule set %s of %s", d.Set, where)
+		}
+		all.add(about, "set_rule_expiry", "set the end of %s in %s", ruletext.Format(*about.Rule), where)
+		all.with(expiryValue(d.From, d.To))
+	}
+}
+
+// noteExpiry says when an allowed flow rests on rules whose time is up, though the leader has yet to log that.
+func noteExpiry(out *client.Explanation, now time.Time) {
+	lasts := func(m client.Match) bool { return m.Rule.Expires.IsZero() || m.Rule.Expires.After(now) }
+	for _, side := range []client.Side{out.Egress, out.Ingress} {
+		if out.Allowed && len(side.Matches) > 0 && !slices.ContainsFunc(side.Matches, lasts) {
+			out.Obstacles = append(out.Obstacles, fmt.Sprintf("the rule %s is past its time, so hosts end it even before that is logged", ruletext.Format(side.Matches[0].Rule)))
+		}
+	}
+}

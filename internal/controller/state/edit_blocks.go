@@ -1,0 +1,334 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Quotas are checked only after a change's last edit, so these bound its work until then.
+const maxBlocksRead, maxSetsPerBlock = 8 * MaxBlocks, 16
+
+// BlockSpec describes a block.
+type BlockSpec struct {
+	Flows policy.Block `cbor:"1,keyasint"`
+	// Description, if nil, lets AddBlocks keep the one that the block has.
+	Description *string `cbor:"2,keyasint,omitzero"`
+	Term        Term    `cbor:"3,keyasint,omitzero"`
+}
+
+// BlockList is what each edit of blocks takes.
+type BlockList struct {
+	Blocks []BlockSpec `cbor:"1,keyasint,omitempty"`
+	// By says whose blocks they are. Empty stands for the actor's role.
+	By Role `cbor:"2,keyasint,omitempty"`
+	// An empty Set stands for the own one or, in a removal, for all.
+	Set RuleSetID `cbor:"3,keyasint,omitempty"`
+	// Shorten lets an addition bring forward the end of a block that is there. Without it, adding a block never opens anything.
+	Shorten bool `cbor:"4,keyasint,omitempty"`
+	// IfPresent lets a removal pass over a block that is not there.
+	IfPresent bool `cbor:"5,keyasint,omitempty"`
+}
+
+// BlockCounts say what one edit did.
+type BlockCounts struct {
+	_              struct{} `cbor:",toarray"`
+	Added, Removed int
+	// Outlasting counts the blocks that an addition left their later end, and those that a removal left to another set or owner.
+	Outlasting int
+}
+
+// The three edits add blocks to a set, remove them, and make them all that a set has.
+type (
+	addBlocksEdit    struct{ *BlockList }
+	removeBlocksEdit struct{ *BlockList }
+	setBlocksEdit    struct{ *BlockList }
+)
+
+func (l *BlockList) check() *Error {
+	if len(l.Blocks) > MaxBlocksListed {
+		return refuse(CodeQuota, "blocks", "the list has %d blocks, and a tenant can have %d", len(l.Blocks), MaxBlocks)
+	}
+	for i, spec := range l.Blocks {
+		if err := cmp.Or(checkBlock(spec.Flows), checkText("description", spec.Description)); err != nil {
+			return inBlocks(i, err)
+		}
+	}
+	return refusal(cleanRuleSetID(cmp.Or(l.Set, OwnRuleSet)))
+}
+
+func inBlocks(i int, err *Error) *Error { return err.within(fmt.Sprintf("blocks[%d]", i)) }
+
+func checkBlock(b policy.Block) *Error {
+	if b.Direction == policy.Both {
+		b.Direction = policy.Ingress
+	}
+	return checkRule(b.Rule())
+}
+
+func describeBlock(b policy.Block) string {
+	if b.Direction == policy.Both {
+		return describeTraffic(b.Rule()) + " with " + b.CIDR.String()
+	}
+	return describeRule(b.Rule(), b.CIDR.String())
+}
+
+func (add addBlocksEdit) weigh(s *scale) {
+	s.Revokes = true
+	s.editsBlocks(len(add.Blocks), len(add.Blocks))
+}
+
+func (rm removeBlocksEdit) weigh(s *scale) {
+	s.grant()
+	s.editsBlocks(len(rm.Blocks), len(rm.Blocks))
+}
+
+// weigh takes a set of that name to be the edit's whoever has it, since only time rests on the answer.
+func (put setBlocksEdit) weigh(s *scale) {
+	s.Revokes, s.asks = true, true
+	if s.state == nil {
+		return
+	}
+	name, _ := cleanRuleSetID(cmp.Or(put.Set, OwnRuleSet))
+	added, lifted := map[policy.Block]bool{}, 0
+	for _, spec := range put.Blocks {
+		added[spec.Flows] = true
+	}
+	for b := range s.state.Blocks(s.change.Tenant, BlockKey{}) {
+		if b.Set == name {
+			lifted += set(!added[b.Flows])
+			delete(added, b.Flows)
+		}
+	}
+	s.Grants = s.Grants || lifted > 0
+	s.editsBlocks(len(put.Blocks)+lifted, len(added)+lifted)
+}
+
+// editsBlocks counts the blocks that an edit goes through and those that hosts are told of, beyond the one that any edit counts for.
+func (s *scale) editsBlocks(read, altered int) {
+	s.list(max(read-1, 0))
+	s.named += max(altered-1, 0)
+}
+
+func (add addBlocksEdit) apply(ed *editor) *Error {
+	e, err := ed.editBlocks(add.BlockList, 0)
+	if err != nil {
+		return err
+	}
+	for i, spec := range add.Blocks {
+		if err := spec.Term.checkAhead(ed.at); err != nil {
+			return inBlocks(i, err)
+		}
+		if had := e.find(spec.Flows); had != nil {
+			spec.Description = cmp.Or(spec.Description, &had.Description)
+			if !add.Shorten && policy.Time(spec.Term.End(ed.at)).Before(policy.Time(had.Expires)) {
+				spec.Term = Term{Expires: had.Expires}
+				e.counts.Outlasting++
+			}
+		}
+		if err := e.put(spec); err != nil {
+			return inBlocks(i, err)
+		}
+	}
+	return nil
+}
+
+func (rm removeBlocksEdit) apply(ed *editor) *Error {
+	e, err := ed.editBlocks(rm.BlockList, 0)
+	if err != nil {
+		return err
+	}
+	e.everySet, ed.mayLift = rm.Set == "", true
+	seen := map[policy.Block]bool{}
+	for i, spec := range rm.Blocks {
+		if seen[spec.Flows] {
+			continue
+		}
+		seen[spec.Flows] = true
+		if e.find(spec.Flows) == nil && !rm.IfPresent {
+			return inBlocks(i, e.cannotLift(spec.Flows))
+		}
+		e.remove(spec.Flows)
+	}
+	return nil
+}
+
+func (put setBlocksEdit) apply(ed *editor) *Error {
+	e, err := ed.editBlocks(put.BlockList, ed.tenant.blocks.Len()+len(ed.blocks))
+	if err != nil {
+		return err
+	}
+	ed.mayLift = true
+	ends := map[policy.Block]policy.Time{}
+	for i, spec := range put.Blocks {
+		if err := spec.Term.check(ed.at); err != nil {
+			return inBlocks(i, err)
+		}
+		// A block that is there with this very end is left to the leader, which does not go by the time of day alone.
+		if spec.Term.Over(ed.at) && cmp.Or(e.find(spec.Flows), &Block{}).Expires != spec.Term.Expires {
+			continue
+		}
+		end := policy.Time(spec.Term.End(ed.at))
+		if other, listed := ends[spec.Flows]; listed && !other.Before(end) {
+			continue
+		}
+		ends[spec.Flows] = end
+		if err := e.put(spec); err != nil {
+			return inBlocks(i, err)
+		}
+	}
+	for _, flows := range ed.blockedFlows() {
+		if _, listed := ends[flows]; !listed && e.find(flows) != nil {
+			e.remove(flows)
+		}
+	}
+	return nil
+}
+
+// blockEditor edits one owner's set in a draft.
+type blockEditor struct {
+	*editor
+	byOperator bool
+	set        RuleSetID
+	everySet   bool
+	counts     *BlockCounts
+}
+
+// editBlocks begins an edit that goes through its list, and so many other blocks.
+func (ed *editor) editBlocks(l *BlockList, others int) (*blockEditor, *Error) {
+	ed.blocksRead += len(l.Blocks) + others
+	switch {
+	case l.By == RoleOperator && !ed.operator:
+		return nil, refuse(CodeForbidden, "by", "only the operator can add or lift the operator's blocks")
+	case ed.blocksRead > maxBlocksRead:
+		return nil, refuse(CodeInvalid, "blocks", "one change can go through at most %d blocks; split it into several", maxBlocksRead)
+	}
+	name, _ := cleanRuleSetID(cmp.Or(l.Set, OwnRuleSet))
+	ed.made.Blocks = append(ed.made.Blocks, BlockCounts{})
+	return &blockEditor{editor: ed, byOperator: ed.operator && l.By != RoleTenant, set: name, counts: &ed.made.Blocks[len(ed.made.Blocks)-1]}, l.check()
+}
+
+func (e *blockEditor) owns(b *Block) bool {
+	return b.ByOperator == e.byOperator && (e.everySet || b.Set == e.set)
+}
+
+func (e *blockEditor) find(flows policy.Block) *Block {
+	blocks := e.blocksOf(flows)
+	if i := slices.IndexFunc(blocks, e.owns); i >= 0 {
+		return blocks[i]
+	}
+	return nil
+}
+
+// put adds a block to the set, or gives the one that is there its description and its end.
+func (e *blockEditor) put(spec BlockSpec) *Error {
+	b := Block{BlockKey: BlockKey{spec.Flows, e.byOperator, e.set}, Tenant: e.tenant.ID, Since: e.at, Added: e.version}
+	var others []*Block
+	sets := 1
+	for _, had := range e.blocksOf(spec.Flows) {
+		if e.owns(had) {
+			b = *had
+			e.counts.Added--
+		} else {
+			others, sets = append(others, had), sets+set(had.ByOperator == e.byOperator)
+		}
+	}
+	if sets > maxSetsPerBlock {
+		return refuse(CodeQuota, "cidr", "%d sets have the block %s already, which is the limit", maxSetsPerBlock, describeBlock(spec.Flows))
+	}
+	b.Description, _ = cleanText("", *cmp.Or(spec.Description, new("")), MaxTextLength) // check has passed it
+	if end := spec.Term.End(e.at); end != b.Expires {
+		b.Expires, b.TimedAt, b.Timed = end, e.at, e.version
+	}
+	e.counts.Added++
+	e.setBlocksOf(spec.Flows, append(others, &b))
+	return nil
+}
+
+func (e *blockEditor) remove(flows policy.Block) {
+	had := e.blocksOf(flows)
+	left := slices.DeleteFunc(slices.Clone(had), e.owns)
+	e.setBlocksOf(flows, left)
+	e.counts.Removed += set(len(left) < len(had))
+	e.counts.Outlasting += set(len(left) > 0)
+}
+
+// cannotLift keeps a removal that ends nothing from passing for a way back in.
+func (e *blockEditor) cannotLift(flows policy.Block) *Error {
+	switch others := e.blocksOf(flows); {
+	case len(others) == 0:
+		return refuse(CodeNotFound, "cidr", "there is no block of exactly %s; list the blocks that hold its address to see which there are", describeBlock(flows))
+	case others[0].ByOperator && !e.operator:
+		return refuse(CodeForbidden, "cidr", "the block of %s is the operator's, and only the operator can lift it", describeBlock(flows))
+	case others[0].ByOperator:
+		return refuse(CodeConflict, "cidr", "the block of %s is the operator's, in set %s; name that owner and set to lift it", describeBlock(flows), others[0].Set)
+	default:
+		return refuse(CodeConflict, "cidr", "the block of %s is the tenant's, in set %s; name that owner and set to lift it", describeBlock(flows), others[0].Set)
+	}
+}
+
+// blocksOf is tenant.blocksOf, as the edits so far have left it.
+func (ed *editor) blocksOf(flows policy.Block) []*Block {
+	if blocks, edited := ed.blocks[flows]; edited {
+		return blocks
+	}
+	return ed.tenant.blocksOf(flows)
+}
+
+func (ed *editor) setBlocksOf(flows policy.Block, blocks []*Block) {
+	if ed.blocks == nil {
+		ed.blocks = map[policy.Block][]*Block{}
+	}
+	ed.blocks[flows] = blocks
+}
+
+// blockedFlows lists, in no order and with repeats, the flows of every block that is stored or in the draft.
+func (ed *editor) blockedFlows() []policy.Block {
+	all := slices.Collect(maps.Keys(ed.blocks))
+	for b := range ed.tenant.blocks.All() {
+		all = append(all, b.Flows)
+	}
+	return all
+}
+
+// settleBlocks puts what the edits did to blocks in the draft's effect.
+func (ed *editor) settleBlocks() {
+	if ed.blocks == nil {
+		return
+	}
+	e := &ed.outcome
+	ops := e.of(ed.tenant.ID)
+	for _, flows := range slices.SortedFunc(maps.Keys(ed.blocks), policy.Block.Compare) {
+		was, now := ed.tenant.blocksOf(flows), ed.blocks[flows]
+		e.blocks = appendBlockChanges(e.blocks, was, now)
+		switch {
+		case len(was) == 0 && len(now) > 0:
+			*ops = append(*ops, policy.Op{Kind: policy.AddBlock, Rule: flows.Rule()})
+		case len(was) > 0 && len(now) == 0:
+			*ops = append(*ops, policy.Op{Kind: policy.RemoveBlock, Rule: flows.Rule()})
+		}
+	}
+}
+
+func appendBlockChanges(changes []BlockChange, was, now []*Block) []BlockChange {
+	in := func(blocks []*Block, b *Block) *Block {
+		if i := slices.IndexFunc(blocks, func(other *Block) bool { return other.BlockKey == b.BlockKey }); i >= 0 {
+			return blocks[i]
+		}
+		return nil
+	}
+	for _, b := range was {
+		if after := in(now, b); after == nil || *after != *b {
+			changes = append(changes, BlockChange{b, after})
+		}
+	}
+	for _, b := range now {
+		if in(was, b) == nil {
+			changes = append(changes, BlockChange{After: b})
+		}
+	}
+	return changes
+}

@@ -1,0 +1,169 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Each of a group's sets holds a rule until a deadline of its own, and the group allows the rule until the last of those.
+// So an hour's access that someone adds by hand never ends the same rule in a program's set.
+
+// ruleDeadline is when one set ceases to hold a rule.
+type ruleDeadline struct {
+	rule    policy.Rule
+	set     holders
+	expires Time
+}
+
+func (g *Group) findDeadline(r policy.Rule, set holders) (int, bool) {
+	return slices.BinarySearchFunc(g.deadlines, r, func(d ruleDeadline, r policy.Rule) int { return cmp.Or(d.rule.Compare(r), cmp.Compare(d.set, set)) })
+}
+
+// Expires returns when the group ceases to allow one of its rules, or zero for never.
+func (g *Group) Expires(r policy.Rule) (last Time) {
+	if g == nil || len(g.deadlines) == 0 {
+		return 0
+	}
+	var timed holders
+	for i, _ := g.findDeadline(r, 0); i < len(g.deadlines) && g.deadlines[i].rule == r; i++ {
+		timed, last = timed|g.deadlines[i].set, max(last, g.deadlines[i].expires)
+	}
+	if timed == 0 || timed != g.holdersOf(r) {
+		return 0
+	}
+	return last
+}
+
+// ExpiresIn returns when one set ceases to hold a rule, or zero for never.
+func (g *Group) ExpiresIn(set RuleSetID, r policy.Rule) Time {
+	if i, found := g.findDeadline(r, g.sets.bit(set)); found {
+		return g.deadlines[i].expires
+	}
+	return 0
+}
+
+// nextDeadline is zero for a group that has none.
+func (g *Group) nextDeadline() Time {
+	if len(g.deadlines) == 0 {
+		return 0
+	}
+	return slices.MinFunc(g.deadlines, func(a, b ruleDeadline) int { return cmp.Compare(a.expires, b.expires) }).expires
+}
+
+// allowOp is the op that gives hosts one of the group's rules.
+func (g *Group) allowOp(r policy.Rule) policy.Op {
+	return policy.Op{Kind: policy.AddRule, Group: g.ID, Rule: r, Expires: policy.Time(g.Expires(r))}
+}
+
+// retimed lists the rules that two forms of a group both allow, but not for equally long.
+func retimed(was, now *Group) (rules []policy.Rule) {
+	if was == nil || now == nil || len(was.deadlines)+len(now.deadlines) == 0 {
+		return nil
+	}
+	for _, d := range slices.Concat(was.deadlines, now.deadlines) {
+		if was.Expires(d.rule) != now.Expires(d.rule) && was.holdersOf(d.rule) != 0 && now.holdersOf(d.rule) != 0 {
+			rules = append(rules, d.rule)
+		}
+	}
+	return sortedRules(rules)
+}
+
+// The methods below edit a draft's copy of a group.
+
+// setDeadline says until when some sets hold a rule. Zero means for good.
+func (g *Group) setDeadline(r policy.Rule, sets holders, expires Time) {
+	for ; sets != 0; sets &= sets - 1 {
+		switch i, found := g.findDeadline(r, sets&-sets); {
+		case found && expires == 0:
+			g.deadlines = slices.Delete(g.deadlines, i, i+1)
+		case found:
+			g.deadlines[i].expires = expires
+		case expires != 0:
+			g.deadlines = slices.Insert(g.deadlines, i, ruleDeadline{r, sets & -sets, expires})
+		}
+	}
+}
+
+// pruneDeadlines follows the removal of rules from sets.
+func (g *Group) pruneDeadlines() {
+	g.deadlines = slices.DeleteFunc(g.deadlines, func(d ruleDeadline) bool { return g.holdersOf(d.rule)&d.set == 0 })
+}
+
+// expire takes from each set the rules whose time is up.
+func (g *Group) expire(until Time) {
+	ended := slices.DeleteFunc(slices.Clone(g.deadlines), func(d ruleDeadline) bool { return d.expires > until })
+	g.deadlines = slices.DeleteFunc(g.deadlines, func(d ruleDeadline) bool { return d.expires <= until })
+	for _, d := range slices.Backward(ended) {
+		i, _ := slices.BinarySearchFunc(g.Rules, d.rule, policy.Rule.Compare)
+		if g.holdersAt(i) == d.set {
+			_ = g.describeRule(d.rule, "") // the empty text is valid
+			g.revokeRule(i)
+		} else {
+			g.sets.holders[i] &^= d.set
+		}
+	}
+}
+
+// unexpired sorts a list's rules, and leaves out those whose term is over. It also returns the deadlines of the rest.
+func (ed *editor) unexpired(rules []policy.Rule, specs []RuleSpec) ([]policy.Rule, map[policy.Rule]Time, *Error) {
+	if !slices.ContainsFunc(specs, func(spec RuleSpec) bool { return spec.Term != Term{} }) {
+		return sortedRules(slices.Clone(rules)), nil, nil
+	}
+	var left []policy.Rule
+	ends := map[policy.Rule]Time{}
+	for i, spec := range specs {
+		if spec.Term.Over(ed.at) {
+			continue
+		}
+		err := spec.Term.check(ed.at)
+		if other, listed := ends[rules[i]]; listed && other != spec.Term.End(ed.at) {
+			err = refuse(CodeInvalid, "expires", "the rule is listed twice, and not with the same expiry: list it once")
+		}
+		if err != nil {
+			return nil, nil, err.within(fmt.Sprintf("rules[%d]", i))
+		}
+		left, ends[rules[i]] = append(left, rules[i]), spec.Term.End(ed.at)
+	}
+	return sortedRules(left), ends, nil
+}
+
+// DeadlineChange says that a set holds a rule until another time than before. Zero stands for never.
+type DeadlineChange struct {
+	Rule NamedRule `cbor:"1,keyasint"`
+	Set  RuleSetID `cbor:"2,keyasint"`
+	From Time      `cbor:"3,keyasint,omitempty"`
+	To   Time      `cbor:"4,keyasint,omitempty"`
+}
+
+// RuleEnd is what Group.Expires gave for a rule.
+type RuleEnd struct {
+	_       struct{} `cbor:",toarray"`
+	Rule    policy.Rule
+	Expires Time
+}
+
+// deadlines completes a group's change, which has all else.
+func (r recorder) deadlines(c *GroupChange, was, now *Group) {
+	if len(was.deadlines)+len(now.deadlines) == 0 {
+		return
+	}
+	var timed []policy.Rule
+	for _, d := range slices.Concat(was.deadlines, now.deadlines) {
+		timed = append(timed, d.rule)
+	}
+	sets := now.RuleSets()
+	for _, rule := range sortedRules(timed) {
+		if was.holdersOf(rule) != 0 && (c.Before != nil || was.Expires(rule) != now.Expires(rule)) {
+			c.EndsBefore = append(c.EndsBefore, RuleEnd{Rule: rule, Expires: was.Expires(rule)})
+		}
+		for _, set := range sets {
+			from, to := was.ExpiresIn(set, rule), now.ExpiresIn(set, rule)
+			if from != to && now.holdersOf(rule)&now.sets.bit(set) != 0 {
+				c.Deadlines = append(c.Deadlines, DeadlineChange{NamedRule{Rule: rule, PeerName: r.name(rule.Peer)}, set, from, to})
+			}
+		}
+	}
+}

@@ -1,0 +1,11 @@
+about: A block is lifted while a rule that was to end first still holds.
+tests:
+  - package: internal/controller/state
+    run: TestNoBlockIsLiftedBeforeARuleThatEndsEarlier
+    says: and so the block
+edits:
+  - file: internal/controller/state/expiry.go
+    old: |
+      rule != 0 && rule <= b.Expires ||
+    new: |
+      rule < 0 ||

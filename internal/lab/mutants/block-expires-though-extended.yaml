@@ -1,0 +1,11 @@
+about: An expiry lifts a block that has been extended since.
+tests:
+  - package: internal/controller/state
+    run: TestAddingABlockAgainNeverEndsItSooner
+    says: an extension overtook
+edits:
+  - file: internal/controller/state/expiry.go
+    old: |
+      && b.Timed == x.Timed
+    new: |
+      && true

@@ -1,0 +1,11 @@
+about: Only the leader ends a rule, so it outlasts an outage.
+tests:
+  - package: internal/lab/sim
+    run: TestARuleExpiresWhileEveryControllerIsDown
+    says: delivered
+edits:
+  - file: internal/host/agent/lease.go
+    old: |
+      c.expireRules(now)
+    new: |
+      _ = now

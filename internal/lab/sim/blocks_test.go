@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// The checker holds each call to the rule's end, and the host to its lease.
+func TestARuleExpiresWhileEveryControllerIsDown(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
+		h, tenant := w.alone()
+		w.send(tenant, w.allowFor(tenant.groups[0], fromOutside, 15*time.Second))
+		w.callFromOutside(h, tenant, time.Second)
+		w.blackout(32*time.Second, true)
+		w.after(12*time.Second, func() { w.lasting(time.Second, w.begin("kill", false, h), h.stopAgent()) })
+		w.callFromOutside(h, tenant, 30*time.Second)
+		if !h.leased() {
+			w.fail(Progress, "%s has lost its lease", h.name)
+		}
+	})
+}
+
+func TestABlockOutlastsAnOutage(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
+		h, tenant := w.alone()
+		w.send(tenant, w.allowFor(tenant.groups[0], fromOutside, 0))
+		w.send(tenant, w.blockFor(fromOutside.Block(), 3*time.Second))
+		w.callFromOutside(h, tenant, time.Second)
+		w.blackout(5*time.Second, true)
+		w.callFromOutside(h, tenant, 12*time.Second)
+	})
+}

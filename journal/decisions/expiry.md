@@ -1,0 +1,35 @@
+# Rules and blocks that expire
+
+The leader logs each expiry, in the order of deadlines, as a change like any other. So the barriers, the trail and `explain` need nothing new.
+One command ends the rules of at most 100 groups, and the leader paces those commands, so that a round hour does not hold up other revocations. No block is lifted before a rule that was to end first.
+
+## The backstop
+
+Witnesses keep a lease through any outage, so a rule that only the leader ended could last for ever. Hosts get each rule's deadline, and the agent ends it before it asks for a lease.
+An agent that cannot do so asks for none.
+
+| how a host could know the time | why not, or why |
+| --- | --- |
+| Its own time of day | It may be wrong by any amount. |
+| A remaining life in each update | A snapshot or a cached update would need one for each reader, and a restart would need each rule's start on disk. |
+| The controllers' time in each grant, counted on by the host's steady clock | Chosen. It is one mark for a host, which the agent's memo keeps across a restart. A reboot loses the clock, and the lease too. |
+
+The agent counts 1% slow, so that a fast clock ends nothing early. A slow one then ends a rule 2.1% late. The 10 s cover the age of the mark, and the lease of an agent that dies just before the deadline.
+
+A grant carries only a time that most voters' clocks have reached. If a later grant shows that a host has ended a rule too early all the same, it loads its filter again.
+
+Hosts never lift a block. That would be a grant with no barrier behind it.
+
+## Wrong clocks
+
+To end a rule early only denies, so rules go by the agreed time. To lift a block early allows, so its life must also have passed on the leader's steady clock, as [a token's](../../internal/controller/clock/expiry.go) must.
+The cost is that a leader which started after a block's end keeps it for one more life.
+
+## Files and plans
+
+A `ttl` in a file would bring the rule back at each apply, and an error for a past `until` would break every later apply of an old file. So files take only `until`, and a past one counts as not listed.
+
+## What testing found
+
+- The backstop read the filter's state without following it. If the filter had just been replaced, a lease could outlive its session. The simulation found that in one seed of 1,200.
+- The checker first took an extension to count from its floor. It counts on arrival, since a rule that both versions have is never shut.
