@@ -332,7 +332,7 @@ func TestAnIndexFindsEveryKeyHoweverUnevenItsPostings(t *testing.T) {
 	must(0, s.sealOpen())
 	file := must(os.Open(s.sealed[0].path(s.dir)))
 	defer file.Close()
-	x := must(openIndex(file, &s.sealed[0], nil))
+	x := must(openIndex(file, &s.sealed[0]))
 	for _, hash := range append(slices.Collect(maps.Keys(written.newest)), 0, math.MaxUint32) {
 		for _, near := range []uint32{hash - 1, hash, hash + 1} {
 			if got, want := must(x.lookUp(near)), written.lookUp(near); !slices.Equal(got, want) {

@@ -18,6 +18,8 @@ const (
 	// blockRecords is how many records share one entry in the table of versions and times.
 	blockRecords = 64
 	pageBytes    = 1024
+	// After readsOfParts an index is read whole, which costs about as much as they did.
+	readsOfParts = 256
 )
 
 type block struct {
@@ -60,10 +62,11 @@ type index struct {
 	// pages are the last that were read, which start at from.
 	pages []byte
 	from  int64
+	reads int
 }
 
-func openIndex(file *os.File, want *span, keys []Key) (*index, error) {
-	if found, _, err := readHead(file); err != nil || found != want.head || !want.indexes(keys) {
+func openIndex(file *os.File, want *span) (*index, error) {
+	if found, _, err := readHead(file); err != nil || found != want.head {
 		return nil, errIndex
 	}
 	return &index{head: want.head, start: want.indexAt(), file: file}, nil
@@ -72,6 +75,10 @@ func openIndex(file *os.File, want *span, keys []Key) (*index, error) {
 func (x *index) read(at, size int64) ([]byte, error) {
 	if at < x.from || at+size > x.from+int64(len(x.pages)) {
 		first, end := at/pageBytes, pagesIn(at+size)
+		x.reads++
+		if x.reads == readsOfParts {
+			first, end = 0, pagesIn(x.indexSize())
+		}
 		pages, sums := make([]byte, min(end*pageBytes, x.indexSize())-first*pageBytes), make([]byte, crc32.Size*(end-first))
 		_, pagesErr := x.file.ReadAt(pages, x.start+first*pageBytes)
 		if _, err := x.file.ReadAt(sums, x.start+x.indexSize()+crc32.Size*first); err != nil || pagesErr != nil {

@@ -47,8 +47,23 @@ type View struct {
 	reached id.Version
 	open    *writer  // of the last span, if that was open
 	tail    *os.File // its file, which may be renamed meanwhile
-	frame   bytes.Buffer
-	in      bufio.Reader
+	// last is the sealed file that was read last, and its index once that has been opened. A page of the trail looks there for each entry's sequel.
+	last  openSegment
+	frame bytes.Buffer
+	in    bufio.Reader
+}
+
+type openSegment struct {
+	at    int // in spans
+	file  *os.File
+	index *index
+}
+
+func (o *openSegment) close() {
+	if o.file != nil {
+		_ = o.file.Close()
+	}
+	*o = openSegment{}
 }
 
 // View returns the history up to at least a version that this replica has applied. It waits for no disk beyond ctx.
@@ -80,8 +95,9 @@ func (s *Store) View(ctx context.Context, through id.Version) (*View, error) {
 	return v, nil
 }
 
-// Close releases the view's file.
+// Close releases the view's files.
 func (v *View) Close() {
+	v.last.close()
 	if v.tail != nil {
 		_ = v.tail.Close()
 	}
@@ -166,14 +182,13 @@ func (v *View) withFile(i int, read func(*os.File) error) (err error) {
 		return err
 	}
 	for range 2 {
-		var file *os.File
-		if file, err = os.Open(v.spans[i].path(v.store.dir)); err == nil {
-			err = read(file)
-			_ = file.Close()
+		if err = v.openSealed(i); err == nil {
+			err = read(v.last.file)
 		}
 		if !damaged(err) && !errors.Is(err, errIndex) {
 			return err
 		}
+		v.last.close()
 		rebuilt, failed := v.store.rebuild(&v.spans[i])
 		if failed != nil {
 			return failed
@@ -185,17 +200,37 @@ func (v *View) withFile(i int, read func(*os.File) error) (err error) {
 	return fmt.Errorf("%w: %w", ErrChanged, err)
 }
 
+func (v *View) openSealed(i int) (err error) {
+	if v.last.file == nil || v.last.at != i {
+		v.last.close()
+		v.last.at = i
+		v.last.file, err = os.Open(v.spans[i].path(v.store.dir))
+	}
+	return err
+}
+
+// indexOf is for a segment whose file withFile has opened.
+func (v *View) indexOf(i int, keys []Key) (_ finder, err error) {
+	switch {
+	case v.isOpen(i):
+		return &growing{v.spans[i].head, &v.store.mu, v.open}, nil
+	case !v.spans[i].indexes(keys):
+		return nil, errIndex
+	case v.last.index == nil:
+		v.last.index, err = openIndex(v.last.file, &v.spans[i])
+	}
+	return v.last.index, err
+}
+
 func (v *View) scanSegment(ctx context.Context, i int, q *Query, visit func(*state.Record) bool) (more bool, _ error) {
 	if err := ctx.Err(); err != nil {
 		return false, err
 	}
-	err := v.withFile(i, func(file *os.File) (err error) {
+	err := v.withFile(i, func(file *os.File) error {
 		segment := v.spans[i].head
-		var index finder = &growing{segment, &v.store.mu, v.open}
-		if !v.isOpen(i) {
-			if index, err = openIndex(file, &v.spans[i], q.Keys); err != nil {
-				return err
-			}
+		index, err := v.indexOf(i, q.Keys)
+		if err != nil {
+			return err
 		}
 		offsets, err := find(index, segment.Through, q)
 		if err == nil {
