@@ -60,7 +60,7 @@ func (s *Server) search(ctx context.Context, in *struct {
 		q.inTenant(st, t)
 		return nil
 	})
-	for cursor, left := "", !scoped && q.addr == 0; left && err == nil; left = cursor != "" {
+	for cursor, left := "", !scoped && q.addr == 0; left && err == nil; left = cursor != "" && len(q.exact) <= maxHits {
 		err = c.inTurn(ctx, s.reads, func() error {
 			tenants := found.TenantsNaming(q.text, cursor, client.MaxPage)
 			for _, t := range tenants.Items {

@@ -53,7 +53,7 @@ type loader struct {
 }
 
 func (l *loader) read(in io.Reader) error {
-	var ledger []byte
+	var ledger [][]byte
 	for frames := decoding.NewDecoder(in); ; {
 		var f frame
 		p := new(part)
@@ -66,8 +66,11 @@ func (l *loader) read(in io.Reader) error {
 		if err := decoding.Unmarshal(f.Part, p); err != nil {
 			return err
 		}
-		if ledger = append(ledger, p.Ledger...); p.Header != nil {
-			p.Header.Ledger, ledger = append(ledger, p.Header.Ledger...), nil
+		if p.Ledger != nil {
+			ledger = append(ledger, p.Ledger)
+		}
+		if p.Header != nil {
+			p.Header.Ledger, ledger = slices.Concat(append(ledger, p.Header.Ledger)...), nil
 		}
 		if err := l.load(p); err != nil || p.End {
 			return err

@@ -12,6 +12,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/flate"
@@ -69,11 +70,22 @@ func Write(w io.Writer, authority *pki.Authority, taken time.Time, doubtedFrom i
 		if err != nil {
 			return err
 		}
-		if err := entry.write(body); err != nil {
+		if err := writeAhead(body, entry.write); err != nil {
 			return err
 		}
 	}
 	return archive.Close()
+}
+
+// writeAhead runs write on a goroutine of its own, since to encode the state takes about as long as to compress it.
+func writeAhead(to io.Writer, write func(io.Writer) error) error {
+	out, in := io.Pipe()
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	defer out.Close()
+	writing.Go(func() { in.CloseWithError(write(in)) })
+	_, err := io.CopyBuffer(to, out, make([]byte, 256<<10))
+	return err
 }
 
 // Read reads and checks the backup in a file.
