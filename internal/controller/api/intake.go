@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/share"
+	"github.com/palisade-cloud/palisade/internal/node/coalesce"
 )
 
 // Go has no priorities. If a flood were read as fast as it comes, thousands of requests would stand in the scheduler's
@@ -41,11 +42,11 @@ func (l *intake) Accept() (net.Conn, error) {
 	}
 	l.server.memory.NoteBeside(connectionCost)
 	conn.(*share.Conn).AfterClose(func() { l.server.memory.NoteBeside(-connectionCost) })
-	return &intakeConn{Conn: conn, shared: conn.(*share.Conn), intake: l}, nil
+	return &intakeConn{Conn: coalesce.Conn{Conn: conn}, shared: conn.(*share.Conn), intake: l}, nil
 }
 
 type intakeConn struct {
-	net.Conn
+	coalesce.Conn
 	shared *share.Conn
 	intake *intake
 	// uploading is set while all that the connection brings is one disk, which is only passed on.
