@@ -64,6 +64,7 @@ type working struct {
 	events      Events
 	scoper      scoper
 	crossings   []crossing
+	drafted     Local // split works here, and returns a copy of just the size that it needs
 }
 
 // NewLedger returns the ledger of a cluster that has applied no command.

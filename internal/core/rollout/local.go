@@ -78,11 +78,15 @@ func (l *Local) partsOf(host slot) []part {
 }
 
 func (l *Local) add(v id.Version, hosts []slot, ops ...policy.Op) {
-	if len(hosts) == 0 {
-		return
+	if len(hosts) > 0 {
+		l.extend(hosts, policy.AppendChange(l.ops, v, ops...))
 	}
+}
+
+// extend takes the ops with more appended, and gives those to some hosts.
+func (l *Local) extend(hosts []slot, ops []byte) {
 	from := len(l.ops)
-	l.ops, l.parts = policy.AppendChange(l.ops, v, ops...), slices.Grow(l.parts, len(hosts))
+	l.ops = ops
 	for _, host := range hosts {
 		word, bit := l.bitOf(host)
 		*word |= bit
@@ -123,7 +127,8 @@ func (w *window) hostsOf(target id.Group) []slot {
 
 // split encodes the ops, if any, that the window has just taken in, and uses up its crossings.
 func (l *Ledger) split(w *window, ops []policy.Op) (common []byte, _ *Local) {
-	var local Local
+	local := &l.drafted
+	*local = Local{ops: local.ops[:0], parts: local.parts[:0]}
 	isIngress := func(op *policy.Op) bool {
 		return (op.Kind == policy.AddRule || op.Kind == policy.RemoveRule) && op.Rule.Direction == policy.Ingress
 	}
@@ -146,24 +151,36 @@ func (l *Ledger) split(w *window, ops []policy.Op) (common []byte, _ *Local) {
 		for n < len(rest) && rest[n].group == rest[0].group {
 			n++
 		}
-		common, rest = l.resend(w, rest[:n], common, &local), rest[n:]
+		common, rest = l.resend(w, rest[:n], common, local), rest[n:]
 	}
 	l.crossings = l.crossings[:0]
 	slices.SortFunc(local.parts, func(a, b part) int { return cmp.Or(cmp.Compare(a.host, b.host), cmp.Compare(a.from, b.from)) })
-	if local.parts == nil {
-		return common, &noLocal
+	return common, local.finish()
+}
+
+// finish returns a drafted Local for keeps. A large one is given away, so that the ledger does not hold its memory.
+func (l *Local) finish() *Local {
+	const largestKept = 64 << 10
+	if len(l.parts) == 0 {
+		return &noLocal
 	}
-	return common, new(local)
+	finished := *l
+	if l.Size() > largestKept {
+		*l = Local{}
+	} else {
+		finished.ops, finished.parts = slices.Clone(l.ops), slices.Clone(l.parts)
+	}
+	return &finished
 }
 
 // resend puts right the hosts that crossed one group's edge.
 func (l *Ledger) resend(w *window, crossed []crossing, common []byte, local *Local) []byte {
 	target := crossed[0].group
-	ops, holders := []policy.Op{{Kind: policy.ClearIngress, Group: target}}, w.hostsOf(target)
+	forget, holders := policy.Op{Kind: policy.ClearIngress, Group: target}, w.hostsOf(target)
 	var gained, lost []slot
 	if slices.ContainsFunc(crossed, func(c crossing) bool { return c.narrowed }) {
 		// Hosts with no member have rules from when it was wide, and would never hear of their removal.
-		common, gained, crossed = policy.AppendOp(common, &ops[0]), holders, nil
+		common, gained, crossed = policy.AppendOp(common, &forget), holders, nil
 	}
 	for _, c := range crossed {
 		if _, holds := slices.BinarySearch(holders, c.host); holds {
@@ -172,16 +189,16 @@ func (l *Ledger) resend(w *window, crossed []crossing, common []byte, local *Loc
 			lost = append(lost, c.host)
 		}
 	}
-	if local.add(l.version, lost, ops...); len(gained) == 0 {
+	local.add(l.version, lost, forget)
+	if len(gained) == 0 {
 		return common
 	}
-	rules := w.table.NewestRules(target)
-	ops = slices.Grow(ops, len(rules))
-	for _, r := range rules {
+	ops := policy.AppendChange(local.ops, l.version, forget)
+	for _, r := range w.table.NewestRules(target) {
 		if r.Direction == policy.Ingress {
-			ops = append(ops, policy.Op{Kind: policy.AddRule, Group: target, Rule: r, Expires: w.table.Deadline(target, r)})
+			ops = policy.AppendOp(ops, &policy.Op{Kind: policy.AddRule, Group: target, Rule: r, Expires: w.table.Deadline(target, r)})
 		}
 	}
-	local.add(l.version, gained, ops...)
+	local.extend(gained, ops)
 	return common
 }
