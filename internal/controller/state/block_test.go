@@ -156,3 +156,13 @@ func TestAnOldListBringsNoExpiredRuleBack(t *testing.T) {
 	equal(t, "only the lasting rule is there", len(left) == 1 && slices.Equal(f.group("g").Rules, left), true)
 	f.refused(f.edits(addRule("g", ssh)), CodeInvalid, "has passed")
 }
+
+func TestARestoreKeepsBlocksAndEnds(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	f.change(createGroup("g", lasting(time.Minute, tcp(22, scanner))), Edit{AddBlocks: blocks(scanner)})
+	f.State = reload(t, f.State)
+	f.restore()
+	checkIndexes(t, f.State)
+	f.pass(time.Hour)
+	equal(t, "rules and blocks", [2]int{len(f.group("g").Rules), f.blocksOn(scanner)}, [2]int{0, 1})
+}

@@ -2,7 +2,7 @@ about: The kernel filter passes what a block denies.
 tests:
   - package: internal/host/filter/kernel
     run: TestConformance/.*BlockBeats
-    says: want
+    says: wrongly allowed
 edits:
   - file: internal/host/filter/kernel/program/blocks.go
     old: |

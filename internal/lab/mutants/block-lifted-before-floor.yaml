@@ -2,7 +2,7 @@ about: A lift opens on arrival, before earlier revocations have cleared.
 tests:
   - package: internal/host/filter/userspace
     run: TestConformance/.*Lift
-    says: want
+    says: wrongly allowed
 edits:
   - file: internal/core/policy/block.go
     old: |
