@@ -45,7 +45,7 @@ func (f *fixture) shot(name string) *DiskSnapshot {
 }
 
 func (f *fixture) ends(s *DiskSnapshot, failure string) {
-	status := vm.SnapshotStatus{ID: s.ID, Sweep: s.State != SnapshotCreating, Failure: failure, Stored: vm.Stored{Sum: HashToken(s.Name), Bytes: 10 << 20}}
+	status := vm.SnapshotStatus{SnapshotJob: s.job(), Failure: failure, Stored: vm.Stored{Sum: HashToken(s.Name), Bytes: 10 << 20}}
 	f.must(Command{SnapshotReports: []SnapshotReport{{s.Host, status}}})
 }
 
@@ -84,8 +84,11 @@ func TestARetryReplacesAFailedSnapshot(t *testing.T) {
 	f.ends(failed, "the repository is full")
 	f.ends(failed, "") // This word is of an earlier agent's attempt, and comes too late.
 	equal(t, "its state", fmt.Sprint(f.shot("a").State, ": ", f.shot("a").Problem), "failed: the repository is full")
+	swept := f.shot("a")
 	equal(t, "the new one is another", f.takeSnapshot("a").ID != failed.ID, true)
 	equal(t, "the failed one", f.snapshots.all.Get(failed.ID).State, SnapshotDeleting)
+	f.ends(swept, "the repository was down before the deletion")
+	equal(t, "its trouble", f.snapshots.all.Get(failed.ID).Trouble(), "")
 	f.refused(f.snapshotOfDB("A"), CodeNameTaken)
 }
 

@@ -22,7 +22,7 @@ func (s *State) snapshotWork(h *host) (work vm.SnapshotWork) {
 	}
 	work.Repository, work.Marks = r.Repository, !r.Marked
 	for _, snapshot := range s.snapshots.at(h.ID) {
-		order := vm.SnapshotOrder{ID: snapshot.ID, Series: snapshot.Ref().Series, Writer: snapshot.Version}
+		order := vm.SnapshotOrder{SnapshotJob: snapshot.job(), Series: snapshot.Ref().Series, Writer: snapshot.Version}
 		switch {
 		case snapshot.State == SnapshotCreating:
 			order.Disk, order.Title = snapshot.Disk, s.titleOf(snapshot)
@@ -40,6 +40,12 @@ func (s *State) snapshotWork(h *host) (work vm.SnapshotWork) {
 	}
 	slices.SortFunc(work.Orders, func(a, b vm.SnapshotOrder) int { return cmp.Compare(a.ID, b.ID) })
 	return work
+}
+
+// job is what its Host has to do.
+func (s *DiskSnapshot) job() vm.SnapshotJob {
+	tasks := [...]vm.SnapshotTask{SnapshotCreating: vm.TakeSnapshot, SnapshotFailed: vm.SweepFailed, SnapshotDeleting: vm.SweepDeleted}
+	return vm.SnapshotJob{ID: s.ID, Task: tasks[s.State]}
 }
 
 func (s *State) titleOf(snapshot *DiskSnapshot) string {
@@ -232,11 +238,11 @@ type SnapshotReport struct {
 func (s *State) SnapshotReportChanges(r SnapshotReport) bool {
 	found := s.snapshots.all.Get(r.Status.ID)
 	switch {
-	case found == nil || found.Host != r.Host || r.Status.Sweep == (found.State == SnapshotCreating):
+	case found == nil || found.Host != r.Host || r.Status.SnapshotJob != found.job():
 		return false
 	case s.isParent(found): // No host has been told to sweep it.
 		return false
-	case r.Status.Sweep && r.Status.Failure != "":
+	case found.State != SnapshotCreating && r.Status.Failure != "":
 		return found.State == SnapshotDeleting && found.Problem != cut(r.Status.Failure, maxReasonLength)
 	}
 	return true

@@ -87,7 +87,7 @@ type Action struct {
 	Boot   uint32
 	// For is the staged disk of a HandOver or a Keep, or the disk that a Capture reads.
 	For      id.Disk
-	Snapshot id.Snapshot
+	Snapshot vm.SnapshotJob
 }
 
 // Report is all that a host has to say. A VM or a disk that is between two states is left out.

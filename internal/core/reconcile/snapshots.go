@@ -9,8 +9,8 @@ import (
 
 func (d *decision) decideSnapshots() {
 	for _, order := range d.want.Snapshots.Orders {
-		if order.Disk == 0 {
-			d.do(Action{Task: Sweep, Snapshot: order.ID})
+		if order.Task != vm.TakeSnapshot {
+			d.do(Action{Task: Sweep, Snapshot: order.SnapshotJob})
 		} else if d.trusted {
 			d.decideCapture(order)
 		}
@@ -21,16 +21,16 @@ func (d *decision) decideSnapshots() {
 func (d *decision) decideCapture(order vm.SnapshotOrder) {
 	switch disk := d.want.Disk(order.Disk); {
 	case d.sound(disk) == nil:
-		d.Snapshots = append(d.Snapshots, vm.SnapshotStatus{ID: order.ID, Failure: "its disk is missing from its host, or is not fit to boot"})
+		d.Snapshots = append(d.Snapshots, vm.SnapshotStatus{SnapshotJob: order.SnapshotJob, Failure: "its disk is missing from its host, or is not fit to boot"})
 	case !slices.ContainsFunc(d.Actions, func(a Action) bool { return a.VM == disk.VM && (a.Task == Attach || a.Task == Resume) }):
-		d.do(Action{Task: Capture, Snapshot: order.ID, For: disk.ID})
+		d.do(Action{Task: Capture, Snapshot: order.SnapshotJob, For: disk.ID})
 	}
 }
 
 // isOrdered reports whether the order for a Capture or a Sweep stands.
 func isOrdered(a Action, want *vm.Assignment) bool {
-	order := want.Snapshots.Order(a.Snapshot)
-	return order != nil && order.Disk == a.For
+	order := want.Snapshots.Order(a.Snapshot.ID)
+	return order != nil && order.SnapshotJob == a.Snapshot
 }
 
 // rearranged returns the disk whose nodes an action changes in a running QEMU, if any.
@@ -47,11 +47,11 @@ func (a Action) rearranged() id.Disk {
 // awaitsSnapshots reports whether an action has been concluded, or would get in the way of one on the same snapshot or QEMU.
 // A Capture holds up nothing else, so that no repository can delay a start or a stop.
 func (t *Tracker) awaitsSnapshots(a Action) bool {
-	if a.Snapshot == 0 && a.rearranged() == 0 {
+	if a.Snapshot.ID == 0 && a.rearranged() == 0 {
 		return false
 	}
 	for other := range t.busy {
-		if a.Snapshot != 0 && a.Snapshot == other.Snapshot || a.rearranged() != 0 && a.rearranged() == other.rearranged() {
+		if a.Snapshot.ID != 0 && a.Snapshot.ID == other.Snapshot.ID || a.rearranged() != 0 && a.rearranged() == other.rearranged() {
 			return true
 		}
 		if a.Task == Capture && a.For == other.Disk { // A start or a stop that is under way would only break it off.
@@ -67,5 +67,5 @@ func (t *Tracker) awaitsSnapshots(a Action) bool {
 func (t *Tracker) Concluded(a Action, stored vm.Stored, failure string) {
 	delete(t.busy, a)
 	delete(t.failed, a)
-	t.concluded[a] = vm.SnapshotStatus{ID: a.Snapshot, Sweep: a.Task == Sweep, Stored: stored, Failure: failure}
+	t.concluded[a] = vm.SnapshotStatus{SnapshotJob: a.Snapshot, Stored: stored, Failure: failure}
 }

@@ -70,7 +70,7 @@ func (t *Tracker) Next(now time.Time, want *vm.Assignment, seen Seen) Step {
 		}
 	}
 	slices.SortFunc(step.Cancel, func(a, b Action) int {
-		return cmp.Or(cmp.Compare(a.VM, b.VM), cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Snapshot, b.Snapshot))
+		return cmp.Or(cmp.Compare(a.VM, b.VM), cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Snapshot.ID, b.Snapshot.ID))
 	})
 	step.Begin = t.begin(now, plan.Actions, want)
 	for _, a := range plan.Actions {
@@ -155,7 +155,7 @@ func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 	case a.Task == Fill || a.Task == Receive:
 		s.Disks = append(s.Disks, vm.DiskStatus{ID: a.Disk, Condition: vm.DiskReserved, Reason: f.Reason})
 	case a.Task == Sweep:
-		s.Snapshots = append(s.Snapshots, vm.SnapshotStatus{ID: a.Snapshot, Sweep: true, Failure: f.Reason})
+		s.Snapshots = append(s.Snapshots, vm.SnapshotStatus{SnapshotJob: a.Snapshot, Failure: f.Reason})
 	case a.Task == Grow:
 		if i := slices.IndexFunc(s.Disks, func(d vm.DiskStatus) bool { return d.ID == a.Disk }); i >= 0 {
 			s.Disks[i].GrowthFault = f.Reason

@@ -68,10 +68,26 @@ type SnapshotRef struct {
 	Manifest Object `cbor:"2,keyasint"`
 }
 
-// SnapshotOrder has a host take a snapshot or, with no Disk, sweep up what only that snapshot needed.
+// SnapshotTask is a kind of order. The numbers are stored and sent, and never change.
+type SnapshotTask uint8
+
+// The tasks. The last two are both sweeps, and are apart so that the outcome of one never passes for that of the other.
+const (
+	TakeSnapshot SnapshotTask = 1
+	SweepFailed  SnapshotTask = 2
+	SweepDeleted SnapshotTask = 3
+)
+
+// SnapshotJob names one order.
+type SnapshotJob struct {
+	ID   id.Snapshot  `cbor:"1,keyasint"`
+	Task SnapshotTask `cbor:"7,keyasint"`
+}
+
+// SnapshotOrder has a host take a snapshot of Disk, or sweep up what only that snapshot needed.
 type SnapshotOrder struct {
-	ID     id.Snapshot `cbor:"1,keyasint"`
-	Series Series      `cbor:"2,keyasint"`
+	SnapshotJob
+	Series Series `cbor:"2,keyasint"`
 	// Writer is that of the objects to write. A sweep spares those of any later one.
 	Writer id.Version `cbor:"3,keyasint"`
 	Disk   id.Disk    `cbor:"4,keyasint,omitempty"`
@@ -111,9 +127,7 @@ type Stored struct {
 
 // SnapshotStatus is what became of a SnapshotOrder.
 type SnapshotStatus struct {
-	ID id.Snapshot `cbor:"1,keyasint"`
-	// Sweep says which kind of order it was.
-	Sweep bool `cbor:"2,keyasint,omitempty"`
+	SnapshotJob
 	// Failure is empty if it succeeded.
 	Failure string `cbor:"3,keyasint,omitempty"`
 	Stored  Stored `cbor:"4,keyasint,omitzero"`

@@ -102,13 +102,16 @@ func (r *reconciler) finish(o outcome) {
 	var failure *reconcile.Failure
 	switch {
 	case o.calledOff: // The next pass sees how far it came.
-	case o.Snapshot != 0 && o.err == nil:
+	case o.Snapshot.ID != 0 && o.err == nil:
 		r.tracker.Concluded(o.Action, o.stored, "")
 		return
 	case o.Task == reconcile.Capture:
-		r.log.Error("cannot take a snapshot", "snapshot", o.Snapshot, "disk", o.For, "err", o.err)
+		r.log.Error("cannot take a snapshot", "snapshot", o.Snapshot.ID, "disk", o.For, "err", o.err)
 		r.tracker.Concluded(o.Action, vm.Stored{}, o.err.Error())
 		return
+	case o.Task == reconcile.Sweep:
+		r.log.Error("cannot delete a snapshot's data", "snapshot", o.Snapshot.ID, "err", o.err)
+		failure = &reconcile.Failure{Reason: o.err.Error()}
 	case errors.Is(o.err, driver.ErrIgnored):
 		failure = &reconcile.Failure{Phase: vm.Ignored}
 	case errors.Is(o.err, driver.ErrHostShutdown):
@@ -163,7 +166,7 @@ func (r *reconciler) begin(ctx context.Context, a reconcile.Action) {
 		defer cancel()
 		o := outcome{Action: a}
 		if a.Task == reconcile.Capture {
-			o.stored, o.err = r.disks.Capture(workCtx, want.Snapshots.Repository, *want.Snapshots.Order(a.Snapshot))
+			o.stored, o.err = r.disks.Capture(workCtx, want.Snapshots.Repository, *want.Snapshots.Order(a.Snapshot.ID))
 		} else {
 			o.err = r.perform(workCtx, a, &want)
 		}
@@ -222,7 +225,7 @@ func (r *reconciler) perform(ctx context.Context, a reconcile.Action, want *vm.A
 	case reconcile.Resume:
 		return r.disks.Resume(ctx, a.VM)
 	case reconcile.Sweep:
-		return r.disks.Sweep(ctx, &want.Snapshots, *want.Snapshots.Order(a.Snapshot))
+		return r.disks.Sweep(ctx, &want.Snapshots, *want.Snapshots.Order(a.Snapshot.ID))
 	case reconcile.Raise:
 		return r.disks.Raise()
 	}

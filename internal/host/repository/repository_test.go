@@ -71,7 +71,7 @@ func open(t testing.TB, at vm.Location) *Repository {
 
 func take(t *testing.T, r *Repository, writer id.Version, parent vm.Object, disk memory) (_ vm.Object, sentMiB int64) {
 	t.Helper()
-	stored, err := r.Take(t.Context(), vm.SnapshotOrder{ID: id.Snapshot(writer), Series: series, Writer: writer, Parent: parent}, disk)
+	stored, err := r.Take(t.Context(), vm.SnapshotOrder{SnapshotJob: vm.SnapshotJob{ID: id.Snapshot(writer)}, Series: series, Writer: writer, Parent: parent}, disk)
 	must(t, err)
 	return vm.Object{Writer: writer, Sum: stored.Sum}, (stored.SentBytes + mib/2) / mib
 }

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/tenant_snapshot_work.go
     old: |
-      r.Status.Sweep == (found.State == SnapshotCreating)
+      r.Status.SnapshotJob != found.job()
     new: |
-      r.Status.Sweep && found.State == SnapshotCreating
+      r.Status.Task != vm.TakeSnapshot && found.State == SnapshotCreating

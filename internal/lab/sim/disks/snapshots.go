@@ -157,7 +157,7 @@ func (w *world) wakeStraggler() {
 }
 
 func (j *job) usesRepository() bool {
-	return j.Snapshot != 0 || (j.Task == reconcile.Make || j.Task == reconcile.Fill) && j.want.Disk(j.Disk).Snapshot != nil
+	return j.Snapshot.ID != 0 || (j.Task == reconcile.Make || j.Task == reconcile.Fill) && j.want.Disk(j.Disk).Snapshot != nil
 }
 
 // workOnRepository is perform for such a job.
@@ -186,7 +186,7 @@ func (h *host) beginTask(j *job) {
 	retry := func(err error) {
 		h.tracker.Finished(h.w.now, a, &reconcile.Failure{Phase: vm.Failed, Reason: err.Error()})
 	}
-	switch order := work.Order(a.Snapshot); a.Task {
+	switch order := work.Order(a.Snapshot.ID); a.Task {
 	case reconcile.Capture:
 		h.beginCapture(j, *order)
 	case reconcile.Sweep:
