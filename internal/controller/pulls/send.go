@@ -124,7 +124,7 @@ func newAnswer(name uint64, p *wire.Pulled) *answer {
 	}
 	a.own = len(a.chunks[0]) + len(p.Update.Edits)
 	for i := range p.Tenants {
-		a.own += len(p.Tenants[i].Local)
+		a.own += len(p.Tenants[i].Ingress) + len(p.Tenants[i].Local)
 	}
 	return a
 }

@@ -18,7 +18,7 @@ func (r *Replica) catchups(ledger *rollout.Ledger, h *hostCopy, p *wire.Pull) (l
 		if !holds {
 			continue
 		}
-		c := h.feeds[i].catchup(ledger, h.Slot(), l.Head, p.Stride, longBacklog*r.cfg.MaxUpdate)
+		c := h.feeds[i].catchup(ledger, h.Host, l.Head, p.Stride, longBacklog*r.cfg.MaxUpdate)
 		if len(p.Tenants) > 1 && (c.Size() > r.smallPull() || c.From != 0 && edits > p.Stride) {
 			continue
 		}
@@ -37,13 +37,13 @@ func (r *Replica) smallPull() int { return max(r.cfg.MaxUpdate, wire.PartSize) }
 const longBacklog = 8
 
 // catchup continues from a host's head of the tenant, unless a snapshot is the only way or the shorter one.
-func (f *tenantFeed) catchup(l *rollout.Ledger, slot int32, head id.Version, stride, long int) wire.Catchup {
-	t := f.asOf(l)
+func (f *tenantFeed) catchup(l *rollout.Ledger, h *rollout.Host, head id.Version, stride, long int) wire.Catchup {
+	t, slot := f.asOf(l), h.Slot()
 	if head == 0 || head < t.base {
-		return f.whole(l, slot)
+		return f.whole(l, h)
 	}
 	if backlog := t.bytesFor(slot, head, id.Forever); backlog > long {
-		if whole := f.whole(l, slot); whole.Size() < backlog {
+		if whole := f.whole(l, h); whole.Size() < backlog {
 			return whole
 		}
 	}
@@ -64,21 +64,19 @@ func (f *tenantFeed) catchup(l *rollout.Ledger, slot int32, head id.Version, str
 }
 
 // whole is the snapshot that the tenant's hosts share, and the changes since.
-func (f *tenantFeed) whole(l *rollout.Ledger, slot int32) wire.Catchup {
+func (f *tenantFeed) whole(l *rollout.Ledger, h *rollout.Host) wire.Catchup {
 	t := f.asOf(l)
 	s := f.snapshot(l, t)
 	return wire.Catchup{
 		Tenant: t.tenant, To: l.Version(), Floor: t.floor,
-		Snapshot: s.bytes, Common: t.since(s.version), Local: t.appendLocal(nil, slot, s.version),
+		Snapshot: s.Shared, Ingress: s.IngressFor(h.ID), Common: t.since(s.version), Local: t.appendLocal(nil, h.Slot(), s.version),
 	}
 }
 
 // snapshot is a tenant's window as of a version.
 type snapshot struct {
 	version, floor id.Version
-	bytes          []byte
-	// pending is how many of those bytes are of changes above the floor.
-	pending int
+	policy.Image
 }
 
 // snapshot returns one that the changeLog continues. Hosts share it until a new one would be a good deal shorter.
@@ -87,11 +85,10 @@ func (f *tenantFeed) snapshot(l *rollout.Ledger, t *tenantLog) *snapshot {
 	defer f.filling.Unlock()
 	c := f.cached.Load()
 	continued := c != nil && t.base <= c.version && c.version <= l.Version()
-	if !continued || len(t.since(c.version)) > len(c.bytes)/32 || t.floor > c.floor && c.pending > len(c.bytes)/4 {
+	if !continued || len(t.since(c.version)) > len(c.Shared)/32 || t.floor > c.floor && c.Pending > len(c.Shared)/4 {
 		// The ledger's own table would stay in memory. The facts are well formed, since the ledger wrote them.
 		table, _ := policy.LoadTable(l.Facts(t.tenant), t.floor)
-		c = &snapshot{version: l.Version(), floor: t.floor}
-		c.bytes, c.pending = table.Image()
+		c = &snapshot{version: l.Version(), floor: t.floor, Image: table.Image()}
 		f.cached.Store(c)
 	}
 	return c

@@ -214,7 +214,7 @@ func BenchmarkColdRound(b *testing.B) {
 func BenchmarkLoadForAHost(b *testing.B) {
 	table, _ := LoadTable(newSample(100_000).snapshot(true, true), 0)
 	facts := table.Encode()
-	image, _ := table.Image()
+	image := table.Image()
 	b.Run("ops", func(b *testing.B) {
 		for b.Loop() {
 			_, _ = LoadTable(FactsForHost(facts, 1), 0)
@@ -223,8 +223,8 @@ func BenchmarkLoadForAHost(b *testing.B) {
 	})
 	b.Run("image", func(b *testing.B) {
 		for b.Loop() {
-			_, _ = LoadImage(image, 1, nil, 0)
+			_, _ = LoadImage(image.Shared, image.IngressFor(1), 1, nil, 0)
 		}
-		b.ReportMetric(float64(len(image)), "bytes")
+		b.ReportMetric(float64(len(image.Shared)+len(image.IngressFor(1))), "bytes")
 	})
 }

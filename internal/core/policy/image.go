@@ -1,10 +1,15 @@
 package policy
 
-import "github.com/palisade-cloud/palisade/internal/core/id"
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
 
 // An image is a window as hosts are sent it. Most of a large tenant is VMs that do not change within the window, so the image
 // has those as the table packs them, and in the table's order. A host copies them in one pass, and looks nothing up.
-// Everything else follows as Encode writes it. Images are never stored, so their layout may change with the table's.
+// Everything else follows as Encode writes it, but for the ingress rules at the floor, of which each host is sent only its own.
+// Images are never stored, so their layout may change with the table's.
 //
 //	the number of aliases, and the group of each, or zero if it is free
 //	the number of packed VMs, and the address and the packedVM of each
@@ -12,9 +17,17 @@ import "github.com/palisade-cloud/palisade/internal/core/id"
 
 const imageVMSize = 20
 
-// Image returns the window as an image, and how many of its bytes are changes above the floor.
-func (t *Table) Image() (image []byte, pending int) {
-	b := make([]byte, 0, 8+4*len(t.aliased.items)+imageVMSize*t.Len()+t.ruleBytes())
+// Image is a window, ready for any of its hosts. Nothing changes it.
+type Image struct {
+	// Shared is the same for all hosts, and Pending is how many of its bytes are changes above the floor.
+	Shared  []byte
+	Pending int
+	ingress
+}
+
+// Image returns the window as an image.
+func (t *Table) Image() (image Image) {
+	b := make([]byte, 0, 8+4*len(t.aliased.items)+imageVMSize*t.Len())
 	b = le.AppendUint32(b, uint32(len(t.aliased.items)))
 	for i, name := range t.aliased.items {
 		if int(t.groups.Get(name).alias) != i+1 {
@@ -25,22 +38,27 @@ func (t *Table) Image() (image []byte, pending int) {
 	countAt := len(b)
 	b = le.AppendUint32(b, 0)
 	var others []Addr
+	var buf [packedGroups]id.Group
 	for a, p := range t.vms.All() {
 		if p.alias(0) > lastAlias {
 			others = append(others, a)
+			for _, s := range t.Spans(a) {
+				image.addMember(s.VM)
+			}
 			continue
 		}
+		image.addMember(t.unpack(a, p, &buf))
 		b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, uint32(a)), uint32(p.host)), p.idLow)
 		b = le.AppendUint64(b, p.bits())
 	}
 	le.PutUint32(b[countAt:], uint32(t.Len()-len(others)))
-	opsAt := len(b)
-	b = t.appendFacts(b, others)
-	return b, len(After(b[opsAt:], 0))
+	facts := image.takeRules(t.appendFacts(make([]byte, 0, t.ruleBytes()), others))
+	image.Shared, image.Pending = slices.Concat(b, facts), len(After(facts, 0))
+	return image
 }
 
-// LoadImage builds one host's table from an image and the changes that follow it. An empty image has no facts.
-func LoadImage(image []byte, host id.Host, changes []byte, floor id.Version) (*Table, error) {
+// LoadImage builds one host's table from an image's Shared, its IngressFor the host, and the changes that follow. An empty image has no facts.
+func LoadImage(image, ingress []byte, host id.Host, changes []byte, floor id.Version) (*Table, error) {
 	aliases, rest, aliasesOK := cutCounted(image, 4)
 	vms, facts, vmsOK := cutCounted(rest, imageVMSize)
 	if len(image) > 0 && (!aliasesOK || !vmsOK || len(aliases) > 4*int(lastAlias)) {
@@ -52,7 +70,7 @@ func LoadImage(image []byte, host id.Host, changes []byte, floor id.Version) (*T
 	if err != nil {
 		return nil, err
 	}
-	ops, err := appendForHost(nil, facts, host, local)
+	ops, err := appendForHost(slices.Clone(ingress), facts, host, local)
 	if err != nil {
 		return nil, err
 	}

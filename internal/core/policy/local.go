@@ -24,8 +24,8 @@ func appendForHost(b, facts []byte, host id.Host, local map[id.Group]bool) ([]by
 		isSecond = op.Kind == opSecond && id.Host(le.Uint32(rest[1:])) == host
 	}
 	for len(facts) > 0 {
-		kind, n := OpKind(facts[0]), opSize(facts)
-		if kind != AddRule && kind != RemoveRule || Direction(facts[ruleDirectionAt]&^timedRule) == Egress || local[id.Group(le.Uint32(facts[1:]))] {
+		n := opSize(facts)
+		if g, isIngress := ingressGroup(facts); !isIngress || local[g] {
 			b = append(b, facts[:n]...)
 		}
 		facts = facts[n:]

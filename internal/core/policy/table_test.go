@@ -115,10 +115,10 @@ func TestAFlowPassesExactlyWhenEveryVersionOfTheWindowAllowsIt(t *testing.T) {
 					t.Fatalf("seed %d, version %d: a loaded table counts other turns", seed, v)
 				}
 			}
-			image, _ := table.Image()
+			image := table.Image()
 			host := id.Host(v % 3)
 			ownFacts := FactsForHost(table.Encode(), host)
-			if got, err := LoadImage(image, host, nil, table.Floor()); err != nil || !bytes.Equal(got.Encode(), load(t, ownFacts, table.Floor()).Encode()) {
+			if got, err := LoadImage(image.Shared, image.IngressFor(host), host, nil, table.Floor()); err != nil || !bytes.Equal(got.Encode(), load(t, ownFacts, table.Floor()).Encode()) {
 				t.Fatalf("seed %d, version %d: an image loads as another window: %v", seed, v, err)
 			}
 			if r.IntN(10) == 0 {

@@ -17,8 +17,8 @@ type hostsCopy struct {
 }
 
 func (c *hostsCopy) load(l *Ledger, host id.Host) {
-	image, _ := l.Table(tenant).Image()
-	table := must(policy.LoadImage(image, host, nil, l.Floor(tenant)))
+	image := l.Table(tenant).Image()
+	table := must(policy.LoadImage(image.Shared, image.IngressFor(host), host, nil, l.Floor(tenant)))
 	c.common, c.local = nil, nil
 	must(0, c.set.Apply(&policy.Update{Epoch: 1, To: l.Version(), Reset: true, Loads: []policy.Load{{Tenant: tenant, Table: table}}}))
 }

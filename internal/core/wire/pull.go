@@ -73,7 +73,7 @@ func (p *Pulled) bulk() []*[]byte {
 	fields := []*[]byte{&p.Directory, &p.DirectorySince, &p.Update.Directory, &p.Update.Edits}
 	for i := range p.Tenants {
 		t := &p.Tenants[i]
-		fields = append(fields, &t.Snapshot, &t.Common, &t.Local)
+		fields = append(fields, &t.Snapshot, &t.Ingress, &t.Common, &t.Local)
 	}
 	return fields
 }
@@ -128,12 +128,12 @@ type Catchup struct {
 	// To is short of the update's if the changes did not fit the host's stride.
 	To    id.Version `cbor:"3,keyasint"`
 	Floor id.Version `cbor:"4,keyasint,omitempty"`
-	// Snapshot is a policy.Table's image. Common has the changes that all of the tenant's hosts are sent, and Local those for this host alone.
-	Snapshot, Common, Local []byte `cbor:"-"`
+	// Snapshot and Ingress are the host's parts of a policy.Image. Common has the changes that all of the tenant's hosts are sent, and Local those for this host alone.
+	Snapshot, Ingress, Common, Local []byte `cbor:"-"`
 }
 
 // Size is about how many bytes it takes.
-func (c *Catchup) Size() int { return len(c.Snapshot) + len(c.Common) + len(c.Local) }
+func (c *Catchup) Size() int { return len(c.Snapshot) + len(c.Ingress) + len(c.Common) + len(c.Local) }
 
 // CallID ties a Result to its Call.
 type CallID uint64

@@ -90,7 +90,7 @@ func Decode(answer *wire.Pulled, host id.Host) (*Pulled, error) {
 		k := Catchup{Edit: policy.Edit{Tenant: t.Tenant, Floor: t.Floor}, From: t.From, To: t.To}
 		k.Ops = policy.Merge(make([]byte, 0, len(t.Common)+len(t.Local)), t.Common, t.Local)
 		if t.From == 0 {
-			table, err := policy.LoadImage(t.Snapshot, host, k.Ops, t.Floor)
+			table, err := policy.LoadImage(t.Snapshot, t.Ingress, host, k.Ops, t.Floor)
 			if err != nil {
 				return nil, err
 			}

@@ -33,7 +33,7 @@ func newStubPath(h *packedHost) *stubPath {
 func emptySnapshots(answer *wire.Pulled) {
 	for i := range answer.Tenants {
 		t := &answer.Tenants[i]
-		t.Snapshot, t.Common, t.Local = nil, nil, nil
+		t.Snapshot, t.Ingress, t.Common, t.Local = nil, nil, nil, nil
 	}
 }
 

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/replica/catchup.go
     old: |
-      Local: t.appendLocal(nil, slot, s.version),
+      Local: t.appendLocal(nil, h.Slot(), s.version),
     new: |
       Local: nil,

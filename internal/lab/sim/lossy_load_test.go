@@ -8,15 +8,17 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// addGroups gives a tenant so many more groups of 200 rules, or 3.2 KB, each.
+// addGroups gives a tenant so many more groups of 200 rules, or 3.2 KB, each. They are egress rules, which every host is sent.
 func (w *world) addGroups(tenant *tenant, groups int) {
 	for i := range groups {
 		g := &state.CreateGroup{Name: fmt.Sprint("unused-", i)}
 		for _, e := range bulk(tenant, 200, true).edits {
+			e.AddRule.Rule.Rule.Direction = policy.Egress
 			g.Rules = append(g.Rules, e.AddRule.Rule)
 		}
 		w.send(tenant, draft{edits: []state.Edit{{CreateGroup: g}}})
