@@ -3,6 +3,7 @@ package vm
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -46,7 +47,8 @@ func (a *Assignment) Spec(v id.VM) *Spec { return FindSpec(a.Specs, v) }
 
 // FindSpec searches a list that is in the order of its ids.
 func FindSpec(specs []Spec, v id.VM) *Spec {
-	if i, ok := slices.BinarySearchFunc(specs, v, func(s Spec, v id.VM) int { return cmp.Compare(s.ID, v) }); ok {
+	// A search by values would copy a large Spec at each step.
+	if i, ok := sort.Find(len(specs), func(i int) int { return cmp.Compare(v, specs[i].ID) }); ok {
 		return &specs[i]
 	}
 	return nil

@@ -17,6 +17,8 @@ import (
 
 const (
 	vmPoll = time.Second
+	// Outcomes gather for so many times as long as the last pass took. Each of a booting host's VMs would otherwise cost a pass over them all.
+	restsPerPass, longestRest = 32, 10 * time.Millisecond
 	// bootPatience is how long a VM that is slow to start keeps a booting host's other VMs off the network.
 	bootPatience = 3 * time.Second
 )
@@ -84,11 +86,14 @@ func (r *reconciler) run(ctx context.Context) {
 	poll := time.NewTicker(vmPoll)
 	defer poll.Stop()
 	for {
+		began := time.Now()
 		r.reconcile(ctx)
+		rested := time.Now().Add(min(restsPerPass*time.Since(began), longestRest))
 		select {
 		case r.want = <-r.assigned:
 		case o := <-r.finished:
 			r.finish(o)
+			time.Sleep(time.Until(rested))
 			r.finishRest()
 		case <-poll.C:
 		case <-ctx.Done():
