@@ -16,6 +16,8 @@ const (
 	briefAbsence = 2 * time.Second
 	// convalescence is the longest that a host stays faulty after its fault, given a quorum.
 	convalescence = 5 * time.Second
+	// coldReturnEach takes its place, for each host, if so many return cold together that this gives more: 4,000 have 15 s.
+	coldReturnEach = 3750 * time.Microsecond
 )
 
 // recordFaults writes the faults, and what follows from them and the leases, into the record.
@@ -29,7 +31,7 @@ func (r *run) recordFaults(rec *record.Record, leases [][]fleet.Lease) {
 		for _, h := range f.hosts {
 			entry.Hosts = append(entry.Hosts, hostNumber(h))
 			if f.sickens(len(r.hosts)) {
-				rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: hostNumber(h), From: f.beginning, To: healthyAgain(f.undone, quorum, leases[h])})
+				rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: hostNumber(h), From: f.beginning, To: healthyAgain(f.undone, quorum.Add(f.convalescence()), leases[h])})
 			}
 		}
 		rec.Faults = append(rec.Faults, entry)
@@ -78,9 +80,16 @@ func (f *injected) sickens(fleetSize int) bool {
 	}
 }
 
-// healthyAgain is when a host whose fault ended first held a new lease, or had had time to.
-func healthyAgain(ended, quorum record.Time, leases []fleet.Lease) record.Time {
-	latest := quorum.Add(convalescence)
+// convalescence is how long the fault's hosts may take to get a lease, once it has ended and there is a quorum.
+func (f *injected) convalescence() time.Duration {
+	if losses[f.Kind] < fault.Memory {
+		return convalescence
+	}
+	return max(convalescence, time.Duration(len(f.hosts))*coldReturnEach)
+}
+
+// healthyAgain is when a host whose fault ended first held a new lease, or else the latest time for that.
+func healthyAgain(ended, latest record.Time, leases []fleet.Lease) record.Time {
 	if i := slices.IndexFunc(leases, func(l fleet.Lease) bool { return l.Asked >= ended }); i >= 0 {
 		return min(latest, leases[i].At)
 	}

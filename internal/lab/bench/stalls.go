@@ -87,7 +87,7 @@ func (r *run) recordStalls(rec *record.Record, s stalls, leases [][]fleet.Lease)
 		during := within(away, before[0].From, max(lapse.From, lapse.To))
 		from, to := during[0].From, during[len(during)-1].To
 		rec.Faults = append(rec.Faults, record.Fault{Kind: record.Stall, From: from, To: to, Hosts: []record.Host{lapse.Host}})
-		back := healthyAgain(max(to, lapse.From), quorumAfter(to, r.faults, r.spec.Fleet.Controllers), leases[h])
+		back := healthyAgain(max(to, lapse.From), quorumAfter(to, r.faults, r.spec.Fleet.Controllers).Add(convalescence), leases[h])
 		rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: lapse.Host, From: from, To: back})
 	}
 }
