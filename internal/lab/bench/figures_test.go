@@ -60,10 +60,10 @@ func TestAHostIsHealthyAgainAtItsNextLeaseOrSoonAfterAQuorum(t *testing.T) {
 		t.Fatalf("the quorum is back at %v", quorum)
 	}
 	leases := []fleet.Lease{{Asked: 9 * second, At: 11 * second}, {Asked: 21 * second, At: 22 * second}}
-	if got := healthyAgain(10*second, quorum, leases); got != 22*second {
+	if got := healthyAgain(10*second, quorum.Add(convalescence), leases); got != 22*second {
 		t.Errorf("with a new lease: %v", got)
 	}
-	if got := healthyAgain(10*second, quorum, leases[:1]); got != 35*second {
+	if got := healthyAgain(10*second, quorum.Add(convalescence), leases[:1]); got != 35*second {
 		t.Errorf("with only a lease that was asked for during the fault: %v", got)
 	}
 }

@@ -21,6 +21,8 @@ type puller struct {
 	// wakes counts the planned calls of Send, of which only the latest is made.
 	wakes   [pulls.Classes]int
 	sending [pulls.Classes]bool
+	// turnTime is how long a sender is busy with a turn. A story sets it, so that a few small answers stand for many large ones.
+	turnTime time.Duration
 }
 
 func (c *controller) newPuller() *puller {
@@ -82,7 +84,11 @@ func (p *puller) sendAfter(wait time.Duration, class pulls.Class) {
 		}
 		p.sending[class] = false
 		post := func(to policy.Endpoint, b []byte) { c.w.sendDatagram(c.node, c.endpoint(), to, b) }
-		p.sendAfter(max(p.server.Send(c.clock(), class, post), timing.Step/100), class)
+		wait := p.server.Send(c.clock(), class, post)
+		if wait == 0 && p.turnTime > 0 {
+			wait, p.sending[class] = p.turnTime, true
+		}
+		p.sendAfter(max(wait, timing.Step/100), class)
 	})
 }
 

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+func TestReturningHostsKeepFewReportsInTheLog(t *testing.T) {
+	const hosts, each = 40, 50
+	s, now := state.New(), time.Unix(1e9, 0)
+	var operator state.TokenID
+	run := func(c state.Command) state.Result {
+		c.Actor = operator
+		result := s.Apply(&c)
+		if result.Err != nil {
+			t.Fatal(result.Err)
+		}
+		return result
+	}
+	operator = run(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
+	run(state.Command{Rollout: &rollout.Command{Upgrade: true}})
+	pool := run(state.Command{AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 16}}}).Version
+	run(state.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: id.Fleet, Cleared: pool, Opened: pool}}}})
+	quotas := state.DefaultQuotas()
+	quotas.VMs, quotas.CPUs, quotas.MemoryMiB = 1<<30, 1<<30, 1<<30
+	tenant := run(state.Command{CreateTenant: &state.CreateTenant{Name: "acme", Quotas: &quotas}}).Tenant
+	create := func(h id.Host) {
+		run(state.Command{Change: &state.Change{Tenant: tenant, Edits: []state.Edit{{CreateVM: &state.CreateVM{Host: h}}}}})
+	}
+	var fleet []id.Host
+	for i := range hosts {
+		h := run(state.Command{EnrolHost: &state.EnrolHost{Name: fmt.Sprint("h", i), Key: [32]byte{1, byte(i)}, Capacity: state.Size{CPUs: 1 << 10, MemoryMiB: 1 << 20}}}).Host
+		for range each {
+			create(h)
+		}
+		at := policy.Endpoint{Addr: 11<<24 + policy.Addr(i), Port: 1}
+		run(state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, Lease: timing.Lease, Tunnel: at, Witness: at}}})
+		fleet = append(fleet, h)
+	}
+	var p proposals
+	// renew has every host report all its VMs, and returns the reports that are proposed.
+	renew := func() (reports []state.VMReport) {
+		for _, h := range fleet {
+			q := &request{host: h, token: 1, Request: &wire.Request{Session: s.Ledger().Host(h).Latest}}
+			for _, spec := range s.Assignment(h).Specs {
+				q.Reports = append(q.Reports, vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Running})
+			}
+			p.consider(now, s, q, 0)
+		}
+		for _, c := range p.take() {
+			reports = append(reports, c.Reports...)
+		}
+		return reports
+	}
+
+	renew()
+	create(fleet[hosts-1])
+	if reports := renew(); len(reports) != 1 {
+		t.Fatalf("while the log was behind, %d reports were proposed, and only the new VM's should be", len(reports))
+	}
+	now = now.Add(2 * timing.Renew) // All of those were lost.
+	logged := 0
+	for reports := renew(); len(reports) > 0; reports = renew() {
+		if len(reports) > recapWindow+each {
+			t.Fatalf("%d reports were proposed at once", len(reports))
+		}
+		run(state.Command{Reports: reports})
+		logged += len(reports)
+	}
+	if logged != hosts*each+1 {
+		t.Errorf("%d VMs were reported", logged)
+	}
+}
