@@ -69,13 +69,11 @@ type account struct {
 	// allowance and saved are in edits for each host, as of refilledAt.
 	allowance, saved float64
 	refilledAt       time.Time
-	// floodedAt is when it last asked for more than its allowance, and revokedAt when a revocation last went past that.
-	floodedAt, revokedAt time.Time
+	// revokedAt is when a revocation last went past the allowance.
+	revokedAt time.Time
 }
 
-func newCredit() credit {
-	return credit{accounts: map[id.Tenant]*account{}, rooms: map[id.Tenant]int{}, fleet: fleet{usual: timing.Batch}}
-}
+func (a *account) overdraw(edits float64) { a.saved = max(a.saved-edits, -savedBurst) }
 
 func (c *credit) account(now time.Time, tenant id.Tenant) *account {
 	a := c.accounts[tenant]
@@ -117,7 +115,6 @@ func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
 	case c.swamps(r) && edits > a.saved:
 		return false
 	}
-	a.floodedAt = now
 	if r.Class == Revocation && (r.needsSlot() || now.Sub(a.revokedAt) >= timing.Turn) {
 		return true // only a run of revocations is a flood, and the slot spaces out huge ones
 	}
@@ -126,6 +123,11 @@ func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
 	budget, reserved := c.fleet.budget(now, sharers*commit), c.owed-c.fleet.sent
 	// A tenant that owes a small part of the budget is not why hosts are behind.
 	return a.owed == 0 || c.fleet.sent+sharers*reserved < budget || a.owed+r.Impact.Deliveries < budget/32
+}
+
+// soonAllows reports that the tenant has not lately flooded, and that a second of its allowance covers so many such requests.
+func (c *credit) soonAllows(now time.Time, r *Request, requests int) bool {
+	return float64(requests)*c.perHost(r) < min(c.account(now, r.Tenant).saved, allowanceRate)
 }
 
 // reserve charges the estimate of a request that starts.
@@ -137,8 +139,7 @@ func (c *credit) reserve(now time.Time, r *Request) {
 	if edits := c.perHost(r); edits <= a.allowance {
 		a.allowance -= edits
 	} else {
-		c.fleet.floodedAt = now
-		a.saved = max(a.saved-edits, -savedBurst)
+		a.overdraw(edits)
 		if r.Class == Revocation {
 			a.revokedAt = now
 		}
@@ -168,6 +169,9 @@ func (c *credit) owe(a *account, deliveries int) {
 func (c *credit) charge(change *Change) {
 	if change.Deliveries > 0 {
 		a := c.account(change.At, change.Tenant)
+		if change.Elsewhere {
+			a.overdraw(float64(change.Deliveries) / float64(max(change.Reach, 1)))
+		}
 		c.fleet.add(change, a)
 		c.owe(a, change.Deliveries)
 	}

@@ -39,11 +39,10 @@ func (f *fleet) add(c *Change, a *account) {
 		f.acknowledgedAt = c.At
 	}
 	d := debt{c.Version, c.At, a, c.Deliveries, 0}
-	if c.Deliveries > allowanceBurst*c.Reach { // whichever controller took it
-		f.floodedAt, a.floodedAt = c.At, c.At
-	}
-	if c.At.Sub(a.floodedAt) > timing.Turn {
+	if a.saved+a.allowance > savedBurst+1 { // it has some allowance left
 		d.ordinary = c.Deliveries
+	} else {
+		f.floodedAt = c.At
 	}
 	f.unacknowledged, f.sent, f.ordinary = append(f.unacknowledged, d), f.sent+d.deliveries, f.ordinary+d.ordinary
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -151,10 +152,7 @@ func (l *lane) setParked(now time.Time, flow *node, parked bool) {
 
 // tenant returns an empty node for one that has no ticket.
 func (l *lane) tenant(t id.Tenant) *node {
-	if n := l.find(&l.all, uint64(t)); n != nil {
-		return n
-	}
-	return &idle
+	return cmp.Or(l.find(&l.all, uint64(t)), &idle)
 }
 
 var idle node

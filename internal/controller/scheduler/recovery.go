@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -31,18 +32,12 @@ func (r *recovery) lose(now time.Time, lost time.Duration) {
 	if overloaded && !r.down {
 		return
 	}
-	if until := now.Add(min(10*lost, timing.Recovery)); until.After(r.until) {
-		r.until = until
-	}
+	r.until = later(r.until, now.Add(min(10*lost, timing.Recovery)))
 	// Clients come back within about the time for which they were kept waiting.
-	r.keepWatch(now.Add(lost + timing.Turn/2))
+	r.calmAt = later(r.calmAt, now.Add(lost+timing.Turn/2))
 }
 
-func (r *recovery) keepWatch(until time.Time) {
-	if until.After(r.calmAt) {
-		r.calmAt = until
-	}
-}
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // noteLine says whether a line stands. A grace that outlasted its backlog would let the next flood in.
 func (r *recovery) noteLine(now time.Time, stands bool) {
@@ -50,7 +45,7 @@ func (r *recovery) noteLine(now time.Time, stands bool) {
 	case now.After(r.calmAt):
 		r.until = time.Time{}
 	case stands:
-		r.keepWatch(now.Add(timing.Turn / 2))
+		r.calmAt = later(r.calmAt, now.Add(timing.Turn/2))
 	}
 }
 
@@ -87,17 +82,16 @@ func (r *recovery) active(now time.Time) bool { return r.down || r.electing || n
 // is taking the controllers' or the hosts' time. Refusals would not cure that, and so none is made until it has lasted.
 type demand struct {
 	// usual is the price that was asked for in each of the last few seconds up to calmAt, when nobody waited. It is zero if any of that was refused.
-	usual   float64
-	calmAt  time.Time
-	asked   int // since then
-	refused bool
+	usual         float64
+	calmAt        time.Time
+	asked, served int // since then
 }
 
 // calm says that nobody waits.
 func (d *demand) calm(now time.Time) {
 	if passed := now.Sub(d.calmAt); passed >= timing.Turn {
 		usual := (d.usual + float64(d.asked)/passed.Seconds()) / 2
-		if d.refused {
+		if d.served < d.asked {
 			usual = 0
 		}
 		*d = demand{usual: usual, calmAt: now}

@@ -16,7 +16,7 @@ func (s *Scheduler) Shuts(now time.Time, tenant id.Tenant, token uint64) bool {
 	shut := s.logRefuses(now, &Request{Tenant: tenant, Token: token, Class: Revocation}) &&
 		s.logRefuses(now, &Request{Tenant: tenant, Token: token}) && !s.betterElsewhere(now)
 	if shut {
-		s.ask(tenant, logCost(1, 0), true)
+		s.usage.add(tenant, use{asked: logCost(1, 0)})
 	}
 	return shut
 }
@@ -27,12 +27,12 @@ func (s *Scheduler) Hold(now time.Time, r *Request) time.Duration {
 	if !s.logRefuses(now, &Request{Tenant: r.Tenant, Token: r.Token, Class: r.Class}) {
 		return 0
 	}
-	return min(timing.Turn*requestCost/time.Duration(max(s.usage.servedIn(r.Tenant, timing.Turn), 1)), timing.Turn/2)
+	return min(timing.Turn*requestCost/time.Duration(max(part(s.usage.tenants[r.Tenant].served, timing.Turn), 1)), timing.Turn/2)
 }
 
 // passing reports that a line is the work of a fault, and will go with it.
 func (s *Scheduler) passing(now time.Time) bool {
-	return s.recovery.active(now) || s.demand.steady(now)
+	return s.recovery.active(now) || s.usage.demand.steady(now)
 }
 
 // refuses reports whether a request that has just come would wait too long.
@@ -85,14 +85,10 @@ func (s *Scheduler) hostsRefuse(now time.Time, r *Request) bool {
 	if r.urgent() {
 		limit = timing.Retry
 	}
-	if flow == nil || flow.heldSince.IsZero() || flow.queued < s.usage.servedIn(r.Tenant, limit) {
+	if flow == nil || flow.heldSince.IsZero() || flow.queued < part(s.usage.tenants[r.Tenant].served, limit) || s.credit.soonAllows(now, r, flow.line.Len()) {
 		return false
 	}
-	held := now.Sub(flow.heldSince)
-	if !flow.refusing(now) { // a line that never empties may still move quickly
-		held = min(held, now.Sub(flow.line.Front().Value.(*Ticket).arrived))
-	}
-	if held < timing.Retry || held < limit && flow.line.Len()*r.logCost() < smallBacklog {
+	if held := now.Sub(flow.heldSince); held < timing.Retry || held < limit && flow.line.Len()*r.logCost() < smallBacklog {
 		return false // credit takes some round trips to grow
 	}
 	flow.refusedAt = now

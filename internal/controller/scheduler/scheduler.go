@@ -41,7 +41,6 @@ type Scheduler struct {
 	passed           int // the price of urgent writes that have passed others, less those others' share
 	usage            usage
 	recovery         recovery
-	demand           demand
 
 	window window
 	credit credit
@@ -67,10 +66,10 @@ func New(cfg Config) *Scheduler {
 		cfg:      cfg,
 		urgent:   lane{nodes: map[nodeName]*node{}},
 		ordinary: lane{nodes: map[nodeName]*node{}},
-		usage:    newUsage(),
+		usage:    usage{tenants: map[id.Tenant]use{}},
 		recovery: recovery{down: true},
 		window:   window{size: maxWindow, least: min(max(cfg.Processors, 1)*leastWindow, maxWindow/4)},
-		credit:   newCredit(),
+		credit:   credit{accounts: map[id.Tenant]*account{}, rooms: map[id.Tenant]int{}, fleet: fleet{usual: timing.Batch}},
 		slot:     slot{lastClaim: cfg.Salt, outpaced: cfg.Outpaced},
 	}
 }
@@ -89,7 +88,7 @@ type Effects struct {
 func (s *Scheduler) Submit(now time.Time, r Request) (*Ticket, Outcome) {
 	s.wake(now)
 	refused := s.refuses(now, &r)
-	s.ask(r.Tenant, r.price(), refused)
+	s.usage.add(r.Tenant, use{asked: r.price()})
 	switch {
 	case refused && s.betterElsewhere(now):
 		return nil, Outpaced
@@ -134,7 +133,8 @@ func (s *Scheduler) Applied(changes []Change) {
 		c := &changes[i]
 		s.credit.charge(c)
 		if c.Elsewhere {
-			s.usage.addElsewhere(c.At, c.Tenant, price(c.Edits, c.Bytes, c.Hosts))
+			s.usage.tick(c.At)
+			s.usage.add(c.Tenant, use{elsewhere: price(c.Edits, c.Bytes, c.Hosts)})
 		}
 	}
 }
@@ -190,7 +190,7 @@ func (s *Scheduler) Step(now time.Time) Effects {
 		s.checks[0], s.checks = check{}, s.checks[1:]
 	}
 	if s.waiting == 0 {
-		s.demand.calm(now)
+		s.usage.demand.calm(now)
 	}
 	s.recovery.noteLine(now, s.urgent.pace.age+s.ordinary.pace.age > timing.Beat)
 	out := Effects{Decided: s.decided, Send: s.slot.outbox, Again: s.slot.again}
@@ -260,7 +260,7 @@ func (s *Scheduler) startNext(now time.Time) bool {
 	s.passed = passed
 	t.started, t.ahead = now, s.load()
 	l.charge(t)
-	s.usage.serve(t.Tenant, t.price())
+	s.usage.add(t.Tenant, use{served: t.price()})
 	s.carry(t, t.logCost())
 	s.dequeue(now, t, Started)
 	s.decided = append(s.decided, t)
@@ -342,7 +342,7 @@ func (s *Scheduler) vacate(now time.Time, t *Ticket, applied bool) {
 		// These clocks nearly stand while the log does, so an election is not taken for overload.
 		gap := min(stood, timing.SlowCommit/2)
 		w.workedAt = now
-		s.usage.tick(now, gap)
+		s.usage.tick(now)
 		s.urgent.tick(gap, s.load())
 		s.ordinary.tick(gap, s.load())
 	}

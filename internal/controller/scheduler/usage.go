@@ -16,12 +16,9 @@ import (
 type usage struct {
 	tenants map[id.Tenant]use
 	served  int           // to all of them
-	age     time.Duration // since they were halved
-
-	// elsewhere is what other controllers gave them.
-	elsewhere    map[id.Tenant]int
-	elsewhereAge time.Duration
-	elsewhereAt  time.Time
+	age     time.Duration // since they were halved, as of agedAt
+	agedAt  time.Time
+	demand  demand
 	// rival is the tenant that has had most through other controllers. It slows the log as it would from here.
 	// The rest of their work is left out, or the line that all under their share may form here would grow with the number of controllers.
 	rival id.Tenant
@@ -34,8 +31,8 @@ type usage struct {
 	scratch                   []use
 }
 
-// use is in units of price. asked includes what was refused.
-type use struct{ asked, served int }
+// use is in units of price. asked includes what was refused, and elsewhere is what other controllers gave.
+type use struct{ asked, served, elsewhere int }
 
 // shares says who may not be refused.
 type shares struct {
@@ -45,25 +42,17 @@ type shares struct {
 	fair int
 }
 
-func newUsage() usage { return usage{tenants: map[id.Tenant]use{}, elsewhere: map[id.Tenant]int{}} }
-
-func (s *Scheduler) ask(tenant id.Tenant, price int, refused bool) {
-	was := s.usage.tenants[tenant]
-	s.usage.tenants[tenant] = use{was.asked + price, was.served}
-	s.demand.asked, s.demand.refused = s.demand.asked+price, s.demand.refused || refused
-}
-
-func (u *usage) serve(tenant id.Tenant, price int) {
+func (u *usage) add(tenant id.Tenant, more use) {
 	was := u.tenants[tenant]
-	u.tenants[tenant] = use{was.asked, was.served + price}
-	u.served += price
+	u.tenants[tenant] = use{was.asked + more.asked, was.served + more.served, was.elsewhere + more.elsewhere}
+	u.served += more.served
+	u.demand.asked, u.demand.served = u.demand.asked+more.asked, u.demand.served+more.served
+	if more.elsewhere > 0 && was.elsewhere+more.elsewhere > u.tenants[u.rival].elsewhere {
+		u.rival = tenant
+	}
 }
 
-// servedIn is at most what a tenant has lately been given in so much time. What has not faded is of up to two half-lives.
-func (u *usage) servedIn(tenant id.Tenant, d time.Duration) int {
-	return part(u.tenants[tenant].served, d)
-}
-
+// part is at most how much of a sum came in so much time. What has not faded is of up to two half-lives.
 func part(unfaded int, d time.Duration) int {
 	return int(float64(unfaded) * d.Seconds() / (2 * halfLife).Seconds())
 }
@@ -74,41 +63,19 @@ const halfLife = 2 * timing.Turn
 // forgotten is a sum that is too small to keep.
 const forgotten = requestCost / 4
 
-func (u *usage) tick(now time.Time, d time.Duration) {
-	u.fadeElsewhere(now)
-	u.age += d
+// tick is for each change that is applied, whichever controller took it.
+func (u *usage) tick(now time.Time) {
+	if now.After(u.agedAt) {
+		u.age, u.agedAt = u.age+min(now.Sub(u.agedAt), timing.SlowCommit/2), now
+	}
 	if u.age < halfLife {
 		return
 	}
 	for tenant, was := range u.tenants {
-		u.tenants[tenant] = use{was.asked / 2, was.served / 2}
+		u.tenants[tenant] = use{was.asked / 2, was.served / 2, was.elsewhere / 2}
 	}
-	maps.DeleteFunc(u.tenants, func(_ id.Tenant, is use) bool { return max(is.asked, is.served) < forgotten })
+	maps.DeleteFunc(u.tenants, func(_ id.Tenant, is use) bool { return max(is.asked, is.served, is.elsewhere) < forgotten })
 	u.served, u.age, u.sharesAt = u.served/2, 0, time.Time{}
-}
-
-func (u *usage) addElsewhere(now time.Time, tenant id.Tenant, price int) {
-	u.fadeElsewhere(now)
-	u.elsewhere[tenant] += price
-	if u.elsewhere[tenant] > u.elsewhere[u.rival] {
-		u.rival = tenant
-	}
-}
-
-// fadeElsewhere is for each change that is applied, whichever controller took it.
-func (u *usage) fadeElsewhere(now time.Time) {
-	if now.After(u.elsewhereAt) {
-		u.elsewhereAge += min(now.Sub(u.elsewhereAt), timing.SlowCommit)
-		u.elsewhereAt = now
-	}
-	if u.elsewhereAge < halfLife {
-		return
-	}
-	for tenant := range u.elsewhere {
-		u.elsewhere[tenant] /= 2
-	}
-	maps.DeleteFunc(u.elsewhere, func(_ id.Tenant, price int) bool { return price < forgotten })
-	u.elsewhereAge = 0
 }
 
 // underShare reports whether the tenant of a request, with all that it has waiting, is within its fair share.
@@ -130,13 +97,15 @@ func (s *Scheduler) underShare(now time.Time, r *Request, waited bool) bool {
 		price = 0 // it has been counted
 	}
 	taken := own.served + s.urgent.tenant(tenant).queued + s.ordinary.tenant(tenant).queued + price
-	return own.asked+price <= shares.light || taken < shares.fair || taken+u.elsewhere[tenant] < u.rivalled
+	return own.asked+price <= shares.light || taken < shares.fair || taken+own.elsewhere < u.rivalled
 }
 
 func (s *Scheduler) workOutShares(now time.Time) {
 	u, capacity := &s.usage, s.usage.served
 	all := slices.AppendSeq(u.scratch[:0], maps.Values(u.tenants))
-	slices.SortFunc(all, func(a, b use) int { return cmp.Compare(a.asked, b.asked) })
+	all = slices.DeleteFunc(all, func(each use) bool { return each.asked == 0 })
+	byAsked := func(a, b use) int { return cmp.Compare(a.asked, b.asked) }
+	slices.SortFunc(all, byAsked)
 	u.scratch = all
 
 	both := divide(all, capacity)
@@ -151,8 +120,10 @@ func (s *Scheduler) workOutShares(now time.Time) {
 	if !s.hindered(now) {
 		u.urgent, u.overdue = within(&s.urgent, timing.Retry), within(&s.urgent, timing.Retry/3)
 	}
-	if rivals := u.elsewhere[u.rival]; rivals > 0 {
-		u.rivalled = fairShare(all, capacity+rivals, rivals+u.tenants[u.rival].asked)
+	if rival := u.tenants[u.rival]; rival.elsewhere > 0 {
+		rival.asked += rival.elsewhere
+		i, _ := slices.BinarySearchFunc(all, rival, byAsked)
+		u.rivalled = fairShare(slices.Insert(all, i, rival), capacity+rival.elsewhere)
 	}
 	u.sharesAt = now
 }
@@ -173,7 +144,7 @@ func (s *Scheduler) lightWait(l *lane, light int) float64 {
 // A tenant that keeps to its share still sends a few more in some seconds, by chance. Where a share is only a few requests,
 // that is most of what is seen of it. So it is given three standard deviations, for which the heaviest give up most of their share.
 func divide(tenants []use, left int) (out shares) {
-	even := fairShare(tenants, left, 0)
+	even := fairShare(tenants, left)
 	doubtful := even + 3*int(math.Sqrt(float64(even)*requestCost))
 	for len(tenants) > 0 && tenants[0].asked <= doubtful && left-tenants[0].asked >= (len(tenants)-1)*even/4 {
 		out.light, left, tenants = tenants[0].asked, left-tenants[0].asked, tenants[1:]
@@ -181,26 +152,19 @@ func divide(tenants []use, left int) (out shares) {
 	if len(tenants) > 0 {
 		out.light = min(tenants[0].asked-1, doubtful)
 	}
-	out.fair = fairShare(tenants, left, 0)
+	out.fair = fairShare(tenants, left)
 	return out
 }
 
-// fairShare is the most that each tenant could have had of a capacity, once lighter ones had all that they asked for.
-// They are in that order. If another asks for something, it is one more.
-func fairShare(tenants []use, left, another int) int {
+// fairShare is the most that each tenant could have had of a capacity, once lighter ones had all that they asked for. They are in that order.
+func fairShare(tenants []use, left int) int {
 	share := left
-	for n := len(tenants) + min(another, 1); n > 0; n-- {
-		asked := another
-		if len(tenants) > 0 && (another == 0 || tenants[0].asked < another) {
-			asked, tenants = tenants[0].asked, tenants[1:]
-		} else {
-			another = 0
-		}
-		share = left / n
-		if asked >= share {
+	for i, each := range tenants {
+		share = left / (len(tenants) - i)
+		if each.asked >= share {
 			break
 		}
-		left -= asked
+		left -= each.asked
 	}
 	return share
 }

@@ -97,7 +97,7 @@ func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
 // own is ownWindow, or more where commits are slow. Its rate is for the whole cluster, so what the tenant has had through other controllers counts against that.
 // On a log that is slower than that rate, the mean time is itself a line. So it counts only as far as the log has been seen to serve that much.
 func (w *window) own(u *usage, tenant id.Tenant) int {
-	rate := ownRate*requestCost - float64(u.elsewhere[tenant])/halfLife.Seconds()
+	rate := ownRate*requestCost - float64(u.tenants[tenant].elsewhere)/halfLife.Seconds()
 	own := max(int(rate*w.quickest.Seconds()), min(int(rate*w.usual.Seconds()), part(u.served, delay)))
 	return max(ownWindow, min(own, w.size/2))
 }

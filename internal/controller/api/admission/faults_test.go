@@ -57,3 +57,13 @@ func TestTheUsualLoadIsRefusedOnlyOnceALossOfCapacityHasLasted(t *testing.T) {
 		})
 	}
 }
+
+func TestASmallBurstIsNotRefusedWhileHostsAreSilent(t *testing.T) {
+	t.Parallel()
+	simulate(t, 50*peak, func(t *testing.T, p *plant) {
+		p.trip.Store(int64(timing.Late))
+		burst := p.offer(600, 400*time.Millisecond, always(Request{Tenant: 1, Edits: 1, Hosts: 5, Revokes: true}))
+		p.all.Wait()
+		want(t, "the burst", burst, len(burst.refused) == 0)
+	})
+}
