@@ -77,9 +77,10 @@ func (l *Leader) scan(now time.Time) {
 	}
 }
 
-// Prompt reports whether a host that holds a barrier will be fenced as soon as it has held it for timing.Fence.
+// Prompt reports whether a host that holds a barrier will soon be fenced for it. It is true from before the leader's
+// patience ends, so that such a host has as long to shed a tenant as at any other time.
 func (l *Leader) Prompt(now time.Time) bool {
-	return now.Sub(later(l.massFault, l.witnessesMissed)) >= timing.Fence
+	return now.Sub(later(l.massFault, l.witnessesMissed)) >= timing.Shed
 }
 
 // manyLiveHostsAreLate reports whether the controllers are likelier at fault than the hosts.

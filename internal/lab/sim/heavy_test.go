@@ -306,3 +306,20 @@ func TestAGrantWaitsUntilItsShedTenantIsLoadedAgain(t *testing.T) {
 		})
 	}
 }
+
+// A new leader fences nobody at first. The host asks only once a second, so it must be told to shed before that time is over.
+func TestAHostShedsInTimeUnderANewLeader(t *testing.T) {
+	scriptOn(t, twoTenants, func(w *world) {
+		l := w.newHeavy(80)
+		w.handOver(w.leader())
+		w.pass(timing.Beat)
+		end := w.begin("scripted", true, l.host)
+		l.host.byteTime = 8 * time.Second / 512_000
+		l.replaceRules()
+		l.expectLit(timing.Lease + timing.Renew)
+		l.expectShed(true)
+		l.host.byteTime = 0
+		w.pass(timing.Lease)
+		end()
+	})
+}
