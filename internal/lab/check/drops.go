@@ -16,7 +16,7 @@ func (w *firewall) checkDrop(f *flight) {
 	if !owedBy(f.opening(receiver)) && (f.previous == nil || !owedBy(f.answering(receiver))) {
 		return
 	}
-	if w.outlivesSecond(f, receiver) {
+	if w.outlivesSecond(f, receiver.vm) || w.outlivesSecond(f, f.From) {
 		return
 	}
 	if w.hosts.unhealthy.touch(f.Host, f.start, f.end) || w.anyUnhealthy(w.hostsOf(receiver, f, f), f) || w.loadHindered(f) || w.shedFor(f) {

@@ -48,13 +48,13 @@ func (v *view) followed(e end, k step) record.Host {
 	return e.host
 }
 
-// outlivesSecond reports whether a receiver with two hosts loses one on which the packet depended: the one at which it came in from the
+// outlivesSecond reports whether a VM with two hosts loses one on which the packet depended: the one at which it came in from the
 // outside, or the first, in a move that restarts the VM on the second.
-func (w *firewall) outlivesSecond(f *flight, receiver end) bool {
+func (w *firewall) outlivesSecond(f *flight, vm record.VM) bool {
 	var was vmState
 	v := w.view(f, false)
 	for k := w.settledAt(f.start); k <= w.newest(f.end); {
-		is, next := v.vm(receiver.vm, k)
+		is, next := v.vm(vm, k)
 		if was.second != 0 && is.second == 0 && (is.host != was.host || f.From == 0 && f.Host == was.second) {
 			return true
 		}

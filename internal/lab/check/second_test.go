@@ -36,7 +36,17 @@ func TestALiveMoveExcusesOnlyWhatItsHandoverEnds(t *testing.T) {
 			in(s, 40, record.TCP, record.Replies, site, pass)
 		}
 	}
+	restartsOnTarget := func(sentAt int) func(*script) {
+		return func(s *script) {
+			bind(s)
+			s.change(10, 30, record.Edit{Op: record.MoveVM, VM: a, Host: target})
+			p, _ := s.packet(sentAt, sentAt+1, 80, dropFar)
+			p.Host = target
+		}
+	}
 	run(t, []story{
+		{name: "a sender's move has turned cold", play: restartsOnTarget(20)},
+		{name: "that move is confirmed", broken: NoNeedlessDrop, play: restartsOnTarget(40)},
 		{name: "a masqueraded flow is handed over", play: answerDropped(record.Handover{VM: a, To: target, At: ms(15)})},
 		{name: "its guest has not left", broken: NoNeedlessDrop, play: answerDropped()},
 		{name: "it began after the handover", broken: NoNeedlessDrop, play: answerDropped(record.Handover{VM: a, To: 1, At: ms(5)})},

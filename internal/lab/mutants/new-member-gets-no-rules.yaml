@@ -3,6 +3,6 @@ sim: No needless drop
 edits:
   - file: internal/core/rollout/local.go
     old: |
-      local.add(l.version, gained, ops...)
+      local.extend(gained, ops)
     new: |
-      local.add(l.version, gained, ops[0])
+      local.extend(gained, ops)
