@@ -4,7 +4,7 @@
 //	TENANT/SERIES/manifests/OBJECT     lists the indexes of one snapshot
 //	TENANT/SERIES/SEGMENT/OBJECT       a chunk of one segment of the disk, or an index that lists that segment's chunks
 //
-// Each object is compressed, and is named by its writer and its checksum. So no name ever gets other content.
+// Each object is one block of Snappy, and is named by its writer and its checksum. So no name ever gets other content.
 package repository
 
 import (
@@ -22,7 +22,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -143,12 +143,12 @@ type buffer struct{ plain, packed []byte }
 func (g Geometry) newBuffer() *buffer {
 	const smallManifest = 1 << 10
 	size := max(g.ChunkBytes, smallManifest)
-	return &buffer{make([]byte, size), make([]byte, s2.MaxEncodedLen(size))}
+	return &buffer{make([]byte, size), make([]byte, snappy.MaxEncodedLen(size))}
 }
 
 // write stores content under its name, and returns the room that it takes.
 func (r *Repository) write(ctx context.Context, dir string, o vm.Object, content []byte, b *buffer) (int64, error) {
-	packed := s2.Encode(b.packed, content)
+	packed := snappy.Encode(b.packed, content)
 	return int64(len(packed)), fault("written", r.Put(ctx, path.Join(dir, nameOf(o)), packed))
 }
 
@@ -160,10 +160,10 @@ func (r *Repository) read(ctx context.Context, dir string, o vm.Object, b *buffe
 	} else if err != nil {
 		return nil, fault("read", err)
 	}
-	if length, err := s2.DecodedLen(b.packed[:n]); err != nil || length > len(b.plain) {
+	if length, err := snappy.DecodedLen(b.packed[:n]); err != nil || length > len(b.plain) {
 		return nil, ErrDamaged
 	}
-	content, err := s2.Decode(b.plain, b.packed[:n])
+	content, err := snappy.Decode(b.plain, b.packed[:n])
 	if err != nil || sha256.Sum256(content) != o.Sum {
 		return nil, ErrDamaged
 	}

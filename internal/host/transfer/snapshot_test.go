@@ -103,12 +103,12 @@ func BenchmarkSnapshot(b *testing.B) {
 		at = repositorytest.Seaweed(b)
 	}
 	place, path := marked(b, at), filepath.Join(h.dir, "plain")
-	plan, random := diskfile.NewPlan(int64(*benchGiB)<<31, 0), rand.NewChaCha8([32]byte{})
-	plan.Store(0, int64(*benchGiB)<<30)
+	plan, random := diskfile.NewPlan(*benchGiB<<31, 0), rand.NewChaCha8([32]byte{})
+	plan.Store(0, *benchGiB<<30)
 	must(b, writeSynced(path, plan.Flat(func(cluster []byte, _ int64) error { _, err := random.Read(cluster); return err })))
 	layer := h.give(1, "", "mv "+path+" incoming.qcow2").Path(store.LayerFile)
 	report := func(name string, do func() error) {
-		b.ReportMetric(float64(int64(*benchGiB)<<30)/1e6/timedFromDisk(b, layer, do).Seconds(), name+"-MB/s")
+		b.ReportMetric(float64(*benchGiB<<30)/1e6/timedFromDisk(b, layer, do).Seconds(), name+"-MB/s")
 	}
 	for b.Loop() {
 		report("plain", func() error {

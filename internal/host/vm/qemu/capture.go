@@ -81,8 +81,8 @@ func (g *guest) readInstant(ctx context.Context, disk *store.Disk, read transfer
 	}
 	held.close()
 	_ = g.step(lives, func() error { // The guest's next check tries again, and a QEMU that has ended holds nothing.
-		if lives.Err() != nil {
-			return nil
+		if err := lives.Err(); err != nil {
+			return err
 		}
 		g.mayHoldInstant = true
 		return g.check(g.driver.ctx)

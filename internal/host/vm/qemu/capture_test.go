@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,7 +30,7 @@ func startBareDisk(t *testing.T, sizeMiB int, under ...string) *bareDisk {
 	must(t, os.MkdirAll(d.dir, 0o700))
 	must(t, os.WriteFile(d.path("base"), d.content[:len(d.content)/2], 0o600))
 	must(t, createLayer(t.Context(), d.path("layer"), int64(len(d.content))))
-	line := append(under, emulator, "-S", "-nodefaults", "-display", "none", "-qmp", "unix:"+monitorFile+",server=on,wait=off",
+	line := append(slices.Clone(under), emulator, "-S", "-nodefaults", "-display", "none", "-qmp", "unix:"+monitorFile+",server=on,wait=off",
 		"-blockdev", "node-name=disk,driver=qcow2,discard=unmap,file.driver=file,file.filename=layer,backing.driver=file,backing.filename=base",
 		"-device", "virtio-blk-pci,id=device,drive=disk")
 	qemu := exec.Command(line[0], line[1:]...)
