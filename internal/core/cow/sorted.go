@@ -13,7 +13,7 @@ const degree = 8
 // Sorted is a map in the order of its keys. A write costs about three times as much as a Map's.
 type Sorted[K cmp.Ordered, V any] struct {
 	owner Generation
-	tree  btree.Map[K, V]
+	tree  *btree.Map[K, V] // by pointer, since the records that hold several are copied often
 }
 
 func (s *Sorted[K, V]) own(g Generation) {
@@ -21,10 +21,18 @@ func (s *Sorted[K, V]) own(g Generation) {
 	switch s.owner {
 	case g:
 	case 0:
-		s.owner, s.tree = g, *btree.NewMap[K, V](degree)
+		s.owner, s.tree = g, btree.NewMap[K, V](degree)
 	default:
-		s.owner, s.tree = g, *s.tree.Copy()
+		s.owner, s.tree = g, new(*s.tree).Copy() // Copy writes to its receiver, which readers share
 	}
+}
+
+// read returns an empty tree before the first write.
+func (s *Sorted[K, V]) read() *btree.Map[K, V] {
+	if s.tree == nil {
+		return new(btree.Map[K, V])
+	}
+	return s.tree
 }
 
 // Set adds a key, or replaces its value.
@@ -40,29 +48,31 @@ func (s *Sorted[K, V]) Delete(g Generation, key K) {
 }
 
 // Len is the number of keys.
-func (s *Sorted[K, V]) Len() int { return s.tree.Len() }
+func (s *Sorted[K, V]) Len() int { return s.read().Len() }
 
 // Get returns the zero value for a missing key.
 func (s *Sorted[K, V]) Get(key K) V {
-	value, _ := s.tree.Get(key)
+	value, _ := s.read().Get(key)
 	return value
 }
 
 // Lookup is Get, and also reports whether the key is there.
-func (s *Sorted[K, V]) Lookup(key K) (V, bool) { return s.tree.Get(key) }
+func (s *Sorted[K, V]) Lookup(key K) (V, bool) { return s.read().Get(key) }
 
 // Keys returns a new list of the keys.
-func (s *Sorted[K, V]) Keys() []K { return s.tree.Keys() }
+func (s *Sorted[K, V]) Keys() []K { return s.read().Keys() }
 
 // Values returns a new list of the values.
-func (s *Sorted[K, V]) Values() []V { return s.tree.Values() }
+func (s *Sorted[K, V]) Values() []V { return s.read().Values() }
 
 // All yields the entries. The loop must not write to the map.
-func (s *Sorted[K, V]) All() iter.Seq2[K, V] { return s.tree.Scan }
+func (s *Sorted[K, V]) All() iter.Seq2[K, V] {
+	return func(yield func(K, V) bool) { s.read().Scan(yield) }
+}
 
 // From is All, from the first key that is not below the given one.
 func (s *Sorted[K, V]) From(key K) iter.Seq2[K, V] {
-	return func(yield func(K, V) bool) { s.tree.Ascend(key, yield) }
+	return func(yield func(K, V) bool) { s.read().Ascend(key, yield) }
 }
 
 // Set holds items in an order of their own. Two items of which neither comes before the other are the same.
