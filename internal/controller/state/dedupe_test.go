@@ -28,7 +28,7 @@ func TestAReproposedCommandAppliesAtMostOnce(t *testing.T) {
 		f.run(Command{Request: RequestID{After: f.ledger.Version(), Nonce: 3 + n}})
 		equal(t, "applied again", f.run(create).Err == nil || f.run(refusedOnce).Err == nil, false)
 	}
-	equal(t, "requests remembered", len(f.requests.seen), 100)
+	equal(t, "requests remembered", f.requests.seen.Len(), 100)
 	f.refused(create, CodeStale)
 }
 

@@ -83,8 +83,7 @@ func (p *prefetcher) readChanges(s *State) {
 	cow.GetEach(&s.tokens, p.changes, func(c *changeAhead) TokenID { return c.Actor }, func(c *changeAhead, t *Token) { c.actor = t })
 	cow.GetEach(&s.tenants, p.changes, func(c *changeAhead) id.Tenant { return c.Change.Tenant }, func(c *changeAhead, t *tenant) { c.tenant = t })
 	for _, c := range p.changes {
-		_, seen := s.requests.seen[c.Request.Nonce]
-		p.sum += set(seen)
+		p.sum += int(s.requests.seen.Peek(c.Request.Nonce))
 	}
 	for _, c := range p.changes {
 		if c.actor != nil && c.tenant != nil {
@@ -97,7 +96,7 @@ func (p *prefetcher) readChanges(s *State) {
 		}
 	}
 	for _, c := range p.changes {
-		p.sum += int(s.receipts.byKey.get(c.key))
+		p.sum += int(s.receipts.byKey.peek(c.key))
 	}
 }
 

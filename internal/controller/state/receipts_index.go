@@ -3,6 +3,7 @@ package state
 import (
 	"sync"
 
+	"github.com/palisade-cloud/palisade/internal/core/flat"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -10,33 +11,36 @@ import (
 // It has millions of entries, so they hold no pointer for the collector to follow, as those of the libraries' concurrent maps do.
 type keyIndex [256]struct {
 	sync.Mutex
-	versions map[[16]byte]id.Version
+	versions flat.Wide[[16]byte, id.Version]
 }
 
-// get returns zero for a key that has no receipt. Only the applier may call it. It takes no lock, which would keep its cache misses from overlapping.
-func (x *keyIndex) get(key [16]byte) id.Version { return x[key[0]].versions[key] }
+// get returns zero for a key that has no receipt. Only the applier may call it, since it takes no lock.
+func (x *keyIndex) get(key [16]byte) id.Version {
+	v, _ := x[key[0]].versions.Lookup(key)
+	return v
+}
+
+// peek brings a key's place into the applier's cache.
+func (x *keyIndex) peek(key [16]byte) uint32 { return x[key[0]].versions.Peek(key) }
 
 // has is for any goroutine.
 func (x *keyIndex) has(key [16]byte) bool {
 	shard := &x[key[0]]
 	shard.Lock()
 	defer shard.Unlock()
-	return shard.versions[key] != 0
+	return x.get(key) != 0
 }
 
 func (x *keyIndex) set(key [16]byte, v id.Version) {
 	shard := &x[key[0]]
 	shard.Lock()
 	defer shard.Unlock()
-	if shard.versions == nil {
-		shard.versions = map[[16]byte]id.Version{}
-	}
-	shard.versions[key] = v
+	shard.versions.Set(key, v)
 }
 
 func (x *keyIndex) delete(key [16]byte) {
 	shard := &x[key[0]]
 	shard.Lock()
 	defer shard.Unlock()
-	delete(shard.versions, key)
+	shard.versions.Remove(key)
 }

@@ -76,7 +76,7 @@ func TestKeysMakeRoomAtTheCostOfWhoeverFloods(t *testing.T) {
 	equal(t, "tenants with keys or answers", len(f.receipts.queues)+len(f.receipts.long.queues), 1)
 	keys := 0
 	for i := range f.receipts.byKey {
-		keys += len(f.receipts.byKey[i].versions)
+		keys += f.receipts.byKey[i].versions.Len()
 	}
 	equal(t, "keys", keys, 1+120+300)
 }

@@ -54,7 +54,7 @@ type applier struct {
 
 // New returns the state before Genesis.
 func New() *State {
-	s := &State{ledger: rollout.NewLedger(), applier: &applier{requests: requests{seen: map[uint64]struct{}{}}}}
+	s := &State{ledger: rollout.NewLedger(), applier: new(applier)}
 	s.setGeneration(cow.Next())
 	s.receipts = newReceipts(func(t id.Tenant) bool { return t == id.Fleet || s.tenants.Get(t) != nil })
 	s.answered = s.receipts.byKey

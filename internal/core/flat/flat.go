@@ -1,4 +1,4 @@
-// Package flat has a hash table for the many small entries that every host keeps.
+// Package flat has hash tables for many small entries, such as every host keeps.
 package flat
 
 import (
