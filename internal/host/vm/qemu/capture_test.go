@@ -68,6 +68,7 @@ func TestAnInstantStandsWhateverTheGuestWritesOrDiscards(t *testing.T) {
 		d.io("write -q -P 7 %d %d", anywhere(512), 512<<random.IntN(10))
 		if at%(8<<20) == 0 {
 			d.io("discard -q %d 3M", anywhere(1<<20))
+			d.io("discard -q %d 2M", at)
 		}
 		read := make([]byte, 1<<20)
 		filled, err := held.ReadData(read, int64(at))

@@ -1,0 +1,56 @@
+# Snapshots of disks
+
+A disk died with its host unless its owner stopped the guest and exported it. Snapshots had to be of one instant of a running guest, send only what has changed,
+and stay whole whichever other is deleted, with hosts that can pause and a log that can be restored from a backup. [The manual](../../docs/snapshots.md) has the design that came of it.
+
+## Holding an instant
+
+| option | verdict |
+| --- | --- |
+| `blockdev-backup` that pushes to the agent | Rejected on paper. Each first write to a cluster waits for the target, so a slow or dead repository, or a paused agent, stalls the guest. |
+| The same to a local file, which is then uploaded | Rejected on paper. It needs room for the whole disk, and writes it twice. |
+| A `copy-before-write` filter with a scratch file, read over NBD | Chosen. It needs room only for what the guest overwrites ahead of the reader, and `on-cbw-error=break-snapshot` spares the guest if that runs out. |
+
+With a repository that hung for 32 s, a guest went on at its usual 12 rounds of synced writes a second.
+
+**The first version stored the live disk and called it a snapshot.** The test guest counts in two places on its disk. Its restored copy had 169, where the instant lay between 159 and 163.
+The first guess was that the filter had not been plugged in, but a trial by hand with one small read gave the old bytes.
+The cause is in QEMU 7.2, which Debian 12 ships: `hbitmap_status` says "clean" for a range that begins dirty and ends clean. Upstream has since mended that.
+So a read of 1 MiB whose first cluster had been copied came from the live disk. Every checksum matched, since they were taken of the wrong bytes.
+
+Reads are now of one cluster each, sixteen at a time. The same fault makes a discarded range pass for zeros, so QEMU's word on zeros counts only where the scratch file has a hole.
+`TestAnInstantStandsWhateverTheGuestWritesOrDiscards` fails without either.
+
+The NBD client is our own, of 230 lines, since it needs block status and talks only to a local QEMU. An empty disk of 2 TiB takes 15 s.
+
+## Finding what has changed
+
+| option | verdict |
+| --- | --- |
+| QEMU's persistent dirty bitmaps | They worked in an earlier trial, but are lost when QEMU is killed, and would have to follow moves, rescues and imports. A bitmap that is wrong gives a wrong snapshot in silence. |
+| Checksums of all the data, against the parent's index | Chosen. There is no state to carry, and a stopped guest needs no QEMU. The price is a read of all the data. |
+
+A Debian guest's first snapshot stored 262 MiB, and the next, after half a minute of writes, sent 11. If the reading ever matters, a bitmap can be added as a hint, with the same format.
+
+Chunks were first compressed with S2. Its makers have deprecated it, so the format is Snappy.
+
+## Deleting
+
+| option | verdict |
+| --- | --- |
+| A chain of qcow2 increments | Deleting one means merging it into the next, which rewrites objects. |
+| Chunks named by content alone, shared in a tenant | A name that is garbage can come to life again, so a sweep needs a lock. Nothing fences a paused host off a bucket: its `DELETE` can arrive at any time. |
+| Names that also hold their writer, shared only from parent to child | Chosen. Garbage stays garbage, so a late sweep is harmless. The price is that two VMs of one image each store it. |
+
+The quota charges each snapshot for all of its data. Charging for what it sent would let a tenant delete the first and keep the data for nothing.
+
+## The library
+
+`minio-go` adds 3.5 MB to a program of 57 MB, and 3.8 MB to the resident memory of any command. The AWS SDK was not measured.
+
+## What else went wrong
+
+- The simulation's ordinary load made 136 snapshots ready in 50 seeds, and only 24 shared anything, so it missed the mutant that sweeps what a restored log has forgotten. Phases that let a series grow raised those to 1,975 and 1,200.
+- The host that puts the mark can be the very one that lacks the mount. `status` failed, but that host's snapshots counted as stored. They are now refused until a second host has found the mark, if any has looked and missed it.
+- The sweep of a failed snapshot and that of its deletion were one order, so an old failure was reported for a new request.
+- SeaweedFS takes small objects 13 s before large ones, and names sockets in `/tmp` by its ports. The tests wait for a large one, and draw their ports.
