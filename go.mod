@@ -50,6 +50,7 @@ require (
 	github.com/coder/websocket v1.8.17
 	github.com/diskfs/go-diskfs v1.9.6
 	github.com/google/uuid v1.6.0
+	github.com/miekg/dns v1.1.73
 	github.com/minio/minio-go/v7 v7.4.1
 	go4.org/netipx v0.0.0-20260823151212-3075585bcbeb
 )

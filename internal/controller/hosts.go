@@ -47,6 +47,7 @@ func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
 		c.calls.finish(r.host, result)
 		return nil
 	})
+	handleHost(mux, wire.NamePath, c.answerName)
 	server := &http.Server{
 		Handler: mux, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
 		ReadTimeout: timing.Transfer, IdleTimeout: 2 * timing.Lease,

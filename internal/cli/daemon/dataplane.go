@@ -15,7 +15,9 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/host/store"
@@ -31,6 +33,8 @@ type dataPlane struct {
 	kind        vm.Kind
 	filter      filter.Filter
 	closeFilter func() error
+	// names is nil for VMs that can send no query.
+	names agent.NameServer
 	// openDriver also returns what closes it.
 	openDriver func() (driver.Driver, func(), error)
 }
@@ -44,7 +48,7 @@ type dataPlaneFlags struct {
 func (f *dataPlaneFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.filter, "filter", "kernel", "the packet filter: kernel, or userspace, which needs no root")
 	cmd.Flags().StringVar(&f.vms, "vms", "", "what a VM is: netns or qemu behind the kernel filter, or a process behind the userspace filter")
-	cmd.Flags().IPSliceVar(&f.guestDNS, "guest-dns", nil, "the resolvers that QEMU guests are told of; VMs reach their port 53 even in a closed network")
+	cmd.Flags().IPSliceVar(&f.guestDNS, "guest-dns", nil, "the resolvers for the names that are not a tenant's own; VMs reach their port 53 even in a closed network")
 	f.nat.register(cmd)
 }
 
@@ -67,11 +71,22 @@ func (f dataPlaneFlags) open(h *node.Host, log *slog.Logger) (dataPlane, error) 
 	case "process":
 		return openUserspace(h, log)
 	case "netns":
-		return openKernel(h, f.nat, log, vm.Namespaces, openNamespaces)
+		return openKernel(h, f, log, vm.Namespaces, openNamespaces)
 	}
-	return openKernel(h, f.nat, log, vm.Guests, func(_ *node.Host, n driver.Network) (closingDriver, error) {
-		return qemu.Open(qemu.Config{Dir: qemuDir(dir), DNS: f.guestDNS, Network: n, DiskAddr: h.Witness, Credentials: h.HostCredentials, Log: log})
+	return openKernel(h, f, log, vm.Guests, func(_ *node.Host, n driver.Network) (closingDriver, error) {
+		return qemu.Open(qemu.Config{Dir: qemuDir(dir), Network: n, DiskAddr: h.Witness, Credentials: h.HostCredentials, Log: log})
 	})
+}
+
+func (f dataPlaneFlags) upstream() (resolvers []netip.AddrPort, _ error) {
+	for _, ip := range f.guestDNS {
+		a, isIPv4 := netip.AddrFromSlice(ip.To4())
+		if !isIPv4 {
+			return nil, fmt.Errorf("guests have only IPv4, so they cannot use the resolver %s", ip)
+		}
+		resolvers = append(resolvers, netip.AddrPortFrom(a, policy.DNSPort))
+	}
+	return resolvers, nil
 }
 
 // qemuDir is where a host keeps its guests' disks. It is not among the agent's data, which it can do without.
@@ -113,7 +128,7 @@ func openUserspace(h *node.Host, log *slog.Logger) (dataPlane, error) {
 		Plug:    func(spec vm.Spec, deliver func([]byte)) process.Port { return f.Plug(spec, deliver) },
 	})
 	f = userspace.Serve(tunnelConn{tunnel, outlet.NewQueue(tunnel)}, userspace.Config{Host: h.ID, Observe: func(x userspace.Drop) { d.Dropped(x.VM, x.Inbound, x.Reason, x.Packet) }})
-	return dataPlane{vm.Processes, f, f.Close, func() (driver.Driver, func(), error) {
+	return dataPlane{vm.Processes, f, f.Close, nil, func() (driver.Driver, func(), error) {
 		return driver.Metered(d, f, h.DataDir(), log), func() { d.Close() }, nil
 	}}, nil
 }

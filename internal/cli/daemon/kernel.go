@@ -21,6 +21,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/resolver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/netns"
 	"github.com/palisade-cloud/palisade/internal/node"
@@ -37,17 +38,19 @@ type closingDriver interface {
 }
 
 // openKernel puts a driver's VMs behind the kernel filter. Both outlive the agent.
-func openKernel(h *node.Host, flags natFlags, log *slog.Logger, kind vm.Kind, openDriver func(*node.Host, driver.Network) (closingDriver, error)) (dataPlane, error) {
+func openKernel(h *node.Host, flags dataPlaneFlags, log *slog.Logger, kind vm.Kind, openDriver func(*node.Host, driver.Network) (closingDriver, error)) (dataPlane, error) {
 	dir := filepath.Dir(h.DataDir())
-	masquerading, err := flags.config(dir, h.HostNetwork, true)
+	masquerading, err := flags.nat.config(dir, h.HostNetwork, true)
+	upstream, upstreamErr := flags.upstream()
+	if err := errors.Join(err, upstreamErr); err != nil {
+		return dataPlane{}, err
+	}
+	f, err := kernel.Open(kernel.Config{Host: h.ID, Dir: dir, Tunnel: h.Tunnel, NAT: masquerading, NATIsNamed: flags.nat.address != "", Log: log})
 	if err != nil {
 		return dataPlane{}, err
 	}
-	f, err := kernel.Open(kernel.Config{Host: h.ID, Dir: dir, Tunnel: h.Tunnel, NAT: masquerading, NATIsNamed: flags.address != "", Log: log})
-	if err != nil {
-		return dataPlane{}, err
-	}
-	return dataPlane{kind, f, f.Close, func() (driver.Driver, func(), error) {
+	names := resolver.New(resolver.Config{Network: f, Upstream: upstream, File: filepath.Join(h.DataDir(), "names"), Log: log})
+	return dataPlane{kind, f, f.Close, names, func() (driver.Driver, func(), error) {
 		d, err := openDriver(h, f)
 		if err != nil {
 			return nil, nil, err
@@ -125,6 +128,9 @@ func vmExecCommand() *cobra.Command {
 			path, err := exec.LookPath(line[0])
 			if err != nil {
 				return fmt.Errorf("%w; it is part of util-linux", err)
+			}
+			if err := netns.UseResolver(); err != nil {
+				return err
 			}
 			return syscall.Exec(path, line, os.Environ())
 		}

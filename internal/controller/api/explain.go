@@ -159,6 +159,9 @@ func (q *question) judge() (out client.Explanation) {
 		self := client.Side{VM: client.VMID(q.from.vm.ID.String()), Address: q.from.addr.String(), Allowed: true, Reason: "a VM's packets to itself never leave it, so no rule applies"}
 		return client.Explanation{Allowed: true, InForce: true, Version: out.Version, Egress: self, Ingress: self}
 	}
+	if q.isQuery() {
+		return q.explainQuery(out.Version)
+	}
 	out.Egress, out.Ingress = q.side(policy.Egress, q.from, q.to), q.side(policy.Ingress, q.to, q.from)
 	if q.arrival != nil && out.Ingress.Allowed {
 		q.judgeArrival(&out)

@@ -78,7 +78,7 @@ func networkProblems(st *state.State) (problems []string) {
 		problems = append(problems, "hosts with addresses that VMs can reach (close the networks that hold them, with `palisade network close CIDR`): "+firstFew(exposed))
 	}
 	if barred := st.BarredResolvers(); len(barred) > 0 {
-		problems = append(problems, "guests are given resolvers that no VM may call (give --guest-dns addresses that are no host's or controller's): "+firstFew(barred))
+		problems = append(problems, "guests are given resolvers that no VM may call (give --guest-dns addresses that are no host's, controller's or VM's): "+firstFew(barred))
 	}
 	var misplaced, faulty []string
 	for h := range st.Ledger().Hosts() {

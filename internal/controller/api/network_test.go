@@ -109,7 +109,18 @@ func TestStatusFailsForAResolverThatNoVMMayCall(t *testing.T) {
 	t.Parallel()
 	c := apitest.Start(t)
 	note(t, c, state.HostNote{Resolvers: []policy.Addr{192<<24 | 168<<16 | 53, 127<<24 | 53}})
-	if problems := strings.Join(must(c.Operator.Status(t.Context())).Problems, "; "); !strings.Contains(problems, "controller's): 127.0.0.53") {
+	if problems := strings.Join(must(c.Operator.Status(t.Context())).Problems, "; "); !strings.Contains(problems, "VM's): 127.0.0.53") {
 		t.Errorf("the problems are %q", problems)
+	}
+}
+
+func TestExplainKnowsTheHostsResolver(t *testing.T) {
+	t.Parallel()
+	acme := openTenant(t, apitest.Start(t), "acme")
+	must(acme.Quarantine(t.Context(), client.AddQuarantine{QuarantineTarget: wholeTenant}))
+	for traffic, allowed := range map[string]bool{"udp/53": true, "tcp/53": true, "tcp/80": false} {
+		if e := must(acme.Explain(t.Context(), "a", "169.254.1.1", traffic)); e.Allowed != allowed {
+			t.Errorf("of %s, explain says %+v", traffic, e)
+		}
 	}
 }

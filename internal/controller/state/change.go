@@ -83,6 +83,7 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 	}
 	e := ed.effect()
 	ed.withholdRules(e.of(c.Tenant))
+	ed.announceRenames(e)
 	return ed, e, w.actor.covers(e)
 }
 

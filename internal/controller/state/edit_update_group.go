@@ -17,7 +17,11 @@ func (u *UpdateGroup) check() *Error {
 	return cmp.Or(u.Group.check("group"), checkText("description", u.Description), checkName(u.Name))
 }
 
-func (*UpdateGroup) weigh(*scale) {}
+func (u *UpdateGroup) weigh(s *scale) {
+	if u.Name != nil && s.state != nil {
+		s.renames(cmp.Or(s.state.Group(s.change.Tenant, u.Group), &noGroup).Name, *u.Name)
+	}
+}
 
 func (u *UpdateGroup) apply(ed *editor) *Error {
 	g, err := ed.editGroup(u.Group)

@@ -48,6 +48,9 @@ func (u *UpdateVM) check() *Error {
 }
 
 func (u *UpdateVM) weigh(s *scale) {
+	if u.Name != nil && s.state != nil {
+		s.renames(cmp.Or(s.state.VM(s.change.Tenant, u.VM), &noVM).Name, *u.Name)
+	}
 	if u.Groups == nil {
 		return
 	}

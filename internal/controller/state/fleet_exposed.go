@@ -32,15 +32,14 @@ func (s *State) ExposedHosts() (hosts []string) {
 	return hosts
 }
 
-// BarredResolvers lists the guests' resolvers that no VM can call, since they are at a machine's address or a reserved one.
+// BarredResolvers lists the guests' resolvers to which no host forwards, since they are at a machine's address, a VM's or a reserved one.
 func (s *State) BarredResolvers() (addrs []string) {
 	if len(s.network.Resolvers) == 0 {
 		return nil
 	}
 	fleet := s.asHostsSeeIt()
 	for _, r := range s.network.Resolvers {
-		// One in a pool may be a VM, which its own tenant can call.
-		if !fleet.InPool(r.Addr) && fleet.Bars(r.Addr, policy.UDP, policy.DNSPort) != policy.Allow {
+		if fleet.Bars(r.Addr, policy.UDP, policy.DNSPort) != policy.Allow {
 			addrs = append(addrs, r.Addr.String())
 		}
 	}

@@ -179,7 +179,7 @@ func checkTrail(t testing.TB, before, after *State, entries []Record) {
 			if was[key] == now[key] || was[key] != nil && now[key] != nil && sameInTrail(kind, after, was[key], now[key]) {
 				continue
 			}
-			if !slices.ContainsFunc(entries, func(r Record) bool { return names(&r, key) }) {
+			if !slices.ContainsFunc(entries, func(r Record) bool { return mentions(&r, key) }) {
 				t.Fatalf("the command altered %s of the %s, from %+v to %+v, and the trail has only %+v", key, kind.part, was[key], now[key], entries)
 			}
 		}
@@ -201,7 +201,7 @@ func sameInTrail(kind shownKind, s *State, was, now any) bool {
 	return reflect.DeepEqual(was, now) || reflect.DeepEqual(kind.show(s, was), kind.show(s, now))
 }
 
-func names(r *Record, key string) bool {
+func mentions(r *Record, key string) bool {
 	if t, isTenant := id.ParseTenant(key); isTenant && r.Cut != nil && r.Tenant == t {
 		return true
 	}

@@ -68,6 +68,11 @@ func (r *Room) Send(p *Passage) (reply bool, drop packet.Reason) {
 	return false, r.admit(p, outbound)
 }
 
+// MayCall gives the reason for which the VM could not open a flow to a peer outside. It needs no packet, and leaves no record.
+func (r *Room) MayCall(p *Passage, proto policy.Proto, port uint16) packet.Reason {
+	return packet.Denial(r.judge(p, key{peerAddr: p.Peer.Addr, service: port, proto: uint8(proto), way: outbound}))
+}
+
 // Receive judges a whole datagram for the VM. reply is what Send said of it, and false if it comes from outside.
 func (r *Room) Receive(p *Passage, reply bool) packet.Reason {
 	var drop packet.Reason

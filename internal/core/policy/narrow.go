@@ -29,7 +29,7 @@ func (t *Table) OnlyNarrows(ops []Op) bool {
 	}
 	for i := range ops {
 		op := &ops[i]
-		if t.Effect(ops[i:i+1]).Grants && (op.Kind != AddRule || !slices.ContainsFunc(removed[op.Group], func(r *Rule) bool { return r.Covers(&op.Rule) })) {
+		if op.Kind != Renamed && t.Effect(ops[i:i+1]).Grants && (op.Kind != AddRule || !slices.ContainsFunc(removed[op.Group], func(r *Rule) bool { return r.Covers(&op.Rule) })) {
 			return false
 		}
 	}

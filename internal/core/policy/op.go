@@ -23,6 +23,8 @@ const (
 	opSecond     OpKind = 8 // sets VM.Second for the PutVM that follows
 	AddBlock     OpKind = 9
 	RemoveBlock  OpKind = 10
+	// Renamed says that the VM at VM.Addr, or else Group, has another name. No table keeps names, so only package names heeds it.
+	Renamed OpKind = 11
 )
 
 // Op is one edit of a tenant's facts.
@@ -49,6 +51,7 @@ const (
 	clearSize    = 5
 	blockSize    = 12
 	deadlineSize = 8
+	renamedSize  = 9
 )
 
 // Where some fields begin, from the op's kind.
@@ -93,6 +96,8 @@ func AppendOp(b []byte, op *Op) []byte {
 		b = le.AppendUint32(b, uint32(op.VM.Addr))
 	case ClearIngress:
 		b = le.AppendUint32(b, uint32(op.Group))
+	case Renamed:
+		b = le.AppendUint32(le.AppendUint32(b, uint32(op.VM.Addr)), uint32(op.Group))
 	case AddBlock, RemoveBlock:
 		b = appendRule(b, &op.Rule)
 	default:
@@ -141,6 +146,8 @@ func opSize(b []byte) int {
 		n = blockSize
 	case ClearIngress:
 		n = clearSize
+	case Renamed:
+		n = renamedSize
 	}
 	if n > len(b) {
 		return 0
@@ -149,7 +156,7 @@ func opSize(b []byte) int {
 }
 
 // opCounts counts encoded ops by kind.
-type opCounts [RemoveBlock + 1]int
+type opCounts [Renamed + 1]int
 
 // countOps checks them too.
 func countOps(b []byte) (counts opCounts, err error) {
@@ -215,6 +222,8 @@ func (op *Op) decode(b []byte) {
 		op.VM = VM{Addr: Addr(le.Uint32(b)), Groups: op.VM.Groups[:0]}
 	case ClearIngress:
 		op.Group, op.Rule = id.Group(le.Uint32(b)), Rule{}
+	case Renamed:
+		op.VM, op.Group = VM{Addr: Addr(le.Uint32(b)), Groups: op.VM.Groups[:0]}, id.Group(le.Uint32(b[4:]))
 	case AddBlock, RemoveBlock:
 		op.Group, op.Rule = 0, decodeRule(b)
 	default:

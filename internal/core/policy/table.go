@@ -103,7 +103,7 @@ func (t *Table) Effect(ops []Op) Effect {
 	for i := range ops {
 		op := &ops[i]
 		if op.Kind != PutVM {
-			grants := op.Kind == AddRule && !t.shortens(op) || op.Kind == RemoveBlock
+			grants := op.Kind == AddRule && !t.shortens(op) || op.Kind == RemoveBlock || op.Kind == Renamed
 			e.Grants, e.Revokes = e.Grants || grants, e.Revokes || !grants
 			continue
 		}

@@ -51,6 +51,8 @@ const (
 	DatedDetachments = Rule(Release040)
 	// CrashesStop makes a VM whose crash is logged wanted off.
 	CrashesStop = Rule(Release040)
+	// RenamesReachHosts confirms a new name of a VM or a group only once no host answers to the old one.
+	RenamesReachHosts = Rule(Release040)
 	// ResizesRestart lets a VM that is to run be resized, and restarts it.
 	ResizesRestart = Rule(Release040)
 	// StoredOperations keeps what each write still asks of VMs, in place of AskedVersions.

@@ -146,8 +146,8 @@ func (w *window) indexRules() {
 
 // concern adds the hosts of an edit to the scope, and takes an edit of rules into the index. It comes before the table's edit.
 func (l *Ledger) concern(w *window, op *policy.Op) {
-	if op.Kind == policy.AddBlock || op.Kind == policy.RemoveBlock {
-		l.scoper.all = true // a block is of every VM
+	if op.Kind == policy.AddBlock || op.Kind == policy.RemoveBlock || op.Kind == policy.Renamed {
+		l.scoper.all = true // A block is of every VM, and any VM may use a name.
 		return
 	}
 	if op.Kind == policy.AddRule || op.Kind == policy.RemoveRule {

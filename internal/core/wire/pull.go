@@ -15,6 +15,7 @@ const (
 	KeysPath   = "/3/keys"   // nothing, for EpochKeys
 	CallsPath  = "/3/calls"  // nothing, for a list of Call
 	ResultPath = "/3/result" // a Result, for nothing
+	NamePath   = "/3/name"   // a names.Question, for a names.Answer
 )
 
 // MaxPulls is how many an agent keeps open.

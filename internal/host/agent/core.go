@@ -51,7 +51,7 @@ type CoreConfig struct {
 	Kind vm.Kind
 	// Addr is the socket of Env.Send.
 	Tunnel, Addr policy.Endpoint
-	// Resolvers are those that the host's guests are told of.
+	// Resolvers are the operator's, to which the host forwards its VMs' queries.
 	Resolvers []policy.Addr
 	Saved     Saved
 	Filter    filter.Filter
@@ -60,6 +60,8 @@ type CoreConfig struct {
 	Log       *slog.Logger
 	// OnLease, unless nil, is told just before each extension of the lease whether it comes from the witnesses.
 	OnLease func(vouched bool)
+	// OnApplied, unless nil, sees each update that the filter has taken, before it is acknowledged.
+	OnApplied func(*policy.Update)
 	// Certificate, unless nil, has its end reported, so that the status can name it.
 	Certificate Certificate
 	// LongestStride is zero for the product's. A simulation's tenants would never reach that.

@@ -24,7 +24,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// Config sets up an agent. ControllersFile, Certificate, Resolvers, Addresses, Now, HostStops, OnLease, OnPulled and OnStatus are optional.
+// Config sets up an agent. ControllersFile, Certificate, Names, Resolvers, Addresses, Now, HostStops, OnLease, OnPulled and OnStatus are optional.
 type Config struct {
 	Host id.Host
 	Kind vm.Kind
@@ -43,7 +43,8 @@ type Config struct {
 	Socket Socket
 	Log    *slog.Logger
 
-	// Resolvers are those that the host's guests are told of.
+	Names NameServer
+	// Resolvers are those to which Names forwards.
 	Resolvers []policy.Addr
 	// Addresses lists, in order, all those at which the host may answer other machines.
 	Addresses func() ([]policy.Addr, error)
@@ -122,6 +123,7 @@ func Run(ctx context.Context, cfg Config) error {
 	d.alive.Go(d.catchUp)
 	d.alive.Go(d.watchAddresses)
 	d.transfers.Go(d.keepSaved)
+	d.serveNames()
 	err := d.runVMs(ctx)
 	if ctx.Err() != nil && d.HostStops != nil && d.HostStops() {
 		d.giveBack()
@@ -189,7 +191,7 @@ func (d *daemon) start() (err error) {
 	defer d.mu.Unlock()
 	d.core, err = NewCore(d.Now(), CoreConfig{
 		Host: d.Host, Kind: d.Kind, Saved: saved, Tunnel: policy.EndpointFrom(d.Tunnel), Addr: policy.EndpointFrom(addr),
-		Resolvers: d.Resolvers, Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease, Certificate: d.Certificate,
+		Resolvers: d.Resolvers, Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease, OnApplied: d.followNames(), Certificate: d.Certificate,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // salts need only be fresh, not secret
 	})
 	if err == nil {

@@ -189,6 +189,9 @@ func (c *Core) toFilter(now time.Time, p *policy.Update) error {
 		return err
 	}
 	c.storedBehind = p.Behind
+	if c.OnApplied != nil {
+		c.OnApplied(p)
+	}
 	if p.Reset {
 		c.deadlines.Last = 0
 	}

@@ -185,6 +185,9 @@ func (m *machine) startAgent() {
 	if m.w.live != nil {
 		cfg.Kind = vm.Guests
 	}
+	if m.w.names != nil {
+		cfg.OnApplied = m.newBook().Follow
+	}
 	var controllers []policy.Endpoint
 	for _, c := range m.w.controllers {
 		controllers = append(controllers, c.endpoint())

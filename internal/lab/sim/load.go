@@ -83,11 +83,12 @@ func (w *world) drawRule(t *tenant) policy.Rule {
 		r.Lo = pick[uint16](s, lowPort, highPort)
 		r.Hi = pick(s, r.Lo, highPort)
 	}
-	if w.chance(0.4) {
+	switch {
+	case w.chance(0.4):
 		r.Peer = pick(s, t.groups...)
-	} else if w.chance(0.2) {
+	case w.chance(0.2):
 		r.CIDR = policy.Prefix{Addr: w.pool.Addr, Bits: w.pool.Bits + 1}
-	} else if w.natAddrs > 0 && w.chance(0.4) {
+	case w.natAddrs > 0 && w.chance(0.4):
 		r.CIDR = natBlock
 	}
 	return r

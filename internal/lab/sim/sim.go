@@ -89,6 +89,8 @@ type world struct {
 	ambushes     int
 	// suspends has the operator suspend a tenant where it would quarantine it whole.
 	suspends bool
+	// names is nil in a run in which no VM asks for one.
+	names *naming
 	// unscheduled lets a script flood the link with more than a scheduler would let in.
 	unscheduled bool
 	// joinsToLose are lost on their way to the log.

@@ -47,6 +47,7 @@ type Host interface {
 	filter.Filter
 	filter.Meter
 	filter.Mover
+	filter.Names
 	// Tunnel is where other hosts reach this one. Its address is the host's NAT address too.
 	Tunnel() policy.Endpoint
 	// Plug connects a VM, with room for flow.MinRoom records. The policy may not know it yet, or ever.
@@ -177,6 +178,9 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"ANewNATAddressCallsNoPoolUntilItIsKnown", aNewNATAddressCallsNoPoolUntilItIsKnown},
 		{"ErrorsAndLargeDatagramsMakeBothFlights", errorsAndLargeDatagramsMakeBothFlights},
 		{"ACallFollowsAnAddressThatLeavesItsHost", aCallFollowsAnAddressThatLeavesItsHost},
+
+		{"TheDirectoryIsTheHeadUnderALease", theDirectoryIsTheHeadUnderALease},
+		{"AQueryIsJudgedAsTheVMsOwnPacket", aQueryIsJudgedAsTheVMsOwnPacket},
 
 		{"FlowsSurviveALiveMove", flowsSurviveALiveMove},
 		{"CarriedFlowsAreJudgedAfresh", carriedFlowsAreJudgedAfresh},

@@ -90,6 +90,8 @@ func (s *stream) step() (did, result string) {
 	switch n := s.rng.IntN(100); {
 	case n < 2:
 		return s.fragments()
+	case n < 3:
+		return s.lookUp()
 	case n < 12:
 		did = s.update()
 	case n < 13:

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -62,6 +63,11 @@ type instance struct {
 	rooms   rooms
 	nat     *masquerade.Table
 	program *bpf.Loaded
+	// roomIDs are those of the rooms' maps, by slot. askers has an asker for each slot whose VM has sent a query.
+	roomIDs []uint32
+	askers  sync.Map
+	// referee is loaded at its first use, which keeps that out of an agent's start.
+	referee func() (*program.Referee, error)
 	// attached has the floating addresses under which this host's VMs may have flows.
 	attached map[policy.Attachment]id.VM
 }
@@ -97,7 +103,8 @@ func (in *instance) open(cfg Config) error {
 	if err != nil {
 		return err
 	}
-	in.state = &state[0].HostState
+	in.state, in.roomIDs = &state[0].HostState, state[0].RoomIDs[:]
+	in.referee = sync.OnceValues(func() (*program.Referee, error) { return program.LoadReferee(&in.Resources, &in.Maps) })
 	in.Defer(func() { bpf.Unshare(state) })
 	if fresh {
 		*in.state = layout.HostState{Format: layout.Format, Host: cfg.Host, Token: id.Token(rand.Uint64() | 1)}
@@ -123,7 +130,7 @@ func (in *instance) open(cfg Config) error {
 		return err
 	}
 	in.Defer(in.tables.Close)
-	if in.rooms.outerMap, slots, err = in.openOuterMap(in.Rooms, roomSpec, state[0].RoomIDs[:]); err != nil {
+	if in.rooms.outerMap, slots, err = in.openOuterMap(in.Rooms, roomSpec, in.roomIDs); err != nil {
 		return err
 	}
 	if in.program, err = in.Load("palisade", bpf.DualLicence, program.Assemble(&in.Maps)); err != nil {

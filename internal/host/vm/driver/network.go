@@ -2,16 +2,16 @@ package driver
 
 import (
 	"net"
-	"net/netip"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 )
 
-// Gateway is every VM's next hop. It is no address of the host's.
-var Gateway = netip.AddrFrom4([4]byte{169, 254, 1, 1})
+// Gateway is every VM's next hop, and its resolver. It is no address of the host's.
+var Gateway = names.Server.IP()
 
 // GatewayMAC is the address of the host's end of every port.
 var GatewayMAC = net.HardwareAddr{0xfe, 0x70, 0x61, 0x6c, 0x69, 0x01}

@@ -38,11 +38,10 @@ type dhcpServer struct {
 	wire *namespace.Wire
 	mac  net.HardwareAddr
 	addr policy.Addr
-	dns  []net.IP
 	mtu  int
 }
 
-func listenDHCP(n driver.Network, vmID id.VM, addr policy.Addr, dns []net.IP) (*dhcpServer, error) {
+func listenDHCP(n driver.Network, vmID id.VM, addr policy.Addr) (*dhcpServer, error) {
 	var wire *namespace.Wire
 	err := n.AtPort(vmID, func(name string) (err error) {
 		wire, err = namespace.Tap(name, toDHCPServer...)
@@ -52,7 +51,7 @@ func listenDHCP(n driver.Network, vmID id.VM, addr policy.Addr, dns []net.IP) (*
 		return nil, err
 	}
 	mac := vmID.MAC()
-	return &dhcpServer{wire: wire, mac: mac[:], addr: addr, dns: dns, mtu: n.MTU()}, nil
+	return &dhcpServer{wire: wire, mac: mac[:], addr: addr, mtu: n.MTU()}, nil
 }
 
 // serve returns when ctx ends.
@@ -107,7 +106,7 @@ func (s *dhcpServer) answer(b []byte) []byte {
 // in its subnet and sends everything to the gateway.
 func (s *dhcpServer) lease(kind dhcpv4.MessageType, addr, gateway net.IP) []dhcpv4.Modifier {
 	single := net.CIDRMask(32, 32)
-	fields := []dhcpv4.Modifier{
+	return []dhcpv4.Modifier{
 		dhcpv4.WithMessageType(kind),
 		dhcpv4.WithYourIP(addr),
 		dhcpv4.WithNetmask(single),
@@ -118,9 +117,7 @@ func (s *dhcpServer) lease(kind dhcpv4.MessageType, addr, gateway net.IP) []dhcp
 			&dhcpv4.Route{Dest: &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}, Router: gateway},
 		)),
 		dhcpv4.WithGeneric(dhcpv4.OptionInterfaceMTU, binary.BigEndian.AppendUint16(nil, uint16(s.mtu))),
+		// It is the only resolver, since a guest that also knew the operator's might take their word that its tenant's names do not exist.
+		dhcpv4.WithDNS(gateway),
 	}
-	if len(s.dns) > 0 {
-		fields = append(fields, dhcpv4.WithDNS(s.dns...))
-	}
-	return fields
 }

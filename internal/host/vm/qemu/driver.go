@@ -12,7 +12,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -39,9 +38,7 @@ const (
 // Config describes a host. The driver needs root.
 type Config struct {
 	// Dir is the place of the host's store.
-	Dir string
-	// DNS lists the resolvers that DHCP names.
-	DNS     []net.IP
+	Dir     string
 	Network driver.Network
 	// DiskAddr, unless it is the zero value, is where the host serves its disks, with its Credentials.
 	DiskAddr    netip.AddrPort
@@ -76,9 +73,6 @@ var (
 func Open(cfg Config) (*Driver, error) {
 	if runtime.GOARCH != "amd64" {
 		return nil, errors.New("QEMU guests need an amd64 host")
-	}
-	if i := slices.IndexFunc(cfg.DNS, func(ip net.IP) bool { return ip.To4() == nil }); i >= 0 {
-		return nil, fmt.Errorf("guests have only IPv4, so they cannot use the resolver %s", cfg.DNS[i])
 	}
 	if err := findTools(); err != nil {
 		return nil, fmt.Errorf("%w (on Debian, install qemu-system-x86 and qemu-utils)", err)

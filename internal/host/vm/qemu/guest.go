@@ -194,7 +194,7 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 
 // serveDHCP answers the guest until it ends or the driver closes. It fails if the guest has lost its tap.
 func (g *guest) serveDHCP() error {
-	dhcp, err := listenDHCP(g.driver.cfg.Network, g.id, g.record.Load().Addr, g.driver.cfg.DNS)
+	dhcp, err := listenDHCP(g.driver.cfg.Network, g.id, g.record.Load().Addr)
 	if err != nil {
 		return err
 	}

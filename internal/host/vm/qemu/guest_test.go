@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -69,7 +68,7 @@ func hostIn(t *testing.T, dir string) *host {
 	_, err := store.Create(dir)
 	must(t, err)
 	h := &host{t: t}
-	h.open(Config{Dir: dir, Network: hosttest.New(t).Network, DNS: []net.IP{net.IPv4(192, 0, 2, 53)}, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	h.open(Config{Dir: dir, Network: hosttest.New(t).Network, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
 	t.Cleanup(func() {
 		for _, s := range h.List() {
 			must(t, h.Destroy(context.Background(), s.ID))
@@ -149,7 +148,7 @@ func TestAGuestsLife(t *testing.T) {
 	text := h.awaitConsole(spec.ID, "user data runs")
 	t.Logf("booted in %v", time.Since(started))
 	for _, want := range []string{
-		"address " + spec.Addr.String() + "/32 mtu 1450 dns [192.0.2.53]", "boot 1 is up",
+		"address " + spec.Addr.String() + "/32 mtu 1450 dns [169.254.1.1]", "boot 1 is up",
 		`{"instance-id":"vm-0000000011","local-hostname":"web-1","public-keys":["ssh-ed25519 AAAA \"me\": x"]}`,
 	} {
 		if !strings.Contains(text, want) {

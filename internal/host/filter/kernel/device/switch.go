@@ -34,8 +34,9 @@ const (
 
 // What is pinned in a host's folder under namespace.Pins.
 const (
-	SwitchFile = "switch"
-	MapsDir    = "maps"
+	SwitchFile   = "switch"
+	MapsDir      = "maps"
+	resolverFile = "resolver"
 )
 
 // Switch is a network namespace that has the ports and the tunnel, and no address and no route.
@@ -46,6 +47,8 @@ type Switch struct {
 	HostNet, Net *namespace.Net
 	Host, Inside *netlink.Handle
 	Rules        *Rules
+	// Resolver is nil until OpenResolver.
+	Resolver *namespace.Net
 	// Changed is signalled after anyone has changed the networking of the host or the switch.
 	Changed       <-chan struct{}
 	subscriptions []io.Closer
@@ -125,7 +128,7 @@ func (s *Switch) Close() {
 			h.Close()
 		}
 	}
-	for _, n := range []*namespace.Net{s.HostNet, s.Net} {
+	for _, n := range []*namespace.Net{s.HostNet, s.Net, s.Resolver} {
 		if n != nil {
 			n.Close()
 		}
@@ -224,7 +227,7 @@ func (s *Switch) Pin() error { return s.Net.Pin(filepath.Join(s.Dir, SwitchFile)
 // Connect puts the program on all of the switch's devices but the ports.
 func (s *Switch) Connect(d Shared, program *bpf.Loaded, mtu int) error {
 	return errors.Join(Attach(s.Inside, d.Tunnel, Arriving(program)), s.openPlainWay(program), s.Fit(mtu),
-		Attach(s.Inside, d.Outside, Arriving(program)))
+		Attach(s.Inside, d.Outside, Arriving(program)), s.connectResolver(program))
 }
 
 // Works reports whether the tunnel, the plain way and the way to the outside are there, and have their programs and rules.
@@ -253,7 +256,9 @@ func Remove() error {
 	if err != nil {
 		return err
 	}
-	_ = unix.Unmount(filepath.Join(dir, MapsDir), unix.MNT_DETACH) // There may be none.
+	for _, pin := range []string{MapsDir, resolverFile} {
+		_ = unix.Unmount(filepath.Join(dir, pin), unix.MNT_DETACH) // There may be none.
+	}
 	if inside, missing := namespace.Pinned(filepath.Join(dir, SwitchFile)); missing == nil {
 		defer inside.Close()
 		err = errors.Join(inside.Do(func() error { return namespace.DeleteDevices(func(name string) bool { return name != "lo" }) }),

@@ -43,6 +43,8 @@ type RoomHeader struct {
 	MappedUntil uint64
 	// Detachments counts the times that the VM's flows under a floating address were ended. A record of such a flow lives only while it has this count.
 	Detachments uint64
+	// QueriedUntil is as PaidAt, for the packets that it has sent to its resolver.
+	QueriedUntil uint64
 }
 
 const DropReasons = 32

@@ -154,12 +154,12 @@ func (p *program) wasMasqueraded() bpf.Cond {
 }
 
 // overspends holds if an account is paid up further ahead than it may be. Otherwise it is charged.
-func (g *gateProgram) overspends(paidUntil *uint64, ahead, price any) bpf.Cond {
-	over := g.Var(1)
-	g.SetIf(lt(paidUntil, &g.now), paidUntil, &g.now)
-	g.If(lt(paidUntil, add(&g.now, ahead)), func() {
-		g.Atomic(asm.AddAtomic, paidUntil, price)
-		g.Set(over, 0)
+func (p *program) overspends(paidUntil *uint64, ahead, price any) bpf.Cond {
+	over := p.Var(1)
+	p.SetIf(lt(paidUntil, &p.now), paidUntil, &p.now)
+	p.If(lt(paidUntil, add(&p.now, ahead)), func() {
+		p.Atomic(asm.AddAtomic, paidUntil, price)
+		p.Set(over, 0)
 	})
 	return ne(over, 0)
 }

@@ -92,10 +92,12 @@ func Assemble(m *layout.Maps) asm.Instructions {
 		try := func(reason any) { p.If(ne(reason, 0), func() { p.Return(p.drop(reason)) }) }
 
 		p.begin()
+		p.If(eq(&p.skb.device, layout.NamesDevice), func() { p.Return(p.fromResolver()) })
 		p.SetIf(all(p.fromTunnel(), eq(&p.eth.from.mark, packet.MarkRelayed)), &p.relayed, 1)
 		p.If(p.isARP(), func() { p.Return(p.answerARP()) })
 		p.finishFirst()
 		try(p.arrive())
+		p.If(p.isQuery(), func() { p.Return(p.toResolver()) })
 		p.If(all(eq(&p.from.vm, 0), not(p.isLocal(&p.to))), func() { p.Return(p.send(p.address())) }) // The VM's other host judges it.
 		p.If(p.isFragment(), func() {
 			try(p.sequence())

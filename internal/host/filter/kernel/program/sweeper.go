@@ -50,13 +50,17 @@ func (s *Sweeper) DropFlows(slot uint32, vm id.VM) error {
 // DropRest removes a port's entry if its rest is over. Only a program can take the port's lock.
 func (s *Sweeper) DropRest(k layout.MappingKey) error { return runWith(s, s.unrest, k) }
 
-// runWith gives a program its argument as a frame's payload.
-func runWith[T any](s *Sweeper, sweep *bpf.Loaded, arg T) error {
+// run gives a program its argument as a frame's payload. scratch guards the program's scratch area.
+func run[T any](scratch *sync.Mutex, program *bpf.Loaded, arg T) (uint32, error) {
 	frame := make([]byte, EthLen+IPLen)
 	copy(frame[EthLen:], unsafe.Slice(bpf.As[byte](&arg), unsafe.Sizeof(arg)))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	verdict, err := sweep.Run(&ebpf.RunOptions{Data: frame})
+	scratch.Lock()
+	defer scratch.Unlock()
+	return program.Run(&ebpf.RunOptions{Data: frame})
+}
+
+func runWith[T any](s *Sweeper, sweep *bpf.Loaded, arg T) error {
+	verdict, err := run(&s.mu, sweep, arg)
 	if err == nil && verdict != Pass {
 		return errors.New("a sweep of a VM's flows was cut short")
 	}

@@ -32,7 +32,7 @@ func assembleSweep(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps, body 
 // assembleUnmap removes the mappings of sweepStep places, from its argument on.
 func assembleUnmap(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 	return assembleSweep(scratch, m, nat, func(g *gateProgram) {
-		first := argument[uint32](g)
+		first := argument[uint32](g.program)
 		g.Loop(sweepStep, func(i *uint64) {
 			g.Set(&g.at.Place, add(first, i))
 			bpf.IfFound(g.Builder, g.nat.Places, &g.at, func(*layout.MappingKey) {
@@ -49,7 +49,7 @@ func assembleUnmap(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.I
 // assembleUnrest removes the entry of a MappingKey if its rest is over.
 func assembleUnrest(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 	return assembleSweep(scratch, m, nat, func(g *gateProgram) {
-		k := argument[layout.MappingKey](g)
+		k := argument[layout.MappingKey](g.program)
 		g.locked(portLock(k), func() {
 			bpf.IfFound(g.Builder, g.nat.Resting, k, func(m *layout.Mapping) { g.If(not(g.holdsPort(m)), func() { g.endRest(k) }) })
 		})
@@ -59,14 +59,14 @@ func assembleUnrest(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.
 // assembleUnfloat ends the floating flows of the VM that a roomRef names.
 func assembleUnfloat(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 	return assembleSweep(scratch, m, nat, func(g *gateProgram) {
-		r := argument[roomRef](g)
+		r := argument[roomRef](g.program)
 		header := pageOf[layout.RoomHeader](g.program, &r.Slot, 0)
 		g.If(eq(&header.VM, &r.VM), func() { g.Atomic(asm.AddAtomic, &header.Detachments, 1) })
 	})
 }
 
-func argument[T any](g *gateProgram) *T {
-	arg := bpf.New[T](g.Builder)
-	g.do(asm.FnSkbLoadBytes, bpf.Packet, EthLen, bpf.Address(arg), bpf.SizeOf[T]())
+func argument[T any](p *program) *T {
+	arg := bpf.New[T](p.Builder)
+	p.do(asm.FnSkbLoadBytes, bpf.Packet, EthLen, bpf.Address(arg), bpf.SizeOf[T]())
 	return arg
 }

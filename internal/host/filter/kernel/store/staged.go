@@ -63,7 +63,7 @@ func listsOf(ops []byte) ruleLists {
 	var d policy.Decoder
 	for d.Reset(ops); d.Next(); {
 		op := &d.Op
-		if op.Kind == policy.PutVM || op.Kind == policy.DeleteVM {
+		if op.Kind == policy.PutVM || op.Kind == policy.DeleteVM || op.Kind == policy.Renamed {
 			continue
 		}
 		k := treeOf(op)

@@ -1,0 +1,79 @@
+// Package names says which addresses a tenant's names stand for on one host. It does no I/O and reads no clock.
+//
+// A host is sent no names. It asks a controller which VM or group has a name when that is first used, and keeps the id.
+// The addresses come from its own filter, at each query. An address passes to another VM only once this host has dropped
+// its binding or lost its lease, so no answer has one that has passed on, however old the id is.
+package names
+
+import (
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Server is the address at which every VM finds its host's resolver.
+const Server policy.Addr = 169<<24 | 254<<16 | 1<<8 | 1
+
+// Zone holds the names of VMs, and groupZone those of groups.
+const Zone, groupZone = "internal.", "group." + Zone
+
+// Name is that of a VM or a group, or its id, in lower case. The zones themselves have no Text.
+type Name struct {
+	Text  string `cbor:"1,keyasint"`
+	Group bool   `cbor:"2,keyasint,omitempty"`
+}
+
+// Parse reads a domain that ends with its dot, and reports whether it lies in Zone.
+// All of groupZone is the groups', so no VM can pass for a group by its choice of name.
+func Parse(domain string) (Name, bool) {
+	domain = "." + strings.ToLower(domain)
+	for _, zone := range []string{groupZone, Zone} {
+		if text, within := strings.CutSuffix(domain, "."+zone); within {
+			return Name{strings.TrimPrefix(text, "."), zone == groupZone}, true
+		}
+	}
+	return Name{}, false
+}
+
+// MayBeOperators reports whether the name, if no VM has it, may lie in a zone of the operator's, such as corp.internal.
+func (n Name) MayBeOperators() bool { return !n.Group && strings.Contains(n.Text, ".") }
+
+func (n Name) isID() bool {
+	_, ofVM := id.ParseVM(n.Text)
+	_, ofGroup := id.ParseGroup(n.Text)
+	return n.Group && ofGroup || !n.Group && ofVM
+}
+
+// Target is what has a name: a VM with its address, a group, or nothing.
+type Target struct {
+	VM    id.VM       `cbor:"1,keyasint,omitempty"`
+	Addr  policy.Addr `cbor:"2,keyasint,omitempty"`
+	Group id.Group    `cbor:"3,keyasint,omitempty"`
+}
+
+// renamable is as much of a target as a policy.Renamed has.
+func (t Target) renamable() Target { return Target{Addr: t.Addr, Group: t.Group} }
+
+// Directory is the newest version of the tenants that a filter holds. Any goroutine may call it.
+type Directory interface {
+	// VMAt gives the VM that has the address, whose ID is zero if none has. It reports false unless the host has a lease, and the tenant.
+	VMAt(id.Tenant, policy.Addr) (policy.VM, bool)
+	// Members gives the addresses of a group's VMs, and how many of the tenant's it has looked at.
+	Members(id.Tenant, id.Group) (members []policy.Addr, visited int)
+}
+
+// Question is a host's to a controller, which answers from a version of that epoch no older than Head.
+type Question struct {
+	Tenant id.Tenant  `cbor:"1,keyasint"`
+	Name   Name       `cbor:"2,keyasint"`
+	Epoch  id.Epoch   `cbor:"3,keyasint"`
+	Head   id.Version `cbor:"4,keyasint"`
+}
+
+// Answer is the controller's.
+type Answer struct {
+	Target Target `cbor:"1,keyasint"`
+	// Hosts is how many hold the tenant, and so share its rate of questions.
+	Hosts int `cbor:"2,keyasint"`
+}

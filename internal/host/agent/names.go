@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palisade-cloud/palisade/internal/core/names"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// NameServer answers the DNS queries of a host's VMs.
+type NameServer interface {
+	// Follow is names.Book.Follow.
+	Follow(*policy.Update)
+	// Serve returns when its context ends. ask fills in the question's epoch and head.
+	Serve(ctx context.Context, ask func(context.Context, names.Question) (names.Answer, error))
+}
+
+func (d *daemon) followNames() func(*policy.Update) {
+	if d.Names == nil {
+		return nil
+	}
+	return d.Names.Follow
+}
+
+func (d *daemon) serveNames() {
+	if d.Names == nil {
+		return
+	}
+	// No update may come for long, and the saved names may be of an earlier epoch than the filter's.
+	d.do(func(time.Time) { d.Names.Follow(&policy.Update{Epoch: d.core.epoch}) })
+	d.transfers.Go(func() { d.Names.Serve(d.transfers.ctx, nameClient{d, semaphore.NewWeighted(nameConns)}.ask) })
+}
+
+// nameConns is how many questions are put at once. It is as many connections as the HTTP client keeps, so a burst costs the controllers no more handshakes than that.
+const nameConns = http.DefaultMaxIdleConnsPerHost
+
+type nameClient struct {
+	*daemon
+	turns *semaphore.Weighted
+}
+
+// ask tries the replica that serves the host, and then one other, within the time that a guest's resolver waits.
+func (c nameClient) ask(ctx context.Context, q names.Question) (names.Answer, error) {
+	answer, err := c.askNth(ctx, 0, q)
+	if err != nil {
+		return c.askNth(ctx, 1, q)
+	}
+	return answer, nil
+}
+
+func (c nameClient) askNth(ctx context.Context, n int, q names.Question) (answer names.Answer, err error) {
+	const patience = 1500 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := c.turns.Acquire(ctx, 1); err != nil {
+		return answer, err
+	}
+	defer c.turns.Release(1)
+	var replica policy.Endpoint
+	c.do(func(time.Time) { q.Epoch, q.Head, replica = c.core.epoch, c.core.head, c.core.nthReplica(n) })
+	err = c.post(ctx, replica, wire.NamePath, q, &answer)
+	return answer, err
+}

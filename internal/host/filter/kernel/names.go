@@ -1,0 +1,115 @@
+package kernel
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/names"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
+)
+
+var _ filter.Names = (*Filter)(nil)
+
+// roomy makes a socket that holds the whole bursts of several VMs.
+var roomy = net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) (err error) {
+	const size = 8 << 20
+	failed := c.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, size) })
+	return errors.Join(failed, err)
+}}
+
+// ListenForQueries opens the sockets that VMs reach at names.Server.
+func (f *Filter) ListenForQueries() (udp net.PacketConn, tcp net.Listener, err error) {
+	at := policy.Endpoint{Addr: names.Server, Port: policy.DNSPort}.String()
+	f.view(func(in *instance) { _, err = in.referee() })
+	if err != nil {
+		return nil, nil, err
+	}
+	err = f.wire(func() error {
+		if err := f.net.OpenResolver(f.instance.program); err != nil {
+			return err
+		}
+		return f.net.Resolver.Do(func() (err error) {
+			if udp, err = roomy.ListenPacket(context.Background(), "udp4", at); err != nil {
+				return err
+			}
+			if tcp, err = net.Listen("tcp4", at); err != nil {
+				return errors.Join(err, udp.Close())
+			}
+			return nil
+		})
+	})
+	return udp, tcp, err
+}
+
+// asker spares each query the reading of its room's header.
+type asker struct {
+	mapID uint32
+	layout.Identity
+}
+
+// Asker gives the VM that those sockets see at an address, or zeros if it has gone.
+func (f *Filter) Asker(alias policy.Addr) (t id.Tenant, v id.VM) {
+	f.view(func(in *instance) {
+		slot := uint32(alias) % layout.MaxRooms
+		known, _ := in.askers.Load(slot)
+		a, _ := known.(asker)
+		if mapID := atomic.LoadUint32(&in.roomIDs[slot]); a.mapID != mapID {
+			header, err := in.rooms.header(slot)
+			if err != nil || atomic.LoadUint32(&in.roomIDs[slot]) != mapID {
+				return
+			}
+			a = asker{mapID, header.Identity}
+			in.askers.Store(slot, a)
+		}
+		if layout.Alias(slot, a.mapID) == alias {
+			t, v = a.Tenant, a.VM
+		}
+	})
+	return t, v
+}
+
+// VMAt implements names.Directory. It reads the lease before the policy, as the program does.
+func (f *Filter) VMAt(t id.Tenant, a policy.Addr) (v policy.VM, serves bool) {
+	f.view(func(in *instance) {
+		if uint64(boottime.Now().UnixNano())+in.state.Skew < atomic.LoadUint64(&in.state.Lease) {
+			v, serves = in.tables.VMAt(t, a)
+		}
+	})
+	return v, serves
+}
+
+// Members implements names.Directory.
+func (f *Filter) Members(t id.Tenant, g id.Group) (members []policy.Addr, visited int) {
+	f.view(func(in *instance) { members, visited = in.tables.Members(t, g) })
+	return members, visited
+}
+
+// MayQuery implements filter.Names.
+func (f *Filter) MayQuery(v id.VM, resolver policy.Addr, proto policy.Proto) packet.Reason {
+	reason := packet.NotRunning
+	f.view(func(in *instance) {
+		if referee, err := in.referee(); err == nil {
+			reason = referee.Judge(program.Query{VM: v, Resolver: resolver, Proto: uint32(proto)})
+		}
+	})
+	return reason
+}
+
+// view does nothing while the filter has no instance.
+func (f *Filter) view(read func(*instance)) {
+	_ = f.withInstance(func(in *instance) error { // Each caller's zero result says so.
+		read(in)
+		return nil
+	})
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"io"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/names"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/lab/check"
+)
+
+// TrueNames is checked by looking inside.
+const TrueNames check.Promise = "A name gives only its own addresses"
+
+// The paths that runs with names must take.
+const (
+	NameFromBook Path = "a name was answered with no controller"
+	NameInDoubt  Path = "a name in doubt was answered"
+)
+
+// naming has each machine's book.
+type naming struct {
+	books map[*machine]*names.Book
+	// changed is the version that last gave each VM a name.
+	changed map[id.VM]id.Version
+}
+
+// RunNames is Run with VMs that trade a few names, and ask for them and for their groups'.
+func RunNames(seed uint64, trace io.Writer) Outcome {
+	w := newWorld(seed, trace)
+	w.voters, w.fleet = pick(w.schedule, 1, 3), 2+w.rng.IntN(6)
+	w.names = &naming{map[*machine]*names.Book{}, map[id.VM]id.Version{}}
+	return w.play(func() {
+		w.every(func() time.Duration { return w.between(0, 10*time.Millisecond) }, func() bool {
+			w.query()
+			if w.chance(0.02) && !w.healing {
+				w.rename(pick(w.schedule, w.tenants...))
+			}
+			return !w.healing
+		})
+		w.storm()
+	})
+}
+
+var tradedNames = []string{"db", "web"}
+
+// rename gives a VM one of the traded names, and its last holder another.
+func (w *world) rename(t *tenant) {
+	vms, name := w.vmsOf(t.id), pick(w.schedule, tradedNames...)
+	if len(vms) == 0 || len(w.truth.waiting) >= maxWaiting {
+		return
+	}
+	var edits []state.Edit
+	if last := w.truth.VM(t.id, state.VMRef{Name: name}); last != nil {
+		edits = append(edits, state.Edit{UpdateVM: &state.UpdateVM{VM: state.VMRef{ID: last.ID}, Name: new("was-" + last.ID.String())}})
+	}
+	edits = append(edits, state.Edit{UpdateVM: &state.UpdateVM{VM: state.VMRef{ID: pick(w.schedule, vms...).ID}, Name: &name}})
+	w.send(t, draft{edits: edits, then: func() {
+		for _, e := range edits {
+			w.names.changed[e.UpdateVM.VM.ID] = w.truth.Ledger().Version()
+		}
+	}})
+}
+
+// directoryOf follows a machine from one life of its filter to the next.
+type directoryOf struct{ m *machine }
+
+func (d directoryOf) VMAt(t id.Tenant, a policy.Addr) (policy.VM, bool) { return d.m.filter.VMAt(t, a) }
+func (d directoryOf) Members(t id.Tenant, g id.Group) ([]policy.Addr, int) {
+	return d.m.filter.Members(t, g)
+}
+
+// newBook is an agent's start, with what the last one saved.
+func (m *machine) newBook() *names.Book {
+	book := names.NewBook(directoryOf{m}, m.fork())
+	if last := m.w.names.books[m]; last != nil {
+		book.Restore(last.Save())
+	}
+	m.w.names.books[m] = book
+	return book
+}
+
+// query has a VM ask for a name. If its host is not sure, that asks the log, and the answer takes its time.
+func (w *world) query() {
+	m := pick(w.schedule, w.machines...)
+	if len(m.guests) == 0 || m.agent == nil || m.filter == nil {
+		return
+	}
+	g := pick(w.schedule, m.guests...)
+	t, book, now := g.Tenant, w.names.books[m], time.Duration(w.now)
+	if bound, _ := m.filter.VMAt(t, g.Addr); bound.ID != g.ID || !bound.On(m.host.id) {
+		return // The filter drops such a VM's query.
+	}
+	name := pick(w.schedule, names.Name{Text: pick(w.schedule, tradedNames...)}, names.Name{Text: "a", Group: true})
+	found := book.Resolve(now, t, name, names.MostMembers)
+	for _, a := range found.Addrs {
+		m.checkAnswer(t, name, a, found.Sure)
+	}
+	if found.Sure || w.chance(0.7) {
+		return
+	}
+	ticket, _ := book.BeginAsking(now, t) // A refused one is of no page.
+	answer := names.Answer{Target: w.truth.LookUpName(t, name)}
+	w.after(w.spread(time.Millisecond, time.Second), func() { book.Learn(ticket, name, answer) })
+}
+
+// checkAnswer holds an address to the log. A restore's hold and a wild clock void the promise, as they do Clean reuse.
+func (m *machine) checkAnswer(t id.Tenant, name names.Name, a policy.Addr, sure bool) {
+	w := m.w
+	w.saw(map[bool]Path{true: NameFromBook, false: NameInDoubt}[sure])
+	holder := w.truth.Holder(a)
+	if holder == nil || w.truth.Ledger().Held() || m.wildUntil > w.now {
+		return
+	}
+	renamed, hadAName := w.names.changed[holder.ID]
+	switch bound, _ := m.filter.VMAt(t, a); {
+	case holder.Tenant != t, name.Group && bound.ID != holder.ID, !name.Group && !hadAName:
+		w.reportOnce(TrueNames, "%s gives %s for %v, which has passed to %s", m.name, a, name, holder.ID)
+	case sure && !name.Group && holder.Name != name.Text && w.truth.EnforcedUpTo(t) >= renamed:
+		w.reportOnce(TrueNames, "%s gives %s for %v, though its rename at version %d is confirmed", m.name, a, name, renamed)
+	}
+}
