@@ -50,9 +50,10 @@ var promises = []string{oneFirewall, theWall, cleanReuse, floats, quarantines, s
 var needFaults = []string{outageProof, neverQueue, backlogTaken, boundedWait, bystanders, keepsLease, fairShare, overloadRefused, refusalsHold}
 
 const (
-	oneWait, massWait = 5500 * time.Millisecond, 36 * time.Second // guarantees.md
-	healing           = 5 * time.Second                           // lab.md: a host is healthy this long after its fault, given a quorum
-	afterOutage       = 10 * time.Second                          // reference.md: no revocation gets a 429
+	oneWait, massWait = 5250 * time.Millisecond, 35250 * time.Millisecond // guarantees.md
+	deafWait          = 5500 * time.Millisecond                           // guarantees.md
+	healing           = 5 * time.Second                                   // lab.md: a host is healthy this long after its fault, given a quorum
+	afterOutage       = 10 * time.Second                                  // reference.md: no revocation gets a 429
 	// The manual gives no figure for the next three.
 	electing = 3 * time.Second        // for a majority that is up to become a quorum
 	slack    = 250 * time.Millisecond // for commits and messages, on top of any promised time

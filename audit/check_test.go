@@ -246,8 +246,8 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 			r.Faults[0].Outage = true
 			r.drop(request, web, db, 2, 27*second)
 		}, []string{outageProof}},
-		"revocation at the bound":       {func(r *record) { r.Changes[4].Confirmed += 250 * ms }, nil},
-		"slow revocation":               {func(r *record) { r.Changes[4].Confirmed += 251 * ms }, []string{boundedWait}},
+		"revocation at the bound":       {func(*record) {}, nil},
+		"slow revocation":               {func(r *record) { r.Changes[4].Confirmed += ms }, []string{boundedWait}},
 		"host that died long before":    {func(r *record) { r.Faults[0].Start, r.Faults[0].Begun = 12*second, 12*second }, []string{bystanders}},
 		"host that the tenant has left": {func(r *record) { r.add(fault{Hosts: []string{"host1"}}); r.revoke(51*second, 51300*ms) }, []string{bystanders}},
 		"on a machine that stalls": {func(r *record) {
@@ -260,7 +260,7 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 		"grant behind three fitful hosts": {func(r *record) {
 			r.Faults[0].Hosts, r.Faults[0].Silent, r.Changes[5].Confirmed = r.Hosts, false, 32*second
 		}, nil},
-		"grant behind a fitful host":             {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 31*second }, nil},
+		"grant behind a fitful host":             {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 30500*ms }, nil},
 		"grant behind a third barrier":           {func(r *record) { r.Faults[0].Silent, r.Changes[5].Confirmed = false, 32*second }, []string{boundedWait}},
 		"load over a lossy link":                 {func(r *record) { r.Lossy, r.Changes[7].Confirmed = []span{{0, forever}}, 42*second }, []string{prompt}},
 		"revocation over it":                     {func(r *record) { r.Lossy = []span{{0, forever}}; r.revoke(51*second, 51300*ms) }, []string{prompt}},
@@ -269,15 +269,15 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 		"slow leader that keeps its office":      {func(r *record) { r.add(fault{Controllers: true, Leader: true}); r.revoke(51*second, 51300*ms) }, []string{prompt}},
 		"revocation that a quarantine made void": {revokedUnder(client.QuarantineTarget{WholeTenant: true}), nil},
 		"revocation beside a VM's quarantine":    {revokedUnder(client.QuarantineTarget{VM: "web"}), []string{boundedWait}},
-		"grant that meets a later fault":         {grantAcrossAnOutage(72250 * ms), nil},
-		"and waits longer still":                 {grantAcrossAnOutage(72251 * ms), []string{boundedWait}},
+		"grant that meets a later fault":         {grantAcrossAnOutage(71750 * ms), nil},
+		"and waits longer still":                 {grantAcrossAnOutage(71751 * ms), []string{boundedWait}},
 		"answer to a datagram that nobody saw":   {unseen, []string{oneFirewall}},
 		"host back within two seconds":           {lateRevocation(61*second, 63*second), nil},
 		"host slow to reconnect":                 {lateRevocation(61*second, 63300*ms), []string{boundedWait, neverQueue}},
 		"slow quorum is no excuse":               {lateRevocation(65*second, 65300*ms), []string{boundedWait, neverQueue}},
 		"no quorum in time":                      {func(r *record) { r.powerCut(66 * second) }, []string{recovers}},
-		"one wait under a new leader":            {newLeader(true, 66750*ms), nil},
-		"more than one":                          {newLeader(true, 66751*ms), []string{boundedWait}},
+		"one wait under a new leader":            {newLeader(true, 66500*ms), nil},
+		"more than one":                          {newLeader(true, 66501*ms), []string{boundedWait}},
 		"new leader and no host to wait for":     {newLeader(false, 63251*ms), []string{boundedWait}},
 		"packet of a VM in quarantine":           {quarantined(client.QuarantineTarget{VM: "web"}, 51*second), []string{quarantines}},
 		"packet of a tenant in quarantine":       {quarantined(client.QuarantineTarget{WholeTenant: true}, 51*second), []string{quarantines}},

@@ -139,6 +139,9 @@ func (c *checker) bound(from, to instant, holders ...*fault) instant {
 	if len(late) > 2 && 20*len(late) > len(c.Hosts) && slices.ContainsFunc(holders, (*fault).showsLife) {
 		return massWait
 	}
+	if slices.ContainsFunc(holders, func(f *fault) bool { return f.Deaf }) {
+		return deafWait
+	}
 	return oneWait
 }
 

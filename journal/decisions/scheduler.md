@@ -1,6 +1,7 @@
 # One scheduler in place of five throttles
 
 [docs/admission.md](../../docs/admission.md) has the design. This page supersedes the admission of [fair-queue.md](fair-queue.md), [host-lag.md](host-lag.md) and [bug-tenant-swamps-slow-host.md](../bugs/overload/tenant-swamps-slow-host.md).
+[Faults and floods](scheduler-under-faults.md) supersedes what it says of savings, of the usual time, and of a host that is eight times too slow.
 
 ## The problem
 

@@ -23,11 +23,27 @@ A lower limit would starve a host whose cost is for each update and not for each
 In the simulation, a host that is silent while it works keeps its lease and its session under floods of five and eight times what it can apply. Before, five times fenced it, even with admission's window.
 A change of 512 KB over a link that needs 8 s for it costs only its own tenant.
 
+## A shed tenant's grants
+
+A grant cannot be true, bounded in time and harmless to the host's other tenants all at once.
+
+| option | outcome |
+| --- | --- |
+| Wait for a lease's time, as for a tenant that is new to the host | The answer is wrong after that, since these VMs run. A mutant keeps it. |
+| Fence the host if the load takes too long | Not built. One tenant would darken the others, which is what shedding is there to prevent. |
+| Confirm, and name the host in the answer | Not built. Each shed would have to be logged before the confirmation, and a program that reads only the stage would still be misled. |
+| **Wait for the load** | Chosen. Only the tenant that caused it waits, and only its grants. A host that dies meanwhile is waited out as usual. |
+
+The filter's memo says that some tenant is shed, or a restarted agent would take it for a new one. `explain` had the same wrong answer, and now reads the host's logged fault.
+
+The checker sees sheds in the filter's updates. On 12 hosts with one slowed by 800 ms, a load ended 0.6 s after the fault, and those drops counted against a host that had never lost its lease. It now has the 5 s that a dark host has.
+
 ## Wrong guesses
 
 - **That the replica should name the oldest version owed.** A host that creeps forward is past it by the time it hears, and was fenced. It names the newest that is 2.5 s old.
 - **That a tenant which is behind for long is the cause.** On the real programs, a slow host shed six small tenants with the flooding one, since the partial updates had left them out too. A tenant is now shed only if its own changes are cut by the stride, or are over 56 KB and will not arrive in time. A host that is only late is fenced, as before.
-- **That a shed tenant is loading like any other.** Its grants then waited 3 s for the shed and 5 s more for the load. They no longer wait for that host.
+- **That a shed tenant's grants need not wait for that host,** as they do not for a dark one. They were then called enforced while a host with a lease, whose VMs showed as running, dropped their packets.
+- **That a host need be told only once the leader is ready to fence.** A new leader is that 4 s after its election, and fences at the same moment, so a host that asks once a second often heard too late. One of 3,000 seeds with many slow pulls showed it, once such a host counted as healthy. It is now told 1.5 s before.
 - **That one stride for each update was enough.** Five updates were queued, and each took its stride. A tenant that is already behind takes its strides only from pulls.
 - **That the host should load again at once.** The snapshot then held the old rules and the change, four times the size. The host waits 100 ms for the floor to move, and the shared snapshot is built again once it has.
 

@@ -78,8 +78,8 @@ func TestOnlyAStallBeforeAFaultCarriesAChangeIntoIt(t *testing.T) {
 		begin   func(*script)
 		cleared int
 	}{
-		"the leader's": {func(s *script) { s.Outages = []record.Outage{{From: ms(11 * sec), To: ms(11 * sec)}} }, 19500},
-		"a host's":     {func(s *script) { s.fault("kill", 2, 11*sec, 60*sec) }, 16500},
+		"the leader's": {func(s *script) { s.Outages = []record.Outage{{From: ms(11 * sec), To: ms(11 * sec)}} }, 16000},
+		"a host's":     {func(s *script) { s.fault("kill", 2, 11*sec, 60*sec) }, 16250},
 	} {
 		for _, c := range []struct {
 			from, length, over int

@@ -40,6 +40,6 @@ func TestOnlyAGrantMayWaitForAShedTenantsLoad(t *testing.T) {
 			s.change(4*sec, at, edit)
 		}
 	}
-	timed(t, limit("a grant", BoundedWait, 20*sec+5750, during(allow(81))))
-	timed(t, limit("a revocation", BoundedWait, 4*sec+5750, during(revoke(80))))
+	timed(t, limit("a grant", BoundedWait, 20*sec+5500, during(allow(81))))
+	timed(t, limit("a revocation", BoundedWait, 4*sec+5500, during(revoke(80))))
 }

@@ -17,6 +17,9 @@ const catchUp = 2 * time.Second
 // deafRenewals is how long a host that has gone deaf may go on asking for leases.
 const deafRenewals = 2 * time.Second
 
+// deafExtra is how much longer than other silent hosts such a one may hold a barrier.
+const deafExtra = 250 * time.Millisecond
+
 // A hazard is a stretch in which one of a tenant's hosts may fail to acknowledge.
 type hazard struct {
 	record.Span
@@ -194,16 +197,16 @@ func (c *checker) reached(change *record.Change) record.Time {
 
 // cleared is when a barrier must be clear that began between two times.
 func (c *checker) cleared(earliest, latest record.Time, meets inTime, hazards []hazard) record.Time {
-	due := c.afterOutages(latest, meets, c.hosts.oneWait)
 	// An outage keeps the barrier from sound hosts too, which may fail before they have had it.
 	spread := c.afterOutages(latest, meets, func(elected record.Time) record.Time { return elected.Add(catchUp) })
+	due := c.afterBacklogs(latest, meets)
 	for _, z := range hazards {
 		if z.returned || !meets(z.From, spread) || z.To < earliest {
 			continue
 		}
 		since, wait := max(latest, z.From), c.hosts.patientWait
 		if z.silent {
-			wait = c.hosts.oneWait
+			wait = func(t record.Time) record.Time { return c.hosts.oneWait(t).Add(min(z.noticing, deafExtra)) }
 		}
 		noticed := z.From.Add(z.noticing)
 		// One that comes back in time has a new lease, and may fail again.
@@ -221,6 +224,17 @@ func (c *checker) afterOutages(due record.Time, meets inTime, wait func(elected 
 	for _, o := range c.hosts.outages {
 		if meets(o.From, due) {
 			due = max(due, wait(o.To.Add(c.rec.Timing.Election)))
+		}
+	}
+	return due
+}
+
+// afterBacklogs is when a barrier must be clear that meets no faulty host. After each outage the controllers
+// may take as long as it lasted to work off what has piled up, but no longer than one wait.
+func (c *checker) afterBacklogs(due record.Time, meets inTime) record.Time {
+	for _, o := range c.hosts.outages {
+		if meets(o.From, due) {
+			due = max(due, o.To.Add(c.rec.Timing.Election).Add(min(max(o.To.Sub(o.From), catchUp), c.rec.Timing.Wait)))
 		}
 	}
 	return due

@@ -11,7 +11,7 @@ import (
 const sec = 1000
 
 var promised = record.Timing{
-	Lease: 5 * time.Second, Wait: 5500 * time.Millisecond, MassWait: 36 * time.Second, Hosts: 100,
+	Lease: 5 * time.Second, Wait: 5250 * time.Millisecond, MassWait: 35250 * time.Millisecond, Hosts: 100,
 	Election: 3 * time.Second, Slack: 250 * time.Millisecond, Queue: 3 * time.Second,
 }
 
@@ -36,7 +36,7 @@ func limit(name string, broken Promise, last int, play func(s *script, at int)) 
 }
 
 func TestBoundedWait(t *testing.T) {
-	const t0, wait, slack = 100 * sec, 5500, 250
+	const t0, wait, slack = 100 * sec, 5250, 250
 	const end = 1000 * sec
 	revocation := func(s *script, at int) { s.change(t0, at, revoke(80)) }
 	under := func(kind record.FaultKind, host record.Host, from int, change func(*script, int)) func(*script, int) {
@@ -90,11 +90,11 @@ func TestBoundedWait(t *testing.T) {
 			revocation(s, at)
 		})},
 		{"five slow hosts in a hundred", wait, several("slow", revocation, 2, 5, 6, 7, 8)},
-		{"six", 36 * sec, several("slow", revocation, six...)},
+		{"six", 30*sec + wait, several("slow", revocation, six...)},
 		{"six dead ones", wait, several("kill", revocation, six...)},
 		{"six mute ones", wait, several(record.Mute, grantBehind, six...)},
-		{"six deaf ones", wait, several(record.Deaf, revocation, six...)},
-		{"a grant behind those", 2*sec + wait, several(record.Deaf, grantBehind, six...)},
+		{"six deaf ones", wait + 250, several(record.Deaf, revocation, six...)},
+		{"a grant behind those", 2250 + wait, several(record.Deaf, grantBehind, six...)},
 		{"six dead ones and the leader", 3*sec + wait, several("reboot", outage(t0, t0), six...)},
 		{"a slow host beside six dead ones", wait, under("slow", 2, t0, several("kill", revocation, 5, 6, 7, 8, 9, 10))},
 		{"a dead host beside six slow ones", wait, under("kill", 2, t0, several("slow", revocation, 5, 6, 7, 8, 9, 10))},
@@ -106,10 +106,11 @@ func TestBoundedWait(t *testing.T) {
 		{"a client that stays there", 2 * wait, func(s *script, at int) { follower(s, at); s.Changes[2].Detour = time.Hour }},
 		{"a new leader", sec + 3*sec + wait, under("kill", 2, t0, outage(t0+sec, t0+sec))},
 		{"a host that dies while a grant waits for a new leader", 2*sec + wait, under("kill", 2, t0+2*sec, func(s *script, at int) {
-			s.Outages = []record.Outage{{From: ms(t0 - 5*sec), To: ms(t0 - 5*sec)}}
+			s.Outages = []record.Outage{{From: ms(t0 - 2*sec), To: ms(t0 - 2*sec)}}
 			s.change(t0, t0+3*sec, revoke(80))
 			s.change(t0, at, allow(81))
 		})},
+		{"a new leader, and no faulty host", 3*sec + 2*sec, outage(t0, t0)},
 		{"a new leader long before", wait, under("kill", 2, t0, outage(sec, sec))},
 		{"no quorum for a minute", 60*sec + 3*sec + wait, outage(t0, t0+60*sec)},
 		{"a VM create", 0, creation},

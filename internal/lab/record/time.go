@@ -22,7 +22,7 @@ type Timing struct {
 // Promised is the timing of docs/guarantees.md, for a fleet of so many hosts.
 func Promised(hosts int) Timing {
 	return Timing{
-		Lease: 5 * time.Second, Wait: 5500 * time.Millisecond, MassWait: 36 * time.Second, Hosts: hosts,
+		Lease: 5 * time.Second, Wait: 5250 * time.Millisecond, MassWait: 35250 * time.Millisecond, Hosts: hosts,
 		Election: 3 * time.Second, Slack: 250 * time.Millisecond, Queue: 3 * time.Second,
 	}
 }

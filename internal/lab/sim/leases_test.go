@@ -13,7 +13,7 @@ import (
 )
 
 // bound is Bounded wait, with none of the checker's slack.
-const bound = 5500 * time.Millisecond
+const bound = 5250 * time.Millisecond
 
 func TestAFaultyHostHoldsABarrierForFiveAndAHalfSeconds(t *testing.T) {
 	const d = 10 * time.Second
@@ -167,7 +167,7 @@ func TestManySlowHostsHoldABarrierForThirtySixSeconds(t *testing.T) {
 			}
 		}
 		w.after(28*time.Second, w.expectNoFence)
-		w.expectConfirmed(36 * time.Second)
+		w.expectConfirmed(timing.MassFence + bound)
 		for _, h := range w.hosts {
 			if h.pullTime != 0 && h.leased() && h.holds(w.tenants[0].id) {
 				w.fail(StaleLease, "%s has a lease and the tenant, though it cannot have pulled the change", h.name)

@@ -1,0 +1,64 @@
+# The scheduler under faults and floods
+
+This follows [the scheduler](scheduler.md). [docs/admission.md](../../docs/admission.md) has the result.
+
+## The problem
+
+The scheduler took every delay for a line that it had caused, and held writes back to cure it.
+
+- On separate machines at 10,000 changes a second, the slowest hundredth spent 538 ms in the queue, while commits took 20 to 70 ms and three cores were idle. With the limits switched off, none was refused.
+- `zone-lost` on a busy machine refused nothing while the zone was away, and 1,901 changes during its return, at an unchanged load.
+- On 12 and 18 hosts, with changes of 30 to 150 edits and hosts slowed by 300 to 800 ms, three mixes of faults refused 7, 35 and 45 changes.
+
+The principle now is that **a tenant is held or refused only for a delay that load has caused.**
+
+## Delays that no load causes
+
+On the simulated clock, one controller takes 3,500 changes a second and 650 more from one tenant, for 5 s. The log has ten times that capacity, and each commit takes 2 to 80 ms at random.
+
+| change, each on top of the last | others refused, of 17,500 | their p99, ms | the busiest refused, of 3,250 |
+| --- | --- | --- | --- |
+| Before | 1,939 | 1,080 | 2,439 |
+| The window narrows only if a write that began after the first delayed one is delayed too | 0 | 81 | 1,675 |
+| A tenant's part goes by the mean commit, and not the quickest | 0 | 81 | 1,675 |
+| Floods may owe hosts as much as ordinary work does | 0 | 81 | 1,674 |
+| Hosts' budget goes by the mean commit too, and a tenant's rate is 6,000 a second | 0 | under 108 | 0 |
+
+The middle two gained nothing by themselves, since the next limit was just behind. With all four, three older rules could go with no test failing: the smaller part for a line that has stood, the guess at a rival's load, and the time of a change that is alone.
+
+**Wrong guess:** that the mean is safe if it is taken only while nobody waits. On a log of 200 commits a second, one burst raised it to 107 ms, its tenant got 233 places, and another token waited 585 ms. It now counts only as far as the log has been seen to serve that much.
+
+## A loss of capacity
+
+The log loses 85% of its time for 5 s, at the peak.
+
+| option | refused, of 6,300 | p99, ms |
+| --- | --- | --- |
+| Refuse by the length of the line, as before | 206 | 651, of those served |
+| **Refuse nobody for 10 s, unless clients ask for a quarter more than they did** | 0 | 1,472 |
+
+A refused change comes again a second later, so to wait is no worse for it. The first try took one calm second for the usual load. A flood whose first second the window absorbed then passed for usual, and waited 9 s. It now takes three.
+
+## Slow hosts
+
+A swap that a swamped host held was refused after 300 ms, however short its line. It now waits until its deadline. The three mixes above then refused 0, 2 and 0, in one run each, and 9, 9 and 19 just before that change and the debt below.
+The simulation also refused a burst of 40 changes while hosts were silent. A line that a second of its tenant's allowance covers is now never too long.
+
+## Three limits that had been lost
+
+| limit | cause | mend |
+| --- | --- | --- |
+| A flood is held to the pace of a host that is 8 times too slow | The flood still had its savings when it was noticed, and was noticed only at the host's next advance. Either alone was enough for a fence. | Savings go into debt. A host counts if it has advanced within a second, so one that goes deaf in a flood holds it for under a second. |
+| 99 VMs pass while hosts load 100 | No change of over 32 edits could use the allowance. | Savings cover changes of under 100. |
+| A tenant that floods other controllers is refused here | Its rate was for each controller. | It is for all. |
+
+## Light tenants among thousands
+
+The quicker window cost one of forty light tenants a refusal: by chance it had sent four requests in 1.2 s. To let light tenants' line grow to 1.1, 1.25 or 2 s cured that, and took a flood's p99 from 2.3 s to 2.6, 3.0 and 3.1. To remember twice as long cured it at 2.4 s.
+
+The scheduler has 1,905 lines, and had 1,906.
+
+## Bounded wait
+
+A lease is lost after 5.105 s, so the bound fell from 5.5 s to 5.25, and that of a mass fault from 36 s to 35.25. The checker had also given every change a whole wait after an election. With no faulty host it now gives 2 s.
+4,000 new seeds of the simulation keep to those. A zone that went deaf with the leader did not: in one script its last lease was lost 8.69 s after the fault. So a deaf host keeps its 5.5 s. The 3 s for an election were left alone.
