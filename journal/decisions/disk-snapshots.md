@@ -32,7 +32,7 @@ The NBD client is our own, of 230 lines, since it needs block status and talks o
 
 A Debian guest's first snapshot stored 262 MiB, and the next, after half a minute of writes, sent 11. If the reading ever matters, a bitmap can be added as a hint, with the same format.
 
-Chunks were first compressed with S2. Its makers have deprecated it, so the format is Snappy.
+Chunks were first compressed with S2. Its makers have deprecated it, so the format is Snappy. It is worse at long runs: two chunks of little but zeros now take 105 kB, and took under 1 kB.
 
 ## Deleting
 

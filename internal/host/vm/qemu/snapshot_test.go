@@ -138,7 +138,7 @@ func TestSnapshotsAreOfOneInstantAndOutliveTheirVM(t *testing.T) {
 	db.do("stop --force")
 	third := c.snapshot("create db third")
 	for _, s := range []client.Snapshot{second, third} {
-		if s.StoredBytes < 5<<20 || s.SentBytes == 0 || s.SentBytes > 1<<10 {
+		if s.StoredBytes < 5<<20 || s.SentBytes == 0 || s.SentBytes > 128<<10 { // The guest changes two chunks that are nearly all zeros, of about 50 kB each.
 			t.Errorf("%s has %d bytes, and sent %d", s.Name, s.StoredBytes, s.SentBytes)
 		}
 	}
