@@ -44,3 +44,6 @@ The agent keeps no tables of its own under the kernel filter. To judge a forward
 
 The simulation trades names between VMs under faults, and holds each answer to the log. It passed 200 seeds, and catches three mutants.
 Its first version failed one seed by a fault of its own: it let a VM ask at a host that it had left, where the filter drops the query.
+
+Six VMs flooded one host for 10 s, with a known name, random names, and names for a resolver that never answered. The agent grew from 9 to 14 MB, and used 0.45 of a core, or 67 µs a query.
+A seventh VM got all of its 892 answers, the slowest in 51 ms, on a busy machine. Nothing bounds that CPU for a whole host but the sum of its VMs' limits.

@@ -38,3 +38,14 @@ A bug came to light on the way: an empty tree of the fleet's was dropped when it
 
 The two filters agree on the random streams, which now call both floating addresses through a router. The simulation passed 150 seeds with hosts that change their NAT addresses behind the back of a cut-off host.
 It follows an answer to a NAT address only as far as the uplink, and leaves the last step to the conformance suite.
+
+## Packet rate
+
+`BenchmarkSmallPackets`, as a percentage of the plain hosts' rate. Each figure is the median of 15 runs taken in turn, on 4 cores of a busy 32-core VM. Single runs lie up to 7 points from it.
+
+| | one host | two hosts | masqueraded |
+| --- | --- | --- | --- |
+| before (22167d6b) | 106.4 | 95.0 | 57.7 |
+| with public addresses (9fd46d4e) | 106.7 | 94.5 | 56.9 |
+| with blocks and expiry too | 106.5 | 94.3 | 57.0 |
+| with names too (6dfe56a5) | 106.5 | 94.1 | 57.1 |
