@@ -3,7 +3,6 @@ package daemon
 import (
 	"bytes"
 	"fmt"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,8 +37,6 @@ func backupCommand() *cobra.Command {
 
 // inspect comes before a backup replaces a file, so that a bad one never costs the one before.
 func inspect(file []byte) (*backup.Backup, home.Contents, error) {
-	// Over half of what this allocates stays live, so to collect would double its time and hardly lower its peak.
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	b, err := backup.Parse(file)
 	if err != nil {
 		return nil, home.Contents{}, fmt.Errorf("the backup is not whole: %w", err)

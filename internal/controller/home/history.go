@@ -57,11 +57,10 @@ type Contents struct {
 
 // Inspect fails for a backup that cannot be restored.
 func Inspect(b *backup.Backup) (Contents, error) {
-	st, err := state.Load(bytes.NewReader(b.State))
+	ledger, err := state.CheckSnapshot(bytes.NewReader(b.State))
 	if err != nil {
 		return Contents{}, fmt.Errorf("reading the backup's state: %w", err)
 	}
-	ledger := st.Ledger()
 	if ledger.Epoch() == 0 {
 		return Contents{}, errors.New("the controller holds no state, since it had yet to catch up: use another controller, or an earlier backup")
 	}

@@ -19,9 +19,10 @@ type format1Queue[T any] struct {
 func (l *loader) loadFormat1(p *format1Part) error {
 	s := l.State
 	for _, g := range p.Groups1 {
-		if err := s.loadGroup(g); err != nil {
+		if err := s.checkGroup(g); err != nil {
 			return err
 		}
+		s.storeLoadedGroup(g)
 	}
 	for _, v := range p.VMs1 {
 		if err := s.checkVM(v); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/parallel"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -23,14 +24,14 @@ func Load(in io.Reader) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := loader{State: New(), format: format}
+	l := loader{State: New(), format: format, loadLedger: rollout.LoadLedger}
 	l.loading = true
-	err = l.read(in)
+	err = readParts(in, l.load)
 	if err == nil {
 		err = l.index()
 	}
-	if err = errors.Join(err, l.background.Wait()); err != nil {
-		return nil, fmt.Errorf("state: the snapshot is damaged or cut short: %w", err)
+	if err := l.finish(err); err != nil {
+		return nil, err
 	}
 	l.loading = false
 	for h := range l.hosts.Values() {
@@ -46,13 +47,22 @@ func Load(in io.Reader) (*State, error) {
 type loader struct {
 	*State
 	format     format
+	loadLedger func([]byte, revision.Number) (*rollout.Ledger, error)
 	background errgroup.Group
 	// These wait, in order, for the end of the snapshot.
 	packed    []*part
 	loadedVMs []*VM
 }
 
-func (l *loader) read(in io.Reader) error {
+// finish waits for the work in the background, and adds its error to another.
+func (l *loader) finish(err error) error {
+	if err := errors.Join(err, l.background.Wait()); err != nil {
+		return fmt.Errorf("state: the snapshot is damaged or cut short: %w", err)
+	}
+	return nil
+}
+
+func readParts(in io.Reader, take func(*part) error) error {
 	var ledger [][]byte
 	for frames := decoding.NewDecoder(in); ; {
 		var f frame
@@ -72,7 +82,7 @@ func (l *loader) read(in io.Reader) error {
 		if p.Header != nil {
 			p.Header.Ledger, ledger = slices.Concat(append(ledger, p.Header.Ledger)...), nil
 		}
-		if err := l.load(p); err != nil || p.End {
+		if err := take(p); err != nil || p.End {
 			return err
 		}
 	}
@@ -83,7 +93,7 @@ func (l *loader) load(p *part) error {
 	if h := p.Header; h != nil {
 		s.operations.forgotten = h.ForgottenFailure
 		l.background.Go(func() (err error) {
-			s.ledger, err = rollout.LoadLedger(h.Ledger, l.format.revision())
+			s.ledger, err = l.loadLedger(h.Ledger, l.format.revision())
 			return err
 		})
 		s.issued, s.addresses = h.Issued, addresses{h.Pools, h.Freed, h.FormerPools}
@@ -136,12 +146,7 @@ func (l *loader) load(p *part) error {
 		l.packed = append(l.packed, p)
 	}
 	return errors.Join(
-		unpackAll(p.Groups, func(p *packer) error {
-			g := new(Group)
-			p.format = l.format
-			g.pack(p)
-			return s.loadGroup(g)
-		}),
+		l.unpackGroups(p.Groups, s.storeLoadedGroup),
 		unpackRuns(p.Audit, s.loadPackedEntry),
 		l.loadFormat1(&p.format1Part),
 	)
@@ -153,24 +158,11 @@ func (l *loader) index() error {
 		return l.eachPart(l.receipts.load)
 	})
 	l.background.Go(func() error {
-		return l.eachPart(func(p *part) error {
-			return unpackAll(p.Requests, func(p *packer) error {
-				var r seenRequest
-				r.pack(p)
-				l.requests.add(r)
-				return nil
-			})
-		})
+		return l.eachPart(func(p *part) error { return unpackRequests(p.Requests, l.requests.add) })
 	})
 	vms, errs := make([][]*VM, len(l.packed)), make([]error, len(l.packed))
 	parallel.For(len(l.packed), func(i int) {
-		errs[i] = unpackAll(l.packed[i].VMs, func(p *packer) error {
-			v := new(VM)
-			p.format = l.format
-			v.pack(p)
-			vms[i] = append(vms[i], v)
-			return l.checkVM(v)
-		})
+		errs[i] = l.unpackVMs(l.packed[i].VMs, func(v *VM) { vms[i] = append(vms[i], v) })
 	})
 	if err := cmp.Or(errs...); err != nil {
 		return err
@@ -193,12 +185,43 @@ func (l *loader) eachPart(load func(*part) error) error {
 	return nil
 }
 
-func (s *tenancy) loadGroup(g *Group) error {
+func (s *tenancy) storeLoadedGroup(g *Group) { s.storeGroup(Diff[Group]{After: g}) }
+
+func (s *tenancy) checkGroup(g *Group) error {
 	if s.tenants.Get(g.Tenant) == nil {
 		return fmt.Errorf("%s has no tenant", g.ID)
 	}
-	s.storeGroup(Diff[Group]{After: g})
 	return nil
+}
+
+func (l *loader) unpackGroups(packed []byte, take func(*Group)) error {
+	return unpackChecked(packed, l.format, (*Group).pack, l.checkGroup, take)
+}
+
+func (l *loader) unpackVMs(packed []byte, take func(*VM)) error {
+	return unpackChecked(packed, l.format, (*VM).pack, l.checkVM, take)
+}
+
+func unpackChecked[T any](packed []byte, f format, pack func(*T, *packer), check func(*T) error, take func(*T)) error {
+	return unpackAll(packed, func(p *packer) error {
+		record := new(T)
+		p.format = f
+		pack(record, p)
+		err := check(record)
+		if err == nil {
+			take(record)
+		}
+		return err
+	})
+}
+
+func unpackRequests(packed []byte, take func(seenRequest)) error {
+	return unpackAll(packed, func(p *packer) error {
+		var r seenRequest
+		r.pack(p)
+		take(r)
+		return nil
+	})
 }
 
 func (s *State) checkVM(v *VM) error {

@@ -90,14 +90,14 @@ func (l *Ledger) Snapshot() func() []byte {
 	}
 }
 
-// LoadLedger reads what Snapshot encoded under a revision's rules.
-func LoadLedger(data []byte, rules revision.Number) (*Ledger, error) {
+// readLedger returns a ledger that has yet to take its windows in.
+func readLedger(data []byte, rules revision.Number) (*Ledger, []storedWindow, error) {
 	var s storedLedger
 	if err := storedDecoding.Unmarshal(data, &s); err != nil {
-		return nil, fmt.Errorf("reading the ledger: %w", err)
+		return nil, nil, fmt.Errorf("reading the ledger: %w", err)
 	}
 	if s.Format < 1 || s.Format > storedFormat {
-		return nil, fmt.Errorf("the ledger has format %d, and this release reads up to format %d", s.Format, storedFormat)
+		return nil, nil, fmt.Errorf("the ledger has format %d, and this release reads up to format %d", s.Format, storedFormat)
 	}
 	l := NewLedger()
 	l.epoch, l.secret, l.version, l.held, l.protocol, l.starts = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol, s.Starts
@@ -108,11 +108,35 @@ func LoadLedger(data []byte, rules revision.Number) (*Ledger, error) {
 	for i := range s.Hosts {
 		l.insert(&s.Hosts[i])
 	}
-	loaded := make([]loadedWindow, len(s.Windows))
-	parallel.For(len(loaded), func(i int) { loaded[i] = l.loadWindow(&s.Windows[i]) })
+	return l, s.Windows, nil
+}
+
+// CheckLedger is LoadLedger, but drops each window once it has been read.
+func CheckLedger(data []byte, rules revision.Number) (*Ledger, error) {
+	l, windows, err := readLedger(data, rules)
+	errs := make([]error, len(windows))
+	parallel.For(len(windows), func(i int) { errs[i] = windows[i].blame(l.loadWindow(&windows[i]).err) })
+	return l, cmp.Or(err, cmp.Or(errs...))
+}
+
+func (s *storedWindow) blame(err error) error {
+	if err != nil {
+		return fmt.Errorf("reading the window of %s: %w", s.Tenant, err)
+	}
+	return nil
+}
+
+// LoadLedger reads what Snapshot encoded under a revision's rules.
+func LoadLedger(data []byte, rules revision.Number) (*Ledger, error) {
+	l, windows, err := readLedger(data, rules)
+	if err != nil {
+		return nil, err
+	}
+	loaded := make([]loadedWindow, len(windows))
+	parallel.For(len(loaded), func(i int) { loaded[i] = l.loadWindow(&windows[i]) })
 	for i, w := range loaded {
 		if w.err != nil {
-			return nil, fmt.Errorf("reading the window of %s: %w", s.Windows[i].Tenant, w.err)
+			return nil, windows[i].blame(w.err)
 		}
 		l.windows[w.tenant] = w.window
 		l.republishWindow(w.window)
