@@ -29,11 +29,13 @@ type hazard struct {
 	noticing time.Duration
 	// returned says that it shut down with nothing to keep it from giving its lease back, so that no change may wait for it.
 	returned bool
+	// ofHost has all the hazards of the same host, which a zone's thousands would otherwise be searched for.
+	ofHost []hazard
 }
 
 // precedes reports whether the same host falls silent again after this hazard has ended, and by a time.
 func (z hazard) precedes(next hazard, by record.Time) bool {
-	return next.Host == z.Host && next.silent && next.From > z.From && next.From >= z.To && next.From <= by
+	return next.silent && next.From > z.From && next.From >= z.To && next.From <= by
 }
 
 // hazards lists what the faults did to hosts while those held the tenant.
@@ -87,6 +89,17 @@ func (t *tenant) hazards() (all []hazard) {
 		for _, hazards := range t.hosts.hazards {
 			add(hazards, anywhere)
 		}
+	}
+	return linkByHost(all)
+}
+
+func linkByHost(all []hazard) []hazard {
+	byHost := map[record.Host][]hazard{}
+	for _, z := range all {
+		byHost[z.Host] = append(byHost[z.Host], z)
+	}
+	for i := range all {
+		all[i].ofHost = byHost[all[i].Host]
 	}
 	return all
 }
@@ -153,9 +166,12 @@ func (t *tenant) checkWait(c *record.Change, began record.Time, barriers int, ha
 	short := margin + t.hosts.lag(began, ended)
 
 	// A create then waits for its own host to start the VM and say so, or else to lose its lease and the VM.
-	own := slices.DeleteFunc(slices.Clone(hazards), func(z hazard) bool {
-		return !slices.ContainsFunc(c.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM && (e.Host == z.Host || e.Host == 0) })
-	})
+	var own []hazard
+	if slices.ContainsFunc(c.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM }) {
+		own = slices.DeleteFunc(slices.Clone(hazards), func(z hazard) bool {
+			return !slices.ContainsFunc(c.Edits, func(e record.Edit) bool { return e.Op == record.CreateVM && (e.Host == z.Host || e.Host == 0) })
+		})
+	}
 	stages := append(slices.Repeat([][]hazard{hazards}, barriers), own)
 	limit := func(due record.Time) record.Time {
 		return max(due.Add(timing.Slack), began.Add(short)).Add(t.queued(c, ended))
@@ -201,7 +217,7 @@ func (c *checker) cleared(earliest, latest record.Time, meets inTime, hazards []
 	spread := c.afterOutages(latest, meets, func(elected record.Time) record.Time { return elected.Add(catchUp) })
 	due := c.afterBacklogs(latest, meets)
 	for _, z := range hazards {
-		if z.returned || !meets(z.From, spread) || z.To < earliest {
+		if z.returned || z.To < earliest || !meets(z.From, spread) {
 			continue
 		}
 		since, wait := max(latest, z.From), c.hosts.patientWait
@@ -210,7 +226,7 @@ func (c *checker) cleared(earliest, latest record.Time, meets inTime, hazards []
 		}
 		noticed := z.From.Add(z.noticing)
 		// One that comes back in time has a new lease, and may fail again.
-		if z.silent && !slices.ContainsFunc(hazards, func(next hazard) bool { return z.precedes(next, wait(noticed)) }) {
+		if z.silent && !slices.ContainsFunc(z.ofHost, func(next hazard) bool { return z.precedes(next, wait(noticed)) }) {
 			since = min(since, noticed)
 		}
 		out := c.afterOutages(wait(since), meets, wait)

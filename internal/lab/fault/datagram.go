@@ -1,11 +1,11 @@
 package fault
 
 import (
-	"bytes"
 	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -75,12 +75,19 @@ func (p Passage) Loses(size int) bool {
 	return p.lost || p.loss > 0 && rand.Float64() >= math.Pow(1-p.loss, float64(1+max(size-1, 0)/packetRoom))
 }
 
+// copies are used again, or a cold return between zones would make garbage of all its gigabytes.
+var copies = sync.Pool{New: func() any { return new([]byte) }}
+
 // Carry calls deliver for each copy that arrives: before it returns if nothing delays it, and otherwise
-// from a timer's goroutine with a copy of the bytes.
+// from a timer's goroutine with a copy of the bytes, which deliver must not keep.
 func (p Passage) Carry(datagram []byte, deliver func([]byte)) {
 	hold := func() {
-		held := bytes.Clone(datagram)
-		time.AfterFunc(p.delay+rand.N(p.scramble+1), func() { deliver(held) })
+		held := copies.Get().(*[]byte)
+		*held = append((*held)[:0], datagram...)
+		time.AfterFunc(p.delay+rand.N(p.scramble+1), func() {
+			deliver(*held)
+			copies.Put(held)
+		})
 	}
 	switch {
 	case p.Loses(len(datagram)):
