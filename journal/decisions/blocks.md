@@ -23,6 +23,13 @@ Measured on four cores of a busy machine, with `SmallPacketsBesideBlocks`, `Firs
 | One more block | | 3.7 µs |
 | Adding all of them | | 13.6 ms |
 
+For a tenant with no block, the program before and after took turns on the same machine. These are medians of at least five runs, in percent of plain hosts' rates:
+
+| | one host | two hosts | masqueraded |
+| --- | --- | --- | --- |
+| Small packets | 106.9, then 106.6 | 94.3, then 93.9 | 56.8, then 57.4 |
+| New connections | 107.5, then 107.6 | 102.4, then 103.8 | 59.0, then 59.6 |
+
 ## Choices
 
 | question | answer | why |

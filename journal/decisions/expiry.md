@@ -32,4 +32,5 @@ A `ttl` in a file would bring the rule back at each apply, and an error for a pa
 ## What testing found
 
 - The backstop read the filter's state without following it. If the filter had just been replaced, a lease could outlive its session. The simulation found that in one seed of 1,200.
-- The checker first took an extension to count from its floor. It counts on arrival, since a rule that both versions have is never shut.
+- A rebooted host opened its filter with its first grant, and ended expired rules only at its next request. One seed of 2,000 passed packets in that gap, 25 s after a rule's end.
+- The checker first took an extension to count from its floor. It counts on arrival, since a rule that both versions have is never shut. The same goes for another rule that takes a flow over before the expiry is logged, which three seeds of 2,000 did after an outage.

@@ -18,6 +18,8 @@ type expiry struct {
 	deadlines policy.Expiry
 	// keepsExpired says that the filter may hold a rule that it should have ended.
 	keepsExpired bool
+	// newMark says that the filter has yet to hear the time by the present mark. After a reboot it has heard none.
+	newMark bool
 }
 
 // timeMark says that a time of day had passed by a reading of the filter's clock. The zero value knows no time.
@@ -55,7 +57,7 @@ func (c *Core) markTime(now, asked time.Time, said policy.Time) error {
 	// A rule outlasts its time by the mark's lateness and a lease. So what a very slow trip could add to those is taken off.
 	m := c.memo
 	m.Mark = timeMark{said + policy.Time(max(0, trip-timing.Fence).Milliseconds()), now.UnixNano()}
-	c.timeOfDay = min(c.timeOfDay, m.Mark.Time)
+	c.timeOfDay, c.newMark = min(c.timeOfDay, m.Mark.Time), true
 	return c.remember(m)
 }
 
@@ -66,11 +68,11 @@ func (c *Core) expireRules(now time.Time) {
 	if err != nil && !c.keepsExpired {
 		c.Log.Error("cannot end the rules that have expired, and so cannot keep the lease", "err", err)
 	}
-	c.keepsExpired = err != nil
+	c.keepsExpired, c.newMark = err != nil, c.newMark && err != nil
 }
 
 func (c *Core) tellTime(now time.Time) error {
-	if !c.deadlines.Next.Passed(c.timeOfDay) {
+	if !c.newMark && !c.deadlines.Next.Passed(c.timeOfDay) {
 		return nil
 	}
 	s, err := c.Filter.State() // After an error the agent does not know where the filter stands.

@@ -169,6 +169,9 @@ func (c *Core) revoked(at id.Version) {
 }
 
 func (c *Core) useGrants(now time.Time) {
+	if c.newMark {
+		c.expireRules(now)
+	}
 	// A host that is dark comes back only with the tenants whose grants did not wait for it.
 	// One whose lease still runs keeps it: it denies what it is loading, and its other tenants must not suffer.
 	if len(c.grants) == 0 || now.After(c.leasedUntil) && c.awaitsLoads() {

@@ -13,26 +13,31 @@ const mostEarly, mostLate = time.Second, 10 * time.Second
 
 func endOf(r *record.Rule) record.Time { return cmp.Or(r.Expires, record.Forever) }
 
-// lasts reports whether a rule that a step has is still of use to the packet, whether or not any later step removes it.
-// An extension that has been asked for may keep the rule alive, whichever step is in force.
-func (v *view) lasts(g record.Group, r *record.Rule, k step) bool {
-	mayLast := func(r *record.Rule) bool { return v.began <= endOf(r).Add(mostLate+r.Life*21/1000) }
-	if !v.hopeful {
-		return v.now < endOf(r).Add(-mostEarly)
+// leave is how far a step allows a flow.
+type leave int
+
+const (
+	noLeave leave = iota
+	byExpiredRule
+	byRule
+)
+
+// leaveBy says whether a rule that a step has is still of use to the packet, whether or not any later step removes it.
+func (v *view) leaveBy(r *record.Rule) leave {
+	if v.hopeful && v.began <= endOf(r).Add(mostLate+r.Life*21/1000) || v.now < endOf(r).Add(-mostEarly) {
+		return byRule
 	}
-	for from := k; !mayLast(r); {
-		_, from = v.groups[g].at(from)
-		if from == never || v.steps[from].change.Due > v.now {
-			return false
-		}
-		rules, _ := v.rules(g, from)
-		i := indexOfRule(rules, r)
-		if i < 0 {
-			return false
-		}
-		r = rules[i]
+	return byExpiredRule
+}
+
+// takenOver reports whether a change that has been asked for, from a step on, gives a flow another rule or a later end
+// before the log has removed its expired rule. Every version then allows the flow.
+func (v *view) takenOver(f *flow, k step) bool {
+	got := byExpiredRule
+	for got == byExpiredRule && k <= v.last() && v.steps[k].change.Due <= v.now {
+		got, k = v.leave(f, k)
 	}
-	return true
+	return got == byRule
 }
 
 // noteNewEnd counts the extension of a rule as a grant, and its shortening as a revocation. A block's end means nothing to hosts.

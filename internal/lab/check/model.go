@@ -88,26 +88,44 @@ func (v *view) resolve(e end, k step) (groups []record.Group, genuine bool, next
 
 // allows is the meaning of policy. The answer holds for every step before next.
 func (v *view) allows(f *flow, k step) (allowed bool, next step) {
+	got, next := v.leave(f, k)
+	return got == byRule || got == byExpiredRule && v.hopeful && v.takenOver(f, next), next
+}
+
+func (v *view) leave(f *flow, k step) (got leave, next step) {
 	from, fromGenuine, fromNext := v.resolve(f.initiator, k)
 	to, toGenuine, toNext := v.resolve(f.responder, k)
 	next = min(fromNext, toNext)
-	hasRule := func(groups []record.Group, egress bool, peer end, peerGroups []record.Group) bool {
+	if !fromGenuine || !toGenuine {
+		return noLeave, next
+	}
+	side := func(groups []record.Group, egress bool, peer end, peerGroups []record.Group) (best leave) {
 		for _, g := range groups {
 			rules, changes := v.rules(g, k)
 			next = min(next, changes)
 			for _, r := range rules {
-				if r.Egress == egress && covers(r, f) && names(r, peer, peerGroups) && v.lasts(g, r, k) {
-					return true
+				if r.Egress == egress && covers(r, f) && names(r, peer, peerGroups) {
+					best = max(best, v.leaveBy(r))
+				}
+				if best == byRule {
+					return best
 				}
 			}
 		}
-		return false
+		return best
 	}
-	allowed = fromGenuine && toGenuine &&
-		(f.initiator.vm == 0 || hasRule(from, true, f.responder, to)) &&
-		(f.responder.vm == 0 || hasRule(to, false, f.initiator, from))
+	got = byRule
+	if f.initiator.vm != 0 {
+		got = side(from, true, f.responder, to)
+	}
+	if f.responder.vm != 0 && got != noLeave {
+		got = min(got, side(to, false, f.initiator, from))
+	}
 	blocks, changes := v.rules(record.Blocks, k)
-	return allowed && !slices.ContainsFunc(blocks, f.deniedBy), min(next, changes)
+	if slices.ContainsFunc(blocks, f.deniedBy) {
+		got = noLeave
+	}
+	return got, min(next, changes)
 }
 
 func covers(r *record.Rule, f *flow) bool {

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/host/agent/lease.go
     old: |
-      c.expireRules(now)
+      c.expireRules(now) if c.memo.Epoch == 0 {
     new: |
-      _ = now
+      if c.memo.Epoch == 0 {

@@ -5,4 +5,4 @@ edits:
     old: |
       local.extend(gained, ops)
     new: |
-      local.extend(gained, ops)
+      local.extend(gained, policy.AppendChange(local.ops, l.version, forget))

@@ -88,7 +88,7 @@ func (w *world) changeBlocksOrTerms(t *tenant) {
 func (c *controller) watchDeadlines(d *clock.Deadlines) {
 	var due *state.Expire
 	c.replica.View(func(s *state.State) { due = d.Due(s, c.w.timeOfDay(), c.clock()) })
-	if due != nil && c.leads() {
+	if due != nil && c.leads() && !c.w.expiriesHeld {
 		c.propose((&state.Command{Expire: due}).Encode())
 	}
 	c.later(timing.Share, func() { c.watchDeadlines(d) })

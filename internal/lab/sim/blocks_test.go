@@ -30,3 +30,17 @@ func TestABlockOutlastsAnOutage(t *testing.T) {
 		w.callFromOutside(h, tenant, 12*time.Second)
 	})
 }
+
+// A host that has rebooted learns the time only from the grant that is to open its filter.
+func TestAHostComesBackWithNoExpiredRule(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
+		h, tenant := w.alone()
+		w.expiriesHeld = true
+		w.send(tenant, w.allowFor(tenant.groups[0], fromOutside, time.Second))
+		w.pass(12 * time.Second)
+		w.lasting(time.Second, w.begin("reboot", true, h), h.powerOff())
+		w.await(10*time.Second, "a new lease", h.leased)
+		w.callFromOutside(h, tenant, 3*time.Second)
+		w.expiriesHeld = false
+	})
+}

@@ -108,6 +108,8 @@ type world struct {
 	service
 	// healing is set while no new fault may begin, and frozen while an agent is held in mid-call.
 	healing, frozen bool
+	// expiriesHeld stands for a leader that has many other expiries to log first.
+	expiriesHeld bool
 }
 
 // Run simulates one seed. If trace is not nil, it gets the faults, the log's commands and the agents' messages.

@@ -1,0 +1,11 @@
+about: A rebooted host opens its filter before it ends the rules that have expired.
+tests:
+  - package: internal/lab/sim
+    run: TestAHostComesBackWithNoExpiredRule
+    says: delivered
+edits:
+  - file: internal/host/agent/lease.go
+    old: |
+      if c.newMark {
+    new: |
+      if false {
