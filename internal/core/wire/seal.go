@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"golang.org/x/crypto/chacha20"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -99,18 +100,46 @@ type Sender struct {
 
 // Channel seals and opens datagrams under one key, which is one host's. Only one of a Sender's channels may seal at a time.
 //
-// The cipher is XChaCha20-Poly1305, which derives a key from each nonce's kind, host and salt. So a channel
-// is 32 bytes whoever it hears from, and thousands of them stay in the cache.
-type Channel struct {
+// The cipher is XChaCha20-Poly1305. Copies of a channel share its state, and only one of them may open at a time.
+type Channel struct{ keys *channelKeys }
+
+type channelKeys struct {
+	sender           *Sender
+	host             id.Host
+	sealing, opening subkey
+	key              Key
+}
+
+// subkey is what the cipher derives from a key and the start of a nonce: the kind, the host and the salt. That
+// is a third of the cost of a short datagram, and nearly every one starts as the last did, so the latest is kept.
+type subkey struct {
+	prefix [16]byte
 	aead   cipher.AEAD
-	sender *Sender
-	host   id.Host
+	nonce  [chacha20poly1305.NonceSize]byte
+}
+
+// cipherFor returns the cipher and the nonce that a datagram's header comes to.
+func (s *subkey) cipherFor(key *Key, header []byte) (cipher.AEAD, []byte) {
+	if prefix := [16]byte(header); prefix != s.prefix {
+		derived, _ := chacha20.HChaCha20(key[:], prefix[:]) // the lengths are valid
+		s.prefix = prefix
+		s.aead, _ = chacha20poly1305.New(derived)
+	}
+	copy(s.nonce[4:], header[len(s.prefix):headerSize])
+	return s.aead, s.nonce[:]
 }
 
 // Channel returns the sender's end of a channel.
 func (s *Sender) Channel(host id.Host, key Key) Channel {
-	aead, _ := chacha20poly1305.NewX(key[:]) // the length is valid
-	return Channel{aead, s, host}
+	return Channel{&channelKeys{sender: s, host: host, key: key}}
+}
+
+// Peek brings the channel into the cache. The result means nothing, but the caller must use it.
+func (c *Channel) Peek() uint64 {
+	if c.keys == nil {
+		return 0
+	}
+	return uint64(c.keys.host) + uint64(c.keys.opening.nonce[0])
 }
 
 // Body is a message that can be sealed.
@@ -121,20 +150,23 @@ type Body interface {
 
 // Seal appends a message to b as a sealed datagram.
 func (c *Channel) Seal(b []byte, m Body) []byte {
-	c.sender.counter++
-	start := len(b)
-	b = append(le.AppendUint32(append(b, byte(m.kind())), uint32(c.host)), 0, 0, 0)
-	b = m.appendTo(le.AppendUint64(le.AppendUint64(b, c.sender.Salt), c.sender.counter))
+	k, start := c.keys, len(b)
+	k.sender.counter++
+	b = append(le.AppendUint32(append(b, byte(m.kind())), uint32(k.host)), 0, 0, 0)
+	b = m.appendTo(le.AppendUint64(le.AppendUint64(b, k.sender.Salt), k.sender.counter))
 	body := start + headerSize
-	return c.aead.Seal(b[:body], b[start:body], b[body:], nil)
+	aead, nonce := k.sealing.cipherFor(&k.key, b[start:])
+	return aead.Seal(b[:body], nonce, b[body:], nil)
 }
 
 // Open returns the body of a datagram, which it overwrites, or false if that was not sealed under the channel's key.
 func (c *Channel) Open(datagram []byte) ([]byte, bool) {
-	if c.host == 0 || HostOf(datagram) != c.host {
+	k := c.keys
+	if k == nil || k.host == 0 || HostOf(datagram) != k.host {
 		return nil, false
 	}
 	sealed := datagram[headerSize:]
-	body, err := c.aead.Open(sealed[:0], datagram[:headerSize], sealed, nil)
+	aead, nonce := k.opening.cipherFor(&k.key, datagram)
+	body, err := aead.Open(sealed[:0], nonce, sealed, nil)
 	return body, err == nil
 }
