@@ -51,7 +51,7 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 		out.datagrams = append(out.datagrams, Datagram{q.from.addr, []byte{byte(wire.KindPing)}})
 		return
 	}
-	slot, own := l.slotOf[q.host]
+	slot, own := l.slots.Of(q.host)
 	if !own {
 		return
 	}

@@ -50,7 +50,11 @@ func (s *rounds) takeOverdue(now, patience, early time.Duration) (overdue []int3
 		if k.failures < earlyChases {
 			longest = early
 		}
-		if k.waitingSince != 0 && now-k.waitingSince < timing.Backoff(patience, int(k.failures), longest) {
+		wait := timing.Backoff(patience, int(k.failures), longest)
+		if k.inFlight && k.rack.inFlight >= minBundle {
+			wait = max(wait, k.rack.patience())
+		}
+		if k.waitingSince != 0 && now-k.waitingSince < wait {
 			return false
 		}
 		if k.token == 0 || k.head >= k.sent {

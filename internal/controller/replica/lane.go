@@ -30,9 +30,8 @@ type Lane struct {
 	// These are indexed by tenant. touched is flat, since an update looks at all of a host's tenants and needs few.
 	logs    []*tenantLog
 	touched []id.Version
-	// localAt has, by slot, the last version with local ops for the host. Most updates need not look for any.
-	localAt []id.Version
-	slotOf  map[id.Host]int32 // of the lane's own hosts
+	locals  []recentLocals    // by slot
+	slots   rollout.SlotIndex // of the lane's own hosts
 
 	sealer  wire.Sender
 	rounds  rounds
@@ -59,7 +58,7 @@ func (r *Replica) postFor(e *edition, host id.Host, do func(l *Lane, slot int32)
 	if h := e.hosts.Get(host); h != nil {
 		l := r.lanes[h.lane]
 		l.post(e.epoch, func(time.Time) {
-			if slot, ok := l.slotOf[host]; ok {
+			if slot, ok := l.slots.Of(host); ok {
 				do(l, slot)
 			}
 		})
@@ -104,14 +103,14 @@ func (l *Lane) takeIn(now time.Time, e *edition) {
 	ledger := e.state.Ledger()
 	l.edition = e
 	if e.fresh {
-		l.logs, l.touched, l.localAt, l.slotOf = nil, nil, nil, map[id.Host]int32{}
+		l.logs, l.touched, l.locals, l.slots = nil, nil, nil, rollout.SlotIndex{}
 		l.rounds, l.answers, l.revoked = newRounds(now, l.cfg), answers{}, revocations{channels: map[id.Host][]wire.Channel{}}
 		for tenant := range ledger.Rolling() {
 			l.rounds.owedByAll[tenant] = e.version
 		}
 	}
 	last := int32(ledger.Slots() - 1)
-	l.localAt = rollout.Grown(l.localAt, last)
+	l.locals = rollout.Grown(l.locals, last)
 	l.rounds.grow(last)
 	for _, log := range e.logs {
 		l.logs, l.touched = rollout.Grown(l.logs, log.index), rollout.Grown(l.touched, log.index)
@@ -120,7 +119,9 @@ func (l *Lane) takeIn(now time.Time, e *edition) {
 	for i := range e.events.Edits {
 		edit := &e.events.Edits[i]
 		for slot := range edit.Local.Hosts {
-			l.localAt[slot] = edit.Version
+			if l.rounds.marks[slot]&dealt != 0 {
+				l.locals[slot].add(edit.Tenant, edit.Version)
+			}
 		}
 		if edit.Gone {
 			delete(l.rounds.owedByAll, edit.Tenant)
@@ -144,13 +145,14 @@ func (l *Lane) followHost(h *hostCopy) {
 	switch {
 	case h.lane != l.index && k.host == nil:
 	case h.lane != l.index:
-		delete(l.slotOf, h.ID)
+		l.slots.Remove(h.ID)
 		delete(l.revoked.channels, h.ID)
 		l.rounds.forget(h.Slot())
 	case k.host != nil && k.host.entryAt == h.entryAt:
 		k.setHost(h)
 	default:
-		l.slotOf[h.ID], k.channel = h.Slot(), l.channelTo(h)
+		*l.slots.At(h.ID), k.channel = h.Slot(), l.channelTo(h)
+		l.locals[h.Slot()] = recentLocals{since: l.edition.version, latest: l.edition.version}
 		l.rounds.follow(h)
 		l.followRevoked(h)
 	}

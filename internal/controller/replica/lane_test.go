@@ -110,22 +110,23 @@ func TestAHostThatIsOnlyALittleSlowIsNoRelay(t *testing.T) {
 func TestOnlyRoundsThatNeverPauseAreSpaced(t *testing.T) {
 	s := rackedIn(t, Config{}, 10, 40)
 	s.now = s.now.Add(timing.Retry)
-	var begun []bool
-	for i := range 40 {
+	var racks [40]int
+	for i := range racks {
 		for _, host := range s.up {
-			s.hearFrom(host, &wire.Ack{Token: 77, Head: s.lanes[0].rounds.links[s.lanes[0].slotOf[host]].sent, Leased: true})
+			s.hearFrom(host, &wire.Ack{Token: 77, Head: s.lanes[0].rounds.links[s.lanes[0].slots.Get(host)].sent, Leased: true})
 		}
 		s.now = s.now.Add(timing.Step)
 		s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: policy.Addr(10<<24 + i<<8), Bits: 24}}})
-		out := new(Outbox)
-		wait := s.lanes[0].Turn(s.now, out)
-		begun = append(begun, len(out.bundles) > 0)
+		var wait time.Duration
+		for out := new(Outbox); wait == 0; racks[i] += len(out.bundles) {
+			wait = s.lanes[0].Turn(s.now, out)
+		}
 		if wait < 0 || wait > timing.MinChase {
 			t.Fatalf("the next turn is in %v", wait)
 		}
 	}
-	if slices.Contains(begun[:2], false) || !slices.Contains(begun[30:], false) || !slices.Contains(begun[30:], true) {
-		t.Errorf("of a change each millisecond, these began a round: %v", begun)
+	if racks[0] != 10 || slices.Min(racks[30:]) == 0 || slices.Max(racks[30:]) > 3 {
+		t.Errorf("with a change each millisecond, so many racks were sent to in each: %v", racks)
 	}
 }
 

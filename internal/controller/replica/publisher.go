@@ -17,9 +17,9 @@ import (
 const (
 	// smallTenant is the most hosts of a tenant whose changes need not wait for a round.
 	smallTenant = 100
-	// fewPrompt is the most such changes in a run of commands. More show that the log is behind,
-	// and a round then tells their hosts for a tenth of the system calls.
-	fewPrompt = 24
+	// Such changes wait for one too once they come more often than promptGap, for a promptBurst or more.
+	// Rounds then hardly pause, and tell their hosts for a tenth of the datagrams.
+	promptGap, promptBurst = 400 * time.Microsecond, 100
 	// racksPerDeal is how many racks a lane is dealt before the next gets any. So a small fleet wakes only one lane.
 	racksPerDeal = 64
 )
@@ -30,6 +30,8 @@ type publisher struct {
 	feed *feed
 	// lanes has each rack's, by its hash.
 	lanes map[uint64]int
+	// promptUntil is how long the small tenants' changes so far would have taken to come, each a promptGap after the last.
+	promptUntil time.Time
 
 	// draft is the edition that is being written, and then the latest.
 	draft *edition
@@ -151,9 +153,19 @@ func (p *publisher) listBarriers() {
 			p.feed.sentToAll(b.Tenant)
 		}
 	}
+	few := p.countSmall(small)
 	for i := range e.barriers {
-		e.barriers[i].prompt = e.barriers[i].prompt && small <= fewPrompt
+		e.barriers[i].prompt = e.barriers[i].prompt && few
 	}
+}
+
+// countSmall takes the number of the draft's barriers that are small tenants', and reports whether they may be prompt.
+// A barrier gains only if it is prompt on every replica. So this goes by their rate, which all see alike, and not by the run.
+func (p *publisher) countSmall(barriers int) (few bool) {
+	const burst = promptBurst * promptGap
+	ahead := min(max(p.promptUntil.Sub(p.draft.at), 0)+time.Duration(barriers)*promptGap, 2*burst)
+	p.promptUntil = p.draft.at.Add(ahead)
+	return ahead <= burst
 }
 
 func (p *publisher) prompt(host id.Host) {

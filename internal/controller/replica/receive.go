@@ -77,7 +77,7 @@ func (l *Lane) receiveAll(now time.Time, datagrams []arrival) {
 	for _, d := range datagrams {
 		switch wire.KindOf(d.data) {
 		case wire.KindAck:
-			if slot, own := l.slotOf[wire.HostOf(d.data)]; own {
+			if slot, own := l.slots.Of(wire.HostOf(d.data)); own {
 				l.receive(clock, d.from, slot, d.data)
 			} else {
 				l.cannotOpen(d.from, d.data)
@@ -89,8 +89,9 @@ func (l *Lane) receiveAll(now time.Time, datagrams []arrival) {
 		case wire.KindPing:
 			l.tidings.asked = append(l.tidings.asked, request{from: d.from, lane: l.index})
 		case wire.KindGathered:
+			l.prefetchGathered(d.data)
 			wire.EachGathered(d.data, func(relay id.Host, datagram []byte) {
-				slot, own := l.slotOf[wire.HostOf(datagram)]
+				slot, own := l.slots.Of(wire.HostOf(datagram))
 				switch from := (route{d.from.addr, relay}); {
 				case wire.KindOf(datagram) == wire.KindPull:
 					l.cfg.Pulled(now, from.addr, relay, datagram)

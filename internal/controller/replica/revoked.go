@@ -61,7 +61,7 @@ func (l *Lane) heardRevoked(from route, host id.Host, channel wire.Channel, a *w
 		t.resigned = append(t.resigned, rollout.Resignation{Host: host, Addr: a.Vouches.Addr, RevokedAt: a.Vouches.RevokedAt})
 	}
 	// Once the host is enrolled again, only its new machine is a sign of its life.
-	if slot, known := l.slotOf[host]; known && l.rounds.links[slot].channel == (wire.Channel{}) {
+	if slot, known := l.slots.Of(host); known && l.rounds.links[slot].channel == (wire.Channel{}) {
 		t.whole = append(t.whole, wholeAck{host: host, Ack: wire.Ack{Token: a.Token, Vouches: a.Vouches}, revoked: true})
 	}
 	t.urgent = true

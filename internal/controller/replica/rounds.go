@@ -33,14 +33,16 @@ type rounds struct {
 	wholes []*barrier
 
 	// prompt are the hosts that wait for no round. The racks of the others that are due are in gathered or, once their round has begun, in going.
-	prompt          []int32
-	gathered, going []*rack
+	// A rack that was busy when its turn came is in held, and goes as soon as it is free.
+	prompt                []int32
+	gathered, going, held []*rack
 	// inFlight counts the hosts whose update went in a round, and is neither acknowledged nor overdue.
 	// bytesInFlight is about what they were sent.
 	inFlight, bytesInFlight int
 
-	// restedAt is when the rounds so far will have been paid for: see rest.
+	// restedAt is when the racks so far will have been paid for: see restPerHost. spaced says that the latest round has waited for that.
 	restedAt time.Duration
+	spaced   bool
 
 	// unacked lists, the longest unchased first, the hosts that may not have acknowledged what they were sent.
 	unacked  []int32
@@ -53,18 +55,11 @@ type rounds struct {
 type mark uint8
 
 const (
-	mine mark = 1 << iota
+	dealt mark = 1 << iota // to this lane
+	mine
 	gathered
 	prompt
 )
-
-// rack is hosts that one replica sends to, and that relay for each other. A host that names no rack is one by itself.
-type rack struct {
-	hash   uint64
-	due    []int32
-	relay  int32 // the slot of the latest
-	listed bool  // in gathered or going
-}
 
 // link is a lane's dealings with one host. It holds all that sending needs.
 type link struct {
@@ -134,6 +129,9 @@ func (s *rounds) follow(h *hostCopy) {
 	}
 	k := &s.links[h.Slot()]
 	k.setHost(h)
+	if k.rack != s.racks[h.rackHash] {
+		s.leaveFlight(k)
+	}
 	k.rack, k.failures, k.sole = s.racks[h.rackHash], 0, len(h.Sessions) == 1 && h.Live() != nil
 	var latest rollout.Session
 	if n := len(h.Sessions); n > 0 {
@@ -143,6 +141,7 @@ func (s *rounds) follow(h *hostCopy) {
 		k.head = 0
 	}
 	k.token, k.joined, k.addr = latest.Token, latest.ID.Joined(), latest.Witness
+	s.marks[h.Slot()] |= dealt
 	s.assign(h.Slot())
 }
 
@@ -151,6 +150,7 @@ func (s *rounds) forget(slot int32) {
 	if s.sendsTo(slot) {
 		s.marks[slot], s.mine = s.marks[slot]&^mine, s.mine-1
 	}
+	s.marks[slot] &^= dealt
 	k := &s.links[slot]
 	k.host, k.token, k.channel = nil, 0, wire.Channel{}
 }
@@ -174,19 +174,6 @@ func (s *rounds) owes(slot int32) bool {
 	paid := max(k.head, k.joined)
 	owesAll := func(t id.Tenant) bool { return paid < s.owedByAll[t] }
 	return k.token != 0 && (paid < s.owed[slot] || owesAll(id.Fleet) || slices.ContainsFunc(k.host.Tenants(), owesAll))
-}
-
-// sender picks a rack's replica by rendezvous hashing, so that one that comes or goes moves only its own racks.
-func (r *rack) sender(live []Peer) (best Peer) {
-	var highest uint64
-	for _, p := range live {
-		x := (r.hash ^ uint64(p)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
-		x = (x ^ x>>31) * 0x94d049bb133111eb
-		if x ^= x >> 29; x >= highest {
-			best, highest = p, x
-		}
-	}
-	return best
 }
 
 func (s *rounds) sendsTo(slot int32) bool { return s.marks[slot]&mine != 0 }
@@ -260,50 +247,67 @@ func (s *rounds) enqueuePrompt(slot int32) {
 }
 
 // mayBegin lets no stragglers, such as the racks that have lost a datagram, hold up the next round.
+// The last racks of a round that was spaced out have only just been sent to, so the next waits for fewer.
 func (s *rounds) mayBegin() bool {
-	return len(s.going) == 0 && len(s.gathered)+len(s.wholes) > 0 && s.inFlight <= max(s.mine/8, minBundle)
+	stragglers := s.mine / 8
+	if s.spaced {
+		stragglers = s.mine / 2
+	}
+	return len(s.going) == 0 && len(s.gathered)+len(s.wholes) > 0 && s.inFlight <= max(stragglers, minBundle)
 }
 
-func (s *rounds) begin(now time.Duration) {
+func (s *rounds) begin() {
 	for _, b := range s.wholes {
 		v := s.owedByAll[b.tenant]
 		for _, slot := range b.hosts {
-			if s.marks[slot] == mine && s.links[slot].sent < v {
+			if s.marks[slot] == dealt|mine && s.links[slot].sent < v {
 				s.enqueue(slot, false)
 			}
 		}
 	}
-	s.wholes, s.going, s.gathered = nil, s.gathered, nil
-	s.restedAt = max(s.restedAt, now-savedRest) + rest(s.going)
+	s.wholes, s.going, s.gathered, s.spaced = nil, s.gathered, nil, false
 }
 
 // Rounds that followed each other at once would take every processor, here and on hosts, and leave none for the log.
-// So each must be paid for with some time before the next begins. journal/decisions/lanes.md has the trade.
+// They would also leave in bursts, behind which the log's messages would queue. So each rack must be paid for
+// with some time before the next goes. journal/measurements/separate-machines.md has the trade.
 const (
-	// restPerHost is about twice what an update and its acknowledgement cost a lane.
-	restPerHost = 8 * time.Microsecond
-	// savedRest is the most that an idle lane has in hand. So a lone change never waits, nor does its floor.
+	// restPerHost is over twice what an update and its acknowledgement cost a lane.
+	restPerHost = 13 * time.Microsecond
+	// savedRest is the most that an idle lane has in hand. So a lone change hardly waits.
 	savedRest = timing.MinChase
 )
-
-func rest(round []*rack) time.Duration {
-	hosts := 0
-	for _, r := range round {
-		hosts += len(r.due)
-	}
-	return time.Duration(hosts) * restPerHost
-}
 
 // roundWindow is the most bytes in flight. A round of large updates would otherwise leave faster than any link takes it.
 const roundWindow = 4 << 20
 
 func (s *rounds) maySend() bool { return len(s.going) > 0 && s.bytesInFlight < roundWindow }
 
-// nextRack returns the next rack of the round that is going out. Call it only if maySend.
-func (s *rounds) nextRack() *rack {
-	r := s.going[0]
-	s.going, r.listed = s.going[1:], false
-	return r
+// nextRack returns the next rack of the round that is going out, or nil if none may go now.
+func (s *rounds) nextRack(now time.Duration) *rack {
+	for s.maySend() && now >= s.restedAt {
+		r := s.going[0]
+		s.going = s.going[1:]
+		r.listed = len(r.due) > 0 && r.busy(s.trip)
+		if !r.listed {
+			s.restedAt = max(s.restedAt, now-savedRest) + time.Duration(len(r.due))*restPerHost
+			s.spaced = s.spaced || s.restedAt > now
+			return r
+		}
+		s.held = append(s.held, r)
+	}
+	return nil
+}
+
+// release puts the held racks that are now free ahead of all others.
+func (s *rounds) release() {
+	s.held = slices.DeleteFunc(s.held, func(r *rack) bool {
+		free := !r.busy(s.trip)
+		if free {
+			s.going = slices.Insert(s.going, 0, r)
+		}
+		return free
+	})
 }
 
 // inRound reports whether a round, of any replica, will bring the host its changes, or may be doing so. A round can carry more than a datagram.
@@ -337,12 +341,14 @@ func (k *link) absorbing(now time.Duration) bool {
 func (s *rounds) takeOff(k *link, bytes int) {
 	s.leaveFlight(k)
 	k.inFlight, k.bytes = true, int32(bytes)
+	k.rack.inFlight++
 	s.inFlight, s.bytesInFlight = s.inFlight+1, s.bytesInFlight+bytes
 }
 
 func (s *rounds) leaveFlight(k *link) {
 	if k.inFlight {
 		k.inFlight = false
+		k.rack.inFlight--
 		s.inFlight, s.bytesInFlight = s.inFlight-1, s.bytesInFlight-int(k.bytes)
 	}
 }
@@ -371,6 +377,8 @@ func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, from r
 		took := age(a.Stamp, now)
 		if from.relay == 0 {
 			k.direct = took
+		} else {
+			k.rack.noteAnswer(now, a.Stamp)
 		}
 		// An answer to an update that held nothing shows only that the host is there. It is pulling, and its chases back off.
 		if took < s.patience() && (k.omittedFrom == 0 || a.Head >= k.omittedFrom) {

@@ -26,28 +26,35 @@ func (l *Lane) send(at time.Time, out *Outbox) time.Duration {
 	// Answers, prompt updates and rounds each have their share, so that none can starve the next.
 	l.answer(now, out)
 	if s.mayBegin() && now >= s.restedAt {
-		s.begin(now)
+		s.begin()
 	}
+	s.release()
 	sent := 0
 	for full := len(out.parcels) + updatesAtOnce; sent < len(s.prompt) && len(out.parcels) < full; sent++ {
 		l.sendAlone(now, s.prompt[sent], out)
 	}
 	s.prompt = slices.Delete(s.prompt, 0, sent)
-	for full := len(out.parcels) + updatesAtOnce; len(out.parcels) < full && s.maySend(); {
-		rack := s.nextRack()
+	for full := len(out.parcels) + updatesAtOnce; len(out.parcels) < full; {
+		rack := s.nextRack(now)
+		if rack == nil {
+			break
+		}
 		for hosts := range slices.Chunk(rack.due, maxBundle) {
 			l.sendRack(now, hosts, out)
 		}
 		rack.due = rack.due[:0]
 	}
 	next := s.chase(now)
+	s.release()
 	switch {
-	case len(s.prompt) > 0 || s.maySend() || l.answers.ready(l.edition.version):
+	case len(s.prompt) > 0 || l.answers.ready(l.edition.version):
 		return 0
-	case s.mayBegin() && (next == 0 || s.restedAt < next):
-		return max(s.restedAt-now, 0)
+	case !s.mayBegin() && !s.maySend():
+		return next - now
+	case now >= s.restedAt:
+		return 0
 	}
-	return next - now
+	return timing.Step // a few racks then share a system call
 }
 
 func (l *Lane) recipient(slot int32) (to recipient, ok bool) {
@@ -138,12 +145,14 @@ func (l *Lane) sendRack(now time.Duration, slots []int32, out *Outbox) {
 		s.marks[slot] &^= gathered
 		return !due
 	})
+	l.prefetchLinks(slots)
 	var relay recipient
 	if quickest, ok := l.quickest(slots); ok && len(slots) >= minBundle {
 		relay, _ = l.recipient(quickest)
-		l.prefetch(slots)
+		l.prefetchLogs(slots)
 		l.sendThrough(now, relay, slots, out)
 		s.links[quickest].rack.relay = quickest
+		s.links[quickest].rack.noteBundle(now)
 		for _, slot := range slots {
 			s.links[slot].relayed = true
 		}
@@ -186,22 +195,6 @@ func (l *Lane) sendThrough(now time.Duration, relay recipient, slots []int32, ou
 		}
 	}
 	out.through(relay, first, s.relayWait()+allowed/2, shared)
-}
-
-// prefetch reads what some hosts' updates will. Each loop follows one more pointer, and its cache misses overlap.
-func (l *Lane) prefetch(slots []int32) {
-	var sum id.Version
-	for _, slot := range slots {
-		if tenants := l.rounds.links[slot].tenants; len(tenants) > 0 {
-			sum += id.Version(tenants[0] + tenants[len(tenants)-1])
-		}
-	}
-	for _, slot := range slots {
-		for _, i := range l.rounds.links[slot].tenants {
-			sum += l.touched[i]
-		}
-	}
-	l.scratch.prefetched = sum
 }
 
 // Call tells a host that this replica has calls for it. The datagram may be lost.

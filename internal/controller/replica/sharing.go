@@ -80,12 +80,10 @@ func (r *Replica) hearReport(m *message) {
 		return
 	}
 	// The leader's lanes need not hear every round of the other replicas. What all are told is enough for them to step in.
-	heads := make([][]knownHead, len(r.lanes))
+	s.heard = s.heard[:0]
 	heard := func(slot int32) {
 		if m.ToAll {
-			h := r.hosts[slot]
-			token, head := r.tracker.Head(slot)
-			heads[h.lane] = append(heads[h.lane], knownHead{h.ID, token, head})
+			s.heard = append(s.heard, slot)
 		}
 	}
 	for i := range m.Tallies {
@@ -109,9 +107,25 @@ func (r *Replica) hearReport(m *message) {
 		}
 		heard(slot)
 	})
+	if len(s.heard) > 0 {
+		r.tellLanes(s.heard)
+	}
+}
+
+// tellLanes passes on the heads of some hosts.
+func (r *Replica) tellLanes(slots []int32) {
+	counts, heads := make([]int, len(r.lanes)), make([][]knownHead, len(r.lanes))
+	for _, slot := range slots {
+		counts[r.hosts[slot].lane]++
+	}
+	for _, slot := range slots {
+		lane := r.hosts[slot].lane
+		token, head := r.tracker.Head(slot)
+		heads[lane] = append(slices.Grow(heads[lane], counts[lane]-len(heads[lane])), knownHead{r.tracker.HostOf(slot), token, head})
+	}
 	for i, l := range r.lanes {
 		if len(heads[i]) > 0 {
-			l.post(m.Epoch, func(now time.Time) { l.hearHeads(now, heads[i]) })
+			l.post(r.edition.epoch, func(now time.Time) { l.hearHeads(now, heads[i]) })
 		}
 	}
 }
@@ -138,7 +152,7 @@ type knownHead struct {
 func (l *Lane) hearHeads(now time.Time, heads []knownHead) {
 	clock := l.rounds.clock(now)
 	for _, h := range heads {
-		if slot, ok := l.slotOf[h.host]; ok {
+		if slot, ok := l.slots.Of(h.host); ok {
 			l.rounds.acknowledged(clock, slot, &wire.Ack{Token: h.token, Head: h.head}, route{})
 		}
 	}

@@ -31,6 +31,8 @@ type stepper struct {
 	untold               []untold // by slot
 	// early has tallies that must wait for an edition, one in each message.
 	early []*message
+	// heard is hearReport's, which uses its memory again.
+	heard []int32
 
 	resigned        []rollout.Resignation
 	startProposedAt time.Time

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -9,7 +11,7 @@ import (
 // scratch is memory that is used again for each message.
 type scratch struct {
 	ack        wire.Ack
-	prefetched id.Version // keeps the compiler from dropping those reads
+	prefetched uint64 // keeps the compiler from dropping those reads
 	shared     []byte
 	logs       []*tenantLog
 }
@@ -83,8 +85,31 @@ func (l *Lane) addChanges(u *wire.Update, slot int32, limit int, skipWide bool) 
 	limit -= len(u.Directory)
 	logs := l.logsSince(l.rounds.links[slot].indexes(), u.From)
 	u.Edits, ok = appendEdits(u.Edits, logs, u.From, limit, skipWide)
-	if ok && l.localAt[slot] > u.From {
-		u.Edits, ok = appendLocalEdits(u.Edits, slot, logs, u.From, limit)
+	if ok {
+		u.Edits, ok = appendLocalEdits(u.Edits, slot, l.locals[slot].sift(logs, u.From), u.From, limit)
 	}
 	return ok
+}
+
+// recentLocals says which tenants have lately had ops for one host alone. Most updates need look for those in no log, and the rest in one.
+type recentLocals struct {
+	// tenants has a bit, which others share, for each that has had any after since. None has after latest.
+	tenants       uint64
+	since, latest id.Version
+}
+
+func bitOf(t id.Tenant) uint64 { return 1 << (t % 64) }
+
+func (r *recentLocals) add(t id.Tenant, v id.Version) { r.tenants, r.latest = r.tenants|bitOf(t), v }
+
+// sift removes logs that have no such ops after a version.
+func (r *recentLocals) sift(logs []*tenantLog, from id.Version) []*tenantLog {
+	switch {
+	case from >= r.latest:
+		r.tenants, r.since = 0, r.latest
+		return nil
+	case from < r.since:
+		return logs
+	}
+	return slices.DeleteFunc(logs, func(t *tenantLog) bool { return r.tenants&bitOf(t.tenant) == 0 })
 }

@@ -32,6 +32,7 @@ type Leader struct {
 
 	reviewed, scanned time.Time
 	stuckAt           int32 // the last slot that Stuck looked at
+	fruitless         panelSearch
 	// late and live are the hosts that were late, and the number with a live session, at the last scan.
 	late []int32
 	live int

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -35,11 +36,7 @@ func (l *Leader) nextPanel(now time.Time) *rollout.PanelChange {
 			sitting = append(sitting, h)
 		}
 	}
-	full, worst := len(sitting) == rollout.PanelSize, mostCrowded(sitting)
-	for h := range l.ledger.Hosts() {
-		if near := seatsNear(h, sitting); full && near.zone+1 >= worst.zone && near.rack+1 >= worst.rack {
-			continue // it would spread the panel no better
-		}
+	for _, h := range l.candidates(sitting) {
 		// The first panel does not wait to hear from its hosts. A fleet that joins all at once could not change it until all are in.
 		if v := heard(h, timing.Late); v != nil && (v.Leased && l.hears(now, h.Slot(), timing.Late) || len(panel.Seats) == 0) && !slices.Contains(sitting, h) {
 			others = append(others, h)
@@ -64,6 +61,30 @@ func (l *Leader) nextPanel(now time.Time) *rollout.PanelChange {
 		change.Seats = append(change.Seats, rollout.Seat{Host: h.ID, Addr: h.Live().Witness})
 	}
 	return change
+}
+
+// panelSearch names a search for hosts that would improve a full panel.
+type panelSearch struct{ panel, hostsAt id.Version }
+
+// candidates lists the hosts that could fill a seat, or would spread the sitting witnesses better.
+// That reads every host while barriers wait, so a search that found none is not repeated until the hosts change.
+func (l *Leader) candidates(sitting []*rollout.Host) (hosts []*rollout.Host) {
+	if len(sitting) < rollout.PanelSize {
+		return slices.Collect(l.ledger.Hosts())
+	}
+	search, worst := panelSearch{l.ledger.Panel().ID, l.tracker.HostsAt()}, mostCrowded(sitting)
+	if search == l.fruitless {
+		return nil
+	}
+	for h := range l.ledger.Hosts() {
+		if near := seatsNear(h, sitting); near.zone+1 < worst.zone || near.rack+1 < worst.rack {
+			hosts = append(hosts, h)
+		}
+	}
+	if len(hosts) == 0 {
+		l.fruitless = search
+	}
+	return hosts
 }
 
 // crowding counts the seats in one host's zone and in its rack.

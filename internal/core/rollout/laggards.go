@@ -61,7 +61,7 @@ func NewLaggards(now time.Time, slow []SlowHost) *Laggards {
 
 // Look notes which hosts are late now.
 func (l *Laggards) Look(now time.Time, t *Tracker) {
-	hosts := len(t.slotOf)
+	hosts := t.slots.Len()
 	l.few = min(hosts/2, max(2, hosts/10))
 	var late []slot
 	overdue := t.VersionAt(now.Add(-slowLag))

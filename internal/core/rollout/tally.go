@@ -56,7 +56,7 @@ func (ts *Tallies) of(head, joined id.Version) *Tally {
 func (t *Tracker) Tally(to *Tallies, s int32) bool {
 	c := &t.contacts[s]
 	if c.plain && c.live {
-		to.Add(t.ledger.published.slots[s], c.head, t.joined)
+		to.Add(t.HostOf(s), c.head, t.joined)
 	}
 	return c.plain && c.live
 }
@@ -68,17 +68,38 @@ func (t *Tracker) HearTally(now time.Time, tally *Tally, heard func(slot int32))
 		return false
 	}
 	a, since := wire.Ack{Head: tally.Head, Leased: true}, now.Sub(t.began)
-	for rest := tally.Hosts; len(rest) >= 4; rest = rest[4:] {
-		s, known := t.slotOf[id.Host(binary.LittleEndian.Uint32(rest))]
-		if !known {
-			continue
-		}
-		if a.Token = t.tokenAsOf(s, tally.Joined); a.Token != 0 {
-			t.hear(since, s, &a)
-			heard(s)
+	var room [hostsAhead]slot
+	for hosts := range slices.Chunk(tally.Hosts, 4*hostsAhead) {
+		for _, s := range t.prefetch(room[:0], hosts) {
+			if a.Token = t.tokenAsOf(s, tally.Joined); a.Token != 0 {
+				t.hear(since, s, &a)
+				heard(s)
+			}
 		}
 	}
 	return true
+}
+
+// hostsAhead is how many of a tally's hosts are read ahead together.
+const hostsAhead = 64
+
+// prefetch appends the slots of those of a tally's hosts that are known. It also reads what hear will, so that the cache misses overlap.
+func (t *Tracker) prefetch(slots []slot, hosts []byte) []slot {
+	var sum id.Version
+	for rest := hosts; len(rest) >= 4; rest = rest[4:] {
+		sum += id.Version(t.slots.Peek(id.Host(binary.LittleEndian.Uint32(rest))))
+	}
+	for rest := hosts; len(rest) >= 4; rest = rest[4:] {
+		if s, known := t.slots.Of(id.Host(binary.LittleEndian.Uint32(rest))); known {
+			slots = append(slots, s)
+		}
+	}
+	for _, s := range slots {
+		c := &t.contacts[s]
+		sum += id.Version(c.token) + id.Version(c.heard) + t.paid[s] + t.newest[s] + t.reached[s]
+	}
+	t.prefetched = sum
+	return slots
 }
 
 // tokenAsOf is that of a host's last session to have begun by a version, or zero.

@@ -73,7 +73,7 @@ func BenchmarkHearRound(b *testing.B) {
 	measure("whole", len(acks), func() {
 		_ = wire.EachAck(acks, func(host id.Host, a *wire.Ack) {
 			t.Sightings.Hear(now, host, a.Word)
-			t.Hear(now, t.slotOf[host], a)
+			t.Hear(now, t.slots.Get(host), a)
 		})
 	})
 }

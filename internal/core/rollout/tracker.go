@@ -18,7 +18,7 @@ type Tracker struct {
 	Timeline
 	Sightings *Sightings
 	ledger    *Ledger // each Applied overwrites it
-	slotOf    map[id.Host]slot
+	slots     SlotIndex
 
 	// These are indexed by slot. All but the first two are small and flat, so that nearly every acknowledgement,
 	// and a scan of a tenant's hosts, stays in the cache. Read views only through Sessions.
@@ -39,6 +39,9 @@ type Tracker struct {
 	previous, retired Panel
 	// off is when this replica saw each host declared off.
 	off map[id.Host]time.Time
+	// hostsAt is the last version that changed any host's sessions, rack or zone.
+	hostsAt    id.Version
+	prefetched id.Version // keeps the compiler from dropping those reads
 }
 
 // contact is what changes with each acknowledgement of a host's latest session.
@@ -88,7 +91,7 @@ func (v *View) reached() id.Version { return max(v.Head, v.ID.Joined(), v.cleare
 // NewTracker starts from a frozen ledger.
 func NewTracker(now time.Time, l *Ledger) *Tracker {
 	t := &Tracker{
-		Timeline: Timeline{[]sample{{l.version, now, now}}}, ledger: new(*l), slotOf: map[id.Host]slot{}, loads: newLoads(), Sightings: new(Sightings),
+		Timeline: Timeline{[]sample{{l.version, now, now}}}, ledger: new(*l), loads: newLoads(), Sightings: new(Sightings),
 		fenced: map[slot]struct{}{}, changed: map[id.Tenant]struct{}{}, began: now, panel: l.panel.ID, previous: l.previous, off: map[id.Host]time.Time{},
 	}
 	t.grow()
@@ -106,9 +109,14 @@ func (t *Tracker) Ledger() *Ledger { return t.ledger }
 
 // SlotOf is a host's Slot.
 func (t *Tracker) SlotOf(h id.Host) (int32, bool) {
-	s, ok := t.slotOf[h]
-	return s, ok
+	return t.slots.Of(h)
 }
+
+// HostOf is the inverse of SlotOf.
+func (t *Tracker) HostOf(s int32) id.Host { return t.ledger.published.slots[s] }
+
+// HostsAt changes whenever a host comes, goes or moves to another rack or zone.
+func (t *Tracker) HostsAt() id.Version { return t.hostsAt }
 
 // Applied takes the events of all commands since the last call, which were committed no later than now, and the frozen ledger that they left.
 func (t *Tracker) Applied(now time.Time, l *Ledger, events *Events) {
@@ -116,10 +124,11 @@ func (t *Tracker) Applied(now time.Time, l *Ledger, events *Events) {
 	t.grow()
 	for _, host := range events.Hosts {
 		h := l.Host(host)
-		if s, known := t.slotOf[host]; known && l.HostAt(s) == nil {
+		t.hostsAt = l.version
+		if s, known := t.slots.Of(host); known && l.HostAt(s) == nil {
 			t.hosts[s], t.views[s] = nil, nil
 			delete(t.fenced, s)
-			delete(t.slotOf, host)
+			t.slots.Remove(host)
 			t.loads.index(s, nil)
 			t.summarise(s)
 		}
@@ -198,7 +207,7 @@ func (t *Tracker) grow() {
 
 // follow brings the view of a host into line with its sessions in the ledger.
 func (t *Tracker) follow(now time.Time, h *Host) {
-	t.slotOf[h.ID], t.hosts[h.slot] = h.slot, h
+	*t.slots.At(h.ID), t.hosts[h.slot] = h.slot, h
 	old, next := t.Sessions(h.slot), make([]View, len(h.Sessions))
 	for i, s := range h.Sessions {
 		next[i] = View{Seen: now, Heard: now, OldPanels: now, OlderPanels: now}

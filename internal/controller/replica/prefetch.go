@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// All that a lane keeps of a host has left the cache by its next round. So it is read ahead for a rack at a time.
+// Each loop here follows one more pointer, and its misses overlap.
+
+// prefetchLinks reads both ends and the middle of some hosts' links, and their keys.
+func (l *Lane) prefetchLinks(slots []int32) {
+	links, sum := l.rounds.links, uint64(0)
+	for _, slot := range slots {
+		k := &links[slot]
+		sum += uint64(k.id) + uint64(k.profileAt) + uint64(k.failures) + uint64(l.rounds.marks[slot])
+	}
+	for _, slot := range slots {
+		sum += links[slot].channel.Peek()
+	}
+	l.scratch.prefetched += sum
+}
+
+// prefetchLogs reads what some hosts' updates will.
+func (l *Lane) prefetchLogs(slots []int32) {
+	links, sum := l.rounds.links, uint64(0)
+	for _, slot := range slots {
+		if tenants := links[slot].tenants; len(tenants) > 0 {
+			sum += uint64(tenants[0]+tenants[len(tenants)/2]+tenants[len(tenants)-1]) + l.locals[slot].tenants
+		}
+	}
+	lacked := l.scratch.logs[:0]
+	for _, slot := range slots {
+		k := &links[slot]
+		for _, i := range k.tenants {
+			if l.touched[i] > k.head {
+				lacked = append(lacked, l.logs[i])
+			}
+		}
+	}
+	for _, log := range lacked {
+		if n := len(log.changes); n > 0 && log.floor > 0 {
+			sum += uint64(log.changes[n-1].start) + uint64(log.bytes[len(log.bytes)-1])
+		}
+	}
+	l.scratch.logs = lacked
+	l.scratch.prefetched += sum
+}
+
+// prefetchGathered reads what the acknowledgements in a relay's datagram will.
+func (l *Lane) prefetchGathered(gathered []byte) {
+	wire.EachGathered(gathered, func(_ id.Host, datagram []byte) {
+		l.scratch.prefetched += uint64(l.slots.Peek(wire.HostOf(datagram)))
+	})
+	slots := make([]int32, 0, maxBundle)
+	wire.EachGathered(gathered, func(_ id.Host, datagram []byte) {
+		if slot, own := l.slots.Of(wire.HostOf(datagram)); own {
+			slots = append(slots, slot)
+		}
+	})
+	l.prefetchLinks(slots)
+}
