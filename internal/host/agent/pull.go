@@ -157,21 +157,32 @@ func (c *Core) pullTenants(now time.Time) {
 			lacking = append(lacking, policy.Lag{Tenant: l.tenant})
 		}
 	}
-	var small policy.Lags
+	var changes, snapshots policy.Lags
 	for _, l := range lacking {
 		_, lags := c.searchLag(l.Tenant)
 		snapshot, large := l.Head == 0, slices.Contains(ps.large, l.Tenant)
-		room := ps.count(func(p *Pull) bool { return p.alone && p.asksFor(p.Tenants[0].Tenant, snapshot) }) < largePulls
+		room := ps.count(func(p *Pull) bool { return p.alone && p.asksFirstFor(snapshot) }) < largePulls
 		switch {
 		case !snapshot && !lags: // its load has just begun again
 		case room && (large || few && !snapshot):
 			c.beginPull(now, &Pull{Pull: wire.Pull{Tenants: policy.Lags{l}}, alone: true})
-		case !large:
-			small = append(small, l)
+		case large:
+		case snapshot:
+			snapshots = append(snapshots, l)
+		default:
+			changes = append(changes, l)
 		}
 	}
+	// The lease waits for changes, and a replica serves those first only in a pull that asks for no snapshot.
+	c.pullTogether(now, changes)
+	c.pullTogether(now, snapshots)
+}
+
+// pullTogether asks either for some small tenants' changes, or for their snapshots, as far as there is room for that kind.
+func (c *Core) pullTogether(now time.Time, small policy.Lags) {
 	for tenants := range slices.Chunk(small, tenantsPerPull) {
-		if ps.count(func(p *Pull) bool { return len(p.Tenants) > 0 && !p.alone }) == smallPulls {
+		alike := func(p *Pull) bool { return !p.alone && p.asksFirstFor(tenants[0].Head == 0) }
+		if c.pulls.count(alike) == smallPulls {
 			break
 		}
 		slices.SortFunc(tenants, func(a, b policy.Lag) int { return cmp.Compare(a.Tenant, b.Tenant) })
@@ -179,8 +190,12 @@ func (c *Core) pullTenants(now time.Time) {
 	}
 }
 
-// Besides one for an update and one for its VMs, a host has so many pulls open for large changes, as many for large snapshots, and the rest for small ones.
-const largePulls, smallPulls = 2, wire.MaxPulls - 2 - 2*largePulls
+// Besides one for an update and one for its VMs, a host has so many pulls open for large changes and for small ones, and as many again for snapshots.
+const largePulls, smallPulls = 2, (wire.MaxPulls-2)/2 - largePulls
+
+func (p *Pull) asksFirstFor(snapshot bool) bool {
+	return len(p.Tenants) > 0 && p.asksFor(p.Tenants[0].Tenant, snapshot)
+}
 
 // asksFor reports whether the pull asks for a tenant's snapshot, or else for its changes.
 func (p *Pull) asksFor(t id.Tenant, snapshot bool) bool {
