@@ -43,7 +43,7 @@ func controllerCommand() *cobra.Command {
 			}
 			defer n.Close()
 			return flags.run(cmd, n.Name, func(ctx context.Context, log *slog.Logger) error {
-				hugepages.Use()
+				go populateAhead(ctx, hugepages.Use(largestHeap))
 				requests := api.NewRequestMemory()
 				go paceCollector(ctx, requests)
 				return controller.Run(ctx, controller.Config{Node: n, Log: log, RequestMemory: requests, Retention: history.Retention{Period: time.Duration(period), Bytes: bytes}})

@@ -39,7 +39,7 @@ type host interface {
 
 // Worker runs hosts for a driver.
 type Worker struct {
-	common
+	Common
 	address netip.Addr
 	dir     string
 	log     *slog.Logger
@@ -106,7 +106,7 @@ func (w *Worker) Enrol(e Enrolment, identities *map[record.Host]Identity) error 
 	defer c.Close()
 	w.controllers = e.Controllers
 	if len(e.Hosts) > 1 {
-		hugepages.Use() // one host's tables fit in the TLB, and those of hundreds do not
+		hugepages.Use(4 << 30) // one host's tables fit in the TLB, and those of hundreds do not
 	}
 	go limitMemory(w.ctx, e.Hosts)
 	var made sync.Mutex

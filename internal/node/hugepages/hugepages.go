@@ -9,18 +9,36 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Use asks for huge pages in the heap to come. Most kernels give them only on request, and Go makes none.
+// Heap is the addresses that the heap will grow into. The zero value has none.
+type Heap struct{ start, size uintptr }
+
+// Use asks for huge pages in the heap to come, up to so many bytes. Most kernels give them only on request, and Go makes none.
 // So this has the runtime map a large part of its heap, untouched, marks that and frees it.
-func Use() {
-	for size := 4 << 30; size >= 256<<20; size /= 2 {
+func Use(most int) Heap {
+	for size := most; size >= 256<<20; size /= 2 {
 		// The runtime would die if the kernel refused it so much.
 		probe, err := unix.Mmap(-1, 0, 2*size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 		if err == nil {
 			_ = unix.Munmap(probe)
-			_ = unix.Madvise(untouched(size), unix.MADV_HUGEPAGE) // a kernel may have none
+			heap := mark(untouched(size))
 			debug.FreeOSMemory()
-			return
+			return heap
 		}
+	}
+	return Heap{}
+}
+
+func mark(b []byte) Heap {
+	_ = unix.Madvise(b, unix.MADV_HUGEPAGE) // a kernel may have none
+	return Heap{uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b))}
+}
+
+// Populate makes the pages between two offsets resident, and leaves their contents alone. The runtime fills the lowest free addresses first.
+func (h Heap) Populate(from, to uint64) {
+	const hugePage = 2 << 20
+	// The kernel may keep the process from mapping memory during each call, so they are short.
+	for at := uintptr(from) &^ (hugePage - 1); at < min(uintptr(to), h.size); at += hugePage {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, h.start+at, hugePage, unix.MADV_POPULATE_WRITE) // a kernel before 5.14 cannot
 	}
 }
 
