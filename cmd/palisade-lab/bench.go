@@ -69,6 +69,7 @@ func benchCommand() *cobra.Command {
 	flags.TextVar(&f.Address, "address", netip.Addr{}, "the `IP` that controllers and hosts bind (default: a random one on loopback)")
 	flags.StringVar(&f.listen, "listen", "", "start no parts, and wait at this `IP:PORT` for those of the controller and hosts commands")
 	flags.IntVar(&f.Workers, "workers", 0, "with --listen, how many hosts commands to wait for")
+	flags.IntVar(&f.Readers, "readers", 0, "with --listen, how many reader commands make the workload's reads (default: the driver makes them)")
 	palisadeFlag(cmd, &f.Palisade)
 	f.registerKernel(cmd)
 	cmd.MarkFlagsMutuallyExclusive("rate", "sweep")
@@ -112,6 +113,9 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 	f.Seconds, spec.Fleet.HostCores = f.duration.Seconds(), cmp.Or(f.hostCores, spec.Fleet.HostCores)
 	if min(f.Replicas, f.HostsPerProcess, f.RealHosts, f.hostCores, f.ControllerThreads) < 0 || f.listen != "" && f.Workers < 1 {
 		return errors.New("counts of replicas, hosts, cores and threads cannot be negative, and --workers is at least 1")
+	}
+	if f.Readers < 0 || f.Readers > 0 && f.listen == "" {
+		return errors.New("--readers needs --listen, and cannot be negative")
 	}
 	if err := f.Apply(spec); err != nil {
 		return fmt.Errorf("%s, as the flags alter it: %w", args[0], err)

@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/palisade-cloud/palisade/internal/lab/bench"
 	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 )
 
@@ -17,12 +19,17 @@ import (
 type partFlags struct{ driver, dir, address string }
 
 func (f *partFlags) register(cmd *cobra.Command, address string) {
-	cmd.Flags().StringVar(&f.driver, "driver", "", "the `IP:PORT` that the bench command was given as --listen")
+	driverFlag(cmd, &f.driver)
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the `FOLDER` in which to make one for disks and logs")
 	cmd.Flags().StringVar(&f.address, "address", "", address)
-	for _, name := range []string{"driver", "dir", "address"} {
+	for _, name := range []string{"dir", "address"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
+}
+
+func driverFlag(cmd *cobra.Command, driver *string) {
+	cmd.Flags().StringVar(driver, "driver", "", "the `IP:PORT` that the bench command was given as --listen")
+	cobra.CheckErr(cmd.MarkFlagRequired("driver"))
 }
 
 // serve gives the part a fresh folder, so that parts and runs can share one --dir.
@@ -95,5 +102,20 @@ func hostsCommand() *cobra.Command {
 	f.register(cmd, "the `IP` at which other hosts reach these")
 	cmd.Flags().BoolVar(&kernel, "kernel", false, "run one host on the kernel filter, in the namespace that the bench command has made for it")
 	cobra.CheckErr(cmd.Flags().MarkHidden("kernel"))
+	return cmd
+}
+
+func readerCommand() *cobra.Command {
+	var driver string
+	cmd := &cobra.Command{
+		Use:   "reader",
+		Short: "Make a share of the reads for a bench on another machine",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			debug.SetGCPercent(bench.ClientsGCPercent)
+			return fleet.Serve(cmd.Context(), "tcp", driver, bench.NewReader())
+		},
+	}
+	driverFlag(cmd, &driver)
 	return cmd
 }

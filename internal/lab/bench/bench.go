@@ -45,9 +45,9 @@ type Options struct {
 	IgnoreHolds bool
 
 	// Listener, if set, is where parts that someone else starts will call: one
-	// keeper for each controller, and Workers workers.
-	Listener net.Listener
-	Workers  int
+	// keeper for each controller, and so many workers and readers.
+	Listener         net.Listener
+	Workers, Readers int
 
 	// ProfileDir, if set, receives profiles of the controllers, a worker and the driver.
 	ProfileDir string
@@ -83,7 +83,7 @@ type run struct {
 	joined time.Duration // how long the hosts took to get their first leases
 	start  record.Time   // of the first phase
 
-	readLog fleet.Shelf[readOutcome]
+	readLog fleet.Shelf[ReadOutcome]
 
 	// mu guards all below, and the world from the first phase on.
 	mu      sync.Mutex
@@ -170,7 +170,10 @@ func (r *run) measure(ctx context.Context) (*Report, *record.Record, error) {
 	r.mu.Lock()
 	rec.Start, rec.End, rec.Reads = r.start, fleet.Now(), r.reads
 	r.mu.Unlock()
-	reads := r.readLog.TakeAll()
+	reads, err := r.takeReads(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	rec.Glances = glancesOf(reads)
 	report.setReads(reads)
 	outcomes := r.log.outcomes.TakeAll()

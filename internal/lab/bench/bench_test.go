@@ -195,9 +195,9 @@ func partsStartedApart(t *testing.T) {
 	if err := (workload.Override{Hosts: 10, Seconds: 4}).Apply(spec); err != nil {
 		t.Fatal(err)
 	}
-	spec.ProbesPerS, spec.Fleet.RTTMs = 500, 2
+	spec.ProbesPerS, spec.Fleet.RTTMs, spec.Phases[0].ReadsPerS = 500, 2, 100
 	o, address := options(t), local.LoopbackBlock().Next()
-	o.Workers, o.Replicas, o.ColdStart = 2, 1, true
+	o.Workers, o.Readers, o.Replicas, o.ColdStart = 2, 2, 1, true
 	var err error
 	if o.Listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
 		t.Fatal(err)
@@ -221,10 +221,16 @@ func partsStartedApart(t *testing.T) {
 	for range o.Workers {
 		serve(fleet.NewWorker(folder(t), address, false, slog.New(slog.DiscardHandler)))
 	}
+	for range o.Readers {
+		serve(bench.NewReader())
+	}
 
 	report, rec := mustPass(t, spec, o)
 	parts.Wait()
 	mustEnforceAll(t, report)
+	if reads := report.Reads; reads.Due < 100 || reads.Failed > 0 || len(rec.Glances) != reads.Due {
+		t.Errorf("the record has %d of these reads: %+v", len(rec.Glances), reads)
+	}
 	if len(rec.Machines) != o.Workers || report.Check.BlindSpot == 0 || report.ColdStartS == 0 || report.EnforcedMs.All.P50 < 4 {
 		t.Errorf("machines %+v, blind spot %v, cold start %v s, times %+v", rec.Machines, report.Check.BlindSpot, report.ColdStartS, report.EnforcedMs.All)
 	}

@@ -2,11 +2,8 @@ package bench
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -91,49 +88,6 @@ func readFolder(dir string) (map[string][]byte, error) {
 		}
 	}
 	return files, err
-}
-
-// Real tenants do not share one connection, and HTTP/2 serves each from a single
-// goroutine at either end. The first tenants, which are the largest, get a client
-// each, and the rest share a few.
-const ownClients, sharedClients = 16, 48
-
-func (r *run) clientOf(t workload.TenantIx) *client.Client {
-	if t >= ownClients {
-		t = ownClients + t%sharedClients
-	}
-	return r.clients[t]
-}
-
-// connect makes the API clients, whose connections obey the faults.
-func (r *run) connect() (err error) {
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM([]byte(r.access.CA))
-	config := client.Config{
-		Endpoints: r.access.Endpoints, Token: r.access.Token, TLS: &tls.Config{RootCAs: roots},
-		// A change is retried through any outage, so that its outcome becomes known.
-		RetryFor: r.spec.Length() + patience, IgnoreHolds: r.IgnoreHolds,
-		Dial: func(ctx context.Context, _, addr string) (net.Conn, error) {
-			return r.board.Dial(ctx, fault.ClientToController(slices.Index(r.access.Endpoints, addr)), addr)
-		},
-	}
-	if r.operator, err = client.New(config); err != nil {
-		return err
-	}
-	r.clients = make([]*client.Client, ownClients+sharedClients)
-	for i := range r.clients {
-		if r.clients[i], err = client.New(config); err != nil {
-			return err
-		}
-	}
-	r.replicas = make([]*client.Client, len(r.keepers))
-	for i := range r.replicas {
-		config.Endpoints = r.access.Endpoints[i : i+1]
-		if r.replicas[i], err = client.New(config); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (r *run) awaitControllers(ctx context.Context) error {

@@ -24,7 +24,7 @@ func BenchmarkDriver(b *testing.B) {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	defer server.Close()
-	defer debug.SetGCPercent(debug.SetGCPercent(driverGCPercent))
+	defer debug.SetGCPercent(debug.SetGCPercent(ClientsGCPercent))
 	for _, rate := range []float64{2000, 30_000} {
 		b.Run(fmt.Sprint(rate), func(b *testing.B) {
 			for b.Loop() {

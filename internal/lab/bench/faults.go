@@ -90,7 +90,7 @@ func (r *run) conditions() fault.Conditions {
 func (r *run) impose(ctx context.Context) error {
 	all := r.conditions()
 	r.board.Post(all)
-	return tell(ctx, slices.Concat(r.keepers, r.workers), "Impose", all)
+	return tell(ctx, slices.Concat(r.ownKeepers(), r.workers, r.readers), "Impose", all)
 }
 
 // injectFaults begins and ends every fault, one step at a time.
@@ -107,6 +107,9 @@ func (r *run) injectFaults(ctx context.Context) error {
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 	rng, view := r.spec.Rand(workload.FaultStream), &client.Status{}
+	if err := r.announceOutside(ctx, rng); err != nil {
+		return err
+	}
 	for _, s := range steps {
 		f := &r.faults[s.n]
 		if !r.until(ctx, workload.Seconds(s.at)) {
@@ -142,17 +145,6 @@ func (r *run) injectFaults(ctx context.Context) error {
 		r.aimProbes(f)
 	}
 	return nil
-}
-
-// markOutside only notes the time. The fault names no host, so every host must keep its lease and its packets.
-func (r *run) markOutside(n int, begins bool) {
-	if f, now := &r.faults[n], fleet.Now(); begins {
-		f.beginning, f.begun = now, now
-		r.say("fault %d begins: someone else's", n)
-	} else {
-		f.undoing, f.undone = now, now
-		r.say("fault %d ends", n)
-	}
 }
 
 // look asks who leads and who the witnesses are. Without a quorum it settles
@@ -268,7 +260,7 @@ func firstOf[T any](n int, from []T, avoid func(T) bool) []T {
 }
 
 func (f *injected) describeTargets() string {
-	if f.Kind == workload.Outside {
+	if f.Kind == workload.Outside && len(f.hosts) == 0 {
 		return string(f.Target)
 	}
 	var names []string

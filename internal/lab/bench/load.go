@@ -13,8 +13,10 @@ import (
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
 )
 
-// tenantsAtOnce is how many tenants are loaded, or read back, at a time.
-func (r *run) tenantsAtOnce() int { return max(128, 16*runtime.NumCPU(), 32*len(r.keepers)) }
+// tenantsAtOnce is how many tenants are loaded, or read back, at a time. Each waits for several rounds, which take longer in a large fleet.
+func (r *run) tenantsAtOnce() int {
+	return max(128, 16*runtime.NumCPU(), 32*len(r.keepers), min(len(r.hosts)/16, 512))
+}
 
 // loadsCold tells whether the tenants are made before any agent starts. Each host then takes its policy once,
 // and no change waits for a round. That is several times quicker, which is what a run on stubs is for.
@@ -29,9 +31,9 @@ func (r *run) load(ctx context.Context) error {
 	w := r.world
 	r.names = names{
 		tenants: make([]*client.TenantClient, len(w.Tenants)), asOperator: make([]*client.TenantClient, len(w.Tenants)),
-		readers: make([]tenantReader, len(w.Tenants)), tenantIDs: make([]client.TenantID, len(w.Tenants)),
+		access: make([]TenantAccess, len(w.Tenants)),
 		groups: make([]client.GroupID, len(w.Groups)), vms: make([]client.VMID, len(w.VMs)),
-		groupOf: map[client.GroupID]workload.GroupIx{}, hostOf: map[client.HostID]workload.HostIx{},
+		hostOf: map[client.HostID]workload.HostIx{},
 	}
 	err := forEach(ctx, len(w.Tenants), r.tenantsAtOnce(), func(ctx context.Context, t int) error {
 		if err := r.loadTenant(ctx, workload.TenantIx(t)); err != nil {
@@ -42,14 +44,12 @@ func (r *run) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for g, groupID := range r.names.groups {
-		r.names.groupOf[groupID] = workload.GroupIx(g)
-	}
+	r.names.prepareReads(r.clients)
 	for h, host := range r.hosts {
 		r.names.hostOf[client.HostID(host.ID.String())] = workload.HostIx(h)
 	}
 	r.say("the tenants are loaded")
-	return nil
+	return tell(ctx, r.readers, "Prepare", Preparation{*r.clientSpec(), r.names.access, r.names.groups})
 }
 
 // awaitVMs returns once every VM of the load runs, and the controllers have heard so.
@@ -118,10 +118,8 @@ func (r *run) loadTenant(ctx context.Context, t workload.TenantIx) error {
 		return err
 	}
 	api, tenant := c.Tenant(created.ID), &r.world.Tenants[t]
-	own := c.WithToken(token.Secret)
-	r.names.asOperator[t], r.names.tenants[t] = api, own.Tenant(created.ID)
-	r.names.tenantIDs[t] = created.ID
-	r.names.readers[t] = tenantReader{own.WithNoRetryOverloaded(), "/v1/tenants/" + string(created.ID)}
+	r.names.asOperator[t], r.names.tenants[t] = api, c.WithToken(token.Secret).Tenant(created.ID)
+	r.names.access[t] = TenantAccess{created.ID, token.Secret}
 
 	for groups := range slices.Chunk(allGroups(tenant), workload.MaxEdits) {
 		edits := make([]client.Edit, len(groups))

@@ -39,7 +39,7 @@ type names struct {
 	// asOperator also sees where VMs are.
 	asOperator []*client.TenantClient
 	readers    []tenantReader
-	tenantIDs  []client.TenantID
+	access     []TenantAccess
 	groups     []client.GroupID
 	vms        []client.VMID
 
@@ -224,5 +224,6 @@ func (n *names) readRule(r client.Rule) (record.Rule, error) {
 
 // numberOf returns the record's number for a tenant of the cluster.
 func (n *names) numberOf(t id.Tenant) record.Tenant {
-	return tenantNumber(workload.TenantIx(slices.Index(n.tenantIDs, client.TenantID(t.String()))))
+	wanted := client.TenantID(t.String())
+	return tenantNumber(workload.TenantIx(slices.IndexFunc(n.access, func(a TenantAccess) bool { return a.ID == wanted })))
 }

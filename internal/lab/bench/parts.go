@@ -23,14 +23,14 @@ import (
 
 // parts are the other processes of a run.
 type parts struct {
-	keepers, workers []*fleet.Remote
+	keepers, workers, readers []*fleet.Remote
 	// kernel is how many of the workers, the first, have one host each.
 	kernel int
 	// spawned are those that this process started.
 	spawned []*local.Process
 	layout  layout
-	// clocks has an entry for each worker, unless all share this machine's clock.
-	clocks []*remoteClock
+	// clocks has an entry for each worker, unless all share this machine's clock. readerClocks has one for each reader.
+	clocks, readerClocks []*remoteClock
 }
 
 // workerOf keeps a rack on one worker, if there are racks enough: its hosts are nearer to each other than to any others.
@@ -49,7 +49,7 @@ func (r *run) workerOf(h workload.HostIx) int {
 func (r *run) gather(ctx context.Context) (err error) {
 	listener, keepers, workers := r.Listener, r.spec.Fleet.Controllers+r.Replicas, r.Workers
 	if listener != nil {
-		r.say("waiting at %s for %d controllers and %d workers", listener.Addr(), keepers, workers)
+		r.say("waiting at %s for %d controllers, %d workers and %d readers", listener.Addr(), keepers, workers, r.Readers)
 	} else {
 		r.layout = r.layOut(r.spec.Fleet.Hosts-r.KernelHosts, keepers)
 		if listener, err = r.spawn(keepers); err != nil {
@@ -60,7 +60,7 @@ func (r *run) gather(ctx context.Context) (err error) {
 	}
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	for range keepers + workers {
+	for range keepers + workers + r.Readers {
 		conn, err := listener.Accept()
 		if err != nil {
 			return err
@@ -72,13 +72,15 @@ func (r *run) gather(ctx context.Context) (err error) {
 		switch {
 		case part.Controller != "":
 			r.keepers = append(r.keepers, part)
+		case part.Reader:
+			r.readers, r.readerClocks = append(r.readers, part), append(r.readerClocks, followClock(ctx, part))
 		case part.Kernel:
 			r.workers, r.kernel = slices.Insert(r.workers, 0, part), r.kernel+1
 		default:
 			r.workers = append(r.workers, part)
 		}
 	}
-	if len(r.keepers) != keepers {
+	if len(r.keepers) != keepers || len(r.workers) != workers {
 		return fmt.Errorf("%d controllers and %d workers called, but the run needs %d and %d", len(r.keepers), len(r.workers), keepers, workers)
 	}
 	slices.SortFunc(r.keepers, func(a, b *fleet.Remote) int { return cmp.Compare(a.Controller, b.Controller) })
@@ -166,7 +168,7 @@ func (r *run) watchSpawned(ctx context.Context) {
 
 // dismiss hangs up on the parts, which ends them.
 func (p *parts) dismiss() error {
-	for _, part := range slices.Concat(p.workers, p.keepers) {
+	for _, part := range slices.Concat(p.workers, p.keepers, p.readers) {
 		part.Close()
 	}
 	errs := make([]error, len(p.spawned))

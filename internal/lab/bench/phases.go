@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -21,19 +19,14 @@ import (
 // It is past the longest wait that the promises allow.
 const grace = 40 * time.Second
 
-// The driver's heap is small and each collection scans the stack of every
-// request in flight, so at the default pace it would collect most of the time.
-const driverGCPercent = 400
-
 // phases runs the load, the probes and the faults, and waits for the last answer.
 func (r *run) phases(ctx context.Context, report *Report) error {
 	r.changes, r.prober = workload.NewGenerator(r.world), workload.NewProber(r.world)
 	if err := tell(ctx, r.workers, "Settle", fleet.None{}); err != nil {
 		return err
 	}
+	defer r.prepareHeap()()
 	r.say("loaded in %.1f s; running for %v", report.LoadS, r.spec.Length())
-	defer debug.SetGCPercent(debug.SetGCPercent(driverGCPercent))
-	runtime.GC()
 	left := r.layout.driver.enter()
 	defer left.enter()
 	before, err := r.usage(ctx)
@@ -43,6 +36,9 @@ func (r *run) phases(ctx context.Context, report *Report) error {
 	report.Phases = make([]PhaseReport, len(r.spec.Phases))
 	staged := r.scrapeStages(ctx)
 	r.start = fleet.Now()
+	if len(r.readers) > 0 {
+		r.start = r.start.Add(orderLead)
+	}
 
 	answering, giveUp := context.WithCancel(ctx)
 	defer giveUp()

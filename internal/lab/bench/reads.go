@@ -11,12 +11,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
 )
 
-// A readOutcome is what became of one of the workload's reads. It holds no pointers.
-type readOutcome struct {
+// A ReadOutcome is what became of one of the workload's reads. It holds no pointers.
+type ReadOutcome struct {
 	record.Glance
-	due          record.Time
-	phase        int32
-	list, failed bool
+	// Took runs from when it was due.
+	Took         time.Duration
+	Phase        int32
+	List, Failed bool
+	reader       int // that made it, if the run has any
 }
 
 // Reads is what became of the workload's reads. Their times run from when each was due, and leave out those that failed.
@@ -30,65 +32,93 @@ type Reads struct {
 // readsAtOnce are drawn ahead, under one hold of the lock. That is a few milliseconds of a busy phase.
 const readsAtOnce = 32
 
-type drawnRead struct {
+// A ReadOrder is a read to make at a time.
+type ReadOrder struct {
 	workload.Read
-	vm client.VMID
+	At   record.Time
+	VMID client.VMID
 }
 
 // sendReads starts each of the workload's reads when it is due.
 func (r *run) sendReads(ctx context.Context) error {
-	reader, callers := workload.NewReader(r.changes), newCrew()
+	if len(r.readers) > 0 {
+		return r.orderReads(ctx)
+	}
+	drawer, callers := workload.NewReader(r.changes), newCrew()
 	defer callers.dismiss()
-	for batch := r.drawReads(reader); len(batch) > 0; batch = r.drawReads(reader) {
+	for batch := r.drawReads(drawer, readsAtOnce); len(batch) > 0; batch = r.drawReads(drawer, readsAtOnce) {
 		for i := range batch {
-			if !sleepExactly(ctx, r.start.Add(batch[i].Due)) {
+			if !sleepExactly(ctx, batch[i].At) {
 				return nil
 			}
-			callers.start(func() { r.readLog.Put(r.makeRead(ctx, &batch[i])) })
+			callers.start(func() {
+				outcome, nonsense := r.names.makeRead(ctx, &batch[i])
+				if nonsense != nil {
+					r.fail(nonsense)
+				}
+				r.readLog.Put(outcome)
+			})
 		}
 	}
 	return nil
 }
 
-func (r *run) drawReads(reader *workload.Reader) []drawnRead {
-	batch := make([]drawnRead, 0, readsAtOnce)
+func (r *run) drawReads(drawer *workload.Reader, most int) []ReadOrder {
+	batch := make([]ReadOrder, 0, most)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for range readsAtOnce {
-		read, ok := reader.Next()
+	for range most {
+		read, ok := drawer.Next()
 		if !ok {
 			break
 		}
-		drawn := drawnRead{Read: read}
+		order := ReadOrder{Read: read, At: r.start.Add(read.Due)}
 		if read.VM != workload.None {
-			drawn.vm = r.names.vms[read.VM]
+			order.VMID = r.names.vms[read.VM]
 		}
-		batch = append(batch, drawn)
+		batch = append(batch, order)
 	}
 	return batch
 }
 
-func (r *run) makeRead(ctx context.Context, read *drawnRead) readOutcome {
-	o := readOutcome{due: r.start.Add(read.Due), phase: int32(read.Phase), list: read.List}
+// makeRead returns an error only for an answer that names what the bench never made.
+func (n *names) makeRead(ctx context.Context, read *ReadOrder) (ReadOutcome, error) {
+	o := ReadOutcome{Phase: int32(read.Phase), List: read.List}
 	o.Glance = record.Glance{Tenant: tenantNumber(read.Tenant), OfVMs: read.OfVMs, Sent: fleet.Now()}
-	api := &r.names.readers[read.Tenant]
+	api := &n.readers[read.Tenant]
 	var nonsense error
 	switch {
 	case read.List && read.OfVMs:
-		nonsense = readPage(ctx, api, "/vms", &o, r.names.sumOfVM)
+		nonsense = readPage(ctx, api, "/vms", &o, n.sumOfVM)
 	case read.List:
-		nonsense = readPage(ctx, api, "/groups", &o, r.names.sumOfGroup)
+		nonsense = readPage(ctx, api, "/groups", &o, n.sumOfGroup)
 	case read.OfVMs:
 		o.Object = uint64(vmNumber(read.VM))
-		nonsense = readObject(ctx, api, "/vms/"+string(read.vm), &o, r.names.sumOfVM)
+		nonsense = readObject(ctx, api, "/vms/"+string(read.VMID), &o, n.sumOfVM)
 	default:
 		o.Object = uint64(groupNumber(read.Group))
-		nonsense = readObject(ctx, api, "/groups/"+string(r.names.groups[read.Group]), &o, r.names.sumOfGroup)
+		nonsense = readObject(ctx, api, "/groups/"+string(n.groups[read.Group]), &o, n.sumOfGroup)
 	}
-	if nonsense != nil {
-		r.fail(nonsense)
+	o.Took = o.Answered.Sub(read.At)
+	return o, nonsense
+}
+
+// TenantAccess is what it takes to act as a tenant.
+type TenantAccess struct {
+	ID    client.TenantID
+	Token string
+}
+
+// prepareReads follows from the tenants' access and the groups.
+func (n *names) prepareReads(clients []*client.Client) {
+	n.groupOf = make(map[client.GroupID]workload.GroupIx, len(n.groups))
+	for g, groupID := range n.groups {
+		n.groupOf[groupID] = workload.GroupIx(g)
 	}
-	return o
+	for t, a := range n.access {
+		own := clients[clientIndex(workload.TenantIx(t))].WithToken(a.Token)
+		n.readers = append(n.readers, tenantReader{own.WithNoRetryOverloaded(), "/v1/tenants/" + string(a.ID)})
+	}
 }
 
 // A tenantReader reads with a tenant's token, and does not retry a 429.
@@ -97,16 +127,16 @@ type tenantReader struct {
 	path   string
 }
 
-func (t *tenantReader) get(ctx context.Context, path string, out any, o *readOutcome) (found bool) {
+func (t *tenantReader) get(ctx context.Context, path string, out any, o *ReadOutcome) (found bool) {
 	err := t.client.Get(ctx, t.path+path, out)
-	o.Answered, o.failed = fleet.Now(), err != nil && (o.list || client.CodeOf(err) != client.CodeNotFound)
+	o.Answered, o.Failed = fleet.Now(), err != nil && (o.List || client.CodeOf(err) != client.CodeNotFound)
 	return err == nil
 }
 
 // A summer gives an object's number and the sum of its facts, or an error if the bench never made such an object.
 type summer[T any] func(*T) (number, sum uint64, _ error)
 
-func readObject[T any](ctx context.Context, api *tenantReader, path string, o *readOutcome, sum summer[T]) (nonsense error) {
+func readObject[T any](ctx context.Context, api *tenantReader, path string, o *ReadOutcome, sum summer[T]) (nonsense error) {
 	var object T
 	if api.get(ctx, path, &object, o) {
 		_, o.Sum, nonsense = sum(&object)
@@ -114,7 +144,7 @@ func readObject[T any](ctx context.Context, api *tenantReader, path string, o *r
 	return nonsense
 }
 
-func readPage[T any](ctx context.Context, api *tenantReader, path string, o *readOutcome, sum summer[T]) error {
+func readPage[T any](ctx context.Context, api *tenantReader, path string, o *ReadOutcome, sum summer[T]) error {
 	var page client.Page[T]
 	if !api.get(ctx, path, &page, o) {
 		return nil
@@ -149,11 +179,11 @@ func (n *names) sumOfGroup(group *client.Group) (number, sum uint64, _ error) {
 	return uint64(groupNumber(n.groupOf[group.ID])), record.SumOf(facts), err
 }
 
-func glancesOf(reads []readOutcome) []record.Glance {
+func glancesOf(reads []ReadOutcome) []record.Glance {
 	var glances []record.Glance
 	glances = slices.Grow(glances, len(reads))
 	for i := range reads {
-		if !reads[i].failed {
+		if !reads[i].Failed {
 			glances = append(glances, reads[i].Glance)
 		}
 	}
@@ -161,7 +191,7 @@ func glancesOf(reads []readOutcome) []record.Glance {
 }
 
 // readsOf sums up the reads that keep accepts. It is nil if there are none.
-func readsOf(reads []readOutcome, keep func(*readOutcome) bool) *Reads {
+func readsOf(reads []ReadOutcome, keep func(*ReadOutcome) bool) *Reads {
 	var sum Reads
 	times := map[bool][]time.Duration{}
 	for i := range reads {
@@ -170,10 +200,10 @@ func readsOf(reads []readOutcome, keep func(*readOutcome) bool) *Reads {
 			continue
 		}
 		sum.Due++
-		if o.failed {
+		if o.Failed {
 			sum.Failed++
 		} else {
-			times[o.list] = append(times[o.list], o.Answered.Sub(o.due))
+			times[o.List] = append(times[o.List], o.Took)
 		}
 	}
 	if sum.Due == 0 {
@@ -183,9 +213,9 @@ func readsOf(reads []readOutcome, keep func(*readOutcome) bool) *Reads {
 	return &sum
 }
 
-func (r *Report) setReads(reads []readOutcome) {
-	r.Reads = readsOf(reads, func(*readOutcome) bool { return true })
+func (r *Report) setReads(reads []ReadOutcome) {
+	r.Reads = readsOf(reads, func(*ReadOutcome) bool { return true })
 	for i := range r.Phases {
-		r.Phases[i].Reads = readsOf(reads, func(o *readOutcome) bool { return int(o.phase) == i })
+		r.Phases[i].Reads = readsOf(reads, func(o *ReadOutcome) bool { return int(o.Phase) == i })
 	}
 }

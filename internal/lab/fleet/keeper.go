@@ -29,7 +29,7 @@ import (
 
 // Keeper runs one controller, the real binary, and subjects it to faults.
 type Keeper struct {
-	common
+	Common
 	board   *fault.Board
 	process *local.Process
 

@@ -46,6 +46,8 @@ type Description struct {
 	Address string
 	// Kernel says that a worker has a network namespace to itself, and runs one host on the kernel filter.
 	Kernel bool
+	// Reader says that the part is neither a keeper nor a worker, and makes reads.
+	Reader bool
 }
 
 // Usage is what some processes have used since they started.
@@ -63,32 +65,35 @@ func usageOf(who int) Usage {
 // OwnUsage is the usage of this process.
 func OwnUsage() Usage { return usageOf(syscall.RUSAGE_SELF) }
 
-// common is the calls that every part takes.
-type common struct {
+// Common is the calls that every part takes.
+type Common struct {
 	description Description
 	watch       *StallWatch
 }
 
+// NewCommon watches for stalls until ctx ends.
+func NewCommon(ctx context.Context, d Description) *Common { return &Common{d, WatchStalls(ctx)} }
+
 // Describe says what kind of part this is.
-func (c *common) Describe(_ None, d *Description) error {
+func (c *Common) Describe(_ None, d *Description) error {
 	*d = c.description
 	d.Protocol = Protocol
 	return nil
 }
 
 // Clock reads the part's clock.
-func (*common) Clock(_ None, now *record.Time) error {
+func (*Common) Clock(_ None, now *record.Time) error {
 	*now = Now()
 	return nil
 }
 
 // Stalls tells when the part could not run, on its own clock.
-func (c *common) Stalls(_ None, stalls *[]record.Span) error {
+func (c *Common) Stalls(_ None, stalls *[]record.Span) error {
 	*stalls = c.watch.Stalls()
 	return nil
 }
 
-// Serve connects a Worker or a Keeper to the driver, waiting for it to appear,
+// Serve connects a part to the driver, waiting for it to appear,
 // and returns when the driver hangs up or ctx ends. It closes the part.
 func Serve(ctx context.Context, network, driver string, part io.Closer) (err error) {
 	defer func() { err = errors.Join(err, part.Close()) }()
@@ -169,6 +174,9 @@ func (r *Remote) Close() error { return r.client.Close() }
 func (r *Remote) String() string {
 	if r.Controller != "" {
 		return "the controller at " + r.Controller
+	}
+	if r.Reader {
+		return "a reader"
 	}
 	return "a worker at " + r.Address
 }

@@ -167,7 +167,7 @@ const (
 	Slow      FaultKind = "slow"
 	Scramble  FaultKind = "scramble"
 	Clock     FaultKind = "clock"
-	// Outside is a time in which someone else does things to the controllers' machines. The bench does nothing.
+	// Outside is a time in which someone else does things to the controllers' machines, or to a zone's. The bench does nothing.
 	Outside FaultKind = "outside"
 )
 

@@ -139,8 +139,8 @@ func (f Fault) validate(s *Spec) error {
 		return fmt.Errorf("delay_ms: slow and scramble need it, and no other kind takes it (kind is %s)", f.Kind)
 	case f.Kind == Cut && f.Target.HasControllers():
 		return fmt.Errorf("target: cut takes only hosts, and %q has controllers; use partition or isolate", f.Target)
-	case f.Kind == Outside && f.Target != Controllers:
-		return fmt.Errorf("target: outside takes only %q", Controllers)
+	case f.Kind == Outside && f.Target != Controllers && (f.Target != Zones || f.Count > 1):
+		return fmt.Errorf("target: outside takes only %q, or one of the %q", Controllers, Zones)
 	case (f.Rate > 0) != (f.Kind == Clock):
 		return fmt.Errorf("rate: clock needs it, and no other kind takes it (kind is %s)", f.Kind)
 	}
