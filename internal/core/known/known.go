@@ -1,4 +1,4 @@
-// Package known marks the tests of bugs that are still open, which the README lists as known issues. Only tests import it.
+// Package known marks the tests of bugs that are still open, which docs/known-issues.md lists. Only tests import it.
 package known
 
 import "testing"
@@ -7,7 +7,7 @@ import "testing"
 func Issue(t testing.TB, shows bool) {
 	t.Helper()
 	if !shows {
-		t.Fatal("this known issue no longer shows: make this a plain test, and take the issue out of the README")
+		t.Fatal("this known issue no longer shows: make this a plain test, and take the issue out of docs/known-issues.md")
 	}
 	t.Skip("expected failure: a known issue")
 }
