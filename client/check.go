@@ -15,3 +15,25 @@ func (t *TenantClient) Check(ctx context.Context, edits []Edit) error {
 	_, err := fetch[Checked](ctx, t.c, call{method: http.MethodPost, path: t.path + "/changes/check", in: ChangeRequest{Edits: spelledOut(edits)}, onlyReads: true})
 	return err
 }
+
+// Preview is what a change would do to the traffic that rules allow and that blocks deny.
+type Preview struct {
+	ETag     string   `json:"etag" doc:"That of the tenant's policy. Make the change with this in If-Match to be sure of these effects."`
+	Opens    []Effect `json:"opens"`
+	Closes   []Effect `json:"closes"`
+	Blocks   []string `json:"blocks" doc:"Blocks that would be added, or given another end."`
+	Unblocks []string `json:"unblocks" doc:"Blocks that would be lifted. Another block may deny the same flows."`
+	Partial  bool     `json:"partial,omitempty" doc:"The change does more than there is room to list."`
+}
+
+// Effect is a line of a Preview. Unless it names a VM or a peer, it is about a change to the group's own rules.
+type Effect struct {
+	Access
+	VM   string `json:"vm,omitempty" doc:"This VM gains or loses the rule, because it joins or leaves the group."`
+	Peer string `json:"peer,omitempty" doc:"The rule begins or ceases to match this VM, because that joins or leaves the rule's peer group."`
+}
+
+// Preview is Check, and also says what the change would open and close.
+func (t *TenantClient) Preview(ctx context.Context, edits []Edit) (*Preview, error) {
+	return fetch[Preview](ctx, t.c, call{method: http.MethodPost, path: t.path + "/changes/preview", in: ChangeRequest{Edits: spelledOut(edits)}, onlyReads: true})
+}

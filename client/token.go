@@ -3,8 +3,6 @@ package client
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
-	"fmt"
 	"iter"
 	"net/http"
 	"time"
@@ -61,7 +59,7 @@ func (c *Client) CreateToken(ctx context.Context, spec TokenSpec) (*Token, error
 	var secret string
 	if spec.SecretSHA256 == "" {
 		secret = NewSecret()
-		spec.SecretSHA256 = fmt.Sprintf("%x", sha256.Sum256([]byte(secret)))
+		spec.SecretSHA256 = hashSecret(secret)
 	}
 	token, err := post[Token](ctx, c, "/v1/tokens", spec)
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 )
 
 const upUsage = `Palisade is up, with %d controllers and %d hosts. Their data and logs are in %s.
-The web console is at https://%s/, and takes the token in operator.json there.
+The web console is at https://%s/, and "palisade console" opens it signed in.
 Ctrl-C stops them all; the same command starts them again. In another terminal:
 
   export PALISADE_CONFIG=%s

@@ -96,7 +96,11 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 	if c.epoch = st.Ledger().Epoch(); c.epoch == 0 {
 		return starting()
 	}
-	if c.token = st.Authenticate(c.hash, c.server.now()); c.token == nil {
+	c.token = st.Authenticate(c.hash, c.server.now())
+	if c.token == nil && who == signingIn {
+		c.token = st.AuthenticateLink(c.hash, c.server.now())
+	}
+	if c.token == nil {
 		return unknownToken()
 	}
 	if !who.admits(c.token.Role) {
@@ -144,7 +148,7 @@ func (a access) admits(role state.Role) bool {
 	case state.RoleOperator:
 		return true
 	case state.RoleTenant:
-		return a == members
+		return a == members || a == signingIn
 	case state.RoleJoinHost:
 		return a == joiningHosts
 	case state.RoleJoinController:

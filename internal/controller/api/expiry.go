@@ -21,6 +21,8 @@ func (c *caller) makeRefusalFinal(err error) error {
 	case token == nil:
 		return err
 	case token.Expired(s.now()):
+	case token.Hash != c.hash: // A link or a session has ended, and not its token.
+		return err
 	case token.Suspended:
 		return fail(client.CodeUnauthorized, "", "the token is suspended, since it may have been revoked: the operator can resume it with `palisade review resume`")
 	case token.Expires == 0, token.Role.Joins() && token.Uses == 0:

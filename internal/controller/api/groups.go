@@ -87,13 +87,14 @@ func (s *Server) groupRoutes() {
 func (s *Server) listGroups(ctx context.Context, in *struct {
 	InTenant
 	Paged
+	Ordered
 }) (*reply[client.Page[client.Group]], error) {
 	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Group], error) {
-		groups := st.Groups(c.tenant, in.last, in.Limit)
+		groups := in.lists(st).Groups(c.tenant, in.last, in.Limit)
 		rules := 0
 		for i, g := range groups.Items {
 			if rules += len(g.Rules); rules > rulesPerPage {
-				groups = st.Groups(c.tenant, in.last, i+1)
+				groups = in.lists(st).Groups(c.tenant, in.last, i+1)
 				break
 			}
 		}
@@ -119,13 +120,14 @@ func (s *Server) listMembers(ctx context.Context, in *struct {
 	InTenant
 	InGroup
 	Paged
+	Ordered
 }) (*reply[client.Page[client.VM]], error) {
 	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
 		g := st.Group(c.tenant, groupRef(in.Group))
 		if g == nil {
 			return client.Page[client.VM]{}, missing("group", string(in.Group))
 		}
-		return c.vmPage(st, st.Members(c.tenant, g.ID, in.last, in.Limit)), nil
+		return c.vmPage(st, in.lists(st).Members(c.tenant, g.ID, in.last, in.Limit)), nil
 	})
 }
 

@@ -42,10 +42,11 @@ func (s *Server) hostRoutes() {
 		func(ctx context.Context, in *struct {
 			InHost
 			Paged
+			Ordered
 		}) (*reply[client.Page[client.VM]], error) {
 			return viewVMs(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
 				h, err := findHost(st, in.Host)
-				return c.vmPage(st, st.HostVMs(h.ID, in.last, in.Limit)), err
+				return c.vmPage(st, in.lists(st).HostVMs(h.ID, in.last, in.Limit)), err
 			})
 		})
 

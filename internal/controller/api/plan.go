@@ -240,7 +240,7 @@ func coversButForPorts(wide, narrow state.RuleSpec) bool {
 		policy.Time(wide.Term.Expires).Before(policy.Time(narrow.Term.Expires)):
 		return false
 	case wide.PeerName != "":
-		return wide.PeerName == narrow.PeerName
+		return wide.PeerName == narrow.PeerName && w.Peer == n.Peer
 	case narrow.PeerName != "":
 		return w.CIDR.Bits == 0
 	}

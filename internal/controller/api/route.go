@@ -21,7 +21,8 @@ type access string
 
 const (
 	operators         access = "operator"
-	members           access = "tenant" // operators, and tenants for what is their own
+	members           access = "tenant"  // operators, and tenants for what is their own
+	signingIn         access = "sign-in" // members, and whoever has a sign-in link
 	joiningHosts      access = "host-join"
 	joiningController access = "controller-join"
 	public            access = "public" // it tells nothing about the cluster
@@ -126,7 +127,7 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 // reads reports whether a read-only token may call a route. A backup holds the cluster's keys, and a disk its guest's. The state lets a token revoke only itself.
 func reads(o *huma.Operation) bool {
 	return o.Method == http.MethodGet && !slices.Contains([]string{"backup", "export-disk", "export-kept-disk"}, o.OperationID) ||
-		slices.Contains([]string{"plan-policy", "check-change", "digest-seed", "revoke-token"}, o.OperationID)
+		slices.Contains([]string{"plan-policy", "check-change", "preview-change", "digest-seed", "revoke-token", "create-sign-in-link", "sign-in", "sign-out"}, o.OperationID)
 }
 
 // growStack has the stack that a write needs made now, while there are few frames to move.

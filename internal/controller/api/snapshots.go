@@ -49,6 +49,7 @@ func describeSnapshot(s *state.DiskSnapshot) client.Snapshot {
 func (s *Server) listSnapshots(ctx context.Context, in *struct {
 	InTenant
 	Paged
+	Ordered
 	VM client.VMID `query:"vm" maxLength:"100" doc:"Only those of this VM. A name also matches those of the VMs that had it then."`
 }) (*reply[client.Page[client.Snapshot]], error) {
 	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Snapshot], error) {
@@ -59,7 +60,7 @@ func (s *Server) listSnapshots(ctx context.Context, in *struct {
 		keep := func(s *state.DiskSnapshot) bool {
 			return in.VM == "" || s.VM == of.ID || fold.Text(s.VMName) == of.Name
 		}
-		return page(c, st, st.DiskSnapshots(c.tenant, in.last, in.Limit, keep), describeSnapshot), nil
+		return page(c, st, in.lists(st).DiskSnapshots(c.tenant, in.last, in.Limit, keep), describeSnapshot), nil
 	})
 }
 

@@ -12,9 +12,9 @@ import (
 
 func (s *Server) tenantRoutes() {
 	route(s, op("list-tenants", "GET /v1/tenants", operators, "List tenants"),
-		func(ctx context.Context, in *Paged) (*reply[client.Page[client.Tenant]], error) {
+		func(ctx context.Context, in *orderedList) (*reply[client.Page[client.Tenant]], error) {
 			return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.Tenant], error) {
-				return page(c, st, st.Tenants(in.last, in.Limit), func(t state.Tenant) client.Tenant { return describeTenant(st, t) }), nil
+				return page(c, st, in.lists(st).Tenants(in.last, in.Limit), func(t state.Tenant) client.Tenant { return describeTenant(st, t) }), nil
 			})
 		})
 	route(s, op("get-tenant", "GET "+tenantPath, members, "Read a tenant, with its quota and usage"),

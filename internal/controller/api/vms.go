@@ -75,6 +75,7 @@ func (s *Server) vmRoutes() {
 func (s *Server) listVMs(ctx context.Context, in *struct {
 	InTenant
 	Paged
+	Ordered
 	Labels      []string `query:"label,explode" doc:"Only VMs with this label: key, or key=value, in any letter case. Repeat it, or put commas between them, to ask for up to 32."`
 	State       string   `query:"state" enum:"starting,running,paused,moving,stopping,stopped,failed,crashed,unreachable,unknown"`
 	Zone        string   `query:"zone" maxLength:"100"`
@@ -87,7 +88,7 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 	zone, spreadGroup := fold.Text(in.Zone), fold.Text(in.SpreadGroup)
 	return viewVMs(ctx, s, func(st *state.State, c *caller) (client.Page[client.VM], error) {
 		if len(labels) == 0 && in.State == "" && zone == "" && spreadGroup == "" {
-			return c.vmPage(st, st.VMs(c.tenant, in.last, in.Limit, nil)), c.continues(st, &in.Paged)
+			return c.vmPage(st, in.lists(st).VMs(c.tenant, in.last, in.Limit, nil)), c.continues(st, &in.Paged)
 		}
 		keep := func(v *state.VM) bool {
 			if !labels.keeps(v) || zone != "" && zone != st.ZoneOf(v) || spreadGroup != "" && spreadGroup != v.Spread.Group {
@@ -99,11 +100,11 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 			return string(c.see(st, v).Status) == in.State
 		}
 		// The filter looks at one full page of VMs at most, however few match, so a request costs the same in any tenant.
-		scanned := st.VMs(c.tenant, in.last, client.MaxPage, nil)
+		scanned := in.lists(st).VMs(c.tenant, in.last, client.MaxPage, nil)
 		found := state.Page[*state.VM]{Next: scanned.Next}
 		for i, v := range scanned.Items {
 			if len(found.Items) == in.Limit {
-				found.Next = st.VMs(c.tenant, in.last, i, nil).Next
+				found.Next = in.lists(st).VMs(c.tenant, in.last, i, nil).Next
 				break
 			}
 			if keep(v) {
@@ -114,9 +115,9 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 	})
 }
 
-func (s *Server) listFailedVMs(ctx context.Context, in *Paged) (*reply[client.Page[client.FailedVM]], error) {
+func (s *Server) listFailedVMs(ctx context.Context, in *orderedList) (*reply[client.Page[client.FailedVM]], error) {
 	return view(ctx, s, func(st *state.State, c *caller) (client.Page[client.FailedVM], error) {
-		return page(c, st, st.FailedVMs(in.last, in.Limit), func(v *state.VM) client.FailedVM {
+		return page(c, st, in.lists(st).FailedVMs(in.last, in.Limit), func(v *state.VM) client.FailedVM {
 			t, _ := st.Tenant(v.Tenant)
 			return client.FailedVM{VM: c.describeVM(st, v), TenantName: t.Name}
 		}), nil

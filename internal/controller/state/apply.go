@@ -140,6 +140,8 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.createToken(c.CreateToken)
 	case c.RevokeToken != nil:
 		return w.revokeToken(c.RevokeToken)
+	case c.SessionStep != nil:
+		return w.stepSession(c.SessionStep)
 	case c.OpenConsole != nil:
 		return w.openConsole(c.OpenConsole)
 	case c.RootToken != nil:
@@ -235,6 +237,7 @@ func (w *write) restore(r *Restore) *Error {
 		w.ledger.SetControllers(sortedSet(append(barred, r.Successor.ips()...)))
 	}
 	w.forgetSnapshotsUnderWay()
+	w.endAllSessions()
 	for _, h := range w.hostNames.Values() {
 		w.followLease(w.editHost(h))
 		w.restoreVMs(w.editHost(h))

@@ -20,7 +20,7 @@ func (s *State) DryRun(c *Command) (Preview, *Error) {
 	if err != nil {
 		return Preview{}, err
 	}
-	return Preview{Ops: *e.of(c.Change.Tenant), Groups: e.groups, VMs: e.vms}, nil
+	return Preview{Ops: *e.of(c.Change.Tenant), Groups: e.groups, VMs: e.vms, Blocks: e.blocks}, nil
 }
 
 func (w *write) change(c *Change) *Error {

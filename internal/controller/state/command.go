@@ -84,6 +84,7 @@ type Command struct {
 	Change      *Change      `cbor:"9,keyasint,omitempty"`
 	CreateToken *CreateToken `cbor:"10,keyasint,omitempty"`
 	RevokeToken *RevokeToken `cbor:"11,keyasint,omitempty"`
+	SessionStep *SessionStep `cbor:"480,keyasint,omitempty"`
 
 	CreateSnapshot *CreateSnapshot `cbor:"421,keyasint,omitempty"`
 	DeleteSnapshot *DeleteSnapshot `cbor:"422,keyasint,omitempty"`

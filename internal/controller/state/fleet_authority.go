@@ -25,7 +25,7 @@ func (s Scope) Handles(v *VM) bool {
 // permits judges a command by its kind. Any token may revoke itself.
 func (t *Token) permits(c *Command) *Error {
 	switch {
-	case !t.Limited(), c.Settle != nil, c.RevokeToken != nil && c.RevokeToken.Token == t.ID:
+	case !t.Limited(), c.Settle != nil, c.SessionStep != nil, c.RevokeToken != nil && c.RevokeToken.Token == t.ID:
 		return nil
 	case t.ReadOnly:
 		return refuse(CodeForbidden, "", "this token is read-only; use one that may write")

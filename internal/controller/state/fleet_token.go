@@ -46,6 +46,8 @@ type Token struct {
 	Suspended bool `cbor:"12,keyasint,omitempty"`
 	// MakerUnknown says that an old release recorded no Parent, and that the operator has yet to keep the token.
 	MakerUnknown bool `cbor:"13,keyasint,omitempty"`
+	// Sessions are in the order in which their links were made.
+	Sessions []Session `cbor:"480,keyasint,omitempty"`
 }
 
 // HashToken returns what is stored of a secret. Secrets are long and random,
@@ -56,7 +58,7 @@ func HashToken(secret string) [32]byte { return sha256.Sum256([]byte(secret)) }
 // none, or it has expired or is suspended. A join token with no uses left still authenticates,
 // so that its holder can repeat an enrolment whose answer was lost.
 func (s *fleet) Authenticate(hash [32]byte, now Time) *Token {
-	if t := s.tokenHashes.Get(hash); t != nil && !t.Expired(now) && !t.Suspended {
+	if t := s.tokenHashes.Get(hash); t != nil && !t.Expired(now) && !t.Suspended && t.answersTo(hash, now) {
 		return t
 	}
 	return nil
@@ -91,7 +93,7 @@ func (s *State) authorise(c *Command) (*Token, *Error) {
 		c.UpdateHost != nil, c.UpdateController != nil, c.DeleteDisk != nil, c.SetRepository != nil, c.CreateSnapshot != nil, c.DeleteSnapshot != nil,
 		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil, c.RemovePool != nil,
 		c.DecideNetwork != nil, c.SetNetwork != nil, c.DefaultBlocks != nil, c.OpenConsole != nil,
-		c.AddImage != nil, c.RemoveImage != nil, c.Settle != nil, c.RootToken != nil, c.Resume != nil)
+		c.AddImage != nil, c.RemoveImage != nil, c.Settle != nil, c.RootToken != nil, c.SessionStep != nil, c.Resume != nil)
 	if kinds != 1 {
 		return nil, refuse(CodeInvalid, "", "a command must ask for one thing, and this asks for %d", kinds)
 	}
@@ -102,8 +104,8 @@ func (s *State) authorise(c *Command) (*Token, *Error) {
 	if t == nil || t.Expired(c.At) || t.Suspended {
 		return nil, refuse(CodeUnauthenticated, "", "the token is unknown, revoked or expired; ask for a new one")
 	}
-	// A suspended tenant can still shut out a token that has leaked.
-	if err := s.CheckNotSuspended(t); err != nil && c.Settle == nil && c.RevokeToken == nil {
+	// A suspended tenant can still shut out a token that has leaked, and sign in to read.
+	if err := s.CheckNotSuspended(t); err != nil && c.Settle == nil && c.RevokeToken == nil && c.SessionStep == nil {
 		return t, err
 	}
 	switch {
@@ -111,7 +113,7 @@ func (s *State) authorise(c *Command) (*Token, *Error) {
 		return nil, refuse(CodeForbidden, "", "only root on a controller can do this")
 	case t.Role == RoleOperator, c.Settle != nil,
 		t.Role == RoleTenant && (c.Change != nil || c.OpenConsole != nil || c.CreateToken != nil || c.RevokeToken != nil),
-		t.Role == RoleTenant && (c.CreateSnapshot != nil || c.DeleteSnapshot != nil),
+		t.Role == RoleTenant && (c.CreateSnapshot != nil || c.DeleteSnapshot != nil || c.SessionStep != nil),
 		t.Role == RoleJoinHost && c.EnrolHost != nil,
 		t.Role == RoleJoinController && c.PutController != nil:
 		return t, t.permits(c)
@@ -153,12 +155,11 @@ func (w *write) createToken(c *CreateToken) *Error {
 		return refuse(CodeInvalid, "expires", "a join token must expire")
 	case c.Uses < 0 || c.Role.Joins() != (c.Uses > 0):
 		return refuse(CodeInvalid, "uses", "a join token needs at least one use, and no other token counts uses")
-	case w.tokenHashes.Get(c.Hash) != nil:
-		return refuse(CodeConflict, "", "a token with that secret exists")
-	case slices.Contains(w.retired.Get(c.Tenant), markOf(c.Hash)):
-		return refuse(CodeConflict, "", "a revoked token had that secret; make a new one")
 	}
 
+	if err := w.checkNewSecret(c.Tenant, c.Hash); err != nil {
+		return err
+	}
 	if err := w.checkScope(c); err != nil {
 		return err
 	}
@@ -181,6 +182,16 @@ func (w *write) createToken(c *CreateToken) *Error {
 		what += ", which does not descend from its maker"
 	}
 	w.record(t.Tenant, what)
+	return nil
+}
+
+func (s *fleet) checkNewSecret(owner id.Tenant, hash [32]byte) *Error {
+	switch {
+	case s.tokenHashes.Get(hash) != nil:
+		return refuse(CodeConflict, "", "a token with that secret exists")
+	case slices.Contains(s.retired.Get(owner), markOf(hash)):
+		return refuse(CodeConflict, "", "a revoked token had that secret; make a new one")
+	}
 	return nil
 }
 

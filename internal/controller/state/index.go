@@ -30,7 +30,9 @@ func (s *fleet) storeToken(t *Token) {
 	if t.Expires != 0 {
 		s.expiring.Set(s.gen, t.ID, t)
 	}
-	s.tokenHashes.Set(s.gen, t.Hash, t)
+	for _, hash := range t.hashes() {
+		s.tokenHashes.Set(s.gen, hash, t)
+	}
 	owned := s.tokensOf.Get(t.Tenant)
 	owned.Set(s.gen, t.ID, t)
 	s.tokensOf.Set(s.gen, t.Tenant, owned)
@@ -44,7 +46,9 @@ func (s *fleet) dropToken(t *Token) {
 	if t.Suspended {
 		s.suspendedTokens--
 	}
-	s.tokenHashes.Delete(s.gen, t.Hash)
+	for _, hash := range t.hashes() {
+		s.tokenHashes.Delete(s.gen, hash)
+	}
 	owned := s.tokensOf.Get(t.Tenant)
 	owned.Delete(s.gen, t.ID)
 	if owned.Len() == 0 {

@@ -199,7 +199,7 @@ func (t *Tenant) values() values {
 const manyUses = 1 << 30
 
 func (t *Token) values() values {
-	out := values{"role": string(t.Role), "groups": joined(t.Groups)}
+	out := values{"role": string(t.Role), "groups": joined(t.Groups), "sessions": joined(t.Sessions)}
 	out.flag("read_only", t.ReadOnly)
 	out.flag("independent", t.Independent)
 	out.flag("suspended", t.Suspended)

@@ -60,6 +60,7 @@ type Preview struct {
 	// Groups and VMs hold each object that would differ.
 	Groups []Diff[Group]
 	VMs    []Diff[VM]
+	Blocks []BlockChange
 }
 
 // Diff is an object before and after a change. Nil means that it does not exist.

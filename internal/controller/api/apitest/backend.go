@@ -69,12 +69,15 @@ func newBackend(operatorSecret string, log *consensus.Node, h *history.Store) *B
 }
 
 // AddHost enrols a host and gives it a session.
-func (b *Backend) AddHost(name string) { b.addHostAt(name, policy.Endpoint{}) }
+func (b *Backend) AddHost(name string) { b.AddHostIn("", "", name) }
 
-func (b *Backend) addHostAt(name string, witness policy.Endpoint) {
+// AddHostIn is AddHost for a host that has a zone and a rack.
+func (b *Backend) AddHostIn(zone, rack, name string) { b.addHostAt(zone, rack, name, policy.Endpoint{}) }
+
+func (b *Backend) addHostAt(zone, rack, name string, witness policy.Endpoint) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	enrol := &state.EnrolHost{Name: name, Capacity: state.Size{CPUs: 100_000, MemoryMiB: 100 << 20}, Key: state.HashToken(name)}
+	enrol := &state.EnrolHost{Name: name, Zone: zone, Rack: rack, Capacity: state.Size{CPUs: 100_000, MemoryMiB: 100 << 20}, Key: state.HashToken(name)}
 	h := b.apply(&state.Command{Actor: b.operator, EnrolHost: enrol}).Host
 	b.hosts = append(b.hosts, h)
 	tunnel := policy.Endpoint{Addr: 198<<24 | 18<<16 + policy.Addr(len(b.hosts)), Port: 4789}

@@ -84,7 +84,7 @@ func (c *Cluster) NewTenant(name string) *Tenant {
 func (c *Cluster) AddDiskHost(t testing.TB, name string, handler http.Handler) {
 	server := httptest.NewTLSServer(handler)
 	t.Cleanup(server.Close)
-	c.addHostAt(name, policy.EndpointFrom(server.Listener.Addr().(*net.TCPAddr).AddrPort()))
+	c.addHostAt("", "", name, policy.EndpointFrom(server.Listener.Addr().(*net.TCPAddr).AddrPort()))
 	c.RunGuests(name)
 }
 

@@ -1,0 +1,35 @@
+package api
+
+import (
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// Ordered is the input of the lists that can be sorted for people.
+type Ordered struct {
+	Order string `query:"order" enum:"natural" doc:"natural sorts by name, with web-2 before web-10. A page then takes longer in a long list, and an item that is renamed between two pages may be on both or on neither."`
+}
+
+// orderedList is the input of such a list if it takes nothing else.
+type orderedList struct {
+	Paged
+	Ordered
+}
+
+// lists are those that the state has in both orders.
+type lists interface {
+	Tenants(cursor string, limit int) state.Page[state.Tenant]
+	Groups(owner id.Tenant, cursor string, limit int) state.Page[*state.Group]
+	VMs(owner id.Tenant, cursor string, limit int, keep func(*state.VM) bool) state.Page[*state.VM]
+	Members(owner id.Tenant, g id.Group, cursor string, limit int) state.Page[*state.VM]
+	HostVMs(target id.Host, cursor string, limit int) state.Page[*state.VM]
+	DiskSnapshots(owner id.Tenant, cursor string, limit int, keep func(*state.DiskSnapshot) bool) state.Page[*state.DiskSnapshot]
+	FailedVMs(cursor string, limit int) state.Page[*state.VM]
+}
+
+func (o Ordered) lists(st *state.State) lists {
+	if o.Order == "" {
+		return st
+	}
+	return st.Natural()
+}

@@ -1,0 +1,150 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// A preview is partial once it has so many lines each way, or has taken so many steps.
+// A step compares two rules, and it takes readingSteps to get one ready for that.
+const (
+	previewLines = 500
+	previewSteps = 20_000_000
+	readingSteps = 20
+)
+
+// previewer words the outcome of a dry run.
+type previewer struct {
+	state   *state.State
+	tenant  id.Tenant
+	changed map[id.Group]state.Diff[state.Group]
+	steps   int
+}
+
+// side is the tenant before or after the change. What is only on one side is what the change closes or opens.
+type side struct {
+	*previewer
+	after bool
+	only  []client.Effect
+}
+
+func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) client.Preview {
+	p := &previewer{state: st, tenant: tenant, changed: map[id.Group]state.Diff[state.Group]{}}
+	for _, d := range dry.Groups {
+		p.changed[cmp.Or(d.After, d.Before).ID] = d
+	}
+	before, after := &side{previewer: p, only: []client.Effect{}}, &side{previewer: p, after: true, only: []client.Effect{}}
+	for _, d := range dry.Groups {
+		after.compareGroup(d.After, d.Before)
+		before.compareGroup(d.Before, d.After)
+	}
+	for _, d := range dry.VMs {
+		after.compareVM(d.After, d.Before, before)
+		before.compareVM(d.Before, d.After, after)
+	}
+	owner, _ := st.Tenant(tenant)
+	out := client.Preview{
+		ETag: etag(owner.PolicyVersion), Opens: firstLines(after.only), Closes: firstLines(before.only), Blocks: []string{}, Unblocks: []string{},
+		Partial: after.full() || before.full() || len(dry.Blocks) > previewLines,
+	}
+	for _, b := range firstLines(dry.Blocks) {
+		switch {
+		case b.After == nil:
+			out.Unblocks = append(out.Unblocks, ruletext.FormatBlock(describeBlock(b.Before)))
+		case b.Before == nil || b.Before.Expires != b.After.Expires:
+			out.Blocks = append(out.Blocks, ruletext.FormatBlock(describeBlock(b.After)))
+		}
+	}
+	return out
+}
+
+func firstLines[T any](lines []T) []T { return lines[:min(len(lines), previewLines)] }
+
+func (s *side) full() bool { return len(s.only) > previewLines || s.steps > previewSteps }
+
+func (p *previewer) group(key id.Group, after bool) *state.Group {
+	if d, changes := p.changed[key]; changes && after {
+		return d.After
+	}
+	return p.state.Group(p.tenant, state.GroupRef{ID: key})
+}
+
+// spec gives a peer the same name on both sides, so that a rename opens and closes nothing.
+func (p *previewer) spec(g *state.Group, r policy.Rule) state.RuleSpec {
+	p.steps += readingSteps
+	spec := state.RuleSpec{Rule: r, Term: state.Term{Expires: g.Expires(r)}}
+	if r.Peer != 0 {
+		spec.PeerName = cmp.Or(p.group(r.Peer, true), p.group(r.Peer, false)).Name
+	}
+	return spec
+}
+
+func (p *previewer) specs(g *state.Group) (specs []state.RuleSpec) {
+	if g == nil {
+		return nil
+	}
+	for _, r := range g.Rules {
+		specs = append(specs, p.spec(g, r))
+	}
+	return specs
+}
+
+// addBeyond notes what a group allows and some other rules do not.
+func (s *side) addBeyond(g *state.Group, others []state.RuleSpec, vm string) {
+	s.steps += (len(g.Rules) + readingSteps) * len(others)
+	if s.full() {
+		return
+	}
+	spare := previewLines
+	for _, access := range (rewrite{name: g.Name, members: s.state.MemberCount(g.ID)}).beyond(s.specs(g), others, &spare) {
+		s.only = append(s.only, client.Effect{Access: access, VM: vm})
+	}
+}
+
+// compareGroup takes a group as it is on this side, and on the other.
+func (s *side) compareGroup(here, there *state.Group) {
+	if here != nil && !s.full() {
+		s.addBeyond(here, s.specs(there), "")
+	}
+}
+
+// compareVM notes what follows from the memberships that a VM has only on this side.
+func (s *side) compareVM(here, there *state.VM, other *side) {
+	there = cmp.Or(there, &state.VM{})
+	if here == nil || s.full() || slices.Equal(here.Groups, there.Groups) {
+		return
+	}
+	var allowedThere []state.RuleSpec
+	for _, key := range there.Groups {
+		allowedThere = append(allowedThere, s.specs(s.group(key, other.after))...)
+	}
+	for _, key := range here.Groups {
+		if !slices.Contains(there.Groups, key) {
+			s.addBeyond(s.group(key, s.after), allowedThere, here.Name)
+			s.addRulesNaming(key, here.Name)
+		}
+	}
+}
+
+// addRulesNaming notes the rules that match a VM through one of its groups. Those that the change adds have lines of their own.
+func (s *side) addRulesNaming(peer id.Group, vm string) {
+	for _, key := range s.state.Referrers(peer) {
+		g := s.group(key, s.after)
+		s.steps += readingSteps
+		if g == nil || s.full() {
+			continue
+		}
+		for _, r := range g.Rules {
+			if r.Peer == peer {
+				access := client.Access{Group: g.Name, Members: s.state.MemberCount(key), Rule: ruletext.Format(describeSpec(s.spec(g, r)))}
+				s.only = append(s.only, client.Effect{Access: access, Peer: vm})
+			}
+		}
+	}
+}

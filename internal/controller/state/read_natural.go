@@ -1,0 +1,116 @@
+package state
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/cow"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// Natural has the state's lists in the order of fold.CompareNatural. Each page looks at every name in its list,
+// since a second index would cost every create and every replica more than it would save the people who read these.
+type Natural struct{ state *State }
+
+// Natural returns the lists that are sorted for people.
+func (s *State) Natural() Natural { return Natural{s} }
+
+// Tenants lists all tenants.
+func (n Natural) Tenants(cursor string, limit int) Page[Tenant] {
+	return naturalPage(n.state.tenantNames.All(), cursor, limit, func(t id.Tenant) Tenant { return n.state.tenants.Get(t).Tenant })
+}
+
+// Groups lists a tenant's groups.
+func (n Natural) Groups(owner id.Tenant, cursor string, limit int) Page[*Group] {
+	return naturalPage(n.state.tenantOrNone(owner).groupNames.All(), cursor, limit, n.state.findGroup)
+}
+
+// VMs lists a tenant's VMs. If keep is not nil, a page leaves out those that it refuses.
+func (n Natural) VMs(owner id.Tenant, cursor string, limit int, keep func(*VM) bool) Page[*VM] {
+	p := naturalPage(n.state.tenantOrNone(owner).vmNames.All(), cursor, limit, n.state.FindVM)
+	p.Items = slices.DeleteFunc(p.Items, func(v *VM) bool { return keep != nil && !keep(v) })
+	return p
+}
+
+// Members lists a group's VMs.
+func (n Natural) Members(owner id.Tenant, g id.Group, cursor string, limit int) Page[*VM] {
+	use := n.state.groupUses.Get(g)
+	if use == nil || n.state.Group(owner, GroupRef{ID: g}) == nil {
+		return Page[*VM]{}
+	}
+	return n.pageOfVMs(&use.members, cursor, limit, func(v *VM) string { return fold.Text(v.Name) })
+}
+
+// HostVMs lists the VMs on a host.
+func (n Natural) HostVMs(target id.Host, cursor string, limit int) Page[*VM] {
+	h := n.state.hosts.Get(target)
+	if h == nil {
+		return Page[*VM]{}
+	}
+	return n.pageOfVMs(&h.vms, cursor, limit, nameAmongTenants)
+}
+
+// FailedVMs lists the crashed and the failed VMs of all tenants.
+func (n Natural) FailedVMs(cursor string, limit int) Page[*VM] {
+	return n.pageOfVMs(&n.state.troubles.down, cursor, limit, nameAmongTenants)
+}
+
+// DiskSnapshots lists those of a tenant's snapshots that keep accepts.
+func (n Natural) DiskSnapshots(owner id.Tenant, cursor string, limit int, keep func(*DiskSnapshot) bool) Page[*DiskSnapshot] {
+	names := func(yield func(string, *DiskSnapshot) bool) {
+		prefix := owner.String()
+		for key, s := range n.state.snapshots.listed.From(prefix) {
+			if s.Tenant != owner || keep(s) && !yield(key[len(prefix):], s) {
+				return
+			}
+		}
+	}
+	return naturalPage(names, cursor, limit, func(s *DiskSnapshot) *DiskSnapshot { return s })
+}
+
+// nameAmongTenants tells apart the VMs that have one name in several tenants.
+func nameAmongTenants(v *VM) string { return fold.Text(v.Name) + " " + v.ID.String() }
+
+func (n Natural) pageOfVMs(set *cow.Sorted[id.VM, struct{}], cursor string, limit int, name func(*VM) string) Page[*VM] {
+	names := func(yield func(string, id.VM) bool) {
+		for key := range set.All() {
+			if !yield(name(n.state.FindVM(key)), key) {
+				return
+			}
+		}
+	}
+	return naturalPage(names, cursor, limit, n.state.FindVM)
+}
+
+// naturalPage picks the first of some distinct names that follow the cursor. It holds two pages of them at most.
+func naturalPage[ID, T any](names iter.Seq2[string, ID], cursor string, limit int, item func(ID) T) Page[T] {
+	type entry struct {
+		name   string
+		object ID
+	}
+	var first []entry
+	var p Page[T]
+	limit = max(limit, 1)
+	// Once a name has been cut, there is a next page, and no name beyond its cursor can be on this one.
+	cut := func() {
+		slices.SortFunc(first, func(a, b entry) int { return fold.CompareNatural(a.name, b.name) })
+		if len(first) > limit {
+			first, p.Next = first[:limit], first[limit-1].name
+		}
+	}
+	for name, object := range names {
+		if p.Next != "" && fold.CompareNatural(name, p.Next) > 0 || fold.CompareNatural(name, cursor) <= 0 {
+			continue
+		}
+		first = append(first, entry{name, object})
+		if len(first)/2 >= limit {
+			cut()
+		}
+	}
+	cut()
+	for _, e := range first {
+		p.Items = append(p.Items, item(e.object))
+	}
+	return p
+}
