@@ -113,8 +113,13 @@ func (b *browser) seeCount(selector string, n int) {
 // click finds and clicks a link or button in one step, since a refresh may replace it at any time.
 func (b *browser) click(label string) {
 	b.t.Helper()
+	b.clickIn("body", label)
+}
+
+func (b *browser) clickIn(part, label string) {
+	b.t.Helper()
 	b.await("a way to click "+label, func() bool {
-		return evaluate[bool](b, "[...document.querySelectorAll('a, button:enabled')].some(e => e.innerText === %q && !e.click())", label)
+		return evaluate[bool](b, "[...document.querySelectorAll('%s :is(a, button:enabled):not([aria-disabled=true])')].some(e => e.innerText === %q && !e.click())", part, label)
 	})
 }
 

@@ -136,28 +136,30 @@ func TestOnARealCluster(t *testing.T) {
 	b.see(".error", "does not answer")
 }
 
-const largeFleet, largeGroup = 4000, 20_000
-
 // openLarge signs in to the real API and state machine, with hosts that are only records.
-func openLarge(t testing.TB) (*browser, *apitest.Tenant) {
+func openLarge(t testing.TB, hosts, vms int) (*browser, *apitest.Tenant) {
 	b, cluster := newBrowser(t), apitest.Start(t)
-	for n := 4; n <= largeFleet; n++ {
-		cluster.AddHost(fmt.Sprint("host-", n))
+	apitest.Must(cluster.Operator.AddPool(t.Context(), client.PoolSpec{CIDR: "10.128.0.0/16"}))
+	for n := 4; n <= hosts; n++ {
+		cluster.AddHostIn(fmt.Sprint("zone-", n/40%3), fmt.Sprint("rack-", n/40), fmt.Sprint("host-", n))
 	}
 	tenant, edits := cluster.NewTenant("large"), make([]client.Edit, 1000)
 	for i := range edits {
 		edits[i].CreateVM = new(client.VMSpec)
 	}
-	for range largeGroup / len(edits) {
+	for range vms / len(edits) {
 		apitest.Must(tenant.Change(t.Context(), edits, client.NoWait()))
 	}
 	b.open(cluster, "/", cluster.Access.Token)
-	b.seeCount(".racks .cell", largeFleet)
+	b.seeCount(".racks .cell", hosts/40+2) // Each is a rack.
 	return b, tenant
 }
 
 func TestALargeTenantIsPagedAndFiltered(t *testing.T) {
-	b, tenant := openLarge(t)
+	b, tenant := openLarge(t, 4040, 20_000)
+	b.photograph("large")
+	evaluate[bool](b, `!document.querySelector(".cell[title^='rack-2 ']").click()`)
+	b.see(".racks .cell", "host-99\nhost-100\n")
 	b.visit("/tenants/large/groups/default")
 	b.see("main", "20,000 members", "Page 1")
 	const names = "section td strong"
@@ -185,14 +187,16 @@ func TestALargeTenantIsPagedAndFiltered(t *testing.T) {
 
 // BenchmarkViews times a view from the change of address until it is whole and laid out.
 func BenchmarkViews(b *testing.B) {
-	tab, _ := openLarge(b)
+	tab, _ := openLarge(b, 20_000, 100_000)
+	tab.photograph("region")
 	for _, view := range []struct {
 		name, route, selector string
 		count                 int
 	}{
-		{"map of 4000 hosts", "/", ".racks .cell", largeFleet},
-		{"group of 20000", "/tenants/large/groups/default", "section td strong", 50},
-		{"filter of 20000", "/tenants/large/vms?label=none", "section .empty:not(.loading)", 1},
+		{"map of 20000 hosts", "/", ".racks .cell", 502},
+		{"list of 100000", "/tenants/large/vms", "section td strong", 50},
+		{"group of 100000", "/tenants/large/groups/default", "section td strong", 50},
+		{"filter of 100000", "/tenants/large/vms?label=none", "section .empty:not(.loading)", 1},
 		{"search", "/search?q=v", "section td strong", 50},
 	} {
 		b.Run(view.name, func(b *testing.B) {

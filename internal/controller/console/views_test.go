@@ -115,7 +115,7 @@ func TestHistorySaysWhoOpenedWhatAndWhen(t *testing.T) {
 	b.see("main", "hosts, pools")
 	b.enter("address", address+"\r")
 	b.seeCount("tbody tr", 1)
-	b.see("tbody", "web-1", address, string(opened.Tenant))
+	b.see("tbody", "web-1", address, "acme")
 
 	// This cluster's history is whole, so the page is given an answer with a gap.
 	evaluate[bool](b, `!!(window.fetch = async () => Response.json({items: [], missing: [{after: 0, through: 1200}]}))`)

@@ -2,7 +2,7 @@
 
 function fill(node, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
-    if (typeof value === "function") node.addEventListener(name, value);
+    if (typeof value === "function") node[`on${name}`] = value;
     else if (value !== undefined && value !== false) node.setAttribute(name, value === true ? "" : value);
   }
   return put(node, children);
@@ -11,6 +11,40 @@ function fill(node, attributes, children) {
 // put replaces a node's children. It flattens arrays, and skips what a failed && leaves.
 export function put(node, ...children) {
   node.replaceChildren(...children.flat(Infinity).filter((child) => child || child === 0));
+  return node;
+}
+
+const likeness = (node) => `${node.nodeName} ${node.dataset?.key}`;
+
+// morph is put for a part that is drawn again. It keeps each node that has a counterpart among the new ones, by its
+// tag and its data-key, and so keeps the focus, the selection and opened entries. Of handlers, it renews only a click's.
+export function morph(node, ...children) {
+  adopt(node, put(document.createDocumentFragment(), children));
+}
+
+function adopt(node, model) {
+  const spare = Map.groupBy([...node.childNodes].reverse(), likeness);
+  const wanted = [...model.childNodes].map((child) => {
+    const old = spare.get(likeness(child))?.pop();
+    return old ? imitate(old, child) : child;
+  });
+  for (const unused of [...spare.values()].flat()) unused.remove();
+  let next = node.firstChild;
+  for (const child of wanted) {
+    if (child === next) next = next.nextSibling;
+    else node.insertBefore(child, next);
+  }
+}
+
+function imitate(node, model) {
+  if (node instanceof Text) {
+    if (node.data !== model.data) node.data = model.data;
+    return node;
+  }
+  for (const name of node.getAttributeNames()) if (name !== "open" && !model.hasAttribute(name)) node.removeAttribute(name);
+  for (const name of model.getAttributeNames()) if (node.getAttribute(name) !== model.getAttribute(name)) node.setAttribute(name, model.getAttribute(name));
+  node.onclick = model.onclick;
+  adopt(node, model);
   return node;
 }
 
@@ -31,19 +65,26 @@ export const card = (title, aside, ...body) =>
 export const figure = (label, value, note) =>
   el("div", { class: "figure" }, el("dt", {}, label), el("dd", {}, el("strong", {}, value), muted(note)));
 
-// form calls submit with its fields' values, trimmed.
+// form calls submit with its fields' values, trimmed. It is marked as sent until more is typed.
 export function form(attributes, submit, ...children) {
   const send = (event) => {
     event.preventDefault();
+    event.target.dataset.sent = true;
     submit(Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim()])));
   };
-  return el("form", { ...attributes, submit: send }, children);
+  const node = el("form", { ...attributes, submit: send }, children);
+  node.addEventListener("input", () => delete node.dataset.sent);
+  return node;
 }
 
 export const input = (name, label, attributes = {}) =>
   el("input", { name, "aria-label": label, placeholder: label, autocomplete: "off", spellcheck: "false", ...attributes });
 
 export const chips = (...items) => el("div", { class: "chips" }, items);
+
+export const buttons = (...items) => el("div", { class: "buttons" }, items);
+
+export const byName = new Intl.Collator("en", { numeric: true }).compare;
 
 export const go = (route) => (location.hash = route);
 

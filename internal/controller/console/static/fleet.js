@@ -1,12 +1,13 @@
 import { controllerTime, get, path } from "./api.js";
 import { latencyChart } from "./chart.js";
 import { badge, card, duration, el, empty, figure, link, muted, number, plural } from "./dom.js";
-import { hostMap } from "./hosts.js";
-import { live, numeric, pagedTable, table } from "./live.js";
+import { hostMap } from "./hostmap.js";
+import { live, naturally, numeric, pagedTable, table } from "./live.js";
+import { holders, progressBar } from "./rollout.js";
+import { tenantColumn } from "./tenant-names.js";
 import { vmColumns } from "./vms.js";
 
 const rolloutsShown = 4;
-const holdersShown = 3;
 
 export function fleetPage() {
   // Two panels show parts of one status, so they share a request that is under way.
@@ -25,9 +26,8 @@ export function fleetPage() {
 }
 
 function failedVMs() {
-  const tenant = { title: "Tenant", cell: (vm) => link(path`/tenants/${vm.tenant}`, vm.tenant_name) };
   const columns = vmColumns(true).filter(({ title }) => ["Name", "State", "Host"].includes(title));
-  return card("Crashed and failed VMs", null, pagedTable("/failed-vms", {}, [...columns, tenant], "No VM has crashed or failed."));
+  return card("Crashed and failed VMs", null, pagedTable("/failed-vms", naturally, [...columns, tenantColumn], "No VM has crashed or failed."));
 }
 
 function summary(status) {
@@ -82,19 +82,11 @@ function rollouts(status) {
 }
 
 function rollout({ tenant, name, version, age_ms, pending, progress }) {
-  const holders = (progress.waiting ?? []).slice(0, holdersShown);
-  const others = progress.hosts - progress.done - holders.length;
   return el("li", {},
     el("div", { class: "spread" },
       el("span", {},
         el("strong", {}, tenant ? link(path`/tenants/${tenant}`, name || tenant) : name), " ",
         muted(`version ${number(version)} · ${number(pending)} pending`)),
       el("span", {}, `${number(progress.done)} of ${plural(progress.hosts, "host")} · ${duration(age_ms)}`)),
-    el("progress", { value: progress.done, max: Math.max(progress.hosts, 1) }),
-    el("div", { class: "chips" }, holders.map(holder), others > 0 && muted(`and ${number(others)} more`)));
-}
-
-function holder({ host, name, fenced, loses_lease_in_ms }) {
-  const state = loses_lease_in_ms ? ` loses its lease in ${duration(loses_lease_in_ms)}` : fenced ? " is fenced" : "";
-  return link(path`/hosts/${host}`, badge(name + state, fenced ? "bad" : ""));
+    progressBar(progress), holders(progress));
 }

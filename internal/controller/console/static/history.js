@@ -1,6 +1,6 @@
-import { path } from "./api.js";
 import { badge, card, duration, el, form, go, input, link, moment, muted, number, plural } from "./dom.js";
 import { pagedTable } from "./live.js";
+import { tenantColumn, withTenantNames } from "./tenant-names.js";
 import { endOf, timeField, utc } from "./time.js";
 
 const detailsShown = 5;
@@ -11,8 +11,6 @@ const columns = (route) => [
   { title: "What", cell: effects },
   { title: "Enforced after", cell: enforced },
 ];
-
-const tenantColumn = { title: "Tenant", cell: ({ tenant }) => tenant && link(path`/tenants/${tenant}`, tenant) };
 
 // A token's name is whatever its maker chose, so its role stands beside it, and its link goes by id.
 function actor(route, { actor, actor_name, actor_role }) {
@@ -49,7 +47,8 @@ function gaps({ items = [], missing = [], undone = [], namesakes }) {
 // historyTable lists the changes under the API's route of a tenant, or for "" those of the fleet.
 // One change can have thousands of details, so a page that the API ends early is left short.
 export const historyTable = (route, query) =>
-  pagedTable(`${route}/audit`, { order: "newest", ...query }, route ? columns(route) : columns(route).toSpliced(2, 0, tenantColumn), "No change matches.", { atLeast: 1, after: gaps });
+  pagedTable(`${route}/audit`, { order: "newest", ...query }, route ? columns(route) : columns(route).toSpliced(2, 0, tenantColumn), "No change matches.",
+    { atLeast: 1, after: gaps, keyOf: (entry) => `${entry.version} ${entry.tenant}`, complete: route ? undefined : withTenantNames });
 
 export function historyView(route, query) {
   const names = route ? { group: "Group", vm: "VM", token: "Token", address: "Address" } : { token: "Token", address: "Address" };

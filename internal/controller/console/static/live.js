@@ -1,5 +1,6 @@
 import { getList } from "./api.js";
-import { duration, el, empty, number, put } from "./dom.js";
+import { buttons, duration, el, empty, morph, number, put } from "./dom.js";
+import { mayWrite } from "./rights.js";
 
 const pageSize = 50;
 // A sound controller refreshes every panel well within this.
@@ -18,7 +19,7 @@ export function live({ load, draw, everyMS = 2000 }) {
 
   function mark() {
     const age = Date.now() - askedAt;
-    const why = failure?.message ?? (age > freshMS ? `this is ${duration(age - (age % 1000))} old: no newer answer has come` : "");
+    const why = failure ?? (age > freshMS ? `this is ${duration(age - (age % 1000))} old: no newer answer has come` : "");
     alert.hidden = !why;
     if (alert.textContent !== why) alert.textContent = why;
     body.classList.toggle("stale", Boolean(why));
@@ -30,17 +31,16 @@ export function live({ load, draw, everyMS = 2000 }) {
     clearTimeout(timer);
     const [mine, began] = [++turn, Date.now()];
     const { data, error } = await load().then((data) => ({ data }), (error) => ({ error }));
-    if (mine !== turn) return;
-    failure = error;
+    if (mine !== turn || !node.isConnected) return;
+    failure = error && (error.status === 422 && error.field ? `${error.field}: ${error.message}` : error.message);
     if (!error) askedAt = began;
     mark();
     if (error) {
       if (!shown) put(body);
     } else if (shown !== (shown = JSON.stringify(data))) {
-      // Drawing only what has changed leaves the user's selection and focus alone.
-      const drawn = draw(data);
-      if (drawn !== body.firstChild) put(body, drawn);
+      morph(body, draw(data));
     }
+    dispatchEvent(new Event("drawn"));
     timer = setTimeout(tick, everyMS);
   }
 
@@ -54,24 +54,33 @@ export function live({ load, draw, everyMS = 2000 }) {
   return Object.assign(node, { refresh });
 }
 
+addEventListener("written", () => document.querySelectorAll(".live").forEach((panel) => panel.refresh()));
+
+// naturally asks the API for a list with web-2 before web-10.
+export const naturally = { order: "natural" };
+
+export const rowActions = (cell) => mayWrite() && { title: "", actions: true, cell: (row) => buttons(cell(row)) };
+
 export const numeric = (title, value) => ({ title, numeric: true, cell: (row) => number(value(row)) });
 
-// table takes columns as {title, cell, numeric}.
-export function table(columns, rows) {
-  const align = (column) => ({ class: column.numeric && "numeric" });
+// table takes columns as {title, cell, numeric}, and skips what a failed && leaves. A row's key tells it from the others at a refresh.
+export function table(wanted, rows, keyOf = (row) => row.id ?? row.address) {
+  const columns = wanted.filter(Boolean);
+  const look = (column) => ({ class: (column.numeric && "numeric") || (column.actions && "actions") });
+  const cells = (row) => columns.map((column) => el("td", { ...look(column), "data-key": column.title, "data-title": column.title }, el("div", {}, column.cell(row))));
   return el("table", {},
-    el("thead", {}, el("tr", {}, columns.map((column) => el("th", align(column), column.title)))),
-    el("tbody", {}, rows.map((row) => el("tr", {}, columns.map((column) => el("td", { ...align(column), "data-title": column.title }, el("div", {}, column.cell(row))))))));
+    el("thead", {}, el("tr", {}, columns.map((column) => el("th", look(column), column.title)))),
+    el("tbody", {}, rows.map((row) => el("tr", { "data-key": keyOf(row) }, cells(row)))));
 }
 
 // pagedTable shows one page of a list, so its cost does not grow with the list.
 // The tab's history remembers which, so that a reload or a step back finds it again.
-export function pagedTable(route, query, columns, whenEmpty, { atLeast, after } = {}) {
+export function pagedTable(route, query, columns, whenEmpty, { atLeast, after, keyOf, complete = (items) => items } = {}) {
   const cursors = [...(history.state?.[route] ?? [""])];
   const load = async () => {
     const pageNumber = cursors.length;
     const page = await getList(route, query, { cursor: cursors.at(-1), count: pageSize, atLeast });
-    return { ...page, version: undefined, pageNumber }; // the version alone is no reason to draw again
+    return { ...page, items: await complete(page.items), version: undefined, pageNumber }; // the version alone is no reason to draw again
   };
   const draw = (page) => {
     const { items, next, pageNumber } = page;
@@ -84,7 +93,7 @@ export function pagedTable(route, query, columns, whenEmpty, { atLeast, after } 
       },
     }, label);
     return [
-      items.length > 0 ? table(columns, items) : empty(pageNumber > 1 ? "There are no more." : whenEmpty),
+      items.length > 0 ? table(columns, items, keyOf) : empty(pageNumber > 1 ? "There are no more." : whenEmpty),
       after?.(page),
       (pageNumber > 1 || next) && el("div", { class: "pager" },
         turn("Previous", pageNumber > 1, pageNumber - 1), `Page ${pageNumber}`, turn("Next", next, pageNumber, next)),

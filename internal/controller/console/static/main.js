@@ -1,46 +1,45 @@
-import { forgetToken, get, hasToken, identity, path, setIdentity, setToken } from "./api.js";
+import { get, hasToken, identity, keep, path, setToken } from "./api.js";
+import { reopenDialog } from "./dialog.js";
 import { el, empty, form, input, link, muted, put } from "./dom.js";
 import { fleetPage } from "./fleet.js";
 import { historyView } from "./history.js";
+import { rackPage } from "./hostmap.js";
 import { hostPage } from "./hosts.js";
 import { live } from "./live.js";
+import { address, arrive } from "./place.js";
 import { searchBox, searchPage } from "./search.js";
+import { forgetSession, hasLink, inSession, takeLink, useLink } from "./session.js";
 import { tenantPage, tenantsPage } from "./tenant.js";
+import { allWrites, resumeWrites } from "./writes.js";
 
 const [main, nav, search, account] = ["main", "header nav", "search", "#account"].map((selector) => document.querySelector(selector));
 
+// The browser would refuse to send anything else in a header.
+const isSecret = (text) => /^[!-~]+$/.test(text);
+const usedLink = "That link has been used, or has expired. Run palisade console for another.";
+
 function signOut(problem) {
-  forgetToken();
+  const doubts = allWrites().filter((write) => write.stage === "doubt").map((write) => el("li", {}, `${write.title}: this may or may not have been done, so look in the history.`));
+  forgetSession();
   for (const part of [nav, search, account]) put(part);
   const submit = ({ token }) => {
-    // The browser would refuse to send anything else in a header.
-    if (!/^[!-~]+$/.test(token)) return signOut("that is not a token: a token is one word of plain letters and digits");
+    if (!isSecret(token)) return signOut("that is not a token: a token is one word of plain letters and digits");
     setToken(token);
     show();
   };
   put(main, form({ class: "card sign-in" }, submit,
     el("h1", {}, "Sign in"),
-    el("p", { class: "muted" }, "Paste an operator's or a tenant's token. It stays in this tab, and the console only reads."),
+    el("p", { class: "muted" }, "Run ", el("code", {}, "palisade console"), ", or paste an operator's or a tenant's token. It stays in this tab."),
     input("token", "Token", { type: "password", required: true }),
     problem && el("p", { class: "error", role: "alert" }, problem),
+    doubts.length > 0 && el("ul", { class: "problems" }, doubts),
     el("button", { class: "primary" }, "Sign in")));
   main.querySelector("input").focus();
 }
 
-// The address after the # says what is shown, so every view can be linked to. A parameter that is repeated gives a list.
-function place() {
-  const [route, ...rest] = location.hash.slice(2).split("?");
-  const parameters = new URLSearchParams(rest.join("?"));
-  const query = Object.fromEntries([...parameters].map(([name, value]) => [name, parameters.getAll(name).length > 1 ? parameters.getAll(name) : value]));
-  try {
-    return { route: route.split("/").map(decodeURIComponent), query };
-  } catch {
-    return { route: ["unreadable"], query };
-  }
-}
-
 // identify learns whose token this is, and leaves a page that is another tenant's, such as the last user's.
 async function identify() {
+  if (hasLink() && !(await useLink())) return null;
   let me;
   try {
     me = await get("/whoami");
@@ -49,7 +48,7 @@ async function identify() {
     if (!hasToken() || !(await get("/status").catch(() => false))) throw error;
     return { role: "operator" };
   }
-  const [section, tenant] = place().route;
+  const [section, tenant] = address().route;
   if (me.role !== "operator" && section === "tenants" && tenant) {
     await get(path`/tenants/${tenant}`).catch((error) => {
       if (error.status !== 404) throw error;
@@ -59,39 +58,62 @@ async function identify() {
   return me;
 }
 
-function show() {
-  if (!hasToken()) return;
-  const me = identity();
-  put(account, me && muted(me.name ? `${me.name} · ${me.role}` : me.role), el("button", { click: () => signOut() }, "Sign out"));
-  if (!me) {
-    // In an outage this says why it waits, and goes on by itself.
-    const enter = (found) => {
-      if (!panel.isConnected) return;
-      setIdentity(found);
-      show();
-    };
-    const panel = live({ load: identify, draw: enter });
-    return put(main, panel);
-  }
-
-  const { route: [section, name, ...rest], query } = place();
-  const operator = me.role === "operator";
-  if (!operator && (["", "hosts", "history"].includes(section) || (section === "tenants" && !name))) return location.replace(path`#/tenants/${me.tenant}`);
-
-  const tab = (route, label, current) => Object.assign(link(route, label), { ariaCurrent: current ? "page" : null });
-  put(nav, operator && [
-    tab("/", "Fleet", ["", "hosts"].includes(section)), tab("/tenants", "Tenants", section === "tenants"), tab("/history", "History", section === "history"),
-  ]);
-  put(search, searchBox(query.q));
-  if (section === "tenants") put(main, name ? tenantPage(name, rest, query, operator) : tenantsPage());
-  else if (section === "hosts" && name) put(main, hostPage(name));
-  else if (section === "history") put(main, historyView("", query));
-  else if (section === "search") put(main, searchPage(query, operator));
-  else put(main, section ? empty("There is no such page.") : fleetPage());
-  scrollTo(0, 0);
+// awaitIdentity returns a panel that says why it waits in an outage, and goes on by itself.
+function awaitIdentity(load) {
+  const enter = (me) => {
+    if (!panel.isConnected) return;
+    if (!me) return signOut(usedLink);
+    keep("identity", me);
+    show();
+  };
+  const panel = live({ load, draw: enter });
+  return panel;
 }
 
-addEventListener("hashchange", show);
-addEventListener("unauthorized", (event) => signOut(event.detail));
-if (hasToken()) show();
-else signOut();
+function page([section, name, ...rest], query, operator) {
+  if (section === "tenants") return name ? tenantPage(name, rest, query, operator) : tenantsPage();
+  if (section === "hosts" && name) return hostPage(name);
+  if (section === "rack") return rackPage(query);
+  if (section === "history") return historyView("", query);
+  if (section === "search") return searchPage(query, operator);
+  return section ? empty("There is no such page.") : fleetPage();
+}
+
+function show() {
+  if (!hasToken() && !hasLink()) return;
+  const me = identity();
+  put(account, me && muted([me.name, me.role, me.read_only && "read-only"].filter(Boolean).join(" · ")), el("button", { click: () => signOut() }, "Sign out"));
+  if (!me) return put(main, awaitIdentity(identify));
+
+  const { route, query } = address();
+  const [section, name] = route;
+  const [operator, ofFleet] = [me.role === "operator", ["", "hosts", "rack"].includes(section)];
+  if (!operator && (ofFleet || section === "history" || (section === "tenants" && !name))) return location.replace(path`#/tenants/${me.tenant}`);
+
+  const tab = (to, label, current) => Object.assign(link(to, label), { ariaCurrent: current ? "page" : null });
+  arrive(() => {
+    put(nav, operator && [tab("/", "Fleet", ofFleet), tab("/tenants", "Tenants", section === "tenants"), tab("/history", "History", section === "history")]);
+    put(search, searchBox(query.q));
+    // An operator who signed in during an outage gets their buttons once it is over.
+    put(main, page(route, query, operator), !me.id && el("div", { hidden: true }, awaitIdentity(() => get("/whoami"))));
+  });
+  reopenDialog();
+}
+
+// follow shows the page of the present address. If that is a sign-in link, its secret first leaves the address.
+function follow() {
+  const secret = address().query["sign-in"];
+  if (secret === undefined) return show();
+  history.replaceState(null, "", "#/");
+  if (!isSecret(secret)) return signOut(usedLink);
+  forgetSession();
+  takeLink(secret);
+  show();
+}
+
+addEventListener("drawn", () => (document.title = [main.querySelector("h1, h2")?.textContent, "Palisade"].filter(Boolean).join(" · ")));
+addEventListener("hashchange", follow);
+addEventListener("unauthorized", (event) => signOut(inSession() ? "The session has ended, or its token has. Run palisade console for another." : event.detail));
+if (!hasToken() && !hasLink()) signOut();
+follow();
+resumeWrites();

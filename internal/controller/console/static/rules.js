@@ -1,11 +1,41 @@
+// Rules and blocks name traffic in the same way, in tables and in forms.
 import { path } from "./api.js";
-import { code, link } from "./dom.js";
+import { code, el, link, moment, muted } from "./dom.js";
+import { choice, text } from "./fields.js";
+import { parseCount, parseSeconds } from "./units.js";
 
-// traffic writes a rule's protocol and ports as explain takes them.
-export const traffic = (rule) =>
-  code([rule.protocol.replace(/^\d/, "ip/$&"), rule.ports, rule.icmp_type, rule.icmp_code].filter((part) => part !== undefined).join("/"));
+// trafficText writes a rule's protocol and ports as explain takes them.
+const trafficText = ({ protocol = "any", ports, icmp_type, icmp_code }) =>
+  [protocol.replace(/^\d/, "ip/$&"), ports, icmp_type, icmp_code].filter((part) => part !== undefined).join("/");
+
+export const traffic = (rule) => code(trafficText(rule));
 
 export const peer = (tenant, rule) =>
   rule.cidr ? code(rule.cidr) : link(path`/tenants/${tenant}/groups/${rule.peer_group}`, rule.peer_name ?? rule.peer_group);
 
 export const towards = (rule) => (rule.direction === "ingress" ? " from " : " to ");
+
+export const ruleText = (rule) => `${rule.direction} ${trafficText(rule)}${towards(rule)}${rule.cidr ?? rule.peer_name}`;
+
+export const endColumn = { title: "Ends", cell: ({ expires }) => (expires ? el("time", {}, moment(expires)) : muted("never")) };
+
+const namedProtocols = ["tcp", "udp", "icmp", "any"];
+
+export function trafficFields({ protocol, ports = "", icmp_type = "", icmp_code = "" }) {
+  const named = namedProtocols.includes(protocol);
+  const under = (...protocols) => ({ half: true, when: (texts) => protocols.includes(texts.kind) });
+  return [
+    choice("kind", "Protocol", { options: [...namedProtocols.map((name) => [name]), ["other", "another, by number"]], value: named ? protocol : "other", half: true, beginsRow: true }),
+    text("ports", "Ports", { value: String(ports), placeholder: "all, or 443, or 8000-8999", parse: (typed) => (typed.toLowerCase() === "all" ? undefined : typed), ...under("tcp", "udp") }),
+    text("protocol", "IP protocol number", { value: named ? "" : protocol, required: true, ...under("other") }),
+    text("icmp_type", "ICMP type", { value: String(icmp_type), placeholder: "all", parse: parseCount, beginsRow: true, ...under("icmp") }),
+    text("icmp_code", "ICMP code", { value: String(icmp_code), placeholder: "all", parse: parseCount, ...under("icmp") }),
+  ];
+}
+
+// withProtocol turns the values of trafficFields into the API's.
+export const withProtocol = ({ kind, protocol = kind, ...rest }) => ({ protocol, ...rest });
+
+export const description = (described) => text("description", "Description", { value: described.description ?? "", placeholder: "optional" });
+
+export const lifetime = text("ttl_seconds", "Lasts for", { placeholder: "until it is removed", hint: "With a time such as 90m or 30d, it ends by itself.", parse: parseSeconds });

@@ -1,5 +1,5 @@
 import { get, path } from "./api.js";
-import { card, code, el, empty, form, go, input, link, muted } from "./dom.js";
+import { byName, card, code, el, empty, form, go, input, link, muted } from "./dom.js";
 import { live, table } from "./live.js";
 
 const kinds = {
@@ -22,7 +22,7 @@ export function searchPage(query, operator) {
     { title: "Id", cell: (hit) => muted(hit.id) },
   ].filter(Boolean);
   const draw = ({ items, more }) => [
-    items.length > 0 ? table(columns, items) : empty("Nothing has that address or id, and no name starts that way."),
+    items.length > 0 ? table(columns, items.toSorted((a, b) => byName(a.name, b.name))) : empty("Nothing has that address or id, and no name starts that way."),
     more && el("p", { class: "muted more" }, `More match. Type more of the name${operator ? ", or TENANT/NAME" : ""}.`),
   ];
   return card("Search", null, live({ load: () => get("/search", query), draw }));

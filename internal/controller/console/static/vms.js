@@ -1,15 +1,19 @@
 import { get, path } from "./api.js";
-import { badge, card, chips, code, el, empty, form, go, input, link, memory, moment, muted, plural } from "./dom.js";
+import { badge, buttons, card, chips, code, el, empty, form, go, input, link, memory, muted, plural } from "./dom.js";
 import { historyTable } from "./history.js";
-import { live, numeric, pagedTable, table } from "./live.js";
+import { live, naturally, numeric, pagedTable, rowActions, table } from "./live.js";
+import { quarantineBadge, quarantines, quarantineVM } from "./quarantine.js";
+import { hasDisk, snapshotsCard, takeSnapshot } from "./snapshots.js";
+import { splitLabels } from "./units.js";
+import { createVM, deleteVM, rebootVM, resizeVM, setVMGroups, startVM, stopVM } from "./vm-actions.js";
 
-const tones = { running: "good", starting: "warn", stopping: "warn", moving: "warn", stopped: "", failed: "bad", crashed: "bad", unreachable: "bad", unknown: "warn" };
+const tones = { running: "good", starting: "warn", stopping: "warn", moving: "warn", paused: "warn", stopped: "", failed: "bad", crashed: "bad", unreachable: "bad", unknown: "warn" };
 
 export function vmColumns(withHost) {
   const group = (vm) => (id, i) => link(path`/tenants/${vm.tenant}/groups/${id}`, vm.group_names?.[i] ?? id);
   return [
     { title: "Name", cell: (vm) => el("strong", {}, link(path`/tenants/${vm.tenant}/vms/${vm.id}`, vm.name)) },
-    { title: "State", cell: (vm) => [badge(vm.state, vm.at_flow_limit ? "warn" : tones[vm.state]), vm.stopped && ["running", "unknown", "unreachable"].includes(vm.state) && [" ", badge("told to stop", "warn")], quarantineBadge(vm.quarantines), vm.reason && muted(" ", vm.reason)] },
+    { title: "State", cell: (vm) => [badge(vm.state, vm.at_flow_limit ? "warn" : tones[vm.state]), vm.stopped && ["running", "unknown", "unreachable"].includes(vm.state) && [" ", badge("told to stop", "warn")], vm.rescue && [" ", badge("in rescue", "warn")], quarantineBadge(vm.quarantines), vm.reason && muted(" ", vm.reason)] },
     { title: "Address", cell: (vm) => chips(code(vm.address), vm.floating_address && el("span", {}, code(vm.floating_address), muted(" floating"), vm.floating_pending && [" ", badge("pending", "warn")])) },
     { title: "Groups", cell: (vm) => chips(vm.groups.map(group(vm))) },
     { title: "Size", cell: (vm) => `${plural(vm.cpus, "CPU")}, ${memory(vm.memory_mib)}` },
@@ -19,32 +23,36 @@ export function vmColumns(withHost) {
   ].filter(Boolean);
 }
 
-// splitLabels reads labels as the CLI does: with commas between them, unless that is in the value of a lone one.
-const splitLabels = (text) => (/^[^,=]*=[^=]*$/.test(text) ? [text] : text.split(",").map((label) => label.trim()).filter(Boolean));
-
-export function vmsView(route, query, operator) {
+export function vmsView(tenant, query, operator) {
+  const route = path`/tenants/${tenant}`;
   const ask = ({ state, label }) => go(`${route}/vms?${new URLSearchParams([["state", state], ...splitLabels(label).map((one) => ["label", one])])}`);
   const filter = form({ class: "fields" }, ask,
     el("select", { name: "state", "aria-label": "State", change: () => filter.requestSubmit() },
       el("option", { value: "" }, "any state"),
       Object.keys(tones).map((name) => el("option", { selected: name === query.state }, name))),
-    input("label", "Labels, such as tier=web, env=prod", { value: [query.label ?? []].flat().join(", ") }));
+    input("label", "Labels", { placeholder: "Labels, as tier=web, env", value: [query.label ?? []].flat().join(", ") }));
   const none = query.state || query.label ? "No VM matches." : "This tenant has no VMs.";
-  return card("VMs", filter, pagedTable(`${route}/vms`, query, vmColumns(operator), none));
+  const columns = [...vmColumns(operator), rowActions((vm) => [startVM(vm), stopVM(vm)])];
+  return card("VMs", buttons(filter, createVM({ tenant }, "primary")), pagedTable(`${route}/vms`, { ...naturally, ...query }, columns, none));
 }
 
-export const quarantineBadge = (list) => list && [" ", list[0].pending ? badge("quarantine pending", "warn") : badge("quarantined", "bad")];
-
-export const quarantines = (list) => list && el("ul", { class: "problems" }, list.map(({ by, whole_tenant, since, reason, pending }) =>
-  el("li", {}, `The ${by} has quarantined ${whole_tenant ? "the whole tenant" : "this VM"} since ${moment(since)}, ${pending ? "but that is not yet enforced on every host, so packets may still pass" : "so no packet passes"}${reason ? `: ${reason}` : "."}`)));
+const diskFact = { title: "Disk", cell: (vm) => [vm.disk_mib && `${memory(vm.disk_mib)} `, muted(vm.image ? `from the image ${vm.image}` : vm.from_snapshot && "from a snapshot")] };
 
 export function vmView(tenant, name, operator) {
-  const draw = (vm) => card(`VM ${vm.name}`, muted(vm.id),
-    el("dl", { class: "facts" }, vmColumns(operator).slice(1).map(({ title, cell }) => [el("dt", {}, title), el("dd", {}, cell(vm))])),
-    quarantines(vm.quarantines));
   const route = path`/tenants/${tenant}/vms/${name}`;
+  const snapshots = Object.assign(snapshotsCard(tenant, name), { hidden: true });
+  const draw = (vm) => {
+    snapshots.hidden = !hasDisk(vm);
+    const facts = [...vmColumns(operator).slice(1), diskFact].map(({ title, cell }) => [el("dt", {}, title), el("dd", {}, cell(vm))]);
+    return card([`VM ${vm.name} `, muted(vm.id)],
+      buttons(el("a", { class: "button", href: `#${route}/console` }, "Console"),
+        [startVM, stopVM, rebootVM, resizeVM, setVMGroups, takeSnapshot, quarantineVM, deleteVM].map((button) => button(vm))),
+      el("dl", { class: "facts" }, facts.filter(([, value]) => value.textContent)),
+      quarantines(vm.quarantines));
+  };
   return [
     live({ load: () => get(route), draw }),
+    snapshots,
     card("Dropped packets", muted("since it started"), live({ load: () => get(`${route}/drops`), draw: drops })),
     card("History", null, historyTable(path`/tenants/${tenant}`, { vm: name })),
   ];

@@ -1,0 +1,182 @@
+// Every write begins in this dialog. An action describes one kind, by these members:
+//   label, verb         the text of its button, and of the one that confirms it if that differs
+//   allowed(target)     whether this token is shown the button
+//   load(target)        reads the subject afresh, with its etag; without it, the target is the subject
+//   title(subject)      names the write, here and in the activity list
+//   about(subject)      says what it does
+//   fields(subject)     see fields.js
+//   destroys(subject)   the name that must be typed, if it destroys data
+//   request(subject, values)  see writes.js
+//   previews            says that the request also has a tenant and edits, whose effects are shown before it is sent
+//   leadsTo(subject)    the page to go to, if the write ends the present one
+import { doubt } from "./activity.js";
+import { badge, el, empty, go, morph, put } from "./dom.js";
+import { fieldSet, nameToConfirm } from "./fields.js";
+import { remember, remembered } from "./place.js";
+import { effects, preview, sameEffects } from "./preview.js";
+import { dismiss, findWrite, prepare, send, unanswered } from "./writes.js";
+
+const dialog = document.querySelector("dialog");
+const actions = new Map();
+
+// shown is the form in the dialog.
+let shown;
+
+// defineAction returns a function that makes the action's button for a target, or nothing if the token may not use it.
+// Buttons with the same slot take each other's place, and the focus, as a page refreshes.
+export function defineAction(name, action) {
+  actions.set(name, action);
+  return (target = {}, look = "") => action.allowed(target) && el("button", {
+    type: "button", class: `action ${look} ${action.danger ? "danger" : ""}`, "data-key": action.slot ?? name, click: () => open({ name, target, typed: {} }),
+  }, action.label);
+}
+
+// An ActionForm shows a draft, which is all that must outlast a reload: the subject as it was read, what has been typed,
+// the effects that were shown, and the key of the write once there is one.
+class ActionForm {
+  constructor(draft) {
+    const { subject } = draft;
+    const action = actions.get(draft.name);
+    const fields = [action.fields?.(subject), action.destroys && nameToConfirm(action.destroys(subject))].flat(2).filter(Boolean);
+    Object.assign(this, { draft, action, title: action.title(subject), asksNothing: fields.length === 0 });
+    this.fields = fieldSet(fields, draft.typed, () => this.change({ effects: undefined }));
+    this.outcome = el("div", { class: "outcome", "aria-live": "polite" });
+    this.buttons = el("div", { class: "buttons" });
+    const submit = (event) => {
+      event.preventDefault();
+      if (draft.key) send(findWrite(draft.key));
+      else this.work(() => this.submit());
+    };
+    this.node = el("form", { novalidate: true, submit }, el("h2", { id: "dialog-title" }, this.title),
+      el("div", { class: "dialog-body" }, action.about && el("p", { class: "muted" }, action.about(subject)), this.fields.node, this.outcome), this.buttons);
+  }
+
+  start() {
+    put(dialog, this.node);
+    this.change({});
+    this.node.querySelector(this.asksNothing ? ".primary" : "[name]").focus();
+    if (this.draft.key) this.hear();
+    else if (this.asksNothing && this.action.previews) this.work(() => this.review(this.request()));
+  }
+
+  // change alters the draft, and replaces the notice under the fields.
+  change(facts, notice) {
+    if (shown !== this) return;
+    const { action, draft } = this;
+    remember({ draft: Object.assign(draft, facts) });
+    const write = findWrite(draft.key);
+    this.notice = notice;
+    this.fields.node.disabled = write?.stage === "doubt";
+    morph(this.outcome, notice, draft.effects && effects(draft.effects),
+      write?.stage === "doubt" && el("p", { class: "notice" }, badge("In doubt", "warn"), " ", doubt(write)));
+    const label = action.previews && !draft.effects ? "Review" : (action.verb ?? action.label);
+    const waiting = write && (write.insistUntil ? "Sending…" : "Ask again");
+    morph(this.buttons,
+      el("button", { type: "button", click: close }, write ? "Close" : "Cancel"),
+      el("button", { class: `primary ${action.danger ? "danger" : ""}`, "aria-disabled": String(Boolean(this.busy || write?.insistUntil)) }, waiting ?? label));
+  }
+
+  // work does one thing at a time, so that a second click or key does nothing.
+  async work(task) {
+    if (this.busy || this.draft.key) return;
+    this.busy = true;
+    this.change({});
+    await task().catch((problem) => this.refuse(problem));
+    this.busy = false;
+    this.change({}, this.notice);
+    this.outcome.firstChild?.scrollIntoView({ block: "nearest" });
+  }
+
+  request() {
+    return this.action.request(this.draft.subject, this.fields.read());
+  }
+
+  // review returns the effects of a request if the user has seen just those. Otherwise it shows them.
+  async review(request) {
+    const [seen, typed] = [this.draft.effects, JSON.stringify(this.draft.typed)];
+    const found = await preview(request);
+    if (typed !== JSON.stringify(this.draft.typed)) return;
+    if (seen && sameEffects(seen, found)) return found;
+    this.change({ effects: found }, seen && el("p", { class: "notice" }, "The policy has changed since your review, so nothing was sent. This is what it would do now."));
+  }
+
+  async submit() {
+    const request = this.request();
+    const reviewed = !this.action.previews || (await this.review(request));
+    if (!reviewed || shown !== this) return;
+    const write = prepare(request.title ?? this.title, request.ifPolicyUnchanged ? { ...request, ifMatch: reviewed.etag } : request);
+    this.change({ key: write.key });
+    send(write);
+  }
+
+  // hear follows the draft's write. Once that is committed, the activity list takes over.
+  hear() {
+    const write = findWrite(this.draft.key);
+    if (!write) return;
+    if (unanswered(write)) return this.change({});
+    if (write.stage === "refused") {
+      this.refuse(write.problem);
+      return dismiss(write);
+    }
+    close();
+    if (this.action.leadsTo) go(this.action.leadsTo(this.draft.subject));
+  }
+
+  refuse({ code, field, message }) {
+    this.change({ key: undefined, effects: undefined });
+    if (code === "precondition_failed") {
+      this.change({}, el("div", { class: "error", role: "alert" }, "Someone else has changed this since you opened it, so nothing was done. ",
+        el("button", { type: "button", click: () => open({ ...this.draft, subject: undefined }) }, "Load the latest")));
+      this.outcome.querySelector("button")?.focus();
+    } else if (!this.fields.blame(field, message)) {
+      this.change({}, el("p", { class: "error", role: "alert" }, message));
+    }
+    this.outcome.firstChild?.scrollIntoView({ block: "nearest" });
+  }
+}
+
+async function open(draft) {
+  const action = actions.get(draft.name);
+  const waiting = el("div", { class: "dialog-body" }, empty("Loading…"));
+  shown = undefined;
+  put(dialog, el("form", {}, el("h2", { id: "dialog-title" }, action.label), waiting, el("div", { class: "buttons" }, el("button", { type: "button", click: close }, "Cancel"))));
+  dialog.showModal();
+  try {
+    draft.subject ??= (await action.load?.(draft.target)) ?? draft.target;
+  } catch ({ message }) {
+    return put(waiting, el("p", { class: "error", role: "alert" }, message));
+  }
+  if (!waiting.isConnected) return;
+  shown = new ActionForm(draft);
+  shown.start();
+}
+
+function hide() {
+  shown = undefined;
+  dialog.close();
+  put(dialog);
+}
+
+function close() {
+  remember({ draft: undefined });
+  hide();
+}
+
+// reopenDialog shows the draft that this place was left with, unless its write has been made since.
+export function reopenDialog() {
+  const { draft } = remembered();
+  const write = findWrite(draft?.key);
+  if (draft && (!draft.key || (write && (unanswered(write) || write.stage === "refused")))) open(draft);
+  else close();
+}
+
+dialog.addEventListener("cancel", close);
+// The second half of a double click, or a key that is held down, must not confirm what the first has only just shown.
+dialog.addEventListener("click", (event) => {
+  if (event.detail < 2 || !event.target.closest("button")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}, { capture: true });
+dialog.addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && event.target.localName !== "textarea" && event.preventDefault());
+addEventListener("writes", () => shown?.hear());
+addEventListener("signedout", hide);

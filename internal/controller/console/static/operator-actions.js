@@ -1,0 +1,101 @@
+import { get, path } from "./api.js";
+import { defineAction } from "./dialog.js";
+import { memory, number, plural } from "./dom.js";
+import { choice, nameToConfirm, text, tick, wrong } from "./fields.js";
+import { change, committing } from "./preview.js";
+import { reason } from "./quarantine.js";
+import { mayOperate } from "./rights.js";
+import { exactSize, parseCount, parseMiB } from "./units.js";
+import { force } from "./vm-actions.js";
+
+const quotas = {
+  vms: "VMs", cpus: "CPUs", memory_mib: "Memory", disk_mib: "Disks", snapshots: "Snapshots", snapshot_mib: "Snapshot data",
+  floating_addresses: "Floating addresses", blocks: "Blocks", groups: "Groups", rules: "Rules",
+  rules_per_group: "Rules of a group, each way", members_per_group: "Members of a group", groups_per_vm: "Groups of a VM", text_mib: "Labels, keys and user data",
+};
+const usualQuotas = 4;
+
+const quotaFields = ({ quota, usage = {} }) => Object.entries(quotas).map(([name, label], i) => {
+  const [parse, exact, rounded] = name.endsWith("_mib") ? [parseMiB, exactSize, memory] : [parseCount, number, number];
+  const present = quota ? { value: exact(quota[name]), required: true } : { placeholder: "the default" };
+  return text(name, label, { ...present, parse, hint: name in usage && `${rounded(usage[name])} in use`, half: true, extra: i >= usualQuotas });
+});
+
+export const createTenant = defineAction("create-tenant", {
+  label: "New tenant",
+  verb: "Create",
+  allowed: mayOperate,
+  title: () => "New tenant",
+  about: () => "Its VMs begin closed to ingress and open to egress. You can change its quotas later.",
+  fields: () => [text("name", "Name", { required: true, placeholder: "acme" }), quotaFields({})],
+  request: (_, { name, ...quota }) => ({
+    method: "POST", route: "/tenants", body: { name, quota }, title: `Create tenant ${name}`, done: `To make its token, run: palisade token create --tenant ${name}`,
+  }),
+});
+
+export const setQuotas = defineAction("set-quotas", {
+  label: "Set quotas",
+  verb: "Save",
+  allowed: mayOperate,
+  load: ({ id }) => get(path`/tenants/${id}`),
+  title: (tenant) => `Set the quotas of ${tenant.name}`,
+  about: () => "Only the quotas that you change are sent.",
+  fields: quotaFields,
+  request(tenant, values) {
+    const changed = Object.entries(values).filter(([name, value]) => value !== tenant.quota[name]);
+    return changed.length > 0 ? { method: "PATCH", route: path`/tenants/${tenant.id}/quota`, body: Object.fromEntries(changed) } : wrong("It has those quotas already.");
+  },
+});
+
+export const suspendTenant = defineAction("suspend-tenant", {
+  label: "Suspend",
+  slot: "suspension",
+  danger: true,
+  allowed: (tenant) => mayOperate() && !tenant.suspension,
+  title: (tenant) => `Suspend ${tenant.name}`,
+  about: (tenant) => `This closes all its traffic, stops its ${plural(tenant.usage.vms, "VM")} and refuses its writes. Nothing is deleted.`,
+  fields: (tenant) => [reason, force(), nameToConfirm(tenant.name)],
+  request: (tenant, { reason, force }) => change(tenant.id, [{ suspend_tenant: { reason }, force }]),
+});
+
+export const resumeTenant = defineAction("resume-tenant", {
+  label: "Resume",
+  slot: "suspension",
+  allowed: (tenant) => mayOperate() && Boolean(tenant.suspension),
+  title: (tenant) => `Resume ${tenant.name}`,
+  about: () => "This opens all that its rules allow, and starts the VMs that the suspension stopped. Any quarantine stays.",
+  request: (tenant) => change(tenant.id, [{ resume_tenant: true }]),
+});
+
+const cordoning = (label, cordoned, about) => defineAction(label, {
+  label,
+  slot: "cordon",
+  allowed: (host) => mayOperate() && Boolean(host.cordoned) === cordoned,
+  title: (host) => `${label} ${host.name}`,
+  about: () => about,
+  request: (host) => ({ method: "POST", route: path`/hosts/${host.id}/${label.toLowerCase()}` }),
+});
+
+export const cordonHost = cordoning("Cordon", false, "It keeps its VMs, and gets no new one.");
+export const uncordonHost = cordoning("Uncordon", true, "It takes new VMs again.");
+
+const drains = [
+  ["live", "live: guests keep running"],
+  ["cold", "cold: each guest is shut down for its move"],
+  ["force", "cold, and cut each guest's power"],
+  ["discard_disks", "without their disks: guests lose all their data"],
+];
+
+export const drainHost = defineAction("drain-host", {
+  label: "Drain",
+  danger: true,
+  allowed: mayOperate,
+  title: (host) => `Drain ${host.name}`,
+  about: (host) => `This cordons the host, and moves its ${plural(host.vms, "VM")} to other hosts.`,
+  fields: (host) => [
+    choice("how", "Move them", { options: drains }),
+    tick("maintenance", "Also keep tenants from starting a VM there"),
+    { ...nameToConfirm(host.name), when: ({ how }) => how === "discard_disks" },
+  ],
+  request: (host, { how, maintenance }) => committing("POST", path`/hosts/${host.id}/drain`, { body: { ...(how !== "live" && { [how]: true }), maintenance } }),
+});

@@ -1,0 +1,11 @@
+// These decide which buttons are shown. The controller decides what a token may do.
+import { identity } from "./api.js";
+
+export const isOperator = () => identity()?.role === "operator";
+
+// An identity with no id was guessed during an outage, so its rights are unknown.
+export const mayWrite = () => Boolean(identity()?.id) && !identity().read_only;
+export const mayOperate = () => mayWrite() && isOperator();
+export const mayEditTenant = () => mayWrite() && !identity().groups;
+export const mayEditGroup = (id) => mayWrite() && (identity().groups?.includes(id) ?? true);
+export const mayEditVM = (vm) => mayEditTenant() || (vm.groups.length > 0 && vm.groups.every(mayEditGroup));

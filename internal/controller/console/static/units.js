@@ -1,0 +1,36 @@
+// These read amounts as the command line does, and as the pages show them.
+import { wrong } from "./fields.js";
+
+const withoutCommas = (text) => text.replace(/(?<=\d),(?=\d{3}(?!\d))/g, "");
+
+export const parseCount = (text) => (/^\d{1,15}$/.test(withoutCommas(text)) ? Number(withoutCommas(text)) : wrong("Write a whole number."));
+
+// The API takes a size of zero for none at all.
+export const positive = (parse) => (text) => parse(text) || wrong("This must be more than zero.");
+
+export function parseMiB(text) {
+  const [, amount, unit = "M"] = /^(\d+(?:\.\d+)?)\s*(?:([MGTP])(?:I?B)?)?$/.exec(withoutCommas(text).toUpperCase()) ?? wrong("Write a size such as 512 MiB or 8G.");
+  const mib = amount * 1024 ** "MGTP".indexOf(unit);
+  return Number.isSafeInteger(mib) ? mib : wrong("That is not a whole number of MiB.");
+}
+
+// exactSize writes a size that parseMiB reads back unchanged.
+export function exactSize(mib) {
+  const steps = [3, 2, 1].find((n) => mib > 0 && mib % 1024 ** n === 0) ?? 0;
+  return `${mib / 1024 ** steps} ${"MGTP"[steps]}iB`;
+}
+
+const secondsIn = { s: 1, m: 60, h: 3600, d: 86_400 };
+const span = /(\d+(?:\.\d+)?)\s*(seconds?|secs?|s|minutes?|mins?|m|hours?|h|days?|d)\s*/g;
+
+export function parseSeconds(text) {
+  const lower = text.toLowerCase();
+  if (lower.replace(span, "")) wrong("Write a time such as 90m, 12h or 30d.");
+  return Math.round([...lower.matchAll(span)].reduce((sum, [, amount, unit]) => sum + amount * secondsIn[unit[0]], 0));
+}
+
+// splitLabels reads labels with commas between them, unless a comma is in the value of a lone one.
+export const splitLabels = (text) => (/^[^,=]*=[^=]*$/.test(text) ? [text] : text.split(",").map((label) => label.trim()).filter(Boolean));
+
+export const parseLabels = (text) =>
+  Object.fromEntries(splitLabels(text).map((label) => /^(.+?)\s*=\s*(.*)$/.exec(label)?.slice(1) ?? wrong(`Write ${label} as key=value.`)));
