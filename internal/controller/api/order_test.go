@@ -22,9 +22,17 @@ func TestTheNaturalOrderHoldsAcrossPages(t *testing.T) {
 		must(acme.CreateGroup(ctx, group(name)))
 		must(c.Operator.Tenant(acme.ID).CreateVM(ctx, client.VMSpec{Name: name, Host: "host-1"}))
 	}
+	// A group that has few of its tenant's VMs is listed in another way.
+	crowd := must(c.Operator.CreateTenant(ctx, client.TenantSpec{Name: "x"}))
+	edits := slices.Repeat([]client.Edit{{CreateVM: &client.VMSpec{Host: "host-2", Groups: []client.GroupID{}}}}, 10*len(names))
+	for _, name := range names {
+		edits = append(edits, client.Edit{CreateVM: &client.VMSpec{Name: name, Host: "host-2", Labels: map[string]string{"tier": "web"}}})
+	}
+	must(c.Operator.Tenant(crowd.ID).Change(ctx, edits))
 	withDefault := append([]string{"default"}, names...)
 	for list, want := range map[string][]string{
-		"tenants?": withDefault, "tenants/default/groups?": withDefault, "tenants/default/vms?": names,
+		"tenants/x/vms?label=tier&": names, "tenants/x/groups/default/members?": names,
+		"tenants?": slices.Concat(withDefault, []string{"x"}), "tenants/default/groups?": withDefault, "tenants/default/vms?": names,
 		"tenants/default/vms?state=running&": names, "tenants/default/groups/default/members?": names, "hosts/host-1/vms?": names,
 	} {
 		var got []string

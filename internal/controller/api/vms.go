@@ -99,12 +99,15 @@ func (s *Server) listVMs(ctx context.Context, in *struct {
 			}
 			return string(c.see(st, v).Status) == in.State
 		}
+		if in.Order != "" {
+			return c.vmPage(st, st.Natural().VMs(c.tenant, in.last, in.Limit, keep)), nil
+		}
 		// The filter looks at one full page of VMs at most, however few match, so a request costs the same in any tenant.
-		scanned := in.lists(st).VMs(c.tenant, in.last, client.MaxPage, nil)
+		scanned := st.VMs(c.tenant, in.last, client.MaxPage, nil)
 		found := state.Page[*state.VM]{Next: scanned.Next}
 		for i, v := range scanned.Items {
 			if len(found.Items) == in.Limit {
-				found.Next = in.lists(st).VMs(c.tenant, in.last, i, nil).Next
+				found.Next = st.VMs(c.tenant, in.last, i, nil).Next
 				break
 			}
 			if keep(v) {

@@ -176,7 +176,6 @@ func TestALargeTenantIsPagedAndFiltered(t *testing.T) {
 	b.click("Previous")
 	b.see(names, first)
 
-	// The API's filter looks at a thousand VMs for each page, and this one comes last.
 	apitest.Must(tenant.CreateVM(t.Context(), client.VMSpec{Name: "zebra", Labels: map[string]string{"tier": "web", "env": "prod"}}))
 	apitest.Must(tenant.CreateVM(t.Context(), client.VMSpec{Name: "yak", Labels: map[string]string{"env": "prod"}}))
 	b.visit("/tenants/large/vms")

@@ -26,11 +26,10 @@ func (n Natural) Groups(owner id.Tenant, cursor string, limit int) Page[*Group] 
 	return naturalPage(n.state.tenantOrNone(owner).groupNames.All(), cursor, limit, n.state.findGroup)
 }
 
-// VMs lists a tenant's VMs. If keep is not nil, a page leaves out those that it refuses.
+// VMs lists a tenant's VMs. If keep is not nil, it leaves out those that it refuses.
 func (n Natural) VMs(owner id.Tenant, cursor string, limit int, keep func(*VM) bool) Page[*VM] {
-	p := naturalPage(n.state.tenantOrNone(owner).vmNames.All(), cursor, limit, n.state.FindVM)
-	p.Items = slices.DeleteFunc(p.Items, func(v *VM) bool { return keep != nil && !keep(v) })
-	return p
+	wanted := func(v id.VM) bool { return keep == nil || keep(n.state.FindVM(v)) }
+	return filteredNaturalPage(n.state.tenantOrNone(owner).vmNames.All(), cursor, limit, wanted, n.state.FindVM)
 }
 
 // Members lists a group's VMs.
@@ -38,6 +37,14 @@ func (n Natural) Members(owner id.Tenant, g id.Group, cursor string, limit int) 
 	use := n.state.groupUses.Get(g)
 	if use == nil || n.state.Group(owner, GroupRef{ID: g}) == nil {
 		return Page[*VM]{}
+	}
+	// To go through the index of names costs about a tenth as much as to fetch as many VMs for theirs.
+	if names := &n.state.tenantOrNone(owner).vmNames; 10*use.members.Len() > names.Len() {
+		isMember := func(v id.VM) bool {
+			_, is := use.members.Lookup(v)
+			return is
+		}
+		return filteredNaturalPage(names.All(), cursor, limit, isMember, n.state.FindVM)
 	}
 	return n.pageOfVMs(&use.members, cursor, limit, func(v *VM) string { return fold.Text(v.Name) })
 }
@@ -83,8 +90,13 @@ func (n Natural) pageOfVMs(set *cow.Sorted[id.VM, struct{}], cursor string, limi
 	return naturalPage(names, cursor, limit, n.state.FindVM)
 }
 
-// naturalPage picks the first of some distinct names that follow the cursor. It holds two pages of them at most.
 func naturalPage[ID, T any](names iter.Seq2[string, ID], cursor string, limit int, item func(ID) T) Page[T] {
+	return filteredNaturalPage(names, cursor, limit, func(ID) bool { return true }, item)
+}
+
+// filteredNaturalPage picks the first of some distinct names that follow the cursor. It holds two pages of them at most,
+// and asks whether an object is wanted only if its name could still be on the page.
+func filteredNaturalPage[ID, T any](names iter.Seq2[string, ID], cursor string, limit int, wanted func(ID) bool, item func(ID) T) Page[T] {
 	type entry struct {
 		name   string
 		object ID
@@ -100,7 +112,7 @@ func naturalPage[ID, T any](names iter.Seq2[string, ID], cursor string, limit in
 		}
 	}
 	for name, object := range names {
-		if p.Next != "" && fold.CompareNatural(name, p.Next) > 0 || fold.CompareNatural(name, cursor) <= 0 {
+		if p.Next != "" && fold.CompareNatural(name, p.Next) > 0 || fold.CompareNatural(name, cursor) <= 0 || !wanted(object) {
 			continue
 		}
 		first = append(first, entry{name, object})
