@@ -35,9 +35,11 @@ test-excess:
 LIVE_TESTS = LiveMove|EveryPage
 FLEET_TESTS = Recipe|TooBusy|ToACPU
 QEMU_TESTS = '-run $(LIVE_TESTS)' '-run $(FLEET_TESTS)' '-skip $(LIVE_TESTS)|$(FLEET_TESTS)'
+GUEST_ENV = PALISADE_TEST_GUEST=$(CURDIR)/bin/guest.qcow2 PALISADE_TEST_PROGRAM=$(CURDIR)/bin/palisade PALISADE_REQUIRE_KERNEL_TESTS=1
+GUEST_TEST = go test -count 1 -timeout 20m -exec 'unshare --pid --mount-proc --kill-child'
 test-qemu: build bin/guest.qcow2
-	printf '%s\n' $(QEMU_TESTS) | PALISADE_TEST_GUEST=$(CURDIR)/bin/guest.qcow2 PALISADE_TEST_PROGRAM=$(CURDIR)/bin/palisade PALISADE_REQUIRE_KERNEL_TESTS=1 \
-		xargs -L 1 -P 3 go test -count 1 -timeout 20m -exec 'unshare --pid --mount-proc --kill-child' ./internal/host/vm/qemu
+	printf '%s\n' $(QEMU_TESTS) | $(GUEST_ENV) xargs -L 1 -P 3 $(GUEST_TEST) ./internal/host/vm/qemu
+	$(GUEST_ENV) $(GUEST_TEST) -run InABrowser ./internal/controller/console
 
 bin/guest.qcow2: $(wildcard internal/host/vm/qemu/testdata/*.sh)
 	internal/host/vm/qemu/testdata/build-guest.sh $@

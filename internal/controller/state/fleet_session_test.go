@@ -3,14 +3,22 @@ package state
 import (
 	"fmt"
 	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 func TestLinksAndSessionsEnd(t *testing.T) {
 	s, own := New(), HashToken("own")
-	s.Apply(&Command{Genesis: &Genesis{Epoch: 1, OperatorToken: own}})
+	s.Apply(&Command{Genesis: &Genesis{Epoch: 1, OperatorToken: own, Revision: revision.Current}})
 	token := s.Authenticate(own, 0).ID
+	apply := func(c *Command) Result {
+		check, result := watchTrail(t, s, c), s.Apply(c)
+		check(result.Records)
+		s = reload(t, s)
+		return result
+	}
 	step := func(at Time, step SessionStep) *Error {
-		return s.Apply(&Command{At: at, Actor: token, SessionStep: &step}).Err
+		return apply(&Command{At: at, Actor: token, SessionStep: &step}).Err
 	}
 	link, session := HashToken("link"), HashToken("session")
 	linkEnd := Time(LinkLife.Milliseconds())
@@ -30,6 +38,6 @@ func TestLinksAndSessionsEnd(t *testing.T) {
 	equal(t, "indexed secrets", s.tokenHashes.Len(), 1+MaxSessions)
 
 	equal(t, "the newest link works", s.AuthenticateLink(link, linkEnd) != nil, true)
-	s.Apply(&Command{Restore: &Restore{Epoch: 2}})
+	apply(&Command{Restore: &Restore{Epoch: 2}})
 	equal(t, "it works after a restore", s.AuthenticateLink(link, linkEnd) != nil, false)
 }

@@ -38,8 +38,8 @@ func (n Natural) Members(owner id.Tenant, g id.Group, cursor string, limit int) 
 	if use == nil || n.state.Group(owner, GroupRef{ID: g}) == nil {
 		return Page[*VM]{}
 	}
-	// To go through the index of names costs about a tenth as much as to fetch as many VMs for theirs.
-	if names := &n.state.tenantOrNone(owner).vmNames; 10*use.members.Len() > names.Len() {
+	// To go through the index of names costs about a quarter as much as to fetch as many VMs for theirs.
+	if names := &n.state.tenantOrNone(owner).vmNames; 4*use.members.Len() > names.Len() {
 		isMember := func(v id.VM) bool {
 			_, is := use.members.Lookup(v)
 			return is
