@@ -85,7 +85,10 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 				latest.Store(new(s.Replica.String()))
 			}
 			if s.Served && !served {
-				go shrink()
+				go func() {
+					shrink()
+					releaseProgram()
+				}()
 			}
 			served = s.Served
 		},
