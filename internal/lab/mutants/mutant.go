@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -109,6 +110,9 @@ func (m Mutant) Overlay(root, dir string) (string, error) {
 }
 
 func (e Edit) apply(source []byte) ([]byte, error) {
+	if slices.Equal(strings.Fields(e.Old), strings.Fields(e.New)) {
+		return nil, errors.New("the edit changes nothing")
+	}
 	old := regexp.MustCompile(strings.Join(strings.Fields(regexp.QuoteMeta(e.Old)), `\s+`))
 	if n := len(old.FindAllIndex(source, -1)); n != 1 {
 		return nil, fmt.Errorf("this text must occur once, and occurs %d times:\n%s", n, e.Old)

@@ -38,6 +38,7 @@ func TestAnEditMustMatchOnce(t *testing.T) {
 	for e, want := range map[Edit]string{
 		{Old: "if a.b { g() }", New: "h()"}: "{\n\th()\n\tg()\n}",
 		{Old: "g()"}:                        "occurs 2 times",
+		{Old: "a.b", New: "a.b\n"}:          "changes nothing",
 		{Old: "a.c"}:                        "occurs 0 times",
 		{Old: "a.b", New: "("}:              "expected",
 	} {
