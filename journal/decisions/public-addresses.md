@@ -23,7 +23,9 @@ It shows only its host's address, so only a rule for `0.0.0.0/0` admits it. The 
   With the barrier taken out, the simulation finds a wrongly allowed packet within its 40 seeds.
 - **A stamped record.** The kernel skips the rules for a record that bears the tenant's last update. A stranger's record would so have passed to the VMs of a host that took the address. The stamp now also covers the update that made it a NAT address.
 - **The host's own ports.** Other hosts do not know a host's `--host-ports`, so its uplink drops what floating addresses send to those.
-- **Not closed:** an address that a host gives up is forgotten at once. A packet in flight, or a clone's until its lease ends, is then a stranger's. To keep the address would take a second entry in every route.
+- **An address that is given up** was at first forgotten at once, so a packet in flight, or an older filter's until its lease ended, was a stranger's. The simulation had hidden that by never sending such a packet.
+  It now stays reserved until the host's older sessions are lost and a packet's life has passed. The short list of those is part of the network, since a second entry in every route would cost each pair of hosts.
+  Its packets are dropped, and not admitted as masqueraded, since their answers would reach nobody. To keep it for good would have cut VMs off from the address's next use.
 
 ## Within one host
 

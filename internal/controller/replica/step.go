@@ -311,7 +311,7 @@ func (r *Replica) lead(now time.Time) (command *state.Command, b *heartbeat) {
 	if r.tracker.Ledger().Serves() {
 		cmd.Advances = leading.planner.Advances(now, r.tracker)
 	}
-	if len(cmd.Advances)+len(cmd.Fences)+len(cmd.Losses) > 0 || cmd.Panel != nil || cmd.Resume || cmd.RetireSecret != 0 {
+	if len(cmd.Advances)+len(cmd.Fences)+len(cmd.Losses)+len(cmd.ReleaseNATs) > 0 || cmd.Panel != nil || cmd.Resume || cmd.RetireSecret != 0 {
 		command = &state.Command{Rollout: &cmd}
 	}
 	return command, b

@@ -32,7 +32,7 @@ func (l *Lane) update(u *wire.Update, slot int32, token id.Token, from id.Versio
 }
 
 func entriesOf(n *policy.Network) int {
-	return len(n.Pools) + len(n.Floating) + len(n.Expected) + len(n.Outside.Opened) + len(n.Outside.Closed) + len(n.Outside.Resolvers)
+	return len(n.Pools) + len(n.Floating) + len(n.Expected) + len(n.Leaving) + len(n.Outside.Opened) + len(n.Outside.Closed) + len(n.Outside.Resolvers)
 }
 
 // limitAlone is the most that a host is sent apart from its rack. An update holds all that its host lacks, so

@@ -16,10 +16,10 @@ type MachineChange struct {
 	First bool `cbor:"3,keyasint,omitempty"`
 }
 
-// Machines visits what no rule lets a VM reach: each host's tunnel and, with no port, its NAT address, the one at which it is expected, and the controllers'.
+// Machines visits what no rule lets a VM reach: each host's tunnel and, with no port, its NAT address, those at which it is expected or that it is leaving, and the controllers'.
 func (s *State) Machines(yield func(policy.Endpoint) bool) {
 	network, _ := s.ledger.Network()
-	for _, m := range withoutPorts(slices.Concat(network.Controllers, network.Expected)) {
+	for _, m := range withoutPorts(slices.Concat(network.Controllers, network.Expected, network.Leaving)) {
 		if !yield(m) {
 			return
 		}
@@ -41,11 +41,12 @@ func withoutPorts(addrs []policy.Addr) (machines []policy.Endpoint) {
 	return machines
 }
 
-// tunnelOf is one host's part of Machines.
-func (s *State) tunnelOf(host id.Host) (machines []policy.Endpoint) {
-	h := s.ledger.Host(host)
+// tunnelOf is one host's part of Machines, with the addresses that any host is leaving.
+func (s *State) tunnelOf(host id.Host) []policy.Endpoint {
+	network, _ := s.ledger.Network()
+	machines, h := withoutPorts(network.Leaving), s.ledger.Host(host)
 	if h == nil {
-		return nil
+		return machines
 	}
 	for _, m := range []policy.Endpoint{h.Tunnel, {Addr: h.Route().NAT}, {Addr: h.Expected}} {
 		if m != (policy.Endpoint{}) {
@@ -67,7 +68,7 @@ func (w *write) recordMachines(left, came []policy.Endpoint) {
 func (w *write) barNewHost(host id.Host, tunnel policy.Endpoint) {
 	var fleet policy.Fleet
 	fleet.Network, _ = w.ledger.Network()
-	fleet.Expected = nil // A retry finds its address listed, but perhaps not yet on every host.
+	fleet.Expected, fleet.Leaving = nil, nil // A retry finds its address listed, but perhaps not yet on every host.
 	h := w.ledger.Host(host)
 	stays := h.Latest != 0 && h.Tunnel.Addr == tunnel.Addr
 	if tunnel.Addr == 0 || stays || fleet.InPool(tunnel.Addr) || fleet.Bars(tunnel.Addr, policy.AnyProto, 0) != policy.Allow {

@@ -311,7 +311,7 @@ func (w *write) removeHost(h *host) *Error {
 	} else {
 		w.record(id.Fleet, what)
 	}
-	w.recordMachines(addrs, nil)
+	w.recordMachines(addrs, w.tunnelOf(h.ID))
 	return nil
 }
 

@@ -71,3 +71,33 @@ func TestANATAddressIsTheHostsAndNoTenants(t *testing.T) {
 	join(addr("192.0.2.1"))
 	equal(t, "it is barred once the host has left it", isBarred(), false)
 }
+
+func TestAFormerNATAddressIsBarredWhileAFilterMaySendFromIt(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/30")
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.0/24"), Floating: true}})
+	h, first, second := f.hostAt("192.0.2.1"), addr("198.51.100.7"), addr("198.51.100.8")
+	join := func(token id.Token, nat policy.Addr) {
+		was := f.ledger.Host(h)
+		f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: token, After: was.Latest, Tunnel: was.Tunnel, NAT: nat}}})
+	}
+	isBarred := func(a policy.Addr) bool { return slices.Contains(slices.Collect(f.Machines), policy.Endpoint{Addr: a}) }
+	release := func() {
+		f.State = reload(t, f.State)
+		f.must(Command{Rollout: &rollout.Command{ReleaseNATs: f.ledger.NATsToRelease()}})
+	}
+	join(10, first)
+	join(20, second)
+	release()
+	equal(t, "while the old filter may have a lease", isBarred(first), true)
+	for _, s := range slices.Clone(f.ledger.Host(h).Sessions) {
+		f.must(Command{Rollout: &rollout.Command{Losses: []rollout.SessionRef{{Host: h, Session: s.ID}}}})
+	}
+	equal(t, "while its packets may be on their way", isBarred(first), true)
+	release()
+	equal(t, "after that", isBarred(first), false)
+
+	f.must(Command{RemoveHost: &HostCommand{Host: h}})
+	equal(t, "a removed host's", isBarred(second), true)
+	release()
+	equal(t, "that one, later", isBarred(second), false)
+}

@@ -40,9 +40,8 @@ type Leader struct {
 	witnessesMissed, massFault time.Time
 	// rejoined is when the last host came back after a restore or an upgrade, or zero.
 	rejoined time.Time
-	// retirable is the ledger's SecretToRetire, which it has been since retirableSince.
-	retirable      id.Version
-	retirableSince time.Time
+	// oldSecrets and oldNATs follow the ledger's SecretToRetire and NATsToRelease.
+	oldSecrets, oldNATs disused
 }
 
 // witnessReport is a witness's Vouches, on the leader's clock.
@@ -59,6 +58,7 @@ func NewLeader(now time.Time, t *rollout.Tracker) *Leader {
 	return &Leader{
 		tracker: t, ledger: t.Ledger(), elected: now, witnessesMissed: now, reviewed: now,
 		witnesses: map[rollout.Seat]*witnessReport{}, lastWords: map[rollout.Seat]*witnessReport{}, dependants: map[rollout.Seat]dependants{},
+		oldSecrets: disused{}, oldNATs: disused{},
 	}
 }
 
@@ -146,21 +146,13 @@ func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 	if l.ledger.Held() {
 		cmd.Resume = l.mayResume(now)
 	}
-	cmd.RetireSecret = l.secretToRetire(now)
+	for _, v := range l.oldSecrets.drained(now, l.ledger.SecretToRetire()) {
+		cmd.RetireSecret = v
+	}
+	cmd.ReleaseNATs = l.oldNATs.drained(now, l.ledger.NATsToRelease()...)
 	if scans && !l.massFault.Equal(now) {
 		cmd.Panel = l.nextPanel(now)
 	}
-}
-
-// secretToRetire waits for the packets that hosts sent under the older secret, which may still be on their way.
-func (l *Leader) secretToRetire(now time.Time) id.Version {
-	if v := l.ledger.SecretToRetire(); v != l.retirable {
-		l.retirable, l.retirableSince = v, now
-	}
-	if now.Sub(l.retirableSince) < timing.PacketLife {
-		return 0
-	}
-	return l.retirable
 }
 
 // maxStuck keeps other replicas from doubling a load that is merely slow.

@@ -16,6 +16,8 @@ type Network struct {
 	Outside     Outside  `cbor:"5,keyasint,omitzero"`
 	// Expected are the addresses from which hosts that have enrolled again are yet to join. Their routes still have the old ones.
 	Expected []Addr `cbor:"6,keyasint,omitempty"`
+	// Leaving are NAT addresses that their hosts have given up, and from which packets may still come.
+	Leaving []Addr `cbor:"9,keyasint,omitempty"`
 	// Floating are those of the pools that VMs call as they would the outside.
 	Floating []Prefix `cbor:"7,keyasint,omitempty"`
 	// KnownNAT differs from host to host, and is never stored. It is the host's NAT address once every other knows that, or else zero.
@@ -70,7 +72,7 @@ func (n *Network) InPool(a Addr) bool {
 
 // Reserved reports whether the address is a host's or a controller's, which no VM may reach.
 func (f *Fleet) Reserved(a Addr) bool {
-	return f.hostAddrs.Get(uint32(a)) > 0 || slices.Contains(f.Controllers, a) || slices.Contains(f.Expected, a)
+	return f.hostAddrs.Get(uint32(a)) > 0 || slices.Contains(f.Controllers, a) || slices.Contains(f.Expected, a) || slices.Contains(f.Leaving, a)
 }
 
 // NotUnicastBlocks are "this network", loopback, link-local, and everything from multicast to broadcast.

@@ -29,6 +29,8 @@ type Command struct {
 	Return      *Return      `cbor:"141,keyasint,omitempty"`
 	// RetireSecret is a value of Ledger.SecretToRetire, once the packets that were sent under the older secret have arrived.
 	RetireSecret id.Version `cbor:"370,keyasint,omitempty"`
+	// ReleaseNATs are values of Ledger.NATsToRelease, once the packets that were sent from those addresses have arrived.
+	ReleaseNATs []id.Version `cbor:"442,keyasint,omitempty"`
 }
 
 // Resignation is the word of the machine at a seat that it knows its host to be revoked, and so vouches for no one until it has joined again.
@@ -131,5 +133,6 @@ func (l *Ledger) Apply(c *Command) Outcome {
 		l.changePanel(c.Panel)
 	}
 	l.continueRotation(c.RetireSecret)
+	l.releaseNATs(c.ReleaseNATs)
 	return out
 }

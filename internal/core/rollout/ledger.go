@@ -40,8 +40,9 @@ type Ledger struct {
 	panel, previous Panel
 	// former are the panels from before a restore or an upgrade that may still vouch for old sessions. It is never modified in place.
 	former []Panel
-	// vacated is oldest first, and is never modified in place.
+	// vacated and leaving are oldest first, and are never modified in place.
 	vacated []vacatedNAT
+	leaving []leavingNAT
 
 	// A frozen ledger has published in place of working. So a method that readers may call must reach hosts and windows
 	// through Host, Hosts, Table and the like. One that does not panics, and gives no wrong answer.

@@ -19,6 +19,9 @@ type vacatedNAT struct {
 
 // giveNAT changes a host's NAT address, and has the filter with this token let it rest if it was last another's.
 func (l *Ledger) giveNAT(h *Host, addr policy.Addr, token id.Token) {
+	if h.NAT != addr {
+		l.reserveNAT(h)
+	}
 	if h.NATInDoubt && token != h.Token {
 		// A machine that has been installed anew knows nothing of the last one's ports.
 		l.vacateNAT(vacatedNAT{Addr: h.NAT})

@@ -37,6 +37,7 @@ type storedLedger struct {
 	OnlyUpgrading bool          `cbor:"61,keyasint,omitempty"`
 	Former        []Panel       `cbor:"140,keyasint,omitempty"`
 	Vacated       []vacatedNAT  `cbor:"380,keyasint,omitempty"`
+	Leaving       []leavingNAT  `cbor:"442,keyasint,omitempty"`
 	Rotation      rotation      `cbor:"370,keyasint,omitzero"`
 }
 
@@ -63,7 +64,7 @@ func must[T any](v T, err error) T {
 func (l *Ledger) Snapshot() func() []byte {
 	s := storedLedger{
 		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, OnlyUpgrading: l.onlyUpgrading, Protocol: l.protocol, Starts: l.starts,
-		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations, Former: l.former, Vacated: l.vacated,
+		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations, Former: l.former, Vacated: l.vacated, Leaving: l.leaving,
 	}
 	s.Rotation, s.Network.Secrets = l.rotation, policy.Secrets{}
 	p := l.Freeze().published
@@ -102,7 +103,7 @@ func readLedger(data []byte, rules revision.Number) (*Ledger, []storedWindow, er
 	l := NewLedger()
 	l.epoch, l.secret, l.version, l.held, l.protocol, l.starts = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol, s.Starts
 	l.network, l.networkAt, l.panel, l.previous, l.restorations = s.Network, s.NetworkAt, s.Panel, s.Previous, s.Restorations
-	l.former, l.vacated, l.onlyUpgrading, l.revision = s.Former, s.Vacated, s.OnlyUpgrading, rules
+	l.former, l.vacated, l.leaving, l.onlyUpgrading, l.revision = s.Former, s.Vacated, s.Leaving, s.OnlyUpgrading, rules
 	l.rotation = s.Rotation
 	l.deriveSecrets()
 	for i := range s.Hosts {

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -26,6 +27,7 @@ const (
 func RunPublic(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
 	w.voters, w.fleet, w.natAddrs = pick(w.schedule, 1, 3), 2+w.rng.IntN(6), 1
+	w.natLeft = map[policy.Addr]record.Time{}
 	return w.play(func() {
 		for _, t := range w.tenants {
 			var d draft
@@ -51,12 +53,13 @@ func RunPublic(seed uint64, trace io.Writer) Outcome {
 // newNAT gives each life of a filter another address, unless two machines may be holding its host's lease.
 func (m *machine) newNAT() *nat.Table {
 	w := m.w
-	switch {
-	case w.natAddrs == 0:
+	if w.natAddrs == 0 {
 		return nil
-	case m.host.cloned:
+	}
+	w.natLeft[m.natAddr] = w.now
+	if m.host.cloned {
 		m.natAddr = m.host.natAddr
-	default:
+	} else {
 		m.natAddr, w.natAddrs = natBlock.Addr+w.natAddrs, w.natAddrs+1
 	}
 	return &nat.Table{Config: nat.Config{Addr: m.natAddr}, MTU: policy.DefaultMTU, Rand: m.fork()}
@@ -64,6 +67,11 @@ func (m *machine) newNAT() *nat.Table {
 
 func (w *world) hasNAT(a record.Addr) bool {
 	return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.natAddr == policy.Addr(a) })
+}
+
+func (w *world) mayComeFromNAT(a record.Addr) bool {
+	left, was := w.natLeft[policy.Addr(a)]
+	return w.hasNAT(a) || was && w.now.Sub(left) < timing.PacketLife
 }
 
 // turnBack makes the second flight of a packet that has left for a floating address.
@@ -79,10 +87,14 @@ func (w *world) turnBack(first probe, b []byte) {
 	if second.Masqueraded {
 		second.SrcPort = left.SrcPort | left.EchoID
 	}
+	trip := w.net.latency
+	if w.chance(0.1) && !w.healing {
+		trip = w.between(trip, timing.PacketLife)
+	}
 	for _, h := range w.hosts {
 		if h.id == to.Host {
 			second.at = h.machine
-			w.after(w.net.latency, func() { w.emit(second) })
+			w.after(trip, func() { w.emit(second) })
 		}
 	}
 }
@@ -109,7 +121,8 @@ func (w *world) renumberBehindABack() {
 func (m *machine) cannotMasquerade(d userspace.Drop) bool {
 	p, _ := packet.ParseProbe(d.Packet) // Any other packet has no fate.
 	return d.Reason == packet.NeedsFloating && p.Proto == packet.ICMP && p.Type == packet.EchoReply ||
-		d.Reason == packet.NoRoute && floatingPool.Contains(p.Dst) && m.knownNAT != m.natAddr
+		d.Reason == packet.NoRoute && floatingPool.Contains(p.Dst) && m.knownNAT != m.natAddr ||
+		d.Reason == packet.Reserved && natBlock.Contains(p.Src) && !m.w.hasNAT(record.Addr(p.Src))
 }
 
 func (w *world) natIsKnown() bool {

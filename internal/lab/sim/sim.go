@@ -67,6 +67,8 @@ type world struct {
 	live        *liveMoves
 	// natAddrs counts the NAT addresses that hosts have had. It stays zero in a run whose hosts do not masquerade.
 	natAddrs policy.Addr
+	// natLeft says when each former one was last a filter's.
+	natLeft map[policy.Addr]record.Time
 
 	// The seed's choice of cluster.
 	members                   []core.Member

@@ -94,7 +94,7 @@ func (w *world) emit(p probe) {
 	if w.live != nil {
 		w.followGuest(&p)
 	}
-	if p.Masqueraded && !w.hasNAT(p.Src) && !w.hasNAT(p.Dst) {
+	if p.Masqueraded && !w.mayComeFromNAT(p.Src) && !w.hasNAT(p.Dst) {
 		return // The address is the outside's again.
 	}
 	m := p.at

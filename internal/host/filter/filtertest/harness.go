@@ -174,6 +174,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"EachFlightIsJudgedAtItsOwnEnd", eachFlightIsJudgedAtItsOwnEnd},
 		{"OnlyARuleForAnyoneAdmitsAMasqueradedCaller", onlyARuleForAnyoneAdmitsAMasqueradedCaller},
 		{"AStrangersFlowEndsWhenAHostTakesItsAddress", aStrangersFlowEndsWhenAHostTakesItsAddress},
+		{"AnAddressThatItsHostIsLeavingIsNoStrangersYet", anAddressThatItsHostIsLeavingIsNoStrangersYet},
 		{"OnlyMasqueradingPortsAreAnswered", onlyMasqueradingPortsAreAnswered},
 		{"ANewNATAddressCallsNoPoolUntilItIsKnown", aNewNATAddressCallsNoPoolUntilItIsKnown},
 		{"ErrorsAndLargeDatagramsMakeBothFlights", errorsAndLargeDatagramsMakeBothFlights},

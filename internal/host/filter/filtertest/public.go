@@ -205,6 +205,21 @@ func aStrangersFlowEndsWhenAHostTakesItsAddress(w *world) {
 	f.dropped()
 }
 
+func anAddressThatItsHostIsLeavingIsNoStrangersYet(w *world) {
+	server, trusted := w.publicSite(), allIngress
+	trusted.CIDR = Outside
+	leaving := func(addrs ...policy.Addr) { w.setNetwork(func(n *policy.Network) { n.Leaving = addrs }, w.h1) }
+	leaving(stranger)
+	w.tellOfNAT(stranger) // Another host has taken it meanwhile.
+	f := w.fromNAT(stranger, nat.Shared.First, server)
+	f.passesAs(site)
+	w.enforce(red, remove(servers, allIngress), add(servers, trusted))
+	w.tellOfNAT(0)
+	f.dropped()
+	leaving()
+	f.passesAs(site)
+}
+
 func onlyMasqueradingPortsAreAnswered(w *world) {
 	server := w.publicSite()
 	w.tellOfNAT(stranger)

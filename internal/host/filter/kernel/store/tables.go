@@ -265,7 +265,7 @@ func (t *Tables) setNetwork(n *policy.Network) error {
 	for _, p := range policy.NotUnicastBlocks {
 		reserved = append(reserved, rangeBox(p.Addr, p.Last()))
 	}
-	for _, a := range slices.Concat(n.Controllers, n.Expected) {
+	for _, a := range slices.Concat(n.Controllers, n.Expected, n.Leaving) {
 		reserved = append(reserved, rangeBox(a, a))
 	}
 	for first, last := range n.Outside.ClosedRanges {
