@@ -18,16 +18,47 @@ When a third of 4,000 hosts returned at once, 0.3.1 took 10 to 19 s to serve the
 ## The pace
 
 The first pace was a window for each median round trip of an update. That median grows when hosts are busy, though the controller's link is idle, so it became the quickest recent turn.
-That alone let every cold host have its first turn at once, and each then holds a buffer for its whole answer: 100 GB for 20,000 packed hosts, by arithmetic. So only 128 cold answers are in progress at a replica.
+That alone let every cold host have its first turn at once, and each then holds a buffer for its whole answer: 100 GB for 20,000 packed hosts, by arithmetic. So only 128 cold answers were then in progress at a replica. [The crowd](#the-crowd) replaced that with a window.
 
 Starved hosts also gave up on their handshakes, 3,138 times among 3,000 packed hosts, since their own stall looked like a cut. They now do so only after three unanswered pings.
 
+## The dropped packets
+
+With those changes 1,320 hosts returned in 7.2 s, and 472 allowed packets were dropped. We suspected a host that used its lease before it had its policy or its ports.
+It was not so. We sorted the drops of later runs by their reason, and each one that we saw was at a host that had no lease yet, 5 s or more after its power returned. From then on the checker counts it as healthy.
+So the drops were the missed 5 s themselves, and the checker keeps that limit. Only where over 1,333 hosts return cold does it now give 3.75 ms for each, which is the goal of 15 s for 4,000.
+
+## The crowd
+
+We timed each step of each host's boot, and found four faults.
+
+| fault | how it showed | the change | its gain |
+| --- | --- | --- | --- |
+| Hosts crowded one controller. A zone's controllers return with its hosts, whose first tries there fail, and who then all move to the next. | Of 1,333 hosts, half had their first part at 1.5 s, and the last at 4.9. | A waiting host offers its pull to the others. | In the simulation, 21 hosts that one replica needs 8 s for are all served within 5. |
+| Reports swamped the log. Each leased host reported all its VMs, and again each second until that was applied. | Of 12,000 hosts, half had their policy at 27 s, their session at 49 and their lease at 106. | A window of 400 such reports for each replica. | Half now have their lease 0.8 s after their policy. The last has it at 65 s in place of 116, of which the smaller snapshots below are a part. |
+| Retries fed on themselves. Go runs due timers ahead of ready sockets, so a starved host gave up on connections and answers that it already had. | 8,000 stubs on four cores made six handshakes each, took 138 s, and lost 408 leases. | A cold host yields to its reads before a timer, and waits longer by eight times its own lateness. | The yield alone: 3,000 stubs on four busy cores fail 132 requests for keys in place of 3,263, and join in 18 s in place of 26. |
+| Too much was in flight: 128 answers of 5.5 MB for each replica. | Half the transfers took over 10 s, and some hosts were sent 12 MB. | A window of 8 MB of unanswered turns. | With the longer waits, 1,500 hosts on four busy cores: 1.5 s a transfer, 39 requests in place of 106, and 50 s in place of 62. |
+
+The bench had hidden the third by booting its stubs in waves, which are gone.
+
+| smaller change | its gain by itself |
+| --- | --- |
+| A host is sent only its own groups' ingress rules | `BenchmarkLoadForAHost`: 2.8 to 2.1 MB. A region's reset: 5.8 to 4.5 MB. |
+| The outcomes of VMs' starts gather | Passes over all VMs were a fifth of a worker's CPU, at 130 VMs a host. Not timed again. |
+| The directory has fences, and no joins | A return to the same addresses sends no entry, and needs no turn. By arithmetic that saves 384 MB for a region's zone. |
+| Pulls of changes have a class of their own | They had waited behind the snapshots of a job of new VMs, which cost 273 healthy hosts their lease on separate machines. |
+
+What we rejected:
+
+- **A rack's hosts fetch snapshots from each other.** It would cut the controllers' traffic fortyfold. We left it because it adds to the hosts' work, which is the limit on one machine. That was a wrong guess for separate machines, as the figures below show.
+- **A bound on handshakes in progress.** It helps only hosts that share a processor, and would let a few stalled connections keep every host from its keys. Not built.
+- **Yielding before a renewal is repeated, too.** With 640 hosts to a busy core, three runs lost 1, 2 and 0 first leases with it, and 0, 0 and 7 without.
+
 ## Where it stands
 
-`third-lost`, cut to 24 s with a fault of 11, ran once on 32 cores that waited 118 s for their host. That was before the changes of pace above.
-The 1,320 hosts were served in 7.2 s, where the goal is 5. No healthy host lost its lease, and 472 allowed packets were dropped.
-
-`mass-enrolment --hosts 2560 --hosts-per-process 100` on four busy cores, or 640 hosts to a core, kept every promise in two runs of two. Its 20,000 hosts joined in 51 s in one run, with 329 fence commands and no packet misjudged. A worker stalled for 5.7 s, so that run was inconclusive. `region-zone-returns` has not been run to its end.
+**A region's 4,000 hosts miss their 15 s.** On 32 cores, `region-zone-returns` with 500 real hosts (seed 7412, 91f3f132) served them in 18.2 s, and refused no change. The run was stopped before the checker's verdict.
+On separate machines it took about 30 s, which was 16 GB at the 550 MB/s that those controllers' links carried. Three links of 10 Gbit/s would need 5 s. The next step is for a rack to share one copy.
+20,000 new hosts join at once in 8 s on separate machines, with no fence.
 
 ## One real agent
 
@@ -35,13 +66,16 @@ The 1,320 hosts were served in 7.2 s, where the goal is 5. No healthy host lost 
 
 | | idle | loaded and busy |
 | --- | --- | --- |
-| Cores | 0.01 | 0.04 |
-| Resident MB, of which the program's own file is 28 | 36 | 54 to 57 |
+| Cores | 0.01 | 0.04 to 0.05 |
+| Resident MB, of which the program's own file is 19 | 28 | 47 to 50 |
 
-The four loads took 0.33 s of CPU. The peak was 65.6 MB, most likely as the largest tenant's store moved to a new array.
+The four loads took 0.34 s of CPU. The peak is 59 MB, most likely as the largest tenant's store moves to a new array, when both exist for a moment.
+
+That peak had grown to 67 MB, of which 29 were pages of the program. The agent now unmaps those once it is served, and 19 come back. This lowers what is resident, but frees nothing until the kernel wants the cache.
+Its private memory is unchanged: 10 MB of heap, and 19 of stores, or 28 during a move. Less would need a binding that is smaller than a cell.
 
 ## Not built
 
 **Sessions only for witnesses.** A host vouches whether or not it knows of its seat, so a new witness must have all sessions by the time that others know the panel. One that loaded them then would leave a gap in which an outage darkens hosts.
 **Routes only for a host's tenants** gain nothing where one tenant spans the fleet, and every host needs all addresses to keep its VMs from them.
-So the directory still grows with the square of the fleet, at about 14 bytes for each pair.
+So a whole fleet's first start still grows with its square, at about 14 bytes for each pair. That is 280 KB for each of 20,000 hosts, beside megabytes of policy.
