@@ -321,3 +321,39 @@ func TestTheUserKeepsTheirPlace(t *testing.T) {
 	b.await("the same place after a step back", back)
 	b.seeCount("dialog[open]", 0)
 }
+
+func TestALimitedTokenEditsARuleAndLosesNoneOfIt(t *testing.T) {
+	t.Parallel()
+	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
+	acme := cluster.NewTenant("acme")
+	end := time.Now().Add(time.Hour).Truncate(time.Second).UTC()
+	apitest.Must(acme.CreateGroup(ctx, client.GroupSpec{Name: "web", Rules: []client.Rule{
+		{Direction: client.Egress, Protocol: client.ICMP, ICMPType: new(0), ICMPCode: new(0), PeerGroup: "default", Term: client.Term{Expires: end}},
+		{Direction: client.Ingress, Protocol: "47", CIDR: "192.0.2.0/24"},
+	}}))
+	apitest.Must(acme.CreateVM(ctx, client.VMSpec{Name: "other"}))
+	token := apitest.Must(cluster.Operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: "acme", Groups: []client.GroupID{"web"}}))
+	b.open(cluster, "/tenants/acme/groups/web", token.Secret)
+	for i, was := range apitest.Must(acme.Group(ctx, "web")).Rules {
+		b.clickIn(fmt.Sprintf("tr[data-key=%s]", was.ID), "Edit")
+		b.fill("description", "kept")
+		b.clickIn("dialog", "Review")
+		b.see(".effects", "It opens nothing. It closes nothing.")
+		b.finish("Apply", "Enforced")
+		now := apitest.Must(acme.Group(ctx, "web")).Rules[i]
+		want(t, "the rule", fmt.Sprint(now.ID, now.Expires, *now.Description), fmt.Sprint(was.ID, was.Expires, "kept"))
+	}
+	kept := map[string][]client.Rule{"rules": {{Direction: client.Ingress, Protocol: client.UDP, CIDR: "0.0.0.0/0"}}}
+	check(t, cluster.Operator.Do(ctx, "PUT", "/v1/tenants/acme/groups/web/rule-sets/terraform", kept, nil))
+	b.see("td[data-title='Rule sets']", "terraform")
+	want(t, "rules that can be edited", b.count("[data-key=edit-rule]"), 2)
+
+	b.click("VMs")
+	b.see("table", "other")
+	b.seeCount("td button, .title button", 0)
+
+	cluster.Set(apitest.Faults{VMFailure: "it has no kernel"})
+	b.click("New VM")
+	b.fill("name", "own")
+	b.finish("Create", "it has no kernel")
+}

@@ -84,7 +84,7 @@ func TestAGuestIsTypedAtSavedAndRestoredInABrowser(t *testing.T) {
 	b.seeOnTerminal("ready>")
 	b.click("Connect")
 	b.see(".card-head", "connected")
-	b.press("echo $((6 * 7))nd '" + markup + "'\r", asAKeyboard)
+	b.press("echo $((6 * 7))nd '"+markup+"'\r", asAKeyboard)
 	b.seeOnTerminal("42nd " + markup)
 	b.photograph("guest-console")
 	b.press("]", chromedp.KeyModifiers(chromedp.ModifierCtrl))

@@ -72,7 +72,9 @@ func newBackend(operatorSecret string, log *consensus.Node, h *history.Store) *B
 func (b *Backend) AddHost(name string) { b.AddHostIn("", "", name) }
 
 // AddHostIn is AddHost for a host that has a zone and a rack.
-func (b *Backend) AddHostIn(zone, rack, name string) { b.addHostAt(zone, rack, name, policy.Endpoint{}) }
+func (b *Backend) AddHostIn(zone, rack, name string) {
+	b.addHostAt(zone, rack, name, policy.Endpoint{})
+}
 
 func (b *Backend) addHostAt(zone, rack, name string, witness policy.Endpoint) {
 	b.mu.Lock()

@@ -98,6 +98,8 @@ export const addRule = groupAction("add-rule", {
 export const editRule = groupAction("edit-rule", {
   ...ruleForm,
   label: "Edit",
+  // An edit would move the rule to the group's own set, where it would stay open after the set's keeper had revoked it.
+  allowed: ({ id, otherSets }) => mayEditGroup(id) && otherSets.length === 0,
   title: (group) => `Edit a rule of ${group.name}`,
   request: (group, values) => change(group.tenant, [
     unchanged(group), { remove_rule: { group: group.id, id: group.rule.id } }, { add_rule: { group: group.id, rule: ruleOf(group, values) } },
@@ -108,7 +110,7 @@ export const removeRule = groupAction("remove-rule", {
   label: "Remove",
   danger: true,
   title: (group) => `Remove a rule from ${group.name}`,
-  about: ({ rule }) => `The rule is ${ruleText(rule)}.`,
+  about: ({ rule, otherSets }) => [`The rule is ${ruleText(rule)}.`, otherSets.map((set) => ` Whatever keeps the rule set ${set} may put it back.`)],
   request: (group) => editGroup(group, "DELETE", path`/rules/${group.rule.id}`, { remove_rule: { group: group.id, id: group.rule.id } }),
 });
 

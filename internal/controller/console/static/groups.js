@@ -21,6 +21,7 @@ export function groupsView(tenant) {
 
 function rulesCard(tenant, { id, name, description, members, rules, rule_sets: sets }) {
   const target = { tenant, id, name };
+  const setsWith = (rule) => (sets ?? []).filter((set) => set.rules.includes(rule.id)).map((set) => set.id);
   const columns = [
     { title: "Direction", cell: (rule) => rule.direction },
     { title: "Traffic", cell: traffic },
@@ -28,8 +29,8 @@ function rulesCard(tenant, { id, name, description, members, rules, rule_sets: s
     { title: "Description", cell: (rule) => rule.description && muted(rule.description) },
     rules.some((rule) => rule.expires) && endColumn,
     { title: "Id", cell: (rule) => muted(rule.id) },
-    sets && { title: "Rule sets", cell: (rule) => chips(sets.filter((set) => set.rules.includes(rule.id)).map((set) => badge(set.id))) },
-    rowActions((rule) => [editRule({ ...target, rule }), removeRule({ ...target, rule })]),
+    sets && { title: "Rule sets", cell: (rule) => chips(setsWith(rule).map((set) => badge(set))) },
+    rowActions((rule) => [editRule, removeRule].map((button) => button({ ...target, rule, otherSets: setsWith(rule).filter((set) => set !== "own") }))),
   ];
   return card([`Group ${name} `, muted([description, plural(members, "member")].filter(Boolean).join(" · "))],
     buttons(describeGroup(target), deleteGroup(target), addRule(target, "primary")),

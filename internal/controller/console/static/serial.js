@@ -44,7 +44,12 @@ export function serialView(tenant, id) {
       const { opened, ended } = JSON.parse(data);
       if (ended) end(`The session has ended: ${ended.message}`);
       if (!opened) return;
-      terminal.attach({ toGuest: (keys) => own.send(keys), ready: () => stage === "connecting" && enter("connected"), leave: () => controls.querySelector("button").focus() });
+      terminal.attach({
+        // The terminal stays attached while the socket is closing.
+        toGuest: (keys) => own.readyState === WebSocket.OPEN && own.send(keys),
+        ready: () => stage === "connecting" && enter("connected"),
+        leave: () => controls.querySelector("button").focus(),
+      });
     };
     own.onclose = async () => {
       if (socket === own || !socket) terminal.detach();
