@@ -12,17 +12,21 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The API and its client](decisions/api.md)
 - [What a token may do](decisions/authority.md)
 - [The bench](decisions/bench.md)
+- [Blocks](decisions/blocks.md)
 - [Room in the kernel's cells](decisions/cells.md)
 - [The checker](decisions/checker.md)
 - [CI](decisions/ci.md)
 - [Closing networks, not addresses](decisions/closed-networks.md)
 - [A cold return](decisions/cold-return.md)
 - [A trail with every effect](decisions/complete-trail.md)
+- [A console that acts](decisions/console-that-acts.md)
 - [Reading and writing disk files](decisions/disk-files.md)
 - [Moving a disk between hosts](decisions/disk-moves.md)
 - [Disks and stores are records](decisions/disk-records.md)
+- [Snapshots of disks](decisions/disk-snapshots.md)
 - [Serving hosts from event loops](decisions/event-loops.md)
 - [What one client can take](decisions/exhaustion.md)
+- [Rules and blocks that expire](decisions/expiry.md)
 - [One fair queue, and what stands before it](decisions/fair-queue.md) (partly superseded)
 - [Floating addresses](decisions/floating-addresses.md) (partly superseded)
 - [One record of a flow](decisions/flows.md)
@@ -43,6 +47,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Live moves](decisions/live-moves.md)
 - [The models](decisions/model.md)
 - [Mutants as overlays](decisions/mutants.md)
+- [Names](decisions/names.md)
 - [Masquerading without guesses](decisions/nat.md)
 - [The nftables filter](decisions/nftables.md) (superseded)
 - [One way to upgrade](decisions/one-way-to-upgrade.md)
@@ -56,6 +61,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Public addresses](decisions/public-addresses.md)
 - [One way to pull](decisions/pulls.md)
 - [Quarantine](decisions/quarantine.md)
+- [Rescue](decisions/rescue.md)
 - [The restarted voter](decisions/restarted-voter.md)
 - [A restore reopens nothing](decisions/restore-review.md)
 - [Backup and restore](decisions/restore.md)
@@ -63,9 +69,11 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Rounds, relays and scoped delivery](decisions/rounds.md) (partly superseded)
 - [Rule sets: what does a Terraform resource own?](decisions/rule-sets.md)
 - [The CLI and the console: say only what is known](decisions/saying-only-what-is-known.md)
-- [One scheduler in place of five throttles](decisions/scheduler.md)
+- [The scheduler under faults and floods](decisions/scheduler-under-faults.md)
+- [One scheduler in place of five throttles](decisions/scheduler.md) (partly superseded)
 - [A whole tenant, or only what a host needs](decisions/scoped-delivery.md)
 - [Keys, user data and dry runs](decisions/seeds-and-dry-runs.md)
+- [The serial console](decisions/serial-console.md)
 - [Callers of `status` share a check](decisions/shared-status.md)
 - [A flooded host sheds the tenant](decisions/shedding.md)
 - [The simulation](decisions/simulation.md)

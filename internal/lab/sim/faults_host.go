@@ -257,7 +257,7 @@ func (m *machine) blameBacklogs(tenants []id.Tenant) {
 func (w *world) blame(kind record.FaultKind, h *host, t id.Tenant) {
 	for i, f := range slices.Backward(w.rec.Faults) {
 		if f.Kind == kind && slices.Contains(f.Hosts, record.Host(h.id)) {
-			w.rec.Faults[i].Overwhelms = append(f.Overwhelms, record.Tenant(t))
+			w.rec.Faults[i].Overwhelms = append(w.rec.Faults[i].Overwhelms, record.Tenant(t))
 			return
 		}
 	}
