@@ -56,7 +56,7 @@ The simulation also refused a burst of 40 changes while hosts were silent. A lin
 
 The quicker window cost one of forty light tenants a refusal: by chance it had sent four requests in 1.2 s. To let light tenants' line grow to 1.1, 1.25 or 2 s cured that, and took a flood's p99 from 2.3 s to 2.6, 3.0 and 3.1. To remember twice as long cured it at 2.4 s.
 
-The scheduler has 1,905 lines, and had 1,906.
+The scheduler has 1,906 lines, as it had.
 
 ## Bounded wait
 

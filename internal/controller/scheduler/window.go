@@ -55,10 +55,11 @@ func (w *window) measure(now time.Time, t *Ticket, lined bool) {
 	if unhindered || took < w.commit {
 		w.commit = took
 	}
-	if t.ahead == 0 || took < w.quickest {
+	alone := t.ahead == 0 && !w.workedAt.After(t.started) // no later write overtook it
+	if alone || took < w.quickest {
 		w.quickest = took
 	}
-	if t.ahead == 0 || !lined {
+	if alone || !lined {
 		w.usual += (took - w.usual) * time.Duration(cost) / time.Duration(cost+4*t.ahead)
 	}
 	w.usual = min(w.usual, w.commit+delay)

@@ -67,3 +67,18 @@ func TestASmallBurstIsNotRefusedWhileHostsAreSilent(t *testing.T) {
 		want(t, "the burst", burst, len(burst.refused) == 0)
 	})
 }
+
+func TestAWriteThatIsOvertakenWidensNoTenantsPart(t *testing.T) {
+	t.Parallel()
+	simulate(t, 200, func(t *testing.T, p *plant) {
+		r := Request{Tenant: 1, Edits: 1}
+		first, _ := p.Enter(t.Context(), r.forScheduler())
+		p.offer(5000, time.Second/4, always(r))
+		time.Sleep(timing.Retry)
+		p.Leave(first, true, 0)
+		p.all.Wait()
+		if p.longestLogLine > 3*timing.Retry {
+			t.Errorf("another write could have waited %v", p.longestLogLine)
+		}
+	})
+}
