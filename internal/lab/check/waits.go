@@ -217,7 +217,11 @@ func (c *checker) cleared(earliest, latest record.Time, meets inTime, hazards []
 	spread := c.afterOutages(latest, meets, func(elected record.Time) record.Time { return elected.Add(catchUp) })
 	due := c.afterBacklogs(latest, meets)
 	for _, z := range hazards {
-		if z.returned || z.To < earliest || !meets(z.From, spread) {
+		if z.returned || !meets(z.From, spread) {
+			continue
+		}
+		if z.To < earliest { // an election before its end begins the wait for the host's old lease again
+			due = max(due, c.afterOutages(z.To, meets, c.hosts.oneWait))
 			continue
 		}
 		since, wait := max(latest, z.From), c.hosts.patientWait

@@ -112,6 +112,10 @@ func TestBoundedWait(t *testing.T) {
 		})},
 		{"a new leader, and no faulty host", 3*sec + 2*sec, outage(t0, t0)},
 		{"a new leader long before", wait, under("kill", 2, t0, outage(sec, sec))},
+		{"a host that rebooted just before an election", 2*sec + 250, func(s *script, at int) {
+			s.fault("reboot", 2, t0-6*sec, t0-6*sec)
+			outage(t0-6*sec, t0-6*sec)(s, at)
+		}},
 		{"no quorum for a minute", 60*sec + 3*sec + wait, outage(t0, t0+60*sec)},
 		{"a VM create", 0, creation},
 		{"a VM create on a dead host", wait, under("kill", 4, t0, creation)},
