@@ -27,6 +27,7 @@ On the simulated clock, one controller takes 3,500 changes a second and 650 more
 The middle two gained nothing by themselves, since the next limit was just behind. With all four, three older rules could go with no test failing: the smaller part for a line that has stood, the guess at a rival's load, and the time of a change that is alone.
 
 **Wrong guess:** that the mean is safe if it is taken only while nobody waits. On a log of 200 commits a second, one burst raised it to 107 ms, its tenant got 233 places, and another token waited 585 ms. It now counts only as far as the log has been seen to serve that much.
+Nor is a write alone because it started first. Later ones may overtake it, and its time then widened a runaway's part to 1.3 s of that log.
 
 ## A loss of capacity
 
@@ -62,3 +63,31 @@ The scheduler has 1,906 lines, as it had.
 
 A lease is lost after 5.105 s, so the bound fell from 5.5 s to 5.25, and that of a mass fault from 36 s to 35.25. The checker had also given every change a whole wait after an election. With no faulty host it now gives 2 s.
 4,000 new seeds of the simulation keep to those. A zone that went deaf with the leader did not: in one script its last lease was lost 8.69 s after the fault. So a deaf host keeps its 5.5 s. The 3 s for an election were left alone.
+Two later seeds showed what the old allowance had hidden: the checker did not count a rebooted host's old lease from the election, as the manual does. It now does.
+
+## At full size
+
+These ran on 32 cores at 7391c423, with 500 real hosts among 4,000. `bulk-members` and `starved-controllers` had only real ones. Each is one run, so **no row has its three seeds yet.**
+A second series, at 7b9d3060, had 200 to 2,400 core-seconds of each run taken by the machine's host. Only the two runs marked * say anything, and `restless-fleet` and `zone-lost` did not finish.
+
+| workload | seed | refused | times, ms | promises |
+| --- | --- | --- | --- | --- |
+| `slow-controllers` | 6106; 6117* | none | p99 477; 469. At most 1,628 | held in both |
+| `outage-backlog` | 6102 | none | The longest wait was 35.7 s, of which 30 were the outage. Changes sent after it took at most 5,823 | held |
+| `kestrel-peak` at 10,000 a second, for 6 s | 6103 | none | p99 96 | |
+| then at 20,000, ignoring holds | | 8.7% | p99 2,153; refusals 64 at the median | |
+| then at 40,000 | | 20% | p50 3,940; refusals 3,522 at the median | inconclusive; no lease lost |
+| `hot-tenant`, for 20 s | 6101; 6114* | 2.9% of the flood, and no small tenant; none | small tenants' p99 went from 19 to 1,809; from 33 to 144 | inconclusive; no lease lost |
+| `bulk-members`, for 12 s | 6105 | 35%, and no small tenant | p99 3,830 | inconclusive; no lease lost |
+| `starved-controllers`, for 12 s | 6104 | 42% | p99 4,903 | those about time broke, and 45 refusals were under the fair share; no lease lost |
+
+On 96 hosts at 500 changes a second, `zone-lost` and `third-lost` refused none, at 8fdcb83b with seed 6201.
+
+### What is missed, and why
+
+- **Twice the capacity.** The controllers served about 18,000 a second on 12 cores. At 40,000 the driver sent 2.3 s late, and most of a change's time went before any controller had read it. So the run says neither what they keep nor how soon they refuse. It needs a driver on another machine. [The roofline](scheduler.md#past-capacity) for a client that ignores holds is two thirds.
+- **A flooding tenant, within 1.5 times.** The flood is within capacity, so it is served: the queue took 0.3 ms, and the barriers 62. Hosts' budget lets a flood double their usual time by design, and nothing tells it from a job of 5,000 creates a second, which must not be refused.
+  In the run that reached 1,809 ms the driver sent 394 ms late, and some hosts were swamped. Whether a stall or the wider window began that is not known; before these changes, one run had 119 ms. A trial that held floods to one change at a time was in the spoilt series.
+- **`bulk-members`** still needs more of the hosts' cores than there are.
+- **`starved-controllers`** has commits of 196 ms. Not to shrink revocations' shares while starved was tried on 200 hosts, twice in turn. It refused 0 and 0 under their share in place of 0 and 2, but took revocations' p99 from 1.8 s to over 3, and was dropped.
+- **A flood that fills a controller's cores.** The slowest revocation took 193 ms on four cores and 232 on two. With one turn to read for each tenant in place of half of them it took 297, so that was dropped.

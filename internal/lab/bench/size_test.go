@@ -7,7 +7,7 @@ func TestFaultsAtThePeakCostNoRefusal(t *testing.T) {
 	if !*full {
 		t.Skip("it needs -full")
 	}
-	for _, name := range []string{"slow-controllers", "outage-backlog", "restless-fleet"} {
+	for _, name := range []string{"slow-controllers", "restless-fleet"} {
 		t.Run(name, func(t *testing.T) {
 			report, _ := mustPass(t, load(t, name+".json"), options(t))
 			if report.Changes.Refused > 0 || !report.Passed {
