@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -67,5 +69,33 @@ func TestASlowRackIsSentNoMoreThanItAnswers(t *testing.T) {
 func TestTheNextRoundRepairsALostBundle(t *testing.T) {
 	if waited := playRack(t, timing.Step, func(n int) bool { return n%50 == 0 }); waited >= timing.MinChase {
 		t.Errorf("a change waited %v", waited)
+	}
+}
+
+func TestAHostThatIsFarBehindDoesNotCostItsRackTheSharedEdits(t *testing.T) {
+	s := rackedIn(t, Config{MaxUpdate: 200}, 1, 16)
+	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 16}}})
+	s.run(timing.Retry)
+	quotas := &state.Quotas{VMs: 1000, CPUs: 1 << 20, MemoryMiB: 1 << 30, Groups: 1, Rules: 10, RulesPerGroup: 10, GroupsPerVM: 1, MembersPerGroup: 1000}
+	change := &state.Change{Tenant: s.apply(&state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: "acme", Quotas: quotas}}).Tenant}
+	for _, host := range s.up {
+		change.Edits = append(change.Edits, state.Edit{CreateVM: &state.CreateVM{Host: host}})
+	}
+	var versions [8]id.Version
+	for i := range versions {
+		versions[i] = s.apply(&state.Command{Actor: s.operator(), Change: change}).Version
+	}
+	for i, host := range s.up {
+		s.hearFrom(host, &wire.Ack{Token: 77, Head: versions[min(i, 1)*6], Leased: true})
+	}
+	l, out := s.lanes[0], new(Outbox)
+	slots := slices.Clone(s.state.Ledger().Members(id.Fleet))
+	for _, slot := range slots {
+		l.rounds.gather(slot)
+	}
+	l.sendRack(l.rounds.clock(s.now), slots, out)
+	pulling := slices.DeleteFunc(slices.Clone(out.parcels), func(p parcel) bool { return !p.Omitted })
+	if len(out.parcels) != len(s.up) || len(pulling) != 1 {
+		t.Errorf("%d of %d hosts must pull", len(pulling), len(out.parcels))
 	}
 }

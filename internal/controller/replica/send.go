@@ -150,7 +150,12 @@ func (l *Lane) sendRack(now time.Duration, slots []int32, out *Outbox) {
 	if quickest, ok := l.quickest(slots); ok && len(slots) >= minBundle {
 		relay, _ = l.recipient(quickest)
 		l.prefetchLogs(slots)
-		l.sendThrough(now, relay, slots, out)
+		near := l.splitFar(slots)
+		for _, part := range [...][]int32{slots[:near], slots[near:]} {
+			if len(part) > 0 {
+				l.sendThrough(now, relay, part, out)
+			}
+		}
 		s.links[quickest].rack.relay = quickest
 		s.links[quickest].rack.noteBundle(now)
 		for _, slot := range slots {

@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"cmp"
+	"math"
 	"slices"
+	"sort"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -69,11 +72,36 @@ func (l *Lane) sharedEdits(slots []int32) []byte {
 			from = min(from, k.head)
 		}
 	}
-	edits, ok := appendEdits(l.scratch.shared[:0], l.logsSince(l.edition.wide, from), from, l.cfg.MaxUpdate*wire.MaxShared/wire.MaxUpdate, false)
-	if l.scratch.shared = edits; !ok {
+	if !l.canShare(from) {
 		return nil
 	}
-	return edits
+	l.scratch.shared, _ = appendEdits(l.scratch.shared[:0], l.logsSince(l.edition.wide, from), from, math.MaxInt, false)
+	return l.scratch.shared
+}
+
+// canShare reports whether the wide tenants' edits since a version are all kept, and few enough for a round.
+func (l *Lane) canShare(from id.Version) bool {
+	const framing = 16 // of an edit, about
+	room := l.cfg.MaxUpdate * wire.MaxShared / wire.MaxUpdate
+	for _, t := range l.logsSince(l.edition.wide, from) {
+		if from < t.base {
+			return false
+		}
+		room -= framing + len(t.since(from))
+	}
+	return room >= 0
+}
+
+// splitFar puts last the hosts that are too far behind for shared edits, and returns how many the others are.
+// In one bundle with those, the others would get none either, and a rack that had fallen behind would never stop pulling.
+func (l *Lane) splitFar(slots []int32) (near int) {
+	links := l.rounds.links
+	newestFirst := func(a, b int32) int { return cmp.Compare(links[b].head, links[a].head) }
+	if l.canShare(links[slices.MaxFunc(slots, newestFirst)].head) {
+		return len(slots)
+	}
+	slices.SortStableFunc(slots, newestFirst)
+	return sort.Search(len(slots), func(i int) bool { return !l.canShare(links[slots[i]].head) })
 }
 
 // addChanges fills in the edits and entries since u.From, or returns false if they are over a limit or forgotten.

@@ -209,6 +209,15 @@ func (c *Core) beginPull(now time.Time, p *Pull) {
 	c.restartPull(now, p, c.nthReplica(p.moves))
 }
 
+// farBehind reports that a dark host has yet to get what it missed of some tenant. If it joined now, it would hold every barrier until it was fenced.
+// Only a host with a session can shed a tenant that floods it. So this ends after a timing.Recovery, unless its pull has yet to get a turn.
+func (c *Core) farBehind(now time.Time) bool {
+	return c.isCold(now) && slices.ContainsFunc(c.behind, func(l lag) bool {
+		queued := func(p *Pull) bool { return !l.cut && p.answer == nil && p.asksFor(l.tenant, false) }
+		return !l.drained && (now.Sub(l.began) < timing.Recovery || c.pulls.count(queued) > 0)
+	})
+}
+
 // isCold reports that no traffic, barrier or fence waits for the host.
 func (c *Core) isCold(now time.Time) bool {
 	return now.After(c.leasedUntil) && c.memo.Session == 0 && !c.memo.Seated
