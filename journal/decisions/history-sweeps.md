@@ -29,6 +29,7 @@ Thinning has one goroutine, so it can now follow about 30,000 changes a second, 
 
 ## What is left
 
-- A thinned file's list of the tenants that it lacks is still in memory, at 24 bytes each. That is bounded by the files times the tenants that have lost records. If 100,000 tenants all outgrew their shares, it could reach several hundred MB. The full 16 GiB was not run.
+- A thinned file's list of the tenants that it lacks is still in memory. At a region's rate nearly every tenant outgrows its share within days, and by arithmetic some 2,000 files then list 25,000 each. That was 1.2 GB at 24 bytes an entry.
+  Packed, an entry takes under 5. To leave the lists on disk would need checksums for their parts, and so a new format, since every query reads them. The full 16 GiB was not run.
 - A rewrite decodes every record, and encodes again those that stay. Copying their bytes would save about a quarter.
 - Records are not compressed.

@@ -41,12 +41,25 @@ so a controller that has over 500 of them open for all its life keeps the old li
 
 It is in the commit "Serve HTTP/2 with two goroutines to a request", which the next one reverts. It keeps package `http2`'s framer, sends each answer from its handler's goroutine, and uses those goroutines again.
 It saves a quarter to a third of a small request, but only 2 to 4% of a loaded cluster's cores and a fifth of the p99 in overload. Its 600 lines would face hostile clients, and lack trailers, `100-continue` and any tests of abuse.
-It is worth another look once requests are most of a controller's work.
+
+It got a second look once the bench made 25,000 reads a second, since the library's server was then a quarter of a controller's profile. Commit 0451ed0b is that version, with 1,000 lines and tests of abuse.
+Answers that are ready together share one write. It passed 137 of h2spec's 145 cases: it ignores frames on closed streams, and priorities.
+These are three alternating runs of Kestrel's fleet with 500 real hosts, on 32 cores, with 5 or 6 s for each row. The library's first run collapsed under the reads, and is left out from there on. No run passed, since each ended in overload.
+
+| a second | the controllers' cores, with the library | with ours | p99 in ms, with the library | with ours |
+| --- | --- | --- | --- | --- |
+| 2,000 changes | 7.2, 6.7, 7.0 | 6.8, 6.7, 6.3 | 33, 26, 28 | 44, 25, 27 |
+| and 25,000 reads | 11.0, 10.6 | 10.3, 9.8, 9.9 | of a read: 309, 529 | 171, 394, 201 |
+| 10,000 changes | 11.7, 11.0 | 11.1, 10.7, 10.9 | 106, 168 | 134, 135, 178 |
+| 20,000 changes | 12.3, 11.9 | 11.8, 11.2, 11.6 | refused: 15%, 19% | 13%, 15%, 14% |
+
+**It saved about half a core, and met no goal that the library missed, so it went again.** The driver sent 50 to 160 ms late under the reads, so those times are partly its own.
 
 ## Tried, with no gain
 
 - Not yielding after a short read of a connection: a read of a VM took 258 µs, against 253.
 - Dropping the server's timers for reads, writes and idleness too: 263 µs.
+- Other JSON libraries, on a page of 100 groups with 1,100 rules. goccy/go-json encodes it in 0.11 ms and segmentio/encoding in 0.21, against 0.47, but encoding is 3% of a controller under reads. All three decode it in 2.0 to 2.5 ms, and that is what fills a client.
 
 ## Routes at a region's size
 
@@ -62,3 +75,25 @@ We timed about 70 requests and 20 commands on 12,000 hosts, 100,000 tenants and 
 
 Every other request took under 100 ms, but for other searches by name. `status` took 80, a past `explain` 9, and a page of `audit` 18. On 40 hosts the slowest was `backup`, at 190 ms.
 Huge pages for the backup's check made it slower, at 21 to 24 s.
+
+### A second pass
+
+We timed 59 commands again on a new seed, in the same way, and 20 on a history of 2.4 million changes. Each includes about 30 ms for the command's start.
+
+| | before | after | why |
+| --- | --- | --- | --- |
+| `backup` | 16.0 and 15.9 s, with 2.6 GB in the client | 10.3 and 12.0 s, with 1.4 GB | The client checks every record as a load does, and keeps few. The controller compresses beside its encoding, which was not timed by itself. |
+| A page of 1,000 entries of the trail, from a sealed file (`BenchmarkABusyDay`, shortened) | 33 and 36 ms | 10 and 12 ms | Each entry opened the file again to find its confirmation. A view now keeps the file, and reads its index whole after 256 parts. |
+| An operator's search for `default` | 897 and 640 ms | 35 ms | It stops once it has a full answer of exact matches. |
+
+| not changed | |
+| --- | --- |
+| `status`; an `explain` or an `owner`, of the present or of half an hour ago | 120 ms; 30 to 50 ms |
+| Other searches by name, over all tenants | 210 to 640 ms |
+| `host list`, and for the tenant of 100,000 VMs `group list`, `export` and `apply --dry-run` | 420, 320, 250 and 770 ms |
+| `tenant list`; the digest; `vm list` of 100,000; `audit` of 43 to 55 MB | 1.7, 2.3, 3.0 and 4.5 s |
+
+With no agent, writes were timed only to their commit, at 50 to 160 ms, and no VM could be placed.
+On six hosts, the median of 47 commands was 47 ms. The slowest were `vm probe`, at 570 ms, and the first `vm create`, at 160.
+
+We guessed that the collector made the backup's check slow, since it was half of its CPU. With it off, `backup` took 17 and 18 s in place of 15, likely because on a virtual machine new pages cost more than collections.
