@@ -54,7 +54,7 @@ func (s *Snapshot) Outline(ctx context.Context) iter.Seq2[Chunk, error] {
 // A fetch is a chunk that is on its way.
 type fetch struct {
 	Chunk
-	buffer *buffer
+	packed []byte
 	done   chan error
 }
 
@@ -64,11 +64,15 @@ func (s *Snapshot) Chunks(ctx context.Context) iter.Seq2[Chunk, error] {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var ahead []*fetch
+		plain := s.from.newPlain()
 		deliver := func(f *fetch) bool {
 			err := <-f.done
+			if err == nil {
+				f.Data, err = unpack(f.object, f.packed, plain)
+			}
 			return yield(f.Chunk, err) && err == nil
 		}
-		var spare *buffer
+		var spare []byte
 		for c, err := range s.Outline(ctx) {
 			if err != nil {
 				yield(c, err)
@@ -76,11 +80,11 @@ func (s *Snapshot) Chunks(ctx context.Context) iter.Seq2[Chunk, error] {
 			}
 			f := &fetch{c, spare, make(chan error, 1)}
 			if spare == nil {
-				f.buffer = s.from.newBuffer()
+				f.packed = s.from.newPacked()
 			}
 			go func() {
 				var err error
-				f.Data, err = s.from.read(ctx, f.dir, f.object, f.buffer)
+				f.packed, err = s.from.readPacked(ctx, f.dir, f.object, f.packed)
 				f.done <- err
 			}()
 			ahead = append(ahead, f)
@@ -88,7 +92,7 @@ func (s *Snapshot) Chunks(ctx context.Context) iter.Seq2[Chunk, error] {
 				if !deliver(ahead[0]) {
 					return
 				}
-				spare, ahead = ahead[0].buffer, ahead[1:]
+				spare, ahead = ahead[0].packed, ahead[1:]
 			}
 		}
 		for _, f := range ahead {

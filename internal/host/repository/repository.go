@@ -44,7 +44,7 @@ type Backend interface {
 // Repository reads and writes snapshots. Its errors name no address and no path, since tenants see them.
 type Repository struct {
 	Backend
-	// Workers is how many objects one call has on their way at a time. Each takes about two chunks of memory.
+	// Workers is how many objects one call has on their way at a time. Each takes one or two chunks of memory.
 	Workers int
 	Geometry
 }
@@ -140,10 +140,15 @@ func parseName(name string) (o vm.Object, ok bool) {
 // A buffer has room for any one object, both as it is and compressed.
 type buffer struct{ plain, packed []byte }
 
-func (g Geometry) newBuffer() *buffer {
+func (g Geometry) newBuffer() *buffer { return &buffer{g.newPlain(), g.newPacked()} }
+
+func (g Geometry) newPlain() []byte { return make([]byte, g.largestObject()) }
+
+func (g Geometry) newPacked() []byte { return make([]byte, snappy.MaxEncodedLen(g.largestObject())) }
+
+func (g Geometry) largestObject() int {
 	const smallManifest = 1 << 10
-	size := max(g.ChunkBytes, smallManifest)
-	return &buffer{make([]byte, size), make([]byte, snappy.MaxEncodedLen(size))}
+	return max(g.ChunkBytes, smallManifest)
 }
 
 // write stores content under its name, and returns the room that it takes.
@@ -154,16 +159,27 @@ func (r *Repository) write(ctx context.Context, dir string, o vm.Object, content
 
 // read returns an object's content, which lies in the buffer.
 func (r *Repository) read(ctx context.Context, dir string, o vm.Object, b *buffer) ([]byte, error) {
-	n, err := r.Get(ctx, path.Join(dir, nameOf(o)), b.packed)
+	packed, err := r.readPacked(ctx, dir, o, b.packed)
+	if err != nil {
+		return nil, err
+	}
+	return unpack(o, packed, b.plain)
+}
+
+func (r *Repository) readPacked(ctx context.Context, dir string, o vm.Object, into []byte) ([]byte, error) {
+	n, err := r.Get(ctx, path.Join(dir, nameOf(o)), into[:cap(into)])
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrDamaged
-	} else if err != nil {
-		return nil, fault("read", err)
 	}
-	if length, err := snappy.DecodedLen(b.packed[:n]); err != nil || length > len(b.plain) {
+	return into[:n], fault("read", err)
+}
+
+// unpack checks an object against its name.
+func unpack(o vm.Object, packed, into []byte) ([]byte, error) {
+	if length, err := snappy.DecodedLen(packed); err != nil || length > len(into) {
 		return nil, ErrDamaged
 	}
-	content, err := snappy.Decode(b.plain, b.packed[:n])
+	content, err := snappy.Decode(into, packed)
 	if err != nil || sha256.Sum256(content) != o.Sum {
 		return nil, ErrDamaged
 	}

@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/bits"
 	"os"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -26,9 +27,11 @@ const (
 	chunkBlocks = 32
 	chunkBytes  = chunkBlocks * blockBytes
 
-	// writers is how many chunks the receiver has on their way to its disk and back. It bounds memory, and dirty pages,
+	// writers is how many chunks the receiver has on their way to its disk and back. It bounds the dirty pages,
 	// behind which the agent's own small writes would wait.
 	writers = 6
+	// heldChunks is how many either end has in its own memory: one that it fills, and one that it passes on.
+	heldChunks = 2
 )
 
 // A frame describes a chunk, and is followed by those of its blocks that the receiver needs. The other blocks are zeros,
@@ -38,6 +41,8 @@ type frame struct {
 	Blocks uint32 // a bit for each block that follows
 	Sum    uint64
 }
+
+func (f frame) offset() int64 { return int64(f.Chunk) * chunkBytes }
 
 const lastFrame = math.MaxUint32
 
@@ -51,24 +56,28 @@ type chunk struct {
 	data []byte // it has the full length, and is zeros past the file's end
 }
 
-func newChunks(n int) chan *chunk {
-	free := make(chan *chunk, n)
-	for range n {
+func newChunks() chan *chunk {
+	free := make(chan *chunk, heldChunks)
+	for range heldChunks {
 		free <- &chunk{data: make([]byte, chunkBytes)}
 	}
 	return free
 }
 
-func (c *chunk) offset() int64 { return int64(c.Chunk) * chunkBytes }
-
 // load reads the chunk from a file, and returns its checksum.
 func (c *chunk) load(file *os.File) (uint64, error) {
-	n, err := file.ReadAt(c.data, c.offset())
-	if err != nil && !errors.Is(err, io.EOF) {
-		return 0, err
+	err := readPadded(file, c.data, c.offset())
+	return xxhash.Sum64(c.data), err
+}
+
+// readPadded gives zeros for what lies past the file's end.
+func readPadded(file *os.File, p []byte, at int64) error {
+	n, err := file.ReadAt(p, at)
+	clear(p[n:])
+	if errors.Is(err, io.EOF) {
+		return nil
 	}
-	clear(c.data[n:])
-	return xxhash.Sum64(c.data), nil
+	return err
 }
 
 // eachRun calls do for each run of the blocks that are in a set.
@@ -95,8 +104,7 @@ func send(ctx context.Context, to io.Writer, file *os.File, have []uint64, confi
 	if err := binary.Write(to, order, info.Size()); err != nil {
 		return err
 	}
-	const readAhead = 2
-	free, loaded := newChunks(readAhead), make(chan *chunk, readAhead)
+	free, loaded := newChunks(), make(chan *chunk, heldChunks)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(loaded)
@@ -227,8 +235,9 @@ func (r *receiver) receive(ctx context.Context, from io.Reader) error {
 func (r *receiver) take(ctx context.Context, length int64, next func(*chunk) error) error {
 	// Reading ahead would fetch the chunks that other writers have yet to forget.
 	_ = unix.Fadvise(int(r.file.Fd()), 0, 0, unix.FADV_RANDOM)
-	free := newChunks(writers)
+	free := newChunks()
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(1 + writers)
 	group.Go(func() error {
 		for {
 			var c *chunk
@@ -241,9 +250,17 @@ func (r *receiver) take(ctx context.Context, length int64, next func(*chunk) err
 				return err
 			}
 			r.progress(min(c.offset()+chunkBytes, length), length)
+			if c.isIn(r.have) {
+				free <- c
+				continue
+			}
 			group.Go(func() error {
-				defer func() { free <- c }()
-				if err := r.store(c, length); err != nil {
+				written, err := c.frame, r.write(c)
+				free <- c
+				if err == nil {
+					err = r.readBack(written, length)
+				}
+				if err != nil {
 					return storeError{err}
 				}
 				return nil
@@ -261,32 +278,44 @@ func (r *receiver) take(ctx context.Context, length int64, next func(*chunk) err
 	return nil
 }
 
-// store writes a chunk, and checks that the disk gives it back.
-func (r *receiver) store(c *chunk, length int64) error {
-	if c.isIn(r.have) {
-		return nil
-	}
+func (r *receiver) write(c *chunk) error {
 	blocks := c.Blocks
 	if int(c.Chunk) < len(r.have) {
 		// The zeros must replace whatever an earlier attempt left there.
 		_ = c.eachRun(^c.Blocks, func(run []byte, _ int64) error { clear(run); return nil })
 		blocks = math.MaxUint32
 	}
-	err := c.eachRun(blocks, func(run []byte, at int64) error {
+	return c.eachRun(blocks, func(run []byte, at int64) error {
 		_, err := r.file.WriteAt(run, at)
 		return err
 	})
-	if err != nil {
+}
+
+var blockBuffers = sync.Pool{New: func() any { return new([blockBytes]byte) }}
+
+// readBack checks that the disk itself gives back a chunk that has been written.
+func (r *receiver) readBack(f frame, length int64) error {
+	start, end := f.offset(), f.offset()+chunkBytes
+	if err := unix.SyncFileRange(int(r.file.Fd()), start, chunkBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT); err != nil {
 		return err
 	}
-	if err := unix.SyncFileRange(int(r.file.Fd()), c.offset(), chunkBytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT); err != nil {
-		return err
+	r.forget(start, chunkBytes)
+	defer r.forget(start, chunkBytes)
+	// This has the disk read all the blocks at once. By default the kernel cuts a longer hint short.
+	const longestHint = 128 << 10
+	for at := start; at < end; at += longestHint {
+		_ = unix.Fadvise(int(r.file.Fd()), at, longestHint, unix.FADV_WILLNEED)
 	}
-	r.forget(c.offset(), chunkBytes)
-	defer r.forget(c.offset(), chunkBytes)
-	sum, err := c.load(r.file)
-	if err == nil && sum != c.Sum {
-		return fmt.Errorf("the bytes from %d to %d read back wrongly, so one of the hosts has a faulty disk or memory", c.offset(), min(c.offset()+chunkBytes, length))
+	sum, block := xxhash.New(), blockBuffers.Get().(*[blockBytes]byte)
+	defer blockBuffers.Put(block)
+	for at := start; at < end; at += blockBytes {
+		if err := readPadded(r.file, block[:], at); err != nil {
+			return err
+		}
+		_, _ = sum.Write(block[:]) // A hash never fails.
 	}
-	return err
+	if sum.Sum64() != f.Sum {
+		return fmt.Errorf("the bytes from %d to %d read back wrongly, so one of the hosts has a faulty disk or memory", start, min(end, length))
+	}
+	return nil
 }
