@@ -32,7 +32,7 @@ type Snapshot struct {
 	Tenant      TenantID      `json:"tenant"`
 	Name        string        `json:"name"`
 	State       SnapshotState `json:"state" enum:"creating,ready,failed,deleting"`
-	Problem     string        `json:"problem,omitempty" doc:"Why it has failed, what a restore has found wrong with it, or what holds up its deletion."`
+	Problem     string        `json:"problem,omitempty" doc:"Why it has failed, what is or may be wrong with its data, or what holds up its deletion."`
 	VM          VMID          `json:"vm" doc:"That it was taken of, and that may be gone."`
 	VMName      string        `json:"vm_name" doc:"As it was then."`
 	SizeMiB     int           `json:"size_mib" doc:"That of the disk."`

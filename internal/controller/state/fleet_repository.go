@@ -86,6 +86,9 @@ func (w *write) setRepository(c *SetRepository) *Error {
 	if anew {
 		w.chooseMarker(w.anyHostForSnapshots())
 	}
+	if c.Accept {
+		w.doubtSnapshots()
+	}
 	if moved || anew {
 		for _, s := range w.snapshotsUnderWay() {
 			w.failSnapshot(s, "the operator has changed the snapshot repository")

@@ -50,9 +50,9 @@ type DiskSnapshot struct {
 	Stored vm.Stored `cbor:"15,keyasint,omitzero"`
 	// Host takes it, or sweeps it. It is zero if there is nothing to do, or if no host can sweep.
 	Host id.Host `cbor:"16,keyasint,omitempty"`
-	// Problem is why it has failed, what a restore has found wrong with it, or why its last sweep failed.
+	// Problem is why it has failed, what is or may be wrong with its data, or why its last sweep failed.
 	Problem string `cbor:"17,keyasint,omitempty"`
-	// Suspect says that a restore has found damage in its series.
+	// Suspect says that its series is damaged, or may be lost.
 	Suspect bool `cbor:"18,keyasint,omitempty"`
 }
 

@@ -172,6 +172,34 @@ func TestASeriesEndsWithDamageOrARestoreOfTheCluster(t *testing.T) {
 	equal(t, "the parent after a restore", f.takeSnapshot("d").Parent, 0)
 }
 
+func TestAnAcceptedRepositoryPutsEverySnapshotInDoubt(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("a")
+	f.must(Command{SetRepository: &SetRepository{Location: bucket}})
+	equal(t, "its problem after new keys", f.shot("a").Problem, "")
+	f.must(Command{SetRepository: &SetRepository{Location: bucket, Accept: true}})
+	f.findsRepository(f.repository.Marker, "")
+	equal(t, "its problem", f.shot("a").Problem, maybeLost)
+	equal(t, "the next one's parent", f.takeSnapshot("b").Parent, 0)
+	f.change(createFrom("twin", "a"))
+	f.reportDisk(f.disk("twin"), vm.DiskStatus{Condition: vm.DiskReserved})
+	f.reportDisk(f.disk("twin"), vm.DiskStatus{Condition: vm.DiskPresent, SizeMiB: imageMiB})
+	equal(t, "its problem after a restore", f.shot("a").Problem, "")
+}
+
+func TestADeletionNamesTheSnapshotThatHoldsItUp(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("a")
+	gone := f.takeSnapshot("b")
+	f.takeSnapshot("c")
+	f.must(f.deletion("a"))
+	f.ends(f.shot("a"), vm.KeptDamaged(gone.Version))
+	equal(t, "it is named", strings.HasPrefix(f.shot("a").Trouble(), gone.String()), true)
+	equal(t, "the others' problems", f.shot("b").Problem+f.shot("c").Problem, vm.SnapshotDamaged)
+	again := SnapshotReport{f.shot("a").Host, vm.SnapshotStatus{SnapshotJob: f.shot("a").job(), Failure: vm.KeptDamaged(gone.Version)}}
+	equal(t, "the same word is logged again", f.SnapshotReportChanges(again), false)
+}
+
 func TestADeletedTenantsSnapshotsAreSweptByAnyHost(t *testing.T) {
 	f := snapshotFixture(t)
 	a := f.takeSnapshot("a")

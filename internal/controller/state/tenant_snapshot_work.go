@@ -169,18 +169,63 @@ func (w *write) failCaptureOf(v *VM) {
 	}
 }
 
-// noteDamage follows a host's word on why it cannot make a disk. Any snapshot of the series may share what is damaged.
+// noteDamage follows a host's word on why it cannot make a disk.
 func (w *write) noteDamage(d *Disk, why string) {
-	if why != vm.SnapshotDamaged || !d.readsSnapshot() {
-		return
+	if why == vm.SnapshotDamaged && d.readsSnapshot() {
+		w.markDamaged(w.snapshots.all.Get(d.Snapshot))
 	}
-	for _, s := range w.snapshots.seriesOf(w.snapshots.all.Get(d.Snapshot)) {
+}
+
+// markDamaged also ends the series, any of which may share what is damaged.
+func (w *write) markDamaged(damaged *DiskSnapshot) {
+	for _, s := range w.snapshots.seriesOf(damaged) {
 		suspect := *s
 		suspect.Suspect = true
-		if s.ID == d.Snapshot {
-			suspect.Problem = why
+		if s.ID == damaged.ID && s.State == SnapshotReady {
+			suspect.Problem = vm.SnapshotDamaged
 		}
 		w.putSnapshot(&suspect)
+	}
+}
+
+// failSweep names the snapshot that is in the way, if one is, since its owner must delete that.
+func (w *write) failSweep(was *DiskSnapshot, failure string) {
+	now := *was
+	problem, damaged := w.explainSweep(was, failure)
+	now.Problem = problem
+	w.storeSnapshot(Diff[DiskSnapshot]{was, &now})
+	w.touch(was.Tenant)
+	if damaged != nil {
+		w.markDamaged(damaged)
+	}
+}
+
+// explainSweep words a sweep's failure for the snapshot's owner.
+func (s *tenancy) explainSweep(of *DiskSnapshot, failure string) (problem string, damaged *DiskSnapshot) {
+	for _, other := range s.snapshots.seriesOf(of) {
+		if failure == vm.KeptDamaged(other.Version) {
+			return fmt.Sprintf("%s is damaged or gone, so the data that they may share is kept until that one is deleted too", other), other
+		}
+	}
+	return cut(failure, maxReasonLength), nil
+}
+
+const maybeLost = "the operator has since accepted a repository that may lack it, and only a restore can tell"
+
+// doubtSnapshots is for a repository that is accepted as it is. No owner may go on counting on a snapshot that is gone.
+func (w *write) doubtSnapshots() {
+	var doubted []*DiskSnapshot
+	for _, s := range w.snapshots.listed.All() {
+		if s.State == SnapshotReady {
+			doubted = append(doubted, new(*s))
+		}
+	}
+	for i, s := range doubted {
+		s.Suspect, s.Problem = true, cmp.Or(s.Problem, maybeLost)
+		w.putSnapshot(s)
+		if i == 0 || doubted[i-1].Tenant != s.Tenant {
+			w.record(s.Tenant, "accept a snapshot repository that may lack the tenant's snapshots")
+		}
 	}
 }
 
@@ -243,7 +288,8 @@ func (s *State) SnapshotReportChanges(r SnapshotReport) bool {
 	case s.isParent(found): // No host has been told to sweep it.
 		return false
 	case found.State != SnapshotCreating && r.Status.Failure != "":
-		return found.State == SnapshotDeleting && found.Problem != cut(r.Status.Failure, maxReasonLength)
+		problem, _ := s.explainSweep(found, r.Status.Failure)
+		return found.State == SnapshotDeleting && found.Problem != problem
 	}
 	return true
 }
@@ -261,9 +307,7 @@ func (w *write) reportSnapshots(reports []SnapshotReport) {
 			now.State, now.Stored, now.Host = SnapshotReady, r.Status.Stored, 0
 			w.endCapture(&now, fmt.Sprintf("%s is stored", was))
 		case failure != "":
-			now.Problem = failure
-			w.storeSnapshot(Diff[DiskSnapshot]{was, &now})
-			w.touch(was.Tenant)
+			w.failSweep(was, r.Status.Failure)
 		case was.State == SnapshotFailed:
 			now.Host = 0
 			w.putSnapshot(&now)

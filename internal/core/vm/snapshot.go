@@ -2,6 +2,7 @@ package vm
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -135,3 +136,8 @@ type SnapshotStatus struct {
 
 // SnapshotDamaged is why no disk can be made of a snapshot. It is stored, and never changes.
 const SnapshotDamaged = "the snapshot is damaged: a part of it is missing from the repository, or does not match its checksum"
+
+// KeptDamaged is why a sweep cannot tell what the snapshot of a writer needs.
+func KeptDamaged(writer id.Version) string {
+	return fmt.Sprintf("the snapshot that was asked for at version %d is damaged or gone", writer)
+}

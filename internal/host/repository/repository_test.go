@@ -217,7 +217,7 @@ func TestASweepDeletesNothingWhileAKeptManifestIsAway(t *testing.T) {
 	second, _ := take(t, r, 2, first, someDisk())
 	file, away := path.Join(dir, manifestsDir(series), nameOf(second)), path.Join(dir, "away")
 	must(t, os.Rename(file, away))
-	fails(t, sweep(t, r, first, second), ErrKeptDamaged.Error())
+	fails(t, sweep(t, r, first, second), vm.KeptDamaged(second.Writer))
 	must(t, os.Rename(away, file))
 	holds(t, r, second, someDisk())
 }

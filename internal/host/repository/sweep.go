@@ -11,8 +11,12 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// ErrKeptDamaged ends a sweep that cannot tell what another snapshot needs.
-var ErrKeptDamaged = errors.New("another snapshot of the same VM is damaged or gone, so the data that they may share is kept until that one is deleted too")
+// keptDamagedError ends a sweep that cannot tell what another snapshot needs.
+type keptDamagedError struct{ manifest vm.Object }
+
+func (e keptDamagedError) Error() string { return vm.KeptDamaged(e.manifest.Writer) }
+
+func (keptDamagedError) Unwrap() error { return ErrDamaged }
 
 // Sweep deletes the objects of the order's writer, and of earlier ones, that no kept snapshot needs.
 //
@@ -25,13 +29,13 @@ func (r *Repository) Sweep(ctx context.Context, order vm.SnapshotOrder, kept []v
 	for _, o := range kept {
 		m, err := r.readManifest(ctx, vm.SnapshotRef{Series: order.Series, Manifest: o}, s.buffer)
 		if err != nil {
-			return ofKept(err)
+			return ofKept(o, err)
 		}
-		needed[o], s.roots = true, append(s.roots, root{m.Indexes, true})
+		needed[o], s.roots = true, append(s.roots, root{o, m.Indexes, true})
 	}
 	err := r.findAfter(ctx, order.Series, order.Writer, func(f Found) {
 		if !needed[f.Ref.Manifest] {
-			s.roots = append(s.roots, root{f.Indexes, false})
+			s.roots = append(s.roots, root{f.Ref.Manifest, f.Indexes, false})
 		}
 	})
 	if err != nil {
@@ -50,9 +54,9 @@ func (r *Repository) Sweep(ctx context.Context, order vm.SnapshotOrder, kept []v
 	return err
 }
 
-func ofKept(err error) error {
+func ofKept(manifest vm.Object, err error) error {
 	if errors.Is(err, ErrDamaged) {
-		return ErrKeptDamaged
+		return keptDamagedError{manifest}
 	}
 	return err
 }
@@ -67,8 +71,9 @@ type sweeping struct {
 
 // A root is a snapshot whose objects stay. One that is not kept may be half deleted.
 type root struct {
-	indexes table
-	kept    bool
+	manifest vm.Object
+	indexes  table
+	kept     bool
 }
 
 func (s *sweeping) sweepSegment(ctx context.Context, place int) error {
@@ -80,7 +85,7 @@ func (s *sweeping) sweepSegment(ctx context.Context, place int) error {
 		}
 		chunks, err := s.readIndex(ctx, s.order.Series, index, s.buffer)
 		if err != nil && (root.kept || !errors.Is(err, ErrDamaged)) {
-			return ofKept(err)
+			return ofKept(root.manifest, err)
 		}
 		needed[index.Object], read[index.Object] = true, true
 		for _, c := range chunks {

@@ -8,8 +8,8 @@ edits:
     old: |
       s.buffer)
       if err != nil {
-      	return ofKept(err)
+      	return ofKept(o, err)
     new: |
       s.buffer)
       if unlessDamaged(err) != nil {
-      	return ofKept(err)
+      	return ofKept(o, err)
