@@ -182,7 +182,7 @@ type clusterWriter struct {
 }
 
 func newClusterWriter(to io.Writer) *clusterWriter {
-	return &clusterWriter{out: bufio.NewWriterSize(to, 1<<20)}
+	return &clusterWriter{out: bufio.NewWriterSize(to, 256<<10)}
 }
 
 func (w *clusterWriter) write(p []byte) {

@@ -58,7 +58,7 @@ func (d *Driver) Restore(ctx context.Context, from vm.Repository, disk vm.DiskSp
 type instant struct {
 	*nbd.Client
 	conn    net.Conn
-	scratch *os.File
+	scratch scratch
 }
 
 func (g *guest) readInstant(ctx context.Context, disk *store.Disk, read transfer.Reading) error {
@@ -137,16 +137,13 @@ func (i *instant) close() {
 	if i.conn != nil {
 		i.conn.Close()
 	}
-	i.scratch.Close()
+	i.scratch.close()
 }
 
-// hold fills in as much of an instant as it can. The scratch file has no name, so no crash leaves it behind.
+// hold fills in as much of an instant as it can.
 func (g *guest) hold(ctx context.Context, i *instant, size int64) (err error) {
-	i.scratch, err = os.CreateTemp(g.folder(), scratchNode)
+	i.scratch, err = createScratch(g.path(scratchFile), size)
 	if err != nil {
-		return err
-	}
-	if err := errors.Join(os.Remove(i.scratch.Name()), i.scratch.Truncate(size)); err != nil {
 		return err
 	}
 	listener, err := g.listen(instantFile)
@@ -155,7 +152,7 @@ func (g *guest) hold(ctx context.Context, i *instant, size int64) (err error) {
 	}
 	defer listener.Close()
 	defer os.Remove(g.path(instantFile))
-	err = g.converse(ctx, stallLimit, func(q *qmp) error { return q.holdInstant(i.scratch, listener) })
+	err = g.converse(ctx, stallLimit, func(q *qmp) error { return q.holdInstant(i.scratch.File, listener) })
 	if err != nil {
 		return err
 	}
@@ -241,6 +238,6 @@ func (q *qmp) releaseInstant() error {
 // dropInstant is part of a guest's check.
 func (g *guest) dropInstant(ctx context.Context) {
 	if g.mayHoldInstant {
-		g.mayHoldInstant = g.converse(ctx, monitorTimeout, (*qmp).releaseInstant) != nil
+		g.mayHoldInstant = g.converse(ctx, monitorTimeout, (*qmp).releaseInstant) != nil || os.RemoveAll(g.path(scratchFile)) != nil
 	}
 }

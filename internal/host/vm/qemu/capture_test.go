@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile/diskfiletest"
@@ -92,4 +93,40 @@ func TestAScratchFileThatCannotBeWrittenCostsTheInstantAndNoWrite(t *testing.T) 
 		t.Error("the instant can still be read")
 	}
 	must(t, d.converse(t.Context(), patience, (*qmp).releaseInstant))
+}
+
+func TestAScratchFileIsEmptiedOnlyOnceItsAgentHasEnded(t *testing.T) {
+	d := startBareDisk(t, 16)
+	var held instant
+	must(t, d.hold(t.Context(), &held, int64(len(d.content))))
+	defer held.close()
+	d.io("write -q -P 7 0 4M")
+	emptyIfAbandoned(d.path(scratchFile))
+	read := make([]byte, 1<<20)
+	if _, err := held.ReadData(read, 0); err != nil || !bytes.Equal(read, d.content[:len(read)]) {
+		t.Fatalf("the instant is not as it was: %v", err)
+	}
+
+	folder, err := openFolder(d.dir)
+	must(t, err)
+	defer folder.Close()
+	log, err := os.Create(d.path(consoleFile))
+	must(t, err)
+	defer log.Close()
+	trimmer, err := startTrimmer(log, log, folder)
+	must(t, err)
+	defer trimmer.Close()
+	held.close()
+	d.io("write -q -P 7 4M 4M")
+	eventually(t, func() (bool, any) {
+		var st syscall.Stat_t
+		must(t, syscall.Stat(d.path(scratchFile), &st))
+		return st.Size == 0, st
+	})
+	d.io("read -q -P 7 0 8M")
+	d.mayHoldInstant = true
+	eventually(t, func() (bool, any) {
+		d.dropInstant(t.Context())
+		return missing(d.path(scratchFile)), "the next agent leaves the file"
+	})
 }

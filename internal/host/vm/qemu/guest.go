@@ -317,6 +317,7 @@ func (g *guest) cutPower(ctx context.Context) error {
 	g.unwatch, g.dhcp, g.button, g.buttonEnabledAt = nil, nil, nil, time.Time{}
 	g.paused.Store(false)
 	g.unsettled, g.mayHoldInstant = false, false
+	_ = os.Remove(g.path(scratchFile)) // As a rule there is none.
 	g.releaseDisk()
 	return nil
 }

@@ -123,6 +123,7 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err er
 	cmd.Dir, cmd.Env = "/", []string{}
 	console := keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
 	errorLog := keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
+	home := keep(openFolder(g.dir))
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = keep(serial.MakeInput(g.folder())), console, errorLog
 	cmd.ExtraFiles = []*os.File{
 		diskFD - 3:    keep(os.OpenFile(disk.Path(m.layerFile()), os.O_RDWR, 0)),
@@ -130,8 +131,8 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err er
 		tapFD - 3:     keep(createTap(g.driver.cfg.Network, spec)),
 		monitorFD - 3: keep(g.listen(monitorFile)),
 		aliveFD - 3:   keep(g.lockAlive()),
-		homeFD - 3:    keep(openFolder(g.dir)),
-		trimmerFD - 3: keep(startTrimmer(console, errorLog)),
+		homeFD - 3:    home,
+		trimmerFD - 3: keep(startTrimmer(console, errorLog, home)),
 	}
 	if spec.Rescue != nil {
 		cmd.ExtraFiles = append(cmd.ExtraFiles, keep(os.Open(disk.RescuePath(store.BaseFile))), keep(os.OpenFile(disk.RescuePath(store.LayerFile), os.O_RDWR, 0)))

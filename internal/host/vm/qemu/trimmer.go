@@ -8,13 +8,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Guests outlive the agent, and so must whatever bounds their logs. Each QEMU therefore has a trimmer: this program again, which
-// only trims that QEMU's logs, and ends with it. It reads nothing that a guest has written, and no output passes through it.
+// Guests outlive the agent, and so must whatever bounds their files. Each QEMU therefore has a trimmer: this program again, which
+// only trims that QEMU's logs and any abandoned scratch file, and ends with it. It reads nothing that a guest has written, and no output passes through it.
 
 const trimmerName = "palisade-trim"
 
 // Any program that has this package can be the trimmer. The logs are its standard output and error, as they are QEMU's.
-// Its standard input is a pipe whose other end only QEMU holds.
+// Its standard input is a pipe whose other end only QEMU holds, and its next descriptor is the guest's folder.
 func init() {
 	if os.Args[0] != trimmerName {
 		return
@@ -23,12 +23,13 @@ func init() {
 	for hungUp := 0; hungUp <= 0; {
 		hungUp, _ = unix.Poll([]unix.PollFd{{Fd: int32(unix.Stdin)}}, int(pollEvery.Milliseconds()))
 		_, _ = trim(os.Stdout), trim(os.Stderr) // The agent trims too, and reports a failure.
+		emptyIfAbandoned("/proc/self/fd/3/" + scratchFile)
 	}
 	syscall.Exit(0)
 }
 
 // startTrimmer returns the file that QEMU must inherit. The trimmer ends once no process has that open.
-func startTrimmer(console, errorLog *os.File) (*os.File, error) {
+func startTrimmer(console, errorLog, folder *os.File) (*os.File, error) {
 	watched, held, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -36,7 +37,7 @@ func startTrimmer(console, errorLog *os.File) (*os.File, error) {
 	defer watched.Close()
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{trimmerName}, Dir: "/", Env: []string{"GOMAXPROCS=1"},
-		Stdin: watched, Stdout: console, Stderr: errorLog,
+		Stdin: watched, Stdout: console, Stderr: errorLog, ExtraFiles: []*os.File{folder},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWNET},
 	}
 	if err := cmd.Start(); err != nil {
