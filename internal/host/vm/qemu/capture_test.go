@@ -25,27 +25,37 @@ type bareDisk struct {
 
 // startBareDisk takes a command that QEMU is run under, if any.
 func startBareDisk(t *testing.T, sizeMiB int, under ...string) *bareDisk {
-	diskfiletest.Needs(t)
-	d := &bareDisk{newGuest(&Driver{cfg: Config{Dir: t.TempDir(), Log: slog.Default()}}, 1), t, make([]byte, sizeMiB<<20)}
+	d := &bareDisk{newBareGuest(t), t, make([]byte, sizeMiB<<20)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(d.content[:len(d.content)/2])
-	must(t, os.MkdirAll(d.dir, 0o700))
 	must(t, os.WriteFile(d.path("base"), d.content[:len(d.content)/2], 0o600))
 	must(t, createLayer(t.Context(), d.path("layer"), int64(len(d.content))))
-	line := append(slices.Clone(under), emulator, "-S", "-nodefaults", "-display", "none", "-qmp", "unix:"+monitorFile+",server=on,wait=off",
+	startBareQEMU(t, d.guest, under,
 		"-blockdev", "node-name=disk,driver=qcow2,discard=unmap,file.driver=file,file.filename=layer,backing.driver=file,backing.filename=base",
 		"-device", "virtio-blk-pci,id=device,drive=disk")
+	return d
+}
+
+func newBareGuest(t *testing.T) *guest {
+	diskfiletest.Needs(t)
+	g := newGuest(&Driver{cfg: Config{Dir: t.TempDir(), Log: slog.Default()}}, 1)
+	must(t, os.MkdirAll(g.dir, 0o700))
+	return g
+}
+
+func startBareQEMU(t *testing.T, g *guest, under []string, args ...string) (pid int) {
+	line := slices.Concat(under, []string{emulator, "-S", "-nodefaults", "-display", "none", "-qmp", "unix:" + monitorFile + ",server=on,wait=off"}, args)
 	qemu := exec.Command(line[0], line[1:]...)
-	qemu.Dir = d.dir
-	output, err := os.Create(d.path(errorsFile))
+	qemu.Dir = g.dir
+	output, err := os.Create(g.path(errorsFile))
 	must(t, err)
 	qemu.Stdout, qemu.Stderr = output, output
 	must(t, qemu.Start())
 	t.Cleanup(func() { _, _, _ = qemu.Process.Kill(), qemu.Wait(), output.Close() })
 	eventually(t, func() (bool, any) {
-		_, err := d.monitor(t.Context(), patience, "query-status")
+		_, err := g.monitor(t.Context(), patience, "query-status")
 		return err == nil, err
 	})
-	return d
+	return qemu.Process.Pid
 }
 
 // io runs a command of qemu-io through the guest's device.

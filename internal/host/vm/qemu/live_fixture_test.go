@@ -200,7 +200,7 @@ func (c *cluster) writeUnseen(source *guest, q *qmp) {
 	memory, err := source.findMemory(q)
 	data := new([chunkBytes]byte)
 	must(c.t, err)
-	if memory.chunks > 0 {
+	if memory.bytes > 0 {
 		must(c.t, memory.access(unix.ProcessVMReadv, 0, data))
 		data[0x600]++
 		must(c.t, memory.access(unix.ProcessVMWritev, 0, data))

@@ -32,9 +32,11 @@ type (
 
 // guestMemory is where a QEMU process keeps its guest's memory. It is zero for a guest under KVM, which needs no comparison.
 type guestMemory struct {
-	pid, chunks int
-	start       uintptr
+	pid, bytes int
+	start      uintptr
 }
+
+func (m guestMemory) chunks() int { return (m.bytes + chunkBytes - 1) / chunkBytes }
 
 func (g *guest) findMemory(q *qmp) (guestMemory, error) {
 	var accelerated struct{ Enabled bool }
@@ -51,25 +53,31 @@ func (g *guest) findMemory(q *qmp) (guestMemory, error) {
 		return guestMemory{}, fmt.Errorf("QEMU does not say where its guest's memory is: %q", said)
 	}
 	r := g.record.Load()
-	return guestMemory{pid: r.PID, chunks: int(r.Size.MemoryMB) << 20 / chunkBytes, start: uintptr(start)}, nil
+	return guestMemory{pid: r.PID, bytes: (int(r.Size.MemoryMB)<<10 + emulation.oddKiB) << 10, start: uintptr(start)}, nil
 }
 
-// access reads or writes one chunk, by process_vm_readv or process_vm_writev.
+// access reads or writes one chunk, by process_vm_readv or process_vm_writev. The last chunk is short, and is padded with zeros.
 func (m guestMemory) access(call func(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error), chunk int, data *[chunkBytes]byte) error {
-	theirs := unix.RemoteIovec{Base: m.start + uintptr(chunk)*chunkBytes, Len: chunkBytes}
-	if n, err := call(m.pid, []unix.Iovec{{Base: &data[0], Len: chunkBytes}}, []unix.RemoteIovec{theirs}, 0); n != chunkBytes {
+	if chunk < 0 || chunk >= m.chunks() {
+		return errors.New("the other host names memory that its guest does not have")
+	}
+	theirs := unix.RemoteIovec{Base: m.start + uintptr(chunk)*chunkBytes, Len: min(chunkBytes, m.bytes-chunk*chunkBytes)}
+	ours := unix.Iovec{Base: &data[0]}
+	ours.SetLen(theirs.Len)
+	clear(data[theirs.Len:])
+	if n, err := call(m.pid, []unix.Iovec{ours}, []unix.RemoteIovec{theirs}, 0); n != theirs.Len {
 		return fmt.Errorf("its guest's memory cannot be compared: %w", cmp.Or(err, io.ErrUnexpectedEOF))
 	}
 	return nil
 }
 
 func (m guestMemory) sums() ([]uint64, error) {
-	sums := make([]uint64, m.chunks)
+	sums := make([]uint64, m.chunks())
 	var all errgroup.Group
-	for first := range min(summers, m.chunks) {
+	for first := range min(summers, len(sums)) {
 		all.Go(func() (err error) {
 			data := new([chunkBytes]byte)
-			for chunk := first; chunk < m.chunks && err == nil; chunk += summers {
+			for chunk := first; chunk < len(sums) && err == nil; chunk += summers {
 				err = m.access(unix.ProcessVMReadv, chunk, data)
 				sums[chunk] = xxhash.Sum64(data[:])
 			}

@@ -1,0 +1,30 @@
+package qemu
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func TestTheComparisonOfMemoryReachesItsLastByte(t *testing.T) {
+	const mib = 16
+	g, kib := newBareGuest(t), mib<<10+emulation.oddKiB
+	pid := startBareQEMU(t, g, nil, "-accel", "tcg", "-m", fmt.Sprintf("%dK", kib))
+	g.note(func(r *record) { r.PID, r.Size = pid, vm.Size{MemoryMB: mib} })
+	var memory guestMemory
+	must(t, g.converse(t.Context(), patience, func(q *qmp) (err error) {
+		memory, err = g.findMemory(q)
+		return err
+	}))
+	before, err := memory.sums()
+	must(t, err)
+	_, err = unix.ProcessVMWritev(pid, []unix.Iovec{{Base: new(byte(1)), Len: 1}}, []unix.RemoteIovec{{Base: memory.start + uintptr(kib<<10) - 1, Len: 1}}, 0)
+	must(t, err)
+	if after, err := memory.sums(); err != nil || slices.Equal(before, after) {
+		t.Errorf("a write to the last byte goes unseen: %v", err)
+	}
+}
