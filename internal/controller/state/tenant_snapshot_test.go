@@ -200,6 +200,18 @@ func TestADeletionNamesTheSnapshotThatHoldsItUp(t *testing.T) {
 	equal(t, "the same word is logged again", f.SnapshotReportChanges(again), false)
 }
 
+func TestASnapshotThatIsDeletedBesideAnotherIsNotTakenForDamaged(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("a")
+	missed := vm.KeptDamaged(f.takeSnapshot("b").Version)
+	f.must(f.deletion("a"))
+	f.must(f.deletion("b"))
+	f.ends(f.shot("a"), missed)
+	f.ends(f.shot("b"), "")
+	f.ends(f.shot("a"), missed)
+	equal(t, "its trouble", f.shot("a").Trouble(), "")
+}
+
 func TestADeletedTenantsSnapshotsAreSweptByAnyHost(t *testing.T) {
 	f := snapshotFixture(t)
 	a := f.takeSnapshot("a")

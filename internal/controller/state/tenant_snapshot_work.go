@@ -57,11 +57,15 @@ func (s *tenancy) isParent(snapshot *DiskSnapshot) bool {
 	return s.snapshots.children.Get(snapshot.ID) > 0
 }
 
+func (s *tenancy) isKept(snapshot *DiskSnapshot) bool {
+	return snapshot.State == SnapshotReady || s.isParent(snapshot)
+}
+
 // kept lists the manifests of a snapshot's series that must stay whole. It is never nil.
 func (s *tenancy) kept(of *DiskSnapshot) []vm.Object {
 	kept := []vm.Object{}
 	for _, other := range s.snapshots.seriesOf(of) {
-		if other.State == SnapshotReady || s.isParent(other) {
+		if s.isKept(other) {
 			kept = append(kept, other.Ref().Manifest)
 		}
 	}
@@ -189,9 +193,9 @@ func (w *write) markDamaged(damaged *DiskSnapshot) {
 }
 
 // failSweep names the snapshot that is in the way, if one is, since its owner must delete that.
-func (w *write) failSweep(was *DiskSnapshot, failure string) {
+func (w *write) failSweep(was *DiskSnapshot, status vm.SnapshotStatus) {
 	now := *was
-	problem, damaged := w.explainSweep(was, failure)
+	problem, damaged := w.explainSweep(was, status)
 	now.Problem = problem
 	w.storeSnapshot(Diff[DiskSnapshot]{was, &now})
 	w.touch(was.Tenant)
@@ -200,14 +204,18 @@ func (w *write) failSweep(was *DiskSnapshot, failure string) {
 	}
 }
 
-// explainSweep words a sweep's failure for the snapshot's owner.
-func (s *tenancy) explainSweep(of *DiskSnapshot, failure string) (problem string, damaged *DiskSnapshot) {
+// explainSweep returns the Problem that a sweep's failure gives its snapshot.
+func (s *tenancy) explainSweep(of *DiskSnapshot, status vm.SnapshotStatus) (problem string, damaged *DiskSnapshot) {
+	writer, blames := status.Blamed()
+	if !blames {
+		return cut(status.Failure, maxReasonLength), nil
+	}
 	for _, other := range s.snapshots.seriesOf(of) {
-		if failure == vm.KeptDamaged(other.Version) {
+		if other.Version == writer && s.isKept(other) {
 			return fmt.Sprintf("%s is damaged or gone, so the data that they may share is kept until that one is deleted too", other), other
 		}
 	}
-	return cut(failure, maxReasonLength), nil
+	return of.Problem, nil // That one has been deleted since the sweep began, so the next attempt will not look for it.
 }
 
 const maybeLost = "the operator has since accepted a repository that may lack it, and only a restore can tell"
@@ -288,7 +296,7 @@ func (s *State) SnapshotReportChanges(r SnapshotReport) bool {
 	case s.isParent(found): // No host has been told to sweep it.
 		return false
 	case found.State != SnapshotCreating && r.Status.Failure != "":
-		problem, _ := s.explainSweep(found, r.Status.Failure)
+		problem, _ := s.explainSweep(found, r.Status)
 		return found.State == SnapshotDeleting && found.Problem != problem
 	}
 	return true
@@ -307,7 +315,7 @@ func (w *write) reportSnapshots(reports []SnapshotReport) {
 			now.State, now.Stored, now.Host = SnapshotReady, r.Status.Stored, 0
 			w.endCapture(&now, fmt.Sprintf("%s is stored", was))
 		case failure != "":
-			w.failSweep(was, r.Status.Failure)
+			w.failSweep(was, r.Status)
 		case was.State == SnapshotFailed:
 			now.Host = 0
 			w.putSnapshot(&now)

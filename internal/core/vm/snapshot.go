@@ -137,7 +137,13 @@ type SnapshotStatus struct {
 // SnapshotDamaged is why no disk can be made of a snapshot. It is stored, and never changes.
 const SnapshotDamaged = "the snapshot is damaged: a part of it is missing from the repository, or does not match its checksum"
 
+const keptDamaged = "the snapshot that was asked for at version %d is damaged or gone"
+
 // KeptDamaged is why a sweep cannot tell what the snapshot of a writer needs.
-func KeptDamaged(writer id.Version) string {
-	return fmt.Sprintf("the snapshot that was asked for at version %d is damaged or gone", writer)
+func KeptDamaged(writer id.Version) string { return fmt.Sprintf(keptDamaged, writer) }
+
+// Blamed returns the writer of a Failure that is KeptDamaged.
+func (s SnapshotStatus) Blamed() (writer id.Version, ok bool) {
+	_, err := fmt.Sscanf(s.Failure, keptDamaged, &writer)
+	return writer, err == nil
 }
