@@ -74,6 +74,7 @@ func Open(ctx context.Context, at vm.Location) (_ *Repository, err error) {
 	} else {
 		r.Backend, err = openBucket(at)
 	}
+	r.Backend = &settling{Backend: r.Backend}
 	return r, fault("opened", err)
 }
 

@@ -26,12 +26,19 @@ func (s *Service) withRepository(ctx context.Context, spec vm.Repository, tenant
 	if err != nil {
 		return err
 	}
-	defer release()
 	r, err := repository.Open(ctx, spec.Location)
-	if err == nil {
-		defer r.Close()
-		err = r.Check(ctx, spec.Mark)
+	if err != nil {
+		release()
+		s.Repository.Doubt()
+		return err
 	}
+	// The turn lasts until every write has ended, so that no sweep overtakes one.
+	settle := func() {
+		defer release()
+		r.Close()
+	}
+	defer func() { go settle() }()
+	err = r.Check(ctx, spec.Mark)
 	if err == nil {
 		err = work(r)
 	}

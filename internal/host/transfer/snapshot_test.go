@@ -8,11 +8,14 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/repository"
@@ -80,6 +83,36 @@ func TestASnapshotFailsIfItsDiskOrItsRepositoryChangesUnderIt(t *testing.T) {
 			t.Errorf("got %v, want %q", err, says)
 		}
 	}
+}
+
+func TestNoSweepGetsItsTurnWhileAFailedSnapshotsWritesAreOnTheirWay(t *testing.T) {
+	h, arrive := newHost(t), make(chan struct{})
+	h.give(1, "", diskOnImage)
+	ctx, callOff := context.WithCancel(t.Context())
+	defer callOff()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			_, _ = io.Copy(io.Discard, r.Body)
+			callOff()
+			<-arrive
+			return
+		}
+		http.ServeContent(w, r, "", time.Now(), strings.NewReader("the mark"))
+	}))
+	defer server.Close()
+	place := vm.Repository{Location: vm.Location{Address: server.URL + "/bucket", Region: "here", AccessKey: "a", SecretKey: "b"}}
+	if _, err := h.Capture(ctx, place, vm.SnapshotOrder{Series: vm.Series{Tenant: 1}, Disk: 1}, ReadStill); !errors.Is(err, context.Canceled) {
+		t.Errorf("the snapshot ends with %v", err)
+	}
+	brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, tooEarly := h.snapshots.take(brief, 1)
+	close(arrive)
+	if tooEarly == nil {
+		t.Fatal("a sweep can overtake the writes")
+	}
+	_, err := h.snapshots.take(t.Context(), 1)
+	must(t, err)
 }
 
 func TestATenantsBacklogOfSnapshotsHoldsNoOtherTenantUp(t *testing.T) {
