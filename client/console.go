@@ -21,6 +21,8 @@ const (
 
 	// consolePatience is how long a controller may take to log a session and to reach its host.
 	consolePatience = 30 * time.Second
+	// consoleSilence is how long a controller may send nothing, not even a ping. It sends none for the 30 s that a guest may take over its input.
+	consoleSilence = 45 * time.Second
 )
 
 // ConsoleEvent is a text message on a console's WebSocket. One of its fields is set.
@@ -43,6 +45,8 @@ type Console struct {
 	pending atomic.Int64
 	output  []byte // that Read has yet to return
 	ended   error
+	// silence runs while the controller is being waited for.
+	silence *time.Timer
 }
 
 // OpenConsole begins a session, and ends any other that the VM has. It needs a token that may write. ctx bounds only the opening.
@@ -54,11 +58,12 @@ func (t *TenantClient) OpenConsole(ctx context.Context, vm VMID, opts ConsoleOpt
 	}
 	ctx, cancel := context.WithTimeout(ctx, consolePatience)
 	defer cancel()
-	conn, err := t.c.dialConsole(ctx, via.at.base+path)
+	c := new(Console)
+	conn, err := t.c.dialConsole(ctx, via.at.base+path, c.pinged)
 	if err != nil {
 		return nil, err
 	}
-	c := &Console{conn: conn}
+	c.conn = conn
 	if err := c.receive(ctx); err != nil {
 		_ = conn.CloseNow() // It may be closed already.
 		return nil, err
@@ -66,11 +71,11 @@ func (t *TenantClient) OpenConsole(ctx context.Context, vm VMID, opts ConsoleOpt
 	return c, nil
 }
 
-func (c *Client) dialConsole(ctx context.Context, address string) (*websocket.Conn, error) {
+func (c *Client) dialConsole(ctx context.Context, address string, pinged func(context.Context, []byte) bool) (*websocket.Conn, error) {
 	alone, release := c.alone()
 	defer release()
 	conn, resp, err := websocket.Dial(ctx, address, &websocket.DialOptions{ //nolint:bodyclose // Dial does
-		HTTPClient: alone, HTTPHeader: http.Header{"Authorization": c.authorization}, Subprotocols: []string{ConsoleProtocol},
+		HTTPClient: alone, HTTPHeader: http.Header{"Authorization": c.authorization}, Subprotocols: []string{ConsoleProtocol}, OnPingReceived: pinged,
 	})
 	switch {
 	case err == nil:
@@ -86,8 +91,16 @@ func consoleBroke(err error) error {
 	return &Error{Code: CodeUnavailable, Message: "the connection to the controller broke: open the console again", cause: err}
 }
 
+// pinged is called within receive.
+func (c *Console) pinged(context.Context, []byte) (answer bool) {
+	c.silence.Reset(consoleSilence)
+	return true
+}
+
 // receive takes one message.
 func (c *Console) receive(ctx context.Context) error {
+	c.silence = time.AfterFunc(consoleSilence, func() { c.Close() })
+	defer c.silence.Stop()
 	kind, message, err := c.conn.Read(ctx)
 	if err == nil && kind == websocket.MessageBinary {
 		c.output = message

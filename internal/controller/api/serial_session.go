@@ -28,8 +28,8 @@ const (
 	consoleInput = 4 << 10
 	// viewerPatience is how long a viewer may take to accept a message or to answer a ping, and viewerFarewell to accept the last message.
 	viewerPatience, viewerFarewell = time.Minute, 5 * time.Second
-	// pingAfter is under the time for which balancers keep an idle connection.
-	pingAfter = 20 * time.Second
+	// Twice pingAfter is under the time for which balancers keep an idle connection, and for which the Go client bears silence.
+	pingAfter = 10 * time.Second
 )
 
 // consoleSession relays one serial console between its viewer and its host. It holds one buffer each way, and logs none of their bytes.
