@@ -25,7 +25,7 @@ func (*snapshot) schema() schema.Schema {
 		Description: "A VM's disk at one instant. An apply returns when it is stored.",
 		Attributes: map[string]schema.Attribute{
 			"id":      constant("For a VM's from_snapshot."),
-			"name":    schema.StringAttribute{Required: true, Description: "A change deletes the snapshot, and takes another."},
+			"name":    schema.StringAttribute{Required: true, Description: "It cannot be changed."},
 			"vm":      schema.StringAttribute{Optional: true, Description: "The id or the name of the VM to take it of. Remove this afterwards to let the snapshot outlive the VM."},
 			"vm_id":   constant("The VM that it was taken of."),
 			"vm_name": constant("That VM's name at the time."),
@@ -35,7 +35,7 @@ func (*snapshot) schema() schema.Schema {
 
 func (s *snapshot) id() client.SnapshotID { return client.SnapshotID(s.ID.ValueString()) }
 
-// plan never replaces a snapshot because its VM is replaced, since that is when it is needed most.
+// plan never replaces a snapshot. That would delete it, and every VM that is made of it, with no surety that another can be taken.
 func (s *snapshot) plan(_ context.Context, p *planning, was *snapshot) error {
 	same := func(a, b types.String) bool { return fold.Text(a.ValueString()) == fold.Text(b.ValueString()) }
 	switch {
@@ -45,9 +45,9 @@ func (s *snapshot) plan(_ context.Context, p *planning, was *snapshot) error {
 		return errors.New("a snapshot's name cannot be empty")
 	case was == nil:
 	case !same(s.Name, was.Name):
-		p.replaceIf(true, "name")
+		return fmt.Errorf("snapshot %s cannot be renamed: to take another, add a resource, and remove this one once that is stored", was.Name.ValueString())
 	case !s.VM.IsNull() && !same(s.VM, was.VMID) && !same(s.VM, was.VMName):
-		return fmt.Errorf("snapshot %s is of VM %s, and vm now means another: remove vm to keep the snapshot, or change its name to replace it", s.Name.ValueString(), was.VMID.ValueString())
+		return fmt.Errorf("snapshot %s is of VM %s, and vm now means another: remove vm to keep the snapshot, and add a resource to take another", s.Name.ValueString(), was.VMID.ValueString())
 	}
 	return nil
 }

@@ -265,6 +265,7 @@ func (c *cluster) playTerraform(t *testing.T) {
 	apply(both(`"twin"`), "2 added")
 	apply(both(`"twin"`), "No changes")
 	apply(both(`"copy"`), "remove vm to keep the snapshot")
+	apply(strings.Replace(both(`"twin"`), `= "golden"`, `= "not a name"`, 1), "cannot be renamed")
 	apply(both("null"), "0 added, 1 changed, 0 destroyed")
 	apply("", "2 destroyed")
 }
