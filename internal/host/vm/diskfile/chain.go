@@ -83,6 +83,8 @@ func (l *layer) locate(at, limit uint64) (extent, error) {
 	switch {
 	case zeros:
 		return extent{length: limit}, nil
+	case stored && !l.holds(entry&entryOffset+within, limit):
+		return extent{}, ErrCutShort
 	case stored:
 		return extent{length: limit, in: l, offset: entry&entryOffset + within}, nil
 	}
@@ -116,8 +118,6 @@ func (e extent) read(p []byte) error {
 		}
 		copy(p, cluster[e.offset:])
 		return nil
-	case !e.in.holds(e.offset, e.length):
-		return ErrCutShort
 	}
 	_, err := e.in.file.ReadAt(p, int64(e.offset))
 	return err

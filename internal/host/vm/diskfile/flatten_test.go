@@ -1,6 +1,7 @@
 package diskfile
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -45,6 +46,17 @@ func TestAFlattenedDiskIsWhatQEMUReads(t *testing.T) {
 				diskfiletest.Shell(t, dir, fmt.Sprintf("qemu-img check %s.flat; qemu-img compare %[1]s %[1]s.flat", same))
 			}
 		})
+	}
+}
+
+// An export that has begun can no longer say why it fails.
+func TestAFileThatIsCutShortIsRefusedBeforeItIsFlattened(t *testing.T) {
+	dir, _ := made(t, "qemu-img create -q -f qcow2 out 8M; qemu-io -c 'write -q -P 7 0 8M' out; truncate -s 4M out")
+	disk, err := os.Open(filepath.Join(dir, "out"))
+	must(t, err)
+	defer disk.Close()
+	if _, err := Flatten(disk, nil, 0); !errors.Is(err, ErrCutShort) {
+		t.Errorf("got %v", err)
 	}
 }
 
