@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	// limit is for the demo's steps. The cluster's start has its own.
 	limit = 40 * time.Second
 	hosts = 6
 	// pool has as many addresses as the demo has VMs, so one more VM must reuse one.
@@ -49,8 +50,6 @@ func Run(ctx context.Context, binary string, out io.Writer) error {
 }
 
 func (d *demo) run(ctx context.Context, binary, dir string) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
 	d.cluster, err = local.Start(ctx, local.Config{Dir: dir, Binary: binary, Voters: 3, Hosts: hosts, Pool: pool, AgentArgs: []string{"--" + CutFlag}})
 	if err != nil {
 		return err
@@ -58,6 +57,8 @@ func (d *demo) run(ctx context.Context, binary, dir string) (err error) {
 	defer func() { err = errors.Join(err, d.cluster.Err(), d.cluster.Stop()) }()
 	d.say("3 controllers and %d hosts are up, each its own process", hosts)
 
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
 	for _, act := range []struct {
 		title string
 		play  func(context.Context) error
