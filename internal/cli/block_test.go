@@ -56,6 +56,7 @@ func TestBlockListsAreReadAsPeopleSaveThem(t *testing.T) {
 		wide,
 		"; DROP list\n192.0.2.7/32 ; SBL1\n# more\n198.51.100.0/24\t# scans\n2001:db8::/32\n",
 		"seen,ip,why\nMonday,192.0.2.7,\"scans, floods\"\nFriday,198.51.100.0/24,\n,,\n",
+		"network,Prefix Length,hits\n192.0.2.7,32,8\n198.51.100.0,24,9\n",
 		"ip;why\n192.0.2.7;a\n198.51.100.0/24;b\n",
 		"192.0.2.7\n198.51.100.0 - 198.51.100.255\n",
 		`["192.0.2.7", "198.51.100.0/24"]`,
@@ -67,10 +68,14 @@ func TestBlockListsAreReadAsPeopleSaveThem(t *testing.T) {
 		acme.sees("block replace --set feed --empty", "enforced")
 	}
 	for text, complaint := range map[string]string{
-		"":                           "no block is given",
-		"<html>\n<h1>Not Found</h1>": "line 2",
-		"192.0.2.7\n192.0.2.300\n":   "line 2",
-		"192.0.2.0 255.255.255.0\n":  "several addresses",
+		"":                                   "no block is given",
+		"<html>\n<h1>Not Found</h1>":         "line 2",
+		"192.0.2.7\n192.0.2.300\n":           "line 2",
+		"192.0.2.7; 192.0.2.8; 192.0.2.9":    "several addresses",
+		"192.0.2.0 /24":                      "in pieces",
+		"192.0.2.10 - 20 # scans":            "in pieces",
+		`["192.0.2.7", {"protocol": "tcp"}]`: `no "cidr"`,
+		"192.0.2.0 255.255.255.0\n":          "several addresses",
 	} {
 		acme.fails("block replace --set feed -f "+saved(t, text), complaint)
 	}

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -27,6 +28,7 @@ type blockReader struct {
 	ipv6   int
 	// separator is that of a table whose first line named its columns.
 	separator rune
+	columns   []string
 }
 
 var (
@@ -34,6 +36,12 @@ var (
 	dottedQuad   = regexp.MustCompile(`\d+\.\d+\.\d+\.\d+`)
 	// addressCell matches what is meant as nothing but an address, a network or a range, even if it is mistyped.
 	addressCell = regexp.MustCompile(`^\d+\.\d+\.\d+\.[\d./-]*$`)
+	// strayEnd matches what follows an address in "192.0.2.0 /24" and in "192.0.2.10 - 20". As a description it would leave all but one address open.
+	strayEnd = regexp.MustCompile(`^\s*[-–/]\s*\d{1,3}(\s|$)`)
+	// lengthColumn matches the heading of a column that has the sizes of networks.
+	lengthColumn = regexp.MustCompile(`(?i)^\W*(prefix|cidr|(net|subnet)?.?mask|bits)(.?(len|length|size|bits))?\W*$`)
+
+	errSeveralAddresses = errors.New("it has several addresses: give each its own line, and write a range as FIRST-LAST and a network as ADDRESS/BITS")
 )
 
 func (r *blockReader) read(text string) error {
@@ -63,7 +71,7 @@ func (r *blockReader) takeHeading(line string) bool {
 		return false
 	}
 	if i := strings.IndexAny(line, ",;\t"); i >= 0 {
-		r.separator = rune(line[i])
+		r.separator, r.columns = rune(line[i]), strings.Split(line, line[i:i+1])
 	}
 	return true
 }
@@ -74,6 +82,10 @@ func (r *blockReader) readLine(line string) error {
 	}
 	comment := ""
 	if i := strings.IndexAny(line, "#;"); i >= 0 {
+		next, _, _ := strings.Cut(line[i+1:], ";")
+		if line[i] == ';' && isAddressCell(next) {
+			return errSeveralAddresses
+		}
 		line, comment = strings.TrimSpace(line[:i]), line[i+1:]
 	}
 	switch words := strings.Fields(line); {
@@ -92,7 +104,20 @@ func (r *blockReader) readRow(line string, separator rune) error {
 	if err != nil {
 		return err
 	}
-	return r.addCells(cells, "")
+	return r.addCells(r.joinLength(cells), "")
+}
+
+// joinLength puts a network together whose size has a column of its own.
+func (r *blockReader) joinLength(cells []string) []string {
+	address := slices.IndexFunc(cells, isAddressCell)
+	for i, name := range r.columns[:min(len(r.columns), len(cells))] {
+		bits, err := strconv.Atoi(strings.Trim(cells[i], " /"))
+		if err == nil && lengthColumn.MatchString(name) && address >= 0 && !strings.Contains(cells[address], "/") {
+			cells[address] = fmt.Sprint(strings.TrimSpace(cells[address]), "/", bits)
+			return slices.Delete(cells, i, i+1)
+		}
+	}
+	return cells
 }
 
 func isAddressCell(cell string) bool {
@@ -112,7 +137,9 @@ func (r *blockReader) addCells(cells []string, comment string) error {
 	case i < 0:
 		return fmt.Errorf("%.80q has no column that is just an address or a network", strings.Join(cells, " "))
 	case slices.ContainsFunc(cells[i+1:], isAddressCell): // they could be two entries, a range, or a source and its target
-		return errors.New("it has several addresses: give each its own line, and write a range as FIRST-LAST and a network as ADDRESS/BITS")
+		return errSeveralAddresses
+	case strayEnd.MatchString(strings.Join(cells[i+1:], " ")):
+		return errors.New("its network or range is in pieces: write a network as ADDRESS/BITS with no space, and a range as FIRST-LAST with both addresses in full")
 	case isIPv6(cells[i]):
 		r.ipv6++
 		return nil
@@ -192,7 +219,7 @@ func (r *blockReader) addEntry(entry json.RawMessage) error {
 	switch err := json.Unmarshal(entry, &b); {
 	case err != nil:
 		return err
-	case b.CIDR == "" && !dottedQuad.Match(entry): // published lists end with their date and terms
+	case b.CIDR == "" && b.Direction == "" && b.Protocol == "" && !dottedQuad.Match(entry): // published lists end with their date and terms
 		return nil
 	case b.CIDR == "":
 		return fmt.Errorf(`%.80s has no "cidr"`, entry)
