@@ -26,6 +26,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
@@ -47,6 +48,7 @@ type controller struct {
 	Config
 	replica    *replica.Replica
 	puller     *puller
+	questions  *names.Pacer
 	api        *api.Server
 	history    recorder
 	log        *consensus.Node
@@ -93,7 +95,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.Node.CheckNotBehind(); err != nil {
 		return err
 	}
-	c := &controller{Config: cfg, stepWanted: newSignal(), ahead: make(chan id.Host, 1)}
+	c := &controller{Config: cfg, questions: names.NewPacer(), stepWanted: newSignal(), ahead: make(chan id.Host, 1)}
 	c.leadership.Store(new(leadership))
 	c.writes = admission.New(func() bool { return c.log.Status().Outpaced }, func(e scheduler.Envelope) { c.log.Send(consensus.NodeID(e.To), e.Payload) })
 	c.contact.replaying = true

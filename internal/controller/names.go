@@ -26,6 +26,7 @@ func (c *controller) answerName(w http.ResponseWriter, r hostRequest, q *names.Q
 	case !slices.Contains(ledger.Host(r.host).Tenants(), q.Tenant):
 		return errors.New("the host has no VM of that tenant")
 	}
-	_, err := w.Write(wire.Marshal(names.Answer{Target: st.LookUpName(q.Tenant, q.Name), Hosts: ledger.Reach(q.Tenant)}))
+	answer := names.Answer{Target: st.LookUpName(q.Tenant, q.Name), Hosts: ledger.Reach(q.Tenant), Pause: c.questions.Pause(c.Now(), q.Tenant)}
+	_, err := w.Write(wire.Marshal(answer))
 	return err
 }

@@ -46,4 +46,25 @@ The simulation trades names between VMs under faults, and holds each answer to t
 Its first version failed one seed by a fault of its own: it let a VM ask at a host that it had left, where the filter drops the query.
 
 Six VMs flooded one host for 10 s, with a known name, random names, and names for a resolver that never answered. The agent grew from 9 to 14 MB, and used 0.45 of a core, or 67 µs a query.
-A seventh VM got all of its 892 answers, the slowest in 51 ms, on a busy machine. Nothing bounds that CPU for a whole host but the sum of its VMs' limits.
+A seventh VM got all of its 892 answers, the slowest in 51 ms, on a busy machine.
+
+## Many VMs together
+
+At first only each VM had a limit. Then 60 VMs of two tenants each sent their 1,000 queries a second for a group's name, for 8 s, on four cores of a busy machine. A third tenant's VM asked one query at a time.
+
+| | the agent's cores | its memory | the neighbour's answers |
+| --- | --- | --- | --- |
+| With a limit for each VM | 3.3 | 1,690 MB | 2 of 10 |
+| With a ration for the host | 0.54 | 18 MB | all 1,130, the slowest in 184 ms |
+
+The DNS library starts a goroutine for each datagram, and those piled up. The ration is now taken before a query is parsed, also by TCP, where one packet can carry many.
+A refusal in the agent would still cost a read, and leave the shared socket full. The kernel has no memory that a tenant's VMs share, so the agent spends the refused VM's own allowance there for the rest of the second.
+
+Questions to the controllers had a limit for each tenant, and so none in all. Only the last of these designs was built.
+
+| design | verdict |
+| --- | --- |
+| The controller refuses the excess | A refusal costs it as much as an answer. |
+| It delays its answers | Hosts give up after 1.5 s, and come back with a handshake. |
+| A fixed part for each host | At 12,000 hosts that is about one question a second, also when all others are idle. |
+| **It answers, and gives the host its next turn for that tenant** | Chosen. A tenant under its share never waits. Each host still asks once for each tenant before it knows its turn. |

@@ -46,8 +46,8 @@ type page struct {
 	size   int
 	news   news
 	// asks and scans are what the tenant has had of the controllers, and of the filter.
-	asks, scans debt
-	askGap      time.Duration
+	asks, scans       debt
+	askGap, pauseEnds time.Duration
 }
 
 // news counts what a host has heard of a tenant.
@@ -118,16 +118,17 @@ type Ticket struct {
 	tenant id.Tenant
 	page   *page
 	news   news
+	at     time.Duration
 }
 
 // BeginAsking comes before a Question's Head is read. It reports false if the tenant has had its share of the controllers.
 func (b *Book) BeginAsking(now time.Duration, t id.Tenant) (Ticket, bool) {
 	p := b.page(t)
-	if p.asks.owed(now) >= max(mostAskDebt, leastAskBurst*p.askGap) {
+	if now < p.pauseEnds || p.asks.owed(now) >= max(mostAskDebt, leastAskBurst*p.askGap) {
 		return Ticket{}, false
 	}
 	p.asks.add(now, p.askGap)
-	return Ticket{t, p, p.news}, true
+	return Ticket{t, p, p.news, now}, true
 }
 
 // Learn takes the answer to a question.
@@ -137,6 +138,7 @@ func (b *Book) Learn(t Ticket, n Name, a Answer) {
 		return
 	}
 	p.askGap = max(leastAskGap, time.Duration(a.Hosts)*askGapPerHost)
+	p.pauseEnds = t.at + a.Pause
 	e := &entry{target: a.Target, asked: t.news}
 	if t.news.renames != p.news.renames {
 		e.asked.doubts = 0 // The answer may be older than that rename.

@@ -7,6 +7,7 @@ package names
 
 import (
 	"strings"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -76,4 +77,6 @@ type Answer struct {
 	Target Target `cbor:"1,keyasint"`
 	// Hosts is how many hold the tenant, and so share its rate of questions.
 	Hosts int `cbor:"2,keyasint"`
+	// Pause is how long the host must put no further question of that tenant's.
+	Pause time.Duration `cbor:"3,keyasint,omitempty"`
 }

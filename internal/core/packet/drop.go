@@ -45,7 +45,7 @@ var reasons = [Reasons]struct{ name, text string }{
 	FlowLimit:     {"flow_limit", "the VM is at its limit of connections"},
 	NoRoute:       {"no_route", "the host has no route to the destination"},
 	NeedsFloating: {"needs_floating", "this needs a floating address: without one, only whole TCP, UDP and ping packets pass to and from the outside"},
-	QueryLimit:    {"query_limit", "the VM has sent its resolver over 1,000 packets in a second"},
+	QueryLimit:    {"query_limit", "the VM has sent its resolver over 1,000 packets in a second, or it or its tenant has had its share of the host's answers"},
 	Closed:        {"closed_network", policy.Closed.String()},
 	Blocked:       {"blocked", policy.Blocked.String()},
 }

@@ -18,13 +18,13 @@ func (s *Server) forward(ctx context.Context, q query) *dns.Msg {
 	if len(s.Upstream) == 0 {
 		return q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotAuthoritative, "the operator has given this host no resolver for other names")
 	}
-	if !s.waits.take(q.asker) {
+	if !s.waits.Take(q.asker) {
 		return nil
 	}
-	defer s.waits.give(q.asker)
+	defer s.waits.Give(q.asker)
 	var failure, refusal *dns.Msg
 	allowed := func(resolver policy.Addr) bool {
-		reason := s.Network.MayQuery(q.vm, resolver, q.proto)
+		reason := s.Network.MayQuery(q.asker.VM, resolver, q.proto)
 		if reason != 0 {
 			refusal = q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "this VM may not call the resolver "+resolver.String()+": "+reason.String())
 		}

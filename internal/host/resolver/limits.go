@@ -1,82 +1,84 @@
 package resolver
 
 import (
+	"cmp"
+	"errors"
 	"net"
 	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/time/rate"
+	"github.com/miekg/dns"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/names"
 )
 
-// The filter limits each VM's packets. These limits are on what one packet can cost.
+// The filter limits each VM's packets. These limits are on what all VMs together can cost the agent, which must keep its lease.
 const (
 	// mostWaits is how many queries may wait for a controller or a resolver, and mostConns how many TCP connections may be open.
 	mostWaits, mostConns = 512, 128
-	// addrRate is how many addresses a VM is given in a second, and at once.
-	addrRate = 40_000
+	// workRate is a third of a core, in small queries a second. A tenant always gets assuredWork.
+	workRate, assuredWork = 5000, 20
+	// So many bytes of a query, or records of an answer, count as one more query. So does a connection.
+	bytesPerWork, recordsPerWork = 256, 32
 	// writePatience is how long a VM may take to read an answer.
 	writePatience = 2 * time.Second
 )
 
 type limits struct {
-	waits, conns *places
-	rates        *lru.Cache[id.VM, *rate.Limiter]
+	waits, conns *names.Places
+	work         *names.Ration
+	// turns let each tenant put one question to the controllers at a time. So it heeds a pause at once, and no other queues behind its flood.
+	turns *lru.Cache[id.Tenant, *semaphore.Weighted]
 }
 
 func newLimits() limits {
-	rates, _ := lru.New[id.VM, *rate.Limiter](1 << 12) // It fails only for a size below 1.
-	return limits{newPlaces(mostWaits), newPlaces(mostConns), rates}
+	turns, _ := lru.New[id.Tenant, *semaphore.Weighted](1 << 12) // It fails only for a size below 1.
+	return limits{names.NewPlaces(mostWaits), names.NewPlaces(mostConns), &names.Ration{PerSecond: workRate, Assured: assuredWork}, turns}
 }
 
-func (l *limits) mayWork(v id.VM) bool {
-	r, known := l.rates.Get(v)
-	return !known || r.Tokens() > 0
+func (l *limits) turnOf(t id.Tenant) *semaphore.Weighted {
+	fresh := semaphore.NewWeighted(1)
+	known, _, _ := l.turns.PeekOrAdd(t, fresh)
+	return cmp.Or(known, fresh)
 }
 
-func (l *limits) charge(v id.VM, addrs int) {
-	r, known := l.rates.Get(v)
-	if !known {
-		r = rate.NewLimiter(addrRate, addrRate)
-		l.rates.Add(v, r)
-	}
-	r.ReserveN(time.Now(), addrs)
-}
-
-// places are shared so that a tenant gets half of what the others leave, and a VM a third.
-type places struct {
-	mu   sync.Mutex
-	free int
-	// held counts each VM's, and with no VM its tenant's.
-	held map[asker]int
-}
-
-func newPlaces(n int) *places { return &places{free: n, held: map[asker]int{}} }
-
-func (p *places) take(a asker) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.held[asker{tenant: a.tenant}] >= p.free || 2*p.held[a] >= p.free {
+// admits charges a VM for so many bytes. Once it has had its share, the filter drops its queries,
+// since even to read them would cost the agent, and fill the socket that all VMs use.
+func (s *Server) admits(a names.Asker, bytes int) bool {
+	if a.VM == 0 {
 		return false
 	}
-	p.count(a, +1)
-	return true
+	wait := s.work.Take(time.Now(), a, 1+bytes/bytesPerWork)
+	if wait > 0 {
+		s.Network.Mute(a.VM, wait)
+	}
+	return wait == 0
 }
 
-func (p *places) give(a asker) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.count(a, -1)
+// rationedReader admits each query before it is parsed or gets a goroutine.
+type rationedReader struct {
+	dns.Reader
+	server *Server
 }
 
-func (p *places) count(a asker, by int) {
-	p.free -= by
-	for _, holder := range [...]asker{a, {tenant: a.tenant}} {
-		p.held[holder] += by
-		if p.held[holder] == 0 {
-			delete(p.held, holder)
+var errOverShare = errors.New("the VM has had its share of the resolver")
+
+func (r rationedReader) ReadTCP(conn net.Conn, timeout time.Duration) ([]byte, error) {
+	b, err := r.Reader.ReadTCP(conn, timeout)
+	if err == nil && !r.server.admits(r.server.askerAt(conn.RemoteAddr()), len(b)) {
+		return nil, errOverShare
+	}
+	return b, err
+}
+
+func (r rationedReader) ReadUDP(conn *net.UDPConn, timeout time.Duration) ([]byte, *dns.SessionUDP, error) {
+	for {
+		b, from, err := r.Reader.ReadUDP(conn, timeout)
+		if err != nil || r.server.admits(r.server.askerAt(from.RemoteAddr()), len(b)) {
+			return b, from, err
 		}
 	}
 }
@@ -93,8 +95,8 @@ func (l sharedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if a := l.server.askerAt(conn.RemoteAddr()); a.vm != 0 && l.server.conns.take(a) {
-			return &sharedConn{conn, sync.OnceFunc(func() { l.server.conns.give(a) })}, nil
+		if a := l.server.askerAt(conn.RemoteAddr()); l.server.admits(a, 0) && l.server.conns.Take(a) {
+			return &sharedConn{conn, sync.OnceFunc(func() { l.server.conns.Give(a) })}, nil
 		}
 		conn.Close()
 	}

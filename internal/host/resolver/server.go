@@ -30,6 +30,8 @@ type Network interface {
 	ListenForQueries() (net.PacketConn, net.Listener, error)
 	// Asker gives the VM that those sockets see at an address, or zeros.
 	Asker(policy.Addr) (id.Tenant, id.VM)
+	// Mute drops a VM's queries for some time.
+	Mute(id.VM, time.Duration)
 	// MTU is the VMs'.
 	MTU() int
 }
@@ -99,8 +101,9 @@ func (s *Server) listenAndServe(ctx context.Context) error {
 	}
 	servers, ctx := errgroup.WithContext(ctx)
 	handler := dns.HandlerFunc(func(w dns.ResponseWriter, m *dns.Msg) { s.handle(ctx, w, m) })
-	servers.Go((&dns.Server{PacketConn: udp, UDPSize: largestDatagram, Handler: handler}).ActivateAndServe)
-	servers.Go((&dns.Server{Listener: sharedListener{tcp, s}, Handler: handler}).ActivateAndServe)
+	rationed := func(r dns.Reader) dns.Reader { return rationedReader{r, s} }
+	servers.Go((&dns.Server{PacketConn: udp, UDPSize: largestDatagram, Handler: handler, DecorateReader: rationed}).ActivateAndServe)
+	servers.Go((&dns.Server{Listener: sharedListener{tcp, s}, Handler: handler, DecorateReader: rationed}).ActivateAndServe)
 	<-ctx.Done()
 	return errors.Join(udp.Close(), tcp.Close(), servers.Wait())
 }
@@ -108,20 +111,14 @@ func (s *Server) listenAndServe(ctx context.Context) error {
 // largestDatagram is the size that resolvers have agreed on, since it needs no fragments on nearly any path.
 const largestDatagram = 1232
 
-// asker is the VM that has sent a query.
-type asker struct {
-	tenant id.Tenant
-	vm     id.VM
-}
-
-func (s *Server) askerAt(remote net.Addr) (a asker) {
-	a.tenant, a.vm = s.Network.Asker(policy.AddrFrom(remote.(interface{ AddrPort() netip.AddrPort }).AddrPort().Addr()))
+func (s *Server) askerAt(remote net.Addr) (a names.Asker) {
+	a.Tenant, a.VM = s.Network.Asker(policy.AddrFrom(remote.(interface{ AddrPort() netip.AddrPort }).AddrPort().Addr()))
 	return a
 }
 
 type query struct {
 	*dns.Msg
-	asker
+	asker names.Asker
 	proto policy.Proto
 	// room is the size of the largest answer.
 	room int
@@ -130,7 +127,7 @@ type query struct {
 func (s *Server) handle(ctx context.Context, w dns.ResponseWriter, m *dns.Msg) {
 	const headers = 28 // of IP and UDP
 	q := query{m, s.askerAt(w.RemoteAddr()), policy.TCP, dns.MaxMsgSize}
-	if q.vm == 0 {
+	if q.asker.VM == 0 {
 		return
 	}
 	if w.RemoteAddr().Network() == "udp" {
@@ -140,6 +137,7 @@ func (s *Server) handle(ctx context.Context, w dns.ResponseWriter, m *dns.Msg) {
 		}
 	}
 	if answer := s.answer(ctx, q); answer != nil {
+		s.work.Charge(q.asker, (len(answer.Answer)+len(answer.Ns)+len(answer.Extra))/recordsPerWork)
 		answer.Truncate(q.room)
 		_ = w.WriteMsg(answer) // The VM asks again.
 	}

@@ -22,15 +22,11 @@ func (s *Server) answerName(ctx context.Context, q query, name names.Name) *dns.
 	if name.Text == "" {
 		return q.withAddrs(dns.RcodeSuccess, nil)
 	}
-	if !s.mayWork(q.vm) {
-		return nil
-	}
 	most := 1
 	if q.wantsAddrs() {
 		most = min(q.room/recordSize, names.MostMembers) // That is more than fit, so a datagram that lacks some is marked as cut short.
 	}
 	found := s.resolve(ctx, q.asker, name, most)
-	s.charge(q.vm, len(found.Addrs))
 	if len(found.Addrs) > 0 {
 		return q.withAddrs(dns.RcodeSuccess, found.Addrs)
 	}
@@ -63,23 +59,23 @@ func (q query) withAddrs(rcode int, addrs []policy.Addr) *dns.Msg {
 }
 
 // resolve asks a controller if the book is not sure. While none answers, a name that has addresses does not wait for that.
-func (s *Server) resolve(ctx context.Context, a asker, name names.Name, most int) names.Result {
+func (s *Server) resolve(ctx context.Context, a names.Asker, name names.Name, most int) names.Result {
 	look := func() names.Result {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		return s.book.Resolve(time.Since(s.born), a.tenant, name, most)
+		return s.book.Resolve(time.Since(s.born), a.Tenant, name, most)
 	}
 	found := look()
-	if found.Sure || found.Failed || !s.waits.take(a) {
+	if found.Sure || found.Failed || !s.waits.Take(a) {
 		return found
 	}
 	learnt := make(chan error, 1)
 	go func() {
-		defer s.waits.give(a)
-		_, err, shared := s.asking.Do(fmt.Sprint(a.tenant, name), func() (any, error) { return nil, s.learn(ctx, a.tenant, name) })
+		defer s.waits.Give(a)
+		_, err, shared := s.asking.Do(fmt.Sprint(a.Tenant, name), func() (any, error) { return nil, s.learn(ctx, a.Tenant, name) })
 		// Another's question may have been put before a change that was confirmed before this query.
 		if err == nil && shared && !look().Sure {
-			err = s.learn(ctx, a.tenant, name)
+			err = s.learn(ctx, a.Tenant, name)
 		}
 		learnt <- err
 	}()
@@ -95,6 +91,14 @@ func (s *Server) resolve(ctx context.Context, a asker, name names.Name, most int
 var errTooManyQuestions = errors.New("the tenant has had its share of the controllers")
 
 func (s *Server) learn(ctx context.Context, t id.Tenant, name names.Name) error {
+	const patience = 2 * time.Second // With the question's own, that is as long as a guest waits.
+	queued, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	turn := s.turnOf(t)
+	if err := turn.Acquire(queued, 1); err != nil {
+		return err
+	}
+	defer turn.Release(1)
 	s.mu.Lock()
 	ticket, may := s.book.BeginAsking(time.Since(s.born), t)
 	s.mu.Unlock()

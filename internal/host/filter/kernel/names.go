@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -77,6 +78,15 @@ func (f *Filter) Asker(alias policy.Addr) (t id.Tenant, v id.VM) {
 		}
 	})
 	return t, v
+}
+
+// Mute drops a VM's queries for some time.
+func (f *Filter) Mute(v id.VM, d time.Duration) {
+	f.view(func(in *instance) {
+		if _, slot, err := in.rooms.find(v); err == nil {
+			_ = in.rooms.sweeper.Mute(slot, v, d) // The resolver refuses its next query too, and so tries again.
+		}
+	})
 }
 
 // VMAt implements names.Directory. It reads the lease before the policy, as the program does.

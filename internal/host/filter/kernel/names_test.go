@@ -73,6 +73,19 @@ func TestAFloodOfQueriesCostsOnlyItsSender(t *testing.T) {
 	s.query(s.udp(s.neighbour), resolver, 2)
 }
 
+func TestAMutedVMsQueriesAreDroppedUntilItsTimeIsUp(t *testing.T) {
+	s := newSite(t)
+	resolver, muted := s.resolver(), s.udp(s.near)
+	s.h1.Mute(1, time.Hour)
+	s.send(muted, resolverAddr, "query")
+	s.query(s.udp(s.neighbour), resolver, 2)
+	if s.dropsOf(1).From[packet.QueryLimit] == 0 {
+		t.Error("no drop is counted")
+	}
+	s.h1.Mute(1, 0)
+	s.query(muted, resolver, 1)
+}
+
 func TestTheWayToTheResolverIsRepaired(t *testing.T) {
 	s := newSite(t)
 	resolver, client := s.resolver(), s.udp(s.near)

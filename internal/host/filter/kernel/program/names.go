@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
@@ -15,8 +16,8 @@ import (
 
 // This file has the way between a VM and its host's resolver, which takes a lease and a binding, and no rule.
 
-// QueryRate is how many packets a VM may send there in a second, and at once.
-const QueryRate = 1000
+// QueryRate is how many packets a VM may send there in a second. It may send those of queryBurst at once.
+const QueryRate, queryBurst = 1000, time.Second
 
 func (p *program) isWholeDNS(port *bpf.BE16) bpf.Cond {
 	return all(either(p.is(packet.UDP), p.is(packet.TCP)), not(p.isFragment()), eq(port, policy.DNSPort))
@@ -35,7 +36,7 @@ func (p *program) alias(slot *uint64) *uint64 {
 // toResolver gives the verdict on a query. The limit is here, so that one VM's flood cannot fill the socket that all share.
 func (p *program) toResolver() *uint64 {
 	return p.function("to_resolver", func() {
-		p.If(p.overspends(&pageOf[layout.RoomHeader](p, &p.room, 0).QueriedUntil, time.Second, time.Second/QueryRate), func() {
+		p.If(p.overspends(&pageOf[layout.RoomHeader](p, &p.room, 0).QueriedUntil, queryBurst, time.Second/QueryRate), func() {
 			p.count(packet.QueryLimit)
 			p.Return(bpf.Drop)
 		})
@@ -43,6 +44,25 @@ func (p *program) toResolver() *uint64 {
 		p.setMACsToVM(&p.eth.from, &p.eth.to, &p.port.VM)
 		p.write(0, &p.eth, EthLen)
 		p.Return(p.send(layout.NamesDevice))
+	})
+}
+
+// muting is a roomRef, and a time.
+type muting struct {
+	VM                 id.VM
+	Slot, Microseconds uint32
+}
+
+// assembleMute spends all that a VM may send to the resolver, and counts the query that the agent has refused.
+func assembleMute(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
+	return assembleSweep(scratch, m, nat, func(g *gateProgram) {
+		r := argument[muting](g.program)
+		header := pageOf[layout.RoomHeader](g.program, &r.Slot, 0)
+		g.If(eq(&header.VM, &r.VM), func() {
+			g.Set(&header.QueriedUntil, add(mul(&r.Microseconds, time.Microsecond), &g.now, queryBurst))
+			g.Set(&g.room, &r.Slot)
+			g.count(packet.QueryLimit)
+		})
 	})
 }
 

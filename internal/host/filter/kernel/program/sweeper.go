@@ -3,6 +3,7 @@ package program
 import (
 	"errors"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -15,8 +16,8 @@ import (
 // A Sweeper runs programs to change what packets change too. Its work costs one room's size at most, and holds up no packet of another's.
 type Sweeper struct {
 	// mu guards the programs' scratch area, since one that the agent runs may be preempted.
-	mu                     sync.Mutex
-	unmap, unfloat, unrest *bpf.Loaded
+	mu                           sync.Mutex
+	unmap, unfloat, unrest, mute *bpf.Loaded
 }
 
 // LoadSweeper loads the programs for a set of maps.
@@ -27,11 +28,12 @@ func LoadSweeper(r *bpf.Resources, maps *layout.Maps, masquerading *layout.NATMa
 	}
 	defer scratch.Close()
 	var s Sweeper
-	var unmapErr, unrestErr, unfloatErr error
+	var unmapErr, unrestErr, unfloatErr, muteErr error
 	s.unmap, unmapErr = r.Load("palisade_unmap", bpf.OwnLicence, assembleUnmap(scratch, maps, masquerading))
 	s.unrest, unrestErr = r.Load("palisade_unrest", bpf.OwnLicence, assembleUnrest(scratch, maps, masquerading))
 	s.unfloat, unfloatErr = r.Load("palisade_unfloat", bpf.OwnLicence, assembleUnfloat(scratch, maps, masquerading))
-	return &s, errors.Join(unmapErr, unrestErr, unfloatErr)
+	s.mute, muteErr = r.Load("palisade_mute", bpf.OwnLicence, assembleMute(scratch, maps, masquerading))
+	return &s, errors.Join(unmapErr, unrestErr, unfloatErr, muteErr)
 }
 
 // DropMappings removes all that a room's VM has masqueraded, and leaves its ports at rest. No verdict rests on that: a mapping names its VM, and opens nothing.
@@ -45,6 +47,11 @@ func (s *Sweeper) DropMappings(slot, records uint32) (err error) {
 // DropFlows ends the flows that a room's VM has under a floating address. Updates wait for it, so it visits no record.
 func (s *Sweeper) DropFlows(slot uint32, vm id.VM) error {
 	return runWith(s, s.unfloat, roomRef{VM: vm, Slot: slot})
+}
+
+// Mute drops the queries of a room's VM for some time.
+func (s *Sweeper) Mute(slot uint32, vm id.VM, d time.Duration) error {
+	return runWith(s, s.mute, muting{vm, slot, uint32(d.Microseconds())})
 }
 
 // DropRest removes a port's entry if its rest is over. Only a program can take the port's lock.
