@@ -178,7 +178,7 @@ func (c *controller) run(ctx context.Context) error {
 		stop()
 		return nil
 	})
-	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.ageKeys, c.watchLaggards, c.writeHistory, c.repairHistory} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.sweepLoop, c.ageKeys, c.watchLaggards, c.writeHistory, c.repairHistory} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.takeSeat(ctx, record); return nil })

@@ -99,6 +99,9 @@ func (w *write) run(c *Command) *Error {
 	case c.Expire != nil:
 		w.expire(c.Expire)
 		return nil
+	case c.PowerSweep != 0:
+		w.continueSweep(c.PowerSweep)
+		return nil
 	case c.ConfirmExpiry != 0:
 		return w.confirmExpiry(c.ConfirmExpiry)
 	case c.CloseConsole != nil:

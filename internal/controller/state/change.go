@@ -38,6 +38,9 @@ func (w *write) change(c *Change) *Error {
 	w.store(ed.draft, e)
 	w.noteRenames(e)
 	w.storeAsks(ed.draft)
+	if ed.sweep != nil {
+		w.storeSweep(ed)
+	}
 	quarantines := ed.tenant.Quarantines
 	ed.tenant.Quarantines = ed.quarantines
 	if len(quarantines) > 0 && len(ed.quarantines) == 0 && w.holds(revision.FollowersWait) {

@@ -67,6 +67,8 @@ type Command struct {
 	SlowHosts   *SlowHosts       `cbor:"841,keyasint,omitempty"`
 	Expired     []TokenID        `cbor:"80,keyasint,omitempty"`
 	Expire      *Expire          `cbor:"466,keyasint,omitempty"`
+	// PowerSweep names the tenant whose sweep takes its next step.
+	PowerSweep id.Tenant `cbor:"442,keyasint,omitempty"`
 
 	SnapshotReports []SnapshotReport `cbor:"420,keyasint,omitempty"`
 	// ConfirmExpiry is a token that has been shown after its end.

@@ -32,7 +32,7 @@ func (l *Lift) apply(ed *editor) *Error {
 	// A lift that ends nothing must not pass for a way back in.
 	case slices.ContainsFunc(left, byRestore):
 		return refuse(CodeForbidden, "", "%s has been closed since a restore, which is no quarantine; the operator opens it with `palisade review resume`", name)
-	case slices.ContainsFunc(ed.quarantines, suspends) && !slices.ContainsFunc(left, Quarantine{}.SameKind):
+	case ed.suspended() && !slices.ContainsFunc(left, Quarantine{}.SameKind):
 		return refuse(CodeConflict, "", "tenant %s is suspended, which is no quarantine; end that with `palisade tenant resume`", ed.tenant.Name)
 	case len(left) > 0 && left[0].ByOperator:
 		return refuse(CodeForbidden, "", "the operator put %s in quarantine, and only the operator can lift that", name)

@@ -15,6 +15,8 @@ import (
 // editor turns a change into a draft.
 type editor struct {
 	*draft
+	// sweep is nil unless the draft takes a step of one.
+	sweep    *PowerSweep
 	tenant   *tenant
 	operator bool
 	scope    Scope

@@ -101,3 +101,17 @@ func TestAFormerNATAddressIsBarredWhileAFilterMaySendFromIt(t *testing.T) {
 	release()
 	equal(t, "that one, later", isBarred(second), false)
 }
+
+func TestARemovedFloatingPoolIsClosedAgainIfItIsPrivate(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/30")
+	pool := prefix("192.168.7.0/24")
+	verdict := func() policy.Verdict {
+		var fleet policy.Fleet
+		fleet.Network, _ = f.ledger.Network()
+		return fleet.Bars(pool.Addr, policy.TCP, 80)
+	}
+	f.must(Command{AddPool: &AddPool{Prefix: pool, Floating: true}})
+	equal(t, "as a pool", verdict(), policy.Allow)
+	f.must(Command{RemovePool: &RemovePool{Prefix: pool}})
+	equal(t, "afterwards", verdict(), policy.Closed)
+}

@@ -51,6 +51,11 @@ func (s *State) Operation(t id.Tenant, v id.Version) (op Operation) {
 	for key := range s.operations.conditionsOf(t, v) {
 		op.Open = append(op.Open, Condition{key.tenant, key.vm, s.trouble(key.vm, v)})
 	}
+	if owner, sweep := s.sweepOf(t, v); sweep != nil {
+		for _, left := range sweep.Left {
+			op.Open = append(op.Open, Condition{Tenant: owner, VM: left})
+		}
+	}
 	op.Failure = s.operations.failureOf(t, v)
 	forgotten := s.operations.forgotten
 	if owner := s.tenants.Get(t); owner != nil {
@@ -62,7 +67,8 @@ func (s *State) Operation(t id.Tenant, v id.Version) (op Operation) {
 
 // Expects reports whether a write's condition on a VM is open and has no trouble, so that waiting for it makes sense.
 func (s *State) Expects(v id.Version, c Condition) bool {
-	return s.operations.has(conditionKey{v, c.Tenant, c.VM}) && s.trouble(c.VM, v) == ""
+	_, sweep := s.sweepOf(c.Tenant, v)
+	return sweep != nil || s.operations.has(conditionKey{v, c.Tenant, c.VM}) && s.trouble(c.VM, v) == ""
 }
 
 // AwaitsVMs reports whether a record that WaitsForVMs has yet to be completed.
@@ -150,11 +156,12 @@ func (o *operations) conditionsOf(t id.Tenant, v id.Version) func(func(condition
 	}
 }
 
-func (o *operations) isOpen(t id.Tenant, v id.Version) bool {
-	for range o.conditionsOf(t, v) {
+func (s *tenancy) isOpen(t id.Tenant, v id.Version) bool {
+	for range s.operations.conditionsOf(t, v) {
 		return true
 	}
-	return false
+	_, sweep := s.sweepOf(t, v)
+	return sweep != nil
 }
 
 func (o *operations) failureOf(t id.Tenant, v id.Version) *Failure {
@@ -214,7 +221,7 @@ func (w *write) endCondition(key conditionKey, failure *Failure) {
 // complete tells the trail of an operation whose last condition has ended.
 func (w *write) complete(t id.Tenant, v id.Version) {
 	op, _ := w.operations.find(t, v)
-	if !op.Recorded || w.operations.isOpen(t, v) {
+	if !op.Recorded || w.isOpen(t, v) {
 		return
 	}
 	op.Recorded = false
@@ -230,7 +237,7 @@ func (w *write) forgetFailures(t id.Tenant) {
 		kept = 0
 	}
 	for _, v := range failed[:max(0, len(failed)-kept)] {
-		if w.operations.isOpen(t, v) {
+		if w.isOpen(t, v) {
 			continue
 		}
 		w.storeOperation(operation{Version: v, Tenant: t})
@@ -250,10 +257,10 @@ func (w *write) settleOperations() {
 		w.review(v)
 	}
 	// A condition can fail in the very command that opens it, and the write's answer must then still look at it.
-	w.result.WaitsForVMs = w.operations.isOpen(id.Fleet, w.version) || w.operations.failureOf(id.Fleet, w.version) != nil
+	w.result.WaitsForVMs = w.isOpen(id.Fleet, w.version) || w.operations.failureOf(id.Fleet, w.version) != nil
 	for i := range w.result.Records {
 		r := &w.result.Records[i]
-		if r.IsEntry() && w.operations.isOpen(r.Tenant, w.version) {
+		if r.IsEntry() && w.isOpen(r.Tenant, w.version) {
 			op, _ := w.operations.find(r.Tenant, w.version)
 			op.Recorded, r.WaitsForVMs = true, true
 			w.storeOperation(op)

@@ -26,6 +26,7 @@ type tenancy struct {
 	imageUses      cow.Map[string, int]
 	seconded       cow.Set[tenantVM] // the VMs whose Second is not zero
 	spreads        spreadGroups
+	powerSweeps    cow.Sorted[id.Tenant, *PowerSweep]
 	expiringGroups cow.Set[expiringGroup]
 	expiringBlocks cow.Set[expiringBlock]
 	ruleCount      int

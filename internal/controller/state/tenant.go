@@ -28,7 +28,9 @@ type Tenant struct {
 	Lifted id.Version `cbor:"60,keyasint,omitempty"`
 	// ForgottenFailure is the newest of its failed operations that the state no longer keeps.
 	ForgottenFailure id.Version `cbor:"61,keyasint,omitempty"`
-	Usage            Usage      `cbor:"-"`
+	// PowerSweep is nil unless a suspension or a resumption has VMs left to handle.
+	PowerSweep *PowerSweep `cbor:"442,keyasint,omitempty"`
+	Usage      Usage       `cbor:"-"`
 }
 
 type tenant struct {
@@ -46,6 +48,9 @@ type tenant struct {
 func (s *tenancy) storeTenant(t Tenant) {
 	cow.Add(&s.tenants, s.gen, t.ID, &tenant{Tenant: t})
 	s.tenantNames.Set(s.gen, fold.Text(t.Name), t.ID)
+	if t.PowerSweep != nil {
+		s.powerSweeps.Set(s.gen, t.ID, t.PowerSweep)
+	}
 }
 
 // editTenant returns a tenant for writing, or nil. What tenants.Get returns may be in a frozen copy too.
@@ -196,6 +201,9 @@ func (w *write) deleteTenant(c *DeleteTenant) *Error {
 		w.dropToken(token)
 	}
 	w.deleteSnapshotsOf(target)
+	if t.PowerSweep != nil {
+		w.endSweep(t)
+	}
 	w.tenants.Delete(w.gen, target)
 	w.tenantNames.Delete(w.gen, fold.Text(t.Name))
 	w.retired.Delete(w.gen, target)

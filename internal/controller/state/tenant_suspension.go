@@ -39,7 +39,7 @@ func (e *SuspendTenant) check() *Error { return checkText("reason", &e.Reason) }
 
 func (*SuspendTenant) weigh(s *scale) {
 	(&Cut{}).weigh(s)
-	s.handlesAllVMs()
+	s.beginsSweep()
 }
 
 func (e *SuspendTenant) apply(ed *editor) *Error {
@@ -49,12 +49,7 @@ func (e *SuspendTenant) apply(ed *editor) *Error {
 	if err := place(&ed.quarantines, Quarantine{ByOperator: true, Suspends: true, Since: ed.at, Reason: e.Reason}); err != nil {
 		return err
 	}
-	return ed.eachVM(func(v *VM) bool { return !v.Stopped || !v.isOff() }, func(v *VM) *Error {
-		wasToRun := v.Suspended || !v.Stopped
-		ed.stop(v)
-		v.Suspended = wasToRun
-		return nil
-	})
+	return ed.beginSweep()
 }
 
 // ResumeTenant ends a suspension, and starts the VMs that it stopped.
@@ -64,14 +59,14 @@ func (*ResumeTenant) check() *Error { return nil }
 
 func (*ResumeTenant) weigh(s *scale) {
 	(&Lift{}).weigh(s)
-	s.handlesAllVMs()
+	s.beginsSweep()
 }
 
 func (*ResumeTenant) apply(ed *editor) *Error {
 	switch {
 	case !ed.operator:
 		return refuse(CodeForbidden, "", "only an operator can resume a tenant")
-	case slices.ContainsFunc(ed.quarantines, suspends):
+	case ed.suspended():
 	// A resumption that ends nothing must not pass for a way back in.
 	case slices.ContainsFunc(ed.quarantines, byRestore):
 		return refuse(CodeConflict, "", "tenant %s has been closed since a restore; open it with `palisade review resume`", ed.tenant.Name)
@@ -79,42 +74,26 @@ func (*ResumeTenant) apply(ed *editor) *Error {
 		return refuse(CodeConflict, "", "tenant %s is not suspended, but in quarantine; end that with `palisade tenant unquarantine`", ed.tenant.Name)
 	}
 	ed.quarantines = append([]Quarantine(nil), slices.DeleteFunc(slices.Clone(ed.quarantines), suspends)...)
-	return ed.eachVM(func(v *VM) bool { return v.Suspended }, ed.start)
-}
-
-// eachVM edits the chosen ones of the tenant's VMs as the edits so far have left them, and has the write wait for those.
-// It takes no heed of the bounds on open conditions, so that a tenant cannot keep itself from being suspended.
-func (ed *editor) eachVM(chosen func(*VM) bool, edit func(*VM) *Error) *Error {
-	for _, key := range slices.Concat(ed.tenant.vmNames.Values(), ed.made.VMs) {
-		v := ed.vms.get(key, ed.base.FindVM)
-		if v == nil || !chosen(v) {
-			continue
-		}
-		v = ed.vms.edit(key, v)
-		ed.ask(v)
-		if err := edit(v); err != nil {
-			return err
-		}
-	}
-	return nil
+	return ed.beginSweep()
 }
 
 // checkSuspension keeps even an operator's edits from running a VM of a suspended tenant.
 func (ed *editor) checkSuspension() *Error {
-	if !slices.ContainsFunc(ed.quarantines, suspends) {
+	if !ed.suspended() {
 		return nil
 	}
 	for _, diff := range ed.vms.diffs {
-		if v := diff.After; v != nil && !v.Stopped {
+		was, v := diff.Before, diff.After
+		if v != nil && !v.Stopped && (was == nil || was.Stopped || was.Boot != v.Boot) { // The sweep will come to any other.
 			return refuse(CodeSuspended, "", "tenant %s is suspended, so VM %s cannot run; use `palisade tenant resume`, after `tenant quarantine` if it must stay cut off", ed.tenant.Name, v.Name)
 		}
 	}
 	return nil
 }
 
-func (s *scale) handlesAllVMs() {
+func (s *scale) beginsSweep() {
 	if s.state != nil {
 		t, _ := s.state.Tenant(s.change.Tenant) // One that is missing has none.
-		s.list(t.Usage.VMs)
+		s.list(min(t.Usage.VMs, SweptAtOnce))
 	}
 }

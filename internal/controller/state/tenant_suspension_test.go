@@ -1,7 +1,9 @@
 package state
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -68,6 +70,62 @@ func TestASuspendedTenantCanOnlyRevokeTokens(t *testing.T) {
 	f.must(Command{Actor: f.tenantToken(other), Change: &Change{Tenant: other, Edits: []Edit{createGroup("g")}}})
 }
 
+func TestALargeTenantIsSweptInStepsThatItsWriteWaitsFor(t *testing.T) {
+	const all = SweptAtOnce + 20
+	f := newFixture(t, 40, "10.0.0.0/20")
+	f.change(createVMs("a", all))
+	obey := func() (stopped int) {
+		f.clear(f.tenant)
+		var reports []VMReport
+		for _, v := range byKey(&f.vms) {
+			seen := vm.Running
+			if v.Stopped {
+				seen = vm.Stopped
+				stopped++
+			}
+			reports = append(reports, VMReport{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: seen}})
+		}
+		f.must(Command{Reports: reports})
+		return stopped
+	}
+	step := func() {
+		f.State = reload(t, f.State)
+		f.must(Command{PowerSweep: f.NextPowerSweep(f.tenant)})
+	}
+	waits := func(r Result) bool {
+		op := f.Operation(f.tenant, r.Version)
+		equal(t, "the trail waits", f.AwaitsVMs(f.tenant, r.Version), op.Open != nil && r.Records != nil)
+		return op.Open != nil && f.Expects(r.Version, op.Open[0])
+	}
+	obey()
+	suspended := f.change(suspendTenant)
+	equal(t, "stopped by the write itself", obey(), SweptAtOnce)
+	equal(t, "cut off", f.CutOff(f.tenant, nil), true)
+	forced := f.change(Edit{SuspendTenant: new(SuspendTenant), Force: true})
+	obey()
+	equal(t, "both wait for the rest", waits(suspended) && waits(forced), true)
+	last := f.tenants.Get(f.tenant).PowerSweep.Left[0]
+	step()
+	equal(t, "and then for their hosts", waits(suspended) && waits(forced), true)
+	equal(t, "their power is cut", f.FindVM(last).Force, true)
+	equal(t, "stopped", obey(), all)
+	equal(t, "either waits", waits(suspended) || waits(forced), false)
+
+	resumed := f.change(resumeTenant)
+	f.change(Edit{StopVM: &VMRef{ID: last}})
+	step()
+	equal(t, "left off", obey(), 1)
+	equal(t, "the resumption waits", waits(resumed), false)
+
+	f.change(suspendTenant)
+	f.change(resumeTenant)
+	step()
+	equal(t, "off after a suspension that was overtaken", obey(), 1)
+	f.change(suspendTenant)
+	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}})
+	equal(t, "a deleted tenant's sweep", f.NextPowerSweep(0), 0)
+}
+
 func BenchmarkSuspendAndResumeTheLargestTenant(b *testing.B) {
 	f := newFixture(b, 4000, "10.0.0.0/15")
 	for _, name := range "abcdefghijklmnopqrstuvwxy" {
@@ -76,8 +134,21 @@ func BenchmarkSuspendAndResumeTheLargestTenant(b *testing.B) {
 		}
 		f.clear(f.tenant)
 	}
-	for b.Loop() {
-		f.change(suspendTenant)
-		f.change(resumeTenant)
+	var took []time.Duration
+	timed := func(c Command) {
+		began := time.Now()
+		f.must(c)
+		took = append(took, time.Since(began))
 	}
+	for b.Loop() {
+		for _, e := range []Edit{suspendTenant, resumeTenant} {
+			timed(f.edits(e))
+			for f.NextPowerSweep(0) != 0 {
+				timed(Command{PowerSweep: f.tenant})
+			}
+		}
+	}
+	slices.Sort(took)
+	b.ReportMetric(took[len(took)/2].Seconds()*1000, "ms/median-command")
+	b.ReportMetric(took[len(took)-1].Seconds()*1000, "ms/longest-command")
 }

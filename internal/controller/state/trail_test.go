@@ -71,7 +71,7 @@ var shownKinds = []shownKind{
 		}, func(b *Block) any { return fmt.Sprint(b.Tenant, b.BlockKey) }),
 	kindOf("Floating", "Tenant Taken Attached Detached", func(_ *State, f *Floating) any { return f.Addr },
 		func(s *State) []*Floating { return byKey(&s.floating) }, func(f *Floating) any { return f.Addr }),
-	kindOf("Tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure Usage",
+	kindOf("Tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure PowerSweep Usage",
 		func(_ *State, t *Tenant) any { return []any{t.ID, t.Name, t.values(), t.Quarantines} },
 		func(s *State) []*Tenant { return each(byKey(&s.tenants), func(t *tenant) *Tenant { return &t.Tenant }) }, func(t *Tenant) any { return t.ID }),
 	kindOf("Hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release Faults CutOff UnboundAt Darkening Drained Discards Kept Heard Used VMs Kind Store ReservedMiB KeptDisks Exposed Resolvers",

@@ -1,0 +1,24 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
+)
+
+// sweepLoop has the leader stop or start the VMs that suspensions and resumptions have left, in about a tenth of the applier's time.
+func (c *controller) sweepLoop(ctx context.Context) {
+	const pace = state.SweptAtOnce * time.Second / 10_000
+	var due id.Tenant
+	for wait := clockEvery; pause.For(ctx, wait) == nil; {
+		c.Peek(func(s *state.State) { due = s.NextPowerSweep(due) })
+		wait = clockEvery
+		if due != 0 && c.leadership.Load().leader == c.Node.ID {
+			_, _ = c.Submit(ctx, &state.Command{PowerSweep: due}) // The next turn tries again.
+			wait = pace
+		}
+	}
+}
