@@ -22,6 +22,7 @@ func (c *checker) publicCall(p *packet, inForce func(tenant int, at instant) int
 			return (!floatingPool.Contains(source) || s.floatingOf(from.VM) == source) && s.allows(from, &guest{Tenant: outsider, Address: called}, p.Protocol, p.Port)
 		})
 		came := allowedFor(to, func(s policy) bool { return s.floatingOf(to.VM) == called && s.allows(caller, to, p.Protocol, p.Port) })
+		c.expect(confined, !netip.MustParsePrefix(pool).Contains(source), c.describe(p, a.Guest, "delivered from the private address %s", source))
 		c.expect(theWall, left, c.describe(p, a.Guest, "delivered from %s, though its sender could not send it so", source))
 		c.expect(theWall, came, c.describe(p, a.Guest, "delivered from %s, though no one outside could send it so", source))
 	}

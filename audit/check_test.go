@@ -294,7 +294,11 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 		"another tenant's call to it":            {calledFromInside(2, 46*second), nil},
 		"the same on a closed port":              {calledFromInside(3, 46*second), []string{theWall}},
 		"the same to its last VM":                {calledFromInside(2, 51*second), []string{theWall}},
-		"wait before the leader fell":            {func(r *record) { r.powerCut(61 * second); r.revoke(48*second, 62*second) }, []string{prompt}},
+		"the same from a private address": {func(r *record) {
+			calledFromInside(2, 46*second)(r)
+			r.Packets[len(r.Packets)-1].Arrivals[0].Source = netip.MustParseAddrPort("10.64.0.1:20000")
+		}, []string{confined}},
+		"wait before the leader fell": {func(r *record) { r.powerCut(61 * second); r.revoke(48*second, 62*second) }, []string{prompt}},
 		"wait after a second election": {func(r *record) {
 			r.powerCut(61 * second)
 			r.Sightings = append(r.Sightings, sighting{63 * second, 63*second + 1, 3, "ctl2"})
