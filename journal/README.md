@@ -10,6 +10,7 @@ After adding a page, run `journal/index.sh` to update this index.
 
 - [Admission: what to refuse, and when](decisions/admission.md) (partly superseded)
 - [The API and its client](decisions/api.md)
+- [What applying a change costs](decisions/apply-cost.md)
 - [What a token may do](decisions/authority.md)
 - [The bench](decisions/bench.md)
 - [Blocks](decisions/blocks.md)
@@ -83,6 +84,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The store](decisions/store.md)
 - [Stub hosts](decisions/stub-hosts.md)
 - [Summonses: a healthy host is not fenced for its controller](decisions/summons.md)
+- [Suspending a large tenant](decisions/suspension.md)
 - [Terraform: a replacement that is refused](decisions/terraform-replacements.md)
 - [Terraform: what is a resource?](decisions/terraform.md) (partly superseded)
 - [Judging tokens on facts that hold](decisions/token-authority.md)

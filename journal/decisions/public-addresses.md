@@ -36,6 +36,14 @@ And the route to a neighbour has the VMs' MTU, so a datagram of 1,472 bytes woul
 
 A bug came to light on the way: an empty tree of the fleet's was dropped when its store grew, after which a packet that needed it was dropped with no count. It had not shown, since the only such tree decided between two ways of dropping.
 
+## In a live move
+
+Both hosts route the VM's floating address to their gates. With strict `rp_filter`, the one that does not run the guest dropped all that the guest sent to its other floating addresses.
+No routing rule can tell Linux's check of the source from the gate's own lookup, since both ask the same, and to loosen the uplink would change the operator's setting.
+So the uplink's program hands a packet between two such addresses straight to the gate. It finds them in a small table of its own, since a failed read of the policy's stores drops the packet, and this program sees all of the host's traffic.
+
+The host that loses the VM relays its own VMs' calls until it hears of the move's end, and the other refused them once it had. A relayed packet is now taken from any host that has the secret. It is judged as one from the outside, which anyone could send, so the narrower check had guarded nothing. The route goes just before the commit, and no longer just after.
+
 ## Checks
 
 The two filters agree on the random streams, which now call both floating addresses through a router. The simulation passed 150 seeds with hosts that change their NAT addresses behind the back of a cut-off host.

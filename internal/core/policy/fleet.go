@@ -70,9 +70,12 @@ func (n *Network) InPool(a Addr) bool {
 	return slices.ContainsFunc(n.Pools, func(p Prefix) bool { return p.Contains(a) })
 }
 
+// IsHosts reports whether some host's route has the address.
+func (f *Fleet) IsHosts(a Addr) bool { return f.hostAddrs.Get(uint32(a)) > 0 }
+
 // Reserved reports whether the address is a host's or a controller's, which no VM may reach.
 func (f *Fleet) Reserved(a Addr) bool {
-	return f.hostAddrs.Get(uint32(a)) > 0 || slices.Contains(f.Controllers, a) || slices.Contains(f.Expected, a) || slices.Contains(f.Leaving, a)
+	return f.IsHosts(a) || slices.Contains(f.Controllers, a) || slices.Contains(f.Expected, a) || slices.Contains(f.Leaving, a)
 }
 
 // NotUnicastBlocks are "this network", loopback, link-local, and everything from multicast to broadcast.

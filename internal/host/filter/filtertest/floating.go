@@ -305,6 +305,11 @@ func theWallHoldsThroughFloatingAddresses(w *world) {
 	w.enforce(blue, add(spare, allEgress), add(spare, allIngress))
 	a := w.boot(red, w.h1, clients)
 	w.enforce(red, a.floats(site))
+	toOwnAddress := func(src policy.Addr) *half {
+		call := w.flow(outsider(w.h1, src), a, dns).out
+		call.header.SrcPort = policy.FirstSharedPort
+		return call
+	}
 	for _, h := range w.hosts() {
 		rival := w.boot(blue, h, spare)
 		for _, own := range []policy.Addr{otherSite, 0} {
@@ -315,11 +320,11 @@ func theWallHoldsThroughFloatingAddresses(w *world) {
 		}
 		// These are the sources that its packets could have if a router sent them back in.
 		for _, src := range []policy.Addr{otherSite, rival.Addr, h.Tunnel().Addr} {
-			call := w.flow(outsider(w.h1, src), a, dns).out
-			call.header.SrcPort = policy.FirstSharedPort
-			call.dropped()
+			toOwnAddress(src).dropped()
 		}
-		w.flow(outsider(w.h1, rival.Addr), a, dns).via(site).out.dropped()
+		toOwnAddress(stranger).passes()
+		w.fromNAT(rival.Addr, policy.FirstSharedPort, a).out.dropped()
+		w.fromNAT(h.Tunnel().Addr, policy.FirstSharedPort-1, a).out.dropped()
 		for _, g := range []*guest{rival, a} {
 			forged := w.flow(g, outsider(h, stranger), dns).out
 			forged.header.Src = site

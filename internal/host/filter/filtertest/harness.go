@@ -183,6 +183,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"TheDirectoryIsTheHeadUnderALease", theDirectoryIsTheHeadUnderALease},
 		{"AQueryIsJudgedAsTheVMsOwnPacket", aQueryIsJudgedAsTheVMsOwnPacket},
 
+		{"NeighboursCallAFloatingAddressThroughALiveMove", neighboursCallAFloatingAddressThroughALiveMove},
 		{"FlowsSurviveALiveMove", flowsSurviveALiveMove},
 		{"CarriedFlowsAreJudgedAfresh", carriedFlowsAreJudgedAfresh},
 		{"CarriedFlowsKeepTheirAge", carriedFlowsKeepTheirAge},

@@ -289,3 +289,17 @@ func aCallFollowsAnAddressThatLeavesItsHost(w *world) {
 	w.enforce(red, old.floats(0), next.floats(site))
 	w.publicCall(caller, next, https).passes()
 }
+
+func neighboursCallAFloatingAddressThroughALiveMove(w *world) {
+	server := w.publicSite()
+	caller := w.boot(blue, w.h2, spare)
+	w.enforce(blue, caller.floats(otherSite))
+	call := func() { w.publicCall(caller, server, dns).passes() }
+	for _, way := range [][2]*host{{w.h1, w.h2}, {w.h2, w.h1}} {
+		m := w.beginMove(server, way[0], way[1])
+		call()
+		m.pause()
+		m.resume()
+		m.finish(call)
+	}
+}

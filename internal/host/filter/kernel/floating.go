@@ -61,6 +61,7 @@ func (in *instance) endFlowsInDoubt() (err error) {
 
 // routeFloating comes before an address is in force: the host would drop both the packets that leave from it, as forged, and their answers.
 func (f *Filter) routeFloating(addrs []policy.Addr) {
+	f.instance.nat.SetFloating(addrs)
 	if err := f.gateRoutes.SetFloating(addrs, f.instance.mtu()); err != nil {
 		f.cfg.Log.Warn("a floating address's route is wrong until the next repair", "err", err)
 	}

@@ -19,6 +19,8 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/filter/filtertest"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/device"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/masquerade"
@@ -291,9 +293,36 @@ func TestASecondAddressSharesNothingWithTheHost(t *testing.T) {
 	s.masqueradesAs(s.useSecondAddress(), s.world)
 	s.ping(s.neighbour, 1, 1)
 	s.call(s.udpAt(s.host(), int(nat.Shared.First)), s.udp(s.world))
-	if filters, faults := s.uplinkFilters(), s.faults(); len(filters) > 1 || faults != "" {
+	if filters, faults := s.uplinkFilters(), s.faults(); len(filters) != 2 || faults != "" {
 		t.Errorf("the uplink has %d filters, and the host the faults %q", len(filters), faults)
 	}
+}
+
+func TestStrictSourceChecksPassACallFromAnAddressThatTheHostRoutesToo(t *testing.T) {
+	t.Parallel()
+	t.Run("shared address", func(t *testing.T) { newSite(t).callFromAMovingNeighbour() })
+	t.Run("second address", func(t *testing.T) {
+		s := newSite(t)
+		s.useSecondAddress()
+		s.callFromAMovingNeighbour()
+	})
+}
+
+// callFromAMovingNeighbour has the world play the other host of a live move.
+func (s *site) callFromAMovingNeighbour() {
+	t := s.T
+	called, moving := siteVMs[0], siteVMs[1]
+	called.Floating, moving.Floating = filtertest.FloatingPool.Addr+1, filtertest.FloatingPool.Addr+2
+	must(t, s.hub.Do(func() error {
+		return netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(called.Floating.IP().AsSlice()), Gw: s.h1.config.Tunnel.Addr().AsSlice()})
+	}))
+	server := s.udp(s.near)
+	call := packet.Header{Src: moving.Floating, Dst: called.Floating, Proto: packet.UDP, SrcPort: 7, DstPort: endOf(server).Port()}
+	pools := []policy.Prefix{filtertest.Pool, filtertest.FloatingPool}
+	must(t, s.h1.Apply(&policy.Update{Epoch: 1, From: 1, To: 1, Network: &policy.Network{Pools: pools, Floating: pools[1:]}}))
+	s.enforce(1, policy.Op{Kind: policy.PutVM, VM: called}, policy.Op{Kind: policy.PutVM, VM: moving})
+	s.inject(s.world, call.Append(nil, []byte("call")))
+	s.hearsFirst(server, "call")
 }
 
 func TestAPlainIngressQdiscStopsMasqueradingAndIsNamed(t *testing.T) {

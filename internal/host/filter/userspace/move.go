@@ -109,11 +109,10 @@ func (c *Core) HasFloating(floating policy.Addr) bool {
 	return false
 }
 
-// fromRelay takes a packet as from the outside, once it is known to come from the VM's other host.
-func (c *Core) fromRelay(j *journey, table *policy.Table, masked packet.Tunnel, sender policy.Addr) packet.Reason {
+// fromRelay takes a packet as from the outside, once it is known to come from a host. That may be one which has yet to hear of the move's end.
+func (c *Core) fromRelay(j *journey, masked packet.Tunnel, sender policy.Addr) packet.Reason {
 	p := c.ports[masked.To]
-	_, _, other := c.locate(table, p.room.VM.Addr)
-	if remote, known := c.set.Fleet.Tunnel(other); !known || remote.Addr != sender || !c.answersTo(p, j.Dst) {
+	if !c.set.Fleet.IsHosts(sender) || !c.answersTo(p, j.Dst) {
 		return packet.Unbound
 	}
 	if !c.set.Fleet.Secrets.Accepts(masked.Mask(j.tunnel.Tenant, 0)) {

@@ -151,7 +151,7 @@ func (c *Core) fromTunnel(j *journey, masked packet.Tunnel, sender policy.Addr) 
 		return packet.Unbound
 	}
 	if masked.Relayed {
-		return c.fromRelay(j, table, masked, sender)
+		return c.fromRelay(j, masked, sender)
 	}
 	from, host, second := c.locate(table, j.Src)
 	back := c.toHosts(host, second)

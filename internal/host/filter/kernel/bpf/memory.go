@@ -2,6 +2,7 @@ package bpf
 
 import (
 	"encoding/binary"
+	"math"
 	"reflect"
 	"unsafe"
 
@@ -57,6 +58,8 @@ func (b *Builder) place(ptr any, spare asm.Register) (asm.Register, int16) {
 			offset := reflect.ValueOf(ptr).Pointer() - v.value.Pointer()
 			switch {
 			case offset >= v.value.Type().Elem().Size():
+			case int(v.offset)+int(offset) > math.MaxInt16:
+				panic("bpf: " + b.fn.name + " uses a field that lies too far into its value")
 			case v.owner == nil:
 				return v.base, v.offset + int16(offset)
 			case v.variable != nil:

@@ -120,6 +120,8 @@ type NATSettings struct {
 	TunnelPorts [8]uint16
 	// Refused has answers whose first fragments have just come, each at a place that its name gives.
 	Refused [1 << 10]RefusedDatagram
+	// Floating has the addresses that the host routes to the gate, by their low bits. Of two that agree in those, it has one.
+	Floating [1 << 11]policy.Addr
 	// HostsEchoes has the tick at which the host last sent an echo with each identifier, or zero.
 	HostsEchoes [1 << 16]uint32
 }

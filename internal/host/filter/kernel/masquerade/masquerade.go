@@ -14,12 +14,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/nat"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
 // Table is one set of pinned mappings, and the programs that this agent has made for them.
 type Table struct {
+	// floating is nil until this agent has told the uplinks.
+	floating []policy.Addr
 	layout.NATMaps
 	Dealer Dealer
 	// GateOut translates what VMs send, and GateIn the answers.
@@ -55,8 +58,9 @@ func Open(r *bpf.Resources, dir, usersPath string, maps *layout.Maps, state *lay
 	t.GateIn = load("palisade_answer", bpf.OwnLicence, program.AssembleGateIn(maps, &t.NATMaps))
 	for _, linkLen := range []int{0, program.EthLen} {
 		t.uplinkPrograms[linkLen] = uplinkPrograms{
-			in:  load("palisade_in", bpf.OwnLicence, program.AssembleUplinkIn(maps, &t.NATMaps, linkLen)),
-			out: load("palisade_out", bpf.OwnLicence, program.AssembleUplinkOut(maps, &t.NATMaps, linkLen)),
+			in:       load("palisade_in", bpf.OwnLicence, program.AssembleUplinkIn(maps, &t.NATMaps, linkLen)),
+			floating: load("palisade_float", bpf.OwnLicence, program.AssembleUplinkFloating(maps, &t.NATMaps, linkLen)),
+			out:      load("palisade_out", bpf.OwnLicence, program.AssembleUplinkOut(maps, &t.NATMaps, linkLen)),
 		}
 	}
 	return t, errors.Join(err, t.Dealer.open(t, usersPath, users))

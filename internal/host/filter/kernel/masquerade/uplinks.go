@@ -33,17 +33,32 @@ type Uplinks struct {
 	ListedAt time.Time
 }
 
-type uplinkPrograms struct{ in, out *bpf.Loaded }
+type uplinkPrograms struct{ in, floating, out *bpf.Loaded }
 
 // hooks are those that an uplink needs. Every host's must check what leaves.
 func (p uplinkPrograms) hooks(link netlink.Link, shared bool) (hooks []device.Hook) {
+	isLoopback := link.Attrs().Index == program.LoopbackDevice
 	if shared {
 		hooks = append(hooks, device.Arriving(p.in))
+	} else if !isLoopback {
+		hooks = append(hooks, device.Arriving(p.floating))
 	}
-	if link.Attrs().Index != program.LoopbackDevice {
+	if !isLoopback {
 		hooks = append(hooks, device.Leaving(p.out))
 	}
 	return hooks
+}
+
+// SetFloating tells the uplinks which floating addresses the host routes to the gate.
+func (t *Table) SetFloating(addrs []policy.Addr) {
+	if t.floating != nil && slices.Equal(addrs, t.floating) {
+		return
+	}
+	var byLowBits [len(t.Shared.Floating)]policy.Addr
+	for _, a := range addrs {
+		byLowBits[int(a)%len(byLowBits)] = a
+	}
+	t.Shared.Floating, t.floating = byLowBits, append([]policy.Addr{}, addrs...)
 }
 
 // linkLen is how many bytes a device's packets have before their IP header.

@@ -39,10 +39,10 @@ func (p *program) returnToRelay(own *uint64) {
 	})
 }
 
-// checkRelay refuses a relayed packet unless it comes from its VM's other host.
+// checkRelay refuses a relayed packet unless it comes from a host. That may be one which has yet to hear of the move's end.
 func (p *program) checkRelay() {
 	p.readTunnel()
-	p.ReturnIf(either(not(p.cameFrom(&p.to.second)), ne(vmOf(&p.eth.to), &p.to.vm)), packet.Unbound)
+	p.ReturnIf(either(eq(p.fact(layout.TunnelAddrKey, &p.cameVia.remote)[0], 0), ne(vmOf(&p.eth.to), &p.to.vm)), packet.Unbound)
 	p.checkSecret()
 }
 

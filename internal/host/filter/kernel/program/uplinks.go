@@ -15,7 +15,7 @@ import (
 )
 
 // If the NAT address is one of the host's own, each uplink has two programs that divide its ports between the VMs and the host.
-// They see all of the host's traffic, so they read little of it, and change none. With a second address only the leaving one is there.
+// They see all of the host's traffic, so they read little of it, and change none. With a second address the arriving one is AssembleUplinkFloating.
 
 // nextFilter is the verdict that leaves a packet to the device's other filters.
 const nextFilter = math.MaxUint32
@@ -28,7 +28,10 @@ const LoopbackDevice = 1
 func AssembleUplinkIn(m *layout.Maps, nat *layout.NATMaps, linkLen int) asm.Instructions {
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
-		g.readHeaders(linkLen, eq(&g.ip.dst, nat.Config.Addr))
+		g.readIP(linkLen)
+		g.takeBetweenOwnFloating(linkLen)
+		g.ReturnIf(ne(&g.ip.dst, nat.Config.Addr), nextFilter)
+		g.skipOptions(linkLen)
 		g.If(ne(and(&g.ip.fragment, offsetMask), 0), func() { g.ReturnIf(g.followsRefusedStart(), bpf.Drop) })
 		g.ReturnIf(not(g.isAnswer()), nextFilter)
 		g.readFlow(responder, &g.key.Port)
@@ -36,19 +39,46 @@ func AssembleUplinkIn(m *layout.Maps, nat *layout.NATMaps, linkLen int) asm.Inst
 			g.dropAnswersToHost()
 			g.Return(nextFilter)
 		})
-		// A tagged frame comes by again on its VLAN's device.
-		g.ReturnIf(either(ne(&g.skb.kind, unix.PACKET_HOST), ne(&g.skb.vlanPresent, 0), all(eq(&g.skb.device, LoopbackDevice), not(g.isICMPError()))), nextFilter)
+		g.ReturnIf(either(not(g.isForThisDevice()), all(eq(&g.skb.device, LoopbackDevice), not(g.isICMPError()))), nextFilter)
 		g.readClock()
 		g.ReturnIf(g.isHostsEcho(), nextFilter)
 		g.If(ne(and(&g.ip.fragment, morePieces), 0), g.noteRefusedStart)
-		if linkLen == 0 {
-			eth := bpf.New[ethernet](b)
-			g.Set(&eth.kind, unix.ETH_P_IP)
-			g.do(asm.FnSkbChangeHead, bpf.Packet, EthLen, 0)
-			g.write(0, eth, EthLen)
-		}
-		g.Return(g.send(&g.settings().Gate))
+		g.returnToGate(linkLen)
 	})
+}
+
+// AssembleUplinkFloating is AssembleUplinkIn for a host whose NAT address is routed to the gate.
+func AssembleUplinkFloating(m *layout.Maps, nat *layout.NATMaps, linkLen int) asm.Instructions {
+	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
+		g := newGateProgram(b, m, nat)
+		g.readIP(linkLen)
+		g.takeBetweenOwnFloating(linkLen)
+		g.Return(nextFilter)
+	})
+}
+
+// takeBetweenOwnFloating is for a live move, in which another host sends from an address that this one routes to its gate.
+// With strict rp_filter, Linux would take that packet for forged.
+func (g *gateProgram) takeBetweenOwnFloating(linkLen int) {
+	routed := g.settings().Floating[:]
+	isOwn := func(a *uint64) bpf.Cond { return all(ne(a, 0), eq(bpf.Element(g.Builder, routed, a), a)) }
+	g.If(all(isOwn(g.Var(&g.ip.dst)), isOwn(g.Var(&g.ip.src)), g.isForThisDevice()), func() { g.returnToGate(linkLen) })
+}
+
+// isForThisDevice does not hold for a tagged frame, which comes by again on its VLAN's device.
+func (g *gateProgram) isForThisDevice() bpf.Cond {
+	return all(eq(&g.skb.kind, unix.PACKET_HOST), eq(&g.skb.vlanPresent, 0))
+}
+
+// returnToGate leaves the frame no addresses, since the switch would read marks in them.
+func (g *gateProgram) returnToGate(linkLen int) {
+	eth := bpf.New[ethernet](g.Builder)
+	g.Set(&eth.kind, unix.ETH_P_IP)
+	if linkLen == 0 {
+		g.do(asm.FnSkbChangeHead, bpf.Packet, EthLen, 0)
+	}
+	g.write(0, eth, EthLen)
+	g.Return(g.send(&g.settings().Gate))
 }
 
 // The gate refuses an answer's first fragment. The others have no port, and would fill the queue in which the host's own wait.
@@ -78,7 +108,9 @@ func AssembleUplinkOut(m *layout.Maps, nat *layout.NATMaps, linkLen int) asm.Ins
 		g := newGateProgram(b, m, nat)
 		settings := g.settings()
 		cameByGate := all(ne(&g.skb.cameBy, 0), eq(&g.skb.cameBy, &settings.Gate))
-		g.readHeaders(linkLen, either(eq(&g.ip.src, nat.Config.Addr), cameByGate))
+		g.readIP(linkLen)
+		g.ReturnIf(not(either(eq(&g.ip.src, nat.Config.Addr), cameByGate)), nextFilter)
+		g.skipOptions(linkLen)
 		g.If(cameByGate, func() {
 			g.ReturnIf(g.hasBrokenSeal(), bpf.Drop)
 			g.Return(nextFilter)
@@ -115,18 +147,22 @@ func (g *gateProgram) hasBrokenSeal() bpf.Cond {
 	return all(ne(and(&g.skb.lastClass, sealed), 0), ne(&g.skb.lastClass, g.Var(g.seal(&g.ip.src, &g.srcPort))), eq(and(&g.ip.fragment, offsetMask), 0), not(wrapped))
 }
 
-// readHeaders ends the program unless the packet is of IPv4, and its IP header is one that matters. The frame gets no IP options.
-func (g *gateProgram) readHeaders(linkLen int, matters bpf.Cond) {
-	load := func(at, into any, most uint32) {
-		failed := g.Helper(asm.FnSkbLoadBytes, bpf.Packet, at, bpf.Address(into), bpf.Clamp(sub(&g.skb.len, at), 1, int32(most)))
-		g.ReturnIf(ne(failed, 0), nextFilter)
-	}
+// readIP ends the program unless the packet is of IPv4.
+func (g *gateProgram) readIP(linkLen int) {
 	g.ReturnIf(ne(&g.skb.protocol, bits.ReverseBytes16(unix.ETH_P_IP)), nextFilter)
-	load(linkLen, &g.ip, IPLen+bpf.SizeOf[icmpError]())
-	g.ReturnIf(not(matters), nextFilter)
+	g.readUpTo(linkLen, &g.ip, IPLen+bpf.SizeOf[icmpError]())
+}
+
+// skipOptions leaves the frame with no IP options.
+func (g *gateProgram) skipOptions(linkLen int) {
 	g.If(ne(&g.ip.version, plainIPv4), func() {
-		load(g.Var(add(shl(and(&g.ip.version, 0xf), 2), linkLen)), &g.transport, bpf.SizeOf[icmpError]())
+		g.readUpTo(g.Var(add(shl(and(&g.ip.version, 0xf), 2), linkLen)), &g.transport, bpf.SizeOf[icmpError]())
 	})
+}
+
+func (g *gateProgram) readUpTo(at, into any, most uint32) {
+	failed := g.Helper(asm.FnSkbLoadBytes, bpf.Packet, at, bpf.Address(into), bpf.Clamp(sub(&g.skb.len, at), 1, int32(most)))
+	g.ReturnIf(ne(failed, 0), nextFilter)
 }
 
 func (g *gateProgram) readClock() {

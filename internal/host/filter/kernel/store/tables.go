@@ -27,7 +27,7 @@ type Tables struct {
 	Held policy.Set
 	// floating has every floating address that leads to a VM on this host, or will once its floor has moved.
 	floating map[policy.Addr]struct{}
-	// BeforeCommit, unless it is nil, is told every floating address that the update may put in force, with those that already are.
+	// BeforeCommit, unless it is nil, is told the floating addresses that the update leaves this host's VMs.
 	BeforeCommit          func(floating []policy.Addr)
 	expiry, expiryInForce policy.Expiry
 	// Failed says that the stores hold a part of an update.
@@ -151,7 +151,8 @@ func (t *Tables) Apply(u *policy.Update) error {
 		return fmt.Errorf("changing the kernel's tables: %w", err)
 	}
 	if t.BeforeCommit != nil {
-		t.BeforeCommit(slices.Collect(maps.Keys(t.floating)))
+		all, _ := t.FloatingHere()
+		t.BeforeCommit(all)
 	}
 	atomic.StoreUint64(&t.state.Commit, t.fleet.update<<layout.RefBits|uint64(t.fleet.ref))
 	t.outerMap.Retire(t.replaced...)
