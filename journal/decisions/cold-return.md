@@ -56,6 +56,26 @@ What we rejected:
 
 ## Where it stands
 
+`zone-rows --real-hosts 3950` puts each fault in turn on 4,000 hosts, with five controllers and 2,000 changes a second. Its faults are shorter than those of the single workloads.
+It ran on 32 cores at 2b67d8ad, with logging of each boot's steps added. Each cell has seeds 7501, 7502 and 7503. One figure was cut from the output.
+
+| fault | slowest change, s | until its hosts were served again, s |
+| --- | --- | --- |
+| The leader's zone loses power | not kept, 5.4, 5.5 | 4.4, 2.3, 2.5 |
+| It is cut off | 5.7, 5.8, 5.6 | 1.0, 1.1, 1.1 |
+| It hears nothing | 6.7, 6.8, 6.8 | 1.0, 1.5, 1.2 |
+| It is not heard | 5.8, 5.8, 5.7 | 1.3, 1.0, 1.0 |
+| 6% of the hosts lose power | 5.2, 5.2, 5.2 | 0.6, 0.5, 0.5 |
+| A third of the racks and the leader do | 5.5, 5.7, 5.6 | 2.8, 2.7, 3.7 |
+| A host, a follower or the leader shuts down | 0.12, 0.13, 0.11 | |
+
+No run refused a change, misjudged a packet or cost a healthy host its lease. From 12 s after the zone lost power, the p99 was 109 and 111 ms in the last two.
+**None of the three is a clean pass.** The first broke Bounded wait once: a grant that met no faulty host took 376 ms, 6.8 s into the cut. We have not found why. The others were inconclusive, with 13 and 5 events late while a worker stalled.
+A return still slows other changes here, to a p99 of 0.6 to 1.0 s. Booting hosts share their cores with healthy ones, and we have not separated that from the product's own part.
+
+`mass-enrolment --hosts 3200 --hosts-per-process 100` on five quiet cores lost no lease in six runs of six. On cores that other work also used, one run of three still lost some, as did denser ones. The victims that we traced had stood still for seconds.
+Eight mixes of faults on 36 to 216 hosts refused nothing and broke no promise, though three were inconclusive.
+
 **A region's 4,000 hosts miss their 15 s.** On 32 cores, `region-zone-returns` with 500 real hosts (seed 7412, 91f3f132) served them in 18.2 s, and refused no change. The run was stopped before the checker's verdict.
 On separate machines it took about 30 s, which was 16 GB at the 550 MB/s that those controllers' links carried. Three links of 10 Gbit/s would need 5 s. The next step is for a rack to share one copy.
 20,000 new hosts join at once in 8 s on separate machines, with no fence.
