@@ -30,7 +30,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Rules and blocks that expire](decisions/expiry.md)
 - [One fair queue, and what stands before it](decisions/fair-queue.md) (partly superseded)
 - [Floating addresses](decisions/floating-addresses.md) (partly superseded)
-- [One record of a flow](decisions/flows.md)
+- [Flows that a tenant can see, and who had a port](decisions/flows.md)
 - [Real guests](decisions/guests.md)
 - [What a controller's stop or loss costs](decisions/handover.md)
 - [A full history is thinned in sweeps](decisions/history-sweeps.md)

@@ -176,19 +176,3 @@ func auditRows(t Table, e client.AuditEntry, header string) (rows int) {
 	}
 	return len(lines)
 }
-
-func ownerCommand() *cobra.Command {
-	var at moment
-	cmd := Command("owner ADDRESS", "Say which tenant and VM has an address, or had it", func(s *Session, args []string) error {
-		o, err := s.Client.AddressOwnerAt(s.Context(), client.Moment(at), args[0])
-		if err != nil {
-			return err
-		}
-		return s.Print(o, func(t Table) {
-			t.header("ADDRESS FLOATING TENANT TENANT-ID VM VM-ID")
-			t.Row(o.Address, map[bool]string{true: "yes", false: "no"}[o.Floating], o.TenantName, o.Tenant, o.VMName, o.VM)
-		})
-	})
-	cmd.Flags().Var(&at, "at", "a version, "+timeForms)
-	return cmd
-}

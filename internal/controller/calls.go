@@ -52,7 +52,7 @@ func (c *controller) CallHost(ctx context.Context, host id.Host, request vm.Call
 }
 
 func driverError(text string) error {
-	for _, known := range []error{vm.ErrNotRunning, vm.ErrUnsupported} {
+	for _, known := range []error{vm.ErrNotRunning, vm.ErrBusy, vm.ErrUnsupported} {
 		if text == known.Error() {
 			return known
 		}

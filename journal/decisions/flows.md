@@ -1,82 +1,49 @@
-# One record of a flow
-
-Figures are from a shared 32-core AMD EPYC virtual machine with Go 1.26, under heavy other load. Times can differ by 40% between runs.
+# Flows that a tenant can see, and who had a port
 
 ## The problem
 
-In release 0.2.3 both hosts tracked a flow, guessed its direction when they had forgotten it, and overruled each other
-([packet-path.md](packet-path.md)). Real TCP data passed both ways after a confirmed revocation, and a UDP peer that the rules allowed
-lost 473 of 473 packets after the other end had moved. Each mend opened another gap. The checker could not state what was right:
-it took any packet for a possible opener, and [without its excuse](simulation.md#what-the-excuse-hid) 202 of 20,000 seeds failed.
+`vm drops` told a tenant that packets were refused, but not whose. An abuse report names a host's NAT address and a port, and nothing recorded which VM had that. The answers had to cost under 3% of the packet rate, fit the agent's 64 MB, and let no VM hide another's entries. [The manual](../../docs/flows.md) says what was built.
 
-The cause is that a direction was inferred from a packet that had no record. So the responder's host now keeps the only record,
-and such a packet is judged as what it is. Package `flow` is the definition (4a8148d). What it costs:
+## Options
 
-- A connection ends, with a reset, when its responder moves or that host reboots. Both restart the VM anyway.
-- A denied packet between VMs crosses the tunnel before it is dropped. That is also what lets a rule reach only the hosts of possible responders at once.
-- When two VMs may each call the other, datagrams cannot be cut in one direction alone. They never could, but now it is stated.
+Only the chosen design was built. The others were set aside by reasoning, and have no figures.
 
-## Details that the design left open
+| option | why not |
+| --- | --- |
+| One eBPF ring buffer for the host | One VM's flood fills it for all, and the agent must read every refusal, though nobody may ever ask. |
+| Log each flow's start and end | The kernel never sees most ends: a mapping just goes idle. The agent would hold every open flow, up to 262,144 for a VM, and a crash would leave starts with no end, which would blame a tenant for days. |
+| Scan the mappings now and then | It misses a port that is used and reused between two scans, and a trie costs a system call for each key. |
+| Log blocks of ports for each tenant, as carriers do | Shared ports are dealt for each peer, so a block names no tenant, and never a VM. |
+| Send the notes to the controllers | It would outlast a host's disk, but puts every connection of the region on the machines that enforce changes. |
+| Keep a record at the initiator's host too | `vm flows` would ask one host, but each packet would pay for a second lookup. |
 
-These were settled by reasoning about Linux's TCP and about what an eBPF program can mirror, not by measurement. Each has a case in the conformance suite.
+## The choice
 
-| question | rejected | chosen |
-| --- | --- | --- |
-| What passes before the SYN-ACK? | Nothing. A server in TIME-WAIT answers a SYN with a bare ACK, and frees the ports only on the RST that follows, so the client would hang. | Segments with no payload. |
-| A SYN meets its own flow's record. | Start again. A late copy of a SYN would then stop an open connection's data for good, since no second SYN-ACK comes. | The state stays. A closing record goes back to answered, which still carries data. |
-| When does a closing record end? | After minutes. A half-closed connection may idle, and a forged RST would make any connection do so. Crossed SYNs never reach "established" at all, since every ACK travels as a reply. | After five days, or when room is short. |
-| Finding connections whose peer is gone. | Search for each refused SYN: a full VM would hold the host's lock for every packet. | At most once a second, and only when nothing else can go. |
-| Exact order of eviction. | Demand it of both filters. A program cannot keep a list cheaply. | The suite allows anything between half and twice the room, and never the loss of an established connection. |
-| Fragments. | Reassemble in both. A program cannot build a 64 KB packet. | The kernel passes them on in order. So the start of an allowed datagram may arrive though an overlap spoils the rest. |
-| The tunnel's marks. | Keep the reply bit. An old host sets it on a guess, and a new one would deliver that with no rule. | New values, and any other is dropped. |
+Both logs are pages of the VM's room, which adds 178 KiB to it. So they are bounded for each VM by construction, and outlast the agent. Refusals stay there until somebody asks.
 
-## The checker
+A masqueraded flow is noted when its VM sends and its last note is 30 s old. Each note is thus evidence of a packet, and needs no partner. Packets from the peer make no note, since a stranger could otherwise put a tenant at a port that it had left.
 
-It now says from the packets alone which flows one *may* belong to and which it *surely* does. A delivery needs the first, and a drop is wrong given the second.
-The hard part is the datagram that arrives while both directions are allowed: it opened a flow unless it was a reply, which rests on an earlier one.
-So each gets yes, no or maybe, in the order of their ends. With only "was ever sent", a revoked client's datagram passed as an answer to the server's answer.
+The log on disk records when it was *whole*, and not when it failed. A crash, a full disk and an hour that has aged out then all look the same, with no write needed at the moment of failure.
 
-Two more holes closed. An allowed packet with no fate was only counted. It now breaks a promise unless the network owns up to it. And an unanswered
-grant allowed its packets for ever. Now the final state refutes it, from the last change that decided the same fact.
+## What it costs
 
-Wrong guesses, each found by the first seeds:
+The test binaries from before and after ran in turn, on four cores of a busy machine. Each figure is the percentage of a plain host's rate in the same run, as the median with the worst in brackets.
 
-- The simulation's check against floors pins each step to an instant, and so hides that hosts hear of a revocation earlier. The checker then took
-  datagrams for sure replies that had opened flows. That check now draws no "surely".
-- Packets still held in flight at a run's end looked as if they had vanished. The network now lists what it never handed over.
-- Seed 1806 had an outside client call from port 4789, and the answer was dropped. Exempting replies looked right, but a forged call from a host's second address
-  would then let a VM's answer, once masqueraded, pass for that host's tunnel. The port stays closed, and the definition says so.
+| | runs | before | after |
+| --- | --- | --- | --- |
+| small packets, one host | 3 | 106.6 (106.3) | 107.1 (106.6) |
+| small packets, two hosts | 3 | 94.1 (94.1) | 93.8 (92.8) |
+| small packets, masqueraded | 3 | 56.7 (56.2) | 56.5 (56.4) |
+| new connections, one host | 6 | 107.8 (105.9) | 107.1 (104.7) |
+| new connections, two hosts | 3 | 100.6 (91.4) | 99.3 (97.3) |
+| new connections, masqueraded | 6 | 57.5 (55.8) | 58.3 (55.4) |
 
-| commit | seeds | packets | failed on a packet's fate | failed on time |
-| --- | --- | --- | --- | --- |
-| 9f07534, the old link | 6,000 from 200000 | 15.5 million | 0 | 12 |
-| 7478202, the new link | 3,000 from 300000 | 7.7 million | 0 | 7 |
+A first three runs of the last row, each a quarter as long, gave 66 against 61, with the runs before alone spread from 59 to 70. The longer runs show no difference beyond their own spread, which is itself about 3% each way. The rate at which packets can be refused was not measured.
 
-Of eleven mutants of the flow rules, six are put to the simulation, which finds each within four seeds, and ten to the conformance suite.
-Checking 2.4 million packets takes 7.0 s on four cores, from 6.0 (one run each).
+A VM that sent 784,000 datagrams to 8,000 outside ports in 25 s, and as many refused ones, took its agent from 34 to 36 MB. Its own notes overflowed, and its neighbour's connection was still found.
 
-`explain` had its own copy of what no rule can allow, and differed on multicast, the tunnel's port, link-local and loopback addresses, ICMP errors and a VM's
-packets to itself. It now asks `policy.Fleet`, and a test compares it with package `flow`.
+## What was wrong at first
 
-## A smaller table
-
-Every host of a tenant holds all of it, and 555 hosts ran out of 16 GB at about 60,000 VMs. The table kept two versions beside every rule, and
-five whole group ids in every VM's slot, in arrays five eighths full. But nearly every fact lives over the whole window. So versions moved to two short queues,
-a VM's groups became four 14-bit aliases, and slots are kept in the order of their hashes, which bears being nine tenths full (33b98a0).
-
-`go test -run '^$' -bench . ./internal/core/policy`, before and after side by side, median of three:
-
-| | before | after |
-| --- | --- | --- |
-| bytes a VM; a rule | 64; 62 | 24; 16 |
-| MB for 100,000 VMs and 48,000 rules; after 100,000 changes | 9.4; 10.5 | 3.0; 3.3 |
-| to load them: ms; MB allocated | 36; 12.4 | 39; 3.3 |
-| ns a cold edit ahead of the floor, 12 in an update; 120 | 1,137; 903 | 1,026; 803 |
-| ns a cold edit that comes with its floor | 901; 725 | 888; 597 |
-| allocations for 120 edits | 125 | 15, where a group outgrows its list |
-
-The guess was that allocation made edits dear. It did not: the gain in time is about a tenth, within the noise. In a profile of the new table, 58% of an update is the first touch of
-the two or three cache lines that each edit needs, each on a page of its own. Only fewer edits for each host, or huge pages, which were not tried, would cut that.
-
-Also considered, and not built: a table of hosts, to store each in two bytes, costs more than it saves below about 80,000 VMs. Counting each group's members,
-to free its alias, adds misses to every edit, so unused aliases are swept when their number has doubled.
+- A host that was busy with the same tenant's other questions was named as one that did not answer. That is now a refusal, which clients retry.
+- A lost note stands for the next 30 s of its flow too, so a gap has to outlast its cause by that long.
+- Notes alone miss a connection that is open and silent. Its next note now reaches back to the one before, and a question also reads the live records.

@@ -77,7 +77,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 	return agent.Run(ctx, agent.Config{
 		Host: h.ID, Kind: plane.kind, Dir: h.DataDir(), Controllers: h.Controllers, ControllersFile: h.Path("controllers.json"), TLS: h.TLS(), Certificate: h.HostCredentials, Dial: h.Dial,
 		Filter: plane.filter, OpenDriver: plane.openDriver, Tunnel: h.Tunnel, Socket: socket, Log: log,
-		Names: plane.names, Resolvers: addrsOf(flags.guestDNS), Addresses: hostAddresses(h.Tunnel),
+		Names: plane.names, Flows: plane.flows, Resolvers: addrsOf(flags.guestDNS), Addresses: hostAddresses(h.Tunnel),
 		// A host's shutdown stops its guests before its agent, and a restart of the agent does not.
 		HostStops: func() bool { return qemu.ShuttingDown(filepath.Dir(h.DataDir())) },
 		OnStatus: func(s agent.Status) {

@@ -20,11 +20,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
+	"github.com/palisade-cloud/palisade/internal/host/flows"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/process"
 	"github.com/palisade-cloud/palisade/internal/host/vm/qemu"
 	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 	"github.com/palisade-cloud/palisade/internal/node/outlet"
 )
 
@@ -35,6 +37,7 @@ type dataPlane struct {
 	closeFilter func() error
 	// names is nil for VMs that can send no query.
 	names agent.NameServer
+	flows agent.FlowServer
 	// openDriver also returns what closes it.
 	openDriver func() (driver.Driver, func(), error)
 }
@@ -128,7 +131,7 @@ func openUserspace(h *node.Host, log *slog.Logger) (dataPlane, error) {
 		Plug:    func(spec vm.Spec, deliver func([]byte)) process.Port { return f.Plug(spec, deliver) },
 	})
 	f = userspace.Serve(tunnelConn{tunnel, outlet.NewQueue(tunnel)}, userspace.Config{Host: h.ID, Observe: func(x userspace.Drop) { d.Dropped(x.VM, x.Inbound, x.Reason, x.Packet) }})
-	return dataPlane{vm.Processes, f, f.Close, nil, func() (driver.Driver, func(), error) {
+	return dataPlane{vm.Processes, f, f.Close, nil, flows.New(flows.Config{Filter: f, Now: boottime.Now, Log: log}), func() (driver.Driver, func(), error) {
 		return driver.Metered(d, f, h.DataDir(), log), func() { d.Close() }, nil
 	}}, nil
 }

@@ -20,11 +20,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel"
+	"github.com/palisade-cloud/palisade/internal/host/flows"
+	"github.com/palisade-cloud/palisade/internal/host/flows/portlog"
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/resolver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/netns"
 	"github.com/palisade-cloud/palisade/internal/node"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 const vmNamespaceName = "vm-namespace"
@@ -50,7 +53,9 @@ func openKernel(h *node.Host, flags dataPlaneFlags, log *slog.Logger, kind vm.Ki
 		return dataPlane{}, err
 	}
 	names := resolver.New(resolver.Config{Network: f, Upstream: upstream, File: filepath.Join(h.DataDir(), "names"), Log: log})
-	return dataPlane{kind, f, f.Close, names, func() (driver.Driver, func(), error) {
+	ports := portlog.Open(filepath.Join(dir, "port-log"), portlog.Standard) // It is not among the agent's data, which it can do without.
+	seen := flows.New(flows.Config{Filter: f, Ports: ports, NATAddr: f.NATAddr(), Now: boottime.Now, Log: log})
+	return dataPlane{kind, f, f.Close, names, seen, func() (driver.Driver, func(), error) {
 		d, err := openDriver(h, f)
 		if err != nil {
 			return nil, nil, err

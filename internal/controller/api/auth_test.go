@@ -121,6 +121,7 @@ func TestAnotherTenantsObjectLooksMissing(t *testing.T) {
 		{"GET " + self + "/vms/ID", "", string(made[2].VM)},
 		{"GET " + self + "/vms/ID/console-log", "", string(made[2].VM)},
 		{"GET " + self + "/vms/ID/drops", "", string(made[2].VM)},
+		{"GET " + self + "/vms/ID/flows", "", string(made[2].VM)},
 		{"DELETE " + self + "/vms/ID", "", string(made[2].VM)},
 		{"PUT " + self + "/groups/web/members/ID", "", string(made[2].VM)},
 		{"GET " + self + "/explain?from=ID&to=192.0.2.1&traffic=icmp", "", string(made[2].VM)},

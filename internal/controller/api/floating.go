@@ -54,6 +54,7 @@ func (s *Server) floatingRoutes() {
 	action("detach-floating-address", "DELETE "+one+"/vm", "Detach a floating address, and keep it", func(a string) client.Edit { return client.Edit{DetachAddress: a} })
 	action("release-floating-address", "DELETE "+one, "Give a floating address back", func(a string) client.Edit { return client.Edit{ReleaseAddress: a} })
 	route(s, op("get-address-owner", "GET /v1/addresses/{address}", operators, "Find who has an address, or had it"), s.addressOwner)
+	route(s, op("get-port-owners", "GET /v1/addresses/{address}/ports/{port}", operators, "Find who was behind a port of a NAT address or a floating one"), s.portOwners)
 }
 
 func compileAddr(text string) (policy.Addr, error) {
@@ -126,7 +127,7 @@ func (s *Server) addressOwner(ctx context.Context, in *struct {
 		case f != nil:
 			owner, _ = st.Tenant(f.Tenant)
 		default:
-			return out, fail(client.CodeNotFound, "address", "no VM or tenant has the address %s", a)
+			return out, fail(client.CodeNotFound, "address", "no VM or tenant has the address %s%s", a, portHint(st, a))
 		}
 		out.Tenant, out.TenantName = client.TenantID(owner.ID.String()), owner.Name
 		return out, nil

@@ -18,12 +18,21 @@ const (
 	callCost = 256 << 10
 )
 
+func (c *caller) mustHandle(v *state.VM) error {
+	if !c.token.Handles(v) {
+		return fail(client.CodeForbidden, "vm", "this token is limited to some groups, and VM %s is not in those alone", v.Name)
+	}
+	return nil
+}
+
 // callHost carries a call to a VM's driver.
 func (s *Server) callHost(ctx context.Context, v *state.VM, call vm.Call) (vm.Answer, error) {
 	c := callerOf(ctx)
 	c.endTurn()
-	if call.Trace == 0 && !call.Counters && !c.token.Handles(v) {
-		return vm.Answer{}, fail(client.CodeForbidden, "vm", "this token is limited to some groups, and VM %s is not in those alone", v.Name)
+	if call.Trace == 0 && !call.Counters {
+		if err := c.mustHandle(v); err != nil {
+			return vm.Answer{}, err
+		}
 	}
 	if err := c.charge(callCost); err != nil {
 		return vm.Answer{}, err

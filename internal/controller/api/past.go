@@ -55,7 +55,9 @@ func (s *Server) addressOwnerAt(ctx context.Context, moment string, a policy.Add
 	return out, s.lookBack(ctx, moment, []history.Key{history.Address(a)}, func(ctx context.Context, v *history.View, past *history.Past, at state.Time) error {
 		tenant, holder := past.Holder(ctx, a)
 		if tenant == id.Fleet {
-			return fail(client.CodeNotFound, "address", "no VM or tenant had the address %s then", a)
+			var hint string
+			s.backend.Peek(func(st *state.State) { hint = portHint(st, a) })
+			return fail(client.CodeNotFound, "address", "no VM or tenant had the address %s then%s", a, hint)
 		}
 		if holder != nil && at != 0 { // it may have been renamed since it got the address
 			renamed, err := v.VersionAt(ctx, at, state.TimeOf(s.backend.Time()), history.VM(tenant, holder.ID))
@@ -76,10 +78,15 @@ func (s *Server) addressOwnerAt(ctx context.Context, moment string, a policy.Add
 		if owner.TenantName != "" {
 			return nil
 		}
-		last, err := v.Last(ctx, history.Tenant(tenant))
-		owner.TenantName = cmp.Or(last, &state.Record{}).Deleted
+		var err error
+		owner.TenantName, err = nameOfDeleted(ctx, v, tenant)
 		return err
 	})
+}
+
+func nameOfDeleted(ctx context.Context, v *history.View, tenant id.Tenant) (string, error) {
+	last, err := v.Last(ctx, history.Tenant(tenant))
+	return cmp.Or(last, &state.Record{}).Deleted, err
 }
 
 const pastCovers = "This goes by the rules, blocks, memberships, addresses, quarantines and stops of that moment, and by what masquerading carries now. It cannot tell whether the hosts were up, or the guests running."

@@ -105,6 +105,7 @@ type Server struct {
 	memory                  *share.Budget
 	reads, files, lookBacks *share.Turns
 	hostCalls               sync.Map // id.Host to *share.Budget
+	hostsAsked              *share.Budget
 	consoles                consoles
 
 	asking  *share.Turns // for Backend.Progress
@@ -146,6 +147,7 @@ func New(backend Backend, opts Options) *Server {
 		asking:     share.NewTurns(2),
 		writes:     opts.Writes,
 		yield:      runtime.Gosched,
+		hostsAsked: share.NewBudget(hostsAsked),
 		unattended: share.NewBudget(unattendedChanges),
 	}
 	s.checks = share.Batch[client.Status]{Work: s.checkCluster, Rest: 1, MaxGap: checkGap}

@@ -31,6 +31,7 @@ func (s *Server) vmRoutes() {
 	route(s, op("get-vm", "GET "+one, members, "Read a VM"), s.getVM)
 	route(s, op("get-console-log", "GET "+one+"/console-log", members, "Read the end of a VM's console output"), s.consoleLog)
 	route(s, op("get-drops", "GET "+one+"/drops", members, "Count a running VM's dropped packets, by reason"), s.drops)
+	route(s, op("get-flows", "GET "+one+"/flows", members, "List a running VM's connections, with their rules, and its recent refusals"), s.flows)
 	route(s, op("create-vm", "POST "+vms, members, "Create a VM, and wait until it runs"),
 		func(ctx context.Context, in *struct {
 			Editing

@@ -36,7 +36,7 @@ type Cargo struct {
 
 // Travels is false for a masqueraded flow, whose address is its host's, and for a record that has expired or that no host has written.
 func (c *Carried) Travels(now time.Duration) bool {
-	return (!c.Outbound || c.Floating != 0) && state(c.State) <= closing && !record{seen: c.Seen, state: state(c.State)}.expired(now)
+	return !c.Masqueraded() && state(c.State) <= closing && !record{seen: c.Seen, state: state(c.State)}.expired(now)
 }
 
 // Lands reports whether the VM's next host keeps the record. floating is the address that the VM has had there ever since its
@@ -47,7 +47,11 @@ func (c *Carried) Lands(now time.Duration, floating policy.Addr) bool {
 
 // Export leaves the Room as it is.
 func (r *Room) Export(now time.Duration) Cargo {
-	cargo := Cargo{Now: now}
+	return Cargo{Now: now, Records: r.Records(now, (*Carried).Travels)}
+}
+
+// Records lists those that keep accepts.
+func (r *Room) Records(now time.Duration, keep func(*Carried, time.Duration) bool) (list []Carried) {
 	for _, q := range []queue{r.records.established, r.records.others} {
 		if q.len() == 0 {
 			continue
@@ -58,12 +62,12 @@ func (r *Room) Export(now time.Duration) Cargo {
 				PeerVM: k.peerVM, PeerAddr: k.peerAddr, Caller: k.caller, Service: k.service, Proto: k.proto, Outbound: k.way == outbound,
 				Floating: rec.floating, Seen: rec.seen, Ack: rec.ack, State: uint8(rec.state),
 			}
-			if c.Travels(now) {
-				cargo.Records = append(cargo.Records, c)
+			if keep(&c, now) {
+				list = append(list, c)
 			}
 		}
 	}
-	return cargo
+	return list
 }
 
 // Import replaces the Room's records. Each keeps its age.

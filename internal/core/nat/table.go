@@ -22,6 +22,7 @@ type Table struct {
 	byFlow map[inner]*mapping
 	// hostsEchoes has the time at which the host last used each identifier.
 	hostsEchoes map[uint16]time.Duration
+	notes       map[Owner]Notes
 }
 
 // Owner is the VM that a flow belongs to.
@@ -58,11 +59,16 @@ type mapping struct {
 	ended bool
 	// These are of TCP.
 	answered, sentFIN, gotFIN, reset bool
+	noted                            bool
+	notedAt                          time.Duration
+}
+
+func (m *mapping) isOpen() bool {
+	return m.answered && !m.reset && (!m.sentFIN || !m.gotFIN) && !m.ended
 }
 
 func (m *mapping) holdsPort(now time.Duration) bool {
-	isOpen := m.answered && !m.reset && (!m.sentFIN || !m.gotFIN) && !m.ended
-	return now-m.seen < Rest || isOpen && now-m.seen < flow.ConnectionIdle
+	return now-m.seen < Rest || m.isOpen() && now-m.seen < flow.ConnectionIdle
 }
 
 func (m *mapping) note(p *packet.Packet, fromVM bool, now time.Duration) {
@@ -113,9 +119,27 @@ func (t *Table) Out(owner Owner, p *packet.Packet, now time.Duration) (packet.Pa
 			return *p, packet.FlowLimit
 		}
 	}
+	t.noteUse(m, p, now)
 	m.note(p, true, now)
 	moved := p.WithSrcPort(m.outer.port)
 	return moved.WithSrc(t.Addr), 0
+}
+
+// PeerOf is the far end of a masqueraded flow.
+func PeerOf(c *flow.Carried) policy.Endpoint {
+	if c.Proto == packet.ICMP {
+		return policy.Endpoint{Addr: c.PeerAddr}
+	}
+	return policy.Endpoint{Addr: c.PeerAddr, Port: c.Service}
+}
+
+// Public is what the peer of a masqueraded flow sees, or zero if the flow has no port.
+func (t *Table) Public(owner Owner, c *flow.Carried) policy.Endpoint {
+	peer := PeerOf(c)
+	if m := t.byFlow[inner{owner, service{peer.Addr, c.Proto, peer.Port}, c.Caller}]; m != nil {
+		return policy.Endpoint{Addr: t.Addr, Port: m.outer.port}
+	}
+	return policy.Endpoint{}
 }
 
 // In translates a packet that has come to the NAT address. With no owner and no reason, the packet is the host's.

@@ -46,6 +46,24 @@ func (l *Ledger) giveNAT(h *Host, addr policy.Addr, token id.Token) {
 	}
 }
 
+// NATHosts lists the hosts that masquerade as an address, and those that are remembered to have done so. A former one may no longer exist.
+func (l *Ledger) NATHosts(addr policy.Addr) (present, former []id.Host) {
+	if addr == 0 {
+		return nil, nil
+	}
+	for h := range l.Hosts() {
+		if h.NAT == addr {
+			present = append(present, h.ID)
+		}
+	}
+	for _, v := range l.vacated {
+		if v.Addr == addr {
+			former = append(former, v.Host)
+		}
+	}
+	return present, former
+}
+
 // KnownNAT is the host's policy.Network.KnownNAT.
 func (h *Host) KnownNAT() policy.Addr {
 	if h.NATAwaits != 0 {

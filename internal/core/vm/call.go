@@ -9,8 +9,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// Call is a request that a controller carries to one VM's driver. Exactly one
-// of Probe, Trace, Console and Counters is set.
+// Call is a request that a controller carries to one VM's driver, or for Flows and Port to a host. Exactly one
+// of Probe, Trace, Console, Counters, Flows and Port is set.
 type Call struct {
 	VM    id.VM  `cbor:"1,keyasint"`
 	Probe *Probe `cbor:"2,keyasint,omitempty"`
@@ -21,7 +21,9 @@ type Call struct {
 	// Counters asks for all that the filter has dropped of the VM's packets.
 	Counters bool `cbor:"5,keyasint,omitempty"`
 	// Instance keeps the call from another VM that the host still has under the same id.
-	Instance Instance `cbor:"70,keyasint,omitzero"`
+	Instance Instance    `cbor:"70,keyasint,omitzero"`
+	Flows    *FlowsQuery `cbor:"500,keyasint,omitempty"`
+	Port     *PortQuery  `cbor:"501,keyasint,omitempty"`
 }
 
 // Probe has a VM send tagged packets of one flow, and count the answers. The
@@ -58,6 +60,8 @@ type Answer struct {
 	Drops    []Drop        `cbor:"5,keyasint,omitempty"`
 	Console  []byte        `cbor:"6,keyasint,omitempty"`
 	Counters *packet.Drops `cbor:"7,keyasint,omitempty"`
+	Flows    *Flows        `cbor:"500,keyasint,omitempty"`
+	Port     *PortUsers    `cbor:"501,keyasint,omitempty"`
 }
 
 // Drop counts a probe's packets that one host dropped for one reason.
@@ -73,5 +77,6 @@ type Drop struct {
 // Errors of a Call.
 var (
 	ErrNotRunning  = errors.New("the VM is not running")
+	ErrBusy        = errors.New("the host is busy with other questions about flows")
 	ErrUnsupported = errors.New("this kind of VM does not support the request")
 )

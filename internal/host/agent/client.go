@@ -168,7 +168,7 @@ func (d *daemon) Called(replica policy.Endpoint) {
 			d.transfers.Go(func() {
 				ctx, cancel := context.WithTimeout(d.transfers.ctx, vm.CallTimeout)
 				defer cancel()
-				answer, err := vms.Call(ctx, call.Call)
+				answer, err := d.answerCall(ctx, vms, call.Call)
 				result := &wire.Result{ID: call.ID, Answer: answer}
 				if err != nil {
 					result.Error = err.Error()

@@ -24,7 +24,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// Config sets up an agent. ControllersFile, Certificate, Names, Resolvers, Addresses, Now, HostStops, OnLease, OnPulled and OnStatus are optional.
+// Config sets up an agent. ControllersFile, Certificate, Names, Flows, Resolvers, Addresses, Now, HostStops, OnLease, OnPulled and OnStatus are optional.
 type Config struct {
 	Host id.Host
 	Kind vm.Kind
@@ -44,6 +44,7 @@ type Config struct {
 	Log    *slog.Logger
 
 	Names NameServer
+	Flows FlowServer
 	// Resolvers are those to which Names forwards.
 	Resolvers []policy.Addr
 	// Addresses lists, in order, all those at which the host may answer other machines.
@@ -124,6 +125,7 @@ func Run(ctx context.Context, cfg Config) error {
 	d.alive.Go(d.watchAddresses)
 	d.transfers.Go(d.keepSaved)
 	d.serveNames()
+	d.serveFlows()
 	err := d.runVMs(ctx)
 	if ctx.Err() != nil && d.HostStops != nil && d.HostStops() {
 		d.giveBack()

@@ -3,6 +3,7 @@ package ruletext
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -106,6 +107,18 @@ func ParseFlow(text string) (proto policy.Proto, port uint16, _ *Error) {
 		lo = policy.ICMPPort(echoRequest, 0)
 	}
 	return proto, lo, nil
+}
+
+// FormatFlow writes what ParseFlow reads.
+func FormatFlow(proto policy.Proto, port uint16) string {
+	if proto == policy.AnyProto { // In a packet that number is a protocol like any other.
+		return "ip/" + strconv.Itoa(int(proto))
+	}
+	r := policy.Rule{Proto: proto, Hi: math.MaxUint16}
+	if HasPorts(proto) || proto == policy.ICMP {
+		r.Lo, r.Hi = port, port
+	}
+	return formatTraffic(Describe(r))
 }
 
 // Format writes a rule from Describe as a line that Parse reads. A peer group appears by name, if the rule carries that.

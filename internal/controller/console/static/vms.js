@@ -1,5 +1,6 @@
 import { get, path } from "./api.js";
 import { badge, buttons, card, chips, code, el, empty, form, go, input, link, memory, muted, plural } from "./dom.js";
+import { flowsCard } from "./flows.js";
 import { historyTable } from "./history.js";
 import { live, naturally, numeric, pagedTable, rowActions, table } from "./live.js";
 import { quarantineBadge, quarantines, quarantineVM } from "./quarantine.js";
@@ -53,6 +54,7 @@ export function vmView(tenant, name, operator) {
   return [
     live({ load: () => get(route), draw }),
     snapshots,
+    flowsCard(tenant, name),
     card("Dropped packets", muted("since it started"), live({ load: () => get(`${route}/drops`), draw: drops })),
     card("History", null, historyTable(path`/tenants/${tenant}`, { vm: name })),
   ];

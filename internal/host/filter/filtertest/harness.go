@@ -45,6 +45,7 @@ type Network interface {
 // Host is a filter and the machine around it.
 type Host interface {
 	filter.Filter
+	filter.Flows
 	filter.Meter
 	filter.Mover
 	filter.Names
@@ -118,6 +119,12 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"FloodsEvictNoConnectionAndRefuseNoFlow", floodsEvictNoConnectionAndRefuseNoFlow},
 		{"AFullVMRefusesAndSparesItsNeighbours", aFullVMRefusesAndSparesItsNeighbours},
 		{"DropsAreCountedByReason", dropsAreCountedByReason},
+
+		{"LiveFlowsAreListed", liveFlowsAreListed},
+		{"RefusalsAreLogged", refusalsAreLogged},
+		{"AFloodOfRefusalsStaysInItsLane", aFloodOfRefusalsStaysInItsLane},
+		{"MasqueradedFlowsAreNoted", masqueradedFlowsAreNoted},
+		{"AFloodOfFlowsCostsOnlyItsOwnNotes", aFloodOfFlowsCostsOnlyItsOwnNotes},
 
 		{"ABlockBeatsEveryRule", aBlockBeatsEveryRule},
 		{"ABlocksDirectionIsWhoOpened", aBlocksDirectionIsWhoOpened},

@@ -201,6 +201,9 @@ func (f *Filter) State() (filter.State, error) {
 		f.mu.Lock()
 		f.end()
 		err := f.begin()
+		if err == nil {
+			f.instance.rooms.notes.lost = errNotesLost
+		}
 		f.mu.Unlock()
 		if err != nil {
 			return filter.State{}, err

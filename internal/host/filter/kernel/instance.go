@@ -143,6 +143,7 @@ func (in *instance) open(cfg Config) error {
 		return err
 	}
 	in.rooms.ports, in.rooms.dealer = in.Ports, &in.nat.Dealer
+	in.rooms.notes = noteReader{now: in.now, taken: map[uint32]uint64{}}
 	if err := in.rooms.open(slots); err != nil {
 		return err
 	}

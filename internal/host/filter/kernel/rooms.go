@@ -22,6 +22,7 @@ type rooms struct {
 	sweeper  *program.Sweeper
 	dealer   *masquerade.Dealer
 	byVM     map[id.VM]room
+	notes    noteReader
 }
 
 type room struct {
@@ -64,8 +65,7 @@ func (rs *rooms) header(slot uint32) (*layout.RoomHeader, error) {
 		return nil, err
 	}
 	defer array.Close()
-	first := new([layout.PageSize / 8]uint64)
-	return bpf.As[layout.RoomHeader](first), array.Lookup(uint32(0), unsafe.Pointer(first))
+	return readPage[layout.RoomHeader](array, 0)
 }
 
 // provide gives a port an empty room, unless it has one.
@@ -118,6 +118,8 @@ func (rs *rooms) release(vm id.VM) error {
 func (rs *rooms) retire(r room) error {
 	err := rs.sweeper.DropMappings(r.slot, r.Records)
 	if err == nil {
+		rs.keepNotes(r)
+		delete(rs.notes.taken, r.slot)
 		rs.outerMap.Retire(r.slot)
 	}
 	return err

@@ -30,7 +30,7 @@ func (c *Core) ExportFlows(v id.VM) (flow.Cargo, error) {
 	if c.ports[v] == nil {
 		return flow.Cargo{}, vm.ErrNotRunning
 	}
-	return c.ports[v].room.Export(c.cfg.Now().Sub(c.birth)), nil
+	return c.ports[v].room.Export(c.age()), nil
 }
 
 // ImportFlows implements filter.Mover.
@@ -44,7 +44,7 @@ func (c *Core) ImportFlows(v id.VM, cargo flow.Cargo) error {
 		return filter.ErrDark
 	}
 	c.mayFloat = true
-	c.ports[v].room.Import(cargo, &c.set, c.cfg.Now().Sub(c.birth))
+	c.ports[v].room.Import(cargo, &c.set, c.age())
 	return nil
 }
 

@@ -55,6 +55,8 @@ func (c *Core) MayQuery(v id.VM, resolver policy.Addr, proto policy.Proto) packe
 	}
 	if reason != 0 && !c.standby[v] {
 		p.count(false, reason)
+		query := packet.Packet{Header: packet.Header{Dst: resolver, Proto: uint8(proto), DstPort: policy.DNSPort}}
+		p.refusals.Note(&query, reason, false, false, c.age())
 	}
 	return reason
 }

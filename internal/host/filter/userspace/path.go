@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -125,7 +124,7 @@ func (c *Core) fromVM(j *journey, p *Port) packet.Reason {
 			if !c.set.Fleet.MayMasquerade(c.cfg.NAT.Addr, j.Dst) {
 				return packet.NoRoute
 			}
-			if j.Packet, r = c.cfg.NAT.Out(nat.Owner{Tenant: p.room.Tenant, End: p.room.VM}, &j.Packet, j.Now); r != 0 {
+			if j.Packet, r = c.cfg.NAT.Out(p.owner(), &j.Packet, j.Now); r != 0 {
 				return r
 			}
 		}
@@ -254,6 +253,7 @@ func (c *Core) finish(j *journey) {
 	// The wall holds for counters too. A host that stands by gets a copy of every packet, whose loss is none of the VM's.
 	if p := c.ports[j.vm()]; p != nil && p.room.Tenant == j.tunnel.Tenant && !c.standby[j.vm()] {
 		p.count(j.inbound, j.dropped)
+		p.refusals.Note(&j.Packet, j.dropped, j.inbound, j.tunnel.From != 0, c.age())
 	}
 	c.mu.Unlock()
 	if c.cfg.Observe != nil {

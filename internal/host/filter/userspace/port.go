@@ -14,8 +14,9 @@ type Port struct {
 	deliver func(packet []byte)
 
 	// Guarded by core.mu.
-	room  flow.Room
-	drops *packet.Drops // nil until there is one
+	room     flow.Room
+	drops    *packet.Drops // nil until there is one
+	refusals flow.RefusalLog
 }
 
 // Plug connects a VM, in place of any earlier port of the same VM. It passes
@@ -47,7 +48,7 @@ func (p *Port) Close() {
 func (c *Core) release(v id.VM) {
 	delete(c.ports, v)
 	if c.cfg.NAT != nil {
-		c.cfg.NAT.Release(v, c.cfg.Now().Sub(c.birth))
+		c.cfg.NAT.Release(v, c.age())
 	}
 }
 

@@ -100,6 +100,9 @@ type Mapping struct {
 	Answered, SentFIN, GotFIN, Reset uint8
 	// ClosedAt is of the VM's FIN.
 	ClosedAt TCPPosition
+	// Noted is the tick of the flow's last PortNote, and NotedAs the NAT address in that.
+	Noted   uint32
+	NotedAs policy.Addr
 }
 
 // TCPPosition is how far a sender has come. Its timestamp is zero if it sends none.

@@ -1,18 +1,22 @@
 package layout
 
 import (
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// A room is an array of pages: a RoomHeader, places for pieces, and buckets of FlowRecords.
+// A room is an array of pages: a RoomHeader, places for pieces, RefusalLanes, PortNotes, and buckets of FlowRecords.
 type Page [PageSize]byte
 
 const (
 	PageSize        = 2048
 	PiecePlaces     = 256
-	FirstBucketPage = 1 + PiecePlaces
+	FirstLanePage   = 1 + PiecePlaces
+	FirstNotePage   = FirstLanePage + 1 + flow.OutsideLanes + flow.PeerLanes
+	FirstBucketPage = FirstNotePage + nat.MaxNotes/NotesPerPage
 	BucketsPerPage  = PageSize / 256
 )
 
@@ -45,6 +49,8 @@ type RoomHeader struct {
 	Detachments uint64
 	// QueriedUntil is as PaidAt, for the packets that it has sent to its resolver.
 	QueriedUntil uint64
+	// Notes counts the PortNotes that have been begun.
+	Notes uint64
 }
 
 const DropReasons = 32

@@ -15,30 +15,39 @@ import (
 
 // Export is flow.Room.Export, for a room's buckets.
 func Export(room *layout.RoomHeader, buckets []layout.Bucket, now time.Duration) flow.Cargo {
-	cargo, tick := flow.Cargo{Now: now}, now>>layout.TickShift
+	cargo := flow.Cargo{Now: now}
 	for i := range buckets {
-		for _, r := range &buckets[i] {
-			state := r.Control & layout.StateMask
-			if state < layout.Datagram {
-				continue
-			}
-			c := flow.Carried{
-				PeerAddr: policy.Addr(r.Where >> 32), Caller: uint16(r.Where >> 16), Service: uint16(r.Where), Proto: uint8(r.Who),
-				Outbound: r.Who&layout.OutboundFlag != 0, State: uint8(state - layout.Datagram), Ack: r.Ack,
-				Seen: (tick + Lag - time.Duration(uint32(tick)+Lag-r.Seen)) << layout.TickShift,
-			}
-			if r.Who&layout.OutsideFlag != 0 {
-				c.Floating = policy.Addr(r.Who >> layout.FloatingShift)
-			} else {
-				c.PeerVM = id.VM(r.Who >> layout.PeerShift)
-			}
-			attached := c.Floating == 0 || r.Who&layout.DetachMask == room.Detachments<<layout.DetachShift&layout.DetachMask
-			if attached && c.Travels(now) {
+		for way := range buckets[i] {
+			if c, ok := ReadRecord(room, &buckets[i][way], now); ok && c.Travels(now) {
 				cargo.Records = append(cargo.Records, c)
 			}
 		}
 	}
 	return cargo
+}
+
+// ReadRecord reports false for a place that has no flow, or one that a detachment has ended.
+func ReadRecord(room *layout.RoomHeader, r *layout.FlowRecord, now time.Duration) (flow.Carried, bool) {
+	state := r.Control & layout.StateMask
+	if state < layout.Datagram {
+		return flow.Carried{}, false
+	}
+	c := flow.Carried{
+		PeerAddr: policy.Addr(r.Where >> 32), Caller: uint16(r.Where >> 16), Service: uint16(r.Where), Proto: uint8(r.Who),
+		Outbound: r.Who&layout.OutboundFlag != 0, State: uint8(state - layout.Datagram), Ack: r.Ack, Seen: TimeOf(r.Seen, now),
+	}
+	if r.Who&layout.OutsideFlag != 0 {
+		c.Floating = policy.Addr(r.Who >> layout.FloatingShift)
+	} else {
+		c.PeerVM = id.VM(r.Who >> layout.PeerShift)
+	}
+	return c, c.Floating == 0 || r.Who&layout.DetachMask == room.Detachments<<layout.DetachShift&layout.DetachMask
+}
+
+// TimeOf is when a tick began, on the program's clock.
+func TimeOf(tick uint32, now time.Duration) time.Duration {
+	ticks := now >> layout.TickShift
+	return (ticks + Lag - time.Duration(uint32(ticks)+Lag-tick)) << layout.TickShift
 }
 
 // Import is flow.Room.Import, into empty buckets. No record bears a stamp, so the program judges each flow afresh.

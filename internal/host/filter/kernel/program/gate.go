@@ -103,7 +103,9 @@ func (g *gateProgram) masquerade() *uint64 {
 	return g.function("masquerade", func() {
 		g.Set(&g.own.VM, vmOf(&g.eth.to))
 		portAt := g.readFlow(initiator, &g.own.Caller)
+		g.Set(&g.noteDue, 0)
 		g.If(eq(g.recall(), 0), func() { g.ReturnIf(eq(g.addMapping(), 0), packet.FlowLimit) })
+		g.If(ne(&g.noteDue, 0), g.writeNote)
 		g.setPort(portAt, &g.own.Caller, &g.key.Port)
 		g.translate(&g.ip.src, &bpf.As[icmpError](&g.transport).ip.dst, g.nat.Config.Addr)
 		// A router further on may cut the packet up. A VM that chose its identifier could then aim the pieces at a neighbour's datagram.

@@ -82,6 +82,7 @@ func (p *program) count(reason any) {
 	p.Call("count", func(params []*uint64) {
 		p.ReturnIf(eq(&p.room, 0), 0)
 		p.countAt(p.dropAt(params[0]))
+		p.noteRefusal(params[0])
 	}, reason)
 }
 

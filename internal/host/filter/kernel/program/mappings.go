@@ -32,6 +32,8 @@ type gateState struct {
 	choice  portChoice
 	// turnsBack says that the packet is for an address of this host's own VMs.
 	turnsBack uint64
+	// noteDue says that the flow needs a PortNote, which is to reach back to heldSince.
+	noteDue, heldSince uint64
 }
 
 func newGateProgram(b *bpf.Builder, m *layout.Maps, nat *layout.NATMaps) *gateProgram {
@@ -119,6 +121,7 @@ func (g *gateProgram) recall() *uint64 {
 			g.ifMapped(&g.key, func(m *layout.Mapping) {
 				g.ReturnIf(either(ne(&m.Place, &g.at.Place), ne(&m.VM, &g.own.VM), ne(&m.Caller, &g.own.Caller)), 0)
 				g.ReturnIf(not(g.isForVMs()), 0) // The host has taken the port, so the flow moves.
+				g.checkNote(m)
 				g.note(m, &m.SentFIN)
 				g.If(ne(and(&g.tcpFlags, packet.FIN), 0), func() { g.readPosition(&m.ClosedAt) })
 				g.Return(1)
@@ -159,6 +162,7 @@ func (g *gateProgram) addMapping() *uint64 {
 		g.Set(&g.own.Place, &g.at.Place)
 		g.Set(&g.own.Seen, shr(&g.now, layout.TickShift))
 		g.Set(&g.own.Heard, 0)
+		g.orderNote(&g.own, &g.own.Seen)
 		g.Set(bpf.As[uint32](&g.own.Answered), 0)
 		g.Set(&g.choice.thrifty, 0)
 		g.SetIf(g.overspends(&room.MappedUntil, flow.DatagramIdle, bpf.Div(flow.DatagramIdle, &room.Records)), &g.choice.thrifty, 1)

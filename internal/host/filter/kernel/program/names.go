@@ -7,6 +7,7 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -113,7 +114,13 @@ func LoadReferee(r *bpf.Resources, maps *layout.Maps) (*Referee, error) {
 		p := newProgram(b, maps)
 		p.begin()
 		reason := p.judgeQuery()
-		p.If(ne(reason, 0), func() { p.count(reason) })
+		p.If(ne(reason, 0), func() {
+			p.count(reason)
+			p.If(ne(&p.room, 0), func() {
+				q := argument[Query](p)
+				p.addRefusal(flow.OwnLane, p.refusalKey(&q.Resolver, policy.DNSPort, &q.Proto, reason), 0)
+			})
+		})
 		p.Return(add(verdictBase, reason))
 	}))
 	return &Referee{program: loaded}, err

@@ -1,0 +1,252 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+const (
+	mostFlows = 1000
+	// flowsPatience is how long a listing waits for a host, before it names it as a gap.
+	flowsPatience = 3 * time.Second
+	// recentRefusals is how long a refusal is listed.
+	recentRefusals = time.Hour
+	// judgingTime bounds the search for the flows' rules, which takes one of the turns for reads.
+	judgingTime = 250 * time.Millisecond
+)
+
+// A flowListing is one request for a VM's flows.
+type flowListing struct {
+	st       *state.State
+	vm       *state.VM
+	operator bool
+	query    vm.FlowsQuery
+	// hosts are those to ask, with the VM's own first.
+	hosts []id.Host
+	out   client.Flows
+}
+
+func (s *Server) flows(ctx context.Context, in *struct {
+	InTenant
+	InVM
+	Peer  string `query:"peer" doc:"Only the flows with this VM or IPv4 address."`
+	Limit int    `query:"limit" default:"100" doc:"The most in each list, up to 1,000."`
+}) (*reply[client.Flows], error) {
+	if in.Limit < 1 || in.Limit > mostFlows {
+		return nil, fail(client.CodeInvalid, "limit", "the limit is from 1 to %d, and not %d", mostFlows, in.Limit)
+	}
+	planned, err := view(ctx, s, func(st *state.State, c *caller) (*flowListing, error) {
+		return c.planListing(st, in.VM, in.Peer, in.Limit)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var found vm.Flows
+	var silent []id.Host
+	l, now := planned.Body, s.backend.Time()
+	// An older refusal with the VM's address is of whichever VM had that before.
+	l.query.Since = min(recentRefusals, now.Sub(l.vm.Created.Time()))
+	err = s.askHosts(ctx, l.hosts, vm.Call{Flows: &l.query}, flowsPatience, func(h id.Host, a vm.Answer, err error) {
+		if err != nil || a.Flows == nil {
+			silent = append(silent, h)
+			return
+		}
+		found.Add(a.Flows, in.Limit)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !found.Here && !slices.Contains(silent, l.vm.Host) {
+		return nil, hasNoFlows(l.vm)
+	}
+	// The state is read again, since a flow may rest on a VM or a rule that came while the hosts were asked.
+	return view(ctx, s, func(st *state.State, _ *caller) (client.Flows, error) {
+		if v := st.FindVM(l.vm.ID); v != nil {
+			l.st, l.vm = st, v
+		}
+		l.describeConnections(&found)
+		l.describeRefusals(&found, now)
+		l.noteSilent(silent)
+		return l.out, nil
+	})
+}
+
+func (c *caller) planListing(st *state.State, ref client.VMID, peerRef string, limit int) (*flowListing, error) {
+	v, err := c.findVM(st, ref)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.mustHandle(v); err != nil {
+		return nil, err
+	}
+	if status, _ := st.Status(v); status == state.StatusStopped {
+		return nil, hasNoFlows(v)
+	}
+	l := &flowListing{st: st, vm: v, operator: c.isOperator(), hosts: []id.Host{v.Host}}
+	l.query = vm.FlowsQuery{Tenant: v.Tenant, VM: policy.End{Addr: v.Addr, VM: v.ID}, Limit: limit}
+	l.out = client.Flows{Connections: []client.Connection{}, Refusals: []client.RefusedPacket{}, Gaps: []string{}}
+	if peerRef != "" {
+		peer, err := c.findEnd(st, "peer", peerRef)
+		l.query.Peer = peer.addr
+		if peer.vm != nil && peer.vm.Host != v.Host {
+			l.hosts = append(l.hosts, peer.vm.Host)
+		}
+		return l, err
+	}
+	for _, slot := range st.Ledger().Members(v.Tenant) {
+		if h := st.Ledger().HostAt(slot); h != nil && h.ID != v.Host {
+			l.hosts = append(l.hosts, h.ID)
+		}
+	}
+	if len(l.hosts) > hostsAskedAtOnce {
+		l.gap("the tenant's VMs are on %d hosts, and only %d are asked at once, so %s's calls to VMs on the rest are missing: name a peer to see those with it", len(l.hosts), hostsAskedAtOnce, v.Name)
+		l.hosts = l.hosts[:hostsAskedAtOnce]
+	}
+	return l, nil
+}
+
+func hasNoFlows(v *state.VM) error {
+	return fail(client.CodeConflict, "", "%s: %v", v.Name, vm.ErrNotRunning)
+}
+
+func (l *flowListing) gap(format string, args ...any) {
+	l.out.Gaps = append(l.out.Gaps, fmt.Sprintf(format, args...))
+}
+
+// noteSilent names hosts by the tenant's VMs on them, since only an operator may know hosts.
+func (l *flowListing) noteSilent(hosts []id.Host) {
+	slices.Sort(hosts)
+	for _, h := range hosts {
+		var label string
+		if host, _ := l.st.Host(h); l.operator {
+			label = " (" + host.Name + ")"
+		}
+		if h == l.vm.Host {
+			l.gap("the host of %s%s did not answer, so only the VM's calls to VMs on other hosts are listed", l.vm.Name, label)
+		} else if names := l.namesOn(h); names != "" {
+			l.gap("the host of %s%s did not answer, so %s's calls to there are missing", names, label, l.vm.Name)
+		}
+	}
+}
+
+func (l *flowListing) namesOn(h id.Host) string {
+	var names []string
+	for cursor := ""; ; {
+		page := l.st.HostVMs(h, cursor, client.MaxPage)
+		for _, v := range page.Items {
+			if v.Tenant == l.vm.Tenant {
+				names = append(names, v.Name)
+			}
+		}
+		cursor = page.Next
+		if cursor == "" {
+			break
+		}
+	}
+	slices.Sort(names)
+	if len(names) > namedInProblem {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:namedInProblem], ", "), len(names)-namedInProblem)
+	}
+	return strings.Join(names, ", ")
+}
+
+func (l *flowListing) describeConnections(found *vm.Flows) {
+	const alwaysJudged = 10
+	l.out.TotalConnections = found.AllConnections
+	verdicts, began := map[flow.Carried]client.Explanation{}, time.Now()
+	for _, c := range found.Connections {
+		peer := end{addr: c.PeerAddr}
+		if c.PeerVM != 0 {
+			peer.vm = l.st.VM(l.vm.Tenant, state.VMRef{ID: c.PeerVM})
+		}
+		// A record outlasts its peer, and its host may have yet to hear of a detachment.
+		if c.PeerVM != 0 && peer.vm == nil || c.Floating != 0 && c.Floating != l.vm.Floating {
+			l.out.TotalConnections--
+			continue
+		}
+		kind := flow.Carried{PeerAddr: c.PeerAddr, Floating: c.Floating, Service: c.Service, Proto: c.Proto, Outbound: c.Outbound}
+		if _, judged := verdicts[kind]; !judged {
+			if len(verdicts) >= alwaysJudged && time.Since(began) > judgingTime {
+				l.gap("finding their rules took too long to list more than %d connections: name a peer to see others", len(l.out.Connections))
+				return
+			}
+			verdicts[kind] = l.judge(&kind, peer)
+		}
+		l.out.Connections = append(l.out.Connections, describeConnection(&c, peer, verdicts[kind]))
+	}
+}
+
+func (l *flowListing) describeRefusals(found *vm.Flows, now time.Time) {
+	l.out.TotalRefusals = found.AllRefusals
+	for _, r := range found.Refusals {
+		at, peer := now.Add(-r.Age).UTC().Truncate(time.Millisecond), end{addr: r.Peer}
+		if v := l.st.VMAt(l.vm.Tenant, r.Peer); v != nil && v.Created.Time().Before(at) {
+			peer.vm = v
+		}
+		if r.Reason < packet.Reasons {
+			ends := describeEnds(!r.Inbound, peer, r.Proto, r.Caller, r.Service)
+			l.out.Refusals = append(l.out.Refusals, client.RefusedPacket{FlowEnds: ends, At: at, Reason: r.Reason.Name(), Description: r.Reason.String(), Packets: r.Packets})
+		}
+	}
+	if found.RefusalsLost {
+		l.gap("so much has been refused in the last hour that newer refusals have replaced some")
+	}
+}
+
+// judge puts to explain the question that the flow's first packet put to its host.
+func (l *flowListing) judge(c *flow.Carried, peer end) client.Explanation {
+	proto := policy.Proto(c.Proto)
+	q := question{st: l.st, tenant: l.vm.Tenant, from: peer, to: end{vm: l.vm, addr: l.vm.Addr}, proto: proto, port: c.Service, traffic: ruletext.FormatFlow(proto, c.Service)}
+	if c.Outbound {
+		q.from, q.to = q.to, q.from
+	} else if c.Floating != 0 {
+		q.to = end{addr: c.Floating}
+	}
+	q.followFloating()
+	return q.judge()
+}
+
+func describeEnds(outbound bool, peer end, proto uint8, caller, service uint16) client.FlowEnds {
+	out := client.FlowEnds{Direction: client.Ingress, Traffic: ruletext.FormatFlow(policy.Proto(proto), service), Peer: peer.addr.String(), SourcePort: int(caller)}
+	if outbound {
+		out.Direction = client.Egress
+	}
+	if peer.vm != nil {
+		out.PeerVM, out.PeerName = client.VMID(peer.vm.ID.String()), peer.vm.Name
+	}
+	return out
+}
+
+func describeConnection(c *vm.Connection, peer end, why client.Explanation) client.Connection {
+	out := client.Connection{FlowEnds: describeEnds(c.Outbound, peer, c.Proto, c.Caller, c.Service), State: c.StateName(), IdleSeconds: int(c.Idle / time.Second), Allowed: why.Allowed}
+	if c.Floating != 0 {
+		out.Public = c.Floating.String()
+	} else if c.Public.Addr != 0 {
+		out.Public = c.Public.String()
+	}
+	var reasons []string
+	rule := func(side client.Side) *client.Match {
+		if !side.Allowed || why.Allowed && side.VM != "" {
+			reasons = append(reasons, side.Reason)
+		}
+		if !why.Allowed || len(side.Matches) == 0 {
+			return nil
+		}
+		return &side.Matches[0]
+	}
+	out.Egress, out.Ingress = rule(why.Egress), rule(why.Ingress)
+	out.Reason = strings.Join(reasons, "; ")
+	return out
+}

@@ -1,0 +1,76 @@
+package api_test
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/core/flow"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// hostsWithFlows answer as they are told. Any other host is silent.
+type hostsWithFlows struct {
+	api.Backend
+	answers map[client.HostID]*vm.Flows
+}
+
+func (h hostsWithFlows) CallHost(_ context.Context, host id.Host, _ vm.Call) (vm.Answer, error) {
+	if flows := h.answers[client.HostID(host.String())]; flows != nil {
+		return vm.Answer{Flows: flows}, nil
+	}
+	return vm.Answer{}, context.DeadlineExceeded
+}
+
+func TestFlowsHaveTheirRulesAndNameTheirGaps(t *testing.T) {
+	c, tenant := probeCluster(t)
+	a, b := must(c.Operator.Tenant("acme").VM(t.Context(), "a")), must(c.Operator.Tenant("acme").VM(t.Context(), "b"))
+	get := func(path string, answers map[client.HostID]*vm.Flows) (out client.Flows, status int) {
+		req, w := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
+		req.Header.Set("Authorization", "Bearer "+tenant.Token.Secret)
+		api.New(hostsWithFlows{c.Backend, answers}, api.Options{}).ServeHTTP(w, req)
+		if err := json.Unmarshal(w.Body.Bytes(), &out); err != nil {
+			t.Fatal(err)
+		}
+		return out, w.Code
+	}
+	const ofB = "/v1/tenants/acme/vms/b/flows"
+	caller, _ := id.ParseVM(string(a.ID))
+	from := func(peer id.VM, port uint16) vm.Connection {
+		return vm.Connection{Carried: flow.Carried{PeerVM: peer, PeerAddr: policy.AddrFrom(netip.MustParseAddr(a.Address)), Proto: packet.TCP, Service: port}}
+	}
+	// The last is of a deleted VM that had the same address.
+	records := []vm.Connection{from(caller, 5432), from(caller, 22), from(caller+1, 5432)}
+	flows, _ := get(ofB, map[client.HostID]*vm.Flows{b.Host: {Connections: records, AllConnections: 3, Here: true}})
+	if len(flows.Connections) != 2 || flows.TotalConnections != 2 {
+		t.Fatalf("got %+v", flows)
+	}
+	why := must(tenant.Explain(t.Context(), "a", "b", "tcp/5432"))
+	if open := flows.Connections[0]; !open.Allowed || open.Ingress.Rule.ID != why.Ingress.Matches[0].Rule.ID || open.Egress.Rule.ID != why.Egress.Matches[0].Rule.ID {
+		t.Errorf("got %+v, and explain says %+v", open, why)
+	}
+	if cut := flows.Connections[1]; cut.Allowed || cut.Ingress != nil || !strings.Contains(cut.Reason, "no rule") {
+		t.Errorf("a flow with no rule is %+v", cut)
+	}
+
+	flows, _ = get(ofB, nil)
+	if gaps := strings.Join(flows.Gaps, "\n"); !strings.Contains(gaps, "the host of b did not answer") || strings.Contains(gaps, b.HostName) {
+		t.Errorf("with silent hosts the gaps are %q", gaps)
+	}
+	for path, want := range map[string]int{
+		ofB + "?limit=1001": http.StatusUnprocessableEntity, ofB + "?peer=nobody": http.StatusNotFound, "/v1/addresses/192.0.2.1/ports/20000": http.StatusForbidden,
+	} {
+		if _, status := get(path, nil); status != want {
+			t.Errorf("%s gives %d, want %d", path, status, want)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package flow
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Refusal counts the packets of one kind that a VM's host has dropped.
+type Refusal struct {
+	RefusalKey
+	// Caller is the source port of the last one, and Age how long ago that came.
+	Caller  uint16
+	Age     time.Duration
+	Packets uint64
+}
+
+// RefusalKey is what the packets of a Refusal share.
+type RefusalKey struct {
+	Peer policy.Addr
+	// Service is the destination port, or a policy.ICMPPort.
+	Service uint16
+	Proto   uint8
+	Reason  packet.Reason
+	// Inbound says that the packets were on their way to the VM. Otherwise it sent them.
+	Inbound bool
+}
+
+// A Lane is a part of a VM's log of refusals. A sender writes in one lane alone, so its flood leaves the others as they are.
+type Lane int
+
+// The VM's own packets have one lane. Outsiders share a few by their addresses, and so do the tenant's other VMs.
+const (
+	OutsideLanes, PeerLanes = 8, 16
+
+	OwnLane          Lane = 0
+	FirstOutsideLane Lane = 1
+	FirstPeerLane         = FirstOutsideLane + OutsideLanes
+	Lanes                 = FirstPeerLane + PeerLanes
+
+	// LaneSize is how many kinds of refusal a lane holds. A new kind replaces the one that it has held longest.
+	LaneSize = 32
+)
+
+// PeerLane is where other VMs' logs have the packets of the VM with this address.
+func PeerLane(a policy.Addr) Lane { return FirstPeerLane + Lane(a%PeerLanes) }
+
+// Refused is what a lane holds.
+type Refused struct {
+	List []Refusal
+	// Lost says that it has replaced some, and LostAge how long ago the last packet of those came.
+	Lost    bool
+	LostAge time.Duration
+}
+
+// RefusalLog is one VM's. It owns no memory until it is used.
+type RefusalLog struct{ lanes map[Lane]*lane }
+
+type lane struct {
+	entries []refusalEntry
+	added   int
+	lostAt  time.Duration
+}
+
+type refusalEntry struct {
+	Refusal
+	at time.Duration
+}
+
+// Note logs a dropped packet, unless it shows no address or port. fromVM says that an inbound one came from a VM.
+func (l *RefusalLog) Note(p *packet.Packet, reason packet.Reason, inbound, fromVM bool, now time.Duration) {
+	if reason == packet.NotIPv4 || reason == packet.Malformed || p.Offset != 0 {
+		return
+	}
+	start := p.Start()
+	call, _ := keyOfCall(&start.Header, policy.End{}, outbound)
+	k, in := RefusalKey{Peer: p.Src, Service: call.service, Proto: p.Proto, Reason: reason, Inbound: inbound}, PeerLane(p.Src)
+	if !inbound {
+		k.Peer, in = p.Dst, OwnLane
+	} else if !fromVM {
+		in = FirstOutsideLane + Lane(p.Src%OutsideLanes)
+	}
+	if l.lanes == nil {
+		l.lanes = map[Lane]*lane{}
+	}
+	if l.lanes[in] == nil {
+		l.lanes[in] = new(lane)
+	}
+	e := l.lanes[in].entry(k)
+	e.Caller, e.at = call.caller, now
+	e.Packets++
+}
+
+func (l *lane) entry(k RefusalKey) *refusalEntry {
+	if i := slices.IndexFunc(l.entries, func(e refusalEntry) bool { return e.RefusalKey == k }); i >= 0 {
+		return &l.entries[i]
+	}
+	if l.added < LaneSize {
+		l.entries = append(l.entries, refusalEntry{})
+	}
+	e := &l.entries[l.added%LaneSize]
+	l.added++
+	l.lostAt, *e = max(l.lostAt, e.at), refusalEntry{Refusal: Refusal{RefusalKey: k}}
+	return e
+}
+
+// Read returns a lane's refusals, in no order.
+func (l *RefusalLog) Read(in Lane, now time.Duration) (out Refused) {
+	found := l.lanes[in]
+	if found == nil {
+		return out
+	}
+	for _, e := range found.entries {
+		e.Age = now - e.at
+		out.List = append(out.List, e.Refusal)
+	}
+	out.Lost, out.LostAge = found.added > LaneSize, now-found.lostAt
+	return out
+}
