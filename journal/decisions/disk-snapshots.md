@@ -54,3 +54,21 @@ The quota charges each snapshot for all of its data. Charging for what it sent w
 - The host that puts the mark can be the very one that lacks the mount. `status` failed, but that host's snapshots counted as stored. They are now refused until a second host has found the mark, if any has looked and missed it.
 - The sweep of a failed snapshot and that of its deletion were one order, so an old failure was reported for a new request.
 - SeaweedFS takes small objects 13 s before large ones, and names sockets in `/tmp` by its ports. The tests wait for a large one, and draw their ports.
+
+## What a trial by someone else found
+
+No snapshot was torn or corrupt under writes, discards, kills and pauses. The faults were around them.
+
+- Deleting several at once reported damage. A sweep that had waited for its turn looked for a snapshot that was deleted since. A failure now says which one it misses, and the log ignores it unless that is still kept. If it is, the owner is told which.
+- A write that was broken off reached the bucket after its sweep had listed the folder. Waiting for writes within the snapshot would hold its instant, and a stopping agent, for 30 s. So they run on, and hold only the tenant's turn.
+- After `set --accept`, lost snapshots were listed as sound, and new ones joined their series.
+- With its agent killed, a guest's scratch file took 130 MB of a store of 300 MB, most of it promised to disks. The file now has a name and a lock, and the trimmer empties it once the lock is free. An agent that is frozen keeps its lock.
+- A new name in Terraform deleted a snapshot whose successor was then refused. A check in the plan cannot see a name that is unknown, or a repository that will be down, so no snapshot is replaced at all.
+
+A restore held six chunks of 2 MiB for its writes, and six of the snapshot's, both packed and unpacked. It now holds two of the first, reads them back in blocks, and unpacks one at a time. These are single runs, with an agent that idled at 42 MB:
+
+| the agent's peak, MB | before | after |
+| --- | --- | --- |
+| One restore | 71 | 58 |
+| Two | 102 | 74 |
+| Those with three cold moves and two exports | 141 | 97 |
