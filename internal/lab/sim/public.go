@@ -122,8 +122,11 @@ func (m *machine) cannotMasquerade(d userspace.Drop) bool {
 	p, _ := packet.ParseProbe(d.Packet) // Any other packet has no fate.
 	return d.Reason == packet.NeedsFloating && p.Proto == packet.ICMP && p.Type == packet.EchoReply ||
 		d.Reason == packet.NoRoute && floatingPool.Contains(p.Dst) && m.knownNAT != m.natAddr ||
-		d.Reason == packet.Reserved && natBlock.Contains(p.Src) && !m.w.hasNAT(record.Addr(p.Src))
+		d.Reason == packet.Reserved && (m.w.isGivenUp(p.Src) || m.w.isGivenUp(p.Dst))
 }
+
+// isGivenUp goes by the log, since a machine that another has replaced may still use its address.
+func (w *world) isGivenUp(a policy.Addr) bool { return natBlock.Contains(a) && !w.truth.IsNAT(a) }
 
 func (w *world) natIsKnown() bool {
 	return !slices.ContainsFunc(w.hosts, func(h *host) bool { return h.knownNAT != h.natAddr })
