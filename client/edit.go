@@ -29,6 +29,7 @@ type Edit struct {
 	RescueVM     *RescueVM    `json:"rescue_vm,omitempty"`
 	UnrescueVM   VMID         `json:"unrescue_vm,omitempty"`
 	MoveVM       *MoveVM      `json:"move_vm,omitempty"`
+	LimitVM      *LimitVM     `json:"limit_vm,omitempty"`
 	DeleteVM     VMID         `json:"delete_vm,omitempty"`
 
 	Quarantine     *AddQuarantine  `json:"quarantine,omitempty"`

@@ -52,6 +52,7 @@ type VM struct {
 	CPUs            int               `json:"cpus"`
 	MemoryMiB       int               `json:"memory_mib"`
 	DiskMiB         int               `json:"disk_mib,omitempty" doc:"Absent if it has no disk, or until a host has fetched the image whose size it takes."`
+	Limits          Limits            `json:"limits" doc:"Only an operator can change them."`
 	Image           ImageID           `json:"image,omitempty"`
 	Rescue          *Rescue           `json:"rescue,omitempty" doc:"Present while it is to boot a rescue system in place of its own disk."`
 	FromSnapshot    SnapshotID        `json:"from_snapshot,omitempty" doc:"The one that it was created from, in place of an image. It may have been deleted since."`
@@ -178,6 +179,8 @@ type Side struct {
 	Reason  string  `json:"reason" doc:"What allows it, or what is missing."`
 	Matches []Match `json:"matches,omitempty"`
 	Blocks  []Block `json:"blocks,omitempty" doc:"The first few that deny it."`
+
+	BandwidthMbit int `json:"bandwidth_mbit,omitempty" doc:"The VM's limit, over which even allowed packets are dropped. Absent in an answer about the past."`
 }
 
 // Match is a rule that allows a flow, and the group through which the VM has it.

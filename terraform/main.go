@@ -123,6 +123,7 @@ func (palisade) Resources(context.Context) []func() resource.Resource {
 	return []func() resource.Resource{
 		newResource[group]("group"), newResource[ruleSet]("rules"), newResource[vm]("vm"), newResource[floatingAddress]("floating_address"),
 		newResource[snapshot]("snapshot"),
+		newResource[vmLimits]("vm_limits"),
 		newResource[blockSet]("blocks"),
 	}
 }

@@ -133,6 +133,11 @@ func explainCommand() *cobra.Command {
 			t.Line("%s at version %d: %s from %s to %s", verdict[e.Allowed], e.Version, args[2], e.Egress.Address, e.Ingress.Address)
 			t.Row("egress", verdict[e.Egress.Allowed], e.Egress.Reason)
 			t.Row("ingress", verdict[e.Ingress.Allowed], e.Ingress.Reason)
+			for _, side := range []client.Side{e.Egress, e.Ingress} {
+				if e.Allowed && side.BandwidthMbit != 0 {
+					t.Line("limit: %s has %d Mbit/s each way, for all its flows", side.Address, side.BandwidthMbit)
+				}
+			}
 			for _, obstacle := range e.Obstacles {
 				t.Line("in the way: %s", obstacle)
 			}

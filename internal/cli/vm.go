@@ -25,7 +25,7 @@ func vmCommand() *cobra.Command {
 		vmPower("reboot", "Shut VMs down and start them again", func(v client.VMID) client.Edit { return client.Edit{RebootVM: v} }),
 		action("delete", "Delete VMs, with their disks", func(v client.VMID) client.Edit { return client.Edit{DeleteVM: v} }),
 	)
-	cmd.AddCommand(vmQuarantineCommands()...)
+	cmd.AddCommand(append(vmQuarantineCommands(), vmLimit())...)
 	return cmd
 }
 
@@ -232,6 +232,7 @@ func vmShow() *cobra.Command {
 				t.Row("rescue image", v.Rescue.Image)
 				t.Row("rescue disk", diskSize(v.Rescue.DiskMiB))
 			}
+			drawLimits(t, v.Limits, v.Image != "" || v.FromSnapshot != "")
 			t.Row("labels", labelText(v.Labels))
 			drawPlacement(t, v)
 			if v.Host != "" {

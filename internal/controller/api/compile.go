@@ -32,7 +32,7 @@ func kindOf(e *client.Edit) (string, error) {
 		{"add_member", e.AddMember != nil}, {"remove_member", e.RemoveMember != nil},
 		{"create_vm", e.CreateVM != nil}, {"update_vm", e.UpdateVM != nil}, {"move_vm", e.MoveVM != nil},
 		{"start_vm", e.StartVM != ""}, {"stop_vm", e.StopVM != ""}, {"reboot_vm", e.RebootVM != ""}, {"delete_vm", e.DeleteVM != ""},
-		{"reset_disk", e.ResetDisk != ""},
+		{"reset_disk", e.ResetDisk != ""}, {"limit_vm", e.LimitVM != nil},
 		{"rescue_vm", e.RescueVM != nil}, {"unrescue_vm", e.UnrescueVM != ""},
 		{"quarantine", e.Quarantine != nil}, {"lift_quarantine", e.LiftQuarantine != nil},
 		{"suspend_tenant", e.SuspendTenant != nil}, {"resume_tenant", e.ResumeTenant},
@@ -114,6 +114,8 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 	case e.MoveVM != nil:
 		out.MoveVM = &state.MoveVM{VM: vmRef(e.MoveVM.VM), LoseDisk: e.MoveVM.DiscardDisk, Force: e.MoveVM.Force, Live: !e.MoveVM.Cold && !e.MoveVM.Force}
 		out.MoveVM.Host, err = c.host(e.MoveVM.Host)
+	case e.LimitVM != nil:
+		out.LimitVM = &state.LimitVM{VM: vmRef(e.LimitVM.VM), Limits: compileLimits(e.LimitVM.LimitsPatch)}
 	case e.StartVM != "":
 		out.StartVM = new(vmRef(e.StartVM))
 	case e.StopVM != "":

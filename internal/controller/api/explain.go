@@ -195,6 +195,7 @@ func (q *question) answer(s *Server) (out client.Explanation, holdUp string) {
 	}
 	out.InForce = holdUp == "" && len(out.Obstacles) == 0
 	q.noteRoute(&out)
+	q.noteLimits(&out)
 	return out, holdUp
 }
 

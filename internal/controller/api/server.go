@@ -175,6 +175,7 @@ func (s *Server) routes() {
 	s.blockRoutes()
 	s.vmRoutes()
 	s.rescueRoutes()
+	s.limitRoutes()
 	s.consoleRoutes()
 	s.seedRoutes()
 	s.dryRunRoutes()

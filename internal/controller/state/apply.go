@@ -175,6 +175,8 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.onHost(c.UpdateHost.Host, func(h *host) *Error { return w.updateHostOffer(h, c.UpdateHost) })
 	case c.DeleteDisk != nil:
 		return w.deleteDisk(c.DeleteDisk.Disk)
+	case c.DefaultLimits != nil:
+		return w.setDefaultLimits(c.DefaultLimits)
 	case c.SetRepository != nil:
 		return w.setRepository(c.SetRepository)
 	case c.CreateSnapshot != nil:

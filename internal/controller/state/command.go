@@ -107,6 +107,7 @@ type Command struct {
 	UpdateHost       *UpdateHost        `cbor:"71,keyasint,omitempty"`
 	DeleteDisk       *DeleteDisk        `cbor:"72,keyasint,omitempty"`
 	SetRepository    *SetRepository     `cbor:"423,keyasint,omitempty"`
+	DefaultLimits    *LimitsPatch       `cbor:"520,keyasint,omitzero"`
 	DrainHost        *DrainHost         `cbor:"19,keyasint,omitempty"`
 	RevokeHost       *HostCommand       `cbor:"20,keyasint,omitempty"`
 	DeclareHostOff   *HostCommand       `cbor:"21,keyasint,omitempty"`

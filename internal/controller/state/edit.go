@@ -67,6 +67,7 @@ type Edit struct {
 	ImportDisk *ImportDisk `cbor:"75,keyasint,omitempty"`
 	RescueVM   *RescueVM   `cbor:"410,keyasint,omitempty"`
 	UnrescueVM *VMRef      `cbor:"411,keyasint,omitempty"`
+	LimitVM    *LimitVM    `cbor:"520,keyasint,omitempty"`
 
 	Cut     *Cut         `cbor:"17,keyasint,omitzero"`
 	Lift    *Lift        `cbor:"18,keyasint,omitzero"`
@@ -117,6 +118,7 @@ func (e *Edit) kind() (editKind, *Error) {
 	k.offer(e.RescueVM != nil, e.RescueVM)
 	k.offer(e.UnrescueVM != nil, (*unrescueVMEdit)(e.UnrescueVM))
 	k.offer(e.MoveVM != nil, e.MoveVM)
+	k.offer(e.LimitVM != nil, e.LimitVM)
 	k.offer(e.DeleteVM != nil, (*deleteVMEdit)(e.DeleteVM))
 	k.offer(e.ResetDisk != nil, (*resetDiskEdit)(e.ResetDisk))
 	k.offer(e.ImportDisk != nil, e.ImportDisk)

@@ -3,6 +3,7 @@ package state
 import (
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // fleet holds the operator's records: machines, pools, images and tokens.
@@ -14,6 +15,7 @@ type fleet struct {
 	images             cow.Sorted[string, *Image] // by fold.Text(Name)
 	removedImages      [][32]byte                 // the latest, and replaced whole
 	repository         Repository
+	defaultLimits      vm.Limits     // those that the operator has set
 	controllers        []*Controller // by Node, and replaced whole
 	controllersChanged id.Version
 	addresses          addresses

@@ -90,7 +90,7 @@ func (t *Token) String() string {
 func (s *State) authorise(c *Command) (*Token, *Error) {
 	kinds := set(c.Change != nil, c.CreateToken != nil, c.RevokeToken != nil, c.EnrolHost != nil, c.PutController != nil,
 		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
-		c.UpdateHost != nil, c.UpdateController != nil, c.DeleteDisk != nil, c.SetRepository != nil, c.CreateSnapshot != nil, c.DeleteSnapshot != nil,
+		c.UpdateHost != nil, c.UpdateController != nil, c.DeleteDisk != nil, c.SetRepository != nil, c.DefaultLimits != nil, c.CreateSnapshot != nil, c.DeleteSnapshot != nil,
 		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil, c.RemovePool != nil,
 		c.DecideNetwork != nil, c.SetNetwork != nil, c.DefaultBlocks != nil, c.OpenConsole != nil,
 		c.AddImage != nil, c.RemoveImage != nil, c.Settle != nil, c.RootToken != nil, c.SessionStep != nil, c.Resume != nil)

@@ -101,7 +101,7 @@ func (l *loader) load(p *part) error {
 		s.network = h.Network
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
 		s.followers, s.awaited, s.retired = cow.Collect(s.gen, h.Followers), cow.Collect(s.gen, h.Awaited), cow.Collect(s.gen, h.Retired)
-		s.removedImages, s.repository = h.RemovedImages, h.Repository
+		s.removedImages, s.repository, s.defaultLimits = h.RemovedImages, h.Repository, h.DefaultLimits
 		for _, image := range h.Images {
 			s.images.Set(s.gen, fold.Text(image.Name), image)
 		}

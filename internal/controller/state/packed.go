@@ -198,6 +198,9 @@ func (v *VM) pack(p *packer) {
 	packText(p, &v.Zone)
 	packText(p, &v.Spread.Group)
 	p.flag(&v.Spread.OverZones)
+	packNumber(p, &v.Limits.Bandwidth)
+	packNumber(p, &v.Limits.DiskIOPS)
+	packNumber(p, &v.Limits.DiskMiB)
 	if packOptional(p, &v.Rescue) {
 		v.Rescue.pack(p)
 	}

@@ -47,6 +47,8 @@ func (c *Command) Check() *Error {
 		return c.CreateSnapshot.check()
 	case c.DeleteSnapshot != nil:
 		return c.DeleteSnapshot.Snapshot.check()
+	case c.DefaultLimits != nil:
+		return c.DefaultLimits.check()
 	case c.SetRepository != nil:
 		return refusal(cleanLocation(c.SetRepository.Location))
 	case c.AddImage != nil:

@@ -85,6 +85,9 @@ func (w *write) recordObjects(before *objects) {
 	for _, key := range sortedSet(after.images.Written(&before.images)) {
 		compare("image", before.image(key), after.image(key))
 	}
+	if before.defaultLimits != after.defaultLimits {
+		compare("limits", before.shownLimits(), after.shownLimits())
+	}
 	if before.repository != after.repository {
 		compare("repository", before.shownRepository(), after.shownRepository())
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // A snapshot is its format's heading, then frames. Each frame holds one part and its
@@ -64,6 +65,7 @@ type header struct {
 	Images             []*Image                   `cbor:"5,keyasint,omitempty"`
 	RemovedImages      [][32]byte                 `cbor:"75,keyasint,omitempty"`
 	Repository         Repository                 `cbor:"420,keyasint,omitzero"`
+	DefaultLimits      vm.Limits                  `cbor:"520,keyasint,omitzero"`
 	Controllers        []*Controller              `cbor:"6,keyasint,omitempty"`
 	ControllersChanged id.Version                 `cbor:"7,keyasint,omitempty"`
 	Followers          map[id.Tenant][]id.Version `cbor:"8,keyasint,omitempty"`
@@ -92,7 +94,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		head := header{
 			Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Network: s.network, Images: s.images.Values(),
 			Controllers: s.controllers, ControllersChanged: s.controllersChanged, KeyTicks: keyTicks, KeyDates: keyDates, RemovedImages: s.removedImages,
-			ForgottenFailure: s.operations.forgotten, Repository: s.repository,
+			ForgottenFailure: s.operations.forgotten, Repository: s.repository, DefaultLimits: s.defaultLimits,
 			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
 		}
 		hosts := make([]Host, 0, s.hosts.Len())

@@ -67,6 +67,8 @@ type VM struct {
 	DiskRestored bool   `cbor:"500,keyasint,omitempty"`
 	LastCrash    uint32 `cbor:"501,keyasint,omitempty"`
 
+	// Limits are those that the operator has given it. See LimitsOf.
+	Limits vm.Limits `cbor:"520,keyasint,omitzero"`
 	// Rescue, unless nil, is what it boots in place of Disk.
 	Rescue  *Rescue         `cbor:"410,keyasint,omitempty"`
 	Console *ConsoleSession `cbor:"411,keyasint,omitempty"`
@@ -107,7 +109,7 @@ func sameVM(a, b *VM) bool {
 // sameSpec reports whether the VM's host has nothing new to learn of how to run it.
 func sameSpec(a, b *VM) bool {
 	return a.Host == b.Host && a.Name == b.Name && a.Size == b.Size && a.Boot == b.Boot && a.Stopped == b.Stopped &&
-		a.Disk == b.Disk && a.NextDisk == b.NextDisk && a.Transfer == b.Transfer && a.DiskMiB == b.DiskMiB && a.Rescue == b.Rescue
+		a.Disk == b.Disk && a.NextDisk == b.NextDisk && a.Transfer == b.Transfer && a.DiskMiB == b.DiskMiB && a.Rescue == b.Rescue && a.Limits == b.Limits
 }
 
 // FindVM returns a VM of any tenant, or nil.

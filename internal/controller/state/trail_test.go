@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // The trail must have every effect of every command. Four checks hold new code to that:
@@ -86,6 +87,8 @@ var shownKinds = []shownKind{
 		func(s *State) []*DiskSnapshot { return s.snapshots.all.Values() }, func(s *DiskSnapshot) any { return s.ID }),
 	kindOf("Repository", "Repository Marked Marker Shared Missed", func(_ *State, r *Repository) any { return r.values() },
 		func(s *State) []*Repository { return []*Repository{new(s.repository)} }, func(*Repository) any { return "snapshots" }),
+	kindOf("DefaultLimits", "", func(_ *State, l *vm.Limits) any { return values{}.limits(*l) },
+		func(s *State) []*vm.Limits { return []*vm.Limits{new(s.defaultLimits)} }, func(*vm.Limits) any { return "default" }),
 	kindOf("Controllers", "Node", func(_ *State, c *Controller) any { return []any{c.Name, c.values()} },
 		(*State).Controllers, func(c *Controller) any { return c.Name }),
 	kindOf("Network", "Since", func(_ *State, n *OutsideNetwork) any { return []any{n.Prefix, n.values()} },

@@ -184,6 +184,7 @@ func (s *State) addOrders(spec *vm.DiskSpec, d *Disk) {
 		source.Generation = original.LeastGeneration()
 	}
 	if v := s.FindVM(d.VM); v.mayHaveLeft() {
+		spec.Limits = s.LimitsOf(v)
 		source.Guest = vm.Arrival{Addr: v.Addr, Size: vm.Size{CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB)}}
 	}
 	spec.Source = &source

@@ -25,29 +25,31 @@ const (
 	Closed
 	Blocked
 	QueryLimit
+	BandwidthLimit
 
 	// Reasons is one more than the last reason.
 	Reasons
 )
 
 var reasons = [Reasons]struct{ name, text string }{
-	NotIPv4:       {"not_ipv4", "not IPv4"},
-	Malformed:     {"malformed", "the packet is malformed, or has IP options"},
-	NoLease:       {"no_lease", "the host has no lease"},
-	Spoofed:       {"spoofed", "the source address is not the sender's"},
-	Unbound:       {"unbound", policy.Unbound.String()},
-	NotRunning:    {"not_running", "the VM is not running on its host"},
-	Reserved:      {"reserved", "no rule reaches a host, a controller, the tunnel's port or an address that is not unicast"},
-	BadFragment:   {"bad_fragment", "fragments overlap, contradict each other or never became whole"},
-	NoEgressRule:  {"no_egress_rule", policy.NoEgressRule.String()},
-	NoIngressRule: {"no_ingress_rule", policy.NoIngressRule.String()},
-	NoFlow:        {"no_flow", "a TCP segment or an ICMP error belongs to no open flow"},
-	FlowLimit:     {"flow_limit", "the VM is at its limit of connections"},
-	NoRoute:       {"no_route", "the host has no route to the destination"},
-	NeedsFloating: {"needs_floating", "this needs a floating address: without one, only whole TCP, UDP and ping packets pass to and from the outside"},
-	QueryLimit:    {"query_limit", "the VM has sent its resolver over 1,000 packets in a second, or it or its tenant has had its share of the host's answers"},
-	Closed:        {"closed_network", policy.Closed.String()},
-	Blocked:       {"blocked", policy.Blocked.String()},
+	NotIPv4:        {"not_ipv4", "not IPv4"},
+	Malformed:      {"malformed", "the packet is malformed, or has IP options"},
+	NoLease:        {"no_lease", "the host has no lease"},
+	Spoofed:        {"spoofed", "the source address is not the sender's"},
+	Unbound:        {"unbound", policy.Unbound.String()},
+	NotRunning:     {"not_running", "the VM is not running on its host"},
+	Reserved:       {"reserved", "no rule reaches a host, a controller, the tunnel's port or an address that is not unicast"},
+	BadFragment:    {"bad_fragment", "fragments overlap, contradict each other or never became whole"},
+	NoEgressRule:   {"no_egress_rule", policy.NoEgressRule.String()},
+	NoIngressRule:  {"no_ingress_rule", policy.NoIngressRule.String()},
+	NoFlow:         {"no_flow", "a TCP segment or an ICMP error belongs to no open flow"},
+	FlowLimit:      {"flow_limit", "the VM is at its limit of connections"},
+	NoRoute:        {"no_route", "the host has no route to the destination"},
+	NeedsFloating:  {"needs_floating", "this needs a floating address: without one, only whole TCP, UDP and ping packets pass to and from the outside"},
+	QueryLimit:     {"query_limit", "the VM has sent its resolver over 1,000 packets in a second, or it or its tenant has had its share of the host's answers"},
+	BandwidthLimit: {"bandwidth_limit", "the VM is over its limit of bandwidth, or of packets a second"},
+	Closed:         {"closed_network", policy.Closed.String()},
+	Blocked:        {"blocked", policy.Blocked.String()},
 }
 
 // Name is the reason as the API and metrics spell it.

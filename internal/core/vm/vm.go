@@ -36,6 +36,8 @@ type Spec struct {
 	Restored bool `cbor:"73,keyasint,omitempty"`
 	// Rescue, unless nil, is what it boots in place of Disk.
 	Rescue *Rescue `cbor:"410,keyasint,omitempty"`
+	// Limits may change while it runs.
+	Limits Limits `cbor:"520,keyasint,omitzero"`
 }
 
 // Size is what a VM runs with.

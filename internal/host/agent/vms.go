@@ -85,20 +85,30 @@ func (r *reconciler) run(ctx context.Context) {
 	r.firstAssigned = time.Now()
 	poll := time.NewTicker(vmPoll)
 	defer poll.Stop()
+	r.limit()
 	for {
 		began := time.Now()
 		r.reconcile(ctx)
 		rested := time.Now().Add(min(restsPerPass*time.Since(began), longestRest))
 		select {
 		case r.want = <-r.assigned:
+			r.limit()
 		case o := <-r.finished:
 			r.finish(o)
 			time.Sleep(time.Until(rested))
 			r.finishRest()
 		case <-poll.C:
+			r.limit()
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// limit is repeated, since a VM may have been plugged in under an older spec, and a filter that is rebuilt has forgotten.
+func (r *reconciler) limit() {
+	if limiter, ok := r.driver.(driver.Limiter); ok {
+		limiter.Limit(r.want.Specs)
 	}
 }
 

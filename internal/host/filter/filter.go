@@ -4,6 +4,7 @@ package filter
 import (
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -36,10 +37,12 @@ type Filter interface {
 	EndLease() error
 }
 
-// Meter counts what a filter drops. It may be called at any time, from any goroutine.
+// Meter limits each VM's traffic, and counts what a filter drops. It may be called at any time, from any goroutine.
 type Meter interface {
 	// Drops is all zero for a VM that is not plugged in.
 	Drops(id.VM) (packet.Drops, error)
+	// Limit replaces the bandwidth that a VM was plugged in with. It does nothing if that is the same, or if the VM is not plugged in.
+	Limit(id.VM, flow.Bandwidth) error
 }
 
 // Preparer is a Filter that would hold up other tenants if it loaded or edited a large one within Apply.

@@ -119,6 +119,9 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"FloodsEvictNoConnectionAndRefuseNoFlow", floodsEvictNoConnectionAndRefuseNoFlow},
 		{"AFullVMRefusesAndSparesItsNeighbours", aFullVMRefusesAndSparesItsNeighbours},
 		{"DropsAreCountedByReason", dropsAreCountedByReason},
+		{"EachDirectionIsHeldToItsBandwidth", eachDirectionIsHeldToItsBandwidth},
+		{"DeniedPacketsSpendNoAllowance", deniedPacketsSpendNoAllowance},
+		{"ANewBandwidthHoldsAtOnce", aNewBandwidthHoldsAtOnce},
 
 		{"LiveFlowsAreListed", liveFlowsAreListed},
 		{"RefusalsAreLogged", refusalsAreLogged},

@@ -68,7 +68,7 @@ func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
 			return err
 		}
 		port, _ := device.Identify(link)
-		return errors.Join(f.connect(link, port), f.routeVMs())
+		return errors.Join(f.connect(link, port), f.instance.rooms.limit(spec.ID, spec.Limits.Bandwidth), f.routeVMs())
 	})
 }
 

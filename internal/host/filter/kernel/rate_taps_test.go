@@ -26,7 +26,7 @@ type tappedVM struct {
 
 func newTappedVM(b *testing.B, n driver.Network, v policy.VM) tappedVM {
 	tap := &netlink.Tuntap{Mode: netlink.TUNTAP_MODE_TAP, Flags: netlink.TUNTAP_NO_PI | netlink.TUNTAP_VNET_HDR, NonPersist: true, Queues: 1}
-	must(b, n.Plug(vm.Spec{ID: v.ID, Tenant: 1, Addr: v.Addr}, func(name string) error {
+	must(b, n.Plug(vm.Spec{ID: v.ID, Tenant: 1, Addr: v.Addr, Limits: outOfReach}, func(name string) error {
 		tap.Name = name
 		return netlink.LinkAdd(tap)
 	}))

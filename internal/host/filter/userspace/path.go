@@ -19,6 +19,8 @@ type journey struct {
 	// tunnel names the ends, also of a packet that stays on the host.
 	tunnel  packet.Tunnel
 	inbound bool
+	// sender is nil unless a VM of this host sent the packet.
+	sender *Port
 	// masqueraded says that the packet came to the NAT address, where it can only answer.
 	masqueraded bool
 
@@ -48,7 +50,7 @@ func (j *journey) vm() id.VM {
 // Send takes a packet from the VM.
 func (p *Port) Send(b []byte) {
 	c := p.core
-	j := journey{tunnel: packet.Tunnel{Tenant: p.room.Tenant, From: p.room.VM.VM}}
+	j := journey{sender: p, tunnel: packet.Tunnel{Tenant: p.room.Tenant, From: p.room.VM.VM}}
 	if c.begin(&j, b, nil) {
 		j.dropped = c.fromVM(&j, p)
 	}
@@ -245,6 +247,9 @@ func (c *Core) checkPlaced(p *Port) packet.Reason {
 // finish gives up the lock, and sends the packet, or its reset, on its way.
 func (c *Core) finish(j *journey) {
 	c.mayFloat = c.mayFloat || j.Floating != 0
+	if j.dropped == 0 && j.next != (hop{}) {
+		j.dropped = j.spend()
+	}
 	if j.dropped == 0 {
 		c.mu.Unlock()
 		c.forward(j)

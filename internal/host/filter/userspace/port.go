@@ -17,6 +17,9 @@ type Port struct {
 	room     flow.Room
 	drops    *packet.Drops // nil until there is one
 	refusals flow.RefusalLog
+
+	bandwidth      flow.Bandwidth
+	sent, received flow.Allowance
 }
 
 // Plug connects a VM, in place of any earlier port of the same VM. It passes
@@ -25,7 +28,7 @@ type Port struct {
 // deliver is called with no lock held, perhaps from several goroutines at once.
 // It may call Send, must not keep the packet, and should not block.
 func (c *Core) Plug(spec vm.Spec, deliver func(packet []byte)) *Port {
-	p := &Port{core: c, deliver: deliver}
+	p := &Port{core: c, deliver: deliver, bandwidth: spec.Limits.Bandwidth}
 	p.room = flow.Room{Tenant: spec.Tenant, VM: policy.End{Addr: spec.Addr, VM: spec.ID}, Size: flow.RoomFor(spec.MemoryMB)}
 	c.mu.Lock()
 	defer c.mu.Unlock()

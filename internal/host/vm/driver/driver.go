@@ -33,6 +33,12 @@ type Driver interface {
 	Call(ctx context.Context, call vm.Call) (vm.Answer, error)
 }
 
+// Limiter is a Driver that holds VMs to their bandwidth.
+type Limiter interface {
+	// Limit gives the VMs that are plugged in the bandwidth of their specs. It is called with each assignment, and about once a second.
+	Limit([]vm.Spec)
+}
+
 // Disks is a Driver whose VMs hold data. Its methods are the tasks of package reconcile, which says what each does.
 type Disks interface {
 	// CutPower is Stop without asking the guest, which loses what it has not yet written.

@@ -23,7 +23,7 @@ const limitHold = time.Minute
 
 // Metered adds to a driver what the filter knows of its VMs: it serves calls for their drops,
 // and lists a VM with the reason vm.AtFlowLimit while flows are being refused for it.
-// It also refuses a call that is meant for another VM of the same id.
+// It is a Limiter. It also refuses a call that is meant for another VM of the same id.
 //
 // The filter's counters outlast the agent and do not say when they grew, so that is left in dir for the next agent.
 func Metered(d Driver, meter filter.Meter, dir string, log *slog.Logger) Driver {
@@ -34,8 +34,9 @@ func Metered(d Driver, meter filter.Meter, dir string, log *slog.Logger) Driver 
 	if disks, ok := d.(Disks); ok {
 		return struct {
 			Driver
+			Limiter
 			Disks
-		}{m, disks}
+		}{m, m, disks}
 	}
 	return m
 }
@@ -91,6 +92,13 @@ func (m *metered) List() []vm.Status {
 	}
 	m.refused = refused
 	return list
+}
+
+func (m *metered) Limit(specs []vm.Spec) {
+	for i := range specs {
+		// A filter that fails here is being repaired, and the next call tries again.
+		_ = m.meter.Limit(specs[i].ID, specs[i].Limits.Bandwidth)
+	}
 }
 
 func (m *metered) Call(ctx context.Context, call vm.Call) (vm.Answer, error) {

@@ -10,12 +10,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 // twoVMs has one VM that runs and one that is stopped, with the same drops.
 type twoVMs struct {
 	driver.Driver
+	filter.Meter
 	drops packet.Drops
 }
 

@@ -127,6 +127,10 @@ func (a *arriving) prepare(ctx context.Context) error {
 		return err
 	}
 	a.watch()
+	a.limits.Store(new(a.spec.Limits))
+	if err := a.converse(ctx, startTimeout, a.throttle); err != nil {
+		return err
+	}
 	return a.converse(ctx, startTimeout, a.joinLanes)
 }
 
@@ -161,7 +165,7 @@ func (a *arriving) startQEMU(ctx context.Context, m model) (here hardware, err e
 		return here, err
 	}
 	guest := a.spec.Source.Guest
-	pid, err := a.launch(vm.Spec{ID: a.id, Tenant: a.spec.Tenant, Addr: guest.Addr, CPUs: guest.Size.CPUs, MemoryMB: guest.Size.MemoryMB}, a.staged, m)
+	pid, err := a.launch(vm.Spec{ID: a.id, Tenant: a.spec.Tenant, Addr: guest.Addr, CPUs: guest.Size.CPUs, MemoryMB: guest.Size.MemoryMB, Limits: a.spec.Limits}, a.staged, m)
 	if err != nil {
 		return here, err
 	}

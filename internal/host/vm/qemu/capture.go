@@ -190,12 +190,7 @@ const scratchSet = 1000
 
 // replug gives the device that has one node another.
 func (q *qmp) replug(from, to string) {
-	var devices []struct {
-		Path     string `json:"qdev"`
-		Inserted node
-	}
-	q.failed = q.run("query-block", object{}, &devices)
-	for _, device := range devices {
+	for _, device := range q.blockDevices() {
 		if device.Inserted.Name == from {
 			q.do("qom-set", object{"path": device.Path, "property": "drive", "value": to})
 		}

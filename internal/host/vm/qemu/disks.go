@@ -19,6 +19,7 @@ import (
 // Survey implements driver.Disks. Unused images give way as soon as a disk could need their room.
 func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
 	d.images.Follow(want.Specs)
+	d.followLimits(want.Specs)
 	d.images.Forget(want.RemovedImages)
 	found := d.store.Survey(want)
 	found.Repository = d.transfers.Repository.Status(d.ctx, &want.Snapshots)

@@ -32,6 +32,8 @@ type guest struct {
 	home atomic.Pointer[os.File] // see folder
 	// paused says that QEMU holds the guest until the store has room.
 	paused atomic.Bool
+	// limits is nil until this agent has been told them.
+	limits atomic.Pointer[vm.Limits]
 
 	turn            *semaphore.Weighted // held over each step of the guest's life
 	unwatch         []context.CancelFunc
@@ -39,6 +41,7 @@ type guest struct {
 	disk            *store.Disk  // as it was when this agent first saw the guest's QEMU alive
 	button          *powerButton // of the request to shut down that is in hand, if any
 	buttonEnabledAt time.Time    // see noteButton
+	throttledTo     vm.Limits    // what this agent has given its QEMU
 	// unsettled says that a handover may have been broken off, and left the guest standing still.
 	unsettled bool
 	// mayHoldInstant says that its QEMU may still hold an instant of the disk, for a snapshot that has ended.
@@ -173,6 +176,10 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	if _, err := g.monitor(ctx, startTimeout, "query-status"); err != nil {
 		return fmt.Errorf("QEMU did not start: %s", g.lastError(err))
 	}
+	g.limits.Store(new(spec.Limits))
+	if err := g.converse(ctx, startTimeout, g.throttle); err != nil {
+		return err
+	}
 	if disk.SizeMiB < spec.DiskMiB {
 		if err := g.grow(ctx, spec); err != nil {
 			return err
@@ -257,6 +264,7 @@ func (g *guest) check(ctx context.Context) error {
 	}
 	if status == "running" {
 		g.noteButton(ctx)
+		g.keepThrottled(ctx)
 	}
 	if status == "running" && unplugged {
 		g.shutDownUnplugged()
@@ -316,7 +324,7 @@ func (g *guest) cutPower(ctx context.Context) error {
 	}
 	g.unwatch, g.dhcp, g.button, g.buttonEnabledAt = nil, nil, nil, time.Time{}
 	g.paused.Store(false)
-	g.unsettled, g.mayHoldInstant = false, false
+	g.unsettled, g.mayHoldInstant, g.throttledTo = false, false, vm.Limits{}
 	_ = os.Remove(g.path(scratchFile)) // As a rule there is none.
 	g.releaseDisk()
 	return nil

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,8 +84,8 @@ func (g *guest) attachOwnDisk(ctx context.Context) {
 		if !slices.Contains(devices, property{ownDevice}) {
 			q.do("device_add", object{"driver": "virtio-blk-pci", "id": ownDevice, "bus": ownSlot, "drive": q.topNode(), "serial": ownSerial})
 		}
-		if q.failed != nil {
-			return q.failed
+		if err := cmp.Or(q.failed, g.throttle(q)); err != nil {
+			return err
 		}
 		return g.update(func(r *record) { r.DiskWithheld = false })
 	})

@@ -34,6 +34,8 @@ type Identity struct {
 type RoomHeader struct {
 	Identity
 	Seeds [2]uint64
+	// Allowances are for what the VM sends, and then for what it receives.
+	Allowances [2]Allowance
 	// UsedPlaces is the last place that has ever had a piece.
 	UsedPlaces uint64
 	// Drops has those from the VM, and then those to it.
@@ -56,6 +58,14 @@ type RoomHeader struct {
 const DropReasons = 32
 
 var _ [DropReasons - packet.Reasons]struct{}
+
+// Allowance is a flow.Allowance, with the price of its bandwidth.
+type Allowance struct {
+	// Different CPUs write the two directions, so each keeps to a cache line of its own.
+	_                [2]uint64
+	Price, PaidUntil uint64
+	_                [4]uint64
+}
 
 // The ports map leads to a room from its VM's id, and from its device above this.
 const DeviceKey = 1 << id.VMBits

@@ -26,6 +26,7 @@ func (p *program) arrive() *uint64 {
 
 func (p *program) arriveFromPort() {
 	p.must(p.enter(or(layout.DeviceKey, &p.sentBy)))
+	p.Set(&p.sendersRoom, &p.room)
 	p.must(p.parse())
 	p.ReturnIf(either(ne(&p.ip.src, &p.port.Addr), not(p.isOwnMAC(&p.eth.from))), packet.Spoofed)
 	p.must(p.openTenant())

@@ -276,6 +276,7 @@ func (p *program) join() {
 		p.Set(&p.more, 0)
 		p.rewriteHeader()
 		p.eachPiece(&p.ring, func(q *layout.Piece, _ *uint64) {
+			p.If(ne(&q.From, 0), func() { p.chargePiece(&q.Size) })
 			p.writePiece(q, &q.From)
 			p.forget(q)
 		})
@@ -308,6 +309,7 @@ func (p *program) release(device any) {
 			p.If(eq(waiting, 0), p.Break)
 			p.If(ne(device, 0), func() { p.Helper(asm.FnCloneRedirect, bpf.Packet, device, 0) })
 			p.become(waiting)
+			p.If(ne(device, 0), func() { p.chargePiece(&p.size) })
 			p.If(ne(device, 0), p.translateOut)
 			p.If(all(ne(device, 0), ne(&p.routes[1].addr, 0)), p.aimAtHosts)
 		})

@@ -36,6 +36,8 @@ type packetState struct {
 	now  uint64
 	// sentBy is the device of the port, for a packet from a VM on this host.
 	sentBy uint64
+	// sendersRoom is that VM's, or zero for any other packet.
+	sendersRoom uint64
 
 	// Of the IP payload: the packet's place in its datagram's, and its size.
 	offset, size, more uint64
@@ -111,6 +113,7 @@ func Assemble(m *layout.Maps) asm.Instructions {
 			p.If(all(eq(&p.inbound, 0), p.isLocal(&p.to)), func() { try(p.reachNeighbour()) })
 		})
 		p.If(all(eq(&p.reply, 0), either(eq(&p.to.vm, 0), p.isLocal(&p.to))), func() { try(p.admit()) })
+		p.holdToBandwidth()
 		device := p.address()
 		p.If(eq(device, 0), func() { try(packet.NoRoute) })
 		p.If(all(ne(&p.ring, 0), eq(&p.to.vm, 0), eq(&p.eth.from.mark, layout.MarkMasquerade)), p.join)
@@ -126,7 +129,7 @@ func Assemble(m *layout.Maps) asm.Instructions {
 
 // begin reads the lease before the policy, since a lease is of use only with the update that came with it.
 func (p *program) begin() {
-	for _, v := range []*uint64{&p.reply, &p.floating, &p.room, &p.inbound, &p.ring, &p.relayed, &p.routes[1].addr} {
+	for _, v := range []*uint64{&p.reply, &p.floating, &p.room, &p.sendersRoom, &p.inbound, &p.ring, &p.relayed, &p.routes[1].addr} {
 		p.Set(v, 0)
 	}
 	state := bpf.Lookup[layout.HostState](p.Builder, p.maps.State, p.Abort, 0)

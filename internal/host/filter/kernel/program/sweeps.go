@@ -65,6 +65,25 @@ func assembleUnfloat(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm
 	})
 }
 
+type repricing struct {
+	roomRef
+	Price uint64
+}
+
+// assembleReprice gives a VM's allowances the price of a repricing, and forgives their debts.
+func assembleReprice(scratch *ebpf.Map, m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
+	return assembleSweep(scratch, m, nat, func(g *gateProgram) {
+		r := argument[repricing](g.program)
+		header := pageOf[layout.RoomHeader](g.program, &r.Slot, 0)
+		g.If(eq(&header.VM, &r.VM), func() {
+			for i := range header.Allowances {
+				g.Set(&header.Allowances[i].Price, &r.Price)
+				g.Set(&header.Allowances[i].PaidUntil, 0)
+			}
+		})
+	})
+}
+
 func argument[T any](p *program) *T {
 	arg := bpf.New[T](p.Builder)
 	p.do(asm.FnSkbLoadBytes, bpf.Packet, EthLen, bpf.Address(arg), bpf.SizeOf[T]())

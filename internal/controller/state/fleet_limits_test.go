@@ -1,0 +1,33 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func TestLimitsReachTheHostWithNoRestart(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	f.change(createVM("db"))
+	boot := f.vm("db").Boot
+	told := func(want vm.Limits) {
+		t.Helper()
+		specs, reassigned := f.Assignments(f.vm("db").Host)
+		equal(t, "the limits", specs[0].Limits, want)
+		equal(t, "the boot", specs[0].Boot, boot)
+		equal(t, "when the host was told", reassigned, f.ledger.Version())
+	}
+	limit := func(p LimitsPatch) Edit { return Edit{LimitVM: &LimitVM{VM: VMRef{Name: "db"}, Limits: p}} }
+	told(builtInLimits)
+	f.change(limit(LimitsPatch{Bandwidth: new(2000)}))
+	told(vm.Limits{Bandwidth: 2000}.Or(builtInLimits))
+	f.must(Command{DefaultLimits: &LimitsPatch{Bandwidth: new(100), DiskIOPS: new(50), DiskMiB: new(7)}})
+	f.State = reload(t, f.State)
+	told(vm.Limits{Bandwidth: 2000, DiskIOPS: 50, DiskMiB: 7})
+	f.change(limit(LimitsPatch{Bandwidth: new(0), DiskMiB: new(9)}))
+	told(vm.Limits{Bandwidth: 100, DiskIOPS: 50, DiskMiB: 9})
+	for _, bad := range []LimitsPatch{{}, {Bandwidth: new(-1)}, {DiskIOPS: new(1 << 32)}} {
+		f.refused(f.edits(limit(bad)), CodeInvalid)
+		f.refused(Command{DefaultLimits: &bad}, CodeInvalid)
+	}
+}
