@@ -54,3 +54,7 @@ A new voter joins as a non-voter and is promoted only once it is sure. A change 
 `go test ./internal/consensus/core` plays the early trials' cases as scripts, and 48 seeded storms of crashes, pauses, hung disks, one-way cuts, late and doubled packets, wipes, rollbacks, handovers and changes of members.
 Once, on the final rule, `-run RandomFaults -seed 10000 -seeds 6000` committed 1.9 million commands, answered 3.6 million reads and repaired 38,296 disks, with no violation and no stall.
 With the rule switched off (`-tags mutants -run Mutant`), all three scripts lose a committed command, but only 5 of the 48 storms fail. Random faults are a weak test of this rule; the scripts and [the model](model.md) carry the weight.
+
+## Fine points
+
+[The manual](../../docs/log.md#a-restarted-voter) has the rule of release 0.4.0. In that release, answers that took over 500 ms to gather do count, once each voter has said that its own answer still stands.

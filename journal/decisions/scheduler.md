@@ -96,3 +96,31 @@ At 61791b1e, again one run each. A second run of `outage-backlog` was cut short,
 
 - That a narrower window would buy latency under starvation. It bought none, and cost half the throughput.
 - That a replica's own hosts would do for the median. One with no racks hears of them only every 200 ms, and halved a flood that hosts kept up with. The leader's beat now carries the fleet's median.
+
+## The constants
+
+These are the values and fine points of release 0.4.0 that [the manual](../../docs/admission.md) leaves out.
+
+**The window**
+
+- It narrows while commits take over 200 ms, or while input waits over 25 ms for a processor. It also narrows once commits take 50 ms more than an unhindered one, if that has lasted for a whole commit, since a hiccup is not a queue.
+- Slow commits leave it at least 32 writes. A lack of processors leaves it 24 for each processor, up to 128, since smaller batches cost as much in all.
+- One tenant gets 16 writes, or up to half the window if 6,000 writes a second need that at the mean time of a commit. That rate is for all controllers together. The tenant also gets an eighth of all that is in flight.
+
+**Credit**
+
+- It is counted in *deliveries*: each edit times the hosts that are sent it. A write is charged an estimate when it starts, which is corrected once it is applied.
+- A tenant's savings cover changes of under 100 edits, or of any size at a host that it has overloaded. All that it sends past its allowance comes out of them, so a flood has none.
+- Each replica knows up to which version the median host has acknowledged. All tenants together may owe what that host works off in twice its usual time. Until it is 300 ms late, floods may also owe as much as ordinary work does. A tenant that owes nothing, or under a thirtieth of that budget, still passes.
+- A host is overloaded, or *swamped* in the code, if it is 300 ms late, lacks over 56 KB of edits, and has advanced its head within a second.
+
+**Fair shares**
+
+- Where thousands of tenants leave each only a few requests, chance alone takes a tenant over its share. So each is given three standard deviations more, and the heaviest pay for it.
+- The tenant that has had most through other controllers counts as if it had been served here.
+
+**Backlogs**
+
+- During the grace, small writes need no credit, and the window stays wide. The grace ends early once no queue has stood for half a second.
+- A controller that was already overloaded earns nothing by a pause or an election. Nor does a controller whose short stalls are for want of a core.
+- A queue counts as a loss of capacity if clients ask for at most a quarter more than in the last seconds without a queue.

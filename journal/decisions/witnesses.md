@@ -47,3 +47,15 @@ The shares are of the probes that had to be allowed over the whole run. No varia
 A twelve times longer lease made the wait ten times longer and only put the darkness off: in the first run hosts began to go dark 53 s into the outage
 instead of 4 s. The witnesses' acknowledgement of a fence costs too little to show beside plain 5 s leases.
 One wait passed the promised 6.5 s, by 11 ms, in a run whose median change took 143 ms on those cores. The bound has no room for a starved controller.
+
+## Fine points
+
+These are the rules of release 0.4.0 that [the architecture](../../docs/architecture.md#witnesses) leaves out.
+
+- A witness replies to every request. A host that hears no reply asks for no vouch and no renewal until it hears something, since those would only lengthen the wait for it.
+- A witness saves the sessions that it may vouch for, and its filter has the latest changes to them. If those make the copy whole, and its own lease still runs, a restarted agent vouches at once. Otherwise it waits for a replica.
+- A revoked witness is told only that it is revoked, even once another machine has its name. It then vouches for nobody. Its word for that is logged, and frees its seat.
+- A witness whose panel is retired reports its vouches one last time, so that its replacement restarts no wait.
+- The leader dates a vouch by the first message that the witness sent after it, and so does not rely on the rate of the witness's clock.
+- A host that returns its lease closes its filter, notes that no agent may take the session up again, stops vouching, and only then tells a replica. The log ends that one session, and turns the host's seat off.
+- A late host [shows life](patience.md) if its requests say that it hears answers, or until enough witnesses say that they no longer vouch for it. That decides only when it is fenced.
