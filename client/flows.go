@@ -89,6 +89,7 @@ type PortOwner struct {
 	Protocol   Protocol  `json:"protocol"`
 	Peer       string    `json:"peer" example:"198.51.100.7:25"`
 	SourcePort int       `json:"source_port" doc:"The port within the VM."`
+	Port       int       `json:"port" doc:"The port that the peer saw."`
 	First      time.Time `json:"first" doc:"The first time, in or near the period, at which it is known to have had the port."`
 	Last       time.Time `json:"last" doc:"The last. It may have sent for 30 s more."`
 	Host       HostID    `json:"host"`
@@ -111,7 +112,7 @@ type PortQuery struct {
 	Protocol Protocol
 }
 
-// PortOwners finds who sent from a port of a NAT address, or had a floating address. Operators only.
+// PortOwners finds who sent from a port of a NAT address, or had a floating address. Port 0 stands for any. Operators only.
 func (c *Client) PortOwners(ctx context.Context, address string, port uint16, q PortQuery) (*PortOwners, error) {
 	query := url.Values{"peer": {q.Peer}, "protocol": {string(q.Protocol)}}
 	if !q.At.IsZero() {

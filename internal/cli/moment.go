@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"regexp"
 	"strconv"
 	"strings"
@@ -10,7 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const timeForms = `a time such as 2026-03-01T14:00:00Z, "2026-03-01 14:00" or 2026-03-01 (local time), or how long ago, such as 90m or 2d`
+const timeForms = `a time such as 2026-03-01T14:00:00Z, "2026-03-01 14:00" or 2026-03-01 (local time), one from a mail or a log, @SECONDS since 1970, or how long ago, such as 90m or 2d`
 
 var agoWord = regexp.MustCompile(`(?i) ago$`)
 
@@ -33,24 +32,9 @@ func (t *instant) set(text string, rest time.Duration) error {
 	if strings.ContainsAny(text, ".,") {
 		rest = 0
 	}
-	text = strings.ToUpper(text)
-	for _, clock := range []string{"", "T15:04", "T15:04:05"} {
-		for _, zone := range []string{"", "Z07:00", " Z07:00", "Z0700", " Z0700", " UTC"} {
-			place := time.Local
-			if zone == " UTC" {
-				place = time.UTC
-			}
-			if parsed, err := time.ParseInLocation(time.DateOnly+clock+zone, strings.Replace(text, " ", "T", 1), place); err == nil {
-				*t = instant(parsed.Add(rest))
-				return nil
-			}
-			if parsed, err := time.ParseInLocation(time.DateOnly+clock+zone, text, place); err == nil {
-				*t = instant(parsed.Add(rest))
-				return nil
-			}
-		}
-	}
-	return errors.New("give " + timeForms)
+	parsed, err := parseTimestamp(text, time.Now())
+	*t = instant(parsed.Add(rest))
+	return err
 }
 
 // endInstant is a flag for a time that ends a range. Times are shown to the second, so it takes in the whole of that second.
@@ -68,10 +52,9 @@ func (m *moment) Set(text string) error {
 	var t instant
 	if v, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64); err == nil {
 		*m = moment(client.AtVersion(client.Version(v)))
-	} else if (endInstant{&t}).Set(text) == nil {
-		*m = moment(client.AtTime(time.Time(t)))
-	} else {
-		return errors.New("give a version, " + timeForms)
+		return nil
 	}
-	return nil
+	err := endInstant{&t}.Set(text)
+	*m = moment(client.AtTime(time.Time(t)))
+	return err
 }

@@ -99,7 +99,10 @@ func (c *caller) planListing(st *state.State, ref client.VMID, peerRef string, l
 	l.out = client.Flows{Connections: []client.Connection{}, Refusals: []client.RefusedPacket{}, Gaps: []string{}}
 	if peerRef != "" {
 		peer, err := c.findEnd(st, "peer", peerRef)
-		l.query.Peer = peer.addr
+		l.query.Peers = []policy.Addr{peer.addr}
+		if peer.vm != nil && peer.vm.Floating != 0 {
+			l.query.Peers = append(l.query.Peers, peer.vm.Floating)
+		}
 		if peer.vm != nil && peer.vm.Host != v.Host {
 			l.hosts = append(l.hosts, peer.vm.Host)
 		}

@@ -8,9 +8,11 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
@@ -73,4 +75,48 @@ func TestFlowsHaveTheirRulesAndNameTheirGaps(t *testing.T) {
 			t.Errorf("%s gives %d, want %d", path, status, want)
 		}
 	}
+}
+
+// hostsThatNote have the VM, with no flows, and pass on what they are asked.
+type hostsThatNote struct {
+	api.Backend
+	asked chan *vm.FlowsQuery
+}
+
+func (h hostsThatNote) CallHost(_ context.Context, _ id.Host, call vm.Call) (vm.Answer, error) {
+	h.asked <- call.Flows
+	return vm.Answer{Flows: &vm.Flows{Here: true}}, nil
+}
+
+func TestAPeerIsAlsoFoundAtItsFloatingAddress(t *testing.T) {
+	c, tenant := probeCluster(t)
+	floating := policy.AddrFrom(netip.MustParseAddr(giveFloating(t, c.Operator, "b")))
+	hosts := hostsThatNote{c.Backend, make(chan *vm.FlowsQuery, 2)}
+	req := httptest.NewRequest(http.MethodGet, "/v1/tenants/acme/vms/a/flows?peer=b", nil)
+	req.Header.Set("Authorization", "Bearer "+tenant.Token.Secret)
+	api.New(hosts, api.Options{}).ServeHTTP(httptest.NewRecorder(), req)
+	close(hosts.asked)
+	if q := <-hosts.asked; q == nil || !q.Wants(floating) || q.Wants(floating+1) {
+		t.Errorf("hosts are asked %+v", q)
+	}
+}
+
+func TestAnAddressesHoldersDoNotPassOverWhatARestoreLost(t *testing.T) {
+	c, _ := withVM(t)
+	floating := giveFloating(t, c.Operator, "a")
+	backup := state.BackupPoint{Taken: state.TimeOf(time.Now())}
+	c.Peek(func(st *state.State) { backup.Version = st.Ledger().Version() })
+	c.RestoreAt(backup)
+	c.Resume()
+	owners := must(c.Operator.PortOwners(t.Context(), floating, 0, client.PortQuery{Within: time.Hour}))
+	if len(owners.Holders) == 0 || len(owners.Gaps) != 1 {
+		t.Errorf("got %+v", owners)
+	}
+}
+
+func giveFloating(t *testing.T, operator *client.Client, to client.VMID) string {
+	t.Helper()
+	must(operator.AddPool(t.Context(), client.PoolSpec{CIDR: "203.0.113.7/32", Floating: true}))
+	must(operator.Tenant("acme").Change(t.Context(), []client.Edit{{TakeAddress: &client.FloatingSpec{VM: to}}}))
+	return "203.0.113.7"
 }

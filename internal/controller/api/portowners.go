@@ -25,7 +25,7 @@ const mostHandovers = 20
 
 type portRead struct {
 	InAddress
-	Port     int    `path:"port" minimum:"0" maximum:"65535" doc:"The source port that the peer saw, or an echo's identifier."`
+	Port     int    `path:"port" minimum:"0" maximum:"65535" doc:"The source port that the peer saw, or an echo's identifier. 0 stands for any."`
 	At       string `query:"at" doc:"A time such as 2026-03-01T14:00:00Z. Absent means now."`
 	Within   int    `query:"within_seconds" default:"60" doc:"How far to look on each side of that time, up to a day."`
 	Peer     string `query:"peer" doc:"Only masqueraded flows to this ADDRESS or ADDRESS:PORT."`
@@ -117,7 +117,7 @@ func portHint(st *state.State, a policy.Addr) string {
 	if !st.IsNAT(a) {
 		return ""
 	}
-	return "; a host masquerades its VMs as that, so give the port too"
+	return "; a host masquerades its VMs as that, so give the port or the peer too"
 }
 
 func dateOf(t policy.Time) time.Time { return time.UnixMilli(int64(t)).UTC() }
@@ -190,7 +190,7 @@ func (p *portSearch) addFlows(ctx context.Context, h id.Host, found *vm.PortUser
 	for _, f := range found.Flows {
 		o := client.PortOwner{
 			NamedVM: p.name(ctx, f.Sender), Protocol: ruletext.Describe(policy.Rule{Proto: policy.Proto(f.Proto)}).Protocol, Peer: f.Peer.Addr.String(),
-			SourcePort: int(f.Caller), First: dateOf(f.From), Last: dateOf(f.Until), Host: client.HostID(h.String()),
+			SourcePort: int(f.Caller), Port: int(f.Public.Port), First: dateOf(f.From), Last: dateOf(f.Until), Host: client.HostID(h.String()),
 		}
 		if ruletext.HasPorts(policy.Proto(f.Proto)) {
 			o.Peer = f.Peer.String()
@@ -198,7 +198,7 @@ func (p *portSearch) addFlows(ctx context.Context, h id.Host, found *vm.PortUser
 		p.out.Masqueraded = append(p.out.Masqueraded, o)
 	}
 	if found.More {
-		p.gap("over %d flows had the port: name the peer, or a shorter period", vm.MaxPortUsers)
+		p.gap("every tenant that was found is listed, but only %d flows of a VM and %d in all: name the port, the peer or a shorter period", vm.MaxPortUsesOfVM, vm.MaxPortUsers)
 	}
 	for _, sender := range found.Unlogged {
 		n := p.name(ctx, sender)
@@ -240,6 +240,10 @@ func (p *portSearch) addHolders(ctx context.Context) error {
 	moments, times := []string{string(client.AtTime(p.out.From))}, []time.Time{p.out.From}
 	err := p.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) error {
 		q := history.Query{Keys: []history.Key{history.Address(addr)}, Through: newest, Since: state.TimeOf(p.out.From) + 1, Until: state.TimeOf(p.out.Until), Abridged: true}
+		// A question about one moment may cross what a restore has lost, but a period may reach into that.
+		if slices.ContainsFunc(v.Gaps(q), func(g history.Gap) bool { return !g.Thinned() }) {
+			p.gap("the history lacks some changes of that period, as after a restore, so others may have had the address too")
+		}
 		return v.Scan(ctx, q, func(r *state.Record) bool {
 			moments, times = append(moments, strconv.FormatUint(uint64(r.Version), 10)), append(times, r.At.Time())
 			return len(moments) <= mostHandovers

@@ -15,11 +15,16 @@ import (
 type FlowsQuery struct {
 	Tenant id.Tenant
 	VM     policy.End
-	// Peer, unless it is zero, is the only address of interest.
-	Peer  policy.Addr
+	// Peers, if there are any, are the only addresses of interest.
+	Peers []policy.Addr
 	Limit int
 	// Since is the age of the oldest refusal of interest.
 	Since time.Duration
+}
+
+// Wants reports whether the flows with an address are of interest.
+func (q *FlowsQuery) Wants(peer policy.Addr) bool {
+	return len(q.Peers) == 0 || slices.Contains(q.Peers, peer)
 }
 
 // Flows answers a FlowsQuery. Each peer and direction in it is as the VM that was asked about sees it.
@@ -85,24 +90,27 @@ func (p Period) Without(others []Period) (left []Period) {
 type PortQuery struct {
 	Public policy.Endpoint
 	During Period
-	// The protocol, and each part of the peer, narrows the search unless it is zero.
+	// The public port, the protocol, and each part of the peer, narrows the search unless it is zero.
 	Peer  policy.Endpoint
 	Proto uint8
 }
 
 // Matches reports whether a flow is one that the query asks for, at whatever time.
 func (q *PortQuery) Matches(u nat.Use) bool {
-	return u.Public == q.Public && cmp.Or(q.Proto, u.Proto) == u.Proto &&
+	return u.Public.Addr == q.Public.Addr && cmp.Or(q.Public.Port, u.Public.Port) == u.Public.Port && cmp.Or(q.Proto, u.Proto) == u.Proto &&
 		cmp.Or(q.Peer.Addr, u.Peer.Addr) == u.Peer.Addr && cmp.Or(q.Peer.Port, u.Peer.Port) == u.Peer.Port
 }
 
-// MaxPortUsers bounds the flows in one answer.
-const MaxPortUsers = 500
+// These bound the flows in one answer. Each tenant's first is listed whatever they say, so that a flood hides no other tenant.
+const (
+	MaxPortUsers    = 500
+	MaxPortUsesOfVM = 20
+)
 
 // PortUsers answers a PortQuery.
 type PortUsers struct {
 	Flows []PortUse
-	// More says that there were over MaxPortUsers.
+	// More says that some flows are left out, as MaxPortUsers explains.
 	More bool
 	// Covered are the periods in which the host had the address and logged all its VMs, but for those that are Unlogged.
 	Covered  []Period
@@ -124,12 +132,25 @@ type PortUse struct {
 
 // Add joins the records of one flow.
 func (p *PortUsers) Add(u PortUse) {
-	switch i := slices.IndexFunc(p.Flows, func(f PortUse) bool { return f.Sender == u.Sender && f.Use == u.Use }); {
-	case i >= 0:
-		p.Flows[i].Period = Period{min(p.Flows[i].From, u.From), max(p.Flows[i].Until, u.Until)}
-	case len(p.Flows) < MaxPortUsers:
+	var ofTenant, ofVM int
+	for i := range p.Flows {
+		f := &p.Flows[i]
+		if f.Tenant != u.Tenant {
+			continue
+		}
+		ofTenant++
+		if f.VM != u.VM {
+			continue
+		}
+		ofVM++
+		if f.Use == u.Use {
+			f.Period = Period{min(f.From, u.From), max(f.Until, u.Until)}
+			return
+		}
+	}
+	if ofTenant == 0 || ofVM < MaxPortUsesOfVM && len(p.Flows) < MaxPortUsers {
 		p.Flows = append(p.Flows, u)
-	default:
+	} else {
 		p.More = true
 	}
 }

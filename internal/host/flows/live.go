@@ -27,7 +27,7 @@ func (s *Server) flows(ctx context.Context, q *vm.FlowsQuery) (*vm.Flows, error)
 	sv := survey{FlowsQuery: q, filter: s.Filter}
 	for _, room := range running {
 		own := room.End == q.VM
-		if room.Tenant != q.Tenant || !own && q.Peer != 0 && q.Peer != room.Addr {
+		if room.Tenant != q.Tenant || !own && !q.Wants(room.Addr) {
 			continue
 		}
 		sv.out.Here = sv.out.Here || own
@@ -58,7 +58,7 @@ func (sv *survey) addRecords(room nat.Owner, own bool) error {
 			}
 			r.PeerVM, r.PeerAddr, r.Outbound = room.VM, room.Addr, true
 		}
-		if sv.Peer != 0 && sv.Peer != r.PeerAddr {
+		if !sv.Wants(r.PeerAddr) {
 			return
 		}
 		sv.out.AllConnections++
@@ -86,7 +86,7 @@ func (sv *survey) addRefusals(room nat.Owner, own bool) error {
 				}
 				r.Peer, r.Inbound = room.Addr, false
 			}
-			if r.Age < sv.Since && (sv.Peer == 0 || sv.Peer == r.Peer) {
+			if r.Age < sv.Since && sv.Wants(r.Peer) {
 				found.Refusals = append(found.Refusals, r)
 				found.AllRefusals++
 			}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -81,6 +82,11 @@ func TestFlowsAndTheOwnersOfPorts(t *testing.T) {
 	owners := decoded[client.PortOwners](u, "owner %s --at %s --peer %s", seen, at, outside).Masqueraded
 	if len(owners) != 1 || owners[0].TenantName != "rival" || owners[0].VMName != "spy" {
 		t.Errorf("%s was %+v", seen, owners)
+	}
+	// Most reports have no source port, and some have only a date.
+	source, port, _ := strings.Cut(seen, ":")
+	if all := decoded[client.PortOwners](u, "owner %s --at %s --within 12h1m --peer %s", source, at[:len(time.DateOnly)], outside).Masqueraded; len(all) != 1 || all[0].VMName != "spy" || strconv.Itoa(all[0].Port) != port {
+		t.Errorf("%s was used by %+v", source, all)
 	}
 	u.fails("sent", "owner %s --at %s --peer 198.51.100.7", seen, at)
 	u.fails("not known", "owner %s --at 2d", seen)

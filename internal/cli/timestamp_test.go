@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestTimesAsReportsWriteThem(t *testing.T) {
+	want := time.Date(2026, 3, 1, 14, 0, 0, 0, time.UTC)
+	now := want.AddDate(0, 11, 0).In(time.FixedZone("", 2*60*60))
+	for _, text := range []string{
+		"2026-03-01T14:00:00Z", "2026-03-01 16:00", "2026-03-01 14:00:00,000 GMT", "2026-03-01 15:00:00+01", "2026-03-01 09:00 -05:00",
+		"2026-03-01 14:00:00 (UTC)", "2026-03-01 15:00 UTC+1", "2026-03-01 19:30 GMT+5:30", "2026-03-01 14:00:00 +0000 UTC", "2026/03/01 16:00:00",
+		"Sun, 1 Mar 2026 15:00:00 +0100 (CET)", "Sun, 01 Mar 2026 14:00:00 GMT", "[01/Mar/2026:06:00:00 -0800]", "01-Mar-2026 16:00:00.000",
+		"Mar  1 16:00:00", "Mar 1 14:00:00 utc", "Sun Mar  1 14:00:00 UTC 2026", "Sun Mar 1 15:00:00 2026 +0100", "Mar 1, 2026, 2:00 PM UTC", "@1772373600.000",
+	} {
+		if got, err := parseTimestamp(text, now); err != nil || !got.Equal(want) || got.dateOnly {
+			t.Errorf("%q is %v, %v", text, got, err)
+		}
+	}
+	for text, cause := range map[string]string{
+		"2026-03-01 08:00:00 CST": "write CST as its offset", "Sun Mar  1 19:30:00 IST 2026": "write IST as", "03/01/2026 14:00": "give a time", "2026-02-30 14:00 UTC": "give a time",
+	} {
+		if got, err := parseTimestamp(text, now); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q is %v, %v", text, got, err)
+		}
+	}
+}
+
+func TestEndpointsAsReportsWriteThem(t *testing.T) {
+	for _, text := range []string{" 192.0.2.1:20417", "192.0.2.1.20417", "192.0.2.1#20417", "192.0.2.1 port 20417", "192[.]0[.]2[.]1:20417", "[192.0.2.1]:20417", "[::ffff:192.0.2.1]:20417"} {
+		if got := plainEndpoint(text); got != "192.0.2.1:20417" {
+			t.Errorf("%q is %q", text, got)
+		}
+	}
+	for text, want := range map[string]string{"::ffff:192.0.2.17": "192.0.2.17", "[192.0.2.17]": "192.0.2.17", "192.0.2.0/24": "192.0.2.0/24"} {
+		if got := plainEndpoint(text); got != want {
+			t.Errorf("%q is %q", text, got)
+		}
+	}
+}
