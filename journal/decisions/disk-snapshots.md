@@ -72,3 +72,18 @@ A restore held six chunks of 2 MiB for its writes, and six of the snapshot's, bo
 | One restore | 71 | 58 |
 | Two | 102 | 74 |
 | Those with three cold moves and two exports | 141 | 97 |
+
+## The rules of deletion
+
+[The manual](../../docs/snapshots.md) leaves out these details of release 0.4.0.
+
+**Deleting.** An object's name holds the version of the one snapshot that wrote it. The log has a host *sweep* a series: delete the objects up to some version that none of a list of snapshots needs.
+Any later snapshot writes under a later version, and shares only what a listed one has. So an order is safe however late it is carried out, and there is no lock, and no clock.
+
+| so that | the rule is |
+| --- | --- |
+| A new snapshot loses nothing that it shares | Its parent stays on the list until it has ended, even if that is deleted. |
+| A restore reads a whole snapshot | That cannot be deleted until the disk is made. |
+| Doubt keeps data | A sweep stops if it cannot read a listed snapshot. |
+| A restored log deletes nothing that it has forgotten | A sweep also spares what any later manifest in the repository needs, and no series goes on after a restore. |
+| A failed snapshot leaves nothing | The host that was taking it sweeps it, once its last write has been answered, or has timed out. |

@@ -84,3 +84,17 @@ That compares history alone, since no build has today's link without the other n
 - `explain --at` took the pools from the present. So it denied a flow with the outside that had been allowed until a pool took the address. The property test had added its pools first. Fixed in e4ed142.
   The addresses of hosts and controllers are still the present ones.
 - `audit --vm web-1` showed only the VM that has the name now, and Terraform replaces VMs under one name. An index by name would instead lose a VM's entries from before a rename. So the answer names the others (c4973a0).
+
+## Fine points
+
+[The manual](../../docs/history.md) leaves out these details of release 0.4.0.
+
+`--at` undoes changes from the present, or from a whole list of a group's rules, of which the history keeps one for about every four lists' worth of changed rules.
+Of a large change it reads only the groups and VMs in question. Beyond that it looks once in the index of each later file, so [its cost is bounded](../measurements/history-parts.md) however much the tenant has changed since.
+
+Once it is full, making room takes each controller [about 30 µs of CPU a change](history-sweeps.md), and writes about four times as much as the new entries do.
+Memory then holds under 5 bytes for each tenant that a file has lost, so it grows further only while more tenants outgrow their shares.
+
+A damaged index is rebuilt, but for the last block of a thinned file that is first read at a start. A file with a damaged or unreadable entry is renamed to `*.damaged`, and its versions are a gap.
+At a start, the newest file keeps what precedes any damage or torn write, and the rest moves to a `*.damaged` file.
+If there is no room for that copy, nothing is cut: the whole file gets such a name as well, and new entries go to a new file.

@@ -68,3 +68,16 @@ Questions to the controllers had a limit for each tenant, and so none in all. On
 | It delays its answers | Hosts give up after 1.5 s, and come back with a handshake. |
 | A fixed part for each host | At 12,000 hosts that is about one question a second, also when all others are idle. |
 | **It answers, and gives the host its next turn for that tenant** | Chosen. A tenant under its share never waits. Each host still asks once for each tenant before it knows its turn. |
+
+## The shares in full
+
+[The manual](../../docs/names.md) leaves out these details of release 0.4.0.
+
+| | |
+| --- | --- |
+| A VM's packets to the resolver | 1,000 a second, and 1,000 at once. `vm drops` counts the rest as `query_limit`. |
+| A host's queries | 5,000 a second, which take about a third of a core. A tenant gets half of what the others leave, but at least 20, and a VM a third. A TCP connection, 256 bytes of a query and 32 records of an answer each count as one more. The rest are dropped as `query_limit` too. |
+| Queries that wait for another server; TCP connections | 512 and 128 a host, of which a tenant gets half of what the others leave, and a VM a third |
+| Names that are new to a host, or that nothing has | 50 a second for each tenant on a host, after a burst of 1,000. A tenant on over 40 hosts shares 2,000 a second among them, with bursts of 16 or more. The rest give `SERVFAIL`. |
+| Those questions at one controller | 4,000 a second, of which a tenant gets half of what the others leave. A host that asks beyond that must wait for its next turn for that tenant. The controller gives 1,000 turns a second, and none over 10 minutes ahead. |
+| Names that a host keeps | 16,384. The tenant that has the most loses its longest unused. |
