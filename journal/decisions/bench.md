@@ -85,3 +85,15 @@ hosts. It has not been shown to be the best. A packed host takes about 9 MB.
   answer `vm_failed`. The wait now goes on.
 - **The cluster moves a VM** whose host loses its lease before starting it. The record had no entry for that, so the bench
   now notes a waiting create's first host, and records a move of unknown time if it ends on another.
+
+## What a stall may explain
+
+[The manual](../../docs/lab.md#stalls) leaves out these details of release 0.4.0.
+
+Stalls up to 250 ms apart that fill a fifth of the time count as one, since work then queues between them.
+Each of these counts in `check.slow_under_strain`, and makes the run inconclusive:
+
+- a 429 during a stall, if stalls took 100 ms since a second before its request;
+- a delay no longer than the stalls that it met, plus the wait for any fault that they carried the change into;
+- a keeper's stall of over 250 ms in a run that had an election, which is judged as the loss of the leader;
+- a lease that ran out after long stalls had kept its own agent away for over 2.25 s.
