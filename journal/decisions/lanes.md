@@ -84,6 +84,8 @@ With the third row's settings, one run of `restless-fleet` gave tenants with no 
 
 ## What is missed
 
+This is how things stood when lanes were new. [The runs on separate machines](../measurements/separate-machines.md) came next.
+
 **Kestrel's peak takes about 6.8 cores, and the goal was 3.** Lanes are 36% of that, the step 8% and the reader 4%. So the rest is over 3 cores by itself. System calls are 28% of the whole, and Go's scheduler 13%.
 
 **`kestrel-x5` is far from 100 ms.** It has run once, on 19,500 stubs, with 4 s at 2,000 changes a second, 4 s at 5,000 and then 10,000, under changing settings. The checker did not finish, so this says nothing of the promises.

@@ -9,3 +9,117 @@ One machine of 32 cores left these open, since its hosts, controllers and driver
 3. Do nine controllers serve more than three, when each brings its own cores?
 4. Does a zone's loss and return go as on one machine, when its power and its links are really cut?
 5. Does it shorten the slowest barriers to hold back a busy rack's bundles, to pace a round's racks, or to send small tenants' changes in rounds?
+6. Is the queue in a whole `region` the log's own, or that of a window that the scheduler narrows too far?
+
+## The machines
+
+Each was a VM of 8 EPYC cores and 32 GB on shared hardware. Neighbours took 0 to 55% of one, and a cache miss cost 160 to 470 ns. We gave the controllers the quickest five.
+The network is a tunnel in user space, which carries about 200 MB and 70,000 packets a second for each machine. Its round trip is 2 ms when idle, and 3 to 7 under load.
+
+**No run was conclusive about time**: the checker found stalled machines in each. The same code's p50 differed twofold between sets of machines. So compare figures only within a row or a table.
+No run that was checked wrongly allowed a packet or lost a change. [scale.md](../../docs/scale.md) has the last figures.
+
+Many runs lost 29 to 300 allowed probes in transit, which breaks No needless drop. The tunnels dropped packets in those runs too, and we put the losses down to that. We have not traced a single packet.
+
+## What limits a change
+
+We guessed that the hosts' cores set the length of a round. That is so on one machine, where they are full at 2,000 changes a second, and a stub's update costs 18 µs.
+Given 14 machines for its hosts, the same design (22167d6b) served 10,000 a second, and refused 0.8%:
+
+| changes a second | 500 | 2,000 | 5,000 | 10,000 |
+| --- | --- | --- | --- | --- |
+| p50, ms | 63 | 65 | 109 | 131 |
+| p99, ms | 182 | 167 | about 1,040 | about 550 |
+
+**The roofline here is about 90 ms**, for a wide change with two barriers. Its three commits and two rounds cross the network about 18 times, which is 30 to 45 ms. Each barrier also waits out a round of 16 ms, and a rack's trip.
+So a p99 of 100 ms leaves no room on this network for any pause.
+
+| means at aed6d7c1, ms: all changes, and the slowest 1% | queue | commit | barrier | second barrier |
+| --- | --- | --- | --- | --- |
+| `kestrel-x5` | 9, 525 | 20, 45 | 62, 85 | 35, 52 |
+| `region`, its first 30 s | 240, 3,608 | 49, 54 | 108, 170 | 56, 113 |
+
+**The tail is the queue for the log.** At 10,000 a second the applier is 65 to 80% busy. Go's collector marks for about 1 s in every 12 on each controller, and a change then costs the applier 120 µs or more, against 35 at best.
+About half of that excess was page faults, and 30% write barriers. A snapshot is also being written for 5 to 12 s in every 25.
+
+| share of the controllers' CPU at aed6d7c1 | cores | lanes | appliers | handlers | steps |
+| --- | --- | --- | --- | --- | --- |
+| `kestrel-x5` | 16.9 | 34% | 16% | 10% | 9% |
+| `region` | 21.4 | 15% | 13% | 28% | 6% |
+
+In `region` each controller's machine is 5.4 to 6.3 cores busy, with its tunnel. With no reads, its steady load had a p50 of 165 ms and a p99 of 0.9 to 1.5 s. The same run with reads had 175 to 238 ms, and 1.6 to 2.8 s.
+An earlier one had a p99 of 335 ms without the 1,000 creates a second, and 1 to 2 s with them.
+
+## What each change gained
+
+| change | its gain by itself |
+| --- | --- |
+| A link keeps its cipher's subkey | `BenchmarkRound`: 1,363 to 998 ns for each host |
+| A rack has at most two bundles unanswered, and a slow one only one | In its test, a slow rack's lag fell from 876 ms to 16. In `kestrel-x5`, p50 was 99 and 93 ms, against 101 and 124 without. |
+| Above 2,500 small barriers a second, small tenants' changes go in rounds | Their own updates had been over half of all datagrams. p50 was 96 and 80 ms, against 99 and 93. At Kestrel's peak it would take small tenants' p99 from 17 to 39 ms, and hence the threshold. |
+| Racks are spaced evenly, at 13 µs a host | No gain in p50. With the row above and a round of 18 ms: 22% fewer updates, and a controller's round trip of 2.7 ms against 3.7. |
+| A host pulls changes apart from snapshots | Loading the fleet had cost 3 to 273 healthy leases, as changes waited behind a snapshot. It has cost none since. |
+| A large heap's pages are made resident ahead of use | The slowest commit took 125 to 310 ms, against 350 to 500. Those were different machines, so this is weak evidence. |
+| The driver does the same | It sent 2 ms late at p99, against 100 to 240. That gain is the bench's. |
+| The tracker and the lanes read slots ahead, and a fruitless search for witnesses is not repeated | The leader's mean step fell from 2.7 to 1.1 ms. Not timed apart from the rest. |
+
+Kestrel's peak on one machine had a p99 of 40 ms on 6.1 cores afterwards (aed6d7c1, seed 9120, every promise held).
+
+## What gained nothing
+
+| attempt | result |
+| --- | --- |
+| A rest after each whole round, in place of spacing | p50 was 124 and 125 ms, against 99 and 93. |
+| 4 to 6 threads for a controller, or a higher priority | No clear change. We had wrongly guessed that the collector's idle workers took the applier's core. |
+| A timer that keeps Go's poller awake | No clear change. |
+| Two threads for each worker | No clear change. |
+| A window that never narrows, or never below 128 | No clear change in `kestrel-x5`. With the first, `region` was worse: 8.9% refused and a p99 of 11.9 s, against 7.3% and 4.3 s on the same machines and seed. |
+
+One body for a whole rack was not built. It saves the lanes' CPU, but the barriers of the slowest changes are only about 40 ms longer than the mean, and their queue 500 ms longer.
+
+## Stubs on one machine
+
+At 2,000 changes a second, `kestrel-x5` had a p99 of 270 to 320 ms, against 726 before. At 10,000 it collapsed, with the driver 5 s late. It would need about 15 cores for controllers, 2.5 for the driver and 14 for stubs, of 32.
+That was a trial build, before the last changes. At aed6d7c1 neither it nor `region` ended within the 215 s that we allowed, so there is no later figure.
+
+## Nine controllers against three
+
+Kestrel's 4,000 hosts on 7 machines, at 98a43194, with 10 s at each rate and no reads. Seed 9115.
+
+| changes a second | 14,000 | 18,000 | 22,000 | 26,000 | most served |
+| --- | --- | --- | --- | --- | --- |
+| Three: refused; p99, ms | 0.2%; 713 | 6.9%; 4,213 | 30%; 2,933 | 38%; 2,024 | 16,600 |
+| Nine | none; 218 | none; 375 | 0.4%; 2,391 | 3.7%; 4,818 | 23,900 |
+
+That is 1.4 times, but do not trust it. One of the three was a slow machine. In an earlier pair, at d5136b70, three refused nothing at 18,000 and served about 22,000, and nine about 20,000, while an overloaded reader disturbed them.
+There the applier took 0.65 to 0.8 of a core with either number. Every controller applies every change, so we take 22,000 to 24,000 to be the log's own limit on these cores.
+
+## A zone is lost
+
+`region` ran at its steady rate, with no reads. The leader's zone had two controllers and 4,000 hosts. It was cut off for 20 s, and its controllers' machines lost their power and their unsynced writes.
+The bench cut its hosts' power, since their machines hold the record. After their return the same zone was cut off for 20 s more, with its power on.
+
+| | d5136b70, seed 9112 | with 984534d6's fix, seed 9114 |
+| --- | --- | --- |
+| A new leader | under 1 s | under 1 s |
+| The zone's leases are written off | after 9 s | **after 26 s** |
+| The cold return | 30 s | 30 s |
+| Packets dropped after the 15 s that the return is allowed | 274,717 | 407,249 |
+| The partition: changes flow again | after 6 s | after 11 s |
+| Once it heals | Hosts were fenced again and again, and p50 was 4.8 s. | Fences for 2 s, and a p50 of 0.9 s. |
+| Refused in 105 s | 9.4% | 23% |
+| Wrongly allowed, lost changes, healthy leases lost | none | none |
+
+The second run's machines were far busier: p50 was 480 ms before any fault, and one machine of hosts lost 55% of its time to neighbours.
+
+- **The cold return was bound by the links.** The controllers sent 16 GB at about 550 MB a second.
+- **The first run found a bug.** A host that had been cut off joined while it was still far behind, held up every barrier, and was fenced again. It also cost its rack the shared edits. It now catches up first.
+- **The 26 s are not explained.** A zone's loss can leave just the three witnesses that a fence needs, so one starved witness would do it. We have not shown that. In both runs the leader also handed over after 13 s, with commits of 570 ms.
+- The controllers sent over 100 MB a second during the loss, which we put down to chases of the dead hosts.
+
+## What to try next
+
+1. Take the applier out of the collector's way: fewer pointers in the state, and less garbage from requests.
+2. Serve reads from controllers that take no writes and drive no racks.
+3. Stop chasing a zone that is silent, and log which witness a fence waits for.
+4. Run on machines whose cores and network are their own.
