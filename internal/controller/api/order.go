@@ -33,3 +33,15 @@ func (o Ordered) lists(st *state.State) lists {
 	}
 	return st.Natural()
 }
+
+// To pick a page from up to longList names costs less than to encode the longest page.
+const longList = 5000
+
+// sortsLongList reports whether the request may cost many times as much as other reads, and so must not take their turns.
+func (c *caller) sortsLongList(st *state.State) bool {
+	if c.request.URL.RawQuery == "" {
+		return false
+	}
+	t, _ := st.Tenant(c.tenant) // One that is missing has nothing.
+	return max(t.Usage.VMs, t.Usage.Groups, t.Usage.Snapshots) > longList && c.request.URL.Query().Get("order") == "natural"
+}

@@ -13,7 +13,7 @@ import (
 
 // Work that takes a core, and memory that is not yet charged for, is done in turns. None waits for others while it has one.
 const (
-	readTurns, fileTurns = 4, 2
+	readTurns, fileTurns, sortTurns = 4, 2, 2
 	// turnPatience is under the client's AttemptTimeout, so that a busy controller is not taken for dead.
 	turnPatience = 1500 * time.Millisecond
 )
@@ -65,10 +65,17 @@ func (s *Server) read(ctx context.Context, f func(*state.State) error) (outcome 
 
 // readInTurn is read for an f that may be dear. The state only moves on, so its view is as fresh.
 func (s *Server) readInTurn(ctx context.Context, f func(*state.State) error) error {
-	if err := s.read(ctx, func(*state.State) error { return nil }); err != nil {
+	c, turns := callerOf(ctx), s.reads
+	err := s.read(ctx, func(st *state.State) error {
+		if c.sortsLongList(st) {
+			turns = s.sorts
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
-	return callerOf(ctx).inTurn(ctx, s.reads, func() (err error) {
+	return c.inTurn(ctx, turns, func() (err error) {
 		s.backend.Peek(func(st *state.State) { err = f(st) })
 		return err
 	})

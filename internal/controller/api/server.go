@@ -102,11 +102,11 @@ type Server struct {
 	// logBudget keeps a flood of refusals from becoming a flood of log lines.
 	logBudget *rate.Limiter
 
-	memory                  *share.Budget
-	reads, files, lookBacks *share.Turns
-	hostCalls               sync.Map // id.Host to *share.Budget
-	hostsAsked              *share.Budget
-	consoles                consoles
+	memory                         *share.Budget
+	reads, files, lookBacks, sorts *share.Turns
+	hostCalls                      sync.Map // id.Host to *share.Budget
+	hostsAsked                     *share.Budget
+	consoles                       consoles
 
 	asking  *share.Turns // for Backend.Progress
 	checks  share.Batch[client.Status]
@@ -143,6 +143,7 @@ func New(backend Backend, opts Options) *Server {
 		memory:     cmp.Or(opts.Memory, NewRequestMemory()),
 		reads:      share.NewTurns(readTurns),
 		lookBacks:  share.NewTurns(readTurns),
+		sorts:      share.NewTurns(sortTurns),
 		files:      share.NewTurns(fileTurns),
 		asking:     share.NewTurns(2),
 		writes:     opts.Writes,
