@@ -25,6 +25,10 @@ func (s *Server) sessionRoutes() {
 	}
 	route(s, op("create-sign-in-link", "POST /v1/sign-in-links", members, "Let a secret begin one session of the caller's token, within two minutes"),
 		func(ctx context.Context, in *newSecret) (*struct{}, error) {
+			// Otherwise a session's secret could renew itself for ever, and outlast its sign-out.
+			if c := callerOf(ctx); c.hash != c.token.Hash {
+				return nil, fail(client.CodeForbidden, "", "a session makes no sign-in link: use the token's own secret")
+			}
 			link, err := in.hash()
 			if err != nil {
 				return nil, err

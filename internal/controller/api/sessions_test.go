@@ -38,6 +38,7 @@ func TestALinkSignsInOnceWithItsTokensRights(t *testing.T) {
 	expect(http.StatusOK, "first", "GET /v1/tenants/self/vms", "")
 	expect(http.StatusForbidden, "first", "POST /v1/tenants/self/vms", "{}")
 	expect(http.StatusForbidden, "first", "GET /v1/hosts", "")
+	expect(http.StatusForbidden, "first", "POST /v1/sign-in-links", hashOf("renewal"))
 
 	expect(http.StatusNoContent, makeLink(), "POST /v1/session", hashOf("second"))
 	expect(http.StatusNoContent, "first", "DELETE /v1/session", "")
