@@ -118,7 +118,8 @@ type Member struct {
 
 // UpdateVM alters a VM.
 type UpdateVM struct {
-	VM VMID `json:"vm"`
+	VM      VMID   `json:"vm"`
+	IfMatch string `json:"if_match,omitempty" doc:"The VM's etag. The change is refused if the VM has changed since."`
 	VMPatch
 }
 

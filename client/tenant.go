@@ -15,6 +15,7 @@ type Tenant struct {
 	Usage   Usage     `json:"usage"`
 	Created time.Time `json:"created"`
 
+	QuotaETag   string       `json:"quota_etag" doc:"Send this in If-Match, to alter the quota only if it is still the same."`
 	Quarantines []Quarantine `json:"quarantines,omitempty" doc:"Those of the whole tenant."`
 	Suspension  *Suspension  `json:"suspension,omitempty" doc:"It is listed among the quarantines too."`
 }
@@ -85,9 +86,11 @@ func (t *TenantClient) Get(ctx context.Context) (*Tenant, error) {
 	return get[Tenant](ctx, t.c, t.path)
 }
 
-// SetQuota alters the limits that q sets. Operators only.
-func (t *TenantClient) SetQuota(ctx context.Context, q Quota) (*Tenant, error) {
-	return fetch[Tenant](ctx, t.c, call{method: http.MethodPatch, path: t.path + "/quota", in: q})
+// SetQuota alters the limits that q sets. IfMatch takes the tenant's QuotaETag. Operators only.
+func (t *TenantClient) SetQuota(ctx context.Context, q Quota, opts ...WriteOption) (*Tenant, error) {
+	r := call{method: http.MethodPatch, path: t.path + "/quota", in: q}
+	optionsOf(opts).applyTo(&r)
+	return fetch[Tenant](ctx, t.c, r)
 }
 
 // Delete deletes the tenant with its groups and tokens, or fails with CodeInUse if it has a VM or a snapshot. Operators only.

@@ -77,7 +77,7 @@ func (s *Server) editOne(ctx context.Context, in *Editing, body string, edit cli
 	r, tag := callerOf(ctx).request, in.IfMatch
 	hasGroup, hasVM := r.PathValue("group") != "", r.PathValue("vm") != ""
 	if hasVM {
-		tag = strings.Replace(tag, vmMark, "", 1)
+		tag = withoutVMMark(tag)
 	}
 	version, err := parseETag(tag)
 	if err != nil {
@@ -211,6 +211,8 @@ func etag(v id.Version) string { return `"` + strconv.FormatUint(uint64(v), 10) 
 const vmMark = "vm-"
 
 func vmETag(v id.Version) string { return `"` + vmMark + etag(v)[1:] }
+
+func withoutVMMark(tag string) string { return strings.Replace(tag, vmMark, "", 1) }
 
 // parseETag reads If-Match. Zero means that there is no condition.
 func parseETag(text string) (id.Version, error) {

@@ -107,7 +107,8 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		}
 	case e.UpdateVM != nil:
 		out.UpdateVM = compileVMUpdate(e.UpdateVM)
-		if e.UpdateVM.Spread != nil {
+		out.IfVersion, err = parseETag(withoutVMMark(e.UpdateVM.IfMatch))
+		if err == nil && e.UpdateVM.Spread != nil {
 			out.UpdateVM.Spread = new(state.Spread)
 			*out.UpdateVM.Spread, err = compileSpread("spread.over", *e.UpdateVM.Spread)
 		}

@@ -32,6 +32,8 @@ type side struct {
 	*previewer
 	after bool
 	only  []client.Effect
+	// These also hold what the other side lacks.
+	quarantines, addresses []string
 }
 
 func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) client.Preview {
@@ -44,13 +46,19 @@ func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) clien
 		after.compareGroup(d.After, d.Before)
 		before.compareGroup(d.Before, d.After)
 	}
+	owner, _ := st.Tenant(tenant)
+	after.compareQuarantines(nil, dry.Quarantines, owner.Quarantines)
+	before.compareQuarantines(nil, owner.Quarantines, dry.Quarantines)
 	for _, d := range dry.VMs {
 		after.compareVM(d.After, d.Before, before)
 		before.compareVM(d.Before, d.After, after)
+		after.compareExposure(d.After, d.Before)
+		before.compareExposure(d.Before, d.After)
 	}
-	owner, _ := st.Tenant(tenant)
 	out := client.Preview{
 		ETag: etag(owner.PolicyVersion), Opens: firstLines(after.only), Closes: firstLines(before.only), Blocks: []string{}, Unblocks: []string{},
+		Quarantines: firstLines(after.quarantines), Lifts: firstLines(before.quarantines),
+		Attaches: firstLines(after.addresses), Detaches: firstLines(before.addresses),
 		Partial: after.full() || before.full() || len(dry.Blocks) > previewLines,
 	}
 	for _, b := range firstLines(dry.Blocks) {
@@ -66,7 +74,9 @@ func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) clien
 
 func firstLines[T any](lines []T) []T { return lines[:min(len(lines), previewLines)] }
 
-func (s *side) full() bool { return len(s.only) > previewLines || s.steps > previewSteps }
+func (s *side) full() bool {
+	return max(len(s.only), len(s.quarantines), len(s.addresses)) > previewLines || s.steps > previewSteps
+}
 
 func (p *previewer) group(key id.Group, after bool) *state.Group {
 	if d, changes := p.changed[key]; changes && after {
@@ -129,6 +139,32 @@ func (s *side) compareVM(here, there *state.VM, other *side) {
 			s.addBeyond(s.group(key, s.after), allowedThere, here.Name)
 			s.addRulesNaming(key, here.Name)
 		}
+	}
+}
+
+// compareExposure notes the floating address and the quarantines that a VM has only on this side.
+func (s *side) compareExposure(here, there *state.VM) {
+	if here == nil {
+		return
+	}
+	there = cmp.Or(there, &state.VM{})
+	if here.Floating != 0 && here.Floating != there.Floating {
+		s.addresses = append(s.addresses, here.Floating.String()+" to VM "+here.Name)
+	}
+	s.compareQuarantines(here, here.Quarantines, there.Quarantines)
+}
+
+// compareQuarantines takes those of a VM, or with nil those of the whole tenant.
+func (s *side) compareQuarantines(of *state.VM, here, there []state.Quarantine) {
+	for _, q := range here {
+		if slices.ContainsFunc(there, q.SameKind) {
+			continue
+		}
+		line := client.Quarantine{By: ownerRole(q.ByOperator), Suspends: q.Suspends, WholeTenant: of == nil}.String()
+		if of != nil {
+			line += " of VM " + of.Name
+		}
+		s.quarantines = append(s.quarantines, line)
 	}
 }
 

@@ -46,3 +46,27 @@ func TestAPreviewSaysWhatOpensAndCloses(t *testing.T) {
 		t.Errorf("a large change has %d lines (partial: %v)", len(many.Opens), many.Partial)
 	}
 }
+
+func TestAPreviewNamesQuarantinesAndFloatingAddresses(t *testing.T) {
+	t.Parallel()
+	c, ctx := apitest.Start(t), t.Context()
+	acme := c.Operator.Tenant(c.NewTenant("acme").ID)
+	must(c.Operator.AddPool(ctx, client.PoolSpec{CIDR: "203.0.113.0/24", Floating: true}))
+	must(acme.Change(ctx, []client.Edit{{CreateVM: &client.VMSpec{Name: "a"}}, {CreateVM: &client.VMSpec{Name: "b"}}}))
+	address := must(acme.TakeAddress(ctx, client.FloatingSpec{VM: "a"})).Results[0].Address
+	a := client.QuarantineTarget{VM: "a"}
+	must(acme.Quarantine(ctx, client.AddQuarantine{QuarantineTarget: a}))
+	p := must(acme.Preview(ctx, []client.Edit{
+		{LiftQuarantine: &client.LiftQuarantine{QuarantineTarget: a}},
+		{AttachAddress: &client.AttachAddress{Address: address, VM: "b"}},
+		{SuspendTenant: &client.SuspendTenant{}},
+	}))
+	for want, got := range map[string][]string{
+		"the operator's quarantine of VM a": p.Lifts, "the operator's suspension of the tenant": p.Quarantines,
+		address + " to VM a": p.Detaches, address + " to VM b": p.Attaches,
+	} {
+		if !slices.Equal(got, []string{want}) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

@@ -39,10 +39,14 @@ func snapshotRef(ref client.SnapshotID) state.SnapshotRef {
 }
 
 func describeSnapshot(s *state.DiskSnapshot) client.Snapshot {
+	var groups []client.GroupID
+	for _, g := range s.Groups {
+		groups = append(groups, client.GroupID(g.String()))
+	}
 	return client.Snapshot{
 		ID: client.SnapshotID(s.ID.String()), Tenant: client.TenantID(s.Tenant.String()), Name: s.Name,
 		State: client.SnapshotState(s.State.String()), Problem: s.Trouble(), VM: client.VMID(s.VM.String()), VMName: s.VMName,
-		SizeMiB: s.SizeMiB, StoredBytes: s.Stored.Bytes, SentBytes: s.Stored.SentBytes, Created: s.Created.Time(),
+		SizeMiB: s.SizeMiB, StoredBytes: s.Stored.Bytes, SentBytes: s.Stored.SentBytes, Created: s.Created.Time(), Groups: groups,
 	}
 }
 

@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -64,14 +66,42 @@ func (s *Server) createTenant(ctx context.Context, in *struct {
 func (s *Server) setQuota(ctx context.Context, in *struct {
 	InTenant
 	Keyed
-	Body client.Quota
+	IfMatch string `header:"If-Match" doc:"The tenant's quota_etag. The change is refused if the quota has changed since."`
+	Body    client.Quota
 }) (*reply[client.Tenant], error) {
+	read, err := s.quotasTagged(ctx, in.IfMatch)
+	if err != nil {
+		return nil, err
+	}
 	result, err := s.submit(ctx, &state.Command{SetQuotas: &state.SetQuotas{Tenant: callerOf(ctx).tenant, Patch: patchOf(in.Body), PatchDiskMiB: in.Body.DiskMiB,
-		PatchSnapshots: in.Body.Snapshots, PatchSnapshotMiB: in.Body.SnapshotMiB, PatchBlocks: in.Body.Blocks}})
+		PatchSnapshots: in.Body.Snapshots, PatchSnapshotMiB: in.Body.SnapshotMiB, PatchBlocks: in.Body.Blocks, IfStill: read}})
 	if err != nil {
 		return nil, err
 	}
 	return s.tenantAfterWrite(ctx, callerOf(ctx).tenant, result.Version)
+}
+
+// quotaTag stands in for a version, which quotas do not have.
+func quotaTag(q state.Quotas) id.Version {
+	sum := sha256.Sum256([]byte(q.String()))
+	return id.Version(binary.BigEndian.Uint64(sum[:]))
+}
+
+// quotasTagged returns the tenant's quotas if they have that etag, so that the log can hold the change to them. With no etag it returns nil.
+func (s *Server) quotasTagged(ctx context.Context, ifMatch string) (*state.Quotas, error) {
+	tag, err := parseETag(ifMatch)
+	if tag == 0 {
+		return nil, err
+	}
+	var t state.Tenant
+	err = s.read(ctx, func(st *state.State) error {
+		t, _ = st.Tenant(callerOf(ctx).tenant) // The log refuses one that is missing.
+		return nil
+	})
+	if err == nil && t.ID != 0 && quotaTag(t.Quotas) != tag {
+		return nil, fromState(state.QuotasChanged())
+	}
+	return &t.Quotas, err
 }
 
 func (s *Server) tenantAfterWrite(ctx context.Context, tenant id.Tenant, version id.Version) (*reply[client.Tenant], error) {
@@ -98,7 +128,7 @@ func describeTenant(st *state.State, t state.Tenant) client.Tenant {
 	q, u := &t.Quotas, t.Usage
 	return client.Tenant{
 		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: t.Created.Time(), Quarantines: presentQuarantines(st, t.ID, nil),
-		Suspension: presentSuspension(st, &t),
+		Suspension: presentSuspension(st, &t), QuotaETag: etag(quotaTag(t.Quotas)),
 		Quota: client.Quota{
 			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,
 			RulesPerGroup: &q.RulesPerGroup, GroupsPerVM: &q.GroupsPerVM, MembersPerGroup: &q.MembersPerGroup,

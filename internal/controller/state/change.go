@@ -16,11 +16,11 @@ func (s *State) DryRun(c *Command) (Preview, *Error) {
 		return Preview{}, refuse(CodeInvalid, "", "only a change has a dry run")
 	}
 	w := write{State: s, version: s.ledger.Version() + 1, at: c.At, actor: actor}
-	_, e, err := w.prepare(c.Change)
+	ed, e, err := w.prepare(c.Change)
 	if err != nil {
 		return Preview{}, err
 	}
-	return Preview{Ops: *e.of(c.Change.Tenant), Groups: e.groups, VMs: e.vms, Blocks: e.blocks}, nil
+	return Preview{Ops: *e.of(c.Change.Tenant), Groups: e.groups, VMs: e.vms, Blocks: e.blocks, Quarantines: ed.quarantines}, nil
 }
 
 func (w *write) change(c *Change) *Error {

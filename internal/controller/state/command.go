@@ -195,6 +195,8 @@ type SetQuotas struct {
 	PatchSnapshots   *int `cbor:"420,keyasint,omitzero"`
 	PatchSnapshotMiB *int `cbor:"421,keyasint,omitzero"`
 	PatchBlocks      *int `cbor:"460,keyasint,omitzero"`
+	// IfStill, if set, refuses the command unless the tenant has just these quotas.
+	IfStill *Quotas `cbor:"461,keyasint,omitzero"`
 }
 
 // DeleteTenant removes a tenant with its VMs, snapshots, groups and tokens.

@@ -61,6 +61,8 @@ type Preview struct {
 	Groups []Diff[Group]
 	VMs    []Diff[VM]
 	Blocks []BlockChange
+	// Quarantines are those that the whole tenant would have.
+	Quarantines []Quarantine
 }
 
 // Diff is an object before and after a change. Nil means that it does not exist.

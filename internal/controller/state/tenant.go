@@ -140,10 +140,18 @@ func (p *QuotaPatch) Over(q Quotas) Quotas {
 	}
 }
 
+// QuotasChanged refuses an edit of quotas that are no longer those which its author read.
+func QuotasChanged() *Error {
+	return refuse(CodeVersionMismatch, "", "the quotas have changed since they were read; read them again and redo the change")
+}
+
 func (w *write) setQuotas(c *SetQuotas) *Error {
 	t := w.editTenant(c.Tenant)
 	if t == nil {
 		return noTenant(c.Tenant)
+	}
+	if c.IfStill != nil && c.IfStill.String() != t.Quotas.String() {
+		return QuotasChanged()
 	}
 	quotas := c.Quotas
 	if c.Patch != nil {

@@ -92,8 +92,20 @@ func (b *Backend) RunGuests(names ...string) {
 	defer b.mu.Unlock()
 	for _, name := range names {
 		h, _ := b.state.HostNamed(name)
-		b.apply(&state.Command{Note: &state.HostNote{Host: h.ID, Kind: vm.Guests, Store: vm.StoreStatus{ID: id.Store(h.ID), HoldsMiB: 1 << 20}}})
+		b.noteStore(h.ID, vm.RepositoryStatus{})
 	}
+}
+
+// ReachRepository has the host that is to mark the snapshot repository say that it has.
+func (b *Backend) ReachRepository() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r := b.state.Repository()
+	b.noteStore(r.Marker, vm.RepositoryStatus{Version: r.Version})
+}
+
+func (b *Backend) noteStore(h id.Host, r vm.RepositoryStatus) {
+	b.apply(&state.Command{Note: &state.HostNote{Host: h, Kind: vm.Guests, Store: vm.StoreStatus{ID: id.Store(h), HoldsMiB: 1 << 20, Repository: r}}})
 }
 
 // ReportDisk has a host say what it finds of a disk.
