@@ -20,6 +20,9 @@ The first version had the state machine refuse a spent link as `unauthenticated`
 
 A write is stored in the tab, with its key and its date, before it is sent. A reload turns "sending" into "in doubt". A 428 renews the date only if no attempt went unanswered.
 The first hole that remained was a person: one who closes a form that is in doubt, and fills in the same again, would have had a new key. Such a request now joins the one in doubt.
+That gave a wrong answer of its own. A block was left in doubt, lifted from the command line, and asked for again: the old key's answer showed "Enforced", and nothing was blocked.
+The page cannot tell whether its user means the old request or a new one, and to guess "new" would reboot a VM twice. So the form stays open, says when the request was first made, and offers to send it anew.
+An answer that stalled after its headers was once shown as a refusal, because the browser's timeout is an error that has a `code`, as the API's refusals do.
 Retries stop after a minute, since a reboot that arrives an hour late surprises its author.
 
 ## Showing effects first
@@ -28,6 +31,8 @@ Retries stop after a minute, since a reboot that arrives an hour late surprises 
 
 Applying with the etag of the whole policy would make the preview exact, but any new VM changes that etag, so a busy tenant could never confirm. An edit carries the etag of its group or VM instead, and the page previews again just before it sends.
 A change to another group within that one round trip goes unnoticed. A block has no etag, so its lifting carries the policy's from that second preview. An addition of a block carries none, since it must not fail in an emergency, and cannot shorten another.
+Quotas have no version, and to store one would alter the replay of old logs. Their etag is a hash, which the API turns into the values that the command must still find.
+A form used to remember the whole list of ticked groups, so "Load the latest" put a VM back into a group that someone had just taken it out of. It now remembers the clicks.
 
 ## Sorting web-2 before web-10
 

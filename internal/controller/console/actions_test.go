@@ -223,6 +223,8 @@ func TestAnOperatorRunsTenantsAndHosts(t *testing.T) {
 	b.click("Set quotas")
 	b.fill("memory_mib", "2T")
 	apitest.Must(acme.SetQuota(ctx, client.Quota{CPUs: new(7)}))
+	b.clickIn("dialog", "Save")
+	b.clickIn("dialog", "Load the latest")
 	b.finish("Save", "Done")
 	b.see(".figures", "of 1,500", "of 7\n", "of 2 TiB")
 

@@ -1,7 +1,7 @@
 // The activity list follows each write until it is enforced, on whichever page the user goes to.
-import { badge, el, link, morph, number, plural } from "./dom.js";
+import { badge, el, link, moment, morph, number, plural } from "./dom.js";
 import { holders, progressBar } from "./rollout.js";
-import { allWrites, dismiss, send } from "./writes.js";
+import { allWrites, dismiss, isMade, send } from "./writes.js";
 
 const doneShownMS = 3000;
 const list = document.querySelector("#activity");
@@ -30,12 +30,14 @@ const stages = {
   done: ({ change, request }) => [badge(change ? "Enforced" : "Done", "good"), request.done && el("p", {}, request.done)],
 };
 
+export const firstAsked = ({ askedAt }) => `This answers your request of ${moment(askedAt)}, and a later change may have undone it.`;
+
 function entry(write) {
   const [mark, ...details] = stages[write.stage](write);
   return el("li", { "data-key": write.key },
     el("div", { class: "entry-head" }, el("strong", {}, write.title), mark,
       !write.insistUntil && el("button", { class: "plain", "aria-label": `Dismiss ${write.title}`, click: () => dismiss(write) }, "×")),
-    details);
+    details, write.repeated && isMade(write) && el("p", {}, firstAsked(write)));
 }
 
 addEventListener("writes", () => morph(list, allWrites().map(entry)));

@@ -25,6 +25,9 @@ export const controllerTime = () => Date.now() + clockOffsetMS;
 // recentVersion dates a new write.
 export const recentVersion = () => version;
 
+// The browser's own errors are not passed on, since some have a code, and would be taken for the API's refusals.
+const noAnswer = () => Promise.reject(new Error("the controller does not answer"));
+
 // call makes one request. A list in the query repeats its parameter. An error has the fields of the API's refusal,
 // so it has no code if the API gave no answer. If the tab's own token is refused, "unauthorized" fires on the window too.
 export async function call(method, route, { query = {}, body, headers, token = ownToken() } = {}) {
@@ -35,12 +38,10 @@ export async function call(method, route, { query = {}, body, headers, token = o
     body: JSON.stringify(body),
     cache: "no-store",
     signal: AbortSignal.timeout(patienceMS),
-  }).catch(() => {
-    throw new Error("the controller does not answer");
-  });
+  }).catch(noAnswer);
   clockOffsetMS = Date.parse(response.headers.get("Date")) - Date.now() || 0;
   version = response.headers.get("Palisade-Version") ?? version;
-  if (response.ok) return response.status === 204 ? {} : response.json();
+  if (response.ok) return response.status === 204 ? {} : response.json().catch(noAnswer);
   const refusal = await response.json().catch(() => ({ message: `the controller answered ${response.status}` }));
   if (response.status === 401 && token === ownToken()) dispatchEvent(new CustomEvent("unauthorized", { detail: refusal.message }));
   throw Object.assign(new Error(), refusal, { status: response.status });

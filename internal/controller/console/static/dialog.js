@@ -9,12 +9,12 @@
 //   request(subject, values)  see writes.js
 //   previews            says that the request also has a tenant and edits, whose effects are shown before it is sent
 //   leadsTo(subject)    the page to go to, if the write ends the present one
-import { doubt } from "./activity.js";
+import { doubt, firstAsked } from "./activity.js";
 import { badge, el, empty, go, morph, put } from "./dom.js";
 import { fieldSet, nameToConfirm } from "./fields.js";
 import { remember, remembered } from "./place.js";
 import { effects, preview, sameEffects } from "./preview.js";
-import { dismiss, findWrite, prepare, send, unanswered } from "./writes.js";
+import { dismiss, findWrite, isMade, prepare, send, unanswered } from "./writes.js";
 
 const dialog = document.querySelector("dialog");
 const actions = new Map();
@@ -118,8 +118,17 @@ class ActionForm {
       this.refuse(write.problem);
       return dismiss(write);
     }
+    if (write.repeated && isMade(write)) return this.offerAnew(write);
     close();
     if (this.action.leadsTo) go(this.action.leadsTo(this.draft.subject));
+  }
+
+  // offerAnew leaves the choice to the user, since only they know whether they meant the write in doubt or a second one.
+  offerAnew(write) {
+    this.change({ key: undefined, effects: undefined }, el("p", { class: "notice", role: "alert" },
+      "The same request was in doubt, so it has been done only once. ", firstAsked(write), " Send this form again only to do it a second time."));
+    this.buttons.firstChild.focus();
+    this.notice.scrollIntoView({ block: "nearest" });
   }
 
   refuse({ code, field, message }) {

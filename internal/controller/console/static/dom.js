@@ -57,6 +57,8 @@ export const link = (route, ...children) => el("a", { href: `#${route}` }, child
 export const badge = (text, tone) => el("span", { class: `badge ${tone || ""}` }, text);
 export const muted = (...children) => el("span", { class: "muted" }, children);
 export const code = (text) => el("code", {}, text);
+// prose holds a user's words in a line of other text, which they would reorder if they ran from right to left.
+export const prose = (text) => el("bdi", {}, text);
 export const empty = (text) => el("p", { class: "empty" }, text);
 
 export const card = (title, aside, ...body) =>

@@ -13,7 +13,9 @@ const common = (field) => ({
   autocomplete: "off", autocapitalize: "none", spellcheck: "false", "aria-describedby": `${idOf(field)}-notes`,
 });
 
-const kind = (draw, more) => (name, label, options) => ({ name, label, value: "", draw, text: (node) => node.querySelector("[name]").value, ...more, ...options });
+// A kind of field reads its text from its node, notes the user's edit of a control, and redoes that edit over a value.
+const plain = { value: "", text: (node) => node.querySelector("[name]").value, note: (control) => control.value, redo: (value, edit) => edit ?? value };
+const kind = (draw, more) => (name, label, options) => ({ name, label, draw, ...plain, ...more, ...options });
 
 export const text = kind((field, value) => el("input", { ...common(field), value }));
 
@@ -23,11 +25,16 @@ export const lines = kind((field, value) => el("textarea", { ...common(field), r
 export const choice = kind((field, value) =>
   el("select", common(field), field.options.map(([option, label = option]) => el("option", { value: option, selected: option === value }, label))));
 
-// Ticks have options too, and their value is a list.
+// Ticks have options too, and their value is a list. An edit has only the boxes that were clicked, so it undoes nobody's change of another.
 export const ticks = kind(
   (field, value) => el("div", { class: "ticks", role: "group", "aria-label": field.label }, field.options.map(([option, label]) =>
     el("label", {}, el("input", { type: "checkbox", name: field.name, value: option, checked: value.includes(option) }), label))),
-  { value: [], text: (node) => [...node.querySelectorAll(":checked")].map((box) => box.value) });
+  {
+    value: [],
+    text: (node) => [...node.querySelectorAll(":checked")].map((box) => box.value),
+    note: (box, edit) => ({ ...edit, [box.value]: box.checked }),
+    redo: (value, edit = {}) => [...value, ...Object.keys(edit)].filter((option) => edit[option] !== false),
+  });
 
 export const tick = (name, label, options) => ticks(name, "", { options: [["yes", label]], parse: () => true, ...options });
 
@@ -67,10 +74,10 @@ function valueOf(field, typed) {
   }
 }
 
-// fieldSet draws fields. It notes in typed the text of only those that the user has touched,
+// fieldSet draws fields. It notes in typed the edits of only those that the user has touched,
 // so that the others follow the subject if that is read again.
 export function fieldSet(fields, typed, changed) {
-  const nodes = new Map(fields.map((field) => [field, drawField(field, typed[field.name] ?? field.value)]));
+  const nodes = new Map(fields.map((field) => [field, drawField(field, field.redo(field.value, typed[field.name]))]));
   const textOf = (field) => field.text(nodes.get(field));
   const applying = () => fields.filter((field) => !nodes.get(field).hidden);
   const { true: extra = [], false: usual = [] } = Object.groupBy(fields, (field) => Boolean(field.extra));
@@ -87,7 +94,7 @@ export function fieldSet(fields, typed, changed) {
 
   function input({ target }) {
     const field = fields.find(({ name }) => name === target.name);
-    typed[field.name] = textOf(field);
+    typed[field.name] = field.note(target, typed[field.name]);
     mark(field, "");
     hideWhatDoesNotApply();
     changed();

@@ -4,7 +4,7 @@ import { moment } from "./dom.js";
 import { choice, lookup, text, wrong } from "./fields.js";
 import { change, committing } from "./preview.js";
 import { mayEditGroup, mayEditTenant, mayEditVM } from "./rights.js";
-import { description, lifetime, ruleText, trafficFields, withProtocol } from "./rules.js";
+import { description, lifetime, otherSetsWith, ruleText, trafficFields, withProtocol } from "./rules.js";
 
 const namesOffered = 30;
 
@@ -19,9 +19,9 @@ const groupRoute = ({ tenant, id }) => path`/tenants/${tenant}/groups/${id}`;
 
 // readGroup takes a target that has a tenant and a group's id, and perhaps one of the group's rules or members.
 async function readGroup(target) {
-  const { id, name, description, etag, rules } = await get(groupRoute(target));
+  const { id, name, description, etag, rules, rule_sets } = await get(groupRoute(target));
   const rule = target.rule && (rules.find((one) => one.id === target.rule.id) ?? wrong("Someone has changed or removed that rule."));
-  return { ...target, id, name, description, etag, rule };
+  return { ...target, id, name, description, etag, rule, otherSets: rule && otherSetsWith(rule, rule_sets) };
 }
 
 // unchanged is an edit that does nothing but refuse its change if the group is no longer as it was read.
@@ -100,6 +100,10 @@ export const editRule = groupAction("edit-rule", {
   label: "Edit",
   // An edit would move the rule to the group's own set, where it would stay open after the set's keeper had revoked it.
   allowed: ({ id, otherSets }) => mayEditGroup(id) && otherSets.length === 0,
+  async load(target) {
+    const group = await ruleForm.load(target);
+    return group.otherSets.length === 0 ? group : wrong(`That rule now belongs to the rule set ${group.otherSets[0]}, so it cannot be edited here.`);
+  },
   title: (group) => `Edit a rule of ${group.name}`,
   request: (group, values) => change(group.tenant, [
     unchanged(group), { remove_rule: { group: group.id, id: group.rule.id } }, { add_rule: { group: group.id, rule: ruleOf(group, values) } },

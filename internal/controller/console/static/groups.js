@@ -1,9 +1,9 @@
 import { get, path } from "./api.js";
-import { badge, buttons, card, chips, el, empty, link, morph, muted, plural } from "./dom.js";
+import { badge, buttons, card, chips, el, empty, link, morph, muted, plural, prose } from "./dom.js";
 import { addMember, addRule, createGroup, deleteGroup, describeGroup, editRule, removeMember, removeRule } from "./group-actions.js";
 import { historyTable } from "./history.js";
 import { live, naturally, numeric, pagedTable, rowActions, table } from "./live.js";
-import { endColumn, peer, towards, traffic } from "./rules.js";
+import { endColumn, otherSetsWith, peer, setsWith, towards, traffic } from "./rules.js";
 import { vmColumns } from "./vms.js";
 
 export function groupsView(tenant) {
@@ -21,7 +21,6 @@ export function groupsView(tenant) {
 
 function rulesCard(tenant, { id, name, description, members, rules, rule_sets: sets }) {
   const target = { tenant, id, name };
-  const setsWith = (rule) => (sets ?? []).filter((set) => set.rules.includes(rule.id)).map((set) => set.id);
   const columns = [
     { title: "Direction", cell: (rule) => rule.direction },
     { title: "Traffic", cell: traffic },
@@ -29,10 +28,10 @@ function rulesCard(tenant, { id, name, description, members, rules, rule_sets: s
     { title: "Description", cell: (rule) => rule.description && muted(rule.description) },
     rules.some((rule) => rule.expires) && endColumn,
     { title: "Id", cell: (rule) => muted(rule.id) },
-    sets && { title: "Rule sets", cell: (rule) => chips(setsWith(rule).map((set) => badge(set))) },
-    rowActions((rule) => [editRule, removeRule].map((button) => button({ ...target, rule, otherSets: setsWith(rule).filter((set) => set !== "own") }))),
+    sets && { title: "Rule sets", cell: (rule) => chips(setsWith(rule, sets).map((set) => badge(set))) },
+    rowActions((rule) => [editRule, removeRule].map((button) => button({ ...target, rule, otherSets: otherSetsWith(rule, sets) }))),
   ];
-  return card([`Group ${name} `, muted([description, plural(members, "member")].filter(Boolean).join(" · "))],
+  return card([`Group ${name} `, muted(description && [prose(description), " · "], plural(members, "member"))],
     buttons(describeGroup(target), deleteGroup(target), addRule(target, "primary")),
     rules.length > 0 ? table(columns, rules) : empty("This group has no rules, so it allows nothing."));
 }

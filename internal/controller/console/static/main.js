@@ -10,7 +10,7 @@ import { address, arrive } from "./place.js";
 import { searchBox, searchPage } from "./search.js";
 import { forgetSession, hasLink, inSession, takeLink, useLink } from "./session.js";
 import { tenantPage, tenantsPage } from "./tenant.js";
-import { allWrites, resumeWrites } from "./writes.js";
+import { allWrites, resumeWrites, unanswered } from "./writes.js";
 
 const [main, nav, search, account] = ["main", "header nav", "search", "#account"].map((selector) => document.querySelector(selector));
 
@@ -19,7 +19,7 @@ const isSecret = (text) => /^[!-~]+$/.test(text);
 const usedLink = "That link has been used, or has expired. Run palisade console for another.";
 
 function signOut(problem) {
-  const doubts = allWrites().filter((write) => write.stage === "doubt").map((write) => el("li", {}, `${write.title}: this may or may not have been done, so look in the history.`));
+  const doubts = allWrites().filter((write) => unanswered(write) || write.stage === "unknown").map((write) => el("li", {}, `${write.title}: this may or may not have been done, so look in the history.`));
   forgetSession();
   for (const part of [nav, search, account]) put(part);
   const submit = ({ token }) => {

@@ -43,7 +43,7 @@ export const setQuotas = defineAction("set-quotas", {
   fields: quotaFields,
   request(tenant, values) {
     const changed = Object.entries(values).filter(([name, value]) => value !== tenant.quota[name]);
-    return changed.length > 0 ? { method: "PATCH", route: path`/tenants/${tenant.id}/quota`, body: Object.fromEntries(changed) } : wrong("It has those quotas already.");
+    return changed.length > 0 ? { method: "PATCH", route: path`/tenants/${tenant.id}/quota`, body: Object.fromEntries(changed), ifMatch: tenant.quota_etag } : wrong("It has those quotas already.");
   },
 });
 

@@ -8,4 +8,5 @@ export const mayWrite = () => Boolean(identity()?.id) && !identity().read_only;
 export const mayOperate = () => mayWrite() && isOperator();
 export const mayEditTenant = () => mayWrite() && !identity().groups;
 export const mayEditGroup = (id) => mayWrite() && (identity().groups?.includes(id) ?? true);
-export const mayEditVM = (vm) => mayEditTenant() || (vm.groups.length > 0 && vm.groups.every(mayEditGroup));
+// A snapshot goes by the groups that its VM had.
+export const mayEditVM = ({ groups = [] }) => mayEditTenant() || (groups.length > 0 && groups.every(mayEditGroup));

@@ -17,6 +17,9 @@ export const towards = (rule) => (rule.direction === "ingress" ? " from " : " to
 
 export const ruleText = (rule) => `${rule.direction} ${trafficText(rule)}${towards(rule)}${rule.cidr ?? rule.peer_name}`;
 
+export const setsWith = (rule, sets = []) => sets.filter((set) => set.rules.includes(rule.id)).map((set) => set.id);
+export const otherSetsWith = (rule, sets) => setsWith(rule, sets).filter((set) => set !== "own");
+
 export const endColumn = { title: "Ends", cell: ({ expires }) => (expires ? el("time", {}, moment(expires)) : muted("never")) };
 
 const namedProtocols = ["tcp", "udp", "icmp", "any"];

@@ -4,7 +4,7 @@ import { badge, card, el, link, memory, moment, muted } from "./dom.js";
 import { text } from "./fields.js";
 import { naturally, pagedTable, rowActions } from "./live.js";
 import { committing } from "./preview.js";
-import { mayEditVM, mayWrite } from "./rights.js";
+import { mayEditVM } from "./rights.js";
 import { createVMFromSnapshot, vmRoute } from "./vm-actions.js";
 
 const tones = { creating: "warn", ready: "good", failed: "bad", deleting: "" };
@@ -26,7 +26,7 @@ export const takeSnapshot = defineAction("take-snapshot", {
 const restore = defineAction("restore-snapshot", {
   label: "Restore",
   danger: true,
-  allowed: (snapshot) => mayWrite() && snapshot.state === "ready",
+  allowed: (snapshot) => mayEditVM(snapshot) && snapshot.state === "ready",
   load: async (snapshot) => ({ snapshot, vm: await get(vmRoute({ tenant: snapshot.tenant, id: snapshot.vm })) }),
   title: ({ snapshot, vm }) => `Restore ${vm.name} from ${snapshot.name}`,
   about: ({ snapshot }) => `This replaces the VM's disk, so all that was written to it since ${moment(snapshot.created)} is lost. The VM must be stopped.`,
@@ -37,7 +37,7 @@ const restore = defineAction("restore-snapshot", {
 const deleteSnapshot = defineAction("delete-snapshot", {
   label: "Delete",
   danger: true,
-  allowed: (snapshot) => mayWrite() && snapshot.state !== "deleting",
+  allowed: (snapshot) => mayEditVM(snapshot) && snapshot.state !== "deleting",
   title: (snapshot) => `Delete snapshot ${snapshot.name}`,
   about: (snapshot) => `This destroys the copy of ${snapshot.vm_name}'s disk from ${moment(snapshot.created)} for good. Other snapshots stay whole.`,
   destroys: (snapshot) => snapshot.name,

@@ -58,7 +58,9 @@ const newVM = {
 };
 
 export const createVM = defineAction("create-vm", { ...newVM, label: "New VM" });
-export const createVMFromSnapshot = defineAction("create-vm-from-snapshot", { ...newVM, label: "New VM", leadsTo: ({ tenant }) => path`/tenants/${tenant}/vms` });
+export const createVMFromSnapshot = defineAction("create-vm-from-snapshot", {
+  ...newVM, label: "New VM", allowed: ({ snapshot }) => mayEditVM(snapshot), leadsTo: ({ tenant }) => path`/tenants/${tenant}/vms`,
+});
 
 function power(label, edit, { offered, ...more }) {
   return defineAction(edit, {
@@ -80,7 +82,7 @@ export const stopVM = power("Stop", "stop_vm", { slot: "power", offered: (vm) =>
 export const rebootVM = power("Reboot", "reboot_vm", { offered: (vm) => !vm.stopped, about: () => "It shuts down, and starts again.", fields: force });
 
 const update = (vm, patch) =>
-  committing("PATCH", vmRoute(vm), { body: patch, ifMatch: vm.etag, tenant: vm.tenant, edits: [{ update_vm: { vm: vm.id, ...patch } }] });
+  committing("PATCH", vmRoute(vm), { body: patch, ifMatch: vm.etag, tenant: vm.tenant, edits: [{ update_vm: { vm: vm.id, if_match: vm.etag, ...patch } }] });
 
 export const resizeVM = defineAction("resize-vm", {
   label: "Resize",

@@ -20,6 +20,7 @@ let writes = recall("writes") ?? [];
 export const allWrites = () => writes;
 export const findWrite = (key) => writes.find((write) => write.key === key);
 export const unanswered = (write) => ["sending", "doubt"].includes(write.stage);
+export const isMade = (write) => ["rolling", "failed", "done"].includes(write.stage);
 
 function save() {
   keep("writes", writes);
@@ -40,12 +41,13 @@ export function dismiss(write) {
 }
 
 // prepare stores a request as {method, route, query, body, ifMatch, done}, and sends nothing.
-// One that repeats a write in doubt becomes another attempt of that write.
+// One that repeats a write in doubt becomes another attempt of that write, which is marked as repeated.
+// Its answer may then be an old one, about a change that has since been undone.
 export function prepare(title, request) {
   const gist = ({ method, route, query, body }) => JSON.stringify([method, route, query, body]);
   const same = writes.find((write) => unanswered(write) && gist(write.request) === gist(request));
-  if (same) return same;
-  writes.push({ key: crypto.randomUUID(), title, request, date: recentVersion(), stage: "sending" });
+  if (same) return Object.assign(same, { repeated: true });
+  writes.push({ key: crypto.randomUUID(), title, request, date: recentVersion(), askedAt: Date.now(), stage: "sending" });
   return writes.at(-1);
 }
 

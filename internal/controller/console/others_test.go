@@ -1,0 +1,64 @@
+package console_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func TestAFormUndoesNothingThatOthersDidMeanwhile(t *testing.T) {
+	t.Parallel()
+	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
+	acme := cluster.NewTenant("acme")
+	ssh := []client.Rule{{Direction: client.Ingress, Protocol: client.TCP, Ports: "22", CIDR: "0.0.0.0/0"}}
+	apitest.Must(acme.CreateGroup(ctx, client.GroupSpec{Name: "admin", Description: "ניהול", Rules: ssh}))
+	apitest.Must(acme.CreateVM(ctx, client.VMSpec{Name: "db", Groups: []client.GroupID{"admin"}}))
+	b.open(cluster, "/tenants/acme/vms/db", acme.Token.Secret)
+	b.click("Edit groups")
+	b.seeCount(".ticks input", 2)
+	evaluate[bool](b, `!document.querySelector(".ticks input:not(:checked)").click()`)
+	apitest.Must(acme.Change(ctx, []client.Edit{{RemoveMember: &client.Member{Group: "admin", VM: "db"}}}))
+	b.clickIn("dialog", "Review")
+	b.clickIn("dialog", "Load the latest")
+	b.clickIn("dialog", "Review")
+	b.finish("Apply", "Enforced")
+	want(t, "its groups", fmt.Sprint(apitest.Must(acme.VM(ctx, "db")).GroupNames), "[default]")
+
+	b.visit("/tenants/acme/groups/admin")
+	b.click("Edit")
+	b.fill("ports", "22-23")
+	check(t, cluster.Operator.Do(ctx, "PUT", "/v1/tenants/acme/groups/admin/rule-sets/terraform", map[string][]client.Rule{"rules": ssh}, nil))
+	b.clickIn("dialog", "Review")
+	b.clickIn("dialog", "Load the latest")
+	b.see("dialog", "now belongs to the rule set terraform")
+	b.see("h2 bdi", "ניהול") // Unless it is isolated, it swaps places with the number of members.
+}
+
+func TestALimitedTokenIsOfferedOnlyItsOwnSnapshots(t *testing.T) {
+	t.Parallel()
+	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
+	acme := cluster.NewTenant("acme")
+	cluster.RunGuests("host-1")
+	apitest.Must(cluster.Operator.SetRepository(ctx, client.RepositorySpec{Address: "https://s3.example/bucket", AccessKey: "access", SecretKey: "secret"}))
+	cluster.ReachRepository()
+	apitest.Must(cluster.Operator.AddImage(ctx, client.Image{Name: "tiny", URL: "https://images.example/tiny", SHA256: strings.Repeat("a", 64)}))
+	apitest.Must(acme.CreateGroup(ctx, client.GroupSpec{Name: "web"}))
+	for _, name := range []string{"web", "default"} {
+		apitest.Must(acme.CreateVM(ctx, client.VMSpec{Name: name, Image: "tiny", Groups: []client.GroupID{client.GroupID(name)}}))
+	}
+	for _, disk := range apitest.Must(client.All(acme.Disks(ctx))) {
+		key, _ := id.ParseDisk(string(disk.ID))
+		cluster.ReportDisk("host-1", vm.DiskStatus{ID: key, Condition: vm.DiskPresent, Generation: 1, SizeMiB: 100})
+		apitest.Must(acme.CreateSnapshot(ctx, client.SnapshotSpec{VM: disk.VM}, client.NoWait()))
+	}
+	token := apitest.Must(cluster.Operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: "acme", Groups: []client.GroupID{"web"}}))
+	b.open(cluster, "/tenants/acme/snapshots", token.Secret)
+	b.seeCount("tbody tr", 2)
+	want(t, "the buttons of another group's snapshot", b.text("tr:first-child button"), "")
+	b.see("tr:last-child button", "Delete")
+}
