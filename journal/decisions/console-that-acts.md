@@ -47,6 +47,10 @@ These are medians of 11 requests from the browser, with 20,000 hosts and a tenan
 | 50 members of a group that has them all | 97 ms, to fetch each for its name | 26 ms, through the index of names |
 | a filter that nothing matches | 100 pages of 20 ms, each a whole pass | one request of 65 ms |
 
+Names can be chosen so that the index has them in the reverse of natural order. A page of 100,000 then takes 70 to 160 ms.
+One tenant's flood of those cost others nothing, since it gets half of the turns for reads. Two such tenants raised a third's median read from 0.7 ms to 83 ms, where floods of plain pages raise it to 12 ms.
+Sorts of long lists now have two turns of their own, and that read takes 0.5 to 0.7 ms. Each figure is of 60 reads in one run on those cores. The price is that large tenants' sorted pages wait for each other sooner.
+
 ## The map
 
 The map read the whole list of hosts every two seconds: at 20,000 hosts, 20 pages of 223 kB and 20 ms each. `GET /v1/racks` gives names grouped by condition, in 285 kB and 58 to 83 ms. It has no ages, so an unchanged fleet gives the same answer and nothing is drawn again.
