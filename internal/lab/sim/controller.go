@@ -135,7 +135,7 @@ func (c *controller) wantStep() {
 func (c *controller) step() {
 	leader, term := c.raft.Leader()
 	effects := c.replica.Step(c.clock, replica.Peer(leader), term)
-	if effects.Lead != nil && c.raft.ProposeAsLeader(effects.Lead.Encode()) != nil {
+	if effects.Lead != nil && c.raft.ProposeAsLeader(c.clock(), effects.Lead.Encode()) != nil {
 		c.replica.Refused()
 	}
 	// A refused proposal is one more that was lost.
@@ -144,7 +144,7 @@ func (c *controller) step() {
 			c.w.joinsToLose--
 			continue
 		}
-		_ = c.raft.Propose(effects.Propose[i].Encode())
+		_ = c.raft.Propose(c.clock(), effects.Propose[i].Encode())
 	}
 	for _, peer := range c.w.controllers {
 		if peer.id == leader {
@@ -224,7 +224,7 @@ func (c *controller) read(done func()) {
 
 // propose ignores a refusal, since the client proposes again whatever is lost.
 func (c *controller) propose(command []byte) {
-	_ = c.raft.Propose(command)
+	_ = c.raft.Propose(c.clock(), command)
 	c.flush()
 }
 

@@ -16,7 +16,7 @@ const large = 2 << 20
 
 func (w *world) proposeLarge(n *node) {
 	w.proposed++
-	_ = n.Propose(append(binary.BigEndian.AppendUint64(nil, w.proposed), make([]byte, large)...))
+	_ = n.Propose(w.clock(n), append(binary.BigEndian.AppendUint64(nil, w.proposed), make([]byte, large)...))
 }
 
 func isLarge(m core.Message) bool {

@@ -100,6 +100,22 @@ func TestALeaderStaysAfterOnePause(t *testing.T) {
 	}
 }
 
+// A write that counted from the last tick could make a quick disk seem slow enough to cost its voter the lead.
+func TestAWriteIsNotTimedFromBeforeItsProposal(t *testing.T) {
+	for idle := time.Second; idle < time.Second+core.TickInterval; idle += quantum {
+		w := newWorld(1, 1)
+		n := w.settle(w.nodes...)[0]
+		w.run(idle)
+		n.stuck = true
+		proposed := w.clock(n)
+		w.propose(n)
+		w.run(core.TickInterval + quantum)
+		if got, most := n.Status().Writing, w.clock(n).Sub(proposed); got == 0 || got > most {
+			t.Errorf("%v after its proposal, a write has taken %v", most, got)
+		}
+	}
+}
+
 func TestOnlyASlowVoterIsOutpaced(t *testing.T) {
 	w := newWorld(1, 3)
 	w.ordered, w.timely = true, true

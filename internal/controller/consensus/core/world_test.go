@@ -210,7 +210,7 @@ func (w *world) inspect(n *node) {
 
 func (w *world) propose(n *node) uint64 {
 	w.proposed++
-	_ = n.Propose(binary.BigEndian.AppendUint64(nil, w.proposed)) // any proposal may be lost
+	_ = n.Propose(w.clock(n), binary.BigEndian.AppendUint64(nil, w.proposed)) // any proposal may be lost
 	return w.proposed
 }
 

@@ -153,14 +153,14 @@ func (r *Replica) Outbox() []Packet {
 }
 
 // Propose passes a command to the leader. It may still be lost.
-func (r *Replica) Propose(command []byte) error {
-	defer r.settle(r.now)
+func (r *Replica) Propose(now time.Time, command []byte) error {
+	defer r.settle(now)
 	return r.core.Propose(command)
 }
 
 // ProposeAsLeader logs a command in this replica's present term as leader, or not at all.
-func (r *Replica) ProposeAsLeader(command []byte) error {
-	defer r.settle(r.now)
+func (r *Replica) ProposeAsLeader(now time.Time, command []byte) error {
+	defer r.settle(now)
 	return r.core.ProposeAsLeader(command)
 }
 
