@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -72,7 +73,7 @@ func (p *process) Apply(u *policy.Update) error {
 			return err
 		}
 		if u.Network != nil {
-			p.secrets, p.knownNAT = u.Network.Secrets, u.Network.KnownNAT
+			p.secrets, p.knownNAT, p.closedNATs = u.Network.Secrets, u.Network.KnownNAT, slices.Clone(u.Network.Leaving)
 		}
 		if s, _ := p.filter.State(); s.Expiry.Last != 0 {
 			p.w.saw(RuleEndedByHost)

@@ -46,6 +46,8 @@ type machine struct {
 	token  id.Token
 	// knownNAT is what the filter was last told that other hosts know of natAddr.
 	natAddr, knownNAT policy.Addr
+	// closedNATs are the former NAT addresses that the filter was last told to keep closed.
+	closedNATs []policy.Addr
 	// flushed is set from the loss of the filter's tables until the agent asks for its state.
 	flushed bool
 	guests  []*guest

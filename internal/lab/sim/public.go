@@ -122,11 +122,18 @@ func (m *machine) cannotMasquerade(d userspace.Drop) bool {
 	p, _ := packet.ParseProbe(d.Packet) // Any other packet has no fate.
 	return d.Reason == packet.NeedsFloating && p.Proto == packet.ICMP && p.Type == packet.EchoReply ||
 		d.Reason == packet.NoRoute && floatingPool.Contains(p.Dst) && m.knownNAT != m.natAddr ||
-		d.Reason == packet.Reserved && (m.w.isGivenUp(p.Src) || m.w.isGivenUp(p.Dst))
+		d.Reason == packet.Reserved && (m.keepsClosed(p.Src) || m.keepsClosed(p.Dst))
 }
 
-// isGivenUp goes by the log, since a machine that another has replaced may still use its address.
-func (w *world) isGivenUp(a policy.Addr) bool { return natBlock.Contains(a) && !w.truth.IsNAT(a) }
+// keepsClosed holds for a given-up address until the filter hears of its release.
+// It goes by the log, since a machine that another has replaced may still use its address.
+func (m *machine) keepsClosed(a policy.Addr) bool {
+	return natBlock.Contains(a) && !m.w.truth.IsNAT(a) && slices.Contains(m.closedNATs, a)
+}
+
+func (w *world) formerNATsAreOpen() bool {
+	return !slices.ContainsFunc(w.hosts, func(h *host) bool { return len(h.closedNATs) > 0 })
+}
 
 func (w *world) natIsKnown() bool {
 	return !slices.ContainsFunc(w.hosts, func(h *host) bool { return h.knownNAT != h.natAddr })

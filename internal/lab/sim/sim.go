@@ -341,6 +341,7 @@ func (w *world) heal() {
 		})
 	})
 	w.await(timing.Lease, "every NAT address to be known", w.natIsKnown)
+	w.await(timing.Outlast(timing.PacketLife)+time.Second, "every former NAT address to be open", w.formerNATsAreOpen)
 	w.await(timing.Lease, "every scheduler to get its credit back", w.schedulersIdle)
 	w.await(timing.Lease, "every replica to catch up", func() bool {
 		return len(w.truth.unconfirmed) == 0 && !slices.ContainsFunc(w.controllers, func(c *controller) (behind bool) {
