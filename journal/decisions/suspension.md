@@ -13,3 +13,8 @@ Half of that went into the trail's record, a fifth into the write's conditions, 
 The list is of ids, since a place in the order of names would miss a VM that is renamed meanwhile.
 
 By `BenchmarkSuspendAndResumeTheLargestTenant`, on four cores of a busy machine, the longest command fell from about 1,070 ms to 16 ms. The median step takes 5.4 ms, and the sum is as it was.
+
+## Deleting such a tenant
+
+That is still one command, and [a known issue](../../docs/known-issues.md). `BenchmarkDeleteTheLargestTenant` took 1.15, 1.27 and 1.38 s on the same cores.
+The sweep does not carry over as it is. The tenant would outlive its deletion's version, so its name, its tokens, the operator's edits and the write's wait would each need a rule for that time.

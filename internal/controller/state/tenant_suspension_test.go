@@ -126,7 +126,8 @@ func TestALargeTenantIsSweptInStepsThatItsWriteWaitsFor(t *testing.T) {
 	equal(t, "a deleted tenant's sweep", f.NextPowerSweep(0), 0)
 }
 
-func BenchmarkSuspendAndResumeTheLargestTenant(b *testing.B) {
+// withLargestTenant gives the fixture's tenant 100,000 VMs.
+func withLargestTenant(b *testing.B) *fixture {
 	f := newFixture(b, 4000, "10.0.0.0/15")
 	for _, name := range "abcdefghijklmnopqrstuvwxy" {
 		for _, part := range "abcd" {
@@ -134,6 +135,11 @@ func BenchmarkSuspendAndResumeTheLargestTenant(b *testing.B) {
 		}
 		f.clear(f.tenant)
 	}
+	return f
+}
+
+func BenchmarkSuspendAndResumeTheLargestTenant(b *testing.B) {
+	f := withLargestTenant(b)
 	var took []time.Duration
 	timed := func(c Command) {
 		began := time.Now()
