@@ -1,4 +1,4 @@
-"""Bug 78: large changes of members, with 125 hosts to a core, as 4,000 have on 32."""
+"""Large changes of members, with 125 hosts to a core, as 4,000 have on 32."""
 import os
 from lib import workload
 

@@ -1,4 +1,4 @@
-"""Bug 77: the backlog after an outage."""
+"""The backlog after an outage."""
 from lib import workload
 
 workload("outage-backlog")

@@ -1,4 +1,4 @@
-"""Bug 77: controllers short of CPU."""
+"""Controllers short of CPU."""
 from lib import workload
 
 workload("starved-controllers")

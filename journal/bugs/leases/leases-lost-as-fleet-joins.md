@@ -24,4 +24,6 @@ They saved a third of the work, but leases were still lost, and every host would
 
 **Not tried.** Patience for a host's first pull alone, which has no lease to lose. It would shorten such a start, and by these runs not save its leases.
 
-**Test.** `known-issues/run mass-enrolment`, which is expected to fail.
+**Since then** [a cold return has become cheaper](../../decisions/cold-return.md), and 640 hosts to a quiet core lose no lease. The script that showed the loss is gone.
+
+**Test.** `TestHostsThatStartAtOnceKeepTheirFirstLeases`, which is that dense only on two cores.
