@@ -28,8 +28,9 @@ const (
 )
 
 // add counts a turn of so many bytes. The first ones are small, so they count for what is about to follow them.
+// So does any that a neighbour's copies may follow.
 func (f *flight) add(t *transfer, sent int) {
-	if t.turn.number <= growingTurns {
+	if t.turn.number <= growingTurns || len(t.copies) > 0 {
 		sent = min(t.answer.size(), wire.MaxWindow*wire.PartSize)
 	}
 	*f = append(*f, flown{t, max(sent, leastFlown)})

@@ -19,6 +19,9 @@ type Post func(to policy.Endpoint, datagram []byte)
 func (s *Server) Send(now time.Time, class Class, post Post) time.Duration {
 	out := &s.senders[class]
 	out.bytes, out.post = out.bytes[:0], post
+	if class == Cold {
+		s.sums.forget(now)
+	}
 
 	s.mu.Lock()
 	var replies []reply
@@ -66,6 +69,9 @@ func (s *Server) next(now time.Time, class Class) (*transfer, time.Duration) {
 	if i < 0 || full && q.waiting[i].answer == nil {
 		return nil, timing.Batch
 	}
+	if class == Cold && q.waiting[i].answer == nil { // a busy rack's host lets others pass, but never leaves the link idle
+		i = max(i, slices.IndexFunc(q.waiting, func(t *transfer) bool { return !t.closed && !s.racks.busy(now, t.rack) }))
+	}
 	t := q.waiting[i]
 	q.waiting = slices.Delete(q.waiting, i, i+1)
 	return t, 0
@@ -75,9 +81,7 @@ func (s *Server) next(now time.Time, class Class) (*transfer, time.Duration) {
 // An answer is made only now, so it is no older for its wait in the queue.
 func (s *Server) serve(now time.Time, t, job *transfer) {
 	if job.answer == nil {
-		if pulled, err := s.cfg.Source.Pull(now, job.way.to.host, job.way.to.key, job.pull); err == nil {
-			job.answer = newAnswer(s.cfg.Salts[Urgent]+job.number, pulled)
-		}
+		job.answer = s.newAnswer(now, t, job)
 	}
 	sent := 0
 	if job.answer != nil {
@@ -106,7 +110,7 @@ func (s *Server) serve(now time.Time, t, job *transfer) {
 	}
 }
 
-// answer is an encoded wire.Pulled.
+// answer is a list of copies, and an encoded wire.Pulled.
 type answer struct {
 	name   uint64
 	chunks [][]byte
@@ -115,14 +119,27 @@ type answer struct {
 	own int
 }
 
-func newAnswer(name uint64, p *wire.Pulled) *answer {
-	a := &answer{name: name, chunks: p.Encode()}
+// newAnswer returns nil if the pull is refused.
+func (s *Server) newAnswer(now time.Time, t, job *transfer) *answer {
+	p, err := s.cfg.Source.Pull(now, job.way.to.host, job.way.to.key, job.pull)
+	if err != nil {
+		return nil
+	}
+	chunks := p.Encode()
+	var copies []wire.Copy
+	if job.class == Cold {
+		copies = s.sums.copiesIn(now, p, chunks)
+		s.mu.Lock()
+		copies = s.racks.plan(now, t, copies)
+		s.mu.Unlock()
+	}
+	a := &answer{name: s.cfg.Salts[Urgent] + job.number, own: len(chunks[0]) + len(p.Update.Edits)}
+	a.chunks = slices.Insert(chunks, 0, wire.AppendCopies(nil, copies))
 	size := 0
 	for _, chunk := range a.chunks {
 		size += len(chunk)
 		a.ends = append(a.ends, size)
 	}
-	a.own = len(a.chunks[0]) + len(p.Update.Edits)
 	for i := range p.Tenants {
 		a.own += len(p.Tenants[i].Ingress) + len(p.Tenants[i].Local)
 	}
@@ -151,16 +168,12 @@ type sender struct {
 func (o *sender) sendTurn(t *transfer) (sent int) {
 	a := t.answer
 	parts := wire.Parts{ID: t.id, Turn: t.turn.number, Answer: a.name, Size: a.size()}
-	run, left := min(max(t.turn.run, 1), wire.MaxRun), wire.MaxWindow
-	for _, span := range t.turn.spans {
-		end := min(span.End, wire.CountParts(a.size()))
-		for first := max(span.First, 0); first < end && left > 0; first += run {
-			count := min(run, end-first, left)
-			o.run = a.appendRange(o.run[:0], first*wire.PartSize, min((first+count)*wire.PartSize, a.size()))
-			parts.First, parts.Bytes = first, o.run
-			o.send(t.way, &parts)
-			sent, left = sent+len(o.run), left-count
-		}
+	for run := range wire.Runs(t.turn.spans, t.turn.run, a.size()) {
+		from, to := run.Bytes(a.size())
+		o.run = a.appendRange(o.run[:0], from, to)
+		parts.First, parts.Bytes = run.First, o.run
+		o.send(t.way, &parts)
+		sent += len(o.run)
 	}
 	return sent
 }

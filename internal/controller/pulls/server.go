@@ -21,6 +21,8 @@ type Source interface {
 	LinkKey(id.Host) (wire.Key, error)
 	// Pull answers a host that asked under a key. Nothing may overwrite the answer's bytes.
 	Pull(now time.Time, host id.Host, key wire.Key, p *wire.Pull) (*wire.Pulled, error)
+	// Rack returns a number for a host's rack, or zero if it names none. It must not block.
+	Rack(id.Host) uint64
 	// Trip is the usual time from an update to its acknowledgement.
 	Trip() time.Duration
 }
@@ -63,6 +65,7 @@ type Config struct {
 type Server struct {
 	cfg     Config
 	senders [Classes]sender
+	sums    sums
 
 	mu     sync.Mutex
 	open   map[id.Host][]*transfer // oldest first
@@ -71,6 +74,7 @@ type Server struct {
 	queues [Classes]queue
 	pace   pace
 	flight flight
+	racks  racks
 	// replies are the small datagrams that wait for no queue.
 	replies []reply
 	// held is the memory of the open answers, but for what they share with the source.
@@ -84,6 +88,7 @@ type transfer struct {
 	pull   *wire.Pull
 	class  Class
 	number uint64
+	rack   rackID
 	// read says that a linearizable read has followed the first request. queued says that the latest turn has yet to be sent.
 	read, queued, closed bool
 
@@ -96,6 +101,9 @@ type transfer struct {
 	answer *answer
 	sent   int
 	sentAt time.Time
+	// copies are those that the answer lists, which were chosen at plannedAt.
+	copies    []wire.Copy
+	plannedAt time.Time
 }
 
 // turn is the parts that one request asks for.
@@ -130,7 +138,7 @@ const (
 
 // New returns a Server with no pulls.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, open: map[id.Host][]*transfer{}}
+	s := &Server{cfg: cfg, open: map[id.Host][]*transfer{}, sums: sums{}, racks: racks{map[rackCopy]lender{}, map[rackID]*transfer{}}}
 	for class, salt := range cfg.Salts {
 		s.senders[class].sealer.Salt = salt
 	}
@@ -173,6 +181,7 @@ func (s *Server) request(now time.Time, back way, q *wire.PullRequest) {
 	switch {
 	case len(q.Spans) == 0:
 		if t != nil {
+			s.racks.settle(now, t, back.to.addr, q)
 			s.close(t)
 		}
 		return
@@ -208,7 +217,7 @@ func (s *Server) begin(back way, q *wire.PullRequest) *transfer {
 		s.close(s.open[host][0])
 	}
 	s.count++
-	t := &transfer{id: q.ID, pull: q.Pull, class: classOf(q.Pull), number: s.count}
+	t := &transfer{id: q.ID, pull: q.Pull, class: classOf(q.Pull), number: s.count, rack: rackID(s.cfg.Source.Rack(host))}
 	s.open[host], s.unread = append(s.open[host], t), append(s.unread, t)
 	s.cfg.WantRead()
 	return t
@@ -266,6 +275,7 @@ func (s *Server) sweep(now time.Time) {
 		return
 	}
 	s.sweptAt = now
+	s.racks.forget(now)
 	for _, list := range s.open {
 		for _, t := range slices.Clone(list) {
 			if now.Sub(t.heard) > timing.Lease {

@@ -22,6 +22,8 @@ type rig struct {
 	trip    time.Duration
 	answer  *wire.Pulled
 	answers int
+	// rackSize is zero if each host has a rack to itself.
+	rackSize id.Host
 }
 
 func newRig(snapshotSize int) *rig {
@@ -33,6 +35,7 @@ func newRig(snapshotSize int) *rig {
 }
 
 func (*rig) LinkKey(h id.Host) (wire.Key, error) { return wire.Key{}.ForAsker(h), nil }
+func (r *rig) Rack(h id.Host) uint64             { return uint64(h / max(r.rackSize, 1)) }
 func (r *rig) Trip() time.Duration               { return r.trip }
 
 func (r *rig) Pull(time.Time, id.Host, wire.Key, *wire.Pull) (*wire.Pulled, error) {
@@ -106,7 +109,7 @@ func TestNothingIsSaidBeforeARead(t *testing.T) {
 
 func TestATurnIsSentOnceAndItsRepeatsGetItsState(t *testing.T) {
 	r := newRig(50_000)
-	want := slices.Concat(r.answer.Encode()...)
+	want := append(wire.AppendCopies(nil, nil), slices.Concat(r.answer.Encode()...)...)
 	got := make([]byte, len(want))
 	r.ask(1, false, 1, wire.Span{First: -3, End: 5}, wire.Span{First: 5, End: 1 << 40})
 	sent := 0

@@ -48,6 +48,14 @@ func linkKey(s *state.State, host id.Host) (wire.Key, error) {
 	return wire.EpochKey(s.Ledger().Secret(), s.Ledger().Epoch()).ForHost(host, record.Key), admit(s, host, record.Key)
 }
 
+// Rack returns a number for a host's rack, or zero if it names none. It takes no lock.
+func (r *Replica) Rack(host id.Host) uint64 {
+	if h := r.newest.Load().hosts.Get(host); h != nil && h.Rack != "" {
+		return h.rackHash
+	}
+	return 0
+}
+
 // Pull answers a host that has asked under a key of the link. A linearizable read must come first.
 // Nothing ever overwrites the bytes of the answer.
 func (r *Replica) Pull(now time.Time, host id.Host, key wire.Key, p *wire.Pull) (*wire.Pulled, error) {

@@ -22,7 +22,7 @@ var le = binary.LittleEndian
 // Kind is a datagram's first byte. It gives the direction too. A new format takes new kinds.
 type Kind byte
 
-// The kinds of datagram. The last four are not sealed: they carry sealed ones, or nothing.
+// The kinds of datagram. Those from KindVia to KindPing are not sealed: they carry sealed ones, or nothing.
 const (
 	KindUpdate   Kind = 0x30 + iota // replica to host
 	KindAck                         // host to replica
@@ -36,6 +36,8 @@ const (
 	KindGathered                    // relay to replica
 	KindUnknown                     // replica to host: it could not open a datagram, so the host should ask for its keys
 	KindPing                        // host to replica, which sends it back after a read, and so shows that it can give the host its keys
+	KindBorrow                      // host to lender
+	KindLent                        // lender to host
 )
 
 // A sealed datagram is its kind, the host, three zeros, the sender's salt and counter, the body, and the tag.

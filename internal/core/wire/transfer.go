@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -34,12 +35,35 @@ type PullRequest struct {
 	Run int `cbor:"6,keyasint,omitempty"`
 	// Elsewhere says that the pull waits in another replica's queue. This one takes it only if its own is short, and otherwise says nothing.
 	Elsewhere bool `cbor:"7,keyasint,omitempty"`
+	// Lends and LetDown go with the last request. They say that the host has the copies that it was to keep, and that a lender failed it.
+	Lends   bool `cbor:"8,keyasint,omitempty"`
+	LetDown bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Span is the parts from First up to, but not including, End.
 type Span struct {
 	_          struct{} `cbor:",toarray"`
 	First, End int
+}
+
+// Bytes returns the bounds of the span within so many bytes.
+func (s Span) Bytes(size int) (from, to int) { return s.First * PartSize, min(s.End*PartSize, size) }
+
+// Runs yields the parts of each datagram of a turn. They keep within so many bytes and the protocol's limits, whatever was asked.
+func Runs(spans []Span, run, size int) iter.Seq[Span] {
+	return func(yield func(Span) bool) {
+		run, left := min(max(run, 1), MaxRun), MaxWindow
+		for _, span := range spans {
+			end := min(span.End, CountParts(size))
+			for first := max(span.First, 0); first < end && left > 0; first += run {
+				count := min(run, end-first, left)
+				if !yield(Span{First: first, End: first + count}) {
+					return
+				}
+				left -= count
+			}
+		}
+	}
 }
 
 // TurnState is what a replica says of a turn.

@@ -300,6 +300,10 @@ func (c *Core) takePulled(now time.Time, from policy.Endpoint, b []byte) bool {
 		c.pinged(now, from)
 	case wire.KindUnknown:
 		c.keys.doubted = true
+	case wire.KindBorrow:
+		c.lend(b)
+	case wire.KindLent:
+		c.takeLent(now, b)
 	case wire.KindParts:
 		c.takeParts(now, from, policy.Endpoint{}, b)
 	case wire.KindVia:
@@ -352,6 +356,7 @@ func (c *Core) Due() time.Time {
 func (c *Core) Tick(now time.Time) {
 	c.endStride(now)
 	c.answerGathered(now)
+	c.dropCopies(now)
 	if !c.holder.Due.After(now) {
 		c.ask(now)
 		for i := range c.behind {

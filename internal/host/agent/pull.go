@@ -18,6 +18,7 @@ type Pull struct {
 	wire.Pull
 	From policy.Endpoint
 	transfer
+	borrowing
 	// moves counts the replicas that were tried since the one that served the host last, which was served. left counts all that were left.
 	moves, left int
 	served      policy.Endpoint
@@ -29,6 +30,7 @@ type Pull struct {
 type pulls struct {
 	open    []*Pull
 	channel wire.Channel
+	kept    []*keptCopy
 	// path is that of the last pull to end, at pathAt.
 	path   path
 	pathAt time.Time
@@ -228,6 +230,7 @@ func (c *Core) restartPull(now time.Time, p *Pull, from policy.Endpoint) {
 	p.Token, p.Epoch, p.Head, p.Start = c.token, c.epoch, c.head, c.start()
 	p.Stride, p.VMsAt, p.Cold = c.strideBytes(), c.reports.vmsAt, c.isCold(now)
 	p.From, p.transfer = from, transfer{id: wire.PullID(c.Rand.Uint64()), first: from, began: now, trip: min(c.holder.Took(), timing.MaxRetry), path: path{window: firstWindow}}
+	p.borrowing = borrowing{}
 	if now.Sub(c.pulls.pathAt) < timing.MaxRetry { // one pull goes on where the last left off
 		p.path, c.pulls.pathAt = c.pulls.path, time.Time{}
 	}
@@ -243,7 +246,8 @@ func (c *Core) cancelPulls(picks func(*Pull) bool) {
 // Pulled takes a pull's decoded answer.
 func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
 	ps := &c.pulls
-	c.sendRequest(p, p.relay, &wire.PullRequest{ID: p.id}) // only now, so that the replica's pace allows for the decoding
+	// The replica is told only now, so that its pace allows for the decoding.
+	c.sendRequest(p, p.relay, &wire.PullRequest{ID: p.id, Addr: c.Addr, Lends: true, LetDown: p.letDown})
 	if !slices.Contains(ps.open, p) {
 		return
 	}

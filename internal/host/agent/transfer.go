@@ -91,8 +91,8 @@ func (p *Pull) patience() time.Duration {
 	return min(patience+p.trip+p.slack, timing.Fence)
 }
 
-// nextTurn asks for the first parts that are missing.
-func (t *transfer) nextTurn() {
+// nextTurn asks for the first parts that are missing, but for those within some copies.
+func (t *transfer) nextTurn(except ...wire.Copy) {
 	if t.answer == nil {
 		if t.number > 0 { // all of the first turn was lost
 			t.path = path{min(t.window, firstWindow), true}
@@ -104,7 +104,7 @@ func (t *transfer) nextTurn() {
 	t.turn = turn{number: t.number + 1}
 	for i := 0; i < len(t.have) && t.asked < t.window; i++ {
 		switch last := len(t.spans) - 1; {
-		case t.have[i]:
+		case t.have[i] || within(except, i):
 			continue
 		case last >= 0 && t.spans[last].End == i:
 			t.spans[last].End++
@@ -137,14 +137,19 @@ func (t *transfer) run() int {
 	return min(t.window/leastWindow, wire.MaxRun)
 }
 
+// expect makes room for an answer, whose first turn has been asked for.
+func (t *transfer) expect(size int) {
+	count := wire.CountParts(size)
+	t.answer, t.have, t.missing, t.asked = make([]byte, size), make([]bool, count), count, min(t.asked, count)
+}
+
 // take stores a datagram's parts.
 func (t *transfer) take(now time.Time, p *wire.Parts) {
 	if t.answer == nil {
-		count := wire.CountParts(p.Size)
-		t.name, t.answer, t.have, t.missing = p.Answer, make([]byte, p.Size), make([]bool, count), count
-		t.asked, t.trip = min(t.asked, count), now.Sub(t.began)
+		t.name, t.trip = p.Answer, now.Sub(t.began)
+		t.expect(p.Size)
 	}
-	if p.First*wire.PartSize+len(p.Bytes) > len(t.answer) {
+	if p.First < 0 || p.First >= len(t.have) || p.First*wire.PartSize+len(p.Bytes) > len(t.answer) {
 		return
 	}
 	copy(t.answer[p.First*wire.PartSize:], p.Bytes)
@@ -174,7 +179,7 @@ func (c *Core) takeParts(now time.Time, replica, relay policy.Endpoint, datagram
 		}
 		return
 	}
-	if p.whole() || replica != p.From && parts.State != wire.Sending {
+	if p.whole() || p.loan != nil || replica != p.From && parts.State != wire.Sending {
 		return
 	}
 	// The replica has forgotten the first answer, and a late copy of the first request has made it begin another.
@@ -196,7 +201,11 @@ func (c *Core) takeParts(now time.Time, replica, relay policy.Endpoint, datagram
 		if p.answer == nil && p.offered {
 			c.tellOtherReplicas(p, &wire.PullRequest{ID: p.id})
 		}
+		listed := p.answer != nil && p.have[0]
 		p.take(now, &parts)
+		if !listed && parts.First == 0 {
+			p.noteCopies()
+		}
 		p.due = now.Add(reordering + p.slack + 2*p.lastAt.Sub(p.firstAt)/time.Duration(max(p.got, 1)))
 	case wire.Queued:
 		p.due = now.Add(min(now.Sub(p.began), max(now.Sub(p.began)/4, timing.MaxRetry), timing.Late) + p.slack) // thousands of hosts may be waiting
@@ -206,12 +215,25 @@ func (c *Core) takeParts(now time.Time, replica, relay policy.Endpoint, datagram
 		c.restartPull(now, p, p.From)
 		return
 	}
+	if p.whole() || p.got >= p.asked {
+		c.advance(now, p)
+	}
+}
+
+// advance follows the end of a replica's turn, or of a loan.
+func (c *Core) advance(now time.Time, p *Pull) {
+	last := p.loan
+	p.loan = nil
 	switch {
 	case p.whole():
-		c.Env.Decode(p, p.answer)
-	case p.got >= p.asked:
-		p.nextTurn()
+		copies, pulled := wire.CutCopies(p.answer)
+		c.keepCopies(now, copies, pulled)
+		c.Env.Decode(p, pulled)
+	case p.needsReplica():
+		p.nextTurn(p.wanted...)
 		c.request(now, p)
+	default:
+		c.beginLoan(now, p, last)
 	}
 }
 
@@ -227,8 +249,12 @@ func (c *Core) tickTransfer(now time.Time, p *Pull) {
 		p.slack = slack(now, p.due)
 	}
 	switch {
+	case p.loan != nil:
+		c.tickLoan(now, p)
+		return
 	case p.over:
-		p.nextTurn()
+		c.advance(now, p)
+		return
 	case p.unanswered < leastTries || now.Sub(p.askedAt) < p.patience():
 	case p.answer != nil:
 		c.restartPull(now, p, c.nextReplica(p))

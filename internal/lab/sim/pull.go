@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/pulls"
@@ -48,6 +49,7 @@ func (p *puller) Pull(now time.Time, host id.Host, key wire.Key, request *wire.P
 		w.saw(UpdatePulled)
 	}
 	for _, t := range answer.Tenants {
+		w.noteSnapshot(t.Snapshot)
 		switch {
 		case t.From == 0 && request.Tenants.HeadOf(t.Tenant, 0) != 0 && !answer.Reset:
 			w.saw(TenantReplaced)
@@ -59,6 +61,13 @@ func (p *puller) Pull(now time.Time, host id.Host, key wire.Key, request *wire.P
 		}
 	}
 	return answer, nil
+}
+
+// noteSnapshot remembers one that a replica has made, if hosts may lend it to each other.
+func (w *world) noteSnapshot(b []byte) {
+	if len(b) >= wire.LeastCopy && !slices.Contains(w.snapshots, wire.SumOf(b)) {
+		w.snapshots = append(w.snapshots, wire.SumOf(b))
+	}
 }
 
 func (p *puller) wantRead() {
@@ -96,6 +105,12 @@ func (p *puller) sendAfter(wait time.Duration, class pulls.Class) {
 func (p *process) Decode(request *agent.Pull, encoded []byte) {
 	answer := new(wire.Pulled)
 	p.w.must(answer.Decode(encoded))
+	for _, t := range answer.Tenants {
+		if len(t.Snapshot) >= wire.LeastCopy && !slices.Contains(p.w.snapshots, wire.SumOf(t.Snapshot)) {
+			p.w.fail(NoCrash, "%s loads a snapshot that no replica made", p.name)
+			return
+		}
+	}
 	pulled, err := agent.Decode(answer, p.host.id)
 	p.w.must(err)
 	if p.handling == wire.KindVia {

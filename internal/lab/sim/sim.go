@@ -21,6 +21,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -69,6 +70,8 @@ type world struct {
 	natAddrs policy.Addr
 	// natLeft says when each former one was last a filter's.
 	natLeft map[policy.Addr]record.Time
+	// snapshots has the hashes of the large ones that replicas have made.
+	snapshots []wire.Sum
 
 	// The seed's choice of cluster.
 	members                   []core.Member

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// returnAfterOne has a rack that holds a large tenant lose power. One host returns, and meets a fault, and then the others return.
+// They must be leased in time, whatever that one does. It returns how many snapshots' worth the replicas sent them.
+func (w *world) returnAfterOne(fault func(lender *host, others []*host)) (snapshots float64) {
+	const groups, size = 60, 60 * 3200
+	w.addGroups(w.tenants[0], groups)
+	hosts := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return w.truth.Ledger().Panel().Has(h.id) })
+	for i, vm := range w.vmsOf(w.tenants[0].id) {
+		var d draft
+		d.moveVM(vm.ID, hosts[i%len(hosts)].id)
+		w.send(w.tenants[0], d)
+	}
+	w.pass(time.Second)
+	end := w.begin("reboot", true, hosts...)
+	var boots []func()
+	for _, h := range hosts {
+		boots = append(boots, h.powerOff())
+	}
+	lender, others := hosts[0], hosts[1:]
+	boots[0]()
+	w.await(recovery, "the first host's lease", lender.leased)
+	for _, boot := range boots[1:] {
+		boot()
+	}
+	asked := false
+	for _, h := range others {
+		h.tap = func(b []byte) {
+			asked = asked || wire.KindOf(b) == wire.KindBorrow
+			if allParts(b) {
+				snapshots += float64(len(b)) / size
+			}
+		}
+	}
+	fault(lender, others)
+	w.await(recovery, "a request to the lender", func() bool { return asked })
+	w.await(timing.Late, "the others' leases", func() bool { return !slices.ContainsFunc(others, func(h *host) bool { return !h.leased() }) })
+	for _, h := range hosts {
+		h.tap, h.losesDatagram = nil, nil
+	}
+	w.pass(timing.Late)
+	end()
+	return snapshots
+}
+
+func oneRackOneReplica(w *world) {
+	ideal(w)
+	w.voters, w.nonVoters, w.racks, w.zones, w.tenantCount, w.pool.Bits = 1, 0, 1, 0, 1, 28
+}
+
+// alterLoans has a lender change what it sends, as a host that is broken or taken over could.
+func (w *world) alterLoans(lender *host, alter func(*wire.Parts)) {
+	lender.tap = func(b []byte) {
+		for _, sum := range w.snapshots {
+			var lent wire.Lent
+			channel := new(wire.Sender).CopyChannel(sum)
+			body, ok := channel.Open(slices.Clone(b))
+			if ok && wire.KindOf(b) == wire.KindLent && lent.Parse(body) == nil && lent.State == wire.Sending {
+				alter(&lent.Parts)
+				channel.Seal(b[:0], &lent)
+			}
+		}
+	}
+}
+
+func TestARackIsSentALargeSnapshotOnce(t *testing.T) {
+	for name, loss := range map[string]float64{"sound": 0, "lossy": 0.03} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, oneRackOneReplica, func(w *world) {
+				sent := w.returnAfterOne(func(_ *host, others []*host) {
+					for _, h := range others {
+						h.losesDatagram = func(b []byte) bool { return wire.KindOf(b) == wire.KindLent && w.rng.Float64() < loss }
+					}
+				})
+				if sent > 0.5 {
+					w.fail(Progress, "the replica sent it %.1f times more", sent)
+				}
+			})
+		})
+	}
+}
+
+func TestALenderCanNeitherForgeNorStallALoad(t *testing.T) {
+	for name, fault := range map[string]func(*world, *host){
+		"it is paused":    func(w *world, h *host) { w.after(timing.Off, h.pause()) },
+		"it forges":       func(w *world, h *host) { w.alterLoans(h, func(p *wire.Parts) { p.Bytes[0]++ }) },
+		"it says to wait": func(w *world, h *host) { w.alterLoans(h, func(p *wire.Parts) { p.State = wire.Queued }) },
+		"its link is slow": func(w *world, h *host) {
+			h.lag = timing.Retry
+			w.after(timing.Off, func() { h.lag = 0 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, oneRackOneReplica, func(w *world) {
+				w.returnAfterOne(func(lender *host, _ []*host) { fault(w, lender) })
+			})
+		})
+	}
+}
