@@ -193,17 +193,18 @@ func TestColdAnswersLeaveMemoryForWarmOnes(t *testing.T) {
 }
 
 func TestSlowHostsDoNotSetThePaceWhileOneIsQuick(t *testing.T) {
-	const hosts = 100
-	r := newRig(1 << 20)
-	r.trip = timing.MaxRetry
-	r.ask(hosts+1, false, 1, wire.Span{End: 1})
-	r.readAndSend(timing.Step)
-	r.ask(hosts+1, false, 2, wire.Span{End: 1})
-	for h := range id.Host(hosts) {
-		r.ask(h+1, false, 1, fullWindow)
-	}
-	if served := len(hostsOf(r.readAndSend(timing.Beat))); served <= hosts {
-		t.Errorf("%d hosts were served", served)
+	for cold, hosts := range map[bool]id.Host{false: 100, true: coldAtOnce - 1} {
+		r := newRig(1 << 20)
+		r.trip = timing.MaxRetry
+		r.ask(hosts+1, cold, 1, wire.Span{End: 1})
+		r.readAndSend(timing.Step)
+		r.ask(hosts+1, cold, 2, wire.Span{End: 1})
+		for h := range hosts {
+			r.ask(h+1, cold, 1, fullWindow)
+		}
+		if served := len(hostsOf(r.readAndSend(timing.Beat))); served <= int(hosts) {
+			t.Errorf("%d hosts of %d were served", served, hosts+1)
+		}
 	}
 }
 
@@ -229,6 +230,17 @@ func TestColdHostsAreServedAsFastAsTheyAnswer(t *testing.T) {
 	}
 	if got := hostsOf(r.send(timing.Renew)); len(got) != coldAtOnce {
 		t.Errorf("once those had fallen silent, %v were served", got)
+	}
+}
+
+func TestOnlySoManyColdAnswersAreInProgressHoweverSmall(t *testing.T) {
+	const most = 128
+	r := newRig(10)
+	for h := range id.Host(2 * most) {
+		r.ask(h+1, true, 1, fullWindow)
+	}
+	if served := len(hostsOf(r.readAndSend(timing.Retry))); served != most {
+		t.Errorf("%d were served before any had answered", served)
 	}
 }
 

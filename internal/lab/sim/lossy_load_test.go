@@ -76,7 +76,7 @@ func TestALoadOnASlowLinkIsSentOnlyOnce(t *testing.T) {
 		}
 		w.bring(tenant, h)
 		w.await(10*time.Second, "the load", func() bool { return h.holds(tenant.id) })
-		if sent > size*5/4 {
+		if sent < size || sent > size*5/4 {
 			w.fail(Progress, "%d bytes were sent for %d", sent, size)
 		}
 		h.lag, h.byteTime = 0, 0
