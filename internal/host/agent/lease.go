@@ -104,7 +104,9 @@ func (c *Core) ask(now time.Time) {
 	if attempt.Replica == unansweredToWarn {
 		c.Log.Warn("no controller answers; they must be reachable by UDP as well as TCP", "controllers", c.controllers)
 	}
-	if !attempt.Witnesses {
+	// A host that has just caught up falls behind again while it waits, so its join does not wait for direct tries that it knows will fail.
+	joinsCutOff := a.Request.Join != nil && c.route.cutOff
+	if !attempt.Witnesses && !joinsCutOff {
 		return
 	}
 	// In an outage thousands of hosts ask at once, so witnesses are given reports only once they have got an answer.
