@@ -27,6 +27,8 @@ type Spec struct {
 	SSHKeys  []string `cbor:"10,keyasint,omitempty"`
 	UserData string   `cbor:"11,keyasint,omitempty"`
 
+	// Placed is the version that put it on this host.
+	Placed id.Version `cbor:"16,keyasint,omitempty"`
 	// Serial is that of its Instance.
 	Serial uint64 `cbor:"70,keyasint,omitempty"`
 	// Disk is the only one from which it may boot, and DiskMiB is the size of that. Both are zero for a VM with no image.

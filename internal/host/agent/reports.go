@@ -83,20 +83,33 @@ func (r *reports) fillText(specs []vm.Spec, kept []id.VM) error {
 
 // handOver passes an assignment on, with the tenants that its VMs must wait for.
 func (c *Core) handOver(a vm.Assignment) {
-	a.Unloaded = nil
-	for _, spec := range a.Specs {
-		if !has(c.held, spec.Tenant) {
-			a.Unloaded = append(a.Unloaded, spec.Tenant)
+	a.Unloaded = c.unloaded(&a)
+	c.reports.assignment = a
+	c.Env.Assign(a)
+}
+
+// handOverAgain follows an update of the filter, which may have ended some of those waits.
+func (c *Core) handOverAgain() {
+	if a := &c.reports.assignment; len(a.Unloaded) > 0 && !slices.Equal(a.Unloaded, c.unloaded(a)) {
+		c.handOver(*a)
+	}
+}
+
+// unloaded lists the tenants that the filter lacks, or has only from before one of their VMs was placed here.
+// Such a table may still name this host as the target of a live move, and would let the VM's packets pass before the floor does.
+func (c *Core) unloaded(a *vm.Assignment) (tenants []id.Tenant) {
+	for i := range a.Specs {
+		if spec := &a.Specs[i]; !has(c.held, spec.Tenant) || c.headOf(spec.Tenant) < spec.Placed {
+			tenants = append(tenants, spec.Tenant)
 		}
 	}
 	for _, disk := range a.Disks {
 		if disk.Arrives() && !has(c.held, disk.Tenant) {
-			a.Unloaded = append(a.Unloaded, disk.Tenant)
+			tenants = append(tenants, disk.Tenant)
 		}
 	}
-	slices.Sort(a.Unloaded)
-	c.reports.assignment = a
-	c.Env.Assign(a)
+	slices.Sort(tenants)
+	return tenants
 }
 
 // Report gives the status of every VM and disk that has one, and of the store.

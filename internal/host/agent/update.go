@@ -156,6 +156,7 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 	c.finishLoads(now, p.Loads)
 	c.epoch, c.head = p.Epoch, p.To
 	c.settle()
+	c.handOverAgain()
 	if p.AllRoutes {
 		c.witness.Reset(p.To, entries)
 	} else {
@@ -207,9 +208,6 @@ func (c *Core) finishLoads(now time.Time, loads []policy.Load) {
 		slices.Sort(c.held)
 		c.loading = slices.DeleteFunc(c.loading, func(l loading) bool { return has(c.held, l.tenant) })
 		c.reportAgain(now, true)
-		if len(c.reports.assignment.Unloaded) > 0 {
-			c.handOver(c.reports.assignment)
-		}
 		c.holder.Hurry() // grants wait to hear of this, and only a request is repeated if it is lost
 	}
 }

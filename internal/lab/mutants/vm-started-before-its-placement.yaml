@@ -1,0 +1,11 @@
+about: A host starts a VM whose tenant it has only from before the VM was placed there.
+tests:
+  - package: internal/host/agent
+    run: TestAVMStartsOnlyOnceItsTenantHasCaughtUpWithItsPlacement
+    says: the VM waits
+edits:
+  - file: internal/host/agent/reports.go
+    old: |
+      if spec := &a.Specs[i]; !has(c.held, spec.Tenant) || c.headOf(spec.Tenant) < spec.Placed {
+    new: |
+      if spec := &a.Specs[i]; !has(c.held, spec.Tenant) {
