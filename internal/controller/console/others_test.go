@@ -39,7 +39,7 @@ func TestAFormUndoesNothingThatOthersDidMeanwhile(t *testing.T) {
 	b.see("h2 bdi", "ניהול") // Unless it is isolated, it swaps places with the number of members.
 }
 
-func TestALimitedTokenIsOfferedOnlyItsOwnSnapshots(t *testing.T) {
+func TestNoButtonIsOfferedForOthersSnapshotsOrInASuspension(t *testing.T) {
 	t.Parallel()
 	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
 	acme := cluster.NewTenant("acme")
@@ -61,4 +61,8 @@ func TestALimitedTokenIsOfferedOnlyItsOwnSnapshots(t *testing.T) {
 	b.seeCount("tbody tr", 2)
 	want(t, "the buttons of another group's snapshot", b.text("tr:first-child button"), "")
 	b.see("tr:last-child button", "Delete")
+
+	apitest.Must(cluster.Operator.Tenant(acme.ID).Change(ctx, []client.Edit{{SuspendTenant: &client.SuspendTenant{}}}, client.NoWait()))
+	b.see(".problems", "has suspended")
+	want(t, "a suspended tenant sees a button", evaluate[bool](b, `[...document.querySelectorAll("main button")].some(e => e.checkVisibility())`), false)
 }

@@ -7,6 +7,7 @@ import { historyView } from "./history.js";
 import { live, naturally, numeric, pagedTable } from "./live.js";
 import { createTenant, resumeTenant, setQuotas, suspendTenant } from "./operator-actions.js";
 import { quarantineBadge, quarantines, quarantineTenant } from "./quarantine.js";
+import { isOperator } from "./rights.js";
 import { serialView } from "./serial.js";
 import { snapshotsCard } from "./snapshots.js";
 import { vmsView, vmView } from "./vms.js";
@@ -48,7 +49,7 @@ function summary(tenant, whole) {
   const { id, name, usage, quota, quarantines: cutOff } = tenant;
   const used = (label, key, show = number) => figure(label, show(usage[key]), `of ${show(quota[key])}`);
   return [
-    el("div", { class: "title" }, el("h1", {}, name), muted(id),
+    el("div", { class: "title", "data-writes-refused": Boolean(tenant.suspension) && !isOperator() }, el("h1", {}, name), muted(id),
       whole && buttons(setQuotas(tenant), quarantineTenant(tenant), suspendTenant(tenant), resumeTenant(tenant))),
     whole && el("dl", { class: "figures card" },
       used("VMs", "vms"), used("Groups", "groups"), used("Rules", "rules"), used("CPUs", "cpus"), used("Memory", "memory_mib", memory),
