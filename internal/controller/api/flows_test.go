@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -37,13 +38,7 @@ func TestFlowsHaveTheirRulesAndNameTheirGaps(t *testing.T) {
 	c, tenant := probeCluster(t)
 	a, b := must(c.Operator.Tenant("acme").VM(t.Context(), "a")), must(c.Operator.Tenant("acme").VM(t.Context(), "b"))
 	get := func(path string, answers map[client.HostID]*vm.Flows) (out client.Flows, status int) {
-		req, w := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
-		req.Header.Set("Authorization", "Bearer "+tenant.Token.Secret)
-		api.New(hostsWithFlows{c.Backend, answers}, api.Options{}).ServeHTTP(w, req)
-		if err := json.Unmarshal(w.Body.Bytes(), &out); err != nil {
-			t.Fatal(err)
-		}
-		return out, w.Code
+		return getFrom[client.Flows](t, hostsWithFlows{c.Backend, answers}, api.Options{}, tenant.Token.Secret, path)
 	}
 	const ofB = "/v1/tenants/acme/vms/b/flows"
 	caller, _ := id.ParseVM(string(a.ID))
@@ -92,9 +87,7 @@ func TestAPeerIsAlsoFoundAtItsFloatingAddress(t *testing.T) {
 	c, tenant := probeCluster(t)
 	floating := policy.AddrFrom(netip.MustParseAddr(giveFloating(t, c.Operator, "b")))
 	hosts := hostsThatNote{c.Backend, make(chan *vm.FlowsQuery, 2)}
-	req := httptest.NewRequest(http.MethodGet, "/v1/tenants/acme/vms/a/flows?peer=b", nil)
-	req.Header.Set("Authorization", "Bearer "+tenant.Token.Secret)
-	api.New(hosts, api.Options{}).ServeHTTP(httptest.NewRecorder(), req)
+	getFrom[client.Flows](t, hosts, api.Options{}, tenant.Token.Secret, "/v1/tenants/acme/vms/a/flows?peer=b")
 	close(hosts.asked)
 	if q := <-hosts.asked; q == nil || !q.Wants(floating) || q.Wants(floating+1) {
 		t.Errorf("hosts are asked %+v", q)
@@ -119,4 +112,56 @@ func giveFloating(t *testing.T, operator *client.Client, to client.VMID) string 
 	must(operator.AddPool(t.Context(), client.PoolSpec{CIDR: "203.0.113.7/32", Floating: true}))
 	must(operator.Tenant("acme").Change(t.Context(), []client.Edit{{TakeAddress: &client.FloatingSpec{VM: to}}}))
 	return "203.0.113.7"
+}
+
+// hostsWithWholeLogs have logged all the time, and found nobody.
+type hostsWithWholeLogs struct{ api.Backend }
+
+func (hostsWithWholeLogs) CallHost(_ context.Context, _ id.Host, call vm.Call) (vm.Answer, error) {
+	return vm.Answer{Port: &vm.PortUsers{Covered: []vm.Period{call.Port.During}}}, nil
+}
+
+// Time leaves room for questions about what follows the test's changes.
+func (hostsWithWholeLogs) Time() time.Time { return time.Now().Add(2 * time.Hour) }
+
+func TestAHostsLogDoesNotSpeakForARemovedOneThatSharedItsAddress(t *testing.T) {
+	c, _ := withVM(t)
+	operator := must(c.Operator.CreateToken(t.Context(), client.TokenSpec{Name: "desk", Role: client.RoleOperator}))
+	for i, name := range []string{"stays", "goes"} {
+		c.AddHost(name)
+		join := rollout.Join{Token: 1, Lease: time.Second, Tunnel: policy.Endpoint{Addr: 0xc6130001 + policy.Addr(i), Port: 4789}, NAT: 0xc0000201}
+		c.Peek(func(st *state.State) {
+			h, _ := st.HostNamed(name)
+			join.Host, join.After = h.ID, st.Ledger().Host(h.ID).Latest
+		})
+		must(c.Submit(t.Context(), &state.Command{Rollout: &rollout.Command{Join: &join}}))
+	}
+	expectGaps := func(at time.Time, want int) {
+		t.Helper()
+		owners, _ := getFrom[client.PortOwners](t, hostsWithWholeLogs{c.Backend}, api.Options{History: c.History}, operator.Secret, "/v1/addresses/192.0.2.1/ports/20000?at="+at.UTC().Format(time.RFC3339))
+		if owners.Address == "" || len(owners.Gaps) != want {
+			t.Errorf("got %+v, want %d gaps", owners, want)
+		}
+	}
+	shared := time.Now()
+	expectGaps(shared, 0)
+	must(c.Operator.RevokeHost(t.Context(), "goes"))
+	c.Fence("goes")
+	c.Fence("goes")
+	must(0, c.Operator.RemoveHost(t.Context(), "goes"))
+	expectGaps(shared, 1)
+	expectGaps(shared.Add(time.Hour), 0)
+}
+
+// getFrom asks a server of its own, and asks again while the history catches up.
+func getFrom[T any](t *testing.T, b api.Backend, opts api.Options, secret, path string) (out T, status int) {
+	t.Helper()
+	req, w := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
+	req.Header.Set("Authorization", "Bearer "+secret)
+	api.New(b, opts).ServeHTTP(w, req)
+	if w.Code == http.StatusServiceUnavailable {
+		return getFrom[T](t, b, opts, secret, path)
+	}
+	must(0, json.Unmarshal(w.Body.Bytes(), &out))
+	return out, w.Code
 }

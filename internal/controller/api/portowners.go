@@ -132,7 +132,12 @@ func (p *portSearch) askLogs(ctx context.Context, present, former []id.Host) err
 	all := len(hosts)
 	hosts = slices.DeleteFunc(hosts, func(h id.Host) bool { return p.st.Ledger().Host(h) == nil })
 	why := "its agent was down or could not write, no host had the address, or the time is past the 31 days that are kept"
+	var lost []vm.Period
 	if len(hosts) < all {
+		var err error
+		if lost, err = p.beforeLastLeave(ctx); err != nil {
+			return err
+		}
 		why = "a machine that had the address has been removed or installed anew, and its log with it; or " + why
 	}
 	if len(hosts) > hostsAskedAtOnce {
@@ -159,11 +164,38 @@ func (p *portSearch) askLogs(ctx context.Context, present, former []id.Host) err
 	}
 	slices.SortStableFunc(p.out.Masqueraded, func(a, b client.PortOwner) int { return a.First.Compare(b.First) })
 	if len(answers) > 0 || len(hosts) == 0 {
-		for _, left := range uncovered(p.query.During, present, answers) {
+		during := p.query.During
+		whole := during.Without(append(lost, uncovered(during, present, answers)...))
+		for _, left := range during.Without(whole) {
 			p.gap("the log may lack flows from %s to %s: %s", dateOf(left.From).Format(time.RFC3339), dateOf(left.Until).Format(time.RFC3339), why)
 		}
 	}
 	return nil
+}
+
+// beforeLastLeave gives the part of the period, if any, before a machine last gave the address up.
+// A log that is gone may have had flows until then, whatever the logs of hosts that shared the address say.
+func (p *portSearch) beforeLastLeave(ctx context.Context) (part []vm.Period, err error) {
+	nat := policy.Endpoint{Addr: p.query.Public.Addr}
+	err = p.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) error {
+		q := history.Query{Keys: []history.Key{history.Machines}, Through: newest, Since: state.TimeOf(p.out.From), NewestFirst: true}
+		if lacksVersions(v, q) {
+			part = []vm.Period{p.query.During}
+			return nil
+		}
+		return v.Scan(ctx, q, func(r *state.Record) bool {
+			if slices.Contains(r.Machines.Left, nat) && !slices.Contains(r.Machines.Came, nat) {
+				part = []vm.Period{{From: p.query.During.From, Until: policy.Time(r.At.Time().UnixMilli())}}
+			}
+			return part == nil
+		})
+	})
+	return part, err
+}
+
+// lacksVersions reports whether a query reaches into versions that the history lacks for all tenants.
+func lacksVersions(v *history.View, q history.Query) bool {
+	return slices.ContainsFunc(v.Gaps(q), func(g history.Gap) bool { return !g.Thinned() })
 }
 
 // uncovered finds the times for which no log speaks. Hosts on separate networks may have one address at once, and then neither speaks for the other.
@@ -241,7 +273,7 @@ func (p *portSearch) addHolders(ctx context.Context) error {
 	err := p.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) error {
 		q := history.Query{Keys: []history.Key{history.Address(addr)}, Through: newest, Since: state.TimeOf(p.out.From) + 1, Until: state.TimeOf(p.out.Until), Abridged: true}
 		// A question about one moment may cross what a restore has lost, but a period may reach into that.
-		if slices.ContainsFunc(v.Gaps(q), func(g history.Gap) bool { return !g.Thinned() }) {
+		if lacksVersions(v, q) {
 			p.gap("the history lacks some changes of that period, as after a restore, so others may have had the address too")
 		}
 		return v.Scan(ctx, q, func(r *state.Record) bool {
