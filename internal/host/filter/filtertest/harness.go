@@ -194,6 +194,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"AQueryIsJudgedAsTheVMsOwnPacket", aQueryIsJudgedAsTheVMsOwnPacket},
 
 		{"NeighboursCallAFloatingAddressThroughALiveMove", neighboursCallAFloatingAddressThroughALiveMove},
+		{"AStaleRelayGainsNothing", aStaleRelayGainsNothing},
 		{"FlowsSurviveALiveMove", flowsSurviveALiveMove},
 		{"CarriedFlowsAreJudgedAfresh", carriedFlowsAreJudgedAfresh},
 		{"CarriedFlowsKeepTheirAge", carriedFlowsKeepTheirAge},

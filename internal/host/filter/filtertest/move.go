@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
@@ -198,6 +199,39 @@ func floatingFlowsMoveAndMasqueradedOnesEnd(w *world) {
 	})
 	out.port = uplink{w.h1}
 	flows[0].out.dropped()
+}
+
+// The source hears nothing after the handover and keeps its lease, as one that has just been fenced does.
+func aStaleRelayGainsNothing(w *world) {
+	w.enforce(red, add(servers, allIngress))
+	g, next := w.boot(red, w.h1, servers), w.boot(red, w.h2, servers)
+	w.enforce(red, g.floats(site))
+	m := w.beginMove(g, w.h1, w.h2)
+	m.pause()
+	m.resume()
+	tellTarget := func(ops ...policy.Op) {
+		w.change(red, ops...)
+		w.raiseFloor(w.head(), w.h2)
+	}
+	call := func() *half { return w.flow(outsider(w.h1, stranger), g, dns).via(site).out }
+	g.Host, g.Second = g.Second, g.Host
+	tellTarget(g.in(servers))
+	g.Second = 0
+	tellTarget(g.in(servers))
+	call().passes()
+
+	w.setSecrets(w.h1, firstSecret^1)
+	call().dropped()
+	w.setSecrets(w.h1, firstSecret)
+
+	tellTarget(remove(servers, allIngress))
+	call().dropped()
+	tellTarget(add(servers, allIngress))
+	call().passes()
+
+	tellTarget(g.floats(0), next.floats(site))
+	call().dropped()
+	w.flow(outsider(w.h2, stranger), next, dns).via(site).out.passes()
 }
 
 func aDetachmentDuringAMoveEndsItsFlows(w *world) {

@@ -7,10 +7,12 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -293,8 +295,16 @@ func TestASecondAddressSharesNothingWithTheHost(t *testing.T) {
 	s.masqueradesAs(s.useSecondAddress(), s.world)
 	s.ping(s.neighbour, 1, 1)
 	s.call(s.udpAt(s.host(), int(nat.Shared.First)), s.udp(s.world))
-	if filters, faults := s.uplinkFilters(), s.faults(); len(filters) != 2 || faults != "" {
-		t.Errorf("the uplink has %d filters, and the host the faults %q", len(filters), faults)
+	var programs []string
+	for _, f := range s.uplinkFilters() {
+		program, err := ebpf.NewProgramFromID(ebpf.ProgramID(f.(*netlink.BpfFilter).Id))
+		must(t, err)
+		info, err := program.Info()
+		must(t, errors.Join(err, program.Close()))
+		programs = append(programs, info.Name)
+	}
+	if faults := s.faults(); !slices.Equal(programs, []string{"palisade_float", "palisade_out"}) || faults != "" {
+		t.Errorf("the uplink has the programs %q, and the host the faults %q", programs, faults)
 	}
 }
 
