@@ -87,10 +87,10 @@ func deniedPacketsSpendNoAllowance(w *world) {
 		}
 		for _, caller := range []*guest{a, outsider(w.h1, stranger), outsider(w.h2, stranger)} {
 			w.flood(w.flow(caller, b, service{policy.UDP, 54}).out, 1200)
+			if lost := w.drops(b).To[packet.BandwidthLimit]; lost != 0 {
+				w.t.Fatalf("%d packets were over the limit", lost)
+			}
 			w.open(a, b, dns)
-		}
-		if lost := w.drops(b).To[packet.BandwidthLimit]; lost != 0 {
-			w.t.Errorf("%d packets were over the limit", lost)
 		}
 	})
 }
