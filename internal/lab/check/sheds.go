@@ -22,22 +22,34 @@ func (c *checker) splitSheddings() {
 	}
 }
 
-// shedFor reports whether the packet met a host that a fault had made shed its tenant. Like a host that
-// a fault has left dark, that one has a lease's time from the end of the fault to get over it.
+// explained is the part of a shed that a fault explains, and ends before it begins if there is none. Like a host that
+// a fault has left dark, one that has shed a tenant has a lease's time from the end of the fault to get over it.
 // A host that the fault leaves healthy may shed only the tenants that the fault names.
+func (t *tenant) explained(s record.Span) record.Span {
+	until := s.From - 1
+	for _, x := range t.rec.Faults {
+		may := slices.Contains(x.Overwhelms, t.id) || t.hosts.unhealthy.touch(s.Host, s.From, s.From)
+		if may && slices.Contains(x.Hosts, s.Host) && x.From <= s.From {
+			until = max(until, x.To.Add(t.rec.Timing.Lease))
+		}
+	}
+	s.To = min(s.To, until)
+	return s
+}
+
+// shedFor reports whether the packet met a host that a fault had made shed its tenant.
 func (w *firewall) shedFor(f *flight) bool {
 	return f.fate != nil && slices.ContainsFunc(w.sheds, func(s record.Span) bool {
-		return s.Host == f.fate.Host && s.From <= f.end && f.start <= s.To && slices.ContainsFunc(w.rec.Faults, func(x record.Fault) bool {
-			may := slices.Contains(x.Overwhelms, w.id) || w.hosts.unhealthy.touch(s.Host, s.From, s.From)
-			return may && slices.Contains(x.Hosts, s.Host) && x.From <= s.From && f.start <= x.To.Add(w.rec.Timing.Lease)
-		})
+		s = w.explained(s)
+		return s.Host == f.fate.Host && max(s.From, f.start) <= min(s.To, f.end)
 	})
 }
 
-// reloaded is when the faulty hosts that had shed the tenant between two times had loaded it again, or else the first of those times.
+// reloaded is when the hosts that a fault had made shed the tenant between two times had loaded it again, or should have.
+// If there are none, it is the first of those times.
 func (t *tenant) reloaded(from, to record.Time) record.Time {
-	for _, s := range t.sheds {
-		if s.From <= to && t.hosts.disturbed.touch(s.Host, s.From, s.From) {
+	for _, shed := range t.sheds {
+		if s := t.explained(shed); s.From <= min(s.To, to) {
 			from = max(from, min(s.To, to))
 		}
 	}

@@ -42,4 +42,9 @@ func TestOnlyAGrantMayWaitForAShedTenantsLoad(t *testing.T) {
 	}
 	timed(t, limit("a grant", BoundedWait, 20*sec+5500, during(allow(81))))
 	timed(t, limit("a revocation", BoundedWait, 4*sec+5500, during(revoke(80))))
+	timed(t, limit("a load that outlasts the fault", BoundedWait, 10*sec+5500, func(s *script, at int) {
+		s.fault("slow", 2, sec, 5*sec)
+		s.shed(3*sec, at)
+		s.change(4*sec, at, allow(81))
+	}))
 }

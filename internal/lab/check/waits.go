@@ -220,8 +220,11 @@ func (c *checker) cleared(earliest, latest record.Time, meets inTime, hazards []
 		if z.returned || !meets(z.From, spread) {
 			continue
 		}
-		if z.To < earliest { // an election before its end begins the wait for the host's old lease again
-			due = max(due, c.afterOutages(z.To, meets, c.hosts.oneWait))
+		if z.To < earliest {
+			// An election before its end begins the wait for the host's old lease again. A host that stayed healthy has no old lease.
+			if c.hosts.unhealthy.touch(z.Host, z.From, z.To) {
+				due = max(due, c.afterOutages(z.To, meets, c.hosts.oneWait))
+			}
 			continue
 		}
 		since, wait := max(latest, z.From), c.hosts.patientWait

@@ -110,10 +110,20 @@ func TestBoundedWait(t *testing.T) {
 			s.change(t0, t0+3*sec, revoke(80))
 			s.change(t0, at, allow(81))
 		})},
+		{"a host that dies while a grant waits for a long outage's backlog", 2*sec + wait, under("kill", 2, t0+2*sec, func(s *script, at int) {
+			s.Outages = []record.Outage{{From: ms(t0 - 15*sec), To: ms(t0 - 5*sec)}}
+			s.change(t0, t0+3*sec, revoke(80))
+			s.change(t0, at, allow(81))
+		})},
 		{"a new leader, and no faulty host", 3*sec + 2*sec, outage(t0, t0)},
 		{"a new leader long before", wait, under("kill", 2, t0, outage(sec, sec))},
 		{"a host that rebooted just before an election", 2*sec + 250, func(s *script, at int) {
 			s.fault("reboot", 2, t0-6*sec, t0-6*sec)
+			outage(t0-6*sec, t0-6*sec)(s, at)
+		}},
+		{"an agent that paused for a second just before an election", 0, func(s *script, at int) {
+			s.fault("pause", 2, t0-7*sec, t0-6*sec)
+			s.Unhealthy = nil
 			outage(t0-6*sec, t0-6*sec)(s, at)
 		}},
 		{"no quorum for a minute", 60*sec + 3*sec + wait, outage(t0, t0+60*sec)},

@@ -68,7 +68,9 @@ func (p *process) Apply(u *policy.Update) error {
 			p.w.saw(ResetUnderLease)
 		}
 		p.observeUpdate(u)
-		p.blameBacklogs(u.Drops)
+		if u.Network == nil { // a tenant that leaves the host is dropped with a new profile, and is not shed
+			p.blameBacklogs(u.Drops)
+		}
 		if err := p.filter.Apply(u); err != nil {
 			return err
 		}
