@@ -257,6 +257,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A grant waited for a load that had lost packets](bugs/link/load-lost-packets.md) (superseded)
 - [One tenant's large change darkens a relayed host](bugs/link/neighbour-darkens-relayed-host.md) (superseded)
 - [A run of commands hid changes of the directory](bugs/link/run-hid-directory-changes.md)
+- [A shed tenant's load never ended](bugs/link/shed-load-never-ended.md)
 - [A large change could not be sent over a slow link](bugs/link/slow-uplink.md)
 - [A slow snapshot was never the last](bugs/link/snapshot-never-the-last.md) (superseded)
 - [A neighbour's reboot darkened a host that must fetch](bugs/link/user-data-darkened-host.md)

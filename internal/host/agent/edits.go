@@ -102,9 +102,13 @@ func (c *Core) takeCatchups(now time.Time, pulled *Pulled, p *policy.Update) {
 		_, lags := c.searchLag(k.Tenant)
 		head, l := c.headOf(k.Tenant), c.findLoading(k.Tenant)
 		edited := slices.ContainsFunc(p.Edits, func(e policy.Edit) bool { return e.Tenant == k.Tenant })
+		if l != nil {
+			k = l.resume(k)
+		}
 		switch {
 		case k.Table != nil && l != nil && l.since <= k.To:
-			p.Loads = append(p.Loads, policy.Load{Tenant: k.Tenant, Table: k.Table, Ops: policy.After(l.ops, k.To), Floor: l.floor})
+			ops := slices.Concat(k.Ops, policy.After(l.ops, k.To))
+			p.Loads = append(p.Loads, policy.Load{Tenant: k.Tenant, Table: k.Table, Ops: ops, Floor: max(k.Floor, l.floor)})
 			if lags && head < k.To {
 				c.reach(now, k.Tenant, k.To, false, p)
 			}

@@ -31,6 +31,10 @@ type loading struct {
 	old bool
 	// shed says that the host gave the tenant up, because it could not keep up with its changes.
 	shed bool
+	// resumesFrom, unless zero, is what since was when the tenant was first shed in the middle of this load.
+	resumesFrom id.Version
+	// overtaken is a snapshot from between then and since, with the changes after it that have been pulled so far.
+	overtaken *Catchup
 }
 
 // lag is a tenant whose changes after head were left out of an update.

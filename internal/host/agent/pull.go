@@ -154,18 +154,22 @@ func (c *Core) pullTenants(now time.Time) {
 	few := len(lacking) <= largePulls // an update defers its largest tenants, so a few are best not asked for together first
 	for i := range c.loading {
 		l := &c.loading[i]
-		if ps.count(func(p *Pull) bool { return p.asksFor(l.tenant, true) }) == 0 {
-			c.restartLoad(l, c.head)
-			lacking = append(lacking, policy.Lag{Tenant: l.tenant})
+		afresh := l.overtaken == nil
+		if ps.count(func(p *Pull) bool { return p.asksFor(l.tenant, afresh) }) > 0 {
+			continue
 		}
+		if afresh {
+			c.restartLoad(l, c.head)
+		}
+		// This pull also brings any changes that the tenant is behind by.
+		lacking = slices.DeleteFunc(lacking, func(lag policy.Lag) bool { return lag.Tenant == l.tenant })
+		lacking = append(lacking, policy.Lag{Tenant: l.tenant, Head: l.pulledUpTo()})
 	}
 	var changes, snapshots policy.Lags
 	for _, l := range lacking {
-		_, lags := c.searchLag(l.Tenant)
 		snapshot, large := l.Head == 0, slices.Contains(ps.large, l.Tenant)
 		room := ps.count(func(p *Pull) bool { return p.alone && p.asksFirstFor(snapshot) }) < largePulls
 		switch {
-		case !snapshot && !lags: // its load has just begun again
 		case room && (large || few && !snapshot):
 			c.beginPull(now, &Pull{Pull: wire.Pull{Tenants: policy.Lags{l}}, alone: true})
 		case large:

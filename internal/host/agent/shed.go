@@ -38,7 +38,9 @@ func (c *Core) shedIfDue(now time.Time, a *wire.Answer, granted id.Version) {
 		}
 		// A dark host denies the tenant already. But it may be one of thousands that return together, and to load again early would only slow them.
 		stuckDark := left <= 0 && l.head < granted && lasted >= timing.Recovery && (l.replaced || c.overwhelms(now, l, 0))
-		if stuckDark || l.head < needed && lasted >= timing.Renew && c.overwhelms(now, l, spare) {
+		// To shed a tenant again costs it nothing, and its snapshot may be filling the link, so that even smaller changes are late.
+		again := has(c.shedTenants(), l.tenant)
+		if stuckDark || l.head < needed && (again || lasted >= timing.Renew && c.overwhelms(now, l, spare)) {
 			tenants = append(tenants, l.tenant)
 		}
 	}
@@ -71,10 +73,16 @@ func (c *Core) shed(now time.Time, tenants []id.Tenant) error {
 	c.held = slices.DeleteFunc(c.held, func(t id.Tenant) bool { return has(tenants, t) })
 	for _, t := range tenants {
 		l := c.findLoading(t)
-		l.shed = true
+		l.shed, l.resumesFrom = true, cmp.Or(l.resumesFrom, l.since)
 		c.restartLoad(l, c.head)
 	}
-	c.cancelPulls(func(open *Pull) bool { return len(open.Tenants) == 1 && has(tenants, open.Tenants[0].Tenant) })
+	c.cancelPulls(func(open *Pull) bool {
+		if len(open.Tenants) != 1 {
+			return false
+		}
+		asked := open.Tenants[0]
+		return has(tenants, asked.Tenant) && asked.Head != c.findLoading(asked.Tenant).pulledUpTo()
+	})
 	if err := c.rememberSheds(); err != nil {
 		return err
 	}
@@ -89,6 +97,34 @@ func (c *Core) shed(now time.Time, tenants []id.Tenant) error {
 		c.handOver(c.reports.assignment)
 	}
 	return nil
+}
+
+// pulledUpTo is the version from which the load's next pull continues, or zero if it needs a snapshot.
+func (l *loading) pulledUpTo() id.Version {
+	if l.overtaken == nil {
+		return 0
+	}
+	return l.overtaken.To
+}
+
+// resume takes what a pull has brought. If that completes an overtaken snapshot, it returns the whole, and otherwise its argument.
+// A load that began afresh whenever its tenant was shed again would never end, if large changes came sooner than a snapshot could.
+func (l *loading) resume(k Catchup) Catchup {
+	switch old := l.overtaken; {
+	case k.Table != nil:
+		if l.resumesFrom != 0 && max(l.resumesFrom, l.pulledUpTo()) <= k.To {
+			l.overtaken = &k
+		}
+	case old != nil && k.From <= old.To && old.To < k.To:
+		old.Ops, old.Floor, old.To = append(old.Ops, policy.After(k.Ops, old.To)...), max(old.Floor, k.Floor), k.To
+		if old.To >= l.since {
+			return *old
+		}
+		if len(old.Ops) > keptForLoads {
+			l.overtaken = nil
+		}
+	}
+	return k
 }
 
 func (p *position) shedTenants() (tenants []id.Tenant) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -305,6 +306,36 @@ func TestAGrantWaitsUntilItsShedTenantIsLoadedAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No further change is bulky, but beside the snapshot each takes the link too long, so the host must shed the tenant again.
+// Those changes fill under half of the link, so the load must end while they go on.
+func TestAShedTenantIsLoadedWhileItsLargeChangesGoOn(t *testing.T) {
+	scriptOn(t, func(w *world) { twoTenants(w); w.maxUpdate = 2000 }, func(w *world) {
+		l := w.newHeavy(80)
+		end := w.begin("scripted", false, l.host)
+		w.blame("scripted", l.host, l.tenant.id)
+		l.host.byteTime = 30 * time.Second / 512_000
+		l.replaceRules()
+		w.await(timing.Lease, "the tenant to be shed", func() bool { return !l.host.holds(l.tenant.id) })
+		l.groups = 6
+		for second := 1; second < 60 && !l.host.holds(l.tenant.id); second++ {
+			if second%12 == 0 {
+				l.replaceRules()
+			}
+			l.expectLit(time.Second)
+		}
+		if !l.host.holds(l.tenant.id) {
+			w.fail(Progress, "the load has not ended")
+		}
+		l.host.byteTime = 0
+		w.pass(timing.Lease)
+		rules := func(table *policy.Table) []policy.Rule { return table.NewestRules(l.tenant.groups[0]) }
+		if !slices.Equal(rules(l.host.tables[l.tenant.id]), rules(w.truth.Ledger().Table(l.tenant.id))) {
+			w.fail(Progress, "the load has missed a change")
+		}
+		end()
+	})
 }
 
 // A new leader fences nobody at first. The host asks only once a second, so it must be told to shed before that time is over.

@@ -1,0 +1,35 @@
+package agent
+
+import (
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+func TestALoadResumesOnlyWithoutAGap(t *testing.T) {
+	snapshot := func(at id.Version) Catchup { return Catchup{To: at, Table: new(policy.Table)} }
+	changes := func(from, to id.Version) Catchup { return Catchup{From: from, To: to} }
+	for name, c := range map[string]struct {
+		resumesFrom id.Version
+		pulled      []Catchup
+		want        id.Version
+	}{
+		"in two strides":               {10, []Catchup{snapshot(10), changes(10, 20), changes(15, 30)}, 30},
+		"changes after a gap":          {10, []Catchup{snapshot(10), changes(11, 30)}, 10},
+		"changes with no snapshot":     {10, []Catchup{changes(10, 30)}, 0},
+		"older answers":                {10, []Catchup{snapshot(20), snapshot(10), changes(10, 15)}, 20},
+		"a snapshot of a former stay":  {10, []Catchup{snapshot(9), changes(9, 30)}, 0},
+		"a tenant that was never shed": {0, []Catchup{snapshot(10)}, 0},
+	} {
+		l := loading{since: 30, resumesFrom: c.resumesFrom}
+		var last Catchup
+		for _, k := range c.pulled {
+			last = l.resume(k)
+		}
+		whole := last.Table != nil && last.To >= l.since
+		if got := l.pulledUpTo(); got != c.want || whole != (c.want == l.since) {
+			t.Errorf("%s: pulled up to %d, want %d; whole: %v", name, got, c.want, whole)
+		}
+	}
+}

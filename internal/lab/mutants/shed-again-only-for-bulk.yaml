@@ -1,0 +1,11 @@
+about: A tenant that is shed already is shed again only for a bulky change.
+tests:
+  - package: internal/lab/sim
+    run: TestAShedTenantIsLoadedWhileItsLargeChangesGoOn
+    says: a host was fenced
+edits:
+  - file: internal/host/agent/shed.go
+    old: |
+      again := has(c.shedTenants(), l.tenant)
+    new: |
+      again := false
