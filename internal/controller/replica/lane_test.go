@@ -130,9 +130,9 @@ func TestOnlyRoundsThatNeverPauseAreSpaced(t *testing.T) {
 	}
 }
 
-func TestAGrantNeverWaitsForAnotherReplicasRound(t *testing.T) {
-	s := racked(t, 1, 1)
-	host, l := s.up[0], s.lanes[0]
+// leaveSomePacketsBehind makes that many changes for the first host, and returns the version before them.
+func (s *sole) leaveSomePacketsBehind() id.Version {
+	host := s.up[0]
 	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
 	s.run(timing.Retry)
 	tenant := s.apply(&state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant
@@ -144,6 +144,12 @@ func TestAGrantNeverWaitsForAnotherReplicasRound(t *testing.T) {
 		rule := policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: port, Hi: port}
 		change(state.Edit{AddRule: &state.AddRule{Group: state.GroupRef{Name: state.DefaultGroupName}, Rule: state.RuleSpec{Rule: rule}}})
 	}
+	return head
+}
+
+func TestAGrantNeverWaitsForAnotherReplicasRound(t *testing.T) {
+	s := racked(t, 1, 1)
+	host, l, head := s.up[0], s.lanes[0], s.leaveSomePacketsBehind()
 	s.orders.Store(&orders{live: []Peer{2}})
 	out := new(Outbox)
 	l.Turn(s.now, out)
@@ -151,6 +157,36 @@ func TestAGrantNeverWaitsForAnotherReplicasRound(t *testing.T) {
 	l.answerRequest(l.rounds.clock(s.now), &request{host: host, token: 77, head: head, Request: new(wire.Request)}, out)
 	if u := out.parcels[0].Update; u.From != head || len(u.Edits) <= onePacket {
 		t.Errorf("the host is at %d, and its answer has %d bytes from %d", head, len(u.Edits), u.From)
+	}
+}
+
+func TestAPromptUpdateOfSomePacketsWaitsForNoRoundWhileTheLaneCanAffordIt(t *testing.T) {
+	s := racked(t, 1, 1)
+	l, head := s.lanes[0], s.leaveSomePacketsBehind()
+	slot, out := l.slots.Get(s.up[0]), new(Outbox)
+	l.Turn(s.now, out)
+	// send returns the bytes that go at once to the host, which is in the next round.
+	send := func() int {
+		l.rounds.links[slot].head = head
+		l.rounds.gather(slot)
+		out.reset(wire.Key{}, wire.MaxUpdate)
+		l.sendAlone(l.rounds.clock(s.now), slot, out)
+		if len(out.parcels) == 0 {
+			return 0
+		}
+		return len(out.parcels[0].Edits)
+	}
+	const saved = int(repeatRate * savedRepeats / time.Second)
+	sent := 0
+	for range saved / onePacket {
+		sent += send()
+	}
+	if sent < saved/2 || sent > saved+wire.MaxUpdate {
+		t.Errorf("%d bytes went at one instant, and the lane had saved %d", sent, saved)
+	}
+	s.now = s.now.Add(timing.Batch)
+	if size := send(); size <= onePacket {
+		t.Errorf("a little later, %d bytes went", size)
 	}
 }
 

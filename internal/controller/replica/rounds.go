@@ -43,6 +43,8 @@ type rounds struct {
 	// restedAt is when the racks so far will have been paid for: see restPerHost. spaced says that the latest round has waited for that.
 	restedAt time.Duration
 	spaced   bool
+	// repeatsPaidAt is the same for the updates that went ahead of their rounds: see repeatRate.
+	repeatsPaidAt time.Duration
 
 	// unacked lists, the longest unchased first, the hosts that may not have acknowledged what they were sent.
 	unacked  []int32

@@ -99,9 +99,12 @@ func (l *Lane) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	s.marks[slot] &^= prompt
 	k := &s.links[slot]
 	limit, elseInRound := l.limitAlone(slot)
-	asking := k.absorbing(now)
-	if asking {
+	asking, repeats := k.absorbing(now), elseInRound && s.mayRepeat(now, slot)
+	switch {
+	case asking:
 		limit = -1
+	case repeats:
+		limit = s.heavy
 	}
 	switch u := l.nextUpdate(now, slot, limit, false, out); {
 	case u == nil:
@@ -121,6 +124,9 @@ func (l *Lane) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	default:
 		s.marks[slot] &^= gathered
 		s.noteSent(now, slot, u, 0)
+		if repeats {
+			s.noteRepeat(now, len(u.Edits)+len(u.Directory))
+		}
 		l.fillOmitted(u, slot, l.partialLimit())
 	}
 	if k.failures == 0 || k.failures%2 != 0 {
@@ -132,6 +138,22 @@ func (l *Lane) sendAlone(now time.Duration, slot int32, out *Outbox) {
 			out.through(relay, len(out.parcels)-1, s.relayWait(), nil)
 		}
 	}
+}
+
+// While a wide tenant floods, every host lacks more than a packet, and rounds are slow. A small tenant's change then waits for none
+// only if its hosts are sent that tenant's edits one by one. A lane spends repeatRate bytes a second on that, and saves for savedRepeats.
+const (
+	repeatRate   = 8 << 20
+	savedRepeats = timing.Retry
+)
+
+// mayRepeat reports whether a host may be sent more than a packet of what its round will bring. One that is being chased may be slow, and is spared that.
+func (s *rounds) mayRepeat(now time.Duration, slot int32) bool {
+	return s.sendsTo(slot) && s.links[slot].failures == 0 && now >= s.repeatsPaidAt
+}
+
+func (s *rounds) noteRepeat(now time.Duration, bytes int) {
+	s.repeatsPaidAt = max(s.repeatsPaidAt, now-savedRepeats) + time.Duration(bytes)*time.Second/repeatRate
 }
 
 func (s *rounds) relayWait() time.Duration { return max(s.patience()/2, timing.Step) }
