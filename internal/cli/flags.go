@@ -91,6 +91,9 @@ func refuseIdleFlags(cmd *cobra.Command, _ []string) error {
 	if cmd.Annotations[onlyHelps] != "" || top.GroupID == "" { // help and completion are in no section
 		return nil
 	}
+	if output(rootFlag(cmd, "output")) == outputCSV && cmd.Annotations[printsCSV] == "" {
+		return fmt.Errorf("`%s` prints no CSV: use table or json", cmd.CommandPath())
+	}
 	reads := map[string]bool{"config": api || cmd.Annotations[WritesConfig] != "", "endpoint": api, "output": api || cmd.Annotations[PrintsJSON] != "", "tenant": api && tenant}
 	for name, read := range reads {
 		if !read && cmd.Root().PersistentFlags().Changed(name) {

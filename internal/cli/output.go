@@ -23,14 +23,19 @@ type output string
 const (
 	outputTable output = "table"
 	outputJSON  output = "json"
+	outputCSV   output = "csv"
 )
+
+// printsCSV annotates a command that takes outputCSV.
+const printsCSV = "prints-csv"
 
 func (o *output) String() string { return string(*o) }
 func (o *output) Type() string   { return "format" }
 
 func (o *output) Set(text string) error {
-	if *o = output(strings.ToLower(text)); *o != outputTable && *o != outputJSON {
-		return errors.New("use table or json")
+	*o = output(strings.ToLower(text))
+	if *o != outputTable && *o != outputJSON && *o != outputCSV {
+		return errors.New("use table or json, or csv for usage")
 	}
 	return nil
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
+	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -51,6 +52,7 @@ type controller struct {
 	questions  *names.Pacer
 	api        *api.Server
 	history    recorder
+	usage      *usage.Keeper
 	log        *consensus.Node
 	agreed     clock.Agreed
 	contact    contact
@@ -114,9 +116,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer closeHistory()
+	c.usage = c.newUsageKeeper()
 	c.api = api.New(c, api.Options{
 		Log: c.Log, Name: c.Node.Name, Authority: c.Node.CA, Cluster: c.Node.Cluster, History: c.history.Store, HistorySecret: c.Node.HistorySecret(), HistoryAt: c.historyAt,
-		DiskTLS: c.Node.DiskClientTLS, Memory: c.RequestMemory, Writes: c.writes,
+		DiskTLS: c.Node.DiskClientTLS, Memory: c.RequestMemory, Writes: c.writes, Usage: c.usage,
 	})
 	if err := c.run(ctx); ctx.Err() == nil {
 		return err
@@ -178,7 +181,7 @@ func (c *controller) run(ctx context.Context) error {
 		stop()
 		return nil
 	})
-	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.sweepLoop, c.ageKeys, c.watchLaggards, c.writeHistory, c.repairHistory} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.sweepLoop, c.ageKeys, c.watchLaggards, c.writeHistory, c.repairHistory, c.usage.Run} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.takeSeat(ctx, record); return nil })

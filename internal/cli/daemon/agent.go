@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/host/tally"
 	"github.com/palisade-cloud/palisade/internal/host/vm/qemu"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -78,6 +79,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 		Host: h.ID, Kind: plane.kind, Dir: h.DataDir(), Controllers: h.Controllers, ControllersFile: h.Path("controllers.json"), TLS: h.TLS(), Certificate: h.HostCredentials, Dial: h.Dial,
 		Filter: plane.filter, OpenDriver: plane.openDriver, Tunnel: h.Tunnel, Socket: socket, Log: log,
 		Names: plane.names, Flows: plane.flows, Resolvers: addrsOf(flags.guestDNS), Addresses: hostAddresses(h.Tunnel),
+		Tally: tally.Open(plane.filter, filepath.Join(h.DataDir(), "tally"), log),
 		// A host's shutdown stops its guests before its agent, and a restart of the agent does not.
 		HostStops: func() bool { return qemu.ShuttingDown(filepath.Dir(h.DataDir())) },
 		OnStatus: func(s agent.Status) {

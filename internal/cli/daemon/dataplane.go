@@ -33,13 +33,18 @@ import (
 // A dataPlane is a host's filter and the VMs behind it.
 type dataPlane struct {
 	kind        vm.Kind
-	filter      filter.Filter
+	filter      countingFilter
 	closeFilter func() error
 	// names is nil for VMs that can send no query.
 	names agent.NameServer
 	flows agent.FlowServer
 	// openDriver also returns what closes it.
 	openDriver func() (driver.Driver, func(), error)
+}
+
+type countingFilter interface {
+	filter.Filter
+	filter.Counter
 }
 
 type dataPlaneFlags struct {

@@ -84,6 +84,9 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 	if err := s.checkHistoryCopied(ctx, target); err != nil {
 		return nil, err
 	}
+	if err := s.checkUsageCopied(ctx, target); err != nil {
+		return nil, err
+	}
 	if err := c.begin(ctx, version); err != nil {
 		return nil, err
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/console"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -78,6 +79,8 @@ type Options struct {
 	HistorySecret string
 	// HistoryAt, if set, reaches the history of the controller whose API is at host:port.
 	HistoryAt func(addr string) history.Peer
+	// Usage is needed only by the routes that report it.
+	Usage *usage.Keeper
 	// Writes, if set, is a queue that the caller keeps told of hosts and of other controllers.
 	Writes *admission.Queue
 	// Memory, if set, is from NewRequestMemory, and lets the caller watch what open requests hold.
@@ -161,6 +164,9 @@ func New(backend Backend, opts Options) *Server {
 	if opts.HistorySecret != "" {
 		s.servePublic("GET "+history.Path, opts.History.Handler(opts.HistorySecret))
 	}
+	if opts.Usage != nil {
+		s.servePublic("GET "+usage.Path, opts.Usage)
+	}
 	s.serve("/", s.noRoute)
 	return s
 }
@@ -177,6 +183,7 @@ func (s *Server) routes() {
 	s.vmRoutes()
 	s.rescueRoutes()
 	s.limitRoutes()
+	s.usageRoutes()
 	s.consoleRoutes()
 	s.seedRoutes()
 	s.dryRunRoutes()

@@ -86,6 +86,9 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		if err := restoreHistory(founder.Dir, b, version, restored.TakeOldTrail(), results); err != nil {
 			return err
 		}
+		if err := restoreUsage(founder.Dir, b); err != nil {
+			return err
+		}
 		return consensus.Seed(node.DataDir(founder.Dir), s.Cluster.String(), restored.Snapshot())
 	})
 	if err != nil {

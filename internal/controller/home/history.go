@@ -16,6 +16,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 )
@@ -39,13 +40,13 @@ func (c *Controller) HistorySecret() string {
 }
 
 // Backup writes an archive of a snapshot, which has all that was done by a time, and of the newest history that can be read.
-func (c *Controller) Backup(ctx context.Context, w io.Writer, taken time.Time, snapshot func(io.Writer) error, h *history.Store) error {
+func (c *Controller) Backup(ctx context.Context, w io.Writer, taken time.Time, snapshot func(io.Writer) error, h *history.Store, u *usage.Store) error {
 	return backup.Write(w, c.CA, taken, 0, snapshot, func(w io.Writer) error {
 		if err := h.Export(ctx, w, 0, id.Forever, 0, backedUpHistory); !errors.Is(err, history.ErrIncomplete) {
 			return err
 		}
 		return nil // Inspect names the gap
-	})
+	}, exportUsage(u))
 }
 
 // Contents is what a backup would restore.

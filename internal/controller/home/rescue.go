@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -88,7 +89,8 @@ func (c *Controller) Salvage(w io.Writer) (Salvaged, error) {
 	if version < m.state.Ledger().Version() {
 		doubtedFrom = version + 1
 	}
-	return Salvaged{version, log.Short}, backup.Write(w, c.CA, taken, doubtedFrom, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) })
+	return Salvaged{version, log.Short}, backup.Write(w, c.CA, taken, doubtedFrom, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) },
+		exportUsage(c.OpenUsage(slog.Default())))
 }
 
 // salvaged is the state machine with nobody listening.

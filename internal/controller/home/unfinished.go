@@ -15,9 +15,9 @@ import (
 // restoringFile says that all that a folder holds was written by a restore that has not finished.
 const restoringFile = "restoring"
 
-// contentsOf lists a folder's data and history. Either may be a disk of its own.
+// contentsOf lists a folder's data, history and usage. Each may be a disk of its own.
 func contentsOf(dir string) (paths []string, _ error) {
-	for _, sub := range []string{node.DataDir(dir), filepath.Join(dir, historyDir)} {
+	for _, sub := range []string{node.DataDir(dir), filepath.Join(dir, historyDir), filepath.Join(dir, usageDir)} {
 		files, err := os.ReadDir(sub)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -31,7 +31,7 @@ func contentsOf(dir string) (paths []string, _ error) {
 	return paths, nil
 }
 
-// checkUnused refuses a claimed folder with data or history, which may be another cluster's.
+// checkUnused refuses a claimed folder with any of those, which may be another cluster's.
 func checkUnused(dir string) error {
 	if paths, err := contentsOf(dir); err != nil {
 		return err

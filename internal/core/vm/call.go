@@ -20,6 +20,8 @@ type Call struct {
 	Console bool `cbor:"4,keyasint,omitempty"`
 	// Counters asks for all that the filter has dropped of the VM's packets.
 	Counters bool `cbor:"5,keyasint,omitempty"`
+	// Collect is about all of the host's VMs.
+	Collect *Collect `cbor:"520,keyasint,omitempty"`
 	// Instance keeps the call from another VM that the host still has under the same id.
 	Instance Instance    `cbor:"70,keyasint,omitzero"`
 	Flows    *FlowsQuery `cbor:"500,keyasint,omitempty"`
@@ -59,6 +61,7 @@ type Answer struct {
 	// Drops are those that the host saw, for a Probe or a Trace, if its filter reports them.
 	Drops    []Drop        `cbor:"5,keyasint,omitempty"`
 	Console  []byte        `cbor:"6,keyasint,omitempty"`
+	Batch    Batch         `cbor:"520,keyasint,omitzero"`
 	Counters *packet.Drops `cbor:"7,keyasint,omitempty"`
 	Flows    *Flows        `cbor:"500,keyasint,omitempty"`
 	Port     *PortUsers    `cbor:"501,keyasint,omitempty"`

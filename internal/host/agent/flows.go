@@ -30,6 +30,8 @@ func (d *daemon) agreedTime() (ahead time.Duration, known bool) {
 
 func (d *daemon) answerCall(ctx context.Context, vms driver.Driver, call vm.Call) (vm.Answer, error) {
 	switch {
+	case call.Collect != nil:
+		return d.collect(*call.Collect)
 	case call.Flows == nil && call.Port == nil:
 		return vms.Call(ctx, call)
 	case d.Flows == nil:

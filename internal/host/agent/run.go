@@ -24,7 +24,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// Config sets up an agent. ControllersFile, Certificate, Names, Flows, Resolvers, Addresses, Now, HostStops, OnLease, OnPulled and OnStatus are optional.
+// Config sets up an agent. ControllersFile, Certificate, Names, Flows, Tally, Resolvers, Addresses, Now, HostStops, OnLease, OnPulled and OnStatus are optional.
 type Config struct {
 	Host id.Host
 	Kind vm.Kind
@@ -45,6 +45,7 @@ type Config struct {
 
 	Names NameServer
 	Flows FlowServer
+	Tally Tally
 	// Resolvers are those to which Names forwards.
 	Resolvers []policy.Addr
 	// Addresses lists, in order, all those at which the host may answer other machines.
@@ -123,6 +124,7 @@ func Run(ctx context.Context, cfg Config) error {
 	d.alive.Go(func() { d.Socket.Serve(d.alive.ctx, d.receive) })
 	d.alive.Go(d.catchUp)
 	d.alive.Go(d.watchAddresses)
+	d.keepTally()
 	d.transfers.Go(d.keepSaved)
 	d.serveNames()
 	d.serveFlows()

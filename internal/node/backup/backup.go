@@ -29,6 +29,7 @@ const (
 	keyEntry       = "ca.key"
 	stateEntry     = "state"
 	historyEntry   = "history" // since release 0.3.0
+	usageEntry     = "usage"   // since release 0.4.0
 )
 
 type manifest struct {
@@ -46,10 +47,11 @@ type Backup struct {
 	Authority   *pki.Authority
 	State       []byte
 	History     []byte
+	Usage       []byte
 }
 
-// Write writes a backup whose contents come from snapshot and history. If one fails, what was written is not an archive.
-func Write(w io.Writer, authority *pki.Authority, taken time.Time, doubtedFrom id.Version, snapshot, history func(io.Writer) error) error {
+// Write writes a backup whose contents come from snapshot, history and usage. If one fails, what was written is not an archive.
+func Write(w io.Writer, authority *pki.Authority, taken time.Time, doubtedFrom id.Version, snapshot, history, usage func(io.Writer) error) error {
 	now := time.Now().UTC()
 	archive := zip.NewWriter(w)
 	archive.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.BestSpeed) })
@@ -65,6 +67,7 @@ func Write(w io.Writer, authority *pki.Authority, taken time.Time, doubtedFrom i
 		{keyEntry, data(authority.KeyPEM())},
 		{stateEntry, snapshot},
 		{historyEntry, history},
+		{usageEntry, usage},
 	} {
 		body, err := archive.CreateHeader(&zip.FileHeader{Name: entry.name, Method: zip.Deflate, Modified: now})
 		if err != nil {
@@ -109,8 +112,10 @@ func Parse(data []byte) (*Backup, error) {
 	}
 	archive.RegisterDecompressor(zip.Deflate, flate.NewReader)
 	entries := map[string][]byte{}
-	for _, name := range []string{manifestEntry, authorityEntry, keyEntry, stateEntry, historyEntry} {
-		if entries[name], err = readEntry(archive, name, len(data)); err != nil && (name != historyEntry || !errors.Is(err, fs.ErrNotExist)) {
+	for _, name := range []string{manifestEntry, authorityEntry, keyEntry, stateEntry, historyEntry, usageEntry} {
+		optional := name == historyEntry || name == usageEntry
+		entries[name], err = readEntry(archive, name, len(data))
+		if err != nil && (!optional || !errors.Is(err, fs.ErrNotExist)) {
 			return nil, err
 		}
 	}
@@ -122,7 +127,7 @@ func Parse(data []byte) (*Backup, error) {
 		return nil, fmt.Errorf("it is in format %d, and this release reads format %d", m.Format, format)
 	}
 	authority, err := pki.LoadAuthority(entries[authorityEntry], entries[keyEntry])
-	return &Backup{Taken: m.Taken, DoubtedFrom: m.DoubtedFrom, Authority: authority, State: entries[stateEntry], History: entries[historyEntry]}, err
+	return &Backup{Taken: m.Taken, DoubtedFrom: m.DoubtedFrom, Authority: authority, State: entries[stateEntry], History: entries[historyEntry], Usage: entries[usageEntry]}, err
 }
 
 // readEntry makes room for all of an entry at once. It trusts the stated size only as far as an archive of that length makes it likely.

@@ -25,7 +25,7 @@ func TestOnlyAWholeBackupIsRead(t *testing.T) {
 		err := Write(&file, authority, time.Now(), 0, func(w io.Writer) error {
 			_, err := w.Write(state)
 			return errors.Join(err, failure)
-		}, func(io.Writer) error { return nil })
+		}, func(io.Writer) error { return nil }, func(io.Writer) error { return nil })
 		if !errors.Is(err, failure) {
 			t.Fatalf("Write = %v, want %v", err, failure)
 		}

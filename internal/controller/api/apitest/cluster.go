@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -19,6 +20,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/node/access"
@@ -46,7 +48,11 @@ func Start(t testing.TB) *Cluster {
 	for i := range 3 {
 		c.AddHost(fmt.Sprint("host-", i+1))
 	}
-	c.API = api.New(c.Backend, api.Options{History: h, DiskTLS: func(vm.HostKey) *tls.Config { return &tls.Config{InsecureSkipVerify: true} }})
+	// Nothing runs the keeper, so it has no records.
+	keeper := usage.NewKeeper(usage.Open(t.TempDir(), slog.Default()), usage.Config{
+		Time: time.Now, Client: new(http.Client), Secret: client.NewSecret(), Peers: func() ([]usage.Peer, int) { return nil, 0 },
+	})
+	c.API = api.New(c.Backend, api.Options{History: h, Usage: keeper, DiskTLS: func(vm.HostKey) *tls.Config { return &tls.Config{InsecureSkipVerify: true} }})
 	c.HTTP = httptest.NewUnstartedServer(nil)
 	c.HTTP.Config, c.HTTP.EnableHTTP2 = api.NewServer(c.API, nil), true
 	c.HTTP.Listener = c.API.Listen(c.HTTP.Listener)

@@ -7,6 +7,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
 // trickle is a bandwidth that any machine can exceed, and byteTime is what a byte takes of it.
@@ -104,4 +106,39 @@ func aNewBandwidthHoldsAtOnce(w *world) {
 	w.isHeld(f.out, 1200)
 	w.must(w.h1.Limit(a.ID, 1000))
 	w.isFree(f.out)
+}
+
+func (w *world) reading(h *host, g *guest) (found filter.Reading) {
+	readings, err := h.Readings()
+	w.must(err)
+	for _, r := range readings {
+		if r.VM == g.ID {
+			found = r
+		}
+	}
+	return found
+}
+
+func onlyBytesThatPassAreCounted(w *world) {
+	w.allowEverything()
+	g := w.boot(red, w.h1, spare)
+	var want vm.Traffic
+	for i, peer := range []*guest{w.boot(red, w.h1, spare), w.boot(red, w.h2, spare), outsider(w.h1, stranger)} {
+		f, outside := w.flow(peer, g, dns), i/2
+		for _, length := range []int{100, 3400} {
+			received, _ := w.flood(f.out, length)
+			sent, _ := w.flood(f.back, length+8)
+			want[vm.ReceivedInside+outside] += uint64(received * length)
+			want[vm.SentInside+outside] += uint64(sent * (length + 8))
+		}
+	}
+	w.refused(w.boot(red, w.h2), g, dns)
+	w.refused(g, outsider(w.h1, controller), dns)
+	w.net.Settle()
+	before := w.reading(w.h1, g)
+	g.port.Close()
+	last, after := w.reading(w.h1, g), w.reading(w.h1, g)
+	if before.Traffic != want || before.Last || last != (filter.Reading{Port: before.Port, Tenant: red, VM: g.ID, Traffic: want, Last: true}) || after.VM != 0 {
+		w.t.Errorf("the readings are %+v, %+v and %+v; want %v twice, and then none", before, last, after, want)
+	}
 }

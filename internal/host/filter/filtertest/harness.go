@@ -49,6 +49,7 @@ type Host interface {
 	filter.Meter
 	filter.Mover
 	filter.Names
+	filter.Counter
 	// Tunnel is where other hosts reach this one. Its address is the host's NAT address too.
 	Tunnel() policy.Endpoint
 	// Plug connects a VM, with room for flow.MinRoom records. The policy may not know it yet, or ever.
@@ -122,6 +123,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"EachDirectionIsHeldToItsBandwidth", eachDirectionIsHeldToItsBandwidth},
 		{"DeniedPacketsSpendNoAllowance", deniedPacketsSpendNoAllowance},
 		{"ANewBandwidthHoldsAtOnce", aNewBandwidthHoldsAtOnce},
+		{"OnlyBytesThatPassAreCounted", onlyBytesThatPassAreCounted},
 
 		{"LiveFlowsAreListed", liveFlowsAreListed},
 		{"RefusalsAreLogged", refusalsAreLogged},

@@ -8,6 +8,7 @@ import (
 	"github.com/cilium/ebpf"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/masquerade"
@@ -21,6 +22,7 @@ type rooms struct {
 	ports    *ebpf.Map
 	sweeper  *program.Sweeper
 	dealer   *masquerade.Dealer
+	ended    filter.LastReadings
 	byVM     map[id.VM]room
 	notes    noteReader
 }
@@ -82,7 +84,7 @@ func (rs *rooms) provide(port layout.Identity) error {
 	}
 	defer array.Close()
 	first := new([layout.PageSize / 8]uint64)
-	*bpf.As[layout.RoomHeader](first) = layout.RoomHeader{Identity: port, Seeds: [2]uint64{rand.Uint64(), rand.Uint64()}}
+	*bpf.As[layout.RoomHeader](first) = layout.RoomHeader{Identity: port, Port: rand.Uint64(), Seeds: [2]uint64{rand.Uint64(), rand.Uint64()}}
 	if err := array.Put(uint32(0), unsafe.Pointer(first)); err != nil {
 		return err
 	}
@@ -120,6 +122,9 @@ func (rs *rooms) retire(r room) error {
 	if err == nil {
 		rs.keepNotes(r)
 		delete(rs.notes.taken, r.slot)
+		if h, err := rs.header(r.slot); err == nil {
+			rs.ended.Add(readingOf(h))
+		}
 		rs.outerMap.Retire(r.slot)
 	}
 	return err

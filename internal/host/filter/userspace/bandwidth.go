@@ -4,6 +4,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
 
 // Limit implements filter.Meter.
@@ -20,12 +22,42 @@ func (c *Core) Limit(v id.VM, to flow.Bandwidth) error {
 
 // spend charges those of an allowed packet's ends that are on this host.
 func (j *journey) spend() packet.Reason {
-	if p := j.sender; p != nil && !p.sent.Spend(p.bandwidth, len(j.Bytes), j.Now) {
-		j.inbound = false
-		return packet.BandwidthLimit
+	if p := j.sender; p != nil {
+		if !p.sent.Spend(p.bandwidth, len(j.Bytes), j.Now) {
+			j.inbound = false
+			return packet.BandwidthLimit
+		}
+		j.addTo(&p.traffic, j.tunnel.To, vm.SentInside, vm.SentOutside)
 	}
-	if p := j.next.port; p != nil && !p.received.Spend(p.bandwidth, len(j.Bytes), j.Now) {
-		return packet.BandwidthLimit
+	if p := j.next.port; p != nil {
+		if !p.received.Spend(p.bandwidth, len(j.Bytes), j.Now) {
+			return packet.BandwidthLimit
+		}
+		j.addTo(&p.traffic, j.tunnel.From, vm.ReceivedInside, vm.ReceivedOutside)
 	}
 	return 0
+}
+
+func (j *journey) addTo(t *vm.Traffic, peer id.VM, inside, outside int) {
+	if peer == 0 {
+		t[outside] += uint64(len(j.Bytes))
+	} else {
+		t[inside] += uint64(len(j.Bytes))
+	}
+}
+
+// Readings implements filter.Counter.
+func (c *Core) Readings() ([]filter.Reading, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	readings := c.ended
+	c.ended, c.isRead = nil, true
+	for _, p := range c.ports {
+		readings = append(readings, p.reading())
+	}
+	return readings, nil
+}
+
+func (p *Port) reading() filter.Reading {
+	return filter.Reading{Port: uint64(p.core.cfg.Token) + p.number, Tenant: p.room.Tenant, VM: p.room.VM.VM, Traffic: p.traffic}
 }

@@ -55,6 +55,10 @@ type Core struct {
 	mayFloat bool
 	// standby has the VMs for which the host stands by.
 	standby map[id.VM]bool
+	// plugged counts the ports that it has had. Those that end are noted only once Readings has been called.
+	plugged uint64
+	ended   filter.LastReadings
+	isRead  bool
 }
 
 var (

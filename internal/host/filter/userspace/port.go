@@ -20,6 +20,9 @@ type Port struct {
 
 	bandwidth      flow.Bandwidth
 	sent, received flow.Allowance
+	// number tells it from the Core's other ports.
+	number  uint64
+	traffic vm.Traffic
 }
 
 // Plug connects a VM, in place of any earlier port of the same VM. It passes
@@ -33,6 +36,8 @@ func (c *Core) Plug(spec vm.Spec, deliver func(packet []byte)) *Port {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.release(spec.ID)
+	c.plugged++
+	p.number = c.plugged
 	c.ports[spec.ID] = p
 	return p
 }
@@ -49,6 +54,9 @@ func (p *Port) Close() {
 }
 
 func (c *Core) release(v id.VM) {
+	if p := c.ports[v]; p != nil && c.isRead {
+		c.ended.Add(p.reading())
+	}
 	delete(c.ports, v)
 	if c.cfg.NAT != nil {
 		c.cfg.NAT.Release(v, c.age())

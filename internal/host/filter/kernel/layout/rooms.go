@@ -53,6 +53,8 @@ type RoomHeader struct {
 	QueriedUntil uint64
 	// Notes counts the PortNotes that have been begun.
 	Notes uint64
+	// Port is that of its filter.Readings.
+	Port uint64
 }
 
 const DropReasons = 32
@@ -64,7 +66,9 @@ type Allowance struct {
 	// Different CPUs write the two directions, so each keeps to a cache line of its own.
 	_                [2]uint64
 	Price, PaidUntil uint64
-	_                [4]uint64
+	// Bytes counts what has passed with a peer inside, and then with one outside.
+	Bytes [2]uint64
+	_     [2]uint64
 }
 
 // The ports map leads to a room from its VM's id, and from its device above this.

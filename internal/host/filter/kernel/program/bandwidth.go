@@ -35,7 +35,7 @@ func (p *program) holdToBandwidth() {
 				p.Set(over, 1)
 				p.Set(&p.room, room)
 				p.Set(&p.inbound, direction)
-			})
+			}, func() { p.countBytes(a, length) })
 		})
 	})
 	p.If(ne(over, 0), func() {
@@ -50,8 +50,14 @@ func (p *program) chargePiece(size any) {
 	p.Call("charge_piece", func(params []*uint64) {
 		p.eachAllowance(params[0], 1, func(a *layout.Allowance, price, _ *uint64, _ int) {
 			p.Atomic(asm.AddAtomic, &a.PaidUntil, price)
+			p.countBytes(a, params[0])
 		})
 	}, size)
+}
+
+func (p *program) countBytes(a *layout.Allowance, length *uint64) {
+	p.If(all(ne(&p.from.vm, 0), ne(&p.to.vm, 0)), func() { p.Atomic(asm.AddAtomic, &a.Bytes[0], length) },
+		func() { p.Atomic(asm.AddAtomic, &a.Bytes[1], length) })
 }
 
 // eachAllowance visits the sender's and then the receiver's, if they are on this host, with what some packets cost there.

@@ -1,0 +1,161 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/usage"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// UsageRange is the input of a report of usage.
+type UsageRange struct {
+	From time.Time `query:"from" doc:"Absent means the start of this month in UTC."`
+	To   time.Time `query:"to" doc:"It is not included. Absent means all that is recorded."`
+}
+
+// usageCost covers a block of each of 13 months' files.
+const usageCost = 8 << 20
+
+func (s *Server) usageRoutes() {
+	route(s, op("get-usage", "GET "+tenantPath+"/usage", members, "Report what each of a tenant's VMs has used"),
+		func(ctx context.Context, in *struct {
+			InTenant
+			Paged
+			UsageRange
+		}) (*reply[client.UsagePage], error) {
+			return s.reportUsage(ctx, "", &in.Paged, in.UsageRange)
+		})
+	route(s, op("get-all-usage", "GET /v1/usage", operators, "Report what each VM has used, those of deleted tenants included"),
+		func(ctx context.Context, in *struct {
+			Paged
+			UsageRange
+			Tenant string `query:"tenant" maxLength:"100" doc:"An id or a name. A name that no tenant has now stands for the deleted tenants that had it."`
+		}) (*reply[client.UsagePage], error) {
+			return s.reportUsage(ctx, fold.Text(in.Tenant), &in.Paged, in.UsageRange)
+		})
+}
+
+// period refuses one that is backwards.
+func (r UsageRange) period(now time.Time) (usage.Period, error) {
+	from, to := r.From, r.To
+	if to.IsZero() {
+		to = now
+	}
+	if from.IsZero() {
+		year, month, _ := now.UTC().Date()
+		from = time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)
+	}
+	if from.After(to) {
+		return usage.Period{}, fail(client.CodeInvalid, "from", "the period starts at %s, which is after its end at %s", from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339))
+	}
+	return usage.Period{From: usage.SecondOf(from), To: usage.SecondOf(to)}, nil
+}
+
+// usageCursor holds the period too, so that all the pages of a report are of the same.
+const usageCursor = "%d %d %d %d %d"
+
+func (s *Server) reportUsage(ctx context.Context, tenant string, in *Paged, asked UsageRange) (*reply[client.UsagePage], error) {
+	period, err := asked.period(s.backend.Time())
+	if err != nil {
+		return nil, err
+	}
+	c := callerOf(ctx)
+	q := usage.Query{Period: period, Tenant: c.tenant, Limit: in.Limit}
+	err = s.read(ctx, func(st *state.State) error {
+		if tenant != "" {
+			q.Tenant, q.TenantName = findEvenDeleted(st, tenant)
+		}
+		return c.charge(usageCost)
+	})
+	if err != nil {
+		return nil, err
+	}
+	sheets, err := s.opts.Usage.View(ctx)
+	if err != nil {
+		return nil, fail(client.CodeUnavailable, "", "%v: try again", err)
+	}
+	q.To = max(q.From, min(q.To, sheets.Through))
+	if in.last != "" {
+		_, err := fmt.Sscanf(in.last, usageCursor, &q.From, &q.To, &q.After.Tenant, &q.After.VM, &q.After.Addr)
+		if err != nil {
+			return nil, fail(client.CodeInvalid, "cursor", notACursor)
+		}
+	}
+	out := new(reply[client.UsagePage])
+	return out, c.inTurn(ctx, s.lookBacks, func() error {
+		page, err := sheets.Report(q)
+		if err != nil {
+			return fail(client.CodeUnavailable, "", "this controller has yet to copy some of that usage from the others, or cannot read it: try again")
+		}
+		out.Body = c.presentUsage(q.Period, page)
+		if in.last == "" && !asked.To.IsZero() && q.To < period.To {
+			out.Body.Gaps = append(out.Body.Gaps, client.UsageGap{From: q.To.Time(), To: period.To.Time(), Reason: "it is not recorded yet"})
+		}
+		return nil
+	})
+}
+
+// checkUsageCopied keeps a controller that answers from being removed with what may be the last copy of some usage.
+func (s *Server) checkUsageCopied(ctx context.Context, member consensus.NodeID) error {
+	var other *state.Controller
+	s.backend.Peek(func(st *state.State) { other = controllerRecord(st, member) })
+	if other != nil && s.opts.Usage != nil && s.opts.Usage.Lacks(ctx, other.APIAddr) {
+		return fail(client.CodeUnavailable, "", "controller %s has usage that this one has yet to copy: try again later", other.Name)
+	}
+	return nil
+}
+
+// findEvenDeleted returns a tenant's id or, if no tenant has that name now, the name.
+func findEvenDeleted(st *state.State, ref string) (id.Tenant, string) {
+	if t, ok := id.ParseTenant(ref); ok {
+		return t, ""
+	}
+	if t, ok := st.TenantNamed(ref); ok {
+		return t.ID, ""
+	}
+	return 0, ref
+}
+
+func (c *caller) presentUsage(period usage.Period, page usage.Page) client.UsagePage {
+	out := client.UsagePage{From: period.From.Time(), To: period.To.Time(), Gaps: []client.UsageGap{}, Items: make([]client.VMUsage, len(page.Totals))}
+	if next := page.Next; next != (state.Asset{}) {
+		out.Next = c.cursor(fmt.Sprintf(usageCursor, period.From, period.To, next.Tenant, next.VM, next.Addr))
+	}
+	for _, gap := range page.Gaps {
+		reason := "the controllers were down, or have no record of it"
+		if gap.To <= page.Begins {
+			reason = "it is before the oldest record"
+		}
+		out.Gaps = append(out.Gaps, client.UsageGap{From: gap.From.Time(), To: gap.To.Time(), Reason: reason})
+	}
+	for i := range page.Totals {
+		out.Items[i] = presentTotal(&page.Totals[i])
+	}
+	return out
+}
+
+func presentTotal(t *usage.Total) client.VMUsage {
+	hours := func(held int, unit float64) float64 {
+		return math.Round(float64(t.Seconds[held])/unit/time.Hour.Seconds()*1e6) / 1e6
+	}
+	out := client.VMUsage{
+		Tenant: client.TenantID(t.Tenant.String()), TenantName: t.TenantName, VM: client.VMID(t.VM.String()), Name: t.Name,
+		CPUHours: hours(state.HeldCPUs, 1), MemoryGiBHours: hours(state.HeldMemoryMiB, 1024), DiskGiBHours: hours(state.HeldDiskMiB, 1024),
+		AddressHours: hours(state.HeldAddresses, 1), FloatingAddressHours: hours(state.HeldFloating, 1),
+		SentBytes: t.Traffic[vm.SentInside] + t.Traffic[vm.SentOutside], SentOutsideBytes: t.Traffic[vm.SentOutside],
+		ReceivedBytes: t.Traffic[vm.ReceivedInside] + t.Traffic[vm.ReceivedOutside], ReceivedOutsideBytes: t.Traffic[vm.ReceivedOutside],
+		BytesIncomplete: t.Incomplete,
+	}
+	if t.VM == 0 {
+		out.VM, out.Name = "", t.Addr.String()
+	}
+	return out
+}

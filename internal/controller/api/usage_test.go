@@ -1,0 +1,27 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+)
+
+func TestUsageIsRefusedOrItsGapNamed(t *testing.T) {
+	c, ctx := apitest.Start(t), t.Context()
+	acme, rival := c.NewTenant("acme"), c.NewTenant("rival")
+	from := time.Date(2020, 3, 1, 0, 0, 0, 0, time.UTC)
+	to := from.AddDate(0, 1, 0)
+	_, allErr := client.All(acme.Client.Usage(ctx, rival.ID, from, to))
+	_, otherErr := client.All(acme.Client.Tenant(rival.ID).Usage(ctx, from, to))
+	_, backwardsErr := client.All(acme.Usage(ctx, to, from))
+	if got := fmt.Sprintln(client.CodeOf(allErr), client.CodeOf(otherErr), client.CodeOf(backwardsErr)); got != "forbidden not_found invalid\n" {
+		t.Errorf("the refusals are %s", got)
+	}
+	pages := apitest.Must(client.All(acme.Usage(ctx, from, to)))
+	if gaps := pages[0].Gaps; len(gaps) != 1 || !gaps[0].From.Equal(from) || !gaps[0].To.Equal(to) {
+		t.Errorf("a cluster with no records names the gaps %+v", gaps)
+	}
+}

@@ -1,0 +1,42 @@
+package controller
+
+import (
+	"context"
+
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/usage"
+)
+
+// newUsageKeeper comes after openHistory, whose way to the other controllers it shares.
+func (c *controller) newUsageKeeper() *usage.Keeper {
+	return usage.NewKeeper(c.Node.OpenUsage(c.Log), usage.Config{
+		Time: c.Time, CallHost: c.CallHost, Peers: c.usagePeers, Client: c.history.peers, Secret: c.Node.HistorySecret(),
+		Read: func(ctx context.Context) (*state.State, error) {
+			err := c.readLog(ctx)
+			return c.replica.State(), err
+		},
+		Term: func() (uint64, bool) {
+			l := c.leadership.Load()
+			return l.term, l.leader == c.Node.ID
+		},
+	})
+}
+
+func (c *controller) usagePeers() (others []usage.Peer, needed int) {
+	status, voters := c.log.Status(), 0
+	for _, m := range status.Members {
+		if m.Voter {
+			voters++
+		}
+		if m.Voter && m.ID == c.Node.ID {
+			needed--
+		}
+	}
+	for _, other := range c.replica.State().Controllers() {
+		if m, isMember := status.Find(consensus.NodeID(other.Node)); isMember && m.ID != c.Node.ID {
+			others = append(others, usage.Peer{Addr: other.APIAddr, Voter: m.Voter})
+		}
+	}
+	return others, needed + voters/2 + 1
+}

@@ -1,0 +1,154 @@
+package usage
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// row is all that a sheet has of one asset. Its memory is used again for the next.
+type row struct {
+	state.Asset
+	tenantName, name []byte
+	spans            []span
+	counts           []count
+}
+
+// span is a time in which an asset did not change.
+type span struct {
+	Period
+	holds state.Holds
+}
+
+// count is the bytes that were booked in a time.
+type count struct {
+	Period
+	traffic    vm.Traffic
+	incomplete bool
+}
+
+func (r *row) reset(a state.Asset) {
+	*r = row{a, r.tenantName[:0], r.name[:0], r.spans[:0], r.counts[:0]}
+}
+
+// rename ignores the empty names of an asset that is gone.
+func rename[T string | []byte](r *row, tenantName, name T) {
+	if len(tenantName) > 0 {
+		r.tenantName, r.name = append(r.tenantName[:0], tenantName...), append(r.name[:0], name...)
+	}
+}
+
+// addSpan, addCount and add take what comes later than all that the row has.
+func (r *row) addSpan(s span) {
+	switch last := len(r.spans) - 1; {
+	case s.length() == 0 || s.holds == state.Holds{}:
+	case last >= 0 && r.spans[last].To == s.From && r.spans[last].holds == s.holds:
+		r.spans[last].To = s.To
+	default:
+		r.spans = append(r.spans, s)
+	}
+}
+
+// addCount keeps one count for each hour.
+func (r *row) addCount(c count) {
+	if n := len(r.counts); n > 0 && r.counts[n-1].From/hour == c.From/hour {
+		last := &r.counts[n-1]
+		*last = count{Period{last.From, c.To}, last.traffic.Plus(c.traffic), last.incomplete || c.incomplete}
+	} else {
+		r.counts = append(r.counts, c)
+	}
+}
+
+func (r *row) add(later *row) {
+	rename(r, later.tenantName, later.name)
+	for _, s := range later.spans {
+		r.addSpan(s)
+	}
+	r.counts = append(r.counts, later.counts...)
+}
+
+// joinCounts is for a merge, and not for a report, whose counts would then depend on which sheets its period reaches.
+func (r *row) joinCounts() {
+	counts := r.counts
+	r.counts = r.counts[:0]
+	for _, c := range counts {
+		r.addCount(c)
+	}
+}
+
+// until shares a count out by time. Parts are differences of this, so they add up to the whole.
+func (c count) until(t Second) (part vm.Traffic) {
+	for i, whole := range c.traffic {
+		high, low := bits.Mul64(whole, uint64(c.within(Period{c.From, t}).length()))
+		part[i], _ = bits.Div64(high, low, uint64(c.length()))
+	}
+	return part
+}
+
+// append writes times from a base, which keeps them short.
+func (r *row) append(b []byte, base Second) []byte {
+	put := func(numbers ...uint64) {
+		for _, n := range numbers {
+			b = binary.AppendUvarint(b, n)
+		}
+	}
+	put(uint64(r.VM), uint64(r.Tenant), uint64(r.Addr))
+	for _, text := range [...][]byte{r.tenantName, r.name} {
+		put(uint64(len(text)))
+		b = append(b, text...)
+	}
+	put(uint64(len(r.spans)))
+	for _, s := range r.spans {
+		put(uint64(s.From-base), uint64(s.length()))
+		for _, n := range s.holds {
+			put(uint64(n))
+		}
+	}
+	put(uint64(len(r.counts)))
+	for _, c := range r.counts {
+		var flags uint64
+		if c.incomplete {
+			flags = 1
+		}
+		put(uint64(c.From-base), uint64(c.length()), flags)
+		put(c.traffic[:]...)
+	}
+	return b
+}
+
+// parse reads what append wrote, and returns the rest. Its input has passed a checksum.
+func (r *row) parse(b []byte, base Second) []byte {
+	number := func() uint64 {
+		n, size := binary.Uvarint(b)
+		b = b[size:]
+		return n
+	}
+	period := func() Period {
+		from := base + Second(number())
+		return Period{from, from + Second(number())}
+	}
+	r.reset(state.Asset{VM: id.VM(number()), Tenant: id.Tenant(number()), Addr: policy.Addr(number())})
+	for _, text := range [...]*[]byte{&r.tenantName, &r.name} {
+		n := number()
+		*text, b = append(*text, b[:n]...), b[n:]
+	}
+	for range number() {
+		s := span{Period: period()}
+		for i := range s.holds {
+			s.holds[i] = uint32(number())
+		}
+		r.spans = append(r.spans, s)
+	}
+	for range number() {
+		c := count{Period: period(), incomplete: number() == 1}
+		for i := range c.traffic {
+			c.traffic[i] = number()
+		}
+		r.counts = append(r.counts, c)
+	}
+	return b
+}

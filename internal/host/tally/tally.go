@@ -1,0 +1,177 @@
+// Package tally keeps the bytes that a host's VMs have passed, until the controllers have booked them.
+//
+// The last reading of each port, the sums since the last batch, and that batch are saved together. So whenever the agent ends,
+// the next one counts on from a state in which every byte is in one place. Where it cannot know, it counts nothing and says so.
+package tally
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
+)
+
+const (
+	format = 1
+	// saveEvery bounds what a power cut loses.
+	saveEvery = 10 * time.Second
+)
+
+// Tally is safe for concurrent use.
+type Tally struct {
+	counter filter.Counter
+	file    string
+	log     *slog.Logger
+
+	mu sync.Mutex
+	saved
+	unsaved bool
+	// doubts says that the ports' counts so far may have been booked already.
+	doubts bool
+}
+
+type saved struct {
+	Format int                       `cbor:"1,keyasint"`
+	Ports  map[uint64]filter.Reading `cbor:"2,keyasint"`
+	Open   map[id.VM]vm.Count        `cbor:"3,keyasint"`
+	// Offered is the last batch, with no counts once it is booked. Book is the one that it was made for.
+	Offered vm.Batch `cbor:"4,keyasint"`
+	Book    vm.Book  `cbor:"5,keyasint"`
+}
+
+// Open goes on from a file, if there is one. It must come before any VM is plugged in.
+func Open(counter filter.Counter, file string, log *slog.Logger) *Tally {
+	t := &Tally{counter: counter, file: file, log: log}
+	content, err := os.ReadFile(file)
+	if err != nil || wire.Unmarshal(content, &t.saved) != nil || t.Format != format || t.Open == nil {
+		t.startAgain()
+	}
+	_ = t.read() // The next reading makes up for it.
+	return t
+}
+
+func (t *Tally) startAgain() {
+	t.saved = saved{Format: format, Open: map[id.VM]vm.Count{}, Offered: vm.Batch{ID: vm.BatchID{Tally: rand.Uint64()}}}
+	t.doubts, t.unsaved = true, true
+}
+
+// Keep saves the counts at once, now and then, and a last time when ctx ends. Until there is a file, the next agent would doubt every count.
+func (t *Tally) Keep(ctx context.Context) {
+	t.readAndSave()
+	for ctx.Err() == nil {
+		_ = pause.For(ctx, saveEvery)
+		t.readAndSave()
+	}
+}
+
+func (t *Tally) readAndSave() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	err := t.read()
+	if err == nil {
+		err = t.save()
+	}
+	if err != nil {
+		t.log.Warn("cannot save the counts of VMs' bytes", "err", err)
+	}
+}
+
+// Collect returns the batch that follows the one that is booked.
+func (t *Tally) Collect(c vm.Collect) (vm.Batch, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch last := t.Offered.ID; {
+	case c.Booked.Tally == last.Tally && c.Booked.Number > last.Number: // The file was an old copy.
+		t.startAgain()
+	case c.Booked == last:
+		t.Offered.Counts = nil
+	case c.Book != t.Book: // The other book may have the batch.
+		for _, count := range t.Offered.Counts {
+			t.add(count.Tenant, count.VM, vm.Traffic{}, true)
+		}
+		t.Offered.Counts = nil
+	}
+	if err := t.read(); err != nil {
+		return vm.Batch{}, err
+	}
+	if len(t.Offered.Counts) == 0 {
+		if len(t.Open) == 0 {
+			return vm.Batch{}, nil
+		}
+		t.cut(c.Book)
+	}
+	if err := t.save(); err != nil {
+		return vm.Batch{}, err
+	}
+	return t.Offered, nil
+}
+
+func (t *Tally) cut(book vm.Book) {
+	t.Offered.ID.Number++
+	t.Book, t.unsaved = book, true
+	for v, count := range t.Open {
+		if len(t.Offered.Counts) < vm.MaxBatch {
+			t.Offered.Counts = append(t.Offered.Counts, count)
+			delete(t.Open, v)
+		}
+	}
+}
+
+func (t *Tally) read() error {
+	readings, err := t.counter.Readings()
+	if err != nil {
+		return err
+	}
+	ports := make(map[uint64]filter.Reading, len(readings))
+	for _, r := range readings {
+		before, known := t.Ports[r.Port]
+		if t.doubts {
+			t.add(r.Tenant, r.VM, vm.Traffic{}, r.Traffic != vm.Traffic{})
+		} else {
+			t.add(r.Tenant, r.VM, r.Traffic.Since(before.Traffic), false)
+		}
+		t.unsaved = t.unsaved || !known || r.Last
+		delete(t.Ports, r.Port)
+		if !r.Last {
+			ports[r.Port] = r
+		}
+	}
+	for _, vanished := range t.Ports {
+		t.add(vanished.Tenant, vanished.VM, vm.Traffic{}, true)
+	}
+	t.Ports, t.doubts = ports, false
+	return nil
+}
+
+func (t *Tally) add(tenant id.Tenant, v id.VM, more vm.Traffic, incomplete bool) {
+	if incomplete || more != (vm.Traffic{}) {
+		was := t.Open[v]
+		t.Open[v] = vm.Count{Tenant: tenant, VM: v, Traffic: was.Traffic.Plus(more), Incomplete: was.Incomplete || incomplete}
+		t.unsaved = true
+	}
+}
+
+func (t *Tally) save() error {
+	if !t.unsaved {
+		return nil
+	}
+	dir := filepath.Dir(t.file)
+	err := renameio.WriteFile(t.file, wire.Marshal(t.saved), 0o600, renameio.WithTempDir(dir))
+	if err == nil {
+		err = fsync.Dir(dir)
+	}
+	t.unsaved = err != nil
+	return err
+}

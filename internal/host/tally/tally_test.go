@@ -1,0 +1,57 @@
+package tally
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
+)
+
+type ports []filter.Reading
+
+func (p *ports) Readings() ([]filter.Reading, error) { return slices.Clone(*p), nil }
+
+func TestWhatCannotBeKnownIsNamedAndNotCounted(t *testing.T) {
+	counter, file := &ports{{Port: 7, Tenant: 1, VM: 2}}, filepath.Join(t.TempDir(), "tally")
+	open := func() *Tally { return Open(counter, file, slog.New(slog.DiscardHandler)) }
+	tally, call := open(), vm.Collect{Book: 1}
+	pass := func(bytes uint64) { (*counter)[0].Traffic[vm.SentInside] += bytes }
+	offers := func(when string, bytes uint64, incomplete bool) vm.BatchID {
+		t.Helper()
+		got, err := tally.Collect(call)
+		if want := []vm.Count{{Tenant: 1, VM: 2, Traffic: vm.Traffic{bytes}, Incomplete: incomplete}}; err != nil || !slices.Equal(got.Counts, want) {
+			t.Fatalf("%s it offers %+v, %v; want %+v", when, got, err, want)
+		}
+		return got.ID
+	}
+	pass(1)
+	offers("at first", 1, false)
+	old, _ := os.ReadFile(file)
+	pass(2)
+	tally = open()
+	call.Booked = offers("after a restart", 1, false)
+	offers("once that is booked", 2, false)
+
+	pass(4)
+	call.Book++
+	call.Booked = offers("to another book", 4, true)
+
+	for _, content := range [][]byte{old, old[1:]} {
+		if err := os.WriteFile(file, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		tally = open()
+		call.Booked = offers("with an old or a damaged file", 0, true)
+		pass(8)
+		call.Booked = offers("afterwards", 8, false)
+	}
+
+	*counter = ports{{Port: 8, Tenant: 1, VM: 2}}
+	tally = open()
+	pass(16)
+	offers("after a reboot", 16, true)
+}

@@ -1,0 +1,11 @@
+about: The leader books a host's batch of bytes, though it may be in an earlier sheet.
+tests:
+  - package: internal/controller/usage
+    run: TestNothingIsCountedTwice
+    says: the bytes
+edits:
+  - file: internal/controller/usage/collect.go
+    old: |-
+      if o.asked == (vm.Collect{Book: h.Book, Booked: h.Booked[host]}) {
+    new: |-
+      if true {
