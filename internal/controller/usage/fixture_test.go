@@ -134,6 +134,8 @@ func (w *world) Readings() (readings []filter.Reading, _ error) {
 	return readings, nil
 }
 
+func (*world) PortsChanged() <-chan struct{} { return nil }
+
 func (w *world) restartAgent() {
 	next := tally.Open(w, w.tallyFile, quiet)
 	w.locked(func() { w.tally = next })

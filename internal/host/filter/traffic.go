@@ -9,6 +9,19 @@ import (
 type Counter interface {
 	// Readings has one for each port, and a last one for each that has ended since the call before.
 	Readings() ([]Reading, error)
+	// PortsChanged is ready after a port has begun or ended. It is for one receiver.
+	PortsChanged() <-chan struct{}
+}
+
+// PortChanges is the channel of a Counter's PortsChanged. It must have room for one value.
+type PortChanges chan struct{}
+
+// Tell never blocks.
+func (c PortChanges) Tell() {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }
 
 // Reading is all that one port has passed.

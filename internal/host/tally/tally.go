@@ -27,6 +27,8 @@ const (
 	format = 1
 	// saveEvery bounds what a power cut loses.
 	saveEvery = 10 * time.Second
+	// rest follows each save, so that many VMs that start together cost few.
+	rest = 100 * time.Millisecond
 )
 
 // Tally is safe for concurrent use.
@@ -68,10 +70,16 @@ func (t *Tally) startAgain() {
 }
 
 // Keep saves the counts at once, now and then, and a last time when ctx ends. Until there is a file, the next agent would doubt every count.
+// It also saves when a port begins or ends. The next agent misses only a port that is in the file, and cannot read one that has ended.
 func (t *Tally) Keep(ctx context.Context) {
 	t.readAndSave()
 	for ctx.Err() == nil {
-		_ = pause.For(ctx, saveEvery)
+		_ = pause.For(ctx, rest)
+		select {
+		case <-ctx.Done():
+		case <-t.counter.PortsChanged():
+		case <-time.After(saveEvery - rest):
+		}
 		t.readAndSave()
 	}
 }

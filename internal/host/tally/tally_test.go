@@ -5,7 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
@@ -14,6 +17,7 @@ import (
 type ports []filter.Reading
 
 func (p *ports) Readings() ([]filter.Reading, error) { return slices.Clone(*p), nil }
+func (*ports) PortsChanged() <-chan struct{}         { return nil }
 
 func TestWhatCannotBeKnownIsNamedAndNotCounted(t *testing.T) {
 	counter, file := &ports{{Port: 7, Tenant: 1, VM: 2}}, filepath.Join(t.TempDir(), "tally")
@@ -54,4 +58,51 @@ func TestWhatCannotBeKnownIsNamedAndNotCounted(t *testing.T) {
 	tally = open()
 	pass(16)
 	offers("after a reboot", 16, true)
+}
+
+// onePort is a filter whose only port begins and ends.
+type onePort struct {
+	mu      sync.Mutex
+	port    ports
+	changes filter.PortChanges
+}
+
+func (p *onePort) PortsChanged() <-chan struct{} { return p.changes }
+
+func (p *onePort) Readings() ([]filter.Reading, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.port.Readings()
+}
+
+func TestAPortThatLivesBrieflyIsNotLostInSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		counter, file, log := &onePort{changes: make(filter.PortChanges, 1)}, filepath.Join(t.TempDir(), "tally"), slog.New(slog.DiscardHandler)
+		var keeping sync.WaitGroup
+		t.Cleanup(keeping.Wait)
+		keeping.Go(func() { Open(counter, file, log).Keep(t.Context()) })
+		synctest.Wait()
+		for _, step := range []struct {
+			port filter.Reading
+			want vm.Count
+		}{
+			{filter.Reading{Port: 7, VM: 2}, vm.Count{VM: 2, Incomplete: true}},
+			{filter.Reading{Port: 7, VM: 2, Traffic: vm.Traffic{5}, Last: true}, vm.Count{VM: 2, Traffic: vm.Traffic{5}}},
+		} {
+			counter.mu.Lock()
+			counter.port = ports{step.port}
+			counter.mu.Unlock()
+			counter.changes.Tell()
+			time.Sleep(time.Second)
+
+			saved, _ := os.ReadFile(file)
+			if err := os.WriteFile(file+".copy", saved, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			got, err := Open(new(ports), file+".copy", log).Collect(vm.Collect{Book: 1})
+			if err != nil || !slices.Equal(got.Counts, []vm.Count{step.want}) {
+				t.Errorf("a power cut just after %+v leaves %+v, %v; want %+v", step.port, got.Counts, err, step.want)
+			}
+		}
+	})
 }

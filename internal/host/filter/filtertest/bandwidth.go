@@ -119,6 +119,14 @@ func (w *world) reading(h *host, g *guest) (found filter.Reading) {
 	return found
 }
 
+func (w *world) portsHaveChanged(h *host) {
+	select {
+	case <-h.PortsChanged():
+	default:
+		w.t.Errorf("the filter does not tell of a port that has begun or ended")
+	}
+}
+
 func onlyBytesThatPassAreCounted(w *world) {
 	w.allowEverything()
 	g := w.boot(red, w.h1, spare)
@@ -136,7 +144,9 @@ func onlyBytesThatPassAreCounted(w *world) {
 	w.refused(g, outsider(w.h1, controller), dns)
 	w.net.Settle()
 	before := w.reading(w.h1, g)
+	w.portsHaveChanged(w.h1)
 	g.port.Close()
+	w.portsHaveChanged(w.h1)
 	last, after := w.reading(w.h1, g), w.reading(w.h1, g)
 	if before.Traffic != want || before.Last || last != (filter.Reading{Port: before.Port, Tenant: red, VM: g.ID, Traffic: want, Last: true}) || after.VM != 0 {
 		w.t.Errorf("the readings are %+v, %+v and %+v; want %v twice, and then none", before, last, after, want)

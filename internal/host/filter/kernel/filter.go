@@ -82,6 +82,7 @@ type Filter struct {
 	routes          *announce.Routes
 	announcement    atomic.Pointer[announcement]
 	announcementDue chan struct{}
+	portChanges     filter.PortChanges
 }
 
 var (
@@ -98,7 +99,7 @@ func Open(cfg Config) (*Filter, error) {
 	cfg.NAT.Addr = cmp.Or(cfg.NAT.Addr, policy.AddrFrom(cfg.Tunnel.Addr()))
 	cfg.NAT.HostPorts = append(slices.Clip(cfg.NAT.HostPorts), nat.Ports{First: cfg.Tunnel.Port(), Last: cfg.Tunnel.Port()})
 	ctx, stop := context.WithCancel(context.Background())
-	f := &Filter{cfg: cfg, stop: stop, announcementDue: make(chan struct{}, 1)}
+	f := &Filter{cfg: cfg, stop: stop, announcementDue: make(chan struct{}, 1), portChanges: make(filter.PortChanges, 1)}
 	f.faults.Store(new([]string))
 	if err := f.open(); err != nil {
 		f.Close()

@@ -58,6 +58,7 @@ func (f *Filter) Plug(spec vm.Spec, create func(name string) error) error {
 	if err := f.AtPort(spec.ID, create); err != nil {
 		return err
 	}
+	defer f.portChanges.Tell()
 	return f.wireVM(func() error {
 		link, err := f.net.Inside.LinkByName(device.PortName(spec.ID))
 		if err != nil {
@@ -84,6 +85,7 @@ func (f *Filter) Unplug(v id.VM) error {
 	if err := f.deletePort(v); err != nil {
 		return err
 	}
+	defer f.portChanges.Tell()
 	return f.wireVM(func() error {
 		return errors.Join(f.instance.rooms.release(v), f.instance.rooms.standBy(v, false), f.routeVMs())
 	})

@@ -23,6 +23,9 @@ func (f *Filter) Readings() (readings []filter.Reading, err error) {
 	return readings, err
 }
 
+// PortsChanged implements filter.Counter.
+func (f *Filter) PortsChanged() <-chan struct{} { return f.portChanges }
+
 func readingOf(h *layout.RoomHeader) filter.Reading {
 	sent, received := h.Allowances[0].Bytes, h.Allowances[1].Bytes
 	return filter.Reading{Port: h.Port, Tenant: h.Tenant, VM: h.VM, Traffic: vm.Traffic{sent[0], sent[1], received[0], received[1]}}

@@ -58,6 +58,9 @@ func (c *Core) Readings() ([]filter.Reading, error) {
 	return readings, nil
 }
 
+// PortsChanged implements filter.Counter.
+func (c *Core) PortsChanged() <-chan struct{} { return c.portChanges }
+
 func (p *Port) reading() filter.Reading {
 	return filter.Reading{Port: uint64(p.core.cfg.Token) + p.number, Tenant: p.room.Tenant, VM: p.room.VM.VM, Traffic: p.traffic}
 }

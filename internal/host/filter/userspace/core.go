@@ -59,6 +59,8 @@ type Core struct {
 	plugged uint64
 	ended   filter.LastReadings
 	isRead  bool
+
+	portChanges filter.PortChanges
 }
 
 var (
@@ -78,7 +80,7 @@ type Drop struct {
 
 // NewCore returns a filter with no policy and no lease, which passes nothing.
 func NewCore(cfg Config) *Core {
-	return &Core{cfg: cfg, birth: cfg.Now(), ports: map[id.VM]*Port{}, standby: map[id.VM]bool{}}
+	return &Core{cfg: cfg, birth: cfg.Now(), ports: map[id.VM]*Port{}, standby: map[id.VM]bool{}, portChanges: make(filter.PortChanges, 1)}
 }
 
 // State implements filter.Filter.

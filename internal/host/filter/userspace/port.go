@@ -39,6 +39,7 @@ func (c *Core) Plug(spec vm.Spec, deliver func(packet []byte)) *Port {
 	c.plugged++
 	p.number = c.plugged
 	c.ports[spec.ID] = p
+	c.portChanges.Tell()
 	return p
 }
 
@@ -56,6 +57,7 @@ func (p *Port) Close() {
 func (c *Core) release(v id.VM) {
 	if p := c.ports[v]; p != nil && c.isRead {
 		c.ended.Add(p.reading())
+		c.portChanges.Tell()
 	}
 	delete(c.ports, v)
 	if c.cfg.NAT != nil {
