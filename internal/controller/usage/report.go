@@ -53,7 +53,7 @@ type Query struct {
 // Total is what one asset has used in a period.
 type Total struct {
 	state.Asset
-	// TenantName and Name are its last in the period. They are empty if only its last bytes were booked then.
+	// TenantName and Name are its last in the period, or before it. A VM that lived for under a second may have no name.
 	TenantName, Name string
 	// Seconds has each of its state.Holds, times the seconds for which it held that.
 	Seconds    [len(state.Holds{})]uint64
@@ -89,22 +89,28 @@ func (v *View) Report(q Query) (page Page, _ error) {
 		if q.After == (state.Asset{}) {
 			page.Gaps = gapsOf(files, holes(sheets, q.Period), q.Period)
 		}
-		work := 0
+		work, names := 0, namer{View: v, period: q.Period}
+		var unnamed error
 		start := slices.MaxFunc([]state.Asset{q.After, {Tenant: q.Tenant}}, state.Asset.Compare)
-		return mergeRows(files, start, func(r *row) bool {
+		err := mergeRows(files, start, func(r *row) bool {
 			if q.Tenant != 0 && r.Tenant != q.Tenant {
 				return false
 			}
-			if t, used := r.total(q.Period); used && (q.TenantName == "" || fold.Text(t.TenantName) == q.TenantName) {
+			t, used := r.total(q.Period)
+			if used {
+				unnamed = names.name(&t)
+			}
+			if used && (q.TenantName == "" || fold.Text(t.TenantName) == q.TenantName) {
 				page.Totals = append(page.Totals, t)
 			}
 			work += 1 + len(r.spans) + len(r.counts) + len(files)/8
-			if len(page.Totals) == q.Limit || work >= mostWork {
+			if len(page.Totals) == q.Limit || work+names.work >= mostWork {
 				page.Next = r.Asset
 				return false
 			}
-			return true
+			return unnamed == nil
 		})
+		return cmp.Or(err, unnamed)
 	})
 	return page, err
 }
