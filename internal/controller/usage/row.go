@@ -53,9 +53,9 @@ func (r *row) addSpan(s span) {
 	}
 }
 
-// addCount keeps one count for each hour.
+// addCount keeps one count for each hour. One that lies in two hours stays apart, or it would carry a share of the first into the second.
 func (r *row) addCount(c count) {
-	if n := len(r.counts); n > 0 && r.counts[n-1].From/hour == c.From/hour {
+	if n := len(r.counts); n > 0 && (r.counts[n-1].From/hour == (c.To-1)/hour || r.counts[n-1].Period == c.Period) {
 		last := &r.counts[n-1]
 		*last = count{Period{last.From, c.To}, last.traffic.Plus(c.traffic), last.incomplete || c.incomplete}
 	} else {
