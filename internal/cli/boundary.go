@@ -29,6 +29,8 @@ func (b *boundary) Set(text string) error {
 	case (*instant)(&b.Time).Set(text) != nil:
 		return errors.New("give " + boundaryForms)
 	}
+	// People write 0001-01-01 and 9999-12-31 for all of time. The first would read as no value, and the second ends in a year that the API cannot take.
+	b.Time = time.Unix(min(max(b.Unix(), 0), time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC).Unix()), 0)
 	return nil
 }
 

@@ -23,13 +23,16 @@ func usageCommand() *cobra.Command {
 		if from.IsZero() {
 			from.Time = startOfMonth(cmp.Or(to.Time, time.Now()).Add(-time.Second))
 		}
+		if !to.IsZero() && !from.Before(to.Time) {
+			return errors.New("--from must be before --to")
+		}
 		pages, err := s.usagePages(all, from.Time, to.Time)
 		if err != nil {
 			return err
 		}
 		next, stop := iter.Pull2(pages)
 		defer stop()
-		first, err, _ := next()
+		first, err := s.firstUsagePage(next, all)
 		if err != nil {
 			return err
 		}
@@ -75,6 +78,30 @@ func (s *Session) usagePages(all bool, from, to time.Time) (iter.Seq2[*client.Us
 	return s.Tenant.Usage(s.Context(), from, to), err
 }
 
+// firstUsagePage reads on until it has an item. If there is none, it makes sure that the tenant exists, so that a mistyped name gives no empty bill.
+func (s *Session) firstUsagePage(next func() (*client.UsagePage, error, bool), all bool) (*client.UsagePage, error) {
+	first, err, _ := next()
+	if err != nil {
+		return nil, err
+	}
+	for len(first.Items) == 0 && first.Next != "" {
+		page, err, _ := next()
+		if err != nil {
+			return nil, err
+		}
+		first.Items, first.Next = page.Items, page.Next
+	}
+	tenant := tenantFlag(s.Command)
+	if len(first.Items) > 0 || all || tenant == "" {
+		return first, nil
+	}
+	_, err = s.Client.Tenant(tenant).Get(s.Context())
+	if client.CodeOf(err) == client.CodeNotFound {
+		return nil, fmt.Errorf("there is no tenant %q, and no deleted one of that name or id has any usage in this period", tenant)
+	}
+	return first, err
+}
+
 // describeUsage says what a report covers.
 func describeUsage(t Table, report *client.UsagePage) {
 	when := func(at time.Time) string { return at.Local().Format(time.DateTime + " MST") }
@@ -88,7 +115,6 @@ func (s *Session) printUsageTable(report *client.UsagePage, items iter.Seq2[clie
 	const header = "TENANT NAME ID CPU-H MEMORY-GIB-H DISK-GIB-H ADDRESS-H FLOATING-H SENT RECEIVED SENT-OUTSIDE RECEIVED-OUTSIDE NOTE"
 	hours := func(h float64) string { return strconv.FormatFloat(h, 'f', 3, 64) }
 	size := func(n uint64) string { return units.BytesSize(float64(n)) }
-	empty := true
 	err := printLong(s, items, header, func(t Table, u client.VMUsage) int {
 		note := ""
 		if u.BytesIncomplete {
@@ -96,18 +122,12 @@ func (s *Session) printUsageTable(report *client.UsagePage, items iter.Seq2[clie
 		}
 		t.Row(cmp.Or(u.TenantName, string(u.Tenant)), u.Name, u.VM, hours(u.CPUHours), hours(u.MemoryGiBHours), hours(u.DiskGiBHours), hours(u.AddressHours),
 			hours(u.FloatingAddressHours), size(u.SentBytes), size(u.ReceivedBytes), size(u.SentOutsideBytes), size(u.ReceivedOutsideBytes), note)
-		empty = false
 		return 1
 	})
 	if err != nil {
 		return err
 	}
-	return s.Print(nil, func(t Table) {
-		if tenant := tenantFlag(s.Command); empty && tenant != "" {
-			t.Line("No tenant %q, present or deleted, has any usage in this period.", tenant)
-		}
-		describeUsage(t, report)
-	})
+	return s.Print(nil, func(t Table) { describeUsage(t, report) })
 }
 
 // printUsageJSON writes one page that has all the items, without holding them.
