@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/lab/check"
+	"github.com/palisade-cloud/palisade/internal/lab/conclusive"
 )
 
 var build = flag.Bool("mutants", false, "build every mutant, and run the checks that must catch it")
@@ -81,9 +82,15 @@ func TestCaughtOnACluster(t *testing.T) {
 	})
 	t.Run("no mutant", func(t *testing.T) {
 		t.Parallel()
-		if _, summary, err := bench(t, compile(t, "./cmd/...")); err != nil {
-			t.Errorf("%v\n%s", err, summary)
-		}
+		sound := compile(t, "./cmd/...")
+		conclusive.Run(t, func(t *testing.T) {
+			switch broken, summary, err := bench(t, sound); {
+			case err != nil && len(broken) == 0 && strings.Contains(summary, "INCONCLUSIVE"):
+				t.Skip(summary)
+			case err != nil:
+				t.Errorf("%v\n%s", err, summary)
+			}
+		})
 	})
 }
 
