@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
-.PHONY: build test test-race test-alone test-excess test-enrolment test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade old-releases test-known clean
+.PHONY: build test test-race test-alone test-excess test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade old-releases test-known clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -28,10 +28,6 @@ test-alone:
 # Each kind of careless client, beside a controller whose memory is capped. They take many cores, and keep real time.
 test-excess:
 	go test -count 1 -parallel 4 -run '^(TestACarelessClientStopsNoController|TestKnownAFloodThatFills.*)$$' ./internal/controller/api -excess
-
-# 3,200 hosts start at once on five cores, which must otherwise be idle.
-test-enrolment:
-	taskset -c 0-4 go test -count 1 -run '^TestHostsThatStartAtOnceKeepTheirFirstLeases$$' $(BENCH) -hosts-per-core 640
 
 # Boots real guests. It needs root, and the packages that build-guest.sh and docs/guests.md name.
 # Guests outlive whoever starts them, so a process namespace ends any that a failed test leaves.

@@ -74,11 +74,41 @@ No run refused a change, misjudged a packet or cost a healthy host its lease. Fr
 A return still slows other changes here, to a p99 of 0.6 to 1.0 s. Booting hosts share their cores with healthy ones, and we have not separated that from the product's own part.
 
 `mass-enrolment --hosts 3200 --hosts-per-process 100` on five quiet cores lost no lease in six runs of six. On cores that other work also used, one run of three still lost some, as did denser ones. The victims that we traced had stood still for seconds.
+A second check, with 2,560 hosts on four busy cores, lost a lease in one run of three. The code from before the yield and the window lost none in three.
+So `TestHostsThatStartAtOnceKeepTheirFirstLeases` proves no fix, and the known issue is open again.
 Eight mixes of faults on 36 to 216 hosts refused nothing and broke no promise, though three were inconclusive.
 
 **A region's 4,000 hosts miss their 15 s.** On 32 cores, `region-zone-returns` with 500 real hosts (seed 7412, 91f3f132) served them in 18.2 s, and refused no change. The run was stopped before the checker's verdict.
-On separate machines it took about 30 s, which was 16 GB at the 550 MB/s that those controllers' links carried. Three links of 10 Gbit/s would need 5 s. The next step is for a rack to share one copy.
+On separate machines it took about 30 s, which was 16 GB at the 550 MB/s that those controllers' links carried. Three links of 10 Gbit/s would need 5 s. Those figures are from before [a rack shared its copies](#a-racks-copies).
 20,000 new hosts join at once in 8 s on separate machines, with no fence.
+
+## A rack's copies
+
+A region's reset averages 4,450 KB. Of those, 4,023 are the snapshots of four large tenants, 164 the directory, and 5 the changes since the snapshots. So 94% is the same for a whole rack.
+
+| option | what it would give | why or why not |
+| --- | --- | --- |
+| A tighter encoding | A VM's 20 bytes hold about 82 bits, 40 of them its random id. So at most a half, by arithmetic. | Not built. It would also undo the load in one pass. |
+| The relay hands on one stream to its rack | A fortieth | Not built. The hosts would have to boot together, and take the stream at one pace. |
+| A rack's hosts wait for its first | One copy for each replica and rack | Not built. One slow host would hold up forty. |
+| **Hosts borrow from a neighbour that is done** | The same, while several racks wait | Chosen. A loan only fills parts of the one answer, so after any failure the host goes on with its pull. |
+
+The figures are means of the bytes that hosts took from controllers. They come from `region-zone-returns --real-hosts 500` on 32 cores, with logging of each boot's steps added.
+
+| | before, seed 7621 | after, 7621 | after, 7622 |
+| --- | --- | --- | --- |
+| 12,000 hosts start: KB for each | 4,357 | 1,803 | 1,865 |
+| Until the last has its lease, s | over 71 | 51 | 51 |
+| The zone returns: KB for each | not reached | 920 | not reached |
+
+**No run reached its verdict, so the goal of 15 s is not shown.** The first two were stopped after 160 s. In the second, 2,750 of the 4,000 hosts then had their leases, each within 7.6 s of its boot.
+The third failed while the fleet first started: 29 sessions ended, and a host lost its lease before it ran a VM. We do not know whether loans had a part in that.
+The first run also waited four times as long for its processors as the second, so the times are a weak comparison. Separate machines have not been tried again.
+By arithmetic, 920 KB is 3.7 GB for the zone, or 7 s on the links that took 30.
+
+One copy for each of five replicas would come to about 790 KB. The first start was well above that, and few lenders failed in it. Our guess is that copies expired, since it lasts five times as long as they do.
+With 1,500 hosts and three controllers on four starved cores, a returning host took 1,032 KB of its 4,321 from them.
+The next step is to send a rack to one replica, since replicas' snapshots differ.
 
 ## One real agent
 
