@@ -23,6 +23,8 @@ type Source interface {
 	Pull(now time.Time, host id.Host, key wire.Key, p *wire.Pull) (*wire.Pulled, error)
 	// Rack returns a number for a host's rack, or zero if it names none. It must not block.
 	Rack(id.Host) uint64
+	// Seated reports whether a host is a witness. It must not block.
+	Seated(id.Host) bool
 	// Trip is the usual time from an update to its acknowledgement.
 	Trip() time.Duration
 }
@@ -89,6 +91,8 @@ type transfer struct {
 	class  Class
 	number uint64
 	rack   rackID
+	// leads says that it is a witness's urgent pull, which goes ahead of all others.
+	leads bool
 	// read says that a linearizable read has followed the first request. queued says that the latest turn has yet to be sent.
 	read, queued, closed bool
 
@@ -218,6 +222,7 @@ func (s *Server) begin(back way, q *wire.PullRequest) *transfer {
 	}
 	s.count++
 	t := &transfer{id: q.ID, pull: q.Pull, class: classOf(q.Pull), number: s.count, rack: rackID(s.cfg.Source.Rack(host))}
+	t.leads = t.class == Urgent && s.cfg.Source.Seated(host)
 	s.open[host], s.unread = append(s.open[host], t), append(s.unread, t)
 	s.cfg.WantRead()
 	return t
@@ -304,8 +309,14 @@ func (s *Server) enqueue(t *transfer) {
 
 // inTurn orders a queue. The transfer that has had least goes first, so a small pull waits behind no large one.
 // Cold ones go in the order in which they began, those in progress first, so that hosts come back one after another, and not all at the end.
+// The fences of a whole zone make every host pull, and no lease is written off until the witnesses have them. So those few go first.
 func inTurn(a, b *transfer) int {
-	if a.class == Cold {
+	switch {
+	case a.leads && !b.leads:
+		return -1
+	case b.leads && !a.leads:
+		return 1
+	case a.class == Cold:
 		return cmp.Or(cmp.Compare(min(b.sent, 1), min(a.sent, 1)), cmp.Compare(a.number, b.number))
 	}
 	return cmp.Or(cmp.Compare(a.sent, b.sent), cmp.Compare(a.number, b.number))

@@ -24,6 +24,7 @@ type rig struct {
 	answers int
 	// rackSize is zero if each host has a rack to itself.
 	rackSize id.Host
+	witness  id.Host
 }
 
 func newRig(snapshotSize int) *rig {
@@ -36,6 +37,7 @@ func newRig(snapshotSize int) *rig {
 
 func (*rig) LinkKey(h id.Host) (wire.Key, error) { return wire.Key{}.ForAsker(h), nil }
 func (r *rig) Rack(h id.Host) uint64             { return uint64(h / max(r.rackSize, 1)) }
+func (r *rig) Seated(h id.Host) bool             { return h == r.witness }
 func (r *rig) Trip() time.Duration               { return r.trip }
 
 func (r *rig) Pull(time.Time, id.Host, wire.Key, *wire.Pull) (*wire.Pulled, error) {

@@ -8,12 +8,11 @@ import (
 // profile is what one of a host's filters is told of itself and of the fleet.
 func (s *standing) profile(h *hostCopy, token id.Token) *wire.Profile {
 	ledger := s.state.Ledger()
-	panel := ledger.Panel()
 	network, _ := ledger.Network()
 	network.KnownNAT = h.KnownNAT()
 	p := &wire.Profile{
 		Latest: h.Latest, Cloned: h.Cloned, Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt,
-		Panel: s.panelFor(h), Seated: panel.Has(h.ID) || ledger.PreviousPanel().Has(h.ID), Network: network, Controllers: s.controllers,
+		Panel: s.panelFor(h), Seated: ledger.Seated(h.ID), Network: network, Controllers: s.controllers,
 		Start: ledger.Starts().Latest(), InheritsSecrets: ledger.InheritsSecrets(),
 	}
 	if ledger.Restoring() {

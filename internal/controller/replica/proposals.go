@@ -112,7 +112,7 @@ func (p *proposals) admitsBoot(now time.Time, ledger *rollout.Ledger, h *rollout
 	}
 	p.booted++
 	// No fenced lease is lost without the witnesses.
-	return p.booted <= boots || ledger.Panel().Has(h.ID) || ledger.PreviousPanel().Has(h.ID)
+	return p.booted <= boots || ledger.Seated(h.ID)
 }
 
 func (p *proposals) take() []state.Command {

@@ -56,6 +56,9 @@ func (r *Replica) Rack(host id.Host) uint64 {
 	return 0
 }
 
+// Seated reports whether a host is a witness whose word a fence may wait for. It takes no lock.
+func (r *Replica) Seated(host id.Host) bool { return r.State().Ledger().Seated(host) }
+
 // Pull answers a host that has asked under a key of the link. A linearizable read must come first.
 // Nothing ever overwrites the bytes of the answer.
 func (r *Replica) Pull(now time.Time, host id.Host, key wire.Key, p *wire.Pull) (*wire.Pulled, error) {

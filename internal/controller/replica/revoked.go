@@ -62,6 +62,7 @@ func (l *Lane) heardRevoked(from route, host id.Host, channel wire.Channel, a *w
 	}
 	// Once the host is enrolled again, only its new machine is a sign of its life.
 	if slot, known := l.slots.Of(host); known && l.rounds.links[slot].channel == (wire.Channel{}) {
+		a.Vouches.Head = 0 // no one has checked that its versions are this log's
 		t.whole = append(t.whole, wholeAck{host: host, Ack: wire.Ack{Token: a.Token, Vouches: a.Vouches}, revoked: true})
 	}
 	t.urgent = true

@@ -34,10 +34,10 @@ func (r *Replica) startFirst(now time.Time, leader Peer, out *Effects) (due bool
 // inHistory reports whether an acknowledgement is known to speak of this log's versions.
 // Once this replica has started, a host that is ahead of it has only heard from a quicker one.
 func (r *Replica) inHistory(e *edition, host id.Host, a *wire.Ack) bool {
-	if a.Start.At > e.version || a.Start.At != 0 && a.Head > e.version && !e.started {
+	if a.Start.At > e.version || a.Start.At != 0 && a.Reached() > e.version && !e.started {
 		return false
 	}
-	return !r.behind(host, e.state.Ledger().Starts().Contradict(a.Start, a.Head))
+	return !r.behind(host, e.state.Ledger().Starts().Contradict(a.Start, a.Reached()))
 }
 
 // lacks reports whether a host has versions that the log has not. A linearizable read must have followed its word.

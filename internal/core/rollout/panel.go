@@ -63,6 +63,9 @@ func (l *Ledger) Panel() Panel { return l.panel }
 // PreviousPanel returns the panel that hosts may still know while a change of panel is under way.
 func (l *Ledger) PreviousPanel() Panel { return l.previous }
 
+// Seated reports whether a host is a witness, on the panel or on the one that it is replacing.
+func (l *Ledger) Seated(host id.Host) bool { return l.Panel().Has(host) || l.PreviousPanel().Has(host) }
+
 // PanelChanging reports whether some host with a lease may not know the newest panel yet.
 func (l *Ledger) PanelChanging() bool {
 	if l.held && l.revision.Has(revision.SeatsGivenUp) { // no floor moves, so the previous panel is retired by a command

@@ -96,6 +96,9 @@ func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 	}
 	if a.Vouches != nil {
 		a.Vouches.Addr, a.Vouches.RevokedAt, a.Vouches.Token = c.Addr, c.revokedAt, c.token
+		if !c.needsReset() { // with no start, a replica cannot tell which log the head is of
+			a.Vouches.Head = c.head
+		}
 	}
 	return a
 }
