@@ -244,6 +244,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Revoked witnesses vouch for each other for ever](bugs/leases/revoked-witnesses.md)
 - [An agent's restart darkens its host behind VM work](bugs/leases/slow-agent-restart.md)
 - [A witness that once failed to save never tries again](bugs/leases/witness-never-saves-again.md)
+- [A lost zone's leases were written off after 26 s](bugs/leases/zone-written-off-late.md) (partly open)
 
 ## Bugs: link
 

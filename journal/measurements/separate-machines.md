@@ -19,7 +19,16 @@ The network is a tunnel in user space, which carries about 200 MB and 70,000 pac
 **No run was conclusive about time**: the checker found stalled machines in each. The same code's p50 differed twofold between sets of machines. So compare figures only within a row or a table.
 No run that was checked wrongly allowed a packet or lost a change. [scale.md](../../docs/scale.md) has the last figures.
 
-Many runs lost 29 to 300 allowed probes in transit, which breaks No needless drop. The tunnels dropped packets in those runs too, and we put the losses down to that. We have not traced a single packet.
+## The lost probes
+
+Many runs lost 29 to 300 allowed probes in transit, which breaks No needless drop. A report lists only the first ten. For the last two runs of `region`, we compared those with each machine's counters, which were read every second.
+
+| probes lost | the first ten were sent | that machine's interface dropped | the other 17 machines of hosts |
+| --- | --- | --- | --- |
+| 29 | from one machine, at 19.46 to 19.53 s | 1,185 packets at about 20 s, and none otherwise | dropped none |
+| 210 | from one other machine, at 29.2, 31.9 and 41.9 s | 777 at about 30 s, 253 at 32 to 33 s and 2,485 at 43 s, and some in three other seconds | dropped none until 46 s |
+
+No UDP socket overflowed in either run, and no filter reported that it had dropped those probes. So the senders' tunnels very likely lost them. We have not traced a single packet, and know nothing of those that the reports leave out.
 
 ## What limits a change
 
@@ -114,7 +123,7 @@ The second run's machines were far busier: p50 was 480 ms before any fault, and 
 
 - **The cold return was bound by the links.** The controllers sent 16 GB at about 550 MB a second.
 - **The first run found a bug.** A host that had been cut off joined while it was still far behind, held up every barrier, and was fenced again. It also cost its rack the shared edits. It now catches up first.
-- **The 26 s are not explained.** A zone's loss can leave just the three witnesses that a fence needs, so one starved witness would do it. We have not shown that. In both runs the leader also handed over after 13 s, with commits of 570 ms.
+- **The 26 s** have [a page of their own](../bugs/leases/zone-written-off-late.md). We had guessed that a witness was starved. In both runs the leader also handed over after 13 s, with commits of 570 ms.
 - The controllers sent over 100 MB a second during the loss, which we put down to chases of the dead hosts.
 
 ## What to try next
