@@ -69,7 +69,7 @@ func (g *guest) readInstant(ctx context.Context, disk *store.Disk, read transfer
 			return nil
 		}
 		held, lives, g.mayHoldInstant = new(instant), g.whileItRuns(), false
-		return g.hold(ctx, held, disk.Bytes)
+		return g.hold(ctx, held, disk.Bytes, g.driver.store.Spare())
 	})
 	if held == nil && err == nil {
 		return transfer.ReadStill(ctx, disk, read)
@@ -99,9 +99,12 @@ func (g *guest) readHeld(ctx context.Context, held *instant, read transfer.Readi
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() { held.conn.Close() })()
 	checkRoom := func() {
-		var st unix.Stat_t
-		if unix.Fstat(int(held.scratch.Fd()), &st) == nil && st.Blocks > 0 && g.driver.store.Spare() < 0 {
+		spare := g.driver.store.Spare()
+		if spare < 0 && roomOf(held.scratch.stat()) > 0 {
 			cancel(errNoScratch)
+		}
+		if err := held.scratch.allow(spare); err != nil {
+			cancel(err)
 		}
 	}
 	defer keepUp(ctx, checkRoom)()
@@ -127,6 +130,9 @@ func (i *instant) ReadData(p []byte, at int64) (bool, error) {
 	if err == nil {
 		err = i.Release(at)
 	}
+	if i.scratch.emptied() {
+		return false, errNoScratch
+	}
 	if err != nil {
 		return false, fmt.Errorf("QEMU could not read the disk, or keep what the guest overwrote: %w", transfer.Cause(err))
 	}
@@ -141,8 +147,8 @@ func (i *instant) close() {
 }
 
 // hold fills in as much of an instant as it can.
-func (g *guest) hold(ctx context.Context, i *instant, size int64) (err error) {
-	i.scratch, err = createScratch(g.path(scratchFile), size)
+func (g *guest) hold(ctx context.Context, i *instant, size, spare int64) (err error) {
+	i.scratch, err = createScratch(g.path(scratchFile), size, spare)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -72,7 +73,7 @@ func (d *bareDisk) io(format string, args ...any) {
 func TestAnInstantStandsWhateverTheGuestWritesOrDiscards(t *testing.T) {
 	d, random := startBareDisk(t, 160), rand.New(rand.NewPCG(1, 1))
 	var held instant
-	must(t, d.hold(t.Context(), &held, int64(len(d.content))))
+	must(t, d.hold(t.Context(), &held, int64(len(d.content)), 1<<40))
 	defer held.close()
 	for at := 0; at < len(d.content); at += 1 << 20 {
 		anywhere := func(unit int) int { return random.IntN((len(d.content)-4<<20)/unit) * unit }
@@ -95,7 +96,7 @@ func TestAScratchFileThatCannotBeWrittenCostsTheInstantAndNoWrite(t *testing.T) 
 	// QEMU may write only the first 8 MiB of a file. The layer is smaller, and the scratch file is as long as the disk.
 	d := startBareDisk(t, 64, "prlimit", fmt.Sprint("--fsize=", 8<<20), "stdbuf", "-o0")
 	var held instant
-	must(t, d.hold(t.Context(), &held, int64(len(d.content))))
+	must(t, d.hold(t.Context(), &held, int64(len(d.content)), 1<<40))
 	defer held.close()
 	d.io("write -q -P 7 20M 64k")
 	d.io("read -q -P 7 20M 64k")
@@ -105,13 +106,13 @@ func TestAScratchFileThatCannotBeWrittenCostsTheInstantAndNoWrite(t *testing.T) 
 	must(t, d.converse(t.Context(), patience, (*qmp).releaseInstant))
 }
 
-func TestAScratchFileIsEmptiedOnlyOnceItsAgentHasEnded(t *testing.T) {
+func TestAScratchFileThatHasRoomIsEmptiedOnlyOnceItsAgentHasEnded(t *testing.T) {
 	d := startBareDisk(t, 16)
 	var held instant
-	must(t, d.hold(t.Context(), &held, int64(len(d.content))))
+	must(t, d.hold(t.Context(), &held, int64(len(d.content)), 1<<40))
 	defer held.close()
 	d.io("write -q -P 7 0 4M")
-	emptyIfAbandoned(d.path(scratchFile))
+	trimScratch(d.path(scratchFile))
 	read := make([]byte, 1<<20)
 	if _, err := held.ReadData(read, 0); err != nil || !bytes.Equal(read, d.content[:len(read)]) {
 		t.Fatalf("the instant is not as it was: %v", err)
@@ -139,4 +140,26 @@ func TestAScratchFileIsEmptiedOnlyOnceItsAgentHasEnded(t *testing.T) {
 		d.dropInstant(t.Context())
 		return missing(d.path(scratchFile)), "the next agent leaves the file"
 	})
+}
+
+func TestAFrozenAgentsScratchFileIsKeptOutOfPromisedRoom(t *testing.T) {
+	d := startBareDisk(t, 32)
+	var held instant
+	must(t, d.hold(t.Context(), &held, int64(len(d.content)), 1<<40))
+	defer held.close()
+	must(t, held.scratch.allow(8<<20)) // This is the agent's last look at the store.
+	for _, step := range []struct {
+		write string
+		kept  bool
+	}{{"0 2M", true}, {"2M 4M", false}, {"6M 1M", false}} {
+		d.io("write -q -P 7 %s", step.write)
+		trimScratch(d.path(scratchFile))
+		if st := held.scratch.stat(); st.Size > 0 != step.kept {
+			t.Fatalf("after the write %q, the file takes %d bytes", step.write, roomOf(st))
+		}
+	}
+	if _, err := held.ReadData(make([]byte, 1<<20), 0); !errors.Is(err, errNoScratch) {
+		t.Errorf("the agent goes on, and its read of the emptied instant gives %v", err)
+	}
+	d.io("read -q -P 7 0 7M")
 }

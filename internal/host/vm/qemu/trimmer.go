@@ -9,7 +9,7 @@ import (
 )
 
 // Guests outlive the agent, and so must whatever bounds their files. Each QEMU therefore has a trimmer: this program again, which
-// only trims that QEMU's logs and any abandoned scratch file, and ends with it. It reads nothing that a guest has written, and no output passes through it.
+// only trims that QEMU's logs and any scratch file, and ends with it. It reads nothing that a guest has written, and no output passes through it.
 
 const trimmerName = "palisade-trim"
 
@@ -23,7 +23,7 @@ func init() {
 	for hungUp := 0; hungUp <= 0; {
 		hungUp, _ = unix.Poll([]unix.PollFd{{Fd: int32(unix.Stdin)}}, int(pollEvery.Milliseconds()))
 		_, _ = trim(os.Stdout), trim(os.Stderr) // The agent trims too, and reports a failure.
-		emptyIfAbandoned("/proc/self/fd/3/" + scratchFile)
+		trimScratch("/proc/self/fd/3/" + scratchFile)
 	}
 	syscall.Exit(0)
 }
