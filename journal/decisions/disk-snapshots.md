@@ -62,7 +62,7 @@ No snapshot was torn or corrupt under writes, discards, kills and pauses. The fa
 - Deleting several at once reported damage. A sweep that had waited for its turn looked for a snapshot that was deleted since. A failure now says which one it misses, and the log ignores it unless that is still kept. If it is, the owner is told which.
 - A write that was broken off reached the bucket after its sweep had listed the folder. Waiting for writes within the snapshot would hold its instant, and a stopping agent, for 30 s. So they run on, and hold only the tenant's turn.
 - After `set --accept`, lost snapshots were listed as sound, and new ones joined their series.
-- With its agent killed, a guest's scratch file took 130 MB of a store of 300 MB, most of it promised to disks. The file now has a name and a lock, and the trimmer empties it once the lock is free. An agent that is frozen keeps its lock.
+- With its agent killed, a guest's scratch file took 130 MB of a store of 300 MB, most of it promised to disks. The file now has a name and a lock, and the trimmer empties it once the lock is free. An agent that is frozen keeps its lock, so the lock's length says how much room the file may take: what it has, and half of what is spare. The trimmer marks a larger file by its mode before it empties it, since the agent would otherwise store zeros when it goes on. To wait for a full store would be too late, as guests are paused by then.
 - A new name in Terraform deleted a snapshot whose successor was then refused. A check in the plan cannot see a name that is unknown, or a repository that will be down, so no snapshot is replaced at all.
 
 A restore held six chunks of 2 MiB for its writes, and six of the snapshot's, both packed and unpacked. It now holds two of the first, reads them back in blocks, and unpacks one at a time. These are single runs, with an agent that idled at 42 MB:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 const day = 24 * time.Hour
@@ -102,4 +103,13 @@ func TestHostsAreToldNoTimeThatOneClockAloneHasReached(t *testing.T) {
 	if passed, known := a.Passed(noon.Add(day), boot); !known || !passed.Equal(noon) {
 		t.Errorf("beside a peer that says %v, it is %v", noon, passed)
 	}
+}
+
+func TestKnownAControllerThatStartsAfterABlocksEndKeepsItAsLongAgain(t *testing.T) {
+	end := noon.Add(7 * day)
+	block := &state.Block{Timed: 1, TimedAt: state.TimeOf(noon), Expires: state.TimeOf(end)}
+	var d Deadlines
+	d.observe(1, end.Add(time.Minute), boot)
+	d.observe(1, end.Add(time.Minute+6*day), boot.Add(6*day))
+	known.Issue(t, boot.Add(6*day).Before(d.steadyEnd(block)))
 }

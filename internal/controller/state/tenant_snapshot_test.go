@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -283,4 +284,17 @@ func TestSnapshotsAreListedByNameInPages(t *testing.T) {
 	first := f.DiskSnapshots(f.tenant, "", 3, nil)
 	rest := f.DiskSnapshots(f.tenant, first.Next, 3, nil)
 	equal(t, "the list", fmt.Sprint(each(append(first.Items, rest.Items...), func(s *DiskSnapshot) string { return s.Name }), rest.Next), "[A a-1 b c]")
+}
+
+func TestKnownASnapshotCountsAsDeletedWhileACutOffHostMayStillWriteIt(t *testing.T) {
+	f := snapshotFixture(t)
+	f.must(f.snapshotOfDB("a"))
+	writer := f.shot("a").Host
+	f.lose(writer)
+	f.must(f.deletion("a"))
+	if a := f.shot("a"); a.Host != writer {
+		f.ends(a, "")
+	}
+	f.join(writer)
+	known.Issue(t, f.shot("a") == nil && len(f.Assignment(writer).Snapshots.Orders) == 0)
 }
