@@ -66,4 +66,7 @@ An emulated guest cannot fill that disk, so this shows the limit better than the
 
 ## What is left
 
+QEMU lifts a throttle while it drains the device, and a guest's reset drains it. A guest with a limit of 1 MiB/s queued its writes and rebooted, and 56 MiB were written in under 0.7 s.
+A guest that resets only the device could presumably repeat that quickly, which was not tried. A cgroup's `io.max` is outside QEMU, and so is the option to build next.
+
 Limits are ceilings. Sharing a full uplink fairly between tenants needs a queue on it.

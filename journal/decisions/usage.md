@@ -49,6 +49,9 @@ A row with one count took 26 bytes, and a replaced VM 32. The manual's sizes are
 
 - Reports first joined an hour's counts as merges do. The shares by time then depended on which sheets a period reached, and two halves differed from their whole by up to 8%. The fault test found that.
 - A tally was first saved 10 s after its agent's start. On a real cluster, an agent that was killed before then left no file, so the next one doubted its ports and dropped 156,000 bytes. It named that, and now saves at once.
+- A port that began and ended between two saves was in no file. A VM that was moved 4 s after its start lost 139,000 bytes when its old agent was killed, and nothing said so. A tally is now saved whenever a port begins or ends.
+- Bytes that were collected after a VM's deletion had no names, so a deleted tenant's adjacent periods added up to 1,137,000 of its 2,128,000 bytes. A report now finds the names in earlier sheets. The meter's three minutes would not do, since a round of hosts can take longer.
+- A merge joined a sheet that lay in two hours to the first hour's count. A sheet that ended 20 s into the second hour thus moved 0.55% of the first one's bytes into it, after they could have been billed. Such a count now stays apart.
 
 ## What is left
 
