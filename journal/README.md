@@ -71,6 +71,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Rule sets: what does a Terraform resource own?](decisions/rule-sets.md)
 - [The CLI and the console: say only what is known](decisions/saying-only-what-is-known.md)
 - [The scheduler under faults and floods](decisions/scheduler-under-faults.md)
+- [Small tenants' changes go ahead of a flood's rounds](decisions/ahead-of-a-flood.md)
 - [One scheduler in place of five throttles](decisions/scheduler.md) (partly superseded)
 - [A whole tenant, or only what a host needs](decisions/scoped-delivery.md)
 - [Keys, user data and dry runs](decisions/seeds-and-dry-runs.md)

@@ -89,6 +89,7 @@ On 96 hosts at 500 changes a second, `zone-lost` and `third-lost` refused none, 
 - **A flooding tenant, within 1.5 times.** The flood is within capacity, so it is served: the queue took 0.3 ms, and the barriers 62. Hosts' budget lets a flood double their usual time by design, and nothing tells it from a job of 5,000 creates a second, which must not be refused.
   In the run that reached 1,809 ms the driver sent 394 ms late, and some hosts were swamped. Whether a stall or the wider window began that is not known; before these changes, one run had 119 ms.
   In turn on 200 hosts and four busy cores, small tenants' p99 in the flood was 436, 444 and 627 ms at 9eb30daa, and 423, 1,783 and 530 at a2e6bc6c. Every run stalled, so that does not settle it. A trial that held floods to one change at a time was in the spoilt series.
+  [Later runs](ahead-of-a-flood.md) found the cause in the link, and not in the window.
 - **`bulk-members`** still needs more of the hosts' cores than there are.
 - **`starved-controllers`** has commits of 196 ms. Not to shrink revocations' shares while starved was tried on 200 hosts, twice in turn. It refused 0 and 0 under their share in place of 0 and 2, but took revocations' p99 from 1.8 s to over 3, and was dropped.
 - **A flood that fills a controller's cores.** The slowest revocation took 193 ms on four cores and 232 on two. With one turn to read for each tenant in place of half of them it took 297, so that was dropped.
