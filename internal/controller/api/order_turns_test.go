@@ -3,6 +3,7 @@ package api_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +20,9 @@ func TestSortsOfLongListsHoldUpOnlyEachOther(t *testing.T) {
 	for i := range edits {
 		edits[i].CreateGroup = &client.GroupSpec{Name: fmt.Sprint("web-", i)}
 	}
-	must(large.Change(ctx, edits))
+	for part := range slices.Chunk(edits, 250) {
+		must(large.Change(ctx, part))
+	}
 	list := func(of *apitest.Tenant, query string) error {
 		return of.Client.Get(ctx, "/v1/tenants/self/groups?"+query, new(client.Page[client.Group]))
 	}
