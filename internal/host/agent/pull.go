@@ -233,6 +233,9 @@ func (c *Core) isCold(now time.Time) bool {
 func (c *Core) restartPull(now time.Time, p *Pull, from policy.Endpoint) {
 	p.Token, p.Epoch, p.Head, p.Start = c.token, c.epoch, c.head, c.start()
 	p.Stride, p.VMsAt, p.Cold = c.strideBytes(), c.reports.vmsAt, c.isCold(now)
+	if len(p.Tenants) == 1 && c.resumes(p.Tenants[0].Tenant) {
+		p.Stride = keptForLoads // these changes go to a snapshot, so the filter's pace does not limit them
+	}
 	p.From, p.transfer = from, transfer{id: wire.PullID(c.Rand.Uint64()), first: from, began: now, trip: min(c.holder.Took(), timing.MaxRetry), path: path{window: firstWindow}}
 	p.borrowing = borrowing{}
 	if now.Sub(c.pulls.pathAt) < timing.MaxRetry { // one pull goes on where the last left off

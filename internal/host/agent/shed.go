@@ -107,6 +107,12 @@ func (l *loading) pulledUpTo() id.Version {
 	return l.overtaken.To
 }
 
+// resumes reports whether a tenant's load has an overtaken snapshot.
+func (p *position) resumes(t id.Tenant) bool {
+	l := p.findLoading(t)
+	return l != nil && l.overtaken != nil
+}
+
 // resume takes what a pull has brought. If that completes an overtaken snapshot, it returns the whole, and otherwise its argument.
 // A load that began afresh whenever its tenant was shed again would never end, if large changes came sooner than a snapshot could.
 func (l *loading) resume(k Catchup) Catchup {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -31,5 +32,15 @@ func TestALoadResumesOnlyWithoutAGap(t *testing.T) {
 		if got := l.pulledUpTo(); got != c.want || whole != (c.want == l.since) {
 			t.Errorf("%s: pulled up to %d, want %d; whole: %v", name, got, c.want, whole)
 		}
+	}
+}
+
+func TestAResumedLoadPullsWhatItSkippedAtOnce(t *testing.T) {
+	c := unanswered()
+	c.LongestStride = 1
+	c.loading = []loading{{tenant: 1, since: 9, overtaken: &Catchup{To: 5}}}
+	c.pullTenants(time.Unix(1, 0))
+	if p := c.pulls.open[0]; p.Tenants[0].Head != 5 || p.Stride < longestStride {
+		t.Errorf("it asks for %v, in strides of %d bytes", p.Tenants, p.Stride)
 	}
 }
