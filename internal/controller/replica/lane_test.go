@@ -125,7 +125,8 @@ func TestOnlyRoundsThatNeverPauseAreSpaced(t *testing.T) {
 			t.Fatalf("the next turn is in %v", wait)
 		}
 	}
-	if racks[0] != 10 || slices.Min(racks[30:]) == 0 || slices.Max(racks[30:]) > 3 {
+	// A lone change and its floor both go at once.
+	if racks[0] != 10 || racks[1] != 10 || slices.Min(racks[30:]) == 0 || slices.Max(racks[30:]) > 3 {
 		t.Errorf("with a change each millisecond, so many racks were sent to in each: %v", racks)
 	}
 }
