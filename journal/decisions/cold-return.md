@@ -110,6 +110,9 @@ One copy for each of five replicas would come to about 790 KB. The first start w
 With 1,500 hosts and three controllers on four starved cores, a returning host took 1,032 KB of its 4,321 from them.
 The next step is to send a rack to one replica, since replicas' snapshots differ.
 
+A loan's key first came from the copy's hash alone, so it was the same in every rack. One overheard request could be replayed to each lender for a whole turn of parts, and a removed host that had the bytes could make requests of its own.
+The key now also takes the id of the lender's pull. The lender's address would have stopped only the replays.
+
 ## One real agent
 
 `palisade agent` on the kernel filter held tenants of 100,000, 40,000, 24,000 and 21,000 VMs, with 11 rules for each 25 VMs. For 90 s it was sent 100 changes a second, which replaced 300 VMs and made 200 other edits.

@@ -92,10 +92,11 @@ func (r *racks) plan(now time.Time, t *transfer, copies []wire.Copy) []wire.Copy
 		switch filling := l.addr == (policy.Endpoint{}); {
 		case !now.Before(l.until) || filling && l.closed || l.way.to.host == t.way.to.host:
 			r.lenders[key] = lender{transfer: t, until: now.Add(timing.Late)}
+			c.Pull = t.id
 		case filling:
 			continue
 		default:
-			c.Lender = l.addr
+			c.Lender, c.Pull = l.addr, l.id
 		}
 		t.copies = append(t.copies, c)
 	}

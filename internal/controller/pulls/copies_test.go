@@ -10,13 +10,19 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// roleOf begins a host's pull, and says what its answer has it do about the snapshot.
-func (r *rig) roleOf(h id.Host, cold bool) string {
+// copiesFor begins a host's pull, and returns the copies that its answer lists.
+func (r *rig) copiesFor(h id.Host, cold bool) []wire.Copy {
 	r.ask(h, cold, 1, wire.Span{End: 1})
 	first := r.readAndSend(timing.Batch)[0]
 	answer := make([]byte, first.Size)
 	copy(answer, first.Bytes)
-	switch copies, _ := wire.CutCopies(answer); {
+	copies, _ := wire.CutCopies(answer)
+	return copies
+}
+
+// roleOf begins a host's pull, and says what its answer has it do about the snapshot.
+func (r *rig) roleOf(h id.Host, cold bool) string {
+	switch copies := r.copiesFor(h, cold); {
 	case len(copies) == 0:
 		return "takes"
 	case copies[0].Lender == policy.Endpoint{}:
@@ -50,6 +56,25 @@ func TestOneHostOfARackKeepsEachCopy(t *testing.T) {
 	r.request(15, &wire.PullRequest{ID: 1, Lends: true})
 	r.send(wire.CopyLife)
 	expect("a latecomer", 16, true, "keeps")
+}
+
+// Otherwise whoever overheard one small request could have every rack's lender send a whole turn to its borrower.
+func TestARequestForALoanMeansNothingToAnotherLender(t *testing.T) {
+	r := newRig(wire.LeastCopy)
+	r.rackSize = 10
+	channelFor := func(h id.Host) wire.Channel {
+		r.pull++
+		copies := r.copiesFor(h, true)
+		r.request(h, &wire.PullRequest{ID: r.pull, Lends: true})
+		return new(wire.Sender).CopyChannel(copies[0])
+	}
+	lender, other, borrower := channelFor(10), channelFor(20), channelFor(11)
+	if _, ok := lender.Open(borrower.Seal(nil, new(wire.Borrow))); !ok {
+		t.Error("the borrower's own lender cannot open its request")
+	}
+	if _, ok := other.Open(borrower.Seal(nil, new(wire.Borrow))); ok {
+		t.Error("another rack's lender takes it too")
+	}
 }
 
 func TestColdHostsOfOtherRacksPassThoseThatCouldSoonBorrow(t *testing.T) {

@@ -25,12 +25,14 @@ type rig struct {
 	// rackSize is zero if each host has a rack to itself.
 	rackSize id.Host
 	witness  id.Host
+	// pull is the id that hosts ask under.
+	pull wire.PullID
 }
 
 func newRig(snapshotSize int) *rig {
 	snapshot := make([]byte, snapshotSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(snapshot)
-	r := &rig{now: time.Unix(1e9, 0), answer: &wire.Pulled{Tenants: []wire.Catchup{{Snapshot: snapshot, Local: []byte("local")}}}}
+	r := &rig{now: time.Unix(1e9, 0), pull: 1, answer: &wire.Pulled{Tenants: []wire.Catchup{{Snapshot: snapshot, Local: []byte("local")}}}}
 	r.Server = New(Config{Source: r, Salts: [Classes]uint64{1, 2, 3}, WantRead: func() {}, WantSend: func(Class) {}})
 	return r
 }
@@ -51,7 +53,7 @@ func channelOf(h id.Host) *wire.Channel {
 
 // ask requests a turn. The first names the pull.
 func (r *rig) ask(h id.Host, cold bool, turn int, spans ...wire.Span) {
-	q := &wire.PullRequest{ID: 1, Turn: turn, Spans: spans, Run: 7}
+	q := &wire.PullRequest{ID: r.pull, Turn: turn, Spans: spans, Run: 7}
 	if turn == 1 {
 		q.Pull = &wire.Pull{Cold: cold}
 	}

@@ -20,6 +20,8 @@ type Copy struct {
 	Sum Sum
 	// Lender has them. If it is zero, the host is to keep them for its rack.
 	Lender policy.Endpoint
+	// Pull is the one that brought them to the lender, or that brings them to the host which is to keep them.
+	Pull PullID
 }
 
 const (
@@ -38,9 +40,10 @@ type Sum [sha256.Size]byte
 func SumOf(b []byte) Sum { return sha256.Sum256(b) }
 
 // CopyChannel returns the channel between a copy's lender and its borrowers. Its datagrams name the copy in place of a host.
-func (s *Sender) CopyChannel(sum Sum) Channel {
-	name := Key(sum).derive("copy's name", 0, nil)
-	return s.Channel(id.Host(le.Uint32(name[:])|1), Key(sum).derive("copy", 0, nil))
+// Each lender's has its own key, so neither an overheard request nor the bytes themselves can make another lender send.
+func (s *Sender) CopyChannel(c Copy) Channel {
+	name := Key(c.Sum).derive("copy's name", uint64(c.Pull), nil)
+	return s.Channel(id.Host(le.Uint32(name[:])|1), Key(c.Sum).derive("copy", uint64(c.Pull), nil))
 }
 
 // AppendCopies begins an answer.

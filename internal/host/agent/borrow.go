@@ -57,7 +57,7 @@ func (c *Core) beginLoan(now time.Time, p *Pull, last *transfer) {
 		p.since = now
 	}
 	k := p.wanted[0]
-	p.loan, p.channel = &transfer{path: path{window: firstWindow}}, c.sealer.CopyChannel(k.Sum)
+	p.loan, p.channel = &transfer{path: path{window: firstWindow}}, c.sealer.CopyChannel(k)
 	if last != nil {
 		p.loan.path = last.path
 	}

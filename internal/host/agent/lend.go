@@ -30,7 +30,7 @@ func (c *Core) keepCopies(now time.Time, copies []wire.Copy, pulled []byte) {
 			continue
 		}
 		c.pulls.kept = append(c.pulls.kept, &keptCopy{
-			bytes: bytes.Clone(pulled[k.Start:k.End]), channel: c.sealer.CopyChannel(k.Sum), until: now.Add(wire.CopyLife),
+			bytes: bytes.Clone(pulled[k.Start:k.End]), channel: c.sealer.CopyChannel(k), until: now.Add(wire.CopyLife),
 			turns: map[wire.PullID]int{}, partsLeft: mostLoans * wire.CountParts(k.End-k.Start),
 		})
 	}

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	crand "crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -196,7 +197,7 @@ func (d *daemon) start() (err error) {
 	d.core, err = NewCore(d.Now(), CoreConfig{
 		Host: d.Host, Kind: d.Kind, Saved: saved, Tunnel: policy.EndpointFrom(d.Tunnel), Addr: policy.EndpointFrom(addr),
 		Resolvers: d.Resolvers, Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease, OnApplied: d.followNames(), Certificate: d.Certificate,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), // salts need only be fresh, not secret
+		Rand: unpredictable(),
 	})
 	if err == nil {
 		d.core.SetAddresses(addresses)
@@ -262,4 +263,11 @@ func (d *daemon) report(r reconcile.Report) {
 		}
 		d.core.Report(now, r)
 	})
+}
+
+// unpredictable returns a source whose public values, such as salts, say nothing of the pulls' ids, which go into the keys of loans.
+func unpredictable() *rand.Rand {
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // it never fails
+	return rand.New(rand.NewChaCha8(seed))
 }

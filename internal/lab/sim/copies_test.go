@@ -9,9 +9,27 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
+// lender is a host with the pulls that it has made, on which the keys of its loans depend.
+type lender struct {
+	*host
+	pulls []wire.PullID
+}
+
+func (w *world) watchLender(h *host) *lender {
+	l, channel := &lender{host: h}, w.channel(h)
+	h.tap = func(b []byte) {
+		var q wire.PullRequest
+		body, ok := channel.Open(slices.Clone(b))
+		if ok && wire.KindOf(b) == wire.KindPull && wire.Unmarshal(body, &q) == nil && q.Lends {
+			l.pulls = append(l.pulls, q.ID)
+		}
+	}
+	return l
+}
+
 // returnAfterOne has a rack that holds a large tenant lose power. One host returns, and meets a fault, and then the others return.
 // They must be leased in time, whatever that one does. It returns how many snapshots' worth the replicas sent them.
-func (w *world) returnAfterOne(fault func(lender *host, others []*host)) (snapshots float64) {
+func (w *world) returnAfterOne(fault func(lender *lender, others []*host)) (snapshots float64) {
 	const groups, size = 60, 60 * 3200
 	w.addGroups(w.tenants[0], groups)
 	hosts := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return w.truth.Ledger().Panel().Has(h.id) })
@@ -26,7 +44,7 @@ func (w *world) returnAfterOne(fault func(lender *host, others []*host)) (snapsh
 	for _, h := range hosts {
 		boots = append(boots, h.powerOff())
 	}
-	lender, others := hosts[0], hosts[1:]
+	lender, others := w.watchLender(hosts[0]), hosts[1:]
 	boots[0]()
 	w.await(recovery, "the first host's lease", lender.leased)
 	for _, boot := range boots[1:] {
@@ -58,11 +76,11 @@ func oneRackOneReplica(w *world) {
 }
 
 // alterLoans has a lender change what it sends, as a host that is broken or taken over could.
-func (w *world) alterLoans(lender *host, alter func(*wire.Parts)) {
+func (w *world) alterLoans(lender *lender, alter func(*wire.Parts)) {
 	lender.tap = func(b []byte) {
 		for _, sum := range w.snapshots {
 			var lent wire.Lent
-			channel := new(wire.Sender).CopyChannel(sum)
+			channel := new(wire.Sender).CopyChannel(wire.Copy{Sum: sum, Pull: lender.pulls[0]})
 			body, ok := channel.Open(slices.Clone(b))
 			if ok && wire.KindOf(b) == wire.KindLent && lent.Parse(body) == nil && lent.State == wire.Sending {
 				alter(&lent.Parts)
@@ -76,7 +94,7 @@ func TestARackIsSentALargeSnapshotOnce(t *testing.T) {
 	for name, loss := range map[string]float64{"sound": 0, "lossy": 0.03} {
 		t.Run(name, func(t *testing.T) {
 			scriptOn(t, oneRackOneReplica, func(w *world) {
-				sent := w.returnAfterOne(func(_ *host, others []*host) {
+				sent := w.returnAfterOne(func(_ *lender, others []*host) {
 					for _, h := range others {
 						h.losesDatagram = func(b []byte) bool { return wire.KindOf(b) == wire.KindLent && w.rng.Float64() < loss }
 					}
@@ -90,18 +108,18 @@ func TestARackIsSentALargeSnapshotOnce(t *testing.T) {
 }
 
 func TestALenderCanNeitherForgeNorStallALoad(t *testing.T) {
-	for name, fault := range map[string]func(*world, *host){
-		"it is paused":    func(w *world, h *host) { w.after(timing.Off, h.pause()) },
-		"it forges":       func(w *world, h *host) { w.alterLoans(h, func(p *wire.Parts) { p.Bytes[0]++ }) },
-		"it says to wait": func(w *world, h *host) { w.alterLoans(h, func(p *wire.Parts) { p.State = wire.Queued }) },
-		"its link is slow": func(w *world, h *host) {
+	for name, fault := range map[string]func(*world, *lender){
+		"it is paused":    func(w *world, h *lender) { w.after(timing.Off, h.pause()) },
+		"it forges":       func(w *world, h *lender) { w.alterLoans(h, func(p *wire.Parts) { p.Bytes[0]++ }) },
+		"it says to wait": func(w *world, h *lender) { w.alterLoans(h, func(p *wire.Parts) { p.State = wire.Queued }) },
+		"its link is slow": func(w *world, h *lender) {
 			h.lag = timing.Retry
 			w.after(timing.Off, func() { h.lag = 0 })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			scriptOn(t, oneRackOneReplica, func(w *world) {
-				w.returnAfterOne(func(lender *host, _ []*host) { fault(w, lender) })
+				w.returnAfterOne(func(lender *lender, _ []*host) { fault(w, lender) })
 			})
 		})
 	}
