@@ -9,6 +9,7 @@ After adding a page, run `journal/index.sh` to update this index.
 ## Decisions
 
 - [Admission: what to refuse, and when](decisions/admission.md) (partly superseded)
+- [Small tenants' changes go ahead of a flood's rounds](decisions/ahead-of-a-flood.md)
 - [The API and its client](decisions/api.md)
 - [What applying a change costs](decisions/apply-cost.md)
 - [What a token may do](decisions/authority.md)
@@ -44,6 +45,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Leases that count from the last grant](decisions/last-grant.md)
 - [The layout, and a cold review of it](decisions/layout.md)
 - [The lease](decisions/lease.md)
+- [Limits of bandwidth and disk](decisions/limits.md)
 - [The link: sealed datagrams that any replica can send](decisions/link.md) (partly superseded)
 - [Live moves](decisions/live-moves.md)
 - [The models](decisions/model.md)
@@ -71,7 +73,6 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Rule sets: what does a Terraform resource own?](decisions/rule-sets.md)
 - [The CLI and the console: say only what is known](decisions/saying-only-what-is-known.md)
 - [The scheduler under faults and floods](decisions/scheduler-under-faults.md)
-- [Small tenants' changes go ahead of a flood's rounds](decisions/ahead-of-a-flood.md)
 - [One scheduler in place of five throttles](decisions/scheduler.md) (partly superseded)
 - [A whole tenant, or only what a host needs](decisions/scoped-delivery.md)
 - [Keys, user data and dry runs](decisions/seeds-and-dry-runs.md)
@@ -92,6 +93,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The tunnel's secret](decisions/tunnel-secret.md)
 - [How a change reaches the hosts](decisions/update-scheme.md)
 - [The upgrade from 0.2.3](decisions/upgrade.md) (superseded)
+- [Usage](decisions/usage.md)
 - [Witnesses](decisions/witnesses.md)
 
 ## Measurements and audits
@@ -245,7 +247,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Revoked witnesses vouch for each other for ever](bugs/leases/revoked-witnesses.md)
 - [An agent's restart darkens its host behind VM work](bugs/leases/slow-agent-restart.md)
 - [A witness that once failed to save never tries again](bugs/leases/witness-never-saves-again.md)
-- [A lost zone's leases were written off after 26 s](bugs/leases/zone-written-off-late.md) (partly open)
+- [A lost zone's leases were written off after 26 s](bugs/leases/zone-written-off-late.md)
 
 ## Bugs: link
 

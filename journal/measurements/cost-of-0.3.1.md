@@ -35,3 +35,20 @@ The [kernel filter's benchmarks](../../docs/kernel-filter.md#figures), in % of t
 
 This machine's own host was busy, so these vary more. Between hosts, the rates are about 14% lower, and on one host 6 to 14%.
 At 86d6889, before the check of offloads, packets and throughput between hosts were about 9% lower, and the rest much the same. That was not traced.
+
+## Earlier releases
+
+`bin/palisade-lab bench workloads/kestrel-peak.json --duration 20s --seed N` runs 4,000 hosts, 120,000 VMs and 2,000 changes a second. Three controllers, the hosts and the driver share
+one 32-core AMD EPYC VM. Figures are medians of three seeds, with the worst in brackets. 2eb2a66 ran in turn with 0.2.3, and ac6802f with `baseline`.
+
+| | goal | 2eb2a66 | 0.2.3 | `baseline` |
+| --- | --- | --- | --- | --- |
+| p99, ms | 35, and 2.5 times lower | **40** (45) | 142 (157) | 401 (11,436) |
+| p50, ms | | 11 (12) | 55 (59) | 134 (2,314) |
+| p99 of tenants of at most 100 VMs, ms | 15 | **23** (25) | 121 (130) | 315 (8,385) |
+| Controllers' cores | 3 | **5.9** | 7.6 | |
+| Largest controller, GB | 1 | 0.86 | 1.4 | |
+
+The fixes of 0.3.1 [cost about 23%](cost-of-0.3.1.md): p99 was 48 ms (48) against 0.3.0's 39 (42), in three runs in turn. Between kernel hosts, packet rates fell by about 14%. The table is from before that.
+
+Bold figures miss their goals. Two runs of 0.2.3 met a disturbed machine. In the quiet pair it had 108 ms, so p99 is 2.7 times lower. [History](../decisions/history.md#on-and-off) costs nothing that shows.
