@@ -87,3 +87,8 @@ Any later snapshot writes under a later version, and shares only what a listed o
 | Doubt keeps data | A sweep stops if it cannot read a listed snapshot. |
 | A restored log deletes nothing that it has forgotten | A sweep also spares what any later manifest in the repository needs, and no series goes on after a restore. |
 | A failed snapshot leaves nothing | The host that was taking it sweeps it, once its last write has been answered, or has timed out. |
+| "Deleted" is true | That sweep stays with that host when the snapshot is deleted, until the host is declared off or removed. |
+
+At first a deletion went to any host that was up, so that it never waited. A writer that was only cut off could then write after the last sweep, and its objects stayed for good, though the trail said that they were deleted.
+The simulation had missed it, and now checks that no agent is still taking a snapshot when its deletion ends. That check alone found nothing in 300 seeds, so a phase now stalls a writer on purpose, and finds it in the first.
+A timer cannot replace the wait, since nothing fences a paused host off a bucket. An early sweep by another host would free room sooner, but would need a second order for one snapshot, and was not built.

@@ -110,7 +110,7 @@ func (s *State) checkSnapshotQuotas(t *tenant, v *VM, replaced int) *Error {
 func (w *write) newSnapshot(v *VM, name string) *DiskSnapshot {
 	s := &DiskSnapshot{
 		Tenant: v.Tenant, Name: name, State: SnapshotCreating, Created: w.at, Epoch: w.ledger.Epoch(), Version: w.version,
-		VM: v.ID, VMName: v.Name, Groups: v.Groups, Disk: v.Disk, SizeMiB: v.DiskMiB, Host: v.Host,
+		VM: v.ID, VMName: v.Name, Groups: v.Groups, Disk: v.Disk, SizeMiB: v.DiskMiB, Host: v.Host, Writing: true,
 	}
 	for random := w.random(); s.ID == 0 || w.snapshots.all.Get(s.ID) != nil; random = mix(random) {
 		s.ID = id.Snapshot(random | 1)

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -286,15 +285,44 @@ func TestSnapshotsAreListedByNameInPages(t *testing.T) {
 	equal(t, "the list", fmt.Sprint(each(append(first.Items, rest.Items...), func(s *DiskSnapshot) string { return s.Name }), rest.Next), "[A a-1 b c]")
 }
 
-func TestKnownASnapshotCountsAsDeletedWhileACutOffHostMayStillWriteIt(t *testing.T) {
-	f := snapshotFixture(t)
-	f.must(f.snapshotOfDB("a"))
-	writer := f.shot("a").Host
-	f.lose(writer)
-	f.must(f.deletion("a"))
-	if a := f.shot("a"); a.Host != writer {
-		f.ends(a, "")
+func TestADeletionWaitsForACutOffHostThatMayStillWrite(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		end     func(*fixture, id.Host)
+		sweeper int
+	}{
+		{"back", func(f *fixture, h id.Host) { f.join(h) }, 0},
+		{"declared off", func(f *fixture, h id.Host) { f.must(Command{DeclareHostOff: &HostCommand{Host: h}}) }, 1},
+		{"removed", (*fixture).removeHostOfDB, 1},
+	} {
+		for _, steps := range []string{"lose delete waits end", "delete lose waits end", "lose end delete"} {
+			t.Run(c.name+"/"+steps, func(t *testing.T) {
+				f := snapshotFixture(t)
+				f.must(f.snapshotOfDB("a"))
+				writer, other := f.hostIDs[0], f.hostIDs[1]
+				do := map[string]func(){
+					"lose":   func() { f.lose(writer) },
+					"delete": func() { f.must(f.deletion("a")) },
+					"end":    func() { c.end(f, writer) },
+					"waits": func() {
+						equal(t, "the other host's orders", len(f.Assignment(other).Snapshots.Orders), 0)
+						equal(t, "what it waits for", f.shot("a").Trouble(), awaitsWriter)
+					},
+				}
+				for step := range strings.FieldsSeq(steps) {
+					do[step]()
+				}
+				equal(t, "its trouble", f.shot("a").Trouble(), "")
+				equal(t, "the sweeper's orders", len(f.Assignment(f.hostIDs[c.sweeper]).Snapshots.Orders), 1)
+				f.ends(f.shot("a"), "")
+				equal(t, "the records", f.snapshots.all.Len(), 0)
+			})
+		}
 	}
-	f.join(writer)
-	known.Issue(t, f.shot("a") == nil && len(f.Assignment(writer).Snapshots.Orders) == 0)
+}
+
+func (f *fixture) removeHostOfDB(h id.Host) {
+	f.change(Edit{DeleteVM: &VMRef{Name: "db"}})
+	f.clear(f.tenant, id.Fleet)
+	f.must(Command{RemoveHost: &HostCommand{Host: h}})
 }

@@ -103,16 +103,23 @@ func (w *write) retireSnapshot(s *DiskSnapshot) {
 		return
 	}
 	retired := *s
-	retired.State, retired.Problem, retired.Host = SnapshotDeleting, "", w.sweeperFor(s)
+	retired.State, retired.Problem = SnapshotDeleting, ""
+	if !s.Writing {
+		retired.Host = w.sweeperFor(s)
+	} else if !w.sweeps(w.hosts.Get(s.Host)) {
+		retired.Problem = awaitsWriter
+	}
 	w.putSnapshot(&retired)
 }
 
-// sweeperFor prefers the host that may still be writing the snapshot, which ends that first. Its VM's host comes next, which spreads the work.
+// awaitsWriter names no host, since a tenant reads it.
+const awaitsWriter = "the host that was taking it is down or lacks its store or the repository, and may still write to it; " +
+	"the deletion goes on once that host is back, or the operator has declared it off or removed it"
+
+// sweeperFor prefers the host of the snapshot's VM, which spreads the work.
 func (s *State) sweeperFor(snapshot *DiskSnapshot) id.Host {
-	for _, candidate := range [...]id.Host{snapshot.Host, cmp.Or(s.FindVM(snapshot.VM), &noVM).Host} {
-		if h := s.hosts.Get(candidate); h != nil && s.sweeps(h) {
-			return candidate
-		}
+	if h := s.hosts.Get(cmp.Or(s.FindVM(snapshot.VM), &noVM).Host); h != nil && s.sweeps(h) {
+		return h.ID
 	}
 	return s.anyHostForSnapshots()
 }
@@ -252,32 +259,57 @@ func (w *write) followSnapshotsOfHost(h *host) {
 		return
 	}
 	w.followMarker(h)
-	handOn := func(s *DiskSnapshot, to id.Host) {
-		moved := *s
-		moved.Host, moved.Problem = to, ""
-		w.putSnapshot(&moved)
-	}
 	if w.sweeps(h) {
-		for _, s := range w.snapshots.at(0) {
-			handOn(s, h.ID)
+		for _, s := range slices.Concat(w.snapshots.at(0), w.snapshots.at(h.ID)) {
+			if s.Host == 0 || s.Problem == awaitsWriter {
+				w.assignSweep(s, h.ID, "")
+			}
 		}
 		return
 	}
+	if w.ledger.Host(h.ID).Off {
+		w.endWritesOf(h)
+	}
 	other := sync.OnceValue(w.anyHostForSnapshots)
 	for _, s := range w.snapshots.at(h.ID) {
-		if s.State == SnapshotDeleting {
-			handOn(s, other())
-		} else if s.State == SnapshotCreating && w.isDown(h.ID) {
+		switch {
+		case s.State == SnapshotDeleting && s.Writing:
+			w.assignSweep(s, h.ID, awaitsWriter)
+		case s.State == SnapshotDeleting:
+			w.assignSweep(s, other(), "")
+		case s.State == SnapshotCreating && w.isDown(h.ID):
 			w.failSnapshot(s, "its VM's host went down, or lost its store, before the snapshot was whole")
 		}
 	}
 }
 
-// releaseSnapshotsAt is for a host that is removed. It is down, so it has only the sweeps of failed snapshots.
+func (w *write) assignSweep(s *DiskSnapshot, to id.Host, problem string) {
+	if s.Host != to || s.Problem != problem {
+		assigned := *s
+		assigned.Host, assigned.Problem = to, problem
+		w.putSnapshot(&assigned)
+	}
+}
+
+// endWritesOf takes the operator's word that a host has stopped, so that any other may sweep what it wrote.
+func (w *write) endWritesOf(h *host) {
+	for _, s := range w.snapshots.at(h.ID) {
+		if s.Writing {
+			ended := *s
+			ended.Writing = false
+			w.putSnapshot(&ended)
+		}
+	}
+}
+
+// releaseSnapshotsAt is for a host that is removed. It is down, so it has only the sweeps of snapshots that it did not finish.
 func (w *write) releaseSnapshotsAt(h *host) {
+	w.endWritesOf(h)
 	for _, s := range w.snapshots.at(h.ID) {
 		w.retireSnapshot(s)
-		w.toTell = append(w.toTell, tiding{s.Tenant, fmt.Sprintf("delete the failed %s", s)})
+		if s.State == SnapshotFailed {
+			w.toTell = append(w.toTell, tiding{s.Tenant, fmt.Sprintf("delete the failed %s", s)})
+		}
 	}
 }
 
@@ -312,12 +344,12 @@ func (w *write) reportSnapshots(reports []SnapshotReport) {
 		case was.State == SnapshotCreating && failure != "":
 			w.failSnapshot(was, failure)
 		case was.State == SnapshotCreating:
-			now.State, now.Stored, now.Host = SnapshotReady, r.Status.Stored, 0
+			now.State, now.Stored, now.Host, now.Writing = SnapshotReady, r.Status.Stored, 0, false
 			w.endCapture(&now, fmt.Sprintf("%s is stored", was))
 		case failure != "":
 			w.failSweep(was, r.Status)
 		case was.State == SnapshotFailed:
-			now.Host = 0
+			now.Host, now.Writing = 0, false
 			w.putSnapshot(&now)
 		default:
 			w.changeSnapshot(Diff[DiskSnapshot]{Before: was})

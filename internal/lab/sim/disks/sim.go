@@ -141,7 +141,9 @@ func (w *world) apply(c state.Command) state.Result {
 		panic(err)
 	}
 	if c.SnapshotReports != nil {
-		defer w.checkReady(w.log.Freeze())
+		before := w.log.Freeze()
+		defer w.checkReady(before)
+		defer w.checkGone(before)
 	}
 	return w.log.Apply(decoded)
 }

@@ -25,7 +25,7 @@ func TestSnapshotsKeepTheirPromises(t *testing.T) {
 	playSeeds(t, RunWithSnapshots, *seeds/8, []string{
 		"a snapshot shares its parent's data", "asked: delete a snapshot that is creating", "asked: delete a snapshot that is failed",
 		"a disk is restored", "a disk is made of a snapshot", "a straggler goes on", "a tenant is deleted with a snapshot",
-		"a backup is restored", "a disk is copied", "the repository is emptied",
+		"a backup is restored", "a disk is copied", "the repository is emptied", "a snapshot's writer is cut off",
 	})
 }
 

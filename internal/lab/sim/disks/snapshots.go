@@ -28,6 +28,8 @@ func RunWithSnapshots(seed uint64, trace func(string)) Outcome {
 	w.play()
 	w.playSeries(true)
 	w.checkSnapshotsRecover()
+	w.playCutOffWriter()
+	w.checkSnapshotsRecover()
 	for _, t := range w.tasks {
 		t.advance(math.MaxInt, errRepositoryDown)
 	}
@@ -52,16 +54,43 @@ func (w *world) playSeries(restores bool) {
 		}
 		w.requestOfSnapshots()
 		for range w.IntN(8) {
-			w.tick()
+			w.tick(w.hosts)
 		}
 	}
 }
 
-// tick has every host take one step of each kind.
-func (w *world) tick() {
+// playCutOffWriter deletes a snapshot whose host has stalled in the middle of it. Random faults seldom hold a host for that long.
+func (w *world) playCutOffWriter() {
+	w.create(pick(w, w.tenants), 0)
+	w.settle()
+	for _, v := range w.vms() {
+		w.takeSnapshot(v)
+	}
+	var others []*host
+	for _, h := range w.hosts {
+		h.pull()
+		h.reconcile()
+		if slices.ContainsFunc(h.busy, func(j job) bool { return j.Task == reconcile.Capture }) {
+			h.cut = true
+			w.fence(h)
+			w.saw("a snapshot's writer is cut off", h.name)
+		} else {
+			others = append(others, h)
+		}
+	}
+	for _, s := range w.snapshots() {
+		w.deleteSnapshot(s)
+	}
+	for range 10 {
+		w.tick(others)
+	}
+}
+
+// tick has some hosts take one step of each kind.
+func (w *world) tick(hosts []*host) {
 	w.now = w.now.Add(time.Second)
 	w.enforce()
-	for _, h := range w.hosts {
+	for _, h := range hosts {
 		for range len(w.inFlight) {
 			w.deliver()
 		}
@@ -103,9 +132,7 @@ func (w *world) requestOfSnapshots() {
 	case v == nil:
 		w.create(pick(w, w.tenants), 0)
 	case n < 70 || s == nil:
-		if w.apply(state.Command{CreateSnapshot: &state.CreateSnapshot{Tenant: v.Tenant, VM: state.VMRef{ID: v.ID}}}).Err == nil {
-			w.saw("asked: take a snapshot", v.Name)
-		}
+		w.takeSnapshot(v)
 	case n < 88:
 		w.deleteSnapshot(s)
 	case n < 90:
@@ -120,6 +147,12 @@ func (w *world) requestOfSnapshots() {
 		w.edit(&state.VM{Tenant: pick(w, w.tenants), Name: create.Name}, "create from a snapshot", state.Edit{CreateVM: create})
 	case len(w.backups) == 0: // The world's list of tenants must hold in every backup.
 		w.replaceTenant(slices.Index(w.tenants, v.Tenant))
+	}
+}
+
+func (w *world) takeSnapshot(v *state.VM) {
+	if w.apply(state.Command{CreateSnapshot: &state.CreateSnapshot{Tenant: v.Tenant, VM: state.VMRef{ID: v.ID}}}).Err == nil {
+		w.saw("asked: take a snapshot", v.Name)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 )
 
 // The promises of snapshots.
@@ -46,6 +47,21 @@ func (w *world) checkReady(before *state.State) {
 		}), s.Ref())
 		if taken := w.truth.instants[s.Stored.Sum]; err != nil || taken != (instant{read, s.Tenant}) {
 			w.fail(SnapshotsWhole, "%s is ready, and does not read as its disk did: %v", s, err)
+		}
+	}
+}
+
+// checkGone looks for a host that is still taking a snapshot whose deletion a report has ended.
+func (w *world) checkGone(before *state.State) {
+	for _, h := range w.hosts {
+		for _, j := range h.busy {
+			if j.Task != reconcile.Capture {
+				continue
+			}
+			owner, ref := j.want.Snapshots.Order(j.Snapshot.ID).Series.Tenant, state.SnapshotRef{ID: j.Snapshot.ID}
+			if s := before.DiskSnapshot(owner, ref); s != nil && w.log.DiskSnapshot(owner, ref) == nil {
+				w.fail(SnapshotsSwept, "%s counts as deleted while %s still writes it", s, h.name)
+			}
 		}
 	}
 }
