@@ -1,4 +1,4 @@
-package docs
+package manual
 
 import (
 	"io/fs"
@@ -18,7 +18,7 @@ var (
 )
 
 func TestEveryLinkLeadsToAFileAndAHeading(t *testing.T) {
-	repository := os.DirFS("..")
+	repository := os.DirFS("../../..")
 	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/*/*.md", "journal/bugs/*/*.md"} {
 		pages, err := fs.Glob(repository, pattern)
 		if len(pages) == 0 {
