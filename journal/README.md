@@ -254,6 +254,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Hosts never find a restored or replaced controller](bugs/link/controllers-never-found.md)
 - [A replica that is cut off from hosts keeps its racks too long](bugs/link/cut-off-replica-keeps-racks.md)
 - [One dead TCP connection keeps a host dark for minutes](bugs/link/dead-connection.md)
+- [A rule that expires kept hosts out of a barrier](bugs/link/expiring-rule-narrowed-scope.md)
 - [A VM was `running` while its peers dropped its packets](bugs/link/first-join-wakes-no-peer.md)
 - [A grant was confirmed while a slow host denied its tenant](bugs/link/grant-confirmed-while-host-loads.md)
 - [A host whose clock is two years behind cannot pull](bugs/link/host-clock-years-off.md)

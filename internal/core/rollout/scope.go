@@ -178,11 +178,15 @@ func (l *Ledger) concernHostsOf(vm *policy.VM) {
 	}
 }
 
+// sendsEverywhereForGood reports whether a group makes its members' other egress rules redundant until a later change.
+// A rule that expires does not, since hosts end it by themselves, and then judge by whatever else they have been told.
+func (w *window) sendsEverywhereForGood(target id.Group) bool {
+	g := w.groups[target]
+	return g != nil && slices.Contains(g.egress, everywhere) && w.table.Deadline(target, everywhere) == 0
+}
+
 func (l *Ledger) concernMemberships(w *window, was, is []id.Group) {
-	sendsEverywhere := func(groups []id.Group) bool {
-		return slices.ContainsFunc(groups, func(g id.Group) bool { return w.groups[g] != nil && slices.Contains(w.groups[g].egress, everywhere) })
-	}
-	sameEgress := sendsEverywhere(was) && sendsEverywhere(is)
+	sameEgress := slices.ContainsFunc(was, w.sendsEverywhereForGood) && slices.ContainsFunc(is, w.sendsEverywhereForGood)
 	for _, target := range slices.Concat(was, is) {
 		g := w.groups[target]
 		if g == nil || slices.Contains(was, target) == slices.Contains(is, target) {

@@ -15,6 +15,7 @@ const (
 	tenant                 id.Tenant   = 1
 	hosts, addrs, groups               = 24, 16, 10
 	firstAddr, outsideAddr policy.Addr = 10 << 24, 203 << 24
+	deadline               policy.Time = 100
 )
 
 // facts are one tenant's at the newest version, kept apart from the ledger.
@@ -66,14 +67,18 @@ func (f *facts) edit() policy.Op {
 	case f.IntN(40) < len(f.rules):
 		i := f.IntN(len(f.rules))
 		op := f.rules[i]
-		op.Kind, f.rules = policy.RemoveRule, slices.Delete(f.rules, i, i+1)
+		op.Kind, op.Expires, f.rules = policy.RemoveRule, 0, slices.Delete(f.rules, i, i+1)
 		return op
 	default:
-		op := policy.Op{Kind: policy.AddRule, Group: f.group(), Rule: f.rule()}
-		if slices.ContainsFunc(f.rules, func(held policy.Op) bool { return held.Group == op.Group && held.Rule == op.Rule }) {
+		op := policy.Op{Kind: policy.AddRule, Group: f.group(), Rule: f.rule(), Expires: policy.Time(f.IntN(2)) * deadline}
+		switch i := slices.IndexFunc(f.rules, func(held policy.Op) bool { return held.Group == op.Group && held.Rule == op.Rule }); {
+		case i < 0:
+			f.rules = append(f.rules, op)
+		case f.rules[i].Expires == op.Expires:
 			return f.edit()
+		default:
+			f.rules[i] = op
 		}
-		f.rules = append(f.rules, op)
 		return op
 	}
 	f.vms[a] = vm
@@ -85,10 +90,18 @@ type judgement struct {
 	host     id.Host
 	flow     policy.Flow
 	floating policy.Addr
+	// at is the time by which the host has ended rules by itself.
+	at policy.Time
 }
 
-// judgements asks policy, on a table that is built afresh.
 func (f *facts) judgements() map[judgement]bool {
+	all := f.judgementsAt(deadline - 1)
+	maps.Copy(all, f.judgementsAt(deadline))
+	return all
+}
+
+// judgementsAt asks policy, on a table that is built afresh.
+func (f *facts) judgementsAt(now policy.Time) map[judgement]bool {
 	table, all := policy.NewTable(), map[judgement]bool{}
 	ends := []policy.VM{{Addr: outsideAddr + 1}}
 	for _, vm := range f.vms {
@@ -96,7 +109,9 @@ func (f *facts) judgements() map[judgement]bool {
 		ends = append(ends, vm)
 	}
 	for i := range f.rules {
-		table.Apply(1, &f.rules[i])
+		if !f.rules[i].Expires.Passed(now) {
+			table.Apply(1, &f.rules[i])
+		}
 	}
 	table.Advance(1, func(*policy.VM) {})
 	for _, from := range ends {
@@ -105,7 +120,7 @@ func (f *facts) judgements() map[judgement]bool {
 		}
 		for _, to := range ends {
 			for port := uint16(80); port <= 82; port++ {
-				j := judgement{host: to.Host, flow: policy.Flow{From: policy.End{Addr: from.Addr, VM: from.ID}, To: policy.End{Addr: to.Addr, VM: to.ID}, Proto: policy.UDP, Port: port}}
+				j := judgement{at: now, host: to.Host, flow: policy.Flow{From: policy.End{Addr: from.Addr, VM: from.ID}, To: policy.End{Addr: to.Addr, VM: to.ID}, Proto: policy.UDP, Port: port}}
 				if to.ID == 0 {
 					j.host = from.Host
 				}
