@@ -33,6 +33,9 @@ type fixture struct {
 // newFixture starts a cluster with live hosts of 64 CPUs, an open pool and one tenant.
 func newFixture(t testing.TB, hosts int, pool string) *fixture {
 	f := &fixture{State: New(), t: t, now: 1_700_000_000_000}
+	if *recordLogs {
+		t.Cleanup(func() { equal(t, "recording the log", testsLogs.add(t.Name(), f.log), nil) })
+	}
 	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator"), Revision: revision.Current}}).Token
 	for range hosts {
 		f.join(f.enrol(Size{64, 64 << 10}))

@@ -21,11 +21,13 @@ type recordedLog struct {
 	Snapshot []byte // what the release wrote after the last command
 }
 
+func recordedLogFile(release string) string { return "testdata/logs/" + release + ".cbor.gz" }
+
 func eachRecordedLog(t *testing.T, visit func(*testing.T, *recordedLog)) {
 	for _, release := range []string{"0.2.3", "0.3.0", "0.3.1"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
-			file := must(os.ReadFile("testdata/logs/" + release + ".cbor.gz"))
+			file := must(os.ReadFile(recordedLogFile(release)))
 			logs := cbor.NewDecoder(must(gzip.NewReader(bytes.NewReader(file))))
 			for {
 				var log recordedLog
@@ -40,14 +42,18 @@ func eachRecordedLog(t *testing.T, visit func(*testing.T, *recordedLog)) {
 	}
 }
 
+// applyLogged applies an encoded command. It returns the refusal's code, which is empty if there was none.
+func applyLogged(s *State, command []byte) Code {
+	if err := s.Apply(must(Decode(command))).Err; err != nil {
+		return err.Code
+	}
+	return ""
+}
+
 func (log *recordedLog) replay(t *testing.T) *State {
 	s := New()
 	for i, data := range log.Commands {
-		var code Code
-		if err := s.Apply(must(Decode(data))).Err; err != nil {
-			code = err.Code
-		}
-		if code != log.Refusals[i] {
+		if code := applyLogged(s, data); code != log.Refusals[i] {
 			t.Fatalf("command %d was answered with %q, and now with %q: %s", i+1, log.Refusals[i], code, must(cbor.Diagnose(marshal(must(Decode(data))))))
 		}
 	}

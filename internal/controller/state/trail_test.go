@@ -231,6 +231,12 @@ func noteRecorded(c *Command) {
 func TestMain(m *testing.M) {
 	const noEffects = "SentAfter IfTaken Settle Note KeyTick"
 	status := m.Run()
+	if status == 0 && *recordLogs {
+		if err := testsLogs.save(); err != nil {
+			fmt.Println("FAIL: recording the logs:", err)
+			status = 1
+		}
+	}
 	for _, name := range []string{"test.run", "test.skip", "test.list", "test.fuzz"} {
 		if status != 0 || flag.Lookup(name).Value.String() != "" {
 			os.Exit(status)
