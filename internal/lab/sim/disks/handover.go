@@ -139,7 +139,18 @@ func (w *world) disturbHandover(x *handover) {
 			ref := &state.VMRef{ID: v.ID}
 			w.edit(v, "interrupt", pick(w, []state.Edit{{StopVM: ref}, {RebootVM: ref}, {MoveVM: &state.MoveVM{VM: *ref, Host: v.Host}}}))
 		}
+	case 6:
+		if x.stage == synced {
+			w.loseResumedSource(x.from)
+		}
 	}
+}
+
+// loseResumedSource has a source resume its guest, whose disk the target has committed, and die before the log hears of that.
+func (w *world) loseResumedSource(h *host) {
+	h.agent = agent{}
+	h.guestsWrite()
+	w.declareOff(h)
 }
 
 // playHandover moves a running guest live, with few faults but those that are aimed at it. Under the full load, few moves get that far.

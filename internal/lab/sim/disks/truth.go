@@ -81,8 +81,12 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 	case f.last != w.truth.latest[f.Disk] || h.unmounted:
 		w.fail(NotOld, "%s boots %s on a copy of %s", h.name, spec.Name, f.Disk)
 	}
-	if theirs := w.truth.latest[f.source]; theirs != nil && theirs != f.last && theirs.epoch <= epoch && theirs != w.truth.leftBehind[f.Disk] {
-		w.fail(NotOld, "%s boots %s on %s, which lacks writes to its source %s", h.name, spec.Name, f.Disk, f.source)
+	if theirs := w.truth.latest[f.source]; theirs != nil && theirs != f.last && theirs.epoch <= epoch {
+		if theirs == w.truth.leftBehind[f.Disk] {
+			w.saw("a guest goes on without its dead source's last writes", h.name, f.Disk)
+		} else {
+			w.fail(NotOld, "%s boots %s on %s, which lacks writes to its source %s", h.name, spec.Name, f.Disk, f.source)
+		}
 	}
 	// A host that is behind may boot a disk that has since been given up. Its VM's network is another's by then.
 	current := !w.truth.abandoned[f.Disk]
