@@ -338,6 +338,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A controller that had been paused refused revocations](bugs/overload/paused-controller-refused-revocations.md)
 - [A small policy file took gigabytes, or minutes](bugs/overload/policy-file-cost.md)
 - [A slowed controller refused writes](bugs/overload/slow-controller-refuses.md)
+- [A large tenant's deletion held up every revocation](bugs/overload/tenant-deleted-in-one-command.md)
 - [One tenant's edits darkened a host that was short of CPU](bugs/overload/tenant-swamps-slow-host.md) (partly superseded)
 
 ## Bugs: restore

@@ -31,7 +31,7 @@ type objects struct {
 
 // administers reports whether the command can alter objects. The others are nearly all of the log, and pay nothing for this.
 func (c *Command) administers() bool {
-	return c.Revision != 0 || c.Change == nil && c.Rollout == nil && c.Reports == nil && c.Note == nil && c.Settle == nil && c.Expire == nil && c.PowerSweep == 0 &&
+	return c.Revision != 0 || c.Change == nil && c.Rollout == nil && c.Reports == nil && c.Note == nil && c.Settle == nil && c.Expire == nil &&
 		c.OpenConsole == nil && c.CloseConsole == nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Tenant owns VMs and groups.
@@ -28,7 +27,7 @@ type Tenant struct {
 	Lifted id.Version `cbor:"60,keyasint,omitempty"`
 	// ForgottenFailure is the newest of its failed operations that the state no longer keeps.
 	ForgottenFailure id.Version `cbor:"61,keyasint,omitempty"`
-	// PowerSweep is nil unless a suspension or a resumption has VMs left to handle.
+	// PowerSweep is nil unless a suspension, a resumption or its deletion has VMs left to handle.
 	PowerSweep *PowerSweep `cbor:"442,keyasint,omitempty"`
 	Usage      Usage       `cbor:"-"`
 }
@@ -169,55 +168,5 @@ func (w *write) setQuotas(c *SetQuotas) *Error {
 	}
 	w.record(t.ID, "set the quotas to "+t.Quotas.String())
 	w.record(id.Fleet, "set the quotas of tenant "+t.Name)
-	return nil
-}
-
-func (w *write) deleteTenant(c *DeleteTenant) *Error {
-	target := c.Tenant
-	t := w.editTenant(target)
-	if t == nil {
-		return noTenant(target)
-	}
-	if c.IfEmpty && t.Usage.VMs > 0 {
-		return refuse(CodeInUse, "tenant", "tenant %s has VMs (%d)", t.Name, t.Usage.VMs)
-	}
-	if n := len(w.liveSnapshots(target)); c.IfEmpty && n > 0 {
-		return refuse(CodeInUse, "tenant", "tenant %s has snapshots (%d)", t.Name, n)
-	}
-	d := w.newDraft()
-	for _, v := range t.vmNames.Values() {
-		d.vms.remove(v, w.FindVM(v))
-	}
-	for _, g := range t.groupNames.Values() {
-		d.groups.remove(g, w.findGroup(g))
-	}
-	dropBlocks(d, t)
-	e := w.commit(d)
-	if len(*e.of(target)) == 0 && w.holds(revision.FollowersWait) {
-		w.follow(target)
-	}
-	last := w.record(target, "delete the tenant")
-	last.Blocks = e.blocks
-	w.recordDiffs(last, e.groups, e.vms)
-	if last.Deleted, last.Released = t.Name, t.floating.Keys(); t.Quarantines != nil {
-		last.Cut = &[2][]Quarantine{t.Quarantines}
-	}
-	for _, a := range t.floating.Keys() {
-		w.releaseFloating(t, a)
-	}
-	for _, token := range w.tokensOwnedBy(target) {
-		w.dropToken(token)
-	}
-	w.deleteSnapshotsOf(target)
-	if t.PowerSweep != nil {
-		w.endSweep(t)
-	}
-	w.tenants.Delete(w.gen, target)
-	w.tenantNames.Delete(w.gen, fold.Text(t.Name))
-	w.retired.Delete(w.gen, target)
-	w.receipts.forget(target)
-	w.forgetFailures(target)
-	w.publishKeyTicks()
-	w.record(id.Fleet, fmt.Sprintf("delete tenant %s (%s)", t.Name, target), target)
 	return nil
 }

@@ -2,27 +2,66 @@ package state
 
 import (
 	"testing"
+	"time"
 
-	"github.com/palisade-cloud/palisade/internal/core/known"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// The applier takes one command at a time, so every revocation waits for all the VMs that this one handles.
-func TestKnownDeletingATenantHandlesAllItsVMsInOneCommand(t *testing.T) {
-	f := newFixture(t, 400, "10.0.0.0/19")
-	for _, name := range "abcdef" {
-		f.change(createVMs(string(name), 1000))
-		f.clear(f.tenant)
+func (f *fixture) tenantDeletion() Command {
+	return Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}}
+}
+
+// The applier takes one command at a time, so every revocation waits for all the VMs that one handles.
+func TestALargeTenantIsDeletedInSteps(t *testing.T) {
+	const all = 3*SweptAtOnce + 20
+	f := newFixture(t, 40, "10.0.0.0/20")
+	f.change(createVMs("a", all/2))
+	f.change(createVMs("b", all/2))
+	f.clear(f.tenant)
+	f.report(f.vm("a-1"), vm.Failed, "a VM in trouble must not fail the deletion")
+	token := f.tenantToken(f.tenant)
+	waits := func(when string, want bool, writes ...Result) {
+		t.Helper()
+		for _, r := range writes {
+			op := f.Operation(f.tenant, r.Version)
+			got := [...]bool{op.Open != nil, f.AwaitsVMs(f.tenant, r.Version), f.AwaitsVMs(id.Fleet, r.Version)}
+			equal(t, "the write and both trails wait "+when, got, [...]bool{want, want, want})
+			equal(t, "its problem", op.Problem(), "")
+		}
 	}
-	before := f.vms.Len()
-	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}})
-	known.Issue(t, before-f.vms.Len() > MaxEdits)
+
+	first := f.must(f.tenantDeletion())
+	equal(t, "VMs left", f.vms.Len(), all-SweptAtOnce)
+	equal(t, "the answer waits", first.WaitsForVMs, true)
+	equal(t, "its token", f.Token(token), nil)
+	f.clear(f.tenant)
+	equal(t, "groups whose rules hosts have", f.groupsWithRulesAtHosts(), 0)
+	waits("for later steps", true, first)
+	f.refused(f.edits(resumeTenant), CodeConflict, "is being deleted")
+
+	again := f.must(f.tenantDeletion())
+	for left := 20; left >= 0; left -= 20 {
+		f.clear(f.tenant)
+		f.State = reload(t, f.State)
+		f.must(Command{PowerSweep: f.NextPowerSweep(0)})
+		equal(t, "VMs left", f.vms.Len(), left)
+	}
+	equal(t, "tenants and sweeps left", f.tenants.Len()+f.powerSweeps.Len(), 0)
+	f.State = reload(t, f.State)
+	waits("for the hosts", true, first, again)
+	f.clear(f.tenant)
+	waits("at the end", false, first, again)
+	equal(t, "debts and operations left", f.operations.debt.Len()+f.operations.all.Len(), 0)
 }
 
 func BenchmarkDeleteTheLargestTenant(b *testing.B) {
+	var took []time.Duration
 	for b.Loop() {
 		b.StopTimer()
 		f := withLargestTenant(b)
 		b.StartTimer()
-		f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}})
+		took = append(took, f.timeSweep(f.tenantDeletion())...)
 	}
+	reportCommands(b, took)
 }

@@ -123,6 +123,7 @@ func TestALargeTenantIsSweptInStepsThatItsWriteWaitsFor(t *testing.T) {
 	equal(t, "off after a suspension that was overtaken", obey(), 1)
 	f.change(suspendTenant)
 	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}})
+	step()
 	equal(t, "a deleted tenant's sweep", f.NextPowerSweep(0), 0)
 }
 
@@ -138,23 +139,28 @@ func withLargestTenant(b *testing.B) *fixture {
 	return f
 }
 
-func BenchmarkSuspendAndResumeTheLargestTenant(b *testing.B) {
-	f := withLargestTenant(b)
-	var took []time.Duration
-	timed := func(c Command) {
+// timeSweep runs a command and the steps that it leaves to the leader, and returns how long each took.
+func (f *fixture) timeSweep(c Command) (took []time.Duration) {
+	for more := true; more; more = c.PowerSweep != 0 {
 		began := time.Now()
 		f.must(c)
 		took = append(took, time.Since(began))
+		c = Command{PowerSweep: f.NextPowerSweep(0)}
 	}
-	for b.Loop() {
-		for _, e := range []Edit{suspendTenant, resumeTenant} {
-			timed(f.edits(e))
-			for f.NextPowerSweep(0) != 0 {
-				timed(Command{PowerSweep: f.tenant})
-			}
-		}
-	}
+	return took
+}
+
+func reportCommands(b *testing.B, took []time.Duration) {
 	slices.Sort(took)
 	b.ReportMetric(took[len(took)/2].Seconds()*1000, "ms/median-command")
 	b.ReportMetric(took[len(took)-1].Seconds()*1000, "ms/longest-command")
+}
+
+func BenchmarkSuspendAndResumeTheLargestTenant(b *testing.B) {
+	f := withLargestTenant(b)
+	var took []time.Duration
+	for b.Loop() {
+		took = slices.Concat(took, f.timeSweep(f.edits(suspendTenant)), f.timeSweep(f.edits(resumeTenant)))
+	}
+	reportCommands(b, took)
 }

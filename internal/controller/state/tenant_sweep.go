@@ -6,8 +6,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// To stop or start a large tenant's VMs in one command would hold up every other tenant's revocations. So a suspension
-// or a resumption handles only the first few. The leader logs the rest step by step, and the write waits for those too.
+// To stop, start or delete a large tenant's VMs in one command would hold up every other tenant's revocations. So a suspension,
+// a resumption or a deletion handles only the first few. The leader logs the rest step by step, and the write waits for those too.
 
 // SweptAtOnce is how many VMs a step handles, in about 5 ms.
 const SweptAtOnce = 500
@@ -17,6 +17,8 @@ type PowerSweep struct {
 	// Left are the VMs that have yet to be stopped if their tenant is suspended, or else to be started.
 	Left  []id.VM `cbor:"1,keyasint"`
 	Force bool    `cbor:"2,keyasint,omitempty"`
+	// Deletes says that they are to be deleted instead, and their tenant with the last of them.
+	Deletes bool `cbor:"4,keyasint,omitempty"`
 	// Askers are the writes that wait for it. Each later one has begun it anew.
 	Askers []id.Version `cbor:"3,keyasint"`
 }
@@ -85,6 +87,10 @@ func (w *write) continueSweep(target id.Tenant) {
 	if t.PowerSweep == nil {
 		return
 	}
+	if t.isBeingDeleted() {
+		w.stepDeletion(w.editTenant(target), *t.PowerSweep)
+		return
+	}
 	ed := &editor{draft: w.newDraft(), tenant: t, operator: true, quarantines: t.Quarantines, sweep: new(*t.PowerSweep)}
 	var failures []Failure
 	for _, v := range ed.nextSwept() {
@@ -104,10 +110,8 @@ func (w *write) continueSweep(target id.Tenant) {
 // storeSweep follows the storing of a draft that has taken a step.
 func (w *write) storeSweep(ed *editor) {
 	for _, key := range ed.asked {
-		for _, asker := range ed.sweep.Askers {
-			if v := w.FindVM(key); v != nil && !w.operations.has(conditionKey{asker, v.Tenant, key}) {
-				w.addAsk(v, ask{Version: asker, Off: v.Stopped})
-			}
+		if v := w.FindVM(key); v != nil {
+			w.addAsks(v, ed.sweep.Askers, v.Stopped)
 		}
 	}
 	t := w.editTenant(ed.tenant.ID)
@@ -115,6 +119,15 @@ func (w *write) storeSweep(ed *editor) {
 	w.powerSweeps.Set(w.gen, t.ID, t.PowerSweep)
 	if len(t.PowerSweep.Left) == 0 {
 		w.endSweep(t)
+	}
+}
+
+// addAsks makes a sweep's askers wait for a VM, unless they do so already.
+func (w *write) addAsks(v *VM, askers []id.Version, off bool) {
+	for _, asker := range askers {
+		if !w.operations.has(conditionKey{asker, v.Tenant, v.ID}) {
+			w.addAsk(v, ask{Version: asker, Off: off})
+		}
 	}
 }
 

@@ -81,6 +81,8 @@ const (
 	ImagesChangeURL = Rule(Release040)
 	// MovesKeepDisks has a move or a drain copy a disk that it is not told to discard.
 	MovesKeepDisks = Rule(Release040)
+	// TenantsDeletedInSteps cuts a large tenant off at once, and leaves most of its VMs to later commands.
+	TenantsDeletedInSteps = Rule(Release040)
 	// UpgradeHolds ends every session when the revision rises, since hosts of two releases cannot talk to each other.
 	UpgradeHolds = Rule(Release040)
 )
