@@ -43,9 +43,9 @@ func controllerCommand() *cobra.Command {
 			}
 			defer n.Close()
 			return flags.run(cmd, n.Name, func(ctx context.Context, log *slog.Logger) error {
-				go populateAhead(ctx, hugepages.Use(largestHeap))
-				requests := api.NewRequestMemory()
-				go paceCollector(ctx, requests)
+				heap, requests := hugepages.Use(largestHeap), api.NewRequestMemory()
+				go populateAhead(ctx, heap)
+				go paceCollector(ctx, requests, func() uint64 { return spareMemory(heap) })
 				return controller.Run(ctx, controller.Config{Node: n, Log: log, RequestMemory: requests, Retention: history.Retention{Period: time.Duration(period), Bytes: bytes}})
 			})
 		},

@@ -28,6 +28,9 @@ func Use(most int) Heap {
 	return Heap{}
 }
 
+// Size is in bytes. It is at most half of what the kernel would let the process map.
+func (h Heap) Size() uint64 { return uint64(h.size) }
+
 func mark(b []byte) Heap {
 	_ = unix.Madvise(b, unix.MADV_HUGEPAGE) // a kernel may have none
 	return Heap{uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b))}
