@@ -34,7 +34,7 @@ func (ed *editor) checkDeletedGroups() *Error {
 	for _, g := range ed.deleted {
 		names := referrers[g.id]
 		if use := ed.base.groupUses.Get(g.id); use != nil {
-			for from := range use.referrers.Keys() {
+			for from := range use.referrers.All() {
 				if _, touched := ed.groups.find(from); !touched {
 					names = append(names, ed.base.findGroup(from).Name)
 				}

@@ -152,7 +152,7 @@ func (s *scale) editsMember(group GroupRef) {
 		s.Hosts = s.Reach
 		return
 	}
-	for referrer := range use.referrers.Keys() {
+	for referrer := range use.referrers.All() {
 		s.Hosts += s.state.MemberCount(referrer)
 	}
 }

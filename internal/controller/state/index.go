@@ -80,7 +80,7 @@ func (s *tenancy) storeGroup(diff Diff[Group]) {
 	s.ruleCount += len(now.Rules) - len(was.Rules)
 	walkChanges(was.Rules, now.Rules, policy.Rule.Compare, func(r policy.Rule, by int) {
 		if r.Peer != 0 {
-			s.updateUse(r.Peer, func(u *groupUse) { cow.Count(&u.referrers, s.gen, g.ID, by) })
+			s.updateUse(r.Peer, func(u *groupUse) { u.countReferrer(s.gen, g.ID, by) })
 		}
 	})
 }

@@ -33,7 +33,15 @@ type Group struct {
 type groupUse struct {
 	cow.Editable
 	members   cow.Sorted[id.VM, struct{}]
-	referrers cow.Map[id.Group, int] // how many rules of each group have it as their peer
+	referrers cow.Sorted[id.Group, int] // how many rules of each group have it as their peer
+}
+
+func (u *groupUse) countReferrer(gen cow.Generation, g id.Group, by int) {
+	if rules := u.referrers.Get(g) + by; rules == 0 {
+		u.referrers.Delete(gen, g)
+	} else {
+		u.referrers.Set(gen, g, rules)
+	}
 }
 
 func (g *Group) rules() []policy.Rule {

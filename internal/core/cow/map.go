@@ -34,8 +34,18 @@ type node[K comparable, V any] struct {
 }
 
 type entry[K comparable, V any] struct {
+	value V // first, since an empty last field would be padded
 	key   K
-	value V
+}
+
+// yieldEach reports whether the loop goes on.
+func yieldEach[K comparable, V any](entries []entry[K, V], yield func(K, V) bool) bool {
+	for _, e := range entries {
+		if !yield(e.key, e.value) {
+			return false
+		}
+	}
+	return true
 }
 
 func (n *node[K, V]) child(i uint64) *node[K, V] {
@@ -101,7 +111,7 @@ func (m *Map[K, V]) Lookup(key K) (value V, found bool) {
 func (m *Map[K, V]) Set(g Generation, key K, value V) {
 	g.mustWrite()
 	m.root = m.root.ownedBy(g)
-	if m.root.set(entry[K, V]{key, value}, maphash.Comparable(seed, key), 0) {
+	if m.root.set(entry[K, V]{key: key, value: value}, maphash.Comparable(seed, key), 0) {
 		m.count++
 	}
 }
@@ -195,12 +205,7 @@ func (n *node[K, V]) walk(yield func(K, V) bool) bool {
 		return true
 	}
 	for slot := range uint64(fanOut) {
-		for _, e := range n.bucket(slot) {
-			if !yield(e.key, e.value) {
-				return false
-			}
-		}
-		if !n.child(slot).walk(yield) {
+		if !yieldEach(n.bucket(slot), yield) || !n.child(slot).walk(yield) {
 			return false
 		}
 	}
