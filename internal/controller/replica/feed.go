@@ -1,12 +1,12 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/flat"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -48,7 +48,7 @@ type tenantFeed struct {
 // feed turns the ledger's events into bytes for hosts. Only the applier uses it.
 type feed struct {
 	// tenants keeps one that has no facts left until its changes are forgotten, in case it comes back.
-	tenants map[id.Tenant]*tenantFeed
+	tenants flat.Map[id.Tenant, *tenantFeed]
 	drafted []*tenantFeed
 	free    []int32 // indexes
 	// Editions share wide, so it is replaced and never changed.
@@ -61,11 +61,13 @@ type feed struct {
 	nextTrimTo id.Version // the version at trimmedAt
 	untrimmed  []*tenantFeed
 	trimTo     id.Version // a tenant that has no feed has not changed since
+
+	prefetched int // keeps the compiler from dropping the reads ahead
 }
 
 func newFeed(now time.Time, l *rollout.Ledger) *feed {
 	v := l.Version()
-	f := &feed{tenants: map[id.Tenant]*tenantFeed{}, directory: changeLog{base: v}, entries: entriesOfHosts(l), trimmedAt: now, trimTo: v, nextTrimTo: v}
+	f := &feed{directory: changeLog{base: v}, entries: entriesOfHosts(l), trimmedAt: now, trimTo: v, nextTrimTo: v}
 	for _, t := range l.Tenants() {
 		log := f.draft(f.of(t))
 		log.touched, log.floor = v, l.Floor(t)
@@ -75,16 +77,16 @@ func newFeed(now time.Time, l *rollout.Ledger) *feed {
 
 // of returns a tenant's feed, which it may have to start.
 func (f *feed) of(tenant id.Tenant) *tenantFeed {
-	t := f.tenants[tenant]
+	t := f.tenants.Get(tenant)
 	if t != nil {
 		return t
 	}
-	t = &tenantFeed{index: int32(len(f.tenants))}
+	t = &tenantFeed{index: int32(f.tenants.Len())}
 	if n := len(f.free); n > 0 {
 		t.index, f.free = f.free[n-1], f.free[:n-1]
 	}
 	t.draft = &tenantLog{tenant: tenant, index: t.index, changeLog: changeLog{base: f.trimTo}}
-	f.tenants[tenant], f.drafted = t, append(f.drafted, t)
+	*f.tenants.At(tenant), f.drafted = t, append(f.drafted, t)
 	return t
 }
 
@@ -109,6 +111,7 @@ func (f *feed) publish() []*tenantLog {
 
 // record takes in the edits of a run of commands. It returns the tenants whose hosts, concerned or not, should now catch up.
 func (f *feed) record(l *rollout.Ledger, events *rollout.Events) (backlogs []id.Tenant) {
+	f.prefetch(events.Edits)
 	for _, e := range events.Edits {
 		t := f.of(e.Tenant)
 		log := f.draft(t)
@@ -158,7 +161,7 @@ func (f *feed) setWide(log *tenantLog, wide bool) {
 
 // sentToAll says that every host of a tenant is being sent its changes anyway.
 func (f *feed) sentToAll(tenant id.Tenant) {
-	if t := f.tenants[tenant]; t != nil {
+	if t := f.tenants.Get(tenant); t != nil {
 		t.unsent = 0
 	}
 }
@@ -171,7 +174,10 @@ func (f *feed) trim(now time.Time, current id.Version, age time.Duration) {
 	if len(f.untrimmed) == 0 && now.Sub(f.trimmedAt) >= age {
 		f.trimmedAt, f.trimTo, f.nextTrimTo = now, f.nextTrimTo, current
 		f.directory.forget(f.trimTo)
-		f.untrimmed = slices.AppendSeq(make([]*tenantFeed, 0, len(f.tenants)), maps.Values(f.tenants))
+		f.untrimmed = make([]*tenantFeed, 0, f.tenants.Len())
+		for _, t := range f.tenants.All() {
+			f.untrimmed = append(f.untrimmed, *t)
+		}
 	}
 	n := min(len(f.untrimmed), trimAtOnce)
 	for _, t := range f.untrimmed[:n] {
@@ -187,7 +193,7 @@ func (f *feed) trim(now time.Time, current id.Version, age time.Duration) {
 		}
 		if log.gone && log.touched <= f.trimTo {
 			f.free = append(f.free, t.index)
-			delete(f.tenants, log.tenant)
+			f.tenants.Remove(log.tenant)
 		}
 	}
 	f.untrimmed = f.untrimmed[n:]

@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -59,4 +62,25 @@ func (l *Lane) prefetchGathered(gathered []byte) {
 		}
 	})
 	l.prefetchLinks(slots)
+}
+
+// prefetch reads, in the same way, the logs to which some edits will be added.
+func (f *feed) prefetch(edits []rollout.Edit) {
+	var room [32]*tenantFeed
+	for some := range slices.Chunk(edits, len(room)) {
+		for i := range some {
+			f.prefetched += int(f.tenants.Peek(some[i].Tenant))
+		}
+		feeds := room[:0]
+		for i := range some {
+			if t := f.tenants.Get(some[i].Tenant); t != nil {
+				feeds = append(feeds, t)
+			}
+		}
+		for _, t := range feeds {
+			if log := t.newest.Load(); log != nil {
+				f.prefetched += int(log.index) + len(log.bytes) + log.localSize
+			}
+		}
+	}
 }

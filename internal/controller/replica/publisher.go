@@ -234,7 +234,7 @@ func (p *publisher) touch(h *rollout.Host) *hostCopy {
 		if j, kept := slices.BinarySearch(had, t); kept {
 			c.feeds[i] = old.feeds[j] // the map of all tenants is seldom in the cache
 		} else {
-			c.feeds[i] = p.feed.tenants[t]
+			c.feeds[i] = p.feed.tenants.Get(t)
 		}
 	}
 	e.hosts.Set(p.gen, h.ID, c)

@@ -30,7 +30,7 @@ func (f *floods) ask(p wire.Pull) *wire.Pulled {
 func (f *floods) lacks(head id.Version) (size int) {
 	slot, _ := f.tracker.SlotOf(f.slow)
 	for _, s := range []*sender{f.loud, f.quiet} {
-		size += f.publisher.feed.tenants[s.tenant].newest.Load().bytesFor(slot, head, id.Forever)
+		size += f.publisher.feed.tenants.Get(s.tenant).newest.Load().bytesFor(slot, head, id.Forever)
 	}
 	return size
 }

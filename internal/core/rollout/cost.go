@@ -19,7 +19,7 @@ func (l *Ledger) LastCost() (hosts, deliveries int) {
 		for _, p := range e.Local.parts {
 			bytes += int(p.to - p.from)
 		}
-		if w := l.windows[e.Tenant]; w != nil { // each host that gains the tenant loads it whole
+		if w := l.windows.Get(e.Tenant); w != nil { // each host that gains the tenant loads it whole
 			bytes += len(l.events.TenantsChanged) * w.encoded
 		}
 	}

@@ -63,7 +63,7 @@ func (l *Ledger) Freeze() *Ledger {
 	}
 	for _, w := range l.unpublished.windows {
 		w.stale = false
-		p.putWindow(g, w.tenant, l.windows[w.tenant])
+		p.putWindow(g, w.tenant, l.windows.Get(w.tenant))
 	}
 	clear(l.unpublished.windows)
 	l.unpublished = unpublished{windows: l.unpublished.windows[:0]}

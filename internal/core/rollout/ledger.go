@@ -7,9 +7,9 @@
 package rollout
 
 import (
-	"maps"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/flat"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -54,7 +54,7 @@ type Ledger struct {
 // working is what the ledger changes in place.
 type working struct {
 	hosts   map[id.Host]*Host
-	windows map[id.Tenant]*window // id.Fleet's is always there
+	windows flat.Map[id.Tenant, *window] // id.Fleet's is always there
 
 	// Derived, and local to this replica.
 	unpublished unpublished
@@ -72,10 +72,10 @@ type working struct {
 func NewLedger() *Ledger {
 	l := &Ledger{revision: revision.Current, working: &working{
 		hosts:   map[id.Host]*Host{},
-		windows: map[id.Tenant]*window{id.Fleet: newWindow(id.Fleet, policy.NewTable())},
 		rolling: map[id.Tenant]*window{},
 	}}
-	l.republishWindow(l.windows[id.Fleet])
+	*l.windows.At(id.Fleet) = newWindow(id.Fleet, policy.NewTable())
+	l.republishWindow(l.windows.Get(id.Fleet))
 	return l
 }
 
@@ -157,7 +157,7 @@ func (l *Ledger) AwaitNetwork() { l.fleetBarrier() }
 
 // fleetBarrier makes this version one that every host must acknowledge.
 func (l *Ledger) fleetBarrier() {
-	w := l.windows[id.Fleet]
+	w := l.windows.Get(id.Fleet)
 	if n := len(w.pending); n > 0 && w.pending[n-1].Version == l.version {
 		return
 	}
@@ -173,7 +173,7 @@ func (l *Ledger) Tenants() []id.Tenant {
 	if l.frozen {
 		tenants = slices.AppendSeq(slices.Collect(l.published.settled.Keys()), l.Rolling())
 	} else {
-		tenants = slices.Collect(maps.Keys(l.windows))
+		tenants = slices.Collect(l.windows.Keys)
 	}
 	slices.Sort(tenants)
 	return slices.DeleteFunc(slices.Compact(tenants), func(t id.Tenant) bool { return t == id.Fleet })

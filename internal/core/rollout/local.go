@@ -119,7 +119,7 @@ func (l *Ledger) countFormOn(w *window, h *Host, groups []id.Group, delta int) {
 }
 
 func (w *window) hostsOf(target id.Group) []slot {
-	if g := w.groups[target]; g != nil {
+	if g := w.groups.Get(target); g != nil {
 		return g.hosts
 	}
 	return nil

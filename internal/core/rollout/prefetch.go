@@ -19,7 +19,10 @@ type Place struct {
 // so that their misses overlap. It only reads. The result means nothing, but the caller must use it.
 func (l *Ledger) Prefetch(places []Place) (sum int) {
 	for i := range places {
-		places[i].window = l.windows[places[i].Tenant]
+		sum += int(l.windows.Peek(places[i].Tenant))
+	}
+	for i := range places {
+		places[i].window = l.windows.Get(places[i].Tenant)
 	}
 	each := func(step func(p *Place, w *window)) {
 		for i := range places {
@@ -29,9 +32,10 @@ func (l *Ledger) Prefetch(places []Place) (sum int) {
 		}
 	}
 	each(func(_ *Place, w *window) { sum += len(w.pending) + len(w.members) })
-	each(func(_ *Place, w *window) { sum += int(w.table.Floor()) + len(w.groups) + len(w.holds) })
+	each(func(_ *Place, w *window) { sum += int(w.table.Floor()) + w.groups.Len() + w.holds.Len() })
+	each(func(p *Place, w *window) { sum += int(w.groups.Peek(p.Group)) })
 	each(func(p *Place, w *window) {
-		if p.group = w.groups[p.Group]; cap(w.pending) > 0 {
+		if p.group = w.groups.Get(p.Group); cap(w.pending) > 0 {
 			sum += w.pending[:1][0].Edits
 		}
 	})

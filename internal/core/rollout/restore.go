@@ -40,7 +40,7 @@ func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	l.replaceSecretAfterRestore()
 	// To its hosts a tenant's backup is one more change, which may grant anything.
 	for _, t := range l.Tenants() {
-		l.open(l.windows[t])
+		l.open(l.windows.Get(t))
 	}
 }
 

@@ -26,6 +26,8 @@ type scoper struct {
 	// A slot or a group that bears the present mark has been added.
 	mark  uint64
 	marks []uint64
+
+	prefetched int // keeps the compiler from dropping the reads ahead
 }
 
 func (s *scoper) begin(slots, limit int) {
@@ -57,6 +59,31 @@ func (s *scoper) addGroup(g *group) {
 	}
 }
 
+// addAdmitting adds the groups whose ingress rules admit a group. Each is three cache misses away, so the misses of several are overlapped.
+func (s *scoper) addAdmitting(w *window, peer *group) {
+	var room [16]*group
+	for some := range slices.Chunk(peer.admittedBy, len(room)) {
+		if s.all {
+			return
+		}
+		for _, a := range some {
+			s.prefetched += int(w.groups.Peek(a.group))
+		}
+		groups := room[:len(some)]
+		for i, a := range some {
+			groups[i] = w.groups.Get(a.group)
+		}
+		for _, g := range groups {
+			if g != nil && len(g.hosts) > 0 {
+				s.prefetched += int(g.mark) + int(g.hosts[0]+g.hosts[len(g.hosts)/2]+g.hosts[len(g.hosts)-1])
+			}
+		}
+		for _, g := range groups {
+			s.addGroup(g)
+		}
+	}
+}
+
 // Grown returns the slice, made long enough to have the slot.
 func Grown[T any](s []T, slot int32) []T {
 	return append(s, make([]T, max(0, int(slot)+1-len(s)))...)
@@ -67,14 +94,14 @@ type group struct {
 	hosts   []slot  // those with a member at any version of the window, in order
 	members []int32 // their forms on each of those
 	egress  []policy.Rule
-	// admittedBy are the ingress rules, whose peer this is, in the order of their groups.
-	admittedBy []heldRules
+	// admittedBy are the groups that have ingress rules whose peer this is, in order.
+	admittedBy []admitter
 	mark       uint64
 }
 
-type heldRules struct {
+type admitter struct {
 	group id.Group
-	rules []policy.Rule
+	rules int32
 }
 
 // everywhere is the egress rule that makes all others redundant.
@@ -82,13 +109,13 @@ var everywhere = policy.Rule{Direction: policy.Egress, Proto: policy.AnyProto, H
 
 // editGroup keeps only the groups that have something to say.
 func (w *window) editGroup(target id.Group, edit func(*group)) {
-	g := w.groups[target]
+	g := w.groups.Get(target)
 	if g == nil {
 		g = new(group)
-		w.groups[target] = g
+		*w.groups.At(target) = g
 	}
 	if edit(g); len(g.hosts)+len(g.egress)+len(g.admittedBy) == 0 {
-		delete(w.groups, target)
+		w.groups.Remove(target)
 	}
 }
 
@@ -108,17 +135,21 @@ func (w *window) countMember(target id.Group, host slot, delta int32) (crossed b
 	return crossed
 }
 
+// indexRule takes in a rule that a group has gained or lost.
 func (w *window) indexRule(owner id.Group, r policy.Rule, held bool) {
 	if r.Direction == policy.Egress {
 		w.editGroup(owner, func(g *group) { g.egress = setRule(g.egress, r, held) })
 	} else if r.Peer != 0 {
 		w.editGroup(r.Peer, func(g *group) {
-			i, known := slices.BinarySearchFunc(g.admittedBy, owner, func(h heldRules, g id.Group) int { return cmp.Compare(h.group, g) })
-			if !known {
-				g.admittedBy = slices.Insert(g.admittedBy, i, heldRules{group: owner})
-			}
-			h := &g.admittedBy[i]
-			if h.rules = setRule(h.rules, r, held); len(h.rules) == 0 {
+			i, known := slices.BinarySearchFunc(g.admittedBy, owner, func(a admitter, g id.Group) int { return cmp.Compare(a.group, g) })
+			switch {
+			case !known:
+				g.admittedBy = slices.Insert(g.admittedBy, i, admitter{owner, 1})
+			case held:
+				g.admittedBy[i].rules++
+			case g.admittedBy[i].rules > 1:
+				g.admittedBy[i].rules--
+			default:
 				g.admittedBy = slices.Delete(g.admittedBy, i, i+1)
 			}
 		})
@@ -151,12 +182,15 @@ func (l *Ledger) concern(w *window, op *policy.Op) {
 		return
 	}
 	if op.Kind == policy.AddRule || op.Kind == policy.RemoveRule {
-		g := w.groups[op.Group]
+		g := w.groups.Get(op.Group)
 		l.scoper.addGroup(g)
 		if op.Rule.Direction == policy.Egress && g != nil && len(g.hosts) > 0 {
 			l.concernResponders(w, &op.Rule)
 		}
-		w.indexRule(op.Group, op.Rule, op.Kind == policy.AddRule)
+		// An edit may add a rule that is there already, to change when it expires.
+		if held := op.Kind == policy.AddRule; held != w.table.HasRule(op.Group, op.Rule) {
+			w.indexRule(op.Group, op.Rule, held)
+		}
 		return
 	}
 	was, is := w.table.Newest(op.VM.Addr), op.VM
@@ -181,20 +215,18 @@ func (l *Ledger) concernHostsOf(vm *policy.VM) {
 // sendsEverywhereForGood reports whether a group makes its members' other egress rules redundant until a later change.
 // A rule that expires does not, since hosts end it by themselves, and then judge by whatever else they have been told.
 func (w *window) sendsEverywhereForGood(target id.Group) bool {
-	g := w.groups[target]
+	g := w.groups.Get(target)
 	return g != nil && slices.Contains(g.egress, everywhere) && w.table.Deadline(target, everywhere) == 0
 }
 
 func (l *Ledger) concernMemberships(w *window, was, is []id.Group) {
 	sameEgress := slices.ContainsFunc(was, w.sendsEverywhereForGood) && slices.ContainsFunc(is, w.sendsEverywhereForGood)
 	for _, target := range slices.Concat(was, is) {
-		g := w.groups[target]
+		g := w.groups.Get(target)
 		if g == nil || slices.Contains(was, target) == slices.Contains(is, target) {
 			continue
 		}
-		for i := 0; i < len(g.admittedBy) && !l.scoper.all; i++ {
-			l.scoper.addGroup(w.groups[g.admittedBy[i].group])
-		}
+		l.scoper.addAdmitting(w, g)
 		for i := 0; i < len(g.egress) && !sameEgress && !l.scoper.all; i++ {
 			l.concernResponders(w, &g.egress[i])
 		}
@@ -206,7 +238,7 @@ func (l *Ledger) concernResponders(w *window, r *policy.Rule) {
 	overlaps := func(pool policy.Prefix) bool { return pool.Contains(r.CIDR.Addr) || r.CIDR.Contains(pool.Addr) }
 	switch {
 	case r.Peer != 0:
-		l.scoper.addGroup(w.groups[r.Peer])
+		l.scoper.addGroup(w.groups.Get(r.Peer))
 	case r.CIDR.Bits == 32:
 		if vm := w.table.Newest(r.CIDR.Addr); vm.ID != 0 {
 			l.concernHostsOf(&vm)

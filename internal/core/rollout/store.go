@@ -139,7 +139,7 @@ func LoadLedger(data []byte, rules revision.Number) (*Ledger, error) {
 		if w.err != nil {
 			return nil, windows[i].blame(w.err)
 		}
-		l.windows[w.tenant] = w.window
+		*l.windows.At(w.tenant) = w.window
 		l.republishWindow(w.window)
 		if len(w.pending) > 0 {
 			l.rolling[w.tenant] = w.window
@@ -163,7 +163,7 @@ func (l *Ledger) loadWindow(s *storedWindow) loadedWindow {
 	if err != nil {
 		return loadedWindow{err: err}
 	}
-	w := loadedWindow{window: l.windows[s.Tenant], forms: make([]*Host, 0, table.Len())}
+	w := loadedWindow{window: l.windows.Get(s.Tenant), forms: make([]*Host, 0, table.Len())}
 	if w.window == nil {
 		w.window = newWindow(s.Tenant, nil)
 	}

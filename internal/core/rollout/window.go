@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/flat"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -38,13 +39,13 @@ type window struct {
 	membersShared bool
 	// before is the latest of the members' entries in Host.before.
 	before id.Version
-	holds  map[slot]hold
-	groups map[id.Group]*group
+	holds  flat.Map[uint32, hold] // by slot
+	groups flat.Map[id.Group, *group]
 }
 
 type hold struct {
-	index int // in members
-	forms int // forms of VMs in the window that are on this host
+	index int32 // in members
+	forms int32 // forms of VMs in the window that are on this host
 }
 
 // pending is a change that is not yet confirmed.
@@ -61,7 +62,7 @@ type pending struct {
 }
 
 func newWindow(t id.Tenant, table *policy.Table) *window {
-	return &window{tenant: t, table: table, holds: map[slot]hold{}, groups: map[id.Group]*group{}}
+	return &window{tenant: t, table: table}
 }
 
 // reached is how many of the pending changes the floor has reached.
@@ -82,26 +83,23 @@ func (w *frozenWindow) find(v id.Version) *pending {
 // hold counts one more, or one fewer, form of a VM on the host.
 func (l *Ledger) hold(w *window, h *Host, delta int) {
 	l.republishWindow(w)
-	held, was := w.holds[h.slot]
-	held.forms += delta
+	held := w.holds.At(uint32(h.slot))
+	was := held.forms
+	held.forms += int32(delta)
 	switch {
-	case !was:
-		held.index = len(w.members)
+	case was == 0:
+		held.index = int32(len(w.members))
 		w.members = append(w.members, h.slot)
 		l.setTenant(h, w.tenant, true)
 	case held.forms == 0:
 		last := w.members[len(w.members)-1]
 		w.ownMembers()
 		w.members[held.index] = last
-		moved := w.holds[last]
-		moved.index = held.index
-		w.holds[last] = moved
+		w.holds.Find(uint32(last)).index = held.index
 		w.members = w.members[:len(w.members)-1]
-		delete(w.holds, h.slot)
+		w.holds.Remove(uint32(h.slot))
 		l.setTenant(h, w.tenant, false)
-		return
 	}
-	w.holds[h.slot] = held
 }
 
 // Change makes a tenant's edits at the present version. Every host that they name must exist.
@@ -109,10 +107,10 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 	if len(ops) == 0 {
 		return
 	}
-	w := l.windows[t]
+	w := l.windows.Get(t)
 	if w == nil {
 		w = newWindow(t, policy.NewTable())
-		w.snapshots, l.windows[t] = l.snapshots, w
+		w.snapshots, *l.windows.At(t) = l.snapshots, w
 	}
 	l.own(w)
 	effect := w.table.Effect(ops)
@@ -124,7 +122,7 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 		if op.Kind == policy.PutVM {
 			l.countForm(w, &op.VM, +1)
 			for host := range op.VM.Hosts {
-				if h := l.hosts[host]; w.holds[h.slot].forms == 1 {
+				if h := l.hosts[host]; w.holds.Get(uint32(h.slot)).forms == 1 {
 					i, _ := slices.BinarySearch(h.tenants, t)
 					h.before[i], w.before = l.version-1, l.version-1
 				}
@@ -212,7 +210,7 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 	}
 	gone := len(w.pending) == 0 && w.table.Empty()
 	if gone {
-		delete(l.windows, a.Tenant)
+		l.windows.Remove(a.Tenant)
 	}
 	if gone || w.table.Floor() > before {
 		l.announceFloor(w, gone)
@@ -234,7 +232,7 @@ func (l *Ledger) Table(t id.Tenant) *policy.Table {
 	if l.frozen {
 		return l.published.window(t).table()
 	}
-	if w := l.windows[t]; w != nil {
+	if w := l.windows.Get(t); w != nil {
 		return w.table
 	}
 	return noFacts
@@ -265,7 +263,7 @@ func (l *Ledger) Edits(t id.Tenant) int {
 	if l.frozen {
 		return l.published.window(t).edits
 	}
-	if w := l.windows[t]; w != nil {
+	if w := l.windows.Get(t); w != nil {
 		return w.edits
 	}
 	return 0
@@ -312,7 +310,7 @@ func (l *Ledger) Members(t id.Tenant) []int32 {
 	if l.frozen {
 		return l.published.window(t).members
 	}
-	if w := l.windows[t]; w != nil {
+	if w := l.windows.Get(t); w != nil {
 		return w.members
 	}
 	return nil

@@ -3,6 +3,6 @@ sim: One firewall
 edits:
   - file: internal/core/rollout/scope.go
     old: |
-      l.scoper.addGroup(w.groups[g.admittedBy[i].group])
+      l.scoper.addAdmitting(w, g)
     new: |
       
