@@ -27,9 +27,8 @@ type Lane struct {
 
 	// edition is the newest that the lane has taken in. All that it sends is as of that one.
 	edition *edition
-	// These are indexed by tenant. touched is flat, since an update looks at all of a host's tenants and needs few.
-	logs    []*tenantLog
-	touched []id.Version
+	logs    []*tenantLog // by their indexes
+	touches touches
 	locals  []recentLocals    // by slot
 	slots   rollout.SlotIndex // of the lane's own hosts
 
@@ -103,7 +102,7 @@ func (l *Lane) takeIn(now time.Time, e *edition) {
 	ledger := e.state.Ledger()
 	l.edition = e
 	if e.fresh {
-		l.logs, l.touched, l.locals, l.slots = nil, nil, nil, rollout.SlotIndex{}
+		l.logs, l.touches, l.locals, l.slots = nil, touches{}, nil, rollout.SlotIndex{}
 		l.rounds, l.answers, l.revoked = newRounds(now, l.cfg), answers{}, revocations{channels: map[id.Host][]wire.Channel{}}
 		for tenant := range ledger.Rolling() {
 			l.rounds.owedByAll[tenant] = e.version
@@ -113,8 +112,9 @@ func (l *Lane) takeIn(now time.Time, e *edition) {
 	l.locals = rollout.Grown(l.locals, last)
 	l.rounds.grow(last)
 	for _, log := range e.logs {
-		l.logs, l.touched = rollout.Grown(l.logs, log.index), rollout.Grown(l.touched, log.index)
-		l.logs[log.index], l.touched[log.index] = log, log.touched
+		l.logs = rollout.Grown(l.logs, log.index)
+		l.logs[log.index] = log
+		l.touches.set(log.index, log.touched)
 	}
 	for i := range e.events.Edits {
 		edit := &e.events.Edits[i]
@@ -170,7 +170,7 @@ func (l *Lane) channelTo(h *hostCopy) wire.Channel {
 func (l *Lane) logsSince(indexes []int32, from id.Version) []*tenantLog {
 	logs := slices.Grow(l.scratch.logs[:0], len(indexes))
 	for _, i := range indexes {
-		if l.touched[i] > from {
+		if l.touches.after(i, from) {
 			logs = append(logs, l.logs[i])
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // Each loop here follows one more pointer, and its misses overlap.
 
 // prefetchLinks reads both ends and the middle of some hosts' links, and their keys.
-func (l *Lane) prefetchLinks(slots []int32) {
+func (l *Lane) prefetchLinks(slots []int32, toSend bool) {
 	links, sum := l.rounds.links, uint64(0)
 	for _, slot := range slots {
 		k := &links[slot]
@@ -20,6 +20,9 @@ func (l *Lane) prefetchLinks(slots []int32) {
 	}
 	for _, slot := range slots {
 		sum += links[slot].channel.Peek()
+	}
+	for _, slot := range slots {
+		sum += links[slot].channel.PeekCipher(toSend)
 	}
 	l.scratch.prefetched += sum
 }
@@ -36,7 +39,7 @@ func (l *Lane) prefetchLogs(slots []int32) {
 	for _, slot := range slots {
 		k := &links[slot]
 		for _, i := range k.tenants {
-			if l.touched[i] > k.head {
+			if l.touches.after(i, k.head) {
 				lacked = append(lacked, l.logs[i])
 			}
 		}
@@ -61,7 +64,7 @@ func (l *Lane) prefetchGathered(gathered []byte) {
 			slots = append(slots, slot)
 		}
 	})
-	l.prefetchLinks(slots)
+	l.prefetchLinks(slots, false)
 }
 
 // prefetch reads, in the same way, the logs to which some edits will be added.

@@ -167,7 +167,7 @@ func (l *Lane) sendRack(now time.Duration, slots []int32, out *Outbox) {
 		s.marks[slot] &^= gathered
 		return !due
 	})
-	l.prefetchLinks(slots)
+	l.prefetchLinks(slots, true)
 	var relay recipient
 	if quickest, ok := l.quickest(slots); ok && len(slots) >= minBundle {
 		relay, _ = l.recipient(quickest)

@@ -9,6 +9,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"reflect"
 
 	"golang.org/x/crypto/chacha20"
 	"golang.org/x/crypto/chacha20poly1305"
@@ -118,6 +119,8 @@ type subkey struct {
 	prefix [16]byte
 	aead   cipher.AEAD
 	nonce  [chacha20poly1305.NonceSize]byte
+	// first is the first byte of aead, which the library keeps elsewhere in the heap.
+	first *byte
 }
 
 // cipherFor returns the cipher and the nonce that a datagram's header comes to.
@@ -126,6 +129,7 @@ func (s *subkey) cipherFor(key *Key, header []byte) (cipher.AEAD, []byte) {
 		derived, _ := chacha20.HChaCha20(key[:], prefix[:]) // the lengths are valid
 		s.prefix = prefix
 		s.aead, _ = chacha20poly1305.New(derived)
+		s.first = (*byte)(reflect.ValueOf(s.aead).UnsafePointer())
 	}
 	copy(s.nonce[4:], header[len(s.prefix):headerSize])
 	return s.aead, s.nonce[:]
@@ -141,7 +145,22 @@ func (c *Channel) Peek() uint64 {
 	if c.keys == nil {
 		return 0
 	}
-	return uint64(c.keys.host) + uint64(c.keys.opening.nonce[0])
+	return uint64(c.keys.host) + uint64(c.keys.opening.prefix[0]) + uint64(c.keys.key[0])
+}
+
+// PeekCipher follows Peek, and brings in the cipher that the next Seal, or else Open, is likely to use.
+func (c *Channel) PeekCipher(toSeal bool) uint64 {
+	if c.keys == nil {
+		return 0
+	}
+	first := c.keys.opening.first
+	if toSeal {
+		first = c.keys.sealing.first
+	}
+	if first == nil {
+		return 0
+	}
+	return uint64(*first)
 }
 
 // Body is a message that can be sealed.
