@@ -38,6 +38,7 @@ type caller struct {
 	fresh bool
 
 	answer  answer
+	rules   ruleRoom
 	payer   share.Holder
 	charged int    // bytes, in server.memory
 	spent   int    // of those

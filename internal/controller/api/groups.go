@@ -98,7 +98,7 @@ func (s *Server) listGroups(ctx context.Context, in *struct {
 				break
 			}
 		}
-		return page(c, st, groups, func(g *state.Group) client.Group { return describeGroup(st, g) }), c.continues(st, &in.Paged)
+		return page(c, st, groups, func(g *state.Group) client.Group { return c.describeGroup(st, g) }), c.continues(st, &in.Paged)
 	})
 }
 
@@ -111,7 +111,7 @@ func (s *Server) getGroup(ctx context.Context, in *struct {
 		if g == nil {
 			return client.Group{}, missing("group", string(in.Group))
 		}
-		return describeGroup(st, g), nil
+		return c.describeGroup(st, g), nil
 	})
 	return &tagged[client.Group]{ETag: out.Body.ETag, Body: out.Body}, err
 }
@@ -131,10 +131,11 @@ func (s *Server) listMembers(ctx context.Context, in *struct {
 	})
 }
 
-func describeGroup(st *state.State, g *state.Group) client.Group {
+// describeGroup returns what is valid until the caller's answer is written.
+func (c *caller) describeGroup(st *state.State, g *state.Group) client.Group {
 	out := client.Group{
 		ID: client.GroupID(g.ID.String()), Name: g.Name, Description: g.Description,
-		Rules: make([]client.Rule, len(g.Rules)), Members: st.MemberCount(g.ID), ETag: etag(g.Version),
+		Rules: c.rules.take(len(g.Rules)), Members: st.MemberCount(g.ID), ETag: etag(g.Version),
 	}
 	for i, r := range g.Rules {
 		out.Rules[i] = describeRule(st, g, r)
