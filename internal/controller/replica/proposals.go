@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -72,6 +75,7 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 
 // considerReports returns false if some of a request's reports of VMs must wait for a later one.
 func (p *proposals) considerReports(now time.Time, s *state.State, q *request, sent state.Sent) bool {
+	runtime.KeepAlive(state.PrefetchVMs(s, q.Reports, func(status *vm.Status) id.VM { return status.ID }))
 	var recap []state.VMReport
 	for _, status := range q.Reports {
 		switch report := (state.VMReport{Host: q.host, Status: status, Sent: sent}); {

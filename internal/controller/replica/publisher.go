@@ -68,6 +68,17 @@ type deeds struct {
 	directoryBacklog bool
 }
 
+// deedsFor has room for what most commands do.
+func deedsFor(commands []*state.Command) deeds {
+	edits := len(commands)
+	for _, c := range commands {
+		if c.Rollout != nil {
+			edits += len(c.Rollout.Advances)
+		}
+	}
+	return deeds{events: rollout.Events{Edits: make([]rollout.Edit, 0, edits), Barriers: make([]rollout.Barrier, 0, edits)}}
+}
+
 func (d *deeds) add(c *state.Command, result *state.Result, events *rollout.Events) {
 	d.events.Add(events)
 	d.reassigned = append(d.reassigned, result.Reassigned...)

@@ -139,6 +139,9 @@ type Applied struct {
 // applyRun is how many commands are applied for one edition at most.
 const applyRun = 128
 
+// prefetchRun is how many are read ahead at once. The garbage of more would push what was read out of the cache again.
+const prefetchRun = 16
+
 // Apply runs committed commands in order. One goroutine calls it, and the results are valid until its next call.
 // An error means that this release cannot follow the log, and must stop.
 func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
@@ -164,9 +167,11 @@ func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
 func (r *Replica) run(now time.Time, commands []*state.Command, results []Applied) []Applied {
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	r.state.Prefetch(commands)
-	var did deeds
-	for _, c := range commands {
+	did := deedsFor(commands)
+	for i, c := range commands {
+		if i%prefetchRun == 0 {
+			r.state.Prefetch(commands[i:min(i+prefetchRun, len(commands))])
+		}
 		ledger := r.state.Ledger()
 		epoch, served := ledger.Epoch(), ledger.Serves()
 		result := r.state.Apply(c)

@@ -317,8 +317,6 @@ func (w *write) removeHost(h *host) *Error {
 
 func (s *tenancy) vmsOn(h *host) []*VM {
 	vms := make([]*VM, 0, h.VMs)
-	for _, v := range h.vms.Keys() {
-		vms = append(vms, s.FindVM(v))
-	}
+	cow.GetEach(&s.vms, h.vms.Keys(), func(key *id.VM) id.VM { return *key }, func(_ *id.VM, v *VM) { vms = append(vms, v) })
 	return vms
 }

@@ -45,6 +45,7 @@ func (s *State) Prefetch(commands []*Command) {
 	p.changes, p.edits, p.places = p.changes[:0], p.edits[:0], p.places[:0]
 	for _, c := range commands {
 		p.list(c)
+		p.sum += PrefetchVMs(s, c.Reports[:min(len(c.Reports), prefetchedEdits)], func(r *VMReport) id.VM { return r.Status.ID })
 	}
 	p.readChanges(s)
 	p.readEdits(s)
@@ -87,7 +88,7 @@ func (p *prefetcher) readChanges(s *State) {
 	}
 	for _, c := range p.changes {
 		if c.actor != nil && c.tenant != nil {
-			p.sum += int(c.actor.Expires) + int(c.actor.ID) + int(c.tenant.ID) + c.tenant.Quotas.Rules + c.tenant.Usage.Rules + len(c.actor.Name) + c.tenant.vmNames.Len() + c.tenant.floating.Len()
+			p.sum += int(c.actor.Expires) + int(c.actor.ID) + int(c.tenant.ID) + c.tenant.Quotas.Rules + c.tenant.Usage.Rules + len(c.actor.Name) + c.tenant.vmNames.Len() + c.tenant.floating.Len() + len(c.tenant.Quarantines) + len(c.tenant.groupRenames.list)
 		}
 	}
 	for i := range p.changes {
@@ -111,7 +112,7 @@ func (p *prefetcher) readEdits(s *State) {
 			p.sum += len(e.group.Rules) + int(e.group.Tenant)
 		}
 		if e.vm != nil {
-			place.Addr, p.sum = e.vm.Addr, p.sum+int(e.vm.ID)+len(e.vm.Quarantines)+len(e.vm.UserData)
+			place.Addr, p.sum = e.vm.Addr, p.sum+e.vm.peek()
 		}
 		if e.peer != nil {
 			p.sum += len(e.peer.Name)
@@ -131,4 +132,19 @@ func (p *prefetcher) readEdits(s *State) {
 			}
 		}
 	}
+}
+
+// PrefetchVMs brings the VMs that some items name into the cache. The result means nothing, but the caller must use it.
+func PrefetchVMs[T any](s *State, items []T, vmOf func(*T) id.VM) (sum int) {
+	cow.GetEach(&s.vms, items, vmOf, func(_ *T, v *VM) {
+		if v != nil {
+			sum += v.peek()
+		}
+	})
+	return sum
+}
+
+// peek reads fields that lie about a cache line apart.
+func (v *VM) peek() int {
+	return int(v.ID) + len(v.Groups) + len(v.SSHKeys) + int(v.Placed) + len(v.Reason) + int(v.NextDisk) + int(v.Serial) + int(v.Heard.At)
 }
