@@ -5,11 +5,11 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
-	"reflect"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unsafe"
 )
 
 // Each kind of stored record says here which values the trail shows of it. A test fails for a field that alters
@@ -147,9 +147,11 @@ func (s *State) changedVMValues(was, now *VM) []Value {
 	return changedValues(s.vmValues(was), values)
 }
 
+// onlyGroupsDiffer compares memory, so it may miss that two copies of a text or list are equal.
 func onlyGroupsDiffer(was VM, now *VM) bool {
+	type memory = [unsafe.Sizeof(was)]byte
 	was.Groups, was.Version = now.Groups, now.Version
-	return reflect.DeepEqual(&was, now)
+	return *(*memory)(unsafe.Pointer(&was)) == *(*memory)(unsafe.Pointer(now))
 }
 
 // fingerprints are those that ssh-keygen -l prints.

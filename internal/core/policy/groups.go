@@ -192,9 +192,12 @@ func (t *Table) tidy(name id.Group, g *group) {
 }
 
 // Rules returns a group's rules over the window, in an order that depends on nothing else.
-func (t *Table) Rules(name id.Group) []RuleSpan {
+func (t *Table) Rules(name id.Group) []RuleSpan { return t.rulesIn([]RuleSpan{}, name) }
+
+// rulesIn is Rules in the memory of an earlier result.
+func (t *Table) rulesIn(room []RuleSpan, name id.Group) []RuleSpan {
 	g := t.groups.Get(name)
-	rules := make([]RuleSpan, 0, len(g.rules))
+	rules := slices.Grow(room[:0], len(g.rules))
 	for i := range g.rules {
 		rules = append(rules, RuleSpan{g.rules[i].unpack(), Span{0, id.Forever}})
 	}

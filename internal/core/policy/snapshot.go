@@ -51,8 +51,10 @@ func (t *Table) appendFacts(b []byte, addrs []Addr) []byte {
 			add(s.Span, Op{Kind: PutVM, VM: s.VM}, Op{Kind: DeleteVM, VM: s.VM})
 		}
 	}
+	rules := make([]RuleSpan, 0, 32)
 	for _, g := range groups {
-		for _, r := range t.Rules(g) {
+		rules = t.rulesIn(rules, g)
+		for _, r := range rules {
 			add(r.Span, Op{Kind: AddRule, Group: g, Rule: r.Rule, Expires: t.Deadline(g, r.Rule)}, Op{Kind: RemoveRule, Group: g, Rule: r.Rule})
 		}
 	}
