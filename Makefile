@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
-.PHONY: build test test-race test-alone test-excess test-qemu test-terraform install-terraform check-api mutants lint dist test-dist test-upgrade old-releases test-known clean
+.PHONY: build test test-race test-alone test-excess test-qemu test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade old-releases test-known clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -56,6 +56,12 @@ install-terraform:
 # Passes only if the checks catch each deliberately broken variant of the product. ONLY=NAME picks some.
 mutants:
 	go test -count 1 -timeout 30m -v -run '^TestCaught/$(ONLY)' ./internal/lab/mutants -mutants
+
+# Each checks the promises from outside while machines fail, as docs/audit.md describes. They need root, and a quiet machine.
+audit: build
+	go run ./audit $(AUDIT_FLAGS)
+audit-guests: build bin/guest.qcow2
+	go run ./audit --guests bin/guest.qcow2 $(AUDIT_FLAGS)
 
 # Outside tools judge the alert rules and the OpenAPI document. promtool comes with Prometheus.
 check-api:

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -61,15 +62,40 @@ func (p policy) hasBlock(way client.Direction, peer netip.Addr, protocol client.
 	return false
 }
 
-func (p policy) addBlock(c *change, b client.Block) {
-	end := c.ending(b.Term)
-	if b.Term = (client.Term{}); end.From >= cmp.Or(p.blocks[b], end).From {
-		p.blocks[b] = end
+// owner is the role in whose name a change adds and lifts blocks.
+func (c *change) owner() client.Role {
+	if c.ByOperator {
+		return client.RoleOperator
+	}
+	return client.RoleTenant
+}
+
+func (p policy) addBlocks(c *change, list client.BlockList) {
+	for _, b := range list.Blocks {
+		end := c.ending(b.Term)
+		b.Term, b.By, b.Set = client.Term{}, c.owner(), cmp.Or(list.Set, client.OwnRuleSet)
+		if end.From >= cmp.Or(p.blocks[b], end).From {
+			p.blocks[b] = end
+		}
 	}
 }
 
-func (p policy) sortedBlocks() []client.Block {
-	return slices.SortedFunc(maps.Keys(p.blocks), func(a, b client.Block) int { return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+func (p policy) liftBlocks(c *change, named func(client.Block) bool) {
+	maps.DeleteFunc(p.blocks, func(b client.Block, _ span) bool { return b.By == c.owner() && named(b) })
+}
+
+func unowned(b client.Block) client.Block {
+	b.By, b.Set = "", ""
+	return b
+}
+
+// distinctBlocks lists what is blocked, whoever blocks it.
+func (p policy) distinctBlocks() (blocks []client.Block) {
+	for b := range p.blocks {
+		blocks = with(blocks, unowned(b))
+	}
+	slices.SortFunc(blocks, func(a, b client.Block) int { return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+	return blocks
 }
 
 func randomTerm(rng *rand.Rand) client.Term {
@@ -77,19 +103,43 @@ func randomTerm(rng *rand.Rand) client.Term {
 }
 
 // blockEdit keeps a tenant's blocks few, so that most flows still depend on its rules. None is for the steady port.
+// A tenant and the operator each try to lift the other's blocks too, which must do nothing.
 func blockEdit(rng *rand.Rand, view policy) client.Edit {
 	if rng.IntN(2) < len(view.blocks) {
-		lifted := client.BlockList{Blocks: []client.Block{pick(rng, view.sortedBlocks())}}
-		return client.Edit{RemoveBlocks: &client.RemoveBlocks{BlockList: lifted, IfPresent: true}}
+		return liftEdit(pick(rng, view.distinctBlocks()))
 	}
-	b := client.Block{
+	list := client.BlockList{Blocks: []client.Block{randomBlock(rng)}}
+	if rng.IntN(4) == 0 {
+		list.Set, list.Blocks[0].Term = "feed", client.Term{}
+		return client.Edit{SetBlocks: &list}
+	}
+	return client.Edit{AddBlocks: &client.AddBlocks{BlockList: list}}
+}
+
+func liftEdit(blocks ...client.Block) client.Edit {
+	return client.Edit{RemoveBlocks: &client.RemoveBlocks{BlockList: client.BlockList{Blocks: blocks}, IfPresent: true}}
+}
+
+// blockAsOperator adds one block after another until load ends, often one that the tenant has too, and lifts each soon.
+func (a *audit) blockAsOperator(ctx, load context.Context, t *tenant, rng *rand.Rand) {
+	for sleep(load, time.Duration(rng.Int64N(int64(long)))) {
+		_, view := a.anyVM(t, rng)
+		b := pick(rng, append(view.distinctBlocks(), randomBlock(rng)))
+		a.commit(ctx, t, client.Edit{AddBlocks: &client.AddBlocks{BlockList: client.BlockList{Blocks: []client.Block{b}}}})
+		sleep(load, time.Duration(rng.Int64N(int64(long/2))))
+		_, view = a.anyVM(t, rng)
+		a.commit(ctx, t, liftEdit(view.distinctBlocks()...))
+	}
+}
+
+func randomBlock(rng *rand.Rand) client.Block {
+	return client.Block{
 		Direction: pick(rng, []client.Direction{client.Ingress, client.Egress, client.Both}),
 		Protocol:  pick(rng, []client.Protocol{client.UDP, client.TCP}),
 		Ports:     pick(rng, []client.Ports{"5001", "5002", "5001-5002"}),
 		CIDR:      pick(rng, ruleNetworks),
 		Term:      pick(rng, []client.Term{{}, randomTerm(rng)}),
 	}
-	return client.Edit{AddBlocks: &client.AddBlocks{BlockList: client.BlockList{Blocks: []client.Block{b}}}}
 }
 
 func addTimedRule(rng *rand.Rand, g client.GroupID) client.Edit {

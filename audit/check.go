@@ -11,7 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-// The promises. journal/measurements/audit.md says what each check does.
+// The promises. docs/audit.md says what each check does.
 const (
 	oneFirewall     = "one firewall"
 	theWall         = "the wall"
@@ -40,18 +40,39 @@ const (
 	apiIsolation    = "API isolation"
 	badInput        = "bad input is refused"
 	recovers        = "recovers by itself"
+	blocksHold      = "blocks"
+	timelyExpiry    = "timely expiry"
+	expiryInOutage  = "expiry with no controller"
+	suspensions     = "suspension"
+	callsFromInside = "floating calls arrive"
+	namesHold       = "names"
+	namesInOutage   = "names outlast controllers"
+	flowsTold       = "flows tell the truth"
+	ownersTold      = "owners tell the truth"
+	usageTold       = "usage tells the truth"
+	outcomesKept    = "outcomes are kept"
+	spreadKept      = "zones and spread groups"
+	zoneSurvived    = "changes outlast a zone"
+	zoneDark        = "a cut zone goes dark"
+	cleanShutdown   = "no wait for a shutdown"
+	handsOver       = "controllers hand over"
 )
 
 var promises = []string{oneFirewall, theWall, cleanReuse, floats, quarantines, strays, confined, noNeedlessDrop, outageProof, runningWorks,
 	neverQueue, backlogTaken, boundedWait, bystanders, prompt, keepsLease, fairShare, overloadRefused,
-	oneOrder, nothingLost, refusalsHold, idempotent, apiIsolation, badInput, explains, remembers, recovers}
+	oneOrder, nothingLost, refusalsHold, idempotent, apiIsolation, badInput, explains, remembers, recovers,
+	blocksHold, timelyExpiry, expiryInOutage, suspensions, callsFromInside, namesHold, namesInOutage, flowsTold, ownersTold, usageTold,
+	outcomesKept, spreadKept, zoneSurvived, zoneDark, cleanShutdown, handsOver}
 
 // needFaults are the promises that a run may leave untested if someone else chooses its faults.
-var needFaults = []string{outageProof, neverQueue, backlogTaken, boundedWait, bystanders, keepsLease, fairShare, overloadRefused, refusalsHold}
+var needFaults = []string{outageProof, neverQueue, backlogTaken, boundedWait, bystanders, keepsLease, fairShare, overloadRefused, refusalsHold,
+	expiryInOutage, namesInOutage, spreadKept, zoneSurvived, zoneDark, cleanShutdown, handsOver}
 
 const (
 	oneWait, massWait = 5250 * time.Millisecond, 35250 * time.Millisecond // guarantees.md
 	deafWait          = 5500 * time.Millisecond                           // guarantees.md
+	shutdownWait      = 200 * time.Millisecond                            // guarantees.md
+	handoverWait      = 300 * time.Millisecond                            // log.md
 	healing           = 5 * time.Second                                   // lab.md: a host is healthy this long after its fault, given a quorum
 	afterOutage       = 10 * time.Second                                  // reference.md: no revocation gets a 429
 	// The manual gives no figure for the next three.
@@ -65,6 +86,7 @@ type verdict struct {
 	broken   map[string][]string
 	figures  map[string]int
 	optional []string
+	promises []string
 }
 
 // expect counts one check of a promise. It calls why only if that fails.
@@ -79,7 +101,7 @@ func (v *verdict) expect(promise string, held bool, why func() string) {
 func (v *verdict) print(w io.Writer) bool {
 	const examples = 8
 	passed := true
-	for _, p := range promises {
+	for _, p := range v.promises {
 		broken := v.broken[p]
 		fmt.Fprintf(w, "%-28s %8d checked %6d broken\n", p, v.checked[p], len(broken))
 		for i := 0; i < len(broken); i += len(broken)/examples + 1 {
@@ -105,11 +127,15 @@ type checker struct {
 	greeted    map[greeting]instant     // when the first that arrived was sent
 	succeeded  map[string]instant       // by VM: when its address was known to have gone to another
 	takes      map[netip.Addr][]*change // of each floating address
+	dialled    map[dialling]instant     // when the first such call was sent
+	tenantOf   map[string]int           // by VM
+	running    []instant                // by guest: it can have sockets while its VM is still starting
 }
 
 func check(r *record) *verdict {
 	c := &checker{record: r, accepted: acceptedInOrder(r.Changes), succeeded: map[string]instant{}, greeted: map[greeting]instant{}, takes: map[netip.Addr][]*change{},
-		verdict: verdict{map[string]int{}, map[string][]string{}, map[string]int{}, []string{overloadRefused}}} // The cluster may keep up with a runaway.
+		dialled: map[dialling]instant{}, tenantOf: map[string]int{},
+		verdict: verdict{map[string]int{}, map[string][]string{}, map[string]int{}, []string{overloadRefused}, promises}} // The cluster may keep up with a runaway.
 	if r.Outside {
 		c.optional = needFaults
 	}
@@ -122,6 +148,22 @@ func check(r *record) *verdict {
 	c.figures["the highest load on the audit's machine"] = int(r.Load)
 	c.figures["429s to the quiet tenants"] = len(r.Throttled)
 	c.dateQuorums()
+	for _, a := range r.Answers {
+		c.expect(a.Promise, a.Got == a.Want, func() string { return fmt.Sprintf("%s: got %q, want %q", a.What, a.Got, a.Want) })
+	}
+	if r.Peers != nil {
+		c.promises = guestPromises
+		c.realGuests()
+	} else {
+		c.access()
+		c.recoveries()
+	}
+	c.figures["faults"] = len(r.Faults)
+	return &c.verdict
+}
+
+// access checks a run whose VMs are namespaces.
+func (c *checker) access() {
 	c.order()
 	c.verdicts()
 	c.reads()
@@ -130,25 +172,35 @@ func check(r *record) *verdict {
 	c.backlogs()
 	c.firstMembers()
 	c.deliveries()
+	c.dateGuests()
 	c.drops()
-	for _, a := range r.Answers {
-		c.expect(a.Promise, a.Got == a.Want, func() string { return fmt.Sprintf("%s: got %q, want %q", a.What, a.Got, a.Want) })
-	}
-	for _, f := range r.Faults {
-		if c.figures["faults"]++; f.Overload {
-			throttled := slices.ContainsFunc(r.Throttled, func(t throttle) bool { return f.overlaps(t.At, t.At, healing) })
+	c.outcomes()
+	c.names()
+	c.renamings()
+	c.flows()
+	c.owners()
+	c.usage()
+	c.spread()
+	c.zoneLosses()
+	c.handovers()
+}
+
+// recoveries checks that the cluster served through each fault, and was healthy after it.
+func (c *checker) recoveries() {
+	for _, f := range c.Faults {
+		if f.Overload {
+			throttled := slices.ContainsFunc(c.Throttled, func(t throttle) bool { return f.overlaps(t.At, t.At, healing) })
 			c.expect(fairShare, !throttled, func() string { return fmt.Sprintf("a quiet tenant got a 429 beside the runaway at %v", f.Start) })
 		}
-		if r.Outside {
+		if c.Outside {
 			c.slowestDuring(f)
 		}
 		c.expect(recovers, f.Recovered != 0, func() string { return fmt.Sprintf("not healthy after %s at %v", f.Kind, f.Start) })
-		if f.Controllers && !c.anyFault(func(g *fault) bool { return g.Outage && g.overlaps(f.Start, f.Begun+healing, 0) }) && f.Begun+healing < r.Ended {
+		if f.Controllers && !c.anyFault(func(g *fault) bool { return g.Outage && g.overlaps(f.Start, f.Begun+healing, 0) }) && f.Begun+healing < c.Ended {
 			served := slices.ContainsFunc(c.accepted, func(ch *change) bool { return ch.Asked > f.Start+brief && ch.Answered < f.Begun+healing })
 			c.expect(recovers, served, func() string { return fmt.Sprintf("a majority took no write in %s at %v", f.Kind, f.Start) })
 		}
 	}
-	return &c.verdict
 }
 
 func (c *change) String() string {
@@ -202,7 +254,9 @@ func (c *checker) verdicts() {
 		if ch.FailedVM {
 			c.figures["VMs that failed to start"]++
 			sick := func(f *fault) bool {
-				return !f.Harmless && f.touches(host) && f.Start <= ch.Finished && ch.Asked <= f.Healthy
+				// A change that places no VM starts or stops all of its tenant's.
+				concerned := f.touches(host) || host == "" && slices.ContainsFunc(f.Hosts, h.steps[h.stepAt(ch.Version)].isOn)
+				return !f.Harmless && concerned && f.Start <= ch.Finished && ch.Asked <= f.Healthy
 			}
 			c.expect(runningWorks, c.anyFault(sick), func() string { return "its VM failed on a healthy host: " + ch.String() })
 		}
@@ -210,7 +264,13 @@ func (c *checker) verdicts() {
 		case ch.Version != 0:
 			_, missing := h.steps[h.stepAt(ch.Version-1)].apply(ch)
 			c.expect(oneOrder, !missing.vm, func() string { return "names a VM that did not exist: " + ch.String() })
+			if h.steps[h.stepAt(ch.Version-1)].suspended {
+				c.expect(suspensions, ch.ByOperator, func() string { return "a suspended tenant made " + ch.String() })
+			}
 		case ch.Refused == "":
+		case ch.Refused == client.CodeSuspended:
+			reason := h.find(h.laterAnswered.step(ch.Asked), h.allAsked.step(ch.Answered), func(p policy) bool { return p.suspended })
+			c.expect(suspensions, reason >= 0 && !ch.ByOperator, func() string { return "refused as suspended for no reason: " + ch.String() + c.during(ch.Asked) })
 		case (host != "" || ch.Edits[0].TakeAddress != nil) && (ch.Refused == client.CodeNoAddress || ch.Refused == client.CodeNoCapacity):
 			c.figures["refusals for "+string(ch.Refused)]++
 		default:
@@ -274,7 +334,7 @@ func (c *checker) reads() {
 			c.expect(nothingLost, r.Version >= seen[k-1].Version, what("version %d was known", seen[k-1].Version))
 		}
 		c.expect(nothingLost, step <= h.allAsked.step(r.Answered), what("it covers a change that was not yet asked for"))
-		want := h.steps[step].text(r.VMs)
+		want := h.steps[step].text(r.List)
 		c.expect(nothingLost, r.Text == want, what("got %q, want %q", r.Text, want))
 	}
 	c.figures["reads"] = len(c.Reads)
@@ -312,6 +372,7 @@ func (c *checker) addresses() {
 					c.figures["addresses reused across tenants"]++
 				}
 			}
+			c.tenantOf[e.CreateVM.Name] = ch.Tenant
 			owners[ch.address(i)] = owner{e.CreateVM.Name, ch.Tenant}
 		}
 	}

@@ -16,6 +16,9 @@ func (g *guest) String() string {
 
 func (p *packet) fromResponder() bool { return p.Kind == echo || p.Kind == reply }
 
+// byFloating reports whether a packet goes from one VM to another by a floating address.
+func (p *packet) byFloating() bool { return p.Kind == hairpin || p.Kind == hairpinAnswer }
+
 // inside is the end of a packet whose tenant's policy judges it.
 func (c *checker) inside(p *packet, to int) *guest {
 	if c.Guests[p.From].Tenant == outsider {
@@ -46,13 +49,24 @@ func (c *checker) allowedBy(p *packet, to int) func(policy) bool {
 
 // denier names the promise that a packet breaks by passing though a policy denies it.
 func (c *checker) denier(p *packet, to int, s policy) string {
-	switch vm := c.inside(p, to).VM; {
+	vm, allowed := c.inside(p, to).VM, c.allowedBy(p, to)
+	unblocked := s.atBest(p.Sent, p.Sent)
+	unblocked.blocks = nil
+	switch {
+	case s.suspended:
+		return suspensions
 	case s.cutsOff(vm) || s.cutsOff(c.Guests[to].VM):
 		return quarantines
 	case floatingPool.Contains(p.Public.Addr()) && s.floatingOf(vm) != p.Public.Addr():
 		return floats
+	case allowed(unblocked):
+		return blocksHold
+	case !allowed(s.atBest(0, p.Sent)):
+		return oneFirewall
+	case c.anyFault(func(f *fault) bool { return f.Outage && f.overlaps(p.Sent, p.Sent, 0) && allowed(s.atWorst(f.Begun)) }):
+		return expiryInOutage
 	}
-	return oneFirewall
+	return timelyExpiry
 }
 
 // publicAddress checks the address under which a packet passed between a VM and the outside.
@@ -133,7 +147,11 @@ func (c *checker) deliveries() {
 	inForce, inFlight := make([]int, len(c.tenants)), make([][]use, len(c.tenants))
 	packets := slices.SortedFunc(slices.Values(c.Packets), func(a, b *packet) int { return cmp.Compare(a.Sent, b.Sent) })
 	for _, p := range packets {
-		if !p.fromResponder() {
+		if p.Kind == hairpin {
+			d := dialling{c.Guests[p.From].VM, p.Public}
+			c.dialled[d] = cmp.Or(c.dialled[d], p.Sent)
+		}
+		if !p.fromResponder() && !p.byFloating() {
 			opened[flow{p.From, c.Guests[p.To].Address, p.Port, p.Protocol}] = true
 		}
 		if p.Kind != peer {
@@ -156,8 +174,8 @@ func (c *checker) deliveries() {
 	}
 	for _, p := range packets {
 		c.figures["packets sent"]++
-		if p.Kind == hairpin {
-			c.publicCall(p, advance)
+		if p.byFloating() {
+			c.publicDelivery(p, advance)
 			continue
 		}
 		if len(p.Arrivals) == 0 {
@@ -234,28 +252,45 @@ func (c *checker) undisturbed(from, to instant, a, b *guest) bool {
 		!c.anyFault(func(f *fault) bool { return f.overlaps(from, to, catchingUp) && f.touches(a.Host, b.Host) })
 }
 
-// drops checks that every packet that had to arrive did. A stream would send a lost segment again, so bare SYNs stand in for those.
-func (c *checker) drops() {
-	running := make([]instant, len(c.Guests)) // a guest can have sockets while its VM is still starting
+func (c *checker) dateGuests() {
+	c.running = make([]instant, len(c.Guests))
 	for i, g := range c.Guests {
-		running[i] = g.Up
+		c.running[i] = g.Up
 		for _, ch := range c.accepted {
 			if vm, host := ch.placement(); vm == g.VM && host == g.Host {
-				running[i] = max(g.Up, ch.Finished)
+				c.running[i] = max(g.Up, ch.Finished)
 			}
 		}
 	}
+}
+
+// sick reports whether a host was unhealthy between two times, for traffic with the outside or for any other.
+func (c *checker) sick(host string, from, to instant, outside bool) bool {
+	return c.anyFault(func(f *fault) bool {
+		return (!f.Harmless || f.Flush && outside) && f.Start <= to && from <= f.Healthy && f.touches(host)
+	})
+}
+
+// fit reports whether a guest ran on a healthy host between two times, with its sockets open.
+func (c *checker) fit(guest int, from, to instant, outside bool) bool {
+	g := c.Guests[guest]
+	return c.running[guest] <= from && to <= g.Down && !c.sick(g.Host, from, to, outside)
+}
+
+// drops checks that every packet that had to arrive did. A stream would send a lost segment again, so bare SYNs stand in for those.
+func (c *checker) drops() {
 	for _, p := range c.Packets {
-		if p.Left == 0 || p.Kind == hairpin || neverPasses[p.Kind] != "" {
+		if p.Left == 0 || neverPasses[p.Kind] != "" {
+			continue
+		}
+		if p.byFloating() {
+			c.publicDrop(p)
 			continue
 		}
 		from, to := c.Guests[p.From], c.Guests[p.To]
-		start, end := cmp.Or(p.Cause, p.Sent), p.Left+slack
-		sick := func(f *fault) bool {
-			return (!f.Harmless || f.Flush && c.withOutside(p, p.To)) && f.Start <= end && start <= f.Healthy && f.touches(from.Host, to.Host)
-		}
+		start, end, outside := cmp.Or(p.Cause, p.Sent), p.Left+slack, c.withOutside(p, p.To)
 		// A flow of datagrams may be forgotten after three idle minutes.
-		if c.walled(p, p.To) || end-start > time.Minute || max(running[p.From], running[p.To]) > start || min(from.Down, to.Down) < end || c.anyFault(sick) {
+		if c.walled(p, p.To) || end-start > time.Minute || !c.fit(p.From, start, end, outside) || !c.fit(p.To, start, end, outside) {
 			continue
 		}
 		vm := c.inside(p, p.To)

@@ -224,11 +224,34 @@ func flooded(w writer, name string) func(*record) {
 	return func(r *record) { r.Answers = floodAnswers([]writer{w}, []client.Group{{Name: name}}) }
 }
 
+// doctorings are ways to alter a sound record, each with all the promises that it must break, in order.
+type doctorings map[string]struct {
+	doctor func(*record)
+	want   []string
+}
+
+func tryDoctorings(t *testing.T, sound func() *record, tests doctorings) {
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			r := sound()
+			test.doctor(r)
+			path := filepath.Join(t.TempDir(), "record")
+			if err := r.save(path); err != nil {
+				t.Fatal(err)
+			}
+			r, err := loadRecord(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if broken := check(r).broken; !slices.Equal(slices.Sorted(maps.Keys(broken)), test.want) {
+				t.Errorf("want %q broken, got %q", test.want, broken)
+			}
+		})
+	}
+}
+
 func TestCheckerNamesTheBrokenPromise(t *testing.T) {
-	for name, test := range map[string]struct {
-		doctor func(*record)
-		want   []string
-	}{
+	tryDoctorings(t, sample, doctorings{
 		"nothing":                       {func(*record) {}, nil},
 		"packet before its grant":       {func(r *record) { r.deliver(request, web, db, 2, 19*second) }, []string{oneFirewall}},
 		"reply after a revocation":      {func(r *record) { r.deliver(reply, db, web, 1, 27*second) }, []string{oneFirewall}},
@@ -293,7 +316,7 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 		"call from a private address":            {floated(web, outside, "10.64.0.1:9", 51*second, true), []string{confined}},
 		"another tenant's call to it":            {calledFromInside(2, 46*second), nil},
 		"the same on a closed port":              {calledFromInside(3, 46*second), []string{theWall}},
-		"the same to its last VM":                {calledFromInside(2, 51*second), []string{theWall}},
+		"the same to its last VM":                {calledFromInside(2, 51*second), []string{callsFromInside, theWall}},
 		"the same from a private address": {func(r *record) {
 			calledFromInside(2, 46*second)(r)
 			r.Packets[len(r.Packets)-1].Arrivals[0].Source = netip.MustParseAddrPort("10.64.0.1:20000")
@@ -340,23 +363,7 @@ func TestCheckerNamesTheBrokenPromise(t *testing.T) {
 		"change lost":      {func(r *record) { r.Reads[0].Text = "default: egress any/ 0.0.0.0/0\nstamp " }, []string{nothingLost}},
 		"applied twice":    {func(r *record) { r.Answers = []answer{{idempotent, "a retry", "7", "9"}} }, []string{idempotent}},
 		"never recovering": {func(r *record) { r.Faults[0].Recovered = 0 }, []string{recovers}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := sample()
-			test.doctor(r)
-			path := filepath.Join(t.TempDir(), "record")
-			if err := r.save(path); err != nil {
-				t.Fatal(err)
-			}
-			r, err := loadRecord(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if broken := check(r).broken; !slices.Equal(slices.Sorted(maps.Keys(broken)), test.want) {
-				t.Errorf("want %q broken, got %q", test.want, broken)
-			}
-		})
-	}
+	})
 }
 
 func TestAListOfFaultsExcusesWhatItShould(t *testing.T) {

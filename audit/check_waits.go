@@ -89,6 +89,7 @@ func (c *checker) slowestDuring(f *fault) {
 
 func grants(e client.Edit) bool {
 	return e.AddRule != nil || e.AddMember != nil || e.CreateVM != nil || e.MoveVM != nil || e.LiftQuarantine != nil || e.RemoveBlocks != nil ||
+		e.PutRuleSet != nil || e.SetBlocks != nil || e.ResumeTenant ||
 		e.TakeAddress != nil || e.AttachAddress != nil || e.UpdateGroup != nil && e.UpdateGroup.Rules != nil
 }
 
@@ -147,12 +148,29 @@ func (c *checker) bound(from, to instant, holders ...*fault) instant {
 
 func (f *fault) showsLife() bool { return !f.Silent && !f.Deaf }
 
+// givesLeaseBack reports whether a fault's hosts shut down within reach of the controllers.
+func (c *checker) givesLeaseBack(f *fault) bool {
+	return f.Clean && !c.anyFault(func(g *fault) bool { return g.Leader && g.overlaps(f.Start, f.Begun, healing) })
+}
+
+// handovers checks that a controller which is stopped costs no change more than the time that its requests are given to finish.
+func (c *checker) handovers() {
+	for _, ch := range c.accepted {
+		if c.anyFault(func(f *fault) bool { return f.Clean && f.Controllers && f.overlaps(ch.Asked, ch.Confirmed, 0) }) && c.holders(ch, ch.Confirmed) == nil {
+			c.longest("change while controllers restart in turn", ch.Confirmed-ch.Asked)
+			c.expect(handsOver, ch.Confirmed-ch.Asked <= handoverWait+slack, func() string { return ch.String() + c.during(ch.Asked) })
+		}
+	}
+}
+
 // cleared is when a barrier must be clear that began between two times.
 func (c *checker) cleared(earliest, latest instant, holders []*fault) instant {
 	due := latest
 	for _, f := range holders {
 		switch wait := c.bound(earliest, latest+oneWait, f); {
 		case f.Start > latest+slack:
+		case c.givesLeaseBack(f):
+			due = max(due, latest+shutdownWait)
 		case f.Silent && latest+slack < f.End: // It renews no lease, so it is out for good after one wait.
 			out := f.Begun + wait
 			for _, l := range c.leaderless {
@@ -206,6 +224,8 @@ func (c *checker) waits() {
 			})
 		}
 		switch {
+		case due > ch.Answered && due == calm && len(holders) == 1 && c.givesLeaseBack(holders[0]):
+			expect(cleanShutdown, "for a host that shuts down", ch.Answered, due+slack)
 		case due > ch.Answered:
 			expect(boundedWait, figure, ch.Answered, due+slack)
 		case c.behindLoad(ch): // a known issue, which gets a name and no more time

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	hostCount = 7 // two more than the witnesses
-	pool      = "10.64.0.0/27"
+	hostCount = 7                // two more than the witnesses
+	pool      = "10.64.0.0/26"   // It holds both private pools.
 	patience  = 45 * time.Second // for a cluster with no fault on it to become healthy
 )
 
@@ -45,11 +45,12 @@ func (c *cluster) build(ctx context.Context, controllers int, helpers net.Addr) 
 	}
 	for i := range controllers {
 		m := c.machine("ctl", i, 1, "controller")
+		m.volume = m.dir
 		c.controllers = append(c.controllers, m)
 		enrol := func(m *machine) error { return c.join(m, "controller") }
 		if i == 0 {
 			enrol = func(m *machine) error {
-				return m.run(c.palisade, "init", "--address", m.address, "--dir", m.dir, "--name", m.name)
+				return m.run(c.palisade, "init", "--address", m.address, "--dir", m.dir, "--name", m.name, "--zone", m.zone)
 			}
 		}
 		wait := func(*machine) error { return run(c.palisade, "status", "--wait", "1m") }
@@ -64,11 +65,17 @@ func (c *cluster) build(ctx context.Context, controllers int, helpers net.Addr) 
 		m := c.machine("host", i, 11, "agent")
 		m.helper = []string{self, "--palisade", c.palisade, "--driver", helpers.String(), "--name", m.name, "--dir", m.dir, "helper"}
 		c.hosts = append(c.hosts, m)
+		if *guestImage != "" { // Its store is to lose what was not synced.
+			m.command, m.volume = append(m.command, "--vms", "qemu"), filepath.Join(m.dir, "qemu")
+			if err := errors.Join(os.MkdirAll(m.volume, 0o700), m.mountDisk()); err != nil {
+				return err
+			}
+		}
 	}
 	enrol := func(m *machine) error {
 		return c.join(m, "agent", "--rack", m.name, "--cpus", "64", "--memory-mib", "65536")
 	}
-	if err := each(c.hosts, (*machine).powerOn, enrol, (*machine).start); err != nil {
+	if err := errors.Join(routeFloating(c.hosts), each(c.hosts, (*machine).powerOn, enrol, (*machine).start)); err != nil {
 		return err
 	}
 	return c.open(ctx)
@@ -79,7 +86,7 @@ func (c *cluster) open(ctx context.Context) error {
 	if err := c.connect(); err != nil {
 		return err
 	}
-	for _, spec := range []client.PoolSpec{{CIDR: pool}, {CIDR: floatingPool.String(), Floating: true}} {
+	for _, spec := range []client.PoolSpec{{CIDR: "10.64.0.0/27"}, {CIDR: "10.64.0.32/28"}, {CIDR: floatingPool.String(), Floating: true}} {
 		if _, err := c.operator.AddPool(ctx, spec); err != nil {
 			return err
 		}
@@ -99,7 +106,7 @@ func (c *cluster) machine(kind string, i, base int, daemon string) *machine {
 	name := fmt.Sprint(kind, i)
 	dir := filepath.Join(c.dir, name)
 	address := fmt.Sprint("192.0.2.", base+i)
-	return &machine{name: name, address: address, api: address + ":7443", dir: dir, command: []string{c.palisade, daemon, "--dir", dir}}
+	return &machine{name: name, zone: zoneName(i), address: address, api: address + ":7443", dir: dir, command: []string{c.palisade, daemon, "--dir", dir}}
 }
 
 func (c *cluster) join(m *machine, role string, flags ...string) error {
@@ -110,7 +117,7 @@ func (c *cluster) join(m *machine, role string, flags ...string) error {
 	if err := os.WriteFile(m.dir+".token", []byte(token), 0o600); err != nil {
 		return err
 	}
-	return m.run(append([]string{c.palisade, role, "join", "--address", m.address, "--dir", m.dir, "--name", m.name, "--token-file", m.dir + ".token"}, flags...)...)
+	return m.run(append([]string{c.palisade, role, "join", "--address", m.address, "--dir", m.dir, "--name", m.name, "--zone", m.zone, "--token-file", m.dir + ".token"}, flags...)...)
 }
 
 // operatorConfig reads the file that `palisade init` wrote.

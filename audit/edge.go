@@ -21,7 +21,7 @@ var (
 // gateway is each host's own address towards its outside.
 const gateway = "198.51.100.2"
 
-// makeOutside runs in a helper. The namespace that it makes is also the host's router for both pools, and turns their packets back.
+// makeOutside runs in a helper. The namespace that it makes is also the host's router for the private pool, and turns its packets back.
 func makeOutside() (ns *os.File, err error) {
 	err = within(func() (err error) {
 		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
@@ -32,12 +32,29 @@ func makeOutside() (ns *os.File, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = ipBatch("link add outside type veth peer name eth0 netns %s\naddr add %s/30 dev outside\nlink set outside up\nroute add %s via %s\nroute add %s via %[4]s\n",
-		fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), ns.Fd()), gateway, floatingPool, outsideAddress, pool)
+	err = ipBatch("link add outside type veth peer name eth0 netns %s\naddr add %s/30 dev outside\nlink set outside up\nroute add %s via %s\n",
+		fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), ns.Fd()), gateway, pool, outsideAddress)
 	return ns, errors.Join(err, within(func() error {
 		return errors.Join(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0),
 			ipBatch("link set lo up\naddr add %s/30 dev eth0\nlink set eth0 up\nroute add default via %s\n", outsideAddress, gateway))
 	}, ns))
+}
+
+func anyFloating(rng *rand.Rand) netip.Addr {
+	address := floatingPool.Addr()
+	for range rng.IntN(1 << (32 - floatingPool.Bits())) {
+		address = address.Next()
+	}
+	return address
+}
+
+// publicPort favours the steady port, whose rules admit the outside most often.
+func publicPort(rng *rand.Rand) uint16 { return uint16(steadyPort + rng.IntN(2)*rng.IntN(portCount)) }
+
+// callFloating has a VM call a floating address, whoever has that.
+func (a *audit) callFloating(rng *rand.Rand, vm *sockets) {
+	port := publicPort(rng)
+	a.send(vm, packet{Kind: hairpin, Protocol: client.UDP, Port: port, To: vm.index, Public: netip.AddrPortFrom(anyFloating(rng), port)})
 }
 
 // sendAcrossTheEdge sends between a VM and its host's outside.
@@ -50,12 +67,9 @@ func (a *audit) sendAcrossTheEdge(rng *rand.Rand, vm, outside *sockets) {
 		}
 	})
 	if !floating.IsValid() || rng.IntN(8) == 0 {
-		floating = floatingPool.Addr()
-		for range rng.IntN(1 << (32 - floatingPool.Bits())) {
-			floating = floating.Next()
-		}
+		floating = anyFloating(rng)
 	}
-	port := uint16(steadyPort + rng.IntN(2)*rng.IntN(portCount))
+	port := publicPort(rng)
 	in := packet{Kind: request, Protocol: client.UDP, Port: port, To: vm.index, Public: netip.AddrPortFrom(floating, port)}
 	out := packet{Kind: request, Protocol: client.UDP, Port: port, To: outside.index}
 	switch n := rng.IntN(200); {

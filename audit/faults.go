@@ -22,7 +22,7 @@ const (
 type scene struct {
 	*fault
 	*barrier
-	flood                           func() error
+	flood, healthy, grantBriefly    func() error
 	controllers, minority, majority []*machine // the leader is the first of the minority
 	hosts, victims                  []*machine
 }
@@ -65,9 +65,26 @@ func (s scene) everyone() []*machine  { return slices.Concat(s.controllers, s.ho
 
 // powerCut takes out all controllers. Some come back with an old disk.
 func (s scene) powerCut(rolledBack []*machine) error {
-	all := s.controllers
-	return errors.Join(each(all, (*machine).pause, (*machine).powerOff, (*machine).dropUnsynced), s.hold(long),
-		each(rolledBack, (*machine).rollBack), each(all, (*machine).powerOn, (*machine).start))
+	return s.unplugged(s.controllers, long, rolledBack...)
+}
+
+// unplugged leaves machines without power for d.
+func (s scene) unplugged(ms []*machine, d time.Duration, rolledBack ...*machine) error {
+	return errors.Join(each(ms, (*machine).pause, (*machine).powerOff, (*machine).dropUnsynced), s.hold(d),
+		each(rolledBack, (*machine).rollBack), each(ms, (*machine).powerOn, (*machine).start))
+}
+
+// shutDown follows guests.md for a host without systemd.
+func shutDown(s scene) error {
+	return errors.Join(each(s.victims, (*machine).stopGuests, (*machine).stop, (*machine).powerOff), s.hold(long), each(s.victims, (*machine).powerOn, (*machine).start))
+}
+
+// restartInTurn stops and starts each controller, the leader first, as operations.md does.
+func restartInTurn(s scene) (err error) {
+	for _, m := range s.controllers {
+		err = errors.Join(err, m.stop(), m.start(), s.hold(electing), s.healthy())
+	}
+	return err
 }
 
 // temptOldLeader lets a new leader commit with a voter's help. It then takes that voter's
@@ -120,6 +137,7 @@ func outage(name, beside string, inflict func(scene) error) faultKind {
 var controllerFaults = []faultKind{
 	{fault{Kind: "none"}, nil, "agent-paused"},
 	{fault{Kind: "none"}, nil, ""},
+	{fault{Kind: "none"}, nil, "host-shut-down"},
 	{fault{Kind: "runaway-tenant", Overload: true}, func(s scene) error { return s.flood() }, "none"},
 	{fault{Kind: "runaway-and-failover", Overload: true, Controllers: true, Leader: true}, floodThroughFailover, "agent-restarted"},
 	ofFollowers("follower-killed", "", func(s scene) error { return s.down(s.followers(), long) }),
@@ -139,10 +157,11 @@ var controllerFaults = []faultKind{
 	ofLeader("leader-cut-from-hosts", func(s scene) error { return s.apart(s.minority, s.hosts) }),
 	ofLeader("leader-wiped", func(s scene) error { return s.down(s.minority, long/2, (*machine).wipe) }),
 	ofLeader("leader-rolled-back", func(s scene) error { return s.down(s.minority, brief, (*machine).rollBack) }),
+	{fault{Kind: "controllers-restarted", Controllers: true, Leader: true, Clean: true}, restartInTurn, "none"},
 	outage("old-leader-tempted", "", temptOldLeader),
 	outage("power-cut", "agent-restarted", func(s scene) error { return s.powerCut(nil) }),
 	outage("power-cut-rolled-back", "", func(s scene) error { return s.powerCut(s.minority) }),
-	outage("long-outage", "", func(s scene) error { return s.down(s.controllers, ages) }),
+	outage("long-outage", "", func(s scene) error { return errors.Join(s.grantBriefly(), s.down(s.controllers, ages)) }),
 	outage("controllers-cut-off", "agent-hiccup", func(s scene) error { return s.apart(s.controllers, s.hosts) }),
 }
 
@@ -156,13 +175,7 @@ var hostFaults = []faultKind{
 		return errors.Join(each(s.victims, func(m *machine) error { return m.run("nft", "flush", "ruleset") }), s.hold(brief))
 	}),
 	ofHosts(fault{Kind: "filter-removed"}, func(s scene) error {
-		remove := func(m *machine) error {
-			cmd, err := m.launch(m.dir+".log", "sh", "-c", "umount /run/palisade/*/maps")
-			if err != nil {
-				return err
-			}
-			return cmd.Wait()
-		}
+		remove := func(m *machine) error { return m.execute("sh", "-c", "umount /run/palisade/*/maps") }
 		return errors.Join(each(s.victims, remove), s.hold(brief))
 	}),
 	ofHosts(fault{Kind: "agent-wiped", Silent: true}, func(s scene) error { return s.down(s.victims, long, (*machine).wipe) }),
@@ -178,15 +191,14 @@ var hostFaults = []faultKind{
 	ofHosts(fault{Kind: "three-agents-paused", Silent: true, Mass: true}, func(s scene) error { return s.frozen(s.victims, ages) }),
 	ofHosts(fault{Kind: "host-deaf", Deaf: true}, func(s scene) error { return s.oneWay(s.everyone(), s.victims) }),
 	ofHosts(fault{Kind: "host-mute", Silent: true}, func(s scene) error { return s.oneWay(s.victims, s.everyone()) }),
-	ofHosts(fault{Kind: "host-rebooted", Silent: true}, func(s scene) error {
-		return errors.Join(each(s.victims, (*machine).powerOff, (*machine).rollBack), s.hold(brief), each(s.victims, (*machine).powerOn, (*machine).start))
+	ofHosts(fault{Kind: "host-rebooted", Silent: true, PowerOff: true}, func(s scene) error {
+		return errors.Join(each(s.victims, (*machine).powerOff, (*machine).dropUnsynced, (*machine).rollBack), s.hold(brief), each(s.victims, (*machine).powerOn, (*machine).start))
 	}),
-	ofHosts(fault{Kind: "host-dead", Silent: true}, func(s scene) error {
-		return errors.Join(each(s.victims, (*machine).powerOff), s.hold(long), each(s.victims, (*machine).powerOn, (*machine).start))
-	}),
+	ofHosts(fault{Kind: "host-dead", Silent: true, PowerOff: true}, func(s scene) error { return s.unplugged(s.victims, long) }),
+	ofHosts(fault{Kind: "host-shut-down", Silent: true, PowerOff: true, Clean: true}, shutDown),
 }
 
-// deal pairs the faults for one pass through the controllers' deck, so that each of the hosts' comes up too.
+// deal pairs the faults for one pass through the controllers' deck, so that each of the hosts' comes up too, and each of a zone.
 func deal(rng *rand.Rand) (rounds [][2]faultKind) {
 	var deck []faultKind
 	for _, i := range rng.Perm(len(controllerFaults)) {
@@ -203,6 +215,9 @@ func deal(rng *rand.Rand) (rounds [][2]faultKind) {
 			rounds, deck = append(rounds, [2]faultKind{c, deck[0]}), deck[1:]
 		}
 	}
+	for _, round := range zoneFaults {
+		rounds = slices.Insert(rounds, rng.IntN(len(rounds)), round)
+	}
 	return rounds
 }
 
@@ -210,7 +225,7 @@ func deal(rng *rand.Rand) (rounds [][2]faultKind) {
 func (a *audit) inflictFaults(ctx context.Context, rng *rand.Rand, only *regexp.Regexp, until instant) error {
 	for misses := 0; misses < 1000; misses++ {
 		for _, round := range deal(rng) {
-			if !only.MatchString(round[0].Kind + "+" + round[1].Kind) {
+			if !only.MatchString(round[0].Kind+"+"+round[1].Kind) || round[0].Overload && *guestImage != "" { // A runaway's VMs are namespaces.
 				continue
 			}
 			if misses = 0; now() > until {
@@ -242,11 +257,20 @@ func (a *audit) playRound(ctx context.Context, rng *rand.Rand, round [2]faultKin
 			return slices.Index(status.Witnesses, a.name) - slices.Index(status.Witnesses, b.name)
 		})
 	}
-	for _, m := range hosts[:victims] {
+	drawn := scene{controllers: controllers, minority: controllers[:few], majority: controllers[few:], hosts: hosts, victims: hosts[:victims],
+		flood: func() error { return a.unleash(ctx) }, healthy: func() error { return a.awaitHealth(ctx) },
+		grantBriefly: func() error { return a.openTimedPorts(ctx) }}
+	if round[1].Zone {
+		zone := controllers[rng.IntN(2)].zone
+		round[0].Leader = zone == controllers[0].zone
+		drawn.minority, drawn.majority = split(controllers, zone)
+		drawn.victims, _ = split(hosts, zone)
+	}
+	for _, m := range drawn.victims {
 		round[1].Hosts = append(round[1].Hosts, m.name)
 	}
 	var delays [2]time.Duration
-	if second, most := rng.IntN(2), 4500*time.Millisecond; round[0].inflict != nil && round[1].inflict != nil {
+	if second, most := rng.IntN(2), 4500*time.Millisecond; round[0].inflict != nil && round[1].inflict != nil && !round[1].Zone {
 		if second == 0 && round[1].Harmless {
 			most = away
 		}
@@ -270,7 +294,9 @@ func (a *audit) playRound(ctx context.Context, rng *rand.Rand, round [2]faultKin
 				return
 			}
 			f.Start = now()
-			err := round[i].inflict(scene{f, newBarrier(), func() error { return a.unleash(ctx) }, controllers, controllers[:few], controllers[few:], hosts, hosts[:victims]})
+			s := drawn
+			s.fault, s.barrier = f, newBarrier()
+			err := round[i].inflict(s)
 			if f.End = now(); f.Outage {
 				f.Majority = f.End
 			}

@@ -95,6 +95,8 @@ func (h *helper) obey(o order) {
 		go g.close()
 	case o.Verb == spray:
 		go g.spray(o.To)
+	case o.Verb == resolveName:
+		go func() { h.tell(event{What: resolved, Tag: o.Tag, Got: g.resolve(o.Name)}) }()
 	case o.Verb == openStream:
 		go h.call(g, o)
 	case o.Verb == sendDatagram:
@@ -187,7 +189,7 @@ func (h *helper) listen(g *inmate, guest handle, addr netip.Addr) (servers []fun
 		}
 		return conn, err
 	}
-	for _, port := range []uint16{clientPort, steadyPort, steadyPort + 1, steadyPort + 2} {
+	for _, port := range []uint16{clientPort, timedPort, steadyPort, steadyPort + 1, steadyPort + 2} {
 		at := netip.AddrPortFrom(addr, port).String()
 		conn, err := receive("udp4", at, func(b []byte) []byte { return b })
 		if err != nil {

@@ -18,6 +18,7 @@ type order struct {
 	Guest handle
 	// For enterVM.
 	Tenant, VM string
+	Name       string // for resolveName
 	// From is the source: the guest's own address, unless the packet is forged.
 	From, To netip.AddrPort
 	// Tag is the packet's index in the record. Stream is the tag of a TCP connection's first message.
@@ -25,6 +26,9 @@ type order struct {
 	Size        int    // of a datagram, if it is to be longer than its tag
 	Raw         []byte // a whole IP packet
 }
+
+// untagged is the Tag of a packet that is only counted.
+const untagged = -1
 
 type verb int
 
@@ -37,6 +41,7 @@ const (
 	openStream
 	writeStream
 	closeStream
+	resolveName
 	spray // datagrams, each from a new port, for a long time
 )
 
@@ -47,6 +52,7 @@ type event struct {
 	Tag    int
 	Source netip.AddrPort // of an arrival; a raw socket gives no port
 	Error  string
+	Got    resolution
 }
 
 type happening int
@@ -55,6 +61,7 @@ const (
 	entered happening = iota // or failed to
 	left                     // the packet was handed to the guest's kernel
 	arrived
+	resolved
 )
 
 // A link is the audit's end of one helper, from its start to its host's next loss of power.
@@ -71,17 +78,17 @@ func (l *link) post(o order) {
 	}
 }
 
-// serveHelpers hands each helper's link to its host, in place of any earlier one.
-func (a *audit) serveHelpers(listener net.Listener) {
+func serveEach(listener net.Listener, serve func(net.Conn)) {
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		go a.serveHelper(conn)
+		go serve(conn)
 	}
 }
 
+// serveHelper hands a helper's link to its host, in place of any earlier one.
 func (a *audit) serveHelper(conn net.Conn) {
 	defer conn.Close()
 	var name string

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -56,11 +57,12 @@ func within(f func() error, namespaces ...*os.File) error {
 // machine is a controller or a host: a folder, and while it has power, a
 // network, a process and a mount namespace.
 type machine struct {
-	name, address, dir string
-	api                string   // a controller's
-	command, helper    []string // its daemon, and a host's helper
-	boot               atomic.Pointer[boot]
-	daemon             *exec.Cmd
+	name, zone, address, dir string
+	volume                   string   // the folder, if any, that is on a file system of its own
+	api                      string   // a controller's
+	command, helper          []string // its daemon, and a host's helper
+	boot                     atomic.Pointer[boot]
+	daemon                   *exec.Cmd
 }
 
 type boot struct {
@@ -142,6 +144,9 @@ func (m *machine) start() (err error) {
 
 // kill ends the daemon. It is an error if that had ended by itself.
 func (m *machine) kill() error {
+	if m.daemon == nil {
+		return nil
+	}
 	_ = m.daemon.Process.Kill() // Wait says what became of it
 	if err := m.daemon.Wait(); m.daemon.ProcessState.Sys().(syscall.WaitStatus).Signal() != unix.SIGKILL {
 		return errors.Join(fmt.Errorf("%s ended by itself; see %s.log", m.name, m.dir), err)
@@ -149,22 +154,53 @@ func (m *machine) kill() error {
 	return nil
 }
 
+// stop ends the daemon as its service manager would. It is an error if that fails.
+func (m *machine) stop() error {
+	defer time.AfterFunc(patience, func() { _ = m.daemon.Process.Kill() }).Stop() // Wait says so.
+	if err := errors.Join(m.daemon.Process.Signal(unix.SIGTERM), m.daemon.Wait()); err != nil {
+		return fmt.Errorf("stopping %s: %w", m.name, err)
+	}
+	m.daemon = nil
+	return nil
+}
+
+// execute runs a program on the machine, with the machine's own mounts and processes.
+func (m *machine) execute(args ...string) error {
+	cmd, err := m.launch(m.dir+".log", args...)
+	if err != nil {
+		return err
+	}
+	return cmd.Wait()
+}
+
+func (m *machine) stopGuests() error {
+	return m.execute(m.command[0], "agent", "stop-guests", "--dir", m.dir)
+}
+
 func (m *machine) pause() error  { return m.daemon.Process.Signal(unix.SIGSTOP) }
 func (m *machine) resume() error { return m.daemon.Process.Signal(unix.SIGCONT) }
 
-// mountDisk puts the machine's folder on a file system of its own, so that it can lose power.
+// mountDisk puts the machine's volume on a file system of its own, so that it can lose power.
 // That file system writes nothing back unasked for 30 s, and never commits its journal unasked.
 func (m *machine) mountDisk() error {
-	return errors.Join(run("mkfs.ext4", "-q", "-d", m.dir, m.disk(), "1G"), m.mount())
+	return errors.Join(run("mkfs.ext4", "-q", "-d", m.volume, m.disk(), "1G"), m.mount())
 }
 
 func (m *machine) disk() string { return m.dir + ".img" }
-func (m *machine) mount() error { return run("mount", "-o", "loop,commit=3600", m.disk(), m.dir) }
+func (m *machine) mount() error { return run("mount", "-o", "loop,commit=3600", m.disk(), m.volume) }
 
-func (m *machine) unmount() error { return run("umount", "--lazy", m.dir) }
+func (m *machine) unmount() error {
+	if m.volume == "" {
+		return nil
+	}
+	return run("umount", "--lazy", m.volume)
+}
 
 // dropUnsynced carries on from a copy of the device, which lacks whatever was only in the page cache.
 func (m *machine) dropUnsynced() error {
+	if m.volume == "" {
+		return nil
+	}
 	next := m.disk() + ".next"
 	return errors.Join(run("cp", "--sparse=always", m.disk(), next), m.unmount(), os.Rename(next, m.disk()), m.mount())
 }

@@ -1,7 +1,7 @@
 // Audit checks Palisade's promises from the outside. It knows only the manual,
 // the command line and package client. It builds a cluster of kernel hosts in
 // namespaces of its own, which needs root, loads it, injures it, and checks what
-// clients and VMs saw against its own model. journal/measurements/audit.md has the details.
+// clients and VMs saw against its own model. docs/audit.md has the details.
 package main
 
 import (
@@ -24,14 +24,15 @@ import (
 )
 
 var (
-	palisade = flag.String("palisade", "bin/palisade", "the program to audit")
-	seed     = flag.Uint64("seed", rand.Uint64N(1e6), "fixes the order and targets of faults; an odd one has 3 controllers, an even one 5")
-	duration = flag.Duration("duration", 460*time.Second, "how long to start new faults; the default is about enough for one of each")
-	faults   = flag.String("faults", "", "a regular expression: only the pairs, named as in leader-paused+host-cut, that match")
-	recheck  = flag.String("check", "", "check this saved `record`, and run nothing")
-	told     = flag.String("with", "", "with --check, a JSON `file` that lists the faults which someone else caused")
-	listen   = flag.String("listen", "", "build and injure nothing: load the cluster of $PALISADE_CONFIG, whose hosts' helpers call at this `IP:PORT`")
-	saveTo   = flag.String("record", "audit.record", "with --listen, the `file` for the record")
+	palisade   = flag.String("palisade", "bin/palisade", "the program to audit")
+	seed       = flag.Uint64("seed", rand.Uint64N(1e6), "fixes the order and targets of faults; an odd one has 3 controllers, an even one 5")
+	duration   = flag.Duration("duration", 600*time.Second, "how long to start new faults; the default is about enough for one of each")
+	faults     = flag.String("faults", "", "a regular expression: only the pairs, named as in leader-paused+host-cut, that match")
+	guestImage = flag.String("guests", "", "audit disks, moves and snapshots instead, on QEMU hosts, with the test guest in this `file`")
+	recheck    = flag.String("check", "", "check this saved `record`, and run nothing")
+	told       = flag.String("with", "", "with --check, a JSON `file` that lists the faults which someone else caused")
+	listen     = flag.String("listen", "", "build and injure nothing: load the cluster of $PALISADE_CONFIG, whose hosts' helpers call at this `IP:PORT`")
+	saveTo     = flag.String("record", "audit.record", "with --listen, the `file` for the record")
 
 	driver   = flag.String("driver", "", "for `audit helper`, the audit's --listen")
 	hostName = flag.String("name", "", "for a helper, its host's name")
@@ -48,7 +49,9 @@ type audit struct {
 	live        []*sockets       // replaced or appended to, never overwritten
 	links       map[string]*link // by host
 	handles     []*sockets
-	lastRefusal string // why a helper last failed to enter a VM
+	queries     []chan resolution // by tag
+	untaggedAt  map[string]int    // arrivals, by VM
+	lastRefusal string            // why a helper last failed to enter a VM
 }
 
 func (a *audit) note(f func(*record)) {
@@ -60,6 +63,9 @@ func (a *audit) note(f func(*record)) {
 func (a *audit) answer(promise, what, want, got string) {
 	a.note(func(r *record) { r.Answers = append(r.Answers, answer{promise, what, want, got}) })
 }
+
+// succeeds records the end of some work that no fault excuses from finishing.
+func (a *audit) succeeds(what string, err error) { a.answer(recovers, what, "<nil>", fmt.Sprint(err)) }
 
 func main() {
 	flag.Parse()
@@ -119,7 +125,7 @@ func judge(path string) error {
 }
 
 func newAudit() *audit {
-	return &audit{record: record{Format: recordFormat, Began: began}, links: map[string]*link{}}
+	return &audit{record: record{Format: recordFormat, Began: began}, links: map[string]*link{}, untaggedAt: map[string]int{}}
 }
 
 // observe loads a cluster on other machines, and leaves the record to be judged with the list of its faults.
@@ -160,7 +166,7 @@ func runAudit() error {
 		return err
 	}
 	log.Print("PASSED")
-	return errors.Join(each(a.controllers, (*machine).unmount), os.RemoveAll(a.dir))
+	return errors.Join(each(slices.Concat(a.controllers, a.hosts), (*machine).unmount), os.RemoveAll(a.dir))
 }
 
 func (a *audit) buildAndInjure(only *regexp.Regexp) error {
@@ -171,7 +177,7 @@ func (a *audit) buildAndInjure(only *regexp.Regexp) error {
 	if err != nil {
 		return err
 	}
-	go a.serveHelpers(listener)
+	go serveEach(listener, a.serveHelper)
 	if err := a.build(context.Background(), 5-2*int(*seed%2), listener.Addr()); err != nil {
 		return err
 	}
@@ -179,25 +185,35 @@ func (a *audit) buildAndInjure(only *regexp.Regexp) error {
 	if err := errors.Join(each(slices.Concat(a.controllers, a.hosts), (*machine).snapshot), a.awaitHealth(context.Background())); err != nil {
 		return err
 	}
+	a.record.Zones = map[string]string{}
 	for _, m := range a.hosts {
-		a.record.Hosts = append(a.record.Hosts, m.name)
+		a.record.Hosts, a.record.Zones[m.name] = append(a.record.Hosts, m.name), m.zone
 	}
-	err = a.run(func(ctx context.Context, rng *rand.Rand) error {
+	injure := func(ctx context.Context, rng *rand.Rand) error {
 		return a.inflictFaults(ctx, rng, only, now()+*duration)
-	},
-		a.tryInfrastructure, a.tryLateRetries, a.tryLateAttempts)
+	}
+	if *guestImage != "" {
+		err = a.runGuests(injure)
+	} else {
+		err = a.run(injure, a.tryInfrastructure, a.tryLateRetries, a.tryLateAttempts)
+	}
 	for _, m := range slices.Concat(a.hosts, a.controllers) {
 		err = errors.Join(err, m.kill())
 	}
 	return err
 }
 
+// forker gives each goroutine a random source of its own, which follows from the seed.
+func forker() func() *rand.Rand {
+	seeds := rand.New(rand.NewPCG(*seed, 0))
+	return func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), 0)) }
+}
+
 // run keeps up the load while the cluster is injured, and then makes some trials.
 func (a *audit) run(injure func(context.Context, *rand.Rand) error, trials ...func(context.Context) error) error {
 	ctx, giveUp := context.WithCancel(context.Background())
 	defer giveUp()
-	seeds := rand.New(rand.NewPCG(*seed, 0))
-	fork := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), 0)) }
+	fork := forker()
 	go a.watchStrain(ctx, a.dir)
 	for range tenantCount {
 		if err := a.addTenant(ctx, fork()); err != nil {
@@ -212,7 +228,13 @@ func (a *audit) run(injure func(context.Context, *rand.Rand) error, trials ...fu
 	}
 	for _, t := range a.tenants {
 		start(func(rng *rand.Rand) { a.changePolicy(ctx, load, t, rng) })
-		start(func(rng *rand.Rand) { a.churn(ctx, load, t, rng) })
+		live := a.churn
+		if t.index == tenantCount-1 {
+			live = a.suspend
+		}
+		start(func(rng *rand.Rand) { live(ctx, load, t, rng) })
+		start(func(rng *rand.Rand) { a.blockAsOperator(ctx, load, t, rng) })
+		start(func(rng *rand.Rand) { a.keepExpiring(ctx, load, t, rng) })
 		start(func(rng *rand.Rand) { a.float(ctx, load, t, rng) })
 		start(func(rng *rand.Rand) { a.quarantine(ctx, load, t, rng) })
 	}
@@ -224,6 +246,13 @@ func (a *audit) run(injure func(context.Context, *rand.Rand) error, trials ...fu
 		start(func(rng *rand.Rand) { a.watchLeader(load, i, rng) })
 	}
 	start(func(rng *rand.Rand) { a.sendTraffic(load, rng) })
+	start(func(rng *rand.Rand) { a.keepResolving(load, rng) })
+	start(func(rng *rand.Rand) { a.keepListingFlows(load, rng) })
+	start(func(*rand.Rand) { a.succeeds("the metered tenant", a.keepMetering(ctx, load)) })
+	start(func(*rand.Rand) { a.succeeds("the tenant that renames", a.keepRenaming(ctx, load)) })
+	if !a.record.Outside { // The audit knows no zones but its own.
+		start(func(rng *rand.Rand) { a.succeeds("the tenant that spreads", a.keepSpreading(ctx, load, rng)) })
+	}
 	sleep(ctx, healing) // for the first VMs
 	a.note(func(r *record) { r.Loaded = now() })
 	err := injure(ctx, fork())
@@ -236,8 +265,9 @@ func (a *audit) run(injure func(context.Context, *rand.Rand) error, trials ...fu
 	if err != nil {
 		return err
 	}
-	timer.Reset(2 * patience)
-	for _, try := range slices.Concat([]func(context.Context) error{a.tryExplain, a.tryHistory, a.tryGuards, a.tryQuarantine}, trials) {
+	timer.Reset(4 * patience)
+	for _, try := range slices.Concat([]func(context.Context) error{a.tryExplain, a.tryHistory, a.tryGuards, a.tryQuarantine,
+		a.tryRunning, a.tryOwners, a.tryOldWrites, a.tryUsage, a.tryExpired}, trials) {
 		err = errors.Join(err, try(ctx))
 	}
 	a.work.Wait() // A trial's write may yet be repeated.

@@ -16,13 +16,15 @@ import (
 // goes by name, and the audit never uses a name twice. Its slices are never
 // written to, so versions share them.
 type policy struct {
-	rules map[client.GroupID][]client.Rule
+	rules map[client.GroupID][]client.Rule // the union of each group's sets
+	sets  map[ruleSet][]client.Rule
 	vms   map[string]modelVM
 	stamp string // the default group's description, which each change sets to a value of its own
 	// The tenant holds at most one floating address.
 	floating    netip.Addr
 	holder      string // the VM that it is attached to
 	quarantined bool
+	suspended   bool
 
 	timed  map[timedRule]span
 	blocks map[client.Block]span
@@ -38,9 +40,10 @@ type modelVM struct {
 }
 
 func newTenantPolicy() policy {
-	return policy{vms: map[string]modelVM{}, timed: map[timedRule]span{}, blocks: map[client.Block]span{}, rules: map[client.GroupID][]client.Rule{
-		"default": {{Direction: client.Egress, Protocol: client.Any, CIDR: "0.0.0.0/0"}},
-	}}
+	p := policy{vms: map[string]modelVM{}, timed: map[timedRule]span{}, blocks: map[client.Block]span{},
+		rules: map[client.GroupID][]client.Rule{}, sets: map[ruleSet][]client.Rule{}}
+	p.addRule("default", client.Rule{Direction: client.Egress, Protocol: client.Any, CIDR: "0.0.0.0/0"})
+	return p
 }
 
 func without[T comparable](set []T, x T) []T {
@@ -65,7 +68,7 @@ func comparableRule(r client.Rule) client.Rule {
 type gaps struct{ vm, fact bool }
 
 func (p policy) apply(c *change) (policy, gaps) {
-	p.rules, p.vms, p.timed, p.blocks = maps.Clone(p.rules), maps.Clone(p.vms), maps.Clone(p.timed), maps.Clone(p.blocks)
+	p.rules, p.sets, p.vms, p.timed, p.blocks = maps.Clone(p.rules), maps.Clone(p.sets), maps.Clone(p.vms), maps.Clone(p.timed), maps.Clone(p.blocks)
 	var missing gaps
 	alter := func(name client.VMID, f func(*modelVM)) {
 		vm, ok := p.vms[string(name)]
@@ -86,27 +89,35 @@ func (p policy) apply(c *change) (policy, gaps) {
 		case e.CreateGroup != nil:
 			p.rules[client.GroupID(e.CreateGroup.Name)] = nil
 		case e.UpdateGroup != nil && e.UpdateGroup.Rules != nil:
-			p.rules[e.UpdateGroup.Group] = nil
 			maps.DeleteFunc(p.timed, func(r timedRule, _ span) bool { return r.group == e.UpdateGroup.Group })
-			for _, r := range *e.UpdateGroup.Rules {
-				p.rules[e.UpdateGroup.Group] = with(p.rules[e.UpdateGroup.Group], comparableRule(r))
-			}
+			p.replaceRules(e.UpdateGroup.Group, *e.UpdateGroup.Rules)
+		case e.PutRuleSet != nil:
+			p.putSet(ruleSet{e.PutRuleSet.Group, e.PutRuleSet.Set}, e.PutRuleSet.Rules)
+		case e.DeleteRuleSet != nil:
+			set := ruleSet{e.DeleteRuleSet.Group, e.DeleteRuleSet.Set}
+			missing.fact = missing.fact || len(p.sets[set]) == 0
+			p.putSet(set, nil)
 		case e.UpdateGroup != nil:
 			p.stamp = *e.UpdateGroup.Description
 		case e.AddBlocks != nil:
-			p.addBlock(c, e.AddBlocks.Blocks[0])
+			p.addBlocks(c, e.AddBlocks.BlockList)
 		case e.RemoveBlocks != nil:
-			delete(p.blocks, e.RemoveBlocks.Blocks[0])
+			p.liftBlocks(c, func(b client.Block) bool { return slices.Contains(e.RemoveBlocks.Blocks, unowned(b)) })
+		case e.SetBlocks != nil:
+			p.liftBlocks(c, func(b client.Block) bool { return b.Set == e.SetBlocks.Set })
+			p.addBlocks(c, *e.SetBlocks)
+		case e.SuspendTenant != nil || e.ResumeTenant:
+			p.suspended = !e.ResumeTenant
 		case e.AddRule != nil && e.AddRule.Rule.TTLSeconds != nil:
 			r := timedRule{e.AddRule.Group, e.AddRule.Rule}
 			r.Term = client.Term{}
 			p.timed[r] = c.ending(e.AddRule.Rule.Term)
 		case e.AddRule != nil:
-			p.rules[e.AddRule.Group] = with(p.rules[e.AddRule.Group], comparableRule(e.AddRule.Rule))
+			p.addRule(e.AddRule.Group, e.AddRule.Rule)
 		case e.RemoveRule != nil:
 			g, rule := e.RemoveRule.Group, comparableRule(*e.RemoveRule.Rule)
 			missing.fact = missing.fact || !slices.Contains(p.rules[g], rule)
-			p.rules[g] = without(p.rules[g], rule)
+			p.removeRule(g, rule)
 		case e.AddMember != nil:
 			alter(e.AddMember.VM, func(vm *modelVM) { vm.groups = with(vm.groups, e.AddMember.Group) })
 		case e.RemoveMember != nil:
@@ -179,21 +190,31 @@ func (p policy) isOn(host string) bool {
 	return false
 }
 
-func (p policy) cutsOff(vm string) bool { return p.quarantined || p.vms[vm].quarantined }
+// vmAt names the VM that has a private address, if any.
+func (p policy) vmAt(address netip.Addr) string {
+	for name, vm := range p.vms {
+		if vm.address == address {
+			return name
+		}
+	}
+	return ""
+}
+
+func (p policy) cutsOff(vm string) bool { return p.quarantined || p.suspended || p.vms[vm].quarantined }
 
 // effect prints the policy without the rules and memberships that a quarantine has already made void.
 func (p policy) effect() string {
-	p.vms, p.stamp = maps.Clone(p.vms), ""
+	p.vms, p.sets, p.stamp = maps.Clone(p.vms), nil, ""
 	for name, vm := range p.vms {
 		if p.cutsOff(name) {
 			vm.groups = nil
 			p.vms[name] = vm
 		}
 	}
-	if p.quarantined {
+	if p.quarantined || p.suspended {
 		p.rules = nil
 	}
-	return p.text(true) + p.text(false) + fmt.Sprint(p.sortedBlocks())
+	return p.text(vmList) + p.text(groupList) + fmt.Sprint(p.distinctBlocks())
 }
 
 // allows judges a flow between two guests of this tenant, or one of them and the outside, which needs no rule.
@@ -228,19 +249,35 @@ func sortedLines(lines []string) string {
 	return strings.Join(lines, "\n")
 }
 
-// text prints the VMs, or else the groups, so that equal policies print alike.
-func (p policy) text(vms bool) string {
+// text prints one of a tenant's lists, so that equal policies print alike. It leaves out what expires.
+func (p policy) text(list listKind) string {
 	var lines []string
-	if vms {
+	addRules := func(holder any, rules []client.Rule) {
+		for _, r := range rules {
+			lines = append(lines, fmt.Sprintf("%s: %s %s/%s %s%s", holder, r.Direction, r.Protocol, r.Ports, r.CIDR, r.PeerGroup))
+		}
+	}
+	switch list {
+	case vmList:
 		for name, vm := range p.vms {
 			lines = append(lines, fmt.Sprint(name, " ", vm.address, " ", vm.host, " ", slices.Sorted(slices.Values(vm.groups)), " ", p.floatingOf(name), " ", p.cutsOff(name)))
 		}
-		return sortedLines(lines)
-	}
-	for g, rules := range p.rules {
-		for _, r := range rules {
-			lines = append(lines, fmt.Sprintf("%s: %s %s/%s %s%s", g, r.Direction, r.Protocol, r.Ports, r.CIDR, r.PeerGroup))
+	case blockList:
+		for b, end := range p.blocks {
+			if end.From == forever {
+				lines = append(lines, fmt.Sprintf("%s's %s: %s %s/%s %s", b.By, b.Set, b.Direction, b.Protocol, b.Ports, b.CIDR))
+			}
 		}
+	case groupList:
+		for g, rules := range p.rules {
+			addRules(g, rules)
+		}
+		for set, rules := range p.sets {
+			if p.hasNamedSets(set.group) {
+				addRules(set, rules)
+			}
+		}
+		lines = append(lines, "stamp "+p.stamp)
 	}
-	return sortedLines(append(lines, "stamp "+p.stamp))
+	return sortedLines(lines)
 }

@@ -16,7 +16,17 @@ func startRouter() error {
 	return errors.Join(ipBatch("link set lo up\naddr add %s dev lo\n", router), os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
 }
 
-// A barrier is what one fault does to control messages at the router. The VMs' tunnel always passes.
+// routeFloating gives every host a copy of each packet for the floating pool, as if no route were ever withdrawn.
+// Copies get a low TTL, so that one which a host sends back is not copied again.
+func routeFloating(hosts []*machine) error {
+	rules := fmt.Sprintf("ip daddr != %s accept; ip ttl <= 16 drop; ip ttl set 16;", floatingPool)
+	for _, m := range hosts {
+		rules += " dup to " + m.address + ";"
+	}
+	return run("nft", "table ip floating { chain in { type filter hook prerouting priority 0; "+rules+" drop; }; }")
+}
+
+// A barrier is what one fault does to control messages at the router. The VMs' tunnel and floating addresses always pass.
 type barrier struct{ table string }
 
 var barriers atomic.Int32
@@ -32,7 +42,8 @@ func addresses(machines []*machine) string {
 }
 
 func (b *barrier) drop(match string) error {
-	return run("nft", b.table+" { chain forward { type filter hook forward priority 0; udp dport 4789 accept; "+match+" drop; }; }")
+	tenants := fmt.Sprintf("udp dport 4789 accept; ip saddr %s accept; ", floatingPool)
+	return run("nft", b.table+" { chain forward { type filter hook forward priority 0; "+tenants+match+" drop; }; }")
 }
 
 // cut drops what any machine of from sends to any of to.

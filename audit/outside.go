@@ -21,7 +21,7 @@ func (a *audit) adopt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	go a.serveHelpers(listener)
+	go serveEach(listener, a.serveHelper)
 	cfg, err := operatorConfig()
 	if err != nil {
 		return err

@@ -39,8 +39,23 @@ func (p *policy) readGroups(ctx context.Context, tenant *client.Client) (client.
 		for i, r := range g.Rules {
 			g.Rules[i].PeerGroup = client.GroupID(r.PeerName)
 		}
-		if p.rules[client.GroupID(g.Name)] = g.Rules; g.Name == "default" {
+		for _, set := range g.Sets() {
+			p.sets[ruleSet{client.GroupID(g.Name), set.ID}] = slices.DeleteFunc(slices.Clone(g.Rules), func(r client.Rule) bool { return !slices.Contains(set.Rules, r.ID) })
+		}
+		p.rules[client.GroupID(g.Name)] = g.Rules
+		if g.Name == "default" {
 			p.stamp = g.Description
+		}
+	}
+	return page.Version, err
+}
+
+func (p *policy) readBlocks(ctx context.Context, tenant *client.Client) (client.Version, error) {
+	var page client.Page[client.Block]
+	err := tenant.Do(ctx, http.MethodGet, "/v1/tenants/self/blocks", nil, &page)
+	for _, b := range page.Items {
+		if b.Term == (client.Term{}) {
+			p.blocks[b] = span{forever, forever}
 		}
 	}
 	return page.Version, err
@@ -51,8 +66,10 @@ func (a *audit) compareControllers(ctx context.Context) error {
 	digests := map[client.Version]string{}
 	for i, direct := range a.direct {
 		for _, t := range a.tenants {
-			if err := errors.Join(a.readOnce(ctx, t, i, true), a.readOnce(ctx, t, i, false)); err != nil {
-				return err
+			for _, list := range listKinds {
+				if err := a.readOnce(ctx, t, i, list); err != nil {
+					return err
+				}
 			}
 		}
 		d, err := direct.Digest(ctx, 0)
@@ -67,17 +84,20 @@ func (a *audit) compareControllers(ctx context.Context) error {
 	return nil
 }
 
-// readOnce lists a tenant's VMs, or else its groups, at one controller.
-func (a *audit) readOnce(ctx context.Context, t *tenant, controller int, vms bool) error {
-	r := read{Tenant: t.index, Controller: a.controllers[controller].name, VMs: vms, Asked: now()}
-	seen := policy{rules: map[client.GroupID][]client.Rule{}, vms: map[string]modelVM{}}
+// readOnce reads one of a tenant's lists at one controller.
+func (a *audit) readOnce(ctx context.Context, t *tenant, controller int, list listKind) error {
+	r := read{Tenant: t.index, Controller: a.controllers[controller].name, List: list, Asked: now()}
+	seen := policy{rules: map[client.GroupID][]client.Rule{}, sets: map[ruleSet][]client.Rule{}, vms: map[string]modelVM{}, blocks: map[client.Block]span{}}
 	var err error
-	if vms {
+	switch list {
+	case vmList:
 		r.Version, err = seen.readVMs(ctx, a.direct[controller], t.id)
-	} else {
+	case blockList:
+		r.Version, err = seen.readBlocks(ctx, a.direct[controller].WithToken(t.token))
+	case groupList:
 		r.Version, err = seen.readGroups(ctx, a.direct[controller].WithToken(t.token))
 	}
-	r.Answered, r.Text = now(), seen.text(vms)
+	r.Answered, r.Text = now(), seen.text(list)
 	if err == nil {
 		a.note(func(all *record) { all.Reads = append(all.Reads, r) })
 	} else if !transient(client.CodeOf(err)) && !errors.Is(err, context.Canceled) {
@@ -87,8 +107,8 @@ func (a *audit) readOnce(ctx context.Context, t *tenant, controller int, vms boo
 }
 
 func (a *audit) keepReading(load context.Context, controller int, rng *rand.Rand) {
-	for sleep(load, 40*time.Millisecond) {
-		t, vms := pick(rng, a.tenants), rng.IntN(2) == 0
-		a.work.Go(func() { _ = a.readOnce(load, t, controller, vms) }) // it may be down
+	for sleep(load, 30*time.Millisecond) {
+		t, list := pick(rng, a.tenants), pick(rng, listKinds)
+		a.work.Go(func() { _ = a.readOnce(load, t, controller, list) }) // it may be down
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const recordFormat = 5
+const recordFormat = 6
 
 // instant is the time since the audit began. One process takes every stamp, on
 // one monotonic clock: before an action starts, and after its result is seen.
@@ -27,29 +27,44 @@ func now() instant { return time.Since(began) }
 
 // record is all that the checker knows about a run.
 type record struct {
-	Format        int
-	Began         time.Time
-	Loaded, Ended instant // between which faults may come
-	Outside       bool    // someone else built the cluster, and caused its faults
-	Hosts, Voters []string
-	Tenants       int
-	Strained      []span // when the audit's own machine could not keep time; that explains a failure, and excuses none
-	Lossy         []span // when control packets were being lost
-	Throttled     []throttle
-	Load          float64 // that machine's highest load average
-	Changes       []*change
-	Reads         []read
-	Guests        []*guest
-	Packets       []*packet
-	Faults        []*fault
-	Answers       []answer
-	Sightings     []sighting // in the order of their answers
+	Format           int
+	Began            time.Time
+	Loaded, Ended    instant // between which faults may come
+	Outside          bool    // someone else built the cluster, and caused its faults
+	Hosts, Voters    []string
+	Zones            map[string]string // of the hosts
+	Tenants          int
+	Strained         []span // when the audit's own machine could not keep time; that explains a failure, and excuses none
+	Lossy            []span // when control packets were being lost
+	Throttled        []throttle
+	Load             float64 // that machine's highest load average
+	Changes          []*change
+	Reads            []read
+	Guests           []*guest
+	Packets          []*packet
+	Faults           []*fault
+	Answers          []answer
+	Sightings        []sighting // in the order of their answers
+	Lookups          []lookup   // likewise
+	Outcomes         []outcome
+	Renamings        []renaming
+	FlowLists        []flowList
+	Tracings         []tracing
+	Bills, PartBills []bill           // of the whole run from each controller, and of its parts
+	Meters           map[string]meter // by VM
+	Placements       [][]placement
+
+	// A run with real guests has these, and few of the above.
+	Peers      map[string]string // to whom each keeps a connection
+	Reports    []report          // in order
+	Operations []*operation
 }
 
 // change is one write, repeated under its key until it had a verdict.
 type change struct {
 	Tenant                     int
 	Key                        string
+	ByOperator                 bool
 	Edits                      []client.Edit
 	Asked, Answered, Confirmed instant
 	Finished                   instant        // when the wait ended: its VMs were running, or had failed
@@ -65,11 +80,21 @@ type throttle struct {
 	Key string
 }
 
-// read is one list of a tenant's groups or VMs, in the form that the model prints.
+type listKind int
+
+const (
+	groupList listKind = iota
+	vmList
+	blockList
+)
+
+var listKinds = []listKind{groupList, vmList, blockList}
+
+// read is one of a tenant's lists, in the form that the model prints.
 type read struct {
 	Tenant          int
 	Controller      string
-	VMs             bool
+	List            listKind
 	Asked, Answered instant
 	Version         client.Version
 	Text            string
@@ -92,14 +117,15 @@ type guest struct {
 type packetKind int
 
 const (
-	request packetKind = iota // from the initiator of a flow
-	first                     // a request, sent as soon as one end was reported running
-	echo                      // the responder's immediate answer to a request
-	reply                     // anything else from the responder
-	forged                    // a request under another VM's address
-	peer                      // a datagram between two servers' ports, which may open a flow or answer one
-	stray                     // a TCP segment of no connection, an ICMP error from no end of its flow, or a datagram with IP options
-	hairpin                   // a VM's datagram to a floating address
+	request       packetKind = iota // from the initiator of a flow
+	first                           // a request, sent as soon as one end was reported running
+	echo                            // the responder's immediate answer to a request
+	reply                           // anything else from the responder
+	forged                          // a request under another VM's address
+	peer                            // a datagram between two servers' ports, which may open a flow or answer one
+	stray                           // a TCP segment of no connection, an ICMP error from no end of its flow, or a datagram with IP options
+	hairpin                         // a VM's datagram to a floating address
+	hairpinAnswer                   // the immediate answer to that
 )
 
 type form int
@@ -117,7 +143,7 @@ func (f form) String() string {
 }
 
 func (k packetKind) String() string {
-	return [...]string{"request", "first request", "echo", "reply", "forged request", "datagram between servers", "stray", "datagram to a floating address"}[k]
+	return [...]string{"request", "first request", "echo", "reply", "forged request", "datagram between servers", "stray", "datagram to a floating address", "answer from a floating address"}[k]
 }
 
 // packet is a datagram, or a message in a TCP stream.
@@ -130,6 +156,8 @@ type packet struct {
 	From, To int    // guests; To is the one that it was meant for
 	// Public is the VM's end as the outside knows it, if the flow is with the outside and that is known when it is sent.
 	Public netip.AddrPort
+	// Caller is where the call came from that a hairpinAnswer answers, as its receiver saw it.
+	Caller netip.AddrPort
 	// It left between Sent and Left, if it ever did.
 	Sent, Left instant
 	Cause      instant // if it needs a flow that is open, when the packet that opened it was sent
@@ -153,6 +181,9 @@ type fault struct {
 	Harmless          bool     // its hosts stay healthy
 	Silent            bool     // no word of its hosts gets out
 	Deaf              bool     // no word reaches them
+	Zone              bool     // its hosts are a whole zone, whose controllers fail with them
+	PowerOff          bool     // its hosts lose their VMs
+	Clean             bool     // its machines are shut down as the manual says
 	Mass              bool     // it has so many hosts that they would get patience if they showed life
 	Flush             bool     // it removes the host's own forwarding and NAT, so it is not harmless to traffic with the outside
 	Overload          bool     // a tenant outside the record floods the API and its hosts

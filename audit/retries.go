@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,64 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 )
+
+// repeat sends a write again under its key, which must give the same verdict, even if that was a refusal.
+func (a *audit) repeat(ctx context.Context, c *change) {
+	again, refused := a.submit(ctx, a.callerOf(c).Tenant(a.tenants[c.Tenant].id), c.Edits, c.Key, client.NoWait())
+	again = cmp.Or(again, &client.Change{})
+	a.answer(idempotent, fmt.Sprint(c.Key, ", asked at ", c.Asked, ", again at ", now()), fmt.Sprint(c.Version, c.Results, c.Refused), fmt.Sprint(again.Version, again.Results, refused))
+}
+
+// outcome is what a change's wait gave at the time, and what is said of that change once the run is over.
+type outcome struct {
+	Version     client.Version
+	FailedVM    bool
+	Waits       []client.Code // at each controller
+	TrailFailed bool
+}
+
+// tryOldWrites repeats writes from all through the run, and waits for them again at every controller. It takes each whose VM failed.
+func (a *audit) tryOldWrites(ctx context.Context) error {
+	const samples = 300
+	failed := map[client.Version]bool{}
+	for _, t := range a.tenants {
+		for entry, err := range a.operator.Tenant(t.id).Audit(ctx, client.AuditQuery{}) {
+			if err != nil {
+				return err
+			}
+			failed[entry.Version] = entry.Failure != ""
+		}
+	}
+	var changes []*change
+	a.note(func(r *record) { changes = r.Changes })
+	for n, c := range changes {
+		if n%(len(changes)/samples+1) != 0 && !c.FailedVM {
+			continue
+		}
+		a.repeat(ctx, c)
+		if c.Version == 0 {
+			continue
+		}
+		o := outcome{Version: c.Version, FailedVM: c.FailedVM, TrailFailed: failed[c.Version]}
+		for _, direct := range a.direct {
+			_, err := direct.Wait(ctx, &client.Change{Tenant: a.tenants[c.Tenant].id, Version: c.Version, Stage: client.Committed})
+			o.Waits = append(o.Waits, client.CodeOf(err))
+		}
+		a.note(func(r *record) { r.Outcomes = append(r.Outcomes, o) })
+	}
+	return ctx.Err()
+}
+
+// outcomes checks that every controller's wait agrees with the trail. A VM that failed may have started since, but a success is final.
+func (c *checker) outcomes() {
+	for _, o := range c.Outcomes {
+		var want client.Code
+		if o.TrailFailed {
+			want = client.CodeVMFailed
+		}
+		c.expect(outcomesKept, len(without(o.Waits, want)) == 0 && (o.FailedVM || !o.TrailFailed), func() string { return fmt.Sprintf("%+v", o) })
+	}
+}
 
 // tryLateRetries repeats writes after the VM that they name has gone, and its name has passed to another.
 func (a *audit) tryLateRetries(ctx context.Context) error {

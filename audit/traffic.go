@@ -71,6 +71,11 @@ func (a *audit) hear(e event) {
 	var p packet
 	a.note(func(r *record) {
 		switch s = a.handles[e.Guest]; {
+		case e.What == resolved:
+			a.queries[e.Tag] <- e.Got
+		case e.Tag == untagged && e.What == arrived:
+			a.untaggedAt[s.VM]++
+		case e.Tag == untagged:
 		case e.What == left:
 			r.Packets[e.Tag].Left = now()
 		case e.What == arrived && s.Tenant != unrecorded:
@@ -95,6 +100,8 @@ func (a *audit) hear(e event) {
 	case len(p.Arrivals) != 1:
 	case p.Form == call:
 		go a.converse(s, packet{Kind: reply, Protocol: client.TCP, Form: message, Port: p.Port, To: p.From, Public: p.Public, Cause: p.Sent}, e.Tag)
+	case p.Kind == hairpin:
+		a.send(s, packet{Kind: hairpinAnswer, Protocol: p.Protocol, Port: p.Port, To: p.From, Public: p.Public, Caller: e.Source, Cause: p.Sent})
 	case p.answerable():
 		a.send(s, packet{Kind: echo, Protocol: p.Protocol, Port: p.Port, To: p.From, Public: p.Public, Cause: p.Sent})
 	}
@@ -108,7 +115,7 @@ func (p *packet) answerable() bool {
 // prepare notes a packet that is about to leave, and returns the order for it, with both addresses and no verb.
 func (a *audit) prepare(s *sockets, p packet) (o order) {
 	from, to := uint16(clientPort), p.Port
-	if p.fromResponder() {
+	if p.fromResponder() || p.Kind == hairpinAnswer {
 		from, to = to, from
 	} else if p.FromPort != 0 {
 		from = p.FromPort
@@ -120,6 +127,9 @@ func (a *audit) prepare(s *sockets, p packet) (o order) {
 	})
 	if p.Public.IsValid() && (s.Tenant == outsider || p.Kind == hairpin) {
 		o.To = p.Public
+	}
+	if p.Kind == hairpinAnswer {
+		o.To = p.Caller
 	}
 	return o
 }
@@ -221,17 +231,26 @@ func (a *audit) converse(s *sockets, p packet, stream int) {
 
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
 
+func (s *sockets) isOutside() bool { return s.Tenant == outsider }
+
+func (a *audit) liveVMs() (vms []*sockets) {
+	a.note(func(*record) { vms = slices.Clone(a.live) })
+	return slices.DeleteFunc(vms, (*sockets).isOutside)
+}
+
 // sendTraffic sends between all guests, those of deleted VMs included.
 func (a *audit) sendTraffic(ctx context.Context, rng *rand.Rand) {
 	for sleep(ctx, 5*time.Millisecond) {
 		var live []*sockets
 		a.note(func(*record) { live = a.live })
-		outside := func(s *sockets) bool { return s.Tenant == outsider }
-		vms := slices.DeleteFunc(slices.Clone(live), outside)
+		vms := a.liveVMs()
+		for range min(len(vms), 2) {
+			a.callFloating(rng, pick(rng, vms))
+		}
 		for n := range min(len(vms), 10) {
 			from := pick(rng, vms)
 			if n >= 8 {
-				if i := slices.IndexFunc(live, func(s *sockets) bool { return outside(s) && s.Host == from.Host }); i >= 0 {
+				if i := slices.IndexFunc(live, func(s *sockets) bool { return s.isOutside() && s.Host == from.Host }); i >= 0 {
 					a.sendAcrossTheEdge(rng, from, live[i])
 				}
 				continue
@@ -287,6 +306,8 @@ func (a *audit) sendOne(rng *rand.Rand, from, to, third *sockets) {
 		p.Protocol = client.TCP
 	case n < 105:
 		p.Form = fragments
+	case n < 120:
+		p.Port = timedPort
 	}
 	a.send(from, p)
 }

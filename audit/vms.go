@@ -31,7 +31,7 @@ func (a *audit) churn(ctx, load context.Context, t *tenant, rng *rand.Rand) {
 			if len(t.running) <= fewestVMs || t.vms < mostVMs && rng.IntN(2) == 0 {
 				if t.vms < mostVMs {
 					t.vms++
-					spec := &client.VMSpec{Name: fmt.Sprintf("vm%d-%d", t.index, n), Host: client.HostID(host.name), Groups: []client.GroupID{"steady", pick(rng, groups)}}
+					spec := &client.VMSpec{Name: fmt.Sprintf("vm%d-%d", t.index, n), Host: client.HostID(host.name), Groups: firstGroups(rng)}
 					a.work.Go(func() { a.place(ctx, t, spec.Name, host, nil, client.Edit{CreateVM: spec}) })
 				}
 				return
@@ -155,6 +155,9 @@ func (a *audit) inhabit(ctx context.Context, tenant string, v *vm, g guest, atta
 			}
 			s, pause = nil, 10*time.Millisecond
 		case <-ctx.Done():
+			if s != nil {
+				a.detach(s)
+			}
 			return
 		case <-v.gone:
 			if s != nil && sleep(ctx, afterlife) {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	tenantCount = 4
+	tenantCount = 5 // The last is suspended now and then, and the others have VMs that come and go.
 	tenantHosts = 3
 	fewestVMs   = 4
 	mostVMs     = 7
@@ -24,7 +24,7 @@ const (
 
 var (
 	groups       = []client.GroupID{"red", "green", "blue"}
-	ruleNetworks = []string{"0.0.0.0/0", "10.64.0.0/28", "10.64.0.16/28", "10.64.0.8/29"}
+	ruleNetworks = []string{"0.0.0.0/0", "10.64.0.0/28", "10.64.0.16/28", "10.64.0.8/29", "203.0.113.0/31"}
 )
 
 type tenant struct {
@@ -58,7 +58,7 @@ func (a *audit) addTenant(ctx context.Context, rng *rand.Rand) error {
 	}
 	a.tenants = append(a.tenants, t)
 	a.note(func(r *record) { r.Tenants++ })
-	var edits []client.Edit
+	edits := []client.Edit{{CreateGroup: &client.GroupSpec{Name: string(timedGroup), Rules: []client.Rule{timedPortRule(client.Egress)}}}}
 	for _, g := range with(groups, "steady") {
 		edits = append(edits, client.Edit{CreateGroup: &client.GroupSpec{Name: string(g)}})
 	}
@@ -66,6 +66,11 @@ func (a *audit) addTenant(ctx context.Context, rng *rand.Rand) error {
 		return fmt.Errorf("cannot make the groups: %s", c.Refused)
 	}
 	return nil
+}
+
+// firstGroups are those of a new VM.
+func firstGroups(rng *rand.Rand) []client.GroupID {
+	return []client.GroupID{"steady", timedGroup, pick(rng, groups)}
 }
 
 func setRules(g client.GroupID, rules []client.Rule) client.Edit {
@@ -105,9 +110,11 @@ func randomRule(rng *rand.Rand) client.Rule {
 }
 
 func policyEdit(rng *rand.Rand, view policy) client.Edit {
-	g, n := pick(rng, groups), rng.IntN(12)
+	g, n := pick(rng, groups), rng.IntN(14)
 	rules := view.rules[g]
 	switch {
+	case n >= 12:
+		return ruleSetEdit(rng, view, g)
 	case n == 10:
 		return blockEdit(rng, view)
 	case n == 11:
@@ -173,13 +180,17 @@ func transient(code client.Code) bool {
 	return code == client.CodeUnavailable || code == client.CodeOverloaded || code == client.CodeInternal
 }
 
-// write makes a change, calls committed if it is accepted, and waits until it is done.
-func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, committed func(*change)) *change {
-	caller := a.loader // only an operator may choose a VM's host
-	if committed == nil {
-		caller = caller.WithToken(t.token)
+func (a *audit) callerOf(c *change) *client.Client {
+	if c.ByOperator {
+		return a.loader
 	}
-	c := &change{Tenant: t.index}
+	return a.loader.WithToken(a.tenants[c.Tenant].token)
+}
+
+// write makes a change, and waits until it is done. Given committed, it acts as the operator, and calls that if the change is accepted.
+func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, committed func(*change)) *change {
+	c := &change{Tenant: t.index, ByOperator: committed != nil}
+	caller := a.callerOf(c)
 	var serial int
 	a.note(func(r *record) { serial, r.Changes, t.open = len(r.Changes), append(r.Changes, c), t.open+1 })
 	defer a.note(func(*record) { t.open-- })
@@ -213,24 +224,21 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 	got, refused := a.submit(ctx, caller.Tenant(t.id), c.Edits, key, how)
 	at := now()
 	a.note(func(*record) { c.Answered, c.Refused = cmp.Or(c.Answered, at), refused })
-	if got == nil {
-		return c
-	}
-	c.Version, c.Results = got.Version, got.Results
-	a.note(func(*record) { t.view, _ = t.view.apply(c) })
-	if committed != nil {
-		committed(c)
+	if got != nil {
+		c.Version, c.Results = got.Version, got.Results
 	}
 	if serial%8 == 0 {
 		a.work.Go(func() {
 			sleep(ctx, time.Duration(serial%11)*time.Second)
-			again, refused := a.submit(ctx, caller.Tenant(t.id), c.Edits, key, client.NoWait())
-			result := string(refused)
-			if again != nil {
-				result = fmt.Sprint(again.Version, again.Results)
-			}
-			a.answer(idempotent, key+" again", fmt.Sprint(c.Version, c.Results), result)
+			a.repeat(ctx, c)
 		})
+	}
+	if got == nil {
+		return c
+	}
+	a.note(func(*record) { t.view, _ = t.view.apply(c) })
+	if committed != nil {
+		committed(c)
 	}
 	follow(got)
 	for {
@@ -240,7 +248,7 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 			c.Finished = now()
 			stopAsking()
 			if c.FailedVM = client.CodeOf(err) == client.CodeVMFailed; !c.FailedVM {
-				a.answer(recovers, "the wait for "+c.String(), "<nil>", fmt.Sprint(err))
+				a.succeeds("the wait for "+c.String(), err)
 			}
 			return c
 		}

@@ -1,0 +1,183 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// The promises that a run with real guests checks.
+const (
+	writesKept      = "no flushed write is lost"
+	oneCopy         = "one copy runs"
+	keepsRunning    = "no needless restart"
+	movesArrive     = "a move changes hosts"
+	connectionsKept = "connections outlast a move"
+	snapshotsTrue   = "a snapshot is one instant"
+	disksGrow       = "a disk grows at once"
+	operationsWork  = "no fault, no failure"
+	nothingLeft     = "nothing is left behind"
+)
+
+var guestPromises = []string{writesKept, oneCopy, keepsRunning, movesArrive, connectionsKept, snapshotsTrue, disksGrow, operationsWork, nothingLeft,
+	oneFirewall, idempotent, recovers}
+
+const sectorsPerMiB = 2048
+
+// A life is all that is known of one real guest, in order.
+type life struct {
+	reports    []report // but for those from the gate
+	operations []*operation
+}
+
+func (c *checker) lifeOf(vm string) life {
+	return life{
+		slices.DeleteFunc(slices.Clone(c.Reports), func(r report) bool { return r.VM != vm || r.Kind == passedGate }),
+		slices.DeleteFunc(slices.Clone(c.Operations), func(o *operation) bool { return o.VM != vm }),
+	}
+}
+
+// around gives the last report of some kinds before one time, and the first after another. Either may be zero.
+func (l life) around(from, to instant, kinds ...reportKind) (before, after report) {
+	for _, r := range l.reports {
+		switch {
+		case !slices.Contains(kinds, r.Kind):
+		case r.At < from:
+			before = r
+		case r.At > to:
+			return before, r
+		}
+	}
+	return before, report{}
+}
+
+func (l life) underWay(from, to instant) []*operation {
+	return slices.DeleteFunc(slices.Clone(l.operations), func(o *operation) bool { return o.Settled < from || to < o.Asked })
+}
+
+// hosts lists those on which the guest may have been between two times.
+func (l life) hosts(from, to instant) []string {
+	before, _ := l.around(from, to, flushed, readLedger)
+	hosts := []string{before.Host}
+	for _, o := range l.underWay(before.At, to) {
+		hosts = append(hosts, o.Target)
+	}
+	return hosts
+}
+
+func (c *checker) realGuests() {
+	for _, vm := range slices.Sorted(maps.Keys(c.Peers)) {
+		own, peer := c.lifeOf(vm), c.lifeOf(c.Peers[vm])
+		c.ledger(own)
+		for _, o := range own.operations {
+			c.operation(own, o)
+		}
+		for _, o := range slices.Concat(own.operations, peer.operations) {
+			if o.Kind == liveMove {
+				c.connection(own, peer, o)
+			}
+		}
+	}
+	h := c.tenants[0]
+	for _, r := range c.Reports {
+		if r.Kind == passedGate {
+			open := h.find(h.laterConfirmed.step(instant(r.Number)), h.allAsked.step(r.At), func(s policy) bool { return len(s.rules[gateGroup]) > 0 })
+			c.expect(oneFirewall, open >= 0, func() string { return fmt.Sprintf("the gate was shut: %+v%s", r, c.during(r.At)) })
+		}
+	}
+}
+
+// ledger follows what a guest wrote and read. One process of the guest's sends these reports, each after the last.
+func (c *checker) ledger(l life) {
+	var last report
+	booted := map[string]bool{}
+	for _, r := range l.reports {
+		if r.Kind == heardPeer {
+			continue
+		}
+		meanwhile := l.underWay(last.At, r.At)
+		why := func() string {
+			return fmt.Sprintf("%+v came after %+v%s, with %v", r, last, c.during(last.At), meanwhile)
+		}
+		restored := -1
+		if r.Boot == last.Boot {
+			c.expect(oneCopy, r.Kind == readLedger || r.Number > last.Number, why)
+		} else if last.Boot != "" {
+			c.expect(oneCopy, !booted[r.Boot], why)
+			unplugged := c.anyFault(func(f *fault) bool {
+				return f.PowerOff && f.overlaps(last.At, r.At, 0) && f.touches(l.hosts(last.At+1, r.At)...)
+			})
+			c.expect(keepsRunning, unplugged || slices.ContainsFunc(meanwhile, (*operation).restarts), why)
+			restored = slices.IndexFunc(meanwhile, func(o *operation) bool {
+				return o.Kind == restore && o.Snapshot != "" && last.At < o.Done && o.Done < r.At
+			})
+		}
+		switch kept := r.Flaws == 0 && r.Number >= last.Number; {
+		case restored >= 0: // One that failed may have left the old disk.
+			o := meanwhile[restored]
+			c.expect(snapshotsTrue, l.isOfSnapshot(o.Snapshot, r) || o.Error != "" && kept, why)
+		case r.Kind == readLedger:
+			c.expect(writesKept, kept, why)
+		}
+		last, booted[r.Boot] = r, true
+	}
+}
+
+// isOfSnapshot reports whether a ledger is whole, and as long as it was at some instant while a snapshot was taken.
+func (l life) isOfSnapshot(id client.SnapshotID, r report) bool {
+	return slices.ContainsFunc(l.operations, func(o *operation) bool {
+		if o.Kind != takeSnapshot || o.Snapshot != id {
+			return false
+		}
+		before, after := l.around(o.Asked, o.Done, flushed, readLedger)
+		return r.Flaws == 0 && before.Number <= r.Number && r.Number <= after.Number
+	})
+}
+
+// operation checks that an operation did what it said, or that a fault explains its failure.
+func (c *checker) operation(l life, o *operation) {
+	// The operation has settled on a report that came well after it was done.
+	after, _ := l.around(o.Settled, o.Settled, readLedger)
+	why := func() string { return fmt.Sprintf("%v%s, and then %+v", o, c.during(o.Done), after) }
+	hindered := c.anyFault(func(f *fault) bool {
+		// Any host may sweep a snapshot, and a controller relays a disk's bytes.
+		concerned := f.touches(l.hosts(o.Asked, o.Done)...) || o.Kind == deleteSnapshot || o.Kind == reimport && f.Controllers
+		return concerned && f.Start <= o.Done && o.Asked <= f.Healthy
+	})
+	if hindered {
+		c.figures["operations that met a fault of their hosts"]++
+	} else {
+		c.expect(operationsWork, o.Error == "", why)
+	}
+	if o.Error != "" {
+		c.figures[fmt.Sprint("failed: ", o.Kind)]++
+		return
+	}
+	c.figures[fmt.Sprint("done: ", o.Kind)]++
+	if o.Target != "" {
+		c.expect(movesArrive, after.Host == o.Target, why)
+	}
+	if o.Kind == grow {
+		c.expect(disksGrow, after.Sectors == o.DiskMiB*sectorsPerMiB, why)
+	}
+}
+
+// connection checks that a guest had the same connection to its peer after a live move of either, even one that failed.
+func (c *checker) connection(own, peer life, move *operation) {
+	before, after := own.around(move.Asked, move.Done+long/2, heardPeer)
+	from, to := before.At-long, after.At
+	if to == 0 { // It was never heard to be connected again.
+		to = move.Done + patience
+	}
+	for _, l := range []life{own, peer} {
+		sick := slices.ContainsFunc(l.hosts(from, to), func(host string) bool { return c.sick(host, from, to, false) })
+		if sick || before.At == 0 || to > c.Ended || slices.ContainsFunc(l.underWay(from, to), (*operation).restarts) {
+			return
+		}
+	}
+	c.expect(connectionsKept, before.Number == after.Number, func() string {
+		return fmt.Sprintf("%+v, then %v%s, then %+v", before, move, c.during(move.Done), after)
+	})
+}

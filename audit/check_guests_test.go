@@ -1,0 +1,103 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+)
+
+// These are two of the operations of guestSample.
+const itsMove, itsGrowth = 1, 2
+
+// guestSample has a guest flush an entry each second, read its ledger, and hear itself as its own peer.
+// It is saved at 10 s, moved at 20 s, grown at 30 s and restored at 80 s. The gate is open from 40 s to 50 s.
+func guestSample() *record {
+	r := &record{Format: recordFormat, Tenants: 1, Ended: 100 * second, Peers: map[string]string{"db": "db"}}
+	for _, o := range []operation{
+		{Kind: takeSnapshot, Asked: 10 * second, Snapshot: "saved"},
+		{Kind: liveMove, Asked: 20 * second, Target: "host1"},
+		{Kind: grow, Asked: 30 * second, DiskMiB: 2},
+		{Kind: restore, Asked: 80 * second, Snapshot: "saved"},
+	} {
+		o.VM, o.Asked = "db", o.Asked+ms
+		o.Done, o.Settled = o.Asked+second/2, o.Asked+3*second
+		r.Operations = append(r.Operations, &o)
+	}
+	next := report{VM: "db", Boot: "first", Host: "host0", Sectors: sectorsPerMiB}
+	for next.At < r.Ended {
+		next.At, next.Number = next.At+second, next.Number+1
+		kinds := []reportKind{flushed, readLedger}
+		switch next.At {
+		case 21 * second:
+			next.Host = "host1"
+		case 31 * second:
+			next.Sectors *= 2
+		case 81 * second:
+			next.Boot, next.Number, kinds = "second", 10, kinds[1:]
+		}
+		for _, next.Kind = range kinds {
+			r.Reports = append(r.Reports, next)
+		}
+		r.Reports = append(r.Reports, report{VM: "db", Boot: next.Boot, Kind: heardPeer, Number: 1, At: next.At})
+	}
+	r.edit(40*second, client.RoleTenant, setRules(gateGroup, []client.Rule{ingress(gatePort)}))
+	r.edit(50*second, client.RoleTenant, client.Edit{RemoveRule: &client.RemoveRule{Group: gateGroup, Rule: new(ingress(gatePort))}})
+	return r
+}
+
+// altered changes the reports of some kinds between two times.
+func altered(from, to instant, alter func(*report), kinds ...reportKind) func(*record) {
+	return func(r *record) {
+		for i, got := range r.Reports {
+			for _, kind := range kinds {
+				if got.Kind == kind && from <= got.At && got.At <= to {
+					alter(&r.Reports[i])
+				}
+			}
+		}
+	}
+}
+
+func TestRealGuestsAreHeldToTheirLedgers(t *testing.T) {
+	rebooted := func(lost int, unplugged ...string) func(*record) {
+		return func(r *record) {
+			altered(60*second, 80*second, func(got *report) { got.Boot, got.Kind, got.Number = "extra", readLedger, got.Number-1-lost }, flushed, readLedger)(r)
+			r.Faults = []*fault{{Hosts: unplugged, PowerOff: true, Start: 59 * second, End: 60 * second}}
+		}
+	}
+	restoredWith := func(more int) func(*record) {
+		return altered(81*second, forever, func(got *report) { got.Number += more }, flushed, readLedger)
+	}
+	passes := func(cue instant) func(*record) {
+		return func(r *record) {
+			r.Reports = append(r.Reports, report{VM: "db", Kind: passedGate, Number: int(cue), At: 52 * second})
+		}
+	}
+	failedMove := func(faulty string) func(*record) {
+		return func(r *record) {
+			r.Operations[itsMove].Error = "failed"
+			r.Faults = []*fault{{Hosts: []string{faulty}, Start: 19 * second, End: 21 * second}}
+		}
+	}
+	tryDoctorings(t, guestSample, doctorings{
+		"nothing":                      {func(*record) {}, nil},
+		"a power cut":                  {rebooted(0, "host1"), nil},
+		"a power cut loses a write":    {rebooted(1, "host1"), []string{writesKept}},
+		"a restart with its last host": {rebooted(0, "host0"), []string{keepsRunning}},
+		"a move leaves a hole":         {altered(21*second, 21*second, func(got *report) { got.Flaws++ }, readLedger), []string{writesKept}},
+		"an entry is written twice":    {altered(25*second, 25*second, func(got *report) { got.Number-- }, flushed), []string{oneCopy}},
+		"an old boot runs on":          {altered(100*second, 100*second, func(got *report) { got.Boot = "first" }, readLedger), []string{keepsRunning, oneCopy}},
+		"a snapshot from before":       {restoredWith(-1), []string{snapshotsTrue}},
+		"a snapshot at its end":        {restoredWith(1), nil},
+		"a snapshot from after":        {restoredWith(2), []string{snapshotsTrue}},
+		"a restore does nothing":       {restoredWith(70), []string{snapshotsTrue}},
+		"a move goes elsewhere":        {func(r *record) { r.Operations[itsMove].Target = "host2" }, []string{movesArrive}},
+		"a move ends a connection":     {altered(21*second, forever, func(got *report) { got.Number++ }, heardPeer), []string{connectionsKept}},
+		"a move stalls a connection":   {altered(21*second, forever, func(got *report) { got.VM = "" }, heardPeer), []string{connectionsKept}},
+		"a disk stays small":           {func(r *record) { r.Operations[itsGrowth].DiskMiB++ }, []string{disksGrow}},
+		"a move fails with its target": {failedMove("host1"), nil},
+		"a move fails with a stranger": {failedMove("host2"), []string{operationsWork}},
+		"a call as the gate shuts":     {passes(49 * second), nil},
+		"a call after that":            {passes(51 * second), []string{oneFirewall}},
+	})
+}
