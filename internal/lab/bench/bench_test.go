@@ -7,9 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"log"
-	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -17,13 +15,11 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/lab/bench"
 	"github.com/palisade-cloud/palisade/internal/lab/conclusive"
-	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
 )
@@ -186,8 +182,47 @@ func laptopWithTheLeaderKilled(t *testing.T) {
 	}
 }
 
-// Its workers take over this process's heap, so no other test's driver runs beside it.
-func TestPartsStartedApart(t *testing.T) { conclusive.Run(t, partsStartedApart) }
+// startApart starts the keepers, workers and readers that a run wants, and returns the workers. Each is a process, as on
+// separate machines. A worker in this one would leave its limit of memory behind, and later drivers would do little but collect garbage.
+func startApart(t *testing.T, spec *workload.Spec, o *bench.Options) (workers []*os.Process) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	o.Listener = listener
+	start := func(args ...string) *os.Process {
+		cmd := exec.Command(o.Lab, append(args, "--driver", listener.Addr().String())...)
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() {
+			if t.Failed() { // Its driver may never have dismissed it.
+				_ = cmd.Process.Kill()
+			}
+			if err := cmd.Wait(); err != nil {
+				t.Errorf("%s: %v", args[0], err)
+			}
+		})
+		return cmd.Process
+	}
+	address := local.LoopbackBlock().Next()
+	for i := range spec.Fleet.Controllers + o.Replicas {
+		start("controller", "--dir", folder(t), "--address", fmt.Sprintf("%v:%d", address, 7000+10*i), "--palisade", o.Palisade)
+	}
+	for range o.Workers {
+		workers = append(workers, start("hosts", "--dir", folder(t), "--address", address.String()))
+	}
+	for range o.Readers {
+		start("reader")
+	}
+	return workers
+}
+
+func TestPartsStartedApart(t *testing.T) {
+	inParallel(t)
+	conclusive.Run(t, partsStartedApart)
+}
 
 func partsStartedApart(t *testing.T) {
 	spec := load(t, "laptop.json")
@@ -196,37 +231,11 @@ func partsStartedApart(t *testing.T) {
 		t.Fatal(err)
 	}
 	spec.ProbesPerS, spec.Fleet.RTTMs, spec.Phases[0].ReadsPerS = 500, 2, 100
-	o, address := options(t), local.LoopbackBlock().Next()
+	o := options(t)
 	o.Workers, o.Readers, o.Replicas, o.ColdStart = 2, 2, 1, true
-	var err error
-	if o.Listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
-		t.Fatal(err)
-	}
-	var parts sync.WaitGroup
-	t.Cleanup(parts.Wait)
-	serve := func(part io.Closer) {
-		parts.Go(func() {
-			if err := fleet.Serve(t.Context(), "tcp", o.Listener.Addr().String(), part); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	for i := range spec.Fleet.Controllers + o.Replicas {
-		keeper, err := fleet.NewKeeper(o.Palisade, folder(t), fmt.Sprintf("%v:%d", address, 7000+10*i))
-		if err != nil {
-			t.Fatal(err)
-		}
-		serve(keeper)
-	}
-	for range o.Workers {
-		serve(fleet.NewWorker(folder(t), address, false, slog.New(slog.DiscardHandler)))
-	}
-	for range o.Readers {
-		serve(bench.NewReader())
-	}
+	startApart(t, spec, &o)
 
 	report, rec := mustPass(t, spec, o)
-	parts.Wait()
 	mustEnforceAll(t, report)
 	if reads := report.Reads; reads.Due < 100 || reads.Failed > 0 || len(rec.Glances) != reads.Due {
 		t.Errorf("the record has %d of these reads: %+v", len(rec.Glances), reads)

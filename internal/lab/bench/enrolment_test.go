@@ -8,9 +8,9 @@ import (
 )
 
 // Hosts that are short of CPU must not spend it on asking again, or the first of them to join lose their leases.
-// They stall by design, so the run is not held to its times. The fewer cores it has, the harder it is: try it on two.
+// They stall by design, so the run is not held to its times, and no test that is runs beside it.
+// The fewer cores it has, the harder it is: try it on two.
 func TestHostsThatStartAtOnceKeepTheirFirstLeases(t *testing.T) {
-	inParallel(t)
 	spec := load(t, "mass-enrolment.json")
 	if err := (workload.Override{Hosts: 1280, Seconds: 3}).Apply(spec); err != nil {
 		t.Fatal(err)

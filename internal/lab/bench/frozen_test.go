@@ -2,16 +2,11 @@ package bench_test
 
 import (
 	"bytes"
-	"fmt"
 	"io"
-	"net"
-	"os"
-	"os/exec"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/lab/bench"
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
 )
@@ -36,25 +31,10 @@ func TestAWorkersStallIsMeasuredAndLeavesTheRunInconclusive(t *testing.T) {
 		t.Fatal(err)
 	}
 	spec.ProbesPerS, spec.Phases[0].ChangesPerS = 500, 20
-	o, address := options(t), local.LoopbackBlock().Next()
-	var err error
-	if o.Listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
-		t.Fatal(err)
-	}
-	start := func(args ...string) *os.Process {
-		cmd := exec.CommandContext(t.Context(), o.Lab, append(args, "--driver", o.Listener.Addr().String(), "--dir", folder(t))...)
-		if err := cmd.Start(); err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = cmd.Wait() })
-		return cmd.Process
-	}
-	for i := range spec.Fleet.Controllers {
-		start("controller", "--address", fmt.Sprintf("%v:%d", address, 7000+10*i), "--palisade", o.Palisade)
-	}
-	start("hosts", "--address", address.String())
-	worker := start("hosts", "--address", address.String())
-	o.Workers, o.Progress = 2, io.MultiWriter(o.Progress, cue(func() {
+	o := options(t)
+	o.Workers = 2
+	worker := startApart(t, spec, &o)[1]
+	o.Progress = io.MultiWriter(o.Progress, cue(func() {
 		time.AfterFunc(time.Second, func() {
 			_ = worker.Signal(syscall.SIGSTOP)
 			time.Sleep(stall)
