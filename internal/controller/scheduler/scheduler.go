@@ -287,7 +287,7 @@ func (s *Scheduler) hasCredit(now time.Time, r *Request) bool {
 	if s.recovery.active(now) && r.Impact.Ops <= allowanceBurst && !s.credit.swamps(r) {
 		return true
 	}
-	return s.credit.covers(now, r, max(s.window.commit, s.window.usual))
+	return s.credit.covers(now, r, s.window.expected())
 }
 
 // unpark has some flows try again, and empties their list.

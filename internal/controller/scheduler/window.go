@@ -34,6 +34,8 @@ type window struct {
 	quickest time.Duration
 	// usual is the mean time of the latest writes that were alone, or began and ended with no line.
 	usual time.Duration
+	// shortfall is by how much such writes are quicker than usual, on average. A line only slows writes, so this measures chance alone.
+	shortfall time.Duration
 	// delayedAt is when the present run of delayed writes began to end, or zero after a prompt one.
 	delayedAt time.Time
 	// runQueue is how long input last waited for a processor.
@@ -59,17 +61,26 @@ func (w *window) measure(now time.Time, t *Ticket, lined bool) {
 	if alone || took < w.quickest {
 		w.quickest = took
 	}
+	var shortfall time.Duration
 	if alone || !lined {
+		shortfall = min(max(w.usual-took, 0), delay)
 		w.usual += (took - w.usual) * time.Duration(cost) / time.Duration(cost+4*t.ahead)
 	}
 	w.usual = min(w.usual, w.commit+delay)
+	w.shortfall += (shortfall - w.shortfall) * time.Duration(cost) / time.Duration(16*(cost+t.ahead))
 }
+
+// jitter is how much longer than usual a write may take by chance. If times are spread evenly, the longest is four shortfalls over their mean.
+func (w *window) jitter() time.Duration { return min(4*w.shortfall, delay) }
+
+// expected is the longest that a write takes with no line in the log.
+func (w *window) expected() time.Duration { return max(w.commit, w.usual) + w.jitter() }
 
 // adapt sizes the window by how long a write took. A backlog is late already, so only the rate counts while it drains.
 func (w *window) adapt(now time.Time, t *Ticket, load int, backlog bool) {
 	cost, took := t.logCost(), now.Sub(t.started)
 	narrower := min(w.size, max(load, t.ahead)) - cost/2
-	delayed := took > w.commit+delay && !backlog
+	delayed := took > w.commit+w.jitter()+delay && !backlog
 	w.delayedAt = cmp.Or(w.delayedAt, now)
 	if !delayed {
 		w.delayedAt = time.Time{}

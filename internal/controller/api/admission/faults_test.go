@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -22,10 +21,8 @@ func (p *plant) vary(delay *atomic.Int64, least, most, length time.Duration) {
 	})
 }
 
-// A refusal fails this test. A line that forms is the known issue.
-func TestKnownDelaysThatNoLoadCausesCanFormALine(t *testing.T) {
+func TestDelaysThatNoLoadCausesFormNoLine(t *testing.T) {
 	t.Parallel()
-	lined := false
 	const ms, length = time.Millisecond, 5 * time.Second
 	for _, most := range []struct{ commit, trip time.Duration }{{80 * ms, 3 * ms}, {6 * ms, 120 * ms}, {80 * ms, 120 * ms}} {
 		simulate(t, 50*peak, func(t *testing.T, p *plant) {
@@ -36,12 +33,10 @@ func TestKnownDelaysThatNoLoadCausesCanFormALine(t *testing.T) {
 			p.vary(&p.trip, 2*ms, most.trip, length)
 			p.all.Wait()
 			for name, c := range map[string]*tally{"the others": others, "the busiest": busiest} {
-				want(t, fmt.Sprint(name, " with ", most.commit, " and ", most.trip), c, len(c.refused) == 0)
-				lined = lined || p99(c.served) >= most.commit+most.trip+timing.Beat
+				want(t, fmt.Sprint(name, " with ", most.commit, " and ", most.trip), c, len(c.refused) == 0 && p99(c.served) < most.commit+most.trip+timing.Beat)
 			}
 		})
 	}
-	known.Race(t, lined)
 }
 
 // A zone's cold return takes most of the controllers' processors for some seconds.
