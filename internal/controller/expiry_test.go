@@ -3,38 +3,41 @@ package controller_test
 import (
 	"context"
 	"log/slog"
-	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/cli/local"
 	"github.com/palisade-cloud/palisade/internal/controller"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/home"
-	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/access"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
+
+// runAhead runs a lone controller for as long as use takes, with its time of day and its steady clock moved on.
+func runAhead(t *testing.T, f home.Founder, operator access.Access, wall, steady time.Duration, use func(*client.Client)) {
+	cfg := controller.Config{
+		Node: apitest.Must(home.OpenController(f.Dir)), Log: slog.New(slog.DiscardHandler),
+		Wall: func() time.Time { return time.Now().Add(wall) }, Now: func() time.Time { return boottime.Now().Add(steady) },
+	}
+	defer cfg.Node.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- controller.Run(ctx, cfg) }()
+	defer func() {
+		stop()
+		apitest.Must(0, <-ended)
+	}()
+	c := apitest.Must(operator.Client()).WithRetryFor(time.Minute)
+	apitest.Must(c.WhoAmI(ctx))
+	use(c)
+}
 
 // A token of one hour ends while the only controller is down for two.
 func TestARefusalOfAnExpiredTokenIsFinal(t *testing.T) {
 	t.Parallel()
-	dir, at := t.TempDir(), node.AddressesAt(netip.AddrPortFrom(local.LoopbackBlock().Next(), node.APIPort))
-	var operator access.Access
-	apitest.Must(0, home.Found(func(a access.Access) error { operator = a; return nil },
-		home.Founder{Dir: dir, ControllerSpec: home.ControllerSpec{Name: "c", Voter: true, Listen: at, Advertise: at}}))
-	runAt := func(ahead time.Duration, use func(*client.Client)) {
-		cfg := controller.Config{Node: apitest.Must(home.OpenController(dir)), Log: slog.New(slog.DiscardHandler), Wall: func() time.Time { return time.Now().Add(ahead) }}
-		defer cfg.Node.Close()
-		ctx, stop := context.WithCancel(t.Context())
-		ended := make(chan error)
-		go func() { ended <- controller.Run(ctx, cfg) }()
-		c := apitest.Must(operator.Client()).WithRetryFor(time.Minute)
-		apitest.Must(c.WhoAmI(ctx))
-		use(c)
-		stop()
-		apitest.Must(0, <-ended)
-	}
+	founders, operator := found(t, 1)
+	runAt := func(ahead time.Duration, use func(*client.Client)) { runAhead(t, founders[0], operator, ahead, 0, use) }
 	var token *client.Token
 	var ended, revived bool
 	runAt(0, func(c *client.Client) { token = operatorToken(t, c, time.Hour) })
@@ -42,5 +45,33 @@ func TestARefusalOfAnExpiredTokenIsFinal(t *testing.T) {
 	runAt(0, func(c *client.Client) { revived = works(t, c, token) })
 	if !ended || revived {
 		t.Errorf("it was refused: %v; it works again: %v", ended, revived)
+	}
+}
+
+func TestABlockThatEndsWhileItsControllerIsDownIsLiftedAtItsStart(t *testing.T) {
+	t.Parallel()
+	founders, operator := found(t, 1)
+	var tenant client.TenantID
+	runAhead(t, founders[0], operator, 0, 0, func(c *client.Client) {
+		tenant = apitest.Must(c.CreateTenant(t.Context(), client.TenantSpec{Name: "acme"})).ID
+		apitest.Must(c.Tenant(tenant).AddBlocks(t.Context(), client.BlockList{Blocks: []client.Block{
+			{CIDR: "192.0.2.1", Term: client.For(time.Second)}, {CIDR: "192.0.2.2", Term: client.For(time.Hour)}, {CIDR: "192.0.2.3", Term: client.For(3 * time.Hour)},
+		}}))
+		awaitBlocks(t, c.Tenant(tenant), 2) // so the controller has looked at them
+	})
+	// Two hours have passed, and the time of day says that four have.
+	runAhead(t, founders[0], operator, 4*time.Hour, 2*time.Hour, func(c *client.Client) { awaitBlocks(t, c.Tenant(tenant), 1) })
+}
+
+// awaitBlocks waits until a tenant has only so many.
+func awaitBlocks(t *testing.T, tenant *client.TenantClient, want int) {
+	t.Helper()
+	var blocks []client.Block
+	eventually(t, "a block is lifted", func() bool {
+		blocks = apitest.Must(client.All(tenant.Blocks(t.Context(), client.BlockFilter{})))
+		return len(blocks) <= want
+	})
+	if len(blocks) != want {
+		t.Fatalf("%d blocks are left, want %d", len(blocks), want)
 	}
 }

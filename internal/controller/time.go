@@ -19,6 +19,8 @@ const (
 	clockMark = 0xff
 	// expiredAtOnce bounds one command.
 	expiredAtOnce = 1000
+	// saveDeadlinesEvery is the most that a power cut takes from the time that a block has served.
+	saveDeadlinesEvery = time.Minute
 )
 
 // Time is the time of day that the controllers agree on.
@@ -69,7 +71,18 @@ func (c *controller) expireLoop(ctx context.Context) {
 // No scheduler admits these commands, so it keeps them to a few thousand tenants a second.
 func (c *controller) deadlineLoop(ctx context.Context) {
 	const pace = state.ExpiredAtOnce * time.Second / 2500
-	var deadlines clock.Deadlines
+	deadlines, err := c.Node.ResumeDeadlines(c.Now())
+	if err != nil {
+		c.Log.Warn("cannot read how long blocks have lasted, so one that is past its end will stay as long again", "err", err)
+		deadlines = new(clock.Deadlines)
+	}
+	save := func() {
+		if err := c.Node.SaveDeadlines(deadlines); err != nil {
+			c.Log.Warn("cannot save how long blocks have lasted", "err", err)
+		}
+	}
+	defer save()
+	var saved time.Time
 	for wait := clockEvery; pause.For(ctx, wait) == nil; {
 		var due *state.Expire
 		c.Peek(func(s *state.State) { due = deadlines.Due(s, c.Time(), c.Now()) })
@@ -77,6 +90,10 @@ func (c *controller) deadlineLoop(ctx context.Context) {
 		if due != nil && c.leadership.Load().leader == c.Node.ID {
 			_, _ = c.Submit(ctx, &state.Command{Expire: due}) // else next time
 			wait = pace
+		}
+		if c.Now().Sub(saved) >= saveDeadlinesEvery {
+			save()
+			saved = c.Now()
 		}
 	}
 }

@@ -23,7 +23,19 @@ Hosts never lift a block. That would be a grant with no barrier behind it.
 ## Wrong clocks
 
 To end a rule early only denies, so rules go by the agreed time. To lift a block early allows, so its life must also have passed on the leader's steady clock, as [a token's](../../internal/controller/clock/expiry.go) must.
-The cost is that a leader which started after a block's end keeps it for one more life.
+
+At first a leader that started after a block's end kept it for one more life, since it had counted nothing. A restart of a minute could add a week.
+
+| how a new process could know | why not, or why |
+| --- | --- |
+| Trust the time of day at a start | A boot is just when a lone controller's clock is most often wrong. |
+| Count from the date of the last logged command | An idle cluster logs nothing, and a wrong clock dates commands too. |
+| Ask the hosts, which count on from the last grant | Their marks follow the controllers' clocks within a second, right or wrong. |
+| Save what the steady clock has counted | Chosen. `data/clock.json` is written each minute and at a stop, and its size does not depend on the number of blocks. |
+
+The steady clock runs on between two processes of one boot, so a restart costs nothing. It also shows a step of the time of day in between, which could lift a block early before.
+Time with the power off cannot be proved. A block that ends in it is late by what it had left, which is at most that time and a minute.
+A block that is still to end after a reboot goes by the time of day at that start, or every reboot would lengthen every block.
 
 ## Files and plans
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 const day = 24 * time.Hour
@@ -105,11 +104,51 @@ func TestHostsAreToldNoTimeThatOneClockAloneHasReached(t *testing.T) {
 	}
 }
 
-func TestKnownAControllerThatStartsAfterABlocksEndKeepsItAsLongAgain(t *testing.T) {
-	end := noon.Add(7 * day)
-	block := &state.Block{Timed: 1, TimedAt: state.TimeOf(noon), Expires: state.TimeOf(end)}
-	var d Deadlines
-	d.observe(1, end.Add(time.Minute), boot)
-	d.observe(1, end.Add(time.Minute+6*day), boot.Add(6*day))
-	known.Issue(t, boot.Add(6*day).Before(d.steadyEnd(block)))
+// A block of a week is made at noon, and its controller stops an hour before the end.
+func TestABlockKeepsTheTimeThatItServedBeforeARestart(t *testing.T) {
+	const week, ran = 7 * day, 7*day - time.Hour
+	block := &state.Block{Timed: 2, TimedAt: state.TimeOf(noon), Expires: state.TimeOf(noon.Add(week))}
+	for _, test := range []struct {
+		name        string
+		rebooted    bool
+		down, wrong time.Duration // wrong is how far the clock is ahead from then on
+		wantLeft    time.Duration
+	}{
+		{"a restart before the end", false, time.Minute, 0, 59 * time.Minute},
+		{"a restart after the end", false, 2 * time.Hour, 0, -time.Hour},
+		{"a restart with the clock past the end", false, time.Minute, day, 59 * time.Minute},
+		{"a restart with the clock near the end", false, time.Minute, 58 * time.Minute, 59 * time.Minute},
+		{"a reboot before the end", true, 10 * time.Minute, 0, 50 * time.Minute},
+		{"a reboot after the end", true, 2 * time.Hour, 0, time.Hour},
+		{"a reboot with the clock past the end", true, time.Minute, day, time.Hour},
+		{"a reboot with the clock far behind", true, time.Minute, -400 * day, time.Hour},
+	} {
+		d := new(Deadlines)
+		d.observe(1, noon, boot)
+		d.observe(2, noon.Add(ran), boot.Add(ran))
+		steady := boot.Add(ran + test.down)
+		if test.rebooted {
+			steady = boot
+		}
+		for restarts := 1; restarts <= 2; restarts++ {
+			d = Resume(d.Settings(), test.rebooted, steady)
+			d.observe(0, noon.Add(ran+test.down+test.wrong), steady) // before the log is replayed
+			d.observe(3, noon.Add(ran+test.down+test.wrong), steady)
+			if left := d.steadyEnd(block).Sub(steady); left != test.wantLeft {
+				t.Errorf("%s, %d times: the block has %v left, want %v", test.name, restarts, left, test.wantLeft)
+			}
+		}
+	}
+}
+
+// The clock was a week ahead when it was last saved. It is put right, a block is made, and the controller is killed.
+func TestASavedSettingSaysNothingOfALaterBlock(t *testing.T) {
+	block := &state.Block{Timed: 2, TimedAt: state.TimeOf(noon), Expires: state.TimeOf(noon.Add(time.Hour))}
+	d, restart := new(Deadlines), boot.Add(day)
+	d.observe(1, noon.Add(6*day), boot)
+	d = Resume(d.Settings(), false, restart)
+	d.observe(2, noon, restart)
+	if left := d.steadyEnd(block).Sub(restart); left != time.Hour {
+		t.Errorf("the block has %v left", left)
+	}
 }

@@ -2,19 +2,21 @@
 package namespace
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 // Net is a network namespace. It ends with its last process, handle and pin.
@@ -171,7 +173,7 @@ func DeleteDevices(match func(name string) bool) error {
 
 // Identity names the calling thread's namespace, and differs from that of any other, even after a reboot.
 func Identity() (string, error) {
-	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	boot, err := boottime.Boot()
 	if err != nil {
 		return "", err
 	}
@@ -184,7 +186,7 @@ func Identity() (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("naming the network namespace, which takes Linux 5.14: %w", err)
 	}
-	return fmt.Sprintf("%s/%d", bytes.TrimSpace(boot), cookie), nil
+	return fmt.Sprintf("%s/%d", strings.TrimSpace(boot), cookie), nil
 }
 
 // AwaitCarrier waits until the end of a veth pair that came up first has noticed

@@ -2,6 +2,7 @@
 package boottime
 
 import (
+	"os"
 	"time"
 	"unsafe"
 
@@ -18,4 +19,10 @@ func Now() time.Time {
 		panic(errno) // every kernel that Go runs on has this clock
 	}
 	return time.Unix(ts.Unix())
+}
+
+// Boot names this boot of this machine.
+func Boot() (string, error) {
+	text, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(text), err
 }

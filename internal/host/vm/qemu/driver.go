@@ -27,6 +27,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/transfer"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/images"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 const (
@@ -77,7 +78,7 @@ func Open(cfg Config) (*Driver, error) {
 	if err := findTools(); err != nil {
 		return nil, fmt.Errorf("%w (on Debian, install qemu-system-x86 and qemu-utils)", err)
 	}
-	hostBoot, err := readHostBoot()
+	hostBoot, err := boottime.Boot()
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -35,7 +36,7 @@ func (d *Driver) shuttingDown() bool { return !missing(shutdownMark(d.cfg.Dir, d
 
 // MarkShutdown notes in any folder that the host is shutting down. The mark ends with the host's boot, or with Resume.
 func MarkShutdown(dir string) error {
-	hostBoot, err := readHostBoot()
+	hostBoot, err := boottime.Boot()
 	if err != nil {
 		return err
 	}
@@ -44,13 +45,8 @@ func MarkShutdown(dir string) error {
 
 // ShuttingDown reports whether a folder has that mark.
 func ShuttingDown(dir string) bool {
-	hostBoot, err := readHostBoot()
+	hostBoot, err := boottime.Boot()
 	return err == nil && !missing(shutdownMark(dir, hostBoot))
-}
-
-func readHostBoot() (string, error) {
-	text, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(text), err
 }
 
 // ShutDown asks all the guests in dir to shut down, and waits until they have or ctx ends. The error names those that still run.
@@ -59,7 +55,7 @@ func ShutDown(ctx context.Context, dir string, log *slog.Logger) error {
 	if missing(dir) {
 		return nil
 	}
-	hostBoot, err := readHostBoot()
+	hostBoot, err := boottime.Boot()
 	if err != nil {
 		return err
 	}
