@@ -162,9 +162,7 @@ func TestFloatingAddresses(t *testing.T) {
 		u.awaitRoute(site, cluster.Hosts[0])
 		u.awaitRoute(spySite, cluster.Hosts[0])
 		curlFinds(u, site, "blue")
-		ready := make(chan struct{})
-		go outside.Do(func() error { return serveWeb(":80", func() { close(ready) }) }) //nolint:errcheck // It lasts as long as the test program.
-		<-ready
+		u.ok(outside.Do(func() error { return serveWeb(t, ":80") }))
 		if out := u.run("vm exec blue curl -sS --noproxy * http://%s", outsideAddr); !strings.Contains(out, "hello "+site+":") {
 			u.Errorf("curl got %q", out)
 		}

@@ -38,9 +38,8 @@ func TestFlowsAndTheOwnersOfPorts(t *testing.T) {
 	cluster, err := local.Start(u.ctx, local.Config{Dir: u.dir, Binary: self, Voters: 1, Hosts: 2, Pool: "10.64.0.0/24", Kernel: true})
 	u.ok(err)
 	t.Cleanup(func() { u.ok(cluster.Stop()) })
-	outside, listening := netip.AddrPortFrom(namespace.HubAddr(200), 8054), make(chan struct{})
-	go serveWeb(outside.String(), func() { close(listening) }) //nolint:errcheck // The calls fail too.
-	<-listening
+	outside := netip.AddrPortFrom(namespace.HubAddr(200), 8054)
+	u.ok(serveWeb(t, outside.String()))
 	u.run("tenant create acme")
 	u.run("tenant create rival")
 	u.create("acme", "web", "host-1")

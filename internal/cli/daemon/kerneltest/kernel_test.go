@@ -35,7 +35,7 @@ func TestMain(m *testing.M) {
 	var err error
 	switch os.Args[1] {
 	case webServer:
-		err = serveWeb(":80", func() { fmt.Println("listening") })
+		err = serveWebInVM()
 	case espClient:
 		err = callGateway(os.Args[2], os.Args[3])
 	default:
@@ -50,15 +50,29 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func serveWeb(addr string, ready func()) error {
+func sayHello(w http.ResponseWriter, r *http.Request) {
+	fmt.Fprintln(w, "hello", r.RemoteAddr, "from", r.Context().Value(http.LocalAddrContextKey))
+}
+
+// serveWebInVM lasts as long as its process.
+func serveWebInVM() error {
+	listener, err := net.Listen("tcp", ":80")
+	if err != nil {
+		return err
+	}
+	fmt.Println("listening")
+	return http.Serve(listener, http.HandlerFunc(sayHello))
+}
+
+// serveWeb listens in the calling thread's network namespace, until the test ends.
+func serveWeb(t testing.TB, addr string) error {
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {
 		return err
 	}
-	ready()
-	return http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		fmt.Fprintln(w, "hello", r.RemoteAddr, "from", r.Context().Value(http.LocalAddrContextKey))
-	}))
+	t.Cleanup(func() { listener.Close() })
+	go http.Serve(listener, http.HandlerFunc(sayHello)) //nolint:errcheck // It ends with its listener.
+	return nil
 }
 
 var self, _ = os.Executable()
@@ -210,9 +224,8 @@ func TestCluster(t *testing.T) {
 	})
 
 	step("Outside", func(u user) {
-		outside, ready := namespace.HubAddr(200).String()+":8080", make(chan struct{})
-		go serveWeb(outside, func() { close(ready) }) //nolint:errcheck // It lasts as long as the test program.
-		<-ready
+		outside := namespace.HubAddr(200).String() + ":8080"
+		u.ok(serveWeb(t, outside))
 		if out := u.run("vm exec web curl -sS --noproxy * http://%s", outside); !strings.Contains(out, "hello "+cluster.Hosts[0].Address.String()) {
 			u.Errorf("curl got %q", out)
 		}

@@ -36,9 +36,7 @@ func TestAnOperatorSetsUpMasquerading(t *testing.T) {
 	u.ok(err)
 	t.Cleanup(func() { u.ok(cluster.Stop()) })
 	host, outside := cluster.Hosts[0], netip.AddrPortFrom(namespace.HubAddr(200), 8053)
-	listening := make(chan struct{})
-	go serveWeb(outside.String(), func() { close(listening) }) //nolint:errcheck // The calls fail too.
-	<-listening
+	u.ok(serveWeb(t, outside.String()))
 	u.run("tenant create acme")
 	u.create("acme", "web", "host-1")
 	u.create("acme", "other", "host-2")
