@@ -18,6 +18,14 @@ func (in *newSecret) hash() ([32]byte, error) {
 	return hash, err
 }
 
+// mayMakeSecrets refuses a session, which could otherwise trade its secret for one that outlasts its 12 hours and its sign-out.
+func (c *caller) mayMakeSecrets() error {
+	if !c.isLocal() && c.hash != c.token.Hash {
+		return fail(client.CodeForbidden, "", "a session makes no token and no sign-in link: use the token's own secret")
+	}
+	return nil
+}
+
 func (s *Server) sessionRoutes() {
 	step := func(ctx context.Context, step state.SessionStep) (*struct{}, error) {
 		_, err := s.submit(ctx, &state.Command{SessionStep: &step})
@@ -25,9 +33,8 @@ func (s *Server) sessionRoutes() {
 	}
 	route(s, op("create-sign-in-link", "POST /v1/sign-in-links", members, "Let a secret begin one session of the caller's token, within two minutes"),
 		func(ctx context.Context, in *newSecret) (*struct{}, error) {
-			// Otherwise a session's secret could renew itself for ever, and outlast its sign-out.
-			if c := callerOf(ctx); c.hash != c.token.Hash {
-				return nil, fail(client.CodeForbidden, "", "a session makes no sign-in link: use the token's own secret")
+			if err := callerOf(ctx).mayMakeSecrets(); err != nil {
+				return nil, err
 			}
 			link, err := in.hash()
 			if err != nil {

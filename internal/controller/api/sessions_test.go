@@ -50,3 +50,14 @@ func TestALinkSignsInOnceWithItsTokensRights(t *testing.T) {
 	expect(http.StatusUnauthorized, "second", "GET /v1/whoami", "")
 	expect(http.StatusUnauthorized, unused, "POST /v1/session", hashOf("third"))
 }
+
+func TestASessionCannotOutlastItselfByAToken(t *testing.T) {
+	t.Parallel()
+	c := apitest.Start(t)
+	_, link, _ := strings.Cut(must(c.Operator.SignInLink(t.Context())), "sign-in=")
+	send(t, c, link, "POST /v1/session", fmt.Sprintf(`{"secret_sha256": "%x"}`, state.HashToken("session")))
+	_, err := c.Operator.WithToken("session").CreateToken(t.Context(), client.TokenSpec{Role: client.RoleOperator})
+	if client.CodeOf(err) != client.CodeForbidden {
+		t.Errorf("a session that asks for a token gets %v", err)
+	}
+}

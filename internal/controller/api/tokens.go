@@ -90,6 +90,9 @@ func (s *Server) createToken(ctx context.Context, in *struct {
 	Keyed
 	Body client.TokenSpec
 }) (*reply[client.Token], error) {
+	if err := callerOf(ctx).mayMakeSecrets(); err != nil {
+		return nil, err
+	}
 	create, err := s.compileToken(ctx, &in.Body)
 	if err != nil {
 		return nil, err
