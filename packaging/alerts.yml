@@ -78,6 +78,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Controllers are turning requests away. Their logs name the tenants."
+      - alert: PalisadeUsageFailing
+        expr: palisade_usage_failing == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Controller {{ $labels.instance }} cannot record usage, or keep its copy of it. `palisade status` says why."
       - alert: PalisadeHistoryIncomplete
         expr: palisade_history_gaps > 0
         for: 1h

@@ -16,5 +16,4 @@ By `BenchmarkSuspendAndResumeTheLargestTenant`, on four cores of a busy machine,
 
 ## Deleting such a tenant
 
-That is still one command, and [a known issue](../../docs/known-issues.md). `BenchmarkDeleteTheLargestTenant` took 1.15, 1.27 and 1.38 s on the same cores.
-The sweep does not carry over as it is. The tenant would outlive its deletion's version, so its name, its tokens, the operator's edits and the write's wait would each need a rule for that time.
+It uses the same sweep: see [the bug](../bugs/overload/tenant-deleted-in-one-command.md). As one command, `BenchmarkDeleteTheLargestTenant` took 1.15, 1.27 and 1.38 s on the same cores.

@@ -52,8 +52,4 @@ A row with one count took 26 bytes, and a replaced VM 32. The manual's sizes are
 - A port that began and ended between two saves was in no file. A VM that was moved 4 s after its start lost 139,000 bytes when its old agent was killed, and nothing said so. A tally is now saved whenever a port begins or ends.
 - Bytes that were collected after a VM's deletion had no names, so a deleted tenant's adjacent periods added up to 1,137,000 of its 2,128,000 bytes. A report now finds the names in earlier sheets. The meter's three minutes would not do, since a round of hosts can take longer.
 - A merge joined a sheet that lay in two hours to the first hour's count. A sheet that ended 20 s into the second hour thus moved 0.55% of the first one's bytes into it, after they could have been billed. Such a count now stays apart.
-
-## What is left
-
-- `status` does not say when usage cannot be recorded. Only the log does.
-- Damage is found when a sheet is read, merged, copied or backed up. Nothing reads old sheets just to check them.
+- At first only the log said that usage could not be recorded, and nothing read old sheets just to check them. `status` now asks every controller, and each reads one sheet an hour.

@@ -145,6 +145,7 @@ func (g ownGauges) Collect(out chan<- prometheus.Metric) {
 		gaps = slices.DeleteFunc(gaps, func(gap history.Gap) bool { return gap.After == 0 || gap.Undone(st.Ledger()) })
 	})
 	gauge("history_gaps", "Ranges of versions that its history lacks, but for its start and those that a restore undid.", float64(len(gaps)), nil)
+	flag("usage_failing", "Whether this controller has long failed to record usage, or to keep its copy of it.", g.opts.Usage != nil && g.opts.Usage.Trouble() != "")
 	gauge("api_memory_bytes", "What open requests are charged for.", float64(g.memory.Used()), nil)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -77,6 +78,8 @@ func (s *Server) checkCluster() client.Status {
 	var rollCalled []consensus.Peer
 	var checkup sync.WaitGroup
 	checkup.Go(func() { commits, rollCalled = s.backend.Consensus().Checkup(ctx) })
+	var ofUsage []string
+	checkup.Go(func() { ofUsage = s.usageProblems(ctx) })
 	othersLinks := make(chan []consensus.Links, 1) // awaited last, or a silent member would use up the histories' time
 	go func() {
 		ctx, cancel := context.WithDeadline(ctx, answerBy)
@@ -89,67 +92,74 @@ func (s *Server) checkCluster() client.Status {
 		err = s.awaitFleet(ctx, timing.Renew) // or a replica that has just come back would blame the hosts that it has yet to hear of
 	}
 	checkup.Wait()
-	fleet, cluster := s.backend.Fleet(), s.backend.Consensus().Status()
-	out := client.Status{
-		Quorum: err == nil, Pending: fleet.Pending,
-		Hosts: map[client.Lease]int{}, HostReleases: map[string]int{}, KeptDisks: map[string]int{}, Witnesses: []string{}, Rollouts: []client.Rollout{},
+	out := s.describeCluster(err == nil, commits, rollCalled)
+	if out.Quorum {
+		out.Problems = slices.Concat(out.Problems, historyProblems(askHistories(rollCalled), rollCalled), ofUsage)
 	}
-	if !out.Quorum {
+	links := <-othersLinks
+	s.backend.Peek(func(st *state.State) { out.Problems = append(out.Problems, linkProblems(st, links, rollCalled)...) })
+	if out.Healthy = len(out.Problems) == 0; out.Healthy {
+		out.Problems = []string{}
+	}
+	return out
+}
+
+// describeCluster gives all of a status that this controller can tell with no further call.
+func (s *Server) describeCluster(quorum, commits bool, rollCall []consensus.Peer) client.Status {
+	fleet, cluster := s.backend.Fleet(), s.backend.Consensus().Status()
+	out := client.Status{Quorum: quorum, Pending: fleet.Pending, Rollouts: []client.Rollout{}}
+	if !quorum {
 		// With no leader every host seems late, whatever its health, and the last leader may be long gone.
 		fleet.Rollouts, cluster.Leader = nil, 0
 	}
 	for _, r := range fleet.Rollouts {
-		out.Rollouts = append(out.Rollouts, client.Rollout{
-			Version: client.Version(r.Version), AgeMS: r.Age.Milliseconds(), Pending: r.Pending, Progress: s.progress(r.Progress, true),
-		})
+		one := client.Rollout{Name: "the fleet", Version: client.Version(r.Version), AgeMS: r.Age.Milliseconds(), Pending: r.Pending, Progress: s.progress(r.Progress, true)}
+		if r.Tenant != id.Fleet {
+			s.backend.Peek(func(st *state.State) {
+				t, _ := st.Tenant(r.Tenant)
+				one.Tenant, one.Name = client.TenantID(r.Tenant.String()), cmp.Or(t.Name, r.Tenant.String())
+			})
+		}
+		out.Rollouts = append(out.Rollouts, one)
 	}
 	s.backend.Peek(func(st *state.State) {
 		counts := st.Counts()
 		out.Epoch, out.Version = epochOf(st), client.Version(st.Ledger().Version())
 		out.Tenants, out.VMs, out.FailedVMs = counts.Tenants, counts.VMs, counts.VMsCrashed+counts.VMsFailed
 		out.Addresses = client.AddressCounts{Total: counts.Addresses, Free: counts.AddressesFree, Waiting: counts.AddressesWaiting}
-		out.Controllers = describeControllers(st, cluster, rollCalled...)
-		for _, h := range fleet.Hosts {
-			record, _ := st.Host(h.Host)
-			out.HostReleases[cmp.Or(record.Release, "unknown")]++
-			if out.Quorum {
-				out.Hosts[leases[h.State]]++
-			} else {
-				out.Hosts[client.LeaseUnknown]++
-			}
-			if record.KeptDisks > 0 {
-				out.KeptDisks[record.Name] = record.KeptDisks
-			}
-			if h.Witness {
-				out.Witnesses = append(out.Witnesses, hostName(st, h.Host))
-			}
-		}
-		for i, r := range fleet.Rollouts {
-			out.Rollouts[i].Name = "the fleet"
-			if r.Tenant != id.Fleet {
-				t, _ := st.Tenant(r.Tenant)
-				out.Rollouts[i].Tenant, out.Rollouts[i].Name = client.TenantID(r.Tenant.String()), cmp.Or(t.Name, r.Tenant.String())
-			}
-		}
-		if out.Problems = controllerProblems(st, cluster, rollCalled, out.Quorum, commits); out.Quorum {
+		out.Controllers = describeControllers(st, cluster, rollCall...)
+		countHosts(&out, st, fleet)
+		out.Problems = controllerProblems(st, cluster, rollCall, quorum, commits)
+		if quorum {
 			unreviewed := st.Unreviewed()
-			out.OldTokens = unreviewed.OldTokens
-			out.Problems = slices.Concat(out.Problems, reviewProblems(unreviewed), certificateProblems(st, fleet, s.backend.Time()), hostProblems(st, fleet), slowHostProblems(st), storeProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out))
-			out.Problems = append(out.Problems, describeRepository(st, fleet).Problems...)
-			out.Zones = describeZones(st, fleet, out.Controllers)
-			out.Problems = append(out.Problems, zoneProblems(out.Zones)...)
+			out.OldTokens, out.Zones = unreviewed.OldTokens, describeZones(st, fleet, out.Controllers)
+			out.Problems = slices.Concat(out.Problems, reviewProblems(unreviewed), certificateProblems(st, fleet, s.backend.Time()),
+				hostProblems(st, fleet), slowHostProblems(st), storeProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out),
+				describeRepository(st, fleet).Problems, zoneProblems(out.Zones))
 		}
 	})
-	if out.Quorum {
-		out.Problems = append(out.Problems, historyProblems(askHistories(rollCalled), rollCalled)...)
-	}
-	links := <-othersLinks
-	s.backend.Peek(func(st *state.State) { out.Problems = append(out.Problems, linkProblems(st, links, rollCalled)...) })
-	slices.Sort(out.Witnesses)
-	if out.Healthy = len(out.Problems) == 0; out.Healthy {
-		out.Problems = []string{}
-	}
 	return out
+}
+
+// countHosts fills in what a status says of the hosts.
+func countHosts(out *client.Status, st *state.State, fleet rollout.Overview) {
+	out.Hosts, out.HostReleases, out.KeptDisks, out.Witnesses = map[client.Lease]int{}, map[string]int{}, map[string]int{}, []string{}
+	for _, h := range fleet.Hosts {
+		record, _ := st.Host(h.Host)
+		out.HostReleases[cmp.Or(record.Release, "unknown")]++
+		if out.Quorum {
+			out.Hosts[leases[h.State]]++
+		} else {
+			out.Hosts[client.LeaseUnknown]++
+		}
+		if record.KeptDisks > 0 {
+			out.KeptDisks[record.Name] = record.KeptDisks
+		}
+		if h.Witness {
+			out.Witnesses = append(out.Witnesses, hostName(st, h.Host))
+		}
+	}
+	slices.Sort(out.Witnesses)
 }
 
 // describeControllers joins the consensus layer's members with their records in the state, and their answers to a roll call.

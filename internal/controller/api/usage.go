@@ -113,6 +113,25 @@ func (s *Server) checkUsageCopied(ctx context.Context, member consensus.NodeID) 
 	return nil
 }
 
+// usageProblems asks every controller, since only the leader knows whether it records, and only each one whether it keeps its copy.
+func (s *Server) usageProblems(ctx context.Context) (problems []string) {
+	if s.opts.Usage == nil {
+		return nil
+	}
+	if trouble := s.opts.Usage.Trouble(); trouble != "" {
+		problems = append(problems, fmt.Sprintf("controller %s %s", s.opts.Name, trouble))
+	}
+	troubles := s.opts.Usage.OthersTroubles(ctx)
+	s.backend.Peek(func(st *state.State) {
+		for _, other := range st.Controllers() {
+			if trouble := troubles[other.APIAddr]; trouble != "" {
+				problems = append(problems, fmt.Sprintf("controller %s %s", other.Name, trouble))
+			}
+		}
+	})
+	return problems
+}
+
 // findEvenDeleted returns a tenant's id or, if no tenant has that name now, the name.
 func findEvenDeleted(st *state.State, ref string) (id.Tenant, string) {
 	if t, ok := id.ParseTenant(ref); ok {

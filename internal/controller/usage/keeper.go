@@ -43,6 +43,8 @@ type Keeper struct {
 	polls share.Batch[*census]
 	// rank is that of its last time as the leader.
 	rank rank
+
+	recording, copying setback
 }
 
 // NewKeeper returns one that does nothing until Run.
@@ -56,7 +58,7 @@ func NewKeeper(store *Store, cfg Config) *Keeper {
 // Run returns when ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){k.watchLoop, k.writeLoop, k.collectLoop, k.copyLoop} {
+	for _, loop := range []func(context.Context){k.watchLoop, k.writeLoop, k.collectLoop, k.copyLoop, k.scrubLoop} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()
@@ -106,14 +108,32 @@ func (k *Keeper) writeLoop(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case m := <-k.due:
-			if err := k.record(ctx, &m); err != nil && ctx.Err() == nil && !errors.Is(err, errDeposed) {
-				k.log.Warn("cannot record usage", "err", err)
-			}
+			k.tryToRecord(ctx, &m)
 		}
 	}
 }
 
-var errDeposed = errors.New("this controller no longer leads")
+var (
+	errDeposed    = errors.New("this controller no longer leads")
+	errUnfinished = errors.New("its last attempt has not ended: check its disk")
+)
+
+func (k *Keeper) tryToRecord(ctx context.Context, m *meter) {
+	if term, _ := k.Term(); term != k.rank.term {
+		k.recording.note(nil) // Another leader may have recorded since.
+	}
+	if _, cause := k.recording.lasted(); cause == nil {
+		k.recording.note(errUnfinished)
+	}
+	err := k.record(ctx, m)
+	if ctx.Err() != nil || errors.Is(err, errDeposed) {
+		err = nil
+	}
+	if err != nil {
+		k.log.Warn("cannot record usage", "err", err)
+	}
+	k.recording.note(err)
+}
 
 // confirm proves that no later leader had been elected when it was called.
 func (k *Keeper) confirm(ctx context.Context, term uint64) (*state.State, error) {

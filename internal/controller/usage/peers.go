@@ -58,7 +58,10 @@ func (k *Keeper) serve(w io.Writer, r *http.Request) error {
 		_, err = io.Copy(w, io.NewSectionReader(f, at, pieceSize))
 		return err
 	case "verify":
-		return k.reading([]sheet{one}, func(files []*file) error { return files[0].verify() })
+		return k.verify(one)
+	case "trouble":
+		_, err := io.WriteString(w, k.Trouble())
+		return err
 	case "obtain":
 		found, _ := k.poll(r.Context()) // It needs only the caller's answer.
 		return k.obtain(r.Context(), found, one)
@@ -211,22 +214,27 @@ func lacks(counted, others []sheet, in Period) bool {
 
 func (k *Keeper) copyLoop(ctx context.Context) {
 	for wait := time.Duration(0); pause.For(ctx, wait) == nil; {
+		wait = pollEvery / 10 // A controller that has just started or joined must not keep reports waiting.
 		found, err := k.poll(ctx)
-		if err != nil { // A controller that has just started or joined must not keep reports waiting.
-			wait = pollEvery / 10
-			continue
+		if err == nil {
+			wait, err = pollEvery, k.copyAndTidy(ctx, found)
 		}
-		wait = pollEvery
-		counted := found.counted()
-		oldest := horizon(counted)
-		for _, one := range slices.Backward(counted) {
-			if one.To > oldest {
-				err = cmp.Or(k.obtain(ctx, found, one), err)
-			}
-		}
-		// A merge that lacked a later leader's sheet would keep the one that it displaces.
-		if err := cmp.Or(err, k.tidy(ctx, SecondOf(k.Time()), err == nil)); err != nil && ctx.Err() == nil {
-			k.log.Warn("cannot copy or merge usage", "err", err)
+		k.copying.note(err)
+	}
+}
+
+func (k *Keeper) copyAndTidy(ctx context.Context, found census) (err error) {
+	counted := found.counted()
+	oldest := horizon(counted)
+	for _, one := range slices.Backward(counted) {
+		if one.To > oldest {
+			err = cmp.Or(k.obtain(ctx, found, one), err)
 		}
 	}
+	// A merge that lacked a later leader's sheet would keep the one that it displaces.
+	err = cmp.Or(err, k.tidy(ctx, SecondOf(k.Time()), err == nil))
+	if err != nil && ctx.Err() == nil {
+		k.log.Warn("cannot copy or merge usage", "err", err)
+	}
+	return err
 }
