@@ -30,6 +30,11 @@ is dropped as `flow_limit`, as one is under rules that defeat their index. With 
 
 `TestKnownManyFlowsThatAreHandedBetweenGroupsUseUpTheirVMsShare` shows it. By the table, a hand-over among 16 full groups costs the kernel some 400 steps, and 4,096 are free.
 So to close it by `window_full` would leave such a VM about ten hand-overs, and needs a count of those for each VM. That was not built.
+A rule could instead inherit the start of the one that it replaces in another group. That holds only for a VM which was in every group on the way, and only if each rule covers the next, so other hand-overs would cost as much as now.
+
+A narrowing is refused from 400,000 edits on, since each adds a life to the window, and a verdict has 2^19 steps. An exact cure exists, and is not built.
+A full window takes no grant, so each later version allows only a part of what the one before it did. A rule that is narrowed again may then take over the whole life of its last narrowing, and the window need not grow.
+That takes a new op in the log's tables, the link and both filters, for a tenant that can still remove the rule.
 
 **Tests.** `LongWindowsDropNothingAllowed` and `AFlowThatIsHandedBetweenGroupsLosesNothing` in the conformance suite, `TestOtherChangesAddNothingToAVerdict`, `TestLongWindowsAreJudgedExactly`, `TestAnOpenFlowPaysForALongWindowOnce`, and `turns_test.go`.
 `TestARefusedVerdictChangesNothing` takes each filter to each bound, beside a Go filter that is spared the cost. The mutants `kernel-costly-*` and `flow-costly-reply-is-a-call` show that it gets there.
