@@ -30,7 +30,7 @@ func (t *tenant) explained(s record.Span) record.Span {
 	for _, x := range t.rec.Faults {
 		may := slices.Contains(x.Overwhelms, t.id) || t.hosts.unhealthy.touch(s.Host, s.From, s.From)
 		if may && slices.Contains(x.Hosts, s.Host) && x.From <= s.From {
-			until = max(until, x.To.Add(t.rec.Timing.Lease))
+			until = max(until, t.hosts.servedForALease(x.To))
 		}
 	}
 	s.To = min(s.To, until)
