@@ -51,6 +51,7 @@ func Start(t testing.TB) *Cluster {
 	// Nothing runs the keeper, so it has no records.
 	keeper := usage.NewKeeper(usage.Open(t.TempDir(), slog.Default()), usage.Config{
 		Time: time.Now, Client: new(http.Client), Secret: client.NewSecret(), Peers: func() ([]usage.Peer, int) { return nil, 0 },
+		Term: func() (uint64, bool) { return 1, true },
 	})
 	c.API = api.New(c.Backend, api.Options{History: h, Usage: keeper, DiskTLS: func(vm.HostKey) *tls.Config { return &tls.Config{InsecureSkipVerify: true} }})
 	c.HTTP = httptest.NewUnstartedServer(nil)
