@@ -53,7 +53,12 @@ func (c *cluster) build(ctx context.Context, controllers int, helpers net.Addr) 
 				return m.run(c.palisade, "init", "--address", m.address, "--dir", m.dir, "--name", m.name, "--zone", m.zone)
 			}
 		}
-		wait := func(*machine) error { return run(c.palisade, "status", "--wait", "1m") }
+		wait := func(*machine) error {
+			if i == zoneCount { // One zone has half of the voters, so the status fails until the next has joined.
+				return nil
+			}
+			return run(c.palisade, "status", "--wait", "1m")
+		}
 		if err := each([]*machine{m}, (*machine).powerOn, enrol, (*machine).mountDisk, (*machine).start, wait); err != nil {
 			return err
 		}

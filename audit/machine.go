@@ -71,9 +71,18 @@ type boot struct {
 	helper   *exec.Cmd
 }
 
+// initScript gives a machine the file systems that a real boot starts empty, and a new boot id. An init that ignores SIGCHLD reaps its orphans.
+const initScript = `
+mount -t proc proc /proc
+mount -t tmpfs run /run
+mount -t bpf bpf /sys/fs/bpf
+cat /proc/sys/kernel/random/uuid >/run/boot_id
+mount --bind /run/boot_id /proc/sys/kernel/random/boot_id
+echo
+exec env --ignore-signal=CHLD sleep infinity`
+
 func (m *machine) powerOn() (err error) {
-	// It gets the file systems that a real boot starts empty. An init that ignores SIGCHLD reaps its orphans.
-	b := &boot{init: exec.Command("sh", "-ec", "mount -t proc proc /proc; mount -t tmpfs run /run; mount -t bpf bpf /sys/fs/bpf; echo; exec env --ignore-signal=CHLD sleep infinity")}
+	b := &boot{init: exec.Command("sh", "-ec", initScript)}
 	b.init.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWPID, Unshareflags: unix.CLONE_NEWNS}
 	b.init.Stderr = os.Stderr
 	ready, err := b.init.StdoutPipe()
