@@ -30,6 +30,8 @@ The NBD client is our own, of 230 lines, since it needs block status and talks o
 | QEMU's persistent dirty bitmaps | They worked in an earlier trial, but are lost when QEMU is killed, and would have to follow moves, rescues and imports. A bitmap that is wrong gives a wrong snapshot in silence. |
 | Checksums of all the data, against the parent's index | Chosen. There is no state to carry, and a stopped guest needs no QEMU. The price is a read of all the data. |
 
+At first a shared object was only listed. It is now [read back](../bugs/disks/snapshot-shared-rot.md).
+
 A Debian guest's first snapshot stored 262 MiB, and the next, after half a minute of writes, sent 11. If the reading ever matters, a bitmap can be added as a hint, with the same format.
 
 Chunks were first compressed with S2. Its makers have deprecated it, so the format is Snappy. It is worse at long runs: two chunks of little but zeros now take 105 kB, and took under 1 kB.

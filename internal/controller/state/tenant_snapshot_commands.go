@@ -129,8 +129,8 @@ func (w *write) newSnapshot(v *VM, name string) *DiskSnapshot {
 	return s
 }
 
-// parentFor returns the VM's newest snapshot that is ready, unless its series must end. A series ends once damage is found in it, which
-// a child would inherit. It also ends with a restore of the cluster, since a host may still be sweeping it by an order that the log has lost.
+// parentFor returns the VM's newest snapshot that is ready, unless its series must end. A series ends once damage is found in it, since
+// that can hold up its sweeps. It also ends with a restore of the cluster, since a host may still be sweeping it by an order that the log has lost.
 func (s *State) parentFor(v *VM) *DiskSnapshot {
 	for _, newest := range slices.Backward(s.snapshots.ofVM(v.ID)) {
 		if newest.State != SnapshotReady {

@@ -326,3 +326,14 @@ func (f *fixture) removeHostOfDB(h id.Host) {
 	f.clear(f.tenant, id.Fleet)
 	f.must(Command{RemoveHost: &HostCommand{Host: h}})
 }
+
+func TestTheOwnerLearnsOfDamageThatALaterSnapshotFinds(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("a")
+	f.must(f.snapshotOfDB("b"))
+	b := f.shot("b")
+	f.must(Command{SnapshotReports: []SnapshotReport{{b.Host, vm.SnapshotStatus{SnapshotJob: b.job(), Stored: vm.Stored{Bytes: 1, ParentDamaged: true}}}}})
+	equal(t, "the parent's problem", f.shot("a").Problem, vm.SnapshotDamaged)
+	equal(t, "the new one", f.shot("b").State.String()+f.shot("b").Problem, "ready")
+	equal(t, "the next one's parent", f.takeSnapshot("c").Parent, 0)
+}

@@ -131,6 +131,18 @@ func (w *write) failSnapshot(s *DiskSnapshot, why string) {
 	w.endCapture(&failed, fmt.Sprintf("%s has failed: %s", s, why))
 }
 
+// completeSnapshot also tells the owner of any damage that the host has found in the parent. The new snapshot shares none of that.
+func (w *write) completeSnapshot(s *DiskSnapshot, stored vm.Stored) {
+	ready, what := *s, fmt.Sprintf("%s is stored", s)
+	ready.State, ready.Stored, ready.Host, ready.Writing = SnapshotReady, stored, 0, false
+	if parent := w.snapshots.all.Get(s.Parent); parent != nil && stored.ParentDamaged {
+		w.markDamaged(parent)
+		ready.Suspect = true
+		what += fmt.Sprintf(", and the earlier %s is damaged", parent)
+	}
+	w.endCapture(&ready, what)
+}
+
 func (w *write) endCapture(s *DiskSnapshot, what string) {
 	w.toAdvance = append(w.toAdvance, w.snapshots.all.Get(s.ID).Host) // The VM's move has waited for this.
 	w.putSnapshot(s)
@@ -344,8 +356,7 @@ func (w *write) reportSnapshots(reports []SnapshotReport) {
 		case was.State == SnapshotCreating && failure != "":
 			w.failSnapshot(was, failure)
 		case was.State == SnapshotCreating:
-			now.State, now.Stored, now.Host, now.Writing = SnapshotReady, r.Status.Stored, 0, false
-			w.endCapture(&now, fmt.Sprintf("%s is stored", was))
+			w.completeSnapshot(was, r.Status.Stored)
 		case failure != "":
 			w.failSweep(was, r.Status)
 		case was.State == SnapshotFailed:

@@ -124,6 +124,8 @@ type Stored struct {
 	// Bytes is the room that its data takes, and SentBytes the part that its parent did not have.
 	Bytes     int64 `cbor:"2,keyasint,omitempty"`
 	SentBytes int64 `cbor:"3,keyasint,omitempty"`
+	// ParentDamaged says that the host found a part of the parent missing or changed, and so sent that part again.
+	ParentDamaged bool `cbor:"4,keyasint,omitempty"`
 }
 
 // SnapshotStatus is what became of a SnapshotOrder.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/url"
 	"path"
@@ -40,10 +41,22 @@ func openBucket(at vm.Location) (Backend, error) {
 	if err != nil {
 		return nil, err
 	}
+	b.transport.DialContext = dialWithoutLinger
 	b.client, err = minio.NewCore(address.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(at.AccessKey, string(at.SecretKey), ""), Secure: secure, Region: at.Region, Transport: b.transport,
 	})
 	return b, err
+}
+
+// dialWithoutLinger makes a connection whose unsent data is dropped when it is closed. Otherwise the kernel would go on sending
+// a write for minutes after that had timed out, or its agent had been killed, and the object could arrive after its sweep.
+func dialWithoutLinger(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: patience}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	_ = conn.(*net.TCPConn).SetLinger(0) // Only a closed connection refuses.
+	return conn, nil
 }
 
 func (b *bucket) Close() error {
@@ -87,20 +100,19 @@ func (b *bucket) Get(ctx context.Context, key string, into []byte) (int, error) 
 	return io.ReadFull(body, into[:min(int64(len(into)), about.Size)])
 }
 
-func (b *bucket) List(ctx context.Context, dir string) (map[string]int64, error) {
+func (b *bucket) List(ctx context.Context, dir string) (names []string, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
 	defer stall.Stop()
-	lengths := map[string]int64{}
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(b.prefix, dir)+"/", "./")}) {
 		if object.Err != nil {
 			return nil, cmp.Or(context.Cause(ctx), refusal(object.Err))
 		}
-		lengths[path.Base(object.Key)] = object.Size
+		names = append(names, path.Base(object.Key))
 		stall.Reset(patience)
 	}
-	return lengths, context.Cause(ctx)
+	return names, context.Cause(ctx)
 }
 
 func (b *bucket) Delete(ctx context.Context, key string) error {

@@ -154,18 +154,13 @@ func (f *folder) Get(ctx context.Context, key string, into []byte) (int, error) 
 	})
 }
 
-func (f *folder) List(ctx context.Context, dir string) (map[string]int64, error) {
-	return abandonable(ctx, func() (map[string]int64, error) {
+func (f *folder) List(ctx context.Context, dir string) ([]string, error) {
+	return abandonable(ctx, func() (names []string, _ error) {
 		entries, err := fs.ReadDir(f.root.FS(), dir)
-		lengths := make(map[string]int64, len(entries))
 		for _, entry := range entries {
-			if info, err := entry.Info(); err == nil {
-				lengths[entry.Name()] = info.Size()
-			} else if !errors.Is(err, fs.ErrNotExist) {
-				return nil, err
-			}
+			names = append(names, entry.Name())
 		}
-		return lengths, unlessGone(err)
+		return names, unlessGone(err)
 	})
 }
 

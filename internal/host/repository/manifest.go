@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -70,18 +69,11 @@ func (r *Repository) readIndex(ctx context.Context, s vm.Series, index entry, b 
 	return chunks, err
 }
 
-// unlessDamaged is for an object that can be done without.
-func unlessDamaged(err error) error {
-	if errors.Is(err, ErrDamaged) {
-		return nil
-	}
-	return err
-}
-
 // names lists a folder in order.
 func (r *Repository) names(ctx context.Context, dir string) ([]string, error) {
-	lengths, err := r.List(ctx, dir)
-	return slices.Sorted(maps.Keys(lengths)), fault("read", err)
+	names, err := r.List(ctx, dir)
+	slices.Sort(names)
+	return slices.Compact(names), fault("read", err)
 }
 
 // Found is a snapshot that is in the repository, whether or not any log knows of it.

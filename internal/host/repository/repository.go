@@ -34,8 +34,8 @@ type Backend interface {
 	Put(ctx context.Context, key string, data []byte) error
 	// Get reads as much of an object as fits. It fails with fs.ErrNotExist if there is none.
 	Get(ctx context.Context, key string, into []byte) (n int, _ error)
-	// List returns the lengths of a folder's objects by their names, with those of the folders in it. A missing folder is empty.
-	List(ctx context.Context, dir string) (map[string]int64, error)
+	// List returns the names of a folder's objects, and of the folders in it, in any order. A missing folder is empty.
+	List(ctx context.Context, dir string) ([]string, error)
 	// Delete succeeds if there is no such object.
 	Delete(ctx context.Context, key string) error
 	Close() error
@@ -63,6 +63,7 @@ const patience = 30 * time.Second
 var (
 	// ErrDamaged says that an object is missing, or is not what its name says.
 	ErrDamaged  = errors.New(vm.SnapshotDamaged)
+	errNoAnswer = fmt.Errorf("it gave no answer for %v", patience)
 	errUnmarked = errors.New("the snapshot repository lacks this cluster's mark, so it is not mounted, or is not the one that the other hosts have")
 )
 
@@ -96,7 +97,7 @@ func fault(deed string, err error) error {
 		err = number
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		err = fmt.Errorf("it gave no answer for %v", patience)
+		err = errNoAnswer
 	}
 	return fmt.Errorf("the snapshot repository cannot be %s: %w", deed, err)
 }
@@ -152,10 +153,10 @@ func (g Geometry) largestObject() int {
 	return max(g.ChunkBytes, smallManifest)
 }
 
-// write stores content under its name, and returns the room that it takes.
-func (r *Repository) write(ctx context.Context, dir string, o vm.Object, content []byte, b *buffer) (int64, error) {
+// write stores content under its name. The entry that it returns has no place yet.
+func (r *Repository) write(ctx context.Context, dir string, o vm.Object, content []byte, b *buffer) (entry, error) {
 	packed := snappy.Encode(b.packed, content)
-	return int64(len(packed)), fault("written", r.Put(ctx, path.Join(dir, nameOf(o)), packed))
+	return entry{Object: o, Length: int64(len(packed))}, fault("written", r.Put(ctx, path.Join(dir, nameOf(o)), packed))
 }
 
 // read returns an object's content, which lies in the buffer.
@@ -177,12 +178,18 @@ func (r *Repository) readPacked(ctx context.Context, dir string, o vm.Object, in
 
 // unpack checks an object against its name.
 func unpack(o vm.Object, packed, into []byte) ([]byte, error) {
-	if length, err := snappy.DecodedLen(packed); err != nil || length > len(into) {
-		return nil, ErrDamaged
-	}
-	content, err := snappy.Decode(into, packed)
-	if err != nil || sha256.Sum256(content) != o.Sum {
+	content, ok := decompress(packed, into)
+	if !ok || sha256.Sum256(content) != o.Sum {
 		return nil, ErrDamaged
 	}
 	return content, nil
+}
+
+// decompress takes no more memory than it is given, whatever length a damaged object claims.
+func decompress(packed, into []byte) (content []byte, ok bool) {
+	if length, err := snappy.DecodedLen(packed); err != nil || length > len(into) {
+		return nil, false
+	}
+	content, err := snappy.Decode(into, packed)
+	return content, err == nil
 }

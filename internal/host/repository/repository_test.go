@@ -73,6 +73,9 @@ func take(t *testing.T, r *Repository, writer id.Version, parent vm.Object, disk
 	t.Helper()
 	stored, err := r.Take(t.Context(), vm.SnapshotOrder{SnapshotJob: vm.SnapshotJob{ID: id.Snapshot(writer)}, Series: series, Writer: writer, Parent: parent}, disk)
 	must(t, err)
+	if stored.ParentDamaged {
+		t.Error("a sound parent is blamed")
+	}
 	return vm.Object{Writer: writer, Sum: stored.Sum}, (stored.SentBytes + mib/2) / mib
 }
 
@@ -199,14 +202,34 @@ func TestDamageToAnyObjectIsFound(t *testing.T) {
 
 func TestAChildSendsWhatItsParentHasLost(t *testing.T) {
 	disk := make(memory, 2*mib).with(0, 100)
-	for lost := range 3 {
-		dir := t.TempDir()
-		r := open(t, vm.Location{Address: dir})
-		parent, _ := take(t, r, 1, vm.Object{}, disk)
-		files, _ := filepath.Glob(filepath.Join(dir, "*/*/*/*"))
-		must(t, os.Truncate(files[lost], 10))
-		child, _ := take(t, r, 2, parent, disk)
-		holds(t, r, child, disk)
+	for name, c := range map[string]struct {
+		spoil func(file string) error
+		// An object that only cannot be read may be sound, so its snapshot is not blamed.
+		blamed bool
+	}{
+		"cut short": {func(file string) error { return os.Truncate(file, 10) }, true},
+		"gone":      {os.Remove, true},
+		"rotten": {func(file string) error {
+			sound, err := os.ReadFile(file)
+			return errors.Join(err, os.WriteFile(file, memory(sound).with(20, 9), 0o600))
+		}, true},
+		"unreadable": {func(file string) error { return errors.Join(os.Remove(file), os.Mkdir(file, 0o700)) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for lost := range 3 {
+				dir := t.TempDir()
+				r := open(t, vm.Location{Address: dir})
+				parent, _ := take(t, r, 1, vm.Object{}, disk)
+				files, _ := filepath.Glob(filepath.Join(dir, "*/*/*/*"))
+				must(t, c.spoil(files[lost]))
+				stored, err := r.Take(t.Context(), vm.SnapshotOrder{Series: series, Writer: 2, Parent: parent}, disk)
+				must(t, err)
+				holds(t, r, vm.Object{Writer: 2, Sum: stored.Sum}, disk)
+				if stored.ParentDamaged != c.blamed {
+					t.Errorf("with %s spoilt, the parent is blamed: %v", files[lost], stored.ParentDamaged)
+				}
+			}
+		})
 	}
 }
 

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -20,18 +22,14 @@ type Instant interface {
 }
 
 // Take stores a snapshot. It finds what has changed since the parent by checksums, so it needs no memory of the disk's past.
-// A parent that is damaged costs only the sending of what it lacks.
+// It reads back every object that it shares with the parent, and stores anew those that are not sound.
 func (r *Repository) Take(ctx context.Context, order vm.SnapshotOrder, disk Instant) (vm.Stored, error) {
 	t := &taking{Repository: r, order: order, disk: disk, own: r.newBuffer(), free: make(chan *buffer, r.Workers)}
 	for range r.Workers {
 		t.free <- r.newBuffer()
 	}
-	var parent Manifest
-	var err error
-	if order.Parent != (vm.Object{}) {
-		parent, err = r.readManifest(ctx, vm.SnapshotRef{Series: order.Series, Manifest: order.Parent}, t.own)
-	}
-	if unlessDamaged(err) != nil {
+	parent, err := t.readParent(ctx)
+	if err != nil {
 		return vm.Stored{}, err
 	}
 	m := Manifest{Format: format, ID: order.ID, Title: order.Title, Size: disk.Size()}
@@ -44,42 +42,54 @@ func (r *Repository) Take(ctx context.Context, order vm.SnapshotOrder, disk Inst
 			m.Indexes = append(m.Indexes, index)
 		}
 	}
-	root, err := t.storeEncoded(ctx, shelf{dir: manifestsDir(order.Series)}, m, entry{})
-	t.stored.Sum = root.Object.Sum
+	root, err := t.storeEncoded(ctx, manifestsDir(order.Series), m)
+	t.stored.Sum, t.stored.ParentDamaged = root.Object.Sum, t.parentDamaged.Load()
 	return t.stored, err
 }
 
 // taking is one call of Take.
 type taking struct {
 	*Repository
-	order  vm.SnapshotOrder
-	disk   Instant
-	stored vm.Stored
-	// own is for indexes and manifests, and free has the buffers that no worker is using.
-	own  *buffer
+	order         vm.SnapshotOrder
+	disk          Instant
+	stored        vm.Stored
+	parentDamaged atomic.Bool
+	// free has the buffers that no worker is using.
 	free chan *buffer
+	// own is for indexes and manifests. While workers run, they take turns to unpack the parent's chunks in it.
+	own       *buffer
+	unpacking sync.Mutex
 }
 
-// A shelf is a folder, with the lengths of the objects that it had beforehand.
-type shelf struct {
-	dir     string
-	present map[string]int64
+// readParent returns the zero value if there is no parent, or if its manifest is lost.
+func (t *taking) readParent(ctx context.Context) (Manifest, error) {
+	if t.order.Parent == (vm.Object{}) {
+		return Manifest{}, nil
+	}
+	m, err := t.readManifest(ctx, vm.SnapshotRef{Series: t.order.Series, Manifest: t.order.Parent}, t.own)
+	return m, t.doWithout(ctx, err)
+}
+
+// doWithout takes the error of a read of the parent. The host has the data itself, so an object that cannot be read is only sent again.
+// A read that was given up does end the snapshot, since it may still write to its buffer.
+func (t *taking) doWithout(ctx context.Context, err error) error {
+	if ctx.Err() != nil || errors.Is(err, errNoAnswer) {
+		return err
+	}
+	if errors.Is(err, ErrDamaged) {
+		t.parentDamaged.Store(true)
+	}
+	return nil
 }
 
 // takeSegment returns the segment's index, or the zero value if it holds only zeros.
 func (t *taking) takeSegment(ctx context.Context, place int, parent entry) (entry, error) {
-	to := shelf{dir: segmentDir(t.order.Series, place)}
 	before, err := t.readIndex(ctx, t.order.Series, parent, t.own)
-	if unlessDamaged(err) != nil {
+	if err := t.doWithout(ctx, err); err != nil {
 		return entry{}, err
 	}
-	if before != nil {
-		to.present, err = t.List(ctx, to.dir)
-		if err != nil {
-			return entry{}, fault("read", err)
-		}
-	}
-	chunks, err := t.takeChunks(ctx, to, int64(place)*t.segmentBytes(), before)
+	dir := segmentDir(t.order.Series, place)
+	chunks, err := t.takeChunks(ctx, dir, int64(place)*t.segmentBytes(), before)
 	if err != nil || len(chunks) == 0 {
 		return entry{}, err
 	}
@@ -89,12 +99,15 @@ func (t *taking) takeSegment(ctx context.Context, place int, parent entry) (entr
 			t.stored.SentBytes += c.Length
 		}
 	}
-	index, err := t.storeEncoded(ctx, to, chunks, parent)
+	if slices.Equal(chunks, before) {
+		return parent, nil
+	}
+	index, err := t.storeEncoded(ctx, dir, chunks)
 	index.Place = place
 	return index, err
 }
 
-func (t *taking) takeChunks(ctx context.Context, to shelf, start int64, before table) (table, error) {
+func (t *taking) takeChunks(ctx context.Context, dir string, start int64, before table) (table, error) {
 	chunks := make(table, t.SegmentChunks)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -119,7 +132,7 @@ func (t *taking) takeChunks(ctx context.Context, to shelf, start int64, before t
 			continue
 		}
 		workers.Go(func() {
-			chunk, err := t.store(ctx, to, content, before.at(place), b)
+			chunk, err := t.takeChunk(ctx, dir, content, before.at(place), b)
 			chunk.Place = place
 			chunks[place] = chunk
 			finish(err)
@@ -131,20 +144,43 @@ func (t *taking) takeChunks(ctx context.Context, to shelf, start int64, before t
 
 func isZeros(p []byte) bool { return p[0] == 0 && bytes.Equal(p[1:], p[:len(p)-1]) }
 
-// store shares the parent's object if that has this content, and is still there.
-func (t *taking) store(ctx context.Context, to shelf, content []byte, parent entry, b *buffer) (entry, error) {
-	o := vm.Object{Writer: t.order.Writer, Sum: sha256.Sum256(content)}
-	if o.Sum == parent.Object.Sum && to.present[nameOf(parent.Object)] == parent.Length {
-		return parent, nil
+// takeChunk shares the parent's object if the repository gives that back with this very content.
+func (t *taking) takeChunk(ctx context.Context, dir string, content []byte, parent entry, b *buffer) (entry, error) {
+	o := t.objectOf(content)
+	if o.Sum == parent.Object.Sum {
+		err := t.compare(ctx, dir, parent.Object, content, b)
+		if err == nil {
+			return parent, nil
+		}
+		if err := t.doWithout(ctx, err); err != nil {
+			return entry{}, err
+		}
 	}
-	length, err := t.write(ctx, to.dir, o, content, b)
-	return entry{Object: o, Length: length}, err
+	return t.write(ctx, dir, o, content, b)
 }
 
-func (t *taking) storeEncoded(ctx context.Context, to shelf, value any, parent entry) (entry, error) {
+// compare fails with ErrDamaged unless a stored object has some content.
+func (t *taking) compare(ctx context.Context, dir string, o vm.Object, content []byte, b *buffer) error {
+	packed, err := t.readPacked(ctx, dir, o, b.packed)
+	if err != nil {
+		return err
+	}
+	t.unpacking.Lock()
+	defer t.unpacking.Unlock()
+	if stored, ok := decompress(packed, t.own.plain); !ok || !bytes.Equal(stored, content) {
+		return ErrDamaged
+	}
+	return nil
+}
+
+func (t *taking) objectOf(content []byte) vm.Object {
+	return vm.Object{Writer: t.order.Writer, Sum: sha256.Sum256(content)}
+}
+
+func (t *taking) storeEncoded(ctx context.Context, dir string, value any) (entry, error) {
 	content, err := cbor.Marshal(value)
 	if err != nil {
 		return entry{}, err
 	}
-	return t.store(ctx, to, content, parent, t.own)
+	return t.write(ctx, dir, t.objectOf(content), content, t.own)
 }

@@ -85,15 +85,15 @@ func (b backend) Get(_ context.Context, key string, into []byte) (int, error) {
 	return copy(into, data), err
 }
 
-func (b backend) List(_ context.Context, dir string) (map[string]int64, error) {
-	lengths, err := map[string]int64{}, b.before(dir)
-	for key, data := range b.w.objects {
+func (b backend) List(_ context.Context, dir string) (names []string, _ error) {
+	err := b.before(dir)
+	for key := range b.w.objects {
 		if rest, inside := strings.CutPrefix(key, dir+"/"); inside {
 			name, _, _ := strings.Cut(rest, "/")
-			lengths[name] = int64(len(data))
+			names = append(names, name)
 		}
 	}
-	return lengths, err
+	return names, err
 }
 
 func (b backend) Delete(_ context.Context, key string) error {

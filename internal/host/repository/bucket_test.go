@@ -1,0 +1,57 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http/httptrace"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// The server takes nothing until the host has given the write up, as when the network between them is down.
+func TestAWriteThatIsGivenUpDoesNotArriveLater(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { giveUp() }})
+	smallWindow := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { must(t, syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 1)) })
+	}}
+	listener, err := smallWindow.Listen(t.Context(), "tcp4", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	backend, err := openBucket(vm.Location{Address: "http://" + listener.Addr().String() + "/snapshots", Region: "here", AccessKey: "access", SecretKey: "secret"})
+	must(t, err)
+	transport, closed := backend.(*bucket).transport, make(chan struct{})
+	dial := transport.DialContext
+	transport.WriteBufferSize = 1 // The kernel then has all of a request that counts as written.
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		return watchedConn{conn, sync.OnceFunc(func() { close(closed) })}, err
+	}
+
+	const size = 8 << 10
+	if err := backend.Put(ctx, "object", make([]byte, size)); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the write ends with %v", err)
+	}
+	<-closed
+	conn, err := listener.Accept()
+	must(t, err)
+	defer conn.Close()
+	if arrived, _ := io.Copy(io.Discard, conn); arrived >= size {
+		t.Errorf("the server gets all %d bytes of the request", arrived)
+	}
+}
+
+type watchedConn struct {
+	net.Conn
+	afterClose func()
+}
+
+func (c watchedConn) Close() error {
+	defer c.afterClose()
+	return c.Conn.Close()
+}
