@@ -154,17 +154,23 @@ func (w *write) dropDisk(d *Disk) {
 	w.reassign(w.editHost(d.Host))
 }
 
+// retired returns the record as an order to delete the disk.
+func (d *Disk) retired(discarded bool) *Disk {
+	retired := *d
+	retired.State, retired.Discarded, retired.Source, retired.Refusal = vm.DiskDeleting, discarded, nil, ""
+	return &retired
+}
+
 // retireDisk has a disk deleted that its VM no longer names. One that is discarded is kept instead if its host cannot delete it now.
 func (w *write) retireDisk(d *Disk, discarded bool) {
-	h, retired := w.hosts.Get(d.Host), *d
-	retired.State, retired.Discarded, retired.Source, retired.Refusal = vm.DiskDeleting, discarded, nil, ""
+	h, retired := w.hosts.Get(d.Host), d.retired(discarded)
 	if discarded && !h.reachesStore() {
 		retired.State = vm.DiskKept
 	}
 	if !d.mayHoldData() || h.Kind != 0 && h.Kind != vm.Guests {
 		w.dropDisk(d)
 	} else {
-		w.putDisk(&retired)
+		w.putDisk(retired)
 	}
 }
 

@@ -108,9 +108,10 @@ func (w *write) releaseDisks(was, now *VM) {
 		w.failCaptureOf(was)
 	}
 	if was.NextDisk != 0 && was.NextDisk != now.NextDisk && was.NextDisk != now.Disk {
-		w.retireDisk(w.Disk(was.NextDisk), false)
+		staged := w.Disk(was.NextDisk)
+		w.retireDisk(staged, false)
 		if undecided && now != &noVM {
-			w.keepDisk(was.NextDisk)
+			w.keepDisk(staged)
 		}
 	}
 }

@@ -122,13 +122,14 @@ func (w *write) followGuest(v *VM) {
 	}
 	tooLate := &Failure{v.ID, fmt.Sprintf("the guest of VM %s had already left, and the VM has moved", v.Name)}
 	w.endDebt(v.ID, func(a ask) bool { return a.Stay && a.Staged == v.NextDisk }, func(ask) *Failure { return tooLate })
+	former := w.Disk(v.Disk)
 	w.finishTransfer(v, why, func(_ *draft, v *VM) {
 		v.Host, v.Second, v.Pinned = v.Transfer.To, SecondHost{v.Host, w.version, true}, v.Transfer.Pin
 		v.Disk, v.NextDisk, v.Placed = v.NextDisk, 0, w.version
 		v.Reported, v.Reason, v.Heard = 0, "", Sent{}
 	})
 	if !told { // The source may have resumed the guest, and taken more writes.
-		w.keepDisk(v.Disk)
+		w.keepDisk(former)
 	}
 }
 
@@ -159,9 +160,9 @@ func (w *write) commitStep(d *draft, v *VM, what string) {
 	w.touch(v.Tenant)
 }
 
-// keepDisk spares a disk that has just been retired.
-func (w *write) keepDisk(disk id.Disk) {
-	kept := *w.Disk(disk)
-	kept.State, kept.Discarded = vm.DiskKept, true
-	w.putDisk(&kept)
+// keepDisk spares a disk that has just been retired. It takes the record from before that, since retiring can drop a record.
+func (w *write) keepDisk(d *Disk) {
+	kept := d.retired(true)
+	kept.State = vm.DiskKept
+	w.putDisk(kept)
 }

@@ -193,3 +193,28 @@ func TestADeletionFailsAMoveButNoDrain(t *testing.T) {
 	f.clear(f.tenant)
 	equal(t, "the move and the drain", f.outcome(move)+"; "+f.outcome(drain), "failed: VM db was deleted before it had moved; done")
 }
+
+func TestATargetThatMayHaveTheGuestCannotBeRemoved(t *testing.T) {
+	f, _, to, _ := handoverFixture(t)
+	f.decided(f.disk("db"), true)
+	f.lose(to)
+	f.clear(f.tenant)
+	f.clear(id.Fleet)
+	f.refused(Command{RemoveHost: &HostCommand{Host: to}}, CodeInUse)
+}
+
+func TestADiskIsKeptEvenOnAHostThatHasCeasedToRunGuests(t *testing.T) {
+	f, from, to, _ := handoverFixture(t)
+	staged := f.staged("db")
+	f.decided(f.disk("db"), true)
+	f.must(Command{Note: &HostNote{Host: to, Kind: vm.Processes}})
+	f.must(Command{DeclareHostOff: &HostCommand{Host: to}})
+	equal(t, "with the target off, its host and new disk", fmt.Sprint(f.vm("db").Host, f.stateOf(staged)), fmt.Sprint(from, vm.DiskKept))
+
+	f, from, to, _ = handoverFixture(t)
+	old := f.disk("db")
+	f.filled("db")
+	f.must(Command{Note: &HostNote{Host: from, Kind: vm.Processes}})
+	f.must(Command{DeclareHostOff: &HostCommand{Host: from}})
+	equal(t, "with the source off, its host and old disk", fmt.Sprint(f.vm("db").Host, f.stateOf(old)), fmt.Sprint(to, vm.DiskKept))
+}
