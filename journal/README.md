@@ -169,6 +169,8 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Copying a missing folder back booted a blank disk](bugs/disks/put-back-booted-blank.md) (superseded)
 - [Copying a missing folder back booted half a disk](bugs/disks/put-back-booted-half.md) (superseded)
 - [Copying one guest's folder back damaged other tenants' disks](bugs/disks/put-back-damaged-neighbours.md) (superseded)
+- [What a reading of the code of moves and stores found](bugs/disks/review-of-moves.md)
+- [A new snapshot was ready though it shared a rotten object](bugs/disks/snapshot-shared-rot.md)
 - [A guest that was placed with no claim booted blank](bugs/disks/unclaimed-first-run-booted-blank.md) (superseded)
 - [A host without its mount reported a deleted VM's disk gone](bugs/disks/unmounted-host-kept-deleted-disk.md) (superseded)
 

@@ -67,6 +67,14 @@ An emulated guest cannot fill that disk, so this shows the limit better than the
 ## What is left
 
 QEMU lifts a throttle while it drains the device, and a guest's reset drains it. A guest with a limit of 1 MiB/s queued its writes and rebooted, and 56 MiB were written in under 0.7 s.
-A guest that resets only the device could presumably repeat that quickly, which was not tried. A cgroup's `io.max` is outside QEMU, and so is the option to build next.
+A guest that resets only the device could presumably repeat that quickly, which was not tried. These fixes were weighed on paper, and none was built:
+
+| option | judgement |
+| --- | --- |
+| A cgroup's `io.max` | It is outside QEMU, and is the one to build. It needs the `io` controller of cgroup v2, which the test machine's hierarchy lacks, so it could not be shown to work. It would also count a snapshot's and a move's reads, which QEMU makes. |
+| A throttle node | QEMU lifts that in a drain too. |
+| A shorter queue in the device | It makes each burst smaller, but does not bound how often one comes. |
+| The agent lowers the limit until the excess is paid back | The next reset passes the lower limit as well. |
+| The agent pauses the guest until then | It would bound the rate. But it stops an honest guest after a reboot, and an agent that dies would leave it stopped. |
 
 Limits are ceilings. Sharing a full uplink fairly between tenants needs a queue on it.

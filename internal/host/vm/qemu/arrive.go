@@ -8,6 +8,8 @@ import (
 	"os"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -65,7 +67,8 @@ type arriving struct {
 	spec   vm.DiskSpec
 	about  outline
 	staged *store.Disk
-	memory guestMemory
+	// emulated is nil for a guest under KVM.
+	emulated *guestMemory
 	// whole says that the store may count the disk as whole.
 	whole bool
 }
@@ -175,7 +178,10 @@ func (a *arriving) startQEMU(ctx context.Context, m model) (here hardware, err e
 		r.Rescue, r.DiskWithheld = 0, false
 	})
 	err = a.converse(ctx, startTimeout, func(q *qmp) (err error) {
-		here, err = q.readHardware(a.driver.accel)
+		here, err = q.readHardware()
+		if err == nil && here.Emulated {
+			a.emulated, err = a.findMemory(q)
+		}
 		return err
 	})
 	if err != nil {
@@ -185,10 +191,6 @@ func (a *arriving) startQEMU(ctx context.Context, m model) (here hardware, err e
 }
 
 func (a *arriving) joinLanes(q *qmp) error {
-	var err error
-	if a.memory, err = a.findMemory(q); err != nil {
-		return err
-	}
 	listener, err := a.listen(mirrorFile)
 	if err != nil {
 		return err
@@ -232,11 +234,13 @@ func (a *arriving) take(ctx context.Context, layer *os.File) error {
 	if err != nil {
 		return fmt.Errorf("the target's QEMU did not take the guest: %s", a.lastError(err))
 	}
-	mended := make(chan error)
-	go func() { mended <- a.memory.mend(a.link) }()
+	var mending errgroup.Group
+	if a.emulated != nil {
+		mending.Go(func() error { return a.emulated.mend(a.link) })
+	}
 	stopSyncing()
 	sync()
-	return cmp.Or(syncErr, <-mended)
+	return cmp.Or(syncErr, mending.Wait())
 }
 
 func (a *arriving) takeFlows() error {

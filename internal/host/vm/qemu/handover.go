@@ -25,9 +25,10 @@ import (
 //	the guest stands still
 //	flowNews, the last  -------------------->   takes the flows
 //	ends the mirror, then sends the last memory   syncs the disk
-//	memorySums  ---------------------------->   compares its own
+//	only for an emulated guest:
+//	  memorySums  -------------------------->   compares its own
 //	         <-------------------------------   staleChunks
-//	a freshChunk for each  ----------------->
+//	  a freshChunk for each  --------------->
 //	         <-------------------------------   synced
 //	stores that it has given its copy up
 //	givenUp  ------------------------------->   lets the guest go on
@@ -60,7 +61,7 @@ type flowNews struct {
 	Last bool
 }
 
-// keepUp calls work every keepUpEvery, until the function that it returns has.
+// keepUp calls work every keepUpEvery, until stop is called. That waits for the last call to end.
 func keepUp(ctx context.Context, work func()) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var working sync.WaitGroup

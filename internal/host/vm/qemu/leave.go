@@ -64,10 +64,11 @@ func (d *Driver) Keep(disk, from id.Disk) error {
 // leaving is one attempt to hand a guest over.
 type leaving struct {
 	*guest
-	link   *transfer.Link
-	spec   vm.DiskSpec
-	flows  flow.Replica
-	memory guestMemory
+	link  *transfer.Link
+	spec  vm.DiskSpec
+	flows flow.Replica
+	// emulated is nil for a guest under KVM.
+	emulated *guestMemory
 	// sent is the count of bytes that QEMU last gave, and sentAt is when that last changed.
 	sent   int64
 	sentAt time.Time
@@ -130,10 +131,10 @@ func (l *leaving) introduce(ctx context.Context, disk *store.Disk) error {
 	r := l.record.Load()
 	about := outline{DiskBytes: disk.Bytes, Image: disk.Image(), Seed: seed, Boot: r.Boot, Started: r.Started, IgnoredAt: r.IgnoredAt}
 	err = l.talk(ctx, func(q *qmp) (err error) {
-		if l.memory, err = l.findMemory(q); err != nil {
-			return err
+		about.Hardware, err = q.readHardware()
+		if err == nil && about.Hardware.Emulated {
+			l.emulated, err = l.findMemory(q)
 		}
-		about.Hardware, err = q.readHardware(l.driver.accel)
 		return err
 	})
 	if err != nil {
@@ -237,7 +238,11 @@ func (l *leaving) sendRest(ctx context.Context) error {
 	}
 	told := make(chan error)
 	go func() { told <- l.tellLast() }()
-	if err := cmp.Or(l.finishCopies(ctx), <-told); err != nil {
+	err := l.finishCopies(ctx)
+	if err != nil {
+		l.link.Break(transfer.Cause(l.explain(err))) // The guest would otherwise stand still while tellLast waits for the target in vain.
+	}
+	if err := cmp.Or(err, <-told); err != nil {
 		return err
 	}
 	return l.link.Receive(new(synced))
@@ -245,10 +250,10 @@ func (l *leaving) sendRest(ctx context.Context) error {
 
 // tellLast sends what QEMU does not.
 func (l *leaving) tellLast() error {
-	if err := l.sendFlows(true); err != nil {
+	if err := l.sendFlows(true); err != nil || l.emulated == nil {
 		return err
 	}
-	return l.memory.offer(l.link)
+	return l.emulated.offer(l.link)
 }
 
 // finishCopies sends the last of the memory only once the mirror has ended well, so a target that has all the memory has all the disk.

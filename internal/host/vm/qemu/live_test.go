@@ -95,8 +95,23 @@ func TestTheTargetHasEveryPageAsTheSourceLeftIt(t *testing.T) {
 	g := c.create("red", "counter", "host-1", "kill %%1; echo counting; dd if=/dev/urandom of=/dev/null bs=1M")
 	g.await("counting")
 	c.slowLinks("100mbit") // so that its memory takes several passes
-	begin := func() { c.run("", "-t red vm move --no-wait counter") }
 	source, target := g.guestOn(c.Hosts[0]), g.guestOn(c.Hosts[1])
+
+	t.Log("a first move loses its mirror, and ends for that cause without waiting out the pause's limit")
+	ended := make(chan error, 1)
+	move := func() {
+		_, err := c.try("", "-t red vm move counter")
+		ended <- err
+	}
+	whenMigration("active")(c, source, target, func() { go move() }, func(q *qmp) { q.do("job-cancel", object{"id": mirrorJob}) })
+	c.slowLinks("1gbit")
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "could not copy its disk") {
+		t.Fatalf("the move ends with %v", err)
+	}
+	c.holdsDisks(c.Hosts[1], 0)
+
+	c.slowLinks("100mbit")
+	begin := func() { c.run("", "-t red vm move --no-wait counter") }
 	whenMigration("active")(c, source, target, begin, func(q *qmp) { c.writeUnseen(source, q) })
 	whenMigration("completed")(c, source, target, func() {}, func(q *qmp) { c.compareMemory(q, target) })
 }

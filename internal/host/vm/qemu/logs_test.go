@@ -1,11 +1,11 @@
 package qemu
 
 import (
-	"fmt"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -16,13 +16,19 @@ func TestAConsoleKeepsToItsRoomWhileNoAgentRuns(t *testing.T) {
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "much to say")
 	console := h.disk(spec).Path(consoleFile)
+	var most int64
 	h.restartAround(func() {
 		eventually(t, func() (bool, any) {
-			var st syscall.Stat_t
-			must(t, syscall.Stat(console, &st))
-			return st.Size > 4*vm.MaxConsole && st.Blocks*512 <= 2*vm.MaxConsole, fmt.Sprintf("%d of %d bytes are stored", st.Blocks*512, st.Size)
+			var st unix.Stat_t
+			must(t, unix.Stat(console, &st))
+			if roomOf(st) > 4*vm.MaxConsole {
+				t.Errorf("the log takes %d bytes", roomOf(st))
+			}
+			most = max(most, roomOf(st))
+			return t.Failed() || st.Size > 8*vm.MaxConsole && roomOf(st) <= 2*vm.MaxConsole, st.Size
 		})
 	})
+	t.Logf("the log took at most %d KiB", most>>10)
 
 	t.Log("the trimmer ends with its guest")
 	must(t, h.CutPower(t.Context(), spec.ID))

@@ -17,6 +17,7 @@ import (
 
 // An emulated CPU can win a race with QEMU's log of written pages, and its later writes to that page are then not sent in a live move.
 // So the agents compare an emulated guest's memory while it stands still, and mend what differs. See journal/decisions/live-moves.md.
+// Under KVM the kernel keeps that log, and the agents leave this step out.
 
 const (
 	chunkBytes = 256 << 10
@@ -30,7 +31,7 @@ type (
 	freshChunk  struct{ Data []byte }
 )
 
-// guestMemory is where a QEMU process keeps its guest's memory. It is zero for a guest under KVM, which needs no comparison.
+// guestMemory is where a QEMU process keeps its emulated guest's memory.
 type guestMemory struct {
 	pid, bytes int
 	start      uintptr
@@ -38,22 +39,18 @@ type guestMemory struct {
 
 func (m guestMemory) chunks() int { return (m.bytes + chunkBytes - 1) / chunkBytes }
 
-func (g *guest) findMemory(q *qmp) (guestMemory, error) {
-	var accelerated struct{ Enabled bool }
-	if err := q.run("query-kvm", object{}, &accelerated); err != nil || accelerated.Enabled {
-		return guestMemory{}, err
-	}
+func (g *guest) findMemory(q *qmp) (*guestMemory, error) {
 	var said string
 	if err := q.run("human-monitor-command", object{"command-line": "gpa2hva 0"}, &said); err != nil {
-		return guestMemory{}, err
+		return nil, err
 	}
 	_, address, _ := strings.Cut(said, " is ")
 	start, err := strconv.ParseUint(strings.TrimSpace(address), 0, 64)
 	if err != nil {
-		return guestMemory{}, fmt.Errorf("QEMU does not say where its guest's memory is: %q", said)
+		return nil, fmt.Errorf("QEMU does not say where its guest's memory is: %q", said)
 	}
 	r := g.record.Load()
-	return guestMemory{pid: r.PID, bytes: (int(r.Size.MemoryMB)<<10 + emulation.oddKiB) << 10, start: uintptr(start)}, nil
+	return &guestMemory{pid: r.PID, bytes: (int(r.Size.MemoryMB)<<10 + emulation.oddKiB) << 10, start: uintptr(start)}, nil
 }
 
 // access reads or writes one chunk, by process_vm_readv or process_vm_writev. The last chunk is short, and is padded with zeros.

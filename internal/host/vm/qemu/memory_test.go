@@ -15,7 +15,7 @@ func TestTheComparisonOfMemoryReachesItsLastByte(t *testing.T) {
 	g, kib := newBareGuest(t), mib<<10+emulation.oddKiB
 	pid := startBareQEMU(t, g, nil, "-accel", "tcg", "-m", fmt.Sprintf("%dK", kib))
 	g.note(func(r *record) { r.PID, r.Size = pid, vm.Size{MemoryMB: mib} })
-	var memory guestMemory
+	var memory *guestMemory
 	must(t, g.converse(t.Context(), patience, func(q *qmp) (err error) {
 		memory, err = g.findMemory(q)
 		return err

@@ -31,6 +31,8 @@ func (m model) layerFile() string {
 // hardware is what a running QEMU does show.
 type hardware struct {
 	Machine string
+	// Emulated is QEMU's own word, since a guest may have been started before its host got KVM.
+	Emulated bool
 	// Processor has what no option can make up for.
 	Processor string
 	Features  map[string]bool
@@ -41,7 +43,7 @@ type hardware struct {
 // A QEMU that its guest has taken over may say anything, and its machine's name reaches the target's command line.
 var machineName = regexp.MustCompile(`^pc-q35-[a-z0-9.-]+$`)
 
-func (q *qmp) readHardware(accel accelerator) (hardware, error) {
+func (q *qmp) readHardware() (hardware, error) {
 	var cpus []struct {
 		Path string `json:"qom-path"`
 	}
@@ -59,6 +61,8 @@ func (q *qmp) readHardware(accel accelerator) (hardware, error) {
 	q.failed = q.run("query-pci", object{}, &buses)
 	var memory map[string]int64
 	q.failed = q.run("query-memory-size-summary", object{}, &memory)
+	var kvm struct{ Enabled bool }
+	q.failed = q.run("query-kvm", object{}, &kvm)
 	if len(cpus) == 0 {
 		return hardware{}, errors.New("QEMU lists no processor")
 	}
@@ -67,10 +71,10 @@ func (q *qmp) readHardware(accel accelerator) (hardware, error) {
 		return value
 	}
 	cpu := cpus[0].Path
-	kind, _, _ := strings.Cut(accel.option, ",")
 	h := hardware{
 		Machine:   strings.TrimSuffix(fmt.Sprint(get("/machine", "type")), "-machine"),
-		Processor: fmt.Sprintf("%v family %v model %v with %v address bits under %s", get(cpu, "vendor"), get(cpu, "family"), get(cpu, "model"), get(cpu, "phys-bits"), kind),
+		Processor: fmt.Sprintf("%v family %v model %v with %v address bits", get(cpu, "vendor"), get(cpu, "family"), get(cpu, "model"), get(cpu, "phys-bits")),
+		Emulated:  !kvm.Enabled,
 		Features:  map[string]bool{},
 		Devices:   fmt.Sprint(buses, memory),
 	}
@@ -91,6 +95,9 @@ func (h hardware) beyond(other hardware) []string {
 func (h hardware) checkCanRun(seen hardware) error {
 	const advice = "move it cold, or to a host like its own"
 	const mostNamed = 8
+	if h.Emulated != seen.Emulated {
+		return errors.New("the hosts' CPUs differ: one emulates the guest, and the other runs it under KVM; " + advice)
+	}
 	if h.Devices != seen.Devices {
 		return errors.New("its guest was started by a release that gave it other devices; reboot it first, or move it cold")
 	}

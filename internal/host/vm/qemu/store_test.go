@@ -47,7 +47,8 @@ func TestAStoreThatMovesFillsAndGoesMissing(t *testing.T) {
 		during()
 		must(t, host.Start())
 	}
-	db := c.create("red", "db", "host-1", "while :; do head -c 70000 /dev/urandom >>/disk/log; echo wrote $((n += 1)).; sleep 0.2; done")
+	// Each boot has a file of its own. The guest can power off in the middle of a write, and FAT turns read-only at the next append to that file.
+	db := c.create("red", "db", "host-1", "log=/disk/log$(wc -l </disk/boots); while :; do head -c 70000 /dev/urandom >>$log; echo wrote $((n += 1)).; sleep 0.2; done")
 	db.await("boot 1 is up")
 	db.do("stop")
 	must(t, syscall.Mount("tmpfs", volume, "tmpfs", 0, "size=128m"))

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,7 +12,11 @@ import (
 // Guests outlive the agent, and so must whatever bounds their files. Each QEMU therefore has a trimmer: this program again, which
 // only trims that QEMU's logs and any scratch file, and ends with it. It reads nothing that a guest has written, and no output passes through it.
 
-const trimmerName = "palisade-trim"
+const (
+	trimmerName = "palisade-trim"
+	// trimEvery is several times shorter than a guest needs to print vm.MaxConsole bytes, so a log stays under four times that.
+	trimEvery = 50 * time.Millisecond
+)
 
 // Any program that has this package can be the trimmer. The logs are its standard output and error, as they are QEMU's.
 // Its standard input is a pipe whose other end only QEMU holds, and its next descriptor is the guest's folder.
@@ -21,7 +26,7 @@ func init() {
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte(trimmerName), 0) // It would be listed as "exe".
 	for hungUp := 0; hungUp <= 0; {
-		hungUp, _ = unix.Poll([]unix.PollFd{{Fd: int32(unix.Stdin)}}, int(pollEvery.Milliseconds()))
+		hungUp, _ = unix.Poll([]unix.PollFd{{Fd: int32(unix.Stdin)}}, int(trimEvery.Milliseconds()))
 		_, _ = trim(os.Stdout), trim(os.Stderr) // The agent trims too, and reports a failure.
 		trimScratch("/proc/self/fd/3/" + scratchFile)
 	}
