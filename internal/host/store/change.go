@@ -127,7 +127,8 @@ func (d *Disk) Advance() error {
 	case err != nil:
 		return err
 	}
-	if d.Generation++; !d.manifest.Blank && !d.manifest.Unmarked {
+	d.Generation++
+	if !d.manifest.Blank && !d.manifest.Unmarked {
 		return nil
 	}
 	d.manifest.Blank, d.manifest.Unmarked = false, false

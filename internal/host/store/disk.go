@@ -125,13 +125,16 @@ func (s *Store) read(parent, name string) (*Disk, error) {
 	const vmIDLength = len("vm-") + id.VMBits/4
 	vmID, ok := id.ParseVM(name[:min(len(name), vmIDLength)])
 	d := &Disk{Dir: filepath.Join(s.dir, parent, name), Folder: vm.Folder{VM: vmID, Attached: parent == guestsDir}}
-	if info, err := os.Stat(d.Dir); !ok || d.Attached && name != vmID.String() || err == nil && !info.IsDir() {
+	if !ok || d.Attached && name != vmID.String() {
+		return nil, nil
+	}
+	if info, err := os.Stat(d.Dir); err == nil && !info.IsDir() {
 		return nil, nil
 	}
 	err := settings.Read(d.Path(manifestFile), format, &d.manifest)
 	d.Disk, d.listed = id.ParseDisk(d.manifest.Disk)
-	if _, unread := errors.AsType[*fs.PathError](err); unread && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err // the folder may be sound, and must not be taken for another
+	if isUnread(err) {
+		return nil, err
 	}
 	if d.listed {
 		d.Tenant, _ = id.ParseTenant(d.manifest.Tenant)
@@ -142,10 +145,17 @@ func (s *Store) read(parent, name string) (*Disk, error) {
 	if err := d.readRescue(); err != nil {
 		return nil, err
 	}
-	if d.Verdict, err = readVerdict(d.Dir); err != nil {
+	d.Verdict, err = readVerdict(d.Dir)
+	if err != nil {
 		return nil, err
 	}
 	return d, nil
+}
+
+// isUnread reports whether a file is there, but could not be read. Such a file may be sound, and must not be taken for a missing or a damaged one.
+func isUnread(err error) bool {
+	_, ofFile := errors.AsType[*fs.PathError](err)
+	return ofFile && !errors.Is(err, fs.ErrNotExist)
 }
 
 // idByPlace names a folder that does not say which disk it is.

@@ -17,13 +17,13 @@ import (
 
 const (
 	qcow2Magic = "QFI\xfb"
-	// These are offsets in the header.
-	versionAt, sizeAt, headerLengthAt = 4, 24, 100
+	// sizeAt is where the header has the disk's size.
+	sizeAt = 24
 	// headerScanned is more than the extensions of any layer that QEMU has made.
 	headerScanned = 4096
 
 	markExtension = diskfile.MarkExtension
-	extensionHead = 8
+	extensionHead = diskfile.ExtensionHead
 	markLength    = 16
 )
 
@@ -40,7 +40,7 @@ type mark struct {
 
 // header is the start of a qcow2 file.
 type header struct {
-	bytes []byte
+	bytes diskfile.Head
 	size  uint64 // as a guest sees it
 	mark  mark
 }
@@ -59,34 +59,10 @@ func readHeader(path string) (header, error) {
 		return header{}, errNotQcow2
 	}
 	h.size = be.Uint64(h.bytes[sizeAt:])
-	if data := h.extension(markExtension, markLength); data != nil {
+	if data := h.bytes.Extension(markExtension); len(data) == markLength {
 		h.mark = mark{id.Disk(be.Uint64(data)), vm.Generation(be.Uint64(data[8:]))}
 	}
 	return h, nil
-}
-
-// locate returns the offset of the first extension of a type, or else of the entry that ends them. It is zero if there is neither.
-func (h header) locate(wanted uint32) (at int64, found bool) {
-	if be.Uint32(h.bytes[versionAt:]) < 3 {
-		return 0, false
-	}
-	for at = int64(be.Uint32(h.bytes[headerLengthAt:])); at+extensionHead <= headerScanned; {
-		kind, length := be.Uint32(h.bytes[at:]), int64(be.Uint32(h.bytes[at+4:]))
-		if kind == wanted || kind == 0 {
-			return at, kind == wanted
-		}
-		at += extensionHead + (length+7)&^7
-	}
-	return 0, false
-}
-
-// extension returns nil if the header has none of that type.
-func (h header) extension(kind uint32, length int64) []byte {
-	at, found := h.locate(kind)
-	if !found || at+extensionHead+length > headerScanned {
-		return nil
-	}
-	return h.bytes[at+extensionHead:][:length]
 }
 
 // writeMark returns once the mark, and all else in the file, would survive a power cut. No QEMU may have the file open.
@@ -99,7 +75,7 @@ func writeMark(path string, m mark) error {
 		return err
 	}
 	const taken = extensionHead + markLength + extensionHead
-	at, found := h.locate(markExtension)
+	at, found := h.bytes.Locate(markExtension)
 	if at == 0 || !found && !bytes.HasPrefix(h.bytes[at:], make([]byte, taken)) {
 		return errNoPlace
 	}
@@ -108,8 +84,8 @@ func writeMark(path string, m mark) error {
 		return err
 	}
 	defer file.Close()
-	put := func(data []byte, at int64) error {
-		_, err := file.WriteAt(data, at)
+	put := func(data []byte, at int) error {
+		_, err := file.WriteAt(data, int64(at))
 		return errors.Join(err, file.Sync())
 	}
 	if !found {

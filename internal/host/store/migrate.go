@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -59,9 +58,9 @@ func (d *Disk) inferManifest() (bool, error) {
 	d.manifest = manifest{Unmarked: true}
 	layer, err := readHeader(d.Path(LayerFile))
 	if err == nil {
-		image := layer.extension(stampExtension, sha256.Size)
+		image := layer.bytes.Extension(stampExtension)
 		if image == nil {
-			image = layer.extension(noteExtension, sha256.Size)
+			image = layer.bytes.Extension(noteExtension)
 		}
 		d.manifest.Image = hex.EncodeToString(image)
 	}
@@ -165,7 +164,8 @@ func (s *Store) relinkBase(d *Disk) error {
 		if !sameFile(base, original) {
 			continue
 		}
-		if d.manifest.Image = cmp.Or(d.manifest.Image, entry.Name()); d.manifest.Image != entry.Name() {
+		d.manifest.Image = cmp.Or(d.manifest.Image, entry.Name())
+		if d.manifest.Image != entry.Name() {
 			return os.Remove(base) // the layer was put there by hand, and was made on another image
 		}
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -31,7 +30,7 @@ func (d *Disk) readRescue() error {
 	}
 	var saved rescueManifest
 	err := settings.Read(d.RescuePath(rescueFile), format, &saved)
-	if _, unread := errors.AsType[*fs.PathError](err); unread && !errors.Is(err, fs.ErrNotExist) {
+	if isUnread(err) {
 		return err
 	}
 	if err != nil {

@@ -166,7 +166,7 @@ func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 		return s.survey(want) // One folder's id must not be reported with another's disks.
 	}
 	s.admitted = nil
-	if err = cmp.Or(identityErr, err); err != nil {
+	if err := cmp.Or(identityErr, err); err != nil {
 		return &vm.Inventory{Unreadable: err.Error()}
 	}
 	found := &vm.Inventory{ID: store, Generation: generation}

@@ -44,6 +44,7 @@ func layerOf(extension uint32) []byte {
 	const headerLength = 112
 	b := make([]byte, headerLength, headerScanned)
 	copy(b, qcow2Magic)
+	const versionAt, headerLengthAt = 4, 100
 	be.PutUint32(b[versionAt:], 3)
 	be.PutUint64(b[sizeAt:], 40<<20)
 	be.PutUint32(b[headerLengthAt:], headerLength)
@@ -235,11 +236,13 @@ func TestPromisedRoomIsNotSpare(t *testing.T) {
 	s := newStore(t)
 	const vast = 1 << 30
 	want := &vm.Assignment{Disks: []vm.DiskSpec{{ID: 7, State: vm.DiskReady, SizeMiB: vast}}}
-	if s.Survey(want); s.Spare() >= 0 {
+	s.Survey(want)
+	if s.Spare() >= 0 {
 		t.Errorf("%d bytes are spare beside a disk that cannot fit", s.Spare())
 	}
 	want.Store.Overcommit = true
-	if s.Survey(want); s.Spare() <= 0 {
+	s.Survey(want)
+	if s.Spare() <= 0 {
 		t.Error("nothing is spare in a store that may be overcommitted")
 	}
 }
@@ -294,7 +297,8 @@ func TestTheFoldersOfEarlierReleasesAreAdopted(t *testing.T) {
 	for _, disk := range []id.Disk{named(1), named(2)} {
 		d := find(t, s, disk)
 		must(t, d.Advance())
-		if d = find(t, s, disk); d.Generation != 1 || d.Image() != imageSum || !sameFile(d.Path(BaseFile), filepath.Join(s.dir, imagesDir, imageSum)) {
+		d = find(t, s, disk)
+		if d.Generation != 1 || d.Image() != imageSum || !sameFile(d.Path(BaseFile), filepath.Join(s.dir, imagesDir, imageSum)) {
 			t.Errorf("after its next boot, a disk is %+v", d)
 		}
 		put(t, layerOf(0), d.Path(LayerFile))

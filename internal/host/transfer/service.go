@@ -8,8 +8,6 @@ package transfer
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
-	"errors"
 	"log/slog"
 	"maps"
 	"net"
@@ -157,122 +155,9 @@ func (s *Service) isReader(conn tls.ConnectionState, request bulk.DiskRequest) b
 	return err == nil && key == s.spec(request.Disk).Reader
 }
 
-// idleTimeout frees what a request holds once its other end has stopped reading or sending.
-const idleTimeout = time.Minute
-
-// An exchange is a request's body and its answer.
-type exchange struct {
-	ctx      context.Context
-	request  *http.Request
-	response http.ResponseWriter
-	control  *http.ResponseController
-	answered bool
-}
-
-func (x *exchange) Read(p []byte) (int, error) {
-	if err := x.control.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return 0, err
-	}
-	// After the body's end the server itself reads on, and would take a deadline for a client that has gone.
-	defer func() { _ = x.control.SetReadDeadline(time.Time{}) }()
-	return x.request.Body.Read(p)
-}
-
-// Write sends at once, so that the other end sees progress even where only checksums flow.
-func (x *exchange) Write(p []byte) (int, error) {
-	x.answered = true
-	if err := x.control.SetWriteDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return 0, err
-	}
-	n, err := x.response.Write(p)
-	if err != nil {
-		return n, err
-	}
-	return n, x.control.Flush()
-}
-
-func (x *exchange) answer(body any) error { return json.NewEncoder(x).Encode(body) }
-
-func handle[T any](mux *http.ServeMux, path string, allowed func(tls.ConnectionState, T) bool, serve func(*exchange, T) error) {
-	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
-		x := &exchange{ctx: r.Context(), request: r, response: w, control: http.NewResponseController(w)}
-		var request T
-		err := json.Unmarshal([]byte(r.URL.Query().Get(bulk.RequestParameter)), &request)
-		if err == nil && !allowed(*r.TLS, request) {
-			err = bulk.Refuse(http.StatusForbidden, "the host has no order to serve that")
-		}
-		if err == nil {
-			err = serve(x, request)
-		}
-		if err == nil {
-			return
-		}
-		if x.answered {
-			panic(http.ErrAbortHandler) // The other end must not take a part for the whole.
-		}
-		refusal, ok := errors.AsType[*bulk.Error](err)
-		if !ok {
-			refusal = bulk.Refuse(http.StatusInternalServerError, "%v", err)
-		}
-		w.WriteHeader(refusal.Status)
-		_ = x.answer(refusal) // the other end has gone
-	})
-}
-
 func (s *Service) tellProgress(x *exchange, _ struct{}) error {
 	s.mu.Lock()
 	progress := maps.Clone(s.progress)
 	s.mu.Unlock()
 	return x.answer(progress)
-}
-
-// slots bound how many pieces of work run at a time.
-type slots chan struct{}
-
-func (s slots) take(ctx context.Context) error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (s slots) tryTake() error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	default:
-		return bulk.Refuse(http.StatusTooManyRequests, "the host is busy with other disks")
-	}
-}
-
-func (s slots) release() { <-s }
-
-type tenantWork struct {
-	tenant id.Tenant
-	kind   slots
-}
-
-// takeFor gives a tenant a slot, unless it has a quarter of them.
-func (s *Service) takeFor(tenant id.Tenant, kind slots) (release func(), _ error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	work := tenantWork{tenant, kind}
-	if s.busy[work] >= cap(kind)/4 {
-		return nil, bulk.Refuse(http.StatusTooManyRequests, "the host is busy with another of this tenant's disks")
-	}
-	if err := kind.tryTake(); err != nil {
-		return nil, err
-	}
-	s.busy[work]++
-	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		kind.release()
-		s.busy[work]--
-		if s.busy[work] == 0 {
-			delete(s.busy, work)
-		}
-	}, nil
 }

@@ -83,12 +83,6 @@ func ReadStill(ctx context.Context, d *store.Disk, read Reading) error {
 	return err
 }
 
-// ReadData passes on only what was read while the disk stood still.
-func (d *stillDisk) ReadData(p []byte, at int64) (bool, error) {
-	filled, err := d.Disk.ReadData(p, at)
-	return filled, cmp.Or(d.layer.confirm(), err)
-}
-
 // Sweep deletes what only one snapshot needed.
 func (s *Service) Sweep(ctx context.Context, work *vm.SnapshotWork, order vm.SnapshotOrder) error {
 	return s.withRepository(ctx, work.Repository, order.Series.Tenant, func(r *repository.Repository) error {

@@ -5,13 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strconv"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
@@ -57,82 +53,6 @@ func (s *Service) describe(x *exchange, request bulk.DiskRequest) error {
 	}
 	base, err := os.Stat(d.Path(store.BaseFile))
 	return x.answer(description{Standalone: d.Standalone(), Image: d.Image(), BaseVerified: err == nil && images.Verified(base)})
-}
-
-// A stillFile is one that must not change while it is read.
-type stillFile struct {
-	*os.File
-	opened fs.FileInfo
-}
-
-var errInUse = bulk.Refuse(http.StatusConflict, "a guest is using the disk")
-
-// openStill trusts nothing that the log has said of a guest: it looks at the file.
-func openStill(path string) (stillFile, error) {
-	file, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return stillFile{}, bulk.Refuse(http.StatusUnprocessableEntity, "the disk has lost its file %s", filepath.Base(path))
-	} else if err != nil {
-		return stillFile{}, err
-	}
-	f := stillFile{File: file}
-	f.opened, err = file.Stat()
-	if err == nil {
-		err = f.confirm()
-	}
-	if err != nil {
-		file.Close()
-	}
-	return f, err
-}
-
-// A stillDisk is a layer and its base, if it has one.
-type stillDisk struct {
-	*diskfile.Disk
-	layer, base stillFile
-}
-
-func openStillDisk(d *store.Disk) (_ *stillDisk, err error) {
-	disk := new(stillDisk)
-	disk.layer, err = openStill(d.Path(store.LayerFile))
-	if err == nil && !d.Standalone() {
-		disk.base, err = openStill(d.Path(store.BaseFile))
-	}
-	if err != nil {
-		disk.close()
-		return nil, err
-	}
-	disk.Disk, err = diskfile.Open(disk.layer.File, disk.base.File)
-	if err != nil {
-		disk.close()
-		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "%v", err)
-	}
-	return disk, nil
-}
-
-func (d *stillDisk) close() {
-	d.layer.Close()
-	d.base.Close()
-}
-
-// qemuWriteLock is the byte that QEMU locks in a file for as long as it may write to it.
-const qemuWriteLock = 101
-
-// confirm fails if the file has changed since it was opened, or if a QEMU may change it.
-// Each boot changes a layer before its QEMU starts, since it raises the generation in the header.
-func (f stillFile) confirm() error {
-	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: qemuWriteLock, Len: 1}
-	if err := unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &lock); err != nil {
-		return err
-	}
-	now, err := f.Stat()
-	if err != nil {
-		return err
-	}
-	if lock.Type != unix.F_UNLCK || !now.ModTime().Equal(f.opened.ModTime()) || now.Size() != f.opened.Size() {
-		return errInUse
-	}
-	return nil
 }
 
 func (s *Service) sendBase(x *exchange, request bulk.DiskRequest) error {

@@ -108,30 +108,7 @@ func send(ctx context.Context, to io.Writer, file *os.File, have []uint64, confi
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(loaded)
-		for index := int64(0); ; index++ {
-			// A hole must be sent where the receiver has something else.
-			if index >= int64(len(have)) {
-				at, err := file.Seek(index*chunkBytes, unix.SEEK_DATA)
-				if errors.Is(err, unix.ENXIO) {
-					return nil
-				} else if err != nil {
-					return err
-				}
-				index = at / chunkBytes
-			}
-			if index*chunkBytes >= info.Size() {
-				return nil
-			}
-			select {
-			case <-ctx.Done():
-				return ctx.Err()
-			case c := <-free:
-				if err := c.prepare(file, uint32(index), have); err != nil {
-					return err
-				}
-				loaded <- c
-			}
-		}
+		return loadChunks(ctx, file, info.Size(), have, free, loaded)
 	})
 	group.Go(func() error {
 		for c := range loaded {
@@ -152,6 +129,34 @@ func send(ctx context.Context, to io.Writer, file *os.File, have []uint64, confi
 		return err
 	}
 	return binary.Write(to, order, frame{Chunk: lastFrame})
+}
+
+// loadChunks fills free chunks with the parts of a file that the receiver must hear of, in order.
+func loadChunks(ctx context.Context, file *os.File, length int64, have []uint64, free <-chan *chunk, loaded chan<- *chunk) error {
+	for index := int64(0); ; index++ {
+		// A hole must be sent where the receiver has something else.
+		if index >= int64(len(have)) {
+			at, err := file.Seek(index*chunkBytes, unix.SEEK_DATA)
+			if errors.Is(err, unix.ENXIO) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			index = at / chunkBytes
+		}
+		if index*chunkBytes >= length {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case c := <-free:
+			if err := c.prepare(file, uint32(index), have); err != nil {
+				return err
+			}
+			loaded <- c
+		}
+	}
 }
 
 // prepare loads a chunk, and works out which of its blocks to send.

@@ -18,23 +18,40 @@ const (
 	NoteExtension = 0x50414c4c // "PALL"
 )
 
-// extensions returns the data of a qcow2 header's extensions, by their types.
-func extensions(head []byte) map[uint32][]byte {
-	const versionAt, headerLengthAt, extensionHead = 4, 100, 8
-	be, found := binary.BigEndian, map[uint32][]byte{}
-	if len(head) < headerLengthAt+4 || be.Uint32(head[versionAt:]) < 3 {
-		return found
+// ExtensionHead is the length of an extension's type and length, which come before its data.
+const ExtensionHead = 8
+
+// Head is the start of a qcow2 file.
+type Head []byte
+
+// Locate returns the offset of the first extension of a type, or else of the entry that ends them. It is zero if there is neither.
+func (h Head) Locate(wanted uint32) (at int, found bool) {
+	const versionAt, headerLengthAt = 4, 100
+	be := binary.BigEndian
+	if len(h) < headerLengthAt+4 || be.Uint32(h[versionAt:]) < 3 {
+		return 0, false
 	}
-	for at := int(be.Uint32(head[headerLengthAt:])); at+extensionHead <= len(head); {
-		kind, length := be.Uint32(head[at:]), int(be.Uint32(head[at+4:]))
-		at += extensionHead
-		if kind == 0 || at+length > len(head) {
-			break
+	for at = int(be.Uint32(h[headerLengthAt:])); at+ExtensionHead <= len(h); {
+		kind, length := be.Uint32(h[at:]), int(be.Uint32(h[at+4:]))
+		if kind == wanted || kind == 0 {
+			return at, kind == wanted
 		}
-		found[kind] = head[at : at+length]
-		at += (length + 7) &^ 7
+		at += ExtensionHead + (length+7)&^7
 	}
-	return found
+	return 0, false
+}
+
+// Extension returns the data of the first extension of a type, or nil if there is none.
+func (h Head) Extension(kind uint32) []byte {
+	at, found := h.Locate(kind)
+	if !found {
+		return nil
+	}
+	data, length := h[at+ExtensionHead:], int(binary.BigEndian.Uint32(h[at+4:]))
+	if length > len(data) {
+		return nil
+	}
+	return data[:length]
 }
 
 // checkLayer holds a file to what its sender has said of it. image is empty for one that is said to be a whole disk.
@@ -45,18 +62,18 @@ func checkLayer(file *os.File, form format, image string) error {
 		}
 		return nil
 	}
-	head, err := readAt(file, 0, headBytes)
+	start, err := readAt(file, 0, headBytes)
 	if err != nil {
 		return err
 	}
-	found := extensions(head)
-	madeOn := hex.EncodeToString(found[StampExtension])
+	head := Head(start)
+	madeOn := hex.EncodeToString(head.Extension(StampExtension))
 	switch {
 	case madeOn != "" && image == "":
 		return fmt.Errorf("the file is only the layer of a disk: name the image that it was made on, which has the checksum %.64s", madeOn)
 	case madeOn != "" && madeOn != image:
 		return fmt.Errorf("the file is a layer that was made on another image, which has the checksum %.64s", madeOn)
-	case image == "" && (found[MarkExtension] != nil || found[NoteExtension] != nil):
+	case image == "" && (head.Extension(MarkExtension) != nil || head.Extension(NoteExtension) != nil):
 		return errors.New("the file was copied out of a host's store, and may be only the layer of a disk: name the image that it was made on, " +
 			"or if it had none, " + adviceConvert)
 	}

@@ -74,7 +74,8 @@ func Open(cfg Config) (*Driver, error) {
 		return nil, err
 	}
 	d := &Driver{Config: cfg, vms: map[id.VM]saved{}}
-	if d.life, err = namespace.Identity(); err != nil {
+	d.life, err = namespace.Identity()
+	if err != nil {
 		return nil, err
 	}
 	ports, err := cfg.Network.Ports()
@@ -211,7 +212,8 @@ func (d *Driver) Call(ctx context.Context, call vm.Call) (answer vm.Answer, err 
 	} else if err != nil {
 		return answer, err
 	}
-	if answer, err = callGuest(ctx, pid, call); err != nil {
+	answer, err = callGuest(ctx, pid, call)
+	if err != nil {
 		return answer, fmt.Errorf("calling %s: %w", call.VM, err)
 	}
 	return answer, nil

@@ -27,7 +27,8 @@ func TestMain(m *testing.M) {
 	if len(os.Args) == 2 && os.Args[1] == guestArg {
 		ctx, stop := signal.NotifyContext(context.Background(), unix.SIGTERM)
 		err := Main(ctx)
-		if stop(); err != nil {
+		stop()
+		if err != nil {
 			fmt.Println(err)
 			os.Exit(1)
 		}
@@ -109,7 +110,8 @@ func TestVMsDoNotHoldUpAShutdown(t *testing.T) {
 	must(t, err)
 	must(t, unix.Kill(pid, unix.SIGTERM))
 	for start := time.Now(); err == nil; time.Sleep(50 * time.Millisecond) {
-		if _, err = PID(d.Dir, 4); time.Since(start) > 30*time.Second {
+		_, err = PID(d.Dir, 4)
+		if time.Since(start) > 30*time.Second {
 			t.Fatal("the VM runs on")
 		}
 	}
@@ -144,7 +146,8 @@ func TestVMsEndWithTheirHost(t *testing.T) {
 	must(t, host.CutPower())
 	var err error
 	for start := time.Now(); err == nil; time.Sleep(50 * time.Millisecond) {
-		if _, err = PID(dir, 3); time.Since(start) > time.Minute {
+		_, err = PID(dir, 3)
+		if time.Since(start) > time.Minute {
 			t.Fatal("the VM runs on")
 		}
 	}

@@ -81,7 +81,8 @@ func (d *Driver) boot(ctx context.Context, spec vm.Spec) error {
 	// With its own process ids, all that runs in the VM ends with the first process.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWPID | unix.CLONE_NEWUTS, Unshareflags: unix.CLONE_NEWNS}
 	err = cmd.Start()
-	if theirs.Close(); err != nil {
+	theirs.Close()
+	if err != nil {
 		return err
 	}
 	driver.Unshield(cmd.Process.Pid)

@@ -123,7 +123,7 @@ func (a *arriving) prepare(ctx context.Context) error {
 		m.cpu += "," + strings.Join(extra, "=off,") + "=off"
 		here, err = a.startQEMU(ctx, m)
 	}
-	if err = cmp.Or(err, here.checkCanRun(a.about.Hardware)); err != nil {
+	if err := cmp.Or(err, here.checkCanRun(a.about.Hardware)); err != nil {
 		return err
 	}
 	if err := errors.Join(a.serveDHCP(), a.update(func(r *record) { r.Phase, r.Reason = vm.Running, "" })); err != nil {

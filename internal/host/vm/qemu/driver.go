@@ -83,7 +83,8 @@ func Open(cfg Config) (*Driver, error) {
 		return nil, err
 	}
 	d := &Driver{cfg: cfg, hostBoot: hostBoot, grace: shutdownGrace, store: store.Open(cfg.Dir), guests: map[id.VM]*guest{}}
-	if d.accel, err = kvm(); err != nil {
+	d.accel, err = kvm()
+	if err != nil {
 		cfg.Log.Warn("guests will be emulated, which is slow", "because", err)
 		d.accel = emulation
 	}

@@ -173,6 +173,11 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	if err != nil {
 		return err
 	}
+	return g.letRun(ctx, spec, disk)
+}
+
+// letRun gives a paused QEMU its limits, its disk's size and its DHCP, and then lets the guest run.
+func (g *guest) letRun(ctx context.Context, spec vm.Spec, disk *store.Disk) error {
 	if _, err := g.monitor(ctx, startTimeout, "query-status"); err != nil {
 		return fmt.Errorf("QEMU did not start: %s", g.lastError(err))
 	}
@@ -262,17 +267,7 @@ func (g *guest) check(ctx context.Context) error {
 	if status == "shutdown" && g.record.Load().Rescue != 0 {
 		reason = reasonRescueEnded
 	}
-	if status == "running" {
-		g.noteButton(ctx)
-		g.keepThrottled(ctx)
-	}
-	if status == "running" && unplugged {
-		g.shutDownUnplugged()
-	}
-	if status == "suspended" { // only a QEMU that an earlier release started offers that
-		_, _ = g.monitor(ctx, monitorTimeout, "system_wakeup")
-	}
-	g.followRoom(ctx, status)
+	g.tend(ctx, status, unplugged)
 	reason = cmp.Or(reason, g.holdToShare())
 	if err != nil && !g.alive() {
 		reason = reasonDied
@@ -288,6 +283,21 @@ func (g *guest) check(ctx context.Context) error {
 	default:
 		return g.end(ctx, vm.Crashed, cmp.Or(g.record.Load().Reason, reason))
 	}
+}
+
+// tend looks after a guest whose QEMU is in some state.
+func (g *guest) tend(ctx context.Context, status string, unplugged bool) {
+	switch status {
+	case "running":
+		g.noteButton(ctx)
+		g.keepThrottled(ctx)
+		if unplugged {
+			g.shutDownUnplugged()
+		}
+	case "suspended": // Only a QEMU that an earlier release started offers that.
+		_, _ = g.monitor(ctx, monitorTimeout, "system_wakeup")
+	}
+	g.followRoom(ctx, status)
 }
 
 // end gives the guest a phase once nothing of it runs. That holds whether or not it can be saved.

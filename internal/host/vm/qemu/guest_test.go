@@ -297,7 +297,8 @@ func TestAGuestWhoseFolderWasCopiedOverWithNoAgentIsEnded(t *testing.T) {
 	spec.Boot++
 	must(t, h.Start(t.Context(), spec))
 	h.restartAround(func() { must(t, exec.CommandContext(t.Context(), "cp", "-a", saved+"/.", g.dir).Run()) })
-	if must(t, h.Stop(t.Context(), spec.ID)); g.alive() {
+	must(t, h.Stop(t.Context(), spec.ID))
+	if g.alive() {
 		t.Error("its QEMU runs on")
 	}
 }

@@ -122,7 +122,7 @@ type qmpMessage struct {
 
 func (q *qmp) run(command string, arguments, result any, files ...*os.File) error {
 	request, err := json.Marshal(object{"execute": command, "id": command, "arguments": arguments})
-	if err = cmp.Or(q.failed, err); err != nil {
+	if err := cmp.Or(q.failed, err); err != nil {
 		return err
 	}
 	var rights []byte

@@ -30,8 +30,8 @@ func (d *Driver) CutPower(ctx context.Context, vmID id.VM) error {
 func (g *guest) stop(ctx context.Context) error {
 	err := g.step(ctx, func() error { return g.askToStop(ctx) })
 	for err == nil && g.record.Load().Phase != vm.Stopped {
-		if err = pause.For(ctx, pollEvery); err != nil {
-			break
+		if err := pause.For(ctx, pollEvery); err != nil {
+			return err
 		}
 		err = g.step(ctx, func() error {
 			switch {

@@ -62,7 +62,8 @@ func (g *guest) killTapHolder(ctx context.Context) error {
 func (g *guest) portHolder() (*holder, error) {
 	var qemu *holder
 	err := g.driver.cfg.Network.AtPort(g.id, func(name string) (err error) {
-		if _, err = netlink.LinkByName(name); errors.As(err, new(netlink.LinkNotFoundError)) {
+		_, err = netlink.LinkByName(name)
+		if errors.As(err, new(netlink.LinkNotFoundError)) {
 			return nil
 		} else if err == nil {
 			qemu, err = tapHolder(name)

@@ -81,7 +81,8 @@ func (r *Responder) noteAnswer(p packet.Probe) {
 		return
 	}
 	delete(pr.waiting, uint32(p.Tag))
-	if pr.answer.Answered++; pr.answer.Answered == 1 {
+	pr.answer.Answered++
+	if pr.answer.Answered == 1 {
 		pr.answer.RoundTrip = time.Since(sent)
 	}
 	if p.Proto == packet.TCP {

@@ -1,0 +1,81 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// noteDamage follows a host's word on why it cannot make a disk.
+func (w *write) noteDamage(d *Disk, why string) {
+	if why == vm.SnapshotDamaged && d.readsSnapshot() {
+		w.markDamaged(w.snapshots.all.Get(d.Snapshot))
+	}
+}
+
+// markDamaged also ends the series, any of which may share what is damaged.
+func (w *write) markDamaged(damaged *DiskSnapshot) {
+	for _, s := range w.snapshots.seriesOf(damaged) {
+		suspect := *s
+		suspect.Suspect = true
+		if s.ID == damaged.ID && s.State == SnapshotReady {
+			suspect.Problem = vm.SnapshotDamaged
+		}
+		w.putSnapshot(&suspect)
+	}
+}
+
+// failSweep names the snapshot that is in the way, if one is, since its owner must delete that.
+func (w *write) failSweep(was *DiskSnapshot, status vm.SnapshotStatus) {
+	now := *was
+	problem, damaged := w.explainSweep(was, status)
+	now.Problem = problem
+	w.storeSnapshot(Diff[DiskSnapshot]{was, &now})
+	w.touch(was.Tenant)
+	if damaged != nil {
+		w.markDamaged(damaged)
+	}
+}
+
+// explainSweep returns the Problem that a sweep's failure gives its snapshot.
+func (s *tenancy) explainSweep(of *DiskSnapshot, status vm.SnapshotStatus) (problem string, damaged *DiskSnapshot) {
+	writer, blames := status.Blamed()
+	if !blames {
+		return cut(status.Failure, maxReasonLength), nil
+	}
+	for _, other := range s.snapshots.seriesOf(of) {
+		if other.Version == writer && s.isKept(other) {
+			return fmt.Sprintf("%s is damaged or gone, so the data that they may share is kept until that one is deleted too", other), other
+		}
+	}
+	return of.Problem, nil // That one has been deleted since the sweep began, so the next attempt will not look for it.
+}
+
+const maybeLost = "the operator has since accepted a repository that may lack it, and only a restore can tell"
+
+// doubtSnapshots is for a repository that is accepted as it is. No owner may go on counting on a snapshot that is gone.
+func (w *write) doubtSnapshots() {
+	var doubted []*DiskSnapshot
+	for _, s := range w.snapshots.listed.All() {
+		if s.State == SnapshotReady {
+			doubted = append(doubted, new(*s))
+		}
+	}
+	for i, s := range doubted {
+		s.Suspect, s.Problem = true, cmp.Or(s.Problem, maybeLost)
+		w.putSnapshot(s)
+		if i == 0 || doubted[i-1].Tenant != s.Tenant {
+			w.record(s.Tenant, "accept a snapshot repository that may lack the tenant's snapshots")
+		}
+	}
+}
+
+// noteSound follows a disk's having been made. The repository may have been mended since its snapshot was found damaged.
+func (w *write) noteSound(d *Disk) {
+	if s := w.snapshots.all.Get(d.Snapshot); s != nil && s.State == SnapshotReady && s.Problem != "" {
+		sound := *s
+		sound.Problem = ""
+		w.putSnapshot(&sound)
+	}
+}

@@ -1,0 +1,98 @@
+package qemu
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
+)
+
+// openDisk checks that the guest's place holds its own disk, whole, and raises its generation for the boot.
+func (g *guest) openDisk(ctx context.Context, spec vm.Spec) (*store.Disk, error) {
+	disk, err := g.driver.store.Attached(g.id)
+	switch {
+	case err != nil:
+		return nil, err
+	case disk.Disk != spec.Disk || disk.Blank:
+		return nil, store.ErrAbsent
+	case g.alive():
+		return nil, errors.New("another QEMU has the guest's disk")
+	}
+	if _, err := diskfile.Check(disk.Path(store.LayerFile)); err != nil {
+		return nil, fmt.Errorf("its disk is damaged: %w", err)
+	}
+	if err := g.mendBase(ctx, disk, spec); err != nil {
+		return nil, err
+	}
+	return disk, disk.Advance()
+}
+
+// mendBase links a disk to its image again if that file is cut short, or if the link is gone, as a power cut could leave it before release 0.3.1.
+func (g *guest) mendBase(ctx context.Context, disk *store.Disk, spec vm.Spec) error {
+	if disk.Standalone() || disk.Image() == "" {
+		return nil
+	}
+	if _, err := diskfile.Check(disk.Path(store.BaseFile)); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, diskfile.ErrCutShort) {
+		return nil // formatOfBase judges any other fault.
+	}
+	image := vm.Image{SHA256: disk.Image()}
+	if spec.Image != nil && spec.Image.SHA256 == image.SHA256 {
+		image = *spec.Image
+	}
+	if _, err := g.driver.images.Link(ctx, image, disk.Path(store.BaseFile)); err != nil {
+		return fmt.Errorf("its disk lies on the image with the checksum %s: %w", image.SHA256, err)
+	}
+	return fsync.Dir(disk.Dir)
+}
+
+// holdDisk notes which disk a living QEMU has, and at which generation.
+func (g *guest) holdDisk() {
+	if sameFile(g.folder(), g.dir) {
+		g.disk, _ = g.driver.store.Attached(g.id)
+	}
+}
+
+// releaseDisk raises the generation of the disk that an ended QEMU had, which exposes the copies that were taken while it ran.
+// Only a disk that is still as it was held is raised, or an old copy could catch up with the log.
+func (g *guest) releaseDisk() {
+	held := g.disk
+	g.disk = nil
+	if held == nil || !sameFile(g.folder(), g.dir) {
+		return
+	}
+	disk, err := g.driver.store.Attached(g.id)
+	if err != nil || disk.Generation != held.Generation || disk.Disk != held.Disk && held.Generation != 0 || !disk.Listed() {
+		return
+	}
+	if err := disk.Advance(); err != nil {
+		g.log.Warn("cannot raise the generation of a guest's disk", "err", err)
+	}
+}
+
+// baseFormat is how QEMU reads the file beneath a layer.
+type baseFormat uint8
+
+const (
+	noBase baseFormat = iota
+	qcow2Base
+	rawBase // only releases before 0.4.0 kept an image so
+)
+
+func formatOfBase(disk *store.Disk) (baseFormat, error) {
+	if disk.Standalone() {
+		return noBase, nil
+	}
+	_, err := diskfile.Check(disk.Path(store.BaseFile))
+	switch {
+	case errors.Is(err, diskfile.ErrNotQcow2):
+		return rawBase, nil
+	case err != nil:
+		return 0, fmt.Errorf("the image beneath its disk is damaged: %w", err)
+	}
+	return qcow2Base, nil
+}
