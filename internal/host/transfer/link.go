@@ -46,7 +46,8 @@ type Link struct {
 	cancel context.CancelCauseFunc
 	work   sync.WaitGroup
 	ended  func()
-	heard  chan []byte
+	// heard has room for a message that comes before it is wanted, so that a failure or a silence after it is still noticed.
+	heard chan []byte
 
 	sending sync.Mutex
 	encoder *gob.Encoder
@@ -63,12 +64,15 @@ type word struct {
 }
 
 func newLink(ctx context.Context, lanes lanes, peer string, progressed func(bulk.Progress)) *Link {
-	l := &Link{lanes: lanes, heard: make(chan []byte), encoder: gob.NewEncoder(lanes[agentsLane]), ended: func() {}}
+	l := &Link{lanes: lanes, heard: make(chan []byte, 1), encoder: gob.NewEncoder(lanes[agentsLane]), ended: func() {}}
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	for _, lane := range lanes {
 		context.AfterFunc(l.ctx, func() { lane.Close() })
 	}
-	l.work.Go(func() { l.cancel(l.listen(peer, progressed)) })
+	l.work.Go(func() {
+		l.cancel(l.listen(peer, progressed))
+		close(l.heard)
+	})
 	l.work.Go(func() {
 		for pause.For(l.ctx, beatEvery) == nil {
 			_ = l.send(word{}) // listen notices a connection that is broken.
@@ -127,14 +131,13 @@ func (l *Link) Send(message any) error {
 	return l.send(word{Message: encoded.Bytes()})
 }
 
-// Receive waits for the other agent's next message.
+// Receive waits for the other agent's next message. One that came before the link's end is still given.
 func (l *Link) Receive(message any) error {
-	select {
-	case encoded := <-l.heard:
-		return gob.NewDecoder(bytes.NewReader(encoded)).Decode(message)
-	case <-l.ctx.Done():
+	encoded, ok := <-l.heard
+	if !ok {
 		return context.Cause(l.ctx)
 	}
+	return gob.NewDecoder(bytes.NewReader(encoded)).Decode(message)
 }
 
 // Join copies both ways between a lane and a QEMU's socket, and closes both when either ends.

@@ -3,7 +3,8 @@
 ## A mirror that failed kept its guest paused for five seconds
 
 In the pause, the source ends QEMU's copies while it also offers the checksums of an emulated guest's memory. If the copies failed, it still waited for the target's answer to those checksums, which never came.
-So the guest stood still until the pause's limit, and the move gave that limit as its cause. The failure now breaks the link at once. `TestTheTargetHasEveryPageAsTheSourceLeftIt` begins with such a move.
+So the guest stood still until the pause's limit. The failure now breaks the link at once. `TestTheTargetHasEveryPageAsTheSourceLeftIt` begins with such a move.
+The target also heard nothing more while those checksums waited to be read, so it named its own symptom. The link now holds one early message, and goes on listening.
 
 Under KVM the agents had exchanged empty lists of checksums. They now leave the step out, by QEMU's own word on whether it emulates. No machine with KVM was at hand, so that path has not been run.
 
@@ -21,5 +22,5 @@ Each boot now has a file of its own. The failure's log was not at hand, so it is
 
 ## The test of the console's room had been weakened
 
-The trimmer looked twice a second, and in that time a fast guest could print more than the slack in its bound. The test had been changed to wait for a moment at which the log was small.
-The trimmer now looks every 50 ms, and the test again fails if the log is ever seen over 1 MiB.
+So as not to depend on the guest's speed, the test had been changed to wait for one moment at which the log was small.
+The trimmer now looks every 50 ms in place of 500, and the test again fails if the log is ever seen over 1 MiB. Beside CPU hogs it was never seen over 530 KiB.

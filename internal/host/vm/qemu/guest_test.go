@@ -63,6 +63,14 @@ type host struct {
 
 func newHost(t *testing.T) *host { return hostIn(t, t.TempDir()) }
 
+// smallVolume is a folder with a file system of its own, which holds 128 MiB in memory.
+func smallVolume(t *testing.T) string {
+	dir := t.TempDir()
+	must(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=128m"))
+	t.Cleanup(func() { must(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	return dir
+}
+
 // hostIn destroys the folder's guests when the test ends.
 func hostIn(t *testing.T, dir string) *host {
 	_, err := store.Create(dir)
@@ -337,9 +345,7 @@ func TestAStalledGuestHoldsUpNoAgent(t *testing.T) {
 }
 
 func TestAFullDiskStopsNoAgent(t *testing.T) {
-	image, dir := needGuest(t), t.TempDir()
-	must(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=128m"))
-	t.Cleanup(func() { must(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	image, dir := needGuest(t), smallVolume(t)
 	h, spec := hostIn(t, dir), specOf(0x73, image, "")
 	must(t, h.Start(t.Context(), spec))
 	g := h.find(spec.ID)

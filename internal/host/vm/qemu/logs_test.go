@@ -11,7 +11,7 @@ import (
 )
 
 func TestAConsoleKeepsToItsRoomWhileNoAgentRuns(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
+	image, h := needGuest(t), hostIn(t, smallVolume(t)) // Other tests' writes to the machine's disk cannot hold the trimmer up there.
 	spec := specOf(0x72, image, "yes the guest has much to say")
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "much to say")
