@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/transfer_live.go
     old: |
-      w.keepDisk(v.Disk)
+      w.keepDisk(former)
     new: |
-      
+      _ = former

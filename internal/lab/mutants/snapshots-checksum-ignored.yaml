@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/host/repository/repository.go
     old: |
-      err != nil || sha256.Sum256(content) != o.Sum
+      !ok || sha256.Sum256(content) != o.Sum
     new: |
-      err != nil || len(o.Sum) != sha256.Size
+      !ok || len(o.Sum) != sha256.Size
