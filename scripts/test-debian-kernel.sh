@@ -17,18 +17,21 @@ mkdir -p root/{bin,sbin,dev,proc,sys,run,tmp} "$modules"
 cp "$(find debs -type f -name busybox -path '*bin/*')" root/bin/
 ln -s /bin/busybox root/sbin/modprobe
 find debs -name '*.ko*' | grep -E '/(nf_|nft_|nfnetlink|vxlan|veth|tun\.|.*udp_tunnel|sch_ingress|cls_bpf|.*crc32c|(inet|tcp|udp)_diag|bonding|tls\.|bridge|br_netfilter|stp|llc)[^/]*$' | xargs cp -t "$modules"
-CGO_ENABLED=0 go -C "$repo" test -c -o "$work/root/tests" ./internal/host/filter/kernel
+CGO_ENABLED=0 go -C "$repo" test -c -o "$work/root/tests/" ./internal/host/filter/kernel/...
 cat >root/init <<END
 #!/bin/busybox sh
 /bin/busybox --install -s /bin
 mount -t proc proc /proc; mount -t sysfs sys /sys; mount -t devtmpfs dev /dev
-depmod; modprobe veth; modprobe vxlan; modprobe tun; modprobe br_netfilter; uname -r; ulimit -n 1048576
+# Parallel tests cannot rely on BusyBox to load modules on demand.
+depmod; modprobe -a \$(ls /lib/modules/*/ | sed -n 's/[.]ko.*//p'); uname -r
 ulimit -n 65536
-PALISADE_REQUIRE_KERNEL_TESTS=1 /tests ${*@Q}
+verdict=passed
+for each in /tests/*; do PALISADE_REQUIRE_KERNEL_TESTS=1 \$each ${*@Q} || verdict=failed; done
+echo "The suite \$verdict."
 poweroff -f
 END
 chmod +x root/init
 (cd root && find . | cpio --quiet -o -H newc) >initrd
 qemu-system-x86_64 -nodefaults -display none -serial stdio -no-reboot -smp 4 -m 3072 \
 	-kernel debs/boot/vmlinuz-* -initrd initrd -append 'console=ttyS0 quiet panic=-1' </dev/null | tee log
-grep -q '^PASS' log
+grep -q '^The suite passed' log
