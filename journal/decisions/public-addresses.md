@@ -40,7 +40,13 @@ A bug came to light on the way: an empty tree of the fleet's was dropped when it
 
 Both hosts route the VM's floating address to their gates. With strict `rp_filter`, the one that does not run the guest dropped all that the guest sent to its other floating addresses.
 No routing rule can tell Linux's check of the source from the gate's own lookup, since both ask the same, and to loosen the uplink would change the operator's setting.
-So the uplink's program hands a packet between two such addresses straight to the gate. It finds them in a small table of its own, since a failed read of the policy's stores drops the packet, and this program sees all of the host's traffic.
+So the uplink's program hands a packet straight to the gate if its source is a moving VM's floating address, and the host would route it there. It finds those addresses in a hash map of its own, since a failed read of the policy's stores drops the packet, and this program sees all of the host's traffic.
+
+The first design took any packet between two of the host's floating addresses, which it kept in an array by their low 11 bits. That had three faults.
+
+- It did so at all times. A forged packet from one of the host's floating addresses to another passed `rp_filter` and the firewall, also from a network of the host's that is not behind the operator's edge.
+- Of two addresses that agreed in those bits it knew one, and the other lost calls in a move.
+- It missed the moving VM's answers to a second NAT address.
 
 The host that loses the VM relays its own VMs' calls until it hears of the move's end, and the other refused them once it had. A relayed packet is now taken from any host that has the secret. It is judged as one from the outside, which anyone could send, so the narrower check had guarded nothing. The route goes just before the commit, and no longer just after.
 

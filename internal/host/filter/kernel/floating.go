@@ -25,8 +25,8 @@ func (in *instance) noteAttached(inForce []policy.Addr) {
 		return errors.Is(err, ebpf.ErrKeyNotExist)
 	})
 	for _, floating := range inForce {
-		a, vm := in.tables.Attachment(floating)
-		in.attached[a] = vm
+		a, b := in.tables.Attachment(floating)
+		in.attached[a] = b.VM
 	}
 }
 
@@ -61,8 +61,9 @@ func (in *instance) endFlowsInDoubt() (err error) {
 
 // routeFloating comes before an address is in force: the host would drop both the packets that leave from it, as forged, and their answers.
 func (f *Filter) routeFloating(addrs []policy.Addr) {
-	f.instance.nat.SetFloating(addrs)
-	if err := f.gateRoutes.SetFloating(addrs, f.instance.mtu()); err != nil {
+	in := f.instance
+	reroute := func() error { return f.gateRoutes.SetFloating(addrs, in.mtu()) }
+	if err := in.nat.SetMoving(in.tables.Moving(addrs), reroute); err != nil {
 		f.cfg.Log.Warn("a floating address's route is wrong until the next repair", "err", err)
 	}
 }

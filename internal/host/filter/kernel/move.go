@@ -112,15 +112,15 @@ func (f *Filter) withBuckets(vm id.VM, do func(*instance, *bucketPages) error) e
 func (f *Filter) followSeconded(inForce []policy.Addr) (announced []policy.Addr) {
 	var seconded map[id.VM]policy.Addr
 	announced = slices.DeleteFunc(inForce, func(floating policy.Addr) bool {
-		a, vm := f.instance.tables.Attachment(floating)
-		if !f.instance.tables.IsSecond(a) {
+		_, b := f.instance.tables.Attachment(floating)
+		if b.Second != f.cfg.Host {
 			return false
 		}
 		if seconded == nil {
 			seconded = map[id.VM]policy.Addr{}
 		}
-		seconded[vm] = floating
-		_, _, err := f.instance.rooms.find(vm)
+		seconded[b.VM] = floating
+		_, _, err := f.instance.rooms.find(b.VM)
 		return err != nil
 	})
 	f.seconded.Store(&seconded)

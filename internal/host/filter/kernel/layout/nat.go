@@ -123,8 +123,6 @@ type NATSettings struct {
 	TunnelPorts [8]uint16
 	// Refused has answers whose first fragments have just come, each at a place that its name gives.
 	Refused [1 << 10]RefusedDatagram
-	// Floating has the addresses that the host routes to the gate, by their low bits. Of two that agree in those, it has one.
-	Floating [1 << 11]policy.Addr
 	// HostsEchoes has the tick at which the host last sent an echo with each identifier, or zero.
 	HostsEchoes [1 << 16]uint32
 }
@@ -155,6 +153,8 @@ type PinnedNAT struct {
 	Locks    *ebpf.Map `ebpf:"nat_locks"`
 	// Uplinks has the devices by which masqueraded packets may leave.
 	Uplinks *ebpf.Map `ebpf:"nat_uplinks"`
+	// Moving has the floating addresses that another host sends from too, since their VMs are moving live.
+	Moving *ebpf.Map `ebpf:"nat_moving"`
 	// Resting has the mappings that have lost their places, and name no VM. They hold their ports until the peer has fallen silent.
 	Resting *ebpf.Map `ebpf:"nat_resting"`
 	// Charges counts those for each tenant.

@@ -21,8 +21,8 @@ import (
 
 // Table is one set of pinned mappings, and the programs that this agent has made for them.
 type Table struct {
-	// floating is nil until this agent has told the uplinks.
-	floating []policy.Addr
+	// moving has the keys of Moving. It is nil until this agent has written them.
+	moving map[policy.Addr]bool
 	layout.NATMaps
 	Dealer Dealer
 	// GateOut translates what VMs send, and GateIn the answers.
@@ -58,8 +58,8 @@ func Open(r *bpf.Resources, dir, usersPath string, maps *layout.Maps, state *lay
 	t.GateIn = load("palisade_answer", bpf.OwnLicence, program.AssembleGateIn(maps, &t.NATMaps))
 	for _, linkLen := range []int{0, program.EthLen} {
 		t.uplinkPrograms[linkLen] = uplinkPrograms{
-			in:       load("palisade_in", bpf.OwnLicence, program.AssembleUplinkIn(maps, &t.NATMaps, linkLen)),
-			floating: load("palisade_float", bpf.OwnLicence, program.AssembleUplinkFloating(maps, &t.NATMaps, linkLen)),
+			in:       load("palisade_in", bpf.DualLicence, program.AssembleUplinkIn(maps, &t.NATMaps, linkLen)),
+			floating: load("palisade_float", bpf.DualLicence, program.AssembleUplinkFloating(maps, &t.NATMaps, linkLen)),
 			out:      load("palisade_out", bpf.OwnLicence, program.AssembleUplinkOut(maps, &t.NATMaps, linkLen)),
 		}
 	}
@@ -77,6 +77,7 @@ func (t *Table) openMaps(r *bpf.Resources, dir string) error {
 		"nat_settings": bpf.ArraySpec[layout.NATSettings]("", unix.BPF_F_MMAPABLE),
 		"nat_locks":    bpf.ArraySpec[layout.NATLocks]("", 0),
 		"nat_uplinks":  {Type: ebpf.Hash, KeySize: 4, ValueSize: 4, MaxEntries: 1 << 14, Flags: unix.BPF_F_NO_PREALLOC},
+		"nat_moving":   {Type: ebpf.Hash, KeySize: 4, ValueSize: 4, MaxEntries: layout.MaxRooms, Flags: unix.BPF_F_NO_PREALLOC},
 		"nat_resting":  trie(bpf.SizeOf[layout.MappingKey](), bpf.SizeOf[layout.Mapping]()),
 		"nat_charges":  trie(bpf.SizeOf[layout.TenantRef](), bpf.SizeOf[uint64]()),
 		"nat_shares":   trie(bpf.SizeOf[layout.TenantRef](), bpf.SizeOf[layout.PortShare]()),
@@ -88,7 +89,7 @@ func (t *Table) openMaps(r *bpf.Resources, dir string) error {
 	if err := (&ebpf.CollectionSpec{Maps: specs}).LoadAndAssign(&m.PinnedNAT, &ebpf.CollectionOptions{Maps: ebpf.MapOptions{PinPath: dir}}); err != nil {
 		return err
 	}
-	for _, each := range []*ebpf.Map{m.Mappings, m.Places, m.Settings, m.Locks, m.Uplinks, m.Resting, m.Charges, m.Shares, m.Private} {
+	for _, each := range []*ebpf.Map{m.Mappings, m.Places, m.Settings, m.Locks, m.Uplinks, m.Moving, m.Resting, m.Charges, m.Shares, m.Private} {
 		r.Defer(func() { each.Close() })
 	}
 	settings, err := bpf.Share[layout.NATSettings](m.Settings)
@@ -100,21 +101,25 @@ func (t *Table) openMaps(r *bpf.Resources, dir string) error {
 	return nil
 }
 
-// openUplinks lets masqueraded packets leave by these devices, and by no others.
-func (t *Table) openUplinks(devices map[int]bool) (err error) {
-	var index, unused uint32
-	var closed []uint32
-	each := t.Uplinks.Iterate()
-	for each.Next(&index, &unused) {
-		if !devices[int(index)] {
-			closed = append(closed, index)
+// setKeys leaves a hash map with these keys, and no others.
+func setKeys[K int | policy.Addr](set *ebpf.Map, keys map[K]bool) (err error) {
+	var key, unused uint32
+	var gone []uint32
+	each := set.Iterate()
+	for each.Next(&key, &unused) {
+		if !keys[K(key)] {
+			gone = append(gone, key)
 		}
 	}
-	for _, index := range closed {
-		err = errors.Join(err, t.Uplinks.Delete(index))
+	for _, key := range gone {
+		err = errors.Join(err, set.Delete(key))
 	}
-	for index := range devices {
-		err = errors.Join(err, t.Uplinks.Put(uint32(index), unused))
+	return errors.Join(err, each.Err(), addKeys(set, keys))
+}
+
+func addKeys[K int | policy.Addr](set *ebpf.Map, keys map[K]bool) (err error) {
+	for key := range keys {
+		err = errors.Join(err, set.Put(uint32(key), uint32(0)))
 	}
-	return errors.Join(err, each.Err())
+	return err
 }

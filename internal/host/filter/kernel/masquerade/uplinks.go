@@ -49,16 +49,18 @@ func (p uplinkPrograms) hooks(link netlink.Link, shared bool) (hooks []device.Ho
 	return hooks
 }
 
-// SetFloating tells the uplinks which floating addresses the host routes to the gate.
-func (t *Table) SetFloating(addrs []policy.Addr) {
-	if t.floating != nil && slices.Equal(addrs, t.floating) {
-		return
+// SetMoving tells the uplinks which floating addresses are moving, around a change of the host's routes.
+// The uplinks must know of an address before its route comes, and until that has gone.
+func (t *Table) SetMoving(addrs map[policy.Addr]bool, reroute func() error) error {
+	if t.moving != nil && maps.Equal(addrs, t.moving) {
+		return reroute()
 	}
-	var byLowBits [len(t.Shared.Floating)]policy.Addr
-	for _, a := range addrs {
-		byLowBits[int(a)%len(byLowBits)] = a
+	t.moving = nil
+	err := errors.Join(addKeys(t.Moving, addrs), reroute(), setKeys(t.Moving, addrs))
+	if err == nil {
+		t.moving = addrs
 	}
-	t.Shared.Floating, t.floating = byLowBits, append([]policy.Addr{}, addrs...)
+	return err
 }
 
 // linkLen is how many bytes a device's packets have before their IP header.
@@ -113,7 +115,7 @@ func (u *Uplinks) Repair(t *Table, s *device.Switch, n device.HostNetwork, gate 
 	if u.Shared && !n.Has(gateAddr) {
 		err = errors.Join(err, h.AddrReplace(gate, &netlink.Addr{IPNet: netlink.NewIPNet(gateAddr.IP().AsSlice()), Scope: unix.RT_SCOPE_HOST}))
 	}
-	return errors.Join(err, t.openUplinks(open))
+	return errors.Join(err, setKeys(t.Uplinks, open))
 }
 
 // Survey keeps the host's settings as masquerading needs them. The faults are what the operator must mend.

@@ -51,30 +51,41 @@ func AssembleGateOut(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 	})
 }
 
+// newRouteQuery asks how the host would forward the packet as it is.
+func (g *gateProgram) newRouteQuery() *routeQuery {
+	q := bpf.New[routeQuery](g.Builder)
+	g.Set(&q.family, unix.AF_INET)
+	g.Set(&q.device, &g.skb.device)
+	g.Set(&q.src, &g.ip.src)
+	g.Set(&q.dst, &g.ip.dst)
+	return q
+}
+
+func (g *gateProgram) lookUpRoute(q *routeQuery) *uint64 {
+	return g.Helper(asm.FnFibLookup, bpf.Packet, bpf.Address(q), unsafe.Sizeof(*q), 0)
+}
+
+func isRoute(found *uint64) bpf.Cond {
+	return either(eq(found, unix.BPF_FIB_LKUP_RET_SUCCESS), eq(found, unix.BPF_FIB_LKUP_RET_NO_NEIGH))
+}
+
 // findRoute gives the reason to drop a packet that the host would not forward, or would have to cut up though it is masqueraded.
 func (g *gateProgram) findRoute() *uint64 {
 	return g.function("find_route", func() {
-		q, masqueraded := bpf.New[routeQuery](g.Builder), eq(&g.eth.from.mark, layout.MarkMasquerade)
+		q, masqueraded := g.newRouteQuery(), eq(&g.eth.from.mark, layout.MarkMasquerade)
 		turnBackIf := func(c bpf.Cond) {
 			g.If(c, func() {
 				g.Set(&g.turnsBack, 1)
 				g.Return(0)
 			})
 		}
-		isRoute := func(found *uint64) bpf.Cond {
-			return either(eq(found, unix.BPF_FIB_LKUP_RET_SUCCESS), eq(found, unix.BPF_FIB_LKUP_RET_NO_NEIGH))
-		}
 		lookUp := func() *uint64 {
-			found := g.Helper(asm.FnFibLookup, bpf.Packet, bpf.Address(q), unsafe.Sizeof(*q), 0)
+			found := g.lookUpRoute(q)
 			turnBackIf(all(isRoute(found), eq(&q.device, &g.skb.device)))
 			return found
 		}
 		g.Set(&g.turnsBack, 0)
 		turnBackIf(all(not(masqueraded), eq(&g.ip.dst, g.nat.Config.Addr)))
-		g.Set(&q.family, unix.AF_INET)
-		g.Set(&q.device, &g.skb.device)
-		g.Set(&q.src, &g.ip.src)
-		g.Set(&q.dst, &g.ip.dst)
 		g.If(masqueraded, func() {
 			g.Set(&q.src, g.nat.Config.Addr)
 			g.Set(&q.length, &g.ip.length)

@@ -29,7 +29,7 @@ func AssembleUplinkIn(m *layout.Maps, nat *layout.NATMaps, linkLen int) asm.Inst
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
 		g.readIP(linkLen)
-		g.takeBetweenOwnFloating(linkLen)
+		g.takeFromMovingVM(linkLen)
 		g.ReturnIf(ne(&g.ip.dst, nat.Config.Addr), nextFilter)
 		g.skipOptions(linkLen)
 		g.If(ne(and(&g.ip.fragment, offsetMask), 0), func() { g.ReturnIf(g.followsRefusedStart(), bpf.Drop) })
@@ -52,17 +52,20 @@ func AssembleUplinkFloating(m *layout.Maps, nat *layout.NATMaps, linkLen int) as
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
 		g.readIP(linkLen)
-		g.takeBetweenOwnFloating(linkLen)
+		g.takeFromMovingVM(linkLen)
 		g.Return(nextFilter)
 	})
 }
 
-// takeBetweenOwnFloating is for a live move, in which another host sends from an address that this one routes to its gate.
-// With strict rp_filter, Linux would take that packet for forged.
-func (g *gateProgram) takeBetweenOwnFloating(linkLen int) {
-	routed := g.settings().Floating[:]
-	isOwn := func(a *uint64) bpf.Cond { return all(ne(a, 0), eq(bpf.Element(g.Builder, routed, a), a)) }
-	g.If(all(isOwn(g.Var(&g.ip.dst)), isOwn(g.Var(&g.ip.src)), g.isForThisDevice()), func() { g.returnToGate(linkLen) })
+// takeFromMovingVM is for a live move, in which another host sends from an address that this one routes to its gate.
+// With strict rp_filter, Linux would take that packet for forged. At any other time it is, and so it is left to Linux.
+func (g *gateProgram) takeFromMovingVM(linkLen int) {
+	bpf.IfFound(g.Builder, g.nat.Moving, g.Var(&g.ip.src), func(*uint32) {
+		q := g.newRouteQuery()
+		g.Set(&q.length, IPLen) // The size is no reason to leave it.
+		found := g.lookUpRoute(q)
+		g.If(all(isRoute(found), eq(&q.device, &g.settings().Gate), g.isForThisDevice()), func() { g.returnToGate(linkLen) })
+	})
 }
 
 // isForThisDevice does not hold for a tagged frame, which comes by again on its VLAN's device.

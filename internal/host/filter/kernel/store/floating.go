@@ -49,15 +49,20 @@ func (t *Tables) FloatingHere() (all, inForce []policy.Addr) {
 }
 
 // Attachment returns the VM that has one of the addresses that FloatingHere lists.
-func (t *Tables) Attachment(floating policy.Addr) (policy.Attachment, id.VM) {
+func (t *Tables) Attachment(floating policy.Addr) (policy.Attachment, layout.Binding) {
 	way := t.fleet.fact(layout.LocalKey | layout.Key(floating))
 	a := policy.Attachment{Tenant: id.Tenant(way[0]), Own: policy.Addr(way[1]), Floating: floating}
 	b, _ := t.tenants[a.Tenant].binding(a.Own)
-	return a, b.VM
+	return a, b
 }
 
-// IsSecond reports whether this host is only the second of an attachment's VM.
-func (t *Tables) IsSecond(a policy.Attachment) bool {
-	b, _ := t.tenants[a.Tenant].binding(a.Own)
-	return b.Second == t.state.Host
+// Moving returns those of the addresses that FloatingHere lists whose VMs have two hosts.
+func (t *Tables) Moving(addrs []policy.Addr) map[policy.Addr]bool {
+	moving := map[policy.Addr]bool{}
+	for _, floating := range addrs {
+		if _, b := t.Attachment(floating); b.Second != 0 {
+			moving[floating] = true
+		}
+	}
+	return moving
 }
