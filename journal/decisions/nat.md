@@ -90,7 +90,7 @@ Instead a VM that holds no port of a group of 32 may take its tenant up to three
 | Later fragments of refused answers filled the host's queue, and a neighbour's revocation took 1.6 s. | The uplink remembers a refused first fragment for a second, and drops those that follow. A wrong guess here only drops. |
 | After a flush, a saved `oifname eth0 masquerade` sent a floating VM's packets as the host. | The gate writes a digest of the source in the packet's class, and the uplink drops a packet that no longer matches. The agent also looks for its table ten times a second. |
 | The host's own VXLAN and Geneve tunnels lost three flows in ten. | Their source ports are hashes that nothing answers, so datagrams to those devices' ports may leave from any. |
-| Containers whose ports collided were given the VMs', and every retry kept that port. | The SYN is dropped before Linux confirms its entry, so the next one draws again. |
+| Containers whose ports collided were given the VMs', and every retry kept that port. | The SYN or datagram is dropped before Linux confirms its entry, so the next one draws again. The host's own tunnels are spared by the kind of their device: to ask whether Linux had translated the packet would turn tracking on for every host. |
 | Two hosts could have one second address. | Neither masquerades. Refusing the join would darken hosts that rightly have one private address on separate networks. |
 | A second address that moved to another host brought 49 of 100 late answers to another tenant. | The ledger remembers who gave an address up, and the next host's route tells its filter to wait 190 s. Handing over the ports would need the old machine, which may be dead. |
 | A new machine at a removed host's own address did not rest, and another tenant got 46 of 100 answers. | The filter took the first route that it saw as the verdict, but an agent loads the fleet before its join orders the rest. The test had applied only the later route. The filter now heeds the order whenever it comes. |
@@ -100,7 +100,8 @@ Instead a VM that holds no port of a group of 32 may take its tenant up to three
 Two other ways to survive a flush were rejected. A table with the `owner` flag does not outlive the agent, and a saved ruleset that lists it fails to load. Sending from the gate straight to the uplink would pass by the operator's firewall and IPsec.
 So a host with a second address has the leaving program too, and can no longer do with a plain ingress qdisc. On a host that `status` faults for that qdisc, a floating VM's packets go unchecked.
 
-A container's port cannot be chosen once Linux has translated it, and letting it keep one of the VMs' would bring back the claims. That remains a known issue.
+A container's port cannot be chosen once Linux has translated it, and letting it keep one of the VMs' would bring back the claims. That remains a known issue, at the cost of one packet for each failed draw.
+Linux draws from 1024 to 65535 whatever ports are reserved, and only the rule that masquerades can narrow that. A NAT chain of the agent's ahead of the operator's would have to guess which flows the operator means to masquerade.
 
 ## Room for floating addresses from inside
 

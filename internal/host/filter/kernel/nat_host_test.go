@@ -17,6 +17,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/nat"
@@ -250,11 +251,17 @@ func TestAContainerWhosePortIsTakenDrawsUntilItHasOneOfTheHosts(t *testing.T) {
 func TestTheHostsOwnTunnelsSendFromAnyPort(t *testing.T) {
 	s := newSite(t)
 	const vxlanPort = 8472
-	tunnel := &netlink.Vxlan{LinkAttrs: netlink.LinkAttrs{Name: "own"}, VxlanId: 9, Port: vxlanPort}
-	must(t, errors.Join(s.h1.net.Host.LinkAdd(tunnel), s.h1.wire(s.h1.look)))
+	tunnel := &netlink.Vxlan{LinkAttrs: netlink.LinkAttrs{Name: "own"}, VxlanId: 9, Port: vxlanPort, Group: s.world.addr.AsSlice()}
+	tunnel.PortLow, tunnel.PortHigh = int(nat.Shared.First), int(nat.Shared.Last)
+	s.h1.do(func() error {
+		return errors.Join(netlink.LinkAdd(tunnel), namespace.DisableIPv6("own"), netlink.LinkSetARPOff(tunnel), addPrefix("own", "172.18.0.1/24"))
+	})
+	must(t, s.h1.wire(s.h1.look))
 	from, peer, server := s.udpAt(s.host(), int(nat.Shared.First)), s.udpAt(s.world, vxlanPort), s.udp(s.world)
 	s.send(from, peer.LocalAddr(), "tunnelled")
 	s.hearsFirst(peer, "tunnelled")
+	s.send(s.udp(s.host()), &net.UDPAddr{IP: net.IPv4(172, 18, 0, 2), Port: 9}, "through the device")
+	s.hearsFirst(peer, "through the device")
 	s.send(from, server.LocalAddr(), "from a VM's port")
 	s.send(s.udp(s.host()), server.LocalAddr(), "from another")
 	s.hearsFirst(server, "from another")
@@ -287,6 +294,11 @@ func TestRefusedAnswersLeaveNoFragmentsInTheHostsQueue(t *testing.T) {
 	s.call(client, server)
 	if held := s.statistics(s.host(), "sockstat"); !strings.Contains(held, "FRAG: inuse 0 ") {
 		t.Errorf("the host has %s", held)
+	}
+	refused, err := s.h1.Refusals(siteVMs[1].ID, flow.FirstOutsideLane+flow.Lane(policy.AddrFrom(s.world.addr)%flow.OutsideLanes))
+	must(t, err)
+	if len(refused.List) != 1 || refused.List[0].Service != endOf(client).Port() {
+		t.Errorf("the outsider's lane has %+v, for answers to port %d", refused, endOf(client).Port())
 	}
 	if own := s.udp(s.host()); s.arrives(server, own, own.LocalAddr(), len(large)) == nil {
 		t.Error("the host's own large answer is lost")
@@ -466,22 +478,50 @@ func TestNoRuleOfTheOperatorsGivesAVMItsHostsAddressBesideASecond(t *testing.T) 
 	s.hearsFirst(server, "after the repair")
 }
 
-func TestKnownAContainerLosesAFlowThatLinuxGivesAMasqueradingPort(t *testing.T) {
-	s := newSite(t)
-	box, server := s.addContainer(), s.udp(s.world)
-	const flows = 40
-	for port := 40_000; port < 40_000+flows; port++ {
+// collidingFlows gives a container's sockets whose ports the host is using towards the same server.
+func (s *site) collidingFlows(box machine, server *net.UDPConn) (flows []*net.UDPConn) {
+	const first, count = 40_000, 60
+	for port := first; port < first+count; port++ {
 		s.send(s.udpAt(s.host(), port), server.LocalAddr(), "the host's")
 		s.hearsFirst(server, "the host's")
-		s.send(s.udpAt(box, port), server.LocalAddr(), "the container's")
-		s.send(s.udp(box), server.LocalAddr(), "the next")
-		if _, first := hears(server, "", patience); string(first) == "the next" {
-			known.Issue(t, true)
-			return
-		}
-		s.hearsFirst(server, "the next")
+		flows = append(flows, s.udpAt(box, port))
 	}
-	known.Issue(t, false)
+	return flows
+}
+
+// losesADatagram sends one, and then a marker from a flow that works.
+func (s *site) losesADatagram(from, working, server *net.UDPConn) bool {
+	s.send(from, server.LocalAddr(), "the container's")
+	s.send(working, server.LocalAddr(), "the next")
+	if _, first := hears(server, "", patience); string(first) == "the next" {
+		return true
+	}
+	s.hearsFirst(server, "the next")
+	return false
+}
+
+func TestKnownAContainerLosesThePacketThatLinuxGivesAMasqueradingPort(t *testing.T) {
+	s := newSite(t)
+	box, server := s.addContainer(), s.udp(s.world)
+	working := s.udpAt(box, 50_000)
+	s.call(working, server)
+	known.Issue(t, slices.ContainsFunc(s.collidingFlows(box, server), func(flow *net.UDPConn) bool { return s.losesADatagram(flow, working, server) }))
+}
+
+func TestAContainersDatagramsDrawUntilTheyHaveAPortOfTheHosts(t *testing.T) {
+	const mostDraws = 30 // Three draws in ten fail.
+	s := newSite(t)
+	box, server := s.addContainer(), s.udp(s.world)
+	working := s.udpAt(box, 50_000)
+	s.call(working, server)
+	for _, flow := range s.collidingFlows(box, server) {
+		for draws := 1; s.losesADatagram(flow, working, server); draws++ {
+			if draws == mostDraws {
+				t.Fatalf("the flow from %s is lost", flow.LocalAddr())
+			}
+		}
+		s.call(flow, server)
+	}
 }
 
 // Release 0.3.0 had Linux track and masquerade VMs' flows, in the table that 0.3.1 went on to use.

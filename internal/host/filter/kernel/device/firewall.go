@@ -13,7 +13,7 @@ import (
 // Other people's rules cannot be judged by reading them, so VMs' packets are counted before and after them.
 
 var (
-	countGate      = steps(meta(expr.MetaKeyIIFNAME).is([]byte(GateName+"\x00")...), rule{&expr.Counter{}})
+	countGate      = steps(fromGate, rule{&expr.Counter{}})
 	beforeFirewall = hook("before_firewall", nftables.ChainHookForward, countGate)
 	afterFirewall  = func() chain {
 		c := hook("after_firewall", nftables.ChainHookForward, countGate)

@@ -63,13 +63,17 @@ func hook(name string, at *nftables.ChainHook, rules ...rule) chain {
 	return chain{&nftables.Chain{Table: rulesTable, Name: name, Type: nftables.ChainTypeFilter, Hooknum: at, Priority: new(nftables.ChainPriority(beforeReassembly))}, rules}
 }
 
+const protoAt = 9
+
+var fromGate = meta(expr.MetaKeyIIFNAME).is([]byte(GateName + "\x00")...)
+
 func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
-	const fragmentAt, protoAt, dstAt = 6, 9, 16
+	const fragmentAt, dstAt = 6, 16
 	gate, dstPort := []byte(GateName+"\x00"), afterIP(2, 2)
 	isTunnel := steps(inIP(dstAt, 4).is(addrBytes(tunnel.Addr)...), inIP(fragmentAt, 4).bitsAre([]byte{0x3f, 0xff, 0, 0xff}, []byte{0, 0, 0, packet.UDP}), // and whole
 		dstPort.is(portBytes(tunnel.Port)...))
 	toGate := value{&expr.Fib{Register: reg, FlagDADDR: true, ResultOIFNAME: true}}.is(gate...)
-	untrack := []rule{steps(isTunnel, untracked), steps(meta(expr.MetaKeyIIFNAME).is(gate...), untracked), steps(toGate, untracked)}
+	untrack := []rule{steps(isTunnel, untracked), steps(fromGate, untracked), steps(toGate, untracked)}
 
 	// An answer gets as far as these only through a bridge, whose firewall would reassemble it before the uplink's program,
 	// or while that program is missing. The host would then reset the VM's connection.
@@ -81,24 +85,13 @@ func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
 		}
 	}
 
-	// Linux draws a port from the whole range for a container whose own is taken. If the uplink dropped that call, the port would stay
-	// in the host's table. Here it is dropped just before that, so the next SYN draws again.
-	const afterNAT, srcAt, tcpFlagsAt = 200, 12, 13
-	draws := []rule{steps(inIP(protoAt, 1).isNot(packet.TCP), accept)}
-	for _, ports := range masquerading.Ranges() {
-		draws = append(draws, steps(afterIP(tcpFlagsAt, 1).bitsAre([]byte{packet.SYN | packet.ACK}, []byte{packet.SYN}), afterIP(0, 2).within(ports),
-			inIP(srcAt, 4).is(addrBytes(masquerading.Addr)...), meta(expr.MetaKeyIIF).isNot(native(0)...), meta(expr.MetaKeyIIFNAME).isNot(gate...), discard))
-	}
-	redraw := hook("redraw", nftables.ChainHookPostrouting, draws...)
-	redraw.Priority = new(nftables.ChainPriority(afterNAT))
-
 	priority := meta(expr.MetaKeyPRIORITY)
 	tunnelled := steps(setMeta(expr.MetaKeyPRIORITY, native(0)...), untracked)
 	return []chain{
 		hook("untrack", nftables.ChainHookPrerouting, untrack...),
 		beforeFirewall, afterFirewall,
 		hook("strays", nftables.ChainHookInput, strays...),
-		redraw,
+		redrawChain(masquerading),
 		hook("tunnel", nftables.ChainHookOutput,
 			// Most fleets have one port, which the tunnel has already written.
 			steps(priority.is(native(layout.TunnelPriority|uint32(bits.ReverseBytes16(tunnel.Port)))...), tunnelled),
@@ -106,6 +99,28 @@ func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
 				priority.load, &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: reg, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
 			}, tunnelled)),
 	}
+}
+
+// redrawChain is for containers, which Linux gives a port from the whole range if their own is taken. If the uplink dropped such a call,
+// the port would stay in the host's table. Here it is dropped just before Linux records it, so the flow's next packet draws again.
+func redrawChain(masquerading nat.Config) chain {
+	const afterNAT, srcAt, tcpFlagsAt = 200, 12, 13
+	const inputKind expr.MetaKey = 26 // NFT_META_IIFKIND
+	srcPort, isUDP := afterIP(0, 2), inIP(protoAt, 1).is(packet.UDP)
+	c := hook("redraw", nftables.ChainHookPostrouting)
+	c.Priority = new(nftables.ChainPriority(afterNAT))
+	for _, spared := range []rule{
+		srcPort.within(tunnelPorts), fromGate, meta(expr.MetaKeyIIF).is(native(0)...), inIP(srcAt, 4).isNot(addrBytes(masquerading.Addr)...),
+		// What the host's own tunnels send seems to have been forwarded from their devices.
+		steps(isUDP, meta(inputKind).is([]byte("vxlan\x00")...)), steps(isUDP, meta(inputKind).is([]byte("geneve\x00")...)),
+	} {
+		c.rules = append(c.rules, steps(spared, accept))
+	}
+	isSYN := steps(inIP(protoAt, 1).is(packet.TCP), afterIP(tcpFlagsAt, 1).bitsAre([]byte{packet.SYN | packet.ACK}, []byte{packet.SYN}))
+	for _, ports := range masquerading.Ranges() {
+		c.rules = append(c.rules, steps(isSYN, srcPort.within(ports), discard), steps(isUDP, srcPort.within(ports), discard))
+	}
+	return c
 }
 
 // guard writes the chain that keeps the host from routing for these devices.

@@ -142,7 +142,10 @@ func AssembleGateIn(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 			g.ReturnIf(g.addressIsClosed(), bpf.Drop) // A flow from an earlier address of this host could match an answer to the last host's.
 			g.If(g.isFragment(), func() {
 				g.Set(&g.room, shr(&m.Place, layout.PlaceBits))
+				// The log is to show the packet as the switch would have got it.
 				g.Set(&g.inbound, 1)
+				g.Set(&g.host.OutsideDevice, &g.skb.device)
+				g.Set(&g.dstPort, &m.Caller)
 				g.count(packet.NeedsFloating)
 				g.Return(bpf.Drop)
 			})
