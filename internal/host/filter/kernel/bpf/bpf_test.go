@@ -168,8 +168,9 @@ func TestMapsAreReadAndWritten(t *testing.T) {
 
 func TestOnlyAPersistentVariableOutlastsAPacket(t *testing.T) {
 	run := load(t, func(b *Builder) {
+		runs := Persistent[uint64](b)
 		b.If(Eq(0, 0), func() { b.Var(100) })
-		runs, fresh := Persistent[uint64](b), New[uint64](b)
+		fresh := New[uint64](b)
 		b.Set(runs, Add(runs, 1))
 		b.Set(fresh, Add(fresh, 1))
 		b.Return(Add(Mul(runs, 10), fresh))
@@ -197,6 +198,9 @@ func TestMistakesPanicWhileAssembling(t *testing.T) {
 			for _, size := range []int{4, 16} {
 				b.Call("size", func([]*uint64) { b.Loop(1, func(*uint64) { b.Return(size) }) })
 			}
+		}},
+		"a persistent variable where another program may have its own": {"could write over it", func(b *Builder) {
+			b.Call("late", func([]*uint64) { Persistent[uint64](b) }, 1)
 		}},
 		"another number of arguments": {twoFunctions, func(b *Builder) {
 			b.Call("f", func([]*uint64) {}, 1, 2)

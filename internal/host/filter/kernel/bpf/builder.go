@@ -268,7 +268,7 @@ func (b *Builder) writeRoutine(r *routine, name string, body func(params []*uint
 func (b *Builder) check(defined *routine, body func(params []*uint64), params int) {
 	again := new(routine)
 	for _, v := range defined.variables {
-		again.variables = append(again.variables, &variable{offset: v.offset, size: v.size, persistent: v.persistent})
+		again.variables = append(again.variables, &variable{offset: v.offset, size: v.size})
 	}
 	checking := b.checking
 	b.checking = true

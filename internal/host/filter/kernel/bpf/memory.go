@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"reflect"
+	"slices"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -35,9 +36,9 @@ type view struct {
 
 // A variable is a part of the scratch area that belongs to one routine.
 type variable struct {
-	offset            int16
-	size              uintptr
-	persistent, inUse bool
+	offset int16
+	size   uintptr
+	inUse  bool
 }
 
 func newView[T any](b *Builder, v view) *T {
@@ -155,32 +156,43 @@ func New[T any](b *Builder) *T {
 
 // Persistent makes a variable that every function may use, and that shares its memory with no other.
 // It holds whatever the CPU's last packet left in it, and is zero until it is first written.
+//
+// Programs that share a scratch area must make theirs in the same order. They come before any other variable, so that none of those overlaps one.
 func Persistent[T any](b *Builder) *T {
-	v := b.allocate(unsafe.Sizeof(*new(T)), true)
-	return newView[T](b, view{base: scratchReg, offset: v.offset})
+	if slices.ContainsFunc(b.routines, func(r *routine) bool { return len(r.variables) > 0 }) {
+		panic("bpf: a persistent variable follows another kind, so another program could write over it")
+	}
+	return newView[T](b, view{base: scratchReg, offset: b.reserve(unsafe.Sizeof(*new(T)))})
 }
 
 // unset is New for a variable that is written before it is read.
 func unset[T any](b *Builder) *T {
-	v := b.allocate(unsafe.Sizeof(*new(T)), false)
+	v := b.allocate(unsafe.Sizeof(*new(T)))
 	return newView[T](b, view{base: scratchReg, offset: v.offset, owner: b.fn, variable: v})
 }
 
-// allocate takes the routine's first free variable of the kind, or else gives it another.
-func (b *Builder) allocate(size uintptr, persistent bool) *variable {
-	r, size := b.fn.routine, (size+7)&^7
+// allocate takes the routine's first free variable of the size, or else gives it another.
+func (b *Builder) allocate(size uintptr) *variable {
+	r, size := b.fn.routine, inWords(size)
 	for _, v := range r.variables {
-		if !v.inUse && v.size == size && v.persistent == persistent {
+		if !v.inUse && v.size == size {
 			v.inUse = true
 			return v
 		}
 	}
-	v := &variable{offset: int16(b.allocated), size: size, persistent: persistent, inUse: true}
-	r.variables, b.allocated = append(r.variables, v), b.allocated+size
+	v := &variable{offset: b.reserve(size), size: size, inUse: true}
+	r.variables = append(r.variables, v)
+	return v
+}
+
+func inWords(size uintptr) uintptr { return (size + 7) &^ 7 }
+
+func (b *Builder) reserve(size uintptr) (offset int16) {
+	offset, b.allocated = int16(b.allocated), b.allocated+inWords(size)
 	if b.allocated > ScratchSize {
 		panic("bpf: the scratch area is full")
 	}
-	return v
+	return offset
 }
 
 // Var makes a variable with a value.

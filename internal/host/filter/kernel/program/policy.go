@@ -13,18 +13,32 @@ import (
 // forever is the most rounds that the kernel allows a loop, for those that their data ends.
 const forever = 1 << 23
 
-// A finding is a result of find, which holds for as long as its update is the last. Each CPU keeps a few.
-type finding struct{ name, update, cell uint64 }
+// A finding is a result of a search, which holds for as long as its update is the last. No update has the number zero.
+type finding struct{ name, update, result uint64 }
 
 const findingBits = 6
+
+// findings are the few of one kind that a CPU keeps.
+type findings [1 << findingBits]finding
+
+// returnIfFound returns the named finding's result, if that is at its place. Otherwise the function must end with give.
+func (p *program) returnIfFound(kept *findings, name *uint64, place any) (give func(result any)) {
+	last := bpf.Element(p.Builder, kept[:], place)
+	p.ReturnIf(all(eq(&last.name, name), eq(&last.update, &p.update)), &last.result)
+	return func(result any) {
+		p.Set(&last.name, name)
+		p.Set(&last.update, &p.update)
+		p.Set(&last.result, result)
+		p.Return(result)
+	}
+}
 
 // find gives the cell of a key's record as of the packet's update, or zero.
 func (p *program) find(store, k any) *uint64 {
 	return p.Call("find", func(params []*uint64) {
 		store, k := params[0], params[1]
 		hash, name := p.Var(mul(k, uint64(layout.HashFactor))), p.Var(or(shl(store, 64-layout.RefBits), k))
-		last := bpf.Element(p.Builder, bpf.Persistent[[1 << findingBits]finding](p.Builder)[:], add(shr(hash, 64-findingBits), store))
-		p.ReturnIf(all(eq(&last.name, name), eq(&last.update, &p.update)), &last.cell)
+		give := p.returnIfFound(&p.foundCells, name, add(shr(hash, 64-findingBits), store))
 
 		bits, found := p.Var(shr(store, layout.SlotBits)), p.Var(0)
 		home := p.Var(shr(hash, sub(64, bits)))
@@ -42,10 +56,7 @@ func (p *program) find(store, k any) *uint64 {
 			p.Set(found, &r.Replaces)
 			p.If(eq(found, 0), p.Break)
 		})
-		p.Set(&last.name, name)
-		p.Set(&last.update, &p.update)
-		p.Set(&last.cell, found)
-		p.Return(found)
+		give(found)
 	}, store, k)
 }
 
@@ -109,18 +120,21 @@ func (p *program) bind(e *end, addr any) {
 	})
 }
 
-// bars is policy.Fleet.Bars.
+// bars is policy.Fleet.Bars. A packet for the outside asks twice, and each answer takes three searches, so it is kept as a finding.
 func (p *program) bars(addr, proto, port any) *uint64 {
 	return p.Call("bars", func(params []*uint64) {
 		addr, proto, port := params[0], params[1], params[2]
-		p.ReturnIf(p.inBlocks(layout.PoolsKey, addr), packet.Unbound)
-		p.ReturnIf(either(p.inBlocks(layout.ReservedKey, addr), ne(p.fact(layout.TunnelAddrKey, addr)[0], 0)), packet.Reserved)
-		p.If(eq(proto, packet.UDP), func() { p.ReturnIf(ne(p.fact(layout.TunnelPortKey, port)[0], 0), packet.Reserved) })
-		p.ReturnIf(not(p.inBlocks(layout.ClosedKey, addr)), 0)
+		name := p.Var(or(shl(addr, 32), shl(proto, 16), port))
+		give := p.returnIfFound(&p.foundBars, name, shr(mul(name, uint64(layout.HashFactor)), 64-findingBits))
+		giveIf := func(c bpf.Cond, reason packet.Reason) { p.If(c, func() { give(reason) }) }
+		giveIf(p.inBlocks(layout.PoolsKey, addr), packet.Unbound)
+		giveIf(either(p.inBlocks(layout.ReservedKey, addr), ne(p.fact(layout.TunnelAddrKey, addr)[0], 0)), packet.Reserved)
+		p.If(eq(proto, packet.UDP), func() { giveIf(ne(p.fact(layout.TunnelPortKey, port)[0], 0), packet.Reserved) })
+		giveIf(not(p.inBlocks(layout.ClosedKey, addr)), 0)
 		p.If(all(eq(port, policy.DNSPort), either(eq(proto, packet.UDP), eq(proto, packet.TCP))), func() {
-			p.ReturnIf(p.inBlocks(layout.ResolversKey, addr), 0)
+			giveIf(p.inBlocks(layout.ResolversKey, addr), 0)
 		})
-		p.Return(packet.Closed)
+		give(packet.Closed)
 	}, addr, proto, port)
 }
 

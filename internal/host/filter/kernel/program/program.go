@@ -71,6 +71,8 @@ type packetState struct {
 	query query
 	// Only some fields of these are ever written.
 	sentVia, cameVia tunnelKey
+	// These outlast the packet, and serve all the programs that share a scratch area.
+	foundCells, foundBars findings
 }
 
 // end is one end of the packet. All but its address is zero for the outside.

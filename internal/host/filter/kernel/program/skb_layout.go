@@ -10,7 +10,13 @@ import (
 )
 
 // SKBLayout has the offsets of the fields of struct sk_buff that __sk_buff leaves out. gsoType is of struct skb_shared_info.
-type SKBLayout struct{ head, data, end, sumStart, sumOffset, gsoType uint32 }
+type SKBLayout struct{ buffer, end, sum, gsoType uint32 }
+
+// These fields are neighbours, and each read is costly, so they are read in pairs.
+type (
+	skbBuffer struct{ head, data uint64 }
+	skbSum    struct{ start, offset uint16 }
+)
 
 // KernelLayout is nil if a program cannot read those fields, as under lockdown=confidentiality.
 var KernelLayout = sync.OnceValue(func() *SKBLayout {
@@ -29,10 +35,11 @@ var KernelLayout = sync.OnceValue(func() *SKBLayout {
 		return offset
 	}
 	layout := &SKBLayout{
-		head: find("sk_buff", "head", 8), data: find("sk_buff", "data", 8), end: find("sk_buff", "end", 4),
-		sumStart: find("sk_buff", "csum_start", 2), sumOffset: find("sk_buff", "csum_offset", 2), gsoType: find("skb_shared_info", "gso_type", 4),
+		buffer: find("sk_buff", "head", 8), end: find("sk_buff", "end", 4),
+		sum: find("sk_buff", "csum_start", 2), gsoType: find("skb_shared_info", "gso_type", 4),
 	}
-	if !complete {
+	paired := find("sk_buff", "data", 8) == layout.buffer+8 && find("sk_buff", "csum_offset", 2) == layout.sum+2
+	if !complete || !paired {
 		return nil
 	}
 	return layout
