@@ -33,5 +33,5 @@ END
 chmod +x root/init
 (cd root && find . | cpio --quiet -o -H newc) >initrd
 qemu-system-x86_64 -nodefaults -display none -serial stdio -no-reboot -smp 4 -m 3072 \
-	-kernel debs/boot/vmlinuz-* -initrd initrd -append 'console=ttyS0 quiet panic=-1' </dev/null | tee log
+	-kernel debs/boot/vmlinuz-* -initrd initrd -append 'console=ttyS0 quiet panic=-1 mitigations=off' </dev/null | tee log
 grep -q '^The suite passed' log

@@ -11,12 +11,7 @@ import (
 
 // Limit implements filter.Meter. The limit is in the VM's room, and so outlives the agent.
 func (f *Filter) Limit(vm id.VM, to flow.Bandwidth) error {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	if f.instance == nil {
-		return errNoLife
-	}
-	return f.instance.rooms.limit(vm, to)
+	return f.withInstance(func(in *instance) error { return in.rooms.limit(vm, to) })
 }
 
 // limit asks only the kernel, as find does.

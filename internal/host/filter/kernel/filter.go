@@ -243,20 +243,12 @@ func (f *Filter) Apply(u *policy.Update) error {
 
 // Prepare implements filter.Preparer. The Load must carry this very table, unchanged.
 func (f *Filter) Prepare(_ id.Tenant, table *policy.Table) {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	if f.instance != nil {
-		f.instance.tables.Prepare(table)
-	}
+	f.view(func(in *instance) { in.tables.Prepare(table) })
 }
 
 // PrepareEdit implements filter.Preparer.
 func (f *Filter) PrepareEdit(e policy.Edit) {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	if f.instance != nil {
-		f.instance.tables.Stage(e)
-	}
+	f.view(func(in *instance) { in.tables.Stage(e) })
 }
 
 // Remember implements filter.Filter.
@@ -295,33 +287,40 @@ func (f *Filter) EndLease() error {
 }
 
 // Drops implements filter.Meter.
-func (f *Filter) Drops(vm id.VM) (drops packet.Drops, _ error) {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	if f.instance == nil {
-		return drops, errNoLife
-	}
-	room, _, err := f.instance.rooms.find(vm)
-	if errors.Is(err, ebpf.ErrKeyNotExist) {
-		return drops, nil
-	} else if err != nil {
-		return drops, err
-	}
-	copy(drops.From[:], room.Drops[:])
-	copy(drops.To[:], room.Drops[layout.DropReasons:])
-	return drops, nil
+func (f *Filter) Drops(vm id.VM) (drops packet.Drops, err error) {
+	err = f.readRoom(vm, func(r openRoom) error {
+		copy(drops.From[:], r.Drops[:])
+		copy(drops.To[:], r.Drops[layout.DropReasons:])
+		return nil
+	})
+	return drops, err
 }
 
-// wire runs work on the devices or the rooms.
-func (f *Filter) wire(work func() error) error {
+// withInstance is for work that need not wait for the wiring.
+func (f *Filter) withInstance(do func(*instance) error) error {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	if f.instance == nil {
 		return errNoLife
 	}
-	f.wiring.Lock()
-	defer f.wiring.Unlock()
-	return work()
+	return do(f.instance)
+}
+
+// view does nothing while the filter has no instance.
+func (f *Filter) view(read func(*instance)) {
+	_ = f.withInstance(func(in *instance) error { // Each caller's zero result says so.
+		read(in)
+		return nil
+	})
+}
+
+// wire runs work on the devices or the rooms.
+func (f *Filter) wire(work func() error) error {
+	return f.withInstance(func(*instance) error {
+		f.wiring.Lock()
+		defer f.wiring.Unlock()
+		return work()
+	})
 }
 
 // wireVM is wire, for one VM's sake.

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"errors"
 	"time"
 	"unsafe"
@@ -55,54 +56,81 @@ type openRoom struct {
 	now   time.Duration
 }
 
-// readRoom does nothing for a VM that has no room.
-func (f *Filter) readRoom(vm id.VM, read func(openRoom) error) error {
+var errNoRoom = errors.New("the VM is not plugged in")
+
+// openRoom leaves the caller to close the array.
+func (in *instance) openRoom(vm id.VM) (r openRoom, err error) {
+	if err = in.Ports.Lookup(uint64(vm), &r.slot); errors.Is(err, ebpf.ErrKeyNotExist) {
+		return r, errNoRoom
+	} else if err != nil {
+		return r, err
+	}
+	if r.array, err = in.rooms.outerMap.Get(r.slot); err != nil {
+		return r, err
+	}
+	r.RoomHeader, err = readPage[layout.RoomHeader](r.array, 0)
+	if err != nil || r.VM != vm { // The slot may just have passed to another VM.
+		r.array.Close()
+		return r, cmp.Or(err, errNoRoom)
+	}
+	r.now = in.now()
+	return r, nil
+}
+
+func (f *Filter) withRoom(vm id.VM, use func(openRoom) error) error {
 	var r openRoom
 	err := f.withInstance(func(in *instance) (err error) {
-		if err = in.Ports.Lookup(uint64(vm), &r.slot); err == nil {
-			r.array, err = in.rooms.outerMap.Get(r.slot)
-		}
-		r.now = in.now()
+		r, err = in.openRoom(vm)
 		return err
 	})
-	if errors.Is(err, ebpf.ErrKeyNotExist) {
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	defer r.array.Close()
-	r.RoomHeader, err = readPage[layout.RoomHeader](r.array, 0)
-	if err != nil || r.VM != vm { // The slot may just have passed to another VM.
+	return use(r)
+}
+
+// readRoom does nothing for a VM that has no room.
+func (f *Filter) readRoom(vm id.VM, read func(openRoom) error) error {
+	if err := f.withRoom(vm, read); !errors.Is(err, errNoRoom) {
 		return err
 	}
-	return read(r)
+	return nil
+}
+
+func (r openRoom) eachRecord(visit func(c flow.Carried, place int)) error {
+	const perPage = layout.BucketsPerPage * program.Ways
+	var cursor ebpf.MapBatchCursor
+	numbers, pages := make([]uint32, pagesAtOnce), make([]page, pagesAtOnce)
+	for {
+		n, err := r.array.BatchLookup(&cursor, numbers, pages, nil)
+		for i, number := range numbers[:n] {
+			if number < layout.FirstBucketPage {
+				continue
+			}
+			records := bpf.As[[perPage]layout.FlowRecord](&pages[i])
+			for j := range records {
+				if c, ok := program.ReadRecord(r.RoomHeader, &records[j], r.now); ok {
+					visit(c, int(number-layout.FirstBucketPage)*perPage+j)
+				}
+			}
+		}
+		if errors.Is(err, ebpf.ErrKeyNotExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 // Records implements filter.Flows.
 func (f *Filter) Records(vm id.VM, visit func(filter.Record)) error {
-	const perPage = layout.BucketsPerPage * program.Ways
 	return f.readRoom(vm, func(r openRoom) error {
-		var cursor ebpf.MapBatchCursor
-		numbers, pages := make([]uint32, pagesAtOnce), make([]page, pagesAtOnce)
-		for {
-			n, err := r.array.BatchLookup(&cursor, numbers, pages, nil)
-			for i, number := range numbers[:n] {
-				if number < layout.FirstBucketPage {
-					continue
-				}
-				records := bpf.As[[perPage]layout.FlowRecord](&pages[i])
-				for j := range records {
-					if c, ok := program.ReadRecord(r.RoomHeader, &records[j], r.now); ok && c.InUse(r.now) {
-						visit(f.describe(r, c, int(number-layout.FirstBucketPage)*perPage+j))
-					}
-				}
+		return r.eachRecord(func(c flow.Carried, place int) {
+			if c.InUse(r.now) {
+				visit(f.describe(r, c, place))
 			}
-			if errors.Is(err, ebpf.ErrKeyNotExist) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-		}
+		})
 	})
 }
 

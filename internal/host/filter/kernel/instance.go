@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -21,6 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/outermap"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/store"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 type memo struct {
@@ -159,6 +161,13 @@ func (in *instance) openOuterMap(outer *ebpf.Map, spec *ebpf.MapSpec, ids []uint
 }
 
 func (in *instance) mtu() int { return int(atomic.LoadUint32(&in.state.MTU)) }
+
+// now reads the program's clock.
+func (in *instance) now() time.Duration {
+	return time.Duration(boottime.Now().UnixNano()) + time.Duration(atomic.LoadUint64(&in.state.Skew))
+}
+
+func (in *instance) hasLease() bool { return uint64(in.now()) < atomic.LoadUint64(&in.state.Lease) }
 
 // pinned reports whether the next agent would find all of the maps.
 func (in *instance) pinned() bool {

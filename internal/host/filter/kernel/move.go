@@ -3,8 +3,6 @@ package kernel
 import (
 	"errors"
 	"slices"
-	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
@@ -13,22 +11,12 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
+	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
-	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 var _ filter.Mover = (*Filter)(nil)
-
-// withInstance does not wait for the wiring, since a guest stands still meanwhile.
-func (f *Filter) withInstance(do func(*instance) error) error {
-	f.mu.RLock()
-	defer f.mu.RUnlock()
-	if f.instance == nil {
-		return errNoLife
-	}
-	return do(f.instance)
-}
 
 // StandBy implements filter.Mover.
 func (f *Filter) StandBy(vm id.VM, standsBy bool) error {
@@ -46,64 +34,39 @@ func (rs *rooms) standBy(vm id.VM, standsBy bool) error {
 	return nil
 }
 
-// ExportFlows implements filter.Mover.
+// ExportFlows implements filter.Mover. Like the others, it does not wait for the wiring, since a guest stands still meanwhile.
 func (f *Filter) ExportFlows(vm id.VM) (cargo flow.Cargo, err error) {
-	err = f.withBuckets(vm, func(in *instance, b *bucketPages) error {
-		if _, err := b.array.BatchLookup(new(ebpf.MapBatchCursor), b.numbers, b.pages, nil); err != nil && !errors.Is(err, ebpf.ErrKeyNotExist) {
-			return err
-		}
-		cargo = program.Export(b.header, b.buckets(), in.now())
-		return nil
+	err = f.withRoom(vm, func(r openRoom) error {
+		cargo.Now = r.now
+		return r.eachRecord(func(c flow.Carried, _ int) {
+			if c.Travels(r.now) {
+				cargo.Records = append(cargo.Records, c)
+			}
+		})
 	})
 	return cargo, err
 }
 
 // ImportFlows implements filter.Mover.
 func (f *Filter) ImportFlows(vm id.VM, cargo flow.Cargo) error {
-	return f.withBuckets(vm, func(in *instance, b *bucketPages) error {
-		if uint64(in.now()) >= atomic.LoadUint64(&in.state.Lease) {
+	return f.withInstance(func(in *instance) error {
+		r, err := in.openRoom(vm)
+		if err != nil {
+			return err
+		}
+		defer r.array.Close()
+		if !in.hasLease() {
 			return filter.ErrDark
 		}
-		program.Import(b.header, b.buckets(), cargo, (*f.seconded.Load())[vm], in.now())
-		_, err := b.array.BatchUpdate(b.numbers[layout.FirstBucketPage:], b.pages[layout.FirstBucketPage:], nil)
+		count := r.array.MaxEntries() - layout.FirstBucketPage
+		numbers, pages := make([]uint32, count), make([]page, count)
+		for i := range count {
+			numbers[i] = layout.FirstBucketPage + i
+		}
+		buckets := unsafe.Slice(bpf.As[layout.Bucket](&pages[0]), len(pages)*layout.BucketsPerPage)
+		program.Import(r.RoomHeader, buckets, cargo, (*f.seconded.Load())[vm], r.now)
+		_, err = r.array.BatchUpdate(numbers, pages, nil)
 		return err
-	})
-}
-
-// now reads the program's clock.
-func (in *instance) now() time.Duration {
-	return time.Duration(boottime.Now().UnixNano()) + time.Duration(atomic.LoadUint64(&in.state.Skew))
-}
-
-// bucketPages is a room's array, and memory for all its pages.
-type bucketPages struct {
-	header  *layout.RoomHeader
-	array   *ebpf.Map
-	numbers []uint32
-	pages   [][layout.PageSize / 8]uint64
-}
-
-func (b *bucketPages) buckets() []layout.Bucket {
-	pages := b.pages[layout.FirstBucketPage:]
-	return unsafe.Slice((*layout.Bucket)(unsafe.Pointer(&pages[0])), len(pages)*layout.BucketsPerPage)
-}
-
-func (f *Filter) withBuckets(vm id.VM, do func(*instance, *bucketPages) error) error {
-	return f.withInstance(func(in *instance) error {
-		header, slot, err := in.rooms.find(vm)
-		if err != nil {
-			return err
-		}
-		array, err := in.rooms.outerMap.Get(slot)
-		if err != nil {
-			return err
-		}
-		defer array.Close()
-		b := &bucketPages{header, array, make([]uint32, array.MaxEntries()), make([][layout.PageSize / 8]uint64, array.MaxEntries())}
-		for i := range b.numbers {
-			b.numbers[i] = uint32(i)
-		}
-		return do(in, b)
 	})
 }
 

@@ -17,7 +17,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
-	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
 var _ filter.Names = (*Filter)(nil)
@@ -92,7 +91,7 @@ func (f *Filter) Mute(v id.VM, d time.Duration) {
 // VMAt implements names.Directory. It reads the lease before the policy, as the program does.
 func (f *Filter) VMAt(t id.Tenant, a policy.Addr) (v policy.VM, serves bool) {
 	f.view(func(in *instance) {
-		if uint64(boottime.Now().UnixNano())+in.state.Skew < atomic.LoadUint64(&in.state.Lease) {
+		if in.hasLease() {
 			v, serves = in.tables.VMAt(t, a)
 		}
 	})
@@ -114,12 +113,4 @@ func (f *Filter) MayQuery(v id.VM, resolver policy.Addr, proto policy.Proto) pac
 		}
 	})
 	return reason
-}
-
-// view does nothing while the filter has no instance.
-func (f *Filter) view(read func(*instance)) {
-	_ = f.withInstance(func(in *instance) error { // Each caller's zero result says so.
-		read(in)
-		return nil
-	})
 }

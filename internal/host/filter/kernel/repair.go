@@ -120,13 +120,11 @@ func (f *Filter) routedAddrs() (addrs []policy.Addr) {
 
 func (f *Filter) forgetRested(ctx context.Context) {
 	for pause.For(ctx, time.Minute) == nil {
-		f.mu.RLock()
-		if f.instance != nil {
-			if err := errors.Join(f.instance.nat.ForgetRested(ctx, f.instance.rooms.sweeper), f.reviewPortUsers(ctx)); err != nil && ctx.Err() == nil {
+		f.view(func(in *instance) {
+			if err := errors.Join(in.nat.ForgetRested(ctx, in.rooms.sweeper), f.reviewPortUsers(ctx)); err != nil && ctx.Err() == nil {
 				f.cfg.Log.Error("cannot forget the ports of ended flows", "err", err)
 			}
-		}
-		f.mu.RUnlock()
+		})
 	}
 }
 

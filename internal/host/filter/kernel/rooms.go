@@ -83,7 +83,7 @@ func (rs *rooms) provide(port layout.Identity) error {
 		return err
 	}
 	defer array.Close()
-	first := new([layout.PageSize / 8]uint64)
+	first := new(page)
 	*bpf.As[layout.RoomHeader](first) = layout.RoomHeader{Identity: port, Port: rand.Uint64(), Seeds: [2]uint64{rand.Uint64(), rand.Uint64()}}
 	if err := array.Put(uint32(0), unsafe.Pointer(first)); err != nil {
 		return err

@@ -322,6 +322,7 @@ func TestStrictSourceChecksPassACallFromAnAddressThatTheHostRoutesToo(t *testing
 func (s *site) callFromAMovingNeighbour() {
 	t := s.T
 	called, moving := siteVMs[0], siteVMs[1]
+	moving.Second = 2
 	called.Floating, moving.Floating = filtertest.FloatingPool.Addr+1, filtertest.FloatingPool.Addr+2
 	must(t, s.hub.Do(func() error {
 		return netlink.RouteAdd(&netlink.Route{Dst: netlink.NewIPNet(called.Floating.IP().AsSlice()), Gw: s.h1.config.Tunnel.Addr().AsSlice()})

@@ -12,7 +12,10 @@ import (
 // IfFound runs then with a view of a key's value, if the map has one.
 func IfFound[T any](b *Builder, m *ebpf.Map, key any, then func(*T)) {
 	b.block(func() { b.helper(asm.FnMapLookupElem, mapPointer(m), b.onStack(key)) })
-	b.ifPointer(func() { then(pointed[T](b)) })
+	var null label
+	b.jump(&null, asm.JEq.Imm(asm.R0, 0, ""))
+	b.block(func() { then(pointed[T](b)) })
+	b.land(null)
 }
 
 // Put gives a key a value, and gives zero unless it fails.
@@ -24,15 +27,6 @@ func (b *Builder) Put(m *ebpf.Map, key, value any) *uint64 {
 // Delete removes a key, if the map has it.
 func (b *Builder) Delete(m *ebpf.Map, key any) {
 	b.block(func() { b.helper(asm.FnMapDeleteElem, mapPointer(m), b.onStack(key)) })
-}
-
-// IfSocket runs then if a helper finds a socket.
-func (b *Builder) IfSocket(then func(), lookup asm.BuiltinFunc, args ...any) {
-	b.helper(lookup, args...)
-	b.ifPointer(func() {
-		b.helper(asm.FnSkRelease, register(asm.R0))
-		then()
-	})
 }
 
 func mapPointer(m *ebpf.Map) Expr {
@@ -48,11 +42,4 @@ func (b *Builder) onStack(ptr any) Expr {
 		b.emit(asm.LoadMem(asm.R1, base, offset+i, asm.Word), asm.StoreMem(asm.RFP, b.fn.stack+i, asm.R1, asm.Word))
 	}
 	return frame(int(b.fn.stack))
-}
-
-func (b *Builder) ifPointer(then func()) {
-	var null label
-	b.jump(&null, asm.JEq.Imm(asm.R0, 0, ""))
-	b.block(then)
-	b.land(null)
 }

@@ -13,19 +13,6 @@ import (
 
 // The agent reads and writes a moving VM's records itself, in the form that records.go gives them.
 
-// Export is flow.Room.Export, for a room's buckets.
-func Export(room *layout.RoomHeader, buckets []layout.Bucket, now time.Duration) flow.Cargo {
-	cargo := flow.Cargo{Now: now}
-	for i := range buckets {
-		for way := range buckets[i] {
-			if c, ok := ReadRecord(room, &buckets[i][way], now); ok && c.Travels(now) {
-				cargo.Records = append(cargo.Records, c)
-			}
-		}
-	}
-	return cargo
-}
-
 // ReadRecord reports false for a place that has no flow, or one that a detachment has ended.
 func ReadRecord(room *layout.RoomHeader, r *layout.FlowRecord, now time.Duration) (flow.Carried, bool) {
 	state := r.Control & layout.StateMask
