@@ -24,7 +24,7 @@ func (s *Server) drops(ctx context.Context, in *vmRead) (*reply[client.Drops], e
 	counters := cmp.Or(answer.Counters, new(packet.Drops))
 	for r := range packet.Reasons {
 		if from, to := counters.From[r], counters.To[r]; from|to != 0 {
-			out.Counts = append(out.Counts, client.DropCount{Reason: r.Name(), Description: r.String(), From: from, To: to})
+			out.Counts = append(out.Counts, client.DropCount{Reason: r.Name(), Description: r.Causes(), From: from, To: to})
 		}
 	}
 	return &reply[client.Drops]{Body: out}, nil

@@ -12,7 +12,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -36,6 +35,8 @@ type flowListing struct {
 	// hosts are those to ask, with the VM's own first.
 	hosts []id.Host
 	out   client.Flows
+	// ruleless are in the listing's order, so the oldest is last.
+	ruleless []ruleless
 }
 
 func (s *Server) flows(ctx context.Context, in *struct {
@@ -63,6 +64,11 @@ func (s *Server) flows(ctx context.Context, in *struct {
 			silent = append(silent, h)
 			return
 		}
+		// A host gives ages as of its answer, which may have waited for its turn.
+		waited := s.backend.Time().Sub(now)
+		for i := range a.Flows.Refusals {
+			a.Flows.Refusals[i].Age -= waited
+		}
 		found.Add(a.Flows, in.Limit)
 	})
 	if err != nil {
@@ -72,7 +78,7 @@ func (s *Server) flows(ctx context.Context, in *struct {
 		return nil, hasNoFlows(l.vm)
 	}
 	// The state is read again, since a flow may rest on a VM or a rule that came while the hosts were asked.
-	return view(ctx, s, func(st *state.State, _ *caller) (client.Flows, error) {
+	out, err := view(ctx, s, func(st *state.State, _ *caller) (client.Flows, error) {
 		if v := st.FindVM(l.vm.ID); v != nil {
 			l.st, l.vm = st, v
 		}
@@ -81,6 +87,11 @@ func (s *Server) flows(ctx context.Context, in *struct {
 		l.noteSilent(silent)
 		return l.out, nil
 	})
+	if err == nil {
+		s.blameQuarantines(ctx, l)
+		out.Body = l.out
+	}
+	return out, err
 }
 
 func (c *caller) planListing(st *state.State, ref client.VMID, peerRef string, limit int) (*flowListing, error) {
@@ -99,6 +110,9 @@ func (c *caller) planListing(st *state.State, ref client.VMID, peerRef string, l
 	l.out = client.Flows{Connections: []client.Connection{}, Refusals: []client.RefusedPacket{}, Gaps: []string{}}
 	if peerRef != "" {
 		peer, err := c.findEnd(st, "peer", peerRef)
+		if err == nil && peer.addr == 0 {
+			err = fail(client.CodeInvalid, "peer", "0.0.0.0 is nobody's address: to list the flows with every peer, name none")
+		}
 		l.query.Peers = []policy.Addr{peer.addr}
 		if peer.vm != nil && peer.vm.Floating != 0 {
 			l.query.Peers = append(l.query.Peers, peer.vm.Floating)
@@ -188,23 +202,6 @@ func (l *flowListing) describeConnections(found *vm.Flows) {
 			verdicts[kind] = l.judge(&kind, peer)
 		}
 		l.out.Connections = append(l.out.Connections, describeConnection(&c, peer, verdicts[kind]))
-	}
-}
-
-func (l *flowListing) describeRefusals(found *vm.Flows, now time.Time) {
-	l.out.TotalRefusals = found.AllRefusals
-	for _, r := range found.Refusals {
-		at, peer := now.Add(-r.Age).UTC().Truncate(time.Millisecond), end{addr: r.Peer}
-		if v := l.st.VMAt(l.vm.Tenant, r.Peer); v != nil && v.Created.Time().Before(at) {
-			peer.vm = v
-		}
-		if r.Reason < packet.Reasons {
-			ends := describeEnds(!r.Inbound, peer, r.Proto, r.Caller, r.Service)
-			l.out.Refusals = append(l.out.Refusals, client.RefusedPacket{FlowEnds: ends, At: at, Reason: r.Reason.Name(), Description: r.Reason.String(), Packets: r.Packets})
-		}
-	}
-	if found.RefusalsLost {
-		l.gap("so much has been refused in the last hour that newer refusals have replaced some")
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -64,12 +65,74 @@ func TestFlowsHaveTheirRulesAndNameTheirGaps(t *testing.T) {
 		t.Errorf("with silent hosts the gaps are %q", gaps)
 	}
 	for path, want := range map[string]int{
-		ofB + "?limit=1001": http.StatusUnprocessableEntity, ofB + "?peer=nobody": http.StatusNotFound, "/v1/addresses/192.0.2.1/ports/20000": http.StatusForbidden,
+		ofB + "?limit=1001": http.StatusUnprocessableEntity, ofB + "?peer=0.0.0.0": http.StatusUnprocessableEntity,
+		ofB + "?peer=nobody": http.StatusNotFound, "/v1/addresses/192.0.2.1/ports/20000": http.StatusForbidden,
 	} {
 		if _, status := get(path, nil); status != want {
 			t.Errorf("%s gives %d, want %d", path, status, want)
 		}
 	}
+}
+
+// hostsThatRefused answer at one instant of the controllers' clock, so that a refusal's age gives its exact time.
+type hostsThatRefused struct {
+	hostsWithFlows
+	now time.Time
+}
+
+func (h hostsThatRefused) Time() time.Time { return h.now }
+
+func TestARefusalNamesTheQuarantineOfItsTime(t *testing.T) {
+	c, tenant := probeCluster(t)
+	acme := c.Operator.Tenant("acme")
+	a, b := must(acme.VM(t.Context(), "a")), must(acme.VM(t.Context(), "b"))
+	var times []time.Time
+	var wanted []string
+	// Each step has b refuse one more packet of a's, and then checks the reasons of all so far.
+	refuse := func(want string) {
+		t.Helper()
+		const resolution = 2 * time.Millisecond // of the history's times
+		time.Sleep(resolution)
+		now := c.Backend.Time()
+		time.Sleep(resolution)
+		times, wanted = append(times, now), append(wanted, want)
+		answer := &vm.Flows{Here: true}
+		for i, at := range times {
+			for _, reason := range []packet.Reason{packet.NoEgressRule, packet.Blocked} {
+				key := flow.RefusalKey{Peer: policy.AddrFrom(netip.MustParseAddr(a.Address)), Proto: packet.TCP, Reason: reason, Inbound: true}
+				answer.Refusals = append(answer.Refusals, flow.Refusal{RefusalKey: key, Caller: uint16(i), Age: now.Sub(at)})
+			}
+		}
+		answers := map[client.HostID]*vm.Flows{a.Host: {}}
+		answers[b.Host] = answer
+		hosts := hostsThatRefused{hostsWithFlows{c.Backend, answers}, now}
+		flows, _ := getFrom[client.Flows](t, hosts, api.Options{History: c.History}, tenant.Token.Secret, "/v1/tenants/acme/vms/b/flows")
+		if len(flows.Refusals) != 2*len(times) || len(flows.Gaps) != 0 {
+			t.Fatalf("got %+v", flows)
+		}
+		for _, r := range flows.Refusals {
+			if got := r.Reason + ": " + r.Description; r.Reason != "blocked" && !strings.HasPrefix(got, wanted[r.SourcePort]) {
+				t.Errorf("refusal %d is %q, want %q", r.SourcePort, got, wanted[r.SourcePort])
+			}
+		}
+		if rest := slices.DeleteFunc(flows.Refusals, func(r client.RefusedPacket) bool { return r.Reason == "blocked" }); len(rest) != len(times) {
+			t.Errorf("a block's refusal has another reason, among %+v", rest)
+		}
+	}
+	refuse("no_egress_rule")
+	for target, want := range map[client.QuarantineTarget]string{
+		{VM: "a"}: "a was cut off by the tenant's quarantine", {VM: "b"}: "b was cut off by the tenant's quarantine",
+		{WholeTenant: true}: "b was cut off by the tenant's quarantine of the whole tenant",
+	} {
+		must(tenant.Quarantine(t.Context(), client.AddQuarantine{QuarantineTarget: target}))
+		refuse("quarantined: " + want)
+		must(tenant.LiftQuarantine(t.Context(), client.LiftQuarantine{QuarantineTarget: target}))
+		refuse("no_egress_rule")
+	}
+	must(acme.Suspend(t.Context(), client.SuspendTenant{}))
+	times, wanted = append(times, c.Backend.Time()), append(wanted, "suspended")
+	must(acme.Resume(t.Context()))
+	refuse("no_egress_rule")
 }
 
 // hostsThatNote have the VM, with no flows, and pass on what they are asked.

@@ -54,6 +54,9 @@ func Group(t id.Tenant, g id.Group) Key { return Key{kind: groupKey, tenant: t, 
 // VM finds changes to a VM and its memberships.
 func VM(t id.Tenant, v id.VM) Key { return Key{kind: vmKey, tenant: t, number: uint64(v)} }
 
+// Quarantines finds changes to those of a whole tenant.
+func Quarantines(t id.Tenant) Key { return Key{kind: quarantineKey, tenant: t} }
+
 // Address finds when an address changed hands.
 func Address(a policy.Addr) Key { return Key{kind: addressKey, number: uint64(a)} }
 
@@ -112,7 +115,7 @@ func eachKey(r *state.Record, add func(Key)) {
 		add(TokenName(r.ActorName))
 	}
 	if r.Cut != nil {
-		add(Key{kind: quarantineKey, tenant: t})
+		add(Quarantines(t))
 	}
 	for i := range r.Groups {
 		g := &r.Groups[i]

@@ -189,7 +189,7 @@ func (p *Past) Holder(ctx context.Context, a policy.Addr) (id.Tenant, *state.VM)
 
 // Quarantines returns those of a whole tenant.
 func (p *Past) Quarantines(ctx context.Context, t id.Tenant) (cut []state.Quarantine) {
-	p.since(ctx, Key{kind: quarantineKey, tenant: t}, func(st *state.State) {
+	p.since(ctx, Quarantines(t), func(st *state.State) {
 		now, _ := st.Tenant(t)
 		cut = now.Quarantines
 	}, func(r *state.Record) bool {

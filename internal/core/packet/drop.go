@@ -36,7 +36,7 @@ var reasons = [Reasons]struct{ name, text string }{
 	Malformed:      {"malformed", "the packet is malformed, or has IP options"},
 	NoLease:        {"no_lease", "the host has no lease"},
 	Spoofed:        {"spoofed", "the source address is not the sender's"},
-	Unbound:        {"unbound", policy.Unbound.String()},
+	Unbound:        {"unbound", policy.Unbound.String() + ", or the host has yet to load the tenant's policy"},
 	NotRunning:     {"not_running", "the VM is not running on its host"},
 	Reserved:       {"reserved", "no rule reaches a host, a controller, the tunnel's port or an address that is not unicast"},
 	BadFragment:    {"bad_fragment", "fragments overlap, contradict each other or never became whole"},
@@ -56,6 +56,17 @@ var reasons = [Reasons]struct{ name, text string }{
 func (r Reason) Name() string { return reasons[r].name }
 
 func (r Reason) String() string { return reasons[r].text }
+
+// LacksRule reports whether the reason is that no rule allowed the packet.
+func (r Reason) LacksRule() bool { return r == NoEgressRule || r == NoIngressRule }
+
+// Causes is String for whoever cannot tell why no rule matched. Hosts see a quarantine only as the lack of all rules.
+func (r Reason) Causes() string {
+	if r.LacksRule() {
+		return r.String() + ", or a quarantine or suspension has cut an end off"
+	}
+	return r.String()
+}
 
 // Denial is the reason for a verdict, or zero if it allows.
 func Denial(v policy.Verdict) Reason {

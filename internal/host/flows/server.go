@@ -31,7 +31,7 @@ type Config struct {
 type Server struct {
 	Config
 	// A question takes its tenant's one turn, and then one of the readers.
-	turns   sync.Map // id.Tenant to *semaphore.Weighted
+	askers  sync.Map // id.Tenant to *asker
 	readers *semaphore.Weighted
 	// asked carries requests to bring the log up to date. The reply is what is logged but not yet covered.
 	asked chan chan vm.Period
@@ -41,9 +41,25 @@ const (
 	readers = 2
 	// patience is how long a question waits for its turn.
 	patience = time.Second
-	// restFactor keeps a tenant's questions to a fifth of a core.
-	restFactor = 4
+	// A tenant's questions get a tenth of a core, beyond a burst of so much work.
+	price, burst = 10, 200 * time.Millisecond
+	// callCost is about what it takes to fetch a question and to send its answer.
+	callCost = 3 * time.Millisecond
 )
+
+// An asker is one tenant, or the operators.
+type asker struct {
+	// turn guards paidAt, which is when its share will have paid for its questions so far.
+	turn   *semaphore.Weighted
+	paidAt time.Time
+}
+
+// endTurn charges for some work. The next turn comes once no more than a burst is owed.
+func (a *asker) endTurn(work time.Duration) {
+	owed := max(0, time.Until(a.paidAt)) + price*work
+	a.paidAt = time.Now().Add(owed)
+	time.AfterFunc(owed-price*burst, func() { a.turn.Release(1) })
+}
 
 // New returns a server, which logs nothing until Serve runs.
 func New(cfg Config) *Server {
@@ -69,18 +85,18 @@ func (s *Server) Call(ctx context.Context, call vm.Call) (out vm.Answer, _ error
 func (s *Server) inTurn(ctx context.Context, tenant id.Tenant, work func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	found, _ := s.turns.LoadOrStore(tenant, semaphore.NewWeighted(1))
-	turn := found.(*semaphore.Weighted)
-	if turn.Acquire(ctx, 1) != nil {
+	found, _ := s.askers.LoadOrStore(tenant, &asker{turn: semaphore.NewWeighted(1)})
+	a := found.(*asker)
+	if a.turn.Acquire(ctx, 1) != nil {
 		return vm.ErrBusy
 	}
 	if s.readers.Acquire(ctx, 1) != nil {
-		turn.Release(1)
+		a.turn.Release(1)
 		return vm.ErrBusy
 	}
 	defer s.readers.Release(1)
 	began := time.Now()
 	err := work()
-	time.AfterFunc(restFactor*time.Since(began), func() { turn.Release(1) })
+	a.endTurn(time.Since(began) + callCost)
 	return err
 }

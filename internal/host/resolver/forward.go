@@ -26,7 +26,7 @@ func (s *Server) forward(ctx context.Context, q query) *dns.Msg {
 	allowed := func(resolver policy.Addr) bool {
 		reason := s.Network.MayQuery(q.asker.VM, resolver, q.proto)
 		if reason != 0 {
-			refusal = q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "this VM may not call the resolver "+resolver.String()+": "+reason.String())
+			refusal = q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "this VM may not call the resolver "+resolver.String()+": "+reason.Causes())
 		}
 		return reason == 0
 	}
