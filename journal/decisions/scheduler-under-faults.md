@@ -29,6 +29,21 @@ The middle two gained nothing by themselves, since the next limit was just behin
 **Wrong guess:** that the mean is safe if it is taken only while nobody waits. On a log of 200 commits a second, one burst raised it to 107 ms, its tenant got 233 places, and another token waited 585 ms. It now counts only as far as the log has been seen to serve that much.
 Nor is a write alone because it started first. Later ones may overtake it, and its time then widened a runaway's part to 1.3 s of that log.
 
+## Uneven commits
+
+That test then passed by only 2 ms, and failed now and then by the order of goroutines. It was briefly listed as a known issue.
+
+**Wrong guess:** that the window was the cause. A log of each wait showed the tenant parked for *credit* most of the time, often while hosts owed nothing.
+Writes in the log count against hosts' budget, which had room for a mean commit, so any longer commit overdrew it. The window narrowed only a few times, when a commit took 50 ms more than the quickest.
+
+Both now allow for jitter, as TCP's timeout does. The usual mean deviation would also grow with a line in the log, and so widen the window that is meant to cure that line.
+So jitter is measured only from the writes that are *quicker* than usual. It fades while writes queue, and is at most 50 ms.
+
+| the busiest tenant's p99, ms | before | after | other tenants' | the test's limit |
+| --- | --- | --- | --- | --- |
+| Commits of 2 to 80 ms | 106 to 109 | 81.5 | 81.4 | 108 |
+| Those, and hosts 2 to 120 ms away | 205 | 186.9 | 186.9 | 225 |
+
 ## A loss of capacity
 
 The log loses 85% of its time for 5 s, at the peak.
@@ -44,6 +59,15 @@ A refused change comes again a second later, so to wait is no worse for it. The 
 
 A swap that a swamped host held was refused after 300 ms, however short its line. It now waits until its deadline. The three mixes above then refused 0, 2 and 0, in one run each, and 9, 9 and 19 just before that change and the debt below.
 The simulation also refused a burst of 40 changes while hosts were silent. A line that a second of its tenant's allowance covers is now never too long.
+
+Another mix, of 12 hosts with one slowed by 800 ms (seed 7104), still refused 16 or 17 changes, and up to three under their fair share. All were swaps of 60 edits.
+Changes through other controllers had taken their tenant's savings, and a burst is 32 edits. So its grants of 30 edits passed, and no swap could, however long it waited.
+
+| option | outcome |
+| --- | --- |
+| Let a large change take the allowance into debt | Not built. The tenant's small changes and revocations would then wait for that debt. |
+| Let it pass once the allowance is full | Not built. Those grants kept it from filling. |
+| **Give large changes the allowance's rate, apart from it** | That mix refused none. A flood of both sizes can now send a swamped host 512 edits a second through each controller, and [shedding](shedding.md) bounds the harm. |
 
 ## Three limits that had been lost
 

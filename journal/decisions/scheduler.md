@@ -103,7 +103,7 @@ These are the values and fine points of release 0.4.0 that [the manual](../../do
 
 **The window**
 
-- It narrows while commits take over 200 ms, or while input waits over 25 ms for a processor. It also narrows once commits take 50 ms more than an unhindered one, if that has lasted for a whole commit, since a hiccup is not a queue.
+- It narrows while commits take over 200 ms, or while input waits over 25 ms for a processor. It also narrows once commits take 50 ms more than an unhindered one and [its jitter](scheduler-under-faults.md#uneven-commits), if that has lasted for a whole commit, since a hiccup is not a queue.
 - Slow commits leave it at least 32 writes. A lack of processors leaves it 24 for each processor, up to 128, since smaller batches cost as much in all.
 - One tenant gets 16 writes, or up to half the window if 6,000 writes a second need that at the mean time of a commit. That rate is for all controllers together. The tenant also gets an eighth of all that is in flight.
 

@@ -71,6 +71,8 @@ type account struct {
 	refilledAt       time.Time
 	// revokedAt is when a revocation last went past the allowance.
 	revokedAt time.Time
+	// trickleAt is when the next change that trickles may start.
+	trickleAt time.Time
 }
 
 func (a *account) overdraw(edits float64) { a.saved = max(a.saved-edits, -savedBurst) }
@@ -95,6 +97,12 @@ func (c *credit) swamps(r *Request) bool {
 	return limited && room <= 0 && r.Class != Revocation
 }
 
+// trickles reports that a request is too large for a burst, and may yet go to a swamped host at the allowance's rate.
+// A tenant with no savings could otherwise send that host two changes of 30 edits, but never one of 60.
+func (c *credit) trickles(r *Request) bool {
+	return c.swamps(r) && r.Impact.Ops > allowanceBurst && r.Impact.Ops <= savedBurst
+}
+
 // perHost is what a request takes from the allowance: the edits that the average host of its tenant is sent, or all if one is swamped.
 func (c *credit) perHost(r *Request) float64 {
 	if c.swamps(r) {
@@ -112,6 +120,8 @@ func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
 	switch edits := c.perHost(r); {
 	case edits <= a.allowance, edits > allowanceBurst && r.Impact.Ops < lot && edits <= a.saved:
 		return true
+	case c.trickles(r) && !now.Before(a.trickleAt):
+		// Only the fleet's budget is left to hold it back.
 	case c.swamps(r) && edits > a.saved:
 		return false
 	}
@@ -125,9 +135,10 @@ func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
 	return a.owed == 0 || c.fleet.sent+sharers*reserved < budget || a.owed+r.Impact.Deliveries < budget/32
 }
 
-// soonAllows reports that the tenant has not lately flooded, and that a second of its allowance covers so many such requests.
+// soonAllows reports that a second of the allowance covers so many such requests, and that they trickle or their tenant has not lately flooded.
 func (c *credit) soonAllows(now time.Time, r *Request, requests int) bool {
-	return float64(requests)*c.perHost(r) < min(c.account(now, r.Tenant).saved, allowanceRate)
+	edits := float64(requests) * c.perHost(r)
+	return edits < allowanceRate && (c.trickles(r) || edits < c.account(now, r.Tenant).saved)
 }
 
 // reserve charges the estimate of a request that starts.
@@ -142,6 +153,9 @@ func (c *credit) reserve(now time.Time, r *Request) {
 		a.overdraw(edits)
 		if r.Class == Revocation {
 			a.revokedAt = now
+		}
+		if c.trickles(r) {
+			a.trickleAt = now.Add(time.Duration(edits) * time.Second / allowanceRate)
 		}
 	}
 	c.owe(a, r.Impact.Deliveries)

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -116,6 +117,31 @@ func TestASwampedHostHoldsBackNoTenantWithinItsAllowance(t *testing.T) {
 			its := p.offer(rate, 20*time.Second, always(Request{Tenant: 1, Edits: 200, Hosts: 3}))
 			p.all.Wait()
 			want(t, "changes of 200 edits", its, (len(its.refused) > 0) == refused && len(its.served) >= 20)
+		})
+	}
+}
+
+// Other controllers' work takes this tenant's savings, though it is within its allowance at each.
+func TestASwampedHostLetsATenantWithNoSavingsUseItsAllowance(t *testing.T) {
+	t.Parallel()
+	for _, edits := range []int{60, 200} {
+		simulate(t, 50*peak, func(t *testing.T, p *plant) {
+			const length = 20 * time.Second
+			p.mu.Lock()
+			p.swampers = []scheduler.Swamper{{Tenant: 1}}
+			p.mu.Unlock()
+			r := Request{Tenant: 1, Edits: edits, Hosts: 3}
+			its := p.offer(200/edits, length, always(r))
+			for range length / timing.Retry {
+				p.apply(Request{Tenant: 1, Edits: 40, Hosts: 3}, true)
+				time.Sleep(timing.Retry)
+			}
+			p.all.Wait()
+			want(t, fmt.Sprint("changes of ", edits), its, len(its.refused) == 0 && p99(its.served) < timing.Retry)
+
+			flood := p.offer(20, length, always(r))
+			p.all.Wait()
+			want(t, "a flood of them", flood, len(flood.served)*edits < 300*int(length.Seconds()))
 		})
 	}
 }
