@@ -200,7 +200,6 @@ func TestACarelessClientStopsNoController(t *testing.T) {
 		return
 	}
 	binary := buildForExcess(t)
-	t.Run("seven at once", func(t *testing.T) { besideSeven(t, binary) })
 	for _, name := range slices.Sorted(maps.Keys(excesses())) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -209,9 +208,12 @@ func TestACarelessClientStopsNoController(t *testing.T) {
 	}
 }
 
-// On two cores it shows in nearly every run. The bench allows a revocation 250 ms.
+// Seven excesses at once are held to the limits of each alone. The known issue is that they slow the other tenant by over half.
 func TestKnownAFloodThatFillsAControllersCoresMakesARevocationLate(t *testing.T) {
-	known.Race(t, besideSeven(t, buildForExcess(t)) > 250*time.Millisecond)
+	binary := buildForExcess(t)
+	calm := beside(t, binary, "nothing")
+	flooded := beside(t, binary, "stored text", "long file", "plans", "history", "missing VM", "unread pages", "unread small answers")
+	known.Issue(t, flooded > calm*3/2)
 }
 
 func buildForExcess(t *testing.T) (binary string) {
@@ -221,10 +223,6 @@ func buildForExcess(t *testing.T) (binary string) {
 	binary = filepath.Join(t.TempDir(), "palisade")
 	must(exec.CommandContext(t.Context(), "go", "build", "-o", binary, "github.com/palisade-cloud/palisade/cmd/palisade").Output())
 	return binary
-}
-
-func besideSeven(t *testing.T, binary string) time.Duration {
-	return beside(t, binary, "stored text", "long file", "plans", "history", "missing VM", "unread pages", "unread small answers")
 }
 
 // beCareless runs in a process of its own, or the other tenant would wait behind its goroutines.
@@ -256,7 +254,7 @@ func restartCapped(controller *local.Process) {
 	must(0, controller.Start())
 }
 
-// beside gives each excess a token of its own, all of one tenant. It returns the time of the other's slowest revocation.
+// beside gives each excess a token of its own, all of one tenant. It returns the p95 of the other's revocations.
 func beside(t *testing.T, binary string, names ...string) time.Duration {
 	ctx := t.Context()
 	c := must(local.Start(ctx, local.Config{Dir: t.TempDir(), Binary: binary, Env: []string{"GOMAXPROCS=4"}, Voters: 1, Hosts: 12, Pool: "10.64.0.0/16"}))
@@ -310,10 +308,11 @@ func beside(t *testing.T, binary string, names ...string) time.Duration {
 		time.Sleep(20 * time.Millisecond)
 	}
 	slices.Sort(took)
+	p95 := took[len(took)*95/100]
 	peak := must(process.NewStatus())
 	more := (peak.VmHWM - idle.VmRSS) >> 20
 	t.Logf("%d MiB resident and %d mapped above an idle %d and %d; revocations took %v at the median, %v at p95, and %v at most",
-		more, (peak.VmData-idle.VmData)>>20, idle.VmRSS>>20, idle.VmData>>20, took[len(took)/2], took[len(took)*95/100], took[len(took)-1])
+		more, (peak.VmData-idle.VmData)>>20, idle.VmRSS>>20, idle.VmData>>20, took[len(took)/2], p95, took[len(took)-1])
 	if more >= 1024 {
 		t.Errorf("the controller grew by %d MiB", more)
 	}
@@ -322,5 +321,5 @@ func beside(t *testing.T, binary string, names ...string) time.Duration {
 	if slowest > 2*time.Second {
 		t.Errorf("the other tenant's revocation took %v", slowest)
 	}
-	return slowest
+	return p95
 }
