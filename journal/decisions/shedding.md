@@ -38,6 +38,11 @@ The filter's memo says that some tenant is shed, or a restarted agent would take
 
 The checker sees sheds in the filter's updates. On 12 hosts with one slowed by 800 ms, a load ended 0.6 s after the fault, and those drops counted against a host that had never lost its lease. It now has the 5 s that a dark host has.
 
+The checker also let a grant wait for the load for as long as the fault lasted, so a load that never ended would have passed. It now allows 30 s in all, however often the host sheds the tenant. That is the patience for a mass fault, and enough for 512 KB over 140 kbit/s.
+The product still waits for a slower host, for the reasons in the table, and the manual lists that as a gap.
+
+This is the only case that we found in which Bounded wait gives a faulty host longer than release 0.3.1 did. That release confirmed such a grant in 5.5 s, by darkening the whole host.
+
 ## Wrong guesses
 
 - **That the replica should name the oldest version owed.** A host that creeps forward is past it by the time it hears, and was fenced. It names the newest that is 2.5 s old.

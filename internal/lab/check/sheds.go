@@ -3,9 +3,13 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
+
+// longestReload is how much longer than other changes a shed tenant's grant may wait. Like any wait, it counts afresh from an election.
+const longestReload = 30 * time.Second
 
 // splitSheddings gives each tenant the spans in which a host had shed it.
 func (c *checker) splitSheddings() {
@@ -46,8 +50,10 @@ func (w *firewall) shedFor(f *flight) bool {
 }
 
 // reloaded is when the hosts that a fault had made shed the tenant between two times had loaded it again, or should have.
-// If there are none, it is the first of those times.
+// If there are none, it is the first of those times. However long their faults last, and however often they shed it, they have longestReload in all.
 func (t *tenant) reloaded(from, to record.Time) record.Time {
+	limit := func(since record.Time) record.Time { return since.Add(longestReload) }
+	to = min(to, t.afterOutages(limit(from), func(fault, due record.Time) bool { return fault <= due }, limit))
 	for _, shed := range t.sheds {
 		if s := t.explained(shed); s.From <= min(s.To, to) {
 			from = max(from, min(s.To, to))

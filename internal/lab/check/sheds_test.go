@@ -42,6 +42,20 @@ func TestOnlyAGrantMayWaitForAShedTenantsLoad(t *testing.T) {
 	}
 	timed(t, limit("a grant", BoundedWait, 20*sec+5500, during(allow(81))))
 	timed(t, limit("a revocation", BoundedWait, 4*sec+5500, during(revoke(80))))
+	for name, gap := range map[string]int{"a load that never ends": 0, "one shed after another": sec} {
+		timed(t, limit(name, BoundedWait, 34*sec+5500, func(s *script, at int) {
+			s.fault("slow", 2, sec, 100*sec)
+			s.shed(3*sec, 20*sec)
+			s.shed(20*sec+gap, at)
+			s.change(4*sec, at, allow(81))
+		}))
+	}
+	timed(t, limit("a load across an outage", BoundedWait, (40+3+30)*sec+5500, func(s *script, at int) {
+		s.Outages = []record.Outage{{From: ms(10 * sec), To: ms(40 * sec)}}
+		s.fault("slow", 2, sec, 100*sec)
+		s.shed(3*sec, at)
+		s.change(4*sec, at, allow(81))
+	}))
 	timed(t, limit("a load that outlasts the fault", BoundedWait, 10*sec+5500, func(s *script, at int) {
 		s.fault("slow", 2, sec, 5*sec)
 		s.shed(3*sec, at)
