@@ -239,6 +239,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A dead rack freezes the witnesses and relays](bugs/leases/dead-neighbours.md)
 - [A witness's fast clock ended another host's wait early](bugs/leases/fast-witness-clock.md)
 - [A follower declared another follower's host off](bugs/leases/follower-declared-anothers-host-off.md)
+- [Forgotten vouches lengthen a wait](bugs/leases/forgotten-vouches-lengthen-a-wait.md)
 - [Hosts lose their first leases as a large fleet joins](bugs/leases/leases-lost-as-fleet-joins.md)
 - [A host was fenced although a new witness could reach it](bugs/leases/new-witness-cannot-serve.md)
 - [No witnesses in a hold, after their restarts, or once a rack is lost](bugs/leases/panel-gaps.md)

@@ -54,6 +54,9 @@ func (p *process) State() (s filter.State, err error) {
 	})
 	if err == nil && s.Token == p.token {
 		p.flushed = false
+		if p.life.token != s.Token {
+			p.life = filterLife{s.Token, p.now}
+		}
 	}
 	return s, err
 }

@@ -134,6 +134,8 @@ func (w *world) assess() {
 	if !w.witnessesWell(renewal) {
 		w.noteOutage(true)
 	}
+	w.recordForgottenVouches(w.truth.Ledger().Panel())
+	w.recordForgottenVouches(w.truth.Ledger().PreviousPanel())
 	if w.serving() {
 		return
 	}

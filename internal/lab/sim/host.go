@@ -44,6 +44,7 @@ type machine struct {
 
 	filter *userspace.Core // nil while the power is off
 	token  id.Token
+	life   filterLife
 	// knownNAT is what the filter was last told that other hosts know of natAddr.
 	natAddr, knownNAT policy.Addr
 	// closedNATs are the former NAT addresses that the filter was last told to keep closed.

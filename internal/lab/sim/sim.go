@@ -72,6 +72,8 @@ type world struct {
 	natLeft map[policy.Addr]record.Time
 	// snapshots has the hashes of the large ones that replicas have made.
 	snapshots []wire.Sum
+	// forgottenVouches has the times of those that are in the record.
+	forgottenVouches []record.Time
 
 	// The seed's choice of cluster.
 	members                   []core.Member
