@@ -86,9 +86,7 @@ func (f *tenantFeed) snapshot(l *rollout.Ledger, t *tenantLog) *snapshot {
 	c := f.cached.Load()
 	continued := c != nil && t.base <= c.version && c.version <= l.Version()
 	if !continued || len(t.since(c.version)) > len(c.Shared)/32 || t.floor > c.floor && c.Pending > len(c.Shared)/4 {
-		// The ledger's own table would stay in memory. The facts are well formed, since the ledger wrote them.
-		table, _ := policy.LoadTable(l.Facts(t.tenant), t.floor)
-		c = &snapshot{version: l.Version(), floor: t.floor, Image: table.Image()}
+		c = &snapshot{version: l.Version(), floor: t.floor, Image: l.Image(t.tenant)}
 		f.cached.Store(c)
 	}
 	return c

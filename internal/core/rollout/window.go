@@ -238,10 +238,10 @@ func (l *Ledger) Table(t id.Tenant) *policy.Table {
 	return noFacts
 }
 
-// Facts is the encoding of a frozen ledger's Table, which it does not keep.
-func (l *Ledger) Facts(t id.Tenant) []byte {
+// Image is that of a frozen ledger's Table. Unlike Table, it leaves no table in memory.
+func (l *Ledger) Image(t id.Tenant) policy.Image {
 	w := l.published.window(t)
-	return must(policy.LoadTable(w.facts, w.floor)).Encode()
+	return must(policy.LoadTable(w.facts, w.floor)).Image()
 }
 
 // Floor is the version at or below which every revocation of the tenant has cleared.
