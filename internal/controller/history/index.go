@@ -47,7 +47,9 @@ func (h *head) sumsSize() int64 {
 func pagesIn(bytes int64) int64 { return (bytes + pageBytes - 1) / pageBytes }
 
 func packIndex(postings []uint64, blocks []block) []byte {
-	b := pack(nil, slices.Sorted(slices.Values(postings)), blocks)
+	sorted := slices.Clone(postings)
+	slices.Sort(sorted)
+	b := pack(nil, sorted, blocks)
 	for page := range slices.Chunk(b, pageBytes) {
 		b = binary.LittleEndian.AppendUint32(b, crc32.Checksum(page, castagnoli))
 	}

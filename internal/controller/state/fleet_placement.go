@@ -125,7 +125,7 @@ type placer struct {
 	open    openHosts
 	spreads spreadGroups
 	gen     cow.Generation // its own, so that it writes to nothing of the state's
-	changed map[id.Host]slot
+	changed map[id.Host]*slot
 	// unsorted has the changes that open lacks. Most commands place one VM, and so never pay for sorting it in.
 	unsorted []Diff[slot]
 	// arriving counts the VMs that have been placed, by their image and host.
@@ -140,12 +140,12 @@ type baseOnHost struct {
 }
 
 func (s *State) newPlacer() *placer {
-	return &placer{base: s, open: s.openHosts, spreads: s.spreads, gen: cow.Next(), changed: map[id.Host]slot{}, arriving: map[baseOnHost]int{}}
+	return &placer{base: s, open: s.openHosts, spreads: s.spreads, gen: cow.Next(), changed: map[id.Host]*slot{}, arriving: map[baseOnHost]int{}}
 }
 
 func (p *placer) slot(h id.Host) slot {
 	if s, ok := p.changed[h]; ok {
-		return s
+		return *s
 	}
 	return p.base.hosts.Get(h).slot()
 }
@@ -162,7 +162,7 @@ func (p *placer) count(h id.Host, n need, by int) {
 	if by > 0 && n.guest {
 		p.arriving[image]++
 	}
-	p.changed[h] = now
+	p.changed[h] = &now
 	if p.base.hosts.Get(h).open() {
 		p.unsorted = append(p.unsorted, Diff[slot]{&was, &now})
 	}
