@@ -236,19 +236,31 @@ func (p *publisher) touch(h *rollout.Host) *hostCopy {
 		return old
 	}
 	record, _ := e.state.Host(h.ID)
-	c := &hostCopy{Host: h, profileAt: e.version, vmsAt: record.Reassigned, unboundAt: record.UnboundAt, feeds: make([]*tenantFeed, len(h.Tenants()))}
-	var had []id.Tenant
+	c := &hostCopy{Host: h, profileAt: e.version, vmsAt: record.Reassigned, unboundAt: record.UnboundAt, feeds: p.feedsOf(h, old)}
 	if old != nil {
-		c.enrolment, had = old.enrolment, old.Tenants()
-	}
-	for i, t := range h.Tenants() {
-		if j, kept := slices.BinarySearch(had, t); kept {
-			c.feeds[i] = old.feeds[j] // the map of all tenants is seldom in the cache
-		} else {
-			c.feeds[i] = p.feed.tenants.Get(t)
-		}
+		c.enrolment = old.enrolment
 	}
 	e.hosts.Set(p.gen, h.ID, c)
 	e.copies = append(e.copies, c)
 	return c
+}
+
+// feedsOf returns those of a host's tenants. It takes what it can from the host's last copy, if any, since the map of all tenants is seldom in the cache.
+func (p *publisher) feedsOf(h *rollout.Host, old *hostCopy) []*tenantFeed {
+	var had []id.Tenant
+	if old != nil {
+		had = old.Tenants()
+		if slices.Equal(had, h.Tenants()) {
+			return old.feeds
+		}
+	}
+	feeds := make([]*tenantFeed, len(h.Tenants()))
+	for i, t := range h.Tenants() {
+		if j, kept := slices.BinarySearch(had, t); kept {
+			feeds[i] = old.feeds[j]
+		} else {
+			feeds[i] = p.feed.tenants.Get(t)
+		}
+	}
+	return feeds
 }

@@ -75,6 +75,8 @@ func (p *prefetcher) list(c *Command) {
 			ahead.groupID, ahead.vmID, ahead.used = e.AddMember.Group.ID, e.AddMember.VM.ID, e.AddMember.Group.ID
 		case e.RemoveMember != nil:
 			ahead.groupID, ahead.vmID, ahead.used = e.RemoveMember.Group.ID, e.RemoveMember.VM.ID, e.RemoveMember.Group.ID
+		case e.DeleteVM != nil:
+			ahead.vmID = e.DeleteVM.ID
 		}
 		p.edits = append(p.edits, ahead)
 	}
