@@ -23,13 +23,15 @@ type backlog struct {
 func (b *backlog) hold() (release func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.revocations++; b.revocations == 1 {
+	b.revocations++
+	if b.revocations == 1 {
 		b.done = make(chan struct{})
 	}
 	return func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if b.revocations--; b.revocations == 0 {
+		b.revocations--
+		if b.revocations == 0 {
 			close(b.done)
 		}
 	}

@@ -48,7 +48,8 @@ func TestAnOutagesGrantsWaitForItsRevocationsButNotForLong(t *testing.T) {
 				})
 				time.Sleep(outage / each / 2)
 			}
-			if all.Wait(); timely.Load() < each*9/10 { // a few are scouts
+			all.Wait()
+			if timely.Load() < each*9/10 { // a few are scouts
 				t.Errorf("revocations took %v, and %d of %d grants came after %v to %v", try.revoking, timely.Load(), each, try.least, try.most)
 			}
 		})

@@ -165,7 +165,8 @@ func TestASilentControllerDelaysOnlyTheFirstCaller(t *testing.T) {
 			}
 			time.Sleep(200 * time.Millisecond)
 		}
-		if time.Sleep(3 * time.Second); delayed != 1 {
+		time.Sleep(3 * time.Second)
+		if delayed != 1 {
 			t.Errorf("%d calls were delayed", delayed)
 		}
 	})
@@ -362,7 +363,8 @@ func TestAnOutagesBacklogWaitsQuietly(t *testing.T) {
 			})
 			time.Sleep(outage / calls)
 		}
-		if all.Wait(); len(played.requests) > 5*calls || time.Since(began) > outage+time.Second/2 {
+		all.Wait()
+		if len(played.requests) > 5*calls || time.Since(began) > outage+time.Second/2 {
 			t.Errorf("%d requests, and the last answer after %v", len(played.requests), time.Since(began))
 		}
 	})
@@ -394,7 +396,8 @@ func TestAnOutagesBacklogGoesOnlyToTheControllerThatIsBack(t *testing.T) {
 			})
 			time.Sleep(time.Millisecond)
 		}
-		if all.Wait(); futile.Load() > calls/10 {
+		all.Wait()
+		if futile.Load() > calls/10 {
 			t.Errorf("%d requests went to controllers that were down", futile.Load())
 		}
 	})
@@ -423,7 +426,8 @@ func TestACallAfterAnOutageWaitsForNoSlowOnes(t *testing.T) {
 		for range 8 {
 			all.Go(func() { _, _ = tenant.DeleteVM(t.Context(), "slow") })
 		}
-		if synctest.Wait(); held.Load() != 8 {
+		synctest.Wait()
+		if held.Load() != 8 {
 			t.Fatalf("the controller holds %d calls", held.Load())
 		}
 		began := time.Now()
@@ -469,7 +473,8 @@ func TestARunawayCallerDoesNotMultiplyItsLoad(t *testing.T) {
 			})
 			time.Sleep(time.Second / 2000)
 		}
-		if all.Wait(); len(played.requests) > calls*5/4 {
+		all.Wait()
+		if len(played.requests) > calls*5/4 {
 			t.Errorf("%d calls made %d requests", calls, len(played.requests))
 		}
 
@@ -485,7 +490,8 @@ func TestALongWaitTakesFewRequests(t *testing.T) {
 		done := time.Now().Add(6500 * time.Millisecond)
 		tenant, played := connect(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
 			hold, _ := time.ParseDuration(r.URL.Query().Get("timeout"))
-			if time.Sleep(min(hold, time.Until(done))); time.Now().Before(done) {
+			time.Sleep(min(hold, time.Until(done)))
+			if time.Now().Before(done) {
 				answering(http.StatusGatewayTimeout, client.Error{Code: client.CodeWaitTimeout, Change: &client.Change{Version: 7, Stage: client.Committed}})(w, r)
 			} else {
 				enforced(w, r)

@@ -159,7 +159,8 @@ func (c *Client) compare() (quickest time.Duration, alike bool) {
 			alike = alike && a.ready && a.took <= timely
 		case <-enough:
 			for e := range silent {
-				if e.rank(true, true); time.Duration(e.answeredAt.Load()) < began.Add(timely).Sub(c.began) && !c.overloaded() {
+				e.rank(true, true)
+				if time.Duration(e.answeredAt.Load()) < began.Add(timely).Sub(c.began) && !c.overloaded() {
 					e.standing.Store(failed)
 					e.dropCalls()
 				}

@@ -24,7 +24,8 @@ type distrust struct {
 
 // add reports whether there is now no other to ask.
 func (d *distrust) add(to *endpoint, err *Error, endpoints int) bool {
-	if d.last = err.Message; !slices.Contains(d.endpoints, to) {
+	d.last = err.Message
+	if !slices.Contains(d.endpoints, to) {
 		d.endpoints = append(d.endpoints, to)
 	}
 	return len(d.endpoints) == endpoints

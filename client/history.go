@@ -146,7 +146,8 @@ func (c *Client) audit(ctx context.Context, path string, q AuditQuery) iter.Seq2
 			query.Set("group", cmp.Or(string(page.Filter.Group), query.Get("group")))
 			query.Set("vm", cmp.Or(string(page.Filter.VM), query.Get("vm")))
 			query.Set("token", cmp.Or(string(page.Filter.Token), query.Get("token")))
-			if query.Set("cursor", page.Next); page.Next != "" {
+			query.Set("cursor", page.Next)
+			if page.Next != "" {
 				continue
 			}
 			if !q.Follow || !sleep(ctx, 250*time.Millisecond) {

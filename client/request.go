@@ -125,7 +125,8 @@ func (c *Client) do(ctx context.Context, r call) error {
 			}
 			// An endpoint that works by then has a connection. To any other, each call would open its own.
 			if scouting = c.scout(ctx, giveUp); !scouting {
-				if failures = nil; !revokes {
+				failures = nil
+				if !revokes {
 					c.backlog.yield(ctx, min(c.cfg.AttemptTimeout, time.Until(giveUp)))
 				}
 			}
@@ -145,7 +146,8 @@ func (c *Client) do(ctx context.Context, r call) error {
 		}
 		if err == nil || err.Code != CodeUnavailable {
 			to.standing.CompareAndSwap(failed, working)
-			if failures = nil; scouting {
+			failures = nil
+			if scouting {
 				scouting = false
 				<-c.scouts
 			}
@@ -163,7 +165,8 @@ func (c *Client) do(ctx context.Context, r call) error {
 			if write && !err.unsent {
 				r.inDoubt, r.keepsDate = true, !slices.Equal(r.date, noDate)
 			}
-			if failures = append(failures, to); ctx.Err() == nil {
+			failures = append(failures, to)
+			if ctx.Err() == nil {
 				to.standing.Store(failed)
 			}
 			// A few silent controllers must not use up the time before one that works is asked.

@@ -61,7 +61,8 @@ func (w *watchdog) wake() {
 		c.suspect(w.to)
 		w.gap *= 2
 		left = min(left, w.gap)
-	} else if w.spared++; w.spared <= reprieves {
+	} else if w.spared < reprieves {
+		w.spared++
 		left = time.Duration(w.to.answeredAt.Load()) + c.cfg.AttemptTimeout - time.Since(c.began)
 	}
 	if left > 0 {

@@ -130,7 +130,8 @@ func TestNoChangesIsSaidOnlyOfWhatIsEnforced(t *testing.T) {
 	w.apply(vmWith("a", ""))
 	for _, command := range []string{"plan", "destroy"} {
 		behind.Store(3)
-		if w.tofu(command); behind.Load() >= 0 {
+		w.tofu(command)
+		if behind.Load() >= 0 {
 			t.Errorf("%s did not wait", command)
 		}
 		if command == "plan" {

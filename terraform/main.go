@@ -56,7 +56,8 @@ func (palisade) Schema(_ context.Context, _ provider.SchemaRequest, out *provide
 
 func (palisade) Configure(ctx context.Context, in provider.ConfigureRequest, out *provider.ConfigureResponse) {
 	var s settings
-	if out.Diagnostics = in.Config.Get(ctx, &s); out.Diagnostics.HasError() {
+	out.Diagnostics = in.Config.Get(ctx, &s)
+	if out.Diagnostics.HasError() {
 		return
 	}
 	tenant, err := s.connect(ctx)

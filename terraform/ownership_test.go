@@ -128,7 +128,8 @@ func TestANewNameIsKnownOnlyToItsTenantAndUntilAPlanKeepsIt(t *testing.T) {
 	if !ours.has("app") || litter.has("app") || newNamesOf("ours", "vm").has("app") {
 		t.Error("the name is not known to its own tenant and kind alone")
 	}
-	if check(ours.give(name, name)); ours.has("app") {
+	check(ours.give(name, name))
+	if ours.has("app") {
 		t.Error("a name that stays is still new")
 	}
 }
@@ -173,7 +174,8 @@ func TestASavedPlanIsRefusedInAnotherTenant(t *testing.T) {
 	token := must(operator.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleTenant, Tenant: other.ID}))
 	check(w.WithToken(token.Secret).Save(filepath.Join(w.dir, "config.json")))
 	out, err := w.command("apply", "saved").CombinedOutput()
-	if w.says(string(out), "production"); err == nil || must(operator.Tenant(other.ID).Get(t.Context())).Usage.VMs != 0 {
+	w.says(string(out), "production")
+	if err == nil || must(operator.Tenant(other.ID).Get(t.Context())).Usage.VMs != 0 {
 		t.Errorf("%v: %s", err, out)
 	}
 }

@@ -55,7 +55,8 @@ func (r *blockReader) read(text string) error {
 			continue
 		}
 		isHeading := first && r.takeHeading(line)
-		if first = false; isHeading {
+		first = false
+		if isHeading {
 			continue
 		}
 		if err := r.readLine(line); err != nil {

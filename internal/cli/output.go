@@ -90,7 +90,8 @@ func (t Table) Row(cells ...any) {
 		if when, ok := cell.(time.Time); ok {
 			cell = when.Local().Format(time.DateTime)
 		}
-		if texts[i] = Harmless(fmt.Sprint(cell)); texts[i] == "" {
+		texts[i] = Harmless(fmt.Sprint(cell))
+		if texts[i] == "" {
 			texts[i] = "-"
 		}
 	}
@@ -156,7 +157,8 @@ func printLong[T any](s *Session, items iter.Seq2[T, error], header string, draw
 		if err != nil {
 			return err
 		}
-		if rows += draw(t, item); rows >= client.MaxPage {
+		rows += draw(t, item)
+		if rows >= client.MaxPage {
 			if err := t.flush(); err != nil {
 				return err
 			}

@@ -122,7 +122,8 @@ func tokenCreate() *cobra.Command {
 			return err
 		}
 		spec := client.TokenSpec{Role: client.RoleTenant, Tenant: tenantFlag(s.Command), TTLSeconds: seconds, Independent: independent}
-		if spec.ReadOnly = readOnly; s.Flags().Changed("group") && len(groups) == 0 {
+		spec.ReadOnly = readOnly
+		if s.Flags().Changed("group") && len(groups) == 0 {
 			return errors.New("--group is empty: name a group, or leave the flag out for a token with no such limit")
 		}
 		for _, g := range groups {

@@ -49,7 +49,8 @@ func TestNoFlagOfAnyCommandLosesAValue(t *testing.T) {
 			walk(child)
 		}
 	}
-	if walk(cli.New(daemon.AddCommands)); checked < 100 {
+	walk(cli.New(daemon.AddCommands))
+	if checked < 100 {
 		t.Errorf("only %d flags were tried", checked)
 	}
 }

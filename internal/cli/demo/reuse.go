@@ -95,7 +95,8 @@ func (d *demo) watchCutHost(ctx context.Context) (lastPassed time.Time, err erro
 		if err != nil {
 			return time.Time{}, fmt.Errorf("waiting for %s to go dark: %w", cutHost, err)
 		}
-		if silent++; probe.Answered > 0 {
+		silent++
+		if probe.Answered > 0 {
 			if lastPassed.IsZero() {
 				d.say("web-2 -> db tcp/5432: still answered, under %s's lease", cutHost)
 			}
@@ -111,7 +112,8 @@ func (d *demo) askForAddress(ctx context.Context) (address string, asked, given 
 	for refused := false; ; refused = true {
 		asked = time.Now()
 		made, err := d.globex.Change(ctx, []client.Edit{createVM("heir", "host-1")}, client.NoWait())
-		if given = time.Now(); err == nil {
+		given = time.Now()
+		if err == nil {
 			d.say("globex's new VM, heir, gets %s", made.Results[0].Address)
 			_, err = d.cluster.Client.Wait(ctx, made)
 			return made.Results[0].Address, asked, given, err

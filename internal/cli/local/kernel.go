@@ -57,7 +57,8 @@ func Doors(cfg Config) (doors []*os.File, err error) {
 			return nil, err
 		}
 		door, err := listener.(*net.TCPListener).File()
-		if listener.Close(); err != nil {
+		listener.Close()
+		if err != nil {
 			return nil, err
 		}
 		doors = append(doors, door)
@@ -70,7 +71,8 @@ func (c *Cluster) OpenDoors(proxies *Network) error {
 	for i, controller := range c.Controllers {
 		door := os.NewFile(uintptr(3+i), "door")
 		listener, err := net.FileListener(door)
-		if door.Close(); err != nil {
+		door.Close()
+		if err != nil {
 			return err
 		}
 		proxies.serve(listener, controller.Listen.API)

@@ -167,8 +167,10 @@ func readPage(ctx context.Context, v *history.View, q history.Query, shows func(
 			next = at
 			return false
 		}
-		if at.seen++; at.version != from.version || at.seen > from.seen {
-			if details += countDetails(r); shows(r) { // one that is left out has cost as much
+		at.seen++
+		if at.version != from.version || at.seen > from.seen {
+			details += countDetails(r)
+			if shows(r) { // one that is left out has cost as much
 				records = append(records, r)
 			}
 		}
@@ -264,7 +266,8 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 	if groupText != "" {
 		if group.Name != "" || group.ID == 0 {
 			former, err := v.GroupsNamed(ctx, c.tenant, group.Name)
-			if group.ID = choose(&f, group.ID, former); group.ID == 0 || err != nil {
+			group.ID = choose(&f, group.ID, former)
+			if group.ID == 0 || err != nil {
 				return f, cmp.Or[error](err, missing("group", groupText))
 			}
 		}
@@ -273,7 +276,8 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 	if vmText != "" {
 		if vm.Name != "" || vm.ID == 0 {
 			former, err := v.VMsNamed(ctx, c.tenant, vm.Name)
-			if vm.ID = choose(&f, vm.ID, former); vm.ID == 0 || err != nil {
+			vm.ID = choose(&f, vm.ID, former)
+			if vm.ID == 0 || err != nil {
 				return f, cmp.Or[error](err, missing("VM", vmText))
 			}
 		}

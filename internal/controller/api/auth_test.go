@@ -203,7 +203,8 @@ func TestAStartingClusterCallsNoTokenUnknown(t *testing.T) {
 	c := apitest.Start(t)
 	w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/status", nil)
 	r.Header.Set("Authorization", "Bearer "+c.Access.Token)
-	if api.New(unborn{c.Backend}, api.Options{}).ServeHTTP(w, r); w.Code != http.StatusServiceUnavailable {
+	api.New(unborn{c.Backend}, api.Options{}).ServeHTTP(w, r)
+	if w.Code != http.StatusServiceUnavailable {
 		t.Errorf("got %d %s", w.Code, w.Body)
 	}
 }

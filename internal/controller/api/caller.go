@@ -94,7 +94,8 @@ func (c *caller) admit(who access, hasTenant bool) error {
 }
 
 func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.Error {
-	if c.epoch = st.Ledger().Epoch(); c.epoch == 0 {
+	c.epoch = st.Ledger().Epoch()
+	if c.epoch == 0 {
 		return starting()
 	}
 	c.token = st.Authenticate(c.hash, c.server.now())

@@ -65,7 +65,8 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 		// A join that broke off may have left a record with no member, and a founder that never ran has no record.
 		target = findController(st, in.Controller)
 		_, known := s.backend.Consensus().Status().Find(target)
-		if version, gone = st.Ledger().Version(), !known && controllerRecord(st, target) == nil; gone && !c.hasBegun(st) {
+		version, gone = st.Ledger().Version(), !known && controllerRecord(st, target) == nil
+		if gone && !c.hasBegun(st) {
 			return missing("controller", in.Controller)
 		}
 		return nil

@@ -53,7 +53,8 @@ func (s *Server) historyStandings(ctx context.Context, rollCall []consensus.Peer
 	for i, c := range controllers {
 		peer := answered(rollCall, c)
 		down := peer.ID != 0 && !peer.Reachable
-		if standings[i].of = c; consensus.NodeID(c.Node) == self {
+		standings[i].of = c
+		if consensus.NodeID(c.Node) == self {
 			standings[i].is = s.opts.History.Standing()
 		} else if s.opts.HistoryAt != nil && !down {
 			asking.Go(func() { standings[i].is, standings[i].err = s.opts.HistoryAt(c.APIAddr).Standing(ctx) })

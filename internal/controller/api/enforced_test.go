@@ -109,7 +109,8 @@ func TestARevocationWaitsForTheGrantsThatItRestatesAndNoOthers(t *testing.T) {
 			if got := stageOf(t, c, acme.Token.Secret, revocation); got != try.want {
 				t.Errorf("%s is %s, want %s", name, got, try.want)
 			}
-			if c.Set(apitest.Faults{}); stageOf(t, c, acme.Token.Secret, revocation) != client.Enforced {
+			c.Set(apitest.Faults{})
+			if stageOf(t, c, acme.Token.Secret, revocation) != client.Enforced {
 				t.Errorf("%s is never enforced", name)
 			}
 		})
@@ -125,7 +126,8 @@ func TestADrainWaitsForWhatLeftTheHostBefore(t *testing.T) {
 			drain := func() *client.Change {
 				return must(c.Operator.DrainHost(ctx, a.Host, client.DrainRequest{}, client.NoWait()))
 			}
-			if c.Set(apitest.Faults{HostsSilent: true}); byDrain {
+			c.Set(apitest.Faults{HostsSilent: true})
+			if byDrain {
 				drain()
 			} else {
 				must(acme.DeleteVM(ctx, "a", client.NoWait()))
@@ -134,7 +136,8 @@ func TestADrainWaitsForWhatLeftTheHostBefore(t *testing.T) {
 			if again.Stage != client.Committed || stageOf(t, c, c.Access.Token, again) != client.Committed || byDrain && len(again.PendingVMs) != 1 {
 				t.Errorf("while the old copy runs, the drain is %+v", again)
 			}
-			if c.Set(apitest.Faults{}); !must(c.Operator.Wait(ctx, again)).Done() || len(drain().Results) != 0 {
+			c.Set(apitest.Faults{})
+			if !must(c.Operator.Wait(ctx, again)).Done() || len(drain().Results) != 0 {
 				t.Errorf("the drain does not end")
 			}
 		})
@@ -166,11 +169,13 @@ func TestExplainSaysInForceOnlyOfWhatIsConfirmed(t *testing.T) {
 		if inForce(step.from, step.to) || inForce(outsider, "b") != step.bystander {
 			t.Errorf("while %+v is pending, its flow is in force, or another is misjudged", step.edit)
 		}
-		if c.Set(apitest.Faults{}); !inForce(step.from, step.to) {
+		c.Set(apitest.Faults{})
+		if !inForce(step.from, step.to) {
 			t.Errorf("%+v never comes into force", step.edit)
 		}
 	}
-	if c.Restore(); inForce("b", "192.0.2.1") || must(acme.Explain(ctx, "a", "224.0.0.1", "tcp/80")).InForce {
+	c.Restore()
+	if inForce("b", "192.0.2.1") || must(acme.Explain(ctx, "a", "224.0.0.1", "tcp/80")).InForce {
 		t.Error("a verdict is in force during a restore's hold")
 	}
 }

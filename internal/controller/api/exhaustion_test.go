@@ -289,7 +289,8 @@ func beside(t *testing.T, binary string, names ...string) time.Duration {
 	for _, loud := range clients {
 		all.Go(func() {
 			said, err := loud.CombinedOutput()
-			if t.Logf("%s", bytes.TrimSuffix(said, []byte("\nPASS\n"))); err != nil {
+			t.Logf("%s", bytes.TrimSuffix(said, []byte("\nPASS\n")))
+			if err != nil {
 				t.Error("the careless client:", err)
 			}
 		})
@@ -302,7 +303,8 @@ func beside(t *testing.T, binary string, names ...string) time.Duration {
 		if err == nil {
 			_, err = quiet.RemoveRule(ctx, "default", added.Results[0].Rule)
 		}
-		if took = append(took, time.Since(began)); err != nil {
+		took = append(took, time.Since(began))
+		if err != nil {
 			t.Fatalf("the other tenant got %v; the controller: %.300v", err, c.Err())
 		}
 		time.Sleep(20 * time.Millisecond)

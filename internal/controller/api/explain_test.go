@@ -57,7 +57,8 @@ func TestExplainAgreesWithTheFilter(t *testing.T) {
 		if drop == 0 && to.VM == 0 {
 			_, drop = (&nat.Table{MTU: 1500, Rand: rand.New(rand.NewPCG(1, 1))}).Out(nat.Owner{Tenant: tenant, End: from}, &p.Packet, 0)
 		}
-		if p.Peer = from; drop == 0 && to.VM != 0 {
+		p.Peer = from
+		if drop == 0 && to.VM != 0 {
 			drop = (&flow.Room{Tenant: tenant, VM: to, Size: 1}).Receive(&p, reply)
 		}
 		return drop == 0

@@ -93,7 +93,8 @@ func (s *Server) listGroups(ctx context.Context, in *struct {
 		groups := in.lists(st).Groups(c.tenant, in.last, in.Limit)
 		rules := 0
 		for i, g := range groups.Items {
-			if rules += len(g.Rules); rules > rulesPerPage {
+			rules += len(g.Rules)
+			if rules > rulesPerPage {
 				groups = in.lists(st).Groups(c.tenant, in.last, i+1)
 				break
 			}

@@ -88,7 +88,8 @@ func wantRules(t *testing.T, tenant *apitest.Tenant, g client.GroupID, want ...s
 	for _, r := range must(tenant.Group(t.Context(), g)).Rules {
 		got = append(got, ruletext.Format(r))
 	}
-	if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+	slices.Sort(got)
+	if !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 		t.Errorf("group %s has the rules %q, want %q", g, got, want)
 	}
 }

@@ -149,7 +149,8 @@ func TestAHistoryThatHasLostItsStartSaysSo(t *testing.T) {
 		t.Errorf("the trail is %q, and lacks %+v", got, gaps)
 	}
 	trail(t, young.TenantClient, client.AuditQuery{OnMissing: note})
-	if trail(t, acme.TenantClient, client.AuditQuery{Since: since, OnMissing: note}); len(gaps) != 1 {
+	trail(t, acme.TenantClient, client.AuditQuery{Since: since, OnMissing: note})
+	if len(gaps) != 1 {
 		t.Errorf("whole ranges lack %+v", gaps[1:])
 	}
 	for _, at := range []client.Moment{client.AtVersion(early), client.AtTime(start)} {
@@ -341,7 +342,8 @@ func TestAFollowedNameStaysWithItsFirstHolder(t *testing.T) {
 		first := must(acme.Change(ctx, create)).Version
 		q.Follow = true
 		for e, err := range acme.Audit(ctx, q) {
-			if must(0, err); e.Version == first {
+			must(0, err)
+			if e.Version == first {
 				must(acme.Change(ctx, []client.Edit{{DeleteVM: "a"}, {DeleteGroup: "a"}}))
 				must(acme.Change(ctx, create))
 				continue
@@ -365,7 +367,8 @@ func TestAFollowerStaysWithTheFirstTenantOfAName(t *testing.T) {
 	created := create()
 	first := must(acme.Get(ctx)).ID
 	for e, err := range acme.Audit(ctx, client.AuditQuery{After: created - 1, Follow: true}) {
-		if must(0, err); e.Version == created {
+		must(0, err)
+		if e.Version == created {
 			must(acme.DeleteWithVMs(ctx))
 			create()
 			continue

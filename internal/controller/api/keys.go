@@ -50,7 +50,8 @@ func queryDigest(u *url.URL) uint64 {
 		return 0
 	}
 	query := u.Query()
-	if maps.DeleteFunc(query, func(name string, _ []string) bool { return name == "wait" || name == "timeout" }); len(query) == 0 {
+	maps.DeleteFunc(query, func(name string, _ []string) bool { return name == "wait" || name == "timeout" })
+	if len(query) == 0 {
 		return 0
 	}
 	sum := sha256.Sum256([]byte(query.Encode()))

@@ -58,7 +58,8 @@ func TestAWriteThatWasAppliedIsNotCalledRefused(t *testing.T) {
 	first := must(acme.Apply(ctx, "groups: {db: {}}", opts...))
 	must(acme.CreateGroup(ctx, group("later")))
 	again, err := acme.Apply(ctx, "groups: {db: {}}", opts...)
-	if refusal(t, err, client.CodeAlreadyApplied); again.Version != first.Version || !must(c.Operator.Wait(ctx, again)).Done() {
+	refusal(t, err, client.CodeAlreadyApplied)
+	if again.Version != first.Version || !must(c.Operator.Wait(ctx, again)).Done() {
 		t.Errorf("the apply answered %+v, then %+v", first, again)
 	}
 }

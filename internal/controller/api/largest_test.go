@@ -29,10 +29,12 @@ func applyTheLargestExport(t *testing.T) {
 	if len(file.File) < 4<<20 || must(from.Export(ctx)).File != file.File {
 		t.Fatalf("two exports of %d bytes differ", len(file.File))
 	}
-	if must(from.Apply(ctx, file.File)); must(from.Export(ctx)).ETag != file.ETag {
+	must(from.Apply(ctx, file.File))
+	if must(from.Export(ctx)).ETag != file.ETag {
 		t.Error("applying the export changed the tenant")
 	}
-	if must(to.Apply(ctx, file.File)); must(to.Export(ctx)).File != file.File {
+	must(to.Apply(ctx, file.File))
+	if must(to.Export(ctx)).File != file.File {
 		t.Error("another tenant exports the same policy differently")
 	}
 	refusal(t, errOf(to.Apply(ctx, file.File+"  one-more:\n")), client.CodeQuota, "10001 groups")

@@ -26,7 +26,8 @@ func (p *Paged) Resolve(ctx huma.Context) []error {
 		return nil
 	}
 	if raw, err := base64.RawURLEncoding.DecodeString(p.Cursor); err == nil && len(raw) > crc32.Size {
-		if p.last = string(raw[crc32.Size:]); callerOf(ctx.Context()).cursor(p.last) == p.Cursor {
+		p.last = string(raw[crc32.Size:])
+		if callerOf(ctx.Context()).cursor(p.last) == p.Cursor {
 			return nil
 		}
 	}

@@ -34,7 +34,8 @@ func (s *Server) lookBack(ctx context.Context, moment string, keys []history.Key
 	return s.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) (err error) {
 		past, at := &history.Past{Store: s.opts.History, Peek: s.backend.Peek, For: callerOf(ctx).tenant}, state.Time(0)
 		if n, notVersion := strconv.ParseUint(moment, 10, 64); notVersion == nil {
-			if past.Version = id.Version(n); past.Version > newest {
+			past.Version = id.Version(n)
+			if past.Version > newest {
 				return fail(client.CodeInvalid, "at", "the newest version is %d: give an earlier one, or a time such as 2026-03-01T14:00:00Z", newest)
 			}
 		} else if at, err = parseTime("at", moment); err != nil {
@@ -68,7 +69,8 @@ func (s *Server) addressOwnerAt(ctx context.Context, moment string, a policy.Add
 			holder.Name = cmp.Or(past.VM(ctx, tenant, state.VMRef{ID: holder.ID}), holder).Name
 		}
 		owner := &out.Body
-		if owner.Tenant, owner.Floating = client.TenantID(tenant.String()), holder == nil || holder.Addr != a; holder != nil {
+		owner.Tenant, owner.Floating = client.TenantID(tenant.String()), holder == nil || holder.Addr != a
+		if holder != nil {
 			owner.VM, owner.VMName = client.VMID(holder.ID.String()), holder.Name
 		}
 		s.backend.Peek(func(st *state.State) {
@@ -111,7 +113,8 @@ func (s *Server) explainAt(ctx context.Context, moment string, q question, from,
 		}
 		q.machines = slices.Values(machines)
 		s.backend.Peek(func(st *state.State) {
-			if q.st = st.With(&e.Excerpt); q.followFloating() {
+			q.st = st.With(&e.Excerpt)
+			if q.followFloating() {
 				out.Body = q.judge()
 			} else {
 				err = fail(client.CodeInvalid, "from", "neither end was one of the tenant's VMs then: name at least one")
@@ -181,7 +184,8 @@ func (e *excerpt) addEnd(ctx context.Context, field, ref string) (end, error) {
 		return end{addr: a}, nil
 	}
 	if v != nil {
-		if e.addVM(ctx, v); v.Addr == a {
+		e.addVM(ctx, v)
+		if v.Addr == a {
 			return end{vm: v, addr: a}, nil
 		}
 	}
@@ -207,7 +211,8 @@ func (e *excerpt) addVM(ctx context.Context, v *state.VM) {
 		g := &state.Group{ID: key, Tenant: v.Tenant, Name: name}
 		e.Groups[key], e.Ends[key] = g, ends
 		for _, r := range rules {
-			if g.Rules = append(g.Rules, r.Rule); r.Rule.Peer != 0 && e.Groups[r.Rule.Peer] == nil {
+			g.Rules = append(g.Rules, r.Rule)
+			if r.Rule.Peer != 0 && e.Groups[r.Rule.Peer] == nil {
 				e.Groups[r.Rule.Peer] = &state.Group{ID: r.Rule.Peer, Tenant: v.Tenant, Name: r.PeerName}
 			}
 		}

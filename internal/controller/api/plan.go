@@ -72,7 +72,8 @@ func (p *plan) reach(file []policyfile.Group) error {
 		return atLine(0, fail(client.CodeQuota, "", "the file has %d groups, and the quota is %d; ask the operator for more", len(file), t.Quotas.Groups))
 	}
 	for _, g := range file {
-		if listed += len(g.Rules); listed > max(t.Quotas.Rules, t.Usage.Rules, state.MaxRulesPerChange) {
+		listed += len(g.Rules)
+		if listed > max(t.Quotas.Rules, t.Usage.Rules, state.MaxRulesPerChange) {
 			return atLine(g.Line, fail(client.CodeQuota, "", "the file has %d rules by the end of this group, and the quota is %d; ask the operator for more", listed, t.Quotas.Rules))
 		}
 	}

@@ -200,7 +200,8 @@ func (s *Server) confirmPolicy(ctx context.Context, w Waiting, p *tenantPolicy) 
 
 // atLine points an error at a line of the request's file. Zero is the file as a whole.
 func atLine(line int, e *client.Error) *client.Error {
-	if e.Field = "file"; line != 0 {
+	e.Field = "file"
+	if line != 0 {
 		e.Line, e.Message = line, fmt.Sprintf("line %d: %s", line, e.Message)
 	}
 	return e

@@ -230,7 +230,8 @@ func rolloutProblems(status *client.Status) (problems []string) {
 }
 
 func firstFew(names []string) string {
-	if slices.Sort(names); len(names) > namedInProblem {
+	slices.Sort(names)
+	if len(names) > namedInProblem {
 		names = append(names[:namedInProblem], fmt.Sprintf("and %d more", len(names)-namedInProblem))
 	}
 	return strings.Join(names, ", ")

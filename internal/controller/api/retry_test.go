@@ -54,7 +54,8 @@ func TestABodyThatIsCutShortGetsNoVerdict(t *testing.T) {
 		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/tenants/self/vms", io.MultiReader(strings.NewReader(`{"na`), iotest.ErrReader(io.ErrUnexpectedEOF)))
 		r.ContentLength, r.Header = size, http.Header{"Authorization": {"Bearer " + acme.Token.Secret}, "Idempotency-Key": {"k"}}
 		w := httptest.NewRecorder()
-		if c.API.ServeHTTP(w, r); w.Code != http.StatusServiceUnavailable {
+		c.API.ServeHTTP(w, r)
+		if w.Code != http.StatusServiceUnavailable {
 			t.Errorf("got %s", w.Body)
 		}
 	}

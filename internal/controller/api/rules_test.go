@@ -270,7 +270,8 @@ func TestAQuotaBoundsTheTextOfATenantsVMs(t *testing.T) {
 	refusal(t, errOf(acme.CreateVM(ctx, client.VMSpec{SSHKeys: []string{publicKey(0)}})), client.CodeQuota)
 	must(acme.CreateVM(ctx, client.VMSpec{}))
 	must(acme.DeleteVM(ctx, "v1"))
-	if must(acme.Change(ctx, label)); must(acme.Get(ctx)).Usage.TextMiB != 1 {
+	must(acme.Change(ctx, label))
+	if must(acme.Get(ctx)).Usage.TextMiB != 1 {
 		t.Errorf("the usage is %+v", must(acme.Get(ctx)).Usage)
 	}
 }

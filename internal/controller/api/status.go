@@ -98,7 +98,8 @@ func (s *Server) checkCluster() client.Status {
 	}
 	links := <-othersLinks
 	s.backend.Peek(func(st *state.State) { out.Problems = append(out.Problems, linkProblems(st, links, rollCalled)...) })
-	if out.Healthy = len(out.Problems) == 0; out.Healthy {
+	out.Healthy = len(out.Problems) == 0
+	if out.Healthy {
 		out.Problems = []string{}
 	}
 	return out

@@ -49,7 +49,8 @@ func TestReturnAtCommitAndWaitLater(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped, err := acme.Client.Wait(ctx, change, client.OnProgress(func(*client.Change) { cancel() }))
-	if refusal(t, err, client.CodeWaitTimeout, "will take effect"); stopped.Version != change.Version {
+	refusal(t, err, client.CodeWaitTimeout, "will take effect")
+	if stopped.Version != change.Version {
 		t.Errorf("the abandoned wait returned %+v", stopped)
 	}
 
@@ -75,7 +76,8 @@ func TestWritesWaitForTheirVMs(t *testing.T) {
 
 	c.Set(apitest.Faults{VMFailure: "its rules could not be installed"})
 	change, err := acme.CreateVM(t.Context(), client.VMSpec{Name: "b"})
-	if refusal(t, err, client.CodeVMFailed, "VM b", "its rules could not be installed"); change.Results[0].VM == "" {
+	refusal(t, err, client.CodeVMFailed, "VM b", "its rules could not be installed")
+	if change.Results[0].VM == "" {
 		t.Errorf("the failed create does not name its VM: %+v", change)
 	}
 }

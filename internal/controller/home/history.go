@@ -79,7 +79,8 @@ func restoreHistory(dir string, b *backup.Backup, version id.Version, oldTrail [
 		return err
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
-	if h.Loaded(version, oldTrail); len(oldTrail) == 0 { // else that is all the history that there is
+	h.Loaded(version, oldTrail)
+	if len(oldTrail) == 0 { // else that is all the history that there is
 		if _, err := h.Import(bytes.NewReader(b.History), history.Gap{Through: version}); err != nil {
 			return fmt.Errorf("copying the backup's history: %w", err)
 		}

@@ -114,7 +114,8 @@ func (m *salvaged) Apply(commands [][]byte) {
 			return
 		}
 		var command *state.Command
-		if command, m.err = state.Decode(data); m.err == nil {
+		command, m.err = state.Decode(data)
+		if m.err == nil {
 			result := m.state.Apply(command)
 			m.applied = append(m.applied, appliedCommand{command.At, m.state.Ledger().Version()})
 			m.history.Add(m.state.Ledger().Version(), result.Records)

@@ -84,7 +84,8 @@ func TestARestoreThatBrokeOffCanBeRunAgain(t *testing.T) {
 
 	check(t, os.Remove(filepath.Join(to.Dir, controllerFile)))
 	before := filesIn(t, node.DataDir(to.Dir))
-	if wantError(t, Restore(discard, to, b, ResumeAll), "not empty"); !maps.Equal(before, filesIn(t, node.DataDir(to.Dir))) {
+	wantError(t, Restore(discard, to, b, ResumeAll), "not empty")
+	if !maps.Equal(before, filesIn(t, node.DataDir(to.Dir))) {
 		t.Error("the data of a restore that had finished has changed")
 	}
 }

@@ -50,7 +50,8 @@ func (f *fixture) toggle(t id.Tenant, n int, on, off Edit) {
 			Change: &Change{Tenant: t, Edits: []Edit{e}},
 		})
 	}
-	if f.log = f.log[:0]; t != f.tenant || n%10 == 0 {
+	f.log = f.log[:0]
+	if t != f.tenant || n%10 == 0 {
 		f.clear(t)
 	}
 }

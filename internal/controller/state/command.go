@@ -312,7 +312,8 @@ func (c *Command) Decode(data []byte) error {
 		}
 	case len(data) > 0 && data[0] == packedCommand:
 		p := unpacker(data[1:])
-		if c.pack(p); p.damaged || len(p.bytes) > 0 {
+		c.pack(p)
+		if p.damaged || len(p.bytes) > 0 {
 			return errors.New("state: a packed command is damaged")
 		}
 	default:

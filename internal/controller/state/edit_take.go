@@ -53,7 +53,8 @@ func (ed *editor) drawFloating(from *policy.Prefix) (policy.Addr, *Error) {
 	var pools []*Pool
 	for i := range ed.pools {
 		if p := &ed.pools[i]; p.Floating {
-			if names = append(names, p.Prefix.String()); from == nil || *from == p.Prefix {
+			names = append(names, p.Prefix.String())
+			if from == nil || *from == p.Prefix {
 				pools = append(pools, p)
 			}
 		}

@@ -50,7 +50,8 @@ func newFixture(t testing.TB, hosts int, pool string) *fixture {
 func (f *fixture) run(c Command) Result {
 	f.t.Helper()
 	f.now++
-	if c.At = f.now; c.Actor == 0 {
+	c.At = f.now
+	if c.Actor == 0 {
 		c.Actor = f.operator
 	}
 	data := c.Encode()
@@ -91,7 +92,8 @@ func (f *fixture) refused(c Command, code Code, words ...string) Error {
 		}
 	}
 	c.Actor, c.At = cmp.Or(c.Actor, f.operator), f.now
-	if skipRefused(untouched, c, r.Err); !bytes.Equal(snapshot(f.t, f.State), snapshot(f.t, untouched)) {
+	skipRefused(untouched, c, r.Err)
+	if !bytes.Equal(snapshot(f.t, f.State), snapshot(f.t, untouched)) {
 		f.t.Fatalf("the refusal %q changed the state", r.Err.Message)
 	}
 	return *r.Err

@@ -336,7 +336,8 @@ func (ed *editor) placeVMs() *Error {
 		if diff.Before != nil {
 			avoid = diff.Before.Host
 		}
-		if diff.After.Host = p.choose(diff.After, avoid); diff.After.Host == 0 {
+		diff.After.Host = p.choose(diff.After, avoid)
+		if diff.After.Host == 0 {
 			return p.noRoom(diff.After, avoid)
 		}
 	}

@@ -100,7 +100,8 @@ func testPacking[T any](t *testing.T, r *rand.Rand, pack func(*T, *packer), clea
 	pack(&want, &out)
 	in := unpacker(out.bytes)
 	in.format = out.format
-	if pack(&got, in); in.damaged || len(in.bytes) > 0 || !reflect.DeepEqual(got, want) {
+	pack(&got, in)
+	if in.damaged || len(in.bytes) > 0 || !reflect.DeepEqual(got, want) {
 		t.Fatalf("packed %+v, and unpacked %+v", want, got)
 	}
 	for n := range out.bytes {

@@ -150,7 +150,8 @@ func (h *history) alter(t id.Tenant, q *queue, edit func() int) {
 	}
 	by := edit()
 	q.spare += by
-	if h.spare += by; q.spare > 0 {
+	h.spare += by
+	if q.spare > 0 {
 		h.turns.Set(h.turnOf(t, q))
 	}
 }
@@ -186,7 +187,8 @@ func (h *history) pop(t id.Tenant) packedEntry {
 		_, q.entries = q.split(1)
 		return -min(int(e.weight), q.spare)
 	})
-	if q.cut++; len(q.marks) == 0 {
+	q.cut++
+	if len(q.marks) == 0 {
 		delete(h.queues, t)
 	} else if q.cut > len(q.marks) {
 		q.entries, q.cut = q.clone(), 0

@@ -37,7 +37,8 @@ func (s *State) loadOldEntry(t id.Tenant, e *oldEntry) {
 	if actor := s.Token(e.Actor); actor != nil {
 		r.ActorRole = actor.Role
 	}
-	if r.Waits = e.Enforced == 0 && !strings.HasSuffix(e.What, "(no effect)"); r.Waits {
+	r.Waits = e.Enforced == 0 && !strings.HasSuffix(e.What, "(no effect)")
+	if r.Waits {
 		s.awaited.Set(s.gen, t, append(s.awaited.Get(t), awaited{Version: e.Version, Tenants: e.Awaits}))
 	}
 	s.oldTrail = append(s.oldTrail, r)

@@ -55,7 +55,8 @@ func packWord[N ~uint64 | ~int64](p *packer, n *N) {
 
 // length packs a count of things that each take at least a byte.
 func (p *packer) length(n int) int {
-	if packNumber(p, &n); p.reading && (n < 0 || n > len(p.bytes)) {
+	packNumber(p, &n)
+	if p.reading && (n < 0 || n > len(p.bytes)) {
 		p.take(-1)
 		return 0
 	}
@@ -64,7 +65,8 @@ func (p *packer) length(n int) int {
 
 func (p *packer) flag(b *bool) {
 	n := set(*b)
-	if packNumber(p, &n); p.reading {
+	packNumber(p, &n)
+	if p.reading {
 		*b = n != 0
 	}
 }
@@ -112,7 +114,8 @@ func (p *packer) labels(labels *map[string]string) {
 	for _, key := range keys {
 		value := (*labels)[key]
 		packText(p, &key)
-		if packText(p, &value); p.reading {
+		packText(p, &value)
+		if p.reading {
 			(*labels)[key] = value
 		}
 	}

@@ -37,7 +37,8 @@ func (c *Command) packs() bool {
 // packOptional packs whether there is a value, and reports that for the caller to pack it.
 func packOptional[T any](p *packer, v **T) bool {
 	there := *v != nil
-	if p.flag(&there); there && p.reading {
+	p.flag(&there)
+	if there && p.reading {
 		*v = new(T)
 	}
 	return there

@@ -174,7 +174,8 @@ func (r receipt) replay(result *Result) *Error {
 		refusal.Message += " (this is the answer that the idempotency key got before; use a new key to try afresh)"
 		return refusal
 	}
-	if result.Version = r.Applied; r.Answer == "" {
+	result.Version = r.Applied
+	if r.Answer == "" {
 		return refuse(CodeAlreadyApplied, "", "an earlier attempt was applied, and what it made is no longer known")
 	}
 	r.decode(&result.Made)

@@ -63,7 +63,8 @@ func (r *recentKeys) popOld() (e packedEntry, isOld bool) {
 	if e = first.at(0); r.count <= r.most && len(r.dates) > 0 && e.version >= r.dates[0].Version {
 		return e, false
 	}
-	if _, *first = first.split(1); len(first.marks) == 0 {
+	_, *first = first.split(1)
+	if len(first.marks) == 0 {
 		*first, r.chunks = entries{}, r.chunks[1:]
 	}
 	r.count--

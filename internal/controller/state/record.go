@@ -163,7 +163,8 @@ func (w *write) record(t id.Tenant, what string, awaits ...id.Tenant) *Record {
 		r.Actor, r.ActorName, r.ActorRole = w.actor.ID, w.actor.Name, w.actor.Role
 	}
 	a := awaited{Version: w.version, Tenants: awaits}
-	if r.Waits = !w.enforced(t, a); r.Waits {
+	r.Waits = !w.enforced(t, a)
+	if r.Waits {
 		w.awaited.Set(w.gen, t, append(w.awaited.Get(t), a))
 	}
 	w.touch(t)

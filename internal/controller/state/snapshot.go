@@ -142,7 +142,8 @@ type partWriter struct {
 }
 
 func (w *partWriter) write(p part) {
-	if w.encoded.Reset(); w.err == nil {
+	w.encoded.Reset()
+	if w.err == nil {
 		w.err = encoding.MarshalToBuffer(&p, &w.encoded)
 	}
 	if data := w.encoded.Bytes(); w.err == nil {
@@ -180,7 +181,8 @@ func writeRuns(w *partWriter, runs []run, wrap func([]byte) part) {
 	for _, r := range runs {
 		for i := range r.marks {
 			e := r.at(i)
-			if last.pack(&w.packer, &r.tenant, &e); w.flush(packedPerPart, wrap) {
+			last.pack(&w.packer, &r.tenant, &e)
+			if w.flush(packedPerPart, wrap) {
 				last = lastEntry{}
 			}
 		}

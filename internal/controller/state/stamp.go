@@ -13,7 +13,8 @@ func Stamp(data []byte, at Time) []byte {
 		packNumber(p, &c.Request.After)
 		packWord(p, &c.Request.Nonce)
 		start = len(data) - len(p.bytes)
-		if packNumber(p, &c.At); p.damaged || c.At == at {
+		packNumber(p, &c.At)
+		if p.damaged || c.At == at {
 			return data
 		}
 		var out packer
@@ -27,7 +28,8 @@ func Stamp(data []byte, at Time) []byte {
 			rest, _ = decoding.UnmarshalFirst(rest, new(RequestID))
 			rest, _ = decoding.UnmarshalFirst(rest, &key)
 		}
-		if start = len(data) - len(rest); key != 2 {
+		start = len(data) - len(rest)
+		if key != 2 {
 			return data
 		}
 		var was Time

@@ -19,7 +19,8 @@ func TestStampChangesOnlyTheTime(t *testing.T) {
 		c.At = 5
 		proposed := c.Encode()
 		kept := bytes.Clone(proposed)
-		if c.At = 1 << 41; !bytes.Equal(Stamp(proposed, c.At), c.Encode()) || !bytes.Equal(proposed, kept) {
+		c.At = 1 << 41
+		if !bytes.Equal(Stamp(proposed, c.At), c.Encode()) || !bytes.Equal(proposed, kept) {
 			t.Errorf("%+v is stamped as %x", c, Stamp(proposed, c.At))
 		}
 	}

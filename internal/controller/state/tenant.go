@@ -163,7 +163,8 @@ func (w *write) setQuotas(c *SetQuotas) *Error {
 		return err
 	}
 	was := t.Quotas.String()
-	if t.Quotas = quotas; t.Quotas.String() == was {
+	t.Quotas = quotas
+	if t.Quotas.String() == was {
 		return nil
 	}
 	w.record(t.ID, "set the quotas to "+t.Quotas.String())

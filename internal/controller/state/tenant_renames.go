@@ -32,7 +32,8 @@ type renamed[ID comparable] struct {
 }
 
 func (r *renames[ID]) note(v id.Version, object ID, was string) {
-	if r.list = append(r.list, renamed[ID]{v, object, fold.Text(was)}); len(r.list) > keptRenames {
+	r.list = append(r.list, renamed[ID]{v, object, fold.Text(was)})
+	if len(r.list) > keptRenames {
 		r.forgotten, r.list = r.list[0].version, r.list[1:]
 	}
 }

@@ -20,7 +20,8 @@ func (s *Store) Export(w io.Writer, room int64) error {
 		if err != nil {
 			continue
 		}
-		if room -= info.Size(); room < 0 {
+		room -= info.Size()
+		if room < 0 {
 			break
 		}
 		var unwritten error

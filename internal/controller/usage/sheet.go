@@ -103,7 +103,8 @@ func tile(lists ...[]sheet) (counted []sheet) {
 func horizon(counted []sheet) Second {
 	var newer Second
 	for _, s := range slices.Backward(counted) {
-		if newer += s.recorded; newer >= retention {
+		newer += s.recorded
+		if newer >= retention {
 			return s.From
 		}
 	}

@@ -67,11 +67,13 @@ func (f *Map[K, V]) At(k K) *V {
 	if found {
 		return &f.slots[i].value
 	}
-	if f.count++; f.count > f.homes-f.homes/16 {
+	f.count++
+	if f.count > f.homes-f.homes/16 {
 		f.resize(f.count + f.count/4 + 1)
 		i, _ = f.place(k)
 	}
-	if f.hasZero = f.hasZero || k == 0; k != 0 {
+	f.hasZero = f.hasZero || k == 0
+	if k != 0 {
 		free := i
 		for free < len(f.slots) && f.slots[free].hash != 0 {
 			free++
@@ -97,7 +99,8 @@ func (f *Map[K, V]) Remove(k K) {
 	}
 	copy(f.slots[i:], f.slots[i+1:end])
 	f.slots[end-1], f.hasZero = slot[V]{}, f.hasZero && k != 0
-	if f.count--; f.homes > 64 && f.count < f.homes/4 {
+	f.count--
+	if f.homes > 64 && f.count < f.homes/4 {
 		f.resize(2*f.count + 1)
 	}
 }

@@ -37,7 +37,8 @@ func (p *Packet) translate(at, quotedAt int, a policy.Addr) Packet {
 		amend(body[16:], was, now)
 	case (p.Proto == DCCP || p.Proto == UDPLite || p.Proto == UDP) && len(body) >= udpLen:
 		if p.Proto != UDP || be.Uint16(body[6:]) != 0 { // in UDP, zero means no checksum
-			if amend(body[6:], was, now); be.Uint16(body[6:]) == 0 {
+			amend(body[6:], was, now)
+			if be.Uint16(body[6:]) == 0 {
 				be.PutUint16(body[6:], 0xffff)
 			}
 		}

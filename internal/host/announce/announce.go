@@ -71,7 +71,8 @@ func (r *Routes) Publish(addrs []policy.Addr, left time.Duration) error {
 			return fmt.Errorf("withdrawing the route to %s: %w", a, err)
 		}
 	}
-	if r.listed = slices.Clone(addrs); len(addrs) == 0 {
+	r.listed = slices.Clone(addrs)
+	if len(addrs) == 0 {
 		return nil
 	}
 	link, err := r.device()

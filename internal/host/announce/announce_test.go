@@ -52,7 +52,8 @@ func TestRoutesOutliveTheAgentAndNotTheLease(t *testing.T) {
 	ok(routes.Publish([]policy.Addr{b}, lease))
 	want("after a detachment", b.String())
 	for len(listed()) > 0 {
-		if time.Sleep(10 * time.Millisecond); time.Since(began) > 20*time.Second {
+		time.Sleep(10 * time.Millisecond)
+		if time.Since(began) > 20*time.Second {
 			t.Fatal("the routes did not run out")
 		}
 	}

@@ -12,7 +12,8 @@ func TestOnlyAnInconclusiveRunIsRepeated(t *testing.T) {
 	if plot := os.Getenv("PLOT"); plot != "" {
 		Run(t, func(t *testing.T) {
 			end := plot[0]
-			if plot = plot[1:]; end == 'f' || end == 'b' {
+			plot = plot[1:]
+			if end == 'f' || end == 'b' {
 				t.Fail()
 			}
 			if end == 's' || end == 'b' {

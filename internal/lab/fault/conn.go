@@ -155,7 +155,8 @@ func (c *conn) divertReads(first []byte) net.Conn {
 	go func() {
 		for buf := make([]byte, 32<<10); ; {
 			n, _ := c.Conn.Read(buf) // any error reads as the end of the stream
-			if pieces <- c.piece(buf[:n]); n == 0 {
+			pieces <- c.piece(buf[:n])
+			if n == 0 {
 				return
 			}
 		}
@@ -179,7 +180,8 @@ func (c *conn) SetReadDeadline(t time.Time) error {
 	if c.isClosed() {
 		return net.ErrClosed
 	}
-	if c.readDeadline = t; c.in != nil {
+	c.readDeadline = t
+	if c.in != nil {
 		return c.in.SetReadDeadline(t)
 	}
 	return c.Conn.SetReadDeadline(t)

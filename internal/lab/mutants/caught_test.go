@@ -76,7 +76,8 @@ func TestCaughtOnACluster(t *testing.T) {
 	optIn(t)
 	each(t, func(m Mutant) bool { return m.Cluster != "" }, func(t *testing.T, m Mutant, overlay string) {
 		broken, summary, err := bench(t, compile(t, overlay, "./cmd/..."))
-		if t.Log(broken); err == nil || broken[check.Promise(m.Cluster)] == 0 {
+		t.Log(broken)
+		if err == nil || broken[check.Promise(m.Cluster)] == 0 {
 			t.Errorf("%q was not broken:\n%s", m.Cluster, summary)
 		}
 	})

@@ -111,7 +111,8 @@ func (g *Generator) Draw(a Arrival) *Change {
 		} else {
 			if try%triesForTenant == 0 {
 				c.Tenant = draws.ranked[draws.rank.draw(g.rng)]
-				if c.Large = try < tries/2 && g.rng.Float64() < phase.LargeGroupShare; c.Large {
+				c.Large = try < tries/2 && g.rng.Float64() < phase.LargeGroupShare
+				if c.Large {
 					c.Tenant = g.Groups[pick(g.rng, g.large)].Tenant
 				}
 			}

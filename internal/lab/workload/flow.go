@@ -37,7 +37,8 @@ func (p *Prober) findVM(among []VMIx, fits func(VMIx) bool) (VMIx, bool) {
 		if fits(v) {
 			return v, true
 		}
-		if left--; left == 0 {
+		left--
+		if left == 0 {
 			break
 		}
 	}
@@ -100,7 +101,8 @@ func (p *Prober) inGroup(g GroupIx, own VMIx) (f flow, ok bool) {
 	rules := p.Groups[g].rules
 	for range min(4, len(rules)) {
 		if next, found := p.through(g, pick(p.rng, rules).Rule, own, None); found {
-			if f, ok = next, true; p.allows(f) {
+			f, ok = next, true
+			if p.allows(f) {
 				break
 			}
 		}
@@ -186,7 +188,8 @@ func (p *Prober) aim(c *Change) (flows []flow) {
 			add(p.ofVM(e.VM))
 			add(p.ofVM(e.VM))
 		}
-		if left--; left == 0 {
+		left--
+		if left == 0 {
 			break
 		}
 	}

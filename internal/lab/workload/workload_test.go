@@ -229,7 +229,8 @@ func TestProbesTryBothOutcomes(t *testing.T) {
 					f = flow{probe.To, probe.From, probe.Proto, probe.FromPort}
 					replies++
 				}
-				if all++; w.allows(f) {
+				all++
+				if w.allows(f) {
 					allowed++
 				}
 				if p.isExposed(f.from) && p.isExposed(f.to) {

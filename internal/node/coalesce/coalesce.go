@@ -48,7 +48,8 @@ func (c *Conn) flushLater() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// TLS lets the deadline pass just before it closes, and what waits must still go then.
-	if c.flush(); c.err != nil && !errors.Is(c.err, os.ErrDeadlineExceeded) {
+	c.flush()
+	if c.err != nil && !errors.Is(c.err, os.ErrDeadlineExceeded) {
 		_ = c.Conn.Close() // so that the reader hears of it
 	}
 }
@@ -56,7 +57,8 @@ func (c *Conn) flushLater() {
 func (c *Conn) flush() {
 	if len(c.waiting) > 0 {
 		n, err := c.Conn.Write(c.waiting)
-		if c.waiting = append(c.waiting[:0], c.waiting[n:]...); err != nil {
+		c.waiting = append(c.waiting[:0], c.waiting[n:]...)
+		if err != nil {
 			c.err = err
 		}
 	}

@@ -56,7 +56,8 @@ func (q *Queue) Send(to netip.AddrPort, datagram []byte) {
 		return
 	}
 	q.waiting = append(q.waiting, ipv4.Message{Buffers: [][]byte{bytes.Clone(datagram)}, Addr: net.UDPAddrFromAddrPort(to)})
-	if q.held += messageBytes + len(datagram); idle {
+	q.held += messageBytes + len(datagram)
+	if idle {
 		q.posting.Go(q.post)
 	}
 }

@@ -23,7 +23,8 @@ const marks = ":,?[{"
 func Marks(text string) (n int) {
 	if !isJSON(text) {
 		for _, line := range lines(text) {
-			if n += signs(line); strings.Contains(line, "#") {
+			n += signs(line)
+			if strings.Contains(line, "#") {
 				n++
 			}
 		}

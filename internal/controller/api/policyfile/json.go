@@ -40,7 +40,8 @@ func requote(text string) (string, *Error) {
 	var out strings.Builder
 	out.Grow(len(text))
 	for before, quoted := range jsonStrings(text) {
-		if out.WriteString(before); quoted == "" {
+		out.WriteString(before)
+		if quoted == "" {
 			break
 		}
 		if len(quoted) > maxValue {

@@ -36,7 +36,8 @@ func ParseBlock(line string) (client.Block, *Error) {
 		direction, words = client.Direction(words[0]), words[1:]
 	}
 	if last := len(words) - 1; last >= 0 && IsAddress(words[last]) {
-		if cidr, words = words[last], words[:last]; last > 0 && directionsByLink[words[last-1]] != "" {
+		cidr, words = words[last], words[:last]
+		if last > 0 && directionsByLink[words[last-1]] != "" {
 			linked, words = directionsByLink[words[last-1]], words[:last-1]
 		}
 	}
@@ -75,7 +76,8 @@ func CompileBlock(in client.Block) (policy.Block, *Error) {
 	case in.CIDR == "":
 		return policy.Block{}, wrong("cidr", "the block has no cidr: give an address or a network (0.0.0.0/0 means anywhere)")
 	}
-	if in.Protocol = cmp.Or(in.Protocol, client.Any); direction == client.Both {
+	in.Protocol = cmp.Or(in.Protocol, client.Any)
+	if direction == client.Both {
 		in.Direction = client.Ingress
 	}
 	r, _, err := Compile(ruleOf(in))

@@ -31,7 +31,8 @@ func main() {
 	others := map[string]int{}
 	sim.Explore(context.Background(), 0, seeds, min(4, runtime.GOMAXPROCS(0)), func(o sim.Outcome) {
 		for _, v := range o.Violations {
-			if others[string(v.Promise)]++; string(v.Promise) == *promise {
+			others[string(v.Promise)]++
+			if string(v.Promise) == *promise {
 				fmt.Printf("%d: %v\n", o.Seed, v)
 				os.Exit(0)
 			}
