@@ -42,7 +42,8 @@ func (w *write) once(c *Command, repeated, barred *Error) *Error {
 		if old.Digest != w.digestOf(c) && old.Digest != c.Digest { // the latter, if it was answered before the revision
 			return refuse(CodeKeyReused, "idempotency_key", "this idempotency key was used for a different request; use a new one for each")
 		}
-		if barred != nil && old.Answer != cbor.ByteString(marshal(barred)) {
+		onlySuspended := barred != nil && barred.Code == CodeSuspended && w.actor.permits(c) == nil // It may still read.
+		if barred != nil && !onlySuspended && old.Answer != cbor.ByteString(marshal(barred)) {
 			old.Answer = old.gist() // it learns only whether the request was applied, or the refusal's code
 		}
 		return old.replay(&w.result)

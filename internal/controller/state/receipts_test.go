@@ -144,3 +144,15 @@ func TestALimitedTokenLearnsOnlyTheGistOfAnAnswerThatItMayNotAskFor(t *testing.T
 	equal(t, "the success that is kept", string(marshal(&again.Made)), string(marshal(&made.Made)))
 	equal(t, "the refusal is kept", strings.Contains(send(full, "refused").Err.Message, "secret"), true)
 }
+
+func TestASuspensionLeavesAKeyItsWholeAnswer(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	limited, full := f.limitedToken(), f.tenantToken(f.tenant)
+	send := func(actor TokenID) Result { return f.Apply(f.keyed(actor, "key", createGroup("new"))) }
+	first := send(full)
+	f.change(suspendTenant)
+	again := send(full)
+	equal(t, "the retry's refusal", again.Err, nil)
+	equal(t, "what it shows", string(marshal(&again.Made)), string(marshal(&first.Made)))
+	equal(t, "a limited token's retry", send(limited).Err.Code, CodeAlreadyApplied)
+}
