@@ -22,7 +22,7 @@ type Preview struct {
 	Opens       []Effect `json:"opens"`
 	Closes      []Effect `json:"closes"`
 	Blocks      []string `json:"blocks" doc:"Blocks that would be added, or given another end."`
-	Unblocks    []string `json:"unblocks" doc:"Blocks that would be lifted. Another block may deny the same flows."`
+	Unblocks    []string `json:"unblocks" doc:"Blocks that would be lifted, or would end sooner. Another block may deny the same flows."`
 	Quarantines []string `json:"quarantines,omitempty" doc:"Quarantines that would begin, a suspension among them."`
 	Lifts       []string `json:"lifts,omitempty" doc:"Those that would end. Another may still cut the same VMs off."`
 	Attaches    []string `json:"attaches,omitempty" doc:"Floating addresses that would begin to lead to a VM."`

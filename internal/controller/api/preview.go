@@ -62,10 +62,10 @@ func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) clien
 		Partial: after.full() || before.full() || len(dry.Blocks) > previewLines,
 	}
 	for _, b := range firstLines(dry.Blocks) {
-		switch {
-		case b.After == nil:
+		if b.After == nil || b.Before != nil && policy.Time(b.After.Expires).Before(policy.Time(b.Before.Expires)) {
 			out.Unblocks = append(out.Unblocks, ruletext.FormatBlock(describeBlock(b.Before)))
-		case b.Before == nil || b.Before.Expires != b.After.Expires:
+		}
+		if b.After != nil && (b.Before == nil || b.Before.Expires != b.After.Expires) {
 			out.Blocks = append(out.Blocks, ruletext.FormatBlock(describeBlock(b.After)))
 		}
 	}

@@ -70,3 +70,18 @@ func TestAPreviewNamesQuarantinesAndFloatingAddresses(t *testing.T) {
 		}
 	}
 }
+
+func TestAPreviewSaysThatAShortenedBlockOpensSomething(t *testing.T) {
+	t.Parallel()
+	acme := apitest.Start(t).NewTenant("acme")
+	block := func(seconds int) []client.Edit {
+		list := client.BlockList{Blocks: []client.Block{{CIDR: "198.51.100.7", Term: client.Term{TTLSeconds: &seconds}}}}
+		return []client.Edit{{AddBlocks: &client.AddBlocks{BlockList: list, Shorten: true}}}
+	}
+	must(acme.Change(t.Context(), block(7200)))
+	for seconds, lifts := range map[int]int{600: 1, 86400: 0} {
+		if got := must(acme.Preview(t.Context(), block(seconds))); len(got.Unblocks) != lifts || len(got.Blocks) != 1 {
+			t.Errorf("a life of %d s lifts %q and blocks %q", seconds, got.Unblocks, got.Blocks)
+		}
+	}
+}
