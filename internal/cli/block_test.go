@@ -109,3 +109,10 @@ func TestPolicyFilesHaveBlocksAndEnds(t *testing.T) {
 	acme.sees("rule list web -o json", `^\[\]`)
 	acme.sees("block list", `^BLOCK[^\n]*\n[^\n]*192.0.2.8[^\n]*\n$`)
 }
+
+func TestOnlyAlsoNarrowsAnAddressThatHasAnEnd(t *testing.T) {
+	_, _, acme := setUp(t)
+	end := time.Now().Add(24 * time.Hour).UTC().Format(time.RFC3339)
+	acme.sees("block add --only ingress -f "+saved(t, "198.51.100.7 until "+end+"\n"), "enforced")
+	acme.sees("block list", `ingress .*from 198.51.100.7\S* until`)
+}

@@ -161,7 +161,7 @@ func (r *blockReader) add(text, comment string) error {
 		}
 		return err
 	}
-	if addressCell.MatchString(text) {
+	if words := strings.Fields(text); len(words) > 0 && addressCell.MatchString(words[0]) {
 		text = strings.TrimSpace(r.only + " " + text)
 	}
 	b, bad := ruletext.ParseBlock(text)
