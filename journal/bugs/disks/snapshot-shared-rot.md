@@ -17,7 +17,18 @@ Before, a parent's index that gave an I/O error would also have failed every lat
 ## What it costs
 
 Each shared MiB costs one `GET` and its transfer, where each GiB cost one listing. A daily snapshot of a disk with 40 GiB of data thus reads 1.2 TiB a month from the repository.
-It takes no more memory, since the workers take turns to unpack in one buffer.
+The workers take turns to unpack in one buffer. These are medians and ranges of three alternating runs on a quiet machine, with 1 GiB of random data and a folder:
+
+| | before | after |
+| --- | --- | --- |
+| The first snapshot, MB/s | 641 (605 to 732) | 616 (599 to 682) |
+| The next, with no change, MB/s | 3,204 (2,709 to 3,255) | 1,154 (1,011 to 1,179) |
+| The process's peak, MB | 58 (56 to 59) | 63 (61 to 68) |
+
+So an unchanged snapshot takes 2.8 times as long. A bucket was not timed.
+
+A Debian 12 guest with cloud-init was given a snapshot and moved live twice, and five of the snapshot's objects were then spoiled in place. Its next snapshot sent 3.7 of 200 MiB, and the first was listed as damaged.
+The guest was restored from the second, rescued, and booted again with all that it had written.
 
 ## Writes that arrive after their sweep
 
