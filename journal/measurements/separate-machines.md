@@ -10,6 +10,7 @@ One machine of 32 cores left these open, since its hosts, controllers and driver
 4. Does a zone's loss and return go as on one machine, when its power and its links are really cut?
 5. Does it shorten the slowest barriers to hold back a busy rack's bundles, to pace a round's racks, or to send small tenants' changes in rounds?
 6. Is the queue in a whole `region` the log's own, or that of a window that the scheduler narrows too far?
+7. Once only witnesses are sent a zone's fences, and racks share their copies, does a region confirm changes within 8 s of a zone's loss, and serve its return in 15? If not, what is the next limit?
 
 ## The machines
 

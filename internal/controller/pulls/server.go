@@ -91,7 +91,7 @@ type transfer struct {
 	class  Class
 	number uint64
 	rack   rackID
-	// leads says that it is a witness's urgent pull, which goes ahead of all others.
+	// leads says that it is a witness's pull of changes or of the directory, which goes first in its class.
 	leads bool
 	// read says that a linearizable read has followed the first request. queued says that the latest turn has yet to be sent.
 	read, queued, closed bool
@@ -222,7 +222,7 @@ func (s *Server) begin(back way, q *wire.PullRequest) *transfer {
 	}
 	s.count++
 	t := &transfer{id: q.ID, pull: q.Pull, class: classOf(q.Pull), number: s.count, rack: rackID(s.cfg.Source.Rack(host))}
-	t.leads = t.class == Urgent && s.cfg.Source.Seated(host)
+	t.leads = (t.class == Urgent || q.Pull.Directory) && s.cfg.Source.Seated(host)
 	s.open[host], s.unread = append(s.open[host], t), append(s.unread, t)
 	s.cfg.WantRead()
 	return t
@@ -309,7 +309,7 @@ func (s *Server) enqueue(t *transfer) {
 
 // inTurn orders a queue. The transfer that has had least goes first, so a small pull waits behind no large one.
 // Cold ones go in the order in which they began, those in progress first, so that hosts come back one after another, and not all at the end.
-// The fences of a whole zone make every host pull, and no lease is written off until the witnesses have them. So those few go first.
+// No lease is written off until the witnesses have its fence, and they must pull those of a whole zone. So those few go first.
 func inTurn(a, b *transfer) int {
 	switch {
 	case a.leads && !b.leads:

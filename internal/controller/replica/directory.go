@@ -10,7 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// Every host knows every other's route and fences. Whatever an entry costs is therefore paid for each pair of hosts,
+// Every host knows every other's route, and usually its fences. Whatever an entry costs is therefore paid for each pair of hosts,
 // so hosts are told only what has changed, and all that start afresh share one encoding of the rest.
 
 // entries has the entry of each host that has a route or a session.
@@ -52,6 +52,39 @@ func (all *entries) update(host id.Host, h *rollout.Host) (news wire.Entry, chan
 	news.Routed = is.Route != was.Route
 	// While a listed host has no session, none of it can end.
 	return news, news.Routed || is != was && (was.live || was == blank)
+}
+
+// directoryLog has the recent entries.
+type directoryLog struct {
+	changeLog
+	// routes has those of them that change a route.
+	routes changeLog
+}
+
+func newDirectoryLog(base id.Version) directoryLog {
+	return directoryLog{changeLog{base: base}, changeLog{base: base}}
+}
+
+// fencesShare says what part of the largest update may be fences that its host does not need. That part holds about a rack's.
+const fencesShare = 4 * packetsPerUpdate
+
+// addEntries gives an update the entries since its From. A few fences go to every host, so that any can take a seat with no pull.
+// A zone's would leave no room for changes, so they go only to the witnesses, and to a host that has yet to reach its join: its seat may have been off.
+func (s *standing) addEntries(u *wire.Update, h *hostCopy, maxUpdate int) {
+	d := &s.directory
+	u.Directory, u.SkipsFences = d.since(u.From), false
+	if len(u.Directory) == 0 || u.From < d.routes.base {
+		return
+	}
+	routes := d.routes.since(u.From)
+	if len(u.Directory)-len(routes) <= maxUpdate/fencesShare {
+		return
+	}
+	live := h.Live()
+	joined := live != nil && live.Token == u.Token && live.ID.Joined() <= u.From
+	if joined && !s.state.Ledger().Seated(h.ID) {
+		u.Directory, u.SkipsFences = routes, true
+	}
 }
 
 // wholeDirectory is the entries of all hosts as of a version, in the order in which a host's tables keep them.

@@ -37,7 +37,7 @@ type standing struct {
 	commonAt id.Version
 
 	hosts     cow.Map[id.Host, *hostCopy]
-	directory changeLog
+	directory directoryLog
 	wide      []int32 // the indexes of the wide tenants' logs
 }
 

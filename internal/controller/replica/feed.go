@@ -52,10 +52,10 @@ type feed struct {
 	drafted []*tenantFeed
 	free    []int32 // indexes
 	// Editions share wide, so it is replaced and never changed.
-	wide            []int32
-	directory       changeLog
-	entries         entries
-	unsentDirectory unsent
+	wide         []int32
+	directory    directoryLog
+	entries      entries
+	unsentRoutes unsent
 
 	trimmedAt  time.Time
 	nextTrimTo id.Version // the version at trimmedAt
@@ -67,7 +67,7 @@ type feed struct {
 
 func newFeed(now time.Time, l *rollout.Ledger) *feed {
 	v := l.Version()
-	f := &feed{directory: changeLog{base: v}, entries: entriesOfHosts(l), trimmedAt: now, trimTo: v, nextTrimTo: v}
+	f := &feed{directory: newDirectoryLog(v), entries: entriesOfHosts(l), trimmedAt: now, trimTo: v, nextTrimTo: v}
 	for _, t := range l.Tenants() {
 		log := f.draft(f.of(t))
 		log.touched, log.floor = v, l.Floor(t)
@@ -142,7 +142,11 @@ func (f *feed) recordHosts(l *rollout.Ledger) (backlog bool) {
 		}
 		entry := wire.AppendEntry(nil, news)
 		f.directory.add(l.Version(), entry)
-		if f.unsentDirectory.add(len(entry)) {
+		if !news.Routed {
+			continue
+		}
+		f.directory.routes.add(l.Version(), entry)
+		if f.unsentRoutes.add(len(entry)) {
 			backlog = true
 		}
 	}
@@ -174,6 +178,7 @@ func (f *feed) trim(now time.Time, current id.Version, age time.Duration) {
 	if len(f.untrimmed) == 0 && now.Sub(f.trimmedAt) >= age {
 		f.trimmedAt, f.trimTo, f.nextTrimTo = now, f.nextTrimTo, current
 		f.directory.forget(f.trimTo)
+		f.directory.routes.forget(f.trimTo)
 		f.untrimmed = make([]*tenantFeed, 0, f.tenants.Len())
 		for _, t := range f.tenants.All() {
 			f.untrimmed = append(f.untrimmed, *t)

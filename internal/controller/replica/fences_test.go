@@ -6,7 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -23,17 +23,39 @@ func TestAWitnessAcknowledgesNoFenceWithAnotherLogsVersions(t *testing.T) {
 	}
 }
 
-func TestKnownTheFencesOfALargeZoneMakeEveryHostPull(t *testing.T) {
+func TestTheFencesOfALargeZoneGoOnlyToHostsThatNeedThem(t *testing.T) {
 	const zone, limit = 5000 / 10, wire.MaxUpdate / 10 // both at a tenth of their size
 	s := rackedIn(t, Config{Lanes: 1}, zone/40+1, 40)
-	from, fence := s.state.Ledger().Version(), new(rollout.Command)
-	for _, host := range s.up[:zone] {
-		fence.Fences = append(fence.Fences, rollout.SessionRef{Host: host, Session: s.state.Ledger().Host(host).Latest})
+	ledger, lane := s.state.Ledger(), s.lanes[0]
+	witness, mover, ordinary := s.up[zone], s.up[zone+1], s.up[zone+2]
+	s.apply(&state.Command{Rollout: &rollout.Command{Panel: &rollout.PanelChange{Replaces: ledger.Panel().ID, Seats: []rollout.Seat{{Host: witness}}}}})
+	from := ledger.Version()
+	fence := func(hosts []id.Host) {
+		fence := new(rollout.Command)
+		for _, host := range hosts {
+			fence.Fences = append(fence.Fences, rollout.SessionRef{Host: host, Session: ledger.Host(host).Latest})
+		}
+		s.apply(&state.Command{Rollout: fence})
 	}
-	s.apply(&state.Command{Rollout: fence})
-	s.lanes[0].Turn(s.now, new(Outbox))
-	var u wire.Update
-	slot, _ := s.lanes[0].slots.Of(s.up[len(s.up)-1])
-	s.lanes[0].update(&u, slot, 77, from, limit, true)
-	known.Issue(t, u.Omitted)
+	expect := func(who string, host id.Host, limit, entries int, skips bool) {
+		t.Helper()
+		for lane.edition.version < ledger.Version() {
+			lane.Turn(s.now, new(Outbox))
+		}
+		var u wire.Update
+		slot, _ := lane.slots.Of(host)
+		lane.update(&u, slot, 77, from, limit, true)
+		if got, err := wire.ParseEntries(u.Directory); err != nil || u.Omitted || len(got) != entries || u.SkipsFences != skips {
+			t.Errorf("%s is sent %d entries, not %d: omitted %v, skips fences %v, %v", who, len(got), entries, u.Omitted, u.SkipsFences, err)
+		}
+	}
+	fence(s.up[:10])
+	expect("after a few fences, a host", ordinary, limit, 10, false)
+
+	fence(s.up[10:zone])
+	away := policy.Endpoint{Addr: 12 << 24, Port: 1}
+	s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: mover, Token: 77, After: ledger.Host(mover).Latest, Tunnel: away, Witness: away}}})
+	expect("after a zone's, a host", ordinary, limit, 1, true)
+	expect("a witness", witness, wire.MaxUpdate, zone+1, false)
+	expect("a host that has joined since", mover, wire.MaxUpdate, zone+1, false)
 }

@@ -46,7 +46,8 @@ func (l *Lane) makePartial(u *wire.Update, slot int32, from id.Version, limit in
 		return
 	}
 	partial := *u
-	partial.From, partial.Directory = from, e.directory.since(from)
+	partial.From = from
+	e.addEntries(&partial, k.host, l.cfg.MaxUpdate)
 	fixed := len(partial.Directory)
 	if max(k.profileAt, e.commonAt) > from {
 		partial.Profile = e.profile(k.host, u.Token)

@@ -86,7 +86,7 @@ func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pu
 	if u := &out.Update; !out.Reset {
 		u.From = p.Head
 		if !out.NewDirectory {
-			u.Directory = e.directory.since(p.Head)
+			e.addEntries(u, h, r.cfg.MaxUpdate)
 		}
 		deferLargest(u, h.Slot(), e.logsOf(h), r.smallPull())
 		u.Omitted = len(u.Deferred) > 0

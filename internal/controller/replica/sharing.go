@@ -100,7 +100,7 @@ func (r *Replica) hearReport(m *message) {
 		}
 		r.tracker.Hear(m.came, slot, a)
 		if a.Vouches != nil && s.leading != nil {
-			s.leading.leases.Hear(m.came, host, max(a.Reached(), a.Vouches.RevokedAt), a.Vouches)
+			s.leading.leases.Hear(m.came, host, max(a.Vouches.Head, a.Vouches.RevokedAt), a.Vouches)
 		}
 		if a.Request != nil && a.Request.Dark {
 			r.tracker.HearDark(m.came, slot, a.Request)

@@ -109,7 +109,7 @@ func (l *Lane) addChanges(u *wire.Update, slot int32, limit int, skipWide bool) 
 	if u.From < l.edition.directory.base {
 		return false
 	}
-	u.Directory = l.edition.directory.since(u.From)
+	l.edition.addEntries(u, l.rounds.links[slot].host, l.cfg.MaxUpdate)
 	limit -= len(u.Directory)
 	logs := l.logsSince(l.rounds.links[slot].indexes(), u.From)
 	u.Edits, ok = appendEdits(u.Edits, logs, u.From, limit, skipWide)

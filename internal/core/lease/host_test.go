@@ -88,12 +88,12 @@ func TestAWitnessVouchesOnlyAsTheLastResort(t *testing.T) {
 			t.Errorf("%s: relays %v, vouches %v", why, r, v)
 		}
 	}
-	w.Inform(entry(1, 5))
+	w.Inform(10, entry(1, 5))
 	expect("before its own renewal", 5, true, false, false)
 	w = NewWitness(10, start)
-	w.Renewed()
+	w.Renewed(0)
 	expect("without the roster", 5, true, false, false)
-	w.Inform(entry(1, 5))
+	w.Inform(10, entry(1, 5))
 	expect("at first", 5, false, true, false)
 	now = now.Add(timing.WitnessSilence)
 	expect("unanswered", 5, false, true, true)
@@ -108,9 +108,9 @@ func TestAWitnessVouchesOnlyAsTheLastResort(t *testing.T) {
 
 func TestARosterDoesNotUndoALaterFence(t *testing.T) {
 	w := NewWitness(10, start)
-	w.Renewed()
+	w.Renewed(0)
 	w.Update(11, entry(1, 0))
-	w.Inform(entry(1, 5))
+	w.Inform(10, entry(1, 5))
 	if _, vouches := w.Asked(start, 1, 5, true); vouches {
 		t.Error("it vouches for a session whose fence it has acknowledged")
 	}
@@ -121,8 +121,8 @@ func TestAWitnessNeverReportsAVouchAsOlderThanItIs(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
 	const hosts = 50
 	w, now, head := NewWitness(1, start), start, id.Version(1)
-	w.Inform(nil)
-	w.Renewed()
+	w.Inform(1, nil)
+	w.Renewed(0)
 	live, vouched := map[id.Host]id.Session{}, map[id.Session]time.Time{}
 	for i := range 5000 {
 		now = now.Add(time.Duration(r.IntN(4)) * time.Millisecond)

@@ -17,8 +17,8 @@ func TestAWitnessesClockNeitherShortensNorLengthensAWait(t *testing.T) {
 			began, seat := w.now, w.Panel().Seats[0]
 			clock := func() time.Time { return began.Add(time.Duration(rate * float64(w.now.Sub(began)))) }
 			witness := NewWitness(0, clock())
-			witness.Inform(nil)
-			witness.Renewed()
+			witness.Inform(0, nil)
+			witness.Renewed(0)
 			const session = id.Session(1000)
 			run := func(d time.Duration, head id.Version) {
 				for end := w.now.Add(d); w.now.Before(end); w.now = w.now.Add(timing.WitnessRenew) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/core/flat"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -14,11 +13,7 @@ import (
 
 // Witness is a host's side as a witness. Every host keeps one, so that any can be given a seat.
 type Witness struct {
-	// unfenced has each host's wire.Entry.Unfenced at head. Until whole it has only what has changed since
-	// the agent started, zeros included, and an earlier agent may have acknowledged fences that it lacks.
-	unfenced flat.Map[id.Host, packedSession]
-	head     id.Version
-	whole    bool
+	fences fences
 	// renewed says that the host has had a grant since the agent started, or has resumed. Until then the log may have its seat as off, and no wait asks an off seat.
 	renewed bool
 
@@ -35,13 +30,6 @@ type Witness struct {
 	unseated   time.Time
 }
 
-// packedSession needs no padding beside a host's id. Every host has one for every other.
-type packedSession [2]uint32
-
-func pack(s id.Session) packedSession { return packedSession{uint32(s), uint32(s >> 32)} }
-
-func (p packedSession) unpack() id.Session { return id.Session(p[0]) | id.Session(p[1])<<32 }
-
 type vouch struct {
 	session id.Session
 	at      time.Time
@@ -55,21 +43,38 @@ const mostListed = 256
 
 // NewWitness returns one that knows no session. Earlier agents on this machine vouched no later than forgotten.
 func NewWitness(head id.Version, forgotten time.Time) *Witness {
-	return &Witness{head: head, vouched: map[id.Host]vouch{}, relayed: map[id.Host]relayed{}, forgotten: forgotten}
+	return &Witness{fences: noFences(head), vouched: map[id.Host]vouch{}, relayed: map[id.Host]relayed{}, forgotten: forgotten}
 }
 
-// Informed reports whether the witness knows of every fence up to its head.
-func (w *Witness) Informed() bool { return w.whole }
+// Informed reports whether the witness knows of enough fences to vouch.
+func (w *Witness) Informed() bool { return w.fences.whole }
 
-// Renewed says that a replica has given the witness's own host a lease.
-func (w *Witness) Renewed() { w.renewed = true }
+// Current reports whether it knows of every fence up to its host's head.
+func (w *Witness) Current() bool { return w.fences.current() }
 
-// Roster returns what the next agent needs to Resume, or false if the witness cannot vouch.
+// Head is the version up to which the witness may acknowledge fences. One that is not Informed vouches for no one until it is Current.
+func (w *Witness) Head() id.Version {
+	if w.Informed() {
+		return w.fences.at
+	}
+	return w.fences.head
+}
+
+// Renewed says that a replica has given the witness's own host a lease for a session.
+// Until that session joined its seat may have been off, which counts as an acknowledgement of every fence.
+func (w *Witness) Renewed(session id.Session) {
+	if !w.renewed && w.fences.at < session.Joined() {
+		w.fences.whole = false
+	}
+	w.renewed = true
+}
+
+// Roster returns what the next agent needs to Resume, or false if the witness cannot vouch or is not Current.
 func (w *Witness) Roster() (entries []byte, ok bool) {
-	if !w.whole || !w.renewed {
+	if !w.Current() || !w.renewed {
 		return nil, false
 	}
-	for host, s := range w.unfenced.All() {
+	for host, s := range w.fences.unfenced.All() {
 		if *s != (packedSession{}) {
 			entries = wire.AppendEntry(entries, wire.Entry{Route: policy.Route{Host: host}, Unfenced: s.unpack()})
 		}
@@ -77,11 +82,11 @@ func (w *Witness) Roster() (entries []byte, ok bool) {
 	return entries, true
 }
 
-// Resume goes on from the last agent's Roster. That agent must have had no Reset and no Retire since, and an Update
+// Resume goes on from the last agent's Roster. That agent must have had no Reset, Skip or Retire since, and an Update
 // must follow with any entries that it had. The host's lease must still run, for then its seat cannot be off.
 func (w *Witness) Resume(entries []wire.Entry) {
-	w.Inform(entries)
-	w.Renewed()
+	w.Inform(w.fences.head, entries)
+	w.renewed = true
 }
 
 // Retire says that the witness's own host has been revoked. It hears of no more fences, so it vouches for no one until it is Renewed.
@@ -93,46 +98,35 @@ func (w *Witness) Retire() {
 	clear(w.vouched)
 }
 
-// Update takes the witness to a new head. It must come before the host acknowledges that head.
+// Update takes the entries up to the host's new head. It must come before the host acknowledges that head.
 func (w *Witness) Update(head id.Version, entries []wire.Entry) {
-	w.head = head
+	w.fences.add(head, entries)
 	for _, e := range entries {
-		*w.unfenced.At(e.Host) = pack(e.Unfenced)
 		w.settle(e.Host)
 	}
 }
 
+// Skip says that the host has reached a head without the fences on the way. The witness goes on vouching by what it knew,
+// which is safe because it acknowledges no more than that.
+func (w *Witness) Skip(head id.Version) { w.fences.skip(head) }
+
 // Reset takes the witness to a new head, with the entries of all hosts.
 func (w *Witness) Reset(head id.Version, entries []wire.Entry) {
-	w.head, w.unfenced = head, flat.Map[id.Host, packedSession]{}
-	w.Inform(entries)
+	w.fences = noFences(head)
+	w.Inform(head, entries)
 }
 
-// Inform gives the entries of all hosts, from a read that began after the agent started, at a version no later than the head.
-func (w *Witness) Inform(entries []wire.Entry) {
-	newer := w.unfenced
-	w.unfenced = flat.Map[id.Host, packedSession]{}
-	w.unfenced.Reserve(len(entries))
-	for _, e := range entries {
-		*w.unfenced.At(e.Host) = pack(e.Unfenced)
-	}
-	for host, session := range newer.All() {
-		*w.unfenced.At(host) = *session
-	}
-	w.whole = true
+// Inform gives the entries of all hosts, from a read that began after the agent started, at a version no later than the host's head.
+// They are of no use if fences have been skipped since.
+func (w *Witness) Inform(at id.Version, entries []wire.Entry) {
+	w.fences.fill(at, entries)
 	for _, host := range slices.Sorted(maps.Keys(w.vouched)) {
 		w.settle(host)
 	}
 }
 
-// fenced is false for a session newer than the head: the witness cannot have acknowledged its fence, which is newer still.
-func (w *Witness) fenced(host id.Host, session id.Session) bool {
-	unfenced := w.unfenced.Get(host).unpack()
-	return (unfenced == 0 || session < unfenced) && session.Joined() <= w.head
-}
-
 func (w *Witness) settle(host id.Host) {
-	if v, ok := w.vouched[host]; ok && w.fenced(host, v.session) {
+	if v, ok := w.vouched[host]; ok && w.fences.has(host, v.session) {
 		w.ended = append(w.ended, v)
 		delete(w.vouched, host)
 	}
@@ -147,7 +141,7 @@ func (w *Witness) Asked(now time.Time, host id.Host, session id.Session, unserve
 		run.first = now
 	}
 	w.relayed[host], w.askedAt = relayed{run.first, now}, now
-	if !w.renewed || !w.whole || session == 0 || w.fenced(host, session) || !unserved && now.Sub(run.first) < timing.WitnessSilence {
+	if !w.renewed || !w.Informed() || session == 0 || w.fences.has(host, session) || !unserved && now.Sub(run.first) < timing.WitnessSilence {
 		return !unserved, false
 	}
 	if last, ok := w.vouched[host]; ok && last.session != session {
@@ -188,7 +182,7 @@ func (w *Witness) Dependants(now time.Time) *[]id.Host {
 	return &hosts
 }
 
-// Vouches is the witness's acknowledgement of the fences up to its head.
+// Vouches is the witness's acknowledgement of the fences up to its Head.
 func (w *Witness) Vouches(now time.Time) *wire.Vouches {
 	w.ended = slices.DeleteFunc(w.ended, func(v vouch) bool { return now.Sub(v.at) > timing.Horizon })
 	for ; len(w.ended) > mostListed; w.ended = w.ended[1:] {

@@ -108,14 +108,15 @@ type Join struct {
 	NAT    policy.Addr     `cbor:"380,keyasint,omitempty"`
 }
 
-// Vouches is a witness's acknowledgement of every fence up to its Ack's Reached: it vouches for those
+// Vouches is a witness's acknowledgement of every fence up to Head: it vouches for those
 // sessions no more, and says how long ago it last did.
 type Vouches struct {
 	Addr   policy.Endpoint `cbor:"1,keyasint"`
 	Recent []Vouched       `cbor:"2,keyasint,omitempty"`
 	// Others is the least time since it vouched for any fenced session that is not in Recent.
 	Others time.Duration `cbor:"3,keyasint,omitempty"`
-	// Head, unless zero, is the version up to which it has the fences. That is later than its Ack's while it lacks some tenant's changes.
+	// Head, unless zero, is the version up to which it has the fences. That is later than its Ack's while it lacks some tenant's changes,
+	// and earlier while it lacks fences that it was spared before it had a seat.
 	Head id.Version `cbor:"7,keyasint,omitempty"`
 	// RevokedAt stands in for the Head of a witness that has been revoked. It vouches for no one unless it is enrolled again, which comes later.
 	RevokedAt id.Version `cbor:"4,keyasint,omitempty"`

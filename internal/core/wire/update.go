@@ -24,6 +24,8 @@ type Update struct {
 	// Omitted says that the host must pull what is left out, since it is too much or too old for a datagram.
 	// If no tenant is deferred, everything since From is left out.
 	Omitted bool
+	// SkipsFences says that Directory has only the entries that change a route.
+	SkipsFences bool
 	// Called says that the sender has calls for the host's VMs.
 	Called bool
 	// Revoked says that the host is shut out as of To. The update has nothing else.
@@ -104,14 +106,15 @@ type Answer struct {
 	Overdue id.Version `cbor:"40,keyasint,omitempty"`
 }
 
-const omittedBit, calledBit, sharedBit, revokedBit = 1, 2, 4, 8
+const omittedBit, calledBit, sharedBit, revokedBit, skipsFencesBit = 1, 2, 4, 8, 16
 
 func (*Update) kind() Kind { return KindUpdate }
 
 func (u *Update) appendTo(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint64(b, uint64(u.Token)), uint32(u.Stamp))
 	shared := u.Shared != Key{}
-	if b = append(b, flag(u.Omitted, omittedBit)|flag(u.Called, calledBit)|flag(shared, sharedBit)|flag(u.Revoked, revokedBit)); shared {
+	b = append(b, flag(u.Omitted, omittedBit)|flag(u.Called, calledBit)|flag(shared, sharedBit)|flag(u.Revoked, revokedBit)|flag(u.SkipsFences, skipsFencesBit))
+	if shared {
 		b = append(b, u.Shared[:]...)
 	}
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(u.To)), uint64(u.To-u.From))
@@ -132,6 +135,7 @@ func (u *Update) Parse(body []byte) error {
 	u.Token, u.Stamp = id.Token(r.fixed(8)), Stamp(r.fixed(4))
 	flags := r.fixed(1)
 	u.Omitted, u.Called, u.Revoked = flags&omittedBit != 0, flags&calledBit != 0, flags&revokedBit != 0
+	u.SkipsFences = flags&skipsFencesBit != 0
 	if u.Shared = (Key{}); flags&sharedBit != 0 {
 		copy(u.Shared[:], r.take(uint64(len(u.Shared))))
 	}

@@ -382,10 +382,14 @@ type Status struct {
 	Session id.Session
 	// Head is the version that the host acknowledges.
 	Head id.Version
+	// Fences is the version up to which it would acknowledge fences as a witness.
+	Fences id.Version
 	// Served says that a replica has given this agent a lease for the session.
 	Served  bool
 	Replica policy.Endpoint
 }
 
 // Status reports how the agent stands.
-func (c *Core) Status() Status { return Status{c.memo.Session, c.complete, c.served, c.replica} }
+func (c *Core) Status() Status {
+	return Status{c.memo.Session, c.complete, c.fencesHead(), c.served, c.replica}
+}

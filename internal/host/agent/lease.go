@@ -198,7 +198,8 @@ func (c *Core) useGrants(now time.Time) {
 	}
 	if !c.served {
 		c.served = true
-		c.witness.Renewed()
+		c.witness.Renewed(c.memo.Session)
+		c.pulls.unplanned = c.pulls.unplanned || c.lacksFences()
 		c.Log.Info("leased", "controller", c.replica.String(), "session", c.memo.Session, "version", c.head)
 		c.reportAgain(now, true)
 	}

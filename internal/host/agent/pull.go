@@ -109,6 +109,11 @@ func (c *Core) needsReset() bool { return c.epoch == 0 }
 // lacksVMs is true of a new agent too, since no datagram repeats a profile that the last one had.
 func (c *Core) lacksVMs() bool { return c.profile == nil || c.profile.VMsAt > c.reports.vmsAt }
 
+// lacksFences reports that the host cannot vouch, or has a seat and cannot acknowledge the latest fences.
+func (c *Core) lacksFences() bool {
+	return !c.witness.Informed() || c.memo.Seated && !c.witness.Current()
+}
+
 // cannotPull reports that for a lease's time, no controller's answer could be used.
 func (c *Core) cannotPull(now time.Time) bool {
 	return c.pulls.failures > max(c.present-1, 1) && now.Sub(c.pulls.failingSince) >= timing.Lease
@@ -133,8 +138,8 @@ func (c *Core) planPulls(now time.Time) {
 		c.beginPull(now, &Pull{forUpdate: true})
 	}
 	c.pullTenants(now)
-	if (c.lacksVMs() || !c.witness.Informed()) && ps.count(func(p *Pull) bool { return p.VMs }) == 0 {
-		c.beginPull(now, &Pull{Pull: wire.Pull{VMs: true, Directory: !c.witness.Informed()}})
+	if (c.lacksVMs() || c.lacksFences()) && ps.count(func(p *Pull) bool { return p.VMs }) == 0 {
+		c.beginPull(now, &Pull{Pull: wire.Pull{VMs: true, Directory: c.lacksFences()}})
 	}
 	if len(ps.open) == 0 {
 		ps.failures = 0
@@ -314,8 +319,8 @@ func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 	if err := c.apply(now, u, nil, answer); err != nil {
 		return err
 	}
-	if p.Directory && !c.witness.Informed() {
-		c.witness.Inform(answer.Entries)
+	if p.Directory {
+		c.witness.Inform(u.To, answer.Entries)
 	}
 	if at := u.Profile.VMsAt; answer.Reset || !answer.NoVMs && at > c.reports.vmsAt {
 		if err := c.reports.fillText(answer.VMs, answer.TextKept); err != nil {

@@ -46,7 +46,7 @@ func (c *Core) keepRoster() {
 	c.Env.Save(c.Saved)
 }
 
-// amendRoster must come before the filter or the witness takes the entries.
+// amendRoster must come before the filter or the witness takes the entries. reset says that they do not continue the last ones.
 func (c *Core) amendRoster(entries []wire.Entry, reset bool) error {
 	m := c.memo
 	if len(entries) == 0 && !reset {

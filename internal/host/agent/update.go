@@ -96,11 +96,17 @@ func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 	}
 	if a.Vouches != nil {
 		a.Vouches.Addr, a.Vouches.RevokedAt, a.Vouches.Token = c.Addr, c.revokedAt, c.token
-		if !c.needsReset() { // with no start, a replica cannot tell which log the head is of
-			a.Vouches.Head = c.head
-		}
+		a.Vouches.Head = c.fencesHead()
 	}
 	return a
+}
+
+// fencesHead is the version up to which the host acknowledges fences.
+func (c *Core) fencesHead() id.Version {
+	if c.needsReset() { // with no start, a replica cannot tell which log a later version is of
+		return min(c.witness.Head(), c.complete)
+	}
+	return c.witness.Head()
 }
 
 // start is zero while the memo may be of another epoch than the head.
@@ -133,6 +139,7 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 		}
 	}
 	var entries []wire.Entry
+	skipsFences := u.SkipsFences && u.To > c.head
 	if u.To > c.head || p.Reset {
 		if entries, err = c.takeDirectory(u, pulled, p); err != nil {
 			return err
@@ -160,9 +167,12 @@ func (c *Core) apply(now time.Time, u *wire.Update, shared []byte, pulled *Pulle
 	c.epoch, c.head = p.Epoch, p.To
 	c.settle()
 	c.handOverAgain()
-	if p.AllRoutes {
+	switch {
+	case p.AllRoutes:
 		c.witness.Reset(p.To, entries)
-	} else {
+	case skipsFences:
+		c.witness.Skip(p.To)
+	default:
 		c.witness.Update(p.To, entries)
 	}
 	return c.rememberSheds()
@@ -182,7 +192,7 @@ func (c *Core) takeDirectory(u *wire.Update, pulled *Pulled, p *policy.Update) (
 			p.Routes = append(p.Routes, entries[i].Route)
 		}
 	}
-	return entries, c.amendRoster(entries, p.AllRoutes)
+	return entries, c.amendRoster(entries, p.AllRoutes || u.SkipsFences)
 }
 
 // toFilter applies an update, with the tenants that it leaves behind. Only then may the host acknowledge what it brings.

@@ -99,6 +99,8 @@ const (
 	ResignationStands LeaseFlaw = "a resignation is logged after its witness has joined again"
 	LastWordTooSoon   LeaseFlaw = "a witness gives its last word before its panel is retired"
 	LastWordOmitsLive LeaseFlaw = "a witness's last word leaves out the sessions that are not fenced"
+	SkippedFenceAcked LeaseFlaw = "a witness acknowledges the fences that its updates left out"
+	RejoinsWithSkips  LeaseFlaw = "a witness whose seat was off vouches again without the fences up to its join"
 	CloneAcksForSeat  LeaseFlaw = "a witness's clone acknowledges for its seat"
 )
 

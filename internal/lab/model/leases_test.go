@@ -24,6 +24,7 @@ func TestLeases(t *testing.T) {
 		"witness faults": {Leases{Panels: []Mask{Of(0, 1)}, Sessions: 1, Changes: 1, WitnessFaults: 2}, []LeaseFlaw{
 			OffNeverVouched, SeatStaysOff, VouchAfterRestart, VouchBeforeStore, LostTimesAreNever, LossNotStored,
 			FencesLostAtStart, CloneAcksForSeat, OldRosterStands, RosterKeptTooSoon, RosterOutlastsOff, ResignedVouches, ResignationStands,
+			SkippedFenceAcked, RejoinsWithSkips,
 		}},
 		"panel changes": {Leases{Panels: []Mask{three, Of(1, 2, 3), Of(2, 3)}, Sessions: 1}, []LeaseFlaw{
 			AckBeforeMemo, PanelWithoutFence, OldPanelForgotten, OldPanelSkipped, LeftPanelCounts, LastWordTooSoon, LastWordOmitsLive,

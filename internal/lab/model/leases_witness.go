@@ -2,8 +2,9 @@ package model
 
 // witness is a seat, whichever boot of whichever machine answers at its address.
 type witness struct {
-	knows     uint8 // how many fences
-	restarted bool  // and not yet renewed by a replica
+	// knows counts fences. It may lag without bound, as it does while updates leave them out, and the witness vouches meanwhile.
+	knows     uint8
+	restarted bool // and not yet renewed by a replica
 	// What it has stored since the request was armed: a vouch for it, and a start without its times.
 	vouched, lostTimes bool
 	// kept is one more than the fences in the roster that its filter names, or 0 if that names none.
@@ -62,6 +63,9 @@ func (m Leases) witnessSteps(s LeaseState, w int, visit func(Step, LeaseState)) 
 	for knows := seat.knows + 1; knows <= fences && !s.off.has(w); knows++ {
 		next := s
 		m.acknowledge(&next, w, knows)
+		if m.Flaw == SkippedFenceAcked {
+			next.witnesses[w].knows = seat.knows
+		}
 		visit(Step{"witness %[1]d acknowledges the fence of session %[2]d", w, int(knows)}, next)
 	}
 	if seat.restarted {
@@ -70,7 +74,10 @@ func (m Leases) witnessSteps(s LeaseState, w int, visit func(Step, LeaseState)) 
 			next.off &^= Of(w)
 		}
 		next.witnesses[w].restarted, next.witnesses[w].resigned = false, seat.resigned && m.Flaw == ResignationStands
-		if m.acknowledge(&next, w, fences); m.Flaw == FencesLostAtStart {
+		if m.Flaw != RejoinsWithSkips || !s.off.has(w) {
+			m.acknowledge(&next, w, fences)
+		}
+		if m.Flaw == FencesLostAtStart {
 			next.witnesses[w].knows = 0
 		}
 		visit(Step{"witness %[1]d joins if it must, and a replica renews it", w, 0}, next)

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/replica/sharing.go
     old: |
-      a.Reached()
+      a.Vouches.Head
     new: |
-      a.Head
+      min(a.Head, a.Vouches.Head)

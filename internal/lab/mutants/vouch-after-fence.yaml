@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/lease/witness.go
     old: |
-      || w.fenced(host, session)
+      || w.fences.has(host, session)
     new: |
 

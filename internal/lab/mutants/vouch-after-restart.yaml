@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/lease/witness.go
     old: |
-      !w.whole || session == 0 || w.fenced(host, session)
+      !w.Informed() || session == 0 || w.fences.has(host, session)
     new: |
-      session == 0 || w.whole && w.fenced(host, session)
+      session == 0 || w.Informed() && w.fences.has(host, session)

@@ -65,7 +65,7 @@ func (m *machine) checkRoutes(u *policy.Update) {
 
 // checkVouch holds a witness to the fences that it has acknowledged.
 func (p *process) checkVouch(datagram []byte) {
-	ledger, asker, head := p.w.truth.Ledger(), wire.HostOf(datagram), p.core.Status().Head
+	ledger, asker, head := p.w.truth.Ledger(), wire.HostOf(datagram), p.core.Status().Fences
 	key := wire.EpochKey(ledger.Secret(), ledger.Epoch()).ForWitness(p.host.id).ForAsker(asker)
 	channel, d := new(wire.Sender).Channel(asker, key), p.w.truth.directoryAt(ledger.Epoch(), head)
 	var vouch wire.Ask
@@ -75,4 +75,12 @@ func (p *process) checkVouch(datagram []byte) {
 	if vouch.Session.Joined() <= head && vouch.Session != d.sessions[asker] {
 		p.w.reportOnce(TrueDirectory, "%s vouches for session %d, which is over at its version %d", p.name, vouch.Session, head)
 	}
+}
+
+func (w *world) seatedWithoutFences(h *host) bool {
+	if h.agent == nil || h.agent.core == nil || !w.truth.Ledger().Seated(h.id) {
+		return false
+	}
+	status := h.agent.core.Status()
+	return status.Fences < status.Head
 }

@@ -128,6 +128,9 @@ func (w *world) react(o *rollout.Outcome, newPanel bool) {
 			w.saw(path)
 		}
 	}
+	if newPanel && slices.ContainsFunc(w.hosts, w.seatedWithoutFences) {
+		w.saw(FencesSkipped)
+	}
 	for _, h := range w.hosts {
 		known := w.truth.Ledger().Host(h.id)
 		if known != nil && known.Cloned {

@@ -8,6 +8,7 @@ type Path string
 // The paths that a range of seeds must take to prove anything about them.
 const (
 	Fenced              Path = "a session was fenced"
+	FencesSkipped       Path = "a host that had been spared fences was given a seat"
 	LeaseLost           Path = "a lease was waited out"
 	LeaseReturned       Path = "a lease was given back"
 	ZoneLost            Path = "a zone lost its power, and returned cold"
@@ -51,7 +52,7 @@ const HealthyFenced Path = "a healthy host was fenced"
 
 // RarePaths lists the paths that must be taken.
 var RarePaths = []Path{
-	Fenced, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled, KeysAskedElsewhere,
+	Fenced, FencesSkipped, LeaseLost, PanelChanged, Vouched, OutageOutlasted, ResetUnderLease, Loading, FellBehind, UpdatePulled, KeysAskedElsewhere,
 	PullRelayed, TenantLeftBehind, CatchupCut, TenantReplaced, TenantShed,
 	Relayed, EditsShared, EditsInPieces, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// sparing makes one fence as much to an update as a zone's are at full size.
+func sparing(w *world) {
+	ideal(w)
+	w.maxUpdate, w.fleet = 200, 9
+}
+
+// spareAFence has a host written off, and returns it and the hosts that were not told. They have gone on to later versions.
+func (w *world) spareAFence() (lost *host, spared []*host) {
+	lost, ledger := w.ordinary(), w.truth.Ledger()
+	w.lasting(6*timing.Lease, w.begin("pause", true, lost), lost.pause())
+	w.expectLost(lost, bound)
+	w.pass(timing.Late)
+	for _, h := range w.hosts {
+		if h == lost || ledger.Seated(h.id) {
+			continue
+		}
+		spared = append(spared, h)
+	}
+	return lost, spared
+}
+
+// checkVouch judges each vouch that these requests earn.
+func TestAHostThatWasSparedAFenceDoesNotAcknowledgeIt(t *testing.T) {
+	scriptOn(t, sparing, func(w *world) {
+		lost, spared := w.spareAFence()
+		ledger, h, vouched := w.truth.Ledger(), spared[0], false
+		h.tap = func(b []byte) { vouched = vouched || wire.KindOf(b) == wire.KindVouch }
+		channel := new(wire.Sender).Channel(lost.id, wire.EpochKey(ledger.Secret(), ledger.Epoch()).ForWitness(h.id).ForAsker(lost.id))
+		for range timing.Renew / timing.Retry {
+			ask := &wire.Ask{Vouch: wire.Vouch{Session: ledger.Host(lost.id).Latest}}
+			w.sendDatagram(lost.node, lost.endpoint(), h.endpoint(), channel.Seal(nil, ask))
+			w.pass(timing.Retry)
+		}
+		if !vouched {
+			w.fail(Progress, "%s was told of the fence", h.name)
+		}
+	})
+}
+
+// The second loss needs the word of both witnesses that the first brought in.
+func TestHostsThatWereSparedFencesAcknowledgeThemOnceSeated(t *testing.T) {
+	scriptOn(t, sparing, func(w *world) {
+		w.spareAFence()
+		for dead := range slices.Chunk(w.witnesses()[:4], 2) {
+			for _, h := range dead {
+				w.lasting(5*timing.Lease, w.begin("reboot", true, h), h.powerOff())
+			}
+			w.expectLost(dead[0], bound)
+			w.await(timing.Lease, "a new panel", func() bool {
+				return !slices.ContainsFunc(dead, func(h *host) bool { return w.truth.Ledger().Seated(h.id) })
+			})
+		}
+	})
+}
