@@ -167,11 +167,30 @@ func (c *Core) outpaced() bool {
 	})
 }
 
+// justLostSpares reports that voters have lately fallen silent, and every commit now needs all the others. Another leader would then
+// need this replica too. And if a zone has gone, it would begin the wait for that zone's leases again.
+func (c *Core) justLostSpares() bool {
+	voters, silent, lately := 0, 0, false
+	for _, member := range c.members.Members {
+		if !member.Voter {
+			continue
+		}
+		voters++
+		if overdue := c.overdue(c.speed.voters[member.ID]); member.ID != c.cfg.ID && overdue >= stuckTime {
+			silent, lately = silent+1, lately || overdue < settleTime
+		}
+	}
+	return lately && voters-silent == voters/2+1
+}
+
 // yieldIfSlow hands over once another voter would have committed in under half the time for a while.
 func (c *Core) yieldIfSlow() {
 	lead, own := &c.lead, c.commitTime()
 	if c.hard.GetCommit() < lead.large && own < timing.SlowCommit {
 		return // the entry fills its link, and would fill any leader's
+	}
+	if own < stuckTime && c.justLostSpares() {
+		return
 	}
 	best, least := NodeID(0), (own-TickInterval)/2
 	for _, member := range c.members.Members {
