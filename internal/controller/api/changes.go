@@ -194,7 +194,8 @@ func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Chang
 		if g.version == 0 || g.version > st.Ledger().Version() {
 			return fail(client.CodeNotFound, "version", "no change has the version %d: give the number that the write returned", in.Version)
 		}
-		if c.tenant == id.Fleet || st.Ledger().Enforced(c.tenant, g.version) { // the version may be another tenant's
+		own := !st.Ledger().Enforced(c.tenant, g.version) || s.unfinished.has(ownChange{st.Ledger().Epoch(), c.tenant, g.version})
+		if c.tenant == id.Fleet || !own { // the version may be another tenant's
 			g.affected = st.RollingOut(g.version)
 		}
 		return nil

@@ -120,6 +120,7 @@ type Server struct {
 
 	writes     *admission.Queue
 	unattended *share.Budget
+	unfinished unfinished
 	// yield lets all else that is ready run.
 	yield func()
 }

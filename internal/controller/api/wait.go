@@ -178,6 +178,9 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 		if !st.Enforced(g.tenant, g.version) {
 			change.Stage, behind = client.Committed, g.tenant
 		}
+		if len(g.affected) == 0 && !st.Ledger().Enforced(g.tenant, g.version) {
+			s.unfinished.add(ownChange{st.Ledger().Epoch(), g.tenant, g.version})
+		}
 		if st.Ledger().Enforced(behind, g.version) { // it altered nothing, so what holds it up is an earlier change
 			awaited = st.Ledger().Oldest(behind)
 		}

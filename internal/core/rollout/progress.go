@@ -104,7 +104,8 @@ func (t *Tracker) Progress(now time.Time, tenant id.Tenant, v id.Version) Progre
 		loaders = slices.Sorted(t.loaders(now, tenant, w, needed))
 	}
 	for _, s := range members {
-		if holds := t.reached[s] < needed && t.reached[s] < t.newest[s] && (w.before < needed || t.hosts[s].hadTenant(tenant, needed)); !holds && !has(loaders, s) {
+		holds := t.reached[s] < needed && t.reached[s] < t.newest[s] && (min(w.before, t.gained[s]) < needed || t.hosts[s].hadTenant(tenant, needed))
+		if !holds && !has(loaders, s) {
 			continue
 		}
 		progress.Done--

@@ -26,6 +26,7 @@ type Tracker struct {
 	views    [][]View
 	contacts []contact
 	reached  []id.Version // up to which no session of the host holds a barrier
+	gained   []id.Version // the latest of each host's before
 	// The latest session owes barriers something while paid < newest. A wide change touches these for every host.
 	paid, oldest, newest []id.Version
 
@@ -137,7 +138,7 @@ func (t *Tracker) Applied(now time.Time, l *Ledger, events *Events) {
 		}
 	}
 	for _, s := range events.TenantsChanged {
-		t.hosts[s] = l.HostAt(s)
+		t.setHost(s, l.HostAt(s))
 	}
 	for _, host := range events.Off {
 		t.off[host] = now
@@ -198,16 +199,24 @@ func (t *Tracker) retirePanel(now time.Time) {
 // grow gives each of the ledger's slots a place, as one that owes nothing: its host may have come and gone unseen.
 func (t *Tracker) grow() {
 	for s := slot(len(t.views)); int(s) < t.ledger.Slots(); s++ {
-		t.hosts = Grown(t.hosts, s)
+		t.hosts, t.gained = Grown(t.hosts, s), Grown(t.gained, s)
 		t.views, t.reached, t.contacts = Grown(t.views, s), Grown(t.reached, s), Grown(t.contacts, s)
 		t.paid, t.oldest, t.newest = Grown(t.paid, s), Grown(t.oldest, s), Grown(t.newest, s)
 		t.summarise(s)
 	}
 }
 
+func (t *Tracker) setHost(s slot, h *Host) {
+	t.hosts[s], t.gained[s] = h, 0
+	if h != nil && len(h.before) > 0 {
+		t.gained[s] = slices.Max(h.before)
+	}
+}
+
 // follow brings the view of a host into line with its sessions in the ledger.
 func (t *Tracker) follow(now time.Time, h *Host) {
-	*t.slots.At(h.ID), t.hosts[h.slot] = h.slot, h
+	*t.slots.At(h.ID) = h.slot
+	t.setHost(h.slot, h)
 	old, next := t.Sessions(h.slot), make([]View, len(h.Sessions))
 	for i, s := range h.Sessions {
 		next[i] = View{Seen: now, Heard: now, OldPanels: now, OlderPanels: now}
