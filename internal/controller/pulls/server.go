@@ -5,6 +5,7 @@ package pulls
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -73,6 +74,8 @@ type Server struct {
 	open   map[id.Host][]*transfer // oldest first
 	count  uint64                  // of all that have been opened
 	unread []*transfer
+	// places has the place in the queue of each host that has lately had a cold pull.
+	places map[id.Host]place
 	queues [Classes]queue
 	pace   pace
 	flight flight
@@ -86,11 +89,12 @@ type Server struct {
 
 // transfer is one pull, from its first request until its host is done or falls silent.
 type transfer struct {
-	id     wire.PullID
-	pull   *wire.Pull
-	class  Class
-	number uint64
-	rack   rackID
+	id    wire.PullID
+	pull  *wire.Pull
+	class Class
+	// number counts the transfers. rank is the same, or for a cold one the number of its host's first.
+	number, rank uint64
+	rack         rackID
 	// leads says that it is a witness's pull of changes or of the directory, which goes first in its class.
 	leads bool
 	// read says that a linearizable read has followed the first request. queued says that the latest turn has yet to be sent.
@@ -108,6 +112,13 @@ type transfer struct {
 	// copies are those that the answer lists, which were chosen at plannedAt.
 	copies    []wire.Copy
 	plannedAt time.Time
+}
+
+// place is kept from one cold pull to the next. A host that was cut off needs several in a row,
+// and would fall behind again each time that it queued behind its whole zone.
+type place struct {
+	rank  uint64
+	since time.Time
 }
 
 // turn is the parts that one request asks for.
@@ -142,7 +153,7 @@ const (
 
 // New returns a Server with no pulls.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, open: map[id.Host][]*transfer{}, sums: sums{}, racks: racks{map[rackCopy]lender{}, map[rackID]*transfer{}}}
+	s := &Server{cfg: cfg, open: map[id.Host][]*transfer{}, places: map[id.Host]place{}, sums: sums{}, racks: racks{map[rackCopy]lender{}, map[rackID]*transfer{}}}
 	for class, salt := range cfg.Salts {
 		s.senders[class].sealer.Salt = salt
 	}
@@ -195,7 +206,7 @@ func (s *Server) request(now time.Time, back way, q *wire.PullRequest) {
 	case t == nil && q.Elsewhere && len(s.queues[Cold].waiting)+len(s.unread) >= shortQueue:
 		return
 	case t == nil:
-		t = s.begin(back, q)
+		t = s.begin(now, back, q)
 	}
 	t.heard, t.way = now, back
 	switch {
@@ -215,14 +226,18 @@ func (s *Server) request(now time.Time, back way, q *wire.PullRequest) {
 	}
 }
 
-func (s *Server) begin(back way, q *wire.PullRequest) *transfer {
+func (s *Server) begin(now time.Time, back way, q *wire.PullRequest) *transfer {
 	host := back.to.host
 	if len(s.open[host]) == perHost {
 		s.close(s.open[host][0])
 	}
 	s.count++
-	t := &transfer{id: q.ID, pull: q.Pull, class: classOf(q.Pull), number: s.count, rack: rackID(s.cfg.Source.Rack(host))}
+	t := &transfer{id: q.ID, pull: q.Pull, class: classOf(q.Pull), number: s.count, rank: s.count, rack: rackID(s.cfg.Source.Rack(host))}
 	t.leads = (t.class == Urgent || q.Pull.Directory) && s.cfg.Source.Seated(host)
+	if t.class == Cold {
+		s.places[host] = cmp.Or(s.places[host], place{t.number, now})
+		t.rank = s.places[host].rank
+	}
 	s.open[host], s.unread = append(s.open[host], t), append(s.unread, t)
 	s.cfg.WantRead()
 	return t
@@ -281,6 +296,7 @@ func (s *Server) sweep(now time.Time) {
 	}
 	s.sweptAt = now
 	s.racks.forget(now)
+	maps.DeleteFunc(s.places, func(_ id.Host, p place) bool { return now.Sub(p.since) > timing.Recovery })
 	for _, list := range s.open {
 		for _, t := range slices.Clone(list) {
 			if now.Sub(t.heard) > timing.Lease {
@@ -317,7 +333,7 @@ func inTurn(a, b *transfer) int {
 	case b.leads && !a.leads:
 		return 1
 	case a.class == Cold:
-		return cmp.Or(cmp.Compare(min(b.sent, 1), min(a.sent, 1)), cmp.Compare(a.number, b.number))
+		return cmp.Or(cmp.Compare(min(b.sent, 1), min(a.sent, 1)), cmp.Compare(a.rank, b.rank), cmp.Compare(a.number, b.number))
 	}
 	return cmp.Or(cmp.Compare(a.sent, b.sent), cmp.Compare(a.number, b.number))
 }

@@ -275,3 +275,17 @@ func TestChangesWaitForNoSnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestAColdHostKeepsItsPlaceForItsNextPull(t *testing.T) {
+	r := newRig(10)
+	r.ask(1, true, 1, fullWindow)
+	r.readAndSend(timing.Retry)
+	r.ask(1, true, 2)
+	r.pull++
+	for _, h := range []id.Host{2, 3, 1} {
+		r.ask(h, true, 1, fullWindow)
+	}
+	if got := hostsOf(r.readAndSend(timing.Retry)); !slices.Equal(got, []id.Host{1, 2, 3}) {
+		t.Errorf("hosts were served in the order %v", got)
+	}
+}
