@@ -323,6 +323,7 @@ func (r *Replica) Refused() { r.track(r.refused) }
 func (r *Replica) refused() {
 	if leading := r.stepper.leading; leading != nil {
 		leading.planner.Refused(r.steppedAt)
+		leading.leases.Refused()
 	}
 }
 

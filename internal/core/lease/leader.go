@@ -8,6 +8,7 @@ package lease
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,9 @@ type Leader struct {
 	readings             readings
 	// answered has, by slot, the time until which each host is known to have had its requests answered.
 	answered []time.Time
+
+	// fencing and losing are the fences and the losses that are on their way into the log.
+	fencing, losing proposed
 
 	reviewed, scanned time.Time
 	stuckAt           int32 // the last slot that Stuck looked at
@@ -58,7 +62,7 @@ func NewLeader(now time.Time, t *rollout.Tracker) *Leader {
 	return &Leader{
 		tracker: t, ledger: t.Ledger(), elected: now, witnessesMissed: now, reviewed: now,
 		witnesses: map[rollout.Seat]*witnessReport{}, lastWords: map[rollout.Seat]*witnessReport{}, dependants: map[rollout.Seat]dependants{},
-		oldSecrets: disused{}, oldNATs: disused{},
+		oldSecrets: disused{}, oldNATs: disused{}, fencing: proposed{}, losing: proposed{},
 	}
 }
 
@@ -118,7 +122,7 @@ func later(a, b time.Time) time.Time {
 }
 
 // Review adds what is due to the leader's next command.
-// It is called every timing.Beat, and adds the same again until that is applied.
+// It is called every timing.Beat, and repeats what is not applied.
 func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 	if !l.ledger.Serves() {
 		return
@@ -129,20 +133,22 @@ func (l *Leader) Review(now time.Time, cmd *rollout.Command) {
 	}
 	l.reviewed = now
 
+	var over []rollout.SessionRef
 	for _, slot := range l.tracker.Fenced() {
 		views := l.tracker.Sessions(slot)
 		for i := range views {
 			if v := &views[i]; v.FencedAt != 0 && l.waitOut(now, slot, v) {
-				cmd.Losses = append(cmd.Losses, rollout.SessionRef{Host: l.ledger.HostAt(slot).ID, Session: v.ID})
+				over = append(over, rollout.SessionRef{Host: l.tracker.HostOf(slot), Session: v.ID})
 			}
 		}
 	}
+	cmd.Losses = l.losing.next(now, over, lossesAtOnce)
 	// Reading every host is dear, and one that is not yet late is seconds from its fence.
 	scans := now.Sub(l.scanned) >= timing.WitnessRenew
 	if scans {
 		l.scan(now)
 	}
-	cmd.Fences = l.fences(now)
+	cmd.Fences = l.fencing.next(now, l.fences(now), math.MaxInt)
 	if l.ledger.Held() {
 		cmd.Resume = l.mayResume(now)
 	}
@@ -186,11 +192,15 @@ func (l *Leader) waitOut(now time.Time, slot int32, v *rollout.View) bool {
 	}
 	wait := timing.Outlast(v.Lease)
 	v.LostAt = later(l.granted(v), v.Vouched).Add(wait)
-	if now.Sub(v.Vouched) >= wait {
+	over := !now.Before(v.LostAt)
+	switch {
+	case over: // its loss may have to wait for those of a whole zone
+		l.tracker.Clear(slot, v, id.Forever)
+	case now.Sub(v.Vouched) >= wait:
 		// Only grants are left, and none that was made since a version's commit is of use without that version.
 		l.tracker.Clear(slot, v, l.tracker.VersionAt(now.Add(-wait)))
 	}
-	return !now.Before(v.LostAt)
+	return over
 }
 
 // lastVouch bounds when a majority last vouched for a fenced session, on any panel that it may know.

@@ -37,7 +37,7 @@ func (l *Leader) showsLife(now time.Time, slot int32, within time.Duration) bool
 	if l.hears(now, slot, within) {
 		return true
 	}
-	host := l.ledger.HostAt(slot).ID
+	host := l.tracker.HostOf(slot)
 	disowns := func(seat rollout.Seat) bool {
 		word := l.dependants[seat]
 		_, listed := slices.BinarySearch(word.hosts, host)
@@ -91,8 +91,11 @@ func (l *Leader) manyLiveHostsAreLate(now time.Time) bool {
 		if l.lateness(now, slot) >= timing.Late && l.showsLife(now, slot, timing.Renew) {
 			late++
 		}
+		if late > max(2, l.live/20) {
+			return true
+		}
 	}
-	return late > max(2, l.live/20)
+	return false
 }
 
 func (l *Leader) fences(now time.Time) (due []rollout.SessionRef) {
@@ -107,7 +110,7 @@ func (l *Leader) fences(now time.Time) (due []rollout.SessionRef) {
 			continue
 		}
 		if blamed >= timing.MassFence || !patient || !l.showsLife(now, slot, timing.Fence) {
-			due = append(due, rollout.SessionRef{Host: l.ledger.HostAt(slot).ID, Session: l.tracker.Latest(slot).ID})
+			due = append(due, rollout.SessionRef{Host: l.tracker.HostOf(slot), Session: l.tracker.Latest(slot).ID})
 		}
 	}
 	return due

@@ -102,7 +102,7 @@ func TestAWitnessListsTheHostsThatRelyOnIt(t *testing.T) {
 	expect := func(want ...id.Host) {
 		t.Helper()
 		var v wire.Vouches
-		if err := wire.Unmarshal(wire.Marshal(wire.Vouches{Dependants: w.Dependants(now)}), &v); err != nil || v.Dependants == nil || !slices.Equal(*v.Dependants, want) {
+		if err := wire.Unmarshal(wire.Marshal(wire.Vouches{Dependants: w.Dependants(now, false)}), &v); err != nil || v.Dependants == nil || !slices.Equal(*v.Dependants, want) {
 			t.Fatalf("got %v and %v, want %v", v.Dependants, err, want)
 		}
 	}
@@ -122,7 +122,22 @@ func TestAWitnessListsTheHostsThatRelyOnIt(t *testing.T) {
 	for h := range id.Host(mostListed + 1) {
 		w.Asked(now, h+1, session, true)
 	}
-	if got := w.Dependants(now); got != nil {
+	if got := w.Dependants(now, true); got != nil {
 		t.Errorf("it lists %d of %d hosts", len(*got), mostListed+1)
+	}
+}
+
+func TestAWitnessCanListAllThatARegionHasLeftOnceAZoneIsLost(t *testing.T) {
+	w, want := NewWitness(1, start), wire.HostList{}
+	w.Resume(nil)
+	for i := range id.Host(8000) {
+		want = append(want, i*2654435761) // ids are random
+		w.Asked(start, want[i], 2, true)
+	}
+	slices.Sort(want)
+	var got wire.Vouches
+	sent := wire.Marshal(wire.Vouches{Dependants: w.Dependants(start, false)})
+	if err := wire.Unmarshal(sent, &got); err != nil || len(sent) > wire.MaxDatagram/2 || got.Dependants == nil || !slices.Equal(*got.Dependants, want) {
+		t.Errorf("%d bytes do not list them: %v", len(sent), err)
 	}
 }

@@ -27,7 +27,7 @@ func (w *world) vouch(witnesses ...id.Host) {
 }
 
 func (w *world) witnessReport(h *rollout.Host) *wire.Vouches {
-	v := &wire.Vouches{Addr: h.Live().Witness, Others: timing.Horizon, At: w.now.UnixNano(), Dependants: new(w.dependants[h.ID])}
+	v := &wire.Vouches{Addr: h.Live().Witness, Others: timing.Horizon, At: w.now.UnixNano(), Dependants: new(wire.HostList(w.dependants[h.ID]))}
 	if last, ok := w.vouched[h.ID]; ok {
 		v.Recent = []wire.Vouched{{Session: last.session, Ago: w.now.Sub(last.at)}}
 	}

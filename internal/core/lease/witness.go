@@ -155,9 +155,12 @@ func (w *Witness) Asked(now time.Time, host id.Host, session id.Session, unserve
 func (w *Witness) Answered(host id.Host) { delete(w.relayed, host) }
 
 // Dependants is the value of wire.Vouches.Dependants. It also lists a host that has asked twice with no answer from a replica,
-// since its vouch is about to come.
-func (w *Witness) Dependants(now time.Time) *[]id.Host {
-	hosts := []id.Host{}
+// since its vouch is about to come. After a brief stall of the controllers that can be every living host. short allows only about a packet.
+func (w *Witness) Dependants(now time.Time, short bool) *wire.HostList {
+	hosts, most := wire.HostList{}, wire.MostHosts
+	if short {
+		most = mostListed
+	}
 	if now.Sub(w.askedAt) >= timing.Fence {
 		return &hosts
 	}
@@ -165,7 +168,7 @@ func (w *Witness) Dependants(now time.Time) *[]id.Host {
 		if now.Sub(v.at) < timing.Fence {
 			hosts = append(hosts, host)
 		}
-		if len(hosts) > mostListed {
+		if len(hosts) > most {
 			return nil
 		}
 	}
@@ -176,7 +179,7 @@ func (w *Witness) Dependants(now time.Time) *[]id.Host {
 	}
 	slices.Sort(hosts)
 	hosts = slices.Compact(hosts)
-	if len(hosts) > mostListed {
+	if len(hosts) > most {
 		return nil
 	}
 	return &hosts

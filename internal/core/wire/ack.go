@@ -128,7 +128,7 @@ type Vouches struct {
 	Token id.Token `cbor:"141,keyasint,omitempty"`
 	// Dependants lists, in order, the hosts that it has vouched for within timing.Fence. It comes only with a request.
 	// It is nil if they are too many to list, or if no replica serves the witness, which then vouches for any host.
-	Dependants *[]id.Host `cbor:"5,keyasint,omitzero"`
+	Dependants *HostList `cbor:"5,keyasint,omitzero"`
 }
 
 // Vouched is the time since a vouch for a session.

@@ -91,7 +91,9 @@ func (c *Core) ask(now time.Time) {
 	}
 	a.Request.Reports, a.Request.Disks, a.Request.Snapshots = c.unreported(now)
 	if a.Vouches != nil && !c.holder.Unserved(now) {
-		a.Vouches.Dependants = c.witness.Dependants(now)
+		// The network splits a long list, and that may be why the last request was lost. Reports need the room too.
+		short := attempt.Replica > 0 || len(a.Request.Reports)+len(a.Request.Disks)+len(a.Request.Snapshots) > 0
+		a.Vouches.Dependants = c.witness.Dependants(now, short)
 	}
 	if c.Certificate != nil {
 		a.Request.CertificateEnds = c.Certificate.Expires().Unix()

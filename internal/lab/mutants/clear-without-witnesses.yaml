@@ -3,6 +3,6 @@ sim: No lease without what was confirmed
 edits:
   - file: internal/core/lease/leader.go
     old: |
-      if now.Sub(v.Vouched) >= wait {
+      case now.Sub(v.Vouched) >= wait:
     new: |
-      if true {
+      default:
