@@ -18,7 +18,13 @@ const (
 	fewUnacked = 16
 	// earlyChases of such a host are at most a timing.Retry apart. So few in a row may be chance, and its revocations wait for them.
 	earlyChases = 8
+	// silentAfter is how many chases in a row are likelier the host's fault than a lost datagram's.
+	silentAfter = 2
 )
+
+// onlyAsks reports that a host is one of many that may be dead. What they lack keeps growing, and to send that to a whole zone
+// would leave no room for the living. A few are cheap to send to, and may only be far away.
+func (s *rounds) onlyAsks(k *link) bool { return k.unanswered == silentAfter && s.silent >= minBundle }
 
 // patience is how long an acknowledgement may take.
 func patience(trip time.Duration) time.Duration {
@@ -45,8 +51,12 @@ func (s *rounds) chase(now time.Duration) time.Duration {
 
 // takeOverdue leaves in unacked only the hosts that are still worth waiting for, and returns those that are to be chased.
 func (s *rounds) takeOverdue(now, patience, early time.Duration) (overdue []int32) {
+	s.silent = 0
 	s.unacked = slices.DeleteFunc(s.unacked, func(slot int32) bool {
 		k, longest := &s.links[slot], timing.MaxRetry
+		if k.unanswered > 0 {
+			s.silent++
+		}
 		if k.failures < earlyChases {
 			longest = early
 		}
@@ -77,10 +87,10 @@ func (s *rounds) chaseOverdue(now time.Duration, overdue []int32) {
 	withRack := func(k *link) bool {
 		return k.relayed && !k.repeated && k.failures == 0 && !k.heavy && k.omittedFrom == 0
 	}
-	silent := map[*rack]int{}
+	missing := map[*rack]int{}
 	for _, slot := range overdue {
 		if k := &s.links[slot]; withRack(k) {
-			silent[k.rack]++
+			missing[k.rack]++
 		}
 	}
 	var postponed []int32
@@ -88,7 +98,7 @@ func (s *rounds) chaseOverdue(now time.Duration, overdue []int32) {
 	alone := 0
 	for _, slot := range overdue {
 		k := &s.links[slot]
-		together := withRack(k) && silent[k.rack] >= minBundle
+		together := withRack(k) && missing[k.rack] >= minBundle
 		begun := together && slices.Contains(racks, k.rack)
 		switch {
 		case !begun && alone+len(racks) == chasesAtOnce:
@@ -109,6 +119,7 @@ func (s *rounds) chaseOverdue(now time.Duration, overdue []int32) {
 		if together && !begun {
 			s.links[k.rack.relay].unfit, racks = true, append(racks, k.rack)
 		}
+		k.unanswered = min(k.unanswered+1, silentAfter)
 		k.waitingSince, s.unacked = now, append(s.unacked, slot)
 	}
 	s.unacked, s.going = slices.Insert(s.unacked, 0, postponed...), slices.Insert(s.going, 0, racks...)

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // Other replicas step in before a long back-off ends, so no further chase would ever leave a witness that is cut off.
@@ -46,5 +47,54 @@ func TestAHostThatAnotherReplicaHasReachedIsTriedDirectlyAgain(t *testing.T) {
 	s.Call(silent)
 	if relays() {
 		t.Error("the next update goes through that witness too")
+	}
+}
+
+func TestASilentRackIsOnlyAskedUntilItAnswers(t *testing.T) {
+	const hosts, rules = 40, 30
+	s := rackedIn(t, Config{SmallTenant: 1}, 1, hosts)
+	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
+	s.run(timing.Retry)
+	tenant := s.apply(&state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: "wide"}}).Tenant
+	change := func(e state.Edit) {
+		s.apply(&state.Command{Actor: s.operator(), Change: &state.Change{Tenant: tenant, Edits: []state.Edit{e}}})
+	}
+	for _, host := range s.up {
+		change(state.Edit{CreateVM: &state.CreateVM{Host: host}})
+	}
+	s.run(timing.Renew)
+	l, head := s.lanes[0], s.state.Ledger().Version()
+	turn := func() (bytes int) {
+		out := new(Outbox)
+		l.Turn(s.now, out)
+		for _, d := range out.Seal() {
+			bytes += len(d.Data)
+		}
+		s.now = s.now.Add(timing.Beat)
+		return bytes
+	}
+	sent := 0
+	for beat := range int(timing.Fence / timing.Beat) {
+		set := &state.SetRules{Group: state.GroupRef{Name: state.DefaultGroupName}}
+		for i := range rules {
+			port := uint16(1 + i + beat%2*rules)
+			set.Rules = append(set.Rules, state.RuleSpec{Rule: policy.Rule{Direction: policy.Egress, Proto: policy.TCP, Lo: port, Hi: port}})
+		}
+		change(state.Edit{SetRules: set})
+		sent += turn()
+		if beat == int(timing.Renew/timing.Beat) {
+			sent = 0 // until now they may only have lost datagrams
+		}
+	}
+	slot, _ := l.slots.Of(s.up[0])
+	lacks := l.logs[l.rounds.links[slot].indexes()[0]].bytesFor(slot, head, id.Forever)
+	if sent/hosts > 2*onePacket {
+		t.Errorf("each dead host was sent %d bytes, as it came to lack %d", sent/hosts, lacks)
+	}
+
+	channel := l.channelTo(l.rounds.links[slot].host)
+	s.Receive(Datagram{Data: channel.Seal(nil, &wire.Ack{Token: 77, Head: head, Leased: true, Stamp: stamp(l.rounds.clock(s.now))})})
+	if sent := turn() + turn(); sent < lacks {
+		t.Errorf("a host that has answered is sent %d bytes of the %d that it lacks", sent, lacks)
 	}
 }

@@ -80,8 +80,7 @@ func (s *standing) addEntries(u *wire.Update, h *hostCopy, maxUpdate int) {
 	if len(u.Directory)-len(routes) <= maxUpdate/fencesShare {
 		return
 	}
-	live := h.Live()
-	joined := live != nil && live.Token == u.Token && live.ID.Joined() <= u.From
+	joined := h.Token == u.Token && h.Latest.Joined() <= u.From
 	if joined && !s.state.Ledger().Seated(h.ID) {
 		u.Directory, u.SkipsFences = routes, true
 	}

@@ -26,16 +26,19 @@ func (l *Lane) fillOmitted(u *wire.Update, slot int32, limit int) {
 
 // overtake makes a partial update of one that only asks whether a large update has come, if a revocation would wait for that.
 func (l *Lane) overtake(u *wire.Update, slot int32) {
-	k := &l.rounds.links[slot]
+	k, limit := &l.rounds.links[slot], l.partialLimit()
+	if l.rounds.onlyAsks(k) {
+		limit = min(limit, onePacket/4) // which is still a dozen revocations
+	}
 	urgent := func(t *tenantLog) bool {
 		if !t.revokesAfter(k.head) {
 			return false
 		}
-		_, fits := t.smallEdit(slot, k.head, l.partialLimit())
+		_, fits := t.smallEdit(slot, k.head, limit)
 		return fits
 	}
 	if slices.ContainsFunc(l.logsSince(k.indexes(), k.head), urgent) {
-		l.makePartial(u, slot, k.head, l.partialLimit())
+		l.makePartial(u, slot, k.head, limit)
 	}
 }
 

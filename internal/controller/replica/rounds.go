@@ -49,6 +49,8 @@ type rounds struct {
 	// unacked lists, the longest unchased first, the hosts that may not have acknowledged what they were sent.
 	unacked  []int32
 	chasedAt time.Duration
+	// silent counts those that had then left a chase unanswered.
+	silent int
 	// trip is about the median time from an update to its acknowledgement.
 	trip  time.Duration
 	timed bool // or trip is only a guess
@@ -86,6 +88,8 @@ type link struct {
 	bytes       int32           // its part of bytesInFlight
 	// failures counts the chases since the host last answered promptly. Until it does, it is sent to only alone, with a back-off.
 	failures uint8
+	// unanswered counts those since it last answered at all, up to silentAfter.
+	unanswered uint8
 	// again says that the host was woken meanwhile.
 	again, inFlight bool
 	// relayed says that the last update went in its rack's bundle, and repeated that it was chased in one.
@@ -134,13 +138,16 @@ func (s *rounds) follow(h *hostCopy) {
 	if k.rack != s.racks[h.rackHash] {
 		s.leaveFlight(k)
 	}
-	k.rack, k.failures, k.sole = s.racks[h.rackHash], 0, len(h.Sessions) == 1 && h.Live() != nil
+	k.rack, k.sole = s.racks[h.rackHash], len(h.Sessions) == 1 && h.Live() != nil
+	if h.Live() != nil { // a fence is no reason to put a silent host back in the rounds
+		k.failures = 0
+	}
 	var latest rollout.Session
 	if n := len(h.Sessions); n > 0 {
 		latest = h.Sessions[n-1]
 	}
 	if latest.Token != k.token {
-		k.head = 0
+		k.head, k.unanswered = 0, 0
 	}
 	k.token, k.joined, k.addr = latest.Token, latest.ID.Joined(), latest.Witness
 	s.marks[h.Slot()] |= dealt
@@ -396,7 +403,8 @@ func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, from r
 	if k.token != a.Token {
 		return
 	}
-	switch k.head = max(k.head, a.Head); {
+	k.head, k.unanswered = max(k.head, a.Head), 0
+	switch {
 	case k.waitingSince == 0:
 	case k.head >= k.sent:
 		// With no stamp, the host was reached some other way. The way of the last chase may be dead, so chases begin again with the direct one.

@@ -105,6 +105,8 @@ func (l *Lane) sendAlone(now time.Duration, slot int32, out *Outbox) {
 		limit = -1
 	case repeats:
 		limit = s.heavy
+	case s.onlyAsks(k):
+		limit = min(limit, s.heavy)
 	}
 	switch u := l.nextUpdate(now, slot, limit, false, out); {
 	case u == nil:
@@ -117,6 +119,11 @@ func (l *Lane) sendAlone(now time.Duration, slot int32, out *Outbox) {
 		u.From, u.Omitted = u.To, false
 		l.overtake(u, slot)
 		return
+	case u.Omitted && k.omittedFrom == 0 && s.onlyAsks(k): // it is only asked, as if a large update had been lost
+		u.From, u.Omitted = u.To, false
+		s.noteSent(now-timing.Step, slot, u, 0)
+		k.heavy = true
+		l.overtake(u, slot)
 	case u.Omitted && k.omittedFrom == 0: // a round can carry more, so neither a lost datagram nor a slow host need cost a pull
 		out.retract()
 		s.gather(slot)
