@@ -30,6 +30,12 @@ func TestNamesFollowTheModel(t *testing.T) {
 			r.lookUp(55*second, name, dns.RcodeServerFailure)
 		}
 	}
+	listedUnder := func(target client.QuarantineTarget) func(*record) {
+		return func(r *record) {
+			r.edit(42*second, client.RoleOperator, client.Edit{Quarantine: &client.AddQuarantine{QuarantineTarget: target}})
+			r.lookUp(45*second, "default.group.internal.", dns.RcodeSuccess, "10.0.0.1", "10.0.0.2")
+		}
+	}
 	staleAfterRename := func(host string) func(*record) {
 		return func(r *record) {
 			r.Renamings = []renaming{{span{20 * second, 25 * second}, host, r.Guests[db].Address, []netip.Addr{r.Guests[web].Address}}}
@@ -47,6 +53,14 @@ func TestNamesFollowTheModel(t *testing.T) {
 		"a new name in an outage":   {failsInOutage("web.internal."), nil},
 		"a rename is missed":        {staleAfterRename("host0"), []string{namesHold}},
 		"the same on a faulty host": {staleAfterRename("host1"), nil},
+		"a name whose users have left": {func(r *record) {
+			failsInOutage("db.internal.")(r)
+			for i, host := range []client.HostID{"host2", "host0"} {
+				r.edit(46*second+instant(i)*second, client.RoleOperator, client.Edit{MoveVM: &client.MoveVM{VM: "web", Host: host}}, client.Edit{MoveVM: &client.MoveVM{VM: "db", Host: host}})
+			}
+		}, nil},
+		"a member in quarantine": {listedUnder(client.QuarantineTarget{VM: "db"}), []string{namesHold}},
+		"a tenant in quarantine": {listedUnder(client.QuarantineTarget{WholeTenant: true}), nil},
 		"a member that was just deleted": {func(r *record) {
 			r.lookUp(39*second+ms, "default.group.internal.", dns.RcodeSuccess, "10.0.0.1", "10.0.0.2", "10.0.0.3")
 		}, []string{namesHold}},

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 )
@@ -24,7 +26,10 @@ const (
 var guestPromises = []string{writesKept, oneCopy, keepsRunning, movesArrive, connectionsKept, snapshotsTrue, disksGrow, operationsWork, nothingLeft,
 	oneFirewall, idempotent, recovers}
 
-const sectorsPerMiB = 2048
+const (
+	sectorsPerMiB  = 2048
+	longestBackoff = 2*time.Minute + ages // of TCP, behind the longest fault
+)
 
 // A life is all that is known of one real guest, in order.
 type life struct {
@@ -165,15 +170,16 @@ func (c *checker) operation(l life, o *operation) {
 }
 
 // connection checks that a guest had the same connection to its peer after a live move of either, even one that failed.
+// A dark host only delays a connection. It may end if a guest restarts, which ledger judges, or if a host loses its records.
 func (c *checker) connection(own, peer life, move *operation) {
 	before, after := own.around(move.Asked, move.Done+long/2, heardPeer)
-	from, to := before.At-long, after.At
-	if to == 0 { // It was never heard to be connected again.
-		to = move.Done + patience
-	}
+	from, to := before.At, cmp.Or(after.At, move.Done+longestBackoff)
 	for _, l := range []life{own, peer} {
-		sick := slices.ContainsFunc(l.hosts(from, to), func(host string) bool { return c.sick(host, from, to, false) })
-		if sick || before.At == 0 || to > c.Ended || slices.ContainsFunc(l.underWay(from, to), (*operation).restarts) {
+		first, last := l.around(from, to, flushed, readLedger)
+		forgot := c.anyFault(func(f *fault) bool {
+			return f.Forgets && f.overlaps(from-brief, to, 0) && f.touches(l.hosts(from, to)...)
+		})
+		if from == 0 || first.Boot != last.Boot || forgot {
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -68,6 +69,17 @@ func TestRealGuestsAreHeldToTheirLedgers(t *testing.T) {
 	restoredWith := func(more int) func(*record) {
 		return altered(81*second, forever, func(got *report) { got.Number += more }, flushed, readLedger)
 	}
+	stalled := func(r *record) {
+		r.Operations, r.Reports = r.Operations[:itsGrowth], slices.DeleteFunc(r.Reports, func(got report) bool { return got.At > 25*second || got.At > 20*second && got.Kind == heardPeer })
+		r.Reports = append(r.Reports, report{VM: "db", Boot: "first", Kind: flushed, Number: 26, At: 200 * second})
+	}
+	endedBeside := func(f fault) func(*record) {
+		return func(r *record) {
+			altered(21*second, forever, func(got *report) { got.Number++ }, heardPeer)(r)
+			f.Hosts, f.Start, f.End = []string{"host1"}, 20*second, 22*second
+			r.Faults = []*fault{&f}
+		}
+	}
 	passes := func(cue instant) func(*record) {
 		return func(r *record) {
 			r.Reports = append(r.Reports, report{VM: "db", Kind: passedGate, Number: int(cue), At: 52 * second})
@@ -93,7 +105,9 @@ func TestRealGuestsAreHeldToTheirLedgers(t *testing.T) {
 		"a restore does nothing":       {restoredWith(70), []string{snapshotsTrue}},
 		"a move goes elsewhere":        {func(r *record) { r.Operations[itsMove].Target = "host2" }, []string{movesArrive}},
 		"a move ends a connection":     {altered(21*second, forever, func(got *report) { got.Number++ }, heardPeer), []string{connectionsKept}},
-		"a move stalls a connection":   {altered(21*second, forever, func(got *report) { got.VM = "" }, heardPeer), []string{connectionsKept}},
+		"a move stalls a connection":   {stalled, []string{connectionsKept}},
+		"and a host lost its records":  {endedBeside(fault{Forgets: true}), nil},
+		"and a host was only dark":     {endedBeside(fault{Silent: true}), []string{connectionsKept}},
 		"a disk stays small":           {func(r *record) { r.Operations[itsGrowth].DiskMiB++ }, []string{disksGrow}},
 		"a move fails with its target": {failedMove("host1"), nil},
 		"a move fails with a stranger": {failedMove("host2"), []string{operationsWork}},

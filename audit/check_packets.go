@@ -253,14 +253,13 @@ func (c *checker) undisturbed(from, to instant, a, b *guest) bool {
 }
 
 func (c *checker) dateGuests() {
-	c.running = make([]instant, len(c.Guests))
-	for i, g := range c.Guests {
-		c.running[i] = g.Up
-		for _, ch := range c.accepted {
-			if vm, host := ch.placement(); vm == g.VM && host == g.Host {
-				c.running[i] = max(g.Up, ch.Finished)
-			}
-		}
+	placed := map[[2]string]instant{} // by VM and host
+	for _, ch := range c.accepted {
+		vm, host := ch.placement()
+		placed[[2]string{vm, host}] = ch.Finished
+	}
+	for _, g := range c.Guests {
+		c.running = append(c.running, max(g.Up, placed[[2]string{g.VM, g.Host}]))
 	}
 }
 

@@ -174,7 +174,7 @@ var hostFaults = []faultKind{
 	ofHosts(fault{Kind: "ruleset-flushed", Harmless: true, Flush: true}, func(s scene) error {
 		return errors.Join(each(s.victims, func(m *machine) error { return m.run("nft", "flush", "ruleset") }), s.hold(brief))
 	}),
-	ofHosts(fault{Kind: "filter-removed"}, func(s scene) error {
+	ofHosts(fault{Kind: "filter-removed", Forgets: true}, func(s scene) error {
 		remove := func(m *machine) error { return m.execute("sh", "-c", "umount /run/palisade/*/maps") }
 		return errors.Join(each(s.victims, remove), s.hold(brief))
 	}),
@@ -221,19 +221,24 @@ func deal(rng *rand.Rand) (rounds [][2]faultKind) {
 	return rounds
 }
 
-// inflictFaults plays the rounds whose names match, until the time is up. Each begins on a healthy cluster.
-func (a *audit) inflictFaults(ctx context.Context, rng *rand.Rand, only *regexp.Regexp, until instant) error {
+// inflictFaults plays the rounds whose names match, until the time is up or, if that is zero, through one deal. Each begins on a healthy cluster.
+func (a *audit) inflictFaults(ctx context.Context, rng *rand.Rand, only *regexp.Regexp, period time.Duration) error {
+	until := now() + period
 	for misses := 0; misses < 1000; misses++ {
-		for _, round := range deal(rng) {
-			if !only.MatchString(round[0].Kind+"+"+round[1].Kind) || round[0].Overload && *guestImage != "" { // A runaway's VMs are namespaces.
-				continue
-			}
-			if misses = 0; now() > until {
+		rounds := slices.DeleteFunc(deal(rng), func(round [2]faultKind) bool {
+			return !only.MatchString(round[0].Kind+"+"+round[1].Kind) || round[0].Overload && *guestImage != "" // A runaway's VMs are namespaces.
+		})
+		for _, round := range rounds {
+			if period != 0 && now() > until {
 				return nil
 			}
 			if err := a.playRound(ctx, rng, round); err != nil {
 				return fmt.Errorf("%s+%s: %w", round[0].Kind, round[1].Kind, err)
 			}
+			misses = 0
+		}
+		if period == 0 && len(rounds) > 0 {
+			return nil
 		}
 	}
 	return fmt.Errorf("no pair of faults matches %q", only)
@@ -257,6 +262,7 @@ func (a *audit) playRound(ctx context.Context, rng *rand.Rand, round [2]faultKin
 			return slices.Index(status.Witnesses, a.name) - slices.Index(status.Witnesses, b.name)
 		})
 	}
+	aimed := *guestImage != "" && !round[1].Mass && a.aimAtMove(ctx, rng, hosts)
 	drawn := scene{controllers: controllers, minority: controllers[:few], majority: controllers[few:], hosts: hosts, victims: hosts[:victims],
 		flood: func() error { return a.unleash(ctx) }, healthy: func() error { return a.awaitHealth(ctx) },
 		grantBriefly: func() error { return a.openTimedPorts(ctx) }}
@@ -275,6 +281,9 @@ func (a *audit) playRound(ctx context.Context, rng *rand.Rand, round [2]faultKin
 			most = away
 		}
 		delays[second] = time.Duration(rng.Int64N(int64(most)))
+	}
+	if aimed && !round[1].Zone {
+		delays[1] = time.Duration(rng.Int64N(int64(brief)))
 	}
 	lossy, perMille := newBarrier(), pick(rng, []int{0, 0, 0, 0, 1, 10})
 	log.Printf("%6.1f s  %s at +%.1f s; %s of %v at +%.1f s; %.1f%% loss; leader %s", now().Seconds(),

@@ -69,6 +69,9 @@ func (a *audit) tryOwners(ctx context.Context) error {
 	for i := 0; i < len(seen); i += len(seen)/samples + 1 {
 		p, source := seen[i], seen[i].Arrivals[0].Source
 		query := client.PortQuery{At: began.Add(p.Sent), Within: tracedWithin, Peer: netip.AddrPortFrom(outsideAddress, p.Port).String(), Protocol: p.Protocol}
+		if floatingPool.Contains(source.Addr()) { // A VM sends from it until its detachment is enforced, so flows.md says to keep the usual period.
+			query.Within = 0
+		}
 		got, err := a.operator.PortOwners(ctx, source.Addr().String(), source.Port(), query)
 		if err != nil {
 			return fmt.Errorf("the owner of %v: %w", source, err)

@@ -88,7 +88,7 @@ func (a *audit) serveGuests(ctx context.Context) error {
 	images, err2 := net.Listen("tcp", router+":"+imagePort)
 	reports, err3 := net.Listen("tcp", router+":"+reportPort)
 	gate, err4 := net.Listen("tcp", router+":"+gatePort)
-	if err := errors.Join(err1, err2, err3, err4, os.Mkdir(a.repository(), 0o700)); err != nil {
+	if err := errors.Join(err1, err2, err3, err4, os.Mkdir(a.repository(), 0o700), hearFloating(a.hosts)); err != nil {
 		return err
 	}
 	go func() { // If this fails, so does a guest.
@@ -118,21 +118,33 @@ func (a *audit) takeReport(conn net.Conn) {
 	fmt.Fprintln(conn, int64(got.At))
 }
 
-// bootGuests makes a ring of guests, of which each keeps a connection to the next.
+// bootGuests makes a ring of guests, of which each keeps a connection to the next. The first two have floating addresses, and use them for that.
 func (a *audit) bootGuests(ctx context.Context, t *tenant) (keepers []*keeper, err error) {
 	edits := []client.Edit{setRules("red", []client.Rule{
 		{Direction: client.Egress, Protocol: client.TCP, Ports: reportPort, CIDR: router + "/32"},
-		{Direction: client.Egress, Protocol: client.TCP, Ports: "7", PeerGroup: "red"},
-		{Direction: client.Ingress, Protocol: client.TCP, Ports: "7", PeerGroup: "red"},
+		{Direction: client.Egress, Protocol: client.TCP, Ports: "7", CIDR: "0.0.0.0/0"},
+		{Direction: client.Ingress, Protocol: client.TCP, Ports: "7", CIDR: "0.0.0.0/0"},
 	})}
+	api := a.operator.WithRetryFor(guestPatience).Tenant(t.id)
+	floating, err := api.Change(ctx, slices.Repeat([]client.Edit{{TakeAddress: &client.FloatingSpec{}}}, 2))
+	if err != nil {
+		return nil, err
+	}
 	peers := map[string]string{}
 	for i := range guestCount {
 		name := fmt.Sprint("guest", i)
 		peers[name] = fmt.Sprint("guest", (i+1)%guestCount)
-		settings := fmt.Sprintf("#!/bin/sh\nvm=%s peer=%s audit=%s reports=%s gate=%s\n", name, peers[name], router, reportPort, gatePort)
+		peer := peers[name] + vmZone
+		if i == 0 {
+			peer = floating.Results[1].Address
+		}
+		settings := fmt.Sprintf("#!/bin/sh\nvm=%s peer=%s audit=%s reports=%s gate=%s\n", name, peer, router, reportPort, gatePort)
 		edits = append(edits, client.Edit{CreateVM: &client.VMSpec{Name: name, Image: "ledger", MemoryMiB: 192, DiskMiB: firstDiskMiB,
 			Groups: []client.GroupID{"red", gateGroup}, UserData: settings + ledgerScript}})
-		keepers = append(keepers, &keeper{audit: a, vm: client.VMID(name), diskMiB: firstDiskMiB, api: a.operator.WithRetryFor(guestPatience).Tenant(t.id)})
+		if i < len(floating.Results) {
+			edits = append(edits, client.Edit{AttachAddress: &client.AttachAddress{Address: floating.Results[i].Address, VM: client.VMID(name)}})
+		}
+		keepers = append(keepers, &keeper{audit: a, vm: client.VMID(name), diskMiB: firstDiskMiB, api: api})
 	}
 	a.note(func(r *record) { r.Peers = peers })
 	if c := a.write(ctx, t, edits, nil); c.Version == 0 {
@@ -144,6 +156,22 @@ func (a *audit) bootGuests(ctx context.Context, t *tenant) (keepers []*keeper, e
 		}
 	}
 	return keepers, nil
+}
+
+// aimAtMove waits a little for a move to come near its handover. If one does, it puts that move's hosts first, in either order.
+func (a *audit) aimAtMove(ctx context.Context, rng *rand.Rand, hosts []*machine) bool {
+	first := rng.IntN(2)
+	for until := now() + long/4; now() < until && sleep(ctx, slack/10); {
+		moves, _ := client.All(a.operator.Moves(ctx, "")) // A round can do without one.
+		for _, move := range moves {
+			if move.Step == client.MoveMigrating || move.Step == client.MoveCopying {
+				ends := []string{move.FromName, move.ToName, move.FromName}[first:][:2]
+				slices.SortStableFunc(hosts, func(a, b *machine) int { return slices.Index(ends, b.name) - slices.Index(ends, a.name) })
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // gateGroup has a rule while the gate is open.

@@ -7,11 +7,11 @@ first_mib=41
 # say PORT KIND NUMBER FLAWS prints the audit's time, if it was heard.
 say() { echo "$vm $boot $2 $3 $4 $(cat /sys/block/vda/size)" | timeout 2 nc "$audit" "$1" 2>/dev/null; }
 
-# One connection to the peer is kept for as long as it lasts.
+# The peer is a name or a floating address. One connection to it is kept for as long as it lasts.
 nc -ll -p 7 -e cat &
 for connection in $(seq 9999); do
-	address=$(nslookup -type=a "$peer.internal" 169.254.1.1 | awk '/^Address: 10/ { print $2 }')
-	while echo; do sleep 0.5; done | nc "$address" 7 2>/dev/null | while read -r _; do say "$reports" connected "$connection" 0 >/dev/null; done
+	address=$(nslookup -type=a "$peer" 169.254.1.1 2>/dev/null | awk '/^Address: 10/ { print $2 }')
+	while echo; do sleep 0.5; done | nc "${address:-$peer}" 7 2>/dev/null | while read -r _; do say "$reports" connected "$connection" 0 >/dev/null; done
 	sleep 1
 done &
 

@@ -26,13 +26,13 @@ import (
 var (
 	palisade   = flag.String("palisade", "bin/palisade", "the program to audit")
 	seed       = flag.Uint64("seed", rand.Uint64N(1e6), "fixes the order and targets of faults; an odd one has 3 controllers, an even one 5")
-	duration   = flag.Duration("duration", 600*time.Second, "how long to start new faults; the default is about enough for one of each")
+	duration   = flag.Duration("duration", 0, "how long to start new faults; by default each comes once, and --listen lasts 8 minutes")
 	faults     = flag.String("faults", "", "a regular expression: only the pairs, named as in leader-paused+host-cut, that match")
 	guestImage = flag.String("guests", "", "audit disks, moves and snapshots instead, on QEMU hosts, with the test guest in this `file`")
 	recheck    = flag.String("check", "", "check this saved `record`, and run nothing")
 	told       = flag.String("with", "", "with --check, a JSON `file` that lists the faults which someone else caused")
 	listen     = flag.String("listen", "", "build and injure nothing: load the cluster of $PALISADE_CONFIG, whose hosts' helpers call at this `IP:PORT`")
-	saveTo     = flag.String("record", "audit.record", "with --listen, the `file` for the record")
+	saveTo     = flag.String("record", "", "keep the record in this `file`, even if the audit passes; with --listen, the default is audit.record")
 
 	driver   = flag.String("driver", "", "for `audit helper`, the audit's --listen")
 	hostName = flag.String("name", "", "for a helper, its host's name")
@@ -132,17 +132,19 @@ func newAudit() *audit {
 func observe() error {
 	ctx := context.Background()
 	a := newAudit()
-	a.record.Outside, a.dir = true, filepath.Dir(*saveTo)
-	if err := errors.Join(a.record.save(*saveTo), a.adopt(ctx)); err != nil {
+	path := cmp.Or(*saveTo, "audit.record")
+	a.record.Outside, a.dir = true, filepath.Dir(path)
+	if err := errors.Join(a.record.save(path), a.adopt(ctx)); err != nil {
 		return err
 	}
 	err := a.run(func(ctx context.Context, _ *rand.Rand) error {
-		log.Printf("cause your faults now, and have them undone within %v", *duration)
-		sleep(ctx, *duration)
+		period := cmp.Or(*duration, 8*time.Minute)
+		log.Printf("cause your faults now, and have them undone within %v", period)
+		sleep(ctx, period)
 		return errors.Join(a.awaitHealth(ctx), wait(healing), a.runaway(ctx))
 	}, a.tryLateRetries)
-	a.note(func(r *record) { err = errors.Join(err, r.save(*saveTo)) })
-	log.Printf("judge it by: audit --check %s --with FAULTS.json", *saveTo)
+	a.note(func(r *record) { err = errors.Join(err, r.save(path)) })
+	log.Printf("judge it by: audit --check %s --with FAULTS.json", path)
 	return err
 }
 
@@ -160,7 +162,7 @@ func runAudit() error {
 	}
 	log.Printf("seed %d; disks, logs and the record are in %s, and stay there if the audit fails", *seed, a.dir)
 	err = a.buildAndInjure(only)
-	path := filepath.Join(a.dir, "record")
+	path := cmp.Or(*saveTo, filepath.Join(a.dir, "record"))
 	a.note(func(r *record) { err = errors.Join(err, r.save(path)) })
 	if err = errors.Join(err, judge(path)); err != nil {
 		return err
@@ -190,7 +192,7 @@ func (a *audit) buildAndInjure(only *regexp.Regexp) error {
 		a.record.Hosts, a.record.Zones[m.name] = append(a.record.Hosts, m.name), m.zone
 	}
 	injure := func(ctx context.Context, rng *rand.Rand) error {
-		return a.inflictFaults(ctx, rng, only, now()+*duration)
+		return a.inflictFaults(ctx, rng, only, *duration)
 	}
 	if *guestImage != "" {
 		err = a.runGuests(injure)

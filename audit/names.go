@@ -96,11 +96,11 @@ func (a *audit) keepResolving(load context.Context, rng *rand.Rand) {
 	}
 }
 
-// resolve gives the addresses that a name stands for.
+// resolve gives the addresses that a name stands for. The quarantine of a whole tenant changes no name.
 func (p policy) resolve(name string) (addresses []netip.Addr) {
 	group, isGroup := strings.CutSuffix(name, groupZone)
 	for vmName, vm := range p.vms {
-		if vmName+vmZone == name || isGroup && slices.Contains(vm.groups, client.GroupID(group)) && !p.cutsOff(vmName) {
+		if vmName+vmZone == name || isGroup && slices.Contains(vm.groups, client.GroupID(group)) && !vm.quarantined {
 			addresses = append(addresses, vm.address)
 		}
 	}
@@ -159,15 +159,18 @@ func (c *checker) resolution(l lookup) {
 func (c *checker) owesAnswer(l, earlier lookup) string {
 	g, end := c.Guests[l.Guest], l.Answered+slack
 	h := c.tenants[g.Tenant]
-	ever := func(f func(policy) bool) bool {
-		return h.find(h.allConfirmed.step(l.Asked), h.allAsked.step(end), f) >= 0
+	ever := func(since instant, f func(policy) bool) bool {
+		return h.find(h.allConfirmed.step(since), h.allAsked.step(end), f) >= 0
 	}
 	switch {
-	case !c.fit(l.Guest, l.Asked, end, false) || ever(func(s policy) bool { return s.vms[g.VM].host != g.Host || s.suspended }):
+	case !c.fit(l.Guest, l.Asked, end, false) || ever(l.Asked, func(s policy) bool { return s.vms[g.VM].host != g.Host || s.suspended }):
 	case c.anyFault(func(f *fault) bool { return f.touches(g.Host) && f.overlaps(l.Asked, end, catchingUp) }): // Its agent may be down.
 	case !touch(c.Lossy, l.Asked, end) && !c.anyFault(func(f *fault) bool { return f.Controllers && f.overlaps(l.Asked, end, healing) }):
 		return namesHold
-	case earlier.Asked != 0 && earlier.Answered < l.Asked && !c.sick(g.Host, earlier.Asked, end, false) && !ever(func(s policy) bool { return s.resolve(l.Name) == nil }):
+	case earlier.Asked == 0 || earlier.Answered > l.Asked || c.sick(g.Host, earlier.Asked, end, false):
+	case ever(l.Asked, func(s policy) bool { return s.resolve(l.Name) == nil }):
+	case ever(earlier.Asked, func(s policy) bool { return !s.isOn(g.Host) }): // All the VMs that had used it have left.
+	default:
 		return namesInOutage
 	}
 	return ""

@@ -26,6 +26,15 @@ func routeFloating(hosts []*machine) error {
 	return run("nft", "table ip floating { chain in { type filter hook prerouting priority 0; "+rules+" drop; }; }")
 }
 
+// hearFloating lets the audit itself answer floating addresses. To it, their calls seem to come from the host that sent them.
+func hearFloating(hosts []*machine) error {
+	var rules string
+	for _, m := range hosts {
+		rules += fmt.Sprintf("iifname %s ip saddr %s snat to %s; ", m.name, floatingPool, m.address)
+	}
+	return errors.Join(ipBatch("route add %s dev lo\n", floatingPool), run("nft", "table ip floating { chain own { type nat hook input priority 100; "+rules+"}; }"))
+}
+
 // A barrier is what one fault does to control messages at the router. The VMs' tunnel and floating addresses always pass.
 type barrier struct{ table string }
 

@@ -182,6 +182,7 @@ type fault struct {
 	Silent            bool     // no word of its hosts gets out
 	Deaf              bool     // no word reaches them
 	Zone              bool     // its hosts are a whole zone, whose controllers fail with them
+	Forgets           bool     // its hosts lose their records of flows
 	PowerOff          bool     // its hosts lose their VMs
 	Clean             bool     // its machines are shut down as the manual says
 	Mass              bool     // it has so many hosts that they would get patience if they showed life
