@@ -22,7 +22,12 @@ func Compare(t *testing.T, newNetwork NewNetwork, seed uint64, steps int) {
 	t.Helper()
 	got, want := newStream(t, newNetwork, seed), newStream(t, Reference, seed)
 	var past []string
+	fresh := time.Now()
 	for i := range steps {
+		if time.Since(fresh) > mostRealTime {
+			want.pass(2 * shortPause)
+			past, fresh = append(past, got.pass(2*shortPause)), time.Now()
+		}
 		did, gotResult := got.step()
 		_, wantResult := want.step()
 		if gotResult != wantResult {
@@ -32,6 +37,10 @@ func Compare(t *testing.T, newNetwork NewNetwork, seed uint64, steps int) {
 		past = append(past, did+": "+wantResult)
 	}
 }
+
+// A kernel's records age in real time too, and the reference's do not. A datagram's record that has outlived one shortPause has 72 s left.
+// So on a machine as slow as an emulated one, both filters' records of datagrams are ended each time that mostRealTime has passed.
+const shortPause, mostRealTime = flow.DatagramIdle * 3 / 5, 50 * time.Second
 
 // Transcript is what a network makes of a stream: a line for each step.
 func Transcript(t *testing.T, newNetwork NewNetwork, seed uint64, steps int) (lines []string) {
@@ -245,8 +254,11 @@ func (s *stream) upset() string {
 		s.reload(h, s.head()-id.Version(s.rng.IntN(6)), s.head()-id.Version(s.rng.IntN(3)))
 		return fmt.Sprint(h.id, " loads the tenant again")
 	}
-	// No sum of these comes within seconds of an idle time, so the real time that a stream takes does not count.
-	d := pick(s.rng, flow.DatagramIdle*3/5, flow.DatagramIdle*3/5, flow.ConnectionIdle*3/5)
+	// No sum of these comes within seconds of an idle time.
+	return s.pass(pick(s.rng, shortPause, shortPause, flow.ConnectionIdle*3/5))
+}
+
+func (s *stream) pass(d time.Duration) string {
 	s.net.Sleep(d)
 	for _, h := range s.hosts() {
 		s.lease(h, longLease)
