@@ -318,6 +318,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A piece of one tenant's answer went to another](bugs/nat/piece-went-to-another-tenant.md) (superseded)
 - [A reused port met the server's TIME_WAIT](bugs/nat/port-reuse-met-time-wait.md) (superseded)
 - [A VM's packets left with its private address](bugs/nat/private-address-left-host.md) (superseded)
+- [The gate's programs wrote over each other's findings](bugs/nat/programs-shared-findings.md)
 - [A masqueraded answer whose fragments came out of order was lost](bugs/nat/reordered-answer-lost.md) (superseded)
 - [A restart handed the host's own tunnel to a VM](bugs/nat/restart-handed-tunnel-to-vm.md) (superseded)
 - [A restart ended a stream with no ports](bugs/nat/restart-lost-portless-stream.md) (superseded)

@@ -47,3 +47,14 @@ A VM that sent 784,000 datagrams to 8,000 outside ports in 25 s, and as many ref
 - A host that was busy with the same tenant's other questions was named as one that did not answer. That is now a refusal, which clients retry.
 - A lost note stands for the next 30 s of its flow too, so a gap has to outlast its cause by that long.
 - Notes alone miss a connection that is open and silent. Its next note now reaches back to the one before, and a question also reads the live records.
+
+## Reasons that a host cannot know
+
+A quarantine only withholds rules, so its refusals were listed as `no_egress_rule`. To tell hosts of quarantines would have changed the policy's format and the programs for the sake of a label.
+The present state alone would be wrong again as soon as the quarantine was lifted, which is when a tenant is likely to look. So the controller also reads the lifts from the history, and counts a quarantine until its lift was enforced.
+It dates a refusal by when the host's answer came, and no longer by when it asked, since a question may wait a second for its turn. `vm drops` has no times or peers, and so names both causes.
+
+## A loop of questions
+
+A host rested four times as long as each reading took, but did not count the call itself. Six loops of `vm flows` cost the agent 28% of a core on a busy machine.
+Each call now counts for 3 ms more, and a tenant gets a tenth of a core after a burst of 200 ms. The same loops cost 10%, and none was refused.

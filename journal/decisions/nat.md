@@ -128,3 +128,30 @@ Before 0.3.1 the first row was 99, 97 and 105, on another day's machine. The cha
 The present rules cost 3 or 4 points. The other 6 to 9 are not traced. Since the earlier figures each packet has gained the check of offloads, which reads the kernel's memory, and a tunnelled one now passes a program on each uplink.
 
 A masqueraded packet is judged in the switch, crosses to the gate, and has its route looked up there and again by the host. A profile shows no one large cost.
+
+Two costs were plain to remove. The check of the outside address ran twice for each packet, at about 7% of a masqueraded packet's samples, and is now kept for each CPU until the next update.
+The check of offloads read four of the kernel's fields one by one, at about 5%, and now reads two pairs. The rules that redraw a container's port also pass VMs' packets sooner.
+Only the three together were timed, in turn on a quiet machine. These are medians of three runs, with their ranges.
+
+| | small packets | TCP throughput | new connections |
+| --- | --- | --- | --- |
+| masqueraded, 68305568 | 59.5 (58.9 to 60.0) | 67.4 (66.3 to 68.6) | 64.7 (64.7 to 69.0) |
+| masqueraded, 6ffc1374 | 63.9 (62.8 to 65.1) | 72.4 (71.6 to 73.1) | 68.6 (64.7 to 69.7) |
+| two hosts, 68305568 | 87.6 (83.4 to 88.1) | 81.4 (80.1 to 82.6) | 88.1 (86.4 to 114.0) |
+| two hosts, 6ffc1374 | 86.8 (86.3 to 93.6) | 83.1 (81.7 to 89.3) | 87.7 (84.5 to 88.7) |
+
+So only masqueraded packets and throughput gained beyond the noise. What is left is the design's: one more device to cross, and routes that are looked up twice, through the rules that guard forwarding.
+
+## The filter's size
+
+A goal was less code than in release 0.3.1. It was met by this design, and is missed now. These are lines of Go under `internal/host/filter`, without tests and without `filtertest`.
+
+| | lines |
+| --- | --- |
+| release 0.3.1 | 9,192 |
+| with this design and the split into packages (06248152) | 9,016 |
+| at 6ffc1374 | 11,822 |
+| of which later features added: live moves 559, flows 544, names 522, limits 196, blocks and expiry 192, floating calls 151, usage 148, and others 42 | 2,354 |
+| so the old scope takes | 9,468 |
+
+Each feature's figure is the net of its commits. The old scope grew mostly by ports that rest across a reboot (251), and by listing devices only when they change (128).

@@ -93,7 +93,7 @@ func TestARefusalNamesTheQuarantineOfItsTime(t *testing.T) {
 		t.Helper()
 		const resolution = 2 * time.Millisecond // of the history's times
 		time.Sleep(resolution)
-		now := c.Backend.Time()
+		now := c.Time()
 		time.Sleep(resolution)
 		times, wanted = append(times, now), append(wanted, want)
 		answer := &vm.Flows{Here: true}
@@ -130,7 +130,7 @@ func TestARefusalNamesTheQuarantineOfItsTime(t *testing.T) {
 		refuse("no_egress_rule")
 	}
 	must(acme.Suspend(t.Context(), client.SuspendTenant{}))
-	times, wanted = append(times, c.Backend.Time()), append(wanted, "suspended")
+	times, wanted = append(times, c.Time()), append(wanted, "suspended")
 	must(acme.Resume(t.Context()))
 	refuse("no_egress_rule")
 }
