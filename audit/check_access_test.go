@@ -40,7 +40,9 @@ func TestRuleSetsAreAUnion(t *testing.T) {
 	remove := byTenant(client.Edit{RemoveRule: &client.RemoveRule{Group: "default", Rule: new(ingress("2"))}})
 	replace := byTenant(setRules("default", append(newTenantPolicy().rules["default"], ingress("3"))))
 	tryDoctorings(t, sample, doctorings{
-		"a set's rule is not in force":      {after(3, false, put("3")), []string{noNeedlessDrop}},
+		"a set's rule is not in force": {after(3, false, put("3")), []string{noNeedlessDrop}},
+		"a new group's rule is not": {after(3, false, byTenant(client.Edit{CreateGroup: &client.GroupSpec{Name: "new", Rules: []client.Rule{ingress("3")}}}),
+			byTenant(client.Edit{AddMember: &client.Member{Group: "new", VM: "db"}})), []string{noNeedlessDrop}},
 		"a deleted set's rule is":           {after(3, true, put("3"), deleteSet), []string{oneFirewall}},
 		"a set takes another's rule along":  {after(2, false, put("2"), deleteSet), []string{noNeedlessDrop}},
 		"a set keeps a removed rule":        {after(2, true, put("2"), remove), []string{oneFirewall}},

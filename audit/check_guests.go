@@ -37,11 +37,21 @@ type life struct {
 	operations []*operation
 }
 
+// lifeOf leaves out a report that a later one overtook, as happens when TCP sends it again after its host was dark. One that comes twice stays.
 func (c *checker) lifeOf(vm string) life {
-	return life{
-		slices.DeleteFunc(slices.Clone(c.Reports), func(r report) bool { return r.VM != vm || r.Kind == passedGate }),
-		slices.DeleteFunc(slices.Clone(c.Operations), func(o *operation) bool { return o.VM != vm }),
+	l := life{operations: slices.DeleteFunc(slices.Clone(c.Operations), func(o *operation) bool { return o.VM != vm })}
+	newest, heard := map[string]int{}, map[report]bool{}
+	for _, r := range c.Reports {
+		if r.VM != vm || r.Kind == passedGate {
+			continue
+		}
+		id := report{Boot: r.Boot, Serial: r.Serial}
+		if r.Kind == heardPeer || r.Serial >= newest[r.Boot] || heard[id] {
+			l.reports = append(l.reports, r)
+		}
+		newest[r.Boot], heard[id] = max(newest[r.Boot], r.Serial), true
 	}
+	return l
 }
 
 // around gives the last report of some kinds before one time, and the first after another. Either may be zero.

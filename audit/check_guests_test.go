@@ -37,6 +37,7 @@ func guestSample() *record {
 			next.Boot, next.Number, kinds = "second", 10, kinds[1:]
 		}
 		for _, next.Kind = range kinds {
+			next.Serial++
 			r.Reports = append(r.Reports, next)
 		}
 		r.Reports = append(r.Reports, report{VM: "db", Boot: next.Boot, Kind: heardPeer, Number: 1, At: next.At})
@@ -97,7 +98,8 @@ func TestRealGuestsAreHeldToTheirLedgers(t *testing.T) {
 		"a power cut loses a write":    {rebooted(1, "host1"), []string{writesKept}},
 		"a restart with its last host": {rebooted(0, "host0"), []string{keepsRunning}},
 		"a move leaves a hole":         {altered(21*second, 21*second, func(got *report) { got.Flaws++ }, readLedger), []string{writesKept}},
-		"an entry is written twice":    {altered(25*second, 25*second, func(got *report) { got.Number-- }, flushed), []string{oneCopy}},
+		"an entry is written twice":    {altered(25*second, 25*second, func(got *report) { got.Number, got.Serial = got.Number-1, got.Serial-2 }, flushed), []string{oneCopy}},
+		"a report is overtaken":        {func(r *record) { r.Reports[0], r.Reports[3] = r.Reports[3], r.Reports[0] }, nil},
 		"an old boot runs on":          {altered(100*second, 100*second, func(got *report) { got.Boot = "first" }, readLedger), []string{keepsRunning, oneCopy}},
 		"a snapshot from before":       {restoredWith(-1), []string{snapshotsTrue}},
 		"a snapshot at its end":        {restoredWith(1), nil},

@@ -34,6 +34,7 @@ type report struct {
 	Number   int
 	Flaws    int // entries of the ledger that are not in their place
 	Sectors  int // of its disk
+	Serial   int // counts the reports about the ledger in one boot
 	At       instant
 	Host     string // whose NAT address it came from
 }
@@ -105,7 +106,7 @@ func (a *audit) takeReport(conn net.Conn) {
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(long)) // A guest that moves leaves its connection open.
 	var got report
-	if _, err := fmt.Fscanln(conn, &got.VM, &got.Boot, &got.Kind, &got.Number, &got.Flaws, &got.Sectors); err != nil {
+	if _, err := fmt.Fscanln(conn, &got.VM, &got.Boot, &got.Kind, &got.Number, &got.Flaws, &got.Sectors, &got.Serial); err != nil {
 		return
 	}
 	if i := slices.IndexFunc(a.hosts, func(m *machine) bool { return m.address == addrPort(conn.RemoteAddr()).Addr().String() }); i >= 0 {

@@ -3,9 +3,10 @@
 # The guest keeps a ledger on its disk, behind its image: sector N of that holds the number N.
 boot=$(cat /proc/sys/kernel/random/boot_id)
 first_mib=41
+serial=0
 
 # say PORT KIND NUMBER FLAWS prints the audit's time, if it was heard.
-say() { echo "$vm $boot $2 $3 $4 $(cat /sys/block/vda/size)" | timeout 2 nc "$audit" "$1" 2>/dev/null; }
+say() { echo "$vm $boot $2 $3 $4 $(cat /sys/block/vda/size) $serial" | timeout 2 nc "$audit" "$1" 2>/dev/null; }
 
 # The peer is a name or a floating address. One connection to it is kept for as long as it lasts.
 nc -ll -p 7 -e cat &
@@ -18,11 +19,11 @@ done &
 while :; do
 	echo 3 >/proc/sys/vm/drop_caches
 	found=$(dd if=/dev/vda bs=1M skip=$first_mib count=4 2>/dev/null | strings -n 1 | awk '$0 != NR { flaws++ } END { print NR, flaws + 0 }')
-	until [ -n "$(say "$reports" read $found)" ]; do sleep 0.2; done
+	until serial=$((serial + 1)) && [ -n "$(say "$reports" read $found)" ]; do sleep 0.2; done
 	n=${n:-${found% *}}
 	for _ in $(seq 15); do
 		echo $((n + 1)) | dd of=/dev/vda bs=512 seek=$((first_mib * 2048 + n)) conv=sync,fsync,notrunc 2>/dev/null || continue
-		n=$((n + 1))
+		n=$((n + 1)) serial=$((serial + 1))
 		cue=$(say "$reports" flushed $n 0)
 		[ -n "$cue" ] && say "$gate" passed "$cue" 0 >/dev/null &
 		sleep 0.1

@@ -87,7 +87,7 @@ func (p policy) apply(c *change) (policy, gaps) {
 	for i, e := range c.Edits {
 		switch {
 		case e.CreateGroup != nil:
-			p.rules[client.GroupID(e.CreateGroup.Name)] = nil
+			p.putSet(ruleSet{client.GroupID(e.CreateGroup.Name), client.OwnRuleSet}, e.CreateGroup.Rules)
 		case e.UpdateGroup != nil && e.UpdateGroup.Rules != nil:
 			maps.DeleteFunc(p.timed, func(r timedRule, _ span) bool { return r.group == e.UpdateGroup.Group })
 			p.replaceRules(e.UpdateGroup.Group, *e.UpdateGroup.Rules)
