@@ -11,5 +11,5 @@ edits:
       	return ofKept(o, err)
     new: |
       s.buffer)
-      if unlessDamaged(err) != nil {
+      if err != nil && !errors.Is(err, ErrDamaged) {
       	return ofKept(o, err)
