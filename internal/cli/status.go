@@ -44,38 +44,10 @@ func ShowStatus(s *Session, wait time.Duration) error {
 }
 
 func drawStatus(t Table, status *client.Status) {
-	if status.Healthy {
-		t.Line("healthy")
-	}
-	for _, problem := range status.Problems {
-		t.Line("problem: %s", problem)
-	}
-	if len(status.KeptDisks) > 0 {
-		t.Line("note: hosts keep disks that no VM has (see `palisade disk list --kept`): %s", counted(status.KeptDisks, "%d on %s"))
-	}
-	if status.FailedVMs > 0 {
-		t.Line("note: VMs that have crashed or failed (see `palisade host failed-vms`): %d", status.FailedVMs)
-	}
-	if status.OldTokens > 0 {
-		t.Line("note: tokens that have no recorded maker (keep or revoke each that `palisade review list` shows): %d", status.OldTokens)
-	}
-	var controllers, releases []string
-	for _, c := range status.Controllers {
-		releases = append(releases, c.Name+" "+cmp.Or(c.Release, unknown))
-		switch {
-		case c.Unreachable:
-			c.Name += " (unreachable)"
-		case c.Leader:
-			c.Name += " (leader)"
-		case !c.Voter:
-			c.Name += " (no vote)"
-		}
-		controllers = append(controllers, c.Name)
-	}
+	drawVerdict(t, status)
 	t.Line("")
 	t.Row("version", status.Version)
-	t.Row("controllers", strings.Join(controllers, ", "))
-	t.Row("their releases", strings.Join(releases, ", "))
+	drawControllers(t, status.Controllers)
 	if status.Withheld {
 		t.Line("")
 		t.Line("Without a quorum your token cannot be checked. For the rest, run `palisade controller status` as root on a controller.")
@@ -103,6 +75,42 @@ func drawStatus(t Table, status *client.Status) {
 	for _, r := range status.Rollouts[:min(len(status.Rollouts), rolloutsShown)] {
 		t.Row(r.Name, r.Version, time.Duration(r.AgeMS)*time.Millisecond, r.Pending, &r.Progress)
 	}
+}
+
+func drawVerdict(t Table, status *client.Status) {
+	if status.Healthy {
+		t.Line("healthy")
+	}
+	for _, problem := range status.Problems {
+		t.Line("problem: %s", problem)
+	}
+	if len(status.KeptDisks) > 0 {
+		t.Line("note: hosts keep disks that no VM has (see `palisade disk list --kept`): %s", counted(status.KeptDisks, "%d on %s"))
+	}
+	if status.FailedVMs > 0 {
+		t.Line("note: VMs that have crashed or failed (see `palisade host failed-vms`): %d", status.FailedVMs)
+	}
+	if status.OldTokens > 0 {
+		t.Line("note: tokens that have no recorded maker (keep or revoke each that `palisade review list` shows): %d", status.OldTokens)
+	}
+}
+
+func drawControllers(t Table, all []client.Controller) {
+	var controllers, releases []string
+	for _, c := range all {
+		releases = append(releases, c.Name+" "+cmp.Or(c.Release, unknown))
+		switch {
+		case c.Unreachable:
+			c.Name += " (unreachable)"
+		case c.Leader:
+			c.Name += " (leader)"
+		case !c.Voter:
+			c.Name += " (no vote)"
+		}
+		controllers = append(controllers, c.Name)
+	}
+	t.Row("controllers", strings.Join(controllers, ", "))
+	t.Row("their releases", strings.Join(releases, ", "))
 }
 
 func counted[K ~string](counts map[K]int, format string) string {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -96,6 +97,25 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		out.AddMember = &state.Member{Group: groupRef(e.AddMember.Group), VM: vmRef(e.AddMember.VM)}
 	case e.RemoveMember != nil:
 		out.RemoveMember = &state.Member{Group: groupRef(e.RemoveMember.Group), VM: vmRef(e.RemoveMember.VM)}
+	case e.Quarantine != nil:
+		out.Cut = &state.Cut{Reason: e.Quarantine.Reason}
+		out.Cut.VM, err = compileTarget(e.Quarantine.QuarantineTarget)
+	case e.LiftQuarantine != nil:
+		out.Lift = &state.Lift{All: e.LiftQuarantine.All}
+		out.Lift.VM, err = compileTarget(e.LiftQuarantine.QuarantineTarget)
+	case e.SuspendTenant != nil:
+		out.SuspendTenant = &state.SuspendTenant{Reason: e.SuspendTenant.Reason}
+	case e.ResumeTenant:
+		out.ResumeTenant = new(state.ResumeTenant)
+	default: // At most one of these has the edit's kind.
+		err = cmp.Or(c.compileVMEdit(e, &out), compileAddressEdit(e, &out))
+	}
+	*edits = append(*edits, out)
+	return kind, err
+}
+
+func (c *compiler) compileVMEdit(e *client.Edit, out *state.Edit) (err error) {
+	switch {
 	case e.CreateVM != nil:
 		out.CreateVM = compileVM(e.CreateVM)
 		out.CreateVM.Spread, err = compileSpread("spread_over", client.Spread{Group: e.CreateVM.SpreadGroup, Over: e.CreateVM.SpreadOver})
@@ -131,16 +151,12 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		out.UnrescueVM = new(vmRef(e.UnrescueVM))
 	case e.DeleteVM != "":
 		out.DeleteVM = new(vmRef(e.DeleteVM))
-	case e.Quarantine != nil:
-		out.Cut = &state.Cut{Reason: e.Quarantine.Reason}
-		out.Cut.VM, err = compileTarget(e.Quarantine.QuarantineTarget)
-	case e.LiftQuarantine != nil:
-		out.Lift = &state.Lift{All: e.LiftQuarantine.All}
-		out.Lift.VM, err = compileTarget(e.LiftQuarantine.QuarantineTarget)
-	case e.SuspendTenant != nil:
-		out.SuspendTenant = &state.SuspendTenant{Reason: e.SuspendTenant.Reason}
-	case e.ResumeTenant:
-		out.ResumeTenant = new(state.ResumeTenant)
+	}
+	return err
+}
+
+func compileAddressEdit(e *client.Edit, out *state.Edit) (err error) {
+	switch {
 	case e.TakeAddress != nil:
 		out.Take, err = compileTake(e.TakeAddress)
 	case e.AttachAddress != nil:
@@ -153,8 +169,7 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		out.Release = new(policy.Addr)
 		*out.Release, err = compileAddr(e.ReleaseAddress)
 	}
-	*edits = append(*edits, out)
-	return kind, err
+	return err
 }
 
 // compileGroupUpdate sets the rules first, while the group still has the name that the request knows it by.
