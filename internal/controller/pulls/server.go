@@ -74,8 +74,8 @@ type Server struct {
 	open   map[id.Host][]*transfer // oldest first
 	count  uint64                  // of all that have been opened
 	unread []*transfer
-	// places has the place in the queue of each host that has lately had a cold pull.
-	places map[id.Host]place
+	// places has the place in the queue of each rack that has lately had a cold pull.
+	places map[party]place
 	queues [Classes]queue
 	pace   pace
 	flight flight
@@ -92,7 +92,7 @@ type transfer struct {
 	id    wire.PullID
 	pull  *wire.Pull
 	class Class
-	// number counts the transfers. rank is the same, or for a cold one the number of its host's first.
+	// number counts the transfers. rank is the same, or for a cold one the number of its rack's first.
 	number, rank uint64
 	rack         rackID
 	// leads says that it is a witness's pull of changes or of the directory, which goes first in its class.
@@ -115,10 +115,16 @@ type transfer struct {
 }
 
 // place is kept from one cold pull to the next. A host that was cut off needs several in a row,
-// and would fall behind again each time that it queued behind its whole zone.
+// and would fall behind again each time that it queued behind its whole zone. Its rack shares the place, and so is served while its copies last.
 type place struct {
 	rank  uint64
 	since time.Time
+}
+
+// party is a rack, or a host that names none.
+type party struct {
+	rack rackID
+	host id.Host
 }
 
 // turn is the parts that one request asks for.
@@ -149,11 +155,13 @@ const (
 	mostReplies = 4096
 	// shortQueue is about as many cold pulls as keep a replica busy until waiting hosts ask again.
 	shortQueue = 64
+	// placeLife outlasts a zone's return, and keeps a host that pulls for ever from always going first.
+	placeLife = timing.MassFence
 )
 
 // New returns a Server with no pulls.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, open: map[id.Host][]*transfer{}, places: map[id.Host]place{}, sums: sums{}, racks: racks{map[rackCopy]lender{}, map[rackID]*transfer{}}}
+	s := &Server{cfg: cfg, open: map[id.Host][]*transfer{}, places: map[party]place{}, sums: sums{}, racks: racks{map[rackCopy]lender{}, map[rackID]*transfer{}}}
 	for class, salt := range cfg.Salts {
 		s.senders[class].sealer.Salt = salt
 	}
@@ -235,12 +243,19 @@ func (s *Server) begin(now time.Time, back way, q *wire.PullRequest) *transfer {
 	t := &transfer{id: q.ID, pull: q.Pull, class: classOf(q.Pull), number: s.count, rank: s.count, rack: rackID(s.cfg.Source.Rack(host))}
 	t.leads = (t.class == Urgent || q.Pull.Directory) && s.cfg.Source.Seated(host)
 	if t.class == Cold {
-		s.places[host] = cmp.Or(s.places[host], place{t.number, now})
-		t.rank = s.places[host].rank
+		t.rank = s.placeOf(now, party{t.rack, host}).rank
 	}
 	s.open[host], s.unread = append(s.open[host], t), append(s.unread, t)
 	s.cfg.WantRead()
 	return t
+}
+
+func (s *Server) placeOf(now time.Time, p party) place {
+	if p.rack != 0 {
+		p.host = 0
+	}
+	s.places[p] = cmp.Or(s.places[p], place{s.count, now})
+	return s.places[p]
 }
 
 func (s *Server) close(t *transfer) {
@@ -296,7 +311,7 @@ func (s *Server) sweep(now time.Time) {
 	}
 	s.sweptAt = now
 	s.racks.forget(now)
-	maps.DeleteFunc(s.places, func(_ id.Host, p place) bool { return now.Sub(p.since) > timing.Recovery })
+	maps.DeleteFunc(s.places, func(_ party, p place) bool { return now.Sub(p.since) > placeLife })
 	for _, list := range s.open {
 		for _, t := range slices.Clone(list) {
 			if now.Sub(t.heard) > timing.Lease {

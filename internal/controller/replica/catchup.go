@@ -59,14 +59,30 @@ func (f *tenantFeed) catchup(l *rollout.Ledger, h *rollout.Host, head id.Version
 		}
 		c.Local = change.Append(c.Local, slot)
 	}
-	c.Common, c.Local, c.Floor = policy.Until(common, c.To), policy.Until(c.Local, c.To), min(t.floor, c.To)
+	c.Common, c.Floor = common, min(t.floor, c.To)
+	if c.To < l.Version() {
+		c.Common, c.Local = policy.Until(common, c.To), policy.Until(c.Local, c.To)
+	}
 	return c
 }
 
 // whole is the snapshot that the tenant's hosts share, and the changes since.
 func (f *tenantFeed) whole(l *rollout.Ledger, h *rollout.Host) wire.Catchup {
 	t := f.asOf(l)
-	s := f.snapshot(l, t)
+	return f.snapshot(l, t).upToDate(l, t, h)
+}
+
+// forReset is whole, but keeps to one snapshot for longer. Each new one must be sent to every returning rack again.
+func (f *tenantFeed) forReset(l *rollout.Ledger, h *rollout.Host) wire.Catchup {
+	t, s := f.asOf(l), f.copied.Load()
+	if !s.continuedBy(l, t) || len(s.Shared) < wire.LeastCopy || len(t.since(s.version)) > len(s.Shared)/8 || s.bloated(t) {
+		s = f.snapshot(l, t)
+		f.copied.Store(s)
+	}
+	return s.upToDate(l, t, h)
+}
+
+func (s *snapshot) upToDate(l *rollout.Ledger, t *tenantLog, h *rollout.Host) wire.Catchup {
 	return wire.Catchup{
 		Tenant: t.tenant, To: l.Version(), Floor: t.floor,
 		Snapshot: s.Shared, Ingress: s.IngressFor(h.ID), Common: t.since(s.version), Local: t.appendLocal(nil, h.Slot(), s.version),
@@ -79,13 +95,21 @@ type snapshot struct {
 	policy.Image
 }
 
+func (s *snapshot) continuedBy(l *rollout.Ledger, t *tenantLog) bool {
+	return s != nil && t.base <= s.version && s.version <= l.Version()
+}
+
+// bloated reports that much of the snapshot is changes which the floor may have passed since.
+func (s *snapshot) bloated(t *tenantLog) bool {
+	return t.floor > s.floor && s.Pending > len(s.Shared)/4
+}
+
 // snapshot returns one that the changeLog continues. Hosts share it until a new one would be a good deal shorter.
 func (f *tenantFeed) snapshot(l *rollout.Ledger, t *tenantLog) *snapshot {
 	f.filling.Lock()
 	defer f.filling.Unlock()
 	c := f.cached.Load()
-	continued := c != nil && t.base <= c.version && c.version <= l.Version()
-	if !continued || len(t.since(c.version)) > len(c.Shared)/32 || t.floor > c.floor && c.Pending > len(c.Shared)/4 {
+	if !c.continuedBy(l, t) || len(t.since(c.version)) > len(c.Shared)/32 || c.bloated(t) {
 		c = &snapshot{version: l.Version(), floor: t.floor, Image: l.Image(t.tenant)}
 		f.cached.Store(c)
 	}

@@ -43,6 +43,8 @@ type tenantFeed struct {
 	// Pulls fill cached, one at a time.
 	filling sync.Mutex
 	cached  atomic.Pointer[snapshot]
+	// copied is the one that resets are sent, and so the one that racks have copies of.
+	copied atomic.Pointer[snapshot]
 }
 
 // feed turns the ledger's events into bytes for hosts. Only the applier uses it.
@@ -187,6 +189,9 @@ func (f *feed) trim(now time.Time, current id.Version, age time.Duration) {
 	n := min(len(f.untrimmed), trimAtOnce)
 	for _, t := range f.untrimmed[:n] {
 		t.cached.Store(nil)
+		if s := t.copied.Load(); s != nil && s.version <= f.trimTo {
+			t.copied.Store(nil)
+		}
 		log := t.draft
 		if log == nil {
 			log = t.newest.Load()

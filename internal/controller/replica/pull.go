@@ -93,7 +93,7 @@ func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pu
 		out.Tenants = r.catchups(ledger, h, p)
 	} else {
 		for _, feed := range h.feeds {
-			out.Tenants = append(out.Tenants, feed.whole(ledger, h.Host))
+			out.Tenants = append(out.Tenants, feed.forReset(ledger, h.Host))
 		}
 	}
 	if ledger.Restoring() {

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -130,5 +131,36 @@ func TestAResetTellsOfADetachment(t *testing.T) {
 				t.Errorf("detached: %v; yet %s says that it is attached since %d, to a host at %d", detaches, what, at, head)
 			}
 		}
+	}
+}
+
+func TestResetsKeepToOneSnapshotWhileLoadsGetNewerOnes(t *testing.T) {
+	f := newFloods(t)
+	f.up = append(f.up, f.slow)
+	addGroups := func(n int) {
+		for range n {
+			group := state.GroupRef{Name: fmt.Sprint("group-", f.state.Ledger().Version())}
+			set := &state.SetRules{Group: group}
+			for port := range uint16(200) {
+				set.Rules = append(set.Rules, state.RuleSpec{Rule: policy.Rule{Direction: policy.Egress, Proto: policy.TCP, Lo: port + 1, Hi: port + 1}})
+			}
+			edits := []state.Edit{{CreateGroup: &state.CreateGroup{Name: group.Name}}, {SetRules: set}}
+			f.apply(&state.Command{Actor: f.operator(), Change: &state.Change{Tenant: f.loud.tenant, Edits: edits}})
+		}
+		f.run(timing.Retry)
+	}
+	size := func(p wire.Pull) int {
+		got := f.ask(p).Tenants
+		return len(got[slices.IndexFunc(got, func(c wire.Catchup) bool { return c.Tenant == f.loud.tenant })].Snapshot)
+	}
+	addGroups(70)
+	first := size(wire.Pull{})
+	addGroups(4)
+	load := size(wire.Pull{Epoch: 1, Head: f.state.Ledger().Version(), Tenants: policy.Lags{{Tenant: f.loud.tenant}}})
+	if reset := size(wire.Pull{}); load == first || reset != first {
+		t.Errorf("after a snapshot of %d bytes, a load gets %d and a reset %d", first, load, reset)
+	}
+	if addGroups(10); size(wire.Pull{}) == first {
+		t.Error("resets never get a newer one")
 	}
 }

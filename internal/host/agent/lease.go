@@ -136,7 +136,7 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 		}
 	case c.memo.Session == 0 && a.Joining:
 		c.holder.Proposed(now, asked)
-	case c.memo.Session == 0 && c.leasedUntil.IsZero():
+	case c.memo.Session == 0 && (c.leasedUntil.IsZero() || c.farBehind(now)):
 		c.holder.Rest(now, timing.Renew) // it must wait its turn
 	case c.memo.Session == 0:
 		c.holder.Rest(now, timing.MaxRetry)

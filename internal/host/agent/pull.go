@@ -150,7 +150,11 @@ func (c *Core) planPulls(now time.Time) {
 func (c *Core) pullTenants(now time.Time) {
 	ps := &c.pulls
 	var lacking policy.Lags
+	far := c.farBehind(now)
 	for _, l := range c.behind {
+		if far && l.drained {
+			continue // it falls behind again until the others have come, and would keep taking their room
+		}
 		wanted := l.wanted || now.After(c.leasedUntil) // a dark host does not wait to see what the next update brings
 		if wanted && ps.count(func(p *Pull) bool { return p.asksFor(l.tenant, false) }) == 0 {
 			lacking = append(lacking, policy.Lag{Tenant: l.tenant, Head: l.head})
@@ -263,6 +267,7 @@ func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
 	if !slices.Contains(ps.open, p) {
 		return
 	}
+	wasFar := c.farBehind(now)
 	c.cancelPulls(func(open *Pull) bool { return open == p })
 	if err == nil {
 		err = c.pulled(now, p, answer)
@@ -273,6 +278,9 @@ func (c *Core) Pulled(now time.Time, p *Pull, answer *Pulled, err error) {
 	}
 	ps.failures, ps.path, ps.pathAt, c.replica = 0, p.path, now, p.From
 	c.noteLarge(p, answer)
+	if wasFar && !c.farBehind(now) {
+		c.holder.Hurry() // it may join now
+	}
 	c.useGrants(now)
 	// A barrier may be waiting for what has just come.
 	c.sendSealed(&c.link, p.From, p.relay, c.acknowledgement(now, 0))

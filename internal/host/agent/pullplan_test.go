@@ -58,3 +58,15 @@ func TestADarkHostJoinsOnlyOnceItHasWhatItMissed(t *testing.T) {
 		t.Error("it would not join, though it lacks only what came during its pull")
 	}
 }
+
+func TestADarkHostPullsEachLargeTenantOnceBeforeAnyAgain(t *testing.T) {
+	c, now := unanswered(), time.Unix(1, 0)
+	for tenant := range id.Tenant(largePulls + 1) {
+		c.leaveAt(now, tenant+1, 5).drained = tenant < largePulls
+		c.pulls.large = append(c.pulls.large, tenant+1)
+	}
+	c.pullTenants(now)
+	if len(c.pulls.open) != 1 || !c.pulls.open[0].asksFor(largePulls+1, false) {
+		t.Errorf("it has begun %d pulls, and not just one for the tenant that it has yet to get", len(c.pulls.open))
+	}
+}
