@@ -23,6 +23,8 @@ const (
 	swampUpdates = 2
 	// swampSweep is how long it takes to look at all hosts, unless over swampReads in one beat are late.
 	swampSweep, swampReads = timing.Share, 64
+	// manySessions are more than a rack has.
+	manySessions = 64
 )
 
 // backlog is what Step keeps for those reports.
@@ -33,6 +35,7 @@ type backlog struct {
 	leaderAt time.Time
 	// leadersSpread is of the whole fleet. So it stands in where a replica has no racks, or faulty ones.
 	leadersSpread id.Version
+	fenced        int // hosts, at the last report
 
 	progress []progress // by slot
 	next     int32      // the slot to look at
@@ -80,6 +83,8 @@ func (r *Replica) reportBacklog(now time.Time) *scheduler.Backlog {
 		b.rooms = r.swampersRooms(now)
 	}
 	report := &scheduler.Backlog{Spread: max(r.spread(now, r.orders.Load().live), b.leadersSpread), Leader: id.Forever, Swampers: b.rooms}
+	fenced := r.tracker.CountFenced()
+	report.WritesOff, b.fenced = max(fenced-b.fenced, b.fenced-fenced) >= manySessions, fenced
 	if now.Sub(b.leaderAt) < timing.SlowCommit {
 		report.Leader = b.leader
 	}

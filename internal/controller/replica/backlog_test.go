@@ -176,3 +176,18 @@ func TestAHostThatGoesDeafInAFloodHoldsItForUnderASecond(t *testing.T) {
 		t.Errorf("loud %+v, quiet %+v, far %+v", *f.loud, *f.quiet, *f.far)
 	}
 }
+
+func TestTheSchedulerIsToldOfALargeWriteOffOnce(t *testing.T) {
+	s := rackedIn(t, Config{}, 2, 40)
+	for _, hosts := range [][]id.Host{s.up[:1], s.up[1 : 1+manySessions], nil} {
+		fence := new(rollout.Command)
+		for _, host := range hosts {
+			fence.Fences = append(fence.Fences, rollout.SessionRef{Host: host, Session: s.state.Ledger().Host(host).Latest})
+		}
+		s.apply(&state.Command{Rollout: fence})
+		s.run(timing.Beat)
+		if s.backlog.WritesOff != (len(hosts) == manySessions) {
+			t.Errorf("after %d fences, WritesOff is %v", len(hosts), s.backlog.WritesOff)
+		}
+	}
+}

@@ -40,6 +40,8 @@ type Backlog struct {
 	Leader id.Version
 	// Swampers are all the tenants that have lately sent some host more than it could apply.
 	Swampers []Swamper
+	// WritesOff says that many sessions have just been fenced or lost. That takes the applier's time, as do the confirmations that it frees.
+	WritesOff bool
 }
 
 // Swamper is a tenant that is held to the pace of one host.

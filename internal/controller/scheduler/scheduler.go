@@ -142,6 +142,9 @@ func (s *Scheduler) Applied(changes []Change) {
 // Hear takes what hosts and the leader have acknowledged, which returns credit.
 func (s *Scheduler) Hear(now time.Time, b *Backlog) {
 	s.wake(now)
+	if b.WritesOff {
+		s.recovery.lose(now, timing.Turn)
+	}
 	s.credit.hear(now, b)
 	s.unpark(now, &s.credit.parked)
 }

@@ -313,6 +313,9 @@ func (t *Tracker) HeardSince(s int32, since time.Time) bool {
 // Fenced lists, in order, the hosts that have a fenced session.
 func (t *Tracker) Fenced() []int32 { return slices.Sorted(maps.Keys(t.fenced)) }
 
+// CountFenced is how many Fenced lists.
+func (t *Tracker) CountFenced() int { return len(t.fenced) }
+
 // Ack is all that has been heard of a host's latest session, for another replica.
 func (t *Tracker) Ack(s int32) wire.Ack {
 	c := &t.contacts[s]
