@@ -89,7 +89,11 @@ Everything passed on 7.3 before it first ran on Debian 12's kernel, under emulat
 - Every lookup from user space in a map of maps ends by waiting for all running programs. Listing 8,192 slots had not ended after four minutes, and reading a VM's
   drops would have waited each time. The agent now notes each array's id in its state, and asks a program of a few instructions whether a slot is filled (561cc1d).
 
-The suite last passed there at 2b0aaf2.
+The suite last passed there at 2b0aaf2. With the programs of 6ffc1374, which have blocks, flows, limits and names, 124 tests passed and two failed.
+
+- One stream of `TestSameVerdictsAsTheGoFilter` took so long that the kernel ended a record which the reference still had. Adding 85 ms to each step on 7.3 gave the same failure at the same step. The stream now allows for real time, and passes there.
+- `TestNoHalfDatagramLeavesFromAFullRoom` still fails. In three more runs at once the server kept 3 to 16 half datagrams, and `softnet_stat` showed 56,699 packets dropped from two CPUs' queues.
+  The likely cause is that 6.1 leaves a CPU's queue to `ksoftirqd` once that thread is awake, so that a sender outruns it. Whether a guest behind a tap can do so, or costs a neighbour a packet, was not tried.
 
 A change to such a map waits on every kernel, so a goroutine makes it, and the update goes on as soon as that program sees the array.
 
