@@ -39,6 +39,8 @@ type standing struct {
 	hosts     cow.Map[id.Host, *hostCopy]
 	directory directoryLog
 	wide      []int32 // the indexes of the wide tenants' logs
+	// lanesInUse counts those that have been dealt a rack, and is at least one.
+	lanesInUse int
 }
 
 // logsOf returns those of a host's tenants. Lanes have a quicker way.

@@ -111,6 +111,7 @@ func (l *Lane) takeIn(now time.Time, e *edition) {
 	last := int32(ledger.Slots() - 1)
 	l.locals = rollout.Grown(l.locals, last)
 	l.rounds.grow(last)
+	l.rounds.perLane = e.hosts.Len() / e.lanesInUse
 	for _, log := range e.logs {
 		l.logs = rollout.Grown(l.logs, log.index)
 		l.logs[log.index] = log

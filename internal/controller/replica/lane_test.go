@@ -202,3 +202,13 @@ func TestALaneTalliesNoHostThatIsLoading(t *testing.T) {
 		}
 	}
 }
+
+func TestAWholeRoundIsAsLongInEveryLane(t *testing.T) {
+	s := rackedIn(t, Config{Lanes: 4, RacksPerDeal: 4}, 5, 10)
+	for i, hosts := range []int{40, 10} {
+		rounds := &s.lanes[i].rounds
+		if got := rounds.restFor(hosts); rounds.mine != hosts || got != 25*restPerHost {
+			t.Errorf("a round of %d hosts takes %v, want %v", rounds.mine, got, 25*restPerHost)
+		}
+	}
+}

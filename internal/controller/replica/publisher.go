@@ -146,6 +146,7 @@ func (p *publisher) open(e *edition, frozen *state.State) {
 func (p *publisher) close() *edition {
 	e := p.draft
 	e.logs, e.directory, e.wide = p.feed.publish(), p.feed.directory, p.feed.wide
+	e.lanesInUse = min(max(len(p.lanes)-1, 0)/p.cfg.RacksPerDeal+1, p.cfg.Lanes)
 	return e
 }
 

@@ -25,6 +25,8 @@ type rounds struct {
 	marks []mark
 	links []link
 	mine  int // hosts with that mark
+	// perLane is the mean number of hosts, whichever replica sends to them, of the lanes that have any.
+	perLane int
 
 	// owed is, by slot, the newest edition that a barrier has asked of the host, and owedByAll the same for all hosts of a large tenant.
 	owed      []id.Version
@@ -287,6 +289,14 @@ const (
 	savedRest = timing.MinChase
 )
 
+// restFor is the time that pays for some hosts' updates. It makes a whole round as long in each lane of each replica, though
+// racks fall to them unevenly. A wide barrier waits for the longest round, so shorter ones elsewhere would only add work.
+func (s *rounds) restFor(hosts int) time.Duration {
+	own := max(s.mine, hosts, 1)
+	even := max(s.perLane/max(len(s.live), 1), own/2)
+	return time.Duration(hosts*even) * restPerHost / time.Duration(own)
+}
+
 // roundWindow is the most bytes in flight. A round of large updates would otherwise leave faster than any link takes it.
 const roundWindow = 4 << 20
 
@@ -299,7 +309,7 @@ func (s *rounds) nextRack(now time.Duration) *rack {
 		s.going = s.going[1:]
 		r.listed = len(r.due) > 0 && r.busy(s.trip)
 		if !r.listed {
-			s.restedAt = max(s.restedAt, now-savedRest) + time.Duration(len(r.due))*restPerHost
+			s.restedAt = max(s.restedAt, now-savedRest) + s.restFor(len(r.due))
 			s.spaced = s.spaced || s.restedAt > now
 			return r
 		}
