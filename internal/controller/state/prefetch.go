@@ -101,6 +101,12 @@ func (p *prefetcher) readChanges(s *State) {
 	for _, c := range p.changes {
 		p.sum += int(s.receipts.byKey.peek(c.key))
 	}
+	// Under a steady load each new key ages the oldest recent one.
+	if chunks := s.receipts.recent.chunks; len(chunks) > 0 {
+		for i := range min(len(p.changes), len(chunks[0].marks)) {
+			p.sum += int(s.receipts.byKey.peek(keyOf(chunks[0].at(i))))
+		}
+	}
 }
 
 func (p *prefetcher) readEdits(s *State) {
