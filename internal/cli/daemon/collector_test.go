@@ -47,7 +47,7 @@ func TestOnlyTheStateEarnsRoomForGarbage(t *testing.T) {
 
 func TestOnlyALargeStateTakesTheSpareMemory(t *testing.T) {
 	for _, c := range []struct {
-		what                              string
+		what                               string
 		liveMB, lastingMB, spareMB, wantMB uint64
 	}{
 		{"a small state", 400, 400, 11000, 1200},
