@@ -88,6 +88,12 @@ func TestFlowsAndOwnersFollowThePackets(t *testing.T) {
 			}
 		}
 	}
+	tracesFloating := func(vm string) func(*record) {
+		return func(r *record) {
+			floated(web, outside, floating, 46*second, true)(r)
+			r.Tracings = []tracing{{Packet: len(r.Packets) - 1, VMs: []string{vm}}}
+		}
+	}
 	gap := []string{"a host did not answer"}
 	tryDoctorings(t, sample, doctorings{
 		"a flow":                  {lists(nil, flow("udp/1", "db")), nil},
@@ -96,6 +102,8 @@ func TestFlowsAndOwnersFollowThePackets(t *testing.T) {
 		"an invented flow":        {lists(nil, flow("udp/1", "db"), flow("udp/9", "db")), []string{flowsTold}},
 		"another tenant's name":   {lists(nil, flow("udp/1", "stranger")), []string{flowsTold}},
 		"the sender":              {traces(false, nil, "web"), nil},
+		"a floating address's VM": {tracesFloating("web"), nil},
+		"its next VM":             {tracesFloating("db"), []string{ownersTold}},
 		"nobody":                  {traces(true, nil), []string{ownersTold}},
 		"nobody, with a gap":      {traces(true, gap), nil},
 		"a gap with no cause":     {traces(false, gap), []string{ownersTold}},

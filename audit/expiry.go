@@ -15,7 +15,7 @@ import (
 // so packets meet each end of that rule.
 const (
 	timedGroup client.GroupID = "fleeting"
-	timedPort                 = 4998
+	timedPort  uint16         = 4998
 )
 
 func timedPortRule(way client.Direction) client.Rule {

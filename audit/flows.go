@@ -69,9 +69,6 @@ func (a *audit) tryOwners(ctx context.Context) error {
 	for i := 0; i < len(seen); i += len(seen)/samples + 1 {
 		p, source := seen[i], seen[i].Arrivals[0].Source
 		query := client.PortQuery{At: began.Add(p.Sent), Within: tracedWithin, Peer: netip.AddrPortFrom(outsideAddress, p.Port).String(), Protocol: p.Protocol}
-		if floatingPool.Contains(source.Addr()) { // A VM sends from it until its detachment is enforced, so flows.md says to keep the usual period.
-			query.Within = 0
-		}
 		got, err := a.operator.PortOwners(ctx, source.Addr().String(), source.Port(), query)
 		if err != nil {
 			return fmt.Errorf("the owner of %v: %w", source, err)
@@ -93,13 +90,19 @@ func (a *audit) tryOwners(ctx context.Context) error {
 func (c *checker) owners() {
 	for _, t := range c.Tracings {
 		p := c.Packets[t.Packet]
-		sender := c.Guests[p.From]
+		sender, source := c.Guests[p.From], p.Arrivals[0].Source.Addr()
+		// A VM can send from a floating address until its detachment is enforced, which flows.md leaves out of the answer.
+		h := c.tenants[sender.Tenant]
+		held := h.find(h.laterAnswered.step(p.Sent), h.allAsked.step(p.Arrivals[0].At), func(s policy) bool { return s.floatingOf(sender.VM) != source }) < 0
+		if floatingPool.Contains(source) && !held {
+			continue
+		}
 		cause := c.anyFault(func(f *fault) bool {
 			return f.touches(sender.Host) && f.overlaps(p.Sent, p.Sent+logLags+tracedWithin, healing)
 		})
 		why := c.describe(p, p.To, "the owners of %v are %q, with the gaps %q", p.Arrivals[0].Source, t.VMs, t.Gaps)
 		c.expect(ownersTold, slices.Contains(t.VMs, sender.VM) || len(t.Gaps) > 0 && cause, why)
-		if !floatingPool.Contains(p.Arrivals[0].Source.Addr()) {
+		if !floatingPool.Contains(source) {
 			c.expect(ownersTold, !slices.ContainsFunc(t.VMs, func(vm string) bool { return c.tenantOf[vm] != sender.Tenant }), why)
 		}
 	}
