@@ -169,7 +169,7 @@ func (l *Lane) channelTo(h *hostCopy) wire.Channel {
 
 // logsSince lists the logs that have been touched after a version, of those with some indexes. The list is valid until the next call.
 func (l *Lane) logsSince(indexes []int32, from id.Version) []*tenantLog {
-	logs := slices.Grow(l.scratch.logs[:0], len(indexes))
+	logs := slices.Grow(l.scratch.emptyLogs(), len(indexes))
 	for _, i := range indexes {
 		if l.touches.after(i, from) {
 			logs = append(logs, l.logs[i])

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -211,4 +213,34 @@ func TestAWholeRoundIsAsLongInEveryLane(t *testing.T) {
 			t.Errorf("a round of %d hosts takes %v, want %v", rounds.mine, got, 25*restPerHost)
 		}
 	}
+}
+
+func TestALaneKeepsNoOutdatedLogForAHostThatWasOnceBehind(t *testing.T) {
+	f := newFloods(t)
+	f.beat(policy.Ingress)
+	f.beat(policy.Ingress)
+	f.up = append(f.up, f.slow)
+	f.run(timing.Renew)
+	lane := f.lanes[0]
+	slot, _ := lane.slots.Of(f.slow)
+	var outdated []weak.Pointer[tenantLog]
+	for _, log := range lane.logsSince(lane.rounds.links[slot].indexes(), 0) {
+		outdated = append(outdated, weak.Make(log))
+	}
+	if len(outdated) != 2 {
+		t.Fatalf("the host lacks %d tenants' changes, want 2", len(outdated))
+	}
+	// From now on it lacks one tenant's at most.
+	for _, s := range []*sender{f.loud, f.quiet} {
+		none := &state.SetRules{Group: state.GroupRef{Name: state.DefaultGroupName}}
+		f.apply(&state.Command{Actor: f.operator(), Change: &state.Change{Tenant: s.tenant, Edits: []state.Edit{{SetRules: none}}}})
+		f.run(timing.Beat)
+	}
+	runtime.GC()
+	for i, log := range outdated {
+		if log.Value() != nil {
+			t.Errorf("log %d is still in memory", i)
+		}
+	}
+	runtime.KeepAlive(f)
 }

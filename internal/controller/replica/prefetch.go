@@ -35,7 +35,7 @@ func (l *Lane) prefetchLogs(slots []int32) {
 			sum += uint64(tenants[0]+tenants[len(tenants)/2]+tenants[len(tenants)-1]) + l.locals[slot].tenants
 		}
 	}
-	lacked := l.scratch.logs[:0]
+	lacked := l.scratch.emptyLogs()
 	for _, slot := range slots {
 		k := &links[slot]
 		for _, i := range k.tenants {

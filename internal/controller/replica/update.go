@@ -19,6 +19,13 @@ type scratch struct {
 	logs       []*tenantLog
 }
 
+// emptyLogs returns the list of logs for another use. What a longer list left behind in it would keep
+// forgotten changes in memory, by tens of megabytes for each time that hosts fell behind.
+func (s *scratch) emptyLogs() []*tenantLog {
+	clear(s.logs)
+	return s.logs[:0]
+}
+
 // update fills in the datagram's update that takes a host's filter from a version to the present one.
 // It omits changes that are over a limit, and leaves out wide tenants if their edits are shared.
 func (l *Lane) update(u *wire.Update, slot int32, token id.Token, from id.Version, limit int, shared bool) {
