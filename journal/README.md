@@ -20,6 +20,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [CI](decisions/ci.md)
 - [Closing networks, not addresses](decisions/closed-networks.md)
 - [A cold return](decisions/cold-return.md)
+- [Keeping the collector out of the applier's way](decisions/collections.md)
 - [A trail with every effect](decisions/complete-trail.md)
 - [A console that acts](decisions/console-that-acts.md)
 - [Reading and writing disk files](decisions/disk-files.md)

@@ -129,7 +129,7 @@ The second run's machines were far busier: p50 was 480 ms before any fault, and 
 
 ## What to try next
 
-1. Take the applier out of the collector's way: fewer pointers in the state, and less garbage from requests.
+1. Take the applier out of the collector's way: fewer pointers in the state, and less garbage from requests. [collections.md](../decisions/collections.md) goes part of that way.
 2. Serve reads from controllers that take no writes and drive no racks.
 3. Stop chasing a zone that is silent, and log which witness a fence waits for.
 4. Run on machines whose cores and network are their own.
