@@ -25,6 +25,17 @@ func (d *debts) add(tenant id.Tenant, v id.Version, grants bool) {
 	}
 }
 
+// dropGrantsOfForgottenTenants follows the latest command. A tenant is forgotten once all its facts have ended, and its floor then starts again from zero.
+func (w *world) dropGrantsOfForgottenTenants() {
+	for _, e := range w.truth.Ledger().Events().Edits {
+		if e.Gone {
+			for _, h := range w.hosts {
+				delete(h.owes.grants, e.Tenant)
+			}
+		}
+	}
+}
+
 // checkLease holds the invariants on which every barrier rests: a filter has no lease once the log has
 // no session for its token, or while it lacks a confirmed change that concerns it.
 func (w *world) checkLease(m *machine) {

@@ -116,6 +116,7 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 		return enforced
 	})
 	w.confirmNetworks()
+	w.dropGrantsOfForgottenTenants()
 	for _, m := range w.machines {
 		w.checkLease(m)
 	}
