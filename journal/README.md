@@ -100,7 +100,8 @@ After adding a page, run `journal/index.sh` to update this index.
 ## Measurements and audits
 
 - [The audit up to release 0.2.3](measurements/audit-0.2.md)
-- [An audit from the outside](measurements/audit.md)
+- [The audit of release 0.4](measurements/audit-0.4.md)
+- [An audit from the outside](measurements/audit.md) (partly superseded)
 - [The baseline](measurements/baseline.md)
 - [What the fixes of 0.3.1 cost](measurements/cost-of-0.3.1.md)
 - [The fault workloads at 4,000 hosts](measurements/faults-at-size.md)

@@ -2,6 +2,7 @@
 
 The bench's checker and the product were written from one design, so they could share a mistake. `audit/` was written without
 reading either. It knows the manual, `--help`, the OpenAPI document and package `client`, and has a model of its own.
+Its commands and its list of promises are superseded by [the manual](../../docs/audit.md), and [audit-0.4.md](audit-0.4.md) has the later runs.
 [audit-0.2.md](audit-0.2.md) has its earlier form, and its runs up to release 0.2.3.
 
 ```sh
