@@ -234,7 +234,7 @@ func TestALaneKeepsNoOutdatedLogForAHostThatWasOnceBehind(t *testing.T) {
 	for _, s := range []*sender{f.loud, f.quiet} {
 		none := &state.SetRules{Group: state.GroupRef{Name: state.DefaultGroupName}}
 		f.apply(&state.Command{Actor: f.operator(), Change: &state.Change{Tenant: s.tenant, Edits: []state.Edit{{SetRules: none}}}})
-		f.run(timing.Beat)
+		f.run(timing.Renew)
 	}
 	runtime.GC()
 	for i, log := range outdated {
