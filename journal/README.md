@@ -106,6 +106,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [What the fixes of 0.3.1 cost](measurements/cost-of-0.3.1.md)
 - [The fault workloads at 4,000 hosts](measurements/faults-at-size.md)
 - [Five times Kestrel on five controllers](measurements/five-times-kestrel.md)
+- [A controller's memory over half an hour](measurements/half-an-hour.md)
 - [What a question about the past costs](measurements/history-parts.md)
 - [What an update costs a packed host](measurements/host-apply.md)
 - [Why kernel hosts were slower than packed ones](measurements/kernel-hosts.md)

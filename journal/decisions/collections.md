@@ -85,6 +85,6 @@ It gains where the controllers set the length of a round. With 4,000 real hosts 
 | 50 times below OVN | That is 19 to 24 ms. The same run with packed hosts, which share their wake-ups, takes [11 to 16](../measurements/kernel-hosts.md). | [Beside OVN](kernel-filter.md#beside-ovn), [kernel hosts](../measurements/kernel-hosts.md) |
 | `kestrel-x5` and `region` in 100 ms | [About 90 ms on that network](../measurements/separate-machines.md#what-limits-a-change) | That page, and this one |
 | A read in 25 ms, and a page in 100 | Two round trips, and [25 µs of CPU](../measurements/request-cost.md#the-problem) | That page, and this one |
-| A job of 30,000 VMs in 6 s | None has been worked out. | It has [only been timed](../measurements/separate-machines.md) as a part of `region`. |
-| 90% kept at twice the capacity | [Two thirds, if clients ignore holds](scheduler.md#past-capacity) | That page. [One machine could not offer the load](scheduler-under-faults.md#at-full-size), so it has no profile at full size. |
+| A job of 30,000 VMs in 6 s | [At 80 to 110 µs a VM](placement.md#a-job-that-outruns-its-confirmations) it takes half of the applier, and the region's steady load takes the other half. | That page, and this one |
+| 90% kept at twice the capacity | [Two thirds, if clients ignore holds](scheduler.md#past-capacity) | That page. [One machine could not offer the load](scheduler-under-faults.md#what-is-missed-and-why), so it has no profile at full size. |
 | Nine controllers serve 1.5 times as much | [The log's own 22,000 to 24,000](../measurements/separate-machines.md#nine-controllers-against-three) | That page |
