@@ -40,7 +40,7 @@ Once the audit's own mistakes were mended, no run had a packet that was wrongly 
 1. Under a quarantine of the whole tenant, a group's name still gave its members. The manual now says so.
 2. A suspended tenant that repeated an earlier write got success with no results. Fixed in f02cdb6e.
 3. **Open at cae05c6b.** If an agent is killed and restarted while all controllers are without power, the first lookup of each used name takes 2 s or more. In two runs, one got no answer within the audit's 4 s.
-4. **Open at cae05c6b.** Usage can have a gap with no outage, which the manual does not list. One of 7 s came with a restart of the controllers in turn, and one of 1 s between two rounds of faults.
+4. **Open at cae05c6b.** Usage can have a gap with no outage, which the manual does not list. One of 7 s came with a restart of the controllers in turn, and one of 1 s ended 4 s before the leader's zone was cut off one way.
 5. **Open at cae05c6b.** A VM whose leaving a group was confirmed 85 ms before an outage stayed in that group's name, on one host, for the 10 s of the outage. The manual says about a second.
 6. **Open at cae05c6b.** A name that was first used about 20 ms before its agent was killed gave `SERVFAIL` in a later outage.
 7. Beside a tenant's flood, others' changes took up to 0.6 s. That looks like the known issue `api-flood`, since the flood, the cluster and the audit shared their cores.
