@@ -43,6 +43,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A whole fleet joins at once](decisions/joins.md)
 - [The kernel filter in eBPF](decisions/kernel-filter.md)
 - [Editions, lanes and tallies](decisions/lanes.md)
+- [A zone of 4,000 hosts is lost, and returns](decisions/large-zone.md)
 - [Leases that count from the last grant](decisions/last-grant.md)
 - [The layout, and a cold review of it](decisions/layout.md)
 - [The lease](decisions/lease.md)
@@ -118,7 +119,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [What a request costs](measurements/request-cost.md)
 - [Reviews of changed tests](measurements/reviews.md)
 - [Five times Kestrel, and faults on real machines](measurements/scale.md)
-- [A region, and 20,000 hosts, on separate machines](measurements/separate-machines.md)
+- [A region, and 20,000 hosts, on separate machines](measurements/separate-machines.md) (partly superseded)
 - [Hosts that are short of CPU](measurements/starved-hosts.md)
 - [What a write costs](measurements/write-path.md) (partly superseded)
 
@@ -253,7 +254,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Revoked witnesses vouch for each other for ever](bugs/leases/revoked-witnesses.md)
 - [An agent's restart darkens its host behind VM work](bugs/leases/slow-agent-restart.md)
 - [A witness that once failed to save never tries again](bugs/leases/witness-never-saves-again.md)
-- [A lost zone's leases were written off after 26 s](bugs/leases/zone-written-off-late.md)
+- [A lost zone's leases were written off after 26 s](bugs/leases/zone-written-off-late.md) (partly superseded)
 
 ## Bugs: link
 

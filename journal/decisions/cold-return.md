@@ -103,7 +103,7 @@ The figures are means of the bytes that hosts took from controllers. They come f
 
 **No run reached its verdict, so the goal of 15 s is not shown.** The first two were stopped after 160 s. In the second, 2,750 of the 4,000 hosts then had their leases, each within 7.6 s of its boot.
 The third failed while the fleet first started: 29 sessions ended, and a host lost its lease before it ran a VM. We do not know whether loans had a part in that.
-The first run also waited four times as long for its processors as the second, so the times are a weak comparison. Separate machines have not been tried again.
+The first run also waited four times as long for its processors as the second, so the times are a weak comparison. [Later runs on separate machines](large-zone.md) reached a verdict.
 By arithmetic, 920 KB is 3.7 GB for the zone, or 7 s on the links that took 30.
 
 One copy for each of five replicas would come to about 790 KB. The first start was well above that, and few lenders failed in it. Our guess is that copies expired, since it lasts five times as long as they do.
@@ -129,6 +129,6 @@ Its private memory is unchanged: 10 MB of heap, and 19 of stores, or 28 during a
 
 ## Not built
 
-**Sessions only for witnesses.** A host vouches whether or not it knows of its seat, so a new witness must have all sessions by the time that others know the panel. One that loaded them then would leave a gap in which an outage darkens hosts.
+**Sessions only for witnesses** have since been [built in part](large-zone.md#who-is-sent-fences). A host vouches whether or not it knows of its seat, so a new witness must have all sessions by the time that others know the panel. One that loaded them then would leave a gap in which an outage darkens hosts.
 **Routes only for a host's tenants** gain nothing where one tenant spans the fleet, and every host needs all addresses to keep its VMs from them.
 So a whole fleet's first start still grows with its square, at about 14 bytes for each pair. That is 280 KB for each of 20,000 hosts, beside megabytes of policy.

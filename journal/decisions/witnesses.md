@@ -15,7 +15,7 @@ the same, so some assumption has to part them. Ours is that an address reaches o
 A rebooted witness vouches only after a replica's lease, by when it knows every fence that its former self acknowledged. The cost: a host must come back on the same port.
 
 **Every host keeps the roster.** Sending it only to witnesses needs a hand-over at each change of panel, and a new witness that is useless until it is done. The roster adds
-8 bytes to an entry of the tunnel directory, which every host has anyway. A witness then need not know that it is one, or which panels exist.
+8 bytes to an entry of the tunnel directory, which every host has anyway. A witness then need not know that it is one, or which panels exist. ([A large zone's fences](large-zone.md#who-is-sent-fences) are now an exception.)
 
 **A session newer than the witness's head counts as live.** Otherwise a host that joined a moment before the outage holds an unfenced lease that no witness will extend.
 It is safe: the session's fence is newer still, so this witness has not acknowledged it.

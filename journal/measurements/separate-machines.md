@@ -11,6 +11,7 @@ One machine of 32 cores left these open, since its hosts, controllers and driver
 5. Does it shorten the slowest barriers to hold back a busy rack's bundles, to pace a round's racks, or to send small tenants' changes in rounds?
 6. Is the queue in a whole `region` the log's own, or that of a window that the scheduler narrows too far?
 7. Once only witnesses are sent a zone's fences, and racks share their copies, does a region confirm changes within 8 s of a zone's loss, and serve its return in 15? If not, what is the next limit?
+8. Does a loaded region's first start, in which racks share their copies, end any session when its hosts have cores to spare?
 
 ## The machines
 
@@ -106,6 +107,8 @@ There the applier took 0.65 to 0.8 of a core with either number. Every controlle
 
 ## A zone is lost
 
+[large-zone.md](../decisions/large-zone.md) supersedes these two runs, and answers questions 7 and 8.
+
 `region` ran at its steady rate, with no reads. The leader's zone had two controllers and 4,000 hosts. It was cut off for 20 s, and its controllers' machines lost their power and their unsynced writes.
 The bench cut its hosts' power, since their machines hold the record. After their return the same zone was cut off for 20 s more, with its power on.
 
@@ -131,5 +134,4 @@ The second run's machines were far busier: p50 was 480 ms before any fault, and 
 
 1. Take the applier out of the collector's way: fewer pointers in the state, and less garbage from requests. [collections.md](../decisions/collections.md) goes part of that way.
 2. Serve reads from controllers that take no writes and drive no racks.
-3. Stop chasing a zone that is silent, and log which witness a fence waits for.
-4. Run on machines whose cores and network are their own.
+3. Run on machines whose cores and network are their own.

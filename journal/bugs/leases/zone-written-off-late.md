@@ -2,7 +2,7 @@
 
 A region of 12,000 hosts [lost a zone on separate machines](../../measurements/separate-machines.md#a-zone-is-lost). Its leases should have been written off about 5.25 s after the election. That took 9 s in one run and 26 s in the other.
 
-Two causes are fixed and one is open. **The run has not been repeated**, so we do not know how near the bound a region now comes.
+**[A later page](../../decisions/large-zone.md) supersedes what is open here.** It fixed the first cause, repeated the run, and found a greater one: the chases of dead hosts.
 
 ## What the logs show
 
