@@ -69,6 +69,12 @@ Changes through other controllers had taken their tenant's savings, and a burst 
 | Let it pass once the allowance is full | Not built. Those grants kept it from filling. |
 | **Give large changes the allowance's rate, apart from it** | That mix refused none. A flood of both sizes can now send a swamped host 512 edits a second through each controller, and [shedding](shedding.md) bounds the harm. |
 
+Such a change is refused on arrival only if its line would outlast its deadline. Two more mixes, with up to 400 edits in a change, had nine and six 429s before, and none in their last runs.
+
+**What is left.** A tenant that is far past its allowance still has its swaps held, here for up to 1.2 s, and what they revoke is late at healthy hosts too.
+A probe met a late change of about 200 edits in three of five runs of the heaviest mixes, and in none of two before this change. In the one run that logged holds, it matched a swap that was held for 0.8 s. It is the known issue `held-swaps`.
+To let swaps pass as revocations do would have the host shed their tenant, and so turn a delay into dropped packets. That was not tried.
+
 ## Three limits that had been lost
 
 | limit | cause | mend |
@@ -117,3 +123,34 @@ On 96 hosts at 500 changes a second, `zone-lost` and `third-lost` refused none, 
 - **`bulk-members`** still needs more of the hosts' cores than there are.
 - **`starved-controllers`** has commits of 196 ms. Not to shrink revocations' shares while starved was tried on 200 hosts, twice in turn. It refused 0 and 0 under their share in place of 0 and 2, but took revocations' p99 from 1.8 s to over 3, and was dropped.
 - **A flood that fills a controller's cores.** The slowest revocation took 193 ms on four cores and 232 on two. With one turn to read for each tenant in place of half of them it took 297, so that was dropped.
+
+## Before the release
+
+Each row is one run on 32 cores, with 500 real hosts unless it says otherwise. "Waited" is the core-seconds that the machine's host took, and rows with over 200 say little.
+Seeds from 9101 ran just after [the fix for uneven commits](#uneven-commits), and those from 9201 at dbf0de11, whose applier and lanes are cheaper.
+
+| workload | seed | waited | refused | accepted changes, ms | promises |
+| --- | --- | --- | --- | --- | --- |
+| `kestrel-peak` at 20,000 a second, for 10 s | 9101; 9106 | 21; 12 | 16%; 16% | p99 2,058; 1,998 | those about time broke |
+| The same | 9201 | 531 | 56% | p99 3,222 | inconclusive |
+| With 23 cores for controllers and driver, in place of 18 | 9202 | 203 | 16% | p99 2,420 | inconclusive |
+| With rounds spaced three times as far (not kept) | 9201 | 214 | 20% | p99 1,986 | inconclusive |
+| At 40,000 a second, from its 3rd to its 9th second | 9102 | 2 | 56% | p99 1,736 | inconclusive |
+| `outage-backlog` | 9103 | 2 | none | the last 5.1 s after the outage | held |
+| With all hosts real, and shorter calm phases | 9204 | 214 | none | 11.3 s | inconclusive |
+| `hot-tenant` | 9104 | 1 | none | small tenants' p99 went from 17 to 55 | held |
+| With 80 real hosts | 9206 | 10 | none | from 18 to 61 | held |
+| `starved-controllers`, all real | 9105 | 1 | 40%, and 25 under their share | p99 3,958 | those about time and neighbours broke |
+| `bulk-members`, all real | 9205 | 61 | 34%, and no small tenant | p99 3,371 | inconclusive |
+
+No healthy host lost its lease in any of them.
+
+- **20,000 a second is missed.** About 16,800 were served. The controllers used 12.5 cores and the driver 3.4, of the 18 that they share. The controllers use 6.7 at 2,000 a second, so each further change costs them 390 µs, and the driver 200.
+  By that arithmetic 20,000 need 17.7 cores, which no order of admission can save. Earlier runs had refused 0.1 to 9%. They were not timed in turn with these, so we do not know whether the code or the machine made the difference.
+- **Revocations are late past capacity.** In three runs we logged why each had queued for over 250 ms. Nearly all were of tenants under their fair share, which may not be refused, while their queue was already refusing others. Neither a grace nor credit was among the four commonest reasons.
+- **At twice the capacity** the cluster served 17,500 a second, so it keeps its 90% with clients that keep to holds. Refusals miss their 100 ms: they took 6 ms at the median and 251 at p99, while the driver sent 75 ms late at p99.
+  In the first 3 s their p99 was 3.3 s, since a flood's start is taken for a burst.
+- **A flood of changes** triples small tenants' p99, all of it in barriers. **Wrong guess:** that the real hosts' shared cores cause that. With a sixth as many it is the same.
+- **A flood of requests** at a controller with four cores of its own made revocations take 19 ms at the median, 80 to 84 at p95, and 130 at most, in two runs. On four shared cores their p95 went from 8 ms to 116. The known issue's test now compares those two, since 250 ms no longer showed anything.
+- **`outage-backlog`** has now kept every promise twice on stubs. It stays a known issue until it has with real hosts.
+- **`starved-controllers` and `bulk-members`** are as they were, and nothing more was tried.

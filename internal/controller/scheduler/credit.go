@@ -137,10 +137,14 @@ func (c *credit) covers(now time.Time, r *Request, commit time.Duration) bool {
 	return a.owed == 0 || c.fleet.sent+sharers*reserved < budget || a.owed+r.Impact.Deliveries < budget/32
 }
 
-// soonAllows reports that a second of the allowance covers so many such requests, and that they trickle or their tenant has not lately flooded.
+// soonAllows reports that so many such requests will have trickled by this one's deadline,
+// or that the tenant has not lately flooded and a second of its allowance covers them.
 func (c *credit) soonAllows(now time.Time, r *Request, requests int) bool {
-	edits := float64(requests) * c.perHost(r)
-	return edits < allowanceRate && (c.trickles(r) || edits < c.account(now, r.Tenant).saved)
+	a, edits := c.account(now, r.Tenant), float64(requests)*c.perHost(r)
+	if c.trickles(r) {
+		return edits < allowanceRate*r.Deadline.Sub(later(now, a.trickleAt)).Seconds()
+	}
+	return edits < min(a.saved, allowanceRate)
 }
 
 // reserve charges the estimate of a request that starts.

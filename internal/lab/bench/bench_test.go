@@ -200,7 +200,7 @@ func startApart(t *testing.T, spec *workload.Spec, o *bench.Options) (workers []
 			if t.Failed() { // Its driver may never have dismissed it.
 				_ = cmd.Process.Kill()
 			}
-			if err := cmd.Wait(); err != nil {
+			if err := cmd.Wait(); err != nil && !t.Failed() {
 				t.Errorf("%s: %v", args[0], err)
 			}
 		})

@@ -26,10 +26,12 @@ type Request struct {
 	Token               uint64
 	Edits, Bytes, Hosts int
 	Revokes, InDoubt    bool
+	// Swaps says that it both revokes and grants.
+	Swaps bool
 }
 
 func (r Request) forScheduler() scheduler.Request {
-	impact := state.Impact{Revokes: r.Revokes, Grants: !r.Revokes, Edits: r.Edits, Ops: r.Edits, Hosts: r.Hosts, Reach: r.Hosts, Deliveries: r.Edits * r.Hosts}
+	impact := state.Impact{Revokes: r.Revokes || r.Swaps, Grants: !r.Revokes, Edits: r.Edits, Ops: r.Edits, Hosts: r.Hosts, Reach: r.Hosts, Deliveries: r.Edits * r.Hosts}
 	return scheduler.Request{
 		Tenant: r.Tenant, Token: r.Token, Impact: impact, Class: scheduler.ClassOf(impact), Deadline: time.Now().Add(3 * timing.Turn), Bytes: r.Bytes, InDoubt: r.InDoubt,
 	}

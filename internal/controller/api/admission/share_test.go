@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
@@ -139,9 +140,30 @@ func TestASwampedHostLetsATenantWithNoSavingsUseItsAllowance(t *testing.T) {
 			p.all.Wait()
 			want(t, fmt.Sprint("changes of ", edits), its, len(its.refused) == 0 && p99(its.served) < timing.Retry)
 
+			for range 10 {
+				p.apply(Request{Tenant: 1, Edits: 200, Hosts: 3}, true)
+			}
+			three := p.offer(5, 600*time.Millisecond, always(Request{Tenant: 1, Edits: 300, Hosts: 3, Swaps: true}))
+			p.all.Wait()
+			want(t, "three larger ones in a row", three, len(three.served) == 3)
+
 			flood := p.offer(20, length, always(r))
 			p.all.Wait()
 			want(t, "a flood of them", flood, len(flood.served)*edits < 300*int(length.Seconds()))
 		})
 	}
+}
+
+// A swap takes access away too, and the bench allows a revocation 250 ms.
+func TestKnownASwampedHostHoldsBackTheSwapsOfATenantPastItsAllowance(t *testing.T) {
+	t.Parallel()
+	var swaps *tally
+	simulate(t, 50*peak, func(_ *testing.T, p *plant) {
+		p.mu.Lock()
+		p.swampers = []scheduler.Swamper{{Tenant: 1}}
+		p.mu.Unlock()
+		swaps = p.offer(5, 10*time.Second, always(Request{Tenant: 1, Edits: 200, Hosts: 3, Swaps: true}))
+		p.all.Wait()
+	})
+	known.Issue(t, p99(swaps.served) > 250*time.Millisecond)
 }
