@@ -14,13 +14,20 @@ func (w *write) noteDamage(d *Disk, why string) {
 	}
 }
 
-// markDamaged also ends the series, any of which may share what is damaged.
+const maybeDamaged = "another snapshot of its VM, with which it may share data, has been found damaged, and only a restore can tell whether this one is whole"
+
+// markDamaged also ends the series, and puts the rest of it in doubt, since any of those may share what is damaged.
+// Damage that is known already casts no new doubt on a snapshot that has been restored since.
 func (w *write) markDamaged(damaged *DiskSnapshot) {
 	for _, s := range w.snapshots.seriesOf(damaged) {
 		suspect := *s
 		suspect.Suspect = true
-		if s.ID == damaged.ID && s.State == SnapshotReady {
+		switch {
+		case s.State != SnapshotReady:
+		case s.ID == damaged.ID:
 			suspect.Problem = vm.SnapshotDamaged
+		case damaged.Problem != vm.SnapshotDamaged:
+			suspect.Problem = cmp.Or(s.Problem, maybeDamaged)
 		}
 		w.putSnapshot(&suspect)
 	}

@@ -195,7 +195,7 @@ func TestADeletionNamesTheSnapshotThatHoldsItUp(t *testing.T) {
 	f.must(f.deletion("a"))
 	f.ends(f.shot("a"), vm.KeptDamaged(gone.Version))
 	equal(t, "it is named", strings.HasPrefix(f.shot("a").Trouble(), gone.String()), true)
-	equal(t, "the others' problems", f.shot("b").Problem+f.shot("c").Problem, vm.SnapshotDamaged)
+	equal(t, "the others' problems", f.shot("b").Problem+f.shot("c").Problem, vm.SnapshotDamaged+maybeDamaged)
 	again := SnapshotReport{f.shot("a").Host, vm.SnapshotStatus{SnapshotJob: f.shot("a").job(), Failure: vm.KeptDamaged(gone.Version)}}
 	equal(t, "the same word is logged again", f.SnapshotReportChanges(again), false)
 }
@@ -336,4 +336,22 @@ func TestTheOwnerLearnsOfDamageThatALaterSnapshotFinds(t *testing.T) {
 	equal(t, "the parent's problem", f.shot("a").Problem, vm.SnapshotDamaged)
 	equal(t, "the new one", f.shot("b").State.String()+f.shot("b").Problem, "ready")
 	equal(t, "the next one's parent", f.takeSnapshot("c").Parent, 0)
+}
+
+func TestDamagePutsTheRestOfItsSeriesInDoubtUntilARestore(t *testing.T) {
+	f := snapshotFixture(t)
+	f.takeSnapshot("a")
+	f.takeSnapshot("b")
+	findDamage := func(name string) {
+		f.change(createFrom(name, "b"))
+		f.report(f.vm(name), vm.Failed, vm.SnapshotDamaged)
+	}
+	findDamage("first")
+	equal(t, "the other's problem", f.shot("a").Problem, maybeDamaged)
+	equal(t, "the next series' problem", f.takeSnapshot("c").Problem, "")
+	f.change(createFrom("twin", "a"))
+	f.reportDisk(f.disk("twin"), vm.DiskStatus{Condition: vm.DiskReserved})
+	f.reportDisk(f.disk("twin"), vm.DiskStatus{Condition: vm.DiskPresent, SizeMiB: imageMiB})
+	findDamage("second")
+	equal(t, "its problem after a restore", f.shot("a").Problem, "")
 }
