@@ -128,13 +128,31 @@ type call struct {
 	t *testing.T
 }
 
+func (c *traffic) dial(address string, wait time.Duration) (conn net.Conn, err error) {
+	err = c.outside.Do(func() (err error) {
+		conn, err = net.DialTimeout("tcp", address, wait)
+		return err
+	})
+	return conn, err
+}
+
+// isCutOff checks that a call's guest answers neither that call nor a new one.
+func (c *traffic) isCutOff(open call, wait time.Duration) {
+	c.t.Helper()
+	if open.echo(wait) == nil {
+		c.t.Fatal("an open connection passes")
+	}
+	if conn, err := c.dial(open.RemoteAddr().String(), wait); err == nil {
+		conn.Close()
+		c.t.Fatal("a new connection passes")
+	}
+}
+
 func (c *traffic) call(address string) (conn call) {
 	conn.t = c.t
 	eventually(c.t, func() (bool, any) {
-		err := c.outside.Do(func() (err error) {
-			conn.Conn, err = net.DialTimeout("tcp", address, time.Second)
-			return err
-		})
+		var err error
+		conn.Conn, err = c.dial(address, time.Second)
 		return err == nil, err
 	})
 	c.t.Cleanup(func() { conn.Close() })
@@ -198,13 +216,11 @@ func (c *cluster) writeUnseen(source *guest, q *qmp) {
 	})
 	source.loadRecord()
 	memory, err := source.findMemory(q)
-	data := new([chunkBytes]byte)
 	must(c.t, err)
-	if memory.bytes > 0 {
-		must(c.t, memory.access(unix.ProcessVMReadv, 0, data))
-		data[0x600]++
-		must(c.t, memory.access(unix.ProcessVMWritev, 0, data))
-	}
+	data := new([chunkBytes]byte)
+	must(c.t, memory.access(unix.ProcessVMReadv, 0, data))
+	data[0x600]++
+	must(c.t, memory.access(unix.ProcessVMWritev, 0, data))
 }
 
 // compareMemory is for a source that has sent all, and has yet to give its guest up.

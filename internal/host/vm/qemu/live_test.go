@@ -65,10 +65,11 @@ func TestALiveMoveKeepsAGuestAndItsConnections(t *testing.T) {
 	site := l.scribe.float()
 	kept, revoked := c.call(site+":5000"), c.call(site+":5001")
 	c.slowLinks("200mbit")
-	source := l.scribe.guestOn(c.Hosts[on])
-	whenMigration("active", "pre-switchover")(c.cluster, source, nil, func() { move(" --no-wait") }, func(*qmp) {
-		c.run("", "-t red rule remove default ingress tcp/5001 from 0.0.0.0/0")
-	})
+	inMidMove := func(line string) {
+		source := l.scribe.guestOn(c.Hosts[on])
+		whenMigration("active", "pre-switchover")(c.cluster, source, nil, func() { move(" --no-wait") }, func(*qmp) { c.run("", line) })
+	}
+	inMidMove("-t red rule remove default ingress tcp/5001 from 0.0.0.0/0")
 	for l.scribe.show().HostName != c.Hosts[on].Name {
 		kept.echoes()
 	}
@@ -81,6 +82,17 @@ func TestALiveMoveKeepsAGuestAndItsConnections(t *testing.T) {
 	if boots := l.goesOn(); boots != 1 {
 		t.Errorf("the guest has booted %d times", boots)
 	}
+
+	t.Log("a quarantine in the middle of a move holds at the source, and then at the target")
+	inMidMove("-t red vm quarantine scribe")
+	for arrived := false; !arrived; arrived = l.scribe.show().HostName == c.Hosts[on].Name {
+		c.isCutOff(kept, 50*time.Millisecond)
+	}
+	pings := l.scribe.awaitMore(`pinged (\d+) times`, 1)
+	c.isCutOff(kept, 500*time.Millisecond)
+	l.scribe.wasPinged(pings[len(pings)-1])
+	l.scribe.do("unquarantine")
+	c.call(site + ":5000")
 
 	t.Log("the guest obeys its button at its target, and boots from all that it wrote")
 	l.scribe.do("reboot")
@@ -110,6 +122,9 @@ func TestTheTargetHasEveryPageAsTheSourceLeftIt(t *testing.T) {
 	}
 	c.holdsDisks(c.Hosts[1], 0)
 
+	if _, err := kvm(); err == nil {
+		return // The agents compare only an emulated guest's memory.
+	}
 	c.slowLinks("100mbit")
 	begin := func() { c.run("", "-t red vm move --no-wait counter") }
 	whenMigration("active")(c, source, target, begin, func(q *qmp) { c.writeUnseen(source, q) })
