@@ -13,11 +13,11 @@ Each minute we had each of the three controllers collect its garbage and write a
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Live heap at bbdd02d3 | 399 | 445 | 515 | 524 | 567 | 549 | 552 | 574 | 588 | 637 |
 | of which changes kept for hosts | 61 | 66 | 76 | 70 | 112 | 118 | 101 | 110 | 136 | 179 |
-| Live heap with the fix (0479bd6d) | 343 | 370 | 400 |  |  |  |  |  |  |  |
-| of which changes kept for hosts | 44 | 40 | 46 |  |  |  |  |  |  |  |
+| Live heap with the fix (0479bd6d) | 343 | 370 | 400 | 408 | 410 | 410 |  |  |  |  |
+| of which changes kept for hosts | 44 | 40 | 46 | 42 | 40 | 41 |  |  |  |  |
 
 The first run answered 3.6 million changes and refused 9.8%. It was inconclusive about time, but no packet was wrongly allowed or denied, and no healthy lease was lost. Its largest controller was 2.0 GB.
-**The second was shorter, and its machine less busy, so half an hour has not been run with the fix.**
+The second was flat from minute 10 to 18, and refused nothing in that time. **It was shorter, and its machine less busy, so half an hour has not been run with the fix.**
 
 ## What grew
 
