@@ -46,12 +46,12 @@ No run that was checked wrongly allowed a packet, lost a change, or cost a healt
 | | change | how the need showed | its gain |
 | --- | --- | --- | --- |
 | 1 | A zone's fences go only to witnesses. | See above. | 8 hosts pulled an update, where all had. **The p99 hardly moved, so our guess had been wrong.** |
-| 2 | A crowd of silent hosts is only asked whether it is there. | Controllers sent about 300 MB a second, of which the living got 60. Each dead host was sent all that it lacked once a second, and that filled the rounds' window. | Updates to the living, 3 to 5 s after the loss: from 31,000 to 53,000 a second, to 90,000 to 150,000. Their pulls of changes: from about 8,000 to 500. |
+| 2 | A crowd of silent hosts is only asked whether it is there. | Controllers sent about 300 MB a second, of which the living got 60. Each dead host was sent all that it lacked once a second, and that filled the rounds' window. | Updates to the living, 3 to 5 s after the loss: from 31,000 to 53,000 a second, to 90,000 to 150,000. Their pulls of changes: from about 8,000 to 400. |
 | 3 | Each fence and loss is proposed once, and losses go 256 at a time. A barrier does not wait for a loss to be logged. | For 4,000 hosts, each replica applied 28,000 fences and 88,000 losses. | 4,000 of each. The applier's longest batch: from 1,353 ms to 285. |
 | 4 | A leader whose spare voters have just gone does not hand over for commits of under a second. | It handed over 1.8 s after its election, and so began the wait for the leases again. | No later run had a handover. We do not know whether one would have. |
 | 5 | A resumed wait remembers whose change it is, and a count of progress skips a search for each host. | They were 12% and 3% of a controller's CPU. | The first fell to under 4%. The second was not timed apart. |
 | 6 | A cold host keeps its place between its pulls. | A host that had been cut off made about 12 pulls, each behind its whole zone. | **None.** The return from the cut took as long. |
-| 7 | A witness can list 9,500 dependants, where it could list 256. | A short stall of the leader made the witnesses vouch. They then disowned nobody for 4 s, so the dead had the leader's patience. | The fence came 4.2 s after the election, and not 7.5. The later runs had no such stall, so only the test of the list shows this. |
+| 7 | A witness can list 9,500 dependants, where it could list 256. | A short stall of the leader made the witnesses vouch. They then disowned nobody for 4 s, so the dead had the leader's patience. | The fence came 4.2 s after the election, and not 7.5. The later runs had no such stall before the fence, so only the test of the list shows this. |
 | 8 | Resets keep to one snapshot for longer, and a rack shares its place. | Each new snapshot had to go to every rack again. | Fewer bytes than the run before, as above. **No gain in time was shown.** |
 | 9 | A dark host pulls each large tenant once before any again. | There were 20 pulls for each host that rejoined. Its first two tenants could keep both of its places for large pulls. | Half of the zone was back 8 s after the cut healed, and not 12. The last hosts were no sooner. |
 | 10 | The scheduler takes a write-off for a backlog. | Refusals came with the write-off, when the election's grace had ended. | From 3.3% refused during the loss to none, in one run each. |

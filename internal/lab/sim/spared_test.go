@@ -3,7 +3,10 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -60,5 +63,19 @@ func TestHostsThatWereSparedFencesAcknowledgeThemOnceSeated(t *testing.T) {
 				return !slices.ContainsFunc(dead, func(h *host) bool { return w.truth.Ledger().Seated(h.id) })
 			})
 		}
+	})
+}
+
+// The host holds no barrier, but lacks an edit that fits no update. Unlike a fence, that is never spared it.
+func TestNoWitnessVouchesForADeafHostThatLacksAnEdit(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.maxUpdate = 1 }, func(w *world) {
+		h := w.ordinary()
+		w.deafenFor(10*time.Second, h)
+		rules := []state.RuleSpec{{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 9, Hi: 9}}}
+		w.send(w.tenants[0], draft{edits: []state.Edit{
+			{CreateGroup: &state.CreateGroup{Name: "empty"}},
+			{SetRules: &state.SetRules{Group: state.GroupRef{Name: "empty"}, Rules: rules}},
+		}})
+		w.expectNoVouchFor(h, timing.Fence)
 	})
 }
