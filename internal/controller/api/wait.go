@@ -188,7 +188,7 @@ func (s *Server) report(c *caller, g *goal, results []client.EditResult, waited 
 	})
 	change.PendingVMs = pendingVMs(&op)
 	if op.Forgotten && g.ofVMs && change.Done() {
-		return nil, fail(client.CodeNoHistory, "version", "version %d is enforced, but failures of that age are no longer kept, so only the audit trail can say whether its VMs did as it asked", g.version)
+		return nil, fail(client.CodeNoHistory, "version", "version %d is enforced, but failures of that age, or of a deleted tenant, are no longer kept, so only the audit trail can say whether its VMs did as it asked", g.version)
 	}
 	if !waited || change.Done() {
 		return out, nil
