@@ -6,7 +6,7 @@ In the pause, the source ends QEMU's copies while it also offers the checksums o
 So the guest stood still until the pause's limit. The failure now breaks the link at once. `TestTheTargetHasEveryPageAsTheSourceLeftIt` begins with such a move.
 The target also heard nothing more while those checksums waited to be read, so it named its own symptom. The link now holds one early message, and goes on listening.
 
-Under KVM the agents had exchanged empty lists of checksums. They now leave the step out, by QEMU's own word on whether it emulates. No machine with KVM was at hand, so that path has not been run.
+Under KVM the agents had exchanged empty lists of checksums. They now leave the step out, by QEMU's own word on whether it emulates. No machine with KVM was at hand. The agents' side of that path has passed the test of a live move once, with an emulated guest that they were made to take for one under KVM.
 
 ## Keeping a disk could crash every controller
 
@@ -24,3 +24,4 @@ Each boot now has a file of its own. The failure's log was not at hand, so it is
 
 So as not to depend on the guest's speed, the test had been changed to wait for one moment at which the log was small.
 The trimmer now looks every 50 ms in place of 500, and the test again fails if the log is ever seen over 1 MiB. Beside CPU hogs it was never seen over 530 KiB.
+That is still a race, but a wide one. The guest prints about 350 KB a second, so the trimmer would have to stand still for 1.5 s while its guest ran at full speed, and load slows both.

@@ -13,6 +13,7 @@ each of which was called ready, though the host had the good bytes in hand. The 
 An object that differs, is gone or cannot be read is stored again under the new snapshot's own name. The old name is not mended, since only one snapshot may ever write a name:
 [the rules of deletion](../../decisions/disk-snapshots.md#the-rules-of-deletion) rest on that. The host reports the damage, and the parent is listed as damaged.
 Before, a parent's index that gave an I/O error would also have failed every later snapshot.
+At first the rest of the series stayed listed as sound, though with real rot the snapshot before the parent could not be restored either. Only the indexes say who shares an object, and the log has none, so it lists them all as in doubt.
 
 ## What it costs
 
