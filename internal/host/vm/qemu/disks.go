@@ -108,8 +108,11 @@ func createLayer(ctx context.Context, path string, size int64) error {
 	return nil
 }
 
-// Fill implements driver.Disks.
+// Fill implements driver.Disks. A host that is shutting down could not start a guest, so it fails a move before that stops one.
 func (d *Driver) Fill(ctx context.Context, spec vm.DiskSpec) error {
+	if from := spec.Source; from != nil && from.Disk != 0 && !from.Frozen && d.shuttingDown() {
+		return errTargetShutdown
+	}
 	return d.transfers.Fill(ctx, spec.ID)
 }
 

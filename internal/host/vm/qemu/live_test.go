@@ -166,6 +166,15 @@ func TestAGuestMovesOnlyToACPUThatHasAllItHasSeen(t *testing.T) {
 		t.Fatalf("the move ends with %v", err)
 	}
 	modest.await("listening")
+
+	t.Log("nor is a guest stopped for a host that is shutting down")
+	must(t, MarkShutdown(filepath.Join(older.Dir, "qemu")))
+	c.refuses("-t red vm move spoilt --cold", "stays where it is, with its disk: its target is shutting down")
+	must(t, Resume(filepath.Join(older.Dir, "qemu")))
+	if console := spoilt.await("listening"); strings.Contains(console, "guest: shutting down") {
+		t.Errorf("the guest was stopped:\n%s", console)
+	}
+
 	modest.do("move")
 	modest.do("move") // It can go back only if the better CPU was hidden from it.
 	for _, g := range []clusterGuest{spoilt, modest} {
