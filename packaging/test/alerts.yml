@@ -91,3 +91,16 @@ tests:
           - {labels: '{alertname="PalisadeVMsFailed"}', value: 1}
           - {labels: '{alertname="PalisadeVMsCrashed"}', value: 1}
       - {expr: ALERTS, eval_time: 80m, exp_samples: []}
+  - name: only the controller that cannot keep usage is raised, and only until it can
+    interval: 1m
+    input_series:
+      - {series: 'palisade_usage_failing{instance="a"}', values: 0x10}
+      - {series: 'palisade_usage_failing{instance="b"}', values: 1x4 0x5}
+    alert_rule_test:
+      - alertname: PalisadeUsageFailing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations:
+              summary: "Controller b cannot record usage, or keep its copy of it. `palisade status` says why."
+      - {alertname: PalisadeUsageFailing, eval_time: 8m, exp_alerts: []}
