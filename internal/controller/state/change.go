@@ -64,7 +64,7 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 	case t == nil || !w.actor.reaches(c.Tenant):
 		return nil, nil, noTenant(c.Tenant)
 	case t.isBeingDeleted():
-		return nil, nil, refuse(CodeConflict, "tenant", "tenant %s is being deleted, which cannot be called off", t.Name)
+		return nil, nil, beingDeleted(t.Name)
 	case len(c.Edits) > MaxEdits && !c.WholePolicy && w.countEdits(c.Edits) > MaxEdits:
 		return nil, nil, refuse(CodeInvalid, "edits", "the change has %d edits; the limit is %d", w.countEdits(c.Edits), MaxEdits)
 	case c.IfPolicy != 0 && c.IfPolicy != t.PolicyVersion && (!c.IgnoreMembers || c.IfPolicy < t.GroupsVersion):

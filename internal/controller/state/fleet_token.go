@@ -145,6 +145,8 @@ func (w *write) createToken(c *CreateToken) *Error {
 		return refuse(CodeInvalid, "tenant", "a token of role %s needs a tenant, and no other can have one", RoleTenant)
 	case c.Role == RoleTenant && (w.tenants.Get(c.Tenant) == nil || !w.actor.reaches(c.Tenant)):
 		return noTenant(c.Tenant)
+	case c.Role == RoleTenant && w.tenants.Get(c.Tenant).isBeingDeleted():
+		return beingDeleted(w.tenants.Get(c.Tenant).Name)
 	case c.Independent && (c.Role != RoleTenant || w.actor.Role != RoleOperator):
 		return refuse(CodeForbidden, "independent", "only an operator can make a token that does not descend from its maker, and only for a tenant")
 	case c.ExactLife && !c.Independent && w.actor.Caps(expires) != expires:

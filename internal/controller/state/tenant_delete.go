@@ -14,6 +14,10 @@ import (
 
 func (t *Tenant) isBeingDeleted() bool { return t.PowerSweep != nil && t.PowerSweep.Deletes }
 
+func beingDeleted(name string) *Error {
+	return refuse(CodeConflict, "tenant", "tenant %s is being deleted, which cannot be called off", name)
+}
+
 func (w *write) deleteTenant(c *DeleteTenant) *Error {
 	t := w.editTenant(c.Tenant)
 	if t == nil {

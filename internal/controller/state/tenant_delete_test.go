@@ -39,6 +39,8 @@ func TestALargeTenantIsDeletedInSteps(t *testing.T) {
 	equal(t, "groups whose rules hosts have", f.groupsWithRulesAtHosts(), 0)
 	waits("for later steps", true, first)
 	f.refused(f.edits(resumeTenant), CodeConflict, "is being deleted")
+	f.refused(Command{CreateToken: &CreateToken{Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("late")}}, CodeConflict, "is being deleted")
+	f.refused(Command{CreateSnapshot: &CreateSnapshot{Tenant: f.tenant, VM: VMRef{Name: "b-1"}}}, CodeConflict, "is being deleted")
 
 	again := f.must(f.tenantDeletion())
 	for left := 20; left >= 0; left -= 20 {

@@ -46,6 +46,8 @@ func (w *write) createSnapshot(c *CreateSnapshot) *Error {
 	switch {
 	case t == nil || !w.actor.reaches(c.Tenant):
 		return noTenant(c.Tenant)
+	case t.isBeingDeleted():
+		return beingDeleted(t.Name)
 	case v == nil:
 		return missing("vm", "VM", c.VM.ID, c.VM.Name)
 	case !w.actor.Handles(v):
