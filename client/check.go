@@ -23,6 +23,7 @@ type Preview struct {
 	Closes      []Effect `json:"closes"`
 	Blocks      []string `json:"blocks" doc:"Blocks that would be added, or given another end."`
 	Unblocks    []string `json:"unblocks" doc:"Blocks that would be lifted, or would end sooner. Another block may deny the same flows."`
+	Replaces    []string `json:"replaces,omitempty" doc:"Blocks that would be given another end or description, each as it now is."`
 	Quarantines []string `json:"quarantines,omitempty" doc:"Quarantines that would begin, a suspension among them."`
 	Lifts       []string `json:"lifts,omitempty" doc:"Those that would end. Another may still cut the same VMs off."`
 	Attaches    []string `json:"attaches,omitempty" doc:"Floating addresses that would begin to lead to a VM."`
@@ -30,11 +31,11 @@ type Preview struct {
 	Partial     bool     `json:"partial,omitempty" doc:"The change does more than there is room to list."`
 }
 
-// Effect is a line of a Preview. Unless it names a VM or a peer, it is about a change to the group's own rules.
+// Effect is a line of a Preview. Unless it names a VM or a peer, it is about all the group's members.
 type Effect struct {
 	Access
-	VM   string `json:"vm,omitempty" doc:"This VM gains or loses the rule, because it joins or leaves the group."`
-	Peer string `json:"peer,omitempty" doc:"The rule begins or ceases to match this VM, because that joins or leaves the rule's peer group."`
+	VM   string `json:"vm,omitempty" doc:"This VM gains or loses the rule, because it joins or leaves the group, or a quarantine."`
+	Peer string `json:"peer,omitempty" doc:"The rule begins or ceases to match this VM, because that joins or leaves the rule's peer group, or a quarantine."`
 }
 
 // Preview is Check, and also says what the change would open and close.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -42,16 +43,25 @@ func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) clien
 		p.changed[cmp.Or(d.After, d.Before).ID] = d
 	}
 	before, after := &side{previewer: p, only: []client.Effect{}}, &side{previewer: p, after: true, only: []client.Effect{}}
-	for _, d := range dry.Groups {
-		after.compareGroup(d.After, d.Before)
-		before.compareGroup(d.Before, d.After)
-	}
 	owner, _ := st.Tenant(tenant)
+	switch was, will := len(owner.Quarantines) > 0, len(dry.Quarantines) > 0; {
+	case was && !will:
+		after.addAllRules(dry.Groups)
+	case will && !was:
+		before.addAllRules(nil)
+	default:
+		for _, d := range dry.Groups {
+			after.compareGroup(d.After, d.Before)
+			before.compareGroup(d.Before, d.After)
+		}
+		for _, d := range dry.VMs {
+			after.compareVM(d.After, d.Before, before)
+			before.compareVM(d.Before, d.After, after)
+		}
+	}
 	after.compareQuarantines(nil, dry.Quarantines, owner.Quarantines)
 	before.compareQuarantines(nil, owner.Quarantines, dry.Quarantines)
 	for _, d := range dry.VMs {
-		after.compareVM(d.After, d.Before, before)
-		before.compareVM(d.Before, d.After, after)
 		after.compareExposure(d.After, d.Before)
 		before.compareExposure(d.Before, d.After)
 	}
@@ -67,6 +77,13 @@ func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) clien
 		}
 		if b.After != nil && (b.Before == nil || b.Before.Expires != b.After.Expires) {
 			out.Blocks = append(out.Blocks, ruletext.FormatBlock(describeBlock(b.After)))
+		}
+		if b.Before != nil && b.After != nil {
+			line := ruletext.FormatBlock(describeBlock(b.Before))
+			if b.Before.Description != "" {
+				line += " # " + b.Before.Description
+			}
+			out.Replaces = append(out.Replaces, line)
 		}
 	}
 	return out
@@ -124,18 +141,30 @@ func (s *side) compareGroup(here, there *state.Group) {
 	}
 }
 
-// compareVM notes what follows from the memberships that a VM has only on this side.
+// addAllRules is for the only side on which the whole tenant is out of quarantine. It takes any new groups from diffs.
+func (s *side) addAllRules(diffs []state.Diff[state.Group]) {
+	for _, g := range s.state.Groups(s.tenant, "", math.MaxInt).Items {
+		s.compareGroup(s.group(g.ID, s.after), nil)
+	}
+	for _, d := range diffs {
+		if d.Before == nil {
+			s.compareGroup(d.After, nil)
+		}
+	}
+}
+
+// compareVM notes what follows from the memberships that a VM has in force only on this side.
 func (s *side) compareVM(here, there *state.VM, other *side) {
 	there = cmp.Or(there, &state.VM{})
-	if here == nil || s.full() || slices.Equal(here.Groups, there.Groups) {
+	if here == nil || s.full() || slices.Equal(here.GroupsInForce(), there.GroupsInForce()) {
 		return
 	}
 	var allowedThere []state.RuleSpec
-	for _, key := range there.Groups {
+	for _, key := range there.GroupsInForce() {
 		allowedThere = append(allowedThere, s.specs(s.group(key, other.after))...)
 	}
-	for _, key := range here.Groups {
-		if !slices.Contains(there.Groups, key) {
+	for _, key := range here.GroupsInForce() {
+		if !slices.Contains(there.GroupsInForce(), key) {
 			s.addBeyond(s.group(key, s.after), allowedThere, here.Name)
 			s.addRulesNaming(key, here.Name)
 		}

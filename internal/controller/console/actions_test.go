@@ -53,6 +53,7 @@ func TestATenantRunsAVMFromItsCreationToItsDeletion(t *testing.T) {
 	t.Parallel()
 	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
 	acme := cluster.NewTenant("acme")
+	apitest.Must(acme.AddRule(ctx, "default", client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "22", CIDR: "0.0.0.0/0"}))
 	b.open(cluster, "/", acme.Token.Secret)
 	b.see("main", "has no VMs")
 
@@ -63,7 +64,8 @@ func TestATenantRunsAVMFromItsCreationToItsDeletion(t *testing.T) {
 	b.seeCount("#field-name[aria-invalid=true]:focus", 1)
 	b.fill("name", "web-1", "labels", "note="+markup)
 	b.press("\r")
-	b.settle("Enforced")
+	b.see(".opens", "tcp/22 from 0.0.0.0/0", "for web-1, as a member of default")
+	b.finish("Create", "Enforced")
 	b.see("table", "web-1", "2 CPUs, 2 GiB", markup)
 	b.see(":focus", "New VM")
 
@@ -71,6 +73,13 @@ func TestATenantRunsAVMFromItsCreationToItsDeletion(t *testing.T) {
 	b.finish("Stop", "Enforced")
 	want(t, "its state", apitest.Must(acme.VM(ctx, "web-1")).State, client.VMStopped)
 	b.click("web-1")
+	b.click("Quarantine")
+	b.clickIn("dialog", "Review")
+	b.see(".closes", "the tenant's quarantine of VM web-1", "tcp/22 from 0.0.0.0/0")
+	b.finish("Quarantine", "Enforced")
+	b.click("Lift quarantine")
+	b.see(".opens", "the tenant's quarantine of VM web-1", "tcp/22 from 0.0.0.0/0")
+	b.finish("Lift quarantine", "Enforced")
 	b.click("Resize")
 	b.fill("memory_mib", "much")
 	b.clickIn("dialog", "Resize")
@@ -164,6 +173,23 @@ func TestAPolicyEditIsShownFirstAndOverwritesNobody(t *testing.T) {
 	b.see(".opens", "Stops blocking", "198.51.100.7")
 	b.finish("Lift", "Enforced")
 	want(t, "blocks", apitest.Must(acme.Get(ctx)).Usage.Blocks, 1)
+
+	// Someone else adds the same block after the review, and then moves its end after the next.
+	b.click("Add block")
+	b.fill("cidr", "192.0.2.9", "description", "mine", "ttl_seconds", "9h")
+	b.clickIn("dialog", "Review")
+	b.see(".closes", "192.0.2.9")
+	for _, seconds := range []int{600, 7200} {
+		shown := b.text(".replaces")
+		theirs := map[string]any{"cidr": "192.0.2.9", "description": "theirs", "ttl_seconds": seconds}
+		edit := map[string]any{"add_blocks": map[string]any{"by": "tenant", "blocks": []any{theirs}}}
+		check(t, cluster.Operator.Do(ctx, "POST", "/v1/tenants/acme/changes", map[string]any{"edits": []any{edit}}, nil))
+		b.clickIn("dialog", "Block")
+		b.await("the block as it now is", func() bool { return b.text(".replaces") != shown })
+		b.see("dialog", "nothing was sent", "theirs")
+	}
+	b.finish("Block", "Enforced")
+	b.see("table", "mine")
 }
 
 func TestAWriteActsOnce(t *testing.T) {
@@ -229,11 +255,15 @@ func TestAnOperatorRunsTenantsAndHosts(t *testing.T) {
 	b.see(".figures", "of 1,500", "of 7\n", "of 2 TiB")
 
 	apitest.Must(acme.CreateVM(ctx, client.VMSpec{Name: "db", Host: "host-1"}))
+	apitest.Must(acme.AddRule(ctx, "default", client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "22", CIDR: "0.0.0.0/0"}))
 	b.click("Quarantine all")
 	b.fill("reason", markup)
+	b.clickIn("dialog", "Review")
+	b.see(".closes", "the operator's quarantine of the whole tenant", "tcp/22")
 	b.finish("Quarantine", "Enforced")
 	b.see(".problems", "has quarantined the whole tenant", markup)
 	b.click("Lift quarantine")
+	b.see(".opens", "the operator's quarantine of the whole tenant", "tcp/22")
 	b.finish("Lift quarantine", "Enforced")
 	b.click("Suspend")
 	b.fill("confirmation", "acme")
@@ -357,5 +387,6 @@ func TestALimitedTokenEditsARuleAndLosesNoneOfIt(t *testing.T) {
 	cluster.Set(apitest.Faults{VMFailure: "it has no kernel"})
 	b.click("New VM")
 	b.fill("name", "own")
+	b.clickIn("dialog", "Review")
 	b.finish("Create", "it has no kernel")
 }

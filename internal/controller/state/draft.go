@@ -166,11 +166,11 @@ func (d *draft) effect() *effect {
 	for _, diff := range e.vms {
 		was, v := diff.Before, diff.either()
 		ops := e.of(v.Tenant)
-		op := policy.Op{Kind: policy.DeleteVM, VM: policy.VM{ID: v.ID, Addr: v.Addr, Host: v.Host, Second: v.Second.Host, Groups: v.groupsInForce(), Floating: v.Floating}}
+		op := policy.Op{Kind: policy.DeleteVM, VM: policy.VM{ID: v.ID, Addr: v.Addr, Host: v.Host, Second: v.Second.Host, Groups: v.GroupsInForce(), Floating: v.Floating}}
 		if diff.After != nil {
 			op.Kind, v.Version = policy.PutVM, d.version
 		}
-		if was == nil || diff.After == nil || was.Host != v.Host || was.Second.Host != v.Second.Host || was.Floating != v.Floating || !slices.Equal(was.groupsInForce(), op.VM.Groups) {
+		if was == nil || diff.After == nil || was.Host != v.Host || was.Second.Host != v.Second.Host || was.Floating != v.Floating || !slices.Equal(was.GroupsInForce(), op.VM.Groups) {
 			*ops = append(*ops, op)
 		}
 	}

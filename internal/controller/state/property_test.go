@@ -286,7 +286,7 @@ func checkIndexes(t *testing.T, s *State) {
 		equal(t, "VM on its host", slices.Contains(s.vmsOn(s.hosts.Get(v.Host)), v), true)
 		spans := s.ledger.Table(v.Tenant).Spans(v.Addr)
 		last := spans[len(spans)-1]
-		equal(t, "the ledger has the VM", last.To == id.Forever && last.ID == v.ID && last.Host == v.Host && slices.Equal(last.Groups, v.groupsInForce()), true)
+		equal(t, "the ledger has the VM", last.To == id.Forever && last.ID == v.ID && last.Host == v.Host && slices.Equal(last.Groups, v.GroupsInForce()), true)
 		equal(t, "the ledger has its floating address", last.Floating, v.Floating)
 		equal(t, "VM by address", s.Holder(v.Addr), v)
 		if v.Floating != 0 {

@@ -39,8 +39,8 @@ func (ed *editor) quarantinesOf(ref *VMRef) (*[]Quarantine, string, *Error) {
 	return &v.Quarantines, "VM " + v.Name, nil
 }
 
-// groupsInForce returns the groups that hosts are told of.
-func (v *VM) groupsInForce() []id.Group {
+// GroupsInForce returns the groups that hosts are told of.
+func (v *VM) GroupsInForce() []id.Group {
 	if len(v.Quarantines) > 0 {
 		return nil
 	}

@@ -21,7 +21,8 @@ const addBlocks = defineAction("add-blocks", {
     description({}),
     lifetime,
   ],
-  request: ({ tenant }, { cidr: networks, ...rest }) => change(tenant, [{ add_blocks: { blocks: networks.map((cidr) => ({ cidr, ...withProtocol(rest) })) } }]),
+  request: ({ tenant }, { cidr: networks, ...rest }) =>
+    change(tenant, [{ add_blocks: { blocks: networks.map((cidr) => ({ cidr, ...withProtocol(rest) })) } }], { ifPolicyUnchanged: true }),
 });
 
 const flowsOf = ({ cidr, direction, protocol, ports, icmp_type, icmp_code }) => ({ cidr, direction, protocol, ports, icmp_type, icmp_code });

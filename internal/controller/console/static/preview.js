@@ -17,7 +17,7 @@ const times = /\d{4}-\d\d-\d\dT[\d:.]+Z/g;
 // An end that counts from the commit is later in each preview, and that is no difference.
 const gist = (found) => JSON.stringify({ ...found, etag: undefined }, (name, value) => (name === "members" ? undefined : value)).replace(times, (time) => (found.endsMove ? "" : time));
 
-export const sameEffects = (a, b) => gist(a) === gist(b);
+export const sameEffects = (a, b) => gist(a) === gist(b) && JSON.stringify(a.replaces) === JSON.stringify(b.replaces);
 
 const inLocalTime = (rule) => code(rule.replace(times, moment));
 
@@ -26,15 +26,18 @@ function access({ group, members, rule, from, vm, peer }) {
   return [inLocalTime(rule), muted(whom, peer && `, with ${peer} as the peer`, from && `, from ${moment(from)}`)];
 }
 
-export function effects({ opens, closes, blocks, unblocks, partial }) {
+export function effects({ opens, closes, blocks, unblocks, replaces = [], quarantines = [], lifts = [], partial }) {
   const part = (title, look, items, line) =>
     items.length > 0 && el("section", { class: look }, el("h3", {}, title), el("ul", {}, items.map((item) => el("li", {}, line(item)))));
-  const [opening, closing] = [opens.length + unblocks.length > 0, closes.length + blocks.length > 0];
+  const [opening, closing] = [opens.length + unblocks.length + lifts.length > 0, closes.length + blocks.length + quarantines.length > 0];
   const notes = partial ? ["It does more than there is room to list."] : [
     !opening && "It opens nothing.", closing ? "Open connections that lose their access are cut." : "It closes nothing.",
-    opening && "A block, or the other end's rules, may still deny a flow.", closes.length > 0 && "Another group may still allow a flow.",
+    opening && "A block, a quarantine or the other end's rules may still deny a flow.",
+    closes.length > 0 && quarantines.length === 0 && "Another group may still allow a flow.",
   ];
   return el("div", { class: "effects" },
+    part("Replaces the end or description of", "replaces", replaces, inLocalTime),
+    part("Lifts", "opens", lifts, String), part("Begins", "closes", quarantines, String),
     part("Opens", "opens", opens, access), part("Stops blocking", "opens", unblocks, inLocalTime),
     part("Closes", "closes", closes, access), part("Blocks", "closes", blocks, inLocalTime),
     el("p", { class: "hint" }, notes.filter(Boolean).join(" ")));

@@ -28,6 +28,7 @@ function quarantineButtons(noun, suffix) {
     verb: "Quarantine",
     slot: "quarantine",
     danger: true,
+    previews: true,
     allowed: (target) => mayEditTenant() && !hasOwn(target),
     title: (target) => `Quarantine ${noun} ${target.name}`,
     about: (target) => `This closes all traffic of ${isVM(target) ? "the VM" : "all its VMs, new ones too"}, whatever the rules say, and cuts open connections. Nothing is stopped.`,
@@ -37,6 +38,7 @@ function quarantineButtons(noun, suffix) {
   const lift = defineAction(`lift-quarantine-${noun}`, {
     label: "Lift quarantine",
     slot: "quarantine",
+    previews: true,
     allowed: (target) => mayEditTenant() && hasOwn(target),
     title: (target) => `Lift the quarantine of ${target.name}`,
     about: () => "This opens all that the rules allow, unless another quarantine holds.",

@@ -30,6 +30,7 @@ const sizeFields = ({ cpus, memory_mib }) => [
 
 const newVM = {
   verb: "Create",
+  previews: true,
   allowed: mayWrite,
   async load({ tenant, snapshot }) {
     const [images, zones, usual] = await Promise.all([getList("/images"), getList("/zones"), get(path`/tenants/${tenant}/groups/default`)]);
