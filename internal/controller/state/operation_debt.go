@@ -246,15 +246,17 @@ func (w *write) review(target id.VM) {
 	if w.ledger.Enforced(owed.Tenant, awaits) {
 		awaits = 0
 	}
-	switch {
-	case paid:
+	if paid {
 		w.endDebt(target, w.isOfPower(target), func(a ask) *Failure {
 			if v != nil && v.Reported == vm.Crashed && !a.Off {
 				return &Failure{target, w.reportedTrouble(v)}
 			}
 			return nil
 		})
-	case nearlyPaid != owed.NearlyPaid || awaits != owed.Awaits:
+		// The conditions of a transfer stay open, and must not go on awaiting a rollout that has ended.
+		nearlyPaid, owed = owed.NearlyPaid, w.operations.debt.Get(target)
+	}
+	if owed != nil && (nearlyPaid != owed.NearlyPaid || awaits != owed.Awaits) {
 		next := *owed
 		next.NearlyPaid, next.Awaits = nearlyPaid, awaits
 		w.storeDebt(&next)

@@ -24,6 +24,8 @@ type randomCommands struct {
 	*fixture
 	*rand.Rand
 	last Command
+	// guestShare is the weight of guestCommand, against 115 for all other commands.
+	guestShare int
 }
 
 func pick[T any](r *rand.Rand, items []T) (item T) {
@@ -93,7 +95,9 @@ func (r *randomCommands) edit(t id.Tenant) Edit {
 func (r *randomCommands) next() Command {
 	t, h, now := pick(r.Rand, r.tenantNames.Values()), r.host(), r.ledger.Version()
 	var c Command
-	switch n := r.IntN(115); {
+	switch n := r.IntN(115 + r.guestShare); {
+	case n >= 115:
+		return r.guestCommand()
 	case n >= 112:
 		return r.expiry()
 	case n >= 100:
@@ -162,16 +166,30 @@ func (r *randomCommands) diskCommand(h id.Host) Command {
 
 func checkDisks(t *testing.T, s *State) {
 	reserved, counted := map[id.Host]int{}, map[string]bool{}
+	reserve := func(on id.Host, sizeMiB, baseMiB int, shared vm.ImageKey) {
+		base := fmt.Sprint(on, shared, baseMiB)
+		reserved[on] += vm.LayerRoomMiB(sizeMiB) + baseMiB*set(shared == 0 || !counted[base])
+		counted[base] = true
+	}
+	staged := 0
 	for _, d := range s.disks.All() {
-		if base := fmt.Sprint(d.Host, d.Shared, d.BaseMiB); d.State != vm.DiskDeleting {
-			reserved[d.Host] += vm.LayerRoomMiB(d.SizeMiB) + d.BaseMiB*set(d.Shared == 0 || !counted[base])
-			counted[base] = true
+		if d.State != vm.DiskDeleting {
+			reserve(d.Host, d.SizeMiB, d.BaseMiB, d.Shared)
 		}
 		v := s.FindVM(d.VM)
+		if d.State == vm.DiskStaged {
+			staged++
+			equal(t, "a staged disk is its VM's next, and is indexed", v != nil && v.NextDisk == d.ID && s.staged.Get(d.ID) == d, true)
+		}
 		equal(t, "a disk in use is its VM's", !d.InUse() || v != nil && v.Disk == d.ID, true)
 	}
+	equal(t, "staged disks", s.staged.Len(), staged)
 	for _, v := range s.vms.All() {
-		equal(t, "a VM has a disk if it has an image", v.Disk != 0, v.Image != "")
+		equal(t, "a VM has a disk if it has an image or a snapshot", v.Disk != 0, v.Image != "" || v.Snapshot != 0)
+		equal(t, "a VM has a next disk if it is in a transfer", s.staged.Get(v.NextDisk) != nil, v.Transfer != Transfer{})
+		if r := v.Rescue; r != nil && r.SizeMiB != 0 {
+			reserve(v.Host, r.SizeMiB, r.BaseMiB, r.Shared)
+		}
 		if d := s.Disk(v.Disk); v.Disk != 0 {
 			equal(t, "a VM's disk", fmt.Sprint(d.InUse(), d.Host, d.Tenant, d.VM, d.SizeMiB), fmt.Sprint(true, v.Host, v.Tenant, v.ID, v.DiskMiB))
 		}
@@ -188,10 +206,13 @@ func newRandomCommands(t testing.TB, seed uint64) *randomCommands {
 // A twin is loaded from a snapshot now and then, and skips the work of every
 // refused command. It must still give the same results and the same bytes.
 func TestRandomHistories(t *testing.T) {
-	outcomes := map[Code]int{}
-	for seed := range uint64(8) {
+	outcomes, reached := map[Code]int{}, map[string]bool{}
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r := newRandomCommands(t, seed)
+			if seed >= 8 {
+				r.addGuests()
+			}
 			twin := reload(t, r.State)
 			var held func(io.Writer) error
 			var heldBytes []byte
@@ -202,7 +223,9 @@ func TestRandomHistories(t *testing.T) {
 				if r.guard.Spent() {
 					r.guard = cowtest.Guard{}
 				}
+				checkCapacity := watchCapacity(t, r.State, &c)
 				got := r.run(c)
+				checkCapacity()
 				if got.Err != nil {
 					outcomes[got.Err.Code]++
 					skipRefused(twin, c, got.Err)
@@ -213,6 +236,7 @@ func TestRandomHistories(t *testing.T) {
 					t.Fatalf("step %d: the dry run said %v, and the change %v", step, dryErr, got.Err)
 				}
 				checkIndexes(t, r.State)
+				r.noteStages(reached)
 				if r.IntN(40) > 0 {
 					continue
 				}
@@ -231,6 +255,11 @@ func TestRandomHistories(t *testing.T) {
 			}
 		})
 	}
+	for _, stage := range guestStages {
+		if !reached[stage] {
+			t.Errorf("no history reached the stage %q", stage)
+		}
+	}
 	for _, code := range []Code{
 		CodeNotFound, CodeNameTaken, CodeInUse, CodeConflict, CodeQuota, CodeKeyReused,
 		CodeWouldLoseDisks, CodeNoCapacity, CodePoolDry, CodeDuplicate,
@@ -246,7 +275,7 @@ func checkIndexes(t *testing.T, s *State) {
 	t.Helper()
 	checkDisks(t, s)
 	checkDebts(t, s)
-	usage, used, members := map[id.Tenant]Usage{}, map[id.Host]Size{}, map[id.Group]int{}
+	usage, used, members := checkSnapshots(t, s), map[id.Host]Size{}, map[id.Group]int{}
 	referrers, owners := map[id.Group]map[id.Group]int{}, map[policy.Addr]id.VM{}
 	for _, g := range byKey(&s.groups) {
 		u := usage[g.Tenant]
@@ -280,7 +309,10 @@ func checkIndexes(t *testing.T, s *State) {
 		u := usage[v.Tenant]
 		u.VMs, u.Size = u.VMs+1, u.plus(v.taken())
 		u.TextBytes += v.textBytes()
-		u.DiskMiB += v.DiskMiB
+		u.DiskMiB += v.DiskMiB + cmp.Or(v.Rescue, &Rescue{}).SizeMiB
+		if to := v.Transfer.To; to != 0 {
+			used[to] = used[to].plus(v.Size.withOverhead())
+		}
 		usage[v.Tenant], used[v.Host] = u, used[v.Host].plus(v.footprint())
 		equal(t, "VM by name", s.VM(v.Tenant, VMRef{Name: v.Name}), v)
 		equal(t, "VM on its host", slices.Contains(s.vmsOn(s.hosts.Get(v.Host)), v), true)
@@ -295,7 +327,7 @@ func checkIndexes(t *testing.T, s *State) {
 		}
 		for _, g := range v.Groups {
 			members[g]++
-			equal(t, "member listed", slices.Contains(s.Members(v.Tenant, g, "", 100).Items, v), true)
+			equal(t, "member listed", slices.Contains(s.Members(v.Tenant, g, "", s.vms.Len()).Items, v), true)
 		}
 	}
 	unheld, floatingIn := s.floating.Len(), map[policy.Addr]id.Tenant{}
@@ -358,7 +390,6 @@ func checkIndexes(t *testing.T, s *State) {
 	var open []slot
 	for _, h := range s.hosts.All() {
 		equal(t, "host's use", h.Used, used[h.ID])
-		equal(t, "host within capacity", h.Used.within(h.Capacity), true)
 		equal(t, "host's liveness", h.Live, s.ledger.Live(h.ID))
 		if slices.Contains(slices.Collect(s.openHosts.withRoom(load{})), h.slot()) && h.open() {
 			open = append(open, h.slot())
@@ -367,6 +398,26 @@ func checkIndexes(t *testing.T, s *State) {
 		}
 	}
 	equal(t, "open hosts", s.openHosts.count, len(open))
+}
+
+// watchCapacity returns a check to run after a command. A host gets beyond its capacity, or further beyond, only by what an operator takes off that.
+func watchCapacity(t *testing.T, s *State, c *Command) func() {
+	type room struct{ used, capacity Size }
+	before := map[id.Host]room{}
+	for _, h := range s.hosts.All() {
+		before[h.ID] = room{h.Used, h.Capacity}
+	}
+	return func() {
+		t.Helper()
+		for _, h := range s.hosts.All() {
+			was, lowered := before[h.ID], c.UpdateHost != nil && c.UpdateHost.Host == h.ID
+			fits := func(used, capacity, wasUsed, wasCapacity int) bool {
+				return used <= capacity || used <= wasUsed && (lowered || capacity >= wasCapacity)
+			}
+			equal(t, "host within its CPUs", fits(h.Used.CPUs, h.Capacity.CPUs, was.used.CPUs, was.capacity.CPUs), true)
+			equal(t, "host within its memory", fits(h.Used.MemoryMiB, h.Capacity.MemoryMiB, was.used.MemoryMiB, was.capacity.MemoryMiB), true)
+		}
+	}
 }
 
 // checkDebts finds any debt that has slept through the end of the rollout that it awaits.

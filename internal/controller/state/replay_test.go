@@ -53,9 +53,11 @@ func applyLogged(s *State, command []byte) Code {
 func (log *recordedLog) replay(t *testing.T) *State {
 	s := New()
 	for i, data := range log.Commands {
+		checkCapacity := watchCapacity(t, s, must(Decode(data)))
 		if code := applyLogged(s, data); code != log.Refusals[i] {
 			t.Fatalf("command %d was answered with %q, and now with %q: %s", i+1, log.Refusals[i], code, must(cbor.Diagnose(marshal(must(Decode(data))))))
 		}
+		checkCapacity()
 	}
 	return s
 }

@@ -149,6 +149,7 @@ func TestOneCommandChangesATenantsBindingsOnce(t *testing.T) {
 	equal(t, "how many have a second host", set(f.bound("db")[1] != 0)+set(f.bound("web")[1] != 0), 1)
 	f.clear(f.tenant)
 	equal(t, "their second hosts, a round later", [...]id.Host{f.bound("db")[1], f.bound("web")[1]}, [...]id.Host{to, to})
+	checkIndexes(t, f.State)
 }
 
 func TestALiveMoveOfAPausedGuestFailsAtOnce(t *testing.T) {
