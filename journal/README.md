@@ -253,6 +253,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A controller that had just restarted declared a running host off](bugs/leases/restarted-controller-declared-off.md)
 - [Revoked witnesses vouch for each other for ever](bugs/leases/revoked-witnesses.md)
 - [An agent's restart darkens its host behind VM work](bugs/leases/slow-agent-restart.md)
+- [A slow host lost its lease where it should have shed a tenant](bugs/leases/slow-host-lost-its-lease.md)
 - [A witness that once failed to save never tries again](bugs/leases/witness-never-saves-again.md)
 - [A lost zone's leases were written off after 26 s](bugs/leases/zone-written-off-late.md) (partly superseded)
 

@@ -52,6 +52,8 @@ This is the only case that we found in which Bounded wait gives a faulty host lo
 - **That one stride for each update was enough.** Five updates were queued, and each took its stride. A tenant that is already behind takes its strides only from pulls.
 - **That the host should load again at once.** The snapshot then held the old rules and the change, four times the size. The host waits 100 ms for the floor to move, and the shared snapshot is built again once it has.
 
+Two further triggers came later, when [a slow host lost its lease](../bugs/leases/slow-host-lost-its-lease.md).
+
 ## What is left
 
 - The host's other tenants wait up to 2.5 s for their confirmations, though their changes are applied at once.

@@ -138,6 +138,8 @@ type Core struct {
 	departure   departure
 	route       route
 	prompter    prompter
+	// lastResortFor is the end of the lease for which the host last tried its last resort.
+	lastResortFor time.Time
 
 	keys      keyring
 	pulls     pulls
@@ -338,6 +340,9 @@ func (c *Core) Due() time.Time {
 	if !c.stride.began.IsZero() {
 		sooner(c.stride.began)
 	}
+	if at := c.lastResortAt(); !at.IsZero() {
+		sooner(at)
+	}
 	if c.needsKeys() {
 		sooner(c.keys.due)
 	}
@@ -357,11 +362,10 @@ func (c *Core) Tick(now time.Time) {
 	c.endStride(now)
 	c.answerGathered(now)
 	c.dropCopies(now)
+	c.tryLastResort(now)
 	if !c.holder.Due.After(now) {
 		c.ask(now)
-		for i := range c.behind {
-			c.behind[i].asks++
-		}
+		c.countAsk()
 		c.keepRoster()
 	}
 	if c.needsKeys() && !c.keys.due.After(now) {

@@ -21,6 +21,20 @@ type grant struct {
 // grantsKept is how many wait for their versions. The newest takes the last place.
 const grantsKept = 4
 
+// keepGrant lets no late copy of an old answer displace a newer one.
+func (c *Core) keepGrant(g grant) {
+	if len(c.grants) < grantsKept {
+		c.grants = append(c.grants, g)
+	} else if last := &c.grants[grantsKept-1]; !g.asked.Before(last.asked) {
+		*last = g
+	}
+}
+
+// newestGrant needs one to be waiting.
+func (c *Core) newestGrant() grant {
+	return slices.MaxFunc(c.grants, func(a, b grant) int { return a.asked.Compare(b.asked) })
+}
+
 // unansweredToWarn is about a lease's worth of requests.
 const unansweredToWarn = int(timing.Lease / timing.MaxRetry)
 
@@ -147,7 +161,7 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 		}
 		c.holder.Time(now, asked)
 		c.reported(asked, a.Reported)
-		c.grants = append(c.grants[:min(len(c.grants), grantsKept-1)], grant{asked, u.To})
+		c.keepGrant(grant{asked, u.To})
 		if asked.Add(timing.Lease).After(c.leasedUntil) {
 			c.replica = replica
 		}

@@ -50,8 +50,8 @@ type lag struct {
 	drained bool
 	// replaced says that a snapshot has already come in place of its changes, and was too slow to end the lag.
 	replaced bool
-	// asks counts the host's requests for its lease since began.
-	asks int
+	// asks counts the host's requests for its lease since began, and asksPreparing those that it made while it prepared the tenant's snapshots.
+	asks, asksPreparing int
 }
 
 func (p *position) findLoading(t id.Tenant) *loading {

@@ -15,24 +15,47 @@ import (
 // It sheds that tenant instead: it denies it whole, which enforces all its revocations, acknowledges, and loads it again.
 // The tenant's grants wait for that load.
 //
-// That costs the tenant its traffic on the host, so it is the last resort. Only a replica's grant sets it off. So no
-// tenant is shed in an outage, or while so many hosts are late that the leader waits for them and witnesses vouch.
+// That costs the tenant its traffic on the host, so it is the last resort. It is done only to use a replica's grant. So no tenant
+// is shed while witnesses keep the lease: in an outage, or while so many hosts are late that the leader waits for them.
 
 const (
 	// lastChance is how little of a lease may be left before the next answer would come too late.
 	lastChance = timing.MaxRetry + 2*timing.Retry
+	// lastMoment is how little may be left before the host stops waiting for that answer, or for the witnesses.
+	lastMoment = 2 * timing.Retry
 	// bulky is the size from which a tenant's own changes can be why a host is late.
 	bulky = 2 * wire.MaxUpdate
 	// asksBeforeShed is how often a host must have asked for its lease while a tenant was behind. One that stood still has not, and first gets the time to pull.
 	asksBeforeShed = 4
 )
 
-// shedIfDue follows an answer that granted a lease at a version.
-func (c *Core) shedIfDue(now time.Time, a *wire.Answer, granted id.Version) {
+// lastResortAt is when the host must try to use a grant that it has kept, or zero if none would outlast its lease by enough to be renewed.
+// The lease runs down while replicas answer, since no witness vouches then. If they then fall silent, the first vouch can come too late.
+func (c *Core) lastResortAt() time.Time {
+	if len(c.grants) == 0 || c.lastResortFor.Equal(c.leasedUntil) || c.newestGrant().asked.Add(timing.Lease).Sub(c.leasedUntil) < lastChance {
+		return time.Time{}
+	}
+	return c.leasedUntil.Add(-lastMoment)
+}
+
+// tryLastResort acts once for each end of the lease.
+func (c *Core) tryLastResort(now time.Time) {
+	if at := c.lastResortAt(); at.IsZero() || at.After(now) {
+		return
+	}
+	c.lastResortFor = c.leasedUntil
+	if now.Before(c.leasedUntil) {
+		c.shedIfDue(now, 0, c.newestGrant().version)
+		c.useGrants(now)
+	}
+}
+
+// shedIfDue takes the versions that a replica has called overdue, and has granted a lease at.
+func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 	left := c.leasedUntil.Sub(now)
 	var tenants []id.Tenant
 	for _, l := range c.behind {
-		needed, spare, lasted := a.Overdue, timing.MaxRetry, now.Sub(l.began)
+		needed, spare, lasted := overdue, timing.MaxRetry, now.Sub(l.began)
 		if left > 0 && left < lastChance {
 			needed, spare = granted, 0
 		}
@@ -54,12 +77,38 @@ func (c *Core) shedIfDue(now time.Time, a *wire.Answer, granted id.Version) {
 	}
 }
 
-// overwhelms reports whether a tenant's own changes are more than the host can take within a time: either they
-// need more strides, or they are bulky and their transfer needs that long. A tenant that is only late is never shed.
+// overwhelms reports whether a tenant's own changes are more than the host can take within a time: they need more strides,
+// or the snapshot in their place is slow to prepare, or they are bulky and their transfer needs that long. A tenant that is only late is never shed.
 func (c *Core) overwhelms(now time.Time, l lag, within time.Duration) bool {
+	if l.asksPreparing >= asksBeforeShed && c.preparesSnapshot(l.tenant) {
+		return true
+	}
 	return l.cut || l.asks >= asksBeforeShed && slices.ContainsFunc(c.pulls.open, func(p *Pull) bool {
 		return len(p.Tenants) == 1 && p.asksFor(l.tenant, false) && len(p.answer) > bulky && p.timeLeft(now) >= within
 	})
+}
+
+// preparesSnapshot reports whether a tenant's snapshot has come in place of its changes, and is not yet ready for the filter.
+func (c *Core) preparesSnapshot(t id.Tenant) bool {
+	return slices.ContainsFunc(c.pulls.open, func(p *Pull) bool {
+		if !p.whole() || !p.asksFor(t, false) {
+			return false
+		}
+		var answer wire.Pulled
+		_, encoded := wire.CutCopies(p.answer)
+		return answer.Decode(encoded) == nil && slices.ContainsFunc(answer.Tenants, func(k wire.Catchup) bool { return k.Tenant == t && k.From == 0 })
+	})
+}
+
+// countAsk follows each request for the lease.
+func (c *Core) countAsk() {
+	for i := range c.behind {
+		l := &c.behind[i]
+		l.asks++
+		if c.preparesSnapshot(l.tenant) {
+			l.asksPreparing++
+		}
+	}
 }
 
 func (c *Core) shed(now time.Time, tenants []id.Tenant) error {

@@ -56,7 +56,7 @@ func (c *Core) receive(now time.Time, replica policy.Endpoint, datagram, piece, 
 	}
 	c.useGrants(now)
 	if len(c.grants) > 0 && u.Answer != nil && len(c.behind) > 0 {
-		c.shedIfDue(now, u.Answer, u.To)
+		c.shedIfDue(now, u.Answer.Overdue, u.To)
 		c.useGrants(now)
 	}
 	return c.link.Seal(b, c.acknowledgement(now, u.Stamp))

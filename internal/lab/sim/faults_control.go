@@ -92,10 +92,14 @@ func (w *world) slowDisk(c *controller) {
 }
 
 func (w *world) handOver(c *controller) {
+	w.handOverTo(c, func() *controller { return pick(w.schedule, w.controllers...) })
+}
+
+func (w *world) handOverTo(c *controller, heir func() *controller) {
 	if c.raft != nil {
 		w.control("hand-over", c)()
 		c.later(0, func() {
-			c.raft.HandTo(pick(w.schedule, w.controllers...).id)
+			c.raft.HandTo(heir().id)
 			c.flush()
 		})
 	}

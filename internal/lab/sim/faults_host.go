@@ -208,7 +208,7 @@ func (w *world) slowLoads(h *host) {
 	d, gap := w.length(), w.spread(100*time.Millisecond, 2*time.Second)
 	h.loadTime = w.between(300*time.Millisecond, 6*time.Second)
 	w.lasting(d, func() { h.loadTime = 0 })
-	w.lasting(d+h.loadTime, w.begin("slow-loads", false, h))
+	w.lasting(d+h.loadTime, w.begin(slowLoads, false, h))
 	w.every(func() time.Duration { return gap }, func() bool {
 		if h.loadTime != 0 {
 			w.moveOnOrOff(pick(w.schedule, w.tenants...), h)
@@ -234,7 +234,10 @@ func (w *world) slowPulls(h *host) {
 	}
 }
 
-const slowPulls record.FaultKind = "slow-pulls"
+const (
+	slowLoads record.FaultKind = "slow-loads"
+	slowPulls record.FaultKind = "slow-pulls"
+)
 
 // blameBacklogs takes the tenants that a filter is about to drop. Under slowPulls a stride is one change, so a tenant of which the host lacks several is too much for it.
 func (m *machine) blameBacklogs(tenants []id.Tenant) {
@@ -249,6 +252,27 @@ func (m *machine) blameBacklogs(tenants []id.Tenant) {
 		}
 		if lacks > 1 {
 			m.w.blame(slowPulls, m.host, t)
+		}
+	}
+}
+
+// prepareSlowly notes the snapshots among some catchups, which slowLoads holds up for a time.
+func (p *process) prepareSlowly(catchups []agent.Catchup, takes time.Duration) {
+	if p.preparing == nil {
+		p.preparing = map[id.Tenant]record.Time{}
+	}
+	for _, k := range catchups {
+		if k.Table != nil {
+			p.preparing[k.Tenant] = p.now.Add(takes)
+		}
+	}
+}
+
+// blameSnapshots takes the tenants that a filter is about to drop. slowLoads explains only one whose own snapshot it is holding up just now.
+func (p *process) blameSnapshots(tenants []id.Tenant) {
+	for _, t := range tenants {
+		if p.now <= p.preparing[t] {
+			p.w.blame(slowLoads, p.host, t)
 		}
 	}
 }

@@ -73,6 +73,7 @@ func (p *process) Apply(u *policy.Update) error {
 		p.observeUpdate(u)
 		if u.Network == nil { // a tenant that leaves the host is dropped with a new profile, and is not shed
 			p.blameBacklogs(u.Drops)
+			p.blameSnapshots(u.Drops)
 		}
 		if err := p.filter.Apply(u); err != nil {
 			return err

@@ -241,6 +241,8 @@ type process struct {
 	keyRequest *keyRequest
 	// busyUntil is when the filter will have applied what it was last given.
 	busyUntil record.Time
+	// preparing has, for each tenant, when the last snapshot that loadTime held up is ready.
+	preparing map[id.Tenant]record.Time
 	// handling is the kind of the datagram in hand, or zero.
 	handling wire.Kind
 }

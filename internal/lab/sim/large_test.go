@@ -16,7 +16,7 @@ func TestASnapshotThatOutlastsTheKeptChangesIsFollowedByALease(t *testing.T) {
 	scriptOn(t, func(w *world) { ideal(w); w.history = kept }, func(w *world) {
 		h := w.ordinary()
 		h.loadTime = 3 * kept
-		end := w.begin("slow-loads", true, h)
+		end := w.begin(slowLoads, true, h)
 		w.flushFilter(h)
 		for i := 0; i < 40 && !h.leased(); i++ {
 			w.barrier()
@@ -91,7 +91,7 @@ func TestAHostThatMissedForgottenEntriesLoadsNoTenantAgain(t *testing.T) {
 		end, boot := w.begin("declare-off", true, other), other.powerOff()
 		w.pass(timing.Off)
 		w.cutAllFromHosts(5 * kept)
-		w.lasting(15*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
+		w.lasting(15*time.Second, w.begin(slowLoads, false, h), func() { h.loadTime = 0 })
 		h.loadTime = 6 * time.Second
 		clear(w.outcome.Paths)
 		for range 8 {

@@ -283,7 +283,7 @@ func TestAHostKeepsItsLeaseThroughALongLoad(t *testing.T) {
 		}
 		w.pass(2 * time.Second)
 		h.loadTime = 20 * time.Second
-		w.lasting(25*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
+		w.lasting(25*time.Second, w.begin(slowLoads, false, h), func() { h.loadTime = 0 })
 		w.bring(tenant, h)
 		if w.pass(4500 * time.Millisecond); len(w.truth.unconfirmed) == 0 {
 			w.fail(Progress, "a VM's move was confirmed in under 4.5 s, while its host was loading")
@@ -340,7 +340,7 @@ func TestALongLoadHoldsUpNothingElse(t *testing.T) {
 		h, held, loaded := w.ordinary(), w.tenants[0], w.tenants[1]
 		w.evict(loaded, h)
 		h.loadTime = 20 * time.Second
-		w.lasting(25*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
+		w.lasting(25*time.Second, w.begin(slowLoads, false, h), func() { h.loadTime = 0 })
 		w.bring(loaded, h)
 		w.pass(1500 * time.Millisecond)
 		w.expectConfirmed(time.Second)

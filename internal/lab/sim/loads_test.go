@@ -13,7 +13,7 @@ func (w *world) slowLoad() (*host, *tenant) {
 	h, t := w.alone()
 	w.evict(t, h)
 	h.loadTime = 20 * time.Second
-	w.lasting(25*time.Second, w.begin("slow-loads", false, h), func() { h.loadTime = 0 })
+	w.lasting(25*time.Second, w.begin(slowLoads, false, h), func() { h.loadTime = 0 })
 	w.bring(t, h)
 	w.pass(2 * time.Second)
 	return h, t

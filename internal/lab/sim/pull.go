@@ -127,6 +127,9 @@ func (p *process) Decode(request *agent.Pull, encoded []byte) {
 		takes += cmp.Or(p.loadTime, p.spread(10*time.Microsecond, 30*time.Millisecond))
 		break
 	}
+	if p.loadTime != 0 {
+		p.prepareSlowly(pulled.Catchups, takes)
+	}
 	p.pulledAt = max(p.pulledAt, p.now.Add(takes))
 	p.after(takes, func() { p.handle(func(now time.Time) { p.core.Pulled(now, request, pulled, nil) }) })
 }

@@ -1,0 +1,11 @@
+about: A host does not shed a tenant whose snapshot has come, however long that takes to prepare.
+tests:
+  - package: internal/lab/sim
+    run: TestASnapshotThatTakesAHostTooLongCostsOnlyItsTenant
+    says: a host was fenced
+edits:
+  - file: internal/host/agent/shed.go
+    old: |
+      l.asksPreparing++
+    new: |
+      l.asksPreparing = 0

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+)
+
+// A new leader calls nobody overdue, so the lease runs down. The controllers go just before the answer
+// that would have made the host shed, and too late for the witnesses to vouch in time.
+func TestAnOutageJustBeforeAHostMustShedCostsItNoLease(t *testing.T) {
+	scriptOn(t, twoTenants, func(w *world) {
+		l := w.newHeavy(1)
+		core, end := l.host.agent.core, w.begin(slowPulls, false, l.host)
+		w.unscheduled = true
+		l.host.pullTime, core.LongestStride = 900*time.Millisecond, 1
+		for port := range uint16(40) {
+			var d draft
+			d.addRule(l.tenant.groups[0], policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 2000 + port, Hi: 2000 + port})
+			w.send(l.tenant, d)
+		}
+		for since := timing.Beat; l.host.filter.LeaseLeft() > 650*time.Millisecond && since < 2*timing.Lease; since += timing.Beat {
+			w.pass(timing.Beat)
+			if since%(timing.Renew*3/2) == 0 {
+				w.handOverTo(w.leader(), w.follower)
+			}
+		}
+		l.expectShed(false)
+		w.blackout(timing.Lease, true)
+		l.expectLit(timing.Lease)
+		l.host.pullTime, core.LongestStride = 0, 0
+		end()
+		w.await(regrouping+timing.Lease, "the tenant to be loaded again", func() bool { return l.host.holds(l.tenant.id) })
+	})
+}
+
+// missChanges has the host miss a tenant's changes until the replicas have forgotten them. Witnesses keep its lease meanwhile.
+func (l *heavy) missChanges() {
+	l.unscheduled = true
+	l.cutAllFromHosts(2 * timing.Lease)
+	for range 10 {
+		l.replaceRules()
+		l.pass(timing.Renew)
+	}
+}
+
+func TestASnapshotThatTakesAHostTooLongCostsOnlyItsTenant(t *testing.T) {
+	for loadTime, sheds := range map[time.Duration]bool{timing.Late: false, 6 * time.Second: true} {
+		t.Run(loadTime.String(), func(t *testing.T) {
+			scriptOn(t, func(w *world) { twoTenants(w); w.history = 2 * time.Second }, func(w *world) {
+				l := w.newHeavy(1)
+				end := w.begin(slowLoads, false, l.host)
+				l.host.loadTime = loadTime
+				l.missChanges()
+				l.expectLit(3 * timing.Lease)
+				if !w.outcome.Paths[TenantReplaced] || !l.host.holds(l.tenant.id) {
+					w.fail(Progress, "no snapshot came in place of the changes, or the tenant was not loaded again")
+				}
+				l.expectShed(sheds)
+				l.host.loadTime = 0
+				end()
+			})
+		})
+	}
+}
