@@ -129,7 +129,10 @@ func TestASessionThatIsLoggedUnansweredGetsItsEnd(t *testing.T) {
 func TestATokensConsolesAreBounded(t *testing.T) {
 	c, acme := withConsole(t, echoing)
 	for _, made := range must(acme.Change(t.Context(), slices.Repeat([]client.Edit{{CreateVM: &client.VMSpec{Image: "debian"}}}, 128))).Results {
-		defer must(acme.OpenConsole(t.Context(), made.VM, client.ConsoleOptions{})).Close()
+		console := must(acme.OpenConsole(t.Context(), made.VM, client.ConsoleOptions{}))
+		defer console.Close()
+		// A viewer that does not read answers no ping, and would lose its place before the last one opens on a slow machine.
+		go func() { _, _ = io.Copy(io.Discard, console) }()
 	}
 	refusal(t, errOf(openDB(t, acme.TenantClient)), client.CodeInUse, "as many consoles")
 	must(openDB(t, c.Operator.Tenant(acme.ID)))
