@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/cli/local"
@@ -193,6 +194,8 @@ func startApart(t *testing.T, spec *workload.Spec, o *bench.Options) (workers []
 	o.Listener = listener
 	start := func(args ...string) *os.Process {
 		cmd := exec.Command(o.Lab, append(args, "--driver", listener.Addr().String())...)
+		// If the tests' own process group is orphaned, Linux resumes its stopped members, and some tests stop a worker.
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		if err := cmd.Start(); err != nil {
 			t.Fatal(err)
 		}
