@@ -89,6 +89,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Stub hosts](decisions/stub-hosts.md)
 - [Summonses: a healthy host is not fenced for its controller](decisions/summons.md)
 - [Suspending a large tenant](decisions/suspension.md)
+- [Letting a swap take its allowance in advance](decisions/swaps-in-advance.md)
 - [Terraform: a replacement that is refused](decisions/terraform-replacements.md)
 - [Terraform: what is a resource?](decisions/terraform.md) (partly superseded)
 - [Judging tokens on facts that hold](decisions/token-authority.md)
