@@ -359,7 +359,8 @@ func (c *checker) addresses() {
 	owners, deleted := map[netip.Addr]owner{}, map[string]bool{}
 	for _, ch := range c.accepted {
 		for i, e := range ch.Edits {
-			if deleted[string(e.DeleteVM)] = true; e.TakeAddress != nil {
+			deleted[string(e.DeleteVM)] = true
+			if e.TakeAddress != nil {
 				c.take(ch, ch.address(i))
 			}
 			if e.CreateVM == nil {

@@ -112,7 +112,8 @@ func throttledAfterOutage(at instant, revokes bool) func(*record) {
 	return func(r *record) {
 		r.powerCut(61 * second)
 		c := r.revoke(69*second, 71*second+1)
-		if c.Key, c.Answered = "held", 71*second; !revokes {
+		c.Key, c.Answered = "held", 71*second
+		if !revokes {
 			c.Edits = []client.Edit{{AddRule: &client.AddRule{Group: "default", Rule: ingress("3")}}}
 		}
 		r.Throttled = []throttle{{at, c.Key}}
@@ -141,7 +142,8 @@ func (r *record) add(f fault) {
 }
 
 func (r *record) send(p packet, delivered bool) {
-	if p.Left = p.Sent + 1; delivered {
+	p.Left = p.Sent + 1
+	if delivered {
 		p.Arrivals = []arrival{{p.To, p.Sent + 10, p.Public}}
 	}
 	r.Packets = append(r.Packets, &p)
@@ -178,7 +180,8 @@ func connected(at instant, delivered bool) func(*record) {
 
 func newLeader(deadHost bool, confirmed instant) func(*record) {
 	return func(r *record) {
-		if r.powerCut(61 * second); deadHost {
+		r.powerCut(61 * second)
+		if deadHost {
 			r.add(fault{Hosts: []string{"host0"}, Silent: true})
 		}
 		r.revoke(62*second, confirmed)

@@ -62,7 +62,8 @@ func (a *audit) sendAcrossTheEdge(rng *rand.Rand, vm, outside *sockets) {
 	var floating netip.Addr
 	var caller packet
 	a.note(func(*record) {
-		if floating = a.tenants[vm.Tenant].view.floating; len(outside.callers) > 0 {
+		floating = a.tenants[vm.Tenant].view.floating
+		if len(outside.callers) > 0 {
 			caller = pick(rng, outside.callers)
 		}
 	})

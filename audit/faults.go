@@ -41,7 +41,8 @@ func wait(d time.Duration) error {
 
 // hold leaves things as they are for d. Unless it is an outage, a fault's last hold has a majority.
 func (s scene) hold(d time.Duration) error {
-	if s.Majority = now(); s.Begun == 0 {
+	s.Majority = now()
+	if s.Begun == 0 {
 		s.Begun = s.Majority
 	}
 	return wait(d)
@@ -298,7 +299,8 @@ func (a *audit) playRound(ctx context.Context, rng *rand.Rand, round [2]faultKin
 	for i := range round {
 		go func() {
 			f := &round[i].fault
-			if time.Sleep(delays[i]); round[i].inflict == nil {
+			time.Sleep(delays[i])
+			if round[i].inflict == nil {
 				errs <- nil
 				return
 			}
@@ -306,7 +308,8 @@ func (a *audit) playRound(ctx context.Context, rng *rand.Rand, round [2]faultKin
 			s := drawn
 			s.fault, s.barrier = f, newBarrier()
 			err := round[i].inflict(s)
-			if f.End = now(); f.Outage {
+			f.End = now()
+			if f.Outage {
 				f.Majority = f.End
 			}
 			errs <- err

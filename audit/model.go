@@ -72,7 +72,8 @@ func (p policy) apply(c *change) (policy, gaps) {
 	var missing gaps
 	alter := func(name client.VMID, f func(*modelVM)) {
 		vm, ok := p.vms[string(name)]
-		if missing.vm = missing.vm || !ok; ok {
+		missing.vm = missing.vm || !ok
+		if ok {
 			f(&vm)
 			p.vms[string(name)] = vm
 		}
@@ -131,7 +132,8 @@ func (p policy) apply(c *change) (policy, gaps) {
 			alter(e.MoveVM.VM, func(vm *modelVM) { vm.host = string(e.MoveVM.Host) })
 		case e.DeleteVM != "":
 			alter(e.DeleteVM, func(*modelVM) {})
-			if delete(p.vms, string(e.DeleteVM)); p.holder == string(e.DeleteVM) {
+			delete(p.vms, string(e.DeleteVM))
+			if p.holder == string(e.DeleteVM) {
 				p.holder = ""
 			}
 		case e.Quarantine != nil:

@@ -132,7 +132,8 @@ func (r *record) addTold(told toldFault) error {
 			return fmt.Errorf("%q is neither a host nor a voter of the run", name)
 		}
 	}
-	if ofControllers.Controllers, ofControllers.Majority = true, f.Begun; ofControllers.Voters != nil {
+	ofControllers.Controllers, ofControllers.Majority = true, f.Begun
+	if ofControllers.Voters != nil {
 		r.Faults = append(r.Faults, &ofControllers)
 	}
 	switch stopped := told.Kind == "kill" || told.Kind == "pause"; {

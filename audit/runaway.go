@@ -156,7 +156,8 @@ func (w *writer) flood(api *client.TenantClient, number int, until time.Time) {
 		case known && e.InDoubt:
 			w.InDoubt = true
 		case known && (e.Code == client.CodeOverloaded || e.Code == client.CodeWindowFull):
-			if w.Refused++; e.RetryAfter == 0 {
+			w.Refused++
+			if e.RetryAfter == 0 {
 				w.NoRetryAfter++
 			}
 		default:

@@ -81,7 +81,8 @@ func (a *audit) hear(e event) {
 		case e.What == arrived && s.Tenant != unrecorded:
 			sent := r.Packets[e.Tag]
 			sent.Arrivals = append(sent.Arrivals, arrival{s.index, now(), e.Source})
-			if p = *sent; s.Tenant == outsider {
+			p = *sent
+			if s.Tenant == outsider {
 				p.Public = e.Source
 			}
 			if p.answerable() && p.Form == plain {
@@ -204,7 +205,8 @@ func (a *audit) call(s *sockets, p packet) {
 		var connected bool
 		a.note(func(r *record) {
 			for _, got := range r.Packets[o.Tag].Arrivals {
-				if connected, p.To = true, got.Guest; r.Guests[got.Guest].Tenant == outsider {
+				connected, p.To = true, got.Guest
+				if r.Guests[got.Guest].Tenant == outsider {
 					p.Public = got.Source
 				}
 			}
@@ -281,7 +283,8 @@ func (a *audit) sendOne(rng *rand.Rand, from, to, third *sockets) {
 	var caller packet
 	var watched bool
 	a.note(func(*record) {
-		if watched = a.watches(to); len(from.callers) > 0 {
+		watched = a.watches(to)
+		if len(from.callers) > 0 {
 			caller = pick(rng, from.callers)
 		}
 	})

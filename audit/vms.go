@@ -92,7 +92,8 @@ func (a *audit) place(ctx context.Context, t *tenant, name string, host *machine
 	if c.FailedVM {
 		go a.enterOnceRunning(ctx, t, name, v)
 	} else if c.Finished-c.Answered > brief {
-		if v.again <- struct{}{}; !entered() {
+		v.again <- struct{}{}
+		if !entered() {
 			return
 		}
 	}
@@ -180,7 +181,8 @@ func (a *audit) commit(ctx context.Context, t *tenant, edits ...client.Edit) {
 
 // anyVM names one of a tenant's VMs, if it has any. Its host may be down, and it may be deleted at any moment.
 func (a *audit) anyVM(t *tenant, rng *rand.Rand) (name client.VMID, view policy) {
-	if a.note(func(*record) { view = t.view }); len(view.vms) > 0 {
+	a.note(func(*record) { view = t.view })
+	if len(view.vms) > 0 {
 		name = client.VMID(pick(rng, slices.Sorted(maps.Keys(view.vms))))
 	}
 	return name, view

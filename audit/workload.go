@@ -100,7 +100,8 @@ func randomRule(rng *rand.Rand) client.Rule {
 	}
 	r.Direction = pick(rng, []client.Direction{client.Ingress, client.Egress})
 	r.Protocol = pick(rng, []client.Protocol{client.UDP, client.UDP, client.UDP, client.TCP, client.TCP, client.ICMP})
-	switch r.Ports = pick(rng, []client.Ports{"5001", "5002", "5001-5002"}); {
+	r.Ports = pick(rng, []client.Ports{"5001", "5002", "5001-5002"})
+	switch {
 	case r.Protocol == client.ICMP:
 		r.Ports, r.ICMPType = "", echoType
 	case r.Protocol == client.TCP && rng.IntN(3) == 0:
@@ -207,7 +208,8 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 	}
 	var stopAsking func()
 	follow := func(got *client.Change) {
-		if progress(got); stopAsking == nil {
+		progress(got)
+		if stopAsking == nil {
 			stopAsking = a.askEveryController(ctx, *got, progress)
 		}
 	}
@@ -244,10 +246,12 @@ func (a *audit) write(ctx context.Context, t *tenant, edits []client.Edit, commi
 	for {
 		var err error
 		got, err = caller.Wait(ctx, got, client.OnProgress(progress))
-		if progress(got); !transient(client.CodeOf(err)) {
+		progress(got)
+		if !transient(client.CodeOf(err)) {
 			c.Finished = now()
 			stopAsking()
-			if c.FailedVM = client.CodeOf(err) == client.CodeVMFailed; !c.FailedVM {
+			c.FailedVM = client.CodeOf(err) == client.CodeVMFailed
+			if !c.FailedVM {
 				a.succeeds("the wait for "+c.String(), err)
 			}
 			return c

@@ -125,7 +125,8 @@ func (ws *waiters) drop(tenant id.Tenant, first, last id.Version, which func(*wa
 	if first > 0 {
 		begin = upTo(l.waiters, first-1)
 	}
-	if l.waiters = slices.Delete(l.waiters, begin+len(slices.DeleteFunc(l.waiters[begin:end], which)), end); len(l.waiters) == 0 {
+	l.waiters = slices.Delete(l.waiters, begin+len(slices.DeleteFunc(l.waiters[begin:end], which)), end)
+	if len(l.waiters) == 0 {
 		delete(ws.byTenant, tenant)
 	}
 }

@@ -69,7 +69,8 @@ func (cs *calls) edit(host id.Host, edit func([]*call) []*call) {
 	if cs.byHost == nil {
 		cs.byHost = map[id.Host][]*call{}
 	}
-	if cs.byHost[host] = edit(cs.byHost[host]); len(cs.byHost[host]) == 0 {
+	cs.byHost[host] = edit(cs.byHost[host])
+	if len(cs.byHost[host]) == 0 {
 		delete(cs.byHost, host)
 	}
 }

@@ -23,7 +23,8 @@ func TestAReplicaThatWasAwayListensBeforeItTellsOfHosts(t *testing.T) {
 			t.Fatal("it has heard nobody, and is current")
 		}
 		for began := now; now.Sub(began) < time.Minute; now = now.Add(timing.Beat) {
-			if c.hear(now); (c.left(now, timing.Renew, false) <= 0) != (now.Sub(began) >= everyHostHeard) {
+			c.hear(now)
+			if (c.left(now, timing.Renew, false) <= 0) != (now.Sub(began) >= everyHostHeard) {
 				t.Fatalf("after %v in contact, %v is left", now.Sub(began), c.left(now, timing.Renew, false))
 			}
 		}
@@ -44,7 +45,8 @@ func TestALoneLeaderThatStoodStillListensAgain(t *testing.T) {
 			t.Fatal("it has yet to run, and is current")
 		}
 		for began := now; now.Sub(began) < time.Minute; now = now.Add(timing.Beat) {
-			if c.run(now); (c.left(now, timing.Renew, true) <= 0) != (now.Sub(began) >= everyHostHeard) {
+			c.run(now)
+			if (c.left(now, timing.Renew, true) <= 0) != (now.Sub(began) >= everyHostHeard) {
 				t.Fatalf("after %v of running, %v is left", now.Sub(began), c.left(now, timing.Renew, true))
 			}
 		}
@@ -61,7 +63,8 @@ func TestWhatWasHeardBeforeTheHostsWereKnownDoesNotCount(t *testing.T) {
 		if c.replaying && c.left(now, timing.Renew, true) <= 0 {
 			t.Fatal("it lacks the state, and is current")
 		}
-		if loaded(now); c.left(now, timing.Renew, false) != everyHostHeard {
+		loaded(now)
+		if c.left(now, timing.Renew, false) != everyHostHeard {
 			t.Fatalf("%v is left as the state is loaded", c.left(now, timing.Renew, false))
 		}
 	}

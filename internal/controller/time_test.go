@@ -95,7 +95,8 @@ func TestALoneClockNeitherDeletesNorRevivesAToken(t *testing.T) {
 	eventually(t, "the brief tokens are deleted", func() bool {
 		return !slices.ContainsFunc(apitest.Must(client.All(c.Tokens(t.Context()))), func(t client.Token) bool { return t.ID == brief.ID || t.ID == alsoBrief.ID })
 	})
-	if off.Store(int64(-time.Hour)); !works(t, c, valid) || works(t, c, brief) {
+	off.Store(int64(-time.Hour))
+	if !works(t, c, valid) || works(t, c, brief) {
 		t.Errorf("the valid token works: %v; the expired one: %v", works(t, c, valid), works(t, c, brief))
 	}
 }

@@ -76,7 +76,8 @@ func openNamespaces(h *node.Host, n driver.Network) (closingDriver, error) {
 // hosts are namespaces runs in a copy of the program, away from the machine's network.
 func isolateCluster(cmd *cobra.Command, cfg *local.Config, filter string) error {
 	filter = fold.Text(filter)
-	if cfg.Kernel = filter == "kernel"; !cfg.Kernel && filter != "userspace" {
+	cfg.Kernel = filter == "kernel"
+	if !cfg.Kernel && filter != "userspace" {
 		return fmt.Errorf("--filter is userspace or kernel, not %q", filter)
 	}
 	if namespace.Isolated() {

@@ -200,7 +200,8 @@ func (s *Server) waitFor(ctx context.Context, in *Resuming) (*reply[client.Chang
 		}
 		return nil
 	})
-	if c.endTurn(); err != nil {
+	c.endTurn()
+	if err != nil {
 		return nil, err
 	}
 	return s.resume(ctx, in.Waiting, g)

@@ -163,14 +163,16 @@ func (a *answer) allow(d time.Duration) {
 func (a *answer) finish() {
 	c := a.caller
 	a.begin()
-	if c.refund(); a.large || c.request.ProtoMajor != 2 || rand.N(watchEvery) != 0 {
+	c.refund()
+	if a.large || c.request.ProtoMajor != 2 || rand.N(watchEvery) != 0 {
 		return
 	}
 	who, began := c.holder(), time.Now()
 	if c.server.memory.Overdraw(who, watchEvery*openCost) {
 		a.allow(answerTime)
 		err := http.NewResponseController(a.ResponseWriter).Flush()
-		if c.server.memory.Return(who, watchEvery*openCost); err == nil || time.Since(began) < answerTime {
+		c.server.memory.Return(who, watchEvery*openCost)
+		if err == nil || time.Since(began) < answerTime {
 			return
 		}
 	}

@@ -170,7 +170,8 @@ func TestARunawayLeavesRoomForOthers(t *testing.T) {
 			get(quiet.Token.Secret, "quiet")
 			get(sibling.Secret, "loud")
 			get(c.Access.Token, "loud")
-			if synctest.Wait(); held == 0 || held > try.most || hosts.calls.Load() != held+3 {
+			synctest.Wait()
+			if held == 0 || held > try.most || hosts.calls.Load() != held+3 {
 				t.Errorf("%s: the runaway holds %d, and %d of 3 others were let in", try.path, held, hosts.calls.Load()-held)
 			}
 			all.Wait()
@@ -188,7 +189,8 @@ func TestUnknownTokensWaitForTheLogWithinABound(t *testing.T) {
 		for range 16_000 {
 			all.Go(func() { statusOf(t.Context(), server, "pal_guess", "GET /v1/whoami") })
 		}
-		if synctest.Wait(); slow.reads.Load() > 14_000 {
+		synctest.Wait()
+		if slow.reads.Load() > 14_000 {
 			t.Errorf("%d are waiting", slow.reads.Load())
 		}
 		if got := statusOf(t.Context(), server, c.Access.Token, "GET /v1/whoami"); got != http.StatusOK {

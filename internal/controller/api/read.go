@@ -28,7 +28,8 @@ func (c *caller) endTurn() {
 // inTurn does work in a turn. A GET keeps the turn until its answer is encoded and charged for.
 func (c *caller) inTurn(ctx context.Context, turns *share.Turns, work func() error) error {
 	c.endTurn()
-	if c.leave = turns.Take(ctx, c.payer, turnPatience); c.leave == nil {
+	c.leave = turns.Take(ctx, c.payer, turnPatience)
+	if c.leave == nil {
 		return overloaded()
 	}
 	if c.request.Method != http.MethodGet {

@@ -43,7 +43,8 @@ func TestLateReadingsDoNotTurnTheTimeBack(t *testing.T) {
 	if got := hear(3*time.Second, 2*time.Minute+3*time.Second); got != 3*time.Second {
 		t.Errorf("both peers have stepped back, and it is %v", got)
 	}
-	if a.Keep(nil); !a.Now(noon, boot).Equal(noon) {
+	a.Keep(nil)
+	if !a.Now(noon, boot).Equal(noon) {
 		t.Error("removed peers still count")
 	}
 }

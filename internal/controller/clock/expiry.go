@@ -24,7 +24,8 @@ type watch struct {
 
 // Sweep takes all the tokens that expire, and returns those that surely have.
 func (e *Expiry) Sweep(tokens []*state.Token, agreed, steady time.Time) (ended []state.TokenID) {
-	if e.sweep++; e.watched == nil {
+	e.sweep++
+	if e.watched == nil {
 		e.watched = map[state.TokenID]watch{}
 	}
 	for _, t := range tokens {
@@ -33,7 +34,8 @@ func (e *Expiry) Sweep(tokens []*state.Token, agreed, steady time.Time) (ended [
 		if !known {
 			life := t.Expires.Time().Sub(t.Created.Time())
 			w.latest = steady.Add(life + life/100) // a clock may run 1% fast
-			if w.due = w.latest; left > 0 {
+			w.due = w.latest
+			if left > 0 {
 				w.due = steady.Add(left)
 			}
 		}

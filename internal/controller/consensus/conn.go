@@ -71,7 +71,8 @@ func (t *transport) greet(secure *tls.Conn, purpose lane) (_ *conn, err error) {
 	context.AfterFunc(c.ctx, func() { _ = secure.NetConn().Close() })
 	timeout := time.AfterFunc(patience, c.close)
 	defer func() {
-		if timeout.Stop(); err != nil {
+		timeout.Stop()
+		if err != nil {
 			c.close()
 		}
 	}()

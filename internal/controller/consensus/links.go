@@ -21,7 +21,8 @@ func (n *Node) OthersLinks(ctx context.Context) []Links {
 	links := make([]Links, len(members))
 	var asking sync.WaitGroup
 	for i, member := range members {
-		if links[i].Of = member.ID; member.ID != n.cfg.ID {
+		links[i].Of = member.ID
+		if member.ID != n.cfg.ID {
 			asking.Go(func() { links[i] = n.transport.askLinks(ctx, member.ID) })
 		}
 	}

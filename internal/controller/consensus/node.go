@@ -180,7 +180,8 @@ func (n *Node) load() error {
 	}
 	// No earlier run holds the folder now, so the silence after a start can pass while the snapshot loads.
 	began := boottime.Now()
-	if n.snapshots = snapshotsOf(cfg.Dir); saved.Snapshot.Index > 0 {
+	n.snapshots = snapshotsOf(cfg.Dir)
+	if saved.Snapshot.Index > 0 {
 		if err := n.snapshots.restore(saved.Snapshot, cfg.Machine); err != nil {
 			return err
 		}

@@ -117,7 +117,8 @@ func TestAVoterThatReturnsIsNoLongerGone(t *testing.T) {
 		return c.replicas[1].Status().Leader == 1
 	})
 	c.write(1, 5)
-	if c.verify(1, 2, 3); len(c.replicas[1].Status().Members) != 3 {
+	c.verify(1, 2, 3)
+	if len(c.replicas[1].Status().Members) != 3 {
 		t.Error("a healthy voter was removed")
 	}
 }

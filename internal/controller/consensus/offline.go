@@ -67,7 +67,8 @@ func Salvage(cfg Config, machine Machine) (found Salvaged, _ error) {
 			machine.Apply(commands)
 		}
 		// The log's own commit index is saved only with a later entry.
-		if count += len(commands); entry.GetIndex() <= saved.Hard.GetCommit() || applied == (core.Position{Index: entry.GetIndex(), Term: entry.GetTerm()}) {
+		count += len(commands)
+		if entry.GetIndex() <= saved.Hard.GetCommit() || applied == (core.Position{Index: entry.GetIndex(), Term: entry.GetTerm()}) {
 			found.Committed = count
 		}
 	}

@@ -50,10 +50,12 @@ func (q *sendQueue[T]) flush() {
 	if q.sending || len(q.items) == 0 {
 		return
 	}
-	if q.sending = true; q.connected() && q.weight <= inlineWeight {
+	q.sending = true
+	if q.connected() && q.weight <= inlineWeight {
 		q.sendAll(true)
 	}
-	if q.sending = len(q.items) > 0; q.sending {
+	q.sending = len(q.items) > 0
+	if q.sending {
 		q.spawn(func() {
 			q.mu.Lock()
 			defer q.mu.Unlock()
@@ -124,7 +126,8 @@ func (c *spillConn) Write(p []byte) (int, error) {
 	if len(c.spilled) > maxQueued {
 		return 0, errBacklog
 	}
-	if c.spilled = append(c.spilled, p[written:]...); len(c.spilled) > 0 && !c.draining {
+	c.spilled = append(c.spilled, p[written:]...)
+	if len(c.spilled) > 0 && !c.draining {
 		c.draining = true
 		go c.drain()
 	}

@@ -124,7 +124,8 @@ func (w *syncingWriter) Write(p []byte) (int, error) {
 	for part := range slices.Chunk(p, step) {
 		n, err := w.file.Write(part)
 		written += n
-		if w.unsynced += n; err == nil && w.unsynced >= step {
+		w.unsynced += n
+		if err == nil && w.unsynced >= step {
 			w.unsynced, err = 0, w.file.Sync()
 		}
 		if err != nil {

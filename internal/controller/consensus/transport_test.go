@@ -21,7 +21,8 @@ type narrowConn struct {
 func (c *narrowConn) Read(p []byte) (int, error) {
 	const room = 1 << 20
 	n, err := c.Conn.Read(p)
-	if c.read += n; c.read >= room && c.read-n < room {
+	c.read += n
+	if c.read >= room && c.read-n < room {
 		<-c.widened
 	}
 	return n, err

@@ -44,7 +44,8 @@ func (a *ages) advance(dir string, ran time.Duration, reached id.Version, period
 	if n := len(a.Marks); n == 0 || a.Marks[n-1].Through < reached && a.Marks[n-1].Age >= min(segmentTime, period)/4 {
 		a.Marks = append(a.Marks, age{Through: reached})
 	}
-	if a.unsaved += ran; a.unsaved < saveAgesEvery {
+	a.unsaved += ran
+	if a.unsaved < saveAgesEvery {
 		return nil
 	}
 	a.unsaved = 0

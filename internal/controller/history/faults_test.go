@@ -82,7 +82,8 @@ func TestAFolderDeletedUnderARunningStoreIsFetchedAgain(t *testing.T) {
 		t.Error("it does not know that it lacks anything")
 	}
 	must(0, s.Fill(t.Context(), fetchFrom(whole), began))
-	if wantWhole(t, s, 0, 4000); s.Standing() != Sound || must(s.Lacks(t.Context(), fetchFrom(whole), began)) {
+	wantWhole(t, s, 0, 4000)
+	if s.Standing() != Sound || must(s.Lacks(t.Context(), fetchFrom(whole), began)) {
 		t.Error("it still lacks something")
 	}
 }
@@ -94,7 +95,8 @@ func TestAGapIsNotSoughtBeforeTheOtherReplicasAreKnown(t *testing.T) {
 	for all, want := range []Standing{Copying, Sound} {
 		ctx, cancel := context.WithCancel(t.Context())
 		s.Repair(ctx, func() ([]Fetch, bool) { cancel(); return nil, all == 1 }, func() time.Time { return began })
-		if cancel(); s.Standing() != want {
+		cancel()
+		if s.Standing() != want {
 			t.Errorf("it stands as %q, and not as %q", s.Standing(), want)
 		}
 	}
@@ -104,7 +106,8 @@ func TestASnapshotsGapCountsBeforeItIsWritten(t *testing.T) {
 	s := open(t, t.TempDir(), 1<<20)
 	s.mu.Lock() // as while the disk is slow
 	defer s.mu.Unlock()
-	if s.Loaded(4000, nil); s.Standing() != Copying {
+	s.Loaded(4000, nil)
+	if s.Standing() != Copying {
 		t.Errorf("it stands as %q", s.Standing())
 	}
 }
@@ -143,14 +146,16 @@ func TestAWrongClockDeletesNothing(t *testing.T) {
 	for range 10 {
 		s.Prune(later, time.Second)
 	}
-	if wantWhole(t, s, 0, 4000); len(sealedIn(dir)) != files {
+	wantWhole(t, s, 0, 4000)
+	if len(sealedIn(dir)) != files {
 		t.Error("it sealed a file early")
 	}
 	s.Prune(later, DefaultPeriod/2)
 	must(0, s.Close())
 	s = open(t, dir, 1<<20)
 	wantWhole(t, s, 0, 4000)
-	if s.Prune(later, DefaultPeriod/2); len(sealedIn(dir)) > 0 {
+	s.Prune(later, DefaultPeriod/2)
+	if len(sealedIn(dir)) > 0 {
 		t.Error("the time before a restart does not count")
 	}
 }
@@ -163,7 +168,8 @@ func TestNoFloodsEraseAQuietTenant(t *testing.T) {
 		apply(s, 0, 10)
 		for v := id.Version(11); v <= flooded; v++ {
 			flood := state.Record{Version: v, At: recordAt(v).At, Tenant: id.Tenant(9 + v%flooders), What: strings.Repeat("x", 500)}
-			if s.Add(v, []state.Record{flood}); v%40 == 0 {
+			s.Add(v, []state.Record{flood})
+			if v%40 == 0 {
 				s.Flush()
 				s.Prune(began, 0)
 			}
@@ -228,7 +234,8 @@ func TestWhatCannotBeWrittenIsKeptUntilItCan(t *testing.T) {
 	s := open(t, dir, 1<<20)
 	must(0, errors.Join(os.Remove(dir), os.WriteFile(dir, nil, 0o600)))
 	apply(s, 0, 200)
-	if s.stopped.Store(true); s.Sync() == nil {
+	s.stopped.Store(true)
+	if s.Sync() == nil {
 		t.Error("the log may drop commands whose records are not written")
 	}
 	must(0, os.Remove(dir))
@@ -244,7 +251,8 @@ func TestABacklogMakesSegmentsOfTheUsualSize(t *testing.T) {
 	}
 	s.Add(8000, backlog)
 	s.Flush()
-	if wantWhole(t, s, 0, 8000); len(s.sealed) < 4 {
+	wantWhole(t, s, 0, 8000)
+	if len(s.sealed) < 4 {
 		t.Errorf("it made %d", len(s.sealed))
 	}
 }
@@ -317,7 +325,8 @@ func TestSalvageJoinsTheFilesToTheReplayedLog(t *testing.T) {
 	restored.Loaded(3100, nil)
 	must(restored.Import(&exported, Gap{Through: 3100}))
 	restored.Flush()
-	if wantWhole(t, restored, 0, 3100); salvage.Dated() != recordAt(2222).At {
+	wantWhole(t, restored, 0, 3100)
+	if salvage.Dated() != recordAt(2222).At {
 		t.Errorf("the snapshot is dated %v", salvage.Dated().Time())
 	}
 }

@@ -109,7 +109,8 @@ func decodeFrames(data []byte) (records []*state.Record, offsets []int64) {
 	offsets = []int64{0}
 	for at := int64(0); at+frameHead < int64(len(data)); {
 		size := int64(binary.LittleEndian.Uint32(data[at:]))
-		if at += frameHead + size; size == 0 || at > int64(len(data)) {
+		at += frameHead + size
+		if size == 0 || at > int64(len(data)) {
 			break
 		}
 		offsets = append(offsets, at)

@@ -53,7 +53,8 @@ func TestAFloodOnAFullDiskErasesNoQuietTenant(t *testing.T) {
 		s := open(t, filepath.Join(dir, "history"), 1<<18)
 		apply(s, 0, 10)
 		for v := id.Version(11); v <= 1000; v++ {
-			if s.Add(v, []state.Record{{Version: v, At: recordAt(v).At, Tenant: 9, What: strings.Repeat("x", 500)}}); v%40 == 0 {
+			s.Add(v, []state.Record{{Version: v, At: recordAt(v).At, Tenant: 9, What: strings.Repeat("x", 500)}})
+			if v%40 == 0 {
 				s.Flush()
 			}
 		}
@@ -86,7 +87,8 @@ func fillDisk(t *testing.T, dir string) *os.File {
 func flooded(t *testing.T, dir string) *Store {
 	s := open(t, filepath.Join(dir, "history"), 1<<20)
 	for v := id.Version(1); v <= 2000; v++ {
-		if s.Add(v, []state.Record{{Version: v, At: recordAt(v).At, Tenant: id.Tenant(min(1+v%4, 2)), What: strings.Repeat("x", 500)}}); v%40 == 0 {
+		s.Add(v, []state.Record{{Version: v, At: recordAt(v).At, Tenant: id.Tenant(min(1+v%4, 2)), What: strings.Repeat("x", 500)}})
+		if v%40 == 0 {
 			s.Flush()
 		}
 	}

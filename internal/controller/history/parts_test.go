@@ -76,7 +76,8 @@ func TestAGroupsPastReadsNoOtherGroupOfALargeChange(t *testing.T) {
 	if name, _, _ := past.Group(t.Context(), 1, 7); name != "g6" || past.Err != nil {
 		t.Errorf("the group was %q: %v", name, past.Err)
 	}
-	if past.Group(t.Context(), 1, 3); !errors.Is(past.Err, ErrChanged) {
+	past.Group(t.Context(), 1, 3)
+	if !errors.Is(past.Err, ErrChanged) {
 		t.Errorf("the damaged part gave %v", past.Err)
 	}
 }

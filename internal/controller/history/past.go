@@ -47,7 +47,8 @@ func (p *Past) sinceResting(ctx context.Context, key Key, present func(*state.St
 		return
 	}
 	var v *View
-	if v, p.Err = p.Store.View(ctx, q.Through); p.Err != nil {
+	v, p.Err = p.Store.View(ctx, q.Through)
+	if p.Err != nil {
 		return
 	}
 	defer v.Close()

@@ -55,7 +55,8 @@ func (s *Store) Standing() Standing {
 func (s *Store) wanted() (gaps []Gap) {
 	now := s.summary.Load()
 	for _, g := range now.gaps {
-		if g.After = max(g.After, now.pruned); !g.Old && g.After < g.Through {
+		g.After = max(g.After, now.pruned)
+		if !g.Old && g.After < g.Through {
 			gaps = append(gaps, g)
 		}
 	}
@@ -230,7 +231,8 @@ func (s *Store) Repair(ctx context.Context, peers func() (others []Fetch, all bo
 			}
 			cancel()
 		}
-		if last = time.Now(); answered && slices.Equal(gaps, s.missing()) {
+		last = time.Now()
+		if answered && slices.Equal(gaps, s.missing()) {
 			s.sought.Store(&gaps)
 		}
 	}

@@ -172,7 +172,8 @@ func (s *Store) flush() (err error) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.waiting = (time.Time{}); len(q.runs) > 0 {
+	q.waiting = (time.Time{})
+	if len(q.runs) > 0 {
 		q.waiting = time.Now()
 	}
 	if durably {
@@ -204,7 +205,8 @@ func (s *Store) writeRuns() error {
 			}
 		}
 	}
-	if s.unwritten = nil; s.open != nil && s.open.Old {
+	s.unwritten = nil
+	if s.open != nil && s.open.Old {
 		return s.sealOpen()
 	}
 	return nil
@@ -215,7 +217,8 @@ func (s *Store) nextOf(r *run) ([]*state.Record, id.Version) {
 	fresh, _ := slices.BinarySearchFunc(r.records, s.reached+1, func(r *state.Record, v id.Version) int { return cmp.Compare(r.Version, v) })
 	records, bytes := r.records[fresh:], 0
 	for i := 1; i < len(records) && !r.old; i++ {
-		if bytes += weigh(0, records[i-1:i]); int64(bytes) > s.fullSegment() && records[i].Version > records[i-1].Version {
+		bytes += weigh(0, records[i-1:i])
+		if int64(bytes) > s.fullSegment() && records[i].Version > records[i-1].Version {
 			return records[:i], records[i].Version - 1
 		}
 	}

@@ -36,7 +36,8 @@ func (b *batch) add(through id.Version, records []state.Record) {
 // Loaded is that of a Store. It comes first, if at all.
 func (s *Salvage) Loaded(version id.Version, oldTrail []state.Record) {
 	s.replayed.After, s.replayed.Through = version, version
-	if s.old.Old = len(oldTrail) > 0; s.old.Old {
+	s.old.Old = len(oldTrail) > 0
+	if s.old.Old {
 		s.old.add(version, oldTrail)
 	}
 }

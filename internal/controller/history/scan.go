@@ -193,7 +193,8 @@ func (v *View) withFile(i int, read func(*os.File) error) (err error) {
 		if failed != nil {
 			return failed
 		}
-		if v.spans[i] = rebuilt; damaged(err) { // read may have got half way
+		v.spans[i] = rebuilt
+		if damaged(err) { // read may have got half way
 			break
 		}
 	}

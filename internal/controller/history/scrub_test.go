@@ -78,7 +78,8 @@ func TestACopiedFileThatLostItsEndIsAGap(t *testing.T) {
 	must(0, os.Truncate(copied.path(dir), copied.Frames*3/4))
 	s = open(t, dir, 1<<26)
 	s.Loaded(4000, nil)
-	if s.Flush(); !must(s.Lacks(t.Context(), fetchFrom(whole), began)) {
+	s.Flush()
+	if !must(s.Lacks(t.Context(), fetchFrom(whole), began)) {
 		t.Error("it lacks nothing")
 	}
 }

@@ -100,7 +100,8 @@ func (w *writer) index(r *state.Record, offset int64, frame []byte) {
 	if w.records%blockRecords == 0 {
 		w.blocks = append(w.blocks, block{uint32(offset), r.Version, r.At, r.At})
 	}
-	if w.records++; w.records == 1 {
+	w.records++
+	if w.records == 1 {
 		w.Earliest = r.At
 	}
 	w.Old = w.Old || r.Old

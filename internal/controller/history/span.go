@@ -140,7 +140,8 @@ func readTrailer(path string) (s span, shares []share, _ error) {
 		return s, nil, err
 	}
 	start := at
-	switch s.head = h; {
+	s.head = h
+	switch {
 	case h.Format == format030:
 		s, shares = spanOf030(h), sharesOf030(h)
 	case h.Format > format030 && h.Format <= format && at >= 8:
@@ -148,7 +149,8 @@ func readTrailer(path string) (s span, shares []share, _ error) {
 		if err := readAt(file, at-8, &tenants, &lacks); err != nil {
 			return s, nil, err
 		}
-		if start -= 8 + shareSize*int64(tenants) + lackSize*int64(lacks); start < 0 {
+		start -= 8 + shareSize*int64(tenants) + lackSize*int64(lacks)
+		if start < 0 {
 			return s, nil, errDamaged
 		}
 		shares = make([]share, tenants)

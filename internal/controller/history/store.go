@@ -137,7 +137,8 @@ func (s *Store) reopen(path string, after id.Version) error {
 		return err
 	}
 	if s.open, err = openWriter(file, after, s.log); err == nil {
-		if s.reached = s.open.Through; s.open.Old {
+		s.reached = s.open.Through
+		if s.open.Old {
 			s.closeOpen()
 		}
 	} else if damaged(err) {

@@ -40,7 +40,8 @@ func open(t *testing.T, dir string, bytes int64) *Store {
 
 func apply(s *Store, after, through id.Version) {
 	for v := after + 1; v <= through; v++ {
-		if s.Add(v, []state.Record{recordAt(v)}); v%50 == 0 {
+		s.Add(v, []state.Record{recordAt(v)})
+		if v%50 == 0 {
 			s.Flush()
 		}
 	}
@@ -60,11 +61,13 @@ func wantWhole(t *testing.T, s *Store, after, through id.Version) {
 	var all []id.Version
 	for tenant := range id.Tenant(2) {
 		found, gaps, err := scan(s, Query{Keys: []Key{Tenant(1 + tenant)}, Through: id.Forever})
-		if all = append(all, found...); err != nil || len(gaps) != min(int(after), 1) || after > 0 && gaps[0].Through != after {
+		all = append(all, found...)
+		if err != nil || len(gaps) != min(int(after), 1) || after > 0 && gaps[0].Through != after {
 			t.Fatalf("got %v, and the gaps %+v", err, gaps)
 		}
 	}
-	if slices.Sort(all); len(all) != int(through-after) || len(slices.Compact(all)) != len(all) || all[0] != after+1 {
+	slices.Sort(all)
+	if len(all) != int(through-after) || len(slices.Compact(all)) != len(all) || all[0] != after+1 {
 		t.Fatalf("got %d records, want those from %d to %d", len(all), after+1, through)
 	}
 }
@@ -218,7 +221,8 @@ func TestOneTenantsFloodPushesOutOnlyItsOwnHistory(t *testing.T) {
 	flood := state.Record{Tenant: 9, What: strings.Repeat("x", 1000)}
 	for flood.Version = 2001; flood.Version <= 7000; flood.Version++ {
 		flood.At = recordAt(flood.Version).At
-		if s.Add(flood.Version, []state.Record{flood, recordAt(flood.Version)}); flood.Version%50 == 0 {
+		s.Add(flood.Version, []state.Record{flood, recordAt(flood.Version)})
+		if flood.Version%50 == 0 {
 			s.Flush()
 			s.Prune(began, 0)
 		}

@@ -27,7 +27,8 @@ func (s *Store) eachFuller(ctx context.Context, fetch Fetch, since state.Time, v
 		}
 		ours := &thinned[i-1]
 		through := min(below, ours.Through)
-		if below = ours.After; s.wasSought(s.gapOf(ours)) {
+		below = ours.After
+		if s.wasSought(s.gapOf(ours)) {
 			continue
 		}
 		body, err := fetch(ctx, ours.After, through, since)
@@ -36,7 +37,8 @@ func (s *Store) eachFuller(ctx context.Context, fetch Fetch, since state.Time, v
 		}
 		theirs, err := readPreface(body)
 		if err == nil && theirs.clip(ours.After, through) {
-			switch below = theirs.After; {
+			below = theirs.After
+			switch {
 			case !theirs.addsTo(ours):
 			case theirs.size() > s.spare.Load():
 				s.needed.Store(theirs.size())
@@ -142,7 +144,8 @@ func readRecords(from io.Reader, left int64) (records []*state.Record, _ error) 
 		if err != nil {
 			return nil, err
 		}
-		if left -= size; !isMark(r) {
+		left -= size
+		if !isMark(r) {
 			records = append(records, r)
 		}
 	}

@@ -27,7 +27,8 @@ func TestWhatWasThinnedIsCopiedBackOnceThereIsRoom(t *testing.T) {
 			t.Error("it does not know that it lacks anything")
 		}
 		must(0, s.Fill(t.Context(), fetchFrom(whole), began))
-		if wantWhole(t, s, 0, 10_000); s.Standing() != Sound || must(s.Lacks(t.Context(), fetchFrom(whole), began)) {
+		wantWhole(t, s, 0, 10_000)
+		if s.Standing() != Sound || must(s.Lacks(t.Context(), fetchFrom(whole), began)) {
 			t.Error("it still lacks something")
 		}
 		must(0, s.Close())

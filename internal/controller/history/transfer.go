@@ -149,7 +149,8 @@ func (s *Store) copySegment(temporary string, in io.Reader, want *span) (span, e
 		if err != nil {
 			return span{}, err
 		}
-		if left -= size; !isMark(r) && r.Version > max(want.After, want.lacks.of(r.Tenant).Through) && r.Version <= want.Through {
+		left -= size
+		if !isMark(r) && r.Version > max(want.After, want.lacks.of(r.Tenant).Through) && r.Version <= want.Through {
 			records = append(records, r)
 		}
 		if len(records) >= 1024 || left <= 0 {

@@ -100,7 +100,8 @@ func (f *floods) longestLag(direction policy.Direction, parts int, answersMeanwh
 	for end := f.now.Add(3 * timing.Recovery); f.now.Before(end) && longest < timing.Fence; {
 		to := f.state.Ledger().Version()
 		for done := f.now.Add(perByte * time.Duration(f.lacks(head))); !f.now.After(done) && longest < timing.Fence; {
-			if f.beat(direction); answersMeanwhile {
+			f.beat(direction)
+			if answersMeanwhile {
 				f.acknowledge(f.slow, head)
 			}
 			longest = max(longest, f.tracker.Age(f.now, head+1))

@@ -24,7 +24,8 @@ type unsent int
 
 // add reports whether they should now be.
 func (u *unsent) add(bytes int) bool {
-	if *u += unsent(bytes); *u < backlogBytes {
+	*u += unsent(bytes)
+	if *u < backlogBytes {
 		return false
 	}
 	*u = 0

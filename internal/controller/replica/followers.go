@@ -75,7 +75,8 @@ func (fs followers) live(now time.Time, self Peer, unanswered time.Duration, t *
 	keepUp := map[Peer]time.Duration{self: unanswered}
 	for peer, f := range fs {
 		silent := len(fs) == 1 && f.silentBeats >= silentFor
-		if f.silentBeats++; lag(f) > allowed {
+		f.silentBeats++
+		if lag(f) > allowed {
 			f.fellBehind = now
 		} else if !silent && now.Sub(f.fellBehind) >= timing.Renew {
 			keepUp[peer], unanswered = f.unanswered, min(unanswered, f.unanswered)

@@ -42,7 +42,8 @@ func (s *stepper) hearShared(m *message) {
 	if s.sharers == nil {
 		s.sharers = sharers{}
 	}
-	if s.sharers[m.from] = m; s.leading != nil && !m.empty() {
+	s.sharers[m.from] = m
+	if s.leading != nil && !m.empty() {
 		s.leading.shared = append(s.leading.shared, m)
 	}
 }

@@ -160,7 +160,8 @@ func TestResetsKeepToOneSnapshotWhileLoadsGetNewerOnes(t *testing.T) {
 	if reset := size(wire.Pull{}); load == first || reset != first {
 		t.Errorf("after a snapshot of %d bytes, a load gets %d and a reset %d", first, load, reset)
 	}
-	if addGroups(10); size(wire.Pull{}) == first {
+	addGroups(10)
+	if size(wire.Pull{}) == first {
 		t.Error("resets never get a newer one")
 	}
 }

@@ -28,7 +28,8 @@ func (r *rack) sender(live []Peer) (best Peer) {
 	for _, p := range live {
 		x := (r.hash ^ uint64(p)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
 		x = (x ^ x>>31) * 0x94d049bb133111eb
-		if x ^= x >> 29; x >= highest {
+		x ^= x >> 29
+		if x >= highest {
 			best, highest = p, x
 		}
 	}

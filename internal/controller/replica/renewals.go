@@ -75,7 +75,8 @@ func (g *renewals) next(now time.Time, salt uint64, leader Peer) (*renewalBatch,
 	}
 	g.count++
 	b := batch{id: batchID{Salt: salt, Count: g.count}, sentAt: now, requests: g.asked}
-	if g.asked, g.sentAt = make([]request, 0, len(b.requests)), now; leader == 0 {
+	g.asked, g.sentAt = make([]request, 0, len(b.requests)), now
+	if leader == 0 {
 		return nil, nil
 	}
 	g.batches = append(g.batches, b)

@@ -83,7 +83,8 @@ func TestAfterAnUpgradeNothingIsConfirmedUntilEveryHostHasJoinedOrIsOff(t *testi
 	s.run(timing.Renew)
 	hosts := slices.Collect(s.state.Ledger().Hosts())
 	for i, h := range hosts {
-		if s.run(2 * timing.MassFence); pending == 0 || s.Overview(s.now).Pending < pending {
+		s.run(2 * timing.MassFence)
+		if pending == 0 || s.Overview(s.now).Pending < pending {
 			t.Fatalf("with %d of %d hosts back, %d of %d changes are unconfirmed", i, len(hosts), s.Overview(s.now).Pending, pending)
 		}
 		if record, _ := s.state.Host(h.ID); record.Revoked { // it cannot join
@@ -94,10 +95,12 @@ func TestAfterAnUpgradeNothingIsConfirmedUntilEveryHostHasJoinedOrIsOff(t *testi
 		s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h.ID, Token: 77, After: h.Latest, Lease: timing.Lease, Tunnel: at, Witness: at}}})
 		s.up = append(s.up, h.ID)
 	}
-	if s.run(timing.Lease); s.Overview(s.now).Pending < pending {
+	s.run(timing.Lease)
+	if s.Overview(s.now).Pending < pending {
 		t.Error("a change was confirmed while a lease of the old release could still run")
 	}
-	if s.run(timing.Renew); s.Overview(s.now).Pending > 0 {
+	s.run(timing.Renew)
+	if s.Overview(s.now).Pending > 0 {
 		t.Errorf("%d changes are still unconfirmed", s.Overview(s.now).Pending)
 	}
 }

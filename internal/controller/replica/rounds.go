@@ -196,7 +196,8 @@ func (s *rounds) assign(slot int32) {
 		s.mine--
 		return
 	}
-	if s.mine++; s.owes(slot) {
+	s.mine++
+	if s.owes(slot) {
 		s.enqueue(slot, false)
 	}
 }
@@ -230,7 +231,8 @@ func (s *rounds) enqueue(slot int32, atOnce bool) {
 	k := &s.links[slot]
 	switch {
 	case (k.failures > 0 || k.heavy) && k.waitingSince != 0:
-		if k.again = true; atOnce && (k.omittedFrom != 0 || k.absorbing(s.chasedAt)) {
+		k.again = true
+		if atOnce && (k.omittedFrom != 0 || k.absorbing(s.chasedAt)) {
 			s.enqueuePrompt(slot) // its revocations go ahead of what is large
 		}
 	case atOnce || k.failures > 0:
@@ -244,7 +246,8 @@ func (s *rounds) enqueue(slot int32, atOnce bool) {
 func (s *rounds) gather(slot int32) {
 	if k := &s.links[slot]; s.marks[slot]&gathered == 0 {
 		s.marks[slot] |= gathered
-		if k.rack.due = append(k.rack.due, slot); !k.rack.listed {
+		k.rack.due = append(k.rack.due, slot)
+		if !k.rack.listed {
 			k.rack.listed, s.gathered = true, append(s.gathered, k.rack)
 		}
 	}
@@ -341,7 +344,8 @@ func (s *rounds) inRound(slot int32) bool {
 func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update, shared int) {
 	k := &s.links[slot]
 	k.relayed, k.heavy = false, !u.Omitted && len(u.Edits)+len(u.Directory)+shared > s.heavy
-	if k.sent, k.sentAt, k.again, k.called, k.omittedFrom = u.To, now, false, false, 0; u.Omitted {
+	k.sent, k.sentAt, k.again, k.called, k.omittedFrom = u.To, now, false, false, 0
+	if u.Omitted {
 		k.omittedFrom = u.From + 1
 	}
 	if k.waitingSince == 0 {
@@ -440,7 +444,8 @@ func (s *rounds) acknowledged(now time.Duration, slot int32, a *wire.Ack, from r
 func (s *rounds) settle(slot int32) {
 	k := &s.links[slot]
 	s.leaveFlight(k)
-	if k.waitingSince = 0; k.again {
+	k.waitingSince = 0
+	if k.again {
 		k.again = false
 		s.enqueue(slot, false)
 	}

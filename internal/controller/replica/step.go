@@ -132,7 +132,8 @@ func (r *Replica) takeIn(e *edition) {
 		now = r.steppedAt
 	}
 	ledger := e.state.Ledger()
-	if r.edition = e; e.fresh {
+	r.edition = e
+	if e.fresh {
 		r.tracker, r.hosts, r.stepper, r.renewals = rollout.NewTracker(now, ledger), nil, stepper{}, renewals{count: r.renewals.count}
 		r.tracker.Sightings = &r.sightings // they need no state, so they outlast a snapshot
 	} else {
@@ -180,8 +181,10 @@ func (r *Replica) step(now time.Time, leader Peer, ask *renewalBatch, messages [
 		r.wakeLanes() // an idle one must let go of old editions too
 	}
 	toOthers.report, s.forOthers = s.forOthers, report{}
-	if out.Again = now.Add(timing.Beat); s.leading != nil {
-		if out.Lead, toOthers.Beat = r.lead(now); toOthers.Beat != nil {
+	out.Again = now.Add(timing.Beat)
+	if s.leading != nil {
+		out.Lead, toOthers.Beat = r.lead(now)
+		if toOthers.Beat != nil {
 			s.appendHearsay(&toOthers.report, now)
 		}
 		out.Again = s.leading.beatAt.Add(timing.Beat)

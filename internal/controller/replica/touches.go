@@ -25,7 +25,8 @@ func sieveBit(index int32) (word uint32, bit uint64) {
 }
 
 func (t *touches) set(index int32, v id.Version) {
-	if t.count++; t.count%sieveSpan == 0 {
+	t.count++
+	if t.count%sieveSpan == 0 {
 		t.sieve, t.sievedFrom, t.nextFrom = t.next, t.nextFrom, t.newest
 		clear(t.next[:])
 	}

@@ -35,7 +35,8 @@ func (l *Lane) update(u *wire.Update, slot int32, token id.Token, from id.Versio
 		u.Omitted, u.Edits, u.Directory = true, u.Edits[:0], nil
 	} else if max(k.profileAt, l.edition.commonAt) > from {
 		// A few thousand tenants on one host, or as many pools, would not fit.
-		if u.Profile = l.edition.profile(k.host, token); 8*(len(k.tenants)+2*entriesOf(&u.Profile.Network)) > wire.MaxUpdate/2 {
+		u.Profile = l.edition.profile(k.host, token)
+		if 8*(len(k.tenants)+2*entriesOf(&u.Profile.Network)) > wire.MaxUpdate/2 {
 			u.Omitted, u.Edits, u.Directory, u.Profile = true, u.Edits[:0], nil, nil
 		}
 	}

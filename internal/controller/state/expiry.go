@@ -78,7 +78,8 @@ func (w *write) expire(c *Expire) {
 	}
 	groups := 0
 	for due := range w.expiringGroups.All() {
-		if groups++; due.at > c.RulesUntil || groups > ExpiredAtOnce {
+		groups++
+		if due.at > c.RulesUntil || groups > ExpiredAtOnce {
 			break
 		}
 		g, _ := edit(w.tenants.Get(w.findGroup(due.group).Tenant)).editGroup(GroupRef{ID: due.group})

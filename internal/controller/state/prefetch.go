@@ -68,7 +68,8 @@ func (p *prefetcher) list(c *Command) {
 		case e.AddRule != nil:
 			ahead.groupID, ahead.used = e.AddRule.Group.ID, e.AddRule.Rule.Rule.Peer
 		case e.RemoveRule != nil:
-			if ahead.groupID = e.RemoveRule.Group.ID; e.RemoveRule.Rule != nil {
+			ahead.groupID = e.RemoveRule.Group.ID
+			if e.RemoveRule.Rule != nil {
 				ahead.used = e.RemoveRule.Rule.Rule.Peer
 			}
 		case e.AddMember != nil:

@@ -36,7 +36,8 @@ func (r *Room) Detach() {
 func (r *Room) find(p *Passage, k key, opens bool) (record, bool) {
 	rec, ok := r.records.find(k, p.Now)
 	if p.Peer.VM == 0 && p.Src == r.VM.Addr {
-		if p.Floating = r.Floating(p.Policy); ok && !opens && rec.floating == 0 {
+		p.Floating = r.Floating(p.Policy)
+		if ok && !opens && rec.floating == 0 {
 			p.Floating = 0
 		}
 	}

@@ -21,12 +21,14 @@ func TestBothMachinesThatClaimAHostAreRefusedUntilItIsRevoked(t *testing.T) {
 	w := newWorld(t, 12)
 	w.cloneHost(12)
 	for _, token := range []id.Token{12, 99, 100} {
-		if w.join(12, token); w.Live(12) || !w.Host(12).Cloned {
+		w.join(12, token)
+		if w.Live(12) || !w.Host(12).Cloned {
 			t.Fatalf("after token %d asked to join: %+v", token, w.Host(12))
 		}
 	}
 	w.do(func() { w.Shut(12) })
-	if w.join(12, 12); !w.Live(12) || w.Host(12).Cloned {
+	w.join(12, 12)
+	if !w.Live(12) || w.Host(12).Cloned {
 		t.Errorf("after the remedy: %+v", w.Host(12))
 	}
 }
@@ -36,10 +38,12 @@ func TestAnOldReleasesMarkRefusesOnlyMachinesThatStillCompete(t *testing.T) {
 	w.Begin(w.Epoch(), w.Secret(), revision.Release030)
 	w.cloneHost(12)
 	w.do(func() { w.Revise(revision.Release031) })
-	if w.join(12, 12); !w.Live(12) || w.Host(12).Cloned {
+	w.join(12, 12)
+	if !w.Live(12) || w.Host(12).Cloned {
 		t.Fatalf("with the clone gone: %+v", w.Host(12))
 	}
-	if w.join(12, 99); w.Live(12) {
+	w.join(12, 99)
+	if w.Live(12) {
 		t.Errorf("with the clone back: %+v", w.Host(12))
 	}
 }
@@ -63,14 +67,17 @@ func TestClonesOfMostWitnessesDoNotEndAHold(t *testing.T) {
 			w.joinElsewhere(2)
 			w.failOver()
 			w.joinElsewhere(3)
-			if w.run(time.Minute); !w.Held() {
+			w.run(time.Minute)
+			if !w.Held() {
 				t.Fatal("the hold ended while two of three witnesses could vouch for each other in the old epoch")
 			}
 			account(w)
-			if w.run(timing.Lease); !w.Held() {
+			w.run(timing.Lease)
+			if !w.Held() {
 				t.Fatal("the hold ended while their last vouches could run")
 			}
-			if w.run(timing.Lease / 10); w.Held() {
+			w.run(timing.Lease / 10)
+			if w.Held() {
 				t.Error("the hold waits for a witness that is no majority")
 			}
 		})
@@ -82,14 +89,17 @@ func TestAResignationIsOfOneSeatAndVoidAfterAJoin(t *testing.T) {
 	word := rollout.Resignation{Host: 1, Addr: w.Host(1).Live().Witness, RevokedAt: w.do(func() { w.Shut(1) })}
 	clones := word
 	clones.Addr.Addr += 1000
-	if w.apply(&rollout.Command{Resignation: &clones}); !w.Sits(1) {
+	w.apply(&rollout.Command{Resignation: &clones})
+	if !w.Sits(1) {
 		t.Fatal("a machine at another address gave up the seat")
 	}
-	if w.apply(&rollout.Command{Resignation: &word}); w.Sits(1) {
+	w.apply(&rollout.Command{Resignation: &word})
+	if w.Sits(1) {
 		t.Fatal("the witness could not give up its seat")
 	}
 	w.join(1, 1)
-	if w.apply(&rollout.Command{Resignation: &word}); !w.Sits(1) {
+	w.apply(&rollout.Command{Resignation: &word})
+	if !w.Sits(1) {
 		t.Error("a late resignation turned off a seat that vouches")
 	}
 }

@@ -21,10 +21,12 @@ func TestANewLeaderWaitsOutGrantsThatItNeverSaw(t *testing.T) {
 	// A follower has long known the session, and noted none of its grants.
 	w.tracker.Latest(w.Host(h).Slot()).Granted = w.now.Add(-2 * timing.Lease)
 	w.leader = NewLeader(w.now, w.tracker)
-	if w.run(timing.Lease); len(w.Host(h).Sessions) == 0 {
+	w.run(timing.Lease)
+	if len(w.Host(h).Sessions) == 0 {
 		t.Fatal("the session was lost while its last grant may have run")
 	}
-	if w.run(timing.Renew); len(w.Host(h).Sessions) > 0 {
+	w.run(timing.Renew)
+	if len(w.Host(h).Sessions) > 0 {
 		t.Fatal("the session was not lost in time")
 	}
 }

@@ -77,10 +77,12 @@ func TestALateJoinIsIgnoredAndAReturningTokenIsAClone(t *testing.T) {
 	w := newWorld(t, 3)
 	late := joinOf(3, 50, w.Host(3).Latest)
 	w.join(3, 51)
-	if w.apply(late); w.Host(3).Live().Token != 51 {
+	w.apply(late)
+	if w.Host(3).Live().Token != 51 {
 		t.Fatal("a late join superseded a newer boot")
 	}
-	if w.join(3, 3); !w.Host(3).Cloned || w.Live(3) {
+	w.join(3, 3)
+	if !w.Host(3).Cloned || w.Live(3) {
 		t.Errorf("after the first token came back: %+v", w.Host(3))
 	}
 }
@@ -103,7 +105,8 @@ func TestNoOneIsBlamedForTheLeadersOwnPause(t *testing.T) {
 	w.now = w.now.Add(10 * time.Second)
 	w.run(time.Second)
 	w.silent[12] = false
-	if w.enforcedAfter(1, v, 0, atOnce); len(w.seen.Fenced) > 0 {
+	w.enforcedAfter(1, v, 0, atOnce)
+	if len(w.seen.Fenced) > 0 {
 		t.Errorf("fenced %v", w.seen.Fenced)
 	}
 }
@@ -172,7 +175,8 @@ func TestAPanelIsNamedAndMendedDuringAHold(t *testing.T) {
 	// A panel stays until the last host that may ask it has lost its lease.
 	w.silent[2] = true
 	w.apply(&rollout.Command{Panel: &rollout.PanelChange{Replaces: w.Panel().ID, Seats: w.Panel().Seats}})
-	if w.run(4 * time.Second); w.PreviousPanel().ID == 0 {
+	w.run(4 * time.Second)
+	if w.PreviousPanel().ID == 0 {
 		t.Error("the previous panel was retired before a host knew the next")
 	}
 	w.do(func() { w.DeclareOff(12) })
@@ -240,7 +244,8 @@ func TestAfterARestoreNothingIsConfirmedUntilEveryHostIsBack(t *testing.T) {
 	grant := w.rule(1, policy.AddRule)
 	w.join(1, 1)
 	w.join(2, 2)
-	if w.stillPending(1, grant, time.Minute); w.Floor(1) >= grant || !w.Held() {
+	w.stillPending(1, grant, time.Minute)
+	if w.Floor(1) >= grant || !w.Held() {
 		t.Fatalf("floor %d, held %v", w.Floor(1), w.Held())
 	}
 	if p := w.tracker.Progress(w.now, 1, grant); p.Hosts != 3 || p.Done != 2 || !slices.Equal(p.Waiting, []rollout.Waiting{{Host: 3}}) {
@@ -288,7 +293,8 @@ func TestANewLeaderGivesHostsTimeToFindIt(t *testing.T) {
 	w.silent[12] = true
 	w.failOver()
 	w.rule(1, policy.RemoveRule)
-	if w.run(3900 * time.Millisecond); len(w.seen.Fenced) > 0 {
+	w.run(3900 * time.Millisecond)
+	if len(w.seen.Fenced) > 0 {
 		t.Errorf("fenced %v", w.seen.Fenced)
 	}
 }
@@ -298,7 +304,8 @@ func TestASmallPanelDoesNotShrinkForAWitnessThatMayReturn(t *testing.T) {
 	w.place(1, 3)
 	w.silent[3] = true
 	w.rule(1, policy.RemoveRule)
-	if w.run(4500 * time.Millisecond); len(w.seen.Fenced) != 1 || len(w.witnesses()) != 3 {
+	w.run(4500 * time.Millisecond)
+	if len(w.seen.Fenced) != 1 || len(w.witnesses()) != 3 {
 		t.Errorf("fenced %v, witnesses %v", w.seen.Fenced, w.witnesses())
 	}
 }
@@ -307,7 +314,8 @@ func TestAJoinAskedBeforeAHostWasDeclaredOffIsIgnored(t *testing.T) {
 	w := newWorld(t, 3)
 	late := joinOf(3, 3, w.Host(3).Latest)
 	w.do(func() { w.DeclareOff(3) })
-	if w.apply(late); w.Live(3) || !w.Host(3).Off {
+	w.apply(late)
+	if w.Live(3) || !w.Host(3).Off {
 		t.Errorf("the host is back: %+v", w.Host(3))
 	}
 }
@@ -319,7 +327,8 @@ func TestTheFirstPanelIsFullThoughNoHostHasBeenHeard(t *testing.T) {
 		w.join(h, id.Token(h))
 		w.silent[h] = h > 1
 	}
-	if w.run(500 * time.Millisecond); len(w.Panel().Seats) != rollout.PanelSize {
+	w.run(500 * time.Millisecond)
+	if len(w.Panel().Seats) != rollout.PanelSize {
 		t.Errorf("the first panel is %v", w.Panel().Seats)
 	}
 }

@@ -43,7 +43,8 @@ func TestAChangeDoesNotWaitForAZonesLossesToBeLogged(t *testing.T) {
 	if len(w.Host(hosts).Sessions) == 0 {
 		t.Error("the last loss was logged before the change was confirmed")
 	}
-	if w.run(timing.Retry); len(w.Host(hosts).Sessions) > 0 {
+	w.run(timing.Retry)
+	if len(w.Host(hosts).Sessions) > 0 {
 		t.Error("the last loss is never logged")
 	}
 }

@@ -45,10 +45,12 @@ func TestAnUpgradesHoldEndsOneLeaseAfterMostWitnessesHaveRejoined(t *testing.T) 
 	w.joinElsewhere(seats[2].Host)
 	w.staysHeld("three old witnesses could vouch")
 	w.join(seats[3].Host, 100)
-	if w.run(timing.Lease); !w.Held() {
+	w.run(timing.Lease)
+	if !w.Held() {
 		t.Fatal("the hold ended while their last vouches could run")
 	}
-	if w.run(timing.Lease / 10); w.Held() {
+	w.run(timing.Lease / 10)
+	if w.Held() {
 		t.Error("the hold waits for hosts that can have no lease")
 	}
 }

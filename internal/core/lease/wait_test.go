@@ -83,7 +83,8 @@ func TestABarrierIsClearBeforeTheLeaseIsLostUnlessWitnessesVouched(t *testing.T)
 			w.vouch(1, 3, 5)
 			wait = lease
 		}
-		if w.enforcedAfter(1, v, wait, wait+4*step); !vouched && len(w.Host(12).Sessions) == 0 {
+		w.enforcedAfter(1, v, wait, wait+4*step)
+		if !vouched && len(w.Host(12).Sessions) == 0 {
 			t.Error("the lease was lost within a lease of its last grant")
 		}
 	}
@@ -96,10 +97,12 @@ func TestAHoldEndsALeaseAfterTheLastHostHasJoined(t *testing.T) {
 	w.join(1, 1)
 	w.run(time.Minute)
 	w.join(2, 2)
-	if w.run(timing.Lease); !w.Held() {
+	w.run(timing.Lease)
+	if !w.Held() {
 		t.Fatal("the hold ended while a lease from before the restore could run")
 	}
-	if w.run(timing.Lease / 10); w.Held() {
+	w.run(timing.Lease / 10)
+	if w.Held() {
 		t.Error("the hold did not end")
 	}
 }

@@ -128,7 +128,8 @@ func (w *world) enforcedAfter(t id.Tenant, v id.Version, least, most time.Durati
 
 func (w *world) stillPending(t id.Tenant, v id.Version, after time.Duration) {
 	w.t.Helper()
-	if w.run(after); w.Enforced(t, v) {
+	w.run(after)
+	if w.Enforced(t, v) {
 		w.t.Fatalf("version %d was confirmed within %v", v, after)
 	}
 }

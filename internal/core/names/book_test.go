@@ -56,7 +56,8 @@ func (h *host) learn(t id.Tenant, n Name, target Target) {
 func (h *host) wants(n Name, sure bool, addrs ...policy.Addr) {
 	h.Helper()
 	r := h.Resolve(h.now, 1, n, MostMembers)
-	if slices.Sort(r.Addrs); r.Failed || r.Sure != sure || !slices.Equal(r.Addrs, addrs) {
+	slices.Sort(r.Addrs)
+	if r.Failed || r.Sure != sure || !slices.Equal(r.Addrs, addrs) {
 		h.Errorf("%v gives %+v, want %v and sure: %v", n, r, addrs, sure)
 	}
 }

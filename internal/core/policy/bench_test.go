@@ -200,7 +200,8 @@ func BenchmarkColdRound(b *testing.B) {
 			u = Update{Epoch: 1, From: u.To, To: u.To + 1}
 			for n := range id.Version(5) {
 				t := (5*u.To + n*7) % tenants
-				if u.Edits = append(u.Edits, Edit{Tenant: id.Tenant(t + 1), Floor: u.From}); n < 2 {
+				u.Edits = append(u.Edits, Edit{Tenant: id.Tenant(t + 1), Floor: u.From})
+				if n < 2 {
 					u.Edits[n].Ops = samples[t].change(nil, u.To)
 				}
 			}

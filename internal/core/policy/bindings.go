@@ -27,7 +27,8 @@ func (t *Table) inherit(c *vmChange) {
 	}
 	c.placed, c.floated, c.tenures = c.version, c.version, last.tenures.Next(was.Groups, is.Groups, c.version-last.version)
 	if is.Continues(&was) {
-		if c.placed = last.placed; was.Floating == is.Floating {
+		c.placed = last.placed
+		if was.Floating == is.Floating {
 			c.floated = last.floated
 		}
 	}

@@ -43,7 +43,8 @@ func (t *Table) chain(g *group, c ruleChange) {
 
 // takeOver empties a change whose life a later one is about to end.
 func (t *Table) takeOver(g *group, c *ruleChange) {
-	if c.life = (Span{}); c == t.lastChange(g) {
+	c.life = (Span{})
+	if c == t.lastChange(g) {
 		return
 	}
 	t.ruleChanges.at(c.namedBy).living = c.living
@@ -97,7 +98,8 @@ func (t *Table) RuleTurns(name id.Group) int {
 	}
 	first := last
 	for c := last; c != nil; {
-		if first, c = c, t.ruleChanges.at(c.leap); c == nil {
+		first, c = c, t.ruleChanges.at(c.leap)
+		if c == nil {
 			c = t.ruleChanges.at(first.previous)
 		}
 	}

@@ -98,7 +98,8 @@ func (u *Update) replay(tenant id.Tenant, watched map[Addr][]*watch) {
 				see(own, 0, 0)
 			}
 			for _, span := range spans {
-				if see(own, span.From, span.Floating); span.To != id.Forever {
+				see(own, span.From, span.Floating)
+				if span.To != id.Forever {
 					see(own, span.To, 0)
 				}
 			}

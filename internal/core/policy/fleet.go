@@ -143,7 +143,8 @@ type tally struct{ flat.Map[uint32, int32] }
 
 func (t *tally) add(key uint32, by int32) {
 	n := t.At(key)
-	if *n += by; *n == 0 {
+	*n += by
+	if *n == 0 {
 		t.Remove(key)
 	}
 }

@@ -31,7 +31,8 @@ func (t *Table) MayAllow(d Direction, own, peer Addr, proto Proto, port uint16) 
 			}
 		}
 		for c := range t.changes(&g) {
-			if read++; read > mostChanges || matches(&c.rule) {
+			read++
+			if read > mostChanges || matches(&c.rule) {
 				return true
 			}
 		}

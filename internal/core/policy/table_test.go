@@ -238,7 +238,8 @@ func TestRulesKeepTheirLivesThroughManyChangesOfOneGroup(t *testing.T) {
 		} else if since[k] == 0 {
 			since[k] = v
 		}
-		if table.Apply(v, &op); r.IntN(500) > 0 {
+		table.Apply(v, &op)
+		if r.IntN(500) > 0 {
 			continue
 		}
 		table.Advance(table.Floor()+id.Version(r.IntN(int(v-table.Floor())+1)), nil)
@@ -246,7 +247,8 @@ func TestRulesKeepTheirLivesThroughManyChangesOfOneGroup(t *testing.T) {
 		for g := range table.Groups() {
 			for _, s := range table.Rules(g) {
 				if from := since[groupRule{g, s.Rule}]; s.To == id.Forever {
-					if living++; from == 0 || max(from, table.Floor()) != max(s.From, table.Floor()) {
+					living++
+					if from == 0 || max(from, table.Floor()) != max(s.From, table.Floor()) {
 						t.Fatalf("at %d, %+v lives, and was added at %d", v, s, from)
 					}
 				}

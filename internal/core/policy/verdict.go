@@ -165,7 +165,8 @@ func (s *sweep) extend(reached id.Version, d Direction, own, peer *binding, peer
 				try(&g.rules[read], 0)
 			}
 			for c := range s.living(&g) {
-				if read++; reached <= joined {
+				read++
+				if reached <= joined {
 					break
 				}
 				try(&c.rule, c.life.From)

@@ -24,7 +24,8 @@ func (t *Tracker) HearDark(now time.Time, s int32, q *wire.Request) bool {
 	}
 	d := &v.dark
 	// One from well before the newest may be a copy, from before the host had its lease back.
-	if d.newest = max(d.newest, v.Asked, q.ID.At); !q.Dark || time.Duration(d.newest-q.ID.At) > timing.Renew {
+	d.newest = max(d.newest, v.Asked, q.ID.At)
+	if !q.Dark || time.Duration(d.newest-q.ID.At) > timing.Renew {
 		return false
 	}
 	if !d.last.IsZero() && time.Duration(q.ID.At-d.asked) < timing.Renew/2 {

@@ -265,7 +265,8 @@ func (l *Ledger) DeclareOff(host id.Host) {
 func (l *Ledger) Shut(host id.Host) {
 	if h := l.hosts[host]; h != nil {
 		// As in DeclareOff, a join that is on its way must fail.
-		if h.Latest = id.Session(l.version); h.Live() != nil {
+		h.Latest = id.Session(l.version)
+		if h.Live() != nil {
 			h.Live().FencedAt = l.version
 		}
 		if l.revision.Has(revision.FencedClones) { // only the machine that is enrolled next will have the host's key

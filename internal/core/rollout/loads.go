@@ -53,7 +53,8 @@ func newLoads() loads { return loads{map[id.Tenant]map[slot]struct{}{}, map[slot
 // index replaces what is known of a host.
 func (ls loads) index(s slot, views []View) {
 	for _, tenant := range ls.tenants[s] {
-		if delete(ls.hosts[tenant], s); len(ls.hosts[tenant]) == 0 {
+		delete(ls.hosts[tenant], s)
+		if len(ls.hosts[tenant]) == 0 {
 			delete(ls.hosts, tenant)
 		}
 	}

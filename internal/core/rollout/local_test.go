@@ -95,7 +95,8 @@ func TestAHostJudgesAsTheWholeWindowDoesAndHoldsNoMoreThanItNeeds(t *testing.T) 
 				}
 				for g := id.Group(1); g <= groups; g++ {
 					if holders := hostsWithMember(whole, g); len(holders) <= l.narrowGroup() && !holders[h+1] {
-						if leftOut += countIngress(whole, g); countIngress(held, g) > 0 {
+						leftOut += countIngress(whole, g)
+						if countIngress(held, g) > 0 {
 							t.Fatalf("seed %d, version %d: host %d holds rules of group %d, and no member", seed, l.Version(), h+1, g)
 						}
 					}

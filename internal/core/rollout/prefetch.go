@@ -35,7 +35,8 @@ func (l *Ledger) Prefetch(places []Place) (sum int) {
 	each(func(_ *Place, w *window) { sum += int(w.table.Floor()) + w.groups.Len() + w.holds.Len() })
 	each(func(p *Place, w *window) { sum += int(w.groups.Peek(p.Group)) })
 	each(func(p *Place, w *window) {
-		if p.group = w.groups.Get(p.Group); cap(w.pending) > 0 {
+		p.group = w.groups.Get(p.Group)
+		if cap(w.pending) > 0 {
 			sum += w.pending[:1][0].Edits
 		}
 	})

@@ -49,12 +49,14 @@ func TestARolloutsAgeOutlastsASnapshotButNotARestore(t *testing.T) {
 		l.Begin(1, [32]byte{}, rules)
 		l.Next()
 		l.Date(now.Add(-time.Hour).UnixMilli())
-		if l.SetPools(nil); age() != want {
+		l.SetPools(nil)
+		if age() != want {
 			t.Errorf("revision %v: its age is %v", rules, age())
 		}
 		l.Next()
 		l.Date(now.UnixMilli())
-		if l.Restore(2, 0); age() != 0 {
+		l.Restore(2, 0)
+		if age() != 0 {
 			t.Errorf("revision %v: after a restore its age is %v", rules, age())
 		}
 	}

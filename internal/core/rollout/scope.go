@@ -114,7 +114,8 @@ func (w *window) editGroup(target id.Group, edit func(*group)) {
 		g = new(group)
 		*w.groups.At(target) = g
 	}
-	if edit(g); len(g.hosts)+len(g.egress)+len(g.admittedBy) == 0 {
+	edit(g)
+	if len(g.hosts)+len(g.egress)+len(g.admittedBy) == 0 {
 		w.groups.Remove(target)
 	}
 }
@@ -126,7 +127,8 @@ func (w *window) countMember(target id.Group, host slot, delta int32) (crossed b
 		if !known {
 			g.hosts, g.members = slices.Insert(g.hosts, i, host), slices.Insert(g.members, i, 0)
 		}
-		if g.members[i] += delta; g.members[i] == 0 {
+		g.members[i] += delta
+		if g.members[i] == 0 {
 			g.hosts, g.members = slices.Delete(g.hosts, i, i+1), slices.Delete(g.members, i, i+1)
 			crossed = true
 		}

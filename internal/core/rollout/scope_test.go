@@ -160,7 +160,8 @@ func TestAChangeConcernsEveryHostWhoseVerdictItAlters(t *testing.T) {
 					t.Fatalf("seed %d: %+v alters %+v, and does not concern its host", seed, ops, j)
 				}
 			}
-			if before, changes = after, changes+1; len(concerned) < len(l.Members(tenant))/2 {
+			before, changes = after, changes+1
+			if len(concerned) < len(l.Members(tenant))/2 {
 				narrow++
 			}
 			switch f.IntN(20) {

@@ -71,7 +71,8 @@ func (t *Tracker) HearTally(now time.Time, tally *Tally, heard func(slot int32))
 	var room [hostsAhead]slot
 	for hosts := range slices.Chunk(tally.Hosts, 4*hostsAhead) {
 		for _, s := range t.prefetch(room[:0], hosts) {
-			if a.Token = t.tokenAsOf(s, tally.Joined); a.Token != 0 {
+			a.Token = t.tokenAsOf(s, tally.Joined)
+			if a.Token != 0 {
 				t.hear(since, s, &a)
 				heard(s)
 			}

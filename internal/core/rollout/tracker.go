@@ -148,7 +148,8 @@ func (t *Tracker) Applied(now time.Time, l *Ledger, events *Events) {
 		t.changed[b.Tenant] = struct{}{}
 	}
 	for _, e := range events.Edits {
-		if t.changed[e.Tenant] = struct{}{}; e.Gone {
+		t.changed[e.Tenant] = struct{}{}
+		if e.Gone {
 			delete(t.changed, e.Tenant)
 		}
 	}
@@ -183,7 +184,8 @@ func (t *Tracker) retirePanel(now time.Time) {
 		for i := range t.Sessions(slot(s)) {
 			// A host that is heard may yet be deaf, and its wait must not begin again now.
 			v := &t.views[s][i]
-			switch v.OlderPanels = v.OldPanels; {
+			v.OlderPanels = v.OldPanels
+			switch {
 			case v.ID.Joined() >= t.panel:
 			case v.knows == t.panel:
 				v.OldPanels = v.knew
@@ -227,7 +229,8 @@ func (t *Tracker) follow(now time.Time, h *Host) {
 	}
 	t.views[h.slot] = next
 	t.loads.index(h.slot, next)
-	if delete(t.fenced, h.slot); len(next) > 0 && next[0].FencedAt != 0 {
+	delete(t.fenced, h.slot)
+	if len(next) > 0 && next[0].FencedAt != 0 {
 		t.fenced[h.slot] = struct{}{}
 	}
 	t.summarise(h.slot)

@@ -181,7 +181,8 @@ func (l *Ledger) advance(a Advance, out *Outcome) {
 	out.Freed = append(out.Freed, l.raise(w, a.Cleared)...)
 	for i := range w.pending[:w.reached()] {
 		if p := &w.pending[i]; p.FloorAt == l.version && p.Effect.Grants {
-			if l.wake(w, p); p.scope.all {
+			l.wake(w, p)
+			if p.scope.all {
 				break
 			}
 		}

@@ -93,7 +93,8 @@ func (a *Assembly) Add(piece, update []byte) (sealed, _ []byte) {
 		return nil, nil
 	}
 	update, s.update = s.update, nil
-	if s.unused -= len(s.sealed); s.unused > 0 {
+	s.unused -= len(s.sealed)
+	if s.unused > 0 {
 		return bytes.Clone(s.sealed), update
 	}
 	a.open = slices.Delete(a.open, i, i+1)

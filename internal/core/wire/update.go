@@ -136,7 +136,8 @@ func (u *Update) Parse(body []byte) error {
 	flags := r.fixed(1)
 	u.Omitted, u.Called, u.Revoked = flags&omittedBit != 0, flags&calledBit != 0, flags&revokedBit != 0
 	u.SkipsFences = flags&skipsFencesBit != 0
-	if u.Shared = (Key{}); flags&sharedBit != 0 {
+	u.Shared = (Key{})
+	if flags&sharedBit != 0 {
 		copy(u.Shared[:], r.take(uint64(len(u.Shared))))
 	}
 	u.To = id.Version(r.varint())

@@ -124,7 +124,8 @@ func FuzzPieces(f *testing.F) {
 		seen := map[int]bool{}
 		for _, n := range order {
 			i, update := int(n)%len(pieces), []byte(nil)
-			if seen[i] = true; i == len(pieces)-1 {
+			seen[i] = true
+			if i == len(pieces)-1 {
 				update = []byte{1}
 			}
 			whole, update := a.Add(bytes.Clone(pieces[i]), update)
@@ -161,7 +162,8 @@ func TestPiecesOfTwoSendersMayMix(t *testing.T) {
 		opened := map[Key]bool{}
 		for _, p := range parts {
 			if whole, update := a.Add(p.piece, p.update); update != nil {
-				if _, opened[keys[update[0]]] = OpenShared(keys[update[0]], whole); !opened[keys[update[0]]] {
+				_, opened[keys[update[0]]] = OpenShared(keys[update[0]], whole)
+				if !opened[keys[update[0]]] {
 					t.Fatalf("seed %d: an update came with the wrong edits", seed)
 				}
 			}

@@ -56,7 +56,8 @@ type failing struct {
 }
 
 func (f *failing) then(err error) error {
-	if f.calls++; f.calls == f.at {
+	f.calls++
+	if f.calls == f.at {
 		return errors.New("no memory")
 	}
 	return err

@@ -82,7 +82,8 @@ func (b *backlog) drain(handle func(datagram)) {
 func (b *backlog) take() (all []datagram) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if all, b.datagrams = b.datagrams, nil; len(all) == 0 {
+	all, b.datagrams = b.datagrams, nil
+	if len(all) == 0 {
 		b.slow.Store(false)
 	}
 	return all

@@ -9,7 +9,8 @@ func TestNewDatagramsDoNotKeepOlderOnesWaiting(t *testing.T) {
 	}
 	order, later := "", []string{"d", "e"}
 	b.drain(func(d datagram) {
-		if order += string(d.data); len(later) > 0 {
+		order += string(d.data)
+		if len(later) > 0 {
 			b.add(datagram{data: []byte(later[0])})
 			later = later[1:]
 		}

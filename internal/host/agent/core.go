@@ -256,7 +256,8 @@ func (c *Core) nthReplica(n int) policy.Endpoint {
 	if n == 0 || len(c.controllers) == 0 {
 		return c.replica
 	}
-	if n %= len(c.controllers); n >= c.present {
+	n %= len(c.controllers)
+	if n >= c.present {
 		return c.controllers[n]
 	}
 	return c.controllers[(slices.Index(c.controllers[:c.present], c.replica)+c.present+n)%c.present]
@@ -282,7 +283,8 @@ func (c *Core) Datagram(now time.Time, from policy.Endpoint, b []byte) {
 			if c.update.Omitted {
 				c.prompter = prompter{from, c.update.To}
 			}
-			if c.send(from, ack); c.route.answered(c.update.Answer, from) {
+			c.send(from, ack)
+			if c.route.answered(c.update.Answer, from) {
 				c.holder.Hurry()
 			}
 		}

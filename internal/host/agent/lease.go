@@ -66,7 +66,8 @@ func (r *route) answered(a *wire.Answer, witness policy.Endpoint) bool {
 	if a == nil {
 		return false
 	}
-	switch r.witness = witness; {
+	r.witness = witness
+	switch {
 	case witness == policy.Endpoint{}:
 		*r = route{}
 	case r.relayed == 0:

@@ -106,12 +106,14 @@ func TestFirstLeaseWaitsForTheVMsPorts(t *testing.T) {
 				c := serve(t, f, &fateDriver{fates: test.left, takes: map[id.VM]time.Duration{slow: test.startTime}}, test.vms...)
 				if test.leasedAfter > 0 {
 					time.Sleep(test.leasedAfter - time.Nanosecond)
-					if synctest.Wait(); f.LeaseLeft() > 0 || len(c.heardRunning()) > 0 {
+					synctest.Wait()
+					if f.LeaseLeft() > 0 || len(c.heardRunning()) > 0 {
 						t.Errorf("before its VMs had ports the host had %v of lease, and reported %v", f.LeaseLeft(), c.heardRunning())
 					}
 					time.Sleep(time.Nanosecond)
 				}
-				if synctest.Wait(); f.LeaseLeft() == 0 || !slices.Equal(c.heardRunning(), test.running) {
+				synctest.Wait()
+				if f.LeaseLeft() == 0 || !slices.Equal(c.heardRunning(), test.running) {
 					t.Errorf("the host has %v of lease and reports %v, want a lease and %v", f.LeaseLeft(), c.heardRunning(), test.running)
 				}
 			})

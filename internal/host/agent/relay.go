@@ -49,7 +49,8 @@ func (c *Core) handOn(now time.Time, replica policy.Endpoint, datagram []byte) {
 			c.send(to, append(g.via.Append(c.out[:0], bundle.Shared), update...))
 		}
 	})
-	if g.few = g.missing / 4; g.missing > 0 {
+	g.few = g.missing / 4
+	if g.missing > 0 {
 		c.relay.open = append(c.relay.open, g)
 	}
 	if wire.KindOf(own) == wire.KindParts {
@@ -81,7 +82,8 @@ func (c *Core) gather(now time.Time, via wire.Via, ack []byte) {
 		g.answer = wire.BeginGathered(make([]byte, 0, (max(g.missing, 0)+1)*typicalAck), c.Host)
 	}
 	g.answer = wire.AppendGathered(g.answer, ack)
-	if g.missing--; g.missing == 0 {
+	g.missing--
+	if g.missing == 0 {
 		g.due = now
 		c.answerGathered(now)
 	} else if soon := now.Add(max(now.Sub(g.began), timing.Step)); g.missing == g.few && soon.Before(g.due) {

@@ -67,7 +67,8 @@ func TestAVMThatKeepsChangingHoldsUpNoOthersReport(t *testing.T) {
 		h.reboot(5000)
 		h.unreported(h.now) // this request is lost
 		h.reboot(0)
-		if h.renew(); h.logged[h.vms[5000].ID].Boot != 2 {
+		h.renew()
+		if h.logged[h.vms[5000].ID].Boot != 2 {
 			t.Error("the news was not in the next request")
 		}
 	})
@@ -95,7 +96,8 @@ func TestALateAnswerConfirmsNoReport(t *testing.T) {
 		asked := h.now.Add(time.Millisecond)
 		sent, _, _ := h.unreported(asked)
 		h.reportAgain(asked.Add(time.Millisecond), false)
-		if h.reported(asked, len(sent)); len(h.reports.unconfirmed) != len(h.vms) {
+		h.reported(asked, len(sent))
+		if len(h.reports.unconfirmed) != len(h.vms) {
 			t.Errorf("only %d of %d will be sent again", len(h.reports.unconfirmed), len(h.vms))
 		}
 	})

@@ -15,7 +15,8 @@ func restoring() *wire.Profile {
 func TestAnAgentThatIsUpgradedDuringAHoldServesNothing(t *testing.T) {
 	m := memo{Epoch: 2} // as release 0.3.0 left it
 	for range 2 {
-		if m.followRestore(restoring()); len(m.tenants(restoring())) > 0 {
+		m.followRestore(restoring())
+		if len(m.tenants(restoring())) > 0 {
 			t.Fatal("it serves addresses that it knows nothing of")
 		}
 	}
@@ -27,7 +28,8 @@ func TestAHostThatHasEnteredARestoreTrustsNoOtherBackup(t *testing.T) {
 	if !c.keptAddresses(now, pulled) {
 		t.Fatal("it does not trust the first")
 	}
-	if c.memo.followRestore(restoring()); len(c.memo.tenants(restoring())) == 0 || c.keptAddresses(now, pulled) {
+	c.memo.followRestore(restoring())
+	if len(c.memo.tenants(restoring())) == 0 || c.keptAddresses(now, pulled) {
 		t.Errorf("it should serve through this restore, and not through the next: %+v", c.memo)
 	}
 }

@@ -38,7 +38,8 @@ func (c *Core) keepRoster() {
 		return
 	}
 	if m.Roster.Name == 0 {
-		if m.Roster.Name = c.Rand.Uint64() | 1; c.remember(m) != nil {
+		m.Roster.Name = c.Rand.Uint64() | 1
+		if c.remember(m) != nil {
 			return
 		}
 	}

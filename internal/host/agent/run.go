@@ -244,7 +244,8 @@ func (d *daemon) doLocked(event func(now time.Time)) {
 		d.timer.Reset(due.Sub(now))
 	}
 	if s := d.core.Status(); d.OnStatus != nil {
-		if d.status.Head = s.Head; s != d.status {
+		d.status.Head = s.Head
+		if s != d.status {
 			d.status = s
 			d.OnStatus(s)
 		}

@@ -65,7 +65,8 @@ func TestAnAgentRenewsFirstAndLast(t *testing.T) {
 		}()
 		for len(ended) == 0 {
 			time.Sleep(timing.Retry)
-			if synctest.Wait(); f.LeaseLeft() < timing.Lease-2*timing.Renew && !t.Failed() {
+			synctest.Wait()
+			if f.LeaseLeft() < timing.Lease-2*timing.Renew && !t.Failed() {
 				t.Errorf("after %v the host has %v of lease", time.Since(began), f.LeaseLeft())
 			}
 		}

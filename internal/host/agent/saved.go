@@ -111,7 +111,8 @@ func (d *daemon) keepSaved() {
 			}
 			return
 		}
-		if again = nil; !d.saveAll() {
+		again = nil
+		if !d.saveAll() {
 			again = time.After(timing.WitnessRenew)
 		}
 	}

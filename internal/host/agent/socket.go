@@ -50,7 +50,8 @@ func (d *daemon) resolve() {
 		}
 		add(named.Present)
 		present := len(all)
-		if add(d.Controllers); present == 0 {
+		add(d.Controllers)
+		if present == 0 {
 			present = len(all)
 		}
 		add(named.Former)

@@ -99,7 +99,8 @@ func mustHold(t *testing.T, report *bench.Report) {
 // missed says that a run did not get through what it is for. That fails the test, unless a stall has already kept it from passing.
 func missed(t *testing.T, report *bench.Report, format string, args ...any) {
 	t.Helper()
-	if t.Logf(format, args...); !stalled(report) {
+	t.Logf(format, args...)
+	if !stalled(report) {
 		t.Fail()
 	}
 }

@@ -87,7 +87,8 @@ func appendChanges(to []record.Change, outcomes []outcome, edits []record.Edit) 
 			Tenant: tenantNumber(o.tenant), Outcome: o.state, Overloaded: o.overloaded, Version: o.version,
 			Due: o.due, Sent: max(o.sent, o.asked), Answered: o.answered, Detour: o.detour, Edits: edits[:o.edits:o.edits],
 		}
-		if edits = edits[o.edits:]; o.state == record.Enforced {
+		edits = edits[o.edits:]
+		if o.state == record.Enforced {
 			c.Confirmed = o.answered
 		}
 		if o.tenant != workload.None {
@@ -166,7 +167,8 @@ func (r *run) draw(a workload.Arrival, o *outcome) (*workload.Change, []client.E
 	}
 	o.tenant, o.kind, o.large = c.Tenant, c.Kind, c.Large
 	// Aiming costs more than drawing, and is wasted on changes that no probe is left for.
-	if o.probed = c.Kind >= workload.VMCreate || rand.Float64()*2*r.spec.Phases[a.Phase].ChangesPerS < r.spec.ProbesPerS; o.probed {
+	o.probed = c.Kind >= workload.VMCreate || rand.Float64()*2*r.spec.Phases[a.Phase].ChangesPerS < r.spec.ProbesPerS
+	if o.probed {
 		r.prober.Sent(c)
 	}
 	r.edited = c
@@ -185,7 +187,8 @@ func (r *run) makeChange(ctx, answering context.Context, c *workload.Change, req
 	if slices.ContainsFunc(r.spec.Faults, func(f workload.Fault) bool { return f.Target.HasControllers() }) {
 		answering, route = r.follow(answering)
 	}
-	if o.sent = fleet.Now(); c.Kind == workload.VMCreate {
+	o.sent = fleet.Now()
+	if c.Kind == workload.VMCreate {
 		reply, made, err = r.create(ctx, answering, c.Tenant, request, &o)
 	} else {
 		// A change is one request. Retrying a 429 would hide the refusal, and add to the stated load.

@@ -96,7 +96,8 @@ func allowedCores() (cores []int) {
 
 // confine keeps a process that is yet to start, and its children, to the share.
 func (s share) confine(p *local.Process) *local.Process {
-	if p.Env = append(p.Env, fmt.Sprint("GOMAXPROCS=", s.procs)); s.cores != nil {
+	p.Env = append(p.Env, fmt.Sprint("GOMAXPROCS=", s.procs))
+	if s.cores != nil {
 		list := strings.ReplaceAll(strings.Trim(fmt.Sprint(s.cores), "[]"), " ", ",")
 		p.Binary, p.Args = "taskset", append([]string{"--cpu-list", list, p.Binary}, p.Args...)
 	}

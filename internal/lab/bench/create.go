@@ -43,7 +43,8 @@ func (r *run) create(ctx, answering context.Context, t workload.TenantIx, reques
 			break
 		}
 	}
-	if o.answered = fleet.Now(); reply != nil {
+	o.answered = fleet.Now()
+	if reply != nil {
 		made = r.locate(ctx, t, reply.Results)
 		for i := range first {
 			made[i].placed = first[i].placed

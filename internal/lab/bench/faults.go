@@ -172,7 +172,8 @@ func (r *run) look(ctx context.Context, f *injected, last *client.Status) (view 
 		}
 		for range reachable {
 			if s := <-views; s != nil {
-				if view = s; s.Quorum && leaderIn(s) >= 0 {
+				view = s
+				if s.Quorum && leaderIn(s) >= 0 {
 					return view
 				}
 			}
@@ -206,7 +207,8 @@ func (r *run) drawTargets(rng *rand.Rand, f *injected, view *client.Status) erro
 	faulty := func(h workload.HostIx) bool { _, ok := now.Hosts[hostNumber(h)]; return ok }
 	var hosts, panel []workload.HostIx
 	for h := range workload.HostIx(len(r.hosts)) {
-		if hosts = append(hosts, h); slices.Contains(view.Witnesses, hostName(h)) {
+		hosts = append(hosts, h)
+		if slices.Contains(view.Witnesses, hostName(h)) {
 			panel = append(panel, h)
 		}
 	}

@@ -51,7 +51,8 @@ func (r *run) spawnKernelHosts(describe func(name string, args ...string) *local
 			return err
 		}
 		err = start(p)
-		if p.Net.Close(); err != nil {
+		p.Net.Close()
+		if err != nil {
 			return err
 		}
 	}

@@ -150,7 +150,8 @@ func (r *run) loadEdits(ctx context.Context, api *client.TenantClient, edits []w
 	defer cancel()
 	request := make([]client.Edit, len(edits))
 	for i, e := range edits {
-		if request[i] = r.names.apiEdit(e); e.Kind == workload.VMCreate {
+		request[i] = r.names.apiEdit(e)
+		if e.Kind == workload.VMCreate {
 			request[i].CreateVM.Host = client.HostID(r.hosts[r.world.VMs[e.VM].Host].ID.String())
 		}
 	}

@@ -67,7 +67,8 @@ func (r *run) read(ctx context.Context, t workload.TenantIx, e workload.Edit, vm
 			return
 		}
 	}
-	if read.Answered = fleet.Now(); nonsense != nil {
+	read.Answered = fleet.Now()
+	if nonsense != nil {
 		r.fail(nonsense)
 	}
 	r.mu.Lock()

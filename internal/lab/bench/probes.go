@@ -54,7 +54,8 @@ func (r *run) nextOrder() (o fleet.Order, ok bool) {
 	case workload.Back:
 		o.Role, o.TCPFlags = record.Replies, packet.ACK
 	case workload.Forward:
-		if o.Role, o.TCPFlags = record.Opens, packet.ACK; p.Proto == workload.TCP {
+		o.Role, o.TCPFlags = record.Opens, packet.ACK
+		if p.Proto == workload.TCP {
 			o.Role = record.Continues
 		}
 	}

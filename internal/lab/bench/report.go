@@ -201,7 +201,8 @@ func (r *run) loadOf(outcomes []outcome, keep func(*outcome) bool) (l Load) {
 		if !keep(o) {
 			continue
 		}
-		switch lag, all = append(lag, o.sent.Sub(o.due)), append(all, o); o.state {
+		lag, all = append(lag, o.sent.Sub(o.due)), append(all, o)
+		switch o.state {
 		case record.Enforced:
 			l.Changes.Enforced++
 			accepted = append(accepted, o)
@@ -224,7 +225,8 @@ func (r *run) loadOf(outcomes []outcome, keep func(*outcome) bool) (l Load) {
 func (r *run) classesOf(outcomes []*outcome, took func(*outcome) time.Duration) Classes {
 	var all, revocations, grants, large, small, creates, besideJob, bystanders, others []time.Duration
 	for _, o := range outcomes {
-		if all = append(all, took(o)); o.tenant == workload.None {
+		all = append(all, took(o))
+		if o.tenant == workload.None {
 			continue
 		}
 		count := func(class *[]time.Duration, belongs bool) {

@@ -54,7 +54,8 @@ func addressReuse(t *testing.T, spec *workload.Spec) {
 			t.Errorf("%v was reported free %v before the lease was lost", old.addr, leaseLost.Sub(old.deleted.Confirmed))
 		}
 		if heir := old.heir; heir != 0 && vms[heir].tenant != old.tenant {
-			if heirs[heir] = old.tenant; vms[heir].created.Answered < leaseLost {
+			heirs[heir] = old.tenant
+			if vms[heir].created.Answered < leaseLost {
 				t.Errorf("%v went to another tenant %v before the lease was lost", old.addr, leaseLost.Sub(vms[heir].created.Answered))
 			}
 		}

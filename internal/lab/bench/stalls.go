@@ -122,7 +122,8 @@ func (r *run) absences(h workload.HostIx, ofWorker []record.Span, short time.Dur
 // within is the union of some spans between two times, in order.
 func within(spans []record.Span, from, to record.Time) (union []record.Span) {
 	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b record.Span) int { return cmp.Compare(a.From, b.From) }) {
-		switch s.From, s.To = max(s.From, from), min(s.To, to); {
+		s.From, s.To = max(s.From, from), min(s.To, to)
+		switch {
 		case s.From >= s.To:
 		case len(union) > 0 && s.From <= union[len(union)-1].To:
 			union[len(union)-1].To = max(union[len(union)-1].To, s.To)

@@ -37,7 +37,8 @@ func connect(flights []flight) {
 		if f.Src > f.Dst || f.Src == f.Dst && f.SrcPort > f.DstPort {
 			k.low, k.high = k.high, k.low
 		}
-		if f.first, f.previous = f, last[k]; f.previous != nil {
+		f.first, f.previous = f, last[k]
+		if f.previous != nil {
 			f.first, f.previous.next = f.previous.first, f
 		}
 		last[k] = f

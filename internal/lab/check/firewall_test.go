@@ -20,7 +20,8 @@ func TestLaziestFirewallMatchesSearch(t *testing.T) {
 		for k := range steps {
 			now, port := open[k], rng.IntN(2)
 			edit := allow(uint16(80 + port))
-			if now[port] = !now[port]; !now[port] {
+			now[port] = !now[port]
+			if !now[port] {
 				edit.Op = record.RemoveRule
 			}
 			bound := [2]int{1 + rng.IntN(3), horizon - rng.IntN(4)}

@@ -10,7 +10,8 @@ import (
 // takeFloating ends, at a step, the hold that any other VM has on the address of a Float. It returns who had it.
 func (h *history) takeFloating(k step, e *record.Edit) record.VM {
 	old := h.floaters[e.Addr]
-	if h.floaters[e.Addr] = e.VM; old == 0 {
+	h.floaters[e.Addr] = e.VM
+	if old == 0 {
 		return 0
 	}
 	v, _ := h.vms[old].at(k)

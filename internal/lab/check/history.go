@@ -290,7 +290,8 @@ func (h *history) bound() {
 		if s.change.Outcome == record.Enforced {
 			confirmed = s.change.Confirmed
 		}
-		if restated[s.restates] = min(restated[s.restates], confirmed); s.grants {
+		restated[s.restates] = min(restated[s.restates], confirmed)
+		if s.grants {
 			opened = min(opened, confirmed, restated[k])
 		}
 		latest = min(latest, confirmed)

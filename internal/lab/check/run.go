@@ -137,7 +137,8 @@ func (c *checker) report(p Promise, t record.Tenant, at record.Time, format stri
 	v := Violation{Promise: p, Tenant: t, At: at.Sub(c.rec.Start), Text: fmt.Sprintf(format, args...)}
 	c.update(func(r *Result) {
 		r.Broken[p]++
-		if r.Violations = append(r.Violations, v); len(r.Violations) > 100*examples {
+		r.Violations = append(r.Violations, v)
+		if len(r.Violations) > 100*examples {
 			c.trim()
 		}
 	})

@@ -79,7 +79,8 @@ func (c *checker) loads() (asked map[lane]map[record.Tenant]load, capacity load)
 		if asked[in] == nil {
 			asked[in] = map[record.Tenant]load{}
 		}
-		if asked[in][change.Tenant] = asked[in][change.Tenant].plus(l); acknowledged(change) {
+		asked[in][change.Tenant] = asked[in][change.Tenant].plus(l)
+		if acknowledged(change) {
 			served[secondOf(change.Answered)] = served[secondOf(change.Answered)].plus(l)
 		}
 	}

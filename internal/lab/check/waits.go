@@ -353,7 +353,8 @@ func massSpans(disturbed spans, hosts int) (mass []record.Span) {
 	slices.SortFunc(events, func(a, b event) int { return cmp.Or(cmp.Compare(a.at, b.at), b.step-a.step) })
 	late, open := map[record.Host]int{}, false
 	for _, e := range events {
-		if late[e.host] += e.step; late[e.host] == 0 {
+		late[e.host] += e.step
+		if late[e.host] == 0 {
 			delete(late, e.host)
 		}
 		many := len(late) > 2 && len(late)*20 > hosts

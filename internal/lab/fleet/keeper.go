@@ -160,7 +160,8 @@ func (k *Keeper) Impose(all fault.Conditions, _ *None) error {
 	}
 	k.board.Post(all)
 	was, is := k.condition, all.Controllers[k.index]
-	if k.condition = is; is.Rate != was.Rate {
+	k.condition = is
+	if is.Rate != was.Rate {
 		if err := setRate(k.process.Dir, is.Rate); err != nil {
 			return err
 		}

@@ -49,7 +49,8 @@ func startAgent(h *packedHost, b *boot, witness *fault.Socket) *agentLife {
 	go func() {
 		defer close(a.done)
 		var release func()
-		if a.filter, release, a.err = b.path.open(); a.err != nil {
+		a.filter, release, a.err = b.path.open()
+		if a.err != nil {
 			return
 		}
 		defer release()

@@ -80,7 +80,8 @@ func (h *packedHost) prepare() (err error) {
 
 func (h *packedHost) become(is fault.Condition) error {
 	was := h.condition
-	if h.condition = is; is.Rate != was.Rate {
+	h.condition = is
+	if is.Rate != was.Rate {
 		h.clock.SetRate(is.Rate)
 	}
 	if b := h.boot.Load(); b != nil {
@@ -136,7 +137,8 @@ func (h *packedHost) checkpoint() error { return saveDisk(h.dir) }
 
 func (h *packedHost) status(s *Status) error {
 	if b := h.boot.Load(); b != nil {
-		if s.VMs += b.running(); b.path.leaseLeft() > 0 {
+		s.VMs += b.running()
+		if b.path.leaseLeft() > 0 {
 			s.Leased++
 		}
 		if u, ok := b.path.(userspacePath); ok {

@@ -63,7 +63,8 @@ func (m Clocks) Next(s ClockState, visit func(Step, ClockState)) {
 	when(!s.fenced, "the leader grants", func(s *ClockState) { s.sinceGrant, s.answered = 0, s.answered || !s.committed })
 	when(!s.acked, "the witness vouches", func(s *ClockState) { s.age, s.answered = 0, true })
 	when(s.answered, "the host uses the answer", func(s *ClockState) {
-		if s.lease = max(s.lease, s.request); m.Flaw == LeaseFromReceipt {
+		s.lease = max(s.lease, s.request)
+		if m.Flaw == LeaseFromReceipt {
 			s.lease = int8(m.Lease)
 		}
 	})

@@ -55,7 +55,8 @@ func Explore[S comparable](m Model[S]) Result {
 	for level := []S{m.Start()}; len(level) > 0; level = expand(m, seen, level) {
 		result.States, result.Depth = result.States+len(level), len(levels)
 		for _, s := range level {
-			if result.Broken = m.Broken(s); result.Broken != "" {
+			result.Broken = m.Broken(s)
+			if result.Broken != "" {
 				result.Trace = trace(m, levels, s)
 				return result
 			}

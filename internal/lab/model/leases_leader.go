@@ -97,7 +97,8 @@ func (m Leases) conclude(s *LeaseState) {
 	// The barriers up to this one were committed before the request was armed.
 	early := saw
 	if r.armed() {
-		if early = r.armedAt; m.Flaw == ProposalAsCommit {
+		early = r.armedAt
+		if m.Flaw == ProposalAsCommit {
 			early++
 		}
 	}

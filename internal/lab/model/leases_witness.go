@@ -124,7 +124,8 @@ func (m Leases) witnessSteps(s LeaseState, w int, visit func(Step, LeaseState)) 
 	s.witnesses[w] = witness{restarted: true, resigned: seat.resigned, lostTimes: armed && m.Flaw != LostTimesAreNever}
 	visit(Step{"witness %[1]d restarts without its times", w, 0}, s)
 
-	if m.turnOff(&s, w); m.Flaw == RosterOutlastsOff {
+	m.turnOff(&s, w)
+	if m.Flaw == RosterOutlastsOff {
 		s.witnesses[w].kept = seat.kept
 	}
 	visit(Step{"witness %[1]d is switched and declared off", w, 0}, s)
@@ -144,7 +145,8 @@ func (m Leases) turnOff(s *LeaseState, w int) {
 	s.off |= Of(w)
 	s.witnesses[w].resigned = false
 	if s.leader.role != deposed { // else it never sees this
-		if s.leader.offEarly &^= Of(w); !s.request.armed() || m.Flaw == OffNeverVouched {
+		s.leader.offEarly &^= Of(w)
+		if !s.request.armed() || m.Flaw == OffNeverVouched {
 			s.leader.offEarly |= Of(w)
 		}
 	}

@@ -15,7 +15,8 @@ func holds[S comparable](t *testing.T, name string, m Model[S]) {
 			t.Skip("needs -large")
 		}
 		r := Explore(m)
-		if t.Logf("%d states, depth %d", r.States, r.Depth); r.Broken != "" {
+		t.Logf("%d states, depth %d", r.States, r.Depth)
+		if r.Broken != "" {
 			t.Fatal(describe(r))
 		}
 	})

@@ -71,7 +71,8 @@ func (m Waits) Next(s WaitState, visit func(Step, WaitState)) {
 			s.sinceCommit, s.held = min(s.sinceCommit+1, leaseTicks), s.held+1
 		}
 		if !s.fenced && (s.sinceGrant >= fenceTicks || s.sinceCommit >= fenceTicks && m.Flaw != FenceOnlyQuiet) {
-			if s.fenced = true; m.Flaw == WaitFromFence {
+			s.fenced = true
+			if m.Flaw == WaitFromFence {
 				s.sinceVouch = 0
 			}
 		}
@@ -129,7 +130,8 @@ func (m Health) Next(s HealthState, visit func(Step, HealthState)) {
 		case !s.fenced && m.Flaw != NoVouches:
 			s.sinceAnswer, s.restarted = 0, false
 		}
-		if s.sinceAnswer, s.sinceGrant = s.sinceAnswer+1, min(s.sinceGrant+1, fenceTicks); !s.outage {
+		s.sinceAnswer, s.sinceGrant = s.sinceAnswer+1, min(s.sinceGrant+1, fenceTicks)
+		if !s.outage {
 			s.heard = min(s.heard+1, fenceTicks)
 		}
 	})

@@ -216,7 +216,8 @@ func (m Voters) steps(s VoterState, visit func(Step, VoterState)) {
 }
 
 func (o *office) hear(from int, sure bool) {
-	if o.sureVoice &^= Of(from); sure {
+	o.sureVoice &^= Of(from)
+	if sure {
 		o.sureVoice |= Of(from)
 	}
 }
@@ -229,7 +230,8 @@ func (v *voter) follow(term uint8) {
 }
 
 func (v *voter) take(term uint8, entries log) {
-	if v.follow(term); !v.log.holds(entries) {
+	v.follow(term)
+	if !v.log.holds(entries) {
 		v.log = entries
 	}
 }
@@ -296,7 +298,8 @@ func (m Voters) lead(s VoterState, i int, visit func(Step, VoterState)) {
 	for j, v := range s.voters[:m.Voters] {
 		for n := 0; n <= length && j != i && v.term <= l.term; n++ {
 			next := s
-			if next.voters[j].take(l.term, l.log.prefix(n)); !m.Deposed {
+			next.voters[j].take(l.term, l.log.prefix(n))
+			if !m.Deposed {
 				visit(Step{"%[1]d takes entries from %[2]d, and its answer is lost", j, i}, next)
 			} else if n < length {
 				continue
@@ -362,7 +365,8 @@ func (m Voters) fail(s VoterState, i int, visit func(Step, VoterState)) {
 		s.copied, s.copy = 0, disk{} // of no more use
 	}
 	visit(Step{"%[1]d restarts", i, 0}, s)
-	if s.damaged |= Of(i); s.damaged.size() >= majority(m.Voters) {
+	s.damaged |= Of(i)
+	if s.damaged.size() >= majority(m.Voters) {
 		return
 	}
 	s.voters[i].disk = disk{}

@@ -93,7 +93,8 @@ func (c *controller) stop() (restart func()) { return c.halt(c.chance(0.5)) }
 
 // halt is a stop that, if silent, leaves the agents' requests for keys hanging.
 func (c *controller) halt(silently bool) (restart func()) {
-	if c.stops++; c.stops == 1 {
+	c.stops++
+	if c.stops == 1 {
 		c.endProcess()
 		c.raft, c.replica, c.silent = nil, nil, silently
 		if !silently {
@@ -101,7 +102,8 @@ func (c *controller) halt(silently bool) (restart func()) {
 		}
 	}
 	return func() {
-		if c.stops--; c.stops == 0 {
+		c.stops--
+		if c.stops == 0 {
 			c.start()
 		}
 	}

@@ -63,7 +63,8 @@ func (w *world) flushFilter(h *host) {
 func (w *world) cutOff(kind record.FaultKind, d time.Duration, from []*node, hosts ...*host) {
 	var nodes []*node
 	for _, h := range hosts {
-		if nodes = append(nodes, h.node); h.cloned {
+		nodes = append(nodes, h.node)
+		if h.cloned {
 			kind = "clone-cut" // its clone still hears the controllers
 		}
 	}

@@ -70,7 +70,8 @@ func TestAFencedSessionIsRefused(t *testing.T) {
 		h.tap = func(b []byte) {
 			var u wire.Update
 			if body, ok := channel.Open(bytes.Clone(b)); ok && wire.KindOf(b) == wire.KindUpdate && u.Parse(body) == nil && u.Answer != nil {
-				if refused = true; u.Answer.Granted == session {
+				refused = true
+				if u.Answer.Granted == session {
 					w.fail(LeaseOutlived, "session %d is granted after its fence", session)
 				}
 			}

@@ -60,7 +60,8 @@ func TestFollowersThatAreCutFromEachOtherBlameOnlyADeadHost(t *testing.T) {
 		}
 		w.lasting(timing.Lease, w.begin("power-cut", true, dead), dead.powerOff())
 		w.barrier() // so that the leader asks after it
-		if w.pass(timing.Late + 2*timing.Share); !w.allShow(dead, func(s rollout.HostStatus) bool { return s.State != rollout.HostLeased }) {
+		w.pass(timing.Late + 2*timing.Share)
+		if !w.allShow(dead, func(s rollout.HostStatus) bool { return s.State != rollout.HostLeased }) {
 			w.fail(Progress, "%s is dead, and is shown with a lease", dead.name)
 		}
 	})

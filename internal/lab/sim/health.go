@@ -53,7 +53,8 @@ func (w *world) cured(h *host) bool {
 }
 
 func (w *world) excuse(h *host) {
-	if h.rested = 0; h.excused == 0 {
+	h.rested = 0
+	if h.excused == 0 {
 		h.excused = w.now
 	}
 }
@@ -83,7 +84,8 @@ func (w *world) serving() bool { return w.now > w.resumes }
 func (w *world) hitController(kind record.FaultKind, c *controller) {
 	spare := w.controlFaults == 0 && w.serving() && (!c.voter || w.voters > 1) && slices.ContainsFunc(w.controllers, (*controller).leads) &&
 		!slices.ContainsFunc(w.controllers, func(other *controller) bool { return other.voter && !other.raft.Status().Sure })
-	switch w.lone = nil; {
+	w.lone = nil
+	switch {
 	case !spare:
 	case !c.leads() && kind != "hand-over": // a follower passes that request on to the leader
 		w.lone = c

@@ -20,7 +20,8 @@ func TestARestartedHostThatGoesDarkInAnOutageIsCaught(t *testing.T) {
 				w.lasting(10*time.Second, w.control("outage", c), c.stop())
 			}
 			w.lasting(time.Second, w.begin("kill", false, h), h.stopAgent())
-			if w.pass(2 * time.Second); dark {
+			w.pass(2 * time.Second)
+			if dark {
 				h.powerOff()()
 			}
 		})
@@ -69,7 +70,8 @@ func TestAVMThatMovesAwayAndBackLosesItsFlowsOnlyWhenItStops(t *testing.T) {
 			}
 			w.callFromOutside(h, tenant, 3*time.Second)
 			g := h.guests[slices.IndexFunc(h.guests, func(g *guest) bool { return g.ID == moved })]
-			if h.unplug(g); !recorded {
+			h.unplug(g)
+			if !recorded {
 				w.rec.Stops = w.rec.Stops[:len(w.rec.Stops)-1]
 			}
 			h.plug(g)

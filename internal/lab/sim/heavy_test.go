@@ -198,7 +198,8 @@ func (l *heavy) darkAfterAPause() (dark time.Duration) {
 	})
 	const pause = 6 * time.Second
 	l.lasting(pause, l.begin("pause", true, l.host), l.host.pause())
-	if l.pass(pause); l.host.leased() {
+	l.pass(pause)
+	if l.host.leased() {
 		l.fail(Progress, "its lease outlasted the pause")
 	}
 	for ; !l.host.leased() && dark <= rejoining; dark += timing.Beat {

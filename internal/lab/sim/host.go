@@ -206,12 +206,14 @@ func (m *machine) startAgent() {
 }
 
 func (m *machine) stopAgent() (restart func()) {
-	if m.stops++; m.stops == 1 {
+	m.stops++
+	if m.stops == 1 {
 		m.endProcess()
 		m.agent = nil
 	}
 	return func() {
-		if m.stops--; m.stops == 0 {
+		m.stops--
+		if m.stops == 0 {
 			m.startAgent()
 		}
 	}
@@ -222,7 +224,8 @@ func (m *machine) powerOff() (boot func()) {
 	restart := m.stopAgent()
 	m.filter, m.guests = nil, nil
 	return func() {
-		if m.outages--; m.outages == 0 {
+		m.outages--
+		if m.outages == 0 {
 			m.newFilter()
 		}
 		restart()
@@ -340,7 +343,8 @@ func (m *machine) receive(from policy.Endpoint, b []byte) {
 		m.partsFrom = from
 	}
 	if _, shared, update := wire.ParseVia(b); kind == wire.KindVia && len(shared) > 0 {
-		if m.w.saw(EditsShared); len(update) == 0 {
+		m.w.saw(EditsShared)
+		if len(update) == 0 {
 			m.w.saw(EditsInPieces)
 		}
 	}

@@ -50,7 +50,8 @@ func TestARevocationGoesAheadOfANeighboursLargeChange(t *testing.T) {
 					return slices.ContainsFunc(w.rec.Fates[before:], func(f record.Fate) bool { return f.Verdict == record.Delivered })
 				}
 				w.send(quiet, grant)
-				if w.pass(3 * time.Second); !passes() {
+				w.pass(3 * time.Second)
+				if !passes() {
 					t.Error("the grant allows nothing")
 				}
 				h.pullTime = 3 * time.Second
@@ -59,7 +60,8 @@ func TestARevocationGoesAheadOfANeighboursLargeChange(t *testing.T) {
 				w.pass(timing.Renew)
 				head := h.agent.core.Status().Head
 				w.send(quiet, revoke)
-				if w.pass(timing.Retry); passes() || h.agent.core.Status().Head != head {
+				w.pass(timing.Retry)
+				if passes() || h.agent.core.Status().Head != head {
 					t.Error("the revocation waited for the large change")
 				}
 				w.send(quiet, grant)
@@ -67,14 +69,17 @@ func TestARevocationGoesAheadOfANeighboursLargeChange(t *testing.T) {
 				w.send(quiet, revoke)
 				w.pass(timing.Retry)
 				w.send(quiet, grant)
-				if w.pass(timing.Retry); passes() {
+				w.pass(timing.Retry)
+				if passes() {
 					t.Error("a grant opened before its barrier")
 				}
-				if h.pullTime = 0; restarts {
+				h.pullTime = 0
+				if restarts {
 					h.stopAgent()()
 				}
 				w.pass(timing.Lease)
-				if end(); !passes() {
+				end()
+				if !passes() {
 					t.Error("the last grant allows nothing")
 				}
 			})

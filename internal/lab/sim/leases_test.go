@@ -60,7 +60,8 @@ func TestADeadHostsWaitHardlyGrowsWhileReadsAreSlow(t *testing.T) {
 					w.lasting(10*time.Second, w.control("scripted", c), func() { c.late = 0 })
 				}
 				w.lasting(10*time.Second, w.begin("reboot", true, h), h.powerOff())
-				if w.expectConfirmed(bound); w.outcome.Paths[HealthyFenced] {
+				w.expectConfirmed(bound)
+				if w.outcome.Paths[HealthyFenced] {
 					w.fail(Progress, "%s", HealthyFenced)
 				}
 			})
@@ -184,7 +185,8 @@ func TestAPartitionedHostStaysCurrentThroughTheWitnesses(t *testing.T) {
 			w.expectConfirmed(time.Second)
 			w.pass(time.Second)
 		}
-		if w.expectNoFence(); !h.leased() || w.outcome.Paths[Vouched] {
+		w.expectNoFence()
+		if !h.leased() || w.outcome.Paths[Vouched] {
 			w.fail(Progress, "leased: %v; vouched for: %v", h.leased(), w.outcome.Paths[Vouched])
 		}
 	})
@@ -221,7 +223,8 @@ func placeAcrossACut(t *testing.T, pullTime time.Duration) {
 			return w.vmsOf(tenant.id)[0]
 		}
 		vm := create()
-		if cordon(false); vm.Host != h.id {
+		cordon(false)
+		if vm.Host != h.id {
 			w.fail(Progress, "the VM was not placed on %s", h.name)
 		}
 		w.await(3*time.Second, "the VM to move or run", func() bool {
@@ -234,7 +237,8 @@ func placeAcrossACut(t *testing.T, pullTime time.Duration) {
 		w.await(3*time.Second, "the cut to be known", func() bool { known, _ := w.truth.Host(h.id); return known.CutOff })
 		cordon(true)
 		w.createVM(tenant)
-		if w.pass(time.Second); len(w.vmsOf(tenant.id)) != 1 {
+		w.pass(time.Second)
+		if len(w.vmsOf(tenant.id)) != 1 {
 			w.fail(Progress, "a VM was placed, though only %s was not cordoned", h.name)
 		}
 		cordon(false)
@@ -255,7 +259,8 @@ func TestARevokedHostLosesItsLease(t *testing.T) {
 		revoked := w.truth.Ledger().Version()
 		w.barrier()
 		w.await(bound, "its lease to be lost", func() bool { return len(w.truth.Ledger().Host(h.id).Sessions) == 0 })
-		if w.pass(2 * timing.Lease); h.leased() || w.truth.Ledger().Live(h.id) || h.agent.core.Status().Head > revoked {
+		w.pass(2 * timing.Lease)
+		if h.leased() || w.truth.Ledger().Live(h.id) || h.agent.core.Status().Head > revoked {
 			w.fail(Progress, "a revoked host has come back, or been sent a change")
 		}
 		w.halted = true // it never heals
@@ -285,7 +290,8 @@ func TestAHostKeepsItsLeaseThroughALongLoad(t *testing.T) {
 		h.loadTime = 20 * time.Second
 		w.lasting(25*time.Second, w.begin(slowLoads, false, h), func() { h.loadTime = 0 })
 		w.bring(tenant, h)
-		if w.pass(4500 * time.Millisecond); len(w.truth.unconfirmed) == 0 {
+		w.pass(4500 * time.Millisecond)
+		if len(w.truth.unconfirmed) == 0 {
 			w.fail(Progress, "a VM's move was confirmed in under 4.5 s, while its host was loading")
 		}
 		w.expectConfirmed(time.Second)
@@ -307,12 +313,14 @@ func TestALoadThatTheFilterRefusesIsNotCalledDone(t *testing.T) {
 		h.tap = func(b []byte) {
 			var a wire.Ack
 			if body, ok := channel.Open(slices.Clone(b)); ok && wire.KindOf(b) == wire.KindAck && a.Parse(body) == nil {
-				if acks++; !slices.Contains(a.Loading, loaded.id) {
+				acks++
+				if !slices.Contains(a.Loading, loaded.id) {
 					w.fail(RunningIsLoaded, "%s acknowledges a load that failed", h.name)
 				}
 			}
 		}
-		if w.pass(8 * time.Second); acks == 0 {
+		w.pass(8 * time.Second)
+		if acks == 0 {
 			w.fail(Progress, "%s was silent", h.name)
 		}
 		if slices.ContainsFunc(h.guests, func(g *guest) bool { return g.Tenant == loaded.id }) {
@@ -358,7 +366,8 @@ func TestALongLoadHoldsUpNothingElse(t *testing.T) {
 		if last := w.rec.Changes[len(w.rec.Changes)-1]; last.Tenant != record.Tenant(loaded.id) || last.Outcome != record.Enforced {
 			w.fail(Progress, "a revocation waits for a host that is loading its tenant: %+v", last)
 		}
-		if w.pass(10 * time.Second); w.vmsOf(loaded.id)[0].Reported != 0 {
+		w.pass(10 * time.Second)
+		if w.vmsOf(loaded.id)[0].Reported != 0 {
 			w.fail(Progress, "a VM is reported running while its host loads its tenant")
 		}
 	})

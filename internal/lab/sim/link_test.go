@@ -224,7 +224,8 @@ func (w *world) expectNoPull(logged func()) {
 
 func TestEditsThatFitNoDatagramReachARackWithNoPull(t *testing.T) {
 	scriptOn(t, func(w *world) { oneRack(w); w.maxUpdate = 200 }, func(w *world) {
-		if w.expectNoPull(nil); !w.outcome.Paths[EditsInPieces] {
+		w.expectNoPull(nil)
+		if !w.outcome.Paths[EditsInPieces] {
 			w.fail(Progress, "the edits fitted one datagram")
 		}
 	})

@@ -109,7 +109,8 @@ func (w *world) send(t *tenant, d draft) {
 			d.record = append(d.record, record.Edit{Op: record.Float, Addr: record.Addr(a), VM: record.VM(d.edits[0].Take.VM.ID)})
 		}
 		w.recordChange(t.id, sent, r.Version, d.record)
-		if w.burst(t.id); d.then != nil {
+		w.burst(t.id)
+		if d.then != nil {
 			d.then()
 		}
 	})

@@ -40,13 +40,15 @@ func TestARestartedAgentDoesNotCallALoadDone(t *testing.T) {
 			var a wire.Ack
 			if body, ok := channel.Open(slices.Clone(b)); ok && wire.KindOf(b) == wire.KindAck && a.Parse(body) == nil {
 				hasVM := slices.Contains(w.truth.Ledger().Host(h.id).Tenants(), tenant.id) // the run's last change may delete it
-				if acks++; hasVM && len(a.Loading) == 0 && !h.holds(tenant.id) {
+				acks++
+				if hasVM && len(a.Loading) == 0 && !h.holds(tenant.id) {
 					w.fail(RunningIsLoaded, "%s acknowledges a tenant that it lacks", h.name)
 				}
 			}
 		}
 		w.lasting(time.Millisecond, w.begin("kill", false, h), h.stopAgent())
-		if w.pass(3 * time.Second); acks == 0 {
+		w.pass(3 * time.Second)
+		if acks == 0 {
 			w.fail(Progress, "%s was silent", h.name)
 		}
 		h.loadTime = 0 // or one more load could begin under the fault, and outlast it

@@ -136,7 +136,8 @@ type pipe struct {
 func (p *pipe) send(deliver func()) {
 	n := p.net
 	arrive := func() {
-		if p.held = append(p.held, deliver); len(p.held) == 1 {
+		p.held = append(p.held, deliver)
+		if len(p.held) == 1 {
 			p.flush(0)
 		}
 	}
@@ -148,7 +149,8 @@ func (p *pipe) send(deliver func()) {
 // flush follows a pause of the length given.
 func (p *pipe) flush(pause time.Duration) {
 	if !p.net.open(p.from, p.to) {
-		if pause = max(2*pause, resendAfter); !p.used {
+		pause = max(2*pause, resendAfter)
+		if !p.used {
 			pause = max(pause, reopenAfter)
 		}
 		p.net.after(pause, func() { p.flush(pause) })

@@ -50,7 +50,8 @@ func TestAHostWhosePullsFailSaysSo(t *testing.T) {
 		h.pullTime = 8 * time.Second
 		end := w.begin("slow-pulls", true, h)
 		w.bring(loaded, h)
-		if w.pass(7 * time.Second); cutOff() || !w.allShow(h, func(s rollout.HostStatus) bool { return s.Unloaded }) {
+		w.pass(7 * time.Second)
+		if cutOff() || !w.allShow(h, func(s rollout.HostStatus) bool { return s.Unloaded }) {
 			w.fail(Progress, "%s is slow to load, and is not shown as just that", h.name)
 		}
 		h.pullTime, h.refusesLoads = 0, true
@@ -71,7 +72,8 @@ func TestOnlySilentWitnessesAreBlamed(t *testing.T) {
 		}
 		w.pass(9 * time.Second)
 		blamed := w.leader().replica.Overview(w.leader().clock()).SilentWitnesses
-		if slices.Sort(blamed); !slices.Equal(blamed, slices.Sorted(slices.Values(dead))) {
+		slices.Sort(blamed)
+		if !slices.Equal(blamed, slices.Sorted(slices.Values(dead))) {
 			w.fail(Progress, "%v are dead, and %v are blamed", dead, blamed)
 		}
 	})

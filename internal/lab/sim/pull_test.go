@@ -41,7 +41,8 @@ func TestAPartitionedHostTakesAChangeThatFitsNoDatagram(t *testing.T) {
 		w.send(w.tenants[0], bulk(w.tenants[0], 150, true))
 		w.pass(timing.Retry)
 		w.expectConfirmed(2 * time.Second)
-		if w.expectNoFence(); !w.outcome.Paths[PullRelayed] {
+		w.expectNoFence()
+		if !w.outcome.Paths[PullRelayed] {
 			w.fail(Progress, "nothing was pulled through a witness")
 		}
 	})
@@ -179,7 +180,8 @@ func TestAnAgentThatRestartsWithoutTCPFollowsItsVMs(t *testing.T) {
 				var d draft
 				d.deleteVM(gone)
 				w.send(tenant, d)
-				if w.pass(timing.Renew / 2); !runs() {
+				w.pass(timing.Renew / 2)
+				if !runs() {
 					w.fail(Progress, "the VM was gone before the restart")
 				}
 				h.stopAgent()()

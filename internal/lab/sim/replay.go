@@ -22,7 +22,8 @@ func (w *world) passThrough(*host) {
 func (w *world) dismiss(visitor *state.HostCommand) {
 	w.submit(state.Command{DeclareHostOff: visitor}, func(state.Result) {
 		w.submit(state.Command{RemoveHost: visitor}, func(state.Result) {
-			if w.saw(HostRemoved); w.truth.Ledger().Host(visitor.Host) != nil {
+			w.saw(HostRemoved)
+			if w.truth.Ledger().Host(visitor.Host) != nil {
 				w.dismiss(visitor)
 			}
 		})
@@ -35,7 +36,8 @@ func (w *world) replay() {
 	r := replica.New(now, replica.Config{Self: 1})
 	for batch := range slices.Chunk(w.truth.log, size) {
 		_, err := r.Apply(now, batch)
-		if w.must(err); w.chance(0.02) {
+		w.must(err)
+		if w.chance(0.02) {
 			var saved bytes.Buffer
 			w.must(r.Snapshot()(&saved))
 			w.must(r.Restore(now, &saved))

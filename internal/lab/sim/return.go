@@ -33,7 +33,8 @@ func (w *world) checkReturn() {
 		for _, c := range w.controllers {
 			c.later(0, func() {
 				c.read(func() {
-					if unread--; unread == 0 {
+					unread--
+					if unread == 0 {
 						w.tracef("every controller can read")
 						for _, h := range waiting {
 							w.expectServed(h, events)

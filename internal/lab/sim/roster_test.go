@@ -15,7 +15,8 @@ func TestWitnessesVouchThroughTheirAgentsRestarts(t *testing.T) {
 		for _, witness := range w.witnesses() {
 			w.lasting(mild, w.begin("kill", false, witness), witness.stopAgent())
 			for range 50 {
-				if w.pass(timing.Retry); !h.leased() || !witness.leased() {
+				w.pass(timing.Retry)
+				if !h.leased() || !witness.leased() {
 					w.fail(Progress, "a host went dark as %s restarted", witness.name)
 				}
 			}
@@ -64,7 +65,8 @@ func TestWitnessesThatAreKilledJustAfterAJoinResume(t *testing.T) {
 		}
 		w.pass(time.Second)
 		w.blackout(4*timing.Lease, true)
-		if w.pass(3 * timing.Lease); !h.leased() {
+		w.pass(3 * timing.Lease)
+		if !h.leased() {
 			w.fail(Progress, "%s went dark", h.name)
 		}
 	})

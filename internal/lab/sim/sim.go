@@ -123,7 +123,8 @@ type world struct {
 func Run(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
 	w.voters, w.nonVoters = pick(w.schedule, 1, 3, 3, 3, 3, 5), pick(w.schedule, 0, 0, 0, 1)
-	if w.fleet = 1 + w.rng.IntN(8); w.chance(0.1) {
+	w.fleet = 1 + w.rng.IntN(8)
+	if w.chance(0.1) {
 		w.fleet, w.racks = 9+w.rng.IntN(6), 1+w.rng.IntN(2)
 	}
 	w.laneStalls = pick(w.schedule, 0, 0.05)
@@ -388,7 +389,8 @@ func (w *world) judge() Outcome {
 	}
 	o := &w.outcome
 	o.Check, o.Simulated, o.Changes = check.Run(rec), time.Duration(rec.End), len(rec.Changes)
-	if o.Violations = slices.Concat(o.Violations, o.Check.Violations, w.checkFloors()); o.Check.AddressesReusedAcrossTenants > 0 {
+	o.Violations = slices.Concat(o.Violations, o.Check.Violations, w.checkFloors())
+	if o.Check.AddressesReusedAcrossTenants > 0 {
 		w.saw(AddressReused)
 	}
 	if o.Check.FloatingReusedAcrossTenants > 0 {

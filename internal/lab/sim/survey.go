@@ -34,7 +34,8 @@ func Explore(ctx context.Context, first, count uint64, workers int, failed func(
 			o := Run(first+i, nil)
 			mu.Lock()
 			defer mu.Unlock()
-			if s.add(o); len(o.Violations) > 0 {
+			s.add(o)
+			if len(o.Violations) > 0 {
 				s.Failed = append(s.Failed, o)
 				failed(o)
 			}

@@ -171,7 +171,8 @@ func (m *machine) tunnel(to netip.AddrPort, datagram []byte) {
 // recordSends ends the record of the traffic. What the network never handed over, it has lost.
 func (w *world) recordSends() {
 	for _, p := range w.sent {
-		if w.rec.Sends = append(w.rec.Sends, p.Send); p.inTransit > 0 {
+		w.rec.Sends = append(w.rec.Sends, p.Send)
+		if p.inTransit > 0 {
 			w.rec.Fates = append(w.rec.Fates, record.Fate{Tag: p.Tag, At: p.At, Host: p.Host, Verdict: record.Lost})
 		}
 	}

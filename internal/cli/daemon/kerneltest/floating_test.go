@@ -261,7 +261,8 @@ func TestFloatingAddresses(t *testing.T) {
 			confirmed := len(moved) > 0
 			switch vm := curl(site, "0.1"); {
 			case vm == "green":
-				if greens++; greens == 1 {
+				greens++
+				if greens == 1 {
 					u.Logf("green answers %v after the command began", time.Since(began).Round(time.Millisecond))
 				}
 			case vm != "" && (vm != "blue" || confirmed || greens > 0):

@@ -149,7 +149,8 @@ func (r running) await(text string) string {
 	r.Helper()
 	var all []string
 	for r.lines.Scan() {
-		if all = append(all, r.lines.Text()); strings.Contains(r.lines.Text(), text) {
+		all = append(all, r.lines.Text())
+		if strings.Contains(r.lines.Text(), text) {
 			return r.lines.Text()
 		}
 	}
@@ -385,7 +386,8 @@ func TestUpLeavesNothingBehind(t *testing.T) {
 		program.await("listening")
 		u.ok(up.Process.Signal(syscall.SIGTERM))
 		u.ok(up.Wait())
-		if program.Wait(); u.ctx.Err() != nil { //nolint:errcheck // It is killed.
+		program.Wait()
+		if u.ctx.Err() != nil { //nolint:errcheck // It is killed.
 			t.Fatal("a program in a VM outlives the cluster")
 		}
 	}

@@ -125,7 +125,8 @@ type tally struct {
 }
 
 func p99(times []time.Duration) time.Duration {
-	if slices.Sort(times); len(times) == 0 {
+	slices.Sort(times)
+	if len(times) == 0 {
 		return 0
 	}
 	return times[len(times)*99/100]
@@ -140,7 +141,8 @@ func (p *plant) line(free *time.Time, work time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	wait := max(time.Until(*free), 0) + work
-	if *free = time.Now().Add(wait); free == &p.logFree {
+	*free = time.Now().Add(wait)
+	if free == &p.logFree {
 		p.longestLogLine = max(p.longestLogLine, wait)
 	}
 	return wait
@@ -154,7 +156,8 @@ func (p *plant) write(r Request, c *tally) {
 	}
 	if err == nil {
 		took := time.Duration(p.commit.Load()) + p.line(&p.logFree, p.perCommand*time.Duration(1+r.Edits/8))
-		if time.Sleep(min(took, 2*timing.Turn)); took > 2*timing.Turn {
+		time.Sleep(min(took, 2*timing.Turn))
+		if took > 2*timing.Turn {
 			err = ErrStalled
 			p.Leave(ticket, false, 0)
 		} else {
@@ -167,7 +170,8 @@ func (p *plant) write(r Request, c *tally) {
 	defer p.mu.Unlock()
 	switch {
 	case err == nil:
-		if c.served = append(c.served, time.Since(began)); r.Revokes {
+		c.served = append(c.served, time.Since(began))
+		if r.Revokes {
 			c.revoked = append(c.revoked, time.Since(began))
 		}
 	case errors.Is(err, ErrOutpaced):
@@ -175,7 +179,8 @@ func (p *plant) write(r Request, c *tally) {
 	case errors.Is(err, ErrStalled):
 		c.stalled++
 	default:
-		if c.refused = append(c.refused, time.Since(began)); r.Revokes {
+		c.refused = append(c.refused, time.Since(began))
+		if r.Revokes {
 			c.refusedRevocations++
 		}
 	}
@@ -220,7 +225,8 @@ func always(r Request) func() Request { return func() Request { return r } }
 
 func want(t *testing.T, what string, c *tally, ok bool) {
 	t.Helper()
-	if t.Logf("%s: %v", what, c); !ok {
+	t.Logf("%s: %v", what, c)
+	if !ok {
 		t.Errorf("%s: not as wanted", what)
 	}
 }

@@ -88,7 +88,8 @@ func TestAFloodThroughOtherControllersCostsALoneTenantNoRefusal(t *testing.T) {
 			p.commit.Store(int64(150 * time.Millisecond))
 			p.flood(10*time.Second, Request{Tenant: flooder, Edits: 4000, Bytes: 160_000, Hosts: 1, Revokes: true})
 			lone := p.offer(200, 10*time.Second, always(Request{Tenant: 2, Edits: 1, Bytes: 150, Hosts: 1, Revokes: true}))
-			if p.all.Wait(); flooder == 2 {
+			p.all.Wait()
+			if flooder == 2 {
 				want(t, "the tenant that floods the others itself", lone, len(lone.refused) > 0)
 			} else {
 				want(t, "the lone tenant", lone, len(lone.refused) == 0 && p99(lone.served) < 3*timing.Retry)

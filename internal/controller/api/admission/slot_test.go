@@ -132,7 +132,8 @@ func TestNoFaultHoldsUpTheLine(t *testing.T) {
 			c.nodes[2].Take(t.Context(), Change{Tenant: 1}, time.Hour)
 			try.fault(c)
 			began := time.Now()
-			if c.nodes[3].Take(t.Context(), Change{Tenant: 2}, time.Hour)(); time.Since(began) > try.limit {
+			c.nodes[3].Take(t.Context(), Change{Tenant: 2}, time.Hour)()
+			if time.Since(began) > try.limit {
 				t.Errorf("%s: the next waited %v", name, time.Since(began))
 			}
 			time.Sleep(time.Minute)
@@ -157,7 +158,8 @@ func TestOnlyItsOwnTenantCostsAChangeItsTurn(t *testing.T) {
 			})
 		}
 		all.Wait()
-		if time.Sleep(time.Minute); refused[0].Load() < 35 || refused[1].Load() > 0 {
+		time.Sleep(time.Minute)
+		if refused[0].Load() < 35 || refused[1].Load() > 0 {
 			t.Errorf("%d of one tenant's 50 changes lost their turns, and %d of the others' 50", refused[0].Load(), refused[1].Load())
 		}
 	})
@@ -169,7 +171,8 @@ func TestASlowControllerDoesNotSetThePace(t *testing.T) {
 		c.slow.Store(2)
 		c.nodes[2].Take(t.Context(), Change{Tenant: 1}, time.Hour)
 		began := time.Now()
-		if c.nodes[1].Take(t.Context(), Change{Tenant: 2}, time.Hour)(); time.Since(began) > usualTurn+silence+repeat {
+		c.nodes[1].Take(t.Context(), Change{Tenant: 2}, time.Hour)()
+		if time.Since(began) > usualTurn+silence+repeat {
 			t.Errorf("the next waited %v", time.Since(began))
 		}
 		time.Sleep(time.Minute)

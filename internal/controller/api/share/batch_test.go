@@ -55,7 +55,8 @@ func TestAKeptConnectionOutlastsAFloodFromItsOwnAddress(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer c.Close()
-		if accepted = append(accepted, c); i == 0 {
+		accepted = append(accepted, c)
+		if i == 0 {
 			c.(*Conn).Keep()
 		}
 	}

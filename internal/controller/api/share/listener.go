@@ -138,7 +138,8 @@ func (c *Conn) remove() bool {
 	}
 	l := c.listener
 	conns := l.held[c.holder]
-	if conns.Remove(c.place); conns.Len() == 0 {
+	conns.Remove(c.place)
+	if conns.Len() == 0 {
 		delete(l.held, c.holder)
 	}
 	c.place = nil

@@ -62,12 +62,14 @@ func TestATurnWaitsBehindFewOfAFlood(t *testing.T) {
 		synctest.Wait()
 		for _, who := range []Holder{{7, 1}, {1, 2}} {
 			began := time.Now()
-			if work(t.Context(), who); time.Since(began) > 8*time.Millisecond {
+			work(t.Context(), who)
+			if time.Since(began) > 8*time.Millisecond {
 				t.Errorf("%v waited %v", who, time.Since(began))
 			}
 		}
 		stop()
-		if all.Wait(); len(turns.all)+len(turns.tenants)+len(turns.tokens)+turns.Waiting() != 0 {
+		all.Wait()
+		if len(turns.all)+len(turns.tenants)+len(turns.tokens)+turns.Waiting() != 0 {
 			t.Errorf("%+v is left", turns)
 		}
 	})
@@ -105,7 +107,8 @@ func TestAWaitForOtherTenantsDoesNotCountAgainstTheNextRequest(t *testing.T) {
 				}
 			})
 		}
-		if all.Wait(); served.Load() < 2 || served.Load() > 3 {
+		all.Wait()
+		if served.Load() < 2 || served.Load() > 3 {
 			t.Errorf("%d were served, where a second of the tenant's own work lets two or three in", served.Load())
 		}
 	})
@@ -127,7 +130,8 @@ func TestIdleStrangersMakeRoomAndTenantsStay(t *testing.T) {
 		defer dialled.Close()
 		conn, _ := l.Accept()
 		defer conn.Close()
-		if accepted = append(accepted, conn.(*Conn)); i < 2 {
+		accepted = append(accepted, conn.(*Conn))
+		if i < 2 {
 			accepted[i].Claim(Holder{Tenant: 1})
 		}
 	}

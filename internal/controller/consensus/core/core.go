@@ -235,7 +235,8 @@ func (c *Core) Receive(now time.Time, m Message) {
 	if c.err != nil || now.Before(c.silentUntil) {
 		return
 	}
-	if c.Heard(m.From); m.Members != nil {
+	c.Heard(m.From)
+	if m.Members != nil {
 		c.adopt(*m.Members)
 	}
 	if c.err != nil || c.outdated(m) {

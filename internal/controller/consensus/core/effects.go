@@ -146,7 +146,8 @@ func (c *Core) write(m *pb.Message, ready *raft.Ready) {
 		d.last, d.snapshot = w.Snapshot.Index, w.Snapshot.Index
 	}
 	for _, e := range w.Entries {
-		if d.last = e.GetIndex(); len(e.GetData()) > maxBatchBytes {
+		d.last = e.GetIndex()
+		if len(e.GetData()) > maxBatchBytes {
 			c.lead.large = d.last
 		}
 	}

@@ -89,7 +89,8 @@ func (s *storm) heal() {
 	clear(s.cut)
 	s.loss = 0
 	for _, n := range s.nodes {
-		if n.paused, n.stuck = false, false; n.Replica == nil {
+		n.paused, n.stuck = false, false
+		if n.Replica == nil {
 			s.restart(n)
 		}
 	}

@@ -63,7 +63,8 @@ func (c *Core) mayPutOff(w Write) bool {
 
 // putOff takes committed entries into memory, and leaves their write, and the answers to the leader, for catchUpDisk.
 func (c *Core) putOff(w Write, answers []Message) {
-	if c.err = c.log.Append(w.Entries); c.err != nil {
+	c.err = c.log.Append(w.Entries)
+	if c.err != nil {
 		return
 	}
 	later := &c.disk.later

@@ -19,10 +19,12 @@ func TestASlowLeaderSeesALostZonesLeasesOut(t *testing.T) {
 	w.drops = func(m core.Message) bool { // one of the leader's links is congested
 		return m.Probe != nil && m.From == nodes[2].id && m.To == nodes[0].id && w.now%(900*time.Millisecond) < 750*time.Millisecond
 	}
-	if w.busy(nodes[1], timing.Lease); !nodes[0].leads() {
+	w.busy(nodes[1], timing.Lease)
+	if !nodes[0].leads() {
 		t.Error("it handed over, and so began the wait for those leases again")
 	}
-	if w.busy(nodes[1], 2*timing.Lease); nodes[0].leads() {
+	w.busy(nodes[1], 2*timing.Lease)
+	if nodes[0].leads() {
 		t.Error("it never hands over")
 	}
 }

@@ -50,7 +50,8 @@ type pauses struct {
 func (p *pauses) tick(uptime time.Duration) {
 	p.tickedAt, p.gap = uptime, uptime-p.tickedAt
 	pause := max(p.gap-TickInterval, 0).Seconds()
-	if p.span, p.squares = p.span+p.gap, p.squares+pause*pause; p.span >= slowTime {
+	p.span, p.squares = p.span+p.gap, p.squares+pause*pause
+	if p.span >= slowTime {
 		p.waits = [2]time.Duration{time.Duration(p.squares / 2 / p.span.Seconds() * float64(time.Second)), p.waits[0]}
 		p.span, p.squares = 0, 0
 	}
@@ -65,7 +66,8 @@ type timed struct {
 
 // Applying reports, before each Tick, how long the machine has been at its present Task.
 func (c *Core) Applying(since time.Duration) {
-	if c.speed.stuck = 0; since >= stuckTime {
+	c.speed.stuck = 0
+	if since >= stuckTime {
 		c.speed.stuck = since
 	}
 }

@@ -94,7 +94,8 @@ func TestALeaderStaysAfterOnePause(t *testing.T) {
 		nodes[0].paused = true
 		w.run(200 * time.Millisecond)
 		nodes[0].paused = false
-		if w.busy(nodes[1], 3*time.Second); nodes[0].Status().Term != term {
+		w.busy(nodes[1], 3*time.Second)
+		if nodes[0].Status().Term != term {
 			t.Errorf("seed %d: the term went from %d to %+v", seed, term, nodes[0].Status())
 		}
 	}

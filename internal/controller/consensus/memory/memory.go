@@ -273,7 +273,8 @@ func (r *Replica) run(task core.Task) {
 		}
 	case len(task.Commands) > 0:
 		r.cfg.Machine.Apply(task.Commands)
-		if r.applied += len(task.Commands); r.cfg.SnapshotEvery > 0 && r.applied >= r.cfg.SnapshotEvery {
+		r.applied += len(task.Commands)
+		if r.cfg.SnapshotEvery > 0 && r.applied >= r.cfg.SnapshotEvery {
 			var image bytes.Buffer
 			r.applied, r.err = 0, r.cfg.Machine.Snapshot()(&image)
 			data.store(task.Last, image.Bytes())

@@ -97,7 +97,8 @@ func blocksOfEverySizeHold(w *world) {
 		b := all(policy.Both, stranger.Network(bits))
 		w.enforce(red, block(b))
 		w.refused(outsider(w.h1, stranger), a, dns)
-		if w.enforce(red, unblock(b)); bits > 0 {
+		w.enforce(red, unblock(b))
+		if bits > 0 {
 			w.enforce(red, block(all(policy.Both, (stranger^1<<(32-bits)).Network(bits))))
 		}
 		w.open(outsider(w.h1, stranger), a, dns)

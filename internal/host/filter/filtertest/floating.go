@@ -143,10 +143,12 @@ func errorsAndFragmentsAreTranslated(w *world) {
 			for _, arrived := range w.taken() {
 				part, err := packet.Parse(arrived.packet)
 				w.must(err)
-				if got = part.Bytes; part.IsFragment() {
+				got = part.Bytes
+				if part.IsFragment() {
 					got, err = parts.Add(&part)
 				}
-				if w.must(err); part.Src != c.src || part.Dst != c.dst {
+				w.must(err)
+				if part.Src != c.src || part.Dst != c.dst {
 					w.t.Errorf("a fragment arrived as %+v", part.Header)
 				}
 			}
@@ -205,10 +207,12 @@ func aDetachedAddressComesBackWithNoFlows(w *world) {
 				f.passesAs(site)
 			}
 		}
-		if w.change(red, a.floats(0)); between != nil {
+		w.change(red, a.floats(0))
+		if between != nil {
 			between()
 		}
-		if w.change(red, a.floats(site)); between == nil {
+		w.change(red, a.floats(site))
+		if between == nil {
 			w.reset(w.h1)
 		}
 		w.raiseFloor(w.head(), w.hosts()...)

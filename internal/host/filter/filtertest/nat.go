@@ -60,7 +60,8 @@ func (w *world) counts(g *guest, reason packet.Reason, inbound bool, send func()
 		return w.drops(g).From[reason]
 	}
 	before := count()
-	if send(); count() == before {
+	send()
+	if count() == before {
 		w.t.Errorf("no drop is counted as %s: %+v", reason.Name(), w.drops(g))
 	}
 }

@@ -127,7 +127,8 @@ func (w *world) checkForbidden() {
 	leaks := 0
 	for _, tag := range slices.Sorted(maps.Keys(w.forbidden)) {
 		if got, ok := w.arrived[tag]; ok {
-			if leaks++; leaks <= 10 {
+			leaks++
+			if leaks <= 10 {
 				w.t.Errorf("wrongly allowed, to %s: %s", got.at, w.forbidden[tag])
 			}
 		}
@@ -253,7 +254,8 @@ func (h *half) causes(b []byte, at *guest, want packet.Header) {
 			got = append(got, fmt.Sprintf("%+v at %s", p.Header, a.at))
 		}
 	}
-	if want.IPID = 0; at != nil {
+	want.IPID = 0
+	if at != nil {
 		wanted = []string{fmt.Sprintf("%+v at %s", want, at.ID)}
 	}
 	if !slices.Equal(got, wanted) {
@@ -314,7 +316,8 @@ func (w *world) stream(open conversation, closed *half) (stop func()) {
 	return func() {
 		w.t.Helper()
 		close(quit)
-		if <-done; lost != nil {
+		<-done
+		if lost != nil {
 			w.t.Errorf("needless drop: %s", lost)
 		}
 	}

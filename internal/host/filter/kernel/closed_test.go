@@ -73,7 +73,8 @@ func TestAVMThatIsRegroupedOftenStaysClosed(t *testing.T) {
 			c.server.Groups = []id.Group{2, id.Group(3 + i%2)}
 			changes = append(changes, []policy.Op{{Kind: policy.PutVM, VM: c.server}})
 		}
-		if c.change(changes...); c.passes(54) {
+		c.change(changes...)
+		if c.passes(54) {
 			t.Fatalf("wrongly allowed after %d changes", c.head)
 		}
 	}
@@ -137,7 +138,8 @@ func TestAnOpenFlowPaysForALongWindowOnce(t *testing.T) {
 			changes = append(changes, []policy.Op{{Kind: policy.PutVM, VM: c.server}})
 		}
 		c.change(changes...)
-		if c.Sleep(now.Sub(c.Now())); !c.passes(53) {
+		c.Sleep(now.Sub(c.Now()))
+		if !c.passes(53) {
 			t.Fatalf("needless drop at version %d", c.head)
 		}
 	}

@@ -41,7 +41,8 @@ type restlessHost struct {
 }
 
 func (h *restlessHost) Apply(u *policy.Update) error {
-	if h.updates++; h.updates%60 == 0 {
+	h.updates++
+	if h.updates%60 == 0 {
 		h.Settle()
 		t, doomed := h.instance.tables, &policy.Update{Epoch: u.Epoch, To: u.To + 1000, Network: &policy.Network{}}
 		for _, tenant := range t.Held.Tenants() {

@@ -97,7 +97,8 @@ func TestADetachmentThatANewAgentMissedEndsItsFlows(t *testing.T) {
 			own := s.call(masqueraded, server)
 			attachAt(2)
 			seen := s.arrives(client, server, server.LocalAddr(), 1)
-			if s.h1.restart(); s.arrives(server, client, seen, 1) == nil {
+			s.h1.restart()
+			if s.arrives(server, client, seen, 1) == nil {
 				t.Fatal("a restart ended a flow under an address that is attached")
 			}
 			unseen.Epoch, unseen.From, unseen.To = 1, 2, 3

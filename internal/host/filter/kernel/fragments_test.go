@@ -232,7 +232,8 @@ func TestAPieceThatIsTooLargeToLeaveKeepsTheOthersIn(t *testing.T) {
 		t.Errorf("the server has %s", held)
 	}
 	drops, err := s.h1.Drops(2)
-	if must(t, err); drops.From[packet.Malformed] != 1 {
+	must(t, err)
+	if drops.From[packet.Malformed] != 1 {
 		t.Errorf("the VM's drops are %v", drops.From)
 	}
 }

@@ -383,7 +383,8 @@ func TestNewAgentsDropNothing(t *testing.T) {
 			}
 		}
 	}
-	if close(stop); <-lost {
+	close(stop)
+	if <-lost {
 		t.Error("a packet was lost")
 	}
 	if after, err := s.h1.State(); err != nil || after.Token != before.Token || !after.LeasedUntil.Equal(before.LeasedUntil) {

@@ -131,7 +131,8 @@ func TestAnAddressesNextOwnerGetsNoMasqueradedFlow(t *testing.T) {
 	if s.passes(server, heir, old) {
 		t.Error("the next owner got the old flow's answer")
 	}
-	if s.call(heir, server); s.passes(server, heir, old) {
+	s.call(heir, server)
+	if s.passes(server, heir, old) {
 		t.Error("it got that answer once it had a flow on the same ports")
 	}
 	s.h1.do(func() error { return namespace.DeleteDevice(device.GateName) })
@@ -225,7 +226,8 @@ func TestTenantsShareThePortsToOneService(t *testing.T) {
 		for i := range nat.SharedCount {
 			send(1+i, endOf(resolver), "")
 		}
-		if s.Settle(); tenant == 2 && s.h1.mappings() > 1+nat.SharedCount/2+mostPrivate {
+		s.Settle()
+		if tenant == 2 && s.h1.mappings() > 1+nat.SharedCount/2+mostPrivate {
 			t.Errorf("one tenant has %d of the ports", s.h1.mappings()-1)
 		}
 		if s.arrives(resolver, first, seen, 1) == nil {
@@ -251,7 +253,8 @@ func TestAMasqueradedFlowLastsAsItsRecordDoes(t *testing.T) {
 		port, err := netlink.LinkByName(namespace.PortOf(s.host().addr))
 		return errors.Join(err, netlink.NeighSet(&netlink.Neigh{LinkIndex: port.Attrs().Index, IP: s.host().addr.AsSlice(), HardwareAddr: namespace.UplinkMAC, State: netlink.NUD_PERMANENT}))
 	}))
-	if s.Sleep(flow.DatagramIdle * 3 / 4); s.arrives(answerer, asker, seen, 1) == nil {
+	s.Sleep(flow.DatagramIdle * 3 / 4)
+	if s.arrives(answerer, asker, seen, 1) == nil {
 		t.Error("a late answer was lost")
 	}
 	s.Sleep(flow.ConnectionIdle * 3 / 4)

@@ -142,7 +142,8 @@ func TestAHostsSocketOnAMasqueradingPortGetsNothingAndIsNamed(t *testing.T) {
 	s.h1.restart()
 	s.send(server, seen, "for the host")
 	s.hearsFirst(hosts, "for the host")
-	if s.call(hosts, server); s.call(client, server).Port == seen.Port || s.faults() != "" {
+	s.call(hosts, server)
+	if s.call(client, server).Port == seen.Port || s.faults() != "" {
 		t.Errorf("the VM's flow has stayed on the host's port, or there are faults: %s", s.faults())
 	}
 }
@@ -243,7 +244,8 @@ func TestAContainerWhosePortIsTakenDrawsUntilItHasOneOfTheHosts(t *testing.T) {
 	s.inject(box, h.Append(nil, nil))
 	s.call(s.udp(box), s.udp(s.world))
 	tracked, err := s.h1.net.Host.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
-	if must(t, err); len(tracked) != 1 {
+	must(t, err)
+	if len(tracked) != 1 {
 		t.Errorf("the host keeps the port for the next SYN: %v", tracked)
 	}
 }
@@ -332,7 +334,8 @@ func TestAHostDoesNotMasqueradeAsAnothersAddress(t *testing.T) {
 	u := s.snapshot(s.h2.Tunnel())
 	u.Routes[1].NAT = second
 	must(t, s.h1.Apply(u))
-	if s.load(s.h1); !strings.Contains(s.faults(), "was another host's") {
+	s.load(s.h1)
+	if !strings.Contains(s.faults(), "was another host's") {
 		t.Errorf("once the other has given the address up, the host has the faults %q", s.faults())
 	}
 }

@@ -43,7 +43,8 @@ func TestAVMHasAShareOfItsHostsNeighbours(t *testing.T) {
 		must(t, err)
 		return tries - int(drops.From[packet.FlowLimit])
 	}
-	if sweep(0); !s.reaches(s.near, machine{s.hub.Net, (lan + 2).IP()}) {
+	sweep(0)
+	if !s.reaches(s.near, machine{s.hub.Net, (lan + 2).IP()}) {
 		t.Error("a stream to one dead address has used up the share")
 	}
 	began := time.Now()

@@ -113,7 +113,8 @@ func newCourier(t testing.TB, n *namespace.Net) *courier {
 			if !ok {
 				break
 			}
-			if job(); len(c.jobs) == 0 || done%64 == 0 {
+			job()
+			if len(c.jobs) == 0 || done%64 == 0 {
 				c.collect()
 			}
 		}

@@ -43,7 +43,8 @@ func TestMapsOfAnotherFormatAllowNothing(t *testing.T) {
 	if state, err := s.h1.State(); err != nil || state.Token == before || state.Head != 0 || s.reaches(s.near, s.neighbour) {
 		t.Errorf("the new agent has %+v, or a packet passed: %v", state, err)
 	}
-	if s.load(s.h1); !s.reaches(s.near, s.neighbour) {
+	s.load(s.h1)
+	if !s.reaches(s.near, s.neighbour) {
 		t.Error("the ports do not work in the new instance")
 	}
 }
@@ -96,7 +97,8 @@ func TestARPFindsOnlyTheGateway(t *testing.T) {
 		port.SendFrame(mac, unix.ETH_P_ARP, slices.Concat([]byte{0, 1, 8, 0, 6, 4, 0, 1}, mac[:], addr.IP().AsSlice(), make([]byte, 6), target))
 	}
 	want := slices.Concat([]byte{0, 1, 8, 0, 6, 4, 0, 2}, driver.GatewayMAC, driver.Gateway.AsSlice(), mac[:], addr.IP().AsSlice())
-	if s.Settle(); len(answers) != 1 || !bytes.Equal(answers[0], want) {
+	s.Settle()
+	if len(answers) != 1 || !bytes.Equal(answers[0], want) {
 		t.Errorf("the answers are %x, want %x", answers, want)
 	}
 }

@@ -50,7 +50,8 @@ func (c *churn) ops() (ops []policy.Op) {
 			c.rules = slices.Delete(c.rules, i, i+1)
 		default:
 			r := policy.Rule{Direction: policy.Direction(1 + c.IntN(2)), Proto: policy.UDP, Lo: uint16(c.IntN(c.ports))}
-			if r.Hi = r.Lo + uint16(c.IntN(8)); c.IntN(2) == 0 {
+			r.Hi = r.Lo + uint16(c.IntN(8))
+			if c.IntN(2) == 0 {
 				r.Peer = id.Group(1 + c.IntN(c.peers))
 			} else {
 				hostBits := c.IntN(5)
@@ -165,7 +166,8 @@ func TestCostlyVerdictsHaveOnlyTheirVMsShareOfACPU(t *testing.T) {
 	}
 	costly := func(port uint16) packet.Header { return packet.Header{Proto: packet.UDP, SrcPort: port, DstPort: 53} }
 	for passes(costly(port)) {
-		if port++; port == 1000 {
+		port++
+		if port == 1000 {
 			t.Fatal("no verdict is refused")
 		}
 	}
@@ -175,7 +177,8 @@ func TestCostlyVerdictsHaveOnlyTheirVMsShareOfACPU(t *testing.T) {
 	if !passes(costly(0)) || !passes(packet.Header{Proto: packet.TCP, Flags: packet.SYN, DstPort: 22}) {
 		t.Error("an open flow or a cheap verdict is refused too")
 	}
-	if now = now.Add(time.Second); !passes(costly(port)) {
+	now = now.Add(time.Second)
+	if !passes(costly(port)) {
 		t.Error("the VM never gets its share again")
 	}
 }

@@ -116,7 +116,8 @@ func (c *crowd) step(ops ...policy.Op) *policy.Update {
 
 func (c *crowd) regroup(i int) policy.Op {
 	vm := &c.vms[0][i]
-	if vm.Groups = c.groups(); c.IntN(5) > 0 {
+	vm.Groups = c.groups()
+	if c.IntN(5) > 0 {
 		vm.Groups = append(vm.Groups, large)
 	}
 	return policy.Op{Kind: policy.PutVM, VM: *vm}

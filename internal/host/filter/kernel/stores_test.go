@@ -44,7 +44,8 @@ func TestAHostOfManyTenantsLoadsThemAgain(t *testing.T) {
 	if slot := c.instance.tables.RefOf(1).Slot(); slot < layout.MaxStores/4 {
 		t.Errorf("the last tenant has slot %d, which proves nothing of the high ones", slot)
 	}
-	if c.restart(); !c.passes(53) || c.passes(54) {
+	c.restart()
+	if !c.passes(53) || c.passes(54) {
 		t.Error("the last tenant has the wrong verdicts")
 	}
 }

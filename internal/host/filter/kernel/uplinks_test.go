@@ -255,7 +255,8 @@ func TestAVMFindsThePathsMTUAndAMissingNeighbour(t *testing.T) {
 	asker, answerer := s.udp(s.neighbour), s.udp(narrow)
 	s.send(asker, answerer.LocalAddr(), strings.Repeat("large", 240))
 	s.send(asker, answerer.LocalAddr(), "small")
-	if s.hearsFirst(answerer, "small"); s.dropsOf(2).From[packet.NeedsFloating] != 1 {
+	s.hearsFirst(answerer, "small")
+	if s.dropsOf(2).From[packet.NeedsFloating] != 1 {
 		t.Errorf("the VM's drops are %v", s.dropsOf(2).From)
 	}
 
@@ -354,7 +355,8 @@ func TestAPlainIngressQdiscStopsMasqueradingAndIsNamed(t *testing.T) {
 	}
 	server := s.udp(s.world)
 	s.send(s.udp(s.neighbour), server.LocalAddr(), "the VM's")
-	if s.send(s.udp(s.host()), server.LocalAddr(), "the host's"); !s.reaches(s.neighbour, s.far) || s.dropsOf(2).From[packet.NoRoute] != 1 {
+	s.send(s.udp(s.host()), server.LocalAddr(), "the host's")
+	if !s.reaches(s.neighbour, s.far) || s.dropsOf(2).From[packet.NoRoute] != 1 {
 		t.Errorf("the VM is cut off from others, or its drops are %v", s.dropsOf(2).From)
 	}
 	s.hearsFirst(server, "the host's")

@@ -200,7 +200,8 @@ func BenchmarkPacket(b *testing.B) {
 		p, probe, buf := newPair(b, toServer), request, make([]byte, 0, 64)
 		b.ReportAllocs()
 		for b.Loop() {
-			if probe.SrcPort++; probe.SrcPort == 0 {
+			probe.SrcPort++
+			if probe.SrcPort == 0 {
 				p.now = p.now.Add(time.Second)
 			}
 			p.client.Send(probe.Append(buf))

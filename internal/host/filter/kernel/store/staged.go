@@ -49,7 +49,8 @@ func (t *Tables) Stage(e policy.Edit) {
 // trees returns the lists that an edit leaves, which it builds unless they were staged.
 func (t *tenant) trees(ops []byte) ruleLists {
 	s := t.staged
-	if t.staged, t.edits = nil, t.edits+1; s != nil && s.floor <= t.floor && bytes.Equal(s.ops, ops) {
+	t.staged, t.edits = nil, t.edits+1
+	if s != nil && s.floor <= t.floor && bytes.Equal(s.ops, ops) {
 		return s.lists
 	}
 	lists := listsOf(ops)

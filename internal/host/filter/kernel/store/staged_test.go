@@ -64,7 +64,8 @@ func TestAStagedEditIsUsedOnlyAsItsTenantsNext(t *testing.T) {
 
 	h.Stage(policy.Edit{Tenant: staging, Ops: rules(1, 2000)})
 	built := tenants[staging].staged.lists[layout.IngressKey|1].tree
-	if apply(rules(1, 2000)); bpf.As[layout.Record](&built[0]).Update == 0 {
+	apply(rules(1, 2000))
+	if bpf.As[layout.Record](&built[0]).Update == 0 {
 		t.Error("the tree was built again within the update")
 	}
 	h.Stage(policy.Edit{Tenant: staging, Ops: rules(3, 2000)})

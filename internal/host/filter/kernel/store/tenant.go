@@ -143,7 +143,8 @@ func (t *tenant) rebind(v id.Version, op *policy.Op) error {
 	if copy(groups, vm.Groups) < len(vm.Groups) {
 		return fmt.Errorf("%s is in %d groups, and the kernel filter has room for %d", vm.ID, len(vm.Groups), len(groups))
 	}
-	if slices.Sort(groups[:len(vm.Groups)]); len(vm.Groups) > len(b.Groups) {
+	slices.Sort(groups[:len(vm.Groups)])
+	if len(vm.Groups) > len(b.Groups) {
 		size++
 	}
 	if !b.Ended() && b.Older != 0 && v > t.floor {

@@ -154,7 +154,8 @@ func (l *ruleList) build(floor id.Version) {
 	boxes := slices.Grow(l.boxes, l.adds)
 	live := make(map[layout.Box]int, len(boxes)+l.adds) // the place of each rule that has not ended, by its ruleBox
 	for i, b := range boxes {
-		if b.From = 0; b.To == id.Forever {
+		b.From = 0
+		if b.To == id.Forever {
 			live[b] = i
 		}
 	}
