@@ -18,6 +18,7 @@ Each minute we had each of the three controllers collect its garbage and write a
 
 The first run answered 3.6 million changes and refused 9.8%. It was inconclusive about time, but no packet was wrongly allowed or denied, and no healthy lease was lost. Its largest controller was 2.0 GB.
 The second was flat from minute 10 to 18, and refused nothing in that time. **It was shorter, and its machine less busy, so half an hour has not been run with the fix.**
+A third, of 20 minutes at 3d9add83 with seed 7411, held 435 to 446 MB from minute 9 to 13. Other work then took the load to 260. The heap rose to 574 MB, and had fallen to 475 by minute 19.
 
 ## What grew
 
