@@ -132,12 +132,14 @@ type Core struct {
 	// revokedAt is zero, or the newest version at which the host is known to be revoked.
 	revokedAt id.Version
 	// grants wait for the filter to hold their versions.
-	grants      []grant
-	leasedUntil time.Time
-	served      bool
-	departure   departure
-	route       route
-	prompter    prompter
+	grants []grant
+	// unansweredSince is when the host first asked for a lease since a replica last answered, or zero.
+	unansweredSince time.Time
+	leasedUntil     time.Time
+	served          bool
+	departure       departure
+	route           route
+	prompter        prompter
 	// lastResortFor is the end of the lease for which the host last tried its last resort.
 	lastResortFor time.Time
 

@@ -118,6 +118,9 @@ func (c *Core) ask(now time.Time) {
 		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel, NAT: c.natAddr}
 	}
 	c.send(c.nthReplica(attempt.Replica), c.link.Seal(c.out[:0], a))
+	if c.unansweredSince.IsZero() {
+		c.unansweredSince = now
+	}
 	if attempt.Replica == unansweredToWarn {
 		c.Log.Warn("no controller answers; they must be reachable by UDP as well as TCP", "controllers", c.controllers)
 	}
@@ -140,9 +143,15 @@ func (c *Core) ask(now time.Time) {
 	}
 }
 
+// hearsNoController reports whether several requests for a lease, to one replica after another, have gone unanswered.
+func (c *Core) hearsNoController(now time.Time) bool {
+	return !c.unansweredSince.IsZero() && now.Sub(c.unansweredSince) >= timing.WitnessSilence
+}
+
 func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) {
 	a := u.Answer
 	asked, own := c.holder.Asked(a.Request)
+	c.unansweredSince = time.Time{}
 	switch {
 	case !own:
 	case c.returning() != 0:

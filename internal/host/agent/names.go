@@ -17,7 +17,8 @@ type NameServer interface {
 	// Follow is names.Book.Follow.
 	Follow(*policy.Update)
 	// Serve returns when its context ends. ask fills in the question's epoch and head.
-	Serve(ctx context.Context, ask func(context.Context, names.Question) (names.Answer, error))
+	// silent reports whether the host already knows that no controller answers.
+	Serve(ctx context.Context, ask func(context.Context, names.Question) (names.Answer, error), silent func() bool)
 }
 
 func (d *daemon) followNames() func(*policy.Update) {
@@ -33,7 +34,8 @@ func (d *daemon) serveNames() {
 	}
 	// No update may come for long, and the saved names may be of an earlier epoch than the filter's.
 	d.do(func(time.Time) { d.Names.Follow(&policy.Update{Epoch: d.core.epoch}) })
-	d.transfers.Go(func() { d.Names.Serve(d.transfers.ctx, nameClient{d, semaphore.NewWeighted(nameConns)}.ask) })
+	client := nameClient{d, semaphore.NewWeighted(nameConns)}
+	d.transfers.Go(func() { d.Names.Serve(d.transfers.ctx, client.ask, client.silent) })
 }
 
 // nameConns is how many questions are put at once. It is as many connections as the HTTP client keeps, so a burst costs the controllers no more handshakes than that.
@@ -42,6 +44,11 @@ const nameConns = http.DefaultMaxIdleConnsPerHost
 type nameClient struct {
 	*daemon
 	turns *semaphore.Weighted
+}
+
+func (c nameClient) silent() (silent bool) {
+	c.do(func(now time.Time) { silent = c.core.hearsNoController(now) })
+	return silent
 }
 
 // ask tries the replica that serves the host, and then one other, within the time that a guest's resolver waits.

@@ -64,7 +64,7 @@ func TestATenantsVMsTogetherGetHalfOfTheAgentsWork(t *testing.T) {
 	s.work.Take(time.Now().Add(time.Hour), names.Asker{}, 0) // Its second now outlasts the test.
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
-	serving.Go(func() { s.Serve(t.Context(), nil) })
+	serving.Go(func() { s.Serve(t.Context(), nil, nil) })
 	flood := func(server net.Addr, tenant byte) (answered byte) {
 		for answered < 200 && l.answers(server, tenant, answered+1) {
 			answered++

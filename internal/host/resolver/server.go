@@ -58,6 +58,8 @@ type Server struct {
 	asking singleflight.Group
 	// unheard says that the last question to the controllers got no answer.
 	unheard atomic.Bool
+	// silent reports whether the host's requests for its lease get none either.
+	silent func() bool
 	// preferred is the index of the upstream resolver that answered last.
 	preferred atomic.Int64
 
@@ -79,9 +81,9 @@ func (s *Server) Follow(u *policy.Update) {
 	s.book.Follow(u)
 }
 
-// Serve answers queries until ctx ends. ask puts a question to a controller.
-func (s *Server) Serve(ctx context.Context, ask func(context.Context, names.Question) (names.Answer, error)) {
-	s.ask = ask
+// Serve answers queries until ctx ends. ask puts a question to a controller, and silent reports whether none is answering the host.
+func (s *Server) Serve(ctx context.Context, ask func(context.Context, names.Question) (names.Answer, error), silent func() bool) {
+	s.ask, s.silent = ask, silent
 	var saving sync.WaitGroup
 	defer saving.Wait()
 	saving.Go(func() { s.keepSaved(ctx) })

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 // Every record of the zone has a TTL of zero. An address may pass to another VM within milliseconds of its deletion, so no cache may keep one.
@@ -79,13 +80,29 @@ func (s *Server) resolve(ctx context.Context, a names.Asker, name names.Name, mo
 		}
 		learnt <- err
 	}()
-	if len(found.Addrs) > 0 && s.unheard.Load() {
-		return found
+	var err error
+	if len(found.Addrs) > 0 {
+		err = s.awaitUnlessOutage(learnt)
+	} else {
+		err = <-learnt
 	}
-	err := <-learnt
 	found = look()
 	found.Sure = found.Sure || err == nil
 	return found
+}
+
+var errOutage = errors.New("no controller answers")
+
+// awaitUnlessOutage gives up as soon as the host knows of an outage. A question takes seconds to fail, and may be queued behind others.
+func (s *Server) awaitUnlessOutage(learnt <-chan error) error {
+	for !s.unheard.Load() && !s.silent() {
+		select {
+		case err := <-learnt:
+			return err
+		case <-time.After(timing.Retry):
+		}
+	}
+	return errOutage
 }
 
 var errTooManyQuestions = errors.New("the tenant has had its share of the controllers")
