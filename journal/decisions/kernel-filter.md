@@ -93,7 +93,19 @@ The suite last passed there at 2b0aaf2. With the programs of 6ffc1374, which hav
 
 - One stream of `TestSameVerdictsAsTheGoFilter` took so long that the kernel ended a record which the reference still had. Adding 85 ms to each step on 7.3 gave the same failure at the same step. The stream now allows for real time, and passes there.
 - `TestNoHalfDatagramLeavesFromAFullRoom` still fails. In three more runs at once the server kept 3 to 16 half datagrams, and `softnet_stat` showed 56,699 packets dropped from two CPUs' queues.
-  The likely cause is that 6.1 leaves a CPU's queue to `ksoftirqd` once that thread is awake, so that a sender outruns it. Whether a guest behind a tap can do so, or costs a neighbour a packet, was not tried.
+  The likely cause is that 6.1 leaves a CPU's queue to `ksoftirqd` once that thread is awake, so that a sender outruns it. The test is right, and stays as it is.
+
+These runs on 6.1 had a flood to the outside and a neighbour's calls on one emulated CPU. A tap was written to as QEMU does, with no guest behind it.
+
+| flood | the neighbour's calls that arrived |
+| --- | --- |
+| a namespace VM, datagrams of 60,000 bytes, a large send buffer | 13 and 18 of 100 |
+| a tap, small packets or datagrams of 200 fragments | 1,000 of 1,000 |
+| a tap, small packets, with the queue cut from 1,000 to 40, since emulation sends far fewer in a time slice | 999 of 1,000; the way to the outside dropped 376 packets |
+| the same, with `TUNSETSNDBUF` at 8,000 bytes | 1,000 of 1,000, and no drop |
+
+A tap's writer runs the filter itself, and a namespace VM leaves that to the queue, which would explain the difference. A send buffer on each tap may be the cure for guests.
+It was not adopted: one run showed it, and its cost to throughput is not measured. A namespace VM sets its own sockets' buffers, so it would need a queue of its own.
 
 A change to such a map waits on every kernel, so a goroutine makes it, and the update goes on as soon as that program sees the array.
 
