@@ -419,6 +419,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One test left the bench's later drivers collecting garbage](bugs/tests/drivers-collected-garbage.md)
 - [Limits were loosened after failures](bugs/tests/limits-loosened.md)
 - [A simulated leader handed over though its disk was quick](bugs/tests/simulated-write-dated-from-last-tick.md)
+- [The checker missed a wait that an election had begun again](bugs/tests/tenant-came-during-a-renewed-wait.md)
 
 ## Bugs: upgrades
 

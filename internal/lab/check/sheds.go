@@ -53,7 +53,7 @@ func (w *firewall) shedFor(f *flight) bool {
 // If there are none, it is the first of those times. However long their faults last, and however often they shed it, they have longestReload in all.
 func (t *tenant) reloaded(from, to record.Time) record.Time {
 	limit := func(since record.Time) record.Time { return since.Add(longestReload) }
-	to = min(to, t.afterOutages(limit(from), func(fault, due record.Time) bool { return fault <= due }, limit))
+	to = min(to, t.afterOutages(limit(from), byThen, limit))
 	for _, shed := range t.sheds {
 		if s := t.explained(shed); s.From <= min(s.To, to) {
 			from = max(from, min(s.To, to))

@@ -29,6 +29,9 @@ type hazard struct {
 	noticing time.Duration
 	// returned says that it shut down with nothing to keep it from giving its lease back, so that no change may wait for it.
 	returned bool
+	// oldLease, unless zero, is when the wait for a lease that the host lost before the tenant came would have ended, but for an election.
+	// The span is then the tenant's stay.
+	oldLease record.Time
 	// ofHost has all the hazards of the same host, which a zone's thousands would otherwise be searched for.
 	ofHost []hazard
 }
@@ -72,6 +75,8 @@ func (t *tenant) hazards() (all []hazard) {
 			for _, s := range tenancies {
 				if s.From <= z.To && z.From <= s.To {
 					part.From, part.To = min(part.From, max(s.From, z.From)), max(part.To, min(s.To, z.To))
+				} else if t.cameDuringRenewedWait(z, s.From) {
+					all = append(all, hazard{Span: record.Span{Host: z.Host, From: s.From, To: s.To}, oldLease: z.To})
 				}
 			}
 			if z.silent && part.From != record.Forever {
@@ -91,6 +96,12 @@ func (t *tenant) hazards() (all []hazard) {
 		}
 	}
 	return linkByHost(all)
+}
+
+// cameDuringRenewedWait reports whether a tenant came to a host after a hazard, but while a new leader was still waiting out the host's old lease.
+// The leader cannot tell that nothing runs on that lease, and whatever does could load the tenant.
+func (c *checker) cameDuringRenewedWait(z hazard, came record.Time) bool {
+	return z.To < came && !z.returned && c.hosts.unhealthy.touch(z.Host, z.From, z.To) && came <= c.afterOutages(z.To, byThen, c.hosts.oneWait)
 }
 
 func linkByHost(all []hazard) []hazard {
@@ -197,6 +208,9 @@ func (t *tenant) checkWait(c *record.Change, began record.Time, barriers int, ha
 // An inTime reports whether a fault began early enough to meet a change that was otherwise due by some time.
 type inTime func(fault, due record.Time) bool
 
+// byThen is the inTime that allows no margin.
+func byThen(fault, due record.Time) bool { return fault <= due }
+
 // due is when a change must have passed all its stages.
 func (c *checker) due(began record.Time, stages [][]hazard, meets inTime) record.Time {
 	due := began
@@ -218,6 +232,12 @@ func (c *checker) cleared(earliest, latest record.Time, meets inTime, hazards []
 	due := c.afterBacklogs(latest, meets)
 	for _, z := range hazards {
 		if z.returned || !meets(z.From, spread) {
+			continue
+		}
+		if z.oldLease != 0 {
+			if earliest <= z.To {
+				due = max(due, c.afterOutages(z.oldLease, meets, c.hosts.oneWait))
+			}
 			continue
 		}
 		if z.To < earliest {

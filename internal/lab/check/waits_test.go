@@ -54,6 +54,10 @@ func TestBoundedWait(t *testing.T) {
 	outage := func(from, to int) func(*script, int) {
 		return func(s *script, at int) { s.Outages = []record.Outage{{From: ms(from), To: ms(to)}}; revocation(s, at) }
 	}
+	rebootedBefore := func(s *script, at int) {
+		s.fault("reboot", 4, at, at)
+		s.Outages = []record.Outage{{From: ms(t0 - 6*sec), To: ms(t0 - 6*sec)}}
+	}
 	creation := func(s *script, at int) { s.change(t0, at, create(fresh, fresh)) }
 	for _, c := range []struct {
 		name string
@@ -120,6 +124,13 @@ func TestBoundedWait(t *testing.T) {
 		{"a host that rebooted just before an election", 2*sec + 250, func(s *script, at int) {
 			s.fault("reboot", 2, t0-6*sec, t0-6*sec)
 			outage(t0-6*sec, t0-6*sec)(s, at)
+		}},
+		{"a first VM on such a host", 2*sec + 250, func(s *script, at int) { rebootedBefore(s, t0-6*sec); creation(s, at) }},
+		{"a first VM on a host whose old lease was over by the election", 0, func(s *script, at int) { rebootedBefore(s, t0-20*sec); creation(s, at) }},
+		{"a change before the tenant comes to such a host", 0, func(s *script, at int) {
+			rebootedBefore(s, t0-6*sec)
+			revocation(s, at)
+			s.change(t0+sec, t0+sec+1, create(fresh, fresh))
 		}},
 		{"an agent that paused for a second just before an election", 0, func(s *script, at int) {
 			s.fault("pause", 2, t0-7*sec, t0-6*sec)
