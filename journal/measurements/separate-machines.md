@@ -12,6 +12,8 @@ One machine of 32 cores left these open, since its hosts, controllers and driver
 6. Is the queue in a whole `region` the log's own, or that of a window that the scheduler narrows too far?
 7. Once only witnesses are sent a zone's fences, and racks share their copies, does a region confirm changes within 8 s of a zone's loss, and serve its return in 15? If not, what is the next limit?
 8. Does a loaded region's first start, in which racks share their copies, end any session when its hosts have cores to spare?
+9. Did the work on garbage, the collector's pacing and the lanes since 68305568 bring `kestrel-x5` and `region` nearer their goals, on five controllers of 8 cores and 32 GB?
+   Sets of machines differ twofold, so the old and new code must take turns on one set. Each of the two workloads gets a set of 26.
 
 ## The machines
 
