@@ -25,7 +25,7 @@ No run that was checked wrongly allowed a packet or lost a change. [scale.md](..
 
 ## The lost probes
 
-Many runs lost 29 to 300 allowed probes in transit, which breaks No needless drop. A report lists only the first ten. For the last two runs of `region`, we compared those with each machine's counters, which were read every second.
+Many runs lost 29 to 300 allowed probes in transit, which breaks No needless drop. A report lists only the first ten. For two runs of `region` at about aed6d7c1, we compared those with each machine's counters, which were read every second.
 
 | probes lost | the first ten were sent | that machine's interface dropped | the other 17 machines of hosts |
 | --- | --- | --- | --- |
@@ -71,7 +71,7 @@ An earlier one had a p99 of 335 ms without the 1,000 creates a second, and 1 to 
 | A rack has at most two bundles unanswered, and a slow one only one | In its test, a slow rack's lag fell from 876 ms to 16. In `kestrel-x5`, p50 was 99 and 93 ms, against 101 and 124 without. |
 | Above 2,500 small barriers a second, small tenants' changes go in rounds | Their own updates had been over half of all datagrams. p50 was 96 and 80 ms, against 99 and 93. At Kestrel's peak it would take small tenants' p99 from 17 to 39 ms, and hence the threshold. |
 | Racks are spaced evenly, at 13 µs a host | No gain in p50. With the row above and a round of 18 ms: 22% fewer updates, and a controller's round trip of 2.7 ms against 3.7. |
-| A host pulls changes apart from snapshots | Loading the fleet had cost 3 to 273 healthy leases, as changes waited behind a snapshot. It has cost none since. |
+| A host pulls changes apart from snapshots | Loading the fleet had cost 3 to 273 healthy leases, as changes waited behind a snapshot. It cost none in the next runs, and [nine in a later one](#after-the-work-on-garbage). |
 | A large heap's pages are made resident ahead of use | The slowest commit took 125 to 310 ms, against 350 to 500. Those were different machines, so this is weak evidence. |
 | The driver does the same | It sent 2 ms late at p99, against 100 to 240. That gain is the bench's. |
 | The tracker and the lanes read slots ahead, and a fruitless search for witnesses is not repeated | The leader's mean step fell from 2.7 to 1.1 ms. Not timed apart from the rest. |
@@ -131,6 +131,41 @@ The second run's machines were far busier: p50 was 480 ms before any fault, and 
 - **The first run found a bug.** A host that had been cut off joined while it was still far behind, held up every barrier, and was fenced again. It also cost its rack the shared edits. It now catches up first.
 - **The 26 s** have [a page of their own](../bugs/leases/zone-written-off-late.md). We had guessed that a witness was starved. In both runs the leader also handed over after 13 s, with commits of 570 ms.
 - The controllers sent over 100 MB a second during the loss, which we put down to chases of the dead hosts.
+
+## After the work on garbage
+
+This answers question 9: **both workloads came nearer, and neither meets its goal.** [scale.md](../../docs/scale.md) has the runs at 3d9add83. The older code ran `region` once, between the two new runs and on the same machines.
+
+| `region` | 3d9add83, seed 9301 | 68305568, seed 9301 | 3d9add83, seed 9302 |
+| --- | --- | --- | --- |
+| Refused | 4.8% | 10.1% | 4.4% |
+| p50 / p99, ms | 195 / 3,081 | 525 / 6,512 | 162 / 3,146 |
+| The same in the first 30 s | 160 / 1,419 | 404 / 4,855 | 142 / 1,529 |
+| Controllers' cores | 18.8 | 20.2 | 18.8 |
+| The largest controller, GB | 11.9 | 7.9 | 11.8 |
+
+Two controllers' interfaces dropped packets in the older code's first 30 s, which may overstate the gain. `kestrel-x5` has no such pair: its p99 fell from 536 ms to 292 and 370, but on other machines.
+
+| means, ms: all changes, and the slowest 1% | queue | commit | barrier | second barrier | CPU of lanes, appliers and handlers |
+| --- | --- | --- | --- | --- | --- |
+| `kestrel-x5`, 9311 | 2, 153 | 15, 48 | 49, 101 | 28, 62 | 34%, 13%, 10% |
+| `kestrel-x5`, 9312 | 5, 299 | 17, 62 | 55, 106 | 31, 67 | 33%, 13%, 9% |
+| `region`'s first 30 s, 9301 | 32, 1,265 | 31, 50 | 91, 112 | 47, 63 | 16%, 12%, 25% |
+| The same, 9302 | 45, 1,058 | 31, 74 | 76, 169 | 43, 97 | 17%, 12%, 25% |
+| The same at 68305568 | 316, 3,776 | 56, 61 | 159, 266 | 75, 153 | 14%, 12%, 27% |
+| The job, 9301 | 154, 1,069 | 50, 66 | 170, 180 | 75, 102 | |
+| The job, 9302 | 259, 2,147 | 59, 52 | 190, 295 | 94, 266 | |
+
+The roofline is still [about 90 ms](#what-limits-a-change). The next bottleneck of each miss:
+
+- **`kestrel-x5`** has its median at the roofline. The queue is the largest part of its tail, but the slowest changes would take over 200 ms without it, so the barriers are next. In each run one controller sent under 10 MB a second, and the others 57 to 78.
+- **`region`'s steady tail** is still the queue for the log. An applier averages under half a core, which suggests pauses more than its mean cost. We did not trace whether they are still the collector's.
+- **The job** has over nine tenths of the refusals. By [the estimate](../decisions/collections.md#where-each-goal-at-scale-is-accounted-for), it and the steady load together need a whole applier.
+- **Reads** miss at the median already. Handlers are the largest share of the CPU, and neighbours took up to 1.4 cores of a reader's machine, so part of that wait may be the bench's.
+- **Three controllers** refused nothing at 22,000 changes a second, which supports the log's limit above, and not the 1.4 times.
+
+With seed 9311, `kestrel-x5` cost nine healthy hosts their leases while it loaded: eight within 0.4 s, and one 28 s later. We have not found why.
+Time and the budget for machines ran out before `kestrel-peak`, nine controllers and the third repeats.
 
 ## What to try next
 
