@@ -3,6 +3,7 @@ package main
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,9 +89,11 @@ func TestFlowsAndOwnersFollowThePackets(t *testing.T) {
 			}
 		}
 	}
-	tracesFloating := func(vm string) func(*record) {
+	tracesFloating := func(sent instant, vm string) func(*record) {
 		return func(r *record) {
-			floated(web, outside, floating, 46*second, true)(r)
+			floated(web, outside, floating, sent, true)(r)
+			handover := slices.IndexFunc(r.Changes, func(c *change) bool { return len(c.Edits) > 0 && c.Edits[0].AttachAddress != nil })
+			r.Changes[handover].Confirmed += 100 * ms
 			r.Tracings = []tracing{{Packet: len(r.Packets) - 1, VMs: []string{vm}}}
 		}
 	}
@@ -102,8 +105,9 @@ func TestFlowsAndOwnersFollowThePackets(t *testing.T) {
 		"an invented flow":        {lists(nil, flow("udp/1", "db"), flow("udp/9", "db")), []string{flowsTold}},
 		"another tenant's name":   {lists(nil, flow("udp/1", "stranger")), []string{flowsTold}},
 		"the sender":              {traces(false, nil, "web"), nil},
-		"a floating address's VM": {tracesFloating("web"), nil},
-		"its next VM":             {tracesFloating("db"), []string{ownersTold}},
+		"a floating address's VM": {tracesFloating(46*second, "web"), nil},
+		"its next VM":             {tracesFloating(46*second, "db"), []string{ownersTold}},
+		"the same at a handover":  {tracesFloating(50*second+10*ms, "db"), []string{ownersTold}},
 		"nobody":                  {traces(true, nil), []string{ownersTold}},
 		"nobody, with a gap":      {traces(true, gap), nil},
 		"a gap with no cause":     {traces(false, gap), []string{ownersTold}},

@@ -37,7 +37,8 @@ type life struct {
 	operations []*operation
 }
 
-// lifeOf leaves out a report that a later one overtook, as happens when TCP sends it again after its host was dark. One that comes twice stays.
+// lifeOf leaves out a report that a later one overtook, as happens when TCP sends it again after its host was dark.
+// It keeps one that comes twice, repeats an entry or tells of a flaw, since no delay explains those.
 func (c *checker) lifeOf(vm string) life {
 	l := life{operations: slices.DeleteFunc(slices.Clone(c.Operations), func(o *operation) bool { return o.VM != vm })}
 	newest, heard := map[string]int{}, map[report]bool{}
@@ -46,10 +47,11 @@ func (c *checker) lifeOf(vm string) life {
 			continue
 		}
 		id := report{Boot: r.Boot, Serial: r.Serial}
-		if r.Kind == heardPeer || r.Serial >= newest[r.Boot] || heard[id] {
+		entry := report{Boot: r.Boot, Kind: r.Kind, Number: r.Number}
+		if r.Kind == heardPeer || r.Serial >= newest[r.Boot] || heard[id] || r.Kind == flushed && heard[entry] || r.Flaws > 0 {
 			l.reports = append(l.reports, r)
 		}
-		newest[r.Boot], heard[id] = max(newest[r.Boot], r.Serial), true
+		newest[r.Boot], heard[id], heard[entry] = max(newest[r.Boot], r.Serial), true, true
 	}
 	return l
 }

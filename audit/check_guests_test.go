@@ -61,6 +61,13 @@ func altered(from, to instant, alter func(*report), kinds ...reportKind) func(*r
 }
 
 func TestRealGuestsAreHeldToTheirLedgers(t *testing.T) {
+	// overtaken alters a report, and has it change places with the next of its kind.
+	overtaken := func(i int, alter func(*report)) func(*record) {
+		return func(r *record) {
+			alter(&r.Reports[i])
+			r.Reports[i], r.Reports[i+3] = r.Reports[i+3], r.Reports[i]
+		}
+	}
 	rebooted := func(lost int, unplugged ...string) func(*record) {
 		return func(r *record) {
 			altered(60*second, 80*second, func(got *report) { got.Boot, got.Kind, got.Number = "extra", readLedger, got.Number-1-lost }, flushed, readLedger)(r)
@@ -99,7 +106,9 @@ func TestRealGuestsAreHeldToTheirLedgers(t *testing.T) {
 		"a restart with its last host": {rebooted(0, "host0"), []string{keepsRunning}},
 		"a move leaves a hole":         {altered(21*second, 21*second, func(got *report) { got.Flaws++ }, readLedger), []string{writesKept}},
 		"an entry is written twice":    {altered(25*second, 25*second, func(got *report) { got.Number, got.Serial = got.Number-1, got.Serial-2 }, flushed), []string{oneCopy}},
-		"a report is overtaken":        {func(r *record) { r.Reports[0], r.Reports[3] = r.Reports[3], r.Reports[0] }, nil},
+		"a report is overtaken":        {overtaken(0, func(*report) {}), nil},
+		"and tells of a flaw":          {overtaken(1, func(got *report) { got.Flaws++ }), []string{writesKept}},
+		"and repeats an entry":         {overtaken(0, func(got *report) { got.Number++ }), []string{oneCopy}},
 		"an old boot runs on":          {altered(100*second, 100*second, func(got *report) { got.Boot = "first" }, readLedger), []string{keepsRunning, oneCopy}},
 		"a snapshot from before":       {restoredWith(-1), []string{snapshotsTrue}},
 		"a snapshot at its end":        {restoredWith(1), nil},

@@ -195,7 +195,8 @@ func TestADeletionNamesTheSnapshotThatHoldsItUp(t *testing.T) {
 	f.must(f.deletion("a"))
 	f.ends(f.shot("a"), vm.KeptDamaged(gone.Version))
 	equal(t, "it is named", strings.HasPrefix(f.shot("a").Trouble(), gone.String()), true)
-	equal(t, "the others' problems", f.shot("b").Problem+f.shot("c").Problem, vm.SnapshotDamaged+maybeDamaged)
+	equal(t, "its problem", f.shot("b").Problem, vm.SnapshotDamaged)
+	equal(t, "the next one's problem", f.shot("c").Problem, maybeDamaged)
 	again := SnapshotReport{f.shot("a").Host, vm.SnapshotStatus{SnapshotJob: f.shot("a").job(), Failure: vm.KeptDamaged(gone.Version)}}
 	equal(t, "the same word is logged again", f.SnapshotReportChanges(again), false)
 }

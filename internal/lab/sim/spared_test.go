@@ -79,3 +79,31 @@ func TestNoWitnessVouchesForADeafHostThatLacksAnEdit(t *testing.T) {
 		w.expectNoVouchFor(h, timing.Fence)
 	})
 }
+
+// checkVouch takes an agent's word for what it has acknowledged. This holds the leader to the same version, so that
+// a new witness, which still vouches for the fenced, counts towards no loss until it has fetched the fences.
+func TestANewWitnessThatLacksFencesCountsTowardsNoLoss(t *testing.T) {
+	scriptOn(t, sparing, func(w *world) {
+		lost, spared := w.spareAFence()
+		ledger, old := w.truth.Ledger(), w.witnesses()
+		for _, h := range append(spared, lost) {
+			h.pullTime = 3 * timing.Lease
+			w.lasting(8*timing.Lease, w.begin("slow-pulls", true, h), func() { h.pullTime = 0 })
+		}
+		kill := func(hosts []*host) {
+			for _, h := range hosts {
+				w.lasting(8*timing.Lease, w.begin("reboot", true, h), h.powerOff())
+			}
+		}
+		kill(old[:2])
+		w.await(bound+timing.Lease, "a new panel", func() bool { return !ledger.Seated(old[0].id) && !ledger.Seated(old[1].id) })
+		kill(old[2:4])
+		w.pass(2 * timing.Lease)
+		switch dead := ledger.Host(old[2].id); {
+		case dead.Live() != nil || !slices.ContainsFunc(spared, w.seatedWithoutFences):
+			w.fail(Progress, "no witness lacks a fence of %s", old[2].name)
+		case len(dead.Sessions) == 0:
+			w.fail(TrueDirectory, "%s was written off on the word of witnesses that lack its fence", old[2].name)
+		}
+	})
+}

@@ -1,0 +1,11 @@
+about: A new witness sends its host's head as that of its fences.
+tests:
+  - package: internal/lab/sim
+    run: TestANewWitnessThatLacksFencesCountsTowardsNoLoss
+    says: witnesses that lack its fence
+edits:
+  - file: internal/host/agent/update.go
+    old: |
+      a.Vouches.Head = c.fencesHead()
+    new: |
+      a.Vouches.Head = max(c.complete, c.fencesHead())
