@@ -386,8 +386,8 @@ func TestUpLeavesNothingBehind(t *testing.T) {
 		program.await("listening")
 		u.ok(up.Process.Signal(syscall.SIGTERM))
 		u.ok(up.Wait())
-		program.Wait()
-		if u.ctx.Err() != nil { //nolint:errcheck // It is killed.
+		_ = program.Wait() // It is killed.
+		if u.ctx.Err() != nil {
 			t.Fatal("a program in a VM outlives the cluster")
 		}
 	}
