@@ -83,7 +83,7 @@ A VM with one timestamp clock could hold its tenant's whole half of the ports to
 A cap on each VM would have cut a lone VM from 8,192 connections to one server to between 5,461 and 7,680, and a second busy VM would still have used the rest.
 Instead a VM that holds no port of a group of 32 may take its tenant up to three quarters.
 
-## What a tester found
+## What a model tester found
 
 | find | remedy |
 | --- | --- |

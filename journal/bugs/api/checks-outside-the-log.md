@@ -1,6 +1,6 @@
 # Reads, merges and checks outside the log
 
-Bugs 32 and 33, and the count of edits of bug 72. Found by a model tester of the clients.
+[Bugs 32 and 33](../../bug-numbers.md), and the count of edits of [bug 72](../../bug-numbers.md). Found by a model tester of the clients.
 
 **How it showed.** Of two quota changes at once, both were confirmed and one was lost. `tenant delete` without `--with-vms` deleted a VM that had just been confirmed. 2,501 edits were refused as 5,002.
 

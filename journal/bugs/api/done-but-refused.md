@@ -1,6 +1,6 @@
 # A write that took effect got a refusal
 
-Bug 67. Found by model testers of the store, the clients and the libraries.
+[Bug 67](../../bug-numbers.md). Found by model testers of the store, the clients and the libraries.
 
 **How it showed.** A retry of a create or a cordon got 404 or `conflict` once the object was gone. Removing a controller answered `conflict`, or later 404, though it was removed. `rule replace` and `tenant delete` failed when run again under their key.
 

@@ -1,6 +1,6 @@
 # Two requests on a new HTTP/2 connection broke it
 
-Bug 51. Found by a model tester of the code against its libraries.
+[Bug 51](../../bug-numbers.md). Found by a model tester of the code against its libraries.
 
 **How it showed.** `vm quarantine` of two addresses over a link of 40 ms, or `curl --parallel`, failed with `COMPRESSION_ERROR`.
 

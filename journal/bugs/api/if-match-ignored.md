@@ -1,6 +1,6 @@
 # `If-Match` was ignored on some routes, and missed some members
 
-Bug 22, and the starved `apply` of bug 70. Found by a model tester of the clients.
+[Bug 22](../../bug-numbers.md), and the starved `apply` of [bug 70](../../bug-numbers.md). Found by a model tester of the clients.
 
 **How it showed.** Quarantines and floating addresses were changed under a stale etag. `apply --if-match` opened a port to a VM that had been created in the group since the dry run.
 

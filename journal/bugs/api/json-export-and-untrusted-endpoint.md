@@ -1,6 +1,6 @@
 # A JSON export could not be applied, and one untrusted endpoint stopped failover
 
-Bug 70. Found by a model tester of the clients.
+[Bug 70](../../bug-numbers.md). Found by a model tester of the clients.
 
 **How it showed.** An export whose descriptions had many colons and commas was refused as too large. With another cluster at the first of three addresses, every command failed.
 The bug's third part, an `apply` that member edits kept overtaking, went with `Change.IgnoreMembers`.

@@ -1,6 +1,6 @@
 # Idempotency keys were forgotten in seconds
 
-Bugs 8 and 42, the replayed write of bug 67, and the leads about redirects, cut-short bodies and the digest. Found by model testers of the store, the clients, the libraries and the record of requests.
+[Bugs 8 and 42](../../bug-numbers.md), the replayed write of [bug 67](../../bug-numbers.md), and the leads about redirects, cut-short bodies and the digest. Found by model testers of the store, the clients, the libraries and the record of requests.
 
 **How it showed.** A retry re-added a revoked rule, or made a second VM, 9 to 130 s after the first attempt. Behind a redirect, writes became reads and were reported as done, and a key did not tell `keep_children` from a full revocation. A read-only token's refused request took a key that its tenant needed. A policy file put a refusal of 15 MiB into the state, and each reuse of its key copied that.
 

@@ -1,6 +1,6 @@
 # A list was confirmed before a grant that it kept
 
-Bug 13. Found by a model tester that checked a record of requests and packets.
+[Bug 13](../../bug-numbers.md). Found by a model tester that checked a record of requests and packets.
 
 **How it showed.** `apply` dropped one rule and kept another that was still rolling out. It said enforced while the kept rule's packets were dropped.
 

@@ -1,6 +1,6 @@
 # A membership's routes ignored the group's etag
 
-A relative of bug 22. Found by a model tester of the clients.
+A relative of [bug 22](../../bug-numbers.md). Found by a model tester of the clients.
 
 **How it showed.** A VM was added to a group under the group's stale etag, after the group had been opened to the world. The present etag got 412.
 

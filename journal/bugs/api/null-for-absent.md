@@ -1,6 +1,6 @@
 # Null, empty and zero passed for absent
 
-Bug 4, the first half of bug 23, the empty `If-Match` of bug 22, and the label of bug 72. Found by a model tester of the clients.
+[Bug 4](../../bug-numbers.md), the first half of [bug 23](../../bug-numbers.md), the empty `If-Match` of [bug 22](../../bug-numbers.md), and the label of [bug 72](../../bug-numbers.md). Found by a model tester of the clients.
 
 **How it showed.** The Go client's removal of a group's last rule, or a VM's last group, was confirmed and did nothing. `"ports": null` opened every port, and `join-token --uses 0` admitted any number of hosts. `vm move web ""` moved the VM, `vm list -l ,` listed all, `--count 010` made 8, and `--label 'screen=24"'` lost its quote.
 

@@ -1,6 +1,6 @@
 # One controller's clock revived or deleted tokens
 
-Bug 9, and the trail of bug 72. Found by a model tester of the code against its libraries, and one of the clients.
+[Bug 9](../../bug-numbers.md), and the trail of [bug 72](../../bug-numbers.md). Found by a model tester of the code against its libraries, and one of the clients.
 
 **How it showed.** With one follower's clock an hour back, an expired token opened a port, and an expired join token got the authority's key. With it two days ahead, `token create` deleted valid tokens on every replica, and made a token of 2 s last two days.
 

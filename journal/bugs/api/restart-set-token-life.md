@@ -1,6 +1,6 @@
 # As a controller restarted, one clock set a token's life
 
-The rest of bug 9. Found by a model tester of that fix.
+The rest of [bug 9](../../bug-numbers.md). Found by a model tester of that fix.
 
 **How it showed.** A token of 1 s, asked of a controller that was starting, worked for two days if that controller's clock or the leader's was two days ahead.
 

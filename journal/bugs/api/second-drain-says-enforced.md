@@ -1,6 +1,6 @@
 # A second drain said enforced at once
 
-Bug 14. Found by a model tester that checked a record of requests and packets.
+[Bug 14](../../bug-numbers.md). Found by a model tester that checked a record of requests and packets.
 
 **How it showed.** A drain of a cut-off host timed out, and was run again. That succeeded at once, while the old copies passed traffic and the new ones were starting.
 

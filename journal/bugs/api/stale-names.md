@@ -1,6 +1,6 @@
 # A lagging replica resolved names, and listed leases, in its old state
 
-Bugs 12 and 68. Found by model testers of the store and of the record of requests.
+[Bugs 12 and 68](../../bug-numbers.md). Found by model testers of the store and of the record of requests.
 
 **How it showed.** After `acme` was deleted and made again, a follower that had just started answered for the deleted tenant: 404s, its trail, and a false "enforced". A follower whose cut had just been mended listed a host's lease as it was before the cut, and judged `declare-off` by the same view.
 

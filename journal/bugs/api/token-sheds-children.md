@@ -1,6 +1,6 @@
 # A leaked token's child outlived its revocation
 
-Bug 10. Found by a model tester of the clients.
+[Bug 10](../../bug-numbers.md). Found by a model tester of the clients.
 
 **How it showed.** The child revoked its maker with `keep_children`, and made a token of the same name and secret. The rightful user noticed nothing, and revoking that token later left the child.
 

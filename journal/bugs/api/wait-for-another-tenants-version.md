@@ -1,6 +1,6 @@
 # `wait` called another tenant's version enforced
 
-Bug 11. Found by a model tester of the clients.
+[Bug 11](../../bug-numbers.md). Found by a model tester of the clients.
 
 **How it showed.** With `PALISADE_TENANT` naming one tenant, `wait N` for another's quarantine succeeded 5 s early. It did the same for a version that a restore had undone.
 

@@ -2,7 +2,7 @@
 
 *Superseded by [Disks and stores are records](../../decisions/disk-records.md).*
 
-Bug 28. Found by a model tester of guests.
+[Bug 28](../../bug-numbers.md). Found by a model tester of guests.
 
 **How it showed.** A machine that enrolled under a new name deleted all its guests. So did a host whose only controller had an older `data/`.
 

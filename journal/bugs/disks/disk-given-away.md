@@ -2,7 +2,7 @@
 
 *Superseded by [Disks and stores are records](../../decisions/disk-records.md).*
 
-Bug 26. Found by a model tester of guests.
+[Bug 26](../../bug-numbers.md). Found by a model tester of guests.
 
 **How it showed.** After `data/` was rolled back on every controller, a new VM of another tenant got a lost guest's id and host. It read that guest's console, and after a reboot ran on its disk.
 
@@ -14,4 +14,4 @@ Bug 26. Found by a model tester of guests.
 
 **Cost.** Eight bytes a VM in snapshots. A host is protected only once its agent is upgraded, since an unlabelled folder is taken for that of the VM with its id.
 
-**Rejected.** Random VM ids: 40 bits would repeat within a year at the brief's churn, and history names VMs by id.
+**Rejected.** Random VM ids: 40 bits would repeat within a year at the churn that Palisade is designed for, and history names VMs by id.

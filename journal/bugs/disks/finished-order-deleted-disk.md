@@ -2,7 +2,7 @@
 
 *Superseded by [Disks and stores are records](../../decisions/disk-records.md).*
 
-Found by a model tester of operators' tasks. The fixes for bugs 26 to 29 caused it; 0.3.0 does not have it.
+Found by a model tester of operators' tasks. The fixes for [bugs 26 to 29](../../bug-numbers.md) caused it; 0.3.0 does not have it.
 
 **How it showed.** A VM was deleted by mistake, and its host deleted the disk. The operator later moved a copy of the folder back, to restore a backup that has the VM. The agent deleted the copy within a second.
 

@@ -1,6 +1,6 @@
 # One guest's trouble stopped the agent
 
-Bug 47, its part about guests, and the stalled guest of bug 45. Found by a model tester of leases.
+[Bug 47](../../bug-numbers.md), its part about guests, and the stalled guest of [bug 45](../../bug-numbers.md). Found by a model tester of leases.
 
 **How it showed.** Once a guest had filled the host's disk, the agent exited at every start. With one QEMU stalled, it took 5 s to end and 5 s to start, and lost its lease.
 

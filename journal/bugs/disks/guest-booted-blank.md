@@ -2,7 +2,7 @@
 
 *Superseded by [Disks and stores are records](../../decisions/disk-records.md).*
 
-Bug 29, and the leads about a missing mount and an unreadable `guest.json`. Found by a model tester of guests.
+[Bug 29](../../bug-numbers.md), and the leads about a missing mount and an unreadable `guest.json`. Found by a model tester of guests.
 
 **How it showed.** A host that enrolled again from an empty folder, as the manual advised, booted its guests blank beside their old QEMUs. So did a second restore, with the disk in `qemu/kept/`. A VM that was moved away and back booted from the disk that had been discarded.
 

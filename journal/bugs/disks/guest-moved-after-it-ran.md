@@ -1,6 +1,6 @@
 # A guest that had run was moved, and its disk deleted
 
-Bug 27. Found by a model tester of guests.
+[Bug 27](../../bug-numbers.md). Found by a model tester of guests.
 
 **How it showed.** A guest booted during an outage of the controllers and stored data. Its host then lost its lease, so the VM started elsewhere from its image, and the host deleted the disk. A restore did the same to a guest that first ran after the backup.
 

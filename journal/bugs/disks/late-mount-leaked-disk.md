@@ -2,7 +2,7 @@
 
 *Superseded by [Disks and stores are records](../../decisions/disk-records.md).*
 
-Found by a model tester of the fixes for bugs 26 to 29.
+Found by a model tester of the fixes for [bugs 26 to 29](../../bug-numbers.md).
 
 **How it showed.** `qemu/` was mounted after the agent had started. A stopped VM that was deleted later kept its disk, and `status` said nothing.
 

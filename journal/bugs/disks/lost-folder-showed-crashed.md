@@ -2,7 +2,7 @@
 
 *Superseded by [Disks and stores are records](../../decisions/disk-records.md).*
 
-A lead of a model tester of the fix for bug 29.
+A lead of a model tester of the fix for [bug 29](../../bug-numbers.md).
 
 **How it showed.** The VM was `crashed`, with "QEMU ended unexpectedly", and stayed so when the folder came back.
 

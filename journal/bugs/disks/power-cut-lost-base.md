@@ -1,6 +1,6 @@
 # A power cut lost a new guest's base
 
-Bug 40. Found by a model tester of the code against its libraries.
+[Bug 40](../../bug-numbers.md). Found by a model tester of the code against its libraries.
 
 **How it showed.** On btrfs, a guest that was created shortly before a power cut had its disk and no `base`, and failed at every start.
 

@@ -2,7 +2,7 @@
 
 *Superseded by [Disks and stores are records](../../decisions/disk-records.md).*
 
-Found by a model tester of the fix for bug 29.
+Found by a model tester of the fix for [bug 29](../../bug-numbers.md).
 
 **How it showed.** An operator copied a failed VM's folder back with tar. The label came first, and the agent's next look made a blank disk and booted it. tar then replaced that file, so what the guest wrote was lost.
 

@@ -2,7 +2,7 @@
 
 *Superseded by [Disks and stores are records](../../decisions/disk-records.md).*
 
-Found by a model tester of the fix for bug 29.
+Found by a model tester of the fix for [bug 29](../../bug-numbers.md).
 
 **How it showed.** The agent booted a guest while tar was still writing its disk. It was `running`, and read wrong data.
 

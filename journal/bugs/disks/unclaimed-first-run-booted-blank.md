@@ -2,7 +2,7 @@
 
 *Superseded by [Disks and stores are records](../../decisions/disk-records.md).*
 
-Found by a model tester of operators' tasks. It is a remainder of bug 29.
+Found by a model tester of operators' tasks. It is a remainder of [bug 29](../../bug-numbers.md).
 
 **How it showed.** A guest was created while its host's agent restarted from 0.3.0 into 0.3.1. It stored data, and then its folder went missing. The agent booted a blank disk and reported it running.
 

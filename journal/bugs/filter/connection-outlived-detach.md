@@ -1,6 +1,6 @@
 # A connection outlived the detachment of its floating address
 
-The second half of bug 23. Found by a model tester of the connectors.
+The second half of [bug 23](../../bug-numbers.md). Found by a model tester of the connectors.
 
 **How it showed.** An address was detached, and attached to the same VM again. The old connection went on, and delivered what had been sent meanwhile.
 

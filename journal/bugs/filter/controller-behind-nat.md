@@ -2,7 +2,7 @@
 
 *The fix for hosts is superseded by [Closing networks, not addresses](../../decisions/closed-networks.md).*
 
-Bug 20. Found by a model tester that tried public reports here.
+[Bug 20](../../bug-numbers.md). Found by a model tester that tried public reports here.
 
 **How it showed.** With a controller behind NAT, a VM in the default group opened all three of its ports at the bound address. It also reached another host at any address but its tunnel's.
 

@@ -1,6 +1,6 @@
 # The kernel filter failed open
 
-Bug 1. Found by a model tester of the packet path.
+[Bug 1](../../bug-numbers.md). Found by a model tester of the packet path.
 
 **How it showed.** After about 360 changes of one VM's groups in one window, denied TCP and UDP passed: from other VMs, from outside, and to a VM in quarantine. It needed no fault.
 

@@ -1,6 +1,6 @@
 # One VM's fragments took its host dark
 
-Bug 44. Found by a model tester of the packet path.
+[Bug 44](../../bug-numbers.md). Found by a model tester of the packet path.
 
 **How it showed.** A VM's own shaper cut the ends off its large datagrams. Its neighbours' large datagrams were then lost, and the next large update cost the host its lease.
 

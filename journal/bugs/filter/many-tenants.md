@@ -1,6 +1,6 @@
 # A host of over 4,095 tenants could never load a snapshot
 
-Bug 56. Found by a model tester of limits.
+[Bug 56](../../bug-numbers.md). Found by a model tester of limits.
 
 **How it showed.** A kernel host with stopped VMs of 4,200 tenants fell behind, needed a snapshot, failed to apply it every time, and went dark.
 

@@ -2,7 +2,7 @@
 
 *The rejection below is superseded by [Closing networks, not addresses](../../decisions/closed-networks.md#a-host-inside-a-pool).*
 
-Bug 54. Found by a model tester of the packet path, and by one that tried public reports here.
+[Bug 54](../../bug-numbers.md). Found by a model tester of the packet path, and by one that tried public reports here.
 
 **How it showed.** `pool add` took a block that held the hosts' addresses, and a host could enrol inside a floating pool. A tenant then got such an address, its host or the routers sent that machine's traffic to the VM, and other tenants' flows stopped.
 

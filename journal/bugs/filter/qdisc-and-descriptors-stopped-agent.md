@@ -1,6 +1,6 @@
 # Another qdisc, or a lack of descriptors, stopped the agent
 
-The filter's part of bug 47. Found by model testers of public reports and of the packet path.
+The filter's part of [bug 47](../../bug-numbers.md). Found by model testers of public reports and of the packet path.
 
 **How it showed.** With an `ingress` qdisc on `palisade0`, the agent ended at every start. With no file descriptor to spare, it panicked.
 

@@ -1,6 +1,6 @@
 # Repairs and restarts waited for NAT sweeps and VMs' work
 
-The filter's part of bug 45. Found by model testers of the packet path and of leases.
+The filter's part of [bug 45](../../bug-numbers.md). Found by model testers of the packet path and of leases.
 
 **How it showed.** After 16 VMs with 15,000 flows each were deleted, the agent took so long to restart that its host went dark. While 300 VMs rebooted, a removed tunnel was repaired seconds late.
 

@@ -1,6 +1,6 @@
 # A verdict's cost grew with the window
 
-Bug 55. Found by a model tester of limits.
+[Bug 55](../../bug-numbers.md). Found by a model tester of limits.
 
 **How it showed.** With one host paused, a few hundred edits made the kernel filter refuse allowed flows and reset connections. Denied packets then took a CPU
 from other tenants, or stalled a userspace host. One `explain` held up every tenant's revocations for 4 s.

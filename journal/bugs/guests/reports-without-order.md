@@ -1,6 +1,6 @@
 # Old reports and old numbers passed for new
 
-Bug 66. Partly known; found by model testers of guests, of the packet path, and with a record of requests.
+[Bug 66](../../bug-numbers.md). Partly known; found by model testers of guests, of the packet path, and with a record of requests.
 
 **How it showed.** A crashed VM showed as `running` once a paused follower, or a replayed datagram, logged an old report. `vm start` failed with the last boot's crash. A restore rebooted guests that had been rebooted since the backup. An agent's restart brought back `at-flow-limit`.
 

@@ -2,7 +2,7 @@
 
 Superseded by [power](../../decisions/power.md).
 
-Found by a model tester of the fixes for bugs 26 to 29, which caused it.
+Found by a model tester of the fixes for [bugs 26 to 29](../../bug-numbers.md), which caused it.
 
 **How it showed.** A restore called off a stop that the guest had not obeyed. Its next stop, a minute later, cut the power in 0.1 s.
 

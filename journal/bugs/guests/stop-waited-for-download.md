@@ -1,6 +1,6 @@
 # A stop waited for the image's download
 
-Bug 58, its first half. Found by a model tester of guests.
+[Bug 58](../../bug-numbers.md), its first half. Found by a model tester of guests.
 
 **How it showed.** `vm stop` waited for a slow download, and the host then booted the stopped VM.
 

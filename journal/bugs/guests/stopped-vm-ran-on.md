@@ -1,6 +1,6 @@
 # Stopped and deleted VMs ran on
 
-Bug 17. Found by model testers of leases and of the operator's tools.
+[Bug 17](../../bug-numbers.md). Found by model testers of leases and of the operator's tools.
 
 **How it showed.** An agent was killed while it stopped VMs. They were listed as `stopped`, and passed traffic for ever. So did VMs of a host that enrolled again from an empty folder.
 

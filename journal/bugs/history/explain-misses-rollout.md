@@ -1,6 +1,6 @@
 # `explain` and the console called a change in force too soon
 
-Bug 16. Found by a model tester that checked a record of requests and packets, and by one in a browser.
+[Bug 16](../../bug-numbers.md). Found by a model tester that checked a record of requests and packets, and by one in a browser.
 
 **How it showed.** `explain` said allowed and in force while the rule had not reached a paused host. The console said "no packet passes" under a quarantine that was not yet enforced.
 

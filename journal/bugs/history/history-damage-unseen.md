@@ -1,6 +1,6 @@
 # Damaged or deleted history goes unnoticed
 
-Bug 39. Found by model testers of the store and of the operator's tools.
+[Bug 39](../../bug-numbers.md). Found by model testers of the store and of the operator's tools.
 
 **How it showed.** A zeroed block in a file's index gave short trails and wrong verdicts. With `history/` deleted under a running controller, its `audit` and `backup` failed for good.
 

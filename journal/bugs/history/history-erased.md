@@ -1,6 +1,6 @@
 # A wrong clock, or a flood, erases history
 
-Bug 37. Found by model testers of the libraries and of the store; two flooders were known.
+[Bug 37](../../bug-numbers.md). Found by model testers of the libraries and of the store; two flooders were known.
 
 **How it showed.** Three seconds of clocks 100 days ahead deleted every trail. One tenant's long flood, or two tenants', deleted a quiet tenant's. With a clock days ahead of the records, a file was sealed every second.
 

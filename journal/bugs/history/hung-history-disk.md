@@ -1,6 +1,6 @@
 # A hung history disk stops the log's applier
 
-Bug 46, in part, and the lead that a lone controller on a full disk lost history. Found by a model tester of the store.
+[Bug 46](../../bug-numbers.md), in part, and the lead that a lone controller on a full disk lost history. Found by a model tester of the store.
 
 **How it showed.** With the leader's history disk frozen, nothing was confirmed once 262,144 records waited.
 

@@ -1,6 +1,6 @@
 # Answers for a past time are wrong
 
-Bug 65. Found by model testers of the clients and of the store.
+[Bug 65](../../bug-numbers.md). Found by model testers of the clients and of the store.
 
 **How it showed.** After a follower was cut off for a second, `owner --at` named the wrong tenant and `explain --at` gave the wrong verdict. A pool that was added after the tenant's last change was missed. After a million edits of a group's members, `explain --at` timed out for good. It was known that it used today's addresses of hosts and controllers.
 

@@ -1,6 +1,6 @@
 # Replacing the controllers loses the history
 
-Bug 36. Found by a model tester of the store.
+[Bug 36](../../bug-numbers.md). Found by a model tester of the store.
 
 **How it showed.** Three controllers were replaced in turn, by the manual, faster than 300 MB could be copied. `status` passed each time.
 

@@ -1,6 +1,6 @@
 # A history that could not be asked was taken for copied
 
-Found by a model reading of the fix of bug 36.
+Found by a model reading of the fix of [bug 36](../../bug-numbers.md).
 
 **How it showed.** If a controller ran, but its API did not answer the others, `status` was healthy and `controller remove` took it, with history that nobody had copied.
 

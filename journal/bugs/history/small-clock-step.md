@@ -1,6 +1,6 @@
 # A clock set back by under a minute falsifies the past
 
-Found by a model tester of the fixes of the history. It came with the fix of bug 65.
+Found by a model tester of the fixes of the history. It came with the fix of [bug 65](../../bug-numbers.md).
 
 **How it showed.** The clocks were 50 s fast for one change. What followed under right clocks was dated up to 50 s late, so `owner --at` named an address's former tenant, and `explain --at` allowed what had been revoked.
 

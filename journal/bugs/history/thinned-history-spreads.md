@@ -1,6 +1,6 @@
 # One controller's shortage of room ends in history lost on all
 
-Found by a model tester of the fixes of the history. It came with the fix of bug 37.
+Found by a model tester of the fixes of the history. It came with the fix of [bug 37](../../bug-numbers.md).
 
 **How it showed.** One of three controllers was short of room for 4 s. It never copied back what it had thinned, `status` was healthy, and the two others could be replaced. The newcomers copied its thinned files, and 203 of 366 entries were gone.
 

@@ -1,6 +1,6 @@
 # A history file with a bad sector is never copied again
 
-Found by a model tester of the fixes of the history. 0.3.0 has it too, and the fix of bug 39 missed it.
+Found by a model tester of the fixes of the history. 0.3.0 has it too, and the fix of [bug 39](../../bug-numbers.md) missed it.
 
 **How it showed.** Reads of one file gave EIO. That controller's `audit` failed and its backups lacked the file, while two others had it and `status` was healthy.
 

@@ -1,6 +1,6 @@
 # A barrier was held past 5.5 s
 
-Bug 80. Both forms were known from the simulation.
+[Bug 80](../../bug-numbers.md). Both forms were known from the simulation.
 
 **How it showed.** A host that could not pull an update held a barrier for 9 s. And a slow host held one for longer than 5.5 s if the witnesses had just changed.
 

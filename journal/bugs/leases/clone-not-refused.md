@@ -1,6 +1,6 @@
 # A clone took its host's lease, and the mark never cleared
 
-Bug 21. Found by a model tester of leases.
+[Bug 21](../../bug-numbers.md). Found by a model tester of leases.
 
 **How it showed.** A copy of a host's folder was started on a second machine. It kept the lease and started the host's VMs, empty, while the real host was refused.
 After `host revoke` and a new enrolment, as the manual says, the real machine was still refused.

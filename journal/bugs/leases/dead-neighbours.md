@@ -1,6 +1,6 @@
 # A dead rack freezes the witnesses and relays
 
-Bug 43. Found by a model tester of leases.
+[Bug 43](../../bug-numbers.md). Found by a model tester of leases.
 
 **How it showed.** With 30 hosts dead on their Ethernet, or 4 behind a large change, healthy hosts stopped applying updates and renewing, and lost other tenants' packets.
 

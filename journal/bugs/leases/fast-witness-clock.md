@@ -1,6 +1,6 @@
 # A witness's fast clock ended another host's wait early
 
-Bug 24, its second half. Known: the simulation found it (seed 5101738), and de412ac made it an assumption.
+[Bug 24](../../bug-numbers.md), its second half. Known: the simulation found it (seed 5101738), and de412ac made it an assumption.
 
 **How it showed.** A witness's clock ran at 1.5 times the true rate, and a host that it had vouched for kept its lease for 0.7 s after the wait.
 

@@ -1,6 +1,6 @@
 # A follower declared another follower's host off
 
-What was left of bug 68. Found by a model tester of the answers.
+What was left of [bug 68](../../bug-numbers.md). Found by a model tester of the answers.
 
 **How it showed.** Only the link between two followers was cut. One listed the other's healthy hosts as `quiet`, blamed them in `status`, and accepted `declare-off` for one just after the leader had refused.
 

@@ -1,6 +1,6 @@
 # Hosts lose their first leases as a large fleet joins
 
-Part of bug 78. The bench showed it with 20,000 hosts on 32 cores: 16,332 leases were lost. **It is open** where one machine carries the whole fleet. On separate machines, eight starts of 20,000 hosts [lost none](../../decisions/joins.md#on-separate-machines).
+Part of [bug 78](../../bug-numbers.md). The bench showed it with 20,000 hosts on 32 cores: 16,332 leases were lost. **It is open** where one machine carries the whole fleet. On separate machines, eight starts of 20,000 hosts [lost none](../../decisions/joins.md#on-separate-machines).
 
 **Cause.** The bench starts every packed host at once, and each needs 10 to 35 ms of CPU to start and join. A real host has that at once. A worker with hundreds of them has seconds of work queued,
 and the renewals of the first to be leased wait behind it. The workers stood still for 2 to 5 s, and a host that does so for 4 s must be fenced.

@@ -1,6 +1,6 @@
 # No witnesses in a hold, after their restarts, or once a rack is lost
 
-Bug 50. Found by model testers of the operator's tools, of a recorded load and of leases. The restarts were known.
+[Bug 50](../../bug-numbers.md). Found by model testers of the operator's tools, of a recorded load and of leases. The restarts were known.
 
 **How it showed.** An outage darkened every host during the hold after a restore or an upgrade, or once three witnesses' agents had restarted. Losing a rack that had kept three seats stopped barriers for good.
 

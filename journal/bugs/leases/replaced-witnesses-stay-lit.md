@@ -1,6 +1,6 @@
 # Revoked witnesses stay lit if their names are enrolled again first
 
-A hole in the fix of bug 5. Found by a model tester of the fixes of bugs 3 and 5.
+A hole in the fix of [bug 5](../../bug-numbers.md). Found by a model tester of the fixes of [bugs 3 and 5](../../bug-numbers.md).
 
 **How it showed.** Three witnesses were briefly cut off, revoked, and replaced by spares under their names. The old machines passed revoked traffic 45 s later, and the revocation was not confirmed.
 

@@ -1,6 +1,6 @@
 # Revoked witnesses vouch for each other for ever
 
-Bug 5. Found by a model tester of leases.
+[Bug 5](../../bug-numbers.md). Found by a model tester of leases.
 
 **How it showed.** The operator revoked three of five witnesses, a second apart. Their VMs went on passing revoked traffic, and their tenants' changes were never confirmed.
 

@@ -1,6 +1,6 @@
 # An agent's restart darkens its host behind VM work
 
-Bug 45, the agent's part, with two leads under "Time". Found by a model tester of leases.
+[Bug 45](../../bug-numbers.md), the agent's part, with two leads under "Time". Found by a model tester of leases.
 
 **How it showed.** An agent that was restarted while a tenant rebooted or stopped hundreds of VMs let the lease run out. The fixes of the NAT sweeps and the stalled guest had already made those cases pass, but any slow VM work could do it again.
 

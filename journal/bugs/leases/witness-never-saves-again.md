@@ -1,6 +1,6 @@
 # A witness that once failed to save never tries again
 
-A hole in the fix of bug 50, found by a model tester of that fix.
+A hole in the fix of [bug 50](../../bug-numbers.md), found by a model tester of that fix.
 
 **How it showed.** Three witnesses' disks were full for a few seconds while a host joined. In a later outage their agents restarted, and healthy hosts went dark.
 

@@ -1,6 +1,6 @@
 # Hosts never find a restored or replaced controller
 
-Bug 49. Found by model testers of the operator's tools and of leases.
+[Bug 49](../../bug-numbers.md). Found by model testers of the operator's tools and of leases.
 
 **How it showed.** With five controllers, hosts never asked the address that a backup was restored at. A host that lost `data/` knew only a controller that had since been replaced.
 

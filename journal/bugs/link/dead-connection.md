@@ -1,6 +1,6 @@
 # One dead TCP connection keeps a host dark for minutes
 
-Bug 48. Found by a model tester of leases.
+[Bug 48](../../bug-numbers.md). Found by a model tester of leases.
 
 **How it showed.** A host's open connection to a controller stopped passing packets, while UDP and new connections worked. Its next pull hung, and the host went dark.
 

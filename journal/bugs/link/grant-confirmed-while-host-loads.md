@@ -1,6 +1,6 @@
 # A grant was confirmed while a slow host denied its tenant
 
-Bug 15. It was a known gap, and a model tester that checked a record of requests and packets showed it.
+[Bug 15](../../bug-numbers.md). It was a known gap, and a model tester that checked a record of requests and packets showed it.
 
 **How it showed.** A host behind 200 kbit/s got its first VM of a tenant with 19,000 rules. The VM booted, a rule for it was confirmed, and its packets were dropped for 10 s more.
 

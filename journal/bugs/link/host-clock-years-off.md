@@ -1,6 +1,6 @@
 # A host whose clock is two years behind cannot pull
 
-Bug 58, the second half. Found by a model tester who read the code against its libraries.
+[Bug 58](../../bug-numbers.md), the second half. Found by a model tester who read the code against its libraries.
 
 **How it showed.** The host kept its lease but started no VM, and was dark after its agent's restart.
 

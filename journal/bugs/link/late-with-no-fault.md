@@ -1,6 +1,6 @@
 # With no fault, a change was half a second late
 
-Bug 76. Found by the simulation before release 0.3.0, and left untraced.
+[Bug 76](../../bug-numbers.md). Found by the simulation before release 0.3.0, and left untraced.
 
 **How it showed.** In seed 970005058 at 4abb9fc a packet passed 513 ms after its revocation. In seed 143005485 at 0.3.1 a change waited 455 ms. Both lose 1% of datagrams. We traced each datagram.
 

@@ -2,7 +2,7 @@
 
 *Superseded by [One way to pull](../../decisions/pulls.md).*
 
-The lossy load of bug 82. The audit found it, and its limit was [loosened at the time](../tests/limits-loosened.md).
+The lossy load of [bug 82](../../bug-numbers.md). The audit found it, and its limit was [loosened at the time](../tests/limits-loosened.md).
 
 **How it showed.** A host got its first VM of a tenant while packets were being lost, and that tenant's next grant took 400 ms or more. The audit allows 250 ms.
 

@@ -2,7 +2,7 @@
 
 *Superseded by [One way to pull](../../decisions/pulls.md).*
 
-Part of bugs 78 and 82. The simulation found it, and the case was then left out of its seeds.
+Part of [bugs 78 and 82](../../bug-numbers.md). The simulation found it, and the case was then left out of its seeds.
 
 **How it showed.** A host that took longer over a snapshot than replicas keep changes (30 s) needed another at once, and stayed dark for as long as changes went on.
 

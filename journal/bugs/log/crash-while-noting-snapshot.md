@@ -1,6 +1,6 @@
 # A kill as a snapshot is noted destroys the data at the start after next
 
-Bug 30. Found by a model tester of the store.
+[Bug 30](../../bug-numbers.md). Found by a model tester of the store.
 
 **How it showed.** A controller was killed while the log's record of a new snapshot was being synced. It started and served. At its next start it deleted its only snapshot, and neither it nor `salvage` could open the folder.
 

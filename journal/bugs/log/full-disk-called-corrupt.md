@@ -1,6 +1,6 @@
 # A full disk is reported as a corrupt log
 
-Bug 35. Found by a model tester of the store.
+[Bug 35](../../bug-numbers.md). Found by a model tester of the store.
 
 **How it showed.** A controller stopped on a full disk. At its restart it called its log corrupt, and advised moving the data aside.
 

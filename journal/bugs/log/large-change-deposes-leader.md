@@ -1,6 +1,6 @@
 # Large changes depose the leader on slow links
 
-Bug 57. Found by a model tester of the store.
+[Bug 57](../../bug-numbers.md). Found by a model tester of the store.
 
 **How it showed.** On links of 100 Mbit/s, one tenant's 6 MB policy files caused election after election, and another tenant got 503.
 

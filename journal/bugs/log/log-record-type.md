@@ -1,6 +1,6 @@
 # One bad bit makes a replica drop a committed change
 
-Bug 34. Found by a model tester of the store.
+[Bug 34](../../bug-numbers.md). Found by a model tester of the store.
 
 **How it showed.** A bit flipped in the type of a follower's record of its vote. The follower started, and a token that had been revoked worked there.
 

@@ -1,6 +1,6 @@
 # The newest folder stops as an old copy
 
-Still open. Found by a model tester of the fixes of bugs 3 and 5.
+Still open. Found by a model tester of the fixes of [bugs 3 and 5](../../bug-numbers.md).
 
 **How it showed.** A lone controller came up on an old copy of its whole folder, and a host that had rebooted joined it before it stopped. The newest folder was put back, and stopped too, for good.
 

@@ -1,6 +1,6 @@
 # A controller on an old disk confirms what no host applies
 
-Bug 3. Found by a model reviewer of the design.
+[Bug 3](../../bug-numbers.md). Found by a model reviewer of the design.
 
 **How it showed.** A lone controller came back on an older `data/`. It was "healthy", and confirmed a revocation while the traffic flowed. So would several that were all rolled back.
 

@@ -1,6 +1,6 @@
 # Every controller panics as it becomes leader
 
-Bug 25. Found by a model reviewer of the design.
+[Bug 25](../../bug-numbers.md). Found by a model reviewer of the design.
 
 **How it showed.** A host was enrolled, ran a VM and was removed. After the controllers' next restart, each panicked as it became leader, at every start.
 

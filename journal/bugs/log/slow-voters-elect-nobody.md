@@ -1,6 +1,6 @@
 # Slow voters elect nobody
 
-Bug 57. Known from a search of the simulation with slow controllers.
+[Bug 57](../../bug-numbers.md). Known from a search of the simulation with slow controllers.
 
 **How it showed.** With 400 ms between controllers, or syncs of 500 ms on all of them, no leader was ever elected.
 

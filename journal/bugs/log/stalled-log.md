@@ -1,6 +1,6 @@
 # A stalled log reader stops a leader, or darkens a host
 
-Bug 46, but for the history's disk. Found by a model tester who tried faults from public reports.
+[Bug 46](../../bug-numbers.md), but for the history's disk. Found by a model tester who tried faults from public reports.
 
 **How it showed.** The reader of a daemon's standard error stopped, as a stuck journal does. A leader went on leading and confirmed nothing. An agent went dark in the next outage, and stayed so.
 

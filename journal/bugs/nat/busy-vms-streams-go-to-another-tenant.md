@@ -2,7 +2,7 @@
 
 *Superseded by [Masquerading without guesses](../../decisions/nat.md).*
 
-What was left of bug 6, and the design that also ends [starved neighbours](dns-starves-neighbours.md). Never released. Found by a model tester of the masquerading in the filter's programs.
+What was left of [bug 6](../../bug-numbers.md), and the design that also ends [starved neighbours](dns-starves-neighbours.md). Never released. Found by a model tester of the masquerading in the filter's programs.
 
 **How it showed.** A VM made more flows in 3 minutes than it has records. Of 200 streams that a server went on sending to its oldest ports, 32 reached another tenant.
 
@@ -21,7 +21,7 @@ The gate checks who holds a port under that port's lock, so no safety rests on h
 **Rejected, on paper.**
 - Only static blocks. They would delete the entries, but a host with 300 VMs would give each 54 connections to a server, where 0.3.0 gave thousands.
 - Blocks that change hands on demand, for all peers at once. One tenant's 8,000 connections to its server would cost the others those ports to every server, and a scan from outside would keep every block at rest.
-- To refuse a VM past its allowance. A crawler's new flows must push out its old ones (bug 53).
+- To refuse a VM past its allowance. A crawler's new flows must push out its old ones ([bug 53](../../bug-numbers.md)).
 - Private ports first for all. A resolver's queries would have 7 bits of port to guess, not 14.
 - Private ports for each VM. One tenant's many VMs would take them all.
 

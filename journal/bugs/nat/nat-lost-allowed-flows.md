@@ -2,7 +2,7 @@
 
 *Superseded by [Masquerading without guesses](../../decisions/nat.md).*
 
-Bug 53. Found by model testers of the packet path and of public reports. Two parts were known.
+[Bug 53](../../bug-numbers.md). Found by model testers of the packet path and of public reports. Two parts were known.
 
 | how it showed | cause | now |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 *Superseded by [Masquerading without guesses](../../decisions/nat.md).*
 
-Bug 6, and the design that also fixes 18, 19, 44, 52, 53 and a part of 45. Found by model testers of the packet path and of leases.
+[Bug 6](../../bug-numbers.md), and the design that also fixes 18, 19, 44, 52, 53 and a part of 45. Found by model testers of the packet path and of leases.
 
 **How it showed.** A server went on sending to the host's address and port. Another tenant's VM got the old VM's address on that host, and received the stream.
 

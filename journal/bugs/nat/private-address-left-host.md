@@ -2,7 +2,7 @@
 
 *Superseded by [Masquerading without guesses](../../decisions/nat.md).*
 
-Bug 18. Found by model testers who checked a record of a load, and who tried public reports.
+[Bug 18](../../bug-numbers.md). Found by model testers who checked a record of a load, and who tried public reports.
 
 **How it showed.** A VM that admitted UDP on the port that it sent from was given a floating address, or had its egress revoked and granted again. From then on its datagrams left untranslated, for ever.
 So did a flow that began while the rules were flushed and the agent was away.

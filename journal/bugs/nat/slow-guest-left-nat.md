@@ -2,7 +2,7 @@
 
 *Superseded by [Masquerading without guesses](../../decisions/nat.md).*
 
-Found by a model tester of the operator's tools. It is a further way to bug 6.
+Found by a model tester of the operator's tools. It is a further way to [bug 6](../../bug-numbers.md).
 
 **How it showed.** A deleted guest's QEMU took 8 s to end. Another tenant's guest got the address on that host meanwhile, and went on receiving an outside server's answers to the first.
 

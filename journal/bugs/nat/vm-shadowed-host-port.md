@@ -2,7 +2,7 @@
 
 *Superseded by [Masquerading without guesses](../../decisions/nat.md).*
 
-Bug 19. Found by a model tester of the packet path.
+[Bug 19](../../bug-numbers.md). Found by a model tester of the packet path.
 
 **How it showed.** A VM sent from port 161 to each port of a monitor. The monitor's polls of the host then reached the VM, which answered in the host's name.
 

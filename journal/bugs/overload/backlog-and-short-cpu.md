@@ -1,6 +1,6 @@
 # An outage's backlog, and controllers short of CPU, make revocations late
 
-Bug 77. The bench's `outage-backlog` and `starved-controllers` found it. **The first is eased, and neither is fixed.**
+[Bug 77](../../bug-numbers.md). The bench's `outage-backlog` and `starved-controllers` found it. **The first is eased, and neither is fixed.**
 
 All runs here had 4 cores of a busy machine for controllers, hosts and the driver.
 

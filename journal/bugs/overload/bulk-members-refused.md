@@ -1,6 +1,6 @@
 # Large changes of members are late or refused
 
-Part of bug 78. The bench's `bulk-members` showed it at 4,000 hosts on 32 cores: a third of the changes were refused. **It is open** where hosts share cores as they do there.
+Part of [bug 78](../../bug-numbers.md). The bench's `bulk-members` showed it at 4,000 hosts on 32 cores: a third of the changes were refused. **It is open** where hosts share cores as they do there.
 
 **Cause.** The workload makes about 20,000 edits a second, and [every host needs all those of the large groups](../../decisions/scoped-delivery.md). A host that keeps up uses 13 to 17 millicores.
 That is little for a real one, but 4,000 need over 50 cores, and the bench gives them about 20. To refuse is then right, and the changes that are taken are late.

@@ -1,6 +1,6 @@
 # A careless client killed a controller, and held up its neighbours
 
-Bug 59. The [trial of excesses](../../decisions/exhaustion.md#seven-at-once) found it, and its cap was then raised. Nothing ran it in CI.
+[Bug 59](../../bug-numbers.md). The [trial of excesses](../../decisions/exhaustion.md#seven-at-once) found it, and its cap was then raised. Nothing ran it in CI.
 
 **How it showed.** One tenant sent seven kinds of excess at once. At a cap of 1 GiB above its idle size the controller died. With no cap, another tenant's revocation waited 2.1 and 5.3 s.
 

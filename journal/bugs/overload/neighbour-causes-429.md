@@ -2,7 +2,7 @@
 
 [One scheduler](../../decisions/scheduler.md) has since replaced the admission that this page describes.
 
-Bug 74. Model testers of the record and of the clients found it.
+[Bug 74](../../bug-numbers.md). Model testers of the record and of the clients found it.
 
 **How it showed.** With commits of 50 ms, one tenant sent revocations of 5,000 edits from 96 connections. Another asked for a thirtieth of what that one was served, and had 1,038 of 14,119 writes refused.
 On an idle cluster, two tenants' creates of 100 VMs waited for a dead host, and a third tenant's first request got 429.

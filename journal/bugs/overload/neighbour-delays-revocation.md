@@ -2,7 +2,7 @@
 
 *Its part on the link is superseded by [One way to pull](../../decisions/pulls.md).*
 
-Bug 75. It was a known gap, and a model tester that checked a record of requests and packets showed it.
+[Bug 75](../../bug-numbers.md). It was a known gap, and a model tester that checked a record of requests and packets showed it.
 
 **How it showed.** Four tenants replaced 19,800 rules again and again, on a host that they shared with a fifth. That one's revocations bit up to 0.56 s late on 32 cores, and 1.6 s on three.
 

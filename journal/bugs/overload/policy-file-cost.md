@@ -1,6 +1,6 @@
 # A small policy file took gigabytes, or minutes
 
-Bug 41. Found by a model tester of the clients.
+[Bug 41](../../bug-numbers.md). Found by a model tester of the clients.
 
 **How it showed.** With a read-only token, a dry run of 0.5 MB took every controller past 2 GiB. Other files held a core for minutes, or got an answer of 271 MiB.
 

@@ -1,6 +1,6 @@
 # A slowed controller refused writes
 
-Bug 79, and the part of bug 74 about a follower's fault. A model tester of the bench found it.
+[Bug 79](../../bug-numbers.md), and the part of [bug 74](../../bug-numbers.md) about a follower's fault. A model tester of the bench found it.
 
 **How it showed.** At the peak, a leader that was slowed by 150 ms refused 1,064 writes after 3.4 s, half of them revocations. We saw the same with 400 hosts, and with a slowed follower.
 

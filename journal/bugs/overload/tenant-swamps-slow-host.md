@@ -4,7 +4,7 @@
 
 *What it leaves open about leases is superseded by [A flooded host sheds the tenant](../../decisions/shedding.md).*
 
-Part of bug 78. The bench showed it at 4,000 hosts ([host-lag.md](../../decisions/host-lag.md#which-hosts-count)).
+Part of [bug 78](../../bug-numbers.md). The bench showed it at 4,000 hosts ([host-lag.md](../../decisions/host-lag.md#which-hosts-count)).
 
 **How it showed.** On three controllers and three kernel hosts, one agent shared its core with 40 busy loops. A tenant there added and removed 200 rules, up to 200 times a second, for 25 s.
 The host went dark, and another tenant's flow lost 1,782 of 2,264 packets. Without the flood it lost none.

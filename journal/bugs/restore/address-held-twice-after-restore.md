@@ -1,6 +1,6 @@
 # Two VMs held one address after a restore
 
-Bug 7. Found by a model tester of the connectors.
+[Bug 7](../../bug-numbers.md). Found by a model tester of the connectors.
 
 **How it showed.** An address passed to another tenant after the backup. The first host to rejoin served the backup's holder, while the other's host kept its lease through the old witnesses. Both answered, and both were announced.
 

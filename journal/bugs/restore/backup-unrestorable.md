@@ -1,6 +1,6 @@
 # A backup succeeds and cannot be restored
 
-Bug 31. Found by a model tester of the operator's tools.
+[Bug 31](../../bug-numbers.md). Found by a model tester of the operator's tools.
 
 **How it showed.** One bad bit in a file of history went into `backup` and `salvage`, and `restore` refused the whole file. `salvage` of a replica that had yet to catch up wrote an empty state over a good backup.
 

@@ -1,6 +1,6 @@
 # A cloned witness let a lease outlive a restore
 
-Bug 24, its first half. Known: the simulation found it (seed 900056024), and 23d8dfb made it an assumption.
+[Bug 24](../../bug-numbers.md), its first half. Known: the simulation found it (seed 900056024), and 23d8dfb made it an assumption.
 
 **How it showed.** The only witness was cloned and cut off. After a restore its clone joined and ended the hold, while it vouched for itself in the old epoch, and passed what had been revoked.
 

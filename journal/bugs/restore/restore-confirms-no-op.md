@@ -1,6 +1,6 @@
 # A restore's hold confirmed what the backup already satisfied
 
-Bug 2. Found by a model tester of the operator's tools.
+[Bug 2](../../bug-numbers.md). Found by a model tester of the operator's tools.
 
 **How it showed.** After a restore, `apply`, `member remove` and `vm quarantine` said enforced at once if they altered nothing in the restored state. Hosts that had not rejoined went on passing the traffic.
 

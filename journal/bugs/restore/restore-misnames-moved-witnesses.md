@@ -1,6 +1,6 @@
 # After a restore, `status` says that hosts which hold leases have not joined
 
-A fault of the fix of bug 24, found by a model tester of that fix.
+A fault of the fix of [bug 24](../../bug-numbers.md), found by a model tester of that fix.
 
 **How it showed.** Most witnesses had moved since the backup, so the hold rightly stayed. `status` said to check their power, and named no remedy.
 

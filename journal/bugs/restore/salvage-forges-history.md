@@ -1,6 +1,6 @@
 # `salvage` writes uncommitted changes into the live history
 
-Bug 38. Found by a model tester of the operator's tools.
+[Bug 38](../../bug-numbers.md). Found by a model tester of the operator's tools.
 
 **How it showed.** A leader that was cut off was salvaged, and then started again. Its trail kept changes that never committed, in place of a real revocation.
 

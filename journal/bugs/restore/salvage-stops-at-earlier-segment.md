@@ -1,6 +1,6 @@
 # `salvage` silently stops at damage in an earlier segment
 
-Found by a model tester of the operator's tools. A regression of the fix of bug 38, which 0.3.0 does not have.
+Found by a model tester of the operator's tools. A regression of the fix of [bug 38](../../bug-numbers.md), which 0.3.0 does not have.
 
 **How it showed.** One bit flipped in a length in the first of two segments. `salvage` succeeded without all that followed, and the restore reopened a revoked rule.
 

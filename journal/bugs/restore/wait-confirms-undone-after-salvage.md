@@ -1,6 +1,6 @@
 # After a salvage, `wait` confirms a change that the restore undid
 
-Found by a model tester of the operator's tools. A remainder of bug 11.
+Found by a model tester of the operator's tools. A remainder of [bug 11](../../bug-numbers.md).
 
 **How it showed.** A leader was cut off with versions 56 to 79 in its log, which never committed. The others committed a revocation as 56, and were lost. After a salvage and a restore, `palisade wait 56` said "enforced" while the revoked rule passed traffic.
 

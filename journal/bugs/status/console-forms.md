@@ -1,6 +1,6 @@
 # The console's forms refused what its pages showed
 
-Bug 73. A model tester in a browser found these.
+[Bug 73](../../bug-numbers.md). A model tester in a browser found these.
 
 | how it showed | cause | fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The console showed old data as new
 
-Bug 69. A model tester in a browser found it.
+[Bug 69](../../bug-numbers.md). A model tester in a browser found it.
 
 **How it showed.** After its controller was paused for 8 s, the console said "Healthy", unfaded, for a minute in which a host had died. It showed data for as long after its token was revoked.
 

@@ -1,6 +1,6 @@
 # A follower raised alerts about a healthy fleet
 
-Bug 71. A model tester of the connectors found it, with Prometheus and the shipped rules.
+[Bug 71](../../bug-numbers.md). A model tester of the connectors found it, with Prometheus and the shipped rules.
 
 **How it showed.** One follower was cut off from its peers, and alerts said that witnesses were silent, hosts had no lease and a rollout was stuck.
 A follower restarted, and an alert said that many hosts had been fenced.

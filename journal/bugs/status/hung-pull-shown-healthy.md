@@ -2,7 +2,7 @@
 
 *Superseded by [One way to pull](../../decisions/pulls.md).*
 
-Found by a model tester of the fix of bug 64.
+Found by a model tester of the fix of [bug 64](../../bug-numbers.md).
 
 **How it showed.** Full-sized TCP packets to a host were dropped. Its new VM stayed `starting`, and `status` said healthy.
 

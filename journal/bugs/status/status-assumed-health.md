@@ -1,6 +1,6 @@
 # `status` and `/readyz` assumed health
 
-Bug 64. Model testers of the connectors, the leases and the operator's tools found its five forms.
+[Bug 64](../../bug-numbers.md). Model testers of the connectors, the leases and the operator's tools found its five forms.
 
 | how it showed | cause | fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # `status` missed a stuck voter
 
-A model tester of the operator's tools found it, beside Bug 64.
+A model tester of the operator's tools found it, beside [Bug 64](../../bug-numbers.md).
 
 **How it showed.** One follower's disk hung, and `status` said healthy. So the manual's rolling restart went on to a sound voter, and the cluster lost its quorum. `status` then blamed only that one.
 

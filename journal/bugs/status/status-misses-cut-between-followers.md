@@ -1,6 +1,6 @@
 # The leader's `status` misses a cut between two followers
 
-A form of bug 64, found by a model tester of the clients. 0.3.0 has it too.
+A form of [bug 64](../../bug-numbers.md), found by a model tester of the clients. 0.3.0 has it too.
 
 **How it showed.** The link between the two followers was down, and `status` at the leader passed. The leader was stopped, as in a rolling restart, and no write committed.
 

@@ -1,6 +1,6 @@
 # A controller that is catching up shows healthy hosts with no lease
 
-What was left of bug 68, found by a model tester of that fix.
+What was left of [bug 68](../../bug-numbers.md), found by a model tester of that fix.
 
 **How it showed.** A follower started without its `data/`. For up to a second it listed healthy hosts as having no lease, and accepted `declare-off` for them.
 

@@ -15,7 +15,7 @@ Suspected from the code, and then shown by killing a VM's process.
 **Limit.** A VM that has failed, or whose host is away, shows no change. It is asked to run, and does as soon as it can. Read as stopped, it would escape a configuration's stop.
 
 **What failed.** A null `stopped` for any VM that is down, which differs from both values. A model tester of the clients showed that `ignore_changes` then started the VM, since the default replaced the null.
-Then `stopped = true` alone. The same tester showed that a configuration's stop sent nothing, and a drain started the VM again.
+Then `stopped = true` alone. The same model tester showed that a configuration's stop sent nothing, and a drain started the VM again.
 
 **Cost.** Under `ignore_changes`, an apply stops a crashed VM for good, which counts as a change for `replace_triggered_by`.
 At first a saved plan also stopped one that had been started since, as another model tester showed. The update now reads the VM first, and stops one that runs only if the configuration says `stopped = true`: `TestAPlanForACrashedVMStopsItOnceItRunsAgainOnlyIfConfigured`.

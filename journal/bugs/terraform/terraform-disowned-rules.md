@@ -2,7 +2,7 @@
 
 *Superseded by [Rule sets](../../decisions/rule-sets.md).*
 
-Caused by the fix of bug 60, and found by a model tester of that fix.
+Caused by the fix of [bug 60](../../bug-numbers.md), and found by a model tester of that fix.
 
 **How it showed.** An apply was killed while it waited for a host. `destroy` then said "No changes", and every rule stayed. It took an update of a resource with no mark (imported, or of 0.3.0), or a replacement with `create_before_destroy`.
 The same followed the restore of a backup that was older than a replacement.

@@ -2,7 +2,7 @@
 
 *Superseded by [Rule sets](../../decisions/rule-sets.md).*
 
-The rest of bug 60. Found by a model tester of that fix.
+The rest of [bug 60](../../bug-numbers.md). Found by a model tester of that fix.
 
 **How it showed.** A `palisade_rules` was renamed with an `import` block, and the apply left the group with no rules. A workspace's destroy cleared rules that another had imported and then rewritten.
 

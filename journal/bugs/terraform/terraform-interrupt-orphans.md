@@ -1,6 +1,6 @@
 # One Ctrl-C orphaned VMs and addresses
 
-Bug 63. Found by a model tester of the connectors.
+[Bug 63](../../bug-numbers.md). Found by a model tester of the connectors.
 
 **How it showed.** After an interrupt, VMs and addresses existed in no state, or a tainted group failed every apply with `name_taken`. After a failed apply on a dead host, `stopped` ended up opposite to the configuration.
 

@@ -1,6 +1,6 @@
 # After one Ctrl-C, a destroy released another's address
 
-The rest of bug 62. Found by a model tester of that fix.
+The rest of [bug 62](../../bug-numbers.md). Found by a model tester of that fix.
 
 **How it showed.** The take of a floating address was interrupted. Somebody released the leftover, and another workspace took it. The first workspace's destroy released it.
 

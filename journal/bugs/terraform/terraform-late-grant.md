@@ -1,6 +1,6 @@
 # An unanswered grant took effect after its destroy
 
-The rest of bug 61. Found by a model tester of that fix.
+The rest of [bug 61](../../bug-numbers.md). Found by a model tester of that fix.
 
 **How it showed.** The create of a `palisade_rules` was held up on the network, interrupted and destroyed. It then arrived, and its rules were in force and in no state.
 

@@ -1,6 +1,6 @@
 # An interrupted update arrived late, and undid a revocation
 
-What was left of bugs 61 and 63. Found by a model tester of the clients.
+What was left of [bugs 61 and 63](../../bug-numbers.md). Found by a model tester of the clients.
 
 **How it showed.** An update that added a VM to a group was held up for 2 s, and interrupted. Two more applies succeeded, the second revoking that membership. Then the first request arrived, and the port was open again.
 

@@ -1,6 +1,6 @@
 # Terraform left access open and said "No changes"
 
-Bug 61. Found by a model tester of the connectors.
+[Bug 61](../../bug-numbers.md). Found by a model tester of the connectors.
 
 **How it showed.** An interrupted grant stayed in force and in no state. A second run after an interrupted revocation succeeded while revoked packets passed. A rule kept admitting a retired group whose name had passed to a new one.
 

@@ -1,6 +1,6 @@
 # With a provider alias, a reference by name stayed with the old object
 
-A form of bug 61, found by a model tester of the connectors. 0.3.0 has it too.
+A form of [bug 61](../../bug-numbers.md), found by a model tester of the connectors. 0.3.0 has it too.
 
 **How it showed.** Two configurations of the provider act for one tenant. After "Apply complete!", a rule that named a replaced group still admitted the retired one, or a floating address was attached to nothing. A second apply mended both.
 

@@ -2,7 +2,7 @@
 
 *Superseded by [Rule sets](../../decisions/rule-sets.md).*
 
-A form of bug 63, found by a model tester of the connectors. Fixed for a create that was answered.
+A form of [bug 63](../../bug-numbers.md), found by a model tester of the connectors. Fixed for a create that was answered.
 
 **How it showed.** A create of `palisade_rules` was interrupted after its commit, and the user corrected a rule. Every apply then failed with "has rules that this resource does not list", and the wrong grant stayed until `tofu untaint`.
 

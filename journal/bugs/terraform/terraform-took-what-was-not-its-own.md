@@ -1,6 +1,6 @@
 # Terraform destroyed or changed what was not its to change
 
-Bug 62. Found by a model tester of the connectors.
+[Bug 62](../../bug-numbers.md). Found by a model tester of the connectors.
 
 **How it showed.** Writing `ssh_keys = []` replaced a VM and its disk. A destroy released an address that another workspace had taken since. A saved plan created its resources in whichever tenant the token named.
 

@@ -2,7 +2,7 @@
 
 *Superseded by [Rule sets](../../decisions/rule-sets.md).*
 
-Bug 60. Found by a model tester of the connectors.
+[Bug 60](../../bug-numbers.md). Found by a model tester of the connectors.
 
 **How it showed.** After a shifted `count`, a renamed `palisade_rules` or `-replace` with `create_before_destroy`, the apply said complete and groups had no rules.
 

@@ -1,6 +1,6 @@
 # The bench's tests failed on a busy machine
 
-Bug 83. Found in [runs of CI](../../decisions/ci.md).
+[Bug 83](../../bug-numbers.md). Found in [runs of CI](../../decisions/ci.md).
 
 **How it showed.** A bystander's change took 292 ms with no strain seen. Under more load, six healthy leases were lost and a change waited 8.7 s.
 On two cores, with eight tests at once, two or three of five failed in each of two runs.

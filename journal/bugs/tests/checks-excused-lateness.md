@@ -1,6 +1,6 @@
 # The checks excused late changes
 
-Bugs 81 and 82. Found by a reading of the checker, the simulation and their history.
+[Bugs 81 and 82](../../bug-numbers.md). Found by a reading of the checker, the simulation and their history.
 
 | the excuse | now | test |
 | --- | --- | --- |

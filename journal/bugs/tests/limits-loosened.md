@@ -1,6 +1,6 @@
 # Limits were loosened after failures
 
-The rest of bug 82; [the simulation's part](checks-excused-lateness.md) has its own page. Found by a reading of the history.
+The rest of [bug 82](../../bug-numbers.md); [the simulation's part](checks-excused-lateness.md) has its own page. Found by a reading of the history.
 
 | what had been loosened | now |
 | --- | --- |

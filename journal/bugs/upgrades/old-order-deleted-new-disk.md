@@ -2,7 +2,7 @@
 
 *Superseded by [Disks and stores are records](../../decisions/disk-records.md).*
 
-Found by a model tester of the fixes for bugs 26 to 29, which caused it.
+Found by a model tester of the fixes for [bugs 26 to 29](../../bug-numbers.md), which caused it.
 
 **How it showed.** With new controllers and agents of 0.3.0, a guest moved off a host, a backup was taken, and the guest moved back and stored data. The agent was upgraded and the backup restored. The disk was deleted.
 

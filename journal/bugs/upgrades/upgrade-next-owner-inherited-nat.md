@@ -16,6 +16,6 @@
 
 **Rejected, on paper.** To delete the address's tracked flows. A reading of the table from before that could still be mapped to the next owner, and a deleted flow no longer shows as the rival of another's.
 
-**After a restart.** The same tester found that a new agent did not know the addresses of VMs that had gone. It removed their routes and spared their flows, which then reached a next owner on another host for good.
+**After a restart.** The same model tester found that a new agent did not know the addresses of VMs that had gone. It removed their routes and spared their flows, which then reached a next owner on another host for good.
 It now takes them from the routes to the gate. The flows are also deleted before the old chains, so an agent that stops in that step leaves the next a takeover to do.
 `TestTheNextAgentDeletesTheOldFlowsOfAVMThatHasGone` shows both. If the gate or its routes are deleted too, nothing names those addresses any more.

@@ -2,7 +2,7 @@
 
 *Superseded by [One way to upgrade](../../decisions/one-way-to-upgrade.md).*
 
-Caused by the fix of bug 8, and found by a model tester of that fix.
+Caused by the fix of [bug 8](../../bug-numbers.md), and found by a model tester of that fix.
 
 **How it showed.** A revocation with `keep_children` succeeded on a controller of one release. The same bytes under the same key got `idempotency_key_reused` on one of the other.
 

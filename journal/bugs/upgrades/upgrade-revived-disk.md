@@ -2,7 +2,7 @@
 
 *Superseded by [Disks and stores are records](../../decisions/disk-records.md).*
 
-The last part of bug 29. Found by a model tester of its fix.
+The last part of [bug 29](../../bug-numbers.md). Found by a model tester of its fix.
 
 **How it showed.** While a host's agent was down between 0.3.0 and 0.3.1, its guest was moved away and back with `--discard-disk`. The new agent booted the discarded disk.
 
