@@ -6,6 +6,19 @@ cd "$(dirname "$0")/.."
 VERSION=$(go run ./cmd/palisade --version | cut -d' ' -f3)
 export VERSION ARCH STAGE
 
+# Prints the licences and notices of all the other projects' code that is linked into the program.
+notices() {
+	local name dir
+	{
+		echo "Go $(go env GOROOT)"
+		echo "xterm.js internal/controller/console/static/xterm"
+		CGO_ENABLED=0 GOOS=linux GOARCH=$ARCH go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}}@{{.Version}} {{.Dir}}{{end}}{{end}}' ./cmd/palisade | sort -u
+	} | while read -r name dir; do
+		printf '\n======== %s\n\n' "$name"
+		find "$dir/" -maxdepth 1 -type f -iregex '.*/\(licen[cs]e\|copying\|notice\)[^/]*' | sort | xargs -r -d '\n' cat
+	done
+}
+
 rm -rf dist
 mkdir -p dist/completions
 for shell in bash zsh fish; do
@@ -17,6 +30,7 @@ for ARCH in amd64 arm64; do
 	STAGE=dist/$name
 	CGO_ENABLED=0 GOOS=linux GOARCH=$ARCH go build -trimpath -ldflags='-s -w' -o "$STAGE/" ./cmd/palisade
 	cp -r LICENSE CHANGELOG.md docs dist/completions packaging/*.service packaging/{alerts.yml,*.conf} "$STAGE"
+	notices >"$STAGE/THIRD-PARTY"
 	tar -C dist --owner=0 --group=0 -czf "$STAGE.tar.gz" "$name"
 	go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0 package --config packaging/nfpm.yaml --packager deb --target dist
 	rm -r "$STAGE"

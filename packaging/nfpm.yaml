@@ -23,6 +23,7 @@ contents:
   - {src: dist/completions/palisade.zsh, dst: /usr/share/zsh/vendor-completions/_palisade}
   - {src: dist/completions/palisade.fish, dst: /usr/share/fish/vendor_completions.d/palisade.fish}
   - {src: LICENSE, dst: /usr/share/doc/palisade/copyright}
+  - {src: "${STAGE}/THIRD-PARTY", dst: /usr/share/doc/palisade/THIRD-PARTY, expand: true}
   - {src: CHANGELOG.md, dst: /usr/share/doc/palisade/CHANGELOG.md}
   - {src: packaging/alerts.yml, dst: /usr/share/palisade/alerts.yml}
   - {src: packaging/bird.conf, dst: /usr/share/palisade/bird.conf}
