@@ -31,6 +31,12 @@ func TestNamesFollowTheModel(t *testing.T) {
 			r.lookUp(55*second, name, dns.RcodeServerFailure)
 		}
 	}
+	killedAt := func(at instant) func(*record) {
+		return func(r *record) {
+			failsInOutage("db.internal.")(r)
+			r.Faults = append(r.Faults, &fault{Kind: "agent-restarted", Harmless: true, Hosts: []string{"host0"}, Start: at, Begun: at, End: at + ms, Recovered: at + ms})
+		}
+	}
 	listedUnder := func(target client.QuarantineTarget) func(*record) {
 		return func(r *record) {
 			r.edit(42*second, client.RoleOperator, client.Edit{Quarantine: &client.AddQuarantine{QuarantineTarget: target}})
@@ -52,6 +58,8 @@ func TestNamesFollowTheModel(t *testing.T) {
 		"a part of a group":         {gives("default.group.internal.", dns.RcodeSuccess, "10.0.0.2"), []string{namesHold}},
 		"a used name in an outage":  {failsInOutage("db.internal."), []string{namesInOutage}},
 		"a new name in an outage":   {failsInOutage("web.internal."), nil},
+		"a name not yet saved":      {killedAt(46 * second), nil},
+		"a saved name is lost":      {killedAt(48 * second), []string{namesInOutage}},
 		"a rename is missed":        {staleAfterRename("host0"), []string{namesHold}},
 		"the same on a faulty host": {staleAfterRename("host1"), nil},
 		"a name whose users have left": {func(r *record) {

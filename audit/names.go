@@ -17,8 +17,9 @@ import (
 const (
 	resolver          = "169.254.1.1:53"
 	vmZone, groupZone = ".internal.", ".group.internal."
-	membersFollow     = time.Second + slack // names.md: "within about a second"
-	unanswered        = -1                  // in place of a response code
+	membersFollow     = time.Second + slack   // names.md: "within about a second"
+	namesSaved        = 2*time.Second + slack // names.md
+	unanswered        = -1                    // in place of a response code
 )
 
 // lookup is a guest's query for a name.
@@ -113,7 +114,8 @@ func (c *checker) names() {
 		tenant     int
 		host, name string
 	}
-	used := map[use]lookup{} // the last that gave an address
+	used := map[use]lookup{}       // the last that gave an address
+	firstUsed := map[use]instant{} // since the host last lost power
 	for _, l := range c.Lookups {
 		g := c.Guests[l.Guest]
 		key := use{g.Tenant, g.Host, l.Name}
@@ -121,13 +123,24 @@ func (c *checker) names() {
 		if answered {
 			c.resolution(l)
 		}
-		if promise := c.owesAnswer(l, used[key]); promise != "" {
+		if promise := c.owesAnswer(l, used[key]); promise != "" && !c.unsaved(g.Host, firstUsed[key], used[key], l) {
 			c.expect(promise, answered, c.describeLookup(l, "it was owed an answer"))
 		}
 		if len(l.Got.Addresses) > 0 {
+			last := used[key].Asked
+			if last == 0 || c.anyFault(func(f *fault) bool { return f.PowerOff && f.touches(g.Host) && last < f.Begun && f.Begun < l.Asked }) {
+				firstUsed[key] = l.Answered
+			}
 			used[key] = l
 		}
 	}
+}
+
+// unsaved reports whether a host's agent was killed between two lookups, and too soon after the name's first use to have saved it.
+func (c *checker) unsaved(host string, firstUsed instant, earlier, l lookup) bool {
+	return c.anyFault(func(f *fault) bool {
+		return f.Kind == "agent-restarted" && f.touches(host) && earlier.Asked < f.Begun && f.Start < min(l.Asked, firstUsed+namesSaved)
+	})
 }
 
 func (c *checker) describeLookup(l lookup, format string, args ...any) func() string {
