@@ -27,6 +27,9 @@ var migrations = [revision.Current + 1]migration{
 		(*write).restReleased,
 		(*write).publishPools,
 	}},
+	revision.Release050: {"0.5.0", []func(*write){
+		(*write).followLeases,
+	}},
 }
 
 // holds reports whether a rule applies to the present command. It is false only while an older release's log is replayed.

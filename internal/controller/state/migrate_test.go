@@ -18,7 +18,7 @@ func TestTheRevisionIsLoggedOnceAndStored(t *testing.T) {
 	equal(t, "what the second says of a tenant's old token", records[1].Objects[0].Values[0], Value{Name: "maker_unknown", To: "yes"})
 	equal(t, "records of a second", len(s.Apply(&Command{Revision: revision.Current}).Records), 0)
 	stored := snapshot(t, s)
-	equal(t, "in the newest format", bytes.HasPrefix(stored, []byte(format5.heading())), true)
+	equal(t, "in the newest format", bytes.HasPrefix(stored, []byte(format6.heading())), true)
 	equal(t, "the revision after a restart", must(Load(bytes.NewReader(stored))).ledger.Revision(), revision.Current)
 }
 

@@ -19,8 +19,9 @@ const (
 	Release030 Number = iota // and all before it
 	Release031
 	Release040
+	Release050
 
-	Current = Release040
+	Current = Release050
 )
 
 // Has reports whether a rule holds at this revision.

@@ -86,3 +86,6 @@ const (
 	// UpgradeHolds ends every session when the revision rises, since hosts of two releases cannot talk to each other.
 	UpgradeHolds = Rule(Release040)
 )
+
+// The rules that came with release 0.5.0.
+const ()
