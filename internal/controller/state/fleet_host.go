@@ -32,7 +32,7 @@ type Host struct {
 	// CertificateEnds is as its agent last said, or zero.
 	CertificateEnds Time `cbor:"731,keyasint,omitempty"`
 	// FormerKeys are revoked ones whose machines may still have sat as witnesses at the latest enrolment. It is replaced whole.
-	FormerKeys [][32]byte `cbor:"190,keyasint,omitempty"`
+	FormerKeys [][32]byte `cbor:"191,keyasint,omitempty"`
 	// Reassigned is the version at which its Assignments last changed.
 	Reassigned id.Version `cbor:"9,keyasint,omitempty"`
 	// Exposed and Resolvers are as the host last reported them in a wire.Request. Each is replaced whole.

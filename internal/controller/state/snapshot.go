@@ -99,7 +99,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		}
 		hosts := make([]Host, 0, s.hosts.Len())
 		for _, h := range byKey(&s.hosts) {
-			hosts = append(hosts, h.Host)
+			hosts = append(hosts, h.storedIn(format))
 		}
 		tenants := make([]Tenant, 0, s.tenants.Len())
 		var blocks []*Block
