@@ -201,6 +201,7 @@ func (w *write) store(d *draft, e *effect) {
 		was, now := diff.Before, diff.After
 		w.followDisk(d, was, now)
 		w.followDebt(was, now)
+		w.followGroupsInCapture(was, now)
 		w.storeVM(diff)
 		w.noteAttachment(was, now)
 		if was != nil && (now == nil || now.Host != was.Host || was.Floating != 0 && now.Floating != was.Floating) {

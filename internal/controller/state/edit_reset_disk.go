@@ -29,6 +29,9 @@ func (e *resetDiskEdit) apply(ed *editor) *Error {
 	case !ed.base.hasOrigin(v):
 		return refuse(CodeConflict, "vm", "the disk of VM %s cannot be reset: %s", v.Name, originGone)
 	}
+	if err := ed.checkOriginInScope(v); err != nil {
+		return err
+	}
 	v.blankDisk()
 	v.restart()
 	return cmp.Or(ed.base.checkNotCapturing(v), ed.sizeDisk(v, 0))

@@ -34,7 +34,7 @@ type DiskSnapshot struct {
 	Name    string        `cbor:"3,keyasint"`
 	State   SnapshotState `cbor:"4,keyasint"`
 	Created Time          `cbor:"5,keyasint,omitempty"`
-	// These are as its VM was when it was asked for. The groups say which limited tokens may use it.
+	// These are as its VM was when it was asked for. The groups, with those that it joined before the snapshot was whole, say which limited tokens may use it.
 	VM      id.VM      `cbor:"6,keyasint"`
 	VMName  string     `cbor:"7,keyasint"`
 	Groups  []id.Group `cbor:"8,keyasint,omitempty"`
@@ -213,27 +213,6 @@ func (s *tenancy) DiskSnapshot(owner id.Tenant, ref SnapshotRef) (match *DiskSna
 		}
 	}
 	return match
-}
-
-// snapshotFor returns one of a tenant's snapshots, if a token may use it.
-func (s *tenancy) snapshotFor(scope Scope, owner id.Tenant, ref SnapshotRef) (*DiskSnapshot, *Error) {
-	switch found := s.DiskSnapshot(owner, ref); {
-	case found == nil:
-		return nil, ref.missing()
-	case !scope.Handles(&VM{Groups: found.Groups}):
-		return nil, refuse(CodeForbidden, "snapshot", "this token is limited to some groups, and the VM of snapshot %s was not in those alone", found.Name)
-	default:
-		return found, nil
-	}
-}
-
-// readySnapshot is snapshotFor, for a disk that is to be made of it.
-func (ed *editor) readySnapshot(ref SnapshotRef) (*DiskSnapshot, *Error) {
-	found, err := ed.base.snapshotFor(ed.scope, ed.tenant.ID, ref)
-	if err == nil && found.State != SnapshotReady {
-		return nil, refuse(CodeConflict, "snapshot", "snapshot %s is %s, and only one that is ready can be used", found.Name, found.State)
-	}
-	return found, err
 }
 
 // capturing returns the snapshot that is being taken of a VM, or nil. That is always its newest.

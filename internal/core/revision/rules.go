@@ -88,4 +88,7 @@ const (
 )
 
 // The rules that came with release 0.5.0.
-const ()
+const (
+	// SnapshotsKeepScope holds a limited token to the groups of the snapshot that a reset reads, and of its VM for as long as it was being taken.
+	SnapshotsKeepScope = Rule(Release050)
+)

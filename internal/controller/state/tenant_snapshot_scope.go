@@ -1,0 +1,56 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+)
+
+// A token that is limited to groups reaches a snapshot's data only if it could have read that from the snapshot's VM.
+
+// snapshotFor returns one of a tenant's snapshots, if a token may use it.
+func (s *tenancy) snapshotFor(scope Scope, owner id.Tenant, ref SnapshotRef) (*DiskSnapshot, *Error) {
+	switch found := s.DiskSnapshot(owner, ref); {
+	case found == nil:
+		return nil, ref.missing()
+	case !scope.Handles(&VM{Groups: found.Groups}):
+		return nil, refuse(CodeForbidden, "snapshot", "this token is limited to some groups, and the VM of snapshot %s was not in those alone", found.Name)
+	default:
+		return found, nil
+	}
+}
+
+// readySnapshot is snapshotFor, for a disk that is to be made of it.
+func (ed *editor) readySnapshot(ref SnapshotRef) (*DiskSnapshot, *Error) {
+	found, err := ed.base.snapshotFor(ed.scope, ed.tenant.ID, ref)
+	if err == nil && found.State != SnapshotReady {
+		return nil, refuse(CodeConflict, "snapshot", "snapshot %s is %s, and only one that is ready can be used", found.Name, found.State)
+	}
+	return found, err
+}
+
+// checkOriginInScope is for a VM that is to get a blank disk. That of a clone holds its snapshot's data, whatever groups the clone is in now.
+func (ed *editor) checkOriginInScope(v *VM) *Error {
+	if v.Snapshot == 0 || !ed.base.holds(revision.SnapshotsKeepScope) {
+		return nil
+	}
+	return refusal(ed.readySnapshot(SnapshotRef{ID: v.Snapshot}))
+}
+
+// followGroupsInCapture adds a VM's new groups to the snapshot that is being taken of it, whose instant may be still to come.
+func (w *write) followGroupsInCapture(was, now *VM) {
+	if was == nil || now == nil || !w.holds(revision.SnapshotsKeepScope) {
+		return
+	}
+	s := w.capturing(now.ID)
+	if s == nil || slices.Equal(was.Groups, now.Groups) {
+		return
+	}
+	narrowed := *s
+	narrowed.Groups = sortedSet(slices.Concat(s.Groups, now.Groups))
+	if len(s.Groups) == 0 || len(now.Groups) == 0 { // No limited token handles a VM that is in no group.
+		narrowed.Groups = nil
+	}
+	w.storeSnapshot(Diff[DiskSnapshot]{s, &narrowed})
+}
