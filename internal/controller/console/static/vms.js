@@ -4,6 +4,7 @@ import { flowsCard } from "./flows.js";
 import { historyTable } from "./history.js";
 import { live, naturally, numeric, pagedTable, rowActions, table } from "./live.js";
 import { quarantineBadge, quarantines, quarantineVM } from "./quarantine.js";
+import { mayEditVM } from "./rights.js";
 import { hasDisk, snapshotsCard, takeSnapshot } from "./snapshots.js";
 import { splitLabels } from "./units.js";
 import { createVM, deleteVM, rebootVM, resizeVM, setVMGroups, startVM, stopVM } from "./vm-actions.js";
@@ -46,7 +47,7 @@ export function vmView(tenant, name, operator) {
     snapshots.hidden = !hasDisk(vm);
     const facts = [...vmColumns(operator).slice(1), diskFact].map(({ title, cell }) => [el("dt", {}, title), el("dd", {}, cell(vm))]);
     return card([`VM ${vm.name} `, muted(vm.id)],
-      buttons(el("a", { class: "button", href: `#${route}/console` }, "Console"),
+      buttons(mayEditVM(vm) && el("a", { class: "button", href: `#${route}/console` }, "Console"),
         [startVM, stopVM, rebootVM, resizeVM, setVMGroups, takeSnapshot, quarantineVM, deleteVM].map((button) => button(vm))),
       el("dl", { class: "facts" }, facts.filter(([, value]) => value.textContent)),
       quarantines(vm.quarantines));
