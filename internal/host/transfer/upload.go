@@ -79,6 +79,14 @@ func (s *Service) unpack(x *exchange, request bulk.UploadRequest, dir string) (p
 	options := diskfile.Options{MaxSize: request.MaxSize, Reserve: reserve}
 	if request.LayerOn != nil {
 		options.LayerOn = request.LayerOn.SHA256
+	} else {
+		options.MayBeLayer = true
+		for _, cached := range s.Images.Paths() {
+			if image, err := os.Open(cached); err == nil { // One that no disk uses may just have been dropped.
+				defer image.Close()
+				options.Images = append(options.Images, image)
+			}
+		}
 	}
 	path = filepath.Join(dir, store.LayerFile)
 	size, err := diskfile.Ingest(x.ctx, x, path, options)

@@ -98,6 +98,27 @@ func TestALayerIsImportedOnlyOnTheImageThatIsNamed(t *testing.T) {
 	same(t, chain(d), chain(h.disk(7)))
 }
 
+func TestALayerThatNothingMarksDoesNotPassForAWholeDisk(t *testing.T) {
+	t.Parallel()
+	const layer = "qemu-img create -q -f qcow2 -F raw -b disk.raw out; qemu-io -c 'write -q %s 512' out; qemu-img rebase -u -b '' out"
+	const otherDisk = "head -c 1M disk.raw | tr '\\1' x >other; truncate -s 4M other; qemu-img convert %s -O qcow2 other out"
+	for script, want := range map[string]string{
+		fmt.Sprintf(layer, "1M"):                 "lacks the first sector",
+		fmt.Sprintf(layer, "1k"):                 "has holes",
+		"qemu-img convert -O qcow2 disk.raw out": "",
+		"fallocate -p -o 3M -l 1M disk.raw; qemu-img convert -O qcow2 disk.raw out": "",
+		fmt.Sprintf(otherDisk, ""):   "has holes",
+		fmt.Sprintf(otherDisk, "-c"): "",
+	} {
+		h := newHost(t)
+		h.Images.Offer(strings.Repeat("a", 64), made(t, "qemu-img convert -O qcow2 disk.raw out"), true)
+		err := h.importFile(made(t, script), bulk.UploadRequest{MaxSize: 1 << 30})
+		if (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s: got %v, want %q", script, err, want)
+		}
+	}
+}
+
 func TestARefusedUploadLeavesNothing(t *testing.T) {
 	t.Parallel()
 	h := newHost(t)

@@ -96,7 +96,7 @@ func identify(file *os.File, length int64) (format, error) {
 	case qcow2Signature.in(head):
 		return qcow2, nil
 	case signature{0, "KDMV"}.in(head):
-		return vmdk, checkVMDK(head)
+		return vmdk, checkVMDK(file, head)
 	case signature{0, "vhdxfile"}.in(head):
 		return vhdx, checkVHDX(length)
 	case signature{64, "\x7f\x10\xda\xbe"}.in(head):
@@ -110,15 +110,20 @@ func identify(file *os.File, length int64) (format, error) {
 }
 
 // checkVMDK refuses a header with no capacity. QEMU reads such a file as a list of the files that hold its data.
-func checkVMDK(head []byte) error {
-	const capacityAt = 12
+// It also refuses one of those files, which QEMU would take for a whole disk. Only a whole disk has a descriptor within it.
+func checkVMDK(file *os.File, head []byte) error {
+	const capacityAt, descriptorAt, descriptorBytes = 12, 28, 20 * sectorBytes
 	if len(head) < sectorBytes {
 		return ErrCutShort
 	}
 	if binary.LittleEndian.Uint64(head[capacityAt:]) == 0 {
 		return errNamesFile
 	}
-	return nil
+	descriptor, err := readAt(file, int64(binary.LittleEndian.Uint32(head[descriptorAt:]))*sectorBytes, descriptorBytes)
+	if err == nil && !bytes.Contains(descriptor, []byte("createType")) {
+		return unsupported("one extent of a VMDK that is split into several files", "give qemu-img convert -O qcow2 the descriptor that names them all")
+	}
+	return err
 }
 
 // checkVHD refuses a differencing disk, which QEMU would read as if its parent were all zeros.
@@ -161,14 +166,29 @@ func checkRaw(file *os.File, length int64) error {
 	return errors.New("the file is not a disk in qcow2, VMDK, VHD, VHDX or VDI format, nor a raw disk with a boot sector")
 }
 
-// checkBoots looks at the disk in a qcow2 file as a BIOS would. Images for UEFI or for other processors have a partition table, and no code before it.
-func checkBoots(file *os.File) error {
+// headOfDisk returns the start and the size of the disk in a qcow2 file.
+func headOfDisk(file *os.File) (head []byte, size uint64, _ error) {
 	disk, err := openImage(file)
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
-	head := make([]byte, headBytes)
-	if err := disk.read(head, 0); err != nil {
+	head = make([]byte, headBytes)
+	return head, disk.Size, disk.read(head, 0)
+}
+
+// checkHoldsPartitions is for a disk that has been converted. It does not rest on how qemu-img reads a format's size.
+func checkHoldsPartitions(file *os.File) error {
+	head, size, err := headOfDisk(file)
+	if err == nil && bootSector.in(head) && sectorsClaimed(head) > size/sectorBytes {
+		return fmt.Errorf("%w: its disk has %d sectors, and its partitions need %d; if the disk was always so, %s", ErrCutShort, size/sectorBytes, sectorsClaimed(head), adviceConvert)
+	}
+	return err
+}
+
+// checkBoots looks at the disk in a qcow2 file as a BIOS would. Images for UEFI or for other processors have a partition table, and no code before it.
+func checkBoots(file *os.File) error {
+	head, _, err := headOfDisk(file)
+	if err != nil {
 		return err
 	}
 	const bootCodeBytes = 440

@@ -60,6 +60,9 @@ type Options struct {
 	// LayerOn, if set, is the checksum of the image that the file lies on. The file must then be qcow2, and is left as it is.
 	// Otherwise a file that Palisade made as a layer is refused, since it would read as other bytes than its guest wrote.
 	LayerOn string
+	// MayBeLayer is for a file that is said to be a whole disk, and may be a layer that nothing marks as one. It is held against the Images.
+	MayBeLayer bool
+	Images     []*os.File
 }
 
 // job is what the worker is told.
@@ -69,6 +72,8 @@ type job struct {
 	MaxSize                     int64
 	KeepQcow2, AnyRaw, MustBoot bool
 	LayerOn                     string
+	MayBeLayer                  bool
+	Images                      int
 }
 
 // A message comes from the worker. All but the last ask for room.
@@ -106,7 +111,8 @@ func Ingest(ctx context.Context, from io.Reader, path string, o Options) (size i
 		}
 		scratch[i] = file
 	}
-	last, err := runWorker(ctx, job{tool, user, min(o.MaxSize, MaxSize), o.KeepQcow2 || o.LayerOn != "", o.AnyRaw, o.MustBoot, o.LayerOn}, from, scratch, o.Reserve)
+	j := job{tool, user, min(o.MaxSize, MaxSize), o.KeepQcow2 || o.LayerOn != "", o.AnyRaw, o.MustBoot, o.LayerOn, o.MayBeLayer, len(o.Images)}
+	last, err := runWorker(ctx, j, from, scratch, o)
 	switch {
 	case err != nil:
 		return 0, err
@@ -136,7 +142,7 @@ func Ingest(ctx context.Context, from io.Reader, path string, o Options) (size i
 const maxTalk = 64 << 20
 
 // runWorker returns the worker's last message, once no process of the worker's is left.
-func runWorker(ctx context.Context, j job, from io.Reader, scratch [2]*os.File, reserve func(int64) error) (last message, _ error) {
+func runWorker(ctx context.Context, j job, from io.Reader, scratch [2]*os.File, o Options) (last message, _ error) {
 	// The kernel kills the worker when the thread that started it ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -150,7 +156,7 @@ func runWorker(ctx context.Context, j job, from io.Reader, scratch [2]*os.File, 
 	defer grant.Close()
 
 	worker := confined(ctx, j)
-	worker.ExtraFiles = []*os.File{scratchFD - 3: scratch[0], scratchFD - 2: scratch[1], grantsFD - 3: grants}
+	worker.ExtraFiles = append([]*os.File{scratchFD - 3: scratch[0], scratchFD - 2: scratch[1], grantsFD - 3: grants}, o.Images...)
 	var crash firstBytes
 	worker.Stderr = &crash
 	// To the worker, a stream that fails only ends. So the failure overrules whatever the worker makes of it.
@@ -167,7 +173,7 @@ func runWorker(ctx context.Context, j job, from io.Reader, scratch [2]*os.File, 
 		if err := messages.Decode(&last); err != nil || last.Reserve <= 0 {
 			break
 		}
-		if err := reserve(last.Reserve); err != nil {
+		if err := o.Reserve(last.Reserve); err != nil {
 			cancel(err)
 			break
 		}

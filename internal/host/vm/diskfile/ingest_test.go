@@ -100,6 +100,8 @@ func TestOtherFormsAreRefusedByName(t *testing.T) {
 		{"names another", "qemu-img create -q -f qcow2 -o data_file=$PWD/data out 3M"},
 		{"names another", "to vmdk disk.raw parent; qemu-img create -q -f vmdk -b $PWD/parent -F vmdk out"},
 		{"VMDK descriptor", "to vmdk -o subformat=monolithicFlat disk.raw out"},
+		{"one extent", "to vmdk -o subformat=twoGbMaxExtentSparse disk.raw d.vmdk; mv d-s001.vmdk out"},
+		{"partitions need", "truncate -s 2M disk.raw; to vdi disk.raw out"},
 		{"encrypted", "qemu-img create -q --object secret,id=s,data=x -f qcow2 -o encrypt.format=aes,encrypt.key-secret=s out 3M"},
 		{"old qcow format", "to qcow disk.raw out"},
 		{"QED", "to qed disk.raw out"},
@@ -137,6 +139,32 @@ func TestHeadersThatQEMUWouldFollowOrMisreadAreRefused(t *testing.T) {
 			if err := refusal(t, bytes.NewReader(file), roomy); err.Error() != errNamesFile.Error() {
 				t.Error(err)
 			}
+		})
+	}
+}
+
+// Azure and VirtualBox round the geometry down, and QEMU 7.2 knows neither.
+func TestAVHDHasTheSizeInItsFooterWhoeverMadeIt(t *testing.T) {
+	for kind, creator := range map[string]string{"fixed": "wa\x00\x00", "dynamic": "vbox"} {
+		t.Run(kind, func(t *testing.T) {
+			dir, file := made(t, "to vpc -o force_size=on,subformat="+kind+" disk.raw out")
+			for _, footer := range [][]byte{file[:sectorBytes], file[len(file)-sectorBytes:]} {
+				if !vhdSignature.in(footer) {
+					continue
+				}
+				const creatorAt, geometryAt, checksumAt, heads, sectors = 28, 56, 64, 4, 17
+				copy(footer[creatorAt:], creator)
+				copy(footer[geometryAt:], []byte{0, testSize / sectorBytes / heads / sectors, heads, sectors})
+				clear(footer[checksumAt:][:4])
+				var sum uint32
+				for _, b := range footer {
+					sum += uint32(b)
+				}
+				binary.BigEndian.PutUint32(footer[checksumAt:], ^sum)
+			}
+			_, err := Ingest(t.Context(), bytes.NewReader(file), filepath.Join(dir, "result"), roomy)
+			must(t, err)
+			diskfiletest.Shell(t, dir, "qemu-img compare -f raw -F qcow2 disk.raw result")
 		})
 	}
 }

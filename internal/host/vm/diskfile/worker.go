@@ -13,10 +13,11 @@ import (
 
 const workerName = "palisade-unpack"
 
-// The descriptors that a worker inherits: two scratch files, and the pipe on which room is granted.
+// The descriptors that a worker inherits: two scratch files, the pipe on which room is granted, and any Options.Images.
 const (
 	scratchFD = 3
 	grantsFD  = 5
+	imagesFD  = 6
 )
 
 // Any program that has this package can be the worker, so no command, and no test, has to arrange for that.
@@ -105,13 +106,26 @@ func (w *worker) run() error {
 	if err := w.inspect(form, length); err != nil {
 		return err
 	}
-	if form != qcow2 || !w.KeepQcow2 {
+	if form == qcow2 && w.MayBeLayer {
+		err = checkStandsAlone(w.input(), w.images())
+	}
+	if err == nil && (form != qcow2 || !w.KeepQcow2) {
 		err = w.convert(form)
+	}
+	if err == nil && form != qcow2 && form != raw {
+		err = checkHoldsPartitions(w.input())
 	}
 	if err != nil || !w.MustBoot {
 		return err
 	}
 	return checkBoots(w.input())
+}
+
+func (w *worker) images() (files []*os.File) {
+	for i := range w.Images {
+		files = append(files, os.NewFile(uintptr(imagesFD+i), "an image"))
+	}
+	return files
 }
 
 // unpack returns the length of the innermost file.
@@ -168,7 +182,7 @@ func (w *worker) inspectForeign(form format, length int64) (size int64, _ error)
 		Size   int64  `json:"virtual-size"`
 		Parent string `json:"backing-filename"`
 	}
-	err := w.tool(form, func(d *json.Decoder) error { return d.Decode(&info) }, "info", "--output=json", "-f", string(form), inputPath)
+	err := w.tool(form, func(d *json.Decoder) error { return d.Decode(&info) }, "info", "--output=json", source(form))
 	switch {
 	case err != nil:
 		return 0, err
@@ -198,13 +212,16 @@ func (w *worker) inspectForeign(form format, length int64) (size int64, _ error)
 	}, "map", "--output=json", source(form))
 }
 
-// source names the input so that QEMU follows no name in it.
+// source names the input so that QEMU follows no name in it, and guesses no size.
 func source(form format) string {
-	noParent := ""
-	if form == qcow2 || form == vmdk {
-		noParent = `"backing":null,`
+	var option string
+	switch form {
+	case qcow2, vmdk:
+		option = `"backing":null,`
+	case vhd: // For a creator that it does not know, QEMU would go by the cylinders, heads and sectors, which are rounded down.
+		option = `"force_size_calc":"current_size",`
 	}
-	return fmt.Sprintf(`json:{"driver":%q,%s"file":{"driver":"file","filename":%q}}`, form, noParent, inputPath)
+	return fmt.Sprintf(`json:{"driver":%q,%s"file":{"driver":"file","filename":%q}}`, form, option, inputPath)
 }
 
 func (w *worker) convert(form format) error {

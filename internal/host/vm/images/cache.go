@@ -172,16 +172,29 @@ func (c *Cache) Follow(specs []vm.Spec) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for image, f := range c.fetches {
-		if image.URL == "" || slices.ContainsFunc(specs, func(s vm.Spec) bool { return s.Image != nil && *s.Image == image }) {
+		asked := imagesOf(specs)
+		if image.URL == "" || slices.Contains(asked, image) {
 			continue
 		}
-		same := slices.IndexFunc(specs, func(s vm.Spec) bool { return s.Image != nil && s.Image.SHA256 == image.SHA256 && s.Image.URL != "" })
+		same := slices.IndexFunc(asked, func(other vm.Image) bool { return other.SHA256 == image.SHA256 && other.URL != "" })
 		if same >= 0 {
-			f.cancel(movedError{*specs[same].Image})
+			f.cancel(movedError{asked[same]})
 		} else if c.wanted[image.SHA256] == 0 {
 			f.cancel(errUnwanted)
 		}
 	}
+}
+
+func imagesOf(specs []vm.Spec) (images []vm.Image) {
+	for i := range specs {
+		if own := specs[i].Image; own != nil {
+			images = append(images, *own)
+		}
+		if rescue := specs[i].Rescue; rescue != nil {
+			images = append(images, rescue.Image)
+		}
+	}
+	return images
 }
 
 func (c *Cache) want(sum string, by int) {
@@ -261,6 +274,18 @@ func (c *Cache) makeDirs() error {
 		}
 	}
 	return nil
+}
+
+// Paths has the file of each image in the cache, by its checksum.
+func (c *Cache) Paths() map[string]string {
+	entries, _ := os.ReadDir(c.cfg.Dir) // There is no folder until the first image.
+	paths := map[string]string{}
+	for _, e := range entries {
+		if checksumPattern.MatchString(e.Name()) {
+			paths[e.Name()] = c.path(e.Name())
+		}
+	}
+	return paths
 }
 
 // Forget drops those of the images that no disk uses.
