@@ -110,7 +110,7 @@ func identify(file *os.File, length int64) (format, error) {
 }
 
 // checkVMDK refuses a header with no capacity. QEMU reads such a file as a list of the files that hold its data.
-// It also refuses one of those files, which QEMU would take for a whole disk. Only a whole disk has a descriptor within it.
+// It also refuses one of those files: only a whole disk has a descriptor within it.
 func checkVMDK(file *os.File, head []byte) error {
 	const capacityAt, descriptorAt, descriptorBytes = 12, 28, 20 * sectorBytes
 	if len(head) < sectorBytes {

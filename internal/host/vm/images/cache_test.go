@@ -290,19 +290,21 @@ func (h *host) serveSlowly() (_ vm.Image, events <-chan struct{}) {
 }
 
 func TestASlowDownloadGivesWayToANewURL(t *testing.T) {
-	for _, toRescue := range []bool{false, true} {
-		h := newHost(t)
-		slow, events := h.serveSlowly()
-		linked := make(chan error, 1)
-		go func() { linked <- h.link(slow, "base") }()
-		<-events
-		spec := vm.Spec{Image: new(h.serve(disk))}
-		if toRescue {
-			spec = vm.Spec{Rescue: &vm.Rescue{Image: *spec.Image}}
-		}
-		h.Follow([]vm.Spec{{}, spec})
-		must(t, <-linked)
-		h.holds("base", disk)
+	for name, toRescue := range map[string]bool{"a disk's image": false, "a rescue's image": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			slow, events := h.serveSlowly()
+			linked := make(chan error, 1)
+			go func() { linked <- h.link(slow, "base") }()
+			<-events
+			spec := vm.Spec{Image: new(h.serve(disk))}
+			if toRescue {
+				spec = vm.Spec{Rescue: &vm.Rescue{Image: *spec.Image}}
+			}
+			h.Follow([]vm.Spec{{}, spec})
+			must(t, <-linked)
+			h.holds("base", disk)
+		})
 	}
 }
 
