@@ -286,6 +286,9 @@ func (w *write) removeHost(h *host) *Error {
 	for _, d := range w.stagedAt(h.ID) {
 		w.abandonTransfer(w.FindVM(d.VM), "one of its hosts has been removed")
 	}
+	if w.holds(revision.RemovedHostsLeaveNothing) {
+		w.dismiss(h)
+	}
 	w.releaseSnapshotsAt(h)
 	forgotten := h.disks.Values()
 	for _, d := range forgotten {
@@ -313,6 +316,25 @@ func (w *write) removeHost(h *host) *Error {
 	}
 	w.recordMachines(addrs, w.tunnelOf(h.ID))
 	return nil
+}
+
+// dismiss ends the duties of a host that is being removed. Its lease may outlast it, but it has no tenant left whose traffic it could pass.
+func (w *write) dismiss(h *host) {
+	w.updateHost(h, func() { h.Live = false }) // so that nothing is handed back to it
+	for _, waiting := range h.Darkening {
+		w.complete(id.Fleet, waiting)
+	}
+	if w.repository.Marker == h.ID {
+		w.replaceMarker()
+	}
+}
+
+func (w *write) replaceMarker() {
+	if w.repository.Marked {
+		w.repository.Marker = 0
+	} else {
+		w.chooseMarker(w.anyHostForSnapshots())
+	}
 }
 
 func (s *tenancy) vmsOn(h *host) []*VM {

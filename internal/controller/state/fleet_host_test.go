@@ -1,9 +1,72 @@
 package state
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+)
 
 func TestAMaintenanceOutlastsASave(t *testing.T) {
 	f := newFixture(t, 2, "10.0.0.0/24")
 	f.must(Command{DrainHost: &DrainHost{Host: f.hostIDs[0], Maintenance: true}})
 	equal(t, "in maintenance", reload(t, f.State).hosts.Get(f.hostIDs[0]).Maintenance, true)
+}
+
+// asRelease040 replays the fixture's log under the rules of that release.
+func (f *fixture) asRelease040() *fixture {
+	genesis := must(Decode(f.log[0]))
+	genesis.Genesis.Revision = revision.Release040
+	f.State, f.log[0] = New(), genesis.Encode()
+	for _, command := range f.log {
+		applyLogged(f.State, command)
+	}
+	return f
+}
+
+// removeSweeper removes, while it has its lease, the host that marked the repository and is to sweep the snapshot a.
+func (f *fixture) removeSweeper() (other id.Host) {
+	f.takeSnapshot("a")
+	f.takeSnapshot("b")
+	f.change(deleteVM("db"))
+	f.clear(f.tenant)
+	f.must(f.deletion("a"))
+	equal(f.t, "the sweeper and the marker", [2]id.Host{f.shot("a").Host, f.repository.Marker}, [2]id.Host{f.hostIDs[0], f.hostIDs[0]})
+	f.must(Command{RemoveHost: &HostCommand{f.hostIDs[0]}})
+	return f.hostIDs[1]
+}
+
+func TestARemovedHostsSweepGoesToAnother(t *testing.T) {
+	f := snapshotFixture(t)
+	other := f.removeSweeper()
+	equal(t, "the sweeper", f.shot("a").Host, other)
+	equal(t, "the marker", f.repository.Marker, 0)
+}
+
+func TestALogOf040ThatKeepsARemovedSweeperOpens(t *testing.T) {
+	f := snapshotFixture(t).asRelease040()
+	other := f.removeSweeper()
+	f.must(f.deletion("b")) // at which that release panicked
+	f.must(Command{Revision: revision.Current})
+	f.join(other)
+	equal(t, "the sweepers", [2]id.Host{f.shot("a").Host, f.shot("b").Host}, [2]id.Host{other, other})
+	equal(t, "the marker", f.repository.Marker, 0)
+}
+
+func TestARemovedHostLeavesTheMarkToAnother(t *testing.T) {
+	f := guestFixture(t)
+	other := f.addGuestHost(1000)
+	f.must(Command{SetRepository: &SetRepository{Location: bucket}})
+	f.must(Command{RemoveHost: &HostCommand{f.repository.Marker}})
+	equal(t, "the marker", f.repository.Marker, other)
+}
+
+func TestTheRevocationOfARemovedHostEnds(t *testing.T) {
+	for _, f := range []*fixture{newFixture(t, 2, "10.0.0.0/24"), newFixture(t, 2, "10.0.0.0/24").asRelease040()} {
+		revoked := f.must(Command{RevokeHost: &HostCommand{f.hostIDs[0]}}).Version
+		records := slices.Concat(f.must(Command{RemoveHost: &HostCommand{f.hostIDs[0]}}).Records, f.must(Command{Revision: revision.Current}).Records)
+		equal(t, "the trail is told", slices.ContainsFunc(records, func(r Record) bool { return r.Completes == revoked }), true)
+		equal(t, "operations left", f.operations.all.Len(), 0)
+	}
 }

@@ -81,18 +81,23 @@ func (w *write) changeSnapshot(diff Diff[DiskSnapshot]) {
 	w.storeSnapshot(diff)
 	w.touch(diff.either().Tenant)
 	for _, s := range [...]*DiskSnapshot{diff.Before, diff.After} {
-		if s != nil && s.Host != 0 {
-			w.reassign(w.editHost(s.Host))
+		if s != nil {
+			w.tellHostOf(s)
 		}
+	}
+}
+
+// tellHostOf passes over a snapshot that has no host. Before revision.RemovedHostsLeaveNothing, it could name one that was gone.
+func (w *write) tellHostOf(s *DiskSnapshot) {
+	if h := w.editHost(s.Host); h != nil {
+		w.reassign(h)
 	}
 }
 
 // followSeries tells those who sweep a snapshot's series that what they must keep has changed.
 func (w *write) followSeries(of *DiskSnapshot) {
 	for _, s := range w.snapshots.seriesOf(of) {
-		if s.Host != 0 {
-			w.reassign(w.editHost(s.Host))
-		}
+		w.tellHostOf(s)
 	}
 }
 

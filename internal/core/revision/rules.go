@@ -91,4 +91,6 @@ const (
 const (
 	// SnapshotsKeepScope holds a limited token to the groups of the snapshot that a reset reads, and of its VM for as long as it was being taken.
 	SnapshotsKeepScope = Rule(Release050)
+	// RemovedHostsLeaveNothing hands on a removed host's sweeps and its mark of the repository, and ends the waits for its lease.
+	RemovedHostsLeaveNothing = Rule(Release050)
 )
