@@ -8,7 +8,7 @@
 //  2. A SYN is never a reply, and ends its sender's record of the reverse flow. Only an echo reply answers an echo.
 //  3. Any other packet leaves as an initiator's, and the receiver's host judges that direction. If it is allowed,
 //     a datagram or a SYN makes a record. Another TCP segment needs one, and else its sender gets a reset.
-//  4. An ICMP error passes with the flow that it quotes, and by no rule.
+//  4. An ICMP error passes with the flow that it quotes, and by no rule, unless a block would deny its sender that flow.
 //
 // The outside has no host, so a VM's Room also plays that part for the flows that the VM opens to it.
 package flow
@@ -161,7 +161,14 @@ func (r *Room) quotes(p *Passage, way way, keyOf func(*packet.Header, policy.End
 	if !ok {
 		return false, 0
 	}
-	return r.allows(p, k)
+	allowed, drop := r.allows(p, k)
+	if allowed && peer != p.Peer {
+		k.peerAddr = p.Peer.Addr
+		if p.Policy.Table(r.Tenant).Blocked(k.flowWith(r.VM)) {
+			return false, packet.Blocked
+		}
+	}
+	return allowed, drop
 }
 
 // allows gives a reason to drop the packet only if its flow could not be judged.

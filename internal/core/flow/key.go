@@ -26,6 +26,15 @@ type key struct {
 
 func (k key) peer() policy.End { return policy.End{Addr: k.peerAddr, VM: k.peerVM} }
 
+// flowWith is the flow that the key names in a VM's Room.
+func (k key) flowWith(vm policy.End) policy.Flow {
+	f := policy.Flow{From: k.peer(), To: vm, Proto: policy.Proto(k.proto), Port: k.service}
+	if k.way == outbound {
+		f.From, f.To = f.To, f.From
+	}
+	return f
+}
+
 // keyOfCall is the flow in which the packet would be the initiator's, and whether anything can answer it.
 func keyOfCall(h *packet.Header, peer policy.End, way way) (k key, answerable bool) {
 	k = key{peerVM: peer.VM, peerAddr: peer.Addr, caller: h.SrcPort, service: h.DstPort, proto: h.Proto, way: way}

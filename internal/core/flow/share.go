@@ -16,10 +16,8 @@ const (
 
 // judge gives policy.TooCostly if the VM has had its share. That drops the packet, and must decide nothing else.
 func (r *Room) judge(p *Passage, k key) policy.Verdict {
-	f := policy.Flow{From: k.peer(), To: r.VM, Proto: policy.Proto(k.proto), Port: k.service}
-	if k.way == outbound {
-		f.From, f.To = f.To, f.From
-	} else if p.Floating != 0 {
+	f := k.flowWith(r.VM)
+	if k.way == inbound && p.Floating != 0 {
 		f.Masqueraded = p.Policy.Fleet.Masquerades(&f, k.caller)
 	}
 	limit := policy.MaxEffort

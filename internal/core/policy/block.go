@@ -141,3 +141,9 @@ func (s *sweep) blocksPeer(d Direction, peer Addr) bool {
 	}
 	return false
 }
+
+// Blocked reports whether some version of the window blocks a flow, whatever its rules say.
+func (t *Table) Blocked(f Flow) bool {
+	s := sweep{Table: t, proto: f.Proto, port: f.Port}
+	return s.blocked(&f)
+}

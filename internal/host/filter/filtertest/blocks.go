@@ -59,6 +59,33 @@ func aBlocksDirectionIsWhoOpened(w *world) {
 	other.passes()
 }
 
+func aBlockedAddressReportsOnNoFlow(w *world) {
+	w.allowEverything()
+	a, public := w.boot(red, w.h1, spare), w.boot(red, w.h1, spare)
+	w.enforce(red, public.floats(site))
+	peer, router, otherRouter := outsider(w.h1, stranger), outsider(w.h1, stranger+1), outsider(w.h1, stranger+2)
+	called := w.flow(peer, public, dns).via(site)
+	called.passesAs(site)
+	call, answer := w.open(a, peer, dns).out.passes(), called.back.passes()
+	report := func(from *guest, passes bool, what string) {
+		for vm, tag := range map[id.VM]uint64{
+			a.ID:      w.flow(from, a, dns).via(w.h1.Tunnel().Addr).out.errorAbout(call),
+			public.ID: w.flow(from, public, dns).via(site).out.errorAbout(answer),
+		} {
+			if passes {
+				w.expect(tag, vm, what)
+			} else {
+				w.forbid(tag, what)
+			}
+		}
+	}
+	w.enforce(red, block(policy.Block{Direction: policy.Both, Proto: ssh.proto, Lo: ssh.port, Hi: ssh.port, CIDR: router.Addr.Network(32)}))
+	report(router, true, "the error of a router that is blocked on another port")
+	w.enforce(red, block(all(policy.Both, router.Addr.Network(32))))
+	report(router, false, "a blocked router's error")
+	report(otherRouter, true, "another router's error")
+}
+
 func aBlockHoldsBetweenVMs(w *world) {
 	w.pairs(func(client, server *guest) {
 		w.enforce(red, add(servers, allIngress), add(clients, allIngress))

@@ -132,6 +132,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"AFloodOfFlowsCostsOnlyItsOwnNotes", aFloodOfFlowsCostsOnlyItsOwnNotes},
 
 		{"ABlockBeatsEveryRule", aBlockBeatsEveryRule},
+		{"ABlockedAddressReportsOnNoFlow", aBlockedAddressReportsOnNoFlow},
 		{"ABlocksDirectionIsWhoOpened", aBlocksDirectionIsWhoOpened},
 		{"ABlockHoldsBetweenVMs", aBlockHoldsBetweenVMs},
 		{"ABlockHoldsOnTheWayToAFloatingAddress", aBlockHoldsOnTheWayToAFloatingAddress},

@@ -17,6 +17,19 @@ func (p *program) checkBlocks(kinds *uint64) {
 	})
 }
 
+// checkReporter gives the reason to drop an ICMP error about an allowed flow, if a block would deny its sender this role in that flow.
+func (p *program) checkReporter(sender role) *uint64 {
+	p.setEnds(sender)
+	return p.function("check_reporter", func() {
+		p.ReturnIf(ne(&p.from.vm, 0), 0)
+		q := &p.query
+		p.Set(&q.service, or(shl(&p.flow.proto, 16), &p.flow.service))
+		p.Set(&q.effort, 0)
+		p.Set(&q.limit, policy.MaxEffort)
+		p.checkBlocks(p.Var(&p.tenantFact().Values[layout.BlockKindsAt]))
+	})
+}
+
 // checkShelves searches each shelf on which one VM's peer could have a block.
 func (p *program) checkShelves(kinds *uint64, side policy.Direction, peer *uint32) {
 	for _, d := range []policy.Direction{side, policy.Both} {

@@ -93,7 +93,7 @@ func (p *program) answers() *uint64 {
 		p.If(p.isICMPError(), func() {
 			p.findQuoted(responder, 0)
 			p.judgeReply()
-			p.Return(0)
+			p.Return(p.checkReporter(responder))
 		})
 		p.setEnds(responder)
 		p.describe(&p.ip, &p.transport, responder)
@@ -122,7 +122,8 @@ func (p *program) admit() *uint64 {
 			p.findQuoted(initiator, packet.NoFlow)
 			reason := p.denial()
 			p.ReturnIf(all(ne(reason, 0), ne(reason, packet.FlowLimit)), packet.NoFlow)
-			p.Return(reason)
+			p.must(reason)
+			p.Return(p.checkReporter(initiator))
 		})
 		p.setEnds(initiator)
 		p.describe(&p.ip, &p.transport, initiator)
