@@ -242,6 +242,7 @@ func (w *write) restore(r *Restore) *Error {
 		w.ledger.SetControllers(sortedSet(append(barred, r.Successor.ips()...)))
 	}
 	w.forgetSnapshotsUnderWay()
+	w.softenSweeps()
 	w.endAllSessions()
 	for _, h := range w.hostNames.Values() {
 		w.followLease(w.editHost(h))

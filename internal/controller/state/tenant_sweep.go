@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // To stop, start or delete a large tenant's VMs in one command would hold up every other tenant's revocations. So a suspension,
@@ -139,6 +140,19 @@ func (w *write) endSweep(t *tenant) {
 		w.complete(t.ID, asker)
 	}
 	w.touch(t.ID)
+}
+
+// softenSweeps is for a restore. The guests that a sweep has yet to stop may be later ones, which nobody has forced.
+func (w *write) softenSweeps() {
+	if !w.holds(revision.RestoresForceNothing) {
+		return
+	}
+	for _, key := range w.powerSweeps.Keys() {
+		t := w.editTenant(key)
+		t.PowerSweep = new(*t.PowerSweep)
+		t.PowerSweep.Force = false
+		w.powerSweeps.Set(w.gen, key, t.PowerSweep)
+	}
 }
 
 // sweepOf returns the sweep that a write waits for in a tenant, or with id.Fleet in any, or nil.

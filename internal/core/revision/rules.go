@@ -93,4 +93,6 @@ const (
 	SnapshotsKeepScope = Rule(Release050)
 	// RemovedHostsLeaveNothing hands on a removed host's sweeps and its mark of the repository, and ends the waits for its lease.
 	RemovedHostsLeaveNothing = Rule(Release050)
+	// RestoresForceNothing has a restore forget which stops and reboots were to cut the power.
+	RestoresForceNothing = Rule(Release050)
 )
