@@ -48,7 +48,8 @@ func (d *Driver) Resume(ctx context.Context, vmID id.VM) error {
 		if err := d.cfg.Network.StandBy(vmID, false); err != nil {
 			return err
 		}
-		if _, err := g.monitor(ctx, startTimeout, "cont"); err != nil {
+		_, chosen, err := g.steer(ctx, startTimeout, placeHere)
+		if err != nil {
 			// A QEMU that dies closes its monitor a moment before its lock. That is a crash, and no failure of this step.
 			if pause.For(ctx, pollEvery) == nil && !g.alive() {
 				return g.check(ctx)
@@ -56,6 +57,9 @@ func (d *Driver) Resume(ctx context.Context, vmID id.VM) error {
 			return err
 		}
 		_ = g.update(func(r *record) { r.Arriving = false }) // At worst the next agent resumes it once more.
+		if chosen == endGuest {
+			return g.check(ctx)
+		}
 		return nil
 	})
 }

@@ -239,6 +239,6 @@ func (q *qmp) releaseInstant() error {
 // dropInstant is part of a guest's check.
 func (g *guest) dropInstant(ctx context.Context) {
 	if g.mayHoldInstant {
-		g.mayHoldInstant = g.converse(ctx, monitorTimeout, (*qmp).releaseInstant) != nil || os.RemoveAll(g.path(scratchFile)) != nil
+		g.mayHoldInstant = g.converse(ctx, monitorTimeout, (*qmp).releaseInstant) != nil || discardScratch(g.path(scratchFile)) != nil
 	}
 }

@@ -163,3 +163,20 @@ func TestAFrozenAgentsScratchFileIsKeptOutOfPromisedRoom(t *testing.T) {
 	}
 	d.io("read -q -P 7 0 7M")
 }
+
+// A paused QEMU keeps its descriptor of the file, as the instant does here.
+func TestAScratchFileThatIsStillOpenGivesItsRoomBack(t *testing.T) {
+	d := startBareDisk(t, 16)
+	var held instant
+	must(t, d.hold(t.Context(), &held, int64(len(d.content)), 1<<40))
+	defer held.close()
+	d.io("write -q -P 7 0 4M")
+	d.mayHoldInstant = true
+	eventually(t, func() (bool, any) {
+		d.dropInstant(t.Context())
+		return !d.mayHoldInstant, "the instant is still held"
+	})
+	if room := roomOf(held.scratch.stat()); room != 0 || !missing(d.path(scratchFile)) {
+		t.Errorf("the file still takes %d bytes", room)
+	}
+}

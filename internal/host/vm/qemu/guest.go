@@ -42,8 +42,9 @@ type guest struct {
 	button          *powerButton // of the request to shut down that is in hand, if any
 	buttonEnabledAt time.Time    // see noteButton
 	throttledTo     vm.Limits    // what this agent has given its QEMU
-	// unsettled says that a handover may have been broken off, and left the guest standing still.
-	unsettled bool
+	ending          runState     // see readState
+	// offered says that a handover is under way, and unsettled that one may have been broken off, and left the guest standing still.
+	offered, unsettled bool
 	// mayHoldInstant says that its QEMU may still hold an instant of the disk, for a snapshot that has ended.
 	mayHoldInstant bool
 }
@@ -198,7 +199,7 @@ func (g *guest) letRun(ctx context.Context, spec vm.Spec, disk *store.Disk) erro
 	if g.driver.shuttingDown() {
 		return driver.ErrHostShutdown
 	}
-	if _, err := g.monitor(ctx, startTimeout, "cont"); err != nil {
+	if _, _, err := g.steer(ctx, startTimeout, placeHere); err != nil {
 		return err
 	}
 	return g.update(func(r *record) { r.Phase, r.Reason = vm.Running, "" })
@@ -243,63 +244,6 @@ func (g *guest) watch() {
 	})
 }
 
-// endings are the states in which QEMU waits, instead of exiting, so that
-// whichever agent comes next can learn why the guest ended.
-var endings = map[string]string{
-	"shutdown":       "the guest powered itself off",
-	"guest-panicked": "the guest's kernel panicked",
-	"internal-error": "the guest did something that QEMU cannot run",
-}
-
-// check ends a running guest's life if it is over.
-func (g *guest) check(ctx context.Context) error {
-	if g.unsettled && g.settle(ctx) {
-		return g.end(ctx, vm.Stopped, "")
-	}
-	g.dropInstant(ctx)
-	if g.record.Load().Arriving { // A filter that has been rebuilt has forgotten that, and would reset the guest's connections.
-		_ = g.driver.cfg.Network.StandBy(g.id, true)
-	}
-	// This comes first, since a QEMU that dies takes its tap along. A driver that closes only lets go of it.
-	unplugged := (g.dhcp == nil || !g.dhcp.wire.Attached()) && g.driver.ctx.Err() == nil
-	status, err := g.monitor(ctx, monitorTimeout, "query-status")
-	reason := endings[status]
-	if status == "shutdown" && g.record.Load().Rescue != 0 {
-		reason = reasonRescueEnded
-	}
-	g.tend(ctx, status, unplugged)
-	reason = cmp.Or(reason, g.holdToShare())
-	if err != nil && !g.alive() {
-		reason = reasonDied
-		g.log.Error(reason, "output", g.lastError(err))
-	}
-	switch {
-	case reason == "":
-		return g.tendButton(ctx)
-	case g.record.Load().Stopping || g.halted() || g.obeyedLate(status):
-		return g.end(ctx, vm.Stopped, "")
-	case missing(g.path(aliveFile)):
-		return g.end(ctx, vm.Failed, reasonFolderGone)
-	default:
-		return g.end(ctx, vm.Crashed, cmp.Or(g.record.Load().Reason, reason))
-	}
-}
-
-// tend looks after a guest whose QEMU is in some state.
-func (g *guest) tend(ctx context.Context, status string, unplugged bool) {
-	switch status {
-	case "running":
-		g.noteButton(ctx)
-		g.keepThrottled(ctx)
-		if unplugged {
-			g.shutDownUnplugged()
-		}
-	case "suspended": // Only a QEMU that an earlier release started offers that.
-		_, _ = g.monitor(ctx, monitorTimeout, "system_wakeup")
-	}
-	g.followRoom(ctx, status)
-}
-
 // end gives the guest a phase once nothing of it runs. That holds whether or not it can be saved.
 // A crash is a fact even if the guest cannot be cleared away, which its next start or stop then does.
 func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
@@ -334,7 +278,7 @@ func (g *guest) cutPower(ctx context.Context) error {
 	}
 	g.unwatch, g.dhcp, g.button, g.buttonEnabledAt = nil, nil, nil, time.Time{}
 	g.paused.Store(false)
-	g.unsettled, g.mayHoldInstant, g.throttledTo = false, false, vm.Limits{}
+	g.ending, g.unsettled, g.mayHoldInstant, g.throttledTo = "", false, false, vm.Limits{}
 	_ = os.Remove(g.path(scratchFile)) // As a rule there is none.
 	g.releaseDisk()
 	return nil

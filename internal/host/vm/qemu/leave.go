@@ -16,7 +16,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/transfer"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
-	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 const (
@@ -44,6 +43,7 @@ func (d *Driver) HandOver(ctx context.Context, spec vm.DiskSpec) error {
 	defer context.AfterFunc(ctx, func() { link.Break(l.explain(errors.New("its source has broken the move off"))) })()
 	err = link.End(l.explain(l.run(link.Context())))
 	return errors.Join(err, l.step(d.ctx, func() error {
+		l.offered = false
 		if !l.running() {
 			return nil
 		}
@@ -128,9 +128,11 @@ func (l *leaving) introduce(ctx context.Context, disk *store.Disk) error {
 	if err != nil {
 		return err
 	}
-	r := l.record.Load()
-	about := outline{DiskBytes: disk.Bytes, Image: disk.Image(), Seed: seed, Boot: r.Boot, Started: r.Started, IgnoredAt: r.IgnoredAt}
+	var about outline
 	err = l.talk(ctx, func(q *qmp) (err error) {
+		l.forgetHalt()
+		l.offered, about = true, l.record.Load().outline(time.Now())
+		about.DiskBytes, about.Image, about.Seed = disk.Bytes, disk.Image(), seed
 		about.Hardware, err = q.readHardware()
 		if err == nil && about.Hardware.Emulated {
 			l.emulated, err = l.findMemory(q)
@@ -186,9 +188,12 @@ func (l *leaving) copyMemory(ctx context.Context) error {
 	}
 	var pace convergence
 	return l.await(ctx, func(q *qmp) (bool, error) {
+		state := l.readState(q)
 		m, err := q.migration()
 		l.link.Progressed(bulk.Progress{Memory: true, Done: m.RAM.Total - m.RAM.Remaining, Total: m.RAM.Total})
 		switch {
+		case endings[state] != "":
+			return false, vm.ErrNotRunning
 		case err != nil || m.Status == "pre-switchover":
 			return true, err
 		case pace.isHopeless(m):
@@ -327,44 +332,4 @@ func (q *qmp) mirror() (job, error) {
 		return jobs[i], nil
 	}
 	return job{}, err
-}
-
-// settle follows a handover that has ended at any step, under this agent or the last. It reports whether the guest has been given up,
-// and otherwise lets it go on. Only the verdict in its folder decides that. Whatever fails here is tried again at the guest's next check.
-func (g *guest) settle(ctx context.Context) (left bool) {
-	left, err := store.IsGivenUp(g.folder())
-	if left || err != nil {
-		return left
-	}
-	err = g.converse(ctx, monitorTimeout, func(q *qmp) error {
-		q.do("migrate_cancel", object{})
-		for q.failed == nil && !q.undoHandover() {
-			q.failed = cmp.Or(q.failed, pause.For(ctx, 5*time.Millisecond))
-		}
-		return nil
-	})
-	g.unsettled = errors.Join(err, g.driver.cfg.Network.StandBy(g.id, false)) != nil
-	return false
-}
-
-// undoHandover takes the next steps back to a guest that runs on its own disk alone, and reports whether none was left.
-// QEMU refuses those that come too early, or that it has just taken by itself.
-func (q *qmp) undoHandover() (undone bool) {
-	try := func(command string, arguments object) { _ = q.run(command, arguments, new(any)) }
-	var state struct{ Status string }
-	j, err := q.mirror()
-	q.failed = cmp.Or(err, q.run("query-status", object{}, &state))
-	stands := state.Status == "finish-migrate" || state.Status == "postmigrate"
-	switch j.Status {
-	case "":
-		try("blockdev-del", object{"node-name": targetNode})
-	case "concluded":
-		try("job-dismiss", object{"id": mirrorJob})
-	default:
-		try("job-cancel", object{"id": mirrorJob})
-	}
-	if stands {
-		try("cont", object{})
-	}
-	return j.Status == "" && !stands
 }

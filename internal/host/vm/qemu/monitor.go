@@ -52,8 +52,8 @@ func (g *guest) listen(name string) (f *os.File, err error) {
 }
 
 // monitor runs a QMP command that takes no arguments, and returns the "status" of its result, if any.
-func (g *guest) monitor(ctx context.Context, timeout time.Duration, command string) (status string, err error) {
-	var result struct{ Status string }
+func (g *guest) monitor(ctx context.Context, timeout time.Duration, command string) (status runState, err error) {
+	var result struct{ Status runState }
 	err = g.execute(ctx, timeout, command, struct{}{}, &result)
 	return result.Status, err
 }
@@ -79,6 +79,8 @@ type qmp struct {
 	failed error
 	// stirred says that an event has come since it was last cleared.
 	stirred bool
+	// ending is the state that an event has announced, if that is the guest's end.
+	ending runState
 }
 
 // object is the arguments of a command.
@@ -116,9 +118,14 @@ func (q *qmp) give(name string, file *os.File) {
 
 type qmpMessage struct {
 	ID     string
+	Event  string
 	Return json.RawMessage
 	Error  *struct{ Desc string }
 }
+
+var endingEvents = map[string]runState{"SHUTDOWN": stateShutdown, "GUEST_PANICKED": statePanicked}
+
+func (q *qmp) hear(m qmpMessage) { q.stirred, q.ending = true, cmp.Or(q.ending, endingEvents[m.Event]) }
 
 func (q *qmp) run(command string, arguments, result any, files ...*os.File) error {
 	request, err := json.Marshal(object{"execute": command, "id": command, "arguments": arguments})
@@ -138,7 +145,7 @@ func (q *qmp) run(command string, arguments, result any, files ...*os.File) erro
 		case err != nil:
 			return err
 		case reply.ID != command: // It is the greeting, or an event.
-			q.stirred = true
+			q.hear(reply)
 		case reply.Error != nil:
 			return fmt.Errorf("QEMU refused %s: %s", command, reply.Error.Desc)
 		default:
@@ -172,8 +179,11 @@ func (q *qmp) awaitEvent(until time.Time) bool {
 		return false
 	}
 	late := time.AfterFunc(time.Until(until), func() { q.conn.Close() })
-	heard := q.stirred || q.replies.Decode(new(qmpMessage)) == nil
-	return late.Stop() && heard
+	var event qmpMessage
+	if !q.stirred && q.replies.Decode(&event) == nil {
+		q.hear(event)
+	}
+	return late.Stop() && q.stirred
 }
 
 // talk is converse as one step of the guest's life.

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"context"
+	"os"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -98,8 +99,16 @@ func (g *guest) tendButton(ctx context.Context) error {
 const lateShutdown = 15 * time.Minute
 
 // obeyedLate reports whether a guest in a QEMU state was only slow to shut down. It has not crashed, so it is started again if the stop was called off.
-func (g *guest) obeyedLate(status string) bool {
-	return status == "shutdown" && time.Since(g.record.Load().IgnoredAt).Abs() < lateShutdown
+func (g *guest) obeyedLate(state runState) bool {
+	return state == stateShutdown && time.Since(g.record.Load().IgnoredAt).Abs() < lateShutdown
+}
+
+// forgetHalt treats a guest that has outlived a shutdown of its host, which was then called off, as any that has ignored its button.
+func (g *guest) forgetHalt() {
+	if g.halted() && !g.driver.shuttingDown() {
+		_ = g.update(func(r *record) { r.IgnoredAt = time.Now() }) // At worst the next agent takes a late shutdown for a crash.
+		_ = os.Remove(g.path(haltedFile))                          // The next check tries again.
+	}
 }
 
 // shutDownUnplugged asks a guest that has lost its tap to shut down, since only a new QEMU can give it another.

@@ -189,3 +189,32 @@ func TestAHostsShutdownNamesAGuestThatIgnoresIt(t *testing.T) {
 		t.Errorf("it gave %v, and left %+v", err, h.List())
 	}
 }
+
+func TestAHostsShutdownThatIsCalledOffLeavesOnlyAnIgnoredPress(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x39, image, deaf)
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "deaf")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	g := h.find(spec.ID)
+	if err := ShutDown(ctx, h.cfg.Dir, h.cfg.Log); err == nil || !g.halted() {
+		t.Fatalf("the shutdown gave %v, and left %+v", err, h.List())
+	}
+	must(t, Resume(h.cfg.Dir))
+	must(t, g.step(t.Context(), func() error { return g.check(t.Context()) }))
+	if g.halted() || !g.obeyedLate(stateShutdown) {
+		t.Errorf("it is marked as halted: %v; its record is %+v", g.halted(), g.record.Load())
+	}
+}
+
+func TestATargetLearnsOfAPressThatItsGuestMayYetObey(t *testing.T) {
+	var atTarget guest
+	atTarget.record.Store(&record{IgnoredAt: (&record{Stopping: true, Pressed: true}).outline(time.Now()).IgnoredAt})
+	if !atTarget.obeyedLate(stateShutdown) {
+		t.Error("the target would take the shutdown for a crash")
+	}
+	if about := new(record).outline(time.Now()); !about.IgnoredAt.IsZero() {
+		t.Errorf("a guest whose button was never pressed is outlined as %+v", about)
+	}
+}

@@ -56,6 +56,16 @@ type record struct {
 	instance vm.Instance
 }
 
+// outline has what the target of a live move must know of the record. A request to shut down that is still in hand has been
+// called off, so the target does not go on with it, but allows for the guest's obeying late.
+func (r *record) outline(now time.Time) outline {
+	about := outline{Boot: r.Boot, Started: r.Started, IgnoredAt: r.IgnoredAt}
+	if r.Stopping {
+		about.IgnoredAt = now
+	}
+	return about
+}
+
 // loadRecord keeps the guest's present record if none can be read. The guest is then restarted on its disk.
 func (g *guest) loadRecord() {
 	var r record

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +25,7 @@ type scratch struct {
 
 // createScratch never reuses a file, to which QEMU might still write for an earlier instant. The caller closes it even after an error.
 func createScratch(path string, size, spare int64) (s scratch, err error) {
-	if err := os.RemoveAll(path); err != nil {
+	if err := discardScratch(path); err != nil {
 		return s, err
 	}
 	s.File, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
@@ -65,6 +66,19 @@ func (s scratch) emptied() bool { return s.stat().Mode&0o777 == emptiedMode }
 func (s scratch) close() {
 	s.Close()
 	s.lock.Close()
+}
+
+// discardScratch frees a scratch file's room even if QEMU still has it open, as a paused one does.
+func discardScratch(path string) error {
+	if err := os.Chmod(path, emptiedMode); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := os.Truncate(path, 0); err != nil {
+		return err
+	}
+	return os.Remove(path)
 }
 
 // trimScratch empties a scratch file that takes more room than an agent allows. QEMU goes on filling that until an agent stops it.

@@ -1,7 +1,6 @@
 package qemu
 
 import (
-	"context"
 	"fmt"
 
 	"github.com/prometheus/procfs"
@@ -9,18 +8,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
-
-// followRoom lists a guest as paused while QEMU holds it for want of room in the store, and lets it go on once there is some.
-// QEMU then repeats the write that failed, so the guest loses nothing.
-func (g *guest) followRoom(ctx context.Context, status string) {
-	paused := status == "io-error"
-	if paused && !g.driver.store.Full() {
-		_, _ = g.monitor(ctx, monitorTimeout, "cont") // the next poll shows whether it went on
-	}
-	if status != "" && paused != g.paused.Swap(paused) && paused {
-		g.log.Warn("the store is full, so a guest is paused")
-	}
-}
 
 // holdToShare deals with a QEMU that has more memory than placement has counted for it, and returns a reason to end it, if there is one.
 // Until it has taken its allowance twice over, it is only the first to go if the host runs out. So no spike ends a guest, and no neighbour pays for one.

@@ -75,7 +75,7 @@ func ShutDown(ctx context.Context, dir string, log *slog.Logger) error {
 func (g *guest) halt(ctx context.Context) error {
 	g.loadRecord()
 	for g.alive() {
-		if status, _ := g.monitor(ctx, monitorTimeout, "query-status"); endings[status] != "" || g.record.Load().Arriving && status != "running" {
+		if status, _ := g.monitor(ctx, monitorTimeout, "query-status"); endings[status] != "" || g.record.Load().Arriving && status != stateRunning {
 			return nil
 		}
 		if g.button == nil {
