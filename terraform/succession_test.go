@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -167,7 +168,7 @@ func TestATokenThatIsLimitedToGroupsReplacesAVM(t *testing.T) {
 func TestAReplacementThatGotNoAnswerIsSettled(t *testing.T) {
 	for name, arrives := range map[string]bool{"the answer is lost": true, "the request is lost": false} {
 		t.Run(name, func(t *testing.T) {
-			w, _ := withVM(t)
+			w, old := withVM(t)
 			var healed atomic.Bool
 			sent := make(chan struct{}, 1)
 			w.reroute(func(next http.RoundTripper) http.RoundTripper {
@@ -199,8 +200,57 @@ func TestAReplacementThatGotNoAnswerIsSettled(t *testing.T) {
 			check(cmd.Process.Signal(os.Interrupt))
 			_ = cmd.Wait() // it fails
 			healed.Store(true)
+			if !arrives {
+				w.fails("apply", vmCalled("a", "b", `groups = ["none"]`), "left as it is")
+				w.vm(old)
+			}
 			w.says(w.tofu("destroy"), unanswered)
 			w.hasVMs()
 		})
 	}
+}
+
+// withGuest is withVM behind a proxy that shows that VM with an image, since this cluster runs no real guests.
+// While failing is set, the proxy also ends every wait for a change with vm_failed.
+func withGuest(t *testing.T, failing *atomic.Bool) (*workspace, client.VMID) {
+	w, old := withVM(t)
+	w.reroute(func(next http.RoundTripper) http.RoundTripper {
+		return roundTripper(func(r *http.Request) (*http.Response, error) {
+			r.Header.Del("Accept-Encoding")
+			answer, err := next.RoundTrip(r)
+			if err != nil {
+				return nil, err
+			}
+			defer answer.Body.Close()
+			id := `"id":"` + string(old) + `",`
+			body := strings.ReplaceAll(string(must(io.ReadAll(answer.Body))), id, id+`"image":"old",`)
+			if failing.Load() && r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/changes/") {
+				answer.StatusCode, body = http.StatusConflict, `{"code":"vm_failed","message":"its image cannot be fetched"}`
+			}
+			answer.Header.Del("Content-Length")
+			answer.Body, answer.ContentLength = io.NopCloser(strings.NewReader(body)), -1
+			return answer, nil
+		})
+	})
+	return w, old
+}
+
+func TestADiskOutlastsASuccessorThatFailsToStart(t *testing.T) {
+	var failing atomic.Bool
+	w, old := withGuest(t, &failing)
+	failing.Store(true)
+	w.fails("apply", vmWith("a", ""), "must be replaced", "cannot be fetched")
+	w.hasVMs("a")
+	if v := w.vm("a"); v.ID != old {
+		t.Fatalf("the VM is %+v", v)
+	}
+	failing.Store(false)
+	w.apply(vmWith("a", ""), "1 destroyed")
+	w.hasVMs("a")
+}
+
+func TestAGuestIsReplacedOnlyIfTheQuotaHoldsItBesideItsSuccessor(t *testing.T) {
+	w, _ := withGuest(t, new(atomic.Bool))
+	must(operator.Tenant(must(w.Get(t.Context())).ID).SetQuota(t.Context(), client.Quota{CPUs: new(1)}))
+	w.fails("plan", vmWith("a", ""), "the quota is 1", "until the new one runs")
 }

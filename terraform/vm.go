@@ -116,10 +116,10 @@ func (v *vm) spec() *client.VMSpec {
 	}
 }
 
-// creation returns the edits that make the VM in place of an old one, if there is one, and the index of the edit that makes it.
-func (v *vm) creation(old client.VMID) (edits []client.Edit, index int) {
-	if old != "" {
-		edits = append(edits, client.Edit{DeleteVM: old})
+// creation returns the edits that make the VM once any old one has made way, and the index of the edit that makes it.
+func (v *vm) creation(old outgoing) (edits []client.Edit, index int) {
+	if old.ID != "" {
+		edits = append(edits, old.makeWay())
 	}
 	index = len(edits)
 	edits = append(edits, client.Edit{CreateVM: v.spec()})
@@ -138,21 +138,24 @@ func (v *vm) create(ctx context.Context, c *call) error {
 	if err != nil {
 		return err
 	}
-	old := predecessor(retired, v.Name.ValueString())
-	if old != "" && !c.retirements.has(old) {
-		return v.keepPredecessor(old, errRetiredEarlier)
+	old := c.retirements.predecessor(retired, v.Name.ValueString())
+	if old.ID != "" && !c.retirements.has(old.ID) {
+		return v.keepPredecessor(old.ID, errRetiredEarlier)
 	}
-	err = freeName(ctx, c, retired, v.Name.ValueString(), old)
+	err = freeName(ctx, c, retired, v.Name.ValueString(), old.ID)
 	if err == nil {
-		err = v.createInPlaceOf(ctx, c, old)
+		err = v.createInPlaceOf(ctx, c, outgoingOf(old))
 	}
-	if old != "" && v.ID.IsUnknown() {
-		return v.keepPredecessor(old, err)
+	switch {
+	case old.ID != "" && v.ID.IsUnknown():
+		return v.keepPredecessor(old.ID, err)
+	case outgoingOf(old).HasDisk:
+		return v.succeed(ctx, c, old, err)
 	}
 	return err
 }
 
-func (v *vm) createInPlaceOf(ctx context.Context, c *call, old client.VMID) error {
+func (v *vm) createInPlaceOf(ctx context.Context, c *call, old outgoing) error {
 	if err := checkSeed(v.seed()); err != nil {
 		return err
 	}
@@ -163,7 +166,7 @@ func (v *vm) createInPlaceOf(ctx context.Context, c *call, old client.VMID) erro
 	edits, index := v.creation(old)
 	change, standIn, err := c.commitCreation(ctx, edits)
 	if standIn != "" {
-		v.ID = types.StringValue(strings.TrimSuffix(standIn+replacingMark+string(old), replacingMark))
+		v.ID = types.StringValue(standIn + old.mark())
 	}
 	if err != nil {
 		return err
@@ -392,22 +395,31 @@ func (v *vm) regroup(ctx context.Context, c *call, was *vm) (edits []client.Edit
 }
 
 func (v *vm) delete(ctx context.Context, c *call) error {
-	target := v.id()
-	if v.isUnanswered() {
-		standIn, old, _ := strings.Cut(v.ID.ValueString(), replacingMark)
-		edits, index := v.creation(client.VMID(old))
-		results, made, err := c.recall(ctx, standIn, edits)
-		switch {
-		case made:
-			target = results[index].VM
-		case err != nil || old == "":
-			return err
-		default:
-			target = client.VMID(old)
-		}
-	}
-	if c.successor != nil {
+	target, err := v.settledID(ctx, c)
+	switch {
+	case err != nil || target == "":
+		return err
+	case c.successor != nil:
 		return retire(ctx, c, target)
 	}
 	return c.change(ctx, client.Edit{DeleteVM: target})
+}
+
+// settledID returns the VM that the resource stands for, if any, once no create of it can still take effect.
+func (v *vm) settledID(ctx context.Context, c *call) (client.VMID, error) {
+	if !v.isUnanswered() {
+		return v.id(), nil
+	}
+	standIn, old := cutMark(v.ID.ValueString())
+	if old.ID != "" { // A replacement that never arrived must not be made now: the old VM may be in use again.
+		if arrived, err := c.spend(ctx, standIn, defaultGroup); err != nil || !arrived {
+			return old.ID, err
+		}
+	}
+	edits, index := v.creation(old)
+	results, made, err := c.recall(ctx, standIn, edits)
+	if !made {
+		return old.ID, err
+	}
+	return results[index].VM, nil
 }

@@ -151,8 +151,12 @@ func (v *vm) checkCreate(ctx context.Context, p *planning) error {
 }
 
 // checkReplacement refuses even what the rest of the apply might make possible, since the VM would be stopped for nothing if it did not.
-func (v *vm) checkReplacement(ctx context.Context, p *planning, old client.VMID) error {
-	err := v.tryCreate(ctx, p, client.Edit{DeleteVM: old})
+func (v *vm) checkReplacement(ctx context.Context, p *planning, target client.VMID) error {
+	old := outgoing{ID: target}
+	if held, err := p.VM(ctx, target); err == nil { // Otherwise the dry run says what is wrong.
+		old = outgoingOf(held)
+	}
+	err := v.tryCreate(ctx, p, old.makeWay())
 	if e, ok := errors.AsType[*client.Error](err); ok && strings.HasPrefix(e.Field, "edits[0]") { // it is gone already, or will not go
 		return v.sureRefusal(p, v.tryCreate(ctx, p))
 	}
@@ -160,7 +164,7 @@ func (v *vm) checkReplacement(ctx context.Context, p *planning, old client.VMID)
 		return p.replacements.checkTogether(ctx, p.connection, old, *v.knownSpec(ctx, p))
 	}
 	if sureRefusal(err) == nil {
-		return fmt.Errorf("%w\n\nThe VM would be destroyed, and its replacement refused. If other changes of this plan mend that, apply them first, with -target", err)
+		return fmt.Errorf("%w%s\n\nThe VM would be destroyed, and its replacement refused. If other changes of this plan mend that, apply them first, with -target", err, old.advice(err))
 	}
 	return err
 }

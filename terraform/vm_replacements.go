@@ -17,7 +17,7 @@ import (
 type replacements struct{ runFolder }
 
 type replacement struct {
-	Old client.VMID
+	Old outgoing
 	New client.VMSpec
 }
 
@@ -31,34 +31,34 @@ func (r replacements) forget(old client.VMID) error {
 
 // checkTogether makes a dry run of one replacement with all that have been planned so far.
 // Each is noted before the others are read, so the last to be planned sees them all.
-func (r replacements) checkTogether(ctx context.Context, c *connection, old client.VMID, spec client.VMSpec) error {
+func (r replacements) checkTogether(ctx context.Context, c *connection, old outgoing, spec client.VMSpec) error {
 	spec.SSHKeys, spec.UserData = nil, "" // they may be secret, and take no room
 	note, err := json.Marshal(replacement{old, spec})
 	if err != nil {
 		return err
 	}
-	if err := r.write(r.file(string(old)), note); err != nil {
+	if err := r.write(r.file(string(old.ID)), note); err != nil {
 		return err
 	}
-	deletes, creates, err := r.edits()
+	ways, creates, err := r.edits()
 	if err != nil || len(creates) < 2 {
 		return err
 	}
-	err = c.Check(ctx, append(deletes, creates...))
+	err = c.Check(ctx, append(ways, creates...))
 	if code := client.CodeOf(err); code == client.CodeQuota || code == client.CodeNoCapacity || code == client.CodeNameTaken {
-		return fmt.Errorf("%w\n\nThis plan would destroy several VMs, and not all of their replacements could be made. If its other changes mend that, apply them first, with -target", err)
+		return fmt.Errorf("%w%s\n\nThis plan would destroy several VMs, and not all of their replacements could be made. If its other changes mend that, apply them first, with -target", err, old.advice(err))
 	}
 	return nil // each has passed alone, so any other refusal is of the joint request, which the apply never makes
 }
 
-func (r replacements) edits() (deletes, creates []client.Edit, _ error) {
+func (r replacements) edits() (ways, creates []client.Edit, _ error) {
 	files, err := os.ReadDir(r.folder)
 	for _, file := range files {
 		var planned replacement
 		// A file that cannot be read is being written or removed. Its writer then makes a check of its own.
 		if note, err := os.ReadFile(filepath.Join(r.folder, file.Name())); err == nil && json.Unmarshal(note, &planned) == nil {
-			deletes, creates = append(deletes, client.Edit{DeleteVM: planned.Old}), append(creates, client.Edit{CreateVM: &planned.New})
+			ways, creates = append(ways, planned.Old.makeWay()), append(creates, client.Edit{CreateVM: &planned.New})
 		}
 	}
-	return deletes, creates, err
+	return ways, creates, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/types"
@@ -14,15 +15,61 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
 
-// Terraform replaces a VM by a destroy and then a create, and the create may be refused. So that destroy only retires the VM:
-// it is stopped and cut off, and keeps its disk, its room and its quota. The create then deletes it and makes its successor in one change.
+// Terraform replaces a VM by a destroy and then a create, and the create may be refused, or its VM fail to start. So that destroy only retires
+// the VM: it is stopped and cut off, and keeps its disk, its room and its quota. The create deletes it once its successor runs.
 // journal/decisions/terraform-replacements.md has the reasons.
 
 // successorLabel marks a retired VM. Its value is the name of its successor, since Terraform passes nothing from a destroy to its create.
 const successorLabel = "terraform-successor"
 
-// replacingMark joins the stand-in of an unanswered create to the id of the VM that the same change would delete.
-const replacingMark = " replacing "
+// outgoing is a VM that is being replaced. It is zero if there is none.
+type outgoing struct {
+	ID      client.VMID
+	HasDisk bool
+}
+
+func outgoingOf(old *client.VM) outgoing {
+	return outgoing{old.ID, old.Image != "" || old.FromSnapshot != ""}
+}
+
+// makeWay is the edit that comes before its successor's, in the same change. A VM with no disk has nothing to lose, and so gives up its quota too.
+func (old outgoing) makeWay() client.Edit {
+	if !old.HasDisk {
+		return client.Edit{DeleteVM: old.ID}
+	}
+	return client.Edit{UpdateVM: &client.UpdateVM{VM: old.ID, VMPatch: client.VMPatch{Name: retiredName(old.ID), Spread: &client.Spread{}}}}
+}
+
+func retiredName(old client.VMID) *string { return new("retired-" + string(old)) }
+
+// advice follows the refusal of its successor.
+func (old outgoing) advice(refusal error) string {
+	if code := client.CodeOf(refusal); !old.HasDisk || code != client.CodeQuota && code != client.CodeNoCapacity {
+		return ""
+	}
+	return "\n\nThe old VM keeps its disk, and so its quota and its room, until the new one runs. To give that disk up first, destroy the VM with -target."
+}
+
+// These join the stand-in of an unanswered create to the id of the VM that the same change would delete, or rename.
+const replacingMark, succeedingMark = " replacing ", " succeeding "
+
+func (old outgoing) mark() string {
+	switch {
+	case old.ID == "":
+		return ""
+	case old.HasDisk:
+		return succeedingMark + string(old.ID)
+	}
+	return replacingMark + string(old.ID)
+}
+
+func cutMark(marked string) (standIn string, _ outgoing) {
+	standIn, old, hasDisk := strings.Cut(marked, succeedingMark)
+	if !hasDisk {
+		standIn, old, _ = strings.Cut(marked, replacingMark)
+	}
+	return standIn, outgoing{client.VMID(old), hasDisk}
+}
 
 // retirements has an empty file for each VM that this run has retired. Only those may be deleted by its creates:
 // the plan of a later run shows no destroy, and its user may have called the replacement off.
@@ -50,17 +97,18 @@ func retire(ctx context.Context, c *call, old client.VMID) error {
 	if err := json.Unmarshal(c.successor, &successor); err != nil {
 		return err
 	}
-	if _, err := c.VM(ctx, old); err != nil {
+	held, err := c.VM(ctx, old)
+	if err != nil {
 		return err
 	}
 	if successor.Name == "" {
 		return errors.New("the name of this VM's replacement is not known yet, so its disk could not be kept until that is made: " +
 			"give the resource create_before_destroy = true in its lifecycle, or first apply what the name depends on, with -target")
 	}
-	err := c.Check(ctx, []client.Edit{{DeleteVM: old}, {CreateVM: &successor}})
+	err = c.Check(ctx, []client.Edit{outgoingOf(held).makeWay(), {CreateVM: &successor}})
 	if e, ok := errors.AsType[*client.Error](err); ok && e.Code.Settles() {
 		// The error is not wrapped, since a missing group would then be taken for a missing VM.
-		return fmt.Errorf("%s\n\nThe VM is left as it is, since its replacement would be refused", e.Message)
+		return fmt.Errorf("%s%s\n\nThe VM is left as it is, since its replacement would be refused", e.Message, outgoingOf(held).advice(err))
 	}
 	if err != nil {
 		return err
@@ -85,26 +133,45 @@ func retiredVMs(ctx context.Context, c *connection) ([]client.VM, error) {
 	return client.All(c.VMs(ctx, client.VMFilter{Label: successorLabel}))
 }
 
-// predecessor returns the retired VM that waits for one of this name. If several do, nothing tells which is meant, so all stay.
-func predecessor(retired []client.VM, name string) (found client.VMID) {
-	for _, old := range retired {
-		// A VM that someone has started again is in use.
-		if !old.Stopped || fold.Text(old.Labels[successorLabel]) != fold.Text(name) {
-			continue
-		}
-		if found != "" {
-			return ""
-		}
-		found = old.ID
+// predecessor returns the retired VM that waits for one of this name, and rather one of this run's. If several do, nothing tells which
+// is meant, so all stay, and it returns the zero value.
+func (r retirements) predecessor(retired []client.VM, name string) *client.VM {
+	waiting := slices.DeleteFunc(slices.Clone(retired), func(old client.VM) bool {
+		return !old.Stopped || fold.Text(old.Labels[successorLabel]) != fold.Text(name) // A VM that someone has started again is in use.
+	})
+	if len(waiting) > 1 {
+		waiting = slices.DeleteFunc(waiting, func(old client.VM) bool { return !r.has(old.ID) })
 	}
-	return found
+	if len(waiting) != 1 {
+		return new(client.VM)
+	}
+	return &waiting[0]
+}
+
+// succeed ends the replacement of a VM with a disk, by the outcome of its successor's create. If that is not known, both stay.
+func (v *vm) succeed(ctx context.Context, c *call, old *client.VM, outcome error) error {
+	const stays = "The old VM, %s, is stopped and has its disk. Once you have no use for that, delete it with: palisade vm delete %[1]s"
+	if outcome == nil {
+		if err := c.change(ctx, client.Edit{DeleteVM: old.ID}); err != nil && !isMissing(err) { // An error would taint the new VM.
+			c.warn("A replaced VM may be left", "%v\n\n%s", err, fmt.Sprintf(stays, old.ID))
+		}
+		return nil
+	}
+	if client.CodeOf(outcome) == client.CodeVMFailed {
+		rename := client.Edit{UpdateVM: &client.UpdateVM{VM: old.ID, VMPatch: client.VMPatch{Name: &old.Name}}}
+		if _, err := c.submit(ctx, client.Edit{DeleteVM: v.id()}, rename); err == nil {
+			v.Address = types.StringValue(old.Address)
+			return v.keepPredecessor(old.ID, outcome)
+		}
+	}
+	return fmt.Errorf("%w\n\n%s", outcome, fmt.Sprintf(stays, old.ID))
 }
 
 // freeName renames a retired VM whose name another is to have, since Terraform takes that VM for gone.
 func freeName(ctx context.Context, c *call, retired []client.VM, name string, except client.VMID) error {
 	for _, old := range retired {
 		if old.ID != except && fold.Text(old.Name) == fold.Text(name) {
-			_, err := c.submit(ctx, client.Edit{UpdateVM: &client.UpdateVM{VM: old.ID, VMPatch: client.VMPatch{Name: new("retired-" + string(old.ID))}}})
+			_, err := c.submit(ctx, client.Edit{UpdateVM: &client.UpdateVM{VM: old.ID, VMPatch: client.VMPatch{Name: retiredName(old.ID)}}})
 			return err
 		}
 	}
@@ -118,13 +185,13 @@ func (v *vm) deferRefusal(ctx context.Context, p *planning, refusal error) error
 		return nil
 	}
 	retired, err := retiredVMs(ctx, p.connection)
-	if err != nil || predecessor(retired, v.Name.ValueString()) == "" {
+	if err != nil || p.retirements.predecessor(retired, v.Name.ValueString()).ID == "" {
 		return refusal
 	}
 	return nil
 }
 
-// keepPredecessor makes the state name the old VM after its successor was refused. Terraform taints it.
+// keepPredecessor makes the state name the old VM after its successor was refused, or has failed. Terraform taints it.
 func (v *vm) keepPredecessor(old client.VMID, refusal error) error {
 	v.ID, v.SSHKeys, v.UserData = types.StringValue(string(old)), types.ListNull(types.StringType), types.StringNull()
 	return fmt.Errorf("%w\n\nThe old VM, %s, is stopped and has its disk. Mend this and apply again to replace it. "+

@@ -33,6 +33,8 @@ The mark is a label on the server and not a file of the run, so another machine 
 
 When the create is refused, the provider returns the old VM as its result, which Terraform keeps as tainted. That needs the create to be called, so the second plan holds its refusal back.
 
+A VM with a disk is now deleted only [once its successor runs](../bugs/terraform/terraform-failed-successor.md).
+
 ## What cannot be fixed
 
 Only the configuration reaches both steps, so the new VM's name ties them. Let two VMs be replaced, with names that are known only during the apply, and let one create succeed and the other be refused.
