@@ -2,8 +2,10 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,9 +20,7 @@ import (
 func repositoryCommands() []*cobra.Command {
 	contents := repositoryCommand("contents ADDRESS", "List the snapshots in a folder or a bucket, without the cluster", 1,
 		func(cmd *cobra.Command, r *repository.Repository, _ []string) error {
-			return r.Find(cmd.Context(), func(f repository.Found) {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s  in %s/%s  %s\n", f.ID, f.Ref.Series.Tenant, f.Ref.Series.First, cli.Harmless(f.Title))
-			})
+			return listSnapshots(cmd.Context(), r, cmd.OutOrStdout())
 		})
 	extract := repositoryCommand("extract ADDRESS SNAPSHOT_ID FILE", "Save one of those as a qcow2 file, checking every byte", 3,
 		func(cmd *cobra.Command, r *repository.Repository, args []string) error {
@@ -40,30 +40,73 @@ func repositoryCommand(use, short string, args int, run func(*cobra.Command, *re
 			}
 			r, err := repository.Open(cmd.Context(), vm.Location{Address: spec.Address, Region: spec.Region, AccessKey: spec.AccessKey, SecretKey: vm.Secret(spec.SecretKey)})
 			if err != nil {
-				return err
+				return inDetail(err)
 			}
 			defer r.Close()
-			return run(cmd, r, args)
+			return inDetail(run(cmd, r, args))
 		},
 	}
 	cli.RegionFlag(cmd, &region)
 	return cmd
 }
 
-func extractSnapshot(ctx context.Context, r *repository.Repository, name string, file io.Writer) error {
-	var ref *vm.SnapshotRef
-	wanted, _ := id.ParseSnapshot(name)
-	err := r.Find(ctx, func(f repository.Found) {
-		if f.ID == wanted {
-			ref = &f.Ref
+// inDetail tells the operator what a tenant may not know, such as which object is in the way.
+func inDetail(err error) error {
+	if err == nil || errors.Is(err, context.Canceled) {
+		return err
+	}
+	return errors.New(repository.Detail(err))
+}
+
+// listSnapshots fails at its end if it has had to pass over anything.
+func listSnapshots(ctx context.Context, r *repository.Repository, out io.Writer) error {
+	var faults []error
+	for f, err := range r.Briefly().Find(ctx) {
+		if err != nil {
+			faults = append(faults, inDetail(err))
+			continue
 		}
-	})
+		fmt.Fprintf(out, "%s  in %s/%s  %s\n", f.ID, f.Ref.Series.Tenant, f.Ref.Series.First, cli.Harmless(f.Title))
+	}
+	return errors.Join(faults...)
+}
+
+// attemptName tells apart the manifests of a snapshot that its host took again, after an agent had ended between storing it and saying so.
+func attemptName(f repository.Found) string { return fmt.Sprintf("%s@%.4x", f.ID, f.Ref.Manifest.Sum) }
+
+// findSnapshot minds what it cannot read only if the snapshot is nowhere else.
+func findSnapshot(ctx context.Context, r *repository.Repository, name string) (ref vm.SnapshotRef, _ error) {
+	wanted, _ := id.ParseSnapshot(name)
+	var attempts []string
+	var faults []error
+	for f, err := range r.Briefly().Find(ctx) {
+		if attempts != nil && f.Ref.Series != ref.Series {
+			break
+		}
+		if err != nil {
+			faults = append(faults, inDetail(err))
+		} else if f.ID == wanted || strings.EqualFold(name, attemptName(f)) {
+			ref, attempts = f.Ref, append(attempts, attemptName(f))
+		}
+	}
+	switch {
+	case len(attempts) == 1:
+		return ref, nil
+	case len(attempts) > 1:
+		return ref, fmt.Errorf("snapshot %s was taken more than once, since its host's agent restarted, and only the cluster knew which instant it kept: name one of %s",
+			wanted, strings.Join(attempts, ", "))
+	case faults != nil:
+		return ref, fmt.Errorf("no snapshot that can be read there has the id %q:\n%w", name, errors.Join(faults...))
+	}
+	return ref, fmt.Errorf("no snapshot there has the id %q: `palisade snapshot-repository contents` lists them", name)
+}
+
+func extractSnapshot(ctx context.Context, r *repository.Repository, name string, file io.Writer) error {
+	ref, err := findSnapshot(ctx, r, name)
 	if err != nil {
 		return err
-	} else if ref == nil {
-		return fmt.Errorf("no snapshot there has the id %q: `palisade snapshot-repository contents` lists them", name)
 	}
-	snapshot, err := r.Snapshot(ctx, *ref)
+	snapshot, err := r.Snapshot(ctx, ref)
 	if err != nil {
 		return err
 	}

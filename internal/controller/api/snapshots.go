@@ -3,6 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -149,10 +152,10 @@ func describeRepository(st *state.State, fleet rollout.Overview) client.Reposito
 	if at.Address == "" {
 		return out
 	}
-	out.Problems = problemsByCause(st, fleet, "no snapshot can be taken or restored", func(h *state.Host) string {
+	unreached := problemsByCause(st, fleet, "no snapshot can be taken or restored", func(h *state.Host) string {
 		found := st.RepositoryStatus(h)
 		switch {
-		case h.Kind != vm.Guests || h.Store.Lost:
+		case h.Kind != vm.Guests || h.Store.Lost || found.ReadOnly:
 		case found.Version == 0:
 			out.HostsUnchecked++
 		case found.Problem == "":
@@ -163,7 +166,30 @@ func describeRepository(st *state.State, fleet rollout.Overview) client.Reposito
 		}
 		return ""
 	})
+	readOnly := problemsByCause(st, fleet, "snapshots can be restored, but may fail to be taken or deleted,", func(h *state.Host) string {
+		if found := st.RepositoryStatus(h); h.Kind == vm.Guests && !h.Store.Lost && found.ReadOnly {
+			out.HostsFailing++
+			return found.Problem
+		}
+		return ""
+	})
+	out.Problems = slices.Concat(unreached, readOnly)
 	return out
+}
+
+// snapshotProblems also tells the operator of damage, which only they can keep from spreading.
+func snapshotProblems(st *state.State, fleet rollout.Overview) []string {
+	const shown = 3
+	var damaged []string
+	for _, s := range st.NewlyDamaged(shown) {
+		damaged = append(damaged, fmt.Sprintf("%s of tenant %s", s, s.Tenant))
+	}
+	problems := describeRepository(st, fleet).Problems
+	if damaged == nil {
+		return problems
+	}
+	return append(problems, "the snapshot repository has lost data, or cannot read it, such as that of "+strings.Join(damaged, ", ")+
+		": check the repository, and then run `palisade snapshot-repository set` again")
 }
 
 func snapshotGauges(st *state.State, fleet rollout.Overview, gauge gaugeFunc) {

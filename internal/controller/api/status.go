@@ -136,7 +136,7 @@ func (s *Server) describeCluster(quorum, commits bool, rollCall []consensus.Peer
 			out.OldTokens, out.Zones = unreviewed.OldTokens, describeZones(st, fleet, out.Controllers)
 			out.Problems = slices.Concat(out.Problems, reviewProblems(unreviewed), certificateProblems(st, fleet, s.backend.Time()),
 				hostProblems(st, fleet), slowHostProblems(st), storeProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out),
-				describeRepository(st, fleet).Problems, zoneProblems(out.Zones))
+				snapshotProblems(st, fleet), zoneProblems(out.Zones))
 		}
 	})
 	return out

@@ -20,6 +20,8 @@ type class struct {
 	zone string
 	// guests says that it runs real guests and nothing else. sound says that it can start one.
 	guests, sound bool
+	// lacksRepository goes by the host's last look, even if the repository has been named again since.
+	lacksRepository bool
 }
 
 // treeOf returns the index of a class's tree, or -1, once the list may be written.

@@ -34,6 +34,8 @@ type need struct {
 	guest bool
 	// base is part of the load, but a host that has it already needs no room for it.
 	base baseFile
+	// repository says that its disk is to be made of a snapshot.
+	repository bool
 }
 
 // least is what the VM takes of a host that has its image.
@@ -55,11 +57,11 @@ func (p *placer) need(v *VM) need {
 	if !v.hasDisk() || !p.base.holds(revision.DiskRecords) {
 		return need{load: load{Size: v.taken()}}
 	}
-	base := p.base.originOf(v).baseFile()
+	base, repository := p.base.originOf(v).baseFile(), v.Snapshot != 0 && p.base.hasOrigin(v) && p.base.holds(revision.RepositoryHeeded)
 	if d := p.base.Disk(v.Disk); d != nil && d.mayHoldData() {
-		base = d.baseFile()
+		base, repository = d.baseFile(), false
 	}
-	return need{load{v.taken().withOverhead(), vm.LayerRoomMiB(v.DiskMiB) + base.sizeMiB + v.Rescue.roomMiB()}, true, base}
+	return need{load{v.taken().withOverhead(), vm.LayerRoomMiB(v.DiskMiB) + base.sizeMiB + v.Rescue.roomMiB()}, true, base, repository}
 }
 
 // on returns what a VM takes of one host. An image that is there, or that the same command brings there, needs no more room.
@@ -104,12 +106,14 @@ func (a slot) with(n need, by int) slot {
 }
 
 // takes reports whether the host could run such a VM, if it had the room.
-func (a class) takes(n need) bool { return n.guest == a.guests && (a.sound || !n.guest) }
+func (a class) takes(n need) bool {
+	return n.guest == a.guests && (a.sound || !n.guest) && (!a.lacksRepository || !n.repository)
+}
 
 func (h *Host) slot() slot {
 	return slot{
 		vms: h.VMs, host: h.ID, used: load{h.Used, h.ReservedMiB}, capacity: load{h.Capacity, h.OfferedMiB()},
-		class: class{zone: h.Zone, guests: h.Kind == vm.Guests, sound: h.Store.Problem == ""},
+		class: class{zone: h.Zone, guests: h.Kind == vm.Guests, sound: h.Store.Problem == "", lacksRepository: h.Store.Repository.Unreached()},
 	}.with(need{}, 0)
 }
 
@@ -275,6 +279,8 @@ func (p *placer) noRoom(v *VM, avoid id.Host) *Error {
 	switch {
 	case suitable:
 		return refuse(CodeNoCapacity, "", "no host that could take VM %s has %s free", v.Name, n)
+	case n.repository:
+		return refuse(CodeNoCapacity, "from_snapshot", "VM %s is made of a snapshot, and no host that could take it both starts real guests and reaches the snapshot repository", v.Name)
 	case avoid != 0 && n.guest:
 		return refuse(CodeNoCapacity, "", "VM %s has an image, and no other host that is open to new VMs can start a real guest", v.Name)
 	case avoid != 0:
@@ -386,5 +392,5 @@ func (h *Host) unsuited(n need) string {
 	case h.Kind != vm.Guests:
 		return fmt.Sprintf("it runs VMs of the kind %s, which boot no image", h.Kind)
 	}
-	return h.Store.Problem
+	return cmp.Or(h.Store.Problem, h.Store.Repository.Problem)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -82,7 +83,8 @@ func (w *write) setRepository(c *SetRepository) *Error {
 		what += ", whatever that holds now"
 	}
 	w.record(id.Fleet, what)
-	anew := c.Accept || !was.Marked || w.snapshots.stored == 0
+	newKeysInUse := !moved && !location.IsFolder() && w.SnapshotCount(SnapshotCreating) > 0 && w.holds(revision.RepositoryHeeded)
+	anew := c.Accept || !was.Marked || w.snapshots.stored == 0 && !newKeysInUse
 	if anew {
 		w.chooseMarker(w.anyHostForSnapshots())
 	}
@@ -111,7 +113,7 @@ func (w *write) chooseMarker(marker id.Host) {
 func (w *write) followMarker(h *host) {
 	switch r, found := &w.repository, w.RepositoryStatus(&h.Host); {
 	case r.Marked && h.ID != r.Marker && found.Version != 0:
-		r.Shared, r.Missed = r.Shared || found.Problem == "", r.Missed || found.Problem != ""
+		r.Shared, r.Missed = r.Shared || !found.Unreached(), r.Missed || found.Unreached()
 	case r.Marked:
 	case r.Marker == 0 && h.takesSnapshotWork():
 		w.chooseMarker(h.ID)
@@ -126,19 +128,50 @@ func (w *write) followMarker(h *host) {
 
 func (h *Host) takesSnapshotWork() bool { return h.Kind == vm.Guests && h.reachesStore() && !h.Revoked }
 
-// sweeps reports whether a host can be expected to sweep now.
+// sweeps reports whether a host can be told to sweep now. One that cannot write may still delete, as when the repository is full.
 func (s *fleet) sweeps(h *host) bool {
-	return h.takesSnapshotWork() && s.RepositoryStatus(&h.Host).Problem == ""
+	return h.takesSnapshotWork() && !s.RepositoryStatus(&h.Host).Unreached()
 }
 
-// anyHostForSnapshots returns zero if no host sweeps.
-func (s *fleet) anyHostForSnapshots() id.Host {
+func (s *fleet) onlyReadsRepository(h id.Host) bool {
+	found := s.hosts.Get(h)
+	return found != nil && s.RepositoryStatus(&found.Host).ReadOnly
+}
+
+// anyHostForSnapshots prefers a host that can write. It returns zero if no host sweeps.
+func (s *fleet) anyHostForSnapshots() (reader id.Host) {
 	for _, h := range s.hostNames.All() {
-		if s.sweeps(s.hosts.Get(h)) {
+		switch {
+		case !s.sweeps(s.hosts.Get(h)):
+		case s.onlyReadsRepository(h):
+			reader = cmp.Or(reader, h)
+		default:
 			return h
 		}
 	}
-	return 0
+	return reader
+}
+
+// relieveReaders passes sweeps from hosts that cannot write to one that can. It follows a change at a host that sweeps, which may be either.
+func (w *write) relieveReaders(changed id.Host) {
+	relieve := func(reader, writer id.Host) {
+		for _, s := range w.snapshots.at(reader) {
+			if s.State == SnapshotDeleting && !s.Writing && !w.onlyReadsRepository(writer) {
+				w.assignSweep(s, writer, "")
+			}
+		}
+	}
+	if w.onlyReadsRepository(changed) {
+		if w.snapshots.workerAfter(changed-1) == changed {
+			relieve(changed, w.anyHostForSnapshots())
+		}
+		return
+	}
+	for h := w.snapshots.workerAfter(0); h != 0 && w.SnapshotCount(SnapshotDeleting) > 0; h = w.snapshots.workerAfter(h) {
+		if w.onlyReadsRepository(h) {
+			relieve(h, changed)
+		}
+	}
 }
 
 // values leaves out the secret key.

@@ -73,7 +73,7 @@ func (s Store) heard(status vm.StoreStatus) Store {
 	}
 	s.Problem = cut(status.Problem, maxReasonLength)
 	if found := status.Repository; found.Version != 0 {
-		s.Repository = vm.RepositoryStatus{Version: found.Version, Problem: cut(found.Problem, maxReasonLength)}
+		s.Repository = vm.RepositoryStatus{Version: found.Version, Problem: cut(found.Problem, maxReasonLength), ReadOnly: found.ReadOnly}
 	}
 	return s
 }

@@ -56,6 +56,8 @@ type DiskSnapshot struct {
 	Suspect bool `cbor:"18,keyasint,omitempty"`
 	// Writing says that Host was told to take it, and is not known to have stopped. No other host's sweep would be the last word.
 	Writing bool `cbor:"19,keyasint,omitempty"`
+	// Damaged, unless zero, is the version at which a host found a part of it damaged, or could not read one.
+	Damaged id.Version `cbor:"20,keyasint,omitempty"`
 }
 
 // Ref is for one that has been ready.
@@ -93,9 +95,10 @@ type diskSnapshots struct {
 	all cow.Sorted[id.Snapshot, *DiskSnapshot]
 
 	// The rest is indexes.
-	listed cow.Sorted[string, *DiskSnapshot] // by listKey
-	byVM   cow.Set[snapshotKey]
-	byHost cow.Set[snapshotKey] // of those with work to be done
+	listed  cow.Sorted[string, *DiskSnapshot] // by listKey
+	byVM    cow.Set[snapshotKey]
+	byHost  cow.Set[snapshotKey] // of those with work to be done
+	damaged cow.Set[snapshotKey] // of those that are ready, by Damaged
 	// children counts those that are being taken, by their Parent.
 	children cow.Map[id.Snapshot, int]
 	inState  [SnapshotDeleting + 1]int
@@ -132,6 +135,14 @@ func (d *diskSnapshots) ofVM(v id.VM) []*DiskSnapshot { return d.under(&d.byVM, 
 
 func (d *diskSnapshots) at(h id.Host) []*DiskSnapshot { return d.under(&d.byHost, uint64(h)) }
 
+// workerAfter returns the next host, by id, that has work on a snapshot, or zero.
+func (d *diskSnapshots) workerAfter(h id.Host) id.Host {
+	for key := range d.byHost.From(snapshotKey{of: uint64(h) + 1}) {
+		return id.Host(key.of)
+	}
+	return 0
+}
+
 // seriesOf includes the snapshot itself.
 func (d *diskSnapshots) seriesOf(s *DiskSnapshot) []*DiskSnapshot {
 	return slices.DeleteFunc(d.ofVM(s.VM), func(other *DiskSnapshot) bool { return other.Series != s.Series })
@@ -145,6 +156,7 @@ func (s *tenancy) storeSnapshot(diff Diff[DiskSnapshot]) {
 		d.listed.Delete(s.gen, listKey(was.Tenant, was.Name, was.ID))
 		d.byVM.Delete(s.gen, snapshotKey{uint64(was.VM), was.Version, was.ID})
 		d.byHost.Delete(s.gen, snapshotKey{uint64(was.Host), was.Version, was.ID})
+		d.damaged.Delete(s.gen, snapshotKey{uint64(was.Damaged), was.Version, was.ID})
 		s.countSnapshot(was, -1)
 	}
 	if now := diff.After; now != nil {
@@ -153,6 +165,9 @@ func (s *tenancy) storeSnapshot(diff Diff[DiskSnapshot]) {
 		d.byVM.Add(s.gen, snapshotKey{uint64(now.VM), now.Version, now.ID})
 		if now.Host != 0 || now.State == SnapshotDeleting {
 			d.byHost.Add(s.gen, snapshotKey{uint64(now.Host), now.Version, now.ID})
+		}
+		if now.Damaged != 0 && now.State == SnapshotReady {
+			d.damaged.Add(s.gen, snapshotKey{uint64(now.Damaged), now.Version, now.ID})
 		}
 		s.countSnapshot(now, +1)
 	}

@@ -4,33 +4,54 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // noteDamage follows a host's word on why it cannot make a disk.
 func (w *write) noteDamage(d *Disk, why string) {
-	if why == vm.SnapshotDamaged && d.readsSnapshot() {
-		w.markDamaged(w.snapshots.all.Get(d.Snapshot))
+	if doubtCastBy[why] != "" && d.readsSnapshot() {
+		w.markDamaged(w.snapshots.all.Get(d.Snapshot), why)
 	}
 }
 
-const maybeDamaged = "another snapshot of its VM, with which it may share data, has been found damaged, and only a restore can tell whether this one is whole"
+const (
+	maybeDamaged = "another snapshot of its VM, with which it may share data, has been found damaged, and only a restore can tell whether this one is whole"
+	maybeUnread  = "another snapshot of its VM, with which it may share data, could not be read, and only a restore can tell whether this one is whole"
+)
+
+// doubtCastBy has what hosts can find wrong with a snapshot, and what each means for the rest of its series.
+var doubtCastBy = map[string]string{vm.SnapshotDamaged: maybeDamaged, vm.SnapshotUnread: maybeUnread}
 
 // markDamaged also ends the series, and puts the rest of it in doubt, since any of those may share what is damaged.
 // Damage that is known already casts no new doubt on a snapshot that has been restored since.
-func (w *write) markDamaged(damaged *DiskSnapshot) {
+func (w *write) markDamaged(damaged *DiskSnapshot, finding string) {
+	known := damaged.Problem == finding || damaged.Problem == vm.SnapshotDamaged
 	for _, s := range w.snapshots.seriesOf(damaged) {
 		suspect := *s
 		suspect.Suspect = true
 		switch {
-		case s.State != SnapshotReady:
-		case s.ID == damaged.ID:
-			suspect.Problem = vm.SnapshotDamaged
-		case damaged.Problem != vm.SnapshotDamaged:
-			suspect.Problem = cmp.Or(s.Problem, maybeDamaged)
+		case s.State != SnapshotReady || known:
+		case s.ID != damaged.ID:
+			suspect.Problem = cmp.Or(s.Problem, doubtCastBy[finding])
+		case w.holds(revision.RepositoryHeeded):
+			suspect.Problem, suspect.Damaged = finding, w.version
+		default:
+			suspect.Problem = finding
 		}
 		w.putSnapshot(&suspect)
 	}
+}
+
+// NewlyDamaged returns up to so many of the snapshots in which damage has been found since the operator last named the repository.
+func (s *State) NewlyDamaged(limit int) (found []*DiskSnapshot) {
+	for key := range s.snapshots.damaged.From(snapshotKey{of: uint64(s.repository.Version)}) {
+		if len(found) == limit {
+			break
+		}
+		found = append(found, s.snapshots.all.Get(key.snapshot))
+	}
+	return found
 }
 
 // failSweep names the snapshot that is in the way, if one is, since its owner must delete that.
@@ -41,7 +62,7 @@ func (w *write) failSweep(was *DiskSnapshot, status vm.SnapshotStatus) {
 	w.storeSnapshot(Diff[DiskSnapshot]{was, &now})
 	w.touch(was.Tenant)
 	if damaged != nil {
-		w.markDamaged(damaged)
+		w.markDamaged(damaged, vm.SnapshotDamaged)
 	}
 }
 
@@ -82,7 +103,7 @@ func (w *write) doubtSnapshots() {
 func (w *write) noteSound(d *Disk) {
 	if s := w.snapshots.all.Get(d.Snapshot); s != nil && s.State == SnapshotReady && s.Problem != "" {
 		sound := *s
-		sound.Problem = ""
+		sound.Problem, sound.Damaged = "", 0
 		w.putSnapshot(&sound)
 	}
 }

@@ -123,7 +123,7 @@ const awaitsWriter = "the host that was taking it is down or lacks its store or 
 
 // sweeperFor prefers the host of the snapshot's VM, which spreads the work.
 func (s *State) sweeperFor(snapshot *DiskSnapshot) id.Host {
-	if h := s.hosts.Get(cmp.Or(s.FindVM(snapshot.VM), &noVM).Host); h != nil && s.sweeps(h) {
+	if h := s.hosts.Get(cmp.Or(s.FindVM(snapshot.VM), &noVM).Host); h != nil && s.sweeps(h) && !s.onlyReadsRepository(h.ID) {
 		return h.ID
 	}
 	return s.anyHostForSnapshots()
@@ -141,9 +141,13 @@ func (w *write) completeSnapshot(s *DiskSnapshot, stored vm.Stored) {
 	ready, what := *s, fmt.Sprintf("%s is stored", s)
 	ready.State, ready.Stored, ready.Host, ready.Writing = SnapshotReady, stored, 0, false
 	if parent := w.snapshots.all.Get(s.Parent); parent != nil && stored.ParentDamaged {
-		w.markDamaged(parent)
+		w.markDamaged(parent, vm.SnapshotDamaged)
 		ready.Suspect = true
 		what += fmt.Sprintf(", and the earlier %s is damaged", parent)
+	} else if parent != nil && stored.ParentUnread {
+		w.markDamaged(parent, vm.SnapshotUnread)
+		ready.Suspect = true
+		what += fmt.Sprintf(", and a part of the earlier %s cannot be read", parent)
 	}
 	w.endCapture(&ready, what)
 }
@@ -209,6 +213,7 @@ func (w *write) followSnapshotsOfHost(h *host) {
 				w.assignSweep(s, h.ID, "")
 			}
 		}
+		w.relieveReaders(h.ID)
 		return
 	}
 	if w.ledger.Host(h.ID).Off {

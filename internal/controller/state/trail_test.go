@@ -82,7 +82,7 @@ var shownKinds = []shownKind{
 		func(s *State) []*Token { return byKey(&s.tokens) }, func(t *Token) any { return t.ID }),
 	kindOf("Images", "DiskMiB FileMiB", func(_ *State, i *Image) any { return []any{i.Name, i.values()} },
 		func(s *State) []*Image { return s.images.Values() }, func(i *Image) any { return i.Name }),
-	kindOf("DiskSnapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Suspect Writing",
+	kindOf("DiskSnapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Suspect Damaged Writing",
 		func(_ *State, s *DiskSnapshot) any { return []any{s.ID, s.Name, s.State, s.VM, s.VMName} },
 		func(s *State) []*DiskSnapshot { return s.snapshots.all.Values() }, func(s *DiskSnapshot) any { return s.ID }),
 	kindOf("Repository", "Repository Marked Marker Shared Missed", func(_ *State, r *Repository) any { return r.values() },

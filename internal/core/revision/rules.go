@@ -95,4 +95,6 @@ const (
 	RemovedHostsLeaveNothing = Rule(Release050)
 	// RestoresForceNothing has a restore forget which stops and reboots were to cut the power.
 	RestoresForceNothing = Rule(Release050)
+	// RepositoryHeeded keeps clones from hosts that lack the snapshot repository, dates the damage that is found there, and lets its keys change under a first snapshot.
+	RepositoryHeeded = Rule(Release050)
 )

@@ -43,9 +43,14 @@ type Repository struct {
 // RepositoryStatus is a host's word on the Repository of one Version.
 type RepositoryStatus struct {
 	Version id.Version `cbor:"1,keyasint"`
-	// Problem is empty if the host has found the mark.
+	// Problem is empty if the host has found the mark, and can write.
 	Problem string `cbor:"2,keyasint,omitempty"`
+	// ReadOnly says that the Problem is only with writing. A repository that is full can still be swept.
+	ReadOnly bool `cbor:"3,keyasint,omitempty"`
 }
+
+// Unreached reports whether the host has looked for the mark in vain.
+func (s RepositoryStatus) Unreached() bool { return s.Problem != "" && !s.ReadOnly }
 
 // Series names the snapshots that may share objects. They are all of one VM, and are taken one after another.
 type Series struct {
@@ -126,6 +131,8 @@ type Stored struct {
 	SentBytes int64 `cbor:"3,keyasint,omitempty"`
 	// ParentDamaged says that the host found a part of the parent missing or changed, and so sent that part again.
 	ParentDamaged bool `cbor:"4,keyasint,omitempty"`
+	// ParentUnread says that the repository gave neither a part of the parent nor proof that it lacks that, though it took every write.
+	ParentUnread bool `cbor:"5,keyasint,omitempty"`
 }
 
 // SnapshotStatus is what became of a SnapshotOrder.
@@ -138,6 +145,9 @@ type SnapshotStatus struct {
 
 // SnapshotDamaged is why no disk can be made of a snapshot. It is stored, and never changes.
 const SnapshotDamaged = "the snapshot is damaged: a part of it is missing from the repository, or does not match its checksum"
+
+// SnapshotUnread is SnapshotDamaged for a part of which nothing is known.
+const SnapshotUnread = "the snapshot may be damaged: the repository answers, but keeps failing to give a part of it"
 
 const keptDamaged = "the snapshot that was asked for at version %d is damaged or gone"
 

@@ -7,14 +7,15 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"net"
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -28,6 +29,8 @@ type bucket struct {
 	client       *minio.Core
 	transport    *http.Transport
 	name, prefix string
+	// versioned says that the server has put a marker in a deleted object's place, and so keeps the data. That is known once anything has been deleted.
+	versioned, deleted atomic.Bool
 }
 
 func openBucket(at vm.Location) (Backend, error) {
@@ -43,7 +46,7 @@ func openBucket(at vm.Location) (Backend, error) {
 	}
 	b.transport.DialContext = dialWithoutLinger
 	b.client, err = minio.NewCore(address.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(at.AccessKey, string(at.SecretKey), ""), Secure: secure, Region: at.Region, Transport: b.transport,
+		Creds: credentials.NewStaticV4(at.AccessKey, string(at.SecretKey), ""), Secure: secure, Region: at.Region, Transport: b, MaxRetries: 1,
 	})
 	return b, err
 }
@@ -64,59 +67,127 @@ func (b *bucket) Close() error {
 	return nil
 }
 
-// refusal keeps only the code of a server's error, since its message may quote the request.
-func refusal(err error) error {
-	answer, ok := errors.AsType[minio.ErrorResponse](err)
-	switch {
-	case !ok:
-		return err
-	case answer.Code == minio.NoSuchKey:
-		return fs.ErrNotExist
-	}
-	return fmt.Errorf("its server answers %.64s (HTTP status %d)", answer.Code, answer.StatusCode)
-}
-
 // Put has the server check the data against its MD5, which is the one checksum that all such servers know.
 func (b *bucket) Put(ctx context.Context, key string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	sum := md5.Sum(data)
-	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, key), bytes.NewReader(data), int64(len(data)),
+	stored, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, key), bytes.NewReader(data), int64(len(data)),
 		base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
-	return refusal(err)
+	if err == nil && stored.ETag == "" {
+		err = errNotS3
+	}
+	return judge(err)
 }
 
+// Get takes an object for absent only if a listing lacks it too.
 func (b *bucket) Get(ctx context.Context, key string, into []byte) (int, error) {
+	key = path.Join(b.prefix, key)
+	n, err := b.fetch(ctx, key, into)
+	if !errors.Is(err, errNoSuchKey) {
+		return n, err
+	}
+	switch found, err := b.listKey(ctx, key, false); {
+	case err != nil:
+		return 0, err
+	case len(found) > 0:
+		return 0, passingError{cause("its server lists an object, and does not find it")}
+	}
+	return 0, fs.ErrNotExist
+}
+
+func (b *bucket) fetch(ctx context.Context, key string, into []byte) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	body, about, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, key), minio.GetObjectOptions{})
+	body, about, _, err := b.client.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
 	if err != nil {
-		return 0, refusal(err)
+		return 0, judge(err)
 	}
 	defer body.Close()
 	if about.Size < 0 { // A body that is cut short could not be told from an object that is.
-		return 0, errors.New("its server does not say how long an object is")
+		return 0, passingError{cause("its server does not say how long an object is")}
 	}
-	return io.ReadFull(body, into[:min(int64(len(into)), about.Size)])
+	n, err := io.ReadFull(body, into[:min(int64(len(into)), about.Size)])
+	return n, judge(err)
 }
 
-func (b *bucket) List(ctx context.Context, dir string) (names []string, _ error) {
+func (b *bucket) List(ctx context.Context, dir string) ([]string, error) {
+	return b.listFolder(ctx, dir, false)
+}
+
+// Remains first deletes an object that is not there, which shows whether the bucket keeps versions, and takes no further right.
+func (b *bucket) Remains(ctx context.Context, dir string) ([]string, error) {
+	if !b.deleted.Load() {
+		if err := b.Delete(ctx, trialKey); err != nil {
+			return nil, err
+		}
+	}
+	return b.listFolder(ctx, dir, b.versioned.Load())
+}
+
+func (b *bucket) listFolder(ctx context.Context, dir string, versions bool) (names []string, _ error) {
+	objects, err := b.list(ctx, strings.TrimPrefix(path.Join(b.prefix, dir)+"/", "./"), versions)
+	for _, object := range objects {
+		names = append(names, path.Base(object.key))
+	}
+	return names, err
+}
+
+func (b *bucket) listKey(ctx context.Context, key string, versions bool) ([]listed, error) {
+	objects, err := b.list(ctx, key, versions)
+	return slices.DeleteFunc(objects, func(o listed) bool { return o.key != key }), err
+}
+
+func (b *bucket) list(ctx context.Context, prefix string, versions bool) (objects []listed, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
 	defer stall.Stop()
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(path.Join(b.prefix, dir)+"/", "./")}) {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, WithVersions: versions}) {
 		if object.Err != nil {
-			return nil, cmp.Or(context.Cause(ctx), refusal(object.Err))
+			return nil, cmp.Or(context.Cause(ctx), judge(object.Err))
 		}
-		names = append(names, path.Base(object.Key))
+		objects = append(objects, listed{object.Key, object.VersionID})
 		stall.Reset(patience)
 	}
-	return names, context.Cause(ctx)
+	return objects, context.Cause(ctx)
 }
 
+// listed is an object, or one version of it.
+type listed struct{ key, version string }
+
 func (b *bucket) Delete(ctx context.Context, key string) error {
+	key = path.Join(b.prefix, key)
+	if !b.versioned.Load() {
+		if err := b.remove(ctx, listed{key: key}); err != nil {
+			return err
+		}
+		b.deleted.Store(true)
+	}
+	if !b.versioned.Load() {
+		return nil
+	}
+	err := b.removeVersions(ctx, key)
+	if is[cause](err) && !is[passingError](err) {
+		return "the bucket has versioning, so its key must list and delete versions, and none may be locked: " + as[cause](err)
+	}
+	return err
+}
+
+func (b *bucket) removeVersions(ctx context.Context, key string) error {
+	versions, err := b.listKey(ctx, key, true)
+	for i := 0; err == nil && i < len(versions); i++ {
+		err = b.remove(ctx, versions[len(versions)-1-i]) // The oldest goes first, so that none comes back into view.
+	}
+	return err
+}
+
+func (b *bucket) remove(ctx context.Context, object listed) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return unlessGone(refusal(b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, key), minio.RemoveObjectOptions{})))
+	err := judge(b.client.RemoveObject(ctx, b.name, object.key, minio.RemoveObjectOptions{VersionID: object.version}))
+	if errors.Is(err, errNoSuchKey) {
+		return nil
+	}
+	return err
 }

@@ -16,43 +16,16 @@ import (
 
 // folder is a Backend in a file system. It keeps to the folder that it has opened, so it never writes beneath a mount that has gone since.
 type folder struct {
+	*mount
 	root *os.Root
 	// durable has the folders whose own names have been synced.
 	durable sync.Map
 }
 
-// calls bounds the threads that a mount which hangs can hold.
-var calls = make(chan struct{}, 64)
-
-// abandonable returns once work has, or has taken too long. Nothing interrupts a call on a dead network file system,
-// so the work may go on, and its memory must not be used again.
-func abandonable[T any](ctx context.Context, work func() (T, error)) (none T, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	select {
-	case calls <- struct{}{}:
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
-	var result T
-	done := make(chan error, 1)
-	go func() {
-		defer func() { <-calls }()
-		var err error
-		result, err = work()
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return result, err
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
-}
-
 func openFolder(ctx context.Context, dir string) (Backend, error) {
-	root, err := abandonable(ctx, func() (*os.Root, error) { return os.OpenRoot(dir) })
-	return &folder{root: root}, err
+	on := mountAt(dir)
+	root, err := abandonable(ctx, on, func() (*os.Root, error) { return os.OpenRoot(dir) })
+	return &folder{mount: on, root: root}, err
 }
 
 func (f *folder) Close() error {
@@ -61,12 +34,14 @@ func (f *folder) Close() error {
 }
 
 func (f *folder) Put(ctx context.Context, key string, data []byte) error {
-	_, err := abandonable(ctx, func() (any, error) { return nil, f.put(key, data) })
+	_, err := abandonable(ctx, f.mount, func() (any, error) { return nil, f.put(key, data) })
 	return err
 }
 
 func (f *folder) put(key string, data []byte) error {
 	partial := key + "." + rand.Text()
+	f.writes.Store(partial, true)
+	defer f.writes.Delete(partial)
 	file, err := f.create(partial)
 	if err != nil {
 		return err
@@ -110,7 +85,7 @@ func writeChecked(file *os.File, data []byte) error {
 		return err
 	}
 	if sum.Sum64() != xxhash.Sum64(data) {
-		return errors.New("it gives back other bytes than it was given")
+		return cause("it gives back other bytes than it was given")
 	}
 	return nil
 }
@@ -119,13 +94,18 @@ func uncache(file *os.File) {
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // It fails only for a pipe.
 }
 
-// syncPath makes a folder's entries durable, and the first time also the way to it.
-func (f *folder) syncPath(dir string) error {
-	file, err := f.root.Open(dir)
+// syncFolder is a variable so that a test can see what a power cut would leave.
+var syncFolder = func(root *os.Root, dir string) error {
+	file, err := root.Open(dir)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// syncPath makes a folder's entries durable, and the first time also the way to it.
+func (f *folder) syncPath(dir string) error {
+	if err := syncFolder(f.root, dir); err != nil {
 		return err
 	}
 	if _, known := f.durable.Load(dir); known || dir == "." {
@@ -139,7 +119,7 @@ func (f *folder) syncPath(dir string) error {
 }
 
 func (f *folder) Get(ctx context.Context, key string, into []byte) (int, error) {
-	return abandonable(ctx, func() (int, error) {
+	return abandonable(ctx, f.mount, func() (int, error) {
 		file, err := f.root.Open(key)
 		if err != nil {
 			return 0, err
@@ -155,7 +135,7 @@ func (f *folder) Get(ctx context.Context, key string, into []byte) (int, error) 
 }
 
 func (f *folder) List(ctx context.Context, dir string) ([]string, error) {
-	return abandonable(ctx, func() (names []string, _ error) {
+	return abandonable(ctx, f.mount, func() (names []string, _ error) {
 		entries, err := fs.ReadDir(f.root.FS(), dir)
 		for _, entry := range entries {
 			names = append(names, entry.Name())
@@ -165,7 +145,7 @@ func (f *folder) List(ctx context.Context, dir string) ([]string, error) {
 }
 
 func (f *folder) Delete(ctx context.Context, key string) error {
-	_, err := abandonable(ctx, func() (any, error) {
+	_, err := abandonable(ctx, f.mount, func() (any, error) {
 		err := f.root.Remove(key)
 		for dir := path.Dir(key); dir != "." && f.root.Remove(dir) == nil; { // Only an empty folder goes.
 			dir = path.Dir(dir)
@@ -173,6 +153,24 @@ func (f *folder) Delete(ctx context.Context, key string) error {
 		return nil, unlessGone(err)
 	})
 	return err
+}
+
+// Remains syncs the folder, or the one from which that has been removed, since a power cut would otherwise undo deletions.
+func (f *folder) Remains(ctx context.Context, dir string) ([]string, error) {
+	if f.isWriting(dir) {
+		return nil, cause("it has yet to answer a write that was given up, and may still store that")
+	}
+	names, err := f.List(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	return abandonable(ctx, f.mount, func() ([]string, error) {
+		for ; ; dir = path.Dir(dir) {
+			if err := syncFolder(f.root, dir); !errors.Is(err, fs.ErrNotExist) || dir == "." {
+				return names, err
+			}
+		}
+	})
 }
 
 func unlessGone(err error) error {

@@ -2,7 +2,6 @@ package repository
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -67,57 +66,4 @@ func (r *Repository) readIndex(ctx context.Context, s vm.Series, index entry, b 
 	}
 	err = cbor.Unmarshal(content, &chunks)
 	return chunks, err
-}
-
-// names lists a folder in order.
-func (r *Repository) names(ctx context.Context, dir string) ([]string, error) {
-	names, err := r.List(ctx, dir)
-	slices.Sort(names)
-	return slices.Compact(names), fault("read", err)
-}
-
-// Found is a snapshot that is in the repository, whether or not any log knows of it.
-type Found struct {
-	Ref vm.SnapshotRef
-	Manifest
-}
-
-// Find visits every snapshot whose manifest is sound.
-func (r *Repository) Find(ctx context.Context, visit func(Found)) error {
-	tenants, err := r.names(ctx, ".")
-	for _, tenantDir := range tenants {
-		tenant, ok := id.ParseTenant(tenantDir)
-		if !ok {
-			continue
-		}
-		series, err := r.names(ctx, tenantDir)
-		for _, name := range series {
-			if first, ok := id.ParseSnapshot(name); ok && err == nil {
-				err = r.findAfter(ctx, vm.Series{Tenant: tenant, First: first}, 0, visit)
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return err
-}
-
-// findAfter is Find for the snapshots of one series that are later than a writer.
-func (r *Repository) findAfter(ctx context.Context, s vm.Series, writer id.Version, visit func(Found)) error {
-	names, err := r.names(ctx, manifestsDir(s))
-	b := r.newBuffer()
-	for _, name := range names {
-		o, ok := parseName(name)
-		if !ok || o.Writer <= writer {
-			continue
-		}
-		ref := vm.SnapshotRef{Series: s, Manifest: o}
-		if m, err := r.readManifest(ctx, ref, b); err == nil {
-			visit(Found{ref, m})
-		} else if !errors.Is(err, ErrDamaged) {
-			return err
-		}
-	}
-	return err
 }

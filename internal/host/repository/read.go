@@ -68,7 +68,7 @@ func (s *Snapshot) Chunks(ctx context.Context) iter.Seq2[Chunk, error] {
 		deliver := func(f *fetch) bool {
 			err := <-f.done
 			if err == nil {
-				f.Data, err = unpack(f.object, f.packed, plain)
+				f.Data, err = unpack(f.dir, f.object, f.packed, plain)
 			}
 			return yield(f.Chunk, err) && err == nil
 		}
@@ -84,7 +84,7 @@ func (s *Snapshot) Chunks(ctx context.Context) iter.Seq2[Chunk, error] {
 			}
 			go func() {
 				var err error
-				f.packed, err = s.from.readPacked(ctx, f.dir, f.object, f.packed)
+				f.packed, err = s.from.get(ctx, keyOf(f.dir, f.object), f.packed)
 				f.done <- err
 			}()
 			ahead = append(ahead, f)

@@ -14,12 +14,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -32,21 +30,25 @@ import (
 type Backend interface {
 	// Put returns once the object is durable, and is known to have arrived as it was sent.
 	Put(ctx context.Context, key string, data []byte) error
-	// Get reads as much of an object as fits. It fails with fs.ErrNotExist if there is none.
+	// Get reads as much of an object as fits. It fails with fs.ErrNotExist only if it is sure that there is none.
 	Get(ctx context.Context, key string, into []byte) (n int, _ error)
 	// List returns the names of a folder's objects, and of the folders in it, in any order. A missing folder is empty.
 	List(ctx context.Context, dir string) ([]string, error)
-	// Delete succeeds if there is no such object.
+	// Delete removes an object and all its versions. It succeeds if there is none, and only Remains shows that it has had its effect.
 	Delete(ctx context.Context, key string) error
+	// Remains is List for all that still takes room, or could come back. A name that it lacks is gone for good.
+	Remains(ctx context.Context, dir string) ([]string, error)
 	Close() error
 }
 
-// Repository reads and writes snapshots. Its errors name no address and no path, since tenants see them.
+// Repository reads and writes snapshots. Its errors name no address and no path, since tenants see them: see Detail.
 type Repository struct {
 	Backend
 	// Workers is how many objects one call has on their way at a time. Each takes one or two chunks of memory.
 	Workers int
 	Geometry
+	// retryFor is how long a passing fault of one request is sat out.
+	retryFor time.Duration
 }
 
 // Geometry is how disks are cut up. Only tests and the simulation have another than Open gives, which is part of the stored format.
@@ -57,65 +59,52 @@ type Geometry struct {
 
 func (g Geometry) segmentBytes() int64 { return int64(g.ChunkBytes) * int64(g.SegmentChunks) }
 
-// patience is how long one object may take.
-const patience = 30 * time.Second
-
-var (
-	// ErrDamaged says that an object is missing, or is not what its name says.
-	ErrDamaged  = errors.New(vm.SnapshotDamaged)
-	errNoAnswer = fmt.Errorf("it gave no answer for %v", patience)
-	errUnmarked = errors.New("the snapshot repository lacks this cluster's mark, so it is not mounted, or is not the one that the other hosts have")
-)
-
 // Open makes nothing, since a folder that is missing may be a mount that is.
 func Open(ctx context.Context, at vm.Location) (_ *Repository, err error) {
-	r := &Repository{Workers: 6, Geometry: Geometry{ChunkBytes: 1 << 20, SegmentChunks: 1024}}
+	r := &Repository{Workers: 6, retryFor: patience, Geometry: Geometry{ChunkBytes: 1 << 20, SegmentChunks: 1024}}
 	if at.IsFolder() {
 		r.Backend, err = openFolder(ctx, at.Address)
 	} else {
 		r.Backend, err = openBucket(at)
 	}
 	r.Backend = &settling{Backend: r.Backend}
-	return r, fault("opened", err)
+	return r, fault(errUnopened, ".", err)
 }
 
-// fault words an error of the backend.
-func fault(deed string, err error) error {
-	if err == nil {
-		return nil
-	}
-	if request, ok := errors.AsType[*url.Error](err); ok {
-		err = request.Err
-	}
-	if network, ok := errors.AsType[*net.OpError](err); ok {
-		err = network.Err
-	}
-	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
-		err = errors.New(lookup.Err)
-	}
-	if number, ok := errors.AsType[syscall.Errno](err); ok {
-		err = number
-	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = errNoAnswer
-	}
-	return fmt.Errorf("the snapshot repository cannot be %s: %w", deed, err)
+func (r *Repository) put(ctx context.Context, key string, data []byte) error {
+	return r.request(ctx, errUnwritten, key, func() error { return r.Put(ctx, key, data) })
 }
 
-func markKey(mark uint64) string { return fmt.Sprintf("marks/%016x", mark) }
-
-// Mark makes the place the cluster's repository.
-func (r *Repository) Mark(ctx context.Context, mark uint64) error {
-	return fault("written", r.Put(ctx, markKey(mark), []byte("A Palisade cluster keeps its snapshots here.\n")))
+// get reads as much of an object as fits. If it fails for lack of an answer, into must not be used again.
+func (r *Repository) get(ctx context.Context, key string, into []byte) ([]byte, error) {
+	var n int
+	var absent bool
+	err := r.request(ctx, ErrUnread, key, func() (err error) {
+		n, err = r.Get(ctx, key, into[:cap(into)])
+		absent = errors.Is(err, fs.ErrNotExist)
+		return err
+	})
+	if absent {
+		return nil, &faultError{said: errAbsent, key: key}
+	}
+	return into[:n], err
 }
 
-// Check fails unless the place is the cluster's repository.
-func (r *Repository) Check(ctx context.Context, mark uint64) error {
-	_, err := r.Get(ctx, markKey(mark), make([]byte, 1))
-	if errors.Is(err, fs.ErrNotExist) {
-		return errUnmarked
+func (r *Repository) delete(ctx context.Context, key string) error {
+	return r.request(ctx, errUnwritten, key, func() error { return r.Delete(ctx, key) })
+}
+
+// names lists a folder in order, by the backend's List or Remains.
+func (r *Repository) names(ctx context.Context, list func(context.Context, string) ([]string, error), dir string) (names []string, _ error) {
+	err := r.request(ctx, ErrUnread, dir, func() (err error) {
+		names, err = list(ctx, dir)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	return fault("read", err)
+	slices.Sort(names)
+	return slices.Compact(names), nil
 }
 
 func seriesDir(s vm.Series) string { return path.Join(s.Tenant.String(), s.First.String()) }
@@ -127,6 +116,8 @@ func segmentDir(s vm.Series, segment int) string {
 }
 
 func nameOf(o vm.Object) string { return fmt.Sprintf("%d-%x", o.Writer, o.Sum) }
+
+func keyOf(dir string, o vm.Object) string { return path.Join(dir, nameOf(o)) }
 
 // parseName also takes the name of a file that was to become an object.
 func parseName(name string) (o vm.Object, ok bool) {
@@ -156,31 +147,23 @@ func (g Geometry) largestObject() int {
 // write stores content under its name. The entry that it returns has no place yet.
 func (r *Repository) write(ctx context.Context, dir string, o vm.Object, content []byte, b *buffer) (entry, error) {
 	packed := snappy.Encode(b.packed, content)
-	return entry{Object: o, Length: int64(len(packed))}, fault("written", r.Put(ctx, path.Join(dir, nameOf(o)), packed))
+	return entry{Object: o, Length: int64(len(packed))}, r.put(ctx, keyOf(dir, o), packed)
 }
 
 // read returns an object's content, which lies in the buffer.
 func (r *Repository) read(ctx context.Context, dir string, o vm.Object, b *buffer) ([]byte, error) {
-	packed, err := r.readPacked(ctx, dir, o, b.packed)
+	packed, err := r.get(ctx, keyOf(dir, o), b.packed)
 	if err != nil {
 		return nil, err
 	}
-	return unpack(o, packed, b.plain)
-}
-
-func (r *Repository) readPacked(ctx context.Context, dir string, o vm.Object, into []byte) ([]byte, error) {
-	n, err := r.Get(ctx, path.Join(dir, nameOf(o)), into[:cap(into)])
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrDamaged
-	}
-	return into[:n], fault("read", err)
+	return unpack(dir, o, packed, b.plain)
 }
 
 // unpack checks an object against its name.
-func unpack(o vm.Object, packed, into []byte) ([]byte, error) {
+func unpack(dir string, o vm.Object, packed, into []byte) ([]byte, error) {
 	content, ok := decompress(packed, into)
 	if !ok || sha256.Sum256(content) != o.Sum {
-		return nil, ErrDamaged
+		return nil, &faultError{said: ErrDamaged, key: keyOf(dir, o)}
 	}
 	return content, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -110,9 +111,9 @@ func sweep(t *testing.T, r *Repository, of vm.Object, kept ...vm.Object) error {
 }
 
 // playSeries takes three snapshots, and deletes them from the middle outwards.
-func playSeries(t *testing.T, r *Repository) {
-	fails(t, r.Check(t.Context(), 5), "lacks this cluster's mark")
-	must(t, errors.Join(r.Mark(t.Context(), 5), r.Check(t.Context(), 5)))
+func playSeries(t *testing.T, r *Repository, mark uint64) {
+	fails(t, r.Check(t.Context(), mark), "lacks this cluster's mark")
+	must(t, errors.Join(r.Mark(t.Context(), mark), r.Check(t.Context(), mark)))
 	disks := []memory{someDisk(), someDisk().with(mib+5, 10), someDisk().with(mib+5, 10)}
 	clear(disks[2][8*mib:])
 	var taken [3]vm.Object
@@ -124,7 +125,10 @@ func playSeries(t *testing.T, r *Repository) {
 		}
 	}
 	var found []id.Snapshot
-	must(t, r.Find(t.Context(), func(f Found) { found = append(found, f.ID) }))
+	for f, err := range r.Find(t.Context()) {
+		must(t, err)
+		found = append(found, f.ID)
+	}
 	if len(found) != 3 {
 		t.Errorf("found the snapshots %v", found)
 	}
@@ -135,7 +139,7 @@ func playSeries(t *testing.T, r *Repository) {
 	holds(t, r, taken[2], disks[2])
 	must(t, sweep(t, r, taken[2]))
 	for _, dir := range []string{manifestsDir(series), segmentDir(series, 0), segmentDir(series, 2)} {
-		if left, err := r.names(t.Context(), dir); err != nil || len(left) > 0 {
+		if left, err := r.Remains(t.Context(), dir); err != nil || len(left) > 0 {
 			t.Errorf("%s still has %v: %v", dir, left, err)
 		}
 	}
@@ -143,7 +147,7 @@ func playSeries(t *testing.T, r *Repository) {
 
 func TestASeriesInAFolder(t *testing.T) {
 	dir := t.TempDir()
-	playSeries(t, open(t, vm.Location{Address: dir}))
+	playSeries(t, open(t, vm.Location{Address: dir}), 5)
 	if _, err := os.Stat(filepath.Join(dir, series.Tenant.String())); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the tenant's folder is left: %v", err)
 	}
@@ -153,7 +157,15 @@ func TestASeriesInAFolder(t *testing.T) {
 
 func TestASeriesInABucket(t *testing.T) {
 	at := repositorytest.Seaweed(t)
-	playSeries(t, open(t, at))
+	playSeries(t, open(t, at), 5)
+
+	left := repositorytest.KeepVersions(t, at)
+	versioned := open(t, at)
+	playSeries(t, versioned, 7)
+	must(t, versioned.checkWritable(t.Context()))
+	if left := left(); !slices.Equal(left, []string{markKey(5), markKey(7)}) {
+		t.Errorf("a bucket with versioning still has %v", left)
+	}
 
 	wrongKey, wrongBucket := at, at
 	wrongKey.SecretKey, wrongBucket.Address = "wrong", strings.Replace(at.Address, "snapshots", "other", 1)
@@ -280,8 +292,8 @@ func TestASnapshotFailsIfAnyObjectIsNotStored(t *testing.T) {
 
 func TestACallThatHangsIsGivenUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, err := abandonable(t.Context(), func() (int, error) { time.Sleep(time.Hour); return 0, nil })
-		fails(t, fault("read", err), "no answer for 30s")
+		_, err := abandonable(t.Context(), mountAt(t.TempDir()), func() (int, error) { time.Sleep(time.Hour); return 0, nil })
+		fails(t, fault(ErrUnread, "key", err), "no answer for 30s")
 		time.Sleep(time.Hour)
 	})
 }
@@ -290,7 +302,7 @@ func TestAWatchNoticesAMountThatGoesAndDoesNotMarkWhatIsBeneath(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "mount")
 	must(t, os.Mkdir(dir, 0o700))
 	synctest.Test(t, func(t *testing.T) {
-		var w Watch
+		w := Watch{Log: slog.New(slog.DiscardHandler)}
 		work := &vm.SnapshotWork{Repository: vm.Repository{Location: vm.Location{Address: dir}, Mark: 1, Version: 3}, Marks: true}
 		finds := func(after time.Duration, problem string) {
 			t.Helper()

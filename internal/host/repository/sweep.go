@@ -22,7 +22,7 @@ func (keptDamagedError) Unwrap() error { return ErrDamaged }
 //
 // It is safe however late it runs, and whatever runs beside it. A snapshot that comes after the order writes under a later
 // writer, and shares only what a kept one has. The sweep also spares what any later manifest that it finds needs, since a
-// log that has been restored from a backup does not know them all.
+// log that has been restored from a backup does not know them all. It stops if it cannot tell what one of those needs.
 func (r *Repository) Sweep(ctx context.Context, order vm.SnapshotOrder, kept []vm.Object) error {
 	s := &sweeping{Repository: r, order: order, buffer: r.newBuffer()}
 	needed := map[vm.Object]bool{}
@@ -33,19 +33,19 @@ func (r *Repository) Sweep(ctx context.Context, order vm.SnapshotOrder, kept []v
 		}
 		needed[o], s.roots = true, append(s.roots, root{o, m.Indexes, true})
 	}
-	err := r.findAfter(ctx, order.Series, order.Writer, func(f Found) {
+	for f, err := range r.findAfter(ctx, order.Series, order.Writer) {
+		if err != nil {
+			return ofUnlisted(err)
+		}
 		if !needed[f.Ref.Manifest] {
 			s.roots = append(s.roots, root{f.Ref.Manifest, f.Indexes, false})
 		}
-	})
-	if err != nil {
-		return err
 	}
 	// Manifests go first, so that a sweep which is cut short leaves none that lacks its data.
 	if err := s.deleteAllBut(ctx, manifestsDir(order.Series), needed); err != nil {
 		return err
 	}
-	dirs, err := r.names(ctx, seriesDir(order.Series))
+	dirs, err := r.names(ctx, r.Remains, seriesDir(order.Series))
 	for _, dir := range dirs {
 		if place, notSegment := strconv.Atoi(dir); notSegment == nil && err == nil {
 			err = s.sweepSegment(ctx, place)
@@ -57,6 +57,16 @@ func (r *Repository) Sweep(ctx context.Context, order vm.SnapshotOrder, kept []v
 func ofKept(manifest vm.Object, err error) error {
 	if errors.Is(err, ErrDamaged) {
 		return keptDamagedError{manifest}
+	}
+	return err
+}
+
+var errUnlistedCorrupt = errors.New("a later snapshot of its VM, which is being deleted too or is newer than the cluster's backup, does not match its checksums, " +
+	"so the data that they may share is kept until that one is mended or gone")
+
+func ofUnlisted(err error) error {
+	if errors.Is(err, ErrDamaged) {
+		return &faultError{said: errUnlistedCorrupt, key: as[*faultError](err).key}
 	}
 	return err
 }
@@ -84,8 +94,10 @@ func (s *sweeping) sweepSegment(ctx context.Context, place int) error {
 			continue
 		}
 		chunks, err := s.readIndex(ctx, s.order.Series, index, s.buffer)
-		if err != nil && (root.kept || !errors.Is(err, ErrDamaged)) {
+		if err != nil && root.kept {
 			return ofKept(root.manifest, err)
+		} else if err != nil && !errors.Is(err, errAbsent) {
+			return ofUnlisted(err)
 		}
 		needed[index.Object], read[index.Object] = true, true
 		for _, c := range chunks {
@@ -95,23 +107,42 @@ func (s *sweeping) sweepSegment(ctx context.Context, place int) error {
 	return s.deleteAllBut(ctx, segmentDir(s.order.Series, place), needed)
 }
 
+// deleteAllBut believes no answer to a deletion, but only a listing that shows nothing left.
 func (s *sweeping) deleteAllBut(ctx context.Context, dir string, needed map[vm.Object]bool) error {
-	names, err := s.names(ctx, dir)
-	if err != nil {
+	garbage, err := s.garbageIn(ctx, dir, needed)
+	if err != nil || len(garbage) == 0 {
 		return err
 	}
-	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(s.Workers)
+	if err := s.deleteAll(ctx, garbage); err != nil {
+		return err
+	}
+	if garbage, err = s.garbageIn(ctx, dir, needed); len(garbage) > 0 {
+		return fault(errUnwritten, garbage[0], cause("it still holds an object that it was told to delete"))
+	}
+	return err
+}
+
+func (s *sweeping) garbageIn(ctx context.Context, dir string, needed map[vm.Object]bool) (keys []string, _ error) {
+	names, err := s.names(ctx, s.Remains, dir)
 	for _, name := range names {
 		if o, ours := parseName(name); !ours || o.Writer > s.order.Writer || needed[o] {
 			continue
 		}
+		keys = append(keys, path.Join(dir, name))
+	}
+	return keys, err
+}
+
+func (s *sweeping) deleteAll(ctx context.Context, keys []string) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(s.Workers)
+	for _, key := range keys {
 		workers.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			return s.Delete(ctx, path.Join(dir, name))
+			return s.delete(ctx, key)
 		})
 	}
-	return fault("written", workers.Wait())
+	return workers.Wait()
 }

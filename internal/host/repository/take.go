@@ -43,17 +43,18 @@ func (r *Repository) Take(ctx context.Context, order vm.SnapshotOrder, disk Inst
 		}
 	}
 	root, err := t.storeEncoded(ctx, manifestsDir(order.Series), m)
-	t.stored.Sum, t.stored.ParentDamaged = root.Object.Sum, t.parentDamaged.Load()
+	t.stored.Sum, t.stored.ParentDamaged, t.stored.ParentUnread = root.Object.Sum, t.parentDamaged.Load(), t.parentUnread.Load()
 	return t.stored, err
 }
 
 // taking is one call of Take.
 type taking struct {
 	*Repository
-	order         vm.SnapshotOrder
-	disk          Instant
-	stored        vm.Stored
-	parentDamaged atomic.Bool
+	order  vm.SnapshotOrder
+	disk   Instant
+	stored vm.Stored
+	// Once a part of the parent is unread, no more of it is asked for, since each such part takes all of a request's patience.
+	parentDamaged, parentUnread atomic.Bool
 	// free has the buffers that no worker is using.
 	free chan *buffer
 	// own is for indexes and manifests. While workers run, they take turns to unpack the parent's chunks in it.
@@ -67,25 +68,36 @@ func (t *taking) readParent(ctx context.Context) (Manifest, error) {
 		return Manifest{}, nil
 	}
 	m, err := t.readManifest(ctx, vm.SnapshotRef{Series: t.order.Series, Manifest: t.order.Parent}, t.own)
-	return m, t.doWithout(ctx, err)
+	return m, t.doWithout(ctx, err, t.own)
 }
 
 // doWithout takes the error of a read of the parent. The host has the data itself, so an object that cannot be read is only sent again.
-// A read that was given up does end the snapshot, since it may still write to its buffer.
-func (t *taking) doWithout(ctx context.Context, err error) error {
-	if ctx.Err() != nil || errors.Is(err, errNoAnswer) {
+func (t *taking) doWithout(ctx context.Context, err error, b *buffer) error {
+	switch {
+	case err == nil || ctx.Err() != nil:
 		return err
-	}
-	if errors.Is(err, ErrDamaged) {
+	case errors.Is(err, ErrDamaged):
 		t.parentDamaged.Store(true)
+	default:
+		t.parentUnread.Store(true)
+		b.packed = t.newPacked() // A read that was given up may still write to the other.
 	}
 	return nil
 }
 
+// readParentIndex returns nil if that is lost.
+func (t *taking) readParentIndex(ctx context.Context, index entry) (table, error) {
+	if t.parentUnread.Load() {
+		return nil, nil
+	}
+	chunks, err := t.readIndex(ctx, t.order.Series, index, t.own)
+	return chunks, t.doWithout(ctx, err, t.own)
+}
+
 // takeSegment returns the segment's index, or the zero value if it holds only zeros.
 func (t *taking) takeSegment(ctx context.Context, place int, parent entry) (entry, error) {
-	before, err := t.readIndex(ctx, t.order.Series, parent, t.own)
-	if err := t.doWithout(ctx, err); err != nil {
+	before, err := t.readParentIndex(ctx, parent)
+	if err != nil {
 		return entry{}, err
 	}
 	dir := segmentDir(t.order.Series, place)
@@ -147,12 +159,12 @@ func isZeros(p []byte) bool { return p[0] == 0 && bytes.Equal(p[1:], p[:len(p)-1
 // takeChunk shares the parent's object if the repository gives that back with this very content.
 func (t *taking) takeChunk(ctx context.Context, dir string, content []byte, parent entry, b *buffer) (entry, error) {
 	o := t.objectOf(content)
-	if o.Sum == parent.Object.Sum {
+	if o.Sum == parent.Object.Sum && !t.parentUnread.Load() {
 		err := t.compare(ctx, dir, parent.Object, content, b)
 		if err == nil {
 			return parent, nil
 		}
-		if err := t.doWithout(ctx, err); err != nil {
+		if err := t.doWithout(ctx, err, b); err != nil {
 			return entry{}, err
 		}
 	}
@@ -161,7 +173,7 @@ func (t *taking) takeChunk(ctx context.Context, dir string, content []byte, pare
 
 // compare fails with ErrDamaged unless a stored object has some content.
 func (t *taking) compare(ctx context.Context, dir string, o vm.Object, content []byte, b *buffer) error {
-	packed, err := t.readPacked(ctx, dir, o, b.packed)
+	packed, err := t.get(ctx, keyOf(dir, o), b.packed)
 	if err != nil {
 		return err
 	}

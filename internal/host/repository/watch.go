@@ -2,24 +2,30 @@ package repository
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// A host looks for the mark this often while it finds it, and while it does not. Each look is a request that a bucket's owner may pay for.
+// A host looks at the repository this often while all is well, and at first while it is not. Each look is requests that a bucket's owner may pay for.
 const lookEvery, lookAgain = 5 * time.Minute, 5 * time.Second
 
-// Watch keeps checking that a host reaches the cluster's repository. Its zero value is ready for use.
+// Watch keeps checking that a host reaches the cluster's repository, and can write to it.
 type Watch struct {
+	Log *slog.Logger
+
 	mu     sync.Mutex
 	status vm.RepositoryStatus
 	due    time.Time // of the next look
 	marked uint64    // the last mark that it has found
 	// looking is the version that is being looked at, if any.
 	looking id.Version
+	// refused counts the looks in a row whose write has failed.
+	refused int
 }
 
 // Status returns what the last look found, and begins another if that is due. It never waits.
@@ -27,11 +33,11 @@ func (w *Watch) Status(ctx context.Context, work *vm.SnapshotWork) vm.Repository
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	spec := work.Repository
-	if spec.Version != w.status.Version {
+	if spec.Version != w.status.Version && spec.Version != w.looking {
 		w.status, w.due = vm.RepositoryStatus{}, time.Time{}
 	}
 	if spec.Version != 0 && spec.Version != w.looking && time.Now().After(w.due) {
-		w.looking = spec.Version
+		w.looking, w.due = spec.Version, time.Now().Add(lookEvery)
 		// A host that has put the mark there once must not do so again, since its mount may have gone meanwhile.
 		marked := w.marked == spec.Mark
 		go w.look(ctx, spec, work.Marks && !marked)
@@ -40,32 +46,47 @@ func (w *Watch) Status(ctx context.Context, work *vm.SnapshotWork) vm.Repository
 }
 
 func (w *Watch) look(ctx context.Context, spec vm.Repository, mark bool) {
-	err := reach(ctx, spec, mark)
+	found, err := reach(ctx, spec, mark)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.looking != spec.Version {
 		return
 	}
-	w.looking, w.status, w.due = 0, vm.RepositoryStatus{Version: spec.Version}, time.Now().Add(lookEvery)
-	if err != nil {
-		w.status.Problem, w.due = err.Error(), time.Now().Add(lookAgain)
-	} else {
+	was := w.status
+	w.looking, w.status = 0, vm.RepositoryStatus{Version: spec.Version}
+	if found {
 		w.marked = spec.Mark
+	}
+	if err == nil {
+		w.refused = 0
+		return
+	}
+	w.status.Problem, w.status.ReadOnly, w.due = err.Error(), found, time.Now().Add(lookAgain)
+	if found { // Each write that cannot be deleted leaves something behind.
+		w.due, w.refused = time.Now().Add(timing.Backoff(lookAgain, w.refused, time.Minute)), w.refused+1
+	}
+	if w.status != was && ctx.Err() == nil {
+		w.Log.Error("cannot use the snapshot repository", "err", Detail(err))
 	}
 }
 
-func reach(ctx context.Context, spec vm.Repository, mark bool) error {
+// reach says whether it has found the mark, even if it then fails to write.
+func reach(ctx context.Context, spec vm.Repository, mark bool) (found bool, _ error) {
 	r, err := Open(ctx, spec.Location)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer r.Close()
+	r = r.Briefly()
 	if mark {
 		if err := r.Mark(ctx, spec.Mark); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return r.Check(ctx, spec.Mark)
+	if err := r.Check(ctx, spec.Mark); err != nil {
+		return false, err
+	}
+	return true, r.checkWritable(ctx)
 }
 
 // Doubt has the next call of Status look again.

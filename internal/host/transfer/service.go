@@ -80,8 +80,9 @@ func New(cfg Config) *Service {
 		Config: cfg, patience: 15 * time.Second, progress: map[id.Disk]bulk.Progress{}, busy: map[tenantWork]int{}, offers: map[id.Disk]*offer{},
 		sends: make(slots, maxSends), pulls: make(slots, maxPulls), exports: make(slots, maxExports), uploads: make(slots, maxUploads),
 		// Disks that move together mostly share an image, which the second then finds in the cache.
-		basePulls: make(slots, 1),
-		snapshots: turns{all: make(slots, maxSnapshots)},
+		basePulls:  make(slots, 1),
+		snapshots:  turns{all: make(slots, maxSnapshots)},
+		Repository: repository.Watch{Log: cfg.Log},
 	}
 }
 

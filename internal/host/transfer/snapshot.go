@@ -21,7 +21,13 @@ import (
 
 // withRepository waits for the tenant's turn. It looks for the repository's mark both before the work and after it,
 // so that nothing counts as stored, swept or damaged in a place that is not the cluster's.
-func (s *Service) withRepository(ctx context.Context, spec vm.Repository, tenant id.Tenant, work func(*repository.Repository) error) error {
+func (s *Service) withRepository(ctx context.Context, spec vm.Repository, tenant id.Tenant, work func(*repository.Repository) error) (err error) {
+	defer func() {
+		if err != nil && ctx.Err() == nil {
+			s.Log.Error("work on a snapshot has failed", "tenant", tenant, "err", repository.Detail(err))
+			s.Repository.Doubt()
+		}
+	}()
 	release, err := s.snapshots.take(ctx, tenant)
 	if err != nil {
 		return err
@@ -29,7 +35,6 @@ func (s *Service) withRepository(ctx context.Context, spec vm.Repository, tenant
 	r, err := repository.Open(ctx, spec.Location)
 	if err != nil {
 		release()
-		s.Repository.Doubt()
 		return err
 	}
 	// The turn lasts until every write has ended, so that no sweep overtakes one.
@@ -38,15 +43,12 @@ func (s *Service) withRepository(ctx context.Context, spec vm.Repository, tenant
 		r.Close()
 	}
 	defer func() { go settle() }()
-	err = r.Check(ctx, spec.Mark)
-	if err == nil {
-		err = work(r)
+	if err := r.Check(ctx, spec.Mark); err != nil {
+		return err
 	}
+	err = work(r)
 	if err == nil || errors.Is(err, repository.ErrDamaged) {
-		err = cmp.Or(r.Check(ctx, spec.Mark), err)
-	}
-	if err != nil {
-		s.Repository.Doubt()
+		return cmp.Or(r.Check(ctx, spec.Mark), err)
 	}
 	return err
 }
@@ -96,13 +98,18 @@ func (s *Service) Restore(ctx context.Context, from vm.Repository, spec vm.DiskS
 	if err != nil {
 		return err
 	}
+	var unread bool // while the rest of the repository answers
 	err = s.withRepository(ctx, from, spec.Tenant, func(r *repository.Repository) error {
 		snapshot, err := r.Snapshot(ctx, *spec.Snapshot)
-		if err != nil {
-			return err
+		if err == nil {
+			err = snapshot.AsQcow2(ctx, int(spec.SizeMiB), func(file *diskfile.Flat) error { return save(ctx, file, d.Path(store.IncomingFile)) })
 		}
-		return snapshot.AsQcow2(ctx, int(spec.SizeMiB), func(file *diskfile.Flat) error { return save(ctx, file, d.Path(store.IncomingFile)) })
+		unread = errors.Is(err, repository.ErrUnread) && r.Briefly().Check(ctx, from.Mark) == nil
+		return err
 	})
+	if unread {
+		return errors.New(vm.SnapshotUnread)
+	}
 	if _, ofStore := errors.AsType[storeError](err); ofStore {
 		return fmt.Errorf("its host cannot store the disk: %w", Cause(err))
 	} else if err != nil {

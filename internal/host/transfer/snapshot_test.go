@@ -97,7 +97,7 @@ func TestNoSweepGetsItsTurnWhileAFailedSnapshotsWritesAreOnTheirWay(t *testing.T
 			<-arrive
 			return
 		}
-		http.ServeContent(w, r, "", time.Now(), strings.NewReader("the mark"))
+		http.ServeContent(w, r, "", time.Now(), strings.NewReader("A Palisade cluster keeps its snapshots here.\n"))
 	}))
 	defer server.Close()
 	place := vm.Repository{Location: vm.Location{Address: server.URL + "/bucket", Region: "here", AccessKey: "a", SecretKey: "b"}}

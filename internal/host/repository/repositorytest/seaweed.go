@@ -1,4 +1,4 @@
-// Package repositorytest runs a real S3 server for tests.
+// Package repositorytest runs S3 servers for tests.
 package repositorytest
 
 import (
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -57,6 +58,24 @@ func Seaweed(t testing.TB) vm.Location {
 	address := netip.AddrPortFrom(loopback, uint16(port)).String()
 	must(t, makeBucket(t.Context(), address, "snapshots"))
 	return vm.Location{Address: "http://" + address + "/snapshots/a/prefix", AccessKey: accessKey, SecretKey: secretKey}
+}
+
+// KeepVersions turns on the versioning of Seaweed's bucket. The function that it returns lists the key of every version and marker.
+func KeepVersions(t testing.TB, at vm.Location) func() []string {
+	address, err := url.Parse(at.Address)
+	must(t, err)
+	client, err := minio.New(address.Host, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, "")})
+	must(t, err)
+	must(t, client.EnableVersioning(t.Context(), "snapshots"))
+	return func() (keys []string) {
+		for version := range client.ListObjectsIter(t.Context(), "snapshots", minio.ListObjectsOptions{Prefix: "a/prefix/", Recursive: true, WithVersions: true}) {
+			must(t, version.Err)
+			if !strings.HasSuffix(version.Key, "/") { // This server lists a folder for a while after it is emptied.
+				keys = append(keys, strings.TrimPrefix(version.Key, "a/prefix/"))
+			}
+		}
+		return keys
+	}
 }
 
 // makeBucket returns once the server stores large objects. It takes small ones some seconds earlier.

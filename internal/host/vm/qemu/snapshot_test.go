@@ -216,6 +216,11 @@ func (c *cluster) playFolder(g clusterGuest) {
 	if after := disks(); after != before || before == "" {
 		t.Errorf("the disks were %s, and are %s", before, after)
 	}
+	eventually(t, func() (bool, any) {
+		out, _ := c.try("", "status")
+		return strings.Contains(out, "has lost data, or cannot read it, such as that of snapshot kept"), out
+	})
+	c.run("", "snapshot-repository set "+dir)
 	c.run("", "status --wait 2m")
 	c.run("", "-t red snapshot delete lost")
 	if fresh := c.snapshot("create twin fresh"); fresh.SentBytes != fresh.StoredBytes {

@@ -105,4 +105,6 @@ func (b backend) Delete(_ context.Context, key string) error {
 	return err
 }
 
+func (b backend) Remains(ctx context.Context, dir string) ([]string, error) { return b.List(ctx, dir) }
+
 func (backend) Close() error { return nil }

@@ -1,0 +1,79 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func (f *fixture) cannotWrite(h id.Host) {
+	f.noteStore(h, vm.StoreStatus{ID: id.Store(h), HoldsMiB: 1000, Repository: vm.RepositoryStatus{Version: f.repository.Version, Problem: "refused", ReadOnly: true}})
+}
+
+func TestAHostThatCannotWriteSweepsOnlyIfNoneCan(t *testing.T) {
+	f := snapshotFixture(t)
+	first, second := f.hostIDs[0], f.hostIDs[1]
+	f.takeSnapshot("a")
+	f.takeSnapshot("b")
+	f.takeSnapshot("c")
+	sweepers := func(name string) string { return fmt.Sprint(f.shot("a").Host, f.shot(name).Host) }
+	f.must(f.deletion("a"))
+	f.cannotWrite(first)
+	f.must(f.deletion("b"))
+	equal(t, "the sweepers", sweepers("b"), fmt.Sprint(second, second))
+	f.cannotWrite(second)
+	f.must(f.deletion("c"))
+	equal(t, "the sweepers of a full repository", sweepers("c"), fmt.Sprint(second, first))
+	f.findsRepository(first, "")
+	equal(t, "the sweepers once one can write", sweepers("c"), fmt.Sprint(first, first))
+}
+
+func TestACloneGoesOnlyToAHostThatReachesTheRepository(t *testing.T) {
+	f := snapshotFixture(t)
+	busy, empty := f.hostIDs[0], f.hostIDs[1]
+	f.takeSnapshot("a")
+	f.findsRepository(empty, "it lacks the mark")
+	f.cannotWrite(busy)
+	f.change(createFrom("twin", "a"))
+	equal(t, "its host", f.vm("twin").Host, busy)
+	f.findsRepository(busy, "it lacks the mark")
+	f.refused(f.edits(createFrom("third", "a")), CodeNoCapacity, "reaches the snapshot repository")
+	f.runGuest("web")
+	equal(t, "the host of a VM with an image", f.vm("web").Host, empty)
+}
+
+func TestNewKeysDoNotFailTheFirstSnapshot(t *testing.T) {
+	f, rekeyed := snapshotFixture(t), bucket
+	rekeyed.SecretKey = "another"
+	f.must(f.snapshotOfDB("a"))
+	mark := f.repository.Mark
+	f.must(Command{SetRepository: &SetRepository{Location: rekeyed}})
+	equal(t, "the snapshot and the mark", fmt.Sprint(f.shot("a").State, f.repository.Mark), fmt.Sprint(SnapshotCreating, mark))
+}
+
+func TestASnapshotThatCannotBeReadIsInDoubtAndTheOperatorIsTold(t *testing.T) {
+	for by, find := range map[string]func(*fixture){
+		"the next snapshot": func(f *fixture) {
+			f.must(f.snapshotOfDB("c"))
+			c := f.shot("c")
+			f.must(Command{SnapshotReports: []SnapshotReport{{c.Host, vm.SnapshotStatus{SnapshotJob: c.job(), Stored: vm.Stored{Bytes: 1, ParentUnread: true}}}}})
+		},
+		"a restore": func(f *fixture) {
+			f.change(createFrom("twin", "b"))
+			f.report(f.vm("twin"), vm.Failed, vm.SnapshotUnread)
+		},
+	} {
+		f := snapshotFixture(t)
+		f.takeSnapshot("a")
+		f.takeSnapshot("b")
+		find(f)
+		equal(t, "the problems after "+by, f.shot("a").Problem+f.shot("b").Problem, maybeUnread+vm.SnapshotUnread)
+		equal(t, "the next one's parent", f.takeSnapshot("d").Parent, 0)
+		equal(t, "the operator's list", fmt.Sprint(reload(t, f.State).NewlyDamaged(5)), fmt.Sprintf("[%s]", f.shot("b")))
+		f.must(Command{SetRepository: &SetRepository{Location: bucket}})
+		equal(t, "the list once the operator has answered", len(f.NewlyDamaged(5)), 0)
+		equal(t, "what the owner is still told", f.shot("b").Problem, vm.SnapshotUnread)
+	}
+}

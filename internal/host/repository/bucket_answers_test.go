@@ -1,0 +1,235 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/repository/repositorytest"
+)
+
+func refusing(status int, code string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { repositorytest.Refuse(w, status, code) }
+}
+
+func raw(answer string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		_, _ = io.WriteString(conn, answer)
+		conn.Close()
+	}
+}
+
+// badAnswers are what a server, or a gateway before it, may give to any request.
+var badAnswers = map[string]http.HandlerFunc{
+	"a plain 404": http.NotFound,
+	"a page": func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "", time.Now(), strings.NewReader("<html><p>Back soon</p></html>"))
+	},
+	"no content":       func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) },
+	"NoSuchKey":        refusing(http.StatusNotFound, "NoSuchKey"),
+	"SlowDown":         refusing(http.StatusServiceUnavailable, "SlowDown"),
+	"a code with path": refusing(http.StatusBadRequest, "no /bucket/prefix"),
+	"a hang-up":        raw(""),
+	"no HTTP":          raw("/bucket/prefix\r\n\r\n"),
+	"a broken body":    raw("HTTP/1.1 200 OK\r\nContent-Length: 40\r\nLast-Modified: Mon, 02 Jan 2006 15:04:05 GMT\r\n\r\n<a>"),
+}
+
+// spoil answers the requests that match.
+func spoil(with http.HandlerFunc, matches func(*http.Request) bool) repositorytest.Fault {
+	return func(w http.ResponseWriter, r *http.Request) bool {
+		if !matches(r) {
+			return false
+		}
+		with(w, r)
+		return true
+	}
+}
+
+// smallSeries has two snapshots, which share one of their two chunks. Its repository tries nothing again.
+type smallSeries struct {
+	*repositorytest.Bucket
+	r             *Repository
+	first, second vm.Object
+	disk          memory // of the second
+}
+
+func newSmallSeries(t *testing.T, versioned bool) *smallSeries {
+	s := &smallSeries{Bucket: repositorytest.NewBucket(t), disk: memory("shared..changed.")}
+	s.Versioned = versioned
+	s.reopen(t)
+	s.first, _ = take(t, s.r, 1, vm.Object{}, memory("shared..original"))
+	s.second, _ = take(t, s.r, 2, s.first, s.disk)
+	return s
+}
+
+func (s *smallSeries) reopen(t *testing.T) {
+	s.r = open(t, s.Location)
+	s.r.ChunkBytes, s.r.Workers, s.r.retryFor = 8, 1, 0
+}
+
+func (s *smallSeries) read(t *testing.T, manifest vm.Object) (string, error) {
+	snapshot, err := s.r.Snapshot(t.Context(), vm.SnapshotRef{Series: series, Manifest: manifest})
+	var disk []byte
+	for c, err := range snapshot.Chunks(t.Context()) {
+		if err != nil {
+			return "", err
+		}
+		disk = append(disk, c.Data...)
+	}
+	return string(disk), err
+}
+
+func (s *smallSeries) holds(t *testing.T, manifest vm.Object) {
+	t.Helper()
+	if got, err := s.read(t, manifest); got != string(s.disk) {
+		t.Fatalf("the snapshot reads as %q: %v", got, err)
+	}
+}
+
+// The sweep is that of a restored log, which does not know of the second snapshot.
+func TestNoAnswerToAnyRequestMakesASweepLoseDataOrLeaveAny(t *testing.T) {
+	for name, answer := range badAnswers {
+		for _, versioned := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", versioned), func(t *testing.T) {
+				t.Parallel()
+				for nth, spoilt := 1, true; spoilt; nth++ {
+					s := newSmallSeries(t, versioned)
+					var requests int
+					s.Fail(spoil(answer, func(*http.Request) bool { requests++; return requests == nth }))
+					err := sweep(t, s.r, s.first)
+					s.Fail(nil)
+					spoilt = requests >= nth
+					s.holds(t, s.second)
+					if err != nil {
+						fails(t, err, "")
+						s.reopen(t)
+						must(t, sweep(t, s.r, s.first))
+					}
+					if left := s.Keys(); len(left) != 4 {
+						t.Fatalf("with request %d spoilt, the sweep gave %v, and left %v", nth, err, left)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestNoAnswerPassesForAStoredObjectOrShowsATenantTheAddress(t *testing.T) {
+	for name, answer := range badAnswers {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSmallSeries(t, false)
+			s.Fail(spoil(answer, func(*http.Request) bool { return true }))
+			_, err := s.r.Take(t.Context(), vm.SnapshotOrder{Series: series, Writer: 3}, s.disk)
+			fails(t, err, "cannot be written")
+			fails(t, s.r.Check(t.Context(), 1), "the snapshot repository")
+		})
+	}
+}
+
+func TestOneBadAnswerFailsNoSnapshotAndNoRestore(t *testing.T) {
+	for _, name := range []string{"a plain 404", "NoSuchKey", "SlowDown", "a hang-up", "a broken body"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSmallSeries(t, false)
+			s.r.retryFor = patience
+			spoilt := map[string]bool{http.MethodPut: name == "NoSuchKey"}
+			s.Fail(spoil(badAnswers[name], func(r *http.Request) bool {
+				defer func() { spoilt[r.Method] = true }()
+				return !spoilt[r.Method]
+			}))
+			third, _ := take(t, s.r, 3, vm.Object{}, s.disk)
+			s.holds(t, third)
+		})
+	}
+}
+
+func TestAPassingFaultIsSatOutForHalfAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := open(t, vm.Location{Address: t.TempDir()})
+		for lasts, survived := range map[time.Duration]bool{29 * time.Second: true, 35 * time.Second: false} {
+			began := time.Now()
+			err := r.request(t.Context(), ErrUnread, "key", func() error {
+				if time.Since(began) < lasts {
+					return passingError{errHungUp}
+				}
+				return nil
+			})
+			if survived != (err == nil) {
+				t.Errorf("a fault of %v gives %v", lasts, err)
+			}
+		}
+	})
+}
+
+func TestASnapshotDoesWithoutAParentThatCannotBeRead(t *testing.T) {
+	s := newSmallSeries(t, false)
+	silent := &silentAbout{Backend: s.r.Backend, name: "/0/1-"}
+	s.r.Backend = silent
+	stored, err := s.r.Take(t.Context(), vm.SnapshotOrder{Series: series, Writer: 3, Parent: s.second}, s.disk)
+	if err != nil || !stored.ParentUnread || stored.ParentDamaged || silent.readsSince > 0 {
+		t.Fatalf("it gave %+v and %v, and read %d more objects of the parent", stored, err, silent.readsSince)
+	}
+	s.holds(t, vm.Object{Writer: 3, Sum: stored.Sum})
+}
+
+// silentAbout is a backend that gives no answer about one object.
+type silentAbout struct {
+	Backend
+	name       string
+	asked      bool
+	readsSince int
+}
+
+func (s *silentAbout) Get(ctx context.Context, key string, into []byte) (int, error) {
+	if s.asked {
+		s.readsSince++
+	}
+	if strings.Contains(key, s.name) {
+		s.asked = true
+		return 0, context.DeadlineExceeded
+	}
+	return s.Backend.Get(ctx, key, into)
+}
+
+func TestAnObjectIsAbsentOnceAListingLacksItToo(t *testing.T) {
+	s := newSmallSeries(t, true)
+	must(t, s.r.Delete(t.Context(), keyOf(manifestsDir(series), s.second)))
+	if _, err := s.read(t, s.second); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWatchNoticesThatItCannotWriteOrDelete(t *testing.T) {
+	for says, matches := range map[string]func(*http.Request) bool{
+		"cannot be written":    func(r *http.Request) bool { return r.Method == http.MethodPut },
+		"answers AccessDenied": func(r *http.Request) bool { return r.Method == http.MethodDelete },
+		"has versioning":       func(r *http.Request) bool { return r.URL.Query().Has("versionId") },
+	} {
+		b := repositorytest.NewBucket(t)
+		b.Versioned = true
+		w := Watch{Log: slog.New(slog.DiscardHandler)}
+		look := func(mark bool) vm.RepositoryStatus {
+			w.looking = 1
+			w.look(t.Context(), vm.Repository{Location: b.Location, Mark: 1, Version: 1}, mark)
+			return w.status
+		}
+		if found := look(true); found.Problem != "" || !slices.Equal(b.Keys(), []string{"prefix/" + markKey(1)}) {
+			t.Fatalf("a look at a sound bucket found %+v, and left %v", found, b.Keys())
+		}
+		b.Fail(spoil(refusing(http.StatusForbidden, "AccessDenied"), matches))
+		if found := look(false); !found.ReadOnly || !strings.Contains(found.Problem, says) {
+			t.Errorf("it found %+v, want %q", found, says)
+		}
+	}
+}

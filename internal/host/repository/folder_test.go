@@ -1,0 +1,87 @@
+package repository
+
+import (
+	"errors"
+	"os"
+	"path"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func TestCallsThatHangOnOneMountHoldNoOtherUp(t *testing.T) {
+	dir := t.TempDir()
+	dead := mountAt(dir)
+	for range cap(dead.calls) {
+		dead.calls <- struct{}{}
+	}
+	must(t, open(t, vm.Location{Address: t.TempDir()}).Mark(t.Context(), 1))
+	if err := unix.Mount("fresh", dir, "tmpfs", 0, ""); err != nil {
+		t.Skip("the rest needs root: ", err)
+	}
+	defer func() { must(t, unix.Unmount(dir, unix.MNT_DETACH)) }()
+	must(t, open(t, vm.Location{Address: dir}).Mark(t.Context(), 1))
+}
+
+func beforeSync(t *testing.T, do func(root *os.Root, dir string)) {
+	plain := syncFolder
+	t.Cleanup(func() { syncFolder = plain })
+	syncFolder = func(root *os.Root, dir string) error {
+		do(root, dir)
+		return plain(root, dir)
+	}
+}
+
+func TestAPowerCutUndoesNoSweep(t *testing.T) {
+	r := open(t, vm.Location{Address: t.TempDir()})
+	r.Workers = 1
+	durable := map[string][]string{}
+	beforeSync(t, func(root *os.Root, dir string) {
+		if _, err := root.Stat(dir); err == nil {
+			durable[dir], _ = r.List(t.Context(), dir)
+		}
+	})
+	var survivors func(dir string) int
+	survivors = func(dir string) (n int) {
+		for _, name := range durable[dir] {
+			if _, isObject := parseName(name); isObject {
+				n++
+			}
+			n += survivors(path.Join(dir, name))
+		}
+		return n
+	}
+	first, _ := take(t, r, 1, vm.Object{}, memory("first"))
+	second, _ := take(t, r, 2, first, memory("second"))
+	for i, gone := range []vm.Object{first, second} {
+		must(t, sweep(t, r, gone))
+		if got, want := survivors("."), 3-3*i; got != want {
+			t.Errorf("%d objects would outlast a power cut, want %d", got, want)
+		}
+	}
+}
+
+func TestASweepDoesNotEndWhileAWriteHangs(t *testing.T) {
+	r := open(t, vm.Location{Address: t.TempDir()})
+	hung, answered := make(chan struct{}), make(chan struct{})
+	beforeSync(t, func(*os.Root, string) {
+		select {
+		case <-hung:
+		default:
+			close(hung)
+			<-answered
+		}
+	})
+	var writer sync.WaitGroup
+	var written error
+	writer.Go(func() { _, written = r.Take(t.Context(), vm.SnapshotOrder{Series: series, Writer: 1}, memory("late")) })
+	<-hung
+	err := sweep(t, r, vm.Object{Writer: 1})
+	close(answered)
+	writer.Wait()
+	fails(t, err, "may still store")
+	must(t, errors.Join(written, sweep(t, r, vm.Object{Writer: 1})))
+}

@@ -1,0 +1,39 @@
+package repository
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+)
+
+const markText = "A Palisade cluster keeps its snapshots here.\n"
+
+var errUnmarked = errors.New("the snapshot repository lacks this cluster's mark, so it is not mounted, or is not the one that the other hosts have")
+
+func markKey(mark uint64) string { return fmt.Sprintf("marks/%016x", mark) }
+
+// trialKey names an object that only this process writes and deletes, to see what the repository makes of that.
+var trialKey = "marks/trial-" + rand.Text()
+
+// Mark makes the place the cluster's repository.
+func (r *Repository) Mark(ctx context.Context, mark uint64) error {
+	return r.put(ctx, markKey(mark), []byte(markText))
+}
+
+// Check fails unless the place is the cluster's repository. It reads all of the mark, since a gateway may answer every request with one page.
+func (r *Repository) Check(ctx context.Context, mark uint64) error {
+	found, err := r.get(ctx, markKey(mark), make([]byte, len(markText)))
+	if errors.Is(err, errAbsent) || err == nil && string(found) != markText {
+		return errUnmarked
+	}
+	return err
+}
+
+// checkWritable fails unless an object can be stored, and deleted.
+func (r *Repository) checkWritable(ctx context.Context) error {
+	if err := r.put(ctx, trialKey, []byte("A host is making sure that it can write here.\n")); err != nil {
+		return err
+	}
+	return r.delete(ctx, trialKey)
+}

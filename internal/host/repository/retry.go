@@ -1,0 +1,40 @@
+package repository
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
+)
+
+// patience is how long one attempt at an object may take, and for how long a passing fault is sat out.
+const patience = 30 * time.Second
+
+// passingError is a backend's word that another attempt may succeed.
+type passingError struct{ error }
+
+func (p passingError) Unwrap() error { return p.error }
+
+// request is the one way to the backend, and the one place where anything is tried again.
+func (r *Repository) request(ctx context.Context, deed error, key string, attempt func() error) error {
+	const firstPause, longestPause = 100 * time.Millisecond, 2 * time.Second
+	for began, failures := time.Now(), 0; ; failures++ {
+		err := attempt()
+		if !is[passingError](err) || time.Since(began) >= r.retryFor {
+			return fault(deed, key, err)
+		}
+		wait := timing.Backoff(firstPause, failures, longestPause)
+		if err := pause.For(ctx, wait/2+rand.N(wait/2)); err != nil {
+			return fault(deed, key, err)
+		}
+	}
+}
+
+// Briefly returns the same repository for a caller who would sooner hear of a fault than sit it out.
+func (r *Repository) Briefly() *Repository {
+	brief := *r
+	brief.retryFor /= 6
+	return &brief
+}
