@@ -57,13 +57,22 @@ const (
 func (d *Deadlines) Due(s *state.State, agreed, steady time.Time) *state.Expire {
 	d.observe(s.Ledger().Version(), agreed.Round(0), steady)
 	now := state.TimeOf(agreed)
+	due := d.ended(s, now, steady)
+	if s.OwesLives() {
+		due = cmp.Or(due, new(state.Expire))
+		due.Committed = state.Committed{UpTo: s.Ledger().Version(), By: now}
+	}
+	return due
+}
+
+func (d *Deadlines) ended(s *state.State, now state.Time, steady time.Time) *state.Expire {
 	var blocks []state.ExpiredBlock
 	tenants := map[id.Tenant]bool{}
 	for b := range s.ExpiringBlocks {
 		if b.Expires > now || len(blocks) == blocksAtOnce || len(tenants) == state.ExpiredAtOnce {
 			break
 		}
-		if !steady.Before(d.steadyEnd(b)) {
+		if !b.Owes() && b.End() <= now && !steady.Before(d.steadyEnd(b)) {
 			blocks, tenants[b.Tenant] = append(blocks, state.ExpiredBlock{Tenant: b.Tenant, Key: b.BlockKey, Timed: b.Timed}), true
 		}
 	}
@@ -123,7 +132,7 @@ func (d *Deadlines) steadyEnd(b *state.Block) time.Time {
 // endOf is for a block that was seen within the setting. If the clock was past the end from its start, it proves nothing.
 // No block needs longer than its whole life from when it was seen.
 func (s Setting) endOf(b *state.Block) time.Time {
-	life, left := b.Expires.Time().Sub(b.TimedAt.Time()), b.Expires.Time().Sub(s.Agreed)
+	life, left := b.End().Time().Sub(b.TimedAt.Time()), b.End().Time().Sub(s.Agreed)
 	life += life / 100 // a clock may run 1% fast
 	if left <= 0 {
 		return s.Began.Add(life)

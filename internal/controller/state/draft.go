@@ -126,6 +126,7 @@ type effect struct {
 	groups []Diff[Group]
 	vms    []Diff[VM]
 	blocks []BlockChange
+	owing  []BlockChange // those that alter only what a block owes, and so show nowhere
 	ops    []tenantOps
 }
 
@@ -222,6 +223,9 @@ func (w *write) store(d *draft, e *effect) {
 				w.reassign(w.editHost(v.Host))
 			}
 		}
+	}
+	for _, c := range e.owing {
+		w.storeBlock(c)
 	}
 	for _, c := range e.blocks {
 		w.storeBlock(c)

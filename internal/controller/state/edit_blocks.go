@@ -122,14 +122,15 @@ func (add addBlocksEdit) apply(ed *editor) *Error {
 		if err := spec.Term.checkAhead(ed.at); err != nil {
 			return inBlocks(i, err)
 		}
+		end := spec.Term.End(ed.at)
 		if had := e.find(spec.Flows); had != nil {
 			spec.Description = cmp.Or(spec.Description, &had.Description)
-			if !add.Shorten && policy.Time(spec.Term.End(ed.at)).Before(policy.Time(had.Expires)) {
-				spec.Term = Term{Expires: had.Expires}
+			if !add.Shorten && policy.Time(end).Before(policy.Time(had.Expires)) {
+				end = had.Expires
 				e.counts.Outlasting++
 			}
 		}
-		if err := e.put(spec); err != nil {
+		if err := e.put(spec, end); err != nil {
 			return inBlocks(i, err)
 		}
 	}
@@ -176,7 +177,7 @@ func (put setBlocksEdit) apply(ed *editor) *Error {
 			continue
 		}
 		ends[spec.Flows] = end
-		if err := e.put(spec); err != nil {
+		if err := e.put(spec, Time(end)); err != nil {
 			return inBlocks(i, err)
 		}
 	}
@@ -224,7 +225,7 @@ func (e *blockEditor) find(flows policy.Block) *Block {
 }
 
 // put adds a block to the set, or gives the one that is there its description and its end.
-func (e *blockEditor) put(spec BlockSpec) *Error {
+func (e *blockEditor) put(spec BlockSpec, end Time) *Error {
 	b := Block{BlockKey: BlockKey{spec.Flows, e.byOperator, e.set}, Tenant: e.tenant.ID, Since: e.at, Added: e.version}
 	var others []*Block
 	sets := 1
@@ -240,9 +241,7 @@ func (e *blockEditor) put(spec BlockSpec) *Error {
 		return refuse(CodeQuota, "cidr", "%d sets have the block %s already, which is the limit", maxSetsPerBlock, describeBlock(spec.Flows))
 	}
 	b.Description, _ = cleanText("", *cmp.Or(spec.Description, new("")), MaxTextLength) // check has passed it
-	if end := spec.Term.End(e.at); end != b.Expires {
-		b.Expires, b.TimedAt, b.Timed = end, e.at, e.version
-	}
+	e.retime(&b, end, spec.Term.Life)
 	e.counts.Added++
 	e.setBlocksOf(spec.Flows, append(others, &b))
 	return nil
@@ -303,7 +302,7 @@ func (ed *editor) settleBlocks() {
 	ops := e.of(ed.tenant.ID)
 	for _, flows := range slices.SortedFunc(maps.Keys(ed.blocks), policy.Block.Compare) {
 		was, now := ed.tenant.blocksOf(flows), ed.blocks[flows]
-		e.blocks = appendBlockChanges(e.blocks, was, now)
+		e.addBlockChanges(was, now)
 		switch {
 		case len(was) == 0 && len(now) > 0:
 			*ops = append(*ops, policy.Op{Kind: policy.AddBlock, Rule: flows.Rule()})
@@ -313,7 +312,7 @@ func (ed *editor) settleBlocks() {
 	}
 }
 
-func appendBlockChanges(changes []BlockChange, was, now []*Block) []BlockChange {
+func (e *effect) addBlockChanges(was, now []*Block) {
 	in := func(blocks []*Block, b *Block) *Block {
 		if i := slices.IndexFunc(blocks, func(other *Block) bool { return other.BlockKey == b.BlockKey }); i >= 0 {
 			return blocks[i]
@@ -321,14 +320,15 @@ func appendBlockChanges(changes []BlockChange, was, now []*Block) []BlockChange 
 		return nil
 	}
 	for _, b := range was {
-		if after := in(now, b); after == nil || *after != *b {
-			changes = append(changes, BlockChange{b, after})
+		if after := in(now, b); after == nil || after.shown() != b.shown() {
+			e.blocks = append(e.blocks, BlockChange{b, after})
+		} else if *after != *b {
+			e.owing = append(e.owing, BlockChange{b, after})
 		}
 	}
 	for _, b := range now {
 		if in(was, b) == nil {
-			changes = append(changes, BlockChange{After: b})
+			e.blocks = append(e.blocks, BlockChange{After: b})
 		}
 	}
-	return changes
 }

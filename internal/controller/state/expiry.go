@@ -16,6 +16,8 @@ type Expire struct {
 	// RulesUntil, unless zero, ends the rules that expire by then, in the groups whose deadlines come first.
 	RulesUntil Time           `cbor:"1,keyasint,omitempty"`
 	Blocks     []ExpiredBlock `cbor:"2,keyasint,omitempty"`
+	// Committed begins the lives of blocks that no confirmation has begun yet.
+	Committed Committed `cbor:"500,keyasint,omitzero"`
 }
 
 // ExpiredBlock is ignored if the block has been given another end since.
@@ -97,6 +99,7 @@ func (w *write) expire(c *Expire) {
 	for i := range w.result.Records {
 		w.result.Records[i].Expired = true
 	}
+	w.beginLives(c.Committed)
 }
 
 func (w *write) storeExpiry(ed *editor) {

@@ -29,6 +29,7 @@ type tenancy struct {
 	powerSweeps    cow.Sorted[id.Tenant, *PowerSweep]
 	expiringGroups cow.Set[expiringGroup]
 	expiringBlocks cow.Set[expiringBlock]
+	owingBlocks    cow.Set[owingBlock]
 	ruleCount      int
 	troubles       troubles
 }

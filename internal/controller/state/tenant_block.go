@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -48,6 +49,9 @@ type Block struct {
 	Expires Time       `cbor:"8,keyasint,omitempty"`
 	TimedAt Time       `cbor:"9,keyasint,omitempty"`
 	Timed   id.Version `cbor:"10,keyasint,omitempty"`
+	// Grace is how long it stays after Expires, since its ttl began only at the commit.
+	Grace time.Duration `cbor:"11,keyasint,omitempty"`
+	Owed  owedLife      `cbor:"12,keyasint,omitzero"`
 }
 
 // Before is the order of a tenant's blocks.
@@ -68,11 +72,15 @@ func (s *tenancy) storeBlock(c BlockChange) {
 	if b := c.Before; b != nil {
 		t.blocks.Delete(s.gen, b)
 		s.expiringBlocks.Delete(s.gen, expiringBlock{b})
+		s.owingBlocks.Delete(s.gen, owingBlock{b})
 	}
 	if b := c.After; b != nil {
 		t.blocks.Add(s.gen, b)
 		if b.Expires != 0 {
 			s.expiringBlocks.Add(s.gen, expiringBlock{b})
+		}
+		if b.Owes() {
+			s.owingBlocks.Add(s.gen, owingBlock{b})
 		}
 	}
 }

@@ -97,4 +97,6 @@ const (
 	RestoresForceNothing = Rule(Release050)
 	// RepositoryHeeded keeps clones from hosts that lack the snapshot repository, dates the damage that is found there, and lets its keys change under a first snapshot.
 	RepositoryHeeded = Rule(Release050)
+	// LivesFromCommit counts a block's ttl from when its command is known to be committed.
+	LivesFromCommit = Rule(Release050)
 )
