@@ -11,16 +11,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/cli/blocklist"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 const blockHelp = `A block is an address or a network, such as 198.51.100.7 or 198.51.100.0/24, which denies all traffic with it, both ways.
 To deny less, write "tcp/22 from CIDR", "udp to CIDR", "tcp/23 with CIDR" or "ingress from CIDR". The direction says who opens the flow.
-"egress tcp/25" is for every address, those of the tenant's other VMs too. Several blocks make one atomic change.
+"egress tcp/25" is for every address, those of the tenant's other VMs too. Several blocks make one atomic change: quote each that has several words.
 
 A file has an address, a network, a range such as 192.0.2.10-192.0.2.20 or a block on each line. A comment after # or ; describes it.
-CSV with one column of addresses, and JSON, are read too.`
+CSV with one column of addresses, and JSON, are read too. A column of numbers needs a heading, such as "prefix length" or "note".`
 
 func blockCommand() *cobra.Command {
 	var shorten, ifPresent bool
@@ -102,50 +104,43 @@ func blockWrite(verb, short string, edit func(client.BlockList) client.Edit) *co
 // readBlocks gathers those of the arguments and of the file, as the flags complete them.
 func (s *Session) readBlocks(args []string) ([]client.Block, error) {
 	only, _ := s.Flags().GetString("only")
-	r := blockReader{only: only}
-	for _, text := range splitBlocks(args) {
-		if err := r.add(text, ""); err != nil {
-			return nil, err
-		}
+	list, err := blocklist.New(only)
+	if err != nil {
+		return nil, fmt.Errorf("--only: %w", err)
+	}
+	if err := list.ReadArguments(args); err != nil {
+		return nil, err
 	}
 	if path, _ := s.Flags().GetString("file"); path != "" {
 		text, err := s.readText(path)
 		if err != nil {
 			return nil, err
 		}
-		if err := r.read(text); err != nil {
+		if err := list.ReadFile(text); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	if r.ipv6 > 0 {
-		fmt.Fprintf(s.ErrOrStderr(), "passing over the IPv6 entries (%d), since VMs have only IPv4\n", r.ipv6)
+	if list.IPv6 > 0 {
+		fmt.Fprintf(s.ErrOrStderr(), "passing over the IPv6 entries (%d), since VMs have only IPv4\n", list.IPv6)
+	}
+	if list.Abridged > 0 {
+		fmt.Fprintf(s.ErrOrStderr(), "cutting the long descriptions (%d) to %d bytes\n", list.Abridged, state.MaxTextLength)
 	}
 	switch empty, _ := s.Flags().GetBool("empty"); {
-	case empty && len(r.blocks) > 0:
+	case empty && len(list.Blocks) > 0:
 		return nil, errors.New("give blocks or --empty, and not both")
-	case !empty && len(r.blocks) == 0: // a download that failed must not lift a whole set
+	case !empty && len(list.Blocks) == 0: // a download that failed must not lift a whole set
 		return nil, errors.New("no block is given: name some, or a --file that has some; to lift a whole set, use `block replace --set SET --empty`")
 	}
 	term, err := s.term()
-	for i := range r.blocks {
-		b := &r.blocks[i]
+	for i := range list.Blocks {
+		b := &list.Blocks[i]
+		if b.Term != (client.Term{}) && term != (client.Term{}) {
+			return nil, fmt.Errorf("the block of %s has an end of its own: give that or --ttl, and not both", b.CIDR)
+		}
 		b.Description, b.Term = cmp.Or(b.Description, s.description()), cmp.Or(b.Term, term)
 	}
-	return r.blocks, err
-}
-
-// splitBlocks finds the blocks among arguments, however they were quoted. One ends with its address, or before the next one's direction.
-func splitBlocks(args []string) (blocks []string) {
-	ended, timed := true, false
-	for word := range strings.FieldsSeq(strings.Join(args, " ")) {
-		until := strings.EqualFold(word, "until")
-		if blocks == nil || ended && !until || ruletext.IsDirection(word) {
-			blocks = append(blocks, "")
-		}
-		blocks[len(blocks)-1] += " " + strings.TrimSuffix(word, ",")
-		ended, timed = timed || ruletext.IsAddress(word), until
-	}
-	return blocks
+	return list.Blocks, err
 }
 
 // noteBlocks keeps an edit from passing for more than it did, or for less.

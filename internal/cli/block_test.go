@@ -69,7 +69,7 @@ func TestBlockListsAreReadAsPeopleSaveThem(t *testing.T) {
 	}
 	for text, complaint := range map[string]string{
 		"":                                   "no block is given",
-		"<html>\n<h1>Not Found</h1>":         "line 2",
+		"<html>\n<h1>Not Found</h1>":         "line 1",
 		"192.0.2.7\n192.0.2.300\n":           "line 2",
 		"192.0.2.7; 192.0.2.8; 192.0.2.9":    "several addresses",
 		"192.0.2.0 /24":                      "in pieces",
@@ -115,4 +115,13 @@ func TestOnlyAlsoNarrowsAnAddressThatHasAnEnd(t *testing.T) {
 	end := time.Now().Add(24 * time.Hour).UTC().Format(time.RFC3339)
 	acme.sees("block add --only ingress -f "+saved(t, "198.51.100.7 until "+end+"\n"), "enforced")
 	acme.sees("block list", `ingress .*from 198.51.100.7\S* until`)
+}
+
+func TestBlocksThatCouldBeMisreadChangeNothing(t *testing.T) {
+	_, _, acme := setUp(t)
+	acme.sees("block replace --set feed 198.51.100.0/24", "enforced")
+	acme.fails("block replace --set feed -f "+saved(t, "198.51.100.0,24\r\n"), "line 1")
+	acme.fails("block add 192.0.2.7 ingress tcp/22", "one block or two")
+	acme.fails("block add 192.0.2.7 until "+time.Now().Add(time.Hour).UTC().Format(time.RFC3339)+" --ttl 3s", "not both")
+	acme.sees("block list", `^BLOCK[^\n]*\n198.51.100.0/24[^\n]*\n$`)
 }

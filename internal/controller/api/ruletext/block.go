@@ -20,6 +20,9 @@ func IsDirection(word string) bool {
 	return d == client.Ingress || d == client.Egress || d == client.Both
 }
 
+// IsLink reports whether a word is one that comes before a block's addresses.
+func IsLink(word string) bool { return directionsByLink[fold.Text(word)] != "" }
+
 // IsAddress reports whether a word of a block is meant as an address or a network, valid or not.
 func IsAddress(word string) bool { return strings.ContainsAny(word, ".:") }
 
@@ -37,7 +40,7 @@ func ParseBlock(line string) (client.Block, *Error) {
 	}
 	if last := len(words) - 1; last >= 0 && IsAddress(words[last]) {
 		cidr, words = words[last], words[:last]
-		if last > 0 && directionsByLink[words[last-1]] != "" {
+		if last > 0 && IsLink(words[last-1]) {
 			linked, words = directionsByLink[words[last-1]], words[:last-1]
 		}
 	}

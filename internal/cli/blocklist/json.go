@@ -1,0 +1,123 @@
+package blocklist
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+)
+
+// readJSON takes lists, or entries one after another. Each is a string, or an object such as `block list -o json` writes.
+func (l *List) readJSON(text string) error {
+	for d := jsontext.NewDecoder(strings.NewReader(text)); ; {
+		var entry jsontext.Value
+		var err error
+		if kind := d.PeekKind(); kind == '[' && d.StackDepth() == 0 || kind == ']' {
+			_, err = d.ReadToken()
+		} else {
+			entry, err = d.ReadValue()
+		}
+		if bad, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+			return atOffset(text, int(bad.ByteOffset), fmt.Errorf("the file begins as JSON does, and is not: %w", bad.Err))
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil && entry != nil {
+			err = l.addJSON(entry)
+		}
+		if err != nil {
+			return atOffset(text, int(d.InputOffset())-len(entry), err)
+		}
+	}
+}
+
+// object is a block, with whatever else its publisher says of it.
+type object struct {
+	client.Block
+	// Expires hides the block's, in which the zero time would pass for none.
+	Expires *string                   `json:"expires"`
+	Others  map[string]jsontext.Value `json:",inline"`
+}
+
+func (l *List) addJSON(entry jsontext.Value) error {
+	switch entry.Kind() {
+	case '"':
+		if line := textOf(entry); line != "" {
+			return l.addRow([]cell{{text: line}}, "")
+		}
+	case '{':
+		var o object
+		err := json.Unmarshal(entry, &o, json.MatchCaseInsensitiveNames(true))
+		if bad, ok := errors.AsType[*json.SemanticError](err); ok {
+			return fmt.Errorf("%.40q has the wrong kind of value in %.80s", bad.JSONPointer.LastToken(), tidy(string(entry)))
+		}
+		switch {
+		case err != nil:
+			return fmt.Errorf("%.80s has a field twice", tidy(string(entry)))
+		case o.CIDR != "":
+			return l.addObject(o)
+		case textOf(o.Others["type"]) == "metadata" && !dottedQuad.Match(entry): // published lists end with their date and terms
+			return nil
+		}
+		return fmt.Errorf(`%.80s has no "cidr"`, tidy(string(entry)))
+	}
+	return fmt.Errorf(`%.80s is neither a block in quotes nor an object with a "cidr"`, tidy(string(entry)))
+}
+
+// textOf gives a string without its quotes, null as nothing, and any other value as it is written.
+func textOf(value jsontext.Value) string {
+	var text string
+	if json.Unmarshal(value, &text) != nil {
+		text = string(value)
+	}
+	return tidy(text)
+}
+
+func (l *List) addObject(o object) error {
+	var others []cell
+	for _, name := range slices.Sorted(maps.Keys(o.Others)) {
+		others = append(others, cell{text: textOf(o.Others[name]), heading: name, role: roleOf(name)})
+	}
+	entry, description, err := complete(tidy(o.CIDR), others)
+	switch {
+	case err != nil:
+		return err
+	case isIPv6(entry):
+		l.IPv6++
+		return nil
+	case !addressOnly.MatchString(entry):
+		return fmt.Errorf("the cidr %.80q is not an address, a network or a range", entry)
+	}
+	if o.Expires != nil {
+		term, bad := ruletext.ParseExpiry(*o.Expires)
+		if bad != nil {
+			return bad
+		}
+		o.Block.Expires = term.Expires
+	}
+	blocks, err := parse(entry, l.only)
+	if err != nil {
+		return err
+	}
+	givesTraffic := o.Direction != "" || o.Protocol != "" || o.Ports != "" || o.ICMPType != nil || o.ICMPCode != nil
+	for i := range blocks {
+		b := &blocks[i]
+		if givesTraffic {
+			b.Direction, b.Protocol, b.Ports, b.ICMPType, b.ICMPCode = o.Direction, o.Protocol, o.Ports, o.ICMPType, o.ICMPCode
+		}
+		b.Description, b.Term = o.Description, o.Term
+		if _, bad := ruletext.CompileBlock(*b); bad != nil {
+			return bad
+		}
+	}
+	return l.keep(blocks, description)
+}

@@ -1,0 +1,168 @@
+package blocklist
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// table is what a file's heading says. It is zero if that has fewer than two columns.
+type table struct {
+	separator rune
+	columns   []cell
+}
+
+func (l *List) readLines(text string) error {
+	t, rest := cutHeading(text)
+	for rest != "" {
+		cells, comment, after, err := t.cutRow(rest)
+		if err == nil && slices.ContainsFunc(cells, func(c cell) bool { return c.text != "" }) {
+			err = l.addRow(cells, comment)
+		}
+		if err != nil {
+			return atOffset(text, len(text)-len(rest), err)
+		}
+		rest = after
+	}
+	return nil
+}
+
+func (l *List) addRow(cells []cell, comment string) error {
+	entry, description, err := readRow(cells)
+	switch {
+	case err != nil:
+		return err
+	case isIPv6(entry):
+		l.IPv6++
+		return nil
+	}
+	return l.add(entry, tidy(description+" "+comment))
+}
+
+var (
+	// notTitle matches a line that may be meant as an entry, and notHeading also one that has a host's name or a cell of numbers.
+	notTitle   = regexp.MustCompile(`(?i)^\W*(\d+\.\d|(ingress|egress|both|tcp|udp|icmp)\b)|::|(:[\da-f]+){3}|` + blockPart.String())
+	notHeading = regexp.MustCompile(`\w[.:]\w|(^|[,;\t|])[ "]*\d|^\s*<`)
+)
+
+// cutHeading takes the heading from a text that has one, with any titles above it.
+func cutHeading(text string) (t table, rest string) {
+	rest = text
+	for unread := text; unread != "" && t.columns == nil; {
+		var line string
+		line, unread, _ = strings.Cut(unread, "\n")
+		if start := strings.TrimSpace(line); start == "" || start[0] == '#' || start[0] == ';' {
+			continue
+		}
+		if notTitle.MatchString(line) {
+			break
+		}
+		separator := slices.MaxFunc([]rune("\t;,|"), func(a, b rune) int { return strings.Count(line, string(a)) - strings.Count(line, string(b)) })
+		names, _, err := cutRecord(line, separator)
+		switch {
+		case err != nil || notHeading.MatchString(line):
+		case len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == "" })) > 1:
+			t.separator, rest = separator, unread
+			for _, name := range names {
+				t.columns = append(t.columns, cell{heading: name, role: roleOf(name)})
+			}
+		case addressHeading.MatchString(headingWords(line)):
+			rest = unread
+		}
+	}
+	return t, rest
+}
+
+var quotedCell = regexp.MustCompile(`(^|[,;\t|]) *"`)
+
+// cutRecord takes the tidy cells of a text's first line, and of any more that a quoted cell spans.
+func cutRecord(text string, separator rune) (cells []string, rest string, err error) {
+	line, rest, _ := strings.Cut(text, "\n")
+	cells = strings.Split(line, string(separator))
+	if quotedCell.MatchString(line) {
+		r := csv.NewReader(strings.NewReader(text))
+		r.Comma, r.TrimLeadingSpace = separator, separator != '\t' // or it would swallow an empty cell
+		if cells, err = r.Read(); err != nil {
+			return nil, "", fmt.Errorf("its quotes are not those of CSV: %w", errors.Unwrap(err))
+		}
+		rest = text[r.InputOffset():]
+	}
+	for i := range cells {
+		cells[i] = tidy(cells[i])
+	}
+	return cells, rest, nil
+}
+
+// cutRow takes a text's first row. A line that is all comment has no cells.
+func (t table) cutRow(text string) (cells []cell, comment, rest string, _ error) {
+	line, rest, _ := strings.Cut(text, "\n")
+	switch start := strings.TrimSpace(line); {
+	case start == "" || start[0] == ';' && t.separator != ';':
+		return nil, "", rest, nil
+	case start[0] == '#':
+		if t.columns != nil && slices.ContainsFunc(looseCells(start, t.separator, unnamed)[1:], cell.isEntry) {
+			return nil, "", "", errors.New("it could be a comment, or a row whose first cell begins with #: delete it, or put that cell in quotes")
+		}
+		return nil, "", rest, nil
+	case t.columns == nil:
+		return cutLine(text)
+	}
+	texts, rest, err := cutRecord(text, t.separator)
+	cells = make([]cell, len(texts))
+	copy(cells, t.columns)
+	for i, text := range texts {
+		cells[i].text = text
+		if before, after, found := strings.Cut(text, " # "); found && cells[i].role != note {
+			cells[i].text, comment = before, comment+" "+after
+		}
+	}
+	return cells, comment, rest, err
+}
+
+// beforeComment matches a line up to its comment. A quoted cell may hold comment signs, and span lines.
+var beforeComment = regexp.MustCompile(`^( *("[^"]*")+)?([,\t] *("[^"]*")+|[^#;\n])*`)
+
+// cutLine is cutRow for a file with no heading.
+func cutLine(text string) (cells []cell, comment, rest string, _ error) {
+	body := beforeComment.FindString(text)
+	marked, rest, _ := strings.Cut(text[len(body):], "\n")
+	if whole := (cell{text: tidy(body)}); whole.isEntry() {
+		cells = []cell{whole}
+	} else {
+		separator := ','
+		if body = strings.TrimSpace(body); strings.Contains(strings.ReplaceAll(body, ",\t", ","), "\t") {
+			separator = '\t'
+		}
+		texts, unread, err := cutRecord(body, separator)
+		if err != nil {
+			return nil, "", "", err
+		}
+		if unread != "" {
+			return nil, "", "", errors.New("its quotes are not those of CSV")
+		}
+		for _, text := range texts {
+			cells = append(cells, cell{text: text})
+		}
+	}
+	if marked == "" {
+		return cells, "", rest, nil
+	}
+	doubted, _, _ := strings.Cut(marked, "#")
+	for _, c := range looseCells(doubted, ';', afterSemicolon) {
+		if c.isEntry() || c.mayBelongToBlock() {
+			return nil, "", "", strayWords(c.text)
+		}
+	}
+	return cells, marked[1:], rest, nil
+}
+
+// looseCells splits what may be a comment, and so need not be CSV.
+func looseCells(text string, separator rune, r role) (cells []cell) {
+	for part := range strings.SplitSeq(text, string(separator)) {
+		cells = append(cells, cell{text: tidy(strings.ReplaceAll(part, `"`, "")), role: r})
+	}
+	return cells
+}

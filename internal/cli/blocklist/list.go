@@ -1,0 +1,127 @@
+// Package blocklist reads blocks as people type, save and publish them: as arguments, lines, tables and JSON.
+//
+// Input is understood whole or refused. Whatever could be an address, a prefix length or traffic is either part of a block,
+// or is marked as a description by a comment sign or by its column's heading.
+package blocklist
+
+import (
+	"fmt"
+	"net/netip"
+	"regexp"
+	"strings"
+	"unicode"
+
+	"go4.org/netipx"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+// List gathers blocks. After an error it holds only a part of the input.
+type List struct {
+	Blocks []client.Block
+	// IPv6 counts the entries that were passed over, and Abridged the descriptions that were cut to the length that a block can have.
+	IPv6, Abridged int
+
+	only string
+}
+
+// New takes the direction and traffic for the entries that are just addresses, which may be empty.
+func New(only string) (*List, error) {
+	if _, bad := ruletext.ParseBlock(only + " 192.0.2.1"); bad != nil && bad.Field == "" {
+		return nil, fmt.Errorf(`%.80q is not a direction or traffic, such as "ingress tcp/22"`, only)
+	} else if bad != nil {
+		return nil, bad
+	}
+	return &List{only: only}, nil
+}
+
+// ReadFile takes the text of a file in any of its forms.
+func (l *List) ReadFile(text string) error {
+	text = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\ufeff", "").Replace(text)
+	if start := strings.TrimSpace(text); strings.HasPrefix(start, "[") || strings.HasPrefix(start, "{") {
+		return l.readJSON(text)
+	}
+	return l.readLines(text)
+}
+
+const quad = `\d+\.\d+\.\d+\.\d+`
+
+var (
+	dottedQuad     = regexp.MustCompile(quad)
+	leadingAddress = regexp.MustCompile(`^` + quad)
+	leadingRange   = regexp.MustCompile(`^(` + quad + `) ?[-–] ?(` + quad + `)( .*)?$`)
+)
+
+func isIPv6(text string) bool {
+	if !strings.Contains(text, "/") {
+		text += "/128"
+	}
+	p, err := netip.ParsePrefix(text)
+	return err == nil && p.Addr().Unmap().Is6()
+}
+
+// tidy leaves one space between words, and none around them.
+func tidy(text string) string {
+	return strings.Join(strings.FieldsFunc(text, func(c rune) bool { return unicode.IsSpace(c) || unicode.IsControl(c) }), " ")
+}
+
+// parse reads a tidy entry: a block as ruletext has it, or a range of addresses, which may stand for several.
+func parse(entry, only string) (blocks []client.Block, _ error) {
+	lines := []string{entry}
+	if m := leadingRange.FindStringSubmatch(entry); m != nil {
+		span, err := netipx.ParseIPRange(m[1] + "-" + m[2])
+		if err != nil {
+			return nil, fmt.Errorf("%.80q is not a range from a lower address to a higher one", entry)
+		}
+		lines = nil
+		for _, p := range span.Prefixes() {
+			lines = append(lines, p.String()+m[3])
+		}
+	}
+	for _, line := range lines {
+		if leadingAddress.MatchString(line) {
+			if _, rest, more := strings.Cut(line, " "); more && !strings.HasPrefix(strings.ToLower(rest), "until ") {
+				return nil, strayWords(rest)
+			}
+			line = strings.TrimSpace(only + " " + line)
+		}
+		b, bad := ruletext.ParseBlock(line)
+		if bad != nil {
+			return nil, bad
+		}
+		blocks = append(blocks, b)
+	}
+	return blocks, nil
+}
+
+func (l *List) add(entry, description string) error {
+	blocks, err := parse(entry, l.only)
+	if err != nil {
+		return err
+	}
+	return l.keep(blocks, description)
+}
+
+// keep gives the description to those that have none.
+func (l *List) keep(blocks []client.Block, description string) error {
+	if len(l.Blocks)+len(blocks) > state.MaxBlocksListed {
+		return fmt.Errorf("the list has over %d entries, and a tenant can have %d blocks", state.MaxBlocksListed, state.MaxBlocks)
+	}
+	for _, b := range blocks {
+		if description != "" && b.Description == nil {
+			b.Description = new(strings.ToValidUTF8(description[:min(len(description), state.MaxTextLength)], ""))
+			if len(description) > state.MaxTextLength {
+				l.Abridged++
+			}
+		}
+		l.Blocks = append(l.Blocks, b)
+	}
+	return nil
+}
+
+// atOffset names the line in which a byte of the text lies.
+func atOffset(text string, offset int, err error) error {
+	return fmt.Errorf("line %d: %w", 1+strings.Count(text[:offset], "\n"), err)
+}

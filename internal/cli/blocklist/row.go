@@ -1,0 +1,163 @@
+package blocklist
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+)
+
+// role is what a file says of a cell's meaning.
+type role int
+
+const (
+	unnamed role = iota
+	// afterSemicolon is a comment, unless the file is a table with semicolons and no heading.
+	afterSemicolon
+	note
+	prefixLength
+	// qualifier is a port, a protocol, a direction or an end. A table does not say whose port it is, or in which zone a time.
+	qualifier
+)
+
+// cell is a tidy part of a line or of a table's row, or a member of a JSON object.
+type cell struct {
+	text, heading string
+	role          role
+}
+
+var (
+	wordStart = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
+	nonLetter = regexp.MustCompile(`\PL+`)
+
+	lengthHeading    = regexp.MustCompile(`^((ip|ipv|net|network|subnet) ?)?(((prefix|cidr|mask) ?)+(len|length|size|bits)?|len|length|bits)$`)
+	qualifierHeading = regexp.MustCompile(`\b([ds]?ports?|proto|protocols?|direction|traffic|until|expir\w*|ttl)\b`)
+	addressHeading   = regexp.MustCompile(`\b(ip|ipv|ipaddress|add?r\w*|net|network|subnet|cidr|prefix|range|host|source|src|\w*block\w*|\w*list)(e?s)?\b`)
+	noteHeading      = regexp.MustCompile(`\b(desc|description|comment|note|remark|reason|why|name|label|tag|category|categories|ticket|id|country|date|time|timestamp|seen|year|score|confidence|severity|priority|rank|asn)s?\b`)
+	tallyHeading     = regexp.MustCompile(`\b(count|total|number|no|hit|report|attempt|attack|event|packet|byte)s?\b`)
+)
+
+// headingWords makes "prefix length" of prefixLength, PREFIX_LENGTH and the like.
+func headingWords(heading string) string {
+	return strings.ToLower(strings.TrimSpace(nonLetter.ReplaceAllString(wordStart.ReplaceAllString(heading, "$1 $2"), " ")))
+}
+
+func roleOf(heading string) role {
+	switch words := headingWords(heading); {
+	case lengthHeading.MatchString(words):
+		return prefixLength
+	case qualifierHeading.MatchString(words):
+		return qualifier
+	case noteHeading.MatchString(words), tallyHeading.MatchString(words) && !addressHeading.MatchString(words): // a count of addresses is a network's size
+		return note
+	}
+	return unnamed
+}
+
+var (
+	// addressOnly matches what is meant as nothing but an address, a network or a range, even if it is mistyped.
+	addressOnly = regexp.MustCompile(`^\d+\.\d+\.\d+\.[\d./ –-]*$`)
+	// blockWords matches a text that has nothing but numbers and the words of blocks.
+	blockWords = regexp.MustCompile(`(?i)^[^\pL\d]*((\d+|tcp|udp|icmp|gre|esp|sctp|ip/|ports?|ingress|egress|inbound|outbound)[^\pL\d]*)+$`)
+	// dateOrTime matches the numbers that can be no length and no ports.
+	dateOrTime = regexp.MustCompile(`^(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{2,4})?,? ?(\d\d?:\d\d[\d:.+ -]*)?$`)
+	// blockPart matches an address, traffic or an end amid other words.
+	blockPart = regexp.MustCompile(`(?i)` + quad + `|\b(tcp|udp|icmp|ports?)[ /:=]*\d|\d/(tcp|udp)\b|\buntil \d|(^| )/\d`)
+	// lengthCell allows for a spreadsheet's decimals.
+	lengthCell = regexp.MustCompile(`^/? ?0*(\d+)([.,]0+)?$`)
+	// strayEnd matches what follows an address in "192.0.2.0 /24" and in "192.0.2.10 - 20".
+	strayEnd = regexp.MustCompile(`^[-–/] ?\d{1,3}( |$)`)
+
+	errSeveralAddresses = errors.New("it has several addresses or blocks: give each its own line, and write a range as FIRST-LAST and a network as ADDRESS/BITS")
+)
+
+// strayWords refuses what follows an address with nothing to mark it as a description.
+func strayWords(text string) error {
+	switch {
+	case dottedQuad.MatchString(text):
+		return errSeveralAddresses
+	case strayEnd.MatchString(text):
+		return errors.New("its network or range is in pieces: write a network as ADDRESS/BITS with no space, and a range as FIRST-LAST with both addresses in full")
+	}
+	return fmt.Errorf(`%.40q could be a part of the block, or its description: write a network as ADDRESS/BITS, traffic as in "tcp/22 from ADDRESS" and a description after #, `+
+		`or give its column the heading "prefix length" or "note"`, text)
+}
+
+// isEntry reports whether the cell is meant as the row's block.
+func (c cell) isEntry() bool {
+	if c.role == prefixLength && strings.HasPrefix(c.text, "255.") {
+		return false
+	}
+	if addressOnly.MatchString(c.text) || isIPv6(c.text) {
+		return true
+	}
+	_, bad := ruletext.ParseBlock(leadingRange.ReplaceAllString(c.text, "$1$3"))
+	return bad == nil
+}
+
+// readRow returns a row's one entry, and the rest as its description.
+func readRow(cells []cell) (entry, description string, _ error) {
+	cells = slices.DeleteFunc(cells, func(c cell) bool { return c.text == "" })
+	i := slices.IndexFunc(cells, cell.isEntry)
+	if i < 0 { // The likeliest cell says what is wrong.
+		i = max(0, slices.IndexFunc(cells, func(c cell) bool { return dottedQuad.MatchString(c.text) }))
+		if _, err := parse(cells[i].text, ""); err != nil {
+			return "", "", err
+		}
+	}
+	entry = cells[i].text
+	return complete(entry, slices.Delete(cells, i, i+1))
+}
+
+// complete gives an entry the length that another cell has, and makes a description of the rest.
+func complete(entry string, others []cell) (_, description string, err error) {
+	var notes []string
+	for _, c := range others {
+		switch {
+		case c.text == "":
+		case c.isEntry(): // they could be two entries, a range, or a source and its target
+			err = errSeveralAddresses
+		case isIPv6(entry) && !dottedQuad.MatchString(c.text):
+		case c.role == prefixLength:
+			entry, err = withLength(entry, c)
+		case c.role == qualifier:
+			err = fmt.Errorf(`%.40q under %.40q would not be a part of the block: write whole blocks, such as "tcp/22 from ADDRESS until TIME", or leave that out and use --only or --ttl`, c.text, c.heading)
+		case c.mayBelongToBlock():
+			err = strayWords(c.text)
+		default:
+			notes = append(notes, c.text)
+		}
+		if err != nil {
+			return "", "", err
+		}
+	}
+	return entry, strings.Join(notes, " "), nil
+}
+
+func (c cell) mayBelongToBlock() bool {
+	if c.role == note {
+		return false
+	}
+	return leadingAddress.MatchString(c.text) || blockWords.MatchString(c.text) && !dateOrTime.MatchString(c.text) || c.role == unnamed && blockPart.MatchString(c.text)
+}
+
+func withLength(entry string, length cell) (string, error) {
+	var bits string
+	if m := lengthCell.FindStringSubmatch(length.text); m != nil {
+		bits = m[1]
+	} else if ones, size := net.IPMask(net.ParseIP(length.text).To4()).Size(); size != 0 {
+		bits = strconv.Itoa(ones)
+	} else {
+		return "", fmt.Errorf("%.40q under %.40q is not a prefix length, such as 24", length.text, length.heading)
+	}
+	address := strings.TrimSuffix(entry, "/"+bits)
+	if dottedQuad.FindString(address) != address {
+		return "", fmt.Errorf("%.80q does not go with the prefix length %.20s: give the network's size once", entry, bits)
+	}
+	return address + "/" + bits, nil
+}
