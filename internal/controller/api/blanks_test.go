@@ -29,6 +29,13 @@ func TestNoBlankPassesForAbsent(t *testing.T) {
 	for _, try := range [][3]string{
 		{"POST" + tenant + "/groups/web/rules", `{"direction": "ingress", "protocol": "tcp", "cidr": "0.0.0.0/0", "ports": null}`, "ports"},
 		{"POST" + tenant + "/groups/web/rules", `{"direction": "ingress", "protocol": "icmp", "cidr": "0.0.0.0/0", "icmp_type": null}`, "icmp_type"},
+		{"POST" + tenant + "/groups/web/rules", `{"direction": "ingress", "protocol": "tcp", "cidr": "0.0.0.0/0", "expires": "0001-01-01T00:00:00Z"}`, "expires"},
+		{"POST" + tenant + "/blocks", `{"blocks": [{"cidr": "192.0.2.7", "expires": "0000-12-31T23:00:00-01:00"}]}`, "blocks[0].expires"},
+		{"POST" + tenant + "/blocks", `{"blocks": [{"cidr": "192.0.2.7", "protocol": ""}]}`, "blocks[0].protocol"},
+		{"PUT" + tenant + "/blocks", `{"blocks": [], "set": ""}`, "set"},
+		{"PUT" + tenant + "/blocks", `{"blocks": [], "set": " "}`, "set"},
+		{"PUT" + tenant + "/blocks", `{"blocks": [], "by": ""}`, "by"},
+		{"PUT" + tenant + "/blocks", `{"blocks": [], "by": " "}`, "by"},
 		{"PATCH" + tenant + "/groups/web", `{"rules": null}`, "rules"},
 		{"PATCH" + tenant + "/vms/a", `{"groups": null}`, "groups"},
 		{"POST" + tenant + "/vms", `{"groups": null}`, "groups"},

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -92,7 +93,7 @@ func (s *Server) listBlocks(ctx context.Context, in *struct {
 // compileBlocks never returns a nil list. Only one that replaces a set may be empty.
 func compileBlocks(in *client.BlockList, replaces bool) (*state.BlockList, error) {
 	out := &state.BlockList{Set: state.RuleSetID(in.Set)}
-	switch client.Role(fold.Text(in.By)) {
+	switch cmp.Or(client.Role(fold.Text(in.By)), in.By) {
 	case "":
 	case client.RoleTenant:
 		out.By = state.RoleTenant
