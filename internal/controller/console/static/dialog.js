@@ -10,6 +10,7 @@
 //   previews            says that the request also has a tenant and edits, whose effects are shown before it is sent
 //   leadsTo(subject)    the page to go to, if the write ends the present one
 import { doubt, firstAsked } from "./activity.js";
+import { identity } from "./api.js";
 import { badge, el, empty, go, morph, put } from "./dom.js";
 import { fieldSet, nameToConfirm } from "./fields.js";
 import { remember, remembered } from "./place.js";
@@ -21,6 +22,8 @@ const actions = new Map();
 
 // shown is the form in the dialog.
 let shown;
+// interrupted has the draft that was shown when the tab's token was refused. Only a sign-in for the same tenant, or as an operator again, gets it back.
+let interrupted;
 
 // defineAction returns a function that makes the action's button for a target, or nothing if the token may not use it.
 // Buttons with the same slot take each other's place, and the focus, as a page refreshes.
@@ -134,14 +137,34 @@ class ActionForm {
   refuse({ code, field, message }) {
     this.change({ key: undefined, effects: undefined });
     if (code === "precondition_failed") {
-      this.change({}, el("div", { class: "error", role: "alert" }, "Someone else has changed this since you opened it, so nothing was done. ",
-        el("button", { type: "button", click: () => open({ ...this.draft, subject: undefined }) }, "Load the latest")));
-      this.outcome.querySelector("button")?.focus();
+      this.offerLatest("Someone else has changed this since you opened it, so nothing was done.");
     } else if (!this.fields.blame(field, message)) {
       this.change({}, el("p", { class: "error", role: "alert" }, message));
     }
     this.outcome.firstChild?.scrollIntoView({ block: "nearest" });
   }
+
+  offerLatest(why) {
+    this.change({}, el("div", { class: "error", role: "alert" }, why, " ", el("button", { type: "button", click: () => this.work(() => this.loadLatest()) }, "Load the latest")));
+    this.outcome.querySelector("button")?.focus();
+  }
+
+  // loadLatest gives up this form, and what is typed in it, only for one that is ready.
+  async loadLatest() {
+    try {
+      const subject = await subjectOf(this.draft);
+      if (shown === this) show({ ...this.draft, subject });
+    } catch ({ message }) {
+      this.offerLatest(message);
+    }
+  }
+}
+
+const subjectOf = async ({ name, target }) => (await actions.get(name).load?.(target)) ?? target;
+
+function show(draft) {
+  shown = new ActionForm(draft);
+  shown.start();
 }
 
 async function open(draft) {
@@ -151,13 +174,11 @@ async function open(draft) {
   put(dialog, el("form", {}, el("h2", { id: "dialog-title" }, action.label), waiting, el("div", { class: "buttons" }, el("button", { type: "button", click: close }, "Cancel"))));
   dialog.showModal();
   try {
-    draft.subject ??= (await action.load?.(draft.target)) ?? draft.target;
+    draft.subject ??= await subjectOf(draft);
   } catch ({ message }) {
     return put(waiting, el("p", { class: "error", role: "alert" }, message));
   }
-  if (!waiting.isConnected) return;
-  shown = new ActionForm(draft);
-  shown.start();
+  if (waiting.isConnected) show(draft);
 }
 
 function hide() {
@@ -173,6 +194,9 @@ function close() {
 
 // reopenDialog shows the draft that this place was left with, unless its write has been made since.
 export function reopenDialog() {
+  const { role, tenant } = identity();
+  if (interrupted?.role === role && interrupted.tenant === tenant) remember({ draft: interrupted.draft });
+  interrupted = undefined;
   const { draft } = remembered();
   const write = findWrite(draft?.key);
   if (draft && (!draft.key || (write && (unanswered(write) || write.stage === "refused")))) open(draft);
@@ -188,4 +212,7 @@ dialog.addEventListener("click", (event) => {
 }, { capture: true });
 dialog.addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && event.target.localName !== "textarea" && event.preventDefault());
 addEventListener("writes", () => shown?.hear());
+addEventListener("unauthorized", () => {
+  if (shown) interrupted = { ...identity(), draft: { ...shown.draft, key: undefined, effects: undefined } };
+});
 addEventListener("signedout", hide);

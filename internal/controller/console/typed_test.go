@@ -1,0 +1,50 @@
+package console_test
+
+import (
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+)
+
+func TestTypedTextOutlastsRefusalsAndFailedLoads(t *testing.T) {
+	t.Parallel()
+	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
+	acme := cluster.NewTenant("acme")
+	ssh := client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "22", CIDR: "192.0.2.0/24"}
+	apitest.Must(acme.CreateGroup(ctx, client.GroupSpec{Name: "admin", Rules: []client.Rule{ssh}}))
+	const typed = "agreed in ticket 4711"
+	kept := func(notice string) {
+		t.Helper()
+		b.see("dialog", notice)
+		want(t, "the text beside "+notice, evaluate[string](b, `document.querySelector("dialog [name=description]:enabled")?.value ?? ""`), typed)
+	}
+	b.open(cluster, "/tenants/acme/groups/admin", acme.Token.Secret)
+	b.click("Edit")
+	b.fill("description", typed)
+	apitest.Must(acme.Change(ctx, []client.Edit{{RemoveRule: &client.RemoveRule{Group: "admin", Rule: &ssh}}}))
+	b.clickIn("dialog", "Review")
+	kept("Someone else has changed this")
+	b.clickIn("dialog", "Load the latest")
+	kept("changed or removed that rule")
+
+	evaluate[bool](b, `!(window.fetch = () => Promise.reject())`)
+	b.clickIn("dialog", "Load the latest")
+	kept("does not answer")
+	b.do(chromedp.Reload())
+	kept("Review")
+
+	check(t, cluster.Operator.RevokeToken(ctx, acme.Token.ID))
+	b.seeCount("dialog[open]", 0)
+	b.enter("token", apitest.Must(cluster.Operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: acme.ID})).Secret+"\r")
+	kept("Review")
+
+	apitest.Must(cluster.Operator.Tenant(acme.ID).AddRule(ctx, "admin", ssh))
+	b.clickIn("dialog", "Review")
+	b.clickIn("dialog", "Load the latest")
+	b.clickIn("dialog", "Review")
+	b.finish("Apply", "Enforced")
+	b.see("main", typed)
+}
