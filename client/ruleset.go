@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"strings"
+	"time"
 )
 
 // RuleSetID names a rule set within its group. Whoever makes the set chooses it: a word such as "office", or one from NewRuleSetID.
@@ -19,6 +20,8 @@ func NewRuleSetID() RuleSetID { return RuleSetID("rs-" + strings.ToLower(rand.Te
 type RuleSet struct {
 	ID    RuleSetID `json:"id"`
 	Rules []RuleID  `json:"rules" doc:"Of the group's rules."`
+	// Ends may be earlier than a rule's Expires, which is the last of all its sets' ends.
+	Ends map[RuleID]time.Time `json:"ends,omitempty" doc:"When this set ceases to hold a rule, by the rule's id. It holds the others for good."`
 }
 
 // RuleSetSpec is what a rule set is to hold.
@@ -46,9 +49,12 @@ func (g *Group) Sets() []RuleSet {
 	if len(g.RuleSets) > 0 {
 		return g.RuleSets
 	}
-	own := RuleSet{ID: OwnRuleSet, Rules: make([]RuleID, len(g.Rules))}
+	own := RuleSet{ID: OwnRuleSet, Rules: make([]RuleID, len(g.Rules)), Ends: map[RuleID]time.Time{}}
 	for i, r := range g.Rules {
 		own.Rules[i] = r.ID
+		if !r.Expires.IsZero() {
+			own.Ends[r.ID] = r.Expires
+		}
 	}
 	return []RuleSet{own}
 }

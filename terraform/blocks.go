@@ -55,31 +55,79 @@ func flowsOf(b client.Block) policy.Block {
 	return flows
 }
 
-// empty returns the edit that lifts all the set's blocks, and put the one that gives it those of the resource.
-func (s *blockSet) empty() client.Edit {
-	return client.Edit{SetBlocks: &client.BlockList{By: client.Role(s.By.ValueString()), Set: client.RuleSetID(s.SetID.ValueString())}}
+func (s *blockSet) owner() client.Role { return client.Role(fold.Text(s.By.ValueString())) }
+
+// list is some blocks of the resource's set.
+func (s *blockSet) list(blocks []client.Block) client.BlockList {
+	return client.BlockList{Blocks: blocks, By: s.owner(), Set: client.RuleSetID(s.SetID.ValueString())}
 }
 
-func (s *blockSet) put() client.Edit {
-	edit, written := s.empty(), textsByKey(s.Blocks)
+// blocksByFlows has one block for each that the cluster tells apart.
+type blocksByFlows map[policy.Block]client.Block
+
+// except returns, in order, those that others lack.
+func (blocks blocksByFlows) except(others blocksByFlows) (rest []client.Block) {
+	for _, flows := range slices.SortedFunc(maps.Keys(blocks), policy.Block.Compare) {
+		if _, shared := others[flows]; !shared {
+			rest = append(rest, blocks[flows])
+		}
+	}
+	return rest
+}
+
+// listed leaves out the lines whose time has passed. Of the copies of one block, the longest counts.
+func (s *blockSet) listed() blocksByFlows {
+	blocks, written := blocksByFlows{}, textsByKey(s.Blocks)
 	for _, line := range slices.Sorted(maps.Keys(written)) {
 		b := blockOf(line)
-		b.Description = new(written[line])
-		edit.SetBlocks.Blocks = append(edit.SetBlocks.Blocks, b)
+		b.Description = new(strings.TrimSpace(written[line]))
+		if other, twice := blocks[flowsOf(b)]; !isOver(b.Term) && (!twice || outlasts(b.Expires, other.Expires)) {
+			blocks[flowsOf(b)] = b
+		}
 	}
-	return edit
+	return blocks
 }
 
-func (s *blockSet) plan(ctx context.Context, p *planning, _ *blockSet) error {
-	if !p.changes {
+// held reads what the set has now.
+func (s *blockSet) held(ctx context.Context, c *connection) (blocksByFlows, error) {
+	blocks := blocksByFlows{}
+	for b, err := range c.Blocks(ctx, client.BlockFilter{By: s.owner(), Set: client.RuleSetID(s.SetID.ValueString())}) {
+		if err != nil {
+			return nil, err
+		}
+		blocks[flowsOf(b)] = b
+	}
+	return blocks, nil
+}
+
+// unlisted words the blocks that the set has now, and the resource does not list.
+func (s *blockSet) unlisted(ctx context.Context, c *connection) (lines []string, _ error) {
+	held, err := s.held(ctx, c)
+	for _, b := range held.except(s.listed()) {
+		if !isOver(b.Term) {
+			lines = append(lines, ruletext.FormatBlock(b))
+		}
+	}
+	return lines, err
+}
+
+// creation makes a set with an id of its own.
+func (s *blockSet) creation() client.Edit {
+	return client.Edit{SetBlocks: &client.BlockList{Blocks: s.listed().except(nil), By: s.owner(), Set: client.NewRuleSetID()}}
+}
+
+// lifting takes only the blocks that it is given, so one that someone has added since the plan stays.
+func (s *blockSet) lifting(blocks []client.Block) []client.Edit {
+	if blocks == nil {
 		return nil
 	}
-	return sureRefusal(p.Check(ctx, []client.Edit{s.put()}), client.CodeForbidden)
+	return []client.Edit{{RemoveBlocks: &client.RemoveBlocks{BlockList: s.list(blocks), IfPresent: true}}}
 }
 
 func (s *blockSet) create(ctx context.Context, c *call) error {
-	s.SetID = types.StringValue(string(client.NewRuleSetID()))
-	change, standIn, err := c.commit(ctx, []client.Edit{s.put()})
+	edit := s.creation()
+	s.SetID = types.StringValue(string(edit.SetBlocks.Set))
+	change, standIn, err := c.commit(ctx, []client.Edit{edit})
 	switch {
 	case standIn != "":
 		s.ID = types.StringValue(standIn)
@@ -106,11 +154,12 @@ func (s *blockSet) read(ctx context.Context, c *call) error {
 		linesFor[flows] = append(linesFor[flows], line)
 	}
 	shown := shownLines{written, map[string]attr.Value{}, func(line string) client.Term { return blockOf(line).Term }}
-	for held, err := range c.Blocks(ctx, client.BlockFilter{By: client.Role(fold.Text(s.By.ValueString())), Set: client.RuleSetID(s.SetID.ValueString())}) {
-		if err != nil {
-			return err
-		}
-		shown.add(linesFor[flowsOf(held)], ruletext.FormatBlock(held), *cmp.Or(held.Description, new("")), held.Term)
+	held, err := s.held(ctx, c.connection)
+	if err != nil {
+		return err
+	}
+	for flows, b := range held {
+		shown.add(linesFor[flows], ruletext.FormatBlock(b), *cmp.Or(b.Description, new("")), b.Term)
 	}
 	if imported && len(shown.lines) == 0 {
 		return errMissing
@@ -120,17 +169,64 @@ func (s *blockSet) read(ctx context.Context, c *call) error {
 }
 
 func (s *blockSet) update(ctx context.Context, c *call, was *blockSet) error {
-	if s.By.Equal(was.By) {
-		return c.change(ctx, s.put())
+	for {
+		wanted := s.listed()
+		edits := s.amend(wanted, was)
+		if edits == nil {
+			return c.awaitEnforced(ctx)
+		}
+		// The cluster refuses to add a block whose end has just passed.
+		if err := c.change(ctx, edits...); client.CodeOf(err) != client.CodeInvalid || c.readClock(ctx) != nil || len(s.listed()) == len(wanted) {
+			return err
+		}
 	}
-	return c.change(ctx, was.empty(), s.put())
+}
+
+// amend returns the edits that do what the plan showed, and no more. It shortens a block only if the plan showed that.
+func (s *blockSet) amend(wanted blocksByFlows, was *blockSet) []client.Edit {
+	shown := was.listed()
+	lifted := shown.except(wanted)
+	if s.owner() != was.owner() {
+		lifted, shown = shown.except(nil), nil
+	}
+	var added, shortened []client.Block
+	for _, b := range wanted.except(nil) {
+		switch former, wasShown := shown[flowsOf(b)]; {
+		case wasShown && outlasts(former.Expires, b.Expires):
+			shortened = append(shortened, b)
+		case !wasShown || outlasts(b.Expires, former.Expires) || *b.Description != *former.Description:
+			added = append(added, b)
+		}
+	}
+	edits := was.lifting(lifted)
+	for _, add := range []client.AddBlocks{{BlockList: s.list(added)}, {BlockList: s.list(shortened), Shorten: true}} {
+		if add.Blocks != nil {
+			edits = append(edits, client.Edit{AddBlocks: &add})
+		}
+	}
+	return edits
 }
 
 func (s *blockSet) delete(ctx context.Context, c *call) error {
 	if s.isUnanswered() {
-		if _, err := c.spend(ctx, s.ID.ValueString(), "default"); err != nil {
+		if _, err := c.spend(ctx, s.ID.ValueString(), defaultGroup); err != nil {
 			return err
 		}
 	}
-	return c.change(ctx, s.empty())
+	edits := s.lifting(s.listed().except(nil))
+	if err := checkSuccessor(ctx, c, edits); err != nil {
+		return err
+	}
+	left, err := s.unlisted(ctx, c.connection)
+	if err != nil {
+		return err
+	}
+	if left != nil {
+		c.warn("A set still has blocks", "The plan did not show that set %s blocks %s, so that stays. To lift it, run: palisade block replace --set %[1]s --by %[3]s --empty",
+			s.SetID.ValueString(), some(left), s.owner())
+	}
+	if edits == nil {
+		return errMissing
+	}
+	return c.change(ctx, edits...)
 }

@@ -2,8 +2,11 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 )
@@ -51,4 +54,65 @@ func TestWhatHasExpiredIsNotMadeAgain(t *testing.T) {
 	w.apply(config, "No changes")
 	w.hasRules("a", openRule)
 	w.blocks("192.0.2.7/32")
+}
+
+func (w *workspace) block(by client.Role, cidr string) {
+	must(w.AddBlocks(w.t.Context(), client.BlockList{Blocks: []client.Block{{CIDR: cidr}}, By: by}))
+}
+
+// asOperator gives the workspace the operator's token, and returns the configuration that then names its tenant.
+func (w *workspace) asOperator() string {
+	check(cluster.Save(filepath.Join(w.dir, "config.json")))
+	return fmt.Sprintf("provider \"palisade\" {\n tenant = %q\n}\n", must(w.Get(w.t.Context())).ID)
+}
+
+func TestBlocksAreNotLiftedForAReplacementThatIsOverTheQuota(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
+	w.apply(blocksOf("192.0.2.1"))
+	w.fails("plan", blocksOf("192.0.2.1", "192.0.2.2", "192.0.2.3"), "the quota is 2")
+	w.block(client.RoleTenant, "192.0.2.9")
+	w.fails("plan -replace=palisade_blocks.b", blocksOf("192.0.2.1", "192.0.2.2"), "the quota is 2")
+	w.tofu("taint", "palisade_blocks.b")
+	w.fails("apply", blocksOf("192.0.2.1", "192.0.2.2"), "left as they are")
+	w.blocks("192.0.2.1/32", "192.0.2.9/32")
+}
+
+func TestABlockThatNoPlanShowedIsNotLifted(t *testing.T) {
+	w := newWorkspace(t)
+	w.block(client.RoleTenant, "192.0.2.1")
+	w.write(blocksOf("192.0.2.2"))
+	w.tofu("import", "palisade_blocks.b", "own")
+	w.tofu("plan", "-out=saved")
+	w.block(client.RoleTenant, "192.0.2.9")
+	w.tofu("apply", "saved")
+	w.blocks("192.0.2.2/32", "192.0.2.9/32")
+	w.says(w.tofu("destroy", "-refresh=false"), "still has blocks")
+	w.blocks("192.0.2.9/32")
+}
+
+func TestAnotherOwnerLiftsNoneOfThatOwnersBlocks(t *testing.T) {
+	w := newWorkspace(t)
+	w.block(client.RoleTenant, "192.0.2.1")
+	config := w.asOperator() + strings.Replace(blocksOf("192.0.2.1/32"), "blocks =", "by = \"operator\"\n blocks =", 1)
+	w.write(config)
+	w.tofu("import", "palisade_blocks.b", "own")
+	w.tofu("plan", "-out=saved")
+	w.block(client.RoleOperator, "192.0.2.9")
+	w.fails("plan", config, "192.0.2.9")
+	w.fails("apply saved", config, "192.0.2.9")
+	must(w.RemoveBlocks(t.Context(), client.BlockList{Blocks: []client.Block{{CIDR: "192.0.2.9"}}}))
+	w.apply(config)
+	if got := must(client.All(w.Blocks(t.Context(), client.BlockFilter{}))); len(got) != 1 || got[0].By != client.RoleOperator {
+		t.Errorf("the blocks are %+v", got)
+	}
+}
+
+func until(d time.Duration) string { return " until " + time.Now().Add(d).UTC().Format(time.RFC3339) }
+
+func TestAnUpdateMovesABlocksEndBothWays(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(blocksOf("192.0.2.1", "192.0.2.2"+until(time.Hour), "192.0.2.3"))
+	w.apply(blocksOf("192.0.2.1"+until(time.Hour), "192.0.2.2", "192.0.2.3"+longAgo))
+	w.blocks("192.0.2.1/32", "192.0.2.2/32")
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/terraform-plugin-framework/attr"
@@ -35,7 +36,23 @@ func (v lineValidator[T]) ValidateMap(_ context.Context, in validator.MapRequest
 	}
 }
 
-func isOver(t client.Term) bool { return !t.Expires.IsZero() && !t.Expires.After(time.Now()) }
+// clusterLead is how far the controllers' clocks are ahead of this machine's. A process of the provider serves one cluster.
+var clusterLead atomic.Int64
+
+func (c *connection) readClock(ctx context.Context) error {
+	e, err := c.Enforcement(ctx)
+	if err == nil {
+		clusterLead.Store(int64(time.Until(e.Now)))
+	}
+	return err
+}
+
+func isOver(t client.Term) bool {
+	return !outlasts(t.Expires, time.Now().Add(time.Duration(clusterLead.Load())))
+}
+
+// outlasts compares two ends, of which the zero one is never.
+func outlasts(a, b time.Time) bool { return !b.IsZero() && (a.IsZero() || a.After(b)) }
 
 // shownLines gathers what the cluster holds, as the user wrote it where that means the same.
 type shownLines struct {

@@ -109,11 +109,12 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	}
 	c = c.WithRetryFor(retryFor)
 	identity := fmt.Sprintf("%s (%s, created %s)", tenant.Name, tenant.ID, tenant.Created.UTC().Format(time.RFC3339Nano))
-	return &connection{
+	made := &connection{
 		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
 		replacements: replacements{runFolderOf(identity, "replacement")}, retirements: retirements{runFolderOf(identity, "retirement")},
-	}, nil
+	}
+	return made, made.readClock(ctx)
 }
 
 func (palisade) DataSources(context.Context) []func() datasource.DataSource {

@@ -208,14 +208,14 @@ func (s *ruleSet) put(g *client.Group, rules []client.Rule) client.Edit {
 // checkHandMade is for a group that is new to the resource. The plan showed none of its rules, so they can be neither revoked nor left to stand unlisted.
 // Other sets may be those of the resources that this one replaces.
 func (s *ruleSet) checkHandMade(g *client.Group) error {
-	if unlisted := s.unlisted(g, heldBy(g.Sets()[:1])); unlisted != nil {
-		return fmt.Errorf("group %s has rules that this resource does not list, such as %q: list them, or import the group's rules first", g.Name, unlisted[0])
+	if unlisted := s.unlisted(g, g.Sets()[0]); unlisted != nil {
+		return fmt.Errorf("group %s has rules that this resource does not list, such as %q: list them with the ends that they have, or import the group's rules first", g.Name, unlisted[0])
 	}
 	return nil
 }
 
 func (s *ruleSet) warnOfUnlisted(c *call, g *client.Group) {
-	if unlisted := s.unlisted(g, heldBy(g.Sets())); unlisted != nil {
+	if unlisted := s.unlisted(g, g.Sets()...); unlisted != nil {
 		c.warn("A group has other rules", "Another rule set of group %s allows %s. Unless this apply destroys that set, the next plan shows its rules as drift.", g.Name, some(unlisted))
 	}
 }
@@ -275,7 +275,7 @@ func (s *ruleSet) amend(c *call, g *client.Group, rules []client.Rule, was *rule
 	wanted, held := descriptions(rules), descriptions(g.Rules)
 	var put []client.Rule
 	var edits []client.Edit
-	shownEnds, heldEnds := ends(was.shownRules()), ends(g.Rules)
+	shownEnds, heldEnds, ownEnds := ends(was.shownRules()), ends(g.Rules), ends(rulesIn(g, was.owned(g)...))
 	for _, r := range rules {
 		key := keyOf(r)
 		_, isHeld := held[key]
@@ -289,7 +289,11 @@ func (s *ruleSet) amend(c *call, g *client.Group, rules []client.Rule, was *rule
 		switch {
 		case !isHeld || r.Expires.Equal(heldEnds[key]):
 		case wasShown && r.Expires.Equal(shownEnds[key]):
-			r.Expires = heldEnds[key]
+			if end, isOwn := ownEnds[key]; isOwn { // Another set's later end must go when that set does.
+				r.Expires = end
+			} else if outlasts(r.Expires, heldEnds[key]) {
+				r.Expires = heldEnds[key]
+			}
 		case wasShown: // Another set would keep it beyond its new end.
 			edits, heldEnds[key] = append(edits, client.Edit{RemoveRule: &client.RemoveRule{Group: g.ID, Rule: &r}}), r.Expires
 			r.Description = cmp.Or(r.Description, new(held[key]))
@@ -321,9 +325,8 @@ func (s *ruleSet) addedSince(g *client.Group) (added []client.Rule) {
 		return nil
 	}
 	shown, _ := s.shown()
-	own := heldBy(g.Sets()[:1])
-	for _, r := range g.Rules {
-		if _, wasShown := shown[keyOf(r)]; own[r.ID] && !wasShown {
+	for _, r := range rulesIn(g, g.Sets()[0]) {
+		if _, wasShown := shown[keyOf(r)]; !wasShown {
 			added = append(added, r)
 		}
 	}
@@ -389,7 +392,7 @@ func (s *ruleSet) warnOfRemaining(c *call, g *client.Group) {
 			}
 		}
 		if !written && len(set.Rules) > 0 {
-			sets, lines = append(sets, string(set.ID)), append(lines, new(ruleSet).unlisted(g, heldBy([]client.RuleSet{set}))...)
+			sets, lines = append(sets, string(set.ID)), append(lines, new(ruleSet).unlisted(g, set)...)
 		}
 	}
 	if sets != nil {

@@ -110,11 +110,11 @@ func (s *ruleSet) linesFor() func(held client.Rule) []string {
 	}
 }
 
-// unlisted words those of some of a group's rules that the resource does not list.
-func (s *ruleSet) unlisted(g *client.Group, among map[client.RuleID]bool) (lines []string) {
+// unlisted words the rules that some of a group's sets hold, and that the resource does not list, or not for so long.
+func (s *ruleSet) unlisted(g *client.Group, sets ...client.RuleSet) (lines []string) {
 	linesFor := s.linesFor()
-	for _, held := range g.Rules {
-		if among[held.ID] && linesFor(held) == nil {
+	for _, held := range rulesIn(g, sets...) {
+		if !slices.ContainsFunc(linesFor(held), func(line string) bool { return !outlasts(held.Expires, ruleOf(line).Expires) }) {
 			lines = append(lines, ruletext.Format(held))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 )
@@ -95,6 +96,25 @@ func heldBy(sets []client.RuleSet) map[client.RuleID]bool {
 	for _, set := range sets {
 		for _, r := range set.Rules {
 			rules[r] = true
+		}
+	}
+	return rules
+}
+
+// rulesIn returns the rules that some of a group's sets hold, each with the last end that those give it.
+func rulesIn(g *client.Group, sets ...client.RuleSet) (rules []client.Rule) {
+	ends := map[client.RuleID]time.Time{}
+	for _, set := range sets {
+		for _, r := range set.Rules {
+			if other, twice := ends[r]; !twice || outlasts(set.Ends[r], other) {
+				ends[r] = set.Ends[r]
+			}
+		}
+	}
+	for _, r := range g.Rules {
+		if end, held := ends[r.ID]; held {
+			r.Expires = end
+			rules = append(rules, r)
 		}
 	}
 	return rules

@@ -45,7 +45,7 @@ func (s *Server) changeRoutes() {
 	route(s, op("get-enforcement", "GET "+tenantPath+"/enforcement", members, "Say up to which version the tenant's changes are enforced"),
 		func(ctx context.Context, _ *InTenant) (*reply[client.Enforcement], error) {
 			return view(ctx, s, func(st *state.State, c *caller) (client.Enforcement, error) {
-				return client.Enforcement{Committed: client.Version(st.Ledger().Version()), Enforced: client.Version(st.EnforcedUpTo(c.tenant))}, nil
+				return client.Enforcement{Committed: client.Version(st.Ledger().Version()), Enforced: client.Version(st.EnforcedUpTo(c.tenant)), Now: s.now().Time()}, nil
 			})
 		})
 	route(s, op("wait-for-change", "GET "+tenantPath+"/changes/{version}", members, "Wait for a committed change"),

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
@@ -57,12 +58,15 @@ func describeRuleSets(g *state.Group, described []client.Rule) (sets []client.Ru
 		return nil
 	}
 	for _, set := range g.RuleSets() {
-		out, at := client.RuleSet{ID: client.RuleSetID(set), Rules: []client.RuleID{}}, 0
+		out, at := client.RuleSet{ID: client.RuleSetID(set), Rules: []client.RuleID{}, Ends: map[client.RuleID]time.Time{}}, 0
 		for r := range g.RulesIn(set) {
 			for g.Rules[at] != r {
 				at++
 			}
 			out.Rules = append(out.Rules, described[at].ID)
+			if end := g.ExpiresIn(set, r); end != 0 {
+				out.Ends[described[at].ID] = end.Time()
+			}
 		}
 		sets = append(sets, out)
 	}
