@@ -36,6 +36,7 @@ type VMUsage struct {
 	DiskGiBHours         float64 `json:"disk_gib_hours" doc:"By its disk's size, whether or not it ran."`
 	AddressHours         float64 `json:"address_hours" doc:"Of its private address, and so the hours for which it existed."`
 	FloatingAddressHours float64 `json:"floating_address_hours"`
+	UnknownHours         float64 `json:"unknown_hours,omitempty" doc:"The time for which its host has not said whether it ran. That has no CPU or memory hours until the host does."`
 
 	SentBytes            uint64 `json:"sent_bytes" doc:"Of IP packets, with their headers."`
 	ReceivedBytes        uint64 `json:"received_bytes" doc:"Denied packets do not count."`

@@ -162,12 +162,21 @@ func (c *controller) run(ctx context.Context) error {
 	c.Log.Info("started", "api", c.Node.Listen.API, "hosts", c.Node.Listen.Hosts, "peers", c.Node.Listen.Peers)
 
 	// The loops outlive a request to stop, until the clients have been answered and the others have taken over.
-	serving, stopServing := context.WithCancel(ctx)
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
+	stopping := ctx.Done()
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
-	context.AfterFunc(ctx, stopServing)
+	group.Go(func() error {
+		defer stopServing()
+		select {
+		case <-stopping:
+			c.usage.Finish(ctx) // The others copy its last sheet from the API's port.
+		case <-ctx.Done():
+		}
+		return nil
+	})
 	group.Go(func() error {
 		var handing sync.WaitGroup
 		handing.Go(func() {

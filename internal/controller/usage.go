@@ -11,7 +11,7 @@ import (
 // newUsageKeeper comes after openHistory, whose way to the other controllers it shares.
 func (c *controller) newUsageKeeper() *usage.Keeper {
 	return usage.NewKeeper(c.Node.OpenUsage(c.Log), usage.Config{
-		Time: c.Time, CallHost: c.CallHost, Peers: c.usagePeers, Client: c.history.peers, Secret: c.Node.HistorySecret(),
+		Time: c.Time, Sighting: c.Sighting, CallHost: c.CallHost, Peers: c.usagePeers, Client: c.history.peers, Secret: c.Node.HistorySecret(),
 		Read: func(ctx context.Context) (*state.State, error) {
 			err := c.readLog(ctx)
 			return c.replica.State(), err

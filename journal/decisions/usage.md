@@ -28,6 +28,19 @@ Only the last was built.
 
 `TestNothingIsCountedTwiceOrLostUnnamed` runs the real keepers and a real tally through elections, cuts, restarts and lost messages, and requires the exact bytes.
 
+## Hours that only the host saw
+
+The controllers cannot hear a host during a restore's review, and cannot fence one while most witnesses are down. Billing by the log's sessions was wrong in both, once each way.
+
+| option | judgement |
+| --- | --- |
+| Name a gap whenever any host is unheard | One dead rack would void every tenant's hours, and the review's would still be lost. |
+| Hosts count all hours, as they do bytes | Every report would be 7 minutes behind at 4,000 hosts, and a dead host would lose all that was not collected. |
+| Book a host's late hours when they are collected | Nothing is lost, but they land in the wrong period, which can then have more hours than it is long. |
+| **Mark the time as unseen, and let a later sheet fill it in** | Chosen. A sheet's name says how far back it reaches, so a report opens only those that bear on it. |
+
+The open questions pass from sheet to sheet with the hosts' last batches, so each is answered once. Only the overlap of a question and a host's run counts, so a host's wrong clock, or an old copy of a VM, cannot bill twice.
+
 ## Cost
 
 `BenchmarkAMinuteOfARegion` ran for two minutes of a region, on four cores that other tests were using, so its times are high. Every VM had new bytes in each minute, which is seven times what the pace of collection brings.

@@ -162,16 +162,15 @@ func (c *caller) presentUsage(period usage.Period, page usage.Page) client.Usage
 }
 
 func presentTotal(t *usage.Total) client.VMUsage {
-	hours := func(held int, unit float64) float64 {
-		return math.Round(float64(t.Seconds[held])/unit/time.Hour.Seconds()*1e6) / 1e6
-	}
+	inHours := func(seconds float64) float64 { return math.Round(seconds/time.Hour.Seconds()*1e6) / 1e6 }
+	hours := func(held int, unit float64) float64 { return inHours(float64(t.Seconds[held]) / unit) }
 	out := client.VMUsage{
 		Tenant: client.TenantID(t.Tenant.String()), TenantName: t.TenantName, VM: client.VMID(t.VM.String()), Name: t.Name,
 		CPUHours: hours(state.HeldCPUs, 1), MemoryGiBHours: hours(state.HeldMemoryMiB, 1024), DiskGiBHours: hours(state.HeldDiskMiB, 1024),
 		AddressHours: hours(state.HeldAddresses, 1), FloatingAddressHours: hours(state.HeldFloating, 1),
 		SentBytes: t.Traffic[vm.SentInside] + t.Traffic[vm.SentOutside], SentOutsideBytes: t.Traffic[vm.SentOutside],
 		ReceivedBytes: t.Traffic[vm.ReceivedInside] + t.Traffic[vm.ReceivedOutside], ReceivedOutsideBytes: t.Traffic[vm.ReceivedOutside],
-		BytesIncomplete: t.Incomplete,
+		BytesIncomplete: t.Incomplete, UnknownHours: inHours(float64(t.Unknown)),
 	}
 	if t.VM == 0 {
 		out.VM, out.Name = "", t.Addr.String()

@@ -109,7 +109,7 @@ func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pu
 	if !out.NoVMs {
 		assigned := e.state.Assignment(host)
 		out.VMs, out.Disks, out.Store, out.RemovedImages = assigned.Specs, assigned.Disks, assigned.Store, assigned.RemovedImages
-		out.Snapshots = assigned.Snapshots
+		out.Snapshots, out.Drained = assigned.Snapshots, assigned.Drained
 		if p.Epoch == out.Epoch {
 			e.leaveOutText(out, p.VMsAt)
 		}

@@ -245,6 +245,7 @@ func (s *State) Assignment(target id.Host) (a vm.Assignment) {
 		return a
 	}
 	a.Specs, _ = s.Assignments(target)
+	a.Drained = s.Drained(target)
 	if h.Kind == vm.Guests {
 		a.RemovedImages = s.removedImages
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -36,7 +37,7 @@ const (
 	HeldFloating
 )
 
-// Holding is an asset as one state has it.
+// Holding is an asset as one state has it. A VM holds its size only while its host is HostLit too.
 type Holding struct {
 	Asset
 	TenantName, Name string
@@ -50,11 +51,51 @@ func (s *State) VMCount() int { return s.vms.Len() }
 // HostIDs lists the hosts, in no order.
 func (s *State) HostIDs() []id.Host { return slices.Collect(s.hosts.Keys()) }
 
+// Presence is what is known of a host's lease.
+type Presence uint8
+
+// The presences.
+const (
+	HostLit    Presence = iota // It has lately said that it has one.
+	HostDark                   // It has none.
+	HostUnseen                 // It may have one from the witnesses.
+)
+
+// AbsentHosts returns those that are not HostLit.
+func (s *State) AbsentHosts(sight func(rollout.SessionRef) rollout.Sighting) map[id.Host]Presence {
+	absent := map[id.Host]Presence{}
+	for key := range s.hosts.Keys() {
+		h, live := s.ledger.Host(key), s.ledger.Live(key)
+		switch said := sight(rollout.SessionRef{Host: key, Session: h.Latest}); {
+		case live && said.Lit():
+		case live && said.Lease == 0 || s.ledger.MayHoldOldLease(h):
+			absent[key] = HostUnseen
+		default:
+			absent[key] = HostDark
+		}
+	}
+	return absent
+}
+
+// Drained reports whether a host is cordoned, and has no VM.
+func (s *State) Drained(target id.Host) bool {
+	h := s.hosts.Get(target)
+	return h != nil && h.Cordoned && h.VMs == 0
+}
+
+// AssetsOn lists a host's VMs.
+func (s *State) AssetsOn(target id.Host) (assets []Asset) {
+	for _, v := range s.vmsOn(s.hosts.Get(target)) {
+		assets = append(assets, Asset{Tenant: v.Tenant, VM: v.ID})
+	}
+	return assets
+}
+
 // Holding has nothing but the asset if the state lacks that.
 func (s *State) Holding(a Asset) Holding {
 	h := Holding{Asset: a}
 	if v := s.FindVM(a.VM); v != nil && v.Tenant == a.Tenant {
-		h.Name, h.Host, h.Holds = v.Name, v.Host, s.holdsOf(v)
+		h.Name, h.Host, h.Holds = v.Name, v.Host, v.holds()
 	} else if f := s.floating.Get(a.Addr); f != nil && f.Tenant == a.Tenant && s.Holder(a.Addr) == nil {
 		h.Holds[HeldFloating] = 1
 	} else {
@@ -64,14 +105,14 @@ func (s *State) Holding(a Asset) Holding {
 	return h
 }
 
-func (s *State) holdsOf(v *VM) Holds {
+func (v *VM) holds() Holds {
 	holds := Holds{HeldDiskMiB: uint32(v.DiskMiB), HeldAddresses: 1}
 	if v.Floating != 0 {
 		holds[HeldFloating] = 1
 	}
 	// A guest runs on after it is told to stop or reboot, though its host has yet to report on that.
-	obeying := v.Reported == 0 && v.HasRun && !v.isHeldOff()
-	if s.ledger.Live(v.Host) && (v.Reported == vm.Running || v.Reported == vm.Ignored || obeying) {
+	obeying := v.Reported == 0 && v.HasRun && !v.LastOff && !v.isHeldOff()
+	if v.Reported == vm.Running || v.Reported == vm.Ignored || obeying {
 		holds[HeldCPUs], holds[HeldMemoryMiB] = uint32(v.taken().CPUs), uint32(v.taken().MemoryMiB)
 	}
 	return holds
@@ -99,15 +140,13 @@ func (s *State) Assets() iter.Seq[Asset] {
 	}
 }
 
-// TouchedSince lists, in order, the assets whose Holding may differ in an earlier copy of the state.
+// TouchedSince lists, in order, the assets whose Holding may differ in an earlier copy of the state, and all those on some hosts.
 // Its cost is that of the writes between the two, and of a look at each host.
-func (s *State) TouchedSince(earlier *State) (assets []Asset) {
+func (s *State) TouchedSince(earlier *State, also func(id.Host) bool) (assets []Asset) {
 	vms, addrs := s.vms.Written(&earlier.vms), s.floating.Written(&earlier.floating)
-	for h := range s.hosts.Values() {
-		if s.ledger.Live(h.ID) != earlier.ledger.Live(h.ID) {
-			for _, v := range s.vmsOn(h) {
-				assets = append(assets, Asset{Tenant: v.Tenant, VM: v.ID})
-			}
+	for h := range s.hosts.Keys() {
+		if also(h) {
+			assets = append(assets, s.AssetsOn(h)...)
 		}
 	}
 	for _, key := range sortedSet(vms) {

@@ -210,6 +210,10 @@ func (v *VM) pack(p *packer) {
 	if packOptional(p, &v.Console) {
 		v.Console.pack(p)
 	}
+	if p.format < format6 {
+		return
+	}
+	p.flag(&v.LastOff)
 }
 
 func (g *Group) pack(p *packer) {

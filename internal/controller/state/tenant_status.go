@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -32,6 +33,9 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 // setPhase bypasses storeVM, since it changes no name, address, group or size.
 func (w *write) setPhase(v VM, phase vm.Phase, reason string) {
 	v.Reported, v.Reason = phase, reason
+	if phase != 0 && w.holds(revision.LastWordKept) {
+		v.LastOff = v.isOff()
+	}
 	w.indexTroubles(w.FindVM(v.ID), &v)
 	w.vms.Set(w.gen, v.ID, &v)
 	w.reviewLater(v.ID)
@@ -39,6 +43,16 @@ func (w *write) setPhase(v VM, phase vm.Phase, reason string) {
 		w.toAdvance = append(w.toAdvance, v.Host)
 	}
 	w.touch(v.Tenant)
+}
+
+func (w *write) migrateLastOff() {
+	for _, v := range byKey(&w.vms) {
+		if v.isOff() {
+			off := *v
+			off.LastOff = true
+			w.vms.Set(w.gen, v.ID, &off)
+		}
+	}
 }
 
 func (w *write) rollOut(c *rollout.Command) {

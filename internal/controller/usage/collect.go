@@ -6,13 +6,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
-// callEvery paces the calls, each of which costs a handshake.
-const callEvery = 100 * time.Millisecond
+const (
+	// callEvery paces the calls, each of which costs a handshake.
+	callEvery  = 100 * time.Millisecond
+	drainEvery = 500 * time.Millisecond
+)
 
 // collection is what the leader has heard from hosts since its last sheet.
 type collection struct {
@@ -48,37 +52,64 @@ func (k *Keeper) collectLoop(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) collect(ctx context.Context, h id.Host) {
+// drainLoop books the last bytes of hosts that have been drained, out of turn. Their agents wait for that before they stop.
+func (k *Keeper) drainLoop(ctx context.Context) {
+	settled := map[id.Host]bool{}
+	for pause.For(ctx, drainEvery) == nil {
+		m := k.latest.Load()
+		if _, leads := k.Term(); !leads || m == nil {
+			clear(settled)
+			continue
+		}
+		maps.DeleteFunc(settled, func(h id.Host, _ bool) bool { return !m.scene.Drained(h) })
+		offered := false
+		for _, h := range m.scene.HostIDs() {
+			if m.scene.Drained(h) && !settled[h] && m.scene.absent[h] == state.HostLit {
+				batch, heard := k.collect(ctx, h)
+				settled[h], offered = heard && len(batch.Counts)+len(batch.Counting) == 0, offered || len(batch.Counts) > 0
+			}
+		}
+		if offered {
+			k.recordLatest(ctx)
+		}
+	}
+}
+
+func (k *Keeper) collect(ctx context.Context, h id.Host) (_ vm.Batch, heard bool) {
 	ctx, cancel := context.WithTimeout(ctx, vm.CallTimeout)
 	defer cancel()
 	c := &k.collection
 	c.mu.Lock()
-	asked := vm.Collect{Book: c.committed.Book, Booked: c.committed.Booked[h]}
+	asked := vm.Collect{Book: c.committed.Book, Booked: c.committed.Booked[h], Now: k.Time().Unix(), RunsSince: c.committed.Open.unseenSince(h)}
 	c.mu.Unlock()
 	answer, err := k.CallHost(ctx, h, vm.Call{Collect: &asked})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil || len(answer.Batch.Counts) > vm.MaxBatch {
 		c.unheard[h] = true
-		return
+		return vm.Batch{}, false
 	}
 	delete(c.unheard, h)
-	if len(answer.Batch.Counts) > 0 {
-		c.offers[h] = offer{answer.Batch, asked}
-	}
+	c.offers[h] = offer{answer.Batch, asked}
+	return answer.Batch, true
 }
 
-// book takes the batches that follow on from a handover, and notes them in it. The hosts offer any others again.
-func (c *collection) book(h *handover) (counts []vm.Count, unheard map[id.Host]bool) {
+// book takes the offers that follow on from a handover, notes them in it, and returns their rows for a period. The hosts make any others again.
+func (c *collection) book(h *handover, in Period) (rows []row, unheard map[id.Host]bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for host, o := range c.offers {
-		if o.asked == (vm.Collect{Book: h.Book, Booked: h.Booked[host]}) {
-			counts, h.Booked[host] = append(counts, o.Counts...), o.ID
+		if o.asked.Book != h.Book || o.asked.Booked != h.Booked[host] {
+			continue
 		}
+		for _, n := range o.Counts {
+			rows = append(rows, row{Asset: state.Asset{Tenant: n.Tenant, VM: n.VM}, counts: []count{{in, n.Traffic, n.Incomplete}}})
+			h.Booked[host] = o.ID
+		}
+		rows = append(rows, h.Open.answer(host, o)...)
 	}
 	clear(c.offers)
-	return counts, maps.Clone(c.unheard)
+	return rows, maps.Clone(c.unheard)
 }
 
 func (c *collection) commit(h handover) {

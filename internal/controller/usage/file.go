@@ -20,13 +20,20 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// A sheet's file is compressed blocks, an index with one entry for each, their number, and fileMark.
+// A sheet's file is compressed blocks, an index with one entry for each, their number, and its format.
 // The first block has its gaps, the second its handover, and the rest its rows in order.
 const (
 	gapsBlock, handoverBlock, firstRowBlock = 0, 1, 2
 
-	fileMark  = "palisade usage 1"
 	blockSize = 16 << 10
+)
+
+// format is the text that ends a file. All have one length.
+type format string
+
+const (
+	format1 format = "palisade usage 1" // of release 0.4.0, whose spans have no evidence
+	format2 format = "palisade usage 2"
 )
 
 // handover is what the next sheet needs of this one.
@@ -35,6 +42,15 @@ type handover struct {
 	Book  vm.Book  `cbor:"2,keyasint"`
 	// Booked has each host's last batch in this sheet or an earlier one.
 	Booked map[id.Host]vm.BatchID `cbor:"3,keyasint"`
+	Open   questions              `cbor:"4,keyasint,omitempty"`
+}
+
+// sum is that of an entry of the index. It differs between the formats, so that damage cannot pass one for the other.
+func (f format) sum(entry []byte) uint32 {
+	if f == format1 {
+		return crc32.ChecksumIEEE(entry)
+	}
+	return ^crc32.ChecksumIEEE(entry)
 }
 
 type indexEntry struct {
@@ -47,7 +63,7 @@ type indexEntry struct {
 
 var (
 	entrySize   = int64(binary.Size(indexEntry{}) + crc32.Size)
-	trailerSize = int64(4 + len(fileMark))
+	trailerSize = int64(4 + len(format2))
 
 	// These fail only for bad options.
 	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(4*blockSize), zstd.WithEncoderCRC(false))
@@ -65,7 +81,7 @@ type fileWriter struct {
 
 // writeFile calls rows, which adds them in order.
 func writeFile(to io.Writer, s sheet, gaps []Period, h handover, rows func(add func(*row)) error) error {
-	w := &fileWriter{out: bufio.NewWriterSize(to, 4*blockSize), base: s.From}
+	w := &fileWriter{out: bufio.NewWriterSize(to, 4*blockSize), base: s.speaksOf().From}
 	w.put(wire.Marshal(gaps))
 	w.put(wire.Marshal(h))
 	if err := rows(w.add); err != nil {
@@ -74,7 +90,7 @@ func writeFile(to io.Writer, s sheet, gaps []Period, h handover, rows func(add f
 	if len(w.block) > 0 {
 		w.put(w.block)
 	}
-	_, _ = w.out.Write(append(binary.BigEndian.AppendUint32(w.index, w.next.Number), fileMark...))
+	_, _ = w.out.Write(append(binary.BigEndian.AppendUint32(w.index, w.next.Number), format2...))
 	return w.out.Flush()
 }
 
@@ -94,7 +110,7 @@ func (w *fileWriter) put(block []byte) {
 	_, _ = w.out.Write(w.packed)
 	w.next.Length, w.next.BlockSum = uint32(len(w.packed)), crc32.ChecksumIEEE(w.packed)
 	entry, _ := binary.Append(nil, binary.BigEndian, w.next) // It has a fixed size.
-	w.index = binary.BigEndian.AppendUint32(append(w.index, entry...), crc32.ChecksumIEEE(entry))
+	w.index = binary.BigEndian.AppendUint32(append(w.index, entry...), format2.sum(entry))
 	w.next.Offset += int64(len(w.packed))
 	w.next.Number++
 }
@@ -104,8 +120,11 @@ type file struct {
 	sheet
 	*os.File
 	err     error
+	format  format
 	blocks  int
 	indexAt int64
+	// nameless leaves the names out of its rows.
+	nameless bool
 
 	// row is where seek or advance has left it.
 	row                 row
@@ -120,7 +139,8 @@ func readFile(s sheet, from *os.File) *file {
 	f.read(trailer, size-trailerSize)
 	f.blocks = int(binary.BigEndian.Uint32(trailer))
 	f.indexAt = size - trailerSize - int64(f.blocks)*entrySize
-	f.require(string(trailer[4:]) == fileMark && f.blocks >= firstRowBlock)
+	f.format = format(trailer[4:])
+	f.require((f.format == format1 || f.format == format2) && f.blocks >= firstRowBlock)
 	return f
 }
 
@@ -141,7 +161,7 @@ func (f *file) entry(n int) (e indexEntry) {
 	b := make([]byte, entrySize)
 	f.read(b, f.indexAt+int64(n)*entrySize)
 	size, _ := binary.Decode(b, binary.BigEndian, &e) // It has a fixed size.
-	f.require(crc32.ChecksumIEEE(b[:size]) == binary.BigEndian.Uint32(b[size:]) && int(e.Number) == n)
+	f.require(f.format.sum(b[:size]) == binary.BigEndian.Uint32(b[size:]) && int(e.Number) == n)
 	return e
 }
 
@@ -198,6 +218,9 @@ func (f *file) advance() bool {
 	if len(f.rest) == 0 {
 		return false
 	}
-	f.rest = f.row.parse(f.rest, f.From)
+	f.rest = f.row.parse(f.rest, f.speaksOf().From, f.format)
+	if f.nameless {
+		f.row.tenantName = f.row.tenantName[:0]
+	}
 	return true
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/tally"
 )
@@ -55,6 +56,8 @@ type world struct {
 	port      filter.Reading
 	tally     *tally.Tally
 	tallyFile string
+	// silent keeps the host from being heard, and unplugged has the filter forget its port.
+	silent, unplugged bool
 }
 
 type node struct {
@@ -130,11 +133,24 @@ func (w *world) run(name string) id.VM {
 }
 
 func (w *world) Readings() (readings []filter.Reading, _ error) {
-	w.locked(func() { readings = append(readings, w.port) })
+	w.locked(func() {
+		if !w.unplugged {
+			readings, w.unplugged = append(readings, w.port), w.port.Last
+		}
+	})
 	return readings, nil
 }
 
 func (*world) PortsChanged() <-chan struct{} { return nil }
+
+func (w *world) sight(rollout.SessionRef) (said rollout.Sighting) {
+	w.locked(func() {
+		if !w.silent {
+			said.Lease = wire.LeaseRunning
+		}
+	})
+	return said
+}
 
 func (w *world) restartAgent() {
 	next := tally.Open(w, w.tallyFile, quiet)
@@ -182,7 +198,7 @@ func (l link) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (l link) callHost(_ context.Context, _ id.Host, call vm.Call) (vm.Answer, error) {
-	if !l.carries(l.from) {
+	if !l.carries(l.from) || !l.sight(rollout.SessionRef{}).Lit() {
 		return vm.Answer{}, errLost
 	}
 	var agent *tally.Tally
@@ -207,7 +223,7 @@ func (l link) read(context.Context) (st *state.State, err error) {
 func (w *world) start(n int) {
 	l := link{w, n}
 	k := NewKeeper(Open(w.nodes[n].dir, quiet), Config{
-		Time: time.Now, Read: l.read, CallHost: l.callHost, Client: &http.Client{Transport: l}, Secret: "secret",
+		Time: time.Now, Sighting: w.sight, Read: l.read, CallHost: l.callHost, Client: &http.Client{Transport: l}, Secret: "secret",
 		Peers: func() ([]Peer, int) {
 			return []Peer{{fmt.Sprint((n + 1) % 3), true}, {fmt.Sprint((n + 2) % 3), true}}, 1
 		},

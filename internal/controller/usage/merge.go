@@ -80,11 +80,12 @@ func nextMerge(counted []sheet, ended Second) []sheet {
 func (s *Store) merge(ctx context.Context, parts []sheet) error {
 	return s.reading(parts, func(files []*file) error {
 		whole := slices.MaxFunc(parts, func(a, b sheet) int { return a.compare(b.rank) })
-		whole.Period, whole.recorded = Period{parts[0].From, parts[len(parts)-1].To}, 0
+		whole.Period, whole.recorded, whole.reach = Period{parts[0].From, parts[len(parts)-1].To}, 0, 0
 		var gaps []Period
 		for _, f := range files {
 			gaps = append(gaps, f.gaps()...)
 			whole.recorded += f.recorded
+			whole.reach = max(whole.reach, whole.From-f.speaksOf().From)
 		}
 		return s.write(whole, gaps, files[len(files)-1].handover(), func(add func(*row)) error {
 			err := mergeRows(files, state.Asset{}, func(r *row) bool {

@@ -2,11 +2,11 @@ package usage
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 const (
@@ -16,11 +16,31 @@ const (
 	memory = 3 * minute
 )
 
-// meter knows what every asset has held for the last while. It keeps only the newest state and what has changed,
+// scene is a state, and what is known of its hosts at the same moment.
+type scene struct {
+	*state.State
+	// absent has the hosts that are not state.HostLit.
+	absent map[id.Host]state.Presence
+}
+
+// holding gives a VM its size only on a host that says that it has a lease.
+func (s scene) holding(a state.Asset) (state.Holding, evidence) {
+	h := s.Holding(a)
+	presence := s.absent[h.Host]
+	if presence != state.HostLit {
+		h.Holds[state.HeldCPUs], h.Holds[state.HeldMemoryMiB] = 0, 0
+	}
+	if presence == state.HostUnseen {
+		return h, unseen
+	}
+	return h, seen
+}
+
+// meter knows what every asset has held for the last while. It keeps only the newest scene and what has changed,
 // so a VM that stays as it is costs it nothing. A copy of it never changes.
 type meter struct {
 	watched Period
-	state   *state.State
+	scene   scene
 	looks   []look
 }
 
@@ -33,87 +53,85 @@ type look struct {
 
 type ended struct {
 	state.Asset
-	holds state.Holds
+	holds    state.Holds
+	evidence evidence
+	// left says that the VM is no longer on host.
+	left bool
+	host id.Host
 	// The names of its tenant and its own lie between these places in the look's.
 	names [3]uint32
 }
 
-// see takes a state that is current at a time.
-func (m *meter) see(st *state.State, now Second) {
-	if m.state == nil || now < m.watched.To-longestBlink || now > m.watched.To+longestBlink {
-		*m = meter{watched: Period{now, now}, state: st}
+// see takes a scene that is current at a time.
+func (m *meter) see(s scene, now Second) {
+	if m.scene.State == nil || now < m.watched.To-longestBlink || now > m.watched.To+longestBlink {
+		*m = meter{watched: Period{now, now}, scene: s}
 	}
 	if now <= m.watched.To {
 		return
 	}
 	m.watched = Period{max(m.watched.From, now-memory), now}
 	m.looks = slices.DeleteFunc(slices.Clone(m.looks), func(l look) bool { return l.at <= m.watched.From })
-	if st != m.state {
-		m.looks, m.state = append(m.looks, compare(m.state, st, now)), st
+	if s.State != m.scene.State || !maps.Equal(s.absent, m.scene.absent) {
+		m.looks, m.scene = append(m.looks, compare(m.scene, s, now)), s
 	}
 }
 
-func compare(before, after *state.State, at Second) look {
+func compare(before, after scene, at Second) look {
 	l := look{at: at}
-	for _, a := range after.TouchedSince(before) {
-		if was := before.Holding(a); was.Holds != after.Holding(a).Holds {
+	for _, a := range after.TouchedSince(before.State, func(h id.Host) bool { return before.absent[h] != after.absent[h] }) {
+		was, wasKnown := before.holding(a)
+		if now, known := after.holding(a); was.Holds != now.Holds || was.Host != now.Host || wasKnown != known {
 			start := uint32(len(l.names))
 			l.names = append(append(l.names, was.TenantName...), was.Name...)
-			l.ended = append(l.ended, ended{a, was.Holds, [3]uint32{start, start + uint32(len(was.TenantName)), uint32(len(l.names))}})
+			names := [3]uint32{start, start + uint32(len(was.TenantName)), uint32(len(l.names))}
+			l.ended = append(l.ended, ended{a, was.Holds, wasKnown, was.Host != 0 && was.Host != now.Host, was.Host, names})
 		}
 	}
 	return l
 }
 
-// event is the place of an ended holding among the looks or, after the last look, that of a count.
+// event is the place of an ended holding among the looks.
 type event struct {
 	state.Asset
 	look, index int32
 }
 
 // events lists them by asset, and then by time.
-func (m *meter) events(from Second, counts []vm.Count) (events []event) {
+func (m *meter) events(from Second) (events []event) {
 	for i, l := range m.looks {
 		for j := 0; j < len(l.ended) && l.at > from; j++ {
 			events = append(events, event{l.ended[j].Asset, int32(i), int32(j)})
 		}
 	}
-	for j, c := range counts {
-		events = append(events, event{state.Asset{Tenant: c.Tenant, VM: c.VM}, int32(len(m.looks)), int32(j)})
-	}
 	slices.SortFunc(events, func(a, b event) int { return cmp.Or(a.Compare(b.Asset), cmp.Compare(a.look, b.look)) })
 	return events
 }
 
-// rows gives, in order, those of the time from a second on. The bytes of the VMs on unheard hosts are incomplete.
-func (m *meter) rows(from Second, counts []vm.Count, unheard map[id.Host]bool, add func(*row)) {
-	events, whole, r := m.events(from, counts), Period{from, m.watched.To}, new(row)
+// rows gives, in order, those of a period that it has watched. The bytes of the VMs on unheard hosts are incomplete.
+func (m *meter) rows(in Period, unheard map[id.Host]bool, add func(*row)) {
+	events, r := m.events(in.From), new(row)
 	visit := func(a state.Asset) {
 		r.reset(a)
-		rest := whole
+		from := in.From
 		for ; len(events) > 0 && events[0].Asset == a; events = events[1:] {
-			if int(events[0].look) == len(m.looks) {
-				c := &counts[events[0].index]
-				r.addCount(count{whole, c.Traffic, c.Incomplete})
-				continue
-			}
 			l := &m.looks[events[0].look]
 			e := &l.ended[events[0].index]
 			rename(r, l.names[e.names[0]:e.names[1]], l.names[e.names[1]:e.names[2]])
-			r.addSpan(span{Period{rest.From, l.at}, e.holds})
-			rest.From = l.at
+			r.addSpan(span{in.within(Period{from, l.at}), e.holds, e.evidence})
+			from = l.at
 		}
-		now := m.state.Holding(a)
+		now, known := m.scene.holding(a)
 		rename(r, now.TenantName, now.Name)
-		r.addSpan(span{rest, now.Holds})
+		r.addSpan(span{Period{from, in.To}, now.Holds, known})
 		if unheard[now.Host] {
-			r.addCount(count{Period: whole, incomplete: true})
+			r.addCount(count{Period: in, incomplete: true})
 		}
 		if len(r.spans)+len(r.counts) > 0 {
 			add(r)
 		}
 	}
-	for a := range m.state.Assets() {
+	for a := range m.scene.Assets() {
 		for len(events) > 0 && events[0].Compare(a) < 0 {
 			visit(events[0].Asset)
 		}
@@ -122,4 +140,30 @@ func (m *meter) rows(from Second, counts []vm.Count, unheard map[id.Host]bool, a
 	for len(events) > 0 {
 		visit(events[0].Asset)
 	}
+}
+
+// questions lists what only the hosts can say of a period that it has watched.
+func (m *meter) questions(in Period) questions {
+	open, since := questions{}, map[state.Asset]Second{}
+	until := func(a state.Asset, to Second) Period { return in.within(Period{since[a], to}) }
+	for _, l := range m.looks {
+		for i := 0; i < len(l.ended) && l.at > in.From; i++ {
+			e := &l.ended[i]
+			if e.evidence == unseen {
+				open.addUnseen(e.host, e.Asset, until(e.Asset, l.at))
+			}
+			if e.left && l.at <= in.To {
+				open.addLeft(e.host, e.Asset, l.at)
+			}
+			since[e.Asset] = l.at
+		}
+	}
+	for h, presence := range m.scene.absent {
+		if presence == state.HostUnseen {
+			for _, a := range m.scene.AssetsOn(h) {
+				open.addUnseen(h, a, until(a, in.To))
+			}
+		}
+	}
+	return open
 }

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -59,6 +60,14 @@ func (k *Keeper) serve(w io.Writer, r *http.Request) error {
 		return err
 	case "verify":
 		return k.verify(one)
+	case "record":
+		k.wanted.Store(true)
+		return nil
+	case "recall":
+		from, _ := strconv.ParseInt(query.Get("from"), 10, 64)
+		to, _ := strconv.ParseInt(query.Get("to"), 10, 64)
+		_, err := w.Write(wire.Marshal(k.recall(Period{Second(from), Second(to)})))
+		return err
 	case "trouble":
 		_, err := io.WriteString(w, k.Trouble())
 		return err

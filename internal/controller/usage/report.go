@@ -56,7 +56,9 @@ type Total struct {
 	// TenantName and Name are its last in the period, or before it. A VM that lived for under a second may have no name.
 	TenantName, Name string
 	// Seconds has each of its state.Holds, times the seconds for which it held that.
-	Seconds    [len(state.Holds{})]uint64
+	Seconds [len(state.Holds{})]uint64
+	// Unknown counts the seconds for which it is not known whether the VM ran.
+	Unknown    Second
 	Traffic    vm.Traffic
 	Incomplete bool
 }
@@ -78,16 +80,21 @@ const mostWork = 500_000
 // Report takes a period that ends by Through. After an error, another controller may be able to answer.
 func (v *View) Report(q Query) (page Page, _ error) {
 	kept := q.within(Period{horizon(v.all), q.To})
-	if lacks(v.own, v.all, kept) || v.isDisplaced(kept) {
+	bears := func(s sheet) bool { return s.speaksOf().overlaps(kept) && s.From < v.Through }
+	uncopied := func(in Period) bool { return lacks(v.own, v.all, in) || v.isDisplaced(in) }
+	if uncopied(kept) || slices.ContainsFunc(v.all, func(s sheet) bool { return bears(s) && s.To > kept.To && uncopied(s.Period) }) {
 		return page, errors.New("this controller has yet to copy some of that usage from the others")
 	}
 	if len(v.all) > 0 {
 		page.Begins = max(v.all[0].From, horizon(v.all))
 	}
-	sheets := slices.DeleteFunc(slices.Clone(v.own), func(s sheet) bool { return !s.overlaps(kept) })
+	sheets := slices.DeleteFunc(slices.Clone(v.own), func(s sheet) bool { return !bears(s) })
 	err := v.store.reading(sheets, func(files []*file) error {
 		if q.After == (state.Asset{}) {
 			page.Gaps = gapsOf(files, holes(sheets, q.Period), q.Period)
+		}
+		for _, f := range files {
+			f.nameless = !f.overlaps(kept)
 		}
 		work, names := 0, namer{View: v, period: q.Period}
 		var unnamed error
@@ -126,6 +133,13 @@ func (v *View) isDisplaced(in Period) bool {
 func (r *row) total(in Period) (t Total, used bool) {
 	for _, s := range r.spans {
 		used = used || s.overlaps(in)
+		switch s.evidence {
+		case unseen:
+			t.Unknown += s.within(in).length()
+		case recounted:
+			t.Unknown -= s.within(in).length()
+		case seen:
+		}
 		for i, n := range s.holds {
 			t.Seconds[i] += uint64(n) * uint64(s.within(in).length())
 		}
@@ -136,6 +150,7 @@ func (r *row) total(in Period) (t Total, used bool) {
 			used, t.Incomplete = true, t.Incomplete || c.incomplete
 		}
 	}
+	t.Unknown = max(t.Unknown, 0) // A backup may have only the later of two sheets.
 	if used {
 		t.Asset, t.TenantName, t.Name = r.Asset, string(r.tenantName), string(r.name)
 	}

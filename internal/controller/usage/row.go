@@ -3,6 +3,7 @@ package usage
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -21,8 +22,18 @@ type row struct {
 // span is a time in which an asset did not change.
 type span struct {
 	Period
-	holds state.Holds
+	holds    state.Holds
+	evidence evidence
 }
+
+// evidence says how a span's CPUs and memory are known. The numbers are stored, and never change.
+type evidence uint8
+
+const (
+	seen      evidence = 0
+	unseen    evidence = 1 // It has none, since its host was not heard.
+	recounted evidence = 2 // Its host has since told of this part of an unseen span. It has nothing else.
+)
 
 // count is the bytes that were booked in a time.
 type count struct {
@@ -42,18 +53,18 @@ func rename[T string | []byte](r *row, tenantName, name T) {
 	}
 }
 
-// addSpan, addCount and add take what comes later than all that the row has.
+// addSpan joins a span to the last one, if it goes on from that.
 func (r *row) addSpan(s span) {
 	switch last := len(r.spans) - 1; {
-	case s.length() == 0 || s.holds == state.Holds{}:
-	case last >= 0 && r.spans[last].To == s.From && r.spans[last].holds == s.holds:
+	case s.length() == 0 || s.holds == state.Holds{} && s.evidence == seen:
+	case last >= 0 && r.spans[last].To == s.From && r.spans[last].holds == s.holds && r.spans[last].evidence == s.evidence:
 		r.spans[last].To = s.To
 	default:
 		r.spans = append(r.spans, s)
 	}
 }
 
-// addCount keeps one count for each hour. One that lies in two hours stays apart, or it would carry a share of the first into the second.
+// addCount takes counts in order, and keeps one for each hour. One that lies in two hours stays apart, or it would carry a share of the first into the second.
 func (r *row) addCount(c count) {
 	if n := len(r.counts); n > 0 && (r.counts[n-1].From/hour == (c.To-1)/hour || r.counts[n-1].Period == c.Period) {
 		last := &r.counts[n-1]
@@ -69,6 +80,33 @@ func (r *row) add(later *row) {
 		r.addSpan(s)
 	}
 	r.counts = append(r.counts, later.counts...)
+}
+
+// weave returns a function that passes rows on, and puts some others in their places among them. flush passes on those that are left.
+func weave(others []row, add func(*row)) (next func(*row), flush func()) {
+	slices.SortStableFunc(others, func(a, b row) int { return a.Compare(b.Asset) })
+	joined := new(row)
+	pass := func(own *row) {
+		joined.reset(own.Asset)
+		for ; len(others) > 0 && others[0].Asset == own.Asset; others = others[1:] {
+			joined.add(&others[0])
+		}
+		joined.add(own)
+		if joined.joinCounts(); len(joined.spans)+len(joined.counts) > 0 {
+			add(joined)
+		}
+	}
+	next = func(own *row) {
+		for len(others) > 0 && others[0].Compare(own.Asset) < 0 {
+			pass(&row{Asset: others[0].Asset})
+		}
+		pass(own)
+	}
+	return next, func() {
+		for len(others) > 0 {
+			pass(&row{Asset: others[0].Asset})
+		}
+	}
 }
 
 // joinCounts is for a merge, and not for a report, whose counts would then depend on which sheets its period reaches.
@@ -103,7 +141,7 @@ func (r *row) append(b []byte, base Second) []byte {
 	}
 	put(uint64(len(r.spans)))
 	for _, s := range r.spans {
-		put(uint64(s.From-base), uint64(s.length()))
+		put(uint64(s.From-base), uint64(s.length()), uint64(s.evidence))
 		for _, n := range s.holds {
 			put(uint64(n))
 		}
@@ -121,7 +159,7 @@ func (r *row) append(b []byte, base Second) []byte {
 }
 
 // parse reads what append wrote, and returns the rest. Its input has passed a checksum.
-func (r *row) parse(b []byte, base Second) []byte {
+func (r *row) parse(b []byte, base Second, written format) []byte {
 	number := func() uint64 {
 		n, size := binary.Uvarint(b)
 		b = b[size:]
@@ -138,6 +176,9 @@ func (r *row) parse(b []byte, base Second) []byte {
 	}
 	for range number() {
 		s := span{Period: period()}
+		if written != format1 {
+			s.evidence = evidence(number())
+		}
 		for i := range s.holds {
 			s.holds[i] = uint32(number())
 		}

@@ -57,17 +57,24 @@ type sheet struct {
 	// recorded is its period's length, less its gaps.
 	recorded Second
 	rank
+	// reach is how long before its period its first recounted span begins.
+	reach Second
 }
 
-const nameFormat = "%d-%d-%d-%d-%d.sheet"
+// speaksOf is the time in which its spans lie.
+func (s sheet) speaksOf() Period { return Period{s.From - s.reach, s.To} }
 
 func (s sheet) name() string {
-	return fmt.Sprintf(nameFormat, s.From, s.To, s.recorded, s.version, s.term)
+	name := fmt.Sprintf("%d-%d-%d-%d-%d", s.From, s.To, s.recorded, s.version, s.term)
+	if s.reach > 0 {
+		name += fmt.Sprint("-", s.reach)
+	}
+	return name + ".sheet"
 }
 
 func parseSheet(name string) (s sheet, ok bool) {
-	_, err := fmt.Sscanf(name, nameFormat, &s.From, &s.To, &s.recorded, &s.version, &s.term)
-	return s, err == nil && s.name() == name && s.length() > 0
+	_, _ = fmt.Sscanf(name, "%d-%d-%d-%d-%d-%d", &s.From, &s.To, &s.recorded, &s.version, &s.term, &s.reach) // The last may be missing.
+	return s, s.name() == name && s.length() > 0
 }
 
 func parseSheets(names []string) (sheets []sheet) {

@@ -50,27 +50,32 @@ func BenchmarkAMinuteOfARegion(b *testing.B) {
 	var m meter
 	var sheets []sheet
 	s, at := Open(b.TempDir(), quiet), hour
-	m.see(w.frozen, at)
+	m.see(scene{State: w.frozen}, at)
 	for b.Loop() {
 		for range minute {
 			w.tenant = all[r.IntN(tenants)]
 			edit(func(name string) state.Edit { return state.Edit{DeleteVM: &state.VMRef{Name: name}} })
 			edit(create)
 			at++
-			measure("looks", func() { m.see(w.frozen, at) })
+			measure("looks", func() { m.see(scene{State: w.frozen}, at) })
 		}
-		var counts []vm.Count
+		var counts []row
 		for a := range w.frozen.Assets() {
-			counts = append(counts, vm.Count{Tenant: a.Tenant, VM: a.VM, Traffic: vm.Traffic{r.Uint64N(1e9), r.Uint64N(1e9), r.Uint64N(1e9), r.Uint64N(1e9)}})
+			counts = append(counts, row{Asset: a, counts: []count{{Period: Period{at - minute, at}, traffic: vm.Traffic{r.Uint64N(1e9), r.Uint64N(1e9), r.Uint64N(1e9), r.Uint64N(1e9)}}}})
 		}
 		next := sheet{Period: Period{at - minute, at}, recorded: minute}
 		measure("sheet", func() {
-			must(0, s.write(next, nil, handover{}, func(add func(*row)) error { m.rows(next.From, counts, nil, add); return nil }))
+			must(0, s.write(next, nil, handover{Open: m.questions(next.Period)}, func(add func(*row)) error {
+				woven, flush := weave(counts, add)
+				m.rows(next.Period, nil, woven)
+				flush()
+				return nil
+			}))
 		})
 		sheets = append(sheets, next)
 		costs["file-MB"] += float64(must(os.Stat(s.path(next))).Size()) / 1e6
 		measure("page", func() {
-			must((&View{store: s, own: sheets, all: sheets}).Report(Query{Period: Period{hour, at}, Tenant: all[0], Limit: 1000}))
+			must((&View{store: s, own: sheets, all: sheets, Through: at}).Report(Query{Period: Period{hour, at}, Tenant: all[0], Limit: 1000}))
 		})
 	}
 	measure("merge", func() { must(0, s.merge(b.Context(), sheets)) })

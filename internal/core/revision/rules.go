@@ -99,4 +99,6 @@ const (
 	RepositoryHeeded = Rule(Release050)
 	// LivesFromCommit counts a block's ttl from when its command is known to be committed.
 	LivesFromCommit = Rule(Release050)
+	// LastWordKept has a VM remember whether its host last said that it is off.
+	LastWordKept = Rule(Release050)
 )

@@ -38,6 +38,8 @@ type Assignment struct {
 	Snapshots SnapshotWork
 	// RemovedImages are the checksums of some images that the host need no longer keep.
 	RemovedImages [][32]byte
+	// Drained says that the host is cordoned, and has no VM.
+	Drained bool
 	// Unloaded are the tenants of Specs, and of arriving guests, that the host's filter still denies, or has only from before one of Specs was placed. They are in order. The agent fills it in.
 	Unloaded []id.Tenant
 }

@@ -43,12 +43,29 @@ type BatchID struct {
 type Collect struct {
 	Book   Book    `cbor:"1,keyasint"`
 	Booked BatchID `cbor:"2,keyasint,omitzero"`
+	// Now is the controllers' Unix time. RunsSince, unless zero, asks for the runs from that time on.
+	Now       int64 `cbor:"3,keyasint"`
+	RunsSince int64 `cbor:"4,keyasint,omitempty"`
 }
 
-// Batch is what a host has counted since its last one. It is zero if that is nothing.
+// Batch is what a host has counted since its last one. It has no ID if that is nothing.
 type Batch struct {
 	ID     BatchID `cbor:"1,keyasint,omitzero"`
 	Counts []Count `cbor:"2,keyasint,omitempty"`
+	// Counting has the VMs for which a later batch may have more.
+	Counting []id.VM `cbor:"3,keyasint,omitempty"`
+	// Runs has each VM's in order.
+	Runs []Run `cbor:"4,keyasint,omitempty"`
+}
+
+// Run is a time in which a host saw a VM stay as it was. Its Size is zero if the VM did not run, or the host had no lease.
+type Run struct {
+	Tenant id.Tenant `cbor:"1,keyasint"`
+	VM     id.VM     `cbor:"2,keyasint"`
+	Size   Size      `cbor:"3,keyasint,omitzero"`
+	// From and To are Unix times.
+	From int64 `cbor:"4,keyasint"`
+	To   int64 `cbor:"5,keyasint"`
 }
 
 // MaxBatch is the most counts in a batch.

@@ -53,10 +53,11 @@ type Pulled struct {
 	Directory, DirectorySince []byte `cbor:"-"`
 	// NewDirectory says that they replace the host's, as with a reset, because the update cannot continue from those.
 	NewDirectory  bool          `cbor:"6,keyasint,omitempty"`
-	VMs           []vm.Spec     `cbor:"7,keyasint,omitempty"`  // by id, unless the host knows them
-	Disks         []vm.DiskSpec `cbor:"70,keyasint,omitempty"` // with VMs
-	Store         vm.StoreSpec  `cbor:"71,keyasint,omitzero"`  // with VMs
-	RemovedImages [][32]byte    `cbor:"75,keyasint,omitempty"` // with VMs
+	VMs           []vm.Spec     `cbor:"7,keyasint,omitempty"`   // by id, unless the host knows them
+	Disks         []vm.DiskSpec `cbor:"70,keyasint,omitempty"`  // with VMs
+	Store         vm.StoreSpec  `cbor:"71,keyasint,omitzero"`   // with VMs
+	RemovedImages [][32]byte    `cbor:"75,keyasint,omitempty"`  // with VMs
+	Drained       bool          `cbor:"540,keyasint,omitempty"` // with VMs
 	// Snapshots goes with VMs too.
 	Snapshots vm.SnapshotWork `cbor:"420,keyasint,omitzero"`
 	// NoVMs says that they were left out, which must never be taken for an empty list.

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -85,6 +86,7 @@ type daemon struct {
 	named       chan known // it holds only the newest
 	disk        disk
 	backlog     backlog
+	drained     atomic.Bool
 
 	// mu guards the core and all below. Whichever goroutine has an event runs the core.
 	mu     sync.Mutex
@@ -137,6 +139,8 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func (d *daemon) runVMs(ctx context.Context) error {
+	ctx, stop := d.untilSettled(ctx)
+	defer stop()
 	opened, err := d.openDriver()
 	if err == nil {
 		d.reconciler.use(opened)

@@ -29,6 +29,8 @@ type reconciler struct {
 	disks  driver.Disks // nil if VMs hold no data
 	report func(reconcile.Report)
 	log    *slog.Logger
+	// observe is shown the VMs at each pass.
+	observe func(want *vm.Assignment, listed []vm.Status)
 
 	assigned chan vm.Assignment // holds only the newest
 	finished chan outcome
@@ -53,7 +55,7 @@ type outcome struct {
 
 func newReconciler(d driver.Driver, report func(reconcile.Report), log *slog.Logger) *reconciler {
 	r := &reconciler{
-		report: report, log: log,
+		report: report, log: log, observe: func(*vm.Assignment, []vm.Status) {},
 		assigned: make(chan vm.Assignment, 1), finished: make(chan outcome), cancels: map[reconcile.Action]context.CancelFunc{},
 	}
 	r.use(d)
@@ -156,6 +158,7 @@ func (r *reconciler) reconcile(ctx context.Context) {
 		seen.Store = r.disks.Survey(&r.want)
 	}
 	seen.VMs = r.driver.List()
+	r.observe(&r.want, seen.VMs)
 	step := r.tracker.Next(time.Now(), &r.want, seen)
 	for _, a := range step.Cancel {
 		r.cancels[a]()

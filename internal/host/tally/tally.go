@@ -1,4 +1,4 @@
-// Package tally keeps the bytes that a host's VMs have passed, until the controllers have booked them.
+// Package tally keeps the bytes that a host's VMs have passed, and when they ran, until the controllers have booked that.
 //
 // The last reading of each port, the sums since the last batch, and that batch are saved together. So whenever the agent ends,
 // the next one counts on from a state in which every byte is in one place. Where it cannot know, it counts nothing and says so.
@@ -7,9 +7,11 @@ package tally
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +38,10 @@ type Tally struct {
 	counter filter.Counter
 	file    string
 	log     *slog.Logger
+	opened  time.Time
+
+	watching sync.Mutex // is taken after mu
+	watched  runs
 
 	mu sync.Mutex
 	saved
@@ -51,15 +57,17 @@ type saved struct {
 	// Offered is the last batch, with no counts once it is booked. Book is the one that it was made for.
 	Offered vm.Batch `cbor:"4,keyasint"`
 	Book    vm.Book  `cbor:"5,keyasint"`
+	Runs    runs     `cbor:"6,keyasint"`
 }
 
 // Open goes on from a file, if there is one. It must come before any VM is plugged in.
 func Open(counter filter.Counter, file string, log *slog.Logger) *Tally {
-	t := &Tally{counter: counter, file: file, log: log}
+	t := &Tally{counter: counter, file: file, log: log, opened: time.Now()}
 	content, err := os.ReadFile(file)
 	if err != nil || wire.Unmarshal(content, &t.saved) != nil || t.Format != format || t.Open == nil {
 		t.startAgain()
 	}
+	t.watched = t.Runs
 	_ = t.read() // The next reading makes up for it.
 	return t
 }
@@ -114,16 +122,33 @@ func (t *Tally) Collect(c vm.Collect) (vm.Batch, error) {
 	if err := t.read(); err != nil {
 		return vm.Batch{}, err
 	}
-	if len(t.Offered.Counts) == 0 {
-		if len(t.Open) == 0 {
-			return vm.Batch{}, nil
-		}
+	if len(t.Offered.Counts) == 0 && len(t.Open) > 0 {
 		t.cut(c.Book)
+	}
+	batch := vm.Batch{Counting: t.counting(), Runs: t.recount(c)}
+	if len(t.Offered.Counts) == 0 {
+		return batch, nil
 	}
 	if err := t.save(); err != nil {
 		return vm.Batch{}, err
 	}
-	return t.Offered, nil
+	batch.ID, batch.Counts = t.Offered.ID, t.Offered.Counts
+	return batch, nil
+}
+
+// Settled reports whether every byte is booked, and no port can pass more.
+func (t *Tally) Settled() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.read() == nil && len(t.counting())+len(t.Offered.Counts) == 0
+}
+
+func (t *Tally) counting() []id.VM {
+	vms := slices.Collect(maps.Keys(t.Open))
+	for _, port := range t.Ports {
+		vms = append(vms, port.VM)
+	}
+	return vms
 }
 
 func (t *Tally) cut(book vm.Book) {
@@ -142,6 +167,8 @@ func (t *Tally) read() error {
 	if err != nil {
 		return err
 	}
+	t.Runs = t.readRuns()
+	t.unsaved = t.unsaved || len(t.Runs.Open) > 0
 	ports := make(map[uint64]filter.Reading, len(readings))
 	for _, r := range readings {
 		before, known := t.Ports[r.Port]

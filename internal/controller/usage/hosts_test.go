@@ -1,0 +1,109 @@
+package usage
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
+)
+
+// observe has the host see a VM at a size for some seconds.
+func (w *world) observe(v id.VM, cpus uint32, seconds int) {
+	for range seconds {
+		w.tally.Observe([]vm.Run{{Tenant: w.tenant, VM: v, Size: vm.Size{CPUs: cpus, MemoryMB: 256 * cpus}}})
+		time.Sleep(time.Second)
+	}
+}
+
+func (w *world) hours(n int, name string, in Period) (cpuAndUnknown [2]int) {
+	totals, gaps := w.usage(n, Query{Period: in})
+	if len(gaps) > 0 {
+		w.t.Errorf("there are gaps: %v", gaps)
+	}
+	return [2]int{int(totals[name].Seconds[state.HeldCPUs]), int(totals[name].Unknown)}
+}
+
+func TestASilentHostsHoursAreUnknownUntilItTellsOfThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		db := w.run("db")
+		w.startAll()
+		all := Period{now(), now() + 50}
+		w.observe(db, 2, 10)
+		w.locked(func() { w.silent = true })
+		w.observe(db, 2, 20)
+		w.observe(db, 0, 11)
+		time.Sleep(15 * time.Minute) // It has lost power, and the sheets are merged.
+		equal(t, "while it is silent", w.hours(1, "db", all), [2]int{2 * 11, 39}) // A change counts from the next whole second.
+		w.change(state.Edit{UpdateVM: &state.UpdateVM{VM: state.VMRef{Name: "db"}, Name: new("renamed")}})
+		w.locked(func() { w.silent, w.leader, w.term = false, 1, w.term+1 })
+		for _, wait := range []int{40, 1500} {
+			w.observe(db, 2, wait)
+			for n := range w.nodes {
+				equal(t, "once it is heard", w.hours(n, "db", all), [2]int{2 * 30, 10})
+			}
+			equal(t, "a part", w.hours(0, "db", Period{all.From + 25, all.From + 35}), [2]int{2 * 5, 0})
+		}
+	})
+}
+
+func TestHoursOnALeaseFromBeforeARestoreAreCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		db := w.run("db")
+		w.operator = 0
+		w.apply(state.Command{Restore: &state.Restore{Epoch: 2, Revision: revision.Current}})
+		w.silent = true
+		w.startAll()
+		review := Period{now(), now() + 60}
+		w.observe(db, 2, 60)
+		w.locked(func() { w.silent = false })
+		w.observe(db, 2, 90)
+		equal(t, "the review", w.hours(1, "db", review), [2]int{2 * 60, 0})
+		equal(t, "the time in which it answers, and has yet to join", w.hours(1, "db", Period{review.To, review.To + 25}), [2]int{2 * 25, 0})
+	})
+}
+
+func TestAStartThatIsHeldUpHasNoHours(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, db := newWorld(t, 1), state.VMRef{Name: "db"}
+		w.run("db")
+		w.change(state.Edit{StopVM: &db})
+		w.startAll()
+		all := Period{now(), now() + 30}
+		time.Sleep(4 * time.Second)
+		w.report("db", vm.Stopped)
+		w.change(state.Edit{StartVM: &db})
+		time.Sleep(time.Minute)
+		equal(t, "it counts only while it shuts down", w.hours(0, "db", all), [2]int{2 * 5, 0})
+	})
+}
+
+func TestTheLastBytesOnAHostAreBookedOrMarked(t *testing.T) {
+	for name, dies := range map[string]bool{"it is drained": false, "it dies": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 1)
+				w.port = filter.Reading{Tenant: w.tenant, VM: w.run("db")}
+				w.startAll()
+				all := Period{now(), now() + 60}
+				time.Sleep(20 * time.Second) // A round has just passed.
+				w.locked(func() { w.port.Traffic[vm.SentOutside], w.port.Last, w.silent = 7000, true, dies })
+				w.change(state.Edit{DeleteVM: &state.VMRef{Name: "db"}})
+				w.apply(state.Command{DrainHost: &state.DrainHost{Host: w.host}})
+				time.Sleep(3 * time.Second)
+				equal(t, "its agent may stop", w.tally.Settled(), !dies)
+				w.locked(func() { w.silent = true })
+				time.Sleep(time.Minute)
+				totals, _ := w.usage(0, Query{Period: all})
+				equal(t, "booked", totals["db"].Traffic == w.port.Traffic, !dies)
+				equal(t, "marked", totals["db"].Incomplete, dies)
+			})
+		})
+	}
+}

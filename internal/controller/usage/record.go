@@ -1,0 +1,163 @@
+package usage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+var (
+	errDeposed    = errors.New("this controller no longer leads")
+	errUnfinished = errors.New("its last attempt has not ended: check its disk")
+)
+
+// finishTime bounds what Finish adds to a stop.
+const finishTime = 2 * time.Second
+
+// Finish comes before an orderly stop. A leader records what it has watched, which no other controller may have.
+func (k *Keeper) Finish(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, finishTime)
+	defer cancel()
+	k.recordLatest(ctx)
+}
+
+// recordLatest does nothing unless this controller leads, and has watched some time.
+func (k *Keeper) recordLatest(ctx context.Context) {
+	if k.turn.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer k.turn.Release(1)
+	m := k.latest.Load()
+	term, leads := k.Term()
+	if !leads || m == nil || m.watched.length() == 0 {
+		return
+	}
+	if term != k.rank.term {
+		k.recording.note(nil) // Another leader may have recorded since.
+	}
+	if _, cause := k.recording.lasted(); cause == nil {
+		k.recording.note(errUnfinished)
+	}
+	err := k.record(ctx, m)
+	if ctx.Err() != nil || errors.Is(err, errDeposed) {
+		err = nil
+	}
+	if err != nil {
+		k.log.Warn("cannot record usage", "err", err)
+	}
+	k.recording.note(err)
+}
+
+// confirm proves that no later leader had been elected when it was called.
+func (k *Keeper) confirm(ctx context.Context, term uint64) (*state.State, error) {
+	st, err := k.read(ctx)
+	if now, leads := k.Term(); err != nil || !leads || now != term {
+		return nil, errDeposed
+	}
+	return st, nil
+}
+
+// record writes the next sheet. That is committed once most voters have it and this controller still leads,
+// since every later leader asks most voters for their sheets before it writes one.
+func (k *Keeper) record(ctx context.Context, m *meter) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	term, _ := k.Term()
+	st, err := k.confirm(ctx, term)
+	if err != nil {
+		return err
+	}
+	if k.rank.term != term {
+		k.rank = rank{st.Ledger().Version(), term}
+	}
+	last, h, err := k.lastSheet(ctx, m.watched.To)
+	if err != nil || last.To == m.watched.To {
+		return err
+	}
+	next, err := k.writeAfter(ctx, last, &h, m)
+	if err != nil {
+		return err
+	}
+	if err := k.spread(ctx, next); err != nil {
+		return err
+	}
+	if _, err := k.confirm(ctx, term); err != nil {
+		return err
+	}
+	k.collection.commit(h)
+	hosts := st.HostIDs()
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] }) // Brief leaders must not all ask the same few.
+	offerTo(k.sweeps, hosts)
+	return nil
+}
+
+// lastSheet returns the zero value if there is none.
+func (k *Keeper) lastSheet(ctx context.Context, now Second) (last sheet, h handover, _ error) {
+	h.Booked, h.Open = map[id.Host]vm.BatchID{}, questions{}
+	found, err := k.poll(ctx)
+	if err != nil {
+		return last, h, err
+	}
+	last = newest(found.counted(), now)
+	if last == (sheet{}) {
+		return last, h, nil
+	}
+	if last.To > now {
+		return last, h, fmt.Errorf("it is recorded up to %s already, which the controllers' clocks have not passed", last.To.Time().Format(time.RFC3339))
+	}
+	if err := k.obtain(ctx, found, last); err != nil {
+		return last, h, err
+	}
+	err = k.reading([]sheet{last}, func(files []*file) error {
+		stored := files[0].handover()
+		h.Epoch, h.Book = stored.Epoch, stored.Book
+		maps.Copy(h.Booked, stored.Booked)
+		maps.Copy(h.Open, stored.Open)
+		return nil
+	})
+	return last, h, err
+}
+
+// longestClaim is the longest gap that a sheet claims. A longer one may be a wrong clock's, and the true time must stay free.
+const longestClaim = hour
+
+// writeAfter claims the time from the last sheet's end, and so displaces any that an earlier leader wrote there and nobody else has seen.
+// Where it must not, such a sheet may turn up and count. It then begins another book, so that no batch or run is in both.
+func (k *Keeper) writeAfter(ctx context.Context, last sheet, h *handover, m *meter) (sheet, error) {
+	own, epoch := m.watched.within(Period{last.To, m.watched.To}), m.scene.Ledger().Epoch()
+	earlier := k.borrow(ctx, Period{last.To, own.From})
+	known := Period{earlier.From, own.To}
+	next := sheet{Period: Period{last.To, known.To}, recorded: known.length(), rank: k.rank}
+	var gaps []Period
+	if gap := (Period{last.To, known.From}); gap.length() > longestClaim || h.Epoch != epoch {
+		next.From, h.Epoch, h.Book = known.From, epoch, vm.Book(rand.Uint64())
+		for _, open := range h.Open {
+			open.Unseen = nil
+		}
+	} else if gap.length() > 0 {
+		gaps = append(gaps, gap)
+	}
+	h.Open.add(earlier.Questions)
+	h.Open.add(m.questions(own))
+	booked, unheard := k.collection.book(h, own)
+	others := slices.Concat(earlier.rows(), booked, h.Open.giveUp(own, m.scene.State, unheard))
+	for _, r := range booked {
+		for _, s := range r.spans {
+			next.reach = max(next.reach, next.From-s.From)
+		}
+	}
+	return next, k.write(next, gaps, *h, func(add func(*row)) error {
+		woven, flush := weave(others, add)
+		m.rows(own, unheard, woven)
+		flush()
+		return nil
+	})
+}
