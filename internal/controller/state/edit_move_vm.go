@@ -44,7 +44,7 @@ func (m *MoveVM) apply(ed *editor) *Error {
 		ed.staying = append(ed.staying, v.ID)
 	case m.Host != 0 && m.Host == v.Host:
 		if v.Transfer.To != 0 || v.NextDisk == unnamedDisk {
-			v.endTransfer()
+			ed.base.endTransfer(v)
 		}
 		if v.Second.Former {
 			ed.askArrival(v)
@@ -53,7 +53,7 @@ func (m *MoveVM) apply(ed *editor) *Error {
 		ed.move(v, m.Host, m.Host != 0)
 	case !ed.base.holds(revision.MovesKeepDisks):
 		return wouldLoseDisksBefore040([]string{v.Name})
-	case m.Host != 0 && m.Host == v.Transfer.To || m.Host == 0 && ed.base.isBoundForLiveHost(v):
+	case (m.Host != 0 && m.Host == v.Transfer.To || m.Host == 0 && ed.base.isBoundForLiveHost(v)) && !ed.base.wouldShutDown(v, m.Live):
 		ed.resumeMove(v, m.Force, m.Live)
 	default:
 		if err := ed.base.checkCopyable(v, v.Name, m.Live); err != nil {
@@ -77,6 +77,11 @@ func (s *State) isBoundForLiveHost(v *VM) bool {
 	return v.Transfer.To != 0 && s.hosts.Get(v.Transfer.To).reachesStore()
 }
 
+// wouldShutDown reports whether a live move, by resuming the one under way, would end a guest that runs.
+func (s *State) wouldShutDown(v *VM, live bool) bool {
+	return live && v.Transfer.To != 0 && !v.Transfer.Live && !v.Stopped && v.mayRun() && s.holds(revision.LiveMovesStayLive)
+}
+
 // checkCopyable refuses to begin a move that could not copy the disk.
 func (s *State) checkCopyable(v *VM, name string, live bool) *Error {
 	const discard = "a move that discards the disk starts the VM again from its image"
@@ -87,6 +92,8 @@ func (s *State) checkCopyable(v *VM, name string, live bool) *Error {
 		return refuse(CodeWouldLoseDisks, "", "the host of VM %s is down or lacks its store, so the disk cannot be copied until it is back; %s", name, discard)
 	case v.mayHaveLeft():
 		return refuse(CodeConflict, "", "VM %s is being handed to another host; wait for that, or call it off by moving the VM to the host that it is on", name)
+	case s.wouldShutDown(v, live) && v.Reported != vm.Ignored:
+		return refuse(CodeConflict, "", "VM %s is being moved cold; repeat that move to wait for it, or call it off by moving the VM to the host that it is on", name)
 	case v.Rescue != nil && live:
 		return refuse(CodeConflict, "", "VM %s is in rescue, and so can only be moved cold; that restarts its rescue system on a new rescue disk", name)
 	case d.Fault != "":
@@ -115,7 +122,7 @@ func (d *draft) resumeMove(v *VM, force, live bool) {
 func (ed *editor) placeMoves(p *placer) *Error {
 	for _, staged := range ed.staged {
 		v := ed.vms.get(staged.VM, ed.base.FindVM)
-		if v == nil || v.NextDisk != unnamedDisk || v.Transfer.Step != TransferPreparing {
+		if v == nil || v.NextDisk != unnamedDisk || v.Disk == 0 || staged.Source.Disk != v.Disk {
 			continue
 		}
 		staged.SizeMiB = v.DiskMiB

@@ -105,6 +105,8 @@ func (u *UpdateVM) apply(ed *editor) *Error {
 		}
 		v.Size = u.Size.or(v.Size)
 		ed.holdFormerSize(v)
+	} else if u.Size != nil {
+		return cmp.Or(v.Size.check(), ed.awaitRestart(v))
 	}
 	return v.Size.check()
 }
@@ -122,6 +124,15 @@ func (ed *editor) restartResized(v *VM) *Error {
 	force := v.Force && v.Boot != cmp.Or(ed.base.FindVM(v.ID), v).Boot // as an earlier edit of this change asked
 	v.restart()
 	v.Force = force
+	return ed.checkRoomToAsk(v)
+}
+
+// awaitRestart is for a size that a guest has for certain only once it runs as it is wanted.
+func (ed *editor) awaitRestart(v *VM) *Error {
+	if v.Stopped || v.obeyed() || !v.mayRun() || !ed.base.holds(revision.RepeatsWait) {
+		return nil
+	}
+	ed.ask(v)
 	return ed.checkRoomToAsk(v)
 }
 

@@ -9,13 +9,13 @@ import (
 )
 
 func (w *write) drainHost(h *host, c *DrainHost) *Error {
-	vms := w.vmsOn(h)
-	if h.Cordoned && len(vms) == 0 && (h.Maintenance || !c.Maintenance) {
+	vms, arriving := w.vmsOn(h), w.handedTo(h)
+	if h.Cordoned && len(vms)+len(arriving) == 0 && (h.Maintenance || !c.Maintenance) {
 		w.awaitDrain(h)
 		return nil
 	}
 	copied := func(v *VM) bool { return !c.LoseDisks && w.takesDiskAlong(v) }
-	resumed := func(v *VM) bool { return copied(v) && w.isBoundForLiveHost(v) }
+	resumed := func(v *VM) bool { return copied(v) && w.isBoundForLiveHost(v) && !w.wouldShutDown(v, c.Live) }
 	toPlace := slices.DeleteFunc(slices.Clone(vms), resumed)
 	if err := w.checkAllCopyable(slices.DeleteFunc(slices.Clone(toPlace), func(v *VM) bool { return !copied(v) }), c.Live); err != nil {
 		return err
@@ -43,6 +43,9 @@ func (w *write) drainHost(h *host, c *DrainHost) *Error {
 	w.followTransfersOfHost(h.ID)
 	w.result.Affected = w.commitMoves(d, "the operator drained the host")
 	w.awaitDrain(h)
+	for _, v := range arriving { // The cordon recalls each.
+		w.addAsk(v, ask{Version: w.version, Off: v.Stopped, Staged: v.NextDisk, Stay: true})
+	}
 	what := fmt.Sprintf("drain host %s, moving %d VMs", h.Name, len(vms))
 	if c.Maintenance {
 		what += ", for its maintenance"
@@ -52,6 +55,16 @@ func (w *write) drainHost(h *host, c *DrainHost) *Error {
 	}
 	w.record(id.Fleet, what, w.result.Affected...)
 	return nil
+}
+
+// handedTo lists the VMs whose guests may have left for a host, though the log still has them elsewhere.
+func (w *write) handedTo(h *host) (vms []*VM) {
+	for _, d := range w.stagedAt(h.ID) {
+		if v := w.FindVM(d.VM); d.Host == h.ID && v.mayHaveLeft() && w.holds(revision.MaintenanceHolds) {
+			vms = append(vms, v)
+		}
+	}
+	return vms
 }
 
 func (w *write) checkAllCopyable(vms []*VM, live bool) *Error {
@@ -101,14 +114,22 @@ func (w *write) isStillArriving(v *VM, from *host) bool {
 // startElsewhere comes before a tenant starts a VM. If its host is in maintenance, the VM's move takes a turn at once and holds it off,
 // so that it starts on its target.
 func (ed *editor) startElsewhere(v *VM) *Error {
-	h := ed.base.hosts.Get(v.Host)
+	h, off := ed.base.hosts.Get(v.Host), v.isOff() && !v.halted()
+	holds := ed.base.holds(revision.MaintenanceHolds)
+	if holds && v.Stopped && !v.mayRun() {
+		off, v.Transfer.Started = true, v.halted()
+	}
 	switch {
-	case h == nil || !h.Maintenance || !v.isOff() || v.halted():
+	case h == nil || !h.Maintenance || !off || v.halted() && v.Transfer.To != 0:
 	case v.Transfer.Step == TransferPreparing && v.NextDisk != unnamedDisk:
-		v.Transfer.Step = TransferStopping
+		v.Transfer.Step, v.Transfer.Started = TransferStopping, holds
 		return ed.base.checkNotCapturing(v)
 	case !ed.operator:
-		return refuse(CodeConflict, "vm", "the host of VM %s is in maintenance; the VM can start once the operator has moved it, or has ended that", v.Name)
+		return inMaintenance(v)
 	}
 	return nil
+}
+
+func inMaintenance(v *VM) *Error {
+	return refuse(CodeConflict, "vm", "the host of VM %s is in maintenance; the VM can start once the operator has moved it, or has ended that", v.Name)
 }

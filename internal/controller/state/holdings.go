@@ -111,7 +111,7 @@ func (v *VM) holds() Holds {
 		holds[HeldFloating] = 1
 	}
 	// A guest runs on after it is told to stop or reboot, though its host has yet to report on that.
-	obeying := v.Reported == 0 && v.HasRun && !v.LastOff && !v.isHeldOff()
+	obeying := v.Reported == 0 && v.mayRun() && !v.isHeldOff()
 	if v.Reported == vm.Running || v.Reported == vm.Ignored || obeying {
 		holds[HeldCPUs], holds[HeldMemoryMiB] = uint32(v.taken().CPUs), uint32(v.taken().MemoryMiB)
 	}

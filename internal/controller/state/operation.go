@@ -250,7 +250,7 @@ func (w *write) forgetFailures(t id.Tenant) {
 
 // settleOperations is the last step of every command.
 func (w *write) settleOperations() {
-	if len(w.toReview) == 0 {
+	if len(w.toReview) == 0 && !w.beganSweep() {
 		return
 	}
 	for _, v := range sortedSet(w.toReview) {

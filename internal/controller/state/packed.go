@@ -190,6 +190,9 @@ func (v *VM) pack(p *packer) {
 		p.flag(&v.Transfer.Live)
 		packNumber(p, &v.Transfer.Boot)
 		packText(p, &v.Transfer.Recalled)
+		if p.format >= format6 {
+			p.flag(&v.Transfer.Started)
+		}
 	}
 	packNumber(p, &v.Second.Since)
 	if v.Second.Since != 0 {

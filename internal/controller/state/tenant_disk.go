@@ -205,8 +205,11 @@ func (ed *editor) sizeDisk(v *VM, sizeMiB int) *Error {
 // growDisk makes the write wait for a guest that runs. The disk of any other grows as it starts.
 func (ed *editor) growDisk(v *VM, sizeMiB int) *Error {
 	was := v.DiskMiB
-	if err := ed.sizeDisk(v, sizeMiB); err != nil || v.Stopped || v.Reported != vm.Running || v.DiskMiB == was && !ed.base.diskGrows(v) {
+	if err := ed.sizeDisk(v, sizeMiB); err != nil {
 		return err
+	}
+	if v.Stopped || v.Reported != vm.Running || v.DiskMiB == was && !ed.base.diskGrows(v) {
+		return ed.awaitRestart(v)
 	}
 	ed.ask(v)
 	return ed.checkRoomToAsk(v)

@@ -111,6 +111,9 @@ func (v *VM) isOff() bool {
 	return v.Reported == vm.Stopped || v.Reported == vm.Failed || v.Reported == vm.Crashed
 }
 
+// mayRun reports whether its host's last word was that a guest runs, though that may since have been told to stop.
+func (v *VM) mayRun() bool { return v.HasRun && !v.LastOff }
+
 // notOff refuses to touch the disk of a VM that may be running.
 func notOff(v *VM, deed string) *Error {
 	if v.Stopped {

@@ -76,6 +76,9 @@ func (ed *editor) sweepVM(key id.VM) *Error {
 		if err := ed.start(&v); err != nil {
 			return err
 		}
+	case !ed.suspended() && !v.Stopped && !v.obeyed() && ed.base.holds(revision.RepeatsWait):
+		ed.ask(was)
+		return nil
 	default:
 		return nil
 	}
@@ -140,6 +143,15 @@ func (w *write) endSweep(t *tenant) {
 		w.complete(t.ID, asker)
 	}
 	w.touch(t.ID)
+}
+
+// beganSweep reports whether the present command has left steps to later ones.
+func (w *write) beganSweep() bool {
+	if w.powerSweeps.Len() == 0 || !w.holds(revision.RepeatsWait) {
+		return false
+	}
+	_, sweep := w.sweepOf(id.Fleet, w.version)
+	return sweep != nil
 }
 
 // softenSweeps is for a restore. The guests that a sweep has yet to stop may be later ones, which nobody has forced.

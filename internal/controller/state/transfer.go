@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -48,6 +49,8 @@ type Transfer struct {
 	Boot uint32 `cbor:"6,keyasint,omitempty"`
 	// Recalled is why the move fails if the guest has stayed. If it is empty, the move then begins again.
 	Recalled string `cbor:"7,keyasint,omitempty"`
+	// Started says that the VM's guest was off, and that a start now waits for the transfer.
+	Started bool `cbor:"8,keyasint,omitempty"`
 }
 
 // String is empty for the zero value.
@@ -77,9 +80,15 @@ func (v *VM) halted() bool {
 // and would otherwise be left off by that very press.
 func (v *VM) isHeldOff() bool { return v.halted() && v.Reported != vm.Ignored }
 
+// holdsStartBack reports whether only its transfer keeps a VM from being started on a host in maintenance.
+func (s *State) holdsStartBack(v *VM) bool {
+	return v.Transfer.Started && !v.Stopped && s.hosts.Get(v.Host).Maintenance
+}
+
 // endTransfer gives up a draft's VM's transfer, if it has one, and lets its guest run again.
-func (v *VM) endTransfer() {
+func (s *State) endTransfer(v *VM) {
 	if v.halted() {
+		v.Stopped = v.Stopped || s.holdsStartBack(v)
 		v.restartKeepingForce()
 		v.Resumes = !v.Stopped // A guest that has yet to shut down need not.
 	}
@@ -95,7 +104,10 @@ func (v *VM) restartKeepingForce() {
 
 // stageTransfer replaces any transfer that the draft's copy of a VM has.
 func (d *draft) stageTransfer(v *VM, t Transfer, on id.Host, sizeMiB int, base baseFile, from vm.Source) {
-	v.endTransfer()
+	if d.base.holdsStartBack(v) {
+		t.Step, t.Started, v.Transfer.Started = max(t.Step, TransferStopping), true, false
+	}
+	d.base.endTransfer(v)
 	d.staged = slices.DeleteFunc(d.staged, func(earlier *Disk) bool { return earlier.VM == v.ID })
 	d.stageDisk(v, on, sizeMiB, base, from)
 	v.Transfer = t
@@ -306,6 +318,7 @@ func (w *write) hasTurn(v *VM) bool {
 func (w *write) stepTransfer(v *VM, what string, step func(*VM)) {
 	next := *v
 	step(&next)
+	w.keepCrash(v, &next)
 	w.followDebt(v, &next)
 	w.followDisk(w.newDraft(), v, &next)
 	w.storeVM(Diff[VM]{v, &next})
@@ -314,6 +327,13 @@ func (w *write) stepTransfer(v *VM, what string, step func(*VM)) {
 	w.toAdvance = append(w.toAdvance, v.Host)
 	w.wake(v)
 	w.recordDiffs(w.record(v.Tenant, what), nil, []Diff[VM]{{v, &next}})
+}
+
+// keepCrash follows a step of a move, which would otherwise outdate the report of a crash.
+func (w *write) keepCrash(was, now *VM) {
+	if w.offByCrash(was) && was.Stopped && was.Transfer.To != 0 && w.holds(revision.CrashesOutliveMoves) {
+		now.Reported, now.Reason = was.Reported, was.Reason
+	}
 }
 
 func (w *write) switchToStaged(v *VM, staged *Disk) {
@@ -340,6 +360,7 @@ func (w *write) finishTransfer(v *VM, why string, finish func(*draft, *VM)) {
 	d.unasked, d.finishes = true, true
 	now := d.vms.edit(v.ID, v)
 	finish(d, now)
+	w.keepCrash(v, now)
 	now.Transfer = Transfer{}
 	if now.Host != v.Host {
 		w.commitMoves(d, why)
@@ -357,7 +378,7 @@ func (w *write) finishTransfer(v *VM, why string, finish func(*draft, *VM)) {
 func (w *write) abandonTransfer(v *VM, why string) {
 	what := v.Transfer.failure(v.Name, why)
 	w.failTransferAsks(v.ID, what)
-	w.stepTransfer(v, what, (*VM).endTransfer)
+	w.stepTransfer(v, what, w.endTransfer)
 }
 
 // followReplacedTransfer comes before an edit of a VM is stored, and fails the writes that waited for a transfer which the edit ends.
@@ -368,6 +389,9 @@ func (w *write) followReplacedTransfer(d *draft, was, now *VM) {
 		w.endDebt(was.ID, isMove, func(ask) *Failure {
 			return &Failure{was.ID, fmt.Sprintf("VM %s was deleted before it had moved", was.Name)}
 		})
+	}
+	if w.holdsStartBack(was) && now != nil && now.Stopped && now.NextDisk == 0 {
+		w.abandon(was.ID, inMaintenance(was).Message)
 	}
 	if was.NextDisk != 0 && now != nil && now.NextDisk != was.NextDisk && !d.finishes {
 		w.failTransferAsks(was.ID, fmt.Sprintf("a later change has called off the copy of the disk of VM %s", was.Name))

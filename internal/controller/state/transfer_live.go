@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -121,6 +122,9 @@ func (w *write) followGuest(v *VM) {
 		why = "its host was declared off in the handover of its guest, and keeps its former disk"
 	}
 	tooLate := &Failure{v.ID, fmt.Sprintf("the guest of VM %s had already left, and the VM has moved", v.Name)}
+	if w.hosts.Get(v.Transfer.To).Cordoned && w.holds(revision.MaintenanceHolds) {
+		tooLate.Why += " to a cordoned host; drain that again to empty it"
+	}
 	w.endDebt(v.ID, func(a ask) bool { return a.Stay && a.Staged == v.NextDisk }, func(ask) *Failure { return tooLate })
 	former := w.Disk(v.Disk)
 	w.finishTransfer(v, why, func(_ *draft, v *VM) {

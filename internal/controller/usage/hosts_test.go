@@ -38,7 +38,7 @@ func TestASilentHostsHoursAreUnknownUntilItTellsOfThem(t *testing.T) {
 		w.locked(func() { w.silent = true })
 		w.observe(db, 2, 20)
 		w.observe(db, 0, 11)
-		time.Sleep(15 * time.Minute) // It has lost power, and the sheets are merged.
+		time.Sleep(15 * time.Minute)                                              // It has lost power, and the sheets are merged.
 		equal(t, "while it is silent", w.hours(1, "db", all), [2]int{2 * 11, 39}) // A change counts from the next whole second.
 		w.change(state.Edit{UpdateVM: &state.UpdateVM{VM: state.VMRef{Name: "db"}, Name: new("renamed")}})
 		w.locked(func() { w.silent, w.leader, w.term = false, 1, w.term+1 })
