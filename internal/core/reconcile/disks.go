@@ -81,6 +81,7 @@ func (d *decision) decideDisk(disk *vm.DiskSpec) {
 	case disk.State == vm.DiskDeleting && folder != nil:
 	case disk.Arrives() && empty:
 		d.receiveGuest(disk)
+	case movesIn(d.want, disk) && empty && d.occupant[disk.VM] != nil && d.occupant[disk.VM] != folder:
 	case disk.State == vm.DiskStaged && folder != nil && folder.Prepared && disk.Source.Disk != 0 && !disk.Source.Frozen:
 		d.Disks = append(d.Disks, vm.DiskStatus{ID: disk.ID, Condition: vm.DiskReserved})
 	case disk.State == vm.DiskStaged && empty:
@@ -97,6 +98,11 @@ func (d *decision) decideDisk(disk *vm.DiskSpec) {
 			d.do(Action{Task: Attach, VM: spec.ID, Disk: disk.ID})
 		}
 	}
+}
+
+// movesIn reports whether a disk is filled for a VM that is still on another host. That must not be stopped for it while its place here is taken.
+func movesIn(want *vm.Assignment, disk *vm.DiskSpec) bool {
+	return disk.State == vm.DiskStaged && want.Spec(disk.VM) == nil
 }
 
 // awaitsImage reports whether a reserved disk cannot be claimed until its image has been fetched.

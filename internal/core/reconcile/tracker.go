@@ -151,7 +151,9 @@ func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 	spec := want.Spec(a.VM)
 	paused := func(v vm.Status) bool { return v.ID == a.VM && v.Reason == vm.NoRoom }
 	switch {
-	case a.Task == HandOver || a.Task == Keep: // The guest is none the worse, and the target gives the cause.
+	case a.Task == HandOver || a.Task == Keep && a.For != 0: // The guest is none the worse, and the target gives the cause.
+	case a.Task == SetAside && f.Phase == vm.Ignored:
+		s.addPlaceTaken(a.VM, want)
 	case a.Task == Fill || a.Task == Receive:
 		s.Disks = append(s.Disks, vm.DiskStatus{ID: a.Disk, Condition: vm.DiskReserved, Reason: f.Reason})
 	case a.Task == Sweep:
@@ -167,6 +169,23 @@ func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 		s.VMs = append(s.VMs, statusOf(spec, vm.Ignored, ""))
 	case !spec.Stopped: // one that could not be stopped may still run, so it has no status but that it is stopping
 		s.VMs = append(s.VMs, statusOf(spec, f.Phase, f.Reason))
+	}
+}
+
+// addPlaceTaken speaks for whatever waits for an earlier guest of a VM to shut down.
+func (s *Step) addPlaceTaken(v id.VM, want *vm.Assignment) {
+	const earlier = "an earlier guest of the VM, on a kept disk, which has not obeyed the power button"
+	switch spec := want.Spec(v); {
+	case spec == nil:
+	case spec.Stopped:
+		s.VMs = append(s.VMs, statusOf(spec, vm.Ignored, ""))
+	default:
+		s.VMs = append(s.VMs, statusOf(spec, vm.Failed, "its host still runs "+earlier+"; to cut its power, stop or reboot the VM with force"))
+	}
+	for _, disk := range want.Disks {
+		if disk.VM == v && movesIn(want, &disk) {
+			s.Disks = append(s.Disks, vm.DiskStatus{ID: disk.ID, Condition: vm.DiskReserved, Reason: "its target still runs " + earlier})
+		}
 	}
 }
 

@@ -26,13 +26,15 @@ func (d *decision) clearUnwanted() {
 }
 
 func (d *decision) clear(v id.VM) {
-	switch occupant := d.occupant[v]; {
+	switch occupant, spec := d.occupant[v], d.want.Spec(v); {
 	case occupant != nil && d.mayDelete(occupant):
 		d.do(Action{Task: Destroy, VM: v, Disk: occupant.Disk})
 	case d.seen.Store != nil && !d.trusted:
 		if d.fault != "" && d.listed[v].Phase == vm.Running {
 			d.do(Action{Task: Stop, VM: v})
 		}
+	case occupant != nil && d.listed[v].Phase == vm.Running && spec != nil && spec.Force:
+		d.do(Action{Task: CutPower, VM: v, Disk: occupant.Disk})
 	case occupant != nil:
 		d.do(Action{Task: SetAside, VM: v, Disk: occupant.Disk})
 	default:
@@ -64,6 +66,7 @@ func (d *decision) decideVM(spec *vm.Spec) {
 		d.step(spec, CutPower)
 	case spec.Stopped || s.Phase == vm.Running:
 		d.step(spec, Stop)
+		d.growRunning(spec, s) // It gets its turn if the guest ignores the button.
 	default:
 		task, obstacle := d.towardsStart(spec)
 		if obstacle != "" {

@@ -101,4 +101,12 @@ const (
 	LivesFromCommit = Rule(Release050)
 	// LastWordKept has a VM remember whether its host last said that it is off.
 	LastWordKept = Rule(Release050)
+	// MaintenanceHolds has a drain wait for the guests that are being handed to its host, and fails a start whose move off a host in maintenance fails.
+	MaintenanceHolds = Rule(Release050)
+	// LiveMovesStayLive keeps a live move from going on with a cold one whose guest still runs.
+	LiveMovesStayLive = Rule(Release050)
+	// CrashesOutliveMoves keeps a VM crashed, with the cause, while its disk is moved.
+	CrashesOutliveMoves = Rule(Release050)
+	// RepeatsWait has a resize, a suspension or a resumption wait for its VMs even if it asks nothing new of them yet.
+	RepeatsWait = Rule(Release050)
 )

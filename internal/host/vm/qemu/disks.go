@@ -19,6 +19,7 @@ func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
 	d.followLimits(want.Specs)
 	d.images.Forget(want.RemovedImages)
 	found := d.store.Survey(want)
+	d.addUnstored(found)
 	found.Repository = d.transfers.Repository.Status(d.ctx, &want.Snapshots)
 	// Nothing is read from a store that may be an old copy, since a disk that is copied out of it would boot.
 	if want.Store.Admits(found) {

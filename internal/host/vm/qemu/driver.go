@@ -61,6 +61,8 @@ type Driver struct {
 	cancel  context.CancelFunc
 	watches sync.WaitGroup
 
+	unstored sync.Map // from id.Disk to vm.Verdict
+
 	mu     sync.Mutex
 	guests map[id.VM]*guest
 }

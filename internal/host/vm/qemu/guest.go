@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/host/transfer"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
@@ -43,8 +44,10 @@ type guest struct {
 	buttonEnabledAt time.Time    // see noteButton
 	throttledTo     vm.Limits    // what this agent has given its QEMU
 	ending          runState     // see readState
-	// offered says that a handover is under way, and unsettled that one may have been broken off, and left the guest standing still.
-	offered, unsettled bool
+	// offer is the link of a handover that is under way, if any.
+	offer *transfer.Link
+	// unsettled says that a handover may have been broken off, and left the guest standing still.
+	unsettled bool
 	// mayHoldInstant says that its QEMU may still hold an instant of the disk, for a snapshot that has ended.
 	mayHoldInstant bool
 }
@@ -255,7 +258,7 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 	}
 	if err := g.update(func(r *record) {
 		r.Phase, r.Reason, r.PID = phase, reason, 0
-		r.Stopping, r.Pressed, r.Arriving = false, false, false
+		r.Stopping, r.Pressed, r.Arriving, r.Mirrored = false, false, false, false
 	}); err != nil {
 		g.log.Warn("cannot save a guest's record", "err", err)
 	}

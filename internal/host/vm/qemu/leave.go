@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/flow"
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/transfer"
@@ -43,22 +42,13 @@ func (d *Driver) HandOver(ctx context.Context, spec vm.DiskSpec) error {
 	defer context.AfterFunc(ctx, func() { link.Break(l.explain(errors.New("its source has broken the move off"))) })()
 	err = link.End(l.explain(l.run(link.Context())))
 	return errors.Join(err, l.step(d.ctx, func() error {
-		l.offered = false
+		l.offer = nil
 		if !l.running() {
 			return nil
 		}
 		l.unsettled = true
 		return l.check(d.ctx)
 	}))
-}
-
-// Keep implements driver.Disks.
-func (d *Driver) Keep(disk, from id.Disk) error {
-	found, err := d.store.Find(disk)
-	if err != nil || found.Verdict.On == from {
-		return err
-	}
-	return d.store.Decide(found, vm.Verdict{On: from})
 }
 
 // leaving is one attempt to hand a guest over.
@@ -131,7 +121,8 @@ func (l *leaving) introduce(ctx context.Context, disk *store.Disk) error {
 	var about outline
 	err = l.talk(ctx, func(q *qmp) (err error) {
 		l.forgetHalt()
-		l.offered, about = true, l.record.Load().outline(time.Now())
+		_ = l.update(func(r *record) { r.Mirrored = true }) // A full store must not keep a guest from leaving.
+		l.offer, about = l.link, l.record.Load().outline(time.Now())
 		about.DiskBytes, about.Image, about.Seed = disk.Bytes, disk.Image(), seed
 		about.Hardware, err = q.readHardware()
 		if err == nil && about.Hardware.Emulated {

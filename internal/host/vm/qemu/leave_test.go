@@ -2,9 +2,14 @@ package qemu
 
 import (
 	"encoding/json"
+	"errors"
 	"net"
 	"path/filepath"
+	"syscall"
 	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // playMonitor accepts every command, and lists the pauses that those allow, in milliseconds.
@@ -59,5 +64,45 @@ func TestTheLongerPauseComesLastAndOnce(t *testing.T) {
 	}
 	if !pass(mostThrottle) {
 		t.Error("the move does not give up")
+	}
+}
+
+func TestAMirrorsBuffersCostAtMostTheMove(t *testing.T) {
+	size := vm.Size{CPUs: 2, MemoryMB: 1024} // QEMU is allowed 184 MiB.
+	for _, c := range []struct {
+		ownMiB           int
+		mirrored, moving bool
+		want             excess
+	}{
+		{184, false, false, noExcess}, {368, false, false, toleratedExcess}, {369, false, false, fatalExcess},
+		{1100, true, true, toleratedExcess}, {1100, true, false, toleratedExcess},
+		{1300, true, true, excessEndsMove}, {9000, true, true, excessEndsMove},
+		{1300, true, false, toleratedExcess}, {1400, true, false, fatalExcess},
+	} {
+		if got := judgeShare(c.ownMiB, &record{Size: size, Mirrored: c.mirrored}, c.moving); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
+
+func TestAStoreThatCannotBeWrittenStillKeepsItsGuest(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0xa3, image, "")
+	must(t, h.Start(t.Context(), spec))
+	must(t, h.CutPower(t.Context(), spec.ID))
+	keep := func(from id.Disk) (vm.Verdict, error) {
+		dir := h.disk(spec).Dir
+		must(t, errors.Join(syscall.Mount(dir, dir, "", syscall.MS_BIND, ""), syscall.Mount("", dir, "", syscall.MS_REMOUNT|syscall.MS_BIND|syscall.MS_RDONLY, "")))
+		defer func() { must(t, syscall.Unmount(dir, syscall.MNT_DETACH)) }()
+		err := h.Keep(spec.Disk, from)
+		return h.Survey(&vm.Assignment{}).Folders[0].Verdict, err
+	}
+	if verdict, err := keep(9); err != nil || verdict != (vm.Verdict{On: 9}) {
+		t.Errorf("the verdict is %+v, %v", verdict, err)
+	}
+	left := vm.Verdict{On: 11, Left: true}
+	must(t, h.store.Decide(h.disk(spec), left))
+	if verdict, err := keep(0); err == nil || verdict != left {
+		t.Errorf("a guest that has left is taken back with nothing stored: %+v, %v", verdict, err)
 	}
 }

@@ -6,15 +6,42 @@ import (
 	"errors"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
+
+// Keep implements driver.Disks.
+func (d *Driver) Keep(disk, from id.Disk) error {
+	found, err := d.store.Find(disk)
+	if err != nil || found.Verdict.On == from {
+		return err
+	}
+	err = d.store.Decide(found, vm.Verdict{On: from})
+	if err != nil && !found.GivenUp() { // The guest could leave only by a verdict that is stored.
+		d.unstored.Store(disk, vm.Verdict{On: from})
+		return nil
+	}
+	d.unstored.Delete(disk)
+	return err
+}
+
+// addUnstored gives a survey the verdicts that its store could not take.
+func (d *Driver) addUnstored(found *vm.Inventory) {
+	for i := range found.Folders {
+		folder := &found.Folders[i]
+		if verdict, ok := d.unstored.Load(folder.Disk); ok && !folder.GivenUp() {
+			folder.Verdict = verdict.(vm.Verdict)
+		}
+	}
+}
 
 func (g *guest) findPlace(ctx context.Context) place {
 	switch {
 	case g.record.Load().Arriving:
 		return placeArriving
-	case g.offered:
+	case g.offer != nil:
 		return placeUndecided
 	case g.unsettled:
 		return g.settle(ctx)

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/prometheus/procfs"
@@ -22,12 +23,43 @@ func (g *guest) holdToShare() (reason string) {
 		return ""
 	}
 	own := int((status.RssAnon+status.VmSwap)>>20) - int(r.Size.MemoryMB)
-	allowed := vm.OverheadMiB(int(r.Size.CPUs), int(r.Size.MemoryMB))
-	switch {
-	case own > 2*allowed:
-		return fmt.Sprintf("its QEMU took %d MiB beside the guest's memory, and is allowed %d", own, allowed)
-	case own > allowed:
-		driver.Sacrifice(r.PID)
+	switch judgeShare(own, r, g.offer != nil) {
+	case noExcess:
+		return ""
+	case fatalExcess:
+		return fmt.Sprintf("its QEMU took %d MiB beside the guest's memory, and is allowed %d", own, r.allowedMiB())
+	case excessEndsMove:
+		g.offer.Break(errors.New("its guest has more writes under way than can be copied; move it when it is less busy, or cold"))
+	case toleratedExcess:
 	}
+	driver.Sacrifice(r.PID)
 	return ""
+}
+
+// excess is how far a QEMU is past its allowance of memory.
+type excess uint8
+
+const (
+	noExcess excess = iota
+	toleratedExcess
+	excessEndsMove
+	fatalExcess
+)
+
+func (r *record) allowedMiB() int { return vm.OverheadMiB(int(r.Size.CPUs), int(r.Size.MemoryMB)) }
+
+func judgeShare(ownMiB int, r *record, moving bool) excess {
+	allowed, buffers := r.allowedMiB(), 0
+	if r.Mirrored { // The mirror copies each write in flight, and the C library need not give that memory back.
+		buffers = int(r.Size.MemoryMB)
+	}
+	switch {
+	case moving && ownMiB > allowed+buffers:
+		return excessEndsMove
+	case ownMiB > 2*allowed+buffers:
+		return fatalExcess
+	case ownMiB > allowed:
+		return toleratedExcess
+	}
+	return noExcess
 }

@@ -1,0 +1,13 @@
+# A guest on a kept disk that ignored its button blocked its VM for good
+
+Found by model testers of moves, and of backup and restore.
+
+**How it showed.** After a restore, or a drain that discarded disks, such a guest ran on with no network. Its VM stayed `starting` on that host, and `vm stop --force` never ended.
+
+**Cause.** The guest had the VM's place in the store. The reconciler neither acted on a VM whose place was taken, nor spoke of it.
+
+**Fix.** Force now cuts that guest's power, and until then the VM says what is in its way. A move to that host fails before it stops anything.
+
+If the VM is on another host, or is gone, nothing but deleting the kept disk ends such a guest, so that disk cannot be exported. That is the known issue `kept-guest-holds-disk`.
+
+**Test.** `TestAnEarlierGuestThatIgnoresItsButtonIsNamedAndYieldsToForce` and `TestAMoveFailsEarlyIfAnEarlierGuestHasItsPlace` in `reconcile`.
