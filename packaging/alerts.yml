@@ -25,6 +25,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Controller {{ $labels.instance }} does not follow the log. Look at its disk and its network, and restart no other meanwhile."
+      - alert: PalisadeControllerHalted
+        expr: palisade_halted == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Controller {{ $labels.instance }} has halted, since its state is not the cluster's. Restart no other controller, and read `palisade status`."
       - alert: PalisadeFrequentElections
         expr: delta(max(palisade_term)[15m:]) > 5
         labels: {severity: warning}

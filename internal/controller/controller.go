@@ -47,18 +47,22 @@ type Config struct {
 
 type controller struct {
 	Config
-	replica    *replica.Replica
-	puller     *puller
-	questions  *names.Pacer
-	api        *api.Server
-	history    recorder
-	usage      *usage.Keeper
-	log        *consensus.Node
-	agreed     clock.Agreed
-	contact    contact
-	leadership atomic.Pointer[leadership]
-	// upgraded asks for a snapshot, so that no later start replays an older release's log.
-	upgraded atomic.Bool
+	replica        *replica.Replica
+	puller         *puller
+	questions      *names.Pacer
+	api            *api.Server
+	history        recorder
+	usage          *usage.Keeper
+	log            *consensus.Node
+	agreed         clock.Agreed
+	contact        contact
+	leadership     atomic.Pointer[leadership]
+	snapshotWanted atomic.Bool
+
+	// See checks.go for these.
+	diverged  signal
+	doubts    chan id.Version
+	unanimous atomic.Bool
 
 	stepWanted signal
 	turnWanted []signal // by lane
@@ -98,6 +102,12 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	c := &controller{Config: cfg, questions: names.NewPacer(), stepWanted: newSignal(), ahead: make(chan id.Host, 1)}
+	doubted, err := cfg.Node.Doubt()
+	if err != nil {
+		return err
+	}
+	c.diverged, c.doubts = newSignal(), make(chan id.Version, 1)
+	c.doubt(doubted)
 	c.leadership.Store(new(leadership))
 	c.writes = admission.New(func() bool { return c.log.Status().Outpaced }, func(e scheduler.Envelope) { c.log.Send(consensus.NodeID(e.To), e.Payload) })
 	c.contact.replaying = true
@@ -106,7 +116,7 @@ func Run(ctx context.Context, cfg Config) error {
 		c.turnWanted = append(c.turnWanted, newSignal())
 	}
 	c.replica = replica.New(c.Now(), replica.Config{
-		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, TimeOfDay: c.timePassed,
+		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, TimeOfDay: c.timePassed, Checked: true,
 		Lanes: len(c.turnWanted), WantStep: c.stepWanted.raise, WantTurn: func(lane int) { c.turnWanted[lane].raise() },
 	})
 	c.puller = newPuller(c.replica)
@@ -152,9 +162,9 @@ func (c *controller) run(ctx context.Context) error {
 	defer socket.Close()
 	logConfig := c.Node.Consensus(share.Listen(listeners[0], peerConnections, 8))
 	logConfig.Machine, logConfig.OnMessage, logConfig.OnLeader, logConfig.Log = machine{c}, c.onMessage, c.onLeader, c.Log
-	logConfig.Stamp = c.stamp
+	logConfig.Stamp, logConfig.Checker = c.stamp, machine{c}
 	logConfig.OnDown = func(peer consensus.NodeID) { c.replica.PeerDown(replica.Peer(peer)) }
-	logConfig.SnapshotAsked = func() bool { return c.upgraded.Swap(false) }
+	logConfig.SnapshotAsked = func() bool { return c.snapshotWanted.Swap(false) }
 	if c.log, err = consensus.Open(logConfig); err != nil {
 		return err
 	}
@@ -191,6 +201,9 @@ func (c *controller) run(ctx context.Context) error {
 		return nil
 	})
 	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.sweepLoop, c.ageKeys, c.watchLaggards, c.writeHistory, c.repairHistory, c.usage.Run} {
+		group.Go(func() error { loop(ctx); return nil })
+	}
+	for _, loop := range []func(context.Context){c.reportDivergence, c.reloadHosts, c.awaitUnanimity} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.takeSeat(ctx, record); return nil })
@@ -238,7 +251,7 @@ func (m machine) Apply(commands [][]byte) {
 	}
 	for i := range results {
 		if results[i].Upgraded {
-			m.upgraded.Store(true)
+			m.snapshotWanted.Store(true) // so that no later start replays an older release's log
 		}
 	}
 	m.answer(commands, results)

@@ -38,7 +38,9 @@ func listenForDatagrams(ctx context.Context, addr string) (*net.UDPConn, error) 
 func (c *controller) receiveLoop(ctx context.Context, conn *net.UDPConn) {
 	var last time.Time
 	outlet.Receive(ctx, conn, func(from netip.AddrPort, datagram []byte) {
-		c.replica.Receive(replica.Datagram{Addr: policy.EndpointFrom(from), Data: datagram})
+		if c.hearsHosts() {
+			c.replica.Receive(replica.Datagram{Addr: policy.EndpointFrom(from), Data: datagram})
+		}
 	}, func(datagrams int) {
 		if 0 < datagrams && datagrams < trickle && time.Since(last) < nap {
 			time.Sleep(nap)
@@ -62,6 +64,9 @@ func (c *controller) laneLoop(ctx context.Context, conn *net.UDPConn, lane int) 
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		again := c.replica.Lanes()[lane].Turn(c.Now(), out)
+		if c.replica.Diverged() != nil {
+			break
+		}
 		poster.post(out.Seal())
 		if again == 0 {
 			continue

@@ -49,7 +49,7 @@ func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
 	})
 	handleHost(mux, wire.NamePath, c.answerName)
 	server := &http.Server{
-		Handler: mux, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
+		Handler: c.unlessHalted(mux), ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
 		ReadTimeout: timing.Transfer, IdleTimeout: 2 * timing.Lease,
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateActive {

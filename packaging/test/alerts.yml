@@ -2,6 +2,16 @@
 rule_files: [../alerts.yml]
 evaluation_interval: 15s
 tests:
+  - name: a controller that has halted is named at once
+    interval: 1m
+    input_series:
+      - {series: 'palisade_is_leader{instance="a"}', values: 1x2}
+      - {series: 'palisade_halted{instance="a"}', values: 0x2}
+      - {series: 'palisade_halted{instance="b"}', values: 0 1 1}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="PalisadeControllerHalted", instance="b"}', value: 1}]
   - name: a follower that is cut off is blamed, and the fleet is not
     interval: 1m
     input_series:

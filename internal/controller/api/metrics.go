@@ -130,6 +130,7 @@ func (g ownGauges) Collect(out chan<- prometheus.Metric) {
 	gauge, flag := gaugeWriter(out, false)
 	cluster := g.backend.Consensus().Status()
 	flag("has_leader", "Whether this controller knows of a leader.", cluster.Leader != 0)
+	flag("halted", "Whether this controller has found that its state is not the cluster's, and so takes no part.", g.backend.Consensus().Halted() != nil)
 	flag("is_leader", "Whether this controller leads.", cluster.Leader == cluster.ID)
 	gauge("term", "The consensus term, which grows with each election.", float64(cluster.Term), nil)
 	gauge("commit_wait_seconds", "How long this controller has waited for any write to commit. A scrape makes one if none has lately.", g.backend.Consensus().CommitWait().Seconds(), nil)

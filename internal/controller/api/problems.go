@@ -24,6 +24,9 @@ const (
 	namedInProblem = 5
 )
 
+// HaltRemedy is what the operator must do about a controller whose state is not the cluster's.
+const HaltRemedy = `restart no other controller, and follow "A controller has halted" in operations.md`
+
 func controllerProblems(st *state.State, cluster consensus.Status, rollCall []consensus.Peer, quorum, commits bool) (problems []string) {
 	if !quorum {
 		problems = append(problems, fmt.Sprintf("controller %s has no quorum: it can change nothing, and cannot tell how the hosts are", controllerName(st, cluster.ID)))
@@ -44,6 +47,8 @@ func controllerProblems(st *state.State, cluster consensus.Status, rollCall []co
 		switch name := controllerName(st, p.ID); {
 		case !p.Reachable:
 			problems = append(problems, fmt.Sprintf("controller %s cannot be reached", name))
+		case p.Halted != "":
+			problems = append(problems, fmt.Sprintf("controller %s has halted, since %s; %s", name, p.Halted, HaltRemedy))
 		case p.DiskStuck && (p.Behind > 0 || !commits):
 			problems = append(problems, fmt.Sprintf("controller %s cannot write its log: check the disk of its data folder", name))
 		case !p.Sure && slices.ContainsFunc(cluster.Members, func(m consensus.Member) bool { return m.ID == p.ID && m.Voter }):

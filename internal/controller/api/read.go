@@ -42,10 +42,13 @@ func (c *caller) inTurn(ctx context.Context, turns *share.Turns, work func() err
 func (s *Server) readFresh(ctx context.Context, f func(*state.State)) error {
 	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
-	if s.backend.Read(ctx, f) != nil {
-		return noQuorum()
+	if s.backend.Read(ctx, f) == nil {
+		return nil
 	}
-	return nil
+	if why := s.backend.Consensus().Halted(); why != nil {
+		return fail(client.CodeUnavailable, "", "this controller has halted, since %s; try another", why)
+	}
+	return noQuorum()
 }
 
 // read runs f, which must be cheap, on a linearizable view, if the caller's token holds in that view.

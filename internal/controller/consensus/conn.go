@@ -50,6 +50,8 @@ type hello struct {
 	Release   string `cbor:"7,keyasint"`
 	Applied   uint64 `cbor:"8,keyasint"`
 	DiskStuck bool   `cbor:"9,keyasint,omitempty"`
+	Halted    string `cbor:"900,keyasint,omitempty"`
+	Checked   uint64 `cbor:"901,keyasint,omitempty"`
 }
 
 // conn carries length-prefixed frames from the dialling end to the accepting end.

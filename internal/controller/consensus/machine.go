@@ -48,7 +48,8 @@ func (n *Node) runMachine() {
 	a := &applier{Node: n}
 	a.startCount()
 	for tasks := range n.tasks.batches(n.ctx) {
-		for len(tasks) > 0 && n.Err() == nil {
+		n.expect(tasks)
+		for len(tasks) > 0 && n.Err() == nil && n.Halted() == nil {
 			var task core.Task
 			task, tasks = joinFirst(tasks)
 			if err := a.run(task); err != nil {
@@ -92,7 +93,10 @@ func (a *applier) run(task core.Task) error {
 	case task.Restore.Index > 0:
 		a.startCount()
 		a.cfg.Log.Info("loading the leader's snapshot", "index", task.Restore.Index)
-		return a.snapshots.restore(task.Restore, a.cfg.Machine)
+		if err := a.snapshots.restore(task.Restore, a.cfg.Machine); err != nil {
+			return err
+		}
+		a.agrees(task)
 	case task.Keep.Index > 0:
 		a.workers.Go(func() { // unlinking a large file takes milliseconds
 			if err := a.snapshots.prune(task.Keep); err != nil {
@@ -109,7 +113,7 @@ func (a *applier) run(task core.Task) error {
 		} else {
 			a.bytes += commandWeight // or a log of pulses alone would grow for ever
 		}
-		if !a.snapshotting.Load() && a.snapshotDue() {
+		if a.agrees(task) && !a.snapshotting.Load() && a.snapshotDue() {
 			a.snapshotting.Store(true)
 			a.startCount()
 			encode := a.cfg.Machine.Snapshot()

@@ -76,6 +76,8 @@ type Config struct {
 	Identify             func(tls.ConnectionState) (NodeID, error) // applied to both ends
 
 	Machine Machine
+	// Checker is set on every replica, or on none.
+	Checker Checker
 	// OnMessage receives what Send sent, from one goroutine for each sender. It may keep the payload.
 	OnMessage func(from NodeID, payload []byte)
 	// OnLeader is told, in order, of each new leader or term, and of 0 when no leader is known. Proposals made
@@ -104,6 +106,10 @@ type Node struct {
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 	close   func() error
+	// sound ends, with the reason, when the node halts.
+	sound   context.Context
+	unsound context.CancelCauseFunc
+	checked atomic.Uint64
 
 	writes  queue[core.Write]
 	tasks   queue[core.Task]
@@ -144,6 +150,7 @@ func Open(cfg Config) (*Node, error) {
 	cfg.SnapshotEvery = cmp.Or(cfg.SnapshotEvery, 250_000)
 	n := &Node{cfg: cfg, deposed: make(chan struct{})}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.sound, n.unsound = context.WithCancelCause(context.Background())
 	n.close = sync.OnceValue(n.shutDown)
 	if err := n.load(); err != nil {
 		n.stop(err)
@@ -186,6 +193,7 @@ func (n *Node) load() error {
 			return err
 		}
 	}
+	n.agrees(core.Task{})
 	n.appliedIndex.Store(saved.Snapshot.Index)
 	if n.applied, err = openApplied(cfg.AppliedFile, cfg.Cluster); err != nil {
 		return err
@@ -220,7 +228,7 @@ func (n *Node) do(f func(now time.Time)) (err error) {
 	}()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if err := n.Err(); err != nil {
+	if err := cmp.Or(n.Err(), n.Halted()); err != nil {
 		return err
 	}
 	defer func() {
@@ -371,6 +379,8 @@ func (n *Node) await(ctx context.Context, done, deposed <-chan struct{}) error {
 		return nil
 	case <-deposed:
 		return ErrNotLeader
+	case <-n.sound.Done():
+		return n.Halted()
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-n.ctx.Done():

@@ -19,10 +19,14 @@ const (
 // standing is what a replica says of itself to another.
 func (n *Node) standing(purpose lane) hello {
 	status := n.Status()
-	return hello{
+	said := hello{
 		Protocol: protocolVersion, Cluster: n.cfg.Cluster, Lane: purpose, Addr: n.transport.address(n.cfg.ID), Release: release.Number,
-		Sure: status.Sure, Commit: status.Commit, Applied: n.appliedIndex.Load(), DiskStuck: status.Writing >= stuckWrite,
+		Sure: status.Sure, Commit: status.Commit, Applied: n.appliedIndex.Load(), DiskStuck: status.Writing >= stuckWrite, Checked: n.checked.Load(),
 	}
+	if err := n.Halted(); err != nil {
+		said.Halted = err.Error()
+	}
+	return said
 }
 
 // RollCall asks every member, this one included, how it stands now, and returns when all have answered or failed
@@ -110,7 +114,7 @@ func peerOf(id NodeID, said *hello, commit uint64) Peer {
 		return Peer{ID: id}
 	}
 	reached := said.Applied
-	return Peer{ID: id, Reachable: true, Sure: said.Sure, Behind: commit - min(reached, commit), Release: said.Release, DiskStuck: said.DiskStuck}
+	return Peer{ID: id, Reachable: true, Sure: said.Sure, Behind: commit - min(reached, commit), Release: said.Release, DiskStuck: said.DiskStuck, Halted: said.Halted, Checked: said.Checked}
 }
 
 // Commits reports whether entries commit and reach this replica's disk. It waits up to LagAllowed for one.

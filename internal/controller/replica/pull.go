@@ -14,6 +14,7 @@ import (
 var (
 	errSuspended   = errors.New("this host has been suspended since a restore: the operator admits it with `palisade review resume`")
 	ErrNotEnrolled = errors.New("this host is not enrolled, or has been revoked: enrol it with a new join token")
+	errUnchecked   = errors.New("this controller does not yet know its state to be the cluster's")
 	ErrNotServing  = errors.New("the cluster has not started yet")
 )
 
@@ -73,14 +74,18 @@ func (r *Replica) Pull(now time.Time, host id.Host, key wire.Key, p *wire.Pull) 
 	case p.Epoch == ledger.Epoch() && r.lacks(e, host, p.Start, p.Head):
 		return nil, errBehind
 	}
-	return r.answerPull(now, e, host, p), nil
+	answer := r.answerPull(now, e, host, p)
+	if r.Diverged() != nil || answer.Reset && answer.NoVMs {
+		return nil, errUnchecked
+	}
+	return answer, nil
 }
 
 func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pull) *wire.Pulled {
 	ledger := e.state.Ledger()
 	h := e.hosts.Get(host)
 	out := &wire.Pulled{
-		Epoch: ledger.Epoch(), Reset: p.Epoch != ledger.Epoch(), NewDirectory: p.Head < e.directory.base,
+		Epoch: ledger.Epoch(), Reset: p.Epoch != ledger.Epoch() || p.Head < ledger.ReloadAt(), NewDirectory: p.Head < e.directory.base,
 		Update: wire.Update{Token: p.Token, To: ledger.Version(), Profile: e.profile(h, p.Token)},
 	}
 	if u := &out.Update; !out.Reset {
@@ -105,12 +110,14 @@ func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pu
 	if out.Reset || out.NewDirectory || p.Directory {
 		out.Directory, out.DirectorySince = r.directory.asOf(e)
 	}
-	out.NoVMs = !out.Reset && (!p.VMs || p.VMsAt == out.Update.Profile.VMsAt)
-	if !out.NoVMs {
-		assigned := e.state.Assignment(host)
+	if out.NoVMs = !out.Reset && (!p.VMs || p.VMsAt == out.Update.Profile.VMsAt); out.NoVMs {
+		return out
+	}
+	assigned := e.state.Assignment(host)
+	if out.NoVMs = r.destroysUnchecked(h, &assigned); !out.NoVMs { // or else the host asks again
 		out.VMs, out.Disks, out.Store, out.RemovedImages = assigned.Specs, assigned.Disks, assigned.Store, assigned.RemovedImages
 		out.Snapshots, out.Drained = assigned.Snapshots, assigned.Drained
-		if p.Epoch == out.Epoch {
+		if !out.Reset {
 			e.leaveOutText(out, p.VMsAt)
 		}
 	}

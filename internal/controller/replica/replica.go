@@ -41,6 +41,8 @@ type Config struct {
 	Pulled func(now time.Time, from policy.Endpoint, relay id.Host, datagram []byte) (opened bool)
 	// TimeOfDay, unless nil, gives a time that has passed. No lease is granted while it knows none, since the host could end no rule in an outage.
 	TimeOfDay func() (_ time.Time, known bool)
+	// Checked says that the caller logs Check when it leads, and gives what is logged to Expect.
+	Checked bool
 	// These are zero for wire.MaxUpdate, timing.Retain and the constants of the same names. A simulation would never reach those.
 	MaxUpdate, SmallTenant, RacksPerDeal, EditionsPerTurn int
 	Retain                                                time.Duration
@@ -69,6 +71,7 @@ type Replica struct {
 	// leads says that Step needs each edition at once. batching says that it will soon look for requests unasked.
 	leads, batching atomic.Bool
 	departures      departures
+	checks          checks
 
 	// These are the applier's. It holds applying only against View.
 	applying  sync.Mutex
@@ -143,7 +146,7 @@ const applyRun = 128
 const prefetchRun = 16
 
 // Apply runs committed commands in order. One goroutine calls it, and the results are valid until its next call.
-// An error means that this release cannot follow the log, and must stop.
+// An error means that this release cannot follow the log, and must stop. The results end early if the replica has Diverged.
 func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
 	clear(r.results)
 	r.results = r.results[:0]
@@ -167,23 +170,30 @@ func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
 func (r *Replica) run(now time.Time, commands []*state.Command, results []Applied) []Applied {
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	did := deedsFor(commands)
+	did, earlier := deedsFor(commands), len(results)
 	for i, c := range commands {
+		if r.Diverged() != nil {
+			break
+		}
 		if i%prefetchRun == 0 {
 			r.state.Prefetch(commands[i:min(i+prefetchRun, len(commands))])
 		}
 		ledger := r.state.Ledger()
-		epoch, served := ledger.Epoch(), ledger.Serves()
+		epoch, served, reloadAt := ledger.Epoch(), ledger.Serves(), ledger.ReloadAt()
 		result := r.state.Apply(c)
 		results = append(results, Applied{c.Request, result, r.state.CostOf(c)})
 		did.add(c, &results[len(results)-1].Result, ledger.Events())
 		if r.publisher.feed.recordHosts(ledger) {
 			did.directoryBacklog = true
 		}
-		if ledger.Epoch() != epoch || ledger.Serves() != served {
+		if ledger.Epoch() != epoch || ledger.Serves() != served || ledger.ReloadAt() != reloadAt {
 			r.publish(r.publisher.begin(now, r.state.Freeze()))
 			did = deeds{}
 		}
+		r.noteResults()
+	}
+	if r.Diverged() != nil {
+		return results[:earlier]
 	}
 	r.publish(r.publisher.continueWith(now, r.state.Freeze(), &did))
 	return results
@@ -222,7 +232,12 @@ func (r *Replica) Restore(now time.Time, from io.Reader) error {
 	}
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	r.state = s
+	r.state, r.checks.own = s, nil
+	if err := s.CheckLoaded(); err != nil {
+		r.checks.divergence.Store(&Divergence{Why: err.Error()})
+	}
+	r.checks.agreed.Store(uint64(s.Ledger().Version())) // its check may have gone with the log before it
+	r.noteResults()
 	r.publish(r.publisher.begin(now, s.Freeze()))
 	return nil
 }

@@ -31,6 +31,7 @@ func (s *State) Apply(c *Command) Result {
 	w.settleOperations()
 	w.result.Touched = sortedSet(w.result.Touched)
 	w.result.Reassigned = sortedSet(w.result.Reassigned)
+	w.hashResult()
 	return w.result
 }
 

@@ -179,6 +179,9 @@ func snapshot(t testing.TB, s *State) []byte {
 func reload(t testing.TB, s *State) *State {
 	t.Helper()
 	loaded, err := Load(bytes.NewReader(snapshot(t, s)))
+	if err == nil {
+		err = loaded.CheckLoaded()
+	}
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,7 +21,7 @@ type Record struct {
 	ActorName string  `cbor:"5,keyasint,omitempty"`
 	ActorRole Role    `cbor:"6,keyasint,omitempty"`
 	// What words all that the fields below do not show.
-	What     string           `cbor:"7,keyasint,omitempty"`
+	What     string           `cbor:"7,keyasint,omitempty" fingerprint:"-"`
 	Groups   []GroupChange    `cbor:"8,keyasint,omitempty"`
 	VMs      []VMChange       `cbor:"9,keyasint,omitempty"`
 	Taken    []policy.Addr    `cbor:"10,keyasint,omitempty"`

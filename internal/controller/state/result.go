@@ -21,7 +21,7 @@ type Result struct {
 	// WaitsForVMs says that the command has left an Operation open, or failed. A replay does not say.
 	WaitsForVMs bool
 
-	Touched    []id.Tenant // whose waiters to wake; id.Fleet for hosts, pools and the like
+	Touched    []id.Tenant `fingerprint:"-"` // whose waiters to wake; id.Fleet for hosts, pools and the like
 	Reassigned []id.Host   // whose Assignments or UnboundAt changed
 	Records    []Record    // for the history
 	Outcome    rollout.Outcome

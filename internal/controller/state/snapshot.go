@@ -10,6 +10,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -58,6 +59,9 @@ type part struct {
 }
 
 type header struct {
+	Results      fingerprint.Sum   `cbor:"900,keyasint,omitempty"`
+	Fingerprints []fingerprint.Sum `cbor:"901,keyasint,omitempty"`
+
 	Ledger             []byte                     `cbor:"1,keyasint,omitempty"` // in format 1
 	Issued             counters                   `cbor:"2,keyasint"`
 	Pools              []Pool                     `cbor:"3,keyasint,omitempty"`
@@ -96,6 +100,9 @@ func (s *State) Snapshot() func(io.Writer) error {
 			Controllers: s.controllers, ControllersChanged: s.controllersChanged, KeyTicks: keyTicks, KeyDates: keyDates, RemovedImages: s.removedImages,
 			ForgottenFailure: s.operations.forgotten, Repository: s.repository, DefaultLimits: s.defaultLimits,
 			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
+		}
+		if format >= format6 {
+			head.Results, head.Fingerprints = s.results, s.fingerprints()
 		}
 		hosts := make([]Host, 0, s.hosts.Len())
 		for _, h := range byKey(&s.hosts) {

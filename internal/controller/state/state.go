@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/palisade-cloud/palisade/internal/core/cow"
+	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -27,8 +28,9 @@ type State struct {
 	// ledger has what joins the two: each tenant's window, and the sessions of the hosts that must acknowledge it.
 	ledger *rollout.Ledger
 
-	issued counters
-	loaded id.Version // of the snapshot that it came from, if any
+	issued  counters
+	results fingerprint.Sum
+	loaded  id.Version // of the snapshot that it came from, if any
 	// answered is the index of receipts. Frozen copies share it with the applier, and so see later keys too.
 	answered *keyIndex `cow:"live"`
 	// These are for LastKeyTick.
@@ -47,6 +49,7 @@ type applier struct {
 	requests requests
 	receipts *receipts
 	oldTrail []Record
+	savedAs  []fingerprint.Sum // by recordKinds, if the snapshot that it came from had them
 
 	writing    write // used again for each command
 	prefetcher prefetcher

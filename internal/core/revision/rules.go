@@ -109,4 +109,8 @@ const (
 	CrashesOutliveMoves = Rule(Release050)
 	// RepeatsWait has a resize, a suspension or a resumption wait for its VMs even if it asks nothing new of them yet.
 	RepeatsWait = Rule(Release050)
+	// ResultsHashed keeps a running hash of all results, by which replicas check each other.
+	ResultsHashed = Rule(Release050)
+	// UpgradeReloads has every host load its tables again when the revision rises.
+	UpgradeReloads = Rule(Release050)
 )

@@ -24,6 +24,8 @@ type Command struct {
 	Upgrade bool `cbor:"7,keyasint,omitempty"`
 	// Start is any replica's first command: see Starts.
 	Start uint64 `cbor:"8,keyasint,omitempty"`
+	// Doubted is a version at which some replica's state was not the cluster's. Hosts that it served may hold anything, so all load their tables again.
+	Doubted id.Version `cbor:"900,keyasint,omitempty"`
 	// Resignation and Return are proposed by any replica.
 	Resignation *Resignation `cbor:"140,keyasint,omitempty"`
 	Return      *Return      `cbor:"141,keyasint,omitempty"`
@@ -106,6 +108,9 @@ func (l *Ledger) Apply(c *Command) Outcome {
 	}
 	if c.Start != 0 {
 		l.start(c.Start)
+	}
+	if c.Doubted > l.reloadAt {
+		l.reloadAt = l.version
 	}
 	if c.Join != nil {
 		l.join(c.Join, &out)

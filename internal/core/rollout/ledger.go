@@ -32,6 +32,8 @@ type Ledger struct {
 	protocol int
 
 	starts Starts
+	// reloadAt is zero, or a version before which no host's tables are trusted.
+	reloadAt id.Version
 
 	network   policy.Network
 	networkAt id.Version

@@ -38,6 +38,7 @@ type storedLedger struct {
 	Former        []Panel       `cbor:"140,keyasint,omitempty"`
 	Vacated       []vacatedNAT  `cbor:"380,keyasint,omitempty"`
 	Leaving       []leavingNAT  `cbor:"442,keyasint,omitempty"`
+	ReloadAt      id.Version    `cbor:"900,keyasint,omitempty"`
 	Rotation      rotation      `cbor:"370,keyasint,omitzero"`
 }
 
@@ -66,7 +67,7 @@ func (l *Ledger) Snapshot() func() []byte {
 		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, OnlyUpgrading: l.onlyUpgrading, Protocol: l.protocol, Starts: l.starts,
 		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations, Former: l.former, Vacated: l.vacated, Leaving: l.leaving,
 	}
-	s.Rotation, s.Network.Secrets = l.rotation, policy.Secrets{}
+	s.ReloadAt, s.Rotation, s.Network.Secrets = l.reloadAt, l.rotation, policy.Secrets{}
 	p := l.Freeze().published
 	l.snapshots++
 	return func() []byte {
@@ -104,7 +105,7 @@ func readLedger(data []byte, rules revision.Number) (*Ledger, []storedWindow, er
 	l.epoch, l.secret, l.version, l.held, l.protocol, l.starts = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol, s.Starts
 	l.network, l.networkAt, l.panel, l.previous, l.restorations = s.Network, s.NetworkAt, s.Panel, s.Previous, s.Restorations
 	l.former, l.vacated, l.leaving, l.onlyUpgrading, l.revision = s.Former, s.Vacated, s.Leaving, s.OnlyUpgrading, rules
-	l.rotation = s.Rotation
+	l.reloadAt, l.rotation = s.ReloadAt, s.Rotation
 	l.deriveSecrets()
 	for i := range s.Hosts {
 		l.insert(&s.Hosts[i])

@@ -27,14 +27,23 @@ func (l *Ledger) Revise(next revision.Number) {
 	if next.Has(revision.UpgradeHolds) {
 		l.holdForUpgrade()
 	}
+	if next.Has(revision.UpgradeReloads) {
+		l.reloadAt = l.version
+	}
 }
+
+// Upgrading reports whether the cluster is held for an upgrade alone.
+func (l *Ledger) Upgrading() bool { return l.held && l.onlyUpgrading }
+
+// ReloadAt is the version that a host may pass only by loading all its tables again.
+func (l *Ledger) ReloadAt() id.Version { return l.reloadAt }
 
 // holdForUpgrade ends the sessions of the earlier release, whose hosts the controllers can no longer hear.
 // Those hosts keep their leases only while most of an old panel vouches for them. So the hold waits until
 // no old panel has a majority left, and then for one lease. It need not wait for any other host.
 func (l *Ledger) holdForUpgrade() {
 	l.onlyUpgrading = !l.Restoring()
-	if l.protocol != protocol030 { // the witnesses of earlier releases followed other rules
+	if l.revision == revision.Release040 && l.protocol != protocol030 { // the witnesses of earlier releases followed other rules
 		l.endSessions(true)
 		return
 	}

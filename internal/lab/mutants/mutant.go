@@ -34,7 +34,9 @@ type Mutant struct {
 	Sim string
 	// Cluster is the promise that the saved record of a real cluster must show broken.
 	Cluster string
-	Tests   []Test
+	// Halts is part of the reason with which a real controller must halt, once it has saved during a maintenance and restarted.
+	Halts string
+	Tests []Test
 }
 
 // Edit replaces text that occurs once in a file. Any run of white space matches any other.
@@ -72,8 +74,8 @@ func parse(text []byte) (m Mutant, err error) {
 	if err := d.Decode(&m); err != nil {
 		return m, err
 	}
-	if m.About == "" || len(m.Edits) == 0 || m.Sim == "" && m.Cluster == "" && len(m.Tests) == 0 {
-		return m, errors.New("a mutant needs about, edits, and one of sim, cluster and tests")
+	if m.About == "" || len(m.Edits) == 0 || m.Sim == "" && m.Cluster == "" && m.Halts == "" && len(m.Tests) == 0 {
+		return m, errors.New("a mutant needs about, edits, and one of sim, cluster, halts and tests")
 	}
 	for _, t := range m.Tests {
 		if t.Package == "" || t.Run == "" || t.Says == "" {

@@ -408,6 +408,9 @@ type Peer struct {
 	// These are known only to a roll call.
 	Release   string
 	DiskStuck bool
+	// Halted says why it takes no part, and Checked is the At of the last Check that it has agreed with.
+	Halted  string
+	Checked uint64
 }
 
 // Status returns the replica's view of the cluster.

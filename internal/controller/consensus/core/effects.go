@@ -32,6 +32,7 @@ type Write struct {
 type Task struct {
 	Last     Position // the machine stands here after Commands, which may be empty
 	Commands [][]byte
+	Checks   []Check  // logged with them, and so mostly of earlier commands
 	Restore  Position // load this snapshot
 	Keep     Position // snapshots older than this one are no longer needed
 	Reads    Ticket   // reads up to this one are complete
@@ -265,6 +266,9 @@ func (c *Core) hand(m *pb.Message) {
 			c.cfg.Log.Info("caught up with the cluster", "index", e.GetIndex())
 		}
 		task.Commands = append(task.Commands, r.Commands...)
+		if r.Check != (Check{}) {
+			task.Checks = append(task.Checks, r.Check)
+		}
 		task.Last = Position{e.GetIndex(), e.GetTerm()}
 	}
 	c.handed = task.Last.Index

@@ -18,6 +18,9 @@ const (
 
 // leaderState is the state of a leader. It is discarded when the term or the leader changes.
 type leaderState struct {
+	check      Check
+	checkIsNew bool
+
 	began        uint64 // tick
 	followers    map[NodeID]follower
 	census       census
@@ -160,7 +163,7 @@ func (c *Core) enqueue(command []byte) error {
 // however much it holds, so commands wait for the pace, and for the write under way.
 func (c *Core) logWaiting(now time.Time) {
 	lead := &c.lead
-	if len(lead.waiting) == 0 || lead.successor != 0 || len(c.disk.pending) > 0 {
+	if len(lead.waiting) == 0 && !lead.checkIsNew || lead.successor != 0 || len(c.disk.pending) > 0 {
 		return
 	}
 	// Each entry costs the leader messages to and from every member, so a large cluster makes fewer.
@@ -170,6 +173,10 @@ func (c *Core) logWaiting(now time.Time) {
 	}
 	if due := lead.lastEntry.Add(c.cfg.Pace * time.Duration(paces)); now.Before(due) {
 		c.wakeAt(due)
+		return
+	}
+	if len(lead.waiting) == 0 { // No command has come that the check could go with, and the next need not wait for this.
+		c.append(record{})
 		return
 	}
 	lead.lastEntry, lead.urgent = now, false
@@ -191,6 +198,7 @@ func (c *Core) logWaiting(now time.Time) {
 }
 
 func (c *Core) append(r record) {
+	r.Check = c.lead.takeCheck()
 	_ = c.raft.Propose(must(cbor.Marshal(r))) // refused only when far too much is uncommitted; proposers retry
 }
 

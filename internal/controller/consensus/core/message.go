@@ -70,6 +70,7 @@ func DecodeMessage(from, to NodeID, b []byte) (Message, error) {
 type record struct {
 	Commands [][]byte `cbor:"1,keyasint,omitempty"`
 	Marker   Boot     `cbor:"2,keyasint,omitempty"`
+	Check    Check    `cbor:"3,keyasint,omitzero"`
 }
 
 // Commands returns the commands in a log entry.

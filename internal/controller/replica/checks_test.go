@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+func newChecked(t *testing.T, rules revision.Number) *sole {
+	s := &sole{t: t, now: time.Unix(1e9, 0)}
+	s.Replica = New(s.now, Config{Self: 1, Salt: 1, Checked: true})
+	s.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: rules}})
+	return s
+}
+
+func (s *sole) createTenants(names ...string) (answered int) {
+	var commands [][]byte
+	for _, name := range names {
+		commands = append(commands, (&state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: name}}).Encode())
+	}
+	results, _ := s.Apply(s.now, commands)
+	return len(results)
+}
+
+func TestAReplicaThatCannotRepeatTheFirstResultsGoesNoFurther(t *testing.T) {
+	first := newChecked(t, revision.Current)
+	first.createTenants("a", "b")
+	for name, differs := range map[string]bool{"a": false, "other": true} {
+		replaying, following, loading := newChecked(t, revision.Current), newChecked(t, revision.Current), newChecked(t, revision.Current)
+		replaying.Expect(first.Check())
+		if answered := replaying.createTenants(name, "b", "c"); differs && answered+replaying.State().Counts().Tenants > 0 {
+			t.Errorf("a replay that differs has given %d results, or shows its state", answered)
+		}
+
+		following.createTenants(name, "b")
+		var saved bytes.Buffer
+		if following.Snapshot()(&saved) != nil || loading.Restore(loading.now, &saved) != nil {
+			t.Fatal("the snapshot does not load")
+		}
+		for _, s := range []*sole{replaying, following, loading} {
+			s.Expect(first.Check())
+			s.Expect(Check{first.Check().Version, 1}) // A later leader's word counts for nothing.
+			if (s.Diverged() != nil) != differs || (s.createTenants("d") == 0) != differs {
+				t.Errorf("with the tenant %s, the divergence is %v", name, s.Diverged())
+			}
+		}
+	}
+}
+
+func TestReplicasThatPartedBeforeAnUpgradeFindOut(t *testing.T) {
+	one, other := newChecked(t, revision.Release040), newChecked(t, revision.Release040)
+	one.createTenants("a")
+	other.createTenants("b")
+	one.apply(&state.Command{Revision: revision.Current})
+	other.apply(&state.Command{Revision: revision.Current})
+	if other.Expect(one.Check()); other.Diverged() == nil {
+		t.Error("two states have one hash")
+	}
+}
+
+func TestNoDiskIsDeletedOnUncheckedResults(t *testing.T) {
+	s := newChecked(t, revision.Current)
+	host := s.apply(&state.Command{Actor: s.operator(), EnrolHost: &state.EnrolHost{Name: "h", Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
+	s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 1}}})
+	s.apply(&state.Command{DiskReports: []state.DiskReport{{Host: host, Status: vm.DiskStatus{ID: 9, Condition: vm.DiskPresent, Stray: true}}}})
+	s.Expect(s.Check())
+	s.apply(&state.Command{Actor: s.operator(), DeleteDisk: &state.DeleteDisk{Disk: 9}})
+	key, _ := s.LinkKey(host)
+	for _, checked := range []bool{false, true} {
+		for _, pull := range []wire.Pull{{}, {Epoch: 1, Head: 1, VMs: true}} {
+			answer, err := s.Pull(s.now, host, key, &pull)
+			if ordered := err == nil && len(answer.Disks) > 0; ordered != checked || err == nil && !ordered && (answer.Reset || !answer.NoVMs) {
+				t.Errorf("checked is %v, and the answer %+v, %v", checked, answer, err)
+			}
+		}
+		s.Expect(s.Check())
+	}
+}
+
+func TestHostsLoadTheirTablesAgainAfterADoubtOrAnUpgrade(t *testing.T) {
+	f := newFloods(t)
+	head := f.State().Ledger().Version()
+	doubt := &state.Command{Rollout: &rollout.Command{Doubted: head}}
+	reloadAt := f.apply(doubt).Version
+	f.apply(doubt)
+	if !f.ask(wire.Pull{Epoch: 1, Head: head}).Reset || f.newest.Load().directory.base <= head {
+		t.Error("a pull or a datagram continues the tables that are in doubt")
+	}
+	if f.ask(wire.Pull{Epoch: 1, Head: reloadAt}).Reset {
+		t.Error("one doubt has a host load twice")
+	}
+	s := newChecked(t, revision.Release040)
+	if upgrade := s.apply(&state.Command{Revision: revision.Current}); s.State().Ledger().ReloadAt() != upgrade.Version {
+		t.Error("hosts keep their tables through an upgrade")
+	}
+}

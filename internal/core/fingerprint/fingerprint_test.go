@@ -1,0 +1,31 @@
+package fingerprint
+
+import "testing"
+
+type record struct {
+	A, B    int
+	Text    string
+	List    []uint8
+	Map     map[string]string
+	Maybe   *bool
+	Derived int `cbor:"-"`
+}
+
+func TestEveryDifferenceThatASaveCouldMakeShows(t *testing.T) {
+	seen := map[Sum]bool{}
+	for _, r := range []record{
+		{}, {A: 1}, {B: 1}, {A: 1, B: 2}, {A: 2, B: 1}, {Text: "\x00"}, {List: []uint8{0}}, {List: []uint8{0, 1}}, {List: []uint8{1, 0}},
+		{Map: map[string]string{"": ""}}, {Map: map[string]string{"a": ""}}, {Map: map[string]string{"": "a"}}, {Maybe: new(false)}, {Maybe: new(true)},
+	} {
+		if seen[Of(r)] {
+			t.Errorf("%+v has another's fingerprint", r)
+		}
+		seen[Of(r)] = true
+	}
+}
+
+func TestWhatIsEmptyOrDerivedCountsForNothing(t *testing.T) {
+	if Of(record{A: 1, List: []uint8{}, Map: map[string]string{}, Derived: 1}) != Of(struct{ A int }{1}) {
+		t.Error("the fingerprints differ")
+	}
+}
