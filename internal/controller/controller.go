@@ -101,6 +101,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.Node.CheckNotBehind(); err != nil {
 		return err
 	}
+	if err := cfg.Node.Migrate(); err != nil {
+		return err
+	}
 	c := &controller{Config: cfg, questions: names.NewPacer(), stepWanted: newSignal(), ahead: make(chan id.Host, 1)}
 	doubted, err := cfg.Node.Doubt()
 	if err != nil {

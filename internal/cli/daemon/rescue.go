@@ -75,6 +75,9 @@ func salvageCommand() *cobra.Command {
 			fmt.Fprintf(cmd.OutOrStdout(), "It also holds later changes, up to %d, which may never have been committed.\n", contents.Version)
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), wordGaps(contents))
+		for _, doubt := range salvaged.Doubts {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Put this right before you resume the tenants: %s.\n", doubt)
+		}
 		if salvaged.Short {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The log has lost its end: this controller had applied entries past version %d, and the file lacks them. "+
 				"They may be confirmed changes, revocations included. Prefer another survivor's disk, or a later backup.\n", committed)

@@ -47,7 +47,7 @@ func (s *Salvage) Add(through id.Version, records []state.Record) { s.replayed.a
 
 // Dated returns a time that is no later than the snapshot, or zero.
 func (s *Salvage) Dated() (at state.Time) {
-	s.eachFile(func(segment *span, file *os.File) bool {
+	eachFile(s.Dir, s.replayed.After, func(segment *span, file *os.File) bool {
 		data, _ := io.ReadAll(segment.frames(file)) // any part will do
 		records, _ := decodeFrames(data)
 		for _, r := range records {
@@ -70,7 +70,7 @@ func (s *Salvage) Export(w io.Writer, most int64) (err error) {
 		return err == nil && most > 0
 	}
 	if export(&s.replayed.span, bytes.NewReader(s.replayed.frames.Bytes())) {
-		s.eachFile(func(segment *span, file *os.File) bool { return export(segment, file) })
+		eachFile(s.Dir, s.replayed.After, func(segment *span, file *os.File) bool { return export(segment, file) })
 	}
 	if err == nil {
 		export(&s.old.span, bytes.NewReader(s.old.frames.Bytes()))
@@ -78,11 +78,11 @@ func (s *Salvage) Export(w io.Writer, most int64) (err error) {
 	return err
 }
 
-// eachFile visits, newest first, the segments that can be read and begin before the snapshot.
-func (s *Salvage) eachFile(visit func(*span, *os.File) bool) {
-	names, _ := os.ReadDir(s.Dir) // history may be lost
+// eachFile visits, newest first, the segments that can be read and begin before a version.
+func eachFile(dir string, before id.Version, visit func(*span, *os.File) bool) {
+	names, _ := os.ReadDir(dir) // history may be lost
 	for _, name := range slices.Backward(names) {
-		file, err := os.Open(filepath.Join(s.Dir, name.Name()))
+		file, err := os.Open(filepath.Join(dir, name.Name()))
 		if err != nil {
 			continue
 		}
@@ -94,7 +94,7 @@ func (s *Salvage) eachFile(visit func(*span, *os.File) bool) {
 		} else {
 			segment, err = readSpan(file.Name())
 		}
-		more := err != nil || segment.After >= min(segment.Through, s.replayed.After) || visit(&segment, file)
+		more := err != nil || segment.After >= min(segment.Through, before) || visit(&segment, file)
 		if _ = file.Close(); !more {
 			return
 		}

@@ -63,13 +63,14 @@ type Salvaged struct {
 	Committed id.Version
 	// Short says that the controller had applied more than its log now holds.
 	Short bool
+	// Doubts says in what the state may not be the one that clients were told of.
+	Doubts []string
 }
 
 // Salvage writes all that the stopped controller's disk holds as a backup, and changes nothing there.
 func (c *Controller) Salvage(w io.Writer) (Salvaged, error) {
-	m := &salvaged{state: state.New(), history: history.Salvage{Dir: c.Path(historyDir)}}
-	log, err := consensus.Salvage(c.Consensus(nil), m)
-	if err = cmp.Or(err, m.err); err != nil {
+	m, log, err := c.replay()
+	if err != nil {
 		return Salvaged{}, err
 	}
 	// Commands that were never committed say nothing of what the others had done by then.
@@ -89,14 +90,24 @@ func (c *Controller) Salvage(w io.Writer) (Salvaged, error) {
 	if version < m.state.Ledger().Version() {
 		doubtedFrom = version + 1
 	}
-	return Salvaged{version, log.Short}, backup.Write(w, c.CA, taken, doubtedFrom, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) },
+	return Salvaged{version, log.Short, m.recall.Doubts}, backup.Write(w, c.CA, taken, doubtedFrom, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) },
 		exportUsage(c.OpenUsage(slog.Default())))
+}
+
+// replay applies all that the stopped controller's log holds, and changes nothing.
+func (c *Controller) replay() (*salvaged, consensus.Salvaged, error) {
+	m := &salvaged{state: state.New(), history: history.Salvage{Dir: c.Path(historyDir)}, trail: new(history.Stored)}
+	m.recall = state.NewRecall(m.state, nil)
+	log, err := consensus.Salvage(c.Consensus(nil), m)
+	return m, log, cmp.Or(err, m.err, m.trail.Err())
 }
 
 // salvaged is the state machine with nobody listening.
 type salvaged struct {
 	state   *state.State
 	history history.Salvage
+	recall  *state.Recall
+	trail   *history.Stored
 	loaded  id.Version // of the snapshot
 	applied []appliedCommand
 	err     error
@@ -116,7 +127,7 @@ func (m *salvaged) Apply(commands [][]byte) {
 		var command *state.Command
 		command, m.err = state.Decode(data)
 		if m.err == nil {
-			result := m.state.Apply(command)
+			result := m.recall.Apply(command)
 			m.applied = append(m.applied, appliedCommand{command.At, m.state.Ledger().Version()})
 			m.history.Add(m.state.Ledger().Version(), result.Records)
 		}
@@ -129,6 +140,14 @@ func (m *salvaged) Restore(r io.Reader) (err error) {
 	if m.state, err = state.Load(r); err == nil {
 		m.loaded = m.state.Ledger().Version()
 		m.history.Loaded(m.loaded, m.state.TakeOldTrail())
+		altered := m.state.CheckLoaded()
+		m.recall = state.NewRecall(m.state, func() state.Trail {
+			m.trail = history.ReadStored(m.history.Dir)
+			return m.trail
+		})
+		if altered != nil {
+			m.recall.Doubts = append(m.recall.Doubts, altered.Error())
+		}
 	}
 	return err
 }

@@ -6,9 +6,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// storedIn returns the record as a format holds it. Release 0.4.0 gave Maintenance and FormerKeys one key, and so saved neither.
-func (h Host) storedIn(f format) Host {
-	if f < format6 {
+// hostIn returns a record as a format holds it. Release 0.4.0 gave Maintenance and FormerKeys one key, and so saved neither.
+func (s *State) hostIn(f format, h Host) Host {
+	if f < format6 && s.recollection == nil {
 		h.Maintenance, h.FormerKeys = false, nil
 	}
 	return h

@@ -98,7 +98,7 @@ func (l *loader) load(p *part) error {
 		})
 		s.issued, s.addresses = h.Issued, addresses{h.Pools, h.Freed, h.FormerPools}
 		s.receipts.undated.ticks, s.receipts.recent.dates = h.KeyTicks, h.KeyDates
-		s.network, s.results, s.savedAs = h.Network, h.Results, h.Fingerprints
+		s.network, s.results, s.savedAs, s.recollection = h.Network, h.Results, h.Fingerprints, h.Recollection
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
 		s.followers, s.awaited, s.retired = cow.Collect(s.gen, h.Followers), cow.Collect(s.gen, h.Awaited), cow.Collect(s.gen, h.Retired)
 		s.removedImages, s.repository, s.defaultLimits = h.RemovedImages, h.Repository, h.DefaultLimits

@@ -28,6 +28,7 @@ var migrations = [revision.Current + 1]migration{
 		(*write).publishPools,
 	}},
 	revision.Release050: {"0.5.0", []func(*write){
+		(*write).endRecollection,
 		(*write).forgetRemovedHosts,
 		(*write).migrateLastOff,
 		(*write).followLeases,

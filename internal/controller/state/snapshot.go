@@ -59,6 +59,7 @@ type part struct {
 }
 
 type header struct {
+	Recollection *recollection     `cbor:"902,keyasint,omitzero"`
 	Results      fingerprint.Sum   `cbor:"900,keyasint,omitempty"`
 	Fingerprints []fingerprint.Sum `cbor:"901,keyasint,omitempty"`
 
@@ -101,12 +102,13 @@ func (s *State) Snapshot() func(io.Writer) error {
 			ForgottenFailure: s.operations.forgotten, Repository: s.repository, DefaultLimits: s.defaultLimits,
 			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
 		}
+		head.Recollection = s.recollection
 		if format >= format6 {
 			head.Results, head.Fingerprints = s.results, s.fingerprints()
 		}
 		hosts := make([]Host, 0, s.hosts.Len())
 		for _, h := range byKey(&s.hosts) {
-			hosts = append(hosts, h.storedIn(format))
+			hosts = append(hosts, s.hostIn(format, h.Host))
 		}
 		tenants := make([]Tenant, 0, s.tenants.Len())
 		var blocks []*Block

@@ -1,0 +1,79 @@
+package history
+
+import (
+	"bytes"
+	"io"
+	"iter"
+	"os"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// Stored is the newest part of a stopped replica's history that lacks no record. It only reads the folder.
+type Stored struct {
+	segments []storedSegment // oldest first
+	err      error
+}
+
+type storedSegment struct {
+	span
+	path string
+}
+
+// ReadStored takes a file that it cannot read for the end of that part.
+func ReadStored(dir string) *Stored {
+	s := new(Stored)
+	eachFile(dir, id.Forever, func(segment *span, file *os.File) bool {
+		after, _ := s.Covers()
+		follows := len(s.segments) == 0 || segment.Through == after
+		if !follows || segment.Old || !segment.lacks.empty() || checkFrames(segment.frames(file), segment.Frames) != nil {
+			return false
+		}
+		s.segments = slices.Insert(s.segments, 0, storedSegment{*segment, file.Name()})
+		return true
+	})
+	return s
+}
+
+// Covers returns its range of versions.
+func (s *Stored) Covers() (after, through id.Version) {
+	if len(s.segments) == 0 {
+		return 0, 0
+	}
+	return s.segments[0].After, s.segments[len(s.segments)-1].Through
+}
+
+// Records yields, in order, those after a version. It may pass over any in which some text does not occur.
+func (s *Stored) Records(after id.Version, text string) iter.Seq[*state.Record] {
+	return func(yield func(*state.Record) bool) {
+		for _, segment := range s.segments {
+			if segment.Through <= after || s.err != nil {
+				continue
+			}
+			var data []byte
+			if data, s.err = segment.read(); !bytes.Contains(data, []byte(text)) {
+				continue
+			}
+			records, _ := decodeFrames(data)
+			for _, r := range records {
+				if r.Version > after && !isMark(r) && !yield(r) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Err returns why Records has ended early, if it has.
+func (s *Stored) Err() error { return s.err }
+
+func (s *storedSegment) read() ([]byte, error) {
+	file, err := os.Open(s.path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(s.frames(file))
+}

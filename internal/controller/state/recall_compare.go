@@ -1,0 +1,118 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+)
+
+// A controller of release 0.4.0 may have replayed its log to another state long ago, and have saved that since. That shows
+// as a fact of which the state has something else than the last record that speaks of it.
+
+// fact is one thing that records speak of. Its subject is an id or a key, and its aspect a word or a rule.
+type fact struct {
+	tenant          id.Tenant
+	subject, aspect any
+}
+
+type contradiction struct {
+	version id.Version
+	what    string
+}
+
+// comparison takes records in order, and keeps the facts on which the latest so far differs from the state.
+type comparison struct {
+	*State
+	record *Record
+	found  map[fact]contradiction
+}
+
+// compareAtEnd does nothing until the replay has reached the trail's last version.
+func (r *Recall) compareAtEnd() {
+	s := r.state
+	if _, through := r.trail.Covers(); r.exposedAt == 0 || through != s.ledger.Version() || s.ledger.Revision() != revision.Release040 {
+		return
+	}
+	c := comparison{State: s, found: map[fact]contradiction{}}
+	for c.record = range r.trail.Records(r.exposedAt, "") {
+		if t := s.tenants.Get(c.record.Tenant); t != nil {
+			c.compare(t)
+		}
+	}
+	inOrder := func(a, b contradiction) int {
+		return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.what, b.what))
+	}
+	for _, found := range slices.Compact(slices.SortedFunc(maps.Values(c.found), inOrder)) {
+		r.doubt(found.version, "%s, and the state lacks that", found.what)
+	}
+}
+
+func (c *comparison) note(subject, aspect any, agrees bool, changed string) {
+	if key := (fact{c.record.Tenant, subject, aspect}); agrees {
+		delete(c.found, key)
+	} else {
+		c.found[key] = contradiction{c.record.Version, fmt.Sprintf("tenant %s had a change of %s", c.tenants.Get(key.tenant).Name, changed)}
+	}
+}
+
+func (c *comparison) compare(t *tenant) {
+	for i := range c.record.VMs {
+		c.compareVM(&c.record.VMs[i])
+	}
+	for i := range c.record.Groups {
+		c.compareGroup(&c.record.Groups[i])
+	}
+	for _, told := range c.record.Blocks {
+		has := slices.ContainsFunc(t.blocksOf(told.Key().Flows), func(b *Block) bool {
+			return b.BlockKey == told.Key() && (told.After == nil || b.Expires == told.After.Expires)
+		})
+		c.note(told.Key(), nil, has == (told.After != nil), "its blocks")
+	}
+	if cut := c.record.Cut; cut != nil {
+		c.note(nil, nil, slices.Equal(cut[1], t.Quarantines), "its quarantine")
+	}
+}
+
+func (c *comparison) compareVM(told *VMChange) {
+	v, name := c.FindVM(told.ID), "VM "+cmp.Or(told.After, told.Before).Name
+	c.note(told.ID, "life", (v == nil) == (told.After == nil), name)
+	if v == nil || told.After == nil {
+		return
+	}
+	// A record repeats all of a VM's facts, as a state that has parted may have had them. So only what it changed counts.
+	was, now := cmp.Or(told.Before, new(VMFacts)), told.After
+	for _, g := range slices.Concat(told.Joined, told.Left) {
+		c.note(told.ID, g.ID, slices.Contains(v.Groups, g.ID) == slices.Contains(now.Groups, g.ID), "the groups of "+name)
+	}
+	if was.Addr != now.Addr {
+		c.note(told.ID, "address", v.Addr == now.Addr, "the address of "+name)
+	}
+	if was.Floating != now.Floating {
+		c.note(told.ID, "floating", v.Floating == now.Floating, "the floating address of "+name)
+	}
+	if !slices.Equal(was.Quarantines, now.Quarantines) {
+		c.note(told.ID, "quarantine", slices.Equal(v.Quarantines, now.Quarantines), "the quarantine of "+name)
+	}
+	for _, value := range told.Values {
+		if value.Name == ValueHost {
+			c.note(told.ID, ValueHost, c.hosts.Get(v.Host).Name == value.To, "the host of "+name+" to "+value.To)
+		}
+	}
+}
+
+func (c *comparison) compareGroup(told *GroupChange) {
+	g := c.findGroup(told.ID)
+	c.note(told.ID, "life", (g == nil) == (told.Name == ""), "group "+cmp.Or(told.Name, told.OldName()))
+	if g == nil {
+		return
+	}
+	for i, r := range slices.Concat(told.Added, told.Removed) {
+		_, has := slices.BinarySearchFunc(g.Rules, r.Rule, policy.Rule.Compare)
+		c.note(g.ID, r.Rule, has == (i < len(told.Added)), "the rules of group "+g.Name)
+	}
+}
