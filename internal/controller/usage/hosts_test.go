@@ -63,8 +63,9 @@ func TestHoursOnALeaseFromBeforeARestoreAreCounted(t *testing.T) {
 		review := Period{now(), now() + 60}
 		w.observe(db, 2, 60)
 		w.locked(func() { w.silent = false })
-		w.observe(db, 2, 90)
+		w.observe(db, 2, 30)
 		equal(t, "the review", w.hours(1, "db", review), [2]int{2 * 60, 0})
+		w.observe(db, 2, 30)
 		equal(t, "the time in which it answers, and has yet to join", w.hours(1, "db", Period{review.To, review.To + 25}), [2]int{2 * 25, 0})
 	})
 }

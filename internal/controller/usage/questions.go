@@ -74,14 +74,14 @@ func (q questions) unseenSince(h id.Host) int64 {
 // Only a time that the controllers have left unseen is counted, so none counts twice.
 func (q questions) answer(h id.Host, o offer) (rows []row) {
 	open, now := q.of(h), Second(o.asked.Now)
-	told := now - longestBlink // The call was on its way for a while, and the host's last look is older still.
+	told := now - longestBlink // The host may yet tell of any later time, since the call was on its way for a while.
 	runs := map[state.Asset][]vm.Run{}
 	for _, run := range o.Runs {
 		a := state.Asset{Tenant: run.Tenant, VM: run.VM}
 		runs[a] = append(runs[a], run)
 	}
 	for i, s := range open.Unseen {
-		r, rest := row{Asset: s.asset()}, Period{s.From, min(s.To, told)}
+		r, rest := row{Asset: s.asset()}, Period{s.From, s.To}
 		if o.asked.RunsSince == 0 || s.From < Second(o.asked.RunsSince) {
 			continue
 		}
@@ -90,7 +90,7 @@ func (q questions) answer(h id.Host, o offer) (rows []row) {
 			r.addSpan(span{ran, state.Holds{state.HeldCPUs: run.Size.CPUs, state.HeldMemoryMiB: run.Size.MemoryMB}, recounted})
 			rest.From = max(rest.From, ran.To)
 		}
-		rows, open.Unseen[i].From = append(rows, r), max(s.From, told)
+		rows, open.Unseen[i].From = append(rows, r), max(rest.From, told)
 	}
 	open.Unseen = slices.DeleteFunc(open.Unseen, func(s stay) bool { return s.From >= s.To })
 	open.Left = slices.DeleteFunc(open.Left, func(s stay) bool { return s.To <= now && !slices.Contains(o.Counting, s.VM) })
