@@ -28,7 +28,7 @@ func (s *Store) Stage(spec vm.DiskSpec) (*Disk, error) {
 	if d, err := s.find(spec.ID); !errors.Is(err, ErrAbsent) {
 		return d, err
 	}
-	if store, _, err := s.readIdentity(); store == 0 {
+	if store, _, err := readIdentity(s.dir); store == 0 {
 		return nil, cmp.Or(err, errors.New("the host's store has gone"))
 	}
 	d := &Disk{
@@ -97,6 +97,8 @@ func (s *Store) Label(disk id.Disk, image string) (*Disk, error) {
 
 // Complete is the second step, after which the disk counts as whole. The caller has synced all that was written since the first.
 func (s *Store) Complete(d *Disk) error {
+	s.mu.Lock() // A survey that has read the blank folder's manifest must not go on to find the layer.
+	defer s.mu.Unlock()
 	return errors.Join(os.Rename(d.Path(IncomingFile), d.Path(LayerFile)), s.syncDir(d.Dir))
 }
 
@@ -194,7 +196,7 @@ func (s *Store) Delete(disk id.Disk) error {
 		return err
 	}
 	// Freeing a large file is slow, and no survey waits for that.
-	if err := os.RemoveAll(d.Path(LayerFile)); err != nil {
+	if err := errors.Join(os.RemoveAll(d.Path(runningFile)), os.RemoveAll(d.Path(LayerFile))); err != nil {
 		return err
 	}
 	if err := errors.Join(d.removeAllBut(manifestFile), s.syncDir(d.Dir)); err != nil {

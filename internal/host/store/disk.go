@@ -99,6 +99,8 @@ func (s *Store) Attached(of id.VM) (*Disk, error) {
 func (s *Store) list() ([]*Disk, error) {
 	var disks []*Disk
 	taken := map[id.Disk]bool{}
+	store, _, _ := readIdentity(s.dir) // A survey reports that error.
+	known := s.readHighest(store)
 	for _, parent := range []string{guestsDir, detachedDir, keptDir} {
 		entries, err := os.ReadDir(filepath.Join(s.dir, parent))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -114,6 +116,9 @@ func (s *Store) list() ([]*Disk, error) {
 			if taken[d.Disk] {
 				d.Disk, d.listed = d.idByPlace(), false
 			}
+			if d.Generation < known.Disks[d.Disk.String()] {
+				d.Generation = 0
+			}
 			taken[d.Disk], disks = true, append(disks, d)
 		}
 	}
@@ -124,10 +129,14 @@ func (s *Store) list() ([]*Disk, error) {
 func (s *Store) read(parent, name string) (*Disk, error) {
 	const vmIDLength = len("vm-") + id.VMBits/4
 	vmID, ok := id.ParseVM(name[:min(len(name), vmIDLength)])
-	d := &Disk{Dir: filepath.Join(s.dir, parent, name), Folder: vm.Folder{VM: vmID, Attached: parent == guestsDir}}
-	if !ok || d.Attached && name != vmID.String() {
+	if !ok || parent == guestsDir && name != vmID.String() {
 		return nil, nil
 	}
+	return readFolder(filepath.Join(s.dir, parent, name), vmID, parent == guestsDir)
+}
+
+func readFolder(dir string, of id.VM, attached bool) (*Disk, error) {
+	d := &Disk{Dir: dir, Folder: vm.Folder{VM: of, Attached: attached}}
 	if info, err := os.Stat(d.Dir); err == nil && !info.IsDir() {
 		return nil, nil
 	}
@@ -180,6 +189,8 @@ func (d *Disk) inspect() {
 	}
 	layer, err := readHeader(d.Path(LayerFile))
 	switch {
+	case d.isDisplaced():
+		d.Damage = errDisplaced.Error()
 	case errors.Is(err, fs.ErrNotExist) && d.manifest.Blank:
 		if packed, err := readHeader(d.Path(BaseFile)); err == nil {
 			image = packed
@@ -208,5 +219,5 @@ func (d *Disk) save() error {
 	if d.Tenant != 0 {
 		d.manifest.Tenant = d.Tenant.String()
 	}
-	return settings.Write(d.Path(manifestFile), d.manifest)
+	return writeIn(d.Dir, manifestFile, d.manifest)
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -17,8 +18,8 @@ import (
 
 const (
 	qcow2Magic = "QFI\xfb"
-	// sizeAt is where the header has the disk's size.
-	sizeAt = 24
+	// These are where the header has the size of a cluster, and of the disk.
+	clusterBitsAt, sizeAt = 20, 24
 	// headerScanned is more than the extensions of any layer that QEMU has made.
 	headerScanned = 4096
 
@@ -43,6 +44,7 @@ type header struct {
 	bytes diskfile.Head
 	size  uint64 // as a guest sees it
 	mark  mark
+	pulse pulse
 }
 
 func readHeader(path string) (header, error) {
@@ -58,40 +60,58 @@ func readHeader(path string) (header, error) {
 	if !bytes.HasPrefix(h.bytes, []byte(qcow2Magic)) {
 		return header{}, errNotQcow2
 	}
+	h.bytes = h.bytes[:min(headerScanned, 1<<min(max(be.Uint32(h.bytes[clusterBitsAt:]), 9), 21))] // Extensions lie in the first cluster.
 	h.size = be.Uint64(h.bytes[sizeAt:])
 	if data := h.bytes.Extension(markExtension); len(data) == markLength {
 		h.mark = mark{id.Disk(be.Uint64(data)), vm.Generation(be.Uint64(data[8:]))}
 	}
+	if data := h.bytes.Extension(pulseExtension); len(data) == pulseLength {
+		h.pulse = pulse(be.Uint64(data))
+	}
 	return h, nil
 }
 
-// writeMark returns once the mark, and all else in the file, would survive a power cut. No QEMU may have the file open.
-//
-// A new extension goes only over zeros, which then also end the list. Its head is synced first, since it may lie in
-// another sector than its data, and a head with no data reads as no mark.
+// writeMark returns once the mark, and all else in the file, would survive a power cut. No guest may be writing to the file.
+// All else is synced first, since a survey may report the mark as soon as it is written.
 func writeMark(path string, m mark) error {
+	h, err := readHeader(path)
+	if err == nil && h.pulse != 0 {
+		err = writePulse(path, 0)
+	}
+	if err := cmp.Or(err, syncFile(path)); err != nil {
+		return err
+	}
+	return putMark(path, m)
+}
+
+// putMark syncs only the mark.
+func putMark(path string, m mark) error {
+	return writeExtension(path, os.O_SYNC, markExtension, be.AppendUint64(be.AppendUint64(nil, uint64(m.disk)), uint64(m.generation)))
+}
+
+// writeExtension opens the file with the flags, and gives its header an extension or new data for one.
+//
+// A new extension goes only over zeros, which then also end the list. Its head is written first, since it may lie in
+// another sector than its data, and a head with no data reads as none.
+func writeExtension(path string, flags int, kind uint32, data []byte) error {
 	h, err := readHeader(path)
 	if err != nil {
 		return err
 	}
-	const taken = extensionHead + markLength + extensionHead
-	at, found := h.bytes.Locate(markExtension)
-	if at == 0 || !found && !bytes.HasPrefix(h.bytes[at:], make([]byte, taken)) {
+	at, found := h.bytes.Locate(kind)
+	if at == 0 || !found && !bytes.HasPrefix(h.bytes[at:], make([]byte, extensionHead+len(data)+extensionHead)) {
 		return errNoPlace
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	put := func(data []byte, at int) error {
-		_, err := file.WriteAt(data, int64(at))
-		return errors.Join(err, file.Sync())
-	}
 	if !found {
-		if err := put(be.AppendUint32(be.AppendUint32(nil, markExtension), markLength), at); err != nil {
+		if _, err := file.WriteAt(be.AppendUint32(be.AppendUint32(nil, kind), uint32(len(data))), int64(at)); err != nil {
 			return err
 		}
 	}
-	return put(be.AppendUint64(be.AppendUint64(nil, uint64(m.disk)), uint64(m.generation)), at+extensionHead)
+	_, err = file.WriteAt(data, int64(at+extensionHead))
+	return err
 }

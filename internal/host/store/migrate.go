@@ -85,15 +85,12 @@ func (s *Store) Adopt(want *vm.Assignment) error {
 			return err
 		}
 	}
+	if err := s.dropSpares(disks); err != nil {
+		return err
+	}
 	for _, d := range disks {
 		if err := s.adoptDisk(d, want, disks); err != nil {
 			return fmt.Errorf("%s: %w", d.Dir, err)
-		}
-	}
-	// No base is linked to a spare any more, unless the spare is all that is left of its image.
-	for _, obsolete := range []string{filepath.Join(imagesDir, sparesDir), "obeyed.json"} {
-		if err := os.RemoveAll(filepath.Join(s.dir, obsolete)); err != nil {
-			return err
 		}
 	}
 	_ = os.Remove(filepath.Join(s.dir, keptDir)) // it stays if it holds what is no disk
@@ -101,6 +98,20 @@ func (s *Store) Adopt(want *vm.Assignment) error {
 		return err
 	}
 	return os.RemoveAll(s.mountNote())
+}
+
+// dropSpares comes before anything is written, so that a full store has room for its manifests.
+func (s *Store) dropSpares(disks []*Disk) error {
+	for _, d := range disks {
+		if d.listed {
+			continue
+		}
+		if err := s.relinkBase(d); err != nil {
+			return fmt.Errorf("%s: %w", d.Dir, err)
+		}
+	}
+	// No base is linked to a spare any more, unless the spare is all that is left of its image.
+	return errors.Join(os.RemoveAll(filepath.Join(s.dir, imagesDir, sparesDir)), os.RemoveAll(filepath.Join(s.dir, "obeyed.json")))
 }
 
 // checkMounted refuses a bare mount point: one that 0.3.1 had seen mounted, or that has none of the disks that should be there.
@@ -125,9 +136,6 @@ func (s *Store) adoptDisk(d *Disk, want *vm.Assignment, all []*Disk) error {
 			if d.Attached && d.Disk == d.idByPlace() && spec.VM == d.VM && spec.Inherited && unclaimed {
 				d.Disk, d.Tenant = spec.ID, spec.Tenant
 			}
-		}
-		if err := s.relinkBase(d); err != nil {
-			return err
 		}
 		if err := d.save(); err != nil {
 			return err

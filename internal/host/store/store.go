@@ -52,10 +52,13 @@ type Store struct {
 	raisedIn   os.FileInfo
 	raisedWith map[id.Disk]vm.Generation
 	room       room
+	runs       map[*Run]bool
+	// disowned are copies of the store that could not be marked as such.
+	disowned []os.FileInfo
 }
 
 // Open reads nothing. The folder may be absent, or become another, at any time.
-func Open(dir string) *Store { return &Store{dir: dir, syncDir: fsync.Dir} }
+func Open(dir string) *Store { return &Store{dir: dir, syncDir: fsync.Dir, runs: map[*Run]bool{}} }
 
 // GuestsDir has a folder for each attached disk of the store in dir, named by its VM's id.
 func GuestsDir(dir string) string { return filepath.Join(dir, guestsDir) }
@@ -73,9 +76,9 @@ type identity struct {
 }
 
 // readIdentity returns zeros for a folder that is no store.
-func (s *Store) readIdentity() (id.Store, vm.Generation, error) {
+func readIdentity(dir string) (id.Store, vm.Generation, error) {
 	var saved identity
-	err := settings.Read(filepath.Join(s.dir, identityFile), format, &saved)
+	err := settings.Read(filepath.Join(dir, identityFile), format, &saved)
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, 0, nil
 	} else if err != nil {
@@ -92,7 +95,7 @@ func (s *Store) readIdentity() (id.Store, vm.Generation, error) {
 // It returns zero for the folder of an earlier release, which the agent adopts once the log has told it of the disks there.
 func Create(dir string) (id.Store, error) {
 	s := Open(dir)
-	if store, _, err := s.readIdentity(); store != 0 || err != nil || s.isEarlier() {
+	if store, _, err := readIdentity(dir); store != 0 || err != nil || s.isEarlier() {
 		return store, err
 	}
 	return s.create()
@@ -102,39 +105,26 @@ func (s *Store) create() (id.Store, error) {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return 0, err
 	}
-	var random [8]byte
-	rand.Read(random[:])
-	store := id.Store(binary.BigEndian.Uint64(random[:]) | 1)
+	store := id.Store(randomID())
 	err := settings.Write(filepath.Join(s.dir, identityFile), identity{format, store.String(), 1})
 	return store, errors.Join(err, s.syncDir(filepath.Dir(s.dir)))
 }
 
-// Raise adds one to the store's generation, which exposes every copy that was taken of it before.
-// It writes only to the folder that the last survey admitted: an old copy that a lost mount has laid bare must stay old.
-func (s *Store) Raise() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	dir, err := os.OpenRoot(s.dir)
+// randomID is odd, as the ids of stores and disks are.
+func randomID() uint64 {
+	var random [8]byte
+	rand.Read(random[:])
+	return binary.BigEndian.Uint64(random[:]) | 1
+}
+
+// writeIn is settings.Write for a folder that may be hidden, and have only the path of a descriptor.
+func writeIn(dir, name string, value any) error {
+	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
 	}
-	defer dir.Close()
-	store, generation, err := s.readIdentity()
-	if store == 0 {
-		return cmp.Or(err, errors.New("the store has gone"))
-	}
-	disks, err := s.list()
-	if err != nil {
-		return err
-	}
-	if opened, _ := dir.Stat("."); !os.SameFile(opened, s.admitted) || !os.SameFile(s.folder(), s.admitted) {
-		return errors.New("another folder has taken the store's place")
-	}
-	if err := settings.WriteIn(dir, identityFile, identity{format, store.String(), generation + 1}); err != nil {
-		return err
-	}
-	s.raisedIn, s.raisedWith = s.admitted, generations(disks)
-	return nil
+	defer root.Close()
+	return settings.WriteIn(root, name, value)
 }
 
 // folder identifies what is in the store's place now. It is nil, and so the same as no folder, if that cannot be read.
@@ -143,24 +133,28 @@ func (s *Store) folder() os.FileInfo {
 	return info
 }
 
-func generations(disks []*Disk) map[id.Disk]vm.Generation {
-	of := map[id.Disk]vm.Generation{}
-	for _, d := range disks {
-		of[d.Disk] = d.Generation
-	}
-	return of
-}
-
 // Survey says what the folder holds now. want says how much room its disks have been promised.
 func (s *Store) Survey(want *vm.Assignment) *vm.Inventory {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if want.Store.Adopt == vm.AdoptAnything {
+		if err := s.forgetCopies(); err != nil {
+			return &vm.Inventory{Unreadable: err.Error()}
+		}
+	}
 	return s.survey(want)
 }
 
 func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 	here := s.folder()
-	store, generation, identityErr := s.readIdentity()
+	for r := range s.runs {
+		r.disownCopies()
+	}
+	known := s.readHighest(want.Store.ID) // It is written last, so it is read first.
+	store, generation, identityErr := readIdentity(s.dir)
+	if store == want.Store.ID && generation < known.Generation || s.isDisowned(here) {
+		generation = 0
+	}
 	disks, err := s.list()
 	if now := s.folder(); (here != nil || now != nil) && !os.SameFile(here, now) {
 		return s.survey(want) // One folder's id must not be reported with another's disks.
@@ -170,11 +164,14 @@ func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 		return &vm.Inventory{Unreadable: err.Error()}
 	}
 	found := &vm.Inventory{ID: store, Generation: generation}
-	for _, d := range disks {
-		found.Folders = append(found.Folders, d.Folder)
-	}
 	if want.Store.Admits(found) {
 		s.admitted = here
+	}
+	for _, d := range disks {
+		if s.admitted != nil && d.Damage != "" && d.isDisplaced() && s.putBack(d) == nil && !d.isDisplaced() {
+			return s.survey(want)
+		}
+		found.Folders = append(found.Folders, d.Folder)
 	}
 	if store != 0 {
 		found.Fresh = !os.SameFile(here, s.raisedIn) || !maps.Equal(generations(disks), s.raisedWith)

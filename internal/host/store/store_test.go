@@ -328,3 +328,20 @@ func TestABareMountPointIsAdoptedOnlyAtTheOperatorsWord(t *testing.T) {
 		}
 	}
 }
+
+func TestASurveyNeverSeesALayerWithItsBlankFoldersManifest(t *testing.T) {
+	s := newStore(t)
+	d, err := s.Stage(vm.DiskSpec{ID: 7, Tenant: 1, VM: 2})
+	must(t, err)
+	put(t, layerOf(0), d.Path(IncomingFile))
+	d, err = s.Label(7, "")
+	must(t, err)
+	s.syncDir = func(string) error {
+		if s.mu.TryLock() {
+			defer s.mu.Unlock()
+			t.Error("the layer has appeared while a survey could be under way")
+		}
+		return nil
+	}
+	must(t, s.Complete(d))
+}

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,11 @@ func (g *guest) openDisk(ctx context.Context, spec vm.Spec) (*store.Disk, error)
 	if err := g.mendBase(ctx, disk, spec); err != nil {
 		return nil, err
 	}
-	return disk, disk.Advance()
+	if err := cmp.Or(disk.ForgetRun(), disk.Advance()); err != nil {
+		return nil, err
+	}
+	g.holdDisk()
+	return disk, nil
 }
 
 // mendBase links a disk to its image again if that file is cut short, or if the link is gone, as a power cut could leave it before release 0.3.1.
@@ -50,27 +55,46 @@ func (g *guest) mendBase(ctx context.Context, disk *store.Disk, spec vm.Spec) er
 	return fsync.Dir(disk.Dir)
 }
 
-// holdDisk notes which disk a living QEMU has, and at which generation.
+// holdDisk keeps to the files that the guest's QEMU has, unless it does already. A guest that is arriving has no layer yet.
 func (g *guest) holdDisk() {
-	if sameFile(g.folder(), g.dir) {
-		g.disk, _ = g.driver.store.Attached(g.id)
+	if g.diskRun != nil {
+		return
+	}
+	var err error
+	if g.diskRun, err = g.driver.store.Hold(g.id, g.folder()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		g.log.Warn("cannot follow a guest's disk", "err", err)
 	}
 }
 
-// releaseDisk raises the generation of the disk that an ended QEMU had, which exposes the copies that were taken while it ran.
-// Only a disk that is still as it was held is raised, or an old copy could catch up with the log.
+const reasonOverwritten = "another file was copied over its disk while it ran"
+
+// diskIsOverwritten must be asked at each poll of a running guest, since only a copy from before the last poll shows.
+func (g *guest) diskIsOverwritten() bool { return g.diskRun != nil && !g.diskRun.Pulse() }
+
+// ownDisk is the one that a running guest writes to, even if another has taken its place in the store.
+func (g *guest) ownDisk() (*store.Disk, error) {
+	if g.diskRun == nil {
+		return nil, store.ErrAbsent
+	}
+	return g.diskRun.Disk()
+}
+
+// releaseDisk follows the guest's end.
 func (g *guest) releaseDisk() {
-	held := g.disk
-	g.disk = nil
-	if held == nil || !sameFile(g.folder(), g.dir) {
+	if g.diskRun == nil {
 		return
 	}
-	disk, err := g.driver.store.Attached(g.id)
-	if err != nil || disk.Generation != held.Generation || disk.Disk != held.Disk && held.Generation != 0 || !disk.Listed() {
-		return
-	}
-	if err := disk.Advance(); err != nil {
+	if err := g.diskRun.End(); err != nil && !errors.Is(err, store.ErrAbsent) {
 		g.log.Warn("cannot raise the generation of a guest's disk", "err", err)
+	}
+	g.diskRun = nil
+}
+
+// leaveDisk is for a guest that runs on without this program.
+func (g *guest) leaveDisk() {
+	if g.diskRun != nil {
+		g.diskRun.Close()
+		g.diskRun = nil
 	}
 }
 

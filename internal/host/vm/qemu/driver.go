@@ -243,6 +243,7 @@ func (d *Driver) Close() error {
 	d.mu.Lock()
 	for _, g := range d.guests {
 		g.releaseHome()
+		g.leaveDisk()
 	}
 	d.mu.Unlock()
 	d.images.Close()

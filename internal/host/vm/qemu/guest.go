@@ -39,7 +39,7 @@ type guest struct {
 	turn            *semaphore.Weighted // held over each step of the guest's life
 	unwatch         []context.CancelFunc
 	dhcp            *dhcpServer  // of a running guest
-	disk            *store.Disk  // as it was when this agent first saw the guest's QEMU alive
+	diskRun         *store.Run   // of its QEMU
 	button          *powerButton // of the request to shut down that is in hand, if any
 	buttonEnabledAt time.Time    // see noteButton
 	throttledTo     vm.Limits    // what this agent has given its QEMU
@@ -106,6 +106,9 @@ func (g *guest) adopt(hasPort bool) {
 	})
 	if r == saved && r.Phase != vm.Running && !hasPort {
 		return
+	}
+	if r.Phase == vm.Running { // No survey may trust a copy that is in its place.
+		g.holdDisk()
 	}
 	g.turn.TryAcquire(1) // nobody else has the guest yet
 	g.driver.watches.Go(func() {

@@ -92,7 +92,7 @@ func (l *leaving) run(ctx context.Context) error {
 	if err := l.sendRest(ctx); err != nil {
 		return err
 	}
-	if err := l.giveUp(ctx, disk); err != nil {
+	if err := l.giveUp(ctx); err != nil {
 		return err
 	}
 	l.log.Info("a guest has been handed to another host", "stood_still", time.Since(paused))
@@ -286,13 +286,17 @@ func (l *leaving) sendFlows(last bool) error {
 }
 
 // giveUp is the point of no return.
-func (l *leaving) giveUp(ctx context.Context, disk *store.Disk) error {
+func (l *leaving) giveUp(ctx context.Context) error {
 	err := l.step(ctx, func() error {
 		if l.halted() { // It has had its button pressed, and the target would take its end for a crash.
 			return driver.ErrHostShutdown
 		}
 		if !l.running() {
 			return vm.ErrNotRunning
+		}
+		disk, err := l.ownDisk()
+		if err != nil {
+			return err
 		}
 		return l.driver.store.Decide(disk, vm.Verdict{On: l.spec.Departure.Offer, Left: true})
 	})

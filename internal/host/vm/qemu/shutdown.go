@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
@@ -59,8 +60,8 @@ func ShutDown(ctx context.Context, dir string, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	d := &Driver{cfg: Config{Dir: dir, Log: log}, hostBoot: hostBoot, grace: math.MaxInt64} // ctx is the only deadline
-	markErr := MarkShutdown(dir)                                                            // the guests are better shut down even without it
+	d := &Driver{cfg: Config{Dir: dir, Log: log}, store: store.Open(dir), hostBoot: hostBoot, grace: math.MaxInt64} // ctx is the only deadline
+	markErr := MarkShutdown(dir)                                                                                    // the guests are better shut down even without it
 	folders, err := d.folders()
 	errs := make([]error, len(folders))
 	var guests sync.WaitGroup
@@ -71,9 +72,27 @@ func ShutDown(ctx context.Context, dir string, log *slog.Logger) error {
 	return errors.Join(errors.Join(errs...), markErr, err)
 }
 
-// halt returns once the guest's QEMU has ended, or holds a guest that has. QEMU has flushed the disk by then.
+// halt raises the generations itself once the guest has ended, since no agent may be left to do that.
 func (g *guest) halt(ctx context.Context) error {
 	g.loadRecord()
+	if !g.alive() {
+		return nil
+	}
+	g.holdDisk()
+	defer g.leaveDisk()
+	run := g.diskRun
+	if err := g.pressUntilEnded(ctx); err != nil || run == nil {
+		return err
+	}
+	g.releaseDisk()
+	if err := run.RaiseStore(); err != nil {
+		g.log.Warn("cannot raise the generation of the store", "err", err)
+	}
+	return nil
+}
+
+// pressUntilEnded returns once the guest's QEMU has ended, or holds a guest that has. QEMU has flushed the disk by then.
+func (g *guest) pressUntilEnded(ctx context.Context) error {
 	for g.alive() {
 		if status, _ := g.monitor(ctx, monitorTimeout, "query-status"); endings[status] != "" || g.record.Load().Arriving && status != stateRunning {
 			return nil

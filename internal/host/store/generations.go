@@ -1,0 +1,93 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/settings"
+)
+
+// Raise adds one to the store's generation, which exposes every copy that was taken of it before.
+// It writes only to the folder that the last survey admitted: an old copy that a lost mount has laid bare must stay old.
+func (s *Store) Raise() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.raise(s.admitted)
+}
+
+// RaiseStore is Raise for a program that does not hear from the log. The store that a guest has just run in is no copy.
+func (r *Run) RaiseStore() error {
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	return r.store.raise(r.within)
+}
+
+func (s *Store) raise(genuine os.FileInfo) error {
+	dir, err := os.Open(s.dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	// The host's shutdown runs beside the agent, and the slower of the two must not take the generation back.
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
+		return err
+	}
+	defer func() { _ = unix.Flock(int(dir.Fd()), unix.LOCK_UN) }() // A child that is being forked shares the lock.
+	store, generation, err := readIdentity(s.dir)
+	if store == 0 {
+		return cmp.Or(err, errors.New("the store has gone"))
+	}
+	disks, err := s.list()
+	if err != nil {
+		return err
+	}
+	if opened, _ := dir.Stat(); !os.SameFile(opened, genuine) || !os.SameFile(s.folder(), genuine) {
+		return errors.New("another folder has taken the store's place")
+	}
+	raised := identity{format, store.String(), generation + 1}
+	if err := writeIn(pinned{dir}.path(), identityFile, raised); err != nil {
+		return err
+	}
+	was, now := s.readHighest(store), highest{raised, map[string]vm.Generation{}}
+	for _, d := range disks {
+		now.Disks[d.Disk.String()] = max(d.Generation, was.Disks[d.Disk.String()])
+	}
+	s.raisedIn, s.raisedWith = genuine, generations(disks)
+	return settings.Write(s.highestPath(), now)
+}
+
+func generations(disks []*Disk) map[id.Disk]vm.Generation {
+	of := map[id.Disk]vm.Generation{}
+	for _, d := range disks {
+		of[d.Disk] = d.Generation
+	}
+	return of
+}
+
+// highest has the generations of the last raise. It lies beside the store, and so exposes a copy of that even if the log never heard of them.
+type highest struct {
+	identity
+	Disks map[string]vm.Generation `json:"disks"`
+}
+
+func (s *Store) highestPath() string { return filepath.Clean(s.dir) + "-generations.json" }
+
+// readHighest is zero unless the file is sound and of that store. The log alone then judges.
+func (s *Store) readHighest(of id.Store) (h highest) {
+	if settings.Read(s.highestPath(), format, &h) != nil || h.ID != of.String() {
+		return highest{}
+	}
+	return h
+}
+
+// forgetCopies takes the operator's word that what is in the store's place is the store.
+func (s *Store) forgetCopies() error {
+	s.disowned = nil
+	return os.RemoveAll(s.highestPath())
+}

@@ -1,0 +1,161 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// running is a store in which a guest runs. The folder "copy" beside it was taken before the guest's last write.
+type running struct {
+	*Store
+	t   *testing.T
+	run *Run
+	// want and logged are what the log has heard of the store and of the disk.
+	want   *vm.Assignment
+	logged vm.Generation
+}
+
+func newRunning(t *testing.T, copyFlags string) *running {
+	r := &running{Store: newStore(t), t: t}
+	d := attachNew(t, r.Store, vm.DiskSpec{ID: 7, Tenant: 1, VM: 2})
+	must(t, d.Advance())
+	r.Survey(assigned(r.Store))
+	must(t, r.Raise())
+	r.want, r.logged = assigned(r.Store), d.Generation
+	r.hold(d.Dir)
+	r.run.Pulse()
+	r.shell("cp " + copyFlags + " qemu copy; echo last write >>qemu/$D/disk.qcow2")
+	r.run.Pulse()
+	return r
+}
+
+func (r *running) hold(dir string) {
+	run, err := r.Hold(2, dir)
+	must(r.t, err)
+	r.run = run
+	r.t.Cleanup(run.Close)
+}
+
+func (r *running) shell(script string) {
+	r.t.Helper()
+	shell(r.t, filepath.Dir(r.dir), "D=guests/vm-0000000002; "+script)
+}
+
+// restartAgent finds the guest's folder by its descriptor, as an agent does.
+func (r *running) restartAgent() {
+	r.Store = Open(r.dir)
+	r.hold(r.run.folder.path())
+}
+
+// boots says what a new agent would boot, with the log none the wiser.
+func (r *running) boots() string {
+	s := Open(r.dir)
+	if !r.want.Store.Admits(s.Survey(r.want)) {
+		return "no store"
+	}
+	d := find(r.t, s, 7)
+	content, _ := os.ReadFile(d.Path(LayerFile))
+	switch {
+	case d.Damage != "" || d.Generation < r.logged:
+		return "no disk"
+	case strings.Contains(string(content), "last write"):
+		return "the newest"
+	}
+	return "an old copy"
+}
+
+func (r *running) expect(when, want string) {
+	r.t.Helper()
+	if got := r.boots(); got != want {
+		r.t.Errorf("%s, %s boots; want %s", when, got, want)
+	}
+}
+
+func TestACopyInARunningGuestsPlaceNeverBoots(t *testing.T) {
+	for _, c := range []struct{ part, want string }{{"", "no store"}, {"/$D", "no disk"}} {
+		for name, then := range map[string]func(*running){
+			"the guest ends":      func(r *running) { must(r.t, r.run.End()) },
+			"the power is cut":    func(r *running) { r.Survey(r.want) },
+			"a new agent sees it": func(r *running) { r.restartAgent(); r.Survey(r.want) },
+		} {
+			for _, flags := range []string{"-a", "-r"} {
+				t.Run(name+c.part+flags, func(t *testing.T) {
+					t.Parallel()
+					r := newRunning(t, flags)
+					r.shell("P=" + c.part + "; mv qemu$P real; mv copy$P qemu$P")
+					then(r)
+					r.expect("with the copy", c.want)
+					r.shell("P=" + c.part + "; rm -r qemu$P; mv real qemu$P")
+					r.expect("with the real one back", "the newest")
+				})
+			}
+		}
+	}
+}
+
+func TestARunningGuestsFileOutlastsItsName(t *testing.T) {
+	for script, wantKept := range map[string]int{"mv copy/$D/disk.qcow2 qemu/$D": 1, "rm qemu/$D/disk.qcow2": 0} {
+		for _, powerCut := range []bool{false, true} {
+			r := newRunning(t, "-a")
+			r.shell(script)
+			if !powerCut {
+				must(t, r.run.End())
+			}
+			r.expect("after "+script, "the newest")
+			kept := r.Survey(r.want).Folders[1:]
+			if len(kept) != wantKept || wantKept > 0 && (kept[0].Damage != "" || kept[0].Blank || kept[0].Attached) {
+				t.Errorf("after %s, the store keeps %+v", script, kept)
+			}
+		}
+	}
+}
+
+func TestAStoreThatIsCopiedAgainOnceItsGuestIsOffBoots(t *testing.T) {
+	r := newRunning(t, "-r")
+	must(t, r.run.End())
+	r.shell("cp -rT qemu copy; rm -r qemu; mv copy qemu")
+	r.expect("in the copy", "the newest")
+}
+
+func TestACopyThatIsWrittenOverARunningGuestsFileNeverBoots(t *testing.T) {
+	for _, agentAway := range []bool{false, true} {
+		r := newRunning(t, "-a")
+		r.shell("cp copy/$D/disk.qcow2 qemu/$D")
+		if agentAway {
+			r.restartAgent()
+		}
+		if r.run.Pulse() {
+			t.Error("the file passes for intact")
+		}
+		must(t, r.run.End())
+		r.expect("after the guest's end", "no disk")
+	}
+}
+
+func TestAHeaderThatQEMUWritesBackIsNoCopy(t *testing.T) {
+	r := newRunning(t, "-a")
+	must(t, r.run.End())
+	r.shell("head -c 4096 qemu/$D/disk.qcow2 >header")
+	r.hold(find(t, r.Store, 7).Dir)
+	r.run.Pulse()
+	r.shell("dd if=header of=qemu/$D/disk.qcow2 conv=notrunc")
+	if !r.run.Pulse() {
+		t.Error("the file passes for overwritten")
+	}
+}
+
+func TestACopyIsOldAfterAGuestsEndThatTheLogMissed(t *testing.T) {
+	for script, want := range map[string]string{"rm -r qemu; mv copy qemu": "no store", "cp copy/$D/disk.qcow2 qemu/$D": "no disk"} {
+		r := newRunning(t, "-a")
+		must(t, r.run.End())
+		must(t, r.run.RaiseStore())
+		r.shell(script)
+		r.expect("after "+script, want)
+		r.want.Store.Adopt = vm.AdoptAnything
+		r.expect("at the operator's word", "an old copy")
+	}
+}

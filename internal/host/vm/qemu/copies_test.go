@@ -1,0 +1,78 @@
+package qemu
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/store"
+)
+
+func copyFiles(t *testing.T, from, to string) {
+	t.Helper()
+	must(t, exec.CommandContext(t.Context(), "cp", "-aT", from, to).Run())
+}
+
+func TestNoCopyOfARunningGuestsDiskPassesForIt(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec, copied := specOf(0x68, image, ""), filepath.Join(h.cfg.Dir, "copy")
+	must(t, h.Start(t.Context(), spec))
+	layer := h.disk(spec).Path(store.LayerFile)
+
+	t.Log("one is renamed over it, and the host shuts down with no agent")
+	copyFiles(t, layer, copied)
+	running := h.disk(spec).Generation
+	h.awaitConsole(spec.ID, "boot 1 is up")
+	h.restartAround(func() {
+		must(t, os.Rename(copied, layer))
+		must(t, ShutDown(t.Context(), h.cfg.Dir, h.cfg.Log))
+		if got := h.disk(spec).Generation; got <= running {
+			t.Errorf("the shutdown took generation %d to %d", running, got)
+		}
+	})
+	must(t, Resume(h.cfg.Dir))
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "boot 2 is up")
+
+	t.Log("one is written over it")
+	copyFiles(t, layer, copied)
+	g := h.find(spec.ID)
+	must(t, g.step(t.Context(), func() error { return g.check(t.Context()) }))
+	must(t, exec.CommandContext(t.Context(), "cp", copied, layer).Run()) // With -a it would unlink a file that has two names.
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: reasonOverwritten})
+	if got := h.disk(spec).Generation; got != 0 {
+		t.Errorf("the mix has generation %d", got)
+	}
+}
+
+func TestACopyThatIsMountedOverAStoreIsNeitherMovedNorBooted(t *testing.T) {
+	c := startCluster(t)
+	c.run("", "tenant create red")
+	place, copied := filepath.Join(c.Hosts[0].Dir, "qemu"), t.TempDir()
+	db := c.create("red", "db", "host-1", "")
+	db.await("boot 1 is up")
+	copyFiles(t, place, copied)
+	must(t, syscall.Mount(copied, place, "", syscall.MS_BIND, ""))
+	unmount := sync.OnceFunc(func() { must(t, syscall.Unmount(place, syscall.MNT_DETACH)) })
+	t.Cleanup(unmount)
+	c.awaitOutput("status", "host-1: its store is an old copy")
+	db.do("stop")
+	c.refuses("-t red vm start db", "old copy")
+	c.refuses("-t red vm move db host-2", "its store")
+	unmount()
+	db.await("boot 2 is up")
+}
+
+func TestAStoreOf031WithNoFreeBlockIsAdopted(t *testing.T) {
+	guestImage(t)
+	dir := smallVolume(t)
+	fill := exec.CommandContext(t.Context(), "sh", "-ec", `mkdir -p images/spares guests/vm-0000000001; cp $0 images/a; cp $0 images/spares/a
+		ln images/a guests/vm-0000000001/base; qemu-img create -q -f qcow2 guests/vm-0000000001/disk.qcow2 40M; ! cat /dev/zero >filler`, imagePath)
+	fill.Dir = dir
+	must(t, fill.Run())
+	must(t, store.Open(dir).Adopt(&vm.Assignment{Store: vm.StoreSpec{Adopt: vm.AdoptEarlier}}))
+}
