@@ -31,5 +31,5 @@ It is a folder inside the own disk's, so it cannot outlive that, and the own dis
 
 Its size is the image's, which is unknown until a host has fetched that. A fixed allowance would refuse small hosts, or fail large images. So the host makes the disk and reports its size, and boots it only once the log has granted the room.
 
-At first every move was refused during a rescue, which let any tenant hold a drain up. A cold move now forgets the grant, and the target claims a new rescue disk in the same way.
+At first every move was refused during a rescue, which let any tenant hold a drain up. A cold move now forgets the grant, and the target claims the room in the same way. At first it also [made a new rescue disk](../bugs/disks/cold-move-erased-rescue-disk.md).
 A live move would have to mirror two disks, and stays refused.

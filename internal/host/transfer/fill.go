@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -121,10 +122,8 @@ func (c *copying) attempt(ctx context.Context, source *vm.Source) error {
 	if err != nil {
 		return err
 	}
-	if _, err := os.Stat(c.to.Path(store.BaseFile)); !about.Standalone && errors.Is(err, fs.ErrNotExist) {
-		if err := c.obtainBase(ctx, from, about); err != nil {
-			return err
-		}
+	if err := c.obtainBase(ctx, from, about, c.to.Path(store.BaseFile)); err != nil {
+		return err
 	}
 	incoming, err := os.OpenFile(c.to.Path(store.IncomingFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
@@ -134,11 +133,10 @@ func (c *copying) attempt(ctx context.Context, source *vm.Source) error {
 	if !source.Frozen {
 		return nil
 	}
-	if err := c.takeTurn(ctx, c.pulls); err != nil {
+	if err := c.obtainRescue(ctx, from, about.Rescue); err != nil {
 		return err
 	}
-	defer c.pulls.release()
-	if err := c.pull(ctx, from, bulk.LayerPath, incoming); err != nil {
+	if err := c.pullLayer(ctx, from, incoming); err != nil {
 		return err
 	}
 	if _, err := diskfile.Check(incoming.Name()); err != nil {
@@ -150,6 +148,14 @@ func (c *copying) attempt(ctx context.Context, source *vm.Source) error {
 	return nil
 }
 
+func (c *copying) pullLayer(ctx context.Context, from remote, into *os.File) error {
+	if err := c.takeTurn(ctx, c.pulls); err != nil {
+		return err
+	}
+	defer c.pulls.release()
+	return c.pull(ctx, from, bulk.LayerPath, into)
+}
+
 // takeTurn does not hold the wait for a slot against the source.
 func (c *copying) takeTurn(ctx context.Context, kind slots) error {
 	began := time.Now()
@@ -159,8 +165,10 @@ func (c *copying) takeTurn(ctx context.Context, kind slots) error {
 }
 
 // obtainBase never needs the image's URL, which may be long gone.
-func (c *copying) obtainBase(ctx context.Context, from remote, about description) error {
-	base := c.to.Path(store.BaseFile)
+func (c *copying) obtainBase(ctx context.Context, from remote, about description, base string) error {
+	if _, err := os.Stat(base); about.Standalone || !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	cached := func() bool {
 		_, err := c.Images.Link(ctx, vm.Image{SHA256: about.Image}, base)
 		return err == nil
@@ -175,7 +183,7 @@ func (c *copying) obtainBase(ctx context.Context, from remote, about description
 	if cached() {
 		return nil
 	}
-	partial, err := os.OpenFile(c.to.Path(partialBase), os.O_RDWR|os.O_CREATE, 0o600)
+	partial, err := os.OpenFile(filepath.Join(filepath.Dir(base), partialBase), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return storeError{err}
 	}
@@ -183,7 +191,7 @@ func (c *copying) obtainBase(ctx context.Context, from remote, about description
 	if err := c.pull(ctx, from, bulk.BasePath, partial); err != nil {
 		return err
 	}
-	if err := errors.Join(os.Rename(partial.Name(), base), fsync.Dir(c.to.Dir)); err != nil {
+	if err := errors.Join(os.Rename(partial.Name(), base), fsync.Dir(filepath.Dir(base))); err != nil {
 		return storeError{err}
 	}
 	c.Images.Offer(about.Image, base, about.BaseVerified)
@@ -203,7 +211,7 @@ func (c *copying) pull(ctx context.Context, from remote, path string, file *os.F
 }
 
 func (c *copying) tell(p bulk.Progress) {
-	if p.Image != c.reached.Image || p.Done > c.reached.Done {
+	if p.Image != c.reached.Image || p.Total != c.reached.Total || p.Done > c.reached.Done {
 		c.reached, c.advanced = p, time.Now()
 	}
 	c.mu.Lock()

@@ -51,6 +51,22 @@ func TestAMoveBringsItsImageOnceAndNeedsNoURL(t *testing.T) {
 	}
 }
 
+func TestARescueDiskMovesWithItsVMsOwn(t *testing.T) {
+	t.Parallel()
+	from, to := newHost(t), newHost(t)
+	d := from.give(1, "", "qemu-img create -q -f qcow2 incoming.qcow2 1M; mkdir rescue; cd rescue; "+onImage+"; mv incoming.qcow2 disk.qcow2")
+	must(t, d.CommitRescue(5, 1<<30, 8<<20))
+	image := strings.Repeat("a", 64)
+	from.Images.Offer(image, d.RescuePath(store.BaseFile), true)
+	orderCopy(from, 1, to, 2, true)
+	from.cutAt.Store(layerBytes)
+	must(t, to.Fill(t.Context(), 2))
+	if got, want := to.disk(2).Rescue, from.disk(1).Rescue; got != want || to.Images.Paths()[image] == "" {
+		t.Fatalf("the target has the rescue disk %+v and the images %v, want %+v", got, to.Images.Paths(), want)
+	}
+	same(t, chain(&store.Disk{Dir: d.RescuePath("")}), chain(&store.Disk{Dir: to.disk(2).RescuePath("")}))
+}
+
 func TestACopyThatBreaksOffGoesOnFromThere(t *testing.T) {
 	t.Parallel()
 	from, to := newHost(t), newHost(t)

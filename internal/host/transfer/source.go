@@ -23,6 +23,8 @@ type description struct {
 	Image string
 	// BaseVerified says that its base is still as this host's cache verified it.
 	BaseVerified bool
+	// Rescue is nil unless its folder holds a whole rescue disk.
+	Rescue *rescueDescription
 }
 
 // find refuses a disk that must not boot, since a copy of it would.
@@ -52,7 +54,7 @@ func (s *Service) describe(x *exchange, request bulk.DiskRequest) error {
 		return err
 	}
 	base, err := os.Stat(d.Path(store.BaseFile))
-	return x.answer(description{Standalone: d.Standalone(), Image: d.Image(), BaseVerified: err == nil && images.Verified(base)})
+	return x.answer(description{Standalone: d.Standalone(), Image: d.Image(), BaseVerified: err == nil && images.Verified(base), Rescue: s.describeRescue(d)})
 }
 
 func (s *Service) sendBase(x *exchange, request bulk.DiskRequest) error {
@@ -76,7 +78,11 @@ func (s *Service) sendFile(x *exchange, request bulk.DiskRequest, name string) e
 	if err != nil {
 		return err
 	}
-	file, err := openStill(d.Path(name))
+	path := d.Path(name)
+	if request.Rescue {
+		path = d.RescuePath(name)
+	}
+	file, err := openStill(path)
 	if err != nil {
 		return err
 	}

@@ -44,6 +44,8 @@ type DiskRequest struct {
 	Generation vm.Generation
 	// SizeMiB is what an export must have, since a stopped guest's disk grows only when it next starts.
 	SizeMiB int
+	// Rescue asks for a file of the rescue disk that lies in the disk's folder.
+	Rescue bool
 }
 
 // GuestRequest asks for one of the connections over which a disk's running guest is handed over.
