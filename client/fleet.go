@@ -127,7 +127,7 @@ type Pool struct {
 	Ready    bool   `json:"ready" doc:"Every host knows of it, so its addresses are handed out."`
 	Floating bool   `json:"floating,omitempty"`
 	Free     *int   `json:"free,omitempty" doc:"Of a floating pool. Shown to operators only."`
-	Resting  int    `json:"resting,omitempty" doc:"Of the free ones, those that were released lately, which only their last tenants can take."`
+	Resting  int    `json:"resting,omitempty" doc:"Of the free ones, those that were in use lately, or may have been before a restore. Only a tenant that has just released one can take it."`
 }
 
 // PoolSpec describes a new pool.

@@ -245,6 +245,7 @@ func (w *write) restore(r *Restore) *Error {
 	w.forgetSnapshotsUnderWay()
 	w.softenSweeps()
 	w.endAllSessions()
+	w.restAll()
 	for _, h := range w.hostNames.Values() {
 		w.followLease(w.editHost(h))
 		w.restoreVMs(w.editHost(h))

@@ -71,7 +71,8 @@ func (ed *editor) drawFloating(from *policy.Prefix) (policy.Addr, *Error) {
 	}
 	withheld := ed.base.withheld()
 	own := func(r Release) bool {
-		return withheld[r.Addr] == "" && r.Tenant == ed.tenant.ID && ed.base.restLeft(r, ed.at) > 0
+		last := ed.base.lastUse(r, ed.at)
+		return withheld[r.Addr] == "" && last.Tenant == ed.tenant.ID && ed.base.resting(last, ed.at)
 	}
 	// What a tenant has left resting counts against its quota here, or it could put a whole pool to rest.
 	tiedUp := ed.tenant.Usage.Floating + len(ed.made.Floating) + ed.base.restingOf(ed.tenant.ID, pools, ed.at)
@@ -81,19 +82,13 @@ func (ed *editor) drawFloating(from *policy.Prefix) (policy.Addr, *Error) {
 		}
 	}
 	rested := func(r Release) bool {
-		return withheld[r.Addr] == "" && ed.base.cleared(r) && ed.base.restLeft(r, ed.at) == 0
+		return withheld[r.Addr] == "" && !ed.base.resting(ed.base.lastUse(r, ed.at), ed.at)
 	}
 	for _, p := range pools {
-		for p.Issued < p.Size() && ed.base.poolKnown(*p) {
-			a := p.Prefix.Addr + policy.Addr(p.Issued)
-			p.Issued++
-			last := ed.base.unpooled(a)
-			if withheld[a] == "" && ed.base.restLeft(last, ed.at) == 0 {
-				return a, nil
-			}
-			p.Released = slices.Concat(p.Released, []Release{last})
+		if a := ed.takeUnissued(p, rested); a != 0 {
+			return a, nil
 		}
-		if a := takeReleased([]*Pool{p}, rested); a != 0 {
+		if a := takeReleased([]*Pool{p}, func(r Release) bool { return ed.base.cleared(r) && rested(r) }); a != 0 {
 			return a, nil
 		}
 	}
@@ -101,6 +96,29 @@ func (ed *editor) drawFloating(from *policy.Prefix) (policy.Addr, *Error) {
 		return a, nil
 	}
 	return 0, ed.noFloating(pools, withheld)
+}
+
+// takeUnissued takes the lowest address that the pool has never handed out and that fits, or returns zero. Those before it count as released.
+func (ed *editor) takeUnissued(p *Pool, fits func(Release) bool) (taken policy.Addr) {
+	if !ed.base.poolKnown(*p) || ed.base.restAfterRestore(ed.at) > 0 {
+		return 0
+	}
+	var passed []Release
+	for ; p.Issued < p.Size() && taken == 0; p.Issued++ {
+		if r := ed.base.unpooled(p.Prefix.Addr + policy.Addr(p.Issued)); fits(r) {
+			taken = r.Addr
+		} else {
+			passed = append(passed, r)
+		}
+	}
+	switch {
+	case passed == nil:
+	case ed.base.holds(revision.AddressesRest): // The latest releases stay last, where their confirmations look for them.
+		p.Released = append(passed, p.Released...)
+	default:
+		p.Released = slices.Concat(p.Released, passed)
+	}
+	return taken
 }
 
 // takeReleased takes the first released address that fits, or returns zero.
@@ -121,11 +139,15 @@ func takeReleased(pools []*Pool, fits func(Release) bool) policy.Addr {
 
 // noFloating says why none of the pools' addresses can be taken.
 func (ed *editor) noFloating(pools []*Pool, withheld map[policy.Addr]string) *Error {
+	if left := ed.base.restAfterRestore(ed.at); left > 0 {
+		return refuse(CodePoolDry, "", "the free floating addresses are resting, since other tenants may have had them before the restore; "+
+			"try again in %v, or have the operator shorten the rest", wholeSeconds(left))
+	}
 	waiting, resting, soonest := 0, 0, time.Duration(math.MaxInt64)
 	for _, p := range pools {
 		waiting += p.Size() - p.Issued
 		for _, r := range p.Released {
-			switch left := ed.base.restLeft(r, ed.at); {
+			switch left := ed.base.restLeft(ed.base.lastUse(r, ed.at), ed.at); {
 			case withheld[r.Addr] != "":
 			case left > 0:
 				resting, soonest = resting+1, min(soonest, left)
@@ -139,7 +161,9 @@ func (ed *editor) noFloating(pools []*Pool, withheld map[policy.Addr]string) *Er
 		return refuse(CodePoolDry, "", "no floating address is free, and %d are waiting for hosts; try again shortly, or have the operator add a pool", waiting)
 	case resting > 0:
 		return refuse(CodePoolDry, "", "no floating address is free, and %d are resting since another tenant released them; try again in %v, or have the operator add a pool",
-			resting, (soonest + time.Second - 1).Truncate(time.Second))
+			resting, wholeSeconds(soonest))
 	}
 	return refuse(CodePoolDry, "", "no floating address is free; release one, or have the operator add a pool")
 }
+
+func wholeSeconds(d time.Duration) time.Duration { return (d + time.Second - 1).Truncate(time.Second) }

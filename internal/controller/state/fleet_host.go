@@ -279,7 +279,7 @@ func (w *write) removeHost(h *host) *Error {
 	if err := h.checkKeepsNothing(); err != nil {
 		return err
 	}
-	addrs := append(w.tunnelOf(h.ID), w.othersOf(h.ID)...)
+	addrs, natAddr := append(w.tunnelOf(h.ID), w.othersOf(h.ID)...), w.natOf(h.ID)
 	if err := w.ledger.RemoveHost(h.ID); err != nil {
 		return refuse(CodeInUse, "host", "host %s cannot be removed yet: %s", h.Name, err)
 	}
@@ -315,6 +315,7 @@ func (w *write) removeHost(h *host) *Error {
 		w.record(id.Fleet, what)
 	}
 	w.recordMachines(addrs, w.tunnelOf(h.ID))
+	w.followNAT(h.ID, natAddr)
 	return nil
 }
 

@@ -45,8 +45,7 @@ type network struct {
 	FormerNetworks  []former[OutsideNetwork] `cbor:"3,keyasint,omitempty"`
 	FormerResolvers []former[resolver]       `cbor:"4,keyasint,omitempty"`
 	FloatingRest    *time.Duration           `cbor:"5,keyasint,omitzero"`
-	// Unpooled has the addresses that were resting when their pool was removed, in case another pool comes to hold them.
-	Unpooled []Release `cbor:"6,keyasint,omitempty"`
+	rests
 	// Public has the floating pools, each since VMs could call it.
 	Public       []OutsideNetwork         `cbor:"440,keyasint,omitempty"`
 	FormerPublic []former[OutsideNetwork] `cbor:"441,keyasint,omitempty"`

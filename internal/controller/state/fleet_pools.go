@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"net/netip"
 	"slices"
@@ -45,17 +46,20 @@ type addresses struct {
 // the first and last are as good as any.
 func (p Pool) Size() int { return 1 << (32 - p.Prefix.Bits) }
 
-// peek returns up to n addresses, which take then uses up.
-func (a *addresses) peek(n int, open func(Pool) bool) []policy.Addr {
-	next := make([]policy.Addr, 0, n)
-	for _, p := range a.pools {
-		if p.Issued < p.Size() && open(p) {
-			for i := p.Issued; i < p.Size() && len(next) < n; i++ {
-				next = append(next, p.Prefix.Addr+policy.Addr(i))
+// free yields the addresses in the order in which take uses them up.
+func (a *addresses) free(open func(Pool) bool) iter.Seq[policy.Addr] {
+	return func(yield func(policy.Addr) bool) {
+		for _, p := range a.pools {
+			if p.Issued < p.Size() && open(p) {
+				for i := p.Issued; i < p.Size(); i++ {
+					if !yield(p.Prefix.Addr + policy.Addr(i)) {
+						return
+					}
+				}
 			}
 		}
+		slices.Values(a.freed)(yield)
 	}
-	return append(next, a.freed[:min(len(a.freed), n-len(next))]...)
 }
 
 func (a *addresses) take(n int, open func(Pool) bool) {
@@ -96,15 +100,17 @@ func (ed *editor) addressVMs() *Error {
 		return ed.base.heldRefusal()
 	}
 	var next []policy.Addr
-	withheld := ed.base.withheld()
-	for _, a := range ed.base.addresses.peek(len(created)+len(withheld), ed.base.poolOpen) {
-		switch {
-		case len(next) == len(created):
-		case withheld[a] != "":
-			ed.passed = append(ed.passed, a)
-		default:
-			next = append(next, a)
+	withheld, resting := ed.base.withheld(), 0
+	for a := range ed.base.addresses.free(ed.base.poolOpen) {
+		if rests := ed.base.restsFromVMs(a, ed.at); rests || withheld[a] != "" {
+			ed.passed, resting = append(ed.passed, a), resting+set(rests)
+		} else if next = append(next, a); len(next) == len(created) {
+			break
 		}
+	}
+	if len(next) < len(created) && resting > 0 {
+		return refuse(CodePoolDry, "", "not enough addresses: %d needed, %d free, and %d resting, since outsiders may still send to their last holders; "+
+			"try again later, or have the operator add a pool", len(created), len(next), resting)
 	}
 	if len(next) < len(created) {
 		counts := ed.base.Counts()

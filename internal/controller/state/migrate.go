@@ -32,6 +32,7 @@ var migrations = [revision.Current + 1]migration{
 		(*write).forgetRemovedHosts,
 		(*write).migrateLastOff,
 		(*write).followLeases,
+		(*write).restFormerNATs,
 	}},
 }
 

@@ -30,6 +30,9 @@ type Release struct {
 	Version id.Version  `cbor:"3,keyasint"`
 	// At is when its rest began, or zero if it needs none.
 	At Time `cbor:"370,keyasint,omitempty"`
+	// NAT says that it was no tenant's, but one that a host masqueraded as. Host is that host, unless another use was still resting.
+	NAT  bool    `cbor:"510,keyasint,omitempty"`
+	Host id.Host `cbor:"511,keyasint,omitempty"`
 }
 
 // cleared reports whether no host still knows a released address as its last tenant's.

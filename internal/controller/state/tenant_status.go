@@ -60,8 +60,13 @@ func (w *write) rollOut(c *rollout.Command) {
 	if c.Join != nil {
 		joining = c.Join.Host
 	}
-	tunnel := w.tunnelOf(joining)
+	tunnel, natAddr, restoring := w.tunnelOf(joining), w.natOf(joining), w.ledger.Restoring()
 	outcome := w.ledger.Apply(c)
+	if restoring && outcome.Resumed {
+		w.restAll()
+	}
+	w.followNAT(joining, natAddr)
+	w.restFromConfirmation(outcome.Enforced)
 	w.recordMachines(tunnel, w.tunnelOf(joining))
 	w.indexAddresses(joining)
 	w.result.Outcome = outcome

@@ -113,4 +113,6 @@ const (
 	ResultsHashed = Rule(Release050)
 	// UpgradeReloads has every host load its tables again when the revision rises.
 	UpgradeReloads = Rule(Release050)
+	// AddressesRest keeps an address from other tenants for a while whatever it was used for, and all floating ones after a restore.
+	AddressesRest = Rule(Release050)
 )

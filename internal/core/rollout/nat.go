@@ -46,6 +46,21 @@ func (l *Ledger) giveNAT(h *Host, addr policy.Addr, token id.Token) {
 	}
 }
 
+// RestNAT follows a join. It has that filter let the host's NAT address rest, which tenants have had for another purpose.
+func (l *Ledger) RestNAT(host id.Host) {
+	h := l.hosts[host]
+	h.NATRestsFor = policy.Tag(h.Token)
+	l.changed(h)
+}
+
+// FormerNATs lists the addresses that hosts are remembered to have given up, perhaps with repeats.
+func (l *Ledger) FormerNATs() (addrs []policy.Addr) {
+	for _, v := range l.vacated {
+		addrs = append(addrs, v.Addr)
+	}
+	return addrs
+}
+
 // NATHosts lists the hosts that masquerade as an address, and those that are remembered to have done so. A former one may no longer exist.
 func (l *Ledger) NATHosts(addr policy.Addr) (present, former []id.Host) {
 	if addr == 0 {

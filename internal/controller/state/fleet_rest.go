@@ -1,0 +1,237 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+// The peers of an address's last tenant go on sending to it for a while, and the next tenant's rules may admit them.
+// So an address rests before another tenant gets it, whatever it was and whatever it becomes. Every allocator asks this file.
+//
+//   - The tenant that released a floating address may take it back at once.
+//   - An address passes from VM to VM at once, after its barrier.
+//   - A host may join with a resting address. Its filter then lets that rest, and goes on for as long as peers send to a port.
+
+// leastNATRest is a port's silence, and the lease of a host that has yet to hear that it has lost the address.
+const leastNATRest = nat.Rest + 10*time.Second
+
+// rests is what is known of addresses' last uses, beyond the releases in their present pools. Its lists are replaced whole.
+type rests struct {
+	// Unpooled has, in order, the former NAT addresses, and the floating ones whose pool was removed.
+	Unpooled []Release `cbor:"6,keyasint,omitempty"`
+	// OfVMs has what each removed pool had given to VMs, at which outsiders may have called them.
+	OfVMs []restingRange `cbor:"510,keyasint,omitempty"`
+	// Restored is when hosts last served what a restore has undone. Any address may have been in use until then.
+	Restored Time `cbor:"511,keyasint,omitempty"`
+}
+
+type restingRange struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last policy.Addr
+	At          Time
+}
+
+// restLeft is how much longer one use keeps the address from other tenants.
+func (s *State) restLeft(r Release, now Time) time.Duration {
+	rest := s.FloatingRest()
+	if r.NAT {
+		rest = max(rest, leastNATRest)
+	}
+	if r.At == 0 || rest == 0 {
+		return 0
+	}
+	return max(0, rest-time.Duration(now-r.At)*time.Millisecond)
+}
+
+func (s *State) resting(r Release, now Time) bool { return s.restLeft(r, now) > 0 }
+
+// unpooled returns an address's entry in rests.Unpooled, or one that needs no rest.
+func (s *State) unpooled(a policy.Addr) Release {
+	if i, found := slices.BinarySearchFunc(s.network.Unpooled, a, func(r Release, a policy.Addr) int { return cmp.Compare(r.Addr, a) }); found {
+		return s.network.Unpooled[i]
+	}
+	return Release{Addr: a}
+}
+
+// leftByVMs is when the last pool that gave the address to a VM was removed, or zero.
+func (s *State) leftByVMs(a policy.Addr) (at Time) {
+	for _, r := range s.network.OfVMs {
+		if r.First <= a && a <= r.Last {
+			at = max(at, r.At)
+		}
+	}
+	return at
+}
+
+// lastUse takes what a floating pool knows of a free address, and returns the use that keeps it from other tenants for longest.
+func (s *State) lastUse(last Release, now Time) Release {
+	if !s.holds(revision.AddressesRest) {
+		return last
+	}
+	for _, other := range [...]Release{s.unpooled(last.Addr), {Addr: last.Addr, At: max(s.leftByVMs(last.Addr), s.network.Restored)}} {
+		if s.restLeft(other, now) > s.restLeft(last, now) {
+			last = other
+		}
+	}
+	return last
+}
+
+// restAfterRestore is how much longer all the floating addresses rest that the backup showed as free.
+func (s *State) restAfterRestore(now Time) time.Duration {
+	return s.restLeft(Release{At: s.network.Restored}, now)
+}
+
+// restsFromVMs reports whether a new VM must do without an address. A public pool that the backup lacked may have been a floating one.
+func (s *State) restsFromVMs(a policy.Addr, now Time) bool {
+	return s.holds(revision.AddressesRest) && (s.resting(s.unpooled(a), now) ||
+		s.restAfterRestore(now) > 0 && s.addresses.poolOf(a).Added > s.ledger.RestoredAt() && !new(policy.Outside).Closes(a))
+}
+
+// Resting counts the free addresses of a floating pool that not every tenant can take.
+func (s *State) Resting(p Pool, now Time) (n int) {
+	if s.restAfterRestore(now) > 0 {
+		return p.Free()
+	}
+	for _, r := range p.Released {
+		n += set(s.resting(s.lastUse(r, now), now))
+	}
+	ranges := slices.DeleteFunc(slices.Clone(s.network.OfVMs), func(r restingRange) bool { return !s.resting(Release{At: r.At}, now) })
+	for _, r := range s.network.Unpooled {
+		if s.resting(r, now) {
+			ranges = append(ranges, restingRange{First: r.Addr, Last: r.Addr})
+		}
+	}
+	slices.SortFunc(ranges, func(a, b restingRange) int { return cmp.Compare(a.First, b.First) })
+	next := int(p.Prefix.Addr) + p.Issued
+	for _, r := range ranges {
+		if first, end := max(next, int(r.First)), int(min(r.Last, p.Prefix.Last()))+1; first < end {
+			n, next = n+end-first, end
+		}
+	}
+	return n
+}
+
+// restingOf counts the resting addresses that one tenant has released.
+func (s *State) restingOf(t id.Tenant, pools []*Pool, now Time) (n int) {
+	for _, p := range pools {
+		for _, r := range p.Released {
+			if r.Tenant == t && s.resting(r, now) {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// rest records some uses, and forgets those whose rests have ended.
+func (w *write) rest(uses ...Release) {
+	kept := slices.DeleteFunc(slices.Concat(uses, w.network.Unpooled), func(r Release) bool { return !w.resting(r, w.at) })
+	slices.SortStableFunc(kept, func(a, b Release) int {
+		return cmp.Or(cmp.Compare(a.Addr, b.Addr), cmp.Compare(w.restLeft(b, w.at), w.restLeft(a, w.at)))
+	})
+	kept = slices.CompactFunc(kept, func(a, b Release) bool { return a.Addr == b.Addr })
+	w.network.Unpooled = append([]Release(nil), kept...) // An empty list must be stored as none.
+}
+
+// keepRests comes before a pool's removal.
+func (w *write) keepRests(p Pool) {
+	n := &w.network
+	if !w.holds(revision.AddressesRest) {
+		n.Unpooled = slices.DeleteFunc(slices.Clone(n.Unpooled), func(r Release) bool {
+			return p.Floating && p.Prefix.Contains(r.Addr) && int(r.Addr-p.Prefix.Addr) < p.Issued
+		})
+	} else if !p.Floating && p.Issued > 0 {
+		n.OfVMs = slices.DeleteFunc(slices.Clone(n.OfVMs), func(r restingRange) bool { return !w.resting(Release{At: r.At}, w.at) })
+		n.OfVMs = append(n.OfVMs, restingRange{First: p.Prefix.Addr, Last: p.Prefix.Addr + policy.Addr(p.Issued-1), At: w.at})
+	}
+	w.rest(p.Released...)
+}
+
+// natOf is zero for a host that has no NAT address, or does not exist.
+func (s *State) natOf(host id.Host) policy.Addr {
+	if h := s.ledger.Host(host); h != nil {
+		return h.NAT
+	}
+	return 0
+}
+
+// followNAT comes after a host's join or its removal, and is given the NAT address that it had.
+func (w *write) followNAT(host id.Host, was policy.Addr) {
+	now := w.natOf(host)
+	if was == now || !w.holds(revision.AddressesRest) {
+		return
+	}
+	wasAnothers := func(a policy.Addr) bool {
+		last := w.unpooled(a)
+		return last.Host != host && w.resting(last, w.at) || w.resting(Release{At: w.leftByVMs(a)}, w.at)
+	}
+	if now != 0 && wasAnothers(now) {
+		w.ledger.RestNAT(host)
+	}
+	if was != 0 {
+		left := Release{Addr: was, At: w.at, NAT: true}
+		if !wasAnothers(was) {
+			left.Host = host
+		}
+		w.rest(left)
+	}
+}
+
+// restFromConfirmation begins again the rest of each address that a host may have served until one of these changes was confirmed.
+func (w *write) restFromConfirmation(confirmed []rollout.Mark) {
+	if len(confirmed) == 0 || !w.holds(revision.AddressesRest) {
+		return
+	}
+	oldest := slices.MinFunc(confirmed, func(a, b rollout.Mark) int { return cmp.Compare(a.Version, b.Version) }).Version
+	for i := range w.addresses.pools {
+		p, shared := &w.addresses.pools[i], true
+		for j, r := range slices.Backward(p.Released) {
+			if r.Version < oldest {
+				break
+			}
+			if slices.ContainsFunc(confirmed, func(m rollout.Mark) bool { return m.Tenant == r.Tenant && m.Version <= r.Version }) {
+				if shared {
+					p.Released, shared = slices.Clone(p.Released), false
+				}
+				p.Released[j].At = max(r.At, w.at)
+			}
+		}
+	}
+}
+
+// restAll follows a restore, and the end of its hold.
+func (w *write) restAll() {
+	if w.holds(revision.AddressesRest) {
+		w.network.Restored = w.at
+	}
+}
+
+// restFormerNATs starts the rest of the NAT addresses that hosts gave up under an earlier release, since it did not note when.
+func (w *write) restFormerNATs() {
+	var uses []Release
+	for _, a := range w.ledger.FormerNATs() {
+		uses = append(uses, Release{Addr: a, At: w.at, NAT: true})
+	}
+	w.rest(uses...)
+}
+
+// restReleased starts the rest of addresses that an earlier release freed, since it did not note when.
+func (w *write) restReleased() {
+	pools := w.Pools()
+	for i := range pools {
+		pools[i].Released = slices.Clone(pools[i].Released)
+		for j := range pools[i].Released {
+			if r := &pools[i].Released[j]; r.Tenant != 0 {
+				r.At = w.at
+			}
+		}
+	}
+	w.addresses.pools = pools
+}
