@@ -13,7 +13,7 @@ That list could never be whole. It missed a ninth address, a container bridge, a
 | --- | --- |
 | Report more addresses | It still misses whatever runs no agent. |
 | Close the whole outside until it is opened | Every new cluster would begin with no Internet. |
-| **Close the private blocks, and let the operator open and close networks** | Chosen. The filter has one tree for it, and a host's report now only makes `status` fail. |
+| **Close the private blocks, and let the operator open and close networks** | Chosen. The filter has one tree for it, and a host's report at first only made `status` fail. It now [closes what no network covers](../bugs/filter/hosts-new-address-stayed-open.md). |
 
 ## Details that took thought
 

@@ -95,6 +95,9 @@ func TestStatusFailsWhileVMsCanReachAHost(t *testing.T) {
 		addrs = append(addrs, 198<<24|51<<16|100<<8+i)
 	}
 	note(t, c, state.HostNote{Exposed: new(addrs[:1])})
+	must(c.Operator.OpenNetwork(ctx, "198.51.100.0/24"))
+	expect("")
+	must(c.Operator.OpenNetwork(ctx, "198.51.100.0/32"))
 	expect("host-1 (198.51.100.0)")
 	must(c.Operator.CloseNetwork(ctx, "198.51.100.0/24"))
 	expect("")

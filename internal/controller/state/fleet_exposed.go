@@ -1,28 +1,38 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
+
+// maxReported bounds the hosts' further addresses that are closed one by one, since every host is sent all of them.
+const maxReported = 4096
 
 // ExposedHosts describes each host that has an address which a rule could let VMs reach.
 // A host reports such addresses up to a second late, so they are judged again by the present network.
 func (s *State) ExposedHosts() (hosts []string) {
 	fleet := s.asHostsSeeIt()
+	told := fleet.Outside
+	fleet.Outside.Reported = nil
+	closed := func(a policy.Addr) bool {
+		return told.Closes(a) && s.Enforced(id.Fleet, reportedSince(s.network.Reported, a))
+	}
 	for h := range s.ledger.Hosts() {
 		record, _ := s.Host(h.ID)
 		var open []string
 		for _, a := range record.Exposed {
-			if fleet.Bars(a, policy.AnyProto, 0) == policy.Allow {
+			if fleet.Bars(a, policy.AnyProto, 0) == policy.Allow && !closed(a) {
 				open = append(open, a.String())
 			}
 		}
-		if full := len(record.Exposed) == wire.MaxExposed; full && (len(open) > 0 || slices.ContainsFunc(record.Exposed, fleet.Outside.Closes)) {
+		if full := len(record.Exposed) == wire.MaxExposed; full && (len(open) > 0 || slices.ContainsFunc(record.Exposed, told.Closes)) {
 			open = append(open, "perhaps others")
 		}
 		if len(open) > 0 && !h.Off {
@@ -60,12 +70,58 @@ func (h *Host) readdressedBy(n *HostNote) bool {
 }
 
 func (w *write) noteAddresses(h *host, n *HostNote) {
+	var changes []string
 	if n.Exposed != nil {
-		h.Exposed = *n.Exposed
+		changes = w.setExposed(h, *n.Exposed)
 	}
 	was := h.Resolvers
 	h.Resolvers = n.Resolvers
 	if change := w.followResolvers(was, n.Resolvers); change != "" {
-		w.record(id.Fleet, change, id.Fleet)
+		changes = append(changes, change)
 	}
+	if changes != nil {
+		w.record(id.Fleet, strings.Join(changes, ", and "), id.Fleet)
+	}
+}
+
+// setExposed words what a host's addresses did to those that are closed.
+func (w *write) setExposed(h *host, addrs []policy.Addr) (changes []string) {
+	was := h.Exposed
+	h.Exposed = addrs
+	if slices.Equal(was, addrs) || !w.holds(revision.ReportedAddressesClose) {
+		return nil
+	}
+	return w.closeReported()
+}
+
+// forgetExposed is for a host that is declared off or removed. Its addresses may pass to a machine that VMs should reach.
+func (w *write) forgetExposed(h *host) {
+	if w.holds(revision.ReportedAddressesClose) {
+		w.setExposed(h, nil)
+	}
+}
+
+// closeReported has every host keep its VMs from the addresses that hosts now report. One that is closed never loses its place to a newer.
+func (w *write) closeReported() (what []string) {
+	n := &w.network
+	next := w.gather(n.Reported, func(h *host) []policy.Addr { return h.Exposed })
+	if len(next) > maxReported {
+		slices.SortStableFunc(next, func(a, b reportedAddr) int { return cmp.Compare(a.Since, b.Since) })
+		next = slices.SortedFunc(slices.Values(next[:maxReported]), func(a, b reportedAddr) int { return cmp.Compare(a.Addr, b.Addr) })
+	}
+	without := func(all, others []reportedAddr) []reportedAddr {
+		return slices.DeleteFunc(slices.Clone(all), func(r reportedAddr) bool { return reportedSince(others, r.Addr) != 0 })
+	}
+	if came := without(next, n.Reported); len(came) > 0 {
+		what = append(what, "close the hosts' further addresses "+strings.Join(namesOfReported(came), ", "))
+	}
+	if left := without(n.Reported, next); len(left) > 0 {
+		what = append(what, "forget the hosts' former addresses "+strings.Join(namesOfReported(left), ", "))
+		n.FormerReported = appendEnded(n.FormerReported, left, nil, w.version)
+	}
+	if what != nil {
+		n.Reported = next
+		w.ledger.SetOutside(w.Outside())
+	}
+	return what
 }

@@ -267,6 +267,7 @@ func (w *write) declareHostOff(h *host) *Error {
 	}
 	w.ledger.DeclareOff(h.ID)
 	w.setOthers(h.ID, rollout.OtherAddrs{})
+	w.forgetExposed(h)
 	w.followLease(h)
 	w.rescue([]id.Host{h.ID})
 	return nil
@@ -297,6 +298,7 @@ func (w *write) removeHost(h *host) *Error {
 	if h.open() {
 		w.openHosts.remove(w.gen, h.slot())
 	}
+	w.forgetExposed(h)
 	w.countInZone(h.Zone, -1)
 	w.slowHosts.Delete(w.gen, h.ID)
 	w.hostNames.Delete(w.gen, fold.Text(h.Name))

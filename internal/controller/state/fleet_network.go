@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,8 +27,8 @@ type OutsideNetwork struct {
 	Suspended bool `cbor:"4,keyasint,omitempty"`
 }
 
-// resolver is an address that some host tells its guests to send their DNS queries to.
-type resolver struct {
+// reportedAddr is an address that some host has named since a version: as a resolver for its guests, or as a further one of its own.
+type reportedAddr struct {
 	Addr  policy.Addr `cbor:"1,keyasint"`
 	Since id.Version  `cbor:"2,keyasint"`
 }
@@ -41,14 +42,17 @@ type former[T any] struct {
 // network holds the network's settings. Its present lists are replaced whole, and the former ones only appended to.
 type network struct {
 	Networks        []OutsideNetwork         `cbor:"1,keyasint,omitempty"`
-	Resolvers       []resolver               `cbor:"2,keyasint,omitempty"`
+	Resolvers       []reportedAddr           `cbor:"2,keyasint,omitempty"`
 	FormerNetworks  []former[OutsideNetwork] `cbor:"3,keyasint,omitempty"`
-	FormerResolvers []former[resolver]       `cbor:"4,keyasint,omitempty"`
+	FormerResolvers []former[reportedAddr]   `cbor:"4,keyasint,omitempty"`
 	FloatingRest    *time.Duration           `cbor:"5,keyasint,omitzero"`
 	rests
 	// Public has the floating pools, each since VMs could call it.
 	Public       []OutsideNetwork         `cbor:"440,keyasint,omitempty"`
 	FormerPublic []former[OutsideNetwork] `cbor:"441,keyasint,omitempty"`
+	// Reported has the hosts' further addresses, which are closed.
+	Reported       []reportedAddr         `cbor:"512,keyasint,omitempty"`
+	FormerReported []former[reportedAddr] `cbor:"513,keyasint,omitempty"`
 
 	DefaultBlocks []DefaultBlock `cbor:"465,keyasint,omitempty"`
 }
@@ -82,6 +86,10 @@ func (s *State) Outside() (outside policy.Outside) {
 	for _, r := range s.network.Resolvers {
 		outside.Resolvers = append(outside.Resolvers, r.Addr)
 	}
+	for _, r := range s.network.Reported {
+		outside.Reported = append(outside.Reported, r.Addr)
+	}
+	slices.Sort(outside.Reported) // The past's are in no order.
 	return outside
 }
 
@@ -151,7 +159,8 @@ func (n *network) at(v id.Version) network {
 	return network{
 		Networks:  itemsAt(n.Networks, n.FormerNetworks, v, since),
 		Public:    itemsAt(n.Public, n.FormerPublic, v, since),
-		Resolvers: itemsAt(n.Resolvers, n.FormerResolvers, v, func(r resolver) id.Version { return r.Since }),
+		Resolvers: itemsAt(n.Resolvers, n.FormerResolvers, v, func(r reportedAddr) id.Version { return r.Since }),
+		Reported:  itemsAt(n.Reported, n.FormerReported, v, func(r reportedAddr) id.Version { return r.Since }),
 	}
 }
 
@@ -169,35 +178,46 @@ func itemsAt[T any](present []T, ended []former[T], v id.Version, since func(T) 
 // All are open to every VM, since a guest keeps those of its last host when it moves.
 func (w *write) followResolvers(was, now []policy.Addr) (change string) {
 	listed := func(a policy.Addr) int {
-		return slices.IndexFunc(w.network.Resolvers, func(r resolver) bool { return r.Addr == a })
+		return slices.IndexFunc(w.network.Resolvers, func(r reportedAddr) bool { return r.Addr == a })
 	}
 	if slices.Equal(was, now) || len(was) == 0 && !slices.ContainsFunc(now, func(a policy.Addr) bool { return listed(a) < 0 }) {
 		return "" // Most hosts name the same ones, and this spares each a visit to all the others.
 	}
-	var addrs []policy.Addr
-	for h := range w.ledger.Hosts() {
-		record, _ := w.Host(h.ID)
-		addrs = append(addrs, record.Resolvers...)
-	}
-	var next []resolver
-	var names []string
-	for _, a := range sortedSet(addrs) {
-		r := resolver{a, w.version}
-		if i := listed(a); i >= 0 {
-			r = w.network.Resolvers[i]
-		}
-		next, names = append(next, r), append(names, a.String())
-	}
+	next := w.gather(w.network.Resolvers, func(h *host) []policy.Addr { return h.Resolvers })
 	n := &w.network
 	if slices.Equal(next, n.Resolvers) {
 		return ""
 	}
 	n.Resolvers, n.FormerResolvers = next, appendEnded(n.FormerResolvers, n.Resolvers, next, w.version)
 	w.ledger.SetOutside(w.Outside())
-	if len(names) == 0 {
-		names = []string{"none"}
+	return "set the guests' resolvers, whose port 53 is open, to " + cmp.Or(strings.Join(namesOfReported(next), ", "), "none")
+}
+
+// gather lists, in order, the addresses that any host has reported. Those that were listed before keep their versions.
+func (w *write) gather(before []reportedAddr, of func(*host) []policy.Addr) (all []reportedAddr) {
+	var addrs []policy.Addr
+	for h := range w.hosts.Values() {
+		addrs = append(addrs, of(h)...)
 	}
-	return "set the guests' resolvers, whose port 53 is open, to " + strings.Join(names, ", ")
+	for _, a := range sortedSet(addrs) {
+		all = append(all, reportedAddr{a, cmp.Or(reportedSince(before, a), w.version)})
+	}
+	return all
+}
+
+// reportedSince is zero for an address that the list lacks.
+func reportedSince(all []reportedAddr, a policy.Addr) id.Version {
+	if i, found := slices.BinarySearchFunc(all, a, func(r reportedAddr, a policy.Addr) int { return cmp.Compare(r.Addr, a) }); found {
+		return all[i].Since
+	}
+	return 0
+}
+
+func namesOfReported(all []reportedAddr) (names []string) {
+	for _, r := range all {
+		names = append(names, r.Addr.String())
+	}
+	return names
 }
 
 func (w *write) setNetwork(set *SetNetwork) *Error {

@@ -33,6 +33,7 @@ var migrations = [revision.Current + 1]migration{
 		(*write).migrateLastOff,
 		(*write).followLeases,
 		(*write).restFormerNATs,
+		func(w *write) { w.closeReported() },
 	}},
 }
 

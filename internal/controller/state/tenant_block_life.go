@@ -69,7 +69,7 @@ func (ed *editor) retime(b *Block, end Time, life time.Duration) {
 	}
 }
 
-// beginLives counts the lives that were asked for up to a version from a time after its commit.
+// beginLives counts the lives that were asked for up to a version from a time after its commit. It comes last in its command.
 func (w *write) beginLives(c Committed) {
 	if !w.OwesLives() {
 		return
@@ -83,6 +83,9 @@ func (w *write) beginLives(c Committed) {
 		b, end := *first.Block, Term{Life: first.Owed.Life}.End(c.By)
 		b.Owed, b.Grace = owedLife{}, max(b.Grace, end.Time().Sub(b.Expires.Time()))
 		if b.Grace > mostGrace {
+			if moved[b.Tenant] == nil && slices.ContainsFunc(w.result.Records, func(r Record) bool { return r.Tenant == b.Tenant && r.IsEntry() }) {
+				break // A trail takes one entry for each command, so this is left to the next.
+			}
 			b.Expires, b.Grace, b.TimedAt, b.Timed = end, 0, c.By, w.version
 			moved[b.Tenant] = append(moved[b.Tenant], BlockChange{first.Block, &b})
 			if b.InPolicy() {

@@ -85,7 +85,6 @@ func (w *write) rollOut(c *rollout.Command) {
 			w.confirm(mark.Tenant)
 		}
 	}
-	w.beginLives(committed)
 	if c.Resignation != nil {
 		w.touch(id.Fleet)
 	}
@@ -105,6 +104,7 @@ func (w *write) rollOut(c *rollout.Command) {
 		w.forgetRunning(w.editHost(h))
 	}
 	w.rescue(dark)
+	w.beginLives(committed)
 }
 
 // forgetRunning is for a host that has gone dark. Its VMs count as running

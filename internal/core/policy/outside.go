@@ -15,6 +15,8 @@ type Outside struct {
 	Closed []Prefix `cbor:"2,keyasint,omitempty"`
 	// Resolvers can be called on DNSPort even in a closed network, since guests are told to use them.
 	Resolvers []Addr `cbor:"3,keyasint,omitempty"`
+	// Reported has, in order, the hosts' further addresses. Each is a closed network of its own, unless the operator has opened exactly that.
+	Reported []Addr `cbor:"4,keyasint,omitempty"`
 }
 
 // DNSPort is for both UDP and TCP.
@@ -23,6 +25,9 @@ const DNSPort = 53
 // Closes reports whether the address lies in a closed network.
 func (o *Outside) Closes(a Addr) bool {
 	closed := max(longestMatch(PrivateBlocks[:], a), longestMatch(o.Closed, a))
+	if _, reported := slices.BinarySearch(o.Reported, a); reported {
+		closed = 32
+	}
 	return closed >= 0 && closed > longestMatch(o.Opened, a)
 }
 
@@ -46,6 +51,9 @@ func (o *Outside) ClosedRanges(yield func(first, last Addr) bool) {
 	var starts []Addr
 	for _, p := range slices.Concat(PrivateBlocks[:], o.Opened, o.Closed) {
 		starts = append(starts, p.Addr, p.Last()+1) // After the last address of all comes zero, which is a start anyway.
+	}
+	for _, a := range o.Reported {
+		starts = append(starts, a, a+1)
 	}
 	slices.Sort(starts)
 	starts = slices.Compact(starts)

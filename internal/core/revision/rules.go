@@ -115,4 +115,6 @@ const (
 	UpgradeReloads = Rule(Release050)
 	// AddressesRest keeps an address from other tenants for a while whatever it was used for, and all floating ones after a restore.
 	AddressesRest = Rule(Release050)
+	// ReportedAddressesClose closes to VMs the further addresses that hosts report.
+	ReportedAddressesClose = Rule(Release050)
 )

@@ -72,7 +72,7 @@ type Request struct {
 	CertificateEnds int64 `cbor:"23,keyasint,omitempty"`
 	// Dark says that the session has had a lease, and that it has run out.
 	Dark bool `cbor:"120,keyasint,omitempty"`
-	// Exposed has the first of the host's addresses that a rule could let VMs reach, once it knows them.
+	// Exposed has the first of the host's addresses that a rule could let VMs reach but for this report, once it knows them.
 	Exposed *[]policy.Addr `cbor:"370,keyasint,omitzero"`
 	// Faults say what the operator must mend on the host. There are at most MaxFaults.
 	Faults []string `cbor:"380,keyasint,omitempty"`
@@ -96,7 +96,7 @@ func (q *Request) Renews() id.Session {
 }
 
 // MaxExposed bounds Request.Exposed.
-const MaxExposed = 8
+const MaxExposed = 64
 
 // MaxFaults keeps a request in one packet.
 const MaxFaults = 2

@@ -143,12 +143,13 @@ type Core struct {
 	// lastResortFor is the end of the lease for which the host last tried its last resort.
 	lastResortFor time.Time
 
-	keys      keyring
-	pulls     pulls
-	relay     relay
-	assembly  wire.Assembly
-	reports   reports
-	addresses []policy.Addr
+	keys        keyring
+	pulls       pulls
+	relay       relay
+	assembly    wire.Assembly
+	reports     reports
+	addresses   []policy.Addr
+	addressSeen map[policy.Addr]time.Time
 	// natAddr and faults are as the filter last gave them.
 	natAddr policy.Addr
 	faults  []string

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,8 +22,21 @@ func (m *memo) secretsFor(p *wire.Profile) policy.Secrets {
 	return policy.Secrets{Send: cmp.Or(told.Send, m.Secrets.Send, told.Others[0])}.With(m.Secrets).With(told)
 }
 
-// SetAddresses gives all the addresses at which the host may answer other machines, in order.
-func (c *Core) SetAddresses(addrs []policy.Addr) { c.addresses = addrs }
+// addressLingers is how long the host goes on reporting an address that it has lost. So one that flaps, or passes
+// to another host, stays closed, and the fleet is seldom told of it.
+const addressLingers = time.Minute
+
+// SetAddresses gives all the addresses at which the host may answer other machines.
+func (c *Core) SetAddresses(now time.Time, addrs []policy.Addr) {
+	if c.addressSeen == nil {
+		c.addressSeen = map[policy.Addr]time.Time{}
+	}
+	for _, a := range addrs {
+		c.addressSeen[a] = now
+	}
+	maps.DeleteFunc(c.addressSeen, func(_ policy.Addr, seen time.Time) bool { return now.Sub(seen) >= addressLingers })
+	c.addresses = slices.Sorted(maps.Keys(c.addressSeen))
+}
 
 // exposed returns the first few of the host's addresses that a rule could let a VM reach, or nil until the host knows the network.
 func (c *Core) exposed() *[]policy.Addr {
@@ -30,6 +44,7 @@ func (c *Core) exposed() *[]policy.Addr {
 		return nil
 	}
 	fleet := policy.Fleet{Network: c.profile.Network}
+	fleet.Outside.Reported = nil // Those stay closed only for as long as they are reported.
 	exposed := slices.DeleteFunc(slices.Clone(c.addresses), func(a policy.Addr) bool {
 		return a == c.Tunnel.Addr || a == c.natAddr || fleet.Bars(a, policy.AnyProto, 0) != policy.Allow
 	})
@@ -42,7 +57,7 @@ func (d *daemon) watchAddresses() {
 		if addrs, err := d.Addresses(); err != nil {
 			d.Log.Warn("cannot list the host's addresses", "err", err)
 		} else {
-			d.do(func(time.Time) { d.core.SetAddresses(addrs) })
+			d.do(func(now time.Time) { d.core.SetAddresses(now, addrs) })
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -17,7 +18,7 @@ func TestAHostReportsAnOpenAddressHoweverManyAreClosed(t *testing.T) {
 	for i := range policy.Addr(100) {
 		addrs = append(addrs, private+i, public+i)
 	}
-	c.SetAddresses(append(addrs, c.Tunnel.Addr, public+201))
+	c.SetAddresses(time.Time{}, append(addrs, c.Tunnel.Addr, public+201))
 	if got := fmt.Sprint(*c.exposed()); got != "[198.51.100.201]" {
 		t.Errorf("it reports %s", got)
 	}
@@ -31,12 +32,24 @@ func TestAHostWithTooManyOpenAddressesReportsTheRestOnceTheFirstAreClosed(t *tes
 	for i := range policy.Addr(wire.MaxExposed + 1) {
 		addrs = append(addrs, public+i)
 	}
-	c.SetAddresses(addrs)
+	c.SetAddresses(time.Time{}, addrs)
 	first := *c.exposed()
 	for _, a := range first {
 		c.profile.Network.Outside.Closed = append(c.profile.Network.Outside.Closed, policy.Prefix{Addr: a, Bits: 32})
 	}
 	if rest := *c.exposed(); len(first) != wire.MaxExposed || !slices.Equal(slices.Concat(first, rest), addrs) {
 		t.Errorf("it reports %v, and then %v", first, rest)
+	}
+}
+
+func TestAnAddressIsReportedUntilItHasBeenGoneForAMinute(t *testing.T) {
+	addrs, start := []policy.Addr{198<<24 | 51<<16 | 100<<8}, time.Unix(100, 0)
+	c := &Core{profile: &wire.Profile{}}
+	c.profile.Network.Outside.Reported = addrs
+	c.SetAddresses(start, addrs)
+	for _, gone := range []time.Duration{time.Second, 59 * time.Second, time.Minute} {
+		if c.SetAddresses(start.Add(gone), nil); slices.Equal(*c.exposed(), addrs) != (gone < time.Minute) {
+			t.Errorf("after %v it reports %v", gone, *c.exposed())
+		}
 	}
 }

@@ -204,7 +204,7 @@ func (d *daemon) start() (err error) {
 		Rand: unpredictable(),
 	})
 	if err == nil {
-		d.core.SetAddresses(addresses)
+		d.core.SetAddresses(d.Now(), addresses)
 		d.timer = time.AfterFunc(0, d.wake)
 	}
 	return err

@@ -170,6 +170,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"PrivateNetworksAreClosedUntilOpened", privateNetworksAreClosedUntilOpened},
 		{"ClosingANetworkCutsItsFlows", closingANetworkCutsItsFlows},
 		{"AnExpectedHostIsOutOfReach", anExpectedHostIsOutOfReach},
+		{"AHostsFurtherAddressIsOutOfReach", aHostsFurtherAddressIsOutOfReach},
 		{"AResolverIsOpenOnlyForQueries", aResolverIsOpenOnlyForQueries},
 		{"EveryBitOfTheTunnelsSecretCounts", everyBitOfTheTunnelsSecretCounts},
 		{"TheSecretChangesWithNoLoss", theSecretChangesWithNoLoss},

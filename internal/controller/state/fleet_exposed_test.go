@@ -1,0 +1,59 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+func (f *fixture) expose(h id.Host, addrs ...policy.Addr) id.Version {
+	return f.must(Command{Note: &HostNote{Host: h, Exposed: new(append([]policy.Addr{}, addrs...))}}).Version
+}
+
+func TestAnAddressIsClosedWhileAnyHostReportsIt(t *testing.T) {
+	f, a := newFixture(t, 3, "10.0.0.0/24"), prefix("198.51.100.7/32")
+	expect := func(when string, closed bool, exposed int) {
+		t.Helper()
+		f.State = reload(t, f.State)
+		equal(t, "it is closed "+when, new(f.told().Outside).Closes(a.Addr), closed)
+		equal(t, "the hosts that status names "+when, len(f.ExposedHosts()), exposed)
+	}
+	reported := f.expose(f.hostIDs[0], a.Addr)
+	expect("once it is reported", true, 1)
+	f.clear(id.Fleet)
+	expect("once that is enforced", true, 0)
+	f.must(Command{DecideNetwork: &DecideNetwork{Prefix: prefix("198.51.100.0/24"), Open: true}})
+	expect("in an opened network", true, 0)
+	f.must(Command{DecideNetwork: &DecideNetwork{Prefix: a, Open: true}})
+	expect("though the operator has opened it", false, 1)
+	f.must(Command{DecideNetwork: &DecideNetwork{Prefix: a, Forget: true}})
+
+	f.expose(f.hostIDs[1], a.Addr)
+	f.expose(f.hostIDs[2], a.Addr)
+	f.expose(f.hostIDs[0])
+	f.must(Command{DeclareHostOff: &HostCommand{Host: f.hostIDs[1]}})
+	expect("while one host has it", true, 0)
+	f.must(Command{RemoveHost: &HostCommand{Host: f.hostIDs[2]}})
+	expect("when none has", false, 0)
+	equal(t, "the past's lists", fmt.Sprint(len(f.network.at(reported-1).Reported), len(f.network.at(reported).Reported)), "0 1")
+}
+
+func TestStatusNamesTheHostWhoseAddressesFindNoRoom(t *testing.T) {
+	const each = wire.MaxExposed / 2
+	f, next := newFixture(t, maxReported/each+1, "10.0.0.0/24"), prefix("198.19.0.0/32").Addr
+	for _, h := range f.hostIDs {
+		addrs := make([]policy.Addr, each)
+		for i := range addrs {
+			addrs[i], next = next, next-1
+		}
+		f.expose(h, addrs...)
+	}
+	f.clear(id.Fleet)
+	equal(t, "the hosts that status names", len(f.ExposedHosts()), 1)
+	equal(t, "the last address is closed", new(f.Outside()).Closes(next+1), false)
+	f.expose(f.hostIDs[0])
+	equal(t, "it is once there is room", new(f.Outside()).Closes(next+1), true)
+}
