@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -156,6 +157,28 @@ func TestFullDiskStopsTheReplicaAndLosesNothing(t *testing.T) {
 	makeRoom()
 	c.start(1).verify(1)
 	c.write(1, 1)
+}
+
+func TestADiskThatWasOnceFullStopsNothingLater(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	s, _, err := openStore(dir, "test")
+	check(t, err)
+	check(t, s.close())
+	obstacle := filepath.Join(dir, "log", "0.tmp") // It fails the next segment as a full disk does.
+	check(t, os.Mkdir(obstacle, 0o700))
+	s, _, err = openStore(dir, "test")
+	check(t, err)
+	time.Sleep(time.Second) // in which the library fails to allocate its next segment
+	check(t, os.Remove(obstacle))
+	hard := &pb.HardState{Term: new(uint64(1))}
+	for index := range uint64(6) {
+		check(t, s.write([]core.Write{{Hard: hard, Entries: entries(1, index+1, index+1, 4<<20)}}))
+	}
+	check(t, s.close())
+	if saved := ok(readStore(dir, "test"))(t); len(saved.Entries) != 6 {
+		t.Errorf("the log has %d entries", len(saved.Entries))
+	}
 }
 
 func entries(term, first, last uint64, size int) (list []*pb.Entry) {

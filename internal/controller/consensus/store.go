@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -29,7 +30,9 @@ func init() { wal.SegmentSizeBytes = 16 << 20 }
 // store is the durable log. It is read only when it is opened.
 type store struct {
 	lock      io.Closer
+	dataDir   string
 	wal       *wal.WAL
+	checked   time.Time // by renewSpare
 	stopPurge chan struct{}
 	purged    <-chan struct{}
 	purgeErr  <-chan error
@@ -68,6 +71,7 @@ func openStore(dataDir, cluster string) (_ *store, _ core.Saved, err error) {
 			return nil, core.Saved{}, fmt.Errorf("cannot write to %s: %w", dataDir, err)
 		}
 	}
+	_ = os.Remove(filepath.Join(dir, "1.tmp")) // A crash may leave this spare, which no later run uses.
 	last, end, err := checkRecords(dir)
 	if err != nil {
 		return nil, core.Saved{}, corrupt(dir, err)
@@ -84,7 +88,7 @@ func openStore(dataDir, cluster string) (_ *store, _ core.Saved, err error) {
 	if err := found.check(dataDir, cluster); err != nil {
 		return nil, saved, errors.Join(err, log.Close())
 	}
-	s := &store{lock: lock, wal: log, stopPurge: make(chan struct{})}
+	s := &store{lock: lock, dataDir: dataDir, checked: time.Now(), wal: log, stopPurge: make(chan struct{})}
 	s.purged, s.purgeErr = fileutil.PurgeFileWithDoneNotify(zap.NewNop(), dir, ".wal", 1, 5*time.Second, s.stopPurge)
 	return s, saved, nil
 }
@@ -173,6 +177,9 @@ func (s *store) write(writes []core.Write) error {
 		return err
 	default:
 	}
+	if err := s.renewSpare(); err != nil {
+		return err
+	}
 	var hard *pb.HardState
 	var entries []*pb.Entry
 	for _, w := range writes {
@@ -188,6 +195,32 @@ func (s *store) write(writes []core.Write) error {
 		hard, entries = w.Hard, append(entries, w.Entries...)
 	}
 	return s.save(hard, entries)
+}
+
+// renewSpare opens the log again if it lacks its next segment, and there is now room for one. The library allocates that
+// in advance and only once, so a disk that was full just then would stop the replica much later.
+func (s *store) renewSpare() error {
+	if time.Since(s.checked) < time.Second {
+		return nil
+	}
+	s.checked = time.Now()
+	dir := filepath.Join(s.dataDir, "log")
+	isWhole := func(name string) bool {
+		info, err := os.Stat(filepath.Join(dir, name))
+		return err == nil && info.Size() >= wal.SegmentSizeBytes
+	}
+	var disk syscall.Statfs_t
+	if isWhole("0.tmp") || isWhole("1.tmp") || syscall.Statfs(dir, &disk) != nil || int64(disk.Bavail)*disk.Bsize < wal.SegmentSizeBytes {
+		return nil
+	}
+	if err := s.wal.Close(); err != nil {
+		return err
+	}
+	log, _, _, err := readLog(dir, snapshotsOf(s.dataDir), wal.Open)
+	if err == nil {
+		s.wal = log
+	}
+	return err
 }
 
 // save syncs even where the library would not, as checkTail requires.
