@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
@@ -91,7 +92,7 @@ func (c *Controller) Salvage(w io.Writer) (Salvaged, error) {
 		doubtedFrom = version + 1
 	}
 	return Salvaged{version, log.Short, m.recall.Doubts}, backup.Write(w, c.CA, taken, doubtedFrom, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) },
-		exportUsage(c.OpenUsage(slog.Default())))
+		exportUsage(usage.OpenReadOnly(c.Path(usageDir), slog.Default())))
 }
 
 // replay applies all that the stopped controller's log holds, and changes nothing.

@@ -53,6 +53,10 @@ func TestSalvageChangesNothingAndDatesTheState(t *testing.T) {
 	content, err := os.ReadFile(logs[0])
 	check(t, err)
 	check(t, os.WriteFile(logs[0], content[:len(bytes.TrimRight(content, "\x00"))-3], 0o600)) // a torn tail
+	check(t, os.Mkdir(dir+"/usage", 0o700))
+	for _, damaged := range []string{"1-2-1-1-1.sheet", ".2-3-1-1-1.sheet0"} {
+		check(t, os.WriteFile(dir+"/usage/"+damaged, nil, 0o600))
+	}
 	c := open(t, dir)
 	before, began := filesIn(t, dir), time.Now().Truncate(time.Second)
 	if b := salvage(t, c); b.Taken.IsZero() || !b.Taken.Before(began) {

@@ -23,6 +23,13 @@ const leftFree = 256 << 20
 type Store struct {
 	dir string
 	log *slog.Logger
+	// readOnly is for a disk that is being salvaged.
+	readOnly bool
+}
+
+// OpenReadOnly is for Export alone. It clears nothing away, and leaves a damaged file where it is.
+func OpenReadOnly(dir string, log *slog.Logger) *Store {
+	return &Store{dir: dir, log: log, readOnly: true}
 }
 
 // Open clears away what a writer left unfinished. The folder need not exist.
@@ -65,7 +72,9 @@ func (s *Store) reading(sheets []sheet, read func([]*file) error) error {
 	}
 	err := read(files)
 	for _, f := range files {
-		if errors.Is(f.err, errDamaged) {
+		if errors.Is(f.err, errDamaged) && s.readOnly {
+			s.log.Error("the backup lacks a damaged file of usage", "file", f.Name())
+		} else if errors.Is(f.err, errDamaged) {
 			s.log.Error("setting a damaged file of usage aside", "file", f.Name(), "err", os.Rename(f.Name(), f.Name()+".damaged"))
 		}
 		if err == nil {
