@@ -51,7 +51,7 @@ func (e *ImportDisk) apply(ed *editor) *Error {
 	switch staged := ed.base.Disk(v.NextDisk); {
 	case !v.hasDisk():
 		return noDisk(v)
-	case staged != nil && staged.Source.Disk == e.Kept && staged.Source.Upload == e.Upload && staged.Snapshot == snapshot.ID:
+	case v.NextDisk != unnamedDisk && staged != nil && staged.Source.Disk == e.Kept && staged.Source.Upload == e.Upload && staged.Snapshot == snapshot.ID:
 		ed.askTransfer(v)
 		return nil
 	case v.NextDisk != 0:

@@ -271,4 +271,10 @@ func (c *controller) Apply(commands [][]byte) {
 func (c *controller) Snapshot() func(io.Writer) error { return c.replica.Snapshot() }
 
 // Restore implements core.Machine.
-func (c *controller) Restore(from io.Reader) error { return c.replica.Restore(c.clock(), from) }
+func (c *controller) Restore(from io.Reader) error {
+	err := c.replica.Restore(c.clock(), from)
+	if altered := c.replica.Diverged(); altered != nil {
+		return altered
+	}
+	return err
+}

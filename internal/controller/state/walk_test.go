@@ -1,0 +1,134 @@
+package state
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/core/cow"
+	"github.com/palisade-cloud/palisade/internal/core/fieldtest"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// localFields may differ between replicas. They are scratch space, caches and layouts, whose content the walk reaches some other way or no result rests on.
+var localFields = strings.Fields(`
+	State.loaded State.answered applier.frozen applier.writing applier.prefetcher applier.savedAs fleet.openHosts tenant.vmRenames tenant.groupRenames
+	requests.seen receipts.byKey receipts.scratch history.turns
+	Ledger.published working.unpublished working.snapshots working.slots working.dateMS working.events working.scoper working.crossings working.drafted
+	working.windows working.rolling Host.slot Host.before
+`)
+
+// contents has every value in a state that is not zero, by its path. It is read from memory, with no encoding's help.
+type contents struct {
+	values map[string]any
+	// ids has a field, as Type.Name, in which each id was found.
+	ids map[[2]any]bool
+}
+
+func contentsOf(s *State) contents {
+	c := contents{map[string]any{}, map[[2]any]bool{}}
+	c.add("", "", reflect.ValueOf(s))
+	for open := range s.openHosts.withRoom(load{}) {
+		c.add(fmt.Sprint("open host ", open.host), "", reflect.ValueOf(open))
+	}
+	for _, t := range append(s.ledger.Tenants(), id.Fleet) {
+		c.add(fmt.Sprint("window of ", t), "", reflect.ValueOf([]any{s.ledger.Floor(t), s.ledger.Table(t).Encode(), s.ledger.Enforced(t, s.ledger.Version())}))
+	}
+	return c
+}
+
+func (c contents) add(path, field string, v reflect.Value) {
+	if !v.CanAddr() {
+		held := reflect.New(v.Type()).Elem()
+		held.Set(v)
+		v = held
+	}
+	v = fieldtest.Writable(v)
+	switch t, kind := v.Type(), v.Kind(); {
+	case v.IsZero(), kind == reflect.Func, t.PkgPath() == "sync":
+	case t.PkgPath() == reflect.TypeFor[cow.Generation]().PkgPath():
+		if all := v.Addr().MethodByName("All"); all.IsValid() {
+			c.addItems(path, field, all.Call(nil)[0])
+		}
+	case kind == reflect.Pointer, kind == reflect.Interface:
+		c.values[path+"*"] = true
+		c.add(path, field, v.Elem())
+	case (kind == reflect.Slice || kind == reflect.Array) && t.Elem() == reflect.TypeFor[byte]():
+		c.add(path, field, reflect.ValueOf(string(v.Bytes())))
+	case kind == reflect.Slice, kind == reflect.Array, kind == reflect.Map:
+		c.addItems(path, field, v)
+	case kind == reflect.Struct:
+		for f, value := range v.Fields() {
+			if name := t.Name() + "." + f.Name; !value.IsZero() && !slices.Contains(localFields, name) {
+				c.add(path+"."+f.Name, name, value)
+			}
+		}
+	default:
+		c.values[path], c.ids[[2]any{field, v.Interface()}] = v.Interface(), true
+	}
+}
+
+func (c contents) addItems(path, field string, items reflect.Value) {
+	add := func(key any, item reflect.Value) {
+		at := fmt.Sprintf("%s[%v]", path, key)
+		c.values[at+"?"], c.ids[[2]any{field, key}] = true, true
+		c.add(at, field, item)
+	}
+	if items.Type().CanSeq2() {
+		for key, item := range items.Seq2() {
+			add(key.Interface(), item)
+		}
+		return
+	}
+	for i, item := range slices.Collect(items.Seq()) {
+		add(i, item)
+	}
+}
+
+func (c contents) differences(other contents) (paths []string) {
+	for _, side := range []contents{c, other} {
+		for path := range side.values {
+			if c.values[path] != other.values[path] {
+				paths = append(paths, fmt.Sprintf("%s is %.60v or %.60v", path, fmt.Sprint(c.values[path]), fmt.Sprint(other.values[path])))
+			}
+		}
+	}
+	return sortedSet(paths)
+}
+
+// pastFields say where something came from, or wait for hosts to enforce a deletion. So they may name what is gone.
+var pastFields = strings.Fields(`
+	Disk.Tenant Disk.VM Disk.Handover Host.Drained Release.Tenant Failure.VM ask.Staged
+	Disk.Snapshot VM.Snapshot Verdict.On Scope.Groups Token.Parent descent.maker leavingNAT.Host vacatedNAT.Host
+	DiskSnapshot.Tenant DiskSnapshot.VM DiskSnapshot.Disk DiskSnapshot.Groups DiskSnapshot.Parent DiskSnapshot.Series
+	tenancy.awaited tenancy.followers awaited.Tenants Host.tenants Seat.Host operation.Tenant operations.debt operations.failed operations.openCount
+	conditionKey.tenant conditionKey.vm debt.Tenant debt.VM debtKey.tenant debtKey.vm
+`)
+
+// dangling lists the ids that name nothing.
+func (c contents) dangling(s *State) (found []string) {
+	for key := range c.ids {
+		exists := true
+		switch target := key[1].(type) {
+		case id.Host:
+			exists = s.hosts.Get(target) != nil
+		case id.Tenant:
+			exists = target == id.Fleet || s.tenants.Get(target) != nil
+		case id.VM:
+			exists = s.FindVM(target) != nil
+		case id.Group:
+			exists = s.findGroup(target) != nil
+		case id.Disk:
+			exists = s.Disk(target) != nil
+		case id.Snapshot:
+			exists = s.snapshots.all.Get(target) != nil
+		case TokenID:
+			exists = s.tokens.Get(target) != nil
+		}
+		if !exists && !slices.Contains(pastFields, key[0].(string)) {
+			found = append(found, fmt.Sprint(key))
+		}
+	}
+	return found
+}
