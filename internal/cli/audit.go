@@ -58,7 +58,7 @@ func auditCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Uint64Var((*uint64)(&query.After), "after", 0, "only entries after this `version`")
 	flags.Var((*instant)(&query.Since), "since", "only entries from then on: "+timeForms)
-	flags.Var(endInstant{(*instant)(&query.Until)}, "until", "only entries up to then")
+	flags.Var(lastInstant{(*instant)(&query.Until)}, "until", "only entries up to then")
 	flags.StringVarP((*string)(&query.Group), "group", "g", "", "only changes to this `group`, its rules and its members")
 	flags.StringVar((*string)(&query.VM), "vm", "", "only changes to this `VM` and its memberships")
 	flags.StringVar((*string)(&query.Token), "token", "", "only what the token with this `id` did, or every token that has had this name")

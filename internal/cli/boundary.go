@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"sort"
 	"strings"
 	"time"
 
@@ -20,7 +21,7 @@ func (*boundary) Type() string   { return "time" }
 func (*boundary) String() string { return "" }
 
 func (b *boundary) Set(text string) error {
-	start, end, ok := calendarPeriod(strings.Join(strings.Fields(fold.Text(text)), " "), time.Now())
+	start, end, ok := calendarPeriod(text, time.Now())
 	switch {
 	case ok && b.ends:
 		b.Time = end
@@ -36,33 +37,63 @@ func (b *boundary) Set(text string) error {
 
 // calendarPeriod takes no form such as 03/04/2026, which is March to some and April to others.
 func calendarPeriod(text string, now time.Time) (start, end time.Time, ok bool) {
-	today, month := time.Date(now.Year(), now.Month(), now.Day(), 0, 0, 0, 0, time.Local), startOfMonth(now)
+	text = strings.Join(strings.Fields(fold.Text(text)), " ")
+	zone := now.Location()
+	day := func(of time.Time, later int) (time.Time, time.Time, bool) {
+		return startOfDay(of.Year(), of.Month(), of.Day()+later, zone), startOfDay(of.Year(), of.Month(), of.Day()+later+1, zone), true
+	}
+	month := func(of time.Time, later time.Month) (time.Time, time.Time, bool) {
+		return startOfDay(of.Year(), of.Month()+later, 1, zone), startOfDay(of.Year(), of.Month()+later+1, 1, zone), true
+	}
 	switch text {
 	case "now":
 		return now, now, true
 	case "today":
-		return today, today.AddDate(0, 0, 1), true
+		return day(now, 0)
 	case "yesterday":
-		return today.AddDate(0, 0, -1), today, true
+		return day(now, -1)
 	case "this month":
-		return month, month.AddDate(0, 1, 0), true
+		return month(now, 0)
 	case "last month":
-		return month.AddDate(0, -1, 0), month, true
+		return month(now, -1)
 	}
-	for _, layout := range []string{"2006-1-2", "2006/1/2", "2 January 2006", "2 Jan 2006", "January 2 2006", "Jan 2 2006"} {
-		if day, err := time.ParseInLocation(layout, strings.Replace(text, ",", "", 1), time.Local); err == nil {
-			return day, day.AddDate(0, 0, 1), true
+	for _, layout := range []string{"2006-1-2", "2006/1/2", "2 January 2006", "January 2 2006"} {
+		if date, err := time.Parse(layout, strings.Replace(text, ",", "", 1)); err == nil {
+			return day(date, 0)
 		}
 	}
 	for _, layout := range []string{"2006-1", "2006/1", "January 2006", "Jan 2006"} {
-		if month, err := time.ParseInLocation(layout, text, time.Local); err == nil {
-			return month, month.AddDate(0, 1, 0), true
+		if date, err := time.Parse(layout, text); err == nil {
+			return month(date, 0)
 		}
 	}
-	return start, end, false
+	// In a zone whose clocks never change, every day has a midnight. Its odd second tells it from any zone that the text names.
+	_, offset := now.Zone()
+	steady := time.FixedZone("", offset+1)
+	date, err := parseTimestamp(text, now.In(steady))
+	if err != nil || !date.dateOnly {
+		return start, end, false
+	}
+	if date.Location() != steady {
+		zone = date.Location()
+	}
+	return day(date.Time, 0)
+}
+
+// startOfDay is a date's first instant. Where the clocks change at midnight, it may have no 00:00, or two.
+func startOfDay(year int, month time.Month, day int, zone *time.Location) time.Time {
+	const daySeconds = 24 * 60 * 60
+	midnight := time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
+	at := func(second int) time.Time {
+		return midnight.Add(time.Duration(second-daySeconds) * time.Second).In(zone)
+	}
+	return at(sort.Search(2*daySeconds, func(second int) bool {
+		_, offset := at(second).Zone()
+		return second+offset >= daySeconds
+	}))
 }
 
 func startOfMonth(t time.Time) time.Time {
 	year, month, _ := t.Local().Date()
-	return time.Date(year, month, 1, 0, 0, 0, 0, time.Local)
+	return startOfDay(year, month, 1, time.Local)
 }

@@ -42,6 +42,18 @@ type endInstant struct{ *instant }
 
 func (t endInstant) Set(text string) error { return t.set(text, time.Second-time.Millisecond) }
 
+// lastInstant is an endInstant that takes in the whole of a day or a month too.
+type lastInstant struct{ *instant }
+
+func (t lastInstant) Set(text string) error {
+	_, end, ok := calendarPeriod(text, time.Now())
+	if !ok {
+		return endInstant(t).Set(text)
+	}
+	*t.instant = instant(end.Add(-time.Millisecond))
+	return nil
+}
+
 // moment is a flag for a time or a version.
 type moment client.Moment
 
