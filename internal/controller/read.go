@@ -76,5 +76,5 @@ func (c *controller) Backup(ctx context.Context, w io.Writer) error {
 	if err := c.readLog(ctx); err != nil {
 		return err
 	}
-	return c.Node.Backup(ctx, w, taken, c.replica.Snapshot(), c.history.Store, c.usage.Store)
+	return c.Node.Backup(ctx, w, taken, c.replica.Snapshot(), c.history.Store, c.usage.Export)
 }

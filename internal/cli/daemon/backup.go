@@ -45,7 +45,7 @@ func inspect(file []byte) (*backup.Backup, home.Contents, error) {
 	return b, contents, err
 }
 
-// wordGaps gives a line for each gap in a backup's history.
+// wordGaps gives a line for each gap in a backup's history or usage.
 func wordGaps(contents home.Contents) (text string) {
 	for _, gap := range contents.Gaps {
 		what := "versions"
@@ -53,6 +53,9 @@ func wordGaps(contents home.Contents) (text string) {
 			what = "some tenants' entries of versions"
 		}
 		text += fmt.Sprintf("The backup's state is whole, but its history lacks %s %d to %d.\n", what, gap.After+1, gap.Through)
+	}
+	for _, gap := range contents.UsageGaps {
+		text += fmt.Sprintf("The backup's state is whole, but it lacks the usage from %s until %s.\n", gap.From.Time().Format(time.RFC3339), gap.To.Time().Format(time.RFC3339))
 	}
 	return text
 }

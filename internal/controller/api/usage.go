@@ -107,8 +107,16 @@ func (s *Server) reportUsage(ctx context.Context, tenant string, in *Paged, aske
 func (s *Server) checkUsageCopied(ctx context.Context, member consensus.NodeID) error {
 	var other *state.Controller
 	s.backend.Peek(func(st *state.State) { other = controllerRecord(st, member) })
-	if other != nil && s.opts.Usage != nil && s.opts.Usage.Lacks(ctx, other.APIAddr) {
+	if other == nil || s.opts.Usage == nil {
+		return nil
+	}
+	bounded, cancel := context.WithTimeout(ctx, historyTime)
+	defer cancel()
+	switch lacks, err := s.opts.Usage.Lacks(bounded, other.APIAddr); {
+	case lacks:
 		return fail(client.CodeUnavailable, "", "controller %s has usage that this one has yet to copy: try again later", other.Name)
+	case err != nil && answered(s.backend.Consensus().RollCall(ctx), other).Reachable:
+		return fail(client.CodeUnavailable, "", "controller %s may have usage that this one lacks (%v): try again in a minute, or stop it to do without", other.Name, err)
 	}
 	return nil
 }
@@ -118,7 +126,7 @@ func (s *Server) usageProblems(ctx context.Context) (problems []string) {
 	if s.opts.Usage == nil {
 		return nil
 	}
-	if trouble := s.opts.Usage.Trouble(); trouble != "" {
+	if trouble := s.opts.Usage.Problem(); trouble != "" {
 		problems = append(problems, fmt.Sprintf("controller %s %s", s.opts.Name, trouble))
 	}
 	troubles := s.opts.Usage.OthersTroubles(ctx)

@@ -40,13 +40,13 @@ func (c *Controller) HistorySecret() string {
 }
 
 // Backup writes an archive of a snapshot, which has all that was done by a time, and of the newest history that can be read.
-func (c *Controller) Backup(ctx context.Context, w io.Writer, taken time.Time, snapshot func(io.Writer) error, h *history.Store, u *usage.Store) error {
+func (c *Controller) Backup(ctx context.Context, w io.Writer, taken time.Time, snapshot func(io.Writer) error, h *history.Store, exportUsage UsageExport) error {
 	return backup.Write(w, c.CA, taken, 0, snapshot, func(w io.Writer) error {
 		if err := h.Export(ctx, w, 0, id.Forever, 0, backedUpHistory); !errors.Is(err, history.ErrIncomplete) {
 			return err
 		}
 		return nil // Inspect names the gap
-	}, exportUsage(u))
+	}, func(w io.Writer) error { return exportUsage(ctx, w, backedUpUsage) })
 }
 
 // Contents is what a backup would restore.
@@ -54,6 +54,8 @@ type Contents struct {
 	Version id.Version
 	// Gaps are the versions that its history lacks, but for those that are past its size or were undone by a restore.
 	Gaps []history.Gap
+	// UsageGaps are the times whose usage could not be read.
+	UsageGaps []usage.Period
 }
 
 // Inspect fails for a backup that cannot be restored.
@@ -69,7 +71,8 @@ func Inspect(b *backup.Backup) (Contents, error) {
 	gaps = slices.DeleteFunc(gaps, func(g history.Gap) bool {
 		return g.After == 0 && !g.Thinned() && len(b.History) >= backedUpHistory || g.Undone(ledger)
 	})
-	return Contents{ledger.Version(), gaps}, err
+	usageGaps, usageErr := usage.LacksIn(bytes.NewReader(b.Usage))
+	return Contents{ledger.Version(), gaps, usageGaps}, errors.Join(err, usageErr)
 }
 
 // restoreHistory starts a folder's history with a backup's, up to the version of its state, and goes on with the restore itself.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 	"github.com/palisade-cloud/palisade/internal/node/settings"
@@ -92,7 +90,7 @@ func (c *Controller) Salvage(w io.Writer) (Salvaged, error) {
 		doubtedFrom = version + 1
 	}
 	return Salvaged{version, log.Short, m.recall.Doubts}, backup.Write(w, c.CA, taken, doubtedFrom, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) },
-		exportUsage(usage.OpenReadOnly(c.Path(usageDir), slog.Default())))
+		c.salvageUsage)
 }
 
 // replay applies all that the stopped controller's log holds, and changes nothing.

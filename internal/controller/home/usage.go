@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -22,8 +23,11 @@ func (c *Controller) OpenUsage(log *slog.Logger) *usage.Store {
 	return usage.Open(c.Path(usageDir), log)
 }
 
-func exportUsage(from *usage.Store) func(io.Writer) error {
-	return func(w io.Writer) error { return from.Export(w, backedUpUsage) }
+// UsageExport writes the newest usage that fits in so many bytes.
+type UsageExport func(_ context.Context, _ io.Writer, room int64) error
+
+func (c *Controller) salvageUsage(w io.Writer) error {
+	return usage.Salvage(c.Path(usageDir), w, backedUpUsage)
 }
 
 func restoreUsage(dir string, b *backup.Backup) error {

@@ -136,12 +136,12 @@ func (ed *editor) awaitRestart(v *VM) *Error {
 	return ed.checkRoomToAsk(v)
 }
 
-// holdFormerSize keeps a guest's room from being given to another while it may still run.
+// holdFormerSize keeps a guest's room from being given to another while it may still run, and has it billed for the size that it has.
 func (ed *editor) holdFormerSize(v *VM) {
 	v.Held = Size{}
 	was := ed.base.FindVM(v.ID)
 	mayRun := was != nil && was.Host == v.Host && (!was.Stopped || !was.isOff())
-	if mayRun && !was.taken().within(v.Size) && ed.base.holds(revision.ResizesRestart) {
+	if mayRun && (!was.taken().within(v.Size) || was.mayRun() && ed.base.holds(revision.FormerSizeKept)) && ed.base.holds(revision.ResizesRestart) {
 		v.Held = was.taken()
 	}
 }

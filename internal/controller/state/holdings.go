@@ -113,7 +113,8 @@ func (v *VM) holds() Holds {
 	// A guest runs on after it is told to stop or reboot, though its host has yet to report on that.
 	obeying := v.Reported == 0 && v.mayRun() && !v.isHeldOff()
 	if v.Reported == vm.Running || v.Reported == vm.Ignored || obeying {
-		holds[HeldCPUs], holds[HeldMemoryMiB] = uint32(v.taken().CPUs), uint32(v.taken().MemoryMiB)
+		size := cmp.Or(v.Held, v.Size)
+		holds[HeldCPUs], holds[HeldMemoryMiB] = uint32(size.CPUs), uint32(size.MemoryMiB)
 	}
 	return holds
 }

@@ -100,7 +100,7 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 
 func (v *VM) describeIgnored() string {
 	const ignored = "its guest has not obeyed the power button, and may yet; to cut its power, stop or reboot it with force"
-	if v.Held == (Size{}) {
+	if v.taken() == v.Size {
 		return ignored
 	}
 	return fmt.Sprintf("%s; until it has ended, it counts for %d CPUs and %d MiB of memory", ignored, v.taken().CPUs, v.taken().MemoryMiB)

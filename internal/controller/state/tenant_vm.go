@@ -35,7 +35,7 @@ type VM struct {
 	Resumes bool `cbor:"62,keyasint,omitempty"`
 	// LastOff says that its host's last report, on this Boot or an earlier one, was that no guest runs.
 	LastOff bool `cbor:"540,keyasint,omitempty"`
-	// Held is the size of a guest that may still run from before the VM was made smaller. See taken.
+	// Held is the size of a guest that may still run from before the VM was resized. See taken.
 	Held Size `cbor:"63,keyasint,omitzero"`
 	// Placed is the version that put it on Host. Its network opens when that is enforced, unless it was moved live.
 	Placed id.Version `cbor:"16,keyasint"`

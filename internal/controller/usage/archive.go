@@ -2,44 +2,102 @@ package usage
 
 import (
 	"archive/tar"
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// Export writes the newest sheets that fit in so many bytes. It leaves out any that are damaged, whose time is then a gap.
-func (s *Store) Export(w io.Writer, room int64) error {
+// lacksEntry is the file of an archive that lists the periods whose sheets could not be read.
+const lacksEntry = "lacks"
+
+// Export writes the newest sheets that fit in so many bytes. It first copies any that it lacks, or finds damaged, from the others.
+func (k *Keeper) Export(ctx context.Context, w io.Writer, room int64) error {
+	found, _ := k.poll(ctx) // It makes do with those who answer.
+	own := tile(found.own)
+	lacking := slices.DeleteFunc(found.counted(), func(s sheet) bool { return len(holes(own, s.Period)) == 0 })
+	return k.export(w, room, slices.Concat(own, lacking), func(one sheet) error { return k.obtain(ctx, census{holders: found.holders}, one) })
+}
+
+// Salvage is Export for a stopped controller's folder, in which it changes nothing.
+func Salvage(dir string, w io.Writer, room int64) error {
+	s := &Store{dir: dir}
 	own, err := s.list()
 	if err != nil {
-		s.log.Error("a backup lacks the usage", "err", err)
+		own = []sheet{{Period: Period{0, SecondOf(time.Now())}}} // The archive lacks it all.
 	}
+	return s.export(w, room, tile(own), func(sheet) error { return errDamaged })
+}
+
+func (s *Store) export(w io.Writer, room int64, sheets []sheet, mend func(sheet) error) error {
+	slices.SortFunc(sheets, func(a, b sheet) int { return cmp.Compare(b.To, a.To) })
 	archive := tar.NewWriter(w)
-	for _, one := range slices.Backward(tile(own)) {
-		info, err := os.Stat(s.path(one))
+	add := func(name string, size int64, content io.Reader) error {
+		if err := archive.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o600}); err != nil {
+			return err
+		}
+		_, err := io.Copy(archive, content)
+		return err
+	}
+	var lacking []Period
+	for _, one := range sheets {
+		f, err := s.openSound(one)
+		if err != nil && mend(one) == nil {
+			f, err = s.openSound(one)
+		}
 		if err != nil {
+			lacking = append(lacking, one.Period)
 			continue
 		}
-		room -= info.Size()
+		if room -= f.size; room >= 0 {
+			err = add(one.name(), f.size, io.NewSectionReader(f, 0, f.size))
+		}
+		if f.Close(); err != nil {
+			return err
+		}
 		if room < 0 {
 			break
 		}
-		var unwritten error
-		_ = s.reading([]sheet{one}, func(files []*file) error {
-			if err := files[0].verify(); err != nil {
-				return err
-			}
-			unwritten = archive.WriteHeader(&tar.Header{Name: one.name(), Size: info.Size(), Mode: 0o600})
-			if unwritten == nil {
-				_, unwritten = io.Copy(archive, io.NewSectionReader(files[0], 0, info.Size()))
-			}
-			return nil
-		})
-		if unwritten != nil {
-			return unwritten
+	}
+	list := wire.Marshal(gapsOf(nil, lacking, Period{0, math.MaxInt64}))
+	return errors.Join(add(lacksEntry, int64(len(list)), bytes.NewReader(list)), archive.Close())
+}
+
+func (s *Store) openSound(one sheet) (*file, error) {
+	opened, err := os.Open(s.path(one))
+	if err != nil {
+		return nil, err
+	}
+	f := readFile(one, opened)
+	if err := f.verify(); err != nil {
+		opened.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// LacksIn returns the periods that were recorded, and that an archive lacks though it had room for them.
+func LacksIn(from io.Reader) (lacking []Period, _ error) {
+	for archive := tar.NewReader(from); ; {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if header.Name == lacksEntry {
+			list, err := io.ReadAll(archive)
+			err = errors.Join(err, wire.Unmarshal(list, &lacking))
+			return lacking, err
 		}
 	}
-	return archive.Close()
 }
 
 // Import adds what Export wrote.

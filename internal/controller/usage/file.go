@@ -123,6 +123,7 @@ type file struct {
 	format  format
 	blocks  int
 	indexAt int64
+	size    int64
 	// nameless leaves the names out of its rows.
 	nameless bool
 
@@ -134,11 +135,10 @@ type file struct {
 
 func readFile(s sheet, from *os.File) *file {
 	f, trailer := &file{sheet: s, File: from}, make([]byte, trailerSize)
-	var size int64
-	size, f.err = from.Seek(0, io.SeekEnd)
-	f.read(trailer, size-trailerSize)
+	f.size, f.err = from.Seek(0, io.SeekEnd)
+	f.read(trailer, f.size-trailerSize)
 	f.blocks = int(binary.BigEndian.Uint32(trailer))
-	f.indexAt = size - trailerSize - int64(f.blocks)*entrySize
+	f.indexAt = f.size - trailerSize - int64(f.blocks)*entrySize
 	f.format = format(trailer[4:])
 	f.require((f.format == format1 || f.format == format2) && f.blocks >= firstRowBlock)
 	return f

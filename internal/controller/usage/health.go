@@ -51,7 +51,16 @@ func (k *Keeper) Trouble() string {
 	return ""
 }
 
-// OthersTroubles has the Trouble of each other controller that answers with one, by the address of its API.
+// Problem is Trouble, or else says that old usage is still being copied. Until that is done, no other controller's should be erased.
+func (k *Keeper) Problem() string {
+	trouble := k.Trouble()
+	if trouble == "" && k.catchingUp.Load() {
+		return "is still copying the usage from the others"
+	}
+	return trouble
+}
+
+// OthersTroubles has the Problem of each other controller that answers with one, by the address of its API.
 func (k *Keeper) OthersTroubles(ctx context.Context) map[string]string {
 	answers, _ := k.askAll(ctx, pollPatience, "do=trouble") // The roll call names those that do not answer.
 	troubles := map[string]string{}

@@ -50,6 +50,7 @@ type Keeper struct {
 	rank rank
 
 	recording, copying setback
+	catchingUp         atomic.Bool
 }
 
 // NewKeeper returns one that does nothing until Run.

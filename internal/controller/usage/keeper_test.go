@@ -187,7 +187,7 @@ func TestUsageOutlivesEveryDiskAndDamage(t *testing.T) {
 
 		var backup bytes.Buffer
 		restored := Open(t.TempDir(), quiet)
-		must(0, k.Export(&backup, 1<<20))
+		must(0, k.Export(t.Context(), &backup, 1<<20))
 		must(0, restored.Import(&backup))
 		equal(t, "a backup's sheets", tile(must(restored.list()))[:15], tile(must(k.list()))[:15])
 	})

@@ -69,7 +69,7 @@ func (k *Keeper) serve(w io.Writer, r *http.Request) error {
 		_, err := w.Write(wire.Marshal(k.recall(Period{Second(from), Second(to)})))
 		return err
 	case "trouble":
-		_, err := io.WriteString(w, k.Trouble())
+		_, err := io.WriteString(w, k.Problem())
 		return err
 	case "obtain":
 		found, _ := k.poll(r.Context()) // It needs only the caller's answer.
@@ -205,13 +205,18 @@ func (k *Keeper) spread(ctx context.Context, one sheet) error {
 	return err
 }
 
-// Lacks reports whether another controller answers, and has a time's usage that this one has yet to copy.
-func (k *Keeper) Lacks(ctx context.Context, addr string) bool {
+// Lacks reports whether another controller has a time's usage that this one has yet to copy. It first reads all of its own, to find any damage.
+func (k *Keeper) Lacks(ctx context.Context, addr string) (bool, error) {
 	var list strings.Builder
-	_, _ = k.ask(ctx, Peer{Addr: addr}, pollPatience, "do=list", &list)
+	if _, err := k.ask(ctx, Peer{Addr: addr}, pollPatience, "do=list", &list); err != nil {
+		return false, err
+	}
+	if err := k.verifyAll(ctx); err != nil {
+		return false, err
+	}
 	own, _ := k.list() // It lacks what it cannot list.
 	theirs := tile(parseSheets(strings.Fields(list.String())))
-	return lacks(tile(own), theirs, Period{horizon(tile(own, theirs)), newest(theirs, SecondOf(k.Time())).From})
+	return lacks(tile(own), theirs, Period{horizon(tile(own, theirs)), newest(theirs, SecondOf(k.Time())).From}), nil
 }
 
 // lacks reports whether others claim some of a period that these sheets do not.
@@ -235,10 +240,14 @@ func (k *Keeper) copyLoop(ctx context.Context) {
 func (k *Keeper) copyAndTidy(ctx context.Context, found census) (err error) {
 	counted := found.counted()
 	oldest := horizon(counted)
+	k.catchingUp.Store(lacks(tile(found.own), counted, Period{oldest, SecondOf(k.Time()) - settling}))
 	for _, one := range slices.Backward(counted) {
 		if one.To > oldest {
 			err = cmp.Or(k.obtain(ctx, found, one), err)
 		}
+	}
+	if err == nil {
+		k.catchingUp.Store(false)
 	}
 	// A merge that lacked a later leader's sheet would keep the one that it displaces.
 	err = cmp.Or(err, k.tidy(ctx, SecondOf(k.Time()), err == nil))

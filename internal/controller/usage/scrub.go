@@ -2,6 +2,7 @@ package usage
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -28,6 +29,34 @@ func (s *Store) scrubLoop(ctx context.Context) {
 			left = left[1:]
 		}
 	}
+}
+
+var errVerifying = errors.New("this controller is still reading all of its own, to be sure that none is damaged")
+
+// verifyAll returns once every sheet has lately been read. The reading outlasts ctx, so that a later call finds it done.
+func (s *Store) verifyAll(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return errVerifying
+	case done := <-s.verifying.DoChan("", func() (any, error) { return nil, s.verifyStale() }):
+		return done.Err
+	}
+}
+
+func (s *Store) verifyStale() error {
+	own, err := s.list()
+	earlier, now := s.verified, time.Now()
+	s.verified = map[sheet]time.Time{}
+	for _, one := range tile(own) {
+		if now.Sub(earlier[one]) < scrubEvery {
+			s.verified[one] = earlier[one]
+		} else if failed := s.verify(one); failed == nil {
+			s.verified[one] = time.Now()
+		} else {
+			err = failed
+		}
+	}
+	return err
 }
 
 // verify reads all of a sheet, and sets it aside if it is damaged.

@@ -9,8 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
@@ -23,13 +25,10 @@ const leftFree = 256 << 20
 type Store struct {
 	dir string
 	log *slog.Logger
-	// readOnly is for a disk that is being salvaged.
-	readOnly bool
-}
 
-// OpenReadOnly is for Export alone. It clears nothing away, and leaves a damaged file where it is.
-func OpenReadOnly(dir string, log *slog.Logger) *Store {
-	return &Store{dir: dir, log: log, readOnly: true}
+	verifying singleflight.Group
+	// verified is when verifyAll last found each sheet sound.
+	verified map[sheet]time.Time
 }
 
 // Open clears away what a writer left unfinished. The folder need not exist.
@@ -72,9 +71,7 @@ func (s *Store) reading(sheets []sheet, read func([]*file) error) error {
 	}
 	err := read(files)
 	for _, f := range files {
-		if errors.Is(f.err, errDamaged) && s.readOnly {
-			s.log.Error("the backup lacks a damaged file of usage", "file", f.Name())
-		} else if errors.Is(f.err, errDamaged) {
+		if errors.Is(f.err, errDamaged) {
 			s.log.Error("setting a damaged file of usage aside", "file", f.Name(), "err", os.Rename(f.Name(), f.Name()+".damaged"))
 		}
 		if err == nil {

@@ -117,4 +117,6 @@ const (
 	AddressesRest = Rule(Release050)
 	// ReportedAddressesClose closes to VMs the further addresses that hosts report.
 	ReportedAddressesClose = Rule(Release050)
+	// FormerSizeKept has a VM that is made larger remember the size of the guest that may still run.
+	FormerSizeKept = Rule(Release050)
 )
