@@ -111,7 +111,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Hosts that can take or restore no snapshot: {{ $value }}. `palisade snapshot-repository show` says why."
+          summary: "Hosts that cannot read or cannot write the snapshot repository: {{ $value }}. `palisade snapshot-repository show` says why."
       - alert: PalisadeVMsCrashed
         # A guest that powers itself off counts too, and its tenant may leave it so. Hence only a rise is raised.
         expr: >-

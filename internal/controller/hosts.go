@@ -48,6 +48,7 @@ func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
 		return nil
 	})
 	handleHost(mux, wire.NamePath, c.answerName)
+	handleHost(mux, wire.SignPath, c.newSigner())
 	server := &http.Server{
 		Handler: c.unlessHalted(mux), ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug),
 		ReadTimeout: timing.Transfer, IdleTimeout: 2 * timing.Lease,

@@ -86,7 +86,7 @@ Any later snapshot writes under a later version, and shares only what a listed o
 | --- | --- |
 | A new snapshot loses nothing that it shares | Its parent stays on the list until it has ended, even if that is deleted. |
 | A restore reads a whole snapshot | That cannot be deleted until the disk is made. |
-| Doubt keeps data | A sweep stops if it cannot read a listed snapshot. |
+| Doubt keeps data | A sweep stops if it cannot read a listed snapshot, or [a later one](../bugs/disks/gateway-404-lost-snapshot.md). |
 | A restored log deletes nothing that it has forgotten | A sweep also spares what any later manifest in the repository needs, and no series goes on after a restore. |
 | A failed snapshot leaves nothing | The host that was taking it sweeps it, once its last write has been answered, or has timed out. |
 | "Deleted" is true | That sweep stays with that host when the snapshot is deleted, until the host is declared off or removed. |

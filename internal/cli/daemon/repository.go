@@ -38,7 +38,7 @@ func repositoryCommand(use, short string, args int, run func(*cobra.Command, *re
 			if err != nil {
 				return err
 			}
-			r, err := repository.Open(cmd.Context(), vm.Location{Address: spec.Address, Region: spec.Region, AccessKey: spec.AccessKey, SecretKey: vm.Secret(spec.SecretKey)})
+			r, err := repository.Open(cmd.Context(), vm.Location{Address: spec.Address, Region: spec.Region, AccessKey: spec.AccessKey, SecretKey: vm.Secret(spec.SecretKey)}, nil)
 			if err != nil {
 				return inDetail(err)
 			}

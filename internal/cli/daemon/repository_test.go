@@ -25,7 +25,7 @@ func (s sector) ReadData(p []byte, _ int64) (bool, error) {
 
 func TestExtractNeedsOnlyItsOwnSnapshotAndGuessesAtNone(t *testing.T) {
 	bucket := repositorytest.NewBucket(t)
-	r, err := repository.Open(t.Context(), bucket.Location)
+	r, err := repository.Open(t.Context(), bucket.Location, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

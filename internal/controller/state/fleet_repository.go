@@ -36,6 +36,28 @@ func (s *fleet) RepositoryStatus(h *Host) vm.RepositoryStatus {
 	return h.Store.Repository
 }
 
+// RepositoryRights is what a host, which has shown a key, needs of the repository for the work that it has now.
+func (s *State) RepositoryRights(target id.Host, key [32]byte) (rights vm.RepositoryRights) {
+	h := s.hosts.Get(target)
+	if !s.Admits(target, key) || h.Kind != vm.Guests {
+		return rights
+	}
+	rights.Read, rights.Write = []string{vm.MarksFolder}, []string{vm.TrialPrefix}
+	if !s.repository.Marked && s.repository.Marker == target {
+		rights.Write = []string{vm.MarksFolder}
+	}
+	for _, snapshot := range s.snapshots.at(target) {
+		folder := snapshot.Ref().Series.Folder() + "/"
+		rights.Read, rights.Write = append(rights.Read, folder), append(rights.Write, folder)
+	}
+	for _, d := range h.disks.All() {
+		if d.readsSnapshot() {
+			rights.Read = append(rights.Read, s.snapshots.all.Get(d.Snapshot).Ref().Series.Folder()+"/")
+		}
+	}
+	return rights
+}
+
 // SetRepository names the place for snapshots, or gives it new keys. While there are snapshots, the place must hold those.
 type SetRepository struct {
 	Location vm.Location `cbor:"1,keyasint"`

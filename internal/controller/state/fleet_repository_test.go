@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -76,4 +77,25 @@ func TestASnapshotThatCannotBeReadIsInDoubtAndTheOperatorIsTold(t *testing.T) {
 		equal(t, "the list once the operator has answered", len(f.NewlyDamaged(5)), 0)
 		equal(t, "what the owner is still told", f.shot("b").Problem, vm.SnapshotUnread)
 	}
+}
+
+func TestAHostHasNoKeyToTheBucketAndRightsOnlyForItsWork(t *testing.T) {
+	f := snapshotFixture(t)
+	writer, reader := f.hostIDs[0], f.hostIDs[1]
+	if told := string(marshal(f.Assignment(writer))); strings.Contains(told, string(bucket.SecretKey)) || !strings.Contains(told, bucket.Address) {
+		t.Errorf("a host is told %q", told)
+	}
+	f.must(f.snapshotOfDB("a"))
+	folder := f.shot("a").Ref().Series.Folder()
+	rights := func(h id.Host) string {
+		return strings.ReplaceAll(fmt.Sprint(f.RepositoryRights(h, f.hosts.Get(h).Key)), folder, "SERIES")
+	}
+	const idle, none = "{[marks/] [marks/trial-]}", "{[] []}"
+	equal(t, "the rights during a snapshot", rights(writer)+rights(reader), "{[marks/ SERIES/] [marks/trial- SERIES/]}"+idle)
+	f.ends(f.shot("a"), "")
+	f.change(createFrom("twin", "a"))
+	equal(t, "the rights during a restore", rights(writer)+rights(reader), idle+"{[marks/ SERIES/] [marks/trial-]}")
+	equal(t, "the rights of another key", fmt.Sprint(f.RepositoryRights(reader, HashToken("another"))), none)
+	f.must(Command{RevokeHost: &HostCommand{Host: reader}})
+	equal(t, "the rights of a revoked host", rights(reader), none)
 }

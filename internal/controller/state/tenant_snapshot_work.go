@@ -21,6 +21,7 @@ func (s *State) snapshotWork(h *host) (work vm.SnapshotWork) {
 		return work
 	}
 	work.Repository, work.Marks = r.Repository, !r.Marked
+	work.Repository.Location = vm.Location{Address: r.Location.Address, Region: r.Location.Region}
 	for _, snapshot := range s.snapshots.at(h.ID) {
 		order := vm.SnapshotOrder{SnapshotJob: snapshot.job(), Series: snapshot.Ref().Series, Writer: snapshot.Version}
 		switch {

@@ -3,7 +3,10 @@ package vm
 import (
 	"cmp"
 	"fmt"
+	"net/url"
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
@@ -31,7 +34,26 @@ type Location struct {
 // IsFolder reports whether it is no bucket.
 func (l Location) IsFolder() bool { return l.Address != "" && l.Address[0] == '/' }
 
-// Repository is the cluster's, as hosts are told of it. It is zero if the operator has named none.
+// Bucket splits the address of one. The prefix may be empty, and all is if the address is no URL.
+func (l Location) Bucket() (server url.URL, name, prefix string) {
+	address, err := url.Parse(l.Address)
+	if err != nil {
+		return url.URL{}, "", ""
+	}
+	name, prefix, _ = strings.Cut(strings.Trim(path.Clean("/"+address.Path), "/"), "/")
+	return url.URL{Scheme: address.Scheme, Host: address.Host}, name, prefix
+}
+
+// The keys of marks, and of the objects by which hosts try writing, begin so.
+const (
+	MarksFolder = "marks/"
+	TrialPrefix = MarksFolder + "trial-"
+)
+
+// RepositoryRights has the beginnings of the keys that a host may read and list, and of those that it may write and delete.
+type RepositoryRights struct{ Read, Write []string }
+
+// Repository is the cluster's. It is zero if the operator has named none. Hosts are told of it without its keys.
 type Repository struct {
 	Location Location `cbor:"1,keyasint"`
 	// Mark names an object that one host has put there. A host that does not find it has some other place, such as a bare mount point.
@@ -58,6 +80,9 @@ type Series struct {
 	Tenant id.Tenant
 	First  id.Snapshot
 }
+
+// Folder is where its objects are.
+func (s Series) Folder() string { return s.Tenant.String() + "/" + s.First.String() }
 
 // Object names one in a series. Only one snapshot ever writes it, so one that has become garbage stays garbage.
 type Object struct {

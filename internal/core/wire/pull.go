@@ -16,6 +16,7 @@ const (
 	CallsPath  = "/3/calls"  // nothing, for a list of Call
 	ResultPath = "/3/result" // a Result, for nothing
 	NamePath   = "/3/name"   // a names.Question, for a names.Answer
+	SignPath   = "/3/sign"   // a signing.Request, for a signing.Answer
 )
 
 // MaxPulls is how many an agent keeps open.

@@ -47,14 +47,18 @@ func yieldToReads() { runtime.Gosched() }
 
 // post sends a request to a replica, and decodes its answer into out unless that is nil.
 func (d *daemon) post(ctx context.Context, to policy.Endpoint, path string, in, out any) error {
+	return d.postBy(ctx, d.client, to, path, in, out)
+}
+
+func (d *daemon) postBy(ctx context.Context, client *http.Client, to policy.Endpoint, path string, in, out any) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.String()+path, bytes.NewReader(wire.Marshal(in)))
 	if err != nil {
 		return err
 	}
-	response, err := d.client.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		if ctx.Err() == nil {
-			d.client.CloseIdleConnections() // what broke this one may have broken them, and each would take as long to tell
+			client.CloseIdleConnections() // what broke this one may have broken them, and each would take as long to tell
 		}
 		if d.Certificate != nil {
 			return d.Certificate.Explain(err)

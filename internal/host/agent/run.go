@@ -143,6 +143,7 @@ func (d *daemon) runVMs(ctx context.Context) error {
 	defer stop()
 	opened, err := d.openDriver()
 	if err == nil {
+		d.signFor(opened)
 		d.reconciler.use(opened)
 		d.reconciler.run(ctx)
 	}

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
-	"net/url"
 	"path"
 	"slices"
 	"strings"
@@ -22,30 +21,31 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/signing"
 )
 
 // bucket is a Backend on a server that speaks S3.
 type bucket struct {
 	client       *minio.Core
 	transport    *http.Transport
+	sender       http.RoundTripper
 	name, prefix string
 	// versioned says that the server has put a marker in a deleted object's place, and so keeps the data. That is known once anything has been deleted.
 	versioned, deleted atomic.Bool
 }
 
-func openBucket(at vm.Location) (Backend, error) {
-	address, err := url.Parse(at.Address)
-	if err != nil {
-		return nil, err
-	}
-	b, secure := new(bucket), address.Scheme == "https"
-	b.name, b.prefix, _ = strings.Cut(strings.Trim(address.Path, "/"), "/")
+func openBucket(at vm.Location, sign signing.Signer) (_ Backend, err error) {
+	server, name, prefix := at.Bucket()
+	b, secure := &bucket{name: name, prefix: prefix}, server.Scheme == "https"
 	b.transport, err = minio.DefaultTransport(secure)
 	if err != nil {
 		return nil, err
 	}
-	b.transport.DialContext = dialWithoutLinger
-	b.client, err = minio.NewCore(address.Host, &minio.Options{
+	b.transport.DialContext, b.sender = dialWithoutLinger, b.transport
+	if sign != nil {
+		at.AccessKey, at.SecretKey, b.sender = noKey, noKey, signedBy{sign, at.Address, b.transport}
+	}
+	b.client, err = minio.NewCore(server.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(at.AccessKey, string(at.SecretKey), ""), Secure: secure, Region: at.Region, Transport: b, MaxRetries: 1,
 	})
 	return b, err

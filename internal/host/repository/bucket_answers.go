@@ -28,7 +28,7 @@ const maxListing = 16 << 20
 
 // RoundTrip sees what the library does not pass on.
 func (b *bucket) RoundTrip(request *http.Request) (*http.Response, error) {
-	answer, err := b.transport.RoundTrip(request)
+	answer, err := b.sender.RoundTrip(request)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) { // The library would put the URL in its place.
 		return nil, errHungUp
 	} else if err != nil {
@@ -69,7 +69,7 @@ var (
 func judge(err error) error {
 	answer, answered := errors.AsType[minio.ErrorResponse](err)
 	switch {
-	case err == nil, is[*tls.CertificateVerificationError](err), errors.Is(err, http.ErrSchemeMismatch):
+	case err == nil, is[withheldError](err), is[*tls.CertificateVerificationError](err), errors.Is(err, http.ErrSchemeMismatch):
 		return err
 	case !answered:
 		return passingError{err}

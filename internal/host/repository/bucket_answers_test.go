@@ -218,9 +218,8 @@ func TestAWatchNoticesThatItCannotWriteOrDelete(t *testing.T) {
 	} {
 		b := repositorytest.NewBucket(t)
 		b.Versioned = true
-		w := Watch{Log: slog.New(slog.DiscardHandler)}
+		w := Watch{Log: slog.New(slog.DiscardHandler), version: 1}
 		look := func(mark bool) vm.RepositoryStatus {
-			w.looking = 1
 			w.look(t.Context(), vm.Repository{Location: b.Location, Mark: 1, Version: 1}, mark)
 			return w.status
 		}

@@ -23,7 +23,7 @@ func TestAWriteThatIsGivenUpDoesNotArriveLater(t *testing.T) {
 	listener, err := smallWindow.Listen(t.Context(), "tcp4", "127.0.0.1:0")
 	must(t, err)
 	defer listener.Close()
-	backend, err := openBucket(vm.Location{Address: "http://" + listener.Addr().String() + "/snapshots", Region: "here", AccessKey: "access", SecretKey: "secret"})
+	backend, err := openBucket(vm.Location{Address: "http://" + listener.Addr().String() + "/snapshots", Region: "here", AccessKey: "access", SecretKey: "secret"}, nil)
 	must(t, err)
 	transport, closed := backend.(*bucket).transport, make(chan struct{})
 	dial := transport.DialContext

@@ -5,16 +5,18 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 const markText = "A Palisade cluster keeps its snapshots here.\n"
 
 var errUnmarked = errors.New("the snapshot repository lacks this cluster's mark, so it is not mounted, or is not the one that the other hosts have")
 
-func markKey(mark uint64) string { return fmt.Sprintf("marks/%016x", mark) }
+func markKey(mark uint64) string { return fmt.Sprintf("%s%016x", vm.MarksFolder, mark) }
 
 // trialKey names an object that only this process writes and deletes, to see what the repository makes of that.
-var trialKey = "marks/trial-" + rand.Text()
+var trialKey = vm.TrialPrefix + rand.Text()
 
 // Mark makes the place the cluster's repository.
 func (r *Repository) Mark(ctx context.Context, mark uint64) error {

@@ -24,6 +24,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/signing"
 )
 
 // Backend holds objects by their keys, which are paths. Its methods may run at the same time.
@@ -59,13 +60,13 @@ type Geometry struct {
 
 func (g Geometry) segmentBytes() int64 { return int64(g.ChunkBytes) * int64(g.SegmentChunks) }
 
-// Open makes nothing, since a folder that is missing may be a mount that is.
-func Open(ctx context.Context, at vm.Location) (_ *Repository, err error) {
+// Open makes nothing, since a folder that is missing may be a mount that is. A bucket needs either its keys or a signer.
+func Open(ctx context.Context, at vm.Location, sign signing.Signer) (_ *Repository, err error) {
 	r := &Repository{Workers: 6, retryFor: patience, Geometry: Geometry{ChunkBytes: 1 << 20, SegmentChunks: 1024}}
 	if at.IsFolder() {
 		r.Backend, err = openFolder(ctx, at.Address)
 	} else {
-		r.Backend, err = openBucket(at)
+		r.Backend, err = openBucket(at, sign)
 	}
 	r.Backend = &settling{Backend: r.Backend}
 	return r, fault(errUnopened, ".", err)
@@ -107,12 +108,10 @@ func (r *Repository) names(ctx context.Context, list func(context.Context, strin
 	return slices.Compact(names), nil
 }
 
-func seriesDir(s vm.Series) string { return path.Join(s.Tenant.String(), s.First.String()) }
-
-func manifestsDir(s vm.Series) string { return path.Join(seriesDir(s), "manifests") }
+func manifestsDir(s vm.Series) string { return path.Join(s.Folder(), "manifests") }
 
 func segmentDir(s vm.Series, segment int) string {
-	return path.Join(seriesDir(s), strconv.Itoa(segment))
+	return path.Join(s.Folder(), strconv.Itoa(segment))
 }
 
 func nameOf(o vm.Object) string { return fmt.Sprintf("%d-%x", o.Writer, o.Sum) }

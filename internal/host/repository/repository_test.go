@@ -26,6 +26,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/repository/repositorytest"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
+	"github.com/palisade-cloud/palisade/internal/node/signing"
 )
 
 const mib = 1 << 20
@@ -62,8 +63,18 @@ func (m memory) with(at, length int) memory {
 // someDisk has three segments, of which the second is empty. It ends in part of a cluster.
 func someDisk() memory { return make(memory, 10*mib+512).with(100, 3*mib).with(9*mib, mib+512) }
 
-func open(t testing.TB, at vm.Location) *Repository {
-	r, err := Open(t.Context(), at)
+// signerOf signs as a controller does for a host that marks the repository, and works on the series.
+func signerOf(at vm.Location) signing.Signer {
+	granted := []string{vm.MarksFolder, series.Folder() + "/"}
+	return func(_ context.Context, r signing.Request) (signing.Answer, error) {
+		return signing.Sign(at, vm.RepositoryRights{Read: granted, Write: granted}, r), nil
+	}
+}
+
+func open(t testing.TB, at vm.Location) *Repository { return openSigned(t, at, nil) }
+
+func openSigned(t testing.TB, at vm.Location, sign signing.Signer) *Repository {
+	r, err := Open(t.Context(), at, sign)
 	must(t, err)
 	t.Cleanup(func() { r.Close() })
 	r.SegmentChunks = 4
@@ -111,9 +122,10 @@ func sweep(t *testing.T, r *Repository, of vm.Object, kept ...vm.Object) error {
 }
 
 // playSeries takes three snapshots, and deletes them from the middle outwards.
-func playSeries(t *testing.T, r *Repository, mark uint64) {
+func playSeries(t *testing.T, at vm.Location, mark uint64) {
+	r := openSigned(t, vm.Location{Address: at.Address}, signerOf(at))
 	fails(t, r.Check(t.Context(), mark), "lacks this cluster's mark")
-	must(t, errors.Join(r.Mark(t.Context(), mark), r.Check(t.Context(), mark)))
+	must(t, errors.Join(r.Mark(t.Context(), mark), r.Check(t.Context(), mark), r.checkWritable(t.Context())))
 	disks := []memory{someDisk(), someDisk().with(mib+5, 10), someDisk().with(mib+5, 10)}
 	clear(disks[2][8*mib:])
 	var taken [3]vm.Object
@@ -125,7 +137,7 @@ func playSeries(t *testing.T, r *Repository, mark uint64) {
 		}
 	}
 	var found []id.Snapshot
-	for f, err := range r.Find(t.Context()) {
+	for f, err := range open(t, at).Find(t.Context()) {
 		must(t, err)
 		found = append(found, f.ID)
 	}
@@ -147,22 +159,20 @@ func playSeries(t *testing.T, r *Repository, mark uint64) {
 
 func TestASeriesInAFolder(t *testing.T) {
 	dir := t.TempDir()
-	playSeries(t, open(t, vm.Location{Address: dir}), 5)
+	playSeries(t, vm.Location{Address: dir}, 5)
 	if _, err := os.Stat(filepath.Join(dir, series.Tenant.String())); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the tenant's folder is left: %v", err)
 	}
-	_, err := Open(t.Context(), vm.Location{Address: filepath.Join(dir, "missing")})
+	_, err := Open(t.Context(), vm.Location{Address: filepath.Join(dir, "missing")}, nil)
 	fails(t, err, "no such file or directory")
 }
 
 func TestASeriesInABucket(t *testing.T) {
 	at := repositorytest.Seaweed(t)
-	playSeries(t, open(t, at), 5)
+	playSeries(t, at, 5)
 
 	left := repositorytest.KeepVersions(t, at)
-	versioned := open(t, at)
-	playSeries(t, versioned, 7)
-	must(t, versioned.checkWritable(t.Context()))
+	playSeries(t, at, 7)
 	if left := left(); !slices.Equal(left, []string{markKey(5), markKey(7)}) {
 		t.Errorf("a bucket with versioning still has %v", left)
 	}

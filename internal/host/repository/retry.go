@@ -2,6 +2,7 @@ package repository
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -22,6 +23,9 @@ func (r *Repository) request(ctx context.Context, deed error, key string, attemp
 	const firstPause, longestPause = 100 * time.Millisecond, 2 * time.Second
 	for began, failures := time.Now(), 0; ; failures++ {
 		err := attempt()
+		if errors.Is(err, errUnsigned) && r.retryFor == patience { // Work outlasts any outage of the controllers.
+			began = time.Now()
+		}
 		if !is[passingError](err) || time.Since(began) >= r.retryFor {
 			return fault(deed, key, err)
 		}

@@ -45,7 +45,7 @@ func (r *Repository) Sweep(ctx context.Context, order vm.SnapshotOrder, kept []v
 	if err := s.deleteAllBut(ctx, manifestsDir(order.Series), needed); err != nil {
 		return err
 	}
-	dirs, err := r.names(ctx, r.Remains, seriesDir(order.Series))
+	dirs, err := r.names(ctx, r.Remains, order.Series.Folder())
 	for _, dir := range dirs {
 		if place, notSegment := strconv.Atoi(dir); notSegment == nil && err == nil {
 			err = s.sweepSegment(ctx, place)

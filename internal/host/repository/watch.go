@@ -2,13 +2,16 @@ package repository
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/signing"
 )
 
 // A host looks at the repository this often while all is well, and at first while it is not. Each look is requests that a bucket's owner may pay for.
@@ -16,14 +19,16 @@ const lookEvery, lookAgain = 5 * time.Minute, 5 * time.Second
 
 // Watch keeps checking that a host reaches the cluster's repository, and can write to it.
 type Watch struct {
-	Log *slog.Logger
+	Log  *slog.Logger
+	Sign signing.Signer
 
 	mu     sync.Mutex
 	status vm.RepositoryStatus
 	due    time.Time // of the next look
 	marked uint64    // the last mark that it has found
-	// looking is the version that is being looked at, if any.
-	looking id.Version
+	// version is the one that the host was last told of, and looking says that it is being looked at.
+	version id.Version
+	looking bool
 	// refused counts the looks in a row whose write has failed.
 	refused int
 }
@@ -33,11 +38,11 @@ func (w *Watch) Status(ctx context.Context, work *vm.SnapshotWork) vm.Repository
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	spec := work.Repository
-	if spec.Version != w.status.Version && spec.Version != w.looking {
-		w.status, w.due = vm.RepositoryStatus{}, time.Time{}
+	if spec.Version != w.version {
+		w.version, w.looking, w.status, w.due = spec.Version, false, vm.RepositoryStatus{}, time.Time{}
 	}
-	if spec.Version != 0 && spec.Version != w.looking && time.Now().After(w.due) {
-		w.looking, w.due = spec.Version, time.Now().Add(lookEvery)
+	if spec.Version != 0 && !w.looking && time.Now().After(w.due) {
+		w.looking, w.due = true, time.Now().Add(lookEvery-rand.N(lookEvery/5)) // Hosts that began together drift apart.
 		// A host that has put the mark there once must not do so again, since its mount may have gone meanwhile.
 		marked := w.marked == spec.Mark
 		go w.look(ctx, spec, work.Marks && !marked)
@@ -46,14 +51,19 @@ func (w *Watch) Status(ctx context.Context, work *vm.SnapshotWork) vm.Repository
 }
 
 func (w *Watch) look(ctx context.Context, spec vm.Repository, mark bool) {
-	found, err := reach(ctx, spec, mark)
+	found, err := w.reach(ctx, spec, mark)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.looking != spec.Version {
+	if w.version != spec.Version {
+		return
+	}
+	w.looking = false
+	if errors.Is(err, errUnsigned) { // Nothing has been learnt. The hosts do not all ask again as the controllers come back.
+		w.due = time.Now().Add(rand.N(time.Minute))
 		return
 	}
 	was := w.status
-	w.looking, w.status = 0, vm.RepositoryStatus{Version: spec.Version}
+	w.status = vm.RepositoryStatus{Version: spec.Version}
 	if found {
 		w.marked = spec.Mark
 	}
@@ -71,8 +81,8 @@ func (w *Watch) look(ctx context.Context, spec vm.Repository, mark bool) {
 }
 
 // reach says whether it has found the mark, even if it then fails to write.
-func reach(ctx context.Context, spec vm.Repository, mark bool) (found bool, _ error) {
-	r, err := Open(ctx, spec.Location)
+func (w *Watch) reach(ctx context.Context, spec vm.Repository, mark bool) (found bool, _ error) {
+	r, err := Open(ctx, spec.Location, w.Sign)
 	if err != nil {
 		return false, err
 	}

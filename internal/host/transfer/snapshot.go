@@ -32,7 +32,7 @@ func (s *Service) withRepository(ctx context.Context, spec vm.Repository, tenant
 	if err != nil {
 		return err
 	}
-	r, err := repository.Open(ctx, spec.Location)
+	r, err := repository.Open(ctx, spec.Location, s.Repository.Sign)
 	if err != nil {
 		release()
 		return err

@@ -26,7 +26,7 @@ import (
 )
 
 func marked(t testing.TB, at vm.Location) vm.Repository {
-	r, err := repository.Open(t.Context(), at)
+	r, err := repository.Open(t.Context(), at, nil)
 	must(t, err)
 	must(t, errors.Join(r.Mark(t.Context(), 1), r.Close()))
 	return vm.Repository{Location: at, Mark: 1}
@@ -63,6 +63,28 @@ func TestARestoredDiskIsItsSnapshotsEvenAfterAnAttemptThatBrokeOff(t *testing.T)
 	diskfiletest.Shell(t, to.disk(2).Dir, "qemu-img check -q disk.qcow2")
 	if restored := to.disk(2); restored.SizeMiB != 4096 || !restored.Standalone() {
 		t.Errorf("the disk is %+v", restored)
+	}
+}
+
+func TestARestoreBlamesItsSnapshotOnlyIfTheRestOfTheRepositoryAnswers(t *testing.T) {
+	h, bucket := newHost(t), repositorytest.NewBucket(t)
+	h.give(1, "", diskOnImage)
+	place := marked(t, bucket.Location)
+	ref, err := h.capture(place, vm.Object{}, ReadStill)
+	must(t, err)
+	for _, spreads := range []bool{false, true} {
+		var down bool
+		bucket.Fail(func(w http.ResponseWriter, r *http.Request) bool {
+			down = down && spreads || strings.Contains(r.URL.Path, "/0/")
+			if down {
+				repositorytest.Refuse(w, http.StatusForbidden, "InvalidObjectState")
+			}
+			return down
+		})
+		err := h.Restore(t.Context(), place, vm.DiskSpec{ID: 2, Tenant: 1, VM: 1, Snapshot: &ref})
+		if err == nil || spreads == (err.Error() == vm.SnapshotUnread) {
+			t.Errorf("with a fault that spreads (%v), the restore gives %v", spreads, err)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/signing"
 )
 
 var (
@@ -64,6 +65,8 @@ type Disks interface {
 	Receive(ctx context.Context, disk vm.DiskSpec) error
 	Resume(ctx context.Context, vm id.VM) error
 
+	// SignBy comes before any other call. A host has no key to a bucket, so controllers sign each of its requests.
+	SignBy(signing.Signer)
 	Capture(ctx context.Context, to vm.Repository, order vm.SnapshotOrder) (vm.Stored, error)
 	Sweep(ctx context.Context, work *vm.SnapshotWork, order vm.SnapshotOrder) error
 	// Restore is Make, or Fill, for a disk that has a Snapshot.

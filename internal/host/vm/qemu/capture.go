@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/transfer"
 	"github.com/palisade-cloud/palisade/internal/host/vm/nbd"
+	"github.com/palisade-cloud/palisade/internal/node/signing"
 )
 
 // For a snapshot, QEMU holds an instant of a running guest's disk. A filter copies each cluster to a scratch file in the host's own
@@ -33,6 +34,9 @@ var (
 	errStoppedInCapture = errors.New("its guest was stopped or rebooted before the snapshot was whole")
 	errNoScratch        = errors.New("its host has no room to spare for what the guest overwrites while the snapshot is taken")
 )
+
+// SignBy implements driver.Disks.
+func (d *Driver) SignBy(sign signing.Signer) { d.transfers.Repository.Sign = sign }
 
 // Capture implements driver.Disks.
 func (d *Driver) Capture(ctx context.Context, to vm.Repository, order vm.SnapshotOrder) (vm.Stored, error) {

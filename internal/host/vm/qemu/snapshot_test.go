@@ -22,6 +22,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/cli/local"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/repository/repositorytest"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile/diskfiletest"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -63,14 +64,20 @@ func (c *cluster) snapshot(line string) (s client.Snapshot) {
 type gate struct {
 	// Writes wait while it is shut, and are refused while it is full.
 	shut, full atomic.Bool
+	// writes counts those of snapshots' objects that have come.
+	writes atomic.Int64
 }
 
-func (c *cluster) useBucket() (_ *gate, secret string) {
-	at, g := repositorytest.Seaweed(c.t), new(gate)
+func (c *cluster) useBucket(at vm.Location) (_ *gate, secret string) {
+	g := new(gate)
 	address, _ := url.Parse(at.Address)
 	proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = address.Scheme, address.Host }}
 	host := c.serveHosts(func(w http.ResponseWriter, r *http.Request) {
-		for r.Method == http.MethodPut && g.shut.Load() && pause.For(r.Context(), 10*time.Millisecond) == nil {
+		stores := r.Method == http.MethodPut && !strings.Contains(r.URL.Path, "/marks/")
+		if stores {
+			g.writes.Add(1)
+		}
+		for stores && g.shut.Load() && pause.For(r.Context(), 10*time.Millisecond) == nil {
 		}
 		if r.Method == http.MethodPut && g.full.Load() {
 			_, _ = io.Copy(io.Discard, r.Body)
@@ -105,7 +112,7 @@ func TestSnapshotsAreOfOneInstantAndOutliveTheirVM(t *testing.T) {
 	c.run(counter, "-t red vm create db --host host-1 --image tiny --memory 192 --disk 1500 --user-data -")
 	db, red := clusterGuest{cluster: c, tenant: "red", name: "db"}, c.Client.Tenant("red")
 	c.refuses("-t red snapshot create db", "no place for snapshots")
-	bucket, secret := c.useBucket()
+	bucket, secret := c.useBucket(repositorytest.Seaweed(t))
 	wait := func(s client.Snapshot) error { _, err := red.WaitForSnapshot(t.Context(), &s); return err }
 
 	t.Log("a full repository fails the snapshot")
