@@ -171,7 +171,8 @@ type HostNote struct {
 	Store   vm.StoreStatus `cbor:"73,keyasint,omitzero"`
 	// Others is only replayed. See revision.ClosedNetworks.
 	Others    rollout.OtherAddrs `cbor:"340,keyasint,omitzero"`
-	Exposed   *[]policy.Addr     `cbor:"370,keyasint,omitzero"` // nil leaves them as they are
+	Exposed   *[]policy.Addr     `cbor:"370,keyasint,omitzero"` // nil leaves them as they are, and Sheltered too
+	Sheltered []policy.Addr      `cbor:"511,keyasint,omitempty"`
 	Faults    []string           `cbor:"380,keyasint,omitempty"`
 	Resolvers []policy.Addr      `cbor:"371,keyasint,omitempty"`
 

@@ -66,18 +66,38 @@ func (w *write) recordMachines(left, came []policy.Endpoint) {
 // barNewHost lists the address from which a host has yet to join, if VMs could reach it, and makes every host acknowledge that.
 // Result.Affected then has id.Fleet. Most hosts are in a closed network, and need no barrier.
 func (w *write) barNewHost(host id.Host, tunnel policy.Endpoint) {
+	if h := w.ledger.Host(host); h.Latest != 0 && h.Tunnel.Addr == tunnel.Addr {
+		tunnel = policy.Endpoint{}
+	}
+	if w.holds(revision.PoolsAvoidEveryAddress) {
+		w.editHost(host).JoinsFrom = tunnel
+		w.indexAddresses(host)
+	}
+	if w.expectIfOpen(host, tunnel) {
+		w.result.Affected = []id.Tenant{id.Fleet}
+	}
+}
+
+// barUnjoinedHosts follows a change of the networks, and shares its barrier.
+func (w *write) barUnjoinedHosts() {
+	for _, host := range w.hostNames.Values() {
+		if from, h := w.hosts.Get(host).JoinsFrom, w.ledger.Host(host); from != h.Tunnel && from.Addr != h.Expected {
+			w.expectIfOpen(host, from)
+		}
+	}
+}
+
+func (w *write) expectIfOpen(host id.Host, tunnel policy.Endpoint) (open bool) {
 	var fleet policy.Fleet
 	fleet.Network, _ = w.ledger.Network()
-	fleet.Expected, fleet.Leaving = nil, nil // A retry finds its address listed, but perhaps not yet on every host.
-	h := w.ledger.Host(host)
-	stays := h.Latest != 0 && h.Tunnel.Addr == tunnel.Addr
-	if tunnel.Addr == 0 || stays || fleet.InPool(tunnel.Addr) || fleet.Bars(tunnel.Addr, policy.AnyProto, 0) != policy.Allow {
-		return
+	fleet.Expected, fleet.Leaving, fleet.Outside.Reported = nil, nil, nil // A retry finds its address listed, but perhaps not yet on every host.
+	if tunnel.Addr == 0 || fleet.InPool(tunnel.Addr) || fleet.Bars(tunnel.Addr, policy.AnyProto, 0) != policy.Allow {
+		return false
 	}
 	was := w.tunnelOf(host)
 	w.ledger.Expect(host, tunnel)
 	w.indexAddresses(host)
 	w.recordMachines(was, w.tunnelOf(host))
-	w.result.Affected = []id.Tenant{id.Fleet}
 	w.touch(id.Fleet)
+	return true
 }

@@ -88,6 +88,9 @@ func (w *write) putController(c Controller) *Error {
 			others = append(others, old)
 		}
 	}
+	if err := w.checkOutsidePools(&c); err != nil {
+		return err
+	}
 	if err := w.spendJoinToken(); err != nil {
 		return err
 	}

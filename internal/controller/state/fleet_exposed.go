@@ -66,13 +66,13 @@ func (s *State) asHostsSeeIt() *policy.Fleet {
 }
 
 func (h *Host) readdressedBy(n *HostNote) bool {
-	return !slices.Equal(h.Resolvers, n.Resolvers) || n.Exposed != nil && !slices.Equal(h.Exposed, *n.Exposed)
+	return !slices.Equal(h.Resolvers, n.Resolvers) || n.Exposed != nil && (!slices.Equal(h.Exposed, *n.Exposed) || !slices.Equal(h.Sheltered, n.Sheltered))
 }
 
 func (w *write) noteAddresses(h *host, n *HostNote) {
 	var changes []string
 	if n.Exposed != nil {
-		changes = w.setExposed(h, *n.Exposed)
+		changes = w.setExposed(h, *n.Exposed, n.Sheltered)
 	}
 	was := h.Resolvers
 	h.Resolvers = n.Resolvers
@@ -85,26 +85,38 @@ func (w *write) noteAddresses(h *host, n *HostNote) {
 }
 
 // setExposed words what a host's addresses did to those that are closed.
-func (w *write) setExposed(h *host, addrs []policy.Addr) (changes []string) {
-	was := h.Exposed
-	h.Exposed = addrs
-	if slices.Equal(was, addrs) || !w.holds(revision.ReportedAddressesClose) {
+func (w *write) setExposed(h *host, exposed, sheltered []policy.Addr) (changes []string) {
+	uncovered := w.uncovered()
+	was := uncovered(h)
+	h.Exposed, h.Sheltered = exposed, sheltered
+	w.indexAddresses(h.ID)
+	if slices.Equal(was, uncovered(h)) || !w.holds(revision.ReportedAddressesClose) {
 		return nil
 	}
 	return w.closeReported()
 }
 
+// uncovered returns what lists those of a host's further addresses that must be closed one by one.
+// A network may have been opened since the host's report.
+func (s *State) uncovered() func(*host) []policy.Addr {
+	network, _ := s.ledger.Network()
+	network.Outside.Reported = nil
+	return func(h *host) []policy.Addr {
+		return append(slices.DeleteFunc(slices.Clone(h.Sheltered), network.Outside.Closes), h.Exposed...)
+	}
+}
+
 // forgetExposed is for a host that is declared off or removed. Its addresses may pass to a machine that VMs should reach.
 func (w *write) forgetExposed(h *host) {
 	if w.holds(revision.ReportedAddressesClose) {
-		w.setExposed(h, nil)
+		w.setExposed(h, nil, nil)
 	}
 }
 
 // closeReported has every host keep its VMs from the addresses that hosts now report. One that is closed never loses its place to a newer.
 func (w *write) closeReported() (what []string) {
 	n := &w.network
-	next := w.gather(n.Reported, func(h *host) []policy.Addr { return h.Exposed })
+	next := w.gather(n.Reported, w.uncovered())
 	if len(next) > maxReported {
 		slices.SortStableFunc(next, func(a, b reportedAddr) int { return cmp.Compare(a.Since, b.Since) })
 		next = slices.SortedFunc(slices.Values(next[:maxReported]), func(a, b reportedAddr) int { return cmp.Compare(a.Addr, b.Addr) })

@@ -57,3 +57,57 @@ func TestStatusNamesTheHostWhoseAddressesFindNoRoom(t *testing.T) {
 	f.expose(f.hostIDs[0])
 	equal(t, "it is once there is room", new(f.Outside()).Closes(next+1), true)
 }
+
+func TestNoPoolOrOpeningUncoversAMachineInAClosedNetwork(t *testing.T) {
+	network := prefix("10.80.0.0/24")
+	a := network.Addr + 1
+	for name, place := range map[string]func(*fixture){
+		"a further address": func(f *fixture) {
+			f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{}, Sheltered: []policy.Addr{a}}})
+		},
+		"a host that is yet to join": func(f *fixture) {
+			f.must(Command{EnrolHost: &EnrolHost{Name: "host-new", Capacity: Size{1, 1024}, Tunnel: policy.Endpoint{Addr: a, Port: 4789}}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, "10.0.0.0/24")
+			place(f)
+			equal(t, "it needs no barrier", f.Settled(id.Fleet), true)
+			f.State = reload(t, f.State)
+			f.refused(Command{AddPool: &AddPool{Prefix: network, Floating: true}}, CodeConflict, "10.80.0.1", "host-")
+			f.must(Command{DecideNetwork: &DecideNetwork{Prefix: network, Open: true}})
+			equal(t, "VMs reach it", f.asHostsSeeIt().Bars(a, policy.TCP, 22) == policy.Allow, false)
+			equal(t, "its neighbour", f.asHostsSeeIt().Bars(a+1, policy.TCP, 22), policy.Allow)
+		})
+	}
+}
+
+func TestNoVMGetsAnAddressThatAHostHasGained(t *testing.T) {
+	f, first := newFixture(t, 1, "10.0.0.0/24"), prefix("10.0.0.0/32").Addr
+	f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{}, Sheltered: []policy.Addr{first}}})
+	f.State = reload(t, f.State)
+	f.change(createVM("web"))
+	equal(t, "its address", f.vm("web").Addr, first+1)
+}
+
+func TestNoControllerJoinsBoundInsideAPool(t *testing.T) {
+	c := &Controller{Node: 7, Name: "c", APIAddr: "192.0.2.4:1", HostsAddr: "192.0.2.4:2", PeerAddr: "192.0.2.4:3", Bound: []policy.Addr{10 << 24}}
+	newFixture(t, 1, "10.0.0.0/24").refused(Command{PutController: c}, CodeConflict, "10.0.0.0/24")
+}
+
+func TestAClosureCoversTheFloatingPoolsWithinIt(t *testing.T) {
+	pool := prefix("10.30.0.0/28")
+	for _, network := range []policy.Prefix{pool, prefix("10.30.0.0/24")} {
+		f := newFixture(t, 1, "10.0.0.0/24")
+		step := func(c Command, closed bool) {
+			t.Helper()
+			f.must(c)
+			equal(t, "the pool is closed", new(f.told().Outside).Closes(pool.Addr), closed)
+		}
+		closure := Command{DecideNetwork: &DecideNetwork{Prefix: network}}
+		step(closure, true)
+		step(Command{AddPool: &AddPool{Prefix: pool, Floating: true}}, false)
+		step(closure, true)
+		step(Command{DecideNetwork: &DecideNetwork{Prefix: pool, Open: true}}, false)
+	}
+}

@@ -35,8 +35,11 @@ type Host struct {
 	FormerKeys [][32]byte `cbor:"191,keyasint,omitempty"`
 	// Reassigned is the version at which its Assignments last changed.
 	Reassigned id.Version `cbor:"9,keyasint,omitempty"`
-	// Exposed and Resolvers are as the host last reported them in a wire.Request. Each is replaced whole.
+	// JoinsFrom is where its enrolment said that its tunnel will be, until it has joined.
+	JoinsFrom policy.Endpoint `cbor:"510,keyasint,omitzero"`
+	// Exposed, Sheltered and Resolvers are as the host last reported them in a wire.Request. Each is replaced whole.
 	Exposed   []policy.Addr `cbor:"370,keyasint,omitempty"`
+	Sheltered []policy.Addr `cbor:"511,keyasint,omitempty"`
 	Resolvers []policy.Addr `cbor:"371,keyasint,omitempty"`
 	// Faults are what its agent last said that the operator must mend. They are replaced whole.
 	Faults []string `cbor:"380,keyasint,omitempty"`

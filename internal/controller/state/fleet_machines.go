@@ -23,13 +23,26 @@ func (s *fleet) PoolAt(a policy.Addr) (policy.Prefix, bool) {
 	return policy.Prefix{}, false
 }
 
+// addressesOf lists all that a host is known to have or to be about to use. Some may be zero.
+func (s *State) addressesOf(host id.Host) []policy.Addr {
+	h := s.ledger.Host(host)
+	if h == nil {
+		return nil
+	}
+	addrs := []policy.Addr{h.Tunnel.Addr, h.NAT}
+	if record := s.hosts.Get(host); record != nil && s.holds(revision.PoolsAvoidEveryAddress) {
+		addrs = slices.Concat(addrs, []policy.Addr{h.Expected, record.JoinsFrom.Addr}, record.Exposed, record.Sheltered)
+	}
+	return addrs
+}
+
 // indexAddresses follows whatever may have changed a host's addresses, or removed it.
 func (s *State) indexAddresses(host id.Host) {
 	inPool := func(a policy.Addr) bool {
 		_, found := s.PoolAt(a)
 		return found
 	}
-	if h := s.ledger.Host(host); h != nil && (inPool(h.Tunnel.Addr) || inPool(h.NAT)) {
+	if slices.ContainsFunc(s.addressesOf(host), inPool) {
 		s.hostsInPools.Set(s.gen, host, true)
 	} else if s.hostsInPools.Get(host) {
 		s.hostsInPools.Delete(s.gen, host)
@@ -46,10 +59,9 @@ func (s *State) indexAllAddresses() {
 func (s *State) machinesInPools() map[policy.Addr]string {
 	names := map[policy.Addr]string{}
 	for host := range s.hostsInPools.Keys() {
-		h := s.ledger.Host(host)
-		for _, a := range [...]policy.Addr{h.Tunnel.Addr, h.NAT} {
+		for _, a := range s.addressesOf(host) {
 			if _, inPool := s.PoolAt(a); inPool {
-				names[a] = "host " + s.hosts.Get(h.ID).Name
+				names[a] = "host " + s.hosts.Get(host).Name
 			}
 		}
 	}
@@ -82,4 +94,14 @@ func (s *State) AddressClashes() (clashes []string) {
 		clashes = append(clashes, fmt.Sprintf("%s (%s, and tenant %s)", a, machines[a], s.tenants.Get(owners[a]).Name))
 	}
 	return clashes
+}
+
+// checkOutsidePools refuses a controller that would join with an address in a pool. One that records itself is there already, and must be barred.
+func (w *write) checkOutsidePools(c *Controller) *Error {
+	for _, a := range c.ips() {
+		if pool, inPool := w.PoolAt(a); inPool && w.actor != nil && w.holds(revision.PoolsAvoidEveryAddress) {
+			return refuse(CodeConflict, "addresses", "the controller would listen at %s, which is in the pool %s: choose another address", a, pool)
+		}
+	}
+	return nil
 }

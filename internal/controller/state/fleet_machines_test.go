@@ -21,7 +21,7 @@ func (f *fixture) hostAt(addr string) id.Host {
 }
 
 func (f *fixture) controllerAt(node uint64, ip string) {
-	f.must(Command{PutController: &Controller{Node: node, Name: fmt.Sprint("c", node), APIAddr: ip + ":7443", HostsAddr: ip + ":7444", PeerAddr: ip + ":7445"}})
+	f.Apply(&Command{PutController: &Controller{Node: node, Name: fmt.Sprint("c", node), APIAddr: ip + ":7443", HostsAddr: ip + ":7444", PeerAddr: ip + ":7445"}})
 }
 
 func TestAPoolThatHoldsAHostIsRefused(t *testing.T) {

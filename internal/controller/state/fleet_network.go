@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -25,6 +26,8 @@ type OutsideNetwork struct {
 	Since  id.Version    `cbor:"3,keyasint,omitempty"`
 	// Suspended says that a restore has closed it, and that the backup had it open.
 	Suspended bool `cbor:"4,keyasint,omitempty"`
+	// ClosesPools says that the floating pools which it held when it was closed no longer count as opened.
+	ClosesPools bool `cbor:"510,keyasint,omitempty"`
 }
 
 // reportedAddr is an address that some host has named since a version: as a resolver for its guests, or as a further one of its own.
@@ -73,9 +76,14 @@ type SetNetwork struct {
 // OutsideNetworks returns the networks that the operator has opened or closed. The caller must not modify them.
 func (s *State) OutsideNetworks() []OutsideNetwork { return s.network.Networks }
 
-// Outside returns what hosts are told of the networks and the resolvers. A floating pool counts as opened.
+// Outside returns what hosts are told of the networks and the resolvers. A floating pool counts as opened when it was added.
 func (s *State) Outside() (outside policy.Outside) {
-	outside.Opened = s.PublicPools()
+	for _, p := range s.network.Public {
+		closes := func(n OutsideNetwork) bool { return n.ClosesPools && n.Since > p.Since && n.Prefix.Covers(p.Prefix) }
+		if !slices.ContainsFunc(s.network.Networks, closes) {
+			outside.Opened = append(outside.Opened, p.Prefix)
+		}
+	}
 	for _, n := range s.network.Networks {
 		if n.Open {
 			outside.Opened = append(outside.Opened, n.Prefix)
@@ -124,7 +132,7 @@ func (w *write) decideNetwork(d *DecideNetwork) *Error {
 		verb = "open"
 	}
 	if !d.Forget {
-		next = append(next, OutsideNetwork{Prefix: d.Prefix, Open: d.Open, Since: w.version})
+		next = append(next, OutsideNetwork{Prefix: d.Prefix, Open: d.Open, Since: w.version, ClosesPools: !d.Open && w.holds(revision.ClosuresCoverPools)})
 	}
 	what := fmt.Sprintf("%s network %s", verb, d.Prefix)
 	for _, n := range w.network.Networks {
@@ -142,6 +150,10 @@ func (w *write) setNetworks(next []OutsideNetwork) {
 	n := &w.network
 	n.Networks, n.FormerNetworks = next, appendEnded(n.FormerNetworks, n.Networks, next, w.version)
 	w.ledger.SetOutside(w.Outside())
+	if w.holds(revision.PoolsAvoidEveryAddress) { // The machines that a closed network has covered must now be barred one by one.
+		w.closeReported()
+		w.barUnjoinedHosts()
+	}
 }
 
 func appendEnded[T comparable](ended []former[T], was, now []T, at id.Version) []former[T] {

@@ -144,7 +144,7 @@ func (w *write) addPool(p policy.Prefix, floating bool) *Error {
 	}
 	if floating || w.holds(revision.PoolsAvoidMachines) {
 		for _, h := range w.hostNames.Values() {
-			for _, a := range [...]policy.Addr{w.ledger.Host(h).Tunnel.Addr, w.ledger.Host(h).NAT} {
+			for _, a := range w.addressesOf(h) {
 				if p.Contains(a) {
 					return refuse(CodeConflict, "cidr", "%s holds %s, the address of host %s", p, a, w.hosts.Get(h).Name)
 				}

@@ -46,6 +46,8 @@ type Token struct {
 	Suspended bool `cbor:"12,keyasint,omitempty"`
 	// MakerUnknown says that an old release recorded no Parent, and that the operator has yet to keep the token.
 	MakerUnknown bool `cbor:"13,keyasint,omitempty"`
+	// Made is the version that made it, if it expires and that was from revision.DatedTokens on.
+	Made id.Version `cbor:"510,keyasint,omitempty"`
 	// Sessions are in the order in which their links were made.
 	Sessions []Session `cbor:"480,keyasint,omitempty"`
 }
@@ -234,6 +236,9 @@ func (w *write) createRootToken(c *RootToken) *Error {
 func (w *write) mintToken(t Token) *Token {
 	t.ID = issue(w.State, &w.issued.Tokens, tokenBits, func(t TokenID) bool { return w.Token(t) != nil })
 	t.Created = w.at
+	if t.Expires != 0 && w.holds(revision.DatedTokens) {
+		t.Made = w.version
+	}
 	w.storeToken(&t)
 	w.result.Token = t.ID
 	return &t

@@ -34,6 +34,7 @@ var migrations = [revision.Current + 1]migration{
 		(*write).followLeases,
 		(*write).restFormerNATs,
 		func(w *write) { w.closeReported() },
+		(*write).indexAllAddresses,
 	}},
 }
 

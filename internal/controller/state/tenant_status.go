@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -68,9 +69,12 @@ func (w *write) rollOut(c *rollout.Command) {
 	w.followNAT(joining, natAddr)
 	w.restFromConfirmation(outcome.Enforced)
 	w.recordMachines(tunnel, w.tunnelOf(joining))
-	w.indexAddresses(joining)
 	w.result.Outcome = outcome
 	w.addresses.freed = append(w.addresses.freed, outcome.Freed...)
+	for _, h := range outcome.Joined {
+		w.editHost(h).JoinsFrom = policy.Endpoint{}
+	}
+	w.indexAddresses(joining)
 	dark := slices.Concat(outcome.Lost, outcome.Returned)
 	for _, h := range slices.Concat(outcome.Joined, outcome.Fenced, dark) {
 		if w.hosts.Get(h) != nil {

@@ -75,10 +75,10 @@ var shownKinds = []shownKind{
 	kindOf("Tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure PowerSweep Usage",
 		func(_ *State, t *Tenant) any { return []any{t.ID, t.Name, t.values(), t.Quarantines} },
 		func(s *State) []*Tenant { return each(byKey(&s.tenants), func(t *tenant) *Tenant { return &t.Tenant }) }, func(t *Tenant) any { return t.ID }),
-	kindOf("Hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release Faults CutOff UnboundAt Darkening Drained Discards Kept Heard Used VMs Kind Store ReservedMiB KeptDisks Exposed Resolvers",
+	kindOf("Hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release Faults CutOff UnboundAt Darkening Drained Discards Kept Heard Used VMs Kind Store ReservedMiB KeptDisks JoinsFrom Exposed Sheltered Resolvers",
 		func(_ *State, h *Host) any { return []any{h.ID, h.Name, h.values()} },
 		func(s *State) []*Host { return each(byKey(&s.hosts), func(h *host) *Host { return &h.Host }) }, func(h *Host) any { return h.ID }),
-	kindOf("Tokens", "Tenant Hash Created", func(_ *State, t *Token) any { return []any{t.ID, t.Name, t.values()} },
+	kindOf("Tokens", "Tenant Hash Created Made", func(_ *State, t *Token) any { return []any{t.ID, t.Name, t.values()} },
 		func(s *State) []*Token { return byKey(&s.tokens) }, func(t *Token) any { return t.ID }),
 	kindOf("Images", "DiskMiB FileMiB", func(_ *State, i *Image) any { return []any{i.Name, i.values()} },
 		func(s *State) []*Image { return s.images.Values() }, func(i *Image) any { return i.Name }),
@@ -91,7 +91,7 @@ var shownKinds = []shownKind{
 		func(s *State) []*vm.Limits { return []*vm.Limits{new(s.defaultLimits)} }, func(*vm.Limits) any { return "default" }),
 	kindOf("Controllers", "Node", func(_ *State, c *Controller) any { return []any{c.Name, c.values()} },
 		(*State).Controllers, func(c *Controller) any { return c.Name }),
-	kindOf("Network", "Since", func(_ *State, n *OutsideNetwork) any { return []any{n.Prefix, n.values()} },
+	kindOf("Network", "ClosesPools Since", func(_ *State, n *OutsideNetwork) any { return []any{n.Prefix, n.values()} },
 		func(s *State) []*OutsideNetwork {
 			return each(s.OutsideNetworks(), func(n OutsideNetwork) *OutsideNetwork { return &n })
 		},

@@ -119,4 +119,10 @@ const (
 	ReportedAddressesClose = Rule(Release050)
 	// FormerSizeKept has a VM that is made larger remember the size of the guest that may still run.
 	FormerSizeKept = Rule(Release050)
+	// ClosuresCoverPools has a closure take back the opening of the floating pools within it.
+	ClosuresCoverPools = Rule(Release050)
+	// PoolsAvoidEveryAddress keeps pools apart from hosts' further addresses, those that hosts are yet to join from, and those that controllers bind.
+	PoolsAvoidEveryAddress = Rule(Release050)
+	// DatedTokens notes the version that made each token that expires, so that a steady clock can time it.
+	DatedTokens = Rule(Release050)
 )

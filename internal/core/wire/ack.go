@@ -74,6 +74,8 @@ type Request struct {
 	Dark bool `cbor:"120,keyasint,omitempty"`
 	// Exposed has the first of the host's addresses that a rule could let VMs reach but for this report, once it knows them.
 	Exposed *[]policy.Addr `cbor:"370,keyasint,omitzero"`
+	// Sheltered has the first of its other addresses: those in closed networks, or in pools for VMs.
+	Sheltered []policy.Addr `cbor:"511,keyasint,omitempty"`
 	// Faults say what the operator must mend on the host. There are at most MaxFaults.
 	Faults []string `cbor:"380,keyasint,omitempty"`
 	// Resolvers are those that the host's guests are told of.
@@ -95,7 +97,7 @@ func (q *Request) Renews() id.Session {
 	return q.Session
 }
 
-// MaxExposed bounds Request.Exposed.
+// MaxExposed bounds Request.Exposed, and Request.Sheltered.
 const MaxExposed = 64
 
 // MaxFaults keeps a request in one packet.

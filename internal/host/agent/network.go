@@ -43,12 +43,22 @@ func (c *Core) exposed() *[]policy.Addr {
 	if c.profile == nil {
 		return nil
 	}
+	return new(append([]policy.Addr{}, c.furtherAddresses(policy.Allow)...))
+}
+
+// furtherAddresses returns the first few of the host's addresses on which the network gives one of these verdicts.
+func (c *Core) furtherAddresses(verdicts ...policy.Verdict) (addrs []policy.Addr) {
+	if c.profile == nil {
+		return nil
+	}
 	fleet := policy.Fleet{Network: c.profile.Network}
 	fleet.Outside.Reported = nil // Those stay closed only for as long as they are reported.
-	exposed := slices.DeleteFunc(slices.Clone(c.addresses), func(a policy.Addr) bool {
-		return a == c.Tunnel.Addr || a == c.natAddr || fleet.Bars(a, policy.AnyProto, 0) != policy.Allow
-	})
-	return new(exposed[:min(len(exposed), wire.MaxExposed)])
+	for _, a := range c.addresses {
+		if len(addrs) < wire.MaxExposed && a != c.Tunnel.Addr && a != c.natAddr && slices.Contains(verdicts, fleet.Bars(a, policy.AnyProto, 0)) {
+			addrs = append(addrs, a)
+		}
+	}
+	return addrs
 }
 
 // watchAddresses runs beside the core, since the kernel may keep a list of addresses waiting while it makes VMs' devices.

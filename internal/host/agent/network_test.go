@@ -53,3 +53,11 @@ func TestAnAddressIsReportedUntilItHasBeenGoneForAMinute(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostReportsItsAddressesInClosedNetworksApart(t *testing.T) {
+	c := &Core{profile: &wire.Profile{}}
+	c.SetAddresses(time.Time{}, []policy.Addr{10 << 24, 198 << 24})
+	if got := fmt.Sprint(*c.exposed(), c.furtherAddresses(policy.Closed)); got != "[198.0.0.0] [10.0.0.0]" {
+		t.Errorf("it reports %s", got)
+	}
+}
