@@ -55,6 +55,7 @@ type controller struct {
 	usage          *usage.Keeper
 	log            *consensus.Node
 	agreed         clock.Agreed
+	deadlines      *clock.Deadlines
 	contact        contact
 	leadership     atomic.Pointer[leadership]
 	snapshotWanted atomic.Bool
@@ -111,6 +112,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	c.diverged, c.doubts = newSignal(), make(chan id.Version, 1)
 	c.doubt(doubted)
+	c.deadlines = c.resumeDeadlines()
 	c.leadership.Store(new(leadership))
 	c.writes = admission.New(func() bool { return c.log.Status().Outpaced }, func(e scheduler.Envelope) { c.log.Send(consensus.NodeID(e.To), e.Payload) })
 	c.contact.replaying = true

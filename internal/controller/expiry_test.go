@@ -3,6 +3,7 @@ package controller_test
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,4 +75,23 @@ func awaitBlocks(t *testing.T, tenant *client.TenantClient, want int) {
 	if len(blocks) != want {
 		t.Fatalf("%d blocks are left, want %d", len(blocks), want)
 	}
+}
+
+// A token of one hour is not used again until two have passed, and the only controller's clock has been set back by as much.
+func TestATokenThatEndedUnusedStaysEnded(t *testing.T) {
+	t.Parallel()
+	founders, operator := found(t, 1)
+	var token *client.Token
+	runAhead(t, founders[0], operator, 0, 0, func(c *client.Client) {
+		token = operatorToken(t, c, time.Hour)
+		brief := operatorToken(t, c, time.Second)
+		eventually(t, "the controller has looked at its tokens", func() bool {
+			return !slices.ContainsFunc(apitest.Must(client.All(c.Tokens(t.Context()))), func(t client.Token) bool { return t.ID == brief.ID })
+		})
+	})
+	runAhead(t, founders[0], operator, 0, 2*time.Hour, func(c *client.Client) {
+		if works(t, c, token) {
+			t.Error("it works again")
+		}
+	})
 }

@@ -53,14 +53,31 @@ func (c *controller) hearClock(from consensus.NodeID, payload []byte) bool {
 	return true
 }
 
+// Outlived reports whether a token has ended for good, though the time of day may not say so.
+func (c *controller) Outlived(t *state.Token) bool {
+	return t.Expires != 0 && c.deadlines.Outlived(t, c.Time(), c.Now())
+}
+
+func (c *controller) resumeDeadlines() *clock.Deadlines {
+	deadlines, err := c.Node.ResumeDeadlines(c.Now())
+	if err != nil {
+		c.Log.Warn("cannot read how long blocks have lasted, so one that is past its end will stay as long again", "err", err)
+		return new(clock.Deadlines)
+	}
+	return deadlines
+}
+
 // expireLoop has the leader delete the tokens that have ended, so that no clock can bring them back.
-// The others watch too, as they may come to lead.
 func (c *controller) expireLoop(ctx context.Context) {
-	var expiry clock.Expiry
 	for pause.For(ctx, clockEvery) == nil {
 		var tokens []*state.Token
 		c.Peek(func(s *state.State) { tokens = s.ExpiringTokens() })
-		ended := expiry.Sweep(tokens, c.Time(), c.Now())
+		var ended []state.TokenID
+		for _, t := range tokens {
+			if c.Outlived(t) {
+				ended = append(ended, t.ID)
+			}
+		}
 		if len(ended) > 0 && c.leadership.Load().leader == c.Node.ID {
 			_, _ = c.Submit(ctx, &state.Command{Expired: ended[:min(len(ended), expiredAtOnce)]}) // else next time
 		}
@@ -71,27 +88,26 @@ func (c *controller) expireLoop(ctx context.Context) {
 // No scheduler admits these commands, so it keeps them to a few thousand tenants a second.
 func (c *controller) deadlineLoop(ctx context.Context) {
 	const pace = state.ExpiredAtOnce * time.Second / 2500
-	deadlines, err := c.Node.ResumeDeadlines(c.Now())
-	if err != nil {
-		c.Log.Warn("cannot read how long blocks have lasted, so one that is past its end will stay as long again", "err", err)
-		deadlines = new(clock.Deadlines)
-	}
 	save := func() {
-		if err := c.Node.SaveDeadlines(deadlines); err != nil {
+		if err := c.Node.SaveDeadlines(c.deadlines); err != nil {
 			c.Log.Warn("cannot save how long blocks have lasted", "err", err)
 		}
 	}
 	defer save()
 	var saved time.Time
-	for wait := clockEvery; pause.For(ctx, wait) == nil; {
+	for wait := time.Duration(0); pause.For(ctx, wait) == nil; {
 		var due *state.Expire
-		c.Peek(func(s *state.State) { due = deadlines.Due(s, c.Time(), c.Now()) })
+		c.Peek(func(s *state.State) { due = c.deadlines.Due(s, c.Time(), c.Now()) })
+		c.deadlines.HearHosts(c.replica.HostClocks(), c.Now())
+		if passed, known := c.timePassed(); known {
+			c.deadlines.HearPassed(passed, c.Now())
+		}
 		wait = clockEvery
 		if due != nil && c.leadership.Load().leader == c.Node.ID {
 			_, _ = c.Submit(ctx, &state.Command{Expire: due}) // else next time
 			wait = pace
 		}
-		if c.Now().Sub(saved) >= saveDeadlinesEvery {
+		if c.deadlines.Unsaved() || c.Now().Sub(saved) >= saveDeadlinesEvery {
 			save()
 			saved = c.Now()
 		}

@@ -34,7 +34,7 @@ At first a leader that started after a block's end kept it for one more life, si
 | Save what the steady clock has counted | Chosen. `data/clock.json` is written each minute and at a stop, and its size does not depend on the number of blocks. |
 
 The steady clock runs on between two processes of one boot, so a restart costs nothing. It also shows a step of the time of day in between, which could lift a block early before.
-Time with the power off cannot be proved. A block that ends in it is late by what it had left, which is at most that time and a minute.
+Time with the power off is proved by [the hosts' steady clocks](../bugs/log/block-outlasted-its-end.md). Without those, a block that ends in it is late by what it had left, which is at most that time and a minute.
 A block that is still to end after a reboot goes by the time of day at that start, or every reboot would lengthen every block.
 
 ## Files and plans

@@ -42,6 +42,8 @@ type Backend interface {
 	Submit(context.Context, *state.Command) (state.Result, error)
 	// Time is the time of day that the controllers agree on.
 	Time() time.Time
+	// Outlived reports whether a token has ended for good, though Time may have been set back.
+	Outlived(*state.Token) bool
 	// Read shows a state that holds everything committed before the call.
 	Read(context.Context, func(*state.State)) error
 	// Peek shows this replica's state, however old.

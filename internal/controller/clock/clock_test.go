@@ -62,9 +62,8 @@ func TestOnlyElapsedTimeDeletesAToken(t *testing.T) {
 		{"the clock was ahead at the start", day - time.Minute, time.Hour, time.Hour, false},
 		{"the clock steps back", 0, -time.Hour, day + time.Hour, true},
 	} {
-		var e Expiry
-		tokens := []*state.Token{{ID: 1, Created: state.TimeOf(noon), Expires: state.TimeOf(noon.Add(day))}}
-		if e.Sweep(tokens, noon.Add(test.atFirst), boot) != nil || (e.Sweep(tokens, noon.Add(test.wall), boot.Add(test.ran)) != nil) != test.want {
+		var d Deadlines
+		if outlived(&d, test.atFirst, 0) || outlived(&d, test.wall, test.ran) != test.want {
 			t.Errorf("%s: deleted is not %v", test.name, test.want)
 		}
 	}
@@ -87,7 +86,7 @@ func TestOnlyElapsedTimeLiftsABlock(t *testing.T) {
 		var d Deadlines
 		d.observe(1, noon.Add(test.atFirst), boot)
 		d.observe(2, noon.Add(test.wall), boot.Add(test.ran))
-		if boot.Add(test.ran).Before(d.steadyEnd(block)) == test.want {
+		if boot.Add(test.ran).Before(d.steadyEnd(termOfBlock(block))) == test.want {
 			t.Errorf("%s: lifted is not %v", test.name, test.want)
 		}
 	}
@@ -132,10 +131,10 @@ func TestABlockKeepsTheTimeThatItServedBeforeARestart(t *testing.T) {
 			steady = boot
 		}
 		for restarts := 1; restarts <= 2; restarts++ {
-			d = Resume(d.Settings(), test.rebooted, steady)
+			d = Resume(d.Save(), test.rebooted, steady)
 			d.observe(0, noon.Add(ran+test.down+test.wrong), steady) // before the log is replayed
 			d.observe(3, noon.Add(ran+test.down+test.wrong), steady)
-			if left := d.steadyEnd(block).Sub(steady); left != test.wantLeft {
+			if left := d.steadyEnd(termOfBlock(block)).Sub(steady); left != test.wantLeft {
 				t.Errorf("%s, %d times: the block has %v left, want %v", test.name, restarts, left, test.wantLeft)
 			}
 		}
@@ -147,9 +146,9 @@ func TestASavedSettingSaysNothingOfALaterBlock(t *testing.T) {
 	block := &state.Block{Timed: 2, TimedAt: state.TimeOf(noon), Expires: state.TimeOf(noon.Add(time.Hour))}
 	d, restart := new(Deadlines), boot.Add(day)
 	d.observe(1, noon.Add(6*day), boot)
-	d = Resume(d.Settings(), false, restart)
+	d = Resume(d.Save(), false, restart)
 	d.observe(2, noon, restart)
-	if left := d.steadyEnd(block).Sub(restart); left != time.Hour {
+	if left := d.steadyEnd(termOfBlock(block)).Sub(restart); left != time.Hour {
 		t.Errorf("the block has %v left", left)
 	}
 }

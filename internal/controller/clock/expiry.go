@@ -1,54 +1,53 @@
 package clock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
-// Expiry finds the tokens that can be deleted. A token stops working by the agreed time alone, but all clocks may be
-// wrong together, as a lone controller's is. So to go for good, its time must have run out on the steady clock too.
-// The zero value is ready.
-type Expiry struct {
-	watched map[state.TokenID]watch
-	sweep   uint64
+// A token stops working by the agreed time, but all clocks may be wrong together, as a lone controller's is.
+// So it also stops once its time has run out on the steady clock, and only then does it go for good.
+
+// HearPassed takes a time that Agreed.Passed knows. It follows Due.
+func (d *Deadlines) HearPassed(passed, steady time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if last := &d.settings[len(d.settings)-1]; !last.Common && passed.Sub(last.at(steady)).Abs() <= 2*tolerance {
+		last.Common, d.unsaved = true, true
+	}
 }
 
-type watch struct {
-	// due is its end by the agreed time when it was first seen, unless it had ended then.
-	due time.Time
-	// latest is its end whatever the time of day: its whole life after it was first seen.
-	latest time.Time
-	sweep  uint64
+// Outlived reports whether a token that expires has ended for good, whatever the time of day says or comes to say.
+func (d *Deadlines) Outlived(token *state.Token, agreed, steady time.Time) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	t := term{token.Made, token.Created.Time(), token.Expires.Time()}
+	settings := d.since(t.set)
+	if len(settings) == 0 {
+		return false
+	}
+	// A version that came just as the clock stepped counts to the setting before the step.
+	if len(settings) > 1 && t.set > settings[0].Surely && settings[1].showed(t.from) {
+		settings = settings[1:]
+	}
+	first := settings[0]
+	counted := first.showed(t.from)
+	switch {
+	case counted && first.at(steady).Sub(t.to) > 2*tolerance, steady.Sub(first.Ended) > t.life():
+		return true
+	case !agreed.Before(t.to):
+		return !steady.Before(d.steadyEnd(t))
+	}
+	// If the clock has been set back from beyond the end, only an unbroken count can show that it was wrong then, and not now.
+	return slices.ContainsFunc(settings, func(s Setting) bool {
+		counted = counted && (s == first || !s.AfterReboot)
+		return !counted && s.Common && !s.Agreed.Before(t.to)
+	})
 }
 
-// Sweep takes all the tokens that expire, and returns those that surely have.
-func (e *Expiry) Sweep(tokens []*state.Token, agreed, steady time.Time) (ended []state.TokenID) {
-	e.sweep++
-	if e.watched == nil {
-		e.watched = map[state.TokenID]watch{}
-	}
-	for _, t := range tokens {
-		left := t.Expires.Time().Sub(agreed)
-		w, known := e.watched[t.ID]
-		if !known {
-			life := t.Expires.Time().Sub(t.Created.Time())
-			w.latest = steady.Add(life + life/100) // a clock may run 1% fast
-			w.due = w.latest
-			if left > 0 {
-				w.due = steady.Add(left)
-			}
-		}
-		w.sweep = e.sweep
-		e.watched[t.ID] = w
-		if steady.After(w.latest) || steady.After(w.due) && left <= 0 {
-			ended = append(ended, t.ID)
-		}
-	}
-	for token, w := range e.watched {
-		if w.sweep != e.sweep {
-			delete(e.watched, token)
-		}
-	}
-	return ended
+// showed reports whether a leader's clock may have given this time within the setting.
+func (s Setting) showed(t time.Time) bool {
+	return s.Agreed.Sub(t) <= 2*tolerance && t.Sub(s.at(s.Ended)) <= 2*tolerance
 }

@@ -16,8 +16,8 @@ const clockFormat = 1
 type savedClock struct {
 	Format int `json:"format"`
 	// Boot is the one whose steady clock the settings were read from.
-	Boot     string          `json:"boot"`
-	Settings []clock.Setting `json:"settings"`
+	Boot string `json:"boot"`
+	clock.Saved
 }
 
 // The file names versions of the log, so it is in the data folder, and goes with that.
@@ -29,7 +29,7 @@ func (c *Controller) SaveDeadlines(d *clock.Deadlines) error {
 	if err != nil {
 		return err
 	}
-	return settings.Write(c.clockFile(), savedClock{clockFormat, boot, d.Settings()})
+	return settings.Write(c.clockFile(), savedClock{clockFormat, boot, d.Save()})
 }
 
 // ResumeDeadlines goes on from the last SaveDeadlines, if there was one.
@@ -42,5 +42,5 @@ func (c *Controller) ResumeDeadlines(steady time.Time) (*clock.Deadlines, error)
 	if err != nil {
 		return nil, err
 	}
-	return clock.Resume(saved.Settings, saved.Boot != boot, steady), nil
+	return clock.Resume(saved.Saved, saved.Boot != boot, steady), nil
 }

@@ -71,6 +71,7 @@ type Replica struct {
 	// leads says that Step needs each edition at once. batching says that it will soon look for requests unasked.
 	leads, batching atomic.Bool
 	departures      departures
+	clocks          hostClocks
 	checks          checks
 
 	// These are the applier's. It holds applying only against View.

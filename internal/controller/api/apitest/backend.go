@@ -323,6 +323,9 @@ func (b *Backend) AwaitFleet(context.Context, time.Duration) error { return nil 
 // Time is this machine's.
 func (b *Backend) Time() time.Time { return time.Now() }
 
+// Outlived leaves it to Time.
+func (b *Backend) Outlived(*state.Token) bool { return false }
+
 // CallHost answers with the console.
 func (b *Backend) CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error) {
 	b.mu.RLock()

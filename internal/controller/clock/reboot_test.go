@@ -1,0 +1,99 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// outlived has a lone controller look at its clocks, and judge a token that was made at noon for a day.
+func outlived(d *Deadlines, wall, steady time.Duration) bool {
+	d.observe(1, noon.Add(wall), boot.Add(steady))
+	d.HearPassed(noon.Add(wall), boot.Add(steady))
+	return d.Outlived(&state.Token{Made: 1, Created: state.TimeOf(noon), Expires: state.TimeOf(noon.Add(day))}, noon.Add(wall), boot.Add(steady))
+}
+
+// hearHost reads the clock of a host that has been up since noon.
+func hearHost(d *Deadlines, sinceNoon, steady time.Duration) {
+	d.HearHosts(map[id.Token]time.Duration{7: steady - sinceNoon}, boot.Add(steady))
+}
+
+func TestAClockThatIsSetBackRevivesNoToken(t *testing.T) {
+	for _, test := range []struct {
+		name             string
+		rebooted, hostUp bool
+		down, atStart    time.Duration // atStart is what the time of day says of that
+		want             bool
+	}{
+		{"it ended between two processes", false, false, 2 * day, 2 * day, true},
+		{"the clock was set back between them too", false, false, 2 * day, time.Hour, true},
+		{"it ended while every machine was off", true, false, 2 * day, 2 * day, true},
+		{"only a host knows that it has ended", true, true, 2 * day, 0, true},
+		{"the steady clock knows that the start's time was wrong", false, false, time.Hour, 2 * day, false},
+		{"a host knows that", true, true, time.Hour, 2 * day, false},
+	} {
+		d, start := new(Deadlines), test.down
+		outlived(d, 0, 0)
+		hearHost(d, 0, 0)
+		if test.rebooted {
+			start = time.Minute
+		}
+		d = Resume(d.Save(), test.rebooted, boot.Add(start))
+		for _, up := range []time.Duration{0, patience} {
+			if outlived(d, test.atStart+up, start+up); test.hostUp {
+				hearHost(d, test.down+up, start+up)
+			}
+		}
+		if outlived(d, time.Hour, start+time.Minute) != test.want {
+			t.Errorf("%s: ended is not %v", test.name, test.want)
+		}
+	}
+}
+
+func TestAClockThatIsSetBackEndsNoNewToken(t *testing.T) {
+	var d Deadlines
+	d.observe(1, noon, boot)
+	d.observe(1, noon.Add(day), boot.Add(day))
+	d.observe(2, noon, boot.Add(day))
+	if d.Outlived(&state.Token{Made: 2, Created: state.TimeOf(noon), Expires: state.TimeOf(noon.Add(time.Hour))}, noon, boot.Add(day)) {
+		t.Error("a token that was made just after the step has ended")
+	}
+}
+
+func TestOneControllersWrongStartEndsNoToken(t *testing.T) {
+	var d Deadlines
+	d.observe(1, noon.Add(2*day), boot) // before it has heard its peers
+	if outlived(&d, time.Hour, time.Second) {
+		t.Error("the token has ended")
+	}
+}
+
+// A block of a day is made at noon, and its controller loses power at once.
+func TestAHostsClockTellsHowLongTheControllerWasOff(t *testing.T) {
+	block := termOfBlock(&state.Block{Timed: 2, TimedAt: state.TimeOf(noon), Expires: state.TimeOf(noon.Add(day))})
+	for _, test := range []struct {
+		name        string
+		saved       id.Version
+		down, wrong time.Duration
+		least, most time.Duration
+	}{
+		{"it ended meanwhile", 2, day + time.Hour, 0, -time.Hour, 0},
+		{"it came after the last save too", 1, day + time.Hour, 0, -time.Hour, 0},
+		{"the clock is wrongly past the end", 2, time.Hour, day, 23 * time.Hour, 23*time.Hour + time.Minute},
+		{"the clock is wrongly near the end", 2, time.Hour, 22 * time.Hour, 23 * time.Hour, 23*time.Hour + time.Minute},
+	} {
+		const start = time.Minute
+		d := new(Deadlines)
+		d.observe(test.saved, noon, boot)
+		hearHost(d, 0, 0)
+		d = Resume(d.Save(), true, boot.Add(start))
+		d.observe(2, noon.Add(test.down+test.wrong), boot.Add(start))
+		hearHost(d, test.down-5*time.Second, start) // a request that is late
+		hearHost(d, test.down+patience, start+patience)
+		if left := d.steadyEnd(block).Sub(boot.Add(start)); left < test.least || left > test.most {
+			t.Errorf("%s: the block has %v left", test.name, left)
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package clock
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// Setting is a stretch in which the agreed time kept pace with the steady clock.
+type Setting struct {
+	// The steady clock read Began, and then Ended, when it was first and last seen. The agreed time began at Agreed.
+	Began  time.Time `json:"began"`
+	Ended  time.Time `json:"ended"`
+	Agreed time.Time `json:"agreed"`
+	// UpTo is no earlier than the last version that was committed within it, and Surely no later.
+	UpTo   id.Version `json:"up_to"`
+	Surely id.Version `json:"surely,omitempty"`
+	// AfterReboot says that time passed before it which the steady clock did not count.
+	AfterReboot bool `json:"after_reboot,omitempty"`
+	// Common says that most voters' clocks were seen to agree with it.
+	Common bool `json:"common,omitempty"`
+}
+
+const mostSettings = 64
+
+// at is the time of day by this setting.
+func (s Setting) at(steady time.Time) time.Time { return s.Agreed.Add(steady.Sub(s.Began)) }
+
+// Saved is what the next process needs for Resume.
+type Saved struct {
+	Settings []Setting   `json:"settings"`
+	Hosts    []HostClock `json:"hosts,omitempty"`
+}
+
+// Save should be called now and then, and whenever Unsaved holds.
+func (d *Deadlines) Save() Saved {
+	d.unsaved = false
+	return Saved{slices.Clone(d.settings), d.hosts.latest}
+}
+
+// Unsaved reports whether something has happened since the last Save that a power cut should not erase.
+func (d *Deadlines) Unsaved() bool { return d.unsaved }
+
+// Resume goes on from an earlier process, so that a block or a token keeps the time that it has served.
+// A reboot starts the steady clock afresh. The machine counts as having been off for no time, until a host's clock tells how long.
+func Resume(saved Saved, rebooted bool, steady time.Time) *Deadlines {
+	d := &Deadlines{settings: slices.Clone(saved.Settings), resumed: true, rebooted: rebooted}
+	if n := len(d.settings); !rebooted {
+		d.hosts.latest = saved.Hosts
+	} else if n > 0 {
+		d.hosts.before, d.hosts.shift = saved.Hosts, steady.Sub(d.settings[n-1].Ended)
+		shift(d.settings, d.hosts.shift)
+	}
+	return d
+}
+
+func shift(settings []Setting, by time.Duration) {
+	for i, s := range settings {
+		settings[i].Began, settings[i].Ended = s.Began.Add(by), s.Ended.Add(by)
+	}
+}
+
+func (d *Deadlines) observe(version id.Version, agreed, steady time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	resumed, rebooted := d.resumed, d.rebooted
+	d.resumed, d.rebooted = false, false
+	if n := len(d.settings); n > 0 {
+		last := &d.settings[n-1]
+		version = max(version, last.UpTo) // A new process may still be replaying its log.
+		keptPace := !rebooted && agreed.Sub(last.at(steady)).Abs() <= tolerance
+		// The earlier process may have seen other settings, which it did not live to save.
+		if keptPace || !resumed {
+			last.Ended, last.UpTo = steady, version
+		}
+		if keptPace {
+			last.Surely = version
+			return
+		}
+	}
+	if len(d.settings) == mostSettings {
+		d.mergeOldest()
+	}
+	d.settings, d.unsaved = append(d.settings, Setting{Began: steady, Ended: steady, Agreed: agreed, UpTo: version, Surely: version, AfterReboot: rebooted}), true
+}
+
+// mergeOldest makes two settings one, which has the earlier time of day and so ends no block sooner than either.
+func (d *Deadlines) mergeOldest() {
+	first, second := d.settings[0], &d.settings[1]
+	if then := second.at(first.Began); then.Before(first.Agreed) {
+		first.Agreed = then
+	}
+	second.Began, second.Agreed = first.Began, first.Agreed
+	d.settings = slices.Delete(d.settings, 0, 1)
+}
+
+// term is the life of a block or a token by the time of day, and the version that set it.
+type term struct {
+	set      id.Version
+	from, to time.Time
+}
+
+// life allows for a clock that runs 1% fast.
+func (t term) life() time.Duration { return t.to.Sub(t.from) + t.to.Sub(t.from)/100 }
+
+// since returns the setting within which this controller first saw a version, and the later ones.
+func (d *Deadlines) since(v id.Version) []Setting {
+	i, _ := slices.BinarySearchFunc(d.settings, v, func(s Setting, v id.Version) int { return cmp.Compare(s.UpTo, v) })
+	return d.settings[i:]
+}
+
+// steadyEnd is when a term ends by the clock as it was set when this controller first saw it.
+// If only the time of day knows how long the machine was off, the term is also seen anew after that reboot.
+func (d *Deadlines) steadyEnd(t term) time.Time {
+	settings := d.since(t.set)
+	end := settings[0].endOf(t)
+	for _, later := range settings[1:] {
+		if later.AfterReboot && later.endOf(t).Before(end) {
+			end = later.endOf(t)
+		}
+	}
+	return end
+}
+
+// endOf is for a term that was seen within the setting. If the clock was past the end from its start, it proves nothing.
+// No term needs longer than its whole life from when it was seen.
+func (s Setting) endOf(t term) time.Time {
+	left := t.to.Sub(s.Agreed)
+	if left <= 0 {
+		return s.Began.Add(t.life())
+	}
+	return s.Began.Add(min(left, s.Ended.Sub(s.Began)+t.life()))
+}
