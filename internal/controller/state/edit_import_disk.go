@@ -141,7 +141,7 @@ func (s *State) Exportable(v *VM) (*Disk, *Error) {
 	case !v.isOff():
 		return nil, notOff(v, "exported")
 	case !d.mayHoldData():
-		return nil, refuse(CodeConflict, "vm", "VM %s has never been started, so its disk holds nothing", v.Name)
+		return nil, refuse(CodeConflict, "vm", "VM %s has not been started since it was created or its disk was reset, so that disk holds nothing", v.Name)
 	default:
 		return d, nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -207,7 +208,7 @@ func (w *write) restoreDisks(h *host) {
 		if d.InUse() {
 			restored := *d
 			restored.State, restored.Refusal = vm.DiskReady, ""
-			restored.Reclaimed = true
+			restored.Reclaimed = !w.holds(revision.GivenUpDisksStayOff)
 			w.putDisk(&restored)
 		} else {
 			w.dropDisk(d)

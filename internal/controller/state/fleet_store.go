@@ -183,7 +183,7 @@ func (w *write) updateHostOffer(h *host, u *UpdateHost) *Error {
 	}
 	if u.AcceptStore {
 		did, store.Adopt = append(did, "accept the store that it has now"), vm.AdoptAnything
-		w.forgetGenerations(h)
+		w.acceptDisks(h)
 	}
 	if len(did) > 0 {
 		w.updateHost(h, func() { h.Capacity, h.Store = capacity, store })
@@ -203,10 +203,14 @@ func (s Store) offer() string {
 	return fmt.Sprintf("offer %d MiB of disk", s.OfferMiB)
 }
 
-func (w *write) forgetGenerations(h *host) {
+// acceptDisks lets old copies boot. It overrules no handover that the log still follows.
+func (w *write) acceptDisks(h *host) {
 	for _, d := range h.disks.Values() {
 		accepted := *d
 		accepted.Generation = 0
+		if w.holds(revision.GivenUpDisksStayOff) && d.InUse() && !w.FindVM(d.VM).mayHaveLeft() {
+			accepted.Reclaimed = true
+		}
 		w.putDisk(&accepted)
 	}
 }

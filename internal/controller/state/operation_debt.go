@@ -238,7 +238,7 @@ func (w *write) review(target id.VM) {
 	} else {
 		status, _ := w.Status(v)
 		nearlyPaid = v.obeyed() && !w.diskGrows(v)
-		paid = nearlyPaid && (status == StatusRunning || status == StatusStopped || status == StatusCrashed && w.rolledOut(v.Tenant, v.Placed))
+		paid = nearlyPaid && (status == StatusRunning || status == StatusStopped || (status == StatusCrashed || status == StatusFailed) && w.rolledOut(v.Tenant, v.Placed))
 		if nearlyPaid && !v.Second.Former {
 			awaits = v.Placed
 		}

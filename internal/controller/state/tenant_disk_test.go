@@ -495,3 +495,20 @@ func TestAnOldReportChangesNothing(t *testing.T) {
 	after("a clock that began again", vm.Running, report(1, vm.Running, ""))
 	after("a crash", vm.Crashed, report(5, vm.Crashed, ""), report(4, vm.Running, ""), report(6, vm.Running, ""))
 }
+
+func TestAStoppedVMThatHasLostItsDiskIsFailed(t *testing.T) {
+	f := guestFixture(t)
+	f.runGuest("db")
+	stop := f.change(Edit{StopVM: &VMRef{Name: "db"}}).Version
+	f.report(f.vm("db"), vm.Failed, "its disk is missing")
+	f.clear(f.tenant)
+	status, reason := f.Status(f.vm("db"))
+	equal(t, "its status", string(status)+": "+reason, "failed: its disk is missing")
+	equal(t, "the failed VMs", len(f.FailedVMs("", 10).Items), 1)
+	equal(t, "its stop", f.outcome(stop), "done")
+
+	f.change(Edit{ResetDisk: &VMRef{Name: "db"}})
+	if _, err := f.Exportable(&VM{Disk: f.vm("db").Disk, Reported: vm.Stopped}); err == nil || !strings.Contains(err.Message, "reset") {
+		t.Errorf("after a reset, an export gives %v", err)
+	}
+}

@@ -14,7 +14,7 @@ type troubles struct {
 }
 
 func (v *VM) isDown() bool {
-	return v.Reported == vm.Crashed || v.Reported == vm.Failed && !v.Stopped && !v.halted()
+	return v.Reported == vm.Crashed || v.Reported == vm.Failed && (v.Stopped || !v.halted())
 }
 
 func (s *tenancy) indexTroubles(was, now *VM) {

@@ -60,6 +60,8 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 	switch {
 	case v.Reported == vm.Crashed:
 		return StatusCrashed, v.Reason
+	case v.Stopped && v.Reported == vm.Failed: // it is off, and could not be started
+		return StatusFailed, v.Reason
 	case v.Stopped && v.obeyed() && !s.rolledOut(v.Tenant, v.Placed): // the report is its new host's, and a former one may still run it
 		return StatusStopping, "its placement is not yet enforced on every host"
 	case v.Stopped && v.obeyed():

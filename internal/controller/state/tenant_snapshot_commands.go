@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -161,7 +162,11 @@ func (w *write) deleteSnapshot(c *DeleteSnapshot) *Error {
 		return err
 	}
 	if n := w.snapshotReaders.Get(s.ID); n > 0 {
-		return refuse(CodeInUse, "snapshot", "%d VMs have yet to get their disks from snapshot %s; wait for that, or delete them", n, s.Name)
+		advice := "wait for that"
+		if w.holds(revision.UnmadeDisksExplained) {
+			advice = "start any that are stopped, and wait for that"
+		}
+		return refuse(CodeInUse, "snapshot", "%d VMs have yet to get their disks from snapshot %s; %s, or delete them", n, s.Name, advice)
 	}
 	w.result.Snapshot = s.ID
 	if s.State != SnapshotDeleting {

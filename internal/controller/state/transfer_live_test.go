@@ -219,3 +219,14 @@ func TestADiskIsKeptEvenOnAHostThatHasCeasedToRunGuests(t *testing.T) {
 	f.must(Command{DeclareHostOff: &HostCommand{Host: from}})
 	equal(t, "with the source off, its host and old disk", fmt.Sprint(f.vm("db").Host, f.stateOf(old)), fmt.Sprint(to, vm.DiskKept))
 }
+
+func TestOnlyTheOperatorLetsAGivenUpDiskBootAfterARestore(t *testing.T) {
+	f, from, _, _ := handoverFixture(t)
+	accept := Command{UpdateHost: &UpdateHost{Host: from, AcceptStore: true}}
+	f.must(accept)
+	equal(t, "the order in the handover", f.departure(f.disk("db")), vm.Departure{Offer: f.staged("db").ID})
+	f.restore()
+	equal(t, "after the restore", f.departure(f.disk("db")), vm.Departure{})
+	f.must(accept)
+	equal(t, "at the operator's word", f.departure(f.disk("db")), vm.Departure{Reclaim: true})
+}

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -110,6 +111,33 @@ func awaitsImage(disk *vm.DiskSpec, folder *vm.Folder) bool {
 	return disk.Unmeasured && folder.Blank && folder.SizeMiB == 0
 }
 
+// whyUnfit is empty for a disk that may boot.
+func whyUnfit(disk *vm.DiskSpec, folder *vm.Folder) string {
+	switch status := condition(disk, folder); status.Condition {
+	case vm.DiskAbsent:
+		return "its disk is missing from its host's store; if it is gone for good, or a restored backup is older than its first boot, `palisade disk reset` gives it a blank one"
+	case vm.DiskUnusable:
+		return "its disk must not boot: " + status.Reason
+	default:
+		return ""
+	}
+}
+
+// withDiskFault corrects the status of a VM that needs no start, so that the loss of its disk does not stay hidden until its next.
+func (d *decision) withDiskFault(spec *vm.Spec, phase vm.Phase, reason string) (vm.Phase, string) {
+	disk := d.want.Disk(spec.Disk)
+	if !d.trusted || disk == nil || disk.State != vm.DiskReady {
+		return phase, reason
+	}
+	switch fault := whyUnfit(disk, d.folders[disk.ID]); {
+	case fault != "" && phase == vm.Stopped:
+		return vm.Failed, fault
+	case phase == vm.Running:
+		return phase, cmp.Or(reason, fault)
+	}
+	return phase, reason
+}
+
 // condition judges a disk that should hold data.
 func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	if folder == nil || folder.Blank {
@@ -124,6 +152,8 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 		status.Reason = folder.Damage
 	case folder.Generation < disk.Generation:
 		status.Reason = fmt.Sprintf("it is an old copy, of generation %d, and generation %d has been in use", folder.Generation, disk.Generation)
+	case folder.Superseded(disk):
+		status.Reason = fmt.Sprintf("its guest has since run on disk %s, by a live move that the cluster has forgotten; an operator can import that kept disk", folder.Verdict.On)
 	default:
 		status.Condition, status.Verdict = vm.DiskPresent, folder.Verdict
 	}

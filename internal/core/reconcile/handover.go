@@ -27,9 +27,13 @@ func (d *decision) offerGuest(spec *vm.Spec) {
 	}
 }
 
-// hasLeft reports whether this host has given a guest up that the log still has here. It then neither starts it nor speaks for it.
+// hasLeft reports whether this host has given a guest up that the log still has here. It then neither starts it nor speaks for it,
+// unless the log has forgotten the move, and so waits for no other host.
 func (d *decision) hasLeft(spec *vm.Spec) bool {
 	folder := d.folders[spec.Disk]
+	if disk := d.want.Disk(spec.Disk); folder != nil && disk != nil && folder.Superseded(disk) && d.listed[spec.ID].Phase != vm.Running {
+		return false
+	}
 	return folder != nil && folder.GivenUp()
 }
 

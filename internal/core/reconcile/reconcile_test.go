@@ -45,6 +45,8 @@ func oldStore(s *scene) { s.seen.Store.Generation-- }
 func adopting(s *scene) { s.want.Store = vm.StoreSpec{Adopt: vm.AdoptEarlier} }
 func restored(s *scene) { s.want.Specs[0].Boot, s.want.Specs[0].Restored = 4, true }
 
+func givenUp(s *scene) { s.seen.Store.Folders[0].Verdict = vm.Verdict{On: 9, Left: true} }
+
 func blank(s *scene) {
 	s.seen.VMs, s.seen.Store.Folders[0] = nil, vm.Folder{Disk: 7, Tenant: 1, VM: 1, Blank: true}
 }
@@ -104,6 +106,10 @@ func TestDecide(t *testing.T) {
 		"a missing disk":           {[]edit{absent}, "failed absent"},
 		"an old copy":              {[]edit{off, func(s *scene) { s.seen.Store.Folders[0].Generation-- }}, "failed unusable"},
 		"a foreign file":           {[]edit{off, func(s *scene) { s.seen.Store.Folders[0].Damage = "foreign" }}, "failed unusable"},
+		"a stopped VM's loss":      {[]edit{absent, stop}, "failed absent"},
+		"a forgotten handover":     {[]edit{off, givenUp}, "failed unusable"},
+		"a handover in hand":       {[]edit{off, givenUp, func(s *scene) { s.want.Disks[0].Departure.Offer = 9 }}, "present"},
+		"a disk that is reclaimed": {[]edit{off, givenUp, func(s *scene) { s.want.Disks[0].Departure.Reclaim = true }}, "keep 7! present"},
 		"a second restore":         {[]edit{detached}, "attach 7! present"},
 		"a staged disk":            {[]edit{absent, unwanted, state(vm.DiskStaged)}, "fill 7!"},
 

@@ -55,6 +55,7 @@ func (d *decision) decideVM(spec *vm.Spec) {
 	case s.Phase == vm.Running && s.Reason == vm.Arriving:
 		d.step(spec, Resume)
 	case phase != 0:
+		phase, reason = d.withDiskFault(spec, phase, reason)
 		d.say(spec, phase, reason)
 		d.growRunning(spec, s)
 		d.tidyStopped(spec)
@@ -115,13 +116,8 @@ func (d *decision) towardsStart(spec *vm.Spec) (_ Task, obstacle string) {
 	case disk.State == vm.DiskClaimed && folder != nil && folder.Blank:
 		return Make, ""
 	}
-	switch status := condition(disk, folder); {
-	case status.Condition == vm.DiskAbsent:
-		return 0, "its disk is missing from its host's store; if it is gone for good, or a restored backup is older than its first boot, `palisade disk reset` gives it a blank one"
-	case status.Condition == vm.DiskUnusable:
-		return 0, "its disk must not boot: " + status.Reason
-	case !folder.Attached || folder.VM != spec.ID:
-		return 0, ""
+	if obstacle := whyUnfit(disk, folder); obstacle != "" || !folder.Attached || folder.VM != spec.ID {
+		return 0, obstacle
 	}
 	return towardsBoot(spec, folder)
 }

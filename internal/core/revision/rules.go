@@ -125,4 +125,8 @@ const (
 	PoolsAvoidEveryAddress = Rule(Release050)
 	// DatedTokens notes the version that made each token that expires, so that a steady clock can time it.
 	DatedTokens = Rule(Release050)
+	// GivenUpDisksStayOff has the operator's acceptance of a store, and no longer a restore, let a disk boot whose guest has left.
+	GivenUpDisksStayOff = Rule(Release050)
+	// UnmadeDisksExplained rewords the refusals for a disk that waits for its VM's next start.
+	UnmadeDisksExplained = Rule(Release050)
 )

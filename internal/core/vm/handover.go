@@ -19,13 +19,18 @@ type Verdict struct {
 // GivenUp reports whether the disk's guest has left for another disk, so that this one must not boot.
 func (f *Folder) GivenUp() bool { return f.Verdict.Left && f.Verdict.On != f.Disk }
 
+// Superseded reports whether the log wants a disk to boot that has been given up, as a log that is restored or rolled back may.
+func (f *Folder) Superseded(spec *DiskSpec) bool {
+	return f.GivenUp() && spec.State == DiskReady && spec.Departure == Departure{}
+}
+
 // Departure is what the log tells the source of a live move about its disk. At most one field is set.
 type Departure struct {
 	// Offer is the staged disk for which the guest may leave.
 	Offer id.Disk `cbor:"1,keyasint,omitempty"`
 	// Recall withdraws that offer, and asks for the Verdict on it.
 	Recall id.Disk `cbor:"2,keyasint,omitempty"`
-	// Reclaim lets the disk boot even if it has been given up, since the target is declared off, or a restored backup names this disk.
+	// Reclaim lets the disk boot even if it has been given up, since the target is declared off, or the operator has accepted the store.
 	Reclaim bool `cbor:"3,keyasint,omitempty"`
 	// Linger puts off the disk's deletion, at which the host ceases to relay the VM's floating traffic.
 	Linger bool `cbor:"4,keyasint,omitempty"`

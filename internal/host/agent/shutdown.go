@@ -2,10 +2,14 @@ package agent
 
 import (
 	"cmp"
+	"context"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // departure is how far a host that shuts down has got with giving its lease back.
@@ -64,6 +68,29 @@ func (c *Core) usable(m *memo, offered id.Session) id.Session {
 		return 0
 	}
 	return offered
+}
+
+// logGenerations has the log hear of the guests that the host's shutdown has ended, so that no copy from before it boots.
+// It comes before the lease is given back, since a dark host reports nothing. It gives up when that lease would soon be over.
+func (d *daemon) logGenerations(ctx context.Context) {
+	if d.Kind != vm.Guests || d.HostStops == nil || !d.HostStops() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.Fence)
+	defer cancel()
+	d.reconciler.passNow(ctx)
+	for logged := false; !logged; {
+		if pause.For(ctx, timing.Batch) != nil {
+			d.Log.Warn("the host is shutting down, and no controller has logged the generations of its disks")
+			return
+		}
+		d.do(func(time.Time) { logged = d.core.reports.generationsLogged() })
+	}
+}
+
+func (r *reports) generationsLogged() bool {
+	ofDisk := func(s *report) bool { return s.disk.ID != 0 }
+	return r.assignment.Store.Generation >= r.store.Generation && !slices.ContainsFunc(r.unconfirmed, ofDisk)
 }
 
 // giveBack returns once that is logged, or the lease would soon be over in any case.

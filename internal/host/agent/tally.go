@@ -50,6 +50,7 @@ func (d *daemon) untilSettled(ctx context.Context) (context.Context, context.Can
 	context.AfterFunc(ctx, func() {
 		defer stop()
 		defer time.AfterFunc(settleTime, stop).Stop()
+		d.logGenerations(later)
 		for d.drained.Load() && !d.Tally.Settled() && later.Err() == nil {
 			_ = pause.For(later, timing.Retry)
 		}

@@ -34,6 +34,7 @@ type reconciler struct {
 
 	assigned chan vm.Assignment // holds only the newest
 	finished chan outcome
+	asked    chan chan struct{} // see passNow
 	workers  sync.WaitGroup
 
 	// booting holds the first report back until every VM has a status, or until bootPatience after firstAssigned.
@@ -56,7 +57,7 @@ type outcome struct {
 func newReconciler(d driver.Driver, report func(reconcile.Report), log *slog.Logger) *reconciler {
 	r := &reconciler{
 		report: report, log: log, observe: func(*vm.Assignment, []vm.Status) {},
-		assigned: make(chan vm.Assignment, 1), finished: make(chan outcome), cancels: map[reconcile.Action]context.CancelFunc{},
+		assigned: make(chan vm.Assignment, 1), finished: make(chan outcome), asked: make(chan chan struct{}), cancels: map[reconcile.Action]context.CancelFunc{},
 	}
 	r.use(d)
 	return r
@@ -99,11 +100,27 @@ func (r *reconciler) run(ctx context.Context) {
 			r.finish(o)
 			time.Sleep(time.Until(rested))
 			r.finishRest()
+		case done := <-r.asked:
+			r.reconcile(ctx)
+			close(done)
 		case <-poll.C:
 			r.limit()
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// passNow returns once what the host has now is reported, or ctx has ended.
+func (r *reconciler) passNow(ctx context.Context) {
+	done := make(chan struct{})
+	select {
+	case r.asked <- done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
 	}
 }
 

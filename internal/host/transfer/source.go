@@ -42,7 +42,7 @@ func (s *Service) find(request bulk.DiskRequest) (*store.Disk, error) {
 		return nil, bulk.Refuse(http.StatusUnprocessableEntity, vm.NeverMade)
 	case d.Damage != "":
 		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "the disk is unusable: %s", d.Damage)
-	case d.Generation < request.Generation:
+	case d.Generation < request.Generation || d.Superseded(new(s.spec(request.Disk))):
 		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "its host has only an old copy of the disk")
 	}
 	return d, nil

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 )
@@ -65,6 +67,20 @@ func TestACopyThatIsMountedOverAStoreIsNeitherMovedNorBooted(t *testing.T) {
 	c.refuses("-t red vm move db host-2", "its store")
 	unmount()
 	db.await("boot 2 is up")
+
+	t.Log("the log hears of a guest's end from an agent that has no poll left")
+	host := c.Hosts[0]
+	db.awaitState(client.VMRunning)
+	c.run("", "agent stop-guests --dir "+host.Dir)
+	must(t, host.Stop())
+	ended, err := store.Open(place).Attached(db.guestOn(host).id)
+	must(t, err)
+	var logged []client.Disk
+	must(t, json.Unmarshal([]byte(c.run("", "disk list -o json")), &logged))
+	const secondBoot = 4 // A disk is made with generation 1.
+	if logged[0].Generation <= secondBoot {
+		t.Errorf("the log has generation %d, and the disk %d", logged[0].Generation, ended.Generation)
+	}
 }
 
 func TestAStoreOf031WithNoFreeBlockIsAdopted(t *testing.T) {

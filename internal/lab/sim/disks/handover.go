@@ -1,9 +1,11 @@
 package disks
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -100,6 +102,9 @@ func (h *host) connect(j *job, disk *vm.DiskSpec, f *folder) bool {
 func (h *host) resume(g *guest) {
 	h.w.saw("a guest goes on at its target", h.name, g.ID)
 	h.w.checkBoot(h, &vm.Spec{Name: g.name, Tenant: g.Instance.Tenant}, g.epoch, g.disk)
+	if _, sourceDeclaredOff := h.w.truth.leftBehind[g.disk.Disk]; g.disk.source != 0 && !sourceDeclaredOff {
+		h.w.truth.wentOnAt[g.disk.source] = h
+	}
 	g.Reason, g.disk.source = "", 0
 	h.w.write(g.disk, g.epoch)
 }
@@ -108,6 +113,7 @@ func (h *host) resume(g *guest) {
 func (w *world) declareOff(h *host) {
 	h.powerOff()
 	w.fence(h)
+	maps.DeleteFunc(w.truth.wentOnAt, func(_ id.Disk, target *host) bool { return target == h })
 	for _, v := range w.vms() {
 		if v.Transfer.Step >= state.TransferMirroring && (v.Host == h.id || v.Transfer.To == h.id) {
 			w.saw("a host is declared off in a handover", h.name, v.ID)
@@ -143,6 +149,10 @@ func (w *world) disturbHandover(x *handover) {
 		if x.stage == synced {
 			w.loseResumedSource(x.from)
 		}
+	case 7:
+		w.saw("a controller is salvaged in a handover")
+		w.backups = [][]byte{w.snapshot()}
+		w.restore()
 	}
 }
 

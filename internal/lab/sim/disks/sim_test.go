@@ -18,7 +18,7 @@ func TestDisksKeepTheirPromises(t *testing.T) {
 		"a disk is given up on a dead host", "a mount is missing", "an old store shows", "an old folder is put back",
 		"the log is rolled back", "a restore has left a disk missing",
 		"a guest is given up", "a guest goes on at its target", "resume", "keep", "a host is declared off in a handover",
-		"a guest goes on without its dead source's last writes",
+		"a guest goes on without its dead source's last writes", "a controller is salvaged in a handover",
 	})
 }
 

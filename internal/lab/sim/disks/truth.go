@@ -34,11 +34,13 @@ type truth struct {
 	// leftBehind is for each copy that a handover had synced when its source's host was declared off. It has the source's last write then.
 	// That copy may go on without the writes from the sync up to that one.
 	leftBehind map[id.Disk]*write
+	// wentOnAt has, for each disk whose guest was handed over, the host on which that went on, unless either host was declared off.
+	wentOnAt map[id.Disk]*host
 	snapshotTruth
 }
 
 func newTruth() truth {
-	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]*write{}, newSnapshotTruth()}
+	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]*write{}, map[id.Disk]*host{}, newSnapshotTruth()}
 }
 
 func (w *world) fail(p Promise, format string, args ...any) {
@@ -80,6 +82,8 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 		w.fail(OwnDisk, "%s boots %s on %s", h.name, spec.Name, f.Disk)
 	case f.last != w.truth.latest[f.Disk] || h.unmounted:
 		w.fail(NotOld, "%s boots %s on a copy of %s", h.name, spec.Name, f.Disk)
+	case w.truth.wentOnAt[f.Disk] != nil:
+		w.fail(NotOld, "%s boots %s on %s, whose guest went on at %s", h.name, spec.Name, f.Disk, w.truth.wentOnAt[f.Disk].name)
 	}
 	if theirs := w.truth.latest[f.source]; theirs != nil && theirs != f.last && theirs.epoch <= epoch {
 		if theirs == w.truth.leftBehind[f.Disk] {
