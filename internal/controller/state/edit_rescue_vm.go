@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -35,6 +36,9 @@ func (e *RescueVM) apply(ed *editor) *Error {
 	case !v.hasDisk():
 		return noDisk(v)
 	case disk == nil || disk.State != vm.DiskReady:
+		if ed.base.holds(revision.DiskRefusalsReworded) {
+			return refuse(CodeConflict, "vm", "VM %s has never been started on its present disk, so that holds nothing to rescue", v.Name)
+		}
 		return refuse(CodeConflict, "vm", "VM %s has never been started, so its disk holds nothing to rescue", v.Name)
 	case v.NextDisk != 0:
 		return inTransfer(v)

@@ -58,7 +58,7 @@ func (r *Rescue) roomMiB() int {
 	return vm.LayerRoomMiB(r.SizeMiB) + r.BaseMiB
 }
 
-// elsewhere is the rescue of a VM that has been moved. Its new host makes a rescue disk of its own, and claims that one's room.
+// elsewhere is the rescue of a VM that has been moved. Its new host has copied the rescue disk, or makes one, and claims its room.
 func (r *Rescue) elsewhere() *Rescue {
 	if r == nil {
 		return nil

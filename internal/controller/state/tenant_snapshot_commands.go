@@ -163,7 +163,7 @@ func (w *write) deleteSnapshot(c *DeleteSnapshot) *Error {
 	}
 	if n := w.snapshotReaders.Get(s.ID); n > 0 {
 		advice := "wait for that"
-		if w.holds(revision.UnmadeDisksExplained) {
+		if w.holds(revision.DiskRefusalsReworded) {
 			advice = "start any that are stopped, and wait for that"
 		}
 		return refuse(CodeInUse, "snapshot", "%d VMs have yet to get their disks from snapshot %s; %s, or delete them", n, s.Name, advice)

@@ -149,7 +149,7 @@ func TestAVMNeedsItsSnapshotOnlyUntilItsDiskIsMade(t *testing.T) {
 	f.reportDisk(f.disk("twin"), vm.DiskStatus{Condition: vm.DiskReserved})
 	told := f.Assignment(f.vm("twin").Host)
 	equal(t, "what it is made of", *told.Disk(f.vm("twin").Disk).Snapshot, a.Ref())
-	f.refused(f.deletion("a"), CodeInUse)
+	f.refused(f.deletion("a"), CodeInUse, "start any that are stopped")
 	f.reportDisk(f.disk("twin"), vm.DiskStatus{Condition: vm.DiskPresent, SizeMiB: imageMiB})
 	f.must(f.deletion("a"))
 	f.report(f.vm("twin"), vm.Failed, "")

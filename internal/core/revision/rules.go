@@ -127,6 +127,6 @@ const (
 	DatedTokens = Rule(Release050)
 	// GivenUpDisksStayOff has the operator's acceptance of a store, and no longer a restore, let a disk boot whose guest has left.
 	GivenUpDisksStayOff = Rule(Release050)
-	// UnmadeDisksExplained rewords the refusals for a disk that waits for its VM's next start.
-	UnmadeDisksExplained = Rule(Release050)
+	// DiskRefusalsReworded corrects the refusals that speak of a disk which waits for its VM's next start, or of a rescue disk's move.
+	DiskRefusalsReworded = Rule(Release050)
 )
