@@ -54,6 +54,9 @@ func (all *details) with(values []state.Value) {
 	d, texts := &(*all)[len(*all)-1], make([]string, len(values))
 	whole := strings.HasPrefix(d.Action, "create_") || strings.HasPrefix(d.Action, "delete_")
 	for i, v := range values {
+		if v.Name == state.ValueURL {
+			v.From, v.To = state.Origin(v.From), state.Origin(v.To)
+		}
 		d.Values, texts[i] = append(d.Values, client.AuditValue{Name: v.Name, From: v.From, To: v.To}), valueText(v, whole)
 	}
 	d.Text += ": " + strings.Join(texts, ", ")

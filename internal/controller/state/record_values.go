@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -218,7 +219,19 @@ func (t *Token) values() values {
 }
 
 func (i *Image) values() values {
-	return values{"url": i.URL, "sha256": hex.EncodeToString(i.SHA256[:])}
+	return values{ValueURL: Origin(i.URL), "sha256": hex.EncodeToString(i.SHA256[:])}
+}
+
+// ValueURL names the Origin of an image's URL. In a record of release 0.4.0 it is the whole URL.
+const ValueURL = "url"
+
+// Origin is a URL's scheme and server. Any other part may hold a credential, even the path.
+func Origin(address string) string {
+	u, err := url.Parse(address)
+	if err != nil {
+		return ""
+	}
+	return (&url.URL{Scheme: u.Scheme, Host: u.Host}).String()
 }
 
 func (c *Controller) values() values {

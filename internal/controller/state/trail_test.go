@@ -80,7 +80,12 @@ var shownKinds = []shownKind{
 		func(s *State) []*Host { return each(byKey(&s.hosts), func(h *host) *Host { return &h.Host }) }, func(h *Host) any { return h.ID }),
 	kindOf("Tokens", "Tenant Hash Created Made", func(_ *State, t *Token) any { return []any{t.ID, t.Name, t.values()} },
 		func(s *State) []*Token { return byKey(&s.tokens) }, func(t *Token) any { return t.ID }),
-	kindOf("Images", "DiskMiB FileMiB", func(_ *State, i *Image) any { return []any{i.Name, i.values()} },
+	kindOf("Images", "DiskMiB FileMiB",
+		func(_ *State, i *Image) any {
+			served := *i
+			served.URL = fmt.Sprintf("https://%x", i.URL) // only the server shows
+			return []any{i.Name, served.values()}
+		},
 		func(s *State) []*Image { return s.images.Values() }, func(i *Image) any { return i.Name }),
 	kindOf("DiskSnapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Suspect Damaged Writing",
 		func(_ *State, s *DiskSnapshot) any { return []any{s.ID, s.Name, s.State, s.VM, s.VMName} },

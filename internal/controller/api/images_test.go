@@ -1,0 +1,30 @@
+package api_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+func TestTheTrailHasOnlyTheServerOfAnImagesURL(t *testing.T) {
+	const address = "https://SECRET:SECRET@images.example/SECRET/a.qcow2?signature=SECRET#SECRET"
+	c := apitest.Start(t)
+	operator, _ := state.ParseTokenID(string(must(c.Operator.WhoAmI(t.Context())).ID))
+	added := must(c.Submit(t.Context(), &state.Command{Actor: operator, AddImage: &state.Image{Name: "new", URL: address, SHA256: [32]byte{1}}}))
+	if stored := fmt.Sprint(added.Records); strings.Contains(stored, "SECRET") {
+		t.Errorf("the history stores %s", stored)
+	}
+	old := added.Records[0] // as release 0.4.0 stored it
+	old.Version++
+	old.Objects = []state.ObjectChange{{Kind: "image", Name: "old", Created: true, Values: []state.Value{{Name: "url", To: address}}}}
+	c.History.Add(old.Version, []state.Record{old})
+	c.NewTenant("acme")
+	shown := fmt.Sprint(must(client.All(c.Operator.Audit(t.Context(), client.AuditQuery{}))))
+	if strings.Contains(shown, "SECRET") || !strings.Contains(shown, "image old: url https://images.example") {
+		t.Errorf("the trail shows %s", shown)
+	}
+}
