@@ -91,12 +91,9 @@ func (s *Server) removeController(ctx context.Context, in *struct {
 	if err := c.begin(ctx, version); err != nil {
 		return nil, err
 	}
-	// The member goes first: one that outlived its record would only announce itself again.
+	// The member goes first: one that outlived its record would only announce itself again. One that still joins can then never be added.
 	err = s.changeMembers(ctx, func(ctx context.Context, n *consensus.Node) error {
 		status := n.Status()
-		if _, known := status.Find(target); !known {
-			return nil
-		}
 		if target == status.ID && slices.ContainsFunc(status.Members, func(m consensus.Member) bool { return m.Voter && m.ID != target }) {
 			return fail(client.CodeUnavailable, "", "a controller cannot remove itself, as it would stop half way: ask another")
 		}

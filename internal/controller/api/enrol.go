@@ -53,10 +53,19 @@ func (s *Server) enrolHost(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
+	var unbarred error
 	if len(result.Affected) > 0 {
-		if err := s.awaitBarred(ctx, result.Version, "join again"); err != nil {
-			return nil, err
+		unbarred = s.awaitBarred(ctx, result.Version, "join again")
+	}
+	// The token or the host may have been revoked during the wait, or since the answer that a retry is given.
+	err = s.read(ctx, func(st *state.State) error {
+		if h, ok := st.Host(result.Host); !ok || h.Revoked || h.Key != enrol.Key {
+			return fail(client.CodeConflict, "", "host %s was revoked or removed while it joined", enrol.Name)
 		}
+		return unbarred
+	})
+	if err != nil {
+		return nil, err
 	}
 	certificate, err := s.opts.Authority.IssueHost(result.Host, key)
 	if err != nil {
@@ -145,7 +154,15 @@ func (s *Server) enrolController(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.awaitBarred(ctx, result.Version, "run `palisade controller remove "+record.Name+"`, and join again with a new token"); err != nil {
+	// The token may be revoked, or the controller removed, during either wait or since the answer that a retry is given.
+	stillWanted := func(st *state.State) error {
+		if controllerRecord(st, joiner) == nil {
+			return fail(client.CodeConflict, "", "controller %s was removed while it joined", record.Name)
+		}
+		return nil
+	}
+	unbarred := s.awaitBarred(ctx, result.Version, "run `palisade controller remove "+record.Name+"`, and join again with a new token")
+	if err := cmp.Or(s.read(ctx, stillWanted), unbarred); err != nil {
 		return nil, err
 	}
 	err = s.changeMembers(ctx, func(ctx context.Context, n *consensus.Node) error {
@@ -155,6 +172,9 @@ func (s *Server) enrolController(ctx context.Context, in *struct {
 		return n.AddMember(ctx, consensus.Member{ID: joiner, Addr: at.Peers})
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := s.read(ctx, stillWanted); err != nil {
 		return nil, err
 	}
 	out := &reply[client.ControllerEnrolment]{Body: client.ControllerEnrolment{Cluster: uint64(s.opts.Cluster), CAKey: string(s.opts.Authority.KeyPEM())}}

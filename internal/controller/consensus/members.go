@@ -37,13 +37,13 @@ func (n *Node) AddMember(ctx context.Context, member Member) error {
 }
 
 // RemoveMember removes a replica for good, and waits until that is committed. The replica stops with
-// ErrRemoved when it hears of it. Any replica may be asked.
+// ErrRemoved when it hears of it, and one that is no member yet never becomes one. Any replica may be asked.
 func (n *Node) RemoveMember(ctx context.Context, id NodeID) error {
 	err := n.changeMembers(ctx, func(now core.Membership) (*core.Membership, error) {
 		if slices.Contains(now.Removed, id) {
 			return nil, nil
 		}
-		next, err := now.Without(id)
+		next, err := now.Excluding(id)
 		return &next, err
 	})
 	if id == n.cfg.ID && errors.Is(err, ErrRemoved) {

@@ -170,6 +170,9 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 	case h == nil:
 	case h.Key == e.Key && h.Revoked:
 		return refuse(CodeForbidden, "key", "this key of host %s is revoked; enrol it with a new one", name)
+	case h.Key == e.Key && w.holds(revision.RetriedJoinsAgree) && (h.Zone != cmp.Or(zone, h.Zone) || h.Rack != rack || h.Capacity != e.Capacity):
+		return refuse(CodeConflict, "name", "an earlier attempt enrolled host %[1]s with --zone %[2]q --rack %[3]q --cpus %[4]d --memory-mib %[5]d; "+
+			"join with those, or run `palisade host revoke %[1]s`, delete this machine's host.key, and join again", h.Name, h.Zone, h.Rack, h.Capacity.CPUs, h.Capacity.MemoryMiB)
 	case h.Key == e.Key:
 		w.result.Host = h.ID
 		return nil

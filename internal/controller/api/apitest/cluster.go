@@ -24,6 +24,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/node/access"
+	"github.com/palisade-cloud/palisade/internal/node/pki"
 )
 
 // Pool is the cluster's address pool.
@@ -53,7 +54,7 @@ func Start(t testing.TB) *Cluster {
 		Time: time.Now, Client: new(http.Client), Secret: client.NewSecret(), Peers: func() ([]usage.Peer, int) { return nil, 0 },
 		Term: func() (uint64, bool) { return 1, true },
 	})
-	c.API = api.New(c.Backend, api.Options{History: h, Usage: keeper, DiskTLS: func(vm.HostKey) *tls.Config { return &tls.Config{InsecureSkipVerify: true} }})
+	c.API = api.New(c.Backend, api.Options{Authority: Must(pki.NewAuthority()), History: h, Usage: keeper, DiskTLS: func(vm.HostKey) *tls.Config { return &tls.Config{InsecureSkipVerify: true} }})
 	c.HTTP = httptest.NewUnstartedServer(nil)
 	c.HTTP.Config, c.HTTP.EnableHTTP2 = api.NewServer(c.API, nil), true
 	c.HTTP.Listener = c.API.Listen(c.HTTP.Listener)

@@ -80,6 +80,11 @@ func (m Membership) Without(id NodeID) (Membership, error) {
 	if _, ok := m.Find(id); !ok {
 		return Membership{}, fmt.Errorf("replica %d is not a member", id)
 	}
+	return m.Excluding(id)
+}
+
+// Excluding is Without for an id that need not be a member yet.
+func (m Membership) Excluding(id NodeID) (Membership, error) {
 	next := m.omit(id)
 	next.Removed = append(slices.Clone(m.Removed), id)
 	return next, next.keepsVoter()
