@@ -25,6 +25,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
@@ -39,7 +40,9 @@ type Config struct {
 	// Now is the clock that leases are waited out by.
 	Now func() time.Time
 	// Wall is this machine's time of day.
-	Wall      func() time.Time
+	Wall func() time.Time
+	// Record describes the controller, with the addresses that its machine has now.
+	Record    func() (state.Controller, error)
 	Retention history.Retention
 	// RequestMemory is api.Options.Memory.
 	RequestMemory *share.Budget
@@ -99,6 +102,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Wall == nil {
 		cfg.Wall = time.Now
 	}
+	if cfg.Record == nil {
+		cfg.Record = cfg.Node.Record
+	}
 	if err := cfg.Node.CheckNotBehind(); err != nil {
 		return err
 	}
@@ -143,7 +149,7 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func (c *controller) run(ctx context.Context) error {
-	record, err := c.Node.Record()
+	record, err := c.Record()
 	if err != nil {
 		return fmt.Errorf("listing this machine's addresses, which no VM may reach: %w", err)
 	}
@@ -211,7 +217,7 @@ func (c *controller) run(ctx context.Context) error {
 	for _, loop := range []func(context.Context){c.reportDivergence, c.reloadHosts, c.awaitUnanimity} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
-	group.Go(func() error { c.takeSeat(ctx, record); return nil })
+	group.Go(func() error { c.takeSeat(ctx, record); c.followAddresses(ctx, record); return nil })
 	group.Go(func() error { return c.serveLocally(ctx) })
 	group.Go(func() error { c.writes.Run(ctx); return nil })
 	group.Go(func() error { c.writes.WatchProcessors(ctx); return nil })

@@ -8,12 +8,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 const (
 	membershipRetry   = 100 * time.Millisecond
 	membershipTimeout = 10 * time.Second
+	addressesEvery    = time.Second
 	pruneEvery        = 2 * time.Second
 )
 
@@ -47,6 +49,22 @@ func (c *controller) trySeat(ctx context.Context, record state.Controller) error
 	}
 	// The record comes last. Until it replaces the one that enrolment made, the join shows as unfinished.
 	return c.putRecord(ctx, record)
+}
+
+// followAddresses has the hosts bar each address that the machine gains, if the controller listens on all.
+func (c *controller) followAddresses(ctx context.Context, record state.Controller) {
+	var own policy.OwnAddresses
+	own.Update(c.Now(), record.Bound)
+	for pause.For(ctx, addressesEvery) == nil {
+		now, err := c.Record()
+		if err == nil {
+			now.Bound = own.Update(c.Now(), now.Bound)
+			err = c.putRecord(ctx, now)
+		}
+		if err != nil && ctx.Err() == nil {
+			c.Log.Warn("cannot record this machine's addresses, which no VM may reach", "err", err)
+		}
+	}
 }
 
 func (c *controller) putRecord(ctx context.Context, record state.Controller) error {

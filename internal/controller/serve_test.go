@@ -15,9 +15,12 @@ import (
 )
 
 // start runs a controller until stop is called, or the test ends.
-func start(t *testing.T, f home.Founder) (stop func()) {
+func start(t *testing.T, f home.Founder, adjust ...func(*controller.Config)) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cfg := controller.Config{Node: apitest.Must(home.OpenController(f.Dir)), Log: slog.New(slog.DiscardHandler)}
+	for _, change := range adjust {
+		change(&cfg)
+	}
 	var running sync.WaitGroup
 	running.Go(func() {
 		defer cfg.Node.Close()

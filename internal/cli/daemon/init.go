@@ -63,8 +63,8 @@ func initCommand() *cobra.Command {
 
 func restoreCommand() *cobra.Command {
 	var (
-		flags             foundingFlags
-		oldOff, resumeAll bool
+		flags                         foundingFlags
+		oldOff, resumeAll, firewalled bool
 	)
 	cmd := &cobra.Command{
 		Use:   "restore FILE --address IP --old-cluster-is-off",
@@ -90,6 +90,11 @@ func restoreCommand() *cobra.Command {
 					"the restored cluster cannot see them, and they could go on passing traffic that it has revoked", taken)
 			}
 			if err := flags.found(cmd, func(founder home.Founder, keep func(access.Access) error) error {
+				if !firewalled {
+					if err := home.CheckClosedToVMs(founder.ControllerSpec, b); err != nil {
+						return err
+					}
+				}
 				return home.Restore(keep, founder, b, home.Trust(resumeAll))
 			}); err != nil {
 				return err
@@ -105,6 +110,7 @@ func restoreCommand() *cobra.Command {
 	}
 	flags.register(cmd)
 	cmd.Flags().BoolVar(&resumeAll, "resume-all", false, "accept the backup as it stands, and so reopen whatever was revoked after it")
+	cmd.Flags().BoolVar(&firewalled, "firewalled", false, "declare that your own firewall keeps VMs from this machine, whose address the backup leaves open")
 	cmd.Flags().BoolVar(&oldOff, "old-cluster-is-off", false, "declare that the old controllers, and all hosts enrolled since the backup, are off")
 	return cmd
 }

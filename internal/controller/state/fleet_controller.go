@@ -138,6 +138,17 @@ func (s *fleet) controllerIPs() (ips []policy.Addr) {
 	return sortedSet(ips)
 }
 
+// OpenToVMs returns an address of a controller that some host would let its VMs reach.
+func (s *State) OpenToVMs(c *Controller) (policy.Addr, bool) {
+	fleet := s.asHostsSeeIt()
+	for _, a := range c.ips() {
+		if s.hostNames.Len() > 0 && fleet.Bars(a, policy.AnyProto, 0) == policy.Allow {
+			return a, true
+		}
+	}
+	return 0, false
+}
+
 func (c *Controller) ips() []policy.Addr {
 	ips := slices.Clone(c.Bound)
 	for _, addr := range []string{c.APIAddr, c.HostsAddr, c.PeerAddr} {

@@ -149,7 +149,7 @@ type Core struct {
 	assembly    wire.Assembly
 	reports     reports
 	addresses   []policy.Addr
-	addressSeen map[policy.Addr]time.Time
+	addressSeen policy.OwnAddresses
 	// natAddr and faults are as the filter last gave them.
 	natAddr policy.Addr
 	faults  []string

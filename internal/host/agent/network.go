@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -22,20 +21,9 @@ func (m *memo) secretsFor(p *wire.Profile) policy.Secrets {
 	return policy.Secrets{Send: cmp.Or(told.Send, m.Secrets.Send, told.Others[0])}.With(m.Secrets).With(told)
 }
 
-// addressLingers is how long the host goes on reporting an address that it has lost. So one that flaps, or passes
-// to another host, stays closed, and the fleet is seldom told of it.
-const addressLingers = time.Minute
-
 // SetAddresses gives all the addresses at which the host may answer other machines.
 func (c *Core) SetAddresses(now time.Time, addrs []policy.Addr) {
-	if c.addressSeen == nil {
-		c.addressSeen = map[policy.Addr]time.Time{}
-	}
-	for _, a := range addrs {
-		c.addressSeen[a] = now
-	}
-	maps.DeleteFunc(c.addressSeen, func(_ policy.Addr, seen time.Time) bool { return now.Sub(seen) >= addressLingers })
-	c.addresses = slices.Sorted(maps.Keys(c.addressSeen))
+	c.addresses = c.addressSeen.Update(now, addrs)
 }
 
 // exposed returns the first few of the host's addresses that a rule could let a VM reach, or nil until the host knows the network.

@@ -1,0 +1,33 @@
+package home
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/node/backup"
+)
+
+func TestAControllerIsRestoredOnlyWhereNoVMReachesIt(t *testing.T) {
+	st := state.New()
+	operator := st.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: [32]byte{1}, Revision: revision.Current}}).Token
+	for _, c := range []state.Command{
+		{PutController: &state.Controller{Node: 1, Name: "old", APIAddr: "192.0.2.1:1", HostsAddr: "192.0.2.1:2", PeerAddr: "192.0.2.1:3"}},
+		{Actor: operator, EnrolHost: &state.EnrolHost{Name: "host", Capacity: state.Size{CPUs: 1, MemoryMiB: 1}}},
+	} {
+		if err := st.Apply(&c).Err; err != nil {
+			t.Fatal(err)
+		}
+	}
+	var saved bytes.Buffer
+	check(t, st.Snapshot()(&saved))
+	b := &backup.Backup{State: saved.Bytes()}
+	for _, closed := range []string{"192.0.2.1", "10.1.2.3", "127.0.0.1"} {
+		check(t, CheckClosedToVMs(founder(t, closed).ControllerSpec, b))
+	}
+	spec := founder(t, "192.0.2.40").ControllerSpec
+	wantError(t, CheckClosedToVMs(spec, b), "at 192.0.2.40")
+	spec.Advertise = founder(t, "192.0.2.1").Advertise
+	wantError(t, CheckClosedToVMs(spec, b), "at 192.0.2.40")
+}

@@ -1,0 +1,40 @@
+package controller_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+func TestAnAddressThatAControllerGainsIsRecorded(t *testing.T) {
+	t.Parallel()
+	founders, operator := found(t, 1)
+	const failover = policy.Addr(192<<24 | 2<<8 | 100)
+	var gained atomic.Bool
+	start(t, founders[0], func(cfg *controller.Config) {
+		cfg.Record = func() (state.Controller, error) {
+			record, err := cfg.Node.Record()
+			if gained.Swap(true) {
+				record.Bound = []policy.Addr{failover}
+			}
+			return record, err
+		}
+	})
+	c := apitest.Must(operator.Client())
+	eventually(t, "the address is recorded", func() bool {
+		for _, entry := range apitest.Must(client.All(c.Audit(t.Context(), client.AuditQuery{}))) {
+			for _, d := range entry.Details {
+				if slices.Contains(d.Values, client.AuditValue{Name: "bound", To: failover.String()}) {
+					return true
+				}
+			}
+		}
+		return false
+	})
+}
