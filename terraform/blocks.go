@@ -22,17 +22,19 @@ import (
 // blockSet is one set of a tenant's blocks. It neither sees nor lifts those of any other set.
 type blockSet struct {
 	common
-	By     types.String `tfsdk:"by"`
-	Blocks types.Map    `tfsdk:"blocks"`
-	SetID  types.String `tfsdk:"set_id"`
+	By       types.String `tfsdk:"by"`
+	Blocks   types.Map    `tfsdk:"blocks"`
+	SetID    types.String `tfsdk:"set_id"`
+	ImportID types.String `tfsdk:"import_id"`
 }
 
 func (*blockSet) schema() schema.Schema {
 	return schema.Schema{
 		Description: "Blocks, which deny traffic of all the tenant's VMs whatever the rules say. They change at once.",
 		Attributes: map[string]schema.Attribute{
-			"id":     constant("The set's."),
-			"set_id": constant("The set that this resource writes, and that its destroy empties."),
+			"id":        constant("The set's."),
+			"set_id":    constant("The set that this resource writes, and that its destroy empties."),
+			"import_id": schema.StringAttribute{Computed: true, Description: "After an import, a word that tells this resource from any other that has the set."},
 			"by": schema.StringAttribute{
 				Optional: true, Computed: true, Default: stringdefault.StaticString(string(client.RoleTenant)),
 				Description: "tenant, or operator for blocks that the tenant cannot lift.",
@@ -147,6 +149,7 @@ func (s *blockSet) read(ctx context.Context, c *call) error {
 			by, set = string(client.RoleTenant), by
 		}
 		s.ID, s.SetID, s.By = types.StringValue(set), types.StringValue(cmp.Or(set, string(client.OwnRuleSet))), types.StringValue(by)
+		s.ImportID = types.StringValue(drawnWord())
 	}
 	written, linesFor := s.Blocks.Elements(), map[policy.Block][]string{}
 	for _, line := range slices.Sorted(maps.Keys(written)) {

@@ -7,10 +7,38 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/hashicorp/terraform-plugin-framework/types"
+
 	"github.com/palisade-cloud/palisade/client"
 )
 
+// blockClaims has a file for each resource that this run has planned, under the name of its set.
+type blockClaims struct{ runFolder }
+
+// add refuses a second resource for one set. An import writes nothing, so the destroy of either would lift the blocks of both.
+func (c blockClaims) add(s *blockSet) error {
+	set := c.file(string(s.owner()) + "/" + s.SetID.ValueString())
+	if err := c.write(set+s.ImportID.ValueString(), nil); err != nil {
+		return err
+	}
+	claims, err := c.filesWithPrefix(set)
+	if len(claims) > 1 {
+		return fmt.Errorf("two palisade_blocks have the set %s, and each would lift the other's blocks: "+
+			"rename a resource with a moved block, or take one of them out of the state with `state rm`", s.SetID.ValueString())
+	}
+	return err
+}
+
+func (s *blockSet) planDelete(c *connection) error { return c.blockClaims.add(s) }
+
 func (s *blockSet) plan(ctx context.Context, p *planning, was *blockSet) error {
+	s.ImportID = types.StringNull()
+	if was != nil {
+		s.ImportID = was.ImportID
+		if err := p.blockClaims.add(was); err != nil {
+			return err
+		}
+	}
 	if !p.changes {
 		return nil
 	}

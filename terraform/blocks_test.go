@@ -62,7 +62,8 @@ func (w *workspace) block(by client.Role, cidr string) {
 
 // asOperator gives the workspace the operator's token, and returns the configuration that then names its tenant.
 func (w *workspace) asOperator() string {
-	check(cluster.Save(filepath.Join(w.dir, "config.json")))
+	w.Access = cluster
+	check(w.Save(filepath.Join(w.dir, "config.json")))
 	return fmt.Sprintf("provider \"palisade\" {\n tenant = %q\n}\n", must(w.Get(w.t.Context())).ID)
 }
 
@@ -115,4 +116,14 @@ func TestAnUpdateMovesABlocksEndBothWays(t *testing.T) {
 	w.apply(blocksOf("192.0.2.1", "192.0.2.2"+until(time.Hour), "192.0.2.3"))
 	w.apply(blocksOf("192.0.2.1"+until(time.Hour), "192.0.2.2", "192.0.2.3"+longAgo))
 	w.blocks("192.0.2.1/32", "192.0.2.2/32")
+}
+
+func TestTwoResourcesCannotHaveOneSetOfBlocks(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(blocksOf("192.0.2.1/32"))
+	renamed := strings.Replace(blocksOf("192.0.2.1/32"), `"b"`, `"c"`, 1)
+	set := must(client.All(w.Blocks(t.Context(), client.BlockFilter{})))[0].Set
+	w.fails("apply", renamed+fmt.Sprintf("\nimport {\n to = palisade_blocks.c\n id = %q\n}", set), "moved block")
+	w.apply(renamed+"\nmoved {\n from = palisade_blocks.b\n to = palisade_blocks.c\n}", "0 destroyed")
+	w.blocks("192.0.2.1/32")
 }

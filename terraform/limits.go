@@ -1,9 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"os"
 	"slices"
+	"strconv"
+	"sync"
 
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/types"
@@ -33,24 +37,25 @@ func (*vmLimits) schema() schema.Schema {
 	}
 }
 
+func (l *vmLimits) limits() []*types.Int64 {
+	return []*types.Int64{&l.Bandwidth, &l.DiskIOPS, &l.DiskMiB}
+}
+
 func (l *vmLimits) plan(_ context.Context, p *planning, was *vmLimits) error {
-	given := slices.DeleteFunc([]types.Int64{l.Bandwidth, l.DiskIOPS, l.DiskMiB}, types.Int64.IsNull)
+	given := slices.DeleteFunc(l.limits(), (*types.Int64).IsNull)
 	switch {
-	case len(given) == 0 || slices.ContainsFunc(given, func(n types.Int64) bool { return !n.IsUnknown() && n.ValueInt64() < 1 }):
+	case len(given) == 0 || slices.ContainsFunc(given, func(n *types.Int64) bool { return !n.IsUnknown() && n.ValueInt64() < 1 }):
 		return errors.New("give one or more of bandwidth_mbit, disk_iops and disk_mib_per_second, each at least 1")
 	case p.changes && p.token.Role != client.RoleOperator:
 		return errors.New("only an operator can change a VM's limits")
 	}
-	p.replaceIf(was != nil && !l.VM.Equal(was.VM), "vm")
+	if was != nil && (!l.VM.Equal(was.VM) || p.vmNames.has(was.VM.ValueString())) {
+		l.ID = types.StringUnknown()
+	}
 	return nil
 }
 
 func (l *vmLimits) create(ctx context.Context, c *call) error {
-	held, err := c.VM(ctx, client.VMID(l.VM.ValueString()))
-	if err != nil {
-		return err
-	}
-	l.ID = types.StringValue(string(held.ID))
 	return l.update(ctx, c, new(vmLimits))
 }
 
@@ -70,23 +75,103 @@ func (l *vmLimits) read(ctx context.Context, c *call) error {
 			*limit = types.Int64Value(int64(n))
 		}
 	}
-	return nil
+	return c.limitsGiven.forget(held.ID)
 }
 
+// update gives the limits to the VM that vm now means, and takes them from any other that had them.
 func (l *vmLimits) update(ctx context.Context, c *call, was *vmLimits) error {
+	c.limitsGiven.Lock()
+	defer c.limitsGiven.Unlock()
+	held, err := c.VM(ctx, client.VMID(cmp.Or(l.ID.ValueString(), l.VM.ValueString())))
+	if err != nil {
+		return err
+	}
+	var edits []client.Edit
+	if l.ID = types.StringValue(string(held.ID)); !was.ID.IsNull() && !l.ID.Equal(was.ID) {
+		if edits, err = was.reset(ctx, c); err != nil && !isMissing(err) {
+			return err
+		}
+		was = new(vmLimits)
+	}
+	if patch := l.patch(was); patch != (client.LimitsPatch{}) {
+		edits = append(edits, client.Edit{LimitVM: &client.LimitVM{VM: held.ID, LimitsPatch: patch}})
+	}
+	if edits != nil {
+		if err := c.change(ctx, edits...); err != nil {
+			return err
+		}
+	}
+	return c.limitsGiven.note(held.ID, l)
+}
+
+func (l *vmLimits) patch(was *vmLimits) client.LimitsPatch {
 	changed := func(now, was types.Int64) *int {
 		if now.Equal(was) {
 			return nil
 		}
 		return new(int(now.ValueInt64()))
 	}
-	patch := client.LimitsPatch{BandwidthMbit: changed(l.Bandwidth, was.Bandwidth), DiskIOPS: changed(l.DiskIOPS, was.DiskIOPS), DiskMiBPerSecond: changed(l.DiskMiB, was.DiskMiB)}
-	if patch == (client.LimitsPatch{}) {
-		return nil
+	return client.LimitsPatch{BandwidthMbit: changed(l.Bandwidth, was.Bandwidth), DiskIOPS: changed(l.DiskIOPS, was.DiskIOPS), DiskMiBPerSecond: changed(l.DiskMiB, was.DiskMiB)}
+}
+
+// reset returns any edit that gives the VM the defaults again. It spares the limits that another resource has given it in this run.
+func (l *vmLimits) reset(ctx context.Context, c *call) ([]client.Edit, error) {
+	held, err := c.VM(ctx, client.VMID(l.ID.ValueString()))
+	if err != nil {
+		return nil, err
 	}
-	return c.change(ctx, client.Edit{LimitVM: &client.LimitVM{VM: client.VMID(l.ID.ValueString()), LimitsPatch: patch}})
+	ending := *l
+	for i, limit := range ending.limits() {
+		if c.limitsGiven.has(held.ID, i) {
+			*limit = types.Int64Null()
+		}
+	}
+	if patch := new(vmLimits).patch(&ending); patch != (client.LimitsPatch{}) {
+		return []client.Edit{{LimitVM: &client.LimitVM{VM: held.ID, LimitsPatch: patch}}}, nil
+	}
+	return nil, nil
 }
 
 func (l *vmLimits) delete(ctx context.Context, c *call) error {
-	return (&vmLimits{common: l.common}).update(ctx, c, l)
+	c.limitsGiven.Lock()
+	defer c.limitsGiven.Unlock()
+	edits, err := l.reset(ctx, c)
+	if edits == nil {
+		return err
+	}
+	return c.change(ctx, edits...)
+}
+
+// limitsGiven has an empty file for each limit that this run has given a VM, by its index in vmLimits.limits.
+// The lock keeps one resource from giving a limit while another resets it.
+type limitsGiven struct {
+	runFolder
+	sync.Mutex
+}
+
+func (g *limitsGiven) fileOf(target client.VMID, limit int) string {
+	return g.file(string(target)) + strconv.Itoa(limit)
+}
+
+func (g *limitsGiven) note(target client.VMID, l *vmLimits) (err error) {
+	for i, limit := range l.limits() {
+		if !limit.IsNull() {
+			err = errors.Join(err, g.write(g.fileOf(target, i), nil))
+		}
+	}
+	return err
+}
+
+func (g *limitsGiven) has(target client.VMID, limit int) bool {
+	_, err := os.Stat(g.fileOf(target, limit))
+	return err == nil
+}
+
+// forget takes back what an earlier apply of the same run has noted, as under `tofu test`.
+func (g *limitsGiven) forget(target client.VMID) error {
+	files, err := g.filesWithPrefix(g.file(string(target)))
+	for _, file := range files {
+		err = errors.Join(err, os.RemoveAll(file))
+	}
+	return err
 }

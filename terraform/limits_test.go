@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -31,4 +32,34 @@ func TestAnOperatorLimitsAVM(t *testing.T) {
 	has(2000, defaults.DiskIOPS)
 	w.tofu("destroy")
 	has(defaults.BandwidthMbit, defaults.DiskIOPS)
+}
+
+func TestLimitsFollowTheirVM(t *testing.T) {
+	w := newWorkspace(t)
+	provider := w.asOperator()
+	for _, step := range [][]string{{"v"}, {"v2"}, {"v2", "-replace=palisade_vm_limits.l"}, {"v2", "-replace=palisade_vm.v"}} {
+		// Terraform would pass create_before_destroy on to the VM, whose name could then not be kept.
+		w.write(provider + vmCalled("v", step[0], "") + fmt.Sprintf(`
+resource "palisade_vm_limits" "l" {
+  vm             = palisade_vm.v.name
+  bandwidth_mbit = 10
+  lifecycle { create_before_destroy = %t }
+}`, !slices.Contains(step, "-replace=palisade_vm.v")))
+		w.tofu(append([]string{"apply"}, step[1:]...)...)
+		if got := w.vm(client.VMID(step[0])).Limits.BandwidthMbit; got != 10 {
+			t.Errorf("%q leaves %d Mbit/s", step, got)
+		}
+	}
+}
+
+func TestLimitsThatArriveAfterTheirDestroyDoNothing(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))
+	defaults := w.vm("db").Limits
+	deliver := w.interruptHeld(w.asOperator() + "resource \"palisade_vm_limits\" \"l\" {\n vm = \"db\"\n bandwidth_mbit = 2000\n}")
+	w.tofu("destroy")
+	deliver()
+	if got := w.vm("db").Limits; got != defaults {
+		t.Errorf("the limits are %+v", got)
+	}
 }

@@ -80,6 +80,8 @@ type connection struct {
 	quota               client.Quota
 	sets                setsSeen
 	deletedSets         deletedSets
+	blockClaims         blockClaims
+	limitsGiven         limitsGiven
 	replacements        replacements
 	retirements         retirements
 }
@@ -112,6 +114,7 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	made := &connection{
 		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
+		blockClaims: blockClaims{runFolderOf(identity, "blocks")}, limitsGiven: limitsGiven{runFolder: runFolderOf(identity, "limits")},
 		replacements: replacements{runFolderOf(identity, "replacement")}, retirements: retirements{runFolderOf(identity, "retirement")},
 	}
 	return made, made.readClock(ctx)

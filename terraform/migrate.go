@@ -34,12 +34,28 @@ func migrateTenant(ctx context.Context, m *common, private privateState) diag.Di
 }
 
 // migrate adopts the group's own set, which is what the cluster has made of the rules that it had.
-func (s *ruleSet) migrate(context.Context, *connection) error {
+func (s *ruleSet) migrate(ctx context.Context, c *connection) error {
 	if !s.SetID.IsNull() || s.Group.IsNull() {
 		return nil
 	}
 	// The id follows from the state alone, since a run may move the rules to that set and then die before it saves another.
 	s.SetID, s.Adopted = types.StringValue("rs-"+digest(s.ID.ValueString())[:16]), types.StringValue(string(client.OwnRuleSet))
+	peers := map[string]client.GroupID{}
+	for _, r := range s.parse() {
+		name := peerName(r)
+		if name == "" || peers[name] != "" {
+			continue
+		}
+		peer, err := c.Group(ctx, r.PeerGroup)
+		if isMissing(err) || c.groupNames.has(name) { // Only a refresh can tell which group it was.
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		peers[name] = peer.ID
+	}
+	s.PeerIDs = mapOf(peers)
 	return nil
 }
 

@@ -144,3 +144,14 @@ func TestUserDataThatWasOnlyRecordedShowsAsAChange(t *testing.T) {
 	w.write(strings.Replace(config, "#cloud-config", "other", 1))
 	w.says(w.tofu("plan"), "palisade_vm.v must be replaced")
 }
+
+func TestAnEarlierReleasesStateUndoesNoEditByHand(t *testing.T) {
+	w, config := asOfRelease(t, "0.3.1")
+	const byHand = "ingress tcp/9 from 192.0.2.9/32"
+	must(w.Change(t.Context(), []client.Edit{
+		{RemoveRule: &client.RemoveRule{Group: "a", Rule: new(ruleOf("ingress tcp/22 from b"))}}, {AddRule: &client.AddRule{Group: "a", Rule: ruleOf(byHand)}},
+	}))
+	w.write(strings.Replace(config, "visitors", "callers", 1))
+	w.tofu("apply", "-refresh=false")
+	w.hasRules("a", byHand, openRule)
+}

@@ -60,6 +60,19 @@ func (r runFolder) write(file string, data []byte) error {
 	return os.WriteFile(file, data, 0o600)
 }
 
+func (r runFolder) filesWithPrefix(prefix string) (files []string, _ error) {
+	entries, err := os.ReadDir(r.folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if file := filepath.Join(r.folder, entry.Name()); strings.HasPrefix(file, prefix) {
+			files = append(files, file)
+		}
+	}
+	return files, nil
+}
+
 // give also takes back a name that stays with its object, since `tofu test` makes many plans in one run.
 func (n newNames) give(was, now types.String) error {
 	file := n.file(now.ValueString())
@@ -93,6 +106,11 @@ func sweepNames() {
 // names reports whether a reference, which may be an id or a name in any case, is to that object.
 func names[ID ~string](ref string, id ID, name string) bool {
 	return fold.Text(ref) == string(id) || fold.Text(ref) == fold.Text(name)
+}
+
+// namePassedOn refuses an update whose plan took a name for another group than it now means.
+func namePassedOn(name string) error {
+	return fmt.Errorf("the name %s has passed to another group, which the plan did not show: plan again, with a refresh", name)
 }
 
 const defaultGroup = "default"

@@ -134,3 +134,27 @@ func TestAConfigurationThatAPlanRefusesCanStillBeDestroyed(t *testing.T) {
 	w.fails("plan", vmWith("a", `image = "none"`)+vmWith("b", `image = "none"`), "no image")
 	w.says(w.tofu("destroy", "-refresh=false"), "1 destroyed")
 }
+
+func TestASavedPlanFollowsNoNameThatHasPassedOn(t *testing.T) {
+	w := withGroups(t)
+	const named = "ingress tcp/22 from a"
+	w.apply(vmWith("v", `groups = ["a"]`) + rulesOf("r", "b", named))
+	config := vmWith("v", "groups = [\"a\"]\n labels = { tier = \"web\" }") + rulesOf("r", "b", named, openRule)
+	w.write(config)
+	w.tofu("plan", "-out=saved")
+	must(w.Change(t.Context(), []client.Edit{
+		{UpdateGroup: &client.UpdateGroup{Group: "a", GroupPatch: client.GroupPatch{Name: new("former")}}}, {CreateGroup: &client.GroupSpec{Name: "a"}},
+	}))
+	w.fails("apply saved", config, "has passed to another group")
+	w.hasRules("b", "ingress tcp/22 from former")
+	if members := must(w.Group(t.Context(), "a")).Members; members != 0 {
+		t.Errorf("the new group has %d members", members)
+	}
+}
+
+func TestAStopInASuspensionDoesNotPassForDone(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(vmWith("v", ""))
+	must(w.Change(t.Context(), []client.Edit{{SuspendTenant: &client.SuspendTenant{}}}))
+	w.fails("apply", vmWith("v", "stopped = true"), "suspended")
+}

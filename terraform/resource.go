@@ -124,8 +124,8 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 		out.Diagnostics = append(in.State.Get(ctx, was), out.Private.SetKey(ctx, successorKey, nil)...)
 	}
 	if in.Plan.Raw.IsNull() {
-		if m, ok := any(was).(interface{ planDelete() error }); ok && was != nil {
-			report(&out.Diagnostics, "Cannot plan palisade_"+r.name, m.planDelete())
+		if m, ok := any(was).(interface{ planDelete(*connection) error }); ok && was != nil {
+			report(&out.Diagnostics, "Cannot plan palisade_"+r.name, m.planDelete(r.connection))
 		}
 		return
 	}
@@ -166,7 +166,7 @@ func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, o
 	}
 	err := P(&m).create(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics})
 	if !P(&m).shared().ID.IsUnknown() {
-		out.Diagnostics.Append(out.State.Set(ctx, &m)...)
+		out.Diagnostics.Append(append(out.State.Set(ctx, &m), noteUnanswered(ctx, out.Private, err)...)...)
 	}
 	report(&out.Diagnostics, "Cannot create palisade_"+r.name, err)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -224,6 +225,9 @@ func (s *ruleSet) update(ctx context.Context, c *call, was *ruleSet) error {
 	s.SetID = was.SetID
 	for {
 		g, rules, err := s.target(ctx, c)
+		if err == nil {
+			err = s.checkPeers(c, was)
+		}
 		if err != nil {
 			return err
 		}
@@ -262,6 +266,20 @@ func (s *ruleSet) update(ctx context.Context, c *call, was *ruleSet) error {
 		s.ID = types.StringValue(string(g.ID))
 		return err
 	}
+}
+
+// checkPeers refuses an update if its peers' names may mean other groups than they did in the plan.
+func (s *ruleSet) checkPeers(c *call, was *ruleSet) error {
+	if was.PeerIDs.IsNull() {
+		return errors.New("this state is of an earlier release, and does not say which groups its rules named: plan again, with a refresh")
+	}
+	now := textsByKey(s.PeerIDs)
+	for name, then := range textsByKey(was.PeerIDs) {
+		if peer, named := now[name]; named && peer != then && !c.groupNames.has(name) {
+			return namePassedOn(name)
+		}
+	}
+	return nil
 }
 
 // amend returns the edits that do what the plan showed, and no more: a rule that someone has since added, revoked, described or given another end stays so.

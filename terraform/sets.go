@@ -2,11 +2,8 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -54,23 +51,18 @@ func (d deletedSets) note(g *client.Group, set client.RuleSet) error {
 
 // rulesOf returns the marks of the rules that this run has taken from a group.
 func (d deletedSets) rulesOf(g *client.Group) (map[string]bool, error) {
-	entries, err := os.ReadDir(d.folder)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	marks, prefix := map[string]bool{}, d.file(string(g.ID))
-	for _, entry := range entries {
-		if file := filepath.Join(d.folder, entry.Name()); strings.HasPrefix(file, prefix) {
-			data, err := os.ReadFile(file)
-			if err != nil {
-				return nil, err
-			}
-			for mark := range strings.FieldsSeq(string(data)) {
-				marks[mark] = true
-			}
+	files, err := d.filesWithPrefix(d.file(string(g.ID)))
+	marks := map[string]bool{}
+	for _, file := range files {
+		data, err := os.ReadFile(file)
+		if err != nil {
+			return nil, err
+		}
+		for mark := range strings.FieldsSeq(string(data)) {
+			marks[mark] = true
 		}
 	}
-	return marks, nil
+	return marks, err
 }
 
 // groupsBySet is of use only for drawn ids, which no two groups have.

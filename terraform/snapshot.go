@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/types"
@@ -36,7 +38,7 @@ func (*snapshot) schema() schema.Schema {
 func (s *snapshot) id() client.SnapshotID { return client.SnapshotID(s.ID.ValueString()) }
 
 // plan never replaces a snapshot. That would delete it, and every VM that is made of it, with no surety that another can be taken.
-func (s *snapshot) plan(_ context.Context, p *planning, was *snapshot) error {
+func (s *snapshot) plan(ctx context.Context, p *planning, was *snapshot) error {
 	same := func(a, b types.String) bool { return fold.Text(a.ValueString()) == fold.Text(b.ValueString()) }
 	switch {
 	case was == nil && s.VM.IsNull():
@@ -46,18 +48,45 @@ func (s *snapshot) plan(_ context.Context, p *planning, was *snapshot) error {
 	case was == nil:
 	case !same(s.Name, was.Name):
 		return fmt.Errorf("snapshot %s cannot be renamed: to take another, add a resource, and remove this one once that is stored", was.Name.ValueString())
-	case !s.VM.IsNull() && !same(s.VM, was.VMID) && !same(s.VM, was.VMName):
-		return fmt.Errorf("snapshot %s is of VM %s, and vm now means another: remove vm to keep the snapshot, and add a resource to take another", s.Name.ValueString(), was.VMID.ValueString())
+	case s.VM.IsUnknown():
+		return s.ofAnotherVM()
+	case !p.vmNames.has(s.VM.ValueString()): // Only the apply can tell whose a new name is.
+		return s.update(ctx, p.call, was)
 	}
 	return nil
 }
 
+func (s *snapshot) ofAnotherVM() error {
+	return fmt.Errorf("snapshot %s is of VM %s, and vm no longer means that: remove vm to keep the snapshot, and add a resource to take another", s.Name.ValueString(), s.VMID.ValueString())
+}
+
+// update changes nothing, and makes sure that vm still means the snapshot's.
+func (s *snapshot) update(ctx context.Context, c *call, was *snapshot) error {
+	if s.VM.IsNull() || s.VM.Equal(was.VM) || names(s.VM.ValueString(), was.VMID.ValueString(), was.VMName.ValueString()) {
+		return nil
+	}
+	held, err := c.VM(ctx, client.VMID(s.VM.ValueString()))
+	if isMissing(err) || err == nil && string(held.ID) != s.VMID.ValueString() {
+		return s.ofAnotherVM()
+	}
+	return err
+}
+
+func (s *snapshot) take(ctx context.Context, c *call, opts ...client.WriteOption) (*client.Snapshot, error) {
+	return c.CreateSnapshot(ctx, client.SnapshotSpec{VM: client.VMID(s.VM.ValueString()), Name: s.Name.ValueString()}, opts...)
+}
+
 func (s *snapshot) create(ctx context.Context, c *call) error {
-	taken, err := c.CreateSnapshot(ctx, client.SnapshotSpec{VM: client.VMID(s.VM.ValueString()), Name: s.Name.ValueString()})
+	before, err := c.Enforcement(ctx)
+	if err != nil {
+		return err
+	}
+	key := c.newKey()
+	taken, err := s.take(ctx, c, client.IdempotencyKey(key))
 	if taken != nil {
 		s.observe(taken)
 	} else if inDoubt(err) {
-		return fmt.Errorf("%s: if `palisade snapshot list` shows %s, import it or delete it", err.Error(), s.Name.ValueString())
+		s.ID, s.VMID, s.VMName = types.StringValue(fmt.Sprintf("%s%s@%d", unanswered, key, before.Committed)), types.StringNull(), types.StringNull()
 	}
 	return err
 }
@@ -81,6 +110,33 @@ func (s *snapshot) read(ctx context.Context, c *call) error {
 	return nil
 }
 
-func (*snapshot) update(context.Context, *call, *snapshot) error { return nil }
+func (s *snapshot) delete(ctx context.Context, c *call) error {
+	if s.isUnanswered() {
+		if err := s.settle(ctx, c); err != nil {
+			return err
+		}
+	}
+	key := c.newKey()
+	err := c.DeleteSnapshot(ctx, s.id(), client.IdempotencyKey(key))
+	if inDoubt(err) {
+		return unansweredError{err, unanswered + key}
+	}
+	return err
+}
 
-func (s *snapshot) delete(ctx context.Context, c *call) error { return c.DeleteSnapshot(ctx, s.id()) }
+// settle learns what an unanswered create made. It repeats the create only if that has arrived, and so takes no snapshot.
+func (s *snapshot) settle(ctx context.Context, c *call) error {
+	arrived, err := c.spend(ctx, s.ID.ValueString(), defaultGroup)
+	if err != nil || !arrived {
+		return cmp.Or(err, error(errMissing))
+	}
+	key, _, _ := strings.Cut(strings.TrimPrefix(s.ID.ValueString(), unanswered), "@")
+	taken, err := s.take(ctx, c, client.IdempotencyKey(key), client.NoWait())
+	if code := client.CodeOf(err); code != "" && code.Settles() && code != client.CodeKeyReused && !inDoubt(err) {
+		return errMissing // it was refused
+	}
+	if err == nil {
+		s.observe(taken)
+	}
+	return err
+}

@@ -224,6 +224,7 @@ func (v *vm) read(ctx context.Context, c *call) error {
 	}
 	v.ID, v.Address, v.Name = types.StringValue(string(held.ID)), types.StringValue(held.Address), text(v.Name, held.Name)
 	v.CPUs, v.MemoryMiB, v.DiskMiB = types.Int64Value(int64(held.CPUs)), types.Int64Value(int64(held.MemoryMiB)), diskSize(held)
+	held.Stopped = held.Stopped && !held.Suspended // It is still meant to run, and will when its tenant is resumed.
 	v.Stopped, v.State, v.GroupIDs = types.BoolValue(held.Stopped), types.StringValue(string(held.State)), setOf(held.Groups)
 	warnOfState(c, held)
 	v.Image, v.Zone = foldedText(v.Image, string(held.Image)), foldedText(v.Zone, held.Zone)
@@ -376,6 +377,16 @@ func (v *vm) regroup(ctx context.Context, c *call, was *vm) (edits []client.Edit
 	v.GroupIDs = setOf(after)
 	before := texts[string](was.GroupIDs.Elements())
 	unsettled := texts[string](was.Unsettled.Elements())
+	for _, ref := range v.groups() {
+		if !slices.Contains(was.groups(), ref) || c.groupNames.has(string(ref)) {
+			continue
+		}
+		if g, err := c.Group(ctx, ref); err != nil {
+			return nil, err
+		} else if !slices.Contains(before, string(g.ID)) {
+			return nil, namePassedOn(string(ref))
+		}
+	}
 	for _, g := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(before, unsettled)))) {
 		if slices.Contains(after, g) {
 			continue

@@ -113,7 +113,29 @@ func (v *vm) tryCreate(ctx context.Context, p *planning, before ...client.Edit) 
 	if len(v.groups()) > *p.quota.GroupsPerVM {
 		return fmt.Errorf("the VM would be in %d groups, and the quota is %d", len(v.groups()), *p.quota.GroupsPerVM)
 	}
-	return p.Check(ctx, append(before, client.Edit{CreateVM: v.knownSpec(ctx, p)}))
+	return v.planned(ctx, p).try(ctx, p.connection, before...)
+}
+
+// plannedVM is what a plan knows of a new VM.
+type plannedVM struct {
+	client.VMSpec
+	// SourceUnknown says that it will have an image or a snapshot, which the spec lacks.
+	SourceUnknown bool
+}
+
+func (v *vm) sourceUnknown() bool { return v.Image.IsUnknown() || v.Snapshot.IsUnknown() }
+
+func (v *vm) planned(ctx context.Context, p *planning) plannedVM {
+	return plannedVM{*v.knownSpec(ctx, p), v.sourceUnknown()}
+}
+
+// try drops the verdict on room if that is for a VM with no disk, which needs another kind of host.
+func (v plannedVM) try(ctx context.Context, c *connection, before ...client.Edit) error {
+	err := c.Check(ctx, append(before, client.Edit{CreateVM: &v.VMSpec}))
+	if v.SourceUnknown && client.CodeOf(err) == client.CodeNoCapacity {
+		return nil
+	}
+	return err
 }
 
 // knownSpec leaves out what is not known yet, and the groups that this plan names anew.
@@ -122,7 +144,7 @@ func (v *vm) knownSpec(ctx context.Context, p *planning) *client.VMSpec {
 	var size types.Int64 // a replacement does not inherit the size that the old disk has come to
 	p.diagnostics.Append(p.config.GetAttribute(ctx, path.Root("disk_mib"), &size)...)
 	spec.DiskMiB = int(size.ValueInt64())
-	if v.Image.IsUnknown() || v.Snapshot.IsUnknown() {
+	if v.sourceUnknown() {
 		spec.DiskMiB = 0
 	}
 	spec.Groups = slices.DeleteFunc(spec.Groups, func(ref client.GroupID) bool { return p.groupNames.has(string(ref)) })
@@ -159,6 +181,9 @@ func (v *vm) checkReplacement(ctx context.Context, p *planning, target client.VM
 	err := v.tryCreate(ctx, p, old.makeWay())
 	if e, ok := errors.AsType[*client.Error](err); ok && strings.HasPrefix(e.Field, "edits[0]") { // it is gone already, or will not go
 		return v.sureRefusal(p, v.tryCreate(ctx, p))
+	}
+	if err == nil && v.sourceUnknown() {
+		return nil
 	}
 	if err == nil {
 		return p.replacements.checkTogether(ctx, p.connection, old, *v.knownSpec(ctx, p))

@@ -86,14 +86,14 @@ var errRetiredEarlier = errors.New("an earlier apply ended halfway through this 
 
 // noteForPredecessor says what the plan knows of a new VM. Its keys and user data have been checked already, and may be secret.
 func (v *vm) noteForPredecessor(ctx context.Context, p *planning) ([]byte, error) {
-	spec := v.knownSpec(ctx, p)
+	spec := v.planned(ctx, p)
 	spec.SSHKeys, spec.UserData = nil, ""
 	return json.Marshal(spec)
 }
 
 // retire is the destroy that begins a replacement. It leaves the VM as it is if what is known of its successor would be refused now.
 func retire(ctx context.Context, c *call, old client.VMID) error {
-	var successor client.VMSpec
+	var successor plannedVM
 	if err := json.Unmarshal(c.successor, &successor); err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func retire(ctx context.Context, c *call, old client.VMID) error {
 		return errors.New("the name of this VM's replacement is not known yet, so its disk could not be kept until that is made: " +
 			"give the resource create_before_destroy = true in its lifecycle, or first apply what the name depends on, with -target")
 	}
-	err = c.Check(ctx, []client.Edit{outgoingOf(held).makeWay(), {CreateVM: &successor}})
+	err = successor.try(ctx, c.connection, outgoingOf(held).makeWay())
 	if e, ok := errors.AsType[*client.Error](err); ok && e.Code.Settles() {
 		// The error is not wrapped, since a missing group would then be taken for a missing VM.
 		return fmt.Errorf("%s%s\n\nThe VM is left as it is, since its replacement would be refused", e.Message, outgoingOf(held).advice(err))

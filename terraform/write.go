@@ -25,6 +25,8 @@ const (
 // and after an @ a version from before the create, which tells when that key may be forgotten.
 const unanswered = "unanswered:"
 
+func (c *connection) newKey() string { return string(c.token.Role) + "-" + rand.Text() }
+
 // commit makes a change, and does not wait for hosts.
 // If it gets no verdict, it returns an id that stands in for whatever it may have made.
 func (c *connection) commit(ctx context.Context, edits []client.Edit) (_ *client.Change, standIn string, _ error) {
@@ -32,7 +34,7 @@ func (c *connection) commit(ctx context.Context, edits []client.Edit) (_ *client
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(answerGrace, cancel) })()
 	for giveUp := time.Now().Add(retryFor); ; {
-		key := string(c.token.Role) + "-" + rand.Text()
+		key := c.newKey()
 		change, err := c.Change(patient, edits, client.NoWait(), client.IdempotencyKey(key))
 		if inDoubt(err) || client.CodeOf(err) == client.CodeAlreadyApplied {
 			return nil, unanswered + key, err
