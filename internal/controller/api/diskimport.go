@@ -45,10 +45,8 @@ func uploadCutShort(err error) error {
 }
 
 type diskUpload struct {
-	InTenant
+	Editing
 	InVM
-	Keyed
-	Waiting
 	LayerOn client.ImageID `query:"layer_on" doc:"Only for a file that is the bare layer of a disk: the image that it was made on."`
 }
 
@@ -93,12 +91,12 @@ func (s *Server) importFile(ctx context.Context, in *diskUpload) (*reply[client.
 			return nil, err
 		}
 		c.began = time.Now()
-		return s.commitImport(ctx, in.Waiting, i.edit)
+		return s.commitImport(ctx, &in.Editing, i.edit)
 	}
 	if err := i.send(ctx); err != nil {
 		return nil, err
 	}
-	return i.commit(context.WithoutCancel(ctx), in.Waiting) // A client that leaves now has sent all that it had to.
+	return i.commit(context.WithoutCancel(ctx), &in.Editing) // A client that leaves now has sent all that it had to.
 }
 
 // plan finds the host, and the most that the file may hold. What the log would refuse of any file is refused before the file is sent.
@@ -108,7 +106,11 @@ func (i *importing) plan(st *state.State, in *diskUpload) error {
 		return err
 	}
 	i.edit.VM, i.edit.Host = state.VMRef{ID: v.ID}, v.Host
-	if _, refusal := st.DryRun(&state.Command{At: i.server.now(), Actor: i.token.ID, Change: importChange(i.caller, i.edit)}); refusal != nil {
+	change, err := importChange(i.caller, &in.Editing, i.edit)
+	if err != nil {
+		return err
+	}
+	if _, refusal := st.DryRun(&state.Command{At: i.server.now(), Actor: i.token.ID, Change: change}); refusal != nil {
 		return refusal
 	}
 	largestMiB, byQuota := st.LargestImport(v)
@@ -142,8 +144,8 @@ func (i *importing) send(ctx context.Context) error {
 }
 
 // commit has the host discard its disk if the log will not take that.
-func (i *importing) commit(ctx context.Context, w Waiting) (*reply[client.Change], error) {
-	out, err := i.server.commitImport(ctx, w, i.edit)
+func (i *importing) commit(ctx context.Context, in *Editing) (*reply[client.Change], error) {
+	out, err := i.server.commitImport(ctx, in, i.edit)
 	if _, refused := errors.AsType[*state.Error](err); refused || client.CodeOf(err) == client.CodeOverloaded {
 		ctx, cancel := context.WithTimeout(ctx, bulk.ConnectTimeout)
 		defer cancel()
@@ -183,26 +185,29 @@ func (c *caller) relayIn(ctx context.Context, host bulk.Peer, request bulk.Uploa
 }
 
 func (s *Server) importKeptDisk(ctx context.Context, in *struct {
-	InTenant
+	Editing
 	InVM
-	Keyed
-	Waiting
 	Body client.KeptDiskImport
 }) (*reply[client.Change], error) {
 	disk, err := parseDisk(in.Body.Disk)
 	if err != nil {
 		return nil, err
 	}
-	return s.commitImport(ctx, in.Waiting, &state.ImportDisk{VM: vmRef(in.VM), Kept: disk})
+	return s.commitImport(ctx, &in.Editing, &state.ImportDisk{VM: vmRef(in.VM), Kept: disk})
 }
 
-func importChange(c *caller, edit *state.ImportDisk) *state.Change {
-	return &state.Change{Tenant: c.tenant, Edits: []state.Edit{{ImportDisk: edit}}, BoundText: true}
+func importChange(c *caller, in *Editing, edit *state.ImportDisk) (*state.Change, error) {
+	version, err := parseETag(withoutVMMark(in.IfMatch))
+	return &state.Change{Tenant: c.tenant, Edits: []state.Edit{{ImportDisk: edit, IfVersion: version}}, BoundText: true}, err
 }
 
-func (s *Server) commitImport(ctx context.Context, w Waiting, edit *state.ImportDisk) (*reply[client.Change], error) {
+func (s *Server) commitImport(ctx context.Context, in *Editing, edit *state.ImportDisk) (*reply[client.Change], error) {
 	c := callerOf(ctx)
-	return s.commit(ctx, w, &state.Command{Change: importChange(c, edit)}, func(r *state.Result) (goal, []client.EditResult) {
+	change, err := importChange(c, in, edit)
+	if err != nil {
+		return nil, err
+	}
+	return s.commit(ctx, in.Waiting, &state.Command{Change: change}, func(r *state.Result) (goal, []client.EditResult) {
 		return goal{tenant: c.tenant}, []client.EditResult{{VM: client.VMID(r.Handled[0].String())}}
 	})
 }

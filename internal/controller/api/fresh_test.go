@@ -160,3 +160,14 @@ func TestALaggingReplicaGivesNoOldDate(t *testing.T) {
 		t.Errorf("with no quorum, got %s", got.body)
 	}
 }
+
+func TestNoDiskIsReplacedUnderAStaleETag(t *testing.T) {
+	c, acme, _ := withStoppedGuest(t)
+	ctx := t.Context()
+	stale, disk := client.IfMatch(must(acme.VM(ctx, "db")).ETag), must(client.All(acme.Disks(ctx)))[0].ID
+	must(acme.Change(ctx, []client.Edit{{UpdateVM: &client.UpdateVM{VM: "db", VMPatch: client.VMPatch{Name: new("prod")}}}}))
+	refusal(t, errOf(acme.RestoreVM(ctx, "prod", "nightly", stale)), client.CodeStale)
+	refusal(t, errOf(acme.ImportDisk(ctx, "prod", client.DiskImport{File: strings.NewReader("disk")}, stale)), client.CodeStale)
+	refusal(t, errOf(c.Operator.Tenant(acme.ID).ImportKeptDisk(ctx, "prod", disk, stale)), client.CodeStale)
+	refusal(t, errOf(acme.RestoreVM(ctx, "prod", "nightly", client.IfMatch(must(acme.VM(ctx, "prod")).ETag))), client.CodeNotFound, "nightly")
+}

@@ -112,16 +112,14 @@ func (s *Server) writeSnapshot(ctx context.Context, cmd *state.Command) (*reply[
 }
 
 func (s *Server) restoreVM(ctx context.Context, in *struct {
-	InTenant
+	Editing
 	InVM
-	Keyed
-	Waiting
 	Body client.SnapshotRestore
 }) (*reply[client.Change], error) {
 	if in.Body.Snapshot == "" {
 		return nil, fail(client.CodeInvalid, "snapshot", "name the snapshot to restore")
 	}
-	return s.commitImport(ctx, in.Waiting, &state.ImportDisk{VM: vmRef(in.VM), Snapshot: snapshotRef(in.Body.Snapshot)})
+	return s.commitImport(ctx, &in.Editing, &state.ImportDisk{VM: vmRef(in.VM), Snapshot: snapshotRef(in.Body.Snapshot)})
 }
 
 func (s *Server) getRepository(ctx context.Context, _ *struct{}) (*reply[client.Repository], error) {

@@ -31,7 +31,7 @@ const restore = defineAction("restore-snapshot", {
   title: ({ snapshot, vm }) => `Restore ${vm.name} from ${snapshot.name}`,
   about: ({ snapshot }) => `This replaces the VM's disk, so all that was written to it since ${moment(snapshot.created)} is lost. The VM must be stopped.`,
   destroys: ({ vm }) => vm.name,
-  request: ({ snapshot, vm }) => committing("POST", `${vmRoute(vm)}/restore`, { body: { snapshot: snapshot.id } }),
+  request: ({ snapshot, vm }) => committing("POST", `${vmRoute(vm)}/restore`, { body: { snapshot: snapshot.id }, ifMatch: vm.etag }),
 });
 
 const deleteSnapshot = defineAction("delete-snapshot", {

@@ -63,12 +63,14 @@ export const createVMFromSnapshot = defineAction("create-vm-from-snapshot", {
   ...newVM, label: "New VM", allowed: ({ snapshot }) => mayEditVM(snapshot), leadsTo: ({ tenant }) => path`/tenants/${tenant}/vms`,
 });
 
-function power(label, edit, { offered, ...more }) {
-  return defineAction(edit, {
+function power(label, { offered, ...more }) {
+  const verb = label.toLowerCase();
+  return defineAction(`${verb}_vm`, {
     label,
     allowed: (vm) => mayEditVM(vm) && offered(vm),
     title: (vm) => `${label} ${vm.name}`,
-    request: (vm, { force }) => change(vm.tenant, [{ [edit]: vm.id, force }]),
+    load: readVM,
+    request: (vm, { force }) => committing("POST", `${vmRoute(vm)}/${verb}`, { query: { force }, ifMatch: vm.etag }),
     ...more,
   });
 }
@@ -78,9 +80,9 @@ export const force = () => [tick("force", "Cut the power without asking", { hint
 // A guest that has ignored its power button still needs a way to be stopped.
 const isOff = (vm) => ["stopped", "crashed"].includes(vm.state) || (vm.state === "failed" && Boolean(vm.stopped));
 
-export const startVM = power("Start", "start_vm", { slot: "power", offered: isOff, about: () => "It starts with the address and the disk that it had." });
-export const stopVM = power("Stop", "stop_vm", { slot: "power", offered: (vm) => !isOff(vm), about: () => "It keeps its address and its disk.", fields: force });
-export const rebootVM = power("Reboot", "reboot_vm", { offered: (vm) => !vm.stopped, about: () => "It shuts down, and starts again.", fields: force });
+export const startVM = power("Start", { slot: "power", offered: isOff, about: () => "It starts with the address and the disk that it had." });
+export const stopVM = power("Stop", { slot: "power", offered: (vm) => !isOff(vm), about: () => "It keeps its address and its disk.", fields: force });
+export const rebootVM = power("Reboot", { offered: (vm) => !vm.stopped, about: () => "It shuts down, and starts again.", fields: force });
 
 const update = (vm, patch) =>
   committing("PATCH", vmRoute(vm), { body: patch, ifMatch: vm.etag, tenant: vm.tenant, edits: [{ update_vm: { vm: vm.id, if_match: vm.etag, ...patch } }] });
