@@ -23,7 +23,7 @@ type Preview struct {
 	Closes      []Effect `json:"closes"`
 	Blocks      []string `json:"blocks" doc:"Blocks that would be added, or given another end."`
 	Unblocks    []string `json:"unblocks" doc:"Blocks that would be lifted, or would end sooner. Another block may deny the same flows."`
-	Replaces    []string `json:"replaces,omitempty" doc:"Blocks that would be given another end or description, each as it now is."`
+	Replaces    []string `json:"replaces,omitempty" doc:"Rules and blocks that would be given another end or description, each as it now is."`
 	Quarantines []string `json:"quarantines,omitempty" doc:"Quarantines that would begin, a suspension among them."`
 	Lifts       []string `json:"lifts,omitempty" doc:"Those that would end. Another may still cut the same VMs off."`
 	Attaches    []string `json:"attaches,omitempty" doc:"Floating addresses that would begin to lead to a VM."`

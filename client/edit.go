@@ -94,13 +94,13 @@ type UpdateGroup struct {
 	GroupPatch
 }
 
-// AddRule adds a rule to the group's own set. Adding one that this has changes nothing.
+// AddRule adds a rule to the group's own set. Adding one that this has sets its end anew.
 type AddRule struct {
 	Group GroupID `json:"group"`
 	Rule  Rule    `json:"rule"`
 
-	KeepDescription bool `json:"keep_description,omitempty" doc:"If the rule has no description, give it that of the rule which this change last removed."`
-	KeepExpiry      bool `json:"keep_expiry,omitempty" doc:"The same for its end."`
+	KeepDescription bool `json:"keep_description,omitempty" doc:"If the rule is new to the group and has no description, give it that of the rule which this change last removed."`
+	KeepExpiry      bool `json:"keep_expiry,omitempty" doc:"If the rule has no end, give it that of the rule which this change last removed, unless the group's own set holds it for longer already."`
 }
 
 // RemoveRule removes a rule, given by its id or by its content, from every set of the group.

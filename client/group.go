@@ -163,8 +163,9 @@ type Plan struct {
 	Deletes  []string `json:"deletes" doc:"Names of groups."`
 	Opens    []Access `json:"opens"`
 	Closes   []Access `json:"closes"`
-	Blocks   []string `json:"blocks,omitempty" doc:"Blocks that would be added. One whose end changes is in both lists."`
-	Unblocks []string `json:"unblocks,omitempty" doc:"Blocks that the tenant's own set would lose."`
+	Blocks   []string `json:"blocks,omitempty" doc:"Blocks that would be added, or given another end."`
+	Unblocks []string `json:"unblocks,omitempty" doc:"Blocks that the tenant's own set would lose, or that would end sooner."`
+	Replaces []string `json:"replaces,omitempty" doc:"Rules and blocks that would be given another end or description, each as it now is."`
 	Edits    int      `json:"edits" doc:"Zero if the tenant already matches the file."`
 }
 

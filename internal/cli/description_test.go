@@ -51,3 +51,16 @@ func TestDescriptionsGoThroughExportAndApply(t *testing.T) {
 	apply(start+"      - {rule: ingress tcp from web, ports: 22}\n", "line 4: the rule is given both")
 	apply(start+"      - {description: alone}\n", "line 4: the direction")
 }
+
+func TestAddingARuleAgainSaysWhatThatAlters(t *testing.T) {
+	_, _, acme := setUp(t)
+	const add = "rule add default ingress tcp/22 from 192.0.2.0/24"
+	for _, step := range []struct {
+		flags string
+		says  bool
+	}{{" --description office", false}, {"", false}, {" --ttl 1h", true}, {"", true}} {
+		if _, errs, ok := acme.run("", strings.Fields(add+step.flags)...); !ok || strings.Contains(errs, "# office") != step.says {
+			t.Errorf("with %q it says %q", step.flags, errs)
+		}
+	}
+}

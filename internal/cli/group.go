@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -104,7 +105,7 @@ func groupUpdate() *cobra.Command {
 
 func ruleCommand() *cobra.Command {
 	add := editCommand("add GROUP RULE...", "Allow traffic", func(s *Session, args []string) ([]client.Edit, error) {
-		return s.additions(client.GroupID(args[0]), args[1:])
+		return s.noteReplaced(s.additions(client.GroupID(args[0]), args[1:]))
 	})
 	ttlFlag(add, "how long the rules last, such as 1h or 7d, even if they exist (default: for good)")
 	add.Flags().String("description", "", "what the rules are for; it also describes anew a rule that exists")
@@ -125,7 +126,7 @@ func ruleCommand() *cobra.Command {
 		for _, e := range in {
 			e.AddRule.KeepDescription, e.AddRule.KeepExpiry = e.AddRule.Rule.Description == nil, true
 		}
-		return append(out, in...), err
+		return s.noteReplaced(append(out, in...), err)
 	})
 	replace.Flags().String("description", "", "what the new rules are for (default: the old rule's)")
 	ttlFlag(replace, "how long the new rules last, such as 1h or 7d (default: as long as the old rule would have)")
@@ -140,6 +141,28 @@ func ruleCommand() *cobra.Command {
 		cmd.Long = cmd.Short + ".\n\n" + ruleHelp
 	}
 	return parent("rule", "Allow and revoke traffic", add, remove, replace, list)
+}
+
+const replacesNote = "this changes the end or the description of %s"
+
+// noteReplaced says which of the present rules the edits would alter, and passes them on.
+// A preview that fails or is slow does not hold them up: they may revoke something, and their own answer gives any refusal.
+func (s *Session) noteReplaced(edits []client.Edit, err error) ([]client.Edit, error) {
+	const patience = time.Second
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(s.Context(), patience)
+	defer cancel()
+	preview, err := s.Tenant.Preview(ctx, edits)
+	if err == nil {
+		for _, line := range preview.Replaces {
+			fmt.Fprintf(s.ErrOrStderr(), replacesNote+"\n", line)
+		}
+	} else if ctx.Err() != nil {
+		fmt.Fprintln(s.ErrOrStderr(), "no preview came in time; if the group has such a rule already, this may change its end or its description")
+	}
+	return edits, nil
 }
 
 func (s *Session) description() *string {

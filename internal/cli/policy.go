@@ -82,6 +82,9 @@ func (s *Session) plan(file, ifMatch string) error {
 		for _, line := range plan.Blocks {
 			t.Row("block", line)
 		}
+		for _, line := range plan.Replaces {
+			t.Line(replacesNote, line)
+		}
 		switch {
 		case plan.Edits == 0:
 			t.Line("the tenant already matches the file")

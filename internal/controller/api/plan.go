@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -16,20 +17,18 @@ import (
 // plan is the change that takes a tenant's groups to those of a file.
 // It holds rules with their peers by folded name, since a new group has no id yet.
 type plan struct {
-	current          *tenantPolicy
-	change           state.Change
-	lines            []int // of the file, for each edit
-	creates, deletes []string
-	rewrites         []rewrite
-	blocks, unblocks []string
-	now              state.Time
+	current *tenantPolicy
+	change  state.Change
+	lines   []int // of the file, for each edit
+	now     state.Time
+	// restsOnBlocks says that the plan is right only while the blocks stay as they were read.
+	restsOnBlocks bool
 }
 
 // rewrite is a group whose rules differ.
 type rewrite struct {
-	name          string
-	members       int
-	before, after []state.RuleSpec
+	name    string
+	members int
 }
 
 func (p *tenantPolicy) rulesOf(g *state.Group) []state.RuleSpec {
@@ -87,41 +86,38 @@ func (p *plan) reach(file []policyfile.Group) error {
 		kept[fold.Text(want.Name)] = true
 		switch g := existing[fold.Text(want.Name)]; {
 		case g == nil:
-			p.creates = append(p.creates, want.Name)
 			p.add(want.Line, state.Edit{CreateGroup: &state.CreateGroup{Name: want.Name, Description: want.Description}})
 		case g.Description != want.Description:
 			p.add(want.Line, state.Edit{UpdateGroup: &state.UpdateGroup{Group: state.GroupRef{ID: g.ID}, Description: &want.Description}})
 		}
 	}
 	for _, want := range file {
-		r := rewrite{name: want.Name}
+		var before, after []state.RuleSpec
 		if g := existing[fold.Text(want.Name)]; g != nil {
-			r.members, r.before = p.current.members[g.ID], p.current.rulesOf(g)
+			before = p.current.rulesOf(g)
 		}
 		for _, rule := range want.Rules {
 			spec, err := compileRule("", rule.Rule)
 			if err != nil {
 				return err
 			}
+			if spec.Term.Over(p.now) {
+				continue
+			}
 			if spec = p.current.byName(spec); spec.Rule.Peer != 0 || spec.PeerName != "" && !kept[spec.PeerName] {
 				return atLine(rule.Line, fail(client.CodeInvalid, "", "the file has no group %.80q: add it, or change the rule", rule.PeerGroup))
 			}
-			if !spec.Term.Over(p.now) {
-				r.after = append(r.after, spec)
-			}
+			after = append(after, spec)
 		}
-		if len(r.after) > 2*state.MaxRulesPerGroup {
+		if len(after) > 2*state.MaxRulesPerGroup {
 			return atLine(want.Line, fail(client.CodeInvalid, "", "a group can have at most %d rules each way", state.MaxRulesPerGroup))
 		}
-		if len(without(r.after, r.before))+len(without(r.before, r.after)) > 0 || !maps.Equal(descriptions(r.before), descriptions(r.after)) {
-			p.rewrites = append(p.rewrites, r)
-			p.add(want.Line, state.Edit{SetRules: &state.SetRules{Group: state.GroupRef{Name: want.Name}, Rules: r.after}})
+		if len(without(after, before))+len(without(before, after)) > 0 || !maps.Equal(descriptions(before), descriptions(after)) {
+			p.add(want.Line, state.Edit{SetRules: &state.SetRules{Group: state.GroupRef{Name: want.Name}, Rules: after}})
 		}
 	}
 	for _, g := range p.current.groups {
 		if !kept[fold.Text(g.Name)] {
-			p.deletes = append(p.deletes, g.Name)
-			p.rewrites = append(p.rewrites, rewrite{name: g.Name, members: p.current.members[g.ID], before: p.current.rulesOf(g)})
 			p.add(0, state.Edit{DeleteGroup: &state.GroupRef{ID: g.ID}})
 		}
 	}
@@ -172,17 +168,27 @@ func (p *plan) locate(refusal *state.Error) *client.Error {
 	return atLine(p.lines[refusal.Edit-1], fromState(refusal))
 }
 
-func (p *plan) describe() client.Plan {
-	out := client.Plan{
-		ETag: etag(p.current.version), Edits: len(p.change.Edits),
-		Creates: append([]string{}, p.creates...), Deletes: append([]string{}, p.deletes...),
-		Opens: []client.Access{}, Closes: []client.Access{},
+// describe words what the dry run of the plan's change did.
+func (p *plan) describe(tried trial) client.Plan {
+	out := client.Plan{ETag: etag(p.current.version), Edits: len(p.change.Edits), Creates: []string{}, Deletes: []string{}, Opens: []client.Access{}, Closes: []client.Access{}}
+	words, spare := newPreviewer(tried.on, p.change.Tenant, tried.Preview), spareParts
+	order := func(d state.Diff[state.Group]) string { // by name, and deleted groups last
+		return fmt.Sprint(d.After == nil, fold.Text(cmp.Or(d.After, d.Before).Name))
 	}
-	spare := spareParts
-	for _, r := range p.rewrites {
-		out.Opens = append(out.Opens, r.beyond(r.after, r.before, &spare)...)
-		out.Closes = append(out.Closes, r.beyond(r.before, r.after, &spare)...)
+	slices.SortFunc(tried.Groups, func(a, b state.Diff[state.Group]) int { return cmp.Compare(order(a), order(b)) })
+	for _, d := range tried.Groups {
+		g, before, after := cmp.Or(d.After, d.Before), words.specs(d.Before), words.specs(d.After)
+		if d.Before == nil {
+			out.Creates = append(out.Creates, g.Name)
+		} else if d.After == nil {
+			out.Deletes = append(out.Deletes, g.Name)
+		}
+		r := rewrite{name: g.Name, members: tried.on.MemberCount(g.ID)}
+		out.Opens = append(out.Opens, r.beyond(after, before, &spare)...)
+		out.Closes = append(out.Closes, r.beyond(before, after, &spare)...)
 	}
+	out.Blocks, out.Unblocks = blockLines(tried.Blocks)
+	out.Replaces = words.replaced(tried.Preview)
 	return out
 }
 

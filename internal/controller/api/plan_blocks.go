@@ -3,10 +3,8 @@ package api
 import (
 	"cmp"
 	"maps"
-	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api/policyfile"
-	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -14,42 +12,41 @@ import (
 // A policy file has the blocks of the tenant's own set, whoever applies it. One with no such list leaves all blocks alone.
 
 // reachBlocks comes after the plan has its other edits.
-func (p *plan) reachBlocks(file *policyfile.File) error {
+func (p *plan) reachBlocks(file *policyfile.File, mayEdit bool) error {
 	if file.Blocks == nil {
 		return nil
 	}
-	list, wanted := &state.BlockList{By: state.RoleTenant}, map[policy.Block]state.Block{}
+	list := &state.BlockList{By: state.RoleTenant}
 	for _, b := range file.Blocks {
 		spec, err := compileBlock(b)
 		if err != nil {
 			return err
 		}
 		list.Blocks = append(list.Blocks, spec)
-		other, listed := wanted[spec.Flows]
-		if !spec.Term.Over(p.now) && (!listed || policy.Time(other.Expires).Before(policy.Time(spec.Term.Expires))) {
-			wanted[spec.Flows] = state.Block{BlockKey: state.BlockKey{Flows: spec.Flows}, Description: *cmp.Or(spec.Description, new("")), Expires: spec.Term.Expires}
-		}
 	}
-	if p.compareBlocks(wanted) || len(p.change.Edits) > 0 { // blocks may change before the plan is applied, and it does not rest on them
+	// Blocks that match may change before the plan is applied. To set them all the same saves planning again.
+	if p.blocksDiffer(list.Blocks) || mayEdit && len(p.change.Edits) > 0 {
 		p.add(file.BlocksLine, state.Edit{SetBlocks: list})
+	} else {
+		p.restsOnBlocks = true
 	}
 	return nil
 }
 
-// compareBlocks notes what would be blocked and lifted, and reports whether anything differs. It uses up the map.
-func (p *plan) compareBlocks(wanted map[policy.Block]state.Block) (differs bool) {
-	line := func(b *state.Block) string { return ruletext.FormatBlock(describeBlock(b)) }
-	for _, had := range p.current.blocks {
-		switch want, listed := wanted[had.Flows]; {
-		case listed && want.Expires == had.Expires:
-			differs = differs || want.Description != had.Description
-			delete(wanted, had.Flows)
-		default:
-			p.unblocks = append(p.unblocks, line(had))
+func (p *plan) blocksDiffer(listed []state.BlockSpec) bool {
+	wanted := map[policy.Block]state.BlockSpec{}
+	for _, spec := range listed {
+		if other, twice := wanted[spec.Flows]; !twice || policy.Time(other.Term.Expires).Before(policy.Time(spec.Term.Expires)) {
+			wanted[spec.Flows] = spec
 		}
 	}
-	for _, flows := range slices.SortedFunc(maps.Keys(wanted), policy.Block.Compare) {
-		p.blocks = append(p.blocks, line(new(wanted[flows])))
+	for _, had := range p.current.blocks {
+		want, kept := wanted[had.Flows]
+		if !kept || want.Term.Expires != had.Expires || *cmp.Or(want.Description, new("")) != had.Description {
+			return true
+		}
+		delete(wanted, had.Flows)
 	}
-	return differs || len(p.blocks)+len(p.unblocks) > 0
+	maps.DeleteFunc(wanted, func(_ policy.Block, spec state.BlockSpec) bool { return spec.Term.Over(p.now) })
+	return len(wanted) > 0
 }

@@ -37,7 +37,6 @@ type tenantPolicy struct {
 	groups  []*state.Group
 	blocks  []*state.Block // those of the tenant's own set
 	names   map[id.Group]string
-	members map[id.Group]int
 }
 
 func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
@@ -48,9 +47,9 @@ func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 		}
 		p := &tenantPolicy{tenant: t, version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}
 		p.settled = st.Settled(t.ID)
-		p.names, p.members = make(map[id.Group]string, len(p.groups)), make(map[id.Group]int, len(p.groups))
+		p.names = make(map[id.Group]string, len(p.groups))
 		for _, g := range p.groups {
-			p.names[g.ID], p.members[g.ID] = g.Name, st.MemberCount(g.ID)
+			p.names[g.ID] = g.Name
 		}
 		for b := range st.Blocks(t.ID, state.BlockKey{}) {
 			if b.InPolicy() {
@@ -106,7 +105,8 @@ func (s *Server) makePlan(ctx context.Context, file *policyfile.File) (*plan, er
 		return nil, err
 	}
 	p := &plan{current: current, now: s.now(), change: state.Change{Tenant: callerOf(ctx).tenant, IfPolicy: current.version, WholePolicy: true}}
-	return p, s.labour(ctx, func() error { return cmp.Or(p.reach(file.Groups), p.reachBlocks(file)) })
+	mayEditBlocks := len(callerOf(ctx).token.Scope.Groups) == 0
+	return p, s.labour(ctx, func() error { return cmp.Or(p.reach(file.Groups), p.reachBlocks(file, mayEditBlocks)) })
 }
 
 func (s *Server) planPolicy(ctx context.Context, in *struct {
@@ -121,10 +121,10 @@ func (s *Server) planPolicy(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
+	var tried trial
 	if len(p.change.Edits) > 0 {
-		// The state machine's own checks, such as quotas, so that a plan fails where the apply would.
 		p.change.IfPolicy = 0
-		_, err := s.dryRun(ctx, &p.change)
+		tried, err = s.dryRun(ctx, &p.change)
 		if refusal, refused := errors.AsType[*state.Error](err); refused {
 			return nil, p.locate(refusal)
 		}
@@ -134,7 +134,7 @@ func (s *Server) planPolicy(ctx context.Context, in *struct {
 	}
 	out := &reply[client.Plan]{}
 	return out, s.labour(ctx, func() error {
-		out.Body = p.describe()
+		out.Body = p.describe(tried)
 		return nil
 	})
 }
@@ -161,9 +161,9 @@ func (s *Server) applyPolicy(ctx context.Context, in *struct {
 			// This is also where the retry of an apply that succeeded ends up, so If-Match is not held against it.
 			return s.confirmPolicy(ctx, in.Waiting, p.current)
 		case ifMatch != 0 && ifMatch != p.current.version:
-			return nil, fail(client.CodeStale, "If-Match", "the groups, rules or members have changed since that etag was read: export them again, and redo your edit")
+			return nil, fail(client.CodeStale, "If-Match", "the groups, rules, members or blocks have changed since that etag was read: export them again, and redo your edit")
 		}
-		p.change.IgnoreMembers = ifMatch == 0 // the plan rests on the groups alone
+		p.change.IgnoreMembers = ifMatch == 0 && !p.restsOnBlocks // the plan rests on the groups alone
 		out, err := s.commit(ctx, in.Waiting, &state.Command{Change: &p.change, Replans: true},
 			func(*state.Result) (goal, []client.EditResult) { return goal{tenant: c.tenant}, nil })
 		refusal, refused := errors.AsType[*state.Error](err)

@@ -37,11 +37,16 @@ type side struct {
 	quarantines, addresses []string
 }
 
-func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) client.Preview {
+func newPreviewer(st *state.State, tenant id.Tenant, dry state.Preview) *previewer {
 	p := &previewer{state: st, tenant: tenant, changed: map[id.Group]state.Diff[state.Group]{}}
 	for _, d := range dry.Groups {
 		p.changed[cmp.Or(d.After, d.Before).ID] = d
 	}
+	return p
+}
+
+func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) client.Preview {
+	p := newPreviewer(st, tenant, dry)
 	before, after := &side{previewer: p, only: []client.Effect{}}, &side{previewer: p, after: true, only: []client.Effect{}}
 	owner, _ := st.Tenant(tenant)
 	switch was, will := len(owner.Quarantines) > 0, len(dry.Quarantines) > 0; {
@@ -71,22 +76,47 @@ func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) clien
 		Attaches: firstLines(after.addresses), Detaches: firstLines(before.addresses),
 		Partial: after.full() || before.full() || len(dry.Blocks) > previewLines,
 	}
-	for _, b := range firstLines(dry.Blocks) {
+	replaced := p.replaced(dry)
+	blocks, unblocks := blockLines(firstLines(dry.Blocks))
+	out.Blocks, out.Unblocks, out.Replaces = append(out.Blocks, blocks...), append(out.Unblocks, unblocks...), firstLines(replaced)
+	out.Partial = out.Partial || len(replaced) > previewLines
+	return out
+}
+
+func blockLines(changes []state.BlockChange) (blocks, unblocks []string) {
+	for _, b := range changes {
 		if b.After == nil || b.Before != nil && policy.Time(b.After.Expires).Before(policy.Time(b.Before.Expires)) {
-			out.Unblocks = append(out.Unblocks, ruletext.FormatBlock(describeBlock(b.Before)))
+			unblocks = append(unblocks, ruletext.FormatBlock(describeBlock(b.Before)))
 		}
 		if b.After != nil && (b.Before == nil || b.Before.Expires != b.After.Expires) {
-			out.Blocks = append(out.Blocks, ruletext.FormatBlock(describeBlock(b.After)))
-		}
-		if b.Before != nil && b.After != nil {
-			line := ruletext.FormatBlock(describeBlock(b.Before))
-			if b.Before.Description != "" {
-				line += " # " + b.Before.Description
-			}
-			out.Replaces = append(out.Replaces, line)
+			blocks = append(blocks, ruletext.FormatBlock(describeBlock(b.After)))
 		}
 	}
-	return out
+	return blocks, unblocks
+}
+
+// replaced words, as they now are, the rules and blocks that stay with another end or description.
+func (p *previewer) replaced(dry state.Preview) (lines []string) {
+	add := func(line, description string) {
+		if description != "" {
+			line += " # " + description
+		}
+		lines = append(lines, line)
+	}
+	for _, d := range dry.Groups {
+		if d.Before == nil || d.After == nil {
+			continue
+		}
+		for r := range d.Before.Restated(d.After) {
+			add(d.Before.Name+": "+ruletext.Format(describeSpec(p.spec(d.Before, r))), d.Before.RuleDescription(r))
+		}
+	}
+	for _, b := range dry.Blocks {
+		if b.Before != nil && b.After != nil {
+			add(ruletext.FormatBlock(describeBlock(b.Before)), b.Before.Description)
+		}
+	}
+	return lines
 }
 
 func firstLines[T any](lines []T) []T { return lines[:min(len(lines), previewLines)] }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
@@ -65,4 +66,64 @@ func TestNoButtonIsOfferedForOthersSnapshotsOrInASuspension(t *testing.T) {
 	apitest.Must(cluster.Operator.Tenant(acme.ID).Change(ctx, []client.Edit{{SuspendTenant: &client.SuspendTenant{}}}, client.NoWait()))
 	b.see(".problems", "has suspended")
 	want(t, "a suspended tenant sees a button", evaluate[bool](b, `[...document.querySelectorAll("main button")].some(e => e.checkVisibility())`), false)
+}
+
+func TestNoEditOfARuleSilentlyAltersAnother(t *testing.T) {
+	t.Parallel()
+	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
+	acme := cluster.NewTenant("acme")
+	apitest.Must(acme.CreateGroup(ctx, client.GroupSpec{Name: "admin", Rules: []client.Rule{
+		{Direction: client.Ingress, Protocol: client.TCP, Ports: "22", CIDR: "192.0.0.0/16", Description: new("a visit"), Term: client.For(time.Hour)},
+		{Direction: client.Ingress, Protocol: client.TCP, Ports: "22", CIDR: "192.0.2.0/24", Description: new("the office")},
+	}}))
+	b.open(cluster, "/tenants/acme/groups/admin", acme.Token.Secret)
+	b.click("Edit")
+	b.fill("cidr", "192.0.2.0/24")
+	b.clickIn("dialog", "Review")
+	b.finish("Apply", "Enforced")
+	if rules := apitest.Must(acme.Group(ctx, "admin")).Rules; len(rules) != 1 || !rules[0].Expires.IsZero() || *rules[0].Description != "the office" {
+		t.Fatalf("the rules are %+v", rules)
+	}
+	b.click("Add rule")
+	b.fill("ports", "22", "cidr", "192.0.2.0/24", "description", "another visit", "ttl_seconds", "6M")
+	b.clickIn("dialog", "Review")
+	b.see("dialog", "minutes or months")
+	b.fill("ttl_seconds", "6m")
+	b.clickIn("dialog", "Review")
+	b.see(".replaces", "ingress tcp/22 from 192.0.2.0/24 # the office")
+}
+
+func TestPagesSayNothingThatDoesNotApply(t *testing.T) {
+	t.Parallel()
+	b, cluster := newBrowser(t), apitest.Start(t)
+	cluster.NewTenant("acme")
+	token := apitest.Must(cluster.Operator.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleOperator}))
+	b.open(cluster, "/tenants/nobody", token.Secret)
+	b.see("main .error", "nobody")
+	b.await("no button for an unknown tenant", func() bool {
+		return !evaluate[bool](b, `[...document.querySelectorAll("main .action")].some(e => e.checkVisibility())`)
+	})
+	b.visit("/tenants/acme")
+	b.see("h1", "acme")
+	cluster.Set(apitest.Faults{NoQuorum: true})
+	b.see("main .error", "cannot reach a majority")
+	want(t, "advice on keys", strings.Contains(b.text("main"), "Idempotency"), false)
+	cluster.Set(apitest.Faults{})
+	check(t, cluster.Operator.RevokeToken(t.Context(), token.ID))
+	b.see("h1", "Sign in")
+	want(t, "the title", evaluate[string](b, "document.title"), "Sign in · Palisade")
+}
+
+func TestNoPowerIsCutOnAVMThatHasChanged(t *testing.T) {
+	t.Parallel()
+	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
+	acme := cluster.NewTenant("acme")
+	scratch := apitest.Must(acme.CreateVM(ctx, client.VMSpec{Name: "scratch"})).Results[0].VM
+	b.open(cluster, "/tenants/acme/vms/"+string(scratch), acme.Token.Secret)
+	b.click("Stop")
+	b.see("dialog", "Stop scratch")
+	apitest.Must(acme.Change(ctx, []client.Edit{{UpdateVM: &client.UpdateVM{VM: scratch, VMPatch: client.VMPatch{Name: new("prod")}}}}))
+	b.clickIn("dialog", "Stop")
+	b.clickIn("dialog", "Load the latest")
+	b.see("dialog", "Stop prod")
 }

@@ -48,3 +48,19 @@ func TestTypedTextOutlastsRefusalsAndFailedLoads(t *testing.T) {
 	b.finish("Apply", "Enforced")
 	b.see("main", typed)
 }
+
+func TestAFormDropsNoWord(t *testing.T) {
+	t.Parallel()
+	b, cluster := newBrowser(t), apitest.Start(t)
+	b.open(cluster, "/tenants/acme/blocks", cluster.NewTenant("acme").Token.Secret)
+	b.click("Add block")
+	b.fill("cidr", "198.51.100.7 # scanner")
+	b.clickIn("dialog", "Review")
+	b.finish("Block", "Enforced")
+	b.see("table", "scanner")
+	b.click("VMs")
+	b.click("New VM")
+	b.fill("name", "db")
+	b.submit("labels", "tier=web, tier=db")
+	b.see("dialog", "given twice")
+}

@@ -4,15 +4,16 @@ import (
 	"cmp"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // AddRule adds a rule to the group's own set, unless that has it. Either way that set then holds it for the spec's term.
 type AddRule struct {
 	Group GroupRef `cbor:"1,keyasint"`
 	Rule  RuleSpec `cbor:"2,keyasint"`
-	// KeepDescription gives a Rule that has none the description of the rule that the change last removed.
+	// KeepDescription gives a new Rule that has none the description of the rule that the change last removed.
 	KeepDescription bool `cbor:"80,keyasint,omitempty"`
-	// KeepExpiry does the same for its end.
+	// KeepExpiry does the same for its end. It never shortens a rule that the own set has.
 	KeepExpiry bool `cbor:"465,keyasint,omitempty"`
 }
 
@@ -48,16 +49,20 @@ func (a *AddRule) apply(ed *editor) *Error {
 	if err := a.Rule.Term.checkAhead(ed.at); err != nil {
 		return err.within("rule")
 	}
+	spares, holders := ed.base.holds(revision.ReplacementsSpareOthers), g.holdersOf(r)
 	if g.addOwnRule(r) {
 		ed.regrants = true
 	}
 	expires := a.Rule.Term.End(ed.at)
 	if expires == 0 && a.KeepExpiry {
 		expires = ed.removedExpiry
+		if own := g.ExpiresIn(OwnRuleSet, r); spares && holders&heldByOwn != 0 && policy.Time(expires).Before(policy.Time(own)) {
+			expires = own
+		}
 	}
 	g.setDeadline(r, heldByOwn, expires)
 	description := a.Rule.Description
-	if description == nil && a.KeepDescription && ed.removedDescription != "" {
+	if description == nil && a.KeepDescription && ed.removedDescription != "" && (holders == 0 || !spares) {
 		description = &ed.removedDescription
 	}
 	if description != nil {

@@ -32,12 +32,13 @@ func (put *PutRuleSet) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
-	rules, err := ed.rules(put.Rules)
+	specs := ed.muteEnded(put.Rules)
+	rules, err := ed.rules(specs)
 	if err != nil {
 		return err
 	}
 	var listed Group
-	if err := listed.describeRules(rules, put.Rules); err != nil {
+	if err := listed.describeRules(rules, specs); err != nil {
 		return err
 	}
 	bit := g.sets.bit(set)
@@ -46,7 +47,7 @@ func (put *PutRuleSet) apply(ed *editor) *Error {
 			return err
 		}
 	}
-	held, ends, err := ed.unexpired(rules, put.Rules)
+	held, ends, err := ed.unexpired(rules, specs)
 	if err != nil {
 		return err
 	}
@@ -54,7 +55,7 @@ func (put *PutRuleSet) apply(ed *editor) *Error {
 	for _, r := range held {
 		g.setDeadline(r, bit, ends[r])
 	}
-	for i, spec := range put.Rules {
+	for i, spec := range specs {
 		if spec.Description != nil && !spec.Term.Over(ed.at) {
 			err = cmp.Or(err, g.describeRule(rules[i], listed.RuleDescription(rules[i])))
 		}

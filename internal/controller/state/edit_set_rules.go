@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // SetRules replaces a group's rules. Those that stay are not interrupted, and remain in their sets.
@@ -60,6 +61,7 @@ func (set *SetRules) apply(ed *editor) *Error {
 
 // replaceRules gives a group a whole rule list.
 func (ed *editor) replaceRules(g *Group, specs []RuleSpec) *Error {
+	specs = ed.muteEnded(specs)
 	rules, err := ed.rules(specs)
 	if err != nil {
 		return err
@@ -72,6 +74,21 @@ func (ed *editor) replaceRules(g *Group, specs []RuleSpec) *Error {
 		g.allowOnly(rules, ends)
 	}
 	return err
+}
+
+// muteEnded takes the peer and the description from each entry whose time has passed. It keeps the places, which refusals name.
+func (ed *editor) muteEnded(specs []RuleSpec) []RuleSpec {
+	ended := func(spec RuleSpec) bool { return spec.Term.Over(ed.at) }
+	if !ed.base.holds(revision.EndedRulesUnlisted) || !slices.ContainsFunc(specs, ended) {
+		return specs
+	}
+	specs = slices.Clone(specs)
+	for i := range specs {
+		if spec := &specs[i]; ended(*spec) {
+			spec.Rule.Peer, spec.PeerName, spec.Description = 0, "", nil
+		}
+	}
+	return specs
 }
 
 // rules resolves a list, in its order.

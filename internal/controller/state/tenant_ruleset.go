@@ -100,6 +100,22 @@ func (g *Group) RulesIn(set RuleSetID) iter.Seq[policy.Rule] {
 	}
 }
 
+// Restated yields the rules that a later form of the group has too, but with another description or end, be it only in one set.
+func (g *Group) Restated(later *Group) iter.Seq[policy.Rule] {
+	sets := g.RuleSets()
+	return func(yield func(policy.Rule) bool) {
+		for i, r := range g.Rules {
+			retimes := func(set RuleSetID) bool {
+				return g.holdersAt(i)&g.sets.bit(set) != 0 && later.holdersOf(r)&later.sets.bit(set) != 0 && g.ExpiresIn(set, r) != later.ExpiresIn(set, r)
+			}
+			differs := g.Expires(r) != later.Expires(r) || g.RuleDescription(r) != later.RuleDescription(r) || slices.ContainsFunc(sets, retimes)
+			if differs && later.holdersOf(r) != 0 && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
 func (g *Group) holdersAt(i int) holders {
 	if !g.HasNamedSets() {
 		return heldByOwn

@@ -28,6 +28,9 @@ export const recentVersion = () => version;
 // The browser's own errors are not passed on, since some have a code, and would be taken for the API's refusals.
 const noAnswer = () => Promise.reject(new Error("the controller does not answer"));
 
+// The console repeats a write under its key by itself.
+const adviceOnKeys = /: [^:]*Idempotency-Key$/;
+
 // call makes one request. A list in the query repeats its parameter. An error has the fields of the API's refusal,
 // so it has no code if the API gave no answer. If the tab's own token is refused, "unauthorized" fires on the window too.
 export async function call(method, route, { query = {}, body, headers, token = ownToken() } = {}) {
@@ -44,7 +47,7 @@ export async function call(method, route, { query = {}, body, headers, token = o
   if (response.ok) return response.status === 204 ? {} : response.json().catch(noAnswer);
   const refusal = await response.json().catch(() => ({ message: `the controller answered ${response.status}` }));
   if (response.status === 401 && token === ownToken()) dispatchEvent(new CustomEvent("unauthorized", { detail: refusal.message }));
-  throw Object.assign(new Error(), refusal, { status: response.status });
+  throw Object.assign(new Error(), refusal, { status: response.status, message: refusal.message?.replace(adviceOnKeys, "") });
 }
 
 export const get = (route, query) => call("GET", route, { query });

@@ -7,6 +7,11 @@ import { change } from "./preview.js";
 import { isOperator, mayEditTenant } from "./rights.js";
 import { description, endColumn, lifetime, traffic, trafficFields, withProtocol } from "./rules.js";
 
+const parseNetworks = (list) => list.split("\n").flatMap((line) => {
+  const [, networks, comment] = /([^#]*)#?(.*)/.exec(line);
+  return networks.split(/[\s,]+/).filter(Boolean).map((cidr) => ({ cidr, comment: comment.trim() || undefined }));
+});
+
 const addBlocks = defineAction("add-blocks", {
   label: "Add block",
   verb: "Block",
@@ -15,14 +20,14 @@ const addBlocks = defineAction("add-blocks", {
   title: () => "Block addresses",
   about: () => `A block denies flows of all the tenant's VMs, whatever the rules allow.${isOperator() ? " The tenant sees yours, and cannot lift it." : ""}`,
   fields: () => [
-    lines("cidr", "Addresses or networks", { required: true, placeholder: "198.51.100.7\n203.0.113.0/24", parse: (list) => list.replace(/#.*/g, "").split(/[\s,]+/).filter(Boolean) }),
+    lines("cidr", "Addresses or networks", { required: true, placeholder: "198.51.100.7\n203.0.113.0/24", parse: parseNetworks }),
     choice("direction", "Direction", { options: [["both", "both ways"], ["ingress", "ingress: they call the VMs"], ["egress", "egress: the VMs call them"]] }),
     trafficFields({ protocol: "any" }),
     description({}),
     lifetime,
   ],
   request: ({ tenant }, { cidr: networks, ...rest }) =>
-    change(tenant, [{ add_blocks: { blocks: networks.map((cidr) => ({ cidr, ...withProtocol(rest) })) } }], { ifPolicyUnchanged: true }),
+    change(tenant, [{ add_blocks: { blocks: networks.map(({ cidr, comment }) => ({ cidr, ...withProtocol(rest), description: rest.description ?? comment })) } }], { ifPolicyUnchanged: true }),
 });
 
 const flowsOf = ({ cidr, direction, protocol, ports, icmp_type, icmp_code }) => ({ cidr, direction, protocol, ports, icmp_type, icmp_code });

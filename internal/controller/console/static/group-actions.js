@@ -83,14 +83,14 @@ const ruleForm = {
   ],
 };
 
-const ruleOf = (group, { peer_kind, end, ...values }) => ({ ...withProtocol(values), expires: end === "kept" ? group.rule.expires : undefined });
+const ruleOf = ({ peer_kind, end, ...values }) => withProtocol(values);
 
 export const addRule = groupAction("add-rule", {
   ...ruleForm,
   label: "Add rule",
   title: (group) => `Add a rule to ${group.name}`,
   request(group, values) {
-    const rule = ruleOf(group, values);
+    const rule = ruleOf(values);
     return editGroup(group, "POST", "/rules", { add_rule: { group: group.id, rule } }, rule);
   },
 });
@@ -105,9 +105,12 @@ export const editRule = groupAction("edit-rule", {
     return group.otherSets.length === 0 ? group : wrong(`That rule now belongs to the rule set ${group.otherSets[0]}, so it cannot be edited here.`);
   },
   title: (group) => `Edit a rule of ${group.name}`,
-  request: (group, values) => change(group.tenant, [
-    unchanged(group), { remove_rule: { group: group.id, id: group.rule.id } }, { add_rule: { group: group.id, rule: ruleOf(group, values) } },
-  ]),
+  // What is left as it was is kept by the controller, which then spares a rule that the group has already.
+  request(group, values) {
+    const kept = { keep_expiry: values.end === "kept", keep_description: values.description === group.rule.description };
+    const rule = ruleOf({ ...values, description: kept.keep_description ? undefined : values.description });
+    return change(group.tenant, [unchanged(group), { remove_rule: { group: group.id, id: group.rule.id } }, { add_rule: { group: group.id, rule, ...kept } }]);
+  },
 });
 
 export const removeRule = groupAction("remove-rule", {

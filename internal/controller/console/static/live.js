@@ -34,6 +34,7 @@ export function live({ load, draw, everyMS = 2000 }) {
     if (mine !== turn || !node.isConnected) return;
     failure = error && (error.status === 422 && error.field ? `${error.field}: ${error.message}` : error.message);
     if (!error) askedAt = began;
+    node.toggleAttribute("data-missing", error?.status === 404);
     mark();
     if (error) {
       if (!shown) put(body);

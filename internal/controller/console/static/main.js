@@ -18,6 +18,8 @@ const [main, nav, search, account] = ["main", "header nav", "search", "#account"
 const isSecret = (text) => /^[!-~]+$/.test(text);
 const usedLink = "That link has been used, or has expired. Run palisade console for another.";
 
+const showTitle = () => (document.title = [main.querySelector("h1, h2")?.textContent, "Palisade"].filter(Boolean).join(" · "));
+
 function signOut(problem) {
   const doubts = allWrites().filter((write) => unanswered(write) || write.stage === "unknown").map((write) => el("li", {}, `${write.title}: this may or may not have been done, so look in the history.`));
   forgetSession();
@@ -35,6 +37,7 @@ function signOut(problem) {
     doubts.length > 0 && el("ul", { class: "problems" }, doubts),
     el("button", { class: "primary" }, "Sign in")));
   main.querySelector("input").focus();
+  showTitle();
 }
 
 // identify learns whose token this is, and leaves a page that is another tenant's, such as the last user's.
@@ -111,7 +114,7 @@ function follow() {
   show();
 }
 
-addEventListener("drawn", () => (document.title = [main.querySelector("h1, h2")?.textContent, "Palisade"].filter(Boolean).join(" · ")));
+addEventListener("drawn", showTitle);
 addEventListener("hashchange", follow);
 addEventListener("unauthorized", (event) => signOut(inSession() ? "The session has ended, or its token has. Run palisade console for another." : event.detail));
 if (!hasToken() && !hasLink()) signOut();

@@ -26,10 +26,10 @@ function access({ group, members, rule, from, vm, peer }) {
   return [inLocalTime(rule), muted(whom, peer && `, with ${peer} as the peer`, from && `, from ${moment(from)}`)];
 }
 
-export function effects({ opens, closes, blocks, unblocks, replaces = [], quarantines = [], lifts = [], partial }) {
+export function effects({ opens, closes, blocks, unblocks, replaces = [], quarantines = [], lifts = [], attaches = [], detaches = [], partial }) {
   const part = (title, look, items, line) =>
     items.length > 0 && el("section", { class: look }, el("h3", {}, title), el("ul", {}, items.map((item) => el("li", {}, line(item)))));
-  const [opening, closing] = [opens.length + unblocks.length + lifts.length > 0, closes.length + blocks.length + quarantines.length > 0];
+  const [opening, closing] = [[opens, unblocks, lifts, attaches], [closes, blocks, quarantines, detaches]].map((lists) => lists.flat().length > 0);
   const notes = partial ? ["It does more than there is room to list."] : [
     !opening && "It opens nothing.", closing ? "Open connections that lose their access are cut." : "It closes nothing.",
     opening && "A block, a quarantine or the other end's rules may still deny a flow.",
@@ -40,5 +40,6 @@ export function effects({ opens, closes, blocks, unblocks, replaces = [], quaran
     part("Lifts", "opens", lifts, String), part("Begins", "closes", quarantines, String),
     part("Opens", "opens", opens, access), part("Stops blocking", "opens", unblocks, inLocalTime),
     part("Closes", "closes", closes, access), part("Blocks", "closes", blocks, inLocalTime),
+    part("Attaches", "opens", attaches, String), part("Detaches", "closes", detaches, String),
     el("p", { class: "hint" }, notes.filter(Boolean).join(" ")));
 }

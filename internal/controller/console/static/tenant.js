@@ -37,7 +37,7 @@ export function tenantPage(tenant, [tab = "vms", item, part], query, operator) {
     ["explain", ["Explain", () => explainView(tenant, query)]],
   ]);
   return [
-    live({ load: () => get(route), draw: (found) => summary(found, !item) }),
+    Object.assign(live({ load: () => get(route), draw: (found) => summary(found, !item) }), { id: "tenant" }),
     el("nav", { class: "tabs", "aria-label": "Tenant" },
       [...tabs].map(([name, [label]]) => el("a", { href: `#${route}/${name}`, "aria-current": name === tab && "page" }, label))),
     tabs.get(tab)?.[1]() ?? empty("There is no such page."),

@@ -24,6 +24,7 @@ const secondsIn = { s: 1, m: 60, h: 3600, d: 86_400 };
 const span = /(\d+(?:\.\d+)?)\s*(seconds?|secs?|s|minutes?|mins?|m|hours?|h|days?|d)\s*/g;
 
 export function parseSeconds(text) {
+  if (/\d\s*M\b/.test(text)) wrong("A capital M could be minutes or months: write 6m for minutes, or 180d.");
   const lower = text.toLowerCase();
   if (lower.replace(span, "")) wrong("Write a time such as 90m, 12h or 30d.");
   return Math.round([...lower.matchAll(span)].reduce((sum, [, amount, unit]) => sum + amount * secondsIn[unit[0]], 0));
@@ -32,5 +33,7 @@ export function parseSeconds(text) {
 // splitLabels reads labels with commas between them, unless a comma is in the value of a lone one.
 export const splitLabels = (text) => (/^[^,=]*=[^=]*$/.test(text) ? [text] : text.split(",").map((label) => label.trim()).filter(Boolean));
 
-export const parseLabels = (text) =>
-  Object.fromEntries(splitLabels(text).map((label) => /^(.+?)\s*=\s*(.*)$/.exec(label)?.slice(1) ?? wrong(`Write ${label} as key=value.`)));
+export function parseLabels(text) {
+  const pairs = splitLabels(text).map((label) => /^(.+?)\s*=\s*(.*)$/.exec(label)?.slice(1) ?? wrong(`Write ${label} as key=value.`));
+  return new Map(pairs).size === pairs.length ? Object.fromEntries(pairs) : wrong("A key is given twice, and a VM has one value for each.");
+}

@@ -1,0 +1,326 @@
+package api_test
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+)
+
+// editDrawer draws from so few names, ports and ends that edits often meet what is there.
+type editDrawer struct {
+	*rand.Rand
+	start time.Time
+}
+
+func (d editDrawer) of(options ...string) string { return options[d.IntN(len(options))] }
+func (d editDrawer) heads() bool                 { return d.IntN(2) == 0 }
+func (d editDrawer) group() client.GroupID       { return client.GroupID(d.of("default", "web", "db")) }
+func (d editDrawer) vm() client.VMID             { return client.VMID(d.of("a", "b", "c")) }
+func (d editDrawer) set() client.RuleSetID       { return client.RuleSetID(d.of("own", "feed")) }
+func (d editDrawer) address() string             { return fmt.Sprint("203.0.113.", d.IntN(4)) }
+func (d editDrawer) description() *string        { return []*string{nil, new("one"), new("two")}[d.IntN(3)] }
+
+func (d editDrawer) end() string {
+	return d.of("", " until "+d.start.Add(time.Duration(1+d.IntN(2))*time.Hour).Format(time.RFC3339))
+}
+
+func (d editDrawer) rule() client.Rule {
+	r := rule(fmt.Sprintf(d.of("ingress %s from %s", "egress %s to %s"), d.of("tcp/2", "tcp/1-3"), d.of("0.0.0.0/0", "192.0.2.0/24", string(d.group()))) + d.end())
+	r.Description = d.description()
+	return r
+}
+
+func (d editDrawer) block() client.Block {
+	b, _ := ruletext.ParseBlock(d.of("192.0.2.7", "egress tcp/25") + d.end())
+	b.Description = d.description()
+	return b
+}
+
+func few[T any](d editDrawer, draw func() T) []T {
+	drawn := make([]T, d.IntN(3))
+	for i := range drawn {
+		drawn[i] = draw()
+	}
+	return drawn
+}
+
+func (d editDrawer) everyKind() []client.Edit {
+	blocks := client.BlockList{Blocks: few(d, d.block), Set: d.set(), By: client.Role(d.of("tenant", "operator"))}
+	target := []client.QuarantineTarget{{VM: d.vm()}, {VM: d.vm()}, {WholeTenant: true}}[d.IntN(3)]
+	patch := []client.GroupPatch{{Rules: new(few(d, d.rule))}, {Name: new(string(d.group()))}}[d.IntN(2)]
+	member := &client.Member{Group: d.group(), VM: d.vm()}
+	return []client.Edit{
+		{CreateGroup: &client.GroupSpec{Name: string(d.group()), Rules: few(d, d.rule)}},
+		{UpdateGroup: &client.UpdateGroup{Group: d.group(), GroupPatch: patch}}, {DeleteGroup: d.group()},
+		{AddRule: &client.AddRule{Group: d.group(), Rule: d.rule(), KeepExpiry: d.heads(), KeepDescription: d.heads()}},
+		{RemoveRule: &client.RemoveRule{Group: d.group(), Rule: new(d.rule())}},
+		{PutRuleSet: &client.PutRuleSet{Group: d.group(), Set: d.set(), RuleSetSpec: client.RuleSetSpec{Rules: few(d, d.rule)}}},
+		{DeleteRuleSet: &client.DeleteRuleSet{Group: d.group(), Set: d.set()}},
+		{AddBlocks: &client.AddBlocks{BlockList: blocks, Shorten: d.heads()}}, {RemoveBlocks: &client.RemoveBlocks{BlockList: blocks, IfPresent: true}}, {SetBlocks: &blocks},
+		{AddMember: member}, {RemoveMember: member},
+		{CreateVM: &client.VMSpec{Name: string(d.vm()), Groups: few(d, d.group)}}, {DeleteVM: d.vm()},
+		{UpdateVM: &client.UpdateVM{VM: d.vm(), VMPatch: client.VMPatch{Groups: new(few(d, d.group))}}},
+		{StartVM: d.vm()}, {StopVM: d.vm()}, {RebootVM: d.vm()}, {ResetDisk: d.vm()}, {RescueVM: &client.RescueVM{VM: d.vm()}}, {UnrescueVM: d.vm()},
+		{MoveVM: &client.MoveVM{VM: d.vm()}}, {LimitVM: &client.LimitVM{VM: d.vm(), LimitsPatch: client.LimitsPatch{BandwidthMbit: new(10)}}},
+		{Quarantine: &client.AddQuarantine{QuarantineTarget: target}}, {LiftQuarantine: &client.LiftQuarantine{QuarantineTarget: target}},
+		{SuspendTenant: &client.SuspendTenant{}}, {ResumeTenant: true}, {ResumeTenant: true}, {ResumeTenant: true},
+		{TakeAddress: &client.FloatingSpec{VM: d.vm()}}, {AttachAddress: &client.AttachAddress{Address: d.address(), VM: d.vm()}},
+		{DetachAddress: d.address()}, {ReleaseAddress: d.address()},
+	}
+}
+
+func (d editDrawer) edit() client.Edit {
+	all := d.everyKind()
+	return all[d.IntN(len(all))]
+}
+
+func (d editDrawer) file() string {
+	text := "groups:\n"
+	for _, name := range []string{"default", "web", "db"}[:2+d.IntN(2)] {
+		text += "  " + name + ": {rules: ["
+		for _, r := range few(d, d.rule) {
+			text += fmt.Sprintf("{rule: %q, description: %q},", ruletext.Format(r), textOf(r.Description))
+		}
+		text += "]}\n"
+	}
+	text += "blocks: ["
+	for _, b := range few(d, d.block) {
+		text += fmt.Sprintf("{block: %q, description: %q},", ruletext.FormatBlock(b), textOf(b.Description))
+	}
+	return text + "]"
+}
+
+func textOf(description *string) string { return *cmp.Or(description, new("")) }
+
+// picture is what a tenant's lists show.
+type picture struct {
+	groups []client.Group
+	vms    []client.VM
+	cutOff bool
+	// blocks and rules are by what tells each from the others.
+	blocks                 map[string]client.Block
+	rules                  map[client.RuleID]string
+	quarantines, addresses map[string]string
+}
+
+func takePicture(t *testing.T, tenant *client.TenantClient) picture {
+	ctx := t.Context()
+	p := picture{
+		groups: must(client.All(tenant.Groups(ctx))), vms: must(client.All(tenant.VMs(ctx, client.VMFilter{}))),
+		blocks: map[string]client.Block{}, rules: map[client.RuleID]string{}, quarantines: map[string]string{}, addresses: map[string]string{},
+	}
+	for _, b := range must(client.All(tenant.Blocks(ctx, client.BlockFilter{}))) {
+		p.blocks[fmt.Sprint(b.CIDR, b.By, b.Set)] = b
+	}
+	for _, g := range p.groups {
+		for _, r := range g.Rules {
+			p.rules[r.ID] = fmt.Sprint(r.Expires, textOf(r.Description))
+		}
+	}
+	for _, q := range must(tenant.Get(ctx)).Quarantines {
+		p.cutOff, p.quarantines[q.String()] = true, q.String()
+	}
+	for _, v := range p.vms {
+		for _, q := range v.Quarantines {
+			if !q.WholeTenant {
+				p.quarantines[string(v.ID)] = q.String() + " of VM " + v.Name
+			}
+		}
+		if v.FloatingAddress != "" {
+			p.addresses[string(v.ID)+v.FloatingAddress] = v.FloatingAddress + " to VM " + v.Name
+		}
+	}
+	return p
+}
+
+// permit is one VM's side of a flow at some time. Its peer is a VM, or else an address outside.
+type permit struct {
+	vm, peer  client.VMID
+	outside   netip.Addr
+	direction client.Direction
+	port      uint16
+	at        time.Time
+}
+
+func (p picture) vm(key client.VMID) client.VM {
+	return p.vms[slices.IndexFunc(p.vms, func(v client.VM) bool { return v.ID == key })]
+}
+
+func (p picture) isMember(key client.VMID, group string) bool {
+	return key != "" && !p.cutOff && len(p.vm(key).Quarantines) == 0 && slices.Contains(p.vm(key).GroupNames, group)
+}
+
+func (p picture) allows(group string, r client.Rule, f permit) bool {
+	compiled, _, _ := ruletext.Compile(r)
+	matchesPeer := p.isMember(f.peer, cmp.Or(r.PeerName, string(r.PeerGroup))) || r.CIDR == "0.0.0.0/0" || r.CIDR != "" && netip.MustParsePrefix(r.CIDR).Contains(f.outside)
+	return p.isMember(f.vm, group) && matchesPeer && r.Direction == f.direction && compiled.Lo <= f.port && f.port <= compiled.Hi && (r.Expires.IsZero() || r.Expires.After(f.at))
+}
+
+func (p picture) permits(start time.Time) map[permit]bool {
+	peers := []permit{{outside: netip.MustParseAddr("192.0.2.7")}, {outside: netip.MustParseAddr("198.51.100.7")}}
+	for _, v := range p.vms {
+		peers = append(peers, permit{peer: v.ID})
+	}
+	all := map[permit]bool{}
+	for _, g := range p.groups {
+		for _, r := range g.Rules {
+			for i := range len(p.vms) * len(peers) * 9 {
+				f := peers[i/9%len(peers)]
+				f.vm, f.direction, f.port, f.at = p.vms[i/9/len(peers)].ID, r.Direction, uint16(1+i%3), start.Add(time.Duration(i/3%3)*time.Hour)
+				if p.allows(g.Name, r, f) {
+					all[f] = true
+				}
+			}
+		}
+	}
+	return all
+}
+
+// under gives the groups the names that they have in a later picture, as a preview does.
+func (p picture) under(later picture) {
+	names := map[client.GroupID]string{}
+	for _, g := range slices.Concat(p.groups, later.groups) {
+		names[g.ID] = g.Name
+	}
+	for i, g := range p.groups {
+		p.groups[i].Name = names[g.ID]
+		for j, r := range g.Rules {
+			g.Rules[j].PeerName = names[r.PeerGroup]
+		}
+	}
+	for _, v := range p.vms {
+		for j, g := range v.Groups {
+			v.GroupNames[j] = names[g]
+		}
+	}
+}
+
+// halfShown is what a preview says that only one side of a change has.
+type halfShown struct {
+	access                         []client.Effect
+	blocks, quarantines, addresses []string
+}
+
+// unshown returns something that only p has, and that the preview has wrong.
+func (p picture) unshown(other picture, shown halfShown, start time.Time) string {
+	otherPermits := other.permits(start)
+	for f := range p.permits(start) {
+		anyPeer := permit{vm: f.vm, outside: netip.MustParseAddr("198.51.100.7"), direction: f.direction, port: f.port, at: f.at}
+		if !otherPermits[f] && !otherPermits[anyPeer] && !slices.ContainsFunc(shown.access, func(e client.Effect) bool {
+			return p.allows(e.Group, rule(e.Rule), f) && !f.at.Before(e.From) && (e.VM == "" || e.VM == p.vm(f.vm).Name) && (e.Peer == "" || e.Peer == p.vm(f.peer).Name)
+		}) {
+			return fmt.Sprintf("%+v", f)
+		}
+	}
+	for key, b := range p.blocks {
+		there, shared := other.blocks[key]
+		longer := !there.Expires.IsZero() && (b.Expires.IsZero() || b.Expires.After(there.Expires))
+		if line := ruletext.FormatBlock(b); (!shared || longer) && !slices.Contains(shown.blocks, line) {
+			return line
+		}
+	}
+	only := func(here, there map[string]string, shown []string) string {
+		here = maps.Clone(here)
+		maps.DeleteFunc(here, func(key, _ string) bool { return there[key] != "" })
+		if lines := slices.Sorted(maps.Values(here)); !slices.Equal(lines, slices.Sorted(slices.Values(shown))) {
+			return fmt.Sprint(lines)
+		}
+		return ""
+	}
+	return only(p.quarantines, other.quarantines, shown.quarantines) + only(p.addresses, other.addresses, shown.addresses)
+}
+
+// restated lists the rules and blocks that a later picture has with another end or description.
+func (p picture) restated(later picture) (lines []string) {
+	for _, g := range p.groups {
+		for _, r := range g.Rules {
+			if now, stays := later.rules[r.ID]; stays && now != p.rules[r.ID] {
+				lines = append(lines, strings.TrimSuffix(g.Name+": "+ruletext.Format(r)+" # "+textOf(r.Description), " # "))
+			}
+		}
+	}
+	for key, b := range p.blocks {
+		if now, stays := later.blocks[key]; stays && (!now.Expires.Equal(b.Expires) || textOf(now.Description) != textOf(b.Description)) {
+			lines = append(lines, strings.TrimSuffix(ruletext.FormatBlock(b)+" # "+textOf(b.Description), " # "))
+		}
+	}
+	return lines
+}
+
+func TestEveryKindOfEditIsDrawnForPreviews(t *testing.T) {
+	all := editDrawer{Rand: rand.New(rand.NewPCG(0, 0)), start: time.Now()}.everyKind()
+	for field := range reflect.TypeFor[client.Edit]().Fields() {
+		drawn := slices.ContainsFunc(all, func(e client.Edit) bool { return !reflect.ValueOf(e).FieldByIndex(field.Index).IsZero() })
+		if !drawn && field.Name != "Force" && field.Name != "IfTaken" {
+			t.Errorf("%s is never drawn", field.Name)
+		}
+	}
+}
+
+// previewAndMake draws a change or a policy file. Each error is the refusal of one of the two steps.
+func previewAndMake(t *testing.T, d editDrawer, acme *client.TenantClient) (shown *client.Preview, previewErr, err error) {
+	ctx := t.Context()
+	if d.IntN(10) > 0 {
+		edits := append(few(d, d.edit), d.edit())
+		shown, previewErr = acme.Preview(ctx, edits)
+		return shown, previewErr, errOf(acme.Change(ctx, edits))
+	}
+	file := d.file()
+	plan, previewErr := acme.Plan(ctx, file)
+	if previewErr == nil {
+		effects := func(access []client.Access) (all []client.Effect) {
+			for _, a := range access {
+				all = append(all, client.Effect{Access: a})
+			}
+			return all
+		}
+		shown = &client.Preview{Opens: effects(plan.Opens), Closes: effects(plan.Closes), Blocks: plan.Blocks, Unblocks: plan.Unblocks, Replaces: plan.Replaces}
+	}
+	return shown, previewErr, errOf(acme.Apply(ctx, file))
+}
+
+func TestAChangeDoesOnlyWhatItsPreviewShowed(t *testing.T) {
+	t.Parallel()
+	const seeds, steps = 4, 500
+	for seed := range uint64(seeds) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c, d := apitest.Start(t), editDrawer{rand.New(rand.NewPCG(seed, 0)), time.Now().UTC().Truncate(time.Second)}
+			acme := c.Operator.Tenant(c.NewTenant("acme").ID)
+			must(c.Operator.AddPool(t.Context(), client.PoolSpec{CIDR: "203.0.113.0/30", Floating: true}))
+			before, made := takePicture(t, acme), 0
+			for step := range steps {
+				shown, previewErr, err := previewAndMake(t, d, acme)
+				if client.CodeOf(previewErr) != client.CodeOf(err) {
+					t.Fatalf("step %d: the preview gives %v, and the change %v", step, previewErr, err)
+				}
+				if err != nil {
+					continue
+				}
+				after := takePicture(t, acme)
+				before.under(after)
+				wrong := after.unshown(before, halfShown{shown.Opens, shown.Blocks, shown.Quarantines, shown.Attaches}, d.start) +
+					before.unshown(after, halfShown{shown.Closes, shown.Unblocks, shown.Lifts, shown.Detaches}, d.start) +
+					strings.Join(slices.DeleteFunc(before.restated(after), func(line string) bool { return slices.Contains(shown.Replaces, line) }), ", ")
+				if wrong != "" {
+					t.Fatalf("step %d: %s is not in %+v", step, wrong, shown)
+				}
+				before, made = after, made+1
+			}
+			if made < steps/8 {
+				t.Errorf("only %d of %d changes were made", made, steps)
+			}
+		})
+	}
+}
