@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -51,9 +52,18 @@ func parseTimestamp(text string, now time.Time) (timestamp, error) {
 	for _, date := range dateLayouts {
 		for _, clock := range clockLayouts {
 			for _, zone := range zoneLayouts {
-				if t, err := time.ParseInLocation(date+clock+zone, text, now.Location()); err == nil {
-					return timestamp{withYear(t, now), clock == ""}, nil
+				written, err := time.ParseInLocation(date+clock+zone, text, time.UTC)
+				if err != nil {
+					continue
 				}
+				t := withYear(written, now)
+				if t.Day() != written.Day() {
+					return timestamp{}, errors.New("the last year had no such day: give the year")
+				}
+				if zone == "" {
+					t, err = inZone(t, now.Location(), clock == "")
+				}
+				return timestamp{t, clock == ""}, err
 			}
 		}
 	}
@@ -72,4 +82,23 @@ func withYear(t, now time.Time) time.Time {
 		return dated
 	}
 	return t.AddDate(tomorrow.Year()-1, 0, 0)
+}
+
+// inZone returns when a zone's clocks show what wall shows in UTC. Where they change, they show some times of day twice, and some never.
+func inZone(wall time.Time, zone *time.Location, dateOnly bool) (time.Time, error) {
+	t := time.Date(wall.Year(), wall.Month(), wall.Day(), wall.Hour(), wall.Minute(), wall.Second(), wall.Nanosecond(), zone)
+	var offsets []string
+	for _, near := range []time.Time{t.Add(-24 * time.Hour), t, t.Add(24 * time.Hour)} {
+		_, offset := near.Zone()
+		if _, then := wall.Add(-time.Duration(offset) * time.Second).In(zone).Zone(); then == offset {
+			offsets = append(offsets, near.Format("-07:00"))
+		}
+	}
+	switch offsets = slices.Compact(offsets); {
+	case dateOnly || len(offsets) == 1:
+		return t, nil
+	case offsets == nil:
+		return t, errors.New("this zone's clocks skip that time: add its offset, such as +01:00")
+	}
+	return t, fmt.Errorf("this zone's clocks show that time twice: add %s", strings.Join(offsets, " or "))
 }

@@ -40,3 +40,35 @@ func TestEndpointsAsReportsWriteThem(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTimeIsGuessed(t *testing.T) {
+	berlin, err := time.LoadLocation("Europe/Berlin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := time.Date(2026, 6, 1, 0, 0, 0, 0, berlin)
+	for text, cause := range map[string]string{
+		"2025-10-26 02:30": "+02:00 or +01:00", "2025-03-30 02:30": "skip", "Feb 29 10:00": "give the year", "2025-10-26 03:30": "", "2025-10-26 02:30 +01:00": "",
+	} {
+		if got, err := parseTimestamp(text, now); (err != nil) != (cause != "") || err != nil && !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q is %v, %v", text, got, err)
+		}
+	}
+}
+
+func FuzzTimestamp(f *testing.F) {
+	for _, text := range []string{"2026-03-01 19:30 GMT+5:30", "[01/Mar/2026:06:00:00 -0800]", "Mar 1, 2026, 2:00 PM UTC", "Feb 29", "@1772373600.5"} {
+		f.Add(text)
+	}
+	now := time.Date(2026, 6, 1, 0, 0, 0, 0, time.UTC)
+	f.Fuzz(func(t *testing.T, text string) {
+		got, err := parseTimestamp(text, now)
+		if err != nil {
+			return
+		}
+		again, err := parseTimestamp(got.Format(time.RFC3339Nano), now)
+		if hasDay := text[0] == '@' || strings.Contains(text, got.Format("2")); err == nil && !again.Equal(got.Time) || !hasDay {
+			t.Errorf("%q is %v, which is read as %v", text, got, again)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -94,6 +95,8 @@ func (l *List) addObject(o object) error {
 	case isIPv6(entry):
 		l.IPv6++
 		return nil
+	case o.Description != nil && strings.ContainsFunc(strings.TrimSpace(*o.Description), unicode.IsControl):
+		return errors.New("a description is one line of text, with no control characters")
 	case !addressOnly.MatchString(entry):
 		return fmt.Errorf("the cidr %.80q is not an address, a network or a range", entry)
 	}

@@ -43,6 +43,8 @@ func expect(t *testing.T, input, want string, l *List, err error) {
 }
 
 var files = map[string]string{
+	"ip,bits\n10.64.0.0,":                                       `!has nothing under "bits"`,
+	`{"cidr": "10.64.0.1", "description": "a\nb"}`:              "!line 1: a description",
 	"10.64.0.0,24\r\n":                                          `!line 1: "24" could be`,
 	"10.64.0.0;24":                                              `!"24" could be`,
 	`"10.64.0.0";"24"`:                                          `!"24" could be`,

@@ -69,7 +69,8 @@ var (
 	// blockPart matches an address, traffic or an end amid other words.
 	blockPart = regexp.MustCompile(`(?i)` + quad + `|\b(tcp|udp|icmp|ports?)[ /:=]*\d|\d/(tcp|udp)\b|\buntil \d|(^| )/\d`)
 	// lengthCell allows for a spreadsheet's decimals.
-	lengthCell = regexp.MustCompile(`^/? ?0*(\d+)([.,]0+)?$`)
+	lengthCell      = regexp.MustCompile(`^/? ?0*(\d+)([.,]0+)?$`)
+	mayBeginNetwork = regexp.MustCompile(`^(\d{1,3}\.){3}\d{0,2}[02468]$`)
 	// strayEnd matches what follows an address in "192.0.2.0 /24" and in "192.0.2.10 - 20".
 	strayEnd = regexp.MustCompile(`^[-–/] ?\d{1,3}( |$)`)
 
@@ -102,7 +103,7 @@ func (c cell) isEntry() bool {
 
 // readRow returns a row's one entry, and the rest as its description.
 func readRow(cells []cell) (entry, description string, _ error) {
-	cells = slices.DeleteFunc(cells, func(c cell) bool { return c.text == "" })
+	cells = slices.DeleteFunc(cells, func(c cell) bool { return c.text == "" && c.role != prefixLength })
 	i := slices.IndexFunc(cells, cell.isEntry)
 	if i < 0 { // The likeliest cell says what is wrong.
 		i = max(0, slices.IndexFunc(cells, func(c cell) bool { return dottedQuad.MatchString(c.text) }))
@@ -119,6 +120,8 @@ func complete(entry string, others []cell) (_, description string, err error) {
 	var notes []string
 	for _, c := range others {
 		switch {
+		case c.text == "" && c.role == prefixLength && mayBeginNetwork.MatchString(entry):
+			err = fmt.Errorf("%s has nothing under %.40q: give its prefix length, which is 32 for one address", entry, c.heading)
 		case c.text == "":
 		case c.isEntry(): // they could be two entries, a range, or a source and its target
 			err = errSeveralAddresses

@@ -94,3 +94,22 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseBlock(f *testing.F) {
+	for _, line := range []string{"198.51.100.7", "egress tcp/25", "icmp/8 with 192.0.2.0/24", "UDP/1-9 to 192.0.2.7 until 2030-03-01t14:00:00.5+01:00", "192.0.2.7 until 9999-12-31T23:00:00-05:00"} {
+		f.Add(line)
+	}
+	f.Fuzz(func(t *testing.T, line string) {
+		parsed, err := ParseBlock(line)
+		if err != nil {
+			return
+		}
+		flows, _ := CompileBlock(parsed)
+		described := DescribeBlock(flows)
+		described.Term = parsed.Term
+		again, err := ParseBlock(FormatBlock(described))
+		if same, _ := CompileBlock(again); err != nil || same != flows || !again.Expires.Equal(parsed.Expires) {
+			t.Errorf("%q is written as %q, which is %+v, %v", line, FormatBlock(described), again, err)
+		}
+	})
+}

@@ -21,7 +21,7 @@ func cutTerm(words []string) (rest []string, _ client.Term, _ *Error) {
 // ParseExpiry reads a time that has its zone.
 func ParseExpiry(text string) (client.Term, *Error) {
 	expires, err := time.Parse(time.RFC3339, strings.ToUpper(strings.TrimSpace(text)))
-	if err != nil || expires.UnixMilli() <= 0 {
+	if err != nil || expires.UnixMilli() <= 0 || expires.UTC().Year() > 9999 { // formatTerm could not write that
 		return client.Term{}, wrong("expires", "%.40q is not a time with its zone, such as 2030-03-01T14:00:00Z", text)
 	}
 	return client.Term{Expires: expires.UTC().Truncate(time.Millisecond)}, nil
