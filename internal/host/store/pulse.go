@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"os"
+	"path/filepath"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -17,23 +18,27 @@ type pulse uint64
 const (
 	pulseExtension = 0x50414c50 // "PALP"
 	pulseLength    = 8
-	// pulseFile has a lastPulse, for the next agent.
-	pulseFile = "pulse"
 )
 
+// lastPulse is kept for the next agent. It lies beside the store, where no copy of the guest's folder takes it back too.
 type lastPulse struct {
-	Disk       id.Disk
 	Generation vm.Generation
 	Pulse      pulse
 }
 
+func (s *Store) pulsePath(of id.Disk) string {
+	return filepath.Join(filepath.Clean(s.dir)+"-pulses", of.String())
+}
+
 func (r *Run) recallPulse() {
+	h, _ := readHeader(r.layer.path()) // A file with no header has no mark either.
+	r.mark, r.pulse = h.mark, h.pulse
+	path := r.store.pulsePath(r.mark.disk)
+	_ = os.Mkdir(filepath.Dir(path), 0o700) // As a rule it is there.
+	saved, _ := os.ReadFile(path)           // There is none before the first pulse.
 	var last lastPulse
-	saved, _ := os.ReadFile(r.folder.in(pulseFile)) // There is none before the first pulse.
-	if _, err := binary.Decode(saved, be, &last); err == nil {
-		r.mark, r.pulse = mark{last.Disk, last.Generation}, last.Pulse
-	} else if h, err := readHeader(r.layer.path()); err == nil {
-		r.mark, r.pulse = h.mark, h.pulse
+	if _, err := binary.Decode(saved, be, &last); err == nil && last.Generation >= r.mark.generation {
+		r.mark.generation, r.pulse = last.Generation, last.Pulse
 	}
 }
 
@@ -47,8 +52,8 @@ func (r *Run) Pulse() (intact bool) {
 		return true
 	}
 	r.pulse++
-	if file, err := os.OpenFile(r.folder.in(pulseFile), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		_ = binary.Write(file, be, lastPulse{r.mark.disk, r.mark.generation, r.pulse}) // The next agent can go by the header.
+	if file, err := os.OpenFile(r.store.pulsePath(r.mark.disk), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		_ = binary.Write(file, be, lastPulse{r.mark.generation, r.pulse}) // The next agent can go by the header.
 		file.Close()
 	}
 	return true

@@ -100,7 +100,7 @@ func (r *Run) End() error {
 	}
 	r.store.mu.Lock()
 	defer r.store.mu.Unlock()
-	return errors.Join(err, d.ForgetRun())
+	return errors.Join(err, r.store.ForgetRun(d))
 }
 
 func (r *Run) reclaimFolder() (*Disk, error) {
@@ -126,10 +126,10 @@ func (r *Run) Close() {
 	r.layer.Close()
 }
 
-// ForgetRun removes what the folder has of its last Run, which a power cut may have ended.
-func (d *Disk) ForgetRun() error {
+// ForgetRun removes what is left of a disk's last Run, which a power cut may have ended.
+func (s *Store) ForgetRun(d *Disk) error {
 	if d.isDisplaced() {
 		return errDisplaced
 	}
-	return errors.Join(os.RemoveAll(d.Path(pulseFile)), os.RemoveAll(d.Path(runningFile)))
+	return errors.Join(os.RemoveAll(s.pulsePath(d.Disk)), os.RemoveAll(d.Path(runningFile)))
 }

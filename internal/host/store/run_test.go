@@ -122,17 +122,20 @@ func TestAStoreThatIsCopiedAgainOnceItsGuestIsOffBoots(t *testing.T) {
 }
 
 func TestACopyThatIsWrittenOverARunningGuestsFileNeverBoots(t *testing.T) {
-	for _, agentAway := range []bool{false, true} {
+	for _, c := range []struct {
+		script    string
+		agentAway bool
+	}{{"cp copy/$D/disk.qcow2 qemu/$D", false}, {"cp copy/$D/disk.qcow2 qemu/$D", true}, {"cp -rT copy qemu", true}, {"cp -aT copy qemu", true}} {
 		r := newRunning(t, "-a")
-		r.shell("cp copy/$D/disk.qcow2 qemu/$D")
-		if agentAway {
+		r.shell(c.script)
+		if c.agentAway {
 			r.restartAgent()
 		}
 		if r.run.Pulse() {
-			t.Error("the file passes for intact")
+			t.Errorf("after %s, the file passes for intact", c.script)
 		}
 		must(t, r.run.End())
-		r.expect("after the guest's end", "no disk")
+		r.expect("after "+c.script, "no disk")
 	}
 }
 

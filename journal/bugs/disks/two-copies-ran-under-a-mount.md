@@ -8,4 +8,4 @@ Found by a model tester of the disk store.
 
 **Fix.** The verdict is written through that descriptor too. And [such a store is now refused](copy-in-running-guests-place.md), so no move begins from it. Neither costs anything.
 
-**Test.** `TestACopyThatIsMountedOverAStoreIsNeitherMovedNorBooted`.
+**Tests.** `TestAGuestWhoseStoreIsHiddenFindsItsOwnVerdict` and `TestACopyThatIsMountedOverAStoreIsNeitherMovedNorBooted`.

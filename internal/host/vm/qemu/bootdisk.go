@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
@@ -30,7 +31,7 @@ func (g *guest) openDisk(ctx context.Context, spec vm.Spec) (*store.Disk, error)
 	if err := g.mendBase(ctx, disk, spec); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(disk.ForgetRun(), disk.Advance()); err != nil {
+	if err := cmp.Or(g.driver.store.ForgetRun(disk), disk.Advance()); err != nil {
 		return nil, err
 	}
 	g.holdDisk()
@@ -71,12 +72,16 @@ const reasonOverwritten = "another file was copied over its disk while it ran"
 // diskIsOverwritten must be asked at each poll of a running guest, since only a copy from before the last poll shows.
 func (g *guest) diskIsOverwritten() bool { return g.diskRun != nil && !g.diskRun.Pulse() }
 
-// ownDisk is the one that a running guest writes to, even if another has taken its place in the store.
-func (g *guest) ownDisk() (*store.Disk, error) {
+// storeDeparture gives up the disk that the guest writes to, even if another has taken its place in the store.
+func (g *guest) storeDeparture(to id.Disk) error {
 	if g.diskRun == nil {
-		return nil, store.ErrAbsent
+		return store.ErrAbsent
 	}
-	return g.diskRun.Disk()
+	disk, err := g.diskRun.Disk()
+	if err != nil {
+		return err
+	}
+	return g.driver.store.Decide(disk, vm.Verdict{On: to, Left: true})
 }
 
 // releaseDisk follows the guest's end.

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -80,6 +81,23 @@ func TestACopyThatIsMountedOverAStoreIsNeitherMovedNorBooted(t *testing.T) {
 	const secondBoot = 4 // A disk is made with generation 1.
 	if logged[0].Generation <= secondBoot {
 		t.Errorf("the log has generation %d, and the disk %d", logged[0].Generation, ended.Generation)
+	}
+}
+
+func TestAGuestWhoseStoreIsHiddenFindsItsOwnVerdict(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec, copied := specOf(0x69, image, ""), t.TempDir()
+	must(t, h.Start(t.Context(), spec))
+	copyFiles(t, h.cfg.Dir, copied)
+	must(t, syscall.Mount(copied, h.cfg.Dir, "", syscall.MS_BIND, ""))
+	defer func() { must(t, syscall.Unmount(h.cfg.Dir, syscall.MNT_DETACH)) }()
+	g := h.find(spec.ID)
+	must(t, g.step(t.Context(), func() error {
+		g.unsettled = true
+		return errors.Join(g.storeDeparture(9), g.check(t.Context()))
+	}))
+	if g.running() {
+		t.Error("the guest that has left runs on")
 	}
 }
 

@@ -294,11 +294,7 @@ func (l *leaving) giveUp(ctx context.Context) error {
 		if !l.running() {
 			return vm.ErrNotRunning
 		}
-		disk, err := l.ownDisk()
-		if err != nil {
-			return err
-		}
-		return l.driver.store.Decide(disk, vm.Verdict{On: l.spec.Departure.Offer, Left: true})
+		return l.storeDeparture(l.spec.Departure.Offer)
 	})
 	if err != nil {
 		return err
