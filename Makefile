@@ -82,8 +82,8 @@ test-dist: dist
 	packaging/test/guides.sh
 	packaging/test/settings.sh
 
-# It also needs all that test-qemu does, and the repository's history.
-OLD_RELEASES := 0.2.3 0.3.0 0.3.1
+# It also needs all that test-qemu does, tofu, and the repository's history.
+OLD_RELEASES := 0.2.3 0.3.0 0.3.1 0.4.0
 test-upgrade: $(OLD_RELEASES:%=test-upgrade-%)
 test-upgrade-%: dist bin/guest.qcow2 bin/palisade_%.deb
 	OLD=$* packaging/test/upgrade.sh
@@ -98,10 +98,12 @@ test-known: build
 COMMIT_0.2.3 := 2efc5a8
 COMMIT_0.3.0 := 4abb9fc
 COMMIT_0.3.1 := c68e61d
+COMMIT_0.4.0 := 33c3772b
 bin/palisade_%.deb:
 	rm -rf bin/.$* && mkdir -p bin/.$*
 	git archive $(COMMIT_$*) | tar -x -C bin/.$*
 	cd bin/.$* && sed -i 's/in amd64 arm64/in amd64/' packaging/dist.sh && packaging/dist.sh
+	[ $* != 0.4.0 ] || CGO_ENABLED=0 go build -C bin/.$*/terraform -trimpath -buildvcs=false -o $(CURDIR)/bin/provider_$*/terraform-provider-palisade .
 	mv bin/.$*/dist/*.deb $@ && rm -r bin/.$*
 
 clean:

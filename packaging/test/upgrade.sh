@@ -4,10 +4,12 @@
 # early, before it loses its power. Run it by `make test-upgrade`.
 source "$(dirname "$0")/machines.sh"
 source "$repo/packaging/test/traffic.sh"
+source "$repo/packaging/test/from-0.4.sh"
 
 # longest_gap is how many seconds traffic may stop for.
 longest_gap=5
 
+before_0_4() { [[ $OLD < 0.4 ]]; }
 problems() { { palisade status -o json 2>/dev/null || true; } | jq -r '.problems[]'; }
 waits_for() { problems | grep -E "^nothing is confirmed.*: $1\$"; }
 
@@ -68,7 +70,7 @@ palisade backup first.backup
 ssh ctl-1 systemctl stop palisade-controller
 ssh ctl-1 mv /var/lib/palisade/controller /var/lib/palisade/controller.first
 scp first.backup ctl-1:
-ssh ctl-1 palisade restore first.backup --address 192.0.2.1 --old-cluster-is-off
+ssh ctl-1 "palisade restore first.backup --address 192.0.2.1 --old-cluster-is-off $(before_0_4 || echo --resume-all)"
 start_first_controller
 add_controllers
 await first_five_witness
@@ -98,6 +100,7 @@ palisade --config $revoker token revoke "$(acme token list -o json | jq -r '.[] 
 palisade tenant create passing
 palisade -t passing vm create a --count 2
 if [ "$OLD" = 0.2.3 ]; then palisade -t passing vm delete a-1 a-2 && palisade tenant delete passing; else palisade tenant delete passing --with-vms; fi
+before_0_4 || fill_0_4
 for n in 3 4 6; do palisade host uncordon host-$n; done
 create acme first host-4 # A host's gap can grow with its VMs.
 palisade -t acme vm create crowd --count 28 --host host-4
@@ -110,6 +113,7 @@ for n in 20 21; do # two private networks, of which the guide opens the first
 	ip address add 10.$n.0.1/16 dev lan
 	ssh host-1 ip route add 10.$n.0.0/16 dev eth0
 done
+before_0_4 || palisade network open 10.20.0.0/16
 for to in "${address[near]}" "${address[db]}" "${address[guest]}" 192.0.2.100 10.20.0.1; do
 	stream web "$to"
 	allowed+=("web-to-$to")
@@ -122,7 +126,7 @@ done
 ip route add "${address[vault]}" via 192.0.2.12
 ping -nq -i 0.01 "${address[vault]}" >/dev/null &
 stream early "${address[late]}"
-inside web bash -c "exec 3<>/dev/tcp/${address[guest]}/5001; while echo >&3 && read -r <&3; do sleep 0.05; done" 2>connection &
+inside web bash -c "exec 3<>/dev/tcp/${address[guest]}/5001; while echo >&3 && read -r <&3; do echo; sleep 0.05; done" >echoed 2>connection &
 connection=$!
 is_pinged vault web || fail "no ping reaches the vault while a rule allows it"
 acme rule remove sealed ingress icmp from 0.0.0.0/0
@@ -135,26 +139,29 @@ nothing_denied_arrived() {
 all_flow
 first_five_witness || fail "the witnesses are $(witnesses)"
 stored >stored.before
+before_0_4 || note_0_4
 
 follow upgrade Prepare 1
 dpkg --install "$package"
 check_names() { ! ssh "${@:2}" >checked && grep -F "$1" checked || fail "the check does not name $1: $(cat checked)"; }
-[ "$OLD" = 0.2.3 ] || check_names "10.20.0.0/24 would be closed" host-1 palisade upgrade-check
-check_names "10.20.3.0/24 would be closed, and rules name it: acme/backups" ctl-1 palisade upgrade-check rules
-ssh host-4 "exec perl -MIO::Socket::INET -e '\$s = IO::Socket::INET->new(LocalPort => 27017, Listen => 1); sleep'" &
-service=$!
-await ssh host-4 "ss -tln | grep 27017"
-check_names 27017 host-4 palisade upgrade-check
-ssh host-4 palisade upgrade-check --host-ports 27017
-kill $service
-follow upgrade "Check what would be cut off"
-inside web ping -nq -c 1 10.21.0.1
+if before_0_4; then
+	[ "$OLD" = 0.2.3 ] || check_names "10.20.0.0/24 would be closed" host-1 palisade upgrade-check
+	check_names "10.20.3.0/24 would be closed, and rules name it: acme/backups" ctl-1 palisade upgrade-check rules
+	ssh host-4 "exec perl -MIO::Socket::INET -e '\$s = IO::Socket::INET->new(LocalPort => 27017, Listen => 1); sleep'" &
+	service=$!
+	await ssh host-4 "ss -tln | grep 27017"
+	check_names 27017 host-4 palisade upgrade-check
+	ssh host-4 palisade upgrade-check --host-ports 27017
+	kill $service
+	follow upgrade "Check what would be cut off"
+	inside web ping -nq -c 1 10.21.0.1
+fi
 [ "$OLD" != 0.2.3 ] || follow upgrade "From 0.2.3"
 # The old controllers refuse an agent of the new release, so it gets no lease and changes no VM.
 logged=$(($(wc -l <"$MACHINES/host-7/home/palisade-agent.log") + 1))
 early_agent_says() { tail -n +"$logged" "$MACHINES/host-7/home/palisade-agent.log" | grep -F "$1"; }
 ssh host-7 systemctl restart palisade-agent
-await early_agent_says "cannot get the host's keys from a controller"
+if before_0_4; then await early_agent_says "cannot get the host's keys from a controller"; else await early_agent_says "no controller answers"; fi
 await sh -c "palisade host show host-7 -o json | jq -e '.lease != \"held\"'"
 expect "the guests' QEMUs after an early agent's start" "$(pgrep qemu-system)" "$qemu"
 expect "the early agent's disks" "$(ssh host-7 "ls /var/lib/palisade/host/qemu/guests/*/disk.qcow2 | wc -l")" 1
@@ -166,7 +173,7 @@ ssh host-7 systemctl stop palisade-agent
 ssh ctl-1 systemctl restart palisade-controller
 await grep "speaks protocol" "$MACHINES/ctl-1/home/palisade-controller.log"
 follow upgrade "Restart the controllers"
-for n in 1 2 3; do await grep -rq "palisade state, format 5" "$MACHINES/ctl-$n/lib/controller/data"; done # the snapshot that ends the upgrade
+for n in 1 2 3; do await grep -rq "palisade state, format 6" "$MACHINES/ctl-$n/lib/controller/data"; done # the snapshot that ends the upgrade
 stored >stored.after
 expect "stored fields, of $(wc -l <stored.before), that are lost or changed" "$(comm -23 stored.before stored.after)" ""
 
@@ -182,7 +189,7 @@ for flow in "${allowed[@]}"; do expect "gaps in $flow before any agent has resta
 kill -0 $connection || fail "a connection ended before any agent had restarted: $(cat connection)"
 nothing_denied_arrived "with new controllers and old agents"
 
-follow upgrade "Open your networks"
+if before_0_4; then follow upgrade "Open your networks"; fi
 follow upgrade "Restart the agents" 1
 all_flow
 if [ "$OLD" = 0.2.3 ]; then # its witnesses followed other rules, so the hold waits for every host
@@ -212,7 +219,8 @@ if inside web ping -nq -c 1 -W 1 10.21.0.1; then fail "a private network that wa
 acme vm drops web | grep closed_network
 ssh host-1 sysctl net.ipv4.ip_forward=0
 all_flow
-grep "reset by peer" connection || fail "a connection of $OLD was left hanging"
+echoes_past() { [ "$(wc -l <echoed)" -gt "$1" ]; }
+grep "reset by peer" connection || { ! before_0_4 && await echoes_past "$(wc -l <echoed)"; } || fail "a connection of $OLD was left hanging"
 expect "the guest's answer on a new connection" "$(echoes)" hello
 await guest_says "DHCP answers" "$(times_said "DHCP answers")"
 expect "the guest's QEMU" "$(pgrep qemu-system)" "$qemu"
@@ -231,6 +239,7 @@ acme vm probe new db tcp/5000
 acme vm reboot guest
 await guest_says "the disk says: kept"
 guest_says "boot 2 is up"
+before_0_4 || check_0_4
 nothing_denied_arrived "after the upgrade"
 expect "pings since their revocation was confirmed" "$(pinged inside late)" "$(cat confirmed)"
 
