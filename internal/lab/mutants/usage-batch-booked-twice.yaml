@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/usage/collect.go
     old: |-
-      if o.asked == (vm.Collect{Book: h.Book, Booked: h.Booked[host]}) {
+      if o.asked.Book != h.Book || o.asked.Booked != h.Booked[host] {
     new: |-
-      if true {
+      if false {

@@ -4,7 +4,7 @@ tests:
     run: TestNothingIsCountedTwice
     says: the bytes
 edits:
-  - file: internal/controller/usage/keeper.go
+  - file: internal/controller/usage/record.go
     old: |-
       if err := k.spread(ctx, next); err != nil {
     new: |-
