@@ -58,7 +58,7 @@ func TestNamesFollowTheModel(t *testing.T) {
 		"a part of a group":         {gives("default.group.internal.", dns.RcodeSuccess, "10.0.0.2"), []string{namesHold}},
 		"a used name in an outage":  {failsInOutage("db.internal."), []string{namesInOutage}},
 		"a new name in an outage":   {failsInOutage("web.internal."), nil},
-		"a name not yet saved":      {killedAt(46 * second), nil},
+		"a name just used is lost":  {killedAt(46 * second), []string{namesInOutage}},
 		"a saved name is lost":      {killedAt(48 * second), []string{namesInOutage}},
 		"a rename is missed":        {staleAfterRename("host0"), []string{namesHold}},
 		"the same on a faulty host": {staleAfterRename("host1"), nil},
@@ -69,7 +69,11 @@ func TestNamesFollowTheModel(t *testing.T) {
 			}
 		}, nil},
 		"a member in quarantine": {listedUnder(client.QuarantineTarget{VM: "db"}), []string{namesHold}},
-		"a tenant in quarantine": {listedUnder(client.QuarantineTarget{WholeTenant: true}), nil},
+		"a tenant in quarantine": {listedUnder(client.QuarantineTarget{WholeTenant: true}), []string{namesHold}},
+		"a member whose quarantine was just confirmed": {func(r *record) {
+			listedUnder(client.QuarantineTarget{VM: "db"})(r)
+			r.Lookups[0].Asked = r.Changes[len(r.Changes)-1].Confirmed + ms
+		}, []string{namesHold}},
 		"a member that was just deleted": {func(r *record) {
 			r.lookUp(39*second+ms, "default.group.internal.", dns.RcodeSuccess, "10.0.0.1", "10.0.0.2", "10.0.0.3")
 		}, []string{namesHold}},

@@ -17,9 +17,7 @@ import (
 const (
 	resolver          = "169.254.1.1:53"
 	vmZone, groupZone = ".internal.", ".group.internal."
-	membersFollow     = time.Second + slack   // names.md: "within about a second"
-	namesSaved        = 2*time.Second + slack // names.md
-	unanswered        = -1                    // in place of a response code
+	unanswered        = -1 // in place of a response code
 )
 
 // lookup is a guest's query for a name.
@@ -97,11 +95,11 @@ func (a *audit) keepResolving(load context.Context, rng *rand.Rand) {
 	}
 }
 
-// resolve gives the addresses that a name stands for. The quarantine of a whole tenant changes no name.
+// resolve gives the addresses that a name stands for.
 func (p policy) resolve(name string) (addresses []netip.Addr) {
 	group, isGroup := strings.CutSuffix(name, groupZone)
 	for vmName, vm := range p.vms {
-		if vmName+vmZone == name || isGroup && slices.Contains(vm.groups, client.GroupID(group)) && !vm.quarantined {
+		if vmName+vmZone == name || isGroup && slices.Contains(vm.groups, client.GroupID(group)) && !vm.quarantined && !p.quarantined {
 			addresses = append(addresses, vm.address)
 		}
 	}
@@ -114,8 +112,7 @@ func (c *checker) names() {
 		tenant     int
 		host, name string
 	}
-	used := map[use]lookup{}       // the last that gave an address
-	firstUsed := map[use]instant{} // since the host last lost power
+	used := map[use]lookup{} // the last that gave an address
 	for _, l := range c.Lookups {
 		g := c.Guests[l.Guest]
 		key := use{g.Tenant, g.Host, l.Name}
@@ -123,24 +120,13 @@ func (c *checker) names() {
 		if answered {
 			c.resolution(l)
 		}
-		if promise := c.owesAnswer(l, used[key]); promise != "" && !c.unsaved(g.Host, firstUsed[key], used[key], l) {
+		if promise := c.owesAnswer(l, used[key]); promise != "" {
 			c.expect(promise, answered, c.describeLookup(l, "it was owed an answer"))
 		}
 		if len(l.Got.Addresses) > 0 {
-			last := used[key].Asked
-			if last == 0 || c.anyFault(func(f *fault) bool { return f.PowerOff && f.touches(g.Host) && last < f.Begun && f.Begun < l.Asked }) {
-				firstUsed[key] = l.Answered
-			}
 			used[key] = l
 		}
 	}
-}
-
-// unsaved reports whether a host's agent was killed between two lookups, and too soon after the name's first use to have saved it.
-func (c *checker) unsaved(host string, firstUsed instant, earlier, l lookup) bool {
-	return c.anyFault(func(f *fault) bool {
-		return f.Kind == "agent-restarted" && f.touches(host) && earlier.Asked < f.Begun && f.Start < min(l.Asked, firstUsed+namesSaved)
-	})
 }
 
 func (c *checker) describeLookup(l lookup, format string, args ...any) func() string {
@@ -151,16 +137,12 @@ func (c *checker) describeLookup(l lookup, format string, args ...any) func() st
 
 // resolution checks that each address was the name's in some version that may have held, and that none is left out which was in all.
 func (c *checker) resolution(l lookup) {
-	h, since := c.tenants[c.Guests[l.Guest].Tenant], l.Asked
-	if strings.HasSuffix(l.Name, groupZone) {
-		since -= membersFollow
-	}
-	oldest, newest := h.allConfirmed.step(since), h.allAsked.step(l.Answered)
+	h := c.tenants[c.Guests[l.Guest].Tenant]
+	oldest, newest := h.allConfirmed.step(l.Asked), h.allAsked.step(l.Answered)
 	c.expect(namesHold, l.Got.TTL == 0, c.describeLookup(l, "a guest may cache that"))
 	for _, address := range l.Got.Addresses {
 		named := h.find(oldest, newest, func(s policy) bool { return slices.Contains(s.resolve(l.Name), address) })
-		owned := h.find(h.allConfirmed.step(l.Asked), newest, func(s policy) bool { return s.vmAt(address) != "" })
-		c.expect(namesHold, named >= 0 && owned >= 0, c.describeLookup(l, "%v was not that name's", address))
+		c.expect(namesHold, named >= 0, c.describeLookup(l, "%v was not that name's", address))
 	}
 	for _, address := range h.steps[oldest].resolve(l.Name) {
 		left := h.find(oldest, newest, func(s policy) bool { return !slices.Contains(s.resolve(l.Name), address) })

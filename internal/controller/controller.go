@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/admission"
@@ -53,6 +54,7 @@ type controller struct {
 	replica        *replica.Replica
 	puller         *puller
 	questions      *names.Pacer
+	namingGroups   singleflight.Group
 	api            *api.Server
 	history        recorder
 	usage          *usage.Keeper

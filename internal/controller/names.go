@@ -1,11 +1,15 @@
 package controller
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -26,7 +30,25 @@ func (c *controller) answerName(w http.ResponseWriter, r hostRequest, q *names.Q
 	case !slices.Contains(ledger.Host(r.host).Tenants(), q.Tenant):
 		return errors.New("the host has no VM of that tenant")
 	}
-	answer := names.Answer{Target: st.LookUpName(q.Tenant, q.Name), Hosts: ledger.Reach(q.Tenant), Pause: c.questions.Pause(c.Now(), q.Tenant)}
+	answer := st.LookUpName(q.Tenant, q.Name)
+	if answer.Target.Group != 0 && answer.MembersFrom == 0 {
+		if err := c.nameGroups(r, q.Tenant); err != nil {
+			return err
+		}
+		return c.answerName(w, r, q)
+	}
+	answer.Pause = c.questions.Pause(c.Now(), q.Tenant)
 	_, err := w.Write(wire.Marshal(answer))
+	return err
+}
+
+// nameGroups logs that a tenant asks for its groups by name. All its hosts may begin at once, and one command serves them all.
+func (c *controller) nameGroups(ctx context.Context, t id.Tenant) error {
+	_, err, _ := c.namingGroups.Do(t.String(), func() (any, error) {
+		if _, err := c.Submit(ctx, &state.Command{Rollout: &rollout.Command{NamesGroups: t}}); err != nil {
+			return nil, err
+		}
+		return nil, c.readLog(ctx)
+	})
 	return err
 }

@@ -1,5 +1,7 @@
 # Names
 
+*What this says of doubt and of listing groups is superseded by [Names without guesses](names-without-guesses.md).*
+
 Tenants had to copy addresses into their VMs, and an address is reused within milliseconds of its VM's deletion. Names had to cost the link and the agents nothing while unused, work in an outage, and never give an address that has passed on.
 
 ## Where the names are

@@ -84,7 +84,7 @@ func (f *tenantFeed) forReset(l *rollout.Ledger, h *rollout.Host) wire.Catchup {
 
 func (s *snapshot) upToDate(l *rollout.Ledger, t *tenantLog, h *rollout.Host) wire.Catchup {
 	return wire.Catchup{
-		Tenant: t.tenant, To: l.Version(), Floor: t.floor,
+		Tenant: t.tenant, To: l.Version(), Floor: t.floor, RenamedAt: l.Naming(t.tenant).RenamedAt,
 		Snapshot: s.Shared, Ingress: s.IngressFor(h.ID), Common: t.since(s.version), Local: t.appendLocal(nil, h.Slot(), s.version),
 	}
 }

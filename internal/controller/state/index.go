@@ -75,6 +75,7 @@ func (s *tenancy) storeGroup(diff Diff[Group]) {
 		s.groups.Delete(s.gen, g.ID)
 	}
 	rename(s.gen, &t.groupNames, g.ID, was.Name, now.Name)
+	t.indexDotted(s.gen, true, was.Name, now.Name)
 	s.indexDeadline(g.ID, was.nextDeadline(), now.nextDeadline())
 	t.Usage.Rules += len(now.Rules) - len(was.Rules)
 	s.ruleCount += len(now.Rules) - len(was.Rules)
@@ -107,6 +108,7 @@ var vmIndexes = [...]func(s *State, v, was, now *VM){
 	func(s *State, v, was, now *VM) {
 		t := s.editTenant(v.Tenant)
 		rename(s.gen, &t.vmNames, v.ID, was.Name, now.Name)
+		t.indexDotted(s.gen, false, was.Name, now.Name)
 		t.Usage.TextBytes += now.textBytes() - was.textBytes()
 		t.Usage.DiskMiB += now.allDisksMiB() - was.allDisksMiB()
 		t.Usage.VMs += set(now != &noVM) - set(was != &noVM)

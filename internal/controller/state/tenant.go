@@ -40,6 +40,8 @@ type tenant struct {
 	floating   cow.Sorted[policy.Addr, *Floating]
 	blocks     cow.Set[*Block]
 
+	// dottedNames counts the holders of each name that has a dot, by fromTheRoot. Within one change there may be two.
+	dottedNames  cow.Sorted[string, int]
 	vmRenames    renames[id.VM]
 	groupRenames renames[id.Group]
 }

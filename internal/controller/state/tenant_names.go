@@ -1,14 +1,77 @@
 package state
 
 import (
+	"slices"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
-// LookUpName gives the zero target if the tenant has nothing of that name or id.
-func (s *State) LookUpName(t id.Tenant, n names.Name) names.Target {
+// LookUpName says what has a name or an id at the state's version.
+func (s *State) LookUpName(owner id.Tenant, n names.Name) names.Answer {
+	t := s.tenantOrNone(owner)
+	a := names.Answer{Fact: names.Fact{Target: s.targetOf(owner, n), At: s.ledger.Version()}, Hosts: s.ledger.Reach(owner)}
+	if a.Target.Group != 0 {
+		a.MembersFrom, a.Quarantined = s.ledger.Naming(owner).GroupsSince, slices.ContainsFunc(t.Quarantines, isProper)
+		a.HasMembers = s.hasMembersInForce(a.Target.Group)
+	}
+	below := fromTheRoot(n)
+	for key := range t.dottedNames.From(below + "\x00") {
+		a.HasChildren = strings.HasPrefix(key, below)
+		break
+	}
+	return a
+}
+
+func (s *State) hasMembersInForce(g id.Group) bool {
+	if use := s.groupUses.Get(g); use != nil {
+		for v := range use.members.All() {
+			if s.FindVM(v).GroupsInForce() != nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isProper leaves out a suspension and a restore's closure.
+func isProper(q Quarantine) bool { return !q.Suspends && !q.ByRestore }
+
+// fromTheRoot spells a name so that it begins all those beneath it.
+func fromTheRoot(n names.Name) string {
+	labels := append(strings.Split(strings.ToLower(n.Text), "."), "vm")
+	if n.Group {
+		labels[len(labels)-1] = "group"
+	}
+	slices.Reverse(labels)
+	return strings.Join(labels, ".") + "."
+}
+
+// indexDotted follows the name of a VM or a group. It is empty for one that does not exist.
+func (t *tenant) indexDotted(gen cow.Generation, group bool, was, now string) {
+	if was == now {
+		return
+	}
+	count := func(text string, by int) {
+		if !strings.Contains(text, ".") {
+			return
+		}
+		key := fromTheRoot(names.Name{Text: text, Group: group})
+		if n := t.dottedNames.Get(key) + by; n == 0 {
+			t.dottedNames.Delete(gen, key)
+		} else {
+			t.dottedNames.Set(gen, key, n)
+		}
+	}
+	count(was, -1)
+	count(now, +1)
+}
+
+func (s *State) targetOf(t id.Tenant, n names.Name) names.Target {
 	if n.Group {
 		key, _ := id.ParseGroup(n.Text)
 		if g := s.Group(t, GroupRef{ID: key, Name: n.Text}); g != nil {
@@ -23,16 +86,25 @@ func (s *State) LookUpName(t id.Tenant, n names.Name) names.Target {
 	return names.Target{}
 }
 
-// announceRenames has the tenant's hosts forget the names that a change takes from their VMs and groups.
+// announceRenames tells the tenant's hosts what a change does to names that their tables do not show.
 func (ed *editor) announceRenames(e *effect) {
 	if !ed.base.holds(revision.RenamesReachHosts) {
 		return
 	}
 	ops := e.of(ed.tenant.ID)
+	exact := ed.base.holds(revision.NamesStayKnown)
 	for _, d := range e.vms {
-		if d.Before != nil && d.After != nil && d.Before.Name != d.After.Name {
-			*ops = append(*ops, policy.Op{Kind: policy.Renamed, VM: policy.VM{Addr: d.After.Addr}})
+		if d.After == nil || d.Before != nil && d.Before.Name == d.After.Name {
+			continue
 		}
+		// A new VM with a dotted name takes it from the operator's resolvers.
+		digest := names.Name{Text: strings.ToLower(d.After.Name)}.Digest()
+		if d.Before != nil || exact && digest != 0 {
+			*ops = append(*ops, policy.Op{Kind: policy.Renamed, VM: policy.VM{Addr: d.After.Addr}, Name: digest})
+		}
+	}
+	if now := slices.ContainsFunc(ed.quarantines, isProper); exact && now != slices.ContainsFunc(ed.tenant.Quarantines, isProper) {
+		*ops = append(*ops, policy.QuarantineNotice(now))
 	}
 	for _, d := range e.groups {
 		if d.Before != nil && d.After != nil && d.Before.Name != d.After.Name {

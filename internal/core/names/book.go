@@ -1,7 +1,6 @@
 package names
 
 import (
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,71 +11,86 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-const (
-	// Capacity is how many names a host keeps, in about 5 MB. A list of members counts as one more for every membersPerPlace.
-	Capacity, membersPerPlace = 1 << 14, 64
+// Capacity is how many names a host keeps, in about 6 MB.
+const Capacity = 1 << 14
 
-	// A tenant's hosts together ask the controllers 2,000 questions a second, and each at most 50, beyond a burst of its own.
-	askGapPerHost, leastAskGap = 500 * time.Microsecond, 20 * time.Millisecond
-	mostAskDebt, leastAskBurst = 20 * time.Second, 16
-)
+// Position is how far a host's filter has got.
+type Position struct {
+	Epoch  id.Epoch
+	Head   id.Version
+	Behind policy.Lags
+}
 
 // Book is the names that a host's VMs have used. It is not safe for concurrent use.
 type Book struct {
 	directory Directory
 	rand      *rand.Rand
-	epoch     id.Epoch
+	at        Position
 	pages     map[id.Tenant]*page
 	size      int
-	// Writes grows whenever Saved may have changed.
-	Writes uint64
+	// doubting has the pages with entries in doubt, among some that no longer have any.
+	doubting map[id.Tenant]*page
+
+	serial  Serial
+	unsaved []Note
 }
 
 // NewBook returns an empty one.
 func NewBook(d Directory, r *rand.Rand) *Book {
-	return &Book{directory: d, rand: r, pages: map[id.Tenant]*page{}}
+	return &Book{directory: d, rand: r, pages: map[id.Tenant]*page{}, doubting: map[id.Tenant]*page{}}
 }
 
 // page is one tenant's part.
 type page struct {
+	tenant  id.Tenant
 	entries *simplelru.LRU[Name, *entry]
-	// nameOf leads from each target's renamable to its one entry, but for those that go by an id.
-	nameOf map[Target]Name
-	lists  map[id.Group]*list
-	size   int
-	news   news
-	// asks and scans are what the tenant has had of the controllers, and of the filter.
-	asks, scans       debt
+	// Each entry that has a subject is in one of these two.
+	watched map[subject][]*entry
+	doubted map[Name]*entry
+	// renamedAt is the last policy.Renamed that the watched entries have been held to.
+	// editedAt is the last change that may have given or taken any name, or a member.
+	renamedAt, editedAt id.Version
+	roll                roll
+
+	// asks is what the tenant has had of the controllers.
+	asks              debt
 	askGap, pauseEnds time.Duration
 }
 
-// news counts what a host has heard of a tenant.
-type news struct {
-	// edits may have given a name an address. doubts are the times that a rename may have gone unheard.
-	edits, renames, doubts uint64
-}
-
 type entry struct {
-	target Target
-	// asked is the page's news from before the question.
-	asked news
+	Fact
+	name Name
+	// doubted says that the fact may have ended since.
+	doubted bool
 }
 
-// debt is the time at which some work will have been paid for.
-type debt time.Duration
+// A subject is what an op names when it ends a fact. Just one field is set.
+type subject struct {
+	addr   policy.Addr
+	group  id.Group
+	digest policy.NameDigest
+}
 
-func (d debt) owed(now time.Duration) time.Duration { return max(0, time.Duration(d)-now) }
-func (d *debt) add(now, price time.Duration)        { *d = debt(now + d.owed(now) + price) }
+// subject is zero for a fact that any edit may end. Those are of names that give nothing, and are neither saved nor kept known.
+func (e *entry) subject() subject {
+	if e.Target == (Target{}) && !e.HasChildren {
+		return subject{digest: e.name.Digest()}
+	}
+	return subject{addr: e.Target.Addr, group: e.Target.Group}
+}
+
+func (e *entry) lasts() bool { return e.subject() != subject{} }
 
 func (b *Book) page(t id.Tenant) *page {
 	p := b.pages[t]
 	if p == nil {
-		p = &page{nameOf: map[Target]Name{}, lists: map[id.Group]*list{}, news: news{doubts: 1}, askGap: leastAskGap}
+		p = &page{tenant: t, watched: map[subject][]*entry{}, doubted: map[Name]*entry{}, askGap: leastAskGap}
 		p.entries, _ = simplelru.NewLRU(Capacity, func(n Name, e *entry) { // It fails only for a size below 1.
-			b.grow(p, -1)
-			b.useList(p, e.target.Group, -1)
-			if p.nameOf[e.target.renamable()] == n {
-				delete(p.nameOf, e.target.renamable())
+			b.size--
+			if e.lasts() {
+				p.unwatch(e)
+				delete(p.doubted, n)
+				b.unsaved = append(b.unsaved, Note{Tenant: t, Name: n})
 			}
 		})
 		b.pages[t] = p
@@ -84,20 +98,37 @@ func (b *Book) page(t id.Tenant) *page {
 	return p
 }
 
-func (b *Book) grow(p *page, by int) { p.size, b.size = p.size+by, b.size+by }
+func (p *page) unwatch(e *entry) {
+	p.setWatched(e.subject(), slices.DeleteFunc(p.watched[e.subject()], func(other *entry) bool { return other == e }))
+}
 
-func (b *Book) put(p *page, n Name, e *entry) {
-	b.useList(p, e.target.Group, +1)
-	p.entries.Remove(n)
-	if key := e.target.renamable(); key != (Target{}) && !n.isID() {
-		if former, known := p.nameOf[key]; known {
-			p.entries.Remove(former)
-		}
-		p.nameOf[key] = n
+func (p *page) setWatched(s subject, entries []*entry) {
+	if len(entries) == 0 {
+		delete(p.watched, s)
+	} else {
+		p.watched[s] = entries
 	}
-	p.entries.Add(n, e)
-	b.grow(p, +1)
+}
+
+func (b *Book) put(p *page, e *entry) {
+	p.entries.Remove(e.name)
+	p.entries.Add(e.name, e)
+	b.size++
+	switch {
+	case !e.lasts():
+	case e.doubted:
+		b.doubt(p, e)
+	default:
+		p.watched[e.subject()] = append(p.watched[e.subject()], e)
+		b.unsaved = append(b.unsaved, p.note(e))
+	}
 	b.trim()
+}
+
+// doubt takes an entry that is no longer watched.
+func (b *Book) doubt(p *page, e *entry) {
+	e.doubted, p.doubted[e.name], b.doubting[p.tenant] = true, e, p
+	b.unsaved = append(b.unsaved, p.note(e))
 }
 
 // trim takes the longest unused names of the tenant that has the most, so that no tenant pushes out those of one that has fewer.
@@ -105,7 +136,7 @@ func (b *Book) trim() {
 	for b.size > Capacity {
 		var fullest *page
 		for _, p := range b.pages {
-			if fullest == nil || p.size > fullest.size {
+			if fullest == nil || p.entries.Len() > fullest.entries.Len() {
 				fullest = p
 			}
 		}
@@ -113,127 +144,9 @@ func (b *Book) trim() {
 	}
 }
 
-// A Ticket dates a question.
-type Ticket struct {
-	tenant id.Tenant
-	page   *page
-	news   news
-	at     time.Duration
-}
-
-// BeginAsking comes before a Question's Head is read. It reports false if the tenant has had its share of the controllers.
-func (b *Book) BeginAsking(now time.Duration, t id.Tenant) (Ticket, bool) {
-	p := b.page(t)
-	if now < p.pauseEnds || p.asks.owed(now) >= max(mostAskDebt, leastAskBurst*p.askGap) {
-		return Ticket{}, false
-	}
-	p.asks.add(now, p.askGap)
-	return Ticket{t, p, p.news, now}, true
-}
-
-// Learn takes the answer to a question.
-func (b *Book) Learn(t Ticket, n Name, a Answer) {
-	p := b.pages[t.tenant]
-	if p != t.page {
-		return
-	}
-	p.askGap = max(leastAskGap, time.Duration(a.Hosts)*askGapPerHost)
-	p.pauseEnds = t.at + a.Pause
-	e := &entry{target: a.Target, asked: t.news}
-	if t.news.renames != p.news.renames {
-		e.asked.doubts = 0 // The answer may be older than that rename.
-	}
-	if old, known := p.entries.Peek(n); known && old.target != e.target || !known && e.target != (Target{}) {
-		b.Writes++
-	}
-	b.put(p, n, e)
-}
-
-// Follow takes each update that the filter has applied, before the host acknowledges it.
-func (b *Book) Follow(u *policy.Update) {
-	if u.Reset || u.Epoch != b.epoch {
-		for t := range b.pages {
-			// After a restore, an id and an address may come to another VM together.
-			if u.Epoch != b.epoch || !slices.ContainsFunc(u.Loads, func(l policy.Load) bool { return l.Tenant == t }) {
-				b.forget(t)
-			}
-		}
-		b.epoch = u.Epoch
-	}
-	for _, t := range u.Drops {
-		b.forget(t)
-	}
-	for _, l := range u.Loads {
-		if p := b.pages[l.Tenant]; p != nil {
-			p.news.edits, p.news.doubts = p.news.edits+1, p.news.doubts+1
-			for _, members := range p.lists {
-				members.whole = false
-			}
-		}
-	}
-	for _, e := range u.Edits {
-		if p := b.pages[e.Tenant]; p != nil {
-			b.followOps(p, e.Ops)
-		}
-	}
-	b.trim()
-}
-
-func (b *Book) forget(t id.Tenant) {
-	if p := b.pages[t]; p != nil {
-		b.size, b.Writes = b.size-p.size, b.Writes+1
-		delete(b.pages, t)
-	}
-}
-
-func (b *Book) followOps(p *page, ops []byte) {
-	var d policy.Decoder
-	for d.Reset(ops); d.Next(); {
-		switch d.Op.Kind {
-		case policy.PutVM:
-			p.news.edits++
-			b.join(p, &d.Op.VM)
-		case policy.Renamed:
-			p.news.edits, p.news.renames = p.news.edits+1, p.news.renames+1
-			if n, known := p.nameOf[Target{Addr: d.Op.VM.Addr, Group: d.Op.Group}]; known {
-				p.entries.Remove(n)
-				b.Writes++
-			}
-		}
-	}
-}
-
-// Saved is what an agent keeps of its Book for the next.
-type Saved struct {
-	Epoch   id.Epoch     `cbor:"1,keyasint"`
-	Entries []SavedEntry `cbor:"2,keyasint"`
-}
-
-// SavedEntry is one name.
-type SavedEntry struct {
-	_      struct{} `cbor:",toarray"`
-	Tenant id.Tenant
-	Name   Name
-	Target Target
-}
-
-// Save returns the names that something has.
-func (b *Book) Save() Saved {
-	s := Saved{Epoch: b.epoch}
-	for _, t := range slices.Sorted(maps.Keys(b.pages)) {
-		for _, n := range b.pages[t].entries.Keys() {
-			if e, _ := b.pages[t].entries.Peek(n); e.target != (Target{}) {
-				s.Entries = append(s.Entries, SavedEntry{Tenant: t, Name: n, Target: e.target})
-			}
-		}
-	}
-	return s
-}
-
-// Restore fills a new Book. Each name is in doubt, since it may have been renamed after it was saved.
-func (b *Book) Restore(s Saved) {
-	b.epoch = s.Epoch
-	for _, e := range s.Entries {
-		b.put(b.page(e.Tenant), e.Name, &entry{target: e.Target})
-	}
+func (b *Book) forget(p *page) {
+	b.size -= p.entries.Len()
+	delete(b.pages, p.tenant)
+	delete(b.doubting, p.tenant)
+	b.unsaved = append(b.unsaved, Note{Tenant: p.tenant, Gone: true})
 }

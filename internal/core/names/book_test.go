@@ -18,28 +18,43 @@ type host struct {
 	vms   map[policy.Addr]policy.VM
 	scans int
 	now   time.Duration
+	memo  Serial
+	// left says that the tenants have no VMs here any more.
+	left bool
 }
 
 func newHost(t *testing.T) *host {
 	h := &host{T: t, vms: map[policy.Addr]policy.VM{}}
 	h.Book = NewBook(h, rand.New(rand.NewPCG(1, 1)))
+	h.update(policy.Update{})
 	return h
 }
 
 func (h *host) VMAt(_ id.Tenant, a policy.Addr) (policy.VM, bool) { return h.vms[a], true }
 
-func (h *host) Members(_ id.Tenant, g id.Group) (members []policy.Addr, _ int) {
+func (h *host) Members(id.Tenant) map[id.Group][]policy.Addr {
 	h.scans++
+	members := map[id.Group][]policy.Addr{}
 	for a, v := range h.vms {
-		if slices.Contains(v.Groups, g) {
-			members = append(members, a)
+		for _, g := range v.Groups {
+			members[g] = append(members[g], a)
 		}
 	}
-	return members, len(h.vms)
+	return members
+}
+
+// update is of the next version.
+func (h *host) update(u policy.Update) {
+	u.Epoch, u.To = max(u.Epoch, 1), h.Head()+1
+	_ = h.Follow(&u, func(id.Tenant) bool { return !h.left }, func(s Serial) error { h.memo = s; return nil })
 }
 
 func (h *host) hear(op policy.Op) {
-	h.Follow(&policy.Update{Edits: []policy.Edit{{Tenant: 1, Ops: policy.AppendChange(nil, 1, op)}}})
+	h.update(policy.Update{Edits: []policy.Edit{{Tenant: 1, Ops: policy.AppendChange(nil, h.Head()+1, op)}}})
+}
+
+func (h *host) load(renamedAt id.Version) {
+	h.update(policy.Update{Network: new(policy.Network), Loads: []policy.Load{{Tenant: 1, RenamedAt: renamedAt}}})
 }
 
 func (h *host) bind(a policy.Addr, v id.VM, groups ...id.Group) {
@@ -48,17 +63,30 @@ func (h *host) bind(a policy.Addr, v id.VM, groups ...id.Group) {
 }
 
 func (h *host) learn(t id.Tenant, n Name, target Target) {
-	h.now += leastAskGap
-	ticket, _ := h.BeginAsking(h.now, t)
-	h.Learn(ticket, n, Answer{Target: target})
+	h.learnFact(t, n, Fact{Target: target, At: h.Head()})
 }
 
-func (h *host) wants(n Name, sure bool, addrs ...policy.Addr) {
+func (h *host) learnFact(t id.Tenant, n Name, f Fact) {
+	h.now += leastAskGap
+	ticket, _ := h.BeginAsking(h.now, t)
+	h.Learn(ticket, n, Answer{Fact: f})
+}
+
+func (h *host) restart(disk ...Saved) {
+	at := h.at
+	h.Book = NewBook(h, h.rand)
+	for _, s := range disk {
+		h.Restore(s)
+	}
+	h.Resume(at, h.memo)
+}
+
+func (h *host) wants(n Name, outcome Outcome, addrs ...policy.Addr) {
 	h.Helper()
-	r := h.Resolve(h.now, 1, n, MostMembers)
+	r := h.Resolve(1, n, MostMembers, h.Head())
 	slices.Sort(r.Addrs)
-	if r.Failed || r.Sure != sure || !slices.Equal(r.Addrs, addrs) {
-		h.Errorf("%v gives %+v, want %v and sure: %v", n, r, addrs, sure)
+	if r.Outcome != outcome || !slices.Equal(r.Addrs, addrs) {
+		h.Errorf("%v gives %+v, want outcome %d with %v", n, r, outcome, addrs)
 	}
 }
 
@@ -76,43 +104,133 @@ func TestParse(t *testing.T) {
 	}
 }
 
+var rename = policy.Op{Kind: policy.Renamed, VM: policy.VM{Addr: 10}}
+
+// usingDB has used the name of the VM 7, at the address 10.
+func usingDB(t *testing.T) *host {
+	h := newHost(t)
+	h.bind(10, 7)
+	h.learn(1, db, Target{VM: 7, Addr: 10})
+	return h
+}
+
 func TestANameEndsWithItsBindingOrItsRename(t *testing.T) {
 	h := newHost(t)
 	h.learn(1, db, Target{})
-	h.wants(db, true)
+	h.wants(db, Absent)
 	h.bind(10, 7)
-	h.wants(db, false)
+	h.wants(db, Unknown)
 	h.learn(1, db, Target{VM: 7, Addr: 10})
 	byID := Name{Text: id.VM(7).String()}
 	h.learn(1, byID, Target{VM: 7, Addr: 10})
 	h.bind(11, 8)
-	h.wants(db, true, 10)
+	h.bind(10, 7, 5)
+	h.wants(db, Present, 10)
 
-	rename := policy.Op{Kind: policy.Renamed, VM: policy.VM{Addr: 10}}
-	overtaken, _ := h.BeginAsking(h.now, 1)
+	overtaken := Fact{Target: Target{VM: 7, Addr: 10}, At: h.Head()}
 	h.hear(rename)
-	h.wants(db, false)
-	h.wants(byID, true, 10)
-	h.Learn(overtaken, db, Answer{Target: Target{VM: 7, Addr: 10}})
-	h.wants(db, false, 10)
+	h.wants(db, Unknown)
+	h.wants(byID, Present, 10)
+	h.learnFact(1, db, overtaken)
+	h.wants(db, Unknown)
 
 	h.bind(10, 9)
-	h.wants(byID, false)
+	h.wants(byID, Unknown)
 }
 
-func TestNamesOutlastARestartAndALoadButNoRestore(t *testing.T) {
-	h := newHost(t)
-	h.bind(10, 7)
-	h.learn(1, db, Target{VM: 7, Addr: 10})
-	h.Follow(&policy.Update{Reset: true, Loads: []policy.Load{{Tenant: 1}}})
-	h.wants(db, false, 10)
+func TestANameThatChangesHandsIsNeverAbsent(t *testing.T) {
+	h := usingDB(t)
+	delete(h.vms, 10)
+	h.hear(policy.Op{Kind: policy.DeleteVM, VM: policy.VM{Addr: 10}})
+	h.wants(db, Unknown)
+	h.learnFact(1, db, Fact{Target: Target{VM: 8, Addr: 11}, At: h.Head() + 1})
+	h.learnFact(1, web, Fact{Target: Target{Group: 5}, At: h.Head() + 1, HasMembers: true})
+	h.wants(db, Early)
+	h.wants(web, Early)
+	h.bind(11, 8, 5)
+	h.wants(db, Present, 11)
+	h.wants(web, Present, 11)
+}
 
-	saved := h.Save()
-	h.Book = NewBook(h, h.rand)
-	h.Restore(saved)
-	h.wants(db, false, 10)
-	h.Follow(&policy.Update{Epoch: 2, Reset: true, Loads: []policy.Load{{Tenant: 1}}})
-	h.wants(db, false)
+func TestNamesOutlastAShedAndALoadThatHidesNoRename(t *testing.T) {
+	h := usingDB(t)
+	h.hear(policy.Op{Kind: policy.Renamed, Group: 5})
+	heard := h.Head()
+	h.update(policy.Update{Drops: []id.Tenant{1}})
+	h.restart(h.Save())
+	h.load(heard)
+	h.wants(db, Present, 10)
+	h.load(h.Head() + 1)
+	h.wants(db, Unknown)
+	if got := h.Doubted(h.now); got[1] != db {
+		t.Errorf("the host means to ask again for %v", got)
+	}
+}
+
+func TestNamesEndWithTheirTenantsStayAndWithTheirEpoch(t *testing.T) {
+	for _, u := range []policy.Update{{Epoch: 2}, {Network: new(policy.Network)}} {
+		h := usingDB(t)
+		h.left = u.Epoch == 0
+		h.update(u)
+		h.restart(h.SaveChanges())
+		h.wants(db, Unknown)
+	}
+}
+
+func TestSavedNamesAreTrustedOnlyIfTheDiskHadCaughtUp(t *testing.T) {
+	h, cache := usingDB(t), Name{Text: "cache"}
+	h.bind(11, 8)
+	h.learn(1, cache, Target{VM: 8, Addr: 11})
+	before := h.Save()
+	h.hear(rename)
+	h.restart(before, h.SaveChanges())
+	h.wants(db, Unknown)
+	h.wants(cache, Present, 11)
+	h.restart(before)
+	h.wants(db, Unknown)
+}
+
+func TestADottedNameIsNoVMsUntilAVMTakesIt(t *testing.T) {
+	h, mirror := newHost(t), Name{Text: "mirror.corp"}
+	create := func(name string) {
+		h.bind(10, 7)
+		h.hear(policy.Op{Kind: policy.Renamed, VM: policy.VM{Addr: 10}, Name: Name{Text: name}.Digest()})
+	}
+	for name, outcome := range map[string]Outcome{"db": Absent, "payroll.corp": Absent, "mirror.corp": Unknown, "eu.mirror.corp": Unknown} {
+		h.learn(1, mirror, Target{})
+		create(name)
+		h.restart(h.Save())
+		h.wants(mirror, outcome)
+	}
+}
+
+func TestAGroupGivesNoMemberBeforeItsChangesWaitForTheHostNorInQuarantine(t *testing.T) {
+	h := newHost(t)
+	h.bind(1, 1, 5)
+	h.learnFact(1, web, Fact{Target: Target{Group: 5}, At: h.Head() + 1, MembersFrom: h.Head() + 1})
+	h.wants(web, Early)
+	h.update(policy.Update{})
+	h.wants(web, Present, 1)
+	h.hear(policy.QuarantineNotice(true))
+	h.restart(h.SaveChanges())
+	h.wants(web, Absent)
+	h.hear(policy.QuarantineNotice(false))
+	h.wants(web, Present, 1)
+}
+
+func TestOneListingServesAllOfATenantsGroups(t *testing.T) {
+	h := newHost(t)
+	for a := range policy.Addr(20_000) {
+		h.vms[a+1] = policy.VM{ID: id.VM(a + 1), Groups: []id.Group{id.Group(a + 1)}}
+	}
+	for g := id.Group(1); g <= 1000; g++ {
+		name := Name{Text: fmt.Sprint("g", int(g)), Group: true}
+		h.learn(1, name, Target{Group: g})
+		h.wants(name, Present, policy.Addr(g))
+	}
+	if h.scans != 1 {
+		t.Errorf("the tenant was listed %d times", h.scans)
+	}
 }
 
 func TestABusyTenantsGroupIsListedOnceAndNeverHasAFormerMember(t *testing.T) {
@@ -122,7 +240,7 @@ func TestABusyTenantsGroupIsListedOnceAndNeverHasAFormerMember(t *testing.T) {
 	}
 	h.learn(1, web, Target{Group: 5})
 	for range 100 {
-		r := h.Resolve(h.now, 1, web, MostMembers)
+		r := h.Resolve(1, web, MostMembers, h.Head())
 		if len(r.Addrs) < MostMembers-100 || slices.ContainsFunc(r.Addrs, func(a policy.Addr) bool { return h.vms[a].Groups == nil }) {
 			t.Fatalf("an answer of %d addresses is short, or has a former member", len(r.Addrs))
 		}
@@ -137,12 +255,12 @@ func TestAGroupsListFollowsTheUpdates(t *testing.T) {
 	h := newHost(t)
 	h.bind(1, 1, 5)
 	h.learn(1, web, Target{Group: 5})
-	h.wants(web, true, 1)
+	h.wants(web, Present, 1)
 	h.bind(2, 2, 5)
 	h.bind(2, 2, 4, 5)
-	h.wants(web, true, 1, 2)
+	h.wants(web, Present, 1, 2)
 	h.bind(1, 1)
-	h.wants(web, true, 2)
+	h.wants(web, Present, 2)
 	if h.scans != 1 {
 		t.Errorf("the group was listed %d times", h.scans)
 	}
@@ -152,10 +270,10 @@ func TestAGroupsListFollowsTheUpdates(t *testing.T) {
 		delete(h.vms, 100+a)
 	}
 	h.bind(3, 3, 5)
-	h.wants(web, true, 2, 3)
+	h.wants(web, Present, 2, 3)
 	h.vms[4] = policy.VM{ID: 4, Groups: []id.Group{5}}
-	h.Follow(&policy.Update{Loads: []policy.Load{{Tenant: 1}}})
-	h.wants(web, false, 2, 3, 4)
+	h.load(0)
+	h.wants(web, Present, 2, 3, 4)
 }
 
 func TestAFloodOfNamesCostsOnlyItsTenant(t *testing.T) {
@@ -169,7 +287,7 @@ func TestAFloodOfNamesCostsOnlyItsTenant(t *testing.T) {
 	for _, may := h.BeginAsking(h.now, 2); may && asked < 10_000; _, may = h.BeginAsking(h.now, 2) {
 		asked++
 	}
-	h.wants(db, true, 10)
+	h.wants(db, Present, 10)
 	if _, may := h.BeginAsking(h.now, 1); !may || asked > 1000 || h.size != Capacity {
 		t.Errorf("the flood asked %d questions at once, the book has %d names, and its neighbour may ask: %v", asked, h.size, may)
 	}

@@ -2,7 +2,6 @@ package names
 
 import (
 	"slices"
-	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -11,98 +10,54 @@ import (
 // MostMembers is about how many addresses fit the largest DNS message. A larger group is answered with a sample.
 const MostMembers = 4000
 
-const (
-	// To list a group takes a look at each of its tenant's VMs, and holds up the host's updates meanwhile.
-	// So a tenant pays about 300 times the cost, and lists no further group while it owes too much.
-	scanPrice, mostScanDebt = 10 * time.Microsecond, time.Minute
-	// sampleLife is how soon a sample is drawn anew. Any other list follows the updates.
-	sampleLife = time.Minute
-)
-
-// list has a group's members, among some addresses that no longer are.
-type list struct {
-	addrs []policy.Addr
-	// whole says that it lacks no member. Otherwise it is a sample until sampleEnds, and then of no use.
-	whole      bool
-	sampleEnds time.Duration
-	// users counts the entries that stand for the group.
-	users int
+// A roll has the members of each of a tenant's groups, among repeats and some addresses that no longer are.
+//
+// To list members takes a look at each of the tenant's VMs, and holds up the host's updates meanwhile.
+// So one look serves all its groups, and the roll then follows the updates until they have doubled its size.
+type roll struct {
+	members map[id.Group][]policy.Addr // nil until it is needed
+	room    int
 }
 
-func (l *list) size() int { return cap(l.addrs) / membersPerPlace }
-
-// useList follows the coming or the going of an entry.
-func (b *Book) useList(p *page, g id.Group, by int) {
-	if g == 0 {
+// follow takes a policy.PutVM.
+func (r *roll) follow(v *policy.VM) {
+	r.room -= len(v.Groups)
+	if r.members == nil || r.room < 0 {
+		*r = roll{}
 		return
 	}
-	l := p.lists[g]
-	if l == nil {
-		l = new(list)
-		p.lists[g] = l
-	}
-	l.users += by
-	if l.users == 0 {
-		b.setList(p, l, nil)
-		delete(p.lists, g)
-	}
-}
-
-func (b *Book) setList(p *page, l *list, addrs []policy.Addr) {
-	b.grow(p, -l.size())
-	l.addrs = addrs
-	b.grow(p, l.size())
-}
-
-// join follows a policy.PutVM.
-func (b *Book) join(p *page, v *policy.VM) {
 	for _, g := range v.Groups {
-		switch l := p.lists[g]; {
-		case l == nil || !l.whole || slices.Contains(l.addrs, v.Addr):
-		case len(l.addrs) == MostMembers:
-			l.whole = false
-		default:
-			b.setList(p, l, append(l.addrs, v.Addr))
+		r.members[g] = append(r.members[g], v.Addr)
+	}
+}
+
+// members checks each address that it gives, and takes the others off the roll. It reports false if the host cannot tell.
+func (b *Book) members(p *page, g id.Group, most int) ([]policy.Addr, bool) {
+	if p.roll.members == nil {
+		const leastRoom = 256
+		p.roll = roll{b.directory.Members(p.tenant), leastRoom}
+		for _, addrs := range p.roll.members {
+			p.roll.room += len(addrs)
 		}
 	}
-}
-
-func (b *Book) members(now time.Duration, t id.Tenant, g id.Group, most int) Result {
-	p := b.pages[t]
-	l := p.lists[g]
-	switch addrs := b.drawMembers(t, g, l, most); {
-	case l.whole, now < l.sampleEnds && len(l.addrs) > MostMembers/2:
-		return Result{Addrs: addrs}
-	case p.scans.owed(now) >= mostScanDebt:
-		return Result{Addrs: addrs, Failed: len(addrs) == 0}
+	if p.roll.members == nil {
+		return nil, false
 	}
-	all, visited := b.directory.Members(t, g)
-	p.scans.add(now, time.Duration(visited)*scanPrice)
-	l.whole, l.sampleEnds = len(all) <= MostMembers, 0
-	if !l.whole {
-		b.rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-		all, l.sampleEnds = slices.Clone(all[:MostMembers]), now+sampleLife
-	}
-	b.setList(p, l, all)
-	defer b.trim()
-	return Result{Addrs: b.drawMembers(t, g, l, most)}
-}
-
-// drawMembers checks each address that it gives, and takes those that have left the group off the list.
-func (b *Book) drawMembers(t id.Tenant, g id.Group, l *list, most int) []policy.Addr {
-	drawn := 0
-	for drawn < min(most, len(l.addrs)) {
-		i, last := drawn+b.rand.IntN(len(l.addrs)-drawn), len(l.addrs)-1
-		switch v, serves := b.directory.VMAt(t, l.addrs[i]); {
+	addrs := p.roll.members[g]
+	defer func() { p.roll.members[g] = addrs }()
+	drawn := make(map[policy.Addr]bool, min(most, len(addrs)))
+	for n := 0; n < min(most, len(addrs)); n = len(drawn) {
+		i, last := n+b.rand.IntN(len(addrs)-n), len(addrs)-1
+		switch v, serves := b.directory.VMAt(p.tenant, addrs[i]); {
 		case !serves:
-			return nil
-		case slices.Contains(v.Groups, g):
-			l.addrs[drawn], l.addrs[i] = l.addrs[i], l.addrs[drawn]
-			drawn++
+			return nil, false
+		case slices.Contains(v.Groups, g) && !drawn[addrs[i]]:
+			drawn[addrs[i]] = true
+			addrs[n], addrs[i] = addrs[i], addrs[n]
 		default:
-			l.addrs[i] = l.addrs[last]
-			l.addrs = l.addrs[:last]
+			addrs[i] = addrs[last]
+			addrs = addrs[:last]
 		}
 	}
-	return slices.Clone(l.addrs[:drawn])
+	return slices.Clone(addrs[:len(drawn)]), true
 }

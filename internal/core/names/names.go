@@ -6,6 +6,7 @@
 package names
 
 import (
+	"hash/crc32"
 	"strings"
 	"time"
 
@@ -40,6 +41,15 @@ func Parse(domain string) (Name, bool) {
 // MayBeOperators reports whether the name, if no VM has it, may lie in a zone of the operator's, such as corp.internal.
 func (n Name) MayBeOperators() bool { return !n.Group && strings.Contains(n.Text, ".") }
 
+// Digest is zero unless MayBeOperators. It is of the last two labels, which a name shares with all dotted ones above it.
+func (n Name) Digest() policy.NameDigest {
+	if !n.MayBeOperators() {
+		return 0
+	}
+	above := n.Text[:strings.LastIndexByte(n.Text, '.')]
+	return policy.NameDigest(crc32.ChecksumIEEE([]byte(n.Text[strings.LastIndexByte(above, '.')+1:])) | 1)
+}
+
 func (n Name) isID() bool {
 	_, ofVM := id.ParseVM(n.Text)
 	_, ofGroup := id.ParseGroup(n.Text)
@@ -53,15 +63,27 @@ type Target struct {
 	Group id.Group    `cbor:"3,keyasint,omitempty"`
 }
 
-// renamable is as much of a target as a policy.Renamed has.
-func (t Target) renamable() Target { return Target{Addr: t.Addr, Group: t.Group} }
+// A Fact is what a controller has said of a name.
+type Fact struct {
+	Target Target `cbor:"1,keyasint"`
+	// At is the version that it was read from.
+	At id.Version `cbor:"4,keyasint"`
+	// HasChildren says that other names lie beneath this one, as db.eu does beneath eu.
+	HasChildren bool `cbor:"5,keyasint,omitempty"`
+	// MembersFrom is the version that a host needs before it gives a group's members. Every later change of them waits for it.
+	MembersFrom id.Version `cbor:"6,keyasint,omitempty"`
+	// HasMembers says that the group had some to give.
+	HasMembers bool `cbor:"8,keyasint,omitempty"`
+	// Quarantined says that the group's whole tenant is.
+	Quarantined bool `cbor:"7,keyasint,omitempty"`
+}
 
 // Directory is the newest version of the tenants that a filter holds. Any goroutine may call it.
 type Directory interface {
 	// VMAt gives the VM that has the address, whose ID is zero if none has. It reports false unless the host has a lease, and the tenant.
 	VMAt(id.Tenant, policy.Addr) (policy.VM, bool)
-	// Members gives the addresses of a group's VMs, and how many of the tenant's it has looked at.
-	Members(id.Tenant, id.Group) (members []policy.Addr, visited int)
+	// Members gives the addresses of each group's VMs, or nil if the host lacks the tenant.
+	Members(id.Tenant) map[id.Group][]policy.Addr
 }
 
 // Question is a host's to a controller, which answers from a version of that epoch no older than Head.
@@ -74,7 +96,7 @@ type Question struct {
 
 // Answer is the controller's.
 type Answer struct {
-	Target Target `cbor:"1,keyasint"`
+	Fact
 	// Hosts is how many hold the tenant, and so share its rate of questions.
 	Hosts int `cbor:"2,keyasint"`
 	// Pause is how long the host must put no further question of that tenant's.

@@ -1,38 +1,79 @@
 package names
 
 import (
-	"time"
-
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
+// An Outcome is what a host knows of a name.
+type Outcome uint8
+
+// Only the last two are answers.
+const (
+	// Unknown calls for a question to a controller.
+	Unknown Outcome = iota
+	// Early calls for an update: the controller has answered from a version that the host lacks.
+	Early
+	// Unserved says that the host lacks its lease, or the tenant.
+	Unserved
+	// Absent says that the tenant has no such name.
+	Absent
+	// Present says that it has, though perhaps only as the parent of others, with no address.
+	Present
+)
+
 // Result is what a host can say of a name.
 type Result struct {
+	Outcome Outcome
 	// Addrs are in a random order. Each is the named VM's, or a member's, at this moment.
 	Addrs []policy.Addr
-	// Sure is false if a controller should be asked. Addrs are then those of what last had the name.
-	Sure bool
-	// Failed says that the host cannot answer for now.
-	Failed bool
 }
 
-// Resolve gives up to so many of a name's addresses. now counts from any fixed moment.
-func (b *Book) Resolve(now time.Duration, t id.Tenant, n Name, most int) Result {
+// Head is no older than any confirmed change of a name, while the host has a lease.
+func (b *Book) Head() id.Version { return b.at.Head }
+
+// Resolve gives up to so many of a name's addresses. asked is the Head at which the query came.
+func (b *Book) Resolve(t id.Tenant, n Name, most int, asked id.Version) Result {
 	if _, serves := b.directory.VMAt(t, 0); !serves {
-		return Result{Failed: true}
+		return Result{Outcome: Unserved}
 	}
 	p := b.page(t)
 	e, known := p.entries.Get(n)
-	if !known {
+	if !known || e.doubted && e.At < asked {
 		return Result{}
 	}
-	var r Result
-	if e.target.Group != 0 {
-		r = b.members(now, t, e.target.Group, most)
-	} else if v, _ := b.directory.VMAt(t, e.target.Addr); v.ID != 0 && v.ID == e.target.VM {
-		r.Addrs = []policy.Addr{e.target.Addr}
+	head, unedited := b.at.Behind.HeadOf(t, b.at.Head), e.At >= min(asked, p.editedAt)
+	switch {
+	case e.Target.VM != 0:
+		if v, _ := b.directory.VMAt(t, e.Target.Addr); v.ID == e.Target.VM {
+			return Result{Present, []policy.Addr{e.Target.Addr}}
+		}
+		if head < e.At {
+			return Result{Outcome: Early}
+		}
+		return Result{} // Another may have the name by now.
+	case e.Quarantined:
+	case e.Target.Group != 0:
+		if head < e.MembersFrom {
+			return Result{Outcome: Early}
+		}
+		switch addrs, serves := b.members(p, e.Target.Group, most); {
+		case !serves:
+			return Result{Outcome: Unserved}
+		case len(addrs) > 0:
+			return Result{Present, addrs}
+		case !unedited: // The group may have given way to another of its name.
+			return Result{}
+		case e.HasMembers && head < e.At:
+			return Result{Outcome: Early}
+		case e.HasMembers:
+			return Result{}
+		}
+	case !e.lasts() && !unedited:
+		return Result{}
 	}
-	r.Sure = e.asked.doubts == p.news.doubts && (len(r.Addrs) > 0 || e.asked.edits == p.news.edits)
-	return r
+	if e.HasChildren {
+		return Result{Outcome: Present}
+	}
+	return Result{Outcome: Absent}
 }

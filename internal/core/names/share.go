@@ -21,8 +21,15 @@ type shares struct {
 
 func newShares(n int) shares { return shares{n, map[Asker]int{}} }
 
-func (s *shares) hasRoom(a Asker) bool {
-	return s.held[Asker{Tenant: a.Tenant}] < s.free && (a.VM == 0 || 2*s.held[a] < s.free)
+func (s *shares) hasRoom(a Asker) bool { return s.room(a) > 0 }
+
+// room is how much the asker could yet take, one at a time.
+func (s *shares) room(a Asker) int {
+	room := (s.free - s.held[Asker{Tenant: a.Tenant}] + 1) / 2
+	if a.VM != 0 {
+		room = min(room, (s.free-2*s.held[a]+2)/3)
+	}
+	return max(room, 0)
 }
 
 func (s *shares) count(a Asker, by int) {
@@ -72,25 +79,45 @@ type Ration struct {
 	mu   sync.Mutex
 	ends time.Time
 	shares
+	// owed is the work that each asker has had beyond its share. It comes out of its own next shares, and never out of the others'.
+	owed map[Asker]int
 }
 
 // Take returns zero, or if the asker has had its share, how long it must wait for the next.
 func (r *Ration) Take(now time.Time, a Asker, work int) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !now.Before(r.ends) {
-		r.ends, r.shares = now.Add(time.Second), newShares(r.PerSecond)
-	}
+	r.renew(now)
 	if !r.hasRoom(a) && r.held[Asker{Tenant: a.Tenant}] >= r.Assured {
 		return r.ends.Sub(now)
 	}
-	r.count(a, work)
+	r.charge(a, work)
 	return 0
 }
 
 // Charge follows a Take whose work has turned out to be more.
-func (r *Ration) Charge(a Asker, work int) {
+func (r *Ration) Charge(now time.Time, a Asker, work int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.count(a, work)
+	r.renew(now)
+	r.charge(a, work)
+}
+
+func (r *Ration) charge(a Asker, work int) {
+	paid := min(work, max(r.room(a), r.Assured-r.held[Asker{Tenant: a.Tenant}]))
+	r.count(a, paid)
+	if paid < work {
+		r.owed[a] += work - paid
+	}
+}
+
+func (r *Ration) renew(now time.Time) {
+	if now.Before(r.ends) {
+		return
+	}
+	owed := r.owed
+	r.ends, r.shares, r.owed = now.Add(time.Second), newShares(r.PerSecond), map[Asker]int{}
+	for debtor, work := range owed {
+		r.charge(debtor, work)
+	}
 }

@@ -23,7 +23,8 @@ const (
 	opSecond     OpKind = 8 // sets VM.Second for the PutVM that follows
 	AddBlock     OpKind = 9
 	RemoveBlock  OpKind = 10
-	// Renamed says that the VM at VM.Addr, or else Group, has another name. No table keeps names, so only package names heeds it.
+	// Renamed says that the VM at VM.Addr, or else Group, has a new name. With neither it is a QuarantineNotice.
+	// No table keeps names, so only package names heeds it.
 	Renamed OpKind = 11
 )
 
@@ -35,6 +36,25 @@ type Op struct {
 	Rule  Rule     // for AddBlock and RemoveBlock, what Block.Rule gives
 	// Expires is the deadline that an AddRule gives its rule, even one that the group has already.
 	Expires Time
+	// Name is, for a Renamed of a VM, the digest of its new name.
+	Name NameDigest
+}
+
+// A NameDigest stands for a name among the few that a host knows. Package names defines it.
+type NameDigest uint32
+
+// QuarantineNotice tells hosts that the whole tenant has entered or left quarantine, in which its groups' names give no member.
+func QuarantineNotice(entered bool) Op {
+	op := Op{Kind: Renamed}
+	if entered {
+		op.Name = 1
+	}
+	return op
+}
+
+// TellsOfQuarantine reads a QuarantineNotice.
+func (op *Op) TellsOfQuarantine() (entered, tells bool) {
+	return op.Name != 0, op.Kind == Renamed && op.VM.Addr == 0 && op.Group == 0
 }
 
 // ErrMalformed reports bytes that no encoder of this package wrote.
@@ -51,7 +71,7 @@ const (
 	clearSize    = 5
 	blockSize    = 12
 	deadlineSize = 8
-	renamedSize  = 9
+	renamedSize  = 13
 )
 
 // Where some fields begin, from the op's kind.
@@ -98,6 +118,7 @@ func AppendOp(b []byte, op *Op) []byte {
 		b = le.AppendUint32(b, uint32(op.Group))
 	case Renamed:
 		b = le.AppendUint32(le.AppendUint32(b, uint32(op.VM.Addr)), uint32(op.Group))
+		b = le.AppendUint32(b, uint32(op.Name))
 	case AddBlock, RemoveBlock:
 		b = appendRule(b, &op.Rule)
 	default:
@@ -224,6 +245,7 @@ func (op *Op) decode(b []byte) {
 		op.Group, op.Rule = id.Group(le.Uint32(b)), Rule{}
 	case Renamed:
 		op.VM, op.Group = VM{Addr: Addr(le.Uint32(b)), Groups: op.VM.Groups[:0]}, id.Group(le.Uint32(b[4:]))
+		op.Name = NameDigest(le.Uint32(b[8:]))
 	case AddBlock, RemoveBlock:
 		op.Group, op.Rule = 0, decodeRule(b)
 	default:

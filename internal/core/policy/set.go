@@ -39,6 +39,8 @@ type Load struct {
 	// Ops and Floor are what has happened since Table was made, as in an Edit. No packet sees the table without them.
 	Ops   []byte
 	Floor id.Version
+	// RenamedAt is no older than the last Renamed before Table was made.
+	RenamedAt id.Version
 }
 
 // Edit carries a held tenant's changes, as AppendChange encodes them, and its floor.

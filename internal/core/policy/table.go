@@ -102,6 +102,10 @@ func (t *Table) Effect(ops []Op) Effect {
 	var e Effect
 	for i := range ops {
 		op := &ops[i]
+		if entered, tells := op.TellsOfQuarantine(); tells {
+			e.Revokes, e.Grants = e.Revokes || entered, e.Grants || !entered
+			continue
+		}
 		if op.Kind != PutVM {
 			grants := op.Kind == AddRule && !t.shortens(op) || op.Kind == RemoveBlock || op.Kind == Renamed
 			e.Grants, e.Revokes = e.Grants || grants, e.Revokes || !grants

@@ -33,6 +33,8 @@ type Command struct {
 	RetireSecret id.Version `cbor:"370,keyasint,omitempty"`
 	// ReleaseNATs are values of Ledger.NATsToRelease, once the packets that were sent from those addresses have arrived.
 	ReleaseNATs []id.Version `cbor:"442,keyasint,omitempty"`
+	// NamesGroups is a tenant of which a VM has asked for a group by name. Any replica proposes it.
+	NamesGroups id.Tenant `cbor:"960,keyasint,omitempty"`
 }
 
 // Resignation is the word of the machine at a seat that it knows its host to be revoked, and so vouches for no one until it has joined again.
@@ -139,5 +141,6 @@ func (l *Ledger) Apply(c *Command) Outcome {
 	}
 	l.continueRotation(c.RetireSecret)
 	l.releaseNATs(c.ReleaseNATs)
+	l.nameGroups(c.NamesGroups)
 	return out
 }

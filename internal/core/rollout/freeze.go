@@ -36,6 +36,7 @@ type frozenWindow struct {
 	members     []slot
 	before      id.Version
 	facts       []byte
+	naming      Naming
 	// live is the window's own table. Only a snapshot may read it, since only that has the ledger copy it before the next write.
 	live *policy.Table `cow:"live"`
 	// loaded is made from facts by the first reader who needs it. Few do.
@@ -80,7 +81,7 @@ func (p *published) putWindow(g cow.Generation, t id.Tenant, w *window) {
 		p.settled.Delete(g, t)
 		return
 	}
-	frozen := &frozenWindow{floor: w.table.Floor(), unconfirmed: w.unconfirmed, edits: w.edits, members: w.members, before: w.before, facts: w.facts, live: w.table}
+	frozen := &frozenWindow{floor: w.table.Floor(), unconfirmed: w.unconfirmed, edits: w.edits, members: w.members, before: w.before, facts: w.facts, naming: w.naming, live: w.table}
 	w.published, w.membersShared = len(w.pending), true
 	if len(w.pending) > 0 {
 		frozen.pending = w.pending

@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// A change concerns the hosts whose verdicts it can alter. Only they are woken for it, and only they hold its barrier.
+// A change concerns the hosts whose verdicts, or answers for names, it can alter. Only they are woken for it, and only they hold its barrier.
 // A flow between two VMs is judged at its responder's host, and one with the outside at its VM's.
 //
 // All here is derived, so replicas need not agree on it: any superset of those hosts is safe.
@@ -222,6 +222,10 @@ func (w *window) sendsEverywhereForGood(target id.Group) bool {
 }
 
 func (l *Ledger) concernMemberships(w *window, was, is []id.Group) {
+	if w.naming.GroupsSince != 0 && !slices.Equal(was, is) {
+		l.scoper.all = true // Any VM may ask for a group's members.
+		return
+	}
 	sameEgress := slices.ContainsFunc(was, w.sendsEverywhereForGood) && slices.ContainsFunc(is, w.sendsEverywhereForGood)
 	for _, target := range slices.Concat(was, is) {
 		g := w.groups.Get(target)

@@ -47,6 +47,7 @@ type storedWindow struct {
 	Floor   id.Version `cbor:"2,keyasint"`
 	Facts   []byte     `cbor:"3,keyasint,omitempty"`
 	Pending []pending  `cbor:"4,keyasint,omitempty"`
+	Naming  Naming     `cbor:"5,keyasint,omitzero"`
 	table   *policy.Table
 }
 
@@ -77,7 +78,7 @@ func (l *Ledger) Snapshot() func() []byte {
 			s.Hosts = append(s.Hosts, *h)
 		}
 		for t, w := range p.windows {
-			s.Windows = append(s.Windows, storedWindow{Tenant: t, Pending: w.pending, table: w.live})
+			s.Windows = append(s.Windows, storedWindow{Tenant: t, Pending: w.pending, Naming: w.naming, table: w.live})
 		}
 		slices.SortFunc(s.Hosts, func(a, b Host) int { return cmp.Compare(a.ID, b.ID) })
 		slices.SortFunc(s.Windows, func(a, b storedWindow) int { return cmp.Compare(a.Tenant, b.Tenant) })
@@ -169,6 +170,7 @@ func (l *Ledger) loadWindow(s *storedWindow) loadedWindow {
 		w.window = newWindow(s.Tenant, nil)
 	}
 	w.table, w.pending, w.facts, w.encoded = table, s.Pending, s.Facts, len(s.Facts)
+	w.naming = s.Naming
 	w.listUnconfirmed()
 	for i, p := range w.pending {
 		w.edits, w.pending[i].scope = w.edits+p.Edits, &scope{all: true}

@@ -26,6 +26,7 @@ type window struct {
 	edits     int // the sum of pending's Edits
 	// A snapshot may be reading table, unless snapshots is as high as the ledger's.
 	snapshots uint64
+	naming    Naming
 
 	// Frozen ledgers share these two, so they are only appended to, or replaced.
 	unconfirmed []id.Version // the versions of pending
@@ -111,6 +112,7 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 	if w == nil {
 		w = newWindow(t, policy.NewTable())
 		w.snapshots, *l.windows.At(t) = l.snapshots, w
+		l.noteRename(w) // A host may have names from an earlier window.
 	}
 	l.own(w)
 	effect := w.table.Effect(ops)
@@ -119,6 +121,9 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 		op := &ops[i]
 		l.concern(w, op)
 		w.table.Apply(l.version, op)
+		if op.Kind == policy.Renamed {
+			l.noteRename(w)
+		}
 		if op.Kind == policy.PutVM {
 			l.countForm(w, &op.VM, +1)
 			for host := range op.VM.Hosts {

@@ -131,6 +131,8 @@ type Catchup struct {
 	// To is short of the update's if the changes did not fit the host's stride.
 	To    id.Version `cbor:"3,keyasint"`
 	Floor id.Version `cbor:"4,keyasint,omitempty"`
+	// RenamedAt goes with Snapshot, which has no trace of a rename. It is that of rollout.Naming.
+	RenamedAt id.Version `cbor:"5,keyasint,omitempty"`
 	// Snapshot and Ingress are the host's parts of a policy.Image. Common has the changes that all of the tenant's hosts are sent, and Local those for this host alone.
 	Snapshot, Ingress, Common, Local []byte `cbor:"-"`
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/lease"
+	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
@@ -60,8 +61,8 @@ type CoreConfig struct {
 	Log       *slog.Logger
 	// OnLease, unless nil, is told just before each extension of the lease whether it comes from the witnesses.
 	OnLease func(vouched bool)
-	// OnApplied, unless nil, sees each update that the filter has taken, before it is acknowledged.
-	OnApplied func(*policy.Update)
+	// Names, unless nil, follows each update together with the filter.
+	Names NameBook
 	// Certificate, unless nil, has its end reported, so that the status can name it.
 	Certificate Certificate
 	// LongestStride is zero for the product's. A simulation's tenants would never reach that.
@@ -97,6 +98,8 @@ type memo struct {
 	Mark timeMark `cbor:"460,keyasint,omitzero"`
 	// Secrets are those that the filter has been given for the tunnel.
 	Secrets policy.Secrets `cbor:"370,keyasint,omitzero"`
+	// Names is what the saved names must have reached to be trusted.
+	Names names.Serial `cbor:"960,keyasint,omitempty"`
 }
 
 // Core is an agent's state. It is not safe for concurrent use. After any call, ask Due when to call Tick.
@@ -167,6 +170,7 @@ func NewCore(now time.Time, cfg CoreConfig) (*Core, error) {
 	if err := c.checkFilter(now); err != nil {
 		return nil, err
 	}
+	c.resumeNames()
 	c.witness = lease.NewWitness(c.head, time.Unix(0, min(c.memo.Vouched, now.UnixNano())))
 	return c, c.resumeWitness(now)
 }

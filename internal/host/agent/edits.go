@@ -108,7 +108,7 @@ func (c *Core) takeCatchups(now time.Time, pulled *Pulled, p *policy.Update) {
 		switch {
 		case k.Table != nil && l != nil && l.since <= k.To:
 			ops := slices.Concat(k.Ops, policy.After(l.ops, k.To))
-			p.Loads = append(p.Loads, policy.Load{Tenant: k.Tenant, Table: k.Table, Ops: ops, Floor: max(k.Floor, l.floor)})
+			p.Loads = append(p.Loads, policy.Load{Tenant: k.Tenant, Table: k.Table, Ops: ops, Floor: max(k.Floor, l.floor), RenamedAt: k.RenamedAt})
 			if lags && head < k.To {
 				c.reach(now, k.Tenant, k.To, false, p)
 			}
@@ -117,7 +117,7 @@ func (c *Core) takeCatchups(now time.Time, pulled *Pulled, p *policy.Update) {
 			c.takeEdit(policy.Edit{Tenant: k.Tenant, Floor: k.Floor, Ops: policy.After(k.Ops, head)}, p)
 			c.reach(now, k.Tenant, k.To, k.To < pulled.Update.To, p)
 		case l == nil:
-			p.Loads = append(p.Loads, policy.Load{Tenant: k.Tenant, Table: k.Table})
+			p.Loads = append(p.Loads, policy.Load{Tenant: k.Tenant, Table: k.Table, RenamedAt: k.RenamedAt})
 			c.reach(now, k.Tenant, k.To, false, p)
 			c.leaveAt(now, k.Tenant, k.To).replaced = true
 		}

@@ -7,33 +7,53 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
+// NameBook is the part of a names.Book that follows the filter.
+type NameBook interface {
+	Resume(names.Position, names.Serial)
+	Follow(u *policy.Update, has func(id.Tenant) bool, apply func(names.Serial) error) error
+}
+
+func (c *Core) resumeNames() {
+	if c.Names != nil {
+		c.Names.Resume(names.Position{Epoch: c.epoch, Head: c.head, Behind: c.storedBehind}, c.memo.Names)
+	}
+}
+
+// applyWithNames gives an update to the filter and to the book of names, as one step.
+func (c *Core) applyWithNames(p *policy.Update) error {
+	if c.Names == nil {
+		return c.Filter.Apply(p)
+	}
+	hasTenant := func(t id.Tenant) bool { return has(c.held, t) || c.findLoading(t) != nil }
+	return c.Names.Follow(p, hasTenant, func(serial names.Serial) error {
+		if m := c.memo; m.Names != serial {
+			m.Names = serial
+			if err := c.remember(m); err != nil {
+				return err
+			}
+		}
+		return c.Filter.Apply(p)
+	})
+}
+
 // NameServer answers the DNS queries of a host's VMs.
 type NameServer interface {
-	// Follow is names.Book.Follow.
-	Follow(*policy.Update)
+	NameBook
 	// Serve returns when its context ends. ask fills in the question's epoch and head.
 	// silent reports whether the host already knows that no controller answers.
 	Serve(ctx context.Context, ask func(context.Context, names.Question) (names.Answer, error), silent func() bool)
-}
-
-func (d *daemon) followNames() func(*policy.Update) {
-	if d.Names == nil {
-		return nil
-	}
-	return d.Names.Follow
 }
 
 func (d *daemon) serveNames() {
 	if d.Names == nil {
 		return
 	}
-	// No update may come for long, and the saved names may be of an earlier epoch than the filter's.
-	d.do(func(time.Time) { d.Names.Follow(&policy.Update{Epoch: d.core.epoch}) })
 	client := nameClient{d, semaphore.NewWeighted(nameConns)}
 	d.transfers.Go(func() { d.Names.Serve(d.transfers.ctx, client.ask, client.silent) })
 }

@@ -77,8 +77,9 @@ type Pulled struct {
 // Catchup is a wire.Catchup, decoded. It has either the tenant's whole table, or its changes after From.
 type Catchup struct {
 	policy.Edit
-	From, To id.Version
-	Table    *policy.Table
+	From, To  id.Version
+	Table     *policy.Table
+	RenamedAt id.Version
 }
 
 // Decode does the work on an answer that need not hold up the Core.
@@ -89,7 +90,7 @@ func Decode(answer *wire.Pulled, host id.Host) (*Pulled, error) {
 	}
 	p := &Pulled{Pulled: answer, Entries: entries}
 	for _, t := range answer.Tenants {
-		k := Catchup{Edit: policy.Edit{Tenant: t.Tenant, Floor: t.Floor}, From: t.From, To: t.To}
+		k := Catchup{Edit: policy.Edit{Tenant: t.Tenant, Floor: t.Floor}, From: t.From, To: t.To, RenamedAt: t.RenamedAt}
 		k.Ops = policy.Merge(make([]byte, 0, len(t.Common)+len(t.Local)), t.Common, t.Local)
 		if t.From == 0 {
 			table, err := policy.LoadImage(t.Snapshot, t.Ingress, host, k.Ops, t.Floor)

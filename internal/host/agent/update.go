@@ -199,13 +199,10 @@ func (c *Core) takeDirectory(u *wire.Update, pulled *Pulled, p *policy.Update) (
 func (c *Core) toFilter(now time.Time, p *policy.Update) error {
 	p.Behind, p.Time = c.heldBehind(p.Loads...), c.timeOfDay
 	c.stride.begin(now, p.Edits)
-	if err := c.Filter.Apply(p); err != nil {
+	if err := c.applyWithNames(p); err != nil {
 		return err
 	}
 	c.storedBehind = p.Behind
-	if c.OnApplied != nil {
-		c.OnApplied(p)
-	}
 	if p.Reset {
 		c.deadlines.Last = 0
 	}

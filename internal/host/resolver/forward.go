@@ -1,81 +1,131 @@
 package resolver
 
 import (
-	"cmp"
 	"context"
+	"net"
+	"net/netip"
 	"time"
 
 	"github.com/miekg/dns"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-// upstreamPatience lets two resolvers be tried within the 5 s that glibc waits. The last one gets twice as long.
-const upstreamPatience = 2 * time.Second
+const (
+	// upstreamPatience lets two resolvers be tried within the 5 s that glibc waits. The last one gets twice as long.
+	upstreamPatience = 2 * time.Second
+	// A resolver that a later one has had to stand in for is still asked first. But until it answers, or for silenceLife,
+	// that VM waits only so long for it. No other VM is affected, since the fault may lie with the name.
+	silentPatience, silenceLife = 250 * time.Millisecond, 30 * time.Second
+)
+
+// A silence is that of a resolver towards one VM.
+type silence struct {
+	vm       id.VM
+	resolver netip.AddrPort
+}
+
+// A finding is what the operator's resolvers together say of a name.
+type finding uint8
+
+const (
+	// unsettled is that the query was refused, or failed.
+	unsettled finding = iota
+	exists
+	// absent is the word of the first resolver that the VM may call, and absentAtFallback that of a later one, which may lack the first's zones.
+	absent
+	absentAtFallback
+)
 
 // forward passes a query to the first of the operator's resolvers that the VM may call, and that answers. It keeps no cache, which tenants could learn from.
-func (s *Server) forward(ctx context.Context, q query) *dns.Msg {
+func (s *Server) forward(ctx context.Context, q query) ([]byte, finding) {
 	if len(s.Upstream) == 0 {
-		return q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotAuthoritative, "the operator has given this host no resolver for other names")
+		return q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotAuthoritative, "the operator has given this host no resolver for other names"), unsettled
 	}
 	if !s.waits.Take(q.asker) {
-		return nil
+		return nil, unsettled
 	}
 	defer s.waits.Give(q.asker)
-	var failure, refusal *dns.Msg
-	allowed := func(resolver policy.Addr) bool {
-		reason := s.Network.MayQuery(q.asker.VM, resolver, q.proto)
+	var failure, refusal []byte
+	allowed := func(resolver netip.Addr) bool {
+		reason := s.Network.MayQuery(q.asker.VM, policy.AddrFrom(resolver), q.proto)
 		if reason != 0 {
 			refusal = q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeProhibited, "this VM may not call the resolver "+resolver.String()+": "+reason.Causes())
 		}
 		return reason == 0
 	}
-	first := int(s.preferred.Load())
-	for n := range s.Upstream {
-		i, patience := (first+n)%len(s.Upstream), upstreamPatience
-		if n == len(s.Upstream)-1 {
-			patience *= 2
-		}
-		resolver := policy.AddrFrom(s.Upstream[i].Addr())
-		if !allowed(resolver) {
+	for n, resolver := range s.Upstream {
+		if !allowed(resolver.Addr()) {
 			continue
 		}
-		answer, err := q.exchange(ctx, s.Upstream[i].String(), patience)
-		switch {
+		answer, err := s.askUpstream(ctx, q, resolver, n == len(s.Upstream)-1)
+		switch header, _ := readHeader(answer); {
 		case err != nil:
-			failure = cmp.Or(failure, q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNetworkError, "the resolver "+resolver.String()+" does not answer"))
-		case !allowed(resolver): // A revocation also stops the answer that is on its way.
-		case answer.Rcode == dns.RcodeServerFailure || answer.Rcode == dns.RcodeRefused:
-			failure = answer
+			failure = q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNetworkError, "the resolver "+resolver.Addr().String()+" does not answer")
+		case !allowed(resolver.Addr()): // A revocation also stops the answer that is on its way.
+		case header.Rcode == dns.RcodeSuccess:
+			return q.relay(answer), exists
+		case header.Rcode != dns.RcodeNameError:
+			failure = q.relay(answer)
+		case failure != nil:
+			return q.relay(answer), absentAtFallback
 		default:
-			if failure != nil {
-				s.preferred.Store(int64(i))
-			}
-			return answer
+			return q.relay(answer), absent
 		}
 	}
-	return cmp.Or(failure, refusal)
+	if failure == nil {
+		return refusal, unsettled
+	}
+	for _, resolver := range s.Upstream { // None has done better than another.
+		s.silences.Remove(silence{q.asker.VM, resolver})
+	}
+	return failure, unsettled
+}
+
+func (s *Server) askUpstream(ctx context.Context, q query, resolver netip.AddrPort, last bool) ([]byte, error) {
+	key, patience := silence{q.asker.VM, resolver}, upstreamPatience
+	if since, _ := s.silences.Get(key); last {
+		patience *= 2
+	} else if time.Since(since) < silenceLife {
+		patience = silentPatience
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	answer, err := q.exchange(ctx, resolver)
+	if err == nil {
+		s.silences.Remove(key)
+	} else if patience == upstreamPatience {
+		s.silences.Add(key, time.Now())
+	}
+	return answer, err
 }
 
 // exchange uses the protocol that the VM did, a socket of its own, and an id that the VM cannot know.
-func (q query) exchange(ctx context.Context, resolver string, patience time.Duration) (*dns.Msg, error) {
-	client, m := dns.Client{Net: "udp4", Timeout: patience}, q.Copy()
+func (q query) exchange(ctx context.Context, resolver netip.AddrPort) ([]byte, error) {
+	network := "udp4"
 	if q.proto == policy.TCP {
-		client.Net = "tcp4"
+		network = "tcp4"
 	}
-	m.Id = dns.Id()
-	if edns := m.IsEdns0(); edns != nil {
-		edns.SetUDPSize(uint16(min(q.room, largestDatagram)))
-	}
-	conn, err := client.DialContext(ctx, resolver)
+	socket, err := new(net.Dialer).DialContext(ctx, network, resolver.String())
 	if err != nil {
 		return nil, err
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })() // The agent's end must not wait for a resolver.
-	answer, _, err := client.ExchangeWithConnContext(ctx, m, conn)
-	if err == nil {
-		answer.Id = q.Id
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { socket.Close() })()
+	if tcp, is := socket.(*net.TCPConn); is {
+		// An orderly end would hold one of the host's ports for a minute, and one VM could use them all up.
+		if err := tcp.SetLinger(0); err != nil {
+			return nil, err
+		}
 	}
-	return answer, err
+	conn, id := dns.Conn{Conn: socket, UDPSize: largestDatagram + 1}, dns.Id()
+	if _, err := conn.Write(q.forUpstream(id)); err != nil {
+		return nil, err
+	}
+	for {
+		if answer, err := conn.ReadMsgHeader(nil); err != nil || q.isAnsweredBy(answer, id) {
+			return answer, err
+		}
+	}
 }

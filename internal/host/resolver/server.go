@@ -4,18 +4,15 @@ package resolver
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/miekg/dns"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
@@ -51,42 +48,79 @@ type Server struct {
 	Config
 	born time.Time
 
+	// mu guards the next three. It is held while the filter takes an update, so the book and the filter always agree.
 	mu   sync.Mutex
 	book *names.Book
+	// updated is closed by the next update, and saved once the next save to begin has ended.
+	updated, saved chan struct{}
+	// changes wakes keepSaved, and doubts keepKnown.
+	changes, doubts chan struct{}
 
-	ask    func(context.Context, names.Question) (names.Answer, error)
-	asking singleflight.Group
-	// unheard says that the last question to the controllers got no answer.
-	unheard atomic.Bool
-	// silent reports whether the host's requests for its lease get none either.
+	ask func(context.Context, names.Question) (names.Answer, error)
+	// silent reports whether the host's requests for its lease get no answer.
 	silent func() bool
-	// preferred is the index of the upstream resolver that answered last.
-	preferred atomic.Int64
+
+	// silences has when each began.
+	silences *lru.Cache[silence, time.Time]
+	zones    *lru.Cache[operatorsZone, struct{}]
 
 	limits
 }
 
 // New reads the names that the last agent saved.
 func New(cfg Config) *Server {
-	s := &Server{Config: cfg, born: time.Now(), limits: newLimits()}
-	s.book = names.NewBook(cfg.Network, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	s.restore()
+	s := &Server{
+		Config: cfg, born: time.Now(), limits: newLimits(), book: names.NewBook(cfg.Network, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		updated: make(chan struct{}), saved: make(chan struct{}), changes: make(chan struct{}, 1), doubts: make(chan struct{}, 1),
+		silences: newCache[silence, time.Time](), zones: newCache[operatorsZone, struct{}](),
+	}
+	if err := s.restore(); err != nil {
+		s.Log.Warn("cannot read all the names that were in use", "file", s.File, "err", err)
+	}
 	return s
 }
 
-// Follow is names.Book.Follow.
-func (s *Server) Follow(u *policy.Update) {
+func (s *Server) withBook(f func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.book.Follow(u)
+	f()
+	if s.book.Unsaved() {
+		raise(s.changes)
+	}
+}
+
+func raise(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// Resume is names.Book.Resume.
+func (s *Server) Resume(at names.Position, last names.Serial) {
+	s.withBook(func() { s.book.Resume(at, last) })
+}
+
+// Follow is names.Book.Follow.
+func (s *Server) Follow(u *policy.Update, has func(id.Tenant) bool, apply func(names.Serial) error) (err error) {
+	s.withBook(func() {
+		err = s.book.Follow(u, has, apply)
+		close(s.updated)
+		s.updated = make(chan struct{})
+		if s.book.Unsaved() {
+			raise(s.doubts)
+		}
+	})
+	return err
 }
 
 // Serve answers queries until ctx ends. ask puts a question to a controller, and silent reports whether none is answering the host.
 func (s *Server) Serve(ctx context.Context, ask func(context.Context, names.Question) (names.Answer, error), silent func() bool) {
 	s.ask, s.silent = ask, silent
-	var saving sync.WaitGroup
-	defer saving.Wait()
-	saving.Go(func() { s.keepSaved(ctx) })
+	var keepers sync.WaitGroup
+	defer keepers.Wait()
+	keepers.Go(func() { s.keepSaved(ctx) })
+	keepers.Go(func() { s.keepKnown(ctx) })
 	for {
 		err := s.listenAndServe(ctx)
 		if pause.For(ctx, time.Second) != nil {
@@ -96,85 +130,39 @@ func (s *Server) Serve(ctx context.Context, ask func(context.Context, names.Ques
 	}
 }
 
-func (s *Server) listenAndServe(ctx context.Context) error {
-	udp, tcp, err := s.Network.ListenForQueries()
-	if err != nil {
-		return err
-	}
-	servers, ctx := errgroup.WithContext(ctx)
-	handler := dns.HandlerFunc(func(w dns.ResponseWriter, m *dns.Msg) { s.handle(ctx, w, m) })
-	rationed := func(r dns.Reader) dns.Reader { return rationedReader{r, s} }
-	servers.Go((&dns.Server{PacketConn: udp, UDPSize: largestDatagram, Handler: handler, DecorateReader: rationed}).ActivateAndServe)
-	servers.Go((&dns.Server{Listener: sharedListener{tcp, s}, Handler: handler, DecorateReader: rationed}).ActivateAndServe)
-	<-ctx.Done()
-	return errors.Join(udp.Close(), tcp.Close(), servers.Wait())
-}
-
-// largestDatagram is the size that resolvers have agreed on, since it needs no fragments on nearly any path.
-const largestDatagram = 1232
-
-func (s *Server) askerAt(remote net.Addr) (a names.Asker) {
-	a.Tenant, a.VM = s.Network.Asker(policy.AddrFrom(remote.(interface{ AddrPort() netip.AddrPort }).AddrPort().Addr()))
-	return a
-}
-
-type query struct {
-	*dns.Msg
-	asker names.Asker
-	proto policy.Proto
-	// room is the size of the largest answer.
-	room int
-}
-
-func (s *Server) handle(ctx context.Context, w dns.ResponseWriter, m *dns.Msg) {
+// handle gives nil for a query that is over one of its VM's limits. To be ignored makes a resolver wait, and a refusal would make it fail.
+func (s *Server) handle(ctx context.Context, a names.Asker, proto policy.Proto, raw []byte) []byte {
 	const headers = 28 // of IP and UDP
-	q := query{m, s.askerAt(w.RemoteAddr()), policy.TCP, dns.MaxMsgSize}
-	if q.asker.VM == 0 {
-		return
+	q, is := readQuery(raw)
+	if !is {
+		return nil
 	}
-	if w.RemoteAddr().Network() == "udp" {
-		q.proto, q.room = policy.UDP, dns.MinMsgSize
-		if edns := m.IsEdns0(); edns != nil {
-			q.room = max(q.room, min(int(edns.UDPSize()), largestDatagram, s.Network.MTU()-headers))
+	q.asker, q.proto, q.room = a, proto, dns.MaxMsgSize
+	if proto == policy.UDP {
+		q.room = dns.MinMsgSize
+		if q.ednsSize() > q.room {
+			q.room = max(q.room, min(q.ednsSize(), largestDatagram, s.Network.MTU()-headers))
 		}
 	}
-	if answer := s.answer(ctx, q); answer != nil {
-		s.work.Charge(q.asker, (len(answer.Answer)+len(answer.Ns)+len(answer.Extra))/recordsPerWork)
-		answer.Truncate(q.room)
-		_ = w.WriteMsg(answer) // The VM asks again.
-	}
+	answer := s.answer(ctx, q)
+	s.work.Charge(time.Now(), a, len(answer)/answerBytesPerWork)
+	return answer
 }
 
-// answer gives nil for a query that is over one of its VM's limits. To be ignored makes a resolver wait, and a refusal would make it fail.
-func (s *Server) answer(ctx context.Context, q query) *dns.Msg {
+func (s *Server) answer(ctx context.Context, q query) []byte {
 	switch {
-	case len(q.Question) != 1:
-		return q.reply(dns.RcodeFormatError)
-	case q.IsEdns0() != nil && q.IsEdns0().Version() != 0:
-		return q.reply(dns.RcodeBadVers)
-	case q.Opcode != dns.OpcodeQuery, q.Question[0].Qclass != dns.ClassINET, q.Question[0].Qtype == dns.TypeAXFR, q.Question[0].Qtype == dns.TypeIXFR:
-		return q.reply(dns.RcodeNotImplemented)
+	case q.Opcode != dns.OpcodeQuery:
+		return q.pack(q.reply(dns.RcodeNotImplemented))
+	case q.Name == "":
+		return q.pack(q.reply(dns.RcodeFormatError))
+	case q.ednsVersion() != 0:
+		return q.pack(q.reply(dns.RcodeBadVers))
+	case q.Qclass != dns.ClassINET, q.Qtype == dns.TypeAXFR, q.Qtype == dns.TypeIXFR:
+		return q.pack(q.reply(dns.RcodeNotImplemented))
 	}
-	if name, isOurs := names.Parse(q.Question[0].Name); isOurs {
+	if name, isOurs := names.Parse(q.Name); isOurs {
 		return s.answerName(ctx, q, name)
 	}
-	return s.forward(ctx, q)
-}
-
-func (q query) reply(rcode int) *dns.Msg {
-	m := new(dns.Msg).SetRcode(q.Msg, rcode)
-	m.RecursionAvailable = true
-	if q.IsEdns0() != nil {
-		m.SetEdns0(largestDatagram, false)
-	}
-	return m
-}
-
-// fail gives the cause in an extended error, which dig shows.
-func (q query) fail(rcode int, code uint16, cause string) *dns.Msg {
-	m := q.reply(rcode)
-	if edns := m.IsEdns0(); edns != nil {
-		edns.Option = append(edns.Option, &dns.EDNS0_EDE{InfoCode: code, ExtraText: cause})
-	}
-	return m
+	theirs, _ := s.forward(ctx, q)
+	return theirs
 }

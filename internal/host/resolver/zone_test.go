@@ -2,50 +2,167 @@ package resolver
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"net"
+	"net/netip"
+	"os"
 	"path/filepath"
-	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
+
+	"github.com/miekg/dns"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
+	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
-// numbered has the VM n at the address n.
+// numbered has the VM n at the address n. All but the VM walled may call any resolver.
 type numbered struct{ Network }
+
+const app, neighbour, walled id.VM = 7, 8, 9
+
+func (numbered) MTU() int { return 1500 }
 
 func (numbered) VMAt(_ id.Tenant, a policy.Addr) (policy.VM, bool) {
 	return policy.VM{ID: id.VM(a), Addr: a}, true
 }
 
-// The name has passed from the first VM to the second since it was saved, and a question takes 3 s.
-func TestASavedNameWaitsForTheControllersOnlyWhileTheyAreHeard(t *testing.T) {
-	const slow = 3 * time.Second
-	for title, c := range map[string]struct {
-		silentAfter, takes time.Duration
-		gives              policy.Addr
-	}{
-		"a known outage":            {0, 0, 1},
-		"an outage noticed later":   {time.Second, time.Second, 1},
-		"controllers that are slow": {time.Hour, slow, 2},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			db, began := names.Name{Text: "db"}, time.Now()
-			s := New(Config{Network: numbered{}, File: filepath.Join(t.TempDir(), "names"), Log: slog.New(slog.DiscardHandler)})
-			s.book.Restore(names.Saved{Entries: []names.SavedEntry{{Tenant: 1, Name: db, Target: names.Target{VM: 1, Addr: 1}}}})
-			s.silent = func() bool { return time.Since(began) >= c.silentAfter }
-			s.ask = func(context.Context, names.Question) (names.Answer, error) {
-				time.Sleep(slow)
-				return names.Answer{Target: names.Target{VM: 2, Addr: 2}}, nil
-			}
-			got := s.resolve(t.Context(), names.Asker{Tenant: 1, VM: 9}, db, 1).Addrs
-			if took := time.Since(began); took != c.takes || !slices.Equal(got, []policy.Addr{c.gives}) {
-				t.Errorf("with %s, the name gives %v after %v", title, got, took)
-			}
-			time.Sleep(2 * slow) // The question outlasts the query.
-		})
+func (numbered) MayQuery(v id.VM, _ policy.Addr, _ policy.Proto) packet.Reason {
+	if v == walled {
+		return packet.NoEgressRule
 	}
+	return 0
+}
+
+// host is a Server with no sockets. Its controller has the VMs' names, or with nil is down.
+type host struct {
+	*Server
+	vms     map[string]id.VM
+	version id.Version
+}
+
+func start(t *testing.T, file string, upstream ...netip.AddrPort) *host {
+	if file == "" {
+		file = filepath.Join(t.TempDir(), "names")
+	}
+	h := &host{New(Config{numbered{}, upstream, file, slog.New(slog.DiscardHandler)}), map[string]id.VM{"db": 1, "payroll.corp": 2}, 1}
+	h.Resume(names.Position{Epoch: 1, Head: 1}, 0)
+	h.silent = func() bool { return h.vms == nil }
+	h.ask = func(_ context.Context, q names.Question) (a names.Answer, err error) {
+		if h.vms == nil {
+			return a, errors.New("an outage")
+		}
+		a.Target, a.At = names.Target{VM: h.vms[q.Name.Text], Addr: policy.Addr(h.vms[q.Name.Text])}, h.version
+		return a, nil
+	}
+	var keepers sync.WaitGroup
+	t.Cleanup(keepers.Wait)
+	keepers.Go(func() { h.keepSaved(t.Context()) })
+	keepers.Go(func() { h.keepKnown(t.Context()) })
+	return h
+}
+
+// gives wants an address, or else a code.
+func (h *host) gives(t *testing.T, v id.VM, name, want string) {
+	t.Helper()
+	var m dns.Msg
+	err := m.Unpack(h.handle(t.Context(), names.Asker{Tenant: 1, VM: v}, policy.UDP, must(new(dns.Msg).SetQuestion(name+".", dns.TypeA).Pack())))
+	got := dns.RcodeToString[m.Rcode]
+	if len(m.Answer) > 0 {
+		got = m.Answer[0].(*dns.A).A.String()
+	}
+	if err != nil || got != want {
+		t.Errorf("%s gives %s (%v), want %s", name, got, err, want)
+	}
+}
+
+// passOn takes the name of a VM, as the controller's names become the next.
+func (h *host) passOn(from policy.Addr, next map[string]id.VM) {
+	synctest.Wait()
+	h.vms, h.version = next, h.version+1
+	ops := policy.AppendChange(nil, h.version, policy.Op{Kind: policy.Renamed, VM: policy.VM{Addr: from}})
+	u := &policy.Update{Epoch: 1, To: h.version, Edits: []policy.Edit{{Tenant: 1, Ops: ops}}}
+	_ = h.Follow(u, nil, func(names.Serial) error { return nil })
+	synctest.Wait()
+}
+
+func TestANameInUseIsKeptKnownAndNeverGuessed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := start(t, "")
+		h.gives(t, app, "db.internal", "0.0.0.1")
+		h.passOn(1, map[string]id.VM{"db": 2})
+		h.vms = nil
+		h.gives(t, app, "db.internal", "0.0.0.2")
+		h.passOn(2, nil)
+		h.gives(t, app, "db.internal", "SERVFAIL")
+	})
+}
+
+func fileOf(t *testing.T, data []byte) string {
+	file := filepath.Join(t.TempDir(), "names")
+	return must(file, os.WriteFile(file, data, 0o600))
+}
+
+func TestANameIsSavedBeforeItsFirstAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := start(t, "")
+		h.gives(t, app, "db.internal", "0.0.0.1")
+		h.gives(t, app, "payroll.corp.internal", "0.0.0.2")
+		data := must(os.ReadFile(h.File))
+		for torn, last := range []string{"0.0.0.2", "SERVFAIL"} {
+			next := start(t, fileOf(t, data[:len(data)-torn]))
+			next.vms = nil
+			next.gives(t, app, "db.internal", "0.0.0.1")
+			next.gives(t, app, "payroll.corp.internal", last)
+		}
+	})
+}
+
+func TestTheNamesOfRelease040AreAskedForAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		type m = map[int]any
+		h := start(t, fileOf(t, wire.Marshal(m{1: 1, 2: m{1: 1, 2: [][]any{{1, m{1: "db"}, m{1: 5, 2: 5}}}}})))
+		synctest.Wait()
+		h.vms = nil
+		h.gives(t, app, "db.internal", "0.0.0.1")
+	})
+}
+
+const theirs = "192.0.2.80"
+
+// saying answers every query with a code, and with an address if that is success.
+func saying(rcode int) func([]byte) []byte {
+	return func(raw []byte) []byte {
+		q, _ := readQuery(raw)
+		m := q.reply(rcode)
+		if rcode == dns.RcodeSuccess {
+			m.Answer = []dns.RR{&dns.A{Hdr: dns.RR_Header{Name: q.Name, Rrtype: dns.TypeA, Class: dns.ClassINET}, A: net.ParseIP(theirs)}}
+		}
+		return must(m.Pack())
+	}
+}
+
+func TestOnlyANameThatIsKnownToBeNoVMsGoesUpstream(t *testing.T) {
+	h := start(t, "", upstream(t, saying(dns.RcodeSuccess)))
+	h.gives(t, app, "mirror.corp.internal", theirs)
+	h.gives(t, app, "corp.internal", "NOERROR")
+	h.gives(t, app, "other.internal", "NXDOMAIN")
+	h.vms = nil
+	h.gives(t, app, "mirror.corp.internal", theirs)
+	h.gives(t, app, "payroll.corp.internal", "SERVFAIL")
+}
+
+func TestANameIsAbsentOnlyIfEverySourceSaysSo(t *testing.T) {
+	const name = "mirror.corp.internal"
+	denies, refuses := upstream(t, saying(dns.RcodeNameError)), upstream(t, saying(dns.RcodeRefused))
+	start(t, "").gives(t, app, name, "NXDOMAIN")
+	start(t, "", denies).gives(t, app, name, "NXDOMAIN")
+	start(t, "", denies).gives(t, walled, name, "REFUSED")
+	start(t, "", refuses).gives(t, app, name, "REFUSED")
+	start(t, "", refuses, denies).gives(t, app, name, "SERVFAIL")
 }

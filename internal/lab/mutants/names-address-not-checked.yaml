@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/names/resolve.go
     old: |
-      v.ID != 0 && v.ID == e.target.VM
+      v.ID == e.Target.VM
     new: |
-      v.ID != 0 || e.target.VM != 0
+      v.ID != 0 || e.Target.VM != 0

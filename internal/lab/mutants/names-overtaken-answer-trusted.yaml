@@ -4,8 +4,8 @@ tests:
     run: TestNamesKeepThePromises
     says: "is confirmed"
 edits:
-  - file: internal/core/names/book.go
+  - file: internal/core/names/asking.go
     old: |
-      t.news.renames != p.news.renames
+      a.At < p.renamedAt
     new: |
-      t.news.renames > p.news.renames
+      a.At == 0

@@ -189,7 +189,7 @@ func (m *machine) startAgent() {
 		cfg.Kind = vm.Guests
 	}
 	if m.w.names != nil {
-		cfg.OnApplied = m.newBook().Follow
+		cfg.Names = m.newBook()
 	}
 	var controllers []policy.Endpoint
 	for _, c := range m.w.controllers {

@@ -17,12 +17,14 @@ const TrueNames check.Promise = "A name gives only its own addresses"
 // The paths that runs with names must take.
 const (
 	NameFromBook Path = "a name was answered with no controller"
-	NameInDoubt  Path = "a name in doubt was answered"
+	NameInDoubt  Path = "a name in doubt was asked for again"
 )
 
 // naming has each machine's book.
 type naming struct {
 	books map[*machine]*names.Book
+	// saved is what has reached each one's disk.
+	saved map[*machine]names.Saved
 	// changed is the version that last gave each VM a name.
 	changed map[id.VM]id.Version
 }
@@ -31,7 +33,7 @@ type naming struct {
 func RunNames(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
 	w.voters, w.fleet = pick(w.schedule, 1, 3), 2+w.rng.IntN(6)
-	w.names = &naming{map[*machine]*names.Book{}, map[id.VM]id.Version{}}
+	w.names = &naming{map[*machine]*names.Book{}, map[*machine]names.Saved{}, map[id.VM]id.Version{}}
 	return w.play(func() {
 		w.every(func() time.Duration { return w.between(0, 10*time.Millisecond) }, func() bool {
 			w.query()
@@ -68,16 +70,12 @@ func (w *world) rename(t *tenant) {
 type directoryOf struct{ m *machine }
 
 func (d directoryOf) VMAt(t id.Tenant, a policy.Addr) (policy.VM, bool) { return d.m.filter.VMAt(t, a) }
-func (d directoryOf) Members(t id.Tenant, g id.Group) ([]policy.Addr, int) {
-	return d.m.filter.Members(t, g)
-}
+func (d directoryOf) Members(t id.Tenant) map[id.Group][]policy.Addr    { return d.m.filter.Members(t) }
 
 // newBook is an agent's start, with what the last one saved.
 func (m *machine) newBook() *names.Book {
 	book := names.NewBook(directoryOf{m}, m.fork())
-	if last := m.w.names.books[m]; last != nil {
-		book.Restore(last.Save())
-	}
+	book.Restore(m.w.names.saved[m])
 	m.w.names.books[m] = book
 	return book
 }
@@ -94,22 +92,28 @@ func (w *world) query() {
 		return // The filter drops such a VM's query.
 	}
 	name := pick(w.schedule, names.Name{Text: pick(w.schedule, tradedNames...)}, names.Name{Text: "a", Group: true})
-	found := book.Resolve(now, t, name, names.MostMembers)
+	found := book.Resolve(t, name, names.MostMembers, book.Head())
 	for _, a := range found.Addrs {
-		m.checkAnswer(t, name, a, found.Sure)
+		m.checkAnswer(t, name, a)
 	}
-	if found.Sure || w.chance(0.7) {
+	if w.chance(0.002) { // The disk is far behind, so that agents die with renames unsaved.
+		w.names.saved[m] = book.Save()
+	}
+	if found.Outcome != names.Unknown || w.chance(0.7) {
 		return
 	}
+	if len(book.Doubted(now)) > 0 {
+		w.saw(NameInDoubt)
+	}
 	ticket, _ := book.BeginAsking(now, t) // A refused one is of no page.
-	answer := names.Answer{Target: w.truth.LookUpName(t, name)}
+	answer := w.truth.LookUpName(t, name)
 	w.after(w.spread(time.Millisecond, time.Second), func() { book.Learn(ticket, name, answer) })
 }
 
 // checkAnswer holds an address to the log. A restore's hold and a wild clock void the promise, as they do Clean reuse.
-func (m *machine) checkAnswer(t id.Tenant, name names.Name, a policy.Addr, sure bool) {
+func (m *machine) checkAnswer(t id.Tenant, name names.Name, a policy.Addr) {
 	w := m.w
-	w.saw(map[bool]Path{true: NameFromBook, false: NameInDoubt}[sure])
+	w.saw(NameFromBook)
 	holder := w.truth.Holder(a)
 	if holder == nil || w.truth.Ledger().Held() || m.wildUntil > w.now {
 		return
@@ -118,7 +122,7 @@ func (m *machine) checkAnswer(t id.Tenant, name names.Name, a policy.Addr, sure 
 	switch bound, _ := m.filter.VMAt(t, a); {
 	case holder.Tenant != t, name.Group && bound.ID != holder.ID, !name.Group && !hadAName:
 		w.reportOnce(TrueNames, "%s gives %s for %v, which has passed to %s", m.name, a, name, holder.ID)
-	case sure && !name.Group && holder.Name != name.Text && w.truth.EnforcedUpTo(t) >= renamed:
+	case !name.Group && holder.Name != name.Text && w.truth.EnforcedUpTo(t) >= renamed:
 		w.reportOnce(TrueNames, "%s gives %s for %v, though its rename at version %d is confirmed", m.name, a, name, renamed)
 	}
 }

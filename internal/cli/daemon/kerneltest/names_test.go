@@ -114,6 +114,7 @@ func TestNames(t *testing.T) {
 		u.digs(app, "db-1.internal", has(db))
 		u.digs(app, "+tcp mail_2.eu.INTERNAL", has(odd))
 		u.digs(app, "db-1.internal AAAA", "NOERROR", "ANSWER: 0")
+		u.digs(app, "eu.internal", "NOERROR", "ANSWER: 0")
 		u.digs(app, "secret.internal", "NXDOMAIN", " 0 IN SOA ")
 		if got := u.getent("app", "db-1.internal"); !slices.Equal(got, []string{db}) {
 			u.Errorf("glibc finds %v", got)
@@ -153,7 +154,9 @@ func TestNames(t *testing.T) {
 			"rule remove default egress any to 0.0.0.0/0": "rule add default egress any to 0.0.0.0/0",
 		} {
 			u.run("%s", shut)
-			u.digs(app, "leak.example.com +tcp leak.example.com leak.corp.internal", "REFUSED", "may not call the resolver", "NXDOMAIN")
+			for _, query := range []string{"leak.example.com", "+tcp leak.example.com", "leak.corp.internal"} {
+				u.digs(app, query, "REFUSED", "may not call the resolver")
+			}
 			u.digs(app, "db-1.internal", has(db))
 			u.run("%s", open)
 		}

@@ -11,8 +11,7 @@ import (
 )
 
 func (h *host) members(t id.Tenant, g id.Group) []policy.Addr {
-	members, _ := h.Members(t, g)
-	return slices.Sorted(slices.Values(members))
+	return slices.Sorted(slices.Values(h.Members(t)[g]))
 }
 
 func theDirectoryIsTheHeadUnderALease(w *world) {

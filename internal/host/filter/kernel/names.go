@@ -99,9 +99,9 @@ func (f *Filter) VMAt(t id.Tenant, a policy.Addr) (v policy.VM, serves bool) {
 }
 
 // Members implements names.Directory.
-func (f *Filter) Members(t id.Tenant, g id.Group) (members []policy.Addr, visited int) {
-	f.view(func(in *instance) { members, visited = in.tables.Members(t, g) })
-	return members, visited
+func (f *Filter) Members(t id.Tenant) (members map[id.Group][]policy.Addr) {
+	f.view(func(in *instance) { members = in.tables.Members(t) })
+	return members
 }
 
 // MayQuery implements filter.Names.

@@ -106,6 +106,6 @@ func BenchmarkListAGroup(b *testing.B) {
 	}
 	must(b, h.Apply(&policy.Update{Epoch: 1, To: 1, Reset: true, Loads: []policy.Load{{Tenant: 1, Table: table}}}))
 	for b.Loop() {
-		h.Members(1, 1)
+		h.Members(1)
 	}
 }

@@ -1,8 +1,6 @@
 package userspace
 
 import (
-	"slices"
-
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
@@ -23,19 +21,20 @@ func (c *Core) VMAt(t id.Tenant, a policy.Addr) (policy.VM, bool) {
 }
 
 // Members implements names.Directory.
-func (c *Core) Members(t id.Tenant, g id.Group) (members []policy.Addr, visited int) {
+func (c *Core) Members(t id.Tenant) map[id.Group][]policy.Addr {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	table := c.set.Table(t)
 	if table == nil {
-		return nil, 0
+		return nil
 	}
+	members := map[id.Group][]policy.Addr{}
 	for a := range table.Addrs() {
-		if slices.Contains(table.Newest(a).Groups, g) {
-			members = append(members, a)
+		for _, g := range table.Newest(a).Groups {
+			members[g] = append(members[g], a)
 		}
 	}
-	return members, table.Len()
+	return members
 }
 
 // MayQuery implements filter.Names.

@@ -25,20 +25,22 @@ func (t *Tables) VMAt(owner id.Tenant, a policy.Addr) (policy.VM, bool) {
 }
 
 // Members is names.Directory's.
-func (t *Tables) Members(owner id.Tenant, g id.Group) (members []policy.Addr, visited int) {
+func (t *Tables) Members(owner id.Tenant) map[id.Group][]policy.Addr {
 	t.editing.Lock()
 	defer t.editing.Unlock()
 	tenant := t.tenants[owner]
 	if t.Failed || tenant == nil {
-		return nil, 0
+		return nil
 	}
+	members := map[id.Group][]policy.Addr{}
 	for k, n := range tenant.all {
-		visited++
-		if k.Kind() == layout.BindingKey && !at[layout.Binding](tenant.store, n).Ended() && slices.Contains(tenant.groupsOf(n), g) {
-			members = append(members, policy.Addr(k))
+		if k.Kind() == layout.BindingKey && !at[layout.Binding](tenant.store, n).Ended() {
+			for _, g := range tenant.groupsOf(n) {
+				members[g] = append(members[g], policy.Addr(k))
+			}
 		}
 	}
-	return members, visited
+	return members
 }
 
 // groupsOf views those of the binding in a cell.

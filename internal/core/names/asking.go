@@ -1,0 +1,69 @@
+package names
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
+
+// A tenant's hosts together ask the controllers 2,000 questions a second, and each at most 50, beyond a burst of its own.
+const (
+	askGapPerHost, leastAskGap = 500 * time.Microsecond, 20 * time.Millisecond
+	mostAskDebt, leastAskBurst = 20 * time.Second, 16
+)
+
+// debt is the time at which some work will have been paid for.
+type debt time.Duration
+
+func (d debt) owed(now time.Duration) time.Duration { return max(0, time.Duration(d)-now) }
+func (d *debt) add(now, price time.Duration)        { *d = debt(now + d.owed(now) + price) }
+
+func (p *page) mayAsk(now time.Duration) bool {
+	return now >= p.pauseEnds && p.asks.owed(now) < max(mostAskDebt, leastAskBurst*p.askGap)
+}
+
+// A Ticket is for one question.
+type Ticket struct {
+	page *page
+	at   time.Duration
+}
+
+// BeginAsking comes before a Question's Head is read. It reports false if the tenant has had its share of the controllers.
+func (b *Book) BeginAsking(now time.Duration, t id.Tenant) (Ticket, bool) {
+	p := b.page(t)
+	if !p.mayAsk(now) {
+		return Ticket{}, false
+	}
+	p.asks.add(now, p.askGap)
+	return Ticket{p, now}, true
+}
+
+// Learn takes the answer to a question.
+func (b *Book) Learn(t Ticket, n Name, a Answer) {
+	p := t.page
+	if p == nil || p != b.pages[p.tenant] {
+		return
+	}
+	p.askGap = max(leastAskGap, time.Duration(a.Hosts)*askGapPerHost)
+	p.pauseEnds = t.at + a.Pause
+	b.put(p, &entry{Fact: a.Fact, name: n, doubted: a.At < p.renamedAt})
+}
+
+// Doubted gives, of each tenant, a name in use to ask for before a VM next does, so that an outage finds it known.
+// It leaves half of the tenant's burst to its VMs.
+func (b *Book) Doubted(now time.Duration) map[id.Tenant]Name {
+	next := map[id.Tenant]Name{}
+	for t, p := range b.doubting {
+		if len(p.doubted) == 0 {
+			delete(b.doubting, t)
+		}
+		if !p.mayAsk(now) || p.asks.owed(now) >= mostAskDebt/2 {
+			continue
+		}
+		for n := range p.doubted {
+			next[t] = n
+			break
+		}
+	}
+	return next
+}

@@ -1,0 +1,100 @@
+package names
+
+import (
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// Follow takes an update, and then has apply give it to the filter. No query may come between the two.
+// apply must first put the Serial where the next agent finds it with the filter. has reports whether the host holds or is loading a tenant.
+func (b *Book) Follow(u *policy.Update, has func(id.Tenant) bool, apply func(Serial) error) error {
+	noted := len(b.unsaved)
+	if u.Network != nil || u.Epoch != b.at.Epoch { // The host's tenants change only with its profile, which has the network.
+		for t, p := range b.pages {
+			// After a restore, an id and an address may come to another VM together.
+			if u.Epoch != b.at.Epoch || !has(t) {
+				b.forget(p)
+			}
+		}
+	}
+	b.at = Position{u.Epoch, u.To, append(b.at.Behind[:0], u.Behind...)}
+	for _, l := range u.Loads {
+		if p := b.pages[l.Tenant]; p != nil {
+			b.followLoad(p, l)
+		}
+	}
+	for _, e := range u.Edits {
+		if p := b.pages[e.Tenant]; p != nil {
+			b.followOps(p, e.Ops)
+		}
+	}
+	if len(b.unsaved) > noted {
+		b.serial++
+	}
+	return apply(b.serial)
+}
+
+func (b *Book) followLoad(p *page, l policy.Load) {
+	p.editedAt, p.roll = b.at.Head, roll{}
+	if l.RenamedAt > p.renamedAt {
+		for s := range p.watched {
+			b.end(p, s, l.RenamedAt, func(e *entry) bool { return !e.name.Group && e.name.isID() })
+		}
+		b.noteRename(p, l.RenamedAt)
+	}
+	b.followOps(p, l.Ops)
+}
+
+func (b *Book) followOps(p *page, ops []byte) {
+	var d policy.Decoder
+	var renamedAt id.Version
+	for d.Reset(ops); d.Next(); {
+		switch op := &d.Op; op.Kind {
+		case policy.PutVM, policy.DeleteVM:
+			b.end(p, subject{addr: op.VM.Addr}, d.Version, func(e *entry) bool { return e.Target.VM == op.VM.ID })
+			p.roll.follow(&op.VM)
+		case policy.Renamed:
+			b.followRename(p, d.Version, op)
+			renamedAt = d.Version
+		default:
+			continue
+		}
+		p.editedAt = max(p.editedAt, d.Version)
+	}
+	b.noteRename(p, renamedAt)
+}
+
+func (b *Book) followRename(p *page, v id.Version, op *policy.Op) {
+	entered, tells := op.TellsOfQuarantine()
+	if !tells {
+		byID := func(e *entry) bool { return e.name.isID() }
+		b.end(p, subject{addr: op.VM.Addr, group: op.Group}, v, byID)
+		b.end(p, subject{digest: op.Name}, v, byID)
+		return
+	}
+	for _, e := range p.entries.Values() {
+		if e.Target.Group != 0 && e.At < v {
+			e.Quarantined = entered
+			b.unsaved = append(b.unsaved, p.note(e))
+		}
+	}
+}
+
+// end puts in doubt the facts of a subject that are older than a version.
+func (b *Book) end(p *page, s subject, v id.Version, spared func(*entry) bool) {
+	p.setWatched(s, slices.DeleteFunc(p.watched[s], func(e *entry) bool {
+		if e.At < v && !spared(e) {
+			b.doubt(p, e)
+		}
+		return e.doubted
+	}))
+}
+
+func (b *Book) noteRename(p *page, v id.Version) {
+	if v > p.renamedAt {
+		p.renamedAt = v
+		b.unsaved = append(b.unsaved, Note{Tenant: p.tenant, RenamedAt: v})
+	}
+}

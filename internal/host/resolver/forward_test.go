@@ -1,0 +1,102 @@
+package resolver
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"github.com/palisade-cloud/palisade/internal/core/names"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// upstream is a resolver of the operator's.
+func upstream(t *testing.T, answer func([]byte) []byte) netip.AddrPort {
+	udp := must(net.ListenPacket("udp4", "127.0.0.1:0"))
+	t.Cleanup(func() { udp.Close() })
+	go func() {
+		for b := make([]byte, largestDatagram); ; {
+			n, from, err := udp.ReadFrom(b)
+			if err != nil {
+				return
+			}
+			_, _ = udp.WriteTo(answer(b[:n]), from) // The test fails without it.
+		}
+	}()
+	return udp.LocalAddr().(*net.UDPAddr).AddrPort()
+}
+
+func TestAFailedQueryDemotesNoResolver(t *testing.T) {
+	site := upstream(t, func(q []byte) []byte {
+		if bytes.Contains(q, []byte("broken")) {
+			return nil
+		}
+		return saying(dns.RcodeSuccess)(q)
+	})
+	h := start(t, "", site, upstream(t, saying(dns.RcodeNameError)))
+	h.gives(t, neighbour, "broken.example", "NXDOMAIN")
+	h.gives(t, app, "mirror.site.example", theirs)
+	h.gives(t, neighbour, "mirror.site.example", theirs)
+}
+
+// oddQuery has an empty option 19, as RFC 9660 asks.
+func oddQuery() []byte {
+	m := new(dns.Msg).SetQuestion("odd.example.", dns.TypeURI).SetEdns0(dns.MinMsgSize, false)
+	m.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_LOCAL{Code: 19}}
+	return must(m.Pack())
+}
+
+func TestQueriesAndAnswersPassUnchanged(t *testing.T) {
+	asked := oddQuery()
+	q, _ := readQuery(asked)
+	m := q.reply(dns.RcodeSuccess)
+	m.Answer = []dns.RR{&dns.RFC3597{Hdr: dns.RR_Header{Name: q.Name, Rrtype: dns.TypeURI, Class: dns.ClassINET}, Rdata: "000100015c5c615c62"}}
+	backslashes := must(m.Pack())
+	m.Truncated = true
+	for _, want := range [][]byte{backslashes, must(m.Pack())[:len(backslashes)-15]} {
+		h := start(t, "", upstream(t, func(got []byte) []byte {
+			if !bytes.Equal(got[2:], asked[2:]) {
+				t.Errorf("the query %x became %x", asked, got)
+			}
+			return slices.Concat(got[:2], want[2:])
+		}))
+		if got := h.handle(t.Context(), names.Asker{Tenant: 1, VM: app}, policy.UDP, asked); !bytes.Equal(got, want) {
+			t.Errorf("the answer %x became %x", want, got)
+		}
+	}
+}
+
+func TestADamagedQueryGetsAWellFormedAnswerOrNone(t *testing.T) {
+	h, r := start(t, ""), rand.New(rand.NewPCG(1, 1))
+	for range 20_000 {
+		raw := oddQuery()
+		raw[r.IntN(len(raw))] = byte(r.Uint32())
+		raw = raw[:min(len(raw), r.IntN(2*len(raw)))]
+		if got := h.handle(t.Context(), names.Asker{Tenant: 1, VM: app}, policy.UDP, raw); got != nil && new(dns.Msg).Unpack(got) != nil {
+			t.Fatalf("%x gets %x", raw, got)
+		}
+	}
+}
+
+// A connection that is reset leaves no port in TIME-WAIT.
+func TestAQueryByTCPGivesItsPortBackAtOnce(t *testing.T) {
+	l, ended := must(net.Listen("tcp4", "127.0.0.1:0")), make(chan error)
+	defer l.Close()
+	go func() {
+		conn := dns.Conn{Conn: must(l.Accept())}
+		defer conn.Close()
+		must(conn.Write(saying(dns.RcodeSuccess)(must(conn.ReadMsgHeader(nil)))))
+		_, err := conn.ReadMsgHeader(nil)
+		ended <- err
+	}()
+	got := start(t, "", l.Addr().(*net.TCPAddr).AddrPort()).handle(t.Context(), names.Asker{Tenant: 1, VM: app}, policy.TCP, oddQuery())
+	if err := <-ended; count(got, 1) != 1 || !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the VM got %x, and the connection ended with %v", got, err)
+	}
+}
