@@ -1,0 +1,11 @@
+about: An agent trusts saved names that lack a rename which its filter has taken.
+tests:
+  - package: internal/lab/sim
+    run: TestNamesKeepThePromises
+    says: "is confirmed"
+edits:
+  - file: internal/host/agent/names.go
+    old: |
+      m.Names = serial
+    new: |
+      m.Names = 0
