@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 )
 
 // CodeUntrusted is the client's own: no controller's certificate verified.
@@ -33,7 +34,7 @@ func (d *distrust) add(to *endpoint, err *Error, endpoints int) bool {
 
 // mention adds to a call's failure what may be its real cause.
 func (d *distrust) mention(err *Error) {
-	if d.last != "" && err.Code == CodeUnavailable && err.Message != d.last {
+	if d.last != "" && err.Code == CodeUnavailable && !strings.HasSuffix(err.Message, d.last) {
 		err.Message += "; " + d.last
 	}
 }
@@ -46,4 +47,34 @@ func untrusted(to *endpoint, err error) *Error {
 	}
 	message := fmt.Sprintf("%s is not trusted (%v): check the address, and give the cluster's CA certificate", to.base, bad.Err)
 	return &Error{Code: CodeUntrusted, Message: message, cause: err}
+}
+
+// reasons has the latest that each controller has given one call for being unavailable, the newest last.
+type reasons []reason
+
+type reason struct {
+	from   *endpoint
+	answer *Error
+}
+
+func (all *reasons) note(from *endpoint, err *Error) {
+	if err.Status != 0 && !err.foreign {
+		*all = append(slices.DeleteFunc(*all, func(r reason) bool { return r.from == from }), reason{from, err})
+	}
+}
+
+// explain keeps the endpoint that happened to be tried last, which may be dead, from hiding what the others said.
+func (all *reasons) explain(last *Error) *Error {
+	if len(*all) == 0 || last.Code != CodeUnavailable {
+		return last
+	}
+	var messages []string
+	for _, r := range append(slices.Clone(*all), reason{answer: last}) {
+		if !slices.Contains(messages, r.answer.Message) {
+			messages = append(messages, r.answer.Message)
+		}
+	}
+	whole := *(*all)[len(*all)-1].answer
+	whole.Message, whole.cause = strings.Join(messages, "; "), last.cause
+	return &whole
 }

@@ -106,6 +106,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 	r.thread.repeated = r.thread.repeated || callersKey
 	var failures []*endpoint // since the last answer
 	var impostors distrust
+	var said reasons
 	refusals, redated := 0, false
 	patient := !r.noRetry && !c.cfg.NoRetryOverloaded
 	now := time.Now()
@@ -166,6 +167,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 				r.inDoubt, r.keepsDate = true, !slices.Equal(r.date, noDate)
 			}
 			failures = append(failures, to)
+			said.note(to, err)
 			if ctx.Err() == nil {
 				to.standing.Store(failed)
 			}
@@ -196,6 +198,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		}
 		parks := !scouting && len(failures) >= len(c.endpoints)
 		if now = now.Add(pause); now.After(giveUp) && !owed || !c.stayAway(ctx, pause, err, parks) {
+			err = said.explain(err)
 			err.InDoubt = r.inDoubt || callersKey
 			impostors.mention(err)
 			if ctx.Err() != nil {

@@ -158,3 +158,16 @@ func TestAWaitForVMsIsHeldLongEvenWithProgress(t *testing.T) {
 		}
 	})
 }
+
+func TestADeadEndpointDoesNotHideAnothersReason(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refusing := answering(http.StatusServiceUnavailable, client.Error{Code: client.CodeUnavailable, Message: "no majority"})
+		for _, other := range []http.HandlerFunc{paused, answering(http.StatusBadGateway, nil), noQuorum} {
+			tenant, _ := connect(t, client.Config{RetryFor: time.Nanosecond}, refusing, other)
+			if _, err := tenant.Get(t.Context()); err == nil || !strings.Contains(err.Error(), "no majority; ") {
+				t.Error(err)
+			}
+		}
+		time.Sleep(time.Minute) // until the client's checks of them end
+	})
+}
