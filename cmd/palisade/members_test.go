@@ -50,6 +50,27 @@ func (r *rig) awaitMembers(want string) {
 	r.reconnect()
 }
 
+func TestAHostThatWasOffWhileTheControllersWereReplacedComesBack(t *testing.T) {
+	r := newRig(t, 1, 3)
+	r.Hosts[1].Kill()
+	r.join("a")
+	r.ok(r.Await(r.ctx, "two voters", func(s *client.Status) bool {
+		return len(s.Controllers) == 2 && s.Controllers[0].Voter && s.Controllers[1].Voter
+	}))
+	r.run("controller", "list", "--save")
+	r.reconnect()
+	r.run("controller", "remove", "controller-1")
+	r.eventually("the removed controller stops", func() bool { return r.Controllers[0].PID() == 0 })
+	leased := func() bool {
+		h, err := r.Client.Host(r.ctx, "host-2")
+		r.ok(err)
+		return h.Lease == client.LeaseHeld
+	}
+	r.eventually("the host has no lease", func() bool { return !leased() })
+	r.ok(r.Hosts[1].Start())
+	r.eventually("the host comes back", leased)
+}
+
 func TestEveryControllerCanBeReplaced(t *testing.T) {
 	r := newRig(t, 1, 2)
 	r.refused("last voter", "", "controller", "remove", "controller-1")

@@ -85,6 +85,19 @@ func TestRestoreWithHostsAheadOfTheBackup(t *testing.T) {
 	}
 }
 
+func TestAHostThatAsksInVainAfterARestoreCannotBeDeclaredOff(t *testing.T) {
+	r := newRig(t, 1, 2)
+	r.run("backup", r.path("backup"))
+	r.Controllers[0].Kill()
+	r.run(r.restore(r.path("backup"), "new", "--old-cluster-is-off")...)
+	r.start(local.NewController(self, r.path("new")))
+	r.reconnect()
+	r.refused("it is not off", "", "host", "declare-off", "host-1")
+	r.run("host", "revoke", "host-2")
+	r.refused("it is not off", "", "host", "declare-off", "host-2")
+	r.refused("powered off and declared off: host-2", "", "status")
+}
+
 func TestSalvageKeepsWhatNoBackupHas(t *testing.T) {
 	r := newRig(t, 3, 3)
 	r.run("--endpoint", r.Controllers[1].Listen.API, "tenant", "list") // a commit needs only the other two, and a read waits for this one

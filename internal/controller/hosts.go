@@ -24,6 +24,7 @@ const maxHostRequest = 4 << 20
 func (c *controller) serveHosts(ctx context.Context, l net.Listener) error {
 	mux := http.NewServeMux()
 	handleHost(mux, wire.KeysPath, func(w http.ResponseWriter, r hostRequest, _ *struct{}) error {
+		c.keyRequests.note(c.Now(), r.host)
 		if err := c.log.Read(r); err != nil {
 			return err
 		}

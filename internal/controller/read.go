@@ -50,6 +50,7 @@ func (c *controller) newOverviews() *share.Batch[rollout.Overview] {
 
 func (c *controller) overview() rollout.Overview {
 	fleet := c.replica.Overview(c.Now())
+	c.keyRequests.addTo(c.Now(), fleet.Hosts)
 	if c.contact.leftToFollow(c.Now(), c.leadership.Load().term, timing.Late) > 0 || c.leftToKnow(timing.Late) > 0 {
 		fleet = fleet.Doubting()
 	}

@@ -102,6 +102,10 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 		record, _ := st.Host(h.Host)
 		return record.Suspended
 	}
+	revoked := func(h rollout.HostStatus) bool {
+		record, _ := st.Host(h.Host)
+		return record.Revoked
+	}
 	joined := func(h rollout.HostStatus) bool {
 		known := st.Ledger().Host(h.Host)
 		return known != nil && len(known.Sessions) > 0
@@ -119,7 +123,11 @@ func hostProblems(st *state.State, fleet rollout.Overview) (problems []string) {
 		{
 			"nothing is confirmed and no address is handed out until these hosts have joined since the restore or upgrade (check their power, " +
 				"their network, and that their agents run release " + release.Number + ")",
-			func(h rollout.HostStatus) bool { return h.Awaited && !joined(h) && !suspended(h) },
+			func(h rollout.HostStatus) bool { return h.Awaited && !joined(h) && !suspended(h) && !revoked(h) },
+		},
+		{
+			"nothing is confirmed until these revoked hosts are powered off and declared off",
+			func(h rollout.HostStatus) bool { return h.Awaited && !joined(h) && revoked(h) },
 		},
 		{
 			"nothing is confirmed while these witnesses from before the restore or upgrade, which have joined from other addresses, may still run at their old ones " +

@@ -172,7 +172,10 @@ func (w *write) followNAT(host id.Host, was policy.Addr) {
 		last := w.unpooled(a)
 		return last.Host != host && w.resting(last, w.at) || w.resting(Release{At: w.leftByVMs(a)}, w.at)
 	}
-	if now != 0 && wasAnothers(now) {
+	// A host that is new to a restored cluster may stand where one stood that the backup lacks.
+	forgotten := was == 0 && w.holds(revision.RestoresDoubtMore) && w.network.Restored != 0 &&
+		(w.ledger.Restoring() || time.Duration(w.at-w.network.Restored)*time.Millisecond < leastNATRest)
+	if now != 0 && (wasAnothers(now) || forgotten) {
 		w.ledger.RestNAT(host)
 	}
 	if was != 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Some access cannot be judged from the state. A backup is the same whatever was revoked after it, and old releases did not
@@ -118,7 +119,9 @@ func (w *write) resume(c *Resume) *Error {
 	var kept []*Token
 	for _, key := range c.Tokens {
 		if t := w.unreviewed.Get(key); t != nil {
-			w.markToken(t, func(t *Token) { t.Suspended, t.MakerUnknown = false, false })
+			// A restore suspends every token, so to resume one says nothing of who made it.
+			stillUnknown := t.MakerUnknown && t.Suspended && w.ledger.RestoredAt() != 0 && w.holds(revision.RestoresDoubtMore)
+			w.markToken(t, func(t *Token) { t.Suspended, t.MakerUnknown = false, stillUnknown })
 			kept = append(kept, t)
 		}
 	}

@@ -93,6 +93,10 @@ func reached(spec *vm.Spec, s vm.Status) (_ vm.Phase, reason string) {
 		return vm.Failed, s.Reason
 	case s.Phase == vm.Running && s.Reason == vm.NoRoom:
 		return vm.Paused, s.Reason
+	case s.Phase == vm.Running && spec.Restored && s.Rescue == 0 && spec.Rescue != nil:
+		return vm.Running, vm.RescueEnded
+	case s.Phase == vm.Running && spec.Restored && s.Rescue != spec.RescueID():
+		return vm.Running, vm.RescueBegan
 	}
 	return s.Phase, s.Reason
 }

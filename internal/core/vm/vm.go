@@ -96,6 +96,12 @@ const Unplugged = "its network device is gone"
 // NoRoom is the Reason of a guest that is Paused.
 const NoRoom = "its host's store is full, and it goes on once there is room"
 
+// The Reasons of a guest that runs on after a restore, whose backup has it otherwise. They are stored, and never change.
+const (
+	RescueBegan = "it runs a rescue system that a restored backup lacks, which `palisade vm unrescue` ends"
+	RescueEnded = "it runs its own disk, though a restored backup has it in rescue from its next start, which `palisade vm unrescue` calls off"
+)
+
 // Status is what became of one boot of a VM.
 type Status struct {
 	ID       id.VM    `cbor:"1,keyasint"`

@@ -1,0 +1,54 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func TestUnrescueEndsARescueThatARestoredBackupLacks(t *testing.T) {
+	f := guestFixture(t)
+	f.runGuest("db")
+	f.restore()
+	f.report(f.vm("db"), vm.Running, vm.RescueBegan)
+	before := f.spec("db")
+	f.change(unrescue)
+	after := f.spec("db")
+	equal(t, "only the VM's own guest may run on", after.Boot != before.Boot && !after.Restored && after.Resumes, true)
+
+	f.restore()
+	f.change(Edit{RebootVM: &VMRef{Name: "db"}}, unrescue)
+	equal(t, "it calls off a reboot", f.spec("db").Resumes, false)
+}
+
+func TestAHostThatWasOffAtTheBackupMayBeOnAgain(t *testing.T) {
+	f := newFixture(t, 2, "10.0.0.0/24")
+	f.must(Command{DeclareHostOff: &HostCommand{Host: f.hostIDs[0]}})
+	f.restoreClosed()
+	equal(t, "it may hold a lease", f.ledger.MayHoldOldLease(f.ledger.Host(f.hostIDs[0])), true)
+}
+
+func TestARestoresReviewLeavesATokensMakerUnknown(t *testing.T) {
+	f := oldCluster(t)
+	old := f.must(Command{CreateToken: &CreateToken{Name: "old", Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("old")}}).Token
+	f.restoreClosed()
+	f.must(Command{Resume: &Resume{Tokens: []TokenID{old}}})
+	equal(t, "it works, and is still in doubt", !f.Token(old).Suspended && f.Token(old).MakerUnknown, true)
+	f.must(Command{Resume: &Resume{Tokens: []TokenID{old}}})
+	equal(t, "it is in doubt once kept", f.Token(old).MakerUnknown, false)
+}
+
+func TestAFirstNATAddressRestsJustAfterARestore(t *testing.T) {
+	f := newFixture(t, 2, "10.0.0.0/24")
+	f.restoreClosed()
+	f.rejoin()
+	for i, h := range f.hostIDs {
+		join := &rollout.Join{Host: h, Token: 1, After: f.ledger.Host(h).Latest, Lease: time.Second, NAT: policy.Addr(192<<24 | 2<<8 | (1 + i))}
+		f.must(Command{Rollout: &rollout.Command{Join: join}})
+		equal(t, "it rests", f.ledger.Host(h).NATRestsFor != 0, i == 0)
+		f.wait(leastNATRest)
+	}
+}
