@@ -90,12 +90,13 @@ func (w *write) followDisk(d *draft, was, now *VM) {
 	if !w.holds(revision.DiskRecords) || !cmp.Or(now, was).hasDisk() {
 		return
 	}
+	origin := w.originFor(was, now)
 	if was != nil {
 		w.followReplacedTransfer(d, was, now)
 		w.releaseDisks(was, cmp.Or(now, &noVM))
 	}
 	if now != nil {
-		w.provideDisks(d, cmp.Or(was, &noVM), now, random)
+		w.provideDisks(d, cmp.Or(was, &noVM), now, origin, random)
 	}
 }
 
@@ -117,7 +118,7 @@ func (w *write) releaseDisks(was, now *VM) {
 }
 
 // provideDisks makes the records that a VM has come to need, and brings that of its disk up to date.
-func (w *write) provideDisks(d *draft, was, now *VM, random uint64) {
+func (w *write) provideDisks(d *draft, was, now *VM, origin id.Snapshot, random uint64) {
 	draw := func() id.Disk {
 		for {
 			random = mix(random ^ now.Serial ^ uint64(now.ID))
@@ -137,9 +138,7 @@ func (w *write) provideDisks(d *draft, was, now *VM, random uint64) {
 		now.Disk = draw()
 		base := w.originOf(now).baseFile()
 		blank := &Disk{ID: now.Disk, Host: now.Host, Tenant: now.Tenant, VM: now.ID, State: vm.DiskNew, Created: w.at, BaseMiB: base.sizeMiB, Shared: base.image}
-		if w.hasOrigin(now) {
-			blank.Snapshot = now.Snapshot
-		}
+		blank.Snapshot = origin
 		w.putDisk(blank)
 	}
 	now.Serial = uint64(now.Disk)
@@ -152,6 +151,8 @@ func (w *write) provideDisks(d *draft, was, now *VM, random uint64) {
 	}
 	if disk.State == vm.DiskNew && !w.hasOrigin(now) {
 		disk.Refusal = originGone
+	} else if disk.State == vm.DiskNew && disk.Snapshot == 0 && now.Snapshot != 0 {
+		disk.Refusal = originWithheld
 	}
 	disk.SizeMiB, disk.VMName = now.DiskMiB, now.Name
 	w.putDisk(&disk)

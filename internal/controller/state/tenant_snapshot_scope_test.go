@@ -3,6 +3,7 @@ package state
 import (
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -50,4 +51,30 @@ func TestASnapshotIsOfEveryGroupThatItsVMHadWhileItWasBeingTaken(t *testing.T) {
 		f.ends(f.shot("a"), "")
 		f.refused(byDeveloper(Edit{CreateVM: &CreateVM{Snapshot: SnapshotRef{Name: "a"}, Groups: []GroupRef{{Name: "dev"}}}}), CodeForbidden, "snapshot a")
 	}
+}
+
+func TestAMoveThatDiscardsAClonesDiskGivesNoTokenItsSnapshotBack(t *testing.T) {
+	f, twin := snapshotFixture(t), VMRef{Name: "twin"}
+	f.developer()
+	secret := f.takeSnapshot("secret").ID
+	f.takeSnapshot("clean")
+	f.change(createFrom("twin", "secret"))
+	f.regroup("twin", "dev")
+	discard := Edit{MoveVM: &MoveVM{VM: twin, LoseDisk: true}}
+	next := func() string { return f.disk("twin").Snapshot.String() + f.disk("twin").Refusal }
+	f.change(discard)
+	equal(t, "the disk of a clone that had the snapshot's data", next(), secret.String())
+
+	f.change(Edit{StopVM: &twin})
+	f.report(f.vm("twin"), vm.Stopped, "")
+	f.change(Edit{ImportDisk: &ImportDisk{VM: twin, Snapshot: SnapshotRef{Name: "clean"}}})
+	f.report(f.vm("twin"), vm.Stopped, "")
+	f.filled("twin")
+	equal(t, "the restored disk", next(), f.shot("clean").ID.String())
+	f.change(discard)
+	equal(t, "the disk of a clone that no longer had it", next(), id.Snapshot(0).String()+originWithheld)
+
+	f.report(f.vm("twin"), vm.Failed, "")
+	f.change(Edit{ResetDisk: &twin})
+	equal(t, "the disk once the owner has asked", next(), secret.String())
 }

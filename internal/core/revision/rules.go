@@ -89,7 +89,7 @@ const (
 
 // The rules that came with release 0.5.0.
 const (
-	// SnapshotsKeepScope holds a limited token to the groups of the snapshot that a reset reads, and of its VM for as long as it was being taken.
+	// SnapshotsKeepScope holds a limited token to the groups of the snapshot that a reset or a move reads, and of its VM for as long as it was being taken.
 	SnapshotsKeepScope = Rule(Release050)
 	// RemovedHostsLeaveNothing hands on a removed host's sweeps and its mark of the repository, and ends the waits for its lease.
 	RemovedHostsLeaveNothing = Rule(Release050)
