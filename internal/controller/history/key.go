@@ -126,6 +126,9 @@ func eachKey(r *state.Record, add func(Key)) {
 	for _, c := range r.Blocks {
 		add(blocksOn(t, c.Key().Flows.Shelf()))
 	}
+	for _, v := range r.Concerns {
+		add(VM(t, v))
+	}
 	address := func(a policy.Addr) { add(Address(a)) }
 	for i := range r.VMs {
 		v := &r.VMs[i]

@@ -29,6 +29,8 @@ type Record struct {
 	Cut      *[2][]Quarantine `cbor:"12,keyasint,omitempty"` // the tenant's quarantines, before and after
 	Objects  []ObjectChange   `cbor:"33,keyasint,omitempty"`
 	Blocks   []BlockChange    `cbor:"465,keyasint,omitempty"`
+	// Concerns has the VMs that only What speaks of, such as that of a snapshot.
+	Concerns []id.VM `cbor:"420,keyasint,omitempty"`
 	// Expired says that what it removes had run out of time.
 	Expired bool `cbor:"466,keyasint,omitempty"`
 	// Deleted is the tenant's name, in its last record.

@@ -97,7 +97,7 @@ func (w *write) closeConsole(c *CloseConsole) {
 		trail = id.Fleet
 	}
 	if v == nil {
-		w.record(trail, fmt.Sprintf("end session %d on the console of VM %s: %s", c.Opened, c.VM, why))
+		w.tell(trail, fmt.Sprintf("end session %d on the console of VM %s: %s", c.Opened, c.VM, why), c.VM)
 	} else if v.HasConsoleSession(c.Opened) {
 		w.setConsole(v, nil, fmt.Sprintf("end session %d on the console of VM %s (%s): %s", c.Opened, v.Name, v.ID, why))
 	}

@@ -65,10 +65,10 @@ func (w *write) createSnapshot(c *CreateSnapshot) *Error {
 	if err := w.checkSnapshotQuotas(t, v, len(failed)); err != nil {
 		return err
 	}
-	w.tell(t.ID, fmt.Sprintf("take %s of VM %s (%s)", s, v.Name, v.ID))
+	w.tell(t.ID, fmt.Sprintf("take %s of VM %s (%s)", s, v.Name, v.ID), v.ID)
 	for _, earlier := range failed {
 		w.retireSnapshot(earlier)
-		w.tell(t.ID, fmt.Sprintf("delete the failed %s", earlier))
+		w.tell(t.ID, fmt.Sprintf("delete the failed %s", earlier), v.ID)
 	}
 	w.putSnapshot(s)
 	w.result.Snapshot = s.ID
@@ -172,7 +172,7 @@ func (w *write) deleteSnapshot(c *DeleteSnapshot) *Error {
 	if s.State != SnapshotDeleting {
 		w.retireSnapshot(s)
 		w.followSeries(s)
-		w.tell(s.Tenant, fmt.Sprintf("delete %s", s))
+		w.tell(s.Tenant, fmt.Sprintf("delete %s", s), s.VM)
 	}
 	return nil
 }
@@ -199,12 +199,15 @@ func (w *write) deleteSnapshotsOf(t id.Tenant) {
 }
 
 // tell adds to the command's entry in a trail, which it makes if there is none.
-func (w *write) tell(t id.Tenant, what string) {
-	i := slices.IndexFunc(w.result.Records, func(r Record) bool { return r.Tenant == t && r.IsEntry() })
-	if i < 0 {
-		w.record(t, what)
-		return
+func (w *write) tell(t id.Tenant, what string, concerns ...id.VM) {
+	var entry *Record
+	if i := slices.IndexFunc(w.result.Records, func(r Record) bool { return r.Tenant == t && r.IsEntry() }); i < 0 {
+		entry = w.record(t, what)
+	} else {
+		entry = &w.result.Records[i]
+		entry.What = strings.TrimPrefix(entry.What+"; "+what, "; ")
 	}
-	entry := &w.result.Records[i]
-	entry.What = strings.TrimPrefix(entry.What+"; "+what, "; ")
+	if w.holds(revision.SnapshotsInVMsTrails) {
+		entry.Concerns = append(entry.Concerns, concerns...)
+	}
 }

@@ -356,3 +356,17 @@ func TestDamagePutsTheRestOfItsSeriesInDoubtUntilARestore(t *testing.T) {
 	findDamage("second")
 	equal(t, "its problem after a restore", f.shot("a").Problem, "")
 }
+
+func TestEveryEntryAboutASnapshotIsInItsVMsTrail(t *testing.T) {
+	f := snapshotFixture(t)
+	take := func() Command { return f.snapshotOfDB("a") }
+	remove := func() Command { return f.deletion("a") }
+	end := func() Command {
+		s := f.shot("a")
+		return Command{SnapshotReports: []SnapshotReport{{s.Host, vm.SnapshotStatus{SnapshotJob: s.job(), Stored: vm.Stored{Bytes: 1}}}}}
+	}
+	for _, step := range []func() Command{take, end, remove, end} {
+		entry := f.must(step()).Records[0]
+		equal(t, entry.What, fmt.Sprint(entry.Concerns), fmt.Sprint([]id.VM{f.vm("db").ID}))
+	}
+}

@@ -157,12 +157,13 @@ func (w *write) endCapture(s *DiskSnapshot, what string) {
 	w.toAdvance = append(w.toAdvance, w.snapshots.all.Get(s.ID).Host) // The VM's move has waited for this.
 	w.putSnapshot(s)
 	w.followSeries(s)
-	w.toTell = append(w.toTell, tiding{s.Tenant, what})
+	w.toTell = append(w.toTell, tiding{s.Tenant, s.VM, what})
 }
 
 // A tiding is an effect that a command's own handler does not know of. It joins the command's entry once that is made.
 type tiding struct {
 	tenant id.Tenant
+	vm     id.VM
 	what   string
 }
 
@@ -179,7 +180,7 @@ func (s *tenancy) snapshotsUnderWay() (creating []*DiskSnapshot) {
 func (w *write) forgetSnapshotsUnderWay() {
 	for _, s := range w.snapshotsUnderWay() {
 		w.changeSnapshot(Diff[DiskSnapshot]{Before: s})
-		w.toTell = append(w.toTell, tiding{s.Tenant, fmt.Sprintf("forget %s, which was being taken then", s)})
+		w.toTell = append(w.toTell, tiding{s.Tenant, s.VM, fmt.Sprintf("forget %s, which was being taken then", s)})
 	}
 }
 
@@ -258,7 +259,7 @@ func (w *write) releaseSnapshotsAt(h *host) {
 	for _, s := range w.snapshots.at(h.ID) {
 		w.retireSnapshot(s)
 		if s.State == SnapshotFailed {
-			w.toTell = append(w.toTell, tiding{s.Tenant, fmt.Sprintf("delete the failed %s", s)})
+			w.toTell = append(w.toTell, tiding{s.Tenant, s.VM, fmt.Sprintf("delete the failed %s", s)})
 		}
 	}
 }
@@ -302,7 +303,7 @@ func (w *write) reportSnapshots(reports []SnapshotReport) {
 			w.putSnapshot(&now)
 		default:
 			w.changeSnapshot(Diff[DiskSnapshot]{Before: was})
-			w.toTell = append(w.toTell, tiding{was.Tenant, fmt.Sprintf("the data of %s is deleted", was)})
+			w.toTell = append(w.toTell, tiding{was.Tenant, was.VM, fmt.Sprintf("the data of %s is deleted", was)})
 		}
 	}
 }
@@ -313,6 +314,6 @@ func (w *write) tellTidings() {
 		if w.tenants.Get(t.tenant) == nil {
 			t.tenant = id.Fleet
 		}
-		w.tell(t.tenant, t.what)
+		w.tell(t.tenant, t.what, t.vm)
 	}
 }

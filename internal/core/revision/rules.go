@@ -129,4 +129,6 @@ const (
 	GivenUpDisksStayOff = Rule(Release050)
 	// DiskRefusalsReworded corrects the refusals that speak of a disk which waits for its VM's next start, or of a rescue disk's move.
 	DiskRefusalsReworded = Rule(Release050)
+	// SnapshotsInVMsTrails has each entry about a snapshot name the VM that it is of, for those who search by that.
+	SnapshotsInVMsTrails = Rule(Release050)
 )
