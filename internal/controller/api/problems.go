@@ -25,7 +25,7 @@ const (
 )
 
 // HaltRemedy is what the operator must do about a controller whose state is not the cluster's.
-const HaltRemedy = `restart no other controller, and follow "A controller has halted" in operations.md`
+const HaltRemedy = `restart no other controller, and follow "A controller has halted" in log.md`
 
 func controllerProblems(st *state.State, cluster consensus.Status, rollCall []consensus.Peer, quorum, commits bool) (problems []string) {
 	if !quorum {

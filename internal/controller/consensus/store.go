@@ -210,7 +210,8 @@ func (s *store) renewSpare() error {
 		return err == nil && info.Size() >= wal.SegmentSizeBytes
 	}
 	var disk syscall.Statfs_t
-	if isWhole("0.tmp") || isWhole("1.tmp") || syscall.Statfs(dir, &disk) != nil || int64(disk.Bavail)*disk.Bsize < wal.SegmentSizeBytes {
+	_ = syscall.Statfs(dir, &disk) // A disk that cannot say has no room.
+	if isWhole("0.tmp") || isWhole("1.tmp") || int64(disk.Bavail)*disk.Bsize < wal.SegmentSizeBytes {
 		return nil
 	}
 	if err := s.wal.Close(); err != nil {

@@ -80,9 +80,10 @@ func TestAFolderOf040OpensToWhatItsClientsWereTold(t *testing.T) {
 			switch n := r.IntN(30); {
 			case step == 300:
 				o.save()
-				if seed%3 == 1 { // It restarts, and so heeds none of those maintenances from here on.
+				switch seed % 3 {
+				case 1: // It restarts, and so heeds none of those maintenances from here on.
 					r.State = o.load()
-				} else if seed%3 == 2 { // Its older history is gone.
+				case 2: // Its older history is gone.
 					o.trail.after = o.trail.through
 				}
 			case v != nil && n == 0:
