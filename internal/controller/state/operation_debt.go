@@ -275,6 +275,10 @@ func (s *State) trouble(target id.VM, asked id.Version) string {
 			return s.TransferTrouble(v)
 		}
 	}
+	wantsOff := func(a ask) bool { return a.Version == asked && a.Off }
+	if owed := s.operations.debt.Get(target); v.Reported == vm.Crashed && s.holds(revision.CrashesOutliveMoves) && owed != nil && slices.ContainsFunc(owed.Asks, wantsOff) {
+		return "" // The move of a VM that had crashed before only waits for its rollout.
+	}
 	if why := s.reportedTrouble(v); why != "" {
 		return why
 	}

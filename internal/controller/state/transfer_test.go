@@ -368,3 +368,15 @@ func TestTheMoveOfAPausedGuestNamesTheFullStore(t *testing.T) {
 	f.report(f.vm("db"), vm.Ignored, vm.NoRoom)
 	f.outcomeHas(move, "open: the guest of VM db is paused, since its host's store is full")
 }
+
+func TestTheMoveOfAVMThatHadCrashedSucceeds(t *testing.T) {
+	f, _, to := moveFixture(t)
+	f.report(f.vm("db"), vm.Crashed, "it panicked")
+	move := f.change(Edit{MoveVM: &MoveVM{VM: VMRef{Name: "db"}, Host: to}}).Version
+	f.prepared("db")
+	f.filled("db")
+	equal(t, "its host", f.vm("db").Host, to)
+	equal(t, "the move before its rollout", f.outcome(move), "open")
+	f.clear(f.tenant)
+	equal(t, "the move", f.outcome(move), "done")
+}
