@@ -49,6 +49,7 @@ require (
 require (
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/coder/websocket v1.8.17
+	github.com/dchest/siphash v1.2.3
 	github.com/diskfs/go-diskfs v1.9.6
 	github.com/google/uuid v1.6.0
 	github.com/miekg/dns v1.1.73

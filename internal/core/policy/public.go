@@ -28,6 +28,12 @@ func (n *Network) Forged(src Addr, toPublic bool) bool {
 	return n.InPool(src) && (!toPublic || !n.InFloatingPool(src))
 }
 
+// NeedsProof reports whether a packet between two addresses must show that a host has sent it. A masqueraded caller
+// need not, since only a rule that admits anyone admits it.
+func (n *Network) NeedsProof(src, dst Addr) bool {
+	return n.InFloatingPool(src) && n.InFloatingPool(dst)
+}
+
 // IsNAT reports whether some host masquerades as the address.
 func (f *Fleet) IsNAT(a Addr) bool { return f.masquerades.Get(uint32(a)) > 0 }
 

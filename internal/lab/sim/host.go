@@ -109,7 +109,7 @@ func (m *machine) newFilter() {
 	m.tables = map[id.Tenant]*policy.Table{}
 	m.filter = userspace.NewCore(userspace.Config{
 		Host: m.host.id, Token: m.token, Now: m.clock, Send: m.tunnel, Observe: m.observe,
-		Uplink: func(b []byte) { m.arrived(0, b) }, NAT: m.newNAT(),
+		Uplink: func(b []byte) { m.arrived(0, packet.WithoutWrapper(b)) }, NAT: m.newNAT(),
 	})
 	for _, g := range m.guests {
 		m.plug(g)

@@ -112,7 +112,7 @@ func (w *world) emit(p probe) {
 	w.sent = append(w.sent, p)
 	b := packet.Probe{Header: header(&p.Send), Tag: uint64(p.Tag)}.Append(nil)
 	if p.From == 0 {
-		m.filter.FromUplink(b)
+		m.filter.FromUplink(m.filter.AsFromAHost(b))
 	} else {
 		m.guests[i].port.Send(b)
 	}

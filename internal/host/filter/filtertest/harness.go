@@ -185,6 +185,8 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"TheWallHoldsThroughFloatingAddresses", theWallHoldsThroughFloatingAddresses},
 
 		{"VMsCallFloatingAddresses", vmsCallFloatingAddresses},
+		{"OnlyAHostCanSendFromAFloatingAddress", onlyAHostCanSendFromAFloatingAddress},
+		{"ARoutersErrorIsAboutThePacketWithin", aRoutersErrorIsAboutThePacketWithin},
 		{"EachFlightIsJudgedAtItsOwnEnd", eachFlightIsJudgedAtItsOwnEnd},
 		{"OnlyARuleForAnyoneAdmitsAMasqueradedCaller", onlyARuleForAnyoneAdmitsAMasqueradedCaller},
 		{"AStrangersFlowEndsWhenAHostTakesItsAddress", aStrangersFlowEndsWhenAHostTakesItsAddress},

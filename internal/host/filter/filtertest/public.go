@@ -26,7 +26,7 @@ func (w *world) routed(hostOf func(policy.Addr) *host) (all []arrival) {
 		all = append(all, recent...)
 		for _, a := range recent {
 			if p, err := packet.Parse(a.packet); err == nil && a.at == 0 && FloatingPool.Contains(p.Dst) {
-				hostOf(p.Dst).FromOutside(a.packet)
+				hostOf(p.Dst).FromOutside(a.wire)
 			}
 		}
 	}
@@ -301,5 +301,70 @@ func neighboursCallAFloatingAddressThroughALiveMove(w *world) {
 		m.pause()
 		m.resume()
 		m.finish(call)
+	}
+}
+
+// leaves sends a packet of the call's, and returns it as it left its host.
+func (c publicCall) leaves() packet.Packet {
+	w := c.out.w
+	w.taken()
+	c.out.send()
+	left := w.taken()
+	if len(left) != 1 {
+		w.t.Fatalf("%d packets have left", len(left))
+	}
+	p, err := packet.Parse(left[0].wire)
+	w.must(err)
+	return p
+}
+
+func onlyAHostCanSendFromAFloatingAddress(w *world) {
+	server, caller := w.publicSite(), w.boot(blue, w.h2, spare)
+	w.enforce(blue, caller.floats(otherSite))
+	const old, next = 0x0123456789abcdef, 0xfedcba9876543210
+	w.setNetwork(func(n *policy.Network) { n.Secrets = policy.Secrets{Send: old, Others: [3]policy.Secret{2: next}} }, w.hosts()...)
+	call := w.publicCall(caller, server, dns)
+	call.passes()
+	seen := call.leaves()
+
+	for what, wrap := range map[string]func(packet.Packet) []byte{
+		"":                       func(p packet.Packet) []byte { return p.Wrapped(next) },
+		"with no proof":          func(p packet.Packet) []byte { return p.Bytes },
+		"under another secret":   func(p packet.Packet) []byte { return p.Wrapped(old + 1) },
+		"under an empty place's": func(p packet.Packet) []byte { return p.Wrapped(0) },
+		"in another pair's wrapper": func(p packet.Packet) []byte {
+			return seen.Append(nil, slices.Concat(seen.Payload[:8], p.WithSrc(otherSite+1).Bytes))
+		},
+		"with another pair's proof": func(p packet.Packet) []byte {
+			wrapper := seen.WithSrc(otherSite + 1)
+			return wrapper.Append(nil, slices.Concat(seen.Payload[:8], p.WithSrc(otherSite+1).Bytes))
+		},
+	} {
+		tag, payload := w.tagged()
+		p, err := packet.Parse(packet.Header{Src: otherSite, Dst: site, Proto: packet.UDP, SrcPort: 999, DstPort: dns.port}.Append(nil, payload))
+		w.must(err)
+		if w.h1.FromOutside(wrap(p)); what == "" {
+			w.expect(tag, server.ID, "a call under the next secret")
+		} else {
+			w.forbid(tag, "a call "+what)
+		}
+	}
+}
+
+func aRoutersErrorIsAboutThePacketWithin(w *world) {
+	server, caller := w.publicSite(), w.boot(blue, w.h2, spare)
+	w.enforce(blue, caller.floats(otherSite), add(spare, allIngress))
+	call := w.publicCall(caller, server, dns)
+	seen := call.leaves()
+	for _, kind := range packet.QuotingTypes {
+		w.h2.FromOutside(packet.Header{Src: stranger, Dst: otherSite, Proto: packet.ICMP, Type: kind}.Append(nil, seen.Bytes))
+		got := w.taken()
+		if len(got) != 1 || bytes.Contains(got[0].packet, seen.Payload[:8]) {
+			w.t.Fatalf("of type %d, these arrived, which should be one with no proof: %v", kind, got)
+		}
+		p := w.checkTranslated(got[0].packet, stranger, caller.Addr)
+		if q, _ := p.Quoted(); p.IsICMPError() && (q.Src != caller.Addr || q.SrcPort != call.out.header.SrcPort) {
+			w.t.Errorf("the error of type %d quotes %+v", kind, q)
+		}
 	}
 }

@@ -41,16 +41,23 @@ const marker = "tagged:"
 type arrival struct {
 	at     id.VM // zero for the outside
 	packet []byte
+	// wire is the packet with any wrapper that it had.
+	wire []byte
 }
 
 func (w *world) receiver(at id.VM) Deliver {
 	return func(b []byte) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.recent = append(w.recent, arrival{at, bytes.Clone(b)})
+		b = bytes.Clone(b)
+		got := arrival{at, b, b}
+		if at == 0 {
+			got.packet = packet.WithoutWrapper(b)
+		}
+		w.recent = append(w.recent, got)
 		for _, rest := range bytes.Split(b, []byte(marker))[1:] {
 			if tag, err := strconv.ParseUint(string(rest[:min(len(rest), 9)]), 10, 64); err == nil {
-				w.arrived[tag] = arrival{at, bytes.Clone(b)}
+				w.arrived[tag] = got
 				close(w.news)
 				w.news = make(chan struct{})
 			}

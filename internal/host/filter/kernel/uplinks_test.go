@@ -333,7 +333,7 @@ func (s *site) callFromAMovingNeighbour() {
 	pools := []policy.Prefix{filtertest.Pool, filtertest.FloatingPool}
 	must(t, s.h1.Apply(&policy.Update{Epoch: 1, From: 1, To: 1, Network: &policy.Network{Pools: pools, Floating: pools[1:]}}))
 	s.enforce(1, policy.Op{Kind: policy.PutVM, VM: called}, policy.Op{Kind: policy.PutVM, VM: moving})
-	s.inject(s.world, call.Append(nil, []byte("call")))
+	s.inject(s.world, (&packet.Packet{Header: call, Bytes: call.Append(nil, []byte("call"))}).Wrapped(0))
 	s.hearsFirst(server, "call")
 }
 

@@ -30,6 +30,8 @@ type journey struct {
 	// secret and mtu are the network's at the verdict.
 	secret policy.Secret
 	mtu    int
+	// needsProof says that the packet, or its reset, is between two floating addresses.
+	needsProof bool
 }
 
 // hop is a port, the uplink, or the one or two hosts of a VM.
@@ -171,6 +173,9 @@ func (c *Core) fromOutside(j *journey) packet.Reason {
 	if c.cfg.NAT != nil && j.Dst == c.cfg.NAT.Addr {
 		return c.fromNAT(j)
 	}
+	if !c.unwrap(&j.Packet) {
+		return packet.Spoofed
+	}
 	// A deleted VM may still be plugged in with the address, but only one port is bound to it.
 	for _, p := range c.ports {
 		if c.answersTo(p, j.Dst) {
@@ -247,6 +252,7 @@ func (c *Core) checkPlaced(p *Port) packet.Reason {
 // finish gives up the lock, and sends the packet, or its reset, on its way.
 func (c *Core) finish(j *journey) {
 	c.mayFloat = c.mayFloat || j.Floating != 0
+	j.needsProof = j.Floating != 0 && c.set.Fleet.NeedsProof(j.Floating, j.Peer.Addr)
 	if j.dropped == 0 && j.next != (hop{}) {
 		j.dropped = j.spend()
 	}
@@ -276,7 +282,7 @@ func (c *Core) forward(j *journey) {
 	case j.next.port != nil:
 		j.next.port.deliver(j.Bytes)
 	case j.next.uplink && j.Floating != 0:
-		c.cfg.Uplink(j.WithSrc(j.Floating).Bytes)
+		c.sendFromFloating(j)
 	case j.next.uplink:
 		c.cfg.Uplink(j.Bytes)
 	case j.next == hop{}:

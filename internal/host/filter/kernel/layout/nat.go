@@ -53,6 +53,8 @@ const (
 	MarkDirect     = 0x32
 	// From the gate to the switch, with the VM's address as the destination. No device has such an address.
 	MarkAnswer = 0x13
+	// From the gate's one program to its other, for a packet that has not left the host. No device has this either.
+	MarkTurnedBack = 0x33
 )
 
 // A natPlace is a room's slot above a place in it.

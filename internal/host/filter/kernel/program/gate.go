@@ -43,7 +43,12 @@ func AssembleGateOut(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 			g.Return(bpf.Drop)
 		})
 		// The host would not forward to its own address, and would answer any other packet that it sent straight back with a redirect.
-		g.If(ne(&g.turnsBack, 0), func() { g.Return(g.send(&g.skb.device)) })
+		g.If(ne(&g.turnsBack, 0), func() {
+			g.Set(&g.eth.from.mark, layout.MarkTurnedBack)
+			g.write(0, &g.eth, EthLen)
+			g.Return(g.send(&g.skb.device))
+		})
+		g.If(ne(&g.eth.from.mark, layout.MarkMasquerade), func() { g.If(g.needsProof(&g.ip), g.wrap) })
 		g.If(eq(&g.eth.from.mark, layout.MarkMasquerade), func() { g.Set(&g.skb.class, g.seal(nat.Config.Addr, &g.key.Port)) },
 			func() { g.Set(&g.skb.class, g.seal(&g.ip.src, 0)) })
 		g.Helper(asm.FnSkbChangeType, bpf.Packet, unix.PACKET_HOST)
@@ -129,12 +134,13 @@ func (g *gateProgram) masquerade() *uint64 {
 	})
 }
 
-// AssembleGateIn takes what goes to the switch. It is nat.Table.In for what has the NAT address, and passes the rest.
+// AssembleGateIn takes what goes to the switch. It is nat.Table.In for what has the NAT address, and checks the proofs of the rest.
 func AssembleGateIn(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
 		g.begin()
-		g.ReturnIf(either(ne(&g.eth.kind, unix.ETH_P_IP), ne(&g.ip.dst, nat.Config.Addr)), Pass)
+		g.ReturnIf(ne(&g.eth.kind, unix.ETH_P_IP), Pass)
+		g.If(ne(&g.ip.dst, nat.Config.Addr), func() { g.Return(g.unwrap()) })
 		g.measure()
 		g.ReturnIf(either(ne(&g.ip.version, plainIPv4), gt(add(&g.ip.length, EthLen), &g.skb.len), not(g.isAnswer())), bpf.Drop)
 		portAt := g.readFlow(responder, &g.key.Port)

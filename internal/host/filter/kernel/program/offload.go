@@ -32,10 +32,14 @@ func (p *program) finishFirst() {
 				p.count(packet.Malformed)
 				p.Return(bpf.Drop)
 			})
-			p.Set(&p.skb.mark, &p.sentBy)
-			p.Return(p.send(layout.PlainInDevice))
+			p.returnByPlainWay()
 		})
 	})
+}
+
+func (p *program) returnByPlainWay() {
+	p.Set(&p.skb.mark, &p.sentBy)
+	p.Return(p.send(layout.PlainInDevice))
 }
 
 func (p *program) hasTooManySegments() bpf.Cond {

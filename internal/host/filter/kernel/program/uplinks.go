@@ -29,7 +29,7 @@ func AssembleUplinkIn(m *layout.Maps, nat *layout.NATMaps, linkLen int) asm.Inst
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
 		g.readIP(linkLen)
-		g.takeFromMovingVM(linkLen)
+		g.takeFromOtherHosts(linkLen)
 		g.ReturnIf(ne(&g.ip.dst, nat.Config.Addr), nextFilter)
 		g.skipOptions(linkLen)
 		g.If(ne(and(&g.ip.fragment, offsetMask), 0), func() { g.ReturnIf(g.followsRefusedStart(), bpf.Drop) })
@@ -52,15 +52,23 @@ func AssembleUplinkFloating(m *layout.Maps, nat *layout.NATMaps, linkLen int) as
 	return bpf.Program(m.GateScratch, func(b *bpf.Builder) {
 		g := newGateProgram(b, m, nat)
 		g.readIP(linkLen)
-		g.takeFromMovingVM(linkLen)
+		g.takeFromOtherHosts(linkLen)
 		g.Return(nextFilter)
 	})
 }
 
-// takeFromMovingVM is for a live move, in which another host sends from an address that this one routes to its gate.
-// With strict rp_filter, Linux would take that packet for forged. At any other time it is, and so it is left to Linux.
-func (g *gateProgram) takeFromMovingVM(linkLen int) {
-	bpf.IfFound(g.Builder, g.nat.Moving, g.Var(&g.ip.src), func(*uint32) {
+// takeFromOtherHosts hands the gate two kinds of packets that Linux would route there, but might refuse.
+func (g *gateProgram) takeFromOtherHosts(linkLen int) {
+	take := g.Var(0)
+	// In a live move another host sends from an address that this one routes to its gate. With strict rp_filter,
+	// Linux would take that packet for forged. At any other time it is, and so it is left to Linux.
+	bpf.IfFound(g.Builder, g.nat.Moving, g.Var(&g.ip.src), func(*uint32) { g.Set(take, 1) })
+	// A wrapped packet may be too long for the route to its VM. The gate checks its proof.
+	g.If(isWrapper(&g.ip, &g.transport), func() {
+		g.readCommit(bpf.Lookup[layout.HostState](g.Builder, g.maps.State, g.Abort, 0))
+		g.SetIf(g.needsProof(&g.ip), take, 1)
+	})
+	g.If(ne(take, 0), func() {
 		q := g.newRouteQuery()
 		g.Set(&q.length, IPLen) // The size is no reason to leave it.
 		found := g.lookUpRoute(q)
