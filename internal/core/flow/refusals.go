@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -67,10 +68,12 @@ type lane struct {
 type refusalEntry struct {
 	Refusal
 	at time.Duration
+	// sender keeps an address's next VM from adding to the last one's count.
+	sender id.VM
 }
 
-// Note logs a dropped packet, unless it shows no address or port. fromVM says that an inbound one came from a VM.
-func (l *RefusalLog) Note(p *packet.Packet, reason packet.Reason, inbound, fromVM bool, now time.Duration) {
+// Note logs a dropped packet, unless it shows no address or port. sender is zero unless it is known to come from a VM.
+func (l *RefusalLog) Note(p *packet.Packet, reason packet.Reason, inbound bool, sender id.VM, now time.Duration) {
 	if reason == packet.NotIPv4 || reason == packet.Malformed || p.Offset != 0 {
 		return
 	}
@@ -79,7 +82,7 @@ func (l *RefusalLog) Note(p *packet.Packet, reason packet.Reason, inbound, fromV
 	k, in := RefusalKey{Peer: p.Src, Service: call.service, Proto: p.Proto, Reason: reason, Inbound: inbound}, PeerLane(p.Src)
 	if !inbound {
 		k.Peer, in = p.Dst, OwnLane
-	} else if !fromVM {
+	} else if sender == 0 {
 		in = FirstOutsideLane + Lane(p.Src%OutsideLanes)
 	}
 	if l.lanes == nil {
@@ -88,13 +91,13 @@ func (l *RefusalLog) Note(p *packet.Packet, reason packet.Reason, inbound, fromV
 	if l.lanes[in] == nil {
 		l.lanes[in] = new(lane)
 	}
-	e := l.lanes[in].entry(k)
+	e := l.lanes[in].entry(k, sender)
 	e.Caller, e.at = call.caller, now
 	e.Packets++
 }
 
-func (l *lane) entry(k RefusalKey) *refusalEntry {
-	if i := slices.IndexFunc(l.entries, func(e refusalEntry) bool { return e.RefusalKey == k }); i >= 0 {
+func (l *lane) entry(k RefusalKey, sender id.VM) *refusalEntry {
+	if i := slices.IndexFunc(l.entries, func(e refusalEntry) bool { return e.RefusalKey == k && e.sender == sender }); i >= 0 {
 		return &l.entries[i]
 	}
 	if l.added < LaneSize {
@@ -102,7 +105,7 @@ func (l *lane) entry(k RefusalKey) *refusalEntry {
 	}
 	e := &l.entries[l.added%LaneSize]
 	l.added++
-	l.lostAt, *e = max(l.lostAt, e.at), refusalEntry{Refusal: Refusal{RefusalKey: k}}
+	l.lostAt, *e = max(l.lostAt, e.at), refusalEntry{Refusal: Refusal{RefusalKey: k}, sender: sender}
 	return e
 }
 

@@ -157,6 +157,7 @@ func (t *Table) In(p *packet.Packet, now time.Duration) (Owner, packet.Packet, p
 		m.seen = now
 		return Owner{}, *p, packet.NoFlow
 	case p.IsFragment():
+		m.seen = now // The peer is not silent, so no other tenant may get the port.
 		return m.Owner, *p, packet.NeedsFloating
 	}
 	m.note(p, false, now)

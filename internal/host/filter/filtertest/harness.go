@@ -218,6 +218,8 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"NoVMCallsANATAddress", noVMCallsANATAddress},
 		{"AllRoutesReplaceTheOld", allRoutesReplaceTheOld},
 		{"AnEndedFlowsPortRests", anEndedFlowsPortRests},
+		{"APeersFragmentsKeepItsPort", aPeersFragmentsKeepItsPort},
+		{"AnAddressesNextVMInheritsNoRefusal", anAddressesNextVMInheritsNoRefusal},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

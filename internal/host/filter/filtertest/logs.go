@@ -172,3 +172,21 @@ func aFloodOfFlowsCostsOnlyItsOwnNotes(w *world) {
 		w.t.Errorf("the flood has %d notes (lost: %v), and its neighbour %+v", len(flood.List), flood.Lost, quiet)
 	}
 }
+
+func anAddressesNextVMInheritsNoRefusal(w *world) {
+	old, server := w.pair(w.h2)
+	for range 3 {
+		w.refused(old, server, service{policy.UDP, 9})
+	}
+	w.enforce(red, old.deleted())
+	old.port.Close()
+	next := w.plug(red, w.h1, old.Addr)
+	w.enforce(red, next.in(clients))
+	w.refused(next, server, service{policy.UDP, 9})
+	w.net.Settle()
+	refused, err := w.host(server).Host.(filter.Flows).Refusals(server.ID, flow.PeerLane(next.Addr))
+	w.must(err)
+	if len(refused.List) != 2 || refused.List[0].Packets != 3 || refused.List[1].Packets != 1 {
+		w.t.Errorf("the refusals are %+v, want 3 packets of one VM and 1 of the next", refused.List)
+	}
+}

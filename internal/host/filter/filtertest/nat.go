@@ -304,3 +304,24 @@ func allRoutesReplaceTheOld(w *world) {
 	open.isMasqueraded()
 	w.refused(a, outsider(w.h1, w.h2.Tunnel().Addr), dns)
 }
+
+func aPeersFragmentsKeepItsPort(w *world) {
+	a, b := w.twoTenants()
+	var old []conversation
+	for range 20 {
+		old = append(old, w.masqueraded(a, dns))
+	}
+	stream := func() {
+		for _, f := range old {
+			_, answer := f.back.datagramOf(3000)
+			w.counts(a, packet.NeedsFloating, true, func() { f.back.sendAll(answer.Split(1200)[:1]) })
+		}
+	}
+	w.net.Sleep(nat.Rest * 3 / 4)
+	stream()
+	w.net.Sleep(nat.Rest * 3 / 4)
+	for range nat.SharedCount / 2 {
+		b.port.Send(w.flow(b, old[0].out.to, dns).out.next(nil))
+	}
+	stream()
+}

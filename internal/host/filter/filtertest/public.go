@@ -273,11 +273,17 @@ func errorsAndLargeDatagramsMakeBothFlights(w *world) {
 			}
 		}
 
-		_, tail := w.tagged()
-		whole, err := packet.Parse(c.out.next(slices.Concat(make([]byte, uplinkMTU-headers-len(tail)), tail)))
-		w.must(err)
-		if c.carry(c.out, tail, whole.Split(packet.MTU)...) == nil {
-			w.t.Errorf("the largest datagram of %s did not arrive; the drops are %v", c.out, w.drops(caller))
+		for _, h := range []*half{c.out, c.back} {
+			_, tail := w.tagged()
+			whole, err := packet.Parse(h.next(slices.Concat(make([]byte, uplinkMTU-headers-len(tail)), tail)))
+			w.must(err)
+			got := c.carry(h, tail, whole.Split(packet.MTU)...)
+			if got == nil {
+				w.t.Fatalf("the largest datagram of %s did not arrive; the drops are %v", h, w.drops(caller))
+			}
+			if h == c.back && caller.Floating == 0 {
+				w.checkTranslated(got, site, caller.Addr)
+			}
 		}
 	})
 }

@@ -55,7 +55,7 @@ func (c *Core) MayQuery(v id.VM, resolver policy.Addr, proto policy.Proto) packe
 	if reason != 0 && !c.standby[v] {
 		p.count(false, reason)
 		query := packet.Packet{Header: packet.Header{Dst: resolver, Proto: uint8(proto), DstPort: policy.DNSPort}}
-		p.refusals.Note(&query, reason, false, false, c.age())
+		p.refusals.Note(&query, reason, false, 0, c.age())
 	}
 	return reason
 }

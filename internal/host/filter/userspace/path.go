@@ -264,7 +264,7 @@ func (c *Core) finish(j *journey) {
 	// The wall holds for counters too. A host that stands by gets a copy of every packet, whose loss is none of the VM's.
 	if p := c.ports[j.vm()]; p != nil && p.room.Tenant == j.tunnel.Tenant && !c.standby[j.vm()] {
 		p.count(j.inbound, j.dropped)
-		p.refusals.Note(&j.Packet, j.dropped, j.inbound, j.tunnel.From != 0, c.age())
+		p.refusals.Note(&j.Packet, j.dropped, j.inbound, j.tunnel.From, c.age())
 	}
 	c.mu.Unlock()
 	if c.cfg.Observe != nil {

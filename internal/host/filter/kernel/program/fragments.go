@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
@@ -266,12 +267,16 @@ func (p *program) writePiece(q *layout.Piece, at any) {
 	p.If(not(p.isOfDatagram(q)), p.Abort) // It was pushed out meanwhile.
 }
 
-// join makes one packet of a whole datagram that is to be masqueraded, if an uplink might carry that. The gate refuses pieces.
+// join makes one packet of a whole datagram that is to be masqueraded, or that answers a NAT address, if an uplink might carry that. The gate refuses pieces.
 func (p *program) join() {
 	p.function("join", func() {
 		size := p.Var(0)
 		p.eachPiece(&p.ring, func(q *layout.Piece, _ *uint64) { p.Set(size, add(size, &q.Size)) })
 		p.ReturnIf(gt(size, maxJoined-IPLen), 0)
+		p.If(ne(&p.eth.from.mark, layout.MarkMasquerade), func() {
+			p.ReturnIf(gt(add(size, IPLen), add(&p.host.MTU, policy.TunnelOverhead)), 0)
+			p.ReturnIf(eq(p.fact(layout.TunnelAddrKey, &p.to.addr)[1], 0), 0)
+		})
 		p.Set(&p.size, size)
 		p.Set(&p.more, 0)
 		p.rewriteHeader()
@@ -282,6 +287,7 @@ func (p *program) join() {
 		})
 		p.Set(&p.ring, 0)
 	})
+	p.If(eq(&p.ring, 0), p.translateOut) // The pieces have the VM's own address.
 }
 
 // release sends the pieces that waited for the packet after it, or discards them if device is zero.

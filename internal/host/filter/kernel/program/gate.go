@@ -147,6 +147,7 @@ func AssembleGateIn(m *layout.Maps, nat *layout.NATMaps) asm.Instructions {
 		g.ifMapped(&g.key, func(m *layout.Mapping) {
 			g.ReturnIf(g.addressIsClosed(), bpf.Drop) // A flow from an earlier address of this host could match an answer to the last host's.
 			g.If(g.isFragment(), func() {
+				g.Set(&m.Seen, shr(&g.now, layout.TickShift)) // The peer is not silent, so no other tenant may get the port.
 				g.Set(&g.room, shr(&m.Place, layout.PlaceBits))
 				// The log is to show the packet as the switch would have got it.
 				g.Set(&g.inbound, 1)

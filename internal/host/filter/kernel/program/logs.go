@@ -11,6 +11,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 )
 
+// senderShift is where a refusal's Caller has, above the port, the VM that sent an inbound packet.
+const senderShift = 16
+
 // noteRefusal is flow.RefusalLog.Note, for a packet that has a room.
 func (p *program) noteRefusal(reason *uint64) {
 	showsFlow := all(eq(&p.eth.kind, unix.ETH_P_IP), ne(reason, packet.NotIPv4), ne(reason, packet.Malformed), eq(and(&p.ip.fragment, offsetMask), 0))
@@ -30,6 +33,7 @@ func (p *program) noteRefusal(reason *uint64) {
 			p.Set(caller, &icmp.id)
 			p.Set(service, bpf.As[bpf.BE16](icmp))
 		})
+		p.SetIf(ne(&p.inbound, 0), caller, or(shl(&p.from.vm, senderShift), caller))
 		p.addRefusal(lane, p.refusalKey(peer, service, &p.ip.proto, reason), caller)
 	})
 }
@@ -41,7 +45,7 @@ func (p *program) refusalKey(peer, service, proto, reason any) *uint64 {
 func (p *program) addRefusal(in any, key *uint64, caller any) {
 	lane, at := pageOf[layout.RefusalLane](p, &p.room, add(layout.FirstLanePage, in)), p.Var(flow.LaneSize)
 	for i := range lane.Entries {
-		p.SetIf(eq(&lane.Entries[i].Key, key), at, i)
+		p.SetIf(all(eq(&lane.Entries[i].Key, key), eq(shr(xor(&lane.Entries[i].Caller, caller), senderShift), 0)), at, i)
 	}
 	p.If(eq(at, flow.LaneSize), func() {
 		p.Set(at, p.Atomic(asm.FetchAdd, &lane.Added, 1))

@@ -119,7 +119,7 @@ func Assemble(m *layout.Maps) asm.Instructions {
 		p.holdToBandwidth()
 		device := p.address()
 		p.If(eq(device, 0), func() { try(packet.NoRoute) })
-		p.If(all(ne(&p.ring, 0), eq(&p.to.vm, 0), eq(&p.eth.from.mark, layout.MarkMasquerade)), p.join)
+		p.If(all(ne(&p.ring, 0), eq(&p.to.vm, 0)), p.join)
 		p.If(ne(&p.ring, 0), func() { p.release(device) })
 		// This spares a namespace VM's packet one pass through the kernel's queue, in which any earlier pieces are.
 		p.If(all(eq(device, &p.port.Device), ne(&p.port.Veth, 0), eq(&p.ring, 0)), func() {
@@ -135,6 +135,7 @@ func (p *program) begin() {
 	for _, v := range []*uint64{&p.reply, &p.floating, &p.room, &p.sendersRoom, &p.inbound, &p.ring, &p.relayed, &p.routes[1].addr} {
 		p.Set(v, 0)
 	}
+	p.Set(&p.from.vm, 0)
 	state := bpf.Lookup[layout.HostState](p.Builder, p.maps.State, p.Abort, 0)
 	p.Set(&p.now, add(p.Helper(asm.FnKtimeGetBootNs), &state.Skew))
 	p.Set(&p.host.Lease, &state.Lease)
