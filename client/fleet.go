@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"iter"
 	"net/http"
 	"time"
@@ -91,9 +93,30 @@ func (c *Client) UncordonHost(ctx context.Context, host HostID) (*Host, error) {
 	return post[Host](ctx, c, hostPath(host)+"/uncordon", nil)
 }
 
-// RevokeHost stops the controllers from accepting a host's certificate.
-func (c *Client) RevokeHost(ctx context.Context, host HostID) (*Host, error) {
-	return post[Host](ctx, c, hostPath(host)+"/revoke", nil)
+// RevokeHost stops the controllers from accepting a host's certificate, and returns once the host passes no traffic.
+// That takes about 5 s. After MaxHold the error has CodeWaitTimeout, and the revocation stands.
+func (c *Client) RevokeHost(ctx context.Context, host HostID, opts ...WriteOption) (*Host, error) {
+	o, path, r := optionsOf(opts), hostPath(host)+"/revoke", call{method: http.MethodPost}
+	o.applyTo(&r)
+	if o.noWait {
+		r.path = path + "?wait=committed"
+		return fetch[Host](ctx, c, r)
+	}
+	r.key = cmp.Or(r.key, rand.Text()) // A repeat only waits, even if the host has been enrolled again.
+	r.path = path + "?timeout=" + firstHold.String()
+	var waiting error
+	for began := time.Now(); time.Since(began) < MaxHold; {
+		revoked, err := fetch[Host](ctx, c, r)
+		switch {
+		case CodeOf(err) == CodeWaitTimeout:
+			waiting = err
+		case err != nil && waiting != nil && ctx.Err() != nil:
+			return nil, waiting
+		default:
+			return revoked, err
+		}
+	}
+	return nil, waiting
 }
 
 // DeclareHostOff vouches that a host is powered off, so that nothing waits for

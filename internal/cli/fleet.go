@@ -69,7 +69,11 @@ func hostCommand() *cobra.Command {
 		action("show", "Show a host", (*client.Client).Host),
 		action("cordon", "Keep new VMs off a host", (*client.Client).CordonHost),
 		action("uncordon", "Let a host take new VMs again", (*client.Client).UncordonHost),
-		action("revoke", "Stop accepting a host's certificate", (*client.Client).RevokeHost),
+		writeCommand("revoke HOST", "Stop accepting a host's certificate, and wait until it passes no traffic", func(s *Session, args []string) error {
+			return s.withWriteFlags(func(ctx context.Context, opts []client.WriteOption) error {
+				return s.printHost(s.Client.RevokeHost(ctx, client.HostID(args[0]), opts...))
+			})
+		}),
 		Command("list", "List hosts", func(s *Session, _ []string) error {
 			return PrintList(s, s.Client.Hosts(s.Context()), hostHeader, hostRow)
 		}),

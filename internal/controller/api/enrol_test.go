@@ -55,7 +55,7 @@ func TestAHostWhoseJoinIsCalledOffGetsNoCertificate(t *testing.T) {
 	c, ctx := apitest.Start(t), t.Context()
 	err := joinCalledOff(t, c, client.RoleHostJoin,
 		func(joiner *client.Client) error { _, err := joiner.EnrolHost(ctx, hostRequest()); return err },
-		func(client.TokenID) error { _, err := c.Operator.RevokeHost(ctx, "new"); return err })
+		func(client.TokenID) error { _, err := c.Operator.RevokeHost(ctx, "new", client.NoWait()); return err })
 	if client.CodeOf(err) != client.CodeConflict {
 		t.Errorf("once revoked: %v", err)
 	}

@@ -208,7 +208,7 @@ func TestAHostsLogDoesNotSpeakForARemovedOneThatSharedItsAddress(t *testing.T) {
 	}
 	shared := time.Now()
 	expectGaps(shared, 0)
-	must(c.Operator.RevokeHost(t.Context(), "goes"))
+	must(c.Operator.RevokeHost(t.Context(), "goes", client.NoWait()))
 	c.Fence("goes")
 	c.Fence("goes")
 	must(0, c.Operator.RemoveHost(t.Context(), "goes"))

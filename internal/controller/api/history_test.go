@@ -120,7 +120,7 @@ func TestCallsThatChangeNothingLeaveNoEntry(t *testing.T) {
 		must(op.AddImage(ctx, client.Image{Name: "i", URL: "https://example.com/i", SHA256: strings.Repeat("1", 64)}))
 		must(op.CordonHost(ctx, "host-3"))
 		must(op.DrainHost(ctx, "host-3", client.DrainRequest{}))
-		must(op.RevokeHost(ctx, "host-3"))
+		must(op.RevokeHost(ctx, "host-3", client.NoWait()))
 		refusal(t, errOf(op.Tenant("acme").DeleteVM(ctx, "none")), client.CodeNotFound)
 	}
 	calls()
@@ -232,7 +232,7 @@ func TestThePastHasTheMachinesOfItsTime(t *testing.T) {
 	controller := &state.Controller{Node: 70, Name: "ctl", APIAddr: "192.0.2.7:1", HostsAddr: "192.0.2.7:2", PeerAddr: "192.0.2.7:3"}
 	must(c.Submit(ctx, &state.Command{PutController: controller}))
 	allowed[tick()] = [2]bool{false, false}
-	must(c.Operator.RevokeHost(ctx, "host-4"))
+	must(c.Operator.RevokeHost(ctx, "host-4", client.NoWait()))
 	c.Fence("host-4")
 	c.Fence("host-4")
 	must(0, c.Operator.RemoveHost(ctx, "host-4"))

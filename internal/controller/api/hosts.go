@@ -64,9 +64,6 @@ func (s *Server) hostRoutes() {
 			if err != nil {
 				return nil, err
 			}
-			if cmd.RevokeHost != nil {
-				s.awaitResignation(ctx, h)
-			}
 			return s.hostAfterWrite(ctx, h, result.Version)
 		})
 	}
@@ -76,9 +73,7 @@ func (s *Server) hostRoutes() {
 	action("uncordon", "Let a host take new VMs again", func(_ context.Context, h id.Host) (*state.Command, error) {
 		return &state.Command{CordonHost: &state.CordonHost{Host: h}}, nil
 	})
-	action("revoke", "Stop accepting a host's certificate", func(_ context.Context, h id.Host) (*state.Command, error) {
-		return &state.Command{RevokeHost: &state.HostCommand{Host: h}}, nil
-	})
+	route(s, op("revoke-host", "POST "+one+"/revoke", operators, "Stop accepting a host's certificate, and wait until it passes no traffic"), s.revokeHost)
 	action("declare-off", "Vouch that a host is powered off, so that nothing waits for it", s.declareOff)
 
 	route(s, op("drain-host", "POST "+one+"/drain", operators, "Cordon a host and move its VMs elsewhere, with their disks"), s.drainHost)
@@ -100,14 +95,6 @@ func (s *Server) hostAfterWrite(ctx context.Context, h id.Host, version id.Versi
 		return nil, callerOf(ctx).alreadyApplied(version)
 	}
 	return &reply[client.Host]{Body: s.describeHost(record, s.backend.Fleet())}, nil
-}
-
-// awaitResignation lets a revoked witness give up its seat before the operator goes on to switch it off or erase it.
-// The revocation stands either way. One that stays silent is down or cut off, and may have to be declared off.
-func (s *Server) awaitResignation(ctx context.Context, h id.Host) {
-	ctx, cancel := context.WithTimeout(ctx, timing.Renew) // a witness asks four times in that, and a client waits little more than twice as long
-	defer cancel()
-	_ = s.backend.Await(ctx, id.Fleet, func(st *state.State) bool { return !st.Ledger().Sits(h) })
 }
 
 // declareOff refuses a host that is plainly alive: barriers would stop waiting for a filter that still passes traffic.

@@ -278,6 +278,12 @@ func (l *Ledger) Shut(host id.Host) {
 	}
 }
 
+// LeasesEnded reports whether a host can pass no more traffic on any lease that it had at a version.
+func (l *Ledger) LeasesEnded(host id.Host, v id.Version) bool {
+	h := l.Host(host)
+	return h == nil || !l.MayHoldOldLease(h) && (len(h.Sessions) == 0 || h.Sessions[0].ID.Joined() > v)
+}
+
 // forgetClones drops the marks of release 0.3.0, which outlasted their cause. Two machines that still claim a host are found again.
 func (l *Ledger) forgetClones() {
 	for h := range l.Hosts() {

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/home/deadlines.go
     old: |
-      clock.Resume(saved.Settings,
+      clock.Resume(saved.Saved,
     new: |
-      clock.Resume(nil,
+      clock.Resume(clock.Saved{},

@@ -121,10 +121,13 @@ func (b *Backend) Fence(name string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	h, _ := b.state.HostNamed(name)
-	session := []rollout.SessionRef{{Host: h.ID, Session: b.state.Ledger().Host(h.ID).Latest}}
-	c := &rollout.Command{Losses: session}
+	var sessions []rollout.SessionRef
+	for _, s := range b.state.Ledger().Host(h.ID).Sessions {
+		sessions = append(sessions, rollout.SessionRef{Host: h.ID, Session: s.ID})
+	}
+	c := &rollout.Command{Losses: sessions}
 	if b.state.Ledger().Live(h.ID) {
-		c = &rollout.Command{Fences: session}
+		c = &rollout.Command{Fences: sessions}
 	}
 	b.apply(&state.Command{Rollout: c})
 }
