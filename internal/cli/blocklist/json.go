@@ -44,15 +44,13 @@ func (l *List) readJSON(text string) error {
 // object is a block, with whatever else its publisher says of it.
 type object struct {
 	client.Block
-	// Expires hides the block's, in which the zero time would pass for none.
-	Expires *string                   `json:"expires"`
-	Others  map[string]jsontext.Value `json:",inline"`
+	Others map[string]member `json:",inline"`
 }
 
 func (l *List) addJSON(entry jsontext.Value) error {
 	switch entry.Kind() {
 	case '"':
-		if line := textOf(entry); line != "" {
+		if line := tidy(textOf(entry)); line != "" {
 			return l.addRow([]cell{{text: line}}, "")
 		}
 	case '{':
@@ -64,9 +62,11 @@ func (l *List) addJSON(entry jsontext.Value) error {
 		switch {
 		case err != nil:
 			return fmt.Errorf("%.80s has a field twice", tidy(string(entry)))
+		case o.Expires.IsZero() && givesEnd(entry):
+			return errors.New(`the zero time is not a time to end at: leave "expires" out to mean never`)
 		case o.CIDR != "":
 			return l.addObject(o)
-		case textOf(o.Others["type"]) == "metadata" && !dottedQuad.Match(entry): // published lists end with their date and terms
+		case o.Others["type"] == "metadata" && !dottedQuad.Match(entry): // published lists end with their date and terms
 			return nil
 		}
 		return fmt.Errorf(`%.80s has no "cidr"`, tidy(string(entry)))
@@ -74,19 +74,30 @@ func (l *List) addJSON(entry jsontext.Value) error {
 	return fmt.Errorf(`%.80s is neither a block in quotes nor an object with a "cidr"`, tidy(string(entry)))
 }
 
-// textOf gives a string without its quotes, null as nothing, and any other value as it is written.
-func textOf(value jsontext.Value) string {
-	var text string
+func givesEnd(entry jsontext.Value) bool {
+	var o struct{ Expires *string }
+	return json.Unmarshal(entry, &o, json.MatchCaseInsensitiveNames(true)) == nil && o.Expires != nil
+}
+
+// member is a string without its quotes, nothing for null, and any other value as it is written.
+type member string
+
+func (m *member) UnmarshalJSON(value []byte) error {
+	*m = member(textOf(value))
+	return nil
+}
+
+func textOf(value []byte) (text string) {
 	if json.Unmarshal(value, &text) != nil {
-		text = string(value)
+		return string(value)
 	}
-	return tidy(text)
+	return text
 }
 
 func (l *List) addObject(o object) error {
 	var others []cell
 	for _, name := range slices.Sorted(maps.Keys(o.Others)) {
-		others = append(others, cell{text: textOf(o.Others[name]), heading: name, role: roleOf(name)})
+		others = append(others, cell{text: tidy(string(o.Others[name])), heading: name, role: roleOf(name)})
 	}
 	entry, description, err := complete(tidy(o.CIDR), others)
 	switch {
@@ -99,13 +110,6 @@ func (l *List) addObject(o object) error {
 		return errors.New("a description is one line of text, with no control characters")
 	case !addressOnly.MatchString(entry):
 		return fmt.Errorf("the cidr %.80q is not an address, a network or a range", entry)
-	}
-	if o.Expires != nil {
-		term, bad := ruletext.ParseExpiry(*o.Expires)
-		if bad != nil {
-			return bad
-		}
-		o.Block.Expires = term.Expires
 	}
 	blocks, err := parse(entry, l.only)
 	if err != nil {
