@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 )
 
 func TestAPlanIsInProportionToItsRules(t *testing.T) {
@@ -21,4 +24,12 @@ func TestAPlanIsInProportionToItsRules(t *testing.T) {
 	if last := opens[len(opens)-1].Rule; len(opens) > rules+10_000 || !strings.HasPrefix(last, "ingress tcp from") {
 		t.Errorf("%d lines, ending with %q", len(opens), last)
 	}
+}
+
+func TestAnUnchangedPolicyIsAppliedThoughAVMHasFailed(t *testing.T) {
+	c, acme := withVM(t)
+	ctx := t.Context()
+	c.Set(apitest.Faults{VMFailure: "no memory"})
+	refusal(t, errOf(acme.CreateVM(ctx, client.VMSpec{Name: "db"})), client.CodeVMFailed)
+	must(acme.Apply(ctx, must(acme.Export(ctx)).File))
 }

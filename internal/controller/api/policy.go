@@ -33,7 +33,7 @@ func (s *Server) policyRoutes() {
 type tenantPolicy struct {
 	tenant  state.Tenant
 	version id.Version
-	settled bool // all of the tenant's changes are enforced
+	settled bool // all of the tenant's changes are enforced, and a wait for its version would wait for no VM
 	groups  []*state.Group
 	blocks  []*state.Block // those of the tenant's own set
 	names   map[id.Group]string
@@ -46,7 +46,8 @@ func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 			return nil, err
 		}
 		p := &tenantPolicy{tenant: t, version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}
-		p.settled = st.Settled(t.ID)
+		last := st.Operation(t.ID, p.version)
+		p.settled = st.Settled(t.ID) && last.Open == nil && last.Failure == nil
 		p.names = make(map[id.Group]string, len(p.groups))
 		for _, g := range p.groups {
 			p.names[g.ID] = g.Name
