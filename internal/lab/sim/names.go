@@ -29,11 +29,15 @@ type naming struct {
 	changed map[id.VM]id.Version
 }
 
+func newNaming() *naming {
+	return &naming{map[*machine]*names.Book{}, map[*machine]names.Saved{}, map[id.VM]id.Version{}}
+}
+
 // RunNames is Run with VMs that trade a few names, and ask for them and for their groups'.
 func RunNames(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
 	w.voters, w.fleet = pick(w.schedule, 1, 3), 2+w.rng.IntN(6)
-	w.names = &naming{map[*machine]*names.Book{}, map[*machine]names.Saved{}, map[id.VM]id.Version{}}
+	w.names = newNaming()
 	return w.play(func() {
 		w.every(func() time.Duration { return w.between(0, 10*time.Millisecond) }, func() bool {
 			w.query()
