@@ -192,16 +192,6 @@ func (p policy) isOn(host string) bool {
 	return false
 }
 
-// vmAt names the VM that has a private address, if any.
-func (p policy) vmAt(address netip.Addr) string {
-	for name, vm := range p.vms {
-		if vm.address == address {
-			return name
-		}
-	}
-	return ""
-}
-
 func (p policy) cutsOff(vm string) bool { return p.quarantined || p.suspended || p.vms[vm].quarantined }
 
 // effect prints the policy without the rules and memberships that a quarantine has already made void.
