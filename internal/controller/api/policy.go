@@ -106,7 +106,7 @@ func (s *Server) makePlan(ctx context.Context, file *policyfile.File) (*plan, er
 		return nil, err
 	}
 	p := &plan{current: current, now: s.now(), change: state.Change{Tenant: callerOf(ctx).tenant, IfPolicy: current.version, WholePolicy: true}}
-	mayEditBlocks := len(callerOf(ctx).token.Scope.Groups) == 0
+	mayEditBlocks := len(callerOf(ctx).token.Groups) == 0
 	return p, s.labour(ctx, func() error { return cmp.Or(p.reach(file.Groups), p.reachBlocks(file, mayEditBlocks)) })
 }
 
