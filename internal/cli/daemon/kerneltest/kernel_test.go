@@ -270,7 +270,10 @@ func TestCluster(t *testing.T) {
 		u.ok(host.Net.Do(ip("address add %s dev lo scope host", forVMs)))
 		for device, public := range map[string]string{"lo": "198.51.100.9", namespace.Uplink: "198.51.100.10"} {
 			u.ok(host.Net.Do(ip("address add %s dev %s", public, device)))
-			u.awaitOutput(public, "status")
+			u.awaitOutput("closed to VMs", "explain web "+public+" icmp")
+			u.run("status --wait 30s")
+			u.pingIsDropped("acme", "web", public, "web")
+			u.run("network open %s/32", public)
 			u.fails("host-2 ("+public+")", "status")
 			u.run(oneEcho, "web", public)
 			u.run("network close %s/32", public)
