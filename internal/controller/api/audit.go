@@ -169,7 +169,7 @@ func readPage(ctx context.Context, v *history.View, q history.Query, shows func(
 		}
 		at.seen++
 		if at.version != from.version || at.seen > from.seen {
-			details += countDetails(r)
+			details += r.Details()
 			if shows(r) { // one that is left out has cost as much
 				records = append(records, r)
 			}

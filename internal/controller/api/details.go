@@ -15,21 +15,6 @@ import (
 // summarised is how many details an entry's summary spells out.
 const summarised = 4
 
-func countDetails(r *state.Record) int {
-	n := len(r.Groups) + len(r.VMs) + len(r.Taken) + len(r.Released) + len(r.Objects) + len(r.Blocks)
-	for i := range r.Groups {
-		g := &r.Groups[i]
-		n += len(g.Added) + len(g.Removed) + len(g.Described) + len(g.Deadlines)
-		if g.Before != nil {
-			n += len(*g.Before) / 8
-		}
-	}
-	for i := range r.VMs {
-		n += len(r.VMs[i].Joined) + len(r.VMs[i].Left) + len(r.VMs[i].Values)/4
-	}
-	return n
-}
-
 // describeRecord names a VM's host only to an operator.
 func describeRecord(r *state.Record, operator bool, keep func(*client.AuditDetail) bool) client.AuditEntry {
 	out := client.AuditEntry{Version: client.Version(r.Version), At: r.At.Time(), ActorName: r.ActorName, ActorRole: roles[r.ActorRole], Summary: r.What, Note: r.What}

@@ -22,18 +22,10 @@ const (
 // partDetails is the most rules and VMs of a record that is not split, and of a part that has more than one group.
 const partDetails = 64
 
-func groupDetails(g *state.GroupChange) int {
-	n := 1 + len(g.Added) + len(g.Removed) + len(g.Described) + len(g.Deadlines)
-	if g.Before != nil {
-		n += len(*g.Before)
-	}
-	return n
-}
-
 func isLarge(r *state.Record) bool {
 	n := len(r.VMs) + len(r.Blocks)
 	for i := range r.Groups {
-		n += groupDetails(&r.Groups[i])
+		n += r.Groups[i].Len()
 	}
 	return n > partDetails
 }
@@ -50,9 +42,9 @@ func appendParts(to *bytes.Buffer, r *state.Record) {
 	heading.Groups, heading.VMs, heading.Blocks = nil, nil, nil
 	add(heading)
 	for groups := r.Groups; len(groups) > 0; {
-		n, details := 1, groupDetails(&groups[0])
-		for ; n < len(groups) && details+groupDetails(&groups[n]) <= partDetails; n++ {
-			details += groupDetails(&groups[n])
+		n, details := 1, groups[0].Len()
+		for ; n < len(groups) && details+groups[n].Len() <= partDetails; n++ {
+			details += groups[n].Len()
 		}
 		add(state.Record{Groups: groups[:n]})
 		groups = groups[n:]

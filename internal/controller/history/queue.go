@@ -48,11 +48,11 @@ type queue struct {
 func weigh(commands id.Version, records []*state.Record) int {
 	bytes := 128*int(min(commands, maxQueued)) + 512*len(records)
 	for i := range records {
-		bytes += 256 * len(records[i].VMs)
+		bytes += 192*len(records[i].VMs) + 64*records[i].Details()
 		for _, g := range records[i].Groups {
 			for _, rules := range [...][]state.NamedRule{g.Added, g.Removed, g.Described} {
 				for j := range rules {
-					bytes += 64 + len(rules[j].Description)
+					bytes += len(rules[j].Description)
 				}
 			}
 		}
