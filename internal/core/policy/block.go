@@ -60,8 +60,9 @@ func (a Addr) Network(bits uint8) Prefix { return Prefix{a >> (32 - bits) << (32
 
 // blockList holds a window's blocks. A flow passes only if no version blocks it, so it does not matter when a block began.
 type blockList struct {
-	// lives is in the order of Block.Compare. It may still have some that the floor has ended.
-	lives []blockLife
+	// runs is one list in the order of Block.Compare, cut up so that an insertion moves at most longestRun others.
+	// No run is empty. They may still have some that the floor has ended.
+	runs [][]blockLife
 	// lengths has a bit for the length of each one's prefix, and none ends before firstEnd.
 	lengths  uint64
 	firstEnd id.Version
@@ -72,20 +73,36 @@ type blockLife struct {
 	to id.Version
 }
 
+const longestRun = 256
+
+// seek returns the place of the first life that is not before a block, or else the end of the last run.
+func (l *blockList) seek(b Block) (run, i int, found bool) {
+	run, _ = slices.BinarySearchFunc(l.runs[:len(l.runs)-1], b, func(run []blockLife, b Block) int { return run[len(run)-1].Compare(b) })
+	i, found = slices.BinarySearchFunc(l.runs[run], b, blockLife.Compare)
+	return run, i, found
+}
+
 // setBlock makes a block hold over the whole window, or ends it at a version.
 func (t *Table) setBlock(v id.Version, b Block, holds bool) {
-	if t.blocks == nil {
-		t.blocks = &blockList{firstEnd: id.Forever}
-	}
 	l := t.blocks
-	i, known := slices.BinarySearchFunc(l.lives, b, blockLife.Compare)
-	switch {
+	if l == nil {
+		if holds {
+			t.blocks = &blockList{[][]blockLife{{{b, id.Forever}}}, 1 << b.CIDR.Bits, id.Forever}
+		}
+		return
+	}
+	r, i, known := l.seek(b)
+	switch run := l.runs[r]; {
 	case holds && known:
-		l.lives[i].to = id.Forever
+		run[i].to = id.Forever
 	case holds:
-		l.lives, l.lengths = slices.Insert(l.lives, i, blockLife{b, id.Forever}), l.lengths|1<<b.CIDR.Bits
-	case known && l.lives[i].to == id.Forever:
-		l.lives[i].to, l.firstEnd = v, min(l.firstEnd, v)
+		run = slices.Insert(run, i, blockLife{b, id.Forever})
+		l.runs[r], l.lengths = run, l.lengths|1<<b.CIDR.Bits
+		if half := len(run) / 2; len(run) > longestRun {
+			l.runs = slices.Replace(l.runs, r, r+1, slices.Clone(run[:half]), slices.Clone(run[half:]))
+		}
+	case known && run[i].to == id.Forever:
+		run[i].to, l.firstEnd = v, min(l.firstEnd, v)
 	}
 }
 
@@ -94,11 +111,15 @@ func (t *Table) advanceBlocks() {
 	if l == nil || l.firstEnd > t.floor {
 		return
 	}
-	*l = blockList{lives: slices.DeleteFunc(l.lives, func(b blockLife) bool { return b.to <= t.floor }), firstEnd: id.Forever}
-	for _, b := range l.lives {
-		l.lengths, l.firstEnd = l.lengths|1<<b.CIDR.Bits, min(l.firstEnd, b.to)
+	l.lengths, l.firstEnd = 0, id.Forever
+	for r, run := range l.runs {
+		l.runs[r] = slices.DeleteFunc(run, func(b blockLife) bool { return b.to <= t.floor })
+		for _, b := range l.runs[r] {
+			l.lengths, l.firstEnd = l.lengths|1<<b.CIDR.Bits, min(l.firstEnd, b.to)
+		}
 	}
-	if len(l.lives) == 0 {
+	l.runs = slices.DeleteFunc(l.runs, func(run []blockLife) bool { return len(run) == 0 })
+	if len(l.runs) == 0 {
 		t.blocks = nil
 	}
 }
@@ -107,7 +128,11 @@ func (l *blockList) clone() *blockList {
 	if l == nil {
 		return nil
 	}
-	return &blockList{slices.Clone(l.lives), l.lengths, l.firstEnd}
+	runs := make([][]blockLife, len(l.runs))
+	for r, run := range l.runs {
+		runs[r] = slices.Clone(run)
+	}
+	return &blockList{runs, l.lengths, l.firstEnd}
 }
 
 // Blocks yields each block that some version of the window has, and the version that ends it.
@@ -115,9 +140,11 @@ func (t *Table) Blocks(yield func(Block, id.Version) bool) {
 	if t.blocks == nil {
 		return
 	}
-	for _, b := range t.blocks.lives {
-		if b.to > t.floor && !yield(b.Block, b.to) {
-			return
+	for _, run := range t.blocks.runs {
+		for _, b := range run {
+			if b.to > t.floor && !yield(b.Block, b.to) {
+				return
+			}
 		}
 	}
 }
@@ -128,14 +155,17 @@ func (s *sweep) blocked(f *Flow) bool {
 }
 
 func (s *sweep) blocksPeer(d Direction, peer Addr) bool {
-	rest := s.blocks.lives
+	runs := s.blocks.runs
 	for lengths := s.blocks.lengths; lengths != 0; lengths &= lengths - 1 {
 		network := peer.Network(uint8(bits.TrailingZeros64(lengths)))
-		i, _ := slices.BinarySearchFunc(rest, network.order(), func(b blockLife, order uint64) int { return cmp.Compare(b.CIDR.order(), order) })
-		for rest = rest[i:]; len(rest) > 0 && rest[0].CIDR == network; rest = rest[1:] {
+		r, i, _ := s.blocks.seek(Block{CIDR: network}) // which has no direction, and so comes first
+		for r < len(runs) && i < len(runs[r]) && runs[r][i].CIDR == network {
 			s.effort++
-			if rest[0].to > s.Table.floor && rest[0].Matches(d, s.proto, s.port, peer) {
+			if b := &runs[r][i]; b.to > s.Table.floor && b.Matches(d, s.proto, s.port, peer) {
 				return true
+			}
+			if i++; i == len(runs[r]) {
+				r, i = r+1, 0
 			}
 		}
 	}

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/policy/block.go
     old: |
-      rest[0].to > s.Table.floor
+      b.to > s.Table.floor
     new: |
-      rest[0].to == id.Forever
+      b.to == id.Forever
