@@ -92,16 +92,19 @@ func (put setBlocksEdit) weigh(s *scale) {
 	if s.state == nil {
 		return
 	}
+	if s.blocksRead > 2*maxBlocksRead { // It will be refused, even if half of those are the other owner's.
+		s.editsBlocks(len(put.Blocks), len(put.Blocks))
+		return
+	}
 	name, _ := cleanRuleSetID(cmp.Or(put.Set, OwnRuleSet))
 	added, lifted := map[policy.Block]bool{}, 0
 	for _, spec := range put.Blocks {
 		added[spec.Flows] = true
 	}
-	for b := range s.state.Blocks(s.change.Tenant, BlockKey{}) {
-		if b.Set == name {
-			lifted += set(!added[b.Flows])
-			delete(added, b.Flows)
-		}
+	for b := range s.state.blocksIn(s.change.Tenant, name) {
+		lifted += set(!added[b.Flows])
+		delete(added, b.Flows)
+		s.blocksRead++
 	}
 	s.Grants = s.Grants || lifted > 0
 	s.editsBlocks(len(put.Blocks)+lifted, len(added)+lifted)
@@ -181,7 +184,7 @@ func (put setBlocksEdit) apply(ed *editor) *Error {
 			return inBlocks(i, err)
 		}
 	}
-	for _, flows := range ed.blockedFlows() {
+	for _, flows := range e.flowsOfSet() {
 		if _, listed := ends[flows]; !listed && e.find(flows) != nil {
 			e.remove(flows)
 		}
@@ -208,6 +211,12 @@ func (ed *editor) editBlocks(l *BlockList, others int) (*blockEditor, *Error) {
 		return nil, refuse(CodeInvalid, "blocks", "one change can go through at most %d blocks; split it into several", maxBlocksRead)
 	}
 	name, _ := cleanRuleSetID(cmp.Or(l.Set, OwnRuleSet))
+	if ed.blocksPut == nil {
+		ed.blocksPut = map[RuleSetID]map[policy.Block]bool{}
+	}
+	if ed.blocksPut[name] == nil {
+		ed.blocksPut[name] = map[policy.Block]bool{}
+	}
 	ed.made.Blocks = append(ed.made.Blocks, BlockCounts{})
 	return &blockEditor{editor: ed, byOperator: ed.operator && l.By != RoleTenant, set: name, counts: &ed.made.Blocks[len(ed.made.Blocks)-1]}, l.check()
 }
@@ -244,6 +253,7 @@ func (e *blockEditor) put(spec BlockSpec, end Time) *Error {
 	e.retime(&b, end, spec.Term.Life)
 	e.counts.Added++
 	e.setBlocksOf(spec.Flows, append(others, &b))
+	e.blocksPut[e.set][spec.Flows] = true
 	return nil
 }
 
@@ -284,10 +294,10 @@ func (ed *editor) setBlocksOf(flows policy.Block, blocks []*Block) {
 	ed.blocks[flows] = blocks
 }
 
-// blockedFlows lists, in no order and with repeats, the flows of every block that is stored or in the draft.
-func (ed *editor) blockedFlows() []policy.Block {
-	all := slices.Collect(maps.Keys(ed.blocks))
-	for b := range ed.tenant.blocks.All() {
+// flowsOfSet lists, with repeats, all flows that the set may block: those that are stored under its name, and those that the draft has put there.
+func (e *blockEditor) flowsOfSet() []policy.Block {
+	all := slices.Collect(maps.Keys(e.blocksPut[e.set]))
+	for b := range e.base.blocksIn(e.tenant.ID, e.set) {
 		all = append(all, b.Flows)
 	}
 	return all

@@ -42,7 +42,8 @@ func (rm *RemoveRule) apply(ed *editor) *Error {
 		if err != nil {
 			return err.within("rule")
 		}
-		if i = slices.Index(g.Rules, r); i < 0 {
+		var found bool
+		if i, found = slices.BinarySearchFunc(g.Rules, r, policy.Rule.Compare); !found {
 			return refuse(CodeNotFound, "rule", "group %s has no rule for %s", g.Name, ed.describe(r))
 		}
 	} else if i = slices.IndexFunc(g.Rules, func(r policy.Rule) bool { return RuleID(g.ID, r) == rm.ID }); i < 0 {

@@ -38,6 +38,7 @@ type editor struct {
 
 	// blocks has every set's block of the flows that the edits have touched. mayLift says that one of them may ask for a lift that is already made.
 	blocks     map[policy.Block][]*Block
+	blocksPut  map[RuleSetID]map[policy.Block]bool // see flowsOfSet
 	blocksRead int
 	mayLift    bool
 

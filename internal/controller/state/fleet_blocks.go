@@ -91,8 +91,8 @@ func (w *write) blockByDefault(d *draft, t id.Tenant) {
 // dropBlocks adds the end of a tenant's blocks to the draft that deletes it.
 func dropBlocks(d *draft, t *tenant) {
 	ed := editor{draft: d, tenant: t}
-	for _, flows := range ed.blockedFlows() {
-		ed.setBlocksOf(flows, nil)
+	for b := range t.blocks.All() {
+		ed.setBlocksOf(b.Flows, nil)
 	}
 	ed.settleBlocks()
 }

@@ -15,7 +15,7 @@ type Impact struct {
 	Grants bool
 	// Narrows says that it adds a rule which lies within another that it takes from the same group.
 	Narrows bool
-	// Edits counts its edits, and the rules that they list.
+	// Edits counts its edits, the rules that they list, and the bulk of the groups that they go through.
 	Edits int
 	// Work is about the most rules and VMs that a replica goes through to apply it.
 	Work int
@@ -93,6 +93,9 @@ type scale struct {
 	scoped bool
 	// localOps are those that go only to their group's hosts.
 	localOps int
+	// opened has the groups whose bulk is counted, and blocksRead counts the stored blocks of the sets that are replaced.
+	opened     map[id.Group]bool
+	blocksRead int
 }
 
 func (s *scale) weigh() {
@@ -104,6 +107,7 @@ func (s *scale) weigh() {
 		}
 		s.scoped = false
 		kind.weigh(s)
+		s.opensGroup(kind)
 		if !s.scoped {
 			s.Hosts = s.Reach
 		}
@@ -111,6 +115,50 @@ func (s *scale) weigh() {
 	s.Edits += len(edits)
 	s.Work = s.Edits + min(s.unnamedWork, s.Rules)
 	s.Ops = max(len(edits)+s.named+min(s.unnamed, s.Rules), s.NewVMs)
+}
+
+// stepsPerEdit is about how many of a group's entries can be gone through for the cost of one edit.
+const stepsPerEdit = 32
+
+// bulk is what it costs, in edits, to copy a group and to find what has changed in it, however little that is.
+func (g *Group) bulk() int {
+	return (len(g.Rules)*(1+len(g.sets.named())) + len(g.deadlines)) / stepsPerEdit
+}
+
+// opensGroup counts the bulk of an edit's group: once for the change, and again for each list that is merged into it.
+func (s *scale) opensGroup(kind editKind) {
+	if s.state == nil {
+		return
+	}
+	var ref GroupRef
+	var merges bool
+	switch e := kind.(type) {
+	case *AddRule:
+		ref = e.Group
+	case *RemoveRule:
+		ref = e.Group
+	case *UpdateGroup:
+		ref = e.Group
+	case *deleteGroupEdit:
+		ref = GroupRef(*e)
+	case *SetRules:
+		ref, merges = e.Group, true
+	case *PutRuleSet:
+		ref, merges = e.Group, true
+	case *DeleteRuleSet:
+		ref, merges = e.Group, true
+	default:
+		return
+	}
+	g := s.state.Group(s.change.Tenant, ref)
+	if g == nil || g.bulk() == 0 || s.opened[g.ID] && !merges {
+		return
+	}
+	if s.opened == nil {
+		s.opened = map[id.Group]bool{}
+	}
+	s.opened[g.ID] = true
+	s.list(g.bulk())
 }
 
 // members counts a group's VMs, which bounds its hosts.

@@ -367,6 +367,7 @@ func checkIndexes(t *testing.T, s *State) {
 		for b := range tenant.blocks.All() {
 			u.countBlock(BlockChange{After: b})
 			blocked[b.Flows] = true
+			equal(t, "a block is indexed by its set", slices.Contains(slices.Collect(s.blocksIn(b.Tenant, b.Set)), b), true)
 			equal(t, "a block is indexed by its deadline", slices.Contains(slices.Collect(s.expiringBlocks.All()), expiringBlock{b}), b.Expires != 0)
 		}
 		for b, to := range s.ledger.Table(tenant.ID).Blocks {

@@ -28,6 +28,7 @@ type tenancy struct {
 	spreads        spreadGroups
 	powerSweeps    cow.Sorted[id.Tenant, *PowerSweep]
 	expiringGroups cow.Set[expiringGroup]
+	blocksBySet    cow.Set[blockInSet]
 	expiringBlocks cow.Set[expiringBlock]
 	owingBlocks    cow.Set[owingBlock]
 	ruleCount      int

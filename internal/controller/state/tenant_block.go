@@ -71,11 +71,13 @@ func (s *tenancy) storeBlock(c BlockChange) {
 	t.Usage.countBlock(c)
 	if b := c.Before; b != nil {
 		t.blocks.Delete(s.gen, b)
+		s.blocksBySet.Delete(s.gen, blockInSet{b})
 		s.expiringBlocks.Delete(s.gen, expiringBlock{b})
 		s.owingBlocks.Delete(s.gen, owingBlock{b})
 	}
 	if b := c.After; b != nil {
 		t.blocks.Add(s.gen, b)
+		s.blocksBySet.Add(s.gen, blockInSet{b})
 		if b.Expires != 0 {
 			s.expiringBlocks.Add(s.gen, expiringBlock{b})
 		}
@@ -109,6 +111,27 @@ func (s *tenancy) Blocks(owner id.Tenant, after BlockKey) iter.Seq[*Block] {
 	return func(yield func(*Block) bool) {
 		for b := range cmp.Or(s.tenants.Get(owner), &tenant{}).blocks.From(&Block{BlockKey: after}) {
 			if b.BlockKey != after && !yield(b) {
+				return
+			}
+		}
+	}
+}
+
+// blockInSet is an entry of the index of blocks by their tenant and the name of their set.
+type blockInSet struct{ *Block }
+
+func (a blockInSet) Before(b blockInSet) bool {
+	if a.Tenant != b.Tenant {
+		return a.Tenant < b.Tenant
+	}
+	return cmp.Or(cmp.Compare(a.Set, b.Set), a.compare(b.BlockKey)) < 0
+}
+
+// blocksIn yields the blocks of the tenant's set of one name, and of the operator's.
+func (s *tenancy) blocksIn(owner id.Tenant, name RuleSetID) iter.Seq[*Block] {
+	return func(yield func(*Block) bool) {
+		for b := range s.blocksBySet.From(blockInSet{&Block{Tenant: owner, BlockKey: BlockKey{Set: name}}}) {
+			if b.Tenant != owner || b.Set != name || !yield(b.Block) {
 				return
 			}
 		}

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -58,17 +59,43 @@ func (g *Group) allowOp(r policy.Rule) policy.Op {
 	return policy.Op{Kind: policy.AddRule, Group: g.ID, Rule: r, Expires: policy.Time(g.Expires(r))}
 }
 
-// retimed lists the rules that two forms of a group both allow, but not for equally long.
-func retimed(was, now *Group) (rules []policy.Rule) {
-	if was == nil || now == nil || len(was.deadlines)+len(now.deadlines) == 0 {
-		return nil
-	}
-	for _, d := range slices.Concat(was.deadlines, now.deadlines) {
-		if was.Expires(d.rule) != now.Expires(d.rule) && was.holdersOf(d.rule) != 0 && now.holdersOf(d.rule) != 0 {
-			rules = append(rules, d.rule)
+// timedRules yields, in order, each rule that has a deadline in either form of a group, and whether the forms hold it differently.
+func timedRules(was, now *Group) iter.Seq2[policy.Rule, bool] {
+	return func(yield func(policy.Rule, bool) bool) {
+		for a, b := was.deadlines, now.deadlines; len(a)+len(b) > 0; {
+			first := a
+			if len(a) == 0 || len(b) > 0 && b[0].rule.Compare(a[0].rule) < 0 {
+				first = b
+			}
+			r := first[0].rule
+			inA, inB := leading(a, r), leading(b, r)
+			if !yield(r, !slices.Equal(a[:inA], b[:inB]) || was.holdersOf(r) != now.holdersOf(r)) {
+				return
+			}
+			a, b = a[inA:], b[inB:]
 		}
 	}
-	return sortedRules(rules)
+}
+
+// leading counts a rule's deadlines at the start of a list.
+func leading(deadlines []ruleDeadline, r policy.Rule) (n int) {
+	for n < len(deadlines) && deadlines[n].rule == r {
+		n++
+	}
+	return n
+}
+
+// retimed lists the rules that two forms of a group both allow, but not for equally long.
+func retimed(was, now *Group) (rules []policy.Rule) {
+	if was == nil || now == nil {
+		return nil
+	}
+	for r, differs := range timedRules(was, now) {
+		if differs && was.Expires(r) != now.Expires(r) && was.holdersOf(r) != 0 && now.holdersOf(r) != 0 {
+			rules = append(rules, r)
+		}
+	}
+	return rules
 }
 
 // The methods below edit a draft's copy of a group.
@@ -89,22 +116,43 @@ func (g *Group) setDeadline(r policy.Rule, sets holders, expires Time) {
 
 // pruneDeadlines follows the removal of rules from sets.
 func (g *Group) pruneDeadlines() {
-	g.deadlines = slices.DeleteFunc(g.deadlines, func(d ruleDeadline) bool { return g.holdersOf(d.rule)&d.set == 0 })
+	kept := g.deadlines[:0]
+	for rest := g.deadlines; len(rest) > 0; {
+		n, held := leading(rest, rest[0].rule), g.holdersOf(rest[0].rule)
+		for _, d := range rest[:n] {
+			if held&d.set != 0 {
+				kept = append(kept, d)
+			}
+		}
+		rest = rest[n:]
+	}
+	g.deadlines = kept
 }
 
 // expire takes from each set the rules whose time is up.
 func (g *Group) expire(until Time) {
-	ended := slices.DeleteFunc(slices.Clone(g.deadlines), func(d ruleDeadline) bool { return d.expires > until })
-	g.deadlines = slices.DeleteFunc(g.deadlines, func(d ruleDeadline) bool { return d.expires <= until })
-	for _, d := range slices.Backward(ended) {
-		i, _ := slices.BinarySearchFunc(g.Rules, d.rule, policy.Rule.Compare)
-		if g.holdersAt(i) == d.set {
-			_ = g.describeRule(d.rule, "") // the empty text is valid
-			g.revokeRule(i)
-		} else {
-			g.sets.holders[i] &^= d.set
+	kept, rest := 0, g.deadlines
+	for i, r := range g.Rules {
+		held := g.holdersAt(i)
+		for ; len(rest) > 0 && rest[0].rule == r; rest = rest[1:] {
+			if rest[0].expires <= until {
+				held &^= rest[0].set
+			}
 		}
+		if held == 0 {
+			continue
+		}
+		g.Rules[kept] = r
+		if g.HasNamedSets() {
+			g.sets.holders[kept] = held
+		}
+		kept++
 	}
+	g.Rules = g.Rules[:kept]
+	if g.HasNamedSets() {
+		g.sets.holders = g.sets.holders[:kept]
+	}
+	g.forgetRevoked()
 }
 
 // unexpired sorts a list's rules, and leaves out those whose term is over. It also returns the deadlines of the rest.
@@ -150,14 +198,13 @@ func (r recorder) deadlines(c *GroupChange, was, now *Group) {
 	if len(was.deadlines)+len(now.deadlines) == 0 {
 		return
 	}
-	var timed []policy.Rule
-	for _, d := range slices.Concat(was.deadlines, now.deadlines) {
-		timed = append(timed, d.rule)
-	}
 	sets := now.RuleSets()
-	for _, rule := range sortedRules(timed) {
+	for rule, differs := range timedRules(was, now) {
 		if was.holdersOf(rule) != 0 && (c.Before != nil || was.Expires(rule) != now.Expires(rule)) {
 			c.EndsBefore = append(c.EndsBefore, RuleEnd{Rule: rule, Expires: was.Expires(rule)})
+		}
+		if !differs {
+			continue
 		}
 		for _, set := range sets {
 			from, to := was.ExpiresIn(set, rule), now.ExpiresIn(set, rule)

@@ -45,19 +45,38 @@ func (g *Group) describeRule(r policy.Rule, text string) *Error {
 
 // describeRules replaces all of a group's descriptions. The rules are those that the specs resolve to.
 func (g *Group) describeRules(rules []policy.Rule, specs []RuleSpec) *Error {
-	g.RuleDescriptions = nil
+	texts := map[policy.Rule]string{}
 	for i, spec := range specs {
 		if spec.Description == nil || *spec.Description == "" {
 			continue
 		}
-		earlier := g.RuleDescription(rules[i])
-		err := g.describeRule(rules[i], *spec.Description)
-		if err == nil && earlier != "" && earlier != g.RuleDescription(rules[i]) {
+		text, err := cleanText("description", *spec.Description, MaxTextLength)
+		if earlier := texts[rules[i]]; err == nil && earlier != "" && earlier != text {
 			err = refuse(CodeInvalid, "description", "the rule is listed twice, once described as %q: list it once", earlier)
 		}
 		if err != nil {
 			return err.within(fmt.Sprintf("rules[%d]", i))
 		}
+		texts[rules[i]] = text
 	}
+	g.RuleDescriptions = nil
+	g.mergeDescriptions(texts)
 	return nil
+}
+
+// mergeDescriptions is describeRule for many clean texts.
+func (g *Group) mergeDescriptions(texts map[policy.Rule]string) {
+	if len(texts) == 0 {
+		return
+	}
+	g.RuleDescriptions = slices.DeleteFunc(g.RuleDescriptions, func(d RuleDescription) bool {
+		_, replaced := texts[d.Rule]
+		return replaced
+	})
+	for r, text := range texts {
+		if text != "" {
+			g.RuleDescriptions = append(g.RuleDescriptions, RuleDescription{r, text})
+		}
+	}
+	slices.SortFunc(g.RuleDescriptions, func(a, b RuleDescription) int { return a.Rule.Compare(b.Rule) })
 }
