@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // Deadlines finds the rules and blocks whose time is up. A rule goes by the agreed time alone, since to end one early only denies.
@@ -22,43 +21,21 @@ type Deadlines struct {
 	unsaved bool
 	// resumed says that an earlier process saw the last setting, and rebooted that it did so in an earlier boot.
 	resumed, rebooted bool
+	turns             state.ExpiryTurns
 }
-
-const (
-	// blocksAtOnce bounds one command.
-	blocksAtOnce = 2000
-)
 
 // Due returns the next command for the leader to log, or nil. Every controller calls it a few times a second, as it may come to lead.
 func (d *Deadlines) Due(s *state.State, agreed, steady time.Time) *state.Expire {
 	d.observe(s.Ledger().Version(), agreed.Round(0), steady)
 	now := state.TimeOf(agreed)
-	due := d.ended(s, now, steady)
+	due := d.turns.Next(s, now, func(b *state.Block) bool {
+		return !b.Owes() && b.End() <= now && !steady.Before(d.steadyEnd(termOfBlock(b)))
+	})
 	if s.OwesLives() {
 		due = cmp.Or(due, new(state.Expire))
 		due.Committed = state.Committed{UpTo: s.Ledger().Version(), By: now}
 	}
 	return due
-}
-
-func (d *Deadlines) ended(s *state.State, now state.Time, steady time.Time) *state.Expire {
-	var blocks []state.ExpiredBlock
-	tenants := map[id.Tenant]bool{}
-	for b := range s.ExpiringBlocks {
-		if b.Expires > now || len(blocks) == blocksAtOnce || len(tenants) == state.ExpiredAtOnce {
-			break
-		}
-		if !b.Owes() && b.End() <= now && !steady.Before(d.steadyEnd(termOfBlock(b))) {
-			blocks, tenants[b.Tenant] = append(blocks, state.ExpiredBlock{Tenant: b.Tenant, Key: b.BlockKey, Timed: b.Timed}), true
-		}
-	}
-	if blocks != nil {
-		return &state.Expire{Blocks: blocks}
-	}
-	if next := s.NextRuleDeadline(); next != 0 && next <= now {
-		return &state.Expire{RulesUntil: now}
-	}
-	return nil
 }
 
 func termOfBlock(b *state.Block) term { return term{b.Timed, b.TimedAt.Time(), b.End().Time()} }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -38,13 +39,7 @@ func (f *fixture) editsBy(actor TokenID, edits ...Edit) Command {
 
 // expiry is what a leader whose clocks are right would log now.
 func (f *fixture) expiry() Command {
-	c := &Expire{RulesUntil: f.now}
-	for b := range f.ExpiringBlocks {
-		if b.Expires <= f.now {
-			c.Blocks = append(c.Blocks, ExpiredBlock{Tenant: b.Tenant, Key: b.BlockKey, Timed: b.Timed})
-		}
-	}
-	return Command{Expire: c}
+	return Command{Expire: cmp.Or(new(ExpiryTurns).Next(f.State, f.now, func(*Block) bool { return true }), new(Expire))}
 }
 
 func (f *fixture) pass(d time.Duration) Result {

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -13,9 +12,10 @@ const ExpiredAtOnce = 100
 
 // Expire ends rules or blocks whose time the leader has seen run out. For each tenant it is a change like any other.
 type Expire struct {
-	// RulesUntil, unless zero, ends the rules that expire by then, in the groups whose deadlines come first.
+	// RulesUntil, unless zero, ends the rules that expire by then, in Groups. Releases before 0.5.0 named none, and meant those whose deadlines come first.
 	RulesUntil Time           `cbor:"1,keyasint,omitempty"`
 	Blocks     []ExpiredBlock `cbor:"2,keyasint,omitempty"`
+	Groups     []id.Group     `cbor:"3,keyasint,omitempty"`
 	// Committed begins the lives of blocks that no confirmation has begun yet.
 	Committed Committed `cbor:"500,keyasint,omitzero"`
 }
@@ -30,27 +30,30 @@ type ExpiredBlock struct {
 
 // expiringGroup is an entry of the index of groups by their next deadline.
 type expiringGroup struct {
-	at    Time
-	group id.Group
+	at     Time
+	group  id.Group
+	tenant id.Tenant // no part of the order
 }
 
 func (a expiringGroup) Before(b expiringGroup) bool {
 	return a.at < b.at || a.at == b.at && a.group < b.group
 }
 
+// indexDeadline follows the storing or the deletion of a group.
 func (s *tenancy) indexDeadline(g id.Group, was, now Time) {
 	if was != now && was != 0 {
-		s.expiringGroups.Delete(s.gen, expiringGroup{was, g})
+		var old expiringGroup
+		for old = range s.expiringGroups.From(expiringGroup{at: was, group: g}) {
+			break
+		}
+		s.expiringGroups.Delete(s.gen, old)
+		s.groupAgenda.file(s.gen, dated[expiringGroup]{old.tenant, was, old}, false)
 	}
 	if was != now && now != 0 {
-		s.expiringGroups.Add(s.gen, expiringGroup{now, g})
+		next := expiringGroup{now, g, s.findGroup(g).Tenant}
+		s.expiringGroups.Add(s.gen, next)
+		s.groupAgenda.file(s.gen, dated[expiringGroup]{next.tenant, now, next}, true)
 	}
-}
-
-type expiringBlock struct{ *Block }
-
-func (a expiringBlock) Before(b expiringBlock) bool {
-	return cmp.Or(cmp.Compare(a.Expires, b.Expires), cmp.Compare(a.Tenant, b.Tenant), a.compare(b.BlockKey)) < 0
 }
 
 // NextRuleDeadline is the earliest of any tenant, or zero.
@@ -59,15 +62,23 @@ func (s *tenancy) NextRuleDeadline() Time {
 	return first.at
 }
 
-// ExpiringBlocks yields the blocks that may be lifted in their turn, in the order of their deadlines. It stops at the next rule's,
-// since a lift must not let a packet pass by a rule that was to end first.
-func (s *tenancy) ExpiringBlocks(yield func(*Block) bool) {
-	rule := s.NextRuleDeadline()
-	for b := range s.expiringBlocks.All() {
-		if rule != 0 && rule <= b.Expires || !yield(b.Block) {
-			return
-		}
+// NextBlockDeadline is the earliest of any tenant, or zero.
+func (s *tenancy) NextBlockDeadline() Time {
+	first, _ := s.blockAgenda.firsts.Min()
+	return first.at
+}
+
+func (s *tenancy) groupsOf(c *Expire) (groups []id.Group) {
+	if len(c.Groups) > 0 {
+		return c.Groups
 	}
+	for due := range s.expiringGroups.All() {
+		if due.at > c.RulesUntil || len(groups) == ExpiredAtOnce {
+			break
+		}
+		groups = append(groups, due.group)
+	}
+	return groups
 }
 
 func (w *write) expire(c *Expire) {
@@ -78,14 +89,11 @@ func (w *write) expire(c *Expire) {
 		}
 		return editors[t.ID]
 	}
-	groups := 0
-	for due := range w.expiringGroups.All() {
-		groups++
-		if due.at > c.RulesUntil || groups > ExpiredAtOnce {
-			break
+	for _, due := range w.groupsOf(c) {
+		if stored := w.findGroup(due); stored != nil {
+			g, _ := edit(w.tenants.Get(stored.Tenant)).editGroup(GroupRef{ID: due})
+			g.expire(c.RulesUntil)
 		}
-		g, _ := edit(w.tenants.Get(w.findGroup(due.group).Tenant)).editGroup(GroupRef{ID: due.group})
-		g.expire(c.RulesUntil)
 	}
 	for _, x := range c.Blocks {
 		if t := w.tenants.Get(x.Tenant); t != nil {

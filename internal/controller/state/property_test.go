@@ -294,7 +294,9 @@ func checkIndexes(t *testing.T, s *State) {
 		for _, r := range live {
 			equal(t, "the ledger has the rule's end", s.ledger.Table(g.Tenant).Deadline(g.ID, r), policy.Time(g.Expires(r)))
 		}
-		equal(t, "a group is indexed by its deadline", slices.Contains(slices.Collect(s.expiringGroups.All()), expiringGroup{g.nextDeadline(), g.ID}), g.nextDeadline() != 0)
+		due := expiringGroup{g.nextDeadline(), g.ID, g.Tenant}
+		equal(t, "a group is on its tenant's agenda", slices.Contains(slices.Collect(s.groupAgenda.items.All()), dated[expiringGroup]{g.Tenant, due.at, due}) && slices.Contains(s.groupAgenda.tenantsDue(due.at), g.Tenant), due.at != 0)
+		equal(t, "a group is indexed by its deadline", slices.Contains(slices.Collect(s.expiringGroups.All()), due), g.nextDeadline() != 0)
 		for _, r := range g.Rules {
 			if r.Peer != 0 {
 				equal(t, "a rule's peer exists", s.Group(g.Tenant, GroupRef{ID: r.Peer}) != nil, true)
@@ -368,7 +370,7 @@ func checkIndexes(t *testing.T, s *State) {
 			u.countBlock(BlockChange{After: b})
 			blocked[b.Flows] = true
 			equal(t, "a block is indexed by its set", slices.Contains(slices.Collect(s.blocksIn(b.Tenant, b.Set)), b), true)
-			equal(t, "a block is indexed by its deadline", slices.Contains(slices.Collect(s.expiringBlocks.All()), expiringBlock{b}), b.Expires != 0)
+			equal(t, "a block is indexed by its deadline", slices.Contains(slices.Collect(s.blockAgenda.items.All()), dated[*Block]{b.Tenant, b.Expires, b}) && slices.Contains(s.blockAgenda.tenantsDue(b.Expires), b.Tenant), b.Expires != 0)
 		}
 		for b, to := range s.ledger.Table(tenant.ID).Blocks {
 			if to == id.Forever {

@@ -29,7 +29,8 @@ type tenancy struct {
 	powerSweeps    cow.Sorted[id.Tenant, *PowerSweep]
 	expiringGroups cow.Set[expiringGroup]
 	blocksBySet    cow.Set[blockInSet]
-	expiringBlocks cow.Set[expiringBlock]
+	groupAgenda    agenda[expiringGroup]
+	blockAgenda    agenda[*Block]
 	owingBlocks    cow.Set[owingBlock]
 	ruleCount      int
 	troubles       troubles

@@ -72,15 +72,13 @@ func (s *tenancy) storeBlock(c BlockChange) {
 	if b := c.Before; b != nil {
 		t.blocks.Delete(s.gen, b)
 		s.blocksBySet.Delete(s.gen, blockInSet{b})
-		s.expiringBlocks.Delete(s.gen, expiringBlock{b})
+		s.blockAgenda.file(s.gen, dated[*Block]{b.Tenant, b.Expires, b}, false)
 		s.owingBlocks.Delete(s.gen, owingBlock{b})
 	}
 	if b := c.After; b != nil {
 		t.blocks.Add(s.gen, b)
 		s.blocksBySet.Add(s.gen, blockInSet{b})
-		if b.Expires != 0 {
-			s.expiringBlocks.Add(s.gen, expiringBlock{b})
-		}
+		s.blockAgenda.file(s.gen, dated[*Block]{b.Tenant, b.Expires, b}, true)
 		if b.Owes() {
 			s.owingBlocks.Add(s.gen, owingBlock{b})
 		}

@@ -4,7 +4,7 @@ tests:
     run: TestNoBlockIsLiftedBeforeARuleThatEndsEarlier
     says: and so the block
 edits:
-  - file: internal/controller/state/expiry.go
+  - file: internal/controller/state/expiry_turns.go
     old: |
       rule != 0 && rule <= b.Expires ||
     new: |

@@ -118,9 +118,6 @@ func (w *world) recordExpiries(result *state.Result) {
 // awaitExpiries allows for a controller that has restarted, and so gives a block its whole life again.
 func (w *world) awaitExpiries() {
 	w.await(2*timing.Lease+2*longestLife, "every rule and block that has a term to end", func() bool {
-		for range w.truth.ExpiringBlocks {
-			return false
-		}
-		return w.truth.NextRuleDeadline() == 0
+		return w.truth.NextBlockDeadline() == 0 && w.truth.NextRuleDeadline() == 0
 	})
 }
