@@ -38,7 +38,7 @@ func (a *AddRule) weigh(s *scale) {
 }
 
 func (a *AddRule) apply(ed *editor) *Error {
-	g, err := ed.editGroup(a.Group)
+	g, err := ed.editRules(a.Group)
 	if err != nil {
 		return err
 	}

@@ -52,6 +52,7 @@ func (c *CreateVM) check() *Error {
 func (c *CreateVM) weigh(s *scale) {
 	s.Grants = true
 	s.NewVMs += max(c.Count, 1)
+	s.list(min(max(c.Count, 1), MaxVMsPerChange) - 1)
 }
 
 // apply leaves hosts and addresses to the end of the change, when it is known which VMs remain.

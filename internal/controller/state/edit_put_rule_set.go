@@ -52,13 +52,13 @@ func (put *PutRuleSet) apply(ed *editor) *Error {
 		return err
 	}
 	g.fillSet(bit, held)
-	for _, r := range held {
-		g.setDeadline(r, bit, ends[r])
-	}
+	g.setDeadlines(held, ends, func(policy.Rule) holders { return bit })
+	texts := map[policy.Rule]string{}
 	for i, spec := range specs {
 		if spec.Description != nil && !spec.Term.Over(ed.at) {
-			err = cmp.Or(err, g.describeRule(rules[i], listed.RuleDescription(rules[i])))
+			texts[rules[i]] = listed.RuleDescription(rules[i])
 		}
 	}
-	return err
+	g.mergeDescriptions(texts)
+	return nil
 }

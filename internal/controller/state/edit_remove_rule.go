@@ -32,7 +32,7 @@ func (rm *RemoveRule) weigh(s *scale) {
 }
 
 func (rm *RemoveRule) apply(ed *editor) *Error {
-	g, err := ed.editGroup(rm.Group)
+	g, err := ed.editRules(rm.Group)
 	if err != nil {
 		return err
 	}

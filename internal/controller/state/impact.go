@@ -15,7 +15,7 @@ type Impact struct {
 	Grants bool
 	// Narrows says that it adds a rule which lies within another that it takes from the same group.
 	Narrows bool
-	// Edits counts its edits, the rules that they list, and the bulk of the groups that they go through.
+	// Edits counts its edits, the rules that they list, and as many more as their unlisted work is worth.
 	Edits int
 	// Work is about the most rules and VMs that a replica goes through to apply it.
 	Work int
@@ -96,6 +96,8 @@ type scale struct {
 	// opened has the groups whose bulk is counted, and blocksRead counts the stored blocks of the sets that are replaced.
 	opened     map[id.Group]bool
 	blocksRead int
+	// withholds says that taking all rules from hosts, or giving them back, is counted. That happens once for a change.
+	withholds bool
 }
 
 func (s *scale) weigh() {
@@ -205,7 +207,7 @@ func (s *scale) editsMember(group GroupRef) {
 	}
 }
 
-// list counts the rules of a list.
+// list counts the rules of a list, or work that is worth as many.
 func (s *scale) list(rules int) { s.Edits += rules }
 
 // grant notes an edit that asks for access.
@@ -216,7 +218,14 @@ func (s *scale) add(covered bool) { s.Narrows, s.Grants = s.Narrows || covered, 
 
 func (s *scale) emptiesGroup() { s.altersUnnamed(2 * s.RulesPerGroup) }
 
-func (s *scale) altersAllRules() { s.altersUnnamed(s.Rules) }
+func (s *scale) altersAllRules() {
+	const withheldPerEdit = 4
+	if !s.withholds {
+		s.withholds = true
+		s.list(s.Rules / withheldPerEdit)
+	}
+	s.altersUnnamed(s.Rules)
+}
 
 func (s *scale) altersUnnamed(rules int) {
 	s.unnamed, s.unnamedWork = s.unnamed+rules, s.unnamedWork+rules

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -44,6 +45,14 @@ func (g *Group) ExpiresIn(set RuleSetID, r policy.Rule) Time {
 		return g.deadlines[i].expires
 	}
 	return 0
+}
+
+// deadlinesOf returns a rule's, by the place of each set's bit. The last stands for a set that the group lacks.
+func (g *Group) deadlinesOf(r policy.Rule) (ends [2 + MaxRuleSets]Time) {
+	for i, _ := g.findDeadline(r, 0); i < len(g.deadlines) && g.deadlines[i].rule == r; i++ {
+		ends[bits.TrailingZeros16(uint16(g.deadlines[i].set))] = g.deadlines[i].expires
+	}
+	return ends
 }
 
 // nextDeadline is zero for a group that has none.
@@ -100,18 +109,36 @@ func retimed(was, now *Group) (rules []policy.Rule) {
 
 // The methods below edit a draft's copy of a group.
 
-// setDeadline says until when some sets hold a rule. Zero means for good.
-func (g *Group) setDeadline(r policy.Rule, sets holders, expires Time) {
-	for ; sets != 0; sets &= sets - 1 {
-		switch i, found := g.findDeadline(r, sets&-sets); {
-		case found && expires == 0:
-			g.deadlines = slices.Delete(g.deadlines, i, i+1)
-		case found:
-			g.deadlines[i].expires = expires
-		case expires != 0:
-			g.deadlines = slices.Insert(g.deadlines, i, ruleDeadline{r, sets & -sets, expires})
+// setDeadline says until when one set holds a rule. Zero means for good.
+func (g *Group) setDeadline(r policy.Rule, set holders, expires Time) {
+	switch i, found := g.findDeadline(r, set); {
+	case found && expires == 0:
+		g.deadlines = slices.Delete(g.deadlines, i, i+1)
+	case found:
+		g.deadlines[i].expires = expires
+	case expires != 0:
+		g.deadlines = slices.Insert(g.deadlines, i, ruleDeadline{r, set, expires})
+	}
+}
+
+// setDeadlines is setDeadline for some sets of each rule of a sorted list, in one pass.
+func (g *Group) setDeadlines(rules []policy.Rule, ends map[policy.Rule]Time, setsOf func(policy.Rule) holders) {
+	var merged []ruleDeadline
+	rest := g.deadlines
+	for _, r := range rules {
+		for sets := setsOf(r); sets != 0; sets &= sets - 1 {
+			set := sets & -sets
+			for ; len(rest) > 0 && cmp.Or(rest[0].rule.Compare(r), cmp.Compare(rest[0].set, set)) <= 0; rest = rest[1:] {
+				if rest[0].rule != r || rest[0].set != set {
+					merged = append(merged, rest[0])
+				}
+			}
+			if ends[r] != 0 {
+				merged = append(merged, ruleDeadline{r, set, ends[r]})
+			}
 		}
 	}
+	g.deadlines = slices.Concat(merged, rest)
 }
 
 // pruneDeadlines follows the removal of rules from sets.
@@ -199,6 +226,10 @@ func (r recorder) deadlines(c *GroupChange, was, now *Group) {
 		return
 	}
 	sets := now.RuleSets()
+	var wasBits, nowBits [1 + MaxRuleSets]holders
+	for i, set := range sets {
+		wasBits[i], nowBits[i] = was.sets.bit(set), now.sets.bit(set)
+	}
 	for rule, differs := range timedRules(was, now) {
 		if was.holdersOf(rule) != 0 && (c.Before != nil || was.Expires(rule) != now.Expires(rule)) {
 			c.EndsBefore = append(c.EndsBefore, RuleEnd{Rule: rule, Expires: was.Expires(rule)})
@@ -206,9 +237,10 @@ func (r recorder) deadlines(c *GroupChange, was, now *Group) {
 		if !differs {
 			continue
 		}
-		for _, set := range sets {
-			from, to := was.ExpiresIn(set, rule), now.ExpiresIn(set, rule)
-			if from != to && now.holdersOf(rule)&now.sets.bit(set) != 0 {
+		held, before, after := now.holdersOf(rule), was.deadlinesOf(rule), now.deadlinesOf(rule)
+		for i, set := range sets {
+			from, to := before[bits.TrailingZeros16(uint16(wasBits[i]))], after[bits.TrailingZeros16(uint16(nowBits[i]))]
+			if from != to && held&nowBits[i] != 0 {
 				c.Deadlines = append(c.Deadlines, DeadlineChange{NamedRule{Rule: rule, PeerName: r.name(rule.Peer)}, set, from, to})
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // A group allows the union of its rule sets, so that a program can replace or delete its rules and touch nobody else's.
@@ -131,6 +132,19 @@ func (g *Group) holdersOf(r policy.Rule) holders {
 	return 0
 }
 
+func farOverQuota(g *Group) *Error {
+	return refuse(CodeQuota, "", "group %s would have %d rules by this edit, which is far over any quota; remove some first", g.Name, len(g.Rules))
+}
+
+// editRules is editGroup for an edit of one rule, which may move or search all the others.
+func (ed *editor) editRules(ref GroupRef) (*Group, *Error) {
+	g, err := ed.editGroup(ref)
+	if err == nil && len(g.Rules) > maxRulesInDraft && ed.base.holds(revision.DraftsBounded) {
+		return nil, farOverQuota(g)
+	}
+	return g, err
+}
+
 // editSets is editGroup for an edit of one of the group's sets.
 func (ed *editor) editSets(ref GroupRef) (*Group, *Error) {
 	g, err := ed.editGroup(ref)
@@ -140,7 +154,7 @@ func (ed *editor) editSets(ref GroupRef) (*Group, *Error) {
 	ed.rulesMerged += len(g.Rules)
 	switch {
 	case len(g.Rules) > maxRulesInDraft:
-		return nil, refuse(CodeQuota, "", "group %s would have %d rules by this edit, which is far over any quota; remove some first", g.Name, len(g.Rules))
+		return nil, farOverQuota(g)
 	case ed.rulesMerged > maxRulesMerged:
 		return nil, refuse(CodeInvalid, "", "each edit of a rule set goes through all its group's rules, and one change can go through at most %d; split it into several", maxRulesMerged)
 	}
@@ -167,11 +181,12 @@ func (g *Group) addOwnRule(r policy.Rule) (had bool) {
 
 // revokeRule takes the rule at an index from every set.
 func (g *Group) revokeRule(i int) {
+	first, _ := g.findDeadline(g.Rules[i], 0)
+	g.deadlines = slices.Delete(g.deadlines, first, first+leading(g.deadlines[first:], g.Rules[i]))
 	g.Rules = slices.Delete(g.Rules, i, i+1)
 	if g.HasNamedSets() {
 		g.sets.holders = slices.Delete(g.sets.holders, i, i+1)
 	}
-	g.pruneDeadlines()
 }
 
 // allowOnly makes a sorted list the union. A rule that stays remains in its sets, and a new one goes to the own set.
@@ -186,11 +201,12 @@ func (g *Group) allowOnly(rules []policy.Rule, ends map[policy.Rule]Time) {
 	}
 	g.Rules = rules
 	g.forgetRevoked()
-	for _, r := range rules {
-		if g.Expires(r) != ends[r] {
-			g.setDeadline(r, g.holdersOf(r), ends[r])
+	g.setDeadlines(rules, ends, func(r policy.Rule) holders {
+		if g.Expires(r) == ends[r] {
+			return 0
 		}
-	}
+		return g.holdersOf(r)
+	})
 }
 
 // addSet makes an empty set, and returns its bit.
