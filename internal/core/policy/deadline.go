@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -30,7 +31,7 @@ func (t Time) Passed(now Time) bool { return t != 0 && t <= now }
 
 // Expiry is how far a host has got with ending rules by itself.
 type Expiry struct {
-	// Next is no later than the earliest deadline of a rule that it holds. An update whose Time has reached it moves it on.
+	// Next is no later than the earliest deadline of a rule that it holds. Updates whose Time has reached it move it on, as Update.Expiring says.
 	Next Time
 	// Last is the latest deadline of a rule that it has ended since its last reset. Only a reset brings back one that it ended too soon.
 	Last Time
@@ -92,6 +93,39 @@ func (d *Deadlines) Encode(g id.Group) (ops []byte) {
 	return ops
 }
 
+// deadlinesAtOnce is about how many an update goes through. A tenant's are never divided, so the last one's may go beyond that.
+const deadlinesAtOnce = 10_000
+
+// Expiring returns the tenants whose due rules the update must end, and the next deadline of the others. was is the Expiry.Next from before it.
+//
+// Any number of tenants may share one end, and the host answers nobody while its filter works. So only an update that does nothing
+// else takes on those that were held, a few at a time and the most overdue first. A deadline that is earlier than was
+// has come with the update, and the lease was given in ignorance of it, so that tenant cannot wait.
+func (u *Update) Expiring(was Time, tenants iter.Seq[id.Tenant], of func(id.Tenant) *Deadlines) (now []id.Tenant, rest Time) {
+	var due []id.Tenant
+	for t := range tenants {
+		if of(t).next.Passed(u.Time) {
+			due = append(due, t)
+		} else {
+			rest = rest.Sooner(of(t).next)
+		}
+	}
+	slices.SortFunc(due, func(a, b id.Tenant) int { return cmp.Or(cmp.Compare(of(a).next, of(b).next), cmp.Compare(a, b)) })
+	room := 0
+	if u.From == u.To && len(u.Edits)+len(u.Loads)+len(u.Drops) == 0 {
+		room = deadlinesAtOnce
+	}
+	for i, t := range due {
+		if room <= 0 && !u.Reset && !of(t).next.Before(was) {
+			return due[:i], of(t).next
+		}
+		for _, rules := range of(t).byGroup {
+			room -= len(rules)
+		}
+	}
+	return due, rest
+}
+
 // Expire returns the change, if any, that removes the rules whose time is up. The caller must apply it.
 // It takes the tenant's head as its version, so it denies at once, and no later change from the controllers is skipped.
 func (x *Expiry) Expire(d *Deadlines, now Time, head id.Version) []byte {
@@ -147,14 +181,16 @@ func (t *Table) shortens(op *Op) bool {
 // Expiry is of all the held tenants.
 func (s *Set) Expiry() Expiry { return s.expiry }
 
-// expire removes every rule whose time is up.
-func (s *Set) expire(now Time) {
-	if !s.expiry.Next.Passed(now) {
+// expire ends an update. was is the Expiry.Next from before it.
+func (s *Set) expire(u *Update, was Time) {
+	if !s.expiry.Next.Passed(u.Time) {
 		return
 	}
-	s.expiry.Next = 0
-	for tenant, t := range s.tables.All() {
-		s.edit(*t, s.expiry.Expire(&(*t).deadlines, now, s.HeadOf(tenant)), 0)
+	now, rest := u.Expiring(was, s.tables.Keys, func(t id.Tenant) *Deadlines { return &s.tables.Get(t).deadlines })
+	s.expiry.Next = rest
+	for _, tenant := range now {
+		t := s.tables.Get(tenant)
+		s.edit(t, s.expiry.Expire(&t.deadlines, u.Time, s.HeadOf(tenant)), 0)
 	}
 }
 

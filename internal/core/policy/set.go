@@ -28,7 +28,7 @@ type Update struct {
 	Behind Lags
 	// Attached goes with Reset or Loads, since a table forgets what happened below its floor.
 	Attached Attached
-	// Time, unless zero, is a time of day that has passed. No rule that expires by then is left, whether it is new or held.
+	// Time, unless zero, is a time of day that has passed. Rules that expire by then are ended, as Expiring says.
 	Time Time
 }
 
@@ -113,6 +113,7 @@ func (s *Set) Apply(u *Update) error {
 	for _, r := range u.Routes {
 		s.Fleet.Route(r)
 	}
+	was := s.expiry.Next
 	s.prefetch(u.Edits)
 	for _, e := range u.Edits {
 		s.edit(s.tables.Get(e.Tenant), e.Ops, e.Floor)
@@ -124,7 +125,7 @@ func (s *Set) Apply(u *Update) error {
 		s.edit(l.Table, l.Ops, l.Floor)
 		*s.tables.At(l.Tenant) = l.Table
 	}
-	s.expire(u.Time)
+	s.expire(u, was)
 	return nil
 }
 

@@ -349,6 +349,9 @@ func (c *Core) Due() time.Time {
 	if !c.stride.began.IsZero() {
 		sooner(c.stride.began)
 	}
+	if !c.expiryDue.IsZero() {
+		sooner(c.expiryDue)
+	}
 	if at := c.lastResortAt(); !at.IsZero() {
 		sooner(at)
 	}
@@ -376,6 +379,8 @@ func (c *Core) Tick(now time.Time) {
 		c.ask(now)
 		c.countAsk()
 		c.keepRoster()
+	} else {
+		c.tickExpiry(now)
 	}
 	if c.needsKeys() && !c.keys.due.After(now) {
 		c.tickKeys(now)

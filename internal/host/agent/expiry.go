@@ -9,6 +9,7 @@ import (
 
 // Witnesses keep a host's lease through an outage, in which no leader logs the end of a rule. So the agent ends such rules by itself,
 // before each request for a lease. An agent that cannot do that extends none, and its filter closes within a lease.
+// If many end together it does so in strides, and meanwhile extends the lease only as far as the most overdue of them may last.
 //
 // It never reads the host's time of day. Each grant says what time the controllers agree on, and it counts on from there.
 
@@ -20,6 +21,13 @@ type expiry struct {
 	keepsExpired bool
 	// newMark says that the filter has yet to hear the time by the present mark. After a reboot it has heard none.
 	newMark bool
+	// unspent is the part of what a mark may be late by that the present one is known not to be. A new agent knows of none.
+	unspent time.Duration
+	// lastsUntil is zero, or how long the filter may stay open with the rules that have yet to be ended.
+	lastsUntil time.Time
+	// expiryDue is zero, or when Tick next attends to those. rested says that the core will by then have had time for other events.
+	expiryDue time.Time
+	rested    bool
 }
 
 // timeMark says that a time of day had passed by a reading of the filter's clock. The zero value knows no time.
@@ -52,16 +60,22 @@ func (c *Core) markTime(now, asked time.Time, said policy.Time) error {
 		c.loseHead()
 	}
 	if -markSlack <= ahead && ahead <= timing.Outlast(trip)+time.Millisecond {
+		c.unspent = max(0, timing.Fence-trip)
 		return nil
 	}
 	// A rule outlasts its time by the mark's lateness and a lease. So what a very slow trip could add to those is taken off.
 	m := c.memo
 	m.Mark = timeMark{said + policy.Time(max(0, trip-timing.Fence).Milliseconds()), now.UnixNano()}
 	c.timeOfDay, c.newMark = min(c.timeOfDay, m.Mark.Time), true
-	return c.remember(m)
+	if err := c.remember(m); err != nil {
+		c.unspent = 0
+		return err
+	}
+	c.unspent = max(0, timing.Fence-trip)
+	return nil
 }
 
-// expireRules ends the rules whose time is up, and has every later update do the same for those that it brings.
+// expireRules ends a stride of the rules whose time is up, and has every later update do the same for those that it brings.
 func (c *Core) expireRules(now time.Time) {
 	c.timeOfDay = c.memo.Mark.by(now)
 	err := c.tellTime(now)
@@ -69,6 +83,32 @@ func (c *Core) expireRules(now time.Time) {
 		c.Log.Error("cannot end the rules that have expired, and so cannot keep the lease", "err", err)
 	}
 	c.keepsExpired, c.newMark = err != nil, c.newMark && err != nil
+	if err == nil && c.deadlines.Next.Passed(c.timeOfDay) {
+		overdue := time.Duration(min(c.timeOfDay-c.deadlines.Next, policy.Time(time.Hour.Milliseconds()))) * time.Millisecond
+		c.lastsUntil, c.expiryDue, c.rested = now.Add(timing.Lease+c.unspent-timing.Outlast(overdue)), now, false
+	} else if !c.expiryDue.IsZero() {
+		c.lastsUntil, c.expiryDue = time.Time{}, time.Time{}
+		c.holder.Hurry()
+	}
+}
+
+// tickExpiry alternates strides with rests. Only the Tick after a stride knows when that ended.
+func (c *Core) tickExpiry(now time.Time) {
+	switch {
+	case c.expiryDue.IsZero() || c.expiryDue.After(now):
+	case c.rested:
+		c.expireRules(now)
+	default:
+		c.expiryDue, c.rested = now.Add(timing.Batch), true
+	}
+}
+
+// boundLease shortens a lease that would let an expired rule last too long, and reports whether any of it is of use.
+func (c *Core) boundLease(until time.Time) (time.Time, bool) {
+	if c.keepsExpired || c.lastsUntil.IsZero() || until.Before(c.lastsUntil) {
+		return until, !c.keepsExpired
+	}
+	return c.lastsUntil, c.lastsUntil.After(c.leasedUntil) && c.lastsUntil.After(c.expiryDue)
 }
 
 func (c *Core) tellTime(now time.Time) error {
@@ -89,6 +129,8 @@ func (c *Core) tellTime(now time.Time) error {
 		}
 		return err
 	}
-	c.deadlines.Next = 0
-	return nil
+	if s, err = c.Filter.State(); err == nil {
+		c.followFilter(now, &s)
+	}
+	return err
 }

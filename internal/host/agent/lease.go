@@ -232,7 +232,8 @@ func (c *Core) useGrants(now time.Time) {
 }
 
 func (c *Core) extend(until time.Time, vouched bool) bool {
-	if c.keepsExpired {
+	until, ok := c.boundLease(until)
+	if !ok {
 		return false
 	}
 	if c.OnLease != nil {

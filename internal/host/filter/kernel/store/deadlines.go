@@ -1,6 +1,7 @@
 package store
 
 import (
+	"maps"
 	"slices"
 	"unsafe"
 
@@ -24,13 +25,14 @@ func (t *Tables) noteDeadlines(of *tenant) {
 	t.expiry.Next = t.expiry.Next.Sooner(of.deadlines.Next())
 }
 
-// expire adds to an update the removal of every rule whose time is up.
-func (t *Tables) expire(u *policy.Update) error {
+// expire adds to an update the removal of rules whose time is up. was is the Expiry.Next from before it.
+func (t *Tables) expire(u *policy.Update, was policy.Time) error {
 	if !t.expiry.Next.Passed(u.Time) {
 		return nil
 	}
-	var next policy.Time
-	for key, tenant := range t.tenants {
+	now, next := u.Expiring(was, maps.Keys(t.tenants), func(key id.Tenant) *policy.Deadlines { return &t.tenants[key].deadlines })
+	for _, key := range now {
+		tenant := t.tenants[key]
 		if ops := t.expiry.Expire(&tenant.deadlines, u.Time, u.Behind.HeadOf(key, u.To)); ops != nil {
 			if err := t.editTenant(policy.Edit{Tenant: key, Ops: ops}); err != nil {
 				return err

@@ -164,7 +164,8 @@ func (t *Tables) Apply(u *policy.Update) error {
 // Write is the part of apply that comes before the commit, and so has no effect on packets.
 func (t *Tables) Write(u *policy.Update) error {
 	t.fleet.update = t.committed() + 1
-	return errors.Join(t.editFleet(u), t.noteBehind(u.Behind), t.editTenants(u), t.expire(u))
+	was := t.expiry.Next
+	return errors.Join(t.editFleet(u), t.noteBehind(u.Behind), t.editTenants(u), t.expire(u, was))
 }
 
 // Holders says whether this host's route has an address, as its tunnel's or its NAT address, and whether another's has.

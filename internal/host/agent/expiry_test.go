@@ -1,0 +1,119 @@
+package agent
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+	"github.com/palisade-cloud/palisade/internal/host/filter"
+)
+
+const (
+	sharedEnd       policy.Time = 1_700_000_000_000
+	expiringTenants             = 20
+)
+
+// laboured is a filter whose clock moves on for each tenant whose rules it ends.
+type laboured struct {
+	lasting
+	Env
+	now, leasedUntil time.Time
+	perTenant        time.Duration
+}
+
+func (*laboured) Send(policy.Endpoint, []byte) {}
+func (*laboured) AskForKeys(*KeyRequest)       {}
+
+func (f *laboured) unexpired() (tenants int) {
+	for _, t := range f.set.Tenants() {
+		if f.set.Table(t).Deadline(1, policy.Rule{Direction: policy.Egress}) != 0 {
+			tenants++
+		}
+	}
+	return tenants
+}
+
+func (f *laboured) State() (filter.State, error) {
+	s, err := f.lasting.State()
+	s.Expiry = f.set.Expiry()
+	return s, err
+}
+
+func (f *laboured) Apply(u *policy.Update) error {
+	before := f.unexpired()
+	err := f.set.Apply(u)
+	f.now = f.now.Add(f.perTenant * time.Duration(before-f.unexpired()))
+	return err
+}
+
+func (f *laboured) Extend(until time.Time) error {
+	f.leasedUntil = until
+	return nil
+}
+
+func endingAt(end policy.Time) *policy.Table {
+	table := policy.NewTable()
+	for i := range 5000 {
+		table.Apply(0, &policy.Op{Kind: policy.AddRule, Group: id.Group(1 + i/100), Rule: policy.Rule{Direction: policy.Egress, Hi: uint16(i % 100)}, Expires: end})
+	}
+	return table
+}
+
+// atSharedEnd returns an agent that has just heard that it is the time at which all its tenants' rules end.
+func atSharedEnd(t *testing.T, perTenant time.Duration) (*Core, *laboured) {
+	f := &laboured{lasting: lasting{memo: wire.Marshal(memo{Epoch: 1, Keys: wire.Keys{Link: wire.Key{1}}})}, now: time.Unix(1e9, 0), perTenant: perTenant}
+	u := policy.Update{Epoch: 1, To: 10, Reset: true}
+	for tenant := range id.Tenant(expiringTenants) {
+		u.Loads = append(u.Loads, policy.Load{Tenant: 1 + tenant, Table: endingAt(sharedEnd)})
+	}
+	if err := f.set.Apply(&u); err != nil {
+		t.Fatal(err)
+	}
+	c, err := NewCore(f.now, CoreConfig{Host: 1, Filter: f, Env: f, Rand: rand.New(rand.NewPCG(1, 1)), Log: slog.New(slog.DiscardHandler)})
+	if err == nil {
+		err = c.markTime(f.now, f.now, sharedEnd)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c, f
+}
+
+func TestRulesThatShareAnEndNeitherSilenceTheHostNorOutlastTheirBound(t *testing.T) {
+	for perTenant, keepsLease := range map[time.Duration]bool{400 * time.Millisecond: true, 900 * time.Millisecond: false} {
+		c, f := atSharedEnd(t, perTenant)
+		began := f.now
+		for c.extend(began.Add(timing.Fence), false); f.unexpired() > 0; {
+			if c.Due().After(f.now) {
+				f.now = c.Due()
+			}
+			was := f.now
+			c.Tick(f.now)
+			if silent := f.now.Sub(was); silent > timing.Late || keepsLease && f.now.After(f.leasedUntil) {
+				t.Fatalf("the host was silent for %v, and has %v of its lease left", silent, f.leasedUntil.Sub(f.now))
+			}
+			c.extend(f.now.Add(timing.Lease), false)
+			if lasts := f.leasedUntil.Sub(began); f.unexpired() > 0 && lasts > 10*time.Second {
+				t.Fatalf("a rule passes packets for %v after its end", lasts)
+			}
+		}
+		if left := f.leasedUntil.Sub(f.now); left != timing.Lease {
+			t.Errorf("once all have ended, a new lease lasts for %v", left)
+		}
+	}
+}
+
+func TestARuleThatArrivesLongOverdueWaitsForNoStride(t *testing.T) {
+	c, f := atSharedEnd(t, 0)
+	c.expireRules(f.now)
+	waiting := f.unexpired()
+	u := &policy.Update{Epoch: 1, From: 10, To: 11, Loads: []policy.Load{{Tenant: 99, Table: endingAt(sharedEnd - 60_000)}}}
+	if err := c.toFilter(f.now, u); err != nil || f.unexpired() != waiting {
+		t.Errorf("%d tenants had expired rules, and now %d have: %v", waiting, f.unexpired(), err)
+	}
+}

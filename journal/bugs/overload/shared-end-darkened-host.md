@@ -1,0 +1,21 @@
+# Rules with one end got a healthy host fenced
+
+Found by a model tester of the core, with the case `shared-end-darkens-host`.
+
+**How it showed.** Sixty tenants' 18,000 rules each ended at one time. Their host's agent was silent for seconds, was fenced, and dropped every tenant's traffic.
+
+**Cause.** The agent ended all due rules in one update of the filter, on the goroutine that renews its lease.
+
+**Fix.** An update goes through about 10,000 deadlines, in whole tenants and the most overdue first, and the agent rests for 10 ms between those. A rule that arrives already overdue still ends in the update that brings it.
+While some are left, the lease is cut to what the most overdue may last. The promise allows 4 s for the agent's time of day being late. Whatever a quick round trip proves unspent goes to this work, which so has about 9 s.
+
+| rejected, on paper | why |
+| --- | --- |
+| Extend no lease until all have ended | The host goes dark just the same. |
+| Begin before the end | It drops allowed packets. |
+
+**Cost.** In a large shared end, a rule may pass packets for some seconds more, within the promised bound.
+
+**Left.** A host that needs more than those 9 s still goes dark until it has finished. It could shed the remaining tenants instead.
+
+**Tests.** `TestRulesThatShareAnEndNeitherSilenceTheHostNorOutlastTheirBound` and `TestARuleThatArrivesLongOverdueWaitsForNoStride`.
