@@ -109,7 +109,10 @@ func (s *scale) weigh() {
 		}
 		s.scoped = false
 		kind.weigh(s)
-		s.opensGroup(kind)
+		if s.state != nil {
+			s.opensGroup(kind)
+			s.carriesRules(kind)
+		}
 		if !s.scoped {
 			s.Hosts = s.Reach
 		}
@@ -117,50 +120,6 @@ func (s *scale) weigh() {
 	s.Edits += len(edits)
 	s.Work = s.Edits + min(s.unnamedWork, s.Rules)
 	s.Ops = max(len(edits)+s.named+min(s.unnamed, s.Rules), s.NewVMs)
-}
-
-// stepsPerEdit is about how many of a group's entries can be gone through for the cost of one edit.
-const stepsPerEdit = 32
-
-// bulk is what it costs, in edits, to copy a group and to find what has changed in it, however little that is.
-func (g *Group) bulk() int {
-	return (len(g.Rules)*(1+len(g.sets.named())) + len(g.deadlines)) / stepsPerEdit
-}
-
-// opensGroup counts the bulk of an edit's group: once for the change, and again for each list that is merged into it.
-func (s *scale) opensGroup(kind editKind) {
-	if s.state == nil {
-		return
-	}
-	var ref GroupRef
-	var merges bool
-	switch e := kind.(type) {
-	case *AddRule:
-		ref = e.Group
-	case *RemoveRule:
-		ref = e.Group
-	case *UpdateGroup:
-		ref = e.Group
-	case *deleteGroupEdit:
-		ref = GroupRef(*e)
-	case *SetRules:
-		ref, merges = e.Group, true
-	case *PutRuleSet:
-		ref, merges = e.Group, true
-	case *DeleteRuleSet:
-		ref, merges = e.Group, true
-	default:
-		return
-	}
-	g := s.state.Group(s.change.Tenant, ref)
-	if g == nil || g.bulk() == 0 || s.opened[g.ID] && !merges {
-		return
-	}
-	if s.opened == nil {
-		s.opened = map[id.Group]bool{}
-	}
-	s.opened[g.ID] = true
-	s.list(g.bulk())
 }
 
 // members counts a group's VMs, which bounds its hosts.
