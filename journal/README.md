@@ -16,6 +16,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [What a token may do](decisions/authority.md)
 - [The bench](decisions/bench.md)
 - [Blocks](decisions/blocks.md)
+- [Who holds the bucket's key](decisions/bucket-signatures.md)
 - [Room in the kernel's cells](decisions/cells.md)
 - [The checker](decisions/checker.md)
 - [CI](decisions/ci.md)
@@ -53,7 +54,8 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Live moves](decisions/live-moves.md)
 - [The models](decisions/model.md)
 - [Mutants as overlays](decisions/mutants.md)
-- [Names](decisions/names.md)
+- [Names without guesses](decisions/names-without-guesses.md)
+- [Names](decisions/names.md) (partly superseded)
 - [Masquerading without guesses](decisions/nat.md)
 - [The nftables filter](decisions/nftables.md) (superseded)
 - [One way to upgrade](decisions/one-way-to-upgrade.md)
@@ -67,6 +69,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Public addresses](decisions/public-addresses.md)
 - [One way to pull](decisions/pulls.md)
 - [Quarantine](decisions/quarantine.md)
+- [How replicas check their state](decisions/replica-checks.md)
 - [Rescue](decisions/rescue.md)
 - [The restarted voter](decisions/restarted-voter.md)
 - [A restore reopens nothing](decisions/restore-review.md)
@@ -128,26 +131,45 @@ After adding a page, run `journal/index.sh` to update this index.
 
 ## Bugs: api
 
+- [Applying an unchanged policy failed for an earlier VM](bugs/api/apply-took-a-vms-failure.md)
+- [An empty set, and the zero time, passed for absent ones](bugs/api/blank-set-and-zero-time.md)
+- [Two blocks given as arguments became one](bugs/api/block-arguments-merged.md)
+- [Block lists were read by guessing](bugs/api/block-lists-misread.md)
 - [Reads, merges and checks outside the log](bugs/api/checks-outside-the-log.md)
 - [A command fails though its retry learns that it took effect](bugs/api/cli-fails-on-already-applied.md)
+- [A clock that was set back revived an expired token](bugs/api/clock-set-back-revived-token.md)
+- [The console lost what was typed in a form](bugs/api/console-lost-typed-text.md)
+- [The console restored over a disk that had changed](bugs/api/console-restored-over-a-change.md)
+- [Small wrongs of the console](bugs/api/console-small-wrongs.md)
 - [A cut-off controller gave every new client a date that the others refused](bugs/api/cut-off-controller-gave-old-date.md)
+- [A dead controller hid the others' reason for a refusal](bugs/api/dead-endpoint-hid-refusal.md)
 - [A write that took effect got a refusal](bugs/api/done-but-refused.md)
+- [A dry run said nothing of blocks](bugs/api/dry-run-hid-blocks.md)
+- [A listed rule whose time had passed still counted](bugs/api/ended-rule-still-counted.md)
 - [A write failed over, and then gave up on the working controller's 428](bugs/api/failover-ends-in-outdated.md)
+- [`host revoke` returned while the host still passed traffic](bugs/api/host-revoke-returned-early.md)
 - [Two requests on a new HTTP/2 connection broke it](bugs/api/http2-header-table.md)
 - [`If-Match` was ignored on some routes, and missed some members](bugs/api/if-match-ignored.md)
 - [A JSON export could not be applied, and one untrusted endpoint stopped failover](bugs/api/json-export-and-untrusted-endpoint.md)
 - [Idempotency keys were forgotten in seconds](bugs/api/keys-forgotten.md)
+- [A group's token could not apply its own export](bugs/api/limited-token-could-not-apply.md)
 - [A list was confirmed before a grant that it kept](bugs/api/list-confirmed-before-its-grant.md)
 - [Lists dropped or repeated a renamed VM or group](bugs/api/list-skips-renamed.md)
 - [A membership's routes ignored the group's etag](bugs/api/member-if-match.md)
 - [Null, empty and zero passed for absent](bugs/api/null-for-absent.md)
 - [One controller's clock revived or deleted tokens](bugs/api/one-clock-judged-tokens.md)
 - [A dry run said that a change may have been made](bugs/api/plan-and-probe-in-doubt.md)
+- [A read-only token read what was typed at a serial console](bugs/api/read-only-token-read-console.md)
+- [A controller that was removed while it joined got the authority's key](bugs/api/removed-joiner-got-the-key.md)
+- [A repeated `agent join` ignored its flags](bugs/api/repeated-join-ignored-flags.md)
+- [A limited token reached another group's data through a snapshot](bugs/api/reset-gave-forbidden-snapshot.md)
 - [As a controller restarted, one clock set a token's life](bugs/api/restart-set-token-life.md)
+- [An edit of one rule altered another](bugs/api/rule-edit-altered-another.md)
 - [A second drain said enforced at once](bugs/api/second-drain-says-enforced.md)
 - [Three small wrong answers](bugs/api/small-wrong-answers.md)
 - [A lagging replica resolved names, and listed leases, in its old state](bugs/api/stale-names.md)
 - [A tenant's deletion was confirmed while its VMs talked](bugs/api/tenant-delete-confirmed-early.md)
+- [Some times were guessed](bugs/api/times-guessed.md)
 - [A leaked token's child outlived its revocation](bugs/api/token-sheds-children.md)
 - [`wait` failed for a VM that the change never touched](bugs/api/wait-blamed-unrelated-vm.md) (superseded)
 - [`wait` called another tenant's version enforced](bugs/api/wait-for-another-tenants-version.md)
@@ -156,67 +178,113 @@ After adding a page, run `journal/index.sh` to update this index.
 ## Bugs: disks
 
 - [A host deleted every disk that its list lacked](bugs/disks/absence-deleted-disks.md) (superseded)
+- [A bare layer of 0.3.0 replaced a good disk](bugs/disks/bare-layer-replaced-disk.md)
+- [One broken connection failed a whole restore](bugs/disks/bucket-hiccup-not-retried.md)
+- [A cold move erased the rescue disk](bugs/disks/cold-move-erased-rescue-disk.md)
 - [A copy over a guest was forgotten when its QEMU ended](bugs/disks/copy-forgotten-with-its-qemu.md) (superseded)
+- [A copy in a running guest's place passed for its disk](bugs/disks/copy-in-running-guests-place.md)
+- [A file that was copied over a running guest's disk went unnoticed](bugs/disks/copy-over-running-disk-unseen.md)
+- [A guest on a kept disk that ignored its button blocked its VM for good](bugs/disks/deaf-guest-blocked-its-vm.md)
+- [The trail said "deleted" of data that stayed](bugs/disks/deleted-snapshot-stayed.md)
 - [A disk booted on another image than its own](bugs/disks/disk-booted-on-another-image.md) (superseded)
 - [Another tenant got a guest's disk and console](bugs/disks/disk-given-away.md) (superseded)
+- [Another tenant's unreadable manifest blocked `extract`](bugs/disks/extract-needed-every-manifest.md)
 - [A finished order deleted a folder that was put back](bugs/disks/finished-order-deleted-disk.md) (superseded)
 - [With no watch, a copy of a guest's whole folder can go unseen (open)](bugs/disks/folder-copy-unseen-with-no-watch.md) (superseded)
 - [One guest's trouble stopped the agent](bugs/disks/full-disk-stopped-agent.md)
+- [A store of 0.3.1 with no free block could not be adopted](bugs/disks/full-store-not-adopted.md)
+- [One 404 from a proxy made a sweep delete a snapshot's data](bugs/disks/gateway-404-lost-snapshot.md)
+- [After an ignored reboot, growing a disk succeeded and was not done](bugs/disks/grow-confirmed-but-not-done.md)
 - [A guest booted blank and showed as running](bugs/disks/guest-booted-blank.md) (superseded)
 - [A guest booted on half an image](bugs/disks/guest-booted-on-half-an-image.md) (superseded)
 - [A guest that had run was moved, and its disk deleted](bugs/disks/guest-moved-after-it-ran.md)
 - [A guest ran on a disk that had been replaced](bugs/disks/guest-ran-on-unlinked-disk.md) (superseded)
 - [A healthy guest was crashed for a copy that nobody made](bugs/disks/healthy-guest-crashed-as-copied.md) (superseded)
+- [Calls that hung on a dead mount blocked a sound folder](bugs/disks/hung-mount-blocked-new-folder.md)
 - [A redirect's URL reached a tenant, and unused images stayed](bugs/disks/image-url-and-pruning.md)
 - [Mounting `qemu/` late buried the guests that were made meanwhile](bugs/disks/late-mount-buries-new-guests.md) (superseded)
 - [After a late mount, a delete left the disk for ever](bugs/disks/late-mount-leaked-disk.md) (superseded)
 - [A running guest that lost its folder showed as crashed](bugs/disks/lost-folder-showed-crashed.md) (superseded)
+- [A bucket that had lost an object failed all of that VM's later snapshots](bugs/disks/lost-object-ended-snapshots.md)
 - [A disk that was copied over a guest booted with no crash shown](bugs/disks/mixed-disk-booted-unseen.md) (superseded)
+- [An old copy of a store booted after its host's orderly shutdown](bugs/disks/old-copy-booted-after-shutdown.md)
+- [A store that filled during a snapshot stayed full](bugs/disks/paused-guest-pinned-scratch.md)
 - [A power cut lost a new guest's base](bugs/disks/power-cut-lost-base.md)
 - [Copying a missing folder back booted a blank disk](bugs/disks/put-back-booted-blank.md) (superseded)
 - [Copying a missing folder back booted half a disk](bugs/disks/put-back-booted-half.md) (superseded)
 - [Copying one guest's folder back damaged other tenants' disks](bugs/disks/put-back-damaged-neighbours.md) (superseded)
+- [Work went to hosts that could not use the repository](bugs/disks/read-only-repository-passed.md)
+- [A move off a read-only store stayed `recalling`](bugs/disks/read-only-store-trapped-vm.md)
+- [A file that was renamed over a running guest's disk lost that disk](bugs/disks/rename-lost-running-disk.md)
+- [A rescue image's download ignored a new URL](bugs/disks/rescue-image-ignored-new-url.md)
 - [What a reading of the code of moves and stores found](bugs/disks/review-of-moves.md)
+- [Hosts held the bucket's key](bugs/disks/revoked-host-kept-bucket-key.md)
 - [A new snapshot was ready though it shared a rotten object](bugs/disks/snapshot-shared-rot.md)
+- [A tenant saw the bucket's address in an error](bugs/disks/tenant-saw-bucket-address.md)
+- [A live move left a guest running on both hosts](bugs/disks/two-copies-ran-under-a-mount.md)
 - [A guest that was placed with no claim booted blank](bugs/disks/unclaimed-first-run-booted-blank.md) (superseded)
+- [Two refusals misled about a disk that waits for its VM's start](bugs/disks/unmade-disk-misexplained.md)
 - [A host without its mount reported a deleted VM's disk gone](bugs/disks/unmounted-host-kept-deleted-disk.md) (superseded)
+- [An imported VHD lost its last sectors](bugs/disks/vhd-import-cut-disk.md)
+- [A finished restore or import was thrown away](bugs/disks/whole-disk-lost-its-base.md)
 
 ## Bugs: filter
 
+- [A blocked address's ICMP errors reached the VM](bugs/filter/blocked-router-sent-errors.md)
+- [Closing a network left a floating pool within it open](bugs/filter/closure-left-floating-pool-open.md)
 - [A connection outlived the detachment of its floating address](bugs/filter/connection-outlived-detach.md)
 - [A VM reached a controller at its `--listen` address, and other hosts at their second ones](bugs/filter/controller-behind-nat.md) (partly superseded)
+- [VMs reached an address that a controller had gained](bugs/filter/controllers-new-address-stayed-open.md)
 - [One tenant's floating addresses held up every revocation on their host](bugs/filter/detach-stalled-host.md)
 - [The kernel filter failed open](bugs/filter/filter-failed-open.md)
+- [A forged floating source matched the rules meant for that address](bugs/filter/forged-floating-source.md)
 - [One VM's fragments took its host dark](bugs/filter/fragments-darkened-host.md)
 - [Half datagrams left for the outside](bugs/filter/half-datagrams-left.md)
 - [Partial datagrams still left a host](bugs/filter/halves-still-leave.md)
+- [VMs reached a public address that another host had gained](bugs/filter/hosts-new-address-stayed-open.md)
 - [A piece that was too large left the rest of its datagram outside](bugs/filter/large-piece-split-datagram.md)
 - [One lost fragment marked a VM as at its limit of connections](bugs/filter/lost-fragment-showed-flow-limit.md)
 - [An agent could not start once its pins were removed, nor repair a renamed gate](bugs/filter/lost-switch-and-renamed-gate.md)
+- [A pool or an opening uncovered a machine in a closed network](bugs/filter/machines-in-closed-networks.md)
 - [A host of over 4,095 tenants could never load a snapshot](bugs/filter/many-tenants.md)
 - [`window_full` refused the narrowing of a rule](bugs/filter/narrowing-refused.md)
 - [A VM reached ports that no rule allows, through its checksum offload](bugs/filter/offloaded-checksum-rewrites-port.md)
 - [A tenant was given a host's address](bugs/filter/pool-holds-a-machine.md) (partly superseded)
 - [Another qdisc, or a lack of descriptors, stopped the agent](bugs/filter/qdisc-and-descriptors-stopped-agent.md)
+- [A new VM's refusals counted the packets of its address's last holder](bugs/filter/refusals-passed-to-next-vm.md)
 - [Repairs and restarts waited for NAT sweeps and VMs' work](bugs/filter/repair-waited-for-vm-work.md)
 - [One VM's sweep of its host's network cost other tenants their packets](bugs/filter/sweep-filled-neighbour-table.md)
 - [A verdict's cost grew with the window](bugs/filter/verdict-cost.md)
 
 ## Bugs: guests
 
+- [A shutdown that was called off ended as a crash after a live move](bugs/guests/called-off-shutdown-crashed-after-move.md)
+- [A guest that crashed during a move ended as `stopped`, with no cause](bugs/guests/crash-lost-in-move.md)
+- [The move of a VM that had crashed was called a failure](bugs/guests/crashed-vms-move-failed.md)
 - [A dead guest showed as running for ever](bugs/guests/dead-guest-shown-running.md)
 - [With most witnesses down, a dead host's VMs showed `running` for good](bugs/guests/dead-hosts-vms-shown-running.md) (superseded)
+- [A store that filled just before a handover corrupted the guest](bugs/guests/full-store-in-move-corrupted-guest.md)
+- [A live move had the agent kill a guest that wrote in large blocks](bugs/guests/live-move-killed-writing-guest.md)
+- [A live move after a failed cold one shut the guest down](bugs/guests/live-move-pressed-power-button.md)
 - [A guest whose tap was deleted showed as running](bugs/guests/lost-tap-showed-running.md)
+- [`host maintenance` reported a host empty while a guest arrived on it](bugs/guests/maintenance-missed-arriving-guest.md)
+- [A guest that panicked in a live move was let run on](bugs/guests/panic-in-move-shown-running.md)
 - [A reboot on a dead host answered only at its timeout](bugs/guests/reboot-on-dead-host-hangs.md)
 - [A host whose pulls were refused never stopped its VMs](bugs/guests/refused-pull-never-stopped-vm.md)
 - [A relayed host never stops or deletes a VM](bugs/guests/relayed-host-ignores-vm-changes.md) (superseded)
+- [Repeating a resize that the guest had ignored succeeded](bugs/guests/repeated-resize-succeeded-undone.md)
+- [A repeated `tenant resume` succeeded while the VMs were off](bugs/guests/repeated-resumption-waited-for-nothing.md)
 - [On a host with over 512 VMs, a neighbour's reboots kept reports from arriving](bugs/guests/reports-starved-on-full-host.md)
 - [Old reports and old numbers passed for new](bugs/guests/reports-without-order.md)
 - [An agent that restarted without TCP never fetched its VMs](bugs/guests/restarted-agent-never-fetches-vms.md)
+- [A restore applied an old `--force` to a later boot](bugs/guests/restore-cut-power.md)
+- [After `resume-guests`, live moves failed because the host "is shutting down"](bugs/guests/resumed-host-could-not-be-drained.md)
+- [A start whose move failed booted on the host in maintenance](bugs/guests/start-landed-on-host-in-maintenance.md)
 - [A waiting stop succeeded while the VM sent, if a drain, move or delete overtook it](bugs/guests/stop-confirmed-by-drain.md)
 - [After a restore undid a stop, the next stop cut the power at once](bugs/guests/stop-cut-power-at-once.md) (superseded)
 - [A stop waited for the image's download](bugs/guests/stop-waited-for-download.md)
 - [Stopped and deleted VMs ran on](bugs/guests/stopped-vm-ran-on.md)
+- [Suspending or resuming a tenant could succeed before its VMs had obeyed](bugs/guests/suspension-answered-early.md)
 
 ## Bugs: history
 
@@ -237,7 +305,9 @@ After adding a page, run `journal/index.sh` to update this index.
 - [`status` passed before a new controller had any history](bugs/history/status-passed-before-history-was-copied.md)
 - [One controller's shortage of room ends in history lost on all](bugs/history/thinned-history-spreads.md)
 - [Thinning on a full disk lost whole files](bugs/history/thinning-lost-whole-files.md)
+- [The trail kept the password in an image's URL](bugs/history/trail-kept-image-password.md)
 - [A history file with a bad sector is never copied again](bugs/history/unreadable-history.md)
+- [A VM's trail did not say who had taken a snapshot of it](bugs/history/vm-trail-omitted-snapshots.md)
 
 ## Bugs: leases
 
@@ -269,6 +339,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A VM was `running` while its peers dropped its packets](bugs/link/first-join-wakes-no-peer.md)
 - [A grant was confirmed while a slow host denied its tenant](bugs/link/grant-confirmed-while-host-loads.md)
 - [A host whose clock is two years behind cannot pull](bugs/link/host-clock-years-off.md)
+- [A host that was off while all controllers were replaced never came back](bugs/link/host-stranded-by-new-controllers.md)
 - [With no fault, a change was half a second late](bugs/link/late-with-no-fault.md)
 - [A grant waited for a load that had lost packets](bugs/link/load-lost-packets.md) (superseded)
 - [One tenant's large change darkens a relayed host](bugs/link/neighbour-darkens-relayed-host.md) (superseded)
@@ -281,27 +352,50 @@ After adding a page, run `journal/index.sh` to update this index.
 ## Bugs: log
 
 - [An abandoned `declare-gone` removes a healthy voter later](bugs/log/abandoned-declare-gone.md)
+- [A block outlasted its end by its whole life](bugs/log/block-outlasted-its-end.md)
+- [A block's ttl counted from before its commit](bugs/log/block-ttl-counted-before-commit.md)
 - [A kill as a snapshot is noted destroys the data at the start after next](bugs/log/crash-while-noting-snapshot.md)
 - [An election came nine seconds after the last fault](bugs/log/election-long-after-a-cut.md)
 - [An election waits for the writes that are under way](bugs/log/election-waits-for-writes.md)
 - [A lone voter that loses `data/` founds an empty cluster](bugs/log/emptied-lone-voter.md)
 - [A new controller adopts another cluster's history](bugs/log/foreign-history-adopted.md)
 - [A full disk is reported as a corrupt log](bugs/log/full-disk-called-corrupt.md)
+- [An import after a move in one change panicked the applier](bugs/log/import-after-move-panicked.md)
 - [Large changes depose the leader on slow links](bugs/log/large-change-deposes-leader.md)
 - [The lead went round voters whose disks were equally slow](bugs/log/lead-passed-round-slow-disks.md)
 - [One bad bit in a padding count makes a start erase the rest of the log](bugs/log/log-padding-bit.md)
 - [One bad bit makes a replica drop a committed change](bugs/log/log-record-type.md)
+- [A saved state lacked hosts' maintenances and former keys](bugs/log/maintenance-not-saved.md)
 - [The newest folder stops as an old copy](bugs/log/newest-folder-stops-as-old-copy.md)
 - [A controller on an old disk confirms what no host applies](bugs/log/old-disk.md)
+- [A disk that was once full stopped its controller much later](bugs/log/once-full-disk-stopped-controller.md)
 - [A change is late when the only follower dies](bugs/log/only-follower-dies.md)
 - [`controller remove` takes a voter that the quorum needs](bugs/log/remove-leaves-no-quorum.md)
+- [A removed host was still named, and that crashed every controller](bugs/log/removed-host-still-named.md)
 - [Every controller panics as it becomes leader](bugs/log/restart-panics.md)
 - [A restarted voter waited for disks that had been slow](bugs/log/restarted-voter-waited-for-old-disks.md)
 - [Slow voters elect nobody](bugs/log/slow-voters-elect-nobody.md)
 - [A stalled log reader stops a leader, or darkens a host](bugs/log/stalled-log.md)
 
+## Bugs: names
+
+- [The forwarder altered or lost valid messages](bugs/names/forwarder-rewrote-answers.md)
+- [A group's name gave members whose removal was confirmed](bugs/names/group-name-kept-removed-member.md)
+- [Groups' names failed under the documented rate](bugs/names/group-names-failed-under-limit.md)
+- [One tenant's large answers used up its neighbours' queries](bugs/names/large-answers-starved-neighbours.md)
+- [One lost query moved a host to its fallback resolver for good](bugs/names/lost-query-demoted-resolver.md)
+- [A killed agent, or a shed, forgot names in use](bugs/names/names-in-use-were-forgotten.md)
+- [In an outage, each lookup of an operator's name took seconds](bugs/names/outage-stalled-operators-names.md)
+- [Names that exist got NXDOMAIN](bugs/names/refused-name-said-not-to-exist.md)
+- [A renamed name gave its former VM](bugs/names/renamed-name-gave-old-vm.md)
+- [A name got NXDOMAIN during an atomic replacement](bugs/names/replaced-vms-name-was-absent.md)
+- [One VM's queries by TCP used up its host's ports](bugs/names/tcp-queries-used-up-ports.md)
+- [A whole tenant's quarantine left its VMs in their groups' names](bugs/names/tenant-quarantine-changed-no-name.md)
+- [In an outage, a VM's dotted name went to the operator's resolver](bugs/names/vms-name-went-upstream.md)
+
 ## Bugs: nat
 
+- [An address that changed its purpose skipped its rest](bugs/nat/address-changed-purpose-unrested.md)
 - [One tenant's answers went to another](bugs/nat/answers-went-to-another-tenant.md) (superseded)
 - [A host whose uplink is a bridge dropped every masqueraded answer](bugs/nat/bridged-uplink-lost-answers.md) (superseded)
 - [A busy VM keeps its tenant's other VM from a server](bugs/nat/busy-vm-locks-sibling-out.md) (superseded)
@@ -311,7 +405,9 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A deleted VM's streams went to another tenant](bugs/nat/deleted-vms-streams.md) (superseded)
 - [Denied fragments push out those of a VM's answers](bugs/nat/denied-fragments-evict-answers.md) (superseded)
 - [Five tenants' DNS left their neighbours few ports, or none](bugs/nat/dns-starves-neighbours.md) (superseded)
+- [A floating VM's long answers never reached a masqueraded caller](bugs/nat/floating-answer-came-in-pieces.md)
 - [A flush while the agent was away let private addresses out](bugs/nat/flush-let-private-address-out.md) (superseded)
+- [A port changed tenants while its peer still sent fragments](bugs/nat/fragments-did-not-keep-port.md)
 - [The host's own ICMP errors missed masqueraded flows](bugs/nat/host-errors-missed-flows.md) (superseded)
 - [A socket that the host binds to a VM's port takes its answers](bugs/nat/hosts-new-socket-takes-answers.md) (superseded)
 - [The host's pings took a VM's replies](bugs/nat/hosts-ping-took-replies.md) (superseded)
@@ -344,14 +440,21 @@ After adding a page, run `journal/index.sh` to update this index.
 - [An outage's backlog, and controllers short of CPU, make revocations late](bugs/overload/backlog-and-short-cpu.md)
 - [Large changes of members are late or refused](bugs/overload/bulk-members-refused.md)
 - [A careless client killed a controller, and held up its neighbours](bugs/overload/careless-client.md)
+- [Each list of blocks was slower than the last](bugs/overload/each-block-list-slower.md)
+- [One tenant's expiries held a neighbour's block](bugs/overload/expiries-held-a-neighbours-block.md)
+- [Rules that ended together stalled all controllers](bugs/overload/expiry-stalled-controllers.md)
 - [A large revocation waited in line behind neighbours' policy files](bugs/overload/large-revocation-waited-in-line.md)
 - [A quiet tenant got 429 beside a busy one](bugs/overload/neighbour-causes-429.md)
 - [One tenant's large changes made another's revocations late](bugs/overload/neighbour-delays-revocation.md) (partly superseded)
 - [A controller that had been paused refused revocations](bugs/overload/paused-controller-refused-revocations.md)
 - [A small policy file took gigabytes, or minutes](bugs/overload/policy-file-cost.md)
+- [Rules with one end got a healthy host fenced](bugs/overload/shared-end-darkened-host.md)
 - [A slowed controller refused writes](bugs/overload/slow-controller-refuses.md)
+- [Small sets of blocks stalled all controllers](bugs/overload/small-block-sets-stalled-controllers.md)
 - [A large tenant's deletion held up every revocation](bugs/overload/tenant-deleted-in-one-command.md)
 - [One tenant's edits darkened a host that was short of CPU](bugs/overload/tenant-swamps-slow-host.md) (partly superseded)
+- [A page of the trail left rule sets uncounted](bugs/overload/trail-page-left-sets-uncounted.md)
+- [Work that a request did not list was free](bugs/overload/unlisted-work-was-free.md)
 
 ## Bugs: restore
 
@@ -364,10 +467,16 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A restore that broke off cannot be run again](bugs/restore/restore-cannot-be-rerun.md)
 - [A restore's hold confirmed what the backup already satisfied](bugs/restore/restore-confirms-no-op.md)
 - [After a restore, `--at` answers for no earlier moment](bugs/restore/restore-ends-past-answers.md)
+- [After a restore, another tenant took a floating address that was in use](bugs/restore/restore-forgot-floating-rests.md)
+- [A restore forgot the NAT addresses that came after its backup](bugs/restore/restore-forgot-nat-addresses.md)
+- [After a restore, a stopped VM with no disk looked sound](bugs/restore/restore-hid-stopped-vms-loss.md)
 - [A change that was pending in a backup never shows when it was enforced](bugs/restore/restore-loses-enforced-time.md)
 - [After a restore, `status` says that hosts which hold leases have not joined](bugs/restore/restore-misnames-moved-witnesses.md)
 - [In a restore, VMs' packets reached the controller](bugs/restore/restore-opens-controller.md)
 - [`restore` refused a freshly formatted disk](bugs/restore/restore-refused-fresh-disk.md)
+- [A restore's review ended the doubt about old tokens](bugs/restore/review-settled-old-tokens.md)
+- [After a restore, a running host was shown as off, and could be declared off](bugs/restore/running-host-shown-off.md)
+- [After a salvage, a disk booted that its live move had given up](bugs/restore/salvage-booted-given-up-disk.md)
 - [`salvage` writes uncommitted changes into the live history](bugs/restore/salvage-forges-history.md)
 - [`restore` dates a salvaged state by when `salvage` ran](bugs/restore/salvage-misdates-state.md)
 - [`salvage` does not notice that the log has lost its end](bugs/restore/salvage-misses-lost-end.md)
@@ -375,6 +484,8 @@ After adding a page, run `journal/index.sh` to update this index.
 - [`salvage` silently stops at damage in an earlier segment](bugs/restore/salvage-stops-at-earlier-segment.md)
 - [After a second restore, a copied-over guest fails one more start](bugs/restore/second-restore-copy-crashes-twice.md)
 - [An address has two holders after a second restore, or an upgrade in the hold](bugs/restore/second-restore-doubles-address.md)
+- [After a restore, `vm unrescue` was confirmed while the rescue system ran on](bugs/restore/unrescue-did-nothing.md)
+- [VMs reached a controller that was restored at a new address](bugs/restore/vms-reached-restored-controller.md)
 - [After a salvage, `wait` confirms a change that the restore undid](bugs/restore/wait-confirms-undone-after-salvage.md)
 
 ## Bugs: status
@@ -397,20 +508,32 @@ After adding a page, run `journal/index.sh` to update this index.
 
 ## Bugs: terraform
 
+- [Terraform lifted blocks for a list that was over the quota](bugs/terraform/terraform-blocks-over-quota.md)
 - [Terraform said "No changes" of a crashed VM](bugs/terraform/terraform-crashed-vm.md) (superseded)
 - [After a killed apply, Terraform revoked nothing](bugs/terraform/terraform-disowned-rules.md) (superseded)
+- [A replacement deleted the old disk before its successor had started](bugs/terraform/terraform-failed-successor.md)
 - [Terraform said "destroyed" once an unanswered create's key was forgotten](bugs/terraform/terraform-forgotten-create.md)
+- [An import of blocks was emptied by their old resource](bugs/terraform/terraform-import-lifted-blocks.md)
 - [An import shared its former owner's mark](bugs/terraform/terraform-import-shared-mark.md) (superseded)
 - [One Ctrl-C orphaned VMs and addresses](bugs/terraform/terraform-interrupt-orphans.md)
 - [After one Ctrl-C, a destroy released another's address](bugs/terraform/terraform-interrupted-take.md)
 - [With no refresh, an interrupted apply's membership stayed](bugs/terraform/terraform-kept-membership.md)
 - [An unanswered grant took effect after its destroy](bugs/terraform/terraform-late-grant.md)
+- [A snapshot's unanswered delete landed later](bugs/terraform/terraform-late-snapshot-delete.md)
 - [An interrupted update arrived late, and undid a revocation](bugs/terraform/terraform-late-update.md)
+- [Terraform lifted a block that no plan had shown](bugs/terraform/terraform-lifted-unplanned-blocks.md)
 - [A limited token's run orphaned an unanswered floating address](bugs/terraform/terraform-limited-token-orphan.md)
+- [A VM lost its Terraform limits](bugs/terraform/terraform-limits-lost.md)
+- [Changing `by` lifted the other owner's blocks](bugs/terraform/terraform-owner-change-lifted-blocks.md)
+- [An update gave a name another meaning than its plan had](bugs/terraform/terraform-plan-followed-a-name.md)
+- [Settling a lost replacement deleted the old VM](bugs/terraform/terraform-recall-deleted-old-vm.md)
 - [Terraform left access open and said "No changes"](bugs/terraform/terraform-said-no-changes.md)
 - [With a provider alias, a reference by name stayed with the old object](bugs/terraform/terraform-second-provider-old-name.md)
+- [Terraform refused two plans with snapshots, for untrue reasons](bugs/terraform/terraform-snapshot-refusals.md)
+- [A stop during a suspension passed for done](bugs/terraform/terraform-stop-in-suspension.md)
 - [Tainted rules with `create_before_destroy` could not revoke](bugs/terraform/terraform-tainted-rules-cannot-revoke.md) (superseded)
 - [Terraform destroyed or changed what was not its to change](bugs/terraform/terraform-took-what-was-not-its-own.md)
+- [Access outlasted a Terraform rule's `until`](bugs/terraform/terraform-until-never-ended.md)
 - [A Terraform update of a label undid a revocation](bugs/terraform/terraform-update-undid-revocation.md)
 - [A successful Terraform apply wiped groups' rules](bugs/terraform/terraform-wiped-rules.md) (superseded)
 
@@ -441,5 +564,21 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The upgrade lost UDP flows that opened during it](bugs/upgrades/upgrade-lost-datagrams.md) (superseded)
 - [In the upgrade, an address's next owner got the old VM's masqueraded flows](bugs/upgrades/upgrade-next-owner-inherited-nat.md) (superseded)
 - [Across the upgrade, a retry was refused as another request](bugs/upgrades/upgrade-refused-retry.md) (superseded)
+- [An upgrade from 0.4.0 would have replayed the log without its maintenances](bugs/upgrades/upgrade-replayed-without-maintenance.md)
 - [Connections that opened during the upgrade were reset](bugs/upgrades/upgrade-reset-new-connections.md) (superseded)
 - [The upgrade brought a discarded disk back](bugs/upgrades/upgrade-revived-disk.md) (superseded)
+
+## Bugs: usage
+
+- [A backup left damaged usage out, and said nothing](bugs/usage/backup-silently-lacked-usage.md)
+- [Daily reports lost or doubled an hour where clocks change at midnight](bugs/usage/days-did-not-tile.md)
+- [VMs on dead hosts were billed if most witnesses died too](bugs/usage/dead-hosts-were-billed.md)
+- [A change of leader lost seconds of usage](bugs/usage/gap-at-a-change-of-leader.md)
+- [A VM whose start was held up was billed](bugs/usage/guest-that-was-off-was-billed.md)
+- [A guest that ignored a resize was billed for its new size](bugs/usage/ignored-resize-was-billed.md)
+- [`--to 'Jan 9'` left that day out](bugs/usage/last-day-left-out.md)
+- [`controller remove` took the only sound copy of some usage](bugs/usage/removal-took-last-sound-copy.md)
+- [Draining and removing a host lost its last bytes, unmarked](bugs/usage/removed-host-lost-bytes.md)
+- [Running VMs got no hours during a restore's review](bugs/usage/review-was-not-billed.md)
+- [`controller salvage` renamed damaged files of usage](bugs/usage/salvage-renamed-files.md)
+- [`status` did not wait for a new controller's copy of usage](bugs/usage/status-missed-uncopied-usage.md)
