@@ -15,7 +15,7 @@ import (
 
 const (
 	sharedEnd       policy.Time = 1_700_000_000_000
-	expiringTenants             = 20
+	expiringTenants id.Tenant   = 20
 )
 
 // laboured is a filter whose clock moves on for each tenant whose rules it ends.
@@ -68,7 +68,7 @@ func endingAt(end policy.Time) *policy.Table {
 func atSharedEnd(t *testing.T, perTenant time.Duration) (*Core, *laboured) {
 	f := &laboured{lasting: lasting{memo: wire.Marshal(memo{Epoch: 1, Keys: wire.Keys{Link: wire.Key{1}}})}, now: time.Unix(1e9, 0), perTenant: perTenant}
 	u := policy.Update{Epoch: 1, To: 10, Reset: true}
-	for tenant := range id.Tenant(expiringTenants) {
+	for tenant := range expiringTenants {
 		u.Loads = append(u.Loads, policy.Load{Tenant: 1 + tenant, Table: endingAt(sharedEnd)})
 	}
 	if err := f.set.Apply(&u); err != nil {
