@@ -265,6 +265,8 @@ func warnOfState(c *call, v *client.VM) {
 	}
 	if v.State != wanted {
 		c.warn("A VM is not "+string(wanted), "%s", strings.TrimSuffix(fmt.Sprintf("The state of VM %s is %s: %s", v.Name, v.State, v.Reason), ": "))
+	} else if wanted == client.VMRunning && v.Reason != "" {
+		c.warn("A running VM has a problem", "VM %s: %s", v.Name, v.Reason)
 	}
 }
 
