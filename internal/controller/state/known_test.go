@@ -29,3 +29,12 @@ func TestKnownNarrowingIsRefusedInAVeryLongWindow(t *testing.T) {
 	equal(t, "the window is twice the cap", f.ledger.Edits(f.tenant) >= 2*rollout.WindowCap, true)
 	known.Issue(t, err != nil && err.Code == CodeWindowFull)
 }
+
+func TestKnownAStateThat040AlteredBeforeAGapInItsHistoryOpens(t *testing.T) {
+	o := startedDuringMaintenance(t)
+	told := len(o.group("default").Rules)
+	o.State = o.replay(o.load())
+	o.save()
+	upgraded, doubts := o.upgrade(memoryTrail{after: o.ledger.Version(), through: o.ledger.Version()})
+	known.Issue(t, doubts == "" && len(upgraded.Group(o.tenant, named("default")).Rules) > told)
+}

@@ -23,7 +23,7 @@ func (s storesLate) Put(_ context.Context, key string, data []byte) error {
 	return context.DeadlineExceeded
 }
 
-func TestAWriteThatIsStoredAfterItsSweepLeavesNothing(t *testing.T) {
+func TestKnownAWriteThatIsStoredAfterItsSweepStays(t *testing.T) {
 	s := newSmallSeries(t, false)
 	server := storesLate{s.r.Backend, map[string][]byte{}}
 	s.r.Backend = server
@@ -37,7 +37,7 @@ func TestAWriteThatIsStoredAfterItsSweepLeavesNothing(t *testing.T) {
 }
 
 // A revoked host keeps its mount, and needs nothing of the cluster to read that.
-func TestAFolderAloneGivesNoTenantsData(t *testing.T) {
+func TestKnownAFolderAloneGivesATenantsData(t *testing.T) {
 	dir, secret := t.TempDir(), memory("a tenant's secret")
 	take(t, open(t, vm.Location{Address: dir}), 1, vm.Object{}, secret)
 	files, _ := filepath.Glob(filepath.Join(dir, "*/*/*/*"))

@@ -70,15 +70,20 @@ func start(t *testing.T, file string, upstream ...netip.AddrPort) *host {
 // gives wants an address, or else a code.
 func (h *host) gives(t *testing.T, v id.VM, name, want string) {
 	t.Helper()
+	if got, err := h.lookUp(t, v, name); err != nil || got != want {
+		t.Errorf("%s gives %s (%v), want %s", name, got, err, want)
+	}
+}
+
+// lookUp returns the answer's first address, or else its code.
+func (h *host) lookUp(t *testing.T, v id.VM, name string) (string, error) {
 	var m dns.Msg
 	err := m.Unpack(h.handle(t.Context(), names.Asker{Tenant: 1, VM: v}, policy.UDP, must(new(dns.Msg).SetQuestion(name+".", dns.TypeA).Pack())))
 	got := dns.RcodeToString[m.Rcode]
 	if len(m.Answer) > 0 {
 		got = m.Answer[0].(*dns.A).A.String()
 	}
-	if err != nil || got != want {
-		t.Errorf("%s gives %s (%v), want %s", name, got, err, want)
-	}
+	return got, err
 }
 
 // passOn takes the name of a VM, as the controller's names become the next.

@@ -14,10 +14,13 @@ func inAnySeed(t *testing.T, shape func(*world), shows func(*world) bool) (shown
 		shape(w)
 		w.act(w.startControllers, w.found, func() {
 			w.pass(recovery + time.Second)
-			shown = shows(w) || shown
+			shown = shows(w)
 		})
 		for _, v := range w.outcome.Violations {
 			t.Errorf("seed %d: %v", seed, v)
+		}
+		if shown {
+			break
 		}
 	}
 	return shown
