@@ -214,6 +214,11 @@ func (l *flowListing) judge(c *flow.Carried, peer end) client.Explanation {
 	} else if c.Floating != 0 {
 		q.to = end{addr: c.Floating}
 	}
+	if c.Masqueraded() { // It keeps its NAT address, whatever floating one its VM has gained.
+		caller := *l.vm
+		caller.Floating = 0
+		q.from.vm = &caller
+	}
 	q.followFloating()
 	return q.judge()
 }

@@ -74,6 +74,24 @@ func TestFlowsHaveTheirRulesAndNameTheirGaps(t *testing.T) {
 	}
 }
 
+func TestAMasqueradedConnectionIsNotJudgedByItsVMsLaterFloatingAddress(t *testing.T) {
+	c, tenant := probeCluster(t)
+	const own = "203.0.113.8"
+	site := giveFloating(t, c.Operator, "b")
+	must(c.Operator.AddPool(t.Context(), client.PoolSpec{CIDR: own + "/32", Floating: true}))
+	must(tenant.TakeAddress(t.Context(), client.FloatingSpec{VM: "a"}))
+	must(tenant.AddRule(t.Context(), "db", rule("ingress tcp/80 from "+own)))
+	host := must(c.Operator.Tenant("acme").VM(t.Context(), "a")).Host
+	for from, allowed := range map[policy.Addr]bool{0: false, policy.AddrFrom(netip.MustParseAddr(own)): true} {
+		record := flow.Carried{Outbound: true, Floating: from, PeerAddr: policy.AddrFrom(netip.MustParseAddr(site)), Proto: packet.TCP, Service: 80}
+		hosts := hostsWithFlows{c.Backend, map[client.HostID]*vm.Flows{host: {Connections: []vm.Connection{{Carried: record}}, AllConnections: 1, Here: true}}}
+		flows, _ := getFrom[client.Flows](t, hosts, api.Options{}, tenant.Token.Secret, "/v1/tenants/acme/vms/a/flows")
+		if len(flows.Connections) != 1 || flows.Connections[0].Allowed != allowed {
+			t.Errorf("with the floating address %s, the connections are %+v", from, flows.Connections)
+		}
+	}
+}
+
 // hostsThatRefused answer at one instant of the controllers' clock, so that a refusal's age gives its exact time.
 type hostsThatRefused struct {
 	hostsWithFlows
