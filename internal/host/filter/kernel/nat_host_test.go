@@ -503,6 +503,13 @@ func (s *site) losesADatagram(from, working, server *net.UDPConn) bool {
 	return false
 }
 
+// The socket is on a port that no VM is using.
+func TestKnownAHostsServiceOnAMasqueradingPortIsCutOff(t *testing.T) {
+	s := newSite(t)
+	client := s.udp(s.world)
+	known.Issue(t, s.losesADatagram(s.udpAt(s.host(), 27017), s.udpAt(s.host(), 50_000), client))
+}
+
 func TestKnownAContainerLosesThePacketThatLinuxGivesAMasqueradingPort(t *testing.T) {
 	s := newSite(t)
 	box, server := s.addContainer(), s.udp(s.world)
