@@ -323,7 +323,7 @@ func (w *write) removeHost(h *host) *Error {
 		w.record(id.Fleet, what)
 	}
 	w.recordMachines(addrs, w.tunnelOf(h.ID))
-	w.followNAT(h.ID, natAddr)
+	w.followNAT(h.ID, natAddr, 0)
 	return nil
 }
 

@@ -162,8 +162,16 @@ func (s *State) natOf(host id.Host) policy.Addr {
 	return 0
 }
 
-// followNAT comes after a host's join or its removal, and is given the NAT address that it had.
-func (w *write) followNAT(host id.Host, was policy.Addr) {
+// addressInBackup is the tunnel address of a host that last joined before the latest restore, or else zero.
+func (s *State) addressInBackup(host id.Host) policy.Addr {
+	if h := s.ledger.Host(host); h != nil && h.Latest != 0 && id.Version(h.Latest) < s.ledger.RestoredAt() {
+		return h.Tunnel.Addr
+	}
+	return 0
+}
+
+// followNAT comes after a host's join or its removal, and is given the NAT address and the addressInBackup that it had.
+func (w *write) followNAT(host id.Host, was, inBackup policy.Addr) {
 	now := w.natOf(host)
 	if was == now || !w.holds(revision.AddressesRest) {
 		return
@@ -172,8 +180,8 @@ func (w *write) followNAT(host id.Host, was policy.Addr) {
 		last := w.unpooled(a)
 		return last.Host != host && w.resting(last, w.at) || w.resting(Release{At: w.leftByVMs(a)}, w.at)
 	}
-	// A host that is new to a restored cluster may stand where one stood that the backup lacks.
-	forgotten := was == 0 && w.holds(revision.RestoresDoubtMore) && w.network.Restored != 0 &&
+	// An address that a restored backup does not show as this host's may have been that of one which the backup lacks.
+	forgotten := was == 0 && now != inBackup && w.holds(revision.RestoresDoubtMore) && w.network.Restored != 0 &&
 		(w.ledger.Restoring() || time.Duration(w.at-w.network.Restored)*time.Millisecond < leastNATRest)
 	if now != 0 && (wasAnothers(now) || forgotten) {
 		w.ledger.RestNAT(host)

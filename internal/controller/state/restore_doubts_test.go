@@ -52,3 +52,36 @@ func TestAFirstNATAddressRestsJustAfterARestore(t *testing.T) {
 		f.wait(leastNATRest)
 	}
 }
+
+// A backup from before release 0.4.0 has no NAT addresses.
+func TestAnAddressThatABackupShowsAsTheHostsOwnDoesNotRest(t *testing.T) {
+	const own, other policy.Addr = 192<<24 | 2<<8 | 201, 192<<24 | 2<<8 | 202
+	type join struct{ tunnel, nat policy.Addr }
+	for name, c := range map[string]struct {
+		joins []join
+		rests bool
+	}{
+		"its own":               {[]join{{own, own}}, false},
+		"another":               {[]join{{own, other}}, true},
+		"one to which it moves": {[]join{{other, other}}, true},
+		"one to which it moved": {[]join{{other, 0}, {other, other}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, "10.0.0.0/24")
+			h := f.hostIDs[0]
+			joinAs := func(j join) {
+				f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{
+					Host: h, Token: 1, After: f.ledger.Host(h).Latest, Lease: time.Second, Tunnel: policy.Endpoint{Addr: j.tunnel, Port: 1}, NAT: j.nat,
+				}}})
+				equal(t, "its NAT address", f.natOf(h), j.nat)
+			}
+			joinAs(join{tunnel: own})
+			f.restoreClosed()
+			f.must(Command{Resume: &Resume{Hosts: f.hostIDs}})
+			for _, j := range c.joins {
+				joinAs(j)
+			}
+			equal(t, "it rests", f.ledger.Host(h).NATRestsFor != 0, c.rests)
+		})
+	}
+}

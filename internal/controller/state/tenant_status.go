@@ -62,11 +62,12 @@ func (w *write) rollOut(c *rollout.Command) {
 		joining = c.Join.Host
 	}
 	tunnel, natAddr, restoring := w.tunnelOf(joining), w.natOf(joining), w.ledger.Restoring()
+	inBackup := w.addressInBackup(joining)
 	outcome := w.ledger.Apply(c)
 	if restoring && outcome.Resumed {
 		w.restAll()
 	}
-	w.followNAT(joining, natAddr)
+	w.followNAT(joining, natAddr, inBackup)
 	w.restFromConfirmation(outcome.Enforced)
 	w.recordMachines(tunnel, w.tunnelOf(joining))
 	w.result.Outcome = outcome
