@@ -138,7 +138,8 @@ nothing_denied_arrived() {
 }
 all_flow
 first_five_witness || fail "the witnesses are $(witnesses)"
-stored >stored.before
+# The trail must come to show only the server of an image's URL, since the rest may be a secret.
+stored | sed -E '/^audit: /s|(http://192\.0\.2\.100)/tiny\.qcow2|\1|' | sort >stored.before
 before_0_4 || note_0_4
 
 follow upgrade Prepare 1
