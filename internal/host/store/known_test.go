@@ -18,3 +18,11 @@ func TestKnownACopyThatIsTakenAndWrittenBackWithNoAgentBoots(t *testing.T) {
 	r.restartAgent()
 	known.Issue(t, r.run.Pulse())
 }
+
+// A copy that was taken under release 0.4.0 has no pulse.
+func TestKnownACopyFromBeforeTheUpgradePassesForARunningGuestsFile(t *testing.T) {
+	r := newRunning(t, "-a")
+	r.shell("cp copy/$D/disk.qcow2 qemu/$D/disk.qcow2")
+	must(t, writePulse(r.run.layer.path(), 0))
+	known.Issue(t, r.run.Pulse())
+}
