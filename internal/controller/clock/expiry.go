@@ -28,6 +28,10 @@ func (d *Deadlines) Outlived(token *state.Token, agreed, steady time.Time) bool 
 	if len(settings) == 0 {
 		return false
 	}
+	if token.Made == 0 {
+		settings = fromLastThatShowed(settings, t.from)
+		t.set = settings[0].UpTo
+	}
 	// A version that came just as the clock stepped counts to the setting before the step.
 	if len(settings) > 1 && t.set > settings[0].Surely && settings[1].showed(t.from) {
 		settings = settings[1:]
@@ -45,6 +49,16 @@ func (d *Deadlines) Outlived(token *state.Token, agreed, steady time.Time) bool 
 		counted = counted && (s == first || !s.AfterReboot)
 		return !counted && s.Common && !s.Agreed.Before(t.to)
 	})
+}
+
+// fromLastThatShowed places a token whose release recorded no version for it. If no setting showed its making, only the latest surely follows that.
+func fromLastThatShowed(settings []Setting, made time.Time) []Setting {
+	for i, s := range slices.Backward(settings) {
+		if s.showed(made) {
+			return settings[i:]
+		}
+	}
+	return settings[len(settings)-1:]
 }
 
 // showed reports whether a leader's clock may have given this time within the setting.

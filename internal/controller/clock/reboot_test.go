@@ -97,3 +97,22 @@ func TestAHostsClockTellsHowLongTheControllerWasOff(t *testing.T) {
 		}
 	}
 }
+
+// The token is made at noon, ten days after a reboot, by a release that recorded no version for it.
+func TestAnUndatedTokenLivesFromItsMakingAndNotFromAnEarlierReboot(t *testing.T) {
+	token := &state.Token{Created: state.TimeOf(noon), Expires: state.TimeOf(noon.Add(day))}
+	d := new(Deadlines)
+	d.observe(1, noon.Add(-11*day), boot)
+	d = Resume(d.Save(), true, boot)
+	d.observe(2, noon.Add(-10*day), boot)
+	for i, step := range []struct {
+		wall, ran time.Duration
+		want      bool
+	}{{time.Hour, time.Hour, false}, {2 * day, 2 * time.Hour, false}, {3 * time.Hour, day + time.Hour, true}} {
+		agreed, steady := noon.Add(step.wall), boot.Add(10*day+step.ran)
+		d.observe(id.Version(3+i), agreed, steady)
+		if d.Outlived(token, agreed, steady) != step.want {
+			t.Errorf("after %v, with the clock %v past its making, outlived is not %v", step.ran, step.wall, step.want)
+		}
+	}
+}
