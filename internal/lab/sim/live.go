@@ -34,6 +34,8 @@ type liveMoves struct {
 	last     map[id.VM]arrival
 	// bound has each VM's second host, as the record last had it.
 	bound map[id.VM]id.Host
+	// forgotten are the VMs that a restore found in a handover, as they were then.
+	forgotten []state.VM
 }
 
 type arrival struct {
@@ -45,7 +47,7 @@ type arrival struct {
 func RunLive(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
 	w.voters, w.fleet = pick(w.schedule, 1, 3), 3+w.rng.IntN(6)
-	w.live = &liveMoves{map[id.Disk]vm.Verdict{}, map[id.Disk]bool{}, map[id.VM]arrival{}, map[id.VM]id.Host{}}
+	w.live = &liveMoves{map[id.Disk]vm.Verdict{}, map[id.Disk]bool{}, map[id.VM]arrival{}, map[id.VM]id.Host{}, nil}
 	return w.play(func() {
 		w.every(func() time.Duration { return w.spread(20*time.Millisecond, 2*time.Second) }, func() bool {
 			w.moveLive(pick(w.schedule, w.tenants...))

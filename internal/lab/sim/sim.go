@@ -327,6 +327,7 @@ func (w *world) heal() {
 		w.change(t)
 	}
 	w.pass(watchEvery + time.Second)
+	w.acceptGivenUpDisks()
 	w.awaitLiveMoves()
 	w.awaitExpiries()
 	ledger := w.truth.Ledger()

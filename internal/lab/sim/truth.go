@@ -74,6 +74,9 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 	c, err := state.Decode(encoded)
 	w.must(err)
 	panel := t.Ledger().Panel().ID
+	if c.Restore != nil && t.waiting[c.Request.Nonce] != nil { // and not a repeat of it
+		w.noteOpenHandovers()
+	}
 	result := t.Apply(c)
 	t.recordDirectory()
 	if r := c.Rollout; r != nil && r.Join != nil && t.Ledger().Events().Fleet {
