@@ -93,7 +93,7 @@ func TestAHostThatAsksInVainAfterARestoreCannotBeDeclaredOff(t *testing.T) {
 	r.start(local.NewController(self, r.path("new")))
 	r.reconnect()
 	r.refused("it is not off", "", "host", "declare-off", "host-1")
-	r.run("host", "revoke", "host-2")
+	r.run("host", "revoke", "host-2", "--no-wait")
 	r.refused("it is not off", "", "host", "declare-off", "host-2")
 	r.refused("powered off and declared off: host-2", "", "status")
 }

@@ -102,13 +102,14 @@ func (s *Server) declareOff(ctx context.Context, h id.Host) (*state.Command, err
 	if err := s.read(ctx, func(*state.State) error { return nil }); err != nil { // the host may have joined since this replica's version
 		return nil, err
 	}
-	fleet, err := s.currentFleet(ctx, timing.Off)
-	if err != nil {
-		return nil, err
-	}
-	status := statusOfHost(fleet, h)
+	callerOf(ctx).endTurn()
+	tooSoon := s.awaitFleet(ctx, timing.Off) != nil
+	status := statusOfHost(s.backend.Fleet(), h)
 	if status.State == rollout.HostLeased || status.State != rollout.HostOff && 0 < status.HeardAgo && status.HeardAgo < timing.Off {
 		return nil, fail(client.CodeConflict, "host", "the host was heard from just now, so it is not off: power it off, wait %v, and try again", timing.Off)
+	}
+	if tooSoon {
+		return nil, fail(client.CodeUnavailable, "", "this controller has not listened under one leader for long enough to know that the host is silent: try again in %v", timing.Off)
 	}
 	if !s.hearsEveryHost(ctx) {
 		return nil, fail(client.CodeUnavailable, "", "this controller cannot reach another, which may be hearing the host: ask the leader, which `palisade status` names")
