@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // UpdateVM sets the fields that are not nil. A new size restarts a VM that is to run, and leaves any other off.
@@ -143,6 +144,9 @@ func (ed *editor) holdFormerSize(v *VM) {
 	mayRun := was != nil && was.Host == v.Host && (!was.Stopped || !was.isOff())
 	if mayRun && (!was.taken().within(v.Size) || was.mayRun() && ed.base.holds(revision.FormerSizeKept)) && ed.base.holds(revision.ResizesRestart) {
 		v.Held = was.taken()
+		if was.Reported == vm.Ignored && ed.base.holds(revision.FormerSizeKept) { // No guest has had the size in between.
+			v.Held = cmp.Or(was.Held, was.Size)
+		}
 	}
 }
 

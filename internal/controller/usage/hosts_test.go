@@ -112,9 +112,11 @@ func TestTheLastBytesOnAHostAreBookedOrMarked(t *testing.T) {
 func TestAGuestIsBilledForItsFormerSizeUntilItRestarts(t *testing.T) {
 	w := newWorld(t, 1)
 	db := state.Asset{Tenant: w.tenant, VM: w.run("db")}
-	w.change(state.Edit{UpdateVM: &state.UpdateVM{VM: state.VMRef{ID: db.VM}, Size: &state.Size{CPUs: 8}}})
-	w.report("db", vm.Ignored)
-	equal(t, "while it ignores its button", w.frozen.Holding(db).Holds[state.HeldCPUs], 2)
+	for _, cpus := range []int{6, 2, 8} {
+		w.change(state.Edit{UpdateVM: &state.UpdateVM{VM: state.VMRef{ID: db.VM}, Size: &state.Size{CPUs: cpus}}})
+		w.report("db", vm.Ignored)
+		equal(t, "while it ignores its button", w.frozen.Holding(db).Holds[state.HeldCPUs], 2)
+	}
 	w.report("db", vm.Running)
 	equal(t, "once it has restarted", w.frozen.Holding(db).Holds[state.HeldCPUs], 8)
 }

@@ -7,18 +7,27 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// Runs lists a host's VMs, each with the size that it is billed for now.
-func Runs(want *vm.Assignment, listed []vm.Status, leased bool) []vm.Run {
-	sizes := make(map[id.VM]vm.Size, len(listed))
+// Runs lists a host's VMs, each with the size that it is billed for now. want is nil if the host has no assignment yet.
+func Runs(want *vm.Assignment, listed []vm.Status, leased bool) (runs []vm.Run) {
+	size := func(s vm.Status, assigned vm.Size) vm.Size {
+		if leased && s.Phase == vm.Running && s.Reason != vm.NoRoom {
+			return cmp.Or(s.Size, assigned)
+		}
+		return vm.Size{}
+	}
+	statuses := make(map[id.VM]vm.Status, len(listed))
 	for _, s := range listed {
-		spec := want.Spec(s.ID)
-		if leased && spec != nil && s.Instance.Fits(spec.Instance()) && s.Phase == vm.Running && s.Reason != vm.NoRoom {
-			sizes[s.ID] = cmp.Or(s.Size, spec.Size())
+		statuses[s.ID] = s
+		if want == nil && s.Size != (vm.Size{}) { // Only a real guest's driver knows that.
+			runs = append(runs, vm.Run{Tenant: s.Instance.Tenant, VM: s.ID, Size: size(s, s.Size)})
 		}
 	}
-	runs := make([]vm.Run, len(want.Specs))
-	for i, spec := range want.Specs {
-		runs[i] = vm.Run{Tenant: spec.Tenant, VM: spec.ID, Size: sizes[spec.ID]}
+	for _, spec := range cmp.Or(want, new(vm.Assignment)).Specs {
+		run := vm.Run{Tenant: spec.Tenant, VM: spec.ID}
+		if s := statuses[spec.ID]; s.Instance.Fits(spec.Instance()) {
+			run.Size = size(s, spec.Size())
+		}
+		runs = append(runs, run)
 	}
 	return runs
 }

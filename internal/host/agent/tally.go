@@ -29,7 +29,7 @@ func (d *daemon) keepTally() {
 		d.mu.Lock()
 		leased := d.Now().Before(d.core.leasedUntil)
 		d.mu.Unlock()
-		d.drained.Store(want.Drained)
+		d.drained.Store(want != nil && want.Drained)
 		d.Tally.Observe(reconcile.Runs(want, listed, leased))
 	}
 }

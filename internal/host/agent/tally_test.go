@@ -5,6 +5,10 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 )
 
 type settlesAt struct {
@@ -31,6 +35,26 @@ func TestOnlyADrainedHostsStopWaitsForItsBytesToBeBooked(t *testing.T) {
 			if took := time.Since(began); took != c.stops {
 				t.Errorf("%+v: it stops after %v", c, took)
 			}
+		}
+	})
+}
+
+type runsOneGuest struct{ driver.Driver }
+
+func (runsOneGuest) List() []vm.Status {
+	return []vm.Status{{ID: 1, Phase: vm.Running, Instance: vm.Instance{Tenant: 2, Serial: 3}, Size: vm.Size{CPUs: 4}}}
+}
+
+func TestAnAgentWithNoAssignmentWatchesItsGuests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var runs []vm.Run
+		r := newReconciler(runsOneGuest{}, nil, nil)
+		r.observe = func(want *vm.Assignment, listed []vm.Status) { runs = reconcile.Runs(want, listed, true) }
+		ctx, cancel := context.WithTimeout(t.Context(), 3*vmPoll/2)
+		defer cancel()
+		r.run(ctx)
+		if len(runs) != 1 || runs[0] != (vm.Run{Tenant: 2, VM: 1, Size: vm.Size{CPUs: 4}}) {
+			t.Errorf("it has seen %+v", runs)
 		}
 	})
 }

@@ -29,7 +29,7 @@ type reconciler struct {
 	disks  driver.Disks // nil if VMs hold no data
 	report func(reconcile.Report)
 	log    *slog.Logger
-	// observe is shown the VMs at each pass.
+	// observe is shown the VMs at each pass, and with no assignment until there is one.
 	observe func(want *vm.Assignment, listed []vm.Status)
 
 	assigned chan vm.Assignment // holds only the newest
@@ -80,14 +80,18 @@ func (r *reconciler) assign(a vm.Assignment) {
 
 func (r *reconciler) run(ctx context.Context) {
 	defer r.workers.Wait()
-	select {
-	case r.want = <-r.assigned:
-	case <-ctx.Done():
-		return
-	}
-	r.firstAssigned = time.Now()
 	poll := time.NewTicker(vmPoll)
 	defer poll.Stop()
+	for r.firstAssigned.IsZero() {
+		select {
+		case r.want = <-r.assigned:
+			r.firstAssigned = time.Now()
+		case <-poll.C:
+			r.observe(nil, r.driver.List())
+		case <-ctx.Done():
+			return
+		}
+	}
 	r.limit()
 	for {
 		began := time.Now()

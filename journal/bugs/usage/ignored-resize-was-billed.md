@@ -6,6 +6,6 @@ A lead of a model tester of backup and restore.
 
 **Cause.** The former size was kept only if it was the larger, since only placement needed it.
 
-**Fix.** It is always kept until that guest has ended, and is the one that is billed. After two resizes that a guest has ignored, it is the larger of the two former sizes.
+**Fix.** It is always kept until that guest has ended, and is the one that is billed. At first a second resize kept the larger of the two former sizes, which a model tester of the fix caught.
 
 **Test.** `TestAGuestIsBilledForItsFormerSizeUntilItRestarts` in `usage`.
