@@ -5,6 +5,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -14,6 +15,8 @@ import (
 // Stored is the newest part of a stopped replica's history that lacks no record. It only reads the folder.
 type Stored struct {
 	segments []storedSegment // oldest first
+	dir      string
+	cutShort bool // by damaged frames
 	err      error
 }
 
@@ -24,17 +27,51 @@ type storedSegment struct {
 
 // ReadStored takes a file that it cannot read for the end of that part.
 func ReadStored(dir string) *Stored {
-	s := new(Stored)
+	s := &Stored{dir: dir}
 	eachFile(dir, id.Forever, func(segment *span, file *os.File) bool {
 		after, _ := s.Covers()
 		follows := len(s.segments) == 0 || segment.Through == after
-		if !follows || segment.Old || !segment.lacks.empty() || checkFrames(segment.frames(file), segment.Frames) != nil {
+		if !follows || segment.Old || !segment.lacks.empty() {
+			return false
+		}
+		if s.cutShort = checkFrames(segment.frames(file), segment.Frames) != nil; s.cutShort {
 			return false
 		}
 		s.segments = slices.Insert(s.segments, 0, storedSegment{*segment, file.Name()})
 		return true
 	})
 	return s
+}
+
+// Damaged reports whether records up to a version were stored, and cannot be read. They must have been synced,
+// since a power cut may tear what follows.
+func (s *Stored) Damaged(upTo id.Version) bool {
+	files, _ := os.ReadDir(s.dir) // history may be lost
+	return s.cutShort || slices.ContainsFunc(files, func(file os.DirEntry) bool {
+		path := filepath.Join(s.dir, file.Name())
+		if after, isOpen := openAfter(file.Name()); isOpen {
+			return tornBefore(path, after, upTo)
+		}
+		if filepath.Ext(path) != filepath.Ext(sealedName) {
+			return false
+		}
+		_, err := readSpan(path)
+		return err != nil
+	})
+}
+
+func tornBefore(path string, after, version id.Version) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return true
+	}
+	defer file.Close()
+	w, err := readWriter(file, after)
+	if err != nil {
+		return true
+	}
+	size, err := file.Seek(0, io.SeekEnd)
+	return err != nil || w.Frames < size && w.Through < version
 }
 
 // Covers returns its range of versions.

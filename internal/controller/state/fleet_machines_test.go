@@ -21,7 +21,11 @@ func (f *fixture) hostAt(addr string) id.Host {
 }
 
 func (f *fixture) controllerAt(node uint64, ip string) {
-	f.Apply(&Command{PutController: &Controller{Node: node, Name: fmt.Sprint("c", node), APIAddr: ip + ":7443", HostsAddr: ip + ":7444", PeerAddr: ip + ":7445"}})
+	f.t.Helper()
+	r := f.Apply(&Command{PutController: &Controller{Node: node, Name: fmt.Sprint("c", node), APIAddr: ip + ":7443", HostsAddr: ip + ":7444", PeerAddr: ip + ":7445"}})
+	if r.Err != nil {
+		f.t.Fatalf("refused: %s: %v", r.Err.Code, r.Err)
+	}
 }
 
 func TestAPoolThatHoldsAHostIsRefused(t *testing.T) {

@@ -20,6 +20,8 @@ type Trail interface {
 	Covers() (after, through id.Version)
 	// Records yields, in order, those after a version. It may pass over any in which some text does not occur.
 	Records(after id.Version, text string) iter.Seq[*Record]
+	// Damaged reports whether records up to a version were stored, and cannot be read.
+	Damaged(upTo id.Version) bool
 }
 
 // recollection is what such a snapshot needs, beside its hosts' Maintenance, for its log to replay as it was first applied.
@@ -38,6 +40,7 @@ type Recall struct {
 	maintained []id.Host
 	exposedAt  id.Version
 	told       map[id.Version][]*Record // since the snapshot
+	forgetful  *forgetfulReplay         // nil if the snapshot has forgotten nothing
 	// Doubts says in what the state is not known to be the one that clients were told of.
 	Doubts []string
 }
@@ -56,6 +59,7 @@ func NewRecall(s *State, trail func() Trail) *Recall {
 	}
 	r.trail = trail()
 	r.findMaintained()
+	r.findUnrecorded()
 	for record := range r.trail.Records(s.loaded, "") {
 		r.told[record.Version] = append(r.told[record.Version], record)
 	}
@@ -78,7 +82,14 @@ func (r *Recall) findMaintained() {
 			r.maintained = append(r.maintained, h.ID)
 		}
 	}
+	if len(found.Presumed) > 0 && r.trail.Damaged(s.loaded) { // The other replicas need not presume, and so would differ.
+		r.doubt(s.loaded, "host %s may have been in maintenance, and the history that would tell is damaged", s.hosts.Get(found.Presumed[0]).Name)
+	}
 	if r.Amends() {
+		var err error
+		if r.forgetful, err = newForgetfulReplay(s); err != nil {
+			r.doubt(s.loaded, "the state cannot be copied: %v", err)
+		}
 		s.recollection = found
 		r.Amend(s)
 	}
@@ -135,7 +146,7 @@ func (r *Recall) Apply(c *Command) Result {
 			found.Overlooked = append(found.Overlooked, version)
 		}
 	}
-	result := s.Apply(c)
+	result := r.applyToBoth(c)
 	if result.Err != nil && len(r.told[version]) > 0 {
 		r.doubt(version, "a change was accepted that is now refused, since %s", result.Err.Message)
 	}

@@ -52,6 +52,41 @@ func (r *Recall) compareAtEnd() {
 	}
 }
 
+// findUnrecorded doubts a snapshot in which a VM has been started, stopped or regrouped with no record. That is the trace of
+// a change that was refused for a maintenance, and that a replay carried out. Nothing tells what else that change did.
+func (r *Recall) findUnrecorded() {
+	s := r.state
+	if _, through := r.trail.Covers(); r.exposedAt == 0 || through < s.loaded {
+		return
+	}
+	type word struct {
+		*VMFacts
+		version id.Version
+		tenant  id.Tenant
+	}
+	last := map[id.VM]word{}
+	check := func(told word, found *VMFacts) {
+		t := s.tenants.Get(told.tenant)
+		if t != nil && told.VMFacts != nil && found != nil && (told.Stopped != found.Stopped || !slices.Equal(told.Groups, found.Groups)) {
+			r.doubt(told.version, "or later, VM %s/%s was started, stopped or given other groups with no record", t.Name, told.Name)
+		}
+	}
+	for record := range r.trail.Records(r.exposedAt-1, "") {
+		if record.Version > s.loaded {
+			break
+		}
+		for _, c := range record.VMs {
+			check(last[c.ID], c.Before)
+			if last[c.ID] = (word{c.After, record.Version, record.Tenant}); c.After == nil {
+				delete(last, c.ID)
+			}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(last)) {
+		check(last[key], s.FindVM(key).Facts())
+	}
+}
+
 func (c *comparison) note(subject, aspect any, agrees bool, changed string) {
 	if key := (fact{c.record.Tenant, subject, aspect}); agrees {
 		delete(c.found, key)

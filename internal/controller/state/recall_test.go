@@ -18,7 +18,10 @@ import (
 type memoryTrail struct {
 	after, through id.Version
 	records        []*Record
+	damaged        bool
 }
+
+func (m *memoryTrail) Damaged(id.Version) bool { return m.damaged }
 
 func (m *memoryTrail) Covers() (after, through id.Version) { return m.after, m.through }
 
@@ -98,6 +101,8 @@ func TestAFolderOf040OpensToWhatItsClientsWereTold(t *testing.T) {
 		wouldPart += set(!bytes.Equal(snapshot(t, o.replay(o.load())), told))
 		upgraded, doubts := o.upgrade(o.trail)
 		equal(t, fmt.Sprint("the doubts with seed ", seed), doubts, "")
+		o.save()
+		o.wantDoubt("")
 		r.Apply(&Command{Revision: revision.Current})
 		if seed%3 > 0 { // Only one of the two knows of an early maintenance that still lasts.
 			upgraded.setMaintenance(r.hostNames.Values(), false)

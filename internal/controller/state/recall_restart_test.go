@@ -1,0 +1,75 @@
+package state
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func (o *oldController) restart() {
+	o.State = o.replay(o.load())
+	o.run(Command{Revision: revision.Release040, Rollout: &rollout.Command{Start: uint64(len(o.log))}})
+}
+
+// wantDoubt takes no words to mean no doubt.
+func (o *oldController) wantDoubt(words string) {
+	o.t.Helper()
+	if _, doubts := o.upgrade(o.trail); !strings.Contains(doubts, words) || words == "" && doubts != "" {
+		o.t.Errorf("the doubts are %q, want %q", doubts, words)
+	}
+}
+
+// refusedDuringMaintenance has saved during a maintenance, and has since refused a grant that came with a start of db.
+func refusedDuringMaintenance(t *testing.T, phase vm.Phase) *oldController {
+	f := guestFixture(t).asRelease040()
+	db, owner := VMRef{Name: "db"}, f.tenantToken(f.tenant)
+	f.runGuest("db")
+	f.addGuestHost(1000)
+	if phase == vm.Stopped {
+		f.change(Edit{StopVM: &db})
+	}
+	f.report(f.vm("db"), phase, "")
+	f.clear(f.tenant)
+	o := &oldController{fixture: f, trail: memoryTrail{after: f.ledger.Version()}}
+	o.run(Command{DrainHost: &DrainHost{Host: f.hostIDs[0], Maintenance: true}})
+	o.run(f.edits(Edit{MoveVM: &MoveVM{VM: db, Host: f.hostIDs[0]}}))
+	o.save()
+	o.run(f.editsBy(owner, addRule("default", allowAll), Edit{StartVM: &db}))
+	return o
+}
+
+func TestARefusalThatARestartOf040CarriedOutIsDoubted(t *testing.T) {
+	o := refusedDuringMaintenance(t, vm.Stopped)
+	o.wantDoubt("")
+	o.restart()
+	o.wantDoubt("tenant acme was refused a change")
+	o.save()
+	o.wantDoubt("VM acme/db was started")
+	o.run(o.edits(Edit{StopVM: &VMRef{Name: "db"}}))
+	o.save()
+	o.wantDoubt("VM acme/db was started")
+}
+
+func TestAnAnswerFromAStateThatARestartOf040UndidIsDoubted(t *testing.T) {
+	o := startedDuringMaintenance(t)
+	settle := func() { o.run(Command{Settle: &Settle{Version: o.ledger.Version(), Tenant: o.tenant}}) }
+	settle()
+	o.restart()
+	o.wantDoubt("")
+	settle()
+	o.wantDoubt("tenant acme had a change that a restart undid")
+}
+
+func TestNoMaintenanceIsPresumedFromADamagedHistory(t *testing.T) {
+	o := refusedDuringMaintenance(t, vm.Stopped)
+	o.save()
+	o.trail.damaged = true
+	o.wantDoubt("") // What is left of it tells.
+	o.trail.after = o.trail.through
+	o.wantDoubt("is damaged")
+	o.trail.damaged = false
+	o.wantDoubt("")
+}
