@@ -127,9 +127,9 @@ func (s *blockSet) lifting(blocks []client.Block) []client.Edit {
 }
 
 func (s *blockSet) create(ctx context.Context, c *call) error {
-	edit := s.creation()
-	s.SetID = types.StringValue(string(edit.SetBlocks.Set))
-	change, standIn, err := c.commit(ctx, []client.Edit{edit})
+	set := s.planned()
+	s.SetID = types.StringValue(string(set.Creation.SetBlocks.Set))
+	change, standIn, err := c.blockReplacements.commit(ctx, c.connection, set)
 	switch {
 	case standIn != "":
 		s.ID = types.StringValue(standIn)
@@ -217,7 +217,7 @@ func (s *blockSet) delete(ctx context.Context, c *call) error {
 		}
 	}
 	edits := s.lifting(s.listed().except(nil))
-	if err := checkSuccessor(ctx, c, edits); err != nil {
+	if err := s.checkSuccessor(ctx, c, edits); err != nil {
 		return err
 	}
 	left, err := s.unlisted(ctx, c.connection)

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -35,7 +34,7 @@ func (s *blockSet) plan(ctx context.Context, p *planning, was *blockSet) error {
 	s.ImportID = types.StringNull()
 	if was != nil {
 		s.ImportID = was.ImportID
-		if err := p.blockClaims.add(was); err != nil {
+		if err := cmp.Or(p.blockClaims.add(was), p.blockReplacements.forget(s.owner(), was.SetID.ValueString())); err != nil {
 			return err
 		}
 	}
@@ -51,7 +50,10 @@ func (s *blockSet) plan(ctx context.Context, p *planning, was *blockSet) error {
 	}
 	if p.replaces != "" { // The old set must not be lifted for one that is then refused.
 		emptying := client.Edit{SetBlocks: &client.BlockList{By: s.owner(), Set: client.RuleSetID(p.replaces)}}
-		return sureRefusal(p.Check(ctx, []client.Edit{emptying, s.creation()}), client.CodeForbidden, client.CodeQuota)
+		if err := sureRefusal(p.Check(ctx, []client.Edit{emptying, s.creation()}), client.CodeForbidden, client.CodeQuota); err != nil || !s.planned().Known {
+			return err
+		}
+		return p.blockReplacements.checkTogether(ctx, p.connection, p.replaces, blockReplacement{[]client.Edit{emptying}, s.planned()})
 	}
 	if err := sureRefusal(p.Check(ctx, []client.Edit{s.creation()}), client.CodeForbidden); err != nil {
 		return err
@@ -59,34 +61,19 @@ func (s *blockSet) plan(ctx context.Context, p *planning, was *blockSet) error {
 	if was == nil || s.owner() == was.owner() || s.By.IsUnknown() || s.Blocks.IsUnknown() {
 		return nil
 	}
-	return s.checkNextOwner(ctx, p)
+	return s.checkNextOwner(ctx, p, was)
 }
 
 // checkNextOwner keeps an imported set from merging with the other owner's set of the same name, whose blocks the resource would then take for its own.
-func (s *blockSet) checkNextOwner(ctx context.Context, p *planning) error {
-	others, err := s.unlisted(ctx, p.connection)
+func (s *blockSet) checkNextOwner(ctx context.Context, p *planning, was *blockSet) error {
+	next := blockSet{By: s.By, SetID: s.SetID}
+	if was.ImportID.IsNull() && len(was.listed()) == 0 { // An update whose answer was lost may have moved them already.
+		next.Blocks = s.Blocks
+	}
+	others, err := next.unlisted(ctx, p.connection)
 	if others != nil {
 		return fmt.Errorf("the %s has a set %s already, which blocks %s: give these blocks to a new palisade_blocks, and remove this one once that is applied",
 			s.owner(), s.SetID.ValueString(), some(others))
 	}
 	return err
-}
-
-func (s *blockSet) noteForPredecessor(context.Context, *planning) ([]byte, error) {
-	return json.Marshal(s.creation())
-}
-
-// checkSuccessor is for the destroy that begins a replacement. It covers what no plan can: a tainted resource, and a quota that has filled since.
-func checkSuccessor(ctx context.Context, c *call, lifting []client.Edit) error {
-	if c.successor == nil {
-		return nil
-	}
-	var creation client.Edit
-	if err := json.Unmarshal(c.successor, &creation); err != nil {
-		return err
-	}
-	if err := c.Check(ctx, append(lifting, creation)); err != nil {
-		return fmt.Errorf("%w\n\nThe blocks are left as they are, since their replacement could not be made", err)
-	}
-	return nil
 }

@@ -127,3 +127,63 @@ func TestTwoResourcesCannotHaveOneSetOfBlocks(t *testing.T) {
 	w.apply(renamed+"\nmoved {\n from = palisade_blocks.b\n to = palisade_blocks.c\n}", "0 destroyed")
 	w.blocks("192.0.2.1/32")
 }
+
+func TestBlocksAreNotLiftedForAListThatIsKnownLate(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
+	w.apply(blocksOf("192.0.2.1"))
+	const config = `resource "palisade_blocks" "b" {
+  blocks = { for address in split(" ", terraform_data.late.output) : address => "" }
+  lifecycle { create_before_destroy = %t }
+}`
+	w.fails("apply -replace=palisade_blocks.b", late("192.0.2.1 192.0.2.2 192.0.2.3")+fmt.Sprintf(config, false), "left as they are")
+	w.blocks("192.0.2.1/32")
+	w.write(late("192.0.2.2") + fmt.Sprintf(config, true))
+	w.tofu("apply", "-replace=palisade_blocks.b")
+	w.blocks("192.0.2.2/32")
+}
+
+func twoBlockSets(each int, settingsOfC string) string {
+	const set = "resource \"palisade_blocks\" %q {\n blocks = { for n in range(%d) : \"192.0.2.%d${n}\" => \"\" }\n %s\n}\n"
+	return fmt.Sprintf(set, "b", each, 1, "") + fmt.Sprintf(set, "c", each, 2, settingsOfC)
+}
+
+func (w *workspace) isBlocked(cidr string) bool {
+	return slices.ContainsFunc(must(client.All(w.Blocks(w.t.Context(), client.BlockFilter{}))), func(b client.Block) bool { return b.CIDR == cidr })
+}
+
+func TestBlocksAreNotLiftedForReplacementsThatFitOnlyOneByOne(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(5)}))
+	const both = " -replace=palisade_blocks.b -replace=palisade_blocks.c"
+	w.apply(twoBlockSets(2, ""))
+	w.fails("plan"+both, twoBlockSets(3, ""), "do not fit together")
+	w.tofu("taint", "palisade_blocks.b")
+	w.tofu("taint", "palisade_blocks.c")
+	w.fails("apply", twoBlockSets(3, ""), "left as they are")
+	if !w.isBlocked("192.0.2.10/32") || !w.isBlocked("192.0.2.20/32") {
+		t.Error("a block that both versions list was lifted")
+	}
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(6)}))
+	w.tofu(strings.Fields("apply -parallelism=1" + both)...)
+}
+
+func TestAnotherOwnersCopyOfABlockIsNotTakenOver(t *testing.T) {
+	w := newWorkspace(t)
+	w.block(client.RoleTenant, "192.0.2.1")
+	w.block(client.RoleOperator, "192.0.2.1")
+	config := w.asOperator() + strings.Replace(blocksOf("192.0.2.1/32"), "blocks =", "by = \"operator\"\n blocks =", 1)
+	w.write(config)
+	w.tofu("import", "palisade_blocks.b", "own")
+	w.fails("apply", config, "the operator has a set own already")
+}
+
+func TestAChangeOfOwnerWhoseStateWasLostIsFinished(t *testing.T) {
+	w := newWorkspace(t)
+	config := w.asOperator() + blocksOf("192.0.2.1")
+	w.apply(config)
+	config = strings.Replace(config, "blocks =", "by = \"operator\"\n blocks =", 1)
+	w.unsaved(func() { w.apply(config) })
+	w.apply(config)
+	w.blocks("192.0.2.1/32")
+}

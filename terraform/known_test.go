@@ -51,3 +51,24 @@ func TestKnownAPlanIsEmptyThoughAGuestHasIgnoredItsResize(t *testing.T) {
 	w.says(plan, "has not obeyed the power button")
 	known.Issue(t, strings.Contains(plan, "No changes"))
 }
+
+func TestKnownTaintedBlocksAreLiftedThoughWhatTheyDependOnIsRefused(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(5)}))
+	const depends = "depends_on = [palisade_blocks.b]"
+	w.apply(twoBlockSets(2, depends))
+	w.tofu("taint", "palisade_blocks.b")
+	w.tofu("taint", "palisade_blocks.c")
+	w.fails("apply", twoBlockSets(3, depends))
+	known.Issue(t, !w.isBlocked("192.0.2.20/32"))
+}
+
+func TestKnownASavedPlanFollowsANameInRulesThatAreKnownLate(t *testing.T) {
+	w := withGroups(t)
+	w.write(late("22") + rulesOf("r", "b", "ingress tcp/${terraform_data.late.output} from a"))
+	w.tofu("plan", "-out=saved")
+	w.passOnName("a")
+	_ = w.command("apply", "saved").Run() // it ought to fail
+	rules := must(w.Group(t.Context(), "b")).Rules
+	known.Issue(t, len(rules) > 0 && rules[0].PeerName == "a")
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strconv"
@@ -66,7 +67,7 @@ func (l *vmLimits) read(ctx context.Context, c *call) error {
 		return err
 	}
 	imported := l.VM.IsNull()
-	if imported {
+	if !names(l.VM.ValueString(), held.ID, held.Name) { // If the name has passed on, the plan then shows that the limits follow it.
 		l.VM = l.ID
 	}
 	l.ID = types.StringValue(string(held.ID))
@@ -85,6 +86,9 @@ func (l *vmLimits) update(ctx context.Context, c *call, was *vmLimits) error {
 	held, err := c.VM(ctx, client.VMID(cmp.Or(l.ID.ValueString(), l.VM.ValueString())))
 	if err != nil {
 		return err
+	}
+	if !names(l.VM.ValueString(), held.ID, held.Name) {
+		return fmt.Errorf("the VM that was called %s is now called %s, which the plan did not show: plan again, with a refresh", l.VM.ValueString(), held.Name)
 	}
 	var edits []client.Edit
 	if l.ID = types.StringValue(string(held.ID)); !was.ID.IsNull() && !l.ID.Equal(was.ID) {

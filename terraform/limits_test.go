@@ -63,3 +63,19 @@ func TestLimitsThatArriveAfterTheirDestroyDoNothing(t *testing.T) {
 		t.Errorf("the limits are %+v", got)
 	}
 }
+
+func TestLimitsFollowANameThatWasPassedOnByHand(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))
+	defaults := w.vm("db").Limits
+	config := w.asOperator() + "resource \"palisade_vm_limits\" \"l\" {\n vm = \"db\"\n bandwidth_mbit = %d\n}"
+	w.apply(fmt.Sprintf(config, 10))
+	must(w.Change(t.Context(), []client.Edit{
+		{UpdateVM: &client.UpdateVM{VM: "db", VMPatch: client.VMPatch{Name: new("former")}}}, {CreateVM: &client.VMSpec{Name: "db"}},
+	}))
+	w.fails("apply -refresh=false", fmt.Sprintf(config, 30), "is now called former")
+	w.apply(fmt.Sprintf(config, 10), "1 changed")
+	if db, former := w.vm("db").Limits, w.vm("former").Limits; db.BandwidthMbit != 10 || former != defaults {
+		t.Errorf("db has %+v, and the VM that had its name %+v", db, former)
+	}
+}

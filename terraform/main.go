@@ -81,6 +81,7 @@ type connection struct {
 	sets                setsSeen
 	deletedSets         deletedSets
 	blockClaims         blockClaims
+	blockReplacements   blockReplacements
 	limitsGiven         limitsGiven
 	replacements        replacements
 	retirements         retirements
@@ -115,7 +116,8 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
 		blockClaims: blockClaims{runFolderOf(identity, "blocks")}, limitsGiven: limitsGiven{runFolder: runFolderOf(identity, "limits")},
-		replacements: replacements{runFolderOf(identity, "replacement")}, retirements: retirements{runFolderOf(identity, "retirement")},
+		blockReplacements: blockReplacements{runFolder: runFolderOf(identity, "block replacement")},
+		replacements:      replacements{runFolderOf(identity, "replacement")}, retirements: retirements{runFolderOf(identity, "retirement")},
 	}
 	return made, made.readClock(ctx)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -71,6 +72,19 @@ func (r runFolder) filesWithPrefix(prefix string) (files []string, _ error) {
 		}
 	}
 	return files, nil
+}
+
+// notesIn reads a folder of JSON, by file. A file that cannot be read is being written or removed. Its writer then makes a check of its own.
+func notesIn[Note any](r runFolder) (map[string]Note, error) {
+	files, err := r.filesWithPrefix("")
+	notes := map[string]Note{}
+	for _, file := range files {
+		var note Note
+		if data, err := os.ReadFile(file); err == nil && json.Unmarshal(data, &note) == nil {
+			notes[file] = note
+		}
+	}
+	return notes, err
 }
 
 // give also takes back a name that stays with its object, since `tofu test` makes many plans in one run.

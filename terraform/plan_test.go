@@ -142,9 +142,7 @@ func TestASavedPlanFollowsNoNameThatHasPassedOn(t *testing.T) {
 	config := vmWith("v", "groups = [\"a\"]\n labels = { tier = \"web\" }") + rulesOf("r", "b", named, openRule)
 	w.write(config)
 	w.tofu("plan", "-out=saved")
-	must(w.Change(t.Context(), []client.Edit{
-		{UpdateGroup: &client.UpdateGroup{Group: "a", GroupPatch: client.GroupPatch{Name: new("former")}}}, {CreateGroup: &client.GroupSpec{Name: "a"}},
-	}))
+	w.passOnName("a")
 	w.fails("apply saved", config, "has passed to another group")
 	w.hasRules("b", "ingress tcp/22 from former")
 	if members := must(w.Group(t.Context(), "a")).Members; members != 0 {
@@ -157,4 +155,35 @@ func TestAStopInASuspensionDoesNotPassForDone(t *testing.T) {
 	w.apply(vmWith("v", ""))
 	must(w.Change(t.Context(), []client.Edit{{SuspendTenant: &client.SuspendTenant{}}}))
 	w.fails("apply", vmWith("v", "stopped = true"), "suspended")
+}
+
+func (w *workspace) passOnName(name string) {
+	must(w.Change(w.t.Context(), []client.Edit{
+		{UpdateGroup: &client.UpdateGroup{Group: client.GroupID(name), GroupPatch: client.GroupPatch{Name: new("former")}}}, {CreateGroup: &client.GroupSpec{Name: name}},
+	}))
+}
+
+func TestASavedPlanFollowsNoNameThatIsNewToAResource(t *testing.T) {
+	for name, before := range map[string]string{"create": "", "update": vmWith("v", "") + rulesOf("r", "b", openRule)} {
+		t.Run(name, func(t *testing.T) {
+			w := withGroups(t)
+			w.apply(before)
+			config := vmWith("v", `groups = ["a", "default", palisade_group.g.id]`) + "\nresource \"palisade_group\" \"g\" { name = \"g\" }\n" +
+				rulesOf("r", "b", "ingress tcp/22 from a", "ingress tcp/23 from gone"+longAgo) + rulesOf("s", "a", openRule)
+			w.write(config)
+			w.tofu("plan", "-out=saved")
+			w.passOnName("a")
+			w.fails("apply saved", config, ".group_ids", ".peer_ids", ".id:")
+			if a := must(w.Group(t.Context(), "a")); a.Members != 0 || len(a.Rules) != 0 {
+				t.Errorf("the new group is %+v", a)
+			}
+			for _, r := range must(w.Group(t.Context(), "b")).Rules {
+				if r.PeerName == "a" {
+					t.Error("the new group is admitted")
+				}
+			}
+			w.apply(config)
+			w.hasRules("b", "ingress tcp/22 from a")
+		})
+	}
 }

@@ -152,11 +152,13 @@ func (s *ruleSet) adopt(ctx context.Context, c *call) error {
 	return nil
 }
 
-// create leaves the id unknown, as the plan has it, until something is made.
+// create leaves the id unknown until something is made.
 func (s *ruleSet) create(ctx context.Context, c *call) error {
 	s.SetID = types.StringValue(string(client.NewRuleSetID()))
+	group := s.plannedGroup()
+	s.ID = types.StringUnknown()
 	for {
-		g, rules, err := s.target(ctx, c)
+		g, rules, err := s.target(ctx, c, group)
 		if err == nil {
 			err = s.checkHandMade(g)
 		}
@@ -178,10 +180,14 @@ func (s *ruleSet) create(ctx context.Context, c *call) error {
 	}
 }
 
+func (s *ruleSet) plannedGroup() client.GroupID {
+	return client.GroupID(cmp.Or(s.ID.ValueString(), s.Group.ValueString()))
+}
+
 // target returns the group that is to have the rules, and those with their peers by id. It notes the peers in the state.
-func (s *ruleSet) target(ctx context.Context, c *call) (*client.Group, []client.Rule, error) {
+func (s *ruleSet) target(ctx context.Context, c *call, group client.GroupID) (*client.Group, []client.Rule, error) {
 	c.sets.written.Store(s.setID(), true)
-	g, err := c.Group(ctx, client.GroupID(cmp.Or(s.ID.ValueString(), s.Group.ValueString())))
+	g, err := c.Group(ctx, group)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -197,8 +203,7 @@ func (s *ruleSet) target(ctx context.Context, c *call) (*client.Group, []client.
 		}
 		rules[i].PeerGroup = cmp.Or(peers[name], r.PeerGroup)
 	}
-	s.PeerIDs = mapOf(peers)
-	return g, rules, nil
+	return g, rules, s.notePeers(peers)
 }
 
 // put is refused if the group has changed since it was read, so an attempt that arrives late undoes nothing.
@@ -224,7 +229,7 @@ func (s *ruleSet) warnOfUnlisted(c *call, g *client.Group) {
 func (s *ruleSet) update(ctx context.Context, c *call, was *ruleSet) error {
 	s.SetID = was.SetID
 	for {
-		g, rules, err := s.target(ctx, c)
+		g, rules, err := s.target(ctx, c, s.plannedGroup())
 		if err == nil {
 			err = s.checkPeers(c, was)
 		}
@@ -275,7 +280,7 @@ func (s *ruleSet) checkPeers(c *call, was *ruleSet) error {
 	}
 	now := textsByKey(s.PeerIDs)
 	for name, then := range textsByKey(was.PeerIDs) {
-		if peer, named := now[name]; named && peer != then && !c.groupNames.has(name) {
+		if peer := now[name]; peer != "" && then != "" && peer != then && !c.groupNames.has(name) {
 			return namePassedOn(name)
 		}
 	}

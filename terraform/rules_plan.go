@@ -26,8 +26,14 @@ func (s *ruleSet) plan(ctx context.Context, p *planning, was *ruleSet) error {
 	}
 	s.ID, s.SetID, s.PeerIDs = types.StringUnknown(), types.StringUnknown(), types.MapUnknown(types.StringType)
 	s.Adopted, s.Outside = types.StringNull(), types.ListNull(types.StringType)
+	var err error
 	if stays {
 		s.ID = was.ID
+	} else if s.ID, err = p.pin(ctx, s.Group.ValueString()); err != nil {
+		return err
+	}
+	if err := s.pinPeers(ctx, p, cmp.Or(was, &ruleSet{})); err != nil {
+		return err
 	}
 	if was != nil && !was.SetID.IsNull() {
 		s.SetID = was.SetID

@@ -254,3 +254,19 @@ func TestAGuestIsReplacedOnlyIfTheQuotaHoldsItBesideItsSuccessor(t *testing.T) {
 	must(operator.Tenant(must(w.Get(t.Context())).ID).SetQuota(t.Context(), client.Quota{CPUs: new(1)}))
 	w.fails("plan", vmWith("a", ""), "the quota is 1", "until the new one runs")
 }
+
+func TestNoDiskIsDeletedForASuccessorThatIsNotToRun(t *testing.T) {
+	w, old := withGuest(t, new(atomic.Bool))
+	const why = "only once its replacement has run"
+	w.fails("apply", vmWith("a", "stopped = true"), why)
+	w.fails("apply", vmCalled("a", "b", "stopped = true\n lifecycle { create_before_destroy = true }"), why)
+	w.tofu("taint", "palisade_vm.a")
+	w.fails("apply", vmCalled("a", "b", "stopped = true"), why)
+	if w.vm(old).Stopped {
+		t.Error("the VM was stopped")
+	}
+	w.fails("apply", late("true")+vmWith("a", "stopped = terraform_data.late.output"), why, "has its disk")
+	w.vm(old)
+	w.tofu("destroy", "-target=palisade_vm.a", "-refresh=false")
+	w.hasVMs()
+}

@@ -130,6 +130,7 @@ func (v *vm) creation(old outgoing) (edits []client.Edit, index int) {
 }
 
 func (v *vm) create(ctx context.Context, c *call) error {
+	pins := v.GroupIDs
 	v.GroupIDs, v.Address, v.State = types.SetNull(types.StringType), types.StringNull(), types.StringNull()
 	if v.DiskMiB.IsUnknown() {
 		v.DiskMiB = types.Int64Null()
@@ -144,7 +145,7 @@ func (v *vm) create(ctx context.Context, c *call) error {
 	}
 	err = freeName(ctx, c, retired, v.Name.ValueString(), old.ID)
 	if err == nil {
-		err = v.createInPlaceOf(ctx, c, outgoingOf(old))
+		err = v.createInPlaceOf(ctx, c, outgoingOf(old), pins)
 	}
 	switch {
 	case old.ID != "" && v.ID.IsUnknown():
@@ -155,12 +156,15 @@ func (v *vm) create(ctx context.Context, c *call) error {
 	return err
 }
 
-func (v *vm) createInPlaceOf(ctx context.Context, c *call, old outgoing) error {
-	if err := checkSeed(v.seed()); err != nil {
+func (v *vm) createInPlaceOf(ctx context.Context, c *call, old outgoing, pins types.Set) error {
+	if err := cmp.Or(checkSeed(v.seed()), old.checkProof(v.Stopped.ValueBool())); err != nil {
 		return err
 	}
 	groups, err := resolve(ctx, c.connection, v.groups())
 	if err != nil {
+		return err
+	}
+	if err := checkPins(pins, groups); err != nil {
 		return err
 	}
 	edits, index := v.creation(old)
@@ -374,6 +378,9 @@ func (v *vm) patch(was *vm) client.VMPatch {
 func (v *vm) regroup(ctx context.Context, c *call, was *vm) (edits []client.Edit, _ error) {
 	after, err := resolve(ctx, c.connection, v.groups())
 	if err != nil {
+		return nil, err
+	}
+	if err := checkPins(v.GroupIDs, after); err != nil {
 		return nil, err
 	}
 	v.GroupIDs = setOf(after)

@@ -32,6 +32,9 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 	if err := p.vmNames.give(cmp.Or(was, &vm{}).Name, v.Name); err != nil {
 		return err
 	}
+	if err := v.pinGroups(ctx, p, cmp.Or(was, &vm{})); err != nil {
+		return err
+	}
 	if was == nil {
 		return v.deferRefusal(ctx, p, v.checkCreate(ctx, p))
 	}
@@ -121,12 +124,13 @@ type plannedVM struct {
 	client.VMSpec
 	// SourceUnknown says that it will have an image or a snapshot, which the spec lacks.
 	SourceUnknown bool
+	Stopped       bool
 }
 
 func (v *vm) sourceUnknown() bool { return v.Image.IsUnknown() || v.Snapshot.IsUnknown() }
 
 func (v *vm) planned(ctx context.Context, p *planning) plannedVM {
-	return plannedVM{*v.knownSpec(ctx, p), v.sourceUnknown()}
+	return plannedVM{*v.knownSpec(ctx, p), v.sourceUnknown(), v.Stopped.ValueBool()}
 }
 
 // try drops the verdict on room if that is for a VM with no disk, which needs another kind of host.
@@ -177,6 +181,9 @@ func (v *vm) checkReplacement(ctx context.Context, p *planning, target client.VM
 	old := outgoing{ID: target}
 	if held, err := p.VM(ctx, target); err == nil { // Otherwise the dry run says what is wrong.
 		old = outgoingOf(held)
+	}
+	if err := old.checkProof(v.Stopped.ValueBool()); err != nil {
+		return err
 	}
 	err := v.tryCreate(ctx, p, old.makeWay())
 	if e, ok := errors.AsType[*client.Error](err); ok && strings.HasPrefix(e.Field, "edits[0]") { // it is gone already, or will not go

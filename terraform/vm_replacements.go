@@ -6,8 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
-	"path/filepath"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/client"
 )
@@ -52,13 +53,10 @@ func (r replacements) checkTogether(ctx context.Context, c *connection, old outg
 }
 
 func (r replacements) edits() (ways, creates []client.Edit, _ error) {
-	files, err := os.ReadDir(r.folder)
-	for _, file := range files {
-		var planned replacement
-		// A file that cannot be read is being written or removed. Its writer then makes a check of its own.
-		if note, err := os.ReadFile(filepath.Join(r.folder, file.Name())); err == nil && json.Unmarshal(note, &planned) == nil {
-			ways, creates = append(ways, planned.Old.makeWay()), append(creates, client.Edit{CreateVM: &planned.New})
-		}
+	all, err := notesIn[replacement](r.runFolder)
+	for _, file := range slices.Sorted(maps.Keys(all)) {
+		planned := all[file]
+		ways, creates = append(ways, planned.Old.makeWay()), append(creates, client.Edit{CreateVM: &planned.New})
 	}
 	return ways, creates, err
 }

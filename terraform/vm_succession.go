@@ -40,6 +40,15 @@ func (old outgoing) makeWay() client.Edit {
 	return client.Edit{UpdateVM: &client.UpdateVM{VM: old.ID, VMPatch: client.VMPatch{Name: retiredName(old.ID), Spread: &client.Spread{}}}}
 }
 
+// checkProof refuses a successor that is not to run. Only a start fetches its image, and so shows that it can take the place of a disk.
+func (old outgoing) checkProof(successorStopped bool) error {
+	if !old.HasDisk || !successorStopped {
+		return nil
+	}
+	return fmt.Errorf("the disk of VM %s is deleted only once its replacement has run, and that is to be stopped: apply this with stopped = false, "+
+		"and stop it afterwards. To give that disk up first, destroy the VM with -target and -refresh=false", old.ID)
+}
+
 func retiredName(old client.VMID) *string { return new("retired-" + string(old)) }
 
 // advice follows the refusal of its successor.
@@ -104,6 +113,9 @@ func retire(ctx context.Context, c *call, old client.VMID) error {
 	if successor.Name == "" {
 		return errors.New("the name of this VM's replacement is not known yet, so its disk could not be kept until that is made: " +
 			"give the resource create_before_destroy = true in its lifecycle, or first apply what the name depends on, with -target")
+	}
+	if err := outgoingOf(held).checkProof(successor.Stopped); err != nil {
+		return err
 	}
 	err = successor.try(ctx, c.connection, outgoingOf(held).makeWay())
 	if e, ok := errors.AsType[*client.Error](err); ok && e.Code.Settles() {

@@ -11,6 +11,6 @@ Found by a model review of the manual's caveats, and shown on real guests by a m
 **Rejected.** Having the cluster keep the old disk alone, which would need no second quota of CPUs. Only an operator can give a kept disk to a VM, so the tenant could not have mended its own apply.
 Shrinking the retired VM to spare its quota: a guest counts at its old size until its host says that it has ended, so the plan's dry run could not foresee the result.
 
-**Cost.** The quotas and the hosts must hold both VMs for a moment, and a replacement takes one change more. A successor with `stopped = true` is never booted, so it counts once it is made.
+**Cost.** The quotas and the hosts must hold both VMs for a moment, and a replacement takes one change more. A successor with `stopped = true` is never booted, and [is refused](terraform-stopped-successor.md).
 
 **Tests.** `TestADiskOutlastsASuccessorThatFailsToStart` and `TestAGuestIsReplacedOnlyIfTheQuotaHoldsItBesideItsSuccessor`.
