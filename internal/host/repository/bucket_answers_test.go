@@ -187,16 +187,16 @@ func TestASnapshotDoesWithoutAParentThatCannotBeRead(t *testing.T) {
 type silentAbout struct {
 	Backend
 	name       string
-	asked      bool
-	readsSince int
+	asked      string
+	readsSince int // of other objects
 }
 
 func (s *silentAbout) Get(ctx context.Context, key string, into []byte) (int, error) {
-	if s.asked {
+	if s.asked != "" && key != s.asked {
 		s.readsSince++
 	}
 	if strings.Contains(key, s.name) {
-		s.asked = true
+		s.asked = key
 		return 0, context.DeadlineExceeded
 	}
 	return s.Backend.Get(ctx, key, into)

@@ -42,3 +42,11 @@ func (r *Repository) Briefly() *Repository {
 	brief.retryFor /= 6
 	return &brief
 }
+
+// FailsAgain repeats the read that ended with an error. Once the repository is known to answer, that tells a lost object from an outage that is over.
+func (r *Repository) FailsAgain(ctx context.Context, err error) bool {
+	if read := as[*faultError](err); read != nil {
+		_, err = r.get(ctx, read.key, r.newPacked())
+	}
+	return err != nil
+}

@@ -43,7 +43,11 @@ func (r *Repository) Take(ctx context.Context, order vm.SnapshotOrder, disk Inst
 		}
 	}
 	root, err := t.storeEncoded(ctx, manifestsDir(order.Series), m)
-	t.stored.Sum, t.stored.ParentDamaged, t.stored.ParentUnread = root.Object.Sum, t.parentDamaged.Load(), t.parentUnread.Load()
+	t.stored.Sum, t.stored.ParentDamaged = root.Object.Sum, t.parentDamaged.Load()
+	if unread := t.parentUnread.Load(); unread != nil && err == nil { // The writes have shown that the repository answers.
+		t.stored.ParentUnread = r.FailsAgain(ctx, *unread)
+		err = ctx.Err()
+	}
 	return t.stored, err
 }
 
@@ -54,7 +58,8 @@ type taking struct {
 	disk   Instant
 	stored vm.Stored
 	// Once a part of the parent is unread, no more of it is asked for, since each such part takes all of a request's patience.
-	parentDamaged, parentUnread atomic.Bool
+	parentUnread  atomic.Pointer[error]
+	parentDamaged atomic.Bool
 	// free has the buffers that no worker is using.
 	free chan *buffer
 	// own is for indexes and manifests. While workers run, they take turns to unpack the parent's chunks in it.
@@ -79,7 +84,7 @@ func (t *taking) doWithout(ctx context.Context, err error, b *buffer) error {
 	case errors.Is(err, ErrDamaged):
 		t.parentDamaged.Store(true)
 	default:
-		t.parentUnread.Store(true)
+		t.parentUnread.CompareAndSwap(nil, &err)
 		b.packed = t.newPacked() // A read that was given up may still write to the other.
 	}
 	return nil
@@ -87,7 +92,7 @@ func (t *taking) doWithout(ctx context.Context, err error, b *buffer) error {
 
 // readParentIndex returns nil if that is lost.
 func (t *taking) readParentIndex(ctx context.Context, index entry) (table, error) {
-	if t.parentUnread.Load() {
+	if t.parentUnread.Load() != nil {
 		return nil, nil
 	}
 	chunks, err := t.readIndex(ctx, t.order.Series, index, t.own)
@@ -159,7 +164,7 @@ func isZeros(p []byte) bool { return p[0] == 0 && bytes.Equal(p[1:], p[:len(p)-1
 // takeChunk shares the parent's object if the repository gives that back with this very content.
 func (t *taking) takeChunk(ctx context.Context, dir string, content []byte, parent entry, b *buffer) (entry, error) {
 	o := t.objectOf(content)
-	if o.Sum == parent.Object.Sum && !t.parentUnread.Load() {
+	if o.Sum == parent.Object.Sum && t.parentUnread.Load() == nil {
 		err := t.compare(ctx, dir, parent.Object, content, b)
 		if err == nil {
 			return parent, nil

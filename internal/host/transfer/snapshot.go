@@ -104,7 +104,7 @@ func (s *Service) Restore(ctx context.Context, from vm.Repository, spec vm.DiskS
 		if err == nil {
 			err = snapshot.AsQcow2(ctx, int(spec.SizeMiB), func(file *diskfile.Flat) error { return save(ctx, file, d.Path(store.IncomingFile)) })
 		}
-		unread = errors.Is(err, repository.ErrUnread) && r.Briefly().Check(ctx, from.Mark) == nil
+		unread = errors.Is(err, repository.ErrUnread) && r.Briefly().Check(ctx, from.Mark) == nil && r.FailsAgain(ctx, err)
 		return err
 	})
 	if unread {

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,6 +86,34 @@ func TestARestoreBlamesItsSnapshotOnlyIfTheRestOfTheRepositoryAnswers(t *testing
 		if err == nil || spreads == (err.Error() == vm.SnapshotUnread) {
 			t.Errorf("with a fault that spreads (%v), the restore gives %v", spreads, err)
 		}
+	}
+}
+
+func TestAnOutageThatEndsAsAReadGivesUpPutsNoSnapshotInDoubt(t *testing.T) {
+	h, bucket := newHost(t), repositorytest.NewBucket(t)
+	h.give(1, "", diskOnImage)
+	place := marked(t, bucket.Location)
+	ref, err := h.capture(place, vm.Object{}, ReadStill)
+	must(t, err)
+	failOneRead := func() {
+		var over atomic.Bool
+		bucket.Fail(func(w http.ResponseWriter, r *http.Request) bool {
+			down := strings.Contains(r.URL.Path, "/0/") && !over.Swap(true)
+			if down {
+				repositorytest.Refuse(w, http.StatusForbidden, "AccessDenied") // This is not sat out.
+			}
+			return down
+		})
+	}
+
+	failOneRead()
+	order := vm.SnapshotOrder{Series: ref.Series, Writer: 2, Disk: 1, Parent: ref.Manifest}
+	if stored, err := h.Capture(t.Context(), place, order, ReadStill); err != nil || stored.SentBytes == 0 || stored.ParentUnread || stored.ParentDamaged {
+		t.Errorf("the snapshot gives %+v and %v", stored, err)
+	}
+	failOneRead()
+	if err := h.Restore(t.Context(), place, vm.DiskSpec{ID: 2, Tenant: 1, VM: 1, Snapshot: &ref}); !errors.Is(err, repository.ErrUnread) {
+		t.Errorf("the restore gives %v", err)
 	}
 }
 
