@@ -52,7 +52,7 @@ func (w *write) originFor(was, now *VM) id.Snapshot {
 		return now.Snapshot
 	}
 	source := &VM{Groups: w.snapshots.all.Get(now.Snapshot).Groups}
-	if slices.ContainsFunc(w.tokensOwnedBy(now.Tenant), func(t *Token) bool { return t.Handles(now) && !t.Handles(source) }) {
+	if narrowest := (Scope{Groups: now.Groups}); !narrowest.Handles(source) { // Such a token may be made at any later time.
 		return 0
 	}
 	return now.Snapshot

@@ -55,7 +55,7 @@ func TestASnapshotIsOfEveryGroupThatItsVMHadWhileItWasBeingTaken(t *testing.T) {
 
 func TestAMoveThatDiscardsAClonesDiskGivesNoTokenItsSnapshotBack(t *testing.T) {
 	f, twin := snapshotFixture(t), VMRef{Name: "twin"}
-	f.developer()
+	f.change(Edit{CreateGroup: &CreateGroup{Name: "dev"}}) // It has no token yet.
 	secret := f.takeSnapshot("secret").ID
 	f.takeSnapshot("clean")
 	f.change(createFrom("twin", "secret"))

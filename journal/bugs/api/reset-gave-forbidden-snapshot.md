@@ -17,7 +17,7 @@ Every other route by which a tenant's token gets data was then read for the same
 
 A snapshot may wait long for its turn, so its instant can come after its VM has joined another group and been given that group's data. A snapshot now gains every group that its VM joins before it is whole.
 
-A move that discards a clone's disk now withholds the snapshot if that disk was not made of it, and a token exists that handles the clone and not the snapshot. The VM fails and says so, until its owner chooses a disk.
+A move that discards a clone's disk now withholds the snapshot if that disk was not made of it, and a token [could exist](later-token-read-snapshot.md) that handles the clone and not the snapshot. The VM fails and says so, until its owner chooses a disk.
 A flag for "its disk was replaced" would be more exact, since a copy between hosts also hides what a disk was made of. But the clones of 0.4.0 would lack it.
 
 These changes are the rule `SnapshotsKeepScope`, so old logs replay as they did. They cost one look-up for each VM that a change edits while any snapshot is being taken.
