@@ -1,11 +1,9 @@
 package disks
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -113,10 +111,12 @@ func (h *host) resume(g *guest) {
 func (w *world) declareOff(h *host) {
 	h.powerOff()
 	w.fence(h)
-	maps.DeleteFunc(w.truth.wentOnAt, func(_ id.Disk, target *host) bool { return target == h })
 	for _, v := range w.vms() {
 		if v.Transfer.Step >= state.TransferMirroring && (v.Host == h.id || v.Transfer.To == h.id) {
 			w.saw("a host is declared off in a handover", h.name, v.ID)
+			if w.truth.wentOnAt[v.Disk] == h {
+				delete(w.truth.wentOnAt, v.Disk)
+			}
 			if _, synced := w.truth.latest[v.NextDisk]; synced && v.Host == h.id {
 				w.truth.leftBehind[v.NextDisk] = w.truth.latest[v.Disk]
 			}

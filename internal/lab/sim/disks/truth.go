@@ -34,7 +34,7 @@ type truth struct {
 	// leftBehind is for each copy that a handover had synced when its source's host was declared off. It has the source's last write then.
 	// That copy may go on without the writes from the sync up to that one.
 	leftBehind map[id.Disk]*write
-	// wentOnAt has, for each disk whose guest was handed over, the host on which that went on, unless either host was declared off.
+	// wentOnAt has, for each disk whose guest was handed over, the host on which that went on, unless either host was declared off during the handover.
 	wentOnAt map[id.Disk]*host
 	snapshotTruth
 }
