@@ -65,11 +65,32 @@ func (r *Run) isOverwritten() bool {
 	if err != nil || r.mark == (mark{}) {
 		return false
 	}
-	if h.mark.disk == r.mark.disk && h.mark.generation >= r.mark.generation && (h.pulse == 0 || h.pulse >= r.pulse) {
+	if h.mark.disk == r.mark.disk && !r.isAheadOf(h) {
 		return false
 	}
 	r.markAsOld(r.layer)
 	return true
+}
+
+// isAheadOf compares pulses only within a generation, since each boot counts anew, and the Run of a host's shutdown can outlast its boot.
+func (r *Run) isAheadOf(h header) bool {
+	switch {
+	case h.mark.generation != r.mark.generation:
+		return h.mark.generation < r.mark.generation
+	case h.bytes.Extension(pulseExtension) == nil:
+		return r.pulse != 0 && !h.qemuMayRewrite()
+	}
+	return h.pulse != 0 && h.pulse < r.pulse
+}
+
+// qemuMayRewrite reports whether a running QEMU has cause to write the whole header, which drops an extension that was added after it read that.
+func (h header) qemuMayRewrite() bool {
+	const (
+		incompatibleAt, dirtyOrCorrupt = 72, 0b11
+		compatibleAt, lazyRefcounts    = 80, 0b1
+		bitmapsExtension               = 0x23852875
+	)
+	return be.Uint64(h.bytes[incompatibleAt:])&dirtyOrCorrupt != 0 || be.Uint64(h.bytes[compatibleAt:])&lazyRefcounts != 0 || h.bytes.Extension(bitmapsExtension) != nil
 }
 
 func writePulse(path string, p pulse) error {

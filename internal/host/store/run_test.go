@@ -162,3 +162,38 @@ func TestACopyIsOldAfterAGuestsEndThatTheLogMissed(t *testing.T) {
 		r.expect("at the operator's word", "an old copy")
 	}
 }
+
+func TestARunThatOutlastsItsBootCondemnsNoLaterOne(t *testing.T) {
+	r := newRunning(t, "-a")
+	dir := find(t, r.Store, 7).Dir
+	ofShutdown, err := Open(r.dir).Hold(2, dir)
+	must(t, err)
+	must(t, r.run.End())
+	must(t, find(t, r.Store, 7).Advance())
+	r.hold(dir)
+	r.run.Pulse()
+	must(t, ofShutdown.End())
+	r.expect("after the second boot", "the newest")
+}
+
+func TestAHeaderWithNoPulseIsACopyUnlessQEMUMayHaveWrittenIt(t *testing.T) {
+	for prepare, intact := range map[string]bool{
+		"true":                                   false,
+		"qemu-img amend -o lazy_refcounts=on $F": true,
+		"qemu-img bitmap --add $F changes":       true,
+	} {
+		r := &running{Store: newStore(t), t: t}
+		d := attachNew(t, r.Store, vm.DiskSpec{ID: 7, Tenant: 1, VM: 2})
+		r.shell("F=qemu/$D/disk.qcow2; qemu-img create -q -f qcow2 $F 1M; " + prepare)
+		must(t, d.Advance())
+		r.shell("cp qemu/$D/disk.qcow2 copy")
+		r.hold(d.Dir)
+		if !r.run.Pulse() {
+			t.Errorf("after %s, a file that never had a pulse passes for overwritten", prepare)
+		}
+		r.shell("cp copy qemu/$D/disk.qcow2")
+		if got := r.run.Pulse(); got != intact {
+			t.Errorf("after %s, the file passes for intact: %v", prepare, got)
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 func TestWhenTheButtonIsPressed(t *testing.T) {
@@ -205,6 +206,24 @@ func TestAHostsShutdownThatIsCalledOffLeavesOnlyAnIgnoredPress(t *testing.T) {
 	must(t, g.step(t.Context(), func() error { return g.check(t.Context()) }))
 	if g.halted() || !g.obeyedLate(stateShutdown) {
 		t.Errorf("it is marked as halted: %v; its record is %+v", g.halted(), g.record.Load())
+	}
+}
+
+func TestAHostsShutdownEndsOnceItIsCalledOff(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x6d, image, deaf)
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "deaf")
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() { ended <- ShutDown(ctx, h.cfg.Dir, h.cfg.Log) }()
+	for !h.find(spec.ID).halted() {
+		must(t, pause.For(ctx, 10*time.Millisecond))
+	}
+	must(t, Resume(h.cfg.Dir))
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "called off") {
+		t.Errorf("the shutdown gave %v", err)
 	}
 }
 

@@ -50,7 +50,7 @@ func ShuttingDown(dir string) bool {
 	return err == nil && !missing(shutdownMark(dir, hostBoot))
 }
 
-// ShutDown asks all the guests in dir to shut down, and waits until they have or ctx ends. The error names those that still run.
+// ShutDown asks all the guests in dir to shut down, and waits until they have, ctx ends or Resume is called. The error names those that still run.
 // No guest starts there until the host has rebooted, or Resume is called.
 func ShutDown(ctx context.Context, dir string, log *slog.Logger) error {
 	if missing(dir) {
@@ -62,18 +62,19 @@ func ShutDown(ctx context.Context, dir string, log *slog.Logger) error {
 	}
 	d := &Driver{cfg: Config{Dir: dir, Log: log}, store: store.Open(dir), hostBoot: hostBoot, grace: math.MaxInt64} // ctx is the only deadline
 	markErr := MarkShutdown(dir)                                                                                    // the guests are better shut down even without it
+	calledOff := func() bool { return markErr == nil && !d.shuttingDown() }
 	folders, err := d.folders()
 	errs := make([]error, len(folders))
 	var guests sync.WaitGroup
 	for i, vmID := range folders {
-		guests.Go(func() { errs[i] = newGuest(d, vmID).halt(ctx) })
+		guests.Go(func() { errs[i] = newGuest(d, vmID).halt(ctx, calledOff) })
 	}
 	guests.Wait()
 	return errors.Join(errors.Join(errs...), markErr, err)
 }
 
 // halt raises the generations itself once the guest has ended, since no agent may be left to do that.
-func (g *guest) halt(ctx context.Context) error {
+func (g *guest) halt(ctx context.Context, calledOff func() bool) error {
 	g.loadRecord()
 	if !g.alive() {
 		return nil
@@ -81,7 +82,7 @@ func (g *guest) halt(ctx context.Context) error {
 	g.holdDisk()
 	defer g.leaveDisk()
 	run := g.diskRun
-	if err := g.pressUntilEnded(ctx); err != nil || run == nil {
+	if err := g.pressUntilEnded(ctx, calledOff); err != nil || run == nil {
 		return err
 	}
 	g.releaseDisk()
@@ -92,10 +93,13 @@ func (g *guest) halt(ctx context.Context) error {
 }
 
 // pressUntilEnded returns once the guest's QEMU has ended, or holds a guest that has. QEMU has flushed the disk by then.
-func (g *guest) pressUntilEnded(ctx context.Context) error {
+func (g *guest) pressUntilEnded(ctx context.Context, calledOff func() bool) error {
 	for g.alive() {
 		if status, _ := g.monitor(ctx, monitorTimeout, "query-status"); endings[status] != "" || g.record.Load().Arriving && status != stateRunning {
 			return nil
+		}
+		if calledOff() { // What runs now may be the guest's next boot.
+			return fmt.Errorf("%s runs, since the shutdown was called off", g.id)
 		}
 		if g.button == nil {
 			if err := os.WriteFile(g.path(haltedFile), nil, 0o600); err != nil {
