@@ -19,10 +19,12 @@ func TestKnownACopyThatIsTakenAndWrittenBackWithNoAgentBoots(t *testing.T) {
 	known.Issue(t, r.run.Pulse())
 }
 
-// A copy that was taken under release 0.4.0 has no pulse.
-func TestKnownACopyFromBeforeTheUpgradePassesForARunningGuestsFile(t *testing.T) {
+func TestKnownACopyFromBeforeALaterBootsFirstPulseBoots(t *testing.T) {
 	r := newRunning(t, "-a")
-	r.shell("cp copy/$D/disk.qcow2 qemu/$D/disk.qcow2")
-	must(t, writePulse(r.run.layer.path(), 0))
+	must(t, r.run.End())
+	r.hold(find(t, r.Store, 7).Dir)
+	r.shell("cp qemu/$D/disk.qcow2 file; echo a later write >>qemu/$D/disk.qcow2")
+	r.run.Pulse()
+	r.shell("cp file qemu/$D/disk.qcow2")
 	known.Issue(t, r.run.Pulse())
 }
