@@ -18,6 +18,11 @@ const (
 	// WrapperLen is what the datagram adds. It is less than the tunnel adds, so a VM's longest packet still fits.
 	WrapperLen = ipLen + udpLen + proofLen
 
+	// StartLen is as much of a packet as every router quotes. Of a wrapper, that shows nothing of the packet within.
+	StartLen = ipLen + udpLen
+	// WrapperIDSpread is the multiplier of the hash that gives a wrapper its identifier.
+	WrapperIDSpread uint64 = 0x9e3779b97f4a7c15
+
 	proofLen = 8
 )
 
@@ -29,9 +34,16 @@ func Proof(secret policy.Secret, src, dst policy.Addr) uint64 {
 	return siphash.Hash(uint64(secret), 0, binary.LittleEndian.AppendUint64(nil, uint64(src)<<32|uint64(dst)))
 }
 
+// WrapperID is the IP identifier of the packet's wrapper. It stands for the flow, and a stranger can only guess it.
+func (p *Packet) WrapperID(secret policy.Secret) uint16 {
+	var ports [4]byte
+	copy(ports[:], p.Bytes[ipLen:])
+	return uint16((Proof(secret, p.Src, p.Dst) ^ uint64(p.Proto)<<32 ^ uint64(be.Uint32(ports[:]))) * WrapperIDSpread >> 48)
+}
+
 // Wrapped returns the datagram that carries the packet.
 func (p *Packet) Wrapped(secret policy.Secret) []byte {
-	wrapper := Header{Src: p.Src, Dst: p.Dst, Proto: UDP, SrcPort: ProofPort, DstPort: ProofPort}
+	wrapper := Header{Src: p.Src, Dst: p.Dst, Proto: UDP, IPID: p.WrapperID(secret), SrcPort: ProofPort, DstPort: ProofPort}
 	return wrapper.Append(nil, append(be.AppendUint64(nil, Proof(secret, p.Src, p.Dst)), p.Bytes...))
 }
 
@@ -71,16 +83,20 @@ func (p *Packet) QuotedWrapper() (Header, bool) {
 	return quoted, quoted.Proto == UDP && be.Uint16(p.Payload[ipLen+2:]) == ProofPort
 }
 
-// AboutUnwrapped makes such a message one about the packet within, unless it quotes too little of that.
-func (p *Packet) AboutUnwrapped() (Packet, bool) {
+// AboutUnwrapped makes such a message one about the packet within. If it quotes too little of that, it may only tell the path's MTU,
+// and comes to quote last: the start of the latest packet whose wrapper had the quoted identifier.
+func (p *Packet) AboutUnwrapped(last [StartLen]byte) (Packet, bool) {
 	const icmpLen, mtuAt = 8, 6
-	if len(p.Payload) < WrapperLen+ipLen+udpLen {
+	quote, tooBig := last[:], p.Type == Unreachable && p.Code == TooBig
+	if len(p.Payload) >= WrapperLen+StartLen {
+		quote = p.Payload[WrapperLen:]
+	} else if sent, quoted := ipHeader(quote), ipHeader(p.Payload); !tooBig || sent.Src != quoted.Src || sent.Dst != quoted.Dst {
 		return Packet{}, false
 	}
-	b := slices.Concat(p.Bytes[:ipLen+icmpLen], p.Payload[WrapperLen:])
+	b := slices.Concat(p.Bytes[:ipLen+icmpLen], quote)
 	p.putIP(b, 0)
 	message := b[ipLen:]
-	if mtu := be.Uint16(message[mtuAt:]); p.Type == Unreachable && p.Code == TooBig && mtu > WrapperLen {
+	if mtu := be.Uint16(message[mtuAt:]); tooBig && mtu > WrapperLen {
 		be.PutUint16(message[mtuAt:], mtu-WrapperLen)
 	}
 	be.PutUint16(message[2:], 0)

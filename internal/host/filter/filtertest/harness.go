@@ -187,6 +187,7 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"VMsCallFloatingAddresses", vmsCallFloatingAddresses},
 		{"OnlyAHostCanSendFromAFloatingAddress", onlyAHostCanSendFromAFloatingAddress},
 		{"ARoutersErrorIsAboutThePacketWithin", aRoutersErrorIsAboutThePacketWithin},
+		{"AShortQuoteStillTellsThePathsMTU", aShortQuoteStillTellsThePathsMTU},
 		{"EachFlightIsJudgedAtItsOwnEnd", eachFlightIsJudgedAtItsOwnEnd},
 		{"OnlyARuleForAnyoneAdmitsAMasqueradedCaller", onlyARuleForAnyoneAdmitsAMasqueradedCaller},
 		{"AStrangersFlowEndsWhenAHostTakesItsAddress", aStrangersFlowEndsWhenAHostTakesItsAddress},

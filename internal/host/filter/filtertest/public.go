@@ -374,3 +374,34 @@ func aRoutersErrorIsAboutThePacketWithin(w *world) {
 		}
 	}
 }
+
+func aShortQuoteStillTellsThePathsMTU(w *world) {
+	server, caller := w.publicSite(), w.boot(blue, w.h2, spare)
+	w.enforce(blue, caller.floats(otherSite), add(spare, allIngress))
+	call := w.publicCall(caller, server, dns)
+	seen := call.leaves()
+	w.publicCall(caller, server, dns).leaves()
+	report := func(code uint8, quote []byte) {
+		w.h2.FromOutside(packet.Header{Src: stranger, Dst: otherSite, Proto: packet.ICMP, Type: packet.Unreachable, Code: code}.Append(nil, quote))
+	}
+	for _, n := range []int{packet.StartLen, packet.WrapperLen + packet.StartLen - 1} {
+		report(packet.TooBig, seen.Bytes[:n])
+		got := w.taken()
+		if len(got) != 1 || bytes.Contains(got[0].packet, seen.Payload[:8]) {
+			w.t.Fatalf("for a quote of %d bytes, these arrived, which should be one with no proof: %v", n, got)
+		}
+		p := w.checkTranslated(got[0].packet, stranger, caller.Addr)
+		if q, _ := p.Quoted(); q.Src != caller.Addr || q.SrcPort != call.out.header.SrcPort {
+			w.t.Errorf("a quote of %d bytes became %+v", n, q)
+		}
+	}
+	guessed, otherPair := seen.Header, seen.Header
+	guessed.IPID++
+	otherPair.Dst = otherSite + 1
+	report(packet.TooBig, guessed.Append(nil, nil))
+	report(packet.TooBig, otherPair.Append(nil, nil))
+	report(packet.TooBig-1, seen.Bytes[:packet.StartLen])
+	if got := w.taken(); len(got) != 0 {
+		w.t.Errorf("these arrived, though they name no flow or tell no MTU: %v", got)
+	}
+}

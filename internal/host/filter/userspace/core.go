@@ -45,6 +45,8 @@ type Core struct {
 	cfg   Config
 	birth time.Time
 
+	wrapped wrappedStarts
+
 	// mu is held from a packet's lease check to its verdict, and over a whole update.
 	mu    sync.Mutex
 	set   policy.Set

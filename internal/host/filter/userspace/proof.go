@@ -1,9 +1,42 @@
 package userspace
 
-import "github.com/palisade-cloud/palisade/internal/core/packet"
+import (
+	"sync"
+
+	"github.com/palisade-cloud/palisade/internal/core/packet"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// wrappedStarts has the start of the latest packet that left under each wrapper's identifier.
+type wrappedStarts struct {
+	mu   sync.Mutex
+	byID map[uint16][packet.StartLen]byte
+}
+
+func (w *wrappedStarts) note(p *packet.Packet, secret policy.Secret) {
+	if p.Offset != 0 || len(p.Bytes) < packet.StartLen {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.byID == nil {
+		w.byID = map[uint16][packet.StartLen]byte{}
+	}
+	w.byID[p.WrapperID(secret)] = [packet.StartLen]byte(p.Bytes)
+}
+
+func (w *wrappedStarts) last(id uint16) [packet.StartLen]byte {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.byID[id]
+}
 
 func (c *Core) sendFromFloating(j *journey) {
-	switch p := j.WithSrc(j.Floating); {
+	p := j.WithSrc(j.Floating)
+	if j.needsProof {
+		c.wrapped.note(&p, j.secret)
+	}
+	switch {
 	case !j.needsProof:
 		c.cfg.Uplink(p.Bytes)
 	case len(p.Bytes) <= j.mtu:
@@ -22,7 +55,7 @@ func (c *Core) unwrap(p *packet.Packet) bool {
 		plain, ok = p.Unwrapped()
 		ok = ok && p.Proves(&fleet.Secrets)
 	} else if quoted, found := p.QuotedWrapper(); found && fleet.NeedsProof(quoted.Src, quoted.Dst) {
-		plain, ok = p.AboutUnwrapped()
+		plain, ok = p.AboutUnwrapped(c.wrapped.last(quoted.IPID))
 	}
 	if ok {
 		*p = plain

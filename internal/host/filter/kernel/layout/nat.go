@@ -145,7 +145,12 @@ type NATMaps struct {
 	Ranges []nat.Ports // Config's
 	// Shared is the value of Settings, in the agent's memory.
 	Shared *NATSettings
+	// Wrapped holds WrappedStarts. Each matters for one round trip, so it is not pinned.
+	Wrapped *ebpf.Map
 }
+
+// WrappedStarts has room for the start of the latest packet that left under each wrapper's identifier.
+type WrappedStarts [1 << 16][4]uint64
 
 // PinnedNAT are the maps that outlive the agent.
 type PinnedNAT struct {

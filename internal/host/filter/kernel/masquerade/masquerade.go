@@ -92,6 +92,12 @@ func (t *Table) openMaps(r *bpf.Resources, dir string) error {
 	for _, each := range []*ebpf.Map{m.Mappings, m.Places, m.Settings, m.Locks, m.Uplinks, m.Moving, m.Resting, m.Charges, m.Shares, m.Private} {
 		r.Defer(func() { each.Close() })
 	}
+	wrapped, err := ebpf.NewMap(bpf.ArraySpec[layout.WrappedStarts]("wrapped_starts", 0))
+	if err != nil {
+		return err
+	}
+	m.Wrapped = wrapped
+	r.Defer(func() { wrapped.Close() })
 	settings, err := bpf.Share[layout.NATSettings](m.Settings)
 	if err != nil {
 		return err

@@ -32,6 +32,16 @@ type report struct {
 	sum, _, mtu bpf.BE16
 }
 
+// packetStart is a packet's first packet.StartLen bytes.
+type packetStart struct {
+	ip       ipHeader
+	ports, _ bpf.BE32
+}
+
+func (g *gateProgram) lastWrapped(id any) *packetStart {
+	return bpf.As[packetStart](bpf.Element(g.Builder, bpf.Lookup[layout.WrappedStarts](g.Builder, g.nat.Wrapped, g.Abort, 0)[:], id))
+}
+
 // needsProof is policy.Network.NeedsProof.
 func (g *gateProgram) needsProof(ip *ipHeader) bpf.Cond {
 	needs := g.Var(0)
@@ -59,7 +69,11 @@ func (p *program) finishBeforeWrapping() {
 // wrap is packet.Wrapped. No router may cut the wrapper up, since the gate could not join its pieces.
 func (g *gateProgram) wrap() {
 	w, proof := bpf.New[wrapper](g.Builder), g.proof(&g.secrets().Send)
+	start := bpf.As[packetStart](&g.ip)
+	id := g.Var(shr(mul(xor(shl(&g.ip.proto, 32), proof, &start.ports), packet.WrapperIDSpread), 48))
+	g.If(all(eq(and(&g.ip.fragment, offsetMask), 0), ge(&g.ip.length, packet.StartLen)), func() { bpf.Copy(g.Builder, g.lastWrapped(id), start) })
 	bpf.Copy(g.Builder, &w.ip, &g.ip)
+	g.Set(&w.ip.id, id)
 	for _, f := range [][2]any{
 		{&w.ip.length, add(&g.ip.length, packet.WrapperLen)}, {&w.ip.fragment, dontFragment}, {&w.ip.proto, packet.UDP}, {&w.ip.sum, 0},
 		{&w.srcPort, packet.ProofPort}, {&w.dstPort, packet.ProofPort}, {&w.length, add(&g.ip.length, packet.WrapperLen-IPLen)},
@@ -105,7 +119,7 @@ func (g *gateProgram) unwrapQuoted() {
 		report
 		_ wrapper
 	}
-	g.ReturnIf(lt(&g.ip.length, IPLen+packet.WrapperLen+bpf.SizeOf[icmpError]()), bpf.Drop)
+	g.If(lt(&g.ip.length, IPLen+packet.WrapperLen+bpf.SizeOf[icmpError]()), g.returnRequoted)
 	was, now := bpf.New[start](g.Builder), bpf.New[report](g.Builder)
 	g.do(asm.FnSkbLoadBytes, bpf.Packet, EthLen+IPLen, bpf.Address(was), unsafe.Sizeof(*was))
 	bpf.Copy(g.Builder, now, &was.report)
@@ -114,12 +128,38 @@ func (g *gateProgram) unwrapQuoted() {
 	g.Set(&now.sum, 0)
 	lacking := g.Helper(asm.FnCsumDiff, bpf.Address(now), unsafe.Sizeof(*now), bpf.Address(was), unsafe.Sizeof(*was), 0)
 	g.Set(bpf.As[uint16](&now.sum), xor(g.fold(lacking), 0xffff))
-	g.Set(&g.ip.length, sub(&g.ip.length, packet.WrapperLen))
-	g.Set(&g.ip.sum, 0)
-	g.Set(bpf.As[uint16](&g.ip.sum), g.checksumOf(&g.ip))
+	g.setLength(sub(&g.ip.length, packet.WrapperLen))
 	g.do(asm.FnSkbAdjustRoom, bpf.Packet, -packet.WrapperLen, unix.BPF_ADJ_ROOM_NET, 0)
 	g.write(EthLen, &g.ip, IPLen)
 	g.write(EthLen+IPLen, now, unsafe.Sizeof(*now))
+}
+
+// returnRequoted is the part of that for a message that quotes too little.
+func (g *gateProgram) returnRequoted() {
+	type message struct {
+		report
+		quote packetStart
+	}
+	was, now := bpf.As[message](&g.transport), bpf.New[message](g.Builder)
+	bpf.Copy(g.Builder, &now.report, &was.report)
+	bpf.Copy(g.Builder, &now.quote, g.lastWrapped(&was.quote.ip.id))
+	g.ReturnIf(either(ne(&now.kind, packet.Unreachable), ne(&now.code, packet.TooBig),
+		ne(&now.quote.ip.src, &was.quote.ip.src), ne(&now.quote.ip.dst, &was.quote.ip.dst)), bpf.Drop)
+	g.SetIf(gt(&now.mtu, packet.WrapperLen), &now.mtu, sub(&now.mtu, packet.WrapperLen))
+	g.Set(&now.sum, 0)
+	g.Set(bpf.As[uint16](&now.sum), g.fold(g.Helper(asm.FnCsumDiff, 0, 0, bpf.Address(now), unsafe.Sizeof(*now), 0)))
+	g.setLength(IPLen + unsafe.Sizeof(*now))
+	g.resize(EthLen + IPLen + unsafe.Sizeof(*now))
+	g.write(EthLen, &g.ip, IPLen)
+	g.write(EthLen+IPLen, now, unsafe.Sizeof(*now))
+	g.Return(Pass)
+}
+
+// setLength changes the frame's IP header, and not yet the kernel's.
+func (g *gateProgram) setLength(length any) {
+	g.Set(&g.ip.length, length)
+	g.Set(&g.ip.sum, 0)
+	g.Set(bpf.As[uint16](&g.ip.sum), g.checksumOf(&g.ip))
 }
 
 // proof is packet.Proof, for the frame's addresses. The kernel offers programs no SipHash.
