@@ -18,7 +18,7 @@ The receiver's gate drops any such packet that has no right proof, unless it nev
 | **Finish the packet first, and then wrap it** | Chosen. It also asks nothing of any network card. |
 
 **Cost.** Such packets lose segmentation offload, grow by 36 bytes, and share one pair of ports. Their rate was not measured. Firewalls between hosts see only UDP port 7704. Each packet to or from a floating address takes further searches of the pools.
-A packet that is too long for the path is refused even if its sender allowed fragments. Hosts of 0.4.0 and 0.5.0 cannot carry these calls between them.
+No router can cut a wrapper up, so [the gate does](wrapper-forbade-fragments.md). Hosts of 0.4.0 and 0.5.0 cannot carry these calls between them.
 
 **Left.** Whoever reads the traffic between hosts can forge the pairs that it has seen.
 

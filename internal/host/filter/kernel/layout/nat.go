@@ -51,6 +51,8 @@ const (
 	// From the switch. The address ends with the flow's natPlace. The destination address is its VM's.
 	MarkMasquerade = 0x12
 	MarkDirect     = 0x32
+	// From the gate to itself, for a copy of a packet that is to become one of its fragments. The destination address says which.
+	MarkCut = 0x52
 	// From the gate to the switch, with the VM's address as the destination. No device has such an address.
 	MarkAnswer = 0x13
 	// From the gate's one program to its other, for a packet that has not left the host. No device has this either.
@@ -147,7 +149,15 @@ type NATMaps struct {
 	Shared *NATSettings
 	// Wrapped holds WrappedStarts. Each matters for one round trip, so it is not pinned.
 	Wrapped *ebpf.Map
+	// Paths holds NarrowPaths. It is not pinned either, since routers tell again.
+	Paths *ebpf.Map
 }
+
+// NarrowPaths has each at a place that its addresses give.
+type NarrowPaths [1 << 16]NarrowPath
+
+// NarrowPath is the MTU that a router has told, at the tick Seen, for the wrappers between two floating addresses.
+type NarrowPath struct{ Src, Dst, MTU, Seen uint32 }
 
 // WrappedStarts has room for the start of the latest packet that left under each wrapper's identifier.
 type WrappedStarts [1 << 16][4]uint64

@@ -98,6 +98,10 @@ func (t *Table) openMaps(r *bpf.Resources, dir string) error {
 	}
 	m.Wrapped = wrapped
 	r.Defer(func() { wrapped.Close() })
+	if m.Paths, err = ebpf.NewMap(bpf.ArraySpec[layout.NarrowPaths]("narrow_paths", 0)); err != nil {
+		return err
+	}
+	r.Defer(func() { m.Paths.Close() })
 	settings, err := bpf.Share[layout.NATSettings](m.Settings)
 	if err != nil {
 		return err

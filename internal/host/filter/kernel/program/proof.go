@@ -68,6 +68,7 @@ func (p *program) finishBeforeWrapping() {
 
 // wrap is packet.Wrapped. No router may cut the wrapper up, since the gate could not join its pieces.
 func (g *gateProgram) wrap() {
+	g.fitPath()
 	w, proof := bpf.New[wrapper](g.Builder), g.proof(&g.secrets().Send)
 	start := bpf.As[packetStart](&g.ip)
 	id := g.Var(shr(mul(xor(shl(&g.ip.proto, 32), proof, &start.ports), packet.WrapperIDSpread), 48))
@@ -119,6 +120,7 @@ func (g *gateProgram) unwrapQuoted() {
 		report
 		_ wrapper
 	}
+	g.notePathMTU()
 	g.If(lt(&g.ip.length, IPLen+packet.WrapperLen+bpf.SizeOf[icmpError]()), g.returnRequoted)
 	was, now := bpf.New[start](g.Builder), bpf.New[report](g.Builder)
 	g.do(asm.FnSkbLoadBytes, bpf.Packet, EthLen+IPLen, bpf.Address(was), unsafe.Sizeof(*was))
