@@ -100,6 +100,8 @@ type memo struct {
 	Secrets policy.Secrets `cbor:"370,keyasint,omitzero"`
 	// Names is what the saved names must have reached to be trusted.
 	Names names.Serial `cbor:"960,keyasint,omitempty"`
+	// Exposed are the addresses that only this host's reports keep closed. It may have lost some within the last minute.
+	Exposed []policy.Addr `cbor:"511,keyasint,omitempty"`
 }
 
 // Core is an agent's state. It is not safe for concurrent use. After any call, ask Due when to call Tick.
@@ -171,6 +173,7 @@ func NewCore(now time.Time, cfg CoreConfig) (*Core, error) {
 		return nil, err
 	}
 	c.resumeNames()
+	c.SetAddresses(now, c.memo.Exposed)
 	c.witness = lease.NewWitness(c.head, time.Unix(0, min(c.memo.Vouched, now.UnixNano())))
 	return c, c.resumeWitness(now)
 }

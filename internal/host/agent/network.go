@@ -24,6 +24,12 @@ func (m *memo) secretsFor(p *wire.Profile) policy.Secrets {
 // SetAddresses gives all the addresses at which the host may answer other machines.
 func (c *Core) SetAddresses(now time.Time, addrs []policy.Addr) {
 	c.addresses = c.addressSeen.Update(now, addrs)
+	if m, exposed := c.memo, c.exposed(); m.Epoch != 0 && exposed != nil && !slices.Equal(m.Exposed, *exposed) {
+		m.Exposed = *exposed
+		if err := c.remember(m); err != nil {
+			c.Log.Warn("cannot keep the host's addresses for the next agent", "err", err)
+		}
+	}
 }
 
 // exposed returns the first few of the host's addresses that a rule could let a VM reach, or nil until the host knows the network.

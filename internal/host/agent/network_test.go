@@ -61,3 +61,20 @@ func TestAHostReportsItsAddressesInClosedNetworksApart(t *testing.T) {
 		t.Errorf("it reports %s", got)
 	}
 }
+
+func TestTheNextAgentStillReportsAnAddressThatWasJustLost(t *testing.T) {
+	first, f := atSharedEnd(t, 0)
+	first.profile = &wire.Profile{}
+	first.SetAddresses(f.now, []policy.Addr{198<<24 | 51<<16 | 100<<8})
+	c, err := NewCore(f.now, first.CoreConfig)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.profile = first.profile
+	for i, want := range []string{"[198.51.100.0]", "[]"} {
+		after := time.Duration(59+i) * time.Second
+		if c.SetAddresses(f.now.Add(after), nil); fmt.Sprint(*c.exposed()) != want {
+			t.Errorf("after %v, it reports %v", after, *c.exposed())
+		}
+	}
+}
