@@ -25,9 +25,8 @@ type HostClock struct {
 type hostClocks struct {
 	// latest has the most recently heard first.
 	latest []HostClock
-	// before are from before a reboot that is yet to be measured. Resume has moved the settings of that time by shift.
+	// before are from before a reboot that is yet to be measured. Resume has moved them with the settings of that time.
 	before []HostClock
-	shift  time.Duration
 	// off is the most that they have shown the machine to have been off, and heard when the first of them was heard again.
 	off   time.Duration
 	heard time.Time
@@ -38,7 +37,7 @@ func (d *Deadlines) HearHosts(read map[id.Token]time.Duration, steady time.Time)
 	h := &d.hosts
 	for _, was := range h.before {
 		if ahead, heard := read[was.Filter]; heard {
-			h.off, h.heard = max(h.off, was.Ahead+h.shift-ahead), cmp.Or(h.heard, steady)
+			h.off, h.heard = max(h.off, was.Ahead-ahead), cmp.Or(h.heard, steady)
 		}
 	}
 	if h.before != nil && !h.heard.IsZero() && d.countTimeOff(h.off, steady.Sub(h.heard) >= patience) {

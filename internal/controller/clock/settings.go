@@ -32,12 +32,14 @@ func (s Setting) at(steady time.Time) time.Time { return s.Agreed.Add(steady.Sub
 type Saved struct {
 	Settings []Setting   `json:"settings"`
 	Hosts    []HostClock `json:"hosts,omitempty"`
+	// BeforeReboot has the clocks that are yet to tell how long the machine was off.
+	BeforeReboot []HostClock `json:"before_reboot,omitempty"`
 }
 
 // Save should be called now and then, and whenever Unsaved holds.
 func (d *Deadlines) Save() Saved {
 	d.unsaved = false
-	return Saved{slices.Clone(d.settings), d.hosts.latest}
+	return Saved{slices.Clone(d.settings), d.hosts.latest, d.hosts.before}
 }
 
 // Unsaved reports whether something has happened since the last Save that a power cut should not erase.
@@ -48,10 +50,13 @@ func (d *Deadlines) Unsaved() bool { return d.unsaved }
 func Resume(saved Saved, rebooted bool, steady time.Time) *Deadlines {
 	d := &Deadlines{settings: slices.Clone(saved.Settings), resumed: true, rebooted: rebooted}
 	if n := len(d.settings); !rebooted {
-		d.hosts.latest = saved.Hosts
+		d.hosts.latest, d.hosts.before = saved.Hosts, saved.BeforeReboot
 	} else if n > 0 {
-		d.hosts.before, d.hosts.shift = saved.Hosts, steady.Sub(d.settings[n-1].Ended)
-		shift(d.settings, d.hosts.shift)
+		by := steady.Sub(d.settings[n-1].Ended)
+		shift(d.settings, by)
+		for _, c := range saved.Hosts {
+			d.hosts.before = append(d.hosts.before, HostClock{c.Filter, c.Ahead + by})
+		}
 	}
 	return d
 }
