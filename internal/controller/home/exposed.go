@@ -25,3 +25,15 @@ func CheckClosedToVMs(spec ControllerSpec, b *backup.Backup) error {
 	}
 	return nil
 }
+
+// checkOutsidePools refuses an address that a tenant has or may get, which no firewall makes safe.
+func checkOutsidePools(spec ControllerSpec, st *state.State) error {
+	record, err := (&Controller{controllerSettings: controllerSettings{ControllerSpec: spec}}).Record()
+	if err != nil {
+		return err
+	}
+	if refusal := st.CheckSuccessor(&record); refusal != nil {
+		return refusal
+	}
+	return nil
+}

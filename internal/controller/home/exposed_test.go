@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/node/access"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 )
 
@@ -30,4 +32,16 @@ func TestAControllerIsRestoredOnlyWhereNoVMReachesIt(t *testing.T) {
 	wantError(t, CheckClosedToVMs(spec, b), "at 192.0.2.40")
 	spec.Advertise = founder(t, "192.0.2.1").Advertise
 	wantError(t, CheckClosedToVMs(spec, b), "at 192.0.2.40")
+}
+
+func TestNoControllerIsRestoredInsideAPool(t *testing.T) {
+	st := state.New()
+	operator := st.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: [32]byte{1}, Revision: revision.Current}}).Token
+	if err := st.Apply(&state.Command{Actor: operator, AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}}).Err; err != nil {
+		t.Fatal(err)
+	}
+	var saved bytes.Buffer
+	check(t, st.Snapshot()(&saved))
+	keep := func(access.Access) error { return nil }
+	wantError(t, Restore(keep, founder(t, "10.0.0.1"), &backup.Backup{State: saved.Bytes()}, SuspendAll), "in the pool 10.0.0.0/24")
 }

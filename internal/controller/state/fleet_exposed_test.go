@@ -111,3 +111,16 @@ func TestAClosureCoversTheFloatingPoolsWithinIt(t *testing.T) {
 		step(Command{DecideNetwork: &DecideNetwork{Prefix: pool, Open: true}}, false)
 	}
 }
+
+func TestNoPoolLiesBeyondAHostsFullReport(t *testing.T) {
+	f, beyond := newFixture(t, 1, "10.0.0.0/24"), Command{AddPool: &AddPool{Prefix: prefix("203.0.113.0/28"), Floating: true}}
+	var addrs []policy.Addr
+	for i := range policy.Addr(wire.MaxExposed) {
+		addrs = append(addrs, prefix("10.96.0.0/24").Addr+i)
+	}
+	f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{}, Sheltered: addrs}})
+	f.refused(beyond, CodeConflict, "10.96.0.63", "host-")
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("10.80.0.0/24")}})
+	f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{}, Sheltered: addrs[1:]}})
+	f.must(beyond)
+}

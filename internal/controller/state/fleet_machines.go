@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // No tenant is given the address of a host or a controller: its host, or the routers, would send that machine's traffic to the VM.
@@ -98,9 +99,42 @@ func (s *State) AddressClashes() (clashes []string) {
 
 // checkOutsidePools refuses a controller that would join with an address in a pool. One that records itself is there already, and must be barred.
 func (w *write) checkOutsidePools(c *Controller) *Error {
-	for _, a := range c.ips() {
-		if pool, inPool := w.PoolAt(a); inPool && w.actor != nil && w.holds(revision.PoolsAvoidEveryAddress) {
+	if w.actor == nil || !w.holds(revision.PoolsAvoidEveryAddress) {
+		return nil
+	}
+	return w.refuseInPools(c.ips())
+}
+
+// CheckSuccessor refuses to restore a controller inside a pool, unless at an address that a controller had.
+func (s *State) CheckSuccessor(c *Controller) *Error {
+	had := s.controllerIPs()
+	return s.refuseInPools(slices.DeleteFunc(c.ips(), func(a policy.Addr) bool { return slices.Contains(had, a) }))
+}
+
+func (s *State) refuseInPools(listensAt []policy.Addr) *Error {
+	for _, a := range listensAt {
+		if pool, inPool := s.PoolAt(a); inPool {
 			return refuse(CodeConflict, "addresses", "the controller would listen at %s, which is in the pool %s: choose another address", a, pool)
+		}
+	}
+	return nil
+}
+
+// checkAllReported refuses a pool that may hold an address for which a host's report had no room. A host reports its lowest.
+func (w *write) checkAllReported(p policy.Prefix) *Error {
+	if !w.holds(revision.PoolsAvoidEveryAddress) {
+		return nil
+	}
+	for _, host := range w.hostNames.Values() {
+		h := w.hosts.Get(host)
+		for _, report := range [][]policy.Addr{h.Exposed, h.Sheltered} {
+			if len(report) < wire.MaxExposed {
+				continue
+			}
+			if last := slices.Max(report); p.Addr > last {
+				return refuse(CodeConflict, "cidr", "%s may hold an address of host %s, which has too many to report those above %s: leave it fewer than %d further addresses, and try again a minute later",
+					p, h.Name, last, wire.MaxExposed)
+			}
 		}
 	}
 	return nil

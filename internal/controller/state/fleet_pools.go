@@ -151,6 +151,9 @@ func (w *write) addPool(p policy.Prefix, floating bool) *Error {
 			}
 		}
 	}
+	if err := w.checkAllReported(p); err != nil {
+		return err
+	}
 	if len(w.addresses.pools) >= MaxPools {
 		return refuse(CodeQuota, "", "there are %d pools already, which is the limit", MaxPools)
 	}
