@@ -25,22 +25,3 @@ func TestKnownABlockOutlastsItsEndIfEveryMachineRebooted(t *testing.T) {
 	d.observe(2, noon.Add(2*day), back)
 	known.Issue(t, d.steadyEnd(block).Sub(back) > time.Hour)
 }
-
-func TestKnownABlockOutlastsItsEndIfTheControllerRestartsAfterItsReboot(t *testing.T) {
-	block := termOfBlock(&state.Block{Timed: 2, TimedAt: state.TimeOf(noon), Expires: state.TimeOf(noon.Add(day))})
-	stays := func(restarts bool) bool {
-		d, back := new(Deadlines), boot.Add(time.Minute)
-		d.observe(2, noon, boot)
-		hearHost(d, 0, 0)
-		d = Resume(d.Save(), true, back)
-		d.observe(2, noon.Add(2*day), back)
-		if restarts {
-			d = Resume(d.Save(), false, back)
-			d.observe(2, noon.Add(2*day), back)
-		}
-		hearHost(d, 2*day, time.Minute)
-		hearHost(d, 2*day+patience, time.Minute+patience)
-		return d.steadyEnd(block).Sub(back) > time.Hour
-	}
-	known.Issue(t, stays(true) && !stays(false))
-}

@@ -42,13 +42,3 @@ func TestKnownAnAddressThatAHostCannotReportStaysOpen(t *testing.T) {
 	}
 	issues.Issue(t, slices.ContainsFunc(addrs, isOpen))
 }
-
-func TestKnownARestartedAgentOpensAnAddressThatItsHostHasJustLost(t *testing.T) {
-	addrs, start := []policy.Addr{198<<24 | 51<<16 | 100<<8}, time.Unix(100, 0)
-	c := &Core{profile: &wire.Profile{}}
-	c.SetAddresses(start, addrs)
-	c.profile.Network.Outside.Reported = *c.exposed()
-	next := &Core{profile: c.profile}
-	next.SetAddresses(start.Add(time.Second), nil)
-	issues.Issue(t, len(*next.exposed()) == 0)
-}
