@@ -29,6 +29,21 @@ func (p phrase) address() int {
 	return i
 }
 
+func (p phrase) hasDirection() bool { return ruletext.IsDirection(p.words[0]) }
+
+func (p phrase) hasTraffic() bool {
+	i := slices.IndexFunc(p.words, func(word string) bool { return !ruletext.IsDirection(word) && !ruletext.IsLink(word) })
+	return i >= 0 && i != p.address() && !isUntil(p.words[i])
+}
+
+// link is the word before the address, if there is one.
+func (p phrase) link() string {
+	if at := p.address(); at > 0 {
+		return strings.ToLower(p.words[at-1])
+	}
+	return ""
+}
+
 func isUntil(word string) bool { return strings.EqualFold(word, "until") }
 
 // ReadArguments takes blocks with or without quotes, unless their words could be grouped in two ways.
@@ -85,14 +100,18 @@ func (p phrase) takes(word string, parted bool) bool {
 
 // checkApart refuses two blocks of which one may be meant to say something about the other.
 func checkApart(a, b phrase) error {
+	// One block has neither two directions nor two kinds of traffic.
+	apart := b.afterComma || a.hasDirection() && b.hasDirection() || a.hasTraffic() && b.hasTraffic()
 	switch {
 	case !a.hasAddress() && ruletext.IsLink(b.words[0]):
 		return fmt.Errorf("%.80q and %.80q could be one block or two: put one block in one pair of quotes, or begin the second with its direction", a, b)
 	case b.afterQuote:
 		return nil
-	case a.isBare() && !b.hasAddress() && !b.afterComma:
+	case !apart && a.hasAddress() && !b.hasAddress():
 		return fmt.Errorf(`%.80q and %.80q could be one block or two: write one as in "ingress tcp/22 from ADDRESS", or quote each`, a, b)
-	case a.address() > 0 && b.isBare():
+	case !apart && b.link() != "" && a.link() != b.link() && (a.link() != "" || ruletext.IsLink(b.words[0])):
+		return fmt.Errorf("%.80q and %.80q could be one block or two: a block has one address, network or range (FIRST-LAST), so give one, or quote each block", a, b)
+	case a.address() > 0 && b.isBare(), a.hasTraffic() && ruletext.IsLink(b.words[0]):
 		return fmt.Errorf("%.80q may or may not share the traffic of %.80q: give the traffic of several addresses with --only, or quote each block", b, a)
 	case !a.hasEnd() && b.hasEnd():
 		return fmt.Errorf("%.80q may or may not share the end of %.80q: give the life of several blocks with --ttl, or quote each", a, b)

@@ -125,6 +125,8 @@ func (t table) cutRow(text string) (cells []cell, comment, rest string, _ error)
 // beforeComment matches a line up to its comment. A quoted cell may hold comment signs, and span lines.
 var beforeComment = regexp.MustCompile(`^( *("[^"]*")+)?([,\t] *("[^"]*")+|[^#;\n])*`)
 
+var spacedSemicolon = regexp.MustCompile(`^[^;\n]*[ \t];`)
+
 // cutLine is cutRow for a file with no heading.
 func cutLine(text string) (cells []cell, comment, rest string, _ error) {
 	body := beforeComment.FindString(text)
@@ -151,8 +153,12 @@ func cutLine(text string) (cells []cell, comment, rest string, _ error) {
 		return cells, "", rest, nil
 	}
 	doubted, _, _ := strings.Cut(marked, "#")
-	for _, c := range looseCells(doubted, ';', afterSemicolon) {
-		if c.isEntry() || c.mayBelongToBlock() {
+	before, r := tidy(body), afterSemicolon
+	if addressOnly.MatchString(before) && spacedSemicolon.MatchString(text) {
+		r = remark
+	}
+	for _, c := range looseCells(doubted, ';', r) {
+		if c.isEntry() || c.mayBelongTo(before) {
 			return nil, "", "", strayWords(c.text)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
@@ -19,6 +20,8 @@ const (
 	unnamed role = iota
 	// afterSemicolon is a comment, unless the file is a table with semicolons and no heading.
 	afterSemicolon
+	// remark follows an address, a space and a semicolon, as no program writes a table.
+	remark
 	note
 	prefixLength
 	// qualifier is a port, a protocol, a direction or an end. A table does not say whose port it is, or in which zone a time.
@@ -39,6 +42,9 @@ var (
 	qualifierHeading = regexp.MustCompile(`\b([ds]?ports?|proto|protocols?|direction|traffic|until|expir\w*|ttl)\b`)
 	addressHeading   = regexp.MustCompile(`\b(ip|ipv|ipaddress|add?r\w*|net|network|subnet|cidr|prefix|range|host|source|src|\w*block\w*|\w*list)(e?s)?\b`)
 	noteHeading      = regexp.MustCompile(`\b(desc|description|comment|note|remark|reason|why|name|label|tag|category|categories|ticket|id|country|date|time|timestamp|seen|year|score|confidence|severity|priority|rank|asn)s?\b`)
+	sizeHeading      = regexp.MustCompile(`\b(bits?|bitcount|\w*mask\w*|prefixlen\w*|slash)\b`)
+	startHeading     = regexp.MustCompile(`\b(start\w*|first|begin\w*|base|from|net|network|subnet|range|prefix|cidr)\b`)
+	amountHeading    = regexp.MustCompile(`^((count|total|number) ?)+$`)
 	tallyHeading     = regexp.MustCompile(`\b(count|total|number|no|hit|report|attempt|attack|event|packet|byte)s?\b`)
 )
 
@@ -53,6 +59,8 @@ func roleOf(heading string) role {
 		return prefixLength
 	case qualifierHeading.MatchString(words):
 		return qualifier
+	case sizeHeading.MatchString(words): // "number of bits" may count the host's or the network's
+		return unnamed
 	case noteHeading.MatchString(words), tallyHeading.MatchString(words) && !addressHeading.MatchString(words): // a count of addresses is a network's size
 		return note
 	}
@@ -68,6 +76,8 @@ var (
 	dateOrTime = regexp.MustCompile(`^(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{2,4})?,? ?(\d\d?:\d\d[\d:.+ -]*)?$`)
 	// blockPart matches an address, traffic or an end amid other words.
 	blockPart = regexp.MustCompile(`(?i)` + quad + `|\b(tcp|udp|icmp|ports?)[ /:=]*\d|\d/(tcp|udp)\b|\buntil \d|(^| )/\d`)
+	// lengthPart matches a prefix length that a word names, or that a separator parts from the rest of its cell.
+	lengthPart = regexp.MustCompile(`(?i)(^|[,;|]) *([0-2]?\d|3[0-2])(\.0+)? *($|[,;|])|^\d\d?[ -]?bits?\b|^/ ?\d|^(prefix|(net)?mask|cidr|bits|len|length| )+[ :=/]*\d\d?\b`)
 	// lengthCell allows for a spreadsheet's decimals.
 	lengthCell      = regexp.MustCompile(`^/? ?0*(\d+)([.,]0+)?$`)
 	mayBeginNetwork = regexp.MustCompile(`^(\d{1,3}\.){3}\d{0,2}[02468]$`)
@@ -112,6 +122,13 @@ func readRow(cells []cell) (entry, description string, _ error) {
 		}
 	}
 	entry = cells[i].text
+	if mayBeginNetwork.MatchString(entry) && startHeading.MatchString(headingWords(cells[i].heading)) {
+		for j, c := range cells {
+			if amountHeading.MatchString(headingWords(c.heading)) { // it may count the addresses
+				cells[j].role = unnamed
+			}
+		}
+	}
 	return complete(entry, slices.Delete(cells, i, i+1))
 }
 
@@ -130,7 +147,7 @@ func complete(entry string, others []cell) (_, description string, err error) {
 			entry, err = withLength(entry, c)
 		case c.role == qualifier:
 			err = fmt.Errorf(`%.40q under %.40q would not be a part of the block: write whole blocks, such as "tcp/22 from ADDRESS until TIME", or leave that out and use --only or --ttl`, c.text, c.heading)
-		case c.mayBelongToBlock():
+		case c.mayBelongTo(entry):
 			err = strayWords(c.text)
 		default:
 			notes = append(notes, c.text)
@@ -142,11 +159,23 @@ func complete(entry string, others []cell) (_, description string, err error) {
 	return entry, strings.Join(notes, " "), nil
 }
 
-func (c cell) mayBelongToBlock() bool {
-	if c.role == note {
+func (c cell) mayBelongTo(entry string) bool {
+	switch {
+	case c.role == note:
+		return false
+	case leadingAddress.MatchString(c.text), lengthPart.MatchString(c.text):
+		return true
+	case c.role == remark:
 		return false
 	}
-	return leadingAddress.MatchString(c.text) || blockWords.MatchString(c.text) && !dateOrTime.MatchString(c.text) || c.role == unnamed && blockPart.MatchString(c.text)
+	return c.beginsWithLengthOf(entry) || blockWords.MatchString(c.text) && !dateOrTime.MatchString(c.text) || c.role == unnamed && blockPart.MatchString(c.text)
+}
+
+// beginsWithLengthOf reports whether the cell's first word is the length of a network that begins at the address.
+func (c cell) beginsWithLengthOf(address string) bool {
+	first, _, _ := strings.Cut(c.text, " ")
+	network, err := netip.ParsePrefix(address + "/" + first)
+	return err == nil && !network.IsSingleIP() && network == network.Masked()
 }
 
 func withLength(entry string, length cell) (string, error) {
