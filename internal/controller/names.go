@@ -30,13 +30,13 @@ func (c *controller) answerName(w http.ResponseWriter, r hostRequest, q *names.Q
 	case !slices.Contains(ledger.Host(r.host).Tenants(), q.Tenant):
 		return errors.New("the host has no VM of that tenant")
 	}
-	answer := st.LookUpName(q.Tenant, q.Name)
-	if answer.Target.Group != 0 && answer.MembersFrom == 0 {
+	if st.MustNameGroups(q.Tenant, q.Name) {
 		if err := c.nameGroups(r, q.Tenant); err != nil {
 			return err
 		}
 		return c.answerName(w, r, q)
 	}
+	answer := st.LookUpName(q.Tenant, q.Name)
 	answer.Pause = c.questions.Pause(c.Now(), q.Tenant)
 	_, err := w.Write(wire.Marshal(answer))
 	return err

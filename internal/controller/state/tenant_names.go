@@ -19,12 +19,25 @@ func (s *State) LookUpName(owner id.Tenant, n names.Name) names.Answer {
 		a.MembersFrom, a.Quarantined = s.ledger.Naming(owner).GroupsSince, slices.ContainsFunc(t.Quarantines, isProper)
 		a.HasMembers = s.hasMembersInForce(a.Target.Group)
 	}
-	below := fromTheRoot(n)
-	for key := range t.dottedNames.From(below + "\x00") {
-		a.HasChildren = strings.HasPrefix(key, below)
-		break
+	a.HasChildren = t.hasNamesBeneath(n)
+	if stem := n.Stem(); stem != n {
+		a.VacantStem = s.targetOf(owner, stem) == names.Target{} && !t.hasNamesBeneath(stem)
 	}
 	return a
+}
+
+// MustNameGroups reports whether the tenant's NamesGroups must be logged before a host is told of a name.
+// That goes for an absent group too, or its first member would not wait for the host that denies it.
+func (s *State) MustNameGroups(owner id.Tenant, n names.Name) bool {
+	return n.Group && s.ledger.Naming(owner).GroupsSince == 0
+}
+
+func (t *tenant) hasNamesBeneath(n names.Name) bool {
+	below := fromTheRoot(n)
+	for key := range t.dottedNames.From(below + "\x00") {
+		return strings.HasPrefix(key, below)
+	}
+	return false
 }
 
 func (s *State) hasMembersInForce(g id.Group) bool {
@@ -111,6 +124,25 @@ func (ed *editor) announceRenames(e *effect) {
 			*ops = append(*ops, policy.Op{Kind: policy.Renamed, Group: d.After.ID})
 		}
 	}
+	if exact {
+		*ops = append(*ops, e.replacedGroups()...)
+	}
+}
+
+// replacedGroups has an op for each deleted group whose name another takes. A mere deletion has none, since the op counts as a grant.
+func (e *effect) replacedGroups() (ops []policy.Op) {
+	taken := map[string]bool{}
+	for _, d := range e.groups {
+		if d.After != nil && (d.Before == nil || d.Before.Name != d.After.Name) {
+			taken[strings.ToLower(d.After.Name)] = true
+		}
+	}
+	for _, d := range e.groups {
+		if d.Before != nil && d.After == nil && taken[strings.ToLower(d.Before.Name)] {
+			ops = append(ops, policy.Op{Kind: policy.Renamed, Group: d.Before.ID})
+		}
+	}
+	return ops
 }
 
 // renames notes a new name, which costs hosts what a grant does.

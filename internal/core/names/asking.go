@@ -47,6 +47,9 @@ func (b *Book) Learn(t Ticket, n Name, a Answer) {
 	p.askGap = max(leastAskGap, time.Duration(a.Hosts)*askGapPerHost)
 	p.pauseEnds = t.at + a.Pause
 	b.put(p, &entry{Fact: a.Fact, name: n, doubted: a.At < p.renamedAt})
+	if a.VacantStem {
+		b.put(p, &entry{Fact: Fact{At: a.At}, name: n.Stem(), doubted: p.renamedAt > a.At})
+	}
 }
 
 // Doubted gives, of each tenant, a name in use to ask for before a VM next does, so that an outage finds it known.

@@ -204,6 +204,27 @@ func TestADottedNameIsNoVMsUntilAVMTakesIt(t *testing.T) {
 	}
 }
 
+func TestOneAnswerServesAllNamesBeneathAVacantStem(t *testing.T) {
+	h, first, other := newHost(t), Name{Text: "a.s3.corp"}, Name{Text: "x.b.s3.corp"}
+	ticket, _ := h.BeginAsking(h.now, 1)
+	vacant := Answer{Fact: Fact{At: h.Head()}, VacantStem: true}
+	h.Learn(ticket, first, vacant)
+	h.bind(10, 7)
+	h.restart(h.Save())
+	h.wants(other, Absent)
+	h.wants(Name{Text: "a.s4.corp"}, Unknown)
+
+	ticket, _ = h.BeginAsking(h.now, 1)
+	h.hear(policy.Op{Kind: policy.Renamed, VM: policy.VM{Addr: 10}, Name: other.Digest()})
+	h.wants(other, Unknown)
+	h.Learn(ticket, first, vacant) // The rename has overtaken it.
+	h.wants(other, Unknown)
+	for _, taken := range []Fact{{At: h.Head(), HasChildren: true}, {At: h.Head(), Target: Target{VM: 7, Addr: 10}}} {
+		h.learnFact(1, other.Stem(), taken)
+		h.wants(other, Unknown)
+	}
+}
+
 func TestAGroupGivesNoMemberBeforeItsChangesWaitForTheHostNorInQuarantine(t *testing.T) {
 	h := newHost(t)
 	h.bind(1, 1, 5)

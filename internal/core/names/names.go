@@ -41,13 +41,21 @@ func Parse(domain string) (Name, bool) {
 // MayBeOperators reports whether the name, if no VM has it, may lie in a zone of the operator's, such as corp.internal.
 func (n Name) MayBeOperators() bool { return !n.Group && strings.Contains(n.Text, ".") }
 
-// Digest is zero unless MayBeOperators. It is of the last two labels, which a name shares with all dotted ones above it.
+// Stem is the last two labels of a name that MayBeOperators, which it shares with all dotted ones above it. Any other name is its own.
+func (n Name) Stem() Name {
+	if !n.MayBeOperators() {
+		return n
+	}
+	above := n.Text[:strings.LastIndexByte(n.Text, '.')]
+	return Name{Text: n.Text[strings.LastIndexByte(above, '.')+1:]}
+}
+
+// Digest is of the Stem, and zero unless MayBeOperators.
 func (n Name) Digest() policy.NameDigest {
 	if !n.MayBeOperators() {
 		return 0
 	}
-	above := n.Text[:strings.LastIndexByte(n.Text, '.')]
-	return policy.NameDigest(crc32.ChecksumIEEE([]byte(n.Text[strings.LastIndexByte(above, '.')+1:])) | 1)
+	return policy.NameDigest(crc32.ChecksumIEEE([]byte(n.Stem().Text)) | 1)
 }
 
 func (n Name) isID() bool {
@@ -101,4 +109,6 @@ type Answer struct {
 	Hosts int `cbor:"2,keyasint"`
 	// Pause is how long the host must put no further question of that tenant's.
 	Pause time.Duration `cbor:"3,keyasint,omitempty"`
+	// VacantStem says that no VM has the name's Stem, or any name beneath that.
+	VacantStem bool `cbor:"9,keyasint,omitempty"`
 }

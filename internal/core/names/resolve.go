@@ -38,7 +38,7 @@ func (b *Book) Resolve(t id.Tenant, n Name, most int, asked id.Version) Result {
 		return Result{Outcome: Unserved}
 	}
 	p := b.page(t)
-	e, known := p.entries.Get(n)
+	e, known := p.entryFor(n)
 	if !known || e.doubted && e.At < asked {
 		return Result{}
 	}
@@ -76,4 +76,13 @@ func (b *Book) Resolve(t id.Tenant, n Name, most int, asked id.Version) Result {
 		return Result{Outcome: Present}
 	}
 	return Result{Outcome: Absent}
+}
+
+// entryFor gives a name's own entry, or else that of its stem if that is vacant. The same ops end both.
+func (p *page) entryFor(n Name) (*entry, bool) {
+	if e, known := p.entries.Get(n); known {
+		return e, true
+	}
+	e, known := p.entries.Get(n.Stem())
+	return e, known && e.Target == Target{} && !e.HasChildren
 }

@@ -109,7 +109,7 @@ const (
 	CrashesOutliveMoves = Rule(Release050)
 	// RepeatsWait has a resize, a suspension or a resumption wait for its VMs even if it asks nothing new of them yet.
 	RepeatsWait = Rule(Release050)
-	// NamesStayKnown dates each tenant's last rename, and tells its hosts of a new VM's dotted name and of the whole tenant's quarantine.
+	// NamesStayKnown dates each tenant's last rename, and tells its hosts of a new VM's dotted name, of a replaced group and of the whole tenant's quarantine.
 	NamesStayKnown = Rule(Release050)
 	// ResultsHashed keeps a running hash of all results, by which replicas check each other.
 	ResultsHashed = Rule(Release050)
