@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -71,4 +72,13 @@ func TestKnownASavedPlanFollowsANameInRulesThatAreKnownLate(t *testing.T) {
 	_ = w.command("apply", "saved").Run() // it ought to fail
 	rules := must(w.Group(t.Context(), "b")).Rules
 	known.Issue(t, len(rules) > 0 && rules[0].PeerName == "a")
+}
+
+func TestKnownATaintedVMIsDeletedAfterASuccessorThatIsNotToRun(t *testing.T) {
+	w, old := withGuest(t, new(atomic.Bool))
+	w.tofu("taint", "palisade_vm.a")
+	w.write(vmCalled("a", "b", "stopped = true\n lifecycle { create_before_destroy = true }"))
+	_ = w.command("apply").Run() // it ought to fail
+	_, err := w.VM(t.Context(), old)
+	known.Issue(t, isMissing(err))
 }

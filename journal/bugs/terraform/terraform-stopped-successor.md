@@ -10,4 +10,4 @@ Found by a tester who tried to break the provider's fixes for 0.5.0. Release 0.4
 
 **Cost.** Such a VM takes two applies, even if its old disk was never used.
 
-**Test.** `TestNoDiskIsDeletedForASuccessorThatIsNotToRun`, in which a proxy shows the old VM with an image.
+**Test.** `TestNoDiskIsDeletedForASuccessorThatIsNotToRun`, in which a proxy shows the old VM with an image. `TestKnownATaintedVMIsDeletedAfterASuccessorThatIsNotToRun` shows what is left: under `create_before_destroy`, nothing ties a tainted VM to a successor of another name.
