@@ -1,4 +1,4 @@
-about: A host gives the address that a name had, without a look at its filter.
+about: A host gives the address that a name had, and heeds neither its updates nor its filter.
 tests:
   - package: internal/lab/sim
     run: TestNamesKeepThePromises
@@ -9,3 +9,8 @@ edits:
       v.ID == e.Target.VM
     new: |
       v.ID != 0 || e.Target.VM != 0
+  - file: internal/core/names/follow.go
+    old: |
+      e.Target.VM == op.VM.ID
+    new: |
+      e.Target.VM != 0
