@@ -110,6 +110,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [An audit from the outside](measurements/audit.md) (partly superseded)
 - [The baseline](measurements/baseline.md)
 - [What the fixes of 0.3.1 cost](measurements/cost-of-0.3.1.md)
+- [What the fixes of 0.5.0 cost](measurements/cost-of-0.5.0.md)
 - [The fault workloads at 4,000 hosts](measurements/faults-at-size.md)
 - [Five times Kestrel on five controllers](measurements/five-times-kestrel.md)
 - [A controller's memory over half an hour](measurements/half-an-hour.md)
@@ -135,12 +136,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [An empty set, and the zero time, passed for absent ones](bugs/api/blank-set-and-zero-time.md)
 - [Two blocks given as arguments became one](bugs/api/block-arguments-merged.md)
 - [Block lists were read by guessing](bugs/api/block-lists-misread.md)
+- [One block in an unusual order became two wide ones](bugs/api/block-words-split.md)
 - [Reads, merges and checks outside the log](bugs/api/checks-outside-the-log.md)
 - [A command fails though its retry learns that it took effect](bugs/api/cli-fails-on-already-applied.md)
 - [A clock that was set back revived an expired token](bugs/api/clock-set-back-revived-token.md)
 - [The console lost what was typed in a form](bugs/api/console-lost-typed-text.md)
 - [The console restored over a disk that had changed](bugs/api/console-restored-over-a-change.md)
 - [Small wrongs of the console](bugs/api/console-small-wrongs.md)
+- [`vm flows` called a cut connection established](bugs/api/cut-connection-shown-established.md)
 - [A cut-off controller gave every new client a date that the others refused](bugs/api/cut-off-controller-gave-old-date.md)
 - [A dead controller hid the others' reason for a refusal](bugs/api/dead-endpoint-hid-refusal.md)
 - [A write that took effect got a refusal](bugs/api/done-but-refused.md)
@@ -152,6 +155,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [`If-Match` was ignored on some routes, and missed some members](bugs/api/if-match-ignored.md)
 - [A JSON export could not be applied, and one untrusted endpoint stopped failover](bugs/api/json-export-and-untrusted-endpoint.md)
 - [Idempotency keys were forgotten in seconds](bugs/api/keys-forgotten.md)
+- [A token that was made after a move read another group's snapshot](bugs/api/later-token-read-snapshot.md)
 - [A group's token could not apply its own export](bugs/api/limited-token-could-not-apply.md)
 - [A list was confirmed before a grant that it kept](bugs/api/list-confirmed-before-its-grant.md)
 - [Lists dropped or repeated a renamed VM or group](bugs/api/list-skips-renamed.md)
@@ -159,10 +163,12 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Null, empty and zero passed for absent](bugs/api/null-for-absent.md)
 - [One controller's clock revived or deleted tokens](bugs/api/one-clock-judged-tokens.md)
 - [A dry run said that a change may have been made](bugs/api/plan-and-probe-in-doubt.md)
+- [A prefix length could still become a description](bugs/api/prefix-length-became-description.md)
 - [A read-only token read what was typed at a serial console](bugs/api/read-only-token-read-console.md)
 - [A controller that was removed while it joined got the authority's key](bugs/api/removed-joiner-got-the-key.md)
 - [A repeated `agent join` ignored its flags](bugs/api/repeated-join-ignored-flags.md)
 - [A limited token reached another group's data through a snapshot](bugs/api/reset-gave-forbidden-snapshot.md)
+- [A block outlasted its end if the controller restarted just after a reboot](bugs/api/restart-after-reboot-kept-a-block.md)
 - [As a controller restarted, one clock set a token's life](bugs/api/restart-set-token-life.md)
 - [An edit of one rule altered another](bugs/api/rule-edit-altered-another.md)
 - [A second drain said enforced at once](bugs/api/second-drain-says-enforced.md)
@@ -180,8 +186,10 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A host deleted every disk that its list lacked](bugs/disks/absence-deleted-disks.md) (superseded)
 - [A bare layer of 0.3.0 replaced a good disk](bugs/disks/bare-layer-replaced-disk.md)
 - [One broken connection failed a whole restore](bugs/disks/bucket-hiccup-not-retried.md)
+- [A host's shutdown that was called off marked a sound disk as old](bugs/disks/called-off-shutdown-condemned-disk.md)
 - [A cold move erased the rescue disk](bugs/disks/cold-move-erased-rescue-disk.md)
 - [A copy over a guest was forgotten when its QEMU ended](bugs/disks/copy-forgotten-with-its-qemu.md) (superseded)
+- [A copy from before the upgrade passed for a running guest's disk](bugs/disks/copy-from-before-upgrade-unseen.md)
 - [A copy in a running guest's place passed for its disk](bugs/disks/copy-in-running-guests-place.md)
 - [A file that was copied over a running guest's disk went unnoticed](bugs/disks/copy-over-running-disk-unseen.md)
 - [A guest on a kept disk that ignored its button blocked its VM for good](bugs/disks/deaf-guest-blocked-its-vm.md)
@@ -208,6 +216,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A bucket that had lost an object failed all of that VM's later snapshots](bugs/disks/lost-object-ended-snapshots.md)
 - [A disk that was copied over a guest booted with no crash shown](bugs/disks/mixed-disk-booted-unseen.md) (superseded)
 - [An old copy of a store booted after its host's orderly shutdown](bugs/disks/old-copy-booted-after-shutdown.md)
+- [A bucket's outage put sound snapshots in doubt](bugs/disks/outage-put-snapshots-in-doubt.md)
 - [A store that filled during a snapshot stayed full](bugs/disks/paused-guest-pinned-scratch.md)
 - [A power cut lost a new guest's base](bugs/disks/power-cut-lost-base.md)
 - [Copying a missing folder back booted a blank disk](bugs/disks/put-back-booted-blank.md) (superseded)
@@ -249,12 +258,16 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A host of over 4,095 tenants could never load a snapshot](bugs/filter/many-tenants.md)
 - [`window_full` refused the narrowing of a rule](bugs/filter/narrowing-refused.md)
 - [A VM reached ports that no rule allows, through its checksum offload](bugs/filter/offloaded-checksum-rewrites-port.md)
+- [A pool could hold a host's 65th address](bugs/filter/pool-beyond-a-full-report.md)
 - [A tenant was given a host's address](bugs/filter/pool-holds-a-machine.md) (partly superseded)
 - [Another qdisc, or a lack of descriptors, stopped the agent](bugs/filter/qdisc-and-descriptors-stopped-agent.md)
 - [A new VM's refusals counted the packets of its address's last holder](bugs/filter/refusals-passed-to-next-vm.md)
 - [Repairs and restarts waited for NAT sweeps and VMs' work](bugs/filter/repair-waited-for-vm-work.md)
+- [An agent's restart opened an address that its host had just lost](bugs/filter/restart-forgot-a-lost-address.md)
+- [A router's short quote hid the path's MTU between floating addresses](bugs/filter/short-quote-of-a-wrapper.md)
 - [One VM's sweep of its host's network cost other tenants their packets](bugs/filter/sweep-filled-neighbour-table.md)
 - [A verdict's cost grew with the window](bugs/filter/verdict-cost.md)
+- [A long datagram never crossed a narrow path between floating addresses](bugs/filter/wrapper-forbade-fragments.md)
 
 ## Bugs: guests
 
@@ -379,15 +392,18 @@ After adding a page, run `journal/index.sh` to update this index.
 
 ## Bugs: names
 
+- [A group that was asked for too early stayed absent](bugs/names/awaited-group-denied.md)
 - [The forwarder altered or lost valid messages](bugs/names/forwarder-rewrote-answers.md)
 - [A group's name gave members whose removal was confirmed](bugs/names/group-name-kept-removed-member.md)
 - [Groups' names failed under the documented rate](bugs/names/group-names-failed-under-limit.md)
 - [One tenant's large answers used up its neighbours' queries](bugs/names/large-answers-starved-neighbours.md)
 - [One lost query moved a host to its fallback resolver for good](bugs/names/lost-query-demoted-resolver.md)
 - [A killed agent, or a shed, forgot names in use](bugs/names/names-in-use-were-forgotten.md)
+- [The operator's names failed beyond 50 new ones a second](bugs/names/operators-names-hit-question-limit.md)
 - [In an outage, each lookup of an operator's name took seconds](bugs/names/outage-stalled-operators-names.md)
 - [Names that exist got NXDOMAIN](bugs/names/refused-name-said-not-to-exist.md)
 - [A renamed name gave its former VM](bugs/names/renamed-name-gave-old-vm.md)
+- [A replaced group's name failed in a later outage](bugs/names/replaced-group-not-asked-again.md)
 - [A name got NXDOMAIN during an atomic replacement](bugs/names/replaced-vms-name-was-absent.md)
 - [One VM's queries by TCP used up its host's ports](bugs/names/tcp-queries-used-up-ports.md)
 - [A whole tenant's quarantine left its VMs in their groups' names](bugs/names/tenant-quarantine-changed-no-name.md)
@@ -464,6 +480,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A backup succeeds and cannot be restored](bugs/restore/backup-unrestorable.md)
 - [A cloned witness let a lease outlive a restore](bugs/restore/clone-outlived-restore.md)
 - [During a restore's hold, `explain` and the trail called the backup in force](bugs/restore/explain-in-force-during-restore.md)
+- [After an old backup was restored, every host's own address rested](bugs/restore/own-address-rested-after-restore.md)
 - [A restore that broke off cannot be run again](bugs/restore/restore-cannot-be-rerun.md)
 - [A restore's hold confirmed what the backup already satisfied](bugs/restore/restore-confirms-no-op.md)
 - [After a restore, `--at` answers for no earlier moment](bugs/restore/restore-ends-past-answers.md)
@@ -474,6 +491,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [After a restore, `status` says that hosts which hold leases have not joined](bugs/restore/restore-misnames-moved-witnesses.md)
 - [In a restore, VMs' packets reached the controller](bugs/restore/restore-opens-controller.md)
 - [`restore` refused a freshly formatted disk](bugs/restore/restore-refused-fresh-disk.md)
+- [A controller could be restored at a VM's address](bugs/restore/restored-inside-a-pool.md)
 - [A restore's review ended the doubt about old tokens](bugs/restore/review-settled-old-tokens.md)
 - [After a restore, a running host was shown as off, and could be declared off](bugs/restore/running-host-shown-off.md)
 - [After a salvage, a disk booted that its live move had given up](bugs/restore/salvage-booted-given-up-disk.md)
@@ -492,6 +510,7 @@ After adding a page, run `journal/index.sh` to update this index.
 
 - [The console's forms refused what its pages showed](bugs/status/console-forms.md)
 - [The console showed old data as new](bugs/status/console-showed-old-health.md)
+- [`declare-off` blamed the quorum just after an election](bugs/status/declare-off-blamed-the-quorum.md)
 - [A follower raised alerts about a healthy fleet](bugs/status/false-alerts.md)
 - [A sound controller 180 ms away "cannot be reached"](bugs/status/far-controller-unreachable.md)
 - [`status` is healthy while a pull hangs](bugs/status/hung-pull-shown-healthy.md) (superseded)
@@ -508,6 +527,8 @@ After adding a page, run `journal/index.sh` to update this index.
 
 ## Bugs: terraform
 
+- [Terraform said nothing of a guest that had ignored its resize](bugs/terraform/ignored-resize-unmentioned.md)
+- [Blocks were lifted for a replacement that was checked only in part](bugs/terraform/terraform-blocks-checked-alone.md)
 - [Terraform lifted blocks for a list that was over the quota](bugs/terraform/terraform-blocks-over-quota.md)
 - [Terraform said "No changes" of a crashed VM](bugs/terraform/terraform-crashed-vm.md) (superseded)
 - [After a killed apply, Terraform revoked nothing](bugs/terraform/terraform-disowned-rules.md) (superseded)
@@ -524,13 +545,17 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Terraform lifted a block that no plan had shown](bugs/terraform/terraform-lifted-unplanned-blocks.md)
 - [A limited token's run orphaned an unanswered floating address](bugs/terraform/terraform-limited-token-orphan.md)
 - [A VM lost its Terraform limits](bugs/terraform/terraform-limits-lost.md)
+- [Limits stayed with a name's former VM](bugs/terraform/terraform-limits-on-former-vm.md)
 - [Changing `by` lifted the other owner's blocks](bugs/terraform/terraform-owner-change-lifted-blocks.md)
+- [A change of owner took over the operator's copy of a block](bugs/terraform/terraform-owner-change-merged-copies.md)
 - [An update gave a name another meaning than its plan had](bugs/terraform/terraform-plan-followed-a-name.md)
+- [A saved plan granted to the next holder of a name](bugs/terraform/terraform-plan-followed-a-new-name.md)
 - [Settling a lost replacement deleted the old VM](bugs/terraform/terraform-recall-deleted-old-vm.md)
 - [Terraform left access open and said "No changes"](bugs/terraform/terraform-said-no-changes.md)
 - [With a provider alias, a reference by name stayed with the old object](bugs/terraform/terraform-second-provider-old-name.md)
 - [Terraform refused two plans with snapshots, for untrue reasons](bugs/terraform/terraform-snapshot-refusals.md)
 - [A stop during a suspension passed for done](bugs/terraform/terraform-stop-in-suspension.md)
+- [A disk was deleted for a successor that had never run](bugs/terraform/terraform-stopped-successor.md)
 - [Tainted rules with `create_before_destroy` could not revoke](bugs/terraform/terraform-tainted-rules-cannot-revoke.md) (superseded)
 - [Terraform destroyed or changed what was not its to change](bugs/terraform/terraform-took-what-was-not-its-own.md)
 - [Access outlasted a Terraform rule's `until`](bugs/terraform/terraform-until-never-ended.md)
@@ -543,11 +568,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The checks excused late changes](bugs/tests/checks-excused-lateness.md)
 - [One test left the bench's later drivers collecting garbage](bugs/tests/drivers-collected-garbage.md)
 - [Limits were loosened after failures](bugs/tests/limits-loosened.md)
+- [A mutant of names was no longer caught](bugs/tests/mutant-of-names-survived.md)
 - [A simulated leader handed over though its disk was quick](bugs/tests/simulated-write-dated-from-last-tick.md)
+- [The simulation of live moves relied on given-up disks booting](bugs/tests/simulation-relied-on-given-up-disks-booting.md)
 - [The checker missed a wait that an election had begun again](bugs/tests/tenant-came-during-a-renewed-wait.md)
 
 ## Bugs: upgrades
 
+- [One damaged history halted sound controllers at the upgrade](bugs/upgrades/damaged-history-halted-upgrade.md)
 - [An agent that is upgraded before the controllers deletes no disk](bugs/upgrades/early-agent-keeps-disks.md) (superseded)
 - [A restart and a later flush reset connections from 0.3.0](bugs/upgrades/flush-reset-upgraded-connections.md) (superseded)
 - [A retried `tenant delete` was confirmed early in a half-upgraded cluster](bugs/upgrades/half-upgraded-confirms-tenant-delete.md) (superseded)
@@ -555,8 +583,12 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A restore during the upgrade deleted a guest's disk](bugs/upgrades/old-order-deleted-new-disk.md) (superseded)
 - [A VM that reboots in the upgrade's takeover loses answers for seconds](bugs/upgrades/reboot-in-takeover-loses-answers.md) (superseded)
 - [A reboot waited for the whole takeover](bugs/upgrades/reboot-waited-for-takeover.md) (superseded)
+- [A refused grant that 0.4.0 had replayed passed the upgrade's check](bugs/upgrades/refused-grant-survived-upgrade.md)
+- [The manual's remedy for altered folders could leave no quorum](bugs/upgrades/remedy-left-no-quorum.md)
 - [A kept folder of 0.3.0 is not taken back](bugs/upgrades/unlabelled-folder-stays-kept.md) (superseded)
+- [The upgrade brought back a rule whose removal was confirmed](bugs/upgrades/upgrade-brought-revoked-rule-back.md)
 - [The upgrade gave one tenant's answers to another](bugs/upgrades/upgrade-crossed-tenants-flows.md) (superseded)
+- [The upgrade from 0.4.0 deleted tokens that had not expired](bugs/upgrades/upgrade-deleted-live-tokens.md)
 - [The upgrade drops some SYNs of new connections](bugs/upgrades/upgrade-drops-new-connections.md) (superseded)
 - [After the upgrade, a VM got answers meant for its host's containers](bugs/upgrades/upgrade-gave-containers-answers-to-vm.md) (superseded)
 - [The upgrade handed the host's own connections to a VM](bugs/upgrades/upgrade-gave-hosts-connection-to-vm.md) (superseded)
@@ -579,6 +611,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [`--to 'Jan 9'` left that day out](bugs/usage/last-day-left-out.md)
 - [`controller remove` took the only sound copy of some usage](bugs/usage/removal-took-last-sound-copy.md)
 - [Draining and removing a host lost its last bytes, unmarked](bugs/usage/removed-host-lost-bytes.md)
+- [An agent that restarted in a review recorded no hours](bugs/usage/restarted-agent-lost-review-hours.md)
 - [Running VMs got no hours during a restore's review](bugs/usage/review-was-not-billed.md)
 - [`controller salvage` renamed damaged files of usage](bugs/usage/salvage-renamed-files.md)
 - [`status` did not wait for a new controller's copy of usage](bugs/usage/status-missed-uncopied-usage.md)

@@ -133,4 +133,17 @@ const (
 	DiskRefusalsReworded = Rule(Release050)
 	// SnapshotsInVMsTrails has each entry about a snapshot name the VM that it is of, for those who search by that.
 	SnapshotsInVMsTrails = Rule(Release050)
+	// ReplacementsSpareOthers keeps a replaced rule's end and description from a rule that the group has already.
+	ReplacementsSpareOthers = Rule(Release050)
+	// EndedRulesUnlisted has a list's entry whose time has passed name no peer, and describe no rule.
+	EndedRulesUnlisted = Rule(Release050)
+	// RetriedJoinsAgree refuses to enrol a host again under its key with another zone, rack or capacity.
+	RetriedJoinsAgree = Rule(Release050)
+	// SocketsKept remembers where each host's agent listened, also once its lease is lost.
+	SocketsKept = Rule(Release050)
+	// RestoresDoubtMore has a restore allow for what its backup lacks: a host that is on again, a NAT address, or a rescue.
+	// Nor does its review settle who made a token.
+	RestoresDoubtMore = Rule(Release050)
+	// DraftsBounded refuses to add or remove a rule of a group that its change has made far larger than a quota allows.
+	DraftsBounded = Rule(Release050)
 )

@@ -165,7 +165,9 @@ func (r *rig) tryEachKind(n int) {
 	each("rescue-vm", CodeInvalid, func(i int) Edit { return Edit{RescueVM: &RescueVM{VM: vm(i), Image: "none"}} })
 	each("unrescue-vm", "", func(i int) Edit { return Edit{UnrescueVM: new(vm(i))} })
 	each("move-vm", "", func(i int) Edit { return Edit{MoveVM: &MoveVM{VM: vm(i), LoseDisk: true}} })
-	each("limit-vm", "", func(i int) Edit { return Edit{LimitVM: &LimitVM{VM: vm(i), Limits: LimitsPatch{DiskIOPS: new(1000 + n)}}} })
+	each("limit-vm", "", func(i int) Edit {
+		return Edit{LimitVM: &LimitVM{VM: vm(i), Limits: LimitsPatch{DiskIOPS: new(1000 + n)}}}
+	})
 	each("cut-vm", "", func(i int) Edit { return Edit{Cut: &Cut{VM: new(vm(i))}} })
 	each("lift-vm", "", func(i int) Edit { return Edit{Lift: &Lift{VM: new(vm(i))}} })
 	each("take", "", func(i int) Edit { return Edit{Take: &Take{VM: new(vm(i))}} })
