@@ -63,7 +63,8 @@ stored() {
 	local list
 	for list in {tenant,pool,image,token,host,controller}\ list audit "-t "{acme,rival}" "{{vm,group,token}\ list,audit,tenant\ show}; do
 		palisade $list -o json | jq -rs --arg list "$list" 'paths(scalars) as $p | "\($list): \($p | join(".")) = \(getpath($p))"'
-	done | sed -E '/^(host|controller) list: .*\.(lease|acked|lag_ms|heard_ago_ms|store_mib|witness|leader) =/d; /vm list: .*\.state =/d
+	done | sed -E '/^(host|controller) list: .*\.(lease|acked|lag_ms|heard_ago_ms|witness|leader) =/d; /vm list: .*\.state =/d
+		s/^(host list: .*\.store_mib = )[1-9][0-9]*$/\1some/
 		s/(summary = \S+).*/\1/; /vm list: /s/etag = "vm-/etag = "/
 		s/\.details\.[0-9]+\./.details./; /^host list: 0\.[26]\.used_memory_mib =/d' | sort
 }

@@ -56,3 +56,12 @@ func TestKnownHistoriesOfDifferentLengthsPartAtTheUpgrade(t *testing.T) {
 	short, doubts := o.upgrade(memoryTrail{after: o.trail.through, through: o.trail.through})
 	known.Issue(t, doubts == "" && long.hosts.Get(o.hostIDs[0]).Maintenance != short.hosts.Get(o.hostIDs[0]).Maintenance)
 }
+
+func TestKnownAFolderIsRefusedForAStartThatWasLaterAccepted(t *testing.T) {
+	o := refusedDuringMaintenance(t, vm.Stopped)
+	o.run(Command{CordonHost: &CordonHost{Host: o.hostIDs[0]}})
+	o.run(o.edits(addRule("default", allowAll), Edit{StartVM: &VMRef{Name: "db"}}))
+	o.restart()
+	_, doubts := o.upgrade(o.trail)
+	known.Issue(t, doubts != "")
+}

@@ -188,11 +188,14 @@ type silentAbout struct {
 	Backend
 	name       string
 	asked      string
-	readsSince int // of other objects
+	reread     bool
+	readsSince int // but for one more of that object
 }
 
 func (s *silentAbout) Get(ctx context.Context, key string, into []byte) (int, error) {
-	if s.asked != "" && key != s.asked {
+	if key == s.asked && !s.reread {
+		s.reread = true
+	} else if s.asked != "" {
 		s.readsSince++
 	}
 	if strings.Contains(key, s.name) {
