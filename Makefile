@@ -16,13 +16,13 @@ test: test-race test-alone
 
 # Many of these packages run whole clusters in real time, so fewer run at once than there may be cores.
 test-race:
-	go test -race -p $$(($$(nproc) / 4 + 1)) $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS) $(BENCH))")
+	go test -race -timeout 20m -p $$(($$(nproc) / 4 + 1)) $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS) $(BENCH))")
 	@go test -race -run '^$$' -v ./internal/host/vm/netns | grep SKIPPED || true
 
 # The bench allows a bystander's change 250 ms, which other tests' work can use up.
 test-alone:
 	go test $(BENCH)
-	go test -run '^TestLargest' ./internal/controller/api
+	go test -run '^TestLargest' ./internal/controller/api ./internal/cli
 	go test $(SIMULATIONS)
 
 # Each kind of careless client, beside a controller whose memory is capped. They take many cores, and keep real time.

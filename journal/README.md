@@ -567,6 +567,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The bench's tests failed on a busy machine](bugs/tests/bench-failed-when-busy.md)
 - [The checks excused late changes](bugs/tests/checks-excused-lateness.md)
 - [One test left the bench's later drivers collecting garbage](bugs/tests/drivers-collected-garbage.md)
+- [Tests of disks' streams, and of the largest list, ran out of time in CI](bugs/tests/handshakes-timed-out-beside-floods.md)
 - [Limits were loosened after failures](bugs/tests/limits-loosened.md)
 - [A mutant of names was no longer caught](bugs/tests/mutant-of-names-survived.md)
 - [A simulated leader handed over though its disk was quick](bugs/tests/simulated-write-dated-from-last-tick.md)

@@ -1,11 +1,9 @@
 package cli_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -79,17 +77,6 @@ func TestBlockListsAreReadAsPeopleSaveThem(t *testing.T) {
 	} {
 		acme.fails("block replace --set feed -f "+saved(t, text), complaint)
 	}
-}
-
-func TestTenThousandBlocksAreOneChange(t *testing.T) {
-	_, _, acme := setUp(t)
-	var list strings.Builder
-	for i := range 10_000 {
-		fmt.Fprintf(&list, "198.18.%d.%d # scanner %d\n", i>>8, i&255, i)
-	}
-	acme.sees("block add -f "+saved(t, list.String()), "enforced")
-	acme.sees("block list 198.18.39.15", "scanner 9999")
-	acme.fails("block add 192.0.2.7", "10000")
 }
 
 func TestPolicyFilesHaveBlocksAndEnds(t *testing.T) {

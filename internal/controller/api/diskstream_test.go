@@ -19,8 +19,8 @@ import (
 )
 
 // withStoppedGuest has the VM db, whose disk of 100 MiB is on a host that the mux plays.
+// Its tests do not run beside the floods of others, which can use up the time for the handshake with that host.
 func withStoppedGuest(t *testing.T) (*apitest.Cluster, *apitest.Tenant, *http.ServeMux) {
-	t.Parallel()
 	c, host, ctx := apitest.Start(t), http.NewServeMux(), t.Context()
 	c.AddDiskHost(t, "guests", host)
 	must(c.Operator.AddImage(ctx, client.Image{Name: "debian", URL: "https://images.example/d", SHA256: strings.Repeat("ab", 32)}))

@@ -291,7 +291,6 @@ func previewAndMake(t *testing.T, d editDrawer, acme *client.TenantClient) (show
 }
 
 func TestAChangeDoesOnlyWhatItsPreviewShowed(t *testing.T) {
-	t.Parallel()
 	const seeds, steps = 4, 500
 	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
