@@ -92,6 +92,10 @@ func TestAHostThatAsksInVainAfterARestoreCannotBeDeclaredOff(t *testing.T) {
 	r.run(r.restore(r.path("backup"), "new", "--old-cluster-is-off")...)
 	r.start(local.NewController(self, r.path("new")))
 	r.reconnect()
+	r.eventually("the restored controller answers", func() bool {
+		_, err := r.Client.WhoAmI(r.ctx)
+		return err == nil
+	})
 	r.refused("it is not off", "", "host", "declare-off", "host-1")
 	r.run("host", "revoke", "host-2", "--no-wait")
 	r.refused("it is not off", "", "host", "declare-off", "host-2")

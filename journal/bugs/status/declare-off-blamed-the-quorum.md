@@ -8,4 +8,4 @@ Found by a test's failure in CI.
 
 **Fix.** A host that has been heard is refused however short the listening was, and otherwise the answer gives the true reason. Waiting longer failed, since clients give an attempt 2.5 s.
 
-**Test.** `TestAHostThatAsksInVainAfterARestoreCannotBeDeclaredOff` in `cmd/palisade`.
+**Test.** `TestAHostThatAsksInVainAfterARestoreCannotBeDeclaredOff` in `cmd/palisade`. It failed once more since it asked before the controller had opened its API, and now waits for that.
