@@ -108,7 +108,7 @@ func (t *transport) greet(secure *tls.Conn, purpose lane) (_ *conn, err error) {
 
 func (t *transport) dial(to NodeID, purpose lane) (*conn, error) {
 	addr := t.address(to)
-	plain, err := connect(t.ctx, addr)
+	plain, err := connect(t.ctx, new(net.Dialer).DialContext, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ const (
 
 // connect opens a TCP connection within connectTime. Linux would repeat a lost SYN only after that, so more
 // attempts start beside the first, which may only be slow. The first to end gives the result.
-func connect(ctx context.Context, addr string) (net.Conn, error) {
+func connect(ctx context.Context, dial func(ctx context.Context, network, addr string) (net.Conn, error), addr string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTime)
 	defer cancel()
 	type attempt struct {
@@ -24,7 +24,7 @@ func connect(ctx context.Context, addr string) (net.Conn, error) {
 	defer close(returned)
 	for {
 		go func() {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			conn, err := dial(ctx, "tcp", addr)
 			select {
 			case ended <- attempt{conn, err}:
 			case <-returned:

@@ -8,7 +8,7 @@
 
 **Fix.** Within that second, another attempt to connect starts every 250 ms (`consensus/connect.go`). None of 100 calls failed at the same loss. A cut is named as soon as before.
 
-**Test.** `TestARollCallTellsALostSYNFromACut`.
+**Test.** `TestADialTellsALostSYNFromACut` and `TestARollCallEndsThoughEverySYNIsLost`.
 
 **Cost.** Four SYNs a second to a silent controller for each connection, where there was one.
 
