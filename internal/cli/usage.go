@@ -109,6 +109,9 @@ func describeUsage(t Table, report *client.UsagePage) {
 	for _, gap := range report.Gaps {
 		t.Line("gap: nothing is counted from %s until %s: %s", when(gap.From), when(gap.To), gap.Reason)
 	}
+	for _, gap := range report.Untold {
+		t.Line("gap: VMs may be missing from %s until %s: %s", when(gap.From), when(gap.To), gap.Reason)
+	}
 }
 
 func (s *Session) printUsageTable(report *client.UsagePage, items iter.Seq2[client.VMUsage, error]) error {
@@ -135,7 +138,7 @@ func (s *Session) printUsageTable(report *client.UsagePage, items iter.Seq2[clie
 
 // printUsageJSON writes one page that has all the items, without holding them.
 func (s *Session) printUsageJSON(report *client.UsagePage, items iter.Seq2[client.VMUsage, error]) error {
-	head, err := jsonText(client.UsagePage{From: report.From, To: report.To, Gaps: report.Gaps}, "", "  ")
+	head, err := jsonText(client.UsagePage{From: report.From, To: report.To, Gaps: report.Gaps, Untold: report.Untold}, "", "  ")
 	if err != nil {
 		return err
 	}

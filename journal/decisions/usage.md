@@ -39,7 +39,7 @@ The controllers cannot hear a host during a restore's review, and cannot fence o
 | Book a host's late hours when they are collected | Nothing is lost, but they land in the wrong period, which can then have more hours than it is long. |
 | **Mark the time as unseen, and let a later sheet fill it in** | Chosen. A sheet's name says how far back it reaches, so a report opens only those that bear on it. |
 
-The open questions pass from sheet to sheet with the hosts' last batches, so each is answered once. Only the overlap of a question and a host's run counts, so a host's wrong clock, or an old copy of a VM, cannot bill twice.
+The open questions pass from sheet to sheet with the hosts' last batches, so each is answered once. Only the overlap of a question and a host's run counts, and a report counts each of a VM's seconds once. So a host's wrong clock, or an old copy of a VM, cannot bill twice.
 
 ## Cost
 

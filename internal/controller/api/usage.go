@@ -163,6 +163,9 @@ func (c *caller) presentUsage(period usage.Period, page usage.Page) client.Usage
 		}
 		out.Gaps = append(out.Gaps, client.UsageGap{From: gap.From.Time(), To: gap.To.Time(), Reason: reason})
 	}
+	for _, gap := range page.Untold {
+		out.Untold = append(out.Untold, client.UsageGap{From: gap.From.Time(), To: gap.To.Time(), Reason: "after a restore, a host has not said whether it ran VMs that the backup lacks"})
+	}
 	for i := range page.Totals {
 		out.Items[i] = presentTotal(&page.Totals[i])
 	}

@@ -83,6 +83,12 @@ func (s *State) Drained(target id.Host) bool {
 	return h != nil && h.Cordoned && h.VMs == 0
 }
 
+// Occupied reports whether a host has a VM.
+func (s *State) Occupied(target id.Host) bool {
+	h := s.hosts.Get(target)
+	return h != nil && h.VMs > 0
+}
+
 // AssetsOn lists a host's VMs.
 func (s *State) AssetsOn(target id.Host) (assets []Asset) {
 	for _, v := range s.vmsOn(s.hosts.Get(target)) {

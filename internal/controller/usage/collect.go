@@ -95,7 +95,7 @@ func (k *Keeper) collect(ctx context.Context, h id.Host) (_ vm.Batch, heard bool
 }
 
 // book takes the offers that follow on from a handover, notes them in it, and returns their rows for a period. The hosts make any others again.
-func (c *collection) book(h *handover, in Period) (rows []row, unheard map[id.Host]bool) {
+func (c *collection) book(h *handover, in Period, st *state.State) (rows []row, unheard map[id.Host]bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for host, o := range c.offers {
@@ -106,7 +106,8 @@ func (c *collection) book(h *handover, in Period) (rows []row, unheard map[id.Ho
 			rows = append(rows, row{Asset: state.Asset{Tenant: n.Tenant, VM: n.VM}, counts: []count{{in, n.Traffic, n.Incomplete}}})
 			h.Booked[host] = o.ID
 		}
-		rows = append(rows, h.Open.answer(host, o)...)
+		rows = append(rows, h.markLoss(host, o, in, st)...)
+		rows = append(rows, h.Open.answer(host, o, st)...)
 	}
 	clear(c.offers)
 	return rows, maps.Clone(c.unheard)

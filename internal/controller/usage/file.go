@@ -43,6 +43,8 @@ type handover struct {
 	// Booked has each host's last batch in this sheet or an earlier one.
 	Booked map[id.Host]vm.BatchID `cbor:"3,keyasint"`
 	Open   questions              `cbor:"4,keyasint,omitempty"`
+	// Marked has, for each host that has had a VM, the time up to which its losses of counts are marked or concern nobody.
+	Marked map[id.Host]Second `cbor:"5,keyasint,omitempty"`
 }
 
 // sum is that of an entry of the index. It differs between the formats, so that damage cannot pass one for the other.
@@ -124,8 +126,8 @@ type file struct {
 	blocks  int
 	indexAt int64
 	size    int64
-	// nameless leaves the names out of its rows.
-	nameless bool
+	// later says that it follows a report's period, and so renames nothing.
+	later bool
 
 	// row is where seek or advance has left it.
 	row                 row
@@ -219,8 +221,5 @@ func (f *file) advance() bool {
 		return false
 	}
 	f.rest = f.row.parse(f.rest, f.speaksOf().From, f.format)
-	if f.nameless {
-		f.row.tenantName = f.row.tenantName[:0]
-	}
 	return true
 }

@@ -58,6 +58,8 @@ type world struct {
 	tallyFile string
 	// silent keeps the host from being heard, and unplugged has the filter forget its port.
 	silent, unplugged bool
+	// dead is a host that answers no call.
+	dead id.Host
 }
 
 type node struct {
@@ -197,12 +199,19 @@ func (l link) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answer.Result(), nil
 }
 
-func (l link) callHost(_ context.Context, _ id.Host, call vm.Call) (vm.Answer, error) {
+func (l link) callHost(_ context.Context, h id.Host, call vm.Call) (vm.Answer, error) {
 	if !l.carries(l.from) || !l.sight(rollout.SessionRef{}).Lit() {
 		return vm.Answer{}, errLost
 	}
 	var agent *tally.Tally
-	l.locked(func() { agent = l.tally })
+	l.locked(func() {
+		if h != l.dead {
+			agent = l.tally
+		}
+	})
+	if agent == nil {
+		return vm.Answer{}, errLost
+	}
 	batch, err := agent.Collect(*call.Collect)
 	if !l.carries(l.from) {
 		return vm.Answer{}, errLost

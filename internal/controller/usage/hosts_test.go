@@ -1,6 +1,9 @@
 package usage
 
 import (
+	"context"
+	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,6 +71,80 @@ func TestHoursOnALeaseFromBeforeARestoreAreCounted(t *testing.T) {
 		w.observe(db, 2, 30)
 		equal(t, "the time in which it answers, and has yet to join", w.hours(1, "db", Period{review.To, review.To + 25}), [2]int{2 * 25, 0})
 	})
+}
+
+// The log has db on another host, which never answers, and lacks the VM later.
+func TestVMsThatCameToAHostAfterTheBackupHaveTheirHours(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		db := w.run("db")
+		w.dead, w.host, w.operator = w.host, w.addHost(1), 0
+		w.apply(state.Command{Restore: &state.Restore{Epoch: 2, Revision: revision.Current}})
+		w.silent = true
+		w.startAll()
+		review := Period{now(), now() + 60}
+		for second := range 120 {
+			w.locked(func() { w.silent = second < 60 })
+			size := vm.Size{CPUs: 2, MemoryMB: 512}
+			w.tally.Observe([]vm.Run{{Tenant: w.tenant, VM: db, Size: size, Name: "db"}, {Tenant: w.tenant, VM: db + 1, Size: size, Name: "later", DiskMiB: 10}})
+			time.Sleep(time.Second)
+		}
+		untold := func() []Period {
+			return must(must(w.nodes[1].keeper.View(t.Context())).Report(Query{Period: review, Tenant: w.tenant, Limit: 9})).Untold
+		}
+		for _, answers := range []bool{false, true} {
+			totals, _ := w.usage(1, Query{Period: review})
+			equal(t, "the rows", len(totals), 2)
+			equal(t, "the one that moved", totals["db"].Seconds, [5]uint64{2 * 60, 512 * 60, 0, 60})
+			equal(t, "its unknown time", totals["db"].Unknown, 0)
+			equal(t, "the new one", totals["later"].Seconds, [5]uint64{2 * 60, 512 * 60, 10 * 60, 60})
+			equal(t, "its tenant", totals["later"].TenantName, "acme")
+			equal(t, "the other host's silence is named", slices.Equal(untold(), []Period{review}), !answers)
+			w.locked(func() { w.dead = 0 }) // It tells of the same runs.
+			time.Sleep(40 * time.Second)
+		}
+		equal(t, "untold times", len(untold()), 0)
+	})
+}
+
+func TestBytesThatAHostLosesWithItsFileAreMarked(t *testing.T) {
+	for name, c := range map[string]struct{ collected, wiped bool }{
+		"an old copy": {collected: true}, "a copy with the last batch": {}, "no file": {true, true}, "no file before the first batch": {wiped: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 1)
+				w.unplugged = true
+				_ = os.Remove(w.tallyFile)
+				w.restartAgent()
+				keeping, stop := context.WithCancel(t.Context())
+				go w.tally.Keep(keeping)
+				w.startAll()
+				old := must(os.ReadFile(w.tallyFile))
+				stop()
+				all, db := Period{now(), now() + 70}, w.run("db")
+				w.locked(func() { w.port, w.unplugged = filter.Reading{Port: 1, Tenant: w.tenant, VM: db}, false })
+				if c.collected {
+					w.locked(func() { w.port.Traffic[vm.SentOutside] = 1000 })
+				}
+				time.Sleep(32 * time.Second)
+				totals, _ := w.usage(0, Query{Period: Period{all.From, all.From + 19}})
+				equal(t, "marked on a new host", totals["db"].Incomplete, false)
+
+				w.locked(func() { w.unplugged = true }) // It reboots between two calls.
+				if c.wiped {
+					old = nil
+				}
+				equal(t, "the write", os.WriteFile(w.tallyFile, old, 0o600), nil)
+				w.restartAgent()
+				time.Sleep(2 * time.Minute)
+				totals, _ = w.usage(0, Query{Period: all})
+				equal(t, "marked", totals["db"].Incomplete, true)
+				totals, _ = w.usage(0, Query{Period: Period{all.To, all.To + 50}})
+				equal(t, "marked again", totals["db"].Incomplete, false)
+			})
+		})
+	}
 }
 
 func TestAStartThatIsHeldUpHasNoHours(t *testing.T) {

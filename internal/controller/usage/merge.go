@@ -35,7 +35,11 @@ func mergeRows(files []*file, after state.Asset, visit func(*row) bool) error {
 	for merged := new(row); len(open) > 0; {
 		merged.reset(open[0].row.Asset)
 		for len(open) > 0 && open[0].row.Asset == merged.Asset {
-			merged.add(&open[0].row)
+			r := &open[0].row
+			if open[0].later && len(merged.tenantName) > 0 {
+				r.tenantName, r.name = r.tenantName[:0], r.name[:0]
+			}
+			merged.add(r)
 			if open[0].advance() {
 				heap.Fix(&open, 0)
 			} else {

@@ -49,6 +49,8 @@ type look struct {
 	at    Second
 	ended []ended
 	names []byte
+	// occupied has the hosts that had no VM and have one now, and rejoined those that can have no more strays.
+	occupied, rejoined []id.Host
 }
 
 type ended struct {
@@ -79,6 +81,14 @@ func (m *meter) see(s scene, now Second) {
 
 func compare(before, after scene, at Second) look {
 	l := look{at: at}
+	for _, h := range after.HostIDs() {
+		if !before.Occupied(h) && after.Occupied(h) {
+			l.occupied = append(l.occupied, h)
+		}
+		if before.mayHaveStrays(h) && !after.mayHaveStrays(h) {
+			l.rejoined = append(l.rejoined, h)
+		}
+	}
 	for _, a := range after.TouchedSince(before.State, func(h id.Host) bool { return before.absent[h] != after.absent[h] }) {
 		was, wasKnown := before.holding(a)
 		if now, known := after.holding(a); was.Holds != now.Holds || was.Host != now.Host || wasKnown != known {
@@ -147,6 +157,9 @@ func (m *meter) questions(in Period) questions {
 	open, since := questions{}, map[state.Asset]Second{}
 	until := func(a state.Asset, to Second) Period { return in.within(Period{since[a], to}) }
 	for _, l := range m.looks {
+		for _, h := range l.rejoined {
+			open.addUnseen(h, straysOf(h), until(straysOf(h), l.at))
+		}
 		for i := 0; i < len(l.ended) && l.at > in.From; i++ {
 			e := &l.ended[i]
 			if e.evidence == unseen {
@@ -159,6 +172,9 @@ func (m *meter) questions(in Period) questions {
 		}
 	}
 	for h, presence := range m.scene.absent {
+		if m.scene.mayHaveStrays(h) {
+			open.addUnseen(h, straysOf(h), in)
+		}
 		if presence == state.HostUnseen {
 			for _, a := range m.scene.AssetsOn(h) {
 				open.addUnseen(h, a, until(a, in.To))

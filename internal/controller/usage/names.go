@@ -27,7 +27,7 @@ type namer struct {
 
 // name must be given each of a page's totals in turn.
 func (n *namer) name(t *Total) (err error) {
-	if t.TenantName == "" {
+	if t.TenantName+t.Name == "" {
 		before := state.Asset{Tenant: t.Tenant, VM: t.VM - 1}
 		t.TenantName, t.Name, err = n.find(Period{n.period.From - vmNameReach, n.period.From}, before, func(a state.Asset) bool { return a == t.Asset })
 	}

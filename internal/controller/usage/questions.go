@@ -71,23 +71,24 @@ func (q questions) unseenSince(h id.Host) int64 {
 }
 
 // answer drops the questions that a host's offer settles, and returns the hours that it has for them.
-// Only a time that the controllers have left unseen is counted, so none counts twice.
-func (q questions) answer(h id.Host, o offer) (rows []row) {
+func (q questions) answer(h id.Host, o offer, st *state.State) (rows []row) {
 	open, now := q.of(h), Second(o.asked.Now)
 	told := now - longestBlink // The host may yet tell of any later time, since the call was on its way for a while.
 	runs := map[state.Asset][]vm.Run{}
 	for _, run := range o.Runs {
-		a := state.Asset{Tenant: run.Tenant, VM: run.VM}
-		runs[a] = append(runs[a], run)
+		runs[assetOf(run)] = append(runs[assetOf(run)], run)
 	}
 	for i, s := range open.Unseen {
 		r, rest := row{Asset: s.asset()}, Period{s.From, s.To}
 		if o.asked.RunsSince == 0 || s.From < Second(o.asked.RunsSince) {
 			continue
 		}
+		if isStrays(r.Asset) {
+			rows = append(rows, listStrays(s, o, told, st)...)
+		}
 		for _, run := range runs[r.Asset] {
-			ran := rest.within(Period{Second(run.From), Second(run.To)})
-			r.addSpan(span{ran, state.Holds{state.HeldCPUs: run.Size.CPUs, state.HeldMemoryMiB: run.Size.MemoryMB}, recounted})
+			ran := spanOf(run, rest)
+			r.addSpan(ran)
 			rest.From = max(rest.From, ran.To)
 		}
 		rows, open.Unseen[i].From = append(rows, r), max(rest.From, told)
@@ -97,13 +98,20 @@ func (q questions) answer(h id.Host, o offer) (rows []row) {
 	return rows
 }
 
+func assetOf(run vm.Run) state.Asset { return state.Asset{Tenant: run.Tenant, VM: run.VM} }
+
+// spanOf returns the part of a run that lies in a period.
+func spanOf(run vm.Run, in Period) span {
+	return span{in.within(Period{Second(run.From), Second(run.To)}), state.Holds{state.HeldCPUs: run.Size.CPUs, state.HeldMemoryMiB: run.Size.MemoryMB}, recounted}
+}
+
 // giveUp marks the bytes of the VMs that have left a host which is now unheard, or gone. It returns their rows for a period.
 func (q questions) giveUp(in Period, st *state.State, unheard map[id.Host]bool) (rows []row) {
 	for h, open := range q {
 		gone := st.Ledger().Host(h) == nil
 		if gone || unheard[h] {
 			for _, s := range open.Left {
-				rows = append(rows, row{Asset: s.asset(), counts: []count{{Period: in, incomplete: true}}})
+				rows = append(rows, incomplete(s.asset(), in))
 			}
 			open.Left = nil
 		}

@@ -101,7 +101,7 @@ func (k *Keeper) record(ctx context.Context, m *meter) error {
 
 // lastSheet returns the zero value if there is none.
 func (k *Keeper) lastSheet(ctx context.Context, now Second) (last sheet, h handover, _ error) {
-	h.Booked, h.Open = map[id.Host]vm.BatchID{}, questions{}
+	h.Booked, h.Open, h.Marked = map[id.Host]vm.BatchID{}, questions{}, map[id.Host]Second{}
 	found, err := k.poll(ctx)
 	if err != nil {
 		return last, h, err
@@ -121,6 +121,7 @@ func (k *Keeper) lastSheet(ctx context.Context, now Second) (last sheet, h hando
 		h.Epoch, h.Book = stored.Epoch, stored.Book
 		maps.Copy(h.Booked, stored.Booked)
 		maps.Copy(h.Open, stored.Open)
+		maps.Copy(h.Marked, stored.Marked)
 		return nil
 	})
 	return last, h, err
@@ -145,10 +146,12 @@ func (k *Keeper) writeAfter(ctx context.Context, last sheet, h *handover, m *met
 	} else if gap.length() > 0 {
 		gaps = append(gaps, gap)
 	}
-	h.Open.add(earlier.Questions)
-	h.Open.add(m.questions(own))
-	booked, unheard := k.collection.book(h, own)
-	others := slices.Concat(earlier.rows(), booked, h.Open.giveUp(own, m.scene.State, unheard))
+	raised := m.questions(own)
+	raised.add(earlier.Questions)
+	h.Open.add(raised)
+	h.noteFirstVMs(m, known.From)
+	booked, unheard := k.collection.book(h, own, m.scene.State)
+	others := slices.Concat(earlier.rows(), raised.strayRows(), booked, h.Open.giveUp(own, m.scene.State, unheard))
 	for _, r := range booked {
 		for _, s := range r.spans {
 			next.reach = max(next.reach, next.From-s.From)

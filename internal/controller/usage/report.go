@@ -70,6 +70,8 @@ type Page struct {
 	Next state.Asset
 	// Gaps are the times with no record, in order. Only the first page has them.
 	Gaps []Period
+	// Untold are the times in which a host may have run VMs that the report lacks. They are likewise in order, and on the first page.
+	Untold []Period
 	// Begins is the start of the oldest record.
 	Begins Second
 }
@@ -89,17 +91,20 @@ func (v *View) Report(q Query) (page Page, _ error) {
 		page.Begins = max(v.all[0].From, horizon(v.all))
 	}
 	sheets := slices.DeleteFunc(slices.Clone(v.own), func(s sheet) bool { return !bears(s) })
-	err := v.store.reading(sheets, func(files []*file) error {
+	err := v.store.reading(sheets, func(files []*file) (err error) {
 		if q.After == (state.Asset{}) {
 			page.Gaps = gapsOf(files, holes(sheets, q.Period), q.Period)
+			if page.Untold, err = untoldIn(files, q.Period); err != nil {
+				return err
+			}
 		}
 		for _, f := range files {
-			f.nameless = !f.overlaps(kept)
+			f.later = !f.overlaps(kept)
 		}
 		work, names := 0, namer{View: v, period: q.Period}
 		var unnamed error
-		start := slices.MaxFunc([]state.Asset{q.After, {Tenant: q.Tenant}}, state.Asset.Compare)
-		err := mergeRows(files, start, func(r *row) bool {
+		start := slices.MaxFunc([]state.Asset{q.After, {Tenant: max(q.Tenant, id.Fleet+1)}}, state.Asset.Compare)
+		err = mergeRows(files, start, func(r *row) bool {
 			if q.Tenant != 0 && r.Tenant != q.Tenant {
 				return false
 			}
@@ -131,14 +136,10 @@ func (v *View) isDisplaced(in Period) bool {
 }
 
 func (r *row) total(in Period) (t Total, used bool) {
-	for _, s := range r.spans {
+	for s := range r.overlay {
 		used = used || s.overlaps(in)
-		switch s.evidence {
-		case unseen:
+		if s.evidence == unseen {
 			t.Unknown += s.within(in).length()
-		case recounted:
-			t.Unknown -= s.within(in).length()
-		case seen:
 		}
 		for i, n := range s.holds {
 			t.Seconds[i] += uint64(n) * uint64(s.within(in).length())
@@ -150,7 +151,6 @@ func (r *row) total(in Period) (t Total, used bool) {
 			used, t.Incomplete = true, t.Incomplete || c.incomplete
 		}
 	}
-	t.Unknown = max(t.Unknown, 0) // A backup may have only the later of two sheets.
 	if used {
 		t.Asset, t.TenantName, t.Name = r.Asset, string(r.tenantName), string(r.name)
 	}
@@ -158,16 +158,21 @@ func (r *row) total(in Period) (t Total, used bool) {
 }
 
 // gapsOf joins those within some files to the holes between them.
-func gapsOf(files []*file, gaps []Period, in Period) (joined []Period) {
+func gapsOf(files []*file, gaps []Period, in Period) []Period {
 	for _, f := range files {
 		gaps = append(gaps, f.gaps()...)
 	}
+	return union(gaps, in)
+}
+
+// union returns, in order, the parts of a period that some gaps cover.
+func union(gaps []Period, in Period) (joined []Period) {
 	slices.SortFunc(gaps, func(a, b Period) int { return cmp.Compare(a.From, b.From) })
 	for _, gap := range gaps {
 		switch gap, n := gap.within(in), len(joined); {
 		case gap.length() == 0:
-		case n > 0 && joined[n-1].To == gap.From:
-			joined[n-1].To = gap.To
+		case n > 0 && joined[n-1].To >= gap.From:
+			joined[n-1].To = max(joined[n-1].To, gap.To)
 		default:
 			joined = append(joined, gap)
 		}

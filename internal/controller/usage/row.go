@@ -32,7 +32,7 @@ type evidence uint8
 const (
 	seen      evidence = 0
 	unseen    evidence = 1 // It has none, since its host was not heard.
-	recounted evidence = 2 // Its host has since told of this part of an unseen span. It has nothing else.
+	recounted evidence = 2 // A host has since told of it. It may overlap other spans.
 )
 
 // count is the bytes that were booked in a time.
@@ -48,7 +48,7 @@ func (r *row) reset(a state.Asset) {
 
 // rename ignores the empty names of an asset that is gone.
 func rename[T string | []byte](r *row, tenantName, name T) {
-	if len(tenantName) > 0 {
+	if len(tenantName)+len(name) > 0 {
 		r.tenantName, r.name = append(r.tenantName[:0], tenantName...), append(r.name[:0], name...)
 	}
 }

@@ -23,7 +23,7 @@ func Runs(want *vm.Assignment, listed []vm.Status, leased bool) (runs []vm.Run) 
 		}
 	}
 	for _, spec := range cmp.Or(want, new(vm.Assignment)).Specs {
-		run := vm.Run{Tenant: spec.Tenant, VM: spec.ID}
+		run := vm.Run{Tenant: spec.Tenant, VM: spec.ID, Name: spec.Name, DiskMiB: spec.DiskMiB}
 		if s := statuses[spec.ID]; s.Instance.Fits(spec.Instance()) {
 			run.Size = size(s, spec.Size())
 		}

@@ -56,6 +56,8 @@ type Batch struct {
 	Counting []id.VM `cbor:"3,keyasint,omitempty"`
 	// Runs has each VM's in order.
 	Runs []Run `cbor:"4,keyasint,omitempty"`
+	// WholeSince is the controllers' Unix time since which the host has lost nothing that Counts does not mark.
+	WholeSince int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Run is a time in which a host saw a VM stay as it was. Its Size is zero if the VM did not run, or the host had no lease.
@@ -66,6 +68,9 @@ type Run struct {
 	// From and To are Unix times.
 	From int64 `cbor:"4,keyasint"`
 	To   int64 `cbor:"5,keyasint"`
+	// Name and DiskMiB are for controllers that do not know the VM. They are zero while the host has no assignment.
+	Name    string `cbor:"6,keyasint,omitempty"`
+	DiskMiB uint32 `cbor:"7,keyasint,omitempty"`
 }
 
 // MaxBatch is the most counts in a batch.

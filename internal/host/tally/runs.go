@@ -40,7 +40,7 @@ func (t *Tally) Observe(vms []vm.Run) {
 		if now-was.To <= longestBlink {
 			was.To = max(was.To, now)
 		}
-		if stays && was.To == now && next.Tenant == was.Tenant && next.Size == was.Size {
+		if next.From = was.From; stays && next == was {
 			open[was.VM] = was
 		} else if was.To > was.From {
 			t.watched.Ended = append(t.watched.Ended, was)

@@ -28,7 +28,7 @@ import (
 const (
 	format = 1
 	// saveEvery bounds what a power cut loses.
-	saveEvery = 10 * time.Second
+	saveEvery = 2 * time.Second
 	// rest follows each save, so that many VMs that start together cost few.
 	rest = 100 * time.Millisecond
 )
@@ -58,6 +58,10 @@ type saved struct {
 	Offered vm.Batch `cbor:"4,keyasint"`
 	Book    vm.Book  `cbor:"5,keyasint"`
 	Runs    runs     `cbor:"6,keyasint"`
+	// WholeSince is when, on the host's clock, it last may have lost the counts of VMs that it cannot name.
+	WholeSince int64 `cbor:"7,keyasint,omitempty"`
+	// InUse says that this was not its agent's last save.
+	InUse bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Open goes on from a file, if there is one. It must come before any VM is plugged in.
@@ -67,29 +71,36 @@ func Open(counter filter.Counter, file string, log *slog.Logger) *Tally {
 	if err != nil || wire.Unmarshal(content, &t.saved) != nil || t.Format != format || t.Open == nil {
 		t.startAgain()
 	}
-	t.watched = t.Runs
-	_ = t.read() // The next reading makes up for it.
+	t.watched, t.WholeSince = t.Runs, min(t.WholeSince, t.now())
+	// With no port left, nothing shows whether the file is the newest, or which ports came after it.
+	if t.read() == nil && t.InUse && len(t.Ports) == 0 {
+		t.WholeSince = t.now()
+	}
+	t.InUse, t.unsaved = true, true
 	return t
 }
 
 func (t *Tally) startAgain() {
 	t.saved = saved{Format: format, Open: map[id.VM]vm.Count{}, Offered: vm.Batch{ID: vm.BatchID{Tally: rand.Uint64()}}}
-	t.doubts, t.unsaved = true, true
+	t.WholeSince, t.doubts, t.unsaved = t.now(), true, true
 }
 
 // Keep saves the counts at once, now and then, and a last time when ctx ends. Until there is a file, the next agent would doubt every count.
 // It also saves when a port begins or ends. The next agent misses only a port that is in the file, and cannot read one that has ended.
 func (t *Tally) Keep(ctx context.Context) {
-	t.readAndSave()
 	for ctx.Err() == nil {
+		t.readAndSave()
 		_ = pause.For(ctx, rest)
 		select {
 		case <-ctx.Done():
 		case <-t.counter.PortsChanged():
 		case <-time.After(saveEvery - rest):
 		}
-		t.readAndSave()
 	}
+	t.mu.Lock()
+	t.InUse, t.unsaved = false, true
+	t.mu.Unlock()
+	t.readAndSave()
 }
 
 func (t *Tally) readAndSave() {
@@ -125,7 +136,7 @@ func (t *Tally) Collect(c vm.Collect) (vm.Batch, error) {
 	if len(t.Offered.Counts) == 0 && len(t.Open) > 0 {
 		t.cut(c.Book)
 	}
-	batch := vm.Batch{Counting: t.counting(), Runs: t.recount(c)}
+	batch := vm.Batch{Counting: t.counting(), Runs: t.recount(c), WholeSince: t.WholeSince + c.Now - t.now()}
 	if len(t.Offered.Counts) == 0 {
 		return batch, nil
 	}

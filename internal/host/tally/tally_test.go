@@ -106,3 +106,28 @@ func TestAPortThatLivesBrieflyIsNotLostInSilence(t *testing.T) {
 		}
 	})
 }
+
+func TestAPowerCutCostsTwoSecondsOfBytesAtMostAndIsMarked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		counter, file, log := &onePort{port: ports{{Port: 7, VM: 2}}}, filepath.Join(t.TempDir(), "tally"), slog.New(slog.DiscardHandler)
+		var keeping sync.WaitGroup
+		t.Cleanup(keeping.Wait)
+		keeping.Go(func() { Open(counter, file, log).Keep(t.Context()) })
+		for seconds := uint64(1); seconds < 10; seconds++ {
+			time.Sleep(time.Second)
+			synctest.Wait()
+			counter.mu.Lock()
+			counter.port[0].Traffic[vm.SentInside] = seconds
+			counter.mu.Unlock()
+
+			saved, _ := os.ReadFile(file)
+			if err := os.WriteFile(file+".copy", saved, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			got, err := Open(new(ports), file+".copy", log).Collect(vm.Collect{Book: 1})
+			if err != nil || len(got.Counts) != 1 || !got.Counts[0].Incomplete || got.Counts[0].Traffic[vm.SentInside]+2 < seconds {
+				t.Fatalf("a power cut after %d s at a byte each leaves %+v, %v", seconds, got.Counts, err)
+			}
+		}
+	})
+}

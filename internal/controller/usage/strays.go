@@ -1,0 +1,65 @@
+package usage
+
+import (
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// Until it rejoins after a restore, a host may run strays: VMs that were created, or moved there, after the backup.
+
+// straysOf stands for all that a host may have. It has no tenant, and its row says for which times the host has yet to list them.
+func straysOf(h id.Host) state.Asset { return state.Asset{VM: id.VM(h)} }
+
+func isStrays(a state.Asset) bool { return a.Tenant == id.Fleet }
+
+func (s scene) mayHaveStrays(h id.Host) bool {
+	return s.absent[h] == state.HostUnseen && s.Ledger().Restoring() && s.Ledger().MayHoldOldLease(s.Ledger().Host(h))
+}
+
+// strayRows records that some questions are open.
+func (q questions) strayRows() (rows []row) {
+	for _, open := range q {
+		for _, s := range open.Unseen {
+			if isStrays(s.asset()) {
+				rows = append(rows, row{Asset: s.asset(), spans: []span{{Period: Period{s.From, s.To}, evidence: unseen}}})
+			}
+		}
+	}
+	return rows
+}
+
+// listStrays books all that a host saw in a stay, and records that it has told of the time before told.
+func listStrays(s stay, o offer, told Second, st *state.State) []row {
+	in := Period{s.From, s.To}
+	rows := []row{{Asset: s.asset()}}
+	rows[0].addSpan(span{Period: in.within(Period{Second(o.WholeSince), told}), evidence: recounted})
+	for _, run := range o.Runs {
+		r, ran := row{Asset: assetOf(run)}, spanOf(run, in)
+		if run.Name != "" || run.Size != (vm.Size{}) { // Any other may be a guest that has moved away.
+			tenant, _ := st.Tenant(run.Tenant)
+			ran.holds[state.HeldDiskMiB], ran.holds[state.HeldAddresses] = run.DiskMiB, 1
+			if r.addSpan(ran); run.Name != "" {
+				rename(&r, tenant.Name, run.Name)
+			}
+			rows = append(rows, r)
+		}
+	}
+	return rows
+}
+
+// untoldIn returns the parts of a period for which some host has not listed its strays.
+func untoldIn(files []*file, in Period) (untold []Period, _ error) {
+	err := mergeRows(files, state.Asset{}, func(r *row) bool {
+		if !isStrays(r.Asset) {
+			return false
+		}
+		for s := range r.overlay {
+			if s.evidence == unseen {
+				untold = append(untold, s.Period)
+			}
+		}
+		return true
+	})
+	return union(untold, in), err
+}
