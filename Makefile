@@ -8,15 +8,17 @@ build:
 
 # Each seed of these runs on one goroutine, so the race detector would only make them six times dearer.
 # They take every core, so they do not run beside the tests of clusters, which keep real time.
-SIMULATIONS := ./internal/lab/sim ./internal/controller/consensus/core
+SIMULATIONS := ./internal/lab/sim ./internal/controller/state ./internal/controller/consensus/core ./internal/lab/sim/disks ./internal/lab/model ./internal/lab/work
 # The bench's driver times every change, and under the race detector it would time mostly itself.
 BENCH := ./internal/lab/bench
 
 test: test-race test-alone
 
 # Many of these packages run whole clusters in real time, so fewer run at once than there may be cores.
+# The state uses several goroutines only to load and to hash itself, which one of its seeds covers.
 test-race:
 	go test -race -timeout 20m -p $$(($$(nproc) / 4 + 1)) $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS) $(BENCH))")
+	go test -race -run '^TestASaveAndLoadAfterAnyCommandChangesNothing$$/^seed_0$$' ./internal/controller/state
 	@go test -race -run '^$$' -v ./internal/host/vm/netns | grep SKIPPED || true
 
 # The bench allows a bystander's change 250 ms, which other tests' work can use up.

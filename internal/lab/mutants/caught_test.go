@@ -20,36 +20,15 @@ func optIn(t *testing.T) {
 	}
 }
 
-func run(t *testing.T, program string, args ...string) (string, error) {
-	cmd := exec.CommandContext(t.Context(), program, args...)
-	cmd.Dir = root
-	out, err := cmd.CombinedOutput()
-	return strings.TrimSpace(string(out)), err
-}
-
-func mustRun(t *testing.T, program string, args ...string) string {
-	t.Helper()
-	out, err := run(t, program, args...)
-	if err != nil {
-		t.Fatalf("%s %s: %v\n%s", filepath.Base(program), strings.Join(args, " "), err, out)
-	}
-	return out
-}
-
-// compile returns a folder with the programs in it. They have no debug information, which is slow to link.
-func compile(t *testing.T, args ...string) string {
-	t.Helper()
-	bin := t.TempDir()
-	mustRun(t, "go", append([]string{"build", "-buildvcs=false", "-ldflags=-s -w", "-o", bin}, args...)...)
-	return bin
-}
-
 func TestCaughtBySimulation(t *testing.T) {
 	optIn(t)
 	const seek = "./internal/lab/mutants/seek"
 	sound := filepath.Join(compile(t, seek), "seek")
 	each(t, func(m Mutant) bool { return m.Sim != "" }, func(t *testing.T, m Mutant, overlay string) {
-		found := mustRun(t, filepath.Join(compile(t, overlay, seek), "seek"), "-promise", m.Sim)
+		found, err := run(t, filepath.Join(compile(t, overlay, seek), "seek"), "-promise", m.Sim)
+		if err != nil {
+			t.Fatalf("%v\n%s", err, found)
+		}
 		t.Log("seed", found)
 		seed, _, _ := strings.Cut(found, ":")
 		if out, err := run(t, sound, "-seed", seed); err != nil {
@@ -60,12 +39,14 @@ func TestCaughtBySimulation(t *testing.T) {
 
 func TestCaughtByTests(t *testing.T) {
 	optIn(t)
+	sound := newVariant(t)
 	each(t, func(m Mutant) bool { return len(m.Tests) > 0 }, func(t *testing.T, m Mutant, overlay string) {
+		broken := newVariant(t, overlay)
 		for _, test := range m.Tests {
-			args := []string{"test", "-vet=off", "-failfast", "-run", test.Run, "./" + test.Package}
-			mustRun(t, "go", args...)
-			// A mutant that does not compile also fails, but no test does.
-			if out, _ := run(t, "go", append(args, overlay)...); !strings.Contains(out, "--- FAIL: ") || !strings.Contains(out, test.Says) {
+			if out, err := sound.run(t, test); err != nil {
+				t.Fatalf("%s fails without the mutant: %v\n%s", test.Run, err, out)
+			}
+			if out, _ := broken.run(t, test); !strings.Contains(out, "--- FAIL: ") || !strings.Contains(out, test.Says) {
 				t.Errorf("%s did not fail with %q:\n%s", test.Run, test.Says, out)
 			}
 		}
