@@ -91,14 +91,6 @@ func (c *checker) owners() {
 	for _, t := range c.Tracings {
 		p := c.Packets[t.Packet]
 		sender, source := c.Guests[p.From], p.Arrivals[0].Source.Addr()
-		// A VM can send from a floating address until its detachment is enforced, and flows.md names only those that had it in the period.
-		h := c.tenants[sender.Tenant]
-		held := h.find(h.laterAnswered.step(p.Sent), h.allAsked.step(p.Arrivals[0].At), func(s policy) bool { return s.floatingOf(sender.VM) != source }) < 0
-		from, to := p.Sent-tracedWithin+slack, p.Sent+tracedWithin-slack
-		heldInPeriod := h.find(h.allAsked.step(from), h.laterAnswered.step(to), func(s policy) bool { return s.floatingOf(sender.VM) == source }) >= 0
-		if floatingPool.Contains(source) && !held && !heldInPeriod {
-			continue
-		}
 		cause := c.anyFault(func(f *fault) bool {
 			return f.touches(sender.Host) && f.overlaps(p.Sent, p.Sent+logLags+tracedWithin, healing)
 		})

@@ -66,6 +66,7 @@ type AddressOwner struct {
 	TenantName string   `json:"tenant_name"`
 	VM         VMID     `json:"vm,omitempty" doc:"Absent for a floating address that is detached."`
 	VMName     string   `json:"vm_name,omitempty"`
+	Doubt      string   `json:"doubt,omitempty" doc:"Why another VM may have sent from the address at that time."`
 }
 
 // AddressOwner finds the tenant and the VM that have an address. Operators only.

@@ -62,6 +62,9 @@ func ownerCommand() *cobra.Command {
 		return s.Print(o, func(t Table) {
 			t.header(ownerHeader)
 			t.Row(ownerCells(o)...)
+			if o.Doubt != "" {
+				drawGaps(t, []string{o.Doubt})
+			}
 		})
 	})
 	cmd.Example = "  palisade owner 10.64.0.7 --at 2d\n  palisade owner 192.0.2.1:20417 --at 2026-03-01T14:00:00Z --peer 198.51.100.7:25"

@@ -13,7 +13,7 @@ import (
 // Package state's tests hold each command to recording its effects, and this one holds the API to showing them.
 func TestEveryFieldOfARecordIsShown(t *testing.T) {
 	const shownElsewhere = "Record.Deleted Record.Machines Record.Resumes Record.Waits Record.Confirms Record.WaitsForVMs Record.Completes Record.Failure " +
-		"Record.Concerns Record.Old Record.Enforced Record.Version GroupChange.Before GroupChange.EndsBefore ObjectChange.Deleted VMFacts.Groups"
+		"Record.Concerns Record.Lag Record.Old Record.Enforced Record.Version GroupChange.Before GroupChange.EndsBefore ObjectChange.Deleted VMFacts.Groups"
 	record := &state.Record{
 		Groups:  []state.GroupChange{{Name: "g", Description: new("d")}},
 		VMs:     []state.VMChange{{After: &state.VMFacts{}}, {Before: &state.VMFacts{}, After: &state.VMFacts{}, Did: []string{"start"}}},

@@ -18,7 +18,11 @@ func (q *question) isPublic(a policy.Addr) bool {
 func (q *question) secondFlight(holder *state.VM) *question {
 	in := *q
 	in.from = end{addr: q.from.vm.Floating, masqueraded: q.from.vm.Floating == 0}
-	if h := q.st.Ledger().Host(q.from.vm.Host); h != nil && in.from.masqueraded {
+	switch h := q.st.Ledger().Host(q.from.vm.Host); {
+	case !in.from.masqueraded:
+	case q.pastNAT != nil:
+		in.from.addr = *q.pastNAT
+	case h != nil:
 		in.from.addr = h.NAT
 	}
 	in.via, in.to = q.to.addr, end{vm: holder, addr: holder.Addr}

@@ -65,7 +65,9 @@ type question struct {
 	traffic  string
 	// machines is, for a question about the past, what state.Machines gave then.
 	machines iter.Seq[policy.Endpoint]
-	via      policy.Addr // the floating address by which the one VM and the outside speak
+	// pastNAT is, likewise, the address as which the caller was masqueraded, or zero if that is not known.
+	pastNAT *policy.Addr
+	via     policy.Addr // the floating address by which the one VM and the outside speak
 	// arrival is the second flight of a call from one of the tenant's VMs to the floating address of one. The question is then the first.
 	arrival *question
 }

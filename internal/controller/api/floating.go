@@ -104,32 +104,3 @@ func describeFloating(st *state.State, f *state.Floating) client.FloatingAddress
 	}
 	return out
 }
-
-func (s *Server) addressOwner(ctx context.Context, in *struct {
-	InAddress
-	InPast
-}) (*reply[client.AddressOwner], error) {
-	a, err := compileAddr(in.Address)
-	if err != nil {
-		return nil, err
-	}
-	if in.At != "" {
-		return s.addressOwnerAt(ctx, in.At, a)
-	}
-	return view(ctx, s, func(st *state.State, _ *caller) (client.AddressOwner, error) {
-		v, f := st.Holder(a), st.FindFloating(a)
-		out := client.AddressOwner{Address: a.String(), Floating: f != nil}
-		var owner state.Tenant
-		switch {
-		case v != nil:
-			owner, _ = st.Tenant(v.Tenant)
-			out.VM, out.VMName = client.VMID(v.ID.String()), v.Name
-		case f != nil:
-			owner, _ = st.Tenant(f.Tenant)
-		default:
-			return out, fail(client.CodeNotFound, "address", "no VM or tenant has the address %s%s", a, portHint(st, a))
-		}
-		out.Tenant, out.TenantName = client.TenantID(owner.ID.String()), owner.Name
-		return out, nil
-	})
-}

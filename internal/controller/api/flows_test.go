@@ -183,7 +183,7 @@ func TestAnAddressesHoldersDoNotPassOverWhatARestoreLost(t *testing.T) {
 	c.RestoreAt(backup)
 	c.Resume()
 	owners := must(c.Operator.PortOwners(t.Context(), floating, 0, client.PortQuery{Within: time.Hour}))
-	if len(owners.Holders) == 0 || len(owners.Gaps) != 1 {
+	if len(owners.Holders) == 0 || len(owners.Gaps) != 2 { // One is for the lost versions, and one for the hold.
 		t.Errorf("got %+v", owners)
 	}
 }

@@ -17,12 +17,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
-const (
-	// clockSlack is how far ahead of the controllers' time a client's "now" may be.
-	clockSlack = time.Minute
-	// rolloutsChecked is how many of the changes before a moment are checked for not being enforced by then.
-	rolloutsChecked = 100
-)
+// clockSlack is how far ahead of the controllers' time a client's "now" may be.
+const clockSlack = time.Minute
 
 // InPast is the input of the reads that can answer for an earlier moment.
 type InPast struct {
@@ -106,7 +102,11 @@ func (s *Server) explainAt(ctx context.Context, moment string, q question, from,
 		if q.to, err = e.addEnd(ctx, "to", to); err != nil || past.Err != nil {
 			return err
 		}
-		e.addBlocks(ctx, q.from.addr, q.to.addr)
+		q.pastNAT = new(policy.Addr)
+		if q.from.vm != nil && q.from.vm.Floating == 0 && len(e.Floating) > 0 {
+			*q.pastNAT = past.NAT(ctx, q.tenant, q.from.vm.ID)
+		}
+		e.addBlocks(ctx, q.from.addr, q.to.addr, cmp.Or(*q.pastNAT, q.to.addr))
 		machines, known := []policy.Endpoint(nil), true
 		if q.from.vm == nil || q.to.vm == nil {
 			machines, known = past.Machines(ctx)
@@ -131,8 +131,11 @@ func (s *Server) explainAt(ctx context.Context, moment string, q question, from,
 		if !known && (q.from.vm == nil || q.to.vm == nil) {
 			out.Body.Obstacles = append(out.Body.Obstacles, "the addresses that hosts and controllers had then are not known, since release 0.3.0 did not record them: this goes by later ones")
 		}
+		if q.arrival != nil && q.arrival.from.addr == 0 {
+			noteObstacle(&out.Body, "the address as which the host of VM %s masqueraded it then is not known, so a block of that may have denied the flow", q.from)
+		}
 		noteExpiry(&out.Body, at.Time())
-		rollouts, err := s.rolloutsAt(ctx, v, q.tenant, past.Version, at)
+		rollouts, err := q.rolloutsAt(ctx, v, past.Version, at)
 		out.Body.Version, out.Body.Obstacles = client.Version(past.Version), append(out.Body.Obstacles, rollouts...)
 		out.Body.Covers = pastCovers
 		out.Body.InForce = at != 0 && len(out.Body.Obstacles) == 0
@@ -141,24 +144,25 @@ func (s *Server) explainAt(ctx context.Context, moment string, q question, from,
 	})
 }
 
-// rolloutsAt words the oldest of a tenant's changes that hosts may not have enforced at a time.
-func (s *Server) rolloutsAt(ctx context.Context, v *history.View, tenant id.Tenant, version id.Version, at state.Time) ([]string, error) {
-	var recent []*state.Record
-	q := history.Query{Keys: []history.Key{history.Tenant(tenant)}, Through: version, NewestFirst: true, Abridged: true}
-	err := v.Scan(ctx, q, func(r *state.Record) bool {
-		recent = append(recent, &state.Record{Version: r.Version, At: r.At, Tenant: r.Tenant, Waits: r.Waits, Enforced: r.Enforced})
-		return at != 0 && len(recent) < rolloutsChecked
-	})
-	if err != nil || at == 0 {
-		return nil, err
+// rolloutsAt words the oldest change that hosts may not have enforced at a time: of the tenant's, and for a flow with the outside of the operators'.
+func (q *question) rolloutsAt(ctx context.Context, v *history.View, version id.Version, at state.Time) (obstacles []string, _ error) {
+	if at == 0 {
+		return nil, nil
 	}
-	times, err := s.enforcedAt(ctx, recent)
-	for i, enforced := range slices.Backward(times) {
-		if enforced > at {
-			return []string{fmt.Sprintf("version %d was not yet enforced on every host, so an earlier verdict may still have held", recent[i].Version)}, err
+	trails := []id.Tenant{q.tenant}
+	if q.from.vm == nil || q.to.vm == nil {
+		trails = append(trails, id.Fleet)
+	}
+	for _, t := range trails {
+		pending, err := v.PendingAt(ctx, t, version, at)
+		if err != nil {
+			return nil, err
+		}
+		if pending != 0 {
+			obstacles = append(obstacles, fmt.Sprintf("version %d was not yet enforced on every host, so an earlier verdict may still have held", pending))
 		}
 	}
-	return nil, err
+	return slices.Compact(obstacles), nil
 }
 
 // excerpt gathers from the past what a question needs.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -19,9 +18,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
-
-// mostHandovers is how many changes of an address one answer follows.
-const mostHandovers = 20
 
 type portRead struct {
 	InAddress
@@ -264,42 +260,4 @@ func (p *portSearch) name(ctx context.Context, s vm.Sender) client.NamedVM {
 	}
 	p.names[s] = n
 	return n
-}
-
-// addHolders lists whoever had the whole address at the period's start, and after each change within it.
-func (p *portSearch) addHolders(ctx context.Context) error {
-	addr := p.query.Public.Addr
-	moments, times := []string{string(client.AtTime(p.out.From))}, []time.Time{p.out.From}
-	err := p.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) error {
-		q := history.Query{Keys: []history.Key{history.Address(addr)}, Through: newest, Since: state.TimeOf(p.out.From) + 1, Until: state.TimeOf(p.out.Until), Abridged: true}
-		// A question about one moment may cross what a restore has lost, but a period may reach into that.
-		if lacksVersions(v, q) {
-			p.gap("the history lacks some changes of that period, as after a restore, so others may have had the address too")
-		}
-		return v.Scan(ctx, q, func(r *state.Record) bool {
-			moments, times = append(moments, strconv.FormatUint(uint64(r.Version), 10)), append(times, r.At.Time())
-			return len(moments) <= mostHandovers
-		})
-	})
-	if err != nil {
-		return err
-	}
-	if len(moments) > mostHandovers {
-		moments = moments[:mostHandovers]
-		p.gap("the address changed hands too often to list those from %s on: ask about a shorter period", times[mostHandovers].Format(time.RFC3339))
-	}
-	times = append(times, p.out.Until)
-	for i, moment := range moments {
-		owner, err := p.addressOwnerAt(ctx, moment, addr)
-		switch last := len(p.out.Holders) - 1; {
-		case client.CodeOf(err) == client.CodeNotFound:
-		case err != nil:
-			return err
-		case last >= 0 && p.out.Holders[last].AddressOwner == owner.Body && p.out.Holders[last].Until.Equal(times[i]):
-			p.out.Holders[last].Until = times[i+1]
-		default:
-			p.out.Holders = append(p.out.Holders, client.AddressTenure{AddressOwner: owner.Body, From: times[i], Until: times[i+1]})
-		}
-	}
-	return nil
 }

@@ -140,13 +140,29 @@ func (p *Past) VM(ctx context.Context, t id.Tenant, ref state.VMRef) *state.VM {
 	}
 	var f *state.VMFacts
 	p.since(ctx, VM(t, ref.ID), func(st *state.State) { f = st.VM(t, ref).Facts() }, func(r *state.Record) bool {
-		f = r.VMs[slices.IndexFunc(r.VMs, func(c state.VMChange) bool { return c.ID == ref.ID })].Before
-		return false
+		c := changeOf(r, ref.ID)
+		if c != nil {
+			f = c.Before
+		}
+		return c == nil
 	})
 	if f == nil || p.Err != nil {
 		return nil
 	}
 	return &state.VM{ID: ref.ID, Tenant: t, Name: f.Name, Addr: f.Addr, Floating: f.Floating, Groups: f.Groups, Quarantines: f.Quarantines, Stopped: f.Stopped}
+}
+
+// changeOf gives nil for a record that only Concerns the VM.
+func changeOf(r *state.Record, v id.VM) *state.VMChange {
+	if i := slices.IndexFunc(r.VMs, func(c state.VMChange) bool { return c.ID == v }); i >= 0 {
+		return &r.VMs[i]
+	}
+	return nil
+}
+
+// FormerHolder returns the VM of a record that had an address before it, or zero.
+func FormerHolder(r *state.Record, a policy.Addr) id.VM {
+	return vmThatWas(r, func(f *state.VMFacts) bool { return f.Addr == a || f.Floating == a })
 }
 
 func vmThatWas(r *state.Record, so func(*state.VMFacts) bool) id.VM {
@@ -169,7 +185,7 @@ func (p *Past) Holder(ctx context.Context, a policy.Addr) (id.Tenant, *state.VM)
 			tenant = f.Tenant
 		}
 	}, func(r *state.Record) bool {
-		tenant, holder = r.Tenant, vmThatWas(r, func(f *state.VMFacts) bool { return f.Addr == a || f.Floating == a })
+		tenant, holder = r.Tenant, FormerHolder(r, a)
 		made := slices.ContainsFunc(r.VMs, func(c state.VMChange) bool { return c.Before == nil && c.After.Addr == a })
 		if holder == 0 && (made || slices.Contains(r.Taken, a)) {
 			tenant = id.Fleet

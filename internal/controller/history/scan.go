@@ -10,8 +10,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sort"
-	"strings"
 	"sync"
 	"time"
 
@@ -330,45 +328,4 @@ func find(index finder, through id.Version, q *Query) (offsets []uint32, err err
 		}
 		return !q.overlaps(blocks[at].First-1, last, blocks[at].Earliest, blocks[at].Latest)
 	}), nil
-}
-
-// EnforcedAt returns when a record that no longer waits came to be enforced, or zero if that is in a gap.
-func (v *View) EnforcedAt(ctx context.Context, r *state.Record) (state.Time, error) {
-	if !r.Waits {
-		return cmp.Or(r.Enforced, r.At), nil
-	}
-	at, _, err := v.sequel(ctx, r, confirmation(r.Tenant, r.Version))
-	return at, err
-}
-
-// CompletedAt is EnforcedAt for what a record that WaitsForVMs asked of them. The failure is nil if they all did it.
-func (v *View) CompletedAt(ctx context.Context, r *state.Record) (state.Time, *state.Failure, error) {
-	return v.sequel(ctx, r, completion(r.Tenant, r.Version))
-}
-
-// sequel finds the first later record with a key.
-func (v *View) sequel(ctx context.Context, r *state.Record, key Key) (at state.Time, failure *state.Failure, _ error) {
-	q := Query{Keys: []Key{key}, After: r.Version, Through: v.reached}
-	first := sort.Search(len(v.spans), func(i int) bool { return v.spans[i].Through >= r.Version })
-	for i := first; i < len(v.spans) && at == 0 && v.spans[i].lacks.of(r.Tenant).Through < r.Version; i++ {
-		if after := v.spans[i].After; i > first && after != v.spans[i-1].Through {
-			if restored, err := v.restoredAt(ctx, after+1); !restored {
-				return 0, nil, err
-			}
-		}
-		// Two controllers' clocks may have given the two times.
-		if _, err := v.scanSegment(ctx, i, &q, func(c *state.Record) bool { at, failure = max(c.At, r.At), c.Failure; return false }); err != nil {
-			return 0, nil, err
-		}
-	}
-	return at, failure, nil
-}
-
-// restoredAt reports whether a version is that of a restore, which goes on from its backup with what was pending there.
-func (v *View) restoredAt(ctx context.Context, version id.Version) (restored bool, err error) {
-	err = v.Scan(ctx, Query{Keys: []Key{Tenant(id.Fleet)}, After: version - 1, Through: version, Abridged: true}, func(r *state.Record) bool {
-		restored = strings.HasPrefix(r.What, "restore from a backup") // nothing else marks a stored one
-		return false
-	})
-	return restored, err
 }

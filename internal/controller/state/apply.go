@@ -250,11 +250,15 @@ func (w *write) restore(r *Restore) *Error {
 		w.followLease(w.editHost(h))
 		w.restoreVMs(w.editHost(h))
 	}
-	for _, t := range append(w.tenantNames.Values(), id.Fleet) {
-		if record := w.record(t, "restore from a backup, which undid every change made since it was taken"); t == id.Fleet {
-			record.Resumes = r.Resumes
-		}
+	const what = "restore from a backup, which undid every change made since it was taken"
+	for _, t := range w.tenantNames.Values() {
+		w.record(t, what)
 	}
+	var hold []id.Tenant
+	if w.holds(revision.PastKnowsRollouts) {
+		hold = append(hold, id.Fleet)
+	}
+	w.record(id.Fleet, what, hold...).Resumes = r.Resumes
 	return nil
 }
 

@@ -14,6 +14,9 @@ type MachineChange struct {
 	Left []policy.Endpoint `cbor:"2,keyasint,omitempty"`
 	// First says that no earlier change was recorded.
 	First bool `cbor:"3,keyasint,omitempty"`
+	// Host, unless empty, is the name of one whose NAT address was FormerNAT until now.
+	Host      string      `cbor:"4,keyasint,omitempty"`
+	FormerNAT policy.Addr `cbor:"5,keyasint,omitempty"`
 }
 
 // Machines visits what no rule lets a VM reach: each host's tunnel and, with no port, its NAT address, those at which it is expected or that it is leaving, and the controllers'.
@@ -60,6 +63,15 @@ func (s *State) tunnelOf(host id.Host) []policy.Endpoint {
 func (w *write) recordMachines(left, came []policy.Endpoint) {
 	if w.holds(revision.PoolsAvoidMachines) && !slices.Equal(left, came) {
 		w.result.Records = append(w.result.Records, Record{Version: w.version, At: w.at, Machines: &MachineChange{Came: came, Left: left}})
+	}
+}
+
+// recordHost is recordMachines for a host that had some addresses, and has joined or been removed.
+func (w *write) recordHost(h *host, left []policy.Endpoint, formerNAT policy.Addr) {
+	if came := w.tunnelOf(h.ID); !w.holds(revision.PastKnowsRollouts) || formerNAT == w.natOf(h.ID) {
+		w.recordMachines(left, came)
+	} else {
+		w.result.Records = append(w.result.Records, Record{Version: w.version, At: w.at, Machines: &MachineChange{Came: came, Left: left, Host: h.Name, FormerNAT: formerNAT}})
 	}
 }
 

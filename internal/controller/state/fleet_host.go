@@ -322,7 +322,7 @@ func (w *write) removeHost(h *host) *Error {
 	} else {
 		w.record(id.Fleet, what)
 	}
-	w.recordMachines(addrs, w.tunnelOf(h.ID))
+	w.recordHost(h, addrs, natAddr)
 	w.followNAT(h.ID, natAddr, 0)
 	return nil
 }

@@ -45,6 +45,8 @@ type Record struct {
 	// Waits says that a later record Confirms this one. That has nothing else but a version, a time and a tenant.
 	Waits    bool         `cbor:"14,keyasint,omitempty"`
 	Confirms []id.Version `cbor:"15,keyasint,omitempty"`
+	// Lag counts the versions from the trail's oldest that still Waits to this one, plus one. So it is one if none does, and zero before release 0.5.0.
+	Lag id.Version `cbor:"18,keyasint,omitempty"`
 	// WaitsForVMs says that a later record Completes this one, once its VMs have done as it asks or have failed to,
 	// or once the host that it shuts out has gone dark. That has nothing else but the Failure.
 	WaitsForVMs bool       `cbor:"30,keyasint,omitempty"`
@@ -169,6 +171,7 @@ func (w *write) record(t id.Tenant, what string, awaits ...id.Tenant) *Record {
 	if r.Waits {
 		w.awaited.Set(w.gen, t, append(w.awaited.Get(t), a))
 	}
+	r.Lag = w.lag(t)
 	w.touch(t)
 	w.result.Records = append(w.result.Records, r)
 	return &w.result.Records[len(w.result.Records)-1]
@@ -193,7 +196,26 @@ func (w *write) confirmRecords(t id.Tenant) {
 			return isDone
 		}))
 	}
-	w.result.Records = append(w.result.Records, Record{Version: w.version, At: w.at, Tenant: t, Confirms: done})
+	w.result.Records = append(w.result.Records, Record{Version: w.version, At: w.at, Tenant: t, Confirms: done, Lag: w.lag(t)})
+}
+
+func (w *write) lag(t id.Tenant) id.Version {
+	switch waiting := w.awaited.Get(t); {
+	case !w.holds(revision.PastKnowsRollouts):
+		return 0
+	case len(waiting) == 0:
+		return 1
+	default:
+		return w.version - waiting[0].Version + 2
+	}
+}
+
+// OldestWaiting is for a record that has a Lag. It is id.Forever if none waits.
+func (r *Record) OldestWaiting() id.Version {
+	if r.Lag == 1 {
+		return id.Forever
+	}
+	return r.Version + 2 - r.Lag
 }
 
 // recordChange leaves no record of a change with no effect, so that such calls cannot push history out.

@@ -69,7 +69,11 @@ func (w *write) rollOut(c *rollout.Command) {
 	}
 	w.followNAT(joining, natAddr, inBackup)
 	w.restFromConfirmation(outcome.Enforced)
-	w.recordMachines(tunnel, w.tunnelOf(joining))
+	if h := w.hosts.Get(joining); h != nil {
+		w.recordHost(h, tunnel, natAddr)
+	} else {
+		w.recordMachines(tunnel, w.tunnelOf(joining))
+	}
 	w.result.Outcome = outcome
 	w.addresses.freed = append(w.addresses.freed, outcome.Freed...)
 	for _, h := range outcome.Joined {

@@ -111,6 +111,8 @@ const (
 	RepeatsWait = Rule(Release050)
 	// NamesStayKnown dates each tenant's last rename, and tells its hosts of a new VM's dotted name, of a replaced group and of the whole tenant's quarantine.
 	NamesStayKnown = Rule(Release050)
+	// PastKnowsRollouts has the history record how far a trail's confirmations lag, when a restore's hold ends, and whose NAT address changes.
+	PastKnowsRollouts = Rule(Release050)
 	// ResultsHashed keeps a running hash of all results, by which replicas check each other.
 	ResultsHashed = Rule(Release050)
 	// UpgradeReloads has every host load its tables again when the revision rises.

@@ -99,6 +99,14 @@ func (l *Ledger) RestoredAt() id.Version {
 	return l.restorations[len(l.restorations)-1].At
 }
 
+// Restores lists the versions of all restores.
+func (l *Ledger) Restores() (versions []id.Version) {
+	for _, r := range l.restorations {
+		versions = append(versions, r.At)
+	}
+	return versions
+}
+
 // Restoring reports whether a host may still serve what came after the backup, and so any of its addresses.
 func (l *Ledger) Restoring() bool { return l.held && !l.onlyUpgrading && l.RestoredAt() != 0 }
 

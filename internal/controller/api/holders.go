@@ -1,0 +1,269 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// This file says who had a whole address. Hosts follow the log only once its changes are enforced, so it goes by those times too.
+
+// mostHandovers is how many changes of an address one answer follows.
+const mostHandovers = 20
+
+func (s *Server) addressOwner(ctx context.Context, in *struct {
+	InAddress
+	InPast
+}) (out *reply[client.AddressOwner], _ error) {
+	a, err := compileAddr(in.Address)
+	if err != nil {
+		return nil, err
+	}
+	at := state.TimeOf(s.backend.Time())
+	if in.At == "" {
+		out, err = s.addressOwnerNow(ctx, a)
+	} else {
+		out, err = s.addressOwnerAt(ctx, in.At, a)
+		at, _ = parseTime("at", in.At) // A version has no time, and stands for the log alone.
+	}
+	if at == 0 || err != nil && client.CodeOf(err) != client.CodeNotFound {
+		return out, err
+	}
+	lingering, held, failed := s.doubtsAt(ctx, a, at, in.At == "")
+	doubts := strings.Join(append(lingering, held...), "; ")
+	switch none, _ := errors.AsType[*client.Error](err); {
+	case failed != nil:
+		return nil, failed
+	case err == nil:
+		out.Body.Doubt = doubts
+	case len(held) > 0:
+		return nil, fail(client.CodeNoHistory, "at", "it is not known who had the address %s: %s", a, doubts)
+	case doubts != "":
+		return nil, fail(client.CodeNotFound, "address", "%s; but %s", none.Message, doubts)
+	}
+	return out, err
+}
+
+func (s *Server) addressOwnerNow(ctx context.Context, a policy.Addr) (*reply[client.AddressOwner], error) {
+	return view(ctx, s, func(st *state.State, _ *caller) (client.AddressOwner, error) {
+		v, f := st.Holder(a), st.FindFloating(a)
+		out := client.AddressOwner{Address: a.String(), Floating: f != nil}
+		var owner state.Tenant
+		switch {
+		case v != nil:
+			owner, _ = st.Tenant(v.Tenant)
+			out.VM, out.VMName = client.VMID(v.ID.String()), v.Name
+		case f != nil:
+			owner, _ = st.Tenant(f.Tenant)
+		default:
+			return out, fail(client.CodeNotFound, "address", "no VM or tenant has the address %s%s", a, portHint(st, a))
+		}
+		out.Tenant, out.TenantName = client.TenantID(owner.ID.String()), owner.Name
+		return out, nil
+	})
+}
+
+const heldNow = "since the restore, hosts may still serve what came after the backup, so any VM may have the address"
+
+// doubtsAt words why others than the log says may have sent from an address at a time. For the present it does without a history that fails.
+func (s *Server) doubtsAt(ctx context.Context, a policy.Addr, at state.Time, present bool) (lingering, held []string, err error) {
+	rolling := true
+	if present {
+		s.backend.Peek(func(st *state.State) {
+			rolling = len(slices.Collect(st.Ledger().Rolling())) > 0
+			if st.Ledger().Restoring() {
+				held = []string{heldNow}
+			}
+		})
+	} else {
+		held, err = s.restoresDuring(ctx, at, at)
+	}
+	if err != nil || !rolling {
+		return nil, held, err
+	}
+	former, err := s.formerSenders(ctx, a, at, at)
+	for _, f := range former {
+		lingering = append(lingering, fmt.Sprintf("VM %s (%s) of tenant %s could still send from it, since its loss of the address was not yet enforced", f.VMName, f.VM, f.TenantName))
+	}
+	if err != nil && present {
+		return []string{"the history cannot tell whether a former holder can still send from it"}, held, nil
+	}
+	return lingering, held, err
+}
+
+// A handover is a change of an address, with the time by which hosts enforced it. That may be stillPending, or zero if it lies in a gap.
+type handover struct {
+	version      id.Version
+	at, enforced state.Time
+}
+
+// handovers lists the records of a query that are wanted, up to one more than mostHandovers.
+func (s *Server) handovers(ctx context.Context, v *history.View, q history.Query, wanted func(*state.Record) bool) (list []handover, _ error) {
+	var records []*state.Record
+	err := v.Scan(ctx, q, func(r *state.Record) bool {
+		if wanted(r) {
+			records = append(records, r)
+		}
+		return len(records) <= mostHandovers
+	})
+	for i := 0; i < len(records) && err == nil; i++ {
+		h := handover{version: records[i].Version, at: records[i].At}
+		_, h.enforced, err = s.rolloutOf(ctx, v, records[i].Tenant, h.version)
+		list = append(list, h)
+	}
+	return list, err
+}
+
+// rolloutOf finds a trail's record of a version, if there is one, and when that was enforced. Only a search by the tenant gives a large record's heading.
+func (s *Server) rolloutOf(ctx context.Context, v *history.View, t id.Tenant, version id.Version) (found *state.Record, enforced state.Time, _ error) {
+	q := history.Query{Keys: []history.Key{history.Tenant(t)}, After: version - 1, Through: version, Abridged: true}
+	err := v.Scan(ctx, q, func(r *state.Record) bool { found = r; return false })
+	if err != nil || found == nil {
+		return nil, 0, err
+	}
+	times, err := s.enforcedAt(ctx, []*state.Record{found})
+	if err != nil {
+		return nil, 0, err
+	}
+	return found, times[0], nil
+}
+
+func versionMoment(v id.Version) string { return strconv.FormatUint(uint64(v), 10) }
+
+// formerSenders lists the VMs that had lost an address by a period's start, and could still send from it then.
+func (s *Server) formerSenders(ctx context.Context, a policy.Addr, from, until state.Time) (senders []client.AddressTenure, _ error) {
+	var losses []handover
+	err := s.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) (err error) {
+		q := history.Query{Keys: []history.Key{history.Address(a)}, Through: newest, Until: from, NewestFirst: true, Abridged: true}
+		losses, err = s.handovers(ctx, v, q, func(r *state.Record) bool { return history.FormerHolder(r, a) != 0 })
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range slices.Backward(losses) {
+		if h.enforced <= from {
+			continue
+		}
+		owner, err := s.addressOwnerAt(ctx, versionMoment(h.version-1), a)
+		if err != nil {
+			return nil, err
+		}
+		senders = append(senders, client.AddressTenure{AddressOwner: owner.Body, From: from.Time(), Until: min(h.enforced, until).Time()})
+	}
+	return senders, nil
+}
+
+// restoresDuring words the holds after restores that overlap a period.
+func (s *Server) restoresDuring(ctx context.Context, from, until state.Time) (holds []string, _ error) {
+	err := s.inHistory(ctx, func(ctx context.Context, v *history.View, _ id.Version) error {
+		var restores []id.Version
+		trails := []id.Tenant{id.Fleet}
+		s.backend.Peek(func(st *state.State) {
+			restores = st.Ledger().Restores()
+			for _, t := range st.Tenants("", client.MaxPage).Items { // Before release 0.5.0, only tenants' records waited for the hold's end.
+				trails = append(trails, t.ID)
+			}
+		})
+		for _, version := range restores {
+			began, ended, err := s.holdOf(ctx, v, version, trails)
+			switch {
+			case err != nil:
+				return err
+			case began > until || ended <= from:
+			case ended == stillPending:
+				holds = append(holds, heldNow)
+			default:
+				holds = append(holds, fmt.Sprintf("from a restore at %s to %s, hosts may still have served what came after the backup, so any VM may have had the address",
+					began.Time().Format(time.RFC3339), ended.Time().Format(time.RFC3339)))
+			}
+		}
+		return nil
+	})
+	return holds, err
+}
+
+// holdOf goes by the first trail that has waited for a restore. It gives zeros if the history has none.
+func (s *Server) holdOf(ctx context.Context, v *history.View, restore id.Version, trails []id.Tenant) (began, ended state.Time, _ error) {
+	for _, t := range trails {
+		r, enforced, err := s.rolloutOf(ctx, v, t, restore)
+		if err != nil {
+			return 0, 0, err
+		}
+		if r != nil && r.Waits {
+			return r.At, enforced, nil
+		}
+	}
+	return 0, 0, nil
+}
+
+// addHolders lists whoever could send from the whole address at the period's start, and after each change within it.
+func (p *portSearch) addHolders(ctx context.Context) error {
+	addr, from, until := p.query.Public.Addr, state.TimeOf(p.out.From), state.TimeOf(p.out.Until)
+	var changes []handover
+	err := p.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) (err error) {
+		q := history.Query{Keys: []history.Key{history.Address(addr)}, Through: newest, Since: from + 1, Until: until, Abridged: true}
+		// A question about one moment may cross what a restore has lost, but a period may reach into that.
+		if lacksVersions(v, q) {
+			p.gap("the history lacks some changes of that period, as after a restore, so others may have had the address too")
+		}
+		changes, err = p.handovers(ctx, v, q, func(*state.Record) bool { return true })
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	holds, err := p.restoresDuring(ctx, from, until)
+	if err != nil {
+		return err
+	}
+	former, err := p.formerSenders(ctx, addr, from, until)
+	if err != nil {
+		return err
+	}
+	p.out.Gaps, p.out.Holders = append(p.out.Gaps, holds...), append(p.out.Holders, former...)
+	if len(former) > mostHandovers {
+		p.gap("the address changed hands too often before that period to list all the VMs that could still send from it")
+	}
+	if len(changes) >= mostHandovers {
+		changes = changes[:mostHandovers]
+		p.gap("the address changed hands too often to list those from %s on: ask about a shorter period", changes[mostHandovers-1].at.Time().Format(time.RFC3339))
+	} else {
+		changes = append(changes, handover{at: until, enforced: until})
+	}
+	return p.addTenures(ctx, changes)
+}
+
+// addTenures lists whoever had the address until each of some changes.
+func (p *portSearch) addTenures(ctx context.Context, changes []handover) error {
+	moment, since := string(client.AtTime(p.out.From)), p.out.From
+	for _, h := range changes {
+		owner, err := p.addressOwnerAt(ctx, moment, p.query.Public.Addr)
+		until := h.at.Time()
+		if owner.Body.VM != "" {
+			until = min(cmp.Or(h.enforced, stillPending), state.TimeOf(p.out.Until)).Time()
+		}
+		switch last := len(p.out.Holders) - 1; {
+		case client.CodeOf(err) == client.CodeNotFound:
+		case err != nil:
+			return err
+		case last >= 0 && p.out.Holders[last].AddressOwner == owner.Body && !p.out.Holders[last].Until.Before(since):
+			p.out.Holders[last].Until = until
+		default:
+			p.out.Holders = append(p.out.Holders, client.AddressTenure{AddressOwner: owner.Body, From: since, Until: until})
+		}
+		moment, since = versionMoment(h.version), h.at.Time()
+	}
+	return nil
+}
