@@ -36,7 +36,7 @@ type Cargo struct {
 
 // Travels is false for a masqueraded flow, whose address is its host's, and for a record that has expired or that no host has written.
 func (c *Carried) Travels(now time.Duration) bool {
-	return !c.Masqueraded() && state(c.State) <= closing && !record{seen: c.Seen, state: state(c.State)}.expired(now)
+	return !c.Masqueraded() && state(c.State) <= responderDone && !record{seen: c.Seen, state: state(c.State)}.expired(now)
 }
 
 // Lands reports whether the VM's next host keeps the record. floating is the address that the VM has had there ever since its

@@ -49,6 +49,8 @@ type Passage struct {
 	// Floating is the address that stands for the VM's on the outside, or zero. The Packet has the VM's own.
 	// The caller sets it for Receive, having checked that the VM has it, and Send sets it for the caller.
 	Floating policy.Addr
+	// answerOnly says that the packet can be nothing but a reply.
+	answerOnly bool
 }
 
 // Send judges a whole datagram from the VM. If the peer is a VM it denies nothing, and reads no rule
@@ -87,7 +89,9 @@ func (r *Room) Receive(p *Passage, reply bool) packet.Reason {
 
 // ReceiveAnswer is Receive for a packet that came to the host's NAT address. It opens nothing, whatever the rules admit.
 func (r *Room) ReceiveAnswer(p *Passage) packet.Reason {
-	if reply, drop := r.answers(p, outbound); reply || drop != 0 {
+	p.answerOnly = true
+	reply, drop := r.answers(p, outbound)
+	if p.answerOnly = false; reply || drop != 0 {
 		return drop
 	}
 	return packet.NoFlow
@@ -171,11 +175,14 @@ func (r *Room) quotes(p *Passage, way way, keyOf func(*packet.Header, policy.End
 	return allowed, drop
 }
 
-// allows gives a reason to drop the packet only if its flow could not be judged.
+// allows gives a reason to drop the packet only if its flow could not be judged, or if it cannot be an initiator's.
 func (r *Room) allows(p *Passage, k key) (bool, packet.Reason) {
 	v := r.judge(p, k)
 	if v == policy.TooCostly {
 		return false, packet.FlowLimit
+	}
+	if p.answerOnly {
+		return v == policy.Allow, packet.Denial(v)
 	}
 	return v == policy.Allow, 0
 }

@@ -2,13 +2,13 @@ package flow
 
 import "time"
 
-// closedIdle is how long a connection is still listed after a FIN or a RST, if it carries nothing more. Its record stays for days.
+// closedIdle is how long a connection is still listed after both FINs or a RST, if it carries nothing more. Its record stays for days.
 const closedIdle = 10 * time.Second
 
 // InUse reports whether a tenant would call the record's flow live.
 func (c *Carried) InUse(now time.Duration) bool {
 	switch idle := now - c.Seen; state(c.State) {
-	case established:
+	case established, initiatorDone, responderDone:
 		return idle < ConnectionIdle
 	case closing:
 		return idle < closedIdle
@@ -17,8 +17,8 @@ func (c *Carried) InUse(now time.Duration) bool {
 	}
 }
 
-// Established reports whether the flow is a TCP connection that neither end has closed.
-func (c *Carried) Established() bool { return state(c.State) == established }
+// Open reports whether the flow is a TCP connection on which at least one end may still send.
+func (c *Carried) Open() bool { return state(c.State) == established || state(c.State) > closing }
 
 // Masqueraded reports whether the flow leaves from its host's NAT address.
 func (c *Carried) Masqueraded() bool { return c.Outbound && c.Floating == 0 }

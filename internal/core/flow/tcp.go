@@ -19,11 +19,13 @@ const (
 type state uint8
 
 const (
-	datagram    state = iota
-	opening           // a SYN has been delivered
-	answered          // the responder has sent a SYN-ACK
-	established       // the initiator has acknowledged that, which a sender with a forged address cannot
-	closing           // either end has sent a FIN or a RST, which may be forged, so the record stays
+	datagram      state = iota
+	opening             // a SYN has been delivered
+	answered            // the responder has sent a SYN-ACK
+	established         // the initiator has acknowledged that, which a sender with a forged address cannot
+	closing             // both ends have sent a FIN, or one a RST. Those may be forged, so the record stays
+	initiatorDone       // only the initiator has sent a FIN
+	responderDone       // only the responder has
 )
 
 type record struct {
@@ -53,12 +55,12 @@ func (r record) afterInitiator(p *packet.Packet) record {
 	switch {
 	case isSYN(&p.Header) && r.state == datagram:
 		r.state = opening
-	case isSYN(&p.Header) && r.state == closing:
+	case isSYN(&p.Header) && r.state >= closing:
 		r.state = answered // either the ports are used again, or this is a late copy, which must cost no data
 	case r.state == answered && p.Flags&(handshakeFlags|packet.FIN) == packet.ACK && p.Ack == r.ack:
 		r.state = established
 	case !isSYN(&p.Header):
-		r.noteEnd(p)
+		r.noteEnd(p, initiatorDone)
 	}
 	return r
 }
@@ -67,13 +69,18 @@ func (r record) afterResponder(p *packet.Packet) record {
 	if isSYNACK(&p.Header) && (r.state == opening || r.state == answered) {
 		r.state, r.ack = answered, p.Seq+1+uint32(len(p.Payload))
 	} else {
-		r.noteEnd(p)
+		r.noteEnd(p, responderDone)
 	}
 	return r
 }
 
-func (r *record) noteEnd(p *packet.Packet) {
-	if r.state >= answered && p.Flags&(packet.FIN|packet.RST) != 0 {
+// noteEnd takes the state in which the packet's sender alone has sent a FIN.
+func (r *record) noteEnd(p *packet.Packet, senderDone state) {
+	switch {
+	case r.state < answered || p.Flags&(packet.FIN|packet.RST) == 0:
+	case p.Flags&packet.RST == 0 && (r.state < closing || r.state == senderDone):
+		r.state = senderDone
+	default:
 		r.state = closing
 	}
 }

@@ -46,7 +46,7 @@ func (s *Server) addIdle(ctx context.Context, q *vm.PortQuery, now func() policy
 		read := now()
 		err = errors.Join(ctx.Err(), s.Filter.Records(room.VM, func(r filter.Record) {
 			held := vm.Period{From: read - policy.Time(r.Idle.Milliseconds()), Until: read}
-			if r.Public == nil || !r.Established() || !held.Overlaps(q.During) {
+			if r.Public == nil || !r.Open() || !held.Overlaps(q.During) {
 				return
 			}
 			if use := (nat.Use{Public: r.Public(), Peer: nat.PeerOf(&r.Carried), Caller: r.Caller, Proto: r.Proto}); q.Matches(use) {

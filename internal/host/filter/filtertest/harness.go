@@ -126,6 +126,8 @@ func Run(t *testing.T, newNetwork NewNetwork) {
 		{"OnlyBytesThatPassAreCounted", onlyBytesThatPassAreCounted},
 
 		{"LiveFlowsAreListed", liveFlowsAreListed},
+		{"HalfClosedConnectionsAreListed", halfClosedConnectionsAreListed},
+		{"StoppedAnswersGetTheirReason", stoppedAnswersGetTheirReason},
 		{"RefusalsAreLogged", refusalsAreLogged},
 		{"AFloodOfRefusalsStaysInItsLane", aFloodOfRefusalsStaysInItsLane},
 		{"MasqueradedFlowsAreNoted", masqueradedFlowsAreNoted},

@@ -30,24 +30,3 @@ func TestKnownManyFlowsThatAreHandedBetweenGroupsUseUpTheirVMsShare(t *testing.T
 	}
 	known.Issue(t, limited(600) && !limited(2))
 }
-
-func TestKnownASilentHalfClosedConnectionIsNotListed(t *testing.T) {
-	w := newWorld(t, Reference)
-	a, b := w.pair(w.h2)
-	w.allowServices()
-	connection := w.open(a, b, https)
-	connection.out.with(packet.FIN | packet.ACK).passes()
-	w.net.Sleep(45 * time.Second)
-	listed := w.liveRecords(b)
-	connection.back.with(packet.ACK).passes()
-	known.Issue(t, len(listed) == 0 && len(w.liveRecords(b)) == 1)
-}
-
-func TestKnownABlockedAnswerIsCountedAsOfNoFlow(t *testing.T) {
-	w := newWorld(t, Reference)
-	a, _ := w.twoTenants()
-	f := w.masqueraded(a, dns)
-	w.enforce(red, block(all(policy.Both, anywhere)))
-	f.back.isIgnored()
-	known.Issue(t, w.drops(a).To[packet.NoFlow] > 0)
-}

@@ -71,15 +71,58 @@ func liveFlowsAreListed(w *world) {
 			w.t.Fatalf("after a silence the responder has %+v, want the connection alone", left)
 		}
 		r := left[0]
-		if r.PeerVM != a.ID || r.PeerAddr != a.Addr || r.Caller != connection.out.header.SrcPort || r.Service != https.port || !r.Established() || r.Idle < flow.DatagramIdle {
+		if r.PeerVM != a.ID || r.PeerAddr != a.Addr || r.Caller != connection.out.header.SrcPort || r.Service != https.port || !r.Open() || r.Idle < flow.DatagramIdle {
 			w.t.Errorf("the connection is listed as %+v", r)
 		}
 		connection.out.with(packet.FIN | packet.ACK).passes()
+		connection.back.with(packet.FIN | packet.ACK).passes()
 		w.net.Sleep(time.Minute)
 		if closed := w.liveRecords(b); len(closed) != 0 {
 			w.t.Errorf("a closed connection is listed as %+v", closed)
 		}
 	})
+}
+
+func halfClosedConnectionsAreListed(w *world) {
+	a, b := w.pair(w.h2)
+	w.allowServices()
+	const fin, rst = packet.FIN | packet.ACK, packet.RST
+	open := map[uint16]bool{}
+	for _, c := range []struct {
+		turns [3]uint8 // of the initiator, the responder, and the initiator again
+		open  bool
+	}{
+		{[3]uint8{fin}, true}, {[3]uint8{fin, 0, fin}, true}, {[3]uint8{0, fin}, true},
+		{[3]uint8{fin, fin}, false}, {[3]uint8{0, fin, fin}, false}, {[3]uint8{fin, fin, fin}, false},
+		{[3]uint8{fin, rst}, false}, {[3]uint8{fin, 0, rst}, false}, {[3]uint8{rst, fin}, false},
+	} {
+		connection := w.open(a, b, https)
+		for i, end := range []*half{connection.out, connection.back, connection.out} {
+			if c.turns[i] != 0 {
+				end.with(c.turns[i]).passes()
+			}
+		}
+		if c.open {
+			open[connection.out.header.SrcPort] = true
+		}
+	}
+	w.net.Sleep(time.Hour)
+	listed := map[uint16]bool{}
+	for _, r := range w.liveRecords(b) {
+		listed[r.Caller] = r.Open()
+	}
+	if !maps.Equal(listed, open) {
+		w.t.Errorf("the connections from the ports %v are listed, want %v", listed, open)
+	}
+}
+
+func stoppedAnswersGetTheirReason(w *world) {
+	a, _ := w.twoTenants()
+	flows := []conversation{w.masqueraded(a, dns), w.masqueraded(a, https)}
+	w.enforce(red, block(all(policy.Both, anywhere)))
+	for _, f := range flows {
+		w.counts(a, packet.Blocked, true, f.back.isIgnored)
+	}
 }
 
 func refusalsAreLogged(w *world) {

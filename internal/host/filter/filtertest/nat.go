@@ -120,7 +120,7 @@ func theNATAddressOnlyAnswers(w *world) {
 			stray.reachesNoVM()
 		}
 		w.enforce(red, remove(spare, allEgress))
-		w.counts(a, packet.NoFlow, true, f.back.isIgnored)
+		w.counts(a, packet.NoEgressRule, true, f.back.isIgnored)
 		w.enforce(red, add(spare, allEgress))
 	}
 	idle := w.masqueraded(a, dns)

@@ -83,7 +83,7 @@ func appendOutsideFlows(flows []policy.Flow, room *ebpf.Map, firstPage uint32, v
 		now := uint32(boottime.Now().UnixNano() >> layout.TickShift)
 		for _, r := range page {
 			state, life := r.Control&layout.StateMask, flow.DatagramIdle
-			if state == layout.Established {
+			if state == layout.Established || state > layout.Closing {
 				life = flow.ConnectionIdle
 			}
 			if state < layout.Datagram || r.Who&layout.OutsideFlag == 0 || time.Duration(now-r.Seen)<<layout.TickShift >= life {

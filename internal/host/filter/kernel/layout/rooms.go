@@ -116,6 +116,8 @@ const (
 	Answered
 	Established
 	Closing
+	InitiatorDone
+	ResponderDone
 )
 
 // A flow is in one of two buckets, and a room has places for twice the records that it promises.

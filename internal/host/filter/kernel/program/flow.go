@@ -80,10 +80,14 @@ func (p *program) denial() *uint64 {
 }
 
 // judgeReply returns unless the flow is allowed. Only a verdict makes the packet an initiator's: without one it is dropped.
+// So is a masqueraded one, which can be nothing but a reply.
 func (p *program) judgeReply() {
 	reason := p.denial()
 	p.ReturnIf(eq(reason, packet.FlowLimit), reason)
-	p.ReturnIf(ne(reason, 0), 0)
+	p.If(ne(reason, 0), func() {
+		p.ReturnIf(p.wasMasqueraded(), reason)
+		p.Return(0)
+	})
 	p.Set(&p.reply, 1)
 }
 
@@ -110,7 +114,7 @@ func (p *program) answers() *uint64 {
 		p.If(all(p.isSYNACK(), either(eq(state, layout.Opening), eq(state, layout.Answered))), func() {
 			p.Set(state, layout.Answered)
 			p.Set(&p.record(&p.flow.place).Ack, add(&p.seq, 1, &p.tcpPayload))
-		}, func() { p.noteEnd(state) })
+		}, func() { p.noteEnd(state, layout.ResponderDone) })
 		p.updateRecord(state)
 	})
 }
@@ -141,10 +145,10 @@ func (p *program) admit() *uint64 {
 		})
 
 		state := p.Var(p.state())
-		p.If(p.isSYN(), func() { p.SetIf(eq(state, layout.Closing), state, layout.Answered) }, func() {
+		p.If(p.isSYN(), func() { p.SetIf(ge(state, layout.Closing), state, layout.Answered) }, func() {
 			acknowledges := all(eq(and(&p.tcpFlags, handshakeFlags|packet.FIN), packet.ACK), eq(&p.ack, &p.flow.ack))
 			p.SetIf(all(eq(state, layout.Answered), acknowledges), state, layout.Established)
-			p.noteEnd(state)
+			p.noteEnd(state, layout.InitiatorDone)
 		})
 		p.updateRecord(state)
 	})
@@ -172,6 +176,9 @@ func (p *program) carries() bpf.Cond {
 	return either(ne(p.state(), layout.Opening), eq(&p.tcpPayload, 0))
 }
 
-func (p *program) noteEnd(state *uint64) {
-	p.SetIf(all(ge(state, layout.Answered), ne(and(&p.tcpFlags, packet.FIN|packet.RST), 0)), state, layout.Closing)
+func (p *program) noteEnd(state *uint64, senderDone int) {
+	p.If(all(ge(state, layout.Answered), ne(and(&p.tcpFlags, packet.FIN|packet.RST), 0)), func() {
+		half := all(eq(and(&p.tcpFlags, packet.RST), 0), either(lt(state, layout.Closing), eq(state, senderDone)))
+		p.If(half, func() { p.Set(state, senderDone) }, func() { p.Set(state, layout.Closing) })
+	})
 }
