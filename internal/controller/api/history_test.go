@@ -400,7 +400,7 @@ func TestEntriesThatAreLeftOutEndAPage(t *testing.T) {
 		must(acme.Change(t.Context(), []client.Edit{{UpdateGroup: &client.UpdateGroup{Group: "db", GroupPatch: client.GroupPatch{Rules: &rules}}}, {RebootVM: "a"}}))
 	}
 	var got answer
-	for got.status == 0 || got.err.Code == client.CodeUnavailable { // as a client does, while the history catches up
+	for giveUp := time.Now().Add(time.Minute); got.status == 0 || got.err.Code == client.CodeUnavailable && time.Now().Before(giveUp); { // as a client does, while the history catches up
 		got = send(t, c, acme.Token.Secret, "GET /v1/tenants/self/audit?group=db&vm=a", "")
 	}
 	var page client.AuditPage
