@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
-.PHONY: build test test-race test-alone test-excess test-qemu test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade old-releases test-known clean
+.PHONY: build test test-race test-alone test-excess test-qemu test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade test-rolling next-patch old-releases test-known clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -89,6 +89,15 @@ OLD_RELEASES := 0.2.3 0.3.0 0.3.1 0.4.0
 test-upgrade: $(OLD_RELEASES:%=test-upgrade-%)
 test-upgrade-%: dist bin/guest.qcow2 bin/palisade_%.deb
 	OLD=$* packaging/test/upgrade.sh
+
+test-rolling: dist bin/guest.qcow2 next-patch
+	packaging/test/rolling.sh
+
+next-patch:
+	mkdir -p bin/$@
+	perl -pe 's/(\d+)"$$/($$1 + 1) . "\""/e' internal/core/release/release.go >bin/$@/release.txt
+	echo '{"Replace": {"internal/core/release/release.go": "bin/$@/release.txt"}}' >bin/$@/overlay.json
+	CGO_ENABLED=0 go build -trimpath -overlay bin/$@/overlay.json -o bin/$@/ ./cmd/palisade
 
 old-releases: $(OLD_RELEASES:%=bin/palisade_%.deb)
 
