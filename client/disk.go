@@ -19,7 +19,7 @@ const (
 	DiskNew      DiskState = "new"      // its host has yet to make it
 	DiskReady    DiskState = "ready"    // it holds its VM's data
 	DiskStaged   DiskState = "staged"   // it is being filled, to take the place of its VM's disk
-	DiskKept     DiskState = "kept"     // no VM has it, and it stays until the operator deletes it
+	DiskKept     DiskState = "kept"     // no VM has it, and it stays until it is deleted
 	DiskDeleting DiskState = "deleting" // its host has yet to say that it is gone
 )
 
@@ -33,6 +33,7 @@ type Disk struct {
 	VM         VMID      `json:"vm,omitempty" doc:"That it is for, or was last for."`
 	VMName     string    `json:"vm_name,omitempty"`
 	Stray      bool      `json:"stray,omitempty" doc:"Its host found it, and the cluster had no record of it. Its tenant and VM are then only what its folder says."`
+	Replaced   bool      `json:"replaced,omitempty" doc:"It is kept for its tenant, since an import that could not be proved whole has taken its place."`
 	SizeMiB    int       `json:"size_mib" doc:"What its guest sees. It is 0 until that is known."`
 	Generation uint64    `json:"generation" doc:"It rises with each boot and each stop. A copy with a lower one does not boot."`
 	Host       HostID    `json:"host,omitempty" doc:"Shown to operators only."`
@@ -40,7 +41,7 @@ type Disk struct {
 	Created    time.Time `json:"created"`
 }
 
-// Disks lists the disks of the tenant's VMs.
+// Disks lists the disks of the tenant's VMs, with those that are Replaced.
 func (t *TenantClient) Disks(ctx context.Context) iter.Seq2[Disk, error] {
 	return list[Disk](ctx, t.c, t.path+"/disks", nil)
 }
@@ -48,6 +49,11 @@ func (t *TenantClient) Disks(ctx context.Context) iter.Seq2[Disk, error] {
 // ResetDisk deletes the disk of a VM that is stopped or has failed, and gives it a blank one over its image.
 func (t *TenantClient) ResetDisk(ctx context.Context, vm VMID, opts ...WriteOption) (*Change, error) {
 	return t.Change(ctx, []Edit{{ResetDisk: vm}}, opts...)
+}
+
+// DeleteDisk has a disk deleted that is Replaced.
+func (t *TenantClient) DeleteDisk(ctx context.Context, disk DiskID) error {
+	return t.c.do(ctx, call{method: http.MethodDelete, path: t.path + "/disks" + segment(disk)})
 }
 
 // DiskFilter narrows a list of disks. The zero value keeps them all.

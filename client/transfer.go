@@ -69,7 +69,7 @@ type KeptDiskImport struct {
 	Disk DiskID `json:"disk"`
 }
 
-// ImportKeptDisk replaces the disk of a stopped or failed VM with a copy of a kept disk, which stays. Operators only.
+// ImportKeptDisk replaces the disk of a stopped or failed VM with a copy of a kept disk, which stays. A tenant can name only a Replaced disk of that VM's.
 func (t *TenantClient) ImportKeptDisk(ctx context.Context, vm VMID, disk DiskID, opts ...WriteOption) (*Change, error) {
 	return t.c.write(ctx, call{method: http.MethodPost, path: t.path + "/vms" + segment(vm) + "/import-kept-disk", in: KeptDiskImport{disk}}, opts)
 }

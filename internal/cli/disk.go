@@ -17,9 +17,17 @@ func diskCommand() *cobra.Command {
 		func(_ *Session, args []string) ([]client.Edit, error) {
 			return each(args, func(v client.VMID) client.Edit { return client.Edit{ResetDisk: v} }), nil
 		})
-	remove := Command("delete DISK...", "Delete kept disks, by their ids (operators only)", func(s *Session, args []string) error {
+	remove := Command("delete DISK...", "Delete kept disks, by their ids", func(s *Session, args []string) error {
+		token, err := s.Client.WhoAmI(s.Context())
+		if err != nil {
+			return err
+		}
+		deleteDisk := s.Client.DeleteDisk
+		if token.Tenant != "" {
+			deleteDisk = s.Tenant.DeleteDisk
+		}
 		for _, disk := range args {
-			if err := s.printDone(s.Client.DeleteDisk(s.Context(), client.DiskID(disk)), "its host has been told to delete %s", disk); err != nil {
+			if err := s.printDone(deleteDisk(s.Context(), client.DiskID(disk)), "its host has been told to delete %s", disk); err != nil {
 				return err
 			}
 		}
@@ -49,6 +57,9 @@ func diskList() *cobra.Command {
 		return PrintList(s, disks, "ID STATE SIZE TENANT VM HOST GENERATION PROBLEM", func(d client.Disk) []any {
 			if d.Stray {
 				d.State += ",stray"
+			}
+			if d.Replaced {
+				d.State += ",replaced"
 			}
 			return []any{d.ID, d.State, diskSize(d.SizeMiB), cmp.Or(d.TenantName, string(d.Tenant)), cmp.Or(d.VMName, string(d.VM)), d.HostName, d.Generation, d.Problem}
 		})

@@ -37,7 +37,7 @@ func TestDisksAreSizedListedResetAndDeleted(t *testing.T) {
 	c.ReportDisk("host-1", vm.DiskStatus{ID: 7, Condition: vm.DiskPresent, Stray: true, VM: 9, SizeMiB: 1024})
 	acme.sees("disk list", `^ID[^\n]*\nd-\w+ +new +50GiB +acme +db +- [^\n]*\n$`)
 	acme.fails("disk list --kept", "forbidden")
-	acme.fails("disk delete "+stray, "forbidden")
+	acme.fails("disk delete "+stray, "there is no disk")
 	operator.sees("status", `1 on host-1`)
 	operator.sees("disk list --kept", `^ID[^\n]*\n`+stray+` +kept,stray +1GiB +- +vm-0000000009 +host-1 [^\n]*\n$`)
 	operator.sees("disk delete "+stray, "told to delete")

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
@@ -97,18 +98,31 @@ func diskImport() *cobra.Command {
 			return err
 		}
 		defer file.Close()
-		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
+		err = s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
 			sent := newMeter(s, "uploading", "the host is checking and converting the file", length)
 			defer sent.end()
 			return s.Tenant.ImportDisk(ctx, vm, client.DiskImport{File: io.TeeReader(file, sent), LayerOn: layerOn}, opts...)
 		})
+		if err == nil {
+			mentionReplaced(s, vm)
+		}
+		return err
 	})
 	cmd.Long = cmd.Short + ".\n\nThe file is qcow2, raw, VMDK, VHD, VHDX or VDI, and may be packed with gzip, xz, zstd, bzip2, tar or zip.\n" +
-		"The VM's old disk is deleted once the new one is whole."
-	cmd.Flags().BoolVar(&kept, "kept", false, "in place of a file, give the id of a kept disk to copy (operators only)")
+		"The VM's old disk is deleted once the new one is whole. It is kept if the file could be only the layer of a disk."
+	cmd.Flags().BoolVar(&kept, "kept", false, "in place of a file, give the id of a kept disk to copy")
 	cmd.Flags().StringVar((*string)(&layerOn), "layer-on", "", "for a disk.qcow2 that was copied out of a host's folder: the `IMAGE` that it was made on")
 	cmd.MarkFlagsMutuallyExclusive("kept", "layer-on")
 	return cmd
+}
+
+// mentionReplaced follows an import, which has succeeded even if the disks cannot be listed.
+func mentionReplaced(s *Session, vm client.VMID) {
+	for d, err := range s.Tenant.Disks(s.Context()) {
+		if err == nil && d.Replaced && (d.VM == vm || fold.Text(d.VMName) == fold.Text(string(vm))) {
+			s.PrintErrf("note: the VM's former disk is kept, and counts against the quota; once the guest is seen to be whole, run `palisade disk delete %s`\n", d.ID)
+		}
+	}
 }
 
 // openDiskFile returns a length of zero for a stream.

@@ -128,10 +128,10 @@ func (i *importing) plan(st *state.State, in *diskUpload) error {
 
 // send returns once the host has made a disk of the file.
 func (i *importing) send(ctx context.Context) error {
-	size, err := i.relayIn(ctx, i.host, i.upload)
+	disk, err := i.relayIn(ctx, i.host, i.upload)
 	switch {
 	case err == nil:
-		i.edit.SizeMiB, i.began = int((size+1<<20-1)>>20), time.Now()
+		i.edit.SizeMiB, i.edit.Unproved, i.began = int((disk.Size+1<<20-1)>>20), disk.Unproved, time.Now()
 		return nil
 	case bulk.StatusOf(err) != http.StatusRequestEntityTooLarge:
 		return err
@@ -154,10 +154,10 @@ func (i *importing) commit(ctx context.Context, in *Editing) (*reply[client.Chan
 	return out, err
 }
 
-// relayIn returns the size of the disk that the host has made of the request's body.
-func (c *caller) relayIn(ctx context.Context, host bulk.Peer, request bulk.UploadRequest) (int64, error) {
+// relayIn describes the disk that the host has made of the request's body.
+func (c *caller) relayIn(ctx context.Context, host bulk.Peer, request bulk.UploadRequest) (none bulk.Uploaded, _ error) {
 	if err := c.charge(relayCost); err != nil {
-		return 0, err
+		return none, err
 	}
 	defer c.widenIntake()()
 	pipe, feed := io.Pipe()
@@ -175,13 +175,13 @@ func (c *caller) relayIn(ctx context.Context, host bulk.Peer, request bulk.Uploa
 	err := <-answered
 	switch {
 	case err == nil:
-		return uploaded.Size, nil
+		return uploaded, nil
 	case bulk.StatusOf(err) == http.StatusRequestEntityTooLarge:
-		return 0, err
+		return none, err
 	case bulk.StatusOf(err) != 0 || sendErr == nil || errors.Is(sendErr, io.ErrClosedPipe):
-		return 0, c.hostRefusal(err)
+		return none, c.hostRefusal(err)
 	}
-	return 0, uploadCutShort(sendErr)
+	return none, uploadCutShort(sendErr)
 }
 
 func (s *Server) importKeptDisk(ctx context.Context, in *struct {

@@ -25,12 +25,20 @@ func (s *Server) diskRoutes() {
 		}) (*reply[client.Change], error) {
 			return s.editOne(ctx, &in.Editing, "", client.Edit{ResetDisk: in.VM})
 		})
+	route(s, op("delete-replaced-disk", "DELETE "+tenantPath+"/disks/{disk}", members, "Have a disk deleted that an import has replaced"),
+		func(ctx context.Context, in *struct {
+			InTenant
+			OnDisk
+		}) (*struct{}, error) {
+			return s.deleteDisk(ctx, in.Disk, callerOf(ctx).tenant)
+		})
 	route(s, op("list-all-disks", "GET /v1/disks", operators, "List all disks, with those that no VM has"), s.listAllDisks)
-	route(s, op("delete-disk", "DELETE /v1/disks/{disk}", operators, "Have a kept disk deleted"), s.deleteDisk)
+	route(s, op("delete-disk", "DELETE /v1/disks/{disk}", operators, "Have a kept disk deleted"),
+		func(ctx context.Context, in *OnDisk) (*struct{}, error) { return s.deleteDisk(ctx, in.Disk, 0) })
 	route(s, op("update-host", "PATCH /v1/hosts/{host}", operators, "Change what a host offers, or accept its store"), s.updateHost)
 }
 
-// listDisks pages by VM, so a page may hold fewer disks than its limit, or a staged one more for each VM.
+// listDisks pages by VM, so a page may hold fewer disks than its limit, or more.
 func (s *Server) listDisks(ctx context.Context, in *struct {
 	InTenant
 	Paged
@@ -41,6 +49,11 @@ func (s *Server) listDisks(ctx context.Context, in *struct {
 		for _, v := range vms.Items {
 			for _, disk := range [...]id.Disk{v.Disk, v.NextDisk} {
 				if d := st.Disk(disk); d != nil {
+					found.Items = append(found.Items, d)
+				}
+			}
+			for _, d := range st.KeptOf(v) {
+				if d.Replaced {
 					found.Items = append(found.Items, d)
 				}
 			}
@@ -71,7 +84,7 @@ func (c *caller) diskPage(st *state.State, p state.Page[*state.Disk]) client.Pag
 func (c *caller) describeDisk(st *state.State, d *state.Disk) client.Disk {
 	out := client.Disk{
 		ID: client.DiskID(d.ID.String()), State: diskStates[d.State], Problem: d.Problem(), VM: client.VMID(d.VM.String()), VMName: d.VMName,
-		Stray: d.Stray, SizeMiB: d.SizeMiB, Generation: uint64(d.Generation), Created: d.Created.Time(),
+		Stray: d.Stray, Replaced: d.Replaced, SizeMiB: d.SizeMiB, Generation: uint64(d.Generation), Created: d.Created.Time(),
 	}
 	if d.Tenant != 0 {
 		out.Tenant = client.TenantID(d.Tenant.String())
@@ -86,15 +99,18 @@ func (c *caller) describeDisk(st *state.State, d *state.Disk) client.Disk {
 	return out
 }
 
-func (s *Server) deleteDisk(ctx context.Context, in *struct {
+// OnDisk is a write to a disk by its id.
+type OnDisk struct {
 	Disk client.DiskID `path:"disk"`
 	Keyed
-}) (*struct{}, error) {
-	disk, err := parseDisk(in.Disk)
+}
+
+func (s *Server) deleteDisk(ctx context.Context, ref client.DiskID, of id.Tenant) (*struct{}, error) {
+	disk, err := parseDisk(ref)
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.submit(ctx, &state.Command{DeleteDisk: &state.DeleteDisk{Disk: disk}})
+	_, err = s.submit(ctx, &state.Command{DeleteDisk: &state.DeleteDisk{Disk: disk, Tenant: of}})
 	return nil, err
 }
 

@@ -44,7 +44,7 @@ func (s *Server) diskStreamRoutes() {
 	upload := op("import-disk", "PUT "+ofVM+"/disk", members, "Replace the disk of a stopped or failed VM with the one in a file")
 	upload.RequestBody = &huma.RequestBody{Required: true, Content: file}
 	route(s, upload, s.importDisk)
-	route(s, op("import-kept-disk", "POST "+ofVM+"/import-kept-disk", members, "Replace the disk of a stopped or failed VM with a copy of a kept disk (operators only)"), s.importKeptDisk)
+	route(s, op("import-kept-disk", "POST "+ofVM+"/import-kept-disk", members, "Replace the disk of a stopped or failed VM with a copy of a kept disk; a tenant can name only one that this VM had"), s.importKeptDisk)
 }
 
 // streamsBody reports whether a route's handler reads the body itself.

@@ -175,7 +175,7 @@ func (w *write) dispatch(c *Command) *Error {
 	case c.UpdateHost != nil:
 		return w.onHost(c.UpdateHost.Host, func(h *host) *Error { return w.updateHostOffer(h, c.UpdateHost) })
 	case c.DeleteDisk != nil:
-		return w.deleteDisk(c.DeleteDisk.Disk)
+		return w.deleteDisk(c.DeleteDisk)
 	case c.DefaultLimits != nil:
 		return w.setDefaultLimits(c.DefaultLimits)
 	case c.SetRepository != nil:

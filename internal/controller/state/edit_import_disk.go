@@ -15,7 +15,9 @@ type ImportDisk struct {
 	Upload  vm.Upload `cbor:"2,keyasint,omitempty"`
 	Host    id.Host   `cbor:"3,keyasint,omitempty"`
 	SizeMiB int       `cbor:"4,keyasint,omitempty"`
-	// Kept is for operators, since nothing proves whose a kept disk was.
+	// Unproved says that the Upload may have been only the layer of a disk.
+	Unproved bool `cbor:"7,keyasint,omitempty"`
+	// Kept is for operators, since nothing proves whose a kept disk was, unless it is one that this VM had before an import.
 	Kept id.Disk `cbor:"5,keyasint,omitempty"`
 
 	Snapshot SnapshotRef `cbor:"6,keyasint,omitzero"`
@@ -33,10 +35,10 @@ func (e *ImportDisk) restores() bool { return e.Snapshot != SnapshotRef{} }
 func (*ImportDisk) weigh(*scale) {}
 
 func (e *ImportDisk) apply(ed *editor) *Error {
-	if e.Kept != 0 && !ed.operator {
+	v, err := ed.handleVM(e.VM)
+	if kept := ed.base.Disk(e.Kept); e.Kept != 0 && !ed.operator && (v == nil || kept == nil || !kept.Replaced || kept.VM != v.ID) {
 		return refuse(CodeForbidden, "disk", "only an operator can import a kept disk")
 	}
-	v, err := ed.handleVM(e.VM)
 	if err != nil {
 		return err
 	}
@@ -75,14 +77,15 @@ func (e *ImportDisk) apply(ed *editor) *Error {
 		from, sizeMiB, base = vm.Source{Disk: kept.ID, Host: kept.Host}, kept.SizeMiB, kept.baseFile()
 	}
 	sizeMiB = max(sizeMiB, v.DiskMiB)
-	if err := ed.base.checkDiskQuota(v, sizeMiB); err != nil {
+	if err := cmp.Or(ed.base.checkDiskQuota(v, sizeMiB), ed.base.checkMayKeep(v, e.Unproved)); err != nil {
 		return err
 	}
 	if !h.hasRoomFor(sizeMiB, base) {
 		return refuse(CodeNoCapacity, "", "the host of VM %s has no room for a disk of %d MiB beside the one that the VM has", v.Name, sizeMiB)
 	}
 	ed.stageTransfer(v, Transfer{Step: TransferStopping}, v.Host, sizeMiB, base, from)
-	ed.staged[len(ed.staged)-1].Snapshot = snapshot.ID
+	staged := ed.staged[len(ed.staged)-1]
+	staged.Snapshot, staged.Unproved = snapshot.ID, e.Unproved
 	return nil
 }
 
@@ -121,7 +124,7 @@ func (s *State) checkDiskQuota(v *VM, sizeMiB int) *Error {
 func (s *State) KeptDisk(target id.Disk) (*Disk, *Error) {
 	switch d := s.Disk(target); {
 	case d == nil:
-		return nil, refuse(CodeNotFound, "disk", "there is no disk %s", target)
+		return nil, noSuchDisk(target)
 	case d.State != vm.DiskKept:
 		return nil, refuse(CodeConflict, "disk", "disk %s is not a kept one: it belongs to VM %s, or is being deleted", d.ID, d.VMName)
 	case !s.hosts.Get(d.Host).reachesStore():

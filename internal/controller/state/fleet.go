@@ -33,6 +33,7 @@ type fleet struct {
 	hostsInPools    cow.Map[id.Host, bool]
 	staged          cow.Sorted[id.Disk, *Disk]
 	copies          cow.Map[id.Disk, id.Disk] // the staged disk that is filled from each
+	keptOf          cow.Set[keptDisk]
 	snapshotReaders cow.Map[id.Snapshot, int] // how many disks are still to be made of each
 	tokenHashes     cow.Map[[32]byte, *Token]
 	tokensOf        cow.Map[id.Tenant, cow.Sorted[TokenID, *Token]]

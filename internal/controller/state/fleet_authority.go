@@ -31,7 +31,7 @@ func (t *Token) permits(c *Command) *Error {
 		return refuse(CodeForbidden, "", "this token is read-only; use one that may write")
 	case c.OpenConsole != nil: // CheckConsole judges the VM.
 		return nil
-	case c.CreateSnapshot != nil, c.DeleteSnapshot != nil: // These are judged by the groups of their VM.
+	case c.CreateSnapshot != nil, c.DeleteSnapshot != nil, c.DeleteDisk != nil && c.DeleteDisk.Tenant != 0: // These are judged by the groups of their VM.
 		return nil
 	case c.Change == nil:
 		return refuse(CodeForbidden, "", "this token is limited to some groups, and can only edit those and their VMs")

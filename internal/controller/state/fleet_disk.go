@@ -51,6 +51,10 @@ type Disk struct {
 	Verdict  vm.Verdict `cbor:"33,keyasint,omitzero"`
 	// Reclaimed is vm.Departure's Reclaim.
 	Reclaimed bool `cbor:"34,keyasint,omitempty"`
+	// Unproved says that a staged disk is made of a file that may not have been whole.
+	Unproved bool `cbor:"35,keyasint,omitempty"`
+	// Replaced says that it is kept for its VM's owner, since an Unproved disk has taken its place.
+	Replaced bool `cbor:"36,keyasint,omitempty"`
 	// Snapshot, unless zero, is the one that it is made of, or was.
 	Snapshot id.Snapshot `cbor:"420,keyasint,omitempty"`
 }
@@ -119,7 +123,7 @@ func (s *fleet) Disks(on id.Host, cursor string, limit int, keep func(*Disk) boo
 }
 
 // storeDisk is the only writer of the disks and their indexes.
-func (s *fleet) storeDisk(diff Diff[Disk]) {
+func (s *State) storeDisk(diff Diff[Disk]) {
 	d := diff.either()
 	h := s.editHost(d.Host)
 	if diff.After == nil {
@@ -130,6 +134,7 @@ func (s *fleet) storeDisk(diff Diff[Disk]) {
 		h.disks.Set(s.gen, d.ID, d)
 	}
 	s.indexStaged(diff)
+	s.indexKept(diff)
 	s.countReaders(diff)
 	kept := func(d *Disk) int { return set(d != nil && d.State == vm.DiskKept) }
 	s.updateHost(h, func() {
@@ -159,6 +164,7 @@ func (w *write) dropDisk(d *Disk) {
 func (d *Disk) retired(discarded bool) *Disk {
 	retired := *d
 	retired.State, retired.Discarded, retired.Source, retired.Refusal = vm.DiskDeleting, discarded, nil, ""
+	retired.Replaced = false
 	return &retired
 }
 
@@ -222,21 +228,32 @@ func (w *write) restoreDisks(h *host) {
 // DeleteDisk has a kept disk deleted. The order waits for a host that is away.
 type DeleteDisk struct {
 	Disk id.Disk `cbor:"1,keyasint"`
+	// Tenant, unless zero, is the one for which the disk must be kept. Only an operator may leave it out.
+	Tenant id.Tenant `cbor:"2,keyasint,omitempty"`
 }
 
-func (w *write) deleteDisk(target id.Disk) *Error {
-	d := w.Disk(target)
+func (w *write) deleteDisk(c *DeleteDisk) *Error {
+	if c.Tenant != 0 {
+		return w.deleteReplaced(c.Tenant, c.Disk)
+	}
+	d := w.Disk(c.Disk)
 	switch {
 	case d == nil:
-		return refuse(CodeNotFound, "disk", "there is no disk %s", target)
+		return noSuchDisk(c.Disk)
+	case d.Replaced:
+		return w.deleteReplaced(d.Tenant, d.ID)
 	case d.State == vm.DiskDeleting:
 		return nil
 	case d.State != vm.DiskKept:
-		return refuse(CodeInUse, "disk", "disk %s belongs to VM %s; delete that VM, or reset its disk", d.ID, d.VMName)
+		return belongsToVM(d)
 	}
 	w.retireDisk(d, false)
 	w.record(id.Fleet, fmt.Sprintf("delete disk %s, which host %s had kept of %s", d.ID, w.hosts.Get(d.Host).Name, d.VM))
 	return nil
+}
+
+func noSuchDisk(target id.Disk) *Error {
+	return refuse(CodeNotFound, "disk", "there is no disk %s", target)
 }
 
 // Assignment returns all that a host is told of its VMs, its disks and its store.

@@ -115,7 +115,7 @@ func (s *State) authorise(c *Command) (*Token, *Error) {
 		return nil, refuse(CodeForbidden, "", "only root on a controller can do this")
 	case t.Role == RoleOperator, c.Settle != nil,
 		t.Role == RoleTenant && (c.Change != nil || c.OpenConsole != nil || c.CreateToken != nil || c.RevokeToken != nil),
-		t.Role == RoleTenant && (c.CreateSnapshot != nil || c.DeleteSnapshot != nil || c.SessionStep != nil),
+		t.Role == RoleTenant && (c.CreateSnapshot != nil || c.DeleteSnapshot != nil || c.DeleteDisk != nil && c.DeleteDisk.Tenant != 0 || c.SessionStep != nil),
 		t.Role == RoleJoinHost && c.EnrolHost != nil,
 		t.Role == RoleJoinController && c.PutController != nil:
 		return t, t.permits(c)

@@ -116,6 +116,7 @@ func (l *loader) load(p *part) error {
 		s.storeDisk(Diff[Disk]{After: d})
 	}
 	for _, t := range p.Tenants {
+		t.Usage.DiskMiB = s.replacedMiB(t.ID)
 		s.storeTenant(t)
 	}
 	for _, snapshot := range p.DiskSnapshots {

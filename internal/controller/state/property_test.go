@@ -160,7 +160,7 @@ func (r *randomCommands) diskCommand(h id.Host) Command {
 		{DiskReports: []DiskReport{{Host: h, Status: vm.DiskStatus{ID: id.Disk(1 + r.IntN(3)), Condition: vm.DiskPresent, Stray: true}}}},
 		{Note: &HostNote{Host: h, Kind: pick(r.Rand, []vm.Kind{vm.Guests, vm.Namespaces}), Store: vm.StoreStatus{ID: id.Store(r.IntN(8)) & 4, HoldsMiB: 2000}}},
 		{AddImage: &Image{Name: "disk", URL: "https://images.example/disk", SHA256: HashToken("disk")}},
-		{DeleteDisk: &DeleteDisk{d.ID}, Request: RequestID{After: r.ledger.Version(), Nonce: r.Uint64()}},
+		{DeleteDisk: &DeleteDisk{Disk: d.ID}, Request: RequestID{After: r.ledger.Version(), Nonce: r.Uint64()}},
 	})
 }
 

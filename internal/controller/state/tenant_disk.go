@@ -51,7 +51,7 @@ func (d *draft) stageDisk(v *VM, on id.Host, sizeMiB int, base baseFile, from vm
 const unnamedDisk id.Disk = 2
 
 // switchDisk makes a VM's staged disk the one from which it boots, and moves the VM to that disk's host.
-// Its former disk is deleted. The caller has checked that the guest is off, and that the staged disk is whole.
+// Its former disk is released. The caller has checked that the guest is off, and that the staged disk is whole.
 func (d *draft) switchDisk(v *VM) {
 	next := d.base.Disk(v.NextDisk)
 	v = d.vms.edit(v.ID, v)
@@ -105,8 +105,13 @@ func (w *write) releaseDisks(was, now *VM) {
 	undecided := was.mayHaveLeft() && !w.hasStayed(was) // The guest may have written to the staged disk.
 	if was.Disk != now.Disk {
 		discarded := now != &noVM && now.Disk == 0
-		w.retireDisk(w.Disk(was.Disk), discarded)
+		old := w.Disk(was.Disk)
+		w.retireDisk(old, discarded)
+		w.keepIfUnproved(old, w.Disk(now.Disk))
 		w.failCaptureOf(was)
+	}
+	if now == &noVM {
+		w.deleteReplacedOf(was)
 	}
 	if was.NextDisk != 0 && was.NextDisk != now.NextDisk && was.NextDisk != now.Disk {
 		staged := w.Disk(was.NextDisk)
@@ -144,7 +149,7 @@ func (w *write) provideDisks(d *draft, was, now *VM, origin id.Snapshot, random 
 	now.Serial = uint64(now.Disk)
 	disk := *w.Disk(now.Disk)
 	if disk.State == vm.DiskStaged {
-		disk.State, disk.Source, disk.Prepared, disk.Filled = vm.DiskReady, nil, false, false
+		disk.State, disk.Source, disk.Prepared, disk.Filled, disk.Unproved = vm.DiskReady, nil, false, false, false
 	}
 	if now.Boot != was.Boot || now.DiskMiB != was.DiskMiB {
 		disk.Refusal = "" // the host's claim is judged afresh

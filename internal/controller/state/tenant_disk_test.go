@@ -262,12 +262,12 @@ func TestADiskThatIsDiscardedOnAnAbsentHostIsKept(t *testing.T) {
 		f := guestFixture(t)
 		d := f.runGuest("db")
 		f.addGuestHost(1000)
-		f.refused(Command{DeleteDisk: &DeleteDisk{d.ID}}, CodeInUse, "db")
+		f.refused(Command{DeleteDisk: &DeleteDisk{Disk: d.ID}}, CodeInUse, "db")
 		for _, step := range steps {
 			step(f)
 		}
 		equal(t, name, f.stateOf(d), vm.DiskKept)
-		f.must(Command{DeleteDisk: &DeleteDisk{d.ID}})
+		f.must(Command{DeleteDisk: &DeleteDisk{Disk: d.ID}})
 		f.join(d.Host)
 		lose(f)
 		equal(t, "at the operator's word", f.stateOf(d), vm.DiskDeleting)
@@ -343,7 +343,7 @@ func TestAHostIsNotRemovedWithDisksThatCouldBeSaved(t *testing.T) {
 		remove := Command{RemoveHost: &HostCommand{d.Host}}
 		if returns {
 			f.refused(remove, CodeInUse, d.ID.String())
-			f.must(Command{DeleteDisk: &DeleteDisk{d.ID}})
+			f.must(Command{DeleteDisk: &DeleteDisk{Disk: d.ID}})
 		}
 		f.must(remove)
 	}

@@ -338,7 +338,7 @@ func (w *write) keepCrash(was, now *VM) {
 
 func (w *write) switchToStaged(v *VM, staged *Disk) {
 	p := w.newPlacer()
-	switch refusal := w.checkDiskQuota(v, staged.SizeMiB); {
+	switch refusal := cmp.Or(w.checkDiskQuota(v, staged.SizeMiB), w.checkMayKeep(v, staged.Unproved)); {
 	case refusal != nil:
 		w.abandonTransfer(v, refusal.Message)
 	case v.Transfer.To != 0 && p.crowded(p.slot(v.Transfer.To)):
@@ -370,7 +370,11 @@ func (w *write) finishTransfer(v *VM, why string, finish func(*draft, *VM)) {
 	if snapshot := w.snapshots.all.Get(w.Disk(now.Disk).Snapshot); snapshot != nil {
 		replacement = fmt.Sprintf("disk %s, made of %s", now.Disk, snapshot)
 	}
-	w.recordDiffs(w.record(v.Tenant, fmt.Sprintf("replace disk %s of VM %s, which is deleted, with %s", v.Disk, v.Name, replacement)), nil, diffs)
+	fate := "deleted"
+	if old := w.Disk(v.Disk); old != nil && old.Replaced {
+		fate = "kept"
+	}
+	w.recordDiffs(w.record(v.Tenant, fmt.Sprintf("replace disk %s of VM %s, which is %s, with %s", v.Disk, v.Name, fate, replacement)), nil, diffs)
 	w.touch(v.Tenant)
 }
 

@@ -47,7 +47,7 @@ func (s *Service) upload(x *exchange, request bulk.UploadRequest) error {
 	if err := os.Mkdir(path+unfinished, 0o700); err != nil {
 		return err
 	}
-	result, size, err := s.unpack(x, request, path+unfinished)
+	result, disk, err := s.unpack(x, request, path+unfinished)
 	if err == nil {
 		err = os.Rename(result, path)
 	}
@@ -55,7 +55,7 @@ func (s *Service) upload(x *exchange, request bulk.UploadRequest) error {
 	if err := errors.Join(refusalOf(err), os.RemoveAll(path+unfinished), fsync.Dir(s.UploadsDir)); err != nil {
 		return err
 	}
-	return x.answer(bulk.Uploaded{Size: size})
+	return x.answer(bulk.Uploaded(disk))
 }
 
 func refusalOf(err error) error {
@@ -73,30 +73,22 @@ func refusalOf(err error) error {
 }
 
 // unpack returns the path of a standalone qcow2 file in dir.
-func (s *Service) unpack(x *exchange, request bulk.UploadRequest, dir string) (path string, size int64, _ error) {
+func (s *Service) unpack(x *exchange, request bulk.UploadRequest, dir string) (path string, disk diskfile.Ingested, _ error) {
 	reserve, release := s.Images.Room().Share()
 	defer release()
-	options := diskfile.Options{MaxSize: request.MaxSize, Reserve: reserve}
+	options := diskfile.Options{MaxSize: request.MaxSize, Reserve: reserve, SuspectLayer: request.LayerOn == nil}
 	if request.LayerOn != nil {
 		options.LayerOn = request.LayerOn.SHA256
-	} else {
-		options.MayBeLayer = true
-		for _, cached := range s.Images.Paths() {
-			if image, err := os.Open(cached); err == nil { // One that no disk uses may just have been dropped.
-				defer image.Close()
-				options.Images = append(options.Images, image)
-			}
-		}
 	}
 	path = filepath.Join(dir, store.LayerFile)
-	size, err := diskfile.Ingest(x.ctx, x, path, options)
+	disk, err := diskfile.Ingest(x.ctx, x, path, options)
 	if err != nil || request.LayerOn == nil {
-		return path, size, err
+		return path, disk, err
 	}
 	if _, err := s.Images.Link(x.ctx, *request.LayerOn, filepath.Join(dir, store.BaseFile)); err != nil {
-		return "", 0, err
+		return "", disk, err
 	}
-	return filepath.Join(dir, store.IncomingFile), size, flattenIn(x.ctx, dir, reserve)
+	return filepath.Join(dir, store.IncomingFile), disk, flattenIn(x.ctx, dir, reserve)
 }
 
 // flattenIn joins a folder's layer and base into its store.IncomingFile.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -103,18 +104,21 @@ func TestALayerThatNothingMarksDoesNotPassForAWholeDisk(t *testing.T) {
 	const layer = "qemu-img create -q -f qcow2 -F raw -b disk.raw out; qemu-io -c 'write -q %s 512' out; qemu-img rebase -u -b '' out"
 	const otherDisk = "head -c 1M disk.raw | tr '\\1' x >other; truncate -s 4M other; qemu-img convert %s -O qcow2 other out"
 	for script, want := range map[string]string{
-		fmt.Sprintf(layer, "1M"):                 "lacks the first sector",
-		fmt.Sprintf(layer, "1k"):                 "has holes",
-		"qemu-img convert -O qcow2 disk.raw out": "",
-		"fallocate -p -o 3M -l 1M disk.raw; qemu-img convert -O qcow2 disk.raw out": "",
-		fmt.Sprintf(otherDisk, ""):   "has holes",
-		fmt.Sprintf(otherDisk, "-c"): "",
+		fmt.Sprintf(layer, "1M"):                      "lacks the first sector",
+		fmt.Sprintf(layer, "1k"):                      "unproved: true <nil>",
+		fmt.Sprintf(otherDisk, ""):                    "unproved: true <nil>",
+		fmt.Sprintf(otherDisk, "-c"):                  "unproved: false <nil>",
+		"qemu-img convert -S 0 -O qcow2 disk.raw out": "unproved: false <nil>",
+		"cp disk.raw out":                             "unproved: false <nil>",
 	} {
 		h := newHost(t)
-		h.Images.Offer(strings.Repeat("a", 64), made(t, "qemu-img convert -O qcow2 disk.raw out"), true)
-		err := h.importFile(made(t, script), bulk.UploadRequest{MaxSize: 1 << 30})
-		if (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
-			t.Errorf("%s: got %v, want %q", script, err, want)
+		h.Images.Offer(strings.Repeat("a", 64), made(t, "qemu-img convert -O qcow2 disk.raw out"), true) // Its size must not count against a file.
+		file, err := os.ReadFile(made(t, script))
+		must(t, err)
+		var answer bulk.Uploaded
+		err = h.asController().Call(t.Context(), bulk.UploadPath, bulk.UploadRequest{Upload: 1, MaxSize: 1 << 30}, bytes.NewReader(file), &answer)
+		if got := fmt.Sprint("unproved: ", answer.Unproved, err); !strings.Contains(got, want) {
+			t.Errorf("%s: got %q, want %q", script, got, want)
 		}
 	}
 }

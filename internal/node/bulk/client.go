@@ -67,7 +67,11 @@ type UploadRequest struct {
 }
 
 // Uploaded says that the file has become a disk.
-type Uploaded struct{ Size int64 }
+type Uploaded struct {
+	Size int64
+	// Unproved says that the file may have been only the layer of a disk.
+	Unproved bool
+}
 
 // Progress is how far a copy has come.
 type Progress struct {

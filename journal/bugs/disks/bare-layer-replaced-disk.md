@@ -6,14 +6,15 @@ Found by a model tester of upgrades, and by a model review of the manual's cavea
 
 **Cause.** Only header extensions told a layer from a whole disk, and 0.3.0 wrote none.
 
-**Fix.** The file is judged by its holes. Such a layer is laid out as `qemu-img create` leaves it, has no compressed cluster, and has its image's size. It has holes wherever the guest did not write, while a whole disk has them only for zeros.
-So a file of that layout is refused if its first sector is a hole, or if it lacks more clusters of a cached image of its size than it shares. Palisade's own exports have another layout, and are never held to this.
+**Fix.** No test of the file can settle it: a layer has holes wherever its guest did not write, a whole disk has them for its zeros, and the two can be the same bytes. So the host says only whether the file *could* be a layer:
+it is laid out as `qemu-img` leaves it, has a hole, and has no compressed cluster. The log then keeps the old disk for the VM's owner, who alone can tell. The owner deletes it, or gives it back to the VM, and it goes with its VM at the latest.
+A file whose first sector is a hole is still refused. A snapshot or a kept disk is proved by its checksums, so its predecessor is deleted as before.
 
-**Rejected.** Asking for a boot sector, as of an image: a guest that grows its partition, or writes to a FAT, copies that sector into its layer. It would also refuse the export of a disk that needs a rescue.
-Keeping the old disk until the new one has booted: a host knows only that QEMU runs, and this guest was `running`.
+**What failed.** The first fix compared the file's holes with each cached image of its size. A layer passed on a host that lacked its image, and a whole disk of an image's size was refused. That comparison is gone.
 
-**Cost.** An unrelated whole disk that happens to have an image's size is refused too, and must be compressed first. An import reads each cached image of its size once.
+**Rejected.** Asking for a boot sector, as of an image: a guest that grows its partition copies that sector into its layer. Deleting the old disk once the new one has booted: a host knows only that QEMU runs, and this guest was `running`.
+Keeping the old disk after every import: the usual import goes into a new VM, and would leave a useless disk each time.
 
-**What is left.** A layer passes if the VM's host lacks its image and the guest wrote its first 64 KiB. A VM that still lies on that image keeps it on its host.
+**Cost.** After the import of a plain, sparse qcow2 file, the old disk holds its room and quota until someone deletes it. The quota can be passed by one disk, or a tenant that had used it up could not import. Tenants have one more route.
 
-**Test.** `TestALayerThatNothingMarksDoesNotPassForAWholeDisk`.
+**Tests.** `TestALayerThatNothingMarksDoesNotPassForAWholeDisk`, `TestADiskIsKeptForItsOwnerIfItsSuccessorIsNotProvedWhole`, `TestReplacedDisksCountAgainstTheQuotaUntilTheirOwnerDeletesThem`, and with real guests `TestAnOwnerGetsBackTheDiskThatALayerReplaced`.

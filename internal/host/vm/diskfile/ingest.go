@@ -60,9 +60,15 @@ type Options struct {
 	// LayerOn, if set, is the checksum of the image that the file lies on. The file must then be qcow2, and is left as it is.
 	// Otherwise a file that Palisade made as a layer is refused, since it would read as other bytes than its guest wrote.
 	LayerOn string
-	// MayBeLayer is for a file that is said to be a whole disk, and may be a layer that nothing marks as one. It is held against the Images.
-	MayBeLayer bool
-	Images     []*os.File
+	// SuspectLayer is for a file that is said to be a whole disk, and may be a layer that nothing marks as one.
+	SuspectLayer bool
+}
+
+// Ingested describes the disk that was in a stream.
+type Ingested struct {
+	Size int64
+	// Unproved says that Options.SuspectLayer could not be ruled out.
+	Unproved bool
 }
 
 // job is what the worker is told.
@@ -72,8 +78,7 @@ type job struct {
 	MaxSize                     int64
 	KeepQcow2, AnyRaw, MustBoot bool
 	LayerOn                     string
-	MayBeLayer                  bool
-	Images                      int
+	SuspectLayer                bool
 }
 
 // A message comes from the worker. All but the last ask for room.
@@ -81,61 +86,62 @@ type message struct {
 	Reserve int64 `json:",omitempty"`
 	// Result is the scratch file that holds the disk.
 	Result   int            `json:",omitempty"`
+	Unproved bool           `json:",omitempty"`
 	Refusal  string         `json:",omitempty"`
 	TooLarge *TooLargeError `json:",omitempty"`
 	Failure  string         `json:",omitempty"`
 }
 
-// Ingest reads a stream to its end, and stores the disk in it as a standalone qcow2 file at path. It returns the disk's size.
+// Ingest reads a stream to its end, and stores the disk in it as a standalone qcow2 file at path.
 // The file is synced, but its folder is not. After an error nothing is left, and only a crash leaves files beside path.
 //
 // The stream is unpacked, inspected and converted by a process that is confined as a guest's QEMU is, so the caller must be root.
 // A read of from that blocks must end when ctx does.
-func Ingest(ctx context.Context, from io.Reader, path string, o Options) (size int64, _ error) {
+func Ingest(ctx context.Context, from io.Reader, path string, o Options) (Ingested, error) {
 	tool, err := exec.LookPath("qemu-img")
 	if err != nil {
-		return 0, err
+		return Ingested{}, err
 	}
 	user := nextUser()
 	var scratch [2]*os.File
 	for i := range scratch {
 		file, err := os.CreateTemp(filepath.Dir(path), "ingest-")
 		if err != nil {
-			return 0, err
+			return Ingested{}, err
 		}
 		defer os.Remove(file.Name())
 		defer file.Close()
 		// qemu-img opens its files anew, through /proc.
 		if err := file.Chown(user, user); err != nil {
-			return 0, err
+			return Ingested{}, err
 		}
 		scratch[i] = file
 	}
-	j := job{tool, user, min(o.MaxSize, MaxSize), o.KeepQcow2 || o.LayerOn != "", o.AnyRaw, o.MustBoot, o.LayerOn, o.MayBeLayer, len(o.Images)}
+	j := job{tool, user, min(o.MaxSize, MaxSize), o.KeepQcow2 || o.LayerOn != "", o.AnyRaw, o.MustBoot, o.LayerOn, o.SuspectLayer}
 	last, err := runWorker(ctx, j, from, scratch, o)
 	switch {
 	case err != nil:
-		return 0, err
+		return Ingested{}, err
 	case last.TooLarge != nil:
-		return 0, RefusedError{last.TooLarge}
+		return Ingested{}, RefusedError{last.TooLarge}
 	case last.Refusal != "":
-		return 0, RefusedError{errors.New(last.Refusal)}
+		return Ingested{}, RefusedError{errors.New(last.Refusal)}
 	case last.Failure != "":
-		return 0, errors.New(last.Failure)
+		return Ingested{}, errors.New(last.Failure)
 	}
 	// The worker has ended, but the file may have taken it over, so its word is not enough.
 	result := scratch[last.Result&1]
-	size, err = checkQcow2(result)
+	size, err := checkQcow2(result)
 	if err != nil {
-		return 0, RefusedError{err}
+		return Ingested{}, RefusedError{err}
 	}
 	if size > o.MaxSize {
-		return 0, RefusedError{&TooLargeError{size, o.MaxSize}}
+		return Ingested{}, RefusedError{&TooLargeError{size, o.MaxSize}}
 	}
 	if err := errors.Join(result.Chown(os.Getuid(), os.Getgid()), result.Chmod(0o600), result.Sync()); err != nil {
-		return 0, err
+		return Ingested{}, err
 	}
-	return size, os.Rename(result.Name(), path)
+	return Ingested{size, last.Unproved}, os.Rename(result.Name(), path)
 }
 
 // maxTalk bounds what is read from the worker. It is ample for the requests for room of the largest disk.
@@ -156,7 +162,7 @@ func runWorker(ctx context.Context, j job, from io.Reader, scratch [2]*os.File, 
 	defer grant.Close()
 
 	worker := confined(ctx, j)
-	worker.ExtraFiles = append([]*os.File{scratchFD - 3: scratch[0], scratchFD - 2: scratch[1], grantsFD - 3: grants}, o.Images...)
+	worker.ExtraFiles = []*os.File{scratchFD - 3: scratch[0], scratchFD - 2: scratch[1], grantsFD - 3: grants}
 	var crash firstBytes
 	worker.Stderr = &crash
 	// To the worker, a stream that fails only ends. So the failure overrules whatever the worker makes of it.

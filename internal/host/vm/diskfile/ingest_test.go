@@ -80,12 +80,12 @@ func TestEachPublishedFormGivesTheSameBytesOrIsRefusedAsCut(t *testing.T) {
 			keeping := roomy
 			keeping.KeepQcow2 = name == "compressed qcow2"
 			for _, cut := range []int{0, 1, 500, 512, 4096, 70_000, len(file) / 3 &^ 511, len(file) / 2, len(file) - 600} {
-				size, err := Ingest(t.Context(), bytes.NewReader(file[:len(file)-cut]), filepath.Join(dir, "result"), keeping)
+				disk, err := Ingest(t.Context(), bytes.NewReader(file[:len(file)-cut]), filepath.Join(dir, "result"), keeping)
 				if _, refused := errors.AsType[RefusedError](err); cut > 0 && refused && strings.Contains(err.Error(), "cut short") {
 					continue
 				}
-				if err != nil || size != testSize {
-					t.Fatalf("without its last %d bytes it gave a disk of %d: %v", cut, size, err)
+				if err != nil || disk.Size != testSize {
+					t.Fatalf("without its last %d bytes it gave a disk of %d: %v", cut, disk.Size, err)
 				}
 				diskfiletest.Shell(t, dir, fmt.Sprintf(": without %d; qemu-img compare -f raw -F qcow2 disk.raw result; qemu-img check result", cut))
 			}

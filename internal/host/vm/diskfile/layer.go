@@ -1,8 +1,6 @@
 package diskfile
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -84,61 +82,27 @@ func checkLayer(file *os.File, form format, image string) error {
 
 const adviceLayer = "if it is the layer of a disk, name the image that it was made on; if it is a whole disk, convert it with qemu-img convert -c -O qcow2"
 
-// checkStandsAlone refuses what may be a layer of release 0.3.0 or earlier. Nothing marks one: it is a plain file of qemu-img's,
-// with its image's size, and has holes wherever its guest has not written. A whole disk has holes only for zeros.
-func checkStandsAlone(file *os.File, images []*os.File) error {
+// mayBeLayer reports whether a file could be a layer of release 0.3.0 or earlier. Nothing marks one: it is laid out as qemu-img creates
+// a file and a guest fills it, with holes wherever that has not written. A whole disk that has holes for its zeros can be the very same bytes.
+// An export has another layout. A file with a hole for its first sector is refused, since it could not boot if it were whole.
+func mayBeLayer(file *os.File) (bool, error) {
 	disk, err := openImage(file)
-	if err != nil {
-		return err
+	if err != nil || disk.Version != 3 || disk.cluster() != flatCluster || disk.RefcountTableOffset != flatCluster || disk.has(qcow2Subclusters) {
+		return false, err
 	}
-	if plain, err := isPlain(disk); err != nil || !plain {
-		return err
-	}
-	if first, err := disk.locate(0, sectorBytes); err != nil || first.in == nil {
-		return cmp.Or(err, errors.New("the file lacks the first sector of its disk: "+adviceLayer))
-	}
-	for _, file := range images {
-		image, err := openImage(file)
-		if err != nil || divideUp(image.Size, 1<<20) != divideUp(disk.Size, 1<<20) { // A damaged image is no fault of this file's.
-			continue
-		}
-		if lacked, shared, err := compare(disk, image); err == nil && lacked > shared {
-			return errors.New("the file has the size of an image, and has holes where that has its data: " + adviceLayer)
-		}
-	}
-	return nil
-}
-
-// isPlain reports whether a file is laid out as qemu-img creates one and a guest fills it. An export is not, nor is a compressed file.
-func isPlain(disk *layer) (bool, error) {
-	if disk.Version != 3 || disk.cluster() != flatCluster || disk.RefcountTableOffset != flatCluster || disk.has(qcow2Subclusters) {
-		return false, nil
-	}
+	firstHole := disk.Size
 	for at := uint64(0); at < disk.Size; {
 		e, err := disk.locate(at, disk.Size-at)
 		if err != nil || e.compressed != 0 {
 			return false, err
 		}
+		if e.in == nil {
+			firstHole = min(firstHole, at)
+		}
 		at += e.length
 	}
-	return true, nil
-}
-
-// compare counts the clusters of an image's data for which a disk has none, and those of which it has the same.
-func compare(disk, image *layer) (lacked, shared int, _ error) {
-	ours, theirs, zeros := make([]byte, flatCluster), make([]byte, flatCluster), make([]byte, flatCluster)
-	for at := uint64(0); at < image.Size; at += flatCluster {
-		e, errDisk := disk.locate(at, flatCluster)
-		if err := cmp.Or(errDisk, image.read(theirs, at)); err != nil {
-			return 0, 0, err
-		}
-		switch {
-		case bytes.Equal(theirs, zeros):
-		case e.in == nil:
-			lacked++
-		case disk.read(ours, at) == nil && bytes.Equal(ours, theirs):
-			shared++
-		}
+	if firstHole == 0 {
+		return true, errors.New("the file lacks the first sector of its disk: " + adviceLayer)
 	}
-	return lacked, shared, nil
+	return firstHole < disk.Size, nil
 }

@@ -13,11 +13,10 @@ import (
 
 const workerName = "palisade-unpack"
 
-// The descriptors that a worker inherits: two scratch files, the pipe on which room is granted, and any Options.Images.
+// The descriptors that a worker inherits: two scratch files, and the pipe on which room is granted.
 const (
 	scratchFD = 3
 	grantsFD  = 5
-	imagesFD  = 6
 )
 
 // Any program that has this package can be the worker, so no command, and no test, has to arrange for that.
@@ -50,6 +49,7 @@ type worker struct {
 	current int // the scratch file that holds the disk
 	// granted is the room that is not yet used.
 	granted, used int64
+	unproved      bool
 }
 
 func (w *worker) outcome(err error) message {
@@ -57,7 +57,7 @@ func (w *worker) outcome(err error) message {
 	_, ofHost := errors.AsType[*fs.PathError](err)
 	switch {
 	case err == nil:
-		return message{Result: w.current}
+		return message{Result: w.current, Unproved: w.unproved}
 	case tooLarge != nil:
 		return message{TooLarge: tooLarge}
 	case ofHost:
@@ -106,8 +106,8 @@ func (w *worker) run() error {
 	if err := w.inspect(form, length); err != nil {
 		return err
 	}
-	if form == qcow2 && w.MayBeLayer {
-		err = checkStandsAlone(w.input(), w.images())
+	if form == qcow2 && w.SuspectLayer {
+		w.unproved, err = mayBeLayer(w.input())
 	}
 	if err == nil && (form != qcow2 || !w.KeepQcow2) {
 		err = w.convert(form)
@@ -119,13 +119,6 @@ func (w *worker) run() error {
 		return err
 	}
 	return checkBoots(w.input())
-}
-
-func (w *worker) images() (files []*os.File) {
-	for i := range w.Images {
-		files = append(files, os.NewFile(uintptr(imagesFD+i), "an image"))
-	}
-	return files
 }
 
 // unpack returns the length of the innermost file.
