@@ -72,6 +72,11 @@ func (c *Client) DeleteDisk(ctx context.Context, disk DiskID) error {
 	return c.do(ctx, call{method: http.MethodDelete, path: "/v1/disks" + segment(disk)})
 }
 
+// CutPowerOnDisk has a guest ended that still runs on a kept disk, so that the disk can be read. It does not wait for the host. Operators only.
+func (c *Client) CutPowerOnDisk(ctx context.Context, disk DiskID) error {
+	return c.do(ctx, call{method: http.MethodPost, path: "/v1/disks" + segment(disk) + "/cut-power"})
+}
+
 // HostPatch alters the fields that are set. What is in use beyond a new offer stays, and cannot grow.
 type HostPatch struct {
 	Zone        string `json:"zone,omitempty"`

@@ -33,7 +33,10 @@ func diskCommand() *cobra.Command {
 		}
 		return nil
 	})
-	return parent("disk", "List, export, import, reset and delete VMs' disks", diskList(), diskExport(), diskImport(), reset, remove)
+	cutPower := Command("cut-power DISK", "End a guest that still runs on a kept disk (operators only)", func(s *Session, args []string) error {
+		return s.printDone(s.Client.CutPowerOnDisk(s.Context(), client.DiskID(args[0])), "its host has been told to cut the power of any guest on %s", args[0])
+	})
+	return parent("disk", "List, export, import, reset and delete VMs' disks", diskList(), diskExport(), diskImport(), reset, cutPower, remove)
 }
 
 func diskList() *cobra.Command {

@@ -40,6 +40,7 @@ func TestDisksAreSizedListedResetAndDeleted(t *testing.T) {
 	acme.fails("disk delete "+stray, "there is no disk")
 	operator.sees("status", `1 on host-1`)
 	operator.sees("disk list --kept", `^ID[^\n]*\n`+stray+` +kept,stray +1GiB +- +vm-0000000009 +host-1 [^\n]*\n$`)
+	operator.sees("disk cut-power "+stray, "told to cut the power")
 	operator.sees("disk delete "+stray, "told to delete")
 	operator.sees("disk list", stray+` +deleting.* db `)
 }

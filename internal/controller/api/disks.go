@@ -35,6 +35,7 @@ func (s *Server) diskRoutes() {
 	route(s, op("list-all-disks", "GET /v1/disks", operators, "List all disks, with those that no VM has"), s.listAllDisks)
 	route(s, op("delete-disk", "DELETE /v1/disks/{disk}", operators, "Have a kept disk deleted"),
 		func(ctx context.Context, in *OnDisk) (*struct{}, error) { return s.deleteDisk(ctx, in.Disk, 0) })
+	route(s, op("cut-power-on-disk", "POST /v1/disks/{disk}/cut-power", operators, "Have the power cut of a guest that still runs on a kept disk"), s.cutPowerOnDisk)
 	route(s, op("update-host", "PATCH /v1/hosts/{host}", operators, "Change what a host offers, or accept its store"), s.updateHost)
 }
 
@@ -52,7 +53,7 @@ func (s *Server) listDisks(ctx context.Context, in *struct {
 					found.Items = append(found.Items, d)
 				}
 			}
-			for _, d := range st.KeptOf(v) {
+			for _, d := range st.KeptOf(v.Tenant, v.ID) {
 				if d.Replaced {
 					found.Items = append(found.Items, d)
 				}
@@ -111,6 +112,14 @@ func (s *Server) deleteDisk(ctx context.Context, ref client.DiskID, of id.Tenant
 		return nil, err
 	}
 	_, err = s.submit(ctx, &state.Command{DeleteDisk: &state.DeleteDisk{Disk: disk, Tenant: of}})
+	return nil, err
+}
+
+func (s *Server) cutPowerOnDisk(ctx context.Context, in *OnDisk) (*struct{}, error) {
+	disk, err := parseDisk(in.Disk)
+	if err == nil {
+		_, err = s.submit(ctx, &state.Command{CutPowerOnDisk: disk})
+	}
 	return nil, err
 }
 

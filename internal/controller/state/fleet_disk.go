@@ -8,7 +8,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -55,6 +54,13 @@ type Disk struct {
 	Unproved bool `cbor:"35,keyasint,omitempty"`
 	// Replaced says that it is kept for its VM's owner, since an Unproved disk has taken its place.
 	Replaced bool `cbor:"36,keyasint,omitempty"`
+	// Doubted says that a restored backup names it as its VM's, and that no guest has been seen on it since. AwaitsCensus is its vm.DiskSpec's.
+	Doubted      bool `cbor:"37,keyasint,omitempty"`
+	AwaitsCensus bool `cbor:"38,keyasint,omitempty"`
+	// Succeeds, unless zero, is the Doubted disk whose VM went on with this kept one.
+	Succeeds id.Disk `cbor:"39,keyasint,omitempty"`
+	// Force is its vm.DiskSpec's.
+	Force bool `cbor:"40,keyasint,omitempty"`
 	// Snapshot, unless zero, is the one that it is made of, or was.
 	Snapshot id.Snapshot `cbor:"420,keyasint,omitempty"`
 }
@@ -149,6 +155,7 @@ func (w *write) putDisk(d *Disk) {
 	if was := w.Disk(d.ID); was == nil || *was != *d {
 		w.storeDisk(Diff[Disk]{was, d})
 		w.followTransfersOfDisk(was, d)
+		w.followSuccession(d)
 		w.reassign(w.editHost(d.Host))
 	}
 }
@@ -157,6 +164,7 @@ func (w *write) putDisk(d *Disk) {
 func (w *write) dropDisk(d *Disk) {
 	w.storeDisk(Diff[Disk]{Before: d})
 	w.followTransfersOfDisk(d, nil)
+	w.followSuccession(d)
 	w.reassign(w.editHost(d.Host))
 }
 
@@ -164,7 +172,7 @@ func (w *write) dropDisk(d *Disk) {
 func (d *Disk) retired(discarded bool) *Disk {
 	retired := *d
 	retired.State, retired.Discarded, retired.Source, retired.Refusal = vm.DiskDeleting, discarded, nil, ""
-	retired.Replaced = false
+	retired.Replaced, retired.Doubted, retired.AwaitsCensus = false, false, false
 	return &retired
 }
 
@@ -207,24 +215,6 @@ func (h *host) checkKeepsNothing() *Error {
 	return nil
 }
 
-// restoreDisks keeps only the disks that VMs boot from. Each may have run since the backup, so none is made blank.
-// Any other may have come into use since, so it is neither filled nor deleted, and its host reports it as a stray.
-func (w *write) restoreDisks(h *host) {
-	for _, d := range h.disks.Values() {
-		if d.InUse() {
-			restored := *d
-			restored.State, restored.Refusal = vm.DiskReady, ""
-			restored.Reclaimed = !w.holds(revision.GivenUpDisksStayOff)
-			w.putDisk(&restored)
-		} else {
-			w.dropDisk(d)
-		}
-	}
-	if h.Store.Adopt == vm.AdoptAnything { // the operator's word was about what the host had then
-		h.Store.Adopt = 0
-	}
-}
-
 // DeleteDisk has a kept disk deleted. The order waits for a host that is away.
 type DeleteDisk struct {
 	Disk id.Disk `cbor:"1,keyasint"`
@@ -252,6 +242,19 @@ func (w *write) deleteDisk(c *DeleteDisk) *Error {
 	return nil
 }
 
+// cutPowerOnDisk leaves an order that stands, since no guest ever starts on a kept disk.
+func (w *write) cutPowerOnDisk(target id.Disk) *Error {
+	d, err := w.KeptDisk(target)
+	if err != nil || d.Force {
+		return err
+	}
+	forced := *d
+	forced.Force = true
+	w.putDisk(&forced)
+	w.record(id.Fleet, fmt.Sprintf("cut the power of any guest on disk %s, which host %s keeps of %s", d.ID, w.hosts.Get(d.Host).Name, d.VM))
+	return nil
+}
+
 func noSuchDisk(target id.Disk) *Error {
 	return refuse(CodeNotFound, "disk", "there is no disk %s", target)
 }
@@ -267,12 +270,13 @@ func (s *State) Assignment(target id.Host) (a vm.Assignment) {
 	if h.Kind == vm.Guests {
 		a.RemovedImages = s.removedImages
 	}
-	a.Store = vm.StoreSpec{ID: h.Store.ID, Generation: h.Store.Generation, Adopt: h.Store.Adopt, Overcommit: h.Store.Overcommit}
+	a.Store = vm.StoreSpec{ID: h.Store.ID, Generation: h.Store.Generation, Adopt: h.Store.Adopt, Overcommit: h.Store.Overcommit, Census: h.Store.Census}
 	a.Snapshots = s.snapshotWork(h)
 	for _, d := range h.disks.All() {
 		a.Disks = append(a.Disks, vm.DiskSpec{
 			ID: d.ID, Tenant: d.Tenant, VM: d.VM, State: d.State, Generation: d.Generation, SizeMiB: uint32(d.SizeMiB),
 			Inherited: d.Inherited, Unmeasured: d.State == vm.DiskNew && s.imageOf(d).DiskMiB == 0, Refusal: d.Refusal, Source: d.Source,
+			AwaitsCensus: d.AwaitsCensus, Successor: s.successorOf(d), Force: d.Force,
 		})
 		s.addOrders(&a.Disks[len(a.Disks)-1], d)
 	}

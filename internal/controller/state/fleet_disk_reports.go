@@ -116,7 +116,7 @@ func (w *write) noteDiskSize(v *VM, sizeMiB int) {
 }
 
 func (w *write) keepStray(on id.Host, status vm.DiskStatus) {
-	found := Disk{ID: status.ID, Host: on, Tenant: status.Tenant, VM: status.VM, State: vm.DiskKept, Created: w.at, Stray: true}
+	found := Disk{ID: status.ID, Host: on, Tenant: status.Tenant, VM: status.VM, State: vm.DiskKept, Created: w.at, Stray: true, Succeeds: w.predecessorOf(status)}
 	if kept := found.after(status); kept != nil {
 		w.putDisk(kept)
 		w.record(id.Fleet, fmt.Sprintf("keep disk %s of %s, which host %s has found and no VM has", found.ID, found.VM, w.hosts.Get(on).Name))

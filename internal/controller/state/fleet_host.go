@@ -276,6 +276,9 @@ func (w *write) declareHostOff(h *host) *Error {
 	w.forgetExposed(h)
 	w.followLease(h)
 	w.rescue([]id.Host{h.ID})
+	if h.Store.Census != 0 {
+		w.followCensus()
+	}
 	return nil
 }
 
@@ -309,6 +312,9 @@ func (w *write) removeHost(h *host) *Error {
 	w.slowHosts.Delete(w.gen, h.ID)
 	w.hostNames.Delete(w.gen, fold.Text(h.Name))
 	w.hosts.Delete(w.gen, h.ID)
+	if h.Store.Census != 0 {
+		w.followCensus()
+	}
 	w.indexAddresses(h.ID)
 	if !h.Revoked {
 		w.ledger.ReplaceSecret()

@@ -73,6 +73,9 @@ func (w *write) report(reports []VMReport) {
 			w.storeVM(Diff[VM]{w.FindVM(v.ID), new(v)})
 		}
 		w.setPhase(v, phase, cut(r.Status.Reason, maxReasonLength))
+		if phase == vm.Running || phase == vm.Paused {
+			w.trustDisk(w.Disk(v.Disk))
+		}
 		if phase == vm.Failed {
 			w.noteDamage(w.Disk(v.Disk), r.Status.Reason)
 		}

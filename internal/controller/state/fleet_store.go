@@ -22,6 +22,8 @@ type Store struct {
 	// OfferMiB is what the operator offers to disks, or zero for nine tenths of what it holds. With Overcommit it may be more than that.
 	OfferMiB   int  `cbor:"7,keyasint,omitempty"`
 	Overcommit bool `cbor:"8,keyasint,omitempty"`
+	// Census is its vm.StoreSpec's.
+	Census id.Version `cbor:"9,keyasint,omitempty"`
 	// Repository is the host's last word on the snapshot repository.
 	Repository vm.RepositoryStatus `cbor:"420,keyasint,omitzero"`
 }
@@ -71,6 +73,9 @@ func (s Store) heard(status vm.StoreStatus) Store {
 	default: // the host has yet to hear which store is its own
 		return s
 	}
+	if status.Census == s.Census {
+		s.Census = 0
+	}
 	s.Problem = cut(status.Problem, maxReasonLength)
 	if found := status.Repository; found.Version != 0 {
 		s.Repository = vm.RepositoryStatus{Version: found.Version, Problem: cut(found.Problem, maxReasonLength), ReadOnly: found.ReadOnly}
@@ -95,6 +100,9 @@ func (w *write) noteStore(h *host, n *HostNote) {
 	}
 	if h.Store.Lost {
 		w.keepDiscarded(h)
+	}
+	if was.Census != 0 && !w.owesCensus(h) {
+		w.followCensus()
 	}
 	w.followSnapshotsOfHost(h)
 	if h.Store.Lost != was.Lost {
@@ -212,5 +220,8 @@ func (w *write) acceptDisks(h *host) {
 			accepted.Reclaimed = true
 		}
 		w.putDisk(&accepted)
+	}
+	for _, d := range h.disks.Values() {
+		w.trustDisk(d)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 func TestKnownARestoreTakesAFloatingAddressFromItsLaterHolderWithNoRest(t *testing.T) {
@@ -43,34 +42,4 @@ func TestKnownARestoreLeavesFloatingPoolsAndResolversOpen(t *testing.T) {
 	f.rejoin()
 	t.Run("pool", func(t *testing.T) { known.Issue(t, f.asHostsSeeIt().Bars(pool.Addr+1, policy.TCP, 22) == policy.Allow) })
 	t.Run("resolver", func(t *testing.T) { known.Issue(t, slices.Contains(f.told().Outside.Resolvers, resolver)) })
-}
-
-func TestKnownARestoreLetsAHostBeRemovedWithItsKeptDisks(t *testing.T) {
-	f := guestFixture(t)
-	h := &HostCommand{Host: f.hostIDs[0]}
-	f.reportDisk(&Disk{ID: 99, Host: h.Host}, vm.DiskStatus{Condition: vm.DiskPresent, Stray: true, Tenant: f.tenant, VM: 7, Generation: 2, SizeMiB: imageMiB})
-	f.must(Command{DeclareHostOff: h})
-	f.refused(Command{RemoveHost: h}, CodeInUse, "still keeps")
-	f.restoreClosed()
-	f.must(Command{DeclareHostOff: h})
-	known.Issue(t, f.run(Command{RemoveHost: h}).Err == nil)
-}
-
-// A host boots a disk that is ready and no older than its order says, unless its folder has a verdict, which only an offer leaves.
-func TestKnownARestoreBootsTheDiskThatAColdMoveLeftBehind(t *testing.T) {
-	f, from, to := moveFixture(t)
-	old, backup := f.disk("db"), reload(t, f.State)
-	f.change(moveTo("db", to))
-	offered := false
-	for _, step := range moveSteps {
-		offered = offered || f.departure(f.Disk(old.ID)) != vm.Departure{}
-		step(f, "db")
-	}
-	equal(t, "its host", f.vm("db").Host, to)
-
-	f.State = backup
-	f.restore()
-	orders := f.Assignment(from)
-	disk := orders.Disk(old.ID)
-	known.Issue(t, !offered && !f.spec("db").Stopped && disk.State == vm.DiskReady && disk.Generation <= old.Generation)
 }

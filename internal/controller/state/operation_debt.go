@@ -289,6 +289,9 @@ func (s *State) trouble(target id.VM, asked id.Version) string {
 	if why := s.growthTrouble(v); why != "" {
 		return describeVM(v, status, why)
 	}
+	if !v.Stopped {
+		return s.censusTrouble(v)
+	}
 	return ""
 }
 

@@ -39,9 +39,9 @@ func (s *State) indexKept(diff Diff[Disk]) {
 }
 
 // KeptOf returns the kept disks that were last for a VM, as far as their records say.
-func (s *fleet) KeptOf(v *VM) (disks []*Disk) {
-	for key := range s.keptOf.From(keptDisk{tenant: v.Tenant, vm: v.ID}) {
-		if key.tenant != v.Tenant || key.vm != v.ID {
+func (s *fleet) KeptOf(t id.Tenant, v id.VM) (disks []*Disk) {
+	for key := range s.keptOf.From(keptDisk{tenant: t, vm: v}) {
+		if key.tenant != t || key.vm != v {
 			break
 		}
 		disks = append(disks, s.Disk(key.disk))
@@ -79,7 +79,7 @@ func (w *write) keepIfUnproved(old, successor *Disk) {
 }
 
 func (w *write) deleteReplacedOf(v *VM) {
-	for _, d := range w.KeptOf(v) {
+	for _, d := range w.KeptOf(v.Tenant, v.ID) {
 		if d.Replaced {
 			w.retireDisk(d, false)
 		}

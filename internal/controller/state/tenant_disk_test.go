@@ -280,7 +280,7 @@ func TestARestoreDeletesNoDiskAndMakesNoneBlank(t *testing.T) {
 	f.change(deleteVM("gone"), createGuest("new"), createGuest("claimed"))
 	f.claim("claimed")
 	f.restore()
-	equal(t, "states", fmt.Sprint(f.stateOf(gone), f.disk("new").State, f.disk("claimed").State), fmt.Sprint(0, vm.DiskReady, vm.DiskReady))
+	equal(t, "states", fmt.Sprint(f.stateOf(gone), f.disk("new").State, f.disk("claimed").State), fmt.Sprint(vm.DiskKept, vm.DiskReady, vm.DiskReady))
 	f.reportDisk(gone, vm.DiskStatus{Condition: vm.DiskPresent, Stray: true, SizeMiB: imageMiB, VM: gone.VM})
 	equal(t, "a disk that its host still has", f.stateOf(gone), vm.DiskKept)
 	equal(t, "kept", f.hosts.Get(gone.Host).KeptDisks, 1)

@@ -274,7 +274,7 @@ func (w *write) advance(v *VM, staged *Disk) {
 			v.Transfer.Step = TransferStopping
 			v.restartKeepingForce()
 		})
-	case step == TransferStopping && v.isOff():
+	case step == TransferStopping && v.isOff() && (v.Transfer.To == 0 || !w.Disk(v.Disk).AwaitsCensus):
 		w.stepTransfer(v, "copy the disk of VM "+v.Name+", whose guest is off", func(v *VM) { v.Transfer.Step = TransferCopying })
 		frozen := *w.Disk(staged.ID)
 		frozen.Source = new(*staged.Source)
@@ -295,6 +295,8 @@ func (w *write) obstacle(v *VM, staged *Disk) string {
 		return "the host that it was bound for has been cordoned, revoked or declared off"
 	case staged.Source.Disk != 0 && (original == nil || v.Transfer.To == 0 && original.State != vm.DiskKept):
 		return "the kept disk is gone"
+	case original != nil && w.successorOf(original) != 0:
+		return "its guest has since run on another disk, which a restore of the cluster has forgotten"
 	}
 	return ""
 }
@@ -462,6 +464,8 @@ func (s *State) TransferTrouble(v *VM) string {
 		return fmt.Sprintf("the guest of VM %s is paused, since its host's store is full, and so cannot shut down; the copy goes on once it has had room to do so, or once force cuts its power", v.Name)
 	case v.halted() && v.Reported == vm.Ignored:
 		return fmt.Sprintf("the guest of VM %s has not obeyed the power button; the copy goes on once it has, or once force cuts its power", v.Name)
+	case v.Transfer.To != 0:
+		return s.censusTrouble(v)
 	}
 	return ""
 }

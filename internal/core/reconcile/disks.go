@@ -63,6 +63,7 @@ func (d *decision) decideDisks() {
 	for i := range d.want.Disks {
 		d.decideDisk(&d.want.Disks[i])
 	}
+	d.Store.Census = d.want.Store.Census
 	for _, folder := range d.seen.Store.Folders {
 		switch {
 		case d.mayDelete(&folder) && !folder.Attached:
@@ -70,7 +71,8 @@ func (d *decision) decideDisks() {
 		case d.want.Disk(folder.Disk) == nil && !folder.Blank:
 			stray := condition(&vm.DiskSpec{ID: folder.Disk}, &folder)
 			stray.Stray, stray.Tenant, stray.VM = true, folder.Tenant, folder.VM
-			d.Disks = append(d.Disks, stray)
+			stray.MayHaveRun = folder.Generation != 1 || folder.Attached || folder.InRun
+			d.Disks, d.Store.Census = append(d.Disks, stray), 0
 		}
 	}
 }
@@ -153,7 +155,7 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	case folder.Generation < disk.Generation:
 		status.Reason = fmt.Sprintf("it is an old copy, of generation %d, and generation %d has been in use", folder.Generation, disk.Generation)
 	case folder.Superseded(disk):
-		status.Reason = fmt.Sprintf("its guest has since run on disk %s, by a live move that the cluster has forgotten; an operator can import that kept disk", folder.Verdict.On)
+		status.Reason = fmt.Sprintf("its guest has since run on disk %s, which a restore of the cluster has forgotten; an operator can import that kept disk", cmp.Or(disk.Successor, folder.Verdict.On))
 	default:
 		status.Condition, status.Verdict = vm.DiskPresent, folder.Verdict
 	}

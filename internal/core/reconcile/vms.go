@@ -26,20 +26,26 @@ func (d *decision) clearUnwanted() {
 }
 
 func (d *decision) clear(v id.VM) {
-	switch occupant, spec := d.occupant[v], d.want.Spec(v); {
+	switch occupant := d.occupant[v]; {
 	case occupant != nil && d.mayDelete(occupant):
 		d.do(Action{Task: Destroy, VM: v, Disk: occupant.Disk})
 	case d.seen.Store != nil && !d.trusted:
 		if d.fault != "" && d.listed[v].Phase == vm.Running {
 			d.do(Action{Task: Stop, VM: v})
 		}
-	case occupant != nil && d.listed[v].Phase == vm.Running && spec != nil && spec.Force:
+	case occupant != nil && d.listed[v].Phase == vm.Running && d.isForcedOff(occupant):
 		d.do(Action{Task: CutPower, VM: v, Disk: occupant.Disk})
 	case occupant != nil:
 		d.do(Action{Task: SetAside, VM: v, Disk: occupant.Disk})
 	default:
 		d.do(Action{Task: Destroy, VM: v})
 	}
+}
+
+// isForcedOff reports whether the power may be cut of a guest that is to be set aside.
+func (d *decision) isForcedOff(occupant *vm.Folder) bool {
+	spec, disk := d.want.Spec(occupant.VM), d.want.Disk(occupant.Disk)
+	return spec != nil && spec.Force || disk != nil && disk.Force
 }
 
 func (d *decision) decideVM(spec *vm.Spec) {
@@ -120,7 +126,7 @@ func (d *decision) towardsStart(spec *vm.Spec) (_ Task, obstacle string) {
 	case disk.State == vm.DiskClaimed && folder != nil && folder.Blank:
 		return Make, ""
 	}
-	if obstacle := whyUnfit(disk, folder); obstacle != "" || !folder.Attached || folder.VM != spec.ID {
+	if obstacle := whyUnfit(disk, folder); obstacle != "" || !folder.Attached || folder.VM != spec.ID || disk.AwaitsCensus {
 		return 0, obstacle
 	}
 	return towardsBoot(spec, folder)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -40,4 +41,14 @@ func TestAMoveFailsEarlyIfAnEarlierGuestHasItsPlace(t *testing.T) {
 	if i := staged(); i < 0 || !strings.Contains(k.step.Disks[i].Reason, "an earlier guest") {
 		t.Errorf("the target says %+v", k.step.Disks)
 	}
+}
+
+func TestADeafGuestOnAKeptDiskYieldsToThatDisksForce(t *testing.T) {
+	k := &tracked{scene: newScene(), t: t}
+	k.after(0, "set aside 7!", unwanted, state(vm.DiskKept))
+	k.end(&Failure{Phase: vm.Ignored})
+	k.after(24*time.Hour, "")
+	k.after(0, "cut power 7!", func(s *scene) { s.want.Disks[0].Force = true })
+	k.end(nil)
+	k.after(0, "set aside 7!", off)
 }

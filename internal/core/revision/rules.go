@@ -131,6 +131,8 @@ const (
 	DatedTokens = Rule(Release050)
 	// GivenUpDisksStayOff has the operator's acceptance of a store, and no longer a restore, let a disk boot whose guest has left.
 	GivenUpDisksStayOff = Rule(Release050)
+	// RestoresSeekLaterDisks has a restore remember kept disks, and boot no disk of its backup whose VM may have gone on with another.
+	RestoresSeekLaterDisks = Rule(Release050)
 	// DiskRefusalsReworded corrects the refusals that speak of a disk which waits for its VM's next start, or of a rescue disk's move.
 	DiskRefusalsReworded = Rule(Release050)
 	// SnapshotsInVMsTrails has each entry about a snapshot name the VM that it is of, for those who search by that.

@@ -56,6 +56,11 @@ type DiskSpec struct {
 	// Reader is the one other host that may copy it, if there is any.
 	Reader    HostKey   `cbor:"20,keyasint,omitzero"`
 	Departure Departure `cbor:"21,keyasint,omitzero"`
+	// AwaitsCensus keeps it from booting after a restore, while some host may yet report a later disk of its VM. Successor is such a disk.
+	AwaitsCensus bool    `cbor:"22,keyasint,omitempty"`
+	Successor    id.Disk `cbor:"23,keyasint,omitempty"`
+	// Force has the power cut of a guest that runs on a DiskKept.
+	Force bool `cbor:"24,keyasint,omitempty"`
 	// Snapshot is set while the disk is still to be made of one. It takes the place of its VM's image, or of its Source's content.
 	Snapshot *SnapshotRef `cbor:"420,keyasint,omitempty"`
 }
@@ -112,6 +117,8 @@ type DiskStatus struct {
 	Stray  bool      `cbor:"7,keyasint,omitempty"`
 	Tenant id.Tenant `cbor:"8,keyasint,omitempty"`
 	VM     id.VM     `cbor:"9,keyasint,omitempty"`
+	// MayHaveRun says that a stray may hold writes of its own, and not only what it was filled with.
+	MayHaveRun bool `cbor:"13,keyasint,omitempty"`
 }
 
 // InheritedDisk is the id of a disk from before release 0.4.0, which the log and the host each work out.

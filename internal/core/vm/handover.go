@@ -19,9 +19,9 @@ type Verdict struct {
 // GivenUp reports whether the disk's guest has left for another disk, so that this one must not boot.
 func (f *Folder) GivenUp() bool { return f.Verdict.Left && f.Verdict.On != f.Disk }
 
-// Superseded reports whether the log wants a disk to boot that has been given up, as a log that is restored or rolled back may.
+// Superseded reports whether the log wants a disk to boot that its guest has left, as a log that is restored or rolled back may.
 func (f *Folder) Superseded(spec *DiskSpec) bool {
-	return f.GivenUp() && spec.State == DiskReady && spec.Departure == Departure{}
+	return spec.Successor != 0 || f.GivenUp() && spec.State == DiskReady && spec.Departure == Departure{}
 }
 
 // Departure is what the log tells the source of a live move about its disk. At most one field is set.

@@ -37,6 +37,8 @@ type StoreSpec struct {
 	Adopt Adoption `cbor:"3,keyasint,omitempty"`
 	// Overcommit says that the operator lets its disks be promised more room than it has.
 	Overcommit bool `cbor:"4,keyasint,omitempty"`
+	// Census, unless zero, is the version of a restore since which the host has yet to report all its disks.
+	Census id.Version `cbor:"5,keyasint,omitempty"`
 }
 
 // Admits reports whether what a host finds is its store. Any other may be a bare mount point, or an old copy beneath one.
@@ -55,6 +57,8 @@ type StoreStatus struct {
 	Problem string `cbor:"4,keyasint,omitempty"`
 	// Repository is zero until the host has looked at that.
 	Repository RepositoryStatus `cbor:"5,keyasint,omitzero"`
+	// Census repeats the StoreSpec's, once the log has a record of each disk in the store.
+	Census id.Version `cbor:"6,keyasint,omitempty"`
 }
 
 // Inventory is what a host finds where its store should be.
@@ -83,6 +87,8 @@ type Folder struct {
 	VM     id.VM
 	// Attached says that it is in the place from which VM boots.
 	Attached bool
+	// InRun says that a guest runs on it, or did until its host lost power.
+	InRun bool
 	// Blank says that it has never held data.
 	Blank bool
 	// Prepared says that a blank folder has all that a copy needs of its source but the layer.

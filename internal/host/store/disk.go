@@ -151,6 +151,7 @@ func readFolder(dir string, of id.VM, attached bool) (*Disk, error) {
 		return nil, err
 	}
 	d.inspect()
+	d.InRun = !missing(d.Path(runningFile))
 	if err := d.readRescue(); err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ type stillFile struct {
 	opened fs.FileInfo
 }
 
-var errInUse = bulk.Refuse(http.StatusConflict, "a guest is using the disk")
+var errInUse = bulk.Refuse(http.StatusConflict, "a guest is using the disk; if that is a kept disk, `palisade disk cut-power` ends the guest")
 
 // openStill trusts nothing that the log has said of a guest: it looks at the file.
 func openStill(path string) (stillFile, error) {

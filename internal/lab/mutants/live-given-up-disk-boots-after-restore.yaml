@@ -4,7 +4,7 @@ tests:
     run: TestDisksKeepTheirPromises
     says: whose guest went on
 edits:
-  - file: internal/controller/state/fleet_disk.go
+  - file: internal/controller/state/fleet_disk_restore.go
     old: |
       restored.Reclaimed = !w.holds(revision.GivenUpDisksStayOff)
     new: |

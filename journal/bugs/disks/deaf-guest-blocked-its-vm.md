@@ -8,6 +8,6 @@ Found by model testers of moves, and of backup and restore.
 
 **Fix.** Force now cuts that guest's power, and until then the VM says what is in its way. A move to that host fails before it stops anything.
 
-If the VM is on another host, or is gone, nothing but deleting the kept disk ends such a guest, so that disk cannot be exported. That is the known issue `kept-guest-holds-disk`.
+Force was a part of a VM's spec, so nothing but deleting the disk ended such a guest if its VM was elsewhere or gone. A kept disk now has a force of its own, which `disk cut-power` sets, and a restore forgets. A timer was rejected, since only force may cut a guest's power.
 
-**Test.** `TestAnEarlierGuestThatIgnoresItsButtonIsNamedAndYieldsToForce` and `TestAMoveFailsEarlyIfAnEarlierGuestHasItsPlace` in `reconcile`.
+**Test.** `TestAnEarlierGuestThatIgnoresItsButtonIsNamedAndYieldsToForce`, `TestADeafGuestOnAKeptDiskYieldsToThatDisksForce` and `TestAMoveFailsEarlyIfAnEarlierGuestHasItsPlace` in `reconcile`.

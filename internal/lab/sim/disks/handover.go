@@ -1,9 +1,11 @@
 package disks
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -111,6 +113,7 @@ func (h *host) resume(g *guest) {
 func (w *world) declareOff(h *host) {
 	h.powerOff()
 	w.fence(h)
+	maps.DeleteFunc(w.truth.successor, func(_ id.Disk, next successor) bool { return next.at == h })
 	for _, v := range w.vms() {
 		if v.Transfer.Step >= state.TransferMirroring && (v.Host == h.id || v.Transfer.To == h.id) {
 			w.saw("a host is declared off in a handover", h.name, v.ID)

@@ -269,7 +269,7 @@ func (w *world) copyDisk(original, f *folder) {
 
 func (h *host) end(v id.VM) {
 	if g := h.guests[v]; g != nil && g.disk != nil {
-		g.disk.Generation++
+		g.disk.Generation, g.disk.InRun = g.disk.Generation+1, false
 		g.Phase, g.Reason, g.disk = vm.Stopped, "", nil
 	}
 }

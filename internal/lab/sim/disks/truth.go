@@ -36,11 +36,18 @@ type truth struct {
 	leftBehind map[id.Disk]*write
 	// wentOnAt has, for each disk whose guest was handed over, the host on which that went on, unless either host was declared off during the handover.
 	wentOnAt map[id.Disk]*host
+	// successor has, for each disk, the copy that its VM went on with, unless that one's host has been declared off since.
+	successor map[id.Disk]successor
 	snapshotTruth
 }
 
+type successor struct {
+	at   *host
+	disk id.Disk
+}
+
 func newTruth() truth {
-	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]*write{}, map[id.Disk]*host{}, newSnapshotTruth()}
+	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]*write{}, map[id.Disk]*host{}, map[id.Disk]successor{}, newSnapshotTruth()}
 }
 
 func (w *world) fail(p Promise, format string, args ...any) {
@@ -50,7 +57,7 @@ func (w *world) fail(p Promise, format string, args ...any) {
 }
 
 func (w *world) write(f *folder, epoch id.Epoch) {
-	f.writes++
+	f.writes, f.InRun = f.writes+1, true
 	f.last = &write{before: f.last, epoch: epoch, content: f.content().changed(f.Disk, f.writes)}
 	w.truth.latest[f.Disk] = f.last
 }
@@ -85,6 +92,7 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 	case w.truth.wentOnAt[f.Disk] != nil:
 		w.fail(NotOld, "%s boots %s on %s, whose guest went on at %s", h.name, spec.Name, f.Disk, w.truth.wentOnAt[f.Disk].name)
 	}
+	w.checkSuccession(h, spec, f)
 	if theirs := w.truth.latest[f.source]; theirs != nil && theirs != f.last && theirs.epoch <= epoch {
 		if theirs == w.truth.leftBehind[f.Disk] {
 			w.saw("a guest goes on without its dead source's last writes", h.name, f.Disk)
@@ -110,6 +118,16 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 				w.fail(NotTwice, "%s boots %s, which runs on %s", h.name, spec.Name, other.name)
 			}
 		}
+	}
+}
+
+// checkSuccession wants no disk to boot while a copy that has run since is there to be found.
+func (w *world) checkSuccession(h *host, spec *vm.Spec, f *folder) {
+	if next := w.truth.successor[f.Disk]; next.at != nil && next.at.store.folders[next.disk] != nil && !w.truth.erasable[next.disk] {
+		w.fail(NotOld, "%s boots %s on %s, though %s has the later %s", h.name, spec.Name, f.Disk, next.at.name, next.disk)
+	}
+	if f.source != 0 {
+		w.truth.successor[f.source] = successor{h, f.Disk}
 	}
 }
 

@@ -1,0 +1,113 @@
+package state
+
+import (
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// A backup names a disk that its VM may have left since. That disk's own host need not know: it may have died before it heard of the switch.
+// But the host of the later disk does. So a restore takes a census: each host reports the disks that the backup lacks, and no disk of the
+// backup boots or is copied until all have, or are declared off. One whose VM has run on such a stray stays off while that is kept.
+
+// restoreDisks lets VMs keep the disks that they boot from. Each may have run since the backup, so none is made blank.
+// A staged one may have come into use since, so it is neither filled nor deleted, and its host reports it as a stray.
+func (w *write) restoreDisks(h *host) {
+	seeks := w.holds(revision.RestoresSeekLaterDisks)
+	if seeks && (h.Kind == vm.Guests || h.disks.Len() > 0) {
+		h.Store.Census = w.version
+	}
+	for _, d := range h.disks.Values() {
+		restored := *d
+		switch {
+		case d.InUse():
+			restored.State, restored.Refusal, restored.Doubted, restored.AwaitsCensus = vm.DiskReady, "", seeks, seeks
+			restored.Reclaimed = !w.holds(revision.GivenUpDisksStayOff)
+		case !seeks || d.State == vm.DiskStaged:
+			w.dropDisk(d)
+			continue
+		case d.State == vm.DiskDeleting: // As a stray it would pass for a later disk.
+			restored.State, restored.Discarded = vm.DiskKept, true
+		}
+		restored.Force = false
+		w.putDisk(&restored)
+	}
+	if h.Store.Adopt == vm.AdoptAnything { // the operator's word was about what the host had then
+		h.Store.Adopt = 0
+	}
+}
+
+func (s *State) owesCensus(h *host) bool {
+	return h.Store.Census != 0 && (h.Kind == 0 || h.Kind == vm.Guests) && !s.ledger.Host(h.ID).Off
+}
+
+// followCensus comes after a host that may have owed its census has ceased to.
+func (w *write) followCensus() {
+	for h := range w.hosts.Values() {
+		if w.owesCensus(h) {
+			return
+		}
+	}
+	for _, d := range w.disks.Values() {
+		if d.AwaitsCensus {
+			counted := *d
+			counted.AwaitsCensus = false
+			w.putDisk(&counted)
+		}
+	}
+}
+
+// censusTrouble says what a VM's disk waits for, if that may never come.
+func (s *State) censusTrouble(v *VM) string {
+	if d := s.Disk(v.Disk); d == nil || !d.AwaitsCensus {
+		return ""
+	}
+	for h := range s.hosts.Values() {
+		if s.owesCensus(h) && s.isDown(h.ID) {
+			return "VM " + v.Name + " waits for a host that is down or lacks its store, and that may have a later disk of it than the restored backup names"
+		}
+	}
+	return ""
+}
+
+// predecessorOf returns the disk of the backup that a stray has taken over from, or zero.
+func (s *State) predecessorOf(stray vm.DiskStatus) id.Disk {
+	if v := s.FindVM(stray.VM); stray.MayHaveRun && v != nil && v.Tenant == stray.Tenant && v.Disk != 0 && s.Disk(v.Disk).Doubted {
+		return v.Disk
+	}
+	return 0
+}
+
+func (s *State) successorOf(d *Disk) id.Disk {
+	if d.Doubted {
+		for _, kept := range s.KeptOf(d.Tenant, d.VM) {
+			if kept.Succeeds == d.ID {
+				return kept.ID
+			}
+		}
+	}
+	return 0
+}
+
+// followSuccession follows any change of a disk's record, and keeps the host of its predecessor informed.
+func (w *write) followSuccession(d *Disk) {
+	if earlier := w.Disk(d.Succeeds); earlier != nil {
+		w.reassign(w.editHost(earlier.Host))
+		w.toAdvance = append(w.toAdvance, earlier.Host)
+	}
+}
+
+// trustDisk takes a disk for its VM's newest, since the guest still runs on it, or since the operator says so.
+func (w *write) trustDisk(d *Disk) {
+	if d == nil || !d.Doubted {
+		return
+	}
+	trusted := *d
+	trusted.Doubted, trusted.AwaitsCensus = false, false
+	w.putDisk(&trusted)
+	for _, kept := range w.KeptOf(d.Tenant, d.VM) {
+		plain := *kept
+		plain.Succeeds = 0
+		w.putDisk(&plain)
+	}
+}

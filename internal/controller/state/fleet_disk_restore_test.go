@@ -1,0 +1,94 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// survey has the real reconciler speak for a host with those folders and no guest. It reports whether the host would boot one.
+func (f *fixture) survey(h id.Host, folders ...vm.Folder) (boots bool) {
+	for range 3 {
+		want := f.Assignment(h)
+		plan := reconcile.Decide(&want, reconcile.Seen{Store: &vm.Inventory{ID: want.Store.ID, Generation: 99, HoldsMiB: 1000, Folders: folders}}, "")
+		f.noteStore(h, plan.Store)
+		for _, status := range plan.Disks {
+			f.reportDisk(&Disk{ID: status.ID, Host: h}, status)
+		}
+		boots = boots || slices.ContainsFunc(plan.Actions, func(a reconcile.Action) bool { return a.Task == reconcile.Start })
+	}
+	return boots
+}
+
+func folderOf(d *Disk, generation vm.Generation) vm.Folder {
+	return vm.Folder{Disk: d.ID, Tenant: d.Tenant, VM: d.VM, Attached: generation > 1, Generation: generation, SizeMiB: imageMiB}
+}
+
+// restoredMove restores a backup from before a cold move. The source never heard that it was to delete the old disk.
+func restoredMove(t *testing.T) (f *fixture, old, later *Disk) {
+	f, _, to := moveFixture(t)
+	old, backup := f.disk("db"), reload(t, f.State)
+	f.change(moveTo("db", to))
+	for _, step := range moveSteps {
+		step(f, "db")
+	}
+	later, f.State = f.disk("db"), backup
+	f.restore()
+	f.rejoin()
+	equal(t, "it boots before the other host has spoken", f.survey(old.Host, folderOf(old, 3)), false)
+	return f, old, later
+}
+
+func TestARestoreBootsNoDiskThatAColdMoveLeftBehind(t *testing.T) {
+	for name, overrule := range map[string]func(old, later *Disk) Command{
+		"the later disk is deleted": func(_, later *Disk) Command { return Command{DeleteDisk: &DeleteDisk{Disk: later.ID}} },
+		"the store is accepted":     func(old, _ *Disk) Command { return Command{UpdateHost: &UpdateHost{Host: old.Host, AcceptStore: true}} },
+	} {
+		f, old, later := restoredMove(t)
+		move := f.change(moveTo("db", later.Host)).Version
+		moveSteps[0](f, "db")
+		moveSteps[1](f, "db")
+		equal(t, "it may be copied", f.order("db").Frozen, false)
+		f.survey(later.Host, folderOf(later, 2))
+		f.outcomeHas(move, "failed")
+		f.State = reload(t, f.State)
+		equal(t, "it boots", f.survey(old.Host, folderOf(old, 3)), false)
+		equal(t, "its problem names the later disk", strings.Contains(f.disk("db").Problem(), later.ID.String()), true)
+		overruled := f.must(overrule(old, later))
+		equal(t, "its host is told, and it boots, once "+name,
+			fmt.Sprint(slices.Contains(overruled.Reassigned, old.Host), f.survey(old.Host, folderOf(old, 3))), "true true")
+	}
+}
+
+func TestARestoredDiskBootsOnceNoHostCanHaveALaterOne(t *testing.T) {
+	for name, answer := range map[string]func(*fixture, *Disk){
+		"it has no disk":     func(f *fixture, later *Disk) { f.survey(later.Host) },
+		"its copy never ran": func(f *fixture, later *Disk) { f.survey(later.Host, folderOf(later, 1)) },
+		"it is declared off": func(f *fixture, later *Disk) { f.must(Command{DeclareHostOff: &HostCommand{Host: later.Host}}) },
+	} {
+		f, old, later := restoredMove(t)
+		f.noteStore(later.Host, vm.StoreStatus{Problem: "it lacks its mount"})
+		f.outcomeHas(f.change(Edit{StartVM: &VMRef{Name: "db"}}).Version, "may have a later disk")
+		answer(f, later)
+		equal(t, "it boots if, of the other host, "+name, f.survey(old.Host, folderOf(old, 3)), true)
+	}
+}
+
+func TestARestoreRemembersKeptDisksButNotTheirForce(t *testing.T) {
+	f := guestFixture(t)
+	h := &HostCommand{Host: f.hostIDs[0]}
+	f.reportDisk(&Disk{ID: 99, Host: h.Host}, vm.DiskStatus{Condition: vm.DiskPresent, Stray: true, Tenant: f.tenant, VM: 7, Generation: 2, SizeMiB: imageMiB})
+	forced := func() bool { return f.Assignment(h.Host).Disks[0].Force }
+	f.refused(Command{Actor: f.tenantToken(f.tenant), CutPowerOnDisk: 99}, CodeForbidden)
+	f.must(Command{CutPowerOnDisk: 99})
+	equal(t, "its guest's power is cut", forced(), true)
+	f.restoreClosed()
+	f.must(Command{DeclareHostOff: h})
+	f.refused(Command{RemoveHost: h}, CodeInUse, "still keeps")
+	equal(t, "a later guest's power is cut", forced(), false)
+}
