@@ -76,9 +76,17 @@ func refusalOf(err error) error {
 func (s *Service) unpack(x *exchange, request bulk.UploadRequest, dir string) (path string, disk diskfile.Ingested, _ error) {
 	reserve, release := s.Images.Room().Share()
 	defer release()
-	options := diskfile.Options{MaxSize: request.MaxSize, Reserve: reserve, SuspectLayer: request.LayerOn == nil}
+	options := diskfile.Options{MaxSize: request.MaxSize, Reserve: reserve}
 	if request.LayerOn != nil {
 		options.LayerOn = request.LayerOn.SHA256
+	} else {
+		options.SuspectLayer = true
+		for _, cached := range s.Images.Paths() {
+			if image, err := os.Open(cached); err == nil { // One that no disk uses may just have been dropped.
+				defer image.Close()
+				options.Images = append(options.Images, image)
+			}
+		}
 	}
 	path = filepath.Join(dir, store.LayerFile)
 	disk, err := diskfile.Ingest(x.ctx, x, path, options)

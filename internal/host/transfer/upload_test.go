@@ -105,14 +105,15 @@ func TestALayerThatNothingMarksDoesNotPassForAWholeDisk(t *testing.T) {
 	const otherDisk = "head -c 1M disk.raw | tr '\\1' x >other; truncate -s 4M other; qemu-img convert %s -O qcow2 other out"
 	for script, want := range map[string]string{
 		fmt.Sprintf(layer, "1M"):                      "lacks the first sector",
-		fmt.Sprintf(layer, "1k"):                      "unproved: true <nil>",
+		fmt.Sprintf(layer, "1k"):                      "has holes",
+		fmt.Sprintf(layer, "0"):                       "unproved: true <nil>",
 		fmt.Sprintf(otherDisk, ""):                    "unproved: true <nil>",
 		fmt.Sprintf(otherDisk, "-c"):                  "unproved: false <nil>",
 		"qemu-img convert -S 0 -O qcow2 disk.raw out": "unproved: false <nil>",
 		"cp disk.raw out":                             "unproved: false <nil>",
 	} {
 		h := newHost(t)
-		h.Images.Offer(strings.Repeat("a", 64), made(t, "qemu-img convert -O qcow2 disk.raw out"), true) // Its size must not count against a file.
+		h.Images.Offer(strings.Repeat("a", 64), made(t, "qemu-img convert -O qcow2 disk.raw out"), true) // Its size alone must not count against a file.
 		file, err := os.ReadFile(made(t, script))
 		must(t, err)
 		var answer bulk.Uploaded

@@ -60,8 +60,9 @@ type Options struct {
 	// LayerOn, if set, is the checksum of the image that the file lies on. The file must then be qcow2, and is left as it is.
 	// Otherwise a file that Palisade made as a layer is refused, since it would read as other bytes than its guest wrote.
 	LayerOn string
-	// SuspectLayer is for a file that is said to be a whole disk, and may be a layer that nothing marks as one.
+	// SuspectLayer is for a file that is said to be a whole disk, and may be a layer that nothing marks as one. It is held against the Images.
 	SuspectLayer bool
+	Images       []*os.File
 }
 
 // Ingested describes the disk that was in a stream.
@@ -79,6 +80,7 @@ type job struct {
 	KeepQcow2, AnyRaw, MustBoot bool
 	LayerOn                     string
 	SuspectLayer                bool
+	Images                      int
 }
 
 // A message comes from the worker. All but the last ask for room.
@@ -117,7 +119,7 @@ func Ingest(ctx context.Context, from io.Reader, path string, o Options) (Ingest
 		}
 		scratch[i] = file
 	}
-	j := job{tool, user, min(o.MaxSize, MaxSize), o.KeepQcow2 || o.LayerOn != "", o.AnyRaw, o.MustBoot, o.LayerOn, o.SuspectLayer}
+	j := job{tool, user, min(o.MaxSize, MaxSize), o.KeepQcow2 || o.LayerOn != "", o.AnyRaw, o.MustBoot, o.LayerOn, o.SuspectLayer, len(o.Images)}
 	last, err := runWorker(ctx, j, from, scratch, o)
 	switch {
 	case err != nil:
@@ -162,7 +164,7 @@ func runWorker(ctx context.Context, j job, from io.Reader, scratch [2]*os.File, 
 	defer grant.Close()
 
 	worker := confined(ctx, j)
-	worker.ExtraFiles = []*os.File{scratchFD - 3: scratch[0], scratchFD - 2: scratch[1], grantsFD - 3: grants}
+	worker.ExtraFiles = append([]*os.File{scratchFD - 3: scratch[0], scratchFD - 2: scratch[1], grantsFD - 3: grants}, o.Images...)
 	var crash firstBytes
 	worker.Stderr = &crash
 	// To the worker, a stream that fails only ends. So the failure overrules whatever the worker makes of it.

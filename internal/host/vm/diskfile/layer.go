@@ -1,6 +1,8 @@
 package diskfile
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -105,4 +107,47 @@ func mayBeLayer(file *os.File) (bool, error) {
 		return true, errors.New("the file lacks the first sector of its disk: " + adviceLayer)
 	}
 	return firstHole < disk.Size, nil
+}
+
+// checkLiesOnNone refuses a file that mayBeLayer, and is plainly one of some image: it has that image's size and first sector, with its
+// partition table, and holes for nearly all else that the image has. A whole disk that began as the image still has much of that.
+func checkLiesOnNone(file *os.File, images []*os.File) error {
+	const lackedPerShared = 20
+	disk, err := openImage(file)
+	if err != nil {
+		return err
+	}
+	ours, theirs := make([]byte, flatCluster), make([]byte, flatCluster)
+	for _, file := range images {
+		image, err := openImage(file)
+		if err != nil || divideUp(image.Size, 1<<20) != divideUp(disk.Size, 1<<20) { // A damaged image is no fault of this file's.
+			continue
+		}
+		if cmp.Or(disk.read(ours, 0), image.read(theirs, 0)) != nil || !bytes.Equal(ours[:sectorBytes], theirs[:sectorBytes]) {
+			continue
+		}
+		if lacked, shared, err := compare(disk, image); err == nil && lacked > lackedPerShared*shared {
+			return errors.New("the file has the size and the first sector of an image, and has holes where that has its data: " + adviceLayer)
+		}
+	}
+	return nil
+}
+
+// compare counts the clusters of an image's data for which a disk has none, and those of which it has the same.
+func compare(disk, image *layer) (lacked, shared int, _ error) {
+	ours, theirs, zeros := make([]byte, flatCluster), make([]byte, flatCluster), make([]byte, flatCluster)
+	for at := uint64(0); at < image.Size; at += flatCluster {
+		e, errDisk := disk.locate(at, flatCluster)
+		if err := cmp.Or(errDisk, image.read(theirs, at)); err != nil {
+			return 0, 0, err
+		}
+		switch {
+		case bytes.Equal(theirs, zeros):
+		case e.in == nil:
+			lacked++
+		case disk.read(ours, at) == nil && bytes.Equal(ours, theirs):
+			shared++
+		}
+	}
+	return lacked, shared, nil
 }

@@ -13,10 +13,11 @@ import (
 
 const workerName = "palisade-unpack"
 
-// The descriptors that a worker inherits: two scratch files, and the pipe on which room is granted.
+// The descriptors that a worker inherits: two scratch files, the pipe on which room is granted, and any Options.Images.
 const (
 	scratchFD = 3
 	grantsFD  = 5
+	imagesFD  = 6
 )
 
 // Any program that has this package can be the worker, so no command, and no test, has to arrange for that.
@@ -109,6 +110,9 @@ func (w *worker) run() error {
 	if form == qcow2 && w.SuspectLayer {
 		w.unproved, err = mayBeLayer(w.input())
 	}
+	if err == nil && w.unproved {
+		err = checkLiesOnNone(w.input(), w.images())
+	}
 	if err == nil && (form != qcow2 || !w.KeepQcow2) {
 		err = w.convert(form)
 	}
@@ -119,6 +123,13 @@ func (w *worker) run() error {
 		return err
 	}
 	return checkBoots(w.input())
+}
+
+func (w *worker) images() (files []*os.File) {
+	for i := range w.Images {
+		files = append(files, os.NewFile(uintptr(imagesFD+i), "an image"))
+	}
+	return files
 }
 
 // unpack returns the length of the innermost file.
