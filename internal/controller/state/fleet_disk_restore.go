@@ -21,7 +21,8 @@ func (w *write) restoreDisks(h *host) {
 		restored := *d
 		switch {
 		case d.InUse():
-			restored.State, restored.Refusal, restored.Doubted, restored.AwaitsCensus = vm.DiskReady, "", seeks, seeks
+			restored.State, restored.Refusal = vm.DiskReady, ""
+			restored.Doubted, restored.AwaitsCensus = seeks, seeks
 			restored.Reclaimed = !w.holds(revision.GivenUpDisksStayOff)
 		case !seeks || d.State == vm.DiskStaged:
 			w.dropDisk(d)

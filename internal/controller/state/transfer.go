@@ -274,7 +274,8 @@ func (w *write) advance(v *VM, staged *Disk) {
 			v.Transfer.Step = TransferStopping
 			v.restartKeepingForce()
 		})
-	case step == TransferStopping && v.isOff() && (v.Transfer.To == 0 || !w.Disk(v.Disk).AwaitsCensus):
+	case v.Transfer.To != 0 && w.Disk(v.Disk).AwaitsCensus:
+	case step == TransferStopping && v.isOff():
 		w.stepTransfer(v, "copy the disk of VM "+v.Name+", whose guest is off", func(v *VM) { v.Transfer.Step = TransferCopying })
 		frozen := *w.Disk(staged.ID)
 		frozen.Source = new(*staged.Source)
