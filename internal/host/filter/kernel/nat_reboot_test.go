@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -89,6 +90,24 @@ func TestTenantsThatHaveLeftCostNoPortsAfterAReboot(t *testing.T) {
 	s.flood(2, endOf(server), 1000)
 	if got := len(s.portsOf(2, server)); got != 128 {
 		t.Errorf("a new tenant has %d ports", got)
+	}
+}
+
+func TestEveryNewcomerHasPortsAfterAReboot(t *testing.T) {
+	s := newSite(t)
+	for tenant := id.Tenant(100); tenant < 170; tenant++ { // Between them they are dealt twice as many blocks as there are.
+		must(t, s.h1.wire(func() error { return s.h1.instance.nat.Dealer.Deal(map[id.Tenant]uint64{1: 1, tenant: 1}) }))
+	}
+	s.reboot()
+	server, senders := s.udp(s.world), map[id.Tenant]func(int, netip.AddrPort, string){}
+	for tenant := id.Tenant(2); tenant < 42; tenant++ { // More than there are spare blocks.
+		senders[tenant] = s.stranger(tenant)
+	}
+	for tenant, send := range senders {
+		send(1, endOf(server), "")
+		if s.Settle(); len(s.portsOf(tenant, server)) != 1 {
+			t.Errorf("tenant %d has no port", tenant)
+		}
 	}
 }
 

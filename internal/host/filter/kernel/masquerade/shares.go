@@ -19,8 +19,8 @@ import (
 type Dealer struct {
 	nat      *Table
 	byTenant map[id.Tenant]layout.PortShare
-	// free has the first ports of the other blocks, and starts with the one that has been free longest.
-	free []uint16
+	// blocks has their first ports, and starts with the one that has been free longest.
+	blocks []uint16
 
 	usersPath string
 	// users is what the file has, and unsaved is why it could not last be written.
@@ -40,21 +40,18 @@ func (d *Dealer) open(t *Table, usersPath string, saved *BlockUsers) error {
 	d.nat, d.usersPath, d.byTenant = t, usersPath, map[id.Tenant]layout.PortShare{}
 	var k layout.TenantRef
 	var held layout.PortShare
-	dealt, each := map[uint16]bool{}, d.nat.Shares.Iterate()
+	dealt, each := false, d.nat.Shares.Iterate()
 	for each.Next(unsafe.Pointer(&k), unsafe.Pointer(&held)) {
-		d.byTenant[k.Tenant] = held
-		for _, first := range held.Blocks[:held.Count] {
-			dealt[first] = true
-		}
+		d.byTenant[k.Tenant], dealt = held, dealt || held.Count > 0
 	}
 	for i := 0; i < nat.PrivateCount; i += layout.BlockSize {
-		if first := nat.Private.First + uint16(i); !dealt[first] && d.isForVMs(first) {
-			d.free = append(d.free, first)
+		if first := nat.Private.First + uint16(i); d.isForVMs(first) {
+			d.blocks = append(d.blocks, first)
 		}
 	}
 	if saved != nil {
 		d.users = *saved
-	} else if len(dealt) > 0 { // The file has been deleted.
+	} else if dealt { // The file has been deleted.
 		d.record(usedByAnyone())
 	}
 	return each.Err()
@@ -67,73 +64,51 @@ func (d *Dealer) isForVMs(first uint16) bool {
 
 // Deal gives each tenant as many blocks as any other, and moves as few as it can. It takes how many records each has in all its rooms.
 func (d *Dealer) Deal(records map[id.Tenant]uint64) error {
-	due := uint32(min(max(dealtBlocks/max(len(records), 1), 1), len(layout.PortShare{}.Blocks)))
-	for tenant, held := range d.byTenant {
-		// The last agent may have dealt blocks that the host now keeps.
-		usable := slices.DeleteFunc(held.Blocks[:held.Count], func(first uint16) bool { return !d.isForVMs(first) })
-		keep := min(uint32(len(usable)), due)
-		if records[tenant] == 0 {
-			keep = 0
-		}
-		given := slices.Clone(usable[keep:])
-		clear(held.Blocks[keep:])
-		held.Count, held.Allowance = keep, restsPerRecord*records[tenant]
-		if err := d.put(tenant, held); err != nil {
-			return err
-		}
-		d.free = append(d.free, given...)
-	}
-	return errors.Join(d.topUp(records, due), d.closeAccounts())
-}
-
-// topUp gives free blocks to the tenants that have fewer than are due. It gives none until the file says so.
-func (d *Dealer) topUp(records map[id.Tenant]uint64, due uint32) error {
-	rests := new(layout.PortRests)
-	if err := d.nat.Private.Lookup(uint32(0), unsafe.Pointer(rests)); err != nil {
+	restsFor, err := d.nat.restingUsers()
+	if err != nil {
 		return err
 	}
-	free, users, now := slices.Clone(d.free), d.users, d.nat.ticks()
+	next := deal{hands: map[id.Tenant][]uint16{}, users: d.users, restsFor: restsFor, scarce: d.nat.now() < d.nat.Shared.SharedOpenAt}
 	if d.nat.addressRests() {
-		users = usedByAnyone()
+		next.users = usedByAnyone()
 	}
-	shares := map[id.Tenant]layout.PortShare{}
-	for _, tenant := range slices.Sorted(maps.Keys(records)) {
-		isUsable := func(first uint16) bool {
-			return !slices.ContainsFunc(rests[first%nat.PrivateCount:][:layout.BlockSize], func(r layout.PortRest) bool {
-				return r.Tenant != 0 && r.Tenant != tenant && !hasRested(r.Seen, now)
-			})
-		}
+	due, kept := min(max(dealtBlocks/max(len(records), 1), 1), len(layout.PortShare{}.Blocks)), map[uint16]bool{}
+	for tenant := range records {
 		held := d.byTenant[tenant]
-		held.Allowance = restsPerRecord * records[tenant]
-		for ; held.Count < due && len(free) > 0; held.Count++ {
-			i := slices.IndexFunc(free, func(first uint16) bool { return *users.of(first) == tenant && isUsable(first) })
-			if i < 0 {
-				i = slices.IndexFunc(free, isUsable)
-			}
-			if i < 0 && d.nat.now() < d.nat.Shared.SharedOpenAt {
-				break // The others are all that their own tenants will have, when those come back.
-			}
-			i = max(i, 0)
-			held.Blocks[held.Count] = free[i]
-			addUser(users.of(free[i]), tenant)
-			addUser(d.dealtLately.of(free[i]), tenant)
-			free = slices.Delete(free, i, i+1)
+		// The last agent may have dealt blocks that the host now keeps. A block is shared only while ports are scarce.
+		hand := slices.DeleteFunc(held.Blocks[:held.Count], func(first uint16) bool { return !d.isForVMs(first) || kept[first] && !next.scarce })
+		next.hands[tenant] = hand[:min(len(hand), due)]
+		for _, first := range next.hands[tenant] {
+			kept[first] = true
 		}
-		shares[tenant] = held
 	}
-	if !d.record(users) {
-		return nil
+	next.free = slices.DeleteFunc(slices.Clone(d.blocks), func(first uint16) bool { return kept[first] })
+	err = d.hand(&next, records)
+	// No tenant gains a block until the file says so.
+	if next.topUp(due); err == nil && d.record(next.users) {
+		err = d.hand(&next, records)
 	}
-	for tenant, held := range shares {
-		if d.byTenant[tenant] == held {
-			continue
+	return errors.Join(err, d.closeAccounts())
+}
+
+// hand makes a deal the kernel's.
+func (d *Dealer) hand(next *deal, records map[id.Tenant]uint64) (err error) {
+	for tenant := range d.byTenant {
+		if records[tenant] == 0 {
+			err = errors.Join(err, d.put(tenant, layout.PortShare{}))
 		}
-		if err := d.put(tenant, held); err != nil {
-			return err
-		}
-		d.free = slices.DeleteFunc(d.free, func(first uint16) bool { return slices.Contains(held.Blocks[:], first) })
 	}
-	return nil
+	dealt := map[uint16]bool{}
+	for tenant, hand := range next.hands {
+		share := layout.PortShare{Allowance: restsPerRecord * records[tenant], Count: uint32(len(hand))}
+		for i, first := range hand {
+			share.Blocks[i], dealt[first] = first, true
+			addUser(d.dealtLately.of(first), tenant)
+		}
+		err = errors.Join(err, d.put(tenant, share))
+	}
+	d.blocks = slices.Concat(next.free, slices.Sorted(maps.Keys(dealt)))
+	return err
 }
 
 // record reports whether the file has these users.
@@ -152,7 +127,7 @@ func (d *Dealer) BeginReview() bool {
 	d.dealtLately = BlockUsers{}
 	for tenant, held := range d.byTenant {
 		for _, first := range held.Blocks[:held.Count] {
-			*d.dealtLately.of(first) = tenant
+			addUser(d.dealtLately.of(first), tenant)
 		}
 	}
 	return d.dealtLately != d.users && !d.nat.addressRests()
@@ -160,9 +135,7 @@ func (d *Dealer) BeginReview() bool {
 
 // EndReview forgets the users that were not found, and have not been dealt their blocks since the review began.
 func (d *Dealer) EndReview(found BlockUsers) {
-	for i, tenant := range d.dealtLately {
-		addUser(&found[i], tenant)
-	}
+	found.add(&d.dealtLately)
 	d.record(found)
 }
 

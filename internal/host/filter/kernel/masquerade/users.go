@@ -38,6 +38,12 @@ func addUser(user *id.Tenant, tenant id.Tenant) {
 	}
 }
 
+func (u *BlockUsers) add(more *BlockUsers) {
+	for i, tenant := range more {
+		addUser(&u[i], tenant)
+	}
+}
+
 func usedByAnyone() (u BlockUsers) {
 	for i := range u {
 		u[i] = anyone
@@ -102,10 +108,17 @@ func (t *Table) FindUsers(ctx context.Context) (users BlockUsers, _ error) {
 			return users, err
 		}
 	}
-	rests := new(layout.PortRests)
+	restsFor, err := t.restingUsers()
+	users.add(&restsFor)
+	return users, err
+}
+
+// restingUsers reads who has private ports at rest.
+func (t *Table) restingUsers() (users BlockUsers, _ error) {
+	rests, now := new(layout.PortRests), t.ticks()
 	err := t.Private.Lookup(uint32(0), unsafe.Pointer(rests))
 	for i, r := range rests {
-		if !hasRested(r.Seen, t.ticks()) {
+		if !hasRested(r.Seen, now) {
 			addUser(users.of(uint16(i)), r.Tenant)
 		}
 	}
