@@ -61,7 +61,7 @@ func TestNamesFollowTheModel(t *testing.T) {
 		"a name just used is lost":  {killedAt(46 * second), []string{namesInOutage}},
 		"a saved name is lost":      {killedAt(48 * second), []string{namesInOutage}},
 		"a rename is missed":        {staleAfterRename("host0"), []string{namesHold}},
-		"the same on a faulty host": {staleAfterRename("host1"), nil},
+		"the same on a faulty host": {staleAfterRename("host1"), []string{namesHold}},
 		"a name whose users have left": {func(r *record) {
 			failsInOutage("db.internal.")(r)
 			for i, host := range []client.HostID{"host2", "host0"} {
@@ -105,7 +105,7 @@ func TestFlowsAndOwnersFollowThePackets(t *testing.T) {
 		return func(r *record) {
 			floated(web, outside, floating, sent, true)(r)
 			handover := slices.IndexFunc(r.Changes, func(c *change) bool { return len(c.Edits) > 0 && c.Edits[0].AttachAddress != nil })
-			r.Changes[handover].Confirmed += 100 * ms
+			r.Changes[handover].Confirmed = max(r.Changes[handover].Confirmed, sent) + 100*ms
 			r.Tracings = []tracing{{Packet: len(r.Packets) - 1, VMs: []string{vm}}}
 		}
 	}
@@ -120,6 +120,10 @@ func TestFlowsAndOwnersFollowThePackets(t *testing.T) {
 		"a floating address's VM": {tracesFloating(46*second, "web"), nil},
 		"its next VM":             {tracesFloating(46*second, "db"), []string{ownersTold}},
 		"the same at a handover":  {tracesFloating(50*second+10*ms, "db"), []string{ownersTold}},
+		"the same at a slow one": {func(r *record) {
+			tracesFloating(53*second, "db")(r)
+			r.Faults = append(r.Faults, &fault{Kind: "host-cut", Silent: true, Hosts: []string{"host0"}, Start: 49 * second, Begun: 49 * second, End: 55 * second, Recovered: 55 * second, Healthy: 55 * second})
+		}, []string{ownersTold}},
 		"nobody":                  {traces(true, nil), []string{ownersTold}},
 		"nobody, with a gap":      {traces(true, gap), nil},
 		"a gap with no cause":     {traces(false, gap), []string{ownersTold}},

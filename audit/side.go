@@ -61,7 +61,6 @@ func (a *audit) enforce(ctx context.Context, api *client.TenantClient, edits ...
 }
 
 // keepRenaming passes a name back and forth between two VMs, and has both look it up once that is confirmed.
-// A host that a fault may have kept from hearing of it may give the last holder, so the checker needs the times.
 func (a *audit) keepRenaming(ctx, load context.Context) error {
 	names := []string{"primary", "standby"}
 	pair, api, err := a.sideTenant(ctx, "renamed", names...)
@@ -97,8 +96,6 @@ type renaming struct {
 
 func (c *checker) renamings() {
 	for _, r := range c.Renamings {
-		if !c.anyFault(func(f *fault) bool { return f.touches(r.Host) && f.Start <= r.During.To && r.During.From <= f.Healthy }) {
-			c.expect(namesHold, len(r.Got) == 1 && r.Got[0] == r.Want, func() string { return fmt.Sprintf("after a rename: %+v%s", r, c.during(r.During.To)) })
-		}
+		c.expect(namesHold, len(r.Got) == 1 && r.Got[0] == r.Want, func() string { return fmt.Sprintf("after a rename: %+v%s", r, c.during(r.During.To)) })
 	}
 }
