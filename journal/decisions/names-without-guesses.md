@@ -27,7 +27,11 @@ Only the chosen options were built, and the others were judged by reading.
 | Log which hosts use which group | It takes a command for each pair, and a way to end them. |
 | **Log once that a tenant uses groups' names** | Chosen. It lasts until the tenant has no facts left. Its cost for a tenant on thousands of hosts has not been measured. |
 
-## What is still unknown
+## When a name changes hands
 
-A host that hears that a name has left its holder must ask who has it now. It does so at once, but an outage in those milliseconds leaves that name at `SERVFAIL`.
-So does an outage that comes after a name was freed and later given again, if no VM has asked for it since. Only names in the updates themselves would close that.
+| option | verdict |
+| --- | --- |
+| The host asks who has it now | Built first. [An outage could come before the answer](../bugs/names/changed-name-failed-in-outage.md). |
+| Updates carry a digest of the new name | A short digest could be forged by a limited token, and none shows which names lie above it. |
+| Every creation counts as a rename | Every returning host would then have missed one, and ask for all its names. |
+| **Updates carry the name, and only renames are dated** | Chosen. A host that misses a creation gives no wrong answer. |

@@ -7,8 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // LookUpName says what has a name or an id at the state's version.
@@ -20,10 +18,26 @@ func (s *State) LookUpName(owner id.Tenant, n names.Name) names.Answer {
 		a.HasMembers = s.hasMembersInForce(a.Target.Group)
 	}
 	a.HasChildren = t.hasNamesBeneath(n)
-	if stem := n.Stem(); stem != n {
-		a.VacantStem = s.targetOf(owner, stem) == names.Target{} && !t.hasNamesBeneath(stem)
+	if n.MayBeOperators() {
+		a.Stem = t.takenFrom(n.Stem())
 	}
 	return a
+}
+
+// takenFrom lists the VMs' names at a stem and beneath it, or gives nil if they are too many.
+func (t *tenant) takenFrom(stem names.Name) *names.Taken {
+	taken, below := new(names.Taken), fromTheRoot(stem)
+	for key := range t.dottedNames.From(below) {
+		if !strings.HasPrefix(key, below) {
+			break
+		}
+		labels := strings.Split(strings.TrimSuffix(key, "."), ".")[1:]
+		slices.Reverse(labels)
+		if !taken.Add(names.Name{Text: strings.Join(labels, ".")}) {
+			return nil
+		}
+	}
+	return taken
 }
 
 // MustNameGroups reports whether the tenant's NamesGroups must be logged before a host is told of a name.
@@ -98,52 +112,3 @@ func (s *State) targetOf(t id.Tenant, n names.Name) names.Target {
 	}
 	return names.Target{}
 }
-
-// announceRenames tells the tenant's hosts what a change does to names that their tables do not show.
-func (ed *editor) announceRenames(e *effect) {
-	if !ed.base.holds(revision.RenamesReachHosts) {
-		return
-	}
-	ops := e.of(ed.tenant.ID)
-	exact := ed.base.holds(revision.NamesStayKnown)
-	for _, d := range e.vms {
-		if d.After == nil || d.Before != nil && d.Before.Name == d.After.Name {
-			continue
-		}
-		// A new VM with a dotted name takes it from the operator's resolvers.
-		digest := names.Name{Text: strings.ToLower(d.After.Name)}.Digest()
-		if d.Before != nil || exact && digest != 0 {
-			*ops = append(*ops, policy.Op{Kind: policy.Renamed, VM: policy.VM{Addr: d.After.Addr}, Name: digest})
-		}
-	}
-	if now := slices.ContainsFunc(ed.quarantines, isProper); exact && now != slices.ContainsFunc(ed.tenant.Quarantines, isProper) {
-		*ops = append(*ops, policy.QuarantineNotice(now))
-	}
-	for _, d := range e.groups {
-		if d.Before != nil && d.After != nil && d.Before.Name != d.After.Name {
-			*ops = append(*ops, policy.Op{Kind: policy.Renamed, Group: d.After.ID})
-		}
-	}
-	if exact {
-		*ops = append(*ops, e.replacedGroups()...)
-	}
-}
-
-// replacedGroups has an op for each deleted group whose name another takes. A mere deletion has none, since the op counts as a grant.
-func (e *effect) replacedGroups() (ops []policy.Op) {
-	taken := map[string]bool{}
-	for _, d := range e.groups {
-		if d.After != nil && (d.Before == nil || d.Before.Name != d.After.Name) {
-			taken[strings.ToLower(d.After.Name)] = true
-		}
-	}
-	for _, d := range e.groups {
-		if d.Before != nil && d.After == nil && taken[strings.ToLower(d.Before.Name)] {
-			ops = append(ops, policy.Op{Kind: policy.Renamed, Group: d.Before.ID})
-		}
-	}
-	return ops
-}
-
-// renames notes a new name, which costs hosts what a grant does.
-func (s *scale) renames(was, now string) { s.Grants = s.Grants || now != was }

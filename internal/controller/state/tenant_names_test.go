@@ -2,9 +2,11 @@ package state
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -45,7 +47,7 @@ func TestHostsHearOfANewDottedNameWhoseParentsExistWithIt(t *testing.T) {
 	f.change(createVM("plain"))
 	equal(t, "ops for a plain name", len(f.toldOfNames()), 0)
 	created := f.change(createVM("DB.West.eu")).Version
-	equal(t, "digest", f.toldOfNames()[0].Name, names.Name{Text: "west.eu"}.Digest())
+	equal(t, "name", string(f.toldOfNames()[0].Name.Text), "db.west.eu")
 	equal(t, "last rename", f.Ledger().Naming(f.tenant).RenamedAt, created)
 	for n, want := range map[names.Name]bool{{Text: "eu"}: true, {Text: "west.eu"}: true, {Text: "db.west.eu"}: false, {Text: "e"}: false, {Text: "eu", Group: true}: false} {
 		equal(t, fmt.Sprint(n, " has children"), f.LookUpName(f.tenant, n).HasChildren, want)
@@ -93,10 +95,78 @@ func TestHostsHearOfADeletedGroupWhoseNamePassesOn(t *testing.T) {
 	equal(t, "ops for a mere deletion", len(f.toldOfNames()), 0)
 }
 
-func TestAStemIsVacantOnlyWithNoVMAtOrBeneathIt(t *testing.T) {
+func TestAStemSparesOnlyNamesWithNoVMAtOrBeneathThem(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.change(createVM("DB.West.eu"), createVM("east.eu"))
-	for text, want := range map[string]bool{"a.b.s3.corp": true, "a.north.eu": true, "a.west.eu": false, "db.west.eu": false, "a.east.eu": false, "a": false} {
-		equal(t, text, f.LookUpName(f.tenant, names.Name{Text: text}).VacantStem, want)
+	for text, want := range map[string]bool{"a.b.s3.corp": true, "a.west.eu": true, "a.east.eu": true, "db.west.eu": false, "west.eu": false, "east.eu": false, "a": false} {
+		n := names.Name{Text: text}
+		equal(t, text, f.LookUpName(f.tenant, n).Stem.Spares(n), want)
 	}
+}
+
+// newest is a names.Directory that has all that is logged.
+type newest struct{ *fixture }
+
+func (d newest) VMAt(t id.Tenant, a policy.Addr) (policy.VM, bool) {
+	return d.Ledger().Table(t).Newest(a), true
+}
+
+func (d newest) Members(id.Tenant) map[id.Group][]policy.Addr {
+	members := map[id.Group][]policy.Addr{}
+	for _, v := range byKey(&d.vms) {
+		for _, g := range v.Groups {
+			members[g] = append(members[g], v.Addr)
+		}
+	}
+	return members
+}
+
+func TestAHostFollowsItsNamesByTheOpsAlone(t *testing.T) {
+	const seed = 1
+	f, rng := newFixture(t, 1, "10.0.0.0/22"), rand.New(rand.NewPCG(seed, 0))
+	f.change(createVM("app"))
+	f.must(Command{Rollout: &rollout.Command{NamesGroups: f.tenant}})
+	book, texts := names.NewBook(newest{f}, rng), []string{"db", "web", "s3.corp", "vm.s3.corp"}
+	follow := func() {
+		u := policy.Update{Epoch: 1, To: f.Ledger().Version()}
+		for _, e := range f.Ledger().Events().Edits {
+			u.Edits = append(u.Edits, policy.Edit{Tenant: f.tenant, Ops: e.Ops})
+		}
+		_ = book.Follow(&u, nil, func(names.Serial) error { return nil })
+	}
+	follow()
+	var used []names.Name
+	for _, text := range texts {
+		used = append(used, names.Name{Text: text}, names.Name{Text: text, Group: true})
+	}
+	for _, n := range used {
+		ticket, _ := book.BeginAsking(0, f.tenant)
+		book.Learn(ticket, n, f.LookUpName(f.tenant, n))
+	}
+	given, bucket := 0, names.Name{Text: "bucket.s3.corp"}
+	for step := range 1000 {
+		a, b := texts[rng.IntN(len(texts))], texts[rng.IntN(len(texts))]
+		rename := func(from, to string) Edit { return Edit{UpdateVM: &UpdateVM{VM: VMRef{Name: from}, Name: &to}} }
+		dropGroup, makeGroup := []Edit{removeMember(a, "app"), {DeleteGroup: &GroupRef{Name: a}}}, []Edit{createGroup(a), addMember(a, "app")}
+		choices := [][]Edit{
+			{createVM(a)}, {{DeleteVM: &VMRef{Name: a}}}, {{DeleteVM: &VMRef{Name: a}}, createVM(a)}, {rename(a, b)}, {rename(a, "x"), rename(b, a), rename("x", b)},
+			dropGroup, makeGroup, slices.Concat(dropGroup, makeGroup), {{UpdateGroup: &UpdateGroup{Group: GroupRef{Name: a}, Name: &b}}},
+		}
+		if f.Apply(&Command{Actor: f.operator, Change: &Change{Tenant: f.tenant, Edits: choices[rng.IntN(len(choices))]}}).Err != nil {
+			continue
+		}
+		follow()
+		for _, n := range append(used, bucket) {
+			to, got := f.targetOf(f.tenant, n), book.Resolve(f.tenant, n, 9, book.Head())
+			want := newest{f}.Members(f.tenant)[to.Group]
+			if to.VM != 0 {
+				want = []policy.Addr{to.Addr}
+			}
+			given += len(want)
+			if !slices.Equal(got.Addrs, want) || n == bucket && got.Outcome != names.Absent || got.Outcome == names.Absent && f.LookUpName(f.tenant, n).HasChildren {
+				t.Fatalf("seed %d, step %d: %v gives %+v, want %v", seed, step, n, got, want)
+			}
+		}
+	}
+	equal(t, "names had holders", given > 1000, true)
 }

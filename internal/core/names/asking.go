@@ -46,10 +46,24 @@ func (b *Book) Learn(t Ticket, n Name, a Answer) {
 	}
 	p.askGap = max(leastAskGap, time.Duration(a.Hosts)*askGapPerHost)
 	p.pauseEnds = t.at + a.Pause
-	b.put(p, &entry{Fact: a.Fact, name: n, doubted: a.At < p.renamedAt})
-	if a.VacantStem {
-		b.put(p, &entry{Fact: Fact{At: a.At}, name: n.Stem(), doubted: p.renamedAt > a.At})
+	if a.Stem != nil {
+		b.update(p, &entry{Fact: Fact{At: a.At}, name: n.Stem(), taken: a.Stem})
+	} else if p.doubted[n.Stem()] != nil {
+		p.entries.Remove(n.Stem())
 	}
+	if !n.Whole {
+		b.update(p, &entry{Fact: a.Fact, name: n})
+	}
+}
+
+// update takes a fact, unless the book is sure of a later one. A stem's entry has followed every rename.
+func (b *Book) update(p *page, e *entry) {
+	was, known := p.entries.Peek(e.name)
+	if e.doubted = e.At < p.renamedAt; known && !was.doubted && (was.At > e.At || e.doubted && e.name.Whole) {
+		return
+	}
+	e.vacated = known && !e.name.isID() && (was.vacated || was.Target != Target{}) && e.Target == Target{}
+	b.put(p, e)
 }
 
 // Doubted gives, of each tenant, a name in use to ask for before a VM next does, so that an outage finds it known.

@@ -62,24 +62,30 @@ type entry struct {
 	name Name
 	// doubted says that the fact may have ended since.
 	doubted bool
+	// vacated says that the name has had a holder, and so is kept for its next.
+	vacated bool
+	// taken is that of a Stem, and never changes.
+	taken *Taken
 }
 
 // A subject is what an op names when it ends a fact. Just one field is set.
 type subject struct {
-	addr   policy.Addr
-	group  id.Group
-	digest policy.NameDigest
+	addr  policy.Addr
+	group id.Group
+	stem  string
 }
 
-// subject is zero for a fact that any edit may end. Those are of names that give nothing, and are neither saved nor kept known.
+// subject is zero for a fact that any edit may end. Those are of names that give nothing, and are not kept known.
 func (e *entry) subject() subject {
-	if e.Target == (Target{}) && !e.HasChildren {
-		return subject{digest: e.name.Digest()}
+	if e.Target == (Target{}) {
+		return subject{stem: e.name.Stem().Text}
 	}
 	return subject{addr: e.Target.Addr, group: e.Target.Group}
 }
 
 func (e *entry) lasts() bool { return e.subject() != subject{} }
+
+func (e *entry) isSaved() bool { return e.lasts() || e.vacated }
 
 func (b *Book) page(t id.Tenant) *page {
 	p := b.pages[t]
@@ -87,7 +93,7 @@ func (b *Book) page(t id.Tenant) *page {
 		p = &page{tenant: t, watched: map[subject][]*entry{}, doubted: map[Name]*entry{}, askGap: leastAskGap}
 		p.entries, _ = simplelru.NewLRU(Capacity, func(n Name, e *entry) { // It fails only for a size below 1.
 			b.size--
-			if e.lasts() {
+			if e.isSaved() {
 				p.unwatch(e)
 				delete(p.doubted, n)
 				b.unsaved = append(b.unsaved, Note{Tenant: t, Name: n})
@@ -115,7 +121,9 @@ func (b *Book) put(p *page, e *entry) {
 	p.entries.Add(e.name, e)
 	b.size++
 	switch {
+	case !e.isSaved():
 	case !e.lasts():
+		b.unsaved = append(b.unsaved, p.note(e))
 	case e.doubted:
 		b.doubt(p, e)
 	default:

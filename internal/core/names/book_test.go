@@ -7,9 +7,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
 
 // host has one table for all tenants.
 type host struct {
@@ -26,7 +35,7 @@ type host struct {
 func newHost(t *testing.T) *host {
 	h := &host{T: t, vms: map[policy.Addr]policy.VM{}}
 	h.Book = NewBook(h, rand.New(rand.NewPCG(1, 1)))
-	h.update(policy.Update{})
+	h.advance(policy.Update{})
 	return h
 }
 
@@ -43,18 +52,18 @@ func (h *host) Members(id.Tenant) map[id.Group][]policy.Addr {
 	return members
 }
 
-// update is of the next version.
-func (h *host) update(u policy.Update) {
+// advance is of the next version.
+func (h *host) advance(u policy.Update) {
 	u.Epoch, u.To = max(u.Epoch, 1), h.Head()+1
 	_ = h.Follow(&u, func(id.Tenant) bool { return !h.left }, func(s Serial) error { h.memo = s; return nil })
 }
 
 func (h *host) hear(op policy.Op) {
-	h.update(policy.Update{Edits: []policy.Edit{{Tenant: 1, Ops: policy.AppendChange(nil, h.Head()+1, op)}}})
+	h.advance(policy.Update{Edits: []policy.Edit{{Tenant: 1, Ops: policy.AppendChange(nil, h.Head()+1, op)}}})
 }
 
 func (h *host) load(renamedAt id.Version) {
-	h.update(policy.Update{Network: new(policy.Network), Loads: []policy.Load{{Tenant: 1, RenamedAt: renamedAt}}})
+	h.advance(policy.Update{Network: new(policy.Network), Loads: []policy.Load{{Tenant: 1, RenamedAt: renamedAt}}})
 }
 
 func (h *host) bind(a policy.Addr, v id.VM, groups ...id.Group) {
@@ -76,7 +85,11 @@ func (h *host) restart(disk ...Saved) {
 	at := h.at
 	h.Book = NewBook(h, h.rand)
 	for _, s := range disk {
-		h.Restore(s)
+		var read Saved
+		if err := cbor.Unmarshal(must(cbor.Marshal(s)), &read); err != nil {
+			h.Fatal(err)
+		}
+		h.Restore(read)
 	}
 	h.Resume(at, h.memo)
 }
@@ -98,13 +111,18 @@ func TestParse(t *testing.T) {
 		"internal.": "{ false} true", "group.internal.": "{ true} true", "subgroup.internal.": "{subgroup false} true",
 		"notinternal.": "{ false} false", "db.internal.example.com.": "{ false} false",
 	} {
-		if got := fmt.Sprint(Parse(domain)); got != want {
+		n, within := Parse(domain)
+		if got := fmt.Sprintf("{%s %v} %v", n.Text, n.Group, within); got != want {
 			t.Errorf("%s is %s, want %s", domain, got, want)
 		}
 	}
 }
 
 var rename = policy.Op{Kind: policy.Renamed, VM: policy.VM{Addr: 10}}
+
+func renameTo(text string) policy.Op {
+	return policy.Op{Kind: policy.Renamed, VM: policy.VM{ID: 7, Addr: 10}, Name: policy.NewName{Text: []byte(text)}}
+}
 
 // usingDB has used the name of the VM 7, at the address 10.
 func usingDB(t *testing.T) *host {
@@ -156,7 +174,7 @@ func TestNamesOutlastAShedAndALoadThatHidesNoRename(t *testing.T) {
 	h := usingDB(t)
 	h.hear(policy.Op{Kind: policy.Renamed, Group: 5})
 	heard := h.Head()
-	h.update(policy.Update{Drops: []id.Tenant{1}})
+	h.advance(policy.Update{Drops: []id.Tenant{1}})
 	h.restart(h.Save())
 	h.load(heard)
 	h.wants(db, Present, 10)
@@ -171,7 +189,7 @@ func TestNamesEndWithTheirTenantsStayAndWithTheirEpoch(t *testing.T) {
 	for _, u := range []policy.Update{{Epoch: 2}, {Network: new(policy.Network)}} {
 		h := usingDB(t)
 		h.left = u.Epoch == 0
-		h.update(u)
+		h.advance(u)
 		h.restart(h.SaveChanges())
 		h.wants(db, Unknown)
 	}
@@ -194,35 +212,71 @@ func TestADottedNameIsNoVMsUntilAVMTakesIt(t *testing.T) {
 	h, mirror := newHost(t), Name{Text: "mirror.corp"}
 	create := func(name string) {
 		h.bind(10, 7)
-		h.hear(policy.Op{Kind: policy.Renamed, VM: policy.VM{Addr: 10}, Name: Name{Text: name}.Digest()})
+		h.hear(renameTo(name))
 	}
-	for name, outcome := range map[string]Outcome{"db": Absent, "payroll.corp": Absent, "mirror.corp": Unknown, "eu.mirror.corp": Unknown} {
+	for name, outcome := range map[string]Outcome{"db": Absent, "payroll.corp": Absent, "eu.mirror.corp": Unheld} {
 		h.learn(1, mirror, Target{})
 		create(name)
 		h.restart(h.Save())
 		h.wants(mirror, outcome)
 	}
+	create(mirror.Text)
+	h.wants(mirror, Present, 10)
 }
 
-func TestOneAnswerServesAllNamesBeneathAVacantStem(t *testing.T) {
-	h, first, other := newHost(t), Name{Text: "a.s3.corp"}, Name{Text: "x.b.s3.corp"}
+func TestOneAnswerServesAllOfAStemThatNoVMHas(t *testing.T) {
+	h, first, other, bucket := newHost(t), Name{Text: "a.s3.corp"}, Name{Text: "x.b.s3.corp"}, Name{Text: "bucket.b.s3.corp"}
 	ticket, _ := h.BeginAsking(h.now, 1)
-	vacant := Answer{Fact: Fact{At: h.Head()}, VacantStem: true}
+	vacant := Answer{Fact: Fact{At: h.Head()}, Stem: new(Taken)}
 	h.Learn(ticket, first, vacant)
 	h.bind(10, 7)
 	h.restart(h.Save())
 	h.wants(other, Absent)
 	h.wants(Name{Text: "a.s4.corp"}, Unknown)
 
+	h.hear(renameTo(other.Text))
+	h.restart(h.Save())
 	ticket, _ = h.BeginAsking(h.now, 1)
-	h.hear(policy.Op{Kind: policy.Renamed, VM: policy.VM{Addr: 10}, Name: other.Digest()})
-	h.wants(other, Unknown)
 	h.Learn(ticket, first, vacant) // The rename has overtaken it.
-	h.wants(other, Unknown)
-	for _, taken := range []Fact{{At: h.Head(), HasChildren: true}, {At: h.Head(), Target: Target{VM: 7, Addr: 10}}} {
-		h.learnFact(1, other.Stem(), taken)
-		h.wants(other, Unknown)
+	for n := range other.upToStem() {
+		h.wants(n, Unknown)
 	}
+	h.wants(bucket, Absent)
+
+	h.load(h.Head() + 1)
+	h.wants(bucket, Unknown)
+	taken := new(Taken)
+	taken.Add(other)
+	h.Learn(ticket, bucket.Stem(), Answer{Fact: Fact{At: h.Head()}, Stem: taken})
+	h.wants(bucket, Absent)
+	h.wants(other, Unknown)
+
+	for i := range mostTaken {
+		h.hear(renameTo(fmt.Sprint(i, ".s3.corp")))
+		h.wants(Name{Text: fmt.Sprint(i, ".s3.corp")}, Unknown)
+	}
+}
+
+func TestANameInUseFollowsItsHoldersWithNoQuestion(t *testing.T) {
+	h := usingDB(t)
+	h.learn(1, web, Target{Group: 5})
+	h.bind(11, 8, 6)
+	h.hear(policy.Op{Kind: policy.Renamed, VM: h.vms[11], Name: policy.NewName{Text: []byte("db")}})
+	h.hear(policy.Op{Kind: policy.Renamed, Group: 6, Name: policy.NewName{Text: []byte("web")}})
+	h.wants(db, Present, 11)
+	h.wants(web, Present, 11)
+
+	h.hear(policy.Op{Kind: policy.DeleteVM, VM: policy.VM{Addr: 11}})
+	h.learn(1, db, Target{})
+	h.learn(1, web, Target{})
+	h.restart(h.Save())
+	h.vms[12] = policy.VM{ID: 9, Addr: 12, Groups: []id.Group{7}}
+	h.hear(policy.Op{Kind: policy.PutVM, VM: h.vms[12], Name: policy.NewName{Text: []byte("db")}})
+	h.hear(policy.Op{Kind: policy.Renamed, Group: 7, Name: policy.NewName{Text: []byte("web"), First: true, Quarantined: true}})
+	h.wants(db, Present, 12)
+	h.wants(web, Absent)
+	h.hear(policy.QuarantineNotice(false))
+	h.wants(web, Present, 12)
 }
 
 func TestAGroupGivesNoMemberBeforeItsChangesWaitForTheHostNorInQuarantine(t *testing.T) {
@@ -230,7 +284,7 @@ func TestAGroupGivesNoMemberBeforeItsChangesWaitForTheHostNorInQuarantine(t *tes
 	h.bind(1, 1, 5)
 	h.learnFact(1, web, Fact{Target: Target{Group: 5}, At: h.Head() + 1, MembersFrom: h.Head() + 1})
 	h.wants(web, Early)
-	h.update(policy.Update{})
+	h.advance(policy.Update{})
 	h.wants(web, Present, 1)
 	h.hear(policy.QuarantineNotice(true))
 	h.restart(h.SaveChanges())

@@ -55,9 +55,12 @@ func (b *Book) followOps(p *page, ops []byte) {
 		case policy.PutVM, policy.DeleteVM:
 			b.end(p, subject{addr: op.VM.Addr}, d.Version, func(e *entry) bool { return e.Target.VM == op.VM.ID })
 			p.roll.follow(&op.VM)
+			b.followName(p, d.Version, op.Name, Target{VM: op.VM.ID, Addr: op.VM.Addr})
 		case policy.Renamed:
 			b.followRename(p, d.Version, op)
-			renamedAt = d.Version
+			if op.EndsNames() {
+				renamedAt = d.Version
+			}
 		default:
 			continue
 		}
@@ -69,15 +72,43 @@ func (b *Book) followOps(p *page, ops []byte) {
 func (b *Book) followRename(p *page, v id.Version, op *policy.Op) {
 	entered, tells := op.TellsOfQuarantine()
 	if !tells {
-		byID := func(e *entry) bool { return e.name.isID() }
-		b.end(p, subject{addr: op.VM.Addr, group: op.Group}, v, byID)
-		b.end(p, subject{digest: op.Name}, v, byID)
+		b.end(p, subject{addr: op.VM.Addr, group: op.Group}, v, func(e *entry) bool { return e.name.isID() })
+		b.followName(p, v, op.Name, Target{op.VM.ID, op.VM.Addr, op.Group})
 		return
 	}
 	for _, e := range p.entries.Values() {
 		if e.Target.Group != 0 && e.At < v {
 			e.Quarantined = entered
 			b.unsaved = append(b.unsaved, p.note(e))
+		}
+	}
+}
+
+// followName corrects all that the book has of a name which a version gives to a target.
+func (b *Book) followName(p *page, v id.Version, given policy.NewName, to Target) {
+	if len(given.Text) == 0 {
+		return
+	}
+	n := Name{Text: string(given.Text), Group: to.Group != 0}
+	older := func(n Name) *entry {
+		if e, known := p.entries.Peek(n); known && e.At <= v {
+			return e
+		}
+		return nil
+	}
+	if older(n) != nil {
+		b.update(p, &entry{name: n, Fact: Fact{Target: to, At: v, HasMembers: n.Group, Quarantined: given.Quarantined}})
+	}
+	for above := range n.upToStem() {
+		if e := older(above); e != nil && above != n {
+			e.HasChildren = true
+			b.unsaved = append(b.unsaved, p.note(e))
+		}
+	}
+	if e := older(n.Stem()); e != nil {
+		e.taken = &Taken{slices.Clone(e.taken.Digests)}
+		if b.unsaved = append(b.unsaved, p.note(e)); !e.taken.Add(n) {
+			p.entries.Remove(e.name)
 		}
 	}
 }

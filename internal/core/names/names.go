@@ -1,12 +1,11 @@
 // Package names says which addresses a tenant's names stand for on one host. It does no I/O and reads no clock.
 //
-// A host is sent no names. It asks a controller which VM or group has a name when that is first used, and keeps the id.
+// A host asks a controller which VM or group has a name when that is first used, and keeps the id. Its updates say where that name goes next.
 // The addresses come from its own filter, at each query. An address passes to another VM only once this host has dropped
 // its binding or lost its lease, so no answer has one that has passed on, however old the id is.
 package names
 
 import (
-	"hash/crc32"
 	"strings"
 	"time"
 
@@ -24,6 +23,8 @@ const Zone, groupZone = "internal.", "group." + Zone
 type Name struct {
 	Text  string `cbor:"1,keyasint"`
 	Group bool   `cbor:"2,keyasint,omitempty"`
+	// Whole makes a stem stand for all the names that have it.
+	Whole bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Parse reads a domain that ends with its dot, and reports whether it lies in Zone.
@@ -32,7 +33,7 @@ func Parse(domain string) (Name, bool) {
 	domain = "." + strings.ToLower(domain)
 	for _, zone := range []string{groupZone, Zone} {
 		if text, within := strings.CutSuffix(domain, "."+zone); within {
-			return Name{strings.TrimPrefix(text, "."), zone == groupZone}, true
+			return Name{Text: strings.TrimPrefix(text, "."), Group: zone == groupZone}, true
 		}
 	}
 	return Name{}, false
@@ -40,23 +41,6 @@ func Parse(domain string) (Name, bool) {
 
 // MayBeOperators reports whether the name, if no VM has it, may lie in a zone of the operator's, such as corp.internal.
 func (n Name) MayBeOperators() bool { return !n.Group && strings.Contains(n.Text, ".") }
-
-// Stem is the last two labels of a name that MayBeOperators, which it shares with all dotted ones above it. Any other name is its own.
-func (n Name) Stem() Name {
-	if !n.MayBeOperators() {
-		return n
-	}
-	above := n.Text[:strings.LastIndexByte(n.Text, '.')]
-	return Name{Text: n.Text[strings.LastIndexByte(above, '.')+1:]}
-}
-
-// Digest is of the Stem, and zero unless MayBeOperators.
-func (n Name) Digest() policy.NameDigest {
-	if !n.MayBeOperators() {
-		return 0
-	}
-	return policy.NameDigest(crc32.ChecksumIEEE([]byte(n.Stem().Text)) | 1)
-}
 
 func (n Name) isID() bool {
 	_, ofVM := id.ParseVM(n.Text)
@@ -109,6 +93,6 @@ type Answer struct {
 	Hosts int `cbor:"2,keyasint"`
 	// Pause is how long the host must put no further question of that tenant's.
 	Pause time.Duration `cbor:"3,keyasint,omitempty"`
-	// VacantStem says that no VM has the name's Stem, or any name beneath that.
-	VacantStem bool `cbor:"9,keyasint,omitempty"`
+	// Stem is nil unless the name MayBeOperators, and few enough VMs share its stem.
+	Stem *Taken `cbor:"9,keyasint,omitzero"`
 }

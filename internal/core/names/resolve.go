@@ -16,6 +16,8 @@ const (
 	Early
 	// Unserved says that the host lacks its lease, or the tenant.
 	Unserved
+	// Unheld says that no VM has the name. Whether any lies beneath it calls for a question.
+	Unheld
 	// Absent says that the tenant has no such name.
 	Absent
 	// Present says that it has, though perhaps only as the parent of others, with no address.
@@ -71,6 +73,8 @@ func (b *Book) Resolve(t id.Tenant, n Name, most int, asked id.Version) Result {
 		}
 	case !e.lasts() && !unedited:
 		return Result{}
+	case e.HasChildren && !unedited:
+		return Result{Outcome: Unheld}
 	}
 	if e.HasChildren {
 		return Result{Outcome: Present}
@@ -78,11 +82,14 @@ func (b *Book) Resolve(t id.Tenant, n Name, most int, asked id.Version) Result {
 	return Result{Outcome: Absent}
 }
 
-// entryFor gives a name's own entry, or else that of its stem if that is vacant. The same ops end both.
+// entryFor gives a name's own entry, unless its stem's can stand in for one that is missing or in doubt.
 func (p *page) entryFor(n Name) (*entry, bool) {
-	if e, known := p.entries.Get(n); known {
+	own, known := p.entries.Get(n)
+	if known && !own.doubted {
+		return own, true
+	}
+	if e, listed := p.entries.Get(n.Stem()); listed && e.taken.Spares(n) && (!known || !e.doubted) {
 		return e, true
 	}
-	e, known := p.entries.Get(n.Stem())
-	return e, known && e.Target == Target{} && !e.HasChildren
+	return own, known
 }

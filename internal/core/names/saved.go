@@ -24,12 +24,14 @@ type Note struct {
 	RenamedAt id.Version `cbor:"3,keyasint,omitempty"`
 	Name      Name       `cbor:"4,keyasint,omitzero"`
 	// Fact is nil for a name that is forgotten.
-	Fact    *Fact `cbor:"5,keyasint,omitzero"`
-	Doubted bool  `cbor:"6,keyasint,omitempty"`
+	Fact    *Fact  `cbor:"5,keyasint,omitzero"`
+	Doubted bool   `cbor:"6,keyasint,omitempty"`
+	Vacated bool   `cbor:"7,keyasint,omitempty"`
+	Taken   *Taken `cbor:"8,keyasint,omitzero"`
 }
 
 func (p *page) note(e *entry) Note {
-	return Note{Tenant: p.tenant, Name: e.name, Fact: new(e.Fact), Doubted: e.doubted}
+	return Note{Tenant: p.tenant, Name: e.name, Fact: new(e.Fact), Doubted: e.doubted, Vacated: e.vacated, Taken: e.taken}
 }
 
 // Unsaved reports whether SaveChanges has anything to give.
@@ -48,7 +50,7 @@ func (b *Book) Save() Saved {
 	for t, p := range b.pages {
 		b.unsaved = append(b.unsaved, Note{Tenant: t, RenamedAt: p.renamedAt})
 		for _, e := range p.entries.Values() {
-			if e.lasts() {
+			if e.isSaved() {
 				b.unsaved = append(b.unsaved, p.note(e))
 			}
 		}
@@ -68,7 +70,7 @@ func (b *Book) Restore(s Saved) {
 		case n.Fact == nil:
 			p.entries.Remove(n.Name)
 		default:
-			b.put(p, &entry{Fact: *n.Fact, name: n.Name, doubted: n.Doubted})
+			b.put(p, &entry{Fact: *n.Fact, name: n.Name, doubted: n.Doubted, vacated: n.Vacated, taken: n.Taken})
 		}
 	}
 	b.unsaved = nil

@@ -23,9 +23,10 @@ const (
 	opSecond     OpKind = 8 // sets VM.Second for the PutVM that follows
 	AddBlock     OpKind = 9
 	RemoveBlock  OpKind = 10
-	// Renamed says that the VM at VM.Addr, or else Group, has a new name. With neither it is a QuarantineNotice.
+	// Renamed says that the VM with VM.ID and VM.Addr, or else Group, has a new name. With neither it is a QuarantineNotice.
 	// No table keeps names, so only package names heeds it.
 	Renamed OpKind = 11
+	opName  OpKind = 12 // sets Name for the op that follows
 )
 
 // Op is one edit of a tenant's facts.
@@ -36,31 +37,35 @@ type Op struct {
 	Rule  Rule     // for AddBlock and RemoveBlock, what Block.Rule gives
 	// Expires is the deadline that an AddRule gives its rule, even one that the group has already.
 	Expires Time
-	// Name is, for a Renamed of a VM, the digest of its new name.
-	Name NameDigest
+	// Name is for a Renamed, and for the PutVM of a new VM.
+	Name NewName
 }
 
-// A NameDigest stands for a name among the few that a host knows. Package names defines it.
-type NameDigest uint32
+// A NewName lets a host that knows a name follow it with no question to a controller.
+type NewName struct {
+	// Text is in lower case.
+	Text []byte
+	// First says that the group has had no other.
+	First bool
+	// Quarantined says that the whole tenant is.
+	Quarantined bool
+}
+
+// EndsNames reports whether a host that misses the op could give a wrong answer.
+func (op *Op) EndsNames() bool { return op.Kind == Renamed && !op.Name.First }
 
 // QuarantineNotice tells hosts that the whole tenant has entered or left quarantine, in which its groups' names give no member.
-func QuarantineNotice(entered bool) Op {
-	op := Op{Kind: Renamed}
-	if entered {
-		op.Name = 1
-	}
-	return op
-}
+func QuarantineNotice(entered bool) Op { return Op{Kind: Renamed, Name: NewName{Quarantined: entered}} }
 
 // TellsOfQuarantine reads a QuarantineNotice.
 func (op *Op) TellsOfQuarantine() (entered, tells bool) {
-	return op.Name != 0, op.Kind == Renamed && op.VM.Addr == 0 && op.Group == 0
+	return op.Name.Quarantined, op.Kind == Renamed && op.VM.Addr == 0 && op.Group == 0
 }
 
 // ErrMalformed reports bytes that no encoder of this package wrote.
 var ErrMalformed = errors.New("malformed policy data")
 
-// The sizes of encoded ops, kind included. A PutVM is followed by four bytes for each group.
+// The sizes of encoded ops, kind included. A PutVM is followed by four bytes for each group, and an opName by its text.
 const (
 	versionSize  = 9
 	putVMSize    = 18
@@ -71,7 +76,8 @@ const (
 	clearSize    = 5
 	blockSize    = 12
 	deadlineSize = 8
-	renamedSize  = 13
+	renamedSize  = 17
+	nameSize     = 5
 )
 
 // Where some fields begin, from the op's kind.
@@ -96,6 +102,9 @@ func AppendChange(b []byte, v id.Version, ops ...Op) []byte {
 
 // AppendOp adds an op to the change that b ends with.
 func AppendOp(b []byte, op *Op) []byte {
+	if n := &op.Name; len(n.Text) > 0 || n.Quarantined {
+		b = append(le.AppendUint16(append(b, byte(opName), bit(n.First), bit(n.Quarantined)), uint16(len(n.Text))), n.Text...)
+	}
 	if op.Kind == PutVM && op.VM.Floating != 0 {
 		b = le.AppendUint32(append(b, byte(opFloating)), uint32(op.VM.Floating))
 	}
@@ -118,7 +127,7 @@ func AppendOp(b []byte, op *Op) []byte {
 		b = le.AppendUint32(b, uint32(op.Group))
 	case Renamed:
 		b = le.AppendUint32(le.AppendUint32(b, uint32(op.VM.Addr)), uint32(op.Group))
-		b = le.AppendUint32(b, uint32(op.Name))
+		b = le.AppendUint64(b, uint64(op.VM.ID))
 	case AddBlock, RemoveBlock:
 		b = appendRule(b, &op.Rule)
 	default:
@@ -129,6 +138,13 @@ func AppendOp(b []byte, op *Op) []byte {
 		}
 	}
 	return b
+}
+
+func bit(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 func appendRule(b []byte, rule *Rule) []byte {
@@ -169,6 +185,10 @@ func opSize(b []byte) int {
 		n = clearSize
 	case Renamed:
 		n = renamedSize
+	case opName:
+		if n = nameSize; len(b) >= n {
+			n += int(le.Uint16(b[n-2:]))
+		}
 	}
 	if n > len(b) {
 		return 0
@@ -177,7 +197,7 @@ func opSize(b []byte) int {
 }
 
 // opCounts counts encoded ops by kind.
-type opCounts [Renamed + 1]int
+type opCounts [opName + 1]int
 
 // countOps checks them too.
 func countOps(b []byte) (counts opCounts, err error) {
@@ -206,6 +226,7 @@ func (d *Decoder) Reset(b []byte) { d.rest, d.Version = b, 0 }
 func (d *Decoder) Next() bool {
 	var floating Addr
 	var second id.Host
+	var name NewName
 	for len(d.rest) > 0 {
 		n := opSize(d.rest)
 		if n == 0 {
@@ -220,8 +241,10 @@ func (d *Decoder) Next() bool {
 			floating = Addr(le.Uint32(b))
 		case opSecond:
 			second = id.Host(le.Uint32(b))
+		case opName:
+			name = NewName{b[nameSize-1:], b[0] != 0, b[1] != 0}
 		default:
-			d.Op.Kind = kind
+			d.Op.Kind, d.Op.Name = kind, name
 			d.Op.decode(b)
 			d.Op.VM.Floating, d.Op.VM.Second = floating, second
 			return true
@@ -245,7 +268,7 @@ func (op *Op) decode(b []byte) {
 		op.Group, op.Rule = id.Group(le.Uint32(b)), Rule{}
 	case Renamed:
 		op.VM, op.Group = VM{Addr: Addr(le.Uint32(b)), Groups: op.VM.Groups[:0]}, id.Group(le.Uint32(b[4:]))
-		op.Name = NameDigest(le.Uint32(b[8:]))
+		op.VM.ID = id.VM(le.Uint64(b[8:]))
 	case AddBlock, RemoveBlock:
 		op.Group, op.Rule = 0, decodeRule(b)
 	default:

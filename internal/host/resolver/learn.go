@@ -14,14 +14,16 @@ import (
 const namePatience, outagePatience = 4 * time.Second, 500 * time.Millisecond
 
 // resolve asks a controller for what the book does not know, and waits for the update that the answer rests on.
-func (s *Server) resolve(ctx context.Context, a names.Asker, name names.Name, most int) (found names.Result) {
+// It settles for names.Unheld only if it may.
+func (s *Server) resolve(ctx context.Context, a names.Asker, name names.Name, most int, mayBeUnheld bool) (found names.Result) {
 	var asked id.Version
 	var updated <-chan struct{}
 	s.withBook(func() {
 		asked = s.book.Head()
 		found, updated = s.book.Resolve(a.Tenant, name, most, asked), s.updated
 	})
-	open := func() bool { return found.Outcome == names.Unknown || found.Outcome == names.Early }
+	unknown := func() bool { return found.Outcome == names.Unknown || found.Outcome == names.Unheld && !mayBeUnheld }
+	open := func() bool { return unknown() || found.Outcome == names.Early }
 	if !open() || !s.waits.Take(a) {
 		return found
 	}
@@ -35,7 +37,7 @@ func (s *Server) resolve(ctx context.Context, a names.Asker, name names.Name, mo
 	defer cancel()
 	stillUnknown := func() bool {
 		s.withBook(func() { found, updated = s.book.Resolve(a.Tenant, name, most, asked), s.updated })
-		return found.Outcome == names.Unknown
+		return unknown()
 	}
 	for open() && ctx.Err() == nil {
 		if found.Outcome == names.Early {

@@ -31,31 +31,38 @@ func (s *Server) answerName(ctx context.Context, q query, name names.Name) []byt
 	if q.wantsAddrs() {
 		most = min(q.room/recordSize, names.MostMembers) // That is more than fit, so a datagram that lacks some is marked as cut short.
 	}
-	found := s.resolve(ctx, q.asker, name, most)
+	shared := name.MayBeOperators() && len(s.Upstream) > 0
+	found := s.resolve(ctx, q.asker, name, most, shared)
+	if shared && found.Outcome >= names.Unheld && len(found.Addrs) == 0 {
+		if theirs, settled := s.askOperator(ctx, q, name, found.Outcome); settled {
+			return theirs
+		}
+		if found.Outcome == names.Unheld {
+			found = s.resolve(ctx, q.asker, name, most, false)
+		}
+	}
 	switch {
 	case found.Outcome != names.Absent && found.Outcome != names.Present:
 		return q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNoReachableAuthority, "the host cannot look this name up for now: no controller answers, or the tenant has asked for too many")
-	case len(found.Addrs) > 0:
-		return q.withAddrs(dns.RcodeSuccess, found.Addrs)
-	case name.MayBeOperators() && len(s.Upstream) > 0:
-		switch theirs, finding := s.forward(ctx, q); finding {
-		case exists:
-			s.zones.Add(operatorsZone{q.asker.Tenant, name.Text[strings.LastIndexByte(name.Text, '.')+1:]}, struct{}{})
-			return theirs
-		case unsettled:
-			return theirs
-		case absentAtFallback:
-			return q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNetworkError, "a resolver that may have this name has failed")
-		case absent:
-			if found.Outcome == names.Absent && count(theirs, 1) > 0 { // The name is an alias, and what is absent is its target.
-				return theirs
-			}
-		}
-	}
-	if found.Outcome == names.Present || !name.Group && s.zones.Contains(operatorsZone{q.asker.Tenant, name.Text}) {
-		return q.withAddrs(dns.RcodeSuccess, nil) // NXDOMAIN would deny the names beneath it too: RFC 8020.
+	case found.Outcome == names.Present || !name.Group && s.zones.Contains(operatorsZone{q.asker.Tenant, name.Text}):
+		return q.withAddrs(dns.RcodeSuccess, found.Addrs) // Even with none, since NXDOMAIN would deny the names beneath it too: RFC 8020.
 	}
 	return q.withAddrs(dns.RcodeNameError, nil)
+}
+
+// askOperator forwards the query for a name that no VM has. That settles it unless the operator's resolvers deny the name.
+func (s *Server) askOperator(ctx context.Context, q query, name names.Name, ours names.Outcome) (answer []byte, settled bool) {
+	theirs, finding := s.forward(ctx, q)
+	switch finding {
+	case exists:
+		s.zones.Add(operatorsZone{q.asker.Tenant, name.Text[strings.LastIndexByte(name.Text, '.')+1:]}, struct{}{})
+	case absentAtFallback:
+		return q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNetworkError, "a resolver that may have this name has failed"), true
+	case absent:
+		return theirs, ours == names.Absent && count(theirs, 1) > 0 // The name is then an alias, and what is absent is its target.
+	case unsettled:
+	}
+	return theirs, true
 }
 
 func (q query) wantsAddrs() bool {

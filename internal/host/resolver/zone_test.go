@@ -162,6 +162,17 @@ func TestOnlyANameThatIsKnownToBeNoVMsGoesUpstream(t *testing.T) {
 	h.gives(t, app, "payroll.corp.internal", "SERVFAIL")
 }
 
+func TestAnOperatorsNameWithAVMBeneathItOutlastsAnOutage(t *testing.T) {
+	for rcode, want := range map[int][2]string{dns.RcodeSuccess: {theirs, theirs}, dns.RcodeNameError: {"NXDOMAIN", "SERVFAIL"}} {
+		h := start(t, "", upstream(t, saying(rcode)))
+		h.gives(t, app, "s3.corp.internal", want[0])
+		h.vms = nil
+		ops := policy.AppendChange(nil, 2, policy.Op{Kind: policy.Renamed, VM: policy.VM{ID: 3, Addr: 3}, Name: policy.NewName{Text: []byte("vm.s3.corp")}})
+		_ = h.Follow(&policy.Update{Epoch: 1, To: 2, Edits: []policy.Edit{{Tenant: 1, Ops: ops}}}, nil, func(names.Serial) error { return nil })
+		h.gives(t, app, "s3.corp.internal", want[1])
+	}
+}
+
 func TestANameIsAbsentOnlyIfEverySourceSaysSo(t *testing.T) {
 	const name = "mirror.corp.internal"
 	denies, refuses := upstream(t, saying(dns.RcodeNameError)), upstream(t, saying(dns.RcodeRefused))

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/names/asking.go
     old: |
-      a.At < p.renamedAt
+      e.At < p.renamedAt
     new: |
-      a.At == 0
+      e.At == 0

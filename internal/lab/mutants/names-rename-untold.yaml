@@ -4,8 +4,8 @@ tests:
     run: TestNamesKeepThePromises
     says: "is confirmed"
 edits:
-  - file: internal/controller/state/tenant_names.go
+  - file: internal/controller/state/change_names.go
     old: |
-      policy.VM{Addr: d.After.Addr}
+      policy.VM{ID: v.ID, Addr: v.Addr}
     new: |
       policy.VM{}

@@ -10,6 +10,6 @@ Found by a model tester who checked the fixes made after 0.4.0, with real packet
 
 **Not chosen.** A second question for the stem would halve the rate for names with distinct stems. An entry for each name would push the tenant's own names out of the cache.
 
-**Cost.** Names with distinct stems, or whose stem has a VM, are still limited. A name that only its stem answered for is not asked for again when a VM joins that stem, so a later outage fails it.
+**Cost.** Names with distinct stems are still limited. The fix caused [another bug](stem-name-failed-in-outage.md), whose own fix replaced this one.
 
-**Test.** `TestOneAnswerServesAllNamesBeneathAVacantStem` and `TestAStemIsVacantOnlyWithNoVMAtOrBeneathIt`.
+**Test.** `TestOneAnswerServesAllOfAStemThatNoVMHas`.
