@@ -8,7 +8,13 @@ Found by a model tester of release 0.4.0, on the real programs.
 
 **Fix.** The forwarder says what it has found, and a fallback's denial does not count. Controllers index dotted names from the root. A host remembers the labels beneath which the operator has shown a tenant a name.
 
-**Still open.** Until then, `corp.internal` gets `NXDOMAIN`, with a TTL of zero. Only the operator's resolver knows better, and to ask it would send every deleted or mistyped VM's name out of the cluster, which `TestNames` forbids.
+**Still open.** Until then, `corp.internal` gets `NXDOMAIN`, with a TTL of zero. Nothing in the cluster tells that name from one of a deleted or mistyped VM, so a host must treat them alike. Each other way of doing so is worse:
+
+| for all such names | result |
+| --- | --- |
+| Pass the query on | Tenants' private names leave the cluster, which `TestNames` forbids. A deleted `db` gives the operator's `db`, [another machine](vms-name-went-upstream.md). |
+| Give an empty answer | It still denies an address of `corp.internal` itself, and says that every mistyped name exists. |
+| Give `SERVFAIL` | A deleted VM's name is never said to be gone. |
 
 **Tests.** `TestANameIsAbsentOnlyIfEverySourceSaysSo` and `TestHostsHearOfANewDottedNameWhoseParentsExistWithIt`.
 
