@@ -36,4 +36,4 @@ An outage of the controllers is no fault of the repository. Work waits for it wi
 
 ## Still open: folders
 
-A folder is mounted by the operator, and its server decides who may do so. Palisade hands out nothing that it could take back, and a hostile host would not obey an order to unmount.
+A folder is mounted by the operator, and its server decides who may do so. Palisade hands out nothing that it could take back, and a hostile host would not obey an order to unmount. [Encryption would lose snapshots](../bugs/disks/folder-readable-by-revoked-host.md).

@@ -3,8 +3,6 @@ package repository
 import (
 	"bytes"
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -38,12 +36,13 @@ func TestKnownAWriteThatIsStoredAfterItsSweepStays(t *testing.T) {
 
 // A revoked host keeps its mount, and needs nothing of the cluster to read that.
 func TestKnownAFolderAloneGivesATenantsData(t *testing.T) {
-	dir, secret := t.TempDir(), memory("a tenant's secret")
+	dir, secret := t.TempDir(), make(memory, mib).with(0, 100)
 	take(t, open(t, vm.Location{Address: dir}), 1, vm.Object{}, secret)
-	files, _ := filepath.Glob(filepath.Join(dir, "*/*/*/*"))
-	known.Issue(t, slices.ContainsFunc(files, func(file string) bool {
-		stored, err := os.ReadFile(file)
+	r, readable := open(t, vm.Location{Address: dir}), false
+	for f, err := range r.Find(t.Context()) {
 		must(t, err)
-		return bytes.Contains(stored, secret)
-	}))
+		read, _ := restore(t, r, f.Ref.Manifest)
+		readable = bytes.Equal(read, secret)
+	}
+	known.Issue(t, readable)
 }

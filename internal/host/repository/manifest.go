@@ -11,7 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-const format = 1
+const format = 2
 
 // Manifest is the root of one snapshot.
 type Manifest struct {
@@ -34,6 +34,7 @@ type entry struct {
 	Object vm.Object
 	// Length is what the object takes in the repository.
 	Length int64
+	Seal   seal
 }
 
 // at returns the zero value for a place that holds only zeros.
@@ -45,12 +46,12 @@ func (t table) at(place int) entry {
 }
 
 func (r *Repository) readManifest(ctx context.Context, ref vm.SnapshotRef, b *buffer) (m Manifest, _ error) {
-	content, err := r.read(ctx, manifestsDir(ref.Series), ref.Manifest, b)
+	content, err := r.read(ctx, manifestsDir(ref.Series), entry{Object: ref.Manifest}, b)
 	if err != nil {
 		return m, err
 	}
-	if err := cbor.Unmarshal(content, &m); err != nil || m.Format != format {
-		return Manifest{}, fmt.Errorf("the snapshot has format %d, and this release reads format %d", m.Format, format)
+	if err := cbor.Unmarshal(content, &m); err != nil || m.Format < oldestFormat || m.Format > format {
+		return Manifest{}, fmt.Errorf("the snapshot has format %d, and this release reads those up to %d", m.Format, format)
 	}
 	return m, nil
 }
@@ -60,7 +61,7 @@ func (r *Repository) readIndex(ctx context.Context, s vm.Series, index entry, b 
 	if index == (entry{}) {
 		return nil, nil
 	}
-	content, err := r.read(ctx, segmentDir(s, index.Place), index.Object, b)
+	content, err := r.read(ctx, segmentDir(s, index.Place), index, b)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ type Chunk struct {
 	Data []byte
 
 	dir    string
-	object vm.Object
+	stored entry
 }
 
 // Outline yields the chunks in order, without their data.
@@ -43,7 +43,7 @@ func (s *Snapshot) Outline(ctx context.Context) iter.Seq2[Chunk, error] {
 			dir := segmentDir(s.series, index.Place)
 			for _, c := range chunks {
 				at := int64(index.Place)*s.from.segmentBytes() + int64(c.Place)*chunkBytes
-				if !yield(Chunk{At: at, Length: min(chunkBytes, s.Size-at), dir: dir, object: c.Object}, nil) {
+				if !yield(Chunk{At: at, Length: min(chunkBytes, s.Size-at), dir: dir, stored: c}, nil) {
 					return
 				}
 			}
@@ -68,7 +68,7 @@ func (s *Snapshot) Chunks(ctx context.Context) iter.Seq2[Chunk, error] {
 		deliver := func(f *fetch) bool {
 			err := <-f.done
 			if err == nil {
-				f.Data, err = unpack(f.dir, f.object, f.packed, plain)
+				f.Data, err = unpack(f.dir, f.stored, f.packed, plain)
 			}
 			return yield(f.Chunk, err) && err == nil
 		}
@@ -84,7 +84,7 @@ func (s *Snapshot) Chunks(ctx context.Context) iter.Seq2[Chunk, error] {
 			}
 			go func() {
 				var err error
-				f.packed, err = s.from.get(ctx, keyOf(f.dir, f.object), f.packed)
+				f.packed, err = s.from.get(ctx, keyOf(f.dir, f.stored.Object), f.packed)
 				f.done <- err
 			}()
 			ahead = append(ahead, f)

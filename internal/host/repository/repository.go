@@ -4,7 +4,8 @@
 //	TENANT/SERIES/manifests/OBJECT     lists the indexes of one snapshot
 //	TENANT/SERIES/SEGMENT/OBJECT       a chunk of one segment of the disk, or an index that lists that segment's chunks
 //
-// Each object is one block of Snappy, and is named by its writer and its checksum. So no name ever gets other content.
+// Each object is one block of Snappy, and is named by its writer and a checksum. So no name ever gets other content.
+// Chunks and indexes are also sealed.
 package repository
 
 import (
@@ -139,30 +140,39 @@ func (g Geometry) newPlain() []byte { return make([]byte, g.largestObject()) }
 func (g Geometry) newPacked() []byte { return make([]byte, snappy.MaxEncodedLen(g.largestObject())) }
 
 func (g Geometry) largestObject() int {
-	const smallManifest = 1 << 10
+	const smallManifest = 2 << 10
 	return max(g.ChunkBytes, smallManifest)
 }
 
-// write stores content under its name. The entry that it returns has no place yet.
-func (r *Repository) write(ctx context.Context, dir string, o vm.Object, content []byte, b *buffer) (entry, error) {
-	packed := snappy.Encode(b.packed, content)
-	return entry{Object: o, Length: int64(len(packed))}, r.put(ctx, keyOf(dir, o), packed)
+// write stores content under the seal that it is given, or under another if it has to try again. The entry that it returns has no place yet.
+func (r *Repository) write(ctx context.Context, dir string, writer id.Version, s seal, content []byte, b *buffer) (written entry, _ error) {
+	err := r.request(ctx, errUnwritten, dir, func() error {
+		if written != (entry{}) {
+			s, b.packed = sealOf(s.Salt+1, content), r.newPacked() // The last attempt may still read the other.
+		}
+		packed := snappy.Encode(b.packed, content)
+		s.toggle(packed)
+		written = entry{Object: vm.Object{Writer: writer, Sum: sha256.Sum256(s.Key[:])}, Length: int64(len(packed)), Seal: s}
+		return r.Put(ctx, keyOf(dir, written.Object), packed)
+	})
+	return written, err
 }
 
 // read returns an object's content, which lies in the buffer.
-func (r *Repository) read(ctx context.Context, dir string, o vm.Object, b *buffer) ([]byte, error) {
-	packed, err := r.get(ctx, keyOf(dir, o), b.packed)
+func (r *Repository) read(ctx context.Context, dir string, e entry, b *buffer) ([]byte, error) {
+	packed, err := r.get(ctx, keyOf(dir, e.Object), b.packed)
 	if err != nil {
 		return nil, err
 	}
-	return unpack(dir, o, packed, b.plain)
+	return unpack(dir, e, packed, b.plain)
 }
 
-// unpack checks an object against its name.
-func unpack(dir string, o vm.Object, packed, into []byte) ([]byte, error) {
+// unpack checks an object against its entry.
+func unpack(dir string, e entry, packed, into []byte) ([]byte, error) {
+	e.Seal.toggle(packed)
 	content, ok := decompress(packed, into)
-	if !ok || sha256.Sum256(content) != o.Sum {
-		return nil, &faultError{said: ErrDamaged, key: keyOf(dir, o)}
+	if !ok || !e.matches(content) {
+		return nil, &faultError{said: ErrDamaged, key: keyOf(dir, e.Object)}
 	}
 	return content, nil
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -42,8 +43,8 @@ func (r *Repository) Take(ctx context.Context, order vm.SnapshotOrder, disk Inst
 			m.Indexes = append(m.Indexes, index)
 		}
 	}
-	root, err := t.storeEncoded(ctx, manifestsDir(order.Series), m)
-	t.stored.Sum, t.stored.ParentDamaged = root.Object.Sum, t.parentDamaged.Load()
+	root, err := t.storeManifest(ctx, m)
+	t.stored.Sum, t.stored.ParentDamaged = root.Sum, t.parentDamaged.Load()
 	if unread := t.parentUnread.Load(); unread != nil && err == nil { // The writes have shown that the repository answers.
 		t.stored.ParentUnread = r.FailsAgain(ctx, *unread)
 		err = ctx.Err()
@@ -119,7 +120,11 @@ func (t *taking) takeSegment(ctx context.Context, place int, parent entry) (entr
 	if slices.Equal(chunks, before) {
 		return parent, nil
 	}
-	index, err := t.storeEncoded(ctx, dir, chunks)
+	content, err := cbor.Marshal(chunks)
+	if err != nil {
+		return entry{}, err
+	}
+	index, err := t.write(ctx, dir, t.order.Writer, sealOf(0, content), content, t.own)
 	index.Place = place
 	return index, err
 }
@@ -163,9 +168,10 @@ func isZeros(p []byte) bool { return p[0] == 0 && bytes.Equal(p[1:], p[:len(p)-1
 
 // takeChunk shares the parent's object if the repository gives that back with this very content.
 func (t *taking) takeChunk(ctx context.Context, dir string, content []byte, parent entry, b *buffer) (entry, error) {
-	o := t.objectOf(content)
-	if o.Sum == parent.Object.Sum && t.parentUnread.Load() == nil {
-		err := t.compare(ctx, dir, parent.Object, content, b)
+	s := sealOf(parent.Seal.Salt, content)
+	same := s == parent.Seal || parent.Seal == (seal{}) && parent != (entry{}) && parent.matches(content)
+	if same && t.parentUnread.Load() == nil {
+		err := t.compare(ctx, dir, parent, content, b)
 		if err == nil {
 			return parent, nil
 		}
@@ -173,15 +179,16 @@ func (t *taking) takeChunk(ctx context.Context, dir string, content []byte, pare
 			return entry{}, err
 		}
 	}
-	return t.write(ctx, dir, o, content, b)
+	return t.write(ctx, dir, t.order.Writer, s, content, b)
 }
 
 // compare fails with ErrDamaged unless a stored object has some content.
-func (t *taking) compare(ctx context.Context, dir string, o vm.Object, content []byte, b *buffer) error {
-	packed, err := t.get(ctx, keyOf(dir, o), b.packed)
+func (t *taking) compare(ctx context.Context, dir string, e entry, content []byte, b *buffer) error {
+	packed, err := t.get(ctx, keyOf(dir, e.Object), b.packed)
 	if err != nil {
 		return err
 	}
+	e.Seal.toggle(packed)
 	t.unpacking.Lock()
 	defer t.unpacking.Unlock()
 	if stored, ok := decompress(packed, t.own.plain); !ok || !bytes.Equal(stored, content) {
@@ -190,14 +197,11 @@ func (t *taking) compare(ctx context.Context, dir string, o vm.Object, content [
 	return nil
 }
 
-func (t *taking) objectOf(content []byte) vm.Object {
-	return vm.Object{Writer: t.order.Writer, Sum: sha256.Sum256(content)}
-}
-
-func (t *taking) storeEncoded(ctx context.Context, dir string, value any) (entry, error) {
-	content, err := cbor.Marshal(value)
+func (t *taking) storeManifest(ctx context.Context, m Manifest) (vm.Object, error) {
+	content, err := cbor.Marshal(m)
 	if err != nil {
-		return entry{}, err
+		return vm.Object{}, err
 	}
-	return t.write(ctx, dir, t.objectOf(content), content, t.own)
+	o := vm.Object{Writer: t.order.Writer, Sum: sha256.Sum256(content)}
+	return o, t.put(ctx, keyOf(manifestsDir(t.order.Series), o), snappy.Encode(t.own.packed, content))
 }

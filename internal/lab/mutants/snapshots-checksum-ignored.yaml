@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/host/repository/repository.go
     old: |
-      !ok || sha256.Sum256(content) != o.Sum
+      !ok || !e.matches(content)
     new: |
-      !ok || len(o.Sum) != sha256.Size
+      !ok
