@@ -43,6 +43,18 @@ func expect(t *testing.T, input, want string, l *List, err error) {
 }
 
 var files = map[string]string{
+	"10.64.0.1,scanned port 22":                                 "10.64.0.1/32 # scanned port 22",
+	"10.64.0.1\tSSH brute force on tcp/22":                      "10.64.0.1/32 # SSH brute force on tcp/22",
+	"10.64.0.1,scanner: only port 22":                           `!"scanner: only port 22" could be`,
+	"10.64.0.1,scanned port 22 until 2030-01-01":                "!could be",
+	"10.64.0.1,scanned tcp 10.64.0.2":                           "!several addresses",
+	"10.64.0.1,1799491200":                                      "10.64.0.1/32 # 1799491200",
+	"10.64.0.1;1799491200123":                                   "10.64.0.1/32 # 1799491200123",
+	"ip,updated\n10.64.0.1,1799491200":                          "10.64.0.1/32 # 1799491200",
+	"ip,valid to\n10.64.0.1,1799491200":                         `!under "valid to"`,
+	"ip,End Date\n10.64.0.1,2030-01-01":                         `!under "End Date"`,
+	"ip,action\n10.64.0.1,deny\n10.64.0.2,Allow":                `!line 3: it says "Allow"`,
+	"ip,reported by\nbad.example,10.64.0.9":                     `!under "reported by"`,
 	"network,number of bits\n10.64.0.0,24":                      `!"24" could be`,
 	"network,netmask bit count\n10.64.0.0,24":                   `!"24" could be`,
 	"ip,mask no\n10.64.0.0,24":                                  `!"24" could be`,

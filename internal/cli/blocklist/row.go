@@ -39,12 +39,13 @@ var (
 	nonLetter = regexp.MustCompile(`\PL+`)
 
 	lengthHeading    = regexp.MustCompile(`^((ip|ipv|net|network|subnet) ?)?(((prefix|cidr|mask) ?)+(len|length|size|bits)?|len|length|bits)$`)
-	qualifierHeading = regexp.MustCompile(`\b([ds]?ports?|proto|protocols?|direction|traffic|until|expir\w*|ttl)\b`)
+	qualifierHeading = regexp.MustCompile(`\b([ds]?ports?|proto|protocols?|direction|traffic|until|till|expir\w*|ttl|valid (to|thru|through))\b|^ends?( at| on| date| time)?$`)
 	addressHeading   = regexp.MustCompile(`\b(ip|ipv|ipaddress|add?r\w*|net|network|subnet|cidr|prefix|range|host|source|src|\w*block\w*|\w*list)(e?s)?\b`)
-	noteHeading      = regexp.MustCompile(`\b(desc|description|comment|note|remark|reason|why|name|label|tag|category|categories|ticket|id|country|date|time|timestamp|seen|year|score|confidence|severity|priority|rank|asn)s?\b`)
+	noteHeading      = regexp.MustCompile(`\b(desc|description|comment|note|remark|reason|why|name|label|tag|category|categories|ticket|id|country|date|time|timestamp|epoch|seen|added|created|updated|modified|year|score|confidence|severity|priority|rank|asn)s?\b`)
 	sizeHeading      = regexp.MustCompile(`\b(bits?|bitcount|\w*mask\w*|prefixlen\w*|slash)\b`)
 	startHeading     = regexp.MustCompile(`\b(start\w*|first|begin\w*|base|from|net|network|subnet|range|prefix|cidr)\b`)
 	amountHeading    = regexp.MustCompile(`^((count|total|number) ?)+$`)
+	ipHeading        = regexp.MustCompile(`^ip( ?address)?$`)
 	tallyHeading     = regexp.MustCompile(`\b(count|total|number|no|hit|report|attempt|attack|event|packet|byte)s?\b`)
 )
 
@@ -73,9 +74,15 @@ var (
 	// blockWords matches a text that has nothing but numbers and the words of blocks.
 	blockWords = regexp.MustCompile(`(?i)^[^\pL\d]*((\d+|tcp|udp|icmp|gre|esp|sctp|ip/|ports?|ingress|egress|inbound|outbound)[^\pL\d]*)+$`)
 	// dateOrTime matches the numbers that can be no length and no ports.
-	dateOrTime = regexp.MustCompile(`^(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{2,4})?,? ?(\d\d?:\d\d[\d:.+ -]*)?$`)
+	dateOrTime = regexp.MustCompile(`^(\d{4}[-/.]\d\d?[-/.]\d\d?|\d\d?[-/.]\d\d?[-/.]\d{2,4})?,? ?(\d\d?:\d\d[\d:.+ -]*)?$|^1\d{9}(\d{3}){0,3}(\.\d+)?$`)
 	// blockPart matches an address, traffic or an end amid other words.
-	blockPart = regexp.MustCompile(`(?i)` + quad + `|\b(tcp|udp|icmp|ports?)[ /:=]*\d|\d/(tcp|udp)\b|\buntil \d|(^| )/\d`)
+	blockPart   = regexp.MustCompile(trafficPart.String() + `|` + quad + `|\buntil \d|(^| )/\d`)
+	trafficPart = regexp.MustCompile(`(?i)\b(tcp|udp|icmp|ports?)[ /:=]*\d|\d/(tcp|udp)\b`)
+	// conduct matches a report of what an address did, and order a word that says what to do about it.
+	conduct = regexp.MustCompile(`(?i)\b(\w*scan|prob(e|ing)|attack|attempt|brute|flood|spam|abus|exploit|tried)`)
+	order   = regexp.MustCompile(`(?i)\b(only|just|except|but|not|block|deny|drop|allow)\b`)
+	// exemption matches a cell which says that its row is not to be blocked.
+	exemption = regexp.MustCompile(`(?i)^(allow(ed)?|accept|permit|(allow|white)list(ed)?|unblock(ed)?)$`)
 	// lengthPart matches a prefix length that a word names, or that a separator parts from the rest of its cell.
 	lengthPart = regexp.MustCompile(`(?i)(^|[,;|]) *([0-2]?\d|3[0-2])(\.0+)? *($|[,;|])|^\d\d?[ -]?bits?\b|^/ ?\d|^(prefix|(net)?mask|cidr|bits|len|length| )+[ :=/]*\d\d?\b`)
 	// lengthCell allows for a spreadsheet's decimals.
@@ -113,6 +120,8 @@ func (c cell) isEntry() bool {
 
 // readRow returns a row's one entry, and the rest as its description.
 func readRow(cells []cell) (entry, description string, _ error) {
+	underIP := func(c cell) bool { return c.heading != "" && ipHeading.MatchString(headingWords(c.heading)) }
+	hasIPColumn := slices.ContainsFunc(cells, underIP)
 	cells = slices.DeleteFunc(cells, func(c cell) bool { return c.text == "" && c.role != prefixLength })
 	i := slices.IndexFunc(cells, cell.isEntry)
 	if i < 0 { // The likeliest cell says what is wrong.
@@ -122,6 +131,9 @@ func readRow(cells []cell) (entry, description string, _ error) {
 		}
 	}
 	entry = cells[i].text
+	if heading := cells[i].heading; hasIPColumn && len(cells) > 1 && !addressHeading.MatchString(headingWords(heading)) {
+		return "", "", fmt.Errorf("its only address, %.40s, is under %.40q, and not in the column of the addresses to block", entry, heading)
+	}
 	if mayBeginNetwork.MatchString(entry) && startHeading.MatchString(headingWords(cells[i].heading)) {
 		for j, c := range cells {
 			if amountHeading.MatchString(headingWords(c.heading)) { // it may count the addresses
@@ -147,6 +159,8 @@ func complete(entry string, others []cell) (_, description string, err error) {
 			entry, err = withLength(entry, c)
 		case c.role == qualifier:
 			err = fmt.Errorf(`%.40q under %.40q would not be a part of the block: write whole blocks, such as "tcp/22 from ADDRESS until TIME", or leave that out and use --only or --ttl`, c.text, c.heading)
+		case exemption.MatchString(c.text):
+			err = fmt.Errorf("it says %q, and every row is blocked: leave this one out", c.text)
 		case c.mayBelongTo(entry):
 			err = strayWords(c.text)
 		default:
@@ -168,7 +182,15 @@ func (c cell) mayBelongTo(entry string) bool {
 	case c.role == remark:
 		return false
 	}
-	return c.beginsWithLengthOf(entry) || blockWords.MatchString(c.text) && !dateOrTime.MatchString(c.text) || c.role == unnamed && blockPart.MatchString(c.text)
+	return c.beginsWithLengthOf(entry) || blockWords.MatchString(c.text) && !dateOrTime.MatchString(c.text) || c.role == unnamed && c.hasBlockPart()
+}
+
+// hasBlockPart passes over the traffic in a report, such as "scanned port 22".
+func (c cell) hasBlockPart() bool {
+	if conduct.MatchString(c.text) && !order.MatchString(c.text) && !dottedQuad.MatchString(c.text) {
+		return blockPart.MatchString(trafficPart.ReplaceAllString(c.text, ""))
+	}
+	return blockPart.MatchString(c.text)
 }
 
 // beginsWithLengthOf reports whether the cell's first word is the length of a network that begins at the address.

@@ -49,15 +49,33 @@ func TestTypedTextOutlastsRefusalsAndFailedLoads(t *testing.T) {
 	b.see("main", typed)
 }
 
+func TestTypedTextOutlastsEveryKindOfRefusalOfAWrite(t *testing.T) {
+	t.Parallel()
+	b, cluster := newBrowser(t), apitest.Start(t)
+	b.open(cluster, "/tenants/acme/vms", cluster.NewTenant("acme").Token.Secret)
+	b.click("New VM")
+	b.fill("name", "db")
+	evaluate[bool](b, `window.realFetch = fetch, !(window.fetch = (to, init) => init?.method === "POST" ? Promise.resolve(Response.json(refusal, refusal)) : realFetch(to, init))`)
+	for code, status := range map[client.Code]int{
+		client.CodeInvalid: 400, client.CodeForbidden: 403, client.CodeNotFound: 404, client.CodeQuota: 409, client.CodeTooLarge: 413, client.CodeOverloaded: 429,
+	} {
+		evaluate[bool](b, `!(window.refusal = {status: %d, code: %q, message: "refused as %[2]s"})`, status, code)
+		b.submit("labels", "tier=web")
+		b.see("dialog", "refused as "+string(code))
+		want(t, "the name after "+string(code), evaluate[string](b, `document.querySelector("dialog [name=name]:enabled")?.value ?? ""`), "db")
+	}
+}
+
 func TestAFormDropsNoWord(t *testing.T) {
 	t.Parallel()
 	b, cluster := newBrowser(t), apitest.Start(t)
 	b.open(cluster, "/tenants/acme/blocks", cluster.NewTenant("acme").Token.Secret)
 	b.click("Add block")
 	b.fill("cidr", "198.51.100.7 # scanner")
+	evaluate[bool](b, `document.execCommand("insertText", false, "\tpasted")`) // The key would leave the field.
 	b.clickIn("dialog", "Review")
 	b.finish("Block", "Enforced")
-	b.see("table", "scanner")
+	b.see("table", "scanner pasted")
 	b.click("VMs")
 	b.click("New VM")
 	b.fill("name", "db")

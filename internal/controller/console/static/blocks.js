@@ -9,7 +9,7 @@ import { description, endColumn, lifetime, traffic, trafficFields, withProtocol 
 
 const parseNetworks = (list) => list.split("\n").flatMap((line) => {
   const [, networks, comment] = /([^#]*)#?(.*)/.exec(line);
-  return networks.split(/[\s,]+/).filter(Boolean).map((cidr) => ({ cidr, comment: comment.trim() || undefined }));
+  return networks.split(/[\s,]+/).filter(Boolean).map((cidr) => ({ cidr, comment: comment.trim().replace(/\s+/g, " ") || undefined }));
 });
 
 const addBlocks = defineAction("add-blocks", {
