@@ -159,8 +159,8 @@ func (s *Session) noteReplaced(edits []client.Edit, err error) ([]client.Edit, e
 		for _, line := range preview.Replaces {
 			fmt.Fprintf(s.ErrOrStderr(), replacesNote+"\n", line)
 		}
-	} else if ctx.Err() != nil {
-		fmt.Fprintln(s.ErrOrStderr(), "no preview came in time; if the group has such a rule already, this may change its end or its description")
+	} else if code := client.CodeOf(err); code == "" || code == client.CodeTooLarge || !code.Settles() {
+		fmt.Fprintln(s.ErrOrStderr(), "no preview came; if the group has such a rule already, this may change its end or its description")
 	}
 	return edits, nil
 }
