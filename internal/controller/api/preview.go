@@ -112,7 +112,7 @@ func (p *previewer) replaced(dry state.Preview) (lines []string) {
 		}
 	}
 	for _, b := range dry.Blocks {
-		if b.Before != nil && b.After != nil {
+		if b.Before != nil && b.After != nil && (b.Before.Expires != b.After.Expires || b.Before.Description != b.After.Description) {
 			add(ruletext.FormatBlock(describeBlock(b.Before)), b.Before.Description)
 		}
 	}

@@ -9,12 +9,15 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // editDrawer draws from so few names, ports and ends that edits often meet what is there.
@@ -69,9 +72,9 @@ func (d editDrawer) everyKind() []client.Edit {
 		{DeleteRuleSet: &client.DeleteRuleSet{Group: d.group(), Set: d.set()}},
 		{AddBlocks: &client.AddBlocks{BlockList: blocks, Shorten: d.heads()}}, {RemoveBlocks: &client.RemoveBlocks{BlockList: blocks, IfPresent: true}}, {SetBlocks: &blocks},
 		{AddMember: member}, {RemoveMember: member},
-		{CreateVM: &client.VMSpec{Name: string(d.vm()), Groups: few(d, d.group)}}, {DeleteVM: d.vm()},
+		{CreateVM: &client.VMSpec{Name: string(d.vm()), Groups: few(d, d.group), Image: client.ImageID(d.of("", "linux"))}}, {DeleteVM: d.vm()},
 		{UpdateVM: &client.UpdateVM{VM: d.vm(), VMPatch: client.VMPatch{Groups: new(few(d, d.group))}}},
-		{StartVM: d.vm()}, {StopVM: d.vm()}, {RebootVM: d.vm()}, {ResetDisk: d.vm()}, {RescueVM: &client.RescueVM{VM: d.vm()}}, {UnrescueVM: d.vm()},
+		{StartVM: d.vm()}, {StopVM: d.vm()}, {RebootVM: d.vm()}, {ResetDisk: d.vm()}, {RescueVM: &client.RescueVM{VM: d.vm(), RescueSpec: client.RescueSpec{Image: "linux"}}}, {UnrescueVM: d.vm()},
 		{MoveVM: &client.MoveVM{VM: d.vm()}}, {LimitVM: &client.LimitVM{VM: d.vm(), LimitsPatch: client.LimitsPatch{BandwidthMbit: new(10)}}},
 		{Quarantine: &client.AddQuarantine{QuarantineTarget: target}}, {LiftQuarantine: &client.LiftQuarantine{QuarantineTarget: target}},
 		{SuspendTenant: &client.SuspendTenant{}}, {ResumeTenant: true}, {ResumeTenant: true}, {ResumeTenant: true},
@@ -230,6 +233,14 @@ func (p picture) unshown(other picture, shown halfShown, start time.Time) string
 			return line
 		}
 	}
+	for _, line := range shown.blocks {
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(p.blocks)), func(key string) bool {
+			there, shared := other.blocks[key]
+			return ruletext.FormatBlock(p.blocks[key]) == line && (!shared || !there.Expires.Equal(p.blocks[key].Expires))
+		}) {
+			return line
+		}
+	}
 	only := func(here, there map[string]string, shown []string) string {
 		here = maps.Clone(here)
 		maps.DeleteFunc(here, func(key, _ string) bool { return there[key] != "" })
@@ -258,23 +269,28 @@ func (p picture) restated(later picture) (lines []string) {
 	return lines
 }
 
-func TestEveryKindOfEditIsDrawnForPreviews(t *testing.T) {
-	all := editDrawer{Rand: rand.New(rand.NewPCG(0, 0)), start: time.Now()}.everyKind()
+func kindsOf(edits []client.Edit) (kinds []string) {
 	for field := range reflect.TypeFor[client.Edit]().Fields() {
-		drawn := slices.ContainsFunc(all, func(e client.Edit) bool { return !reflect.ValueOf(e).FieldByIndex(field.Index).IsZero() })
-		if !drawn && field.Name != "Force" && field.Name != "IfTaken" {
-			t.Errorf("%s is never drawn", field.Name)
+		if slices.ContainsFunc(edits, func(e client.Edit) bool { return !reflect.ValueOf(e).FieldByIndex(field.Index).IsZero() }) {
+			kinds = append(kinds, field.Name)
 		}
 	}
+	return kinds
 }
 
 // previewAndMake draws a change or a policy file. Each error is the refusal of one of the two steps.
-func previewAndMake(t *testing.T, d editDrawer, acme *client.TenantClient) (shown *client.Preview, previewErr, err error) {
+func previewAndMake(t *testing.T, d editDrawer, acme *client.TenantClient, kindsMade *sync.Map) (shown *client.Preview, previewErr, err error) {
 	ctx := t.Context()
 	if d.IntN(10) > 0 {
 		edits := append(few(d, d.edit), d.edit())
 		shown, previewErr = acme.Preview(ctx, edits)
-		return shown, previewErr, errOf(acme.Change(ctx, edits))
+		err = errOf(acme.Change(ctx, edits))
+		if err == nil {
+			for _, kind := range kindsOf(edits) {
+				kindsMade.Store(kind, true)
+			}
+		}
+		return shown, previewErr, err
 	}
 	file := d.file()
 	plan, previewErr := acme.Plan(ctx, file)
@@ -292,15 +308,25 @@ func previewAndMake(t *testing.T, d editDrawer, acme *client.TenantClient) (show
 
 func TestAChangeDoesOnlyWhatItsPreviewShowed(t *testing.T) {
 	const seeds, steps = 4, 500
+	var kindsMade sync.Map
+	t.Cleanup(func() {
+		for field := range reflect.TypeFor[client.Edit]().Fields() {
+			if _, made := kindsMade.Load(field.Name); !made && field.Name != "Force" && field.Name != "IfTaken" {
+				t.Errorf("no seed has made a change with %s", field.Name)
+			}
+		}
+	})
 	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			c, d := apitest.Start(t), editDrawer{rand.New(rand.NewPCG(seed, 0)), time.Now().UTC().Truncate(time.Second)}
 			acme := c.Operator.Tenant(c.NewTenant("acme").ID)
 			must(c.Operator.AddPool(t.Context(), client.PoolSpec{CIDR: "203.0.113.0/30", Floating: true}))
+			c.RunGuests("host-1")
+			must(c.Operator.AddImage(t.Context(), client.Image{Name: "linux", URL: "https://images.example/linux", SHA256: strings.Repeat("a", 64)}))
 			before, made := takePicture(t, acme), 0
 			for step := range steps {
-				shown, previewErr, err := previewAndMake(t, d, acme)
+				shown, previewErr, err := previewAndMake(t, d, acme, &kindsMade)
 				if client.CodeOf(previewErr) != client.CodeOf(err) {
 					t.Fatalf("step %d: the preview gives %v, and the change %v", step, previewErr, err)
 				}
@@ -315,7 +341,14 @@ func TestAChangeDoesOnlyWhatItsPreviewShowed(t *testing.T) {
 				if wrong != "" {
 					t.Fatalf("step %d: %s is not in %+v", step, wrong, shown)
 				}
+				if restated := before.restated(after); len(shown.Replaces) != len(restated) {
+					t.Fatalf("step %d: %q are shown as altered, and %q are", step, shown.Replaces, restated)
+				}
 				before, made = after, made+1
+				for _, disk := range must(client.All(acme.Disks(t.Context()))) {
+					key, _ := id.ParseDisk(string(disk.ID))
+					c.ReportDisk("host-1", vm.DiskStatus{ID: key, Condition: vm.DiskPresent, Generation: 1, SizeMiB: 100})
+				}
 			}
 			if made < steps/8 {
 				t.Errorf("only %d of %d changes were made", made, steps)
