@@ -38,6 +38,7 @@ type VM struct {
 	Name            string            `json:"name,omitempty"`
 	State           VMState           `json:"state" doc:"What is seen."`
 	Stopped         bool              `json:"stopped,omitempty" doc:"What is wanted: it was last told to stop, whether or not it has, or it has crashed."`
+	NotYetRun       bool              `json:"not_yet_run,omitempty" doc:"Its host has never reported it running, so its image may not have been fetched."`
 	LastReport      VMState           `json:"last_report,omitempty" doc:"With the state unknown: what it was last known to be, if its host is only unheard."`
 	HeardAgoMS      *int64            `json:"heard_ago_ms,omitempty" doc:"With the state unknown: how long ago its host last asked for a lease, if this controller knows."`
 	Reason          string            `json:"reason,omitempty" doc:"Why it is not running, or what ails it."`
@@ -51,6 +52,7 @@ type VM struct {
 	GroupNames      []string          `json:"group_names,omitempty" doc:"In the order of groups."`
 	CPUs            int               `json:"cpus"`
 	MemoryMiB       int               `json:"memory_mib"`
+	ResizePending   bool              `json:"resize_pending,omitempty" doc:"Its guest may still run with its former CPUs and memory."`
 	DiskMiB         int               `json:"disk_mib,omitempty" doc:"Absent if it has no disk, or until a host has fetched the image whose size it takes."`
 	Limits          Limits            `json:"limits" doc:"Only an operator can change them."`
 	Image           ImageID           `json:"image,omitempty"`
