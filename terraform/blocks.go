@@ -127,9 +127,14 @@ func (s *blockSet) lifting(blocks []client.Block) []client.Edit {
 }
 
 func (s *blockSet) create(ctx context.Context, c *call) error {
-	set := s.planned()
-	s.SetID = types.StringValue(string(set.Creation.SetBlocks.Set))
-	change, standIn, err := c.blockReplacements.commit(ctx, c.connection, set)
+	c.blockMoves.beginApply()
+	edits, err := s.takeOver(ctx, c.connection)
+	if err != nil {
+		return err
+	}
+	creation := s.creation()
+	s.SetID = types.StringValue(string(creation.SetBlocks.Set))
+	change, standIn, err := c.commit(ctx, append(edits, creation))
 	switch {
 	case standIn != "":
 		s.ID = types.StringValue(standIn)
@@ -174,7 +179,14 @@ func (s *blockSet) read(ctx context.Context, c *call) error {
 func (s *blockSet) update(ctx context.Context, c *call, was *blockSet) error {
 	for {
 		wanted := s.listed()
-		edits := s.amend(wanted, was)
+		edits, err := s.takeOver(ctx, c.connection) // A replacement's destroy may have been made, and got no answer.
+		if err != nil {
+			return err
+		}
+		if edits != nil && len(wanted) > 0 {
+			edits = append(edits, client.Edit{AddBlocks: &client.AddBlocks{BlockList: s.list(wanted.except(nil))}})
+		}
+		edits = append(edits, s.amend(wanted, was)...)
 		if edits == nil {
 			return c.awaitEnforced(ctx)
 		}
@@ -211,14 +223,16 @@ func (s *blockSet) amend(wanted blocksByFlows, was *blockSet) []client.Edit {
 }
 
 func (s *blockSet) delete(ctx context.Context, c *call) error {
+	edits := s.lifting(s.listed().except(nil))
 	if s.isUnanswered() {
 		if _, err := c.spend(ctx, s.ID.ValueString(), defaultGroup); err != nil {
 			return err
 		}
-	}
-	edits := s.lifting(s.listed().except(nil))
-	if err := s.checkSuccessor(ctx, c, edits); err != nil {
-		return err
+		interim, err := s.takeOver(ctx, c.connection)
+		if err != nil {
+			return err
+		}
+		edits = append(edits, interim...)
 	}
 	left, err := s.unlisted(ctx, c.connection)
 	if err != nil {
@@ -228,7 +242,10 @@ func (s *blockSet) delete(ctx context.Context, c *call) error {
 		c.warn("A set still has blocks", "The plan did not show that set %s blocks %s, so that stays. To lift it, run: palisade block replace --set %[1]s --by %[3]s --empty",
 			s.SetID.ValueString(), some(left), s.owner())
 	}
-	if edits == nil {
+	switch {
+	case c.successor != nil:
+		return handOver(ctx, c, edits)
+	case edits == nil:
 		return errMissing
 	}
 	return c.change(ctx, edits...)

@@ -28,7 +28,9 @@ func (c blockClaims) add(s *blockSet) error {
 	return err
 }
 
-func (s *blockSet) planDelete(c *connection) error { return c.blockClaims.add(s) }
+func (s *blockSet) planDelete(c *call) error {
+	return cmp.Or(c.blockClaims.add(s), c.blockMoves.destroy(s))
+}
 
 func (s *blockSet) plan(ctx context.Context, p *planning, was *blockSet) error {
 	s.ImportID = types.StringNull()
@@ -50,12 +52,12 @@ func (s *blockSet) plan(ctx context.Context, p *planning, was *blockSet) error {
 	}
 	if p.replaces != "" { // The old set must not be lifted for one that is then refused.
 		emptying := client.Edit{SetBlocks: &client.BlockList{By: s.owner(), Set: client.RuleSetID(p.replaces)}}
-		if err := sureRefusal(p.Check(ctx, []client.Edit{emptying, s.creation()}), client.CodeForbidden, client.CodeQuota); err != nil || !s.planned().Known {
+		if err := sureRefusal(p.Check(ctx, []client.Edit{emptying, s.creation()}), client.CodeForbidden, client.CodeQuota); err != nil || !s.isKnown() {
 			return err
 		}
-		return p.blockReplacements.checkTogether(ctx, p.connection, p.replaces, blockReplacement{[]client.Edit{emptying}, s.planned()})
+		return p.blockReplacements.checkTogether(ctx, p.connection, p.replaces, blockReplacement{emptying, s.creation()})
 	}
-	if err := sureRefusal(p.Check(ctx, []client.Edit{s.creation()}), client.CodeForbidden); err != nil {
+	if err := cmp.Or(sureRefusal(p.Check(ctx, []client.Edit{s.creation()}), client.CodeForbidden), p.blockMoves.add(s, was)); err != nil {
 		return err
 	}
 	if was == nil || s.owner() == was.owner() || s.By.IsUnknown() || s.Blocks.IsUnknown() {

@@ -187,3 +187,50 @@ func TestAChangeOfOwnerWhoseStateWasLostIsFinished(t *testing.T) {
 	w.apply(config)
 	w.blocks("192.0.2.1/32")
 }
+
+func TestBlocksThatMoveToAnotherResourceAreNeverLifted(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
+	w.apply(blocksOf("192.0.2.1"))
+	w.block(client.RoleTenant, "192.0.2.9")
+	renamed := strings.Replace(blocksOf("192.0.2.1", "192.0.2.2"), `"b"`, `"renamed"`, 1)
+	w.fails("apply", renamed, "moved block")
+	w.fails("apply", late("192.0.2.1")+strings.Replace(blocksOf("${terraform_data.late.output}"), `"b"`, `"renamed"`, 1), "moved block")
+	w.blocks("192.0.2.1/32", "192.0.2.9/32")
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(4)}))
+	w.write(renamed)
+	w.tofu("apply", "-target=palisade_blocks.renamed")
+	w.apply(renamed+strings.Replace(blocksOf(), `"b"`, `"other"`, 1), "1 added, 0 changed, 1 destroyed")
+	w.blocks("192.0.2.1/32", "192.0.2.2/32", "192.0.2.9/32")
+}
+
+func TestTaintedBlocksStayThoughWhatTheyDependOnIsRefused(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(5)}))
+	const depends = "depends_on = [palisade_blocks.b]"
+	w.apply(twoBlockSets(2, depends))
+	w.tofu("taint", "palisade_blocks.b")
+	w.tofu("taint", "palisade_blocks.c")
+	w.fails("apply", twoBlockSets(3, depends), "left as they are", "--set terraform-next-")
+	if !w.isBlocked("192.0.2.10/32") || !w.isBlocked("192.0.2.20/32") {
+		t.Error("a block that both versions list was lifted")
+	}
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(6)}))
+	w.apply(twoBlockSets(3, depends))
+	w.tofu("destroy")
+	w.blocks()
+}
+
+func TestBlocksThatWereHandedOverUnsavedAreTakenBack(t *testing.T) {
+	w := newWorkspace(t)
+	config := blocksOf("192.0.2.1")
+	w.apply(config)
+	const stop = "\nresource \"terraform_data\" \"stop\" {\n provisioner \"local-exec\" { command = \"exit 1\" }\n}"
+	w.unsaved(func() {
+		w.fails("apply -replace=palisade_blocks.b", strings.Replace(config, "blocks =", "depends_on = [terraform_data.stop]\n blocks =", 1)+stop)
+	})
+	w.blocks("192.0.2.1/32")
+	w.apply(config, "1 changed")
+	w.tofu("destroy")
+	w.blocks()
+}

@@ -174,6 +174,9 @@ func (f *floatingAddress) update(ctx context.Context, c *call, was *floatingAddr
 	if f.VMID.Equal(was.VMID) {
 		return nil
 	}
+	if !slices.Contains([]string{"", was.VMID.ValueString(), f.VMID.ValueString()}, string(held.VM)) {
+		return fmt.Errorf("%s has passed to VM %s, which the plan did not show: plan again, with a refresh", held.Address, held.VMName)
+	}
 	return c.change(ctx, edit)
 }
 

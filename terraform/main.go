@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/hashicorp/terraform-plugin-framework/datasource"
@@ -80,11 +81,14 @@ type connection struct {
 	quota               client.Quota
 	sets                setsSeen
 	deletedSets         deletedSets
+	outgoingRules       outgoingRules
 	blockClaims         blockClaims
 	blockReplacements   blockReplacements
 	limitsGiven         limitsGiven
 	replacements        replacements
 	retirements         retirements
+	blockMoves          *blockMoves
+	deposed             sync.Map // the ids of the VMs whose destroy it has planned
 }
 
 func (s settings) connect(ctx context.Context) (*connection, error) {
@@ -116,8 +120,8 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
 		blockClaims: blockClaims{runFolderOf(identity, "blocks")}, limitsGiven: limitsGiven{runFolder: runFolderOf(identity, "limits")},
-		blockReplacements: blockReplacements{runFolder: runFolderOf(identity, "block replacement")},
-		replacements:      replacements{runFolderOf(identity, "replacement")}, retirements: retirements{runFolderOf(identity, "retirement")},
+		blockReplacements: blockReplacements{runFolderOf(identity, "block replacement")}, blockMoves: newBlockMoves(), outgoingRules: outgoingRules{runFolderOf(identity, "outgoing rules")},
+		replacements: replacements{runFolderOf(identity, "replacement")}, retirements: retirements{runFolderOf(identity, "retirement")},
 	}
 	return made, made.readClock(ctx)
 }

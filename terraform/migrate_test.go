@@ -99,6 +99,12 @@ func TestAnEarlierReleasesStateOpensWhole(t *testing.T) {
 			w.tofu("destroy")
 			w.hasRules("c")
 		})
+		t.Run(release+" replaced create first", func(t *testing.T) {
+			w, config := asOfRelease(t, release)
+			w.write(strings.NewReplacer("tcp/22", "tcp/23", "group = palisade_group.a.id", "group = palisade_group.a.id\n lifecycle { create_before_destroy = true }").Replace(config))
+			w.tofu("apply", "-replace=palisade_rules.a")
+			w.hasRules("a", "ingress tcp/23 from b", openRule)
+		})
 		t.Run(release+" replaced", func(t *testing.T) {
 			w, config := asOfRelease(t, release)
 			w.write(strings.Replace(config, "tcp/22", "tcp/23", 1))

@@ -79,12 +79,17 @@ func notesIn[Note any](r runFolder) (map[string]Note, error) {
 	files, err := r.filesWithPrefix("")
 	notes := map[string]Note{}
 	for _, file := range files {
-		var note Note
-		if data, err := os.ReadFile(file); err == nil && json.Unmarshal(data, &note) == nil {
+		if note, ok := noteIn[Note](file); ok {
 			notes[file] = note
 		}
 	}
 	return notes, err
+}
+
+func noteIn[Note any](file string) (note Note, ok bool) {
+	data, err := os.ReadFile(file)
+	ok = err == nil && json.Unmarshal(data, &note) == nil
+	return note, ok
 }
 
 // give also takes back a name that stays with its object, since `tofu test` makes many plans in one run.

@@ -150,6 +150,31 @@ func TestASavedPlanFollowsNoNameThatHasPassedOn(t *testing.T) {
 	}
 }
 
+// Such a plan shows no rule, and so no group. A name that the resource had already must still mean the same group.
+func TestRulesThatAreKnownLateFollowNoNameThatTheStateHas(t *testing.T) {
+	w := withGroups(t)
+	w.apply(rulesOf("r", "b", "ingress tcp/22 from a"))
+	config := late("23") + rulesOf("r", "b", "ingress tcp/${terraform_data.late.output} from a")
+	w.write(config)
+	w.says(w.tofu("plan", "-out=saved"), `"ingress tcp/22 from a" = "" } -> (known after apply)`)
+	w.passOnName("a")
+	w.fails("apply saved", config, "has passed to another group")
+	w.hasRules("b", "ingress tcp/22 from former")
+}
+
+func TestASavedPlanTakesAnAddressFromNoVMThatItDidNotShow(t *testing.T) {
+	w := newWorkspace(t)
+	config := vmWith("a", "") + vmWith("b", "") + "\nresource \"palisade_floating_address\" \"f\" { vm = %s }"
+	w.apply(fmt.Sprintf(config, "palisade_vm.a.id"))
+	w.write(fmt.Sprintf(config, "null"))
+	w.tofu("plan", "-out=saved")
+	must(w.Change(t.Context(), []client.Edit{{AttachAddress: &client.AttachAddress{Address: w.vm("a").FloatingAddress, VM: "b"}}}))
+	w.fails("apply saved", fmt.Sprintf(config, "null"), "has passed to VM b")
+	if w.vm("b").FloatingAddress == "" {
+		t.Error("the address was detached")
+	}
+}
+
 func TestAStopInASuspensionDoesNotPassForDone(t *testing.T) {
 	w := newWorkspace(t)
 	w.apply(vmWith("v", ""))

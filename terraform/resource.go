@@ -124,8 +124,8 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 		out.Diagnostics = append(in.State.Get(ctx, was), out.Private.SetKey(ctx, successorKey, nil)...)
 	}
 	if in.Plan.Raw.IsNull() {
-		if m, ok := any(was).(interface{ planDelete(*connection) error }); ok && was != nil {
-			report(&out.Diagnostics, "Cannot plan palisade_"+r.name, m.planDelete(r.connection))
+		if m, ok := any(was).(interface{ planDelete(*call) error }); ok && was != nil {
+			report(&out.Diagnostics, "Cannot plan palisade_"+r.name, m.planDelete(&call{connection: r.connection, diagnostics: &out.Diagnostics}))
 		}
 		return
 	}
@@ -240,6 +240,9 @@ func (r *managed[M, P]) load(ctx context.Context, state tfsdk.State, private pri
 	m.shared().Tenant = types.StringValue(r.tenant)
 	if diagnostics.HasError() {
 		return diagnostics
+	}
+	if seen, ok := any(m).(interface{ loaded(*connection) }); ok {
+		seen.loaded(r.connection)
 	}
 	diagnostics = r.settleUnanswered(ctx, private)
 	if old, ok := any(m).(migrator); ok && !diagnostics.HasError() {

@@ -160,7 +160,7 @@ func (s *ruleSet) create(ctx context.Context, c *call) error {
 	for {
 		g, rules, err := s.target(ctx, c, group)
 		if err == nil {
-			err = s.checkHandMade(g)
+			err = s.checkHandMade(g, c.outgoingRules.of(g))
 		}
 		if err != nil {
 			return err
@@ -213,9 +213,11 @@ func (s *ruleSet) put(g *client.Group, rules []client.Rule) client.Edit {
 
 // checkHandMade is for a group that is new to the resource. The plan showed none of its rules, so they can be neither revoked nor left to stand unlisted.
 // Other sets may be those of the resources that this one replaces.
-func (s *ruleSet) checkHandMade(g *client.Group) error {
-	if unlisted := s.unlisted(g, g.Sets()[0]); unlisted != nil {
-		return fmt.Errorf("group %s has rules that this resource does not list, such as %q: list them with the ends that they have, or import the group's rules first", g.Name, unlisted[0])
+func (s *ruleSet) checkHandMade(g *client.Group, outgoing []string) error {
+	unlisted := slices.DeleteFunc(s.unlisted(g, g.Sets()[0]), func(line string) bool { return slices.Contains(outgoing, line) })
+	if len(unlisted) > 0 {
+		return fmt.Errorf("group %s has rules that this resource does not list, such as %q: list them with the ends that they have, or import the group's rules first. "+
+			"If it replaces a resource that is imported, or from before release 0.4.0, update that one first", g.Name, unlisted[0])
 	}
 	return nil
 }
@@ -244,7 +246,7 @@ func (s *ruleSet) update(ctx context.Context, c *call, was *ruleSet) error {
 		arrives := leaves || string(g.ID) != was.ID.ValueString()
 		edits := []client.Edit{s.put(g, rules)}
 		if arrives {
-			err = s.checkHandMade(g)
+			err = s.checkHandMade(g, nil)
 		} else {
 			edits, err = s.amend(c, g, rules, was)
 		}

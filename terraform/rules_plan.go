@@ -62,9 +62,17 @@ func (s *ruleSet) plan(ctx context.Context, p *planning, was *ruleSet) error {
 		return sureRefusal(err)
 	}
 	if _, mayGo := p.sets.ownAdopted.Load(g.ID); mayGo {
-		return nil
+		return p.outgoingRules.note(g, s.unlisted(g, g.Sets()[0]))
 	}
-	return s.checkHandMade(g)
+	return s.checkHandMade(g, p.outgoingRules.of(g))
+}
+
+// planDelete corrects the plan, which shows all of the group's rules as going.
+func (s *ruleSet) planDelete(c *call) error {
+	if outside := texts[string](s.Outside.Elements()); outside != nil {
+		c.warn("Some of these rules will stay", "A destroy deletes only the resource's own set. Other sets of group %s allow %s.", s.Group.ValueString(), some(outside))
+	}
+	return nil
 }
 
 // checkRuleQuota refuses a list that alone is over a quota. As the cluster does, it lets one shrink that is over it already.

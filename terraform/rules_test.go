@@ -81,6 +81,7 @@ func TestADestroyNamesTheSetOfAReplacementWhoseStateWasLost(t *testing.T) {
 			old := must(w.Group(t.Context(), "a")).RuleSets[1].ID
 			w.tofu("taint", "palisade_rules.r")
 			w.unsaved(func() { replace(w) })
+			w.says(w.tofu("plan", "-destroy"), "Some of these rules will stay")
 			out := w.tofu("destroy")
 			sets := must(w.Group(t.Context(), "a")).RuleSets
 			if len(sets) != 2 || len(sets[0].Rules) != 0 || sets[1].ID == old {

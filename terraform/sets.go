@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -30,6 +31,22 @@ func (s *setsSeen) leftEarlier(ctx context.Context, c *connection, set client.Ru
 		s.earlier, err = groupsBySet(ctx, c)
 	}
 	return s.earlier[set], err
+}
+
+// outgoingRules has the rules of each own set that the plan found to be a resource's. Under create_before_destroy they are still there when its successor is made.
+type outgoingRules struct{ runFolder }
+
+func (o outgoingRules) note(g *client.Group, lines []string) error {
+	note, err := json.Marshal(lines)
+	if err != nil {
+		return err
+	}
+	return o.write(o.file(string(g.ID)), note)
+}
+
+func (o outgoingRules) of(g *client.Group) []string {
+	lines, _ := noteIn[[]string](o.file(string(g.ID)))
+	return lines
 }
 
 // deletedSets has the rules of the sets that this run deletes. A rule that has left a group in any other way was revoked by someone else.

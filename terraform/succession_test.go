@@ -270,3 +270,31 @@ func TestNoDiskIsDeletedForASuccessorThatIsNotToRun(t *testing.T) {
 	w.tofu("destroy", "-target=palisade_vm.a", "-refresh=false")
 	w.hasVMs()
 }
+
+func TestADeposedVMStaysUntilItsSuccessorHasRun(t *testing.T) {
+	const createFirst = "\n lifecycle { create_before_destroy = true }"
+	for name, stopped := range map[string]string{"it is tainted": "true", "the stop is known late": "terraform_data.late.output"} {
+		t.Run(name, func(t *testing.T) {
+			w, _ := withGuest(t, new(atomic.Bool))
+			if stopped == "true" {
+				w.tofu("taint", "palisade_vm.a")
+			}
+			for range 2 {
+				w.fails("apply", late("true")+vmCalled("a", "b", "stopped = "+stopped+createFirst), `may be "b"`)
+			}
+			w.hasVMs("a", "b")
+			w.apply(vmCalled("a", "b", createFirst))
+			w.hasVMs("b")
+		})
+	}
+}
+
+func TestAVMThatHasNeverRunHoldsUpNoUnrelatedDestroy(t *testing.T) {
+	for name, next := range map[string]string{"a plain one": "", "that of a replacement": vmCalled("a", "b", "lifecycle { create_before_destroy = true }")} {
+		t.Run(name, func(t *testing.T) {
+			w, _ := withGuest(t, new(atomic.Bool))
+			must(w.Change(t.Context(), []client.Edit{{CreateVM: &client.VMSpec{Name: "spare"}}, {StopVM: "spare"}}))
+			w.apply(next, "1 destroyed")
+		})
+	}
+}

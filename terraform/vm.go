@@ -40,6 +40,8 @@ type vm struct {
 	SSHKeys   types.List   `tfsdk:"ssh_keys"`
 	UserData  types.String `tfsdk:"user_data"`
 
+	ResizePending types.Bool `tfsdk:"resize_pending"`
+
 	Zone        types.String `tfsdk:"zone"`
 	SpreadGroup types.String `tfsdk:"spread_group"`
 	SpreadOver  types.String `tfsdk:"spread_over"`
@@ -77,7 +79,8 @@ func (*vm) schema() schema.Schema {
 			"ssh_keys":  schema.ListAttribute{ElementType: types.StringType, Optional: true, Description: "Public keys, or whole files of them. " + replaces},
 			"user_data": schema.StringAttribute{Optional: true, Sensitive: true, Description: "Text, or gzip in base64. " + replaces},
 
-			"from_snapshot": schema.StringAttribute{Optional: true, Description: "In place of an image, the id of a snapshot to make its disk of. " + replaces},
+			"resize_pending": schema.BoolAttribute{Computed: true, Description: "Set while its guest still has its former size. An update waits for its restart."},
+			"from_snapshot":  schema.StringAttribute{Optional: true, Description: "In place of an image, the id of a snapshot to make its disk of. " + replaces},
 
 			"zone":         schema.StringAttribute{Optional: true, Description: "The zone that it must be in. One that it is not in replaces the VM, and its disk."},
 			"spread_group": schema.StringAttribute{Optional: true, Description: "VMs that have the same one never share a host. A change moves nothing, and is refused unless the VM's host suits it."},
@@ -230,6 +233,10 @@ func (v *vm) read(ctx context.Context, c *call) error {
 	v.CPUs, v.MemoryMiB, v.DiskMiB = types.Int64Value(int64(held.CPUs)), types.Int64Value(int64(held.MemoryMiB)), diskSize(held)
 	held.Stopped = held.Stopped && !held.Suspended // It is still meant to run, and will when its tenant is resumed.
 	v.Stopped, v.State, v.GroupIDs = types.BoolValue(held.Stopped), types.StringValue(string(held.State)), setOf(held.Groups)
+	v.ResizePending = types.BoolNull()
+	if held.ResizePending {
+		v.ResizePending = types.BoolValue(true)
+	}
 	warnOfState(c, held)
 	v.Image, v.Zone = foldedText(v.Image, string(held.Image)), foldedText(v.Zone, held.Zone)
 	v.Snapshot = foldedText(v.Snapshot, string(held.FromSnapshot))
@@ -259,6 +266,11 @@ func (v *vm) read(ctx context.Context, c *call) error {
 	}
 	v.Groups = setOf(groups)
 	return v.forgetWrongSeed(ctx, c)
+}
+
+// ignoresStop reports whether the last refresh saw a guest run that had been told to stop.
+func (v *vm) ignoresStop() bool {
+	return v.Stopped.ValueBool() && v.State.ValueString() == string(client.VMRunning)
 }
 
 // warnOfState speaks up if what is seen is not what is wanted, since no plan would show that.
@@ -321,7 +333,7 @@ func (v *vm) update(ctx context.Context, c *call, was *vm) error {
 	// A resize keeps the power as it is. It comes after a stop and before a start, so that the guest boots once at most.
 	edits := []client.Edit{{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: v.patch(was)}}}
 	switch {
-	case v.Stopped.Equal(was.Stopped):
+	case v.Stopped.Equal(was.Stopped) && !was.ignoresStop():
 	case v.Stopped.ValueBool():
 		edits = slices.Insert(edits, 0, client.Edit{StopVM: v.id()})
 	default:
@@ -345,10 +357,10 @@ func (v *vm) patch(was *vm) client.VMPatch {
 	if !v.Name.Equal(was.Name) && !v.Name.IsUnknown() {
 		patch.Name = v.Name.ValueStringPointer()
 	}
-	if !v.CPUs.Equal(was.CPUs) {
+	if !v.CPUs.Equal(was.CPUs) || was.ResizePending.ValueBool() {
 		patch.CPUs = int(v.CPUs.ValueInt64())
 	}
-	if !v.MemoryMiB.Equal(was.MemoryMiB) {
+	if !v.MemoryMiB.Equal(was.MemoryMiB) || was.ResizePending.ValueBool() {
 		patch.MemoryMiB = int(v.MemoryMiB.ValueInt64())
 	}
 	if !v.DiskMiB.Equal(was.DiskMiB) {
@@ -421,6 +433,9 @@ func (v *vm) delete(ctx context.Context, c *call) error {
 		return err
 	case c.successor != nil:
 		return retire(ctx, c, target)
+	}
+	if err := v.checkDeposed(ctx, c, target); err != nil {
+		return err
 	}
 	return c.change(ctx, client.Edit{DeleteVM: target})
 }

@@ -19,7 +19,7 @@ import (
 )
 
 func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
-	v.Unsettled = types.SetNull(types.StringType)
+	v.Unsettled, v.ResizePending = types.SetNull(types.StringType), types.BoolNull()
 	if !v.Name.IsUnknown() && strings.TrimSpace(v.Name.ValueString()) == "" {
 		return errors.New("the VM's name is empty")
 	}
@@ -43,6 +43,9 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 	}
 	if !was.Unsettled.IsNull() || slices.ContainsFunc(was.groups(), func(ref client.GroupID) bool { return p.groupNames.has(string(ref)) }) {
 		v.GroupIDs, v.State = types.SetUnknown(types.StringType), types.StringUnknown()
+	}
+	if was.ResizePending.ValueBool() || was.ignoresStop() {
+		v.State = types.StringUnknown()
 	}
 	if !p.changes {
 		return nil
@@ -193,7 +196,8 @@ func (v *vm) checkReplacement(ctx context.Context, p *planning, target client.VM
 		return nil
 	}
 	if err == nil {
-		return p.replacements.checkTogether(ctx, p.connection, old, *v.knownSpec(ctx, p))
+		runs := p.replaces != "" && v.Stopped.Equal(types.BoolValue(false)) // A namesake may have another successor.
+		return p.replacements.checkTogether(ctx, p.connection, replacement{old, *v.knownSpec(ctx, p), runs})
 	}
 	if sureRefusal(err) == nil {
 		return fmt.Errorf("%w%s\n\nThe VM would be destroyed, and its replacement refused. If other changes of this plan mend that, apply them first, with -target", err, old.advice(err))

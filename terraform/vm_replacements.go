@@ -20,6 +20,14 @@ type replacements struct{ runFolder }
 type replacement struct {
 	Old outgoing
 	New client.VMSpec
+	// Runs says that the new VM's create succeeds only once it runs.
+	Runs bool
+}
+
+// successorRuns says no if it cannot tell, as in the apply of a saved plan.
+func (r replacements) successorRuns(old client.VMID) bool {
+	planned, _ := noteIn[replacement](r.file(string(old)))
+	return planned.Runs
 }
 
 // forget takes back what an earlier plan of the same run has noted, as under `tofu test`.
@@ -32,13 +40,13 @@ func (r replacements) forget(old client.VMID) error {
 
 // checkTogether makes a dry run of one replacement with all that have been planned so far.
 // Each is noted before the others are read, so the last to be planned sees them all.
-func (r replacements) checkTogether(ctx context.Context, c *connection, old outgoing, spec client.VMSpec) error {
-	spec.SSHKeys, spec.UserData = nil, "" // they may be secret, and take no room
-	note, err := json.Marshal(replacement{old, spec})
+func (r replacements) checkTogether(ctx context.Context, c *connection, one replacement) error {
+	one.New.SSHKeys, one.New.UserData = nil, "" // they may be secret, and take no room
+	note, err := json.Marshal(one)
 	if err != nil {
 		return err
 	}
-	if err := r.write(r.file(string(old.ID)), note); err != nil {
+	if err := r.write(r.file(string(one.Old.ID)), note); err != nil {
 		return err
 	}
 	ways, creates, err := r.edits()
@@ -47,7 +55,7 @@ func (r replacements) checkTogether(ctx context.Context, c *connection, old outg
 	}
 	err = c.Check(ctx, append(ways, creates...))
 	if code := client.CodeOf(err); code == client.CodeQuota || code == client.CodeNoCapacity || code == client.CodeNameTaken {
-		return fmt.Errorf("%w%s\n\nThis plan would destroy several VMs, and not all of their replacements could be made. If its other changes mend that, apply them first, with -target", err, old.advice(err))
+		return fmt.Errorf("%w%s\n\nThis plan would destroy several VMs, and not all of their replacements could be made. If its other changes mend that, apply them first, with -target", err, one.Old.advice(err))
 	}
 	return nil // each has passed alone, so any other refusal is of the joint request, which the apply never makes
 }

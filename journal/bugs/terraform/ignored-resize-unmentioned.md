@@ -6,8 +6,10 @@ Found by a model tester of the clients.
 
 **Cause.** A refresh stores the size that is wanted, and warned only if the VM's state was not the wanted one. This VM is running.
 
-**Fix.** A refresh also warns of whatever ails a running VM. It costs no request.
+**Fix.** At first a refresh only warned, and the plan stayed empty. The API now says `resize_pending`, the state keeps that, and the plan shows an update that asks for the size again, and so waits for the guest. An ignored stop had the same empty plan, and is asked for again too.
 
-**What is left.** The plan is still empty, since the API gives the size that the guest has only in words. That is the known issue `terraform-ignored-resize`.
+To store the guest's real size was rejected by argument: a user who then put the old size back would get an empty plan, while the cluster still wanted the new one.
 
-**Test.** `TestKnownAPlanIsEmptyThoughAGuestHasIgnoredItsResize` requires the warning, and expects the empty plan.
+**Cost.** One more field in the API, and one attribute. An apply fails for as long as the guest ignores its button.
+
+**Test.** `TestWhatAGuestHasIgnoredIsAskedForAgain`, in which a proxy plays the guest, and `TestAVMSaysWhetherItHasRunAndHasItsSize`.

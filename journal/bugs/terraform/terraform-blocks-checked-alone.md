@@ -6,10 +6,10 @@ Found by a tester who tried to break the provider's fixes for 0.5.0. Release 0.4
 
 **Cause.** The destroy took an unknown list for an empty one, and each resource was checked alone.
 
-**Fix.** A destroy that comes first refuses a successor that the plan did not wholly know. A run notes each replacement until its create, and both the plan and the destroy check all of those together. Letting the destroy make the new set was rejected by argument: an apply that then ended would leave a set that no state has.
+**Fix.** A destroy that comes first refuses a successor that the plan did not wholly know, and the plan checks its replacements together.
 
-No plan sees that a tainted set is replaced. So one that depends on another stays lifted if that one's destroy is refused, since Terraform then skips its create. Nor is what new or updated sets take counted.
+At first the destroy also made a dry run of all unfinished replacements, and then lifted its set. That set stayed lifted whenever Terraform skipped its create, as it does if anything that it depends on fails. Now the destroy swaps the old blocks for the new in one change, so a refusal lifts nothing. The new ones wait in a set that is named by a digest of the list, which lets a later run take them over too. The dry runs of the apply, and the lock around its creates, are gone.
 
-**Cost.** A run's creates of blocks are committed in turns, and each replacement makes a dry run of all that are unfinished.
+**Cost.** One more read for each create and update. If an apply fails between the two steps and the list is then changed, the waiting set blocks until it is lifted by hand. That apply gives the command.
 
-**Test.** `TestBlocksAreNotLiftedForAListThatIsKnownLate` and `TestBlocksAreNotLiftedForReplacementsThatFitOnlyOneByOne`. `TestKnownTaintedBlocksAreLiftedThoughWhatTheyDependOnIsRefused` shows what is left.
+**Test.** `TestBlocksAreNotLiftedForAListThatIsKnownLate`, `TestBlocksAreNotLiftedForReplacementsThatFitOnlyOneByOne`, `TestTaintedBlocksStayThoughWhatTheyDependOnIsRefused` and `TestBlocksThatWereHandedOverUnsavedAreTakenBack`.

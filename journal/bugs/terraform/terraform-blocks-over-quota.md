@@ -8,7 +8,7 @@ Found by a model tester of the tools of 0.4.0, with real packets.
 
 **Fix.** A plan refuses a list that alone is over the quota, and a replacement that does not fit beside the other sets. Terraform plans a tainted resource as a new one, so the destroy of a replacement also makes a dry run of its successor, and lifts nothing if that fails.
 
-**What is left.** A resource that is renamed with no `moved` block is, to a provider, a destroy and an unrelated create. Only the first check covers it.
+A resource that is renamed with no `moved` block has [a check of its own](terraform-rename-lifted-blocks.md).
 
 **Cost.** One more dry run in a replacement.
 
