@@ -70,7 +70,7 @@ func (g *group) plan(ctx context.Context, p *planning, was *group) error {
 
 func isDefault(name types.String) bool { return fold.Text(name.ValueString()) == defaultGroup }
 
-func (g *group) planDelete(*connection) error {
+func (g *group) planDelete(*call) error {
 	if isDefault(g.Name) && !g.isUnanswered() {
 		return errors.New("the default group cannot be deleted: remove the resource from the state")
 	}

@@ -84,6 +84,11 @@ type succeeding interface {
 	noteForPredecessor(context.Context, *planning) ([]byte, error)
 }
 
+// deletePlanner is a model that has a part in the plan of its destroy.
+type deletePlanner interface{ planDelete(*call) error }
+
+var _ = []deletePlanner{(*group)(nil), (*ruleSet)(nil), (*vm)(nil), (*blockSet)(nil)}
+
 func (p *planning) replaceIf(differs bool, attribute string) {
 	if differs {
 		p.replacing.Append(path.Root(attribute))
@@ -124,7 +129,7 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 		out.Diagnostics = append(in.State.Get(ctx, was), out.Private.SetKey(ctx, successorKey, nil)...)
 	}
 	if in.Plan.Raw.IsNull() {
-		if m, ok := any(was).(interface{ planDelete(*call) error }); ok && was != nil {
+		if m, ok := any(was).(deletePlanner); ok && was != nil {
 			report(&out.Diagnostics, "Cannot plan palisade_"+r.name, m.planDelete(&call{connection: r.connection, diagnostics: &out.Diagnostics}))
 		}
 		return
