@@ -175,6 +175,13 @@ func TestASavedPlanTakesAnAddressFromNoVMThatItDidNotShow(t *testing.T) {
 	}
 }
 
+func TestNoPlanDestroysTheDefaultGroup(t *testing.T) {
+	w := newWorkspace(t)
+	w.write(`resource "palisade_group" "g" { name = "default" }`)
+	w.tofu("import", "palisade_group.g", "default")
+	w.fails("plan", "", "the default group cannot be deleted")
+}
+
 func TestAStopInASuspensionDoesNotPassForDone(t *testing.T) {
 	w := newWorkspace(t)
 	w.apply(vmWith("v", ""))
