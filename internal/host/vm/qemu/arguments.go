@@ -39,6 +39,7 @@ func systemUUID(spec vm.Spec) uuid.UUID {
 //
 // The disks are a graph that is spelt out in full, so QEMU probes no format and
 // follows no file name that an image may hold.
+// Any write that fails pauses the guest. By default only ENOSPC would, and a quota gives EDQUOT.
 func arguments(spec vm.Spec, base baseFormat, accel accelerator, m model) []string {
 	mac := spec.ID.MAC()
 	node := func(name string, fd int, options string) string {
@@ -67,7 +68,7 @@ func arguments(spec vm.Spec, base baseFormat, accel accelerator, m model) []stri
 		"-chardev", "stdio,id=console,signal=off", "-serial", "chardev:console",
 		"-chardev", fmt.Sprintf("socket,id=monitor,fd=%d,server=on,wait=off", monitorFD), "-mon", "monitor,mode=control",
 		"-blockdev", node("seed", seedFD, readOnlyRaw),
-		"-device", "virtio-blk-pci,bootindex=0,drive=" + bootNode, "-device", "virtio-blk-pci,drive=seed",
+		"-device", "virtio-blk-pci,werror=stop,bootindex=0,drive=" + bootNode, "-device", "virtio-blk-pci,drive=seed",
 		"-netdev", fmt.Sprintf("tap,id=net,fd=%d", tapFD),
 		"-device", fmt.Sprintf("virtio-net-pci,netdev=net,romfile=,mac=%s", net.HardwareAddr(mac[:])),
 	}

@@ -65,7 +65,7 @@ const (
 func rescueArguments(rescue *vm.Rescue) []string {
 	args := []string{"-boot", "strict=on", "-action", "reboot=shutdown", "-device", "pcie-root-port,chassis=1,id=" + ownSlot}
 	if rescue.AttachAtBoot {
-		args = append(args, "-device", fmt.Sprintf("virtio-blk-pci,id=%s,bus=%s,drive=%s,serial=%s", ownDevice, ownSlot, diskNode, ownSerial))
+		args = append(args, "-device", fmt.Sprintf("virtio-blk-pci,werror=stop,id=%s,bus=%s,drive=%s,serial=%s", ownDevice, ownSlot, diskNode, ownSerial))
 	}
 	return args
 }
@@ -82,7 +82,7 @@ func (g *guest) attachOwnDisk(ctx context.Context) {
 		var devices []property
 		q.failed = q.run("qom-list", object{"path": "/machine/peripheral"}, &devices)
 		if !slices.Contains(devices, property{ownDevice}) {
-			q.do("device_add", object{"driver": "virtio-blk-pci", "id": ownDevice, "bus": ownSlot, "drive": q.topNode(), "serial": ownSerial})
+			q.do("device_add", object{"driver": "virtio-blk-pci", "werror": "stop", "id": ownDevice, "bus": ownSlot, "drive": q.topNode(), "serial": ownSerial})
 		}
 		if err := cmp.Or(q.failed, g.throttle(q)); err != nil {
 			return err

@@ -88,7 +88,7 @@ func (g *guest) readState(q *qmp) runState {
 		g.ending = state
 	}
 	if paused := state == stateIOError; state != "" && paused != g.paused.Swap(paused) && paused {
-		g.log.Warn("the store is full, so a guest is paused")
+		g.log.Warn("the store is full or fails its writes, so a guest is paused")
 	}
 	return state
 }

@@ -1,0 +1,36 @@
+package qemu
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// QEMU's own fault injector stands in for a file system with a quota, since few kernels can mount one with no other tools.
+func TestAStoreThatIsOverItsQuotaPausesAGuest(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x6c, image, "while dd if=/dev/urandom of=/disk/data bs=4096 count=1 conv=fsync 2>/dev/null; do echo written; sleep 0.2; done; echo a write has failed")
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "written")
+	g := h.find(spec.ID)
+	must(t, g.talk(t.Context(), func(q *qmp) error {
+		q.do("blockdev-add", object{"node-name": "quota", "driver": "raw", "file": object{
+			"driver": "blkdebug", "image": diskNode, "inject-error": []object{{"event": "write_aio", "iotype": "write", "errno": int(syscall.EDQUOT)}},
+		}})
+		q.replug(diskNode, "quota")
+		return nil
+	}))
+	failed := func() bool { return strings.Contains(h.awaitConsole(spec.ID, ""), "a write has failed") }
+	eventually(t, func() (bool, any) { return g.paused.Load() || failed(), h.List() })
+	before := strings.Count(h.awaitConsole(spec.ID, ""), "written")
+	must(t, g.talk(t.Context(), func(q *qmp) error { q.replug("quota", diskNode); return nil }))
+	eventually(t, func() (bool, any) {
+		return failed() || strings.Count(h.awaitConsole(spec.ID, ""), "written") > before+1, h.List()
+	})
+	if failed() {
+		t.Fatal("the guest got an I/O error")
+	}
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Running})
+}
