@@ -57,9 +57,9 @@ func (r *Run) disownFile(path string) bool {
 }
 
 // markAsOld leaves a file alone that does not claim to be the disk. One that cannot be written cannot boot either.
-func (r *Run) markAsOld(file pinned) {
-	if generationOf(file.path(), r.mark.disk) != 0 {
-		_ = putMark(file.path(), mark{disk: r.mark.disk})
+func (p *pulser) markAsOld(file pinned) {
+	if generationOf(file.path(), p.disk) != 0 {
+		_ = putMark(file.path(), mark{disk: p.disk})
 	}
 }
 

@@ -116,7 +116,7 @@ func (s *Store) list() ([]*Disk, error) {
 			if taken[d.Disk] {
 				d.Disk, d.listed = d.idByPlace(), false
 			}
-			if d.Generation < known.Disks[d.Disk.String()] {
+			if d.Generation < known.Disks[d.Disk.String()] || s.isBehindAnchor(d) {
 				d.Generation = 0
 			}
 			taken[d.Disk], disks = true, append(disks, d)

@@ -89,5 +89,5 @@ func (s *Store) readHighest(of id.Store) (h highest) {
 // forgetCopies takes the operator's word that what is in the store's place is the store.
 func (s *Store) forgetCopies() error {
 	s.disowned = nil
-	return os.RemoveAll(s.highestPath())
+	return errors.Join(os.RemoveAll(s.highestPath()), os.RemoveAll(s.anchorsDir()))
 }

@@ -75,13 +75,13 @@ func readHeader(path string) (header, error) {
 // All else is synced first, since a survey may report the mark as soon as it is written.
 func writeMark(path string, m mark) error {
 	h, err := readHeader(path)
-	if err == nil && h.pulse != 0 {
-		err = writePulse(path, 0)
-	}
 	if err := cmp.Or(err, syncFile(path)); err != nil {
 		return err
 	}
-	return putMark(path, m)
+	if err := putMark(path, m); err != nil || h.pulse == 0 {
+		return err
+	}
+	return writePulse(path, 0) // Under the former generation, that would pass for a copy.
 }
 
 // putMark syncs only the mark.

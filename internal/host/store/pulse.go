@@ -5,14 +5,14 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // A pulse is a count in the header of a running guest's layer. It keeps rising, so a copy of the same run that is written
-// over the file takes it back. Zero proves nothing: that is what QEMU read, and QEMU may write its own copy of the header back.
-//
-// No pulse is synced, since none is compared once its QEMU has gone.
+// over the file takes it back. The agent raises it, and so does the guest's Sentry, which needs no agent.
 type pulse uint64
 
 const (
@@ -20,70 +20,101 @@ const (
 	pulseLength    = 8
 )
 
-// lastPulse is kept for the next agent. It lies beside the store, where no copy of the guest's folder takes it back too.
+// lastPulse is how far a layer is known to have come. It is noted beside the store, where no copy of the guest's folder takes it back too.
 type lastPulse struct {
 	Generation vm.Generation
 	Pulse      pulse
 }
 
-func (s *Store) pulsePath(of id.Disk) string {
-	return filepath.Join(filepath.Clean(s.dir)+"-pulses", of.String())
+func (s *Store) pulsesDir() string { return filepath.Clean(s.dir) + "-pulses" }
+
+// pulsePath has the note for the next agent. It is not synced, and counts only while the guest's QEMU lives.
+func (s *Store) pulsePath(of id.Disk) string { return filepath.Join(s.pulsesDir(), of.String()) }
+
+// readLastPulse is zero if there is no note.
+func readLastPulse(path string) (last lastPulse) {
+	saved, _ := os.ReadFile(path)
+	_, _ = binary.Decode(saved, be, &last)
+	return last
+}
+
+func (last lastPulse) note(path string, flags int) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flags, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return binary.Write(file, be, last)
+}
+
+// pulser follows the layer of one boot.
+type pulser struct {
+	folder, layer pinned
+	// disk is zero for a guest that a release before 0.4.0 started.
+	disk id.Disk
+	last lastPulse
+}
+
+func newPulser(folder, layer pinned) pulser {
+	h, _ := readHeader(layer.path()) // A file with no header has no mark either.
+	return pulser{folder, layer, h.mark.disk, lastPulse{Generation: h.mark.generation}}
 }
 
 func (r *Run) recallPulse() {
-	h, _ := readHeader(r.layer.path()) // A file with no header has no mark either.
-	r.mark, r.pulse = h.mark, h.pulse
-	path := r.store.pulsePath(r.mark.disk)
-	_ = os.Mkdir(filepath.Dir(path), 0o700) // As a rule it is there.
-	saved, _ := os.ReadFile(path)           // There is none before the first pulse.
-	var last lastPulse
-	if _, err := binary.Decode(saved, be, &last); err == nil && last.Generation >= r.mark.generation {
-		r.mark.generation, r.pulse = last.Generation, last.Pulse
+	if last := readLastPulse(r.store.pulsePath(r.disk)); last.Generation >= r.last.Generation {
+		r.last = last
 	}
 }
 
 // Pulse reports whether the layer is still what its guest has written. If it is not, it never boots again.
 func (r *Run) Pulse() (intact bool) {
-	if r.isOverwritten() {
-		return false
-	}
-	// A store that takes no pulse takes no copy either.
-	if r.mark == (mark{}) || writePulse(r.layer.path(), r.pulse+1) != nil {
+	return r.verify(func(h header) {
+		if r.beat(h) {
+			_ = r.last.note(r.store.pulsePath(r.disk), 0) // The next agent can go by the header.
+		}
+	})
+}
+
+// verify marks a copy as old, or else passes the header on, while no other pulser runs.
+// It waits for a file that has been truncated to get its new header, and leaves the count to a pulser that is at work.
+func (p *pulser) verify(then func(header)) (intact bool) {
+	lock, err := os.Open(p.folder.path())
+	if err != nil {
 		return true
 	}
-	r.pulse++
-	if file, err := os.OpenFile(r.store.pulsePath(r.mark.disk), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
-		_ = binary.Write(file, be, lastPulse{r.mark.generation, r.pulse}) // The next agent can go by the header.
-		file.Close()
-	}
-	return true
-}
-
-// isOverwritten waits for a file that has been truncated to get its new header, which it then marks as old.
-func (r *Run) isOverwritten() bool {
-	h, err := readHeader(r.layer.path())
-	if err != nil || r.mark == (mark{}) {
-		return false
-	}
-	if h.mark.disk == r.mark.disk && !r.isAheadOf(h) {
-		return false
-	}
-	r.markAsOld(r.layer)
-	return true
-}
-
-// isAheadOf compares pulses only within a generation, since each boot counts anew, and the Run of a host's shutdown can outlast its boot.
-func (r *Run) isAheadOf(h header) bool {
+	defer lock.Close()
+	alone := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil
+	defer func() { _ = unix.Flock(int(lock.Fd()), unix.LOCK_UN) }() // A child that is being forked shares the lock.
+	h, err := readHeader(p.layer.path())
 	switch {
-	case h.mark.generation != r.mark.generation:
-		return h.mark.generation < r.mark.generation
-	case h.bytes.Extension(pulseExtension) == nil:
-		return r.pulse != 0 && !h.qemuMayRewrite()
+	case err != nil || p.disk == 0:
+	case h.mark.disk != p.disk || h.mark.generation < p.last.Generation || alone && p.last.isAheadOf(h):
+		p.markAsOld(p.layer)
+		return false
+	case alone:
+		then(h)
 	}
-	return h.pulse != 0 && h.pulse < r.pulse
+	return true
 }
 
-// qemuMayRewrite reports whether a running QEMU has cause to write the whole header, which drops an extension that was added after it read that.
+// beat reports whether it has raised the count. A store that takes no pulse takes no copy either.
+func (p *pulser) beat(h header) bool {
+	if h.mark.generation != p.last.Generation || writePulse(p.layer.path(), h.pulse+1) != nil {
+		return false
+	}
+	p.last.Pulse = h.pulse + 1
+	return true
+}
+
+// isAheadOf compares pulses only within a generation, since each boot counts anew, and a pulser can outlast its boot.
+func (last lastPulse) isAheadOf(h header) bool {
+	return h.mark.generation == last.Generation && h.pulse < last.Pulse && (h.pulse != 0 || !h.qemuMayRewrite())
+}
+
+// qemuMayRewrite reports whether a running QEMU has cause to write the whole header, as it read that before the first pulse.
 func (h header) qemuMayRewrite() bool {
 	const (
 		incompatibleAt, dirtyOrCorrupt = 72, 0b11

@@ -17,14 +17,11 @@ const runningFile = "running"
 // A Run is the time for which one QEMU has a disk. Every copy that is taken meanwhile has the disk's own generation, so only
 // the very files that QEMU has open are the disk. A Run keeps to those, whatever takes their place. One goroutine uses it at a time.
 type Run struct {
-	store         *Store
-	vm            id.VM
-	folder, layer pinned
+	store *Store
+	vm    id.VM
 	// within is the store's folder that has the disk. It is nil if that was hidden when the Run was found.
 	within os.FileInfo
-	// mark is the layer's as the guest booted. It is zero for a guest that a release before 0.4.0 started.
-	mark  mark
-	pulse pulse
+	pulser
 }
 
 // pinned is a file or a folder that can be reached wherever it comes to be.
@@ -54,7 +51,7 @@ func (s *Store) Hold(of id.VM, dir string) (*Run, error) {
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
-	r := &Run{store: s, vm: of, folder: folder, layer: layer}
+	r := &Run{store: s, vm: of, pulser: newPulser(folder, layer)}
 	if !r.isInHiddenStore() {
 		r.within = s.folder()
 	}
@@ -95,7 +92,7 @@ func (r *Run) End() error {
 		return err
 	}
 	// Only the very file that was held is raised, or an old copy could catch up with the log.
-	if d.listed && !r.isOverwritten() && sameFile(r.layer.path(), d.Path(LayerFile)) {
+	if d.listed && r.verify(func(header) {}) && sameFile(r.layer.path(), d.Path(LayerFile)) {
 		err = d.Advance()
 	}
 	r.store.mu.Lock()

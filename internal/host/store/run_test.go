@@ -139,18 +139,6 @@ func TestACopyThatIsWrittenOverARunningGuestsFileNeverBoots(t *testing.T) {
 	}
 }
 
-func TestAHeaderThatQEMUWritesBackIsNoCopy(t *testing.T) {
-	r := newRunning(t, "-a")
-	must(t, r.run.End())
-	r.shell("head -c 4096 qemu/$D/disk.qcow2 >header")
-	r.hold(find(t, r.Store, 7).Dir)
-	r.run.Pulse()
-	r.shell("dd if=header of=qemu/$D/disk.qcow2 conv=notrunc")
-	if !r.run.Pulse() {
-		t.Error("the file passes for overwritten")
-	}
-}
-
 func TestACopyIsOldAfterAGuestsEndThatTheLogMissed(t *testing.T) {
 	for script, want := range map[string]string{"rm -r qemu; mv copy qemu": "no store", "cp copy/$D/disk.qcow2 qemu/$D": "no disk"} {
 		r := newRunning(t, "-a")

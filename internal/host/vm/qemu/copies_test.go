@@ -20,6 +20,19 @@ func copyFiles(t *testing.T, from, to string) {
 	must(t, exec.CommandContext(t.Context(), "cp", "-aT", from, to).Run())
 }
 
+func headerOf(t *testing.T, layer string) (start [4096]byte) {
+	file, err := os.Open(layer)
+	must(t, err)
+	defer file.Close()
+	_, err = file.ReadAt(start[:], 0)
+	must(t, err)
+	return start
+}
+
+func awaitPulse(t *testing.T, layer string, since [4096]byte) {
+	eventually(t, func() (bool, any) { return headerOf(t, layer) != since, "no pulse" })
+}
+
 func TestNoCopyOfARunningGuestsDiskPassesForIt(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
 	spec, copied := specOf(0x68, image, ""), filepath.Join(h.cfg.Dir, "copy")
@@ -43,13 +56,34 @@ func TestNoCopyOfARunningGuestsDiskPassesForIt(t *testing.T) {
 
 	t.Log("one is written over it")
 	copyFiles(t, layer, copied)
-	g := h.find(spec.ID)
-	must(t, g.step(t.Context(), func() error { return g.check(t.Context()) }))
+	awaitPulse(t, layer, headerOf(t, copied))
 	must(t, exec.CommandContext(t.Context(), "cp", copied, layer).Run()) // With -a it would unlink a file that has two names.
 	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: reasonOverwritten})
 	if got := h.disk(spec).Generation; got != 0 {
 		t.Errorf("the mix has generation %d", got)
 	}
+}
+
+func TestACopyIsSeenWithNoAgent(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x6b, image, "")
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "boot 1 is up")
+	layer, err := os.OpenFile(h.disk(spec).Path(store.LayerFile), os.O_RDWR, 0)
+	must(t, err)
+	defer layer.Close()
+	h.restartAround(func() {
+		copied := headerOf(t, layer.Name())
+		awaitPulse(t, layer.Name(), copied)
+		eventually(t, func() (bool, any) { // A pulse that is under way may overwrite the count once.
+			if h.disk(spec).Generation == 0 {
+				return true, nil
+			}
+			_, err := layer.WriteAt(copied[:], 0)
+			return false, err
+		})
+	})
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: reasonOverwritten})
 }
 
 func TestACopyThatIsMountedOverAStoreIsNeitherMovedNorBooted(t *testing.T) {

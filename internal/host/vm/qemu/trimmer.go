@@ -3,28 +3,34 @@ package qemu
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/host/store"
 )
 
 // Guests outlive the agent, and so must whatever bounds their files. Each QEMU therefore has a trimmer: this program again, which
-// only trims that QEMU's logs and any scratch file, and ends with it. It reads nothing that a guest has written, and no output passes through it.
+// trims that QEMU's logs and any scratch file, is its disk's store.Sentry, and ends with it. It reads none of a guest's data, and no output passes through it.
 
 const (
 	trimmerName = "palisade-trim"
 	// trimEvery is several times shorter than a guest needs to print vm.MaxConsole bytes, so a log stays under four times that.
 	trimEvery = 50 * time.Millisecond
+	// A copy goes unseen if it is taken and written back within pulseEvery, or taken within anchorEvery of a power cut. An anchor costs two syncs.
+	pulseEvery, anchorEvery = 100 * time.Millisecond, 10 * time.Second
 )
 
 // Any program that has this package can be the trimmer. The logs are its standard output and error, as they are QEMU's.
-// Its standard input is a pipe whose other end only QEMU holds, and its next descriptor is the guest's folder.
+// Its standard input is a pipe whose other end only QEMU holds, and its next descriptor is the guest's folder. Its argument is the store.
 func init() {
 	if os.Args[0] != trimmerName {
 		return
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte(trimmerName), 0) // It would be listed as "exe".
+	go keepSentry(store.Open(os.Args[1]).Sentry("/proc/self/fd/3"))
 	for hungUp := 0; hungUp <= 0; {
 		hungUp, _ = unix.Poll([]unix.PollFd{{Fd: int32(unix.Stdin)}}, int(trimEvery.Milliseconds()))
 		_, _ = trim(os.Stdout), trim(os.Stderr) // The agent trims too, and reports a failure.
@@ -33,15 +39,29 @@ func init() {
 	syscall.Exit(0)
 }
 
+func keepSentry(sentry *store.Sentry) {
+	for {
+		sentry.Anchor()
+		for range anchorEvery / pulseEvery {
+			time.Sleep(pulseEvery)
+			sentry.Pulse()
+		}
+	}
+}
+
 // startTrimmer returns the file that QEMU must inherit. The trimmer ends once no process has that open.
-func startTrimmer(console, errorLog, folder *os.File) (*os.File, error) {
+func startTrimmer(console, errorLog, folder *os.File, storeDir string) (*os.File, error) {
+	storeDir, err := filepath.Abs(storeDir)
+	if err != nil {
+		return nil, err
+	}
 	watched, held, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
 	defer watched.Close()
 	cmd := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{trimmerName}, Dir: "/", Env: []string{"GOMAXPROCS=1"},
+		Path: "/proc/self/exe", Args: []string{trimmerName, storeDir}, Dir: "/", Env: []string{"GOMAXPROCS=1"},
 		Stdin: watched, Stdout: console, Stderr: errorLog, ExtraFiles: []*os.File{folder},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWNET},
 	}

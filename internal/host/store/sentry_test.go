@@ -1,0 +1,74 @@
+package store
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func (r *running) sentry() *Sentry { return Open(r.dir).Sentry(r.run.folder.path()) }
+
+func TestACopyOfABootThatEndedInAPowerCutDoesNotBoot(t *testing.T) {
+	for script, want := range map[string]string{
+		"rm -r qemu; mv copy qemu":                        "no disk",
+		"cp copy/$D/disk.qcow2 qemu/$D":                   "no disk",
+		"dd if=synced of=qemu/$D/disk.qcow2 conv=notrunc": "the newest",
+		"cp -r qemu moved; rm -r qemu; mv moved qemu":     "the newest",
+	} {
+		r := newRunning(t, "-a")
+		r.sentry().Anchor()
+		r.shell("head -c 512 qemu/$D/disk.qcow2 >synced")
+		r.run.Pulse()
+		r.shell(script)
+		r.expect("after "+script, want)
+		if r.want.Store.Adopt = vm.AdoptAnything; r.boots() == "no disk" {
+			t.Errorf("after %s, the operator's word does not count", script)
+		}
+	}
+}
+
+func TestACopyThatIsTakenAndWrittenBackWithNoAgentDoesNotBoot(t *testing.T) {
+	r := newRunning(t, "-a")
+	sentry := r.sentry()
+	r.shell("cp qemu/$D/disk.qcow2 file; echo a later write >>qemu/$D/disk.qcow2")
+	sentry.Pulse()
+	r.shell("cp file qemu/$D/disk.qcow2")
+	sentry.Pulse()
+	r.expect("after a power cut", "no disk")
+	if r.restartAgent(); r.run.Pulse() {
+		t.Error("the file passes for intact")
+	}
+}
+
+func TestACopyFromBeforeABootsFirstPulseDoesNotBoot(t *testing.T) {
+	r := newRunning(t, "-a")
+	must(t, r.run.End())
+	r.hold(find(t, r.Store, 7).Dir)
+	r.shell("cp qemu/$D/disk.qcow2 file; echo a later write >>qemu/$D/disk.qcow2")
+	r.run.Pulse()
+	if r.shell("cp file qemu/$D/disk.qcow2"); r.run.Pulse() {
+		t.Error("the file passes for intact")
+	}
+}
+
+func TestASentryAndAnAgentNeverTakeEachOtherForACopy(t *testing.T) {
+	r := newRunning(t, "-a")
+	sentry := r.sentry()
+	sentry.Anchor()
+	var beside sync.WaitGroup
+	beside.Go(func() {
+		for range 2000 {
+			sentry.Pulse()
+		}
+	})
+	for range 2 {
+		for range 300 {
+			r.run.Pulse()
+		}
+		must(t, r.run.End())
+		r.hold(find(t, r.Store, 7).Dir)
+	}
+	beside.Wait()
+	r.expect("afterwards", "the newest")
+}
