@@ -27,6 +27,8 @@ import (
 const (
 	// partialBase is where a base is written until it is whole.
 	partialBase = "base.partial"
+	// cachedBase is a link to this host's copy of the image, until that has been compared.
+	cachedBase = "base.cached"
 
 	firstRetry, lastRetry = 50 * time.Millisecond, time.Second
 	// stallTimeout ends an attempt whose source has stopped sending, as a paused process does.
@@ -153,7 +155,7 @@ func (c *copying) pullLayer(ctx context.Context, from remote, into *os.File) err
 		return err
 	}
 	defer c.pulls.release()
-	return c.pull(ctx, from, bulk.LayerPath, into)
+	return c.pull(ctx, from, bulk.LayerPath, receiver{file: into})
 }
 
 // takeTurn does not hold the wait for a slot against the source.
@@ -169,26 +171,19 @@ func (c *copying) obtainBase(ctx context.Context, from remote, about description
 	if _, err := os.Stat(base); about.Standalone || !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	cached := func() bool {
-		_, err := c.Images.Link(ctx, vm.Image{SHA256: about.Image}, base)
-		return err == nil
-	}
-	if cached() {
-		return nil
-	}
 	if err := c.takeTurn(ctx, c.basePulls); err != nil {
 		return err
 	}
 	defer c.basePulls.release()
-	if cached() {
-		return nil
+	if shared, err := c.shareBase(ctx, from, about, base); shared || err != nil {
+		return err
 	}
 	partial, err := os.OpenFile(filepath.Join(filepath.Dir(base), partialBase), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return storeError{err}
 	}
 	defer partial.Close()
-	if err := c.pull(ctx, from, bulk.BasePath, partial); err != nil {
+	if err := c.pull(ctx, from, bulk.BasePath, receiver{file: partial}); err != nil {
 		return err
 	}
 	if err := errors.Join(os.Rename(partial.Name(), base), fsync.Dir(filepath.Dir(base))); err != nil {
@@ -198,10 +193,37 @@ func (c *copying) obtainBase(ctx context.Context, from remote, about description
 	return nil
 }
 
-func (c *copying) pull(ctx context.Context, from remote, path string, file *os.File) error {
-	r := receiver{file: file, progress: func(done, total int64) {
+// shareBase takes this host's copy of the image, if that is the source's byte for byte. An image's checksum does not prove
+// that: it is of the published file, which each host has converted for itself, under whatever release it ran then.
+func (c *copying) shareBase(ctx context.Context, from remote, about description, base string) (shared bool, _ error) {
+	candidate := filepath.Join(filepath.Dir(base), cachedBase)
+	defer os.Remove(candidate)
+	if _, lacking := c.Images.Link(ctx, vm.Image{SHA256: about.Image}, candidate); lacking != nil {
+		return false, ctx.Err()
+	}
+	file, err := os.Open(candidate)
+	if err != nil {
+		return false, storeError{err}
+	}
+	defer file.Close()
+	if !about.BaseLost {
+		err = c.pull(ctx, from, bulk.BasePath, receiver{file: file, compares: true})
+	}
+	if _, unread := errors.AsType[storeError](err); unread || errors.Is(err, errDiffers) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	if err := os.Rename(candidate, base); err != nil {
+		return false, storeError{err}
+	}
+	return true, nil
+}
+
+func (c *copying) pull(ctx context.Context, from remote, path string, r receiver) error {
+	r.progress = func(done, total int64) {
 		c.tell(bulk.Progress{Image: path == bulk.BasePath, Done: done, Total: total})
-	}}
+	}
 	began := time.Now()
 	if err := r.survey(ctx); err != nil {
 		return err

@@ -51,6 +51,20 @@ func TestAMoveBringsItsImageOnceAndNeedsNoURL(t *testing.T) {
 	}
 }
 
+func TestAMoveKeepsItsImagesBytesWhateverTheTargetHasCached(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"qemu-img resize -q --shrink base 7M", "qemu-io -c 'write -q -P 9 7M 512' base"} {
+		from, to, image := newHost(t), newHost(t), strings.Repeat("a", 64)
+		neighbour := to.give(9, image, onImage+"; "+fault+"; cp base before")
+		to.Images.Offer(image, neighbour.Path(store.BaseFile), true)
+		d := from.give(1, image, onImage)
+		orderCopy(from, 1, to, 2, true)
+		must(t, to.Fill(t.Context(), 2))
+		same(t, chain(d), chain(to.disk(2)))
+		must(t, exec.Command("cmp", neighbour.Path(store.BaseFile), neighbour.Path("before")).Run())
+	}
+}
+
 func TestARescueDiskMovesWithItsVMsOwn(t *testing.T) {
 	t.Parallel()
 	from, to := newHost(t), newHost(t)

@@ -23,6 +23,8 @@ type description struct {
 	Image string
 	// BaseVerified says that its base is still as this host's cache verified it.
 	BaseVerified bool
+	// BaseLost says that it has no base any more, so that it would boot on any copy of its image.
+	BaseLost bool
 	// Rescue is nil unless its folder holds a whole rescue disk.
 	Rescue *rescueDescription
 }
@@ -54,7 +56,7 @@ func (s *Service) describe(x *exchange, request bulk.DiskRequest) error {
 		return err
 	}
 	base, err := os.Stat(d.Path(store.BaseFile))
-	return x.answer(description{Standalone: d.Standalone(), Image: d.Image(), BaseVerified: err == nil && images.Verified(base), Rescue: s.describeRescue(d)})
+	return x.answer(description{Standalone: d.Standalone(), Image: d.Image(), BaseVerified: err == nil && images.Verified(base), BaseLost: errors.Is(err, os.ErrNotExist), Rescue: s.describeRescue(d)})
 }
 
 func (s *Service) sendBase(x *exchange, request bulk.DiskRequest) error {

@@ -188,6 +188,8 @@ func (e storeError) Unwrap() error { return e.error }
 type receiver struct {
 	file *os.File
 	have []uint64
+	// compares says that it writes nothing, and fails with errDiffers unless the file is the sender's already.
+	compares bool
 	// progress is told how far into the file it has come.
 	progress func(done, total int64)
 }
@@ -225,6 +227,9 @@ func (r *receiver) receive(ctx context.Context, from io.Reader) error {
 	if err := binary.Read(from, order, &length); err != nil {
 		return err
 	}
+	if r.compares {
+		return r.compare(from, length)
+	}
 	return r.take(ctx, length, func(c *chunk) error {
 		if err := binary.Read(from, order, &c.frame); err != nil || c.Chunk == lastFrame {
 			return err
@@ -234,6 +239,25 @@ func (r *receiver) receive(ctx context.Context, from io.Reader) error {
 		}
 		return c.eachRun(c.Blocks, func(run []byte, _ int64) error { _, err := io.ReadFull(from, run); return err })
 	})
+}
+
+var errDiffers = errors.New("the two hosts' files differ")
+
+// compare relies on the sender's having a frame for each chunk that the receiver has listed.
+func (r *receiver) compare(from io.Reader, length int64) error {
+	if info, err := r.file.Stat(); err != nil || info.Size() != length {
+		return errDiffers
+	}
+	for {
+		var c chunk
+		if err := binary.Read(from, order, &c.frame); err != nil || c.Chunk == lastFrame {
+			return err
+		}
+		if !c.isIn(r.have) {
+			return errDiffers
+		}
+		r.progress(min(c.offset()+chunkBytes, length), length)
+	}
 }
 
 // take is receive for the chunks that next gives, up to the lastFrame.
