@@ -22,17 +22,17 @@ func (d *decision) indexFolders() {
 // decideStore works out whether the store is the log's. It says why if it is not.
 func (d *decision) decideStore(unadoptable string) {
 	want, found := d.want.Store, d.seen.Store
-	var problem string
+	var problem, cause string // A cause may name a path, or another tenant's VM.
 	switch {
 	case want.Admits(found):
 	case found.Unreadable != "" && want.Adopt != vm.AdoptAnything:
-		problem = "cannot be read: " + found.Unreadable
+		problem, cause = "cannot be read", ": "+found.Unreadable
 	case want.Adopt != 0:
 		d.do(Action{Task: Adopt})
 		if unadoptable == "" {
 			return
 		}
-		problem = "cannot be adopted: " + unadoptable
+		problem, cause = "cannot be adopted", ": "+unadoptable
 	case found.ID == 0:
 		problem = "is not in qemu/, which may lack its mount"
 	case found.ID != want.ID:
@@ -41,7 +41,7 @@ func (d *decision) decideStore(unadoptable string) {
 		problem = "is an old copy, so qemu/ may lack its mount"
 	}
 	if problem != "" {
-		d.Store.Problem, d.fault = "its store "+problem, "its host's store "+problem
+		d.Store.Problem, d.fault = "its store "+problem+cause, "its host's store "+problem
 		return
 	}
 	d.trusted = true

@@ -145,6 +145,9 @@ func (s *Store) Attach(spec vm.DiskSpec) error {
 	if err != nil {
 		return err
 	}
+	if d.unread != nil {
+		return errors.New(d.Damage)
+	}
 	if d.Tenant != spec.Tenant || d.VM != spec.VM || !d.listed {
 		d.Tenant, d.VM = spec.Tenant, spec.VM
 		if err := d.removeAllBut(manifestFile, LayerFile, BaseFile); err != nil {

@@ -52,6 +52,8 @@ type Disk struct {
 	manifest manifest
 	// listed says that the folder has its manifest. Otherwise that was worked out from its other files.
 	listed bool
+	// unread is why that manifest could not be read. It may be sound, and must not be replaced.
+	unread error
 }
 
 // Path is that of a file in its folder.
@@ -142,7 +144,7 @@ func readFolder(dir string, of id.VM, attached bool) (*Disk, error) {
 	}
 	err := settings.Read(d.Path(manifestFile), format, &d.manifest)
 	d.Disk, d.listed = id.ParseDisk(d.manifest.Disk)
-	if isUnread(err) {
+	if isUnread(err) && !d.identifyByMark(err) {
 		return nil, err
 	}
 	if d.listed {
@@ -153,13 +155,31 @@ func readFolder(dir string, of id.VM, attached bool) (*Disk, error) {
 	d.inspect()
 	d.InRun = !missing(d.Path(runningFile))
 	if err := d.readRescue(); err != nil {
-		return nil, err
+		d.Damage = unreadable(rescueFile, err)
+	}
+	if d.unread != nil {
+		d.Damage = unreadable(manifestFile, d.unread)
 	}
 	d.Verdict, err = readVerdict(d.Dir)
 	if err != nil {
 		return nil, err
 	}
 	return d, nil
+}
+
+// identifyByMark keeps a manifest that cannot be read from hiding the store's other disks. Nothing may guess which disk a folder is, or that would seem to be absent.
+func (d *Disk) identifyByMark(unread error) bool {
+	layer, _ := readHeader(d.Path(LayerFile))
+	d.Disk, d.listed, d.unread = layer.mark.disk, true, unread
+	return d.Disk != 0
+}
+
+// unreadable leaves the path out, since the VM's tenant may come to see it.
+func unreadable(file string, err error) string {
+	if ofFile, ok := errors.AsType[*fs.PathError](err); ok {
+		err = ofFile.Err
+	}
+	return fmt.Sprintf("its file %s cannot be read: %v", file, err)
 }
 
 // isUnread reports whether a file is there, but could not be read. Such a file may be sound, and must not be taken for a missing or a damaged one.
@@ -201,7 +221,7 @@ func (d *Disk) inspect() {
 	case errors.Is(err, fs.ErrNotExist):
 		d.Damage = "its file " + LayerFile + " is gone"
 	case err != nil:
-		d.Damage = fmt.Sprintf("its file %s cannot be read: %v", LayerFile, err)
+		d.Damage = unreadable(LayerFile, err)
 	case layer.mark.disk == d.Disk:
 		d.Generation = layer.mark.generation
 	case layer.mark.disk != 0 || !d.manifest.Unmarked:

@@ -69,6 +69,9 @@ func (l *leaving) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if disk.Damage != "" {
+		return errors.New("its disk is unusable: " + disk.Damage)
+	}
 	if err := l.introduce(ctx, disk); err != nil {
 		return err
 	}
