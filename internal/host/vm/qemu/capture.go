@@ -185,7 +185,8 @@ func (q *qmp) holdInstant(scratch, listener *os.File) error {
 	q.do("add-fd", object{"fdset-id": scratchSet}, scratch)
 	q.do("blockdev-add", object{"node-name": scratchNode, "driver": "file", "filename": fmt.Sprint("/dev/fdset/", scratchSet), "locking": "off", "discard": "unmap"})
 	q.do("blockdev-add", object{
-		"node-name": filterNode, "driver": "copy-before-write", "file": diskNode, "target": scratchNode, "on-cbw-error": "break-snapshot", "discard": "unmap",
+		"node-name": filterNode, "driver": "copy-before-write", "file": diskNode, "target": scratchNode, "on-cbw-error": "break-snapshot",
+		"discard": "ignore", // The filter would give even unwritten clusters room in the scratch file first. A guest's discard is only a hint.
 	})
 	q.replug(diskNode, filterNode)
 	q.do("blockdev-add", object{"node-name": instantNode, "driver": "snapshot-access", "file": filterNode, "discard": "unmap"})

@@ -81,6 +81,7 @@ func TestAnInstantStandsWhateverTheGuestWritesOrDiscards(t *testing.T) {
 		if at%(8<<20) == 0 {
 			d.io("discard -q %d 3M", anywhere(1<<20))
 			d.io("discard -q %d 2M", at)
+			d.io("write -q -z -u %d 2M", at)
 		}
 		read := make([]byte, 1<<20)
 		filled, err := held.ReadData(read, int64(at))
@@ -90,6 +91,17 @@ func TestAnInstantStandsWhateverTheGuestWritesOrDiscards(t *testing.T) {
 	}
 	must(t, d.converse(t.Context(), patience, (*qmp).releaseInstant))
 	d.io("write -q 0 1M")
+}
+
+func TestAGuestsTrimTakesNoRoomInTheScratchFile(t *testing.T) {
+	d := startBareDisk(t, 16)
+	var held instant
+	must(t, d.hold(t.Context(), &held, int64(len(d.content)), 1<<40))
+	defer held.close()
+	d.io("discard -q 8M 8M")
+	if room := roomOf(held.scratch.stat()); room > 1<<20 {
+		t.Errorf("it takes %d bytes", room)
+	}
 }
 
 func TestAScratchFileThatCannotBeWrittenCostsTheInstantAndNoWrite(t *testing.T) {
