@@ -57,7 +57,7 @@ func (d *decision) decideVM(spec *vm.Spec) {
 	}
 	s := d.listed[spec.ID]
 	switch phase, reason := reached(spec, s); {
-	case d.hasLeft(spec):
+	case d.hasLeft(spec) || s.BootUnknown && !spec.Stopped:
 	case s.Phase == vm.Running && s.Reason == vm.Arriving:
 		d.step(spec, Resume)
 	case phase != 0:

@@ -52,3 +52,9 @@ func TestADeafGuestOnAKeptDiskYieldsToThatDisksForce(t *testing.T) {
 	k.end(nil)
 	k.after(0, "set aside 7!", off)
 }
+
+func TestAGuestOfAnUnknownBootIsOnlyStoppedIfItsVMIs(t *testing.T) {
+	k := &tracked{scene: newScene(), t: t}
+	k.after(0, "", force, func(s *scene) { s.seen.VMs[0].Boot, s.seen.VMs[0].BootUnknown = 0, true })
+	k.after(0, "cut power 7!", stop, force)
+}

@@ -113,6 +113,8 @@ type Status struct {
 	Since int64 `cbor:"71,keyasint,omitempty"`
 	// Size is what the VM was started with, if its driver knows. Agents leave it out of their reports.
 	Size Size `cbor:"72,keyasint,omitzero"`
+	// BootUnknown says that its driver knows only that it runs. Agents then say nothing of it, unless it is to stop.
+	BootUnknown bool `cbor:"74,keyasint,omitempty"`
 	// Rescue is the one that the VM was started in, if any. Agents leave that out too.
 	Rescue RescueID `cbor:"410,keyasint,omitempty"`
 }

@@ -30,6 +30,11 @@ func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
 	if found.ID != 0 && d.store.Spare() < 0 {
 		d.images.Evict()
 	}
+	for _, s := range d.List() {
+		if s.BootUnknown {
+			found.Problem = "it cannot read the " + recordFile + " of a running guest, which can only be stopped until then"
+		}
+	}
 	if err := findTools(); err != nil {
 		found.Problem = "it cannot run QEMU: " + err.Error()
 	}

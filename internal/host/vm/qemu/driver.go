@@ -176,7 +176,7 @@ func (d *Driver) List() []vm.Status {
 	list := make([]vm.Status, 0, len(d.guests))
 	for _, g := range d.guests {
 		r := g.record.Load()
-		status := vm.Status{ID: g.id, Boot: r.Boot, Phase: r.Phase, Reason: r.Reason, Instance: r.instance, Size: r.Size, Rescue: r.Rescue}
+		status := vm.Status{ID: g.id, Boot: r.Boot, Phase: r.Phase, Reason: r.Reason, Instance: r.instance, Size: r.Size, Rescue: r.Rescue, BootUnknown: r.unread}
 		if r.Phase == vm.Running && r.DiskWithheld {
 			status.Reason = cmp.Or(r.Reason, vm.DiskWithheld)
 		}

@@ -89,21 +89,14 @@ func (g *guest) adopt(hasPort bool) {
 	if hasPort && !g.alive() {
 		g.findHome()
 	}
-	g.loadRecord()
-	saved, alive := *g.record.Load(), g.alive()
-	r := g.note(func(r *record) {
-		switch {
-		case r.Phase == vm.Running && alive:
-		case alive || hasPort && r.Phase == vm.Stopped || r.Phase == vm.Crashed && r.PID != 0: // 0.3.0 kept the last phase during a start
-			r.Phase, r.Reason = vm.Failed, reasonInterrupted
-		case r.Phase != vm.Running:
-		case r.Stopping || g.halted() || r.HostBoot != g.driver.hostBoot:
-			r.Phase = vm.Stopped
-		default:
-			r.Phase, r.Reason = vm.Crashed, reasonDied
-			g.log.Error(reasonDied, "output", g.lastError(errors.New("none")))
-		}
-	})
+	if !g.loadRecord() && g.alive() {
+		g.log.Error("cannot read the record of a guest, which is left to run")
+		g.note(func(r *record) { r.Phase, r.unread = vm.Running, true })
+		g.watch()
+		return
+	}
+	saved := *g.record.Load()
+	r := g.correctRecord(hasPort)
 	if r == saved && r.Phase != vm.Running && !hasPort {
 		return
 	}
@@ -117,6 +110,32 @@ func (g *guest) adopt(hasPort bool) {
 			g.log.Error("cannot take over a guest", "err", err)
 		}
 	})
+}
+
+// correctRecord brings an earlier agent's record to what the machine shows.
+func (g *guest) correctRecord(hasPort bool) record {
+	alive := g.alive()
+	return g.note(func(r *record) {
+		switch {
+		case r.Phase == vm.Running && alive:
+		case alive || hasPort && r.Phase == vm.Stopped || r.Phase == vm.Crashed && r.PID != 0: // 0.3.0 kept the last phase during a start
+			r.Phase, r.Reason = vm.Failed, reasonInterrupted
+		case r.Phase != vm.Running:
+		case r.Stopping || g.halted() || r.HostBoot != g.driver.hostBoot:
+			r.Phase = vm.Stopped
+		default:
+			r.Phase, r.Reason = vm.Crashed, reasonDied
+			g.log.Error(reasonDied, "output", g.lastError(errors.New("none")))
+		}
+	})
+}
+
+// adoptLate is the rest of adopt, for a guest whose record has only now been read.
+func (g *guest) adoptLate(ctx context.Context, stopping bool) error {
+	g.stopWatching()
+	g.note(func(r *record) { r.Stopping = r.Stopping || stopping })
+	g.correctRecord(true)
+	return g.resume(ctx)
 }
 
 func (g *guest) resume(ctx context.Context) error {
@@ -230,6 +249,13 @@ func (g *guest) whileItRuns() context.Context {
 	return ctx
 }
 
+func (g *guest) stopWatching() {
+	for _, cancel := range g.unwatch {
+		cancel()
+	}
+	g.unwatch = nil
+}
+
 // watch notices the guest's end.
 func (g *guest) watch() {
 	ctx := g.whileItRuns()
@@ -261,7 +287,7 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 	}
 	if err := g.update(func(r *record) {
 		r.Phase, r.Reason, r.PID = phase, reason, 0
-		r.Stopping, r.Pressed, r.Arriving, r.Mirrored = false, false, false, false
+		r.Stopping, r.Pressed, r.Arriving, r.Mirrored, r.unread = false, false, false, false, false
 	}); err != nil {
 		g.log.Warn("cannot save a guest's record", "err", err)
 	}
@@ -279,10 +305,8 @@ func (g *guest) cutPower(ctx context.Context) error {
 	if err := g.driver.cfg.Network.Unplug(g.id); err != nil {
 		return err
 	}
-	for _, cancel := range g.unwatch {
-		cancel()
-	}
-	g.unwatch, g.dhcp, g.button, g.buttonEnabledAt = nil, nil, nil, time.Time{}
+	g.stopWatching()
+	g.dhcp, g.button, g.buttonEnabledAt = nil, nil, time.Time{}
 	g.paused.Store(false)
 	g.ending, g.unsettled, g.mayHoldInstant, g.throttledTo = "", false, false, vm.Limits{}
 	_ = os.Remove(g.path(scratchFile)) // As a rule there is none.

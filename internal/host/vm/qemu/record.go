@@ -56,6 +56,8 @@ type record struct {
 	HostBoot string `json:"host_boot"`
 	// instance is what the disk's manifest says.
 	instance vm.Instance
+	// unread says that its QEMU lives, and that nothing else is known, since the saved record gives an error. That must not be replaced.
+	unread bool
 }
 
 // outline has what the target of a live move must know of the record. A request to shut down that is still in hand has been
@@ -68,10 +70,14 @@ func (r *record) outline(now time.Time) outline {
 	return about
 }
 
-// loadRecord keeps the guest's present record if none can be read. The guest is then restarted on its disk.
-func (g *guest) loadRecord() {
+// loadRecord keeps the guest's present record if the saved one is missing or damaged. The guest is then restarted on its disk.
+// It also keeps it if the file gives an error, and then reports that it has not been read.
+func (g *guest) loadRecord() (read bool) {
 	var r record
 	data, err := os.ReadFile(g.path(recordFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
 	if err == nil {
 		err = json.Unmarshal(data, &r)
 	}
@@ -82,8 +88,9 @@ func (g *guest) loadRecord() {
 		r.instance = g.record.Load().instance
 		g.record.Store(&r)
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		g.log.Error("ignoring a guest's record, which cannot be read", "err", err)
+		g.log.Error("ignoring a guest's record, which is damaged", "err", err)
 	}
+	return true
 }
 
 // note edits the record in memory.
@@ -96,8 +103,9 @@ func (g *guest) note(edit func(*record)) record {
 
 // update edits the record. The edit stands in memory even if it cannot be saved.
 func (g *guest) update(edit func(*record)) error {
-	data, err := json.Marshal(g.note(edit))
-	if err != nil {
+	r := g.note(edit)
+	data, err := json.Marshal(r)
+	if err != nil || r.unread {
 		return err
 	}
 	return renameio.WriteFile(g.path(recordFile), data, 0o600, renameio.WithTempDir(g.folder()))

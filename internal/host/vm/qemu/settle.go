@@ -41,7 +41,7 @@ func (g *guest) findPlace(ctx context.Context) place {
 	switch {
 	case g.record.Load().Arriving:
 		return placeArriving
-	case g.offer != nil:
+	case g.offer != nil || g.record.Load().unread:
 		return placeUndecided
 	case g.unsettled:
 		return g.settle(ctx)

@@ -10,6 +10,9 @@ import (
 
 // check looks after a running guest, and ends its life if that is over.
 func (g *guest) check(ctx context.Context) error {
+	if was := g.record.Load(); was.unread && g.loadRecord() {
+		return g.adoptLate(ctx, was.Stopping)
+	}
 	where := g.findPlace(ctx)
 	if where == placeLeft {
 		return g.end(ctx, vm.Stopped, "")
@@ -23,7 +26,7 @@ func (g *guest) check(ctx context.Context) error {
 		_ = g.driver.cfg.Network.StandBy(g.id, true)
 	}
 	// This comes first, since a QEMU that dies takes its tap along. A driver that closes only lets go of it.
-	unplugged := (g.dhcp == nil || !g.dhcp.wire.Attached()) && g.driver.ctx.Err() == nil
+	unplugged := (g.dhcp == nil || !g.dhcp.wire.Attached()) && g.driver.ctx.Err() == nil && !g.record.Load().unread
 	state, chosen, err := g.steer(ctx, monitorTimeout, where)
 	if state == stateRunning {
 		g.tend(ctx, unplugged)
