@@ -59,13 +59,14 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 	if k.channel == (wire.Channel{}) || q.start.At != 0 && l.replica.lacks(l.edition, q.host, q.start, q.head) {
 		return
 	}
-	limit, elseInRound := l.cfg.MaxUpdate, false
+	limit, elseInRound, choked := l.cfg.MaxUpdate, false, false
 	if k.token == q.token {
 		q.head = max(q.head, k.head)
 		// Only its own rounds are sure to reach the version that the grant needs.
 		if q.from.relay == 0 && l.rounds.sendsTo(slot) {
 			limit, elseInRound = l.limitAlone(slot)
 		}
+		choked = l.rounds.choked(slot)
 	}
 	to, relay, ok := l.wayBack(q.from, q.Addr, k.channel)
 	if !ok {
@@ -74,7 +75,8 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 	u := out.add(to)
 	l.update(u, slot, q.token, q.head, limit, false)
 	partial := l.partialLimit()
-	if q.Small && q.from.relay == 0 {
+	// Every witness relays the same request, so all their answers come down the host's link together.
+	if choked || q.from.relay == 0 && q.Small || q.from.relay != 0 && !q.CutOff {
 		omitBeyondAPacket(u)
 		partial = min(partial, onePacket)
 	} else if u.Omitted && elseInRound {
@@ -82,6 +84,9 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 		l.rounds.wake([]int32{slot}, false)
 	}
 	l.fillOmitted(u, slot, partial)
+	if q.Unanswered > 0 {
+		l.rounds.notePushed(now, slot, len(u.Edits))
+	}
 	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining, Overdue: q.overdue}
 	if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token {
 		l.grant(u.Answer, live.ID)

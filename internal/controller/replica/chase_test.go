@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -64,11 +65,12 @@ func TestASilentRackIsOnlyAskedUntilItAnswers(t *testing.T) {
 	}
 	s.run(timing.Renew)
 	l, head := s.lanes[0], s.state.Ledger().Version()
+	var datagrams [][]byte
 	turn := func() (bytes int) {
 		out := new(Outbox)
 		l.Turn(s.now, out)
 		for _, d := range out.Seal() {
-			bytes += len(d.Data)
+			bytes, datagrams = bytes+len(d.Data), append(datagrams, slices.Clone(d.Data))
 		}
 		s.now = s.now.Add(timing.Beat)
 		return bytes
@@ -94,7 +96,15 @@ func TestASilentRackIsOnlyAskedUntilItAnswers(t *testing.T) {
 
 	channel := l.channelTo(l.rounds.links[slot].host)
 	s.Receive(Datagram{Data: channel.Seal(nil, &wire.Ack{Token: 77, Head: head, Leased: true, Stamp: stamp(l.rounds.clock(s.now))})})
-	if sent := turn() + turn(); sent < lacks {
-		t.Errorf("a host that has answered is sent %d bytes of the %d that it lacks", sent, lacks)
+	datagrams = nil
+	turn()
+	turn()
+	promptsPull := func(datagram []byte) bool {
+		var u wire.Update
+		body, own := channel.Open(datagram)
+		return own && u.Parse(body) == nil && u.Omitted && u.From == head && u.To == s.state.Ledger().Version()
+	}
+	if !slices.ContainsFunc(datagrams, promptsPull) {
+		t.Errorf("a host that has answered is not told to pull the %d bytes that it lacks", lacks)
 	}
 }

@@ -143,6 +143,7 @@ func (l *Lane) receive(now time.Duration, from route, slot int32, datagram []byt
 	if a.Stamp != 0 && age(a.Stamp, now) < max(timing.Retry, 2*l.rounds.patience()) {
 		l.tidings.answered = true
 	}
+	k.noteLink(now, a.SlowLink)
 	awaited := l.rounds.awaits(slot, a)
 	l.rounds.acknowledged(now, slot, a, from)
 	l.note(host, slot, a, awaited)

@@ -86,8 +86,9 @@ type link struct {
 	direct time.Duration
 	// omittedFrom, unless zero, is one more than the head from which the changes did not fit. A newer head may do.
 	omittedFrom id.Version
-	addr        policy.Endpoint // of the latest session
-	bytes       int32           // its part of bytesInFlight
+	pushes
+	addr  policy.Endpoint // of the latest session
+	bytes int32           // its part of bytesInFlight
 	// failures counts the chases since the host last answered promptly. Until it does, it is sent to only alone, with a back-off.
 	failures uint8
 	// unanswered counts those since it last answered at all, up to silentAfter.
@@ -235,7 +236,7 @@ func (s *rounds) enqueue(slot int32, atOnce bool) {
 		if atOnce && (k.omittedFrom != 0 || k.absorbing(s.chasedAt)) {
 			s.enqueuePrompt(slot) // its revocations go ahead of what is large
 		}
-	case atOnce || k.failures > 0:
+	case atOnce || k.failures > 0 || k.slowAt != 0:
 		s.enqueuePrompt(slot)
 	default:
 		s.gather(slot)
@@ -337,13 +338,14 @@ func (s *rounds) inRound(slot int32) bool {
 	k := &s.links[slot]
 	usual := k.failures == 0 && (k.inFlight || s.owes(slot))
 	due := s.marks[slot]&gathered != 0 || s.sendsTo(slot) && k.waitingSince == 0 && s.owes(slot)
-	return k.omittedFrom == 0 && !k.called && (usual || due || k.heavy && k.waitingSince != 0)
+	return k.omittedFrom == 0 && !k.called && !s.choked(slot) && (usual || due || k.heavy && k.waitingSince != 0)
 }
 
 // noteSent records that a host has been sent an update, whose acknowledgement is awaited from now on.
 func (s *rounds) noteSent(now time.Duration, slot int32, u *wire.Update, shared int) {
 	k := &s.links[slot]
 	k.relayed, k.heavy = false, !u.Omitted && len(u.Edits)+len(u.Directory)+shared > s.heavy
+	s.notePushed(now, slot, len(u.Edits)+shared)
 	k.sent, k.sentAt, k.again, k.called, k.omittedFrom = u.To, now, false, false, 0
 	if u.Omitted {
 		k.omittedFrom = u.From + 1

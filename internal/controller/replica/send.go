@@ -100,7 +100,10 @@ func (l *Lane) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	k := &s.links[slot]
 	limit, elseInRound := l.limitAlone(slot)
 	asking, repeats := k.absorbing(now), elseInRound && s.mayRepeat(now, slot)
+	choked := s.choked(slot)
 	switch {
+	case choked:
+		limit, asking = min(limit, onePacket), false
 	case asking:
 		limit = -1
 	case repeats:
@@ -124,7 +127,7 @@ func (l *Lane) sendAlone(now time.Duration, slot int32, out *Outbox) {
 		s.noteSent(now-timing.Step, slot, u, 0)
 		k.heavy = true
 		l.overtake(u, slot)
-	case u.Omitted && k.omittedFrom == 0: // a round can carry more, so neither a lost datagram nor a slow host need cost a pull
+	case u.Omitted && k.omittedFrom == 0 && !choked: // a round can carry more, so neither a lost datagram nor a slow host need cost a pull
 		out.retract()
 		s.gather(slot)
 		return
@@ -195,6 +198,9 @@ func (l *Lane) sendRack(now time.Duration, slots []int32, out *Outbox) {
 	for i, slot := range slots {
 		switch u := l.nextUpdate(now, slot, l.cfg.MaxUpdate, false, out); {
 		case u == nil:
+		case u.Omitted && len(l.sharedEdits(slots[i:i+1])) > wire.MaxUpdate: // a pull costs no more bytes, and is paced
+			s.noteSent(now, slot, u, 0)
+			l.fillOmitted(u, slot, l.partialLimit())
 		case u.Omitted: // as its own relay, it can be sent pieces
 			out.retract()
 			relay, _ = l.recipient(slot)

@@ -18,6 +18,8 @@ type Ack struct {
 	Stamp Stamp
 	// Leased says that a replica has given the filter's latest session a lease.
 	Leased bool
+	// SlowLink says that the host's pulls have found its link too slow for a full update.
+	SlowLink bool
 	// Loading are tenants new to the host. It denies them all traffic until they
 	// are loaded, which clears their revocations but opens none of their grants.
 	// id.Fleet stands for some that a restarted agent cannot name yet.
@@ -148,6 +150,8 @@ func (a *Ack) Reached() id.Version {
 	return max(a.Head, a.Vouches.Head)
 }
 
+const leasedBit, slowLinkBit = 1, 2
+
 func (*Ack) kind() Kind { return KindAck }
 
 func (a *Ack) appendTo(b []byte) []byte {
@@ -156,7 +160,7 @@ func (a *Ack) appendTo(b []byte) []byte {
 
 func (a *Ack) appendListed(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint64(b, uint64(a.Token)), uint32(a.Stamp))
-	b = binary.AppendUvarint(append(b, flag(a.Leased, 1)), uint64(a.Head))
+	b = binary.AppendUvarint(append(b, flag(a.Leased, leasedBit)|flag(a.SlowLink, slowLinkBit)), uint64(a.Head))
 	b = binary.AppendUvarint(b, uint64(len(a.Loading)))
 	for _, t := range a.Loading {
 		b = append(binary.AppendUvarint(b, uint64(t)), flag(slices.Contains(a.Shed, t), 1))
@@ -165,7 +169,9 @@ func (a *Ack) appendListed(b []byte) []byte {
 }
 
 func (a *Ack) read(r *reader) {
-	*a = Ack{Token: id.Token(r.fixed(8)), Stamp: Stamp(r.fixed(4)), Leased: r.fixed(1) != 0, Head: id.Version(r.varint())}
+	*a = Ack{Token: id.Token(r.fixed(8)), Stamp: Stamp(r.fixed(4))}
+	flags := r.fixed(1)
+	a.Leased, a.SlowLink, a.Head = flags&leasedBit != 0, flags&slowLinkBit != 0, id.Version(r.varint())
 	for n := r.varint(); n > 0 && !r.bad; n-- {
 		t := id.Tenant(r.varint())
 		a.Loading = append(a.Loading, t)

@@ -99,7 +99,10 @@ func (c *Core) reach(now time.Time, t id.Tenant, head id.Version, cut bool, p *p
 func (c *Core) takeCatchups(now time.Time, pulled *Pulled, p *policy.Update) {
 	p.Attached = pulled.Attached
 	for _, k := range pulled.Catchups {
-		_, lags := c.searchLag(k.Tenant)
+		i, lags := c.searchLag(k.Tenant)
+		if lags {
+			c.behind[i].pulled += len(k.Ops)
+		}
 		head, l := c.headOf(k.Tenant), c.findLoading(k.Tenant)
 		edited := slices.ContainsFunc(p.Edits, func(e policy.Edit) bool { return e.Tenant == k.Tenant })
 		if l != nil {

@@ -52,6 +52,8 @@ type lag struct {
 	replaced bool
 	// asks counts the host's requests for its lease since began, and asksPreparing those that it made while it prepared the tenant's snapshots.
 	asks, asksPreparing int
+	// pulled is the bytes of its changes that pulls have brought since began.
+	pulled int
 }
 
 func (p *position) findLoading(t id.Tenant) *loading {

@@ -34,6 +34,7 @@ type pulls struct {
 	// path is that of the last pull to end, at pathAt.
 	path   path
 	pathAt time.Time
+	gauge  gauge
 	// wantsUpdate says that not even a partial update would fit a datagram.
 	wantsUpdate bool
 	// large are the tenants that a replica left out of an answer, since they would have held the others up.

@@ -23,8 +23,8 @@ const (
 	lastChance = timing.MaxRetry + 2*timing.Retry
 	// lastMoment is how little may be left before the host stops waiting for that answer, or for the witnesses.
 	lastMoment = 2 * timing.Retry
-	// bulky is the size from which a tenant's own changes can be why a host is late.
-	bulky = 2 * wire.MaxUpdate
+	// bulky is the size from which changes can be why a host is late.
+	bulky = wire.MaxUpdate / 4
 	// asksBeforeShed is how often a host must have asked for its lease while a tenant was behind. One that stood still has not, and first gets the time to pull.
 	asksBeforeShed = 4
 )
@@ -63,6 +63,9 @@ func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 		stuckDark := left <= 0 && l.head < granted && lasted >= timing.Recovery && (l.replaced || c.overwhelms(now, l, 0))
 		// To shed a tenant again costs it nothing, and its snapshot may be filling the link, so that even smaller changes are late.
 		again := has(c.shedTenants(), l.tenant)
+		if again && lasted >= timing.Shed-timing.Renew { // the word that it is overdue may be lost on that link
+			needed = granted
+		}
 		if stuckDark || l.head < needed && (again || lasted >= timing.Renew && c.overwhelms(now, l, spare)) {
 			tenants = append(tenants, l.tenant)
 		}
@@ -83,9 +86,30 @@ func (c *Core) overwhelms(now time.Time, l lag, within time.Duration) bool {
 	if l.asksPreparing >= asksBeforeShed && c.preparesSnapshot(l.tenant) {
 		return true
 	}
-	return l.cut || l.asks >= asksBeforeShed && slices.ContainsFunc(c.pulls.open, func(p *Pull) bool {
-		return len(p.Tenants) == 1 && p.asksFor(l.tenant, false) && len(p.answer) > bulky && p.timeLeft(now) >= within
+	return l.cut || (l.asks >= asksBeforeShed || c.pulls.gauge.slow()) && c.fillsLink(l) && !slices.ContainsFunc(c.pulls.open, func(p *Pull) bool {
+		return p.asksFor(l.tenant, false) && p.answer != nil && p.timeLeft(now) < within
 	})
+}
+
+// fillsLink reports whether the changes that the host is behind by are bulky, and a tenant is among those with most of them.
+func (c *Core) fillsLink(l lag) bool {
+	all, most := 0, 0
+	for _, other := range c.behind {
+		bulk := c.bulkOf(other)
+		all, most = all+bulk, max(most, bulk)
+	}
+	return all > bulky && c.bulkOf(l) >= most/2
+}
+
+// bulkOf is the size of the pulls of a tenant's changes since it fell behind, as far as the host knows it.
+func (c *Core) bulkOf(l lag) int {
+	bulk := l.pulled
+	for _, p := range c.pulls.open {
+		if p.asksFor(l.tenant, false) {
+			bulk += len(p.answer) / len(p.Tenants)
+		}
+	}
+	return bulk
 }
 
 // preparesSnapshot reports whether a tenant's snapshot has come in place of its changes, and is not yet ready for the filter.

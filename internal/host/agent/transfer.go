@@ -203,6 +203,7 @@ func (c *Core) takeParts(now time.Time, replica, relay policy.Endpoint, datagram
 		}
 		listed := p.answer != nil && p.have[0]
 		p.take(now, &parts)
+		c.pulls.gauge.time(&p.turn)
 		if !listed && parts.First == 0 {
 			p.noteCopies()
 		}
@@ -229,6 +230,8 @@ func (c *Core) advance(now time.Time, p *Pull) {
 		copies, pulled := wire.CutCopies(p.answer)
 		c.keepCopies(now, copies, pulled)
 		c.Env.Decode(p, pulled)
+	case p.needsReplica() && c.yieldsLink(now):
+		p.over, p.due = true, now.Add(timing.Beat)
 	case p.needsReplica():
 		p.nextTurn(p.wanted...)
 		c.request(now, p)

@@ -78,7 +78,7 @@ func (c *Core) loseHead() {
 
 func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 	a := &c.ack
-	*a = wire.Ack{Token: c.token, Head: c.complete, Stamp: stamp, Leased: c.memo.Leased, Loading: a.Loading[:0], Start: c.start()}
+	*a = wire.Ack{Token: c.token, Head: c.complete, Stamp: stamp, Leased: c.memo.Leased, Loading: a.Loading[:0], Start: c.start(), SlowLink: c.pulls.gauge.slow()}
 	for i := range c.loading {
 		a.Loading = append(a.Loading, c.loading[i].tenant)
 	}

@@ -9,22 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
-// Each change is 26 KB, which is pushed, and the link takes 200 kbit/s.
-func TestKnownOneTenantsPushedChangesDarkenAHostOnASlowLink(t *testing.T) {
-	t.Parallel()
-	known.Issue(t, inAnySeed(t, twoTenants, func(w *world) (dark bool) {
-		l := w.newHeavy(5)
-		w.begin("scripted", true, l.host)
-		l.host.byteTime = time.Second / 25_000
-		for range 25 {
-			l.replaceRules()
-			w.pass(time.Second)
-			dark = dark || !l.host.leased()
-		}
-		return dark
-	}))
-}
-
 // shedOnASlowLink has the host shed a tenant of 512 KB, which its link needs a given time to load.
 func (w *world) shedOnASlowLink(load time.Duration) *heavy {
 	l := w.newHeavy(80)

@@ -1,0 +1,37 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// gauge times the host's link by the parts of its pulls, which a replica sends in bursts.
+type gauge struct {
+	// slowAt is when the link was last found slow, or zero if it has been quick since.
+	slowAt time.Time
+}
+
+// slowPart is the time for one part on a link that a full update would occupy for longer than any back-off.
+const slowPart = timing.MaxRetry * wire.PartSize / wire.MaxUpdate
+
+// time takes a turn of which some parts have come. Two quick ones are enough, since a host that is taken for slow may have only small pulls.
+// But a shaped link lets a burst through after each pause, so they count only once the link has not been slow for a lease.
+func (g *gauge) time(t *turn) {
+	slow := t.lastAt.Sub(t.firstAt) > slowPart*time.Duration(t.got-1)
+	switch {
+	case slow && t.got > 2:
+		g.slowAt = t.lastAt
+	case !slow && t.got >= 2 && t.lastAt.Sub(g.slowAt) > timing.Lease:
+		g.slowAt = time.Time{}
+	}
+}
+
+func (g *gauge) slow() bool { return !g.slowAt.IsZero() }
+
+// yieldsLink reports that pulls must wait for the answer to a request for the lease, since even their smallest turns may be crowding that out.
+func (c *Core) yieldsLink(now time.Time) bool {
+	waited := now.Sub(c.unansweredSince)
+	return c.pulls.gauge.slow() && timing.Retry < waited && waited < timing.Late
+}
