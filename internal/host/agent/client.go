@@ -111,13 +111,14 @@ func (d *daemon) Decode(p *Pull, answer []byte) {
 	if d.transfers.ctx.Err() != nil {
 		return
 	}
+	awaited := !p.Cold && p.asksFirstFor(false)
 	d.transfers.Go(func() {
-		pulled, err := d.prepare(answer)
+		pulled, err := d.prepare(answer, awaited)
 		d.conclude(func(now time.Time) { d.core.Pulled(now, p, pulled, err) })
 	})
 }
 
-func (d *daemon) prepare(encoded []byte) (*Pulled, error) {
+func (d *daemon) prepare(encoded []byte, awaited bool) (*Pulled, error) {
 	answer := new(wire.Pulled)
 	if err := answer.Decode(encoded); err != nil {
 		return nil, err
@@ -125,7 +126,7 @@ func (d *daemon) prepare(encoded []byte) (*Pulled, error) {
 	if d.OnPulled != nil {
 		d.OnPulled(answer)
 	}
-	pulled, err := d.decodeInTurn(answer, len(encoded))
+	pulled, err := d.decodeInTurn(answer, len(encoded), awaited)
 	slow, prepares := d.Filter.(filter.Preparer)
 	if err != nil || !prepares {
 		return pulled, err
@@ -143,8 +144,9 @@ func (d *daemon) prepare(encoded []byte) (*Pulled, error) {
 // decoding keeps large answers to a part of the process's cores, so that renewals never queue behind them.
 var decoding = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
-func (d *daemon) decodeInTurn(answer *wire.Pulled, size int) (*Pulled, error) {
-	if size > wire.MaxDatagram {
+// decodeInTurn makes no answer wait that the lease awaits. A host has only a few such pulls, and would shed a tenant whose answer waited.
+func (d *daemon) decodeInTurn(answer *wire.Pulled, size int, awaited bool) (*Pulled, error) {
+	if size > wire.MaxDatagram && !awaited {
 		decoding <- struct{}{}
 		defer func() { <-decoding }()
 	}
