@@ -31,10 +31,18 @@ func (t Time) Passed(now Time) bool { return t != 0 && t <= now }
 
 // Expiry is how far a host has got with ending rules by itself.
 type Expiry struct {
-	// Next is no later than the earliest deadline of a rule that it holds. Updates whose Time has reached it move it on, as Update.Expiring says.
+	// Next is no later than the earliest deadline of a rule that it holds. Updates whose Time has reached it move it on, as Expiring says.
 	Next Time
 	// Last is the latest deadline of a rule that it has ended since its last reset. Only a reset brings back one that it ended too soon.
 	Last Time
+	// Overdue are the tenants whose due rules the last such update has left. It is never changed in place.
+	Overdue []Overdue
+}
+
+// Overdue is a tenant, and a time that is no later than the deadline of its most overdue rule.
+type Overdue struct {
+	Tenant id.Tenant
+	Since  Time
 }
 
 // Deadlines are those of one tenant's newest rules. The zero value has none.
@@ -96,34 +104,60 @@ func (d *Deadlines) Encode(g id.Group) (ops []byte) {
 // deadlinesAtOnce is about how many an update goes through. A tenant's are never divided, so the last one's may go beyond that.
 const deadlinesAtOnce = 10_000
 
-// Expiring returns the tenants whose due rules the update must end, and the next deadline of the others. was is the Expiry.Next from before it.
+// fewDeadlines take no time to speak of.
+const fewDeadlines = deadlinesAtOnce / 10
+
+// Expiring returns the tenants whose due rules an update must end, and sets Next and Overdue by the others. was is Next from before the update.
 //
 // Any number of tenants may share one end, and the host answers nobody while its filter works. So only an update that does nothing
-// else takes on those that were held, a few at a time and the most overdue first. A deadline that is earlier than was
-// has come with the update, and the lease was given in ignorance of it, so that tenant cannot wait.
-func (u *Update) Expiring(was Time, tenants iter.Seq[id.Tenant], of func(id.Tenant) *Deadlines) (now []id.Tenant, rest Time) {
-	var due []id.Tenant
-	for t := range tenants {
-		if of(t).next.Passed(u.Time) {
-			due = append(due, t)
-		} else {
-			rest = rest.Sooner(of(t).next)
-		}
-	}
-	slices.SortFunc(due, func(a, b id.Tenant) int { return cmp.Or(cmp.Compare(of(a).next, of(b).next), cmp.Compare(a, b)) })
+// else takes on those that were held, some at a time. Those with few due rules go first, so that no neighbour can get them shed, and then the most overdue.
+// A deadline that is earlier than was has come with the update, and the lease was given in ignorance of it, so that tenant cannot wait.
+func (x *Expiry) Expiring(u *Update, was Time, tenants iter.Seq[id.Tenant], of func(id.Tenant) *Deadlines) (now []id.Tenant) {
 	room := 0
 	if u.From == u.To && len(u.Edits)+len(u.Loads)+len(u.Drops) == 0 {
 		room = deadlinesAtOnce
 	}
-	for i, t := range due {
-		if room <= 0 && !u.Reset && !of(t).next.Before(was) {
-			return due[:i], of(t).next
+	var few, many []Overdue
+	x.Next, x.Overdue = 0, nil
+	for t := range tenants {
+		switch d := of(t); {
+		case !d.next.Passed(u.Time):
+			x.Next = x.Next.Sooner(d.next)
+		case room > 0 && d.fewPassed(u.Time):
+			few = append(few, Overdue{t, d.next})
+		default:
+			many = append(many, Overdue{t, d.next})
 		}
-		for _, rules := range of(t).byGroup {
+	}
+	inOrder := func(a, b Overdue) int { return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Tenant, b.Tenant)) }
+	slices.SortFunc(few, inOrder)
+	slices.SortFunc(many, inOrder)
+	for _, o := range append(few, many...) {
+		if room <= 0 && !u.Reset && !o.Since.Before(was) {
+			x.Next, x.Overdue = x.Next.Sooner(o.Since), append(x.Overdue, o)
+			continue
+		}
+		now = append(now, o.Tenant)
+		for _, rules := range of(o.Tenant).byGroup {
 			room -= len(rules)
 		}
 	}
-	return due, rest
+	return now
+}
+
+func (d *Deadlines) fewPassed(now Time) bool {
+	passed := 0
+	for _, rules := range d.byGroup {
+		for _, at := range rules {
+			if at.Passed(now) {
+				passed++
+			}
+		}
+		if passed > fewDeadlines {
+			return false
+		}
+	}
+	return true
 }
 
 // Expire returns the change, if any, that removes the rules whose time is up. The caller must apply it.
@@ -186,8 +220,7 @@ func (s *Set) expire(u *Update, was Time) {
 	if !s.expiry.Next.Passed(u.Time) {
 		return
 	}
-	now, rest := u.Expiring(was, s.tables.Keys, func(t id.Tenant) *Deadlines { return &s.tables.Get(t).deadlines })
-	s.expiry.Next = rest
+	now := s.expiry.Expiring(u, was, s.tables.Keys, func(t id.Tenant) *Deadlines { return &s.tables.Get(t).deadlines })
 	for _, tenant := range now {
 		t := s.tables.Get(tenant)
 		s.edit(t, s.expiry.Expire(&t.deadlines, u.Time, s.HeadOf(tenant)), 0)

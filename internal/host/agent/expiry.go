@@ -1,8 +1,10 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -10,6 +12,7 @@ import (
 // Witnesses keep a host's lease through an outage, in which no leader logs the end of a rule. So the agent ends such rules by itself,
 // before each request for a lease. An agent that cannot do that extends none, and its filter closes within a lease.
 // If many end together it does so in strides, and meanwhile extends the lease only as far as the most overdue of them may last.
+// Once even that would end, it sheds the tenants that are left, since it would otherwise go dark for all.
 //
 // It never reads the host's time of day. Each grant says what time the controllers agree on, and it counts on from there.
 
@@ -28,6 +31,8 @@ type expiry struct {
 	// expiryDue is zero, or when Tick next attends to those. rested says that the core will by then have had time for other events.
 	expiryDue time.Time
 	rested    bool
+	// strideTook is how long the last stride took.
+	strideTook time.Duration
 }
 
 // timeMark says that a time of day had passed by a reading of the filter's clock. The zero value knows no time.
@@ -84,12 +89,32 @@ func (c *Core) expireRules(now time.Time) {
 	}
 	c.keepsExpired, c.newMark = err != nil, c.newMark && err != nil
 	if err == nil && c.deadlines.Next.Passed(c.timeOfDay) {
-		overdue := time.Duration(min(c.timeOfDay-c.deadlines.Next, policy.Time(time.Hour.Milliseconds()))) * time.Millisecond
-		c.lastsUntil, c.expiryDue, c.rested = now.Add(timing.Lease+c.unspent-timing.Outlast(overdue)), now, false
+		c.lastsUntil, c.expiryDue, c.rested = now.Add(c.mayLast(c.deadlines.Next)), now, false
 	} else if !c.expiryDue.IsZero() {
 		c.lastsUntil, c.expiryDue = time.Time{}, time.Time{}
 		c.holder.Hurry()
 	}
+}
+
+// mayLast is how much longer a rule whose deadline has passed may stay in an open filter.
+func (x *expiry) mayLast(deadline policy.Time) time.Duration {
+	overdue := time.Duration(min(x.timeOfDay-deadline, policy.Time(time.Hour.Milliseconds()))) * time.Millisecond
+	return timing.Lease + x.unspent - timing.Outlast(overdue)
+}
+
+// outOfTime returns the tenants whose rules would end the lease before one more stride and a renewal were over.
+func (c *Core) outOfTime(now time.Time) (tenants []id.Tenant) {
+	needed, left := c.strideTook+timing.Renew, c.leasedUntil.Sub(now)
+	if left <= 0 || left >= needed || c.needsReset() {
+		return nil
+	}
+	for _, o := range c.deadlines.Overdue {
+		if has(c.held, o.Tenant) && c.mayLast(o.Since) < needed+timing.Renew {
+			tenants = append(tenants, o.Tenant)
+		}
+	}
+	slices.Sort(tenants)
+	return tenants
 }
 
 // tickExpiry alternates strides with rests. Only the Tick after a stride knows when that ended.
@@ -99,7 +124,7 @@ func (c *Core) tickExpiry(now time.Time) {
 	case c.rested:
 		c.expireRules(now)
 	default:
-		c.expiryDue, c.rested = now.Add(timing.Batch), true
+		c.strideTook, c.expiryDue, c.rested = now.Sub(c.expiryDue), now.Add(timing.Batch), true
 	}
 }
 
@@ -123,7 +148,14 @@ func (c *Core) tellTime(now time.Time) error {
 	if !c.deadlines.Next.Passed(c.timeOfDay) {
 		return nil
 	}
-	if err := c.Filter.Apply(&policy.Update{Epoch: s.Epoch, From: s.Head, To: s.Head, Behind: s.Behind, Time: c.timeOfDay}); err != nil {
+	if tenants := c.outOfTime(now); len(tenants) > 0 {
+		c.Log.Warn("cannot end some tenants' expired rules in time; denying their traffic until they are loaded again", "tenants", tenants)
+		err = c.shed(now, tenants)
+		c.holder.Hurry()
+	} else {
+		err = c.Filter.Apply(&policy.Update{Epoch: s.Epoch, From: s.Head, To: s.Head, Behind: s.Behind, Time: c.timeOfDay})
+	}
+	if err != nil {
 		if !c.needsReset() {
 			c.loseHead()
 		}

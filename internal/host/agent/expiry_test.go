@@ -47,7 +47,7 @@ func (f *laboured) State() (filter.State, error) {
 func (f *laboured) Apply(u *policy.Update) error {
 	before := f.unexpired()
 	err := f.set.Apply(u)
-	f.now = f.now.Add(f.perTenant * time.Duration(before-f.unexpired()))
+	f.now = f.now.Add(f.perTenant * time.Duration(before-f.unexpired()-len(u.Drops)))
 	return err
 }
 
@@ -85,7 +85,7 @@ func atSharedEnd(t *testing.T, perTenant time.Duration) (*Core, *laboured) {
 }
 
 func TestRulesThatShareAnEndNeitherSilenceTheHostNorOutlastTheirBound(t *testing.T) {
-	for perTenant, keepsLease := range map[time.Duration]bool{400 * time.Millisecond: true, 900 * time.Millisecond: false} {
+	for perTenant, sheds := range map[time.Duration]bool{400 * time.Millisecond: false, 900 * time.Millisecond: true} {
 		c, f := atSharedEnd(t, perTenant)
 		began := f.now
 		for c.extend(began.Add(timing.Fence), false); f.unexpired() > 0; {
@@ -94,7 +94,7 @@ func TestRulesThatShareAnEndNeitherSilenceTheHostNorOutlastTheirBound(t *testing
 			}
 			was := f.now
 			c.Tick(f.now)
-			if silent := f.now.Sub(was); silent > timing.Late || keepsLease && f.now.After(f.leasedUntil) {
+			if silent := f.now.Sub(was); silent > timing.Late || f.now.After(f.leasedUntil) {
 				t.Fatalf("the host was silent for %v, and has %v of its lease left", silent, f.leasedUntil.Sub(f.now))
 			}
 			c.extend(f.now.Add(timing.Lease), false)
@@ -105,6 +105,21 @@ func TestRulesThatShareAnEndNeitherSilenceTheHostNorOutlastTheirBound(t *testing
 		if left := f.leasedUntil.Sub(f.now); left != timing.Lease {
 			t.Errorf("once all have ended, a new lease lasts for %v", left)
 		}
+		if shed := c.shedTenants(); len(shed) > 0 != sheds || len(shed)+len(c.held) != int(expiringTenants) {
+			t.Errorf("at %v a tenant, it has shed %v, and holds %v", perTenant, shed, c.held)
+		}
+	}
+}
+
+func TestATenantWithFewDueRulesWaitsBehindNoOther(t *testing.T) {
+	c, f := atSharedEnd(t, 0)
+	table, rule := endingAt(sharedEnd+3_600_000), policy.Rule{Direction: policy.Ingress}
+	table.Apply(0, &policy.Op{Kind: policy.AddRule, Group: 1, Rule: rule, Expires: sharedEnd + 1})
+	if err := f.set.Apply(&policy.Update{Epoch: 1, From: 10, To: 10, Loads: []policy.Load{{Tenant: 99, Table: table}}}); err != nil {
+		t.Fatal(err)
+	}
+	if c.expireRules(f.now.Add(time.Second)); f.set.Table(99).Deadline(1, rule) != 0 {
+		t.Error("the first stride has left its rule")
 	}
 }
 

@@ -7,22 +7,8 @@ import (
 
 	issues "github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
-
-func TestKnownAHostThatNeedsTooLongToEndItsRulesGoesDark(t *testing.T) {
-	c, f := atSharedEnd(t, 900*time.Millisecond)
-	dark := false
-	for c.extend(f.now.Add(timing.Fence), false); f.unexpired() > 0; c.extend(f.now.Add(timing.Lease), false) {
-		if c.Due().After(f.now) {
-			f.now = c.Due()
-		}
-		c.Tick(f.now)
-		dark = dark || f.now.After(f.leasedUntil)
-	}
-	issues.Issue(t, dark)
-}
 
 // Only a report closes an address, so each is open until then, and those that no report has room for stay open.
 func TestKnownAnAddressThatAHostCannotReportStaysOpen(t *testing.T) {

@@ -196,7 +196,7 @@ func aHostEndsAnExpiredRuleByItself(w *world) {
 	w.tellTime(100, w.h2)
 	ends.dropped()
 	extended.passes()
-	if got, want := w.state(w.h2).Expiry, (policy.Expiry{Next: 200, Last: 100}); got != want {
+	if got, want := w.state(w.h2).Expiry, (policy.Expiry{Next: 200, Last: 100}); got.Next != want.Next || got.Last != want.Last || len(got.Overdue) > 0 {
 		w.t.Errorf("the deadlines are %+v, want %+v", got, want)
 	}
 

@@ -30,7 +30,7 @@ func (t *Tables) expire(u *policy.Update, was policy.Time) error {
 	if !t.expiry.Next.Passed(u.Time) {
 		return nil
 	}
-	now, next := u.Expiring(was, maps.Keys(t.tenants), func(key id.Tenant) *policy.Deadlines { return &t.tenants[key].deadlines })
+	now := t.expiry.Expiring(u, was, maps.Keys(t.tenants), func(key id.Tenant) *policy.Deadlines { return &t.tenants[key].deadlines })
 	for _, key := range now {
 		tenant := t.tenants[key]
 		if ops := t.expiry.Expire(&tenant.deadlines, u.Time, u.Behind.HeadOf(key, u.To)); ops != nil {
@@ -38,9 +38,8 @@ func (t *Tables) expire(u *policy.Update, was policy.Time) error {
 				return err
 			}
 		}
-		next = next.Sooner(tenant.deadlines.Next())
+		t.noteDeadlines(tenant)
 	}
-	t.expiry.Next = next
 	return t.fleet.setFact(layout.ExpiredKey, uint64(t.expiry.Last))
 }
 
