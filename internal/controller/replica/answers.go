@@ -66,6 +66,9 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 		if q.from.relay == 0 && l.rounds.sendsTo(slot) {
 			limit, elseInRound = l.limitAlone(slot)
 		}
+		if q.Small || q.Deaf {
+			k.choke(now)
+		}
 		choked = l.rounds.choked(slot)
 	}
 	to, relay, ok := l.wayBack(q.from, q.Addr, k.channel)

@@ -28,6 +28,11 @@ func (p *pushes) noteLink(now time.Duration, slow bool) {
 	}
 }
 
+const chokingRepeats = 3 * onePacket
+
+// choke is for a host whose request says that answers do not reach it.
+func (p *pushes) choke(now time.Duration) { p.pushedAt, p.repeats = now, chokingRepeats }
+
 // chases is true of another replica's host too, which is sent an update only once it is late.
 func (s *rounds) chases(slot int32) bool { return s.links[slot].failures > 0 || !s.sendsTo(slot) }
 
@@ -45,5 +50,5 @@ func (s *rounds) notePushed(now time.Duration, slot int32, bytes int) {
 // choked reports that a host must pull whatever is over a packet, since a pull goes at its link's pace.
 func (s *rounds) choked(slot int32) bool {
 	k := &s.links[slot]
-	return k.slowAt != 0 || s.chases(slot) && k.repeats > 3*onePacket && s.chasedAt-k.pushedAt <= timing.Late
+	return k.slowAt != 0 || s.chases(slot) && k.repeats >= chokingRepeats && s.chasedAt-k.pushedAt <= timing.Late
 }
