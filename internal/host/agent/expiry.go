@@ -31,7 +31,7 @@ type expiry struct {
 	// expiryDue is zero, or when Tick next attends to those. rested says that the core will by then have had time for other events.
 	expiryDue time.Time
 	rested    bool
-	// strideTook is how long the last stride took.
+	// strideTook is how long the longest of these strides has taken.
 	strideTook time.Duration
 }
 
@@ -82,6 +82,7 @@ func (c *Core) markTime(now, asked time.Time, said policy.Time) error {
 
 // expireRules ends a stride of the rules whose time is up, and has every later update do the same for those that it brings.
 func (c *Core) expireRules(now time.Time) {
+	c.timeStride(now)
 	c.timeOfDay = c.memo.Mark.by(now)
 	err := c.tellTime(now)
 	if err != nil && !c.keepsExpired {
@@ -91,8 +92,14 @@ func (c *Core) expireRules(now time.Time) {
 	if err == nil && c.deadlines.Next.Passed(c.timeOfDay) {
 		c.lastsUntil, c.expiryDue, c.rested = now.Add(c.mayLast(c.deadlines.Next)), now, false
 	} else if !c.expiryDue.IsZero() {
-		c.lastsUntil, c.expiryDue = time.Time{}, time.Time{}
+		c.lastsUntil, c.expiryDue, c.strideTook = time.Time{}, time.Time{}, 0
 		c.holder.Hurry()
+	}
+}
+
+func (x *expiry) timeStride(now time.Time) {
+	if !x.expiryDue.IsZero() && !x.rested {
+		x.strideTook = max(x.strideTook, now.Sub(x.expiryDue))
 	}
 }
 
@@ -104,7 +111,7 @@ func (x *expiry) mayLast(deadline policy.Time) time.Duration {
 
 // outOfTime returns the tenants whose rules would end the lease before one more stride and a renewal were over.
 func (c *Core) outOfTime(now time.Time) (tenants []id.Tenant) {
-	needed, left := c.strideTook+timing.Renew, c.leasedUntil.Sub(now)
+	needed, left := c.strideTook+lastChance, c.leasedUntil.Sub(now)
 	if left <= 0 || left >= needed || c.needsReset() {
 		return nil
 	}
@@ -124,7 +131,8 @@ func (c *Core) tickExpiry(now time.Time) {
 	case c.rested:
 		c.expireRules(now)
 	default:
-		c.strideTook, c.expiryDue, c.rested = now.Sub(c.expiryDue), now.Add(timing.Batch), true
+		c.timeStride(now)
+		c.expiryDue, c.rested = now.Add(timing.Batch), true
 	}
 }
 
