@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/replica/send.go
     old: |
-      case u.Omitted && k.omittedFrom == 0:
+      case u.Omitted && k.omittedFrom == 0 && !choked:
     new: |
       case u.Omitted && elseInRound:
