@@ -53,6 +53,8 @@ type renewalBatch struct {
 type renewalReply struct {
 	ID      batchID    `cbor:"1,keyasint"`
 	Version id.Version `cbor:"2,keyasint"`
+	// Doubted are the hosts that have a request in the batch which the leader has not noted. They get no answer, and ask again.
+	Doubted []id.Host `cbor:"3,keyasint,omitempty"`
 }
 
 // ask drops a request if too many are waiting, since hosts ask again. Pings may fill only half of the room.
@@ -97,7 +99,11 @@ func (r *Replica) confirm(now time.Time, a renewalReply) {
 		return
 	}
 	byLane := make([][]request, len(r.lanes))
+	slices.Sort(a.Doubted)
 	for _, q := range g.batches[i].requests {
+		if _, doubted := slices.BinarySearch(a.Doubted, q.host); doubted {
+			continue
+		}
 		if slot, ok := r.tracker.SlotOf(q.host); ok {
 			q.overdue = r.overdue(now, slot)
 		}

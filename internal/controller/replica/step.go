@@ -69,7 +69,7 @@ type Effects struct {
 type Read struct {
 	term    uint64
 	epoch   id.Epoch
-	batches map[Peer][]batchID
+	batches map[Peer][]renewalReply
 }
 
 // Step passes acknowledgements and requests on and, on the leader, plans what to log. One goroutine calls it,
@@ -225,13 +225,16 @@ func (r *Replica) hear(now time.Time, m, toLeader *message, out *Effects) {
 		leading.followers.hear(m.from, m.Echo)
 	}
 	if m.Ask != nil {
+		reply := renewalReply{ID: m.Ask.ID}
 		for _, q := range m.Ask.Requests {
-			leading.leases.Note(now, q)
+			if leading.leases.Note(now, q) {
+				reply.Doubted = append(reply.Doubted, q.Host)
+			}
 		}
 		if out.Read == nil {
-			out.Read = &Read{leading.term, m.Epoch, map[Peer][]batchID{}}
+			out.Read = &Read{leading.term, m.Epoch, map[Peer][]renewalReply{}}
 		}
-		out.Read.batches[m.from] = append(out.Read.batches[m.from], m.Ask.ID)
+		out.Read.batches[m.from] = append(out.Read.batches[m.from], reply)
 	}
 }
 
@@ -339,8 +342,9 @@ func (r *Replica) Confirm(read *Read, term uint64) map[Peer][]byte {
 	}
 	for peer, batches := range read.batches {
 		m := message{Epoch: read.epoch}
-		for _, batch := range batches {
-			m.Answers = append(m.Answers, renewalReply{batch, e.version})
+		for _, reply := range batches {
+			reply.Version = e.version
+			m.Answers = append(m.Answers, reply)
 		}
 		payloads[peer] = wire.Marshal(&m)
 	}

@@ -74,7 +74,7 @@ func (h *Holder) Ask(now time.Time) Attempt {
 	a.Unanswered = now.Sub(h.waiting)
 	a.Overdue = now.Sub(later(h.began, h.granted)) > timing.Renew*3/2
 	first := timing.Retry
-	if !h.Seated {
+	if !h.Seated && now.Sub(h.timed) < timing.Lease { // an answer from before an outage says nothing of the replicas that end it
 		first = max(first, 2*h.took) // or thousands of hosts would multiply their requests just as replicas became slow
 	}
 	h.Due = now.Add(timing.Backoff(first, h.tries/2, timing.MaxRetry))
@@ -215,3 +215,15 @@ func (h *Holder) settle(asked time.Time) {
 
 // Unserved reports whether a witness's own requests find no replica, so that it need not relay another host's.
 func (h *Holder) Unserved(now time.Time) bool { return now.Sub(h.granted) > timing.WitnessSilence }
+
+// Probe has a witness ask at once, unless it is waiting for an answer, so that Unanswered will soon tell.
+func (h *Holder) Probe() {
+	if h.waiting.IsZero() {
+		h.Due = time.Time{}
+	}
+}
+
+// Unanswered is an early sign of Unserved, which is enough for a host that cannot wait for that.
+func (h *Holder) Unanswered(now time.Time) bool {
+	return !h.waiting.IsZero() && now.Sub(h.waiting) >= max(timing.Retry/2, 2*h.took)
+}

@@ -30,6 +30,8 @@ type Leader struct {
 	readings             readings
 	// answered has, by slot, the time until which each host is known to have had its requests answered.
 	answered []time.Time
+	// doubted has the first request of each session that was first heard late in the term.
+	doubted map[id.Session]int64
 
 	// fencing and losing are the fences and the losses that are on their way into the log.
 	fencing, losing proposed
@@ -62,7 +64,7 @@ func NewLeader(now time.Time, t *rollout.Tracker) *Leader {
 	return &Leader{
 		tracker: t, ledger: t.Ledger(), elected: now, witnessesMissed: now, reviewed: now,
 		witnesses: map[rollout.Seat]*witnessReport{}, lastWords: map[rollout.Seat]*witnessReport{}, dependants: map[rollout.Seat]dependants{},
-		oldSecrets: disused{}, oldNATs: disused{}, fencing: proposed{}, losing: proposed{},
+		oldSecrets: disused{}, oldNATs: disused{}, fencing: proposed{}, losing: proposed{}, doubted: map[id.Session]int64{},
 	}
 }
 
@@ -77,18 +79,38 @@ type Renewal struct {
 }
 
 // Note must come before the read behind a session's grant, and that read must confirm this leader in this term.
-// A request no newer than one already noted gives no later lease, so a replay adds to no wait.
-func (l *Leader) Note(now time.Time, r Renewal) {
+// A request no newer than one already noted gives no later lease, so a replay adds to no wait. One that is doubted is not noted, and must not be granted.
+func (l *Leader) Note(now time.Time, r Renewal) (doubted bool) {
 	slot, ok := l.tracker.SlotOf(r.Host)
 	if !ok {
-		return
+		return false
 	}
 	if v := l.tracker.Latest(slot); v != nil && v.ID == r.Session && v.FencedAt == 0 && (v.Granted.IsZero() || r.Asked > v.Asked) {
+		if l.doubts(now, v, r.Asked) {
+			return true
+		}
 		v.Granted, v.Asked = now, r.Asked
 		l.readings.add(now, v.Token, r.Asked) // any host may be given a seat
 		l.answered = rollout.Grown(l.answered, slot)
 		l.answered[slot] = now.Add(-r.Unanswered)
 	}
+	return false
+}
+
+// firstHeard is how soon a new leader hears a host that is asking.
+const firstHeard = timing.Renew * 3 / 2
+
+// doubts reports whether a request may be a copy that the network has kept since before the election, of a host that has fallen silent since.
+// The leader has no earlier one to tell that by, so it waits for a newer one.
+func (l *Leader) doubts(now time.Time, v *rollout.View, asked int64) bool {
+	if l.granted(v).After(l.elected) || now.Sub(l.elected) <= firstHeard {
+		return false
+	}
+	first, heard := l.doubted[v.ID]
+	if !heard {
+		l.doubted[v.ID] = asked
+	}
+	return !heard || asked <= first
 }
 
 // Hear takes a witness's acknowledgement of the fences up to head. Time that it spent on its way only makes vouches look later.

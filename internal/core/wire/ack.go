@@ -212,7 +212,9 @@ func EachAck(list []byte, visit func(id.Host, *Ack)) error {
 // Ask is a host's request to a witness, which passes Relay on to a replica or else answers with a Vouch. With no Session it asks for none.
 type Ask struct {
 	Vouch
-	Relay []byte // a sealed Ack with a Request
+	// Urgent says that the host's lease is about to end, and that the replicas have just fallen silent.
+	Urgent bool
+	Relay  []byte // a sealed Ack with a Request
 }
 
 // Vouch says that a witness knew of no fence of the session when the request reached it.
@@ -233,12 +235,15 @@ func (v *Vouch) appendTo(b []byte) []byte {
 	return le.AppendUint64(b, uint64(v.Session))
 }
 
-func (a *Ask) appendTo(b []byte) []byte { return append(a.Vouch.appendTo(b), a.Relay...) }
+func (a *Ask) appendTo(b []byte) []byte {
+	return append(append(a.Vouch.appendTo(b), flag(a.Urgent, 1)), a.Relay...)
+}
 
 // Parse reads an opened Ask, Vouch or Receipt, which Relay goes on pointing into.
 func (a *Ask) Parse(body []byte) error {
 	r := reader{rest: body}
 	a.Vouch = Vouch{RequestID{Salt: r.fixed(8), At: int64(r.fixed(8))}, id.Session(r.fixed(8))}
+	a.Urgent = len(r.rest) > 0 && r.fixed(1) != 0
 	a.Relay = r.rest
 	return r.err()
 }

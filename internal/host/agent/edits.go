@@ -56,7 +56,7 @@ func (c *Core) takeEdits(now time.Time, u *wire.Update, shared []byte, p *policy
 		_, lags := c.searchLag(e.Tenant)
 		switch {
 		case u.From > head || head >= to:
-		case lags && to < u.To: // several such updates may be waiting, and the host would be silent for a stride of each
+		case lags && to < u.To && !c.stride.rested(now):
 			c.reach(now, e.Tenant, head, true, p)
 		default:
 			c.takeEdit(e, p)

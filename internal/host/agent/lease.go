@@ -96,6 +96,7 @@ func (c *Core) ask(now time.Time) {
 	if c.isCold(now) && !due.IsZero() {
 		c.holder.Due = c.holder.Due.Add(slack(now, due))
 	}
+	runsOut := c.runsOut(now)
 	a.Request = &wire.Request{
 		ID: attempt.ID, Session: c.memo.Session, Addr: c.Addr, Release: release.Number,
 		CutOff: c.route.cutOff || c.cannotPull(now), Dark: c.memo.Leased && now.After(c.leasedUntil),
@@ -134,6 +135,7 @@ func (c *Core) ask(now time.Time) {
 		a.Request.Reports, a.Request.Disks = nil, nil
 	}
 	ask := &wire.Ask{Vouch: wire.Vouch{Request: attempt.ID}, Relay: c.link.Seal(nil, a)}
+	ask.Urgent = runsOut && now.Sub(c.unansweredSince) >= max(timing.Retry, 2*c.holder.Took())
 	for i, seat := range c.memo.Panel.Seats {
 		ask.Session = 0
 		if c.memo.Leased && c.holder.MayHear(now, i) {
@@ -141,6 +143,19 @@ func (c *Core) ask(now time.Time) {
 		}
 		c.send(seat.Addr, c.seats[i].Seal(c.out[:0], ask))
 	}
+}
+
+// runsOut follows a request. It reports whether the lease is about to end while the host catches up with a grant, and has it ask often then.
+// No witness vouches while replicas answer. If they fell silent now, the witnesses' usual patience would outlast the lease.
+func (c *Core) runsOut(now time.Time) bool {
+	left := c.leasedUntil.Sub(now)
+	if len(c.grants) == 0 || left <= 0 {
+		return false
+	}
+	if next := now.Add(max(timing.Retry, left-lastChance)); next.Before(c.holder.Due) {
+		c.holder.Due = next
+	}
+	return left <= lastChance
 }
 
 // hearsNoController reports whether several requests for a lease, to one replica after another, have gone unanswered.
@@ -282,7 +297,10 @@ func (c *Core) asked(now time.Time, from policy.Endpoint, datagram []byte) {
 	if body, ok := channel.Open(datagram); !ok || ask.Parse(body) != nil {
 		return
 	}
-	relay, vouch := c.witness.Asked(now, host, ask.Session, c.holder.Unserved(now))
+	if ask.Urgent {
+		c.holder.Probe()
+	}
+	relay, vouch := c.witness.Asked(now, host, ask.Session, c.holder.Unserved(now) || ask.Urgent && c.holder.Unanswered(now))
 	if relay {
 		c.send(c.replica, wire.AppendGathered(wire.BeginGathered(c.out[:0], c.Host), ask.Relay))
 	}

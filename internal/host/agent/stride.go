@@ -17,6 +17,8 @@ type stride struct {
 	// last is the update that began at began, which is zero once the next Tick has timed it.
 	last  sample
 	began time.Time
+	// endedAt is when the last large one ended.
+	endedAt time.Time
 }
 
 type sample struct {
@@ -54,6 +56,11 @@ func (s *stride) begin(now time.Time, edits []policy.Edit) {
 	}
 }
 
+// rested reports whether the host has had time to answer since its last stride. Several updates may be waiting, and it must not be silent for a stride of each.
+func (s *stride) rested(now time.Time) bool {
+	return s.began.IsZero() && now.Sub(s.endedAt) >= max(timing.Retry, s.large.took)
+}
+
 // endStride times the last update.
 func (c *Core) endStride(now time.Time) {
 	s := &c.stride
@@ -65,7 +72,7 @@ func (c *Core) endStride(now time.Time) {
 		s.small = s.last
 		return
 	}
-	s.large = s.last
+	s.large, s.endedAt = s.last, now
 	if s.large.took > strideTime && len(c.behind) > 0 { // the host must hear whether it is overdue before it falls silent again
 		c.holder.Hurry()
 		c.pulls.due = now.Add(timing.Retry)
