@@ -10,9 +10,9 @@ import (
 // pushes is what a host has lately been sent unasked. Each update repeats the last, and nothing paces them.
 // So on a slow link they would crowd out the host's answers, and it would not even learn that it is behind.
 type pushes struct {
-	// These are of the latest update.
-	pushedFrom id.Version
-	pushedAt   time.Duration
+	// The latest update was from pushedFrom, at pushedAt. The first from that head was at movedAt.
+	pushedFrom        id.Version
+	pushedAt, movedAt time.Duration
 	// largest is the size of the largest update since the host last kept up, and repeats is that of all the others together.
 	largest, repeats int
 	// slowAt is zero, or when the host last said that its link is slow.
@@ -38,7 +38,11 @@ func (s *rounds) chases(slot int32) bool { return s.links[slot].failures > 0 || 
 
 func (s *rounds) notePushed(now time.Duration, slot int32, bytes int) {
 	k := &s.links[slot]
-	if k.head > k.pushedFrom && !s.chases(slot) || now-k.pushedAt > timing.Late {
+	keepsUp := false
+	if k.head > k.pushedFrom {
+		keepsUp, k.movedAt = !s.chases(slot) || now-k.movedAt < 2*timing.Retry, now
+	}
+	if keepsUp || now-k.pushedAt > timing.Late {
 		k.largest, k.repeats = 0, 0
 	}
 	k.pushedFrom, k.pushedAt = k.head, now
