@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
@@ -94,7 +95,7 @@ func TestTheNextAgentCanEndTheRulesThatExpire(t *testing.T) {
 	for _, want := range []policy.Expiry{{Next: 100}, {Last: 104, Next: 105}, {Last: 119}} {
 		must(t, h.Apply(&policy.Update{Epoch: 1, From: c.head, To: c.head, Time: want.Last}))
 		h.restart()
-		if s, err := h.State(); err != nil || s.Expiry != want {
+		if s, err := h.State(); err != nil || !reflect.DeepEqual(s.Expiry, want) {
 			t.Errorf("it is told of %+v, and not of %+v: %v", s.Expiry, want, err)
 		}
 	}
