@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -21,7 +22,10 @@ type load struct {
 func (l load) awaited(now time.Time) bool { return l.shed || now.Sub(l.began) < timing.Lease }
 
 func (v *View) load(tenant id.Tenant) int {
-	return slices.IndexFunc(v.loading, func(l load) bool { return l.tenant == tenant })
+	if i, found := slices.BinarySearchFunc(v.loading, tenant, func(l load, t id.Tenant) int { return cmp.Compare(l.tenant, t) }); found {
+		return i
+	}
+	return -1
 }
 
 // setLoading reports whether that changed anything.
@@ -38,6 +42,7 @@ func (v *View) setLoading(now time.Time, a *wire.Ack) bool {
 		}
 		next = append(next, l)
 	}
+	slices.SortFunc(next, func(a, b load) int { return cmp.Compare(a.tenant, b.tenant) })
 	v.loading = next
 	return true
 }

@@ -37,7 +37,7 @@ func (c *Core) takeEdits(now time.Time, u *wire.Update, shared []byte, p *policy
 	edits, err := tenantsEdits(p.Edits, shared, u.Edits, c.complete)
 	var untouched []id.Tenant
 	for _, l := range c.behind {
-		edited := slices.ContainsFunc(edits, func(e policy.Edit) bool { return e.Tenant == l.tenant })
+		_, edited := slices.BinarySearchFunc(edits, l.tenant, func(e policy.Edit, t id.Tenant) int { return cmp.Compare(e.Tenant, t) })
 		// An older update may lack a tenant only because the host did not have it then.
 		if !edited && !has(u.Deferred, l.tenant) && u.To >= c.head {
 			untouched = append(untouched, l.tenant)

@@ -163,6 +163,7 @@ func (c *Core) pullTenants(now time.Time) {
 		}
 	}
 	few := len(lacking) <= largePulls // an update defers its largest tenants, so a few are best not asked for together first
+	var loads policy.Lags
 	for i := range c.loading {
 		l := &c.loading[i]
 		afresh := l.overtaken == nil
@@ -172,13 +173,13 @@ func (c *Core) pullTenants(now time.Time) {
 		if afresh {
 			c.restartLoad(l, c.head)
 		}
-		// This pull also brings any changes that the tenant is behind by.
-		lacking = slices.DeleteFunc(lacking, func(lag policy.Lag) bool { return lag.Tenant == l.tenant })
-		lacking = append(lacking, policy.Lag{Tenant: l.tenant, Head: l.pulledUpTo()})
+		loads = append(loads, policy.Lag{Tenant: l.tenant, Head: l.pulledUpTo()})
 	}
+	// A load's pull also brings any changes that its tenant is behind by.
+	lacking = append(slices.DeleteFunc(lacking, func(l policy.Lag) bool { return loads.HeadOf(l.Tenant, id.Forever) != id.Forever }), loads...)
 	var changes, snapshots policy.Lags
 	for _, l := range lacking {
-		snapshot, large := l.Head == 0, slices.Contains(ps.large, l.Tenant)
+		snapshot, large := l.Head == 0, has(ps.large, l.Tenant)
 		room := ps.count(func(p *Pull) bool { return p.alone && p.asksFirstFor(snapshot) }) < largePulls
 		switch {
 		case room && (large || few && !snapshot):
@@ -305,8 +306,8 @@ func (c *Core) noteLarge(p *Pull, answer *Pulled) {
 	ps := &c.pulls
 	for _, l := range p.Tenants {
 		answered := slices.ContainsFunc(answer.Catchups, func(k Catchup) bool { return k.Tenant == l.Tenant })
-		if !answered && !slices.Contains(ps.large, l.Tenant) {
-			ps.large = append(ps.large, l.Tenant)
+		if i, listed := slices.BinarySearch(ps.large, l.Tenant); !answered && !listed {
+			ps.large = slices.Insert(ps.large, i, l.Tenant)
 		}
 	}
 	ps.large = slices.DeleteFunc(ps.large, func(t id.Tenant) bool {

@@ -170,13 +170,13 @@ func (c *Core) unreported(now time.Time) (vms []vm.Status, disks []vm.DiskStatus
 	if !c.served || now.After(c.leasedUntil) || len(r.unconfirmed) == 0 {
 		return nil, nil, nil
 	}
-	partial := len(fitting(r.unconfirmed)) < len(r.unconfirmed)
+	partial := len(c.fitting(r.unconfirmed)) < len(r.unconfirmed)
 	if partial {
 		slices.SortStableFunc(r.unconfirmed, func(a, b *report) int {
 			return cmp.Or(a.answered.Compare(b.answered), cmp.Compare(a.Since, b.Since), cmp.Compare(a.ID, b.ID))
 		})
 	}
-	p := part{now, slices.Clone(fitting(r.unconfirmed)), partial, c.complete < r.vmsAt}
+	p := part{now, slices.Clone(c.fitting(r.unconfirmed)), partial, c.complete < r.vmsAt}
 	r.sent = append(r.sent, p)
 	for _, s := range p.reports {
 		switch {
@@ -192,9 +192,10 @@ func (c *Core) unreported(now time.Time) (vms []vm.Status, disks []vm.DiskStatus
 }
 
 // fitting returns the first of a list, as many as a request has room for.
-func fitting(list []*report) []*report {
-	const overhead = 56 // of one in CBOR
-	room := wire.MaxUpdate
+func (c *Core) fitting(list []*report) []*report {
+	const overhead = 56                             // of one in CBOR
+	const loadingSize, rest = 6, wire.MaxUpdate / 4 // of a tenant in the acknowledgement, and of all else
+	room := max(min(wire.MaxUpdate, wire.MaxDatagram-rest-loadingSize*len(c.loading)), overhead+2*maxReason)
 	for i, s := range list {
 		room -= overhead + len(s.Reason) + len(s.disk.Reason) + len(s.disk.GrowthFault)
 		if s.snapshot.ID != 0 {

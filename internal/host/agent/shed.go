@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -54,19 +55,20 @@ func (c *Core) tryLastResort(now time.Time) {
 func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 	left := c.leasedUntil.Sub(now)
 	var tenants []id.Tenant
+	shed, heavy := c.shedTenants(), c.leastHeavy()
 	for _, l := range c.behind {
 		needed, spare, lasted := overdue, timing.MaxRetry, now.Sub(l.began)
 		if left > 0 && left < lastChance {
 			needed, spare = granted, 0
 		}
 		// A dark host denies the tenant already. But it may be one of thousands that return together, and to load again early would only slow them.
-		stuckDark := left <= 0 && l.head < granted && lasted >= timing.Recovery && (l.replaced || c.overwhelms(now, l, 0))
+		stuckDark := left <= 0 && l.head < granted && lasted >= timing.Recovery && (l.replaced || c.overwhelms(now, l, heavy, 0))
 		// To shed a tenant again costs it nothing, and its snapshot may be filling the link, so that even smaller changes are late.
-		again := has(c.shedTenants(), l.tenant)
+		again := has(shed, l.tenant)
 		if again && lasted >= timing.Shed-timing.Renew { // the word that it is overdue may be lost on that link
 			needed = granted
 		}
-		if stuckDark || l.head < needed && (again || lasted >= timing.Renew && c.overwhelms(now, l, spare)) {
+		if stuckDark || l.head < needed && (again || lasted >= timing.Renew && c.overwhelms(now, l, heavy, spare)) {
 			tenants = append(tenants, l.tenant)
 		}
 	}
@@ -81,24 +83,27 @@ func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 }
 
 // overwhelms reports whether a tenant's own changes are more than the host can take within a time: they need more strides,
-// or the snapshot in their place is slow to prepare, or they are bulky and their transfer needs that long. A tenant that is only late is never shed.
-func (c *Core) overwhelms(now time.Time, l lag, within time.Duration) bool {
+// or the snapshot in their place is slow to prepare, or they are heavy and no transfer of them will end by then. A tenant that is only late is never shed.
+func (c *Core) overwhelms(now time.Time, l lag, heavy int, within time.Duration) bool {
 	if l.asksPreparing >= asksBeforeShed && c.preparesSnapshot(l.tenant) {
 		return true
 	}
-	return l.cut || (l.asks >= asksBeforeShed || c.pulls.gauge.slow()) && c.fillsLink(l) && !slices.ContainsFunc(c.pulls.open, func(p *Pull) bool {
+	return l.cut || (l.asks >= asksBeforeShed || c.pulls.gauge.slow()) && c.bulkOf(l) >= heavy && !slices.ContainsFunc(c.pulls.open, func(p *Pull) bool {
 		return p.asksFor(l.tenant, false) && p.answer != nil && p.timeLeft(now) < within
 	})
 }
 
-// fillsLink reports whether the changes that the host is behind by are bulky, and a tenant is among those with most of them.
-func (c *Core) fillsLink(l lag) bool {
+// leastHeavy is the bulk from which a tenant is among those that fill the link. None does, unless all that the host is behind by is bulky.
+func (c *Core) leastHeavy() int {
 	all, most := 0, 0
 	for _, other := range c.behind {
 		bulk := c.bulkOf(other)
 		all, most = all+bulk, max(most, bulk)
 	}
-	return all > bulky && c.bulkOf(l) >= most/2
+	if all <= bulky {
+		return math.MaxInt
+	}
+	return max(most/2, 1)
 }
 
 // bulkOf is the size of the pulls of a tenant's changes since it fell behind, as far as the host knows it.

@@ -84,7 +84,7 @@ func (c *Core) acknowledgement(now time.Time, stamp wire.Stamp) *wire.Ack {
 	}
 	a.Shed = c.shedTenants()
 	if c.profile == nil && len(c.held) < c.memo.Tenants { // only the last agent knew which
-		a.Loading = append(a.Loading, id.Fleet)
+		a.Loading = slices.Insert(a.Loading, 0, id.Fleet)
 		if c.memo.Shed {
 			a.Shed = append(a.Shed, id.Fleet)
 		}

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/host/agent/shed.go
     old: |
-      again := has(c.shedTenants(), l.tenant)
+      again := has(shed, l.tenant)
     new: |
-      again := false
+      again := len(shed) < 0
