@@ -65,6 +65,22 @@ func TestAMoveKeepsItsImagesBytesWhateverTheTargetHasCached(t *testing.T) {
 	}
 }
 
+func TestASourceThatCannotReadItsDiskSaysSo(t *testing.T) {
+	file, err := os.OpenFile(filepath.Join(t.TempDir(), "disk"), os.O_WRONLY|os.O_CREATE, 0o600)
+	must(t, err)
+	defer file.Close()
+	_, err = file.WriteString("data")
+	must(t, err)
+	var stream bytes.Buffer
+	if send(t.Context(), &stream, file, nil, func() error { return nil }) == nil {
+		t.Fatal("the file was read")
+	}
+	err = (&receiver{file: file}).receive(t.Context(), &stream)
+	if done, _ := (&copying{Service: new(Service)}).judge(t.Context(), new(vm.Source), err); !done || !strings.Contains(fmt.Sprint(err), "cannot read the disk: bad file descriptor") {
+		t.Errorf("the target got %v, and gives up: %v", err, done)
+	}
+}
+
 func TestARescueDiskMovesWithItsVMsOwn(t *testing.T) {
 	t.Parallel()
 	from, to := newHost(t), newHost(t)

@@ -146,6 +146,7 @@ func (s *Service) export(x *exchange, request bulk.DiskRequest) error {
 	x.response.Header().Set("Content-Length", strconv.FormatInt(flat.Length(), 10))
 	if _, err := flat.WriteTo(checkedWriter{x, disk.layer.confirm}); err != nil {
 		x.response.Header().Del("Content-Length")
+		s.Log.Warn("an export broke off", "disk", request.Disk, "err", err) // A stream that has begun cannot say why.
 		return fmt.Errorf("exporting the disk: %w", err)
 	}
 	return nil

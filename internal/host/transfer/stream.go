@@ -9,12 +9,15 @@ import (
 	"io"
 	"math"
 	"math/bits"
+	"net/http"
 	"os"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/palisade-cloud/palisade/internal/node/bulk"
 )
 
 // A file is copied in chunks. The receiver begins by listing the checksums of the chunks that it has from an earlier attempt,
@@ -44,7 +47,18 @@ type frame struct {
 
 func (f frame) offset() int64 { return int64(f.Chunk) * chunkBytes }
 
-const lastFrame = math.MaxUint32
+const (
+	lastFrame = math.MaxUint32
+	// failedFrame takes the place of that if the sender cannot read its file. It has the errno for its Blocks.
+	failedFrame = lastFrame - 1
+)
+
+func (f *frame) read(from io.Reader) error {
+	if err := binary.Read(from, order, f); err != nil || f.Chunk != failedFrame {
+		return err
+	}
+	return bulk.Refuse(http.StatusUnprocessableEntity, "its host cannot read the disk: %v", unix.Errno(f.Blocks))
+}
 
 var (
 	order     = binary.BigEndian
@@ -123,6 +137,10 @@ func send(ctx context.Context, to io.Writer, file *os.File, have []uint64, confi
 		return nil
 	})
 	if err := group.Wait(); err != nil {
+		if ofFile, ok := errors.AsType[*os.PathError](err); ok {
+			errno, _ := errors.AsType[unix.Errno](ofFile)
+			return errors.Join(err, binary.Write(to, order, frame{Chunk: failedFrame, Blocks: uint32(errno)}))
+		}
 		return err
 	}
 	if err := confirm(); err != nil {
@@ -231,7 +249,7 @@ func (r *receiver) receive(ctx context.Context, from io.Reader) error {
 		return r.compare(from, length)
 	}
 	return r.take(ctx, length, func(c *chunk) error {
-		if err := binary.Read(from, order, &c.frame); err != nil || c.Chunk == lastFrame {
+		if err := c.read(from); err != nil || c.Chunk == lastFrame {
 			return err
 		}
 		if c.offset() >= length {
@@ -250,7 +268,7 @@ func (r *receiver) compare(from io.Reader, length int64) error {
 	}
 	for {
 		var c chunk
-		if err := binary.Read(from, order, &c.frame); err != nil || c.Chunk == lastFrame {
+		if err := c.read(from); err != nil || c.Chunk == lastFrame {
 			return err
 		}
 		if !c.isIn(r.have) {
