@@ -1,6 +1,10 @@
 package vm
 
-import "github.com/palisade-cloud/palisade/internal/core/id"
+import (
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+)
 
 // Kind is what a host runs VMs as. The numbers are stored and sent, and never change. Zero is a host that has yet to say.
 type Kind uint8
@@ -60,6 +64,12 @@ type StoreStatus struct {
 	// Census repeats the StoreSpec's, once the log has a record of each disk in the store.
 	Census id.Version `cbor:"6,keyasint,omitempty"`
 }
+
+// A store that has not answered for StorePatience has the Problem StoreHangs.
+const (
+	StorePatience = 30 * time.Second
+	StoreHangs    = "its store does not answer"
+)
 
 // Inventory is what a host finds where its store should be.
 type Inventory struct {

@@ -176,7 +176,7 @@ func (r *reconciler) finishRest() {
 func (r *reconciler) reconcile(ctx context.Context) {
 	var seen reconcile.Seen
 	if r.disks != nil {
-		seen.Store = r.disks.Survey(&r.want)
+		seen.Store = r.survey()
 	}
 	seen.VMs = r.driver.List()
 	r.observe(&r.want, seen.VMs)
@@ -195,6 +195,21 @@ func (r *reconciler) reconcile(ctx context.Context) {
 		r.booting, r.reported = false, &step.Report
 		r.report(step.Report)
 	}
+}
+
+// survey waits for as long as the store makes it, and tells the log if that is long.
+func (r *reconciler) survey() *vm.Inventory {
+	surveyed := make(chan *vm.Inventory)
+	go func() { surveyed <- r.disks.Survey(&r.want) }()
+	select {
+	case found := <-surveyed:
+		return found
+	case <-time.After(vm.StorePatience):
+	}
+	hung := *cmp.Or(r.reported, new(reconcile.Report))
+	hung.Store.Problem, r.reported = vm.StoreHangs, &hung
+	r.report(hung)
+	return <-surveyed
 }
 
 func (r *reconciler) begin(ctx context.Context, a reconcile.Action) {

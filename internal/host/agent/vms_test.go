@@ -110,3 +110,26 @@ func TestAVMStartsOnlyOnceItsTenantIsLoaded(t *testing.T) {
 		}
 	})
 }
+
+// hungStore takes an hour over its first survey.
+type hungStore struct {
+	driver.Disks
+	first sync.Once
+}
+
+func (s *hungStore) Survey(*vm.Assignment) *vm.Inventory {
+	s.first.Do(func() { time.Sleep(time.Hour) })
+	return &vm.Inventory{ID: 1}
+}
+
+func TestAStoreThatHangsIsReportedUntilItAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var problems []string
+		k := newReconciler(new(fateDriver), func(r reconcile.Report) { problems = append(problems, r.Store.Problem) }, slog.New(slog.DiscardHandler))
+		k.disks, k.want.Store.ID = new(hungStore), 1
+		k.reconcile(t.Context())
+		if !slices.Equal(problems, []string{vm.StoreHangs, ""}) {
+			t.Errorf("its problems were %q", problems)
+		}
+	})
+}

@@ -7,6 +7,7 @@
 //	detached/VM_ID-DISK_ID/    any other disk
 //	images/                    the cache of images
 //	uploads/                   files that clients have sent, until they are staged as disks
+//	trial                      a byte that is written now and then, to see that the store takes it
 //
 // Each method leaves the folder in a state that the next agent understands, whenever the power is cut.
 package store
@@ -52,6 +53,7 @@ type Store struct {
 	raisedIn   os.FileInfo
 	raisedWith map[id.Disk]vm.Generation
 	room       room
+	trial      trial
 	runs       map[*Run]bool
 	// disowned are copies of the store that could not be marked as such.
 	disowned []os.FileInfo
@@ -177,6 +179,7 @@ func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 		found.Fresh = !os.SameFile(here, s.raisedIn) || !maps.Equal(generations(disks), s.raisedWith)
 		s.room.promise(want, disks)
 		found.HoldsMiB, found.Problem = s.room.measure(s.dir, time.Now())
+		found.Problem = cmp.Or(found.Problem, s.trial.problem(time.Now()))
 	}
 	return found
 }

@@ -28,12 +28,14 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/images"
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
+	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 const (
-	emulator  = "qemu-system-x86_64"
-	diskTool  = "qemu-img"
-	pollEvery = 500 * time.Millisecond
+	emulator   = "qemu-system-x86_64"
+	diskTool   = "qemu-img"
+	pollEvery  = 500 * time.Millisecond
+	trialEvery = 5 * time.Second
 )
 
 // Config describes a host. The driver needs root.
@@ -96,6 +98,11 @@ func Open(cfg Config) (*Driver, error) {
 	if cfg.DiskAddr.IsValid() {
 		d.watches.Go(func() { d.transfers.Run(d.ctx, cfg.DiskAddr) })
 	}
+	d.watches.Go(func() {
+		for pause.For(d.ctx, trialEvery) == nil {
+			d.store.TryWriting()
+		}
+	})
 	if err := d.adoptAll(); err != nil {
 		d.Close()
 		return nil, err

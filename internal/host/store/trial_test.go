@@ -1,0 +1,29 @@
+package store
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+func TestAStoreThatLooksSoundAndTakesNoWritesHasAProblem(t *testing.T) {
+	s := newStore(t)
+	problemAfter := func(script string) string {
+		s.Survey(assigned(s))
+		shell(t, s.dir, script)
+		s.TryWriting()
+		return s.Survey(assigned(s)).Problem
+	}
+	if got := problemAfter("mkdir trial"); !strings.Contains(got, "takes no writes") {
+		t.Errorf("its problem is %q", got)
+	}
+	if got := problemAfter("rmdir trial"); got != "" {
+		t.Errorf("once it is mended, its problem is %q", got)
+	}
+	s.trial.began = time.Now().Add(-time.Hour)
+	if got := s.Survey(assigned(s)).Problem; got != vm.StoreHangs {
+		t.Errorf("while a write hangs, its problem is %q", got)
+	}
+}
