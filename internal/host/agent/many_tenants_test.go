@@ -43,3 +43,21 @@ func TestAFullHostsRequestFitsADatagramWhileItLoadsEveryTenant(t *testing.T) {
 		}
 	})
 }
+
+func TestThousandsOfTenantsArePulledWidelyUnlessThatIsNotAnswered(t *testing.T) {
+	c, now := unanswered(), time.Unix(1, 0)
+	for tenant := range id.Tenant(8000) {
+		c.leaveAt(now, tenant+1, 5)
+	}
+	c.pullTenants(now)
+	if wide := c.pulls.count((*Pull).wide); wide != 1 || len(c.pulls.open) != smallPulls {
+		t.Fatalf("%d of %d pulls are wide", wide, len(c.pulls.open))
+	}
+	p := c.pulls.open[0]
+	for p.left == 0 {
+		c.tickTransfer(p.due, p)
+	}
+	if p.wide() {
+		t.Error("the next replica too is sent a request that needs several packets")
+	}
+}

@@ -49,6 +49,12 @@ type pulls struct {
 // tenantsPerPull keeps a request within one packet.
 const tenantsPerPull = 64
 
+// Each answer costs the host some work for every tenant that it has. So while it lacks thousands, one pull at a time asks for tenantsPerWidePull.
+// The others go on beside it, in case its request is too long for the network, or its tenants are large.
+const tenantsPerWidePull = 8 * tenantsPerPull
+
+func (p *Pull) wide() bool { return len(p.Tenants) > tenantsPerPull }
+
 func (ps *pulls) find(id wire.PullID) *Pull {
 	for _, p := range ps.open {
 		if p.id == id {
@@ -198,11 +204,17 @@ func (c *Core) pullTenants(now time.Time) {
 
 // pullTogether asks either for some small tenants' changes, or for their snapshots, as far as there is room for that kind.
 func (c *Core) pullTogether(now time.Time, small policy.Lags) {
-	for tenants := range slices.Chunk(small, tenantsPerPull) {
-		alike := func(p *Pull) bool { return !p.alone && p.asksFirstFor(tenants[0].Head == 0) }
+	for len(small) > 0 {
+		alike := func(p *Pull) bool { return !p.alone && p.asksFirstFor(small[0].Head == 0) }
 		if c.pulls.count(alike) == smallPulls {
 			break
 		}
+		size := min(len(small), tenantsPerPull)
+		if len(small) > tenantsPerWidePull && c.pulls.count(func(p *Pull) bool { return alike(p) && p.wide() }) == 0 {
+			size = tenantsPerWidePull
+		}
+		tenants := small[:size]
+		small = small[size:]
 		slices.SortFunc(tenants, func(a, b policy.Lag) int { return cmp.Compare(a.Tenant, b.Tenant) })
 		c.beginPull(now, &Pull{Pull: wire.Pull{Tenants: tenants}})
 	}
@@ -306,7 +318,7 @@ func (c *Core) noteLarge(p *Pull, answer *Pulled) {
 	ps := &c.pulls
 	for _, l := range p.Tenants {
 		answered := slices.ContainsFunc(answer.Catchups, func(k Catchup) bool { return k.Tenant == l.Tenant })
-		if i, listed := slices.BinarySearch(ps.large, l.Tenant); !answered && !listed {
+		if i, listed := slices.BinarySearch(ps.large, l.Tenant); !answered && !listed && !p.wide() {
 			ps.large = slices.Insert(ps.large, i, l.Tenant)
 		}
 	}

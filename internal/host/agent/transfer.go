@@ -263,7 +263,7 @@ func (c *Core) tickTransfer(now time.Time, p *Pull) {
 		c.restartPull(now, p, c.nextReplica(p))
 		return
 	default:
-		p.From, p.askedAt = c.nextReplica(p), now
+		p.From, p.askedAt, p.Tenants = c.nextReplica(p), now, p.Tenants[:min(len(p.Tenants), tenantsPerPull)]
 	}
 	c.request(now, p)
 }

@@ -250,7 +250,10 @@ func (t *Tables) noteBehind(behind policy.Lags) (err error) {
 		}
 	}
 	for _, l := range behind {
-		err = errors.Join(err, t.fleet.setFact(layout.BehindKey|layout.Key(l.Tenant), 1, uint64(l.Head)))
+		key := layout.BehindKey | layout.Key(l.Tenant)
+		if was := t.fleet.fact(key); was[0] == 0 || was[1] != uint64(l.Head) {
+			err = errors.Join(err, t.fleet.setFact(key, 1, uint64(l.Head)))
+		}
 	}
 	return err
 }
