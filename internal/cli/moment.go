@@ -11,7 +11,10 @@ import (
 
 const timeForms = `a time such as 2026-03-01T14:00:00Z, "2026-03-01 14:00" or 2026-03-01 (local time), one from a mail or a log, @SECONDS since 1970, or how long ago, such as 90m or 2d`
 
-var agoWord = regexp.MustCompile(`(?i) ago$`)
+var (
+	agoWord  = regexp.MustCompile(`(?i) ago$`)
+	fraction = regexp.MustCompile(`\d[.,]\d`)
+)
 
 // instant is a flag for a time.
 type instant time.Time
@@ -29,7 +32,7 @@ func (t *instant) set(text string, rest time.Duration) error {
 		*t = instant(time.Now().Add(-time.Duration(ago)))
 		return nil
 	}
-	if strings.ContainsAny(text, ".,") {
+	if fraction.MatchString(text) {
 		rest = 0
 	}
 	parsed, err := parseTimestamp(text, time.Now())

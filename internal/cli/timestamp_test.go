@@ -72,3 +72,14 @@ func FuzzTimestamp(f *testing.F) {
 		}
 	})
 }
+
+func TestAnEndTakesInItsWholeSecondUnlessItHasAFraction(t *testing.T) {
+	for text, want := range map[string]int64{
+		"Sun, 1 Mar 2026 15:00:07 +0100": 999, "Mar 1, 2026 14:00:07 UTC": 999, "2026-03-01T14:00:07.000Z": 0, "2026-03-01 14:00:07,250 UTC": 250, "@1772373607.5": 500,
+	} {
+		var got instant
+		if err := (endInstant{&got}).Set(text); err != nil || time.Time(got).UnixMilli() != 1772373607000+want {
+			t.Errorf("%s gives %v (%v), want %d ms into its second", text, time.Time(got), err, want)
+		}
+	}
+}

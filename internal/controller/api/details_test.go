@@ -1,7 +1,10 @@
 package api
 
 import (
+	"os"
+	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -68,4 +71,32 @@ func sample(t reflect.Type, n int) reflect.Value {
 		}
 	}
 	return v
+}
+
+// No history has every action, so this finds them in the source.
+func TestTheDocumentListsEveryAction(t *testing.T) {
+	field, _ := reflect.TypeFor[client.AuditDetail]().FieldByName("Action")
+	listed := strings.Split(field.Tag.Get("enum"), ",")
+	for _, source := range []struct{ files, pattern, actions string }{
+		{"*.go", `all\.add\([^"\n]*, "([a-z_]+)", `, "$1"},
+		{"../state/record*.go", `compare\("(\w+)"`, "create_$1 update_$1 delete_$1"},
+		{"../state/record.go", `\{"(\w+)", `, "${1}_vm"},
+	} {
+		files, _ := filepath.Glob(source.files)
+		pattern, actions := regexp.MustCompile(source.pattern), []string(nil)
+		for _, file := range files {
+			text, _ := os.ReadFile(file)
+			for _, found := range pattern.FindAllString(string(text), -1) {
+				actions = append(actions, strings.Fields(pattern.ReplaceAllString(found, source.actions))...)
+			}
+		}
+		if len(actions) == 0 {
+			t.Errorf("%s has no action", source.files)
+		}
+		for _, action := range actions {
+			if !slices.Contains(listed, action) {
+				t.Errorf("%s is not listed", action)
+			}
+		}
+	}
 }

@@ -2,7 +2,7 @@
 
 Found by reading [the fix that caused it](operators-names-hit-question-limit.md). No release had it.
 
-**How it showed.** A tenant used `bucket.s3.corp.internal`, and then named a VM `vm.s3.corp`. In a later outage the bucket's name gave `SERVFAIL`.
+**How it showed.** A tenant used `bucket.s3.corp.internal`, and then named a VM `vm.s3.corp`. In a later outage the bucket's name gave `SERVFAIL`. So did `s3.corp.internal` itself, even if it had just been used, as a model tester showed.
 
 **Cause.** One fact, that no VM lay beneath `s3.corp`, stood for all those names. The new VM ended it, and the host did not know which names to ask for again.
 
