@@ -15,7 +15,11 @@ type table struct {
 	columns   []cell
 }
 
+// otherLineEnds come with text that is pasted from a word processor or a web page.
+var otherLineEnds = strings.NewReplacer("\v", "\n", "\f", "\n", "\u0085", "\n", "\u2028", "\n", "\u2029", "\n")
+
 func (l *List) readLines(text string) error {
+	text = otherLineEnds.Replace(text)
 	t, rest := cutHeading(text)
 	for rest != "" {
 		cells, comment, after, err := t.cutRow(rest)
@@ -89,6 +93,12 @@ func cutRecord(text string, separator rune) (cells []string, rest string, err er
 			return nil, "", fmt.Errorf("its quotes are not those of CSV: %w", errors.Unwrap(err))
 		}
 		rest = text[r.InputOffset():]
+		for later := range strings.Lines(text[min(len(line), len(text)-len(rest)) : len(text)-len(rest)]) {
+			row, _, _ := strings.Cut(later, "#")
+			if slices.ContainsFunc(looseCells(row, separator, unnamed), cell.isEntry) {
+				return nil, "", fmt.Errorf("it opens a quote that takes in %.40q, which could be a row of its own: close the quote on this line", tidy(later))
+			}
+		}
 	}
 	for i := range cells {
 		cells[i] = tidy(cells[i])

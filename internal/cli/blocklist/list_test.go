@@ -43,6 +43,12 @@ func expect(t *testing.T, input, want string, l *List, err error) {
 }
 
 var files = map[string]string{
+	"ip,why\n10.64.0.1,\"hit\nlike 10.64.0.2,too\"":             "10.64.0.1/32 # hit like 10.64.0.2,too",
+	"ip,note\n10.64.0.1,\"a\n10.64.0.2,b\n10.64.0.3,c\"\n":      `!line 2: it opens a quote that takes in "10.64.0.2,b"`,
+	"10.64.0.1,\"a\n10.64.0.2,b\"":                              "!takes in",
+	"10.64.0.1 # a\u202810.64.0.2 # b\v10.64.0.3":               "10.64.0.1/32 # a + 10.64.0.2/32 # b + 10.64.0.3/32",
+	"ip,active\n10.64.0.1,TRUE\n10.64.0.2,FALSE":                `!line 3: it says "FALSE" under "active"`,
+	`{"cidr": "10.64.0.1", "enabled": false}`:                   "!every row is blocked",
 	"10.64.0.1,scanned port 22":                                 "10.64.0.1/32 # scanned port 22",
 	"10.64.0.1\tSSH brute force on tcp/22":                      "10.64.0.1/32 # SSH brute force on tcp/22",
 	"10.64.0.1,scanner: only port 22":                           `!"scanner: only port 22" could be`,
@@ -102,7 +108,7 @@ var files = map[string]string{
 	"ip,expires\n10.64.0.1," + end:                              `!under "expires"`,
 	"ticket,ip\n#4711,10.64.0.1":                                "!line 2: it could be a comment",
 	"ip,why\n#10.64.0.1,old\n10.64.0.2,see #7":                  "10.64.0.2/32 # see #7",
-	"ip,why\n10.64.0.1,\"hit\n10.64.0.2,too\"":                  "10.64.0.1/32 # hit 10.64.0.2,too",
+	"ip,why\n10.64.0.1,\"hit\n10.64.0.2,too\"":                  "!could be a row of its own",
 	"ip,why\n10.64.0.1,\"open\n10.64.0.2,b":                     "!line 2: its quotes",
 	"tcp/22 from 10.64.0.1, 10.64.0.2":                          "!several addresses",
 	"tcp/22 from 10.64.0.1; udp to 10.64.0.2":                   "!several addresses",

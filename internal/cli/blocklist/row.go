@@ -83,6 +83,9 @@ var (
 	order   = regexp.MustCompile(`(?i)\b(only|just|except|but|not|block|deny|drop|allow)\b`)
 	// exemption matches a cell which says that its row is not to be blocked.
 	exemption = regexp.MustCompile(`(?i)^(allow(ed)?|accept|permit|(allow|white)list(ed)?|unblock(ed)?)$`)
+	// So does switchedOff, under a switchHeading.
+	switchHeading = regexp.MustCompile(`^(is )?(active|enabled?|block(ed)?|status|state)$`)
+	switchedOff   = regexp.MustCompile(`(?i)^(false|no?|0|off|inactive|disabled)$`)
 	// lengthPart matches a prefix length that a word names, or that a separator parts from the rest of its cell.
 	lengthPart = regexp.MustCompile(`(?i)(^|[,;|]) *([0-2]?\d|3[0-2])(\.0+)? *($|[,;|])|^\d\d?[ -]?bits?\b|^/ ?\d|^(prefix|(net)?mask|cidr|bits|len|length| )+[ :=/]*\d\d?\b`)
 	// lengthCell allows for a spreadsheet's decimals.
@@ -161,6 +164,8 @@ func complete(entry string, others []cell) (_, description string, err error) {
 			err = fmt.Errorf(`%.40q under %.40q would not be a part of the block: write whole blocks, such as "tcp/22 from ADDRESS until TIME", or leave that out and use --only or --ttl`, c.text, c.heading)
 		case exemption.MatchString(c.text):
 			err = fmt.Errorf("it says %q, and every row is blocked: leave this one out", c.text)
+		case switchHeading.MatchString(headingWords(c.heading)) && switchedOff.MatchString(c.text):
+			err = fmt.Errorf("it says %q under %.40q, and every row is blocked: leave this one out", c.text, c.heading)
 		case c.mayBelongTo(entry):
 			err = strayWords(c.text)
 		default:

@@ -1,0 +1,11 @@
+# A stray quote left rows of a list unblocked
+
+**Found by** a model tester of clients, as a lead.
+
+**How it showed.** A quote that opened in one row's note and closed in a later one made the rows between a description, with no error. So did a Unicode line separator after a comment. A row with `FALSE` under `active` was blocked.
+
+**Cause.** Such a quote is valid CSV, only CR and LF ended a line, and a cell that no rule knew was a description.
+
+**Fix.** A quoted cell may span lines only if no later one could be a row. Every line end of Unicode ends a line. A row that is switched off is refused, as one that says `allow` is.
+
+**Test.** `TestAFileIsReadWholeOrRefused`.
