@@ -118,7 +118,11 @@ func (d *draft) move(v *VM, to id.Host, pinned bool) {
 	v.Host, v.Pinned, v.Placed, v.Held = to, pinned, d.version, Size{}
 	v.Second, v.Rescue = SecondHost{}, nil
 	v.blankDisk()
+	was := *v
 	v.restart()
+	if v.Image == "" { // It has no disk, and so no transfer.
+		d.base.keepCrash(&was, v)
+	}
 }
 
 // effect is a draft's net effect, and the ops that it comes to for each tenant.

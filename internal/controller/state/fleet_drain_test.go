@@ -81,3 +81,16 @@ func TestACrashOutlivesAMove(t *testing.T) {
 	status, _ := f.Status(f.vm("db"))
 	equal(t, "after a start", status, StatusRunning)
 }
+
+func TestTheCrashOfAVMWithNoDiskOutlivesItsMove(t *testing.T) {
+	f := newFixture(t, 2, "10.0.0.0/24")
+	f.change(createVM("web"))
+	from := f.vm("web").Host
+	f.report(f.vm("web"), vm.Crashed, "it was killed")
+	move := f.change(Edit{MoveVM: &MoveVM{VM: VMRef{Name: "web"}}}).Version
+	f.clear(f.tenant)
+	f.report(f.vm("web"), vm.Stopped, "")
+	status, why := f.Status(f.vm("web"))
+	equal(t, "moved, its status, and the move", fmt.Sprintln(f.vm("web").Host != from, status, why, f.outcome(move)), "true crashed it was killed done\n")
+	checkIndexes(t, f.State)
+}

@@ -333,8 +333,8 @@ func (w *write) stepTransfer(v *VM, what string, step func(*VM)) {
 }
 
 // keepCrash follows a step of a move, which would otherwise outdate the report of a crash.
-func (w *write) keepCrash(was, now *VM) {
-	if w.offByCrash(was) && was.Stopped && was.Transfer.To != 0 && w.holds(revision.CrashesOutliveMoves) {
+func (s *State) keepCrash(was, now *VM) {
+	if s.offByCrash(was) && was.Stopped && (was.Transfer.To != 0 || was.Image == "") && s.holds(revision.CrashesOutliveMoves) {
 		now.Reported, now.Reason = was.Reported, was.Reason
 	}
 }
