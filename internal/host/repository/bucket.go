@@ -118,7 +118,7 @@ func (b *bucket) List(ctx context.Context, dir string) ([]string, error) {
 // Remains first deletes an object that is not there, which shows whether the bucket keeps versions, and takes no further right.
 func (b *bucket) Remains(ctx context.Context, dir string) ([]string, error) {
 	if !b.deleted.Load() {
-		if err := b.Delete(ctx, trialKey); err != nil {
+		if err := b.Delete(ctx, newTrialKey()); err != nil {
 			return nil, err
 		}
 	}

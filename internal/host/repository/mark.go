@@ -15,8 +15,8 @@ var errUnmarked = errors.New("the snapshot repository lacks this cluster's mark,
 
 func markKey(mark uint64) string { return fmt.Sprintf("%s%016x", vm.MarksFolder, mark) }
 
-// trialKey names an object that only this process writes and deletes, to see what the repository makes of that.
-var trialKey = vm.TrialPrefix + rand.Text()
+// newTrialKey names an object that is written or deleted only to see what the repository makes of that. An earlier one may be locked.
+func newTrialKey() string { return vm.TrialPrefix + rand.Text() }
 
 // Mark makes the place the cluster's repository.
 func (r *Repository) Mark(ctx context.Context, mark uint64) error {
@@ -34,8 +34,9 @@ func (r *Repository) Check(ctx context.Context, mark uint64) error {
 
 // checkWritable fails unless an object can be stored, and deleted.
 func (r *Repository) checkWritable(ctx context.Context) error {
-	if err := r.put(ctx, trialKey, []byte("A host is making sure that it can write here.\n")); err != nil {
+	key := newTrialKey()
+	if err := r.put(ctx, key, []byte("A host is making sure that it can write here.\n")); err != nil {
 		return err
 	}
-	return r.delete(ctx, trialKey)
+	return r.delete(ctx, key)
 }
