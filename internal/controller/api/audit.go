@@ -118,7 +118,7 @@ func (s *Server) audit(ctx context.Context, in *AuditRange, group, vm string) (*
 		var ledger *rollout.Ledger
 		s.backend.Peek(func(st *state.State) { ledger = st.Ledger() })
 		for _, gap := range v.Gaps(q) {
-			if gap.Until != 0 && gap.Until < f.created {
+			if !f.mayLack(gap) {
 				continue
 			}
 			shown := client.HistoryGap{After: client.Version(gap.After), Through: client.Version(gap.Through), Until: timeOrNil(gap.Until), SummariesOnly: gap.Old}
@@ -227,6 +227,18 @@ func (f *filter) matches(d *client.AuditDetail) bool {
 	return cmp.Or(f.want.Group, d.Group) == d.Group && cmp.Or(f.want.VM, d.VM) == d.VM && cmp.Or(f.want.Address, d.Address) == d.Address
 }
 
+// mayLack reports whether a gap reaches into the tenant's life.
+func (f *filter) mayLack(gap history.Gap) bool { return gap.Until == 0 || gap.Until >= f.created }
+
+// unknown refuses a name that nothing has, or is known to have had.
+func (f *filter) unknown(v *history.View, t id.Tenant, kind, name string) error {
+	refusal := missing(kind, name)
+	if slices.ContainsFunc(v.Gaps(history.Query{Keys: []history.Key{history.Tenant(t)}, Through: id.Forever}), f.mayLack) {
+		refusal.Message += "; a deleted one may have had the name in a part of the history that is missing, which the unfiltered trail names"
+	}
+	return refusal
+}
+
 // shows leaves out a record that has each of several objects' keys, but says nothing of them together.
 func (f *filter) shows(r *state.Record) bool {
 	objects := slices.DeleteFunc([]string{string(f.want.Group), string(f.want.VM), f.want.Address}, func(ref string) bool { return ref == "" })
@@ -268,7 +280,7 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 			former, err := v.GroupsNamed(ctx, c.tenant, group.Name)
 			group.ID = choose(&f, group.ID, former)
 			if group.ID == 0 || err != nil {
-				return f, cmp.Or[error](err, missing("group", groupText))
+				return f, cmp.Or[error](err, f.unknown(v, c.tenant, "group", groupText))
 			}
 		}
 		f.keys, f.want.Group = append(f.keys, history.Group(c.tenant, group.ID)), client.GroupID(group.ID.String())
@@ -278,7 +290,7 @@ func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRa
 			former, err := v.VMsNamed(ctx, c.tenant, vm.Name)
 			vm.ID = choose(&f, vm.ID, former)
 			if vm.ID == 0 || err != nil {
-				return f, cmp.Or[error](err, missing("VM", vmText))
+				return f, cmp.Or[error](err, f.unknown(v, c.tenant, "VM", vmText))
 			}
 		}
 		f.keys, f.want.VM = append(f.keys, history.VM(c.tenant, vm.ID)), client.VMID(vm.ID.String())

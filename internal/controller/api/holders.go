@@ -246,7 +246,8 @@ func (p *portSearch) addHolders(ctx context.Context) error {
 }
 
 // addTenures lists whoever had the address until each of some changes.
-func (p *portSearch) addTenures(ctx context.Context, changes []handover) error {
+// A time that the history cannot answer for is a gap, unless nobody at all is found.
+func (p *portSearch) addTenures(ctx context.Context, changes []handover) (unanswered error) {
 	moment, since := string(client.AtTime(p.out.From)), p.out.From
 	for _, h := range changes {
 		owner, err := p.addressOwnerAt(ctx, moment, p.query.Public.Addr)
@@ -256,6 +257,9 @@ func (p *portSearch) addTenures(ctx context.Context, changes []handover) error {
 		}
 		switch last := len(p.out.Holders) - 1; {
 		case client.CodeOf(err) == client.CodeNotFound:
+		case client.CodeOf(err) == client.CodeNoHistory:
+			unanswered = err
+			p.gap("the history cannot tell who had the address from %s to %s", since.Format(time.RFC3339), h.at.Time().Format(time.RFC3339))
 		case err != nil:
 			return err
 		case last >= 0 && p.out.Holders[last].AddressOwner == owner.Body && !p.out.Holders[last].Until.Before(since):
@@ -265,5 +269,8 @@ func (p *portSearch) addTenures(ctx context.Context, changes []handover) error {
 		}
 		moment, since = versionMoment(h.version), h.at.Time()
 	}
-	return nil
+	if len(p.out.Holders)+len(p.out.Masqueraded) > 0 {
+		return nil
+	}
+	return unanswered
 }
