@@ -163,7 +163,7 @@ func (c *checker) owesAnswer(l, earlier lookup) string {
 	case !touch(c.Lossy, l.Asked, end) && !c.anyFault(func(f *fault) bool { return f.Controllers && f.overlaps(l.Asked, end, healing) }):
 		return namesHold
 	case earlier.Asked == 0 || earlier.Answered > l.Asked || c.sick(g.Host, earlier.Asked, end, false):
-	case ever(l.Asked, func(s policy) bool { return s.resolve(l.Name) == nil }):
+	case !strings.HasSuffix(l.Name, groupZone) && ever(l.Asked, func(s policy) bool { return s.resolve(l.Name) == nil }): // Its VM is deleted.
 	case ever(earlier.Asked, func(s policy) bool { return !s.isOn(g.Host) }): // All the VMs that had used it have left.
 	default:
 		return namesInOutage

@@ -33,5 +33,5 @@ Only the chosen options were built, and the others were judged by reading.
 | --- | --- |
 | The host asks who has it now | Built first. [An outage could come before the answer](../bugs/names/changed-name-failed-in-outage.md). |
 | Updates carry a digest of the new name | A short digest could be forged by a limited token, and none shows which names lie above it. |
-| Every creation counts as a rename | Every returning host would then have missed one, and ask for all its names. |
-| **Updates carry the name, and only renames are dated** | Chosen. A host that misses a creation gives no wrong answer. |
+| Every VM's creation counts as a rename | Every returning host would then have missed one, and ask for all its names. |
+| **Updates carry the name, and a new VM's undotted name is not dated** | Chosen. A host that misses that gives no wrong answer. |

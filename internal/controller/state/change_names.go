@@ -44,35 +44,19 @@ func (ed *editor) announceGroupNames(e *effect) {
 	if exact && quarantined != slices.ContainsFunc(ed.tenant.Quarantines, isProper) {
 		*ops = append(*ops, policy.QuarantineNotice(quarantined))
 	}
+	asked := ed.base.ledger.Naming(ed.tenant.ID).GroupsSince != 0 // Until then no host knows any group's name.
 	for _, d := range e.groups {
-		if d.After == nil || d.Before != nil && d.Before.Name == d.After.Name {
-			continue
-		}
-		if d.Before != nil || ed.base.ledger.Naming(ed.tenant.ID).GroupsSince != 0 { // Until then no host knows any group's name.
-			name := newName(d.After.Name)
-			name.First, name.Quarantined = d.Before == nil, quarantined
-			*ops = append(*ops, policy.Op{Kind: policy.Renamed, Group: d.After.ID, Name: name})
-		}
-	}
-	if exact {
-		*ops = append(*ops, e.replacedGroups()...)
-	}
-}
-
-// replacedGroups has an op for each deleted group whose name another takes. A mere deletion has none, since the op counts as a grant.
-func (e *effect) replacedGroups() (ops []policy.Op) {
-	taken := map[string]bool{}
-	for _, d := range e.groups {
-		if d.After != nil && (d.Before == nil || d.Before.Name != d.After.Name) {
-			taken[strings.ToLower(d.After.Name)] = true
+		switch was, g := d.Before, d.After; {
+		case g == nil:
+			if asked && strings.Contains(was.Name, ".") { // The names above it may end with it.
+				*ops = append(*ops, policy.Op{Kind: policy.Renamed, Group: was.ID})
+			}
+		case was == nil && asked || was != nil && was.Name != g.Name:
+			name := newName(g.Name)
+			name.Quarantined = quarantined
+			*ops = append(*ops, policy.Op{Kind: policy.Renamed, Group: g.ID, Name: name})
 		}
 	}
-	for _, d := range e.groups {
-		if d.Before != nil && d.After == nil && taken[strings.ToLower(d.Before.Name)] {
-			ops = append(ops, policy.Op{Kind: policy.Renamed, Group: d.Before.ID})
-		}
-	}
-	return ops
 }
 
 // renames notes a new name, which costs hosts what a grant does.

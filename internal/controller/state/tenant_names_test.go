@@ -81,18 +81,14 @@ func TestAskingForAnAbsentGroupMakesItsFirstMemberConcernAllHosts(t *testing.T) 
 	equal(t, "hosts awaited", hosts, 8)
 }
 
-func TestHostsHearOfADeletedGroupWhoseNamePassesOn(t *testing.T) {
+func TestHostsHearOfADeletedGroupOnlyIfNamesLieAboveIt(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	f.change(createVM("a"), createGroup("web"), createGroup("next"))
-	deletion := Edit{DeleteGroup: &GroupRef{Name: "web"}}
-	for _, successor := range []Edit{{UpdateGroup: &UpdateGroup{Group: GroupRef{Name: "next"}, Name: new("Web")}}, createGroup("web")} {
-		former := f.LookUpName(f.tenant, names.Name{Text: "web", Group: true}).Target.Group
-		f.change(deletion, successor)
-		ops := f.toldOfNames()
-		equal(t, "hosts are told", slices.ContainsFunc(ops, func(op policy.Op) bool { return op.Group == former }), true)
+	f.change(createVM("a"), createGroup("web"), createGroup("eu.web"))
+	f.must(Command{Rollout: &rollout.Command{NamesGroups: f.tenant}})
+	for name, want := range map[string]policy.Effect{"web": {}, "eu.web": {Revokes: true}} {
+		f.change(Edit{DeleteGroup: &GroupRef{Name: name}})
+		equal(t, name, f.Ledger().Table(f.tenant).Effect(f.toldOfNames()), want)
 	}
-	f.change(deletion)
-	equal(t, "ops for a mere deletion", len(f.toldOfNames()), 0)
 }
 
 func TestAStemSparesOnlyNamesWithNoVMAtOrBeneathThem(t *testing.T) {

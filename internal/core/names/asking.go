@@ -71,7 +71,10 @@ func (b *Book) update(p *page, e *entry) {
 func (b *Book) Doubted(now time.Duration) map[id.Tenant]Name {
 	next := map[id.Tenant]Name{}
 	for t, p := range b.doubting {
-		if len(p.doubted) == 0 {
+		if p.loaded {
+			b.checkLoad(p)
+		}
+		if len(p.doubted) == 0 && !p.loaded {
 			delete(b.doubting, t)
 		}
 		if !p.mayAsk(now) || p.asks.owed(now) >= mostAskDebt/2 {

@@ -28,7 +28,7 @@ type Book struct {
 	at        Position
 	pages     map[id.Tenant]*page
 	size      int
-	// doubting has the pages with entries in doubt, among some that no longer have any.
+	// doubting has the pages with entries in doubt or a new load, among some that no longer have any.
 	doubting map[id.Tenant]*page
 
 	serial  Serial
@@ -51,6 +51,8 @@ type page struct {
 	// editedAt is the last change that may have given or taken any name, or a member.
 	renamedAt, editedAt id.Version
 	roll                roll
+	// loaded says that its VMs' names have yet to be held to a load, which may hide their deletion.
+	loaded bool
 
 	// asks is what the tenant has had of the controllers.
 	asks              debt

@@ -185,6 +185,28 @@ func TestNamesOutlastAShedAndALoadThatHidesNoRename(t *testing.T) {
 	}
 }
 
+func TestALoadThatHidesADeletionHasThatNameAskedFor(t *testing.T) {
+	h := usingDB(t)
+	h.load(0)
+	before := h.Doubted(h.now)
+	delete(h.vms, 10)
+	h.load(0)
+	if after := h.Doubted(h.now); len(before) > 0 || after[1] != db {
+		t.Errorf("the host means to ask for %v, and after the deletion for %v", before, after)
+	}
+}
+
+func TestAnEmptiedGroupsNameNeedsNoQuestion(t *testing.T) {
+	h := newHost(t)
+	h.bind(1, 1, 5)
+	h.learnFact(1, web, Fact{Target: Target{Group: 5}, At: h.Head(), HasMembers: true})
+	h.bind(1, 1)
+	h.restart(h.Save())
+	h.wants(web, Absent)
+	h.hear(policy.Op{Kind: policy.Renamed, Group: 6, Name: policy.NewName{Text: []byte("eu.web")}})
+	h.wants(web, Unknown) // It is no longer absent.
+}
+
 func TestNamesEndWithTheirTenantsStayAndWithTheirEpoch(t *testing.T) {
 	for _, u := range []policy.Update{{Epoch: 2}, {Network: new(policy.Network)}} {
 		h := usingDB(t)
@@ -238,7 +260,7 @@ func TestOneAnswerServesAllOfAStemThatNoVMHas(t *testing.T) {
 	h.restart(h.Save())
 	ticket, _ = h.BeginAsking(h.now, 1)
 	h.Learn(ticket, first, vacant) // The rename has overtaken it.
-	for n := range other.upToStem() {
+	for _, n := range []Name{other, {Text: "b.s3.corp"}, {Text: "s3.corp"}} {
 		h.wants(n, Unknown)
 	}
 	h.wants(bucket, Absent)
@@ -272,7 +294,7 @@ func TestANameInUseFollowsItsHoldersWithNoQuestion(t *testing.T) {
 	h.restart(h.Save())
 	h.vms[12] = policy.VM{ID: 9, Addr: 12, Groups: []id.Group{7}}
 	h.hear(policy.Op{Kind: policy.PutVM, VM: h.vms[12], Name: policy.NewName{Text: []byte("db")}})
-	h.hear(policy.Op{Kind: policy.Renamed, Group: 7, Name: policy.NewName{Text: []byte("web"), First: true, Quarantined: true}})
+	h.hear(policy.Op{Kind: policy.Renamed, Group: 7, Name: policy.NewName{Text: []byte("web"), Quarantined: true}})
 	h.wants(db, Present, 12)
 	h.wants(web, Absent)
 	h.hear(policy.QuarantineNotice(false))

@@ -38,6 +38,7 @@ func (b *Book) Follow(u *policy.Update, has func(id.Tenant) bool, apply func(Ser
 
 func (b *Book) followLoad(p *page, l policy.Load) {
 	p.editedAt, p.roll = b.at.Head, roll{}
+	p.loaded, b.doubting[p.tenant] = true, p
 	if l.RenamedAt > p.renamedAt {
 		for s := range p.watched {
 			b.end(p, s, l.RenamedAt, func(e *entry) bool { return !e.name.Group && e.name.isID() })
@@ -45,6 +46,20 @@ func (b *Book) followLoad(p *page, l policy.Load) {
 		b.noteRename(p, l.RenamedAt)
 	}
 	b.followOps(p, l.Ops)
+}
+
+// checkLoad doubts the names of the VMs that a load has left out. It waits until the filter serves the tenant.
+func (b *Book) checkLoad(p *page) {
+	if _, serves := b.directory.VMAt(p.tenant, 0); !serves {
+		return
+	}
+	p.loaded = false
+	for s := range p.watched {
+		if s.addr != 0 {
+			v, serves := b.directory.VMAt(p.tenant, s.addr)
+			b.end(p, s, b.at.Head, func(e *entry) bool { return !serves || e.Target.VM == v.ID })
+		}
+	}
 }
 
 func (b *Book) followOps(p *page, ops []byte) {
@@ -58,9 +73,7 @@ func (b *Book) followOps(p *page, ops []byte) {
 			b.followName(p, d.Version, op.Name, Target{VM: op.VM.ID, Addr: op.VM.Addr})
 		case policy.Renamed:
 			b.followRename(p, d.Version, op)
-			if op.EndsNames() {
-				renamedAt = d.Version
-			}
+			renamedAt = d.Version
 		default:
 			continue
 		}
@@ -97,9 +110,9 @@ func (b *Book) followName(p *page, v id.Version, given policy.NewName, to Target
 		return nil
 	}
 	if older(n) != nil {
-		b.update(p, &entry{name: n, Fact: Fact{Target: to, At: v, HasMembers: n.Group, Quarantined: given.Quarantined}})
+		b.update(p, &entry{name: n, Fact: Fact{Target: to, At: v, Quarantined: given.Quarantined}})
 	}
-	for above := range n.upToStem() {
+	for above := range n.andAbove() {
 		if e := older(above); e != nil && above != n {
 			e.HasChildren = true
 			b.unsaved = append(b.unsaved, p.note(e))

@@ -6,6 +6,7 @@
 package names
 
 import (
+	"iter"
 	"strings"
 	"time"
 
@@ -41,6 +42,15 @@ func Parse(domain string) (Name, bool) {
 
 // MayBeOperators reports whether the name, if no VM has it, may lie in a zone of the operator's, such as corp.internal.
 func (n Name) MayBeOperators() bool { return !n.Group && strings.Contains(n.Text, ".") }
+
+// andAbove gives the name, and all that it lies beneath.
+func (n Name) andAbove() iter.Seq[Name] {
+	return func(yield func(Name) bool) {
+		for n.Text != "" && yield(n) {
+			_, n.Text, _ = strings.Cut(n.Text, ".")
+		}
+	}
+}
 
 func (n Name) isID() bool {
 	_, ofVM := id.ParseVM(n.Text)

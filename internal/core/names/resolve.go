@@ -64,22 +64,28 @@ func (b *Book) Resolve(t id.Tenant, n Name, most int, asked id.Version) Result {
 			return Result{Outcome: Unserved}
 		case len(addrs) > 0:
 			return Result{Present, addrs}
-		case !unedited: // The group may have given way to another of its name.
-			return Result{}
 		case e.HasMembers && head < e.At:
 			return Result{Outcome: Early}
-		case e.HasMembers:
+		case e.HasMembers && unedited:
 			return Result{}
 		}
 	case !e.lasts() && !unedited:
 		return Result{}
-	case e.HasChildren && !unedited:
-		return Result{Outcome: Unheld}
 	}
-	if e.HasChildren {
-		return Result{Outcome: Present}
+	return Result{Outcome: e.withNoAddress(unedited)}
+}
+
+// withNoAddress goes by the names beneath. Any edit may have taken the last of those.
+func (e *entry) withNoAddress(unedited bool) Outcome {
+	switch {
+	case !e.HasChildren:
+		return Absent
+	case unedited:
+		return Present
+	case e.name.MayBeOperators():
+		return Unheld
 	}
-	return Result{Outcome: Absent}
+	return Unknown
 }
 
 // entryFor gives a name's own entry, unless its stem's can stand in for one that is missing or in doubt.

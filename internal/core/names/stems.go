@@ -2,7 +2,6 @@ package names
 
 import (
 	"hash/crc32"
-	"iter"
 	"slices"
 	"strings"
 )
@@ -14,15 +13,6 @@ func (n Name) Stem() Name {
 	}
 	above := n.Text[:strings.LastIndexByte(n.Text, '.')]
 	return Name{Text: n.Text[strings.LastIndexByte(above, '.')+1:], Whole: true}
-}
-
-// upToStem gives a name that MayBeOperators, and those above it that may too.
-func (n Name) upToStem() iter.Seq[Name] {
-	return func(yield func(Name) bool) {
-		for n.MayBeOperators() && yield(n) {
-			_, n.Text, _ = strings.Cut(n.Text, ".")
-		}
-	}
 }
 
 // Taken has the names of one stem that a tenant's VMs have, or lie beneath. All others are the operator's, and need no question.
@@ -42,8 +32,8 @@ func (t *Taken) find(n Name) (digest uint32, at int, found bool) {
 
 // Add takes a VM's name, and reports whether there was room for it.
 func (t *Taken) Add(name Name) bool {
-	for n := range name.upToStem() {
-		if digest, at, found := t.find(n); !found {
+	for n := range name.andAbove() {
+		if digest, at, found := t.find(n); !found && n.MayBeOperators() {
 			t.Digests = slices.Insert(t.Digests, at, digest)
 		}
 	}

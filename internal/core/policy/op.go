@@ -45,14 +45,12 @@ type Op struct {
 type NewName struct {
 	// Text is in lower case.
 	Text []byte
-	// First says that the group has had no other.
-	First bool
 	// Quarantined says that the whole tenant is.
 	Quarantined bool
 }
 
-// EndsNames reports whether a host that misses the op could give a wrong answer.
-func (op *Op) EndsNames() bool { return op.Kind == Renamed && !op.Name.First }
+// deletesGroup reports whether a Renamed leaves a group with no name.
+func (op *Op) deletesGroup() bool { return op.Group != 0 && len(op.Name.Text) == 0 }
 
 // QuarantineNotice tells hosts that the whole tenant has entered or left quarantine, in which its groups' names give no member.
 func QuarantineNotice(entered bool) Op { return Op{Kind: Renamed, Name: NewName{Quarantined: entered}} }
@@ -103,7 +101,8 @@ func AppendChange(b []byte, v id.Version, ops ...Op) []byte {
 // AppendOp adds an op to the change that b ends with.
 func AppendOp(b []byte, op *Op) []byte {
 	if n := &op.Name; len(n.Text) > 0 || n.Quarantined {
-		b = append(le.AppendUint16(append(b, byte(opName), bit(n.First), bit(n.Quarantined)), uint16(len(n.Text))), n.Text...)
+		b = le.AppendUint16(append(b, byte(opName)), bit(n.Quarantined))
+		b = append(le.AppendUint16(b, uint16(len(n.Text))), n.Text...)
 	}
 	if op.Kind == PutVM && op.VM.Floating != 0 {
 		b = le.AppendUint32(append(b, byte(opFloating)), uint32(op.VM.Floating))
@@ -140,7 +139,7 @@ func AppendOp(b []byte, op *Op) []byte {
 	return b
 }
 
-func bit(set bool) byte {
+func bit(set bool) uint16 {
 	if set {
 		return 1
 	}
@@ -242,7 +241,7 @@ func (d *Decoder) Next() bool {
 		case opSecond:
 			second = id.Host(le.Uint32(b))
 		case opName:
-			name = NewName{b[nameSize-1:], b[0] != 0, b[1] != 0}
+			name = NewName{b[nameSize-1:], le.Uint16(b) != 0}
 		default:
 			d.Op.Kind, d.Op.Name = kind, name
 			d.Op.decode(b)

@@ -107,7 +107,7 @@ func (t *Table) Effect(ops []Op) Effect {
 			continue
 		}
 		if op.Kind != PutVM {
-			grants := op.Kind == AddRule && !t.shortens(op) || op.Kind == RemoveBlock || op.Kind == Renamed
+			grants := op.Kind == AddRule && !t.shortens(op) || op.Kind == RemoveBlock || op.Kind == Renamed && !op.deletesGroup()
 			e.Grants, e.Revokes = e.Grants || grants, e.Revokes || !grants
 			continue
 		}

@@ -121,7 +121,7 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 		op := &ops[i]
 		l.concern(w, op)
 		w.table.Apply(l.version, op)
-		if op.EndsNames() {
+		if op.Kind == policy.Renamed {
 			l.noteRename(w)
 		}
 		if op.Kind == policy.PutVM {

@@ -6,8 +6,8 @@ Found by a model tester who checked the fixes made after 0.4.0, with real packet
 
 **Cause.** Hosts heard nothing of a deleted group, so they did not ask again until the next lookup.
 
-**Fix.** They hear of it as a rename if the same change gives its name to another. A mere deletion stays silent, since a rename counts as a grant, which a full window refuses.
+**Fix.** They hear of it as a rename if the same change gives its name to another.
 
 **Cost.** Such a change waits for all of the tenant's hosts.
 
-**Test.** `TestHostsHearOfADeletedGroupWhoseNamePassesOn`.
+**Test.** `TestAHostFollowsItsNamesByTheOpsAlone`, since [updates now carry the name](changed-name-failed-in-outage.md).
