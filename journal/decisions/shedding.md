@@ -54,6 +54,8 @@ This is the only case that we found in which Bounded wait gives a faulty host lo
 
 Two further triggers came later, when [a slow host lost its lease](../bugs/leases/slow-host-lost-its-lease.md).
 
+Later still, the threshold of 56 KB [proved too high](../bugs/overload/feed-darkened-slow-host.md), and strides from pulls alone [too slow](../bugs/leases/rare-seeds.md).
+
 ## What is left
 
 - The host's other tenants wait up to 2.5 s for their confirmations, though their changes are applied at once.

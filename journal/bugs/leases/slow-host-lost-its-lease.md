@@ -32,7 +32,4 @@ The simulation must name the fault that explains each shed. Slow loads now expla
 
 `TestAnOutageJustBeforeAHostMustShedCostsItNoLease` and `TestASnapshotThatTakesAHostTooLongCostsOnlyItsTenant`, each with a mutant. The second also holds a host that needs 2 s for the snapshot to shedding nothing.
 
-## What is left
-
-- A host that is behind with a tenant that does not overwhelm it sheds nothing. It can still lose its lease if that has run down as an outage begins.
-- Large answers are decoded in turn, so a snapshot that waits behind another tenant's counts as slow too.
+Two remainders were mended later: [a lease that had run down](lease-ran-out-as-outage-began.md), and [a snapshot that waited behind another](../overload/snapshot-waited-behind-anothers.md).

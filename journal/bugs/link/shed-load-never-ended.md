@@ -15,5 +15,18 @@ The simulation then showed a second fault. A change of 1,200 rules is too small 
 
 To shed a tenant again now costs it nothing, so the host does that for a late change of any size.
 
-**Still open.** A tenant that changes faster than its host can follow stays shed, since nothing holds its revocations back.
-In the simulation, a change of 2,000 rules that was pushed in pieces filled a link of 136 kbit/s for 3 s, and its host was fenced. The real host, on its quicker link, was not.
+## What no fix can remove
+
+Both remainders were looked at again for 0.5.0. Nothing was built for them, since each way out breaks another promise.
+
+**A tenant that changes faster than its host's link stays shed.** New rules can be random, so no encoding lets such a link carry them. The host then lacks revocations, and there are four things to do.
+
+| option | what it breaks |
+| --- | --- |
+| Pass the tenant's packets on its older table | One firewall |
+| Hold back or refuse its changes until the host has them | Revocations never queue: a list that replaces another revokes, and one slow host would delay that at all healthy ones. |
+| Fence the host | Good neighbours |
+| **Deny that tenant on that host** | Nothing: it is what is promised of a host that is too slow for one tenant. |
+
+**Its grants wait for as long as its load takes.** That time is the tenant's size over the link's rate, and the rate has no floor. At any deadline the host either has a lease and denies what was granted, so that a confirmation would be false, or has lost its lease, which darkens its other tenants.
+A third way would be a lease for each tenant of a host, with that tenant's VMs shown as cut off there. It would weaken what a confirmed grant means, so it is a change of the promises and not a fix.

@@ -16,6 +16,8 @@ While some are left, the lease is cut to what the most overdue may last. The pro
 
 **Cost.** In a large shared end, a rule may pass packets for some seconds more, within the promised bound.
 
-**Left.** A host that needs more than those 9 s still goes dark until it has finished. It could shed the remaining tenants instead.
+**Past those 9 s** the host at first still went dark until it had finished. It now sheds the tenants that are left, once the lease has no room for one more stride and a renewal.
+A tenant with one rule of the same end would have been shed with the rest, so tenants with up to 1,000 due rules go first. A margin of a whole second shed two tenants that would have been done in time, and it is now 600 ms.
+The cost is that a tenant which is shed in an outage stays denied there until the outage ends.
 
-**Tests.** `TestRulesThatShareAnEndNeitherSilenceTheHostNorOutlastTheirBound` and `TestARuleThatArrivesLongOverdueWaitsForNoStride`.
+**Tests.** `TestRulesThatShareAnEndNeitherSilenceTheHostNorOutlastTheirBound`, `TestATenantWithFewDueRulesWaitsBehindNoOther` and `TestARuleThatArrivesLongOverdueWaitsForNoStride`.
