@@ -1,7 +1,7 @@
-# Three causes behind the simulation's rare failures
+# The causes of the simulation's rare failures
 
 Five of the 50,000 seeds from 40,000,000 failed at 8a857778. Four were kept in tests, and three of those still failed at 44e5fadb. We replayed them there, and logged every request, answer and pull.
-The fourth, 40019298, no longer failed, and was not traced. The checker is unchanged.
+The fourth, 40019298, no longer failed, and was traced at 8a857778. The checker is unchanged.
 
 ## 40018555: a host shed a tenant whose changes it had in hand
 
@@ -21,3 +21,9 @@ A leader that first hears a session over 1.5 s into its term now neither notes n
 
 To date requests by the time of day was rejected on paper: a step of that clock, or a queue at a starved controller, would then refuse every host's renewal.
 `TestARequestFromBeforeAnElectionAddsToNoWait` shows the bug. `TestADoubtedRequestIsWorthNoLease` and its mutant keep the new rule safe.
+
+## 40019298: a change took 484 ms with no fault, which is open
+
+It needed three rounds of acknowledgements, since a later revocation came before its floor. Those took 138, 81 and 190 ms. In the first and the last, an update that counted as large never arrived.
+Such an update is repeated only after a probe has been answered, and the first probe had no effect, presumably as its answer was lost too.
+That is [the cost of each loss](../link/late-with-no-fault.md), several times over. Nothing was changed for it: to repeat large updates unasked is what [darkened slow hosts](../overload/feed-darkened-slow-host.md).
