@@ -1,8 +1,8 @@
 about: A tenant that is shed already is shed again only for a bulky change.
 tests:
   - package: internal/lab/sim
-    run: TestAShedTenantIsLoadedWhileItsLargeChangesGoOn
-    says: a host was fenced
+    run: TestASmallChangeOfAShedTenantGetsNoHostFenced
+    says: the host is dark for the other tenant
 edits:
   - file: internal/host/agent/shed.go
     old: |

@@ -9,14 +9,15 @@ import (
 )
 
 // A new leader calls nobody overdue, so the lease runs down. The controllers go just before the answer
-// that would have made the host shed, and too late for the witnesses to vouch in time.
+// that would have made the host shed, and it hears the witnesses too late.
 func TestAnOutageJustBeforeAHostMustShedCostsItNoLease(t *testing.T) {
-	scriptOn(t, twoTenants, func(w *world) {
+	scriptOn(t, func(w *world) { twoTenants(w); w.maxUpdate = 200 }, func(w *world) {
 		l := w.newHeavy(1)
 		core, end := l.host.agent.core, w.begin(slowPulls, false, l.host)
+		heal := w.net.cut(w.machineNodes(), []*node{l.host.node})
 		w.unscheduled = true
 		l.host.pullTime, core.LongestStride = 900*time.Millisecond, 1
-		for port := range uint16(40) {
+		for port := range uint16(90) {
 			var d draft
 			d.addRule(l.tenant.groups[0], policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 2000 + port, Hi: 2000 + port})
 			w.send(l.tenant, d)
@@ -27,7 +28,11 @@ func TestAnOutageJustBeforeAHostMustShedCostsItNoLease(t *testing.T) {
 				w.handOverTo(w.leader(), w.follower)
 			}
 		}
+		if l.host.filter.LeaseLeft() > timing.Renew {
+			w.fail(Progress, "the lease has not run down")
+		}
 		l.expectShed(false)
+		w.lasting(timing.Renew, heal)
 		w.blackout(timing.Lease, true)
 		l.expectLit(timing.Lease)
 		l.host.pullTime, core.LongestStride = 0, 0

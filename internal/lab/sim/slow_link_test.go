@@ -35,3 +35,20 @@ func TestAFeedThatFillsASlowLinkCostsOnlyItsTenant(t *testing.T) {
 		t.Run(name, func(t *testing.T) { scriptOn(t, twoTenants, f.play) })
 	}
 }
+
+func TestASmallChangeOfAShedTenantGetsNoHostFenced(t *testing.T) {
+	scriptOn(t, func(w *world) { twoTenants(w); w.maxUpdate = 2000 }, func(w *world) {
+		l := w.newHeavy(80)
+		defer w.begin("scripted", true, l.host)()
+		l.host.byteTime = 20 * time.Second / 512_000
+		l.replaceRules()
+		w.await(timing.Lease, "the tenant to be shed", func() bool { return !l.host.holds(l.tenant.id) })
+		w.pass(timing.Renew)
+		l.host.pullTime = timing.Lease
+		w.unscheduled = true
+		w.send(l.tenant, bulk(l.tenant, 150, true))
+		l.expectLit(2 * timing.Lease)
+		l.host.byteTime, l.host.pullTime = 0, 0
+		w.await(2*timing.Lease, "the tenant to be loaded again", func() bool { return l.host.holds(l.tenant.id) })
+	})
+}
