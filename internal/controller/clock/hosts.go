@@ -27,6 +27,8 @@ type hostClocks struct {
 	latest []HostClock
 	// before are from before a reboot that is yet to be measured. Resume has moved them with the settings of that time.
 	before []HostClock
+	// further counts the later reboots, whose time off they measure with it.
+	further int
 	// off is the most that they have shown the machine to have been off, and heard when the first of them was heard again.
 	off   time.Duration
 	heard time.Time
@@ -41,7 +43,7 @@ func (d *Deadlines) HearHosts(read map[id.Token]time.Duration, steady time.Time)
 		}
 	}
 	if h.before != nil && !h.heard.IsZero() && d.countTimeOff(h.off, steady.Sub(h.heard) >= patience) {
-		h.before, d.unsaved = nil, true
+		h.before, h.further, d.unsaved = nil, 0, true
 	}
 	var latest []HostClock
 	for filter, ahead := range read {
@@ -61,22 +63,24 @@ func (d *Deadlines) countTimeOff(off time.Duration, final bool) (done bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	i := len(d.settings) - 1
-	for i > 0 && !d.settings[i].AfterReboot {
-		i--
+	for later := d.hosts.further; i > 0 && (later > 0 || !d.settings[i].AfterReboot); i-- {
+		if d.settings[i].AfterReboot {
+			later--
+		}
 	}
 	if i == 0 {
 		return true
 	}
 	before, after := &d.settings[i-1], &d.settings[i]
 	switch byTimeOfDay := after.Agreed.Sub(before.at(after.Began)); {
-	case (byTimeOfDay - off).Abs() <= tolerance:
+	case d.hosts.further == 0 && (byTimeOfDay-off).Abs() <= tolerance:
 		shift(d.settings[:i], -min(off, byTimeOfDay))
 		before.Ended, before.UpTo = after.Ended, after.UpTo
 		d.settings = slices.Delete(d.settings, i, i+1)
 		return true
 	case final:
 		shift(d.settings[:i], off/100-off) // a clock may run 1% fast
-		after.AfterReboot = false
+		after.AfterReboot = d.hosts.further > 0
 	}
 	return final
 }

@@ -116,3 +116,23 @@ func TestAnUndatedTokenLivesFromItsMakingAndNotFromAnEarlierReboot(t *testing.T)
 		}
 	}
 }
+
+// Each of two reboots takes 13 hours. A block of a day is made before each.
+func TestAHostsClockTellsHowLongTwoRebootsTook(t *testing.T) {
+	const off = 13 * time.Hour
+	d := new(Deadlines)
+	d.observe(1, noon, boot)
+	hearHost(d, 0, 0)
+	for reboots := range time.Duration(2) {
+		d = Resume(d.Save(), true, boot)
+		d.observe(2, noon.Add((1+reboots)*off), boot)
+	}
+	hearHost(d, 2*off, 0)
+	hearHost(d, 2*off+patience, patience)
+	if left := d.steadyEnd(term{1, noon, noon.Add(day)}).Sub(boot); left > 0 {
+		t.Errorf("the first block has %v left", left)
+	}
+	if left := d.steadyEnd(term{2, noon.Add(off), noon.Add(off + day)}).Sub(boot); left != day-off {
+		t.Errorf("the second block has %v left", left)
+	}
+}

@@ -34,12 +34,14 @@ type Saved struct {
 	Hosts    []HostClock `json:"hosts,omitempty"`
 	// BeforeReboot has the clocks that are yet to tell how long the machine was off.
 	BeforeReboot []HostClock `json:"before_reboot,omitempty"`
+	// Further counts the reboots that have followed that one.
+	Further int `json:"further,omitempty"`
 }
 
 // Save should be called now and then, and whenever Unsaved holds.
 func (d *Deadlines) Save() Saved {
 	d.unsaved = false
-	return Saved{slices.Clone(d.settings), d.hosts.latest, d.hosts.before}
+	return Saved{slices.Clone(d.settings), d.hosts.latest, d.hosts.before, d.hosts.further}
 }
 
 // Unsaved reports whether something has happened since the last Save that a power cut should not erase.
@@ -50,10 +52,13 @@ func (d *Deadlines) Unsaved() bool { return d.unsaved }
 func Resume(saved Saved, rebooted bool, steady time.Time) *Deadlines {
 	d := &Deadlines{settings: slices.Clone(saved.Settings), resumed: true, rebooted: rebooted}
 	if n := len(d.settings); !rebooted {
-		d.hosts.latest, d.hosts.before = saved.Hosts, saved.BeforeReboot
+		d.hosts.latest, d.hosts.before, d.hosts.further = saved.Hosts, saved.BeforeReboot, saved.Further
 	} else if n > 0 {
 		by := steady.Sub(d.settings[n-1].Ended)
 		shift(d.settings, by)
+		if len(saved.Hosts) == 0 && len(saved.BeforeReboot) > 0 {
+			saved.Hosts, d.hosts.further = saved.BeforeReboot, saved.Further+1
+		}
 		for _, c := range saved.Hosts {
 			d.hosts.before = append(d.hosts.before, HostClock{c.Filter, c.Ahead + by})
 		}

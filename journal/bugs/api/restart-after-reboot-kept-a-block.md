@@ -12,4 +12,4 @@ Found by a test of the timing of blocks by hosts' clocks.
 
 **Test.** `TestARestartAfterARebootStillLearnsHowLongTheMachineWasOff`.
 
-**Left.** A second reboot before any host is heard still loses them.
+**A second reboot.** One that came before any host was heard still lost them. They now outlast it, and the whole time off counts for what is older than the first reboot. To count it for a block that was made between the two would lift that early. `TestAHostsClockTellsHowLongTwoRebootsTook` shows both.
