@@ -117,7 +117,9 @@ func (s *Store) Import(from io.Reader) error {
 			_, err := io.Copy(w, archive)
 			return err
 		})
-		if err != nil {
+		if errors.Is(err, errDamaged) {
+			s.log.Error("a part of the backup's usage is damaged, and stays a gap", "err", err)
+		} else if err != nil {
 			return err
 		}
 	}

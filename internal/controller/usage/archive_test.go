@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"archive/tar"
 	"bytes"
 	"os"
 	"testing"
@@ -70,4 +71,23 @@ func TestACopyThatIsUnderWayIsAProblem(t *testing.T) {
 		time.Sleep(2 * pollEvery)
 		equal(t, "afterwards", k.Problem(), "")
 	})
+}
+
+func TestADamagedSheetOfABackupCostsOnlyItself(t *testing.T) {
+	from, restored := Open(t.TempDir(), quiet), Open(t.TempDir(), quiet)
+	sheets := []sheet{{Period: Period{day, 2 * day}, recorded: 1}, {Period: Period{2 * day, 3 * day}, recorded: 1}}
+	var backup bytes.Buffer
+	archive := tar.NewWriter(&backup)
+	for i, one := range sheets {
+		must(0, from.write(one, nil, handover{}, func(func(*row)) error { return nil }))
+		content := must(os.ReadFile(from.path(one)))
+		if i == 0 {
+			content[len(content)/2] ^= 0x10
+		}
+		must(0, archive.WriteHeader(&tar.Header{Name: one.name(), Size: int64(len(content))}))
+		must(archive.Write(content))
+	}
+	must(0, archive.Close())
+	must(0, restored.Import(&backup))
+	equal(t, "its sheets", must(restored.list()), sheets[1:])
 }
