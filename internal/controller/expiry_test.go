@@ -2,8 +2,14 @@ package controller_test
 
 import (
 	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,14 +90,56 @@ func TestATokenThatEndedUnusedStaysEnded(t *testing.T) {
 	var token *client.Token
 	runAhead(t, founders[0], operator, 0, 0, func(c *client.Client) {
 		token = operatorToken(t, c, time.Hour)
-		brief := operatorToken(t, c, time.Second)
-		eventually(t, "the controller has looked at its tokens", func() bool {
-			return !slices.ContainsFunc(apitest.Must(client.All(c.Tokens(t.Context()))), func(t client.Token) bool { return t.ID == brief.ID })
-		})
+		awaitLookAtTokens(t, c)
 	})
 	runAhead(t, founders[0], operator, 0, 2*time.Hour, func(c *client.Client) {
 		if works(t, c, token) {
 			t.Error("it works again")
 		}
 	})
+}
+
+func TestAClockThatIsSetBackRevivesNoSignInLink(t *testing.T) {
+	t.Parallel()
+	founders, operator := found(t, 1)
+	var secrets []string
+	runAhead(t, founders[0], operator, 0, 0, func(c *client.Client) {
+		for range 2 {
+			_, secret, _ := strings.Cut(apitest.Must(c.SignInLink(t.Context())), "sign-in=")
+			secrets = append(secrets, secret)
+		}
+		awaitLookAtTokens(t, c)
+		if status := signIn(t, operator, secrets[0], "session"); status >= 300 || !works(t, c, &client.Token{Secret: "session"}) {
+			t.Fatalf("a new link gets %d", status)
+		}
+		awaitLookAtTokens(t, c)
+	})
+	runAhead(t, founders[0], operator, 0, 13*time.Hour, func(c *client.Client) {
+		if status := signIn(t, operator, secrets[1], "another"); status != http.StatusUnauthorized {
+			t.Errorf("an old link gets %d", status)
+		}
+		if works(t, c, &client.Token{Secret: "session"}) {
+			t.Error("an old session works")
+		}
+	})
+}
+
+func awaitLookAtTokens(t *testing.T, c *client.Client) {
+	brief := operatorToken(t, c, time.Second)
+	eventually(t, "the controller has looked at its tokens", func() bool {
+		return !slices.ContainsFunc(apitest.Must(client.All(c.Tokens(t.Context()))), func(t client.Token) bool { return t.ID == brief.ID })
+	})
+}
+
+func signIn(t *testing.T, to access.Access, link, session string) (status int) {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(to.CA))
+	browser := http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}
+	defer browser.CloseIdleConnections()
+	body := strings.NewReader(fmt.Sprintf(`{"secret_sha256": "%x"}`, sha256.Sum256([]byte(session))))
+	request := apitest.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+to.Endpoints[0]+"/v1/session", body))
+	request.Header = http.Header{"Authorization": {"Bearer " + link}, "Content-Type": {"application/json"}}
+	response := apitest.Must(browser.RoundTrip(request))
+	defer response.Body.Close()
+	return response.StatusCode
 }

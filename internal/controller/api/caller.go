@@ -102,7 +102,7 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 	if c.token == nil && who == signingIn {
 		c.token = st.AuthenticateLink(c.hash, c.server.now())
 	}
-	if c.token == nil || c.server.backend.Outlived(c.token) {
+	if c.token == nil || c.server.outlived(c.token, c.hash) {
 		return unknownToken()
 	}
 	if !who.admits(c.token.Role) {
@@ -126,7 +126,7 @@ func (c *caller) authenticate(st *state.State) error {
 		return nil
 	}
 	token := st.Authenticate(c.hash, c.server.now())
-	if token == nil || c.server.backend.Outlived(token) {
+	if token == nil || c.server.outlived(token, c.hash) {
 		return unknownToken()
 	}
 	c.token = token

@@ -42,3 +42,8 @@ func (c *caller) makeRefusalFinal(err error) error {
 	}
 	return err
 }
+
+// outlived reports whether a token has ended for good, or that link or session of it whose secret was shown.
+func (s *Server) outlived(t *state.Token, hash [32]byte) bool {
+	return s.backend.Outlived(t) || s.backend.Outlived(t.LifeOf(hash))
+}

@@ -131,7 +131,7 @@ func (s *consoleSession) connect(ctx context.Context) (err error) {
 // judge says why the session may not go on in a state.
 func (s *consoleSession) judge(st *state.State) error {
 	token := st.Authenticate(s.hash, s.server.now())
-	if token == nil || s.server.backend.Outlived(token) {
+	if token == nil || s.server.outlived(token, s.hash) {
 		return fail(client.CodeUnauthorized, "", "its token has been revoked or has expired")
 	}
 	if refusal := st.CheckConsole(token, s.tenant, s.wanted.VM); refusal != nil {

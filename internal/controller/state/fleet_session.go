@@ -3,6 +3,9 @@ package state
 import (
 	"slices"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // The bounds of a token's sessions.
@@ -122,16 +125,48 @@ func (w *write) endSession(hash [32]byte) *Error {
 }
 
 // endAllSessions follows a restore, since a link may have been used, or a session ended, after the backup was taken.
-func (s *fleet) endAllSessions() {
-	for _, t := range byKey(&s.tokens) {
+func (w *write) endAllSessions() {
+	for _, t := range byKey(&w.tokens) {
 		if t.Sessions != nil {
-			s.setSessions(t, nil)
+			w.setSessions(t, nil)
 		}
 	}
 }
 
-func (s *fleet) setSessions(t *Token, sessions []Session) {
+func (w *write) setSessions(t *Token, sessions []Session) {
 	changed := *t
-	changed.Sessions = append([]Session(nil), sessions...) // An empty list is nil, as it is after a load.
-	s.storeToken(&changed)
+	changed.Sessions, changed.SessionsMade = append([]Session(nil), sessions...), nil // An empty list is nil, as it is after a load.
+	if w.holds(revision.DatedTokens) {
+		for _, s := range sessions {
+			made := w.version
+			if i := slices.Index(t.Sessions, s); i >= 0 {
+				made = t.sessionMade(i)
+			}
+			changed.SessionsMade = append(changed.SessionsMade, made)
+		}
+	}
+	w.storeToken(&changed)
 }
+
+// sessionMade is zero for a session of an earlier release.
+func (t *Token) sessionMade(i int) id.Version {
+	if i >= len(t.SessionsMade) {
+		return 0
+	}
+	return t.SessionsMade[i]
+}
+
+// LifeOf gives a token that has only the life of one of this one's links or sessions. For any other secret, that never expires.
+func (t *Token) LifeOf(hash [32]byte) *Token {
+	for i, s := range t.Sessions {
+		if life := LinkLife; s.Link == hash || s.Hash == hash {
+			if s.begun() {
+				life = SessionLife
+			}
+			return &Token{Made: t.sessionMade(i), Created: s.Expires - Time(life.Milliseconds()), Expires: s.Expires}
+		}
+	}
+	return &endless
+}
+
+var endless Token

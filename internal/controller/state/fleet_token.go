@@ -50,6 +50,8 @@ type Token struct {
 	Made id.Version `cbor:"510,keyasint,omitempty"`
 	// Sessions are in the order in which their links were made.
 	Sessions []Session `cbor:"480,keyasint,omitempty"`
+	// SessionsMade has, in their order, the version that set each one's end.
+	SessionsMade []id.Version `cbor:"580,keyasint,omitempty"`
 }
 
 // HashToken returns what is stored of a secret. Secrets are long and random,

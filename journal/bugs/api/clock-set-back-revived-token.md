@@ -13,6 +13,8 @@ If the count has a gap, a token that the time of day has shown as expired is del
 
 **Cost.** A version in the record of each token that expires.
 
-**Left.** If all machines reboot and the clock is set back meanwhile, nothing knows that the time has passed. Sign-in links and sessions still end by the time of day, though never later than their token.
+**Links and sessions.** At first they went on ending by the time of day alone. A token's record now has the version that set each one's end, and they are timed as tokens are. `TestAClockThatIsSetBackRevivesNoSignInLink` shows it.
+
+**Left.** If all machines reboot and the clock is set back meanwhile, nothing knows that the time has passed. Every disk and every clock then reads as it would after a short power cut, through which the token must live. So the only fix would end every token that expires at each such reboot, the operator's included.
 
 **Tests.** `TestATokenThatEndedUnusedStaysEnded`, `TestAClockThatIsSetBackRevivesNoToken`, `TestAClockThatIsSetBackEndsNoNewToken` and `TestOneControllersWrongStartEndsNoToken`.
