@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -88,6 +89,16 @@ func restoreCommand() *cobra.Command {
 			if !oldOff {
 				return fmt.Errorf("stop every old controller for good, and power off every host enrolled after %s, then add --old-cluster-is-off: "+
 					"the restored cluster cannot see them, and they could go on passing traffic that it has revoked", taken)
+			}
+			doubts, err := home.DoubtsAbout(b)
+			if err != nil {
+				return err
+			}
+			for _, doubt := range doubts {
+				fmt.Fprintf(cmd.OutOrStdout(), "The backup's state is not the one that clients were told of: %s.\n", doubt)
+			}
+			if resumeAll && len(doubts) > 0 {
+				return errors.New("the backup's state has been altered, so it needs a review: use another backup, or leave out --resume-all")
 			}
 			if err := flags.found(cmd, func(founder home.Founder, keep func(access.Access) error) error {
 				if !firewalled {

@@ -103,6 +103,21 @@ func (s *Stored) Records(after id.Version, text string) iter.Seq[*state.Record] 
 	}
 }
 
+// Earlier yields the records that can be read of the versions before its range, from the newest file to the oldest.
+func (s *Stored) Earlier() iter.Seq[*state.Record] {
+	return func(yield func(*state.Record) bool) {
+		before := id.Forever
+		if len(s.segments) > 0 {
+			before = s.segments[0].After
+		}
+		eachFile(s.dir, before, func(segment *span, file *os.File) bool {
+			data, _ := io.ReadAll(segment.frames(file)) // What cannot be read is one more gap.
+			records, _ := decodeFrames(data)
+			return segment.Old || !slices.ContainsFunc(records, func(r *state.Record) bool { return !isMark(r) && !yield(r) })
+		})
+	}
+}
+
 // Err returns why Records has ended early, if it has.
 func (s *Stored) Err() error { return s.err }
 

@@ -67,6 +67,8 @@ type Controller struct {
 	controllerSettings
 	CA *pki.Authority
 	*pki.ControllerCredentials
+	// Recalled is set by Migrate.
+	Recalled state.Maintenances
 }
 
 // OpenController claims a controller's folder until Close.

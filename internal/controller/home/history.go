@@ -88,7 +88,9 @@ func restoreHistory(dir string, b *backup.Backup, version id.Version, oldTrail [
 			return fmt.Errorf("copying the backup's history: %w", err)
 		}
 	}
-	h.Loaded(restore[0].Version-1, nil)
+	if len(restore) > 0 {
+		h.Loaded(restore[0].Version-1, nil)
+	}
 	for _, step := range restore {
 		h.Add(step.Version, step.Records)
 	}

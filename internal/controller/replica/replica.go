@@ -43,6 +43,8 @@ type Config struct {
 	TimeOfDay func() (_ time.Time, known bool)
 	// Checked says that the caller logs Check when it leads, and gives what is logged to Expect.
 	Checked bool
+	// Recalled is zero unless the folder is of release 0.4.0.
+	Recalled state.Maintenances
 	// These are zero for wire.MaxUpdate, timing.Retain and the constants of the same names. A simulation would never reach those.
 	MaxUpdate, SmallTenant, RacksPerDeal, EditionsPerTurn int
 	Retain                                                time.Duration

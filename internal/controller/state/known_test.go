@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // No change here grants anything, and no host acknowledges any.
@@ -38,30 +37,4 @@ func TestKnownAStateThat040AlteredBeforeAGapInItsHistoryOpens(t *testing.T) {
 	o.save()
 	upgraded, doubts := o.upgrade(memoryTrail{after: o.ledger.Version(), through: o.ledger.Version()})
 	known.Issue(t, doubts == "" && len(upgraded.Group(o.tenant, named("default")).Rules) > told)
-}
-
-func TestKnownARefusedGrantThat040SavedWithTheStartOfAFailedVMOpens(t *testing.T) {
-	o := refusedDuringMaintenance(t, vm.Failed)
-	told := len(o.group("default").Rules)
-	o.restart()
-	o.save()
-	upgraded, doubts := o.upgrade(o.trail)
-	known.Issue(t, doubts == "" && len(upgraded.Group(o.tenant, named("default")).Rules) > told)
-}
-
-func TestKnownHistoriesOfDifferentLengthsPartAtTheUpgrade(t *testing.T) {
-	o := refusedDuringMaintenance(t, vm.Stopped)
-	o.save()
-	long, _ := o.upgrade(o.trail)
-	short, doubts := o.upgrade(memoryTrail{after: o.trail.through, through: o.trail.through})
-	known.Issue(t, doubts == "" && long.hosts.Get(o.hostIDs[0]).Maintenance != short.hosts.Get(o.hostIDs[0]).Maintenance)
-}
-
-func TestKnownAFolderIsRefusedForAStartThatWasLaterAccepted(t *testing.T) {
-	o := refusedDuringMaintenance(t, vm.Stopped)
-	o.run(Command{CordonHost: &CordonHost{Host: o.hostIDs[0]}})
-	o.run(o.edits(addRule("default", allowAll), Edit{StartVM: &VMRef{Name: "db"}}))
-	o.restart()
-	_, doubts := o.upgrade(o.trail)
-	known.Issue(t, doubts != "")
 }

@@ -20,6 +20,8 @@ type Trail interface {
 	Covers() (after, through id.Version)
 	// Records yields, in order, those after a version. It may pass over any in which some text does not occur.
 	Records(after id.Version, text string) iter.Seq[*Record]
+	// Earlier yields, in any order, the records that are left of the versions before those.
+	Earlier() iter.Seq[*Record]
 	// Damaged reports whether records up to a version were stored, and cannot be read.
 	Damaged(upTo id.Version) bool
 }
@@ -28,7 +30,7 @@ type Trail interface {
 type recollection struct {
 	// Overlooked are the commands that took no heed of a maintenance.
 	Overlooked []id.Version `cbor:"1,keyasint,omitempty"`
-	// Presumed are the hosts whose cordon is older than the trail. They count as in maintenance only until the upgrade.
+	// Presumed are the hosts whose cordon is older than the trail. They count as in maintenance, but not after a restore.
 	Presumed []id.Host `cbor:"2,keyasint,omitempty"`
 }
 
@@ -60,6 +62,8 @@ func NewRecall(s *State, trail func() Trail) *Recall {
 	r.trail = trail()
 	r.findMaintained()
 	r.findUnrecorded()
+	r.findUnrecordedPolicy()
+	r.findLacking()
 	for record := range r.trail.Records(s.loaded, "") {
 		r.told[record.Version] = append(r.told[record.Version], record)
 	}
@@ -82,7 +86,7 @@ func (r *Recall) findMaintained() {
 			r.maintained = append(r.maintained, h.ID)
 		}
 	}
-	if len(found.Presumed) > 0 && r.trail.Damaged(s.loaded) { // The other replicas need not presume, and so would differ.
+	if len(found.Presumed) > 0 && r.trail.Damaged(s.loaded) {
 		r.doubt(s.loaded, "host %s may have been in maintenance, and the history that would tell is damaged", s.hosts.Get(found.Presumed[0]).Name)
 	}
 	if r.Amends() {
@@ -203,7 +207,7 @@ func (s *State) overlooksMaintenance(r *Record) bool {
 // runAsFirstApplied is run, but hides every maintenance from a command that overlooked them.
 func (w *write) runAsFirstApplied(c *Command) *Error {
 	if w.recollection != nil && slices.Contains(w.recollection.Overlooked, w.version) {
-		hidden := slices.DeleteFunc(w.hostNames.Values(), func(h id.Host) bool { return !w.hosts.Get(h).Maintenance })
+		hidden := w.InMaintenance()
 		w.setMaintenance(hidden, false)
 		defer w.setMaintenance(hidden, true)
 	}
@@ -219,4 +223,34 @@ func (w *write) endRecollection() {
 	for _, h := range w.hostNames.Values() {
 		w.editHost(h).FormerKeys = nil // The hold waits for the seats of those machines.
 	}
+}
+
+// InMaintenance lists those hosts.
+func (s *State) InMaintenance() []id.Host {
+	return slices.DeleteFunc(s.hostNames.Values(), func(h id.Host) bool { return !s.hosts.Get(h).Maintenance })
+}
+
+// agreeOnMaintenance has all replicas take one's word at the upgrade, since their histories may not reach equally far back.
+func (w *write) agreeOnMaintenance(hosts *[]id.Host) {
+	if hosts != nil && w.result.Upgraded {
+		w.setMaintenance(w.InMaintenance(), false)
+		w.setMaintenance(*hosts, true)
+	}
+}
+
+// Maintenances are those at the end of a folder's log, which its replica may be yet to reach.
+type Maintenances struct {
+	At    id.Version
+	Hosts []id.Host
+}
+
+// OrLater gives Command.Maintained.
+func (m Maintenances) OrLater(s *State) *[]id.Host {
+	if m.At == 0 { // The folder has no snapshot of that release, so the log itself tells every replica.
+		return nil
+	}
+	if s.ledger.Version() >= m.At {
+		m.Hosts = s.InMaintenance()
+	}
+	return new(append([]id.Host{}, m.Hosts...))
 }

@@ -39,7 +39,7 @@ func (r *Recall) compareAtEnd() {
 		return
 	}
 	c := comparison{State: s, found: map[fact]contradiction{}}
-	for c.record = range r.trail.Records(r.exposedAt, "") {
+	for c.record = range r.trail.Records(0, "") { // A change with no record may have undone an older one.
 		if t := s.tenants.Get(c.record.Tenant); t != nil {
 			c.compare(t)
 		}
@@ -85,6 +85,50 @@ func (r *Recall) findUnrecorded() {
 	for _, key := range slices.Sorted(maps.Keys(last)) {
 		check(last[key], s.FindVM(key).Facts())
 	}
+}
+
+// findUnrecordedPolicy doubts a snapshot that dates a group, or a tenant's policy, by a version of which the tenant has no record.
+func (r *Recall) findUnrecordedPolicy() {
+	s := r.state
+	_, through := r.trail.Covers()
+	if r.exposedAt == 0 {
+		return
+	}
+	dated := map[id.Version]id.Tenant{}
+	for _, g := range byKey(&s.groups) {
+		dated[g.Version], dated[s.tenants.Get(g.Tenant).PolicyVersion] = g.Tenant, g.Tenant
+	}
+	for record := range r.trail.Records(r.exposedAt, "") {
+		delete(dated, record.Version)
+	}
+	for _, v := range slices.Sorted(maps.Keys(dated)) {
+		if r.exposedAt < v && v <= through {
+			r.doubt(v, "the policy of tenant %s was changed with no record", s.tenants.Get(dated[v]).Name)
+		}
+	}
+}
+
+// findLacking uses the records from before a gap. A lost one may have undone any of them, but would have left a later version.
+func (r *Recall) findLacking() {
+	s := r.state
+	lacksVM := func(v id.Version) func(VMChange) bool {
+		return func(c VMChange) bool { return c.altersNetwork() && s.FindVM(c.ID) != nil && s.FindVM(c.ID).Version < v }
+	}
+	lacksGroup := func(v id.Version) func(GroupChange) bool {
+		return func(c GroupChange) bool { return s.findGroup(c.ID) != nil && s.findGroup(c.ID).Version < v }
+	}
+	for told := range r.trail.Earlier() {
+		if v := told.Version; v <= s.loaded && !s.ledger.Undone(v) && (slices.ContainsFunc(told.VMs, lacksVM(v)) || slices.ContainsFunc(told.Groups, lacksGroup(v))) {
+			r.doubt(v, "tenant %s had a change of a VM or a group, and the state lacks that", s.tenantOrNone(told.Tenant).Name)
+		}
+	}
+}
+
+// altersNetwork holds only for changes that give the VM their version.
+func (c *VMChange) altersNetwork() bool {
+	was, now := c.Before, c.After
+	return was == nil || now == nil || was.Floating != now.Floating || !slices.Equal(was.Groups, now.Groups) || !slices.Equal(was.Quarantines, now.Quarantines) ||
+		slices.ContainsFunc(c.Values, func(v Value) bool { return v.Name == ValueHost })
 }
 
 func (c *comparison) note(subject, aspect any, agrees bool, changed string) {
@@ -145,6 +189,17 @@ func (c *comparison) compareGroup(told *GroupChange) {
 	c.note(told.ID, "life", (g == nil) == (told.Name == ""), "group "+cmp.Or(told.Name, told.OldName()))
 	if g == nil {
 		return
+	}
+	if told.Before != nil || told.OldName() == "" { // Any other rule must have a later record.
+		had := map[policy.Rule]bool{}
+		for _, r := range *cmp.Or(told.Before, new([]NamedRule)) {
+			had[r.Rule] = true
+		}
+		for _, r := range g.Rules {
+			if !had[r] {
+				c.note(g.ID, r, false, "the rules of group "+g.Name)
+			}
+		}
 	}
 	for i, r := range slices.Concat(told.Added, told.Removed) {
 		_, has := slices.BinarySearchFunc(g.Rules, r.Rule, policy.Rule.Compare)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
@@ -19,6 +20,8 @@ type forgetfulReplay struct {
 	accepted, refused map[id.Tenant]id.Version
 	// undone has those of refused that a restart has followed.
 	undone map[id.Tenant]id.Version
+	// level has those of accepted whose two states had come level by the restart. Only their etags may differ.
+	level []id.Tenant
 }
 
 func newForgetfulReplay(s *State) (*forgetfulReplay, error) {
@@ -53,15 +56,38 @@ func (r *Recall) applyToBoth(c *Command) Result {
 	switch {
 	case c.Rollout != nil && c.Rollout.Start != 0 && c.Revision == revision.Release040:
 		for _, t := range slices.Sorted(maps.Keys(f.accepted)) {
-			r.doubt(f.accepted[t], "tenant %s was refused a change that a restart then carried out", r.state.tenantOrNone(t).Name)
+			if r.state.substance(t) == f.state.substance(t) {
+				f.level = append(f.level, t)
+			} else {
+				r.doubt(f.accepted[t], "tenant %s was refused a change that a restart then carried out", r.state.tenantOrNone(t).Name)
+			}
 		}
 		clear(f.accepted)
 		f.undone = maps.Clone(f.refused)
 	case tenant == id.Fleet || wasAccepted == isAccepted:
+	case wasAccepted && slices.Contains(f.level, tenant) && len(r.told[version]) < len(result.Records):
+		r.doubt(version, "tenant %s was refused a change that is now accepted", r.state.tenantOrNone(tenant).Name)
 	case isAccepted && f.accepted[tenant] == 0:
 		f.accepted[tenant] = version
 	case wasAccepted && f.refused[tenant] == 0:
 		f.refused[tenant] = version
 	}
 	return result
+}
+
+// substance is a fingerprint of what a tenant has, without the versions that gave it that.
+func (s *State) substance(key id.Tenant) fingerprint.Sum {
+	t := s.tenantOrNone(key)
+	sum := fingerprintOf(t.Quarantines, t.PowerSweep, t.floating.Values(), slices.Collect(t.blocks.All()))
+	for _, key := range t.groupNames.All() {
+		g := *s.findGroup(key)
+		g.Version = 0
+		sum = sum.Then(g.fingerprint())
+	}
+	for _, key := range t.vmNames.All() {
+		v := *s.FindVM(key)
+		v.Version, v.Asked = 0, Asked{}
+		sum = sum.Then(fingerprint.Of(&v))
+	}
+	return sum
 }

@@ -73,3 +73,68 @@ func TestNoMaintenanceIsPresumedFromADamagedHistory(t *testing.T) {
 	o.trail.damaged = false
 	o.wantDoubt("")
 }
+
+func TestAChangeThatTheStateLacksIsSeenAcrossAGapInTheHistory(t *testing.T) {
+	o := startedDuringMaintenance(t)
+	o.restart()
+	o.save()
+	o.trail.after = o.trail.through
+	o.wantDoubt("tenant acme had a change")
+}
+
+func TestARefusedGrantThatCameWithTheStartOfAFailedVMIsDoubted(t *testing.T) {
+	o := refusedDuringMaintenance(t, vm.Failed)
+	o.restart()
+	o.save()
+	o.wantDoubt("the policy of tenant acme was changed with no record")
+}
+
+func TestARefusedGrantIsDoubtedThoughItsGroupHasChangedSince(t *testing.T) {
+	o := refusedDuringMaintenance(t, vm.Failed)
+	o.run(o.edits(createGroup("web")))
+	o.save()
+	owner := must(Decode(o.log[len(o.log)-2])).Actor
+	o.run(o.editsBy(owner, addRule("web", allowAll), Edit{StartVM: &VMRef{Name: "db"}}))
+	equal(t, "the rules that the tenant was told of", len(o.group("web").Rules), 0)
+	o.restart()
+	o.run(o.edits(addRule("web", tcp(22, "192.0.2.0/24"))))
+	o.save()
+	o.wantDoubt("the rules of group web")
+}
+
+func TestAFolderOpensIfItsRefusedStartWasLaterAccepted(t *testing.T) {
+	start := Edit{StartVM: &VMRef{Name: "db"}}
+	for doubt, again := range map[string][]Edit{"": {addRule("default", allowAll), start}, "was refused a change": {start}} {
+		o := refusedDuringMaintenance(t, vm.Stopped)
+		o.run(Command{CordonHost: &CordonHost{Host: o.hostIDs[0]}})
+		o.run(o.edits(again...))
+		etag := o.group("default").Version
+		o.restart()
+		o.wantDoubt(doubt)
+		outdated := addRule("default", tcp(22, "192.0.2.0/24"))
+		outdated.IfVersion = etag
+		o.run(o.edits(outdated))
+		o.wantDoubt("was refused a change")
+	}
+}
+
+func TestHistoriesOfDifferentLengthsAgreeAtTheUpgrade(t *testing.T) {
+	o := refusedDuringMaintenance(t, vm.Stopped)
+	o.run(Command{CordonHost: &CordonHost{Host: o.hostIDs[1], Cordoned: true}})
+	o.save()
+	for leader := range 2 {
+		var replicas []*State
+		for _, trail := range []memoryTrail{o.trail, {after: o.trail.through, through: o.trail.through}} {
+			s := o.load()
+			equal(t, "the doubts", len(NewRecall(s, func() Trail { return &trail }).Doubts), 0)
+			replicas = append(replicas, s)
+		}
+		start := Command{Revision: revision.Current, Rollout: &rollout.Command{Start: 1}, Maintained: Maintenances{At: 1}.OrLater(replicas[leader])}
+		for _, s := range replicas {
+			applyLogged(s, start.Encode())
+			equal(t, "the maintenance lasts", s.hosts.Get(o.hostIDs[0]).Maintenance, true)
+			equal(t, "the cordon passes for one", s.hosts.Get(o.hostIDs[1]).Maintenance, leader == 1)
+		}
+		equal(t, "the results", replicas[0].Results(), replicas[1].Results())
+	}
+}

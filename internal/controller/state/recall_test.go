@@ -29,6 +29,10 @@ func (m *memoryTrail) Records(after id.Version, _ string) iter.Seq[*Record] {
 	return slices.Values(slices.DeleteFunc(slices.Clone(m.records), func(r *Record) bool { return r.Version <= max(after, m.after) || r.Version > m.through }))
 }
 
+func (m *memoryTrail) Earlier() iter.Seq[*Record] {
+	return slices.Values(slices.DeleteFunc(slices.Clone(m.records), func(r *Record) bool { return r.Version > m.after }))
+}
+
 // oldController follows a fixture's log as release 0.4.0 would.
 type oldController struct {
 	*fixture

@@ -8,7 +8,7 @@ Found by the test of [the recall of maintenances](upgrade-replayed-without-maint
 
 **Fix.** A folder is refused, before it can vote, if its history is damaged and what is left does not say why a host is cordoned. A torn end after the snapshot is no damage.
 
-**What is left.** Histories that are sound, but of which only some reach back to a maintenance, part in the same way.
+Sound histories of different lengths [parted in the same way](uneven-histories-halted-upgrade.md).
 
 **Tests.** `TestNoMaintenanceIsPresumedFromADamagedHistory`, `TestAStoredHistoryTellsDamageFromATornEnd`.
 

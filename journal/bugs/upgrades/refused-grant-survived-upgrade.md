@@ -8,7 +8,9 @@ Found by the test of [the recall of maintenances](upgrade-replayed-without-maint
 
 **Fix.** Up to the snapshot, each record of a VM must begin with the groups and the wanted power that the one before left, and the snapshot must have those of the last. Later records are left out, since they may repeat the facts of a replay that the recall undoes.
 
-**What is left.** If the VM had failed and was never stopped, its start changes neither fact. A rule that came with it is then not seen.
+**A failed VM.** Its start changes neither fact, so the first fix missed a rule that came with it. Now each group's version and each tenant's policy version must have a record. A group may have only the rules that its creation, or a whole list in the history, and the later records give it. And the state is compared with the records from before the first maintenance too. `TestARefusedGrantThatCameWithTheStartOfAFailedVMIsDoubted` and `TestARefusedGrantIsDoubtedThoughItsGroupHasChangedSince` show it.
+
+**What is left.** If the group was edited again, and the history has neither its creation nor an earlier list of its rules, such a rule looks like one that is older than the history.
 
 **Test.** `TestARefusalThatARestartOf040CarriedOutIsDoubted`.
 

@@ -12,7 +12,9 @@ The upgrade seeds the running hash with the state's fingerprint, and no host is 
 
 **What was rejected.** To take every cordoned host for one in maintenance is wrong for a plain cordon, and for a controller that had forgotten. To compare only the log's end with the history misses a controller that parted earlier and has saved since.
 
-**What is left.** A difference from before a gap in the history is not seen, if all controllers share it. Former keys cannot be recovered: a revoked witness whose name was enrolled again must be switched off, and the hold waits meanwhile.
+**Across a gap.** A lost record may have undone any earlier one, but it would have left a later version. So a record from before a gap counts against a VM or a group whose version is older than it. `TestAChangeThatTheStateLacksIsSeenAcrossAGapInTheHistory` shows that. The first try counted every record of a VM, and the random histories showed a false alarm, since some records leave the VM's version alone.
+
+**What is left.** A difference whose own records are gone is not seen, if all controllers share it. No check can see it: the folder is then the same as that of a cluster whose clients were told what the replay did. To refuse on the doubt alone would refuse every cluster whose history has been trimmed. Former keys cannot be recovered either: a revoked witness whose name was enrolled again must be switched off, and the hold waits meanwhile.
 
 **Tests.** `TestAFolderOf040OpensToWhatItsClientsWereTold`, `TestAFolderOf040IsNotOpenedOnAGuess`, and `make test-upgrade-0.4.0`.
 
