@@ -14,6 +14,6 @@ A host reports a lost address for a minute more, which bounds what flapping cost
 
 **Cost.** A barrier over the fleet for each change of the list, which is sent whole: 5 bytes for an address, and at most 4,096. It is a new field of the hosts' protocol. An address that a host has by mistake is closed to all VMs.
 
-**Left.** A new address is open for the second or two until it is reported and enforced, unless its network was closed first.
+**Left.** A new address is open for the second or two until it is reported and enforced, unless its network was closed first. No sender can close that gap, since until it is told, the address looks like any other of the Internet. The host that gains the address cannot either, since masqueraded packets may come from another host's own address. The limits of 64 and 4,096 could be lifted by reports in pages, which has not been tried.
 
 **Tests.** `TestAnAddressIsClosedWhileAnyHostReportsIt`, `TestStatusNamesTheHostWhoseAddressesFindNoRoom`, `TestAnAddressIsReportedUntilItHasBeenGoneForAMinute`, and `AHostsFurtherAddressIsOutOfReach` in the suite of both filters.
