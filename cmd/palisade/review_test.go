@@ -78,3 +78,32 @@ func TestAControllerJoinsOnlyOnceEveryHostKnowsOfIt(t *testing.T) {
 		t.Errorf("the join ended while the lease of a host that had not heard of it was %s", host.Lease)
 	}
 }
+
+func TestOnlyAFloatingAddressThatMayHaveChangedHandsRestsAfterARestore(t *testing.T) {
+	r := newRig(t, 1, 3)
+	r.run("pool", "add", "203.0.113.6/31", "--floating")
+	for _, made := range [][2]string{{"kept", "host-1"}, {"lost", "host-2"}, {"plain", "host-1"}} {
+		r.run("-t", "acme", "vm", "create", made[0], "--host", made[1])
+	}
+	r.run("-t", "acme", "floating", "take", "kept")
+	r.run("-t", "acme", "floating", "take", "lost")
+	r.run("backup", r.path("backup"))
+	r.run("-t", "acme", "vm", "delete", "plain")
+	r.run("-t", "acme", "floating", "detach", "203.0.113.7")
+
+	r.Controllers[0].Kill()
+	r.run(r.restore(r.path("backup"), "new", "--old-cluster-is-off")...)
+	r.start(local.NewController(self, r.path("new")))
+	r.reconnect()
+	r.ok(r.Await(r.ctx, "the controller to serve", func(s *client.Status) bool { return s.Quorum }))
+	for _, kind := range client.ReviewKinds {
+		r.run("review", "resume", string(kind), "--all")
+	}
+	r.run("status", "--wait", "1m")
+	floats := func(vm string) bool { return strings.Contains(r.run("-t", "acme", "vm", "show", vm), "203.0.113.") }
+	if !floats("kept") || floats("lost") {
+		t.Errorf("the addresses are:\n%s", r.run("-t", "acme", "floating", "list"))
+	}
+	r.run("network", "set", "--floating-rest", "0")
+	r.eventually("the address has returned", func() bool { return floats("lost") })
+}

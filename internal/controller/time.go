@@ -68,10 +68,15 @@ func (c *controller) resumeDeadlines() *clock.Deadlines {
 }
 
 // expireLoop has the leader delete the tokens that have ended, so that no clock can bring them back.
+// It also ends the rest of floating addresses after a restore.
 func (c *controller) expireLoop(ctx context.Context) {
 	for pause.For(ctx, clockEvery) == nil {
 		var tokens []*state.Token
-		c.Peek(func(s *state.State) { tokens = s.ExpiringTokens() })
+		var rested bool
+		c.Peek(func(s *state.State) { tokens, rested = s.ExpiringTokens(), s.FloatingHasRested(state.TimeOf(c.Time())) })
+		if rested && c.leadership.Load().leader == c.Node.ID {
+			_, _ = c.Submit(ctx, &state.Command{ReturnFloating: &struct{}{}}) // else next time
+		}
 		var ended []state.TokenID
 		for _, t := range tokens {
 			if c.Outlived(t) {

@@ -43,7 +43,7 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 	refused := q.Join != nil && (h.Misplaced == q.Join.Tunnel.Addr || h.Misplaced == q.Join.NAT) && s.Ledger().Misplaces(h, h.Misplaced)
 	if q.Join != nil && !refused && q.Join.After == h.Latest && (q.token == h.Token || isUntold(h, q.Join) || p.admitsBoot(now, s.Ledger(), h, boots)) {
 		p.commands = append(p.commands, state.Command{Rollout: &rollout.Command{Join: &rollout.Join{
-			Host: h.ID, Token: q.token, After: q.Join.After, Lease: timing.Lease, Tunnel: q.Join.Tunnel, NAT: q.Join.NAT, Witness: q.Addr,
+			Host: h.ID, Token: q.token, After: q.Join.After, Lease: timing.Lease, Tunnel: q.Join.Tunnel, NAT: q.Join.NAT, Witness: q.Addr, KeptFloating: q.Join.KeptFloating,
 		}}})
 		q.joining = true
 	}

@@ -112,6 +112,9 @@ func (w *write) run(c *Command) *Error {
 	case c.KeyTick != nil:
 		w.tickKeys(c.KeyTick)
 		return nil
+	case c.ReturnFloating != nil:
+		w.returnFloating()
+		return nil
 	case c.Suspend != nil:
 		w.suspendAll(c.Suspend)
 		return nil

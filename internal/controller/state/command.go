@@ -78,6 +78,8 @@ type Command struct {
 	RootToken     *RootToken `cbor:"731,keyasint,omitempty"`
 	KeyTick       *KeyTick   `cbor:"732,keyasint,omitempty"`
 	Suspend       *Suspend   `cbor:"733,keyasint,omitempty"`
+	// ReturnFloating ends the rest of some addresses that a restore has doubted.
+	ReturnFloating *struct{} `cbor:"580,keyasint,omitzero"`
 	// CloseConsole comes from the controller that relayed the session.
 	CloseConsole *CloseConsole `cbor:"411,keyasint,omitempty"`
 

@@ -170,6 +170,9 @@ func (d *draft) effect() *effect {
 	}
 	for _, diff := range e.vms {
 		was, v := diff.Before, diff.either()
+		if was != nil && was.Host != v.Host && d.base.doubted(v.Floating) { // Only the host that it leaves could have cleared that.
+			v.Floating = 0
+		}
 		ops := e.of(v.Tenant)
 		op := policy.Op{Kind: policy.DeleteVM, VM: policy.VM{ID: v.ID, Addr: v.Addr, Host: v.Host, Second: v.Second.Host, Groups: v.GroupsInForce(), Floating: v.Floating}}
 		if diff.After != nil {
@@ -210,10 +213,10 @@ func (w *write) store(d *draft, e *effect) {
 		w.storeVM(diff)
 		w.noteAttachment(was, now)
 		if was != nil && (now == nil || now.Host != was.Host || was.Floating != 0 && now.Floating != was.Floating) {
-			w.unbind(w.editHost(was.Host))
+			w.unbindVM(w.editHost(was.Host), was)
 		}
 		if was != nil && was.Second.Host != 0 && (now == nil || now.Second.Host == 0) {
-			w.unbind(w.editHost(was.Second.Host))
+			w.unbindVM(w.editHost(was.Second.Host), was)
 		}
 		stays := was != nil && now != nil
 		if (stays || w.holds(revision.GroupsVersion)) && !slices.Equal(was.groups(), now.groups()) {

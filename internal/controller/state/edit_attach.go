@@ -30,6 +30,8 @@ func (a *Attach) apply(ed *editor) *Error {
 		return err
 	case v == old:
 		ed.regrants = true
+	case ed.base.doubted(a.Addr):
+		return ed.base.doubtedRefusal(a.Addr, ed.at)
 	case v.Floating != 0:
 		return refuse(CodeConflict, "vm", "VM %s has the floating address %s, and can have only one; detach that first, or in the same change", v.Name, v.Floating)
 	case old != nil:

@@ -19,5 +19,8 @@ func (addr *detachEdit) apply(ed *editor) *Error {
 	if v != nil {
 		v.Floating = 0
 	}
+	if err == nil && ed.base.doubted(a) {
+		ed.forsaken = append(ed.forsaken, a)
+	}
 	return err
 }

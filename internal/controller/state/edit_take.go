@@ -72,7 +72,7 @@ func (ed *editor) drawFloating(from *policy.Prefix) (policy.Addr, *Error) {
 	withheld := ed.base.withheld()
 	own := func(r Release) bool {
 		last := ed.base.lastUse(r, ed.at)
-		return withheld[r.Addr] == "" && last.Tenant == ed.tenant.ID && ed.base.resting(last, ed.at)
+		return withheld[r.Addr] == "" && last.Tenant == ed.tenant.ID && (!last.Doubted || ed.base.restAfterRestore(ed.at) == 0) && ed.base.resting(last, ed.at)
 	}
 	// What a tenant has left resting counts against its quota here, or it could put a whole pool to rest.
 	tiedUp := ed.tenant.Usage.Floating + len(ed.made.Floating) + ed.base.restingOf(ed.tenant.ID, pools, ed.at)

@@ -46,7 +46,8 @@ type editor struct {
 	floating    overlay[policy.Addr, Floating]
 	attached    map[policy.Addr]id.VM
 	released    []policy.Addr
-	pools       []Pool // a copy, once a floating address has been drawn
+	forsaken    []policy.Addr // doubted ones that are to return to no VM
+	pools       []Pool        // a copy, once a floating address has been drawn
 }
 
 func mismatch(what string, now, expected id.Version) *Error {

@@ -52,6 +52,8 @@ type Host struct {
 	Slow   Slowness `cbor:"841,keyasint,omitzero"`
 	// UnboundAt is a version since which no address has left its VMs.
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
+	// DetachedAt is zero, or one since which no floating address has.
+	DetachedAt id.Version `cbor:"580,keyasint,omitempty"`
 	// Darkening are the commands whose records wait for its leases to end. It is replaced whole.
 	Darkening []id.Version `cbor:"62,keyasint,omitempty"`
 	// Drained are the VMs that its latest drain waits for. It is replaced whole.
@@ -216,6 +218,17 @@ func (w *write) keysOfSeats(h *host) [][32]byte {
 func (w *write) unbind(h *host) {
 	if w.holds(revision.RestoresReopen) {
 		h.UnboundAt, w.result.Reassigned = w.version, append(w.result.Reassigned, h.ID)
+	}
+	if w.holds(revision.RestoresDoubtMore) {
+		h.DetachedAt = w.version
+	}
+}
+
+// unbindVM is unbind for the addresses of one VM.
+func (w *write) unbindVM(h *host, v *VM) {
+	before := h.DetachedAt
+	if w.unbind(h); v.Floating == 0 {
+		h.DetachedAt = before
 	}
 }
 

@@ -79,8 +79,7 @@ func (s *State) OutsideNetworks() []OutsideNetwork { return s.network.Networks }
 // Outside returns what hosts are told of the networks and the resolvers. A floating pool counts as opened when it was added.
 func (s *State) Outside() (outside policy.Outside) {
 	for _, p := range s.network.Public {
-		closes := func(n OutsideNetwork) bool { return n.ClosesPools && n.Since > p.Since && n.Prefix.Covers(p.Prefix) }
-		if !slices.ContainsFunc(s.network.Networks, closes) {
+		if !p.Suspended && !s.closedSince(p) {
 			outside.Opened = append(outside.Opened, p.Prefix)
 		}
 	}

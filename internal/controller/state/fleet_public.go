@@ -43,3 +43,10 @@ func (s *State) IsNAT(a policy.Addr) bool {
 	}
 	return false
 }
+
+// closedSince reports whether a later closure has taken back a floating pool's opening.
+func (s *State) closedSince(pool OutsideNetwork) bool {
+	return slices.ContainsFunc(s.network.Networks, func(n OutsideNetwork) bool {
+		return n.ClosesPools && n.Since > pool.Since && n.Prefix.Covers(pool.Prefix)
+	})
+}

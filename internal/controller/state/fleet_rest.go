@@ -30,6 +30,8 @@ type rests struct {
 	OfVMs []restingRange `cbor:"510,keyasint,omitempty"`
 	// Restored is when hosts last served what a restore has undone. Any address may have been in use until then.
 	Restored Time `cbor:"511,keyasint,omitempty"`
+	// Doubts says that some floating address may be Doubted.
+	Doubts bool `cbor:"580,keyasint,omitempty"`
 }
 
 type restingRange struct {
@@ -180,8 +182,8 @@ func (w *write) followNAT(host id.Host, was, inBackup policy.Addr) {
 		last := w.unpooled(a)
 		return last.Host != host && w.resting(last, w.at) || w.resting(Release{At: w.leftByVMs(a)}, w.at)
 	}
-	// An address that a restored backup does not show as this host's may have been that of one which the backup lacks.
-	forgotten := was == 0 && now != inBackup && w.holds(revision.RestoresDoubtMore) && w.network.Restored != 0 &&
+	// An address that a restored backup does not show as this host's may have been another's since.
+	forgotten := now != inBackup && w.holds(revision.RestoresDoubtMore) && w.network.Restored != 0 &&
 		(w.ledger.Restoring() || time.Duration(w.at-w.network.Restored)*time.Millisecond < leastNATRest)
 	if now != 0 && (wasAnothers(now) || forgotten) {
 		w.ledger.RestNAT(host)

@@ -63,6 +63,7 @@ func TestAnAddressThatABackupShowsAsTheHostsOwnDoesNotRest(t *testing.T) {
 	}{
 		"its own":               {[]join{{own, own}}, false},
 		"another":               {[]join{{own, other}}, true},
+		"another after its own": {[]join{{own, own}, {own, other}}, true},
 		"one to which it moves": {[]join{{other, other}}, true},
 		"one to which it moved": {[]join{{other, 0}, {other, other}}, true},
 	} {

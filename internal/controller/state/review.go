@@ -43,10 +43,16 @@ func (w *write) suspendAll(c *Suspend) {
 			w.setQuarantines(t, append(slices.Clone(t.Quarantines), closed))
 		}
 	}
+	var resolvers []policy.Addr
 	for _, key := range w.hostNames.Values() {
 		h := w.editHost(key)
 		h.Suspended = !h.Revoked
+		if w.holds(revision.RestoresDoubtMore) { // It names its present ones once it is resumed.
+			resolvers, h.Resolvers = append(resolvers, h.Resolvers...), nil
+		}
 	}
+	w.followResolvers(resolvers, nil)
+	w.doubtFloating()
 	for _, t := range byKey(&w.tokens) {
 		if t.Hash != c.Spared {
 			w.markToken(t, func(t *Token) { t.Suspended = true })
@@ -75,14 +81,21 @@ func (w *write) setQuarantines(t *tenant, list []Quarantine) {
 	w.record(t.ID, "").Cut = &[2][]Quarantine{was, t.Quarantines}
 }
 
-// suspendNetworks closes the chosen networks or opens them again, and returns them.
+// suspendNetworks closes the chosen networks or opens them again, and returns them. A floating pool counts as an opened one.
 func (w *write) suspendNetworks(suspend bool, chosen func(OutsideNetwork) bool) (altered []policy.Prefix) {
-	next := slices.Clone(w.network.Networks)
-	for i, n := range next {
-		if chosen(n) {
-			next[i], altered = OutsideNetwork{Prefix: n.Prefix, Open: !suspend, Suspended: suspend, Since: w.version}, append(altered, n.Prefix)
+	alter := func(list []OutsideNetwork, chosen func(OutsideNetwork) bool) []OutsideNetwork {
+		next := slices.Clone(list)
+		for i, n := range next {
+			if chosen(n) {
+				next[i], altered = OutsideNetwork{Prefix: n.Prefix, Open: !suspend, Suspended: suspend, Since: w.version}, append(altered, n.Prefix)
+			}
 		}
+		return next
 	}
+	next := alter(w.network.Networks, chosen)
+	w.network.Public = alter(w.network.Public, func(p OutsideNetwork) bool {
+		return chosen(p) && !w.closedSince(p) && w.holds(revision.RestoresDoubtMore)
+	})
 	if altered != nil {
 		w.setNetworks(next)
 	}
@@ -143,8 +156,9 @@ func (w *write) checkResumed(c *Resume) *Error {
 			return noHost(h)
 		}
 	}
+	openings := w.openings()
 	for _, p := range c.Networks {
-		if !slices.ContainsFunc(w.network.Networks, func(n OutsideNetwork) bool { return n.Prefix == p && (n.Open || n.Suspended) }) {
+		if !slices.ContainsFunc(openings, func(n OutsideNetwork) bool { return n.Prefix == p }) {
 			return refuse(CodeNotFound, "cidr", "%s is not a network that a restore has suspended", p)
 		}
 	}
@@ -215,9 +229,20 @@ func (s *fleet) UnreviewedTokens(cursor string, limit int) Page[*Token] {
 	return page(&s.unreviewed, after, limit, TokenID.String, func(_ TokenID, t *Token) (*Token, bool) { return t, true })
 }
 
-// SuspendedNetworks lists them all.
-func (s *State) SuspendedNetworks() []OutsideNetwork {
-	return slices.DeleteFunc(slices.Clone(s.network.Networks), func(n OutsideNetwork) bool { return !n.Suspended })
+// openings lists the networks and the floating pools that are open or suspended.
+func (s *State) openings() []OutsideNetwork {
+	all := append(slices.DeleteFunc(slices.Clone(s.network.Public), s.closedSince), s.network.Networks...)
+	return slices.DeleteFunc(all, func(n OutsideNetwork) bool { return !n.Open && !n.Suspended })
+}
+
+// SuspendedNetworks lists them all. A floating pool that was also opened by itself comes once.
+func (s *State) SuspendedNetworks() (list []OutsideNetwork) {
+	for _, n := range s.openings() {
+		if n.Suspended && !slices.ContainsFunc(list, func(other OutsideNetwork) bool { return other.Prefix == n.Prefix }) {
+			list = append(list, n)
+		}
+	}
+	return list
 }
 
 // SuspendedTenants lists them by name.

@@ -20,6 +20,9 @@ type Floating struct {
 	Attached id.Version `cbor:"256,keyasint,omitempty"`
 	// Detached is the version that last took it from a VM.
 	Detached id.Version `cbor:"257,keyasint,omitempty"`
+	// Doubted says that another tenant may have had it before a restore. Returns, unless zero, is the VM that gets it back after its rest.
+	Doubted bool  `cbor:"580,keyasint,omitempty"`
+	Returns id.VM `cbor:"581,keyasint,omitempty"`
 }
 
 // Release is a floating address that has been given back. Some host may know it as the
@@ -33,6 +36,8 @@ type Release struct {
 	// NAT says that it was no tenant's, but one that a host masqueraded as. Host is that host, unless another use was still resting.
 	NAT  bool    `cbor:"510,keyasint,omitempty"`
 	Host id.Host `cbor:"511,keyasint,omitempty"`
+	// Doubted is that of its Floating, and keeps it from its own tenant too.
+	Doubted bool `cbor:"580,keyasint,omitempty"`
 }
 
 // cleared reports whether no host still knows a released address as its last tenant's.
@@ -67,6 +72,9 @@ func (w *write) storeTaken(ed *editor) {
 			w.storeFloating(diff.After)
 		}
 	}
+	for _, a := range ed.forsaken {
+		w.setReturn(a, 0)
+	}
 	for _, a := range ed.released {
 		w.releaseFloating(ed.tenant, a)
 	}
@@ -74,6 +82,7 @@ func (w *write) storeTaken(ed *editor) {
 
 // noteAttachment follows a VM's diff. A host that missed a detachment tells by this that the address has come back.
 func (w *write) noteAttachment(was, now *VM) {
+	w.followReturns(was, now)
 	if w.holds(revision.DatedAttachments) && now != nil && now.Floating != 0 && (was == nil || was.Floating != now.Floating) {
 		f := *w.FindFloating(now.Floating)
 		f.Attached = w.version
@@ -115,11 +124,12 @@ func (s *tenancy) storeFloating(f *Floating) {
 }
 
 func (w *write) releaseFloating(t *tenant, a policy.Addr) {
+	doubted := w.doubted(a)
 	w.floating.Delete(w.gen, a)
 	t.floating.Delete(w.gen, a)
 	t.Usage.Floating = t.floating.Len()
 	p := w.addresses.poolOf(a)
-	r := Release{Addr: a, Tenant: t.ID, Version: w.version}
+	r := Release{Addr: a, Tenant: t.ID, Version: w.version, Doubted: doubted}
 	if w.holds(revision.FloatingAddressesRest) {
 		r.At = w.at
 	}

@@ -77,6 +77,7 @@ func (w *write) rollOut(c *rollout.Command) {
 	w.result.Outcome = outcome
 	w.addresses.freed = append(w.addresses.freed, outcome.Freed...)
 	for _, h := range outcome.Joined {
+		w.judgeFloating(w.editHost(h), h == joining && c.Join.KeptFloating)
 		w.editHost(h).JoinsFrom = policy.Endpoint{}
 	}
 	w.indexAddresses(joining)

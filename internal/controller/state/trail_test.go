@@ -70,7 +70,7 @@ var shownKinds = []shownKind{
 			}
 			return all
 		}, func(b *Block) any { return fmt.Sprint(b.Tenant, b.BlockKey) }),
-	kindOf("Floating", "Tenant Taken Attached Detached", func(_ *State, f *Floating) any { return f.Addr },
+	kindOf("Floating", "Tenant Taken Attached Detached Doubted Returns", func(_ *State, f *Floating) any { return f.Addr },
 		func(s *State) []*Floating { return byKey(&s.floating) }, func(f *Floating) any { return f.Addr }),
 	kindOf("Tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure PowerSweep Usage",
 		func(_ *State, t *Tenant) any { return []any{t.ID, t.Name, t.values(), t.Quarantines} },

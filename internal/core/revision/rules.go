@@ -145,7 +145,8 @@ const (
 	RetriedJoinsAgree = Rule(Release050)
 	// SocketsKept remembers where each host's agent listened, also once its lease is lost.
 	SocketsKept = Rule(Release050)
-	// RestoresDoubtMore has a restore allow for what its backup lacks: a host that is on again, a NAT address, or a rescue.
+	// RestoresDoubtMore has a restore allow for what its backup lacks: a host that is on again, a NAT address, a rescue,
+	// a removed pool or resolver, or a floating address that has changed hands.
 	// Nor does its review settle who made a token.
 	RestoresDoubtMore = Rule(Release050)
 	// DraftsBounded refuses to add or remove a rule of a group that its change has made far larger than a quota allows.

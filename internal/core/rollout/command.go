@@ -55,6 +55,8 @@ type Join struct {
 	NAT    policy.Addr     `cbor:"380,keyasint,omitempty"`
 	// Witness is the agent's socket, for replicas and for other hosts.
 	Witness policy.Endpoint `cbor:"6,keyasint,omitzero"`
+	// KeptFloating is that of wire.Join. The ledger does not read it.
+	KeptFloating bool `cbor:"580,keyasint,omitempty"`
 }
 
 // Advance says how far all of a tenant's hosts have got, leaving out those whose lease is lost.

@@ -110,6 +110,8 @@ type Join struct {
 	After  id.Session      `cbor:"1,keyasint,omitempty"`
 	Tunnel policy.Endpoint `cbor:"2,keyasint,omitzero"`
 	NAT    policy.Addr     `cbor:"380,keyasint,omitempty"`
+	// KeptFloating says that no floating address has left the host since the backup that is being restored.
+	KeptFloating bool `cbor:"580,keyasint,omitempty"`
 }
 
 // Vouches is a witness's acknowledgement of every fence up to Head: it vouches for those

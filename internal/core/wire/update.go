@@ -65,6 +65,8 @@ type Profile struct {
 
 	// UnboundAt is zero, or a version since which no address has left the host's VMs.
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
+	// DetachedAt is the same for floating addresses alone.
+	DetachedAt id.Version `cbor:"580,keyasint,omitempty"`
 	// Restoring is set, and Tenants is empty, while other hosts may still serve the epoch before a restore.
 	Restoring *Restoring `cbor:"61,keyasint,omitzero"`
 	// InheritsSecrets says that the host must keep the tunnel's secrets that it had before a restore, beside Network's.

@@ -116,7 +116,7 @@ func (c *Core) ask(now time.Time) {
 	}
 	// A host joins only once its filter is up to date, so that a long load holds up no barrier.
 	if c.memo.Session == 0 && c.epoch != 0 && c.profile != nil && !c.profile.Cloned && c.departure == staying && !c.farBehind(now) {
-		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel, NAT: c.natAddr}
+		a.Request.Join = &wire.Join{After: c.profile.Latest, Tunnel: c.Tunnel, NAT: c.natAddr, KeptFloating: c.memo.KeptFloating}
 	}
 	c.send(c.nthReplica(attempt.Replica), c.link.Seal(c.out[:0], a))
 	if c.unansweredSince.IsZero() {

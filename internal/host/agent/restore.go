@@ -14,15 +14,24 @@ import (
 // keptAddresses reports whether the host, as it enters an epoch, knows that. An address leaves a host only once that
 // has heard so or lost its lease, and the old controllers were off before the restore.
 func (c *Core) keptAddresses(now time.Time, pulled *Pulled) bool {
-	m, ago := &c.memo, pulled.RestoredAgo
-	return !m.Withholds && m.UnboundAt != 0 && m.UnboundAt == pulled.Update.Profile.UnboundAt &&
-		c.leasedUntil.After(now.Add(ago/49-ago)) // two clocks may each be 1% off
+	m := &c.memo
+	return !m.Withholds && m.UnboundAt != 0 && m.UnboundAt == pulled.Update.Profile.UnboundAt && c.wasLeased(now, pulled.RestoredAgo)
+}
+
+// keptFloating is keptAddresses for the floating ones alone, which rest if it is false.
+func (c *Core) keptFloating(now time.Time, pulled *Pulled) bool {
+	m := &c.memo
+	return c.keptAddresses(now, pulled) || m.DetachedAt != 0 && m.DetachedAt == pulled.Update.Profile.DetachedAt && c.wasLeased(now, pulled.RestoredAgo)
+}
+
+func (c *Core) wasLeased(now time.Time, ago time.Duration) bool {
+	return c.leasedUntil.After(now.Add(ago/49 - ago)) // two clocks may each be 1% off
 }
 
 // followRestore takes a profile of the memo's epoch.
 func (m *memo) followRestore(p *wire.Profile) {
 	if p.Restoring == nil {
-		m.UnboundAt, m.Withholds = p.UnboundAt, false
+		m.UnboundAt, m.DetachedAt, m.Withholds, m.KeptFloating = p.UnboundAt, p.DetachedAt, false, false
 		return
 	}
 	// A new memo knows nothing of its addresses. And the restore may have taken some that another backup has.

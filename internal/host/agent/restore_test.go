@@ -33,3 +33,25 @@ func TestAHostThatHasEnteredARestoreTrustsNoOtherBackup(t *testing.T) {
 		t.Errorf("it should serve through this restore, and not through the next: %+v", c.memo)
 	}
 }
+
+func TestAHostVouchesOnlyForFloatingAddressesThatCannotHaveLeftIt(t *testing.T) {
+	now := time.Unix(1000, 0)
+	for name, test := range map[string]struct {
+		last   wire.Profile
+		leased time.Duration
+		kept   bool
+	}{
+		"nothing has left":        {wire.Profile{UnboundAt: 7, DetachedAt: 5}, time.Second, true},
+		"a plain VM has left":     {wire.Profile{UnboundAt: 9, DetachedAt: 5}, time.Second, true},
+		"a floating address has":  {wire.Profile{UnboundAt: 9, DetachedAt: 9}, time.Second, false},
+		"it had no lease":         {wire.Profile{UnboundAt: 7, DetachedAt: 5}, -time.Second, false},
+		"another restore went on": {wire.Profile{UnboundAt: 7, DetachedAt: 5, Restoring: new(wire.Restoring)}, time.Second, false},
+	} {
+		c, pulled := &Core{leasedUntil: now.Add(test.leased)}, &Pulled{Pulled: new(wire.Pulled)}
+		c.memo.followRestore(&test.last)
+		pulled.Update.Profile = &wire.Profile{UnboundAt: 7, DetachedAt: 5}
+		if c.keptFloating(now, pulled) != test.kept {
+			t.Errorf("%s: kept is not %v", name, test.kept)
+		}
+	}
+}

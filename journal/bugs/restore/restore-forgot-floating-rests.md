@@ -13,6 +13,6 @@ VMs get addresses at once, except from a public pool that was added after the re
 
 **Cost.** No free floating address can be taken for an hour after a restore, unless the operator shortens the rest.
 
-**Left.** An address that the backup shows as a tenant's is that tenant's again, even if another had it since. A NAT address that only a host which is declared off had, and only after the backup, does not rest before its next host.
+[Taken addresses](restore-returned-floating-address.md) and [NAT addresses](restore-forgot-nat-addresses.md) needed fixes of their own.
 
 **Test.** `TestAfterARestoreEveryFreeAddressMayHaveBeenInUse`.

@@ -1,0 +1,112 @@
+package state
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+)
+
+// The operator may have removed a pool, and a host its resolver, since the backup.
+func TestARestoreClosesFloatingPoolsAndResolvers(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	kept, closed, removed, resolver := prefix("10.9.0.0/24"), prefix("10.9.1.0/24"), prefix("10.9.2.0/24"), addr("10.8.0.53")
+	for _, pool := range []policy.Prefix{kept, closed, removed} {
+		f.must(Command{AddPool: &AddPool{Prefix: pool, Floating: true}})
+	}
+	report := Command{Note: &HostNote{Host: f.hostIDs[0], Resolvers: []policy.Addr{resolver}}}
+	f.must(report)
+	f.clear(id.Fleet)
+	f.restoreClosed()
+	f.rejoin()
+	equal(t, "what is open", joined(f.told().Outside.Opened), "")
+	equal(t, "the resolvers", len(f.told().Outside.Resolvers), 0)
+	equal(t, "the networks to review", f.Unreviewed().Networks, 3)
+
+	f.must(Command{DecideNetwork: &DecideNetwork{Prefix: closed}})
+	f.refused(Command{Resume: &Resume{Networks: []policy.Prefix{closed}}}, CodeNotFound)
+	f.must(Command{RemovePool: &RemovePool{Prefix: removed}})
+	f.must(Command{Resume: &Resume{Networks: []policy.Prefix{kept}}})
+	f.must(report)
+	equal(t, "what is open after the review", joined(f.told().Outside.Opened), kept.String())
+	equal(t, "the networks left to review", f.Unreviewed().Networks, 0)
+	equal(t, "a resolver that is named again is open", slices.Contains(f.told().Outside.Resolvers, resolver), true)
+}
+
+// restoredWithFloating has restored a backup in which web has one address, and its tenant a spare one.
+func restoredWithFloating(t *testing.T) (f *fixture, attached, spare policy.Addr) {
+	f = newFixture(t, 2, "10.0.0.0/24")
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.6/31"), Floating: true}})
+	f.clear(id.Fleet)
+	taken := f.change(createVM("web"), createVM("db"), Edit{Take: &Take{VM: &VMRef{Name: "web"}}}, Edit{Take: &Take{}}).Floating
+	f.clear(f.tenant)
+	f.restoreClosed()
+	f.must(Command{Resume: &Resume{Tenants: []id.Tenant{f.tenant}, Hosts: f.hostIDs}})
+	return f, taken[0], taken[1]
+}
+
+func (f *fixture) restFor(d time.Duration) {
+	f.wait(d)
+	f.State = reload(f.t, f.State)
+	f.must(*must(Decode((&Command{ReturnFloating: &struct{}{}}).Encode())))
+}
+
+func TestAFloatingAddressThatMayHaveChangedHandsRestsAfterARestore(t *testing.T) {
+	f, a, spare := restoredWithFloating(t)
+	f.rejoin()
+	f.restFor(DefaultFloatingRest - time.Minute)
+	equal(t, "web's address during the rest", f.vm("web").Floating, 0)
+	for _, resting := range []policy.Addr{a, spare} {
+		f.refused(f.edits(Edit{Attach: &Attach{Addr: resting, VM: VMRef{Name: "db"}}}), CodeConflict, "resting")
+	}
+	f.change(Edit{Release: &spare})
+	f.clear(f.tenant)
+	f.refused(f.takeAs(f.tenant), CodePoolDry, "restore")
+	f.restFor(time.Minute)
+	equal(t, "web's address after it", f.vm("web").Floating, a)
+	equal(t, "more is to return", f.FloatingHasRested(f.now), false)
+	equal(t, "what its tenant takes back", f.must(f.takeAs(f.tenant)).Floating[0], spare)
+}
+
+func TestAFloatingAddressThatItsHostHasKeptNeedsNoRest(t *testing.T) {
+	f, a, _ := restoredWithFloating(t)
+	h := f.vm("web").Host
+	f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.ledger.Host(h).Latest, Lease: time.Second, KeptFloating: true}}})
+	f.rejoin()
+	equal(t, "web's address", f.vm("web").Floating, a)
+	f.change(Edit{Attach: &Attach{Addr: a, VM: VMRef{Name: "db"}}})
+}
+
+func TestAFloatingAddressThatIsDetachedDuringItsRestDoesNotReturn(t *testing.T) {
+	f, a, _ := restoredWithFloating(t)
+	f.rejoin()
+	f.change(Edit{Detach: &a})
+	f.restFor(DefaultFloatingRest)
+	equal(t, "web's address", f.vm("web").Floating, 0)
+}
+
+func TestADoubtedFloatingAddressDoesNotFollowItsVMToAnotherHost(t *testing.T) {
+	f, a, _ := restoredWithFloating(t)
+	other := f.hostIDs[1-slices.Index(f.hostIDs, f.vm("web").Host)]
+	f.join(other)
+	f.change(moveTo("web", other))
+	equal(t, "web's address", f.vm("web").Floating, 0)
+	f.rejoin()
+	f.restFor(DefaultFloatingRest)
+	equal(t, "web's address after the rest", f.vm("web").Floating, a)
+}
+
+func TestOnlyTheLossOfAFloatingAddressDatesItsHost(t *testing.T) {
+	f, a, _ := restoredWithFloating(t)
+	f.rejoin()
+	f.restFor(DefaultFloatingRest)
+	h := f.vm("db").Host
+	before := f.hosts.Get(h).DetachedAt
+	f.change(Edit{DeleteVM: &VMRef{Name: "db"}})
+	equal(t, "the date after a plain VM has left", f.hosts.Get(h).DetachedAt, before)
+	detached := f.change(Edit{Detach: &a}).Version
+	equal(t, "the date after a detachment", f.hosts.Get(f.vm("web").Host).DetachedAt, detached)
+}

@@ -1,0 +1,123 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
+)
+
+// A floating address that a backup shows as one tenant's may have been another's since, whose callers go on sending to it.
+// Only its VM's host can know that it was not. Any other such address rests like a free one, and then returns to its VM.
+
+// doubtFloating follows a restore.
+func (w *write) doubtFloating() {
+	if !w.holds(revision.RestoresDoubtMore) {
+		return
+	}
+	for _, f := range byKey(&w.floating) {
+		doubted := *f
+		doubted.Doubted, w.network.Doubts = true, true
+		w.storeFloating(&doubted)
+	}
+}
+
+func (s *State) doubted(a policy.Addr) bool {
+	return s.network.Doubts && s.FindFloating(a) != nil && s.FindFloating(a).Doubted
+}
+
+func (s *State) doubtedRefusal(a policy.Addr, now Time) *Error {
+	when := fmt.Sprint("in ", wholeSeconds(max(1, s.restAfterRestore(now))))
+	if s.ledger.Restoring() {
+		when = fmt.Sprint(s.FloatingRest(), " after the hosts have rejoined")
+	}
+	return refuse(CodeConflict, "address", "%s is resting, since another tenant may have had it before the restore; try again %s, or have the operator shorten the rest", a, when)
+}
+
+func (w *write) setReturn(a policy.Addr, to id.VM) {
+	f := *w.FindFloating(a)
+	f.Returns = to
+	w.storeFloating(&f)
+}
+
+func (w *write) clearDoubt(a policy.Addr) {
+	f := *w.FindFloating(a)
+	f.Doubted, f.Returns = false, 0
+	w.storeFloating(&f)
+}
+
+// judgeFloating follows a host's join, which says whether it has had its floating addresses all along.
+func (w *write) judgeFloating(h *host, kept bool) {
+	if !w.network.Doubts {
+		return
+	}
+	detached := map[id.VM]policy.Addr{}
+	for _, v := range w.vmsOn(h) {
+		switch {
+		case v.Host != h.ID || !w.doubted(v.Floating):
+		case kept:
+			w.clearDoubt(v.Floating)
+		default:
+			w.setReturn(v.Floating, v.ID)
+			detached[v.ID] = 0
+		}
+	}
+	w.setFloating(detached, "let floating addresses rest, since another tenant may have had them before the restore")
+}
+
+// followReturns comes with each VM's diff.
+func (w *write) followReturns(was, now *VM) {
+	switch {
+	case !w.network.Doubts || was == nil:
+	case now == nil:
+		for _, f := range w.tenants.Get(was.Tenant).floating.Values() {
+			if f.Returns == was.ID {
+				w.setReturn(f.Addr, 0)
+			}
+		}
+	case was.Host != now.Host && w.doubted(was.Floating) && !slices.Contains(w.editor.forsaken, was.Floating):
+		w.setReturn(was.Floating, was.ID)
+	}
+}
+
+// FloatingHasRested reports whether the leader should log ReturnFloating.
+func (s *State) FloatingHasRested(now Time) bool {
+	return s.network.Doubts && !s.ledger.Restoring() && s.restAfterRestore(now) == 0
+}
+
+func (w *write) returnFloating() {
+	if !w.FloatingHasRested(w.at) {
+		return
+	}
+	rested := slices.DeleteFunc(byKey(&w.floating), func(f *Floating) bool { return !f.Doubted })
+	attached := map[id.VM]policy.Addr{}
+	for _, f := range rested[:min(len(rested), MaxResumed)] {
+		if v := w.FindVM(f.Returns); v != nil && v.Floating == 0 {
+			attached[v.ID] = f.Addr
+		}
+		w.clearDoubt(f.Addr)
+	}
+	w.network.Doubts = len(rested) > MaxResumed
+	w.setFloating(attached, "give back floating addresses, which have rested since the restore")
+}
+
+// setFloating gives VMs these addresses, or none for zero, outside any change of their tenants'.
+func (w *write) setFloating(addrs map[id.VM]policy.Addr, why string) {
+	vms := map[id.Tenant][]*VM{}
+	for _, key := range slices.Sorted(maps.Keys(addrs)) {
+		v := w.FindVM(key)
+		vms[v.Tenant] = append(vms[v.Tenant], v)
+	}
+	for _, key := range slices.Sorted(maps.Keys(vms)) {
+		t := w.editTenant(key)
+		ed := &editor{draft: w.newDraft(), tenant: t, quarantines: t.Quarantines}
+		for _, v := range vms[key] {
+			ed.vms.edit(v.ID, v).Floating = addrs[v.ID]
+		}
+		w.storeExpiry(ed)
+		w.result.Records[len(w.result.Records)-1].What = why
+	}
+}
