@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -137,4 +138,7 @@ func TestHistoriesOfDifferentLengthsAgreeAtTheUpgrade(t *testing.T) {
 		}
 		equal(t, "the results", replicas[0].Results(), replicas[1].Results())
 	}
+	o.must(Command{Revision: revision.Current, Rollout: &rollout.Command{Start: 1}, Maintained: Maintenances{At: 1}.OrLater(o.State)})
+	o.must(Command{Revision: revision.Current, Rollout: &rollout.Command{Start: 2}, Maintained: &[]id.Host{}})
+	equal(t, "the maintenances after a later start", len(o.InMaintenance()), 1)
 }
