@@ -64,7 +64,7 @@ func (s *Server) diskHost(st *state.State, h id.Host) (bulk.Peer, error) {
 // hostRefusal words the failure of such a call. Only an operator is told what names a host's address or files.
 func (c *caller) hostRefusal(err error) *client.Error {
 	codes := map[int]client.Code{
-		http.StatusUnprocessableEntity: client.CodeInvalid,
+		http.StatusUnprocessableEntity: client.CodeInvalid, bulk.StatusNeverMade: client.CodeInvalid,
 		http.StatusInsufficientStorage: client.CodeNoCapacity, http.StatusConflict: client.CodeConflict, http.StatusTooManyRequests: client.CodeInUse,
 	}
 	if code, ok := codes[bulk.StatusOf(err)]; ok {

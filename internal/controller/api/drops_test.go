@@ -24,7 +24,7 @@ func TestAVMAtItsFlowLimitShows(t *testing.T) {
 	}
 	c.Report(a, vm.AtFlowLimit)
 	check(true)
-	c.Report(a, "")
+	c.Report(a, 0)
 	check(false)
 	c.Report(a, vm.AtFlowLimit)
 	must(acme.Change(ctx, []client.Edit{{RebootVM: "a"}}))

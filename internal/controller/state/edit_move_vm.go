@@ -96,7 +96,7 @@ func (s *State) checkCopyable(v *VM, name string, live bool) *Error {
 		return refuse(CodeConflict, "", "VM %s is being moved cold; repeat that move to wait for it, or call it off by moving the VM to the host that it is on", name)
 	case v.Rescue != nil && live && s.holds(revision.DiskRefusalsReworded):
 		return refuse(CodeConflict, "", "VM %s is in rescue, and so can only be moved cold; that restarts its rescue system", name)
-	case v.Reason == vm.RescueBegan && live:
+	case v.Signs.Has(vm.RescueBegan) && live:
 		return refuse(CodeConflict, "", "VM %s cannot be moved live, since %s", name, v.Reason)
 	case v.Rescue != nil && live:
 		return refuse(CodeConflict, "", "VM %s is in rescue, and so can only be moved cold; that restarts its rescue system on a new rescue disk", name)

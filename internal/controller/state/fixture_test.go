@@ -164,6 +164,12 @@ func (f *fixture) report(v *VM, phase vm.Phase, reason string) {
 	f.must(Command{Reports: []VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: phase, Reason: reason}}}})
 }
 
+// reportSigns gives words of its own, since nothing may go by those.
+func (f *fixture) reportSigns(v *VM, phase vm.Phase, signs vm.Signs) {
+	status := vm.Status{ID: v.ID, Boot: v.Boot, Phase: phase, Reason: "it says that " + signs.String(), Signs: signs}
+	f.must(Command{Reports: []VMReport{{Host: v.Host, Status: status}}})
+}
+
 func (f *fixture) vm(name string) *VM       { return f.VM(f.tenant, VMRef{Name: name}) }
 func (f *fixture) group(name string) *Group { return f.Group(f.tenant, named(name)) }
 

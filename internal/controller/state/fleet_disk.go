@@ -32,7 +32,8 @@ type Disk struct {
 	// Shared, unless zero, names the image whose file it shares with the host's other disks on that image.
 	Shared vm.ImageKey `cbor:"17,keyasint,omitempty"`
 	// Fault is why its host last found that it could not boot, or could not fill it.
-	Fault string `cbor:"11,keyasint,omitempty"`
+	Fault string   `cbor:"11,keyasint,omitempty"`
+	Signs vm.Signs `cbor:"41,keyasint,omitempty"`
 	// Refusal is why the claim of a new disk was not granted.
 	Refusal string `cbor:"12,keyasint,omitempty"`
 	// Inherited says that an earlier release may have made it, and that its host has yet to report on it.

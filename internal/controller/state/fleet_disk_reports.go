@@ -17,9 +17,6 @@ type DiskReport struct {
 	Session id.Session `cbor:"3,keyasint,omitempty"`
 }
 
-// faultAbsent is the Fault of a disk that its host does not find.
-const faultAbsent = "it is missing from its host's store"
-
 // DiskReportChanges reports whether applying the report would change anything.
 func (s *State) DiskReportChanges(r DiskReport) bool {
 	if s.hosts.Get(r.Host) == nil || s.outdated(r.Host, Sent{Session: r.Session}, Sent{}) {
@@ -34,23 +31,23 @@ func (s *State) DiskReportChanges(r DiskReport) bool {
 	case d.State == vm.DiskNew && status.Condition == vm.DiskReserved:
 		return d.Refusal == "" && (status.SizeMiB != 0 || s.imageOf(d).DiskMiB != 0)
 	}
-	now := d.after(status)
+	now := s.diskAfter(d, status)
 	return now == nil || *now != *d || s.measuresRescue(d, status.Rescue)
 }
 
-// after returns the record as a report leaves it, which is nil if it ends.
-func (d *Disk) after(status vm.DiskStatus) *Disk {
+// diskAfter returns the record as a report leaves it, which is nil if it ends.
+func (s *State) diskAfter(d *Disk, status vm.DiskStatus) *Disk {
 	now := *d
 	switch {
 	case status.Condition == vm.DiskAbsent && (d.State == vm.DiskDeleting || d.State == vm.DiskKept):
 		return nil
 	case d.State == vm.DiskDeleting:
 	case status.Condition == vm.DiskAbsent:
-		now.Fault = faultAbsent
+		now.Fault, now.Signs = vm.Missing.String(), s.storable(vm.Missing)
 	case status.Condition == vm.DiskReserved && d.State == vm.DiskStaged:
-		now.Fault, now.Prepared = cut(status.Reason, maxReasonLength), status.Reason == ""
+		now.Fault, now.Signs, now.Prepared = cut(status.Reason, maxReasonLength), status.Signs, status.Reason == ""
 	case status.Condition == vm.DiskPresent || status.Condition == vm.DiskUnusable:
-		now.Fault, now.Inherited, now.Refusal = cut(status.Reason, maxReasonLength), false, ""
+		now.Fault, now.Signs, now.Inherited, now.Refusal = cut(status.Reason, maxReasonLength), status.Signs, false, ""
 		now.GrowthFault = cut(status.GrowthFault, maxReasonLength)
 		now.Filled = d.State == vm.DiskStaged && status.Condition == vm.DiskPresent
 		if d.Handover != 0 && status.Verdict.On == d.Handover {
@@ -84,13 +81,13 @@ func (w *write) reportDisks(reports []DiskReport) {
 }
 
 func (w *write) followReport(was *Disk, status vm.DiskStatus) {
-	now := was.after(status)
+	now := w.diskAfter(was, status)
 	if now == nil {
 		w.dropDisk(was)
 		w.touch(id.Fleet)
 		return
 	}
-	w.noteDamage(was, now.Fault)
+	w.noteDamage(was, w.signs(now.Signs, now.Fault))
 	if was.readsSnapshot() && status.Condition == vm.DiskPresent {
 		w.noteSound(was)
 	}
@@ -117,7 +114,7 @@ func (w *write) noteDiskSize(v *VM, sizeMiB int) {
 
 func (w *write) keepStray(on id.Host, status vm.DiskStatus) {
 	found := Disk{ID: status.ID, Host: on, Tenant: status.Tenant, VM: status.VM, State: vm.DiskKept, Created: w.at, Stray: true, Succeeds: w.predecessorOf(status)}
-	if kept := found.after(status); kept != nil {
+	if kept := w.diskAfter(&found, status); kept != nil {
 		w.putDisk(kept)
 		w.record(id.Fleet, fmt.Sprintf("keep disk %s of %s, which host %s has found and no VM has", found.ID, found.VM, w.hosts.Get(on).Name))
 	}

@@ -19,7 +19,7 @@ func (w *write) forgetRemovedHosts() {
 	isGone := func(h id.Host) bool { return h != 0 && w.hosts.Get(h) == nil }
 	for _, s := range w.snapshots.all.Values() {
 		if isGone(s.Host) {
-			w.assignSweep(s, 0, "") // the first host to join takes it
+			w.assignSweep(s, 0, 0) // the first host to join takes it
 		}
 	}
 	if isGone(w.repository.Marker) {

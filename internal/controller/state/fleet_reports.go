@@ -47,7 +47,7 @@ func (s *State) ReportChanges(r VMReport) bool {
 	}
 	// A VM that has come back to the logged status is logged again, or a report of what it did meanwhile could yet pass for news.
 	cameBack := s.holds(revision.OrderedReports) && status.Since != 0 && r.Sent.Session != 0 && (v.Heard.Session != r.Sent.Session || v.Heard.At < status.Since)
-	return cameBack || v.Reported != status.Phase || v.Reason != cut(status.Reason, maxReasonLength)
+	return cameBack || v.Reported != status.Phase || v.Reason != cut(status.Reason, maxReasonLength) || v.Signs != s.signs(status.Signs, status.Reason)
 }
 
 func (w *write) report(reports []VMReport) {
@@ -72,12 +72,13 @@ func (w *write) report(reports []VMReport) {
 			v.Held = Size{}
 			w.storeVM(Diff[VM]{w.FindVM(v.ID), new(v)})
 		}
-		w.setPhase(v, phase, cut(r.Status.Reason, maxReasonLength))
+		signs := w.signs(r.Status.Signs, r.Status.Reason)
+		w.setPhase(v, phase, cut(r.Status.Reason, maxReasonLength), signs)
 		if phase == vm.Running || phase == vm.Paused {
 			w.trustDisk(w.Disk(v.Disk))
 		}
 		if phase == vm.Failed {
-			w.noteDamage(w.Disk(v.Disk), r.Status.Reason)
+			w.noteDamage(w.Disk(v.Disk), signs)
 		}
 		if phase == vm.Crashed {
 			crashed = append(crashed, v.ID)

@@ -179,7 +179,7 @@ func (w *write) relieveReaders(changed id.Host) {
 	relieve := func(reader, writer id.Host) {
 		for _, s := range w.snapshots.at(reader) {
 			if s.State == SnapshotDeleting && !s.Writing && !w.onlyReadsRepository(writer) {
-				w.assignSweep(s, writer, "")
+				w.assignSweep(s, writer, 0)
 			}
 		}
 	}

@@ -63,19 +63,19 @@ func TestASnapshotThatCannotBeReadIsInDoubtAndTheOperatorIsTold(t *testing.T) {
 		},
 		"a restore": func(f *fixture) {
 			f.change(createFrom("twin", "b"))
-			f.report(f.vm("twin"), vm.Failed, vm.SnapshotUnread)
+			f.reportSigns(f.vm("twin"), vm.Failed, vm.SnapshotUnread)
 		},
 	} {
 		f := snapshotFixture(t)
 		f.takeSnapshot("a")
 		f.takeSnapshot("b")
 		find(f)
-		equal(t, "the problems after "+by, f.shot("a").Problem+f.shot("b").Problem, maybeUnread+vm.SnapshotUnread)
+		equal(t, "the problems after "+by, f.shot("a").Problem+f.shot("b").Problem, maybeUnread+vm.SnapshotUnread.String())
 		equal(t, "the next one's parent", f.takeSnapshot("d").Parent, 0)
 		equal(t, "the operator's list", fmt.Sprint(reload(t, f.State).NewlyDamaged(5)), fmt.Sprintf("[%s]", f.shot("b")))
 		f.must(Command{SetRepository: &SetRepository{Location: bucket}})
 		equal(t, "the list once the operator has answered", len(f.NewlyDamaged(5)), 0)
-		equal(t, "what the owner is still told", f.shot("b").Problem, vm.SnapshotUnread)
+		equal(t, "what the owner is still told", f.shot("b").Problem, vm.SnapshotUnread.String())
 	}
 }
 

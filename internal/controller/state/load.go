@@ -169,6 +169,11 @@ func (l *loader) index() error {
 		return err
 	}
 	all := slices.Concat(l.loadedVMs, slices.Concat(vms...))
+	if l.format < format6 {
+		for _, v := range all {
+			v.Signs = signsInWords(v.Reason)
+		}
+	}
 	parallel.For(len(vmIndexes), func(i int) {
 		for _, v := range all {
 			vmIndexes[i](l.State, v, &noVM, v)

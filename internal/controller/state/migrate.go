@@ -29,6 +29,7 @@ var migrations = [revision.Current + 1]migration{
 	}},
 	revision.Release050: {"0.5.0", []func(*write){
 		(*write).endRecollection,
+		(*write).migrateSigns,
 		(*write).forgetRemovedHosts,
 		(*write).migrateLastOff,
 		(*write).followLeases,

@@ -217,6 +217,7 @@ func (v *VM) pack(p *packer) {
 		return
 	}
 	p.flag(&v.LastOff)
+	packNumber(p, &v.Signs)
 }
 
 func (g *Group) pack(p *packer) {

@@ -13,7 +13,7 @@ func TestUnrescueEndsARescueThatARestoredBackupLacks(t *testing.T) {
 	f := guestFixture(t)
 	f.runGuest("db")
 	f.restore()
-	f.report(f.vm("db"), vm.Running, vm.RescueBegan)
+	f.reportSigns(f.vm("db"), vm.Running, vm.RescueBegan)
 	before := f.spec("db")
 	f.change(unrescue)
 	after := f.spec("db")

@@ -176,7 +176,7 @@ func (w *write) restoreVMs(h *host) {
 		restored.Restored, restored.HasRun, restored.Unclaimed = true, v.HasRun || v.hasDisk(), false
 		restored.DiskRestored = v.Image != "" && !w.holds(revision.DiskRecords)
 		restored.Force = v.Force && !w.holds(revision.RestoresForceNothing) // The guest may be a later one, which nobody has forced.
-		w.setPhase(restored, 0, "")
+		w.setPhase(restored, 0, "", 0)
 	}
 	w.restoreDisks(h)
 }

@@ -353,7 +353,7 @@ func TestAPausedGuestStaysPausedWhenItIsToldToStop(t *testing.T) {
 	f := guestFixture(t)
 	f.runGuest("db")
 	f.change(Edit{StopVM: &VMRef{Name: "db"}})
-	f.report(f.vm("db"), vm.Ignored, vm.NoRoom)
+	f.reportSigns(f.vm("db"), vm.Ignored, vm.NoRoom)
 	equal(t, "its status", f.status("db"), StatusPaused)
 }
 
@@ -473,7 +473,7 @@ func TestAnOldReportChangesNothing(t *testing.T) {
 		}
 		equal(t, what, fmt.Sprint(f.vm("a").Reported, f.vm("a").Reason), fmt.Sprint(phase, ""))
 	}
-	after("a limit that came and went", vm.Running, report(1, vm.Running, ""), report(3, vm.Running, ""), report(2, vm.Running, vm.AtFlowLimit))
+	after("a limit that came and went", vm.Running, report(1, vm.Running, ""), report(3, vm.Running, ""), report(2, vm.Running, vm.AtFlowLimit.String()))
 	again := report(3, vm.Running, "")
 	again.Sent.At++
 	equal(t, "the same status, sent again, is logged", f.ReportChanges(again), false)

@@ -19,7 +19,7 @@ func (v *VM) isDown() bool {
 
 func (s *tenancy) indexTroubles(was, now *VM) {
 	t := &s.troubles
-	t.atFlowLimit += set(now.Reason == vm.AtFlowLimit) - set(was.Reason == vm.AtFlowLimit)
+	t.atFlowLimit += set(now.Signs.Has(vm.AtFlowLimit)) - set(was.Signs.Has(vm.AtFlowLimit))
 	t.crashed += set(now.Reported == vm.Crashed) - set(was.Reported == vm.Crashed)
 	if was.isDown() != now.isDown() {
 		include(s.gen, &t.down, max(was.ID, now.ID), now.isDown())

@@ -35,6 +35,7 @@ const (
 type Seen struct {
 	Status Status
 	Reason string
+	Signs  vm.Signs
 	// With StatusUnknown, Logged is what the log says, and Sighting how old the evidence for that is.
 	Logged   Status
 	Sighting rollout.Sighting
@@ -50,9 +51,9 @@ func (s *State) Seen(v *VM, sight func(rollout.SessionRef) rollout.Sighting) See
 	}
 	sighting := sight(rollout.SessionRef{Host: v.Host, Session: s.ledger.Host(v.Host).Latest})
 	if sighting.Lit() {
-		return Seen{Status: status, Reason: reason}
+		return Seen{Status: status, Reason: reason, Signs: v.Signs}
 	}
-	return Seen{StatusUnknown, "it was last known to be " + string(status) + ", but its host has not lately said that it holds a lease", status, sighting}
+	return Seen{StatusUnknown, "it was last known to be " + string(status) + ", but its host has not lately said that it holds a lease", 0, status, sighting}
 }
 
 // Status is what the log alone says of a VM and, unless that is plain, why.
@@ -84,7 +85,7 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusUnreachable, "its host holds no lease"
 	case v.Reported == vm.Paused:
 		return StatusPaused, v.Reason
-	case v.Reported == vm.Ignored && v.Reason == vm.NoRoom:
+	case v.Reported == vm.Ignored && v.Signs.Has(vm.NoRoom):
 		return StatusPaused, "it cannot obey the power button while its host's store is full; to cut its power, use force"
 	case v.Reported == vm.Ignored:
 		return StatusRunning, v.describeIgnored()
@@ -139,7 +140,7 @@ func (s *State) offByCrash(v *VM) bool {
 
 // restart makes the host start or stop the VM anew, and outdates what it has reported.
 func (v *VM) restart() {
-	v.Boot, v.Reported, v.Reason, v.Force, v.Resumes = v.Boot+1, 0, "", false, false
+	v.Boot, v.Reported, v.Reason, v.Signs, v.Force, v.Resumes = v.Boot+1, 0, "", 0, false, false
 }
 
 // stopCrashed makes those of the VMs whose crash is logged wanted off, so that nothing but their owners starts them again.

@@ -51,7 +51,8 @@ type DiskSnapshot struct {
 	// Host takes it, or sweeps it. It is zero if there is nothing to do, or if no host can sweep.
 	Host id.Host `cbor:"16,keyasint,omitempty"`
 	// Problem is why it has failed, what is or may be wrong with its data, or what holds up its sweep.
-	Problem string `cbor:"17,keyasint,omitempty"`
+	Problem string   `cbor:"17,keyasint,omitempty"`
+	Signs   vm.Signs `cbor:"41,keyasint,omitempty"`
 	// Suspect says that its series is damaged, or may be lost.
 	Suspect bool `cbor:"18,keyasint,omitempty"`
 	// Writing says that Host was told to take it, and is not known to have stopped. No other host's sweep would be the last word.

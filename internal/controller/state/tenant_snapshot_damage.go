@@ -9,7 +9,7 @@ import (
 )
 
 // noteDamage follows a host's word on why it cannot make a disk.
-func (w *write) noteDamage(d *Disk, why string) {
+func (w *write) noteDamage(d *Disk, why vm.Signs) {
 	if doubtCastBy[why] != "" && d.readsSnapshot() {
 		w.markDamaged(w.snapshots.all.Get(d.Snapshot), why)
 	}
@@ -21,12 +21,12 @@ const (
 )
 
 // doubtCastBy has what hosts can find wrong with a snapshot, and what each means for the rest of its series.
-var doubtCastBy = map[string]string{vm.SnapshotDamaged: maybeDamaged, vm.SnapshotUnread: maybeUnread}
+var doubtCastBy = map[vm.Signs]string{vm.SnapshotDamaged: maybeDamaged, vm.SnapshotUnread: maybeUnread}
 
 // markDamaged also ends the series, and puts the rest of it in doubt, since any of those may share what is damaged.
 // Damage that is known already casts no new doubt on a snapshot that has been restored since.
-func (w *write) markDamaged(damaged *DiskSnapshot, finding string) {
-	known := damaged.Problem == finding || damaged.Problem == vm.SnapshotDamaged
+func (w *write) markDamaged(damaged *DiskSnapshot, finding vm.Signs) {
+	known := w.signs(damaged.Signs, damaged.Problem).Has(finding | vm.SnapshotDamaged)
 	for _, s := range w.snapshots.seriesOf(damaged) {
 		suspect := *s
 		suspect.Suspect = true
@@ -35,9 +35,9 @@ func (w *write) markDamaged(damaged *DiskSnapshot, finding string) {
 		case s.ID != damaged.ID:
 			suspect.Problem = cmp.Or(s.Problem, doubtCastBy[finding])
 		case w.holds(revision.RepositoryHeeded):
-			suspect.Problem, suspect.Damaged = finding, w.version
+			suspect.Problem, suspect.Signs, suspect.Damaged = finding.String(), finding, w.version
 		default:
-			suspect.Problem = finding
+			suspect.Problem = finding.String()
 		}
 		w.putSnapshot(&suspect)
 	}
@@ -58,7 +58,7 @@ func (s *State) NewlyDamaged(limit int) (found []*DiskSnapshot) {
 func (w *write) failSweep(was *DiskSnapshot, status vm.SnapshotStatus) {
 	now := *was
 	problem, damaged := w.explainSweep(was, status)
-	now.Problem = problem
+	now.Problem, now.Signs = problem, 0
 	w.storeSnapshot(Diff[DiskSnapshot]{was, &now})
 	w.touch(was.Tenant)
 	if damaged != nil {
@@ -67,9 +67,9 @@ func (w *write) failSweep(was *DiskSnapshot, status vm.SnapshotStatus) {
 }
 
 // explainSweep returns the Problem that a sweep's failure gives its snapshot.
-func (s *tenancy) explainSweep(of *DiskSnapshot, status vm.SnapshotStatus) (problem string, damaged *DiskSnapshot) {
-	writer, blames := status.Blamed()
-	if !blames {
+func (s *State) explainSweep(of *DiskSnapshot, status vm.SnapshotStatus) (problem string, damaged *DiskSnapshot) {
+	writer := s.blamedBy(status)
+	if writer == 0 {
 		return cut(status.Failure, maxReasonLength), nil
 	}
 	for _, other := range s.snapshots.seriesOf(of) {
@@ -103,7 +103,7 @@ func (w *write) doubtSnapshots() {
 func (w *write) noteSound(d *Disk) {
 	if s := w.snapshots.all.Get(d.Snapshot); s != nil && s.State == SnapshotReady && s.Problem != "" {
 		sound := *s
-		sound.Problem, sound.Damaged = "", 0
+		sound.Problem, sound.Signs, sound.Damaged = "", 0, 0
 		w.putSnapshot(&sound)
 	}
 }

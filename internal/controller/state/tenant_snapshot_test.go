@@ -49,6 +49,10 @@ func (f *fixture) ends(s *DiskSnapshot, failure string) {
 	f.must(Command{SnapshotReports: []SnapshotReport{{s.Host, status}}})
 }
 
+func blame(swept *DiskSnapshot, writer id.Version) SnapshotReport {
+	return SnapshotReport{swept.Host, vm.SnapshotStatus{SnapshotJob: swept.job(), Failure: "another is damaged", Blamed: writer}}
+}
+
 func (f *fixture) takeSnapshot(name string) *DiskSnapshot {
 	f.must(f.snapshotOfDB(name))
 	f.ends(f.shot(name), "")
@@ -163,8 +167,8 @@ func TestASeriesEndsWithDamageOrARestoreOfTheCluster(t *testing.T) {
 	a := f.takeSnapshot("a")
 	equal(t, "the parent", f.takeSnapshot("b").Parent, a.ID)
 	f.change(createFrom("twin", "a"))
-	f.report(f.vm("twin"), vm.Failed, vm.SnapshotDamaged)
-	equal(t, "its problem", f.shot("a").Problem, vm.SnapshotDamaged)
+	f.reportSigns(f.vm("twin"), vm.Failed, vm.SnapshotDamaged)
+	equal(t, "its problem", f.shot("a").Problem, vm.SnapshotDamaged.String())
 	equal(t, "the parent after damage", f.takeSnapshot("c").Parent, 0)
 	f.must(f.snapshotOfDB("d"))
 	f.restore()
@@ -193,23 +197,23 @@ func TestADeletionNamesTheSnapshotThatHoldsItUp(t *testing.T) {
 	gone := f.takeSnapshot("b")
 	f.takeSnapshot("c")
 	f.must(f.deletion("a"))
-	f.ends(f.shot("a"), vm.KeptDamaged(gone.Version))
+	f.must(Command{SnapshotReports: []SnapshotReport{blame(f.shot("a"), gone.Version)}})
 	equal(t, "it is named", strings.HasPrefix(f.shot("a").Trouble(), gone.String()), true)
-	equal(t, "its problem", f.shot("b").Problem, vm.SnapshotDamaged)
+	equal(t, "its problem", f.shot("b").Problem, vm.SnapshotDamaged.String())
 	equal(t, "the next one's problem", f.shot("c").Problem, maybeDamaged)
-	again := SnapshotReport{f.shot("a").Host, vm.SnapshotStatus{SnapshotJob: f.shot("a").job(), Failure: vm.KeptDamaged(gone.Version)}}
+	again := blame(f.shot("a"), gone.Version)
 	equal(t, "the same word is logged again", f.SnapshotReportChanges(again), false)
 }
 
 func TestASnapshotThatIsDeletedBesideAnotherIsNotTakenForDamaged(t *testing.T) {
 	f := snapshotFixture(t)
 	f.takeSnapshot("a")
-	missed := vm.KeptDamaged(f.takeSnapshot("b").Version)
+	missed := f.takeSnapshot("b").Version
 	f.must(f.deletion("a"))
 	f.must(f.deletion("b"))
-	f.ends(f.shot("a"), missed)
+	f.must(Command{SnapshotReports: []SnapshotReport{blame(f.shot("a"), missed)}})
 	f.ends(f.shot("b"), "")
-	f.ends(f.shot("a"), missed)
+	f.must(Command{SnapshotReports: []SnapshotReport{blame(f.shot("a"), missed)}})
 	equal(t, "its trouble", f.shot("a").Trouble(), "")
 }
 
@@ -307,7 +311,7 @@ func TestADeletionWaitsForACutOffHostThatMayStillWrite(t *testing.T) {
 					"end":    func() { c.end(f, writer) },
 					"waits": func() {
 						equal(t, "the other host's orders", len(f.Assignment(other).Snapshots.Orders), 0)
-						equal(t, "what it waits for", f.shot("a").Trouble(), awaitsWriter)
+						equal(t, "what it waits for", f.shot("a").Trouble(), vm.WriterAway.String())
 					},
 				}
 				for step := range strings.FieldsSeq(steps) {
@@ -334,7 +338,7 @@ func TestTheOwnerLearnsOfDamageThatALaterSnapshotFinds(t *testing.T) {
 	f.must(f.snapshotOfDB("b"))
 	b := f.shot("b")
 	f.must(Command{SnapshotReports: []SnapshotReport{{b.Host, vm.SnapshotStatus{SnapshotJob: b.job(), Stored: vm.Stored{Bytes: 1, ParentDamaged: true}}}}})
-	equal(t, "the parent's problem", f.shot("a").Problem, vm.SnapshotDamaged)
+	equal(t, "the parent's problem", f.shot("a").Problem, vm.SnapshotDamaged.String())
 	equal(t, "the new one", f.shot("b").State.String()+f.shot("b").Problem, "ready")
 	equal(t, "the next one's parent", f.takeSnapshot("c").Parent, 0)
 }
@@ -345,7 +349,7 @@ func TestDamagePutsTheRestOfItsSeriesInDoubtUntilARestore(t *testing.T) {
 	f.takeSnapshot("b")
 	findDamage := func(name string) {
 		f.change(createFrom(name, "b"))
-		f.report(f.vm(name), vm.Failed, vm.SnapshotDamaged)
+		f.reportSigns(f.vm(name), vm.Failed, vm.SnapshotDamaged)
 	}
 	findDamage("first")
 	equal(t, "the other's problem", f.shot("a").Problem, maybeDamaged)

@@ -109,18 +109,14 @@ func (w *write) retireSnapshot(s *DiskSnapshot) {
 		return
 	}
 	retired := *s
-	retired.State, retired.Problem = SnapshotDeleting, ""
+	retired.State, retired.Problem, retired.Signs = SnapshotDeleting, "", 0
 	if !s.Writing {
 		retired.Host = w.sweeperFor(s)
 	} else if !w.sweeps(w.hosts.Get(s.Host)) {
-		retired.Problem = awaitsWriter
+		retired.Problem, retired.Signs = vm.WriterAway.String(), w.storable(vm.WriterAway)
 	}
 	w.putSnapshot(&retired)
 }
-
-// awaitsWriter names no host, since a tenant reads it.
-const awaitsWriter = "the host that was taking it is down or lacks its store or the repository, and may still write to it; " +
-	"the deletion goes on once that host is back, or the operator has declared it off or removed it"
 
 // sweeperFor prefers the host of the snapshot's VM, which spreads the work.
 func (s *State) sweeperFor(snapshot *DiskSnapshot) id.Host {
@@ -211,8 +207,8 @@ func (w *write) followSnapshotsOfHost(h *host) {
 	w.followMarker(h)
 	if w.sweeps(h) {
 		for _, s := range slices.Concat(w.snapshots.at(0), w.snapshots.at(h.ID)) {
-			if s.Host == 0 || s.Problem == awaitsWriter {
-				w.assignSweep(s, h.ID, "")
+			if s.Host == 0 || w.signs(s.Signs, s.Problem).Has(vm.WriterAway) {
+				w.assignSweep(s, h.ID, 0)
 			}
 		}
 		w.relieveReaders(h.ID)
@@ -225,19 +221,19 @@ func (w *write) followSnapshotsOfHost(h *host) {
 	for _, s := range w.snapshots.at(h.ID) {
 		switch {
 		case s.State == SnapshotDeleting && s.Writing:
-			w.assignSweep(s, h.ID, awaitsWriter)
+			w.assignSweep(s, h.ID, vm.WriterAway)
 		case s.State == SnapshotDeleting:
-			w.assignSweep(s, other(), "")
+			w.assignSweep(s, other(), 0)
 		case s.State == SnapshotCreating && w.isDown(h.ID):
 			w.failSnapshot(s, "its VM's host went down, or lost its store, before the snapshot was whole")
 		}
 	}
 }
 
-func (w *write) assignSweep(s *DiskSnapshot, to id.Host, problem string) {
-	if s.Host != to || s.Problem != problem {
+func (w *write) assignSweep(s *DiskSnapshot, to id.Host, signs vm.Signs) {
+	if problem := signs.String(); s.Host != to || s.Problem != problem {
 		assigned := *s
-		assigned.Host, assigned.Problem = to, problem
+		assigned.Host, assigned.Problem, assigned.Signs = to, problem, w.storable(signs)
 		w.putSnapshot(&assigned)
 	}
 }

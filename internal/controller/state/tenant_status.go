@@ -32,8 +32,8 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 }
 
 // setPhase bypasses storeVM, since it changes no name, address, group or size.
-func (w *write) setPhase(v VM, phase vm.Phase, reason string) {
-	v.Reported, v.Reason = phase, reason
+func (w *write) setPhase(v VM, phase vm.Phase, reason string, signs vm.Signs) {
+	v.Reported, v.Reason, v.Signs = phase, reason, signs
 	if phase != 0 && w.holds(revision.LastWordKept) {
 		v.LastOff = v.isOff()
 	}
@@ -122,7 +122,7 @@ func (w *write) rollOut(c *rollout.Command) {
 func (w *write) forgetRunning(h *host) {
 	for _, v := range w.vmsOn(h) {
 		if v.Reported == vm.Running || v.Reported == vm.Ignored || v.Reported == vm.Paused {
-			w.setPhase(*v, 0, "")
+			w.setPhase(*v, 0, "", 0)
 		}
 	}
 }
@@ -163,13 +163,13 @@ func (w *write) rescue(lost []id.Host) {
 				continue
 			}
 			if v.Pinned {
-				w.setPhase(*v, vm.Failed, "the host that the operator chose lost its lease before it ran the VM")
+				w.setPhase(*v, vm.Failed, "the host that the operator chose lost its lease before it ran the VM", 0)
 			} else if to := p.choose(v, h.ID); to == 0 {
 				why := "its host lost its lease before it ran the VM, and no other host has room"
 				if v.isBounded() {
 					why += " where its zone and its spread group allow"
 				}
-				w.setPhase(*v, vm.Failed, why)
+				w.setPhase(*v, vm.Failed, why, 0)
 			} else {
 				d.move(v, to, false)
 			}

@@ -44,9 +44,10 @@ type VM struct {
 	// Zone is the one that its owner has asked for, or empty. Host is always in it.
 	Zone   string `cbor:"840,keyasint,omitempty"`
 	Spread Spread `cbor:"841,keyasint,omitzero"`
-	// Reported and Reason are Host's last word on this Boot.
+	// Reported, Reason and Signs are Host's last word on this Boot.
 	Reported vm.Phase `cbor:"19,keyasint,omitempty"`
 	Reason   string   `cbor:"20,keyasint,omitempty"`
+	Signs    vm.Signs `cbor:"545,keyasint,omitempty"`
 
 	Floating    policy.Addr  `cbor:"21,keyasint,omitempty"`
 	Quarantines []Quarantine `cbor:"22,keyasint,omitempty"`

@@ -55,7 +55,7 @@ func each[T, U any](list []T, convert func(T) U) (out []U) {
 }
 
 var shownKinds = []shownKind{
-	kindOf("VMs", "Tenant Created Version Placed HasRun LastOff Reported Reason Serial Unclaimed Restored DiskRestored LastCrash Heard Asked "+
+	kindOf("VMs", "Tenant Created Version Placed HasRun LastOff Reported Reason Signs Serial Unclaimed Restored DiskRestored LastCrash Heard Asked "+
 		"Console "+ // the note of its entry shows this: see TestEachConsoleSessionEndsOnceInTheTrail
 		"NextDisk Host Second Transfer Boot Force Resumes Held", // these show only against a stored host or an earlier record: see TestWhatTheTrailSaysOfAVM in package api
 		func(s *State, v *VM) any { return []any{recorderOf(s).vm(Diff[VM]{After: v})} },
@@ -87,7 +87,7 @@ var shownKinds = []shownKind{
 			return []any{i.Name, served.values()}
 		},
 		func(s *State) []*Image { return s.images.Values() }, func(i *Image) any { return i.Name }),
-	kindOf("DiskSnapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Suspect Damaged Writing",
+	kindOf("DiskSnapshots", "Tenant Created Groups Disk SizeMiB Series Parent Epoch Version Stored Host Problem Signs Suspect Damaged Writing",
 		func(_ *State, s *DiskSnapshot) any { return []any{s.ID, s.Name, s.State, s.VM, s.VMName} },
 		func(s *State) []*DiskSnapshot { return s.snapshots.all.Values() }, func(s *DiskSnapshot) any { return s.ID }),
 	kindOf("Repository", "Repository Marked Marker Shared Missed", func(_ *State, r *Repository) any { return r.values() },

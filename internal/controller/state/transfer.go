@@ -263,7 +263,7 @@ func (w *write) advance(v *VM, staged *Disk) {
 		w.advanceHandover(v, staged, why)
 	case step == TransferCopying && w.ledger.Floor(v.Tenant) == w.version:
 		w.awaitOwnVersion(v)
-	case staged.Fault == vm.NeverMade && v.Transfer.To != 0 && w.Disk(v.Disk).State == vm.DiskClaimed && staged.Source.Frozen:
+	case w.signs(staged.Signs, staged.Fault).Has(vm.NeverMade) && v.Transfer.To != 0 && w.Disk(v.Disk).State == vm.DiskClaimed && staged.Source.Frozen:
 		w.finishTransfer(v, "its disk had yet to be made", func(d *draft, v *VM) { d.move(v, v.Transfer.To, v.Transfer.Pin) })
 	case why != "":
 		w.abandonTransfer(v, why)
@@ -335,7 +335,7 @@ func (w *write) stepTransfer(v *VM, what string, step func(*VM)) {
 // keepCrash follows a step of a move, which would otherwise outdate the report of a crash.
 func (s *State) keepCrash(was, now *VM) {
 	if s.offByCrash(was) && was.Stopped && (was.Transfer.To != 0 || was.Image == "") && s.holds(revision.CrashesOutliveMoves) {
-		now.Reported, now.Reason = was.Reported, was.Reason
+		now.Reported, now.Reason, now.Signs = was.Reported, was.Reason, was.Signs
 	}
 }
 
@@ -452,7 +452,7 @@ func (s *State) TransferTrouble(v *VM) string {
 	switch staged := s.Disk(v.NextDisk); {
 	case staged == nil:
 		return ""
-	case v.mayHaveLeft() && s.hasLeft(v) && (down(staged.Host) || staged.Fault == faultAbsent):
+	case v.mayHaveLeft() && s.hasLeft(v) && (down(staged.Host) || s.signs(staged.Signs, staged.Fault).Has(vm.Missing)):
 		return fmt.Sprintf("the guest of VM %s has been handed to a host that is down or lacks its disk; it runs once that host is back, or is declared off", v.Name)
 	case v.mayHaveLeft() && down(v.Host):
 		return fmt.Sprintf("the host of VM %s is down or lacks its store, and only it can say whether the guest has left; the move ends once it is back", v.Name)
@@ -461,7 +461,7 @@ func (s *State) TransferTrouble(v *VM) string {
 		return fmt.Sprintf("the host that gets the disk of VM %s is down or lacks its store; the copy goes on once it is back", v.Name)
 	case down(cmp.Or(staged.Source.Host, v.Host)):
 		return fmt.Sprintf("the host that has the disk of VM %s is down or lacks its store; the copy goes on once it is back", v.Name)
-	case v.halted() && v.Reported == vm.Ignored && v.Reason == vm.NoRoom:
+	case v.halted() && v.Reported == vm.Ignored && v.Signs.Has(vm.NoRoom):
 		return fmt.Sprintf("the guest of VM %s is paused, since its host's store is full, and so cannot shut down; the copy goes on once it has had room to do so, or once force cuts its power", v.Name)
 	case v.halted() && v.Reported == vm.Ignored:
 		return fmt.Sprintf("the guest of VM %s has not obeyed the power button; the copy goes on once it has, or once force cuts its power", v.Name)

@@ -54,7 +54,7 @@ func (w *write) approachHandover(v *VM, staged *Disk) {
 	switch step := v.Transfer.Step; {
 	case !v.staysUp():
 		w.stepTransfer(v, "move VM "+v.Name+" with its guest off after all", func(v *VM) { v.Transfer.Step = TransferPreparing })
-	case v.Reason == vm.NoRoom:
+	case v.Signs.Has(vm.NoRoom):
 		w.abandonTransfer(v, pausedForRoom)
 	case v.Reported == vm.Ignored:
 		w.abandonTransfer(v, "its guest has yet to obey a reboot; start the VM to call that off, or move it cold")
@@ -90,12 +90,12 @@ func (w *write) advanceHandover(v *VM, staged *Disk, obstacle string) {
 		reclaimed := *w.Disk(v.Disk)
 		reclaimed.Reclaimed = true
 		w.putDisk(&reclaimed)
-		w.setPhase(*v, 0, "") // Its host's last word was of the guest that has left.
+		w.setPhase(*v, 0, "", 0) // Its host's last word was of the guest that has left.
 		w.abandonTransfer(w.FindVM(v.ID), "the host that took its guest is declared off, so it boots from its disk as that was at the handover; that host keeps any later writes")
 	case w.hasLeft(v) || v.Transfer.Step == TransferRecalling:
 	case !v.staysUp() || v.Boot != v.Transfer.Boot:
 		w.recall(v, "")
-	case v.Reason == vm.NoRoom:
+	case v.Signs.Has(vm.NoRoom):
 		w.recall(v, pausedForRoom)
 	case obstacle != "":
 		w.recall(v, obstacle)
@@ -130,7 +130,7 @@ func (w *write) followGuest(v *VM) {
 	w.finishTransfer(v, why, func(_ *draft, v *VM) {
 		v.Host, v.Second, v.Pinned = v.Transfer.To, SecondHost{v.Host, w.version, true}, v.Transfer.Pin
 		v.Disk, v.NextDisk, v.Placed = v.NextDisk, 0, w.version
-		v.Reported, v.Reason, v.Heard = 0, "", Sent{}
+		v.Reported, v.Reason, v.Signs, v.Heard = 0, "", 0, Sent{}
 	})
 	if !told { // The source may have resumed the guest, and taken more writes.
 		w.keepDisk(former)

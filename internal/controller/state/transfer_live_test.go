@@ -154,7 +154,7 @@ func TestOneCommandChangesATenantsBindingsOnce(t *testing.T) {
 
 func TestALiveMoveOfAPausedGuestFailsAtOnce(t *testing.T) {
 	f, from, to := moveFixture(t)
-	f.report(f.vm("db"), vm.Paused, vm.NoRoom)
+	f.reportSigns(f.vm("db"), vm.Paused, vm.NoRoom)
 	for _, c := range []Command{f.edits(moveLive("db", to)), {DrainHost: &DrainHost{Host: from, Live: true}}} {
 		result := f.must(c)
 		equal(t, "its answer depends on its VMs", result.WaitsForVMs, true)

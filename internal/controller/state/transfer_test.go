@@ -268,7 +268,7 @@ func TestADiskThatWasNeverMadeMovesAsANewOne(t *testing.T) {
 		if made {
 			f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 1})
 		}
-		f.reportDisk(f.staged("db"), vm.DiskStatus{Condition: vm.DiskReserved, Reason: vm.NeverMade})
+		f.reportDisk(f.staged("db"), vm.DiskStatus{Condition: vm.DiskReserved, Reason: "worded anew", Signs: vm.NeverMade})
 		equal(t, "its host", f.vm("db").Host, map[bool]id.Host{false: to, true: from}[made])
 		f.outcomeHas(move, map[bool]string{false: "open", true: "failed"}[made])
 	}
@@ -362,10 +362,10 @@ func TestTheTrailNamesARebootThatOvertakesAMove(t *testing.T) {
 
 func TestTheMoveOfAPausedGuestNamesTheFullStore(t *testing.T) {
 	f, _, to := moveFixture(t)
-	f.report(f.vm("db"), vm.Paused, vm.NoRoom)
+	f.reportSigns(f.vm("db"), vm.Paused, vm.NoRoom)
 	move := f.change(moveTo("db", to)).Version
 	f.prepared("db")
-	f.report(f.vm("db"), vm.Ignored, vm.NoRoom)
+	f.reportSigns(f.vm("db"), vm.Ignored, vm.NoRoom)
 	f.outcomeHas(move, "open: the guest of VM db is paused, since its host's store is full")
 }
 

@@ -92,7 +92,7 @@ func TestDecide(t *testing.T) {
 		"a stop called off":    {[]edit{reboot, func(s *scene) { s.want.Specs[0].Resumes = true }}, "running present"},
 		"a backup's boot":      {[]edit{restored}, "running present"},
 		"a backup's size":      {[]edit{restored, func(s *scene) { s.want.Specs[0].CPUs++ }}, "stop 7! present"},
-		"a full store":         {[]edit{func(s *scene) { s.seen.VMs[0].Reason = vm.NoRoom }}, "paused present"},
+		"a full store":         {[]edit{func(s *scene) { s.seen.VMs[0].Mark(vm.NoRoom) }}, "paused present"},
 		"a larger disk":        {[]edit{func(s *scene) { s.want.Specs[0].DiskMiB++ }}, "grow 7! running present"},
 
 		"a new disk":               {[]edit{absent, state(vm.DiskNew)}, "reserve 7!"},
@@ -173,10 +173,10 @@ func (k *tracked) end(f *Failure) { k.Finished(k.now, k.step.Begin[0], f) }
 
 func TestAStopThatAFullStoreHoldsUpSaysSo(t *testing.T) {
 	k := &tracked{scene: newScene(), t: t}
-	k.after(0, "stop 7!", stop, func(s *scene) { s.seen.VMs[0].Reason = vm.NoRoom })
+	k.after(0, "stop 7!", stop, func(s *scene) { s.seen.VMs[0].Mark(vm.NoRoom) })
 	k.end(&Failure{Phase: vm.Ignored})
 	k.after(0, "ignored")
-	if got := k.step.VMs[0].Reason; got != vm.NoRoom {
+	if got := k.step.VMs[0].Signs; got != vm.NoRoom {
 		t.Errorf("the reason is %q", got)
 	}
 }
@@ -196,7 +196,7 @@ func TestOnlyForceCutsThePowerOfAGuestThatIgnoresItsButton(t *testing.T) {
 func TestAFailureIsReportedUntilARetrySucceeds(t *testing.T) {
 	k := &tracked{scene: newScene(), t: t}
 	k.after(0, "start 7!", off)
-	k.end(&Failure{vm.Failed, "no"})
+	k.end(&Failure{Phase: vm.Failed, Reason: "no"})
 	k.after(Retry/2, "failed")
 	k.after(Retry/2, "start 7! failed")
 	k.end(nil)
@@ -206,7 +206,7 @@ func TestAFailureIsReportedUntilARetrySucceeds(t *testing.T) {
 func TestAStopThatFailsIsNotCalledStopped(t *testing.T) {
 	k := &tracked{scene: newScene(), t: t}
 	k.after(0, "stop 7!", stop)
-	k.end(&Failure{vm.Failed, "stuck"})
+	k.end(&Failure{Phase: vm.Failed, Reason: "stuck"})
 	k.after(0, "")
 }
 

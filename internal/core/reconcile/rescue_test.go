@@ -42,13 +42,13 @@ func TestARescue(t *testing.T) {
 }
 
 func TestAGuestSaysWhenARestoredBackupIsWrongAboutItsRescue(t *testing.T) {
-	for want, in := range map[string]struct {
+	for want, in := range map[vm.Signs]struct {
 		backup *vm.Rescue
 		guest  vm.RescueID
-	}{vm.RescueBegan: {nil, 3}, vm.RescueEnded: {&vm.Rescue{ID: 3}, 0}, "": {&vm.Rescue{ID: 3}, 3}} {
-		phase, reason := reached(&vm.Spec{Boot: 1, Restored: true, Rescue: in.backup}, vm.Status{Boot: 2, Phase: vm.Running, Rescue: in.guest})
-		if phase != vm.Running || reason != want {
-			t.Errorf("got %v and %q, want %q", phase, reason, want)
+	}{vm.RescueBegan: {nil, 3}, vm.RescueEnded: {&vm.Rescue{ID: 3}, 0}, 0: {&vm.Rescue{ID: 3}, 3}} {
+		got := reached(&vm.Spec{Boot: 1, Restored: true, Rescue: in.backup}, vm.Status{Boot: 2, Phase: vm.Running, Rescue: in.guest})
+		if got.Phase != vm.Running || got.Signs != want || got.Reason != want.String() {
+			t.Errorf("got %v and %q, want %q", got.Phase, got.Reason, want)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 // Runs lists a host's VMs, each with the size that it is billed for now. want is nil if the host has no assignment yet.
 func Runs(want *vm.Assignment, listed []vm.Status, leased bool) (runs []vm.Run) {
 	size := func(s vm.Status, assigned vm.Size) vm.Size {
-		if leased && s.Phase == vm.Running && s.Reason != vm.NoRoom {
+		if leased && s.Phase == vm.Running && !s.Signs.Has(vm.NoRoom) {
 			return cmp.Or(s.Size, assigned)
 		}
 		return vm.Size{}

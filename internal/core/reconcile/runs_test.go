@@ -15,7 +15,7 @@ func TestOnlyAGuestThatRunsOnALeaseIsBilled(t *testing.T) {
 		"it has yet to obey a resize": {func(s *scene) { s.want.Specs[0].CPUs = 8 }, true, 1},
 		"its host has no lease":       {reboot, false, 0},
 		"it is off":                   {off, true, 0},
-		"it is paused":                {func(s *scene) { s.seen.VMs[0].Reason = vm.NoRoom }, true, 0},
+		"it is paused":                {func(s *scene) { s.seen.VMs[0].Mark(vm.NoRoom) }, true, 0},
 		"another is in its place":     {successor, true, 0},
 	} {
 		s := newScene()

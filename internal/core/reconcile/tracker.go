@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -23,6 +24,15 @@ type Failure struct {
 	// Phase is what to report of the VM that the action was for. A guest that has Ignored its button is not asked again unless its owner asks.
 	Phase  vm.Phase
 	Reason string
+	Signs  vm.Signs
+	// Blamed is that of a sweep's vm.SnapshotStatus.
+	Blamed id.Version
+}
+
+// FailureOf describes an action's error.
+func FailureOf(err error) *Failure {
+	blamed, _ := errors.AsType[vm.KeptDamagedError](err)
+	return &Failure{Phase: vm.Failed, Reason: err.Error(), Signs: vm.SignsOf(err), Blamed: id.Version(blamed)}
 }
 
 type failure struct {
@@ -132,7 +142,7 @@ func (t *Tracker) begin(now time.Time, actions []Action, want *vm.Assignment) (b
 		if busy || vms[a.VM] || disks[a.Disk] || failed && (f.Phase == vm.Ignored || now.Sub(f.at) < Retry) {
 			continue
 		}
-		if f.Reason == vm.SnapshotDamaged || t.awaitsSnapshots(a) {
+		if a.Task != Sweep && f.Signs.Has(vm.SnapshotDamaged) || t.awaitsSnapshots(a) {
 			continue
 		}
 		since := cmp.Or(t.held[a], now)
@@ -149,26 +159,30 @@ func (t *Tracker) begin(now time.Time, actions []Action, want *vm.Assignment) (b
 
 func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 	spec := want.Spec(a.VM)
-	paused := func(v vm.Status) bool { return v.ID == a.VM && v.Reason == vm.NoRoom }
+	paused := func(v vm.Status) bool { return v.ID == a.VM && v.Signs.Has(vm.NoRoom) }
 	switch {
 	case a.Task == HandOver || a.Task == Keep && a.For != 0: // The guest is none the worse, and the target gives the cause.
 	case a.Task == SetAside && f.Phase == vm.Ignored:
 		s.addPlaceTaken(a.VM, want)
 	case a.Task == Fill || a.Task == Receive:
-		s.Disks = append(s.Disks, vm.DiskStatus{ID: a.Disk, Condition: vm.DiskReserved, Reason: f.Reason})
+		s.Disks = append(s.Disks, vm.DiskStatus{ID: a.Disk, Condition: vm.DiskReserved, Reason: f.Reason, Signs: f.Signs})
 	case a.Task == Sweep:
-		s.Snapshots = append(s.Snapshots, vm.SnapshotStatus{SnapshotJob: a.Snapshot, Failure: f.Reason})
+		s.Snapshots = append(s.Snapshots, vm.SnapshotStatus{SnapshotJob: a.Snapshot, Failure: f.Reason, Blamed: f.Blamed})
 	case a.Task == Grow:
 		if i := slices.IndexFunc(s.Disks, func(d vm.DiskStatus) bool { return d.ID == a.Disk }); i >= 0 {
 			s.Disks[i].GrowthFault = f.Reason
 		}
 	case spec == nil || a.Disk != spec.Disk || a.Task == Destroy:
-	case f.Phase == vm.Ignored && a.Task == Stop && slices.ContainsFunc(seen.VMs, paused):
-		s.VMs = append(s.VMs, statusOf(spec, vm.Ignored, vm.NoRoom))
 	case f.Phase == vm.Ignored && a.Task == Stop:
-		s.VMs = append(s.VMs, statusOf(spec, vm.Ignored, ""))
+		status := statusOf(spec, vm.Ignored, "")
+		if slices.ContainsFunc(seen.VMs, paused) {
+			status.Mark(vm.NoRoom)
+		}
+		s.VMs = append(s.VMs, status)
 	case !spec.Stopped: // one that could not be stopped may still run, so it has no status but that it is stopping
-		s.VMs = append(s.VMs, statusOf(spec, f.Phase, f.Reason))
+		status := statusOf(spec, f.Phase, f.Reason)
+		status.Signs = f.Signs
+		s.VMs = append(s.VMs, status)
 	}
 }
 

@@ -56,16 +56,16 @@ func (d *decision) decideVM(spec *vm.Spec) {
 		return
 	}
 	s := d.listed[spec.ID]
-	switch phase, reason := reached(spec, s); {
-	case d.hasLeft(spec) || s.BootUnknown && !spec.Stopped:
-	case s.Phase == vm.Running && s.Reason == vm.Arriving:
+	switch said := reached(spec, s); {
+	case d.hasLeft(spec) || s.Signs.Has(vm.BootUnknown) && !spec.Stopped:
+	case s.Signs.Has(vm.Arriving):
 		d.step(spec, Resume)
-	case phase != 0:
-		phase, reason = d.withDiskFault(spec, phase, reason)
-		d.say(spec, phase, reason)
+	case said.Phase != 0:
+		said.Phase, said.Reason = d.withDiskFault(spec, said.Phase, said.Reason)
+		d.VMs = append(d.VMs, said)
 		d.growRunning(spec, s)
 		d.tidyStopped(spec)
-		if phase == vm.Running {
+		if said.Phase == vm.Running {
 			d.offerGuest(spec)
 		}
 	case !spec.Stopped && d.want.Waits(*spec):
@@ -85,26 +85,28 @@ func (d *decision) decideVM(spec *vm.Spec) {
 }
 
 // reached returns what to report if there is nothing more to do for a spec, and otherwise zero. s is zero if the VM is not here.
-func reached(spec *vm.Spec, s vm.Status) (_ vm.Phase, reason string) {
+func reached(spec *vm.Spec, s vm.Status) vm.Status {
 	resumed := spec.Resumes && (s.Size == spec.Size() || s.Size == vm.Size{}) && s.Rescue == spec.RescueID()
 	booted := s.Boot == spec.Boot || resumed || spec.Restored && s.Boot > spec.Boot && s.Size == spec.Size()
+	said := statusOf(spec, s.Phase, s.Reason)
+	said.Signs = s.Signs
 	switch {
 	case spec.Stopped && (s.Phase == 0 || s.Phase == vm.Stopped):
-		return vm.Stopped, ""
+		return statusOf(spec, vm.Stopped, "")
 	case spec.Stopped && s.Phase == vm.Crashed && s.Boot == spec.Boot: // it is to be off because of this very crash
-		return vm.Crashed, s.Reason
 	case spec.Stopped || !booted || s.Phase != vm.Running && s.Phase != vm.Crashed:
-		return 0, ""
-	case s.Phase == vm.Running && s.Reason == vm.Unplugged:
-		return vm.Failed, s.Reason
-	case s.Phase == vm.Running && s.Reason == vm.NoRoom:
-		return vm.Paused, s.Reason
-	case s.Phase == vm.Running && spec.Restored && s.Rescue == 0 && spec.Rescue != nil:
-		return vm.Running, vm.RescueEnded
-	case s.Phase == vm.Running && spec.Restored && s.Rescue != spec.RescueID():
-		return vm.Running, vm.RescueBegan
+		return vm.Status{}
+	case s.Phase != vm.Running:
+	case s.Signs.Has(vm.NoRoom):
+		said.Phase = vm.Paused
+	case s.Signs.Has(vm.Unplugged):
+		said.Phase = vm.Failed
+	case spec.Restored && s.Rescue == 0 && spec.Rescue != nil:
+		said.Mark(vm.RescueEnded)
+	case spec.Restored && s.Rescue != spec.RescueID():
+		said.Mark(vm.RescueBegan)
 	}
-	return s.Phase, s.Reason
+	return said
 }
 
 // towardsStart returns the next step for a VM that is to run and does not, or else why it cannot run. With neither, it waits.

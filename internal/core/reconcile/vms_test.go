@@ -55,6 +55,6 @@ func TestADeafGuestOnAKeptDiskYieldsToThatDisksForce(t *testing.T) {
 
 func TestAGuestOfAnUnknownBootIsOnlyStoppedIfItsVMIs(t *testing.T) {
 	k := &tracked{scene: newScene(), t: t}
-	k.after(0, "", force, func(s *scene) { s.seen.VMs[0].Boot, s.seen.VMs[0].BootUnknown = 0, true })
+	k.after(0, "", force, func(s *scene) { s.seen.VMs[0].Boot, s.seen.VMs[0].Signs = 0, vm.BootUnknown })
 	k.after(0, "cut power 7!", stop, force)
 }

@@ -133,6 +133,8 @@ const (
 	GivenUpDisksStayOff = Rule(Release050)
 	// RestoresSeekLaterDisks has a restore remember kept disks, and boot no disk of its backup whose VM may have gone on with another.
 	RestoresSeekLaterDisks = Rule(Release050)
+	// SignsStored decides by the vm.Signs of reports and records, and no longer by their words.
+	SignsStored = Rule(Release050)
 	// DiskRefusalsReworded corrects the refusals that speak of a disk which waits for its VM's next start, or of a rescue disk's move.
 	DiskRefusalsReworded = Rule(Release050)
 	// SnapshotsInVMsTrails has each entry about a snapshot name the VM that it is of, for those who search by that.

@@ -107,6 +107,7 @@ type DiskStatus struct {
 	Shared ImageKey `cbor:"10,keyasint,omitempty"`
 	// Reason says why it is unusable, or why the last attempt to fill a staged disk failed.
 	Reason string `cbor:"6,keyasint,omitempty"`
+	Signs  Signs  `cbor:"14,keyasint,omitempty"`
 	// GrowthFault says why the last attempt to grow it under its running guest failed.
 	GrowthFault string `cbor:"11,keyasint,omitempty"`
 	// Verdict and Rescue are its Folder's.

@@ -46,6 +46,3 @@ type Arrival struct {
 func (d *DiskSpec) Arrives() bool {
 	return d != nil && d.State == DiskStaged && d.Source != nil && d.Source.Guest != Arrival{}
 }
-
-// Arriving is the Reason of a guest that stands still on its target until it is known that the source has given it up.
-const Arriving = "it waits for its former host to give it up"

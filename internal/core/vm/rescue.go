@@ -35,6 +35,3 @@ type RescueDisk struct {
 	SizeMiB uint32 `cbor:"2,keyasint" json:"size_mib"`
 	BaseMiB uint32 `cbor:"3,keyasint" json:"base_mib"`
 }
-
-// DiskWithheld is the Reason of a running rescue system that does not have the VM's own disk yet.
-const DiskWithheld = "its rescue system gets the VM's own disk once it has asked for its address by DHCP"

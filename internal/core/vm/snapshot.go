@@ -166,21 +166,16 @@ type SnapshotStatus struct {
 	// Failure is empty if it succeeded.
 	Failure string `cbor:"3,keyasint,omitempty"`
 	Stored  Stored `cbor:"4,keyasint,omitzero"`
+	// Blamed is the writer of a Failure that is a KeptDamagedError.
+	Blamed id.Version `cbor:"5,keyasint,omitempty"`
 }
 
-// SnapshotDamaged is why no disk can be made of a snapshot. It is stored, and never changes.
-const SnapshotDamaged = "the snapshot is damaged: a part of it is missing from the repository, or does not match its checksum"
+// KeptDamagedError says that a sweep cannot tell what the snapshot of that writer needs.
+type KeptDamagedError id.Version
 
-// SnapshotUnread is SnapshotDamaged for a part of which nothing is known.
-const SnapshotUnread = "the snapshot may be damaged: the repository answers, but keeps failing to give a part of it"
+// KeptDamagedFormat words that. Logs from before release 0.5.0 have only the words.
+const KeptDamagedFormat = "the snapshot that was asked for at version %d is damaged or gone"
 
-const keptDamaged = "the snapshot that was asked for at version %d is damaged or gone"
+func (e KeptDamagedError) Error() string { return fmt.Sprintf(KeptDamagedFormat, id.Version(e)) }
 
-// KeptDamaged is why a sweep cannot tell what the snapshot of a writer needs.
-func KeptDamaged(writer id.Version) string { return fmt.Sprintf(keptDamaged, writer) }
-
-// Blamed returns the writer of a Failure that is KeptDamaged.
-func (s SnapshotStatus) Blamed() (writer id.Version, ok bool) {
-	_, err := fmt.Sscanf(s.Failure, keptDamaged, &writer)
-	return writer, err == nil
-}
+func (KeptDamagedError) Unwrap() error { return SignError(SnapshotDamaged) }

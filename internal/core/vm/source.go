@@ -11,9 +11,6 @@ type HostKey = [32]byte
 // Upload names a file that a client has sent to a host, and that the host has made a disk of.
 type Upload uint64
 
-// NeverMade is why a copy fails whose source is only a reserved place. It is stored, and never changes.
-const NeverMade = "the disk has never been booted, and holds nothing"
-
 // Source says where a staged disk's content comes from: either an Upload, or a Disk in the store of Host.
 type Source struct {
 	Disk   id.Disk `cbor:"1,keyasint,omitempty"`

@@ -87,34 +87,18 @@ const (
 	Paused Phase = 8
 )
 
-// AtFlowLimit is the Reason of a running VM for which its host has lately refused a flow. It is stored, and never changes.
-const AtFlowLimit = "it is at its limit of connections, and new ones are refused"
-
-// Unplugged is the Reason of a guest that has lost its network device. It is asked to shut down.
-const Unplugged = "its network device is gone"
-
-// NoRoom is the Reason of a guest that is Paused.
-const NoRoom = "its host's store is full, and it goes on once there is room"
-
-// The Reasons of a guest that runs on after a restore, whose backup has it otherwise. They are stored, and never change.
-const (
-	RescueBegan = "it runs a rescue system that a restored backup lacks, which `palisade vm unrescue` ends"
-	RescueEnded = "it runs its own disk, though a restored backup has it in rescue from its next start, which `palisade vm unrescue` calls off"
-)
-
 // Status is what became of one boot of a VM.
 type Status struct {
 	ID       id.VM    `cbor:"1,keyasint"`
 	Boot     uint32   `cbor:"2,keyasint,omitempty"`
 	Phase    Phase    `cbor:"3,keyasint"`
 	Reason   string   `cbor:"4,keyasint,omitempty"`
+	Signs    Signs    `cbor:"5,keyasint,omitempty"`
 	Instance Instance `cbor:"70,keyasint,omitzero"`
 	// Since is when the agent came to this status, on the host's clock, in nanoseconds. Agents before 0.3.1 do not say.
 	Since int64 `cbor:"71,keyasint,omitempty"`
 	// Size is what the VM was started with, if its driver knows. Agents leave it out of their reports.
 	Size Size `cbor:"72,keyasint,omitzero"`
-	// BootUnknown says that its driver knows only that it runs. Agents then say nothing of it, unless it is to stop.
-	BootUnknown bool `cbor:"74,keyasint,omitempty"`
 	// Rescue is the one that the VM was started in, if any. Agents leave that out too.
 	Rescue RescueID `cbor:"410,keyasint,omitempty"`
 }

@@ -149,14 +149,14 @@ func (r *reconciler) finish(o outcome) {
 		return
 	case o.Task == reconcile.Sweep:
 		r.log.Error("cannot delete a snapshot's data", "snapshot", o.Snapshot.ID, "err", o.err)
-		failure = &reconcile.Failure{Reason: o.err.Error()}
+		failure = reconcile.FailureOf(o.err)
 	case errors.Is(o.err, driver.ErrIgnored):
 		failure = &reconcile.Failure{Phase: vm.Ignored}
 	case errors.Is(o.err, driver.ErrHostShutdown):
 		failure = &reconcile.Failure{Phase: vm.Stopped, Reason: o.err.Error()}
 	case o.err != nil:
 		r.log.Error("cannot bring a VM or a disk to its state", "task", o.Task, "vm", o.VM, "disk", o.Disk, "err", o.err)
-		failure = &reconcile.Failure{Phase: vm.Failed, Reason: o.err.Error()}
+		failure = reconcile.FailureOf(o.err)
 	}
 	r.tracker.Finished(time.Now(), o.Action, failure)
 }

@@ -17,8 +17,8 @@ import (
 
 var (
 	// ErrDamaged says that an object is absent, or is not what its name says.
-	ErrDamaged = errors.New(vm.SnapshotDamaged)
-	errAbsent  = fmt.Errorf("%w", ErrDamaged)
+	ErrDamaged error = vm.SignError(vm.SnapshotDamaged)
+	errAbsent        = fmt.Errorf("%w", ErrDamaged)
 	// ErrUnread says that nothing is known of what a read was for.
 	ErrUnread = errors.New("the snapshot repository cannot be read")
 

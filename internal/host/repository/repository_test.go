@@ -214,7 +214,7 @@ func TestDamageToAnyObjectIsFound(t *testing.T) {
 			if damaged == nil {
 				must(t, os.Remove(file))
 			}
-			if _, err := restore(t, r, manifest); err == nil || err.Error() != vm.SnapshotDamaged {
+			if _, err := restore(t, r, manifest); vm.SignsOf(err) != vm.SnapshotDamaged {
 				t.Fatalf("with %d bytes in %s, the restore gave %v", len(damaged), file, err)
 			}
 		}
@@ -262,7 +262,7 @@ func TestASweepDeletesNothingWhileAKeptManifestIsAway(t *testing.T) {
 	second, _ := take(t, r, 2, first, someDisk())
 	file, away := path.Join(dir, manifestsDir(series), nameOf(second)), path.Join(dir, "away")
 	must(t, os.Rename(file, away))
-	fails(t, sweep(t, r, first, second), vm.KeptDamaged(second.Writer))
+	fails(t, sweep(t, r, first, second), vm.KeptDamagedError(second.Writer).Error())
 	must(t, os.Rename(away, file))
 	holds(t, r, second, someDisk())
 }

@@ -42,7 +42,7 @@ func TestWritesThatAreStoredAfterTheirSweepGiveNoDataAway(t *testing.T) {
 			}
 		}
 		_, err = restore(t, r, manifest)
-		fails(t, err, vm.SnapshotDamaged)
+		fails(t, err, vm.SnapshotDamaged.String())
 	})
 }
 

@@ -11,13 +11,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// keptDamagedError ends a sweep that cannot tell what another snapshot needs.
-type keptDamagedError struct{ manifest vm.Object }
-
-func (e keptDamagedError) Error() string { return vm.KeptDamaged(e.manifest.Writer) }
-
-func (keptDamagedError) Unwrap() error { return ErrDamaged }
-
 // Sweep deletes the objects of the order's writer, and of earlier ones, that no kept snapshot needs.
 //
 // It is safe however late it runs, and whatever runs beside it. A snapshot that comes after the order writes under a later
@@ -56,7 +49,7 @@ func (r *Repository) Sweep(ctx context.Context, order vm.SnapshotOrder, kept []v
 
 func ofKept(manifest vm.Object, err error) error {
 	if errors.Is(err, ErrDamaged) {
-		return keptDamagedError{manifest}
+		return vm.KeptDamagedError(manifest.Writer)
 	}
 	return err
 }

@@ -95,6 +95,8 @@ func (c *copying) judge(ctx context.Context, source *vm.Source, err error) (done
 	switch status := bulk.StatusOf(err); {
 	case err == nil || ctx.Err() != nil || status == http.StatusUnprocessableEntity:
 		return true, err
+	case status == bulk.StatusNeverMade:
+		return true, vm.SignError(vm.NeverMade)
 	case ofStore:
 		return true, fmt.Errorf("the target cannot store the disk: %w", Cause(err))
 	case status == http.StatusTooManyRequests:

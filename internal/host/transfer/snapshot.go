@@ -108,7 +108,7 @@ func (s *Service) Restore(ctx context.Context, from vm.Repository, spec vm.DiskS
 		return err
 	})
 	if unread {
-		return errors.New(vm.SnapshotUnread)
+		return vm.SignError(vm.SnapshotUnread)
 	}
 	if _, ofStore := errors.AsType[storeError](err); ofStore {
 		return fmt.Errorf("its host cannot store the disk: %w", Cause(err))

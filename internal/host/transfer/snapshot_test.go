@@ -53,7 +53,7 @@ func TestARestoredDiskIsItsSnapshotsEvenAfterAnAttemptThatBrokeOff(t *testing.T)
 	chunks, _ := filepath.Glob(filepath.Join(dir, "*/*/0/*"))
 	for _, chunk := range chunks {
 		must(t, os.Rename(chunk, filepath.Join(dir, "away")))
-		if err := to.Restore(t.Context(), place, spec); fmt.Sprint(err) != vm.SnapshotDamaged || !to.disk(2).Blank {
+		if err := to.Restore(t.Context(), place, spec); vm.SignsOf(err) != vm.SnapshotDamaged || !to.disk(2).Blank {
 			t.Fatalf("without %s the restore gave %v, and left %+v", chunk, err, to.disk(2))
 		}
 		must(t, os.Rename(filepath.Join(dir, "away"), chunk))
@@ -83,7 +83,7 @@ func TestARestoreBlamesItsSnapshotOnlyIfTheRestOfTheRepositoryAnswers(t *testing
 			return down
 		})
 		err := h.Restore(t.Context(), place, vm.DiskSpec{ID: 2, Tenant: 1, VM: 1, Snapshot: &ref})
-		if err == nil || spreads == (err.Error() == vm.SnapshotUnread) {
+		if err == nil || spreads == (vm.SignsOf(err) == vm.SnapshotUnread) {
 			t.Errorf("with a fault that spreads (%v), the restore gives %v", spreads, err)
 		}
 	}

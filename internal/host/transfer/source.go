@@ -41,7 +41,7 @@ func (s *Service) find(request bulk.DiskRequest) (*store.Disk, error) {
 	case err != nil:
 		return nil, err
 	case d.Blank:
-		return nil, bulk.Refuse(http.StatusUnprocessableEntity, vm.NeverMade)
+		return nil, bulk.Refuse(bulk.StatusNeverMade, "%v", vm.NeverMade)
 	case d.Damage != "":
 		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "the disk is unusable: %s", d.Damage)
 	case d.Generation < request.Generation || d.Superseded(new(s.spec(request.Disk))):

@@ -73,6 +73,9 @@ type Uploaded struct {
 	Unproved bool
 }
 
+// StatusNeverMade refuses to read a disk that is only a reserved place.
+const StatusNeverMade = http.StatusTooEarly
+
 // Progress is how far a copy has come.
 type Progress struct {
 	// Image says that the bytes are those of the disk's image, which goes first.

@@ -133,22 +133,22 @@ func (b *Backend) Fence(name string) {
 }
 
 // Report has a VM's host say that it runs, with this reason.
-func (b *Backend) Report(target id.VM, reason string) {
+func (b *Backend) Report(target id.VM, signs vm.Signs) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.report(target, vm.Running, reason)
+	b.report(target, vm.Running, signs.String(), signs)
 }
 
 // ReportStopped has a VM's host say that it has stopped.
 func (b *Backend) ReportStopped(target id.VM) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.report(target, vm.Stopped, "")
+	b.report(target, vm.Stopped, "", 0)
 }
 
-func (b *Backend) report(target id.VM, phase vm.Phase, reason string) {
+func (b *Backend) report(target id.VM, phase vm.Phase, reason string, signs vm.Signs) {
 	v := b.state.FindVM(target)
-	b.apply(&state.Command{Reports: []state.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: phase, Reason: reason}}}})
+	b.apply(&state.Command{Reports: []state.VMReport{{Host: v.Host, Status: vm.Status{ID: v.ID, Boot: v.Boot, Phase: phase, Reason: reason, Signs: signs}}}})
 }
 
 // Set replaces the faults. Hosts that are no longer silent catch up.

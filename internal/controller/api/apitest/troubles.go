@@ -25,5 +25,5 @@ func (b *Backend) FindSlow(names ...string) {
 func (b *Backend) ReportCrash(target id.VM, reason string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.report(target, vm.Crashed, reason)
+	b.report(target, vm.Crashed, reason, 0)
 }

@@ -22,7 +22,7 @@ import (
 const limitHold = time.Minute
 
 // Metered adds to a driver what the filter knows of its VMs: it serves calls for their drops,
-// and lists a VM with the reason vm.AtFlowLimit while flows are being refused for it.
+// and lists a VM with the sign vm.AtFlowLimit while flows are being refused for it.
 // It is a Limiter. It also refuses a call that is meant for another VM of the same id.
 //
 // The filter's counters outlast the agent and do not say when they grew, so that is left in dir for the next agent.
@@ -81,8 +81,8 @@ func (m *metered) List() []vm.Status {
 			continue
 		}
 		refused[s.ID] = r
-		if s.Reason == "" && time.Since(r.Grew).Abs() < limitHold {
-			list[i].Reason = vm.AtFlowLimit
+		if time.Since(r.Grew).Abs() < limitHold {
+			list[i].Mark(vm.AtFlowLimit)
 		}
 	}
 	if !maps.Equal(refused, m.refused) {

@@ -37,10 +37,10 @@ func TestAVMIsAtItsLimitWhileFlowsAreRefused(t *testing.T) {
 			want    string
 		}{
 			{&h.drops.To[packet.NoIngressRule], 0, ""},
-			{&h.drops.To[packet.FlowLimit], 0, vm.AtFlowLimit},
-			{new(uint64), 50 * time.Second, vm.AtFlowLimit},
+			{&h.drops.To[packet.FlowLimit], 0, vm.AtFlowLimit.String()},
+			{new(uint64), 50 * time.Second, vm.AtFlowLimit.String()},
 			{new(uint64), 50 * time.Second, ""},
-			{&h.drops.From[packet.FlowLimit], 0, vm.AtFlowLimit},
+			{&h.drops.From[packet.FlowLimit], 0, vm.AtFlowLimit.String()},
 		} {
 			*step.counter++
 			time.Sleep(step.wait)
@@ -72,7 +72,7 @@ func TestARestartNeitherEndsNorRenewsTheMark(t *testing.T) {
 		h.drops.To[packet.FlowLimit]++
 		d.List()
 		time.Sleep(50 * time.Second)
-		restarted("within the minute", vm.AtFlowLimit)
+		restarted("within the minute", vm.AtFlowLimit.String())
 		time.Sleep(50 * time.Second)
 		restarted("after it", "")
 	})

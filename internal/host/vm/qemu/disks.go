@@ -31,7 +31,7 @@ func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
 		d.images.Evict()
 	}
 	for _, s := range d.List() {
-		if s.BootUnknown {
+		if s.Signs.Has(vm.BootUnknown) {
 			found.Problem = "it cannot read the " + recordFile + " of a running guest, which can only be stopped until then"
 		}
 	}

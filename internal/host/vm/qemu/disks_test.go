@@ -163,7 +163,7 @@ func TestAFullStorePausesAGuestUntilThereIsRoom(t *testing.T) {
 	if os.WriteFile(filler, make([]byte, 128<<20), 0o600) == nil {
 		t.Fatal("the store is not full")
 	}
-	paused := vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Running, Reason: vm.NoRoom}
+	paused := vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Running, Reason: vm.NoRoom.String(), Signs: vm.NoRoom}
 	h.awaitStatus(paused)
 	h.restartAround(nil)
 	h.awaitStatus(paused)

@@ -183,15 +183,13 @@ func (d *Driver) List() []vm.Status {
 	list := make([]vm.Status, 0, len(d.guests))
 	for _, g := range d.guests {
 		r := g.record.Load()
-		status := vm.Status{ID: g.id, Boot: r.Boot, Phase: r.Phase, Reason: r.Reason, Instance: r.instance, Size: r.Size, Rescue: r.Rescue, BootUnknown: r.unread}
-		if r.Phase == vm.Running && r.DiskWithheld {
-			status.Reason = cmp.Or(r.Reason, vm.DiskWithheld)
-		}
-		if r.Phase == vm.Running && g.paused.Load() {
-			status.Reason = vm.NoRoom
-		}
-		if r.Phase == vm.Running && r.Arriving {
-			status.Reason = vm.Arriving
+		status := vm.Status{ID: g.id, Boot: r.Boot, Phase: r.Phase, Reason: r.Reason, Instance: r.instance, Size: r.Size, Rescue: r.Rescue}
+		for sign, shown := range map[vm.Signs]bool{
+			vm.Arriving: r.Arriving, vm.NoRoom: g.paused.Load(), vm.Unplugged: r.Unplugged, vm.DiskWithheld: r.DiskWithheld, vm.BootUnknown: r.unread,
+		} {
+			if shown && r.Phase == vm.Running {
+				status.Mark(sign)
+			}
 		}
 		list = append(list, status)
 	}

@@ -175,7 +175,7 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	}
 	g.releaseHome()
 	g.note(func(r *record) {
-		r.Phase, r.Reason, r.Stopping, r.instance = vm.Failed, reasonInterrupted, false, spec.Instance()
+		r.Phase, r.Reason, r.Stopping, r.Unplugged, r.instance = vm.Failed, reasonInterrupted, false, false, spec.Instance()
 	})
 	if err := os.RemoveAll(g.path(haltedFile)); err != nil {
 		return err
@@ -287,7 +287,7 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 	}
 	if err := g.update(func(r *record) {
 		r.Phase, r.Reason, r.PID = phase, reason, 0
-		r.Stopping, r.Pressed, r.Arriving, r.Mirrored, r.unread = false, false, false, false, false
+		r.Stopping, r.Pressed, r.Arriving, r.Mirrored, r.Unplugged, r.unread = false, false, false, false, false, false
 	}); err != nil {
 		g.log.Warn("cannot save a guest's record", "err", err)
 	}

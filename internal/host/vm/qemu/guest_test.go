@@ -326,7 +326,7 @@ func TestAGuestsTapIsDownedAndThenDeleted(t *testing.T) {
 	h.awaitConsole(spec.ID, "is up")
 	atTap(netlink.LinkDel)
 	h.awaitConsole(spec.ID, "guest: shutting down")
-	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: vm.Unplugged})
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Crashed, Reason: vm.Unplugged.String()})
 }
 
 func TestAStalledGuestHoldsUpNoAgent(t *testing.T) {

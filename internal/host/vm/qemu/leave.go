@@ -107,7 +107,7 @@ func (l *leaving) explain(err error) error {
 	switch {
 	case err == nil:
 	case l.paused.Load():
-		return errors.New("its guest is paused, since " + vm.NoRoom)
+		return errors.New("its guest is paused, since " + vm.NoRoom.String())
 	case l.driver.shuttingDown():
 		return driver.ErrHostShutdown
 	case errors.Is(err, os.ErrDeadlineExceeded):

@@ -113,8 +113,8 @@ func (g *guest) forgetHalt() {
 
 // shutDownUnplugged asks a guest that has lost its tap to shut down, since only a new QEMU can give it another.
 func (g *guest) shutDownUnplugged() {
-	if r := g.record.Load(); !r.Stopping && r.Reason != vm.Unplugged {
-		_ = g.update(func(r *record) { r.Reason = vm.Unplugged })
+	if r := g.record.Load(); !r.Stopping && !r.Unplugged {
+		_ = g.update(func(r *record) { r.Unplugged, r.Reason = true, vm.Unplugged.String() })
 		g.takeButton()
 	}
 }

@@ -47,6 +47,8 @@ type record struct {
 	PID      int         `json:"pid,omitempty"`
 	// Arriving says that its QEMU takes the guest over from another host, and may not let it run yet.
 	Arriving bool `json:"arriving,omitempty"`
+	// Unplugged says that its QEMU has lost its tap.
+	Unplugged bool `json:"unplugged,omitempty"`
 	// Mirrored says that its QEMU has copied its disk to another host.
 	Mirrored bool `json:"mirrored,omitempty"`
 	// Rescue is the one that it was started in, if any. DiskWithheld says that this has yet to get the VM's own disk.

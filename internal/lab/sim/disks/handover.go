@@ -57,7 +57,7 @@ func (h *host) takesPart(x *handover) bool {
 
 // runs is false while the guest stands still. A source resumes it as soon as its action has ended, or its agent has restarted.
 func (g *guest) runs() bool {
-	return g.disk != nil && g.Reason != vm.Arriving && (g.pausedFor == nil || !g.pausedFor.from.takesPart(g.pausedFor))
+	return g.disk != nil && !g.Signs.Has(vm.Arriving) && (g.pausedFor == nil || !g.pausedFor.from.takesPart(g.pausedFor))
 }
 
 // receive is send for the target.
@@ -94,7 +94,7 @@ func (h *host) connect(j *job, disk *vm.DiskSpec, f *folder) bool {
 	j.handover = &handover{from: from, to: h, guest: leaving, original: leaving.disk}
 	from.busy[i].handover = j.handover
 	status := leaving.Status
-	status.Reason, status.Instance.Serial = vm.Arriving, uint64(disk.ID)
+	status.Signs, status.Instance.Serial = vm.Arriving, uint64(disk.ID)
 	f.Attached, h.guests[disk.VM] = true, &guest{Status: status, name: leaving.name, epoch: leaving.epoch, disk: f}
 	return true
 }
@@ -105,7 +105,7 @@ func (h *host) resume(g *guest) {
 	if _, sourceDeclaredOff := h.w.truth.leftBehind[g.disk.Disk]; g.disk.source != 0 && !sourceDeclaredOff {
 		h.w.truth.wentOnAt[g.disk.source] = h
 	}
-	g.Reason, g.disk.source = "", 0
+	g.Signs, g.disk.source = 0, 0
 	h.w.write(g.disk, g.epoch)
 }
 

@@ -247,7 +247,7 @@ func (h *host) fill(disk *vm.DiskSpec) *reconcile.Failure {
 	case original == nil || original.Generation < disk.Source.Generation:
 		return &reconcile.Failure{Phase: vm.Failed, Reason: "the source lacks the disk"}
 	case original.Blank:
-		return &reconcile.Failure{Phase: vm.Failed, Reason: vm.NeverMade}
+		return reconcile.FailureOf(vm.SignError(vm.NeverMade))
 	case !disk.Source.Frozen:
 		f.Prepared = true
 	default:
@@ -270,7 +270,7 @@ func (w *world) copyDisk(original, f *folder) {
 func (h *host) end(v id.VM) {
 	if g := h.guests[v]; g != nil && g.disk != nil {
 		g.disk.Generation, g.disk.InRun = g.disk.Generation+1, false
-		g.Phase, g.Reason, g.disk = vm.Stopped, "", nil
+		g.Phase, g.Signs, g.disk = vm.Stopped, 0, nil
 	}
 }
 

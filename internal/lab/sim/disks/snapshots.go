@@ -217,7 +217,7 @@ func (h *host) workOnRepository(i int) {
 func (h *host) beginTask(j *job) {
 	a, work := j.Action, &j.want.Snapshots
 	retry := func(err error) {
-		h.tracker.Finished(h.w.now, a, &reconcile.Failure{Phase: vm.Failed, Reason: err.Error()})
+		h.tracker.Finished(h.w.now, a, reconcile.FailureOf(err))
 	}
 	switch order := work.Order(a.Snapshot.ID); a.Task {
 	case reconcile.Capture:
