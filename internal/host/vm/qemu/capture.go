@@ -40,6 +40,12 @@ func (d *Driver) SignBy(sign signing.Signer) { d.transfers.Repository.Sign = sig
 
 // Capture implements driver.Disks.
 func (d *Driver) Capture(ctx context.Context, to vm.Repository, order vm.SnapshotOrder) (vm.Stored, error) {
+	// The wait takes none of the host's turns at the repository.
+	if disk, err := d.store.Find(order.Disk); err == nil {
+		if g := d.find(disk.VM); g != nil && g.awaitLastBurstPaid(ctx) != nil {
+			return vm.Stored{}, ctx.Err()
+		}
+	}
 	return d.transfers.Capture(ctx, to, order, func(ctx context.Context, disk *store.Disk, read transfer.Reading) error {
 		if g := d.find(disk.VM); g != nil && disk.Attached {
 			return g.readInstant(ctx, disk, read)
@@ -68,11 +74,13 @@ type instant struct {
 func (g *guest) readInstant(ctx context.Context, disk *store.Disk, read transfer.Reading) error {
 	var held *instant
 	var lives context.Context
+	var served burst
 	err := g.step(ctx, func() error {
 		if !g.running() {
 			return nil
 		}
 		held, lives, g.mayHoldInstant = new(instant), g.whileItRuns(), false
+		g.readTally(ctx, &served.from)
 		return g.hold(ctx, held, disk.Bytes, g.driver.store.Spare())
 	})
 	if held == nil && err == nil {
@@ -89,7 +97,10 @@ func (g *guest) readInstant(ctx context.Context, disk *store.Disk, read transfer
 			return err
 		}
 		g.mayHoldInstant = true
-		return g.check(g.driver.ctx)
+		err := g.check(g.driver.ctx)
+		g.readTally(lives, &served.to)
+		g.lastBurst.Store(&served)
+		return err
 	})
 	if err != nil && lives.Err() != nil {
 		return errStoppedInCapture

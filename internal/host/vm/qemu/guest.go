@@ -35,6 +35,8 @@ type guest struct {
 	paused atomic.Bool
 	// limits is nil until this agent has been told them.
 	limits atomic.Pointer[vm.Limits]
+	// lastBurst is nil until this agent has taken a snapshot of the running guest.
+	lastBurst atomic.Pointer[burst]
 
 	turn            *semaphore.Weighted // held over each step of the guest's life
 	unwatch         []context.CancelFunc

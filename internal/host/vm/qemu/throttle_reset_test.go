@@ -34,14 +34,14 @@ reboot -nf`)
 	known.Race(t, done > seconds+10)
 }
 
-// It also drains the device as a snapshot begins and ends.
-func TestKnownASnapshotLetsAGuestPassItsDiskLimit(t *testing.T) {
+// It also drains the device as a snapshot begins and ends. A slow machine only allows the guest more.
+func TestOneSnapshotAfterAnotherKeepsAGuestToItsDiskLimit(t *testing.T) {
 	c := startHosts(t, 1)
 	c.run("", "tenant create red")
 	c.run("", "snapshot-repository set "+t.TempDir())
 	g := c.create("red", "busy", "host-1", `
 echo reading
-while read waiting _ </sys/block/vda/inflight; [ $waiting -lt 100 ]; do
+while read waiting _ </sys/block/vda/inflight; [ $waiting -lt 25 ]; do
 	dd if=/dev/vda of=/dev/null bs=4096 count=1 iflag=direct 2>/dev/null &
 	sleep 0.02
 done
@@ -52,9 +52,11 @@ echo queued`)
 	g.await("queued")
 	began, before := time.Now(), g.reads(c.Hosts[0])
 	c.snapshot("create busy first")
-	done, seconds := g.reads(c.Hosts[0])-before, int(time.Since(began).Seconds())+1
-	t.Logf("%d reads in under %d s, at a limit of one a second", done, seconds)
-	known.Issue(t, done > seconds+10)
+	done := g.reads(c.Hosts[0]) - before
+	c.snapshot("create busy second")
+	if seconds := int(time.Since(began).Seconds()) + 1; done > seconds+5 {
+		t.Errorf("%d reads in under %d s, at a limit of one a second", done, seconds)
+	}
 }
 
 // reads counts those that QEMU has served.
