@@ -56,11 +56,27 @@ type pulser struct {
 	// disk is zero for a guest that a release before 0.4.0 started.
 	disk id.Disk
 	last lastPulse
+	// witness is the layer, open since the first pulse. The kernel tells it of each write-back that fails.
+	witness *os.File
+	// lossy says that one has. The count may then fall by itself, and proves nothing for the rest of the boot.
+	lossy bool
 }
 
 func newPulser(folder, layer pinned) pulser {
-	h, _ := readHeader(layer.path()) // A file with no header has no mark either.
-	return pulser{folder, layer, h.mark.disk, lastPulse{Generation: h.mark.generation}}
+	h, _ := readHeader(layer.path())    // A file with no header has no mark either.
+	witness, _ := os.Open(layer.path()) // Without one, the layer counts as lossy.
+	return pulser{folder: folder, layer: layer, disk: h.mark.disk, last: lastPulse{Generation: h.mark.generation}, witness: witness}
+}
+
+// keepsPulses writes the header back, and reports whether that and every earlier write-back has succeeded.
+func (p *pulser) keepsPulses() bool {
+	p.lossy = p.lossy || unix.SyncFileRange(int(p.witness.Fd()), 0, headerScanned, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) != nil
+	return !p.lossy
+}
+
+// isTakenBack reports whether only a copy can explain the header's count.
+func (p *pulser) isTakenBack(h header) bool {
+	return p.last.isAheadOf(h) && writePulse(p.layer.path(), h.pulse) == nil && p.keepsPulses()
 }
 
 func (r *Run) recallPulse() {
@@ -91,7 +107,7 @@ func (p *pulser) verify(then func(header)) (intact bool) {
 	h, err := readHeader(p.layer.path())
 	switch {
 	case err != nil || p.disk == 0:
-	case h.mark.disk != p.disk || h.mark.generation < p.last.Generation || alone && p.last.isAheadOf(h):
+	case h.mark.disk != p.disk || h.mark.generation < p.last.Generation || alone && p.isTakenBack(h):
 		p.markAsOld(p.layer)
 		return false
 	case alone:
@@ -102,10 +118,11 @@ func (p *pulser) verify(then func(header)) (intact bool) {
 
 // beat reports whether it has raised the count. A store that takes no pulse takes no copy either.
 func (p *pulser) beat(h header) bool {
-	if h.mark.generation != p.last.Generation || writePulse(p.layer.path(), h.pulse+1) != nil {
+	next := max(h.pulse, p.last.Pulse) + 1
+	if h.mark.generation != p.last.Generation || writePulse(p.layer.path(), next) != nil {
 		return false
 	}
-	p.last.Pulse = h.pulse + 1
+	p.last.Pulse = next
 	return true
 }
 

@@ -121,6 +121,7 @@ func (r *Run) Close() {
 	delete(r.store.runs, r)
 	r.folder.Close()
 	r.layer.Close()
+	r.witness.Close()
 }
 
 // ForgetRun removes what is left of a disk's last Run, which a power cut may have ended.

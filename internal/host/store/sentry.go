@@ -34,7 +34,7 @@ func (s *Sentry) Pulse() (raised bool) {
 
 // Anchor is a Pulse that outlasts a power cut. If it fails, the one before still holds.
 func (s *Sentry) Anchor() {
-	if !s.Pulse() || syncHeader(s.layer.path()) != nil {
+	if !s.Pulse() || syncHeader(s.layer.path()) != nil || !s.keepsPulses() {
 		return
 	}
 	path := s.store.anchorPath(s.disk)

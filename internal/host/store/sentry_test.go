@@ -72,3 +72,17 @@ func TestASentryAndAnAgentNeverTakeEachOtherForACopy(t *testing.T) {
 	beside.Wait()
 	r.expect("afterwards", "the newest")
 }
+
+// A closed descriptor stands in for one that the kernel has told of a failed write-back.
+func TestAPulseThatTheStoreHasLostCondemnsNoDisk(t *testing.T) {
+	r := newRunning(t, "-a")
+	r.shell("head -c 512 qemu/$D/disk.qcow2 >stored")
+	r.run.Pulse()
+	must(t, r.run.witness.Close())
+	r.shell("dd if=stored of=qemu/$D/disk.qcow2 conv=notrunc")
+	intact := r.run.Pulse()
+	if r.restartAgent(); !intact || !r.run.Pulse() {
+		t.Error("the file passes for overwritten")
+	}
+	r.expect("afterwards", "the newest")
+}
