@@ -47,7 +47,12 @@ func (s *State) departure(d *Disk) vm.Departure {
 	return vm.Departure{}
 }
 
-const pausedForRoom = "its guest is paused, since its host's store is full; free some room, or cut its power with a forced move"
+func whyPaused(v *VM) string {
+	if v.Signs.Has(vm.WritesFail) {
+		return "its guest is paused, since " + vm.WritesFail.String()
+	}
+	return "its guest is paused, since its host's store is full; free some room, or cut its power with a forced move"
+}
 
 // approachHandover takes the steps at which the move can still be given up at once.
 func (w *write) approachHandover(v *VM, staged *Disk) {
@@ -55,7 +60,7 @@ func (w *write) approachHandover(v *VM, staged *Disk) {
 	case !v.staysUp():
 		w.stepTransfer(v, "move VM "+v.Name+" with its guest off after all", func(v *VM) { v.Transfer.Step = TransferPreparing })
 	case v.Signs.Has(vm.NoRoom):
-		w.abandonTransfer(v, pausedForRoom)
+		w.abandonTransfer(v, whyPaused(v))
 	case v.Reported == vm.Ignored:
 		w.abandonTransfer(v, "its guest has yet to obey a reboot; start the VM to call that off, or move it cold")
 	case w.growthTrouble(v) != "":
@@ -96,7 +101,7 @@ func (w *write) advanceHandover(v *VM, staged *Disk, obstacle string) {
 	case !v.staysUp() || v.Boot != v.Transfer.Boot:
 		w.recall(v, "")
 	case v.Signs.Has(vm.NoRoom):
-		w.recall(v, pausedForRoom)
+		w.recall(v, whyPaused(v))
 	case obstacle != "":
 		w.recall(v, obstacle)
 	case !targetUp:

@@ -159,7 +159,6 @@ func (t *Tracker) begin(now time.Time, actions []Action, want *vm.Assignment) (b
 
 func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 	spec := want.Spec(a.VM)
-	paused := func(v vm.Status) bool { return v.ID == a.VM && v.Signs.Has(vm.NoRoom) }
 	switch {
 	case a.Task == HandOver || a.Task == Keep && a.For != 0: // The guest is none the worse, and the target gives the cause.
 	case a.Task == SetAside && f.Phase == vm.Ignored:
@@ -175,8 +174,8 @@ func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 	case spec == nil || a.Disk != spec.Disk || a.Task == Destroy:
 	case f.Phase == vm.Ignored && a.Task == Stop:
 		status := statusOf(spec, vm.Ignored, "")
-		if slices.ContainsFunc(seen.VMs, paused) {
-			status.Mark(vm.NoRoom)
+		if i := slices.IndexFunc(seen.VMs, func(v vm.Status) bool { return v.ID == a.VM }); i >= 0 {
+			status.Mark(seen.VMs[i].Signs & (vm.NoRoom | vm.WritesFail))
 		}
 		s.VMs = append(s.VMs, status)
 	case !spec.Stopped: // one that could not be stopped may still run, so it has no status but that it is stopping

@@ -10,6 +10,8 @@ type Signs uint32
 const (
 	// Arriving is a guest that stands still on its target until it is known that the source has given it up.
 	Arriving Signs = 1 << iota
+	// WritesFail goes with NoRoom, if the store has given another error than that it is full.
+	WritesFail
 	// NoRoom is a guest that is Paused.
 	NoRoom
 	// Unplugged is a guest that has lost its network device. It is asked to shut down.
@@ -38,6 +40,7 @@ const (
 // Tenants read these, so they name no host. Logs from before release 0.5.0 have only the words, so those must stay as they are.
 var signWords = map[Signs]string{
 	Arriving:        "it waits for its former host to give it up",
+	WritesFail:      "its host's store is over a quota, or has failed a write; if the guest does not go on once that is mended, reboot it with force",
 	NoRoom:          "its host's store is full, and it goes on once there is room",
 	Unplugged:       "its network device is gone",
 	RescueBegan:     "it runs a rescue system that a restored backup lacks, which `palisade vm unrescue` ends",

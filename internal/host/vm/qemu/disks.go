@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,9 @@ func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
 		d.images.Evict()
 	}
 	for _, s := range d.List() {
+		if s.Signs.Has(vm.WritesFail) {
+			found.Problem = cmp.Or(found.Problem, "its store has failed a write of "+s.ID.String()+", which is paused")
+		}
 		if s.Signs.Has(vm.BootUnknown) {
 			found.Problem = "it cannot read the " + recordFile + " of a running guest, which can only be stopped until then"
 		}

@@ -185,7 +185,8 @@ func (d *Driver) List() []vm.Status {
 		r := g.record.Load()
 		status := vm.Status{ID: g.id, Boot: r.Boot, Phase: r.Phase, Reason: r.Reason, Instance: r.instance, Size: r.Size, Rescue: r.Rescue}
 		for sign, shown := range map[vm.Signs]bool{
-			vm.Arriving: r.Arriving, vm.NoRoom: g.paused.Load(), vm.Unplugged: r.Unplugged, vm.DiskWithheld: r.DiskWithheld, vm.BootUnknown: r.unread,
+			vm.Arriving: r.Arriving, vm.NoRoom: g.paused.Load(), vm.WritesFail: g.writesFail.Load(),
+			vm.Unplugged: r.Unplugged, vm.DiskWithheld: r.DiskWithheld, vm.BootUnknown: r.unread,
 		} {
 			if shown && r.Phase == vm.Running {
 				status.Mark(sign)

@@ -33,6 +33,8 @@ type guest struct {
 	home atomic.Pointer[os.File] // see folder
 	// paused says that QEMU holds the guest until the store has room.
 	paused atomic.Bool
+	// writesFail says that the store has given it another error than that it is full.
+	writesFail atomic.Bool
 	// limits is nil until this agent has been told them.
 	limits atomic.Pointer[vm.Limits]
 	// lastBurst is nil until this agent has taken a snapshot of the running guest.
@@ -310,6 +312,7 @@ func (g *guest) cutPower(ctx context.Context) error {
 	g.stopWatching()
 	g.dhcp, g.button, g.buttonEnabledAt = nil, nil, time.Time{}
 	g.paused.Store(false)
+	g.writesFail.Store(false)
 	g.ending, g.unsettled, g.mayHoldInstant, g.throttledTo = "", false, false, vm.Limits{}
 	_ = os.Remove(g.path(scratchFile)) // As a rule there is none.
 	g.releaseDisk()

@@ -106,6 +106,8 @@ func (l *leaving) run(ctx context.Context) error {
 func (l *leaving) explain(err error) error {
 	switch {
 	case err == nil:
+	case l.writesFail.Load():
+		return errors.New("its guest is paused, since " + vm.WritesFail.String())
 	case l.paused.Load():
 		return errors.New("its guest is paused, since " + vm.NoRoom.String())
 	case l.driver.shuttingDown():

@@ -23,7 +23,7 @@ func TestAStoreThatIsOverItsQuotaPausesAGuest(t *testing.T) {
 		return nil
 	}))
 	failed := func() bool { return strings.Contains(h.awaitConsole(spec.ID, ""), "a write has failed") }
-	eventually(t, func() (bool, any) { return g.paused.Load() || failed(), h.List() })
+	eventually(t, func() (bool, any) { return h.List()[0].Reason == vm.WritesFail.String() || failed(), h.List() })
 	before := strings.Count(h.awaitConsole(spec.ID, ""), "written")
 	must(t, g.talk(t.Context(), func(q *qmp) error { q.replug("quota", diskNode); return nil }))
 	eventually(t, func() (bool, any) {

@@ -3,6 +3,7 @@ package qemu
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -89,6 +90,9 @@ func (g *guest) readState(q *qmp) runState {
 	state := cmp.Or(g.ending, q.ending, said.Status)
 	if endings[state] != "" {
 		g.ending = state
+	}
+	if state != "" {
+		g.writesFail.Store(state == stateIOError && slices.ContainsFunc(q.blockDevices(), func(d blockDevice) bool { return d.Status == "failed" }))
 	}
 	if paused := state == stateIOError; state != "" && paused != g.paused.Swap(paused) && paused {
 		g.log.Warn("the store is full or fails its writes, so a guest is paused")

@@ -52,6 +52,7 @@ func (g *guest) throttle(q *qmp) error {
 
 type blockDevice struct {
 	Path     string `json:"qdev"`
+	Status   string `json:"io-status"`
 	Inserted node
 }
 
