@@ -13,7 +13,10 @@ import (
 
 // A pulse is a count in the header of a running guest's layer. It keeps rising, so a copy of the same run that is written
 // over the file takes it back. The agent raises it, and so does the guest's Sentry, which needs no agent.
-type pulse uint64
+// Each has a count of its own, or one could raise a copy's to what the other last wrote.
+type pulse [2]uint32
+
+const byAgent, bySentry = 0, 1
 
 const (
 	pulseExtension = 0x50414c50 // "PALP"
@@ -88,7 +91,7 @@ func (r *Run) recallPulse() {
 // Pulse reports whether the layer is still what its guest has written. If it is not, it never boots again.
 func (r *Run) Pulse() (intact bool) {
 	return r.verify(func(h header) {
-		if r.beat(h) {
+		if r.beat(h, byAgent) {
 			_ = r.last.note(r.store.pulsePath(r.disk), 0) // The next agent can go by the header.
 		}
 	})
@@ -117,8 +120,9 @@ func (p *pulser) verify(then func(header)) (intact bool) {
 }
 
 // beat reports whether it has raised the count. A store that takes no pulse takes no copy either.
-func (p *pulser) beat(h header) bool {
-	next := max(h.pulse, p.last.Pulse) + 1
+func (p *pulser) beat(h header, by int) bool {
+	next := pulse{max(h.pulse[byAgent], p.last.Pulse[byAgent]), max(h.pulse[bySentry], p.last.Pulse[bySentry])}
+	next[by]++
 	if h.mark.generation != p.last.Generation || writePulse(p.layer.path(), next) != nil {
 		return false
 	}
@@ -128,7 +132,8 @@ func (p *pulser) beat(h header) bool {
 
 // isAheadOf compares pulses only within a generation, since each boot counts anew, and a pulser can outlast its boot.
 func (last lastPulse) isAheadOf(h header) bool {
-	return h.mark.generation == last.Generation && h.pulse < last.Pulse && (h.pulse != 0 || !h.qemuMayRewrite())
+	fallen := h.pulse[byAgent] < last.Pulse[byAgent] || h.pulse[bySentry] < last.Pulse[bySentry]
+	return h.mark.generation == last.Generation && fallen && (h.pulse != pulse{} || !h.qemuMayRewrite())
 }
 
 // qemuMayRewrite reports whether a running QEMU has cause to write the whole header, as it read that before the first pulse.
@@ -142,5 +147,5 @@ func (h header) qemuMayRewrite() bool {
 }
 
 func writePulse(path string, p pulse) error {
-	return writeExtension(path, 0, pulseExtension, be.AppendUint64(nil, uint64(p)))
+	return writeExtension(path, 0, pulseExtension, be.AppendUint32(be.AppendUint32(nil, p[byAgent]), p[bySentry]))
 }

@@ -27,7 +27,7 @@ func (s *Store) Sentry(dir string) *Sentry { return &Sentry{store: s, dir: dir} 
 // Pulse makes sure that a copy which has been written over the layer never boots. It reports whether it has raised the count.
 func (s *Sentry) Pulse() (raised bool) {
 	if s.follows() {
-		s.verify(func(h header) { raised = s.beat(h) })
+		s.verify(func(h header) { raised = s.beat(h, bySentry) })
 	}
 	return raised
 }

@@ -86,3 +86,11 @@ func TestAPulseThatTheStoreHasLostCondemnsNoDisk(t *testing.T) {
 	}
 	r.expect("afterwards", "the newest")
 }
+
+func TestASentryHidesNoCopyFromTheAgent(t *testing.T) {
+	r := newRunning(t, "-a")
+	r.shell("cp copy/$D/disk.qcow2 qemu/$D")
+	if r.sentry().Pulse(); r.run.Pulse() {
+		t.Error("the file passes for intact")
+	}
+}

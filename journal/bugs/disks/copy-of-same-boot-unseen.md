@@ -9,6 +9,8 @@ Found by models that reviewed and tested the first fix for copies of a running g
 **Fix.** The process that lives beside each QEMU now raises the count too, under a lock that neither waits for. Every 10 s it syncs a count, and then notes that beside the store. No power cut takes the real file behind that note.
 Zero is excused only for a header with lazy refcounts, bitmaps or the mark of corruption. In QEMU 7.2's source, no other caller of `qcow2_update_header` runs under a guest, and Palisade makes no such file.
 
+**What failed.** With one count for both, either could raise a copy's to what the other had last written, so each now has its own. A sync under the lock stopped all pulses for as long as it took.
+
 **Rejected.** Knowing the file by its inode after a power cut. That misses a copy in place, and refuses a store that was rightly moved to another file system. Syncing every pulse would cost each guest 20 syncs a second.
 
 **Cost.** Each guest takes ten more small writes a second, and two syncs in 10 s.
