@@ -1,8 +1,8 @@
 about: An agent trusts saved names that lack a rename which its filter has taken.
 tests:
   - package: internal/lab/sim
-    run: TestNamesKeepThePromises
-    says: "is confirmed"
+    run: TestAnAgentTrustsItsSavedNamesOnlyIfTheyHaveEveryRename
+    says: the next agent gives
 edits:
   - file: internal/host/agent/names.go
     old: |

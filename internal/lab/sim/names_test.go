@@ -54,3 +54,30 @@ func TestASnapshotPutsANameInDoubtOnlyIfItHidesARename(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgentTrustsItsSavedNamesOnlyIfTheyHaveEveryRename(t *testing.T) {
+	for last, want := range map[string]names.Outcome{"db": names.Present, "retired": names.Unknown} {
+		t.Run(last, func(t *testing.T) {
+			scriptOn(t, func(w *world) { twoTenants(w); w.names = newNaming() }, func(w *world) {
+				l := w.newHeavy(1)
+				v, m, name := w.vmsOf(l.tenant.id)[0], l.host.machine, names.Name{Text: "db"}
+				rename := func(to string) {
+					w.send(l.tenant, draft{edits: []state.Edit{{UpdateVM: &state.UpdateVM{VM: state.VMRef{ID: v.ID}, Name: &to}}}})
+					w.pass(timing.Renew)
+				}
+				rename(name.Text)
+				book := w.names.books[m]
+				ticket, _ := book.BeginAsking(0, v.Tenant)
+				book.Learn(ticket, name, w.truth.LookUpName(v.Tenant, name))
+				w.names.saved[m] = book.Save()
+				rename(last)
+				m.stopAgent()()
+				w.pass(timing.Renew)
+				book = w.names.books[m]
+				if got := book.Resolve(v.Tenant, name, 1, book.Head()); got.Outcome != want {
+					w.fail(TrueNames, "the next agent gives %+v, and not the outcome %d", got, want)
+				}
+			})
+		})
+	}
+}

@@ -10,6 +10,8 @@ Found by reading, when [doubt became an error](../../decisions/names-without-gue
 
 **Tests.** `TestANameInUseFollowsItsHoldersWithNoQuestion`, and `TestAHostFollowsItsNamesByTheOpsAlone`, which holds a host that may ask nothing to the state through random changes.
 
+After this fix the simulation's 24 seeds no longer caught the mutant `names-stale-file-trusted`, probably since the next rename now mends a stale name. A script catches it instead.
+
 **Cost.** Each creation and rename sends the tenant's hosts 5 bytes and the name. Once a tenant uses groups' names, a group's creation waits for all its hosts.
 
 **Still open.** A host that has missed a rename asks for all that tenant's names again, at once. That is one which loads the tenant anew, or whose agent died between taking a change and saving it. An outage before the answers leaves those names at `SERVFAIL`. To close that, a load would have to carry every name of the tenant, and the loop that keeps the lease would have to wait for the disk. `TestKnownNamesFailInAnOutageJustAfterAMissedRename` shows it.
