@@ -139,7 +139,10 @@ func signIn(t *testing.T, to access.Access, link, session string) (status int) {
 	body := strings.NewReader(fmt.Sprintf(`{"secret_sha256": "%x"}`, sha256.Sum256([]byte(session))))
 	request := apitest.Must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+to.Endpoints[0]+"/v1/session", body))
 	request.Header = http.Header{"Authorization": {"Bearer " + link}, "Content-Type": {"application/json"}}
-	response := apitest.Must(browser.RoundTrip(request))
+	response, err := browser.RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer response.Body.Close()
 	return response.StatusCode
 }

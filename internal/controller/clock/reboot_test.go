@@ -123,9 +123,9 @@ func TestAHostsClockTellsHowLongTwoRebootsTook(t *testing.T) {
 	d := new(Deadlines)
 	d.observe(1, noon, boot)
 	hearHost(d, 0, 0)
-	for reboots := range time.Duration(2) {
+	for _, passed := range []time.Duration{off, 2 * off} {
 		d = Resume(d.Save(), true, boot)
-		d.observe(2, noon.Add((1+reboots)*off), boot)
+		d.observe(2, noon.Add(passed), boot)
 	}
 	hearHost(d, 2*off, 0)
 	hearHost(d, 2*off+patience, patience)

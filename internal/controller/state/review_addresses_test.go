@@ -110,3 +110,11 @@ func TestOnlyTheLossOfAFloatingAddressDatesItsHost(t *testing.T) {
 	detached := f.change(Edit{Detach: &a}).Version
 	equal(t, "the date after a detachment", f.hosts.Get(f.vm("web").Host).DetachedAt, detached)
 }
+
+func TestATenantIsDeletedWhileItsFloatingAddressRests(t *testing.T) {
+	f, a, _ := restoredWithFloating(t)
+	f.rejoin()
+	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: f.tenant}})
+	f.restFor(DefaultFloatingRest)
+	equal(t, "the address's record", f.FindFloating(a), nil)
+}
