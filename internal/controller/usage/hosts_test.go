@@ -197,3 +197,28 @@ func TestAGuestIsBilledForItsFormerSizeUntilItRestarts(t *testing.T) {
 	w.report("db", vm.Running)
 	equal(t, "once it has restarted", w.frozen.Holding(db).Holds[state.HeldCPUs], 8)
 }
+
+func TestATimeInWhichAHostCouldNotListItsVMsStaysUntold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.run("db")
+		w.operator = 0
+		w.apply(state.Command{Restore: &state.Restore{Epoch: 2, Revision: revision.Current}})
+		w.silent = true
+		w.startAll()
+		review := Period{now(), now() + 60}
+		for second := range 120 {
+			w.locked(func() { w.silent = second < 60 })
+			if second/20 == 1 {
+				w.tally.Observe([]vm.Run{{VM: vm.Unlisted}})
+			} else {
+				w.tally.Observe(nil)
+			}
+			time.Sleep(time.Second)
+		}
+		untold := must(must(w.nodes[1].keeper.View(t.Context())).Report(Query{Period: review, Tenant: w.tenant, Limit: 9})).Untold
+		if want := []Period{{review.From + 20, review.From + 40}}; !slices.Equal(untold, want) {
+			t.Errorf("the untold times are %v, want %v", untold, want)
+		}
+	})
+}

@@ -33,10 +33,12 @@ func (q questions) strayRows() (rows []row) {
 func listStrays(s stay, o offer, told Second, st *state.State) []row {
 	in := Period{s.From, s.To}
 	rows := []row{{Asset: s.asset()}}
-	rows[0].addSpan(span{Period: in.within(Period{Second(o.WholeSince), told}), evidence: recounted})
+	var unlisted []Period
 	for _, run := range o.Runs {
 		r, ran := row{Asset: assetOf(run)}, spanOf(run, in)
-		if run.Name != "" || run.Size != (vm.Size{}) { // Any other may be a guest that has moved away.
+		if run.VM == vm.Unlisted {
+			unlisted = append(unlisted, ran.Period)
+		} else if run.Name != "" || run.Size != (vm.Size{}) { // Any other may be a guest that has moved away.
 			tenant, _ := st.Tenant(run.Tenant)
 			ran.holds[state.HeldDiskMiB], ran.holds[state.HeldAddresses] = run.DiskMiB, 1
 			if r.addSpan(ran); run.Name != "" {
@@ -45,6 +47,12 @@ func listStrays(s stay, o offer, told Second, st *state.State) []row {
 			rows = append(rows, r)
 		}
 	}
+	rest := in.within(Period{Second(o.WholeSince), told})
+	for _, gap := range union(unlisted, rest) {
+		rows[0].addSpan(span{Period: Period{rest.From, gap.From}, evidence: recounted})
+		rest.From = gap.To
+	}
+	rows[0].addSpan(span{Period: rest, evidence: recounted})
 	return rows
 }
 

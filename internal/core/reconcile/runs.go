@@ -7,7 +7,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// Runs lists a host's VMs, each with the size that it is billed for now. want is nil if the host has no assignment yet.
+// Runs lists a host's VMs, each with the size that it is billed for now. want is nil if the host has no assignment yet,
+// and the list then has only running guests, and vm.Unlisted.
 func Runs(want *vm.Assignment, listed []vm.Status, leased bool) (runs []vm.Run) {
 	size := func(s vm.Status, assigned vm.Size) vm.Size {
 		if leased && s.Phase == vm.Running && !s.Signs.Has(vm.NoRoom) {
@@ -22,7 +23,10 @@ func Runs(want *vm.Assignment, listed []vm.Status, leased bool) (runs []vm.Run) 
 			runs = append(runs, vm.Run{Tenant: s.Instance.Tenant, VM: s.ID, Size: size(s, s.Size)})
 		}
 	}
-	for _, spec := range cmp.Or(want, new(vm.Assignment)).Specs {
+	if want == nil {
+		return append(runs, vm.Run{VM: vm.Unlisted})
+	}
+	for _, spec := range want.Specs {
 		run := vm.Run{Tenant: spec.Tenant, VM: spec.ID, Name: spec.Name, DiskMiB: spec.DiskMiB}
 		if s := statuses[spec.ID]; s.Instance.Fits(spec.Instance()) {
 			run.Size = size(s, spec.Size())

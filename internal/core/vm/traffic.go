@@ -68,10 +68,13 @@ type Run struct {
 	// From and To are Unix times.
 	From int64 `cbor:"4,keyasint"`
 	To   int64 `cbor:"5,keyasint"`
-	// Name and DiskMiB are for controllers that do not know the VM. They are zero while the host has no assignment.
+	// Name and DiskMiB are for controllers that do not know the VM.
 	Name    string `cbor:"6,keyasint,omitempty"`
 	DiskMiB uint32 `cbor:"7,keyasint,omitempty"`
 }
+
+// Unlisted is the VM of a run in which the host may have had VMs that it cannot describe.
+const Unlisted id.VM = 0
 
 // MaxBatch is the most counts in a batch.
 const MaxBatch = 8192

@@ -53,7 +53,7 @@ func TestAnAgentWithNoAssignmentWatchesItsGuests(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*vmPoll/2)
 		defer cancel()
 		r.run(ctx)
-		if len(runs) != 1 || runs[0] != (vm.Run{Tenant: 2, VM: 1, Size: vm.Size{CPUs: 4}}) {
+		if len(runs) != 2 || runs[0] != (vm.Run{Tenant: 2, VM: 1, Size: vm.Size{CPUs: 4}}) || runs[1].VM != vm.Unlisted {
 			t.Errorf("it has seen %+v", runs)
 		}
 	})

@@ -35,18 +35,44 @@ func (t *Tally) Observe(vms []vm.Run) {
 		run.From, run.To = now, now
 		open[run.VM] = run
 	}
+	if _, partial := open[vm.Unlisted]; partial {
+		t.watched.complete(open, now)
+	}
+	unwatched := vm.Run{VM: vm.Unlisted, From: now, To: now}
 	for _, was := range t.watched.Open {
 		next, stays := open[was.VM]
 		if now-was.To <= longestBlink {
 			was.To = max(was.To, now)
 		}
+		unwatched.From = min(unwatched.From, was.To)
 		if next.From = was.From; stays && next == was {
 			open[was.VM] = was
 		} else if was.To > was.From {
 			t.watched.Ended = append(t.watched.Ended, was)
 		}
 	}
+	if unwatched.From < now {
+		t.watched.Ended = append(t.watched.Ended, unwatched)
+	}
 	t.watched = runs{open, t.watched.Ended[max(0, len(t.watched.Ended)-vm.MaxBatch):]}
+}
+
+// complete adds what the last assignment said to a list that has none behind it. No VM can have come or gone since.
+// The list is then whole, unless it lacks a VM that was running.
+func (r runs) complete(open map[id.VM]vm.Run, now int64) {
+	whole := len(r.Open) > 0
+	for _, was := range r.Open {
+		run, listed := open[was.VM]
+		if was.VM == vm.Unlisted || !listed && was.Size != (vm.Size{}) || listed && run.Tenant != was.Tenant {
+			whole = false
+			continue
+		}
+		was.Size, was.From, was.To = run.Size, now, now
+		open[was.VM] = was
+	}
+	if whole {
+		delete(open, vm.Unlisted)
+	}
 }
 
 // readRuns returns a value that never changes.

@@ -2,6 +2,7 @@ package tally
 
 import (
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -26,9 +27,36 @@ func TestRunsOutliveTheAgentAndLeaveOutWhatItDidNotWatch(t *testing.T) {
 		watch(1, 1, 1, 0, 0)
 		time.Sleep(55 * time.Second)
 		got, err := watch(4, 4, 4).Collect(vm.Collect{Now: 1063, RunsSince: 1000}) // The controllers' clock is years from the host's.
-		want := []vm.Run{{VM: 2, Size: vm.Size{CPUs: 1}, From: 1000, To: 1003}, {VM: 2, From: 1003, To: 1004}, {VM: 2, Size: vm.Size{CPUs: 4}, From: 1060, To: 1062}}
+		want := []vm.Run{{VM: 2, Size: vm.Size{CPUs: 1}, From: 1000, To: 1003}, {VM: 2, From: 1003, To: 1004}, {VM: vm.Unlisted, From: 1004, To: 1060}, {VM: 2, Size: vm.Size{CPUs: 4}, From: 1060, To: 1062}}
 		if err != nil || !slices.Equal(got.Runs, want) {
 			t.Errorf("the runs are %+v, %v; want %+v", got.Runs, err, want)
+		}
+	})
+}
+
+func TestAnAgentWithNoAssignmentGoesOnWithTheLastOnesVMs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file, size := filepath.Join(t.TempDir(), "tally"), vm.Size{CPUs: 1}
+		watch := func(runs ...vm.Run) (open []vm.Run) {
+			tally := Open(new(ports), file, slog.New(slog.DiscardHandler))
+			tally.Observe(runs)
+			tally.readAndSave()
+			for _, v := range slices.Sorted(maps.Keys(tally.Runs.Open)) {
+				run := tally.Runs.Open[v]
+				run.From, run.To = 0, 0
+				open = append(open, run)
+			}
+			return open
+		}
+		unlisted, running, stopped := vm.Run{VM: vm.Unlisted}, vm.Run{VM: 1, Size: size, Name: "on", DiskMiB: 10}, vm.Run{VM: 2, Name: "off", DiskMiB: 20}
+		watch(running, stopped)
+		if got := watch(vm.Run{VM: 1, Size: size}, unlisted); !slices.Equal(got, []vm.Run{running, stopped}) {
+			t.Errorf("with every running VM listed, the runs are %+v", got)
+		}
+		for range 2 {
+			if got := watch(unlisted); !slices.Equal(got, []vm.Run{unlisted, stopped}) {
+				t.Errorf("without the running VM, the runs are %+v", got)
+			}
 		}
 	})
 }

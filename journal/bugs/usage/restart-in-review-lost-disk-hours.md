@@ -1,0 +1,11 @@
+# An agent's restart in a review lost later VMs' hours, with no mark
+
+Found by a model tester of the fix for VMs that came after the backup.
+
+**How it showed.** After the restart, a running guest that was newer than the backup had no disk hours, and a stopped one had no row. The report named no gap.
+
+**Cause.** An agent gets no assignment in a review, so it knew neither names nor disks. The leader took what it did list for the whole.
+
+**Fix.** The tally goes on with the VMs of the last assignment, which its file has. If that is lost, if a VM that ran cannot be described, or if the agent was away for over 5 s, the host says so, and that time stays `untold`.
+
+**Test.** `TestAnAgentWithNoAssignmentGoesOnWithTheLastOnesVMs` and `TestATimeInWhichAHostCouldNotListItsVMsStaysUntold`.
