@@ -9,3 +9,7 @@ edits:
       p.If(all(eq(&p.reply, 0), p.wasMasqueraded()), func() { try(packet.NoFlow) })
     new: |
       _ = p.reply
+  - file: internal/host/filter/kernel/program/flow.go
+    old: |
+      p.ReturnIf(p.wasMasqueraded(), reason)
+    new: ""
