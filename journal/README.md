@@ -136,6 +136,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [An empty set, and the zero time, passed for absent ones](bugs/api/blank-set-and-zero-time.md)
 - [Two blocks given as arguments became one](bugs/api/block-arguments-merged.md)
 - [Block lists were read by guessing](bugs/api/block-lists-misread.md)
+- [Plain lists of blocks were refused, and some columns were ignored](bugs/api/block-lists-refused-or-overread.md)
 - [One block in an unusual order became two wide ones](bugs/api/block-words-split.md)
 - [Reads, merges and checks outside the log](bugs/api/checks-outside-the-log.md)
 - [A command fails though its retry learns that it took effect](bugs/api/cli-fails-on-already-applied.md)
@@ -162,9 +163,13 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A membership's routes ignored the group's etag](bugs/api/member-if-match.md)
 - [Null, empty and zero passed for absent](bugs/api/null-for-absent.md)
 - [One controller's clock revived or deleted tokens](bugs/api/one-clock-judged-tokens.md)
+- [The trail gave actions that the OpenAPI document forbade](bugs/api/openapi-lacked-audit-actions.md)
 - [A dry run said that a change may have been made](bugs/api/plan-and-probe-in-doubt.md)
 - [A prefix length could still become a description](bugs/api/prefix-length-became-description.md)
+- [A preview said that a block would be altered, and it was not](bugs/api/preview-showed-unchanged-block.md)
+- [A stray quote left rows of a list unblocked](bugs/api/quote-swallowed-rows-of-blocks.md)
 - [A read-only token read what was typed at a serial console](bugs/api/read-only-token-read-console.md)
+- [`rule add` could alter a rule with no note](bugs/api/refused-preview-unmentioned.md)
 - [A controller that was removed while it joined got the authority's key](bugs/api/removed-joiner-got-the-key.md)
 - [A repeated `agent join` ignored its flags](bugs/api/repeated-join-ignored-flags.md)
 - [A limited token reached another group's data through a snapshot](bugs/api/reset-gave-forbidden-snapshot.md)
@@ -184,13 +189,16 @@ After adding a page, run `journal/index.sh` to update this index.
 ## Bugs: disks
 
 - [A host deleted every disk that its list lacked](bugs/disks/absence-deleted-disks.md) (superseded)
+- [A disk's read error was reported as a fault of the network](bugs/disks/bad-sector-blamed-on-network.md)
 - [A bare layer of 0.3.0 replaced a good disk](bugs/disks/bare-layer-replaced-disk.md)
+- [A store that hung, or had turned itself read-only, counted as healthy](bugs/disks/broken-store-called-healthy.md)
 - [One broken connection failed a whole restore](bugs/disks/bucket-hiccup-not-retried.md)
 - [A host's shutdown that was called off marked a sound disk as old](bugs/disks/called-off-shutdown-condemned-disk.md)
 - [A cold move erased the rescue disk](bugs/disks/cold-move-erased-rescue-disk.md)
 - [A copy over a guest was forgotten when its QEMU ended](bugs/disks/copy-forgotten-with-its-qemu.md) (superseded)
 - [A copy from before the upgrade passed for a running guest's disk](bugs/disks/copy-from-before-upgrade-unseen.md)
 - [A copy in a running guest's place passed for its disk](bugs/disks/copy-in-running-guests-place.md)
+- [Three kinds of copy from a guest's last boot passed for its disk](bugs/disks/copy-of-same-boot-unseen.md)
 - [A file that was copied over a running guest's disk went unnoticed](bugs/disks/copy-over-running-disk-unseen.md)
 - [A guest on a kept disk that ignored its button blocked its VM for good](bugs/disks/deaf-guest-blocked-its-vm.md)
 - [The trail said "deleted" of data that stayed](bugs/disks/deleted-snapshot-stayed.md)
@@ -199,6 +207,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Another tenant's unreadable manifest blocked `extract`](bugs/disks/extract-needed-every-manifest.md)
 - [A finished order deleted a folder that was put back](bugs/disks/finished-order-deleted-disk.md) (superseded)
 - [With no watch, a copy of a guest's whole folder can go unseen (open)](bugs/disks/folder-copy-unseen-with-no-watch.md) (superseded)
+- [A revoked host can read a folder of snapshots](bugs/disks/folder-readable-by-revoked-host.md)
 - [One guest's trouble stopped the agent](bugs/disks/full-disk-stopped-agent.md)
 - [A store of 0.3.1 with no free block could not be adopted](bugs/disks/full-store-not-adopted.md)
 - [One 404 from a proxy made a sweep delete a snapshot's data](bugs/disks/gateway-404-lost-snapshot.md)
@@ -212,9 +221,13 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A redirect's URL reached a tenant, and unused images stayed](bugs/disks/image-url-and-pruning.md)
 - [Mounting `qemu/` late buried the guests that were made meanwhile](bugs/disks/late-mount-buries-new-guests.md) (superseded)
 - [After a late mount, a delete left the disk for ever](bugs/disks/late-mount-leaked-disk.md) (superseded)
+- [A bucket could store a tenant's data after it was reported deleted](bugs/disks/late-write-kept-deleted-data.md)
+- [A bucket stayed unusable after its retention was removed](bugs/disks/locked-trial-outlasted-lock.md)
 - [A running guest that lost its folder showed as crashed](bugs/disks/lost-folder-showed-crashed.md) (superseded)
 - [A bucket that had lost an object failed all of that VM's later snapshots](bugs/disks/lost-object-ended-snapshots.md)
+- [A pulse that the store lost condemned a sound disk](bugs/disks/lost-pulse-condemned-disk.md)
 - [A disk that was copied over a guest booted with no crash shown](bugs/disks/mixed-disk-booted-unseen.md) (superseded)
+- [A move put a guest on other bytes of its image](bugs/disks/move-swapped-image-bytes.md)
 - [An old copy of a store booted after its host's orderly shutdown](bugs/disks/old-copy-booted-after-shutdown.md)
 - [A bucket's outage put sound snapshots in doubt](bugs/disks/outage-put-snapshots-in-doubt.md)
 - [A store that filled during a snapshot stayed full](bugs/disks/paused-guest-pinned-scratch.md)
@@ -222,23 +235,30 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Copying a missing folder back booted a blank disk](bugs/disks/put-back-booted-blank.md) (superseded)
 - [Copying a missing folder back booted half a disk](bugs/disks/put-back-booted-half.md) (superseded)
 - [Copying one guest's folder back damaged other tenants' disks](bugs/disks/put-back-damaged-neighbours.md) (superseded)
+- [A store that was over its quota failed its guests' writes](bugs/disks/quota-failed-guests-writes.md)
 - [Work went to hosts that could not use the repository](bugs/disks/read-only-repository-passed.md)
 - [A move off a read-only store stayed `recalling`](bugs/disks/read-only-store-trapped-vm.md)
 - [A file that was renamed over a running guest's disk lost that disk](bugs/disks/rename-lost-running-disk.md)
 - [A rescue image's download ignored a new URL](bugs/disks/rescue-image-ignored-new-url.md)
+- [A restore booted the disk that a move had left behind](bugs/disks/restore-booted-old-disk.md)
+- [A restore forgot kept disks](bugs/disks/restore-forgot-kept-disks.md)
 - [What a reading of the code of moves and stores found](bugs/disks/review-of-moves.md)
 - [Hosts held the bucket's key](bugs/disks/revoked-host-kept-bucket-key.md)
 - [A new snapshot was ready though it shared a rotten object](bugs/disks/snapshot-shared-rot.md)
+- [One snapshot after another took a guest past its disk limit](bugs/disks/snapshots-passed-disk-limit.md)
 - [A tenant saw the bucket's address in an error](bugs/disks/tenant-saw-bucket-address.md)
+- [A guest's trim failed its snapshot, and could fill the store](bugs/disks/trim-failed-snapshot.md)
 - [A live move left a guest running on both hosts](bugs/disks/two-copies-ran-under-a-mount.md)
 - [A guest that was placed with no claim booted blank](bugs/disks/unclaimed-first-run-booted-blank.md) (superseded)
 - [Two refusals misled about a disk that waits for its VM's start](bugs/disks/unmade-disk-misexplained.md)
 - [A host without its mount reported a deleted VM's disk gone](bugs/disks/unmounted-host-kept-deleted-disk.md) (superseded)
+- [One unreadable manifest trapped every disk of its host](bugs/disks/unread-manifest-trapped-host.md)
 - [An imported VHD lost its last sectors](bugs/disks/vhd-import-cut-disk.md)
 - [A finished restore or import was thrown away](bugs/disks/whole-disk-lost-its-base.md)
 
 ## Bugs: filter
 
+- [Answers that a block or a quarantine stopped were counted as `no_flow`](bugs/filter/blocked-answers-miscounted.md)
 - [A blocked address's ICMP errors reached the VM](bugs/filter/blocked-router-sent-errors.md)
 - [Closing a network left a floating pool within it open](bugs/filter/closure-left-floating-pool-open.md)
 - [A connection outlived the detachment of its floating address](bugs/filter/connection-outlived-detach.md)
@@ -248,6 +268,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The kernel filter failed open](bugs/filter/filter-failed-open.md)
 - [A forged floating source matched the rules meant for that address](bugs/filter/forged-floating-source.md)
 - [One VM's fragments took its host dark](bugs/filter/fragments-darkened-host.md)
+- [A half-closed connection was not listed, and `owner` denied its port](bugs/filter/half-closed-connection-unlisted.md)
 - [Half datagrams left for the outside](bugs/filter/half-datagrams-left.md)
 - [Partial datagrams still left a host](bugs/filter/halves-still-leave.md)
 - [VMs reached a public address that another host had gained](bugs/filter/hosts-new-address-stayed-open.md)
@@ -277,10 +298,12 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A dead guest showed as running for ever](bugs/guests/dead-guest-shown-running.md)
 - [With most witnesses down, a dead host's VMs showed `running` for good](bugs/guests/dead-hosts-vms-shown-running.md) (superseded)
 - [A store that filled just before a handover corrupted the guest](bugs/guests/full-store-in-move-corrupted-guest.md)
+- [Two leads on live moves](bugs/guests/leads-on-live-moves.md)
 - [A live move had the agent kill a guest that wrote in large blocks](bugs/guests/live-move-killed-writing-guest.md)
 - [A live move after a failed cold one shut the guest down](bugs/guests/live-move-pressed-power-button.md)
 - [A guest whose tap was deleted showed as running](bugs/guests/lost-tap-showed-running.md)
 - [`host maintenance` reported a host empty while a guest arrived on it](bugs/guests/maintenance-missed-arriving-guest.md)
+- [A move hid the crash of a VM that has no disk](bugs/guests/move-hid-a-namespace-vms-crash.md)
 - [A guest that panicked in a live move was let run on](bugs/guests/panic-in-move-shown-running.md)
 - [A reboot on a dead host answered only at its timeout](bugs/guests/reboot-on-dead-host-hangs.md)
 - [A host whose pulls were refused never stopped its VMs](bugs/guests/refused-pull-never-stopped-vm.md)
@@ -292,29 +315,39 @@ After adding a page, run `journal/index.sh` to update this index.
 - [An agent that restarted without TCP never fetched its VMs](bugs/guests/restarted-agent-never-fetches-vms.md)
 - [A restore applied an old `--force` to a later boot](bugs/guests/restore-cut-power.md)
 - [After `resume-guests`, live moves failed because the host "is shutting down"](bugs/guests/resumed-host-could-not-be-drained.md)
+- [Sentences stood for states](bugs/guests/sentences-were-states.md)
 - [A start whose move failed booted on the host in maintenance](bugs/guests/start-landed-on-host-in-maintenance.md)
 - [A waiting stop succeeded while the VM sent, if a drain, move or delete overtook it](bugs/guests/stop-confirmed-by-drain.md)
 - [After a restore undid a stop, the next stop cut the power at once](bugs/guests/stop-cut-power-at-once.md) (superseded)
 - [A stop waited for the image's download](bugs/guests/stop-waited-for-download.md)
 - [Stopped and deleted VMs ran on](bugs/guests/stopped-vm-ran-on.md)
 - [Suspending or resuming a tenant could succeed before its VMs had obeyed](bugs/guests/suspension-answered-early.md)
+- [One failed read at an agent's restart cut a guest's power](bugs/guests/unread-record-cut-power.md)
 
 ## Bugs: history
 
+- [`audit --vm` named no gap for a VM whose entries were all lost](bugs/history/audit-denied-vm-in-gap.md)
 - [`audit` left out what a change did](bugs/history/audit-hid-details.md)
 - [`audit` by a revoked token's name gets 503 behind large changes](bugs/history/audit-revoked-token-times-out.md) (superseded)
 - [The CLI's `--until` and `--at` left out a change at the time shown for it](bugs/history/cli-until-excludes-shown-time.md)
+- [`explain --at` ignored a block of a masqueraded caller](bugs/history/explain-at-missed-block.md)
+- [`explain --at` called a pending revocation in force](bugs/history/explain-at-missed-pending.md)
 - [`explain` and the console called a change in force too soon](bugs/history/explain-misses-rollout.md)
 - [`audit --follow` missed the deletion of a replaced VM](bugs/history/followed-name-passed-on.md)
 - [Damaged or deleted history goes unnoticed](bugs/history/history-damage-unseen.md)
 - [A wrong clock, or a flood, erases history](bugs/history/history-erased.md)
 - [A hung history disk stops the log's applier](bugs/history/hung-history-disk.md)
+- [A time with a comma stood for the start of its second](bugs/history/mail-time-lost-its-second.md)
+- [One tenant's flood made `owner` fail for another's address](bugs/history/neighbours-flood-failed-owner.md)
 - [A start destroys what follows damage in the open history file](bugs/history/open-history-file-cut-off.md)
+- [`owner` said that nobody had an address that was in use during a restore's review](bugs/history/owner-denied-during-review.md)
+- [`owner` left out a VM that still sent from a floating address](bugs/history/owner-missed-floating-sender.md)
 - [Answers for a past time are wrong](bugs/history/past-out-of-order.md)
 - [`controller remove` trusted history that nobody had read](bugs/history/remove-trusted-unread-history.md)
 - [Replacing the controllers loses the history](bugs/history/replacing-loses-history.md)
 - [A history that could not be asked was taken for copied](bugs/history/silent-history-taken-for-copied.md)
 - [A clock set back by under a minute falsifies the past](bugs/history/small-clock-step.md)
+- [A later snapshot broke questions about a VM's past](bugs/history/snapshot-broke-questions-about-the-past.md)
 - [`status` passed before a new controller had any history](bugs/history/status-passed-before-history-was-copied.md)
 - [One controller's shortage of room ends in history lost on all](bugs/history/thinned-history-spreads.md)
 - [Thinning on a full disk lost whole files](bugs/history/thinning-lost-whole-files.md)
@@ -330,9 +363,11 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A witness's fast clock ended another host's wait early](bugs/leases/fast-witness-clock.md)
 - [A follower declared another follower's host off](bugs/leases/follower-declared-anothers-host-off.md)
 - [Forgotten vouches lengthen a wait](bugs/leases/forgotten-vouches-lengthen-a-wait.md)
+- [A lagging host went dark as an outage began](bugs/leases/lease-ran-out-as-outage-began.md)
 - [Hosts lose their first leases as a large fleet joins](bugs/leases/leases-lost-as-fleet-joins.md)
 - [A host was fenced although a new witness could reach it](bugs/leases/new-witness-cannot-serve.md)
 - [No witnesses in a hold, after their restarts, or once a rack is lost](bugs/leases/panel-gaps.md)
+- [The causes of the simulation's rare failures](bugs/leases/rare-seeds.md)
 - [Witnesses that came back at new addresses hung every change](bugs/leases/renumbered-witnesses.md)
 - [Revoked witnesses stay lit if their names are enrolled again first](bugs/leases/replaced-witnesses-stay-lit.md)
 - [Copies of old requests get a sound host fenced](bugs/leases/replay-fences-sound-host.md)
@@ -393,6 +428,9 @@ After adding a page, run `journal/index.sh` to update this index.
 ## Bugs: names
 
 - [A group that was asked for too early stayed absent](bugs/names/awaited-group-denied.md)
+- [A name that had changed hands failed in an outage](bugs/names/changed-name-failed-in-outage.md)
+- [An emptied group's name gave `SERVFAIL` through an outage](bugs/names/emptied-group-failed-in-outage.md)
+- [An empty group's name did not follow the groups beneath it](bugs/names/empty-parent-group-was-stale.md)
 - [The forwarder altered or lost valid messages](bugs/names/forwarder-rewrote-answers.md)
 - [A group's name gave members whose removal was confirmed](bugs/names/group-name-kept-removed-member.md)
 - [Groups' names failed under the documented rate](bugs/names/group-names-failed-under-limit.md)
@@ -405,6 +443,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A renamed name gave its former VM](bugs/names/renamed-name-gave-old-vm.md)
 - [A replaced group's name failed in a later outage](bugs/names/replaced-group-not-asked-again.md)
 - [A name got NXDOMAIN during an atomic replacement](bugs/names/replaced-vms-name-was-absent.md)
+- [An operator's name failed in an outage once a VM was named beneath its zone](bugs/names/stem-name-failed-in-outage.md)
 - [One VM's queries by TCP used up its host's ports](bugs/names/tcp-queries-used-up-ports.md)
 - [A whole tenant's quarantine left its VMs in their groups' names](bugs/names/tenant-quarantine-changed-no-name.md)
 - [In an outage, a VM's dotted name went to the operator's resolver](bugs/names/vms-name-went-upstream.md)
@@ -432,6 +471,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Masquerading lost flows that were allowed](bugs/nat/nat-lost-allowed-flows.md) (superseded)
 - [One tenant's fragmented sends cost another its fragmented answers](bugs/nat/neighbours-fragments-evicted-notes.md) (superseded)
 - [A new address on the uplink reset connections](bugs/nat/new-address-reset-connections.md) (superseded)
+- [Tenants that came to a host just after its reboot had no port](bugs/nat/newcomers-had-no-port-after-a-reboot.md)
 - [An address's next owner got the old VM's masqueraded flows](bugs/nat/next-owner-inherited-nat.md) (superseded)
 - [New flows were refused when two CPUs reused ports](bugs/nat/parallel-flows-refused.md) (superseded)
 - [A claim that had ended kept a VM from its tunnel](bugs/nat/passing-claim-kept-vms-tunnel.md) (superseded)
@@ -456,9 +496,11 @@ After adding a page, run `journal/index.sh` to update this index.
 - [An outage's backlog, and controllers short of CPU, make revocations late](bugs/overload/backlog-and-short-cpu.md)
 - [Large changes of members are late or refused](bugs/overload/bulk-members-refused.md)
 - [A careless client killed a controller, and held up its neighbours](bugs/overload/careless-client.md)
+- [A drain of thousands of tenants got its hosts fenced](bugs/overload/drain-of-many-tenants-darkened-hosts.md)
 - [Each list of blocks was slower than the last](bugs/overload/each-block-list-slower.md)
 - [One tenant's expiries held a neighbour's block](bugs/overload/expiries-held-a-neighbours-block.md)
 - [Rules that ended together stalled all controllers](bugs/overload/expiry-stalled-controllers.md)
+- [One tenant's lists got a host on a slow link fenced](bugs/overload/feed-darkened-slow-host.md)
 - [A large revocation waited in line behind neighbours' policy files](bugs/overload/large-revocation-waited-in-line.md)
 - [A quiet tenant got 429 beside a busy one](bugs/overload/neighbour-causes-429.md)
 - [One tenant's large changes made another's revocations late](bugs/overload/neighbour-delays-revocation.md) (partly superseded)
@@ -467,6 +509,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Rules with one end got a healthy host fenced](bugs/overload/shared-end-darkened-host.md)
 - [A slowed controller refused writes](bugs/overload/slow-controller-refuses.md)
 - [Small sets of blocks stalled all controllers](bugs/overload/small-block-sets-stalled-controllers.md)
+- [A tenant could be shed because its snapshot waited behind another's](bugs/overload/snapshot-waited-behind-anothers.md)
 - [A large tenant's deletion held up every revocation](bugs/overload/tenant-deleted-in-one-command.md)
 - [One tenant's edits darkened a host that was short of CPU](bugs/overload/tenant-swamps-slow-host.md) (partly superseded)
 - [A page of the trail left rule sets uncounted](bugs/overload/trail-page-left-sets-uncounted.md)
@@ -478,7 +521,9 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A backup does not name what was thinned](bugs/restore/backup-hides-thinning.md)
 - [`backup` replaces a link or a pipe](bugs/restore/backup-replaces-link.md)
 - [A backup succeeds and cannot be restored](bugs/restore/backup-unrestorable.md)
+- [A restore took an altered state without a word](bugs/restore/backup-was-not-checked.md)
 - [A cloned witness let a lease outlive a restore](bugs/restore/clone-outlived-restore.md)
+- [One damaged file of usage failed a whole restore](bugs/restore/damaged-usage-failed-restore.md)
 - [During a restore's hold, `explain` and the trail called the backup in force](bugs/restore/explain-in-force-during-restore.md)
 - [After an old backup was restored, every host's own address rested](bugs/restore/own-address-rested-after-restore.md)
 - [A restore that broke off cannot be run again](bugs/restore/restore-cannot-be-rerun.md)
@@ -491,6 +536,8 @@ After adding a page, run `journal/index.sh` to update this index.
 - [After a restore, `status` says that hosts which hold leases have not joined](bugs/restore/restore-misnames-moved-witnesses.md)
 - [In a restore, VMs' packets reached the controller](bugs/restore/restore-opens-controller.md)
 - [`restore` refused a freshly formatted disk](bugs/restore/restore-refused-fresh-disk.md)
+- [A restore opened floating pools and resolvers that had been removed](bugs/restore/restore-reopened-pools.md)
+- [A restore gave a floating address back with no rest](bugs/restore/restore-returned-floating-address.md)
 - [A controller could be restored at a VM's address](bugs/restore/restored-inside-a-pool.md)
 - [A restore's review ended the doubt about old tokens](bugs/restore/review-settled-old-tokens.md)
 - [After a restore, a running host was shown as off, and could be declared off](bugs/restore/running-host-shown-off.md)
@@ -531,6 +578,8 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Blocks were lifted for a replacement that was checked only in part](bugs/terraform/terraform-blocks-checked-alone.md)
 - [Terraform lifted blocks for a list that was over the quota](bugs/terraform/terraform-blocks-over-quota.md)
 - [Terraform said "No changes" of a crashed VM](bugs/terraform/terraform-crashed-vm.md) (superseded)
+- [A destroy's plan showed rules as going that would stay](bugs/terraform/terraform-destroy-showed-others-rules.md)
+- [A saved plan took an address from a VM that it had not shown](bugs/terraform/terraform-detached-unplanned.md)
 - [After a killed apply, Terraform revoked nothing](bugs/terraform/terraform-disowned-rules.md) (superseded)
 - [A replacement deleted the old disk before its successor had started](bugs/terraform/terraform-failed-successor.md)
 - [Terraform said "destroyed" once an unanswered create's key was forgotten](bugs/terraform/terraform-forgotten-create.md)
@@ -546,11 +595,13 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A limited token's run orphaned an unanswered floating address](bugs/terraform/terraform-limited-token-orphan.md)
 - [A VM lost its Terraform limits](bugs/terraform/terraform-limits-lost.md)
 - [Limits stayed with a name's former VM](bugs/terraform/terraform-limits-on-former-vm.md)
+- [Rules of an old state could not be replaced create first](bugs/terraform/terraform-old-rules-taken-for-hand-made.md)
 - [Changing `by` lifted the other owner's blocks](bugs/terraform/terraform-owner-change-lifted-blocks.md)
 - [A change of owner took over the operator's copy of a block](bugs/terraform/terraform-owner-change-merged-copies.md)
 - [An update gave a name another meaning than its plan had](bugs/terraform/terraform-plan-followed-a-name.md)
 - [A saved plan granted to the next holder of a name](bugs/terraform/terraform-plan-followed-a-new-name.md)
 - [Settling a lost replacement deleted the old VM](bugs/terraform/terraform-recall-deleted-old-vm.md)
+- [A renamed resource lifted blocks that the configuration still had](bugs/terraform/terraform-rename-lifted-blocks.md)
 - [Terraform left access open and said "No changes"](bugs/terraform/terraform-said-no-changes.md)
 - [With a provider alias, a reference by name stayed with the old object](bugs/terraform/terraform-second-provider-old-name.md)
 - [Terraform refused two plans with snapshots, for untrue reasons](bugs/terraform/terraform-snapshot-refusals.md)
@@ -569,7 +620,10 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One test left the bench's later drivers collecting garbage](bugs/tests/drivers-collected-garbage.md)
 - [Tests of disks' streams, and of the largest list, ran out of time in CI](bugs/tests/handshakes-timed-out-beside-floods.md)
 - [Limits were loosened after failures](bugs/tests/limits-loosened.md)
+- [The test of a lost SYN raced the clock](bugs/tests/lost-syn-raced-the-clock.md)
 - [A mutant of names was no longer caught](bugs/tests/mutant-of-names-survived.md)
+- [A test of the trail retried for ever](bugs/tests/page-test-retried-for-ever.md)
+- [No test rolled a patch release through a cluster](bugs/tests/patches-rolled-untested.md)
 - [A simulated leader handed over though its disk was quick](bugs/tests/simulated-write-dated-from-last-tick.md)
 - [The simulation of live moves relied on given-up disks booting](bugs/tests/simulation-relied-on-given-up-disks-booting.md)
 - [The checker missed a wait that an election had begun again](bugs/tests/tenant-came-during-a-renewed-wait.md)
@@ -586,6 +640,8 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A reboot waited for the whole takeover](bugs/upgrades/reboot-waited-for-takeover.md) (superseded)
 - [A refused grant that 0.4.0 had replayed passed the upgrade's check](bugs/upgrades/refused-grant-survived-upgrade.md)
 - [The manual's remedy for altered folders could leave no quorum](bugs/upgrades/remedy-left-no-quorum.md)
+- [The upgrade refused a folder whose state was sound](bugs/upgrades/sound-folder-refused.md)
+- [Histories of different lengths halted controllers at the upgrade](bugs/upgrades/uneven-histories-halted-upgrade.md)
 - [A kept folder of 0.3.0 is not taken back](bugs/upgrades/unlabelled-folder-stays-kept.md) (superseded)
 - [The upgrade brought back a rule whose removal was confirmed](bugs/upgrades/upgrade-brought-revoked-rule-back.md)
 - [The upgrade gave one tenant's answers to another](bugs/upgrades/upgrade-crossed-tenants-flows.md) (superseded)
@@ -610,9 +666,13 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A VM whose start was held up was billed](bugs/usage/guest-that-was-off-was-billed.md)
 - [A guest that ignored a resize was billed for its new size](bugs/usage/ignored-resize-was-billed.md)
 - [`--to 'Jan 9'` left that day out](bugs/usage/last-day-left-out.md)
+- [A host that came back with an old folder lost bytes, and nothing said so](bugs/usage/lost-file-left-bytes-unmarked.md)
+- [A power cut loses the bytes since the last save](bugs/usage/power-cut-loses-last-bytes.md)
 - [`controller remove` took the only sound copy of some usage](bugs/usage/removal-took-last-sound-copy.md)
 - [Draining and removing a host lost its last bytes, unmarked](bugs/usage/removed-host-lost-bytes.md)
+- [An agent's restart in a review lost later VMs' hours, with no mark](bugs/usage/restart-in-review-lost-disk-hours.md)
 - [An agent that restarted in a review recorded no hours](bugs/usage/restarted-agent-lost-review-hours.md)
+- [VMs that came to a host after the backup lost the review's hours](bugs/usage/review-lost-hours-of-later-vms.md)
 - [Running VMs got no hours during a restore's review](bugs/usage/review-was-not-billed.md)
 - [`controller salvage` renamed damaged files of usage](bugs/usage/salvage-renamed-files.md)
 - [`status` did not wait for a new controller's copy of usage](bugs/usage/status-missed-uncopied-usage.md)

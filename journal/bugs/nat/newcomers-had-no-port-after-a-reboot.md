@@ -10,4 +10,4 @@
 
 **Test.** `TestEveryNewcomerHasPortsAfterAReboot`.
 
-**Cost.** A block that two tenants have had is of no use to either after a second reboot, until a review finds that one has left it. Tenants that share a block can use up each other's 8 ports towards one service, for those 3 minutes. A host with over 480 tenants deals its spare blocks, and one with over 512 has tenants with no private port: `tenants-past-512-have-no-port`.
+**Cost.** A block that two tenants have had is of no use to either after a second reboot, until a review finds that one has left it. Tenants that share a block can use up each other's 8 ports towards one service, for those 3 minutes. A host with over 480 tenants deals its spare blocks, and one with over 512 has tenants with no private port: `ports-short-after-reboot`. A tester then showed both: with 8 flows from each VM to one service, half of 100 tenants had no port, and a reboot just after 440 tenants had come left 153 with none.
