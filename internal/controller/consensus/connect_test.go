@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"io"
 	"net"
 	"syscall"
 	"testing"
@@ -56,7 +57,41 @@ func TestARollCallEndsThoughEverySYNIsLost(t *testing.T) {
 	}
 }
 
-// deafListener returns a listener whose queue is full, so that Linux drops each SYN.
+// A machine that stalls can use up a roll call's time, so it is made again. A dial that left the SYN to Linux would fail every time.
+func TestARollCallOutlastsALostSYN(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3).start(1, 2, 3)
+	c.settle(1, 2, 3)
+	caller := c.replicas[1]
+	second := caller.transport.address(2)
+	for range 30 {
+		lossy := deafListener(t)
+		caller.transport.setMembers([]Member{{ID: 2, Addr: lossy.Addr().String()}})
+		time.AfterFunc(100*time.Millisecond, func() { relayAll(lossy, second) })
+		if caller.RollCall(t.Context())[1].Reachable {
+			return
+		}
+	}
+	t.Error("replica 2 was never reached")
+}
+
+func relayAll(l net.Listener, to string) {
+	for {
+		in, err := l.Accept()
+		if err != nil {
+			return
+		}
+		out, err := net.Dial("tcp", to)
+		if err != nil {
+			_ = in.Close()
+			continue
+		}
+		go func() { _, _ = io.Copy(out, in); _ = out.Close() }()
+		go func() { _, _ = io.Copy(in, out); _ = in.Close() }()
+	}
+}
+
+// deafListener returns a listener whose queue is full, so that Linux drops each SYN until the first Accept.
 func deafListener(t *testing.T) net.Listener {
 	l := ok(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { _ = l.Close() })
