@@ -61,7 +61,7 @@ func (s *Server) inHistory(ctx context.Context, work func(ctx context.Context, v
 	}
 	c := callerOf(ctx)
 	err := c.inTurn(ctx, s.lookBacks, func() error {
-		ctx, cancel := context.WithTimeout(ctx, historyTime)
+		ctx, cancel := context.WithTimeout(history.WithPayer(ctx, c.expect), historyTime)
 		defer cancel()
 		var newest id.Version
 		s.backend.Peek(func(st *state.State) { newest = st.Ledger().Version() })

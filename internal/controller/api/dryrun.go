@@ -7,6 +7,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
+const (
+	// To go through longTrial rules and VMs costs about as much as the longest page.
+	longTrial = 1000
+	// With more than fewEdits, it can cost as much just to count those.
+	fewEdits = 8
+)
+
 type proposedChange struct {
 	InTenant
 	Body client.ChangeRequest
@@ -57,7 +64,12 @@ func (s *Server) dryRun(ctx context.Context, change *state.Change) (tried trial,
 	if refusal := command.Check(); refusal != nil {
 		return trial{}, refusal
 	}
-	err := s.readInTurn(ctx, func(st *state.State) error {
+	isLong := func(st *state.State) bool { return len(change.Edits) > fewEdits || st.Impact(command).Work > longTrial }
+	err := s.readWeighed(ctx, isLong, func(st *state.State) error {
+		// A draft copies a group only once, however often the edits go through it.
+		if err := callerOf(ctx).charge(markCost * min(st.Impact(command).Work, state.MaxRulesPerChange)); err != nil {
+			return err
+		}
 		preview, refusal := st.DryRun(command)
 		if refusal != nil {
 			return refusal

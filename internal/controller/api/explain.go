@@ -15,6 +15,18 @@ func (s *Server) explainRoutes() {
 	route(s, op("explain", "GET "+tenantPath+"/explain", members, "Say whether a flow is allowed, and why"), s.explain)
 }
 
+// factCost is the memory of a VM, a rule or a block in a table.
+const factCost = 128
+
+// facts is the size of the table that holdUp may build.
+func (q *question) facts(st *state.State) int {
+	if st.Settled(q.tenant) {
+		return 0
+	}
+	t, _ := st.Tenant(q.tenant) // One that is missing has nothing.
+	return t.Usage.VMs + t.Usage.Rules + t.Usage.Blocks
+}
+
 func (s *Server) explain(ctx context.Context, in *struct {
 	InTenant
 	InPast
@@ -32,7 +44,8 @@ func (s *Server) explain(ctx context.Context, in *struct {
 	}
 	var holdUp string
 	var oldest id.Version
-	out, err := view(ctx, s, func(st *state.State, c *caller) (out client.Explanation, err error) {
+	isLong := func(st *state.State) bool { return q.facts(st) > longList }
+	out, err := viewWeighed(ctx, s, isLong, func(st *state.State, c *caller) (out client.Explanation, err error) {
 		q.st = st
 		if q.from, err = c.findEnd(st, "from", in.From); err != nil {
 			return out, err
@@ -42,6 +55,9 @@ func (s *Server) explain(ctx context.Context, in *struct {
 		}
 		if !q.followFloating() {
 			return out, fail(client.CodeInvalid, "from", "neither end is one of the tenant's VMs: name at least one")
+		}
+		if err := c.charge(factCost * q.facts(st)); err != nil {
+			return out, err
 		}
 		out, holdUp = q.answer(s)
 		oldest = min(st.Ledger().Oldest(c.tenant), st.Ledger().Version())

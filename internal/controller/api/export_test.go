@@ -6,4 +6,4 @@ var ChangeMembers = (*Server).changeMembers
 
 func (s *Server) SetYield(yield func()) { s.yield = yield }
 
-func (s *Server) SortTurns() *share.Turns { return s.sorts }
+func (s *Server) SortTurns() *share.Turns { return s.longReads }

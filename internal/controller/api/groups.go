@@ -31,7 +31,7 @@ type memberEdit struct {
 	InVM
 }
 
-// rulesPerPage ends a page of groups early, so that one read takes its turn only briefly.
+// rulesPerPage ends a page of groups early, so that one read takes its turn only briefly. Each set goes through all its group's rules.
 const rulesPerPage = 10_000
 
 func (s *Server) groupRoutes() {
@@ -93,7 +93,7 @@ func (s *Server) listGroups(ctx context.Context, in *struct {
 		groups := in.lists(st).Groups(c.tenant, in.last, in.Limit)
 		rules := 0
 		for i, g := range groups.Items {
-			rules += len(g.Rules)
+			rules += len(g.Rules) * len(g.RuleSets())
 			if rules > rulesPerPage {
 				groups = in.lists(st).Groups(c.tenant, in.last, i+1)
 				break

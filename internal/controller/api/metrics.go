@@ -139,7 +139,7 @@ func (g ownGauges) Collect(out chan<- prometheus.Metric) {
 	g.backend.Peek(func(st *state.State) { version = float64(st.Ledger().Version()) })
 	gauge("version", "The newest version that this controller has applied.", version, nil)
 	gauge("api_writes_queued", "Writes that wait for their turn to be committed.", float64(g.writes.Waiting()), nil)
-	gauge("api_reads_queued", "Reads, and work on policy files, that wait for their turn.", float64(g.reads.Waiting()+g.sorts.Waiting()+g.files.Waiting()), nil)
+	gauge("api_reads_queued", "Reads, and work on policy files, that wait for their turn.", float64(g.reads.Waiting()+g.longReads.Waiting()+g.files.Waiting()), nil)
 	gaps, size := g.opts.History.Status()
 	gauge("history_bytes", "The size of this controller's history on disk.", float64(size), nil)
 	g.backend.Peek(func(st *state.State) {

@@ -210,7 +210,14 @@ func (e *excerpt) addBlocks(ctx context.Context, addrs ...policy.Addr) {
 
 func (e *excerpt) addVM(ctx context.Context, v *state.VM) {
 	e.VMs = append(e.VMs, v)
+	const groupCost = 1 << 20 // of a full one, whose size is not known until it has been read
 	for _, key := range v.Groups {
+		if _, read := e.Ends[key]; read {
+			continue
+		}
+		if e.past.Err = cmp.Or(e.past.Err, callerOf(ctx).charge(groupCost)); e.past.Err != nil {
+			return
+		}
 		name, rules, ends := e.past.Group(ctx, v.Tenant, key)
 		g := &state.Group{ID: key, Tenant: v.Tenant, Name: name}
 		e.Groups[key], e.Ends[key] = g, ends

@@ -40,7 +40,11 @@ type tenantPolicy struct {
 }
 
 func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
-	found, err := view(ctx, s, func(st *state.State, c *caller) (*tenantPolicy, error) {
+	isLong := func(st *state.State) bool {
+		t, _ := st.Tenant(callerOf(ctx).tenant) // One that is missing has nothing.
+		return t.Usage.Groups+t.Usage.Blocks > longList
+	}
+	found, err := viewWeighed(ctx, s, isLong, func(st *state.State, c *caller) (*tenantPolicy, error) {
 		t, _ := st.Tenant(c.tenant)
 		if err := c.expect(objectCost * (t.Usage.Groups + t.Usage.Rules + t.Usage.Blocks) * 3); err != nil { // as text, and as an answer
 			return nil, err

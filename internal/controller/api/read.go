@@ -13,10 +13,15 @@ import (
 
 // Work that takes a core, and memory that is not yet charged for, is done in turns. None waits for others while it has one.
 const (
-	readTurns, fileTurns, sortTurns = 4, 2, 2
+	readTurns, fileTurns, longTurns = 4, 2, 2
 	// turnPatience is under the client's AttemptTimeout, so that a busy controller is not taken for dead.
 	turnPatience = 1500 * time.Millisecond
 )
+
+// Turns returns the turns that plain reads take, and those of dearer work, so that a test can tell which a request needs.
+func (s *Server) Turns() (common *share.Turns, others []*share.Turns) {
+	return s.reads, []*share.Turns{s.files, s.lookBacks, s.longReads}
+}
 
 func (c *caller) endTurn() {
 	if c.leave != nil {
@@ -69,10 +74,15 @@ func (s *Server) read(ctx context.Context, f func(*state.State) error) (outcome 
 
 // readInTurn is read for an f that may be dear. The state only moves on, so its view is as fresh.
 func (s *Server) readInTurn(ctx context.Context, f func(*state.State) error) error {
+	return s.readWeighed(ctx, callerOf(ctx).sortsLongList, f)
+}
+
+// readWeighed asks isLong whether f may cost many times as much as other reads, and so must not take their turns.
+func (s *Server) readWeighed(ctx context.Context, isLong func(*state.State) bool, f func(*state.State) error) error {
 	c, turns := callerOf(ctx), s.reads
 	err := s.read(ctx, func(st *state.State) error {
-		if c.sortsLongList(st) {
-			turns = s.sorts
+		if isLong(st) {
+			turns = s.longReads
 		}
 		return nil
 	})
@@ -87,8 +97,12 @@ func (s *Server) readInTurn(ctx context.Context, f func(*state.State) error) err
 
 // view answers with what f finds in a linearizable read. The tenant in the path, if any, exists.
 func view[T any](ctx context.Context, s *Server, f func(*state.State, *caller) (T, error)) (*reply[T], error) {
+	return viewWeighed(ctx, s, callerOf(ctx).sortsLongList, f)
+}
+
+func viewWeighed[T any](ctx context.Context, s *Server, isLong func(*state.State) bool, f func(*state.State, *caller) (T, error)) (*reply[T], error) {
 	c, out := callerOf(ctx), &reply[T]{}
-	return out, s.readInTurn(ctx, func(st *state.State) (err error) {
+	return out, s.readWeighed(ctx, isLong, func(st *state.State) (err error) {
 		if _, ok := st.Tenant(c.tenant); c.tenant != 0 && !ok {
 			return missing("tenant", c.tenant.String())
 		}

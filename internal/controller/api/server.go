@@ -107,11 +107,11 @@ type Server struct {
 	// logBudget keeps a flood of refusals from becoming a flood of log lines.
 	logBudget *rate.Limiter
 
-	memory                         *share.Budget
-	reads, files, lookBacks, sorts *share.Turns
-	hostCalls                      sync.Map // id.Host to *share.Budget
-	hostsAsked                     *share.Budget
-	consoles                       consoles
+	memory                             *share.Budget
+	reads, files, lookBacks, longReads *share.Turns
+	hostCalls                          sync.Map // id.Host to *share.Budget
+	hostsAsked                         *share.Budget
+	consoles                           consoles
 
 	asking  *share.Turns // for Backend.Progress
 	checks  share.Batch[client.Status]
@@ -149,7 +149,7 @@ func New(backend Backend, opts Options) *Server {
 		memory:     cmp.Or(opts.Memory, NewRequestMemory()),
 		reads:      share.NewTurns(readTurns),
 		lookBacks:  share.NewTurns(readTurns),
-		sorts:      share.NewTurns(sortTurns),
+		longReads:  share.NewTurns(longTurns),
 		files:      share.NewTurns(fileTurns),
 		asking:     share.NewTurns(2),
 		writes:     opts.Writes,

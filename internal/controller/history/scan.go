@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -249,7 +250,7 @@ func (v *View) scanFrames(ctx context.Context, frames *io.SectionReader, offsets
 		if err := ctx.Err(); err != nil {
 			return false, err
 		}
-		r, isPart, err := v.readFor(q, frames, int64(offset))
+		r, isPart, err := v.readFor(ctx, q, frames, int64(offset))
 		if err != nil {
 			return false, err
 		}
@@ -272,7 +273,7 @@ func (v *View) scanFrames(ctx context.Context, frames *io.SectionReader, offsets
 }
 
 // readFor reads the record or the part at an offset. It returns nil for one outside the query's range, or of the kind that the query does not want.
-func (v *View) readFor(q *Query, frames *io.SectionReader, offset int64) (r *state.Record, isPart bool, err error) {
+func (v *View) readFor(ctx context.Context, q *Query, frames *io.SectionReader, offset int64) (r *state.Record, isPart bool, err error) {
 	seek := func() { v.in.Reset(io.NewSectionReader(frames, offset, frames.Size()-offset)) }
 	seek()
 	start, err := v.in.Peek(frameHead + 1)
@@ -284,15 +285,37 @@ func (v *View) readFor(q *Query, frames *io.SectionReader, offset int64) (r *sta
 	if kind == splitFrame {
 		_, _ = v.in.Discard(len(start)) // its heading comes next
 	}
-	r, _, err = readFrame(&v.in, &v.frame)
+	r, err = v.readPaid(ctx)
 	switch {
 	case err != nil || !q.overlaps(r.Version-1, r.Version, r.At, r.At), kind == splitFrame && q.Abridged, kind == partFrame && !q.Abridged:
 		return nil, false, err
 	case kind == splitFrame:
 		seek()
-		r, _, err = readFrame(&v.in, &v.frame)
+		r, err = v.readPaid(ctx)
 	}
 	return r, kind == partFrame, err
+}
+
+type payerKey struct{}
+
+// WithPayer has each scan under the context ask pay for the memory that a record will take, before it is read. An error ends the scan.
+func WithPayer(ctx context.Context, pay func(bytes int) error) context.Context {
+	return context.WithValue(ctx, payerKey{}, pay)
+}
+
+func (v *View) readPaid(ctx context.Context) (*state.Record, error) {
+	const growth = 8 // from a frame to its record, with the garbage
+	if pay, ok := ctx.Value(payerKey{}).(func(int) error); ok {
+		head, err := v.in.Peek(frameHead)
+		if err == nil {
+			err = pay(growth * int(binary.LittleEndian.Uint32(head)))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	r, _, err := readFrame(&v.in, &v.frame)
+	return r, err
 }
 
 // find returns, in order, the offsets of a superset of the query's records.

@@ -20,7 +20,7 @@ func (put *PutRuleSet) check() *Error {
 
 func (put *PutRuleSet) weigh(s *scale) {
 	set, _ := cleanRuleSetID(put.Set)
-	s.replaces(put.Group, put.Rules, func(g *Group, r policy.Rule) bool { return g.holdersOf(r) == g.sets.bit(set) })
+	s.replaces(put.Group, put.Rules, &set)
 }
 
 func (put *PutRuleSet) apply(ed *editor) *Error {

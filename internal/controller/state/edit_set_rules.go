@@ -22,14 +22,14 @@ func (set *SetRules) check() *Error {
 }
 
 func (set *SetRules) weigh(s *scale) {
-	s.replaces(set.Group, set.Rules, func(*Group, policy.Rule) bool { return true })
+	s.replaces(set.Group, set.Rules, nil)
 }
 
-// replaces weighs a list of rules that takes the place of some of a group's.
-func (s *scale) replaces(group GroupRef, list []RuleSpec, replaced func(*Group, policy.Rule) bool) {
+// replaces weighs a list that takes the place of all a group's rules, or of those that only one set holds.
+func (s *scale) replaces(group GroupRef, list []RuleSpec, only *RuleSetID) {
 	s.Revokes, s.asks = true, s.asks || len(list) > 0
 	s.list(len(list))
-	added, removed, ok := s.state.listChanges(s.change.Tenant, group, list, replaced)
+	added, removed, ok := s.state.listChanges(s.change.Tenant, group, list, only)
 	if !ok {
 		s.Grants = true
 		s.named += len(list)
@@ -108,7 +108,7 @@ func (ed *editor) rules(specs []RuleSpec) ([]policy.Rule, *Error) {
 }
 
 // listChanges compares a list with its group's rules. It fails with no state, or if a group that it names is not there yet.
-func (s *State) listChanges(t id.Tenant, group GroupRef, list []RuleSpec, replaced func(*Group, policy.Rule) bool) (added, removed []policy.Rule, ok bool) {
+func (s *State) listChanges(t id.Tenant, group GroupRef, list []RuleSpec, only *RuleSetID) (added, removed []policy.Rule, ok bool) {
 	if s == nil {
 		return nil, nil, false
 	}
@@ -129,8 +129,12 @@ func (s *State) listChanges(t id.Tenant, group GroupRef, list []RuleSpec, replac
 			added = append(added, r)
 		}
 	}
+	var bit holders
+	if only != nil {
+		bit = g.sets.bit(*only)
+	}
 	for i, r := range g.Rules {
-		if !kept[i] && replaced(g, r) {
+		if !kept[i] && (only == nil || g.holdersAt(i) == bit) {
 			removed = append(removed, r)
 		}
 	}

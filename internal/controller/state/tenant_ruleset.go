@@ -2,6 +2,7 @@ package state
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
@@ -103,14 +104,19 @@ func (g *Group) RulesIn(set RuleSetID) iter.Seq[policy.Rule] {
 
 // Restated yields the rules that a later form of the group has too, but with another description or end, be it only in one set.
 func (g *Group) Restated(later *Group) iter.Seq[policy.Rule] {
-	sets := g.RuleSets()
+	var sets [][2]holders // each one's bit in either form
+	for _, set := range g.RuleSets() {
+		sets = append(sets, [2]holders{g.sets.bit(set), later.sets.bit(set)})
+	}
 	return func(yield func(policy.Rule) bool) {
 		for i, r := range g.Rules {
-			retimes := func(set RuleSetID) bool {
-				return g.holdersAt(i)&g.sets.bit(set) != 0 && later.holdersOf(r)&later.sets.bit(set) != 0 && g.ExpiresIn(set, r) != later.ExpiresIn(set, r)
+			held, ends, laterEnds := later.holdersOf(r), g.deadlinesOf(r), later.deadlinesOf(r)
+			retimes := func(set [2]holders) bool {
+				was, now := set[0], set[1]
+				return g.holdersAt(i)&was != 0 && held&now != 0 && ends[bits.TrailingZeros16(uint16(was))] != laterEnds[bits.TrailingZeros16(uint16(now))]
 			}
 			differs := g.Expires(r) != later.Expires(r) || g.RuleDescription(r) != later.RuleDescription(r) || slices.ContainsFunc(sets, retimes)
-			if differs && later.holdersOf(r) != 0 && !yield(r) {
+			if differs && held != 0 && !yield(r) {
 				return
 			}
 		}

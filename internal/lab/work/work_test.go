@@ -1,4 +1,4 @@
-// Package work_test holds the work that commands take against what they are charged.
+// Package work_test holds the work that commands and reads take against what they are charged.
 //
 // It counts the statements that run, by the compiler's coverage counters, so no load on the machine alters the result.
 // A copy of memory counts as one statement, however long it is.
@@ -59,12 +59,21 @@ func statementsIn(t *testing.T, covdata, dir string) (total int, busiest string)
 	return total, busiest
 }
 
-func TestNoCommandDoesFarMoreWorkThanItIsCharged(t *testing.T) {
+// runRig returns the rig's lines, and a function that tells what the act with some name has run.
+func runRig(t *testing.T, what, packages string) (lines []string, statements func(t *testing.T, name string) (total int, busiest string)) {
 	dir := t.TempDir()
 	rig, covdata := filepath.Join(dir, "rig"), filepath.Join(dir, "covdata")
 	run(t, "go", "build", "-o", covdata, "cmd/covdata")
-	run(t, "go", "build", "-o", rig, "-covermode=atomic", "-coverpkg="+counted, "./testdata/rig")
-	for _, line := range strings.Split(strings.TrimSpace(run(t, rig, dir)), "\n") {
+	run(t, "go", "build", "-o", rig, "-covermode=atomic", "-coverpkg="+packages, "./testdata/rig")
+	return strings.Split(strings.TrimSpace(run(t, rig, dir, what)), "\n"), func(t *testing.T, name string) (int, string) {
+		return statementsIn(t, covdata, filepath.Join(dir, name))
+	}
+}
+
+func TestNoCommandDoesFarMoreWorkThanItIsCharged(t *testing.T) {
+	t.Parallel()
+	lines, statements := runRig(t, "commands", counted)
+	for _, line := range lines {
 		var name string
 		var charged int
 		if _, err := fmt.Sscan(line, &name, &charged); err != nil {
@@ -72,7 +81,7 @@ func TestNoCommandDoesFarMoreWorkThanItIsCharged(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			done, busiest := statementsIn(t, covdata, filepath.Join(dir, name))
+			done, busiest := statements(t, name)
 			each, report := done/(charged+editsPerRequest), t.Logf
 			if done == 0 || each > statementsPerEdit {
 				report = t.Errorf

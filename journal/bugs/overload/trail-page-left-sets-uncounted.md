@@ -10,6 +10,6 @@ Found by a model tester of sizes, with the case `audit-of-rule-sets-takes-gigaby
 
 **Cost.** Such pages end sooner. The files' format is the same.
 
-**Left.** An entry is never divided between pages, so one change's record is still read whole before it is charged.
+An entry is never divided between pages. It is [paid for before it is read](reads-did-unpaid-work.md).
 
 **Test.** `TestEveryListOfAGroupsChangeCountsInItsRecordsDetails` finds the lists by reflection.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api"
+	"github.com/palisade-cloud/palisade/internal/controller/api/share"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -34,6 +35,7 @@ const Pool = "10.64.0.0/16"
 type Cluster struct {
 	*Backend
 	API      *api.Server
+	Memory   *share.Budget // what the open requests hold
 	HTTP     *httptest.Server
 	Access   access.Access // the operator's
 	Operator *client.Client
@@ -45,7 +47,7 @@ func Start(t testing.TB) *Cluster {
 	secret := client.NewSecret()
 	h := Must(history.Open(t.TempDir(), history.Retention{Bytes: 1 << 18}, nil)) // small files, and nothing prunes them
 	t.Cleanup(func() { _ = h.Close() })
-	c := &Cluster{Backend: newBackend(secret, openLog(t), h)}
+	c := &Cluster{Backend: newBackend(secret, openLog(t), h), Memory: api.NewRequestMemory()}
 	for i := range 3 {
 		c.AddHost(fmt.Sprint("host-", i+1))
 	}
@@ -54,7 +56,7 @@ func Start(t testing.TB) *Cluster {
 		Time: time.Now, Client: new(http.Client), Secret: client.NewSecret(), Peers: func() ([]usage.Peer, int) { return nil, 0 },
 		Term: func() (uint64, bool) { return 1, true },
 	})
-	c.API = api.New(c.Backend, api.Options{Authority: Must(pki.NewAuthority()), History: h, Usage: keeper, DiskTLS: func(vm.HostKey) *tls.Config { return &tls.Config{InsecureSkipVerify: true} }})
+	c.API = api.New(c.Backend, api.Options{Authority: Must(pki.NewAuthority()), History: h, Usage: keeper, Memory: c.Memory, DiskTLS: func(vm.HostKey) *tls.Config { return &tls.Config{InsecureSkipVerify: true} }})
 	c.HTTP = httptest.NewUnstartedServer(nil)
 	c.HTTP.Config, c.HTTP.EnableHTTP2 = api.NewServer(c.API, nil), true
 	c.HTTP.Listener = c.API.Listen(c.HTTP.Listener)

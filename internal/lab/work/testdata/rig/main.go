@@ -1,5 +1,6 @@
 // The rig applies commands to a tenant that is near its quotas of rules, sets and blocks, and whose hosts confirm nothing.
 // For each command it writes the coverage counters to a folder, and prints that folder's name and the command's charge.
+// It does the like for the API's reads. Its arguments are a folder, and "commands" or "reads".
 package main
 
 import (
@@ -50,13 +51,16 @@ func (r *rig) edits(edits ...Edit) Command {
 }
 
 func measure(name string, act func() (charged int)) {
+	count(name, func() { fmt.Println(name, act()) })
+}
+
+func count(name string, act func()) {
 	dir := filepath.Join(os.Args[1], name)
 	err := errors.Join(os.Mkdir(dir, 0o700), coverage.ClearCounters())
-	charged := act()
+	act()
 	if err := errors.Join(err, coverage.WriteCountersDir(dir), coverage.WriteMetaDir(dir)); err != nil {
 		log.Fatal(err)
 	}
-	fmt.Println(name, charged)
 }
 
 // try weighs and applies a change, which must get a refusal with the code, or none.
@@ -211,6 +215,10 @@ func (r *rig) tryExpiries() {
 }
 
 func main() {
+	if os.Args[2] == "reads" {
+		tryReads()
+		return
+	}
 	r := newRig()
 	r.tryEachKind(1)
 	r.tryEachKind(16)

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	. "github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// noTest is as much of a test as a cluster needs.
+type noTest struct{ testing.TB }
+
+func (noTest) Helper()                  {}
+func (noTest) Cleanup(func())           {}
+func (noTest) Context() context.Context { return context.Background() }
+func (noTest) TempDir() string          { return apitest.Must(os.MkdirTemp(os.Args[1], "")) }
+
+type reader struct {
+	*apitest.Cluster
+	secret string // of the tenant's token
+	names  *strings.Replacer
+	// stir makes a small change, so that nothing which was built for the last version serves the next read. It waits until the history has it.
+	stir func()
+}
+
+// newReader's tenant is near its quotas of VMs, members, groups, rules, sets, blocks, labels and tokens.
+func newReader() *reader {
+	c := apitest.Start(noTest{})
+	tenant := c.NewTenant("acme")
+	owner, _ := id.ParseTenant(string(tenant.ID))
+	operator, _ := ParseTokenID(string(apitest.Must(c.Operator.CreateToken(context.Background(), client.TokenSpec{Role: client.RoleOperator})).ID))
+	must := func(command Command) {
+		command.Actor = operator
+		if err := apitest.Must(c.Submit(context.Background(), &command)).Err; err != nil {
+			log.Panic(err)
+		}
+	}
+	edit := func(edits ...Edit) { must(Command{Change: &Change{Tenant: owner, Edits: edits}}) }
+	must(Command{AddPool: &AddPool{Prefix: policy.Addr(10 << 24).Network(14)}})
+	must(Command{AddPool: &AddPool{Prefix: policy.Addr(203 << 24).Network(24), Floating: true}})
+	for i := range 500 {
+		c.AddHost(fmt.Sprint("h", i))
+	}
+	for range 990 {
+		apitest.Must(c.Operator.CreateToken(context.Background(), client.TokenSpec{Role: client.RoleTenant, Tenant: tenant.ID}))
+	}
+	c.Set(apitest.Faults{HostsSilent: true})
+	for g := range fullGroups {
+		edit(Edit{CreateGroup: &CreateGroup{Name: group(g).Name}})
+	}
+	for half := range 2 {
+		edit(many(4900, func(i int) Edit { return Edit{CreateGroup: &CreateGroup{Name: fmt.Sprint("idle", half, "-", i)}} })...)
+	}
+	for from := 0; from < 99*MaxVMsPerChange; from += MaxVMsPerChange {
+		labels := map[string]string{}
+		for i := 0; i < 32 && from == 0; i++ {
+			labels[fmt.Sprint("l", i)] = strings.Repeat("x", MaxTextLength)
+		}
+		edit(many(MaxVMsPerChange, func(i int) Edit {
+			if from == 0 {
+				return Edit{CreateVM: &CreateVM{Name: fmt.Sprint("a", i), Groups: many(16, group), Labels: labels}}
+			}
+			return Edit{CreateVM: &CreateVM{Name: vm(from + i).Name, Groups: []GroupRef{group(0)}, Spread: Spread{Group: vm(from + i).Name}}}
+		})...)
+	}
+	edit(Edit{Take: &Take{VM: &VMRef{Name: "a0"}}})
+	var early id.Version
+	c.Peek(func(st *State) { early = st.Ledger().Version() })
+	for from := 0; from < fullGroups; from += 7 {
+		edit(many(7*MaxRuleSets, func(i int) Edit {
+			return Edit{PutRuleSet: &PutRuleSet{Group: group(from + i/MaxRuleSets), Set: set(i % MaxRuleSets), Rules: many(rulesInEach, wordyRule)}}
+		})...)
+	}
+	for i := range 3 {
+		edit(Edit{SetBlocks: blocks("feed", (1+i)*MaxBlocks, 9000)})
+	}
+	stirs := 0
+	r := &reader{Cluster: c, secret: tenant.Token.Secret, stir: func() {
+		stirs++
+		edit(Edit{AddBlocks: blocks("few", stirs, 1)})
+		c.Peek(func(st *State) { apitest.Must(c.History.View(context.Background(), st.Ledger().Version())).Close() })
+	}}
+	r.stir()
+	c.Peek(func(st *State) {
+		r.names = strings.NewReplacer("{tenant}", "acme", "{vm}", "a0", "{group}", "g0", "{host}", "host-1", "{port}", "443", "{kind}", "tenants",
+			"{address}", st.VM(owner, VMRef{Name: "a0"}).Floating.String(), "{version}", fmt.Sprint(uint64(st.Ledger().Version())), "{early}", fmt.Sprint(uint64(early)))
+	})
+	return r
+}
+
+func wordyRule(i int) RuleSpec {
+	r := rule(i)
+	r.Description = new(strings.Repeat("x", MaxTextLength))
+	return r
+}
