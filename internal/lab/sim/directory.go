@@ -2,11 +2,9 @@ package sim
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // A wrong entry shows in a packet or a lease only after several more faults. So each host's directory is compared with the log's at once.
@@ -60,20 +58,6 @@ func (m *machine) checkRoutes(u *policy.Update) {
 	}
 	if d := m.w.truth.directoryAt(u.Epoch, u.To); d != nil && !maps.Equal(m.routes, d.routes) {
 		m.w.reportOnce(TrueDirectory, "%s has the routes %v at version %d, and the log has %v", m.name, m.routes, u.To, d.routes)
-	}
-}
-
-// checkVouch holds a witness to the fences that it has acknowledged.
-func (p *process) checkVouch(datagram []byte) {
-	ledger, asker, head := p.w.truth.Ledger(), wire.HostOf(datagram), p.core.Status().Fences
-	key := wire.EpochKey(ledger.Secret(), ledger.Epoch()).ForWitness(p.host.id).ForAsker(asker)
-	channel, d := new(wire.Sender).Channel(asker, key), p.w.truth.directoryAt(ledger.Epoch(), head)
-	var vouch wire.Ask
-	if body, ok := channel.Open(slices.Clone(datagram)); !ok || d == nil || vouch.Parse(body) != nil {
-		return
-	}
-	if vouch.Session.Joined() <= head && vouch.Session != d.sessions[asker] {
-		p.w.reportOnce(TrueDirectory, "%s vouches for session %d, which is over at its version %d", p.name, vouch.Session, head)
 	}
 }
 

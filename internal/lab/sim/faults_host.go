@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
@@ -239,54 +238,6 @@ const (
 	slowLoads record.FaultKind = "slow-loads"
 	slowPulls record.FaultKind = "slow-pulls"
 )
-
-// blameBacklogs takes the tenants that a filter is about to drop. Under slowPulls a stride is one change, so a tenant of which the host lacks several is too much for it.
-func (m *machine) blameBacklogs(tenants []id.Tenant) {
-	for _, t := range tenants {
-		s, err := m.filter.State()
-		m.w.must(err)
-		lacks := 0
-		for i := range m.w.rec.Changes {
-			if c := &m.w.rec.Changes[i]; id.Tenant(c.Tenant) == t && id.Version(c.Version) > s.Behind.HeadOf(t, s.Head) {
-				lacks++
-			}
-		}
-		if lacks > 1 {
-			m.w.blame(slowPulls, m.host, t)
-		}
-	}
-}
-
-// prepareSlowly notes the snapshots among some catchups, which slowLoads holds up for a time.
-func (p *process) prepareSlowly(catchups []agent.Catchup, takes time.Duration) {
-	if p.preparing == nil {
-		p.preparing = map[id.Tenant]record.Time{}
-	}
-	for _, k := range catchups {
-		if k.Table != nil {
-			p.preparing[k.Tenant] = p.now.Add(takes)
-		}
-	}
-}
-
-// blameSnapshots takes the tenants that a filter is about to drop. slowLoads explains only one whose own snapshot it is holding up just now.
-func (p *process) blameSnapshots(tenants []id.Tenant) {
-	for _, t := range tenants {
-		if p.now <= p.preparing[t] {
-			p.w.blame(slowLoads, p.host, t)
-		}
-	}
-}
-
-// blame lets a host's latest fault of a kind, if it has had one, explain the shedding of a tenant.
-func (w *world) blame(kind record.FaultKind, h *host, t id.Tenant) {
-	for i, f := range slices.Backward(w.rec.Faults) {
-		if f.Kind == kind && slices.Contains(f.Hosts, record.Host(h.id)) {
-			w.rec.Faults[i].Overwhelms = append(w.rec.Faults[i].Overwhelms, record.Tenant(t))
-			return
-		}
-	}
-}
 
 // wildClock runs a host's clock far outside the assumed rates, which may cost only that host its promises.
 func (w *world) wildClock(h *host) {

@@ -72,6 +72,7 @@ func (p *process) Apply(u *policy.Update) error {
 		}
 		p.observeUpdate(u)
 		if u.Network == nil { // a tenant that leaves the host is dropped with a new profile, and is not shed
+			p.checkLags(u.Drops)
 			p.blameBacklogs(u.Drops)
 			p.blameSnapshots(u.Drops)
 		}
@@ -85,6 +86,7 @@ func (p *process) Apply(u *policy.Update) error {
 			p.w.saw(RuleEndedByHost)
 		}
 		p.checkRoutes(u)
+		p.noteLags()
 		p.shed.Observe(u, p.noteShedding)
 		for _, load := range u.Loads {
 			p.tables[load.Tenant] = load.Table

@@ -19,3 +19,18 @@ func TestAWaitCountsFromWhenMostWitnessesMayHaveVouched(t *testing.T) {
 		w.expectConfirmed(1300*time.Millisecond + 5250*time.Millisecond)
 	})
 }
+
+func TestOnlyAMajorityThatForgetsItsVouchesLengthensAWait(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		w.pass(10 * time.Second)
+		for i, h := range w.witnesses()[:3] {
+			before := len(w.forgottenVouches)
+			w.flushFilter(h)
+			w.pass(1500 * time.Millisecond)
+			w.recordForgottenVouches(w.truth.Ledger().Panel())
+			if excused := len(w.forgottenVouches) > before; excused != (i == 2) {
+				w.fail(Progress, "with %d of 5 witnesses forgetful, a longer wait is excused: %t", i+1, excused)
+			}
+		}
+	})
+}

@@ -86,6 +86,8 @@ type machine struct {
 	routes  routes
 	secrets policy.Secrets
 	shed    sheds.Watch
+	// behindSince has the tenants that the filter lists as behind.
+	behindSince map[id.Tenant]record.Time
 	// wildUntil is when a lease that a faulty clock timed has surely ended.
 	wildUntil record.Time
 }
@@ -294,6 +296,9 @@ func (p *process) Send(to policy.Endpoint, b []byte) {
 		if h := p.w.hostByID(wire.HostOf(b)); h.pulledAt != 0 && p.now.Sub(h.pulledAt) < timing.MaxRetry {
 			p.w.vouchedFor(h)
 		}
+	}
+	if wire.KindOf(b) == wire.KindAck {
+		p.noteWord(b)
 	}
 	if wire.KindOf(b) == wire.KindAck && len(p.guests) > 0 && !p.flushed {
 		p.checkReports(b)

@@ -80,8 +80,7 @@ func TestNoWitnessVouchesForADeafHostThatLacksAnEdit(t *testing.T) {
 	})
 }
 
-// checkVouch takes an agent's word for what it has acknowledged. This holds the leader to the same version, so that
-// a new witness, which still vouches for the fenced, counts towards no loss until it has fetched the fences.
+// A new witness, which still vouches for the fenced, counts towards no loss until it has fetched the fences.
 func TestANewWitnessThatLacksFencesCountsTowardsNoLoss(t *testing.T) {
 	scriptOn(t, sparing, func(w *world) {
 		lost, spared := w.spareAFence()
@@ -103,7 +102,7 @@ func TestANewWitnessThatLacksFencesCountsTowardsNoLoss(t *testing.T) {
 		case dead.Live() != nil || !slices.ContainsFunc(spared, w.seatedWithoutFences):
 			w.fail(Progress, "no witness lacks a fence of %s", old[2].name)
 		case len(dead.Sessions) == 0:
-			w.fail(TrueDirectory, "%s was written off on the word of witnesses that lack its fence", old[2].name)
+			w.fail(TrueDirectory, "%s was written off", old[2].name)
 		}
 	})
 }

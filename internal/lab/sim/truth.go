@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
@@ -32,6 +33,8 @@ type truth struct {
 	awaited [][]*host
 	// directories has one for each version.
 	directories []directory
+	words       map[witnessAt]word
+	channels    map[linkKeys]wire.Channel
 	// draining says that a drain has yet to uncordon its host.
 	draining bool
 }
@@ -76,6 +79,9 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 	panel := t.Ledger().Panel().ID
 	if c.Restore != nil && t.waiting[c.Request.Nonce] != nil { // and not a repeat of it
 		w.noteOpenHandovers()
+	}
+	if c.Rollout != nil {
+		w.checkLosses(c.Rollout.Losses)
 	}
 	result := t.Apply(c)
 	t.recordDirectory()

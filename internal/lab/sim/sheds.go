@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/host/agent"
+	"github.com/palisade-cloud/palisade/internal/lab/check"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
+)
+
+// leastLag is the second for which a tenant must have been behind before it is shed, on the fastest clock that is assumed.
+const leastLag = time.Second * 100 / 101
+
+// noteLags follows each update of the filter.
+func (m *machine) noteLags() {
+	s, err := m.filter.State()
+	m.w.must(err)
+	was := m.behindSince
+	m.behindSince = make(map[id.Tenant]record.Time, len(s.Behind))
+	for _, lag := range s.Behind {
+		since, already := was[lag.Tenant]
+		if !already {
+			since = m.w.now
+		}
+		m.behindSince[lag.Tenant] = since
+	}
+}
+
+// checkLags takes the tenants that a filter is about to drop. No fault but a wild clock excuses a shed that comes early.
+func (m *machine) checkLags(tenants []id.Tenant) {
+	for _, t := range tenants {
+		if since, behind := m.behindSince[t]; !behind || m.w.now.Sub(since) < leastLag && m.w.now > m.wildUntil {
+			m.w.reportOnce(check.NoNeedlessDrop, "%s sheds tenant %d, which has not been behind for a second", m.name, t)
+		}
+	}
+}
+
+// blameBacklogs takes the tenants that a filter is about to drop. Under slowPulls a stride is one change, so a tenant of which the host lacks several is too much for it.
+func (m *machine) blameBacklogs(tenants []id.Tenant) {
+	for _, t := range tenants {
+		s, err := m.filter.State()
+		m.w.must(err)
+		lacks := 0
+		for i := range m.w.rec.Changes {
+			if c := &m.w.rec.Changes[i]; id.Tenant(c.Tenant) == t && id.Version(c.Version) > s.Behind.HeadOf(t, s.Head) {
+				lacks++
+			}
+		}
+		if lacks > 1 {
+			m.w.blame(slowPulls, m.host, t)
+		}
+	}
+}
+
+// prepareSlowly notes the snapshots among some catchups, which slowLoads holds up for a time.
+func (p *process) prepareSlowly(catchups []agent.Catchup, takes time.Duration) {
+	if p.preparing == nil {
+		p.preparing = map[id.Tenant]record.Time{}
+	}
+	for _, k := range catchups {
+		if k.Table != nil {
+			p.preparing[k.Tenant] = p.now.Add(takes)
+		}
+	}
+}
+
+// blameSnapshots takes the tenants that a filter is about to drop. slowLoads explains only one whose own snapshot it is holding up just now.
+func (p *process) blameSnapshots(tenants []id.Tenant) {
+	for _, t := range tenants {
+		if p.now <= p.preparing[t] {
+			p.w.blame(slowLoads, p.host, t)
+		}
+	}
+}
+
+// blame lets a host's latest fault of a kind, if it has had one, explain the shedding of a tenant.
+func (w *world) blame(kind record.FaultKind, h *host, t id.Tenant) {
+	for i, f := range slices.Backward(w.rec.Faults) {
+		if f.Kind == kind && slices.Contains(f.Hosts, record.Host(h.id)) {
+			w.rec.Faults[i].Overwhelms = append(w.rec.Faults[i].Overwhelms, record.Tenant(t))
+			return
+		}
+	}
+}
