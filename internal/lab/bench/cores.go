@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/cli/local"
+	"github.com/palisade-cloud/palisade/internal/lab/fleet"
 )
 
 // share is the part of this machine that one kind of process runs on.
@@ -37,7 +38,7 @@ const (
 // layOut keeps a large fleet off the controllers' cores, as machines of its own would, with a worker of one thread for
 // each of its own. journal/measurements/host-apply.md compares other layouts.
 func (r *run) layOut(packed, keepers int) (l layout) {
-	all, fleet := allowedCores(), &r.spec.Fleet
+	all, fleet := fleet.AllowedCores(), &r.spec.Fleet
 	hostCores := len(all) * 5 / 8
 	apart := len(all) >= 16 && packed >= hostsPerBusyCore*hostCores && fleet.HostCores+fleet.ControllerCores == 0
 	reads := 0
@@ -83,17 +84,6 @@ func (l *layout) worker(i int) share {
 	return l.hosts
 }
 
-func allowedCores() (cores []int) {
-	var set unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &set) // fails only past 1,024 cores
-	for core := 0; len(cores) < set.Count(); core++ {
-		if set.IsSet(core) {
-			cores = append(cores, core)
-		}
-	}
-	return cores
-}
-
 // confine keeps a process that is yet to start, and its children, to the share.
 func (s share) confine(p *local.Process) *local.Process {
 	p.Env = append(p.Env, fmt.Sprint("GOMAXPROCS=", s.procs))
@@ -109,7 +99,7 @@ func (s share) enter() (left share) {
 	if s.cores == nil {
 		return share{}
 	}
-	left = share{allowedCores(), runtime.GOMAXPROCS(s.procs)}
+	left = share{fleet.AllowedCores(), runtime.GOMAXPROCS(s.procs)}
 	var set unix.CPUSet
 	for _, core := range s.cores {
 		set.Set(core)

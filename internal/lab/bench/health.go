@@ -16,8 +16,6 @@ const (
 	briefAbsence = 2 * time.Second
 	// convalescence is the longest that a host stays faulty after its fault, given a quorum.
 	convalescence = 5 * time.Second
-	// coldReturnEach takes its place, for each host, if so many return cold together that this gives more: 4,000 have 15 s.
-	coldReturnEach = 3750 * time.Microsecond
 )
 
 // recordFaults writes the faults, and what follows from them and the leases, into the record.
@@ -31,7 +29,7 @@ func (r *run) recordFaults(rec *record.Record, leases [][]fleet.Lease) {
 		for _, h := range f.hosts {
 			entry.Hosts = append(entry.Hosts, hostNumber(h))
 			if f.sickens(len(r.hosts)) {
-				rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: hostNumber(h), From: f.beginning, To: healthyAgain(f.undone, quorum.Add(f.convalescence()), leases[h])})
+				rec.Unhealthy = append(rec.Unhealthy, record.Span{Host: hostNumber(h), From: f.beginning, To: healthyAgain(f.undone, quorum.Add(convalescence), leases[h])})
 			}
 		}
 		rec.Faults = append(rec.Faults, entry)
@@ -78,14 +76,6 @@ func (f *injected) sickens(fleetSize int) bool {
 	default:
 		return true
 	}
-}
-
-// convalescence is how long the fault's hosts may take to get a lease, once it has ended and there is a quorum.
-func (f *injected) convalescence() time.Duration {
-	if losses[f.Kind] < fault.Memory {
-		return convalescence
-	}
-	return max(convalescence, time.Duration(len(f.hosts))*coldReturnEach)
 }
 
 // healthyAgain is when a host whose fault ended first held a new lease, or else the latest time for that.

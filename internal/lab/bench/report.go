@@ -43,6 +43,8 @@ type Report struct {
 	LongestStallS float64 `json:"longest_stall_s"`
 	// StalledS is how long, from the first phase on, the driver or some part was waiting for a core or a disk.
 	StalledS float64 `json:"stalled_s"`
+	// ProductStalledS is how long one was waiting for cores that the product had taken. That excuses nothing, and is no part of StalledS.
+	ProductStalledS float64 `json:"product_stalled_s"`
 	// TunnelOverflows counts the packets that found a host's socket full. It may explain a lost probe, but the checker knows nothing of it.
 	TunnelOverflows int `json:"tunnel_overflows"`
 

@@ -12,12 +12,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/lab/workload"
 )
 
-// stalls are the times at which the run's own processes could not run, on the driver's clock.
+// stalls are the times at which the run's own processes could not run, on the driver's clock. Those that the product caused are kept apart, and excuse nothing.
 type stalls struct {
 	workers         [][]record.Span
 	keepers, driver []record.Span
 	// elected says that there was an election after the load. If not, no stall deposed anyone.
-	elected bool
+	elected  bool
+	products []record.Span
 }
 
 // deposing is the shortest timeout for an election, less a heartbeat. A longer stall may cost a leader its office.
@@ -47,7 +48,7 @@ func (r *run) collectStalls(ctx context.Context, own *fleet.StallWatch, firstTer
 		return stalls{}, err
 	}
 	parts := slices.Concat(r.workers, r.kept())
-	all := make([][]record.Span, len(parts))
+	all := make([]fleet.Watched, len(parts))
 	err = forEach(ctx, len(parts), len(parts), func(ctx context.Context, i int) (err error) {
 		var clock remoteClock
 		if r.Listener != nil {
@@ -55,13 +56,45 @@ func (r *run) collectStalls(ctx context.Context, own *fleet.StallWatch, firstTer
 				return err
 			}
 		}
-		all[i], err = fleet.Call[[]record.Span](ctx, parts[i], "Stalls", fleet.None{})
-		for n, s := range all[i] {
-			all[i][n] = record.Span{From: conversion(clock.samples).local(s.From), To: conversion(clock.samples).local(s.To)}
+		all[i], err = fleet.Call[fleet.Watched](ctx, parts[i], "Stalls", fleet.None{})
+		local := conversion(clock.samples).local
+		for n, s := range all[i].Stalls {
+			all[i].Stalls[n] = record.Span{From: local(s.From), To: local(s.To)}
+		}
+		for n, reading := range all[i].Used {
+			all[i].Used[n].At = local(reading.At)
 		}
 		return err
 	})
-	return stalls{all[:len(r.workers)], slices.Concat(all[len(r.workers):]...), own.Stalls(), lastTerm > firstTerm}, err
+	s := r.sortStalls(append(all, own.Watched()))
+	s.elected = lastTerm > firstTerm
+	return s, err
+}
+
+// sortStalls takes what the workers, the keepers and the driver have seen, in that order.
+func (r *run) sortStalls(all []fleet.Watched) (s stalls) {
+	hosts := make([]int, len(r.workers))
+	for h := range r.spec.Fleet.Hosts {
+		hosts[r.workerOf(workload.HostIx(h))]++
+	}
+	for i, n := range hosts {
+		if n > crowded*all[i].SharedThreads {
+			all[i].Used = nil
+		}
+	}
+	for i, seen := range all {
+		machines, products := blame(seen, all)
+		s.products = append(s.products, products...)
+		switch {
+		case i < len(r.workers):
+			s.workers = append(s.workers, machines)
+		case i < len(all)-1:
+			s.keepers = append(s.keepers, machines...)
+		default:
+			s.driver = machines
+		}
+	}
+	return s
 }
 
 // recordStalls writes the stalls into the record. Two kinds are faults, which leave the run inconclusive: one that may have
@@ -145,5 +178,6 @@ func (r *Report) setStalls(s stalls, rec *record.Record) {
 	for _, stall := range slices.Concat(s.workers...) {
 		r.LongestStallS = max(r.LongestStallS, round(stall.To.Sub(stall.From).Seconds()))
 	}
+	r.ProductStalledS = round(length(within(s.products, rec.Start, rec.End)).Seconds())
 	r.StalledS = round(length(within(s.all(), rec.Start, rec.End)).Seconds())
 }

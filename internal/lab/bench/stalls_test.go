@@ -72,7 +72,7 @@ func TestOnlyItsOwnAgentsLongAbsenceExplainsALostLease(t *testing.T) {
 	} {
 		r := &run{spec: &workload.Spec{}, parts: parts{workers: make([]*fleet.Remote, 2)}, faults: c.faults}
 		rec := &record.Record{Timing: record.Promised(2), Lapses: []record.Span{{Host: 1, From: 10 * second, To: 13 * second}}}
-		r.recordStalls(rec, stalls{[][]record.Span{c.own, c.others}, nil, c.others, true}, make([][]fleet.Lease, 2))
+		r.recordStalls(rec, stalls{[][]record.Span{c.own, c.others}, nil, c.others, true, nil}, make([][]fleet.Lease, 2))
 		if (len(rec.Faults) == 1) != c.explained || len(rec.Unhealthy) != len(rec.Faults) {
 			t.Errorf("%s: faults %v, unhealthy %v", name, rec.Faults, rec.Unhealthy)
 		}

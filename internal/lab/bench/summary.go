@@ -83,6 +83,9 @@ func (r *Report) WriteSummary(w io.Writer) {
 	if r.StalledS > 0 {
 		fmt.Fprintf(w, "the driver or a part waited for a core or a disk for %.2f s\n", r.StalledS)
 	}
+	if r.ProductStalledS > 0 {
+		fmt.Fprintf(w, "the product itself filled the cores for %.2f s, which excuses nothing\n", r.ProductStalledS)
+	}
 	if r.LongestStallS >= 1 {
 		fmt.Fprintf(w, "a worker could not run for %.1f s; its hosts lose their leases from %v on\n", r.LongestStallS, timing.Lease-timing.Renew)
 	}

@@ -182,6 +182,7 @@ func (k *Keeper) Impose(all fault.Conditions, _ *None) error {
 		if err := k.process.Start(); err != nil {
 			return err
 		}
+		k.watch.product.Store(int64(k.process.PID()))
 		if all.PacketLoss > 0 {
 			if err := fault.LoseAtServer(k.ctx, k.process.PID(), all.ControllerAddrs[k.index].Port(), all.PacketLoss); err != nil {
 				return errors.Join(fmt.Errorf("fleet.loss_percent: %w", err), k.process.Err())

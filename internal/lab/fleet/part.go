@@ -23,7 +23,7 @@ import (
 )
 
 // Protocol is the version of the calls between a driver and its parts.
-const Protocol = 4
+const Protocol = 5
 
 // Now reads the monotonic clock that all processes of a machine share.
 func Now() record.Time {
@@ -88,8 +88,8 @@ func (*Common) Clock(_ None, now *record.Time) error {
 }
 
 // Stalls tells when the part could not run, on its own clock.
-func (c *Common) Stalls(_ None, stalls *[]record.Span) error {
-	*stalls = c.watch.Stalls()
+func (c *Common) Stalls(_ None, seen *Watched) error {
+	*seen = c.watch.Watched()
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
 	"runtime"
 	"runtime/pprof"
 	"sync"
@@ -70,6 +71,7 @@ func NewWorker(dir string, address netip.Addr, kernel bool, log *slog.Logger) *W
 	w.watch = new(StallWatch)
 	if !kernel {
 		w.watch = WatchStalls(w.ctx)
+		w.watch.product.Store(int64(os.Getpid()))
 	}
 	return w
 }
