@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,9 +28,15 @@ type writer struct {
 	InDoubt           bool   // a write got no verdict; so does this
 }
 
+// floodReport is what the flood's process prints.
+type floodReport struct {
+	Writers []writer
+	Bulk    map[string]*bulkTally
+}
+
 func firstName(writer int) string { return fmt.Sprint("w", writer) }
 
-// unleash has a new tenant, with a VM beside each of the others, write as fast as it can and heed no 429,
+// unleash has a new tenant, with a VM beside each of the others, write and read as fast as it can and heed no 429,
 // while its VMs open flows without end.
 // The flood comes from a process of its own, so that it does not delay the audit's time stamps.
 func (a *audit) unleash(ctx context.Context) error {
@@ -42,13 +49,17 @@ func (a *audit) unleash(ctx context.Context) error {
 	for i := range floodWriters {
 		edits = append(edits, client.Edit{CreateGroup: &client.GroupSpec{Name: firstName(i)}})
 	}
+	joined := []client.GroupID{"w0", "w2", "w4", "w6", "default"}
+	for i := range bulkGroups {
+		edits, joined = append(edits, client.Edit{CreateGroup: &client.GroupSpec{Name: string(bulkGroup(i))}}), append(joined, bulkGroup(i))
+	}
 	edits = append(edits, client.Edit{AddRule: &client.AddRule{Group: "default", Rule: client.Rule{Direction: client.Ingress, Protocol: client.UDP, PeerGroup: "default"}}})
 	if _, err := api.Change(ctx, edits); err != nil {
 		return err
 	}
 	var guests []guest
 	for i := 1; i < len(a.hosts); i += 2 {
-		spec := &client.VMSpec{Name: a.hosts[i].name, Host: client.HostID(a.hosts[i].name), Groups: []client.GroupID{"w0", "w2", "w4", "w6", "default"}}
+		spec := &client.VMSpec{Name: a.hosts[i].name, Host: client.HostID(a.hosts[i].name), Groups: joined}
 		switch made, err := api.Change(ctx, []client.Edit{{CreateVM: spec}}); {
 		case err == nil:
 			guests = append(guests, guest{Tenant: unrecorded, VM: spec.Name, Host: spec.Name, Address: netip.MustParseAddr(made.Results[0].Address)})
@@ -64,18 +75,19 @@ func (a *audit) unleash(ctx context.Context) error {
 		}
 	}
 	token, err1 := a.operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: made.ID})
-	self, err2 := os.Executable()
-	if err := errors.Join(err1, err2); err != nil {
+	bulkToken, err2 := a.operator.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant, Tenant: made.ID})
+	self, err3 := os.Executable()
+	if err := errors.Join(err1, err2, err3); err != nil {
 		return err
 	}
 	cmd := exec.Command(self, "run-away")
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "PALISADE_TOKEN="+token.Secret)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "PALISADE_TOKEN="+token.Secret, "BULK_TOKEN="+bulkToken.Secret)
 	text, err := output(cmd)
 	if err != nil {
 		return err
 	}
-	var writers []writer
-	if err := json.Unmarshal([]byte(text), &writers); err != nil {
+	var flood floodReport
+	if err := json.Unmarshal([]byte(text), &flood); err != nil {
 		return err
 	}
 	if _, err := api.Change(ctx, cleanUp); err != nil {
@@ -83,7 +95,9 @@ func (a *audit) unleash(ctx context.Context) error {
 	}
 	groups, err := client.All(api.Groups(ctx))
 	if err == nil {
-		a.note(func(r *record) { r.Answers = append(r.Answers, floodAnswers(writers, groups)...) })
+		a.note(func(r *record) {
+			r.Answers = slices.Concat(r.Answers, floodAnswers(flood.Writers, groups), bulkAnswers(flood.Bulk))
+		})
 	}
 	return err
 }
@@ -120,7 +134,7 @@ func floodAnswers(writers []writer, groups []client.Group) (answers []answer) {
 	return answers
 }
 
-// runAway is the flood's process. It prints its writers.
+// runAway is the flood's process.
 func runAway() error {
 	cfg, err := operatorConfig()
 	if err != nil {
@@ -131,13 +145,19 @@ func runAway() error {
 	if err != nil {
 		return err
 	}
+	cfg.Token = os.Getenv("BULK_TOKEN") // with connections of its own, or it would stand behind the writers
+	bulk, err := client.New(cfg)
+	if err != nil {
+		return err
+	}
 	writers, until := make([]writer, floodWriters), time.Now().Add(long)
 	var all sync.WaitGroup
 	for i := range writers {
 		all.Go(func() { writers[i].flood(api.Tenant(client.Self), i, until) })
 	}
+	tallies := floodInBulk(bulk.Tenant(client.Self), until)
 	all.Wait()
-	return json.NewEncoder(os.Stdout).Encode(writers)
+	return json.NewEncoder(os.Stdout).Encode(floodReport{writers, tallies})
 }
 
 // flood also swaps the group's rule if the writer's number is even. That is a revocation, and work for the hosts.
