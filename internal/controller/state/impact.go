@@ -178,7 +178,7 @@ func (s *scale) add(covered bool) { s.Narrows, s.Grants = s.Narrows || covered, 
 func (s *scale) emptiesGroup() { s.altersUnnamed(2 * s.RulesPerGroup) }
 
 func (s *scale) altersAllRules() {
-	const withheldPerEdit = 4
+	const withheldPerEdit = 2 // So many ops can also make the ledger encode the whole table anew.
 	if !s.withholds {
 		s.withholds = true
 		s.list(s.Rules / withheldPerEdit)
