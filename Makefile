@@ -1,7 +1,7 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
-.PHONY: build test test-race test-alone test-excess test-qemu test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade test-rolling next-patch old-releases test-known clean
+.PHONY: build test test-race test-alone test-excess test-qemu test-ledgers test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade test-rolling next-patch old-releases test-known clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -64,6 +64,10 @@ audit: build
 	go run ./audit $(AUDIT_FLAGS)
 audit-guests: build bin/guest.qcow2
 	go run ./audit --guests bin/guest.qcow2 $(AUDIT_FLAGS)
+
+# The short form of audit-guests, which needs no quiet machine.
+test-ledgers: AUDIT_FLAGS = --untimed --seed 1 --faults 'store-|patched|none.host-shut-down'
+test-ledgers: audit-guests
 
 # Outside tools judge the alert rules and the OpenAPI document. promtool comes with Prometheus.
 check-api:

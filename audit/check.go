@@ -152,7 +152,6 @@ func check(r *record) *verdict {
 		c.expect(a.Promise, a.Got == a.Want, func() string { return fmt.Sprintf("%s: got %q, want %q", a.What, a.Got, a.Want) })
 	}
 	if r.Peers != nil {
-		c.promises = guestPromises
 		c.realGuests()
 	} else {
 		c.access()

@@ -20,11 +20,16 @@ const (
 	snapshotsTrue   = "a snapshot is one instant"
 	disksGrow       = "a disk grows at once"
 	operationsWork  = "no fault, no failure"
+	operationsEnd   = "every operation ends"
+	drainsEmpty     = "a drain empties its host"
 	nothingLeft     = "nothing is left behind"
 )
 
-var guestPromises = []string{writesKept, oneCopy, keepsRunning, movesArrive, connectionsKept, snapshotsTrue, disksGrow, operationsWork, nothingLeft,
-	oneFirewall, idempotent, recovers}
+var (
+	// untimedPromises hold however slow the machine is.
+	untimedPromises = []string{writesKept, oneCopy, keepsRunning, movesArrive, drainsEmpty, snapshotsTrue, disksGrow, operationsEnd, nothingLeft, recovers}
+	guestPromises   = slices.Concat(untimedPromises, []string{connectionsKept, operationsWork, oneFirewall, idempotent})
+)
 
 const (
 	sectorsPerMiB  = 2048
@@ -35,12 +40,13 @@ const (
 type life struct {
 	reports    []report // but for those from the gate
 	operations []*operation
+	run        *record
 }
 
 // lifeOf leaves out a report that a later one overtook, as happens when TCP sends it again after its host was dark.
 // It keeps one that comes twice, repeats an entry or tells of a flaw, since no delay explains those.
 func (c *checker) lifeOf(vm string) life {
-	l := life{operations: slices.DeleteFunc(slices.Clone(c.Operations), func(o *operation) bool { return o.VM != vm })}
+	l := life{run: c.record, operations: slices.DeleteFunc(slices.Clone(c.Operations), func(o *operation) bool { return o.VM != vm })}
 	newest, heard := map[string]int{}, map[report]bool{}
 	for _, r := range c.Reports {
 		if r.VM != vm || r.Kind == passedGate {
@@ -77,6 +83,19 @@ func (l life) underWay(from, to instant) []*operation {
 // hosts lists those on which the guest may have been between two times.
 func (l life) hosts(from, to instant) []string {
 	before, _ := l.around(from, to, flushed, readLedger)
+	if slices.ContainsFunc(l.run.Faults, func(f *fault) bool { return l.drainedBy(f, before, to) }) {
+		return l.run.Hosts
+	}
+	return l.hostsSince(before, to)
+}
+
+// drainedBy reports whether a fault may have moved the guest between a report and some time.
+func (l life) drainedBy(f *fault, before report, to instant) bool {
+	return f.Drains && f.overlaps(before.At, to, 0) && f.touches(l.hostsSince(before, to)...)
+}
+
+// hostsSince lists that of a report, and the targets of the guest's own moves from then on.
+func (l life) hostsSince(before report, to instant) []string {
 	hosts := []string{before.Host}
 	for _, o := range l.underWay(before.At, to) {
 		hosts = append(hosts, o.Target)
@@ -85,6 +104,10 @@ func (l life) hosts(from, to instant) []string {
 }
 
 func (c *checker) realGuests() {
+	c.promises = guestPromises
+	if c.Untimed { // A slow machine may not get to every kind of operation.
+		c.promises, c.optional = untimedPromises, []string{snapshotsTrue, disksGrow}
+	}
 	for _, vm := range slices.Sorted(maps.Keys(c.Peers)) {
 		own, peer := c.lifeOf(vm), c.lifeOf(c.Peers[vm])
 		c.ledger(own)
@@ -149,6 +172,9 @@ func (l life) isOfSnapshot(id client.SnapshotID, r report) bool {
 			return false
 		}
 		before, after := l.around(o.Asked, o.Done, flushed, readLedger)
+		if l.run.Untimed { // That report may have been long on its way.
+			after, _ = l.around(o.Settled, o.Settled, flushed, readLedger)
+		}
 		return r.Flaws == 0 && before.Number <= r.Number && r.Number <= after.Number
 	})
 }
@@ -163,9 +189,10 @@ func (c *checker) operation(l life, o *operation) {
 		concerned := f.touches(l.hosts(o.Asked, o.Done)...) || o.Kind == deleteSnapshot || o.Kind == reimport && f.Controllers
 		return concerned && f.Start <= o.Done && o.Asked <= f.Healthy
 	})
+	c.expect(operationsEnd, !o.Unanswered, why)
 	if hindered {
 		c.figures["operations that met a fault of their hosts"]++
-	} else {
+	} else if o.Kind != panicInMove {
 		c.expect(operationsWork, o.Error == "", why)
 	}
 	if o.Error != "" {
@@ -174,7 +201,8 @@ func (c *checker) operation(l life, o *operation) {
 	}
 	c.figures[fmt.Sprint("done: ", o.Kind)]++
 	if o.Target != "" {
-		c.expect(movesArrive, after.Host == o.Target, why)
+		movedOn := c.anyFault(func(f *fault) bool { return f.Drains && f.overlaps(o.Asked, o.Settled, 0) && f.touches(o.Target) })
+		c.expect(movesArrive, after.Host == o.Target || movedOn, why)
 	}
 	if o.Kind == grow {
 		c.expect(disksGrow, after.Sectors == o.DiskMiB*sectorsPerMiB, why)

@@ -99,6 +99,13 @@ func TestRealGuestsAreHeldToTheirLedgers(t *testing.T) {
 			r.Faults = []*fault{{Hosts: []string{faulty}, Start: 19 * second, End: 21 * second}}
 		}
 	}
+	drainedBeside := func(host string, doctor func(*record)) func(*record) {
+		return func(r *record) {
+			doctor(r)
+			r.Faults = []*fault{{Hosts: []string{host}, Drains: true, Start: 19 * second, End: 61 * second}}
+		}
+	}
+	elsewhere := func(r *record) { r.Operations[itsMove].Target = "host2" }
 	tryDoctorings(t, guestSample, doctorings{
 		"nothing":                      {func(*record) {}, nil},
 		"a power cut":                  {rebooted(0, "host1"), nil},
@@ -114,7 +121,11 @@ func TestRealGuestsAreHeldToTheirLedgers(t *testing.T) {
 		"a snapshot at its end":        {restoredWith(1), nil},
 		"a snapshot from after":        {restoredWith(2), []string{snapshotsTrue}},
 		"a restore does nothing":       {restoredWith(70), []string{snapshotsTrue}},
-		"a move goes elsewhere":        {func(r *record) { r.Operations[itsMove].Target = "host2" }, []string{movesArrive}},
+		"a move goes elsewhere":        {elsewhere, []string{movesArrive}},
+		"as its target is drained":     {drainedBeside("host2", elsewhere), nil},
+		"as its source is drained":     {drainedBeside("host0", elsewhere), []string{movesArrive}},
+		"a drain restarts a guest":     {drainedBeside("host1", rebooted(0)), []string{keepsRunning}},
+		"a move has no answer":         {func(r *record) { r.Operations[itsMove].Unanswered = true }, []string{operationsEnd}},
 		"a move ends a connection":     {altered(21*second, forever, func(got *report) { got.Number++ }, heardPeer), []string{connectionsKept}},
 		"a move stalls a connection":   {stalled, []string{connectionsKept}},
 		"and a host lost its records":  {endedBeside(fault{Forgets: true}), nil},

@@ -48,7 +48,7 @@ func (c *checker) dateQuorums() {
 		if !c.anyFault(func(g *fault) bool {
 			return g != f && g.Outage && g.overlaps(f.Majority, f.Majority+healing, 0) && g.End > f.End
 		}) {
-			c.expect(recovers, seen <= f.Majority+healing, func() string { return fmt.Sprintf("no quorum in time after %s at %v", f.Kind, f.Start) })
+			c.expect(recovers, seen <= f.Majority+healing || c.Untimed, func() string { return fmt.Sprintf("no quorum in time after %s at %v", f.Kind, f.Start) })
 			c.longest("time from a majority to a quorum", seen-f.Majority)
 		}
 		quorum := min(seen, f.Majority+electing)

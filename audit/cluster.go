@@ -19,10 +19,12 @@ import (
 )
 
 const (
-	hostCount = 7                // two more than the witnesses
-	pool      = "10.64.0.0/26"   // It holds both private pools.
-	patience  = 45 * time.Second // for a cluster with no fault on it to become healthy
+	hostCount = 7              // two more than the witnesses
+	pool      = "10.64.0.0/26" // It holds both private pools.
 )
+
+// patience is for a cluster with no fault on it to become healthy. With --untimed it only ends a run that hangs.
+var patience = 45 * time.Second
 
 type cluster struct {
 	palisade, dir      string
@@ -57,7 +59,7 @@ func (c *cluster) build(ctx context.Context, controllers int, helpers net.Addr) 
 			if i == zoneCount { // One zone has half of the voters, so the status fails until the next has joined.
 				return nil
 			}
-			return run(c.palisade, "status", "--wait", "1m")
+			return run(c.palisade, "status", "--wait", max(time.Minute, patience).String())
 		}
 		if err := each([]*machine{m}, (*machine).powerOn, enrol, (*machine).mountDisk, (*machine).start, wait); err != nil {
 			return err
@@ -66,7 +68,11 @@ func (c *cluster) build(ctx context.Context, controllers int, helpers net.Addr) 
 	if err := run(c.palisade, "controller", "list", "--save"); err != nil {
 		return err
 	}
-	for i := range hostCount {
+	hosts := hostCount
+	if *untimed {
+		hosts = guestCount // so that most faults meet a guest
+	}
+	for i := range hosts {
 		m := c.machine("host", i, 11, "agent")
 		m.helper = []string{self, "--palisade", c.palisade, "--driver", helpers.String(), "--name", m.name, "--dir", m.dir, "helper"}
 		c.hosts = append(c.hosts, m)
@@ -145,6 +151,9 @@ func (c *cluster) connect() error {
 	cfg, err := operatorConfig()
 	if err != nil {
 		return err
+	}
+	if *untimed {
+		cfg.RetryFor = patience
 	}
 	if c.operator, err = client.New(cfg); err != nil {
 		return err

@@ -199,8 +199,8 @@ var hostFaults = []faultKind{
 	ofHosts(fault{Kind: "host-shut-down", Silent: true, PowerOff: true, Clean: true}, shutDown),
 }
 
-// deal pairs the faults for one pass through the controllers' deck, so that each of the hosts' comes up too, and each of a zone.
-func deal(rng *rand.Rand) (rounds [][2]faultKind) {
+// deal pairs the faults for one pass through the controllers' deck, so that each of the hosts' comes up too, and mixes in some whole rounds.
+func deal(rng *rand.Rand, whole [][2]faultKind) (rounds [][2]faultKind) {
 	var deck []faultKind
 	for _, i := range rng.Perm(len(controllerFaults)) {
 		c := controllerFaults[i]
@@ -216,7 +216,7 @@ func deal(rng *rand.Rand) (rounds [][2]faultKind) {
 			rounds, deck = append(rounds, [2]faultKind{c, deck[0]}), deck[1:]
 		}
 	}
-	for _, round := range zoneFaults {
+	for _, round := range whole {
 		rounds = slices.Insert(rounds, rng.IntN(len(rounds)), round)
 	}
 	return rounds
@@ -226,7 +226,7 @@ func deal(rng *rand.Rand) (rounds [][2]faultKind) {
 func (a *audit) inflictFaults(ctx context.Context, rng *rand.Rand, only *regexp.Regexp, period time.Duration) error {
 	until := now() + period
 	for misses := 0; misses < 1000; misses++ {
-		rounds := slices.DeleteFunc(deal(rng), func(round [2]faultKind) bool {
+		rounds := slices.DeleteFunc(deal(rng, slices.Concat(zoneFaults, a.guestFaults(ctx))), func(round [2]faultKind) bool {
 			return !only.MatchString(round[0].Kind+"+"+round[1].Kind) || round[0].Overload && *guestImage != "" // A runaway's VMs are namespaces.
 		})
 		for _, round := range rounds {
@@ -253,6 +253,9 @@ func (a *audit) playRound(ctx context.Context, rng *rand.Rand, round [2]faultKin
 	}
 	hosts, few, victims := slices.Clone(a.hosts), len(controllers)/2, 1+rng.IntN(2)
 	rng.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	if round[1].Drains {
+		victims = 1
+	}
 	if round[1].Mass { // A majority of the witnesses stays up.
 		status, err := a.operator.Status(ctx)
 		if err != nil {

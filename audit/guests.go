@@ -32,9 +32,10 @@ type report struct {
 	VM, Boot string
 	Kind     reportKind
 	Number   int
-	Flaws    int // entries of the ledger that are not in their place
-	Sectors  int // of its disk
-	Serial   int // counts the reports about the ledger in one boot
+	Flaws    int     // entries of the ledger that are not in their place
+	Sectors  int     // of its disk
+	Serial   int     // counts the reports about the ledger in one boot
+	Cue      instant // the audit's time as the guest had last heard it, so the report is of a later moment
 	At       instant
 	Host     string // whose NAT address it came from
 }
@@ -46,6 +47,14 @@ const (
 	readLedger reportKind = "read"      // this many entries, from the disk itself; each boot begins with one
 	heardPeer  reportKind = "connected" // the peer has just answered on the connection with this number
 	passedGate reportKind = "passed"    // a port that opens and closes, after the time that is the number
+)
+
+// A mischief is how a guest is told to misbehave, until its next boot.
+type mischief string
+
+const (
+	panicNow mischief = "panic"
+	deafen   mischief = "deafen" // to the power button
 )
 
 // runGuests keeps real guests writing, moving and being restored while the cluster is injured.
@@ -63,22 +72,25 @@ func (a *audit) runGuests(injure func(context.Context, *rand.Rand) error) error 
 		return err
 	}
 	load, stop := context.WithCancel(ctx)
-	for _, k := range keepers {
+	for i, k := range keepers {
 		k.rng = fork()
-		a.work.Go(func() { a.succeeds("the work on "+string(k.vm), k.keepBusy(ctx, load)) })
+		first := [guestCount]operationKind{liveMove, takeSnapshot, panicInMove, deafMove}[i]
+		a.work.Go(func() { a.succeeds("the work on "+string(k.vm), k.keepBusy(ctx, load, first)) })
 	}
 	for i := range a.controllers {
 		rng := fork()
 		a.work.Go(func() { a.watchLeader(load, i, rng) })
 	}
-	a.work.Go(func() { a.swingGate(ctx, load, t) })
+	if !*untimed {
+		a.work.Go(func() { a.swingGate(ctx, load, t) })
+	}
 	a.note(func(r *record) { r.Loaded = now() })
 	err = injure(ctx, fork())
 	stop()
 	a.note(func(r *record) { r.Ended = now() })
 	defer time.AfterFunc(guestPatience+2*patience, giveUp).Stop()
 	a.work.Wait()
-	return errors.Join(err, a.tryLeftovers(ctx, keepers[0].api))
+	return errors.Join(err, a.tryLeftovers(ctx, keepers[0].api), a.tryRestore(ctx, fork(), keepers))
 }
 
 func (a *audit) repository() string { return filepath.Join(a.dir, "snapshots") }
@@ -106,17 +118,19 @@ func (a *audit) takeReport(conn net.Conn) {
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(long)) // A guest that moves leaves its connection open.
 	var got report
-	if _, err := fmt.Fscanln(conn, &got.VM, &got.Boot, &got.Kind, &got.Number, &got.Flaws, &got.Sectors, &got.Serial); err != nil {
+	if _, err := fmt.Fscanln(conn, &got.VM, &got.Boot, &got.Kind, &got.Number, &got.Flaws, &got.Sectors, &got.Serial, &got.Cue); err != nil {
 		return
 	}
 	if i := slices.IndexFunc(a.hosts, func(m *machine) bool { return m.address == addrPort(conn.RemoteAddr()).Addr().String() }); i >= 0 {
 		got.Host = a.hosts[i].name
 	}
+	var reply string
 	a.note(func(r *record) {
 		got.At = now()
+		reply = fmt.Sprintln(int64(got.At), a.fills, a.orders[got.VM])
 		r.Reports = append(r.Reports, got)
 	})
-	fmt.Fprintln(conn, int64(got.At))
+	fmt.Fprint(conn, reply)
 }
 
 // bootGuests makes a ring of guests, of which each keeps a connection to the next. The first two have floating addresses, and use them for that.
@@ -139,7 +153,7 @@ func (a *audit) bootGuests(ctx context.Context, t *tenant) (keepers []*keeper, e
 		if i == 0 {
 			peer = floating.Results[1].Address
 		}
-		settings := fmt.Sprintf("#!/bin/sh\nvm=%s peer=%s audit=%s reports=%s gate=%s\n", name, peer, router, reportPort, gatePort)
+		settings := fmt.Sprintf("#!/bin/sh\nvm=%s peer=%s audit=%s reports=%s gate=%s untimed=%t\n", name, peer, router, reportPort, gatePort, *untimed)
 		edits = append(edits, client.Edit{CreateVM: &client.VMSpec{Name: name, Image: "ledger", MemoryMiB: 192, DiskMiB: firstDiskMiB,
 			Groups: []client.GroupID{"red", gateGroup}, UserData: settings + ledgerScript}})
 		if i < len(floating.Results) {
@@ -147,7 +161,7 @@ func (a *audit) bootGuests(ctx context.Context, t *tenant) (keepers []*keeper, e
 		}
 		keepers = append(keepers, &keeper{audit: a, vm: client.VMID(name), diskMiB: firstDiskMiB, api: api})
 	}
-	a.note(func(r *record) { r.Peers = peers })
+	a.note(func(r *record) { r.Peers, r.Untimed = peers, *untimed })
 	if c := a.write(ctx, t, edits, nil); c.Version == 0 {
 		return nil, fmt.Errorf("cannot make the guests: %s", c.Refused)
 	}

@@ -183,7 +183,11 @@ func (m *machine) execute(args ...string) error {
 }
 
 func (m *machine) stopGuests() error {
-	return m.execute(m.command[0], "agent", "stop-guests", "--dir", m.dir)
+	err := m.execute(m.command[0], "agent", "stop-guests", "--dir", m.dir)
+	if *untimed { // It fails if a guest takes too long.
+		return nil
+	}
+	return err
 }
 
 func (m *machine) pause() error  { return m.daemon.Process.Signal(unix.SIGSTOP) }

@@ -29,6 +29,7 @@ var (
 	duration   = flag.Duration("duration", 0, "how long to start new faults; by default each comes once, and --listen lasts 8 minutes")
 	faults     = flag.String("faults", "", "a regular expression: only the pairs, named as in leader-paused+host-cut, that match")
 	guestImage = flag.String("guests", "", "audit disks, moves and snapshots instead, on QEMU hosts, with the test guest in this `file`")
+	untimed    = flag.Bool("untimed", false, "with --guests, judge nothing that a busy machine could break")
 	recheck    = flag.String("check", "", "check this saved `record`, and run nothing")
 	told       = flag.String("with", "", "with --check, a JSON `file` that lists the faults which someone else caused")
 	listen     = flag.String("listen", "", "build and injure nothing: load the cluster of $PALISADE_CONFIG, whose hosts' helpers call at this `IP:PORT`")
@@ -49,9 +50,11 @@ type audit struct {
 	live        []*sockets       // replaced or appended to, never overwritten
 	links       map[string]*link // by host
 	handles     []*sockets
-	queries     []chan resolution // by tag
-	untaggedAt  map[string]int    // arrivals, by VM
-	lastRefusal string            // why a helper last failed to enter a VM
+	queries     []chan resolution   // by tag
+	untaggedAt  map[string]int      // arrivals, by VM
+	orders      map[string]mischief // by real guest
+	fills       int                 // how often stores have been filled
+	lastRefusal string              // why a helper last failed to enter a VM
 }
 
 func (a *audit) note(f func(*record)) {
@@ -69,6 +72,9 @@ func (a *audit) succeeds(what string, err error) { a.answer(recovers, what, "<ni
 
 func main() {
 	flag.Parse()
+	if *untimed {
+		patience = guestPatience
+	}
 	var err error
 	switch {
 	case flag.Arg(0) == "hand-over":
@@ -125,7 +131,7 @@ func judge(path string) error {
 }
 
 func newAudit() *audit {
-	return &audit{record: record{Format: recordFormat, Began: began}, links: map[string]*link{}, untaggedAt: map[string]int{}}
+	return &audit{record: record{Format: recordFormat, Began: began}, links: map[string]*link{}, untaggedAt: map[string]int{}, orders: map[string]mischief{}}
 }
 
 // observe loads a cluster on other machines, and leaves the record to be judged with the list of its faults.

@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-const recordFormat = 6
+const recordFormat = 7
 
 // instant is the time since the audit began. One process takes every stamp, on
 // one monotonic clock: before an action starts, and after its result is seen.
@@ -55,6 +55,7 @@ type record struct {
 	Placements       [][]placement
 
 	// A run with real guests has these, and few of the above.
+	Untimed    bool              // the machine may be too busy for leases and moves to keep their time
 	Peers      map[string]string // to whom each keeps a connection
 	Reports    []report          // in order
 	Operations []*operation
@@ -184,6 +185,7 @@ type fault struct {
 	Zone              bool     // its hosts are a whole zone, whose controllers fail with them
 	Forgets           bool     // its hosts lose their records of flows
 	PowerOff          bool     // its hosts lose their VMs
+	Drains            bool     // it moves guests to any host
 	Clean             bool     // its machines are shut down as the manual says
 	Mass              bool     // it has so many hosts that they would get patience if they showed life
 	Flush             bool     // it removes the host's own forwarding and NAT, so it is not harmless to traffic with the outside
