@@ -92,3 +92,19 @@ func TestARestoreRemembersKeptDisksButNotTheirForce(t *testing.T) {
 	f.refused(Command{RemoveHost: h}, CodeInUse, "still keeps")
 	equal(t, "a later guest's power is cut", forced(), false)
 }
+
+func TestADrainFailsWhileAGuestMayRunOnAKeptDisk(t *testing.T) {
+	f, _, later := restoredMove(t)
+	drain := func(want string) {
+		t.Helper()
+		result := f.must(Command{DrainHost: &DrainHost{Host: later.Host, Maintenance: true}})
+		f.outcomeHas(result.Version, want)
+		equal(t, "its answer looks for a failure", result.WaitsForVMs, want != "done")
+	}
+	drain("has yet to say")
+	f.survey(later.Host, folderOf(later, 2))
+	f.reportDisk(later, vm.DiskStatus{Condition: vm.DiskPresent, Signs: vm.Occupied})
+	drain("disk cut-power " + later.ID.String())
+	f.survey(later.Host, folderOf(later, 3))
+	drain("done")
+}

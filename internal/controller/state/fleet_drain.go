@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 func (w *write) drainHost(h *host, c *DrainHost) *Error {
@@ -101,6 +102,24 @@ func (w *write) awaitDrain(h *host) {
 	for _, t := range w.result.Affected {
 		w.follow(t)
 	}
+	if failure := w.strayGuestOn(h); failure != nil && w.holds(revision.MaintenanceHolds) {
+		w.storeOperation(operation{Version: w.version, Tenant: id.Fleet, Failure: failure})
+		w.forgetFailures(id.Fleet)
+		w.result.WaitsForVMs = true
+	}
+}
+
+// strayGuestOn returns the failure of a drain whose host may run a guest that no VM has. Its disk may be the newest that there is.
+func (s *State) strayGuestOn(h *host) *Failure {
+	if s.owesCensus(h) {
+		return &Failure{Why: fmt.Sprintf("host %s has yet to say whether it runs a guest that the restored backup lacks; drain it again once it has rejoined with its store, or is declared off", h.Name)}
+	}
+	for _, d := range h.disks.Values() {
+		if d.Signs.Has(vm.Occupied) && d.State == vm.DiskKept && !s.ledger.Host(h.ID).Off {
+			return &Failure{d.VM, fmt.Sprintf("host %s still runs a guest on the kept disk %s; drain it again once that has shut down, or after `palisade disk cut-power %[2]s`", h.Name, d.ID)}
+		}
+	}
+	return nil
 }
 
 // isStillArriving reports whether a VM that has left a host has yet to start, or to be enforced, where it went.

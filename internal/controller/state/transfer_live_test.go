@@ -230,3 +230,11 @@ func TestOnlyTheOperatorLetsAGivenUpDiskBootAfterARestore(t *testing.T) {
 	f.must(accept)
 	equal(t, "at the operator's word", f.departure(f.disk("db")), vm.Departure{Reclaim: true})
 }
+
+func TestAStopSaysThatItsGuestHasLeftForADeadHost(t *testing.T) {
+	f, _, to, _ := handoverFixture(t)
+	stop := f.change(Edit{StopVM: &VMRef{Name: "db"}}).Version
+	f.decided(f.disk("db"), true)
+	f.lose(to)
+	f.outcomeHas(stop, "handed to a host that is down")
+}

@@ -69,7 +69,7 @@ func (d *decision) decideDisks() {
 		case d.mayDelete(&folder) && !folder.Attached:
 			d.do(Action{Task: Delete, Disk: folder.Disk})
 		case d.want.Disk(folder.Disk) == nil && !folder.Blank:
-			stray := condition(&vm.DiskSpec{ID: folder.Disk}, &folder)
+			stray := d.status(&vm.DiskSpec{ID: folder.Disk, State: vm.DiskKept}, &folder)
 			stray.Stray, stray.Tenant, stray.VM = true, folder.Tenant, folder.VM
 			stray.MayHaveRun = folder.Generation != 1 || folder.Attached || folder.InRun
 			d.Disks, d.Store.Census = append(d.Disks, stray), 0
@@ -94,7 +94,7 @@ func (d *decision) decideDisk(disk *vm.DiskSpec) {
 		d.Disks = append(d.Disks, vm.DiskStatus{ID: disk.ID, Condition: vm.DiskReserved, SizeMiB: folder.SizeMiB, BaseMiB: folder.BaseMiB})
 	case disk.State == vm.DiskClaimed && folder != nil && empty:
 	default:
-		d.Disks = append(d.Disks, condition(disk, folder))
+		d.Disks = append(d.Disks, d.status(disk, folder))
 		d.answerRecall(disk)
 		spec := d.want.Spec(disk.VM)
 		if !empty && !folder.Attached && spec != nil && spec.Disk == disk.ID && d.isInPlace(spec) {
@@ -138,6 +138,15 @@ func (d *decision) withDiskFault(spec *vm.Spec, phase vm.Phase, reason string) (
 		return phase, cmp.Or(reason, fault)
 	}
 	return phase, reason
+}
+
+// status is condition, and also says whether a guest runs on a kept disk.
+func (d *decision) status(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
+	status := condition(disk, folder)
+	if disk.State == vm.DiskKept && folder != nil && folder.Attached && d.listed[folder.VM].Phase == vm.Running {
+		status.Signs |= vm.Occupied
+	}
+	return status
 }
 
 // condition judges a disk that should hold data.

@@ -5,6 +5,8 @@
 package reconcile
 
 import (
+	"slices"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -14,6 +16,10 @@ type Seen struct {
 	VMs []vm.Status
 	// Store is nil if the host's VMs hold no data.
 	Store *vm.Inventory
+}
+
+func (s Seen) runs(v id.VM) bool {
+	return slices.ContainsFunc(s.VMs, func(listed vm.Status) bool { return listed.ID == v && listed.Phase == vm.Running })
 }
 
 // Task is a kind of action.

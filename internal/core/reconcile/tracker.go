@@ -69,8 +69,7 @@ func (t *Tracker) Next(now time.Time, want *vm.Assignment, seen Seen) Step {
 		planned[a] = true
 	}
 	maps.DeleteFunc(t.failed, func(a Action, f failure) bool {
-		runs := func(s vm.Status) bool { return s.ID == a.VM && s.Phase == vm.Running }
-		return !planned[a] || f.Phase == vm.Ignored && !slices.ContainsFunc(seen.VMs, runs)
+		return !planned[a] || f.Phase == vm.Ignored && !seen.runs(a.VM)
 	})
 	maps.DeleteFunc(t.concluded, func(a Action, _ vm.SnapshotStatus) bool { return !isOrdered(a, want) })
 	step := Step{Report: t.withoutBusy(plan.Report)}
@@ -162,7 +161,19 @@ func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 	switch {
 	case a.Task == HandOver || a.Task == Keep && a.For != 0: // The guest is none the worse, and the target gives the cause.
 	case a.Task == SetAside && f.Phase == vm.Ignored:
-		s.addPlaceTaken(a.VM, want)
+		const earlier = "still runs an earlier guest of the VM, on a kept disk, which has not obeyed the power button"
+		s.addPlaceTaken(a.VM, want, earlier)
+		if spec != nil && spec.Stopped {
+			s.VMs = append(s.VMs, statusOf(spec, vm.Ignored, ""))
+		} else if spec != nil {
+			s.VMs = append(s.VMs, statusOf(spec, vm.Failed, "its host "+earlier+"; to cut its power, stop or reboot the VM with force"))
+		}
+	case (a.Task == SetAside || a.Task == Destroy) && a.Disk != 0: // The cause stays in the agent's log, since that disk may be another tenant's.
+		const stuck = "cannot clear an earlier disk of the VM out of its place"
+		s.addPlaceTaken(a.VM, want, stuck)
+		if spec != nil && (!spec.Stopped || !seen.runs(a.VM)) {
+			s.VMs = append(s.VMs, statusOf(spec, vm.Failed, "its host "+stuck))
+		}
 	case a.Task == Fill || a.Task == Receive:
 		s.Disks = append(s.Disks, vm.DiskStatus{ID: a.Disk, Condition: vm.DiskReserved, Reason: f.Reason, Signs: f.Signs})
 	case a.Task == Sweep:
@@ -185,19 +196,11 @@ func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 	}
 }
 
-// addPlaceTaken speaks for whatever waits for an earlier guest of a VM to shut down.
-func (s *Step) addPlaceTaken(v id.VM, want *vm.Assignment) {
-	const earlier = "an earlier guest of the VM, on a kept disk, which has not obeyed the power button"
-	switch spec := want.Spec(v); {
-	case spec == nil:
-	case spec.Stopped:
-		s.VMs = append(s.VMs, statusOf(spec, vm.Ignored, ""))
-	default:
-		s.VMs = append(s.VMs, statusOf(spec, vm.Failed, "its host still runs "+earlier+"; to cut its power, stop or reboot the VM with force"))
-	}
+// addPlaceTaken fails the moves that wait for a VM's place here to be cleared.
+func (s *Step) addPlaceTaken(v id.VM, want *vm.Assignment, why string) {
 	for _, disk := range want.Disks {
 		if disk.VM == v && movesIn(want, &disk) {
-			s.Disks = append(s.Disks, vm.DiskStatus{ID: disk.ID, Condition: vm.DiskReserved, Reason: "its target still runs " + earlier})
+			s.Disks = append(s.Disks, vm.DiskStatus{ID: disk.ID, Condition: vm.DiskReserved, Reason: "its target " + why})
 		}
 	}
 }

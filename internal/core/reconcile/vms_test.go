@@ -58,3 +58,14 @@ func TestAGuestOfAnUnknownBootIsOnlyStoppedIfItsVMIs(t *testing.T) {
 	k.after(0, "", force, func(s *scene) { s.seen.VMs[0].Boot, s.seen.VMs[0].Signs = 0, vm.BootUnknown })
 	k.after(0, "cut power 7!", stop, force)
 }
+
+func TestAVMFailsIfAnEarlierDiskCannotLeaveItsPlace(t *testing.T) {
+	for action, earlier := range map[string]vm.DiskState{"set aside 7!": vm.DiskKept, "destroy 7!": vm.DiskDeleting} {
+		k := &tracked{scene: newScene(), t: t}
+		k.after(0, action, successor, state(earlier))
+		k.end(&Failure{Phase: vm.Failed, Reason: "read-only file system"})
+		k.after(0, "failed")
+		k.after(0, "", stop)
+		k.after(0, "failed", off)
+	}
+}

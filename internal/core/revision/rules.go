@@ -101,7 +101,8 @@ const (
 	LivesFromCommit = Rule(Release050)
 	// LastWordKept has a VM remember whether its host last said that it is off.
 	LastWordKept = Rule(Release050)
-	// MaintenanceHolds has a drain wait for the guests that are being handed to its host, and fails a start whose move off a host in maintenance fails.
+	// MaintenanceHolds has a drain wait for the guests that are being handed to its host, and fail if a guest may run on a kept disk there.
+	// It also fails a start whose move off a host in maintenance fails.
 	MaintenanceHolds = Rule(Release050)
 	// LiveMovesStayLive keeps a live move from going on with a cold one whose guest still runs.
 	LiveMovesStayLive = Rule(Release050)

@@ -35,6 +35,8 @@ const (
 	SnapshotUnread
 	// WriterAway is a snapshot whose deletion waits for the host that was taking it.
 	WriterAway
+	// Occupied is a disk that no VM has, and on which a guest still runs.
+	Occupied
 )
 
 // Tenants read these, so they name no host. Logs from before release 0.5.0 have only the words, so those must stay as they are.
@@ -50,6 +52,7 @@ var signWords = map[Signs]string{
 	BootUnknown:     "its host cannot read its record",
 	NeverMade:       "the disk has never been booted, and holds nothing",
 	Missing:         "it is missing from its host's store",
+	Occupied:        "a guest still runs on it",
 	SnapshotDamaged: "the snapshot is damaged: a part of it is missing from the repository, or does not match its checksum",
 	SnapshotUnread:  "the snapshot may be damaged: the repository answers, but keeps failing to give a part of it",
 	WriterAway: "the host that was taking it is down or lacks its store or the repository, and may still write to it; " +

@@ -38,7 +38,10 @@ func (w *world) fault(h *host) {
 
 func (h *host) powerOff() {
 	h.w.saw("a host loses power", h.name)
-	h.off, h.agent = true, agent{}
+	h.off, h.shuttingDown, h.agent = true, false, agent{}
+	for _, g := range h.guests {
+		g.life.struck, g.disk = g.life.struck || g.disk != nil, nil
+	}
 	clear(h.guests)
 }
 
@@ -69,6 +72,10 @@ func (h *host) mend() {
 		}
 	}
 	h.off, h.cut, h.unmounted, h.displaced = false, false, false, nil
+	h.full, h.readOnly, h.shuttingDown = false, false, false
+	for _, g := range h.guests {
+		g.life.deaf = false
+	}
 }
 
 // moveStore copies the store to a new file system, and mounts that over the old one, which stays beneath.
@@ -131,5 +138,8 @@ func (w *world) rollBack(h *host) {
 	w.settle()
 	w.saw("the log is rolled back")
 	w.load(before)
+	for _, g := range h.guests {
+		g.life.rolledBack = g.life.rolledBack || g.disk != nil && w.log.Disk(g.disk.Disk) == nil
+	}
 	w.create(w.tenants[1], h.id)
 }

@@ -71,7 +71,7 @@ func (h *host) receive(j *job) (done bool, _ *reconcile.Failure) {
 		return f == nil || !h.connect(j, disk, f) && j.tries > 8, broken
 	case x.stage == told:
 		h.resume(h.guests[j.VM])
-		if h.w.IntN(4) > 0 { // Otherwise the note fails.
+		if h.w.IntN(4) > 0 && !h.readOnly { // Otherwise the note fails.
 			f.Verdict = vm.Verdict{On: f.Disk, Left: true}
 		}
 		return true, nil
@@ -79,7 +79,7 @@ func (h *host) receive(j *job) (done bool, _ *reconcile.Failure) {
 		return true, broken
 	case x.stage == paused:
 		h.w.copyDisk(x.original, f)
-		x.stage = synced
+		x.stage, h.guests[j.VM].panicked = synced, x.guest.panicked
 	}
 	return false, nil
 }
@@ -87,7 +87,7 @@ func (h *host) receive(j *job) (done bool, _ *reconcile.Failure) {
 func (h *host) connect(j *job, disk *vm.DiskSpec, f *folder) bool {
 	from := h.w.host(disk.Source.Host)
 	i := slices.IndexFunc(from.busy, func(j job) bool { return j.Task == reconcile.HandOver && j.For == disk.ID && j.handover == nil })
-	if i < 0 {
+	if i < 0 || !from.guests[disk.VM].isUp() {
 		return false
 	}
 	leaving := from.guests[disk.VM]
@@ -95,7 +95,7 @@ func (h *host) connect(j *job, disk *vm.DiskSpec, f *folder) bool {
 	from.busy[i].handover = j.handover
 	status := leaving.Status
 	status.Signs, status.Instance.Serial = vm.Arriving, uint64(disk.ID)
-	f.Attached, h.guests[disk.VM] = true, &guest{Status: status, name: leaving.name, epoch: leaving.epoch, disk: f}
+	f.Attached, h.guests[disk.VM] = true, &guest{Status: status, name: leaving.name, epoch: leaving.epoch, disk: f, life: leaving.life}
 	return true
 }
 
@@ -105,8 +105,10 @@ func (h *host) resume(g *guest) {
 	if _, sourceDeclaredOff := h.w.truth.leftBehind[g.disk.Disk]; g.disk.source != 0 && !sourceDeclaredOff {
 		h.w.truth.wentOnAt[g.disk.source] = h
 	}
-	g.Signs, g.disk.source = 0, 0
-	h.w.write(g.disk, g.epoch)
+	if h.letRun(g); g.panicked {
+		h.w.saw("a guest arrives that has panicked", h.name, g.ID)
+		h.watch()
+	}
 }
 
 // declareOff is for a host that is in fact off.

@@ -1,7 +1,6 @@
 package disks
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -24,16 +23,21 @@ type host struct {
 	// displaced are the real folders in whose place root has put old copies.
 	displaced []*folder
 	off, cut  bool
-	guests    map[id.VM]*guest
+	// These are mishaps.
+	full, readOnly, shuttingDown bool
+	// emptied holds from the success of its maintenance until it is uncordoned.
+	emptied bool
+	guests  map[id.VM]*guest
 	agent
 }
 
 type agent struct {
-	want    *assignment // nil before the first pull
-	tracker reconcile.Tracker
-	busy    []job
-	said    reconcile.Report
-	raised  *volume
+	want     *assignment // nil before the first pull
+	tracker  reconcile.Tracker
+	busy     []job
+	said     reconcile.Report
+	raised   *volume
+	unstored map[id.Disk]vm.Verdict
 }
 
 // assignment also says which history of the log it is from.
@@ -60,6 +64,9 @@ type guest struct {
 	epoch     id.Epoch
 	disk      *folder // while it has a QEMU
 	pausedFor *handover
+	life      *life
+	// halted says that its host's shutdown has pressed its button.
+	panicked, halted bool
 }
 
 func (w *world) enrol(name string) *host {
@@ -98,10 +105,10 @@ func (h *host) reconcile() {
 	if h.want == nil {
 		return
 	}
-	seen := reconcile.Seen{Store: h.volume().survey(h.raised != h.volume())}
+	seen := reconcile.Seen{Store: h.survey()}
 	seen.Store.Repository.Version = h.want.Snapshots.Repository.Version
-	for _, v := range slices.Sorted(maps.Keys(h.guests)) {
-		seen.VMs = append(seen.VMs, h.guests[v].Status)
+	for _, g := range h.sortedGuests() {
+		seen.VMs = append(seen.VMs, g.Status)
 	}
 	step := h.tracker.Next(h.w.now, &h.want.Assignment, seen)
 	// An action that is called off may be past the point of stopping, so only some end at once.
@@ -168,7 +175,13 @@ func (h *host) perform(i int) {
 		h.workOnRepository(i)
 		return
 	}
-	var failure *reconcile.Failure
+	failure := h.hindrance(&h.busy[i])
+	if a := h.busy[i].Action; failure != nil {
+		h.w.saw(a.Task.String()+": "+failure.Reason, h.name, a.VM, a.Disk)
+		h.busy = slices.Delete(h.busy, i, i+1)
+		h.tracker.Finished(h.w.now, a, failure)
+		return
+	}
 	done := true
 	switch j := &h.busy[i]; j.Task {
 	case reconcile.HandOver:
@@ -186,7 +199,7 @@ func (h *host) perform(i int) {
 	switch j.Task {
 	case reconcile.HandOver, reconcile.Receive:
 	case reconcile.Keep:
-		f.Verdict = vm.Verdict{On: j.For}
+		h.keep(f, vm.Verdict{On: j.For})
 	case reconcile.Resume:
 		h.resume(h.guests[j.VM])
 	case reconcile.Start:
@@ -227,9 +240,14 @@ func (h *host) start(spec *vm.Spec, epoch id.Epoch, f *folder) {
 	}
 	f.Generation, f.SizeMiB = f.Generation+1, max(f.SizeMiB, spec.DiskMiB)
 	status := vm.Status{ID: spec.ID, Boot: spec.Boot, Phase: vm.Running, Instance: spec.Instance(), Size: spec.Size()}
-	h.guests[spec.ID] = &guest{Status: status, name: spec.Name, epoch: epoch, disk: f}
-	f.source = 0
-	h.w.write(f, epoch)
+	h.guests[spec.ID] = &guest{Status: status, name: spec.Name, epoch: epoch, disk: f, life: new(life)}
+	h.letRun(h.guests[spec.ID])
+}
+
+func (h *host) letRun(g *guest) {
+	h.checkNotEmptied(g)
+	g.Signs, g.disk.source, h.w.truth.lastGuest[g.disk.Disk] = 0, 0, g
+	h.w.write(g.disk, g.epoch)
 }
 
 // fill takes one step of a copy. Where the real one waits for its source, this ends, and is begun again.
@@ -264,19 +282,25 @@ func (w *world) copyDisk(original, f *folder) {
 	w.saw("a disk is copied", original.Disk, f.Disk)
 	f.Blank, f.Prepared, f.Generation, f.SizeMiB, f.BaseMiB = false, false, 1, original.SizeMiB, original.BaseMiB
 	f.owner, f.made, f.last, f.source = original.owner, original.made, original.last, original.Disk
-	w.truth.latest[f.Disk] = f.last
+	w.truth.latest[f.Disk], w.truth.copies[f.Disk] = f.last, true
 }
 
 func (h *host) end(v id.VM) {
-	if g := h.guests[v]; g != nil && g.disk != nil {
-		g.disk.Generation, g.disk.InRun = g.disk.Generation+1, false
+	if g := h.guests[v]; g != nil {
+		if g.disk != nil {
+			g.disk.Generation, g.disk.InRun = g.disk.Generation+1, false
+		}
 		g.Phase, g.Signs, g.disk = vm.Stopped, 0, nil
 	}
 }
 
 func (h *host) guestsWrite() {
 	for _, g := range h.guests {
-		if g.runs() {
+		switch {
+		case !g.runs() || g.panicked:
+		case h.full:
+			g.Signs |= vm.NoRoom
+		default:
 			h.w.write(g.disk, g.epoch)
 		}
 	}

@@ -41,11 +41,15 @@ func (w *world) request() {
 	case 8:
 		w.drain(h, true)
 	case 9:
-		kept := w.log.Disks(0, "", 1000, func(d *state.Disk) bool { return d.State == vm.DiskKept }).Items
-		if d := pick(w, kept); d != nil && w.apply(state.Command{DeleteDisk: &state.DeleteDisk{Disk: d.ID}}).Err == nil {
-			w.saw("asked: delete a kept disk", d.ID)
-			w.truth.erasable[d.ID] = true
-		}
+		w.deleteKeptDisk()
+	}
+}
+
+func (w *world) deleteKeptDisk() {
+	kept := w.log.Disks(0, "", 1000, func(d *state.Disk) bool { return d.State == vm.DiskKept }).Items
+	if d := pick(w, kept); d != nil && w.apply(state.Command{DeleteDisk: &state.DeleteDisk{Disk: d.ID}}).Err == nil {
+		w.saw("asked: delete a kept disk", d.ID)
+		w.truth.erasable[d.ID] = true
 	}
 }
 
@@ -59,11 +63,13 @@ func (w *world) create(t id.Tenant, on id.Host) {
 }
 
 func (w *world) edit(v *state.VM, what string, e state.Edit) (accepted bool) {
-	accepted = w.apply(state.Command{Change: &state.Change{Tenant: v.Tenant, Edits: []state.Edit{e}}}).Err == nil
-	if accepted {
-		w.saw("asked: "+what, v.Name, v.ID, v.Disk)
+	result := w.apply(state.Command{Change: &state.Change{Tenant: v.Tenant, Edits: []state.Edit{e}}})
+	if result.Err != nil {
+		return false
 	}
-	return accepted
+	w.saw("asked: "+what, result.Version, v.Name, v.ID, v.Disk)
+	w.follow(&operation{what: what, version: result.Version, claims: []claim{w.claimOfEdit(v, e)}})
+	return true
 }
 
 func (w *world) delete(v *state.VM) {
@@ -86,16 +92,46 @@ func (w *world) reset(v *state.VM) {
 
 func (w *world) drain(h *host, discard bool) {
 	vms := w.log.HostVMs(h.id, "", 1000).Items
-	if w.apply(state.Command{DrainHost: &state.DrainHost{Host: h.id, LoseDisks: discard, Live: w.IntN(2) == 0}}).Err != nil {
+	if !w.empty(&operation{what: "drain"}, &state.DrainHost{Host: h.id, LoseDisks: discard, Live: w.IntN(2) == 0}) {
 		return
 	}
-	w.saw("asked: drain", h.name)
 	for _, v := range vms {
 		if discard {
 			w.giveUp(v)
 		}
 	}
-	w.apply(state.Command{CordonHost: &state.CordonHost{Host: h.id}})
+	w.uncordon(h)
+}
+
+// maintain leaves the host cordoned.
+func (w *world) maintain(h *host) {
+	w.empty(&operation{what: "maintenance", empties: h}, &state.DrainHost{Host: h.id, Live: true, Maintenance: true})
+}
+
+func (w *world) empty(o *operation, drain *state.DrainHost) (accepted bool) {
+	for _, v := range w.log.HostVMs(drain.Host, "", 1000).Items {
+		o.claims = append(o.claims, w.claimOfMove(v, 0, drain.Live && !drain.LoseDisks))
+	}
+	result := w.apply(state.Command{DrainHost: drain})
+	if result.Err != nil {
+		return false
+	}
+	o.version = result.Version
+	w.saw("asked: "+o.what, o.version, w.host(drain.Host).name)
+	w.follow(o)
+	return true
+}
+
+func (w *world) uncordon(h *host) {
+	if record, _ := w.log.Host(h.id); record.Cordoned {
+		w.apply(state.Command{CordonHost: &state.CordonHost{Host: h.id}})
+	}
+	h.emptied = false
+	for _, o := range w.operations {
+		if o.empties == h {
+			o.empties = nil
+		}
+	}
 }
 
 // giveUp notes that a VM's owner or the operator has asked for it to go on without its data. A host that is dead must keep that.

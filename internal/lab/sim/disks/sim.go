@@ -20,6 +20,11 @@ const (
 	hostCount = 3
 	steps     = 1500
 	handovers = 6
+	stepTime  = 100 * time.Millisecond
+	// quietRounds is more than the steps from a drain to a boot.
+	quietRounds = 16
+	// routineShare is how many steps in 100 are neither requests nor faults.
+	routineShare = 90
 	// The one image holds a disk of imageMiB, and its file takes imageFileMiB.
 	imageMiB, imageFileMiB = 100, 20
 	storeMiB               = 1000
@@ -47,9 +52,12 @@ type world struct {
 	epoch    id.Epoch
 	created  int
 	// calm divides the rates of requests and faults, so that in some seeds a move gets to its later steps before the next fault.
-	calm  int
-	truth truth
-	trace func(string)
+	calm int
+	// mishaps are drawn beside the other faults.
+	mishaps    []mishap
+	operations []*operation
+	truth      truth
+	trace      func(string)
 
 	// objects is the repository. It is nil in a run without snapshots.
 	objects        map[string]string
@@ -102,13 +110,31 @@ func (w *world) found() {
 }
 
 func (w *world) step() {
-	w.now = w.now.Add(100 * time.Millisecond)
+	w.now = w.now.Add(stepTime)
 	h := pick(w, w.hosts)
 	switch n := w.IntN(100); {
 	case w.objects != nil && w.IntN(20) == 0:
 		w.requestOfSnapshots()
 	case w.objects != nil && w.IntN(200) == 0:
 		w.wakeStraggler()
+	case n < routineShare:
+		w.proceed(h, n)
+	case w.IntN(w.calm) > 0:
+	case n < 96:
+		w.request()
+	case w.mishaps != nil && w.IntN(2) == 0:
+		if m, v := pick(w, w.mishaps), pick(w, w.vms()); v != nil {
+			w.saw(m.name, h.name, v.ID)
+			m.strike(h, v.ID)
+		}
+	default:
+		w.fault(h)
+	}
+}
+
+// proceed takes the step that a number below routineShare stands for.
+func (w *world) proceed(h *host, n int) {
+	switch {
 	case n < 12:
 		h.pull()
 	case n < 32:
@@ -120,14 +146,11 @@ func (w *world) step() {
 	case n < 85:
 		w.deliver()
 	case n < 90:
+		h.watch()
 		h.guestsWrite()
 		w.enforce()
-	case w.IntN(w.calm) > 0:
-	case n < 96:
-		w.request()
-	default:
-		w.fault(h)
 	}
+	w.judgeOperations()
 }
 
 // apply logs a command as the operator's, by way of its encoding.
@@ -176,19 +199,25 @@ func (w *world) enforce() {
 
 // settle ends every fault, and lets the hosts and the log come to rest.
 func (w *world) settle() {
-	w.settling = true
-	defer func() { w.settling = false }()
 	for _, h := range w.hosts {
 		h.mend()
+		w.uncordon(h)
 	}
-	const rounds = 16 // more than the steps from a drain to a boot
-	for quiet, total := 0, 0; quiet < rounds && total < 20*rounds; quiet, total = quiet+1, total+1 {
+	w.rest(20 * quietRounds)
+}
+
+// rest has the hosts and the log take turns with no new fault, until no move is left or the rounds are over.
+func (w *world) rest(rounds int) {
+	w.settling = true
+	defer func() { w.settling = false }()
+	for quiet, total := 0, 0; quiet < quietRounds && total < rounds; quiet, total = quiet+1, total+1 {
 		if slices.ContainsFunc(w.vms(), func(v *state.VM) bool { return v.NextDisk != 0 || v.Second.Since != 0 }) {
 			quiet = 0
 		}
 		w.now = w.now.Add(time.Minute)
 		w.enforce()
 		for _, h := range w.hosts {
+			h.watch()
 			h.pull()
 			h.reconcile()
 			for _, j := range slices.Clone(h.busy) {
@@ -199,6 +228,7 @@ func (w *world) settle() {
 		}
 		for _, c := range w.inFlight {
 			w.apply(c)
+			w.judgeOperations()
 		}
 		w.inFlight = nil
 	}
@@ -217,7 +247,10 @@ func (w *world) load(snapshot []byte) {
 	if err != nil {
 		panic(err)
 	}
-	w.log, w.inFlight = loaded, nil
+	w.log, w.inFlight, w.operations = loaded, nil, nil
+	for _, h := range w.hosts {
+		h.emptied = false
+	}
 }
 
 func (w *world) vms() (all []*state.VM) {
@@ -230,7 +263,7 @@ func (w *world) vms() (all []*state.VM) {
 // saw notes that a path was taken.
 func (w *world) saw(path string, details ...any) {
 	w.Seen[path]++
-	if w.trace != nil {
+	if w.trace != nil && w.Violation == "" {
 		w.trace(fmt.Sprintln(append([]any{path}, details...)...))
 	}
 }

@@ -22,6 +22,23 @@ func TestDisksKeepTheirPromises(t *testing.T) {
 	})
 }
 
+func TestMishapsBreakNoPromises(t *testing.T) {
+	paths := []string{
+		"done: move", "failed: move", "done: drain", "done: maintenance", "failed: maintenance", "done: stop", "done: start", "a wait ends with its cause",
+		"stop: the button is ignored", "set aside: the button is ignored", "a guest obeys late", "asked: force a guest off", "asked: cut the power on a kept disk",
+		"a crash is noticed", "a guest arrives that has panicked", "a verdict cannot be stored",
+	}
+	for _, task := range []string{"start", "fill", "receive", "hand over"} {
+		paths = append(paths, task+": the store is full", task+": the store is read-only", task+": the host is shutting down")
+	}
+	for _, m := range aimedMishaps {
+		for _, stage := range moveStages {
+			paths = append(paths, m.name+": "+stage)
+		}
+	}
+	playSeeds(t, RunWithMishaps, *seeds, paths)
+}
+
 func TestSnapshotsKeepTheirPromises(t *testing.T) {
 	playSeeds(t, RunWithSnapshots, *seeds/8, []string{
 		"a snapshot shares its parent's data", "asked: delete a snapshot that is creating", "asked: delete a snapshot that is failed",
@@ -58,7 +75,9 @@ func playSeeds(t *testing.T, run func(uint64, func(string)) Outcome, seeds uint6
 }
 
 func TestASeedReplays(t *testing.T) {
-	if first, second := Run(1, nil), Run(1, nil); !maps.Equal(first.Seen, second.Seen) {
-		t.Errorf("one run saw %v, and the next %v", first.Seen, second.Seen)
+	for _, run := range []func(uint64, func(string)) Outcome{Run, RunWithMishaps} {
+		if first, second := run(1, nil), run(1, nil); !maps.Equal(first.Seen, second.Seen) {
+			t.Errorf("one run saw %v, and the next %v", first.Seen, second.Seen)
+		}
 	}
 }

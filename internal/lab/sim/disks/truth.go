@@ -14,12 +14,14 @@ type Promise string
 
 // The promises.
 const (
-	NotLost  Promise = "No disk is lost"
-	NotBlank Promise = "No VM boots a blank disk unasked"
-	NotOld   Promise = "No old copy boots"
-	NotTwice Promise = "No VM runs twice"
-	OwnDisk  Promise = "No tenant gets another's disk"
-	Recovers Promise = "Once the faults end, every VM runs and every disk has a record"
+	NotLost     Promise = "No disk is lost"
+	NotBlank    Promise = "No VM boots a blank disk unasked"
+	NotOld      Promise = "No old copy boots"
+	NotTwice    Promise = "No VM runs twice"
+	OwnDisk     Promise = "No tenant gets another's disk"
+	Ends        Promise = "Every operation ends"
+	TrueSuccess Promise = "A success is true"
+	Recovers    Promise = "Once the faults end, every VM runs and every disk has a record"
 )
 
 // truth is what people have asked for. It comes from their requests alone, so a restore or a rollback does not undo it.
@@ -38,6 +40,10 @@ type truth struct {
 	wentOnAt map[id.Disk]*host
 	// successor has, for each disk, the copy that its VM went on with, unless that one's host has been declared off since.
 	successor map[id.Disk]successor
+	// lastGuest is the last that has run on each disk.
+	lastGuest map[id.Disk]*guest
+	// copies are the disks that a move has filled.
+	copies map[id.Disk]bool
 	snapshotTruth
 }
 
@@ -47,7 +53,7 @@ type successor struct {
 }
 
 func newTruth() truth {
-	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]*write{}, map[id.Disk]*host{}, map[id.Disk]successor{}, newSnapshotTruth()}
+	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]*write{}, map[id.Disk]*host{}, map[id.Disk]successor{}, map[id.Disk]*guest{}, map[id.Disk]bool{}, newSnapshotTruth()}
 }
 
 func (w *world) fail(p Promise, format string, args ...any) {
@@ -157,6 +163,7 @@ func (w *world) checkRecovery() {
 	for _, v := range w.vms() {
 		w.checkRuns(v)
 	}
+	w.checkEnded()
 	for _, h := range w.hosts {
 		for _, f := range h.store.sorted() {
 			if w.log.Disk(f.Disk) == nil {
