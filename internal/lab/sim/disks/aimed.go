@@ -14,7 +14,8 @@ const aimedMoves = 12
 func RunWithMishaps(seed uint64, trace func(string)) Outcome {
 	w := newWorld(seed, trace)
 	for i := 0; i < aimedMoves && w.Violation == ""; i++ {
-		w.playAimedMove()
+		n := int(seed)*aimedMoves + i // Each pair has its turn.
+		w.playAimedMove(aim{aimedMishaps[n%len(aimedMishaps)], moveStages[n/len(aimedMishaps)%len(moveStages)]})
 	}
 	w.mishaps, w.calm = mishaps, min(w.calm, 2)
 	w.play()
@@ -57,8 +58,8 @@ func stagesOf(v *state.VM, from *host) (stages []string) {
 	return stages
 }
 
-// playAimedMove moves a new guest, alone or by a drain, with no faults but one or two mishaps of either host. Those stay until all is at rest.
-func (w *world) playAimedMove() {
+// playAimedMove moves a guest, alone or by a drain, through one or two mishaps of either host. Those stay until all is at rest.
+func (w *world) playAimedMove(first aim) {
 	w.create(pick(w, w.tenants), 0)
 	w.settle()
 	v := pick(w, slices.DeleteFunc(w.vms(), func(v *state.VM) bool { return v.Reported != vm.Running }))
@@ -66,12 +67,13 @@ func (w *world) playAimedMove() {
 		return
 	}
 	w.backups = [][]byte{w.snapshot()}
-	var aims []aim
-	for range 1 + w.IntN(2) {
+	w.guestOf(v).life.deaf = w.IntN(4) == 0
+	aims, from := []aim{first}, w.host(v.Host)
+	if w.IntN(2) == 0 {
 		aims = append(aims, aim{pick(w, aimedMishaps), pick(w, moveStages)})
 	}
-	switch from, first := w.host(v.Host), aims[0].stage; {
-	case first == "stopping" || first == "copying" || w.IntN(8) == 0:
+	switch {
+	case first.stage == "stopping" || first.stage == "copying" || w.IntN(8) == 0:
 		w.edit(v, "move", state.Edit{MoveVM: &state.MoveVM{VM: state.VMRef{ID: v.ID}}})
 	case w.IntN(2) == 0:
 		w.maintain(from)
@@ -82,6 +84,10 @@ func (w *world) playAimedMove() {
 		w.followMove(v, aims)
 	}
 	w.checkAnswers()
+	if w.IntN(4) == 0 {
+		w.maintain(pick(w, w.hosts))
+		w.checkAnswers()
+	}
 	w.checkForce()
 	if vms := w.vms(); len(vms) > 2 { // Any two hosts must have room for all.
 		w.delete(pick(w, vms))
@@ -91,6 +97,8 @@ func (w *world) playAimedMove() {
 
 func (w *world) followMove(v *state.VM, aims []aim) {
 	ends := []*host{w.host(v.Host), w.host(v.Transfer.To)}
+	w.aiming = true
+	defer func() { w.aiming = false }()
 	for left := steps; left > 0 && w.Violation == ""; left-- {
 		v = w.log.FindVM(v.ID)
 		stages := stagesOf(v, ends[0])
@@ -99,7 +107,7 @@ func (w *world) followMove(v *state.VM, aims []aim) {
 			h := pick(w, ends)
 			w.saw(aims[i].name+": "+aims[i].stage, h.name, v.ID)
 			aims[i].strike(h, v.ID)
-			aims = slices.Delete(aims, i, i+1)
+			aims, w.aiming = slices.Delete(aims, i, i+1), w.aiming && i > 0
 		case len(aims) > 0 && aims[0].stage == "recalling" && v.Transfer.Step == state.TransferMirroring && w.IntN(40) == 0:
 			w.edit(v, "interrupt", state.Edit{MoveVM: &state.MoveVM{VM: state.VMRef{ID: v.ID}, Host: v.Host}})
 		case v.NextDisk == 0:
@@ -119,9 +127,12 @@ func (w *world) checkForce() {
 			if !g.ignoresButton() || w.IntN(2) == 0 {
 				continue
 			}
-			if v := w.log.FindVM(g.ID); v != nil && v.Host == h.id {
+			switch d, v := w.log.Disk(g.disk.Disk), w.log.FindVM(g.ID); {
+			case d != nil && d.State == vm.DiskStaged: // Only its dead source could tell the log that it is here.
+				continue
+			case v != nil && v.Host == h.id:
 				w.edit(v, "force a guest off", state.Edit{StopVM: &state.VMRef{ID: v.ID}, Force: true})
-			} else {
+			default:
 				w.saw("asked: cut the power on a kept disk", g.disk.Disk)
 				w.apply(state.Command{CutPowerOnDisk: g.disk.Disk})
 			}

@@ -132,7 +132,7 @@ func (w *world) declareOff(h *host) {
 
 // disturbHandover aims a fault at the few steps in which a guest stands still.
 func (w *world) disturbHandover(x *handover) {
-	if x.stage == x.disturbed {
+	if x.stage == x.disturbed || w.aiming {
 		return
 	}
 	x.disturbed = x.stage

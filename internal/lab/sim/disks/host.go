@@ -157,7 +157,7 @@ func (h *host) work() {
 		return
 	}
 	i := h.w.IntN(len(h.busy))
-	if h.w.IntN(20) > 0 {
+	if h.w.aiming || h.w.IntN(20) > 0 {
 		x := h.busy[i].handover
 		h.perform(i)
 		if x != nil {

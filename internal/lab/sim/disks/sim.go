@@ -54,7 +54,9 @@ type world struct {
 	// calm divides the rates of requests and faults, so that in some seeds a move gets to its later steps before the next fault.
 	calm int
 	// mishaps are drawn beside the other faults.
-	mishaps    []mishap
+	mishaps []mishap
+	// aiming spares a move its other faults until a mishap has met its stage.
+	aiming     bool
 	operations []*operation
 	truth      truth
 	trace      func(string)

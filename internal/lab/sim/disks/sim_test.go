@@ -36,7 +36,7 @@ func TestMishapsBreakNoPromises(t *testing.T) {
 			paths = append(paths, m.name+": "+stage)
 		}
 	}
-	playSeeds(t, RunWithMishaps, *seeds, paths)
+	playSeeds(t, RunWithMishaps, *seeds/3, paths)
 }
 
 func TestSnapshotsKeepTheirPromises(t *testing.T) {
