@@ -15,11 +15,30 @@ type table struct {
 	columns   []cell
 }
 
-// otherLineEnds come with text that is pasted from a word processor or a web page.
-var otherLineEnds = strings.NewReplacer("\v", "\n", "\f", "\n", "\u0085", "\n", "\u2028", "\n", "\u2029", "\n")
+// softBreaks come with text that is pasted from a word processor or a web page. Some programs show them as line ends, and others do not.
+const softBreaks = "\v\f\u0085\u2028\u2029"
+
+// checkSoftBreaks refuses a line that could be two rows. In any other, they count as spaces.
+func checkSoftBreaks(text string) error {
+	offset := 0
+	for line := range strings.Lines(text) {
+		trimmed := strings.TrimSpace(line)
+		if i := strings.IndexAny(trimmed, softBreaks); i >= 0 {
+			for part := range strings.FieldsFuncSeq(trimmed[i:], func(c rune) bool { return strings.ContainsRune(softBreaks+"#\",;\t|", c) }) {
+				if c := (cell{text: tidy(part)}); c.isEntry() {
+					return atOffset(text, offset, fmt.Errorf("%.40q follows a soft line break, and may or may not be a row of its own: put a space or a real line end there", c.text))
+				}
+			}
+		}
+		offset += len(line)
+	}
+	return nil
+}
 
 func (l *List) readLines(text string) error {
-	text = otherLineEnds.Replace(text)
+	if err := checkSoftBreaks(text); err != nil {
+		return err
+	}
 	t, rest := cutHeading(text)
 	for rest != "" {
 		cells, comment, after, err := t.cutRow(rest)
@@ -170,6 +189,9 @@ func cutLine(text string) (cells []cell, comment, rest string, _ error) {
 	for _, c := range looseCells(doubted, ';', r) {
 		if c.isEntry() || c.mayBelongTo(before) {
 			return nil, "", "", strayWords(c.text)
+		}
+		if r == afterSemicolon && c.exempts() {
+			return nil, "", "", c.exempted()
 		}
 	}
 	return cells, marked[1:], rest, nil

@@ -54,6 +54,12 @@ func headingWords(heading string) string {
 	return strings.ToLower(strings.TrimSpace(nonLetter.ReplaceAllString(wordStart.ReplaceAllString(heading, "$1 $2"), " ")))
 }
 
+// namesOnlyAddresses tells "IP range" from "reporter IP".
+func namesOnlyAddresses(heading string) bool {
+	words := headingWords(heading)
+	return words != "" && tidy(addressHeading.ReplaceAllString(words, "")) == ""
+}
+
 func roleOf(heading string) role {
 	switch words := headingWords(heading); {
 	case lengthHeading.MatchString(words):
@@ -67,6 +73,8 @@ func roleOf(heading string) role {
 	}
 	return unnamed
 }
+
+const exemptionWords = `allow(ed)?|accept|permit|(allow|white)list(ed)?|unblock(ed)?`
 
 var (
 	// addressOnly matches what is meant as nothing but an address, a network or a range, even if it is mistyped.
@@ -82,10 +90,13 @@ var (
 	conduct = regexp.MustCompile(`(?i)\b(\w*scan|prob(e|ing)|attack|attempt|brute|flood|spam|abus|exploit|tried)`)
 	order   = regexp.MustCompile(`(?i)\b(only|just|except|but|not|block|deny|drop|allow)\b`)
 	// exemption matches a cell which says that its row is not to be blocked.
-	exemption = regexp.MustCompile(`(?i)^(allow(ed)?|accept|permit|(allow|white)list(ed)?|unblock(ed)?)$`)
+	exemption = regexp.MustCompile(`(?i)^(` + exemptionWords + `)$`)
 	// So does switchedOff, under a switchHeading.
 	switchHeading = regexp.MustCompile(`^(is )?(active|enabled?|block(ed)?|status|state)$`)
-	switchedOff   = regexp.MustCompile(`(?i)^(false|no?|0|off|inactive|disabled)$`)
+	switchedOff   = regexp.MustCompile(`(?i)^(false|no?|0|off|inactive|disabled|not[ _-](active|enabled|blocked))$`)
+	// And so does switchedOn, under an exemptionHeading.
+	exemptionHeading = regexp.MustCompile(`^(is )?(inactive|disabled?|` + exemptionWords + `)$`)
+	switchedOn       = regexp.MustCompile(`(?i)^(true|y(es)?|1|on|x)$`)
 	// lengthPart matches a prefix length that a word names, or that a separator parts from the rest of its cell.
 	lengthPart = regexp.MustCompile(`(?i)(^|[,;|]) *([0-2]?\d|3[0-2])(\.0+)? *($|[,;|])|^\d\d?[ -]?bits?\b|^/ ?\d|^(prefix|(net)?mask|cidr|bits|len|length| )+[ :=/]*\d\d?\b`)
 	// lengthCell allows for a spreadsheet's decimals.
@@ -134,7 +145,7 @@ func readRow(cells []cell) (entry, description string, _ error) {
 		}
 	}
 	entry = cells[i].text
-	if heading := cells[i].heading; hasIPColumn && len(cells) > 1 && !addressHeading.MatchString(headingWords(heading)) {
+	if heading := cells[i].heading; hasIPColumn && len(cells) > 1 && !namesOnlyAddresses(heading) {
 		return "", "", fmt.Errorf("its only address, %.40s, is under %.40q, and not in the column of the addresses to block", entry, heading)
 	}
 	if mayBeginNetwork.MatchString(entry) && startHeading.MatchString(headingWords(cells[i].heading)) {
@@ -162,10 +173,8 @@ func complete(entry string, others []cell) (_, description string, err error) {
 			entry, err = withLength(entry, c)
 		case c.role == qualifier:
 			err = fmt.Errorf(`%.40q under %.40q would not be a part of the block: write whole blocks, such as "tcp/22 from ADDRESS until TIME", or leave that out and use --only or --ttl`, c.text, c.heading)
-		case exemption.MatchString(c.text):
-			err = fmt.Errorf("it says %q, and every row is blocked: leave this one out", c.text)
-		case switchHeading.MatchString(headingWords(c.heading)) && switchedOff.MatchString(c.text):
-			err = fmt.Errorf("it says %q under %.40q, and every row is blocked: leave this one out", c.text, c.heading)
+		case c.exempts():
+			err = c.exempted()
 		case c.mayBelongTo(entry):
 			err = strayWords(c.text)
 		default:
@@ -176,6 +185,21 @@ func complete(entry string, others []cell) (_, description string, err error) {
 		}
 	}
 	return entry, strings.Join(notes, " "), nil
+}
+
+// exempts reports whether the cell says that its row is not to be blocked.
+func (c cell) exempts() bool {
+	return exemption.MatchString(c.text) ||
+		switchedOff.MatchString(c.text) && switchHeading.MatchString(headingWords(c.heading)) ||
+		switchedOn.MatchString(c.text) && exemptionHeading.MatchString(headingWords(c.heading))
+}
+
+func (c cell) exempted() error {
+	said := strconv.Quote(c.text)
+	if c.heading != "" {
+		said += fmt.Sprintf(" under %.40q", c.heading)
+	}
+	return fmt.Errorf("it says %s, and every row is blocked: leave this one out", said)
 }
 
 func (c cell) mayBelongTo(entry string) bool {
