@@ -123,11 +123,19 @@ func (s *blockSet) lifting(blocks []client.Block) []client.Edit {
 	if blocks == nil {
 		return nil
 	}
-	return []client.Edit{{RemoveBlocks: &client.RemoveBlocks{BlockList: s.list(blocks), IfPresent: true}}}
+	return []client.Edit{{RemoveBlocks: &client.RemoveBlocks{BlockList: s.list(undescribed(blocks)), IfPresent: true}}}
+}
+
+// undescribed lets one request hold both the old list and the new.
+func undescribed(blocks []client.Block) []client.Block {
+	bare := slices.Clone(blocks)
+	for i := range bare {
+		bare[i].Description = nil
+	}
+	return bare
 }
 
 func (s *blockSet) create(ctx context.Context, c *call) error {
-	c.blockMoves.beginApply()
 	edits, err := s.takeOver(ctx, c.connection)
 	if err != nil {
 		return err

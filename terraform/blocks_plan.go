@@ -28,9 +28,7 @@ func (c blockClaims) add(s *blockSet) error {
 	return err
 }
 
-func (s *blockSet) planDelete(c *call) error {
-	return cmp.Or(c.blockClaims.add(s), c.blockMoves.destroy(s))
-}
+func (s *blockSet) planDelete(c *call) error { return c.blockClaims.add(s) }
 
 func (s *blockSet) plan(ctx context.Context, p *planning, was *blockSet) error {
 	s.ImportID = types.StringNull()
@@ -57,7 +55,7 @@ func (s *blockSet) plan(ctx context.Context, p *planning, was *blockSet) error {
 		}
 		return p.blockReplacements.checkTogether(ctx, p.connection, p.replaces, blockReplacement{emptying, s.creation()})
 	}
-	if err := cmp.Or(sureRefusal(p.Check(ctx, []client.Edit{s.creation()}), client.CodeForbidden), p.blockMoves.add(s, was)); err != nil {
+	if err := sureRefusal(p.Check(ctx, []client.Edit{s.creation()}), client.CodeForbidden); err != nil {
 		return err
 	}
 	if was == nil || s.owner() == was.owner() || s.By.IsUnknown() || s.Blocks.IsUnknown() {

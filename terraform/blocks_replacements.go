@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
@@ -15,19 +18,20 @@ import (
 // Terraform replaces a set by a destroy and then a create, which may be refused or never come. So that destroy swaps the old blocks for the new
 // ones, which it puts in an interim set, and the create moves them from there to its own.
 
-// interim is named by the configuration, since nothing else reaches both steps.
+// interim is named by the configuration, since nothing else reaches both steps. A description may be known only to the second.
 func (s *blockSet) interim() *blockSet {
-	return &blockSet{By: s.By, Blocks: s.Blocks, SetID: types.StringValue("terraform-next-" + digest(s.Blocks.String())[:16])}
+	lines := strings.Join(slices.Sorted(maps.Keys(s.Blocks.Elements())), "\n")
+	return &blockSet{By: s.By, Blocks: s.Blocks, SetID: types.StringValue("terraform-next-" + digest(lines)[:16])}
 }
 
-func (s *blockSet) isKnown() bool { return isKnownMap(s.Blocks) && !s.By.IsUnknown() }
+func (s *blockSet) isKnown() bool { return !s.Blocks.IsUnknown() && !s.By.IsUnknown() }
 
 // noteForPredecessor is the edit that fills the interim set. It is empty unless the plan knows all of the blocks.
 func (s *blockSet) noteForPredecessor(context.Context, *planning) ([]byte, error) {
 	if !s.isKnown() {
 		return json.Marshal(client.Edit{})
 	}
-	return json.Marshal(client.Edit{SetBlocks: new(s.interim().list(s.listed().except(nil)))})
+	return json.Marshal(client.Edit{SetBlocks: new(s.interim().list(undescribed(s.listed().except(nil))))})
 }
 
 // handOver is the destroy that begins a replacement.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -188,20 +189,35 @@ func TestAChangeOfOwnerWhoseStateWasLostIsFinished(t *testing.T) {
 	w.blocks("192.0.2.1/32")
 }
 
-func TestBlocksThatMoveToAnotherResourceAreNeverLifted(t *testing.T) {
+func TestBlocksCanBeRemovedBesideAListThatNoPlanKnows(t *testing.T) {
 	w := newWorkspace(t)
-	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
+	const rolling = `
+resource "palisade_blocks" "rolling" {
+  blocks = { "192.0.2.8 until ${timeadd(timestamp(), "24h")}" = "" }
+}`
+	for _, config := range []string{blocksOf("192.0.2.1") + rolling, rolling} {
+		w.write(config)
+		w.tofu("apply")
+	}
+	w.blocks("192.0.2.8/32")
+}
+
+func TestTaintedBlocksAreReplacedThoughADescriptionIsKnownLate(t *testing.T) {
+	w := newWorkspace(t)
 	w.apply(blocksOf("192.0.2.1"))
-	w.block(client.RoleTenant, "192.0.2.9")
-	renamed := strings.Replace(blocksOf("192.0.2.1", "192.0.2.2"), `"b"`, `"renamed"`, 1)
-	w.fails("apply", renamed, "moved block")
-	w.fails("apply", late("192.0.2.1")+strings.Replace(blocksOf("${terraform_data.late.output}"), `"b"`, `"renamed"`, 1), "moved block")
-	w.blocks("192.0.2.1/32", "192.0.2.9/32")
-	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(4)}))
-	w.write(renamed)
-	w.tofu("apply", "-target=palisade_blocks.renamed")
-	w.apply(renamed+strings.Replace(blocksOf(), `"b"`, `"other"`, 1), "1 added, 0 changed, 1 destroyed")
-	w.blocks("192.0.2.1/32", "192.0.2.2/32", "192.0.2.9/32")
+	w.tofu("taint", "palisade_blocks.b")
+	w.apply(late("scanner") + strings.Replace(blocksOf("192.0.2.1"), `""`, "terraform_data.late.output", 1))
+	w.blocks("192.0.2.1/32")
+}
+
+// With its descriptions, one list alone may nearly fill a request.
+func TestASwapOfBlocksCarriesNoDescriptions(t *testing.T) {
+	s := &blockSet{Blocks: mapOf(map[string]string{"192.0.2.1": "scanner"})}
+	for _, half := range [][]byte{must(json.Marshal(s.lifting(s.listed().except(nil)))), must(s.noteForPredecessor(t.Context(), nil))} {
+		if !strings.Contains(string(half), "192.0.2.1") || strings.Contains(string(half), "scanner") {
+			t.Errorf("it sends %s", half)
+		}
+	}
 }
 
 func TestTaintedBlocksStayThoughWhatTheyDependOnIsRefused(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/hashicorp/terraform-plugin-framework/datasource"
@@ -87,8 +86,7 @@ type connection struct {
 	limitsGiven         limitsGiven
 	replacements        replacements
 	retirements         retirements
-	blockMoves          *blockMoves
-	deposed             sync.Map // the ids of the VMs whose destroy it has planned
+	deposed             deposedVMs
 }
 
 func (s settings) connect(ctx context.Context) (*connection, error) {
@@ -120,7 +118,7 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
 		blockClaims: blockClaims{runFolderOf(identity, "blocks")}, limitsGiven: limitsGiven{runFolder: runFolderOf(identity, "limits")},
-		blockReplacements: blockReplacements{runFolderOf(identity, "block replacement")}, blockMoves: newBlockMoves(), outgoingRules: outgoingRules{runFolderOf(identity, "outgoing rules")},
+		blockReplacements: blockReplacements{runFolderOf(identity, "block replacement")}, outgoingRules: outgoingRules{runFolderOf(identity, "outgoing rules")},
 		replacements: replacements{runFolderOf(identity, "replacement")}, retirements: retirements{runFolderOf(identity, "retirement")},
 	}
 	return made, made.readClock(ctx)

@@ -246,9 +246,6 @@ func (r *managed[M, P]) load(ctx context.Context, state tfsdk.State, private pri
 	if diagnostics.HasError() {
 		return diagnostics
 	}
-	if seen, ok := any(m).(interface{ loaded(*connection) }); ok {
-		seen.loaded(r.connection)
-	}
 	diagnostics = r.settleUnanswered(ctx, private)
 	if old, ok := any(m).(migrator); ok && !diagnostics.HasError() {
 		report(&diagnostics, "Cannot convert the state of an earlier release", old.migrate(ctx, r.connection))

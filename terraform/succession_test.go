@@ -211,8 +211,8 @@ func TestAReplacementThatGotNoAnswerIsSettled(t *testing.T) {
 }
 
 // withGuest is withVM behind a proxy that shows that VM with an image, since this cluster runs no real guests.
-// While failing is set, the proxy also ends every wait for a change with vm_failed.
-func withGuest(t *testing.T, failing *atomic.Bool) (*workspace, client.VMID) {
+// While failing is set, the proxy also ends every wait for a change with vm_failed. Any pairs of texts are replaced in its answers.
+func withGuest(t *testing.T, failing *atomic.Bool, pairs ...string) (*workspace, client.VMID) {
 	w, old := withVM(t)
 	w.reroute(func(next http.RoundTripper) http.RoundTripper {
 		return roundTripper(func(r *http.Request) (*http.Response, error) {
@@ -223,7 +223,7 @@ func withGuest(t *testing.T, failing *atomic.Bool) (*workspace, client.VMID) {
 			}
 			defer answer.Body.Close()
 			id := `"id":"` + string(old) + `",`
-			body := strings.ReplaceAll(string(must(io.ReadAll(answer.Body))), id, id+`"image":"old",`)
+			body := strings.NewReplacer(append([]string{id, id + `"image":"old",`}, pairs...)...).Replace(string(must(io.ReadAll(answer.Body))))
 			if failing.Load() && r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/changes/") {
 				answer.StatusCode, body = http.StatusConflict, `{"code":"vm_failed","message":"its image cannot be fetched"}`
 			}
@@ -271,22 +271,58 @@ func TestNoDiskIsDeletedForASuccessorThatIsNotToRun(t *testing.T) {
 	w.hasVMs()
 }
 
-func TestADeposedVMStaysUntilItsSuccessorHasRun(t *testing.T) {
-	const createFirst = "\n lifecycle { create_before_destroy = true }"
-	for name, stopped := range map[string]string{"it is tainted": "true", "the stop is known late": "terraform_data.late.output"} {
+const createFirst = "\n lifecycle { create_before_destroy = true }"
+
+func (w *workspace) isRetired(old client.VMID) {
+	w.t.Helper()
+	if v := w.vm(old); !v.Stopped || len(v.Groups) > 0 || v.Name != *retiredName(old) {
+		w.t.Errorf("the VM is %+v", v)
+	}
+}
+
+func TestADeposedVMKeepsItsDiskUnlessItsSuccessorHasRun(t *testing.T) {
+	for name, c := range map[string]struct {
+		tainted bool
+		stopped string
+		shown   []string
+	}{
+		"it is tainted":           {true, "true", nil},
+		"the stop is known late":  {false, "terraform_data.late.output", nil},
+		"the successor is coming": {true, "false", []string{`"state":"running"`, `"state":"starting","not_yet_run":true`}},
+		"its host is silent":      {true, "false", []string{`"state":"running"`, `"state":"unknown","not_yet_run":true`}},
+	} {
 		t.Run(name, func(t *testing.T) {
-			w, _ := withGuest(t, new(atomic.Bool))
-			if stopped == "true" {
+			w, old := withGuest(t, new(atomic.Bool), c.shown...)
+			if c.tainted {
 				w.tofu("taint", "palisade_vm.a")
 			}
-			for range 2 {
-				w.fails("apply", late("true")+vmCalled("a", "b", "stopped = "+stopped+createFirst), `may be "b"`)
-			}
-			w.hasVMs("a", "b")
-			w.apply(vmCalled("a", "b", createFirst))
-			w.hasVMs("b")
+			w.apply(late("true")+vmCalled("a", "b", "stopped = "+c.stopped+createFirst), `may be "b"`, "palisade vm delete "+string(old))
+			w.says(w.tofu("apply"), "may not have run")
+			w.isRetired(old)
 		})
 	}
+}
+
+func TestASavedReplacementSucceedsBesideAVMThatHasNeverRun(t *testing.T) {
+	w, old := withGuest(t, new(atomic.Bool))
+	must(w.Change(t.Context(), []client.Edit{{CreateVM: &client.VMSpec{Name: "spare"}}, {StopVM: "spare"}}))
+	w.write(vmCalled("a", "b", createFirst))
+	w.tofu("plan", "-out=saved")
+	w.tofu("apply", "saved")
+	w.isRetired(old)
+}
+
+func TestOneApplyClearsUpAfterFailedSuccessors(t *testing.T) {
+	var failing atomic.Bool
+	w, _ := withGuest(t, &failing)
+	w.tofu("taint", "palisade_vm.a")
+	failing.Store(true)
+	for _, name := range []string{"b", "c"} {
+		w.fails("apply", vmCalled("a", name, "stopped = true"+createFirst), "cannot be fetched")
+	}
+	failing.Store(false)
+	w.apply(vmCalled("a", "d", createFirst), "3 to destroy")
+	w.hasVMs("d")
 }
 
 func TestAVMThatHasNeverRunHoldsUpNoUnrelatedDestroy(t *testing.T) {

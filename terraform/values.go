@@ -53,10 +53,6 @@ func isKnown(list types.List) bool {
 	return !list.IsUnknown() && !slices.ContainsFunc(list.Elements(), attr.Value.IsUnknown)
 }
 
-func isKnownMap(m types.Map) bool {
-	return !m.IsUnknown() && !slices.ContainsFunc(slices.Collect(maps.Values(m.Elements())), attr.Value.IsUnknown)
-}
-
 // vmValidator refuses in the plan what no request can say, so that no VM is destroyed for a replacement that cannot be made.
 type vmValidator struct{}
 

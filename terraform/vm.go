@@ -133,6 +133,7 @@ func (v *vm) creation(old outgoing) (edits []client.Edit, index int) {
 }
 
 func (v *vm) create(ctx context.Context, c *call) error {
+	defer c.deposed.sweep(ctx, c)
 	pins := v.GroupIDs
 	v.GroupIDs, v.Address, v.State = types.SetNull(types.StringType), types.StringNull(), types.StringNull()
 	if v.DiskMiB.IsUnknown() {
@@ -284,6 +285,9 @@ func warnOfState(c *call, v *client.VM) {
 	} else if wanted == client.VMRunning && v.Reason != "" {
 		c.warn("A running VM has a problem", "VM %s: %s", v.Name, v.Reason)
 	}
+	if len(v.Quarantines) > 0 && !v.Suspended {
+		c.warn("A VM is in quarantine", "VM %s is in quarantine, which overrides its rules. To see why, run: palisade vm show %s", v.Name, v.ID)
+	}
 }
 
 // forgetWrongSeed takes from the state any keys or user data that the VM does not have, so that the plan shows the difference.
@@ -317,6 +321,7 @@ func compareSeed(ctx context.Context, c *call, target client.VMID, seed client.S
 }
 
 func (v *vm) update(ctx context.Context, c *call, was *vm) error {
+	defer c.deposed.sweep(ctx, c)
 	memberships, err := v.regroup(ctx, c, was)
 	if err != nil {
 		return err
@@ -330,10 +335,22 @@ func (v *vm) update(ctx context.Context, c *call, was *vm) error {
 			return err
 		}
 	}
+	patch, stopsAgain := v.patch(was), false
+	if was.ResizePending.ValueBool() || was.ignoresStop() {
+		// Asking for what is wanted already waits for the guest. What the plan saw as wanted may have been changed since.
+		held, err := c.VM(ctx, v.id())
+		if err != nil {
+			return err
+		}
+		if held.ResizePending && patch.CPUs == 0 && patch.MemoryMiB == 0 {
+			patch.MemoryMiB = held.MemoryMiB
+		}
+		stopsAgain = was.ignoresStop() && held.Stopped
+	}
 	// A resize keeps the power as it is. It comes after a stop and before a start, so that the guest boots once at most.
-	edits := []client.Edit{{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: v.patch(was)}}}
+	edits := []client.Edit{{UpdateVM: &client.UpdateVM{VM: v.id(), VMPatch: patch}}}
 	switch {
-	case v.Stopped.Equal(was.Stopped) && !was.ignoresStop():
+	case v.Stopped.Equal(was.Stopped) && !stopsAgain:
 	case v.Stopped.ValueBool():
 		edits = slices.Insert(edits, 0, client.Edit{StopVM: v.id()})
 	default:
@@ -357,10 +374,10 @@ func (v *vm) patch(was *vm) client.VMPatch {
 	if !v.Name.Equal(was.Name) && !v.Name.IsUnknown() {
 		patch.Name = v.Name.ValueStringPointer()
 	}
-	if !v.CPUs.Equal(was.CPUs) || was.ResizePending.ValueBool() {
+	if !v.CPUs.Equal(was.CPUs) {
 		patch.CPUs = int(v.CPUs.ValueInt64())
 	}
-	if !v.MemoryMiB.Equal(was.MemoryMiB) || was.ResizePending.ValueBool() {
+	if !v.MemoryMiB.Equal(was.MemoryMiB) {
 		patch.MemoryMiB = int(v.MemoryMiB.ValueInt64())
 	}
 	if !v.DiskMiB.Equal(was.DiskMiB) {
@@ -433,10 +450,10 @@ func (v *vm) delete(ctx context.Context, c *call) error {
 		return err
 	case c.successor != nil:
 		return retire(ctx, c, target)
+	case v.mayLackSuccessor(c, target):
+		return c.deposed.destroy(ctx, c, target)
 	}
-	if err := v.checkDeposed(ctx, c, target); err != nil {
-		return err
-	}
+	defer c.deposed.sweep(ctx, c)
 	return c.change(ctx, client.Edit{DeleteVM: target})
 }
 

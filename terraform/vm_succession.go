@@ -128,17 +128,21 @@ func retire(ctx context.Context, c *call, old client.VMID) error {
 	if err := c.retirements.add(old); err != nil {
 		return err
 	}
-	patch := client.VMPatch{Labels: &map[string]string{successorLabel: successor.Name}}
-	if len(c.token.Groups) == 0 { // a token that is limited to groups can handle no VM outside them
-		patch.Groups = &[]client.GroupID{}
-	}
-	if _, err := c.submit(ctx, client.Edit{UpdateVM: &client.UpdateVM{VM: old, VMPatch: patch}}, client.Edit{StopVM: old, Force: true}); err != nil {
+	if _, err := c.submit(ctx, retirement(c, old, successor.Name)...); err != nil {
 		return err
 	}
 	// If the apply ends here and the resource is then taken out, Terraform may never start the provider again.
 	c.warn("A VM is kept until its replacement is made", "If this apply does not make %s, the old VM %s stays, stopped and with its disk. "+
 		"Then apply again, or delete it with: palisade vm delete %[2]s", successor.Name, old)
 	return c.awaitEnforced(ctx) // a dead host would never report the stop
+}
+
+func retirement(c *call, old client.VMID, successor string) []client.Edit {
+	patch := client.VMPatch{Labels: &map[string]string{successorLabel: successor}}
+	if len(c.token.Groups) == 0 { // a token that is limited to groups can handle no VM outside them
+		patch.Groups = &[]client.GroupID{}
+	}
+	return []client.Edit{{UpdateVM: &client.UpdateVM{VM: old, VMPatch: patch}}, {StopVM: old, Force: true}}
 }
 
 func retiredVMs(ctx context.Context, c *connection) ([]client.VM, error) {
@@ -160,13 +164,19 @@ func (r retirements) predecessor(retired []client.VM, name string) *client.VM {
 	return &waiting[0]
 }
 
+const oldVMStays = "The old VM, %s, is stopped and has its disk. Once you have no use for that, delete it with: palisade vm delete %[1]s"
+
+// deleteReplaced only warns of a failure, since an error would taint the new VM.
+func deleteReplaced(ctx context.Context, c *call, old client.VMID) {
+	if err := c.change(ctx, client.Edit{DeleteVM: old}); err != nil && !isMissing(err) {
+		c.warn("A replaced VM may be left", "%v\n\n%s", err, fmt.Sprintf(oldVMStays, old))
+	}
+}
+
 // succeed ends the replacement of a VM with a disk, by the outcome of its successor's create. If that is not known, both stay.
 func (v *vm) succeed(ctx context.Context, c *call, old *client.VM, outcome error) error {
-	const stays = "The old VM, %s, is stopped and has its disk. Once you have no use for that, delete it with: palisade vm delete %[1]s"
 	if outcome == nil {
-		if err := c.change(ctx, client.Edit{DeleteVM: old.ID}); err != nil && !isMissing(err) { // An error would taint the new VM.
-			c.warn("A replaced VM may be left", "%v\n\n%s", err, fmt.Sprintf(stays, old.ID))
-		}
+		deleteReplaced(ctx, c, old.ID)
 		return nil
 	}
 	if client.CodeOf(outcome) == client.CodeVMFailed {
@@ -176,7 +186,7 @@ func (v *vm) succeed(ctx context.Context, c *call, old *client.VM, outcome error
 			return v.keepPredecessor(old.ID, outcome)
 		}
 	}
-	return fmt.Errorf("%w\n\n%s", outcome, fmt.Sprintf(stays, old.ID))
+	return fmt.Errorf("%w\n\n%s", outcome, fmt.Sprintf(oldVMStays, old.ID))
 }
 
 // freeName renames a retired VM whose name another is to have, since Terraform takes that VM for gone.
@@ -215,7 +225,11 @@ func warnOfRetired(ctx context.Context, c *call) error {
 	retired, err := retiredVMs(ctx, c.connection)
 	var lines []string
 	for _, old := range retired {
-		lines = append(lines, fmt.Sprintf("VM %s (%s) waits for one called %s.", old.Name, old.ID, old.Labels[successorLabel]))
+		why := "waits for one called " + old.Labels[successorLabel]
+		if old.Labels[successorLabel] == unknownSuccessor {
+			why = "was replaced by one that may not have run"
+		}
+		lines = append(lines, fmt.Sprintf("VM %s (%s) %s.", old.Name, old.ID, why))
 	}
 	if lines != nil {
 		c.warn("A replacement is not finished", "%s\n\nSuch a VM keeps its disk until it is replaced. An apply that is to make a VM of that name puts it back into the state. If none will, import it or delete it.", strings.Join(lines, "\n"))

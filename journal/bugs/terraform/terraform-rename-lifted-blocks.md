@@ -6,10 +6,10 @@ Found by reading the provider while its checks of quotas were mended.
 
 **Cause.** Terraform sees two unrelated resources, and applies them in no order.
 
-**Fix.** A plan is refused if it destroys a set that alone has some block, and gives that block or an unknown list to another. To check only the quota would have left the moment, and every other failure of the create. The destroy cannot hand its blocks over, since its plan may come before the create's, and nothing else reaches the apply of a saved plan.
+**What was tried, and undone.** A plan was refused if it destroyed a set that alone had some block, and gave that block or an unknown list to another. A model tester got past that in four ways: with a wider network, with an alias of the provider, and by splitting a tainted or a replaced set. It also refused what 0.4.0 applies. Beside a list that uses `timestamp()`, no set could be removed, even by `tofu destroy`, and nor could the first element of a `count`.
 
-Two updates that pass a block from one set to another are not refused. The plan shows each as a change of its own, and two feeds trade addresses every day.
+**Why the destroy cannot keep the blocks.** It may be planned before the other resource's create, and applied from a saved plan in which that create is never reached. The provider then gets exactly the calls of a plain removal, which must lift the blocks and return when that is enforced.
 
-**Cost.** Such a rename needs a `moved` block, or two applies. Resources of different aliases of the provider are not compared.
+**Outcome.** This is not fixed, and is no longer counted as a bug. The plan shows the lift as a step of its own, and each resource is promised only as one change. The manual says how to rename a resource and how to move a block. [A replacement](terraform-blocks-checked-alone.md) of one resource still lifts nothing that both of its lists have.
 
-**Test.** `TestBlocksThatMoveToAnotherResourceAreNeverLifted`.
+**Test.** `TestBlocksCanBeRemovedBesideAListThatNoPlanKnows`. `TestTwoResourcesCannotHaveOneSetOfBlocks` renames a resource with `moved`.
