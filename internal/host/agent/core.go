@@ -217,6 +217,7 @@ func (c *Core) followFilter(now time.Time, s *filter.State) {
 		c.useKeys(wire.EpochKeys{Epoch: m.Epoch, Keys: m.Keys})
 	}
 	c.profileAt = max(m.At, s.Head)
+	c.unspent = m.Mark.Unspent
 	c.setMemo(m)
 }
 

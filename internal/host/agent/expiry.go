@@ -24,7 +24,7 @@ type expiry struct {
 	keepsExpired bool
 	// newMark says that the filter has yet to hear the time by the present mark. After a reboot it has heard none.
 	newMark bool
-	// unspent is the part of what a mark may be late by that the present one is known not to be. A new agent knows of none.
+	// unspent is the part of what a mark may be late by that the present one is known not to be.
 	unspent time.Duration
 	// lastsUntil is zero, or how long the filter may stay open with the rules that have yet to be ended.
 	lastsUntil time.Time
@@ -33,12 +33,16 @@ type expiry struct {
 	rested    bool
 	// strideTook is how long the longest of these strides has taken.
 	strideTook time.Duration
+	// restsUntil is the latest end of the present rest.
+	restsUntil time.Time
 }
 
 // timeMark says that a time of day had passed by a reading of the filter's clock. The zero value knows no time.
 type timeMark struct {
 	Time policy.Time `cbor:"1,keyasint"`
 	At   int64       `cbor:"2,keyasint"` // in nanoseconds
+	// Unspent is expiry.unspent for the next agent, rounded down so that it seldom changes.
+	Unspent time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // by returns a time of day that has passed by now, even if the host's clock runs 1% fast.
@@ -64,19 +68,27 @@ func (c *Core) markTime(now, asked time.Time, said policy.Time) error {
 		c.Log.Warn("a clock was wrong, and rules were ended before their time; loading the filter again")
 		c.loseHead()
 	}
+	unspent := max(0, timing.Fence-trip)
+	kept := unspent.Truncate(timing.Renew / 2)
 	if -markSlack <= ahead && ahead <= timing.Outlast(trip)+time.Millisecond {
-		c.unspent = max(0, timing.Fence-trip)
+		if m := c.memo; m.Mark.Unspent != kept {
+			m.Mark.Unspent = kept
+			if err := c.remember(m); err != nil {
+				return err
+			}
+		}
+		c.unspent = unspent
 		return nil
 	}
 	// A rule outlasts its time by the mark's lateness and a lease. So what a very slow trip could add to those is taken off.
 	m := c.memo
-	m.Mark = timeMark{said + policy.Time(max(0, trip-timing.Fence).Milliseconds()), now.UnixNano()}
+	m.Mark = timeMark{said + policy.Time(max(0, trip-timing.Fence).Milliseconds()), now.UnixNano(), kept}
 	c.timeOfDay, c.newMark = min(c.timeOfDay, m.Mark.Time), true
 	if err := c.remember(m); err != nil {
 		c.unspent = 0
 		return err
 	}
-	c.unspent = max(0, timing.Fence-trip)
+	c.unspent = unspent
 	return nil
 }
 
@@ -110,9 +122,10 @@ func (x *expiry) mayLast(deadline policy.Time) time.Duration {
 }
 
 // outOfTime returns the tenants whose rules would end the lease before one more stride and a renewal were over.
+// There are none in an outage, since they would be denied until it ended.
 func (c *Core) outOfTime(now time.Time) (tenants []id.Tenant) {
 	needed, left := c.strideTook+lastChance, c.leasedUntil.Sub(now)
-	if left <= 0 || left >= needed || c.needsReset() {
+	if left <= 0 || left >= needed || c.needsReset() || c.hearsNoController(now) {
 		return nil
 	}
 	for _, o := range c.deadlines.Overdue {
@@ -128,12 +141,19 @@ func (c *Core) outOfTime(now time.Time) (tenants []id.Tenant) {
 func (c *Core) tickExpiry(now time.Time) {
 	switch {
 	case c.expiryDue.IsZero() || c.expiryDue.After(now):
+	case c.rested && c.awaitsLease(now):
+		c.expiryDue = now.Add(timing.Batch)
 	case c.rested:
 		c.expireRules(now)
 	default:
 		c.timeStride(now)
-		c.expiryDue, c.rested = now.Add(timing.Batch), true
+		c.expiryDue, c.restsUntil, c.rested = now.Add(timing.Batch), now.Add(c.strideTook/2), true
 	}
+}
+
+// awaitsLease reports that the next stride should leave more time for an answer. Both take long on a host that is short of CPU.
+func (c *Core) awaitsLease(now time.Time) bool {
+	return now.Before(c.restsUntil) && c.leasedUntil.Before(c.lastsUntil) && c.leasedUntil.Sub(now) < timing.Late+c.strideTook
 }
 
 // boundLease shortens a lease that would let an expired rule last too long, and reports whether any of it is of use.

@@ -97,6 +97,7 @@ func TestRulesThatShareAnEndNeitherSilenceTheHostNorOutlastTheirBound(t *testing
 			if silent := f.now.Sub(was); silent > timing.Late || f.now.After(f.leasedUntil) {
 				t.Fatalf("the host was silent for %v, and has %v of its lease left", silent, f.leasedUntil.Sub(f.now))
 			}
+			c.unansweredSince = time.Time{}
 			c.extend(f.now.Add(timing.Lease), false)
 			if lasts := f.leasedUntil.Sub(began); f.unexpired() > 0 && lasts > 10*time.Second {
 				t.Fatalf("a rule passes packets for %v after its end", lasts)
@@ -130,5 +131,41 @@ func TestARuleThatArrivesLongOverdueWaitsForNoStride(t *testing.T) {
 	u := &policy.Update{Epoch: 1, From: 10, To: 11, Loads: []policy.Load{{Tenant: 99, Table: endingAt(sharedEnd - 60_000)}}}
 	if err := c.toFilter(f.now, u); err != nil || f.unexpired() != waiting {
 		t.Errorf("%d tenants had expired rules, and now %d have: %v", waiting, f.unexpired(), err)
+	}
+}
+
+// endInOutage has witnesses keep the lease while the rules end. It reports whether the host went dark.
+func endInOutage(c *Core, f *laboured) (dark bool) {
+	for c.extend(f.now.Add(timing.Fence), true); f.unexpired() > 0; c.extend(f.now.Add(timing.Lease), true) {
+		if c.Due().After(f.now) {
+			f.now = c.Due()
+		}
+		c.Tick(f.now)
+		dark = dark || f.now.After(f.leasedUntil)
+	}
+	return dark
+}
+
+func TestAnAgentThatStartsInAnOutageHasAsLongToEndItsRules(t *testing.T) {
+	last, f := atSharedEnd(t, 350*time.Millisecond)
+	c, err := NewCore(f.now, last.CoreConfig)
+	if err != nil || endInOutage(c, f) || len(c.shedTenants()) > 0 {
+		t.Errorf("it went dark, or shed some tenants: %v", err)
+	}
+}
+
+func TestNoTenantIsShedForItsExpiredRulesInAnOutage(t *testing.T) {
+	c, f := atSharedEnd(t, 900*time.Millisecond)
+	if endInOutage(c, f); len(c.shedTenants()) > 0 {
+		t.Errorf("it has shed %v", c.shedTenants())
+	}
+}
+
+func TestARequestBetweenStridesOfExpiryWaitsForNoFurtherOne(t *testing.T) {
+	c, f := atSharedEnd(t, time.Second)
+	c.Tick(f.now)
+	was := f.now
+	if c.Tick(f.now); !f.now.Equal(was) || !c.holder.Due.After(was) {
+		t.Errorf("it was silent for %v, or has not asked", f.now.Sub(was))
 	}
 }

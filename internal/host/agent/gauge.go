@@ -30,8 +30,15 @@ func (g *gauge) time(t *turn) {
 
 func (g *gauge) slow() bool { return !g.slowAt.IsZero() }
 
-// yieldsLink reports that pulls must wait for the answer to a request for the lease, since even their smallest turns may be crowding that out.
-func (c *Core) yieldsLink(now time.Time) bool {
+// yieldsLink reports that a pull must wait for the answer to a request for the lease, since even its smallest turns may be crowding that out.
+// That of a shed tenant also waits for the changes of those that still pass traffic.
+func (c *Core) yieldsLink(now time.Time, p *Pull) bool {
+	if len(p.Tenants) == 1 && c.crowded() && has(c.shedTenants(), p.Tenants[0].Tenant) {
+		return true
+	}
 	waited := now.Sub(c.unansweredSince)
 	return c.pulls.gauge.slow() && timing.Retry < waited && waited < timing.Late
 }
+
+// crowded reports that a tenant which the filter holds is behind on a slow link.
+func (c *Core) crowded() bool { return c.pulls.gauge.slow() && len(c.storedBehind) > 0 }

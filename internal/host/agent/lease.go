@@ -86,7 +86,9 @@ func (c *Core) ask(now time.Time) {
 			c.Log.Error("cannot read the filter's state", "err", err)
 		}
 	}
-	c.expireRules(now)
+	if c.expiryDue.IsZero() { // or else the lease is bounded, and a stride for each request would leave no time for answers
+		c.expireRules(now)
+	}
 	if c.memo.Epoch == 0 {
 		c.holder.Rest(now, timing.Renew)
 		return

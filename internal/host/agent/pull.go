@@ -265,6 +265,9 @@ func (c *Core) restartPull(now time.Time, p *Pull, from policy.Endpoint) {
 	if now.Sub(c.pulls.pathAt) < timing.MaxRetry { // one pull goes on where the last left off
 		p.path, c.pulls.pathAt = c.pulls.path, time.Time{}
 	}
+	if c.pulls.gauge.slow() {
+		p.window = leastWindow
+	}
 	p.nextTurn()
 	c.request(now, p)
 }

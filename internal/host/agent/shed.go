@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -55,7 +54,7 @@ func (c *Core) tryLastResort(now time.Time) {
 func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 	left := c.leasedUntil.Sub(now)
 	var tenants []id.Tenant
-	shed, heavy := c.shedTenants(), c.leastHeavy()
+	shed, heavy, crowded := c.shedTenants(), c.leastHeavy(), c.crowded()
 	for _, l := range c.behind {
 		needed, spare, lasted := overdue, timing.MaxRetry, now.Sub(l.began)
 		if left > 0 && left < lastChance {
@@ -65,7 +64,7 @@ func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 		stuckDark := left <= 0 && l.head < granted && lasted >= timing.Recovery && (l.replaced || c.overwhelms(now, l, heavy, 0))
 		// To shed a tenant again costs it nothing, and its snapshot may be filling the link, so that even smaller changes are late.
 		again := has(shed, l.tenant)
-		if again && lasted >= timing.Shed-timing.Renew { // the word that it is overdue may be lost on that link
+		if again && (crowded || lasted >= timing.Shed-timing.Renew) { // the word that it is overdue may be lost on that link
 			needed = granted
 		}
 		if stuckDark || l.head < needed && (again || lasted >= timing.Renew && c.overwhelms(now, l, heavy, spare)) {
@@ -93,17 +92,13 @@ func (c *Core) overwhelms(now time.Time, l lag, heavy int, within time.Duration)
 	})
 }
 
-// leastHeavy is the bulk from which a tenant is among those that fill the link. None does, unless all that the host is behind by is bulky.
+// leastHeavy is the bulk from which a tenant is among those that fill the link. None does whose own changes are not bulky.
 func (c *Core) leastHeavy() int {
-	all, most := 0, 0
+	most := 0
 	for _, other := range c.behind {
-		bulk := c.bulkOf(other)
-		all, most = all+bulk, max(most, bulk)
+		most = max(most, c.bulkOf(other))
 	}
-	if all <= bulky {
-		return math.MaxInt
-	}
-	return max(most/2, 1)
+	return max(most/2, bulky)
 }
 
 // bulkOf is the size of the pulls of a tenant's changes since it fell behind, as far as the host knows it.

@@ -44,3 +44,14 @@ func TestAResumedLoadPullsWhatItSkippedAtOnce(t *testing.T) {
 		t.Errorf("it asks for %v, in strides of %d bytes", p.Tenants, p.Stride)
 	}
 }
+
+func TestSmallTenantsThatLagTogetherOverwhelmNoHost(t *testing.T) {
+	c, now := unanswered(), time.Unix(1, 0)
+	for tenant := range id.Tenant(20) {
+		l := c.leaveAt(now, tenant+1, 5)
+		l.asks, l.pulled = asksBeforeShed, bulky/10
+	}
+	if c.overwhelms(now, c.behind[0], c.leastHeavy(), 0) {
+		t.Error("a tenant with small changes would be shed")
+	}
+}

@@ -230,7 +230,7 @@ func (c *Core) advance(now time.Time, p *Pull) {
 		copies, pulled := wire.CutCopies(p.answer)
 		c.keepCopies(now, copies, pulled)
 		c.Env.Decode(p, pulled)
-	case p.needsReplica() && c.yieldsLink(now):
+	case p.needsReplica() && c.yieldsLink(now, p):
 		p.over, p.due = true, now.Add(timing.Beat)
 	case p.needsReplica():
 		p.nextTurn(p.wanted...)

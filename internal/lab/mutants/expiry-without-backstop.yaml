@@ -6,6 +6,7 @@ tests:
 edits:
   - file: internal/host/agent/lease.go
     old: |
-      c.expireRules(now) if c.memo.Epoch == 0 {
+      c.expireRules(now) } if c.memo.Epoch == 0 {
     new: |
+      }
       if c.memo.Epoch == 0 {

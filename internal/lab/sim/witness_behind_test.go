@@ -23,11 +23,12 @@ func TestAWitnessThatLacksATenantsChangesHoldsUpNoLoss(t *testing.T) {
 
 		end := w.begin("scripted", true, l.host)
 		l.host.losesDatagram = func(b []byte) bool { return wire.KindOf(b) == wire.KindParts || len(b) > wire.MaxUpdate/4 }
+		l.host.pullTime = timing.Lease // parts may also come through another witness
 		l.replaceRules()
 		w.await(timing.Late, "a fence", func() bool { return w.truth.Ledger().Host(dead[0].id).Live() == nil })
 		w.await(1250*time.Millisecond, "the loss", func() bool { return len(w.truth.Ledger().Host(dead[0].id).Sessions) == 0 })
-		l.host.losesDatagram = nil
-		w.pass(timing.Late)
+		l.host.losesDatagram, l.host.pullTime = nil, 0
+		w.pass(timing.Lease)
 		end()
 	})
 }

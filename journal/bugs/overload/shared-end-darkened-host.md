@@ -18,6 +18,11 @@ While some are left, the lease is cut to what the most overdue may last. The pro
 
 **Past those 9 s** the host at first still went dark until it had finished. It now sheds the tenants that are left, once the lease has no room for one more stride and a renewal.
 A tenant with one rule of the same end would have been shed with the rest, so tenants with up to 1,000 due rules go first. A margin of a whole second shed two tenants that would have been done in time, and it is now 600 ms.
-The cost is that a tenant which is shed in an outage stays denied there until the outage ends.
+
+A model tester then found three faults in that, with `expiry-sheds-for-whole-outage` and `slow-expiry-darkens-without-shed`.
+
+- A tenant that was shed in an outage stayed denied until it ended. None is now shed then, so **in an outage the host still goes dark** past 9 s. To mend that, a filter must be able to deny a tenant and keep its table.
+- An agent that started in an outage had only 5 s. The memo now keeps the unspent time.
+- Each request for the lease ran a stride first, so a starved host never read its answers. Requests now run none while strides go on, and a stride waits up to half its length for a lease that is running low.
 
 **Tests.** `TestRulesThatShareAnEndNeitherSilenceTheHostNorOutlastTheirBound`, `TestATenantWithFewDueRulesWaitsBehindNoOther` and `TestARuleThatArrivesLongOverdueWaitsForNoStride`.
