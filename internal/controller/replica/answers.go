@@ -82,6 +82,9 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 	if choked || q.from.relay == 0 && q.Small || q.from.relay != 0 && !q.CutOff {
 		omitBeyondAPacket(u)
 		partial = min(partial, onePacket)
+		if k.slowAt != 0 && q.from.relay != 0 && !q.CutOff {
+			partial = 0
+		}
 	} else if u.Omitted && elseInRound {
 		u.From, u.Omitted = u.To, false // the grant waits for the round, and the host pulls nothing
 		l.rounds.wake([]int32{slot}, false)

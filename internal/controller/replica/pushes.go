@@ -56,3 +56,12 @@ func (s *rounds) choked(slot int32) bool {
 	k := &s.links[slot]
 	return k.slowAt != 0 || s.chases(slot) && k.repeats >= chokingRepeats && s.chasedAt-k.pushedAt <= timing.Late
 }
+
+// spares reports that a slow link has just been sent an update. Even a packet for each of its tenants' changes could fill it.
+func (s *rounds) spares(now time.Duration, slot int32) bool {
+	k := &s.links[slot]
+	if !s.sendsTo(slot) {
+		return k.slowAt != 0 && !k.called && now-k.sentAt < timing.Renew
+	}
+	return k.slowAt != 0 && k.waitingSince != 0 && now-k.sentAt < 2*timing.Retry
+}

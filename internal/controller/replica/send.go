@@ -98,6 +98,10 @@ func (l *Lane) sendAlone(now time.Duration, slot int32, out *Outbox) {
 	s := &l.rounds
 	s.marks[slot] &^= prompt
 	k := &s.links[slot]
+	if s.spares(now, slot) {
+		k.again = k.again || s.sendsTo(slot)
+		return
+	}
 	limit, elseInRound := l.limitAlone(slot)
 	asking, repeats := k.absorbing(now), elseInRound && s.mayRepeat(now, slot)
 	choked := s.choked(slot)

@@ -24,6 +24,7 @@ The simulation swept feeds of 6 to 90 KB, every 0.3 to 4 s. The grid changed on 
 **Wrong guesses.** That a link which was quick a moment ago can be sent 90 KB: it had just become slow. That every chased host should pull: one that is only short of CPU then did more work, so a head that moves within 200 ms keeps its pushes.
 
 A model tester found a third, with `feed-sheds-small-neighbours`: that the sum of all lags says whether they are bulky. Ten small neighbours were shed. Each tenant must now be bulky itself, and a shed one leaves a slow link to the others while they are behind.
+The host was then still fenced, since each of their changes sent it a full packet. A slow link now gets five updates a second, and no edits through witnesses. The ten then lost no packet.
 
 **Cost.** A lone host's change of over 28 KB takes a few more round trips. The hosts' protocol has one more flag.
 
