@@ -43,7 +43,7 @@ func TestKnownAShedTenantsGrantWaitsForAsLongAsItsLoad(t *testing.T) {
 		var d draft
 		d.addRule(l.tenant.groups[0], policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 2999, Hi: 2999})
 		w.send(l.tenant, d)
-		w.pass(40 * time.Second)
+		w.pass(timing.MassFence + bound)
 		return l.host.leased() && !w.truth.Settled(l.tenant.id)
 	}))
 }

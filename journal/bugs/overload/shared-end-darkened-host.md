@@ -24,5 +24,6 @@ A model tester then found three faults in that, with `expiry-sheds-for-whole-out
 - A tenant that was shed in an outage stayed denied until it ended. None is now shed then, so **in an outage the host still goes dark** past 9 s. To mend that, a filter must be able to deny a tenant and keep its table.
 - An agent that started in an outage had only 5 s. The memo now keeps the unspent time.
 - Each request for the lease ran a stride first, so a starved host never read its answers. Requests now run none while strides go on, and a stride waits up to half its length for a lease that is running low.
+  **That case still fails.** With a tenth of a core the host now hears its answers, but lags with the logged expiries of 20 tenants. It sheds only three before it is fenced, presumably since it knows the bulk only of those that it is pulling.
 
 **Tests.** `TestRulesThatShareAnEndNeitherSilenceTheHostNorOutlastTheirBound`, `TestATenantWithFewDueRulesWaitsBehindNoOther` and `TestARuleThatArrivesLongOverdueWaitsForNoStride`.
