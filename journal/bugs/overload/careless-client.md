@@ -51,3 +51,6 @@ A new connection from the flood's own address waits behind the flood's handshake
 
 Neither change brought any run under 250 ms, and both would slow every client's requests, so neither was kept. By the last row, part of the wait is for the clients' own use of the cores.
 The rest was not traced. Go cannot put a revocation's goroutines before those of requests that are already in.
+
+**The audit's runaway** now also uses rule sets, lists of blocks, shared ends and large reads. One run, with seed 1 on three cores of a busy machine, cost its neighbours no packet and no 429, and nothing passed after a confirmation.
+But it failed on time: 233 revocations took over 250 ms, and up to 2.3 s, 506 other waits were too long, and 4 packets passed on late revocations. The audit itself could not keep time for 36 s of that run, so the product's part in this is not known.

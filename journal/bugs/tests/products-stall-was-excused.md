@@ -15,3 +15,4 @@ Found by a model's review of what release 0.4.0 had weakened.
 **Cost.** The bench's protocol is now 5. A run that has too few cores for its controllers fails.
 
 **Test.** `TestAStallThatTheProductCausesExcusesNothing` and `TestAWatchReadsTheProductsUseOfCPU`.
+In a trial, the controllers were patched to spin on 40 threads for one second in four, with 10 hosts on three cores. Without the fix, that run was only inconclusive. With it, Bounded wait was broken 148 times.
