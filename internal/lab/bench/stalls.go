@@ -66,7 +66,7 @@ func (r *run) collectStalls(ctx context.Context, own *fleet.StallWatch, firstTer
 		}
 		return err
 	})
-	s := r.sortStalls(append(all, own.Watched()))
+	s := r.sortStalls(slices.Concat(all, []fleet.Watched{own.Watched()}))
 	s.elected = lastTerm > firstTerm
 	return s, err
 }

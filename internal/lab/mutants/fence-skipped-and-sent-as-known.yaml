@@ -2,7 +2,7 @@ about: A new witness sends its host's head as that of its fences.
 tests:
   - package: internal/lab/sim
     run: TestANewWitnessThatLacksFencesCountsTowardsNoLoss
-    says: witnesses that lack its fence
+    says: was written off
 edits:
   - file: internal/host/agent/update.go
     old: |

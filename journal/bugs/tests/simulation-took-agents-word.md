@@ -22,4 +22,4 @@ The bench gave hosts that return cold 3.75 ms each, if that came to over 5 s. No
 
 **Cost.** The simulation opens each acknowledgement once more.
 
-**Test.** Those above, and the mutants `fence-skipped-and-counted`, `fence-skipped-and-sent-as-known` and `shed-at-once`.
+**Test.** Those above, and the mutants `fence-skipped-and-counted` and `shed-at-once`. A witness that claims a fence which it lacks is caught only once it vouches, so `fence-skipped-and-sent-as-known` still needs its script.
