@@ -11,4 +11,13 @@
 
 The later commit has the replicas' check of their results, and most other fixes. In its first run the VM's cores waited 15 s for real ones, against at most 4 s in the others.
 
-This does not measure the wider wait for members once a group's name is used, calls between floating addresses, or signed requests to a bucket.
+A second trial, by the same method, has the changes to pushes, sheds and names too. The first run of 0.4.0 waited 31 s for real cores, and the others at most 5 s.
+
+| | 0.4.0 (33c3772b) | ae919510 |
+| --- | --- | --- |
+| p99, ms | 55.5, 41.8, 40.8 | 42.9, 40.6, 40.9 |
+| p50, ms | 14.5, 10.8, 10.5 | 11.2, 10.6, 10.7 |
+| Controllers' cores | 5.95, 6.06, 6.14 | 6.16, 6.15, 6.17 |
+| Largest controller, MB | 1,116, 1,103, 1,126 | 1,163, 1,154, 1,196 |
+
+This does not measure the wider wait for members once a group's name is used, calls between floating addresses, signed requests to a bucket, or the encryption of snapshots.
