@@ -83,9 +83,9 @@ churn() {
 }
 
 churn palisade 1
-stored >stored.before
 dpkg --install next.deb
-restart host-2 agent
+restart host-2 agent # It measures its store anew.
+stored >stored.before
 restart ctl-1 controller
 stored >stored.after
 expect "stored fields, of $(wc -l <stored.before), that are lost or changed" "$(comm -23 stored.before stored.after | grep -v '\.release =' || true)" ""
