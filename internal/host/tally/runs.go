@@ -21,6 +21,8 @@ const (
 type runs struct {
 	Open  map[id.VM]vm.Run `cbor:"1,keyasint,omitempty"`
 	Ended []vm.Run         `cbor:"2,keyasint,omitempty"` // oldest first
+	// Looked tells a host that had no VM from one that has no record.
+	Looked bool `cbor:"3,keyasint,omitempty"`
 }
 
 // now does not follow a step of the time of day while the agent runs.
@@ -54,16 +56,16 @@ func (t *Tally) Observe(vms []vm.Run) {
 	if unwatched.From < now {
 		t.watched.Ended = append(t.watched.Ended, unwatched)
 	}
-	t.watched = runs{open, t.watched.Ended[max(0, len(t.watched.Ended)-vm.MaxBatch):]}
+	t.watched = runs{open, t.watched.Ended[max(0, len(t.watched.Ended)-vm.MaxBatch):], true}
 }
 
-// complete adds what the last assignment said to a list that has none behind it. No VM can have come or gone since.
-// The list is then whole, unless it lacks a VM that was running.
+// complete adds what the last assignment said to a list that has none behind it.
+// The list is then whole, unless it lacks a VM that was running, or that may have been deleted while no agent ran.
 func (r runs) complete(open map[id.VM]vm.Run, now int64) {
-	whole := len(r.Open) > 0
+	whole := r.Looked
 	for _, was := range r.Open {
 		run, listed := open[was.VM]
-		if was.VM == vm.Unlisted || !listed && was.Size != (vm.Size{}) || listed && run.Tenant != was.Tenant {
+		if was.VM == vm.Unlisted || !listed && (was.Size != vm.Size{} || now-was.To > longestBlink) || listed && run.Tenant != was.Tenant {
 			whole = false
 			continue
 		}

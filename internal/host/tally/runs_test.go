@@ -58,5 +58,18 @@ func TestAnAgentWithNoAssignmentGoesOnWithTheLastOnesVMs(t *testing.T) {
 				t.Errorf("without the running VM, the runs are %+v", got)
 			}
 		}
+		watch(stopped)
+		time.Sleep(time.Minute)
+		if got := watch(unlisted); !slices.Equal(got, []vm.Run{unlisted}) {
+			t.Errorf("after the host was off, the runs are %+v", got)
+		}
+		tally := Open(new(ports), file, slog.New(slog.DiscardHandler))
+		for _, runs := range [][]vm.Run{{stopped}, nil} {
+			tally.Observe(runs)
+			tally.readAndSave()
+		}
+		if got := watch(unlisted); got != nil {
+			t.Errorf("after its last VM has gone, the runs are %+v", got)
+		}
 	})
 }

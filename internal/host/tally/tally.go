@@ -178,8 +178,8 @@ func (t *Tally) read() error {
 	if err != nil {
 		return err
 	}
-	t.Runs = t.readRuns()
-	t.unsaved = t.unsaved || len(t.Runs.Open) > 0
+	watched := t.readRuns()
+	t.Runs, t.unsaved = watched, t.unsaved || len(t.Runs.Open)+len(watched.Open) > 0 || t.Runs.Looked != watched.Looked
 	ports := make(map[uint64]filter.Reading, len(readings))
 	for _, r := range readings {
 		before, known := t.Ports[r.Port]

@@ -8,4 +8,6 @@ Found by a model tester of the fix for VMs that came after the backup.
 
 **Fix.** The tally goes on with the VMs of the last assignment, which its file has. If that is lost, if a VM that ran cannot be described, or if the agent was away for over 5 s, the host says so, and that time stays `untold`.
 
+At first the tally went on with its stopped VMs however long the agent had been away, and took an empty list for a lost one. A tester showed that this billed VMs which were deleted meanwhile, and left an empty host's time untold.
+
 **Test.** `TestAnAgentWithNoAssignmentGoesOnWithTheLastOnesVMs` and `TestATimeInWhichAHostCouldNotListItsVMsStaysUntold`.
