@@ -201,7 +201,7 @@ func TestAGuestIsBilledForItsFormerSizeUntilItRestarts(t *testing.T) {
 func TestATimeInWhichAHostCouldNotListItsVMsStaysUntold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 1)
-		w.run("db")
+		db := w.run("db")
 		w.operator = 0
 		w.apply(state.Command{Restore: &state.Restore{Epoch: 2, Revision: revision.Current}})
 		w.silent = true
@@ -212,7 +212,7 @@ func TestATimeInWhichAHostCouldNotListItsVMsStaysUntold(t *testing.T) {
 			if second/20 == 1 {
 				w.tally.Observe([]vm.Run{{VM: vm.Unlisted}})
 			} else {
-				w.tally.Observe(nil)
+				w.tally.Observe([]vm.Run{{Tenant: w.tenant, VM: db, Size: vm.Size{CPUs: 1}}})
 			}
 			time.Sleep(time.Second)
 		}
