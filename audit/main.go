@@ -174,7 +174,8 @@ func runAudit() error {
 		return err
 	}
 	log.Print("PASSED")
-	return errors.Join(each(slices.Concat(a.controllers, a.hosts), (*machine).unmount), os.RemoveAll(a.dir))
+	// Guests outlive their agents, and would go on writing to the folder.
+	return errors.Join(each(a.hosts, (*machine).powerOff), each(slices.Concat(a.controllers, a.hosts), (*machine).unmount), os.RemoveAll(a.dir))
 }
 
 func (a *audit) buildAndInjure(only *regexp.Regexp) error {

@@ -456,6 +456,8 @@ func (s *State) TransferTrouble(v *VM) string {
 		return fmt.Sprintf("the guest of VM %s has been handed to a host that is down or lacks its disk; it runs once that host is back, or is declared off", v.Name)
 	case v.mayHaveLeft() && down(v.Host):
 		return fmt.Sprintf("the host of VM %s is down or lacks its store, and only it can say whether the guest has left; the move ends once it is back", v.Name)
+	case v.Transfer.Step == TransferRecalling && !s.hasLeft(v) && s.Disk(v.Disk).Fault != "":
+		return fmt.Sprintf("only the disk of VM %s can show whether its guest has left, and %s; the move ends once that disk is back", v.Name, s.Disk(v.Disk).Fault)
 	case v.mayHaveLeft():
 	case down(staged.Host):
 		return fmt.Sprintf("the host that gets the disk of VM %s is down or lacks its store; the copy goes on once it is back", v.Name)

@@ -238,3 +238,10 @@ func TestAStopSaysThatItsGuestHasLeftForADeadHost(t *testing.T) {
 	f.lose(to)
 	f.outcomeHas(stop, "handed to a host that is down")
 }
+
+func TestAMoveSaysThatItsRecallWaitsForAMissingDisk(t *testing.T) {
+	f, from, _, move := handoverFixture(t)
+	f.change(moveLive("db", from))
+	f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskAbsent})
+	f.outcomeHas(move, "once that disk is back")
+}
