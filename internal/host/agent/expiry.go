@@ -121,6 +121,11 @@ func (x *expiry) mayLast(deadline policy.Time) time.Duration {
 	return timing.Lease + x.unspent - timing.Outlast(overdue)
 }
 
+// hasOverdueRules reports that strides have yet to reach a tenant. The host is then too slow for its logged expiries too.
+func (c *Core) hasOverdueRules(t id.Tenant) bool {
+	return !c.expiryDue.IsZero() && slices.ContainsFunc(c.deadlines.Overdue, func(o policy.Overdue) bool { return o.Tenant == t })
+}
+
 // outOfTime returns the tenants whose rules would end the lease before one more stride and a renewal were over.
 // There are none in an outage, since they would be denied until it ended.
 func (c *Core) outOfTime(now time.Time) (tenants []id.Tenant) {
@@ -144,6 +149,10 @@ func (c *Core) tickExpiry(now time.Time) {
 	case c.rested && c.awaitsLease(now):
 		c.expiryDue = now.Add(timing.Batch)
 	case c.rested:
+		if len(c.grants) > 0 && now.Sub(c.newestGrant().asked) < timing.Shed { // an older one may be from before an outage
+			c.shedIfDue(now, 0, c.newestGrant().version)
+			c.useGrants(now)
+		}
 		c.expireRules(now)
 	default:
 		c.timeStride(now)

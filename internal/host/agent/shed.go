@@ -57,7 +57,7 @@ func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 	shed, heavy, crowded := c.shedTenants(), c.leastHeavy(), c.crowded()
 	for _, l := range c.behind {
 		needed, spare, lasted := overdue, timing.MaxRetry, now.Sub(l.began)
-		if left > 0 && left < lastChance {
+		if left > 0 && left < lastChance+c.strideTook*3/2 { // a stride of expiry may come before the next answer
 			needed, spare = granted, 0
 		}
 		// A dark host denies the tenant already. But it may be one of thousands that return together, and to load again early would only slow them.
@@ -67,7 +67,7 @@ func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 		if again && (crowded || lasted >= timing.Shed-timing.Renew) { // the word that it is overdue may be lost on that link
 			needed = granted
 		}
-		if stuckDark || l.head < needed && (again || lasted >= timing.Renew && c.overwhelms(now, l, heavy, spare)) {
+		if stuckDark || l.head < needed && (again || lasted >= timing.Renew && (c.hasOverdueRules(l.tenant) || c.overwhelms(now, l, heavy, spare))) {
 			tenants = append(tenants, l.tenant)
 		}
 	}
@@ -87,8 +87,11 @@ func (c *Core) overwhelms(now time.Time, l lag, heavy int, within time.Duration)
 	if l.asksPreparing >= asksBeforeShed && c.preparesSnapshot(l.tenant) {
 		return true
 	}
-	return l.cut || (l.asks >= asksBeforeShed || c.pulls.gauge.slow()) && c.bulkOf(l) >= heavy && !slices.ContainsFunc(c.pulls.open, func(p *Pull) bool {
-		return p.asksFor(l.tenant, false) && p.answer != nil && p.timeLeft(now) < within
+	// Only so many large tenants are pulled at once, so the size of one that still waits for its pull is unknown.
+	queued := has(c.pulls.large, l.tenant) && c.pulls.count(func(p *Pull) bool { return p.asksFor(l.tenant, false) }) == 0 &&
+		c.pulls.count(func(p *Pull) bool { return p.alone && p.answer != nil && p.asksFirstFor(false) }) > 0
+	return l.cut || queued && l.asks >= asksBeforeShed || (l.asks >= asksBeforeShed || c.pulls.gauge.slow()) && c.bulkOf(l) >= heavy && !slices.ContainsFunc(c.pulls.open, func(p *Pull) bool {
+		return p.asksFor(l.tenant, false) && p.answer != nil && p.timeLeft(now) < within && now.Sub(p.heard) < timing.Renew
 	})
 }
 

@@ -1,11 +1,13 @@
 package agent
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
 func TestALoadResumesOnlyWithoutAGap(t *testing.T) {
@@ -53,5 +55,36 @@ func TestSmallTenantsThatLagTogetherOverwhelmNoHost(t *testing.T) {
 	}
 	if c.overwhelms(now, c.behind[0], c.leastHeavy(), 0) {
 		t.Error("a tenant with small changes would be shed")
+	}
+}
+
+func TestLargeTenantsOverwhelmAHostWhileTheyWaitToBePulledOrPrepared(t *testing.T) {
+	c, now := unanswered(), time.Unix(1, 0)
+	for tenant := range id.Tenant(largePulls + 1) {
+		c.leaveAt(now, tenant+1, 5).asks = asksBeforeShed
+		c.pulls.large = append(c.pulls.large, tenant+1)
+	}
+	c.pullTenants(now)
+	overwhelms := func(l lag) bool { return c.overwhelms(now.Add(timing.Late), l, c.leastHeavy(), timing.MaxRetry) }
+	if slices.ContainsFunc(c.behind, overwhelms) {
+		t.Error("a tenant would be shed because the replica is silent")
+	}
+	for _, p := range c.pulls.open {
+		p.answer, p.heard = make([]byte, longestStride), now
+	}
+	for _, l := range c.behind {
+		if !overwhelms(l) {
+			t.Errorf("tenant %v would get the host fenced", l.tenant)
+		}
+	}
+}
+
+func TestATenantThatLagsWithRulesYetToEndIsShedBeforeTheFence(t *testing.T) {
+	c, f := atSharedEnd(t, 0)
+	c.expireRules(f.now)
+	c.extend(f.now.Add(timing.Fence), false)
+	c.leaveAt(f.now.Add(-timing.Renew), expiringTenants, 9)
+	if c.shedIfDue(f.now, 10, 10); !slices.Equal(c.shedTenants(), []id.Tenant{expiringTenants}) {
+		t.Errorf("it has shed %v", c.shedTenants())
 	}
 }

@@ -76,21 +76,26 @@ func TestAnOutageCostsNoLeaseThatHasRunDown(t *testing.T) {
 	for _, left := range []time.Duration{600 * time.Millisecond, 400 * time.Millisecond} {
 		t.Run(left.String(), func(t *testing.T) {
 			scriptOn(t, func(w *world) { twoTenants(w); w.maxUpdate = 200 }, func(w *world) {
-				l := w.newHeavy(1)
-				hasLeft := func(d time.Duration) func() bool { return func() bool { return l.host.filter.LeaseLeft() <= d } }
-				w.await(timing.Late, "a renewal to be due", hasLeft(timing.Fence+2*timing.Retry))
-				end := w.begin(slowPulls, false, l.host)
-				l.host.pullTime = 7 * time.Second
-				w.lasting(timing.Renew, l.host.pause())
-				w.pass(timing.MaxRetry)
-				l.replaceRules()
-				w.await(timing.Lease, "the lease to run down", hasLeft(left))
-				w.blackout(timing.Lease, true)
-				l.host.pullTime = 0
-				end()
+				l := w.outageWithLeaseLeft(left)
 				l.expectLit(2 * timing.Lease)
 				l.expectShed(false)
 			})
 		})
 	}
+}
+
+func (w *world) outageWithLeaseLeft(left time.Duration) *heavy {
+	l := w.newHeavy(1)
+	hasLeft := func(d time.Duration) func() bool { return func() bool { return l.host.filter.LeaseLeft() <= d } }
+	w.await(timing.Late, "a renewal to be due", hasLeft(timing.Fence+2*timing.Retry))
+	end := w.begin(slowPulls, false, l.host)
+	l.host.pullTime = 7 * time.Second
+	w.lasting(timing.Renew, l.host.pause())
+	w.pass(timing.MaxRetry)
+	l.replaceRules()
+	w.await(timing.Lease, "the lease to run down", hasLeft(left))
+	w.blackout(timing.Lease, true)
+	l.host.pullTime = 0
+	end()
+	return l
 }

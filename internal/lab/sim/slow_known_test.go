@@ -47,3 +47,44 @@ func TestKnownAShedTenantsGrantWaitsForAsLongAsItsLoad(t *testing.T) {
 		return l.host.leased() && !w.truth.Settled(l.tenant.id)
 	}))
 }
+
+// darkens reports whether the host loses its lease within a time.
+func (l *heavy) darkens(d time.Duration) bool {
+	for range d / timing.Beat {
+		if l.pass(timing.Beat); !l.host.leased() {
+			return true
+		}
+	}
+	return false
+}
+
+// The change is 26 KB, and the link, which queues all of it, takes 40 kbit/s.
+func TestKnownAFirstPushDarkensAHostOnAVerySlowLink(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, inAnySeed(t, twoTenants, func(w *world) bool {
+		l := w.newHeavy(4)
+		w.begin("scripted", true, l.host)
+		l.host.byteTime = time.Second / 5000
+		l.replaceRules()
+		return l.darkens(2 * timing.Lease)
+	}))
+}
+
+func TestKnownAnOutageInALeasesLastMomentDarkensALaggingHost(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, inAnySeed(t, func(w *world) { twoTenants(w); w.maxUpdate = 200 }, func(w *world) bool {
+		return w.outageWithLeaseLeft(timing.Retry).darkens(timing.Renew)
+	}))
+}
+
+func TestKnownAFewLostDatagramsMakeAChangeLate(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, inAnySeed(t, func(w *world) { ideal(w); w.net.latency, w.maxUpdate = 10*time.Millisecond, 2000 }, func(w *world) bool {
+		h, tenant, lost := w.ordinary(), w.tenants[0], 0
+		h.losesDatagram = func([]byte) bool { lost++; return lost <= 5 }
+		w.send(tenant, bulk(tenant, 40, true))
+		w.await(timing.Renew, "the change to be logged", func() bool { return len(w.truth.unconfirmed) > 0 })
+		w.pass(250 * time.Millisecond)
+		return !w.truth.Settled(tenant.id)
+	}))
+}

@@ -28,6 +28,6 @@ The host was then still fenced, since each of their changes sent it a full packe
 
 **Cost.** A lone host's change of over 28 KB takes a few more round trips. The hosts' protocol has one more flag.
 
-**Left.** The first update is sent before anything is known of the link. If that alone occupies it for about 3 s, the host can still be fenced once. That takes a queue of seconds, and 28 KB at 64 kbit/s or a rack's round at more.
+**Left.** The first update is sent before anything is known of the link. If that alone occupies it for about 3 s, the host can still be fenced once. That takes a queue of seconds, and 28 KB at 64 kbit/s or a rack's round at more. `TestKnownAFirstPushDarkensAHostOnAVerySlowLink` shows it.
 
 **Test.** `TestAFeedThatFillsASlowLinkCostsOnlyItsTenant`.

@@ -24,6 +24,7 @@ A model tester then found three faults in that, with `expiry-sheds-for-whole-out
 - A tenant that was shed in an outage stayed denied until it ended. None is now shed then, so **in an outage the host still goes dark** past 9 s. To mend that, a filter must be able to deny a tenant and keep its table.
 - An agent that started in an outage had only 5 s. The memo now keeps the unspent time.
 - Each request for the lease ran a stride first, so a starved host never read its answers. Requests now run none while strides go on, and a stride waits up to half its length for a lease that is running low.
-  **That case still fails.** With a tenth of a core the host now hears its answers, but lags with the logged expiries of 20 tenants. It sheds only three before it is fenced, presumably since it knows the bulk only of those that it is pulling.
+  It was still dark for 17 s, since it lagged with the logged expiries of 20 tenants, and shed only those that it was pulling.
+  A lagging tenant now also overwhelms a host if strides have yet to reach it, if it is large and waits for a pull, or if its changes take a second to prepare. That left 0.8 s, which went once the host allowed for a stride before its lease's end.
 
 **Tests.** `TestRulesThatShareAnEndNeitherSilenceTheHostNorOutlastTheirBound`, `TestATenantWithFewDueRulesWaitsBehindNoOther` and `TestARuleThatArrivesLongOverdueWaitsForNoStride`.
