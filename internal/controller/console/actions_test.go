@@ -170,7 +170,7 @@ func TestAPolicyEditIsShownFirstAndOverwritesNobody(t *testing.T) {
 	b.finish("Block", "Enforced")
 	b.see("table", markup)
 	b.click("Lift")
-	b.see(".opens", "Stops blocking", "198.51.100.7")
+	b.see(".opens", "Lifts a block of", "198.51.100.7")
 	b.finish("Lift", "Enforced")
 	want(t, "blocks", apitest.Must(acme.Get(ctx)).Usage.Blocks, 1)
 

@@ -38,7 +38,7 @@ export function effects({ opens, closes, blocks, unblocks, replaces = [], quaran
   return el("div", { class: "effects" },
     part("Replaces the end or description of", "replaces", replaces, inLocalTime),
     part("Lifts", "opens", lifts, String), part("Begins", "closes", quarantines, String),
-    part("Opens", "opens", opens, access), part("Stops blocking", "opens", unblocks, inLocalTime),
+    part("Opens", "opens", opens, access), part("Lifts a block of", "opens", unblocks, inLocalTime),
     part("Closes", "closes", closes, access), part("Blocks", "closes", blocks, inLocalTime),
     part("Attaches", "opens", attaches, String), part("Detaches", "closes", detaches, String),
     el("p", { class: "hint" }, notes.filter(Boolean).join(" ")));
