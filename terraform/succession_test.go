@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 )
@@ -321,6 +323,23 @@ func TestOneApplyClearsUpAfterFailedSuccessors(t *testing.T) {
 		w.fails("apply", vmCalled("a", name, "stopped = true"+createFirst), "cannot be fetched")
 	}
 	failing.Store(false)
+	// The failed ones go only once the old VM's destroy has seen them.
+	listed, markListed := context.WithTimeout(t.Context(), time.Minute)
+	defer markListed()
+	w.reroute(func(next http.RoundTripper) http.RoundTripper {
+		return roundTripper(func(r *http.Request) (*http.Response, error) {
+			if isWrite(r) {
+				body := must(io.ReadAll(r.Body))
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				if bytes.Contains(body, []byte("delete_vm")) {
+					<-listed.Done()
+				}
+			} else if strings.HasSuffix(r.URL.Path, "/vms") && !r.URL.Query().Has("label") {
+				defer markListed()
+			}
+			return next.RoundTrip(r)
+		})
+	})
 	w.apply(vmCalled("a", "d", createFirst), "3 to destroy")
 	w.hasVMs("d")
 }
