@@ -14,6 +14,8 @@ type FloatingAddress struct {
 	VMName  string    `json:"vm_name,omitempty"`
 	Taken   time.Time `json:"taken"`
 	Pending bool      `json:"pending,omitempty" doc:"Its last attachment or detachment is not yet enforced, so its packets may be dropped, or reach the VM that had it."`
+
+	ReturnsTo VMID `json:"returns_to,omitempty" doc:"The VM that gets it back once it has rested after a restore, unless it is detached meanwhile."`
 }
 
 // FloatingSpec asks for a floating address.

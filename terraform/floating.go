@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -37,7 +38,7 @@ func (*floatingAddress) schema() schema.Schema {
 				PlanModifiers: []planmodifier.String{stringplanmodifier.UseStateForUnknown()},
 			},
 			"vm":    schema.StringAttribute{Optional: true, Description: "An id or a name. Default: it is detached."},
-			"vm_id": schema.StringAttribute{Computed: true, Description: "The VM that has it."},
+			"vm_id": schema.StringAttribute{Computed: true, Description: "The VM that has it, or that gets it back after a restore."},
 			"taken": constant("When the tenant took it."),
 		},
 	}
@@ -50,9 +51,14 @@ func samePool(a, b string) bool {
 	return errA == nil && errB == nil && first == second
 }
 
+// awaitsReturn reports whether the last refresh found it detached only for its rest after a restore.
+func (f *floatingAddress) awaitsReturn() bool {
+	return f.VM.ValueString() == "" && f.VMID.ValueString() != ""
+}
+
 func (f *floatingAddress) plan(ctx context.Context, p *planning, was *floatingAddress) error {
 	if was != nil {
-		if p.vmNames.has(was.VM.ValueString()) {
+		if p.vmNames.has(was.VM.ValueString()) || was.awaitsReturn() {
 			f.VMID = types.StringUnknown()
 		}
 		p.replaceIf(!f.Pool.Equal(was.Pool) && !samePool(f.Pool.ValueString(), was.Pool.ValueString()), "pool")
@@ -145,7 +151,7 @@ func (f *floatingAddress) read(ctx context.Context, c *call) error {
 	if err != nil {
 		return err
 	}
-	f.Taken, f.VMID = moment(held.Taken), text(types.StringNull(), string(held.VM))
+	f.Taken, f.VMID = moment(held.Taken), text(types.StringNull(), string(cmp.Or(held.VM, held.ReturnsTo)))
 	f.ID, f.Address = types.StringValue(held.Address), types.StringValue(held.Address)
 	if !samePool(f.Pool.ValueString(), held.Pool) {
 		f.Pool = types.StringValue(held.Pool)
@@ -171,7 +177,7 @@ func (f *floatingAddress) update(ctx context.Context, c *call, was *floatingAddr
 		f.VMID = types.StringValue(string(vm.ID))
 		edit = client.Edit{AttachAddress: &client.AttachAddress{Address: held.Address, VM: vm.ID}, IfTaken: &held.Taken}
 	}
-	if f.VMID.Equal(was.VMID) {
+	if f.VMID.Equal(was.VMID) && !was.awaitsReturn() {
 		return nil
 	}
 	if !slices.Contains([]string{"", was.VMID.ValueString(), f.VMID.ValueString()}, string(held.VM)) {

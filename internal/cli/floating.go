@@ -29,6 +29,9 @@ func floatingCommand() *cobra.Command {
 		action("release", "Give floating addresses back", func(a string) client.Edit { return client.Edit{ReleaseAddress: a} }),
 		Command("list", "List floating addresses", func(s *Session, _ []string) error {
 			return PrintList(s, s.Tenant.FloatingAddresses(s.Context()), "ADDRESS VM POOL TAKEN", func(f client.FloatingAddress) []any {
+				if f.ReturnsTo != "" {
+					f.VMName = "(resting, then " + string(f.ReturnsTo) + ")"
+				}
 				if f.Pending {
 					f.VMName = strings.TrimSpace(f.VMName + " (pending)")
 				}

@@ -102,5 +102,8 @@ func describeFloating(st *state.State, f *state.Floating) client.FloatingAddress
 	if v := st.Holder(f.Addr); v != nil {
 		out.VM, out.VMName = client.VMID(v.ID.String()), v.Name
 	}
+	if f.Returns != 0 {
+		out.ReturnsTo = client.VMID(f.Returns.String())
+	}
 	return out
 }

@@ -15,6 +15,8 @@ Found by a model's reading of the fix for [free addresses](restore-forgot-floati
 
 **Cost.** An hour without the floating addresses of a host that has rebooted, had no lease, or has lost any one of them since the backup. With a backup of 0.4.0, a VM that has left is enough. There is a new field in a host's profile, and one in its join.
 
+**What failed.** At first the API showed a resting address as a plain detached one. A model tester removed its `vm` in Terraform, got "No changes", and saw it return to the VM. The API now names that VM, and the provider plans the detachment (`TestARestingAddressNamesTheVMThatGetsItBack`, `TestAnAddressThatIsToBeDetachedDoesNotReturnToItsVM`).
+
 **Left.** `--resume-all` takes the operator's word that no address changed hands.
 
 **Tests.** `review_addresses_test.go` in package `state`, and `TestAHostVouchesOnlyForFloatingAddressesThatCannotHaveLeftIt`.
