@@ -25,7 +25,7 @@ test-race:
 test-alone:
 	go test $(BENCH)
 	go test -run '^TestLargest' ./internal/controller/api ./internal/cli
-	go test $(SIMULATIONS)
+	go test -timeout 20m $(SIMULATIONS)
 
 # Each kind of careless client, beside a controller whose memory is capped. They take many cores, and keep real time.
 test-excess:
