@@ -65,7 +65,8 @@ func (r runs) complete(open map[id.VM]vm.Run, now int64) {
 	whole := r.Looked
 	for _, was := range r.Open {
 		run, listed := open[was.VM]
-		if was.VM == vm.Unlisted || !listed && (was.Size != vm.Size{} || now-was.To > longestBlink) || listed && run.Tenant != was.Tenant {
+		mayBeGone := run.Size == vm.Size{} && now-was.To > longestBlink
+		if was.VM == vm.Unlisted || mayBeGone || !listed && was.Size != (vm.Size{}) || listed && run.Tenant != was.Tenant {
 			whole = false
 			continue
 		}

@@ -58,10 +58,12 @@ func TestAnAgentWithNoAssignmentGoesOnWithTheLastOnesVMs(t *testing.T) {
 				t.Errorf("without the running VM, the runs are %+v", got)
 			}
 		}
-		watch(stopped)
-		time.Sleep(time.Minute)
-		if got := watch(unlisted); !slices.Equal(got, []vm.Run{unlisted}) {
-			t.Errorf("after the host was off, the runs are %+v", got)
+		for _, listed := range [][]vm.Run{{unlisted}, {unlisted, {VM: stopped.VM}}} {
+			watch(stopped)
+			time.Sleep(time.Minute)
+			if got := watch(listed...); !slices.Equal(got, listed) {
+				t.Errorf("after the host was off, the runs are %+v", got)
+			}
 		}
 		tally := Open(new(ports), file, slog.New(slog.DiscardHandler))
 		for _, runs := range [][]vm.Run{{stopped}, nil} {
