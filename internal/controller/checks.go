@@ -39,6 +39,8 @@ func (m machine) Check() (consensus.Check, error) {
 
 func (m machine) Agreed() uint64 { return uint64(m.replica.Agreed()) }
 
+func (m machine) Shown() uint64 { return uint64(m.replica.Check().Version) }
+
 // reportDivergence tells the operator and the other controllers, if this one ever halts.
 func (c *controller) reportDivergence(ctx context.Context) {
 	select {

@@ -14,13 +14,13 @@
 | Compare digests by vote | A rolling restart makes the majority wrong, and a lone controller has nobody to ask. |
 | The running hash alone | A restarted leader with a lost field would give the first results, and the sound replicas would halt. |
 | Log the hash as a command | It would use up a version, and each check would call for another. |
-| Publish nothing until it is checked | Each barrier and read would wait for a second commit. Only deletions cannot be put right, so only they wait. Hosts reload after a halt. |
+| Publish nothing until it is checked | Each barrier would wait for a second commit. Only deletions and [answers to clients](../bugs/log/differing-follower-answered.md) cannot be put right, so only they wait. Hosts reload after a halt. |
 | Fingerprint the indexes too | A counter that drifts harmlessly would stop every controller at its next start. The tests compare them instead. |
 | Exit, as for a corrupt disk | `status` could then say only that the controller cannot be reached, and the operator would restart the next one. |
 
 **Details that matter.** A new leader logs no check until it has applied an entry of its own term. Otherwise one that differs could log a wrong hash ahead of its own comparison, and halt the sound replicas. Refusals are not hashed, since the next accepted command's version shows them. Nor is a record's wording, so that a patch may mend it.
 
-**What is left.** The hash follows its results by one commit. If the leader dies within that time, its successor's results count as first given. A follower that differs for a cause other than a load can answer a client within that time too.
+**What is left.** The hash follows its results by one commit. If the leader dies within that time, its successor's results count as first given. No client has been told of either by then, but hosts may have.
 
 **Cost.** An idle cluster syncs one more entry after each command. A save and a load each walk the records once more. A mistake in what is saved now stops a controller even where it would have done no harm.
 

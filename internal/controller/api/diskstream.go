@@ -158,7 +158,9 @@ func (c *caller) mayGoOnExporting(st *state.State, disk id.Disk) error {
 
 func (c *caller) relayOut(from io.Reader, disk id.Disk) error {
 	c.answer.large = true
-	c.answer.begin()
+	if !c.answer.begin() {
+		return nil // it has been answered
+	}
 	body := &relay{
 		caller: c, from: from, extend: func() { c.answer.allow(relayIdle) },
 		allowed: func(st *state.State) error { return c.mayGoOnExporting(st, disk) },

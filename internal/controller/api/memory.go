@@ -107,9 +107,11 @@ type answer struct {
 	caller       *caller
 	status       int
 	begun, large bool
+	// held says that it may not begin before the state has been checked, and replaced that a refusal went in its place.
+	held, replaced bool
 }
 
-var errAnswerRefused = errors.New("no memory for the answer")
+var errAnswerRefused = errors.New("a refusal has replaced the answer")
 
 func (a *answer) WriteHeader(status int) { a.status = status }
 
@@ -137,7 +139,9 @@ func (a *answer) send(parts ...[]byte) error {
 		a.large = true
 		a.allow(answerTime + time.Duration(size)*time.Second/slowestReader)
 	}
-	a.begin()
+	if !a.begin() {
+		return errAnswerRefused
+	}
 	for _, p := range parts {
 		if _, err := a.ResponseWriter.Write(p); err != nil {
 			return err
@@ -146,12 +150,13 @@ func (a *answer) send(parts ...[]byte) error {
 	return nil
 }
 
-func (a *answer) begin() {
-	if !a.begun {
+// begin reports whether the body may follow.
+func (a *answer) begin() bool {
+	if !a.begun && a.release() {
 		a.begun = true
-		a.caller.endTurn()
 		a.ResponseWriter.WriteHeader(a.status)
 	}
+	return !a.replaced
 }
 
 func (a *answer) allow(d time.Duration) {

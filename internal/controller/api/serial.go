@@ -104,6 +104,9 @@ func consoleHostDown(v *state.VM) error {
 // upgrade returns nil once it has answered a handshake that is not sound.
 // It takes any origin, since no cookie stands for the token: a page that has the token may use it.
 func (c *caller) upgrade() *websocket.Conn {
+	if !c.answer.release() {
+		return nil
+	}
 	c.answer.begun = true
 	conn, _ := websocket.Accept(c.answer.ResponseWriter, c.request, &websocket.AcceptOptions{Subprotocols: []string{client.ConsoleProtocol}, InsecureSkipVerify: true})
 	return conn

@@ -19,6 +19,28 @@ type Checker interface {
 	Check() (Check, error)
 	// Agreed is the At up to which the machine is known not to differ.
 	Agreed() uint64
+	// Shown is the At of the newest state that the machine has let anyone see. Any goroutine may call it.
+	Shown() uint64
+}
+
+// AwaitChecked returns once all that the machine has shown so far agrees with a check in the log. That takes one more commit at most.
+// A leader waits too: if it died before its check was logged, its successor's results would count as the first.
+func (n *Node) AwaitChecked(ctx context.Context, patience time.Duration) error {
+	if n.cfg.Checker == nil {
+		return nil
+	}
+	shown := n.cfg.Checker.Shown()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		next := *n.nextChecked.Load()
+		if err := n.Halted(); err != nil || n.checked.Load() >= shown {
+			return err
+		}
+		if err := n.await(ctx, next, nil); err != nil {
+			return err
+		}
+	}
 }
 
 // Halted returns why the replica no longer votes, leads, applies or reads, or nil. It still answers a roll call, so that it can be named.
@@ -43,7 +65,9 @@ func (n *Node) agrees(task core.Task) bool {
 		n.halt(err)
 		return false
 	}
-	n.checked.Store(n.cfg.Checker.Agreed())
+	if agreed := n.cfg.Checker.Agreed(); n.checked.Swap(agreed) != agreed {
+		close(*n.nextChecked.Swap(new(make(chan struct{}))))
+	}
 	if n.Leader() == n.cfg.ID {
 		n.post(func(time.Time) { n.core.Applied(task.Last, own) })
 	}

@@ -110,6 +110,8 @@ type Node struct {
 	sound   context.Context
 	unsound context.CancelCauseFunc
 	checked atomic.Uint64
+	// nextChecked is closed, and replaced, after checked has changed.
+	nextChecked atomic.Pointer[chan struct{}]
 
 	writes  queue[core.Write]
 	tasks   queue[core.Task]
@@ -151,6 +153,7 @@ func Open(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, deposed: make(chan struct{})}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.sound, n.unsound = context.WithCancelCause(context.Background())
+	n.nextChecked.Store(new(make(chan struct{})))
 	n.close = sync.OnceValue(n.shutDown)
 	if err := n.load(); err != nil {
 		n.stop(err)
