@@ -220,7 +220,7 @@ func (c *controller) run(ctx context.Context) error {
 	for _, loop := range []func(context.Context){c.reportDivergence, c.reloadHosts, c.awaitUnanimity} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
-	group.Go(func() error { c.takeSeat(ctx, record); c.followAddresses(ctx, record); return nil })
+	group.Go(func() error { c.takeSeat(ctx, record); c.followAddresses(ctx); return nil })
 	group.Go(func() error { return c.serveLocally(ctx) })
 	group.Go(func() error { c.writes.Run(ctx); return nil })
 	group.Go(func() error { c.writes.WatchProcessors(ctx); return nil })

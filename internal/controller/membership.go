@@ -47,14 +47,15 @@ func (c *controller) trySeat(ctx context.Context, record state.Controller) error
 	if err := c.log.AddMember(brief, consensus.Member{ID: c.Node.ID, Addr: record.PeerAddr, Voter: c.Node.Voter}); err != nil {
 		return err
 	}
+	record.Bound = new(policy.OwnAddresses).Update(c.Now(), slices.Concat(record.Bound, c.recordedAddresses()))
 	// The record comes last. Until it replaces the one that enrolment made, the join shows as unfinished.
 	return c.putRecord(ctx, record)
 }
 
 // followAddresses has the hosts bar each address that the machine gains, if the controller listens on all.
-func (c *controller) followAddresses(ctx context.Context, record state.Controller) {
+func (c *controller) followAddresses(ctx context.Context) {
 	var own policy.OwnAddresses
-	own.Update(c.Now(), record.Bound)
+	own.Update(c.Now(), c.recordedAddresses())
 	for pause.For(ctx, addressesEvery) == nil {
 		now, err := c.Record()
 		if err == nil {
@@ -65,6 +66,16 @@ func (c *controller) followAddresses(ctx context.Context, record state.Controlle
 			c.Log.Warn("cannot record this machine's addresses, which no VM may reach", "err", err)
 		}
 	}
+}
+
+// recordedAddresses are this controller's further ones, as the cluster knows them. One that it lost while it was down lingers like any other.
+func (c *controller) recordedAddresses() []policy.Addr {
+	for _, record := range c.replica.State().Controllers() {
+		if record.Node == uint64(c.Node.ID) {
+			return record.Bound
+		}
+	}
+	return nil
 }
 
 func (c *controller) putRecord(ctx context.Context, record state.Controller) error {

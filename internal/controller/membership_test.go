@@ -2,8 +2,10 @@ package controller_test
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller"
@@ -37,4 +39,34 @@ func TestAnAddressThatAControllerGainsIsRecorded(t *testing.T) {
 		}
 		return false
 	})
+}
+
+func TestAnAddressThatAControllerLosesInARestartLingers(t *testing.T) {
+	t.Parallel()
+	founders, operator := found(t, 1)
+	const lost, gained = policy.Addr(192<<24 | 2<<8 | 100), policy.Addr(192<<24 | 2<<8 | 101)
+	c := apitest.Must(operator.Client()).WithRetryFor(time.Minute)
+	for _, a := range []policy.Addr{lost, gained} {
+		stop := start(t, founders[0], func(cfg *controller.Config) {
+			cfg.Record = func() (state.Controller, error) {
+				record, err := cfg.Node.Record()
+				record.Bound = []policy.Addr{a}
+				return record, err
+			}
+		})
+		hasBoth := func(v client.AuditValue) bool {
+			return v.Name == "bound" && strings.Contains(v.To, lost.String()) && strings.Contains(v.To, a.String())
+		}
+		eventually(t, "the first address is recorded together with "+a.String(), func() bool {
+			for _, entry := range apitest.Must(client.All(c.Audit(t.Context(), client.AuditQuery{}))) {
+				for _, d := range entry.Details {
+					if slices.ContainsFunc(d.Values, hasBoth) {
+						return true
+					}
+				}
+			}
+			return false
+		})
+		stop()
+	}
 }

@@ -101,8 +101,8 @@ func TestStatusFailsWhileVMsCanReachAHost(t *testing.T) {
 	expect("host-1 (198.51.100.0)")
 	must(c.Operator.CloseNetwork(ctx, "198.51.100.0/24"))
 	expect("")
-	// A full report may have left an address out, so only the host's next one clears it.
-	note(t, c, state.HostNote{Exposed: &addrs})
+	// A page leaves addresses out, so only a later report clears it.
+	note(t, c, state.HostNote{Exposed: &addrs, Page: wire.AddressPage{Next: addrs[0] + wire.MaxExposed, Total: wire.MaxExposed + 1}})
 	expect("host-1 (perhaps others)")
 	note(t, c, state.HostNote{Exposed: &[]policy.Addr{}})
 	expect("")

@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // The first byte of an encoded command says what follows.
@@ -178,6 +179,7 @@ type HostNote struct {
 	Others    rollout.OtherAddrs `cbor:"340,keyasint,omitzero"`
 	Exposed   *[]policy.Addr     `cbor:"370,keyasint,omitzero"` // nil leaves them as they are, and Sheltered too
 	Sheltered []policy.Addr      `cbor:"511,keyasint,omitempty"`
+	Page      wire.AddressPage   `cbor:"590,keyasint,omitzero"` // of those two
 	Faults    []string           `cbor:"380,keyasint,omitempty"`
 	Resolvers []policy.Addr      `cbor:"371,keyasint,omitempty"`
 

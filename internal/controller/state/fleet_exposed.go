@@ -9,7 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
-	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // maxReported bounds the hosts' further addresses that are closed one by one, since every host is sent all of them.
@@ -32,7 +31,7 @@ func (s *State) ExposedHosts() (hosts []string) {
 				open = append(open, a.String())
 			}
 		}
-		if full := len(record.Exposed) == wire.MaxExposed; full && (len(open) > 0 || slices.ContainsFunc(record.Exposed, told.Closes)) {
+		if record.Unreported {
 			open = append(open, "perhaps others")
 		}
 		if len(open) > 0 && !h.Off {
@@ -65,14 +64,25 @@ func (s *State) asHostsSeeIt() *policy.Fleet {
 	return fleet
 }
 
+// addressesAfter returns what is known of the host's further addresses once a note's page is taken in.
+func (h *Host) addressesAfter(n *HostNote) (exposed, sheltered []policy.Addr, unreported bool) {
+	if n.Exposed == nil {
+		return h.Exposed, h.Sheltered, h.Unreported
+	}
+	exposed, sheltered = n.Page.Replace(h.Exposed, *n.Exposed), n.Page.Replace(h.Sheltered, n.Sheltered)
+	return exposed, sheltered, len(exposed)+len(sheltered) < n.Page.Total
+}
+
 func (h *Host) readdressedBy(n *HostNote) bool {
-	return !slices.Equal(h.Resolvers, n.Resolvers) || n.Exposed != nil && (!slices.Equal(h.Exposed, *n.Exposed) || !slices.Equal(h.Sheltered, n.Sheltered))
+	exposed, sheltered, unreported := h.addressesAfter(n)
+	return !slices.Equal(h.Resolvers, n.Resolvers) || !slices.Equal(h.Exposed, exposed) || !slices.Equal(h.Sheltered, sheltered) || h.Unreported != unreported
 }
 
 func (w *write) noteAddresses(h *host, n *HostNote) {
 	var changes []string
 	if n.Exposed != nil {
-		changes = w.setExposed(h, *n.Exposed, n.Sheltered)
+		exposed, sheltered, unreported := h.addressesAfter(n)
+		changes, h.Unreported = w.setExposed(h, exposed, sheltered), unreported
 	}
 	was := h.Resolvers
 	h.Resolvers = n.Resolvers
@@ -110,6 +120,7 @@ func (s *State) uncovered() func(*host) []policy.Addr {
 func (w *write) forgetExposed(h *host) {
 	if w.holds(revision.ReportedAddressesClose) {
 		w.setExposed(h, nil, nil)
+		h.Unreported = false
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -112,15 +113,36 @@ func TestAClosureCoversTheFloatingPoolsWithinIt(t *testing.T) {
 	}
 }
 
-func TestNoPoolLiesBeyondAHostsFullReport(t *testing.T) {
+func TestNoPoolOrVMGetsAnAddressOfAHostsLaterPage(t *testing.T) {
 	f, beyond := newFixture(t, 1, "10.0.0.0/24"), Command{AddPool: &AddPool{Prefix: prefix("203.0.113.0/28"), Floating: true}}
 	var addrs []policy.Addr
 	for i := range policy.Addr(wire.MaxExposed) {
 		addrs = append(addrs, prefix("10.96.0.0/24").Addr+i)
 	}
-	f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{}, Sheltered: addrs}})
-	f.refused(beyond, CodeConflict, "10.96.0.63", "host-")
-	f.must(Command{AddPool: &AddPool{Prefix: prefix("10.80.0.0/24")}})
-	f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{}, Sheltered: addrs[1:]}})
+	pool, open := prefix("10.97.0.0/24"), prefix("198.51.100.7/32").Addr
+	f.must(Command{AddPool: &AddPool{Prefix: pool}})
+	first := &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{}, Sheltered: addrs, Page: wire.AddressPage{Next: pool.Addr, Total: len(addrs) + 2}}
+	last := &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{open}, Sheltered: []policy.Addr{pool.Addr}, Page: wire.AddressPage{First: pool.Addr, Total: len(addrs) + 2}}
+	f.must(Command{Note: first})
+	f.State = reload(t, f.State)
+	f.refused(beyond, CodeConflict, "yet to report", "host-")
+	f.must(Command{Note: last})
+	equal(t, "a page that comes again is logged", f.NoteChanges(first) || f.NoteChanges(last), false)
+	f.must(Command{Note: first})
+	equal(t, "no VM gets its address in the pool", f.withheld()[pool.Addr] != "", true)
+	equal(t, "its open address is closed", new(f.Outside()).Closes(open), true)
 	f.must(beyond)
+	last.Exposed, last.Page.Total = &[]policy.Addr{}, len(addrs)+1
+	f.must(Command{Note: last})
+	equal(t, "it is closed once it is lost", new(f.Outside()).Closes(open), false)
+}
+
+func TestKnownAnAddressThatFindsNoRoomStaysOpen(t *testing.T) {
+	f, first := newFixture(t, 1, "10.0.0.0/24"), prefix("198.18.0.0/32").Addr
+	var addrs []policy.Addr
+	for i := range policy.Addr(maxReported + 1) {
+		addrs = append(addrs, first+2*i)
+	}
+	f.expose(f.hostIDs[0], addrs...)
+	known.Issue(t, !new(f.Outside()).Closes(addrs[maxReported]))
 }

@@ -41,6 +41,8 @@ type Host struct {
 	Exposed   []policy.Addr `cbor:"370,keyasint,omitempty"`
 	Sheltered []policy.Addr `cbor:"511,keyasint,omitempty"`
 	Resolvers []policy.Addr `cbor:"371,keyasint,omitempty"`
+	// Unreported says that it has more addresses than its pages have named so far.
+	Unreported bool `cbor:"590,keyasint,omitempty"`
 	// Faults are what its agent last said that the operator must mend. They are replaced whole.
 	Faults []string `cbor:"380,keyasint,omitempty"`
 	// Live follows the ledger: the host has a session that may hold a lease.

@@ -8,7 +8,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
-	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // No tenant is given the address of a host or a controller: its host, or the routers, would send that machine's traffic to the VM.
@@ -120,21 +119,14 @@ func (s *State) refuseInPools(listensAt []policy.Addr) *Error {
 	return nil
 }
 
-// checkAllReported refuses a pool that may hold an address for which a host's report had no room. A host reports its lowest.
+// checkAllReported refuses a pool that may hold an address which a host has yet to report.
 func (w *write) checkAllReported(p policy.Prefix) *Error {
 	if !w.holds(revision.PoolsAvoidEveryAddress) {
 		return nil
 	}
 	for _, host := range w.hostNames.Values() {
-		h := w.hosts.Get(host)
-		for _, report := range [][]policy.Addr{h.Exposed, h.Sheltered} {
-			if len(report) < wire.MaxExposed {
-				continue
-			}
-			if last := slices.Max(report); p.Addr > last {
-				return refuse(CodeConflict, "cidr", "%s may hold an address of host %s, which has too many to report those above %s: leave it fewer than %d further addresses, and try again a minute later",
-					p, h.Name, last, wire.MaxExposed)
-			}
+		if h := w.hosts.Get(host); h.Unreported {
+			return refuse(CodeConflict, "cidr", "%s may hold an address of host %s, which has yet to report all of its many: try again in a minute, with that host up", p, h.Name)
 		}
 	}
 	return nil

@@ -38,3 +38,10 @@ func TestKnownAStateThat040AlteredBeforeAGapInItsHistoryOpens(t *testing.T) {
 	upgraded, doubts := o.upgrade(memoryTrail{after: o.ledger.Version(), through: o.ledger.Version()})
 	known.Issue(t, doubts == "" && len(upgraded.Group(o.tenant, named("default")).Rules) > told)
 }
+
+// The backup is from before a cold move, whose source never heard to delete the old disk.
+func TestKnownARestoreBootsAnOldDiskIfTheLaterOnesHostIsDeclaredOff(t *testing.T) {
+	f, old, later := restoredMove(t)
+	f.must(Command{DeclareHostOff: &HostCommand{Host: later.Host}})
+	known.Issue(t, f.survey(old.Host, folderOf(old, 3)))
+}

@@ -74,10 +74,11 @@ type Request struct {
 	CertificateEnds int64 `cbor:"23,keyasint,omitempty"`
 	// Dark says that the session has had a lease, and that it has run out.
 	Dark bool `cbor:"120,keyasint,omitempty"`
-	// Exposed has the first of the host's addresses that a rule could let VMs reach but for this report, once it knows them.
+	// Exposed has the host's addresses within Page that a rule could let VMs reach but for this report, once it knows them.
 	Exposed *[]policy.Addr `cbor:"370,keyasint,omitzero"`
-	// Sheltered has the first of its other addresses: those in closed networks, or in pools for VMs.
+	// Sheltered has its other addresses there: those in closed networks, or in pools for VMs.
 	Sheltered []policy.Addr `cbor:"511,keyasint,omitempty"`
+	Page      AddressPage   `cbor:"590,keyasint,omitzero"`
 	// Faults say what the operator must mend on the host. There are at most MaxFaults.
 	Faults []string `cbor:"380,keyasint,omitempty"`
 	// Resolvers are those that the host's guests are told of.
@@ -99,8 +100,26 @@ func (q *Request) Renews() id.Session {
 	return q.Session
 }
 
-// MaxExposed bounds Request.Exposed, and Request.Sheltered.
+// MaxExposed bounds Request.Exposed and Request.Sheltered together. A host with more addresses reports one page after another.
 const MaxExposed = 64
+
+// AddressPage is the range of addresses that a report speaks of. The zero value is all of them.
+type AddressPage struct {
+	First policy.Addr `cbor:"1,keyasint,omitempty"`
+	Next  policy.Addr `cbor:"2,keyasint,omitempty"` // the next page's First, or zero on the last
+	// Total counts the addresses of all pages, if there are several.
+	Total int `cbor:"3,keyasint,omitempty"`
+}
+
+// Replace returns a sorted list with the page's part of it replaced.
+func (p AddressPage) Replace(all, part []policy.Addr) []policy.Addr {
+	begin, _ := slices.BinarySearch(all, p.First)
+	end := len(all)
+	if p.Next > p.First {
+		end, _ = slices.BinarySearch(all, p.Next)
+	}
+	return slices.Concat(all[:begin], part, all[end:])
+}
 
 // MaxFaults keeps a request in one packet.
 const MaxFaults = 2

@@ -44,6 +44,8 @@ type Saved struct {
 	Epochs      []id.Epoch `json:"epochs,omitempty"`
 	Controllers []string   `json:"controllers,omitempty"`
 	Roster      Roster     `json:"roster,omitzero"`
+	// Addresses are its further ones, so that one which is lost in a restart or a reboot lingers too.
+	Addresses []policy.Addr `json:"addresses,omitempty"`
 }
 
 // CoreConfig sets up a Core.
@@ -103,8 +105,6 @@ type memo struct {
 	Secrets policy.Secrets `cbor:"370,keyasint,omitzero"`
 	// Names is what the saved names must have reached to be trusted.
 	Names names.Serial `cbor:"960,keyasint,omitempty"`
-	// Exposed are the addresses that only this host's reports keep closed. It may have lost some within the last minute.
-	Exposed []policy.Addr `cbor:"511,keyasint,omitempty"`
 }
 
 // Core is an agent's state. It is not safe for concurrent use. After any call, ask Due when to call Tick.
@@ -158,6 +158,7 @@ type Core struct {
 	reports     reports
 	addresses   []policy.Addr
 	addressSeen policy.OwnAddresses
+	pages       addressPages
 	// natAddr and faults are as the filter last gave them.
 	natAddr policy.Addr
 	faults  []string
@@ -176,7 +177,7 @@ func NewCore(now time.Time, cfg CoreConfig) (*Core, error) {
 		return nil, err
 	}
 	c.resumeNames()
-	c.SetAddresses(now, c.memo.Exposed)
+	c.SetAddresses(now, c.Saved.Addresses)
 	c.witness = lease.NewWitness(c.head, time.Unix(0, min(c.memo.Vouched, now.UnixNano())))
 	return c, c.resumeWitness(now)
 }

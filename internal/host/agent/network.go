@@ -23,36 +23,77 @@ func (m *memo) secretsFor(p *wire.Profile) policy.Secrets {
 
 // SetAddresses gives all the addresses at which the host may answer other machines.
 func (c *Core) SetAddresses(now time.Time, addrs []policy.Addr) {
+	had := c.addresses
 	c.addresses = c.addressSeen.Update(now, addrs)
-	if m, exposed := c.memo, c.exposed(); m.Epoch != 0 && exposed != nil && !slices.Equal(m.Exposed, *exposed) {
-		m.Exposed = *exposed
-		if err := c.remember(m); err != nil {
-			c.Log.Warn("cannot keep the host's addresses for the next agent", "err", err)
+	for _, a := range slices.Backward(c.addresses) {
+		if _, old := slices.BinarySearch(had, a); !old {
+			c.pages.urgent = a
 		}
 	}
-}
-
-// exposed returns the first few of the host's addresses that a rule could let a VM reach, or nil until the host knows the network.
-func (c *Core) exposed() *[]policy.Addr {
-	if c.profile == nil {
-		return nil
+	if further := c.furtherAddresses(); c.profile != nil && !slices.Equal(further, c.Saved.Addresses) {
+		c.Saved.Addresses = further
+		c.Env.Save(c.Saved)
 	}
-	return new(append([]policy.Addr{}, c.furtherAddresses(policy.Allow)...))
 }
 
-// furtherAddresses returns the first few of the host's addresses on which the network gives one of these verdicts.
-func (c *Core) furtherAddresses(verdicts ...policy.Verdict) (addrs []policy.Addr) {
+// furtherAddresses are those of the host that its join does not name.
+func (c *Core) furtherAddresses() []policy.Addr {
+	return slices.DeleteFunc(slices.Clone(c.addresses), func(a policy.Addr) bool { return a == c.Tunnel.Addr || a == c.natAddr })
+}
+
+// reportAddresses gives a request the next page of the host's further addresses, once the host knows the network.
+func (c *Core) reportAddresses(q *wire.Request) {
 	if c.profile == nil {
-		return nil
+		return
 	}
 	fleet := policy.Fleet{Network: c.profile.Network}
 	fleet.Outside.Reported = nil // Those stay closed only for as long as they are reported.
-	for _, a := range c.addresses {
-		if len(addrs) < wire.MaxExposed && a != c.Tunnel.Addr && a != c.natAddr && slices.Contains(verdicts, fleet.Bars(a, policy.AnyProto, 0)) {
-			addrs = append(addrs, a)
+	addrs := slices.DeleteFunc(c.furtherAddresses(), func(a policy.Addr) bool {
+		verdict := fleet.Bars(a, policy.AnyProto, 0)
+		return verdict != policy.Allow && verdict != policy.Closed && verdict != policy.Unbound
+	})
+	isStillOpen := func(a policy.Addr) bool {
+		_, closed := slices.BinarySearch(c.profile.Network.Outside.Reported, a)
+		return !closed && fleet.Bars(a, policy.AnyProto, 0) == policy.Allow
+	}
+	if i := slices.IndexFunc(addrs, isStillOpen); i >= 0 {
+		c.pages.urgent = addrs[i]
+	}
+	q.Exposed = &[]policy.Addr{}
+	q.Page, addrs = c.pages.turn(addrs)
+	for _, a := range addrs {
+		if fleet.Bars(a, policy.AnyProto, 0) == policy.Allow {
+			*q.Exposed = append(*q.Exposed, a)
+		} else {
+			q.Sheltered = append(q.Sheltered, a)
 		}
 	}
-	return addrs
+}
+
+// addressPages goes round a list that is too long for one request, for ever, so that a lost page needs no answer.
+// An address that is new, or still open, goes out of turn, but never in two requests running.
+type addressPages struct {
+	next, urgent policy.Addr
+	outOfTurn    bool
+}
+
+func (p *addressPages) turn(all []policy.Addr) (wire.AddressPage, []policy.Addr) {
+	if len(all) <= wire.MaxExposed {
+		return wire.AddressPage{}, all
+	}
+	page := wire.AddressPage{First: p.next, Total: len(all)}
+	if p.outOfTurn = p.urgent != 0 && !p.outOfTurn; p.outOfTurn {
+		page.First, p.urgent = p.urgent, 0
+	}
+	begin, _ := slices.BinarySearch(all, page.First)
+	addrs := all[begin:]
+	if len(addrs) > wire.MaxExposed {
+		addrs, page.Next = addrs[:wire.MaxExposed], addrs[wire.MaxExposed]
+	}
+	if !p.outOfTurn {
+		p.next = page.Next
+	}
+	return page, addrs
 }
 
 // watchAddresses runs beside the core, since the kernel may keep a list of addresses waiting while it makes VMs' devices.

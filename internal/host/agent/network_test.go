@@ -12,69 +12,96 @@ import (
 
 func TestAHostReportsAnOpenAddressHoweverManyAreClosed(t *testing.T) {
 	const private, public = 10 << 24, 198<<24 | 51<<16 | 100<<8
-	c := &Core{CoreConfig: CoreConfig{Tunnel: policy.Endpoint{Addr: public + 200}}, profile: &wire.Profile{}}
+	c := &Core{CoreConfig: CoreConfig{Env: new(memory), Tunnel: policy.Endpoint{Addr: public + 200}}, profile: &wire.Profile{}}
 	c.profile.Network.Outside.Closed = []policy.Prefix{{Addr: public, Bits: 25}}
 	var addrs []policy.Addr
 	for i := range policy.Addr(100) {
 		addrs = append(addrs, private+i, public+i)
 	}
 	c.SetAddresses(time.Time{}, append(addrs, c.Tunnel.Addr, public+201))
-	if got := fmt.Sprint(*c.exposed()); got != "[198.51.100.201]" {
+	if got := fmt.Sprint(*c.addressReport().Exposed); got != "[198.51.100.201]" {
 		t.Errorf("it reports %s", got)
 	}
 }
 
-// The controllers take only a full report as a sign that there may be more.
-func TestAHostWithTooManyOpenAddressesReportsTheRestOnceTheFirstAreClosed(t *testing.T) {
-	const public = 198<<24 | 51<<16 | 100<<8
-	c := &Core{profile: &wire.Profile{}}
-	var addrs []policy.Addr
-	for i := range policy.Addr(wire.MaxExposed + 1) {
-		addrs = append(addrs, public+i)
+func (c *Core) addressReport() (q wire.Request) {
+	c.reportAddresses(&q)
+	return q
+}
+
+func TestAHostReportsEveryAddressHoweverManyItHas(t *testing.T) {
+	const private, public, pages = 10 << 24, 198<<24 | 18<<16, 5
+	c := &Core{CoreConfig: CoreConfig{Env: new(memory)}, profile: &wire.Profile{}}
+	var addrs, exposed, sheltered []policy.Addr
+	for i := range policy.Addr(2*wire.MaxExposed + 1) {
+		addrs = append(addrs, private+i, public+2*i)
 	}
-	c.SetAddresses(time.Time{}, addrs)
-	first := *c.exposed()
-	for _, a := range first {
-		c.profile.Network.Outside.Closed = append(c.profile.Network.Outside.Closed, policy.Prefix{Addr: a, Bits: 32})
+	reportsAll := func() bool {
+		c.SetAddresses(time.Time{}, addrs)
+		q := c.addressReport()
+		if n := len(*q.Exposed) + len(q.Sheltered); n > wire.MaxExposed || q.Page.Total != len(addrs) {
+			t.Fatalf("the page %+v has %d of %d addresses", q.Page, n, len(addrs))
+		}
+		exposed, sheltered = q.Page.Replace(exposed, *q.Exposed), q.Page.Replace(sheltered, q.Sheltered)
+		c.profile.Network.Outside.Reported = exposed
+		return slices.Equal(slices.Concat(sheltered, exposed), slices.Sorted(slices.Values(addrs)))
 	}
-	if rest := *c.exposed(); len(first) != wire.MaxExposed || !slices.Equal(slices.Concat(first, rest), addrs) {
-		t.Errorf("it reports %v, and then %v", first, rest)
+	for i := range policy.Addr(2 * pages) {
+		addrs = append(addrs, private+1000+i)
+		reportsAll()
+	}
+	if len(exposed) != 2*wire.MaxExposed+1 {
+		t.Errorf("while it keeps gaining others, it reports %d open addresses", len(exposed))
+	}
+	for range pages + 1 {
+		reportsAll()
+	}
+	for i := range policy.Addr(pages) {
+		addrs = append(addrs, public+201+2*i)
+		for range 2 {
+			if !reportsAll() {
+				t.Fatal("a new address waits for its page's turn")
+			}
+		}
 	}
 }
 
 func TestAnAddressIsReportedUntilItHasBeenGoneForAMinute(t *testing.T) {
 	addrs, start := []policy.Addr{198<<24 | 51<<16 | 100<<8}, time.Unix(100, 0)
-	c := &Core{profile: &wire.Profile{}}
+	c := &Core{CoreConfig: CoreConfig{Env: new(memory)}, profile: &wire.Profile{}}
 	c.profile.Network.Outside.Reported = addrs
 	c.SetAddresses(start, addrs)
 	for _, gone := range []time.Duration{time.Second, 59 * time.Second, time.Minute} {
-		if c.SetAddresses(start.Add(gone), nil); slices.Equal(*c.exposed(), addrs) != (gone < time.Minute) {
-			t.Errorf("after %v it reports %v", gone, *c.exposed())
+		if c.SetAddresses(start.Add(gone), nil); slices.Equal(*c.addressReport().Exposed, addrs) != (gone < time.Minute) {
+			t.Errorf("after %v it reports %v", gone, *c.addressReport().Exposed)
 		}
 	}
 }
 
 func TestAHostReportsItsAddressesInClosedNetworksApart(t *testing.T) {
-	c := &Core{profile: &wire.Profile{}}
+	c := &Core{CoreConfig: CoreConfig{Env: new(memory)}, profile: &wire.Profile{}}
 	c.SetAddresses(time.Time{}, []policy.Addr{10 << 24, 198 << 24})
-	if got := fmt.Sprint(*c.exposed(), c.furtherAddresses(policy.Closed)); got != "[198.0.0.0] [10.0.0.0]" {
+	if got := fmt.Sprint(*c.addressReport().Exposed, c.addressReport().Sheltered); got != "[198.0.0.0] [10.0.0.0]" {
 		t.Errorf("it reports %s", got)
 	}
 }
 
 func TestTheNextAgentStillReportsAnAddressThatWasJustLost(t *testing.T) {
 	first, f := atSharedEnd(t, 0)
-	first.profile = &wire.Profile{}
+	disk := new(memory)
+	first.profile, first.Env = &wire.Profile{}, disk
 	first.SetAddresses(f.now, []policy.Addr{198<<24 | 51<<16 | 100<<8})
-	c, err := NewCore(f.now, first.CoreConfig)
+	rebooted, _ := atSharedEnd(t, 0) // Its filter knows nothing of the first's.
+	rebooted.Saved, rebooted.Env = disk.saved, disk
+	c, err := NewCore(f.now, rebooted.CoreConfig)
 	if err != nil {
 		t.Fatal(err)
 	}
 	c.profile = first.profile
 	for i, want := range []string{"[198.51.100.0]", "[]"} {
 		after := time.Duration(59+i) * time.Second
-		if c.SetAddresses(f.now.Add(after), nil); fmt.Sprint(*c.exposed()) != want {
-			t.Errorf("after %v, it reports %v", after, *c.exposed())
+		if c.SetAddresses(f.now.Add(after), nil); fmt.Sprint(*c.addressReport().Exposed) != want {
+			t.Errorf("after %v, it reports %v", after, *c.addressReport().Exposed)
 		}
 	}
 }

@@ -14,6 +14,14 @@ A host reports a lost address for a minute more, which bounds what flapping cost
 
 **Cost.** A barrier over the fleet for each change of the list, which is sent whole: 5 bytes for an address, and at most 4,096. It is a new field of the hosts' protocol. An address that a host has by mistake is closed to all VMs.
 
-**Left.** A new address is open for the second or two until it is reported and enforced, unless its network was closed first. No sender can close that gap, since until it is told, the address looks like any other of the Internet. The host that gains the address cannot either, since masqueraded packets may come from another host's own address. The limits of 64 and 4,096 could be lifted by reports in pages, which has not been tried.
+**Many addresses.** At first a host reported only its lowest 64 open addresses, and 64 others. The rest stayed open, and one inside a pool could be given to a VM. Now each request has one page, and replaces what the state has in that page's range. The pages go round for ever, and one with an open or a new address goes out of turn.
+One long report would need fragments, on which the lease would then depend. Separate pages for the two kinds would uncover an address as it passed from one kind to the other. Plain turns, tried first, made an open address wait behind closed ones.
 
-**Tests.** `TestAnAddressIsClosedWhileAnyHostReportsIt`, `TestStatusNamesTheHostWhoseAddressesFindNoRoom`, `TestAnAddressIsReportedUntilItHasBeenGoneForAMinute`, and `AHostsFurtherAddressIsOutOfReach` in the suite of both filters.
+**Reboots.** The lingering addresses were in the filter's memo, which a reboot erases, and a controller forgot its own at any restart. A host now saves them on disk, and a controller starts from its record.
+
+**Left: the time until a closure.** No sender can close it. Take two runs, in which an address belongs to a stranger, or has just passed to a host. Until a message from that host arrives, the VM's host sees the same in both, and must pass the packet in the first. It must do so without a quorum too, since allowed traffic is promised through any outage.
+Witnesses could carry reports in an outage. That would shorten the time, and has not been built. Nor has a filter at the receiver, which would have to tell masqueraded packets from their host's own, on controllers too.
+
+**Left: 4,096 in all.** Every filter holds the list, and a table of bounded size cannot hold every set of addresses, so past some bound it must pass a host's address or drop a stranger's. Closing ranges that cover the excess would choose the drop. That has not been built. `status` names each address that finds no room.
+
+**Tests.** `TestAnAddressIsClosedWhileAnyHostReportsIt`, `TestStatusNamesTheHostWhoseAddressesFindNoRoom`, `TestAnAddressIsReportedUntilItHasBeenGoneForAMinute`, `TestAHostReportsEveryAddressHoweverManyItHas`, `TestNoPoolOrVMGetsAnAddressOfAHostsLaterPage`, `TestTheNextAgentStillReportsAnAddressThatWasJustLost`, `TestAnAddressThatAControllerLosesInARestartLingers`, and `AHostsFurtherAddressIsOutOfReach` in the suite of both filters.
