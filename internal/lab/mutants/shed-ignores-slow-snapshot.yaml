@@ -9,3 +9,8 @@ edits:
       l.asksPreparing++
     new: |
       l.asksPreparing = 0
+  - file: internal/host/agent/shed.go
+    old: |
+      p.timeLeft(now) < within && now.Sub(p.heard) < timing.Renew
+    new: |
+      p.timeLeft(now) < within
