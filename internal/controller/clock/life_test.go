@@ -108,3 +108,16 @@ func TestAnOutageJustAfterItsConfirmationLengthensNoBlock(t *testing.T) {
 	l.runUntil(30 * time.Minute)
 	l.liftsAt(time.Hour + time.Second/2)
 }
+
+// If a rule's life began as a block's does, the outage would be added to it.
+func TestAnOutageJustAfterItsCommitLengthensNoRule(t *testing.T) {
+	l, group := newLeader(t), state.GroupRef{Name: "default"}
+	without := len(l.Group(l.tenant, group).Rules)
+	rule := state.RuleSpec{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 22, Hi: 22}, Term: state.Term{Life: time.Hour}}
+	l.log(0, state.Command{Change: &state.Change{Tenant: l.tenant, Edits: []state.Edit{{AddRule: &state.AddRule{Group: group, Rule: rule}}}}})
+	for _, ran := range []time.Duration{30 * time.Minute, time.Hour} {
+		if l.runUntil(ran); (len(l.Group(l.tenant, group).Rules) == without) != (ran == time.Hour) {
+			t.Errorf("after %v the rules are %v", ran, l.Group(l.tenant, group).Rules)
+		}
+	}
+}

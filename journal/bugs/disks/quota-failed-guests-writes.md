@@ -13,4 +13,4 @@ Without the pause its disk is just as dead, so that stays. The pulse keeps each 
 
 **Cost.** QEMU cannot choose by the error. So a store that is broken or has turned read-only now pauses its guests too, where they got errors. They can then be moved only by force. A guest gets this at its next start or live move.
 
-**Test.** `TestAStoreThatIsOverItsQuotaPausesAGuest`.
+**Tests.** `TestAStoreThatIsOverItsQuotaPausesAGuest`, and `TestKnownAGuestStaysPausedAfterOneFailedSync` for what is open.

@@ -19,6 +19,6 @@ Otherwise its end moves, and the trail says so. Adding a block again owes the tt
 
 **Cost.** Two fields in a block's record, which is written twice. If all controllers stop between a block's commit and its confirmation, it counts from their return.
 
-**Left.** A rule's ttl still counts from the command's date. To end a rule early only denies.
+**Left.** [A rule's ttl](rule-ttl-counts-before-commit.md) still counts from the command's date. To end a rule early only denies.
 
 **Tests.** `TestABlocksLifeCountsFromItsCommit`, `TestALateCommitMovesNoEndThatWasGivenAsATime` and `TestAnOutageJustAfterItsConfirmationLengthensNoBlock`.
