@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -172,8 +173,9 @@ func (l life) isOfSnapshot(id client.SnapshotID, r report) bool {
 			return false
 		}
 		before, after := l.around(o.Asked, o.Done, flushed, readLedger)
-		if l.run.Untimed { // That report may have been long on its way.
-			after, _ = l.around(o.Settled, o.Settled, flushed, readLedger)
+		madeLater := func(got report) bool { return got.Kind != heardPeer && got.Cue > o.Done }
+		if i := slices.IndexFunc(l.reports, madeLater); l.run.Untimed && i >= 0 { // An earlier one may have been long on its way.
+			after = l.reports[i]
 		}
 		return r.Flaws == 0 && before.Number <= r.Number && r.Number <= after.Number
 	})
@@ -192,8 +194,8 @@ func (c *checker) operation(l life, o *operation) {
 	c.expect(operationsEnd, !o.Unanswered, why)
 	if hindered {
 		c.figures["operations that met a fault of their hosts"]++
-	} else if o.Kind != panicInMove {
-		c.expect(operationsWork, o.Error == "", why)
+	} else {
+		c.expect(operationsWork, o.Error == "" || o.Kind == panicInMove && strings.Contains(o.Error, "panic"), why)
 	}
 	if o.Error != "" {
 		c.figures[fmt.Sprint("failed: ", o.Kind)]++

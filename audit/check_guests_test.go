@@ -106,6 +106,17 @@ func TestRealGuestsAreHeldToTheirLedgers(t *testing.T) {
 		}
 	}
 	elsewhere := func(r *record) { r.Operations[itsMove].Target = "host2" }
+	// cuedLate has the guest hear the audit's time two entries late.
+	cuedLate := func(doctor func(*record)) func(*record) {
+		return func(r *record) {
+			doctor(r)
+			altered(0, forever, func(got *report) { got.Cue = got.At - 2*second }, flushed, readLedger)(r)
+			r.Untimed = true
+		}
+	}
+	panicked := func(answer string) func(*record) {
+		return func(r *record) { r.Operations[itsGrowth].Kind, r.Operations[itsGrowth].Error = panicInMove, answer }
+	}
 	tryDoctorings(t, guestSample, doctorings{
 		"nothing":                      {func(*record) {}, nil},
 		"a power cut":                  {rebooted(0, "host1"), nil},
@@ -120,6 +131,10 @@ func TestRealGuestsAreHeldToTheirLedgers(t *testing.T) {
 		"a snapshot from before":       {restoredWith(-1), []string{snapshotsTrue}},
 		"a snapshot at its end":        {restoredWith(1), nil},
 		"a snapshot from after":        {restoredWith(2), []string{snapshotsTrue}},
+		"a snapshot before a late cue": {cuedLate(restoredWith(3)), nil},
+		"a snapshot after a late cue":  {cuedLate(restoredWith(4)), []string{snapshotsTrue}},
+		"a move fails by a panic":      {panicked("the guest's kernel panicked"), nil},
+		"and gives another cause":      {panicked("no room"), []string{operationsWork}},
 		"a restore does nothing":       {restoredWith(70), []string{snapshotsTrue}},
 		"a move goes elsewhere":        {elsewhere, []string{movesArrive}},
 		"as its target is drained":     {drainedBeside("host2", elsewhere), nil},

@@ -183,8 +183,9 @@ func (m *machine) execute(args ...string) error {
 }
 
 func (m *machine) stopGuests() error {
+	asked := now()
 	err := m.execute(m.command[0], "agent", "stop-guests", "--dir", m.dir)
-	if *untimed { // It fails if a guest takes too long.
+	if *untimed && now()-asked >= guestPatience { // It fails if a guest takes too long.
 		return nil
 	}
 	return err

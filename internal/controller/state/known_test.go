@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // No change here grants anything, and no host acknowledges any.
@@ -44,4 +45,16 @@ func TestKnownARestoreBootsAnOldDiskIfTheLaterOnesHostIsDeclaredOff(t *testing.T
 	f, old, later := restoredMove(t)
 	f.must(Command{DeclareHostOff: &HostCommand{Host: later.Host}})
 	known.Issue(t, f.survey(old.Host, folderOf(old, 3)))
+}
+
+func TestKnownMaintenanceMissesAGuestOnADiscardedDisk(t *testing.T) {
+	f, from, _ := moveFixture(t)
+	old := f.disk("db").ID
+	f.lose(from)
+	f.must(Command{DrainHost: &DrainHost{Host: from, LoseDisks: true}})
+	f.clear(f.tenant)
+	f.report(f.vm("db"), vm.Running, "")
+	equal(t, "the disk on which its host last ran the guest", f.Disk(old).State, vm.DiskKept)
+	maintenance := f.must(Command{DrainHost: &DrainHost{Host: from, Maintenance: true}})
+	known.Issue(t, f.outcome(maintenance.Version) == "done")
 }

@@ -128,7 +128,7 @@ func (w *world) checkForce() {
 				continue
 			}
 			switch d, v := w.log.Disk(g.disk.Disk), w.log.FindVM(g.ID); {
-			case d != nil && d.State == vm.DiskStaged: // Only its dead source could tell the log that it is here.
+			case d != nil && d.State == vm.DiskStaged && (w.host(v.Host).off || w.host(v.Host).cut): // Only its dead source could tell the log that it is here.
 				continue
 			case v != nil && v.Host == h.id:
 				w.edit(v, "force a guest off", state.Edit{StopVM: &state.VMRef{ID: v.ID}, Force: true})

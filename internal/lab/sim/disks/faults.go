@@ -126,7 +126,7 @@ func (w *world) restore() {
 	w.saw("a backup is restored")
 	newest := w.log.Ledger().Version()
 	w.load(pick(w, w.backups))
-	w.epoch++
+	w.epoch, w.restoredAt = w.epoch+1, w.now.UnixNano()
 	w.apply(state.Command{Restore: &state.Restore{Epoch: w.epoch, AtLeast: newest, Revision: revision.Current}})
 }
 

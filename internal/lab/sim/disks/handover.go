@@ -43,6 +43,7 @@ func (h *host) send(j *job) (done bool) {
 	case x.stage == synced:
 		h.w.saw("a guest is given up", h.name, j.VM)
 		x.stage, x.original.Verdict = givenUp, vm.Verdict{On: j.For, Left: true}
+		x.guest.life.givenUp = append(x.guest.life.givenUp, x.guest)
 		h.end(j.VM)
 	case x.stage == givenUp:
 		x.stage = told

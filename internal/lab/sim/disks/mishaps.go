@@ -46,6 +46,8 @@ type life struct {
 	struck bool
 	// rolledBack says that the log has forgotten it with no restore, and so cannot know to ask for it.
 	rolledBack bool
+	// givenUp has the guests that its handovers have ended.
+	givenUp []*guest
 }
 
 func (h *host) sortedGuests() (guests []*guest) {

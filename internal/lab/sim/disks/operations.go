@@ -106,10 +106,12 @@ func (w *world) checkSuccess(o *operation) {
 	}
 }
 
-// checkNotEmptied is for a guest that runs on a host.
+// checkNotEmptied is for a guest that runs on a host. It is a known issue that one on an abandoned disk counts only once it is reported.
 func (h *host) checkNotEmptied(g *guest) {
-	if h.emptied && !g.life.rolledBack && !h.w.truth.abandoned[g.disk.Disk] {
-		h.w.fail(TrueSuccess, "%s is said to be empty, and runs %s on %+v", h.name, g.name, h.w.log.Disk(g.disk.Disk))
+	d := h.w.log.Disk(g.disk.Disk)
+	reported := d != nil && d.State == vm.DiskKept && d.Signs.Has(vm.Occupied)
+	if h.emptied && !g.life.rolledBack && (reported || !h.w.truth.abandoned[g.disk.Disk]) {
+		h.w.fail(TrueSuccess, "%s is said to be empty, and runs %s on %+v", h.name, g.name, d)
 	}
 }
 
@@ -123,7 +125,7 @@ func (w *world) checkClaim(o *operation, c claim, v *state.VM) {
 		untrue = "is on " + w.host(v.Host).name
 	case c.stopped && (g.isUp() || w.truth.lastGuest[v.NextDisk].isUp()):
 		untrue = "runs"
-	case c.runs && (g == nil || !g.isUp() && !g.life.struck && v.Transfer.Step < state.TransferMirroring):
+	case c.runs && (g == nil || !g.isUp() && !g.life.struck && !w.leftSinceReport(g, v)):
 		untrue = "does not run"
 	case c.life != nil && c.life != g.life && !c.life.struck:
 		untrue = "has been restarted"
@@ -131,6 +133,11 @@ func (w *world) checkClaim(o *operation, c claim, v *state.VM) {
 		return
 	}
 	w.fail(TrueSuccess, "%q has succeeded as version %d, and %s %s", o.what, o.version, v.Name, untrue)
+}
+
+// leftSinceReport reports whether a handover has ended a guest that the log has as running. A handover may outlast a restore, but no report may.
+func (w *world) leftSinceReport(g *guest, v *state.VM) bool {
+	return slices.Contains(g.life.givenUp, g) && v.Reported == vm.Running && v.Heard.At >= w.restoredAt
 }
 
 // checkAnswers lets all come to rest while the faults last. No request may then be left waiting without being told why.

@@ -51,6 +51,8 @@ type world struct {
 	backups  [][]byte
 	epoch    id.Epoch
 	created  int
+	// restoredAt is the time of the last restore, in the form that reports have.
+	restoredAt int64
 	// calm divides the rates of requests and faults, so that in some seeds a move gets to its later steps before the next fault.
 	calm int
 	// mishaps are drawn beside the other faults.
