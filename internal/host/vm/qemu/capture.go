@@ -80,6 +80,7 @@ func (g *guest) readInstant(ctx context.Context, disk *store.Disk, read transfer
 			return nil
 		}
 		held, lives, g.mayHoldInstant = new(instant), g.whileItRuns(), false
+		served.limits = g.limits.Load()
 		g.readTally(ctx, &served.from)
 		return g.hold(ctx, held, disk.Bytes, g.driver.store.Spare())
 	})

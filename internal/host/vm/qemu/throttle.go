@@ -16,8 +16,15 @@ const throttleGroup = "guest"
 func (d *Driver) followLimits(specs []vm.Spec) {
 	for i := range specs {
 		if g := d.find(specs[i].ID); g != nil {
-			g.limits.Store(new(specs[i].Limits))
+			g.setLimits(specs[i].Limits)
 		}
+	}
+}
+
+// setLimits replaces the pointer only if they have changed.
+func (g *guest) setLimits(limits vm.Limits) {
+	if was := g.limits.Load(); was == nil || *was != limits {
+		g.limits.Store(&limits)
 	}
 }
 

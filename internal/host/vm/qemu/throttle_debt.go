@@ -18,9 +18,17 @@ type tally struct {
 }
 
 // burst spans a snapshot.
-type burst struct{ from, to tally }
+type burst struct {
+	from, to tally
+	// limits is the guest's own pointer, as the snapshot began.
+	limits *vm.Limits
+}
 
-func (b burst) isPaid(now time.Time, limits vm.Limits) bool {
+// isPaid forgives the debt once the limits have changed, since the new ones say nothing of what was served under the old.
+func (b burst) isPaid(now time.Time, limits *vm.Limits) bool {
+	if limits == nil || limits != b.limits {
+		return true
+	}
 	seconds := now.Sub(b.from.at).Seconds()
 	within := func(served int64, rate float64) bool { return rate == 0 || float64(served) <= rate*seconds }
 	return within(b.to.operations-b.from.operations, float64(limits.DiskIOPS)) && within(b.to.bytes-b.from.bytes, float64(limits.DiskMiB)*(1<<20))
@@ -51,8 +59,7 @@ func (g *guest) readTally(ctx context.Context, t *tally) {
 
 func (g *guest) awaitLastBurstPaid(ctx context.Context) error {
 	for {
-		last, limits := g.lastBurst.Load(), g.limits.Load()
-		if last == nil || limits == nil || !g.running() || last.isPaid(time.Now(), *limits) {
+		if last := g.lastBurst.Load(); last == nil || !g.running() || last.isPaid(time.Now(), g.limits.Load()) {
 			return nil
 		}
 		if err := pause.For(ctx, pollEvery); err != nil {
