@@ -277,9 +277,13 @@ func (s *State) Assignment(target id.Host) (a vm.Assignment) {
 		a.Disks = append(a.Disks, vm.DiskSpec{
 			ID: d.ID, Tenant: d.Tenant, VM: d.VM, State: d.State, Generation: d.Generation, SizeMiB: uint32(d.SizeMiB),
 			Inherited: d.Inherited, Unmeasured: d.State == vm.DiskNew && s.imageOf(d).DiskMiB == 0, Refusal: d.Refusal, Source: d.Source,
-			AwaitsCensus: d.AwaitsCensus, Successor: s.successorOf(d), Force: d.Force,
+			AwaitsCensus: d.AwaitsCensus, Force: d.Force,
 		})
-		s.addOrders(&a.Disks[len(a.Disks)-1], d)
+		spec := &a.Disks[len(a.Disks)-1]
+		if later := s.successorsOf(d); later != nil {
+			spec.Successor, spec.Successors = later[0], len(later)
+		}
+		s.addOrders(spec, d)
 	}
 	return a
 }

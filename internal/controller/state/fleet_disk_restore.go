@@ -79,15 +79,16 @@ func (s *State) predecessorOf(stray vm.DiskStatus) id.Disk {
 	return 0
 }
 
-func (s *State) successorOf(d *Disk) id.Disk {
+// successorsOf returns the kept disks that have taken over from one of the backup's. Their order says nothing of their age.
+func (s *State) successorsOf(d *Disk) (later []id.Disk) {
 	if d.Doubted {
 		for _, kept := range s.KeptOf(d.Tenant, d.VM) {
 			if kept.Succeeds == d.ID {
-				return kept.ID
+				later = append(later, kept.ID)
 			}
 		}
 	}
-	return 0
+	return later
 }
 
 // followSuccession follows any change of a disk's record, and keeps the host of its predecessor informed.

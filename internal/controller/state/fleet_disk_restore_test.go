@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -16,10 +17,10 @@ func (f *fixture) survey(h id.Host, folders ...vm.Folder) (boots bool) {
 	for range 3 {
 		want := f.Assignment(h)
 		plan := reconcile.Decide(&want, reconcile.Seen{Store: &vm.Inventory{ID: want.Store.ID, Generation: 99, HoldsMiB: 1000, Folders: folders}}, "")
-		f.noteStore(h, plan.Store)
 		for _, status := range plan.Disks {
 			f.reportDisk(&Disk{ID: status.ID, Host: h}, status)
 		}
+		f.noteStore(h, plan.Store) // as an agent does, with a census
 		boots = boots || slices.ContainsFunc(plan.Actions, func(a reconcile.Action) bool { return a.Task == reconcile.Start })
 	}
 	return boots
@@ -67,9 +68,10 @@ func TestARestoreBootsNoDiskThatAColdMoveLeftBehind(t *testing.T) {
 
 func TestARestoredDiskBootsOnceNoHostCanHaveALaterOne(t *testing.T) {
 	for name, answer := range map[string]func(*fixture, *Disk){
-		"it has no disk":     func(f *fixture, later *Disk) { f.survey(later.Host) },
-		"its copy never ran": func(f *fixture, later *Disk) { f.survey(later.Host, folderOf(later, 1)) },
-		"it is declared off": func(f *fixture, later *Disk) { f.must(Command{DeclareHostOff: &HostCommand{Host: later.Host}}) },
+		"it has no disk":                         func(f *fixture, later *Disk) { f.survey(later.Host) },
+		"its copy never ran":                     func(f *fixture, later *Disk) { f.survey(later.Host, folderOf(later, 1)) },
+		"it has a copy of another host's folder": func(f *fixture, later *Disk) { f.survey(later.Host, folderOf(f.disk("db"), 3)) },
+		"it is declared off":                     func(f *fixture, later *Disk) { f.must(Command{DeclareHostOff: &HostCommand{Host: later.Host}}) },
 	} {
 		f, old, later := restoredMove(t)
 		f.noteStore(later.Host, vm.StoreStatus{Problem: "it lacks its mount"})
@@ -77,6 +79,26 @@ func TestARestoredDiskBootsOnceNoHostCanHaveALaterOne(t *testing.T) {
 		answer(f, later)
 		equal(t, "it boots if, of the other host, "+name, f.survey(old.Host, folderOf(old, 3)), true)
 	}
+}
+
+func TestARestoreNamesNoneOfSeveralLaterDisksAsTheLatest(t *testing.T) {
+	f, old, later := restoredMove(t)
+	other := *later
+	other.ID++
+	f.survey(later.Host, folderOf(later, 3), folderOf(&other, 3))
+	equal(t, "it boots", f.survey(old.Host, folderOf(old, 3)), false)
+	if problem := f.disk("db").Problem(); !strings.Contains(problem, "on 2 disks") || !strings.Contains(problem, "import that") {
+		t.Errorf("its problem is %q", problem)
+	}
+	f.must(Command{DeleteDisk: &DeleteDisk{Disk: later.ID}})
+	equal(t, "it boots once one is deleted", f.survey(old.Host, folderOf(old, 3)), false)
+	equal(t, "its problem names the other", strings.Contains(f.disk("db").Problem(), other.ID.String()), true)
+}
+
+func TestKnownARestoreMissesALaterDiskThatWasNeverAttached(t *testing.T) {
+	f, old, later := restoredMove(t)
+	f.survey(later.Host, folderOf(later, 1))
+	known.Issue(t, f.survey(old.Host, folderOf(old, 3)))
 }
 
 func TestARestoreRemembersKeptDisksButNotTheirForce(t *testing.T) {

@@ -296,7 +296,7 @@ func (w *write) obstacle(v *VM, staged *Disk) string {
 		return "the host that it was bound for has been cordoned, revoked or declared off"
 	case staged.Source.Disk != 0 && (original == nil || v.Transfer.To == 0 && original.State != vm.DiskKept):
 		return "the kept disk is gone"
-	case original != nil && w.successorOf(original) != 0:
+	case original != nil && w.successorsOf(original) != nil:
 		return "its guest has since run on another disk, which a restore of the cluster has forgotten"
 	}
 	return ""

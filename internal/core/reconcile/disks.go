@@ -72,7 +72,7 @@ func (d *decision) decideDisks() {
 			stray := d.status(&vm.DiskSpec{ID: folder.Disk, State: vm.DiskKept}, &folder)
 			stray.Stray, stray.Tenant, stray.VM = true, folder.Tenant, folder.VM
 			stray.MayHaveRun = folder.Generation != 1 || folder.Attached || folder.InRun
-			d.Disks, d.Store.Census = append(d.Disks, stray), 0
+			d.Disks = append(d.Disks, stray)
 		}
 	}
 }
@@ -163,6 +163,8 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 		status.Reason = folder.Damage
 	case folder.Generation < disk.Generation:
 		status.Reason = fmt.Sprintf("it is an old copy, of generation %d, and generation %d has been in use", folder.Generation, disk.Generation)
+	case disk.Successors > 1:
+		status.Reason = fmt.Sprintf("its guest has since run on %d disks, which a restore of the cluster has forgotten; an operator can export those kept disks to find the latest, and import that", disk.Successors)
 	case folder.Superseded(disk):
 		status.Reason = fmt.Sprintf("its guest has since run on disk %s, which a restore of the cluster has forgotten; an operator can import that kept disk", cmp.Or(disk.Successor, folder.Verdict.On))
 	default:

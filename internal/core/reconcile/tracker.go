@@ -119,6 +119,9 @@ func (t *Tracker) withoutBusy(r Report) Report {
 		task := vms[s.ID]
 		return task != 0 && task != Grow && task != Attach && (task != HandOver || s.Phase != vm.Running)
 	})
+	if slices.ContainsFunc(r.Disks, func(s vm.DiskStatus) bool { return s.Stray && disks[s.ID] == Receive }) {
+		r.Store.Census = 0
+	}
 	r.Disks = slices.DeleteFunc(r.Disks, func(s vm.DiskStatus) bool {
 		return disks[s.ID] == Receive || disks[s.ID] != 0 && s.Condition == vm.DiskAbsent
 	})

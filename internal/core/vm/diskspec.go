@@ -59,6 +59,8 @@ type DiskSpec struct {
 	// AwaitsCensus keeps it from booting after a restore, while some host may yet report a later disk of its VM. Successor is such a disk.
 	AwaitsCensus bool    `cbor:"22,keyasint,omitempty"`
 	Successor    id.Disk `cbor:"23,keyasint,omitempty"`
+	// Successors counts such disks. Nothing says which of several is the latest.
+	Successors int `cbor:"25,keyasint,omitempty"`
 	// Force has the power cut of a guest that runs on a DiskKept.
 	Force bool `cbor:"24,keyasint,omitempty"`
 	// Snapshot is set while the disk is still to be made of one. It takes the place of its VM's image, or of its Source's content.

@@ -61,7 +61,8 @@ type StoreStatus struct {
 	Problem string `cbor:"4,keyasint,omitempty"`
 	// Repository is zero until the host has looked at that.
 	Repository RepositoryStatus `cbor:"5,keyasint,omitzero"`
-	// Census repeats the StoreSpec's, once the log has a record of each disk in the store.
+	// Census repeats the StoreSpec's. An agent holds it back until its reports of strays are confirmed. It cannot wait
+	// to be told of those disks, since a copy of one that is recorded on another host stays a stray.
 	Census id.Version `cbor:"6,keyasint,omitempty"`
 }
 

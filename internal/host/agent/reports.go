@@ -20,6 +20,8 @@ type reports struct {
 	tenantOf   map[id.VM]id.Tenant
 	statuses   []*report
 	store      vm.StoreStatus
+	// census joins store once the state shows the strays.
+	census id.Version
 	// unconfirmed is what is left to send. Only an answer to a request made after changedAt speaks of it.
 	unconfirmed []*report
 	changedAt   time.Time
@@ -143,11 +145,12 @@ func (c *Core) Report(now time.Time, all reconcile.Report) {
 	slices.SortStableFunc(list, func(a, b *report) int { return cmp.Compare(a.ID, b.ID) })
 	c.reports.statuses = list
 	all.Store.Problem = shortened(all.Store.Problem)
-	if c.reports.store != all.Store && c.served {
+	was := c.reports.store
+	c.reports.store, c.reports.census = all.Store, all.Store.Census
+	c.reportAgain(now, true)
+	if c.reports.store != was && c.served {
 		c.holder.Hurry()
 	}
-	c.reports.store = all.Store
-	c.reportAgain(now, true)
 }
 
 // reportAgain holds back a VM whose tenant the filter lacks, since "running" must mean that packets pass.
@@ -156,8 +159,17 @@ func (c *Core) reportAgain(now time.Time, atOnce bool) {
 	r.changedAt, r.unconfirmed = now, slices.DeleteFunc(slices.Clone(r.statuses), func(s *report) bool {
 		return s.Phase == vm.Running && !has(c.held, r.tenantOf[s.ID])
 	})
+	r.weighCensus()
 	if atOnce && c.served && len(r.unconfirmed) > 0 {
 		c.holder.Hurry()
+	}
+}
+
+// weighCensus holds the census back while the state may lack one of the host's strays.
+func (r *reports) weighCensus() {
+	r.store.Census = r.census
+	if r.census != 0 && slices.ContainsFunc(r.unconfirmed, func(s *report) bool { return s.disk.Stray }) {
+		r.store.Census = 0
 	}
 }
 
@@ -225,6 +237,7 @@ func (c *Core) reported(asked time.Time, count int) {
 		}
 	}
 	r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(s *report) bool { return s.confirmed.After(r.changedAt) })
+	r.weighCensus()
 	r.more = p.partial && slices.ContainsFunc(r.unconfirmed, func(s *report) bool { return s.answered.Before(r.changedAt) })
 }
 

@@ -102,3 +102,20 @@ func TestALateAnswerConfirmsNoReport(t *testing.T) {
 		}
 	})
 }
+
+func TestACensusIsSentOnlyOnceItsStraysAreConfirmed(t *testing.T) {
+	withFullHost(t, func(t *testing.T, h *fullHost) {
+		h.Report(h.now, reconcile.Report{Store: vm.StoreStatus{ID: 1, Census: 5}, Disks: []vm.DiskStatus{{ID: 7, Stray: true}}})
+		for confirmed := range 2 {
+			if h.reports.store.Census != 0 {
+				t.Fatal("the census is sent while the state lacks a stray")
+			}
+			h.now = h.now.Add(time.Millisecond)
+			h.unreported(h.now)
+			h.reported(h.now, confirmed)
+		}
+		if h.reports.store.Census != 5 {
+			t.Error("the census is still held back")
+		}
+	})
+}

@@ -186,6 +186,12 @@ func (s *Store) Detach(disk id.Disk) error {
 			return err
 		}
 	}
+	// Out of that place, a disk of generation 1 would pass for a copy that never became its VM's.
+	if d.Generation == 1 && d.Damage == "" {
+		if err := d.Advance(); err != nil {
+			return err
+		}
+	}
 	return s.move(d, s.detachedPath(d))
 }
 

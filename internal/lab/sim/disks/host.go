@@ -134,10 +134,15 @@ func (h *host) report() {
 		vms = append(vms, state.VMReport{Host: h.id, Status: s, Sent: sent})
 	}
 	var disks []state.DiskReport
+	store := h.said.Store
 	for _, s := range h.said.Disks {
-		disks = append(disks, state.DiskReport{Host: h.id, Status: s, Session: sent.Session})
+		report := state.DiskReport{Host: h.id, Status: s, Session: sent.Session}
+		if s.Stray && h.w.log.DiskReportChanges(report) {
+			store.Census = 0
+		}
+		disks = append(disks, report)
 	}
-	h.w.inFlight = append(h.w.inFlight, state.Command{Note: &state.HostNote{Host: h.id, Kind: vm.Guests, Store: h.said.Store, Sent: sent}})
+	h.w.inFlight = append(h.w.inFlight, state.Command{Note: &state.HostNote{Host: h.id, Kind: vm.Guests, Store: store, Sent: sent}})
 	if disks != nil {
 		h.w.inFlight = append(h.w.inFlight, state.Command{DiskReports: disks})
 	}
@@ -215,6 +220,9 @@ func (h *host) perform(i int) {
 		h.end(j.VM)
 		delete(h.guests, j.VM)
 		f.Attached = false
+		if f.Generation == 1 {
+			f.Generation++
+		}
 	case reconcile.Reserve:
 		v.reserve(disk)
 	case reconcile.Make:
