@@ -17,3 +17,12 @@ func TestKnownACopyThatIsTakenAndWrittenBackBetweenTwoPulsesBoots(t *testing.T) 
 	r.shell("cp qemu/$D/disk.qcow2 file; echo a later write >>qemu/$D/disk.qcow2; cp file qemu/$D/disk.qcow2")
 	known.Issue(t, r.run.Pulse())
 }
+
+// No signal would end an agent in that write, if the store hung.
+func TestKnownAnAgentItselfWritesThePulseOfAGuestWithNoSentry(t *testing.T) {
+	r := newRunning(t, "-a")
+	r.run.Pulse()
+	h, err := readHeader(r.run.layer.path())
+	must(t, err)
+	known.Issue(t, h.pulse[byAgent] > 0)
+}

@@ -12,7 +12,7 @@ import (
 )
 
 // A pulse is a count in the header of a running guest's layer. It keeps rising, so a copy of the same run that is written
-// over the file takes it back. The agent raises it, and so does the guest's Sentry, which needs no agent.
+// over the file takes it back. The guest's Sentry raises it, and needs no agent. The agent does whenever the Sentry has not.
 // Each has a count of its own, or one could raise a copy's to what the other last wrote.
 type pulse [2]uint32
 
@@ -91,10 +91,19 @@ func (r *Run) recallPulse() {
 // Pulse reports whether the layer is still what its guest has written. If it is not, it never boots again.
 func (r *Run) Pulse() (intact bool) {
 	return r.verify(func(h header) {
-		if r.beat(h, byAgent) {
+		if r.followsSentry(h) || r.beat(h, byAgent) {
 			_ = r.last.note(r.store.pulsePath(r.disk), 0) // The next agent can go by the header.
 		}
 	})
+}
+
+// followsSentry takes a count that the Sentry has raised in place of a beat of the agent's. A write to a store that hangs would keep the agent from ending.
+func (r *Run) followsSentry(h header) bool {
+	if h.mark.generation != r.last.Generation || h.pulse[bySentry] <= r.last.Pulse[bySentry] || h.pulse[byAgent] < r.last.Pulse[byAgent] {
+		return false
+	}
+	r.last.Pulse = h.pulse
+	return true
 }
 
 // verify marks a copy as old, or else passes the header on, while no other pulser runs.

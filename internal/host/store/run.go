@@ -44,7 +44,8 @@ func (s *Store) Hold(of id.VM, dir string) (*Run, error) {
 		return nil, err
 	}
 	name := runningFile
-	if err := os.Link(folder.in(LayerFile), folder.in(name)); err != nil && missing(folder.in(name)) {
+	// Even a link that exists already would wait for a store that hangs.
+	if missing(folder.in(name)) && os.Link(folder.in(LayerFile), folder.in(name)) != nil {
 		name = LayerFile // The store has turned read-only.
 	}
 	layer, err := pin(folder.in(name))

@@ -94,3 +94,15 @@ func TestASentryHidesNoCopyFromTheAgent(t *testing.T) {
 		t.Error("the file passes for intact")
 	}
 }
+
+func TestAnAgentWritesNoPulseWhileASentryDoes(t *testing.T) {
+	r := newRunning(t, "-a")
+	r.shell("cp qemu/$D/disk.qcow2 earlier")
+	r.sentry().Pulse()
+	r.shell("cp qemu/$D/disk.qcow2 raised")
+	r.run.Pulse()
+	r.shell("cmp raised qemu/$D/disk.qcow2; cp earlier qemu/$D/disk.qcow2")
+	if r.restartAgent(); r.run.Pulse() {
+		t.Error("a copy from before the sentry's pulse passes for intact")
+	}
+}

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +16,7 @@ func TestAStoreThatLooksSoundAndTakesNoWritesHasAProblem(t *testing.T) {
 	problemAfter := func(script string) string {
 		s.Survey(assigned(s))
 		shell(t, s.dir, script)
-		s.TryWriting()
+		s.TryWriting(t.Context())
 		return s.Survey(assigned(s)).Problem
 	}
 	if got := problemAfter("mkdir trial"); !strings.Contains(got, "takes no writes") {
@@ -25,5 +28,17 @@ func TestAStoreThatLooksSoundAndTakesNoWritesHasAProblem(t *testing.T) {
 	s.trial.began = time.Now().Add(-time.Hour)
 	if got := s.Survey(assigned(s)).Problem; got != vm.StoreHangs {
 		t.Errorf("while a write hangs, its problem is %q", got)
+	}
+}
+
+func TestAWriteThatHangsDoesNotHoldAnAgentThatEnds(t *testing.T) {
+	s := newStore(t)
+	s.Survey(assigned(s))
+	shell(t, s.dir, "mkfifo trial")
+	ended, end := context.WithCancel(t.Context())
+	end()
+	s.TryWriting(ended)
+	if written, err := os.ReadFile(filepath.Join(s.dir, trialFile)); len(written) == 0 {
+		t.Errorf("no write was waiting: %v", err)
 	}
 }

@@ -100,7 +100,7 @@ func Open(cfg Config) (*Driver, error) {
 	}
 	d.watches.Go(func() {
 		for pause.For(d.ctx, trialEvery) == nil {
-			d.store.TryWriting()
+			d.store.TryWriting(d.ctx)
 		}
 	})
 	if err := d.adoptAll(); err != nil {
