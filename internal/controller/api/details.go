@@ -37,6 +37,9 @@ func describeRecord(r *state.Record, operator bool, keep func(*client.AuditDetai
 	for i := range r.VMs {
 		all.vm(&r.VMs[i], operator)
 	}
+	for _, a := range r.Forsaken {
+		all.add(client.AuditDetail{Address: a.String()}, "detach_address", "keep the resting floating address %s from returning to its VM", a)
+	}
 	for _, a := range r.Released {
 		all.add(client.AuditDetail{Address: a.String()}, "release_address", "release floating address %s", a)
 	}

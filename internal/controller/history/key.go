@@ -143,7 +143,7 @@ func eachKey(r *state.Record, add func(Key)) {
 			}
 		}
 	}
-	for _, addrs := range [...][]policy.Addr{r.Taken, r.Released} {
+	for _, addrs := range [...][]policy.Addr{r.Taken, r.Released, r.Forsaken} {
 		for _, a := range addrs {
 			address(a)
 		}

@@ -51,6 +51,8 @@ type write struct {
 	// toWake are single VMs of which the same holds.
 	toWake []id.VM
 	toTell []tiding
+	// forsaken is for each tenant's Record.
+	forsaken map[id.Tenant][]policy.Addr
 	// A change is worked out here, and not in new memory, which is never in the cache.
 	editor editor
 	draft  draft

@@ -29,6 +29,8 @@ type Record struct {
 	Cut      *[2][]Quarantine `cbor:"12,keyasint,omitempty"` // the tenant's quarantines, before and after
 	Objects  []ObjectChange   `cbor:"33,keyasint,omitempty"`
 	Blocks   []BlockChange    `cbor:"465,keyasint,omitempty"`
+	// Forsaken are resting floating addresses that will no longer return to their VMs.
+	Forsaken []policy.Addr `cbor:"582,keyasint,omitempty"`
 	// Concerns has the VMs that only What speaks of, such as that of a snapshot.
 	Concerns []id.VM `cbor:"420,keyasint,omitempty"`
 	// Expired says that what it removes had run out of time.
@@ -225,11 +227,12 @@ func (w *write) recordChange(ed *editor, e *effect, quarantines []Quarantine) {
 	if slices.ContainsFunc(groups, onlyMarkDiffers) {
 		groups = slices.DeleteFunc(slices.Clone(groups), onlyMarkDiffers)
 	}
-	if len(groups)+len(e.vms)+len(floating)+len(e.blocks) == 0 && !cut {
+	forsaken := w.forsaken[ed.tenant.ID]
+	if len(groups)+len(e.vms)+len(floating)+len(e.blocks)+len(forsaken) == 0 && !cut {
 		return
 	}
 	r := w.record(ed.tenant.ID, "")
-	r.Blocks = e.blocks
+	r.Blocks, r.Forsaken = e.blocks, forsaken
 	w.recordDiffs(r, groups, e.vms)
 	for _, d := range floating {
 		if d.After != nil {

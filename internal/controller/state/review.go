@@ -93,10 +93,12 @@ func (w *write) suspendNetworks(suspend bool, chosen func(OutsideNetwork) bool) 
 		return next
 	}
 	next := alter(w.network.Networks, chosen)
-	w.network.Public = alter(w.network.Public, func(p OutsideNetwork) bool {
+	public := alter(w.network.Public, func(p OutsideNetwork) bool {
 		return chosen(p) && !w.closedSince(p) && w.holds(revision.RestoresDoubtMore)
 	})
 	if altered != nil {
+		n := &w.network
+		n.Public, n.FormerPublic = public, appendEnded(n.FormerPublic, n.Public, public, w.version)
 		w.setNetworks(next)
 	}
 	return altered

@@ -118,3 +118,37 @@ func TestATenantIsDeletedWhileItsFloatingAddressRests(t *testing.T) {
 	f.restFor(DefaultFloatingRest)
 	equal(t, "the address's record", f.FindFloating(a), nil)
 }
+
+func TestWhatKeepsARestingAddressFromItsVMIsRecorded(t *testing.T) {
+	for name, act := range map[string]func(*fixture, policy.Addr) Result{
+		"a detachment": func(f *fixture, a policy.Addr) Result { return f.change(Edit{Detach: &a}, Edit{Detach: &a}) },
+		"a deletion":   func(f *fixture, _ policy.Addr) Result { return f.change(Edit{DeleteVM: &VMRef{Name: "web"}}) },
+		"another address": func(f *fixture, _ policy.Addr) Result {
+			f.must(Command{AddPool: &AddPool{Prefix: prefix("198.51.100.6/31"), Floating: true}})
+			f.clear(id.Fleet)
+			f.wait(DefaultFloatingRest)
+			f.change(Edit{Take: &Take{VM: &VMRef{Name: "web"}}})
+			return f.must(Command{ReturnFloating: &struct{}{}})
+		},
+	} {
+		f, a, _ := restoredWithFloating(t)
+		f.rejoin()
+		recorded := slices.ContainsFunc(act(f, a).Records, func(r Record) bool { return r.Tenant == f.tenant && slices.Equal(r.Forsaken, []policy.Addr{a}) })
+		equal(t, name+" is recorded", recorded, true)
+		equal(t, "the records of a detachment with no effect", len(f.change(Edit{Detach: &a}).Records), 0)
+	}
+}
+
+func TestAReviewLeavesThePastOfFloatingPoolsAlone(t *testing.T) {
+	f, pool := newFixture(t, 1, "10.0.0.0/24"), prefix("10.9.0.0/24")
+	added := f.must(Command{AddPool: &AddPool{Prefix: pool, Floating: true}}).Version
+	f.clear(id.Fleet)
+	f.restoreClosed()
+	f.rejoin()
+	resumed := f.must(Command{Resume: &Resume{Networks: []policy.Prefix{pool}}}).Version
+	for v, open := range map[id.Version]bool{added: true, resumed - 1: false, resumed: true} {
+		if then := f.network.at(v).Public; len(then) != 1 || then[0].Open != open {
+			t.Errorf("the pools at version %d are %+v", v, then)
+		}
+	}
+}

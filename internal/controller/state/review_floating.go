@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,6 +44,18 @@ func (w *write) setReturn(a policy.Addr, to id.VM) {
 	w.storeFloating(&f)
 }
 
+// forsake keeps an address from returning to its VM.
+func (w *write) forsake(f *Floating) {
+	if f.Returns == 0 {
+		return
+	}
+	if w.forsaken == nil {
+		w.forsaken = map[id.Tenant][]policy.Addr{}
+	}
+	w.forsaken[f.Tenant] = append(w.forsaken[f.Tenant], f.Addr)
+	w.setReturn(f.Addr, 0)
+}
+
 func (w *write) clearDoubt(a policy.Addr) {
 	f := *w.FindFloating(a)
 	f.Doubted, f.Returns = false, 0
@@ -75,7 +88,7 @@ func (w *write) followReturns(was, now *VM) {
 	case now == nil:
 		for _, f := range w.tenants.Get(was.Tenant).floating.Values() {
 			if f.Returns == was.ID {
-				w.setReturn(f.Addr, 0)
+				w.forsake(f)
 			}
 		}
 	case was.Host != now.Host && w.doubted(was.Floating) && !slices.Contains(w.editor.forsaken, was.Floating):
@@ -95,8 +108,10 @@ func (w *write) returnFloating() {
 	rested := slices.DeleteFunc(byKey(&w.floating), func(f *Floating) bool { return !f.Doubted })
 	attached := map[id.VM]policy.Addr{}
 	for _, f := range rested[:min(len(rested), MaxResumed)] {
-		if v := w.FindVM(f.Returns); v != nil && v.Floating == 0 {
-			attached[v.ID] = f.Addr
+		if v := w.FindVM(f.Returns); v != nil {
+			if attached[v.ID] = cmp.Or(v.Floating, attached[v.ID], f.Addr); attached[v.ID] != f.Addr {
+				w.forsake(f)
+			}
 		}
 		w.clearDoubt(f.Addr)
 	}

@@ -73,7 +73,7 @@ func (w *write) storeTaken(ed *editor) {
 		}
 	}
 	for _, a := range ed.forsaken {
-		w.setReturn(a, 0)
+		w.forsake(w.FindFloating(a))
 	}
 	for _, a := range ed.released {
 		w.releaseFloating(ed.tenant, a)
