@@ -46,7 +46,7 @@ func survivor(t *testing.T, snapshot, committed, uncommitted, backedUp int) (dir
 		return s.Snapshot()
 	}
 	var good bytes.Buffer
-	check(backup.Write(&good, c.CA, time.Now(), 0, after(backedUp), func(io.Writer) error { return nil }, func(io.Writer) error { return nil }), os.WriteFile(path, good.Bytes(), 0o600),
+	check(backup.Write(&good, c.CA, time.Now(), backup.Doubts{}, after(backedUp), func(io.Writer) error { return nil }, func(io.Writer) error { return nil }), os.WriteFile(path, good.Bytes(), 0o600),
 		consensus.Seed(c.DataDir(), c.Cluster.String(), after(snapshot)))
 
 	first := uint64(1) // the seed's index and term

@@ -36,7 +36,7 @@ func restorer(t *testing.T, snapshot, history func(io.Writer) error) func(succee
 	var archive bytes.Buffer
 	path := filepath.Join(t.TempDir(), "backup")
 	authority, err := pki.NewAuthority()
-	if err := errors.Join(err, backup.Write(&archive, authority, time.Now(), 0, snapshot, history, nothing), os.WriteFile(path, archive.Bytes(), 0o600)); err != nil {
+	if err := errors.Join(err, backup.Write(&archive, authority, time.Now(), backup.Doubts{}, snapshot, history, nothing), os.WriteFile(path, archive.Bytes(), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	return func(succeeds bool, words string, flags ...string) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
 // Stored is the newest part of a stopped replica's history that lacks no record. It only reads the folder.
@@ -25,12 +26,12 @@ type storedSegment struct {
 	path string
 }
 
-// ReadStored takes a file that it cannot read for the end of that part.
-func ReadStored(dir string) *Stored {
+// ReadStored takes a file that it cannot read for the end of that part. It goes on across the versions that the ledger's restores have skipped.
+func ReadStored(dir string, ledger *rollout.Ledger) *Stored {
 	s := &Stored{dir: dir}
 	eachFile(dir, id.Forever, func(segment *span, file *os.File) bool {
 		after, _ := s.Covers()
-		follows := len(s.segments) == 0 || segment.Through == after
+		follows := len(s.segments) == 0 || segment.Through == after || segment.Through < after && Gap{After: segment.Through, Through: after}.Undone(ledger)
 		if !follows || segment.Old || !segment.lacks.empty() {
 			return false
 		}

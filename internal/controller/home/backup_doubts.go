@@ -13,6 +13,9 @@ import (
 
 // DoubtsAbout says in what a backup's state is not the one that clients were told of.
 func DoubtsAbout(b *backup.Backup) ([]string, error) {
+	if len(b.Altered) > 0 { // Its salvage has made the same checks, on more of the history.
+		return b.Altered, nil
+	}
 	st, err := state.Load(bytes.NewReader(b.State))
 	if err != nil {
 		return nil, fmt.Errorf("reading the backup's state: %w", err)
@@ -32,6 +35,6 @@ func DoubtsAbout(b *backup.Backup) ([]string, error) {
 	if err := restoreHistory(dir, b, st.Ledger().Version(), nil, nil); err != nil {
 		return nil, err
 	}
-	trail := history.ReadStored(filepath.Join(dir, historyDir))
+	trail := history.ReadStored(filepath.Join(dir, historyDir), st.Ledger())
 	return append(doubts, state.NewRecall(st, func() state.Trail { return trail }).Doubts...), trail.Err()
 }

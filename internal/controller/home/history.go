@@ -41,7 +41,7 @@ func (c *Controller) HistorySecret() string {
 
 // Backup writes an archive of a snapshot, which has all that was done by a time, and of the newest history that can be read.
 func (c *Controller) Backup(ctx context.Context, w io.Writer, taken time.Time, snapshot func(io.Writer) error, h *history.Store, exportUsage UsageExport) error {
-	return backup.Write(w, c.CA, taken, 0, snapshot, func(w io.Writer) error {
+	return backup.Write(w, c.CA, taken, backup.Doubts{}, snapshot, func(w io.Writer) error {
 		if err := h.Export(ctx, w, 0, id.Forever, 0, backedUpHistory); !errors.Is(err, history.ErrIncomplete) {
 			return err
 		}

@@ -85,11 +85,11 @@ func (c *Controller) Salvage(w io.Writer) (Salvaged, error) {
 	if at != 0 {
 		taken = at.Time()
 	}
-	var doubtedFrom id.Version
+	doubts := backup.Doubts{Altered: m.recall.Doubts}
 	if version < m.state.Ledger().Version() {
-		doubtedFrom = version + 1
+		doubts.DoubtedFrom = version + 1
 	}
-	return Salvaged{version, log.Short, m.recall.Doubts}, backup.Write(w, c.CA, taken, doubtedFrom, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) },
+	return Salvaged{version, log.Short, m.recall.Doubts}, backup.Write(w, c.CA, taken, doubts, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) },
 		c.salvageUsage)
 }
 
@@ -141,7 +141,7 @@ func (m *salvaged) Restore(r io.Reader) (err error) {
 		m.history.Loaded(m.loaded, m.state.TakeOldTrail())
 		altered := m.state.CheckLoaded()
 		m.recall = state.NewRecall(m.state, func() state.Trail {
-			m.trail = history.ReadStored(m.history.Dir)
+			m.trail = history.ReadStored(m.history.Dir, m.state.Ledger())
 			return m.trail
 		})
 		if altered != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/node"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
 )
@@ -157,5 +158,34 @@ func TestARestoreSaysWhereItsBackupStandsOnlyIfThatIsSure(t *testing.T) {
 	b.DoubtedFrom = contents.Version
 	if _, got = restore(b); got != nil {
 		t.Errorf("a doubted backup stands at %v", got)
+	}
+}
+
+func TestASalvagedBackupCarriesWhatTheSalvageFound(t *testing.T) {
+	s := state.New()
+	operator := s.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: [32]byte{1}, Revision: revision.Release040}}).Token
+	tenant, _ := s.Tenant(s.Apply(&state.Command{Actor: operator, CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant)
+	c := open(t, filepath.Join(released(t), "logged"))
+	check(t, os.RemoveAll(c.DataDir()))
+	check(t, os.RemoveAll(c.Path(historyDir)))
+	h, err := c.OpenHistory(history.Retention{}, nil)
+	check(t, err)
+	// The history has a change that the state took for refused, and then a gap.
+	refused := func() id.Version { return s.Apply(new(state.Command)).Version }
+	h.Loaded(s.Ledger().Version(), nil)
+	told, now := refused(), state.TimeOf(time.Now())
+	h.Add(told, []state.Record{{Version: told, At: now, Tenant: tenant.ID, Groups: []state.GroupChange{{ID: tenant.DefaultGroup, Name: "default"}}}})
+	h.Loaded(refused(), nil)
+	last := refused()
+	h.Add(last, []state.Record{{Version: last, At: now, What: "something else"}})
+	check(t, h.Close())
+	check(t, consensus.Seed(c.DataDir(), c.Cluster.String(), s.Snapshot()))
+
+	b := salvage(t, c)
+	b.History = nil // so that only the salvage can know
+	doubts, err := DoubtsAbout(b)
+	check(t, err)
+	if len(doubts) != 1 {
+		t.Errorf("the doubts are %q", doubts)
 	}
 }

@@ -52,7 +52,7 @@ func (r *Recall) compareAtEnd() {
 	}
 }
 
-// findUnrecorded doubts a snapshot in which a VM has been started, stopped or regrouped with no record. That is the trace of
+// findUnrecorded doubts a snapshot in which a VM has been changed with no record. That is the trace of
 // a change that was refused for a maintenance, and that a replay carried out. Nothing tells what else that change did.
 func (r *Recall) findUnrecorded() {
 	s := r.state
@@ -67,8 +67,12 @@ func (r *Recall) findUnrecorded() {
 	last := map[id.VM]word{}
 	check := func(told word, found *VMFacts) {
 		t := s.tenants.Get(told.tenant)
-		if t != nil && told.VMFacts != nil && found != nil && (told.Stopped != found.Stopped || !slices.Equal(told.Groups, found.Groups)) {
+		switch {
+		case t == nil || told.VMFacts == nil || found == nil:
+		case told.Stopped != found.Stopped || !slices.Equal(told.Groups, found.Groups):
 			r.doubt(told.version, "or later, VM %s/%s was started, stopped or given other groups with no record", t.Name, told.Name)
+		case told.Floating != found.Floating || !slices.Equal(told.Quarantines, found.Quarantines):
+			r.doubt(told.version, "or later, the floating address or the quarantine of VM %s/%s was changed with no record", t.Name, told.Name)
 		}
 	}
 	for record := range r.trail.Records(r.exposedAt-1, "") {
@@ -85,9 +89,14 @@ func (r *Recall) findUnrecorded() {
 	for _, key := range slices.Sorted(maps.Keys(last)) {
 		check(last[key], s.FindVM(key).Facts())
 	}
+	for _, v := range byKey(&s.vms) {
+		if _, told := last[v.ID]; !told && v.Version > r.exposedAt {
+			r.doubt(v.Version, "VM %s/%s was created or changed with no record", s.tenants.Get(v.Tenant).Name, v.Name)
+		}
+	}
 }
 
-// findUnrecordedPolicy doubts a snapshot that dates a group, or a tenant's policy, by a version of which the tenant has no record.
+// findUnrecordedPolicy doubts a snapshot that dates a group, an attachment or a tenant's policy by a version of which the tenant has no record.
 func (r *Recall) findUnrecordedPolicy() {
 	s := r.state
 	_, through := r.trail.Covers()
@@ -97,6 +106,9 @@ func (r *Recall) findUnrecordedPolicy() {
 	dated := map[id.Version]id.Tenant{}
 	for _, g := range byKey(&s.groups) {
 		dated[g.Version], dated[s.tenants.Get(g.Tenant).PolicyVersion] = g.Tenant, g.Tenant
+	}
+	for _, f := range byKey(&s.floating) {
+		dated[f.Attached] = f.Tenant
 	}
 	for record := range r.trail.Records(r.exposedAt, "") {
 		delete(dated, record.Version)

@@ -142,3 +142,21 @@ func TestHistoriesOfDifferentLengthsAgreeAtTheUpgrade(t *testing.T) {
 	o.must(Command{Revision: revision.Current, Rollout: &rollout.Command{Start: 2}, Maintained: &[]id.Host{}})
 	equal(t, "the maintenances after a later start", len(o.InMaintenance()), 1)
 }
+
+func TestARefusedEditOfAVMThatCameWithTheStartOfAFailedOneIsDoubted(t *testing.T) {
+	attach := Edit{Attach: &Attach{Addr: addr("203.0.113.6"), VM: VMRef{Name: "web"}}}
+	for doubt, edit := range map[string]Edit{"the floating address or": attach, "the policy of tenant acme": attach, "acme/new was created": createGuest("new")} {
+		o := refusedDuringMaintenance(t, vm.Failed)
+		owner := must(Decode(o.log[len(o.log)-1])).Actor
+		o.run(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.6/31"), Floating: true}})
+		o.clear(id.Fleet)
+		o.run(o.edits(createGuest("web"), Edit{Take: &Take{}}))
+		equal(t, "the address is taken", o.FindFloating(attach.Attach.Addr) != nil, true)
+		o.save()
+		o.run(o.editsBy(owner, edit, Edit{StartVM: &VMRef{Name: "db"}}))
+		o.wantDoubt("")
+		o.restart()
+		o.save()
+		o.wantDoubt(doubt)
+	}
+}

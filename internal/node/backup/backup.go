@@ -33,25 +33,32 @@ const (
 )
 
 type manifest struct {
-	Format      int        `json:"format"`
-	Taken       time.Time  `json:"taken"`
+	Format int       `json:"format"`
+	Taken  time.Time `json:"taken"`
+	Doubts
+}
+
+// Doubts are what a salvage has found, and the state that it saves no longer shows.
+type Doubts struct {
+	// DoubtedFrom is zero, or the first of the state's versions that may never have been committed.
 	DoubtedFrom id.Version `json:"doubted_from,omitempty"` // since release 0.3.1
+	// Altered says in what the state may not be the one that clients were told of.
+	Altered []string `json:"altered,omitempty"` // since release 0.5.0
 }
 
 // A Backup is a file that has been read whole and has passed its checksums.
 type Backup struct {
 	// Taken is a time by which nothing was done that the state lacks. It is zero if none is known.
 	Taken time.Time
-	// DoubtedFrom is zero, or the first of the state's versions that may never have been committed.
-	DoubtedFrom id.Version
-	Authority   *pki.Authority
-	State       []byte
-	History     []byte
-	Usage       []byte
+	Doubts
+	Authority *pki.Authority
+	State     []byte
+	History   []byte
+	Usage     []byte
 }
 
 // Write writes a backup whose contents come from snapshot, history and usage. If one fails, what was written is not an archive.
-func Write(w io.Writer, authority *pki.Authority, taken time.Time, doubtedFrom id.Version, snapshot, history, usage func(io.Writer) error) error {
+func Write(w io.Writer, authority *pki.Authority, taken time.Time, doubts Doubts, snapshot, history, usage func(io.Writer) error) error {
 	now := time.Now().UTC()
 	archive := zip.NewWriter(w)
 	archive.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.BestSpeed) })
@@ -62,7 +69,7 @@ func Write(w io.Writer, authority *pki.Authority, taken time.Time, doubtedFrom i
 		name  string
 		write func(io.Writer) error
 	}{
-		{manifestEntry, func(w io.Writer) error { return json.NewEncoder(w).Encode(manifest{format, taken.UTC(), doubtedFrom}) }},
+		{manifestEntry, func(w io.Writer) error { return json.NewEncoder(w).Encode(manifest{format, taken.UTC(), doubts}) }},
 		{authorityEntry, data(authority.CertificatePEM())},
 		{keyEntry, data(authority.KeyPEM())},
 		{stateEntry, snapshot},
@@ -127,7 +134,7 @@ func Parse(data []byte) (*Backup, error) {
 		return nil, fmt.Errorf("it is in format %d, and this release reads format %d", m.Format, format)
 	}
 	authority, err := pki.LoadAuthority(entries[authorityEntry], entries[keyEntry])
-	return &Backup{Taken: m.Taken, DoubtedFrom: m.DoubtedFrom, Authority: authority, State: entries[stateEntry], History: entries[historyEntry], Usage: entries[usageEntry]}, err
+	return &Backup{Taken: m.Taken, Doubts: m.Doubts, Authority: authority, State: entries[stateEntry], History: entries[historyEntry], Usage: entries[usageEntry]}, err
 }
 
 // readEntry makes room for all of an entry at once. It trusts the stated size only as far as an archive of that length makes it likely.

@@ -22,7 +22,7 @@ func TestOnlyAWholeBackupIsRead(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(state)
 	write := func(failure error) []byte {
 		var file bytes.Buffer
-		err := Write(&file, authority, time.Now(), 0, func(w io.Writer) error {
+		err := Write(&file, authority, time.Now(), Doubts{}, func(w io.Writer) error {
 			_, err := w.Write(state)
 			return errors.Join(err, failure)
 		}, func(io.Writer) error { return nil }, func(io.Writer) error { return nil })
