@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -70,7 +71,7 @@ var shownKinds = []shownKind{
 			}
 			return all
 		}, func(b *Block) any { return fmt.Sprint(b.Tenant, b.BlockKey) }),
-	kindOf("Floating", "Tenant Taken Attached Detached Doubted Returns", func(_ *State, f *Floating) any { return f.Addr },
+	kindOf("Floating", "Tenant Taken Attached Detached Doubted", func(_ *State, f *Floating) any { return []any{f.Addr, f.Returns} },
 		func(s *State) []*Floating { return byKey(&s.floating) }, func(f *Floating) any { return f.Addr }),
 	kindOf("Tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure PowerSweep Usage",
 		func(_ *State, t *Tenant) any { return []any{t.ID, t.Name, t.values(), t.Quarantines} },
@@ -213,8 +214,13 @@ func mentions(r *Record, key string) bool {
 	if t, isTenant := id.ParseTenant(key); isTenant && r.Cut != nil && r.Tenant == t {
 		return true
 	}
-	return strings.Contains(fmt.Sprint(r.What, r.Taken, r.Released, r.Objects, each(r.Groups, func(g GroupChange) id.Group { return g.ID }),
-		each(r.VMs, func(v VMChange) id.VM { return v.ID }), each(r.Blocks, func(b BlockChange) string { return fmt.Sprint(r.Tenant, b.Key()) })), key)
+	return strings.Contains(fmt.Sprint(r.What, r.Taken, r.Released, r.Forsaken, r.Objects, each(r.Groups, func(g GroupChange) id.Group { return g.ID }),
+		each(r.VMs, func(v VMChange) []any {
+			if was, now := cmp.Or(v.Before, new(VMFacts)).Floating, cmp.Or(v.After, new(VMFacts)).Floating; was != now {
+				return []any{v.ID, was, now}
+			}
+			return []any{v.ID}
+		}), each(r.Blocks, func(b BlockChange) string { return fmt.Sprint(r.Tenant, b.Key()) })), key)
 }
 
 var recordedKinds sync.Map // by the name of the field of Command or Edit
