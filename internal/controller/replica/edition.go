@@ -83,9 +83,10 @@ type hostCopy struct {
 	*rollout.Host
 	enrolment
 	// profileAt is no earlier than the last change of what is in this host's profile alone.
-	profileAt                    id.Version
-	vmsAt, unboundAt, detachedAt id.Version
-	feeds                        []*tenantFeed // one for each of Tenants
+	profileAt              id.Version
+	vmsAt, unboundAt       id.Version
+	detachedAt, floatingAt id.Version
+	feeds                  []*tenantFeed // one for each of Tenants
 }
 
 // enrolment is the part of a hostCopy that is dear to work out, and changes only with the host's entry in the directory.

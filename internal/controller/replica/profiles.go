@@ -11,7 +11,7 @@ func (s *standing) profile(h *hostCopy, token id.Token) *wire.Profile {
 	network, _ := ledger.Network()
 	network.KnownNAT = h.KnownNAT()
 	p := &wire.Profile{
-		Latest: h.Latest, Cloned: h.Cloned, Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt, DetachedAt: h.detachedAt,
+		Latest: h.Latest, Cloned: h.Cloned, Tenants: h.Tenants(), VMsAt: h.vmsAt, UnboundAt: h.unboundAt, DetachedAt: h.detachedAt, FloatingAt: h.floatingAt,
 		Panel: s.panelFor(h), Seated: ledger.Seated(h.ID), Network: network, Controllers: s.controllers,
 		Start: ledger.Starts().Latest(), InheritsSecrets: ledger.InheritsSecrets(),
 	}

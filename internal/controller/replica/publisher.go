@@ -237,7 +237,7 @@ func (p *publisher) touch(h *rollout.Host) *hostCopy {
 		return old
 	}
 	record, _ := e.state.Host(h.ID)
-	c := &hostCopy{Host: h, profileAt: e.version, vmsAt: record.Reassigned, unboundAt: record.UnboundAt, detachedAt: record.DetachedAt, feeds: p.feedsOf(h, old)}
+	c := &hostCopy{Host: h, profileAt: e.version, vmsAt: record.Reassigned, unboundAt: record.UnboundAt, detachedAt: record.DetachedAt, floatingAt: record.FloatingAt, feeds: p.feedsOf(h, old)}
 	if old != nil {
 		c.enrolment = old.enrolment
 	}

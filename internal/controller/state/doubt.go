@@ -15,7 +15,7 @@ func (s *State) Doubt(from id.Version) {
 		h := s.editHost(key)
 		mayHaveGained := func(v *VM) bool { return v.Floating != 0 && v.Version >= from }
 		if max(h.UnboundAt, h.Reassigned) >= from || slices.ContainsFunc(s.vmsOn(h), mayHaveGained) {
-			h.DetachedAt = s.ledger.RestoredAt()
+			h.DetachedAt, h.FloatingAt = s.ledger.RestoredAt(), s.ledger.RestoredAt()
 			h.UnboundAt = s.ledger.RestoredAt() // which no host knows, so that it withholds its VMs until the hold ends
 		}
 	}

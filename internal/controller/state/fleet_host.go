@@ -56,6 +56,8 @@ type Host struct {
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
 	// DetachedAt is zero, or one since which no floating address has.
 	DetachedAt id.Version `cbor:"580,keyasint,omitempty"`
+	// FloatingAt is zero, or one since which none has come or left. Unlike those two, it outlasts a restore with a review.
+	FloatingAt id.Version `cbor:"582,keyasint,omitempty"`
 	// Darkening are the commands whose records wait for its leases to end. It is replaced whole.
 	Darkening []id.Version `cbor:"62,keyasint,omitempty"`
 	// Drained are the VMs that its latest drain waits for. It is replaced whole.
@@ -222,15 +224,15 @@ func (w *write) unbind(h *host) {
 		h.UnboundAt, w.result.Reassigned = w.version, append(w.result.Reassigned, h.ID)
 	}
 	if w.holds(revision.RestoresDoubtMore) {
-		h.DetachedAt = w.version
+		h.DetachedAt, h.FloatingAt = w.version, w.version
 	}
 }
 
 // unbindVM is unbind for the addresses of one VM.
 func (w *write) unbindVM(h *host, v *VM) {
-	before := h.DetachedAt
+	detached, floating := h.DetachedAt, h.FloatingAt
 	if w.unbind(h); v.Floating == 0 {
-		h.DetachedAt = before
+		h.DetachedAt, h.FloatingAt = detached, floating
 	}
 }
 

@@ -152,3 +152,14 @@ func TestAReviewLeavesThePastOfFloatingPoolsAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDateOfAHostsFloatingAddressesOutlastsARestoreOnlyIfItKeptThem(t *testing.T) {
+	for _, kept := range []bool{true, false} {
+		f, a, _ := restoredWithFloating(t)
+		h, attached := f.vm("web").Host, f.FindFloating(a).Attached
+		f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.ledger.Host(h).Latest, Lease: time.Second, KeptFloating: kept}}})
+		f.rejoin()
+		equal(t, "the hold goes on", f.ledger.Restoring(), false)
+		equal(t, "the date is the backup's", f.hosts.Get(h).FloatingAt == attached, kept)
+	}
+}

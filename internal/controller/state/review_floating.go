@@ -81,6 +81,22 @@ func (w *write) judgeFloating(h *host, kept bool) {
 	w.setFloating(detached, "let floating addresses rest, since another tenant may have had them before the restore")
 }
 
+// unbindRestored ends a hold. The restore has taken the addresses that came after its backup, and a later backup may have them.
+// The backup's own floating addresses keep their date if they were doubted, since judgeFloating takes any that may have left.
+func (w *write) unbindRestored(h *host) {
+	before := h.FloatingAt
+	if w.unbind(h); w.network.Doubts {
+		h.FloatingAt = before
+	}
+}
+
+// noteArrival dates the host to which a VM's diff brings a floating address.
+func (w *write) noteArrival(was, now *VM) {
+	if now != nil && now.Floating != 0 && (was == nil || was.Floating != now.Floating || was.Host != now.Host) && w.holds(revision.RestoresDoubtMore) {
+		w.editHost(now.Host).FloatingAt, w.result.Reassigned = w.version, append(w.result.Reassigned, now.Host)
+	}
+}
+
 // followReturns comes with each VM's diff.
 func (w *write) followReturns(was, now *VM) {
 	switch {

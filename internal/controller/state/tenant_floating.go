@@ -83,6 +83,7 @@ func (w *write) storeTaken(ed *editor) {
 // noteAttachment follows a VM's diff. A host that missed a detachment tells by this that the address has come back.
 func (w *write) noteAttachment(was, now *VM) {
 	w.followReturns(was, now)
+	w.noteArrival(was, now)
 	if w.holds(revision.DatedAttachments) && now != nil && now.Floating != 0 && (was == nil || was.Floating != now.Floating) {
 		f := *w.FindFloating(now.Floating)
 		f.Attached = w.version

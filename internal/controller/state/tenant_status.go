@@ -100,7 +100,7 @@ func (w *write) rollOut(c *rollout.Command) {
 	}
 	if outcome.Resumed {
 		for _, h := range w.hostNames.Values() {
-			w.unbind(w.editHost(h)) // the restore has taken the addresses that came after its backup, and a later backup may have them
+			w.unbindRestored(w.editHost(h))
 		}
 		for _, t := range slices.Sorted(w.awaited.Keys()) {
 			w.confirmRecords(t)

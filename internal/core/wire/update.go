@@ -67,6 +67,8 @@ type Profile struct {
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
 	// DetachedAt is the same for floating addresses alone.
 	DetachedAt id.Version `cbor:"580,keyasint,omitempty"`
+	// FloatingAt is zero, or a version since which none of those has come or left. A restore may bring back an earlier one.
+	FloatingAt id.Version `cbor:"582,keyasint,omitempty"`
 	// Restoring is set, and Tenants is empty, while other hosts may still serve the epoch before a restore.
 	Restoring *Restoring `cbor:"61,keyasint,omitzero"`
 	// InheritsSecrets says that the host must keep the tunnel's secrets that it had before a restore, beside Network's.

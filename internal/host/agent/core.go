@@ -92,8 +92,9 @@ type memo struct {
 	// Withholds says that the host serves no VM until a restore's hold ends.
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
 	Withholds bool       `cbor:"61,keyasint,omitempty"`
-	// DetachedAt is the profile's, or zero during a restore's hold. KeptFloating is that of the host's joins during one.
+	// DetachedAt and FloatingAt are the profile's, or zero during a restore's hold. KeptFloating is that of the host's joins during one.
 	DetachedAt   id.Version `cbor:"580,keyasint,omitempty"`
+	FloatingAt   id.Version `cbor:"582,keyasint,omitempty"`
 	KeptFloating bool       `cbor:"581,keyasint,omitempty"`
 	// Tenants is how many the filter should hold.
 	Tenants int       `cbor:"62,keyasint,omitempty"`

@@ -20,8 +20,9 @@ func (c *Core) keptAddresses(now time.Time, pulled *Pulled) bool {
 
 // keptFloating is keptAddresses for the floating ones alone, which rest if it is false.
 func (c *Core) keptFloating(now time.Time, pulled *Pulled) bool {
-	m := &c.memo
-	return c.keptAddresses(now, pulled) || m.DetachedAt != 0 && m.DetachedAt == pulled.Update.Profile.DetachedAt && c.wasLeased(now, pulled.RestoredAgo)
+	m, p := &c.memo, pulled.Update.Profile
+	noneLeft := m.DetachedAt != 0 && m.DetachedAt == p.DetachedAt || m.FloatingAt != 0 && m.FloatingAt == p.FloatingAt
+	return c.keptAddresses(now, pulled) || noneLeft && c.wasLeased(now, pulled.RestoredAgo)
 }
 
 func (c *Core) wasLeased(now time.Time, ago time.Duration) bool {
@@ -31,7 +32,7 @@ func (c *Core) wasLeased(now time.Time, ago time.Duration) bool {
 // followRestore takes a profile of the memo's epoch.
 func (m *memo) followRestore(p *wire.Profile) {
 	if p.Restoring == nil {
-		m.UnboundAt, m.DetachedAt, m.Withholds, m.KeptFloating = p.UnboundAt, p.DetachedAt, false, false
+		m.UnboundAt, m.DetachedAt, m.FloatingAt, m.Withholds, m.KeptFloating = p.UnboundAt, p.DetachedAt, p.FloatingAt, false, false
 		return
 	}
 	// A new memo knows nothing of its addresses. And the restore may have taken some that another backup has.

@@ -55,3 +55,17 @@ func TestAHostVouchesOnlyForFloatingAddressesThatCannotHaveLeftIt(t *testing.T) 
 		}
 	}
 }
+
+func TestAfterARestoreAHostVouchesOnlyForTheSameFloatingAddresses(t *testing.T) {
+	now := time.Unix(1000, 0)
+	for _, backup := range []wire.Profile{{FloatingAt: 6}, {FloatingAt: 7}, {}} {
+		for _, leased := range []time.Duration{time.Second, -time.Second} {
+			c, pulled := &Core{leasedUntil: now.Add(leased)}, &Pulled{Pulled: new(wire.Pulled)}
+			c.memo.followRestore(&wire.Profile{UnboundAt: 900, DetachedAt: 900, FloatingAt: 6})
+			pulled.Update.Profile = &backup
+			if kept := c.keptFloating(now, pulled); kept != (backup.FloatingAt == 6 && leased > 0) {
+				t.Errorf("with a backup's date of %d and a lease for %v, kept is %v", backup.FloatingAt, leased, kept)
+			}
+		}
+	}
+}
