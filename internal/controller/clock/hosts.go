@@ -79,8 +79,27 @@ func (d *Deadlines) countTimeOff(off time.Duration, final bool) (done bool) {
 		d.settings = slices.Delete(d.settings, i, i+1)
 		return true
 	case final:
+		before.Lasted = before.lasted(d.settings[i:], off)
 		shift(d.settings[:i], off/100-off) // a clock may run 1% fast
 		after.AfterReboot = d.hosts.further > 0
 	}
 	return final
+}
+
+// lasted is zero unless the last reboot among the later settings began with this one's time of day.
+// Those before it cannot be merged with it, since nothing has vouched for their clocks.
+func (s Setting) lasted(later []Setting, off time.Duration) (l Lasted) {
+	earliest := later[0].Agreed
+	for _, next := range later {
+		if next.Agreed.Before(earliest) {
+			earliest = next.Agreed
+		}
+		if !next.AfterReboot {
+			continue
+		}
+		if l = (Lasted{}); (next.Agreed.Sub(s.at(next.Began)) - off).Abs() <= tolerance {
+			l = Lasted{earliest.Add(-tolerance), next.UpTo}
+		}
+	}
+	return l
 }

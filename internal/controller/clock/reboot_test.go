@@ -136,3 +136,29 @@ func TestAHostsClockTellsHowLongTwoRebootsTook(t *testing.T) {
 		t.Errorf("the second block has %v left", left)
 	}
 }
+
+// The settings lack the block's version, and each of two reboots takes an hour.
+func TestAnUnsavedBlockKeepsItsTimeAcrossTwoReboots(t *testing.T) {
+	const life = 90 * time.Minute
+	for name, test := range map[string]struct {
+		made, between, last time.Duration // by the time of day
+		ended               bool
+	}{
+		"all clocks are right":                    {time.Second, time.Hour, 2 * time.Hour, true},
+		"a clock between that is behind dated it": {time.Minute, time.Minute, 2 * time.Hour, false},
+		"the last clock is wrong":                 {time.Second, time.Hour, 3 * time.Hour, false},
+	} {
+		d := new(Deadlines)
+		d.observe(1, noon, boot)
+		hearHost(d, 0, 0)
+		for i, wall := range []time.Duration{test.between, test.last} {
+			d = Resume(d.Save(), true, boot)
+			d.observe(id.Version(1+i), noon.Add(wall), boot)
+		}
+		hearHost(d, 2*time.Hour, 0)
+		hearHost(d, 2*time.Hour+patience, patience)
+		if left := d.steadyEnd(term{2, noon.Add(test.made), noon.Add(test.made + life)}).Sub(boot); left <= 0 != test.ended {
+			t.Errorf("%s: the block has %v left", name, left)
+		}
+	}
+}

@@ -21,6 +21,14 @@ type Setting struct {
 	AfterReboot bool `json:"after_reboot,omitempty"`
 	// Common says that most voters' clocks were seen to agree with it.
 	Common bool `json:"common,omitempty"`
+	// Lasted is set once a host's clock has shown that its time of day still held after several reboots.
+	Lasted Lasted `json:"lasted,omitzero"`
+}
+
+// Lasted bounds the terms that a setting must have dated, though a power cut kept it from saving their versions.
+type Lasted struct {
+	Before time.Time  `json:"before"` // No later setting had shown an earlier time of day.
+	UpTo   id.Version `json:"up_to"`
 }
 
 const mostSettings = 64
@@ -129,6 +137,11 @@ func (d *Deadlines) steadyEnd(t term) time.Time {
 	for _, later := range settings[1:] {
 		if later.AfterReboot && later.endOf(t).Before(end) {
 			end = later.endOf(t)
+		}
+	}
+	for _, s := range d.settings[:len(d.settings)-len(settings)] {
+		if t.set <= s.Lasted.UpTo && !t.from.Before(s.Agreed) && t.from.Before(s.Lasted.Before) {
+			return s.Began.Add(min(t.to.Sub(s.Agreed), end.Sub(s.Began)))
 		}
 	}
 	return end
