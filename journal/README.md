@@ -141,6 +141,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Reads, merges and checks outside the log](bugs/api/checks-outside-the-log.md)
 - [A command fails though its retry learns that it took effect](bugs/api/cli-fails-on-already-applied.md)
 - [A clock that was set back revived an expired token](bugs/api/clock-set-back-revived-token.md)
+- [The console said that a lift ended all blocking of an address](bugs/api/console-lift-said-unblocked.md)
 - [The console lost what was typed in a form](bugs/api/console-lost-typed-text.md)
 - [The console restored over a disk that had changed](bugs/api/console-restored-over-a-change.md)
 - [Small wrongs of the console](bugs/api/console-small-wrongs.md)
@@ -182,6 +183,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A tenant's deletion was confirmed while its VMs talked](bugs/api/tenant-delete-confirmed-early.md)
 - [Some times were guessed](bugs/api/times-guessed.md)
 - [A leaked token's child outlived its revocation](bugs/api/token-sheds-children.md)
+- [After two reboots, a new block lasted its whole life again](bugs/api/two-reboots-kept-a-new-block.md)
 - [`wait` failed for a VM that the change never touched](bugs/api/wait-blamed-unrelated-vm.md) (superseded)
 - [`wait` called another tenant's version enforced](bugs/api/wait-for-another-tenants-version.md)
 - [`wait` succeeded while the change's VM still ran, or never started](bugs/api/wait-forgets-vms.md) (superseded)
@@ -195,6 +197,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One broken connection failed a whole restore](bugs/disks/bucket-hiccup-not-retried.md)
 - [A host's shutdown that was called off marked a sound disk as old](bugs/disks/called-off-shutdown-condemned-disk.md)
 - [A cold move erased the rescue disk](bugs/disks/cold-move-erased-rescue-disk.md)
+- [One copied folder kept all stopped guests off after a restore](bugs/disks/copied-folder-held-census.md)
 - [A copy over a guest was forgotten when its QEMU ended](bugs/disks/copy-forgotten-with-its-qemu.md) (superseded)
 - [A copy from before the upgrade passed for a running guest's disk](bugs/disks/copy-from-before-upgrade-unseen.md)
 - [A copy in a running guest's place passed for its disk](bugs/disks/copy-in-running-guests-place.md)
@@ -218,6 +221,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A guest ran on a disk that had been replaced](bugs/disks/guest-ran-on-unlinked-disk.md) (superseded)
 - [A healthy guest was crashed for a copy that nobody made](bugs/disks/healthy-guest-crashed-as-copied.md) (superseded)
 - [Calls that hung on a dead mount blocked a sound folder](bugs/disks/hung-mount-blocked-new-folder.md)
+- [An agent could not be restarted while its store hung](bugs/disks/hung-store-trapped-agent.md)
 - [A redirect's URL reached a tenant, and unused images stayed](bugs/disks/image-url-and-pruning.md)
 - [Mounting `qemu/` late buried the guests that were made meanwhile](bugs/disks/late-mount-buries-new-guests.md) (superseded)
 - [After a late mount, a delete left the disk for ever](bugs/disks/late-mount-leaked-disk.md) (superseded)
@@ -226,6 +230,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A running guest that lost its folder showed as crashed](bugs/disks/lost-folder-showed-crashed.md) (superseded)
 - [A bucket that had lost an object failed all of that VM's later snapshots](bugs/disks/lost-object-ended-snapshots.md)
 - [A pulse that the store lost condemned a sound disk](bugs/disks/lost-pulse-condemned-disk.md)
+- [A lowered disk limit stalled the next snapshot](bugs/disks/lowered-limit-stalled-snapshot.md)
 - [A disk that was copied over a guest booted with no crash shown](bugs/disks/mixed-disk-booted-unseen.md) (superseded)
 - [A move put a guest on other bytes of its image](bugs/disks/move-swapped-image-bytes.md)
 - [An old copy of a store booted after its host's orderly shutdown](bugs/disks/old-copy-booted-after-shutdown.md)
@@ -240,8 +245,10 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A move off a read-only store stayed `recalling`](bugs/disks/read-only-store-trapped-vm.md)
 - [A file that was renamed over a running guest's disk lost that disk](bugs/disks/rename-lost-running-disk.md)
 - [A rescue image's download ignored a new URL](bugs/disks/rescue-image-ignored-new-url.md)
+- [A restore booted the disk from before an import](bugs/disks/restore-booted-disk-from-before-import.md)
 - [A restore booted the disk that a move had left behind](bugs/disks/restore-booted-old-disk.md)
 - [A restore forgot kept disks](bugs/disks/restore-forgot-kept-disks.md)
+- [After a restore, the operator was told to import a stale disk](bugs/disks/restore-named-stale-successor.md)
 - [What a reading of the code of moves and stores found](bugs/disks/review-of-moves.md)
 - [Hosts held the bucket's key](bugs/disks/revoked-host-kept-bucket-key.md)
 - [A new snapshot was ready though it shared a rotten object](bugs/disks/snapshot-shared-rot.md)
@@ -303,9 +310,12 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A live move after a failed cold one shut the guest down](bugs/guests/live-move-pressed-power-button.md)
 - [A guest whose tap was deleted showed as running](bugs/guests/lost-tap-showed-running.md)
 - [`host maintenance` reported a host empty while a guest arrived on it](bugs/guests/maintenance-missed-arriving-guest.md)
+- [`host maintenance` reported a host empty while a guest ran on a kept disk](bugs/guests/maintenance-missed-guest-on-kept-disk.md)
+- [Maintenance misses a guest on a discarded disk](bugs/guests/maintenance-misses-discarded-guest.md)
 - [A move hid the crash of a VM that has no disk](bugs/guests/move-hid-a-namespace-vms-crash.md)
 - [A guest that panicked in a live move was let run on](bugs/guests/panic-in-move-shown-running.md)
 - [A reboot on a dead host answered only at its timeout](bugs/guests/reboot-on-dead-host-hangs.md)
+- [A drain waited in silence for a verdict from a disk that was unfit](bugs/guests/recall-waited-for-unfit-disk.md)
 - [A host whose pulls were refused never stopped its VMs](bugs/guests/refused-pull-never-stopped-vm.md)
 - [A relayed host never stops or deletes a VM](bugs/guests/relayed-host-ignores-vm-changes.md) (superseded)
 - [Repeating a resize that the guest had ignored succeeded](bugs/guests/repeated-resize-succeeded-undone.md)
@@ -319,8 +329,10 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A start whose move failed booted on the host in maintenance](bugs/guests/start-landed-on-host-in-maintenance.md)
 - [A waiting stop succeeded while the VM sent, if a drain, move or delete overtook it](bugs/guests/stop-confirmed-by-drain.md)
 - [After a restore undid a stop, the next stop cut the power at once](bugs/guests/stop-cut-power-at-once.md) (superseded)
+- [A stop or a reboot waited in silence for a guest that had left for a dead host](bugs/guests/stop-waited-for-dead-target.md)
 - [A stop waited for the image's download](bugs/guests/stop-waited-for-download.md)
 - [Stopped and deleted VMs ran on](bugs/guests/stopped-vm-ran-on.md)
+- [A VM stayed `starting` if an earlier disk could not leave its place](bugs/guests/stuck-disk-left-vm-starting.md)
 - [Suspending or resuming a tenant could succeed before its VMs had obeyed](bugs/guests/suspension-answered-early.md)
 - [One failed read at an agent's restart cut a guest's power](bugs/guests/unread-record-cut-power.md)
 
@@ -403,6 +415,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A block outlasted its end by its whole life](bugs/log/block-outlasted-its-end.md)
 - [A block's ttl counted from before its commit](bugs/log/block-ttl-counted-before-commit.md)
 - [A kill as a snapshot is noted destroys the data at the start after next](bugs/log/crash-while-noting-snapshot.md)
+- [A follower whose state differed answered until it halted](bugs/log/differing-follower-answered.md)
 - [An election came nine seconds after the last fault](bugs/log/election-long-after-a-cut.md)
 - [An election waits for the writes that are under way](bugs/log/election-waits-for-writes.md)
 - [A lone voter that loses `data/` founds an empty cluster](bugs/log/emptied-lone-voter.md)
@@ -422,6 +435,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A removed host was still named, and that crashed every controller](bugs/log/removed-host-still-named.md)
 - [Every controller panics as it becomes leader](bugs/log/restart-panics.md)
 - [A restarted voter waited for disks that had been slow](bugs/log/restarted-voter-waited-for-old-disks.md)
+- [A rule's ttl counts from before its commit](bugs/log/rule-ttl-counts-before-commit.md)
 - [Slow voters elect nobody](bugs/log/slow-voters-elect-nobody.md)
 - [A stalled log reader stops a leader, or darkens a host](bugs/log/stalled-log.md)
 
@@ -506,6 +520,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One tenant's large changes made another's revocations late](bugs/overload/neighbour-delays-revocation.md) (partly superseded)
 - [A controller that had been paused refused revocations](bugs/overload/paused-controller-refused-revocations.md)
 - [A small policy file took gigabytes, or minutes](bugs/overload/policy-file-cost.md)
+- [Several reads did far more than they paid for](bugs/overload/reads-did-unpaid-work.md)
 - [Rules with one end got a healthy host fenced](bugs/overload/shared-end-darkened-host.md)
 - [A slowed controller refused writes](bugs/overload/slow-controller-refuses.md)
 - [Small sets of blocks stalled all controllers](bugs/overload/small-block-sets-stalled-controllers.md)
@@ -524,6 +539,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A restore took an altered state without a word](bugs/restore/backup-was-not-checked.md)
 - [A cloned witness let a lease outlive a restore](bugs/restore/clone-outlived-restore.md)
 - [One damaged file of usage failed a whole restore](bugs/restore/damaged-usage-failed-restore.md)
+- [A detachment during a restore's rest left no entry in the trail](bugs/restore/detach-in-rest-left-no-record.md)
 - [During a restore's hold, `explain` and the trail called the backup in force](bugs/restore/explain-in-force-during-restore.md)
 - [After an old backup was restored, every host's own address rested](bugs/restore/own-address-rested-after-restore.md)
 - [A restore that broke off cannot be run again](bugs/restore/restore-cannot-be-rerun.md)
@@ -539,6 +555,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A restore opened floating pools and resolvers that had been removed](bugs/restore/restore-reopened-pools.md)
 - [A restore gave a floating address back with no rest](bugs/restore/restore-returned-floating-address.md)
 - [A controller could be restored at a VM's address](bugs/restore/restored-inside-a-pool.md)
+- [A restore's review erased the past of floating pools](bugs/restore/review-rewrote-past-of-pools.md)
 - [A restore's review ended the doubt about old tokens](bugs/restore/review-settled-old-tokens.md)
 - [After a restore, a running host was shown as off, and could be declared off](bugs/restore/running-host-shown-off.md)
 - [After a salvage, a disk booted that its live move had given up](bugs/restore/salvage-booted-given-up-disk.md)
@@ -549,6 +566,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [`salvage` silently stops at damage in an earlier segment](bugs/restore/salvage-stops-at-earlier-segment.md)
 - [After a second restore, a copied-over guest fails one more start](bugs/restore/second-restore-copy-crashes-twice.md)
 - [An address has two holders after a second restore, or an upgrade in the hold](bugs/restore/second-restore-doubles-address.md)
+- [A second restore took every floating address from its VM](bugs/restore/second-restore-rested-every-address.md)
 - [After a restore, `vm unrescue` was confirmed while the rescue system ran on](bugs/restore/unrescue-did-nothing.md)
 - [VMs reached a controller that was restored at a new address](bugs/restore/vms-reached-restored-controller.md)
 - [After a salvage, `wait` confirms a change that the restore undid](bugs/restore/wait-confirms-undone-after-salvage.md)
@@ -604,6 +622,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A renamed resource lifted blocks that the configuration still had](bugs/terraform/terraform-rename-lifted-blocks.md)
 - [Terraform left access open and said "No changes"](bugs/terraform/terraform-said-no-changes.md)
 - [With a provider alias, a reference by name stayed with the old object](bugs/terraform/terraform-second-provider-old-name.md)
+- [Terraform said nothing of a VM in quarantine](bugs/terraform/terraform-silent-on-quarantine.md)
 - [Terraform refused two plans with snapshots, for untrue reasons](bugs/terraform/terraform-snapshot-refusals.md)
 - [A stop during a suspension passed for done](bugs/terraform/terraform-stop-in-suspension.md)
 - [A disk was deleted for a successor that had never run](bugs/terraform/terraform-stopped-successor.md)
@@ -624,12 +643,17 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A mutant of names was no longer caught](bugs/tests/mutant-of-names-survived.md)
 - [A test of the trail retried for ever](bugs/tests/page-test-retried-for-ever.md)
 - [No test rolled a patch release through a cluster](bugs/tests/patches-rolled-untested.md)
+- [The bench excused stalls that the product caused](bugs/tests/products-stall-was-excused.md)
 - [A simulated leader handed over though its disk was quick](bugs/tests/simulated-write-dated-from-last-tick.md)
 - [The simulation of live moves relied on given-up disks booting](bugs/tests/simulation-relied-on-given-up-disks-booting.md)
+- [The simulation took an agent's word for its fences, and excused early sheds](bugs/tests/simulation-took-agents-word.md)
+- [The simulation took a late report for one from before a restore](bugs/tests/start-rests-on-backups-report.md)
 - [The checker missed a wait that an election had begun again](bugs/tests/tenant-came-during-a-renewed-wait.md)
+- [A controller in a test took over 10 s to open its folder](bugs/tests/write-back-stalled-clusters.md)
 
 ## Bugs: upgrades
 
+- [A refused grant of 0.4.0 passed the checks in three more ways](bugs/upgrades/altered-state-accepted.md)
 - [One damaged history halted sound controllers at the upgrade](bugs/upgrades/damaged-history-halted-upgrade.md)
 - [An agent that is upgraded before the controllers deletes no disk](bugs/upgrades/early-agent-keeps-disks.md) (superseded)
 - [A restart and a later flush reset connections from 0.3.0](bugs/upgrades/flush-reset-upgraded-connections.md) (superseded)

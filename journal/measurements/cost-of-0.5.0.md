@@ -20,4 +20,13 @@ A second trial, by the same method, has the changes to pushes, sheds and names t
 | Controllers' cores | 5.95, 6.06, 6.14 | 6.16, 6.15, 6.17 |
 | Largest controller, MB | 1,116, 1,103, 1,126 | 1,163, 1,154, 1,196 |
 
+In a third trial, every answer also waits for the check of its state. That adds 1 to 2 ms to the median. The later commit's first run waited 15 s for real cores, and the others at most 8 s.
+
+| | 0.4.0 (33c3772b) | 02f88bcc |
+| --- | --- | --- |
+| p99, ms | 43.0, 43.0, 41.6 | 56.6, 46.1, 42.7 |
+| p50, ms | 11.1, 11.2, 10.9 | 15.9, 13.2, 12.3 |
+| Controllers' cores | 6.12, 6.09, 6.17 | 6.17, 6.33, 6.17 |
+| Largest controller, MB | 1,112, 1,097, 1,185 | 1,170, 1,144, 1,140 |
+
 This does not measure the wider wait for members once a group's name is used, calls between floating addresses, signed requests to a bucket, or the encryption of snapshots.
