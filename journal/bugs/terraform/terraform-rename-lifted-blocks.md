@@ -10,6 +10,6 @@ Found by reading the provider while its checks of quotas were mended.
 
 **Why the destroy cannot keep the blocks.** It may be planned before the other resource's create, and applied from a saved plan in which that create is never reached. The provider then gets exactly the calls of a plain removal, which must lift the blocks and return when that is enforced.
 
-**Outcome.** This is not fixed, and is no longer counted as a bug. The plan shows the lift as a step of its own, and each resource is promised only as one change. The manual says how to rename a resource and how to move a block. [A replacement](terraform-blocks-checked-alone.md) of one resource still lifts nothing that both of its lists have.
+**Outcome.** This is open. A review found that the argument rules out a fix in the destroy, but not a narrower check of the plan. The plan shows the lift as a step of its own, and each resource is promised only as one change. The manual says how to rename a resource and how to move a block. [A replacement](terraform-blocks-checked-alone.md) of one resource still lifts nothing that both of its lists have.
 
-**Test.** `TestBlocksCanBeRemovedBesideAListThatNoPlanKnows`. `TestTwoResourcesCannotHaveOneSetOfBlocks` renames a resource with `moved`.
+**Test.** `TestKnownRenamedBlocksAreLiftedAndThenRefused` and `TestBlocksCanBeRemovedBesideAListThatNoPlanKnows`. `TestTwoResourcesCannotHaveOneSetOfBlocks` renames a resource with `moved`.
