@@ -353,3 +353,36 @@ func TestAVMThatHasNeverRunHoldsUpNoUnrelatedDestroy(t *testing.T) {
 		})
 	}
 }
+
+func TestTheOldVMGoesThoughItsFailedSuccessorWasBeingDeleted(t *testing.T) {
+	var failing atomic.Bool
+	w, old := withGuest(t, &failing, `"name":"b",`, `"name":"b","image":"new",`)
+	w.tofu("taint", "palisade_vm.a")
+	failing.Store(true)
+	w.fails("apply", vmCalled("a", "b", "stopped = true"+createFirst), "cannot be fetched")
+	failing.Store(false)
+	// The old VM's destroy lists the VMs while the failed one's deletion is on its way.
+	deleting, markDeleting := context.WithTimeout(t.Context(), time.Minute)
+	defer markDeleting()
+	listed, markListed := context.WithTimeout(t.Context(), time.Minute)
+	defer markListed()
+	w.reroute(func(next http.RoundTripper) http.RoundTripper {
+		return roundTripper(func(r *http.Request) (*http.Response, error) {
+			if isWrite(r) {
+				body := must(io.ReadAll(r.Body))
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				if bytes.Contains(body, []byte("delete_vm")) {
+					markDeleting()
+					<-listed.Done()
+				} else if bytes.Contains(body, []byte(old)) {
+					<-deleting.Done()
+				}
+			} else if strings.HasSuffix(r.URL.Path, "/vms") && !r.URL.Query().Has("label") && deleting.Err() != nil {
+				defer markListed()
+			}
+			return next.RoundTrip(r)
+		})
+	})
+	w.apply(vmCalled("a", "d", createFirst), "2 to destroy")
+	w.hasVMs("d")
+}

@@ -61,16 +61,21 @@ func (d *deposedVMs) destroy(ctx context.Context, c *call, target client.VMID) e
 // sweep deletes the retired VMs whose successor has certainly run. For the others, it returns the names of the VMs that leave a doubt.
 // It follows each step that may end a doubt, and must not fail that step.
 func (d *deposedVMs) sweep(ctx context.Context, c *call) map[client.VMID][]string {
-	d.mu.Lock()
-	unproved, due, err := d.takeDue(ctx, c)
-	d.mu.Unlock()
-	if err != nil {
-		c.warn("A replaced VM may be left", "%v\n\nThe next run names any that is.", err)
+	// It looks again after each deletion, since another sweep may have taken that VM for a doubt meanwhile.
+	for {
+		d.mu.Lock()
+		unproved, due, err := d.takeDue(ctx, c)
+		d.mu.Unlock()
+		if err != nil {
+			c.warn("A replaced VM may be left", "%v\n\nThe next run names any that is.", err)
+		}
+		if len(due) == 0 {
+			return unproved
+		}
+		for _, old := range due {
+			deleteReplaced(ctx, c, old)
+		}
 	}
-	for _, old := range due {
-		deleteReplaced(ctx, c, old)
-	}
-	return unproved
 }
 
 func (d *deposedVMs) takeDue(ctx context.Context, c *call) (unproved map[client.VMID][]string, due []client.VMID, _ error) {
