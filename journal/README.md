@@ -280,6 +280,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Partial datagrams still left a host](bugs/filter/halves-still-leave.md)
 - [VMs reached a public address that another host had gained](bugs/filter/hosts-new-address-stayed-open.md)
 - [A piece that was too large left the rest of its datagram outside](bugs/filter/large-piece-split-datagram.md)
+- [Lost addresses stand in for those that a host has yet to report](bugs/filter/lost-addresses-hid-missing-pages.md)
 - [One lost fragment marked a VM as at its limit of connections](bugs/filter/lost-fragment-showed-flow-limit.md)
 - [An agent could not start once its pins were removed, nor repair a renamed gate](bugs/filter/lost-switch-and-renamed-gate.md)
 - [A pool or an opening uncovered a machine in a closed network](bugs/filter/machines-in-closed-networks.md)
@@ -292,6 +293,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A new VM's refusals counted the packets of its address's last holder](bugs/filter/refusals-passed-to-next-vm.md)
 - [Repairs and restarts waited for NAT sweeps and VMs' work](bugs/filter/repair-waited-for-vm-work.md)
 - [An agent's restart opened an address that its host had just lost](bugs/filter/restart-forgot-a-lost-address.md)
+- [A returning host closes its former address for a minute](bugs/filter/returning-host-closes-former-address.md)
 - [A router's short quote hid the path's MTU between floating addresses](bugs/filter/short-quote-of-a-wrapper.md)
 - [One VM's sweep of its host's network cost other tenants their packets](bugs/filter/sweep-filled-neighbour-table.md)
 - [A verdict's cost grew with the window](bugs/filter/verdict-cost.md)
@@ -414,6 +416,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [An abandoned `declare-gone` removes a healthy voter later](bugs/log/abandoned-declare-gone.md)
 - [A block outlasted its end by its whole life](bugs/log/block-outlasted-its-end.md)
 - [A block's ttl counted from before its commit](bugs/log/block-ttl-counted-before-commit.md)
+- [Checked answers fail on slow disks](bugs/log/checked-answers-fail-on-slow-disks.md)
 - [A kill as a snapshot is noted destroys the data at the start after next](bugs/log/crash-while-noting-snapshot.md)
 - [A follower whose state differed answered until it halted](bugs/log/differing-follower-answered.md)
 - [An election came nine seconds after the last fault](bugs/log/election-long-after-a-cut.md)
@@ -593,6 +596,7 @@ After adding a page, run `journal/index.sh` to update this index.
 ## Bugs: terraform
 
 - [Terraform said nothing of a guest that had ignored its resize](bugs/terraform/ignored-resize-unmentioned.md)
+- [A replaced VM was left behind after a failed successor](bugs/terraform/old-vm-outlived-failed-successor.md)
 - [Blocks were lifted for a replacement that was checked only in part](bugs/terraform/terraform-blocks-checked-alone.md)
 - [Terraform lifted blocks for a list that was over the quota](bugs/terraform/terraform-blocks-over-quota.md)
 - [Terraform said "No changes" of a crashed VM](bugs/terraform/terraform-crashed-vm.md) (superseded)

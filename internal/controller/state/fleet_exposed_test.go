@@ -146,3 +146,11 @@ func TestKnownAnAddressThatFindsNoRoomStaysOpen(t *testing.T) {
 	f.expose(f.hostIDs[0], addrs...)
 	known.Issue(t, !new(f.Outside()).Closes(addrs[maxReported]))
 }
+
+func TestKnownLostAddressesStandInForUnreportedOnes(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/24")
+	gained, lost := prefix("198.51.100.0/24").Addr, prefix("203.0.113.0/24").Addr
+	f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{lost}, Page: wire.AddressPage{Total: 1}}})
+	f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{gained}, Page: wire.AddressPage{Next: gained + 16, Total: 2}}})
+	known.Issue(t, f.run(Command{AddPool: &AddPool{Prefix: prefix("198.51.100.16/28"), Floating: true}}).Err == nil)
+}
