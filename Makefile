@@ -15,10 +15,10 @@ BENCH := ./internal/lab/bench
 test: test-race test-alone
 
 # Many of these packages run whole clusters in real time, so fewer run at once than there may be cores.
-# The state uses several goroutines only to load and to hash itself, which one of its seeds covers.
+# The state uses several goroutines only to load and to hash itself, which this one of its tests covers.
 test-race:
 	go test -race -timeout 20m -p $$(($$(nproc) / 4 + 1)) $$(go list ./... | grep -vxF "$$(go list $(SIMULATIONS) $(BENCH))")
-	go test -race -run '^TestASaveAndLoadAfterAnyCommandChangesNothing$$/^seed_0$$' ./internal/controller/state
+	go test -race -run '^TestASaveAndLoadAfterAnyCommandChangesNothing$$' ./internal/controller/state
 	@go test -race -run '^$$' -v ./internal/host/vm/netns | grep SKIPPED || true
 
 # The bench allows a bystander's change 250 ms, which other tests' work can use up.
