@@ -645,6 +645,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Limits were loosened after failures](bugs/tests/limits-loosened.md)
 - [The test of a lost SYN raced the clock](bugs/tests/lost-syn-raced-the-clock.md)
 - [A mutant of names was no longer caught](bugs/tests/mutant-of-names-survived.md)
+- [The mutant that books a batch twice survived](bugs/tests/mutant-of-usage-survived.md)
 - [A test of the trail retried for ever](bugs/tests/page-test-retried-for-ever.md)
 - [No test rolled a patch release through a cluster](bugs/tests/patches-rolled-untested.md)
 - [The bench excused stalls that the product caused](bugs/tests/products-stall-was-excused.md)

@@ -1,7 +1,7 @@
 about: The leader books a host's batch of bytes, though it may be in an earlier sheet.
 tests:
   - package: internal/controller/usage
-    run: TestNothingIsCountedTwice
+    run: TestABatchThatIsOfferedAgainIsBookedOnce
     says: the bytes
 edits:
   - file: internal/controller/usage/collect.go
