@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -63,8 +62,7 @@ func (w *workspace) block(by client.Role, cidr string) {
 
 // asOperator gives the workspace the operator's token, and returns the configuration that then names its tenant.
 func (w *workspace) asOperator() string {
-	w.Access = cluster
-	check(w.Save(filepath.Join(w.dir, "config.json")))
+	w.use(cluster)
 	return fmt.Sprintf("provider \"palisade\" {\n tenant = %q\n}\n", must(w.Get(w.t.Context())).ID)
 }
 

@@ -46,7 +46,7 @@ func (w *workspace) reroute(through func(http.RoundTripper) http.RoundTripper) {
 	server := httptest.NewTLSServer(proxy)
 	w.t.Cleanup(server.Close)
 	w.Endpoints, w.CA = []string{server.URL}, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}))
-	check(w.Save(filepath.Join(w.dir, "config.json")))
+	w.use(w.Access)
 }
 
 func isWrite(r *http.Request) bool { return r.Header.Get("Idempotency-Key") != "" }
@@ -175,10 +175,10 @@ func TestAnUpdateWithNoRefreshSettlesWhatAnInterruptedOneAskedFor(t *testing.T) 
 }
 
 func TestAnInterruptedTakeReleasesNoLaterHolding(t *testing.T) {
-	for address, heals := range map[string]bool{"203.0.113.210": true, "203.0.113.211": false} {
-		t.Run(address, func(t *testing.T) {
+	for name, heals := range map[string]bool{"answered late": true, "never answered": false} {
+		t.Run(name, func(t *testing.T) {
 			w, ctx := newWorkspace(t), t.Context()
-			must(operator.AddPool(ctx, client.PoolSpec{CIDR: address + "/32", Floating: true}))
+			address := poolOfOne(t)
 			w.interrupter()(fmt.Sprintf(`resource "palisade_floating_address" "f" { pool = %q }`, address), 1, heals)
 			must(w.ReleaseAddress(ctx, address))
 			must(w.TakeAddress(ctx, client.FloatingSpec{Pool: address}))
@@ -191,14 +191,20 @@ func TestAnInterruptedTakeReleasesNoLaterHolding(t *testing.T) {
 // Someone else releases the address and takes it again, while the answer to the provider's check is on its way.
 func TestAnAddressThatIsTakenAgainAfterTheCheckStays(t *testing.T) {
 	w, ctx := newWorkspace(t), t.Context()
-	const address = "203.0.113.202"
-	must(operator.AddPool(ctx, client.PoolSpec{CIDR: address + "/32", Floating: true}))
+	address := poolOfOne(t)
 	var armed atomic.Bool
-	w.intercept(func(r *http.Response) {
-		if strings.HasSuffix(r.Request.URL.Path, address) && armed.Swap(false) {
-			must(w.ReleaseAddress(ctx, address))
-			must(w.TakeAddress(ctx, client.FloatingSpec{Pool: address}))
-		}
+	var oneByOne sync.Mutex // A provider that tires of waiting asks again, and must not see the address released.
+	w.reroute(func(next http.RoundTripper) http.RoundTripper {
+		return roundTripper(func(r *http.Request) (*http.Response, error) {
+			oneByOne.Lock()
+			defer oneByOne.Unlock()
+			answer, err := next.RoundTrip(r)
+			if strings.HasSuffix(r.URL.Path, address) && armed.Swap(false) {
+				must(w.ReleaseAddress(ctx, address))
+				must(w.TakeAddress(ctx, client.FloatingSpec{Pool: address}))
+			}
+			return answer, err
+		})
 	})
 	w.apply(fmt.Sprintf(`resource "palisade_floating_address" "f" { pool = %q }`, address))
 	w.tofu("plan", "-destroy", "-out=saved")

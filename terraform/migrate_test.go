@@ -48,7 +48,8 @@ func asOfRelease(t *testing.T, release string) (w *workspace, config string) {
 	recorded := must(os.ReadFile("testdata/" + release + ".tfstate.json"))
 	var stored storedState
 	check(json.Unmarshal(recorded, &stored))
-	var swaps []string
+	const recordedPool = "203.0.113.0/27"
+	swaps := []string{recordedPool, floatingPool}
 	swap := func(was, now any) {
 		swaps = append(swaps, string(must(json.Marshal(was))), string(must(json.Marshal(now))))
 	}
@@ -67,7 +68,7 @@ func asOfRelease(t *testing.T, release string) (w *workspace, config string) {
 		}
 	}
 	check(os.WriteFile(filepath.Join(w.dir, "terraform.tfstate"), []byte(strings.NewReplacer(swaps...).Replace(string(recorded))), 0o600))
-	config = string(must(os.ReadFile("testdata/earlier.tf")))
+	config = strings.Replace(string(must(os.ReadFile("testdata/earlier.tf"))), recordedPool, floatingPool, 1)
 	w.write(config)
 	return w, config
 }
@@ -116,9 +117,8 @@ func TestAnEarlierReleasesStateOpensWhole(t *testing.T) {
 
 func TestAnEarlierReleasesStateIsStillItsTenants(t *testing.T) {
 	w, config := asOfRelease(t, "0.3.0")
-	other := must(operator.CreateTenant(t.Context(), client.TenantSpec{Name: "elsewhere"}))
-	token := must(operator.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleTenant, Tenant: other.ID}))
-	w.fails("plan", config+fmt.Sprintf("\nprovider \"palisade\" { token = %q }", token.Secret), "another tenant's")
+	_, secret := newTenant(t)
+	w.fails("plan", config+fmt.Sprintf("\nprovider \"palisade\" { token = %q }", secret), "another tenant's")
 }
 
 func TestAnEarlierReleasesUnansweredRulesAreRevokedOnlyIfTheyArrived(t *testing.T) {

@@ -170,11 +170,10 @@ func TestASavedPlanIsRefusedInAnotherTenant(t *testing.T) {
 	w := newWorkspace(t)
 	w.write(vmWith("a", ""))
 	w.tofu("plan", "-out=saved")
-	other := must(operator.CreateTenant(t.Context(), client.TenantSpec{Name: "production"}))
-	token := must(operator.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleTenant, Tenant: other.ID}))
-	check(w.WithToken(token.Secret).Save(filepath.Join(w.dir, "config.json")))
+	other, secret := newTenant(t)
+	check(w.WithToken(secret).Save(filepath.Join(w.dir, "config.json")))
 	out, err := w.command("apply", "saved").CombinedOutput()
-	w.says(string(out), "production")
+	w.says(string(out), string(other.ID))
 	if err == nil || must(operator.Tenant(other.ID).Get(t.Context())).Usage.VMs != 0 {
 		t.Errorf("%v: %s", err, out)
 	}
@@ -182,8 +181,7 @@ func TestASavedPlanIsRefusedInAnotherTenant(t *testing.T) {
 
 func TestAnAddressThatWasTakenAgainIsLeftAlone(t *testing.T) {
 	w, ctx := newWorkspace(t), t.Context()
-	const address = "203.0.113.201"
-	must(operator.AddPool(ctx, client.PoolSpec{CIDR: address + "/32", Floating: true}))
+	address := poolOfOne(t)
 	w.apply(fmt.Sprintf(`resource "palisade_floating_address" "f" { pool = %q }`, address))
 	w.tofu("plan", "-destroy", "-out=saved")
 	must(w.ReleaseAddress(ctx, address))

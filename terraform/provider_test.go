@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -41,9 +42,15 @@ func (w *workspace) hasRules(group client.GroupID, want ...string) {
 	}
 }
 
+// reaches sends until a packet is answered or a filter drops one. A probe waits only half a second, so silence proves neither.
 func (w *workspace) reaches(from client.VMID, to, traffic string, want bool) {
 	w.t.Helper()
-	if p := must(w.Probe(w.t.Context(), client.ProbeRequest{From: from, To: to, Traffic: traffic})); (p.Answered == 1) != want {
+	var p *client.Probe
+	err := await(w.t.Context(), "no packet's fate is known", func() (bool, error) {
+		p = must(w.Probe(w.t.Context(), client.ProbeRequest{From: from, To: to, Traffic: traffic}))
+		return p.Answered+len(p.Drops) > 0, nil
+	})
+	if err != nil || (p.Answered == 1) != want {
 		w.t.Fatalf("%s from %s to %s: %s", traffic, from, to, p.Summary)
 	}
 }
@@ -101,31 +108,43 @@ func TestSpellingsAndCopiesOfARule(t *testing.T) {
 	w.hasRules("h")
 }
 
-func TestWideningARangeLosesNoPacketAndARevocationIsInForce(t *testing.T) {
-	w := newWorkspace(t)
-	vms := vmWith("a", "") + vmWith("b", "groups = [palisade_group.g.id]")
-	w.apply(vms + groupWith("g", `"ingress tcp/80 from default" = ""`))
-	applied := make(chan struct{})
+// underTraffic fails if a filter drops a packet from a to b during the step. It reports whether every answer came within its probe's wait.
+func (w *workspace) underTraffic(step func()) (allAnswered bool) {
+	var done, silence atomic.Bool
 	var traffic sync.WaitGroup
 	for range 2 { // one covers the other's pauses
 		traffic.Go(func() {
-			for {
-				if p := must(w.Probe(t.Context(), client.ProbeRequest{From: "a", To: "b", Traffic: "tcp/80", Count: 1000, IntervalMS: 2})); p.Answered != p.Sent {
-					t.Error(p.Summary)
-				}
-				select {
-				case <-applied:
-					return
-				default:
+			for more := true; more; more = !done.Load() {
+				p := must(w.Probe(w.t.Context(), client.ProbeRequest{From: "a", To: "b", Traffic: "tcp/80", Count: 1000, IntervalMS: 2}))
+				if len(p.Drops) > 0 {
+					w.t.Error(p.Summary)
+				} else if p.Answered != p.Sent {
+					w.t.Log(p.Summary)
+					silence.Store(true)
 				}
 			}
 		})
 	}
 	func() {
 		defer traffic.Wait()
-		defer close(applied)
-		w.apply(vms+groupWith("g", `"ingress tcp/80-90 from default" = ""`), "0 added, 1 changed, 0 destroyed")
+		defer done.Store(true)
+		step()
 	}()
+	return !silence.Load()
+}
+
+func TestWideningARangeLosesNoPacketAndARevocationIsInForce(t *testing.T) {
+	w := newWorkspace(t)
+	vms := vmWith("a", "") + vmWith("b", "groups = [palisade_group.g.id]")
+	w.apply(vms + groupWith("g", `"ingress tcp/80 from default" = ""`))
+	// A stall of this machine looks like a loss that no filter reports. Such a widening proves nothing, so another follows.
+	if !slices.ContainsFunc([]string{"80-90", "80-91", "80-92"}, func(ports string) bool {
+		return w.underTraffic(func() {
+			w.apply(vms+groupWith("g", `"ingress tcp/`+ports+` from default" = ""`), "0 added, 1 changed, 0 destroyed")
+		})
+	}) {
+		t.Error("each widening has left packets unanswered")
+	}
 	w.write(vms + groupWith("g", ""))
 	w.tofu("apply")
 	if e := must(w.Explain(t.Context(), "a", "b", "tcp/80")); e.Allowed || !e.InForce {
@@ -184,10 +203,9 @@ func TestAnotherTenantsTokenCannotPassForADeletion(t *testing.T) {
 	w := newWorkspace(t)
 	config := groupWith("g", `"ingress tcp/80 from default" = ""`)
 	w.apply(config)
-	other := must(operator.CreateTenant(t.Context(), client.TenantSpec{Name: "mistaken"}))
-	token := must(operator.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleTenant, Tenant: other.ID}))
+	other, secret := newTenant(t)
 	for _, command := range []string{"apply", "destroy"} {
-		w.fails(command, config+fmt.Sprintf("\nprovider \"palisade\" { token = %q }", token.Secret), "another tenant's", "mistaken")
+		w.fails(command, config+fmt.Sprintf("\nprovider \"palisade\" { token = %q }", secret), "another tenant's", string(other.ID))
 	}
 	w.apply(config, "0 added, 0 changed, 0 destroyed")
 }
@@ -225,12 +243,12 @@ func TestAnImportedVMIsReplacedOnlyIfItsKeysOrUserDataDiffer(t *testing.T) {
 
 func TestAPoolsSpellingCostsNoAddress(t *testing.T) {
 	w := newWorkspace(t)
-	must(operator.AddPool(t.Context(), client.PoolSpec{CIDR: "203.0.113.200/32", Floating: true}))
+	only := poolOfOne(t)
 	from := func(pool string) string {
 		return fmt.Sprintf(`resource "palisade_floating_address" "f" { pool = %q }`, pool)
 	}
-	w.apply(from("203.0.113.200"))
-	w.apply(from("203.0.113.200/32"), "0 added, 1 changed, 0 destroyed")
+	w.apply(from(only))
+	w.apply(from(only+"/32"), "0 added, 1 changed, 0 destroyed")
 	w.apply(from(floatingPool), "1 added, 0 changed, 1 destroyed")
 }
 

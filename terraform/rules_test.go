@@ -352,11 +352,12 @@ func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { retur
 
 // interruptHeld applies a configuration, holds up its write, and sends Ctrl-C. deliver passes that write on.
 func (w *workspace) interruptHeld(config string) (deliver func()) {
-	var holding atomic.Bool
+	// Later runs go round the proxy, so it never passes on an attempt that it was slow to read.
+	defer w.use(w.Access)
 	held := make(chan func() (*http.Response, error), 1)
 	w.reroute(func(next http.RoundTripper) http.RoundTripper {
 		return roundTripper(func(r *http.Request) (*http.Response, error) {
-			if !holding.Load() || !strings.HasSuffix(r.URL.Path, "/changes") {
+			if !strings.HasSuffix(r.URL.Path, "/changes") {
 				return next.RoundTrip(r)
 			}
 			late := r.Clone(w.t.Context())
@@ -368,14 +369,12 @@ func (w *workspace) interruptHeld(config string) (deliver func()) {
 			return &http.Response{StatusCode: http.StatusGatewayTimeout, Body: http.NoBody}, nil
 		})
 	})
-	holding.Store(true)
 	w.write(config)
 	apply := w.command("apply")
 	check(apply.Start())
 	send := <-held
 	check(apply.Process.Signal(os.Interrupt))
 	_ = apply.Wait() // it fails
-	holding.Store(false)
 	return func() {
 		answer, err := send()
 		check(err)

@@ -22,15 +22,15 @@ resource "palisade_snapshot" "s" {
 // feignSnapshot answers for a snapshot of the VM db, since this cluster's VMs have no disks.
 // The function that it returns is interruptHeld for that snapshot's writes, and its deliver gives the cluster's answer.
 func (w *workspace) feignSnapshot() func(config string) (deliver func() string) {
-	var holding atomic.Bool
-	held := make(chan func() string, 1)
+	var holding atomic.Pointer[chan func() string] // Each apply has a channel of its own, since its retries fill that again.
 	ready := must(json.Marshal(client.Snapshot{ID: "snap-0123456789abcdef", Name: "s", State: client.SnapshotReady, VM: w.vm("db").ID, VMName: "db"}))
 	w.reroute(func(next http.RoundTripper) http.RoundTripper {
 		return roundTripper(func(r *http.Request) (*http.Response, error) {
 			if !strings.Contains(r.URL.Path, "/snapshots") {
 				return next.RoundTrip(r)
 			}
-			if !holding.Load() || !isWrite(r) {
+			held := holding.Load()
+			if held == nil || !isWrite(r) {
 				return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(ready))}, nil
 			}
 			late := r.Clone(w.t.Context())
@@ -38,7 +38,7 @@ func (w *workspace) feignSnapshot() func(config string) (deliver func() string) 
 				late.Body = io.NopCloser(bytes.NewReader(must(io.ReadAll(r.Body))))
 			}
 			select {
-			case held <- func() string {
+			case *held <- func() string {
 				answer, err := next.RoundTrip(late)
 				check(err)
 				defer answer.Body.Close()
@@ -50,8 +50,9 @@ func (w *workspace) feignSnapshot() func(config string) (deliver func() string) 
 		})
 	})
 	return func(config string) func() string {
-		holding.Store(true)
-		defer holding.Store(false)
+		held := make(chan func() string, 1)
+		holding.Store(&held)
+		defer holding.Store(nil)
 		w.write(config)
 		apply := w.command("apply")
 		check(apply.Start())

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -18,14 +19,17 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/access"
 )
 
-// The tests run OpenTofu against one `palisade up`, each as a tenant of its own.
+// The tests run OpenTofu against one `palisade up`, each as a tenant of its own. Whatever else they share must not run out.
 
-const floatingPool = "203.0.113.0/27"
+// floatingPool is the oldest, and so serves every take that names no pool. A released address rests for longer than the tests run.
+const floatingPool = "198.18.0.0/16"
 
 var (
 	folder   string // of the programs and the cluster
 	cluster  access.Access
 	operator *client.Client
+
+	tenantsMade, poolsMade atomic.Uint32
 )
 
 func must[T any](v T, err error) T {
@@ -64,7 +68,31 @@ func TestMain(m *testing.M) {
 	cluster = must(access.Load(filepath.Join(folder, "cluster", "operator.json")))
 	operator = must(cluster.Client())
 	must(operator.AddPool(context.Background(), client.PoolSpec{CIDR: floatingPool, Floating: true}))
+	for _, host := range must(client.All(operator.Hosts(context.Background()))) {
+		must(operator.UpdateHost(context.Background(), host.ID, client.HostPatch{CPUs: 1000}))
+	}
 	m.Run()
+}
+
+// newTenant returns a tenant that no other test has, and its token.
+func newTenant(t testing.TB) (_ *client.Tenant, secret string) {
+	name := fmt.Sprint("tenant", tenantsMade.Add(1))
+	tenant := must(operator.CreateTenant(t.Context(), client.TenantSpec{Name: name, Quota: client.Quota{RulesPerGroup: new(1000), Floating: new(4)}}))
+	t.Cleanup(func() {
+		ctx, its := context.Background(), operator.Tenant(tenant.ID)
+		for _, v := range must(client.All(its.VMs(ctx, client.VMFilter{}))) {
+			must(its.DeleteVM(ctx, v.ID))
+		}
+	})
+	return tenant, must(operator.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleTenant, Tenant: tenant.ID})).Secret
+}
+
+// poolOfOne adds a floating pool that no other test draws from, and returns its only address.
+func poolOfOne(t testing.TB) string {
+	n := poolsMade.Add(1)
+	only := fmt.Sprintf("198.19.%d.%d", n/256, n%256)
+	must(operator.AddPool(t.Context(), client.PoolSpec{CIDR: only + "/32", Floating: true}))
+	return only
 }
 
 // workspace is a folder of configuration, and the tenant that it manages.
@@ -79,14 +107,18 @@ func newWorkspace(t testing.TB) *workspace {
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel()
 	}
-	name := "t" + strings.ToLower(client.NewSecret()[4:12]) + "x"
-	tenant := must(operator.CreateTenant(t.Context(), client.TenantSpec{Name: name, Quota: client.Quota{RulesPerGroup: new(1000), Floating: new(4)}}))
-	token := must(operator.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleTenant, Tenant: tenant.ID}))
-	w := &workspace{operator.Tenant(tenant.ID), t, t.TempDir(), cluster.WithToken(token.Secret)}
-	check(w.Save(filepath.Join(w.dir, "config.json")))
+	tenant, secret := newTenant(t)
+	w := &workspace{TenantClient: operator.Tenant(tenant.ID), t: t, dir: t.TempDir()}
+	w.use(cluster.WithToken(secret))
 	w.write("")
 	w.tofu("init")
 	return w
+}
+
+// use gives the provider other endpoints, or another token.
+func (w *workspace) use(a access.Access) {
+	w.Access = a
+	check(a.Save(filepath.Join(w.dir, "config.json")))
 }
 
 // write replaces the configuration.
