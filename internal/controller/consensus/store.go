@@ -72,6 +72,9 @@ func openStore(dataDir, cluster string) (_ *store, _ core.Saved, err error) {
 		}
 	}
 	_ = os.Remove(filepath.Join(dir, "1.tmp")) // A crash may leave this spare, which no later run uses.
+	if err := syncTail(dir); err != nil {
+		return nil, core.Saved{}, fmt.Errorf("cannot write to %s: %w", dataDir, err)
+	}
 	last, end, err := checkRecords(dir)
 	if err != nil {
 		return nil, core.Saved{}, corrupt(dir, err)

@@ -7,10 +7,27 @@ import (
 	"os"
 	"path/filepath"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
+
+// syncTail makes the last segment durable, since the replica will act on all that it reads there.
+// The last run may have ended before its sync, or because that failed.
+func syncTail(dir string) error {
+	names, err := fileutil.ReadDir(dir, fileutil.WithExt(".wal"))
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, names[len(names)-1]), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fsync.Again(file), file.Close())
+}
 
 // checkTail fails if the log's last segment is unreadable before its last write. The library would take a
 // zeroed sector or a damaged length anywhere in that segment for a torn tail, and drop all that follows.

@@ -5,45 +5,23 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/disktest"
 )
 
-// smallDisk mounts a file system that only this goroutine sees. Its thread ends with the test.
 func smallDisk(t *testing.T, bytes int) (dir string) {
-	return mounted(t, func(dir string) { must(0, unix.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprint("size=", bytes))) })
+	return disktest.Mount(t, fmt.Sprintf("mount -t tmpfs -o size=%d tmpfs $1", bytes))
 }
 
 // smallBtrfs is smallDisk for a file system that never writes over data.
 func smallBtrfs(t *testing.T) (dir string) {
-	return mounted(t, func(dir string) {
-		image := filepath.Join(t.TempDir(), "image")
-		const script = "truncate -s 128M $0 && mkfs.btrfs -q $0 && mount -o loop $0 $1"
-		if out, err := exec.CommandContext(t.Context(), "sh", "-c", script, image, dir).CombinedOutput(); err != nil {
-			t.Skipf("this test needs btrfs and a loop device: %s", out)
-		}
-	})
-}
-
-func mounted(t *testing.T, mount func(dir string)) (dir string) {
-	runtime.LockOSThread()
-	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
-		t.Skip("this test needs a mount namespace: ", err)
-	}
-	dir = t.TempDir()
-	must(0, unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
-	mount(dir)
-	t.Cleanup(func() { must(0, unix.Unmount(dir, unix.MNT_DETACH)) })
-	return dir
+	return disktest.Mount(t, "truncate -s 128M $0/image && mkfs.btrfs -q $0/image && mount -o loop $0/image $1")
 }
 
 func TestAFloodOnAFullDiskErasesNoQuietTenant(t *testing.T) {
@@ -67,6 +45,30 @@ func TestAFloodOnAFullDiskErasesNoQuietTenant(t *testing.T) {
 	}
 	if full, roomy := quietKeeps(true), quietKeeps(false); full != roomy || full == 0 {
 		t.Errorf("the quiet tenant keeps %d entries on a full disk, and %d on another", full, roomy)
+	}
+}
+
+func TestEntriesWhoseSyncHasFailedSurviveAReboot(t *testing.T) {
+	for name, sync := range map[string]func(*Store) error{"a sync": (*Store).Sync, "sealing": (*Store).sealOpen, "closing": (*Store).Close} {
+		t.Run(name, func(t *testing.T) {
+			disk := disktest.Thin(t)
+			dir := filepath.Join(disk.Dir, "history")
+			s := open(t, dir, 1<<24)
+			apply(s, 0, 10)
+			disk.WhilePoolIsFull(func() {
+				apply(s, 10, 2000)
+				if s.open.file.Sync() == nil {
+					t.Fatal("the sync did not fail")
+				}
+			})
+			must(0, sync(s))
+			if s.mu.Lock(); s.open != nil { // The process ends here.
+				s.open, _ = nil, s.open.file.Close()
+			}
+			s.unlock()
+			disk.Reboot()
+			wantWhole(t, open(t, dir, 1<<24), 0, 2000)
+		})
 	}
 }
 

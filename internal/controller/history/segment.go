@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
 // writer is an open segment. Its index is in memory: each posting is chained to the one before with its hash.
@@ -143,7 +144,7 @@ func (w *writer) seal(dir string) (span, error) {
 	if _, err := w.file.WriteAt(tail, w.indexAt()); err != nil {
 		return span{}, err
 	}
-	if err := errors.Join(w.file.Truncate(w.indexAt()+int64(len(tail))), w.file.Sync()); err != nil {
+	if err := errors.Join(w.file.Truncate(w.indexAt()+int64(len(tail))), fsync.Again(w.file)); err != nil {
 		return span{}, err
 	}
 	return sealed, os.Rename(w.file.Name(), sealed.path(dir))

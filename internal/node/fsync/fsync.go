@@ -1,4 +1,4 @@
-// Package fsync makes changes to a folder durable.
+// Package fsync makes files, and changes to a folder, durable.
 package fsync
 
 import (
