@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -130,6 +131,21 @@ func TestBadConfigurationIsRefused(t *testing.T) {
 	}
 }
 
+// ranApart runs a test in a process of its own, where it returns false. A limit on file sizes holds for a whole process,
+// and would fail other tests, and the log that go test keeps of the files that they open.
+func ranApart(t *testing.T) bool {
+	const mark = "PALISADE_TEST_APART"
+	if os.Getenv(mark) != "" {
+		return false
+	}
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+	cmd.Env = append(os.Environ(), mark+"=1")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+	return true
+}
+
 func limitFileSizes(t *testing.T, bytes uint64) (makeRoom func()) {
 	var usual syscall.Rlimit
 	check(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
@@ -139,8 +155,10 @@ func limitFileSizes(t *testing.T, bytes uint64) (makeRoom func()) {
 	return makeRoom
 }
 
-// It is not parallel, because the limit on file sizes holds for the whole process.
 func TestFullDiskStopsTheReplicaAndLosesNothing(t *testing.T) {
+	if ranApart(t) {
+		return
+	}
 	c := stoppedSingle(t, 3).start(1)
 	r := c.replicas[1]
 	c.settle(1)

@@ -122,8 +122,10 @@ func TestDamageInAnEarlierSegmentIsNotATornTail(t *testing.T) {
 	checkRefused(t, dir, paths[0], spoilt, "a length past the segment's end")
 }
 
-// It is not parallel, because the limit on file sizes holds for the whole process.
 func TestAFullDiskIsNotCalledCorrupt(t *testing.T) {
+	if ranApart(t) {
+		return
+	}
 	c := stoppedSingle(t, 10)
 	c.damage(1, logFiles, c.written[9], func(content []byte, at int) []byte { return content[:at+3] })
 	c.written = c.written[:9]
