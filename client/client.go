@@ -38,7 +38,7 @@ type Config struct {
 	// HTTPClient, if set, is used in place of TLS and Dial. No redirect is followed.
 	HTTPClient *http.Client
 	// AttemptTimeout is how long a silent controller is given before the next is tried, if
-	// none is known to be better. The default, 2.5 s, is just over the longest that a working one is silent.
+	// none is known to be better. The default, 2.5 s, outlasts its wait for a quorum. One that says it is ready gets up to three times as long.
 	AttemptTimeout time.Duration
 	// RetryFor is how long a call goes on without any controller serving it, once each has been tried. Default 15 s.
 	RetryFor time.Duration

@@ -613,3 +613,24 @@ func TestAnEndpointWithNoPortMeansTheDefault(t *testing.T) {
 		}
 	}
 }
+
+// With syncs of 1.2 s, a write and its check take four of them.
+func TestAControllerThatIsReadyIsGivenTimeForSlowDisks(t *testing.T) {
+	slow := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/readyz" {
+			select {
+			case <-time.After(4800 * time.Millisecond):
+			case <-r.Context().Done():
+			}
+		}
+		enforced(w, r)
+	}
+	for _, handlers := range [][]http.HandlerFunc{{slow}, {slow, slow, slow}} {
+		synctest.Test(t, func(t *testing.T) {
+			tenant, played := connect(t, client.Config{}, handlers...)
+			if _, err := tenant.DeleteVM(t.Context(), "a"); err != nil || len(played.requests) != 1 {
+				t.Errorf("with %d controllers: %v, after %d attempts", len(handlers), err, len(played.requests))
+			}
+		})
+	}
+}

@@ -35,6 +35,8 @@ type endpoint struct {
 	answeredAt atomic.Int64 // as a time.Duration since the pool began
 	// answers counts those to calls, since the last comparison began.
 	answers atomic.Int64
+	// sounding says that it is being asked for a sign of life.
+	sounding atomic.Bool
 	// lateBefore says that it was late in the last comparison. Once is no reason to leave it out.
 	lateBefore bool
 	// calls ends when the endpoint is found silent, and is then replaced.
@@ -106,6 +108,19 @@ func (c *Client) suspect(e *endpoint) {
 		c.compareGap.Store(0)
 	}
 	c.compareEvery(suspectAfter)
+}
+
+// sound asks for a sign of life in the background, unless the endpoint has given one within a time.
+func (c *Client) sound(e *endpoint, within time.Duration) {
+	if time.Since(c.began)-time.Duration(e.answeredAt.Load()) < within || !e.sounding.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer e.sounding.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), within)
+		defer cancel()
+		c.ready(ctx, e)
+	}()
 }
 
 // compareEvery starts a comparison in the background, unless one is under way or ended too lately. Comparisons that
@@ -197,7 +212,7 @@ func (e *endpoint) rank(ready, late bool) {
 }
 
 func (c *Client) ready(ctx context.Context, e *endpoint) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.base+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.base+"/readyz", http.NoBody)
 	if err != nil {
 		return false
 	}

@@ -18,7 +18,7 @@ func uploadTime(body []byte) time.Duration {
 }
 
 // watchdog ends an attempt whose controller has fallen silent. One that answers other calls is only
-// busy, and sending it, or its peers, the same request again would make it busier.
+// busy, and sending it, or its peers, the same request again would make it busier. One that is ready may only have slow disks.
 type watchdog struct {
 	client   *Client
 	to       *endpoint
@@ -53,7 +53,22 @@ func (w *watchdog) wake() {
 		return
 	}
 	c, left := w.client, time.Until(w.deadline)
-	if left > 0 {
+	if left <= 0 && w.spared < reprieves {
+		w.spared++
+		w.deadline = c.began.Add(time.Duration(w.to.answeredAt.Load()) + c.cfg.AttemptTimeout)
+		left = time.Until(w.deadline)
+	}
+	if left <= 0 {
+		w.silent = true
+		w.end()
+		return
+	}
+	if notice := c.cfg.AttemptTimeout / 4; left > notice {
+		left -= notice
+	} else if w.spared < reprieves {
+		c.sound(w.to, notice)
+	}
+	if w.spared == 0 {
 		// Only a first attempt is dropped early, so that one which is slow to upload still gets through.
 		if w.first {
 			w.first, w.unfollow = false, context.AfterFunc(w.dropped, w.fire)
@@ -61,16 +76,8 @@ func (w *watchdog) wake() {
 		c.suspect(w.to)
 		w.gap *= 2
 		left = min(left, w.gap)
-	} else if w.spared < reprieves {
-		w.spared++
-		left = time.Duration(w.to.answeredAt.Load()) + c.cfg.AttemptTimeout - time.Since(c.began)
 	}
-	if left > 0 {
-		w.timer.Reset(left)
-	} else {
-		w.silent = true
-		w.end()
-	}
+	w.timer.Reset(left)
 }
 
 func (w *watchdog) fire() {

@@ -79,8 +79,11 @@ func TestAControllerThatDiffersAnswersNoClientBeforeItHalts(t *testing.T) {
 	m.delayed.Store(true)
 	apitest.Must(c.Submit(t.Context(), &state.Command{Actor: operator, CreateTenant: &state.CreateTenant{Name: "right"}}))
 	for path, want := range map[string]int{"/v1/tenants": http.StatusServiceUnavailable, "/v1/tenants/right": http.StatusServiceUnavailable, "/healthz": http.StatusNoContent} {
+		began := time.Now()
 		if got := ask(path); got != want {
 			t.Errorf("%s gives %d, want %d", path, got, want)
+		} else if took := time.Since(began); got == http.StatusServiceUnavailable && took < 4*time.Second {
+			t.Errorf("%s is refused after %v, which two slow commits can take", path, took)
 		}
 	}
 	m.delayed.Store(false)

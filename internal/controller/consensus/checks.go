@@ -23,7 +23,7 @@ type Checker interface {
 	Shown() uint64
 }
 
-// AwaitChecked returns once all that the machine has shown so far agrees with a check in the log. That takes one more commit at most.
+// AwaitChecked returns once all that the machine has shown so far agrees with a check in the log. That takes one commit beyond any that is under way.
 // A leader waits too: if it died before its check was logged, its successor's results would count as the first.
 func (n *Node) AwaitChecked(ctx context.Context, patience time.Duration) error {
 	if n.cfg.Checker == nil {
