@@ -2,6 +2,7 @@ package clock
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,13 +30,26 @@ func (d *Deadlines) Due(s *state.State, agreed, steady time.Time) *state.Expire 
 	d.observe(s.Ledger().Version(), agreed.Round(0), steady)
 	now := state.TimeOf(agreed)
 	due := d.turns.Next(s, now, func(b *state.Block) bool {
-		return !b.Owes() && b.End() <= now && !steady.Before(d.steadyEnd(termOfBlock(b)))
+		return !b.Owes() && b.End() <= now && d.hasServed(b, steady)
 	})
 	if s.OwesLives() {
 		due = cmp.Or(due, new(state.Expire))
 		due.Committed = state.Committed{UpTo: s.Ledger().Version(), By: now}
 	}
 	return due
+}
+
+// hasServed reports whether a block's term is over on the steady clock, and those that it extends too.
+// Each of those was set under some setting since the first, and had no later end by the time of day.
+func (d *Deadlines) hasServed(b *state.Block, steady time.Time) bool {
+	end, former := b.End().Time(), b.Extends
+	runs := func(t term) bool { return steady.Before(d.steadyEnd(t)) }
+	if runs(termOfBlock(b)) {
+		return false
+	}
+	return former.First == 0 || !slices.ContainsFunc(d.since(former.First), func(s Setting) bool {
+		return runs(term{min(s.UpTo, b.Timed), end.Add(-former.Longest), end})
+	})
 }
 
 func termOfBlock(b *state.Block) term { return term{b.Timed, b.TimedAt.Time(), b.End().Time()} }

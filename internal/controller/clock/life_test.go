@@ -18,6 +18,7 @@ type leader struct {
 	t         *testing.T
 	deadlines *Deadlines
 	ran       time.Duration
+	stepped   time.Duration // is how far the time of day has leapt
 	operator  state.TokenID
 	tenant    id.Tenant
 }
@@ -35,7 +36,7 @@ func newLeader(t *testing.T) *leader {
 // log applies a command that was appended at a time, and loads the state again.
 func (l *leader) log(appended time.Duration, c state.Command) state.Result {
 	l.t.Helper()
-	c.At, c.Actor = state.TimeOf(noon.Add(appended)), l.operator
+	c.At, c.Actor = state.TimeOf(noon.Add(appended+l.stepped)), l.operator
 	result := l.Apply(&c)
 	var saved bytes.Buffer
 	err := l.Snapshot()(&saved)
@@ -58,7 +59,7 @@ func (l *leader) block(appended time.Duration, term state.Term) {
 func (l *leader) runUntil(ran time.Duration) bool {
 	l.ran = ran
 	for range 3 {
-		if due := l.deadlines.Due(l.State, noon.Add(ran), boot.Add(ran)); due != nil {
+		if due := l.deadlines.Due(l.State, noon.Add(ran+l.stepped), boot.Add(ran)); due != nil {
 			l.log(ran, state.Command{Expire: due})
 		}
 	}
@@ -91,6 +92,34 @@ func TestABlocksLifeCountsFromItsCommit(t *testing.T) {
 			l.liftsAt(end)
 		}
 	}
+}
+
+func TestAddingABlockAgainAfterTheClocksLeapDoesNotShortenIt(t *testing.T) {
+	for _, before := range [][]time.Duration{{time.Hour}, {time.Minute, time.Hour}} {
+		l := newLeader(t)
+		for _, life := range before {
+			l.block(0, state.Term{Life: life})
+			l.runUntil(0)
+		}
+		l.stepped = 2 * time.Hour
+		for _, at := range []time.Duration{time.Second, 2 * time.Second} {
+			l.runUntil(at)
+			l.block(at, state.Term{Life: 3 * time.Second})
+			l.runUntil(at)
+		}
+		l.liftsAt(time.Second + time.Hour*101/100) // from when the leap was seen, on a clock that may be fast
+	}
+}
+
+func TestALeapLongAgoLengthensNoBlockThatIsAddedAgainAndAgain(t *testing.T) {
+	l := newLeader(t)
+	for at := time.Duration(0); at <= 2*time.Hour; at += 30 * time.Minute {
+		l.runUntil(at)
+		l.block(at, state.Term{Life: time.Hour})
+		l.runUntil(at)
+		l.stepped = 24 * time.Hour
+	}
+	l.liftsAt(3 * time.Hour)
 }
 
 func TestALateCommitMovesNoEndThatWasGivenAsATime(t *testing.T) {

@@ -121,6 +121,7 @@ func (add addBlocksEdit) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
+	e.onlyExtends = !add.Shorten
 	for i, spec := range add.Blocks {
 		if err := spec.Term.checkAhead(ed.at); err != nil {
 			return inBlocks(i, err)
@@ -199,6 +200,8 @@ type blockEditor struct {
 	set        RuleSetID
 	everySet   bool
 	counts     *BlockCounts
+	// onlyExtends says that no block may end sooner for the edit.
+	onlyExtends bool
 }
 
 // editBlocks begins an edit that goes through its list, and so many other blocks.

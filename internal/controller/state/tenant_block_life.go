@@ -27,6 +27,13 @@ type owedLife struct {
 	Asked id.Version    `cbor:"2,keyasint"`
 }
 
+// FormerTerms bounds the terms that a block must still serve. An end that is later by the time of day is sooner in truth if the clocks have leapt between the two.
+type FormerTerms struct {
+	// First is the version that set the earliest.
+	First   id.Version    `cbor:"1,keyasint"`
+	Longest time.Duration `cbor:"2,keyasint"`
+}
+
 // Committed says that every version up to one had been committed by a time.
 type Committed struct {
 	UpTo id.Version `cbor:"1,keyasint"`
@@ -52,20 +59,29 @@ func (s *tenancy) OwesLives() bool { return s.owingBlocks.Len() > 0 }
 // shown is all that clients and the trail know of the block.
 func (b *Block) shown() Block {
 	shown := *b
-	shown.Owed, shown.Grace = owedLife{}, 0
+	shown.Owed, shown.Grace, shown.Extends = owedLife{}, 0, FormerTerms{}
 	return shown
 }
 
+// termsSoFar includes the present one.
+func (b *Block) termsSoFar() FormerTerms {
+	return FormerTerms{cmp.Or(b.Extends.First, b.Timed), max(b.Extends.Longest, b.End().Time().Sub(b.TimedAt.Time()))}
+}
+
 // retime gives a draft's block an end, and has it last for at least life from the commit.
-func (ed *editor) retime(b *Block, end Time, life time.Duration) {
+func (e *blockEditor) retime(b *Block, end Time, life time.Duration) {
 	if end == 0 || policy.Time(end).Before(policy.Time(b.Expires)) {
 		b.Owed = owedLife{}
 	}
 	if end != b.Expires {
-		b.Expires, b.Grace, b.TimedAt, b.Timed = end, 0, ed.at, ed.version
+		var former FormerTerms
+		if e.onlyExtends && end != 0 && b.Expires != 0 && e.base.holds(revision.ExtendedBlocks) {
+			former = b.termsSoFar()
+		}
+		b.Expires, b.Grace, b.TimedAt, b.Timed, b.Extends = end, 0, e.at, e.version, former
 	}
-	if end != 0 && life != 0 && ed.base.holds(revision.LivesFromCommit) {
-		b.Owed = owedLife{max(b.Owed.Life, life), ed.version}
+	if end != 0 && life != 0 && e.base.holds(revision.LivesFromCommit) {
+		b.Owed = owedLife{max(b.Owed.Life, life), e.version}
 	}
 }
 
@@ -86,7 +102,7 @@ func (w *write) beginLives(c Committed) {
 			if moved[b.Tenant] == nil && slices.ContainsFunc(w.result.Records, func(r Record) bool { return r.Tenant == b.Tenant && r.IsEntry() }) {
 				break // A trail takes one entry for each command, so this is left to the next.
 			}
-			b.Expires, b.Grace, b.TimedAt, b.Timed = end, 0, c.By, w.version
+			b.Expires, b.Grace, b.TimedAt, b.Timed, b.Extends = end, 0, c.By, w.version, first.termsSoFar()
 			moved[b.Tenant] = append(moved[b.Tenant], BlockChange{first.Block, &b})
 			if b.InPolicy() {
 				w.editTenant(b.Tenant).PolicyVersion = w.version

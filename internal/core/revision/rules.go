@@ -99,6 +99,8 @@ const (
 	RepositoryHeeded = Rule(Release050)
 	// LivesFromCommit counts a block's ttl from when its command is known to be committed.
 	LivesFromCommit = Rule(Release050)
+	// ExtendedBlocks has a block that is added again remember the terms that it had.
+	ExtendedBlocks = Rule(Release050)
 	// LastWordKept has a VM remember whether its host last said that it is off.
 	LastWordKept = Rule(Release050)
 	// MaintenanceHolds has a drain wait for the guests that are being handed to its host, and fail if a guest may run on a kept disk there.
