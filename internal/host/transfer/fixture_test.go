@@ -55,7 +55,7 @@ func newHost(t testing.TB) *host {
 	h.spare.Store(1 << 40)
 	key, err := pki.NewKey()
 	must(t, err)
-	cert, err := authority().IssueHost(1, key.Public())
+	cert, err := authority().IssueHost(1, key.Public(), time.Now())
 	must(t, err)
 	credentials, err := pki.LoadHost(authority().CertificatePEM(), cert, pki.KeyPEM(key))
 	must(t, err)

@@ -78,8 +78,9 @@ func (a *Authority) CertificatePEM() []byte { return certificatePEM(a.pair.Leaf.
 func (a *Authority) KeyPEM() []byte { return KeyPEM(a.pair.PrivateKey) }
 
 // IssueHost certifies that key belongs to host, and returns the certificate in PEM.
-func (a *Authority) IssueHost(host id.Host, key crypto.PublicKey) ([]byte, error) {
-	return a.issue(key, &x509.Certificate{
+// now is the time that the controllers agree on, since all of them will judge the certificate.
+func (a *Authority) IssueHost(host id.Host, key crypto.PublicKey, now time.Time) ([]byte, error) {
+	return a.issue(key, now, &x509.Certificate{
 		Subject:     pkix.Name{CommonName: fmt.Sprint(host)},
 		URIs:        identityURI(hostURI, uint32(host)),
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
@@ -106,7 +107,7 @@ func (a *Authority) issueController(c Controller, names []string) (*tls.Certific
 	if err != nil {
 		return nil, err
 	}
-	certPEM, err := a.issue(key.Public(), template)
+	certPEM, err := a.issue(key.Public(), a.now(), template)
 	if err != nil {
 		return nil, err
 	}
@@ -114,8 +115,7 @@ func (a *Authority) issueController(c Controller, names []string) (*tls.Certific
 	return &pair, err
 }
 
-func (a *Authority) issue(key crypto.PublicKey, template *x509.Certificate) ([]byte, error) {
-	now := a.now()
+func (a *Authority) issue(key crypto.PublicKey, now time.Time, template *x509.Certificate) ([]byte, error) {
 	template.NotBefore, template.NotAfter = now.Add(-validity), now.Add(validity)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	der, err := x509.CreateCertificate(rand.Reader, template, a.pair.Leaf, key, a.pair.PrivateKey)

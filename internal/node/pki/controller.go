@@ -85,12 +85,12 @@ func (c *ControllerCredentials) PeerTLS() *tls.Config {
 
 // Renew answers a connection that has chosen RenewalProtocol with a new certificate for the same host and key. The caller has
 // checked that the host is still admitted, and closes the connection.
-func (a *Authority) Renew(conn *tls.Conn) error {
+func (a *Authority) Renew(conn *tls.Conn, now time.Time) error {
 	host, _, err := PeerHost(conn.ConnectionState())
 	if err != nil {
 		return err
 	}
-	cert, err := a.IssueHost(host, conn.ConnectionState().PeerCertificates[0].PublicKey)
+	cert, err := a.IssueHost(host, conn.ConnectionState().PeerCertificates[0].PublicKey, now)
 	if err != nil {
 		return fmt.Errorf("renewing the certificate of %v: %w", host, err)
 	}

@@ -94,6 +94,9 @@ func (h *HostCredentials) Renew(raw net.Conn, save func(certPEM []byte) error) e
 	if err != nil {
 		return fmt.Errorf("the controller gave no certificate; this host may have been revoked: %w", err)
 	}
+	if ends := pair.Leaf.NotAfter; ends.Before(h.Expires()) {
+		return fmt.Errorf("the new certificate would end on %s, sooner than the present one, which is kept: the controllers' clocks are slow, or were fast", ends.Format(time.DateOnly))
+	}
 	if err := save(certPEM); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func must[T any](v T, err error) T {
 
 func newHost(a *Authority, host id.Host) *HostCredentials {
 	key := must(NewKey())
-	cert := must(a.IssueHost(host, must(RequestedKey(must(NewRequest(key))))))
+	cert := must(a.IssueHost(host, must(RequestedKey(must(NewRequest(key)))), a.now()))
 	return must(LoadHost(a.CertificatePEM(), cert, KeyPEM(key)))
 }
 
@@ -140,15 +140,7 @@ func TestCertificatesRenewForYears(t *testing.T) {
 		if !host.Due() {
 			t.Fatal("an old certificate is not due")
 		}
-		client, server := pair(t)
-		go func() {
-			conn := tls.Server(server, serverConfig)
-			defer conn.Close()
-			if conn.Handshake() == nil && conn.ConnectionState().NegotiatedProtocol == RenewalProtocol {
-				_ = a.Renew(conn) // a failure shows at the other end
-			}
-		}()
-		if err := host.Renew(client, func([]byte) error { saved++; return nil }); err != nil {
+		if err := host.Renew(renewer(t, a, serverConfig, now), func([]byte) error { saved++; return nil }); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -158,6 +150,33 @@ func TestCertificatesRenewForYears(t *testing.T) {
 	}
 	if _, err := handshake(t, asleep.TLS(), serverConfig); err == nil {
 		t.Error("a certificate that was never renewed still works after three years")
+	}
+}
+
+// renewer returns a connection to a controller that dates certificates by an agreed time.
+func renewer(t *testing.T, a *Authority, config *tls.Config, agreed time.Time) net.Conn {
+	client, server := pair(t)
+	go func() {
+		conn := tls.Server(server, config)
+		defer conn.Close()
+		if conn.Handshake() == nil && conn.ConnectionState().NegotiatedProtocol == RenewalProtocol {
+			_ = a.Renew(conn, agreed) // a failure shows at the other end
+		}
+	}()
+	return client
+}
+
+func TestASlowClockShortensNoCertificate(t *testing.T) {
+	a := must(NewAuthority())
+	host, right := newHost(a, 7), time.Now().Add(31*day).Truncate(time.Second)
+	a.now = func() time.Time { return right.Add(-validity) }
+	config, had := newController(a, 1, 1).HostsTLS(), host.Expires()
+	save := func([]byte) error { return nil }
+	if err := host.Renew(renewer(t, a, config, a.now()), save); err == nil || !host.Expires().Equal(had) {
+		t.Errorf("with most clocks slow, the certificate ends at %v: %v", host.Expires(), err)
+	}
+	if err := host.Renew(renewer(t, a, config, right), save); err != nil || !host.Expires().Equal(right.Add(validity)) {
+		t.Errorf("with one clock slow, the certificate ends at %v: %v", host.Expires(), err)
 	}
 }
 
