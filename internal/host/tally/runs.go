@@ -25,9 +25,6 @@ type runs struct {
 	Looked bool `cbor:"3,keyasint,omitempty"`
 }
 
-// now does not follow a step of the time of day while the agent runs.
-func (t *Tally) now() int64 { return t.opened.Add(time.Since(t.opened)).Unix() }
-
 // Observe takes all the host's VMs as they are now, and ignores their times. It never waits for the disk.
 func (t *Tally) Observe(vms []vm.Run) {
 	t.watching.Lock()

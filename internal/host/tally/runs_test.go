@@ -3,6 +3,7 @@ package tally
 import (
 	"log/slog"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 func TestRunsOutliveTheAgentAndLeaveOutWhatItDidNotWatch(t *testing.T) {
@@ -74,4 +76,45 @@ func TestAnAgentWithNoAssignmentGoesOnWithTheLastOnesVMs(t *testing.T) {
 			t.Errorf("after its last VM has gone, the runs are %+v", got)
 		}
 	})
+}
+
+func TestAStepOfTheHostsClockMisdatesNoRun(t *testing.T) {
+	ran, stopped := vm.Run{VM: 2, Size: vm.Size{CPUs: 1}, From: 1000, To: 1002}, vm.Run{VM: 2, From: 1030, To: 1032}
+	for name, c := range map[string]struct {
+		whileRunning, betweenAgents time.Duration
+		want                        []vm.Run
+	}{
+		"back, while an agent runs":     {whileRunning: -time.Minute, want: []vm.Run{ran, stopped}},
+		"forwards, while an agent runs": {whileRunning: time.Minute, want: []vm.Run{ran, stopped}},
+		"far back, between agents":      {betweenAgents: -time.Minute, want: []vm.Run{stopped}},
+		"a little back, between agents": {betweenAgents: -10 * time.Second, want: []vm.Run{stopped}},
+		"forwards, between agents":      {betweenAgents: time.Minute, want: []vm.Run{stopped}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			file := filepath.Join(t.TempDir(), "tally")
+			watch := func(tally *Tally, run vm.Run) {
+				for range 3 {
+					tally.Observe([]vm.Run{run})
+					time.Sleep(time.Second)
+				}
+				tally.readAndSave()
+			}
+			// The test's time of day cannot step, so the first agent's was wrong by as much.
+			first := Open(new(ports), file, slog.New(slog.DiscardHandler))
+			first.lead = -c.whileRunning - c.betweenAgents
+			first.compareClock(1000)
+			watch(first, ran)
+			first.Clock.Lead += c.betweenAgents
+			if err := os.WriteFile(file, wire.Marshal(first.saved), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(27 * time.Second)
+			second := Open(new(ports), file, slog.New(slog.DiscardHandler))
+			watch(second, stopped)
+			got, err := second.Collect(vm.Collect{Now: 1033, RunsSince: 1})
+			if runs := slices.DeleteFunc(got.Runs, func(r vm.Run) bool { return r.VM == vm.Unlisted }); err != nil || !slices.Equal(runs, c.want) {
+				t.Errorf("%s: the runs are %+v, %v", name, runs, err)
+			}
+		})
+	}
 }

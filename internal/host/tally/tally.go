@@ -39,6 +39,7 @@ type Tally struct {
 	file    string
 	log     *slog.Logger
 	opened  time.Time
+	lead    time.Duration // of its clock over the time of day, when it was opened
 
 	watching sync.Mutex // is taken after mu
 	watched  runs
@@ -48,6 +49,8 @@ type Tally struct {
 	unsaved bool
 	// doubts says that the ports' counts so far may have been booked already.
 	doubts bool
+	// compared says that the controllers have told this agent their time.
+	compared bool
 }
 
 type saved struct {
@@ -61,7 +64,8 @@ type saved struct {
 	// WholeSince is when, on the host's clock, it last may have lost the counts of VMs that it cannot name.
 	WholeSince int64 `cbor:"7,keyasint,omitempty"`
 	// InUse says that this was not its agent's last save.
-	InUse bool `cbor:"8,keyasint,omitempty"`
+	InUse bool      `cbor:"8,keyasint,omitempty"`
+	Clock clockMark `cbor:"9,keyasint,omitzero"`
 }
 
 // Open goes on from a file, if there is one. It must come before any VM is plugged in.
@@ -71,7 +75,7 @@ func Open(counter filter.Counter, file string, log *slog.Logger) *Tally {
 	if err != nil || wire.Unmarshal(content, &t.saved) != nil || t.Format != format || t.Open == nil {
 		t.startAgain()
 	}
-	t.watched, t.WholeSince = t.Runs, min(t.WholeSince, t.now())
+	t.resumeClock()
 	// With no port left, nothing shows whether the file is the newest, or which ports came after it.
 	if t.read() == nil && t.InUse && len(t.Ports) == 0 {
 		t.WholeSince = t.now()
@@ -119,6 +123,7 @@ func (t *Tally) readAndSave() {
 func (t *Tally) Collect(c vm.Collect) (vm.Batch, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.compareClock(c.Now)
 	switch last := t.Offered.ID; {
 	case c.Booked.Tally == last.Tally && c.Booked.Number > last.Number: // The file was an old copy.
 		t.startAgain()
@@ -213,6 +218,7 @@ func (t *Tally) save() error {
 	if !t.unsaved {
 		return nil
 	}
+	t.markClock()
 	dir := filepath.Dir(t.file)
 	err := renameio.WriteFile(t.file, wire.Marshal(t.saved), 0o600, renameio.WithTempDir(dir))
 	if err == nil {
