@@ -64,7 +64,7 @@ var shownKinds = []shownKind{
 	kindOf("Groups", "Tenant Created Version RuleDescriptions", // descriptions show only beside their rules
 		func(s *State, g *Group) any { return recorderOf(s).group(Diff[Group]{After: g}) },
 		func(s *State) []*Group { return byKey(&s.groups) }, func(g *Group) any { return g.ID }),
-	kindOf("Blocks", "Grace Owed", func(_ *State, b *Block) any { return BlockChange{After: new(b.shown())} },
+	kindOf("Blocks", "Grace Owed Extends", func(_ *State, b *Block) any { return BlockChange{After: new(b.shown())} },
 		func(s *State) (all []*Block) {
 			for _, t := range byKey(&s.tenants) {
 				all = slices.AppendSeq(all, t.blocks.All())
