@@ -165,13 +165,19 @@ func (p picture) isMember(key client.VMID, group string) bool {
 }
 
 func (p picture) allows(group string, r client.Rule, f permit) bool {
+	return p.isMember(f.vm, group) && f.matches(r, p.isMember(f.peer, cmp.Or(r.PeerName, string(r.PeerGroup))))
+}
+
+var outsiders = []netip.Addr{netip.MustParseAddr("192.0.2.7"), netip.MustParseAddr("198.51.100.7")}
+
+func (f permit) matches(r client.Rule, inPeerGroup bool) bool {
 	compiled, _, _ := ruletext.Compile(r)
-	matchesPeer := p.isMember(f.peer, cmp.Or(r.PeerName, string(r.PeerGroup))) || r.CIDR == "0.0.0.0/0" || r.CIDR != "" && netip.MustParsePrefix(r.CIDR).Contains(f.outside)
-	return p.isMember(f.vm, group) && matchesPeer && r.Direction == f.direction && compiled.Lo <= f.port && f.port <= compiled.Hi && (r.Expires.IsZero() || r.Expires.After(f.at))
+	matchesPeer := inPeerGroup || r.CIDR == "0.0.0.0/0" || r.CIDR != "" && netip.MustParsePrefix(r.CIDR).Contains(f.outside)
+	return matchesPeer && r.Direction == f.direction && compiled.Lo <= f.port && f.port <= compiled.Hi && (r.Expires.IsZero() || r.Expires.After(f.at))
 }
 
 func (p picture) permits(start time.Time) map[permit]bool {
-	peers := []permit{{outside: netip.MustParseAddr("192.0.2.7")}, {outside: netip.MustParseAddr("198.51.100.7")}}
+	peers := []permit{{outside: outsiders[0]}, {outside: outsiders[1]}}
 	for _, v := range p.vms {
 		peers = append(peers, permit{peer: v.ID})
 	}
@@ -209,6 +215,83 @@ func (p picture) under(later picture) {
 	}
 }
 
+// opening is traffic that a rule may allow, whoever is in its group. Its peer is any member of a group, or else an address outside.
+type opening struct {
+	permit
+	peerGroup client.GroupID
+}
+
+func (o opening) allowedBy(r client.Rule) bool {
+	return o.matches(r, o.peerGroup != "" && r.PeerGroup == o.peerGroup)
+}
+
+// groupsOf returns the groups that are in force for a VM.
+func (p picture) groupsOf(key client.VMID) []client.GroupID {
+	for _, v := range p.vms {
+		if v.ID == key && p.quarantines[string(key)] == "" {
+			return v.Groups
+		}
+	}
+	return nil
+}
+
+// onlyHas reports whether a VM of that name is in a group in p, and not in the other picture. If so, it returns its groups there.
+func (p picture) onlyHas(other picture, name string, group client.GroupID) ([]client.GroupID, bool) {
+	for _, v := range p.vms {
+		if there := other.groupsOf(v.ID); v.Name == name && slices.Contains(p.groupsOf(v.ID), group) && !slices.Contains(there, group) {
+			return there, true
+		}
+	}
+	return nil, false
+}
+
+// bearsOut reports whether a rule of p's allows what a line says on one port, and the other picture does not allow all of that.
+func (p picture) bearsOut(other picture, g client.Group, r client.Rule, e client.Effect, port uint16, start time.Time) bool {
+	line, rivals, differs := rule(e.Rule), []client.GroupID{g.ID}, true
+	switch {
+	case other.cutOff != p.cutOff:
+		rivals, differs = nil, other.cutOff
+	case e.VM != "":
+		rivals, differs = p.onlyHas(other, e.VM, g.ID)
+	case e.Peer != "":
+		_, differs = p.onlyHas(other, e.Peer, r.PeerGroup)
+		rivals = nil
+	}
+	if !differs || g.Name != e.Group || r.CIDR != line.CIDR || r.PeerName != string(line.PeerGroup) || !r.Expires.Equal(line.Expires) {
+		return false
+	}
+	for i := range 6 {
+		o := opening{permit{direction: line.Direction, port: port, at: start.Add(time.Duration(i%3) * time.Hour)}, r.PeerGroup}
+		if r.PeerGroup == "" {
+			o.outside = outsiders[i/3]
+		}
+		if o.allowedBy(r) && !o.at.Before(e.From) && !slices.ContainsFunc(other.groups, func(rival client.Group) bool {
+			return slices.Contains(rivals, rival.ID) && slices.ContainsFunc(rival.Rules, o.allowedBy)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// unreal returns a line with a port on which p allows no more than the other picture.
+func (p picture) unreal(other picture, lines []client.Effect, start time.Time) string {
+	for _, e := range lines {
+		ports, _, _ := ruletext.Compile(rule(e.Rule))
+		for port := ports.Lo; port <= min(ports.Hi, 3); port++ {
+			if !slices.ContainsFunc(p.groups, func(g client.Group) bool {
+				return slices.ContainsFunc(g.Rules, func(r client.Rule) bool { return p.bearsOut(other, g, r, e, port, start) })
+			}) {
+				return fmt.Sprintf("%+v", e)
+			}
+			if !ruletext.HasPorts(ports.Proto) { // such a line cannot be split
+				break
+			}
+		}
+	}
+	return ""
+}
+
 // halfShown is what a preview says that only one side of a change has.
 type halfShown struct {
 	access                         []client.Effect
@@ -219,7 +302,7 @@ type halfShown struct {
 func (p picture) unshown(other picture, shown halfShown, start time.Time) string {
 	otherPermits := other.permits(start)
 	for f := range p.permits(start) {
-		anyPeer := permit{vm: f.vm, outside: netip.MustParseAddr("198.51.100.7"), direction: f.direction, port: f.port, at: f.at}
+		anyPeer := permit{vm: f.vm, outside: outsiders[1], direction: f.direction, port: f.port, at: f.at}
 		if !otherPermits[f] && !otherPermits[anyPeer] && !slices.ContainsFunc(shown.access, func(e client.Effect) bool {
 			return p.allows(e.Group, rule(e.Rule), f) && !f.at.Before(e.From) && (e.VM == "" || e.VM == p.vm(f.vm).Name) && (e.Peer == "" || e.Peer == p.vm(f.peer).Name)
 		}) {
@@ -340,6 +423,9 @@ func TestAChangeDoesOnlyWhatItsPreviewShowed(t *testing.T) {
 					strings.Join(slices.DeleteFunc(before.restated(after), func(line string) bool { return slices.Contains(shown.Replaces, line) }), ", ")
 				if wrong != "" {
 					t.Fatalf("step %d: %s is not in %+v", step, wrong, shown)
+				}
+				if line := after.unreal(before, shown.Opens, d.start) + before.unreal(after, shown.Closes, d.start); line != "" {
+					t.Fatalf("step %d: the change does not do %s, of %+v", step, line, shown)
 				}
 				if restated := before.restated(after); len(shown.Replaces) != len(restated) {
 					t.Fatalf("step %d: %q are shown as altered, and %q are", step, shown.Replaces, restated)
