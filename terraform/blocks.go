@@ -59,6 +59,10 @@ func flowsOf(b client.Block) policy.Block {
 
 func (s *blockSet) owner() client.Role { return client.Role(fold.Text(s.By.ValueString())) }
 
+func fullName(owner client.Role, set string) string { return string(owner) + "/" + set }
+
+func (s *blockSet) fullName() string { return fullName(s.owner(), s.SetID.ValueString()) }
+
 // list is some blocks of the resource's set.
 func (s *blockSet) list(blocks []client.Block) client.BlockList {
 	return client.BlockList{Blocks: blocks, By: s.owner(), Set: client.RuleSetID(s.SetID.ValueString())}
@@ -136,21 +140,22 @@ func undescribed(blocks []client.Block) []client.Block {
 }
 
 func (s *blockSet) create(ctx context.Context, c *call) error {
-	edits, err := s.takeOver(ctx, c.connection)
-	if err != nil {
-		return err
-	}
-	creation := s.creation()
-	s.SetID = types.StringValue(string(creation.SetBlocks.Set))
-	change, standIn, err := c.commit(ctx, append(edits, creation))
-	switch {
-	case standIn != "":
-		s.ID = types.StringValue(standIn)
-	case err == nil:
-		s.ID = s.SetID
-		_, err = c.cluster.Wait(ctx, change)
-	}
-	return err
+	return c.blockHeirs.serve(ctx, c, s, func() (*client.Change, error) {
+		edits, _, err := s.takeOver(ctx, c.connection)
+		if err != nil {
+			return nil, err
+		}
+		creation := s.creation()
+		s.SetID = types.StringValue(string(creation.SetBlocks.Set))
+		change, standIn, err := c.commit(ctx, append(edits, creation))
+		switch {
+		case standIn != "":
+			s.ID = types.StringValue(standIn)
+		case err == nil:
+			s.ID = s.SetID
+		}
+		return change, err
+	})
 }
 
 // read takes an import's id as SET, or as operator/SET.
@@ -185,30 +190,34 @@ func (s *blockSet) read(ctx context.Context, c *call) error {
 }
 
 func (s *blockSet) update(ctx context.Context, c *call, was *blockSet) error {
-	for {
-		wanted := s.listed()
-		edits, err := s.takeOver(ctx, c.connection) // A replacement's destroy may have been made, and got no answer.
-		if err != nil {
-			return err
+	return c.blockHeirs.serve(ctx, c, s, func() (*client.Change, error) {
+		for {
+			wanted := s.listed()
+			edits, taken, err := s.takeOver(ctx, c.connection)
+			if err != nil {
+				return nil, err
+			}
+			if len(taken) > 0 {
+				edits = append(edits, client.Edit{AddBlocks: &client.AddBlocks{BlockList: s.list(taken)}})
+			}
+			amending, lifted := s.amend(wanted, was)
+			heirs, err := c.blockHeirs.waitingFor(c.blockHeirs.planOfUpdate(was), lifted, s.interim().list(nil))
+			if err != nil {
+				return nil, err
+			}
+			// The cluster refuses to add a block whose end has just passed.
+			change, err := handOver(ctx, c, append(edits, amending...), heirs)
+			if client.CodeOf(err) != client.CodeInvalid || c.readClock(ctx) != nil || len(s.listed()) == len(wanted) {
+				return change, err
+			}
 		}
-		if edits != nil && len(wanted) > 0 {
-			edits = append(edits, client.Edit{AddBlocks: &client.AddBlocks{BlockList: s.list(wanted.except(nil))}})
-		}
-		edits = append(edits, s.amend(wanted, was)...)
-		if edits == nil {
-			return c.awaitEnforced(ctx)
-		}
-		// The cluster refuses to add a block whose end has just passed.
-		if err := c.change(ctx, edits...); client.CodeOf(err) != client.CodeInvalid || c.readClock(ctx) != nil || len(s.listed()) == len(wanted) {
-			return err
-		}
-	}
+	})
 }
 
 // amend returns the edits that do what the plan showed, and no more. It shortens a block only if the plan showed that.
-func (s *blockSet) amend(wanted blocksByFlows, was *blockSet) []client.Edit {
+func (s *blockSet) amend(wanted blocksByFlows, was *blockSet) (_ []client.Edit, lifted []client.Block) {
 	shown := was.listed()
-	lifted := shown.except(wanted)
+	lifted = shown.except(wanted)
 	if s.owner() != was.owner() {
 		lifted, shown = shown.except(nil), nil
 	}
@@ -227,34 +236,43 @@ func (s *blockSet) amend(wanted blocksByFlows, was *blockSet) []client.Edit {
 			edits = append(edits, client.Edit{AddBlocks: &add})
 		}
 	}
-	return edits
+	return edits, lifted
 }
 
 func (s *blockSet) delete(ctx context.Context, c *call) error {
-	edits := s.lifting(s.listed().except(nil))
+	return c.blockHeirs.inTurn(ctx, c, func() (*client.Change, error) { return s.lift(ctx, c) })
+}
+
+func (s *blockSet) lift(ctx context.Context, c *call) (*client.Change, error) {
+	lifted := s.listed().except(nil)
+	edits := s.lifting(lifted)
 	if s.isUnanswered() {
 		if _, err := c.spend(ctx, s.ID.ValueString(), defaultGroup); err != nil {
-			return err
+			return nil, err
 		}
-		interim, err := s.takeOver(ctx, c.connection)
+		interim, _, err := s.takeOver(ctx, c.connection)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		edits = append(edits, interim...)
 	}
 	left, err := s.unlisted(ctx, c.connection)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if left != nil {
 		c.warn("A set still has blocks", "The plan did not show that set %s blocks %s, so that stays. To lift it, run: palisade block replace --set %[1]s --by %[3]s --empty",
 			s.SetID.ValueString(), some(left), s.owner())
 	}
-	switch {
-	case c.successor != nil:
-		return handOver(ctx, c, edits)
-	case edits == nil:
-		return errMissing
+	next := &client.BlockList{}
+	if c.successor != nil {
+		if next, err = successorIn(c.successor); err != nil {
+			return nil, err
+		}
 	}
-	return c.change(ctx, edits...)
+	heirs, err := c.blockHeirs.waitingFor(c.plannedBy, lifted, *next)
+	if err != nil {
+		return nil, err
+	}
+	return handOver(ctx, c, edits, append(heirs, *next))
 }

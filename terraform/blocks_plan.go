@@ -16,7 +16,7 @@ type blockClaims struct{ runFolder }
 
 // add refuses a second resource for one set. An import writes nothing, so the destroy of either would lift the blocks of both.
 func (c blockClaims) add(s *blockSet) error {
-	set := c.file(string(s.owner()) + "/" + s.SetID.ValueString())
+	set := c.file(s.fullName())
 	if err := c.write(set+s.ImportID.ValueString(), nil); err != nil {
 		return err
 	}
@@ -47,6 +47,9 @@ func (s *blockSet) plan(ctx context.Context, p *planning, was *blockSet) error {
 	// As the cluster does, this lets a list shrink that is over the quota already.
 	if n := len(s.listed()); s.owner() == client.RoleTenant && n > max(*p.quota.Blocks, len(cmp.Or(was, &blockSet{}).listed())) {
 		return fmt.Errorf("the list has %d blocks, and the quota is %d; remove some, or ask the operator for more", n, *p.quota.Blocks)
+	}
+	if err := p.blockHeirs.expect(p.plan, s, was); err != nil {
+		return err
 	}
 	if p.replaces != "" { // The old set must not be lifted for one that is then refused.
 		emptying := client.Edit{SetBlocks: &client.BlockList{By: s.owner(), Set: client.RuleSetID(p.replaces)}}

@@ -13,6 +13,7 @@ import (
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // Terraform replaces a set by a destroy and then a create, which may be refused or never come. So that destroy swaps the old blocks for the new
@@ -34,36 +35,53 @@ func (s *blockSet) noteForPredecessor(context.Context, *planning) ([]byte, error
 	return json.Marshal(client.Edit{SetBlocks: new(s.interim().list(undescribed(s.listed().except(nil))))})
 }
 
-// handOver is the destroy that begins a replacement.
-func handOver(ctx context.Context, c *call, lifting []client.Edit) error {
+// successorIn reads the note for the destroy that begins a replacement.
+func successorIn(note []byte) (*client.BlockList, error) {
 	var next client.Edit
-	if err := json.Unmarshal(c.successor, &next); err != nil {
-		return err
+	if err := json.Unmarshal(note, &next); err != nil || next.SetBlocks != nil {
+		return next.SetBlocks, err
 	}
-	if next.SetBlocks == nil {
-		return errors.New("the blocks are left as they are, since the plan did not know all of their replacement, which might be refused: " +
-			"give the resource create_before_destroy = true in its lifecycle, or first apply what it depends on, with -target")
-	}
-	change, err := c.submit(ctx, append(lifting, next)...)
-	if _, mayBeMade := errors.AsType[unansweredError](err); err != nil && !mayBeMade {
-		return fmt.Errorf("%w\n\nThe blocks are left as they are, since their replacement could not be made", err)
-	}
-	c.warn("Blocks are in force before their resource is made", "If this apply does not make the new palisade_blocks, its blocks stay. "+
-		"Then apply again, or lift them with: palisade block replace --set %s --by %s --empty", next.SetBlocks.Set, next.SetBlocks.By)
-	if err == nil {
-		_, err = c.cluster.Wait(ctx, change)
-	}
-	return err
+	return nil, errors.New("the blocks are left as they are, since the plan did not know all of their replacement, which might be refused: " +
+		"give the resource create_before_destroy = true in its lifecycle, or first apply what it depends on, with -target")
 }
 
-// takeOver returns the edits that empty the interim set, if there is one.
-func (s *blockSet) takeOver(ctx context.Context, c *connection) ([]client.Edit, error) {
+// handOver commits the edits, if there are any, and fills the interim sets in the same change.
+func handOver(ctx context.Context, c *call, edits []client.Edit, interims []client.BlockList) (*client.Change, error) {
+	var commands []string
+	for _, list := range interims {
+		if list.Blocks = slices.DeleteFunc(list.Blocks, func(b client.Block) bool { return isOver(b.Term) }); len(list.Blocks) > 0 {
+			edits = append(edits, client.Edit{AddBlocks: &client.AddBlocks{BlockList: list}})
+			commands = append(commands, fmt.Sprintf("palisade block replace --set %s --by %s --empty", list.Set, list.By))
+		}
+	}
+	if edits == nil {
+		return nil, nil
+	}
+	change, err := c.submit(ctx, edits...)
+	if commands == nil {
+		return change, err
+	}
+	if _, mayBeMade := errors.AsType[unansweredError](err); err != nil && !mayBeMade {
+		return nil, fmt.Errorf("%w\n\nThe blocks are left as they are, since those that take their place could not be made", err)
+	}
+	c.warn("Blocks are in force before their resource has them", "If this apply does not make or update that palisade_blocks, they stay. "+
+		"Then apply again, or lift them with: %s", strings.Join(commands, "; "))
+	return change, err
+}
+
+// takeOver returns the edits that empty the interim set, if there is one, and the listed blocks that they take from it.
+func (s *blockSet) takeOver(ctx context.Context, c *connection) ([]client.Edit, []client.Block, error) {
 	interim := s.interim()
 	held, err := interim.held(ctx, c)
 	if len(held) == 0 {
-		return nil, err
+		return nil, nil, err
 	}
-	return []client.Edit{{SetBlocks: new(interim.list(held.except(s.listed())))}}, nil
+	taken := s.listed()
+	maps.DeleteFunc(taken, func(flows policy.Block, _ client.Block) bool {
+		_, isHeld := held[flows]
+		return !isHeld
+	})
+	return []client.Edit{{SetBlocks: new(interim.list(held.except(taken)))}}, taken.except(nil), nil
 }
 
 // blockReplacements has a file for each set that the plan in hand replaces. Sets that fit the quota one by one may not fit together.
@@ -72,7 +90,7 @@ type blockReplacements struct{ runFolder }
 type blockReplacement struct{ Lifting, Creation client.Edit }
 
 func (r blockReplacements) fileOf(nextOwner client.Role, oldSet string) string {
-	return r.file(string(nextOwner) + "/" + oldSet)
+	return r.file(fullName(nextOwner, oldSet))
 }
 
 // forget takes back a replacement that will not happen.
@@ -82,11 +100,7 @@ func (r blockReplacements) forget(nextOwner client.Role, oldSet string) error {
 
 // checkTogether makes a dry run of one replacement with all that have been planned so far.
 func (r blockReplacements) checkTogether(ctx context.Context, c *connection, oldSet string, one blockReplacement) error {
-	note, err := json.Marshal(one)
-	if err != nil {
-		return err
-	}
-	if err := r.write(r.fileOf(one.Creation.SetBlocks.By, oldSet), note); err != nil {
+	if err := r.writeNote(r.fileOf(one.Creation.SetBlocks.By, oldSet), one); err != nil {
 		return err
 	}
 	all, err := notesIn[blockReplacement](r.runFolder)

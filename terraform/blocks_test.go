@@ -239,9 +239,8 @@ func TestBlocksThatWereHandedOverUnsavedAreTakenBack(t *testing.T) {
 	w := newWorkspace(t)
 	config := blocksOf("192.0.2.1")
 	w.apply(config)
-	const stop = "\nresource \"terraform_data\" \"stop\" {\n provisioner \"local-exec\" { command = \"exit 1\" }\n}"
 	w.unsaved(func() {
-		w.fails("apply -replace=palisade_blocks.b", strings.Replace(config, "blocks =", "depends_on = [terraform_data.stop]\n blocks =", 1)+stop)
+		w.fails("apply -replace=palisade_blocks.b", neverApplied(config))
 	})
 	w.blocks("192.0.2.1/32")
 	w.apply(config, "1 changed")

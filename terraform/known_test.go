@@ -9,20 +9,29 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
-func TestKnownRenamedBlocksAreLiftedAndThenRefused(t *testing.T) {
+func TestKnownRenamedBlocksAreLiftedForAListThatIsKnownLate(t *testing.T) {
 	w := newWorkspace(t)
 	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
 	w.apply(blocksOf("192.0.2.1"))
 	w.block(client.RoleTenant, "192.0.2.9")
-	w.fails("apply", strings.Replace(blocksOf("192.0.2.1", "192.0.2.2"), `"b"`, `"renamed"`, 1))
-	known.Issue(t, len(must(client.All(w.Blocks(t.Context(), client.BlockFilter{})))) < 2)
+	w.fails("apply", late("192.0.2.2")+strings.Replace(blocksOf("192.0.2.1", "${terraform_data.late.output}"), `"b"`, `"renamed"`, 1))
+	known.Issue(t, !w.isBlocked("192.0.2.1/32"))
 }
 
-func TestKnownAReplacedVMStaysBesideAVMThatHasNeverRun(t *testing.T) {
+func TestKnownBlocksStayForAResourceThatWasNeverMade(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(blocksOf("192.0.2.1"))
+	w.fails("apply -replace=palisade_blocks.b", neverApplied(blocksOf("192.0.2.2")))
+	w.apply(blocksOf("192.0.2.3"))
+	known.Issue(t, w.isBlocked("192.0.2.2/32"))
+}
+
+func TestKnownASavedPlanLeavesAReplacedVMBesideOneThatHasNeverRun(t *testing.T) {
 	w, old := withGuest(t, new(atomic.Bool))
-	must(w.Change(t.Context(), []client.Edit{{CreateVM: &client.VMSpec{Name: "spare"}}, {StopVM: "spare"}}))
-	w.tofu("taint", "palisade_vm.a")
-	w.apply(vmCalled("a", "b", createFirst))
+	w.addSpare()
+	w.write(vmCalled("a", "b", createFirst))
+	w.tofu("plan", "-out=saved")
+	w.tofu("apply", "saved")
 	_, err := w.VM(t.Context(), old)
 	known.Issue(t, err == nil)
 }

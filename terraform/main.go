@@ -4,6 +4,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log"
@@ -81,6 +82,8 @@ type connection struct {
 	sets                setsSeen
 	deletedSets         deletedSets
 	outgoingRules       outgoingRules
+	plan                planID
+	blockHeirs          blockHeirs
 	blockClaims         blockClaims
 	blockReplacements   blockReplacements
 	limitsGiven         limitsGiven
@@ -119,7 +122,9 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
 		blockClaims: blockClaims{runFolderOf(identity, "blocks")}, limitsGiven: limitsGiven{runFolder: runFolderOf(identity, "limits")},
 		blockReplacements: blockReplacements{runFolderOf(identity, "block replacement")}, outgoingRules: outgoingRules{runFolderOf(identity, "outgoing rules")},
-		replacements: replacements{runFolderOf(identity, "replacement")}, retirements: retirements{runFolderOf(identity, "retirement")},
+		plan: planID(rand.Text()), blockHeirs: blockHeirs{plans: runFolderOf(identity, "block plans")},
+		deposed:      deposedOf(identity, token),
+		replacements: replacements{runFolderOf(identity, "replacement")}, retirements: retirements{vmMarks{runFolderOf(identity, "retirement")}},
 	}
 	return made, made.readClock(ctx)
 }

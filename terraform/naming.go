@@ -37,6 +37,14 @@ func runFolderOf(tenant, kind string) runFolder {
 	return runFolder{filepath.Join(os.TempDir(), namesPrefix+digest(thisRun()+"\n"+tenant+"\n"+kind))}
 }
 
+// planID names what one process of the provider has planned. A run may make several plans, as a destroy does, and apply another run's.
+type planID string
+
+// folder is found by whoever applies the plan on the same machine.
+func (p planID) folder() runFolder {
+	return runFolder{filepath.Join(os.TempDir(), namesPrefix+digest(string(p)))}
+}
+
 // thisRun names the Terraform process that started the provider. Its time of birth, where /proc tells it, sets it apart from others that had its id.
 func thisRun() string {
 	const startTime = 19 // among the fields that follow the program's name
@@ -59,6 +67,14 @@ func (r runFolder) write(file string, data []byte) error {
 		return err
 	}
 	return os.WriteFile(file, data, 0o600)
+}
+
+func (r runFolder) writeNote(file string, note any) error {
+	data, err := json.Marshal(note)
+	if err != nil {
+		return err
+	}
+	return r.write(file, data)
 }
 
 func (r runFolder) filesWithPrefix(prefix string) (files []string, _ error) {
@@ -112,6 +128,19 @@ func (n newNames) has(ref string) bool {
 	_, err := os.Stat(n.file(ref))
 	return !errors.Is(err, fs.ErrNotExist)
 }
+
+// vmMarks has an empty file for each of some VMs.
+type vmMarks struct{ runFolder }
+
+func (m vmMarks) add(v client.VMID) error { return m.write(m.file(string(v)), nil) }
+
+func (m vmMarks) has(v client.VMID) bool {
+	_, err := os.Stat(m.file(string(v)))
+	return err == nil
+}
+
+// take says yes to only one caller.
+func (m vmMarks) take(v client.VMID) bool { return os.Remove(m.file(string(v))) == nil }
 
 func sweepNames() {
 	folders, _ := filepath.Glob(filepath.Join(os.TempDir(), namesPrefix+"*"))

@@ -54,6 +54,8 @@ type call struct {
 	diagnostics *diag.Diagnostics
 	// successor is set for the destroy that begins a replacement. It is the note that the plan of the create left.
 	successor []byte
+	// plannedBy is set for a destroy.
+	plannedBy planID
 }
 
 func (c *call) warn(summary, format string, args ...any) {
@@ -78,6 +80,9 @@ const replacesKey = "replaces"
 
 // successorKey holds a note in the private state of a create's plan. If a destroy is to come before that create, Terraform passes it the same state.
 const successorKey = "successor"
+
+// planKey holds a planID in the private state that reaches a destroy.
+const planKey = "plan"
 
 // succeeding is a model whose destroy needs to know of the create that will follow it.
 type succeeding interface {
@@ -128,6 +133,9 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 		// A destroy that failed has left its note in the state.
 		out.Diagnostics = append(in.State.Get(ctx, was), out.Private.SetKey(ctx, successorKey, nil)...)
 	}
+	if was == nil || in.Plan.Raw.IsNull() {
+		out.Diagnostics.Append(out.Private.SetKey(ctx, planKey, []byte(strconv.Quote(string(r.plan))))...)
+	}
 	if in.Plan.Raw.IsNull() {
 		if m, ok := any(was).(deletePlanner); ok && was != nil {
 			report(&out.Diagnostics, "Cannot plan palisade_"+r.name, m.planDelete(&call{connection: r.connection, diagnostics: &out.Diagnostics}))
@@ -146,9 +154,7 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 	if was != nil {
 		out.Diagnostics.Append(out.Private.SetKey(ctx, replacesKey, []byte(strconv.Quote(P(was).shared().ID.ValueString())))...)
 	} else {
-		quoted, diagnostics := in.Private.GetKey(ctx, replacesKey)
-		out.Diagnostics.Append(diagnostics...)
-		p.replaces, _ = strconv.Unquote(string(quoted)) // it is absent for a plain create
+		p.replaces = privateText(ctx, in.Private, replacesKey, &out.Diagnostics)
 	}
 	report(&out.Diagnostics, "Cannot plan palisade_"+r.name, P(&m).plan(ctx, p, was))
 	if next, ok := any(&m).(succeeding); ok && was == nil {
@@ -219,7 +225,8 @@ func (r *managed[M, P]) Delete(ctx context.Context, in resource.DeleteRequest, o
 	}
 	successor, diagnostics := in.Private.GetKey(ctx, successorKey)
 	out.Diagnostics.Append(diagnostics...)
-	err := P(&m).delete(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics, successor: successor})
+	plan := planID(privateText(ctx, in.Private, planKey, &out.Diagnostics))
+	err := P(&m).delete(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics, successor: successor, plannedBy: plan})
 	if isMissing(err) {
 		err = r.awaitEnforced(ctx)
 	}
@@ -230,6 +237,14 @@ func (r *managed[M, P]) Delete(ctx context.Context, in resource.DeleteRequest, o
 type privateState interface {
 	GetKey(ctx context.Context, key string) ([]byte, diag.Diagnostics)
 	SetKey(ctx context.Context, key string, value []byte) diag.Diagnostics
+}
+
+// privateText is empty for a key that is absent.
+func privateText(ctx context.Context, private privateState, key string, diagnostics *diag.Diagnostics) string {
+	quoted, problems := private.GetKey(ctx, key)
+	diagnostics.Append(problems...)
+	value, _ := strconv.Unquote(string(quoted))
+	return value
 }
 
 // load refuses a resource of another tenant or cluster. There it would seem deleted, or its id would be some other object's.

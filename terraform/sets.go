@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -37,11 +36,7 @@ func (s *setsSeen) leftEarlier(ctx context.Context, c *connection, set client.Ru
 type outgoingRules struct{ runFolder }
 
 func (o outgoingRules) note(g *client.Group, lines []string) error {
-	note, err := json.Marshal(lines)
-	if err != nil {
-		return err
-	}
-	return o.write(o.file(string(g.ID)), note)
+	return o.writeNote(o.file(string(g.ID)), lines)
 }
 
 func (o outgoingRules) of(g *client.Group) []string {

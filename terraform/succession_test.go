@@ -26,6 +26,9 @@ func late(value string) string {
 	return fmt.Sprintf("resource \"terraform_data\" \"late\" { input = %q }\n", value)
 }
 
+// stop is a resource whose create fails.
+const stop = "\nresource \"terraform_data\" \"stop\" {\n provisioner \"local-exec\" { command = \"exit 1\" }\n}"
+
 const lateKey = "ssh_keys = [terraform_data.late.output]"
 
 func (w *workspace) vm(ref client.VMID) *client.VM {
@@ -139,7 +142,6 @@ func TestReplacedVMsGiveUpTheirNamesAndGroups(t *testing.T) {
 	w.tofu("taint", "palisade_vm.a")
 	w.tofu("taint", "palisade_vm.b")
 	const held = "depends_on = [terraform_data.stop]"
-	stop := "\nresource \"terraform_data\" \"stop\" {\n provisioner \"local-exec\" { command = \"exit 1\" }\n}"
 	w.fails("apply", vmCalled("a", "x", held)+vmCalled("b", "y", held)+vmWith("c", "")+stop, "palisade_group.g: Destruction complete")
 	const last = "depends_on = [palisade_vm.c, palisade_vm.d]"
 	next := vmCalled("a", "x", last) + vmCalled("b", "y", last) + vmCalled("c", "a", "") + vmCalled("d", "b", "")
@@ -305,27 +307,53 @@ func TestADeposedVMKeepsItsDiskUnlessItsSuccessorHasRun(t *testing.T) {
 	}
 }
 
+// addSpare makes a VM that has never run.
+func (w *workspace) addSpare() {
+	must(w.Change(w.t.Context(), []client.Edit{{CreateVM: &client.VMSpec{Name: "spare"}}, {StopVM: "spare"}}))
+}
+
+func TestATaintedVMGoesBesideAVMThatItsApplyDidNotMake(t *testing.T) {
+	w, _ := withGuest(t, new(atomic.Bool))
+	w.addSpare()
+	w.tofu("taint", "palisade_vm.a")
+	w.apply(vmCalled("a", "b", createFirst))
+	w.hasVMs("b", "spare")
+}
+
+func TestAVMThatAnEarlierApplyDeposedKeepsItsDiskUnlessItsSuccessorHasRun(t *testing.T) {
+	w, old := withGuest(t, new(atomic.Bool))
+	w.tofu("taint", "palisade_vm.a")
+	config := vmCalled("a", "b", "stopped = true"+createFirst)
+	w.fails("apply", config+strings.Replace(stop, "provisioner", "depends_on = [palisade_vm.a]\n provisioner", 1))
+	w.apply(config, "deposed object", `may be "b"`)
+	w.isRetired(old)
+}
+
+func TestAnAliasDeletesTheOldVMOnceItHasEndedTheDoubt(t *testing.T) {
+	const providers = "provider \"palisade\" {}\nprovider \"palisade\" { alias = \"other\" }"
+	w, old := withGuest(t, new(atomic.Bool))
+	w.write(providers + vmWith("a", "") + vmWith("spare", "provider = palisade.other\n stopped = true"))
+	w.tofu("apply", "-target=palisade_vm.spare")
+	w.write(providers + vmCalled("a", "b", createFirst))
+	w.tofu("plan", "-out=saved")
+	w.deleteOnlyAfterAListing()
+	w.says(w.tofu("apply", "saved"), "palisade vm delete "+string(old))
+	w.hasVMs("b")
+}
+
 func TestASavedReplacementSucceedsBesideAVMThatHasNeverRun(t *testing.T) {
 	w, old := withGuest(t, new(atomic.Bool))
-	must(w.Change(t.Context(), []client.Edit{{CreateVM: &client.VMSpec{Name: "spare"}}, {StopVM: "spare"}}))
+	w.addSpare()
 	w.write(vmCalled("a", "b", createFirst))
 	w.tofu("plan", "-out=saved")
 	w.tofu("apply", "saved")
 	w.isRetired(old)
 }
 
-func TestOneApplyClearsUpAfterFailedSuccessors(t *testing.T) {
-	var failing atomic.Bool
-	w, _ := withGuest(t, &failing)
-	w.tofu("taint", "palisade_vm.a")
-	failing.Store(true)
-	for _, name := range []string{"b", "c"} {
-		w.fails("apply", vmCalled("a", name, "stopped = true"+createFirst), "cannot be fetched")
-	}
-	failing.Store(false)
-	// The failed ones go only once the old VM's destroy has seen them.
-	listed, markListed := context.WithTimeout(t.Context(), time.Minute)
-	defer markListed()
+// deleteOnlyAfterAListing lets no VM go before a deposed one's destroy has seen it.
+func (w *workspace) deleteOnlyAfterAListing() {
+	listed, markListed := context.WithTimeout(w.t.Context(), time.Minute)
+	w.t.Cleanup(markListed)
 	w.reroute(func(next http.RoundTripper) http.RoundTripper {
 		return roundTripper(func(r *http.Request) (*http.Response, error) {
 			if isWrite(r) {
@@ -340,6 +368,18 @@ func TestOneApplyClearsUpAfterFailedSuccessors(t *testing.T) {
 			return next.RoundTrip(r)
 		})
 	})
+}
+
+func TestOneApplyClearsUpAfterFailedSuccessors(t *testing.T) {
+	var failing atomic.Bool
+	w, _ := withGuest(t, &failing)
+	w.tofu("taint", "palisade_vm.a")
+	failing.Store(true)
+	for _, name := range []string{"b", "c"} {
+		w.fails("apply", vmCalled("a", name, "stopped = true"+createFirst), "cannot be fetched")
+	}
+	failing.Store(false)
+	w.deleteOnlyAfterAListing()
 	w.apply(vmCalled("a", "d", createFirst), "3 to destroy")
 	w.hasVMs("d")
 }
@@ -348,7 +388,7 @@ func TestAVMThatHasNeverRunHoldsUpNoUnrelatedDestroy(t *testing.T) {
 	for name, next := range map[string]string{"a plain one": "", "that of a replacement": vmCalled("a", "b", "lifecycle { create_before_destroy = true }")} {
 		t.Run(name, func(t *testing.T) {
 			w, _ := withGuest(t, new(atomic.Bool))
-			must(w.Change(t.Context(), []client.Edit{{CreateVM: &client.VMSpec{Name: "spare"}}, {StopVM: "spare"}}))
+			w.addSpare()
 			w.apply(next, "1 destroyed")
 		})
 	}

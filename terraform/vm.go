@@ -181,6 +181,9 @@ func (v *vm) createInPlaceOf(ctx context.Context, c *call, old outgoing, pins ty
 	}
 	made := change.Results[index]
 	v.ID, v.Address, v.GroupIDs = types.StringValue(string(made.VM)), types.StringValue(made.Address), setOf(groups)
+	if err := c.deposed.made.add(made.VM); err != nil {
+		return err
+	}
 	if _, err = c.cluster.Wait(ctx, change); err != nil {
 		return err
 	}
@@ -266,7 +269,7 @@ func (v *vm) read(ctx context.Context, c *call) error {
 		groups = append(groups, same...)
 	}
 	v.Groups = setOf(groups)
-	return v.forgetWrongSeed(ctx, c)
+	return cmp.Or(v.forgetWrongSeed(ctx, c), c.deposed.noteRefresh(held.ID))
 }
 
 // ignoresStop reports whether the last refresh saw a guest run that had been told to stop.

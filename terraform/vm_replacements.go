@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,11 +41,7 @@ func (r replacements) forget(old client.VMID) error {
 // Each is noted before the others are read, so the last to be planned sees them all.
 func (r replacements) checkTogether(ctx context.Context, c *connection, one replacement) error {
 	one.New.SSHKeys, one.New.UserData = nil, "" // they may be secret, and take no room
-	note, err := json.Marshal(one)
-	if err != nil {
-		return err
-	}
-	if err := r.write(r.file(string(one.Old.ID)), note); err != nil {
+	if err := r.writeNote(r.file(string(one.Old.ID)), one); err != nil {
 		return err
 	}
 	ways, creates, err := r.edits()

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -80,16 +79,9 @@ func cutMark(marked string) (standIn string, _ outgoing) {
 	return standIn, outgoing{client.VMID(old), hasDisk}
 }
 
-// retirements has an empty file for each VM that this run has retired. Only those may be deleted by its creates:
+// retirements are the VMs that this run has retired. Only those may be deleted by its creates:
 // the plan of a later run shows no destroy, and its user may have called the replacement off.
-type retirements struct{ runFolder }
-
-func (r retirements) add(old client.VMID) error { return r.write(r.file(string(old)), nil) }
-
-func (r retirements) has(old client.VMID) bool {
-	_, err := os.Stat(r.file(string(old)))
-	return err == nil
-}
+type retirements struct{ vmMarks }
 
 var errRetiredEarlier = errors.New("an earlier apply ended halfway through this VM's replacement, and this plan did not show that the old VM would be deleted")
 

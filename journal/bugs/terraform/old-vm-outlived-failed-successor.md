@@ -10,4 +10,4 @@ Found by a model tester of the change that retires deposed VMs. No release had i
 
 **Test.** `TestTheOldVMGoesThoughItsFailedSuccessorWasBeingDeleted`.
 
-**Cost.** It takes one more listing. The list of retired VMs is still one for each alias of the provider, so `terraform-leaves-retired-vm` stays open.
+**Cost.** It takes one more listing. [Other ways](old-vm-stayed-for-unrelated-one.md) to leave a retired VM remained.

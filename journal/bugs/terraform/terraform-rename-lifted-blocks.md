@@ -8,8 +8,14 @@ Found by reading the provider while its checks of quotas were mended.
 
 **What was tried, and undone.** A plan was refused if it destroyed a set that alone had some block, and gave that block or an unknown list to another. A model tester got past that in four ways: with a wider network, with an alias of the provider, and by splitting a tainted or a replaced set. It also refused what 0.4.0 applies. Beside a list that uses `timestamp()`, no set could be removed, even by `tofu destroy`, and nor could the first element of a `count`.
 
-**Why the destroy cannot keep the blocks.** It may be planned before the other resource's create, and applied from a saved plan in which that create is never reached. The provider then gets exactly the calls of a plain removal, which must lift the blocks and return when that is enforced.
+**A wrong guess.** It was thought that a destroy cannot know of the other resource, which may be planned later, in another run. But the destroy's private state can name the plan, and so a folder that is filled afterwards.
 
-**Outcome.** This is open. A review found that the argument rules out a fix in the destroy, but not a narrower check of the plan. The plan shows the lift as a step of its own, and each resource is promised only as one change. The manual says how to rename a resource and how to move a block. [A replacement](terraform-blocks-checked-alone.md) of one resource still lifts nothing that both of its lists have.
+**Fix.** A plan notes the blocks that it gives to each resource. A step that lifts a block which overlaps one of those also puts that resource's new blocks into its interim set, in the same change, as [a replacement](terraform-blocks-checked-alone.md) does. A lock keeps it from doing so once that resource is applied. The notes belong to one plan and not to the run, since `tofu destroy` first plans creates that never come. An update now takes over only what the interim set holds, where it used to add its whole list.
 
-**Test.** `TestKnownRenamedBlocksAreLiftedAndThenRefused` and `TestBlocksCanBeRemovedBesideAListThatNoPlanKnows`. `TestTwoResourcesCannotHaveOneSetOfBlocks` renames a resource with `moved`.
+**Rejected.** A check of the quota in the plan, which would leave the gap and every other failure. Handing over only the shared blocks: a create that was then refused would leave them in no state.
+
+**Cost.** One provider's writes of blocks are committed in turn. At a full quota, a step can be refused for blocks that a later step would have made room for. If the other resource is never applied, its interim set stays (`terraform-leaves-next-blocks`). No later run can lift that unasked, since it cannot tell it from another workspace's replacement that is under way.
+
+**Still open.** The notes do not reach a step across aliases, on another machine, in an update from a saved plan, or in a deposed object's destroy. A list that is known late has none.
+
+**Test.** `TestRenamedBlocksStayIfTheirNewListIsRefused` and `TestABlockThatPassesToAnotherResourceIsNeverLifted`. `TestADestroyHandsNoBlocksOver`, `TestNoBlocksAreHandedToAResourceThatHasThemAlready` and `TestBlocksCanBeRemovedBesideAListThatNoPlanKnows` bound the fix.
