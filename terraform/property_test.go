@@ -53,7 +53,7 @@ func (d drawer) resource(which string) string {
 
 // editByHand tries some edits. Those that name what is not there are refused.
 func (d drawer) editByHand(w *workspace) {
-	for range 4 {
+	for range 16 {
 		group, vm := client.GroupID(d.of("g1", "g2", "h1", "h2")), client.VMID(d.of("a1", "a2", "b1", "b2"))
 		stored := w.stored()
 		blocks := client.BlockList{
