@@ -186,7 +186,7 @@ func (s *blockSet) read(ctx context.Context, c *call) error {
 		return errMissing
 	}
 	s.Blocks = shown.withExpired()
-	return nil
+	return c.blockHeirs.see(c.plan, s) // This is all that a plan sees of a tainted set.
 }
 
 func (s *blockSet) update(ctx context.Context, c *call, was *blockSet) error {
@@ -201,7 +201,7 @@ func (s *blockSet) update(ctx context.Context, c *call, was *blockSet) error {
 				edits = append(edits, client.Edit{AddBlocks: &client.AddBlocks{BlockList: s.list(taken)}})
 			}
 			amending, lifted := s.amend(wanted, was)
-			heirs, err := c.blockHeirs.waitingFor(c.blockHeirs.planOfUpdate(was), lifted, s.interim().list(nil))
+			heirs, err := c.blockHeirs.waitingFor(c.blockHeirs.planOf(was), lifted, s.interim().list(nil))
 			if err != nil {
 				return nil, err
 			}
@@ -270,7 +270,7 @@ func (s *blockSet) lift(ctx context.Context, c *call) (*client.Change, error) {
 			return nil, err
 		}
 	}
-	heirs, err := c.blockHeirs.waitingFor(c.plannedBy, lifted, *next)
+	heirs, err := c.blockHeirs.waitingFor(cmp.Or(c.blockHeirs.planOf(s), c.plannedBy), lifted, *next)
 	if err != nil {
 		return nil, err
 	}

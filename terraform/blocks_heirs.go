@@ -15,9 +15,9 @@ import (
 // So if the giver comes first, the change that lifts its blocks also puts the heir's new ones into the heir's interim set.
 
 type blockHeirs struct {
-	// plans has, for each set, the id of the last plan that this run made of its update.
+	// plans has, for each set, the id of the last plan of this run that came to it.
 	plans runFolder
-	// shownBy has the plan before that. An apply plans each update again, and passes it nothing of the plan that the user saw.
+	// shownBy has the plan before that. An apply plans each update and each deposed object again, and passes them nothing of the plan that the user saw.
 	shownBy sync.Map
 
 	// mu is held from a step's first look at an interim set until its change is committed.
@@ -26,17 +26,8 @@ type blockHeirs struct {
 	served []string
 }
 
-// expect notes the blocks that a plan gives to a resource.
-func (h *blockHeirs) expect(plan planID, s, was *blockSet) error {
-	var had blocksByFlows
-	if was != nil {
-		had = was.listed()
-		earlier, _ := noteIn[planID](h.plans.file(was.fullName()))
-		h.shownBy.Store(was.fullName(), earlier)
-		if err := h.plans.writeNote(h.plans.file(was.fullName()), plan); err != nil {
-			return err
-		}
-	}
+// noteGains notes the blocks that a plan gives to the resource.
+func (s *blockSet) noteGains(plan planID, had blocksByFlows) error {
 	if !s.isKnown() {
 		return nil
 	}
@@ -47,9 +38,19 @@ func (h *blockHeirs) expect(plan planID, s, was *blockSet) error {
 	return plan.folder().write(plan.folder().file(string(note)), note)
 }
 
-func (h *blockHeirs) planOfUpdate(was *blockSet) planID {
-	shown, _ := h.shownBy.LoadOrStore(was.fullName(), planID(""))
-	return shown.(planID)
+// see notes that a plan has come to a set.
+func (h *blockHeirs) see(plan planID, s *blockSet) error {
+	file := h.plans.file(s.fullName())
+	earlier, _ := noteIn[planID](file)
+	h.shownBy.LoadOrStore(s.fullName(), earlier)
+	return h.plans.writeNote(file, plan)
+}
+
+// planOf is empty unless the apply has planned a set's step again, and the same run has made the first plan.
+func (h *blockHeirs) planOf(s *blockSet) planID {
+	shown, _ := h.shownBy.Load(s.fullName())
+	plan, _ := shown.(planID)
+	return plan
 }
 
 // waitingFor returns the new blocks of each heir that has yet to be applied, and is to deny some of what the lifted blocks deny.

@@ -30,11 +30,12 @@ func TestABlockThatPassesToAnotherResourceIsNeverLifted(t *testing.T) {
 		heirWas, giver, heir, flags string
 		saved                       bool
 	}{
-		"a rename":              {heir: heirOf(passed)},
-		"a saved, wider one":    {heir: heirOf("192.0.2.0/25"), saved: true},
-		"a merger":              {heirWas: heirOf(other), heir: heirOf(other, passed), saved: true},
-		"two updates":           {heirWas: heirOf(other), giver: blocksOf(kept), heir: heirOf(other, passed)},
-		"a replacement's split": {giver: blocksOf(kept), heir: heirOf(passed), flags: " -replace=palisade_blocks.b", saved: true},
+		"a rename":               {heir: heirOf(passed)},
+		"a saved, wider one":     {heir: heirOf("192.0.2.0/25"), saved: true},
+		"a merger":               {heirWas: heirOf(other), heir: heirOf(other, passed), saved: true},
+		"two updates":            {heirWas: heirOf(other), giver: blocksOf(kept), heir: heirOf(other, passed)},
+		"one that creates first": {giver: strings.Replace(blocksOf(kept), "blocks =", createFirst+"\n blocks =", 1), heir: heirOf(passed), flags: " -replace=palisade_blocks.b"},
+		"a replacement's split":  {giver: blocksOf(kept), heir: heirOf(passed), flags: " -replace=palisade_blocks.b", saved: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t)
@@ -44,11 +45,11 @@ func TestABlockThatPassesToAnotherResourceIsNeverLifted(t *testing.T) {
 					t.Error("the block is lifted")
 				}
 			})
-			halfway, command := c.giver+neverApplied(c.heir), "apply"
+			halfway, command := c.giver+neverApplied(c.heir), "apply"+c.flags
 			if c.saved {
 				w.write(halfway)
 				w.tofu(strings.Fields("plan -out=saved" + c.flags)...)
-				command += " saved"
+				command = "apply saved"
 			}
 			w.fails(command, halfway, "exit status 1")
 			w.apply(c.giver + c.heir)

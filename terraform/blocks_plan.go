@@ -28,13 +28,15 @@ func (c blockClaims) add(s *blockSet) error {
 	return err
 }
 
-func (s *blockSet) planDelete(c *call) error { return c.blockClaims.add(s) }
+func (s *blockSet) planDelete(c *call) error {
+	return cmp.Or(c.blockClaims.add(s), c.blockHeirs.see(c.plan, s))
+}
 
 func (s *blockSet) plan(ctx context.Context, p *planning, was *blockSet) error {
 	s.ImportID = types.StringNull()
 	if was != nil {
 		s.ImportID = was.ImportID
-		if err := cmp.Or(p.blockClaims.add(was), p.blockReplacements.forget(s.owner(), was.SetID.ValueString())); err != nil {
+		if err := cmp.Or(p.blockClaims.add(was), p.blockHeirs.see(p.plan, was), p.blockReplacements.forget(s.owner(), was.SetID.ValueString())); err != nil {
 			return err
 		}
 	}
@@ -48,7 +50,7 @@ func (s *blockSet) plan(ctx context.Context, p *planning, was *blockSet) error {
 	if n := len(s.listed()); s.owner() == client.RoleTenant && n > max(*p.quota.Blocks, len(cmp.Or(was, &blockSet{}).listed())) {
 		return fmt.Errorf("the list has %d blocks, and the quota is %d; remove some, or ask the operator for more", n, *p.quota.Blocks)
 	}
-	if err := p.blockHeirs.expect(p.plan, s, was); err != nil {
+	if err := s.noteGains(p.plan, cmp.Or(was, &blockSet{}).listed()); err != nil {
 		return err
 	}
 	if p.replaces != "" { // The old set must not be lifted for one that is then refused.

@@ -16,6 +16,6 @@ Found by reading the provider while its checks of quotas were mended.
 
 **Cost.** One provider's writes of blocks are committed in turn. At a full quota, a step can be refused for blocks that a later step would have made room for. If the other resource is never applied, its interim set stays (`terraform-leaves-next-blocks`). No later run can lift that unasked, since it cannot tell it from another workspace's replacement that is under way.
 
-**Still open.** The notes do not reach a step across aliases, on another machine, in an update from a saved plan, or in a deposed object's destroy. A list that is known late has none.
+**Still open.** The notes do not reach a step across aliases, on another machine, or in a saved plan's update or destroy of a deposed object. A list that is known late has none.
 
 **Test.** `TestRenamedBlocksStayIfTheirNewListIsRefused` and `TestABlockThatPassesToAnotherResourceIsNeverLifted`. `TestADestroyHandsNoBlocksOver`, `TestNoBlocksAreHandedToAResourceThatHasThemAlready` and `TestBlocksCanBeRemovedBesideAListThatNoPlanKnows` bound the fix.
