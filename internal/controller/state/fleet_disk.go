@@ -60,6 +60,8 @@ type Disk struct {
 	AwaitsCensus bool `cbor:"38,keyasint,omitempty"`
 	// Succeeds, unless zero, is the Doubted disk whose VM went on with this kept one.
 	Succeeds id.Disk `cbor:"39,keyasint,omitempty"`
+	// MissingHeir, unless zero, is a disk with which a Doubted one's VM may have gone on, as its host has noted, and which no host has reported.
+	MissingHeir id.Disk `cbor:"42,keyasint,omitempty"`
 	// Force is its vm.DiskSpec's.
 	Force bool `cbor:"40,keyasint,omitempty"`
 	// Snapshot, unless zero, is the one that it is made of, or was.
@@ -173,7 +175,7 @@ func (w *write) dropDisk(d *Disk) {
 func (d *Disk) retired(discarded bool) *Disk {
 	retired := *d
 	retired.State, retired.Discarded, retired.Source, retired.Refusal = vm.DiskDeleting, discarded, nil, ""
-	retired.Replaced, retired.Doubted, retired.AwaitsCensus = false, false, false
+	retired.Replaced, retired.Doubted, retired.AwaitsCensus, retired.MissingHeir = false, false, false, 0
 	return &retired
 }
 
@@ -277,7 +279,7 @@ func (s *State) Assignment(target id.Host) (a vm.Assignment) {
 		a.Disks = append(a.Disks, vm.DiskSpec{
 			ID: d.ID, Tenant: d.Tenant, VM: d.VM, State: d.State, Generation: d.Generation, SizeMiB: uint32(d.SizeMiB),
 			Inherited: d.Inherited, Unmeasured: d.State == vm.DiskNew && s.imageOf(d).DiskMiB == 0, Refusal: d.Refusal, Source: d.Source,
-			AwaitsCensus: d.AwaitsCensus, Force: d.Force,
+			AwaitsCensus: d.AwaitsCensus, Force: d.Force, Heir: s.heirOf(d), HeirMissing: d.lacksHeir(),
 		})
 		spec := &a.Disks[len(a.Disks)-1]
 		if later := s.successorsOf(d); later != nil {

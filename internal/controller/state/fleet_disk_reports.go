@@ -53,6 +53,9 @@ func (s *State) diskAfter(d *Disk, status vm.DiskStatus) *Disk {
 		if d.Handover != 0 && status.Verdict.On == d.Handover {
 			now.Verdict = status.Verdict
 		}
+		if s.isMissingHeir(d, status.Heir) {
+			now.MissingHeir = status.Heir
+		}
 		if d.InUse() {
 			now.State = vm.DiskReady
 		}
@@ -116,6 +119,7 @@ func (w *write) keepStray(on id.Host, status vm.DiskStatus) {
 	found := Disk{ID: status.ID, Host: on, Tenant: status.Tenant, VM: status.VM, State: vm.DiskKept, Created: w.at, Stray: true, Succeeds: w.predecessorOf(status)}
 	if kept := w.diskAfter(&found, status); kept != nil {
 		w.putDisk(kept)
+		w.traceHeir(kept)
 		w.record(id.Fleet, fmt.Sprintf("keep disk %s of %s, which host %s has found and no VM has", found.ID, found.VM, w.hosts.Get(on).Name))
 	}
 }

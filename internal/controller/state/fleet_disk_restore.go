@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -9,12 +11,14 @@ import (
 // A backup names a disk that its VM may have left since. That disk's own host need not know: it may have died before it heard of the switch.
 // But the host of the later disk does. So a restore takes a census: each host reports the disks that the backup lacks, and no disk of the
 // backup boots or is copied until all have, or are declared off. One whose VM has run on such a stray stays off while that is kept.
+// The later disk's host may not be there to ask. So a host also notes the heir of each disk that it copies or is told to keep,
+// and a disk whose heir the census does not find stays off too.
 
 // restoreDisks lets VMs keep the disks that they boot from. Each may have run since the backup, so none is made blank.
 // A staged one may have come into use since, so it is neither filled nor deleted, and its host reports it as a stray.
 func (w *write) restoreDisks(h *host) {
 	seeks := w.holds(revision.RestoresSeekLaterDisks)
-	if seeks && (h.Kind == vm.Guests || h.disks.Len() > 0) {
+	if seeks && (h.Kind == vm.Guests || h.Kind == 0 && w.disks.Len() > 0) { // A host that had yet to start may have taken guests since.
 		h.Store.Census = w.version
 	}
 	for _, d := range h.disks.Values() {
@@ -72,11 +76,44 @@ func (s *State) censusTrouble(v *VM) string {
 }
 
 // predecessorOf returns the disk of the backup that a stray has taken over from, or zero.
+// A copy that has not run itself still holds the writes of its original, which may be gone.
 func (s *State) predecessorOf(stray vm.DiskStatus) id.Disk {
-	if v := s.FindVM(stray.VM); stray.MayHaveRun && v != nil && v.Tenant == stray.Tenant && v.Disk != 0 && s.Disk(v.Disk).Doubted {
+	later := stray.MayHaveRun || stray.CopyOf != 0 && s.Disk(stray.CopyOf) == nil
+	if v := s.FindVM(stray.VM); later && v != nil && v.Tenant == stray.Tenant && v.Disk != 0 && s.Disk(v.Disk).Doubted {
 		return v.Disk
 	}
 	return 0
+}
+
+// heirOf is vm.DiskSpec's Heir.
+func (s *State) heirOf(d *Disk) id.Disk {
+	if d.InUse() {
+		return cmp.Or(d.MissingHeir, s.copies.Get(d.ID))
+	}
+	if v := s.FindVM(d.VM); d.State == vm.DiskKept && !d.Stray && v != nil {
+		return v.Disk
+	}
+	return 0
+}
+
+// isMissingHeir judges the heir that a disk's host reports. One that has a record speaks for itself, and so does any later disk.
+func (s *State) isMissingHeir(d *Disk, heir id.Disk) bool {
+	return heir != 0 && d.Doubted && s.hosts.Get(d.Host).Store.Census != 0 && s.Disk(heir) == nil && s.successorsOf(d) == nil
+}
+
+// lacksHeir reports whether the census has ended without finding the disk's heir.
+func (d *Disk) lacksHeir() bool { return d.MissingHeir != 0 && !d.AwaitsCensus }
+
+// traceHeir follows the report of a stray.
+func (w *write) traceHeir(stray *Disk) {
+	v := w.FindVM(stray.VM)
+	if v == nil || v.Disk == 0 {
+		return
+	}
+	if traced := *w.Disk(v.Disk); traced.MissingHeir == stray.ID || stray.Succeeds == traced.ID {
+		traced.MissingHeir = 0
+		w.putDisk(&traced)
+	}
 }
 
 // successorsOf returns the kept disks that have taken over from one of the backup's. Their order says nothing of their age.
@@ -105,7 +142,7 @@ func (w *write) trustDisk(d *Disk) {
 		return
 	}
 	trusted := *d
-	trusted.Doubted, trusted.AwaitsCensus = false, false
+	trusted.Doubted, trusted.AwaitsCensus, trusted.MissingHeir = false, false, 0
 	w.putDisk(&trusted)
 	for _, kept := range w.KeptOf(d.Tenant, d.VM) {
 		plain := *kept

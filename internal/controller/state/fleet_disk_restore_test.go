@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -30,8 +29,8 @@ func folderOf(d *Disk, generation vm.Generation) vm.Folder {
 	return vm.Folder{Disk: d.ID, Tenant: d.Tenant, VM: d.VM, Attached: generation > 1, Generation: generation, SizeMiB: imageMiB}
 }
 
-// restoredMove restores a backup from before a cold move. The source never heard that it was to delete the old disk.
-func restoredMove(t *testing.T) (f *fixture, old, later *Disk) {
+// forgottenMove restores a backup from before a cold move. The source never heard that it was to delete the old disk.
+func forgottenMove(t *testing.T) (f *fixture, old, later *Disk) {
 	f, _, to := moveFixture(t)
 	old, backup := f.disk("db"), reload(t, f.State)
 	f.change(moveTo("db", to))
@@ -41,6 +40,12 @@ func restoredMove(t *testing.T) (f *fixture, old, later *Disk) {
 	later, f.State = f.disk("db"), backup
 	f.restore()
 	f.rejoin()
+	return f, old, later
+}
+
+// restoredMove goes on from there with a source that could not note its disk's heir.
+func restoredMove(t *testing.T) (f *fixture, old, later *Disk) {
+	f, old, later = forgottenMove(t)
 	equal(t, "it boots before the other host has spoken", f.survey(old.Host, folderOf(old, 3)), false)
 	return f, old, later
 }
@@ -95,10 +100,57 @@ func TestARestoreNamesNoneOfSeveralLaterDisksAsTheLatest(t *testing.T) {
 	equal(t, "its problem names the other", strings.Contains(f.disk("db").Problem(), other.ID.String()), true)
 }
 
-func TestKnownARestoreMissesALaterDiskThatWasNeverAttached(t *testing.T) {
-	f, old, later := restoredMove(t)
-	f.survey(later.Host, folderOf(later, 1))
-	known.Issue(t, f.survey(old.Host, folderOf(old, 3)))
+func TestARestoreFindsALaterDiskThatWasNeverAttached(t *testing.T) {
+	for _, ofTheBackups := range []bool{true, false} {
+		f, old, later := restoredMove(t)
+		copied := folderOf(later, 1)
+		if copied.CopyOf = 99; ofTheBackups {
+			copied.CopyOf = old.ID
+		}
+		f.survey(later.Host, copied)
+		equal(t, "the backup's disk boots", f.survey(old.Host, folderOf(old, 3)), ofTheBackups)
+	}
+}
+
+func TestARestoredDiskStaysOffWhileItsHeirIsMissing(t *testing.T) {
+	for name, settle := range map[string]func(f *fixture, old, later *Disk){
+		"the heir never ran": func(f *fixture, _, later *Disk) { f.survey(later.Host, folderOf(later, 1)) },
+		"the disk that the heir was moved to is deleted": func(f *fixture, _, later *Disk) {
+			f.survey(later.Host, folderOf(&Disk{ID: 99, Tenant: later.Tenant, VM: later.VM}, 2))
+			f.must(Command{DeleteDisk: &DeleteDisk{Disk: 99}})
+		},
+		"the store is accepted": func(f *fixture, old, _ *Disk) {
+			f.must(Command{UpdateHost: &UpdateHost{Host: old.Host, AcceptStore: true}})
+		},
+	} {
+		for _, sourceFirst := range []bool{true, false} {
+			f, old, later := forgottenMove(t)
+			source := folderOf(old, 3)
+			source.Heir = later.ID
+			if sourceFirst {
+				f.survey(old.Host, source)
+				equal(t, "its problem during the census", f.disk("db").Problem(), "")
+			}
+			f.must(Command{DeclareHostOff: &HostCommand{Host: later.Host}})
+			f.State = reload(t, f.State)
+			equal(t, "it boots", f.survey(old.Host, source), false)
+			equal(t, "its problem names the heir", strings.Contains(f.disk("db").Problem(), later.ID.String()), true)
+			f.rejoin()
+			settle(f, old, later)
+			equal(t, "it boots once "+name, f.survey(old.Host, source), true)
+		}
+	}
+}
+
+func TestACensusAsksAHostThatTheBackupHasNeverHeard(t *testing.T) {
+	f := guestFixture(t)
+	f.runGuest("db")
+	old, unheard := f.disk("db"), f.enrol(Size{8, 8192})
+	f.restore()
+	f.rejoin()
+	equal(t, "it boots", f.survey(old.Host, folderOf(old, 3)), false)
+	f.must(Command{Note: &HostNote{Host: unheard, Kind: vm.Namespaces}})
+	equal(t, "it boots once that host has said that it runs no guests", f.survey(old.Host, folderOf(old, 3)), true)
 }
 
 func TestARestoreRemembersKeptDisksButNotTheirForce(t *testing.T) {

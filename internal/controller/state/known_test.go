@@ -40,13 +40,6 @@ func TestKnownAStateThat040AlteredBeforeAGapInItsHistoryOpens(t *testing.T) {
 	known.Issue(t, doubts == "" && len(upgraded.Group(o.tenant, named("default")).Rules) > told)
 }
 
-// The backup is from before a cold move, whose source never heard to delete the old disk.
-func TestKnownARestoreBootsAnOldDiskIfTheLaterOnesHostIsDeclaredOff(t *testing.T) {
-	f, old, later := restoredMove(t)
-	f.must(Command{DeclareHostOff: &HostCommand{Host: later.Host}})
-	known.Issue(t, f.survey(old.Host, folderOf(old, 3)))
-}
-
 func TestKnownMaintenanceMissesAGuestOnADiscardedDisk(t *testing.T) {
 	f, from, _ := moveFixture(t)
 	old := f.disk("db").ID

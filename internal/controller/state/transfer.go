@@ -298,6 +298,8 @@ func (w *write) obstacle(v *VM, staged *Disk) string {
 		return "the kept disk is gone"
 	case original != nil && w.successorsOf(original) != nil:
 		return "its guest has since run on another disk, which a restore of the cluster has forgotten"
+	case original != nil && original.lacksHeir():
+		return "its guest may since have run on another disk, which no host has reported after a restore of the cluster"
 	}
 	return ""
 }

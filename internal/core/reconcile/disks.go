@@ -70,7 +70,7 @@ func (d *decision) decideDisks() {
 			d.do(Action{Task: Delete, Disk: folder.Disk})
 		case d.want.Disk(folder.Disk) == nil && !folder.Blank:
 			stray := d.status(&vm.DiskSpec{ID: folder.Disk, State: vm.DiskKept}, &folder)
-			stray.Stray, stray.Tenant, stray.VM = true, folder.Tenant, folder.VM
+			stray.Stray, stray.Tenant, stray.VM, stray.CopyOf = true, folder.Tenant, folder.VM, folder.CopyOf
 			stray.MayHaveRun = folder.Generation != 1 || folder.Attached || folder.InRun
 			d.Disks = append(d.Disks, stray)
 		}
@@ -96,11 +96,28 @@ func (d *decision) decideDisk(disk *vm.DiskSpec) {
 	default:
 		d.Disks = append(d.Disks, d.status(disk, folder))
 		d.answerRecall(disk)
+		d.followHeir(disk)
 		spec := d.want.Spec(disk.VM)
 		if !empty && !folder.Attached && spec != nil && spec.Disk == disk.ID && d.isInPlace(spec) {
 			d.do(Action{Task: Attach, VM: spec.ID, Disk: disk.ID})
 		}
 	}
+}
+
+// followHeir notes that a VM has left a disk which is kept, and forgets a copy with which the log says that it has not gone on.
+func (d *decision) followHeir(disk *vm.DiskSpec) {
+	switch folder := d.sound(disk); {
+	case folder == nil || folder.Heir == disk.Heir || d.owesHeir(folder):
+	case disk.State == vm.DiskKept && folder.Heir == 0:
+		d.do(Action{Task: NoteHeir, Disk: disk.ID, For: disk.Heir})
+	case disk.State == vm.DiskReady && folder.Heir != 0:
+		d.do(Action{Task: NoteHeir, Disk: disk.ID})
+	}
+}
+
+// owesHeir reports whether a restored log may have yet to hear of a folder's Heir.
+func (d *decision) owesHeir(folder *vm.Folder) bool {
+	return folder != nil && folder.Heir != 0 && d.want.Store.Census != 0
 }
 
 // movesIn reports whether a disk is filled for a VM that is still on another host. That must not be stopped for it while its place here is taken.
@@ -140,9 +157,12 @@ func (d *decision) withDiskFault(spec *vm.Spec, phase vm.Phase, reason string) (
 	return phase, reason
 }
 
-// status is condition, and also says whether a guest runs on a kept disk.
+// status is condition, and also says whether a guest runs on a kept disk, and what a census must know.
 func (d *decision) status(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	status := condition(disk, folder)
+	if d.owesHeir(folder) {
+		status.Heir = folder.Heir
+	}
 	if disk.State == vm.DiskKept && folder != nil && folder.Attached && d.listed[folder.VM].Phase == vm.Running {
 		status.Signs |= vm.Occupied
 	}
@@ -165,6 +185,9 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 		status.Reason = fmt.Sprintf("it is an old copy, of generation %d, and generation %d has been in use", folder.Generation, disk.Generation)
 	case disk.Successors > 1:
 		status.Reason = fmt.Sprintf("its guest has since run on %d disks, which a restore of the cluster has forgotten; an operator can export those kept disks to find the latest, and import that", disk.Successors)
+	case disk.HeirMissing:
+		status.Reason = fmt.Sprintf("its guest may since have run on disk %s, which a restore of the cluster has forgotten and no host has reported; "+
+			"an operator can bring back the host that has it or, if it is gone for good, accept the store of this VM's host", disk.Heir)
 	case folder.Superseded(disk):
 		status.Reason = fmt.Sprintf("its guest has since run on disk %s, which a restore of the cluster has forgotten; an operator can import that kept disk", cmp.Or(disk.Successor, folder.Verdict.On))
 	default:

@@ -50,6 +50,8 @@ const (
 	Grow
 	// Delete removes a disk that is not attached.
 	Delete
+	// NoteHeir gives a disk's folder another Heir, or none.
+	NoteHeir
 
 	// MakeRescue puts a rescue disk in the folder of a VM's own disk.
 	MakeRescue
@@ -78,8 +80,8 @@ const (
 
 func (t Task) String() string {
 	return [...]string{
-		"", "start", "stop", "cut power", "destroy", "set aside", "reserve", "make", "fill", "attach", "grow", "delete", "make rescue", "drop rescue", "adopt", "raise",
-		"hand over", "keep", "receive", "resume", "capture", "sweep",
+		"", "start", "stop", "cut power", "destroy", "set aside", "reserve", "make", "fill", "attach", "grow", "delete", "note heir",
+		"make rescue", "drop rescue", "adopt", "raise", "hand over", "keep", "receive", "resume", "capture", "sweep",
 	}[t]
 }
 
@@ -91,7 +93,7 @@ type Action struct {
 	// Serial and Boot are those of the spec that it is a step towards, if any.
 	Serial uint64
 	Boot   uint32
-	// For is the staged disk of a HandOver or a Keep, or the disk that a Capture reads.
+	// For is the staged disk of a HandOver or a Keep, the Heir of a NoteHeir, or the disk that a Capture reads.
 	For      id.Disk
 	Snapshot vm.SnapshotJob
 }

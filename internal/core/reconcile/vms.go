@@ -128,7 +128,7 @@ func (d *decision) towardsStart(spec *vm.Spec) (_ Task, obstacle string) {
 	case disk.State == vm.DiskClaimed && folder != nil && folder.Blank:
 		return Make, ""
 	}
-	if obstacle := whyUnfit(disk, folder); obstacle != "" || !folder.Attached || folder.VM != spec.ID || disk.AwaitsCensus {
+	if obstacle := whyUnfit(disk, folder); obstacle != "" || !folder.Attached || folder.VM != spec.ID || disk.AwaitsCensus || d.owesHeir(folder) {
 		return 0, obstacle
 	}
 	return towardsBoot(spec, folder)

@@ -61,6 +61,10 @@ type DiskSpec struct {
 	Successor    id.Disk `cbor:"23,keyasint,omitempty"`
 	// Successors counts such disks. Nothing says which of several is the latest.
 	Successors int `cbor:"25,keyasint,omitempty"`
+	// Heir is a disk with which its VM may go on, or has. The host notes that with this disk, before it lets such a copy become whole.
+	Heir id.Disk `cbor:"26,keyasint,omitempty"`
+	// HeirMissing keeps it from booting, since a restored log has heard of its Heir only from that note.
+	HeirMissing bool `cbor:"27,keyasint,omitempty"`
 	// Force has the power cut of a guest that runs on a DiskKept.
 	Force bool `cbor:"24,keyasint,omitempty"`
 	// Snapshot is set while the disk is still to be made of one. It takes the place of its VM's image, or of its Source's content.
@@ -122,7 +126,13 @@ type DiskStatus struct {
 	VM     id.VM     `cbor:"9,keyasint,omitempty"`
 	// MayHaveRun says that a stray may hold writes of its own, and not only what it was filled with.
 	MayHaveRun bool `cbor:"13,keyasint,omitempty"`
+	// CopyOf is that of a stray's Folder. Heir is that of any other disk's, and is given only in a census.
+	CopyOf id.Disk `cbor:"15,keyasint,omitempty"`
+	Heir   id.Disk `cbor:"16,keyasint,omitempty"`
 }
+
+// PrecedesCensus reports whether the log must have this word before its host's census is complete.
+func (s DiskStatus) PrecedesCensus() bool { return s.Stray || s.Heir != 0 }
 
 // InheritedDisk is the id of a disk from before release 0.4.0, which the log and the host each work out.
 // The serial alone would not do, since VMs that release 0.3.0 created together share one.

@@ -21,7 +21,7 @@ func (f *Folder) GivenUp() bool { return f.Verdict.Left && f.Verdict.On != f.Dis
 
 // Superseded reports whether the log wants a disk to boot that its guest has left, as a log that is restored or rolled back may.
 func (f *Folder) Superseded(spec *DiskSpec) bool {
-	return spec.Successor != 0 || f.GivenUp() && spec.State == DiskReady && spec.Departure == Departure{}
+	return spec.Successor != 0 || spec.HeirMissing || f.GivenUp() && spec.State == DiskReady && spec.Departure == Departure{}
 }
 
 // Departure is what the log tells the source of a live move about its disk. At most one field is set.

@@ -110,6 +110,9 @@ type Folder struct {
 	Shared           ImageKey // see DiskStatus
 	// Verdict is on the last handover from this disk or, as the source told it, on the one to this disk.
 	Verdict Verdict
+	// Heir, unless zero, is a disk with which its VM may have gone on. CopyOf, unless zero, is the disk from which it was filled.
+	// They tell a restored log what it has forgotten.
+	Heir, CopyOf id.Disk
 	// Rescue is zero unless the folder also holds a rescue disk.
 	Rescue RescueDisk
 	// Damage is why its files cannot boot.

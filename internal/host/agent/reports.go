@@ -165,10 +165,10 @@ func (c *Core) reportAgain(now time.Time, atOnce bool) {
 	}
 }
 
-// weighCensus holds the census back while the state may lack one of the host's strays.
+// weighCensus holds the census back while the state may lack one of the host's strays or heirs.
 func (r *reports) weighCensus() {
 	r.store.Census = r.census
-	if r.census != 0 && slices.ContainsFunc(r.unconfirmed, func(s *report) bool { return s.disk.Stray }) {
+	if r.census != 0 && slices.ContainsFunc(r.unconfirmed, func(s *report) bool { return s.disk.PrecedesCensus() }) {
 		r.store.Census = 0
 	}
 }

@@ -35,6 +35,9 @@ func (s *Store) Stage(spec vm.DiskSpec) (*Disk, error) {
 		Dir: filepath.Join(s.dir, pendingDir, spec.ID.String()), manifest: manifest{Blank: true}, listed: true,
 		Folder: vm.Folder{Disk: spec.ID, Tenant: spec.Tenant, VM: spec.VM, Blank: true},
 	}
+	if from := spec.Source; from != nil && from.Disk != 0 {
+		d.manifest.CopyOf = from.Disk.String()
+	}
 	err := os.MkdirAll(d.Dir, 0o700)
 	if err == nil {
 		err = d.save()

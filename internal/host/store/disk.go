@@ -33,6 +33,8 @@ type manifest struct {
 	Disk   string `json:"disk"`
 	Tenant string `json:"tenant,omitempty"`
 	VM     string `json:"vm,omitempty"`
+	// CopyOf is the disk from which it is filled, if any.
+	CopyOf string `json:"copy_of,omitempty"`
 	// Blank is set until the folder first has a layer. No other folder is ever given one.
 	Blank bool `json:"blank,omitempty"`
 	// Standalone says that the layer is the whole disk.
@@ -149,6 +151,7 @@ func readFolder(dir string, of id.VM, attached bool) (*Disk, error) {
 	}
 	if d.listed {
 		d.Tenant, _ = id.ParseTenant(d.manifest.Tenant)
+		d.CopyOf, _ = id.ParseDisk(d.manifest.CopyOf)
 	} else if found, err := d.inferManifest(); !found {
 		return nil, err
 	}
@@ -161,6 +164,10 @@ func readFolder(dir string, of id.VM, attached bool) (*Disk, error) {
 		d.Damage = unreadable(manifestFile, d.unread)
 	}
 	d.Verdict, err = readVerdict(d.Dir)
+	if err != nil {
+		return nil, err
+	}
+	d.Heir, err = readHeir(d.Dir)
 	if err != nil {
 		return nil, err
 	}

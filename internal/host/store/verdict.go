@@ -29,11 +29,17 @@ func IsGivenUp(dir string) (bool, error) {
 	return err == nil && m.Disk != verdict.On.String(), err
 }
 
-func readVerdict(dir string) (verdict vm.Verdict, _ error) {
-	text, err := os.Readlink(filepath.Join(dir, verdictLink))
+// readLink is empty if there is no such link.
+func readLink(dir, name string) (string, error) {
+	text, err := os.Readlink(filepath.Join(dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return verdict, nil
+		return "", nil
 	}
+	return text, err
+}
+
+func readVerdict(dir string) (verdict vm.Verdict, _ error) {
+	text, err := readLink(dir, verdictLink)
 	text, verdict.Left = strings.CutPrefix(text, leftPrefix)
 	verdict.On, _ = id.ParseDisk(strings.TrimPrefix(text, stayedPrefix))
 	return verdict, err

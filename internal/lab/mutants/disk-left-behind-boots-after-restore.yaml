@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/reconcile/vms.go
     old: |
-      folder.VM != spec.ID || disk.AwaitsCensus {
+      folder.VM != spec.ID || disk.AwaitsCensus || d.owesHeir(folder) {
     new: |
-      folder.VM != spec.ID {
+      folder.VM != spec.ID || d.owesHeir(folder) {

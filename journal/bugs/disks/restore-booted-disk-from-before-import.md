@@ -12,6 +12,6 @@ Found by a model tester of disks, before the release.
 
 **Cost.** One synced write when such a disk is set aside.
 
-**What remains.** A target that is away from the move's switch until after the restore never puts its copy in that place, so the copy still passes for that of a failed move.
+**What it missed.** A target that is away from the move's switch until after the restore [never puts its copy in that place](restore-missed-unattached-disk.md).
 
-**Tests.** `TestADiskThatIsSetAsideBeforeItsFirstBootDoesNotPassForAMereCopy`, and `TestKnownARestoreMissesALaterDiskThatWasNeverAttached` for what remains.
+**Test.** `TestADiskThatIsSetAsideBeforeItsFirstBootDoesNotPassForAMereCopy`.

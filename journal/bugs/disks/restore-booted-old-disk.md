@@ -13,6 +13,6 @@ A stray that names a VM of the backup, and that may have run, then keeps that VM
 
 **Cost.** After a restore, a guest that is off waits for the last host. Running guests are untouched. A copy that was only attached counts as having run, so a VM can be held for a disk that has nothing new. The hosts' protocol has four more fields.
 
-**What remains.** A host that is declared off, or that the backup lacks, cannot be asked. If it has the later disk and the source still has the old one, the old one boots.
+**What it missed.** A host that is declared off, or that the backup lacks, [cannot be asked](restore-missed-disk-on-absent-host.md).
 
 **Tests.** `TestARestoreBootsNoDiskThatAColdMoveLeftBehind` and `TestARestoredDiskBootsOnceNoHostCanHaveALaterOne`.

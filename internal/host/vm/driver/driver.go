@@ -62,6 +62,7 @@ type Disks interface {
 
 	HandOver(ctx context.Context, disk vm.DiskSpec) error
 	Keep(disk, from id.Disk) error
+	NoteHeir(disk, heir id.Disk) error
 	Receive(ctx context.Context, disk vm.DiskSpec) error
 	Resume(ctx context.Context, vm id.VM) error
 

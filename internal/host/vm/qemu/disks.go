@@ -157,6 +157,9 @@ func (d *Driver) SetAside(ctx context.Context, vmID id.VM, disk id.Disk) error {
 // Delete implements driver.Disks.
 func (d *Driver) Delete(disk id.Disk) error { return d.store.Delete(disk) }
 
+// NoteHeir implements driver.Disks.
+func (d *Driver) NoteHeir(disk, heir id.Disk) error { return d.store.NoteHeir(disk, heir) }
+
 // Grow implements driver.Disks.
 func (d *Driver) Grow(ctx context.Context, spec vm.Spec) error {
 	g := d.guest(spec.ID)

@@ -78,6 +78,7 @@ func (l *leaving) run(ctx context.Context) error {
 	if err := l.mirrorDisk(ctx); err != nil {
 		return err
 	}
+	l.driver.transfers.NoteHeir(l.spec)
 	stopFlows := keepUp(ctx, func() {
 		if err := l.sendFlows(false); err != nil {
 			l.link.Break(err)

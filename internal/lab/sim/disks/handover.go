@@ -39,6 +39,7 @@ func (h *host) send(j *job) (done bool) {
 	case x.stage < givenUp && (x.guest.disk == nil || x.stage < synced && !x.to.takesPart(x)):
 		return true
 	case x.stage == connected:
+		h.noteHeir(x.original, j.want.Disk(j.Disk).Heir)
 		x.stage, x.guest.pausedFor = paused, x
 	case x.stage == synced:
 		h.w.saw("a guest is given up", h.name, j.VM)
@@ -116,7 +117,7 @@ func (h *host) resume(g *guest) {
 func (w *world) declareOff(h *host) {
 	h.powerOff()
 	w.fence(h)
-	maps.DeleteFunc(w.truth.successor, func(_ id.Disk, next successor) bool { return next.at == h })
+	maps.DeleteFunc(w.truth.successor, func(_ id.Disk, next successor) bool { return next.at == h && w.truth.unnoted[next.disk] })
 	for _, v := range w.vms() {
 		if v.Transfer.Step >= state.TransferMirroring && (v.Host == h.id || v.Transfer.To == h.id) {
 			w.saw("a host is declared off in a handover", h.name, v.ID)

@@ -137,7 +137,7 @@ func (h *host) report() {
 	store := h.said.Store
 	for _, s := range h.said.Disks {
 		report := state.DiskReport{Host: h.id, Status: s, Session: sent.Session}
-		if s.Stray && h.w.log.DiskReportChanges(report) {
+		if s.PrecedesCensus() && h.w.log.DiskReportChanges(report) {
 			store.Census = 0
 		}
 		disks = append(disks, report)
@@ -205,6 +205,8 @@ func (h *host) perform(i int) {
 	case reconcile.HandOver, reconcile.Receive:
 	case reconcile.Keep:
 		h.keep(f, vm.Verdict{On: j.For})
+	case reconcile.NoteHeir:
+		h.noteHeir(f, j.For)
 	case reconcile.Resume:
 		h.resume(h.guests[j.VM])
 	case reconcile.Start:
@@ -277,9 +279,18 @@ func (h *host) fill(disk *vm.DiskSpec) *reconcile.Failure {
 	case !disk.Source.Frozen:
 		f.Prepared = true
 	default:
+		from.noteHeir(original, from.want.Disk(original.Disk).Heir)
 		h.w.copyDisk(original, f)
 	}
 	return nil
+}
+
+func (h *host) noteHeir(f *folder, heir id.Disk) {
+	if h.readOnly {
+		h.w.truth.unnoted[heir] = true
+	} else {
+		f.Heir = heir
+	}
 }
 
 func (w *world) host(target id.Host) *host {
@@ -289,7 +300,7 @@ func (w *world) host(target id.Host) *host {
 func (w *world) copyDisk(original, f *folder) {
 	w.saw("a disk is copied", original.Disk, f.Disk)
 	f.Blank, f.Prepared, f.Generation, f.SizeMiB, f.BaseMiB = false, false, 1, original.SizeMiB, original.BaseMiB
-	f.owner, f.made, f.last, f.source = original.owner, original.made, original.last, original.Disk
+	f.owner, f.made, f.last, f.source, f.CopyOf = original.owner, original.made, original.last, original.Disk, original.Disk
 	w.truth.latest[f.Disk], w.truth.copies[f.Disk] = f.last, true
 }
 

@@ -38,8 +38,10 @@ type truth struct {
 	leftBehind map[id.Disk]*write
 	// wentOnAt has, for each disk whose guest was handed over, the host on which that went on, unless either host was declared off during the handover.
 	wentOnAt map[id.Disk]*host
-	// successor has, for each disk, the copy that its VM went on with, unless that one's host has been declared off since.
+	// successor has, for each disk, the copy that its VM went on with, unless that is unnoted and its host has been declared off since.
 	successor map[id.Disk]successor
+	// unnoted are the copies that were taken from a read-only store.
+	unnoted map[id.Disk]bool
 	// lastGuest is the last that has run on each disk.
 	lastGuest map[id.Disk]*guest
 	// copies are the disks that a move has filled.
@@ -53,7 +55,7 @@ type successor struct {
 }
 
 func newTruth() truth {
-	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]*write{}, map[id.Disk]*host{}, map[id.Disk]successor{}, map[id.Disk]*guest{}, map[id.Disk]bool{}, newSnapshotTruth()}
+	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]*write{}, map[id.Disk]*host{}, map[id.Disk]successor{}, map[id.Disk]bool{}, map[id.Disk]*guest{}, map[id.Disk]bool{}, newSnapshotTruth()}
 }
 
 func (w *world) fail(p Promise, format string, args ...any) {
