@@ -40,6 +40,8 @@ type Disk struct {
 	Inherited bool `cbor:"13,keyasint,omitempty"`
 	// Discarded says that its VM lives on without its data, of which it is therefore the only copy.
 	Discarded bool `cbor:"14,keyasint,omitempty"`
+	// MayBeOccupied says that its VM left it while a guest may have run on it, and that its host has yet to say whether one still does.
+	MayBeOccupied bool `cbor:"43,keyasint,omitempty"`
 	// Stray says that a host found it, and the log had no record. Tenant and VM are then only what its folder says.
 	Stray  bool       `cbor:"15,keyasint,omitempty"`
 	Source *vm.Source `cbor:"16,keyasint,omitempty"`

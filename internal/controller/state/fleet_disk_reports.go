@@ -49,6 +49,7 @@ func (s *State) diskAfter(d *Disk, status vm.DiskStatus) *Disk {
 	case status.Condition == vm.DiskPresent || status.Condition == vm.DiskUnusable:
 		now.Fault, now.Signs, now.Inherited, now.Refusal = cut(status.Reason, maxReasonLength), status.Signs, false, ""
 		now.GrowthFault = cut(status.GrowthFault, maxReasonLength)
+		now.MayBeOccupied = d.MayBeOccupied && !status.Kept
 		now.Filled = d.State == vm.DiskStaged && status.Condition == vm.DiskPresent
 		if d.Handover != 0 && status.Verdict.On == d.Handover {
 			now.Verdict = status.Verdict

@@ -182,3 +182,27 @@ func TestADrainFailsWhileAGuestMayRunOnAKeptDisk(t *testing.T) {
 	f.survey(later.Host, folderOf(later, 3))
 	drain("done")
 }
+
+func TestMaintenanceFailsWhileAGuestMayRunOnADiscardedDisk(t *testing.T) {
+	for _, seemsUp := range []bool{false, true} {
+		f, from, _ := moveFixture(t)
+		old := f.disk("db")
+		if !seemsUp {
+			f.lose(from)
+		}
+		drain := f.must(Command{DrainHost: &DrainHost{Host: from, LoseDisks: true}})
+		if seemsUp {
+			f.lose(from)
+		}
+		f.clear(f.tenant)
+		f.report(f.vm("db"), vm.Running, "")
+		f.outcomeHas(drain.Version, "done")
+		maintenance := func() id.Version { return f.must(Command{DrainHost: &DrainHost{Host: from, Maintenance: true}}).Version }
+		f.outcomeHas(maintenance(), "has yet to say")
+		f.join(from)
+		f.reportDisk(old, vm.DiskStatus{Condition: vm.DiskPresent}) // It has yet to hear of the drain.
+		f.outcomeHas(maintenance(), "has yet to say")
+		f.survey(from, folderOf(old, 3))
+		f.outcomeHas(maintenance(), "done")
+	}
+}

@@ -12,7 +12,7 @@ import (
 func (w *write) drainHost(h *host, c *DrainHost) *Error {
 	vms, arriving := w.vmsOn(h), w.handedTo(h)
 	if h.Cordoned && len(vms)+len(arriving) == 0 && (h.Maintenance || !c.Maintenance) {
-		w.awaitDrain(h)
+		w.awaitDrain(h, c.Maintenance)
 		return nil
 	}
 	copied := func(v *VM) bool { return !c.LoseDisks && w.takesDiskAlong(v) }
@@ -43,7 +43,7 @@ func (w *write) drainHost(h *host, c *DrainHost) *Error {
 	w.updateHost(h, func() { h.Cordoned, h.Maintenance = true, h.Maintenance || c.Maintenance })
 	w.followTransfersOfHost(h.ID)
 	w.result.Affected = w.commitMoves(d, "the operator drained the host")
-	w.awaitDrain(h)
+	w.awaitDrain(h, c.Maintenance)
 	for _, v := range arriving { // The cordon recalls each.
 		w.addAsk(v, ask{Version: w.version, Off: v.Stopped, Staged: v.NextDisk, Stay: true})
 	}
@@ -86,7 +86,7 @@ func (w *write) checkAllCopyable(vms []*VM, live bool) *Error {
 
 // awaitDrain makes a drain wait for all that has left the host, by whichever command: until no old copy can
 // pass traffic, and the VMs of earlier drains have started.
-func (w *write) awaitDrain(h *host) {
+func (w *write) awaitDrain(h *host, maintenance bool) {
 	if !w.holds(revision.DrainsWait) {
 		return
 	}
@@ -102,7 +102,7 @@ func (w *write) awaitDrain(h *host) {
 	for _, t := range w.result.Affected {
 		w.follow(t)
 	}
-	if failure := w.strayGuestOn(h); failure != nil && w.holds(revision.MaintenanceHolds) {
+	if failure := w.strayGuestOn(h, maintenance); failure != nil && w.holds(revision.MaintenanceHolds) {
 		w.storeOperation(operation{Version: w.version, Tenant: id.Fleet, Failure: failure})
 		w.forgetFailures(id.Fleet)
 		w.result.WaitsForVMs = true
@@ -110,12 +110,17 @@ func (w *write) awaitDrain(h *host) {
 }
 
 // strayGuestOn returns the failure of a drain whose host may run a guest that no VM has. Its disk may be the newest that there is.
-func (s *State) strayGuestOn(h *host) *Failure {
+// A silent host fails only its maintenance, since a plain drain is how its VMs are recovered.
+func (s *State) strayGuestOn(h *host, maintenance bool) *Failure {
 	if s.owesCensus(h) {
 		return &Failure{Why: fmt.Sprintf("host %s has yet to say whether it runs a guest that the restored backup lacks; drain it again once it has rejoined with its store, or is declared off", h.Name)}
 	}
 	for _, d := range h.disks.Values() {
-		if d.Signs.Has(vm.Occupied) && d.State == vm.DiskKept && !s.ledger.Host(h.ID).Off {
+		switch {
+		case d.State != vm.DiskKept || s.ledger.Host(h.ID).Off:
+		case d.MayBeOccupied && maintenance:
+			return &Failure{d.VM, fmt.Sprintf("host %s has yet to say whether a guest still runs on the kept disk %s; ask again once its agent is back, or it is declared off", h.Name, d.ID)}
+		case d.Signs.Has(vm.Occupied):
 			return &Failure{d.VM, fmt.Sprintf("host %s still runs a guest on the kept disk %s; drain it again once that has shut down, or after `palisade disk cut-power %[2]s`", h.Name, d.ID)}
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // No change here grants anything, and no host acknowledges any.
@@ -38,16 +37,4 @@ func TestKnownAStateThat040AlteredBeforeAGapInItsHistoryOpens(t *testing.T) {
 	o.save()
 	upgraded, doubts := o.upgrade(memoryTrail{after: o.ledger.Version(), through: o.ledger.Version()})
 	known.Issue(t, doubts == "" && len(upgraded.Group(o.tenant, named("default")).Rules) > told)
-}
-
-func TestKnownMaintenanceMissesAGuestOnADiscardedDisk(t *testing.T) {
-	f, from, _ := moveFixture(t)
-	old := f.disk("db").ID
-	f.lose(from)
-	f.must(Command{DrainHost: &DrainHost{Host: from, LoseDisks: true}})
-	f.clear(f.tenant)
-	f.report(f.vm("db"), vm.Running, "")
-	equal(t, "the disk on which its host last ran the guest", f.Disk(old).State, vm.DiskKept)
-	maintenance := f.must(Command{DrainHost: &DrainHost{Host: from, Maintenance: true}})
-	known.Issue(t, f.outcome(maintenance.Version) == "done")
 }

@@ -105,7 +105,8 @@ func (w *write) releaseDisks(was, now *VM) {
 	undecided := was.mayHaveLeft() && !w.hasStayed(was) // The guest may have written to the staged disk.
 	if was.Disk != now.Disk {
 		discarded := now != &noVM && now.Disk == 0
-		old := w.Disk(was.Disk)
+		old := new(*w.Disk(was.Disk))
+		old.MayBeOccupied = discarded && (was.mayRun() || !was.Stopped) && w.holds(revision.MaintenanceHolds)
 		w.retireDisk(old, discarded)
 		w.keepIfUnproved(old, w.Disk(now.Disk))
 		w.failCaptureOf(was)

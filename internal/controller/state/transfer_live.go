@@ -172,6 +172,6 @@ func (w *write) commitStep(d *draft, v *VM, what string) {
 // keepDisk spares a disk that has just been retired. It takes the record from before that, since retiring can drop a record.
 func (w *write) keepDisk(d *Disk) {
 	kept := d.retired(true)
-	kept.State = vm.DiskKept
+	kept.State, kept.MayBeOccupied = vm.DiskKept, w.holds(revision.MaintenanceHolds)
 	w.putDisk(kept)
 }

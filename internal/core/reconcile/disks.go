@@ -163,7 +163,8 @@ func (d *decision) status(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	if d.owesHeir(folder) {
 		status.Heir = folder.Heir
 	}
-	if disk.State == vm.DiskKept && folder != nil && folder.Attached && d.listed[folder.VM].Phase == vm.Running {
+	status.Kept = disk.State == vm.DiskKept
+	if status.Kept && folder != nil && folder.Attached && d.listed[folder.VM].Phase == vm.Running {
 		status.Signs |= vm.Occupied
 	}
 	return status

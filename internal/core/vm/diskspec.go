@@ -119,6 +119,8 @@ type DiskStatus struct {
 	// Verdict and Rescue are its Folder's.
 	Verdict Verdict    `cbor:"12,keyasint,omitzero"`
 	Rescue  RescueDisk `cbor:"410,keyasint,omitzero"`
+	// Kept says that the host knows the disk to be DiskKept, so that its Signs show any guest on it.
+	Kept bool `cbor:"17,keyasint,omitempty"`
 	// Stray says that the host was told of no such disk. Tenant and VM are then what its folder says, which proves
 	// nothing, since a log that is rolled back issues their ids again.
 	Stray  bool      `cbor:"7,keyasint,omitempty"`

@@ -106,11 +106,11 @@ func (w *world) checkSuccess(o *operation) {
 	}
 }
 
-// checkNotEmptied is for a guest that runs on a host. It is a known issue that one on an abandoned disk counts only once it is reported.
+// checkNotEmptied is for a guest that runs on a host. Nothing waits for one whose disk someone has asked to have deleted, unless it is reported.
 func (h *host) checkNotEmptied(g *guest) {
 	d := h.w.log.Disk(g.disk.Disk)
 	reported := d != nil && d.State == vm.DiskKept && d.Signs.Has(vm.Occupied)
-	if h.emptied && !g.life.rolledBack && (reported || !h.w.truth.abandoned[g.disk.Disk]) {
+	if h.emptied && !g.life.rolledBack && (reported || !h.w.truth.erasable[g.disk.Disk]) {
 		h.w.fail(TrueSuccess, "%s is said to be empty, and runs %s on %+v", h.name, g.name, d)
 	}
 }
