@@ -19,6 +19,9 @@ func (f *fixture) survey(h id.Host, folders ...vm.Folder) (boots bool) {
 		for _, status := range plan.Disks {
 			f.reportDisk(&Disk{ID: status.ID, Host: h}, status)
 		}
+		for _, status := range plan.VMs {
+			f.must(Command{Reports: []VMReport{{Host: h, Status: status}}})
+		}
 		f.noteStore(h, plan.Store) // as an agent does, with a census
 		boots = boots || slices.ContainsFunc(plan.Actions, func(a reconcile.Action) bool { return a.Task == reconcile.Start })
 	}
@@ -205,4 +208,12 @@ func TestMaintenanceFailsWhileAGuestMayRunOnADiscardedDisk(t *testing.T) {
 		f.survey(from, folderOf(old, 3))
 		f.outcomeHas(maintenance(), "done")
 	}
+}
+
+func TestAGuestThatAwaitsACensusIsNotBilledAndSaysWhy(t *testing.T) {
+	f, _, _ := restoredMove(t)
+	status, reason := f.Status(f.vm("db"))
+	equal(t, "its status", status, StatusStarting)
+	equal(t, "it says what it waits for", strings.Contains(reason, "has reported its disks"), true)
+	equal(t, "the CPUs that it holds", f.vm("db").holds()[HeldCPUs], 0)
 }

@@ -40,6 +40,8 @@ func (s *State) ReportChanges(r VMReport) bool {
 		return false
 	case status.Phase == phaseClaimed:
 		return v.Unclaimed
+	case status.Signs.Has(vm.AwaitsCensus):
+		return !v.LastOff
 	case s.offByCrash(v): // nothing more can become of this boot
 		return false
 	case status.Phase != vm.Ignored && status.Phase != vm.Paused && (status.Phase < vm.Running || status.Phase > vm.Crashed):
@@ -62,6 +64,11 @@ func (w *write) report(reports []VMReport) {
 			continue
 		}
 		v := *w.FindVM(r.Status.ID)
+		if r.Status.Signs.Has(vm.AwaitsCensus) { // Whatever waits for its start goes on waiting.
+			v.Heard, v.LastOff = r.Sent, true
+			w.setPhase(v, 0, "", 0)
+			continue
+		}
 		hadRun := v.HasRun
 		v.Heard, v.HasRun = r.Sent, hadRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Ignored || phase == vm.Paused || phase == phaseClaimed
 		w.noteFirstRun(h, &v, hadRun)

@@ -95,6 +95,8 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusStarting, "its network is not yet enforced on every host"
 	case v.Reported != vm.Running && s.hosts.Get(v.Host).CutOff:
 		return StatusStarting, "its host is cut off from the controllers"
+	case v.Reported != vm.Running && v.Disk != 0 && s.Disk(v.Disk).AwaitsCensus:
+		return StatusStarting, "after a restore, no guest boots until every host has reported its disks or is declared off"
 	case v.Reported != vm.Running:
 		return StatusStarting, "its host has not yet reported it running"
 	}

@@ -75,12 +75,20 @@ func (d *decision) decideVM(spec *vm.Spec) {
 		d.step(spec, Stop)
 		d.growRunning(spec, s) // It gets its turn if the guest ignores the button.
 	default:
-		task, obstacle := d.towardsStart(spec)
-		if obstacle != "" {
-			d.say(spec, vm.Failed, obstacle)
-		} else if task != 0 {
-			d.step(spec, task)
-		}
+		d.decideStart(spec)
+	}
+}
+
+func (d *decision) decideStart(spec *vm.Spec) {
+	switch task, obstacle := d.towardsStart(spec); {
+	case obstacle != "":
+		d.say(spec, vm.Failed, obstacle)
+	case task != 0:
+		d.step(spec, task)
+	case d.want.Disk(spec.Disk).AwaitsCensus:
+		waiting := statusOf(spec, vm.Stopped, "")
+		waiting.Signs = vm.AwaitsCensus
+		d.VMs = append(d.VMs, waiting)
 	}
 }
 

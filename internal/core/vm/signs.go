@@ -37,6 +37,8 @@ const (
 	WriterAway
 	// Occupied is a disk that no VM has, and on which a guest still runs.
 	Occupied
+	// AwaitsCensus is a guest that is off, and boots by itself once a restore's census allows. The log keeps only that it is off.
+	AwaitsCensus
 )
 
 // Tenants read these, so they name no host. Logs from before release 0.5.0 have only the words, so those must stay as they are.
