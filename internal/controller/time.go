@@ -39,6 +39,7 @@ func (c *controller) clockLoop(ctx context.Context) {
 		}
 		c.agreed.Keep(voters)
 		if slices.Contains(voters, uint64(c.Node.ID)) {
+			c.agreed.Follow(c.Wall(), c.Now())
 			c.broadcast(binary.BigEndian.AppendUint64([]byte{clockMark}, uint64(state.TimeOf(c.Wall()))))
 		}
 	}
