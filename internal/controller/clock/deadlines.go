@@ -17,6 +17,7 @@ type Deadlines struct {
 	// mu lets any goroutine call Outlived. One goroutine calls all else, and takes mu only to change settings.
 	mu       sync.RWMutex
 	settings []Setting
+	arrivals []arrival // within stepLag
 	hosts    hostClocks
 	// unsaved says that the next process would lack more than the time since the last Save.
 	unsaved bool

@@ -33,7 +33,7 @@ func (d *Deadlines) Outlived(token *state.Token, agreed, steady time.Time) bool 
 		t.set = settings[0].UpTo
 	}
 	// A version that came just as the clock stepped counts to the setting before the step.
-	if len(settings) > 1 && t.set > settings[0].Surely && settings[1].showed(t.from) {
+	if len(settings) > 1 && t.set > settings[0].Surely && settings[1].beganNear(t.from) {
 		settings = settings[1:]
 	}
 	first := settings[0]
@@ -45,10 +45,15 @@ func (d *Deadlines) Outlived(token *state.Token, agreed, steady time.Time) bool 
 		return !steady.Before(d.steadyEnd(t))
 	}
 	// If the clock has been set back from beyond the end, only an unbroken count can show that it was wrong then, and not now.
-	return slices.ContainsFunc(settings, func(s Setting) bool {
+	// After a break, the count goes on from the first time of day that most clocks have shown.
+	for _, s := range settings {
 		counted = counted && (s == first || !s.AfterReboot)
-		return !counted && s.Common && !s.Agreed.Before(t.to)
-	})
+		if !counted && s.Common && !s.Agreed.Before(t.to) {
+			return true
+		}
+		counted = counted || s.Common
+	}
+	return false
 }
 
 // fromLastThatShowed places a token whose release recorded no version for it. If no setting showed its making, only the latest surely follows that.
@@ -64,4 +69,9 @@ func fromLastThatShowed(settings []Setting, made time.Time) []Setting {
 // showed reports whether a leader's clock may have given this time within the setting.
 func (s Setting) showed(t time.Time) bool {
 	return s.Agreed.Sub(t) <= 2*tolerance && t.Sub(s.at(s.Ended)) <= 2*tolerance
+}
+
+// beganNear reports whether a leader may have given this time under the setting, before this controller had come to it.
+func (s Setting) beganNear(t time.Time) bool {
+	return s.Agreed.Sub(t) <= stepLag && t.Sub(s.Agreed) <= 2*tolerance
 }

@@ -62,6 +62,38 @@ func TestAClockThatIsSetBackEndsNoNewToken(t *testing.T) {
 	}
 }
 
+// The leader is a day back at once, makes a token, and is followed 3 s later.
+func TestAControllerThatFollowsAStepLateEndsNoNewToken(t *testing.T) {
+	var d Deadlines
+	d.observe(1, noon, boot)
+	for _, ran := range []time.Duration{day, day + time.Second, day + 2*time.Second} {
+		d.observe(2, noon.Add(ran), boot.Add(ran))
+	}
+	agreed, steady := noon.Add(3*time.Second), boot.Add(day+3*time.Second)
+	d.observe(2, agreed, steady)
+	for made, want := range map[id.Version]bool{1: true, 2: false} {
+		if d.Outlived(&state.Token{Made: made, Created: state.TimeOf(noon), Expires: state.TimeOf(noon.Add(time.Hour))}, agreed, steady) != want {
+			t.Errorf("that the token of version %d has ended is not %v", made, want)
+		}
+	}
+}
+
+func TestAStepBackJustAfterItsMakingLengthensNoToken(t *testing.T) {
+	var d Deadlines
+	d.observe(0, noon, boot)
+	outlived(&d, time.Second-time.Hour, time.Second)
+	if !outlived(&d, day+time.Minute-time.Hour, day+time.Minute) {
+		t.Error("the token has outlasted its day")
+	}
+}
+
+func TestABriefLeapEndsNoTokenAtAControllerThatMissedItsMaking(t *testing.T) {
+	var d Deadlines
+	if outlived(&d, time.Hour, 0) || outlived(&d, 2*day, time.Minute) || outlived(&d, time.Hour+2*time.Minute, 2*time.Minute) {
+		t.Error("the token has ended")
+	}
+}
+
 func TestOneControllersWrongStartEndsNoToken(t *testing.T) {
 	var d Deadlines
 	d.observe(1, noon.Add(2*day), boot) // before it has heard its peers

@@ -31,7 +31,17 @@ type Lasted struct {
 	UpTo   id.Version `json:"up_to"`
 }
 
-const mostSettings = 64
+const (
+	mostSettings = 64
+	// stepLag is how long after the leader another controller may follow a step.
+	stepLag = settle + 2*tolerance
+)
+
+// arrival is when versions after one were first seen.
+type arrival struct {
+	after id.Version
+	at    time.Time
+}
 
 // at is the time of day by this setting.
 func (s Setting) at(steady time.Time) time.Time { return s.Agreed.Add(steady.Sub(s.Began)) }
@@ -89,6 +99,10 @@ func (d *Deadlines) observe(version id.Version, agreed, steady time.Time) {
 		last := &d.settings[n-1]
 		version = max(version, last.UpTo) // A new process may still be replaying its log.
 		keptPace := !rebooted && agreed.Sub(last.at(steady)).Abs() <= tolerance
+		d.arrivals = slices.DeleteFunc(d.arrivals, func(a arrival) bool { return steady.Sub(a.at) > stepLag })
+		if version > last.UpTo {
+			d.arrivals = append(d.arrivals, arrival{last.UpTo, steady})
+		}
 		// The earlier process may have seen other settings, which it did not live to save.
 		if keptPace || !resumed {
 			last.Ended, last.UpTo = steady, version
@@ -96,6 +110,9 @@ func (d *Deadlines) observe(version id.Version, agreed, steady time.Time) {
 		if keptPace {
 			last.Surely = version
 			return
+		}
+		if len(d.arrivals) > 0 {
+			last.Surely = min(last.Surely, d.arrivals[0].after)
 		}
 	}
 	if len(d.settings) == mostSettings {
