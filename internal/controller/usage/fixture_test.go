@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +42,8 @@ func must[T any](v T, err error) T {
 // world has real keepers and a real tally. It plays the log, the network and one host's filter.
 type world struct {
 	t testing.TB
+	// fast is how far the controllers' clocks are ahead.
+	fast atomic.Int64
 
 	mu            sync.Mutex
 	rand          *rand.Rand
@@ -232,7 +235,7 @@ func (l link) read(context.Context) (st *state.State, err error) {
 func (w *world) start(n int) {
 	l := link{w, n}
 	k := NewKeeper(Open(w.nodes[n].dir, quiet), Config{
-		Time: time.Now, Sighting: w.sight, Read: l.read, CallHost: l.callHost, Client: &http.Client{Transport: l}, Secret: "secret",
+		Time: func() time.Time { return time.Now().Add(time.Duration(w.fast.Load())) }, Sighting: w.sight, Read: l.read, CallHost: l.callHost, Client: &http.Client{Transport: l}, Secret: "secret",
 		Peers: func() ([]Peer, int) {
 			return []Peer{{fmt.Sprint((n + 1) % 3), true}, {fmt.Sprint((n + 2) % 3), true}}, 1
 		},
