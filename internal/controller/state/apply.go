@@ -254,6 +254,7 @@ func (w *write) restore(r *Restore) *Error {
 	w.softenSweeps()
 	w.endAllSessions()
 	w.restAll()
+	w.doubtFloating()
 	for _, h := range w.hostNames.Values() {
 		w.followLease(w.editHost(h))
 		w.restoreVMs(w.editHost(h))

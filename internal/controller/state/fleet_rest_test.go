@@ -137,7 +137,7 @@ func TestAfterARestoreEveryFreeAddressMayHaveBeenInUse(t *testing.T) {
 	f.change(createVMs("private", 2))
 	f.refused(f.edits(createVM("public")), CodePoolDry, "4 resting")
 	f.change(Edit{Release: &taken[1]})
-	equal(t, "what its own tenant takes back", f.must(f.takeAs(f.tenant)).Floating[0], taken[1])
+	f.refused(f.takeAs(f.tenant), CodePoolDry, "restore")
 	f.wait(DefaultFloatingRest)
 	f.must(f.takeAs(other))
 	f.change(createVM("public"))

@@ -52,7 +52,6 @@ func (w *write) suspendAll(c *Suspend) {
 		}
 	}
 	w.followResolvers(resolvers, nil)
-	w.doubtFloating()
 	for _, t := range byKey(&w.tokens) {
 		if t.Hash != c.Spared {
 			w.markToken(t, func(t *Token) { t.Suspended = true })

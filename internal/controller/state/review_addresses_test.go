@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -36,16 +37,39 @@ func TestARestoreClosesFloatingPoolsAndResolvers(t *testing.T) {
 	equal(t, "a resolver that is named again is open", slices.Contains(f.told().Outside.Resolvers, resolver), true)
 }
 
-// restoredWithFloating has restored a backup in which web has one address, and its tenant a spare one.
-func restoredWithFloating(t *testing.T) (f *fixture, attached, spare policy.Addr) {
+// withFloating has a VM web with one address, whose tenant has a spare one.
+func withFloating(t *testing.T) (f *fixture, attached, spare policy.Addr) {
 	f = newFixture(t, 2, "10.0.0.0/24")
 	f.must(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.6/31"), Floating: true}})
 	f.clear(id.Fleet)
 	taken := f.change(createVM("web"), createVM("db"), Edit{Take: &Take{VM: &VMRef{Name: "web"}}}, Edit{Take: &Take{}}).Floating
 	f.clear(f.tenant)
+	return f, taken[0], taken[1]
+}
+
+// restoredWithFloating has restored a backup of withFloating, and reviewed it.
+func restoredWithFloating(t *testing.T) (f *fixture, attached, spare policy.Addr) {
+	f, attached, spare = withFloating(t)
 	f.restoreClosed()
 	f.must(Command{Resume: &Resume{Tenants: []id.Tenant{f.tenant}, Hosts: f.hostIDs}})
-	return f, taken[0], taken[1]
+	return f, attached, spare
+}
+
+func TestARestoreWithNoReviewAlsoLetsFloatingAddressesRest(t *testing.T) {
+	f, a, spare := withFloating(t)
+	f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
+	f.rejoin()
+	equal(t, "web's address during the rest", f.vm("web").Floating, 0)
+	f.refused(f.edits(Edit{Attach: &Attach{Addr: spare, VM: VMRef{Name: "db"}}}), CodeConflict, "resting")
+	f.restFor(DefaultFloatingRest)
+	equal(t, "web's address after it", f.vm("web").Floating, a)
+}
+
+func TestARestoreDetachesNoFloatingAddressForARestOfZero(t *testing.T) {
+	f, a, _ := restoredWithFloating(t)
+	f.must(Command{SetNetwork: &SetNetwork{FloatingRest: new(time.Duration)}})
+	f.rejoin()
+	equal(t, "web's address", f.vm("web").Floating, a)
 }
 
 func (f *fixture) restFor(d time.Duration) {

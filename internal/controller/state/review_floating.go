@@ -71,7 +71,7 @@ func (w *write) judgeFloating(h *host, kept bool) {
 	for _, v := range w.vmsOn(h) {
 		switch {
 		case v.Host != h.ID || !w.doubted(v.Floating):
-		case kept:
+		case kept || w.FloatingRest() == 0:
 			w.clearDoubt(v.Floating)
 		default:
 			w.setReturn(v.Floating, v.ID)

@@ -17,6 +17,6 @@ Found by a model's reading of the fix for [free addresses](restore-forgot-floati
 
 **What failed.** At first the API showed a resting address as a plain detached one. A model tester removed its `vm` in Terraform, got "No changes", and saw it return to the VM. The API now names that VM, and the provider plans the detachment (`TestARestingAddressNamesTheVMThatGetsItBack`, `TestAnAddressThatIsToBeDetachedDoesNotReturnToItsVM`).
 
-**Left.** `--resume-all` takes the operator's word that no address changed hands.
+At first [`--resume-all` skipped all this](resume-all-skipped-floating-rest.md).
 
 **Tests.** `review_addresses_test.go` in package `state`, and `TestAHostVouchesOnlyForFloatingAddressesThatCannotHaveLeftIt`.
