@@ -179,11 +179,27 @@ func TestAReviewLeavesThePastOfFloatingPoolsAlone(t *testing.T) {
 
 func TestTheDateOfAHostsFloatingAddressesOutlastsARestoreOnlyIfItKeptThem(t *testing.T) {
 	for _, kept := range []bool{true, false} {
-		f, a, _ := restoredWithFloating(t)
+		f, a, _ := withFloating(t)
 		h, attached := f.vm("web").Host, f.FindFloating(a).Attached
+		f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
 		f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.ledger.Host(h).Latest, Lease: time.Second, KeptFloating: kept}}})
 		f.rejoin()
 		equal(t, "the hold goes on", f.ledger.Restoring(), false)
 		equal(t, "the date is the backup's", f.hosts.Get(h).FloatingAt == attached, kept)
+	}
+}
+
+func TestARestoreDatesTheFloatingAddressesOfAnEarlierRelease(t *testing.T) {
+	f, a, spare := withFloating(t)
+	h := f.vm("web").Host
+	other := f.hostIDs[1-slices.Index(f.hostIDs, h)]
+	f.change(moveTo("db", other), Edit{Attach: &Attach{Addr: spare, VM: VMRef{Name: "db"}}})
+	for _, edit := range []Edit{{Detach: &a}, {Attach: &Attach{Addr: a, VM: VMRef{Name: "web"}}}, moveTo("db", h), moveTo("web", other)} {
+		f.clear(f.tenant)
+		changed := f.change(edit).Version
+		backup := reload(t, f.State)
+		backup.editHost(h).FloatingAt = 0
+		backup.Apply(&Command{At: f.now, Restore: &Restore{Epoch: 8, Revision: revision.Current}})
+		equal(t, "the date", backup.hosts.Get(h).FloatingAt, changed)
 	}
 }

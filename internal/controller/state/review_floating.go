@@ -24,6 +24,22 @@ func (w *write) doubtFloating() {
 		doubted.Doubted, w.network.Doubts = true, true
 		w.storeFloating(&doubted)
 	}
+	for _, key := range w.hostNames.Values() {
+		if h := w.editHost(key); h.FloatingAt == 0 {
+			h.FloatingAt = w.dateFloating(h)
+		}
+	}
+}
+
+// dateFloating gives a FloatingAt to a host of an earlier release's backup. Each restore of that backup finds the same.
+func (s *State) dateFloating(h *host) id.Version {
+	at := h.UnboundAt
+	for _, v := range s.vmsOn(h) {
+		if v.Floating != 0 {
+			at = max(at, v.Version, v.Placed)
+		}
+	}
+	return at
 }
 
 func (s *State) doubted(a policy.Addr) bool {

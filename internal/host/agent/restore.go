@@ -37,6 +37,9 @@ func (m *memo) followRestore(p *wire.Profile) {
 	}
 	// A new memo knows nothing of its addresses. And the restore may have taken some that another backup has.
 	m.UnboundAt, m.Withholds = id.Forever, m.Withholds || m.UnboundAt == 0
+	if m.KeptFloating {
+		m.FloatingAt = p.FloatingAt
+	}
 }
 
 // tenants returns those that the filter should hold.

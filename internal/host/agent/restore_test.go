@@ -69,3 +69,17 @@ func TestAfterARestoreAHostVouchesOnlyForTheSameFloatingAddresses(t *testing.T) 
 		}
 	}
 }
+
+func TestARestoreDuringAHoldRestsOnlyWhatTheFirstWouldHave(t *testing.T) {
+	now := time.Unix(1000, 0)
+	for _, first := range []bool{true, false} {
+		for _, backup := range []id.Version{6, 7} {
+			c := &Core{leasedUntil: now.Add(time.Second), memo: memo{UnboundAt: 7, KeptFloating: first}}
+			c.memo.followRestore(&wire.Profile{FloatingAt: 6, Restoring: new(wire.Restoring)})
+			pulled := &Pulled{Pulled: &wire.Pulled{Update: wire.Update{Profile: &wire.Profile{FloatingAt: backup}}}}
+			if kept := c.keptFloating(now, pulled); kept != (first && backup == 6) {
+				t.Errorf("with a backup's date of %d, kept was %v and is %v", backup, first, kept)
+			}
+		}
+	}
+}

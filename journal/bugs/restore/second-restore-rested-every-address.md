@@ -6,10 +6,16 @@ Found by a test of [the rest of floating addresses](restore-returned-floating-ad
 
 **Cause.** The end of a hold dates every host as having lost a floating address. It must: a later backup may have one more, with the same date of the last loss.
 
-**Fix.** A host also has the date at which one last came or left. That names its very set of addresses, so it can outlast a reviewed restore. A host vouches if either date is the backup's.
+**Fix.** A host also has the date at which one last came or left. That names its very set of addresses, so it can outlast a restore. A host vouches if either date is the backup's.
 
 **Cost.** One more field in a host's profile, which is now also sent when an address arrives.
 
-**Left.** The addresses still rest if the first restore had `--resume-all` or was still in its hold, or if the backup is of 0.4.0.
+**What that missed.** A model tester found three more cases.
 
-**Tests.** `TestTheDateOfAHostsFloatingAddressesOutlastsARestoreOnlyIfItKeptThem` and `TestAfterARestoreAHostVouchesOnlyForTheSameFloatingAddresses`.
+| the first restore | its fix |
+| --- | --- |
+| It had `--resume-all`. | [That now doubts the addresses too](resume-all-skipped-floating-rest.md), so the date can outlast it. |
+| It was still in its hold. | A host that has vouched keeps the backup's date during the hold. |
+| Its backup was of 0.4.0, which has no such date. | The restore derives one from the backup: the host's last loss of an address, or the last edit of a VM there that has a floating one. |
+
+**Tests.** `TestTheDateOfAHostsFloatingAddressesOutlastsARestoreOnlyIfItKeptThem`, `TestAfterARestoreAHostVouchesOnlyForTheSameFloatingAddresses`, `TestARestoreDuringAHoldRestsOnlyWhatTheFirstWouldHave` and `TestARestoreDatesTheFloatingAddressesOfAnEarlierRelease`.
