@@ -102,7 +102,7 @@ func TestStatusFailsWhileVMsCanReachAHost(t *testing.T) {
 	must(c.Operator.CloseNetwork(ctx, "198.51.100.0/24"))
 	expect("")
 	// A page leaves addresses out, so only a later report clears it.
-	note(t, c, state.HostNote{Exposed: &addrs, Page: wire.AddressPage{Next: addrs[0] + wire.MaxExposed, Total: wire.MaxExposed + 1}})
+	note(t, c, state.HostNote{Exposed: &addrs, Page: wire.AddressPage{Next: addrs[0] + wire.MaxExposed, Whole: 1}})
 	expect("host-1 (perhaps others)")
 	note(t, c, state.HostNote{Exposed: &[]policy.Addr{}})
 	expect("")

@@ -70,7 +70,7 @@ func (h *Host) addressesAfter(n *HostNote) (exposed, sheltered []policy.Addr, un
 		return h.Exposed, h.Sheltered, h.Unreported
 	}
 	exposed, sheltered = n.Page.Replace(h.Exposed, *n.Exposed), n.Page.Replace(h.Sheltered, n.Sheltered)
-	return exposed, sheltered, len(exposed)+len(sheltered) < n.Page.Total
+	return exposed, sheltered, !n.Page.Completes(exposed, sheltered)
 }
 
 func (h *Host) readdressedBy(n *HostNote) bool {

@@ -2,8 +2,10 @@ package state
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -121,8 +123,9 @@ func TestNoPoolOrVMGetsAnAddressOfAHostsLaterPage(t *testing.T) {
 	}
 	pool, open := prefix("10.97.0.0/24"), prefix("198.51.100.7/32").Addr
 	f.must(Command{AddPool: &AddPool{Prefix: pool}})
-	first := &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{}, Sheltered: addrs, Page: wire.AddressPage{Next: pool.Addr, Total: len(addrs) + 2}}
-	last := &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{open}, Sheltered: []policy.Addr{pool.Addr}, Page: wire.AddressPage{First: pool.Addr, Total: len(addrs) + 2}}
+	whole := fingerprint.Of(append(slices.Clone(addrs), pool.Addr, open))
+	first := &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{}, Sheltered: addrs, Page: wire.AddressPage{Next: pool.Addr, Whole: whole}}
+	last := &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{open}, Sheltered: []policy.Addr{pool.Addr}, Page: wire.AddressPage{First: pool.Addr, Whole: whole}}
 	f.must(Command{Note: first})
 	f.State = reload(t, f.State)
 	f.refused(beyond, CodeConflict, "yet to report", "host-")
@@ -132,7 +135,7 @@ func TestNoPoolOrVMGetsAnAddressOfAHostsLaterPage(t *testing.T) {
 	equal(t, "no VM gets its address in the pool", f.withheld()[pool.Addr] != "", true)
 	equal(t, "its open address is closed", new(f.Outside()).Closes(open), true)
 	f.must(beyond)
-	last.Exposed, last.Page.Total = &[]policy.Addr{}, len(addrs)+1
+	last.Exposed, last.Page.Whole = &[]policy.Addr{}, fingerprint.Of(append(slices.Clone(addrs), pool.Addr))
 	f.must(Command{Note: last})
 	equal(t, "it is closed once it is lost", new(f.Outside()).Closes(open), false)
 }
@@ -147,10 +150,13 @@ func TestKnownAnAddressThatFindsNoRoomStaysOpen(t *testing.T) {
 	known.Issue(t, !new(f.Outside()).Closes(addrs[maxReported]))
 }
 
-func TestKnownLostAddressesStandInForUnreportedOnes(t *testing.T) {
+func TestLostAddressesDoNotStandInForUnreportedOnes(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	gained, lost := prefix("198.51.100.0/24").Addr, prefix("203.0.113.0/24").Addr
-	f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{lost}, Page: wire.AddressPage{Total: 1}}})
-	f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{gained}, Page: wire.AddressPage{Next: gained + 16, Total: 2}}})
-	known.Issue(t, f.run(Command{AddPool: &AddPool{Prefix: prefix("198.51.100.16/28"), Floating: true}}).Err == nil)
+	f.expose(f.hostIDs[0], lost)
+	page := wire.AddressPage{Next: gained + 16, Whole: fingerprint.Of([]policy.Addr{gained, gained + 16})}
+	f.must(Command{Note: &HostNote{Host: f.hostIDs[0], Exposed: &[]policy.Addr{gained}, Page: page}})
+	f.clear(id.Fleet)
+	equal(t, "the hosts that status names", len(f.ExposedHosts()), 1)
+	f.refused(Command{AddPool: &AddPool{Prefix: prefix("198.51.100.16/28"), Floating: true}}, CodeConflict, "yet to report")
 }

@@ -41,7 +41,7 @@ type Host struct {
 	Exposed   []policy.Addr `cbor:"370,keyasint,omitempty"`
 	Sheltered []policy.Addr `cbor:"511,keyasint,omitempty"`
 	Resolvers []policy.Addr `cbor:"371,keyasint,omitempty"`
-	// Unreported says that it has more addresses than its pages have named so far.
+	// Unreported says that its pages so far do not add up to its present addresses.
 	Unreported bool `cbor:"590,keyasint,omitempty"`
 	// Faults are what its agent last said that the operator must mend. They are replaced whole.
 	Faults []string `cbor:"380,keyasint,omitempty"`
@@ -56,7 +56,7 @@ type Host struct {
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
 	// DetachedAt is zero, or one since which no floating address has.
 	DetachedAt id.Version `cbor:"580,keyasint,omitempty"`
-	// FloatingAt is zero, or one since which none has come or left. Unlike those two, it outlasts a restore with a review.
+	// FloatingAt is zero, or one since which none has come or left. Unlike those two, it outlasts a restore.
 	FloatingAt id.Version `cbor:"582,keyasint,omitempty"`
 	// Darkening are the commands whose records wait for its leases to end. It is replaced whole.
 	Darkening []id.Version `cbor:"62,keyasint,omitempty"`

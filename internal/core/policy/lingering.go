@@ -21,6 +21,11 @@ func (o *OwnAddresses) Update(now time.Time, addrs []Addr) []Addr {
 	for _, a := range addrs {
 		o.seen[a] = now
 	}
-	maps.DeleteFunc(o.seen, func(_ Addr, seen time.Time) bool { return now.Sub(seen) >= addressLingers })
+	return o.Forget(func(a Addr) bool { return now.Sub(o.seen[a]) >= addressLingers })
+}
+
+// Forget ends the lingering of some addresses, and returns those to report, in order.
+func (o *OwnAddresses) Forget(gone func(Addr) bool) []Addr {
+	maps.DeleteFunc(o.seen, func(a Addr, _ time.Time) bool { return gone(a) })
 	return slices.Sorted(maps.Keys(o.seen))
 }

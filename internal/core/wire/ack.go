@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -107,8 +108,13 @@ const MaxExposed = 64
 type AddressPage struct {
 	First policy.Addr `cbor:"1,keyasint,omitempty"`
 	Next  policy.Addr `cbor:"2,keyasint,omitempty"` // the next page's First, or zero on the last
-	// Total counts the addresses of all pages, if there are several.
-	Total int `cbor:"3,keyasint,omitempty"`
+	// Whole is the fingerprint of all pages' addresses, in order, if there are several pages.
+	Whole fingerprint.Sum `cbor:"3,keyasint,omitempty"`
+}
+
+// Completes reports whether these are all the addresses that the host had as it sent the page, and no others.
+func (p AddressPage) Completes(exposed, sheltered []policy.Addr) bool {
+	return p.Whole == 0 || p.Whole == fingerprint.Of(slices.Sorted(slices.Values(slices.Concat(exposed, sheltered))))
 }
 
 // Replace returns a sorted list with the page's part of it replaced.

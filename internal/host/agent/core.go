@@ -92,7 +92,8 @@ type memo struct {
 	// Withholds says that the host serves no VM until a restore's hold ends.
 	UnboundAt id.Version `cbor:"60,keyasint,omitempty"`
 	Withholds bool       `cbor:"61,keyasint,omitempty"`
-	// DetachedAt and FloatingAt are the profile's, or zero during a restore's hold. KeptFloating is that of the host's joins during one.
+	// KeptFloating is that of the host's joins during a restore's hold.
+	// DetachedAt and FloatingAt are the profile's. During a hold the first is zero, and so is the second unless KeptFloating.
 	DetachedAt   id.Version `cbor:"580,keyasint,omitempty"`
 	FloatingAt   id.Version `cbor:"582,keyasint,omitempty"`
 	KeptFloating bool       `cbor:"581,keyasint,omitempty"`
@@ -160,6 +161,8 @@ type Core struct {
 	addresses   []policy.Addr
 	addressSeen policy.OwnAddresses
 	pages       addressPages
+	// inherited has, in order, the saved addresses that this agent has not seen.
+	inherited []policy.Addr
 	// natAddr and faults are as the filter last gave them.
 	natAddr policy.Addr
 	faults  []string
@@ -178,7 +181,7 @@ func NewCore(now time.Time, cfg CoreConfig) (*Core, error) {
 		return nil, err
 	}
 	c.resumeNames()
-	c.SetAddresses(now, c.Saved.Addresses)
+	c.inheritAddresses(now)
 	c.witness = lease.NewWitness(c.head, time.Unix(0, min(c.memo.Vouched, now.UnixNano())))
 	return c, c.resumeWitness(now)
 }

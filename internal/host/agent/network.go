@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -23,17 +24,19 @@ func (m *memo) secretsFor(p *wire.Profile) policy.Secrets {
 
 // SetAddresses gives all the addresses at which the host may answer other machines.
 func (c *Core) SetAddresses(now time.Time, addrs []policy.Addr) {
-	had := c.addresses
 	c.addresses = c.addressSeen.Update(now, addrs)
-	for _, a := range slices.Backward(c.addresses) {
-		if _, old := slices.BinarySearch(had, a); !old {
-			c.pages.urgent = a
-		}
-	}
+	addrs = slices.Sorted(slices.Values(addrs))
+	c.inherited = slices.DeleteFunc(c.inherited, func(a policy.Addr) bool { return has(addrs, a) })
 	if further := c.furtherAddresses(); c.profile != nil && !slices.Equal(further, c.Saved.Addresses) {
 		c.Saved.Addresses = further
 		c.Env.Save(c.Saved)
 	}
+}
+
+// inheritAddresses lets the last agent's addresses linger.
+func (c *Core) inheritAddresses(now time.Time) {
+	c.SetAddresses(now, c.Saved.Addresses)
+	c.inherited = slices.Clone(c.addresses)
 }
 
 // furtherAddresses are those of the host that its join does not name.
@@ -48,19 +51,17 @@ func (c *Core) reportAddresses(q *wire.Request) {
 	}
 	fleet := policy.Fleet{Network: c.profile.Network}
 	fleet.Outside.Reported = nil // Those stay closed only for as long as they are reported.
+	isStillOpen := func(a policy.Addr) bool {
+		return !has(c.profile.Network.Outside.Reported, a) && fleet.Bars(a, policy.AnyProto, 0) == policy.Allow
+	}
+	// An inherited address lingers only to stay closed. One that was opened while the host was off may be another machine's by now.
+	c.addresses = c.addressSeen.Forget(func(a policy.Addr) bool { return has(c.inherited, a) && isStillOpen(a) })
 	addrs := slices.DeleteFunc(c.furtherAddresses(), func(a policy.Addr) bool {
 		verdict := fleet.Bars(a, policy.AnyProto, 0)
 		return verdict != policy.Allow && verdict != policy.Closed && verdict != policy.Unbound
 	})
-	isStillOpen := func(a policy.Addr) bool {
-		_, closed := slices.BinarySearch(c.profile.Network.Outside.Reported, a)
-		return !closed && fleet.Bars(a, policy.AnyProto, 0) == policy.Allow
-	}
-	if i := slices.IndexFunc(addrs, isStillOpen); i >= 0 {
-		c.pages.urgent = addrs[i]
-	}
 	q.Exposed = &[]policy.Addr{}
-	q.Page, addrs = c.pages.turn(addrs)
+	q.Page, addrs = c.pages.turn(addrs, isStillOpen)
 	for _, a := range addrs {
 		if fleet.Bars(a, policy.AnyProto, 0) == policy.Allow {
 			*q.Exposed = append(*q.Exposed, a)
@@ -71,19 +72,22 @@ func (c *Core) reportAddresses(q *wire.Request) {
 }
 
 // addressPages goes round a list that is too long for one request, for ever, so that a lost page needs no answer.
-// An address that is new, or still open, goes out of turn, but never in two requests running.
+// An address that is still open, or else one that has come or gone, goes out of turn, but never in two requests running.
 type addressPages struct {
-	next, urgent policy.Addr
-	outOfTurn    bool
+	next      policy.Addr
+	outOfTurn bool
+	// sent is what the pages so far add up to.
+	sent []policy.Addr
 }
 
-func (p *addressPages) turn(all []policy.Addr) (wire.AddressPage, []policy.Addr) {
+func (p *addressPages) turn(all []policy.Addr, isOpen func(policy.Addr) bool) (wire.AddressPage, []policy.Addr) {
 	if len(all) <= wire.MaxExposed {
+		p.sent = all
 		return wire.AddressPage{}, all
 	}
-	page := wire.AddressPage{First: p.next, Total: len(all)}
-	if p.outOfTurn = p.urgent != 0 && !p.outOfTurn; p.outOfTurn {
-		page.First, p.urgent = p.urgent, 0
+	page, urgent := wire.AddressPage{First: p.next, Whole: fingerprint.Of(all)}, p.urgent(all, isOpen)
+	if p.outOfTurn = urgent != 0 && !p.outOfTurn; p.outOfTurn {
+		page.First = urgent
 	}
 	begin, _ := slices.BinarySearch(all, page.First)
 	addrs := all[begin:]
@@ -93,7 +97,19 @@ func (p *addressPages) turn(all []policy.Addr) (wire.AddressPage, []policy.Addr)
 	if !p.outOfTurn {
 		p.next = page.Next
 	}
+	p.sent = page.Replace(p.sent, addrs)
 	return page, addrs
+}
+
+// urgent is zero if no address is.
+func (p *addressPages) urgent(all []policy.Addr, isOpen func(policy.Addr) bool) policy.Addr {
+	first := func(addrs []policy.Addr, fits func(policy.Addr) bool) policy.Addr {
+		if i := slices.IndexFunc(addrs, fits); i >= 0 {
+			return addrs[i]
+		}
+		return 0
+	}
+	return cmp.Or(first(all, isOpen), first(all, func(a policy.Addr) bool { return !has(p.sent, a) }), first(p.sent, func(a policy.Addr) bool { return !has(all, a) }))
 }
 
 // watchAddresses runs beside the core, since the kernel may keep a list of addresses waiting while it makes VMs' devices.

@@ -36,15 +36,20 @@ func TestAHostReportsEveryAddressHoweverManyItHas(t *testing.T) {
 	for i := range policy.Addr(2*wire.MaxExposed + 1) {
 		addrs = append(addrs, private+i, public+2*i)
 	}
+	var now time.Time
 	reportsAll := func() bool {
-		c.SetAddresses(time.Time{}, addrs)
+		c.SetAddresses(now, addrs)
 		q := c.addressReport()
-		if n := len(*q.Exposed) + len(q.Sheltered); n > wire.MaxExposed || q.Page.Total != len(addrs) {
+		if n := len(*q.Exposed) + len(q.Sheltered); n > wire.MaxExposed {
 			t.Fatalf("the page %+v has %d of %d addresses", q.Page, n, len(addrs))
 		}
 		exposed, sheltered = q.Page.Replace(exposed, *q.Exposed), q.Page.Replace(sheltered, q.Sheltered)
 		c.profile.Network.Outside.Reported = exposed
-		return slices.Equal(slices.Concat(sheltered, exposed), slices.Sorted(slices.Values(addrs)))
+		all := slices.Equal(slices.Concat(sheltered, exposed), slices.Sorted(slices.Values(addrs)))
+		if q.Page.Completes(exposed, sheltered) != all {
+			t.Fatalf("the page %+v does not say that the list's being whole is %v", q.Page, all)
+		}
+		return all
 	}
 	for i := range policy.Addr(2 * pages) {
 		addrs = append(addrs, private+1000+i)
@@ -63,6 +68,13 @@ func TestAHostReportsEveryAddressHoweverManyItHas(t *testing.T) {
 				t.Fatal("a new address waits for its page's turn")
 			}
 		}
+	}
+	addrs[0], now = public+1001, now.Add(time.Minute)
+	for range 3 {
+		reportsAll()
+	}
+	if !reportsAll() {
+		t.Error("an exchange of two distant addresses takes over four requests")
 	}
 }
 
@@ -86,11 +98,12 @@ func TestAHostReportsItsAddressesInClosedNetworksApart(t *testing.T) {
 	}
 }
 
-func TestTheNextAgentStillReportsAnAddressThatWasJustLost(t *testing.T) {
+// rebootedWith had these addresses before its host's reboot.
+func rebootedWith(t *testing.T, addrs ...policy.Addr) (*Core, time.Time) {
 	first, f := atSharedEnd(t, 0)
 	disk := new(memory)
 	first.profile, first.Env = &wire.Profile{}, disk
-	first.SetAddresses(f.now, []policy.Addr{198<<24 | 51<<16 | 100<<8})
+	first.SetAddresses(f.now, addrs)
 	rebooted, _ := atSharedEnd(t, 0) // Its filter knows nothing of the first's.
 	rebooted.Saved, rebooted.Env = disk.saved, disk
 	c, err := NewCore(f.now, rebooted.CoreConfig)
@@ -98,9 +111,25 @@ func TestTheNextAgentStillReportsAnAddressThatWasJustLost(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.profile = first.profile
+	return c, f.now
+}
+
+func TestAHostThatWasDeclaredOffClosesOnlyTheAddressesThatItStillHas(t *testing.T) {
+	const lost, kept = 198 << 24, 198<<24 + 1
+	c, now := rebootedWith(t, lost, kept)
+	c.SetAddresses(now, []policy.Addr{kept})
+	if got := fmt.Sprint(*c.addressReport().Exposed); got != "[198.0.0.1]" {
+		t.Errorf("it reports %s", got)
+	}
+}
+
+func TestTheNextAgentStillReportsAnAddressThatWasJustLost(t *testing.T) {
+	const lost = 198<<24 | 51<<16 | 100<<8
+	c, now := rebootedWith(t, lost)
+	c.profile.Network.Outside.Reported = []policy.Addr{lost}
 	for i, want := range []string{"[198.51.100.0]", "[]"} {
 		after := time.Duration(59+i) * time.Second
-		if c.SetAddresses(f.now.Add(after), nil); fmt.Sprint(*c.addressReport().Exposed) != want {
+		if c.SetAddresses(now.Add(after), nil); fmt.Sprint(*c.addressReport().Exposed) != want {
 			t.Errorf("after %v, it reports %v", after, *c.addressReport().Exposed)
 		}
 	}

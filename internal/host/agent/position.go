@@ -68,8 +68,8 @@ func (p *position) searchLag(t id.Tenant) (int, bool) {
 	return slices.BinarySearchFunc(p.behind, t, func(l lag, t id.Tenant) int { return cmp.Compare(l.tenant, t) })
 }
 
-func has(sorted []id.Tenant, t id.Tenant) bool {
-	_, ok := slices.BinarySearch(sorted, t)
+func has[T id.Tenant | policy.Addr](sorted []T, item T) bool {
+	_, ok := slices.BinarySearch(sorted, item)
 	return ok
 }
 
