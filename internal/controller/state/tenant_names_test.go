@@ -139,7 +139,7 @@ func TestAHostFollowsItsNamesByTheOpsAlone(t *testing.T) {
 		ticket, _ := book.BeginAsking(0, f.tenant)
 		book.Learn(ticket, n, f.LookUpName(f.tenant, n))
 	}
-	given, bucket := 0, names.Name{Text: "bucket.s3.corp"}
+	given, hadDB, bucket := 0, false, names.Name{Text: "bucket.s3.corp"}
 	for step := range 1000 {
 		a, b := texts[rng.IntN(len(texts))], texts[rng.IntN(len(texts))]
 		rename := func(from, to string) Edit { return Edit{UpdateVM: &UpdateVM{VM: VMRef{Name: from}, Name: &to}} }
@@ -152,6 +152,7 @@ func TestAHostFollowsItsNamesByTheOpsAlone(t *testing.T) {
 			continue
 		}
 		follow()
+		hadDB = hadDB || f.VM(f.tenant, VMRef{Name: "db"}) != nil
 		for _, n := range append(used, bucket) {
 			to, got := f.targetOf(f.tenant, n), book.Resolve(f.tenant, n, 9, book.Head())
 			want := newest{f}.Members(f.tenant)[to.Group]
@@ -159,6 +160,9 @@ func TestAHostFollowsItsNamesByTheOpsAlone(t *testing.T) {
 				want = []policy.Addr{to.Addr}
 			}
 			given += len(want)
+			if gone := n == (names.Name{Text: "db"}) && to.VM == 0; gone && hadDB && got.Outcome != names.Absent {
+				t.Fatalf("seed %d, step %d: db is gone, and gives %+v", seed, step, got)
+			}
 			if !slices.Equal(got.Addrs, want) || n == bucket && got.Outcome != names.Absent || got.Outcome == names.Absent && f.LookUpName(f.tenant, n).HasChildren {
 				t.Fatalf("seed %d, step %d: %v gives %+v, want %v", seed, step, n, got, want)
 			}

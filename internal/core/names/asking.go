@@ -63,6 +63,7 @@ func (b *Book) update(p *page, e *entry) {
 		return
 	}
 	e.vacated = known && !e.name.isID() && (was.vacated || was.Target != Target{}) && e.Target == Target{}
+	e.doubted = e.doubted || e.vacated && !e.lasts() && e.At < p.editedAt // A creation or a load may have overtaken it.
 	b.put(p, e)
 }
 

@@ -64,7 +64,7 @@ type entry struct {
 	name Name
 	// doubted says that the fact may have ended since.
 	doubted bool
-	// vacated says that the name has had a holder, and so is kept for its next.
+	// vacated says that the name has had a holder, and so is kept, and followed to its next.
 	vacated bool
 	// taken is that of a Stem, and never changes.
 	taken *Taken
@@ -77,7 +77,7 @@ type subject struct {
 	stem  string
 }
 
-// subject is zero for a fact that any edit may end. Those are of names that give nothing, and are not kept known.
+// subject is zero for a fact that any VM's creation may end. Those are of names that give nothing, and only a VM has them asked for again.
 func (e *entry) subject() subject {
 	if e.Target == (Target{}) {
 		return subject{stem: e.name.Stem().Text}

@@ -58,8 +58,8 @@ func (h *host) advance(u policy.Update) {
 	_ = h.Follow(&u, func(id.Tenant) bool { return !h.left }, func(s Serial) error { h.memo = s; return nil })
 }
 
-func (h *host) hear(op policy.Op) {
-	h.advance(policy.Update{Edits: []policy.Edit{{Tenant: 1, Ops: policy.AppendChange(nil, h.Head()+1, op)}}})
+func (h *host) hear(ops ...policy.Op) {
+	h.advance(policy.Update{Edits: []policy.Edit{{Tenant: 1, Ops: policy.AppendChange(nil, h.Head()+1, ops...)}}})
 }
 
 func (h *host) load(renamedAt id.Version) {
@@ -156,11 +156,51 @@ func TestANameEndsWithItsBindingOrItsRename(t *testing.T) {
 	h.wants(byID, Unknown)
 }
 
+var deletion = policy.Op{Kind: policy.DeleteVM, VM: policy.VM{Addr: 10}}
+
+// creation binds a new VM, and returns the op that names it db.
+func (h *host) creation(v id.VM, a policy.Addr) policy.Op {
+	h.vms[a] = policy.VM{ID: v, Addr: a}
+	return policy.Op{Kind: policy.PutVM, VM: h.vms[a], Name: policy.NewName{Text: []byte(db.Text)}}
+}
+
+func TestANameThatLosesItsHolderIsAbsentWithNoQuestion(t *testing.T) {
+	for _, op := range []policy.Op{deletion, renameTo("old")} {
+		h := usingDB(t)
+		h.hear(op)
+		h.bind(11, 8)
+		h.restart(h.Save())
+		h.wants(db, Absent)
+		h.hear(h.creation(9, 12))
+		h.wants(db, Present, 12)
+	}
+}
+
+func TestNoNameIsAbsentIfItsNextHolderMayHaveBeenMissed(t *testing.T) {
+	for name, steps := range map[string]func(*host){
+		"a load":                        func(h *host) { h.hear(deletion); h.load(0) },
+		"a load and a restart":          func(h *host) { h.hear(deletion); whole := h.Save(); h.load(0); h.restart(whole, h.SaveChanges()) },
+		"an unsaved creation":           func(h *host) { h.hear(deletion); whole := h.Save(); h.hear(h.creation(9, 12)); h.restart(whole) },
+		"a deletion after a load":       func(h *host) { h.load(0); h.hear(deletion) },
+		"the same, with a restart":      func(h *host) { h.load(0); h.restart(h.Save()); h.hear(deletion) },
+		"an answer from before a load":  func(h *host) { h.hear(deletion); h.load(0); h.learnFact(1, db, Fact{At: h.Head() - 1}) },
+		"a name beneath, and a new one": func(h *host) { h.hear(renameTo("eu.db")); h.hear(h.creation(7, 10)); h.hear(deletion) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := usingDB(t)
+			steps(h)
+			h.wants(db, Unknown)
+		})
+	}
+}
+
 func TestANameThatChangesHandsIsNeverAbsent(t *testing.T) {
 	h := usingDB(t)
 	delete(h.vms, 10)
-	h.hear(policy.Op{Kind: policy.DeleteVM, VM: policy.VM{Addr: 10}})
-	h.wants(db, Unknown)
+	h.hear(deletion, h.creation(9, 12))
+	h.wants(db, Present, 12)
+	h.hear(h.creation(7, 10), policy.Op{Kind: policy.DeleteVM, VM: policy.VM{Addr: 12}})
+	h.wants(db, Present, 10)
 	h.learnFact(1, db, Fact{Target: Target{VM: 8, Addr: 11}, At: h.Head() + 1})
 	h.learnFact(1, web, Fact{Target: Target{Group: 5}, At: h.Head() + 1, HasMembers: true})
 	h.wants(db, Early)

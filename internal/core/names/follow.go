@@ -39,6 +39,7 @@ func (b *Book) Follow(u *policy.Update, has func(id.Tenant) bool, apply func(Ser
 func (b *Book) followLoad(p *page, l policy.Load) {
 	p.editedAt, p.roll = b.at.Head, roll{}
 	p.loaded, b.doubting[p.tenant] = true, p
+	b.doubtAbsences(p, b.at.Head)
 	if l.RenamedAt > p.renamedAt {
 		for s := range p.watched {
 			b.end(p, s, l.RenamedAt, func(e *entry) bool { return !e.name.Group && e.name.isID() })
@@ -46,6 +47,17 @@ func (b *Book) followLoad(p *page, l policy.Load) {
 		b.noteRename(p, l.RenamedAt)
 	}
 	b.followOps(p, l.Ops)
+}
+
+// doubtAbsences follows a gap in the ops before a version, which may hide a VM's creation.
+func (b *Book) doubtAbsences(p *page, v id.Version) {
+	for _, e := range p.entries.Values() {
+		if !e.lasts() && !e.doubted && e.At < v {
+			if e.doubted = true; e.isSaved() {
+				b.unsaved = append(b.unsaved, p.note(e))
+			}
+		}
+	}
 }
 
 // checkLoad doubts the names of the VMs that a load has left out. It waits until the filter serves the tenant.
@@ -57,6 +69,7 @@ func (b *Book) checkLoad(p *page) {
 	for s := range p.watched {
 		if s.addr != 0 {
 			v, serves := b.directory.VMAt(p.tenant, s.addr)
+			p.loaded = p.loaded || !serves
 			b.end(p, s, b.at.Head, func(e *entry) bool { return !serves || e.Target.VM == v.ID })
 		}
 	}
@@ -68,6 +81,9 @@ func (b *Book) followOps(p *page, ops []byte) {
 	for d.Reset(ops); d.Next(); {
 		switch op := &d.Op; op.Kind {
 		case policy.PutVM, policy.DeleteVM:
+			if op.Kind == policy.DeleteVM {
+				b.vacate(p, subject{addr: op.VM.Addr}, d.Version)
+			}
 			b.end(p, subject{addr: op.VM.Addr}, d.Version, func(e *entry) bool { return e.Target.VM == op.VM.ID })
 			p.roll.follow(&op.VM)
 			b.followName(p, d.Version, op.Name, Target{VM: op.VM.ID, Addr: op.VM.Addr})
@@ -85,6 +101,9 @@ func (b *Book) followOps(p *page, ops []byte) {
 func (b *Book) followRename(p *page, v id.Version, op *policy.Op) {
 	entered, tells := op.TellsOfQuarantine()
 	if !tells {
+		if len(op.Name.Text) > 0 {
+			b.vacate(p, subject{addr: op.VM.Addr, group: op.Group}, v)
+		}
 		b.end(p, subject{addr: op.VM.Addr, group: op.Group}, v, func(e *entry) bool { return e.name.isID() })
 		b.followName(p, v, op.Name, Target{op.VM.ID, op.VM.Addr, op.Group})
 		return
@@ -109,8 +128,8 @@ func (b *Book) followName(p *page, v id.Version, given policy.NewName, to Target
 		}
 		return nil
 	}
-	if older(n) != nil {
-		b.update(p, &entry{name: n, Fact: Fact{Target: to, At: v, Quarantined: given.Quarantined}})
+	if e := older(n); e != nil {
+		b.update(p, e.succeededBy(Fact{Target: to, At: v, Quarantined: given.Quarantined}))
 	}
 	for above := range n.andAbove() {
 		if e := older(above); e != nil && above != n {
@@ -124,6 +143,22 @@ func (b *Book) followName(p *page, v id.Version, given policy.NewName, to Target
 			p.entries.Remove(e.name)
 		}
 	}
+}
+
+// vacate takes its names from a holder that a version deletes or renames. If that version gives them to another, its op says so.
+// Until a load has been checked, the holder at an address may not be the one that had the name.
+func (b *Book) vacate(p *page, holder subject, v id.Version) {
+	for _, e := range slices.Clone(p.watched[holder]) {
+		if e.At < v && !e.name.isID() && !p.loaded {
+			b.update(p, e.succeededBy(Fact{At: v}))
+		}
+	}
+}
+
+// succeededBy returns the name's entry with what an op says of it, which is nothing of the names beneath.
+func (e *entry) succeededBy(f Fact) *entry {
+	f.MayHaveChildren = e.HasChildren || e.MayHaveChildren || e.doubted
+	return &entry{name: e.name, Fact: f}
 }
 
 // end puts in doubt the facts of a subject that are older than a version.

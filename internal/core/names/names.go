@@ -65,13 +65,15 @@ type Target struct {
 	Group id.Group    `cbor:"3,keyasint,omitempty"`
 }
 
-// A Fact is what a controller has said of a name.
+// A Fact is what a controller, or an op, has said of a name.
 type Fact struct {
 	Target Target `cbor:"1,keyasint"`
 	// At is the version that it was read from.
 	At id.Version `cbor:"4,keyasint"`
 	// HasChildren says that other names lie beneath this one, as db.eu does beneath eu.
 	HasChildren bool `cbor:"5,keyasint,omitempty"`
+	// MayHaveChildren stands in for that in a fact which a host has taken from an op.
+	MayHaveChildren bool `cbor:"10,keyasint,omitempty"`
 	// MembersFrom is the version that a host needs before it gives a group's members. Every later change of them waits for it.
 	MembersFrom id.Version `cbor:"6,keyasint,omitempty"`
 	// HasMembers says that the group had some to give.

@@ -69,7 +69,7 @@ func (b *Book) Resolve(t id.Tenant, n Name, most int, asked id.Version) Result {
 		case e.HasMembers && unedited:
 			return Result{}
 		}
-	case !e.lasts() && !unedited:
+	case !e.isSaved() && !unedited:
 		return Result{}
 	}
 	return Result{Outcome: e.withNoAddress(unedited)}
@@ -78,9 +78,9 @@ func (b *Book) Resolve(t id.Tenant, n Name, most int, asked id.Version) Result {
 // withNoAddress goes by the names beneath. Any edit may have taken the last of those.
 func (e *entry) withNoAddress(unedited bool) Outcome {
 	switch {
-	case !e.HasChildren:
+	case !e.HasChildren && !e.MayHaveChildren:
 		return Absent
-	case unedited:
+	case e.HasChildren && unedited:
 		return Present
 	case e.name.MayBeOperators():
 		return Unheld

@@ -79,11 +79,12 @@ func (b *Book) Restore(s Saved) {
 // Resume takes what an agent finds in the filter as it starts. If that is of no epoch, a reset will follow.
 func (b *Book) Resume(at Position, last Serial) {
 	for _, p := range b.pages {
-		p.editedAt = at.Head
+		p.editedAt, p.loaded, b.doubting[p.tenant] = at.Head, true, p // The last agent may have left a load unchecked.
 		switch {
 		case at.Epoch != 0 && at.Epoch != b.at.Epoch:
 			b.forget(p)
 		case b.serial < last:
+			b.doubtAbsences(p, id.Forever)
 			for s := range p.watched {
 				b.end(p, s, id.Forever, func(*entry) bool { return false })
 			}

@@ -100,6 +100,9 @@ func (w *world) query() {
 	for _, a := range found.Addrs {
 		m.checkAnswer(t, name, a)
 	}
+	if found.Outcome == names.Absent && !name.Group {
+		m.checkAbsence(t, name)
+	}
 	if w.chance(0.002) { // The disk is far behind, so that agents die with renames unsaved.
 		w.names.saved[m] = book.Save()
 	}
@@ -128,5 +131,17 @@ func (m *machine) checkAnswer(t id.Tenant, name names.Name, a policy.Addr) {
 		w.reportOnce(TrueNames, "%s gives %s for %v, which has passed to %s", m.name, a, name, holder.ID)
 	case !name.Group && holder.Name != name.Text && w.truth.EnforcedUpTo(t) >= renamed:
 		w.reportOnce(TrueNames, "%s gives %s for %v, though its rename at version %d is confirmed", m.name, a, name, renamed)
+	}
+}
+
+// checkAbsence is checkAnswer for a VM's name that is said not to exist.
+func (m *machine) checkAbsence(t id.Tenant, name names.Name) {
+	w := m.w
+	holder := w.truth.VM(t, state.VMRef{Name: name.Text})
+	if holder == nil || w.truth.Ledger().Held() || m.wildUntil > w.now {
+		return
+	}
+	if w.truth.EnforcedUpTo(t) >= w.names.changed[holder.ID] {
+		w.reportOnce(TrueNames, "%s denies %v, though %s was confirmed to have it", m.name, name, holder.ID)
 	}
 }

@@ -15,6 +15,9 @@ Found by a model tester of release 0.4.0, on the real programs.
 | Pass the query on | Tenants' private names leave the cluster, which `TestNames` forbids. A deleted `db` gives the operator's `db`, [another machine](vms-name-went-upstream.md). |
 | Give an empty answer | It still denies an address of `corp.internal` itself, and says that every mistyped name exists. |
 | Give `SERVFAIL` | A deleted VM's name is never said to be gone. |
+| Ask the operator's resolver only whether the name exists, and give no address | No other machine is given, but the names still leave the cluster, and each denial then depends on that resolver. |
+
+A second review, on paper, found no further way. Only the operator's resolver has the fact, and DNS can ask for it only by the name. To save the remembered labels would help after a restart, but not a guest that asks for the parent first. An operator could declare its zones, but that is a new option, and leaves the default as it is.
 
 **Tests.** `TestANameIsAbsentOnlyIfEverySourceSaysSo` and `TestHostsHearOfANewDottedNameWhoseParentsExistWithIt`.
 

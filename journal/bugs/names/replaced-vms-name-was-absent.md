@@ -6,7 +6,7 @@ Found by a model tester of release 0.4.0, on the real programs.
 
 **Cause.** The filter took an update before the book did. And an answer from a version that the host lacked led to no address, which counted as absence.
 
-**Fix.** The two take an update under one lock. Answers carry their version, and a query waits for the host to reach it. Only a controller's word makes a name absent.
+**Fix.** The two take an update under one lock. Answers carry their version, and a query waits for the host to reach it. Only a controller's word, or [a whole change](deleted-name-failed-in-outage.md), makes a name absent.
 
 **Tests.** `TestANameThatChangesHandsIsNeverAbsent`.
 
