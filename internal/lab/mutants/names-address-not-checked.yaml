@@ -14,3 +14,8 @@ edits:
       e.Target.VM == op.VM.ID
     new: |
       e.Target.VM != 0
+  - file: internal/core/names/follow.go
+    old: |
+      op.Kind == policy.DeleteVM
+    new: |
+      op.Kind == 0
