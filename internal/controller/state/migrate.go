@@ -34,6 +34,7 @@ var migrations = [revision.Current + 1]migration{
 		(*write).migrateLastOff,
 		(*write).followLeases,
 		(*write).restFormerNATs,
+		(*write).dateFloating,
 		func(w *write) { w.closeReported() },
 		(*write).indexAllAddresses,
 	}},

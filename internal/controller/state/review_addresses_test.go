@@ -189,17 +189,22 @@ func TestTheDateOfAHostsFloatingAddressesOutlastsARestoreOnlyIfItKeptThem(t *tes
 	}
 }
 
-func TestARestoreDatesTheFloatingAddressesOfAnEarlierRelease(t *testing.T) {
+func TestAnUpgradeAndARestoreDateTheFloatingAddressesOfRelease040Alike(t *testing.T) {
 	f, a, spare := withFloating(t)
+	f.asRelease040()
 	h := f.vm("web").Host
 	other := f.hostIDs[1-slices.Index(f.hostIDs, h)]
 	f.change(moveTo("db", other), Edit{Attach: &Attach{Addr: spare, VM: VMRef{Name: "db"}}})
+	var changed id.Version
 	for _, edit := range []Edit{{Detach: &a}, {Attach: &Attach{Addr: a, VM: VMRef{Name: "web"}}}, moveTo("db", h), moveTo("web", other)} {
 		f.clear(f.tenant)
-		changed := f.change(edit).Version
+		changed = f.change(edit).Version
 		backup := reload(t, f.State)
-		backup.editHost(h).FloatingAt = 0
 		backup.Apply(&Command{At: f.now, Restore: &Restore{Epoch: 8, Revision: revision.Current}})
-		equal(t, "the date", backup.hosts.Get(h).FloatingAt, changed)
+		equal(t, "the date after a restore", backup.hosts.Get(h).FloatingAt, changed)
 	}
+	f.must(Command{Revision: revision.Current, Rollout: &rollout.Command{Start: 1}})
+	equal(t, "the upgrade has a hold", f.ledger.Held(), true)
+	f.rejoin()
+	equal(t, "the date after an upgrade", f.hosts.Get(h).FloatingAt, changed)
 }

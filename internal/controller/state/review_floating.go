@@ -24,22 +24,20 @@ func (w *write) doubtFloating() {
 		doubted.Doubted, w.network.Doubts = true, true
 		w.storeFloating(&doubted)
 	}
-	for _, key := range w.hostNames.Values() {
-		if h := w.editHost(key); h.FloatingAt == 0 {
-			h.FloatingAt = w.dateFloating(h)
-		}
-	}
 }
 
-// dateFloating gives a FloatingAt to a host of an earlier release's backup. Each restore of that backup finds the same.
-func (s *State) dateFloating(h *host) id.Version {
-	at := h.UnboundAt
-	for _, v := range s.vmsOn(h) {
-		if v.Floating != 0 {
-			at = max(at, v.Version, v.Placed)
+// dateFloating gives hosts their first FloatingAt. An upgrade and each restore find the same, unless an address has left the host
+// or a floating one has come. Release 0.3.0 dated neither.
+func (w *write) dateFloating() {
+	for _, key := range w.hostNames.Values() {
+		h := w.editHost(key)
+		h.FloatingAt = h.UnboundAt
+		for _, v := range w.vmsOn(h) {
+			if v.Floating != 0 && h.UnboundAt != 0 {
+				h.FloatingAt = max(h.FloatingAt, w.FindFloating(v.Floating).Attached, v.Placed)
+			}
 		}
 	}
-	return at
 }
 
 func (s *State) doubted(a policy.Addr) bool {
@@ -98,12 +96,11 @@ func (w *write) judgeFloating(h *host, kept bool) {
 }
 
 // unbindRestored ends a hold. The restore has taken the addresses that came after its backup, and a later backup may have them.
-// The backup's own floating addresses keep their date if they were doubted, since judgeFloating takes any that may have left.
+// The backup's own floating addresses keep their date, since judgeFloating takes any that may have left.
 func (w *write) unbindRestored(h *host) {
 	before := h.FloatingAt
-	if w.unbind(h); w.network.Doubts {
-		h.FloatingAt = before
-	}
+	w.unbind(h)
+	h.FloatingAt = cmp.Or(before, h.FloatingAt)
 }
 
 // noteArrival dates the host to which a VM's diff brings a floating address.
