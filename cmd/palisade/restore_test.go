@@ -19,6 +19,19 @@ func (r *rig) restore(file, name string, flags ...string) []string {
 	return append([]string{"restore", file, "--dir", r.path(name), "--name", name, "--address", r.Controllers[0].Advertise.API}, flags...)
 }
 
+// killAndRestore replaces the only controller with one made from a backup, and returns once that serves. Nothing is reviewed.
+func (r *rig) killAndRestore(file string) {
+	r.Helper()
+	r.Controllers[0].Kill()
+	r.run(r.restore(file, "new", "--old-cluster-is-off")...)
+	r.start(local.NewController(self, r.path("new")))
+	r.reconnect()
+	r.eventually("the restored controller answers", func() bool {
+		_, err := r.Client.WhoAmI(r.ctx)
+		return err == nil
+	})
+}
+
 // Hosts that are ahead of the backup have acknowledged versions that the restored cluster has yet to
 // give a meaning. None of that may count, and a host that is silent must hold everything up.
 func TestRestoreWithHostsAheadOfTheBackup(t *testing.T) {
@@ -88,14 +101,7 @@ func TestRestoreWithHostsAheadOfTheBackup(t *testing.T) {
 func TestAHostThatAsksInVainAfterARestoreCannotBeDeclaredOff(t *testing.T) {
 	r := newRig(t, 1, 2)
 	r.run("backup", r.path("backup"))
-	r.Controllers[0].Kill()
-	r.run(r.restore(r.path("backup"), "new", "--old-cluster-is-off")...)
-	r.start(local.NewController(self, r.path("new")))
-	r.reconnect()
-	r.eventually("the restored controller answers", func() bool {
-		_, err := r.Client.WhoAmI(r.ctx)
-		return err == nil
-	})
+	r.killAndRestore(r.path("backup"))
 	r.refused("it is not off", "", "host", "declare-off", "host-1")
 	r.run("host", "revoke", "host-2", "--no-wait")
 	r.refused("it is not off", "", "host", "declare-off", "host-2")

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/cli/local"
 )
 
 func TestARestoreReopensNothingUntilItIsReviewed(t *testing.T) {
@@ -17,11 +16,7 @@ func TestARestoreReopensNothingUntilItIsReviewed(t *testing.T) {
 	r.run("-t", "acme", "rule", "remove", "default", "ingress tcp/22 from default")
 	r.run("-t", "acme", "token", "revoke", "leaked")
 
-	r.Controllers[0].Kill()
-	r.run(r.restore(r.path("backup"), "new", "--old-cluster-is-off")...)
-	r.start(local.NewController(self, r.path("new")))
-	r.reconnect()
-	r.ok(r.Await(r.ctx, "the controller to serve", func(s *client.Status) bool { return s.Quorum }))
+	r.killAndRestore(r.path("backup"))
 	r.refused("suspended", "", leaked...)
 	r.refused("tenants (1), hosts (3)", "", "status")
 	if listed := r.run("review", "list"); !strings.Contains(listed, "leaked") || !strings.Contains(listed, "acme") || !strings.Contains(listed, "host-3") {
@@ -91,11 +86,7 @@ func TestOnlyAFloatingAddressThatMayHaveChangedHandsRestsAfterARestore(t *testin
 	r.run("-t", "acme", "vm", "delete", "plain")
 	r.run("-t", "acme", "floating", "detach", "203.0.113.7")
 
-	r.Controllers[0].Kill()
-	r.run(r.restore(r.path("backup"), "new", "--old-cluster-is-off")...)
-	r.start(local.NewController(self, r.path("new")))
-	r.reconnect()
-	r.ok(r.Await(r.ctx, "the controller to serve", func(s *client.Status) bool { return s.Quorum }))
+	r.killAndRestore(r.path("backup"))
 	for _, kind := range client.ReviewKinds {
 		r.run("review", "resume", string(kind), "--all")
 	}
