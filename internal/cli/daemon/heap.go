@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// largestHeap is as much as a region's controller has use for.
-	largestHeap = 12 << 30
 	// largeHeap is the goal from which pages are made ready. A smaller heap has few, and its memory may be capped.
 	largeHeap = 2 << 30
 	// heapLooks is how often a second the heap's growth is read.

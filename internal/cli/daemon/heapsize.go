@@ -1,0 +1,6 @@
+//go:build !race
+
+package daemon
+
+// largestHeap is as much as a region's controller has use for.
+const largestHeap = 12 << 30
