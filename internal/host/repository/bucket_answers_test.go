@@ -155,6 +155,7 @@ func TestOneBadAnswerFailsNoSnapshotAndNoRestore(t *testing.T) {
 }
 
 func TestAPassingFaultIsSatOutForHalfAMinute(t *testing.T) {
+	withNoChild(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := open(t, vm.Location{Address: t.TempDir()})
 		for lasts, survived := range map[time.Duration]bool{29 * time.Second: true, 35 * time.Second: false} {

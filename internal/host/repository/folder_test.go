@@ -2,8 +2,12 @@ package repository
 
 import (
 	"errors"
+	"io"
+	"net"
 	"os"
 	"path"
+	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -26,6 +30,30 @@ func TestCallsThatHangOnOneMountHoldNoOtherUp(t *testing.T) {
 	must(t, open(t, vm.Location{Address: dir}).Mark(t.Context(), 1))
 }
 
+func TestAProgramHasNoFileOfItsFolderOpen(t *testing.T) {
+	dir := t.TempDir()
+	r := open(t, vm.Location{Address: dir})
+	must(t, r.Mark(t.Context(), 1))
+	descriptors, err := filepath.Glob("/proc/self/fd/*")
+	must(t, err)
+	for _, descriptor := range descriptors {
+		if file, _ := os.Readlink(descriptor); strings.HasPrefix(file, dir) {
+			t.Errorf("%s is open", file)
+		}
+	}
+}
+
+// withNoChild has the test's own process be the worker, so that beforeSync and package synctest reach it.
+func withNoChild(t *testing.T) {
+	plain := startWorker
+	t.Cleanup(func() { startWorker = plain })
+	startWorker = func() (io.ReadWriteCloser, error) {
+		near, far := net.Pipe()
+		go serveFiles(far)
+		return near, nil
+	}
+}
+
 func beforeSync(t *testing.T, do func(root *os.Root, dir string)) {
 	plain := syncFolder
 	t.Cleanup(func() { syncFolder = plain })
@@ -36,6 +64,7 @@ func beforeSync(t *testing.T, do func(root *os.Root, dir string)) {
 }
 
 func TestAPowerCutUndoesNoSweep(t *testing.T) {
+	withNoChild(t)
 	r := open(t, vm.Location{Address: t.TempDir()})
 	r.Workers = 1
 	durable := map[string][]string{}
@@ -65,6 +94,7 @@ func TestAPowerCutUndoesNoSweep(t *testing.T) {
 }
 
 func TestASweepDoesNotEndWhileAWriteHangs(t *testing.T) {
+	withNoChild(t)
 	r := open(t, vm.Location{Address: t.TempDir()})
 	hung, answered := make(chan struct{}), make(chan struct{})
 	beforeSync(t, func(*os.Root, string) {

@@ -11,9 +11,9 @@ import (
 
 // A mount is one file system at one repository's address. Nothing interrupts a call on a dead network file system, so its calls outlive their callers.
 type mount struct {
-	// calls bounds the threads that it can hold.
+	// calls bounds the workers and threads that it can hold.
 	calls chan struct{}
-	// writes has the files that are being written, by their temporary names.
+	// writes has a pointer to the key of each object that is being written.
 	writes sync.Map
 }
 
@@ -60,7 +60,7 @@ func abandonable[T any](ctx context.Context, on *mount, work func() (T, error)) 
 // isWriting reports whether an object may yet arrive in a folder, or beneath it.
 func (m *mount) isWriting(dir string) bool {
 	for name := range m.writes.Range {
-		if strings.HasPrefix(name.(string), dir+"/") {
+		if strings.HasPrefix(*name.(*string), dir+"/") {
 			return true
 		}
 	}

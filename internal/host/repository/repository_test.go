@@ -309,6 +309,7 @@ func TestACallThatHangsIsGivenUp(t *testing.T) {
 }
 
 func TestAWatchNoticesAMountThatGoesAndDoesNotMarkWhatIsBeneath(t *testing.T) {
+	withNoChild(t)
 	dir := filepath.Join(t.TempDir(), "mount")
 	must(t, os.Mkdir(dir, 0o700))
 	synctest.Test(t, func(t *testing.T) {

@@ -24,6 +24,7 @@ func (s *answersEveryOther) Put(ctx context.Context, key string, data []byte) er
 }
 
 func TestWritesThatAreStoredAfterTheirSweepGiveNoDataAway(t *testing.T) {
+	withNoChild(t)
 	synctest.Test(t, func(t *testing.T) {
 		r, disk := open(t, vm.Location{Address: t.TempDir()}), make(memory, mib).with(0, 100)
 		server := &answersEveryOther{storesLate: storesLate{r.Backend, map[string][]byte{}}}
