@@ -77,7 +77,8 @@ func (e *ImportDisk) apply(ed *editor) *Error {
 		from, sizeMiB, base = vm.Source{Disk: kept.ID, Host: kept.Host}, kept.SizeMiB, kept.baseFile()
 	}
 	sizeMiB = max(sizeMiB, v.DiskMiB)
-	if err := cmp.Or(ed.base.checkDiskQuota(v, sizeMiB), ed.base.checkMayKeep(v, e.Unproved)); err != nil {
+	unproved := e.Unproved || ed.base.successorsOf(ed.base.Disk(v.Disk)) != nil
+	if err := cmp.Or(ed.base.checkDiskQuota(v, sizeMiB), ed.base.checkMayKeep(v, unproved)); err != nil {
 		return err
 	}
 	if !h.hasRoomFor(sizeMiB, base) {
@@ -85,7 +86,7 @@ func (e *ImportDisk) apply(ed *editor) *Error {
 	}
 	ed.stageTransfer(v, Transfer{Step: TransferStopping}, v.Host, sizeMiB, base, from)
 	staged := ed.staged[len(ed.staged)-1]
-	staged.Snapshot, staged.Unproved = snapshot.ID, e.Unproved
+	staged.Snapshot, staged.Unproved = snapshot.ID, unproved
 	return nil
 }
 

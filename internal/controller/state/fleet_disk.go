@@ -53,7 +53,7 @@ type Disk struct {
 	Verdict  vm.Verdict `cbor:"33,keyasint,omitzero"`
 	// Reclaimed is vm.Departure's Reclaim.
 	Reclaimed bool `cbor:"34,keyasint,omitempty"`
-	// Unproved says that a staged disk is made of a file that may not have been whole.
+	// Unproved says that a staged disk is made of a file that may not have been whole, or replaces a disk that may be later than its successors.
 	Unproved bool `cbor:"35,keyasint,omitempty"`
 	// Replaced says that it is kept for its VM's owner, since an Unproved disk has taken its place.
 	Replaced bool `cbor:"36,keyasint,omitempty"`

@@ -76,10 +76,10 @@ func (s *State) censusTrouble(v *VM) string {
 }
 
 // predecessorOf returns the disk of the backup that a stray has taken over from, or zero.
-// A copy that has not run itself still holds the writes of its original, which may be gone.
+// A copy that has not run itself still holds the writes of its original, which may be gone. One that its VM left for the backup's disk is the earlier.
 func (s *State) predecessorOf(stray vm.DiskStatus) id.Disk {
 	later := stray.MayHaveRun || stray.CopyOf != 0 && s.Disk(stray.CopyOf) == nil
-	if v := s.FindVM(stray.VM); later && v != nil && v.Tenant == stray.Tenant && v.Disk != 0 && s.Disk(v.Disk).Doubted {
+	if v := s.FindVM(stray.VM); later && v != nil && v.Tenant == stray.Tenant && v.Disk != 0 && s.Disk(v.Disk).Doubted && stray.Heir != v.Disk {
 		return v.Disk
 	}
 	return 0

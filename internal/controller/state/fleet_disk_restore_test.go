@@ -200,7 +200,9 @@ func TestMaintenanceFailsWhileAGuestMayRunOnADiscardedDisk(t *testing.T) {
 		f.clear(f.tenant)
 		f.report(f.vm("db"), vm.Running, "")
 		f.outcomeHas(drain.Version, "done")
-		maintenance := func() id.Version { return f.must(Command{DrainHost: &DrainHost{Host: from, Maintenance: true}}).Version }
+		maintenance := func() id.Version {
+			return f.must(Command{DrainHost: &DrainHost{Host: from, Maintenance: true}}).Version
+		}
 		f.outcomeHas(maintenance(), "has yet to say")
 		f.join(from)
 		f.reportDisk(old, vm.DiskStatus{Condition: vm.DiskPresent}) // It has yet to hear of the drain.
@@ -216,4 +218,23 @@ func TestAGuestThatAwaitsACensusIsNotBilledAndSaysWhy(t *testing.T) {
 	equal(t, "its status", status, StatusStarting)
 	equal(t, "it says what it waits for", strings.Contains(reason, "has reported its disks"), true)
 	equal(t, "the CPUs that it holds", f.vm("db").holds()[HeldCPUs], 0)
+}
+
+func TestARestoreTakesNoDiskForLaterThatItsVMLeftForTheBackups(t *testing.T) {
+	f, old, abandoned := restoredMove(t)
+	left := folderOf(abandoned, 2)
+	left.Heir = old.ID
+	f.survey(abandoned.Host, left)
+	equal(t, "it boots", f.survey(old.Host, folderOf(old, 5)), true)
+}
+
+func TestTheImportOfASuccessorKeepsTheDiskThatItReplaces(t *testing.T) {
+	f, old, other := restoredMove(t)
+	f.survey(other.Host, folderOf(other, 2))
+	f.survey(old.Host, folderOf(old, 5))
+	equal(t, "its problem admits the doubt", strings.Contains(f.disk("db").Problem(), "nothing shows which"), true)
+	f.change(Edit{ImportDisk: &ImportDisk{VM: VMRef{Name: "db"}, Kept: other.ID}})
+	f.report(f.vm("db"), vm.Stopped, "")
+	f.reportDisk(f.staged("db"), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 1, SizeMiB: imageMiB})
+	equal(t, "the backup's disk", f.Disk(old.ID).State, vm.DiskKept)
 }

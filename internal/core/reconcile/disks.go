@@ -70,7 +70,7 @@ func (d *decision) decideDisks() {
 			d.do(Action{Task: Delete, Disk: folder.Disk})
 		case d.want.Disk(folder.Disk) == nil && !folder.Blank:
 			stray := d.status(&vm.DiskSpec{ID: folder.Disk, State: vm.DiskKept}, &folder)
-			stray.Stray, stray.Tenant, stray.VM, stray.CopyOf = true, folder.Tenant, folder.VM, folder.CopyOf
+			stray.Stray, stray.Tenant, stray.VM, stray.CopyOf, stray.Heir = true, folder.Tenant, folder.VM, folder.CopyOf, folder.Heir
 			stray.MayHaveRun = folder.Generation != 1 || folder.Attached || folder.InRun
 			d.Disks = append(d.Disks, stray)
 		}
@@ -185,7 +185,10 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	case folder.Generation < disk.Generation:
 		status.Reason = fmt.Sprintf("it is an old copy, of generation %d, and generation %d has been in use", folder.Generation, disk.Generation)
 	case disk.Successors > 1:
-		status.Reason = fmt.Sprintf("its guest has since run on %d disks, which a restore of the cluster has forgotten; an operator can export those kept disks to find the latest, and import that", disk.Successors)
+		status.Reason = fmt.Sprintf("its guest has also run on %d disks, which a restore of the cluster has forgotten; an operator can export those kept disks to find the latest, and import that", disk.Successors)
+	case disk.Successor != 0 && folder.Heir == 0 && !folder.GivenUp():
+		status.Reason = fmt.Sprintf("its guest has also run on disk %s, which a restored backup lacks, and nothing shows which came later; "+
+			"an operator can export that kept disk to look, and then import or delete it", disk.Successor)
 	case disk.HeirMissing:
 		status.Reason = fmt.Sprintf("its guest may since have run on disk %s, which a restore of the cluster has forgotten and no host has reported; "+
 			"an operator can bring back the host that has it or, if it is gone for good, accept the store of this VM's host", disk.Heir)

@@ -128,7 +128,7 @@ type DiskStatus struct {
 	VM     id.VM     `cbor:"9,keyasint,omitempty"`
 	// MayHaveRun says that a stray may hold writes of its own, and not only what it was filled with.
 	MayHaveRun bool `cbor:"13,keyasint,omitempty"`
-	// CopyOf is that of a stray's Folder. Heir is that of any other disk's, and is given only in a census.
+	// CopyOf and Heir are those of a stray's Folder. In a census, any other disk gives its Heir too.
 	CopyOf id.Disk `cbor:"15,keyasint,omitempty"`
 	Heir   id.Disk `cbor:"16,keyasint,omitempty"`
 }
