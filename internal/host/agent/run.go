@@ -141,6 +141,9 @@ func Run(ctx context.Context, cfg Config) error {
 func (d *daemon) runVMs(ctx context.Context) error {
 	ctx, stop := d.untilSettled(ctx)
 	defer stop()
+	if d.Kind == vm.Guests {
+		d.reconciler.awaitStore(func() { _, _ = d.openDriver() }) // The next call repeats the outcome.
+	}
 	opened, err := d.openDriver()
 	if err == nil {
 		d.signFor(opened)

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/filter/userspace"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
@@ -72,6 +74,20 @@ func TestAnAgentRenewsFirstAndLast(t *testing.T) {
 		}
 		if err := <-ended; err != nil || time.Since(began) < 3*slow {
 			t.Errorf("it ended after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestAStoreThatHangsAsTheDriverOpensIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDaemon(t.Context(), Config{Kind: vm.Guests, OpenDriver: func() (driver.Driver, func(), error) {
+			time.Sleep(time.Hour)
+			return nil, nil, errors.ErrUnsupported
+		}})
+		var problem string
+		d.reconciler.report = func(r reconcile.Report) { problem = r.Store.Problem }
+		if err := d.runVMs(t.Context()); err == nil || problem != vm.StoreHangs {
+			t.Errorf("its problem was %q, and it ended with %v", problem, err)
 		}
 	})
 }

@@ -176,7 +176,7 @@ func (r *reconciler) finishRest() {
 func (r *reconciler) reconcile(ctx context.Context) {
 	var seen reconcile.Seen
 	if r.disks != nil {
-		seen.Store = r.survey()
+		r.awaitStore(func() { seen.Store = r.disks.Survey(&r.want) })
 	}
 	seen.VMs = r.driver.List()
 	r.observe(&r.want, seen.VMs)
@@ -197,19 +197,22 @@ func (r *reconciler) reconcile(ctx context.Context) {
 	}
 }
 
-// survey waits for as long as the store makes it, and tells the log if that is long.
-func (r *reconciler) survey() *vm.Inventory {
-	surveyed := make(chan *vm.Inventory)
-	go func() { surveyed <- r.disks.Survey(&r.want) }()
+// awaitStore waits for as long as the store holds some work up, and tells the log if that is long.
+func (r *reconciler) awaitStore(work func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
 	select {
-	case found := <-surveyed:
-		return found
+	case <-done:
+		return
 	case <-time.After(vm.StorePatience):
 	}
 	hung := *cmp.Or(r.reported, new(reconcile.Report))
 	hung.Store.Problem, r.reported = vm.StoreHangs, &hung
 	r.report(hung)
-	return <-surveyed
+	<-done
 }
 
 func (r *reconciler) begin(ctx context.Context, a reconcile.Action) {
@@ -283,7 +286,7 @@ func (r *reconciler) perform(ctx context.Context, a reconcile.Action, want *vm.A
 	case reconcile.Sweep:
 		return r.disks.Sweep(ctx, &want.Snapshots, *want.Snapshots.Order(a.Snapshot.ID))
 	case reconcile.Raise:
-		return r.disks.Raise()
+		return r.disks.Raise(ctx)
 	}
 	return fmt.Errorf("the agent has no way to do task %d", a.Task)
 }

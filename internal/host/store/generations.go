@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -15,7 +16,17 @@ import (
 
 // Raise adds one to the store's generation, which exposes every copy that was taken of it before.
 // It writes only to the folder that the last survey admitted: an old copy that a lost mount has laid bare must stay old.
-func (s *Store) Raise() error {
+//
+// Each new agent raises it unasked, and so first waits for a trial, lest a store that hangs keep it from ending.
+func (s *Store) Raise(ctx context.Context) error {
+	s.mu.Lock()
+	first := s.raisedIn == nil
+	s.mu.Unlock()
+	if first {
+		if s.TryWriting(ctx); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.raise(s.admitted)

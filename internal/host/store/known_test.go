@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/known"
@@ -15,14 +16,14 @@ func TestKnownACopyFromAfterTheLastAnchorBeforeAPowerCutBoots(t *testing.T) {
 func TestKnownACopyThatIsTakenAndWrittenBackBetweenTwoPulsesBoots(t *testing.T) {
 	r := newRunning(t, "-a")
 	r.shell("cp qemu/$D/disk.qcow2 file; echo a later write >>qemu/$D/disk.qcow2; cp file qemu/$D/disk.qcow2")
-	known.Issue(t, r.run.Pulse())
+	known.Issue(t, r.poll())
 }
 
 // No signal would end an agent in that write, if the store hung.
-func TestKnownAnAgentItselfWritesThePulseOfAGuestWithNoSentry(t *testing.T) {
+func TestKnownAnAgentItselfWritesToAStoreThatMayHang(t *testing.T) {
 	r := newRunning(t, "-a")
-	r.run.Pulse()
-	h, err := readHeader(r.run.layer.path())
-	must(t, err)
-	known.Issue(t, h.pulse[byAgent] > 0)
+	r.Survey(r.want)
+	ended, end := context.WithCancel(t.Context())
+	end()
+	known.Issue(t, r.Raise(ended) == nil)
 }

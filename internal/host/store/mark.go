@@ -66,7 +66,7 @@ func readHeader(path string) (header, error) {
 		h.mark = mark{id.Disk(be.Uint64(data)), vm.Generation(be.Uint64(data[8:]))}
 	}
 	if data := h.bytes.Extension(pulseExtension); len(data) == pulseLength {
-		h.pulse = pulse{be.Uint32(data), be.Uint32(data[4:])}
+		h.pulse = pulse(be.Uint64(data))
 	}
 	return h, nil
 }
@@ -78,10 +78,10 @@ func writeMark(path string, m mark) error {
 	if err := cmp.Or(err, syncFile(path)); err != nil {
 		return err
 	}
-	if err := putMark(path, m); err != nil || h.pulse == (pulse{}) {
+	if err := putMark(path, m); err != nil || h.pulse == 0 {
 		return err
 	}
-	return writePulse(path, pulse{}) // Under the former generation, that would pass for a copy.
+	return writePulse(path, 0) // Under the former generation, that would pass for a copy.
 }
 
 // putMark syncs only the mark.

@@ -11,12 +11,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// A pulse is a count in the header of a running guest's layer. It keeps rising, so a copy of the same run that is written
-// over the file takes it back. The guest's Sentry raises it, and needs no agent. The agent does whenever the Sentry has not.
-// Each has a count of its own, or one could raise a copy's to what the other last wrote.
-type pulse [2]uint32
-
-const byAgent, bySentry = 0, 1
+// A pulse is a count in the header of a running guest's layer. It rises after any write, so a copy of the same run that is written
+// over the file takes it back. Only the guest's Sentry raises it, since a write to a store that hangs would keep an agent from ending.
+type pulse uint64
 
 const (
 	pulseExtension = 0x50414c50 // "PALP"
@@ -31,7 +28,7 @@ type lastPulse struct {
 
 func (s *Store) pulsesDir() string { return filepath.Clean(s.dir) + "-pulses" }
 
-// pulsePath has the note for the next agent. It is not synced, and counts only while the guest's QEMU lives.
+// pulsePath has the agent's note for the next agent or Sentry. It is not synced, and counts only while the guest's QEMU lives.
 func (s *Store) pulsePath(of id.Disk) string { return filepath.Join(s.pulsesDir(), of.String()) }
 
 // readLastPulse is zero if there is no note.
@@ -65,10 +62,14 @@ type pulser struct {
 	lossy bool
 }
 
-func newPulser(folder, layer pinned) pulser {
+func (s *Store) newPulser(folder, layer pinned) pulser {
 	h, _ := readHeader(layer.path())    // A file with no header has no mark either.
 	witness, _ := os.Open(layer.path()) // Without one, the layer counts as lossy.
-	return pulser{folder: folder, layer: layer, disk: h.mark.disk, last: lastPulse{Generation: h.mark.generation}, witness: witness}
+	last := readLastPulse(s.pulsePath(h.mark.disk))
+	if last.Generation < h.mark.generation {
+		last = lastPulse{Generation: h.mark.generation}
+	}
+	return pulser{folder: folder, layer: layer, disk: h.mark.disk, last: last, witness: witness}
 }
 
 // keepsPulses writes the header back, and reports whether that and every earlier write-back has succeeded.
@@ -82,28 +83,14 @@ func (p *pulser) isTakenBack(h header) bool {
 	return p.last.isAheadOf(h) && writePulse(p.layer.path(), h.pulse) == nil && p.keepsPulses()
 }
 
-func (r *Run) recallPulse() {
-	if last := readLastPulse(r.store.pulsePath(r.disk)); last.Generation >= r.last.Generation {
-		r.last = last
-	}
-}
-
 // Pulse reports whether the layer is still what its guest has written. If it is not, it never boots again.
 func (r *Run) Pulse() (intact bool) {
 	return r.verify(func(h header) {
-		if r.followsSentry(h) || r.beat(h, byAgent) {
+		if h.mark.generation == r.last.Generation && h.pulse > r.last.Pulse {
+			r.last.Pulse = h.pulse
 			_ = r.last.note(r.store.pulsePath(r.disk), 0) // The next agent can go by the header.
 		}
 	})
-}
-
-// followsSentry takes a count that the Sentry has raised in place of a beat of the agent's. A write to a store that hangs would keep the agent from ending.
-func (r *Run) followsSentry(h header) bool {
-	if h.mark.generation != r.last.Generation || h.pulse[bySentry] <= r.last.Pulse[bySentry] || h.pulse[byAgent] < r.last.Pulse[byAgent] {
-		return false
-	}
-	r.last.Pulse = h.pulse
-	return true
 }
 
 // verify marks a copy as old, or else passes the header on, while no other pulser runs.
@@ -128,21 +115,9 @@ func (p *pulser) verify(then func(header)) (intact bool) {
 	return true
 }
 
-// beat reports whether it has raised the count. A store that takes no pulse takes no copy either.
-func (p *pulser) beat(h header, by int) bool {
-	next := pulse{max(h.pulse[byAgent], p.last.Pulse[byAgent]), max(h.pulse[bySentry], p.last.Pulse[bySentry])}
-	next[by]++
-	if h.mark.generation != p.last.Generation || writePulse(p.layer.path(), next) != nil {
-		return false
-	}
-	p.last.Pulse = next
-	return true
-}
-
 // isAheadOf compares pulses only within a generation, since each boot counts anew, and a pulser can outlast its boot.
 func (last lastPulse) isAheadOf(h header) bool {
-	fallen := h.pulse[byAgent] < last.Pulse[byAgent] || h.pulse[bySentry] < last.Pulse[bySentry]
-	return h.mark.generation == last.Generation && fallen && (h.pulse != pulse{} || !h.qemuMayRewrite())
+	return h.mark.generation == last.Generation && h.pulse < last.Pulse && (h.pulse != 0 || !h.qemuMayRewrite())
 }
 
 // qemuMayRewrite reports whether a running QEMU has cause to write the whole header, as it read that before the first pulse.
@@ -156,5 +131,5 @@ func (h header) qemuMayRewrite() bool {
 }
 
 func writePulse(path string, p pulse) error {
-	return writeExtension(path, 0, pulseExtension, be.AppendUint32(be.AppendUint32(nil, p[byAgent]), p[bySentry]))
+	return writeExtension(path, 0, pulseExtension, be.AppendUint64(nil, uint64(p)))
 }

@@ -52,11 +52,10 @@ func (s *Store) Hold(of id.VM, dir string) (*Run, error) {
 	if err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
-	r := &Run{store: s, vm: of, pulser: newPulser(folder, layer)}
+	r := &Run{store: s, vm: of, pulser: s.newPulser(folder, layer)}
 	if !r.isInHiddenStore() {
 		r.within = s.folder()
 	}
-	r.recallPulse()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.runs[r] = true

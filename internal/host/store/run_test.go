@@ -12,8 +12,9 @@ import (
 // running is a store in which a guest runs. The folder "copy" beside it was taken before the guest's last write.
 type running struct {
 	*Store
-	t   *testing.T
-	run *Run
+	t      *testing.T
+	run    *Run
+	sentry *Sentry
 	// want and logged are what the log has heard of the store and of the disk.
 	want   *vm.Assignment
 	logged vm.Generation
@@ -24,20 +25,26 @@ func newRunning(t *testing.T, copyFlags string) *running {
 	d := attachNew(t, r.Store, vm.DiskSpec{ID: 7, Tenant: 1, VM: 2})
 	must(t, d.Advance())
 	r.Survey(assigned(r.Store))
-	must(t, r.Raise())
+	must(t, r.Raise(t.Context()))
 	r.want, r.logged = assigned(r.Store), d.Generation
 	r.hold(d.Dir)
-	r.run.Pulse()
+	r.poll()
 	r.shell("cp " + copyFlags + " qemu copy; echo last write >>qemu/$D/disk.qcow2")
-	r.run.Pulse()
+	r.poll()
 	return r
 }
 
 func (r *running) hold(dir string) {
 	run, err := r.Hold(2, dir)
 	must(r.t, err)
-	r.run = run
+	r.run, r.sentry = run, Open(r.dir).Sentry(run.folder.path())
 	r.t.Cleanup(run.Close)
+}
+
+// poll gives the sentry a turn, and then the agent.
+func (r *running) poll() (intact bool) {
+	r.sentry.Pulse()
+	return r.run.Pulse()
 }
 
 func (r *running) shell(script string) {
@@ -45,7 +52,7 @@ func (r *running) shell(script string) {
 	shell(r.t, filepath.Dir(r.dir), "D=guests/vm-0000000002; "+script)
 }
 
-// restartAgent finds the guest's folder by its descriptor, as an agent does.
+// restartAgent finds the guest's folder by its descriptor, as an agent does. The sentry is a new one too.
 func (r *running) restartAgent() {
 	r.Store = Open(r.dir)
 	r.hold(r.run.folder.path())
@@ -131,7 +138,7 @@ func TestACopyThatIsWrittenOverARunningGuestsFileNeverBoots(t *testing.T) {
 		if c.agentAway {
 			r.restartAgent()
 		}
-		if r.run.Pulse() {
+		if r.poll() {
 			t.Errorf("after %s, the file passes for intact", c.script)
 		}
 		must(t, r.run.End())
@@ -159,7 +166,7 @@ func TestARunThatOutlastsItsBootCondemnsNoLaterOne(t *testing.T) {
 	must(t, r.run.End())
 	must(t, find(t, r.Store, 7).Advance())
 	r.hold(dir)
-	r.run.Pulse()
+	r.poll()
 	must(t, ofShutdown.End())
 	r.expect("after the second boot", "the newest")
 }
@@ -176,11 +183,11 @@ func TestAHeaderWithNoPulseIsACopyUnlessQEMUMayHaveWrittenIt(t *testing.T) {
 		must(t, d.Advance())
 		r.shell("cp qemu/$D/disk.qcow2 copy")
 		r.hold(d.Dir)
-		if !r.run.Pulse() {
+		if !r.poll() {
 			t.Errorf("after %s, a file that never had a pulse passes for overwritten", prepare)
 		}
 		r.shell("cp copy qemu/$D/disk.qcow2")
-		if got := r.run.Pulse(); got != intact {
+		if got := r.poll(); got != intact {
 			t.Errorf("after %s, the file passes for intact: %v", prepare, got)
 		}
 	}

@@ -19,26 +19,62 @@ type Sentry struct {
 	store *Store
 	dir   string
 	pulser
+	// left is the layer as the last beat left it, and is nil before the first.
+	left     os.FileInfo
+	anchored lastPulse
 }
 
 // Sentry is for the disk in dir. It does nothing until an agent has begun to Hold that.
 func (s *Store) Sentry(dir string) *Sentry { return &Sentry{store: s, dir: dir} }
 
-// Pulse makes sure that a copy which has been written over the layer never boots. It reports whether it has raised the count.
-func (s *Sentry) Pulse() (raised bool) {
+// Pulse makes sure that a copy which has been written over the layer never boots.
+// It leaves an idle guest's file clean, since QEMU would never flush that again if the write-back of a pulse failed.
+func (s *Sentry) Pulse() {
 	if s.follows() {
-		s.verify(func(h header) { raised = s.beat(h, bySentry) })
+		s.verify(func(h header) {
+			if s.hasChanged(h) {
+				s.beat(h)
+			}
+		})
 	}
-	return raised
+}
+
+func (s *Sentry) hasChanged(h header) bool {
+	now, err := s.layer.Stat()
+	return err != nil || s.left == nil || !now.ModTime().Equal(s.left.ModTime()) || now.Size() != s.left.Size() || h.pulse != s.last.Pulse
+}
+
+// beat reports whether it has raised the count. A store that takes no pulse takes no copy either.
+func (s *Sentry) beat(h header) bool {
+	next := max(h.pulse, s.last.Pulse) + 1
+	if h.mark.generation != s.last.Generation || writePulse(s.layer.path(), next) != nil {
+		return false
+	}
+	was := s.left
+	s.last.Pulse = next
+	s.left, _ = s.layer.Stat() // Without that, the layer counts as changed.
+	// QEMU never shortens the file. A copy of an idle guest's has the right count, but could undo a write that comes while it is written back.
+	if was != nil && s.left != nil && s.left.Size() < was.Size() && s.keepsPulses() {
+		s.markAsOld(s.layer)
+	}
+	return true
 }
 
 // Anchor is a Pulse that outlasts a power cut. If it fails, the one before still holds.
 func (s *Sentry) Anchor() {
-	if !s.Pulse() || syncHeader(s.layer.path()) != nil || !s.keepsPulses() {
+	raised := false
+	if s.Pulse(); s.last != s.anchored {
+		s.verify(func(h header) { raised = s.beat(h) })
+	}
+	if !raised || syncHeader(s.layer.path()) != nil || !s.keepsPulses() {
 		return
 	}
 	path := s.store.anchorPath(s.disk)
-	if first := missing(path); s.last.note(path, unix.O_DSYNC) == nil && first {
+	first := missing(path)
+	if s.last.note(path, unix.O_DSYNC) != nil {
+		return
+	}
+	if s.anchored = s.last; first {
 		for _, dir := range []string{s.store.anchorsDir(), s.store.pulsesDir(), filepath.Dir(s.store.pulsesDir())} {
 			_ = fsync.Dir(dir)
 		}
@@ -72,7 +108,7 @@ func (s *Sentry) follows() bool {
 		folder.Close()
 		return false
 	}
-	s.pulser = newPulser(folder, layer)
+	s.pulser = s.store.newPulser(folder, layer)
 	return true
 }
 

@@ -7,8 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-func (r *running) sentry() *Sentry { return Open(r.dir).Sentry(r.run.folder.path()) }
-
 func TestACopyOfABootThatEndedInAPowerCutDoesNotBoot(t *testing.T) {
 	for script, want := range map[string]string{
 		"rm -r qemu; mv copy qemu":                        "no disk",
@@ -17,9 +15,9 @@ func TestACopyOfABootThatEndedInAPowerCutDoesNotBoot(t *testing.T) {
 		"cp -r qemu moved; rm -r qemu; mv moved qemu":     "the newest",
 	} {
 		r := newRunning(t, "-a")
-		r.sentry().Anchor()
+		r.sentry.Anchor()
 		r.shell("head -c 512 qemu/$D/disk.qcow2 >synced")
-		r.run.Pulse()
+		r.poll()
 		r.shell(script)
 		r.expect("after "+script, want)
 		if r.want.Store.Adopt = vm.AdoptAnything; r.boots() == "no disk" {
@@ -30,13 +28,13 @@ func TestACopyOfABootThatEndedInAPowerCutDoesNotBoot(t *testing.T) {
 
 func TestACopyThatIsTakenAndWrittenBackWithNoAgentDoesNotBoot(t *testing.T) {
 	r := newRunning(t, "-a")
-	sentry := r.sentry()
+	sentry := r.sentry
 	r.shell("cp qemu/$D/disk.qcow2 file; echo a later write >>qemu/$D/disk.qcow2")
 	sentry.Pulse()
 	r.shell("cp file qemu/$D/disk.qcow2")
 	sentry.Pulse()
 	r.expect("after a power cut", "no disk")
-	if r.restartAgent(); r.run.Pulse() {
+	if r.restartAgent(); r.poll() {
 		t.Error("the file passes for intact")
 	}
 }
@@ -46,19 +44,20 @@ func TestACopyFromBeforeABootsFirstPulseDoesNotBoot(t *testing.T) {
 	must(t, r.run.End())
 	r.hold(find(t, r.Store, 7).Dir)
 	r.shell("cp qemu/$D/disk.qcow2 file; echo a later write >>qemu/$D/disk.qcow2")
-	r.run.Pulse()
-	if r.shell("cp file qemu/$D/disk.qcow2"); r.run.Pulse() {
+	r.poll()
+	if r.shell("cp file qemu/$D/disk.qcow2"); r.poll() {
 		t.Error("the file passes for intact")
 	}
 }
 
 func TestASentryAndAnAgentNeverTakeEachOtherForACopy(t *testing.T) {
 	r := newRunning(t, "-a")
-	sentry := r.sentry()
+	sentry := r.sentry
 	sentry.Anchor()
 	var beside sync.WaitGroup
 	beside.Go(func() {
 		for range 2000 {
+			sentry.left = nil // Its guest has written.
 			sentry.Pulse()
 		}
 	})
@@ -77,32 +76,47 @@ func TestASentryAndAnAgentNeverTakeEachOtherForACopy(t *testing.T) {
 func TestAPulseThatTheStoreHasLostCondemnsNoDisk(t *testing.T) {
 	r := newRunning(t, "-a")
 	r.shell("head -c 512 qemu/$D/disk.qcow2 >stored")
-	r.run.Pulse()
+	r.poll()
 	must(t, r.run.witness.Close())
 	r.shell("dd if=stored of=qemu/$D/disk.qcow2 conv=notrunc")
-	intact := r.run.Pulse()
-	if r.restartAgent(); !intact || !r.run.Pulse() {
+	intact := r.poll()
+	if r.restartAgent(); !intact || !r.poll() {
 		t.Error("the file passes for overwritten")
 	}
 	r.expect("afterwards", "the newest")
 }
 
-func TestASentryHidesNoCopyFromTheAgent(t *testing.T) {
+func TestANewSentryHidesNoCopyFromTheAgent(t *testing.T) {
 	r := newRunning(t, "-a")
 	r.shell("cp copy/$D/disk.qcow2 qemu/$D")
-	if r.sentry().Pulse(); r.run.Pulse() {
+	if r.sentry = Open(r.dir).Sentry(r.run.folder.path()); r.poll() {
 		t.Error("the file passes for intact")
 	}
 }
 
-func TestAnAgentWritesNoPulseWhileASentryDoes(t *testing.T) {
+func TestAnAgentWritesNoPulse(t *testing.T) {
 	r := newRunning(t, "-a")
-	r.shell("cp qemu/$D/disk.qcow2 earlier")
-	r.sentry().Pulse()
-	r.shell("cp qemu/$D/disk.qcow2 raised")
+	r.shell("echo a later write >>qemu/$D/disk.qcow2; cp qemu/$D/disk.qcow2 file")
 	r.run.Pulse()
-	r.shell("cmp raised qemu/$D/disk.qcow2; cp earlier qemu/$D/disk.qcow2")
-	if r.restartAgent(); r.run.Pulse() {
-		t.Error("a copy from before the sentry's pulse passes for intact")
+	r.shell("cmp file qemu/$D/disk.qcow2")
+}
+
+func TestASentryLeavesAnIdleGuestsFileAlone(t *testing.T) {
+	r := newRunning(t, "-a")
+	r.sentry.Anchor()
+	r.shell("cp qemu/$D/disk.qcow2 file")
+	r.sentry.Pulse()
+	r.sentry.Anchor()
+	r.shell("cmp file qemu/$D/disk.qcow2; touch -d tomorrow qemu/$D/disk.qcow2") // That is all that shows of a write in place.
+	r.sentry.Anchor()
+	r.shell("cp file qemu/$D/disk.qcow2")
+	r.expect("with a copy from before the guest's next write", "no disk")
+}
+
+func TestAnIdleGuestsFileThatIsBeingWrittenOverDoesNotBoot(t *testing.T) {
+	r := newRunning(t, "-a")
+	r.shell("truncate -s -1 qemu/$D/disk.qcow2")
+	if r.poll() {
+		t.Error("the file passes for intact")
 	}
 }

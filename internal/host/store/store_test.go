@@ -144,7 +144,7 @@ func TestWhatIsPutInADisksPlaceShows(t *testing.T) {
 func TestOnlyACommandMakesAStore(t *testing.T) {
 	s := Open(filepath.Join(t.TempDir(), "qemu"))
 	_, stageErr := s.Stage(vm.DiskSpec{ID: 7, VM: 2})
-	if found := s.Survey(&vm.Assignment{}); found.ID != 0 || stageErr == nil || s.Raise() == nil || !missing(s.dir) {
+	if found := s.Survey(&vm.Assignment{}); found.ID != 0 || stageErr == nil || s.Raise(t.Context()) == nil || !missing(s.dir) {
 		t.Fatalf("with no store, a survey found %+v and a new disk gave %v", found, stageErr)
 	}
 	first, err := Create(s.dir)
@@ -164,12 +164,12 @@ func TestAnOldCopyThatTakesTheStoresPlaceIsNotRaised(t *testing.T) {
 	s := newStore(t)
 	shell(t, filepath.Dir(s.dir), "cp -a qemu beneath")
 	s.Survey(assigned(s))
-	must(t, s.Raise())
+	must(t, s.Raise(t.Context()))
 	want := assigned(s)
 	s.Survey(want)
 	shell(t, filepath.Dir(s.dir), "mv qemu volume; mv beneath qemu")
 	for range 2 {
-		if err, found := s.Raise(), s.Survey(want); err == nil || want.Store.Admits(found) {
+		if err, found := s.Raise(t.Context()), s.Survey(want); err == nil || want.Store.Admits(found) {
 			t.Fatalf("the raise gave %v, and left the old copy as %+v", err, found)
 		}
 	}
@@ -199,12 +199,12 @@ func TestAStoreIsFreshInEachNewPlaceAndAfterEachBoot(t *testing.T) {
 		}
 	}
 	expect(true, 1)
-	must(t, s.Raise())
+	must(t, s.Raise(t.Context()))
 	expect(false, 2)
 	shell(t, filepath.Dir(s.dir), "mv qemu beneath; cp -a beneath qemu")
 	expect(true, 2)
 	d := attachNew(t, s, vm.DiskSpec{ID: 7, Tenant: 1, VM: 2})
-	must(t, s.Raise())
+	must(t, s.Raise(t.Context()))
 	expect(false, 3)
 	must(t, d.Advance())
 	expect(true, 3)

@@ -42,3 +42,15 @@ func TestAWriteThatHangsDoesNotHoldAnAgentThatEnds(t *testing.T) {
 		t.Errorf("no write was waiting: %v", err)
 	}
 }
+
+func TestANewAgentWritesNothingToAStoreThatHangs(t *testing.T) {
+	s := newStore(t)
+	was := s.Survey(assigned(s)).Generation
+	shell(t, s.dir, "mkfifo trial")
+	ended, end := context.WithCancel(t.Context())
+	end()
+	if s.Raise(ended) == nil || s.Survey(assigned(s)).Generation != was {
+		t.Fatal("it has raised the generation")
+	}
+	shell(t, s.dir, "cat trial")
+}

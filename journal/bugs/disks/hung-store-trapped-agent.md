@@ -11,6 +11,10 @@ A new agent also no longer tries to make a link that exists.
 
 **Cost.** One short process every 5 s on each host of guests.
 
-**What remains.** The agent still writes as it makes, starts, stops or moves a disk, and for a guest whose sentry is not at work. A store that hangs then traps it.
+**What that missed.** A second tester found that each new agent wrote as it started, to tidy the cache of images and to raise the store's generation. So the second restart was trapped, and `status` stayed healthy, since the driver never opened.
+An agent now tidies only if something is left, raises only after a trial has returned, and reports a driver that takes 30 s to open. It never writes a pulse: it starts a sentry for any guest that has none, which also gives a guest from before the upgrade its anchors. With one writer, the header needs only one count.
 
-**Tests.** `TestAWriteThatHangsDoesNotHoldAnAgentThatEnds` and `TestAnAgentWritesNoPulseWhileASentryDoes`. `TestKnownAnAgentItselfWritesThePulseOfAGuestWithNoSentry` shows one write that remains.
+**What remains.** The agent still writes as it makes, starts, stops or moves a disk, and reads at each survey. A store that hangs in one of those traps it. Only a child that did all of the store's work would end that, which is too large a change beside the bug.
+
+**Tests.** `TestAWriteThatHangsDoesNotHoldAnAgentThatEnds`, `TestANewAgentWritesNothingToAStoreThatHangs`, `TestAStoreThatHangsAsTheDriverOpensIsReported`, `TestAnAgentWritesNoPulse` and `TestAGuestWhoseTrimmerEndsGetsAnother`.
+`TestKnownAnAgentItselfWritesToAStoreThatMayHang` shows one write that remains.

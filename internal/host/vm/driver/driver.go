@@ -49,7 +49,7 @@ type Disks interface {
 	// Survey says what is in the store's place now. It is called about once a second.
 	Survey(want *vm.Assignment) *vm.Inventory
 	Adopt(ctx context.Context, want *vm.Assignment) error
-	Raise() error
+	Raise(ctx context.Context) error
 
 	Reserve(ctx context.Context, disk vm.DiskSpec, image vm.Image) error
 	Make(ctx context.Context, disk vm.DiskSpec, image vm.Image) error

@@ -82,8 +82,11 @@ func Open(cfg Config) *Cache {
 	c := &Cache{cfg: cfg, fetches: map[vm.Image]*fetch{}, wanted: map[string]int{}}
 	c.room = &diskfile.Room{Spare: cfg.Spare, Reclaim: c.Evict}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	if err := os.RemoveAll(c.partialDir()); err != nil {
-		cfg.Log.Error("cannot tidy the cache of images", "err", err)
+	// Even the removal of nothing would wait for a store that hangs. There is no folder until the first download.
+	if left, _ := os.ReadDir(c.partialDir()); len(left) > 0 {
+		if err := os.RemoveAll(c.partialDir()); err != nil {
+			cfg.Log.Error("cannot tidy the cache of images", "err", err)
+		}
 	}
 	c.work.Go(func() {
 		for pause.For(c.ctx, tidyEvery) == nil {

@@ -19,7 +19,6 @@ const (
 	monitorFD
 	aliveFD
 	homeFD
-	trimmerFD
 	rescueBaseFD
 	rescueFD
 )

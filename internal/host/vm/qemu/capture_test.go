@@ -136,9 +136,11 @@ func TestAScratchFileThatHasRoomIsEmptiedOnlyOnceItsAgentHasEnded(t *testing.T) 
 	log, err := os.Create(d.path(consoleFile))
 	must(t, err)
 	defer log.Close()
-	trimmer, err := startTrimmer(log, log, folder, t.TempDir())
+	watched, living, err := os.Pipe() // Like a pidfd, it becomes readable at the end.
 	must(t, err)
-	defer trimmer.Close()
+	defer watched.Close()
+	defer living.Close()
+	must(t, startTrimmer(watched, log, log, folder, t.TempDir()))
 	held.close()
 	d.io("write -q -P 7 4M 4M")
 	eventually(t, func() (bool, any) {

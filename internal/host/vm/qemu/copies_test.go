@@ -35,7 +35,7 @@ func awaitPulse(t *testing.T, layer string, since [4096]byte) {
 
 func TestNoCopyOfARunningGuestsDiskPassesForIt(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
-	spec, copied := specOf(0x68, image, ""), filepath.Join(h.cfg.Dir, "copy")
+	spec, copied := specOf(0x68, image, rewritesOneBlock), filepath.Join(h.cfg.Dir, "copy")
 	must(t, h.Start(t.Context(), spec))
 	layer := h.disk(spec).Path(store.LayerFile)
 
@@ -66,7 +66,7 @@ func TestNoCopyOfARunningGuestsDiskPassesForIt(t *testing.T) {
 
 func TestACopyIsSeenWithNoAgent(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x6b, image, "")
+	spec := specOf(0x6b, image, rewritesOneBlock)
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "boot 1 is up")
 	layer, err := os.OpenFile(h.disk(spec).Path(store.LayerFile), os.O_RDWR, 0)

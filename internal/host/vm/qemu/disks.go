@@ -73,7 +73,7 @@ func (d *Driver) Adopt(ctx context.Context, want *vm.Assignment) error {
 }
 
 // Raise implements driver.Disks.
-func (d *Driver) Raise() error { return d.store.Raise() }
+func (d *Driver) Raise(ctx context.Context) error { return d.store.Raise(ctx) }
 
 // Reserve implements driver.Disks.
 func (d *Driver) Reserve(ctx context.Context, spec vm.DiskSpec, image vm.Image) error {

@@ -14,6 +14,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
+const rewritesOneBlock = "while sleep 0.2; do dd if=/dev/urandom of=/disk/data bs=4096 count=1 conv=notrunc,fsync 2>/dev/null && echo written; done"
+
 // failingVolume is a file system on a loop device of its own. It has no journal, so it stays writable through a failure.
 func failingVolume(t *testing.T) (dir string, fail func(bool)) {
 	dir = t.TempDir()
@@ -41,7 +43,7 @@ func TestKnownAGuestStaysPausedAfterOneFailedSync(t *testing.T) {
 	image := needGuest(t)
 	dir, fail := failingVolume(t)
 	h := hostIn(t, dir)
-	spec := specOf(0x7e5, image, "while sleep 0.2; do dd if=/dev/urandom of=/disk/data bs=4096 count=1 conv=notrunc,fsync 2>/dev/null && echo written; done")
+	spec := specOf(0x7e5, image, rewritesOneBlock)
 	must(t, h.Start(t.Context(), spec))
 	writes := func() int { return strings.Count(h.awaitConsole(spec.ID, "written"), "written") }
 	eventually(t, func() (bool, any) { return writes() > 2, h.List() })

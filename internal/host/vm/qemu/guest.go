@@ -265,13 +265,14 @@ func (g *guest) watch() {
 	ctx := g.whileItRuns()
 	g.holdHome()
 	g.holdDisk()
+	_ = g.keepTrimmer() // Each poll tries again, and logs a failure.
 	g.driver.watches.Go(func() {
 		for pause.For(ctx, pollEvery) == nil {
 			err := g.step(ctx, func() error {
 				if !g.running() {
 					return nil
 				}
-				return errors.Join(g.check(g.driver.ctx), trimLog(g.path(consoleFile)), trimLog(g.path(errorsFile)))
+				return errors.Join(g.keepTrimmer(), g.check(g.driver.ctx))
 			})
 			if err != nil && ctx.Err() == nil {
 				g.log.Error("cannot look after a guest", "err", err)

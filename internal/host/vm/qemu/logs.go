@@ -15,16 +15,6 @@ import (
 // QEMU appends to its logs directly, so that no output is lost, and no guest
 // stalls, while the agent restarts.
 
-// trimLog is for a guest that has no trimmer, because an earlier release started it or because that has been killed.
-func trimLog(path string) error {
-	f, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return trim(f)
-}
-
 // trim frees the disk space of all but a log's last vm.MaxConsole bytes. A
 // hole keeps every offset, so it cannot race with QEMU's appends.
 func trim(f *os.File) error {

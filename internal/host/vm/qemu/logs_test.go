@@ -1,6 +1,8 @@
 package qemu
 
 import (
+	"bytes"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -8,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/store"
 )
 
 func TestAConsoleKeepsToItsRoomWhileNoAgentRuns(t *testing.T) {
@@ -36,4 +39,24 @@ func TestAConsoleKeepsToItsRoomWhileNoAgentRuns(t *testing.T) {
 		outputs, _ := filepath.Glob("/proc/[0-9]*/fd/1")
 		return !slices.ContainsFunc(outputs, func(output string) bool { return sameFile(output, console) }), "a process still has the log"
 	})
+}
+
+func TestAGuestWhoseTrimmerEndsGetsAnother(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x73, image, rewritesOneBlock)
+	must(t, h.Start(t.Context(), spec))
+	disk := h.disk(spec)
+	isItsTrimmer := func(p *holder) bool {
+		program, _ := os.ReadFile(filepath.Join(p.fdDir(), "../cmdline"))
+		return bytes.HasPrefix(program, []byte(trimmerName)) && sameFile(p.fdPath(3), disk.Dir)
+	}
+	var trimmer *holder
+	eventually(t, func() (bool, any) {
+		trimmer = findHolder(3, isItsTrimmer)
+		return trimmer != nil, "the guest has none"
+	})
+	defer trimmer.close()
+	trimmer.signal(unix.SIGKILL)
+	eventually(t, func() (bool, any) { return trimmer.ended(), "it lives" })
+	awaitPulse(t, disk.Path(store.LayerFile), headerOf(t, disk.Path(store.LayerFile)))
 }

@@ -63,7 +63,10 @@ func TestATalkativeGuestCannotFillTheDisk(t *testing.T) {
 	path := filepath.Join(t.TempDir(), consoleFile)
 	text := append(bytes.Repeat([]byte("noise\n"), 1<<20), "last words"...)
 	must(t, os.WriteFile(path, text, 0o600))
-	must(t, trimLog(path))
+	log, err := os.OpenFile(path, os.O_WRONLY, 0)
+	must(t, err)
+	defer log.Close()
+	must(t, trim(log))
 	var st unix.Stat_t
 	must(t, unix.Stat(path, &st))
 	tail, err := readTail(path, vm.MaxConsole)

@@ -50,7 +50,6 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err er
 		monitorFD - 3: keep(g.listen(monitorFile)),
 		aliveFD - 3:   keep(g.lockAlive()),
 		homeFD - 3:    home,
-		trimmerFD - 3: keep(startTrimmer(console, errorLog, home, g.driver.cfg.Dir)),
 	}
 	if spec.Rescue != nil {
 		cmd.ExtraFiles = append(cmd.ExtraFiles, keep(os.Open(disk.RescuePath(store.BaseFile))), keep(os.OpenFile(disk.RescuePath(store.LayerFile), os.O_RDWR, 0)))

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,16 +25,16 @@ const (
 )
 
 // Any program that has this package can be the trimmer. The logs are its standard output and error, as they are QEMU's.
-// Its standard input is a pipe whose other end only QEMU holds, and its next descriptor is the guest's folder. Its argument is the store.
+// Its standard input is QEMU's pidfd, and its next descriptor is the guest's folder. Its argument is the store.
 func init() {
 	if os.Args[0] != trimmerName {
 		return
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte(trimmerName), 0) // It would be listed as "exe".
 	go keepSentry(store.Open(os.Args[1]).Sentry("/proc/self/fd/3"))
-	for hungUp := 0; hungUp <= 0; {
-		hungUp, _ = unix.Poll([]unix.PollFd{{Fd: int32(unix.Stdin)}}, int(trimEvery.Milliseconds()))
-		_, _ = trim(os.Stdout), trim(os.Stderr) // The agent trims too, and reports a failure.
+	for ended := 0; ended <= 0; {
+		ended, _ = unix.Poll([]unix.PollFd{{Fd: int32(unix.Stdin), Events: unix.POLLIN}}, int(trimEvery.Milliseconds()))
+		_, _ = trim(os.Stdout), trim(os.Stderr) // The agent's trial reports a store that takes no writes.
 		trimScratch("/proc/self/fd/3/" + scratchFile)
 	}
 	syscall.Exit(0)
@@ -49,26 +50,50 @@ func keepSentry(sentry *store.Sentry) {
 	}
 }
 
-// startTrimmer returns the file that QEMU must inherit. The trimmer ends once no process has that open.
-func startTrimmer(console, errorLog, folder *os.File, storeDir string) (*os.File, error) {
+// keepTrimmer starts a trimmer for a QEMU that has none. A trimmer shows that it lives by a lock on its standard error.
+func (g *guest) keepTrimmer() error {
+	errorLog, err := os.OpenFile(g.path(errorsFile), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	defer errorLog.Close()
+	if err := unix.Flock(int(errorLog.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	holder := g.lockHolder()
+	if holder == nil {
+		return nil
+	}
+	qemu := os.NewFile(uintptr(holder.pidfd), emulator)
+	defer qemu.Close()
+	console, err := os.OpenFile(g.path(consoleFile), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	defer console.Close()
+	folder, err := openFolder(g.folder())
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	return startTrimmer(qemu, console, errorLog, folder, g.driver.cfg.Dir)
+}
+
+func startTrimmer(qemu, console, errorLog, folder *os.File, storeDir string) error {
 	storeDir, err := filepath.Abs(storeDir)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	watched, held, err := os.Pipe()
-	if err != nil {
-		return nil, err
-	}
-	defer watched.Close()
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{trimmerName, storeDir}, Dir: "/", Env: []string{"GOMAXPROCS=1"},
-		Stdin: watched, Stdout: console, Stderr: errorLog, ExtraFiles: []*os.File{folder},
+		Stdin: qemu, Stdout: console, Stderr: errorLog, ExtraFiles: []*os.File{folder},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWNET},
 	}
 	if err := cmd.Start(); err != nil {
-		held.Close()
-		return nil, err
+		return err
 	}
 	go func() { _ = cmd.Wait() }() // This only reaps it.
-	return held, nil
+	return nil
 }
