@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -237,4 +238,20 @@ func TestTheImportOfASuccessorKeepsTheDiskThatItReplaces(t *testing.T) {
 	f.report(f.vm("db"), vm.Stopped, "")
 	f.reportDisk(f.staged("db"), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 1, SizeMiB: imageMiB})
 	equal(t, "the backup's disk", f.Disk(old.ID).State, vm.DiskKept)
+}
+
+func TestKnownADiskThatWasDiscardedBeforeTheBackupHoldsItsVM(t *testing.T) {
+	f, from, to := moveFixture(t)
+	discarded := f.disk("db")
+	f.lose(from)
+	f.must(Command{DrainHost: &DrainHost{Host: from, LoseDisks: true}})
+	f.clear(id.Fleet, f.tenant)
+	f.must(Command{DeclareHostOff: &HostCommand{Host: from}})
+	f.must(Command{RemoveHost: &HostCommand{Host: from}})
+	f.hostIDs = []id.Host{to}
+	f.restore()
+	f.hostIDs = nil // The repaired host enrols under its former name.
+	f.survey(f.addGuestHost(1000), folderOf(discarded, 3))
+	f.survey(to, folderOf(f.disk("db"), 3))
+	known.Issue(t, strings.Contains(f.disk("db").Problem(), discarded.ID.String()))
 }

@@ -12,4 +12,4 @@ Found in two forms by a model tester of the operator's tools, before the release
 
 **Cost.** The replaced disk holds room and quota until it is deleted. A VM is still held for a stray whose host never heard that it was discarded, until the operator deletes that.
 
-**Tests.** `TestARestoreTakesNoDiskForLaterThatItsVMLeftForTheBackups` and `TestTheImportOfASuccessorKeepsTheDiskThatItReplaces`.
+**Tests.** `TestARestoreTakesNoDiskForLaterThatItsVMLeftForTheBackups` and `TestTheImportOfASuccessorKeepsTheDiskThatItReplaces`. `TestKnownADiskThatWasDiscardedBeforeTheBackupHoldsItsVM` shows that hold.
