@@ -255,3 +255,9 @@ func TestKnownADiskThatWasDiscardedBeforeTheBackupHoldsItsVM(t *testing.T) {
 	f.survey(to, folderOf(f.disk("db"), 3))
 	known.Issue(t, strings.Contains(f.disk("db").Problem(), discarded.ID.String()))
 }
+
+func TestKnownARestoreBootsAnUnnotedOldDiskIfTheLaterOnesHostIsDeclaredOff(t *testing.T) {
+	f, old, later := restoredMove(t)
+	f.must(Command{DeclareHostOff: &HostCommand{Host: later.Host}})
+	known.Issue(t, f.survey(old.Host, folderOf(old, 3)))
+}
