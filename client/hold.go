@@ -22,8 +22,9 @@ type holds struct {
 }
 
 type holdKey struct {
-	tenant  string
-	revokes bool
+	// A path may name the tenant only as Self, so the token is part of its name.
+	token, tenant string
+	revokes       bool
 }
 
 type hold struct {
@@ -32,19 +33,19 @@ type hold struct {
 }
 
 // holdKey is false for a call that is always sent: one that is no tenant's change, may have been applied, or is a quarantine.
-func (r *call) holdKey() (holdKey, bool) {
+func (r *call) holdKey(authorization []string) (holdKey, bool) {
 	change, ok := r.in.(ChangeRequest)
 	if !ok || r.onlyReads || r.inDoubt || slices.ContainsFunc(change.Edits, func(e Edit) bool { return e.Quarantine != nil }) {
 		return holdKey{}, false
 	}
 	tenant, _, _ := strings.Cut(r.path, "?")
-	return holdKey{tenant, r.revokes()}, true
+	return holdKey{strings.Join(authorization, ""), tenant, r.revokes()}, true
 }
 
 // note takes a refusal's header.
-func (h *holds) note(r *call, header http.Header, refusal *Error) {
+func (h *holds) note(r *call, authorization []string, header http.Header, refusal *Error) {
 	ms, err := strconv.Atoi(header.Get(HoldHeader))
-	key, ok := r.holdKey()
+	key, ok := r.holdKey(authorization)
 	if err != nil || !ok {
 		return
 	}
@@ -62,8 +63,8 @@ func (h *holds) note(r *call, header http.Header, refusal *Error) {
 }
 
 // find returns a copy of the refusal that covers a call, or nil.
-func (h *holds) find(r *call) *Error {
-	key, ok := r.holdKey()
+func (h *holds) find(r *call, authorization []string) *Error {
+	key, ok := r.holdKey(authorization)
 	if !ok {
 		return nil
 	}

@@ -26,16 +26,39 @@ func TestAHoldKeepsBackOnlyTheLikeOfWhatWasRefused(t *testing.T) {
 		}{
 			{"a start", 0, client.Edit{StartVM: "a"}, true},
 			{"another", 100 * time.Millisecond, client.Edit{StartVM: "b"}, false},
-			{"a revocation", 0, client.Edit{DeleteVM: "a"}, true},
-			{"another", 0, client.Edit{DeleteVM: "b"}, false},
+			{"a block", 0, client.Edit{AddBlocks: &client.AddBlocks{}}, true},
+			{"another revocation", 0, client.Edit{DeleteVM: "b"}, false},
 			{"a quarantine", 0, client.Edit{Quarantine: &client.AddQuarantine{}}, true},
 			{"a start after the hold", 100 * time.Millisecond, client.Edit{StartVM: "b"}, true},
+			{"a deletion after its hold", 100 * time.Millisecond, client.Edit{DeleteVM: "a"}, true},
 		} {
 			time.Sleep(try.after)
 			before := sent
 			_, err := tenant.Change(t.Context(), []client.Edit{try.edit})
 			if client.CodeOf(err) != client.CodeOverloaded || (sent > before) != try.sent {
 				t.Errorf("%s was sent %d times, and got %v", try.what, sent-before, err)
+			}
+		}
+	})
+}
+
+func TestAHoldKeepsBackNoOtherTokensWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, played := connect(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Authorization") == "Bearer quiet" {
+				enforced(w, r)
+				return
+			}
+			w.Header().Set(client.HoldHeader, "200")
+			answering(http.StatusTooManyRequests, client.Error{Code: client.CodeOverloaded})(w, r)
+		})
+		portal, err := client.New(client.Config{Endpoints: []string{"c0.test:7443"}, HTTPClient: &http.Client{Transport: played}, NoRetryOverloaded: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, token := range []string{"busy", "quiet"} {
+			if _, err := portal.WithToken(token).Tenant(client.Self).DeleteVM(t.Context(), "a"); (err == nil) != (token == "quiet") {
+				t.Errorf("the %s tenant gets %v", token, err)
 			}
 		}
 	})

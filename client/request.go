@@ -137,7 +137,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 			to = c.pick(failures)
 		}
 		r.thread.at = to
-		err := c.holds.find(&r)
+		err := c.holds.find(&r, c.authorization)
 		if err == nil {
 			err = c.attempt(ctx, to, &r, body, attempt == 0)
 		}
@@ -295,7 +295,7 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		refused := refusal(resp, answer)
 		if !c.cfg.IgnoreHolds {
-			c.holds.note(r, resp.Header, refused)
+			c.holds.note(r, c.authorization, resp.Header, refused)
 		}
 		return refused
 	}
