@@ -78,18 +78,20 @@ func TestAWriteThatTheTransportRepeatedIsInDoubt(t *testing.T) {
 }
 
 func TestALargeChangeIsGivenTimeToUpload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		tenant, _ := connect(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
-			select {
-			case <-time.After(time.Duration(r.ContentLength) * time.Second / 250_000):
-				enforced(w, r)
-			case <-r.Context().Done():
+	for size, bytesPerSecond := range map[int]time.Duration{3 << 20: 250_000, 700_000: 32_000} {
+		synctest.Test(t, func(t *testing.T) {
+			tenant, _ := connect(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+				select {
+				case <-time.After(time.Duration(r.ContentLength) * time.Second / bytesPerSecond):
+					enforced(w, r)
+				case <-r.Context().Done():
+				}
+			})
+			if _, err := tenant.CreateVM(t.Context(), client.VMSpec{UserData: strings.Repeat("x", size)}); err != nil {
+				t.Error(err)
 			}
 		})
-		if _, err := tenant.CreateVM(t.Context(), client.VMSpec{UserData: strings.Repeat("x", 3<<20)}); err != nil {
-			t.Error(err)
-		}
-	})
+	}
 }
 
 func TestAWriteThatLearnsItsDateLateIsSentOnceMore(t *testing.T) {

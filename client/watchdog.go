@@ -10,11 +10,11 @@ import (
 // reprieves is how often an attempt is given more time because its controller has answered another.
 const reprieves = 2
 
-// uploadTime is how long a body may take to arrive. The API gives its largest change 30 s. Buffers
+// uploadTime is how long a body may take to arrive. That is at 128 kbit/s, up to the 30 s that the API gives any. Buffers
 // on the way take in megabytes at once, so how fast the body is read tells nothing of its progress.
 func uploadTime(body []byte) time.Duration {
-	const largest, allowed = 4 << 20, 30 * time.Second
-	return allowed * time.Duration(min(len(body), largest)) / largest
+	const bytesPerSecond, allowed = 16_000, 30 * time.Second
+	return min(allowed, time.Duration(len(body))*(time.Second/bytesPerSecond))
 }
 
 // watchdog ends an attempt whose controller has fallen silent. One that answers other calls is only
