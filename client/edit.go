@@ -10,7 +10,7 @@ type ChangeRequest struct {
 	Edits []Edit `json:"edits"`
 }
 
-// Edit is one step of a change. Exactly one field is set, beside IfTaken and Force. It may refer, by
+// Edit is one step of a change. Exactly one field is set, beside the conditions and Force. It may refer, by
 // name, to a group or VM that an earlier edit of the same change creates.
 type Edit struct {
 	CreateGroup  *GroupSpec   `json:"create_group,omitempty"`
@@ -49,8 +49,9 @@ type Edit struct {
 	RemoveBlocks *RemoveBlocks `json:"remove_blocks,omitempty"`
 	SetBlocks    *BlockList    `json:"set_blocks,omitempty"`
 
-	Force   bool       `json:"force,omitempty" doc:"With stop_vm, reboot_vm, suspend_tenant, rescue_vm or unrescue_vm: cut the power without asking the guest, which loses what it has not yet written."`
-	IfTaken *time.Time `json:"if_taken,omitempty" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`
+	Force        bool            `json:"force,omitempty" doc:"With stop_vm, reboot_vm, suspend_tenant, rescue_vm or unrescue_vm: cut the power without asking the guest, which loses what it has not yet written."`
+	IfQuarantine *SeenQuarantine `json:"if_quarantine,omitempty" doc:"With lift_quarantine or resume_tenant: the change is refused unless its target still has this quarantine or suspension."`
+	IfTaken      *time.Time      `json:"if_taken,omitempty" doc:"With attach_address, detach_address or release_address: the address counts as missing unless it was taken at this time."`
 }
 
 // spelledOut returns the edits with each replacement by a nil slice or map made an empty one, which JSON would write as null.

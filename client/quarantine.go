@@ -16,6 +16,12 @@ type Quarantine struct {
 	Pending     bool      `json:"pending,omitempty" doc:"It is not yet enforced on every host, so packets may still pass."`
 }
 
+// SeenQuarantine tells a quarantine from a later one, and from itself with a new reason.
+type SeenQuarantine struct {
+	Since  time.Time `json:"since"`
+	Reason string    `json:"reason,omitempty"`
+}
+
 // QuarantineTarget is a VM or the whole tenant. Exactly one field is set.
 type QuarantineTarget struct {
 	VM          VMID `json:"vm,omitempty" doc:"An id, a name, or an address of the VM."`

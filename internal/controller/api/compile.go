@@ -68,6 +68,12 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		}
 		out.IfTaken = new(state.TimeOf(*e.IfTaken))
 	}
+	if seen := e.IfQuarantine; seen != nil {
+		if e.LiftQuarantine == nil && !e.ResumeTenant {
+			return kind, fail(client.CodeInvalid, "", "if_quarantine goes only with lift_quarantine or resume_tenant")
+		}
+		out.IfQuarantine = &state.Quarantine{Since: state.TimeOf(seen.Since), Reason: seen.Reason}
+	}
 	switch {
 	case e.CreateGroup != nil:
 		out.CreateGroup = &state.CreateGroup{Name: e.CreateGroup.Name, Description: e.CreateGroup.Description}

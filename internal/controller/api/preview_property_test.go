@@ -394,7 +394,7 @@ func TestAChangeDoesOnlyWhatItsPreviewShowed(t *testing.T) {
 	var kindsMade sync.Map
 	t.Cleanup(func() {
 		for field := range reflect.TypeFor[client.Edit]().Fields() {
-			if _, made := kindsMade.Load(field.Name); !made && field.Name != "Force" && field.Name != "IfTaken" {
+			if _, made := kindsMade.Load(field.Name); !made && field.Name != "Force" && !strings.HasPrefix(field.Name, "If") {
 				t.Errorf("no seed has made a change with %s", field.Name)
 			}
 		}

@@ -141,3 +141,19 @@ func TestAConsoleEndsWhenItsTenantIsSuspended(t *testing.T) {
 		t.Error("the tenant was never suspended, or its VM has stayed off")
 	}
 }
+
+func TestAConditionalLiftEndsOnlyTheQuarantineThatWasSeen(t *testing.T) {
+	t.Parallel()
+	acme, ctx := openTenant(t, apitest.Start(t), "acme"), t.Context()
+	a := client.QuarantineTarget{VM: "a"}
+	must(acme.Quarantine(ctx, client.AddQuarantine{QuarantineTarget: a}))
+	since := must(acme.VM(ctx, "a")).Quarantines[0].Since
+	lift := func(seen client.SeenQuarantine) []client.Edit {
+		return []client.Edit{{LiftQuarantine: &client.LiftQuarantine{QuarantineTarget: a}, IfQuarantine: &seen}}
+	}
+	for _, other := range []client.SeenQuarantine{{Since: since.AddDate(0, 0, -1)}, {Since: since, Reason: "drill"}} {
+		refusal(t, errOf(acme.Change(ctx, lift(other))), client.CodeStale)
+	}
+	refusal(t, errOf(acme.Change(ctx, []client.Edit{{StartVM: "a", IfQuarantine: &client.SeenQuarantine{Since: since}}})), client.CodeInvalid)
+	must(acme.Change(ctx, lift(client.SeenQuarantine{Since: since})))
+}

@@ -127,3 +127,62 @@ func TestNoPowerIsCutOnAVMThatHasChanged(t *testing.T) {
 	b.clickIn("dialog", "Load the latest")
 	b.see("dialog", "Stop prod")
 }
+
+func TestAFormEndsNoQuarantineThatItDidNotShow(t *testing.T) {
+	t.Parallel()
+	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
+	acme := cluster.Operator.Tenant(cluster.NewTenant("acme").ID)
+	apitest.Must(acme.CreateVM(ctx, client.VMSpec{Name: "db"}))
+	b.open(cluster, "/tenants", cluster.Access.Token)
+	cutting := func(target client.QuarantineTarget) func(string) client.Edit {
+		return func(reason string) client.Edit {
+			return client.Edit{Quarantine: &client.AddQuarantine{QuarantineTarget: target, Reason: reason}}
+		}
+	}
+	for _, c := range []struct {
+		page, button string
+		place        func(reason string) client.Edit
+	}{
+		{"/tenants/acme/vms/db", "Lift quarantine", cutting(client.QuarantineTarget{VM: "db"})},
+		{"/tenants/acme/vms", "Lift quarantine", cutting(client.QuarantineTarget{WholeTenant: true})},
+		{"/tenants/acme/vms", "Resume", func(reason string) client.Edit {
+			return client.Edit{SuspendTenant: &client.SuspendTenant{Reason: reason}}
+		}},
+	} {
+		seeForm := func(reason string) {
+			b.see("dialog", reason)
+			if c.button != "Resume" {
+				b.seeCount("dialog .effects", 1)
+			}
+		}
+		apitest.Must(acme.Change(ctx, []client.Edit{c.place("drill")}))
+		b.visit(c.page)
+		b.see(".problems", "drill")
+		b.click(c.button)
+		seeForm("drill")
+		apitest.Must(acme.Change(ctx, []client.Edit{c.place("compromised")}))
+		b.clickIn("dialog", c.button)
+		b.clickIn("dialog", "Load the latest")
+		seeForm("compromised")
+		b.finish(c.button, "Enforced")
+	}
+}
+
+func TestATypedLifeOutlastsAnEndThatSomeoneElseGaveTheRule(t *testing.T) {
+	t.Parallel()
+	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
+	acme := cluster.NewTenant("acme")
+	ssh := client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "22", CIDR: "0.0.0.0/0"}
+	apitest.Must(acme.CreateGroup(ctx, client.GroupSpec{Name: "admin", Rules: []client.Rule{ssh}}))
+	b.open(cluster, "/tenants/acme/groups/admin", acme.Token.Secret)
+	b.click("Edit")
+	b.fill("ttl_seconds", "1h")
+	ssh.Term = client.For(720 * time.Hour)
+	apitest.Must(acme.PutRuleSet(ctx, "admin", client.OwnRuleSet, []client.Rule{ssh}))
+	b.clickIn("dialog", "Review")
+	b.clickIn("dialog", "Load the latest")
+	b.see("dialog", "another, or none")
+	b.clickIn("dialog", "Review")
+	b.finish("Apply", "Enforced")
+	want(t, "the rule ends within a day", time.Until(apitest.Must(acme.Group(ctx, "admin")).Rules[0].Expires).Abs() < 24*time.Hour, true)
+}

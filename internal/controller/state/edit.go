@@ -46,6 +46,8 @@ type Edit struct {
 	Force bool `cbor:"256,keyasint,omitempty"`
 	// Unseen says that the submitter of a StartVM has no fresh evidence of the VM, so an old report that it runs does not end the wait.
 	Unseen bool `cbor:"257,keyasint,omitempty"`
+	// IfQuarantine, if set, has the Since and the Reason of one that the target of a Lift or a ResumeTenant must have.
+	IfQuarantine *Quarantine `cbor:"258,keyasint,omitzero"`
 
 	CreateGroup  *CreateGroup `cbor:"2,keyasint,omitempty"`
 	UpdateGroup  *UpdateGroup `cbor:"3,keyasint,omitempty"`
@@ -167,6 +169,7 @@ func (ed *editor) apply(e *Edit) *Error {
 		return err
 	}
 	ed.ifVersion, ed.ifTaken, ed.force, ed.unseen = e.IfVersion, e.IfTaken, e.Force, e.Unseen
+	ed.ifQuarantine = e.IfQuarantine
 	return kind.apply(ed)
 }
 

@@ -24,6 +24,9 @@ func (l *Lift) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
+	if err := ed.checkSeen(*list, name); err != nil {
+		return err
+	}
 	left := slices.DeleteFunc(slices.Clone(*list), func(q Quarantine) bool {
 		return q.SameKind(Quarantine{ByOperator: ed.operator}) || l.All && q.SameKind(Quarantine{})
 	})

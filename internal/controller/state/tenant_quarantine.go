@@ -39,6 +39,15 @@ func (ed *editor) quarantinesOf(ref *VMRef) (*[]Quarantine, string, *Error) {
 	return &v.Quarantines, "VM " + v.Name, nil
 }
 
+// checkSeen refuses an edit whose IfQuarantine is not in a list.
+func (ed *editor) checkSeen(list []Quarantine, owner string) *Error {
+	seen := ed.ifQuarantine
+	if seen == nil || slices.ContainsFunc(list, func(q Quarantine) bool { return q.Since == seen.Since && q.Reason == seen.Reason }) {
+		return nil
+	}
+	return refuse(CodeVersionMismatch, "", "%s no longer has that quarantine, or has it for another reason; read it again and redo the change", owner)
+}
+
 // GroupsInForce returns the groups that hosts are told of.
 func (v *VM) GroupsInForce() []id.Group {
 	if len(v.Quarantines) > 0 {

@@ -63,6 +63,9 @@ func (*ResumeTenant) weigh(s *scale) {
 }
 
 func (*ResumeTenant) apply(ed *editor) *Error {
+	if err := ed.checkSeen(ed.quarantines, "tenant "+ed.tenant.Name); err != nil {
+		return err
+	}
 	switch {
 	case !ed.operator:
 		return refuse(CodeForbidden, "", "only an operator can resume a tenant")

@@ -2,6 +2,7 @@
 //   value, hint, placeholder, required
 //   parse(text)   gives the value to send, or throws what is wrong with the text
 //   when(texts)   whether it applies, given the other fields
+//   implies       the choices that an edit of it makes too, so that it still applies if the subject is read again
 //   half          it takes half a row, and with beginsRow the first half
 //   extra         it is under "More options"
 import { get } from "./api.js";
@@ -94,6 +95,7 @@ export function fieldSet(fields, typed, changed) {
 
   function input({ target }) {
     const field = fields.find(({ name }) => name === target.name);
+    Object.assign(typed, field.implies);
     typed[field.name] = field.note(target, typed[field.name]);
     mark(field, "");
     hideWhatDoesNotApply();

@@ -79,7 +79,7 @@ const ruleForm = {
     lookup("peer_group", "Group", { tenant, kind: "group", first: peers, value: rule.peer_name ?? "", required: true, half: true, when: ({ peer_kind }) => peer_kind === "group" }),
     description(rule),
     rule.expires && choice("end", "End", { options: [["kept", `${moment(rule.expires)}, as now`], ["other", "another, or none"]] }),
-    { ...lifetime, when: ({ end }) => end !== "kept" },
+    { ...lifetime, when: ({ end }) => end !== "kept", implies: { end: "other" } },
   ],
 };
 

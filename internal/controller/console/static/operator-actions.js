@@ -3,7 +3,7 @@ import { defineAction } from "./dialog.js";
 import { memory, number, plural } from "./dom.js";
 import { choice, nameToConfirm, text, tick, wrong } from "./fields.js";
 import { change, committing } from "./preview.js";
-import { reason } from "./quarantine.js";
+import { ending, reason } from "./quarantine.js";
 import { mayOperate } from "./rights.js";
 import { exactSize, parseCount, parseMiB } from "./units.js";
 import { force } from "./vm-actions.js";
@@ -63,8 +63,8 @@ export const resumeTenant = defineAction("resume-tenant", {
   slot: "suspension",
   allowed: (tenant) => mayOperate() && Boolean(tenant.suspension),
   title: (tenant) => `Resume ${tenant.name}`,
-  about: () => "This opens all that its rules allow, and starts the VMs that the suspension stopped. Any quarantine stays.",
-  request: (tenant) => change(tenant.id, [{ resume_tenant: true }]),
+  ...ending((tenant) => tenant.quarantines?.find((one) => one.suspends),
+    "This opens all that its rules allow, and starts the VMs that the suspension stopped. Any quarantine stays.", () => ({ resume_tenant: true })),
 });
 
 const cordoning = (label, cordoned, about) => defineAction(label, {

@@ -1,7 +1,7 @@
-import { identity } from "./api.js";
+import { get, identity, path } from "./api.js";
 import { defineAction } from "./dialog.js";
 import { badge, el, moment } from "./dom.js";
-import { text } from "./fields.js";
+import { text, wrong } from "./fields.js";
 import { change } from "./preview.js";
 import { mayEditTenant } from "./rights.js";
 
@@ -19,8 +19,25 @@ export const reason = text("reason", "Reason", { placeholder: "optional", hint: 
 
 // A target is a VM or a tenant, and only a VM has a tenant.
 const isVM = (target) => "tenant" in target;
-const hasOwn = (target) => Boolean(target.quarantines?.some((one) => one.by === identity().role && !one.whole_tenant === isVM(target) && !one.suspends && !one.by_restore));
-const edit = (kind) => (target, values) => change(target.tenant ?? target.id, [{ [kind]: { ...(isVM(target) ? { vm: target.id } : { whole_tenant: true }), ...values } }]);
+const own = (target) => target.quarantines?.find((one) => one.by === identity().role && !one.whole_tenant === isVM(target) && !one.suspends && !one.by_restore);
+const scope = (target) => (isVM(target) ? { vm: target.id } : { whole_tenant: true });
+const edit = (target, one) => change(target.tenant ?? target.id, [one]);
+
+// ending has the members of an action that ends the quarantine which find gives, and only as its form has shown it.
+export const ending = (find, about, editOf) => ({
+  async load(target) {
+    const now = await get(isVM(target) ? path`/tenants/${target.tenant}/vms/${target.id}` : path`/tenants/${target.id}`);
+    return find(now) ? now : wrong("Someone else has ended that already.");
+  },
+  about(target) {
+    const { since, reason } = find(target);
+    return [`It has held since ${moment(since)}`, reason && [" (", el("bdi", {}, reason), ")"], `. ${about}`];
+  },
+  request(target) {
+    const { since, reason } = find(target);
+    return edit(target, { ...editOf(target), if_quarantine: { since, reason } });
+  },
+});
 
 function quarantineButtons(noun, suffix) {
   const impose = defineAction(`quarantine-${noun}`, {
@@ -29,20 +46,19 @@ function quarantineButtons(noun, suffix) {
     slot: "quarantine",
     danger: true,
     previews: true,
-    allowed: (target) => mayEditTenant() && !hasOwn(target),
+    allowed: (target) => mayEditTenant() && !own(target),
     title: (target) => `Quarantine ${noun} ${target.name}`,
     about: (target) => `This closes all traffic of ${isVM(target) ? "the VM" : "all its VMs, new ones too"}, whatever the rules say, and cuts open connections. Nothing is stopped.`,
     fields: () => [reason],
-    request: edit("quarantine"),
+    request: (target, values) => edit(target, { quarantine: { ...scope(target), ...values } }),
   });
   const lift = defineAction(`lift-quarantine-${noun}`, {
     label: "Lift quarantine",
     slot: "quarantine",
     previews: true,
-    allowed: (target) => mayEditTenant() && hasOwn(target),
+    allowed: (target) => mayEditTenant() && Boolean(own(target)),
     title: (target) => `Lift the quarantine of ${target.name}`,
-    about: () => "This opens all that the rules allow, unless another quarantine holds.",
-    request: edit("lift_quarantine"),
+    ...ending(own, "This opens all that the rules allow, unless another quarantine holds.", (target) => ({ lift_quarantine: scope(target) })),
   });
   return (target) => [impose(target), lift(target)];
 }

@@ -228,7 +228,7 @@ func main() {
 		log.Fatal(r.surprises)
 	}
 	for field := range reflect.TypeFor[Edit]().Fields() {
-		if field.Type.Kind() == reflect.Pointer && field.Name != "IfTaken" && !r.tried[field.Name] {
+		if field.Type.Kind() == reflect.Pointer && field.Name != "IfTaken" && field.Name != "IfQuarantine" && !r.tried[field.Name] {
 			log.Fatalf("no change tries %s", field.Name)
 		}
 	}
