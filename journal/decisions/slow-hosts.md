@@ -25,4 +25,4 @@ A delay is logged again only when it has changed by half.
 
 ## What remains
 
-A host that no change concerns gives no evidence. So a slow one is reopened a minute after it has been drained, unless it stays cordoned.
+A host that no change concerns [stays slow by the round trips of its lease](../bugs/leases/drained-slow-host-reopened.md). One that is slow only to apply gives no such evidence, and is reopened a minute after it has been drained.

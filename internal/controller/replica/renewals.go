@@ -85,7 +85,7 @@ func (g *renewals) next(now time.Time, salt uint64, leader Peer) (*renewalBatch,
 	ask := &renewalBatch{ID: b.id}
 	for _, r := range b.requests {
 		if r.Request != nil {
-			ask.Requests = append(ask.Requests, lease.Renewal{Host: r.host, Session: r.Renews(), Asked: r.ID.At, Unanswered: r.Unanswered})
+			ask.Requests = append(ask.Requests, lease.Renewal{Host: r.host, Session: r.Renews(), Asked: r.ID.At, Unanswered: r.Unanswered, RoundTrip: r.RoundTrip})
 		}
 	}
 	return ask, b.requests

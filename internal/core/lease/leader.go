@@ -76,6 +76,7 @@ type Renewal struct {
 	// Asked is on the host's clock.
 	Asked      int64
 	Unanswered time.Duration
+	RoundTrip  time.Duration
 }
 
 // Note must come before the read behind a session's grant, and that read must confirm this leader in this term.
@@ -90,6 +91,7 @@ func (l *Leader) Note(now time.Time, r Renewal) (doubted bool) {
 			return true
 		}
 		v.Granted, v.Asked = now, r.Asked
+		v.RoundTrip = r.RoundTrip
 		l.readings.add(now, v.Token, r.Asked) // any host may be given a seat
 		l.answered = rollout.Grown(l.answered, slot)
 		l.answered[slot] = now.Add(-r.Unanswered)

@@ -93,6 +93,9 @@ func (l *Laggards) endSecond(now time.Time, t *Tracker) {
 			h.score, h.lastLate, h.usual = min(h.score+2, maxScore), now, (7*cmp.Or(h.usual, h.worst)+h.worst)/8
 		case min(t.newest[s], t.paid[s]) > h.charged:
 			h.score--
+		case h.slow && renewsSlowly(now, t.Latest(s)):
+			// A drained host has no change to be late with. It stays slow while a third of its renewals are.
+			h.lastLate = h.lastLate.Add(min(3*time.Second, now.Sub(h.lastLate)))
 		}
 		if !exists || h.score == 0 || now.Sub(h.lastLate) > slowAfter {
 			delete(l.suspects, host)
@@ -102,6 +105,10 @@ func (l *Laggards) endSecond(now time.Time, t *Tracker) {
 		h.charged, h.worst = t.newest[s], 0
 	}
 	l.second, l.void = now, false
+}
+
+func renewsSlowly(now time.Time, v *View) bool {
+	return v != nil && v.RoundTrip > slowLag && now.Sub(v.Granted) < timing.Lease
 }
 
 // Slow lists the slow hosts, the slowest first. They are never so many that placement would lose much of the fleet.

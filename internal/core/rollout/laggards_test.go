@@ -39,6 +39,8 @@ func (p *paced) run(length, betweenChanges time.Duration, delays map[id.Host]tim
 		for h := range p.live.Hosts() {
 			if delays[h.ID] != silent {
 				p.Hear(p.now, h.slot, &wire.Ack{Token: 1, Head: p.VersionAt(p.now.Add(-delays[h.ID])), Leased: true})
+				v := p.Latest(h.slot)
+				v.Granted, v.RoundTrip = p.now, delays[h.ID]
 			}
 		}
 		p.Look(p.now, p.Tracker)
@@ -65,6 +67,17 @@ func TestAHostIsSlowAfterAMinuteAndUntilItKeepsUp(t *testing.T) {
 		if slow := p.run(min(30*time.Second+10*between, 65*time.Second), between, nil); slow != nil {
 			t.Errorf("with a change each %v, %v stay slow", between, slow)
 		}
+	}
+}
+
+func TestASlowHostThatNoChangeConcernsStaysClosedWhileItRenewsSlowly(t *testing.T) {
+	p, late := newPaced(), map[id.Host]time.Duration{3: 400 * time.Millisecond}
+	p.run(75*time.Second, time.Second, late)
+	if slow := p.run(5*time.Minute, time.Hour, late); len(slow) != 1 {
+		t.Fatalf("the slow hosts are %v", slow)
+	}
+	if slow := p.run(65*time.Second, time.Hour, nil); slow != nil {
+		t.Errorf("%v stay slow once they are mended", slow)
 	}
 }
 

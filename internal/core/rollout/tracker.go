@@ -74,6 +74,8 @@ type View struct {
 	// and Asked its request's time on the host's clock.
 	Granted time.Time
 	Asked   int64
+	// RoundTrip is how long the host says that its renewal before that took.
+	RoundTrip time.Duration
 	// Vouched is zero until the witnesses have acknowledged the fence, and then no earlier than their last majority.
 	Vouched time.Time
 	// LostAt is zero or when the lease will surely be over.

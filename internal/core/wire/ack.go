@@ -91,6 +91,8 @@ type Request struct {
 	Deaf bool `cbor:"11,keyasint,omitempty"`
 	// Unanswered is how long the host has been asking without hearing a grant or a majority's vouches.
 	Unanswered time.Duration `cbor:"9,keyasint,omitempty"`
+	// RoundTrip is how long a replica took to answer the last request.
+	RoundTrip time.Duration `cbor:"12,keyasint,omitempty"`
 }
 
 // Renews is the session for which the request asks a lease, or zero.

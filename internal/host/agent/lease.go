@@ -105,7 +105,7 @@ func (c *Core) ask(now time.Time) {
 		// A host that has gone deaf since its grant is pulling nothing, and a vouch would only lengthen the wait for it.
 		Behind:     len(c.grants) > 0 && attempt.Unanswered < timing.Renew,
 		Unanswered: attempt.Unanswered, Deaf: c.holder.SeemsDeaf(now, len(c.seats)), Returns: c.returning(), Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
-		Resolvers: c.Resolvers, Faults: c.reportedFaults(),
+		Resolvers: c.Resolvers, Faults: c.reportedFaults(), RoundTrip: c.holder.Took(),
 	}
 	c.reportAddresses(a.Request)
 	a.Request.Reports, a.Request.Disks, a.Request.Snapshots = c.unreported(now)
