@@ -26,4 +26,21 @@ They saved a third of the work, but leases were still lost, and every host would
 
 **Since then** [a cold return has become cheaper](../../decisions/cold-return.md), and 640 hosts to a quiet core lose no lease. The script that showed the loss is gone.
 
+## Traced again
+
+Hosts also lose leases with no worker standing still for over 1 s. We logged each first lease and each lapse, with 1,200 hosts to a core and the controllers on the same cores. There are two causes.
+
+1. **A first grant can be nearly over when the host can use it.** Its answer is slow, and so is the pull of its version. The three hosts of 2,400 that lapsed had 249 ms, 244 ms and less than nothing left. Witnesses are asked to vouch only after a first lease, and take 750 ms.
+2. **Renewals take 2 to 6 s** where five controllers and 1,200 hosts share one core. That was so for all seven that we looked at, of the 121 that lapsed.
+
+We tried passing over a first grant that is over 4 s old. Each cell is one run of 50 s.
+
+| hosts that lapsed | as it is | with that |
+| --- | --- | --- |
+| 2,400 on two cores | 3 | 0 |
+| 1,200 on one core | 121; an earlier run lost 1 | 1 |
+
+It was not kept. It lets no packet pass sooner, since the host only stays dark in place of lapsing. And a host whose every grant takes that long would never be vouched for.
+Neither cause is shown to be that of the nine leases that were lost on separate machines while a fleet loaded.
+
 **Test.** `TestHostsThatStartAtOnceKeepTheirFirstLeases`, which is that dense only on two cores.
