@@ -86,7 +86,7 @@ func (p *process) Apply(u *policy.Update) error {
 			p.w.saw(RuleEndedByHost)
 		}
 		p.checkRoutes(u)
-		p.noteLags()
+		p.noteLags(u)
 		p.shed.Observe(u, p.noteShedding)
 		for _, load := range u.Loads {
 			p.tables[load.Tenant] = load.Table

@@ -297,9 +297,7 @@ func (p *process) Send(to policy.Endpoint, b []byte) {
 			p.w.vouchedFor(h)
 		}
 	}
-	if wire.KindOf(b) == wire.KindAck {
-		p.noteWord(b)
-	}
+	p.noteWords(b)
 	if wire.KindOf(b) == wire.KindAck && len(p.guests) > 0 && !p.flushed {
 		p.checkReports(b)
 	}

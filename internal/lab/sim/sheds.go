@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/agent"
 	"github.com/palisade-cloud/palisade/internal/lab/check"
 	"github.com/palisade-cloud/palisade/internal/lab/record"
@@ -14,7 +15,7 @@ import (
 const leastLag = time.Second * 100 / 101
 
 // noteLags follows each update of the filter.
-func (m *machine) noteLags() {
+func (m *machine) noteLags(u *policy.Update) {
 	s, err := m.filter.State()
 	m.w.must(err)
 	was := m.behindSince
@@ -23,9 +24,23 @@ func (m *machine) noteLags() {
 		since, already := was[lag.Tenant]
 		if !already {
 			since = m.w.now
+			if slices.ContainsFunc(u.Loads, func(l policy.Load) bool { return l.Tenant == lag.Tenant }) {
+				since = m.w.lackedSince(lag) // It fell behind while it was loading, which the filter did not see.
+			}
 		}
 		m.behindSince[lag.Tenant] = since
 	}
+}
+
+// lackedSince is when a client first heard of the commit of a change that a lagging tenant lacks.
+func (w *world) lackedSince(lag policy.Lag) record.Time {
+	since := w.now
+	for i := range w.rec.Changes {
+		if c := &w.rec.Changes[i]; id.Tenant(c.Tenant) == lag.Tenant && id.Version(c.Version) > lag.Head && c.Answered != 0 {
+			since = min(since, c.Answered)
+		}
+	}
+	return since
 }
 
 // checkLags takes the tenants that a filter is about to drop. No fault but a wild clock excuses a shed that comes early.

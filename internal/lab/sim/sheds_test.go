@@ -26,6 +26,17 @@ func TestNothingExcusesAnEarlyShed(t *testing.T) {
 	}
 }
 
+func TestALoadedTenantLagsOnlySinceItsOwnChangeThatIsLacking(t *testing.T) {
+	w := newWorld(0, nil)
+	w.now = 100
+	w.rec.Changes = []record.Change{{Tenant: 1, Version: 5, Answered: 10}, {Tenant: 2, Version: 6, Answered: 20}, {Tenant: 1, Version: 7, Answered: 30}, {Tenant: 1, Version: 8}}
+	for head, want := range map[id.Version]record.Time{4: 10, 5: 30, 7: w.now} {
+		if got := w.lackedSince(policy.Lag{Tenant: 1, Head: head}); got != want {
+			t.Errorf("at head %d it lags since %d, and not %d", head, got, want)
+		}
+	}
+}
+
 func (w *world) expectBlamed(fault int, tenants ...record.Tenant) {
 	if got := w.rec.Faults[fault].Overwhelms; !slices.Equal(got, tenants) {
 		w.fail(Progress, "the fault excuses sheds of %v, and should those of %v", got, tenants)

@@ -81,6 +81,7 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 		w.noteOpenHandovers()
 	}
 	if c.Rollout != nil {
+		w.noteReturn(c.Rollout.Join)
 		w.checkLosses(c.Rollout.Losses)
 	}
 	result := t.Apply(c)

@@ -30,7 +30,20 @@ func (p *process) witnessAt() witnessAt {
 	return witnessAt{p.w.truth.Ledger().Epoch(), rollout.Seat{Host: p.host.id, Addr: p.endpoint()}}
 }
 
-// noteWord reads an acknowledgement. What a host asks witnesses to pass on, it also sends directly.
+// noteWords finds the host's own acknowledgement in what it sends to a replica or to a relay, or gathers as a relay.
+// What a host asks witnesses to pass on, it also sends directly.
+func (p *process) noteWords(datagram []byte) {
+	switch kind := wire.KindOf(datagram); {
+	case kind == wire.KindAck && wire.HostOf(datagram) == p.host.id:
+		p.noteWord(datagram)
+	case kind == wire.KindVia:
+		_, _, carried := wire.ParseVia(datagram)
+		p.noteWords(carried)
+	case kind == wire.KindGathered:
+		wire.EachGathered(datagram, func(_ id.Host, gathered []byte) { p.noteWords(gathered) })
+	}
+}
+
 func (p *process) noteWord(datagram []byte) {
 	t, at, a := &p.w.truth, p.witnessAt(), wire.Ack{}
 	if t.words == nil {
@@ -46,6 +59,18 @@ func (p *process) noteWord(datagram []byte) {
 		return
 	}
 	t.words[at] = word{max(t.words[at].fences, a.Vouches.Head, a.Vouches.RevokedAt), max(t.words[at].unseated, a.Vouches.UnseatedAt)}
+}
+
+// noteReturn comes before a join is applied. A seat that was off has counted for every fence so far, so its host is held to them all.
+func (w *world) noteReturn(join *rollout.Join) {
+	if join == nil || w.truth.words == nil {
+		return
+	}
+	ledger := w.truth.Ledger()
+	if h := ledger.Host(join.Host); h != nil && (h.Off || h.ShutDownAt == join.Witness) {
+		at := witnessAt{ledger.Epoch(), rollout.Seat{Host: h.ID, Addr: join.Witness}}
+		w.truth.words[at] = word{ledger.Version(), w.truth.words[at].unseated}
+	}
 }
 
 // checkVouch holds a witness to the fences that it has acknowledged. What its agent would acknowledge now can only add to those.

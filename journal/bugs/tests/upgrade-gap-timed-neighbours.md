@@ -12,6 +12,6 @@ Found by CI. Traffic stopped for 10.8 s against a limit of 5, and the host with 
 | a copy of itself at the same step, and one at another | 12 | 3.8 to 5.5 s |
 
 The old agents always stopped within 0.1 s in the run that was read, and no run showed a retry or a timeout of the product. Sixty busy processes on three cores did not slow the moves much: 30 took 1.0 s, against 0.8.
-A gap of 10.8 s was not reproduced, so a stall of the shared disk is not ruled out.
+A gap of 10.8 s was not reproduced, so its cause is not proved. The likeliest is that about 40 controllers started in that minute under the race detector, and each spent 4.4 s of CPU on reserving its heap. That is mended too.
 
 **Fix.** CI runs this test by itself. Its limit and its workload are the same.

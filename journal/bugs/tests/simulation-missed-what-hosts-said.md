@@ -1,0 +1,15 @@
+# Two checks of the simulation missed a part of what hosts did
+
+Found by a run of the seeds from 3,000,000. Of about 43,000, 80 failed, and none for a fault of the product.
+
+| seeds | the report | cause | fix |
+| --- | --- | --- | --- |
+| 72, such as 3000579 | A host was written off on the word of witnesses that lack its fence. | The check read only the acknowledgements that went straight to a replica. The leader had one that went through a rack's relay. | It also reads those that a host sends to its relay, or gathers as one. |
+| 3007641 | The same. | A witness was declared off at the fence, and joined again 20 ms before the loss was logged. Such a host must learn every fence up to its join before it vouches. | That join counts as its word. |
+| 7, such as 3021100 | A host shed a tenant that had not been behind for a second. | The tenant fell behind while it was loading, 2.6 to 4.9 s earlier in the five seeds that were read. The filter lists only tenants that it holds. | A tenant that is loaded already behind counts from the answer to the first change that it lacks. |
+
+The first two fixes also make `checkVouch` stricter, since it holds each witness to every word. All 80 seeds pass on the product's code that they failed on.
+
+**Wrong guess.** The first trace suggested that the host's own new join had freed the loss. Printing what the leader had heard, beside the check's record, showed the missing acknowledgements.
+
+**Tests.** `TestALoadedTenantLagsOnlySinceItsOwnChangeThatIsLacking` bounds the third fix. The mutants `fence-unacknowledged`, `fence-skipped-while-off` and `shed-at-once` are still caught.
