@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api"
@@ -50,6 +51,9 @@ func (c *controller) reportDivergence(ctx context.Context) {
 	}
 	d := c.replica.Diverged()
 	c.Log.Error("this controller has halted, since its state is not the cluster's; "+api.HaltRemedy, "why", d.Why)
+	var retracting sync.WaitGroup // The others must hear of it even if the history's disk hangs.
+	defer retracting.Wait()
+	retracting.Go(func() { c.history.Retract(c.replica.Agreed()) })
 	if d.Version != 0 {
 		if err := c.Node.SaveDoubt(d.Version); err != nil {
 			c.Log.Error("cannot note that hosts must load their tables again", "err", err)

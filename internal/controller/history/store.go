@@ -52,6 +52,8 @@ type Store struct {
 	open   *writer
 	// reached is the version up to which records have been written, or given up.
 	reached id.Version
+	// inherited is what reached was when the store was opened.
+	inherited id.Version
 	// unwritten is what has left the queue, and waits for another try at failed plus flushEvery.
 	unwritten []run
 	failed    time.Time
@@ -95,6 +97,7 @@ func Open(dir string, keep Retention, log *slog.Logger) (*Store, error) {
 			return nil, fmt.Errorf("opening the history: %w", err)
 		}
 	}
+	s.inherited = s.reached
 	s.ages.load(dir)
 	return s, nil
 }

@@ -1,0 +1,15 @@
+# A halted controller kept a false history
+
+Found by a model tester, who flipped a bit in a follower's memory (`halted-controller-keeps-false-history`). No release has it.
+
+**How it showed.** The follower missed a revocation, and halted. A plain restart replayed the log and mended its state, so `status` was healthy. Its trail still lacked the revocation, and named no gap.
+
+**Cause.** Results go to the history before they are checked, and a replay skips the versions that the history already has.
+
+**Fix.** A controller that halts takes back all records after the last version that it agreed on. The next start writes them again from the log, or copies them from the others. It spares the records of earlier runs, since a replay that goes astray must not cost the true ones.
+
+**What failed.** We first held records back until their check. That passed the case, but one page of the trail waits three times for the history to reach the newest version. Each wait became up to two commits, within a limit of 2 s, so by our reading busy clusters with slow disks would have lost their trail. Backups had to wait too.
+
+**What is left.** A controller that is killed after it has written a false record, and before it has halted, keeps it. That is about one commit's time.
+
+**Tests.** `TestAHaltedControllerKeepsNoUncheckedHistory`, `TestRetractedRecordsAreWrittenAgain` and `TestAReplayThatGoesAstrayRetractsNothingOfEarlierRuns`.
