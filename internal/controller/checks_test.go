@@ -2,7 +2,9 @@ package controller
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -14,8 +16,11 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/history"
+	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -44,16 +49,31 @@ func (a *astray) Check() (consensus.Check, error) {
 	return consensus.Check{At: uint64(first.Version), Sum: uint64(first.Results)}, nil
 }
 
-func TestAControllerThatDiffersAnswersNoClientBeforeItHalts(t *testing.T) {
-	t.Parallel()
+// soleVoter opens a log whose only member is number 1.
+func soleVoter(t *testing.T, m consensus.Machine, checker consensus.Checker) *consensus.Node {
 	dir, listener := t.TempDir(), apitest.Must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
-	c := &controller{Config: Config{Now: time.Now, Wall: time.Now}, replica: replica.New(time.Now(), replica.Config{Salt: 1, Checked: true})}
-	m := &astray{machine: machine{c}, sound: replica.New(time.Now(), replica.Config{Salt: 3})}
-	c.log = apitest.Must(consensus.Open(consensus.Config{
-		ID: 1, Cluster: "test", Dir: dir + "/log", MembersFile: dir + "/members", AppliedFile: dir + "/applied", Listener: listener, Machine: m, Checker: m,
+	log := apitest.Must(consensus.Open(consensus.Config{
+		ID: 1, Cluster: "test", Dir: dir + "/log", MembersFile: dir + "/members", AppliedFile: dir + "/applied", Listener: listener, Machine: m, Checker: checker,
 		Members: []consensus.Member{{ID: 1, Addr: listener.Addr().String(), Voter: true}}, ServerTLS: &tls.Config{}, ClientTLS: &tls.Config{},
 	}))
-	defer c.log.Close()
+	t.Cleanup(func() { log.Close() })
+	return log
+}
+
+func awaitThat(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for began := time.Now(); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("never: ", what)
+		}
+	}
+}
+
+func TestAControllerThatDiffersAnswersNoClientBeforeItHalts(t *testing.T) {
+	t.Parallel()
+	c := &controller{Config: Config{Now: time.Now, Wall: time.Now}, replica: replica.New(time.Now(), replica.Config{Salt: 1, Checked: true})}
+	m := &astray{machine: machine{c}, sound: replica.New(time.Now(), replica.Config{Salt: 3})}
+	c.log = soleVoter(t, m, m)
 	server := api.New(c, api.Options{})
 	ask := func(path string) int {
 		r, w := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil), httptest.NewRecorder()
@@ -64,17 +84,10 @@ func TestAControllerThatDiffersAnswersNoClientBeforeItHalts(t *testing.T) {
 		}
 		return w.Code
 	}
-	await := func(what string, holds func() bool) {
-		for began := time.Now(); !holds(); time.Sleep(10 * time.Millisecond) {
-			if time.Since(began) > time.Minute {
-				t.Fatal("never: ", what)
-			}
-		}
-	}
 	operator := apitest.Must(c.Submit(t.Context(), &state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken("secret"), Revision: revision.Current}})).Token
 	start := (&state.Command{Rollout: &rollout.Command{Start: 1}}).Encode()
 	apitest.Must(0, c.log.Propose(start))
-	await("it answers while it agrees", func() bool { return ask("/v1/tenants") == http.StatusOK })
+	awaitThat(t, "it answers while it agrees", func() bool { return ask("/v1/tenants") == http.StatusOK })
 
 	m.delayed.Store(true)
 	apitest.Must(c.Submit(t.Context(), &state.Command{Actor: operator, CreateTenant: &state.CreateTenant{Name: "right"}}))
@@ -88,5 +101,52 @@ func TestAControllerThatDiffersAnswersNoClientBeforeItHalts(t *testing.T) {
 	}
 	m.delayed.Store(false)
 	apitest.Must(0, c.log.Propose(start))
-	await("it halts", func() bool { return c.log.Halted() != nil })
+	awaitThat(t, "it halts", func() bool { return c.log.Halted() != nil })
+}
+
+func TestAnIdleControllerWhoseRecordsDifferHalts(t *testing.T) {
+	t.Parallel()
+	c := &controller{Config: Config{Node: new(home.Controller), Now: time.Now, Wall: time.Now}, replica: replica.New(time.Now(), replica.Config{Salt: 1, Checked: true}), diverged: newSignal()}
+	c.Node.ID = 2 // so that the voter's sample is another's
+	m := &astray{machine: machine{c}, sound: replica.New(time.Now(), replica.Config{Salt: 3})}
+	c.log = soleVoter(t, m, m)
+	apitest.Must(0, c.log.Read(t.Context()))
+	apitest.Must(0, c.log.Propose((&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Encode()))
+	awaitThat(t, "it starts", func() bool { return c.replica.Agreed() != 0 })
+	v := c.replica.Agreed()
+	c.leadership.Store(new(leadership))
+	c.onMessage(1, sample{v, c.replica.State().Fingerprint() + 1}.encode())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	c.compareStates(ctx)
+	if d := c.replica.Diverged(); c.log.Halted() == nil || d == nil || d.Version <= v || len(c.diverged) == 0 {
+		t.Errorf("the log's halt is %v, and the divergence %+v", c.log.Halted(), d)
+	}
+}
+
+func TestAHaltedControllerKeepsNoUncheckedHistory(t *testing.T) {
+	t.Chdir(t.TempDir()) // It stands for the controller's folder.
+	c := &controller{Config: Config{Node: new(home.Controller), Log: slog.New(slog.DiscardHandler)}, replica: replica.New(time.Now(), replica.Config{Salt: 1, Checked: true}), diverged: make(signal)}
+	c.history.Store = apitest.Must(history.Open(t.TempDir(), history.Retention{}, nil))
+	defer c.history.Close()
+	bystander := &astray{machine: machine{&controller{replica: replica.New(time.Now(), replica.Config{Salt: 3})}}}
+	c.log = soleVoter(t, bystander, nil)
+	apply := func(command *state.Command) replica.Applied {
+		results := apitest.Must(c.replica.Apply(time.Now(), [][]byte{command.Encode()}))
+		c.history.applied(c.replica, results)
+		return results[0]
+	}
+	genesis := apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
+	c.replica.Expect(c.replica.Check())
+	c.replica.Expect(replica.Check{Version: apply(&state.Command{Actor: genesis.Token, CreateTenant: &state.CreateTenant{Name: "wrong"}}).Version, Results: 1})
+
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { c.diverged <- struct{}{}; cancel() }()
+	c.reportDivergence(ctx)
+	c.history.Flush()
+	view := apitest.Must(c.history.View(t.Context(), 0))
+	defer view.Close()
+	if last := apitest.Must(view.Last(t.Context(), history.Tenant(id.Fleet))); last == nil || last.Version != genesis.Version {
+		t.Errorf("the last record is %+v", last)
+	}
 }

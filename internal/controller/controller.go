@@ -70,6 +70,11 @@ type controller struct {
 	doubts    chan id.Version
 	unanimous atomic.Bool
 
+	// See samples.go for these.
+	samples     samples
+	sampleDue   chan *state.State
+	sampleHeard signal
+
 	stepWanted signal
 	turnWanted []signal // by lane
 	// ahead has the first host that was found to hold versions which the log lacks.
@@ -121,6 +126,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	c.diverged, c.doubts = newSignal(), make(chan id.Version, 1)
 	c.doubt(doubted)
+	c.sampleDue, c.sampleHeard = make(chan *state.State, 1), newSignal()
 	c.deadlines = c.resumeDeadlines()
 	c.leadership.Store(new(leadership))
 	c.writes = admission.New(func() bool { return c.log.Status().Outpaced }, func(e scheduler.Envelope) { c.log.Send(consensus.NodeID(e.To), e.Payload) })
@@ -131,7 +137,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	c.replica = replica.New(c.Now(), replica.Config{
 		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, TimeOfDay: c.timePassed, Checked: true, Recalled: c.Node.Recalled,
-		Lanes: len(c.turnWanted), WantStep: c.stepWanted.raise, WantTurn: func(lane int) { c.turnWanted[lane].raise() },
+		Lanes: len(c.turnWanted), WantStep: c.stepWanted.raise, WantTurn: func(lane int) { c.turnWanted[lane].raise() }, Sample: c.offerSample,
 	})
 	c.puller = newPuller(c.replica)
 	c.enforcing, c.watching, c.overviews = newWaiters(c.replica.State), newWaiters(c.replica.State), c.newOverviews()
@@ -143,7 +149,7 @@ func Run(ctx context.Context, cfg Config) error {
 	c.usage = c.newUsageKeeper()
 	c.api = api.New(c, api.Options{
 		Log: c.Log, Name: c.Node.Name, Authority: c.Node.CA, Cluster: c.Node.Cluster, History: c.history.Store, HistorySecret: c.Node.HistorySecret(), HistoryAt: c.historyAt,
-		DiskTLS: c.Node.DiskClientTLS, Memory: c.RequestMemory, Writes: c.writes, Usage: c.usage,
+		DiskTLS: c.Node.DiskClientTLS, Memory: c.RequestMemory, Writes: c.writes, Usage: c.usage, Differing: func() []consensus.NodeID { return c.samples.differingFrom(c.Node.ID) },
 	})
 	if err := c.run(ctx); ctx.Err() == nil {
 		return err
@@ -217,7 +223,7 @@ func (c *controller) run(ctx context.Context) error {
 	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.sweepLoop, c.ageKeys, c.watchLaggards, c.writeHistory, c.repairHistory, c.usage.Run} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
-	for _, loop := range []func(context.Context){c.reportDivergence, c.reloadHosts, c.awaitUnanimity} {
+	for _, loop := range []func(context.Context){c.reportDivergence, c.reloadHosts, c.awaitUnanimity, c.compareStates} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.takeSeat(ctx, record); c.followAddresses(ctx); return nil })

@@ -20,6 +20,8 @@
 
 **Details that matter.** A new leader logs no check until it has applied an entry of its own term. Otherwise one that differs could log a wrong hash ahead of its own comparison, and halt the sound replicas. Refusals are not hashed, since the next accepted command's version shows them. Nor is a record's wording, so that a patch may mend it.
 
+A third check came later: [replicas compare their records](../bugs/log/differing-replica-never-halted.md), by a vote.
+
 **What is left.** The hash follows its results by one commit. If the leader dies within that time, its successor's results count as first given. No client has been told of either by then, but hosts may have.
 
 **Cost.** An idle cluster syncs one more entry after each command. A save and a load each walk the records once more. A mistake in what is saved now stops a controller even where it would have done no harm.

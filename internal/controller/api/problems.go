@@ -60,6 +60,20 @@ func controllerProblems(st *state.State, cluster consensus.Status, rollCall []co
 	return problems
 }
 
+// differenceProblems names the differences that no majority has settled by a halt.
+func differenceProblems(st *state.State, self consensus.NodeID, differing []consensus.NodeID, rollCall []consensus.Peer) (problems []string) {
+	works := func(member consensus.NodeID) bool {
+		return slices.ContainsFunc(rollCall, func(p consensus.Peer) bool { return p.ID == member && p.Reachable && p.Halted == "" })
+	}
+	for _, other := range differing {
+		if works(self) && works(other) {
+			problems = append(problems, fmt.Sprintf(`controllers %s and %s hold different records: restart neither, and follow "Two controllers differ" in log.md`,
+				controllerName(st, self), controllerName(st, other)))
+		}
+	}
+	return problems
+}
+
 // linkProblems names the links that are down between controllers which the roll call has reached. It names any other itself.
 func linkProblems(st *state.State, links []consensus.Links, rollCall []consensus.Peer) (problems []string) {
 	reached := func(member consensus.NodeID) bool {

@@ -38,3 +38,10 @@ func TestAHistoryThatCannotBeAskedIsAProblemOnlyOfAControllerThatCouldAnswer(t *
 		}
 	}
 }
+
+func TestOnlyADifferenceBetweenWorkingControllersIsNamed(t *testing.T) {
+	st, rollCall := state.New(), []consensus.Peer{{ID: 1, Reachable: true}, {ID: 2, Reachable: true}, {ID: 3, Reachable: true, Halted: "it differs"}}
+	if got := differenceProblems(st, 1, []consensus.NodeID{2, 3, 4}, rollCall); len(got) != 1 || !strings.Contains(got[0], controllerName(st, 2)) {
+		t.Errorf("the problems are %q", got)
+	}
+}

@@ -81,6 +81,8 @@ type Options struct {
 	HistorySecret string
 	// HistoryAt, if set, reaches the history of the controller whose API is at host:port.
 	HistoryAt func(addr string) history.Peer
+	// Differing, if set, names the controllers whose records were not this one's when they were last compared.
+	Differing func() []consensus.NodeID
 	// Usage is needed only by the routes that report it.
 	Usage *usage.Keeper
 	// Writes, if set, is a queue that the caller keeps told of hosts and of other controllers.

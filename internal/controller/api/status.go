@@ -131,6 +131,9 @@ func (s *Server) describeCluster(quorum, commits bool, rollCall []consensus.Peer
 		out.Controllers = describeControllers(st, cluster, rollCall...)
 		countHosts(&out, st, fleet)
 		out.Problems = controllerProblems(st, cluster, rollCall, quorum, commits)
+		if s.opts.Differing != nil {
+			out.Problems = append(out.Problems, differenceProblems(st, cluster.ID, s.opts.Differing(), rollCall)...)
+		}
 		if quorum {
 			unreviewed := st.Unreviewed()
 			out.OldTokens, out.Zones = unreviewed.OldTokens, describeZones(st, fleet, out.Controllers)

@@ -62,7 +62,7 @@ func (n *Node) agrees(task core.Task) bool {
 	}
 	own, err := n.cfg.Checker.Check()
 	if err != nil {
-		n.halt(err)
+		n.Halt(err)
 		return false
 	}
 	if agreed := n.cfg.Checker.Agreed(); n.checked.Swap(agreed) != agreed {
@@ -74,7 +74,8 @@ func (n *Node) agrees(task core.Task) bool {
 	return true
 }
 
-func (n *Node) halt(why error) {
+// Halt is for a machine that is found to differ. Any goroutine may call it.
+func (n *Node) Halt(why error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.unsound(fmt.Errorf("its state is not the cluster's: %w", why))

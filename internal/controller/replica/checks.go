@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
@@ -34,6 +35,7 @@ type checks struct {
 	own, logged []Check
 	agreed      atomic.Uint64 // the last version that has been compared
 	divergence  atomic.Pointer[Divergence]
+	period      time.Time // of SampleEvery, in which the last command was dated
 }
 
 // Expect takes a check from the log, in the log's order, before or after its version is applied. Only the applier calls it.
@@ -51,6 +53,15 @@ func (r *Replica) Agreed() id.Version { return id.Version(r.checks.agreed.Load()
 // Diverged is nil unless this replica is known to differ.
 func (r *Replica) Diverged() *Divergence { return r.checks.divergence.Load() }
 
+// Diverge is for a difference that no command has shown. It returns what Diverged then does.
+func (r *Replica) Diverge(why string) *Divergence {
+	// It counts as of the next version, since hosts may have been told to load their tables at this very one.
+	r.View(func(s *state.State) {
+		r.checks.divergence.CompareAndSwap(nil, &Divergence{s.Ledger().Version() + 1, why})
+	})
+	return r.Diverged()
+}
+
 func checkOf(s *state.State) Check {
 	if s.Results() == 0 {
 		return Check{}
@@ -63,6 +74,20 @@ func (r *Replica) noteResults() {
 	if own := checkOf(r.state); r.cfg.Checked && own.Version != 0 {
 		r.checks.own = append(r.checks.own, own)
 		r.checks.compare()
+	}
+}
+
+// SampleEvery is how often replicas compare all their records.
+const SampleEvery = 10 * time.Second
+
+// sample follows each command. The log's own dates pick the versions, so that takes no command and no message.
+func (r *Replica) sample(at state.Time) {
+	if r.cfg.Sample == nil || at == 0 {
+		return
+	}
+	if period := at.Time().Truncate(SampleEvery); !period.Equal(r.checks.period) {
+		r.checks.period = period
+		r.cfg.Sample(r.state.Freeze())
 	}
 }
 

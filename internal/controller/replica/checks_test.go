@@ -2,10 +2,13 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -99,4 +102,38 @@ func TestHostsLoadTheirTablesAgainAfterADoubtOrAnUpgrade(t *testing.T) {
 	if upgrade := s.apply(&state.Command{Revision: revision.Current}); s.State().Ledger().ReloadAt() != upgrade.Version {
 		t.Error("hosts keep their tables through an upgrade")
 	}
+}
+
+func TestReplicasSampleTheSameStatesHoweverTheyBatch(t *testing.T) {
+	const commands, apart = 100, 10
+	sampled := func(batch int) (samples []Check) {
+		s := newChecked(t, revision.Current)
+		var states []*state.State
+		s.cfg.Sample = func(st *state.State) { states = append(states, st) }
+		var log [][]byte
+		for i := range commands {
+			at := state.TimeOf(time.Unix(2e9, 0).Add(time.Duration(i) * SampleEvery / apart))
+			log = append(log, (&state.Command{At: at, Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: fmt.Sprint("t", i)}}).Encode())
+		}
+		for some := range slices.Chunk(log, batch) {
+			if _, err := s.Apply(s.now, some); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, st := range states {
+			samples = append(samples, Check{st.Ledger().Version(), st.Fingerprint()})
+		}
+		return samples
+	}
+	if one, other := sampled(1), sampled(37); len(one) != commands/apart || !slices.Equal(one, other) {
+		t.Errorf("one has sampled %v, and the other %v", one, other)
+	}
+}
+
+func TestKnownALeaderThatDiffersHaltsSoundReplicas(t *testing.T) {
+	leader, sound := newChecked(t, revision.Current), newChecked(t, revision.Current)
+	leader.createTenants("misread")
+	sound.createTenants("a")
+	sound.Expect(leader.Check())
+	known.Issue(t, sound.Diverged() != nil)
 }

@@ -43,6 +43,8 @@ type Config struct {
 	TimeOfDay func() (_ time.Time, known bool)
 	// Checked says that the caller logs Check when it leads, and gives what is logged to Expect.
 	Checked bool
+	// Sample, unless nil, is given a frozen state about once in SampleEvery while commands come. All replicas pick the same versions.
+	Sample func(*state.State)
 	// Recalled is zero unless the folder is of release 0.4.0.
 	Recalled state.Maintenances
 	// These are zero for wire.MaxUpdate, timing.Retain and the constants of the same names. A simulation would never reach those.
@@ -194,6 +196,7 @@ func (r *Replica) run(now time.Time, commands []*state.Command, results []Applie
 			did = deeds{}
 		}
 		r.noteResults()
+		r.sample(c.At)
 	}
 	if r.Diverged() != nil {
 		return results[:earlier]

@@ -24,7 +24,7 @@ func (w *write) hashResult() {
 	switch {
 	case !w.holds(revision.ResultsHashed):
 	case w.results == 0: // so that replicas which an earlier release has let part find out
-		w.results = fingerprint.Of(w.fingerprints())
+		w.results = w.Fingerprint()
 	default:
 		w.results = w.results.Then(fingerprint.Of(&w.result))
 		for _, e := range w.ledger.Events().Edits {
@@ -62,6 +62,9 @@ var recordKinds = []recordKind{
 		return fingerprintOf(slices.Collect(s.operations.all.All()), byKey(&s.operations.debt), maps.Collect(s.followers.All()), maps.Collect(s.awaited.All()))
 	}},
 }
+
+// Fingerprint is that of all the records. It reads each of them.
+func (s *State) Fingerprint() fingerprint.Sum { return fingerprint.Of(s.fingerprints()) }
 
 func (s *State) fingerprints() []fingerprint.Sum {
 	sums := make([]fingerprint.Sum, len(recordKinds))

@@ -235,6 +235,7 @@ func applyWithTwin(t *testing.T, s *State, command []byte, thorough bool) *Error
 	result := s.Apply(must(Decode(command)))
 	same("the difference in results", result, twin.Apply(must(Decode(command))))
 	equal(t, "the running hash", twin.Results(), s.Results())
+	equal(t, "the fingerprint that controllers compare", twin.Freeze().Fingerprint(), s.Fingerprint())
 	for _, h := range s.hostNames.All() {
 		same("the difference in a host's orders", s.Assignment(h), twin.Assignment(h))
 	}
