@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"time"
@@ -30,7 +31,7 @@ type silence struct {
 type finding uint8
 
 const (
-	// unsettled is that the query was refused, or failed.
+	// unsettled is that the query was refused, failed, or must be asked again.
 	unsettled finding = iota
 	exists
 	// absent is the word of the first resolver that the VM may call, and absentAtFallback that of a later one, which may lack the first's zones.
@@ -64,6 +65,8 @@ func (s *Server) forward(ctx context.Context, q query) ([]byte, finding) {
 		case err != nil:
 			failure = q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNetworkError, "the resolver "+resolver.Addr().String()+" does not answer")
 		case !allowed(resolver.Addr()): // A revocation also stops the answer that is on its way.
+		case callsForRetry(answer, header):
+			return q.relay(answer), unsettled
 		case header.Rcode == dns.RcodeSuccess:
 			return q.relay(answer), exists
 		case header.Rcode != dns.RcodeNameError:
@@ -81,6 +84,12 @@ func (s *Server) forward(ctx context.Context, q query) ([]byte, finding) {
 		s.silences.Remove(silence{q.asker.VM, resolver})
 	}
 	return failure, unsettled
+}
+
+// callsForRetry reports whether an answer says nothing of the name, and has the VM ask again, by TCP or with a cookie.
+// A header holds only the low bits of BADCOOKIE, but no other answer to a query has those.
+func callsForRetry(answer []byte, header dns.MsgHdr) bool {
+	return header.Rcode == dns.RcodeBadCookie&0xf || header.Rcode == dns.RcodeSuccess && header.Truncated && count(answer, 1) == 0
 }
 
 func (s *Server) askUpstream(ctx context.Context, q query, resolver netip.AddrPort, last bool) ([]byte, error) {
@@ -124,7 +133,7 @@ func (q query) exchange(ctx context.Context, resolver netip.AddrPort) ([]byte, e
 		return nil, err
 	}
 	for {
-		if answer, err := conn.ReadMsgHeader(nil); err != nil || q.isAnsweredBy(answer, id) {
+		if answer, err := conn.ReadMsgHeader(nil); err != nil && !errors.Is(err, dns.ErrShortRead) || q.isAnsweredBy(answer, id) {
 			return answer, err
 		}
 	}

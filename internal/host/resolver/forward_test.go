@@ -100,3 +100,36 @@ func TestAQueryByTCPGivesItsPortBackAtOnce(t *testing.T) {
 		t.Errorf("the VM got %x, and the connection ended with %v", got, err)
 	}
 }
+
+func TestAnEmptyTruncatedAnswerShowsNoZone(t *testing.T) {
+	h := start(t, "", upstream(t, func(raw []byte) []byte {
+		q, _ := readQuery(raw)
+		m := q.reply(dns.RcodeSuccess)
+		m.Truncated = true
+		return must(m.Pack())
+	}))
+	h.gives(t, app, "tc.gone.internal", "NOERROR")
+	h.gives(t, app, "gone.internal", "NXDOMAIN")
+}
+
+func TestACallForACookieReachesTheVM(t *testing.T) {
+	h := start(t, "", upstream(t, saying(dns.RcodeBadCookie)), upstream(t, saying(dns.RcodeNameError)))
+	var m dns.Msg
+	if err := m.Unpack(h.handle(t.Context(), names.Asker{Tenant: 1, VM: app}, policy.UDP, oddQuery())); err != nil || m.Rcode != dns.RcodeBadCookie {
+		t.Errorf("the VM gets %s (%v)", dns.RcodeToString[m.Rcode], err)
+	}
+}
+
+func TestAShortDatagramEndsNoExchange(t *testing.T) {
+	udp := must(net.ListenPacket("udp4", "127.0.0.1:0"))
+	defer udp.Close()
+	go func() {
+		b := make([]byte, largestDatagram)
+		if n, from, err := udp.ReadFrom(b); err == nil {
+			for _, answer := range [][]byte{{1, 2}, saying(dns.RcodeSuccess)(b[:n])} {
+				_, _ = udp.WriteTo(answer, from) // The test fails without it.
+			}
+		}
+	}()
+	start(t, "", udp.LocalAddr().(*net.UDPAddr).AddrPort()).gives(t, app, "mirror.site.example", theirs)
+}
