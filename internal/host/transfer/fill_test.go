@@ -26,6 +26,8 @@ import (
 
 const (
 	layerBytes = 24 << 20
+	// shortPatience is only for tests of giving up. A copy that has to resume could use it up on a busy machine.
+	shortPatience = 200 * time.Millisecond
 	// onImage makes a disk whose layer overwrites some of its base with data, and some with zeros.
 	onImage = `qemu-img create -q -f qcow2 base 8M; qemu-io -c 'write -q -P 1 0 8M' -c 'write -q -P 0x55 510 1' -c 'write -q -P 0xaa 511 1' base
 		qemu-img create -q -f qcow2 incoming.qcow2 1G; qemu-io -c 'write -q -P 2 1M 1M' -c 'write -q -z 4M 1M' -c 'write -q -P 3 500M 23M' incoming.qcow2`
@@ -230,6 +232,7 @@ func TestOnlyTheNamedHostGetsOnlyASoundDiskThatIsAtRest(t *testing.T) {
 			t.Parallel()
 			from, to := newHost(t), newHost(t)
 			from.give(1, strings.Repeat("a", 64), onImage)
+			to.patience = shortPatience
 			spoil(t, from, orderCopy(from, 1, to, 2, true))
 			if err := to.Fill(t.Context(), 2); err == nil || !strings.Contains(err.Error(), want) || !to.disk(2).Blank {
 				t.Errorf("got %v", err)
@@ -255,6 +258,7 @@ func TestACopyOutwaitsASourceThatTheLogHasAsDown(t *testing.T) {
 	from, to := newHost(t), newHost(t)
 	from.give(1, "", onImage)
 	orderCopy(from, 1, to, 2, true).Addr = policy.Endpoint{}
+	to.patience = shortPatience
 	time.AfterFunc(6*to.patience, func() { orderCopy(from, 1, to, 2, true) })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -67,7 +67,6 @@ func newHost(t testing.TB) *host {
 	cache := images.Open(images.Config{Dir: store.ImagesDir(h.dir), Spare: h.spare.Load, Log: log})
 	t.Cleanup(cache.Close)
 	h.Service = New(Config{Store: store.Open(h.dir), Images: cache, UploadsDir: store.UploadsDir(h.dir), Credentials: credentials, Log: log})
-	h.patience = 200 * time.Millisecond
 	l, err := bulk.Listen(t.Context(), netip.MustParseAddrPort("127.0.0.1:0"))
 	must(t, err)
 	h.addr = l.Addr().(*net.TCPAddr).AddrPort()
