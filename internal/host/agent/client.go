@@ -15,7 +15,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/host/filter"
 )
@@ -151,36 +150,4 @@ func (d *daemon) decodeInTurn(answer *wire.Pulled, size int, awaited bool) (*Pul
 		defer func() { <-decoding }()
 	}
 	return Decode(answer, d.Host)
-}
-
-// Called fetches a replica's calls and answers each. If that fails, its client's request times out.
-func (d *daemon) Called(replica policy.Endpoint) {
-	if d.transfers.ctx.Err() != nil {
-		return
-	}
-	post := func(path string, in, out any) error {
-		ctx, cancel := context.WithTimeout(d.transfers.ctx, timing.MassFence)
-		defer cancel()
-		return d.post(ctx, replica, path, in, out)
-	}
-	d.transfers.Go(func() {
-		vms, err := d.openDriver()
-		if err != nil {
-			return
-		}
-		var calls []wire.Call
-		_ = post(wire.CallsPath, nil, &calls)
-		for _, call := range calls {
-			d.transfers.Go(func() {
-				ctx, cancel := context.WithTimeout(d.transfers.ctx, vm.CallTimeout)
-				defer cancel()
-				answer, err := d.answerCall(ctx, vms, call.Call)
-				result := &wire.Result{ID: call.ID, Answer: answer}
-				if err != nil {
-					result.Error = err.Error()
-				}
-				_ = post(wire.ResultPath, result, nil)
-			})
-		}
-	})
 }

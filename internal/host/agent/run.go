@@ -83,6 +83,7 @@ type daemon struct {
 	openDriver  func() (driver.Driver, error)
 	closeDriver func()
 	client      *http.Client
+	callFetches sync.Map   // of *callFetch, by replica
 	named       chan known // it holds only the newest
 	disk        disk
 	backlog     backlog
