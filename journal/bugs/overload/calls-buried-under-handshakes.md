@@ -8,6 +8,6 @@
 
 **Fix.** A host makes one such request to each controller at a time, and one more afterwards if it was told again meanwhile. The cost is that a request whose packet is lost waits for TCP to repeat it, where another used to overtake it.
 
-Of 14 demos at once on four cores, under the race detector, none passed within 80 s before the fix. With it six pass, and no call fails. The other eight lose a part of their stream of 1,000 packets. We take that for full queues on the starved machine, and have not proved it.
+Of 14 demos at once on four cores, under the race detector, none passed within 80 s before the fix. With it six pass, and no call fails. In the other eight, a part of the stream of 1,000 packets goes unanswered. A probe waits only 500 ms for answers, so on the starved machine they may merely be late. We have not proved that.
 
 **Test.** `TestASlowReplicaIsAskedForItsCallsOnceAtATime` in `agent`.
