@@ -161,6 +161,7 @@ func (w *write) putDisk(d *Disk) {
 		w.storeDisk(Diff[Disk]{was, d})
 		w.followTransfersOfDisk(was, d)
 		w.followSuccession(d)
+		w.announceHeir(was, d)
 		w.reassign(w.editHost(d.Host))
 	}
 }
@@ -206,6 +207,7 @@ func (w *write) keepDiscarded(h *host) {
 		}
 	}
 	if spared != nil {
+		w.failMaintenances(w.editHost(h.ID))
 		w.record(id.Fleet, fmt.Sprintf("keep the disks that host %s was to erase, since it has gone away: %s", h.Name, strings.Join(spared, ", ")))
 	}
 }

@@ -42,6 +42,8 @@ func (s *State) diskAfter(d *Disk, status vm.DiskStatus) *Disk {
 	case status.Condition == vm.DiskAbsent && (d.State == vm.DiskDeleting || d.State == vm.DiskKept):
 		return nil
 	case d.State == vm.DiskDeleting:
+	case status.Condition == vm.DiskVacant:
+		now.MayBeOccupied, now.Signs = false, d.Signs&^vm.Occupied
 	case status.Condition == vm.DiskAbsent:
 		now.Fault, now.Signs = vm.Missing.String(), s.storable(vm.Missing)
 	case status.Condition == vm.DiskReserved && d.State == vm.DiskStaged:

@@ -213,6 +213,69 @@ func TestMaintenanceFailsWhileAGuestMayRunOnADiscardedDisk(t *testing.T) {
 	}
 }
 
+func TestMaintenanceFailsIfItsHostGoesAwayBeforeItHasErasedADiscardedDisk(t *testing.T) {
+	for erases, want := range map[bool]string{true: "done", false: "has yet to say"} {
+		f, from, _ := moveFixture(t)
+		old := f.disk("db")
+		first := f.must(Command{DrainHost: &DrainHost{Host: from, LoseDisks: true, Maintenance: true}})
+		second := f.must(Command{DrainHost: &DrainHost{Host: from, Maintenance: true}})
+		f.State = reload(t, f.State)
+		if erases {
+			f.reportDisk(old, vm.DiskStatus{Condition: vm.DiskAbsent})
+		}
+		f.lose(from)
+		f.clear(f.tenant)
+		f.report(f.vm("db"), vm.Running, "")
+		f.outcomeHas(first.Version, want)
+		f.outcomeHas(second.Version, want)
+	}
+}
+
+func TestAHostThatLacksItsStoreGoesIntoMaintenanceOnceItRunsNoGuest(t *testing.T) {
+	f, from, _ := moveFixture(t)
+	old := f.disk("db")
+	f.noteStore(from, vm.StoreStatus{Problem: "it lacks its mount"})
+	f.must(Command{DrainHost: &DrainHost{Host: from, LoseDisks: true}})
+	f.clear(f.tenant)
+	f.report(f.vm("db"), vm.Running, "")
+	maintenanceWith := func(guests ...vm.Status) id.Version {
+		for _, status := range reconcile.Decide(new(f.Assignment(from)), reconcile.Seen{VMs: guests, Store: &vm.Inventory{}}, "").Disks {
+			f.reportDisk(old, status)
+		}
+		return f.must(Command{DrainHost: &DrainHost{Host: from, Maintenance: true}}).Version
+	}
+	f.outcomeHas(maintenanceWith(vm.Status{ID: old.VM, Phase: vm.Running}), "has yet to say")
+	f.outcomeHas(maintenanceWith(), "done")
+	equal(t, "the disk", f.Disk(old.ID).State, vm.DiskKept)
+}
+
+func TestADiscardedDiskHasNoHeirUntilThatMayHoldData(t *testing.T) {
+	f, from, _ := moveFixture(t)
+	old := f.disk("db")
+	f.lose(from)
+	f.must(Command{DrainHost: &DrainHost{Host: from, LoseDisks: true}})
+	equal(t, "its heir while the new disk is not made", f.heirOf(f.Disk(old.ID)), 0)
+	told := f.hosts.Get(from).Reassigned
+	f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskReserved, SizeMiB: imageMiB})
+	equal(t, "its heir once that is claimed", f.heirOf(f.Disk(old.ID)), f.disk("db").ID)
+	equal(t, "its host is told", f.hosts.Get(from).Reassigned > told, true)
+}
+
+func TestAHostIsToldThatItsCensusHasEnded(t *testing.T) {
+	f, old, _ := forgottenMove(t)
+	told, want := f.hosts.Get(old.Host).Reassigned, f.Assignment(old.Host).Store
+	f.noteStore(old.Host, vm.StoreStatus{ID: want.ID, Generation: want.Generation, Census: want.Census})
+	equal(t, "it is told", f.hosts.Get(old.Host).Reassigned > told, true)
+}
+
+func TestKnownACopyThatWasCutShortAtItsVeryEndHoldsItsVM(t *testing.T) {
+	f, old, later := forgottenMove(t)
+	source, blank := folderOf(old, 3), folderOf(later, 0)
+	source.Heir, blank.Blank = later.ID, true
+	f.survey(later.Host, blank)
+	known.Issue(t, !f.survey(old.Host, source))
+}
+
 func TestAGuestThatAwaitsACensusIsNotBilledAndSaysWhy(t *testing.T) {
 	f, _, _ := restoredMove(t)
 	status, reason := f.Status(f.vm("db"))

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -103,10 +104,33 @@ func (w *write) awaitDrain(h *host, maintenance bool) {
 		w.follow(t)
 	}
 	if failure := w.strayGuestOn(h, maintenance); failure != nil && w.holds(revision.MaintenanceHolds) {
-		w.storeOperation(operation{Version: w.version, Tenant: id.Fleet, Failure: failure})
-		w.forgetFailures(id.Fleet)
+		w.failDrain(w.version, failure)
 		w.result.WaitsForVMs = true
+	} else if maintenance && slices.ContainsFunc(h.disks.Values(), func(d *Disk) bool { return d.State == vm.DiskDeleting && d.MayBeOccupied }) {
+		h.Maintenances, w.result.WaitsForVMs = append(w.openMaintenances(h), w.version), true
 	}
+}
+
+func (w *write) failDrain(v id.Version, failure *Failure) {
+	op, _ := w.operations.find(id.Fleet, v)
+	op.Failure = cmp.Or(op.Failure, failure)
+	w.storeOperation(op)
+	w.forgetFailures(id.Fleet)
+}
+
+// openMaintenances returns those of the host's Maintenances that are not yet done.
+func (s *State) openMaintenances(h *host) []id.Version {
+	return slices.DeleteFunc(slices.Clone(h.Maintenances), func(v id.Version) bool { return !s.isOpen(id.Fleet, v) && len(s.RollingOut(v)) == 0 })
+}
+
+// failMaintenances follows the keeping of disks that a host was to erase, since their guests may now run on.
+func (w *write) failMaintenances(h *host) {
+	if failure := w.strayGuestOn(h, true); failure != nil {
+		for _, v := range w.openMaintenances(h) {
+			w.failDrain(v, failure)
+		}
+	}
+	h.Maintenances = nil
 }
 
 // strayGuestOn returns the failure of a drain whose host may run a guest that no VM has. Its disk may be the newest that there is.

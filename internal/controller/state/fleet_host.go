@@ -60,6 +60,8 @@ type Host struct {
 	FloatingAt id.Version `cbor:"582,keyasint,omitempty"`
 	// Darkening are the commands whose records wait for its leases to end. It is replaced whole.
 	Darkening []id.Version `cbor:"62,keyasint,omitempty"`
+	// Maintenances are the commands that count on it to end the guests on its discarded disks. It is replaced whole.
+	Maintenances []id.Version `cbor:"69,keyasint,omitempty"`
 	// Drained are the VMs that its latest drain waits for. It is replaced whole.
 	Drained []id.VM `cbor:"61,keyasint,omitempty"`
 

@@ -95,7 +95,7 @@ func (w *write) noteStore(h *host, n *HostNote) {
 	}
 	was := h.Store
 	w.updateHost(h, func() { h.Kind, h.Store = cmp.Or(n.Kind, h.Kind), was.heard(n.Store) })
-	if h.Store.ID != was.ID || h.Store.Generation != was.Generation || h.Store.Adopt != was.Adopt {
+	if h.Store.ID != was.ID || h.Store.Generation != was.Generation || h.Store.Adopt != was.Adopt || h.Store.Census != was.Census {
 		w.reassign(h)
 	}
 	if h.Store.Lost {

@@ -257,7 +257,7 @@ func (w *write) settleOperations() {
 		w.review(v)
 	}
 	// A condition can fail in the very command that opens it, and the write's answer must then still look at it.
-	w.result.WaitsForVMs = w.isOpen(id.Fleet, w.version) || w.operations.failureOf(id.Fleet, w.version) != nil
+	w.result.WaitsForVMs = w.result.WaitsForVMs || w.isOpen(id.Fleet, w.version) || w.operations.failureOf(id.Fleet, w.version) != nil
 	for i := range w.result.Records {
 		r := &w.result.Records[i]
 		if r.IsEntry() && w.isOpen(r.Tenant, w.version) {

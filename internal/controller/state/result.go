@@ -18,7 +18,7 @@ type Result struct {
 	// Replayed says that the idempotency key had been used for this request before.
 	Replayed bool
 	Made
-	// WaitsForVMs says that the command has left an Operation open, or failed. A replay does not say.
+	// WaitsForVMs says that the command has left an Operation that is open, has failed or may yet fail. A replay does not say.
 	WaitsForVMs bool
 
 	Touched    []id.Tenant `fingerprint:"-"` // whose waiters to wake; id.Fleet for hosts, pools and the like

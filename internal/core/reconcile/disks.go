@@ -77,6 +77,15 @@ func (d *decision) decideDisks() {
 	}
 }
 
+// reportVacant is for a host that lacks its store. Its driver still lists every guest that runs.
+func (d *decision) reportVacant() {
+	for _, disk := range d.want.Disks {
+		if disk.State == vm.DiskKept && d.listed[disk.VM].Phase != vm.Running {
+			d.Disks = append(d.Disks, vm.DiskStatus{ID: disk.ID, Condition: vm.DiskVacant})
+		}
+	}
+}
+
 func (d *decision) decideDisk(disk *vm.DiskSpec) {
 	folder := d.folders[disk.ID]
 	empty := folder == nil || folder.Blank

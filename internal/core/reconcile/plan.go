@@ -146,6 +146,8 @@ func Decide(want *vm.Assignment, seen Seen, unadoptable string) Plan {
 	}
 	if d.trusted {
 		d.decideDisks()
+	} else if d.fault != "" {
+		d.reportVacant()
 	}
 	d.decideSnapshots()
 	return d.Plan

@@ -123,7 +123,7 @@ func (t *Tracker) withoutBusy(r Report) Report {
 		r.Store.Census = 0
 	}
 	r.Disks = slices.DeleteFunc(r.Disks, func(s vm.DiskStatus) bool {
-		return disks[s.ID] == Receive || disks[s.ID] != 0 && s.Condition == vm.DiskAbsent
+		return disks[s.ID] == Receive || disks[s.ID] != 0 && (s.Condition == vm.DiskAbsent || s.Condition == vm.DiskVacant)
 	})
 	return r
 }

@@ -98,6 +98,8 @@ const (
 	DiskUnusable DiskCondition = 3
 	// DiskAbsent is not in the store. A host says so only of a store that it knows to be the right one.
 	DiskAbsent DiskCondition = 4
+	// DiskVacant has no guest running on it. That is all that a host which lacks its store can say of a kept disk.
+	DiskVacant DiskCondition = 5
 )
 
 // DiskStatus is a host's word on a disk.

@@ -6,13 +6,13 @@ Found by the simulation of disks, whose checker excused it after [the census](re
 
 **Cause.** Only the target knew of the later disk.
 
-**Fix.** The source notes the copy as its disk's *heir*: before the last frame of a cold copy, and before the memory of a live one. A host also notes the heir of a disk that it is told to keep. It forgets an heir once the log has called that move off.
+**Fix.** The source notes the copy as its disk's *heir*: before the last frame of a cold copy, and before [the last of the memory](unfinished-move-held-vm.md) of a live one. A host also notes the heir of a disk that it is told to keep. It forgets an heir once the log has called that move off.
 The note counts only in a census. A disk whose heir no host reports stays off, until that heir or a later disk is reported, a guest is found running on it, or the operator accepts the store.
 
 **Rejected.** A verdict, as in a live move. That keeps the disk off by itself, so every cold move that is called off would need an order to reclaim it, and a copy that ended during the controllers' outage would fail its VM though the census shows that it never ran.
 Holding every VM while any host is absent would make one dead host stop them all.
 
-**Cost.** A move has one more sync, outside a live guest's pause. The hosts' protocol has three more fields. A VM is held in vain if its source was away from a move's failure until after a restore, and the copy is gone.
+**Cost.** A move has one more sync. The hosts' protocol has three more fields. A VM is held in vain if its source was away from a move's failure until after a restore, and the copy is gone.
 
 **What remains.** A read-only store takes no note, and must not trap its VMs. A host that has been away since its disk was discarded knows nothing. If the later disk's host is absent too, no machine that can be asked knows of that disk.
 

@@ -78,7 +78,6 @@ func (l *leaving) run(ctx context.Context) error {
 	if err := l.mirrorDisk(ctx); err != nil {
 		return err
 	}
-	l.driver.transfers.NoteHeir(l.spec)
 	stopFlows := keepUp(ctx, func() {
 		if err := l.sendFlows(false); err != nil {
 			l.link.Break(err)
@@ -240,6 +239,7 @@ func (l *leaving) sendRest(ctx context.Context) error {
 	}
 	told := make(chan error)
 	go func() { told <- l.tellLast() }()
+	l.driver.transfers.NoteHeir(l.spec) // Any sooner, a restore would hold the VM for a copy that could not be whole.
 	err := l.finishCopies(ctx)
 	if err != nil {
 		l.link.Break(transfer.Cause(l.explain(err))) // The guest would otherwise stand still while tellLast waits for the target in vain.

@@ -131,14 +131,38 @@ func TestTheTargetHasEveryPageAsTheSourceLeftIt(t *testing.T) {
 	whenMigration("completed")(c, source, target, func() {}, func(q *qmp) { c.compareMemory(q, target) })
 }
 
+// watchNames returns a function that reports, once, whether the folder that fits the pattern has since been given an entry of some name.
+func watchNames(t *testing.T, pattern string) (made func(name string) bool) {
+	dirs, _ := filepath.Glob(pattern)
+	if len(dirs) != 1 {
+		t.Fatalf("%s fits %v", pattern, dirs)
+	}
+	watch, err := syscall.InotifyInit1(syscall.IN_NONBLOCK | syscall.IN_CLOEXEC)
+	must(t, err)
+	t.Cleanup(func() { syscall.Close(watch) })
+	_, err = syscall.InotifyAddWatch(watch, dirs[0], syscall.IN_CREATE)
+	must(t, err)
+	return func(name string) bool {
+		events := make([]byte, 1<<20)
+		if _, err := syscall.Read(watch, events); !errors.Is(err, syscall.EAGAIN) {
+			must(t, err)
+		}
+		return strings.Contains(string(events), name+"\x00")
+	}
+}
+
 func TestAGuestThatIsTooBusyToMoveRunsOn(t *testing.T) {
 	c := startCluster(t)
 	c.run("", "tenant create red")
 	busy := c.create("red", "busy", "host-1", "yes | head -c 1000000 >/a; echo dirtying; while :; do dd if=/a of=/b bs=1M conv=notrunc 2>/dev/null; done")
 	busy.await("dirtying")
 	c.slowLinks("30mbit")
+	made := watchNames(t, filepath.Join(store.GuestsDir(filepath.Join(c.Hosts[0].Dir, "qemu")), "*"))
 	if _, err := c.try("", "-t red vm move busy"); err == nil || !strings.Contains(err.Error(), "faster than that can be copied") || !strings.Contains(err.Error(), "masquerades will end") {
 		t.Fatalf("the move ends with %v", err)
+	}
+	if made("heir") {
+		t.Error("the source noted an heir for a copy that was never nearly whole")
 	}
 	busy.awaitMore(`pinged (\d+) times`, 2)
 	c.holdsDisks(c.Hosts[1], 0)
