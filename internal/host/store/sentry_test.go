@@ -16,7 +16,7 @@ func TestACopyOfABootThatEndedInAPowerCutDoesNotBoot(t *testing.T) {
 	} {
 		r := newRunning(t, "-a")
 		r.sentry.Anchor()
-		r.shell("head -c 512 qemu/$D/disk.qcow2 >synced")
+		r.shell("head -c 512 qemu/$D/disk.qcow2 >synced; echo a later write >>qemu/$D/disk.qcow2")
 		r.poll()
 		r.shell(script)
 		r.expect("after "+script, want)
@@ -75,9 +75,10 @@ func TestASentryAndAnAgentNeverTakeEachOtherForACopy(t *testing.T) {
 // A closed descriptor stands in for one that the kernel has told of a failed write-back.
 func TestAPulseThatTheStoreHasLostCondemnsNoDisk(t *testing.T) {
 	r := newRunning(t, "-a")
-	r.shell("head -c 512 qemu/$D/disk.qcow2 >stored")
+	r.shell("head -c 512 qemu/$D/disk.qcow2 >stored; echo a later write >>qemu/$D/disk.qcow2")
 	r.poll()
 	must(t, r.run.witness.Close())
+	must(t, r.sentry.witness.Close())
 	r.shell("dd if=stored of=qemu/$D/disk.qcow2 conv=notrunc")
 	intact := r.poll()
 	if r.restartAgent(); !intact || !r.poll() {
