@@ -55,7 +55,7 @@ func (p *process) noteWord(datagram []byte) {
 		channel = p.w.channel(p.host)
 		t.channels[keys] = channel
 	}
-	if body, ok := channel.Open(slices.Clone(datagram)); !ok || a.Parse(body) != nil || a.Vouches == nil {
+	if body, ok := channel.Open(slices.Clone(datagram)); !ok || a.Parse(body) != nil || a.Vouches == nil || a.Vouches.Addr != p.endpoint() { // it may relay for its clone
 		return
 	}
 	t.words[at] = word{max(t.words[at].fences, a.Vouches.Head, a.Vouches.RevokedAt), max(t.words[at].unseated, a.Vouches.UnseatedAt)}
