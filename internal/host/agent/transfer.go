@@ -319,6 +319,8 @@ func (c *Core) relayFor(now time.Time, p *Pull) policy.Endpoint {
 		return p.relay
 	case !c.route.cutOff || len(seats) == 0:
 		return policy.Endpoint{}
+	case c.keys.Epoch != c.memo.Epoch && p.unanswered%2 == 1: // After a restore a witness relays only once it has pulled itself.
+		return policy.Endpoint{}
 	case p.unanswered < witnessTries:
 		return c.route.witness
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/lab/record"
 )
 
 // restoreStory has two tenants, each with a VM on a host of its own that is no witness. The first has a floating address.
@@ -142,5 +143,24 @@ func TestARestoreWaitsForAHostThatLoadsSlowlyAfterTheHold(t *testing.T) {
 	}, func(w *world, first, second *host) {
 		withholds(w, first, second)
 		first.loadTime = 8 * time.Second
+	})
+}
+
+// The witness that relayed for the others is gone, and they cannot open what a restored controller asks them to hand on.
+func TestHostsThatWereCutOffRejoinAfterARestore(t *testing.T) {
+	scriptOn(t, ideal, func(w *world) {
+		relay := w.hostByID(w.truth.Ledger().Panel().Seats[0].Host)
+		others := slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return h == relay })
+		w.cutOff(record.Partition, 2*timing.Lease, w.controllerNodes(nil), others...)
+		w.pass(timing.Lease)
+		end, boot := w.begin("reboot", true, relay), relay.powerOff()
+		w.restore(nil)
+		w.pass(3 * timing.Lease)
+		for _, h := range others {
+			if !w.truth.Ledger().Live(h.id) {
+				w.fail(Progress, "%s has not joined", h.name)
+			}
+		}
+		w.lasting(0, end, boot)
 	})
 }

@@ -10,6 +10,8 @@ Found by a run of the seeds from 3,000,000. Of about 43,000, 80 failed, and none
 
 The first two fixes also make `checkVouch` stricter, since it holds each witness to every word. All 80 seeds pass on the product's code that they failed on.
 
+The first fix at first took the word of a clone for that of its original, which relayed it. It now compares their addresses.
+
 **Wrong guess.** The first trace suggested that the host's own new join had freed the loss. Printing what the leader had heard, beside the check's record, showed the missing acknowledgements.
 
 **Tests.** `TestALoadedTenantLagsOnlySinceItsOwnChangeThatIsLacking` bounds the third fix. The mutants `fence-unacknowledged`, `fence-skipped-while-off` and `shed-at-once` are still caught.
