@@ -88,3 +88,17 @@ func TestATenantThatLagsWithRulesYetToEndIsShedBeforeTheFence(t *testing.T) {
 		t.Errorf("it has shed %v", c.shedTenants())
 	}
 }
+
+func TestANewTenantsSnapshotLeavesASlowLinkToOthersChanges(t *testing.T) {
+	c, now := unanswered(), time.Unix(100, 0)
+	snapshot, changes := new(Pull), new(Pull)
+	snapshot.Tenants, changes.Tenants = policy.Lags{{Tenant: 2}, {Tenant: 3}}, policy.Lags{{Tenant: 1, Head: 5}}
+	c.pulls.gauge.slowAt = now
+	if c.yieldsLink(now, snapshot) {
+		t.Error("it waits though no tenant is behind")
+	}
+	c.storedBehind = changes.Tenants
+	if !c.yieldsLink(now, snapshot) || c.yieldsLink(now, changes) {
+		t.Error("it does not go after the changes")
+	}
+}
