@@ -141,7 +141,10 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Reads, merges and checks outside the log](bugs/api/checks-outside-the-log.md)
 - [A command fails though its retry learns that it took effect](bugs/api/cli-fails-on-already-applied.md)
 - [A clock that was set back revived an expired token](bugs/api/clock-set-back-revived-token.md)
+- [Steps of the clocks ended good tokens](bugs/api/clock-steps-ended-good-tokens.md)
+- ["Load the latest" dropped a rule's typed life](bugs/api/console-dropped-typed-life.md)
 - [The console said that a lift ended all blocking of an address](bugs/api/console-lift-said-unblocked.md)
+- [A form lifted a quarantine that it had not shown](bugs/api/console-lifted-later-quarantine.md)
 - [The console lost what was typed in a form](bugs/api/console-lost-typed-text.md)
 - [The console restored over a disk that had changed](bugs/api/console-restored-over-a-change.md)
 - [Small wrongs of the console](bugs/api/console-small-wrongs.md)
@@ -164,12 +167,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A membership's routes ignored the group's etag](bugs/api/member-if-match.md)
 - [Null, empty and zero passed for absent](bugs/api/null-for-absent.md)
 - [One controller's clock revived or deleted tokens](bugs/api/one-clock-judged-tokens.md)
+- [One fast clock of two ended rules and tokens](bugs/api/one-clock-of-two-ended-rules.md)
 - [The trail gave actions that the OpenAPI document forbade](bugs/api/openapi-lacked-audit-actions.md)
 - [A dry run said that a change may have been made](bugs/api/plan-and-probe-in-doubt.md)
 - [A prefix length could still become a description](bugs/api/prefix-length-became-description.md)
 - [A preview said that a block would be altered, and it was not](bugs/api/preview-showed-unchanged-block.md)
 - [A stray quote left rows of a list unblocked](bugs/api/quote-swallowed-rows-of-blocks.md)
 - [A read-only token read what was typed at a serial console](bugs/api/read-only-token-read-console.md)
+- [Adding a block again after the clocks leapt lifted it early](bugs/api/readded-block-lifted-early.md)
 - [`rule add` could alter a rule with no note](bugs/api/refused-preview-unmentioned.md)
 - [A controller that was removed while it joined got the authority's key](bugs/api/removed-joiner-got-the-key.md)
 - [A repeated `agent join` ignored its flags](bugs/api/repeated-join-ignored-flags.md)
@@ -196,6 +201,9 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A store that hung, or had turned itself read-only, counted as healthy](bugs/disks/broken-store-called-healthy.md)
 - [One broken connection failed a whole restore](bugs/disks/bucket-hiccup-not-retried.md)
 - [A host's shutdown that was called off marked a sound disk as old](bugs/disks/called-off-shutdown-condemned-disk.md)
+- [A host was not told that its census had ended](bugs/disks/census-end-kept-heir.md)
+- [A census skipped a host that had never started](bugs/disks/census-skipped-unstarted-host.md)
+- [A guest that waited for a census was billed](bugs/disks/census-wait-billed.md)
 - [A cold move erased the rescue disk](bugs/disks/cold-move-erased-rescue-disk.md)
 - [One copied folder kept all stopped guests off after a restore](bugs/disks/copied-folder-held-census.md)
 - [A copy over a guest was forgotten when its QEMU ended](bugs/disks/copy-forgotten-with-its-qemu.md) (superseded)
@@ -208,6 +216,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A disk booted on another image than its own](bugs/disks/disk-booted-on-another-image.md) (superseded)
 - [Another tenant got a guest's disk and console](bugs/disks/disk-given-away.md) (superseded)
 - [Another tenant's unreadable manifest blocked `extract`](bugs/disks/extract-needed-every-manifest.md)
+- [A failed write-back paused even an idle guest for good](bugs/disks/failed-sync-paused-idle-guest.md)
 - [A finished order deleted a folder that was put back](bugs/disks/finished-order-deleted-disk.md) (superseded)
 - [With no watch, a copy of a guest's whole folder can go unseen (open)](bugs/disks/folder-copy-unseen-with-no-watch.md) (superseded)
 - [A revoked host can read a folder of snapshots](bugs/disks/folder-readable-by-revoked-host.md)
@@ -221,6 +230,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A guest ran on a disk that had been replaced](bugs/disks/guest-ran-on-unlinked-disk.md) (superseded)
 - [A healthy guest was crashed for a copy that nobody made](bugs/disks/healthy-guest-crashed-as-copied.md) (superseded)
 - [Calls that hung on a dead mount blocked a sound folder](bugs/disks/hung-mount-blocked-new-folder.md)
+- [A repository's folder that hung trapped the agent, and kept guests off](bugs/disks/hung-repository-trapped-agent.md)
 - [An agent could not be restarted while its store hung](bugs/disks/hung-store-trapped-agent.md)
 - [A redirect's URL reached a tenant, and unused images stayed](bugs/disks/image-url-and-pruning.md)
 - [Mounting `qemu/` late buried the guests that were made meanwhile](bugs/disks/late-mount-buries-new-guests.md) (superseded)
@@ -245,9 +255,12 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A move off a read-only store stayed `recalling`](bugs/disks/read-only-store-trapped-vm.md)
 - [A file that was renamed over a running guest's disk lost that disk](bugs/disks/rename-lost-running-disk.md)
 - [A rescue image's download ignored a new URL](bugs/disks/rescue-image-ignored-new-url.md)
+- [After a restore, the advised import deleted the newest disk](bugs/disks/restore-advised-older-disk.md)
 - [A restore booted the disk from before an import](bugs/disks/restore-booted-disk-from-before-import.md)
 - [A restore booted the disk that a move had left behind](bugs/disks/restore-booted-old-disk.md)
 - [A restore forgot kept disks](bugs/disks/restore-forgot-kept-disks.md)
+- [A restore booted an old disk if the later one's host was absent](bugs/disks/restore-missed-disk-on-absent-host.md)
+- [A restore missed a later disk that was never attached](bugs/disks/restore-missed-unattached-disk.md)
 - [After a restore, the operator was told to import a stale disk](bugs/disks/restore-named-stale-successor.md)
 - [What a reading of the code of moves and stores found](bugs/disks/review-of-moves.md)
 - [Hosts held the bucket's key](bugs/disks/revoked-host-kept-bucket-key.md)
@@ -257,7 +270,9 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A guest's trim failed its snapshot, and could fill the store](bugs/disks/trim-failed-snapshot.md)
 - [A live move left a guest running on both hosts](bugs/disks/two-copies-ran-under-a-mount.md)
 - [A guest that was placed with no claim booted blank](bugs/disks/unclaimed-first-run-booted-blank.md) (superseded)
+- [A restore held a VM for a copy that was never whole](bugs/disks/unfinished-move-held-vm.md)
 - [Two refusals misled about a disk that waits for its VM's start](bugs/disks/unmade-disk-misexplained.md)
+- [A restore held a VM for a disk that was never made](bugs/disks/unmade-heir-held-vm.md)
 - [A host without its mount reported a deleted VM's disk gone](bugs/disks/unmounted-host-kept-deleted-disk.md) (superseded)
 - [One unreadable manifest trapped every disk of its host](bugs/disks/unread-manifest-trapped-host.md)
 - [An imported VHD lost its last sectors](bugs/disks/vhd-import-cut-disk.md)
@@ -280,7 +295,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Partial datagrams still left a host](bugs/filter/halves-still-leave.md)
 - [VMs reached a public address that another host had gained](bugs/filter/hosts-new-address-stayed-open.md)
 - [A piece that was too large left the rest of its datagram outside](bugs/filter/large-piece-split-datagram.md)
-- [Lost addresses stand in for those that a host has yet to report](bugs/filter/lost-addresses-hid-missing-pages.md)
+- [Lost addresses stood in for those that a host had yet to report](bugs/filter/lost-addresses-hid-missing-pages.md)
 - [One lost fragment marked a VM as at its limit of connections](bugs/filter/lost-fragment-showed-flow-limit.md)
 - [An agent could not start once its pins were removed, nor repair a renamed gate](bugs/filter/lost-switch-and-renamed-gate.md)
 - [A pool or an opening uncovered a machine in a closed network](bugs/filter/machines-in-closed-networks.md)
@@ -293,7 +308,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A new VM's refusals counted the packets of its address's last holder](bugs/filter/refusals-passed-to-next-vm.md)
 - [Repairs and restarts waited for NAT sweeps and VMs' work](bugs/filter/repair-waited-for-vm-work.md)
 - [An agent's restart opened an address that its host had just lost](bugs/filter/restart-forgot-a-lost-address.md)
-- [A returning host closes its former address for a minute](bugs/filter/returning-host-closes-former-address.md)
+- [A returning host closed its former address for a minute](bugs/filter/returning-host-closes-former-address.md)
 - [A router's short quote hid the path's MTU between floating addresses](bugs/filter/short-quote-of-a-wrapper.md)
 - [One VM's sweep of its host's network cost other tenants their packets](bugs/filter/sweep-filled-neighbour-table.md)
 - [A verdict's cost grew with the window](bugs/filter/verdict-cost.md)
@@ -307,11 +322,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A dead guest showed as running for ever](bugs/guests/dead-guest-shown-running.md)
 - [With most witnesses down, a dead host's VMs showed `running` for good](bugs/guests/dead-hosts-vms-shown-running.md) (superseded)
 - [A store that filled just before a handover corrupted the guest](bugs/guests/full-store-in-move-corrupted-guest.md)
+- [A store that hung kept its host from shutting down](bugs/guests/hung-store-blocked-shutdown.md)
 - [Two leads on live moves](bugs/guests/leads-on-live-moves.md)
 - [A live move had the agent kill a guest that wrote in large blocks](bugs/guests/live-move-killed-writing-guest.md)
 - [A live move after a failed cold one shut the guest down](bugs/guests/live-move-pressed-power-button.md)
+- [A host that had lost its store could not go into maintenance](bugs/guests/lost-store-failed-maintenance.md)
 - [A guest whose tap was deleted showed as running](bugs/guests/lost-tap-showed-running.md)
 - [`host maintenance` reported a host empty while a guest arrived on it](bugs/guests/maintenance-missed-arriving-guest.md)
+- [Maintenance missed a guest while its dead agent's lease lasted](bugs/guests/maintenance-missed-guest-in-lease.md)
 - [`host maintenance` reported a host empty while a guest ran on a kept disk](bugs/guests/maintenance-missed-guest-on-kept-disk.md)
 - [Maintenance misses a guest on a discarded disk](bugs/guests/maintenance-misses-discarded-guest.md)
 - [A move hid the crash of a VM that has no disk](bugs/guests/move-hid-a-namespace-vms-crash.md)
@@ -374,6 +392,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A barrier was held past 5.5 s](bugs/leases/barrier-held-past-bound.md)
 - [A clone took its host's lease, and the mark never cleared](bugs/leases/clone-not-refused.md) (partly superseded)
 - [A dead rack freezes the witnesses and relays](bugs/leases/dead-neighbours.md)
+- [A slow host got new VMs a minute after it was drained](bugs/leases/drained-slow-host-reopened.md)
 - [A witness's fast clock ended another host's wait early](bugs/leases/fast-witness-clock.md)
 - [A follower declared another follower's host off](bugs/leases/follower-declared-anothers-host-off.md)
 - [Forgotten vouches lengthen a wait](bugs/leases/forgotten-vouches-lengthen-a-wait.md)
@@ -405,8 +424,11 @@ After adding a page, run `journal/index.sh` to update this index.
 - [With no fault, a change was half a second late](bugs/link/late-with-no-fault.md)
 - [A grant waited for a load that had lost packets](bugs/link/load-lost-packets.md) (superseded)
 - [One tenant's large change darkens a relayed host](bugs/link/neighbour-darkens-relayed-host.md) (superseded)
+- [New tenants' snapshots got a bystander shed](bugs/link/new-tenants-loads-shed-bystander.md)
 - [A run of commands hid changes of the directory](bugs/link/run-hid-directory-changes.md)
 - [A shed tenant's load never ended](bugs/link/shed-load-never-ended.md)
+- [One slow controller gave hosts expired certificates](bugs/link/slow-controller-expired-certificates.md)
+- [A list of blocks could not be sent at 512 kbit/s](bugs/link/slow-uplink-failed-block-list.md)
 - [A large change could not be sent over a slow link](bugs/link/slow-uplink.md)
 - [A slow snapshot was never the last](bugs/link/snapshot-never-the-last.md) (superseded)
 - [A neighbour's reboot darkened a host that must fetch](bugs/link/user-data-darkened-host.md)
@@ -416,14 +438,18 @@ After adding a page, run `journal/index.sh` to update this index.
 - [An abandoned `declare-gone` removes a healthy voter later](bugs/log/abandoned-declare-gone.md)
 - [A block outlasted its end by its whole life](bugs/log/block-outlasted-its-end.md)
 - [A block's ttl counted from before its commit](bugs/log/block-ttl-counted-before-commit.md)
-- [Checked answers fail on slow disks](bugs/log/checked-answers-fail-on-slow-disks.md)
+- [Checked answers failed on slow disks](bugs/log/checked-answers-fail-on-slow-disks.md)
 - [A kill as a snapshot is noted destroys the data at the start after next](bugs/log/crash-while-noting-snapshot.md)
 - [A follower whose state differed answered until it halted](bugs/log/differing-follower-answered.md)
+- [A leader that differs halts the cluster](bugs/log/differing-leader-halts-cluster.md)
+- [A replica whose records differed never halted](bugs/log/differing-replica-never-halted.md)
 - [An election came nine seconds after the last fault](bugs/log/election-long-after-a-cut.md)
 - [An election waits for the writes that are under way](bugs/log/election-waits-for-writes.md)
 - [A lone voter that loses `data/` founds an empty cluster](bugs/log/emptied-lone-voter.md)
+- [After one failed sync, a reboot lost all later changes](bugs/log/failed-sync-loses-later-log.md)
 - [A new controller adopts another cluster's history](bugs/log/foreign-history-adopted.md)
 - [A full disk is reported as a corrupt log](bugs/log/full-disk-called-corrupt.md)
+- [A halted controller kept a false history](bugs/log/halted-controller-kept-false-history.md)
 - [An import after a move in one change panicked the applier](bugs/log/import-after-move-panicked.md)
 - [Large changes depose the leader on slow links](bugs/log/large-change-deposes-leader.md)
 - [The lead went round voters whose disks were equally slow](bugs/log/lead-passed-round-slow-disks.md)
@@ -446,6 +472,7 @@ After adding a page, run `journal/index.sh` to update this index.
 
 - [A group that was asked for too early stayed absent](bugs/names/awaited-group-denied.md)
 - [A name that had changed hands failed in an outage](bugs/names/changed-name-failed-in-outage.md)
+- [A deleted VM's name gave SERVFAIL in an outage](bugs/names/deleted-name-failed-in-outage.md)
 - [An emptied group's name gave `SERVFAIL` through an outage](bugs/names/emptied-group-failed-in-outage.md)
 - [An empty group's name did not follow the groups beneath it](bugs/names/empty-parent-group-was-stale.md)
 - [The forwarder altered or lost valid messages](bugs/names/forwarder-rewrote-answers.md)
@@ -460,6 +487,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A renamed name gave its former VM](bugs/names/renamed-name-gave-old-vm.md)
 - [A replaced group's name failed in a later outage](bugs/names/replaced-group-not-asked-again.md)
 - [A name got NXDOMAIN during an atomic replacement](bugs/names/replaced-vms-name-was-absent.md)
+- [A call to ask again was taken for an answer](bugs/names/retry-taken-for-an-answer.md)
 - [An operator's name failed in an outage once a VM was named beneath its zone](bugs/names/stem-name-failed-in-outage.md)
 - [One VM's queries by TCP used up its host's ports](bugs/names/tcp-queries-used-up-ports.md)
 - [A whole tenant's quarantine left its VMs in their groups' names](bugs/names/tenant-quarantine-changed-no-name.md)
@@ -512,7 +540,10 @@ After adding a page, run `journal/index.sh` to update this index.
 
 - [An outage's backlog, and controllers short of CPU, make revocations late](bugs/overload/backlog-and-short-cpu.md)
 - [Large changes of members are late or refused](bugs/overload/bulk-members-refused.md)
+- [One probe buried a slow controller under handshakes](bugs/overload/calls-buried-under-handshakes.md)
 - [A careless client killed a controller, and held up its neighbours](bugs/overload/careless-client.md)
+- [The client held blocks back with the grants](bugs/overload/client-held-back-blocks.md)
+- [One tenant's 429 held back another's writes](bugs/overload/client-hold-crossed-tenants.md)
 - [A drain of thousands of tenants got its hosts fenced](bugs/overload/drain-of-many-tenants-darkened-hosts.md)
 - [Each list of blocks was slower than the last](bugs/overload/each-block-list-slower.md)
 - [One tenant's expiries held a neighbour's block](bugs/overload/expiries-held-a-neighbours-block.md)
@@ -541,6 +572,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A backup succeeds and cannot be restored](bugs/restore/backup-unrestorable.md)
 - [A restore took an altered state without a word](bugs/restore/backup-was-not-checked.md)
 - [A cloned witness let a lease outlive a restore](bugs/restore/clone-outlived-restore.md)
+- [Hosts that were cut off before a restore never rejoined](bugs/restore/cut-off-hosts-never-rejoined.md)
 - [One damaged file of usage failed a whole restore](bugs/restore/damaged-usage-failed-restore.md)
 - [A detachment during a restore's rest left no entry in the trail](bugs/restore/detach-in-rest-left-no-record.md)
 - [During a restore's hold, `explain` and the trail called the backup in force](bugs/restore/explain-in-force-during-restore.md)
@@ -558,6 +590,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A restore opened floating pools and resolvers that had been removed](bugs/restore/restore-reopened-pools.md)
 - [A restore gave a floating address back with no rest](bugs/restore/restore-returned-floating-address.md)
 - [A controller could be restored at a VM's address](bugs/restore/restored-inside-a-pool.md)
+- [A restore with `--resume-all` gave a floating address back with no rest](bugs/restore/resume-all-skipped-floating-rest.md)
 - [A restore's review erased the past of floating pools](bugs/restore/review-rewrote-past-of-pools.md)
 - [A restore's review ended the doubt about old tokens](bugs/restore/review-settled-old-tokens.md)
 - [After a restore, a running host was shown as off, and could be declared off](bugs/restore/running-host-shown-off.md)
@@ -597,6 +630,7 @@ After adding a page, run `journal/index.sh` to update this index.
 
 - [Terraform said nothing of a guest that had ignored its resize](bugs/terraform/ignored-resize-unmentioned.md)
 - [A replaced VM was left behind after a failed successor](bugs/terraform/old-vm-outlived-failed-successor.md)
+- [A replaced VM was left behind for a VM that was not its successor](bugs/terraform/old-vm-stayed-for-unrelated-one.md)
 - [Blocks were lifted for a replacement that was checked only in part](bugs/terraform/terraform-blocks-checked-alone.md)
 - [Terraform lifted blocks for a list that was over the quota](bugs/terraform/terraform-blocks-over-quota.md)
 - [Terraform said "No changes" of a crashed VM](bugs/terraform/terraform-crashed-vm.md) (superseded)
@@ -640,7 +674,9 @@ After adding a page, run `journal/index.sh` to update this index.
 
 - [The bench's tests failed on a busy machine](bugs/tests/bench-failed-when-busy.md)
 - [The checks excused late changes](bugs/tests/checks-excused-lateness.md)
+- [Tests of copies that resume had 600 ms to do so](bugs/tests/copies-had-little-patience.md)
 - [One test left the bench's later drivers collecting garbage](bugs/tests/drivers-collected-garbage.md)
+- [A limit on file sizes failed `go test` itself](bugs/tests/file-limit-failed-test-log.md)
 - [Tests of disks' streams, and of the largest list, ran out of time in CI](bugs/tests/handshakes-timed-out-beside-floods.md)
 - [Limits were loosened after failures](bugs/tests/limits-loosened.md)
 - [The test of a lost SYN raced the clock](bugs/tests/lost-syn-raced-the-clock.md)
@@ -649,11 +685,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A test of the trail retried for ever](bugs/tests/page-test-retried-for-ever.md)
 - [No test rolled a patch release through a cluster](bugs/tests/patches-rolled-untested.md)
 - [The bench excused stalls that the product caused](bugs/tests/products-stall-was-excused.md)
+- [The provider's tests used up their floating pool](bugs/tests/providers-tests-used-up-their-pool.md)
 - [A simulated leader handed over though its disk was quick](bugs/tests/simulated-write-dated-from-last-tick.md)
+- [Two checks of the simulation missed a part of what hosts did](bugs/tests/simulation-missed-what-hosts-said.md)
 - [The simulation of live moves relied on given-up disks booting](bugs/tests/simulation-relied-on-given-up-disks-booting.md)
 - [The simulation took an agent's word for its fences, and excused early sheds](bugs/tests/simulation-took-agents-word.md)
 - [The simulation took a late report for one from before a restore](bugs/tests/start-rests-on-backups-report.md)
 - [The checker missed a wait that an election had begun again](bugs/tests/tenant-came-during-a-renewed-wait.md)
+- [The test of the upgrade from 0.2.3 timed the tests beside it](bugs/tests/upgrade-gap-timed-neighbours.md)
 - [A controller in a test took over 10 s to open its folder](bugs/tests/write-back-stalled-clusters.md)
 
 ## Bugs: upgrades
@@ -691,8 +730,10 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A backup left damaged usage out, and said nothing](bugs/usage/backup-silently-lacked-usage.md)
 - [Daily reports lost or doubled an hour where clocks change at midnight](bugs/usage/days-did-not-tile.md)
 - [VMs on dead hosts were billed if most witnesses died too](bugs/usage/dead-hosts-were-billed.md)
+- [Clocks that were fast for a while misdate usage](bugs/usage/fast-clocks-misdate-usage.md)
 - [A change of leader lost seconds of usage](bugs/usage/gap-at-a-change-of-leader.md)
 - [A VM whose start was held up was billed](bugs/usage/guest-that-was-off-was-billed.md)
+- [A step of a host's clock billed a stopped VM](bugs/usage/host-clock-misdated-runs.md)
 - [A guest that ignored a resize was billed for its new size](bugs/usage/ignored-resize-was-billed.md)
 - [`--to 'Jan 9'` left that day out](bugs/usage/last-day-left-out.md)
 - [A host that came back with an old folder lost bytes, and nothing said so](bugs/usage/lost-file-left-bytes-unmarked.md)
