@@ -154,7 +154,8 @@ func watchNames(t *testing.T, pattern string) (made func(name string) bool) {
 func TestAGuestThatIsTooBusyToMoveRunsOn(t *testing.T) {
 	c := startCluster(t)
 	c.run("", "tenant create red")
-	busy := c.create("red", "busy", "host-1", "yes | head -c 1000000 >/a; echo dirtying; while :; do dd if=/a of=/b bs=1M conv=notrunc 2>/dev/null; done")
+	// That is five times what the link carries in the longest last copy, so a guest that waits a moment for a core is still too busy.
+	busy := c.create("red", "busy", "host-1", "yes | head -c 4000000 >/a; echo dirtying; while :; do dd if=/a of=/b bs=1M conv=notrunc 2>/dev/null; done")
 	busy.await("dirtying")
 	c.slowLinks("30mbit")
 	made := watchNames(t, filepath.Join(store.GuestsDir(filepath.Join(c.Hosts[0].Dir, "qemu")), "*"))
