@@ -52,14 +52,23 @@ func (b *Book) Learn(t Ticket, n Name, a Answer) {
 		p.entries.Remove(n.Stem())
 	}
 	if !n.Whole {
-		b.update(p, &entry{Fact: a.Fact, name: n})
+		b.update(p, &entry{Fact: a.Fact, name: n, doubted: b.outlived(p, a.Fact)})
 	}
+}
+
+// outlived reports whether the deletion of an answer's VM may have overtaken it. Later ops on that address are then another VM's.
+func (b *Book) outlived(p *page, f Fact) bool {
+	if f.Target.VM == 0 || f.At >= p.editedAt {
+		return false
+	}
+	v, serves := b.directory.VMAt(p.tenant, f.Target.Addr)
+	return !serves || v.ID != f.Target.VM
 }
 
 // update takes a fact, unless the book is sure of a later one. A stem's entry has followed every rename.
 func (b *Book) update(p *page, e *entry) {
 	was, known := p.entries.Peek(e.name)
-	if e.doubted = e.At < p.renamedAt; known && !was.doubted && (was.At > e.At || e.doubted && e.name.Whole) {
+	if e.doubted = e.doubted || e.At < p.renamedAt; known && !was.doubted && (was.At > e.At || e.doubted && e.name.Whole) {
 		return
 	}
 	e.vacated = known && !e.name.isID() && (was.vacated || was.Target != Target{}) && e.Target == Target{}
@@ -75,13 +84,17 @@ func (b *Book) Doubted(now time.Duration) map[id.Tenant]Name {
 		if p.loaded {
 			b.checkLoad(p)
 		}
-		if len(p.doubted) == 0 && !p.loaded {
+		queue := p.doubted
+		if len(queue) == 0 {
+			queue = p.doubtedAbsent
+		}
+		if len(queue) == 0 && !p.loaded {
 			delete(b.doubting, t)
 		}
 		if !p.mayAsk(now) || p.asks.owed(now) >= mostAskDebt/2 {
 			continue
 		}
-		for n := range p.doubted {
+		for n := range queue {
 			next[t] = n
 			break
 		}

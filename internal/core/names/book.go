@@ -47,6 +47,8 @@ type page struct {
 	// Each entry that has a subject is in one of these two.
 	watched map[subject][]*entry
 	doubted map[Name]*entry
+	// doubtedAbsent has the vacated entries in doubt that have none. There may be thousands, so they are asked for last.
+	doubtedAbsent map[Name]*entry
 	// renamedAt is the last policy.Renamed that the watched entries have been held to.
 	// editedAt is the last change that may have given or taken any name, or a member.
 	renamedAt, editedAt id.Version
@@ -92,12 +94,13 @@ func (e *entry) isSaved() bool { return e.lasts() || e.vacated }
 func (b *Book) page(t id.Tenant) *page {
 	p := b.pages[t]
 	if p == nil {
-		p = &page{tenant: t, watched: map[subject][]*entry{}, doubted: map[Name]*entry{}, askGap: leastAskGap}
+		p = &page{tenant: t, watched: map[subject][]*entry{}, doubted: map[Name]*entry{}, doubtedAbsent: map[Name]*entry{}, askGap: leastAskGap}
 		p.entries, _ = simplelru.NewLRU(Capacity, func(n Name, e *entry) { // It fails only for a size below 1.
 			b.size--
 			if e.isSaved() {
 				p.unwatch(e)
 				delete(p.doubted, n)
+				delete(p.doubtedAbsent, n)
 				b.unsaved = append(b.unsaved, Note{Tenant: t, Name: n})
 			}
 		})
@@ -124,10 +127,10 @@ func (b *Book) put(p *page, e *entry) {
 	b.size++
 	switch {
 	case !e.isSaved():
-	case !e.lasts():
-		b.unsaved = append(b.unsaved, p.note(e))
 	case e.doubted:
 		b.doubt(p, e)
+	case !e.lasts():
+		b.unsaved = append(b.unsaved, p.note(e))
 	default:
 		p.watched[e.subject()] = append(p.watched[e.subject()], e)
 		b.unsaved = append(b.unsaved, p.note(e))
@@ -137,7 +140,11 @@ func (b *Book) put(p *page, e *entry) {
 
 // doubt takes an entry that is no longer watched.
 func (b *Book) doubt(p *page, e *entry) {
-	e.doubted, p.doubted[e.name], b.doubting[p.tenant] = true, e, p
+	queue := p.doubted
+	if !e.lasts() {
+		queue = p.doubtedAbsent
+	}
+	e.doubted, queue[e.name], b.doubting[p.tenant] = true, e, p
 	b.unsaved = append(b.unsaved, p.note(e))
 }
 

@@ -103,6 +103,13 @@ func (h *host) wants(n Name, outcome Outcome, addrs ...policy.Addr) {
 	}
 }
 
+func (h *host) wantsToAsk(n Name) {
+	h.Helper()
+	if got := h.Doubted(h.now)[1]; got != n {
+		h.Errorf("the host means to ask for %v, want %v", got, n)
+	}
+}
+
 var db, web = Name{Text: "db"}, Name{Text: "web", Group: true}
 
 func TestParse(t *testing.T) {
@@ -194,6 +201,37 @@ func TestNoNameIsAbsentIfItsNextHolderMayHaveBeenMissed(t *testing.T) {
 	}
 }
 
+func TestALateAnswerDoesNotTieANameToItsAddressesNextHolder(t *testing.T) {
+	for _, op := range []policy.Op{deletion, renameTo("old")} {
+		h := newHost(t)
+		h.bind(10, 6)
+		ticket, _ := h.BeginAsking(h.now, 1)
+		late := Answer{Fact: Fact{Target: Target{VM: 6, Addr: 10}, At: h.Head()}}
+		h.hear(deletion, h.creation(9, 12))
+		h.bind(10, 7)
+		h.Learn(ticket, db, late)
+		h.hear(op)
+		h.wants(db, Unknown)
+		h.wantsToAsk(db)
+	}
+}
+
+func TestAfterALoadDeletedNamesAreAskedForLast(t *testing.T) {
+	h := usingDB(t)
+	h.hear(deletion)
+	h.learn(1, web, Target{Group: 5})
+	h.load(h.Head() + 1)
+	h.wantsToAsk(web)
+	h.learn(1, web, Target{Group: 5})
+	h.wantsToAsk(db)
+	h.restart(h.Save())
+	h.wantsToAsk(db)
+	h.learn(1, db, Target{})
+	h.bind(11, 8)
+	h.wants(db, Absent)
+	h.wantsToAsk(Name{})
+}
+
 func TestANameThatChangesHandsIsNeverAbsent(t *testing.T) {
 	h := usingDB(t)
 	delete(h.vms, 10)
@@ -220,9 +258,7 @@ func TestNamesOutlastAShedAndALoadThatHidesNoRename(t *testing.T) {
 	h.wants(db, Present, 10)
 	h.load(h.Head() + 1)
 	h.wants(db, Unknown)
-	if got := h.Doubted(h.now); got[1] != db {
-		t.Errorf("the host means to ask again for %v", got)
-	}
+	h.wantsToAsk(db)
 }
 
 func TestALoadThatHidesADeletionHasThatNameAskedFor(t *testing.T) {

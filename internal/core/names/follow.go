@@ -54,7 +54,7 @@ func (b *Book) doubtAbsences(p *page, v id.Version) {
 	for _, e := range p.entries.Values() {
 		if !e.lasts() && !e.doubted && e.At < v {
 			if e.doubted = true; e.isSaved() {
-				b.unsaved = append(b.unsaved, p.note(e))
+				b.doubt(p, e)
 			}
 		}
 	}

@@ -10,7 +10,7 @@ Found by a model's reading of the manual, which admitted it.
 
 **Traps.** A deletion names only an address. After a load that may be another VM's, so until the book has checked the load, an op still only causes doubt. An op also says nothing of the names beneath, so a name that may have some is asked for.
 
-**Rejected, on paper.** To ask again for all such names after each load. A tenant with short-lived VMs leaves thousands, which would hold up the names that are really in use.
+**Rejected, on paper.** To ask again for all such names after each load. A tenant with short-lived VMs leaves thousands, which would hold up the names that are really in use. [They are now asked for last](deleted-name-failed-after-load.md).
 
 **Cost.** A load walks that tenant's cached names.
 
