@@ -57,6 +57,7 @@ type Host struct {
 	// DetachedAt is zero, or one since which no floating address has.
 	DetachedAt id.Version `cbor:"580,keyasint,omitempty"`
 	// FloatingAt is zero, or one since which none has come or left. Unlike those two, it outlasts a restore.
+	// It has no order, since dateFloating gives a digest.
 	FloatingAt id.Version `cbor:"582,keyasint,omitempty"`
 	// Darkening are the commands whose records wait for its leases to end. It is replaced whole.
 	Darkening []id.Version `cbor:"62,keyasint,omitempty"`

@@ -26,18 +26,26 @@ func (w *write) doubtFloating() {
 	}
 }
 
-// dateFloating gives hosts their first FloatingAt. An upgrade and each restore find the same, unless an address has left the host
-// or a floating one has come. Release 0.3.0 dated neither.
+// dateFloating gives hosts their first FloatingAt. Earlier releases did not record when a floating address left, so a digest
+// of the host's attachments stands in. An upgrade and each restore find the same if those are the same. Release 0.3.0 dated nothing.
 func (w *write) dateFloating() {
+	const beyondVersions = 1 << 63
 	for _, key := range w.hostNames.Values() {
-		h := w.editHost(key)
-		h.FloatingAt = h.UnboundAt
-		for _, v := range w.vmsOn(h) {
-			if v.Floating != 0 && h.UnboundAt != 0 {
-				h.FloatingAt = max(h.FloatingAt, w.FindFloating(v.Floating).Attached, v.Placed)
-			}
+		if h := w.editHost(key); h.UnboundAt != 0 {
+			h.FloatingAt = id.Version(w.digestAttachments(h) | beyondVersions)
 		}
 	}
+}
+
+func (s *State) digestAttachments(h *host) uint64 {
+	digest := mix(uint64(s.ledger.Epoch()))
+	for _, v := range s.vmsOn(h) {
+		if v.Floating != 0 {
+			attached := cmp.Or(s.FindFloating(v.Floating).Attached, h.UnboundAt) // An undated one may have left and come back.
+			digest += mix(mix(uint64(v.Floating)) ^ uint64(max(attached, v.Placed)))
+		}
+	}
+	return digest
 }
 
 func (s *State) doubted(a policy.Addr) bool {

@@ -16,6 +16,6 @@ Found by a test of [the rest of floating addresses](restore-returned-floating-ad
 | --- | --- |
 | It had `--resume-all`. | [That now doubts the addresses too](resume-all-skipped-floating-rest.md), so the date can outlast it. |
 | It was still in its hold. | A host that has vouched keeps the backup's date during the hold. |
-| Its backup was of 0.4.0, which has no such date. | The migration derives one: the host's last loss of any address, or its last gain of a floating one. At first only a restore did so, and a trial on real processes showed that every address still rested if the cluster had been upgraded in between. |
+| Its backup was of 0.4.0, which has no such date. | The migration [derives one](old-backup-rested-unmoved-address.md). At first only a restore did so, and a trial on real processes showed that every address still rested if the cluster had been upgraded in between. |
 
 **Tests.** `TestTheDateOfAHostsFloatingAddressesOutlastsARestoreOnlyIfItKeptThem`, `TestAfterARestoreAHostVouchesOnlyForTheSameFloatingAddresses`, `TestARestoreDuringAHoldRestsOnlyWhatTheFirstWouldHave` and `TestAnUpgradeAndARestoreDateTheFloatingAddressesOfRelease040Alike`.
