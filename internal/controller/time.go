@@ -39,7 +39,6 @@ func (c *controller) clockLoop(ctx context.Context) {
 		}
 		c.agreed.Keep(voters)
 		if slices.Contains(voters, uint64(c.Node.ID)) {
-			c.agreed.Follow(c.Wall(), c.Now())
 			c.broadcast(binary.BigEndian.AppendUint64([]byte{clockMark}, uint64(state.TimeOf(c.Wall()))))
 		}
 	}

@@ -17,16 +17,14 @@ const (
 	settle = 2 * time.Second
 )
 
-// Agreed is the median of the controllers' wall clocks. Of an even number, it is whichever of the middle two is nearer to the time that was
-// last followed, or else the later. A peer's last reading runs on by the steady clock, so it counts while the peer is away. The zero value knows no peer.
+// Agreed is the median of the controllers' wall clocks or, of an even number, the later of the middle two. A peer's
+// last reading runs on by the steady clock, so it counts while the peer is away. The zero value knows no peer.
 type Agreed struct {
 	mu    sync.Mutex
 	peers map[uint64]reading
 	// ahead holds each peer's reading, in order.
 	ahead  atomic.Pointer[[]time.Duration]
 	voters atomic.Int64
-	// followed is how far the agreed time was ahead of the steady clock at the last Follow.
-	followed atomic.Pointer[time.Duration]
 }
 
 type reading struct {
@@ -73,40 +71,24 @@ func (a *Agreed) publish() {
 // Passed returns a time that most voters' clocks have reached or, while it has heard fewer, that all of those have.
 // Hosts end rules by it for good, so it is unknown while it could rest on one clock among several.
 func (a *Agreed) Passed(wall, steady time.Time) (_ time.Time, known bool) {
-	all, voters := a.readings(make([]time.Duration, 0, 8), wall, steady), int(a.voters.Load())
+	all, voters := append(make([]time.Duration, 0, 8), wall.Sub(steady)), int(a.voters.Load())
+	if peers := a.ahead.Load(); peers != nil {
+		all = append(all, *peers...)
+	}
+	slices.Sort(all)
 	return steady.Add(all[max(0, len(all)-1-max(voters, len(all))/2)]), voters == 1 || len(all) > 1
 }
 
 // Now returns the agreed time, given this controller's clocks.
 func (a *Agreed) Now(wall, steady time.Time) time.Time {
-	all := a.readings(make([]time.Duration, 0, 8), wall, steady)
-	if median := steady.Add(a.median(all)); median.Sub(wall).Abs() > tolerance {
+	peers := a.ahead.Load()
+	if peers == nil {
+		return wall
+	}
+	all := append(append(make([]time.Duration, 0, 8), *peers...), wall.Sub(steady))
+	slices.Sort(all)
+	if median := steady.Add(all[len(all)/2]); median.Sub(wall).Abs() > tolerance {
 		return median
 	}
 	return wall
-}
-
-// Follow notes the agreed time, so that half of the clocks cannot move it. Only a voter calls it.
-func (a *Agreed) Follow(wall, steady time.Time) {
-	if all := a.readings(nil, wall, steady); len(all) > int(a.voters.Load())/2 {
-		a.followed.Store(new(a.median(all)))
-	}
-}
-
-// readings puts this controller's and its peers' into room, in order.
-func (a *Agreed) readings(room []time.Duration, wall, steady time.Time) []time.Duration {
-	room = append(room, wall.Sub(steady))
-	if peers := a.ahead.Load(); peers != nil {
-		room = append(room, *peers...)
-	}
-	slices.Sort(room)
-	return room
-}
-
-func (a *Agreed) median(all []time.Duration) time.Duration {
-	earlier, later := all[(len(all)-1)/2], all[len(all)/2]
-	if last := a.followed.Load(); last != nil && later-earlier > tolerance && (earlier-*last).Abs() < (later-*last).Abs() {
-		return earlier
-	}
-	return later
 }

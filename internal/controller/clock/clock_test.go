@@ -26,31 +26,6 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 	}
 }
 
-func TestOneClockOfTwoMovesNoTime(t *testing.T) {
-	for _, wrong := range []time.Duration{-time.Hour, 2 * day} {
-		for odd := range 2 {
-			var a Agreed
-			a.Keep([]uint64{0, 1})
-			clocks, ran := [2]time.Duration{}, time.Duration(0)
-			lead := func() time.Duration {
-				for range 5 {
-					ran += time.Second
-					a.Hear(1, noon.Add(ran+clocks[1]), boot.Add(ran))
-					a.Follow(noon.Add(ran+clocks[0]), boot.Add(ran))
-				}
-				return a.Now(noon.Add(ran+clocks[0]), boot.Add(ran)).Sub(noon.Add(ran))
-			}
-			lead()
-			if clocks[odd] = wrong; lead() != 0 {
-				t.Errorf("clock %d alone has moved the time by %v", odd, lead())
-			}
-			if clocks[1-odd] = wrong; lead() != wrong {
-				t.Errorf("both clocks have stepped by %v, and the time by %v", wrong, lead())
-			}
-		}
-	}
-}
-
 func TestLateReadingsDoNotTurnTheTimeBack(t *testing.T) {
 	var a Agreed
 	hear := func(wall, steady time.Duration) time.Duration {

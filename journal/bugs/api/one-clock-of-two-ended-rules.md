@@ -1,15 +1,13 @@
-# One fast clock of two ended rules and tokens
+# One fast clock of two ends rules and tokens
 
-Found by a model tester of the core, with the case `one-clock-of-two-ends-rules`. 0.4.0 has the same code.
+Open. Found by a model tester of the core, with the case `one-clock-of-two-ends-rules`. 0.4.0 has the same code.
 
-**How it showed.** A second controller joined, and its clock went two hours ahead. Every timed rule, and each token that was shown, ended for good.
+**How it shows.** A second controller joins, and its clock goes two hours ahead. Every timed rule, and each token that is shown, ends for good.
 
-**Cause.** Of an even number of clocks, the agreed time was the later of the middle two.
+**Cause.** Of an even number of clocks, the agreed time is the later of the middle two.
 
-**Fix.** Each voter remembers the time that it last followed, on its steady clock, and takes whichever of the middle two is nearer. So it takes most clocks to move the time either way.
+**Tried, and undone.** Each voter remembered the time that it last followed, and took the nearer of the middle two. A model tester of the clocks showed that two voters then kept two times. A failover deleted rules and tokens (`two-voters-split-time`), or let an expired rule pass packets (`split-time-keeps-expired-rule`). A restart also brought the first bug back (`two-voters-restart-ends-rules`). The first bug only denies, so it is the lesser.
 
 **Rejected, on paper.** To take the earlier of the two. One slow clock would then keep expired rules in force.
 
-**Left.** A voter that has just started remembers nothing, and takes the later. If that is its own wrong clock, and it leads a cluster of two, rules still end early. That only denies.
-
-**Test.** `TestOneClockOfTwoMovesNoTime`.
+**Test.** `TestKnownOneFastClockOfTwoMovesTheAgreedTime`.
