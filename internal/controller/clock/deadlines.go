@@ -41,15 +41,15 @@ func (d *Deadlines) Due(s *state.State, agreed, steady time.Time) *state.Expire 
 }
 
 // hasServed reports whether a block's term is over on the steady clock, and those that it extends too.
-// Each of those was set under some setting since the first, and had no later end by the time of day.
+// Any setting from the first of those to the last may have dated the longest.
 func (d *Deadlines) hasServed(b *state.Block, steady time.Time) bool {
-	end, former := b.End().Time(), b.Extends
+	end, former := b.Extends.End.Time(), b.Extends
 	runs := func(t term) bool { return steady.Before(d.steadyEnd(t)) }
 	if runs(termOfBlock(b)) {
 		return false
 	}
 	return former.First == 0 || !slices.ContainsFunc(d.since(former.First), func(s Setting) bool {
-		return runs(term{min(s.UpTo, b.Timed), end.Add(-former.Longest), end})
+		return runs(term{min(s.UpTo, former.Last), end.Add(-former.Longest), end})
 	})
 }
 

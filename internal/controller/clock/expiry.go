@@ -32,12 +32,11 @@ func (d *Deadlines) Outlived(token *state.Token, agreed, steady time.Time) bool 
 		settings = fromLastThatShowed(settings, t.from)
 		t.set = settings[0].UpTo
 	}
-	// A version that came just as the clock stepped counts to the setting before the step.
-	if len(settings) > 1 && t.set > settings[0].Surely && settings[1].beganNear(t.from) {
-		settings = settings[1:]
+	counted := settings[0].showed(t.from)
+	if t.mayBeOfSecond(settings) {
+		settings, counted = settings[1:], true
 	}
 	first := settings[0]
-	counted := first.showed(t.from)
 	switch {
 	case counted && first.at(steady).Sub(t.to) > 2*tolerance, steady.Sub(first.Ended) > t.life():
 		return true

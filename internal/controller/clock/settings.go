@@ -146,11 +146,19 @@ func (d *Deadlines) since(v id.Version) []Setting {
 	return d.settings[i:]
 }
 
+// mayBeOfSecond reports whether the term came just as the clock stepped, and so was filed under the setting before the one that dated it.
+func (t term) mayBeOfSecond(settings []Setting) bool {
+	return len(settings) > 1 && t.set > settings[0].Surely && settings[1].beganNear(t.from)
+}
+
 // steadyEnd is when a term ends by the clock as it was set when this controller first saw it.
 // If only the time of day knows how long the machine was off, the term is also seen anew after that reboot.
 func (d *Deadlines) steadyEnd(t term) time.Time {
 	settings := d.since(t.set)
 	end := settings[0].endOf(t)
+	if t.mayBeOfSecond(settings) && settings[1].endOf(t).After(end) {
+		end = settings[1].endOf(t)
+	}
 	for _, later := range settings[1:] {
 		if later.AfterReboot && later.endOf(t).Before(end) {
 			end = later.endOf(t)

@@ -52,7 +52,7 @@ type Block struct {
 	// Grace is how long it stays after Expires, since its ttl began only at the commit.
 	Grace time.Duration `cbor:"11,keyasint,omitempty"`
 	Owed  owedLife      `cbor:"12,keyasint,omitzero"`
-	// Extends is zero unless its end has been put off by a command that was not to shorten it.
+	// Extends has the other terms that it was given, which end sooner by the time of day.
 	Extends FormerTerms `cbor:"13,keyasint,omitzero"`
 }
 

@@ -29,9 +29,16 @@ type owedLife struct {
 
 // FormerTerms bounds the terms that a block must still serve. An end that is later by the time of day is sooner in truth if the clocks have leapt between the two.
 type FormerTerms struct {
-	// First is the version that set the earliest.
+	// First and Last are the versions that asked for the earliest and the latest.
 	First   id.Version    `cbor:"1,keyasint"`
+	Last    id.Version    `cbor:"3,keyasint"`
 	Longest time.Duration `cbor:"2,keyasint"`
+	// End is the latest of their ends, by the time of day.
+	End Time `cbor:"4,keyasint"`
+}
+
+func (f FormerTerms) with(asked id.Version, life time.Duration, end Time) FormerTerms {
+	return FormerTerms{min(cmp.Or(f.First, asked), asked), max(f.Last, asked), max(f.Longest, life), max(f.End, end)}
 }
 
 // Committed says that every version up to one had been committed by a time.
@@ -65,7 +72,7 @@ func (b *Block) shown() Block {
 
 // termsSoFar includes the present one.
 func (b *Block) termsSoFar() FormerTerms {
-	return FormerTerms{cmp.Or(b.Extends.First, b.Timed), max(b.Extends.Longest, b.End().Time().Sub(b.TimedAt.Time()))}
+	return b.Extends.with(b.Timed, b.End().Time().Sub(b.TimedAt.Time()), b.End())
 }
 
 // retime gives a draft's block an end, and has it last for at least life from the commit.
@@ -98,6 +105,9 @@ func (w *write) beginLives(c Committed) {
 		}
 		b, end := *first.Block, Term{Life: first.Owed.Life}.End(c.By)
 		b.Owed, b.Grace = owedLife{}, max(b.Grace, end.Time().Sub(b.Expires.Time()))
+		if end < b.Expires {
+			b.Extends = b.Extends.with(first.Owed.Asked, first.Owed.Life, end)
+		}
 		if b.Grace > mostGrace {
 			if moved[b.Tenant] == nil && slices.ContainsFunc(w.result.Records, func(r Record) bool { return r.Tenant == b.Tenant && r.IsEntry() }) {
 				break // A trail takes one entry for each command, so this is left to the next.

@@ -12,6 +12,4 @@ Found by a model tester of the core, with the case `readd-shortens-block`.
 
 **Cost.** After a leap, such a block can stay too long, by no more than the leap, nor than its longest term and 1%.
 
-**Left, from reading.** If the clocks are set back, a block is added again for longer but with an earlier end, and the clocks are set forward again, it serves only its first term.
-
 **Tests.** `TestAddingABlockAgainAfterTheClocksLeapDoesNotShortenIt`, `TestALeapLongAgoLengthensNoBlockThatIsAddedAgainAndAgain`.
