@@ -74,7 +74,7 @@ func (w *watchdog) wake() {
 			w.first, w.unfollow = false, context.AfterFunc(w.dropped, w.fire)
 		}
 		c.suspect(w.to)
-		w.gap *= 2
+		w.gap = min(2*w.gap, w.patience)
 		left = min(left, w.gap)
 	}
 	w.timer.Reset(left)
