@@ -170,7 +170,7 @@ func (d *draft) effect() *effect {
 	}
 	for _, diff := range e.vms {
 		was, v := diff.Before, diff.either()
-		if was != nil && was.Host != v.Host && d.base.doubted(v.Floating) { // Only the host that it leaves could have cleared that.
+		if was != nil && was.Host != v.Host && d.base.mustRest(v.Floating) { // Only the host that it leaves could have cleared that.
 			v.Floating = 0
 		}
 		ops := e.of(v.Tenant)

@@ -73,6 +73,19 @@ func TestARestoreDetachesNoFloatingAddressForARestOfZero(t *testing.T) {
 	equal(t, "web's address", f.vm("web").Floating, a)
 }
 
+func TestAMoveAfterARestoreDetachesNoFloatingAddressForARestOfZero(t *testing.T) {
+	f, a, _ := restoredWithFloating(t)
+	f.must(Command{SetNetwork: &SetNetwork{FloatingRest: new(time.Duration)}})
+	f.moveWebToTheOtherHost()
+	equal(t, "web's address", f.vm("web").Floating, a)
+}
+
+func (f *fixture) moveWebToTheOtherHost() {
+	other := f.hostIDs[1-slices.Index(f.hostIDs, f.vm("web").Host)]
+	f.join(other)
+	f.change(moveTo("web", other))
+}
+
 func (f *fixture) restFor(d time.Duration) {
 	f.wait(d)
 	f.State = reload(f.t, f.State)
@@ -115,9 +128,7 @@ func TestAFloatingAddressThatIsDetachedDuringItsRestDoesNotReturn(t *testing.T) 
 
 func TestADoubtedFloatingAddressDoesNotFollowItsVMToAnotherHost(t *testing.T) {
 	f, a, _ := restoredWithFloating(t)
-	other := f.hostIDs[1-slices.Index(f.hostIDs, f.vm("web").Host)]
-	f.join(other)
-	f.change(moveTo("web", other))
+	f.moveWebToTheOtherHost()
 	equal(t, "web's address", f.vm("web").Floating, 0)
 	f.rejoin()
 	f.restFor(DefaultFloatingRest)

@@ -52,6 +52,9 @@ func (s *State) doubted(a policy.Addr) bool {
 	return s.network.Doubts && s.FindFloating(a) != nil && s.FindFloating(a).Doubted
 }
 
+// mustRest reports whether an address leaves its VM unless its host vouches for it.
+func (s *State) mustRest(a policy.Addr) bool { return s.doubted(a) && s.FloatingRest() != 0 }
+
 func (s *State) doubtedRefusal(a policy.Addr, now Time) *Error {
 	when := fmt.Sprint("in ", wholeSeconds(max(1, s.restAfterRestore(now))))
 	if s.ledger.Restoring() {
@@ -93,7 +96,7 @@ func (w *write) judgeFloating(h *host, kept bool) {
 	for _, v := range w.vmsOn(h) {
 		switch {
 		case v.Host != h.ID || !w.doubted(v.Floating):
-		case kept || w.FloatingRest() == 0:
+		case kept || !w.mustRest(v.Floating):
 			w.clearDoubt(v.Floating)
 		default:
 			w.setReturn(v.Floating, v.ID)
@@ -128,7 +131,7 @@ func (w *write) followReturns(was, now *VM) {
 				w.forsake(f)
 			}
 		}
-	case was.Host != now.Host && w.doubted(was.Floating) && !slices.Contains(w.editor.forsaken, was.Floating):
+	case was.Host != now.Host && w.mustRest(was.Floating) && !slices.Contains(w.editor.forsaken, was.Floating):
 		w.setReturn(was.Floating, was.ID)
 	}
 }
