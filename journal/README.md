@@ -135,6 +135,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Applying an unchanged policy failed for an earlier VM](bugs/api/apply-took-a-vms-failure.md)
 - [An empty set, and the zero time, passed for absent ones](bugs/api/blank-set-and-zero-time.md)
 - [Two blocks given as arguments became one](bugs/api/block-arguments-merged.md)
+- [A block that came just as the clocks stepped back was lifted early](bugs/api/block-at-step-back-lifted-early.md)
 - [Block lists were read by guessing](bugs/api/block-lists-misread.md)
 - [Plain lists of blocks were refused, and some columns were ignored](bugs/api/block-lists-refused-or-overread.md)
 - [One block in an unusual order became two wide ones](bugs/api/block-words-split.md)
@@ -161,13 +162,14 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A JSON export could not be applied, and one untrusted endpoint stopped failover](bugs/api/json-export-and-untrusted-endpoint.md)
 - [Idempotency keys were forgotten in seconds](bugs/api/keys-forgotten.md)
 - [A token that was made after a move read another group's snapshot](bugs/api/later-token-read-snapshot.md)
+- [A leap of the clocks ends an address's rest](bugs/api/leap-ends-address-rest.md)
 - [A group's token could not apply its own export](bugs/api/limited-token-could-not-apply.md)
 - [A list was confirmed before a grant that it kept](bugs/api/list-confirmed-before-its-grant.md)
 - [Lists dropped or repeated a renamed VM or group](bugs/api/list-skips-renamed.md)
 - [A membership's routes ignored the group's etag](bugs/api/member-if-match.md)
 - [Null, empty and zero passed for absent](bugs/api/null-for-absent.md)
 - [One controller's clock revived or deleted tokens](bugs/api/one-clock-judged-tokens.md)
-- [One fast clock of two ended rules and tokens](bugs/api/one-clock-of-two-ended-rules.md)
+- [One fast clock of two ends rules and tokens](bugs/api/one-clock-of-two-ended-rules.md)
 - [The trail gave actions that the OpenAPI document forbade](bugs/api/openapi-lacked-audit-actions.md)
 - [A dry run said that a change may have been made](bugs/api/plan-and-probe-in-doubt.md)
 - [A prefix length could still become a description](bugs/api/prefix-length-became-description.md)
@@ -175,6 +177,8 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A stray quote left rows of a list unblocked](bugs/api/quote-swallowed-rows-of-blocks.md)
 - [A read-only token read what was typed at a serial console](bugs/api/read-only-token-read-console.md)
 - [Adding a block again after the clocks leapt lifted it early](bugs/api/readded-block-lifted-early.md)
+- [A block that was added again after a leap served its life twice](bugs/api/readded-block-served-twice.md)
+- [A block that was added again under slow clocks kept only its first term](bugs/api/readded-block-under-slow-clocks.md)
 - [`rule add` could alter a rule with no note](bugs/api/refused-preview-unmentioned.md)
 - [A controller that was removed while it joined got the authority's key](bugs/api/removed-joiner-got-the-key.md)
 - [A repeated `agent join` ignored its flags](bugs/api/repeated-join-ignored-flags.md)
@@ -183,6 +187,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [As a controller restarted, one clock set a token's life](bugs/api/restart-set-token-life.md)
 - [An edit of one rule altered another](bugs/api/rule-edit-altered-another.md)
 - [A second drain said enforced at once](bugs/api/second-drain-says-enforced.md)
+- [A small step of the clocks prolonged a token](bugs/api/small-step-prolonged-token.md)
 - [Three small wrong answers](bugs/api/small-wrong-answers.md)
 - [A lagging replica resolved names, and listed leases, in its old state](bugs/api/stale-names.md)
 - [A tenant's deletion was confirmed while its VMs talked](bugs/api/tenant-delete-confirmed-early.md)
@@ -192,6 +197,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [`wait` failed for a VM that the change never touched](bugs/api/wait-blamed-unrelated-vm.md) (superseded)
 - [`wait` called another tenant's version enforced](bugs/api/wait-for-another-tenants-version.md)
 - [`wait` succeeded while the change's VM still ran, or never started](bugs/api/wait-forgets-vms.md) (superseded)
+- [The client's watchdog spun during a long download](bugs/api/watchdog-spun-in-long-download.md)
 
 ## Bugs: disks
 
@@ -316,6 +322,7 @@ After adding a page, run `journal/index.sh` to update this index.
 
 ## Bugs: guests
 
+- [The test's busy guest was moved after all](bugs/guests/busy-guest-moved-in-test.md)
 - [A shutdown that was called off ended as a crash after a live move](bugs/guests/called-off-shutdown-crashed-after-move.md)
 - [A guest that crashed during a move ended as `stopped`, with no cause](bugs/guests/crash-lost-in-move.md)
 - [The move of a VM that had crashed was called a failure](bugs/guests/crashed-vms-move-failed.md)
@@ -472,6 +479,7 @@ After adding a page, run `journal/index.sh` to update this index.
 
 - [A group that was asked for too early stayed absent](bugs/names/awaited-group-denied.md)
 - [A name that had changed hands failed in an outage](bugs/names/changed-name-failed-in-outage.md)
+- [After a load, a deleted VM's name gave SERVFAIL in an outage](bugs/names/deleted-name-failed-after-load.md)
 - [A deleted VM's name gave SERVFAIL in an outage](bugs/names/deleted-name-failed-in-outage.md)
 - [An emptied group's name gave `SERVFAIL` through an outage](bugs/names/emptied-group-failed-in-outage.md)
 - [An empty group's name did not follow the groups beneath it](bugs/names/empty-parent-group-was-stale.md)
@@ -479,6 +487,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A group's name gave members whose removal was confirmed](bugs/names/group-name-kept-removed-member.md)
 - [Groups' names failed under the documented rate](bugs/names/group-names-failed-under-limit.md)
 - [One tenant's large answers used up its neighbours' queries](bugs/names/large-answers-starved-neighbours.md)
+- [A late answer could have a live name denied](bugs/names/late-answer-denied-live-name.md)
 - [One lost query moved a host to its fallback resolver for good](bugs/names/lost-query-demoted-resolver.md)
 - [A killed agent, or a shed, forgot names in use](bugs/names/names-in-use-were-forgotten.md)
 - [The operator's names failed beyond 50 new ones a second](bugs/names/operators-names-hit-question-limit.md)
@@ -576,6 +585,8 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One damaged file of usage failed a whole restore](bugs/restore/damaged-usage-failed-restore.md)
 - [A detachment during a restore's rest left no entry in the trail](bugs/restore/detach-in-rest-left-no-record.md)
 - [During a restore's hold, `explain` and the trail called the backup in force](bugs/restore/explain-in-force-during-restore.md)
+- [After a restore, a move detached a floating address that needed no rest](bugs/restore/move-detached-with-no-rest.md)
+- [A backup of 0.4.0 let a floating address rest that had never moved](bugs/restore/old-backup-rested-unmoved-address.md)
 - [After an old backup was restored, every host's own address rested](bugs/restore/own-address-rested-after-restore.md)
 - [A restore that broke off cannot be run again](bugs/restore/restore-cannot-be-rerun.md)
 - [A restore's hold confirmed what the backup already satisfied](bugs/restore/restore-confirms-no-op.md)

@@ -29,4 +29,13 @@ In a third trial, every answer also waits for the check of its state. That adds 
 | Controllers' cores | 6.12, 6.09, 6.17 | 6.17, 6.33, 6.17 |
 | Largest controller, MB | 1,112, 1,097, 1,185 | 1,170, 1,144, 1,140 |
 
+In a fourth trial, the controllers also compare their records. The later commit's first run waited 9 s for real cores, and the others at most 5 s.
+
+| | 0.4.0 (33c3772b) | b8d08d99 |
+| --- | --- | --- |
+| p99, ms | 42.9, 40.4, 40.6 | 51.6, 46.1, 45.4 |
+| p50, ms | 11.1, 10.5, 10.7 | 14.8, 13.0, 13.2 |
+| Controllers' cores | 6.13, 5.99, 6.13 | 6.32, 6.23, 6.37 |
+| Largest controller, MB | 1,069, 1,088, 1,123 | 1,242, 1,131, 1,151 |
+
 This does not measure the wider wait for members once a group's name is used, calls between floating addresses, signed requests to a bucket, or the encryption of snapshots.
