@@ -65,11 +65,12 @@ func (c *controller) reportDivergence(ctx context.Context) {
 }
 
 // hearDoubt reports whether a message was a halted controller's.
-func (c *controller) hearDoubt(payload []byte) bool {
+func (c *controller) hearDoubt(from consensus.NodeID, payload []byte) bool {
 	if len(payload) != 9 || payload[0] != doubtMark {
 		return false
 	}
 	c.doubt(id.Version(binary.BigEndian.Uint64(payload[1:])))
+	c.samples.forget(from)
 	c.snapshotWanted.Store(true) // The last snapshot may lead it astray again.
 	return true
 }

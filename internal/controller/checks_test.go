@@ -115,7 +115,7 @@ func TestAnIdleControllerWhoseRecordsDifferHalts(t *testing.T) {
 	awaitThat(t, "it starts", func() bool { return c.replica.Agreed() != 0 })
 	v := c.replica.Agreed()
 	c.leadership.Store(new(leadership))
-	c.onMessage(1, sample{v, c.replica.State().Fingerprint() + 1}.encode())
+	c.onMessage(1, sample{v, c.replica.State().Fingerprint() + 1}.encode(0))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	c.compareStates(ctx)

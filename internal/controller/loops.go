@@ -93,7 +93,7 @@ func (c *controller) onMessage(from consensus.NodeID, payload []byte) {
 		c.contact.follow(c.Now(), is.term)
 	}
 	c.contact.hear(c.Now())
-	if c.hearClock(from, payload) || c.hearDoubt(payload) || c.hearSample(from, payload) {
+	if c.hearClock(from, payload) || c.hearDoubt(from, payload) || c.hearSample(from, payload) {
 		return
 	}
 	if scheduler.IsMessage(payload) {

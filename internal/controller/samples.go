@@ -18,6 +18,7 @@ import (
 
 // A record that changes in memory may never change a result, so controllers also compare the records themselves.
 // Here a vote will do: no restart can spread such a difference, since a load checks the same fingerprints. And it halts only a minority.
+// But a snapshot copies it, so a voter that has loaded one counts against a controller only once they have agreed.
 
 const (
 	// sampleMark begins a message that holds a sample. No CBOR does.
@@ -38,16 +39,45 @@ type sample struct {
 type samples struct {
 	mu sync.Mutex
 	of map[consensus.NodeID][]sample
+	// origins say where each controller's state came from.
+	origins map[consensus.NodeID]origin
 }
 
-func (s *samples) add(from consensus.NodeID, next sample) {
+type origin struct {
+	// loaded is the version of the snapshot, or zero if the state has only ever followed the log.
+	loaded id.Version
+	agreed bool
+}
+
+func (s *samples) add(from consensus.NodeID, loaded id.Version, next sample) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.of == nil {
-		s.of = map[consensus.NodeID][]sample{}
+		s.of, s.origins = map[consensus.NodeID][]sample{}, map[consensus.NodeID]origin{}
+	}
+	if s.origins[from].loaded != loaded {
+		s.of[from], s.origins[from] = nil, origin{loaded: loaded}
 	}
 	kept := append(slices.DeleteFunc(s.of[from], func(old sample) bool { return old.Version >= next.Version }), next)
 	s.of[from] = kept[max(0, len(kept)-samplesKept):]
+}
+
+// forget drops the samples of a controller that has halted, since it comes back with another state.
+func (s *samples) forget(halted consensus.NodeID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.of, halted)
+	delete(s.origins, halted)
+}
+
+// independent reports whether a voter's state is no copy of a difference from a controller's. It notes when they agree.
+func (s *samples) independent(voter, self consensus.NodeID) bool {
+	o := s.origins[voter]
+	if !o.agreed && slices.ContainsFunc(s.of[voter], func(theirs sample) bool { return slices.Contains(s.of[self], theirs) }) {
+		o.agreed = true
+		s.origins[voter] = o
+	}
+	return o.agreed || o.loaded == 0
 }
 
 // outvoted returns a version at which most voters agree with each other and not with a controller, or zero.
@@ -58,6 +88,8 @@ func (s *samples) outvoted(self consensus.NodeID, members []consensus.Member) id
 	for _, m := range members {
 		if m.Voter {
 			voters++
+		}
+		if m.Voter && s.independent(m.ID, self) {
 			for _, theirs := range s.of[m.ID] {
 				votes[theirs]++
 			}
@@ -108,16 +140,26 @@ func (c *controller) offerSample(s *state.State) {
 
 // hearSample reports whether a message was a sample.
 func (c *controller) hearSample(from consensus.NodeID, payload []byte) bool {
-	if len(payload) != 17 || payload[0] != sampleMark {
+	var m sampleMessage
+	if len(payload) == 0 || payload[0] != sampleMark {
 		return false
 	}
-	c.samples.add(from, sample{id.Version(binary.BigEndian.Uint64(payload[1:])), fingerprint.Sum(binary.BigEndian.Uint64(payload[9:]))})
-	c.sampleHeard.raise()
+	if _, err := binary.Decode(payload, binary.BigEndian, &m); err == nil {
+		c.samples.add(from, m.Loaded, m.Sample)
+		c.sampleHeard.raise()
+	}
 	return true
 }
 
-func (s sample) encode() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{sampleMark}, uint64(s.Version)), uint64(s.Records))
+type sampleMessage struct {
+	Mark   byte
+	Loaded id.Version
+	Sample sample
+}
+
+func (s sample) encode(loaded id.Version) []byte {
+	encoded, _ := binary.Append(nil, binary.BigEndian, sampleMessage{sampleMark, loaded, s}) // Its size is fixed.
+	return encoded
 }
 
 // compareStates halts this controller if most voters hold other records.
@@ -128,8 +170,8 @@ func (c *controller) compareStates(ctx context.Context) {
 		// Where results differ, as they may at an upgrade, those that were given first count, and no vote.
 		if s.Results() != 0 && c.log.AwaitChecked(ctx, api.CheckTimeout) == nil {
 			own := sample{s.Ledger().Version(), s.Fingerprint()}
-			c.samples.add(c.Node.ID, own)
-			c.broadcast(own.encode())
+			c.samples.add(c.Node.ID, s.LoadedAt(), own)
+			c.broadcast(own.encode(s.LoadedAt()))
 		}
 		idle.Reset(idleSampleAfter)
 	}

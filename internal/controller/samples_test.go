@@ -30,7 +30,7 @@ func TestOnlyMostVotersAtOneVersionOutvoteAController(t *testing.T) {
 		for i, m := range members {
 			members[i].Voter = m.ID <= test.voters
 			for _, s := range test.said[m.ID] {
-				c.hearSample(m.ID, s.encode())
+				c.hearSample(m.ID, s.encode(0))
 			}
 		}
 		if v, differing := c.samples.outvoted(1, members), c.samples.differingFrom(1); v != test.outvoted || !slices.Equal(differing, test.differing) {
@@ -39,9 +39,36 @@ func TestOnlyMostVotersAtOneVersionOutvoteAController(t *testing.T) {
 	}
 }
 
+func TestAVoterThatHasLoadedASnapshotOutvotesOnlyThoseThatItHasAgreedWith(t *testing.T) {
+	voters := []consensus.Member{{ID: 1, Voter: true}, {ID: 2, Voter: true}, {ID: 3, Voter: true}}
+	for loaded, want := range map[id.Version]id.Version{3: 7, 6: 0} {
+		var s samples
+		for _, m := range voters {
+			s.add(m.ID, 3, sample{5, 1})
+		}
+		s.outvoted(1, voters)
+		s.add(1, 3, sample{7, 2})
+		s.add(2, 3, sample{7, 9})
+		s.add(3, loaded, sample{7, 9})
+		if got := s.outvoted(1, voters); got != want {
+			t.Errorf("with a snapshot of version %d, it is outvoted at %d", loaded, got)
+		}
+	}
+}
+
+func TestAControllerThatHasHaltedNoLongerDiffers(t *testing.T) {
+	c := new(controller)
+	c.samples.add(1, 0, sample{5, 1})
+	c.samples.add(2, 0, sample{5, 9})
+	c.hearDoubt(2, []byte{doubtMark, 8: 5})
+	if others := c.samples.differingFrom(1); len(others) > 0 {
+		t.Errorf("it differs from %v", others)
+	}
+}
+
 func TestKnownALoneControllerMissesAChangeOfItsMemory(t *testing.T) {
 	var s samples
-	s.add(1, sample{5, 1})
-	s.add(1, sample{5, 9})
+	s.add(1, 0, sample{5, 1})
+	s.add(1, 0, sample{5, 9})
 	known.Issue(t, s.outvoted(1, []consensus.Member{{ID: 1, Voter: true}}) == 0 && len(s.differingFrom(1)) == 0)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/parallel"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
@@ -73,6 +74,9 @@ func (s *State) fingerprints() []fingerprint.Sum {
 	}
 	return sums
 }
+
+// LoadedAt is the version of the snapshot that the state was loaded from, or zero.
+func (s *State) LoadedAt() id.Version { return s.loaded }
 
 // CheckLoaded fails if a state that Load has just returned is not the one that was saved.
 func (s *State) CheckLoaded() error {
