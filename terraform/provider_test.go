@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -108,43 +107,31 @@ func TestSpellingsAndCopiesOfARule(t *testing.T) {
 	w.hasRules("h")
 }
 
-// underTraffic fails if a filter drops a packet from a to b during the step. It reports whether every answer came within its probe's wait.
-func (w *workspace) underTraffic(step func()) (allAnswered bool) {
-	var done, silence atomic.Bool
+func TestWideningARangeLosesNoPacketAndARevocationIsInForce(t *testing.T) {
+	w := newWorkspace(t)
+	vms := vmWith("a", "") + vmWith("b", "groups = [palisade_group.g.id]")
+	w.apply(vms + groupWith("g", `"ingress tcp/80 from default" = ""`))
+	applied := make(chan struct{})
 	var traffic sync.WaitGroup
 	for range 2 { // one covers the other's pauses
 		traffic.Go(func() {
-			for more := true; more; more = !done.Load() {
-				p := must(w.Probe(w.t.Context(), client.ProbeRequest{From: "a", To: "b", Traffic: "tcp/80", Count: 1000, IntervalMS: 2}))
-				if len(p.Drops) > 0 {
-					w.t.Error(p.Summary)
-				} else if p.Answered != p.Sent {
-					w.t.Log(p.Summary)
-					silence.Store(true)
+			for {
+				if p := must(w.Probe(t.Context(), client.ProbeRequest{From: "a", To: "b", Traffic: "tcp/80", Count: 1000, IntervalMS: 2})); p.Answered != p.Sent {
+					t.Error(p.Summary)
+				}
+				select {
+				case <-applied:
+					return
+				default:
 				}
 			}
 		})
 	}
 	func() {
 		defer traffic.Wait()
-		defer done.Store(true)
-		step()
+		defer close(applied)
+		w.apply(vms+groupWith("g", `"ingress tcp/80-90 from default" = ""`), "0 added, 1 changed, 0 destroyed")
 	}()
-	return !silence.Load()
-}
-
-func TestWideningARangeLosesNoPacketAndARevocationIsInForce(t *testing.T) {
-	w := newWorkspace(t)
-	vms := vmWith("a", "") + vmWith("b", "groups = [palisade_group.g.id]")
-	w.apply(vms + groupWith("g", `"ingress tcp/80 from default" = ""`))
-	// A stall of this machine looks like a loss that no filter reports. Such a widening proves nothing, so another follows.
-	if !slices.ContainsFunc([]string{"80-90", "80-91", "80-92"}, func(ports string) bool {
-		return w.underTraffic(func() {
-			w.apply(vms+groupWith("g", `"ingress tcp/`+ports+` from default" = ""`), "0 added, 1 changed, 0 destroyed")
-		})
-	}) {
-		t.Error("each widening has left packets unanswered")
-	}
 	w.write(vms + groupWith("g", ""))
 	w.tofu("apply")
 	if e := must(w.Explain(t.Context(), "a", "b", "tcp/80")); e.Allowed || !e.InForce {
