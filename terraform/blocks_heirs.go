@@ -3,16 +3,19 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // One plan may take a block from one resource and give it to another, its heir. Terraform applies the two in no order, and the heir may fail.
-// So if the giver comes first, the change that lifts its blocks also puts the heir's new ones into the heir's interim set.
+// So if the giver comes first, the change that lifts its blocks also puts those that take their place into the heir's interim set.
 
 type blockHeirs struct {
 	// plans has, for each set, the id of the last plan of this run that came to it.
@@ -24,14 +27,24 @@ type blockHeirs struct {
 	mu sync.Mutex
 	// served are the interim sets whose resources have been applied, and so would never empty them again.
 	served []string
+	// inDoubt are those whose resources' updates got no answer, and so may have been applied.
+	inDoubt []string
+	// outage words the last failure to get any verdict from the cluster, and gaveUpAt is its time.
+	outage   string
+	gaveUpAt time.Time
 }
 
-// noteGains notes the blocks that a plan gives to the resource.
+// noteGains notes the blocks that a plan gives to the resource, or makes last longer.
 func (s *blockSet) noteGains(plan planID, had blocksByFlows) error {
 	if !s.isKnown() {
 		return nil
 	}
-	note, err := json.Marshal(s.interim().list(undescribed(s.listed().except(had))))
+	gains := s.listed()
+	maps.DeleteFunc(gains, func(flows policy.Block, b client.Block) bool {
+		former, wasListed := had[flows]
+		return wasListed && !outlasts(b.Expires, former.Expires)
+	})
+	note, err := json.Marshal(s.interim().list(undescribed(gains.except(nil))))
 	if err != nil {
 		return err
 	}
@@ -53,8 +66,8 @@ func (h *blockHeirs) planOf(s *blockSet) planID {
 	return plan
 }
 
-// waitingFor returns the new blocks of each heir that has yet to be applied, and is to deny some of what the lifted blocks deny.
-// It leaves out the giver's own interim set. The caller holds mu.
+// waitingFor returns, for each heir that has yet to be applied, the new blocks that deny some of what the lifted blocks deny.
+// Its others may not fit the quota until their own givers have gone. It leaves out the giver's own interim set. The caller holds mu.
 func (h *blockHeirs) waitingFor(plan planID, lifted []client.Block, own client.BlockList) (heirs []client.BlockList, _ error) {
 	if plan == "" {
 		return nil, nil
@@ -65,10 +78,16 @@ func (h *blockHeirs) waitingFor(plan planID, lifted []client.Block, own client.B
 		freed = append(freed, flowsOf(b))
 	}
 	for _, file := range slices.Sorted(maps.Keys(notes)) {
-		if heir := notes[file]; (heir.By != own.By || heir.Set != own.Set) && !slices.Contains(h.served, fullName(heir.By, string(heir.Set))) &&
-			slices.ContainsFunc(heir.Blocks, func(b client.Block) bool { return slices.ContainsFunc(freed, overlaps(flowsOf(b))) }) {
-			heirs = append(heirs, heir)
+		heir := notes[file]
+		name := fullName(heir.By, string(heir.Set))
+		heir.Blocks = slices.DeleteFunc(heir.Blocks, func(b client.Block) bool { return !slices.ContainsFunc(freed, overlaps(flowsOf(b))) })
+		if len(heir.Blocks) == 0 || name == fullName(own.By, string(own.Set)) || slices.Contains(h.served, name) {
+			continue
 		}
+		if slices.Contains(h.inDoubt, name) {
+			return nil, errors.New("the blocks are left as they are, since the update of the palisade_blocks that takes them over got no answer: apply again")
+		}
+		heirs = append(heirs, heir)
 	}
 	return heirs, err
 }
@@ -80,11 +99,23 @@ func overlaps(a policy.Block) func(policy.Block) bool {
 	}
 }
 
+// alone runs a step under mu. Steps that have waited behind one which gave up on the cluster have waited out the same outage, and fail with it.
+func (h *blockHeirs) alone(arrived time.Time, step func() (*client.Change, error)) (*client.Change, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.gaveUpAt.After(arrived) {
+		return nil, fmt.Errorf("nothing was sent, since the change of blocks before this one failed: %s", h.outage)
+	}
+	change, err := step()
+	if code := client.CodeOf(err); code == client.CodeUnavailable || code == client.CodeOverloaded {
+		h.outage, h.gaveUpAt = err.Error(), time.Now()
+	}
+	return change, err
+}
+
 // inTurn commits one step while no other does, and then waits for hosts. A step with nothing to do returns no change.
 func (h *blockHeirs) inTurn(ctx context.Context, c *call, step func() (*client.Change, error)) error {
-	h.mu.Lock()
-	change, err := step()
-	h.mu.Unlock()
+	change, err := h.alone(time.Now(), step)
 	switch {
 	case err != nil:
 		return err
@@ -101,6 +132,8 @@ func (h *blockHeirs) serve(ctx context.Context, c *call, s *blockSet, step func(
 		change, err := step()
 		if err == nil {
 			h.served = append(h.served, s.interim().fullName())
+		} else if _, mayBeMade := errors.AsType[unansweredError](err); mayBeMade {
+			h.inDoubt = append(h.inDoubt, s.interim().fullName())
 		}
 		return change, err
 	})

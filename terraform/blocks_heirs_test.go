@@ -1,9 +1,15 @@
 package main
 
 import (
+	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/hashicorp/terraform-plugin-framework/attr"
+	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
 )
@@ -20,8 +26,14 @@ func TestRenamedBlocksStayIfTheirNewListIsRefused(t *testing.T) {
 	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
 	w.apply(blocksOf("192.0.2.1"))
 	w.block(client.RoleTenant, "192.0.2.9")
-	w.fails("apply", heirOf("192.0.2.1", "192.0.2.2"), "left as they are")
-	w.apply(blocksOf("192.0.2.1"), "No changes")
+	w.fails("apply", heirOf("192.0.2.1", "192.0.2.2"), "quota")
+	if !w.isBlocked("192.0.2.1/32") {
+		t.Error("the block is lifted")
+	}
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(3)}))
+	w.apply(heirOf("192.0.2.1", "192.0.2.2"))
+	w.tofu("destroy")
+	w.blocks("192.0.2.9/32")
 }
 
 func TestABlockThatPassesToAnotherResourceIsNeverLifted(t *testing.T) {
@@ -76,4 +88,56 @@ func TestNoBlocksAreHandedToAResourceThatHasThemAlready(t *testing.T) {
 	w.apply(blocksOf("192.0.2.1", "192.0.2.2"))
 	w.apply(heirOf("192.0.2.1") + strings.Replace(blocksOf("192.0.2.2"), "blocks =", "depends_on = [palisade_blocks.heir]\n blocks =", 1))
 	w.blocks("192.0.2.1/32", "192.0.2.2/32")
+}
+
+func TestSetsMergeAtAFullQuota(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
+	w.apply(blocksOf("192.0.2.1") + strings.Replace(blocksOf("192.0.2.2"), `"b"`, `"c"`, 1))
+	merged := heirOf("192.0.2.1", "192.0.2.2")
+	w.fails("apply", neverApplied(merged), "exit status 1")
+	w.blocks("192.0.2.1/32", "192.0.2.2/32")
+	w.apply(merged, "1 added")
+}
+
+func TestABlockPassesToAResourceThatHadItOnlyForATime(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(blocksOf("192.0.2.1") + heirOf("192.0.2.1 until "+time.Now().Add(24*time.Hour).UTC().Format(time.RFC3339)))
+	w.fails("apply", neverApplied(heirOf("192.0.2.1")), "exit status 1")
+	if held := must(client.All(w.Blocks(t.Context(), client.BlockFilter{}))); !slices.ContainsFunc(held, func(b client.Block) bool { return b.Expires.IsZero() }) {
+		t.Errorf("every block ends: %+v", held)
+	}
+}
+
+func TestStepsThatWaitInLineShareOneOutage(t *testing.T) {
+	var heirs blockHeirs
+	sent := 0
+	step := func() (*client.Change, error) {
+		sent++
+		return nil, &client.Error{Code: client.CodeUnavailable}
+	}
+	before, after := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
+	for i, c := range []struct {
+		arrived time.Time
+		sent    int
+	}{{before, 1}, {before, 1}, {after, 2}} {
+		if _, err := heirs.alone(c.arrived, step); err == nil || sent != c.sent {
+			t.Errorf("step %d: %v, with %d sent", i, err, sent)
+		}
+	}
+}
+
+// If that update was made, no later apply would empty the interim set. If it was not, the block must stay.
+func TestNoBlockPassesToAResourceWhoseUpdateGotNoAnswer(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	var heirs blockHeirs
+	plan := planID(drawnWord())
+	heir := &blockSet{By: types.StringValue("tenant"), Blocks: types.MapValueMust(types.StringType, map[string]attr.Value{"192.0.2.1": types.StringValue("")})}
+	check(heir.noteGains(plan, nil))
+	if heirs.serve(t.Context(), nil, heir, func() (*client.Change, error) { return nil, unansweredError{error: io.EOF} }) == nil {
+		t.Fatal("the update has passed")
+	}
+	if handed, err := heirs.waitingFor(plan, heir.listed().except(nil), client.BlockList{}); err == nil || !strings.Contains(err.Error(), "left as they are") {
+		t.Errorf("the giver hands over %v, with the error %v", handed, err)
+	}
 }

@@ -10,9 +10,9 @@ Found by reading the provider while its checks of quotas were mended.
 
 **A wrong guess.** It was thought that a destroy cannot know of the other resource, which may be planned later, in another run. But the destroy's private state can name the plan, and so a folder that is filled afterwards.
 
-**Fix.** A plan notes the blocks that it gives to each resource. A step that lifts a block which overlaps one of those also puts that resource's new blocks into its interim set, in the same change, as [a replacement](terraform-blocks-checked-alone.md) does. A lock keeps it from doing so once that resource is applied. The notes belong to one plan and not to the run, since `tofu destroy` first plans creates that never come. An update now takes over only what the interim set holds, where it used to add its whole list.
+**Fix.** A plan notes the blocks that it gives to each resource. A step that lifts a block which overlaps one of those also puts that resource's overlapping blocks into its interim set, in the same change, as [a replacement](terraform-blocks-checked-alone.md) does. A lock keeps it from doing so once that resource is applied. The notes belong to one plan and not to the run, since `tofu destroy` first plans creates that never come. An update now takes over only what the interim set holds, where it used to add its whole list.
 
-**Rejected.** A check of the quota in the plan, which would leave the gap and every other failure. Handing over only the shared blocks: a create that was then refused would leave them in no state.
+**Rejected.** A check of the quota in the plan, which would leave the gap and every other failure. Handing over all of the other's new blocks, which [kept sets from merging](merged-blocks-never-applied.md).
 
 **Cost.** One provider's writes of blocks are committed in turn. At a full quota, a step can be refused for blocks that a later step would have made room for. If the other resource is never applied, its interim set stays (`terraform-leaves-next-blocks`). No later run can lift that unasked, since it cannot tell it from another workspace's replacement that is under way.
 
