@@ -168,21 +168,35 @@ func TestAFormEndsNoQuarantineThatItDidNotShow(t *testing.T) {
 	}
 }
 
-func TestATypedLifeOutlastsAnEndThatSomeoneElseGaveTheRule(t *testing.T) {
-	t.Parallel()
+// lifeAfterAConflict types lives for a rule that someone else then gives 30 days, loads the latest, sees that choice of end, and applies it.
+func lifeAfterAConflict(t *testing.T, end string, lives ...string) time.Duration {
+	t.Helper()
 	b, cluster, ctx := newBrowser(t), apitest.Start(t), t.Context()
 	acme := cluster.NewTenant("acme")
 	ssh := client.Rule{Direction: client.Ingress, Protocol: client.TCP, Ports: "22", CIDR: "0.0.0.0/0"}
 	apitest.Must(acme.CreateGroup(ctx, client.GroupSpec{Name: "admin", Rules: []client.Rule{ssh}}))
 	b.open(cluster, "/tenants/acme/groups/admin", acme.Token.Secret)
 	b.click("Edit")
-	b.fill("ttl_seconds", "1h")
+	b.fill("description", "ssh")
+	for _, life := range lives {
+		b.fill("ttl_seconds", life)
+	}
 	ssh.Term = client.For(720 * time.Hour)
 	apitest.Must(acme.PutRuleSet(ctx, "admin", client.OwnRuleSet, []client.Rule{ssh}))
 	b.clickIn("dialog", "Review")
 	b.clickIn("dialog", "Load the latest")
-	b.see("dialog", "another, or none")
+	b.see("dialog", end)
 	b.clickIn("dialog", "Review")
 	b.finish("Apply", "Enforced")
-	want(t, "the rule ends within a day", time.Until(apitest.Must(acme.Group(ctx, "admin")).Rules[0].Expires).Abs() < 24*time.Hour, true)
+	return time.Until(apitest.Must(acme.Group(ctx, "admin")).Rules[0].Expires).Round(time.Hour)
+}
+
+func TestATypedLifeOutlastsAnEndThatSomeoneElseGaveTheRule(t *testing.T) {
+	t.Parallel()
+	want(t, "the rule's life", lifeAfterAConflict(t, "another, or none", "1h"), time.Hour)
+}
+
+func TestAnErasedLifeKeepsAnEndThatSomeoneElseGaveTheRule(t *testing.T) {
+	t.Parallel()
+	want(t, "the rule's life", lifeAfterAConflict(t, "as now", "1", ""), 720*time.Hour)
 }

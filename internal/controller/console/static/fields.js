@@ -2,7 +2,7 @@
 //   value, hint, placeholder, required
 //   parse(text)   gives the value to send, or throws what is wrong with the text
 //   when(texts)   whether it applies, given the other fields
-//   implies       the choices that an edit of it makes too, so that it still applies if the subject is read again
+//   implies       the choices that a text typed in it makes too, so that it still applies if the subject is read again
 //   half          it takes half a row, and with beginsRow the first half
 //   extra         it is under "More options"
 import { get } from "./api.js";
@@ -78,7 +78,8 @@ function valueOf(field, typed) {
 // fieldSet draws fields. It notes in typed the edits of only those that the user has touched,
 // so that the others follow the subject if that is read again.
 export function fieldSet(fields, typed, changed) {
-  const nodes = new Map(fields.map((field) => [field, drawField(field, field.redo(field.value, typed[field.name]))]));
+  const edits = Object.assign({}, ...fields.map(({ name, implies }) => (implies && typed[name]?.trim() ? implies : {})), typed);
+  const nodes = new Map(fields.map((field) => [field, drawField(field, field.redo(field.value, edits[field.name]))]));
   const textOf = (field) => field.text(nodes.get(field));
   const applying = () => fields.filter((field) => !nodes.get(field).hidden);
   const { true: extra = [], false: usual = [] } = Object.groupBy(fields, (field) => Boolean(field.extra));
@@ -95,7 +96,6 @@ export function fieldSet(fields, typed, changed) {
 
   function input({ target }) {
     const field = fields.find(({ name }) => name === target.name);
-    Object.assign(typed, field.implies);
     typed[field.name] = field.note(target, typed[field.name]);
     mark(field, "");
     hideWhatDoesNotApply();
