@@ -104,8 +104,11 @@ func (r *call) revokes() bool {
 }
 
 func (e Edit) revokes() bool {
-	return e.RemoveRule != nil || e.PutRuleSet != nil || e.DeleteRuleSet != nil || e.RemoveMember != nil || e.Quarantine != nil ||
-		e.AddBlocks != nil || e.SetBlocks != nil || e.SuspendTenant != nil || e.MoveVM != nil ||
-		e.DeleteGroup != "" || e.DeleteVM != "" || e.StopVM != "" || e.DetachAddress != "" || e.ReleaseAddress != "" ||
+	return e.onlyRevokes() || e.PutRuleSet != nil || e.SetBlocks != nil || e.MoveVM != nil ||
 		e.UpdateGroup != nil && e.UpdateGroup.Rules != nil || e.UpdateVM != nil && e.UpdateVM.Groups != nil
+}
+
+func (e Edit) onlyRevokes() bool {
+	return e.RemoveRule != nil || e.DeleteRuleSet != nil || e.RemoveMember != nil || e.Quarantine != nil || e.AddBlocks != nil || e.SuspendTenant != nil ||
+		e.DeleteGroup != "" || e.DeleteVM != "" || e.StopVM != "" || e.DetachAddress != "" || e.ReleaseAddress != ""
 }

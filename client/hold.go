@@ -24,7 +24,8 @@ type holds struct {
 type holdKey struct {
 	// A path may name the tenant only as Self, so the token is part of its name.
 	token, tenant string
-	revokes       bool
+	// A write that may revoke, such as a new list of rules, may also be refused as a grant. That says nothing of one that can only revoke.
+	revokes, mayGrant bool
 }
 
 type hold struct {
@@ -39,7 +40,8 @@ func (r *call) holdKey(authorization []string) (holdKey, bool) {
 		return holdKey{}, false
 	}
 	tenant, _, _ := strings.Cut(r.path, "?")
-	return holdKey{strings.Join(authorization, ""), tenant, r.revokes()}, true
+	mayGrant := slices.ContainsFunc(change.Edits, func(e Edit) bool { return !e.onlyRevokes() })
+	return holdKey{strings.Join(authorization, ""), tenant, r.revokes(), mayGrant}, true
 }
 
 // note takes a refusal's header.

@@ -26,6 +26,8 @@ func TestAHoldKeepsBackOnlyTheLikeOfWhatWasRefused(t *testing.T) {
 		}{
 			{"a start", 0, client.Edit{StartVM: "a"}, true},
 			{"another", 100 * time.Millisecond, client.Edit{StartVM: "b"}, false},
+			{"a set of rules", 0, client.Edit{PutRuleSet: &client.PutRuleSet{}}, true},
+			{"another set", 0, client.Edit{PutRuleSet: &client.PutRuleSet{}}, false},
 			{"a block", 0, client.Edit{AddBlocks: &client.AddBlocks{}}, true},
 			{"another revocation", 0, client.Edit{DeleteVM: "b"}, false},
 			{"a quarantine", 0, client.Edit{Quarantine: &client.AddQuarantine{}}, true},
