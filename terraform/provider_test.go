@@ -41,13 +41,13 @@ func (w *workspace) hasRules(group client.GroupID, want ...string) {
 	}
 }
 
-// reaches sends until a packet is answered or a filter drops one. A probe waits only half a second, so silence proves neither.
+// reaches needs the first packet answered, or else a filter's report of a drop, since silence does not prove a denial.
 func (w *workspace) reaches(from client.VMID, to, traffic string, want bool) {
 	w.t.Helper()
 	var p *client.Probe
 	err := await(w.t.Context(), "no packet's fate is known", func() (bool, error) {
 		p = must(w.Probe(w.t.Context(), client.ProbeRequest{From: from, To: to, Traffic: traffic}))
-		return p.Answered+len(p.Drops) > 0, nil
+		return want || p.Answered+len(p.Drops) > 0, nil
 	})
 	if err != nil || (p.Answered == 1) != want {
 		w.t.Fatalf("%s from %s to %s: %s", traffic, from, to, p.Summary)

@@ -9,7 +9,7 @@
 **Fix.** The shared pool has 65,536 addresses, and counters name the tenants and the pools of one. The same review of what the tests share, and of what they expect of the clock, mended these:
 
 - No VM was ever deleted, on hosts of 64 CPUs. Each test now deletes its own, and the hosts offer 1,000.
-- A probe that got no answer in half a second counted as dropped. Only a filter's report does so now. The test of a widened range still needs every packet answered. Giving it three widenings was tried and undone, since that reruns a test until it passes.
+- A probe that got no answer in half a second counted as dropped. Only a filter's report does so now. An allowed flow's first packet must still be answered. The test of a widened range still needs every packet answered. Giving it three widenings was tried and undone, since that reruns a test until it passes.
 - A proxy that held a write could pass on a late attempt, and another let a retry overtake it.
 - The test of a snapshot's late writes could take a retry of its first write for its second, and so not send the second at all.
 
