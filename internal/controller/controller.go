@@ -51,6 +51,7 @@ type Config struct {
 
 type controller struct {
 	Config
+	steadyClock    state.SteadyClock
 	replica        *replica.Replica
 	puller         *puller
 	questions      *names.Pacer
@@ -162,6 +163,9 @@ func (c *controller) run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("listing this machine's addresses, which no VM may reach: %w", err)
 	}
+	if c.steadyClock, err = c.nameSteadyClock(); err != nil {
+		return err
+	}
 	var listeners [3]net.Listener
 	for i, addr := range []string{c.Node.Listen.Peers, c.Node.Listen.Hosts, c.Node.Listen.API} {
 		l, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
@@ -220,7 +224,7 @@ func (c *controller) run(ctx context.Context) error {
 		stop()
 		return nil
 	})
-	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.sweepLoop, c.ageKeys, c.watchLaggards, c.writeHistory, c.repairHistory, c.usage.Run} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.sweepLoop, c.ageKeys, c.tickRests, c.watchLaggards, c.writeHistory, c.repairHistory, c.usage.Run} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	for _, loop := range []func(context.Context){c.reportDivergence, c.reloadHosts, c.awaitUnanimity, c.compareStates} {

@@ -86,5 +86,5 @@ func (c *controller) repairHistory(ctx context.Context) {
 
 // stamp dates a command as the leader logs it. It may have been long on its way.
 func (c *controller) stamp(command []byte) []byte {
-	return state.Stamp(command, state.TimeOf(c.Time()))
+	return state.Stamp(command, state.TimeOf(c.Time()), state.SteadyReading{Clock: c.steadyClock, MS: c.Now().UnixMilli()})
 }

@@ -9,7 +9,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/clock"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/node/boottime"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -27,6 +29,12 @@ const (
 func (c *controller) Time() time.Time { return c.agreed.Now(c.Wall(), c.Now()) }
 
 func (c *controller) timePassed() (time.Time, bool) { return c.agreed.Passed(c.Wall(), c.Now()) }
+
+// nameSteadyClock gives the same name until the machine reboots, so a restart takes nothing from a rest.
+func (c *controller) nameSteadyClock() (state.SteadyClock, error) {
+	boot, err := boottime.Boot()
+	return state.SteadyClock(fingerprint.Of(&boot).Then(fingerprint.Sum(c.Node.ID))), err
+}
 
 // clockLoop has each voter tell the others its wall clock.
 func (c *controller) clockLoop(ctx context.Context) {
@@ -115,6 +123,19 @@ func (c *controller) deadlineLoop(ctx context.Context) {
 		if c.deadlines.Unsaved() || c.Now().Sub(saved) >= saveDeadlinesEvery {
 			save()
 			saved = c.Now()
+		}
+	}
+}
+
+// tickRests has the leader log its clocks now and then, while an address rests and nothing else is logged.
+func (c *controller) tickRests(ctx context.Context) {
+	for pause.For(ctx, time.Second) == nil {
+		var needed bool
+		if c.leadership.Load().leader == c.Node.ID {
+			c.Peek(func(s *state.State) { needed = s.NeedsRestTick(state.TimeOf(c.Time())) })
+		}
+		if needed {
+			_, _ = c.Submit(ctx, &state.Command{RestTick: &struct{}{}}) // else next time
 		}
 	}
 }

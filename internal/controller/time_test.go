@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -98,5 +99,25 @@ func TestALoneClockNeitherDeletesNorRevivesAToken(t *testing.T) {
 	off.Store(int64(-time.Hour))
 	if !works(t, c, valid) || works(t, c, brief) {
 		t.Errorf("the valid token works: %v; the expired one: %v", works(t, c, valid), works(t, c, brief))
+	}
+}
+
+func TestALeapOfTheClockEndsNoRest(t *testing.T) {
+	t.Parallel()
+	const address = "203.0.113.7"
+	c, off := withClock(t, 1)
+	off.Store(int64(-2 * time.Hour))
+	apitest.Must(c.AddPool(t.Context(), client.PoolSpec{CIDR: address + "/32", Floating: true}))
+	for _, name := range []string{"acme", "other"} {
+		apitest.Must(c.CreateTenant(t.Context(), client.TenantSpec{Name: name}))
+	}
+	eventually(t, "the first tenant takes the address", func() bool {
+		_, err := c.Tenant("acme").TakeAddress(t.Context(), client.FloatingSpec{})
+		return err == nil
+	})
+	apitest.Must(c.Tenant("acme").ReleaseAddress(t.Context(), address))
+	off.Store(0)
+	if _, err := c.Tenant("other").TakeAddress(t.Context(), client.FloatingSpec{}); err == nil || !strings.Contains(err.Error(), "resting") {
+		t.Errorf("another tenant's take gave %v", err)
 	}
 }

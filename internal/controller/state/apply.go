@@ -9,13 +9,14 @@ import (
 )
 
 // Apply runs the next command of the log. A refused command uses up its version,
-// its request id and its idempotency key, and changes nothing else.
+// its request id and its idempotency key, and its stamp counts towards rests. It changes nothing else.
 func (s *State) Apply(c *Command) Result {
 	s.frozen = nil
 	w := &s.writing
 	*w = write{State: s, at: c.At, nonce: c.Request.Nonce, version: s.ledger.Next()}
 	w.result.Version = w.version
 	s.ledger.Date(int64(c.At))
+	w.countRests(c)
 	var before *objects
 	if c.administers() {
 		before = s.keepObjects()
@@ -116,6 +117,8 @@ func (w *write) run(c *Command) *Error {
 		return nil
 	case c.ReturnFloating != nil:
 		w.returnFloating()
+		return nil
+	case c.RestTick != nil:
 		return nil
 	case c.Suspend != nil:
 		w.suspendAll(c.Suspend)

@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -19,6 +20,7 @@ import (
 const (
 	cborCommand = 1 + iota
 	packedCommand
+	stampedCommand // a SteadyReading, and then one of the others
 )
 
 // RequestID names one submission. The submitter proposes the same bytes again
@@ -39,6 +41,8 @@ type Command struct {
 	Request RequestID `cbor:"1,keyasint,omitzero"`
 	// At is the controllers' agreed time when it was proposed. It dates records and expires tokens.
 	At Time `cbor:"2,keyasint,omitempty"`
+	// Steady is the leader's steady clock as it logged the command. Addresses rest by it.
+	Steady SteadyReading `cbor:"-"`
 	// Actor is checked when the command applies, so that a token revoked while
 	// the command was on its way does nothing.
 	Actor TokenID `cbor:"3,keyasint,omitempty"`
@@ -81,6 +85,8 @@ type Command struct {
 	Suspend       *Suspend   `cbor:"733,keyasint,omitempty"`
 	// ReturnFloating ends the rest of some addresses that a restore has doubted.
 	ReturnFloating *struct{} `cbor:"580,keyasint,omitzero"`
+	// RestTick only brings its stamp, so that the next leader knows how long addresses have rested.
+	RestTick *struct{} `cbor:"582,keyasint,omitzero"`
 	// CloseConsole comes from the controller that relayed the session.
 	CloseConsole *CloseConsole `cbor:"411,keyasint,omitempty"`
 
@@ -297,9 +303,9 @@ type RemoveImage struct {
 // Encode returns the command as it is logged.
 func (c *Command) Encode() []byte {
 	if !c.packs() {
-		return append([]byte{cborCommand}, marshal(c)...)
+		return slices.Concat(c.Steady.header(), []byte{cborCommand}, marshal(c))
 	}
-	p := packer{bytes: append(make([]byte, 0, 128), packedCommand)}
+	p := packer{bytes: append(append(make([]byte, 0, 128), c.Steady.header()...), packedCommand)}
 	c.pack(&p)
 	return p.bytes
 }
@@ -313,6 +319,13 @@ func Decode(data []byte) (*Command, error) {
 // Decode replaces the command with one that Encode wrote. The state keeps no Command, so one may serve again.
 func (c *Command) Decode(data []byte) error {
 	*c = Command{}
+	if len(data) > 0 && data[0] == stampedCommand {
+		p := unpacker(data[1:])
+		if c.Steady.pack(p); p.damaged {
+			return errors.New("state: a command's stamp is damaged")
+		}
+		data = p.bytes
+	}
 	switch {
 	case len(data) > 0 && data[0] == cborCommand:
 		if err := decoding.Unmarshal(data[1:], c); err != nil {

@@ -23,6 +23,7 @@ type fixture struct {
 	*State
 	t        testing.TB
 	now      Time
+	steady   SteadyReading
 	operator TokenID
 	hostIDs  []id.Host
 	tenant   id.Tenant
@@ -50,7 +51,8 @@ func newFixture(t testing.TB, hosts int, pool string) *fixture {
 func (f *fixture) run(c Command) Result {
 	f.t.Helper()
 	f.now++
-	c.At = f.now
+	f.steady.MS++
+	c.At, c.Steady = f.now, f.steady
 	if c.Actor == 0 {
 		c.Actor = f.operator
 	}
@@ -91,7 +93,7 @@ func (f *fixture) refused(c Command, code Code, words ...string) Error {
 			f.t.Errorf("the refusal %q does not say %q", r.Err.Message, word)
 		}
 	}
-	c.Actor, c.At = cmp.Or(c.Actor, f.operator), f.now
+	c.Actor, c.At, c.Steady = cmp.Or(c.Actor, f.operator), f.now, f.steady
 	skipRefused(untouched, c, r.Err)
 	if !bytes.Equal(snapshot(f.t, f.State), snapshot(f.t, untouched)) {
 		f.t.Fatalf("the refusal %q changed the state", r.Err.Message)
@@ -105,7 +107,7 @@ func skipRefused(s *State, c Command, refusal *Error) {
 		c.IdempotencyKey = ""
 	}
 	s.Apply(&Command{
-		At:      c.At,
+		At: c.At, Steady: c.Steady,
 		Request: c.Request, Actor: c.Actor, IdempotencyKey: c.IdempotencyKey, Digest: c.Digest, SentAfter: c.SentAfter,
 		Settle: &Settle{Refusal: refusal},
 	})

@@ -32,6 +32,8 @@ type rests struct {
 	Restored Time `cbor:"511,keyasint,omitempty"`
 	// Doubts says that some floating address may be Doubted.
 	Doubts bool `cbor:"580,keyasint,omitempty"`
+	// Counted says by which time of day all rests are dated, those in pools too.
+	Counted restClock `cbor:"582,keyasint,omitzero"`
 }
 
 type restingRange struct {

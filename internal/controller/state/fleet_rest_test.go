@@ -20,7 +20,10 @@ const (
 
 var lonePool = prefix("203.0.113.7/32")
 
-func (f *fixture) wait(d time.Duration) { f.now += Time(d.Milliseconds()) }
+func (f *fixture) wait(d time.Duration) {
+	f.stepClock(d)
+	f.steady.MS += d.Milliseconds()
+}
 
 func (f *fixture) joinWithNAT(h id.Host, a policy.Addr) {
 	f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.ledger.Host(h).Latest, Lease: time.Second, NAT: a}}})

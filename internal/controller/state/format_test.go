@@ -162,7 +162,7 @@ func TestDamagedSnapshotsAreRefused(t *testing.T) {
 }
 
 func TestUnknownCommandsAreNotSkipped(t *testing.T) {
-	for _, data := range [][]byte{nil, {packedCommand + 1, 0xa0}, {packedCommand, 0xa0}, {cborCommand, 0xa1, 0x18, 99, 0xa0}} {
+	for _, data := range [][]byte{nil, {stampedCommand + 1, 0xa0}, {stampedCommand, 0xa0}, {packedCommand, 0xa0}, {cborCommand, 0xa1, 0x18, 99, 0xa0}} {
 		if _, err := Decode(data); err == nil {
 			t.Errorf("decoded %x", data)
 		}

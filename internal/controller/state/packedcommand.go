@@ -15,6 +15,7 @@ func isZero[T any](v *T) bool { return reflect.ValueOf(v).Elem().IsZero() }
 // packs reports whether pack has a place for every field that is set.
 func (c *Command) packs() bool {
 	rest := *c
+	rest.Steady = SteadyReading{}
 	rest.Request, rest.At, rest.Actor, rest.IdempotencyKey, rest.Digest, rest.SentAfter = RequestID{}, 0, 0, "", 0, nil
 	switch {
 	case c.Change != nil:

@@ -2,8 +2,32 @@ package state
 
 import "slices"
 
-// Stamp returns an encoded command with another At, without decoding what it asks for. One that has no At stays as it is.
-func Stamp(data []byte, at Time) []byte {
+// SteadyClock names a clock that never steps: one controller's, in one boot. Zero is none.
+type SteadyClock uint64
+
+// SteadyReading can be compared only with another of the same Clock.
+type SteadyReading struct {
+	Clock SteadyClock `cbor:"1,keyasint,omitempty"`
+	MS    int64       `cbor:"2,keyasint,omitempty"`
+}
+
+func (r *SteadyReading) pack(p *packer) {
+	packWord(p, &r.Clock)
+	packNumber(p, &r.MS)
+}
+
+// header is what comes before a command that has this reading.
+func (r SteadyReading) header() []byte {
+	if r.Clock == 0 {
+		return nil
+	}
+	p := packer{bytes: append(make([]byte, 0, 24), stampedCommand)}
+	r.pack(&p)
+	return p.bytes
+}
+
+// Stamp gives a proposed command its At and Steady, without decoding what it asks for. One that has no At stays as it is.
+func Stamp(data []byte, at Time, steady SteadyReading) []byte {
 	var stamp, rest []byte
 	var start int
 	switch {
@@ -14,7 +38,7 @@ func Stamp(data []byte, at Time) []byte {
 		packWord(p, &c.Request.Nonce)
 		start = len(data) - len(p.bytes)
 		packNumber(p, &c.At)
-		if p.damaged || c.At == at {
+		if p.damaged {
 			return data
 		}
 		var out packer
@@ -34,12 +58,12 @@ func Stamp(data []byte, at Time) []byte {
 		}
 		var was Time
 		var err error
-		if rest, err = decoding.UnmarshalFirst(rest, &was); err != nil || was == at {
+		if rest, err = decoding.UnmarshalFirst(rest, &was); err != nil {
 			return data
 		}
 		stamp = marshal(at)
 	default:
 		return data
 	}
-	return slices.Concat(data[:start], stamp, rest)
+	return slices.Concat(steady.header(), data[:start], stamp, rest)
 }

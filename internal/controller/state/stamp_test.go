@@ -19,9 +19,10 @@ func TestStampChangesOnlyTheTime(t *testing.T) {
 		c.At = 5
 		proposed := c.Encode()
 		kept := bytes.Clone(proposed)
-		c.At = 1 << 41
-		if !bytes.Equal(Stamp(proposed, c.At), c.Encode()) || !bytes.Equal(proposed, kept) {
-			t.Errorf("%+v is stamped as %x", c, Stamp(proposed, c.At))
+		c.At, c.Steady = 1<<41, SteadyReading{Clock: 1 << 63, MS: 7}
+		if !bytes.Equal(Stamp(proposed, c.At, c.Steady), c.Encode()) || !bytes.Equal(proposed, kept) {
+			t.Errorf("%+v is stamped as %x", c, Stamp(proposed, c.At, c.Steady))
 		}
+		equal(t, "the decoded reading", must(Decode(c.Encode())).Steady, c.Steady)
 	}
 }

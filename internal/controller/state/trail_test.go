@@ -240,7 +240,7 @@ func noteRecorded(c *Command) {
 }
 
 func TestMain(m *testing.M) {
-	const noEffects = "SentAfter IfTaken IfQuarantine Settle Note KeyTick"
+	const noEffects = "SentAfter IfTaken IfQuarantine Settle Note KeyTick RestTick"
 	status := m.Run()
 	if status == 0 && *recordLogs {
 		if err := testsLogs.save(); err != nil {
