@@ -55,24 +55,29 @@ func restoredMove(t *testing.T) (f *fixture, old, later *Disk) {
 }
 
 func TestARestoreBootsNoDiskThatAColdMoveLeftBehind(t *testing.T) {
-	for name, overrule := range map[string]func(old, later *Disk) Command{
-		"the later disk is deleted": func(_, later *Disk) Command { return Command{DeleteDisk: &DeleteDisk{Disk: later.ID}} },
-		"the store is accepted":     func(old, _ *Disk) Command { return Command{UpdateHost: &UpdateHost{Host: old.Host, AcceptStore: true}} },
-	} {
-		f, old, later := restoredMove(t)
-		move := f.change(moveTo("db", later.Host)).Version
-		moveSteps[0](f, "db")
-		moveSteps[1](f, "db")
-		equal(t, "it may be copied", f.order("db").Frozen, false)
-		f.survey(later.Host, folderOf(later, 2))
-		f.outcomeHas(move, "failed")
-		f.State = reload(t, f.State)
-		equal(t, "it boots", f.survey(old.Host, folderOf(old, 3)), false)
-		equal(t, "its problem names the later disk", strings.Contains(f.disk("db").Problem(), later.ID.String()), true)
-		overruled := f.must(overrule(old, later))
-		equal(t, "its host is told, and it boots, once "+name,
-			fmt.Sprint(slices.Contains(overruled.Reassigned, old.Host), f.survey(old.Host, folderOf(old, 3))), "true true")
-	}
+	f, old, later := restoredMove(t)
+	move := f.change(moveTo("db", later.Host)).Version
+	moveSteps[0](f, "db")
+	moveSteps[1](f, "db")
+	equal(t, "it may be copied", f.order("db").Frozen, false)
+	f.survey(later.Host, folderOf(later, 2))
+	f.outcomeHas(move, "failed")
+	f.State = reload(t, f.State)
+	equal(t, "it boots", f.survey(old.Host, folderOf(old, 3)), false)
+	f.must(Command{UpdateHost: &UpdateHost{Host: old.Host, AcceptStore: true}})
+	equal(t, "it boots once its store is accepted", f.survey(old.Host, folderOf(old, 3)), false)
+	equal(t, "its problem names the later disk", strings.Contains(f.disk("db").Problem(), later.ID.String()), true)
+	deleted := f.must(Command{DeleteDisk: &DeleteDisk{Disk: later.ID}})
+	equal(t, "its host is told, and it boots, once the later disk is deleted",
+		fmt.Sprint(slices.Contains(deleted.Reassigned, old.Host), f.survey(old.Host, folderOf(old, 3))), "true true")
+}
+
+func TestKnownASnapshotDoesNotWaitForTheCensus(t *testing.T) {
+	f := snapshotFixture(t)
+	f.restore()
+	f.rejoin()
+	taken := f.takeSnapshot("early")
+	known.Issue(t, taken != nil && f.disk("db").AwaitsCensus)
 }
 
 func TestARestoredDiskBootsOnceNoHostCanHaveALaterOne(t *testing.T) {

@@ -211,7 +211,7 @@ func (s Store) offer() string {
 	return fmt.Sprintf("offer %d MiB of disk", s.OfferMiB)
 }
 
-// acceptDisks lets old copies boot. It overrules no handover that the log still follows.
+// acceptDisks lets old copies boot. It overrules no handover that the log still follows, and no later disk that is kept.
 func (w *write) acceptDisks(h *host) {
 	for _, d := range h.disks.Values() {
 		accepted := *d
@@ -222,6 +222,8 @@ func (w *write) acceptDisks(h *host) {
 		w.putDisk(&accepted)
 	}
 	for _, d := range h.disks.Values() {
-		w.trustDisk(d)
+		if w.successorsOf(d) == nil {
+			w.trustDisk(d)
+		}
 	}
 }
