@@ -144,6 +144,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A clock that was set back revived an expired token](bugs/api/clock-set-back-revived-token.md)
 - [Steps of the clocks ended good tokens](bugs/api/clock-steps-ended-good-tokens.md)
 - ["Load the latest" dropped a rule's typed life](bugs/api/console-dropped-typed-life.md)
+- [A life that was typed and erased made a rule permanent](bugs/api/console-erased-life-dropped-end.md)
 - [The console said that a lift ended all blocking of an address](bugs/api/console-lift-said-unblocked.md)
 - [A form lifted a quarantine that it had not shown](bugs/api/console-lifted-later-quarantine.md)
 - [The console lost what was typed in a form](bugs/api/console-lost-typed-text.md)
@@ -162,7 +163,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A JSON export could not be applied, and one untrusted endpoint stopped failover](bugs/api/json-export-and-untrusted-endpoint.md)
 - [Idempotency keys were forgotten in seconds](bugs/api/keys-forgotten.md)
 - [A token that was made after a move read another group's snapshot](bugs/api/later-token-read-snapshot.md)
-- [A leap of the clocks ends an address's rest](bugs/api/leap-ends-address-rest.md)
+- [A leap of the clocks ended an address's rest](bugs/api/leap-ends-address-rest.md)
 - [A group's token could not apply its own export](bugs/api/limited-token-could-not-apply.md)
 - [A list was confirmed before a grant that it kept](bugs/api/list-confirmed-before-its-grant.md)
 - [Lists dropped or repeated a renamed VM or group](bugs/api/list-skips-renamed.md)
@@ -202,6 +203,7 @@ After adding a page, run `journal/index.sh` to update this index.
 ## Bugs: disks
 
 - [A host deleted every disk that its list lacked](bugs/disks/absence-deleted-disks.md) (superseded)
+- [Accepting a store for one VM booted another's superseded disk](bugs/disks/accepted-store-booted-superseded-disk.md) (partly superseded)
 - [A disk's read error was reported as a fault of the network](bugs/disks/bad-sector-blamed-on-network.md)
 - [A bare layer of 0.3.0 replaced a good disk](bugs/disks/bare-layer-replaced-disk.md)
 - [A store that hung, or had turned itself read-only, counted as healthy](bugs/disks/broken-store-called-healthy.md)
@@ -271,6 +273,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [What a reading of the code of moves and stores found](bugs/disks/review-of-moves.md)
 - [Hosts held the bucket's key](bugs/disks/revoked-host-kept-bucket-key.md)
 - [A new snapshot was ready though it shared a rotten object](bugs/disks/snapshot-shared-rot.md)
+- [A snapshot does not wait for a restore's census](bugs/disks/snapshot-skips-census.md)
 - [One snapshot after another took a guest past its disk limit](bugs/disks/snapshots-passed-disk-limit.md)
 - [A tenant saw the bucket's address in an error](bugs/disks/tenant-saw-bucket-address.md)
 - [A guest's trim failed its snapshot, and could fill the store](bugs/disks/trim-failed-snapshot.md)
@@ -446,6 +449,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A block outlasted its end by its whole life](bugs/log/block-outlasted-its-end.md)
 - [A block's ttl counted from before its commit](bugs/log/block-ttl-counted-before-commit.md)
 - [Checked answers failed on slow disks](bugs/log/checked-answers-fail-on-slow-disks.md)
+- [A copy of an altered state outvoted the sound controller](bugs/log/copy-outvoted-sound-controller.md)
 - [A kill as a snapshot is noted destroys the data at the start after next](bugs/log/crash-while-noting-snapshot.md)
 - [A follower whose state differed answered until it halted](bugs/log/differing-follower-answered.md)
 - [A leader that differs halts the cluster](bugs/log/differing-leader-halts-cluster.md)
@@ -463,6 +467,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One bad bit in a padding count makes a start erase the rest of the log](bugs/log/log-padding-bit.md)
 - [One bad bit makes a replica drop a committed change](bugs/log/log-record-type.md)
 - [A saved state lacked hosts' maintenances and former keys](bugs/log/maintenance-not-saved.md)
+- [A mended controller was said to differ](bugs/log/mended-controller-said-to-differ.md)
 - [The newest folder stops as an old copy](bugs/log/newest-folder-stops-as-old-copy.md)
 - [A controller on an old disk confirms what no host applies](bugs/log/old-disk.md)
 - [A disk that was once full stopped its controller much later](bugs/log/once-full-disk-stopped-controller.md)
@@ -564,6 +569,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A controller that had been paused refused revocations](bugs/overload/paused-controller-refused-revocations.md)
 - [A small policy file took gigabytes, or minutes](bugs/overload/policy-file-cost.md)
 - [Several reads did far more than they paid for](bugs/overload/reads-did-unpaid-work.md)
+- [Refused grants by rule sets held back a client's blocks](bugs/overload/rule-set-grants-held-blocks.md)
 - [Rules with one end got a healthy host fenced](bugs/overload/shared-end-darkened-host.md)
 - [A slowed controller refused writes](bugs/overload/slow-controller-refuses.md)
 - [Small sets of blocks stalled all controllers](bugs/overload/small-block-sets-stalled-controllers.md)
@@ -639,7 +645,10 @@ After adding a page, run `journal/index.sh` to update this index.
 
 ## Bugs: terraform
 
+- [Each set of blocks waited out an outage in turn](bugs/terraform/blocks-waited-out-outage-in-turn.md)
 - [Terraform said nothing of a guest that had ignored its resize](bugs/terraform/ignored-resize-unmentioned.md)
+- [Blocks were handed to a resource that had taken them already](bugs/terraform/lost-answer-stranded-blocks.md)
+- [Sets of blocks that fitted the quota could not be merged](bugs/terraform/merged-blocks-never-applied.md)
 - [A replaced VM was left behind after a failed successor](bugs/terraform/old-vm-outlived-failed-successor.md)
 - [A replaced VM was left behind for a VM that was not its successor](bugs/terraform/old-vm-stayed-for-unrelated-one.md)
 - [Blocks were lifted for a replacement that was checked only in part](bugs/terraform/terraform-blocks-checked-alone.md)
@@ -680,6 +689,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Access outlasted a Terraform rule's `until`](bugs/terraform/terraform-until-never-ended.md)
 - [A Terraform update of a label undid a revocation](bugs/terraform/terraform-update-undid-revocation.md)
 - [A successful Terraform apply wiped groups' rules](bugs/terraform/terraform-wiped-rules.md) (superseded)
+- [A block was not handed to a resource that had it only for a time](bugs/terraform/timed-copy-hid-heir.md)
 
 ## Bugs: tests
 
