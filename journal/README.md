@@ -237,6 +237,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A guest that had run was moved, and its disk deleted](bugs/disks/guest-moved-after-it-ran.md)
 - [A guest ran on a disk that had been replaced](bugs/disks/guest-ran-on-unlinked-disk.md) (superseded)
 - [A healthy guest was crashed for a copy that nobody made](bugs/disks/healthy-guest-crashed-as-copied.md) (superseded)
+- [A restore booted a discarded disk whose host had heard of the discard](bugs/disks/heard-discard-booted-old-disk.md)
 - [Calls that hung on a dead mount blocked a sound folder](bugs/disks/hung-mount-blocked-new-folder.md)
 - [A repository's folder that hung trapped the agent, and kept guests off](bugs/disks/hung-repository-trapped-agent.md)
 - [An agent could not be restarted while its store hung](bugs/disks/hung-store-trapped-agent.md)

@@ -161,7 +161,6 @@ func (w *write) putDisk(d *Disk) {
 		w.storeDisk(Diff[Disk]{was, d})
 		w.followTransfersOfDisk(was, d)
 		w.followSuccession(d)
-		w.announceHeir(was, d)
 		w.reassign(w.editHost(d.Host))
 	}
 }

@@ -90,22 +90,10 @@ func (s *State) heirOf(d *Disk) id.Disk {
 	if d.InUse() {
 		return cmp.Or(d.MissingHeir, s.copies.Get(d.ID))
 	}
-	if v := s.FindVM(d.VM); d.State == vm.DiskKept && !d.Stray && v != nil && canInherit(s.Disk(v.Disk)) {
+	if v := s.FindVM(d.VM); d.State == vm.DiskKept && !d.Stray && v != nil {
 		return v.Disk
 	}
 	return 0
-}
-
-// canInherit reports whether a VM may have gone on with a disk. One that has yet to be made would never be reported.
-func canInherit(d *Disk) bool { return d != nil && d.InUse() && d.mayHoldData() }
-
-// announceHeir follows any change of a disk's record. It tells the hosts that keep the VM's earlier disks once they have an heir to note.
-func (w *write) announceHeir(was, now *Disk) {
-	if canInherit(now) && !canInherit(was) && w.holds(revision.RestoresSeekLaterDisks) {
-		for _, kept := range w.KeptOf(now.Tenant, now.VM) {
-			w.reassign(w.editHost(kept.Host))
-		}
-	}
 }
 
 // isMissingHeir judges the heir that a disk's host reports. One that has a record speaks for itself, and so does any later disk.

@@ -254,16 +254,29 @@ func TestAHostThatLacksItsStoreGoesIntoMaintenanceOnceItRunsNoGuest(t *testing.T
 	equal(t, "the disk", f.Disk(old.ID).State, vm.DiskKept)
 }
 
-func TestADiscardedDiskHasNoHeirUntilThatMayHoldData(t *testing.T) {
+// discarded returns a disk whose VM has been given another, which is not yet made, and a backup from before that.
+func discarded(t *testing.T) (f *fixture, old *Disk, backup *State) {
 	f, from, _ := moveFixture(t)
-	old := f.disk("db")
+	old, backup = f.disk("db"), reload(t, f.State)
 	f.lose(from)
 	f.must(Command{DrainHost: &DrainHost{Host: from, LoseDisks: true}})
-	equal(t, "its heir while the new disk is not made", f.heirOf(f.Disk(old.ID)), 0)
-	told := f.hosts.Get(from).Reassigned
-	f.reportDisk(f.disk("db"), vm.DiskStatus{Condition: vm.DiskReserved, SizeMiB: imageMiB})
-	equal(t, "its heir once that is claimed", f.heirOf(f.Disk(old.ID)), f.disk("db").ID)
-	equal(t, "its host is told", f.hosts.Get(from).Reassigned > told, true)
+	return f, old, backup
+}
+
+// Its host may be away by the time that the VM runs on the new one.
+func TestADiscardedDiskHasAnHeirBeforeThatIsMade(t *testing.T) {
+	f, old, _ := discarded(t)
+	equal(t, "its heir", f.heirOf(f.Disk(old.ID)), f.disk("db").ID)
+}
+
+func TestKnownAnHeirThatWasNeverMadeHoldsItsVM(t *testing.T) {
+	f, old, backup := discarded(t)
+	source, unmade := folderOf(old, 3), f.disk("db")
+	source.Heir, f.State = f.heirOf(f.Disk(old.ID)), backup
+	f.restore()
+	f.rejoin()
+	f.survey(unmade.Host)
+	known.Issue(t, !f.survey(old.Host, source))
 }
 
 func TestAHostIsToldThatItsCensusHasEnded(t *testing.T) {
