@@ -33,7 +33,7 @@ func (g *gauge) slow() bool { return !g.slowAt.IsZero() }
 // yieldsLink reports that a pull must wait for the answer to a request for the lease, since even its smallest turns may be crowding that out.
 // That of a tenant which is loading also waits for the changes of those that pass traffic.
 func (c *Core) yieldsLink(now time.Time, p *Pull) bool {
-	if c.crowded() && (p.asksFirstFor(true) || len(p.Tenants) == 1 && has(c.shedTenants(), p.Tenants[0].Tenant)) {
+	if c.crowded() && (p.asksFirstFor(true) || len(p.Tenants) == 1 && c.isShed(p.Tenants[0].Tenant)) {
 		return true
 	}
 	waited := now.Sub(c.unansweredSince)

@@ -54,7 +54,7 @@ func (c *Core) tryLastResort(now time.Time) {
 func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 	left := c.leasedUntil.Sub(now)
 	var tenants []id.Tenant
-	shed, heavy, crowded := c.shedTenants(), c.leastHeavy(), c.crowded()
+	heavy, crowded := c.leastHeavy(), c.crowded()
 	for _, l := range c.behind {
 		needed, spare, lasted := overdue, timing.MaxRetry, now.Sub(l.began)
 		if left > 0 && left < lastChance+c.strideTook*3/2 { // a stride of expiry may come before the next answer
@@ -63,7 +63,7 @@ func (c *Core) shedIfDue(now time.Time, overdue, granted id.Version) {
 		// A dark host denies the tenant already. But it may be one of thousands that return together, and to load again early would only slow them.
 		stuckDark := left <= 0 && l.head < granted && lasted >= timing.Recovery && (l.replaced || c.overwhelms(now, l, heavy, 0))
 		// To shed a tenant again costs it nothing, and its snapshot may be filling the link, so that even smaller changes are late.
-		again := has(shed, l.tenant)
+		again := c.isShed(l.tenant)
 		if again && (crowded || lasted >= timing.Shed-timing.Renew) { // the word that it is overdue may be lost on that link
 			needed = granted
 		}
@@ -207,6 +207,11 @@ func (l *loading) resume(k Catchup) Catchup {
 		}
 	}
 	return k
+}
+
+func (p *position) isShed(t id.Tenant) bool {
+	l := p.findLoading(t)
+	return l != nil && l.shed
 }
 
 func (p *position) shedTenants() (tenants []id.Tenant) {

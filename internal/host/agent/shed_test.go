@@ -102,3 +102,17 @@ func TestANewTenantsSnapshotLeavesASlowLinkToOthersChanges(t *testing.T) {
 		t.Error("it does not go after the changes")
 	}
 }
+
+func TestAShedTenantsChangesLeaveASlowLinkToOthers(t *testing.T) {
+	c, now := unanswered(), time.Unix(100, 0)
+	shed, behind := policy.Lag{Tenant: 1, Head: 5}, policy.Lag{Tenant: 2, Head: 5}
+	c.pulls.gauge.slowAt, c.storedBehind, c.loading = now, policy.Lags{behind}, []loading{{tenant: shed.Tenant, shed: true}}
+	alone, together := new(Pull), new(Pull)
+	alone.Tenants, together.Tenants = policy.Lags{shed}, policy.Lags{shed, behind}
+	if !c.yieldsLink(now, alone) {
+		t.Error("its pull does not wait")
+	}
+	if c.yieldsLink(now, together) {
+		t.Error("a pull waits for the changes that it would bring itself")
+	}
+}

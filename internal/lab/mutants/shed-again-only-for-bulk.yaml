@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/host/agent/shed.go
     old: |
-      again := has(shed, l.tenant)
+      again := c.isShed(l.tenant)
     new: |
-      again := len(shed) < 0
+      again := false
