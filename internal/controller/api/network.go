@@ -77,6 +77,10 @@ func networkProblems(st *state.State) (problems []string) {
 	if exposed := st.ExposedHosts(); len(exposed) > 0 {
 		problems = append(problems, "hosts with addresses that VMs can reach (close the networks that hold them, with `palisade network close CIDR`): "+firstFew(exposed))
 	}
+	if n := st.ClosedForWantOfRoom(); n > 0 {
+		problems = append(problems, fmt.Sprintf("the hosts' further addresses are too scattered to list, so %d others between them are closed to VMs too "+
+			"(close the networks that hold the hosts' addresses, with `palisade network close CIDR`)", n))
+	}
 	if barred := st.BarredResolvers(); len(barred) > 0 {
 		problems = append(problems, "guests are given resolvers that no VM may call (give --guest-dns addresses that are no host's, controller's or VM's): "+firstFew(barred))
 	}

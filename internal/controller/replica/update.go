@@ -44,7 +44,7 @@ func (l *Lane) update(u *wire.Update, slot int32, token id.Token, from id.Versio
 
 func entriesOf(n *policy.Network) int {
 	return len(n.Pools) + len(n.Floating) + len(n.Expected) + len(n.Leaving) + len(n.Outside.Opened) + len(n.Outside.Closed) + len(n.Outside.Resolvers) +
-		len(n.Outside.Reported)/3 // each takes 5 bytes
+		len(n.Outside.Reported)
 }
 
 // limitAlone is the most that a host is sent apart from its rack. An update holds all that its host lacks, so

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
-// maxReported bounds the hosts' further addresses that are closed one by one, since every host is sent all of them.
+// maxReported bounds the runs that close the hosts' further addresses, since every host is sent all of them.
 const maxReported = 4096
 
 // ExposedHosts describes each host that has an address which a rule could let VMs reach.
@@ -39,6 +38,12 @@ func (s *State) ExposedHosts() (hosts []string) {
 		}
 	}
 	return hosts
+}
+
+// ClosedForWantOfRoom counts the addresses that no host has, and that are closed because the hosts' own are too scattered to be listed exactly.
+func (s *State) ClosedForWantOfRoom() int {
+	network, _ := s.ledger.Network()
+	return network.Outside.Reported.Size() - len(s.network.Reported)
 }
 
 // BarredResolvers lists the guests' resolvers to which no host forwards, since they are at a machine's address, a VM's or a reserved one.
@@ -124,22 +129,18 @@ func (w *write) forgetExposed(h *host) {
 	}
 }
 
-// closeReported has every host keep its VMs from the addresses that hosts now report. One that is closed never loses its place to a newer.
+// closeReported has every host keep its VMs from the addresses that hosts now report.
 func (w *write) closeReported() (what []string) {
 	n := &w.network
 	next := w.gather(n.Reported, w.uncovered())
-	if len(next) > maxReported {
-		slices.SortStableFunc(next, func(a, b reportedAddr) int { return cmp.Compare(a.Since, b.Since) })
-		next = slices.SortedFunc(slices.Values(next[:maxReported]), func(a, b reportedAddr) int { return cmp.Compare(a.Addr, b.Addr) })
-	}
 	without := func(all, others []reportedAddr) []reportedAddr {
 		return slices.DeleteFunc(slices.Clone(all), func(r reportedAddr) bool { return reportedSince(others, r.Addr) != 0 })
 	}
 	if came := without(next, n.Reported); len(came) > 0 {
-		what = append(what, "close the hosts' further addresses "+strings.Join(namesOfReported(came), ", "))
+		what = append(what, "close the hosts' further addresses "+wordReported(came))
 	}
 	if left := without(n.Reported, next); len(left) > 0 {
-		what = append(what, "forget the hosts' former addresses "+strings.Join(namesOfReported(left), ", "))
+		what = append(what, "forget the hosts' former addresses "+wordReported(left))
 		n.FormerReported = appendEnded(n.FormerReported, left, nil, w.version)
 	}
 	if what != nil {
@@ -147,4 +148,12 @@ func (w *write) closeReported() (what []string) {
 		w.ledger.SetOutside(w.Outside())
 	}
 	return what
+}
+
+// wordReported keeps a record short enough to store, however many addresses an opened network held.
+func wordReported(all []reportedAddr) string {
+	if len(all) > maxReported {
+		return list(namesOfReported(all[:listed]), len(all))
+	}
+	return strings.Join(namesOfReported(all), ", ")
 }

@@ -44,7 +44,7 @@ func TestAnAddressIsClosedWhileAnyHostReportsIt(t *testing.T) {
 	equal(t, "the past's lists", fmt.Sprint(len(f.network.at(reported-1).Reported), len(f.network.at(reported).Reported)), "0 1")
 }
 
-func TestStatusNamesTheHostWhoseAddressesFindNoRoom(t *testing.T) {
+func TestAddressesInARowTakeTheRoomOfOne(t *testing.T) {
 	const each = wire.MaxExposed / 2
 	f, next := newFixture(t, maxReported/each+1, "10.0.0.0/24"), prefix("198.19.0.0/32").Addr
 	for _, h := range f.hostIDs {
@@ -55,10 +55,9 @@ func TestStatusNamesTheHostWhoseAddressesFindNoRoom(t *testing.T) {
 		f.expose(h, addrs...)
 	}
 	f.clear(id.Fleet)
-	equal(t, "the hosts that status names", len(f.ExposedHosts()), 1)
-	equal(t, "the last address is closed", new(f.Outside()).Closes(next+1), false)
-	f.expose(f.hostIDs[0])
-	equal(t, "it is once there is room", new(f.Outside()).Closes(next+1), true)
+	equal(t, "the hosts that status names", len(f.ExposedHosts()), 0)
+	equal(t, "the last address is closed", new(f.Outside()).Closes(next+1), true)
+	equal(t, "the others that are closed", f.ClosedForWantOfRoom(), 0)
 }
 
 func TestNoPoolOrOpeningUncoversAMachineInAClosedNetwork(t *testing.T) {
@@ -140,14 +139,31 @@ func TestNoPoolOrVMGetsAnAddressOfAHostsLaterPage(t *testing.T) {
 	equal(t, "it is closed once it is lost", new(f.Outside()).Closes(open), false)
 }
 
-func TestKnownAnAddressThatFindsNoRoomStaysOpen(t *testing.T) {
-	f, first := newFixture(t, 1, "10.0.0.0/24"), prefix("198.18.0.0/32").Addr
-	var addrs []policy.Addr
+// scatter gives a host one address too many, with a stranger's between any two.
+func scatter(t *testing.T) (f *fixture, addrs []policy.Addr) {
+	f = newFixture(t, 1, "10.0.0.0/24")
 	for i := range policy.Addr(maxReported + 1) {
-		addrs = append(addrs, first+2*i)
+		addrs = append(addrs, prefix("198.18.0.0/32").Addr+2*i)
 	}
 	f.expose(f.hostIDs[0], addrs...)
-	known.Issue(t, !new(f.Outside()).Closes(addrs[maxReported]))
+	f.State = reload(t, f.State)
+	return f, addrs
+}
+
+func TestAnAddressThatFindsNoRoomIsClosedToo(t *testing.T) {
+	f, addrs := scatter(t)
+	told := f.told().Outside
+	equal(t, "an address is open", slices.ContainsFunc(addrs, func(a policy.Addr) bool { return !told.Closes(a) }), false)
+	equal(t, "the runs that hosts are sent", len(told.Reported), maxReported)
+	equal(t, "the others that are closed", f.ClosedForWantOfRoom(), 1)
+	f.expose(f.hostIDs[0], addrs[1:]...)
+	equal(t, "those once there is room", f.ClosedForWantOfRoom(), 0)
+}
+
+func TestKnownAStrangerBetweenScatteredAddressesIsClosed(t *testing.T) {
+	f, addrs := scatter(t)
+	told := f.told().Outside
+	known.Issue(t, slices.ContainsFunc(addrs, func(a policy.Addr) bool { return told.Closes(a + 1) }))
 }
 
 func TestLostAddressesDoNotStandInForUnreportedOnes(t *testing.T) {

@@ -93,10 +93,11 @@ func (s *State) Outside() (outside policy.Outside) {
 	for _, r := range s.network.Resolvers {
 		outside.Resolvers = append(outside.Resolvers, r.Addr)
 	}
+	var reported []policy.Addr
 	for _, r := range s.network.Reported {
-		outside.Reported = append(outside.Reported, r.Addr)
+		reported = append(reported, r.Addr)
 	}
-	slices.Sort(outside.Reported) // The past's are in no order.
+	outside.Reported = policy.Cover(sortedSet(reported), maxReported) // The past's are in no order.
 	return outside
 }
 

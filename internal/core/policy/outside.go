@@ -15,8 +15,8 @@ type Outside struct {
 	Closed []Prefix `cbor:"2,keyasint,omitempty"`
 	// Resolvers can be called on DNSPort even in a closed network, since guests are told to use them.
 	Resolvers []Addr `cbor:"3,keyasint,omitempty"`
-	// Reported has, in order, the hosts' further addresses. Each is a closed network of its own, unless the operator has opened exactly that.
-	Reported []Addr `cbor:"4,keyasint,omitempty"`
+	// Reported covers the hosts' further addresses. Each address in it is a closed network of its own, unless the operator has opened exactly that.
+	Reported Runs `cbor:"4,keyasint,omitempty"`
 }
 
 // DNSPort is for both UDP and TCP.
@@ -25,7 +25,7 @@ const DNSPort = 53
 // Closes reports whether the address lies in a closed network.
 func (o *Outside) Closes(a Addr) bool {
 	closed := max(longestMatch(PrivateBlocks[:], a), longestMatch(o.Closed, a))
-	if _, reported := slices.BinarySearch(o.Reported, a); reported {
+	if o.Reported.Contains(a) {
 		closed = 32
 	}
 	return closed >= 0 && closed > longestMatch(o.Opened, a)
@@ -52,8 +52,8 @@ func (o *Outside) ClosedRanges(yield func(first, last Addr) bool) {
 	for _, p := range slices.Concat(PrivateBlocks[:], o.Opened, o.Closed) {
 		starts = append(starts, p.Addr, p.Last()+1) // After the last address of all comes zero, which is a start anyway.
 	}
-	for _, a := range o.Reported {
-		starts = append(starts, a, a+1)
+	for _, r := range o.Reported {
+		starts = append(starts, r.First, r.Last()+1)
 	}
 	slices.Sort(starts)
 	starts = slices.Compact(starts)

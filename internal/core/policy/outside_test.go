@@ -3,6 +3,7 @@ package policy
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 )
 
@@ -34,6 +35,11 @@ func TestClosedRangesAgreeWithCloses(t *testing.T) {
 			p := PrefixFrom(netip.PrefixFrom(near.IP(), random.IntN(33)))
 			list := []*[]Prefix{&o.Opened, &o.Closed}[random.IntN(2)]
 			*list, edges = append(*list, p), append(edges, p.Addr-1, p.Addr, p.Last(), p.Last()+1)
+		}
+		reported := slices.Compact(slices.Sorted(slices.Values(edges)))
+		o.Reported = Cover(slices.DeleteFunc(reported, func(Addr) bool { return random.IntN(8) > 0 }), 3)
+		for _, r := range o.Reported {
+			edges = append(edges, r.First-1, r.Last()+1)
 		}
 		for _, a := range edges {
 			listed := false

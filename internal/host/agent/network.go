@@ -52,7 +52,7 @@ func (c *Core) reportAddresses(q *wire.Request) {
 	fleet := policy.Fleet{Network: c.profile.Network}
 	fleet.Outside.Reported = nil // Those stay closed only for as long as they are reported.
 	isStillOpen := func(a policy.Addr) bool {
-		return !has(c.profile.Network.Outside.Reported, a) && fleet.Bars(a, policy.AnyProto, 0) == policy.Allow
+		return !c.profile.Network.Outside.Reported.Contains(a) && fleet.Bars(a, policy.AnyProto, 0) == policy.Allow
 	}
 	// An inherited address lingers only to stay closed. One that was opened while the host was off may be another machine's by now.
 	c.addresses = c.addressSeen.Forget(func(a policy.Addr) bool { return has(c.inherited, a) && isStillOpen(a) })

@@ -44,7 +44,7 @@ func TestAHostReportsEveryAddressHoweverManyItHas(t *testing.T) {
 			t.Fatalf("the page %+v has %d of %d addresses", q.Page, n, len(addrs))
 		}
 		exposed, sheltered = q.Page.Replace(exposed, *q.Exposed), q.Page.Replace(sheltered, q.Sheltered)
-		c.profile.Network.Outside.Reported = exposed
+		c.profile.Network.Outside.Reported = policy.Cover(exposed, len(exposed))
 		all := slices.Equal(slices.Concat(sheltered, exposed), slices.Sorted(slices.Values(addrs)))
 		if q.Page.Completes(exposed, sheltered) != all {
 			t.Fatalf("the page %+v does not say that the list's being whole is %v", q.Page, all)
@@ -81,7 +81,7 @@ func TestAHostReportsEveryAddressHoweverManyItHas(t *testing.T) {
 func TestAnAddressIsReportedUntilItHasBeenGoneForAMinute(t *testing.T) {
 	addrs, start := []policy.Addr{198<<24 | 51<<16 | 100<<8}, time.Unix(100, 0)
 	c := &Core{CoreConfig: CoreConfig{Env: new(memory)}, profile: &wire.Profile{}}
-	c.profile.Network.Outside.Reported = addrs
+	c.profile.Network.Outside.Reported = policy.Cover(addrs, len(addrs))
 	c.SetAddresses(start, addrs)
 	for _, gone := range []time.Duration{time.Second, 59 * time.Second, time.Minute} {
 		if c.SetAddresses(start.Add(gone), nil); slices.Equal(*c.addressReport().Exposed, addrs) != (gone < time.Minute) {
@@ -126,7 +126,7 @@ func TestAHostThatWasDeclaredOffClosesOnlyTheAddressesThatItStillHas(t *testing.
 func TestTheNextAgentStillReportsAnAddressThatWasJustLost(t *testing.T) {
 	const lost = 198<<24 | 51<<16 | 100<<8
 	c, now := rebootedWith(t, lost)
-	c.profile.Network.Outside.Reported = []policy.Addr{lost}
+	c.profile.Network.Outside.Reported = policy.Runs{{First: lost}}
 	for i, want := range []string{"[198.51.100.0]", "[]"} {
 		after := time.Duration(59+i) * time.Second
 		if c.SetAddresses(now.Add(after), nil); fmt.Sprint(*c.addressReport().Exposed) != want {

@@ -96,7 +96,7 @@ func aHostsFurtherAddressIsOutOfReach(w *world) {
 	w.allowEverything()
 	a, machine := w.boot(red, w.h1, spare), outsider(w.h1, stranger)
 	open := w.open(a, machine, https)
-	w.setOutside(policy.Outside{Reported: []policy.Addr{machine.Addr}})
+	w.setOutside(policy.Outside{Reported: policy.Runs{{First: machine.Addr}}})
 	open.dropped()
 	w.refusedBothWays(a, machine)
 	w.open(a, outsider(w.h1, stranger+1), https)
