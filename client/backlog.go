@@ -104,11 +104,16 @@ func (r *call) revokes() bool {
 }
 
 func (e Edit) revokes() bool {
-	return e.onlyRevokes() || e.PutRuleSet != nil || e.SetBlocks != nil || e.MoveVM != nil ||
+	return e.onlyRevokes() || e.replacesList() || e.MoveVM != nil
+}
+
+// replacesList counts the deletion of a set, which revokes nothing if other sets hold its rules.
+func (e Edit) replacesList() bool {
+	return e.PutRuleSet != nil || e.DeleteRuleSet != nil || e.SetBlocks != nil ||
 		e.UpdateGroup != nil && e.UpdateGroup.Rules != nil || e.UpdateVM != nil && e.UpdateVM.Groups != nil
 }
 
 func (e Edit) onlyRevokes() bool {
-	return e.RemoveRule != nil || e.DeleteRuleSet != nil || e.RemoveMember != nil || e.Quarantine != nil || e.AddBlocks != nil || e.SuspendTenant != nil ||
+	return e.RemoveRule != nil || e.RemoveMember != nil || e.Quarantine != nil || e.AddBlocks != nil || e.SuspendTenant != nil ||
 		e.DeleteGroup != "" || e.DeleteVM != "" || e.StopVM != "" || e.DetachAddress != "" || e.ReleaseAddress != ""
 }

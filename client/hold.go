@@ -24,7 +24,7 @@ type holds struct {
 type holdKey struct {
 	// A path may name the tenant only as Self, so the token is part of its name.
 	token, tenant string
-	// A write that may revoke, such as a new list of rules, may also be refused as a grant. That says nothing of one that can only revoke.
+	// The refusal of a write that both revokes and grants says nothing of one that can only revoke.
 	revokes, mayGrant bool
 }
 
@@ -34,9 +34,10 @@ type hold struct {
 }
 
 // holdKey is false for a call that is always sent: one that is no tenant's change, may have been applied, or is a quarantine.
+// So is one that replaces a list, since only the controller can tell whether that revokes, grants or does both.
 func (r *call) holdKey(authorization []string) (holdKey, bool) {
 	change, ok := r.in.(ChangeRequest)
-	if !ok || r.onlyReads || r.inDoubt || slices.ContainsFunc(change.Edits, func(e Edit) bool { return e.Quarantine != nil }) {
+	if !ok || r.onlyReads || r.inDoubt || slices.ContainsFunc(change.Edits, func(e Edit) bool { return e.Quarantine != nil || e.replacesList() }) {
 		return holdKey{}, false
 	}
 	tenant, _, _ := strings.Cut(r.path, "?")
