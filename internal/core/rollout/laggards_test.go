@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
@@ -13,6 +14,8 @@ import (
 type paced struct {
 	*watched
 	*Laggards
+	// renewsPromptly says that the delays are only those of changes.
+	renewsPromptly bool
 }
 
 const silent = time.Hour
@@ -25,7 +28,7 @@ func newPaced() *paced {
 		w.live.Apply(&Command{Join: &Join{Host: h, Token: 1, Lease: timing.Lease}})
 		w.Applied(w.now, w.live.Freeze(), w.live.Events())
 	}
-	return &paced{w, NewLaggards(w.now, nil)}
+	return &paced{watched: w, Laggards: NewLaggards(w.now, nil)}
 }
 
 // run returns the slow hosts at its end.
@@ -41,6 +44,9 @@ func (p *paced) run(length, betweenChanges time.Duration, delays map[id.Host]tim
 				p.Hear(p.now, h.slot, &wire.Ack{Token: 1, Head: p.VersionAt(p.now.Add(-delays[h.ID])), Leased: true})
 				v := p.Latest(h.slot)
 				v.Granted, v.RoundTrip = p.now, delays[h.ID]
+				if p.renewsPromptly {
+					v.RoundTrip = 0
+				}
 			}
 		}
 		p.Look(p.now, p.Tracker)
@@ -79,6 +85,15 @@ func TestASlowHostThatNoChangeConcernsStaysClosedWhileItRenewsSlowly(t *testing.
 	if slow := p.run(65*time.Second, time.Hour, nil); slow != nil {
 		t.Errorf("%v stay slow once they are mended", slow)
 	}
+}
+
+func TestKnownAHostThatIsSlowOnlyToApplyIsReopenedOnceItIsDrained(t *testing.T) {
+	p, late := newPaced(), map[id.Host]time.Duration{3: 400 * time.Millisecond}
+	p.renewsPromptly = true
+	if slow := p.run(75*time.Second, time.Second, late); len(slow) != 1 {
+		t.Fatalf("the slow hosts are %v", slow)
+	}
+	known.Issue(t, p.run(2*time.Minute, time.Hour, late) == nil)
 }
 
 func TestNoHostIsSlowForWhatManyShareOrWhatSeldomHappens(t *testing.T) {

@@ -10,6 +10,6 @@ Found by a model's review of the limits that the manual admitted.
 
 **Cost.** The hosts' protocol has one more field.
 
-**Left.** A host that is slow only under the load of its VMs, or only to apply a change, looks sound once it is empty.
+**Left.** A host that is slow only under the load of its VMs, or only to apply a change, looks sound once it is empty (`slow-host-reopens`). It gets VMs again, and is marked again after a minute of late changes. An empty host applies nothing, so only a trial load could tell it from a mended one. That has not been built. `TestKnownAHostThatIsSlowOnlyToApplyIsReopenedOnceItIsDrained` shows it.
 
 **Test.** `TestASlowHostThatNoChangeConcernsStaysClosedWhileItRenewsSlowly`.
