@@ -31,7 +31,8 @@ func (s *Server) answerName(ctx context.Context, q query, name names.Name) []byt
 	if q.wantsAddrs() {
 		most = min(q.room/recordSize, names.MostMembers) // That is more than fit, so a datagram that lacks some is marked as cut short.
 	}
-	shared := name.MayBeOperators() && len(s.Upstream) > 0
+	isZone := !name.Group && s.zones.Contains(operatorsZone{q.asker.Tenant, name.Text})
+	shared := (name.MayBeOperators() || isZone) && len(s.Upstream) > 0
 	found := s.resolve(ctx, q.asker, name, most, shared)
 	if shared && found.Outcome >= names.Unheld && len(found.Addrs) == 0 {
 		if theirs, settled := s.askOperator(ctx, q, name, found.Outcome); settled {
@@ -44,7 +45,7 @@ func (s *Server) answerName(ctx context.Context, q query, name names.Name) []byt
 	switch {
 	case found.Outcome != names.Absent && found.Outcome != names.Present:
 		return q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNoReachableAuthority, "the host cannot look this name up for now: no controller answers, or the tenant has asked for too many")
-	case found.Outcome == names.Present || !name.Group && s.zones.Contains(operatorsZone{q.asker.Tenant, name.Text}):
+	case found.Outcome == names.Present || isZone:
 		return q.withAddrs(dns.RcodeSuccess, found.Addrs) // Even with none, since NXDOMAIN would deny the names beneath it too: RFC 8020.
 	}
 	return q.withAddrs(dns.RcodeNameError, nil)

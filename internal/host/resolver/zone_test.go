@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -155,11 +156,30 @@ func saying(rcode int) func([]byte) []byte {
 func TestOnlyANameThatIsKnownToBeNoVMsGoesUpstream(t *testing.T) {
 	h := start(t, "", upstream(t, saying(dns.RcodeSuccess)))
 	h.gives(t, app, "mirror.corp.internal", theirs)
-	h.gives(t, app, "corp.internal", "NOERROR")
 	h.gives(t, app, "other.internal", "NXDOMAIN")
 	h.vms = nil
 	h.gives(t, app, "mirror.corp.internal", theirs)
 	h.gives(t, app, "payroll.corp.internal", "SERVFAIL")
+}
+
+func TestAZoneThatTheOperatorHasShownGivesItsOwnAddress(t *testing.T) {
+	h := start(t, "", upstream(t, saying(dns.RcodeSuccess)))
+	for zone, want := range map[string]string{"corp.internal": theirs, "db.internal": "0.0.0.1"} {
+		h.gives(t, app, "mirror."+zone, theirs)
+		h.gives(t, app, zone, want)
+	}
+	h.gives(t, walled, "corp.internal", "REFUSED")
+}
+
+func TestAZoneThatTheOperatorHasShownIsNeverDenied(t *testing.T) {
+	h := start(t, "", upstream(t, func(q []byte) []byte {
+		if bytes.Contains(q, []byte("mirror")) {
+			return saying(dns.RcodeSuccess)(q)
+		}
+		return saying(dns.RcodeNameError)(q)
+	}))
+	h.gives(t, app, "mirror.corp.internal", theirs)
+	h.gives(t, app, "corp.internal", "NOERROR")
 }
 
 func TestAnOperatorsNameWithAVMBeneathItOutlastsAnOutage(t *testing.T) {

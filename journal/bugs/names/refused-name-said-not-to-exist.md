@@ -19,6 +19,12 @@ Found by a model tester of release 0.4.0, on the real programs.
 
 A second review, on paper, found no further way. Only the operator's resolver has the fact, and DNS can ask for it only by the name. To save the remembered labels would help after a restart, but not a guest that asks for the parent first. An operator could declare its zones, but that is a new option, and leaves the default as it is.
 
-**Tests.** `TestANameIsAbsentOnlyIfEverySourceSaysSo` and `TestHostsHearOfANewDottedNameWhoseParentsExistWithIt`.
+**The attempt.** We then built the first way, so that `NXDOMAIN` needs the word of every source, and ran `TestNames` on the real programs. Its resolver has an address for every name. `corp.internal` was then right at once. But `secret.internal`, which is another tenant's VM, and `eu.internal` both went to that resolver, and neither got the host's own answer. It was undone, since it trades a rare denial that no cache keeps for a leak of every mistyped or deleted VM's name.
+
+**Why no host can do both.** Take two sites that differ only in whether the operator's resolver has `corp.internal`. A host that sends that name nowhere gets the same messages at both, and so gives the same answer. At the first it must be the address. At the second it must be `NXDOMAIN`, as for a VM `corp` that was deleted.
+
+**What was kept.** Once a name beneath it had been found, `corp.internal` got an empty answer, even if the operator had an address for it. The resolver has seen that label by then, so the query is now passed on. A VM of that name still comes first.
+
+**Tests.** `TestAZoneThatTheOperatorHasShownGivesItsOwnAddress`, `TestAZoneThatTheOperatorHasShownIsNeverDenied`, `TestANameIsAbsentOnlyIfEverySourceSaysSo` and `TestHostsHearOfANewDottedNameWhoseParentsExistWithIt`.
 
 **Cost.** A VM that may not call the resolver gets `REFUSED` for a dotted name that nothing has.
