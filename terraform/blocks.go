@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/hashicorp/terraform-plugin-framework/attr"
@@ -175,7 +176,7 @@ func (s *blockSet) read(ctx context.Context, c *call) error {
 		linesFor[flows] = append(linesFor[flows], line)
 	}
 	shown := shownLines{written, map[string]attr.Value{}, func(line string) client.Term { return blockOf(line).Term }}
-	held, err := s.held(ctx, c.connection)
+	held, err := s.find(ctx, c)
 	if err != nil {
 		return err
 	}
@@ -189,7 +190,30 @@ func (s *blockSet) read(ctx context.Context, c *call) error {
 	return c.blockHeirs.see(c.plan, s) // This is all that a plan sees of a tainted set.
 }
 
-func (s *blockSet) update(ctx context.Context, c *call, was *blockSet) error {
+// nextOwnerKey holds, in the private state, the owner to which an update that failed may have moved the set.
+const nextOwnerKey = "next_owner"
+
+// find is held, but follows the set to such an owner. The plan of that update has seen that this owner had no set of the name.
+func (s *blockSet) find(ctx context.Context, c *call) (blocksByFlows, error) {
+	held, err := s.held(ctx, c.connection)
+	next := blockSet{By: types.StringValue(privateText(ctx, c.private, nextOwnerKey, c.diagnostics)), SetID: s.SetID}
+	if err == nil && len(held) == 0 && next.owner() != "" {
+		if held, err = next.held(ctx, c.connection); len(held) > 0 {
+			s.By = next.By
+		}
+	}
+	if err == nil {
+		c.diagnostics.Append(c.private.SetKey(ctx, nextOwnerKey, nil)...)
+	}
+	return held, err
+}
+
+func (s *blockSet) update(ctx context.Context, c *call, was *blockSet) (err error) {
+	defer func() {
+		if err != nil && s.owner() != was.owner() {
+			c.diagnostics.Append(c.private.SetKey(ctx, nextOwnerKey, []byte(strconv.Quote(s.By.ValueString())))...)
+		}
+	}()
 	return c.blockHeirs.serve(ctx, c, s, func() (*client.Change, error) {
 		for {
 			wanted := s.listed()
@@ -200,8 +224,8 @@ func (s *blockSet) update(ctx context.Context, c *call, was *blockSet) error {
 			if len(taken) > 0 {
 				edits = append(edits, client.Edit{AddBlocks: &client.AddBlocks{BlockList: s.list(taken)}})
 			}
-			amending, lifted := s.amend(wanted, was)
-			heirs, err := c.blockHeirs.waitingFor(c.blockHeirs.planOf(was), lifted, s.interim().list(nil))
+			amending, given := s.amend(wanted, was)
+			heirs, err := c.blockHeirs.waitingFor(c.blockHeirs.planOf(was), given, s.interim().list(nil))
 			if err != nil {
 				return nil, err
 			}
@@ -215,9 +239,10 @@ func (s *blockSet) update(ctx context.Context, c *call, was *blockSet) error {
 }
 
 // amend returns the edits that do what the plan showed, and no more. It shortens a block only if the plan showed that.
-func (s *blockSet) amend(wanted blocksByFlows, was *blockSet) (_ []client.Edit, lifted []client.Block) {
+// It also returns the blocks that those lift or shorten, as they were.
+func (s *blockSet) amend(wanted blocksByFlows, was *blockSet) (_ []client.Edit, given []client.Block) {
 	shown := was.listed()
-	lifted = shown.except(wanted)
+	lifted := shown.except(wanted)
 	if s.owner() != was.owner() {
 		lifted, shown = shown.except(nil), nil
 	}
@@ -225,7 +250,7 @@ func (s *blockSet) amend(wanted blocksByFlows, was *blockSet) (_ []client.Edit, 
 	for _, b := range wanted.except(nil) {
 		switch former, wasShown := shown[flowsOf(b)]; {
 		case wasShown && outlasts(former.Expires, b.Expires):
-			shortened = append(shortened, b)
+			shortened, given = append(shortened, b), append(given, former)
 		case !wasShown || outlasts(b.Expires, former.Expires) || *b.Description != *former.Description:
 			added = append(added, b)
 		}
@@ -236,7 +261,7 @@ func (s *blockSet) amend(wanted blocksByFlows, was *blockSet) (_ []client.Edit, 
 			edits = append(edits, client.Edit{AddBlocks: &add})
 		}
 	}
-	return edits, lifted
+	return edits, append(given, lifted...)
 }
 
 func (s *blockSet) delete(ctx context.Context, c *call) error {

@@ -102,10 +102,26 @@ func TestSetsMergeAtAFullQuota(t *testing.T) {
 
 func TestABlockPassesToAResourceThatHadItOnlyForATime(t *testing.T) {
 	w := newWorkspace(t)
-	w.apply(blocksOf("192.0.2.1") + heirOf("192.0.2.1 until "+time.Now().Add(24*time.Hour).UTC().Format(time.RFC3339)))
+	w.apply(blocksOf("192.0.2.1") + heirOf(timedBlock()))
 	w.fails("apply", neverApplied(heirOf("192.0.2.1")), "exit status 1")
-	if held := must(client.All(w.Blocks(t.Context(), client.BlockFilter{}))); !slices.ContainsFunc(held, func(b client.Block) bool { return b.Expires.IsZero() }) {
-		t.Errorf("every block ends: %+v", held)
+	w.blocksForGood()
+}
+
+func TestABlockPassesFromAResourceThatKeepsItOnlyForATime(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(blocksOf("192.0.2.1"))
+	w.fails("apply", blocksOf(timedBlock())+neverApplied(heirOf("192.0.2.1")), "exit status 1")
+	w.blocksForGood()
+}
+
+func timedBlock() string {
+	return "192.0.2.1 until " + time.Now().Add(24*time.Hour).UTC().Format(time.RFC3339)
+}
+
+func (w *workspace) blocksForGood() {
+	w.t.Helper()
+	if held := must(client.All(w.Blocks(w.t.Context(), client.BlockFilter{}))); !slices.ContainsFunc(held, func(b client.Block) bool { return b.Expires.IsZero() }) {
+		w.t.Errorf("every block ends: %+v", held)
 	}
 }
 

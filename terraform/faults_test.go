@@ -119,6 +119,15 @@ func TestRulesThatAnInterruptedUpdateMovedAreFound(t *testing.T) {
 	w.areOpen("a")
 }
 
+func TestBlocksThatAnInterruptedUpdateGaveAnotherOwnerAreFound(t *testing.T) {
+	w := newWorkspace(t)
+	config := w.asOperator() + blocksOf("192.0.2.1")
+	w.apply(config)
+	w.interrupter()(strings.Replace(config, "blocks =", "by = \"operator\"\n blocks =", 1), 1, false)
+	w.tofu("destroy")
+	w.blocks()
+}
+
 func TestNoChangesIsSaidOnlyOfWhatIsEnforced(t *testing.T) {
 	w := newWorkspace(t)
 	var behind atomic.Int32 // for so many more answers
