@@ -61,6 +61,7 @@ type controller struct {
 	usage          *usage.Keeper
 	log            *consensus.Node
 	agreed         clock.Agreed
+	votes          atomic.Bool // as clockLoop last saw
 	deadlines      *clock.Deadlines
 	contact        contact
 	leadership     atomic.Pointer[leadership]
@@ -137,7 +138,7 @@ func Run(ctx context.Context, cfg Config) error {
 		c.turnWanted = append(c.turnWanted, newSignal())
 	}
 	c.replica = replica.New(c.Now(), replica.Config{
-		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, TimeOfDay: c.timePassed, Checked: true, Recalled: c.Node.Recalled,
+		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, TimeOfDay: c.timeForHosts, Checked: true, Recalled: c.Node.Recalled,
 		Lanes: len(c.turnWanted), WantStep: c.stepWanted.raise, WantTurn: func(lane int) { c.turnWanted[lane].raise() }, Sample: c.offerSample,
 	})
 	c.puller = newPuller(c.replica)

@@ -30,6 +30,10 @@ func (c *controller) Time() time.Time { return c.agreed.Now(c.Wall(), c.Now()) }
 
 func (c *controller) timePassed() (time.Time, bool) { return c.agreed.Passed(c.Wall(), c.Now()) }
 
+func (c *controller) timeForHosts() (time.Time, bool) {
+	return c.agreed.ForHosts(c.Wall(), c.Now(), c.votes.Load())
+}
+
 // nameSteadyClock gives the same name until the machine reboots, so a restart takes nothing from a rest.
 func (c *controller) nameSteadyClock() (state.SteadyClock, error) {
 	boot, err := boottime.Boot()
@@ -46,7 +50,8 @@ func (c *controller) clockLoop(ctx context.Context) {
 			}
 		}
 		c.agreed.Keep(voters)
-		if slices.Contains(voters, uint64(c.Node.ID)) {
+		c.votes.Store(slices.Contains(voters, uint64(c.Node.ID)))
+		if c.votes.Load() {
 			c.broadcast(binary.BigEndian.AppendUint64([]byte{clockMark}, uint64(state.TimeOf(c.Wall()))))
 		}
 	}
@@ -64,6 +69,12 @@ func (c *controller) hearClock(from consensus.NodeID, payload []byte) bool {
 // Outlived reports whether a token has ended for good, though the time of day may not say so.
 func (c *controller) Outlived(t *state.Token) bool {
 	return t.Expires != 0 && c.deadlines.Outlived(t, c.Time(), c.Now())
+}
+
+// SurelyExpired reports whether a token's end rests on more than half of the clocks, so that it may be deleted.
+func (c *controller) SurelyExpired(t *state.Token) bool {
+	passed, known := c.timePassed()
+	return known && t.Expired(state.TimeOf(passed.Add(clock.Spread))) || c.Outlived(t)
 }
 
 func (c *controller) resumeDeadlines() *clock.Deadlines {
@@ -110,9 +121,10 @@ func (c *controller) deadlineLoop(ctx context.Context) {
 	var saved time.Time
 	for wait := time.Duration(0); pause.For(ctx, wait) == nil; {
 		var due *state.Expire
+		passed, known := c.timePassed()
 		c.Peek(func(s *state.State) { due = c.deadlines.Due(s, c.Time(), c.Now()) })
 		c.deadlines.HearHosts(c.replica.HostClocks(), c.Now())
-		if passed, known := c.timePassed(); known {
+		if known && c.votes.Load() { // With no vote, it could take its own clock for a lone voter's.
 			c.deadlines.HearPassed(passed, c.Now())
 		}
 		wait = clockEvery

@@ -87,6 +87,24 @@ func TestTwoControllersOutvoteAThirdsClock(t *testing.T) {
 	}
 }
 
+func TestOneFastClockOfTwoDeletesNoToken(t *testing.T) {
+	t.Parallel()
+	c, off := withClock(t, 2)
+	valid := operatorToken(t, c, time.Hour)
+	once := c.WithRetryFor(0)
+	off.Store(int64(48 * time.Hour))
+	eventually(t, "the token is refused", func() bool {
+		_, err := once.WithToken(valid.Secret).WhoAmI(t.Context())
+		return err != nil && strings.Contains(err.Error(), "clocks differ")
+	})
+	eventually(t, "the leader's time is fast too", func() bool { return time.Until(*operatorToken(t, c, time.Hour).Expires) > 24*time.Hour })
+	if works(t, once, valid) {
+		t.Error("the token works, though it may have expired")
+	}
+	off.Store(0)
+	eventually(t, "the token works again", func() bool { return works(t, once, valid) })
+}
+
 func TestALoneClockNeitherDeletesNorRevivesAToken(t *testing.T) {
 	t.Parallel()
 	c, off := withClock(t, 1)

@@ -21,6 +21,9 @@ func (c *caller) makeRefusalFinal(err error) error {
 	case token == nil:
 		return err
 	case token.Expired(s.now()):
+		if !s.backend.SurelyExpired(token) {
+			return clocksDiffer(token)
+		}
 	case token.Hash != c.hash: // A link or a session has ended, and not its token.
 		return err
 	case token.Suspended:
@@ -38,9 +41,13 @@ func (c *caller) makeRefusalFinal(err error) error {
 		return noQuorum()
 	}
 	if shared.(state.Result).Err != nil {
-		return fail(client.CodeUnavailable, "", "the token expires at %s, and the controllers' clocks differ on whether that has passed: try again", token.Expires.Time().Format(time.RFC3339))
+		return clocksDiffer(token)
 	}
 	return err
+}
+
+func clocksDiffer(t *state.Token) error {
+	return fail(client.CodeUnavailable, "", "the token expires at %s, and the controllers' clocks differ on whether that has passed: try again", t.Expires.Time().Format(time.RFC3339))
 }
 
 // outlived reports whether a token has ended for good, or that link or session of it whose secret was shown.

@@ -44,6 +44,8 @@ type Backend interface {
 	Time() time.Time
 	// Outlived reports whether a token has ended for good, though Time may have been set back.
 	Outlived(*state.Token) bool
+	// SurelyExpired reports whether most clocks, or the steady one, have passed a token's end.
+	SurelyExpired(*state.Token) bool
 	// Read shows a state that holds everything committed before the call.
 	Read(context.Context, func(*state.State)) error
 	// Peek shows this replica's state, however old.

@@ -13,6 +13,8 @@ import (
 const (
 	// tolerance is how far a controller's own clock may be from the agreed time, and still be used.
 	tolerance = time.Second
+	// Spread is how far two readings may differ and be of the same time.
+	Spread = 2 * tolerance
 	// settle is how long a peer's readings must stay behind its earlier ones to count. Until then they may only be late.
 	settle = 2 * time.Second
 )
@@ -69,7 +71,7 @@ func (a *Agreed) publish() {
 }
 
 // Passed returns a time that most voters' clocks have reached or, while it has heard fewer, that all of those have.
-// Hosts end rules by it for good, so it is unknown while it could rest on one clock among several.
+// Things end by it for good, so it is unknown while it could rest on one clock among several.
 func (a *Agreed) Passed(wall, steady time.Time) (_ time.Time, known bool) {
 	all, voters := append(make([]time.Duration, 0, 8), wall.Sub(steady)), int(a.voters.Load())
 	if peers := a.ahead.Load(); peers != nil {
@@ -77,6 +79,23 @@ func (a *Agreed) Passed(wall, steady time.Time) (_ time.Time, known bool) {
 	}
 	slices.Sort(all)
 	return steady.Add(all[max(0, len(all)-1-max(voters, len(all))/2)]), voters == 1 || len(all) > 1
+}
+
+// ForHosts returns the time by which hosts end rules. It is Passed, but where the voters are split evenly it is the later half's.
+// A rule that the log spares then passes nothing, and hosts load it again if that half was wrong.
+func (a *Agreed) ForHosts(wall, steady time.Time, voter bool) (_ time.Time, known bool) {
+	all := make([]time.Duration, 0, 8)
+	if peers := a.ahead.Load(); peers != nil {
+		all = append(all, *peers...)
+	}
+	if voter {
+		all = append(all, wall.Sub(steady))
+	}
+	if len(all) == 0 || len(all) != int(a.voters.Load()) {
+		return a.Passed(wall, steady)
+	}
+	slices.Sort(all)
+	return steady.Add(all[len(all)/2]), true
 }
 
 // Now returns the agreed time, given this controller's clocks.

@@ -95,11 +95,11 @@ func TestOnlyElapsedTimeLiftsABlock(t *testing.T) {
 func TestHostsAreToldNoTimeThatOneClockAloneHasReached(t *testing.T) {
 	var a Agreed
 	a.Keep([]uint64{1, 2, 3})
-	if _, known := a.Passed(noon.Add(day), boot); known {
+	if _, known := a.ForHosts(noon.Add(day), boot, true); known {
 		t.Error("the time is known before any peer is heard")
 	}
 	a.Hear(2, noon, boot)
-	if passed, known := a.Passed(noon.Add(day), boot); !known || !passed.Equal(noon) {
+	if passed, known := a.ForHosts(noon.Add(day), boot, true); !known || !passed.Equal(noon) {
 		t.Errorf("beside a peer that says %v, it is %v", noon, passed)
 	}
 }

@@ -10,11 +10,12 @@ import (
 // A token stops working by the agreed time, but all clocks may be wrong together, as a lone controller's is.
 // So it also stops once its time has run out on the steady clock, and only then does it go for good.
 
-// HearPassed takes a time that Agreed.Passed knows. It follows Due.
+// HearPassed takes a time that Agreed.Passed knows. It follows Due, and was read before that.
 func (d *Deadlines) HearPassed(passed, steady time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if last := &d.settings[len(d.settings)-1]; !last.Common && passed.Sub(last.at(steady)).Abs() <= 2*tolerance {
+	d.passed = state.TimeOf(passed)
+	if last := &d.settings[len(d.settings)-1]; !last.Common && passed.Sub(last.at(steady)).Abs() <= Spread {
 		last.Common, d.unsaved = true, true
 	}
 }

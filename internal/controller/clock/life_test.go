@@ -19,6 +19,7 @@ type leader struct {
 	deadlines *Deadlines
 	ran       time.Duration
 	stepped   time.Duration // is how far the time of day has leapt
+	ahead     time.Duration // is how much of that only half of the clocks have
 	operator  state.TokenID
 	tenant    id.Tenant
 }
@@ -37,6 +38,7 @@ func newLeader(t *testing.T) *leader {
 func (l *leader) log(appended time.Duration, c state.Command) state.Result {
 	l.t.Helper()
 	c.At, c.Actor = state.TimeOf(noon.Add(appended+l.stepped)), l.operator
+	c.Steady = state.SteadyReading{Clock: 1, MS: appended.Milliseconds()}
 	result := l.Apply(&c)
 	var saved bytes.Buffer
 	err := l.Snapshot()(&saved)
@@ -62,6 +64,7 @@ func (l *leader) runUntil(ran time.Duration) bool {
 		if due := l.deadlines.Due(l.State, noon.Add(ran+l.stepped), boot.Add(ran)); due != nil {
 			l.log(ran, state.Command{Expire: due})
 		}
+		l.deadlines.HearPassed(noon.Add(ran+l.stepped-l.ahead), boot.Add(ran))
 	}
 	return len(l.BlocksHolding(l.tenant, blocked)) > 0
 }

@@ -17,6 +17,8 @@ type Setting struct {
 	// UpTo is no earlier than the last version that was committed within it, and Surely no later.
 	UpTo   id.Version `json:"up_to"`
 	Surely id.Version `json:"surely,omitempty"`
+	// Dated is the last version that was seen just as this setting showed its date. A step soon afterwards casts no doubt on it.
+	Dated id.Version `json:"dated,omitempty"`
 	// AfterReboot says that time passed before it which the steady clock did not count.
 	AfterReboot bool `json:"after_reboot,omitempty"`
 	// Common says that most voters' clocks were seen to agree with it.

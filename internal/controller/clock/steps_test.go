@@ -58,10 +58,3 @@ func TestATokenThatIsMadeJustBeforeASmallStepKeepsItsCount(t *testing.T) {
 		t.Error("a token of a day does not end between its 20th and its 25th hour")
 	}
 }
-
-func TestKnownOneFastClockOfTwoMovesTheAgreedTime(t *testing.T) {
-	var a Agreed
-	a.Keep([]uint64{0, 1})
-	a.Hear(1, noon.Add(day), boot)
-	known.Issue(t, a.Now(noon, boot).After(noon))
-}

@@ -17,8 +17,17 @@ const (
 
 // ExpiryTurns shares the commands that end rules and blocks evenly between the tenants that have any due. The zero value is ready.
 type ExpiryTurns struct {
-	last id.Tenant
+	Spared Spared
+	last   id.Tenant
 }
+
+// Spared are the groups that have not changed since a version, and have no rule that ends by a time.
+type Spared struct {
+	UpTo  id.Version
+	Until Time
+}
+
+func (s Spared) has(g *Group) bool { return g.Version <= s.UpTo && g.nextDeadline() > s.Until }
 
 // Next returns the command to log now, or nil. served says whether a block whose end has come may be lifted.
 func (x *ExpiryTurns) Next(s *State, now Time, served func(*Block) bool) *Expire {
@@ -29,7 +38,7 @@ func (x *ExpiryTurns) Next(s *State, now Time, served func(*Block) bool) *Expire
 		x.last = due[(from+i)%len(due)]
 		took := c.addBlocks(s, x.last, now, share, served)
 		if took == 0 {
-			took = c.addGroups(s, x.last, now, share)
+			took = c.addGroups(s, x.last, now, share, x.Spared)
 		}
 		if took > 0 {
 			work += max(took, leastExpiryWork)
@@ -55,12 +64,15 @@ func (c *Expire) addBlocks(s *State, t id.Tenant, now Time, share int, served fu
 	return work
 }
 
-func (c *Expire) addGroups(s *State, t id.Tenant, now Time, share int) (work int) {
+func (c *Expire) addGroups(s *State, t id.Tenant, now Time, share int, spared Spared) (work int) {
 	for at, due := range s.groupAgenda.of(t) {
 		if at > now || work >= share {
 			break
 		}
 		g := s.findGroup(due.group)
+		if spared.has(g) {
+			continue
+		}
 		c.Groups, c.RulesUntil = append(c.Groups, g.ID), now
 		work += max(min(len(g.Rules), len(g.deadlines))+g.bulk(), leastExpiryWork)
 	}

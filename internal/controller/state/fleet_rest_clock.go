@@ -23,6 +23,9 @@ type restClock struct {
 	Leap Time `cbor:"3,keyasint,omitempty"`
 }
 
+// LastDate is that of the last command, or zero if an earlier release logged it.
+func (s *State) LastDate() Time { return s.network.Counted.At }
+
 // until is the time that has surely passed by a later command. A steady clock may run 1% fast.
 func (k restClock) until(c *Command) Time {
 	if c.Steady.Clock != k.Steady.Clock {
