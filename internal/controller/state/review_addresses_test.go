@@ -66,6 +66,18 @@ func TestARestoreWithNoReviewAlsoLetsFloatingAddressesRest(t *testing.T) {
 	equal(t, "web's address after it", f.vm("web").Floating, a)
 }
 
+func TestAReleaseThatABackupHasUnconfirmedRestsForItsOwnTenantToo(t *testing.T) {
+	f, _, spare := withFloating(t)
+	f.change(createGroup("unconfirmed", tcp(22, "0.0.0.0/0")), createVM("new", "unconfirmed"))
+	f.change(Edit{Release: &spare})
+	f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
+	f.rejoin()
+	f.restFor(DefaultFloatingRest - time.Minute)
+	f.refused(f.takeAs(f.tenant), CodePoolDry, "restore")
+	f.restFor(time.Minute)
+	equal(t, "what its tenant takes after the rest", f.must(f.takeAs(f.tenant)).Floating[0], spare)
+}
+
 func TestARestoreDetachesNoFloatingAddressForARestOfZero(t *testing.T) {
 	f, a, _ := restoredWithFloating(t)
 	f.must(Command{SetNetwork: &SetNetwork{FloatingRest: new(time.Duration)}})

@@ -24,6 +24,19 @@ func (w *write) doubtFloating() {
 		doubted.Doubted, w.network.Doubts = true, true
 		w.storeFloating(&doubted)
 	}
+	w.network.Unpooled, w.addresses.pools = doubtReleases(w.network.Unpooled), w.Pools()
+	for i, p := range w.addresses.pools {
+		w.addresses.pools[i].Released = doubtReleases(p.Released)
+	}
+}
+
+// doubtReleases keeps addresses from their last tenants, whose releases may come to be dated after the restore.
+func doubtReleases(uses []Release) []Release {
+	uses = slices.Clone(uses)
+	for i := range uses {
+		uses[i].Doubted = uses[i].Tenant != 0
+	}
+	return uses
 }
 
 // dateFloating gives hosts their first FloatingAt. Earlier releases did not record when a floating address left, so a digest

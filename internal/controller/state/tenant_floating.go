@@ -36,7 +36,7 @@ type Release struct {
 	// NAT says that it was no tenant's, but one that a host masqueraded as. Host is that host, unless another use was still resting.
 	NAT  bool    `cbor:"510,keyasint,omitempty"`
 	Host id.Host `cbor:"511,keyasint,omitempty"`
-	// Doubted is that of its Floating, and keeps it from its own tenant too.
+	// Doubted says that another tenant may have had it before a restore, and keeps it from its own tenant too.
 	Doubted bool `cbor:"580,keyasint,omitempty"`
 }
 
