@@ -46,7 +46,8 @@ type samples struct {
 type origin struct {
 	// loaded is the version of the snapshot, or zero if the state has only ever followed the log.
 	loaded id.Version
-	agreed bool
+	// agreed has those that have held the same records since.
+	agreed map[consensus.NodeID]bool
 }
 
 func (s *samples) add(from consensus.NodeID, loaded id.Version, next sample) {
@@ -55,11 +56,16 @@ func (s *samples) add(from consensus.NodeID, loaded id.Version, next sample) {
 	if s.of == nil {
 		s.of, s.origins = map[consensus.NodeID][]sample{}, map[consensus.NodeID]origin{}
 	}
-	if s.origins[from].loaded != loaded {
-		s.of[from], s.origins[from] = nil, origin{loaded: loaded}
+	if o, known := s.origins[from]; !known || o.loaded != loaded {
+		s.of[from], s.origins[from] = nil, origin{loaded, map[consensus.NodeID]bool{}}
 	}
 	kept := append(slices.DeleteFunc(s.of[from], func(old sample) bool { return old.Version >= next.Version }), next)
 	s.of[from] = kept[max(0, len(kept)-samplesKept):]
+	for other, theirs := range s.of {
+		if slices.Contains(theirs, next) {
+			s.origins[from].agreed[other], s.origins[other].agreed[from] = true, true
+		}
+	}
 }
 
 // forget drops the samples of a controller that has halted, since it comes back with another state.
@@ -70,15 +76,8 @@ func (s *samples) forget(halted consensus.NodeID) {
 	delete(s.origins, halted)
 }
 
-// independent reports whether a voter's state is no copy of a difference from a controller's. It notes when they agree.
-func (s *samples) independent(voter, self consensus.NodeID) bool {
-	o := s.origins[voter]
-	if !o.agreed && slices.ContainsFunc(s.of[voter], func(theirs sample) bool { return slices.Contains(s.of[self], theirs) }) {
-		o.agreed = true
-		s.origins[voter] = o
-	}
-	return o.agreed || o.loaded == 0
-}
+// independent reports whether a state is no copy of a difference from a controller's.
+func (o origin) independent(of consensus.NodeID) bool { return o.loaded == 0 || o.agreed[of] }
 
 // outvoted returns a version at which most voters agree with each other and not with a controller, or zero.
 func (s *samples) outvoted(self consensus.NodeID, members []consensus.Member) id.Version {
@@ -89,7 +88,7 @@ func (s *samples) outvoted(self consensus.NodeID, members []consensus.Member) id
 		if m.Voter {
 			voters++
 		}
-		if m.Voter && s.independent(m.ID, self) {
+		if m.Voter && s.origins[m.ID].independent(self) {
 			for _, theirs := range s.of[m.ID] {
 				votes[theirs]++
 			}

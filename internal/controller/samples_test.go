@@ -46,7 +46,6 @@ func TestAVoterThatHasLoadedASnapshotOutvotesOnlyThoseThatItHasAgreedWith(t *tes
 		for _, m := range voters {
 			s.add(m.ID, 3, sample{5, 1})
 		}
-		s.outvoted(1, voters)
 		s.add(1, 3, sample{7, 2})
 		s.add(2, 3, sample{7, 9})
 		s.add(3, loaded, sample{7, 9})
