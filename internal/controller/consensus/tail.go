@@ -26,7 +26,7 @@ func syncTail(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(fsync.Again(file), file.Close())
+	return errors.Join(new(fsync.Mender).Again(file), file.Close())
 }
 
 // checkTail fails if the log's last segment is unreadable before its last write. The library would take a

@@ -3,10 +3,12 @@ package history
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -51,25 +53,54 @@ func TestAFloodOnAFullDiskErasesNoQuietTenant(t *testing.T) {
 func TestEntriesWhoseSyncHasFailedSurviveAReboot(t *testing.T) {
 	for name, sync := range map[string]func(*Store) error{"a sync": (*Store).Sync, "sealing": (*Store).sealOpen, "closing": (*Store).Close} {
 		t.Run(name, func(t *testing.T) {
-			disk := disktest.Thin(t)
-			dir := filepath.Join(disk.Dir, "history")
-			s := open(t, dir, 1<<24)
-			apply(s, 0, 10)
-			disk.WhilePoolIsFull(func() {
-				apply(s, 10, 2000)
-				if s.open.file.Sync() == nil {
-					t.Fatal("the sync did not fail")
-				}
-			})
+			disk, s := afterFailedSync(t)
 			must(0, sync(s))
-			if s.mu.Lock(); s.open != nil { // The process ends here.
-				s.open, _ = nil, s.open.file.Close()
-			}
-			s.unlock()
-			disk.Reboot()
-			wantWhole(t, open(t, dir, 1<<24), 0, 2000)
+			wantWhole(t, afterReboot(t, disk, s), 0, 2000)
 		})
 	}
+}
+
+func TestEntriesSurviveARewriteThatIsRefused(t *testing.T) {
+	for name, last := range map[string]id.Version{"nothing follows": 2000, "more follow": 2010} {
+		t.Run(name, func(t *testing.T) {
+			disk, s := afterFailedSync(t)
+			s.mu.Lock()
+			writable := s.open.file
+			s.open.file = must(os.Open(writable.Name()))
+			refusal := s.open.sync()
+			_, s.open.file = s.open.file.Close(), writable
+			s.unlock()
+			if !errors.Is(refusal, syscall.EBADF) {
+				t.Fatalf("the rewrite gave %v", refusal)
+			}
+			apply(s, 2000, last)
+			must(0, s.Sync())
+			wantWhole(t, afterReboot(t, disk, s), 0, last)
+		})
+	}
+}
+
+// afterFailedSync has 2,000 versions, most of which are only in the page cache.
+func afterFailedSync(t *testing.T) (disktest.Disk, *Store) {
+	disk := disktest.Thin(t)
+	s := open(t, filepath.Join(disk.Dir, "history"), 1<<24)
+	apply(s, 0, 10)
+	disk.WhilePoolIsFull(func() {
+		apply(s, 10, 2000)
+		if s.open.file.Sync() == nil {
+			t.Fatal("the sync did not fail")
+		}
+	})
+	return disk, s
+}
+
+func afterReboot(t *testing.T, disk disktest.Disk, s *Store) *Store {
+	if s.mu.Lock(); s.open != nil { // The process ends here.
+		s.open, _ = nil, s.open.file.Close()
+	}
+	s.unlock()
+	disk.Reboot()
+	return open(t, s.dir, 1<<24)
 }
 
 func fillDisk(t *testing.T, dir string) *os.File {

@@ -166,7 +166,7 @@ func (s *Store) flush() (err error) {
 	}
 	s.keepReserve()
 	if durably && s.open != nil {
-		if err := fsync.Again(s.open.file); err != nil {
+		if err := s.open.sync(); err != nil {
 			return err
 		}
 	}

@@ -19,6 +19,7 @@ import (
 type writer struct {
 	span
 	file     *os.File
+	mender   fsync.Mender
 	postings []uint64
 	earlier  []int32 // counts from 1
 	newest   map[uint32]int32
@@ -87,7 +88,7 @@ func (w *writer) append(records []*state.Record, through id.Version) error {
 	if w.Frames+int64(w.frames.Len()) > math.MaxUint32 {
 		return errors.New("the records do not fit a segment")
 	}
-	if _, err := w.file.WriteAt(w.frames.Bytes(), w.Frames); err != nil {
+	if err := w.writeAt(w.frames.Bytes(), w.Frames); err != nil {
 		return err
 	}
 	for i := range records {
@@ -96,6 +97,16 @@ func (w *writer) append(records []*state.Record, through id.Version) error {
 	w.Through, w.Frames = through, w.Frames+int64(w.frames.Len())
 	return nil
 }
+
+func (w *writer) writeAt(data []byte, offset int64) error {
+	if err := w.mender.PutBack(w.file); err != nil {
+		return err
+	}
+	_, err := w.file.WriteAt(data, offset)
+	return err
+}
+
+func (w *writer) sync() error { return w.mender.Again(w.file) }
 
 func (w *writer) index(r *state.Record, offset int64, frame []byte) {
 	if w.records%blockRecords == 0 {
@@ -141,10 +152,10 @@ func (w *writer) lookUp(hash uint32) (offsets []uint32) {
 // seal makes the segment durable, and gives it its final name. After an error it is still open.
 func (w *writer) seal(dir string) (span, error) {
 	sealed, tail := w.tail()
-	if _, err := w.file.WriteAt(tail, w.indexAt()); err != nil {
+	if err := w.writeAt(tail, w.indexAt()); err != nil {
 		return span{}, err
 	}
-	if err := errors.Join(w.file.Truncate(w.indexAt()+int64(len(tail))), fsync.Again(w.file)); err != nil {
+	if err := errors.Join(w.file.Truncate(w.indexAt()+int64(len(tail))), w.sync()); err != nil {
 		return span{}, err
 	}
 	return sealed, os.Rename(w.file.Name(), sealed.path(dir))

@@ -204,7 +204,7 @@ func (s *Store) Close() error {
 	s.closed = true
 	err := s.flush()
 	if s.open != nil {
-		s.open, err = nil, errors.Join(err, fsync.Again(s.open.file), s.open.file.Close())
+		s.open, err = nil, errors.Join(err, s.open.sync(), s.open.file.Close())
 	}
 	return err
 }

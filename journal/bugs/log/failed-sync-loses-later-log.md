@@ -6,7 +6,7 @@ Found by a model tester as `failed-sync-then-restart-loses-log`. Release 0.4.0 h
 
 **Cause.** Linux keeps the pages of a failed write-back, and marks them clean. The next run read the failed write from the page cache, took it for durable, and appended after it. So the disk had a hole in mid-log. The history had the same fault with no restart, since it repeats a failed sync, and the second one succeeds. A run that was killed between a write and its sync also left entries that the next one acknowledged unsynced.
 
-**Fix.** `fsync.Again` reads a file, drops its pages, reads it from the disk, and writes back what differs. A start does that to the log's last segment, and the history does it in place of each sync. Each costs two reads of up to 16 MiB.
+**Fix.** `Again`, in package `fsync`, reads a file, drops its pages, reads it from the disk, and writes back what differs. A start does that to the log's last segment, and the history does it in place of each sync. Each costs two reads of up to 16 MiB.
 
 | other option | why not |
 | --- | --- |
