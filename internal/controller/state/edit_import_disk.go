@@ -147,6 +147,6 @@ func (s *State) Exportable(v *VM) (*Disk, *Error) {
 	case !d.mayHoldData():
 		return nil, refuse(CodeConflict, "vm", "VM %s has not been started since it was created or its disk was reset, so that disk holds nothing", v.Name)
 	default:
-		return d, nil
+		return d, s.checkNotLeft(v)
 	}
 }

@@ -75,6 +75,17 @@ func (s *State) censusTrouble(v *VM) string {
 	return ""
 }
 
+// checkNotLeft refuses to save a VM's disk that may be older than another. A host that returns after the census still has its heirs to tell.
+func (s *State) checkNotLeft(v *VM) *Error {
+	switch d := s.Disk(v.Disk); {
+	case d.AwaitsCensus || d.Doubted && s.hosts.Get(d.Host).Store.Census != 0:
+		return refuse(CodeConflict, "vm", "the cluster has been restored, and a host may have a later disk of VM %s; try again once every host has reported its disks, or is declared off", v.Name)
+	case s.successorsOf(d) != nil || d.lacksHeir():
+		return refuse(CodeConflict, "vm", "the guest of VM %s may have run on a later disk, which a restore of the cluster has forgotten; an operator must settle that first", v.Name)
+	}
+	return nil
+}
+
 // predecessorOf returns the disk of the backup that a stray has taken over from, or zero.
 // A copy that has not run itself still holds the writes of its original, which may be gone. One that its VM left for the backup's disk is the earlier.
 func (s *State) predecessorOf(stray vm.DiskStatus) id.Disk {

@@ -72,12 +72,42 @@ func TestARestoreBootsNoDiskThatAColdMoveLeftBehind(t *testing.T) {
 		fmt.Sprint(slices.Contains(deleted.Reassigned, old.Host), f.survey(old.Host, folderOf(old, 3))), "true true")
 }
 
-func TestKnownASnapshotDoesNotWaitForTheCensus(t *testing.T) {
-	f := snapshotFixture(t)
-	f.restore()
-	f.rejoin()
-	taken := f.takeSnapshot("early")
-	known.Issue(t, taken != nil && f.disk("db").AwaitsCensus)
+func TestADiskIsNeitherSavedNorExportedWhileALaterOneMayExist(t *testing.T) {
+	for name, returnsLate := range map[string]bool{"its host is up": false, "its host was declared off": true} {
+		t.Run(name, func(t *testing.T) {
+			f := snapshotFixture(t)
+			f.change(Edit{StopVM: &VMRef{Name: "db"}})
+			f.report(f.vm("db"), vm.Stopped, "")
+			old, other := f.disk("db"), f.hostIDs[1]
+			refused := func(why string) {
+				t.Helper()
+				f.refused(f.snapshotOfDB("early"), CodeConflict, why)
+				if _, err := f.Exportable(f.vm("db")); err == nil || !strings.Contains(err.Message, why) {
+					t.Fatalf("an export gives %v", err)
+				}
+			}
+			f.restore()
+			f.rejoin()
+			if returnsLate {
+				f.survey(other)
+				f.must(Command{DeclareHostOff: &HostCommand{Host: old.Host}})
+				f.rejoin()
+				f.report(f.vm("db"), vm.Stopped, "")
+			} else {
+				f.survey(old.Host, folderOf(old, 3))
+			}
+			refused("every host has reported")
+			f.survey(other, folderOf(&Disk{ID: 99, Tenant: old.Tenant, VM: old.VM}, 2))
+			f.survey(old.Host, folderOf(old, 3))
+			refused("may have run on a later disk")
+			f.must(Command{DeleteDisk: &DeleteDisk{Disk: 99}})
+			f.survey(old.Host, folderOf(old, 3))
+			if _, err := f.Exportable(f.vm("db")); err != nil {
+				t.Error(err)
+			}
+			f.must(f.snapshotOfDB("late"))
+		})
+	}
 }
 
 func TestARestoredDiskBootsOnceNoHostCanHaveALaterOne(t *testing.T) {

@@ -92,7 +92,7 @@ func (s *State) checkCapturable(v *VM) *Error {
 	case !s.hosts.Get(v.Host).takesSnapshotWork():
 		return refuse(CodeConflict, "vm", "the host of VM %s is down or lacks its store", v.Name)
 	}
-	return s.checkNotCapturing(v)
+	return cmp.Or(s.checkNotLeft(v), s.checkNotCapturing(v))
 }
 
 // checkSnapshotQuotas does not count the failed snapshots that the new one replaces.

@@ -173,6 +173,7 @@ func TestASeriesEndsWithDamageOrARestoreOfTheCluster(t *testing.T) {
 	f.must(f.snapshotOfDB("d"))
 	f.restore()
 	equal(t, "orders to sweep what may have become ready", len(f.Assignment(f.hostIDs[0]).Snapshots.Orders), 0)
+	f.report(f.vm("db"), vm.Running, "")
 	equal(t, "the parent after a restore", f.takeSnapshot("d").Parent, 0)
 }
 
