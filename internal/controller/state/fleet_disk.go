@@ -64,6 +64,8 @@ type Disk struct {
 	Succeeds id.Disk `cbor:"39,keyasint,omitempty"`
 	// MissingHeir, unless zero, is a disk with which a Doubted one's VM may have gone on, as its host has noted, and which no host has reported.
 	MissingHeir id.Disk `cbor:"42,keyasint,omitempty"`
+	// StraysHeir, unless zero, is the same for a disk that Succeeds one. It does not keep this disk from being imported.
+	StraysHeir id.Disk `cbor:"44,keyasint,omitempty"`
 	// Force is its vm.DiskSpec's.
 	Force bool `cbor:"40,keyasint,omitempty"`
 	// Snapshot, unless zero, is the one that it is made of, or was.
@@ -287,6 +289,9 @@ func (s *State) Assignment(target id.Host) (a vm.Assignment) {
 		spec := &a.Disks[len(a.Disks)-1]
 		if later := s.successorsOf(d); later != nil {
 			spec.Successor, spec.Successors = later[0], len(later)
+			for _, successor := range later {
+				spec.SuccessorsHeir = cmp.Or(spec.SuccessorsHeir, s.Disk(successor).StraysHeir)
+			}
 		}
 		s.addOrders(spec, d)
 	}

@@ -120,6 +120,9 @@ func (w *write) noteDiskSize(v *VM, sizeMiB int) {
 
 func (w *write) keepStray(on id.Host, status vm.DiskStatus) {
 	found := Disk{ID: status.ID, Host: on, Tenant: status.Tenant, VM: status.VM, State: vm.DiskKept, Created: w.at, Stray: true, Succeeds: w.predecessorOf(status)}
+	if found.Succeeds != 0 && w.Disk(status.Heir) == nil {
+		found.StraysHeir = status.Heir
+	}
 	if kept := w.diskAfter(&found, status); kept != nil {
 		w.putDisk(kept)
 		w.traceHeir(kept)

@@ -87,9 +87,10 @@ func (s *State) checkNotLeft(v *VM) *Error {
 }
 
 // predecessorOf returns the disk of the backup that a stray has taken over from, or zero.
-// A copy that has not run itself still holds the writes of its original, which may be gone. One that its VM left for the backup's disk is the earlier.
+// A copy that has not run itself still holds the writes of its original, which may be gone. One that has an heir has been its VM's.
+// One that its VM left for the backup's disk is the earlier.
 func (s *State) predecessorOf(stray vm.DiskStatus) id.Disk {
-	later := stray.MayHaveRun || stray.CopyOf != 0 && s.Disk(stray.CopyOf) == nil
+	later := stray.MayHaveRun || stray.Heir != 0 || stray.CopyOf != 0 && s.Disk(stray.CopyOf) == nil
 	if v := s.FindVM(stray.VM); later && v != nil && v.Tenant == stray.Tenant && v.Disk != 0 && s.Disk(v.Disk).Doubted && stray.Heir != v.Disk {
 		return v.Disk
 	}
@@ -125,6 +126,12 @@ func (w *write) traceHeir(stray *Disk) {
 		traced.MissingHeir = 0
 		w.putDisk(&traced)
 	}
+	for _, kept := range w.KeptOf(v.Tenant, v.ID) {
+		if traced := *kept; traced.StraysHeir == stray.ID {
+			traced.StraysHeir = 0
+			w.putDisk(&traced)
+		}
+	}
 }
 
 // successorsOf returns the kept disks that have taken over from one of the backup's. Their order says nothing of their age.
@@ -157,7 +164,7 @@ func (w *write) trustDisk(d *Disk) {
 	w.putDisk(&trusted)
 	for _, kept := range w.KeptOf(d.Tenant, d.VM) {
 		plain := *kept
-		plain.Succeeds = 0
+		plain.Succeeds, plain.StraysHeir = 0, 0
 		w.putDisk(&plain)
 	}
 }

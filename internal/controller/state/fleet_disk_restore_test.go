@@ -181,6 +181,28 @@ func TestARestoredDiskStaysOffWhileItsHeirIsMissing(t *testing.T) {
 	}
 }
 
+func TestARestoreNamesTheMissingHeirOfALaterDisk(t *testing.T) {
+	for name, generation := range map[string]vm.Generation{"it was attached": 2, "it was not": 1} {
+		t.Run(name, func(t *testing.T) {
+			f, old, later := forgottenMove(t)
+			source, middle, last := folderOf(old, 3), folderOf(later, generation), folderOf(later, 1)
+			last.Disk, last.CopyOf = 99, later.ID
+			source.Heir, middle.CopyOf, middle.Heir = later.ID, old.ID, last.Disk
+			names := func(d id.Disk) bool {
+				equal(t, "it boots", f.survey(old.Host, source), false)
+				return strings.Contains(f.disk("db").Problem(), d.String())
+			}
+			f.survey(later.Host, middle)
+			f.State = reload(t, f.State)
+			equal(t, "its problem names both", names(middle.Disk) && names(last.Disk), true)
+			told := f.hosts.Get(old.Host).Reassigned
+			f.reportDisk(&Disk{ID: last.Disk, Host: later.Host}, vm.DiskStatus{Condition: vm.DiskPresent, Stray: true, Tenant: old.Tenant, VM: old.VM, CopyOf: later.ID})
+			equal(t, "its host is told", f.hosts.Get(old.Host).Reassigned > told, true)
+			equal(t, "it names an heir that never ran", names(last.Disk), false)
+		})
+	}
+}
+
 func TestACensusAsksAHostThatTheBackupHasNeverHeard(t *testing.T) {
 	f := guestFixture(t)
 	f.runGuest("db")

@@ -206,5 +206,8 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	default:
 		status.Condition, status.Verdict = vm.DiskPresent, folder.Verdict
 	}
+	if disk.SuccessorsHeir != 0 {
+		status.Reason += fmt.Sprintf("; but the guest may have gone on from there to disk %s, which no host has reported, so first bring back any host that may have it", disk.SuccessorsHeir)
+	}
 	return status
 }

@@ -61,6 +61,8 @@ type DiskSpec struct {
 	Successor    id.Disk `cbor:"23,keyasint,omitempty"`
 	// Successors counts such disks. Nothing says which of several is the latest.
 	Successors int `cbor:"25,keyasint,omitempty"`
+	// SuccessorsHeir, unless zero, is a disk that may be later than those, and that no host has reported.
+	SuccessorsHeir id.Disk `cbor:"28,keyasint,omitempty"`
 	// Heir is a disk with which its VM may go on, or has. The host notes that with this disk, before it lets such a copy become whole.
 	Heir id.Disk `cbor:"26,keyasint,omitempty"`
 	// HeirMissing keeps it from booting, since a restored log has heard of its Heir only from that note.
