@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -88,13 +89,23 @@ func (s *State) checkNotLeft(v *VM) *Error {
 
 // predecessorOf returns the disk of the backup that a stray has taken over from, or zero.
 // A copy that has not run itself still holds the writes of its original, which may be gone. One that has an heir has been its VM's.
-// One that its VM left for the backup's disk is the earlier.
+// One that its VM left for the backup's disk is the earlier, and so is one that the backup knows it to have left.
 func (s *State) predecessorOf(stray vm.DiskStatus) id.Disk {
 	later := stray.MayHaveRun || stray.Heir != 0 || stray.CopyOf != 0 && s.Disk(stray.CopyOf) == nil
-	if v := s.FindVM(stray.VM); later && v != nil && v.Tenant == stray.Tenant && v.Disk != 0 && s.Disk(v.Disk).Doubted && stray.Heir != v.Disk {
+	if v := s.FindVM(stray.VM); later && v != nil && v.Tenant == stray.Tenant && v.Disk != 0 && s.Disk(v.Disk).Doubted &&
+		stray.Heir != v.Disk && !slices.Contains(v.FormerDisks, stray.ID) {
 		return v.Disk
 	}
 	return 0
+}
+
+// noteFormerDisk is for a disk whose host is removed. That host may never have heard that the VM left it, and may enrol again.
+func (w *write) noteFormerDisk(d *Disk) {
+	if v := w.FindVM(d.VM); v != nil && !d.Stray && w.holds(revision.RestoresSeekLaterDisks) {
+		noted := *v
+		noted.FormerDisks = append(slices.Clip(v.FormerDisks), d.ID)
+		w.storeVM(Diff[VM]{v, &noted})
+	}
 }
 
 // heirOf is vm.DiskSpec's Heir.

@@ -373,7 +373,7 @@ func TestTheImportOfASuccessorKeepsTheDiskThatItReplaces(t *testing.T) {
 	equal(t, "the backup's disk", f.Disk(old.ID).State, vm.DiskKept)
 }
 
-func TestKnownADiskThatWasDiscardedBeforeTheBackupHoldsItsVM(t *testing.T) {
+func TestADiskThatWasDiscardedBeforeTheBackupHoldsNothingUp(t *testing.T) {
 	f, from, to := moveFixture(t)
 	discarded := f.disk("db")
 	f.lose(from)
@@ -381,12 +381,17 @@ func TestKnownADiskThatWasDiscardedBeforeTheBackupHoldsItsVM(t *testing.T) {
 	f.clear(id.Fleet, f.tenant)
 	f.must(Command{DeclareHostOff: &HostCommand{Host: from}})
 	f.must(Command{RemoveHost: &HostCommand{Host: from}})
-	f.hostIDs = []id.Host{to}
+	f.hostIDs, f.State = []id.Host{to}, reload(t, f.State)
 	f.restore()
 	f.hostIDs = nil // The repaired host enrols under its former name.
-	f.survey(f.addGuestHost(1000), folderOf(discarded, 3))
+	repaired := f.addGuestHost(1000)
+	f.survey(repaired, folderOf(discarded, 3))
 	f.survey(to, folderOf(f.disk("db"), 3))
-	known.Issue(t, strings.Contains(f.disk("db").Problem(), discarded.ID.String()))
+	equal(t, "its problem", f.disk("db").Problem(), "")
+	equal(t, "the discarded disk", f.Disk(discarded.ID).State, vm.DiskKept)
+	f.survey(repaired, folderOf(discarded, 3), folderOf(&Disk{ID: 99, Tenant: discarded.Tenant, VM: discarded.VM}, 3))
+	f.survey(to, folderOf(f.disk("db"), 3))
+	equal(t, "a disk that the backup never knew holds it", strings.Contains(f.disk("db").Problem(), id.Disk(99).String()), true)
 }
 
 func TestKnownARestoreBootsAnUnnotedOldDiskIfTheLaterOnesHostIsDeclaredOff(t *testing.T) {

@@ -323,6 +323,7 @@ func (w *write) removeHost(h *host) *Error {
 	forgotten := h.disks.Values()
 	for _, d := range forgotten {
 		w.storeDisk(Diff[Disk]{Before: d})
+		w.noteFormerDisk(d)
 	}
 	if h.open() {
 		w.openHosts.remove(w.gen, h.slot())

@@ -218,6 +218,7 @@ func (v *VM) pack(p *packer) {
 	}
 	p.flag(&v.LastOff)
 	packNumber(p, &v.Signs)
+	packNumbers(p, &v.FormerDisks)
 }
 
 func (g *Group) pack(p *packer) {

@@ -57,6 +57,8 @@ type VM struct {
 	NextDisk id.Disk    `cbor:"75,keyasint,omitempty"`
 	Transfer Transfer   `cbor:"77,keyasint,omitzero"`
 	Second   SecondHost `cbor:"90,keyasint,omitzero"`
+	// FormerDisks are those that it has left on hosts which were then removed. Should one turn up, it is older than Disk.
+	FormerDisks []id.Disk `cbor:"78,keyasint,omitempty"`
 	// Snapshot, unless zero, is the one that it was created from, in place of an Image. It may have been deleted since.
 	Snapshot id.Snapshot `cbor:"420,keyasint,omitempty"`
 	// DiskMiB is zero if it has no disk, or if that has its image's size and no host has fetched the image yet.

@@ -10,6 +10,8 @@ Found in two forms by a model tester of the operator's tools, before the release
 
 **Rejected.** Ordering disks by when they were made. After a restore of an older backup, the older disk has the later writes.
 
-**Cost.** The replaced disk holds room and quota until it is deleted. A VM is still held for a stray whose host never heard that it was discarded, until the operator deletes that.
+**Cost.** The replaced disk holds room and quota until it is deleted.
 
-**Tests.** `TestARestoreTakesNoDiskForLaterThatItsVMLeftForTheBackups` and `TestTheImportOfASuccessorKeepsTheDiskThatItReplaces`. `TestKnownADiskThatWasDiscardedBeforeTheBackupHoldsItsVM` shows that hold.
+**What it missed.** A host that [never heard that its disk was discarded](discarded-disk-held-vm.md) has no heir to show.
+
+**Tests.** `TestARestoreTakesNoDiskForLaterThatItsVMLeftForTheBackups` and `TestTheImportOfASuccessorKeepsTheDiskThatItReplaces`.
