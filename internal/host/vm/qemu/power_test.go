@@ -122,8 +122,8 @@ func TestAGuestIsNotOfferedSuspend(t *testing.T) {
 	}
 }
 
-// An earlier release started QEMU with suspend on, and such a guest outlives the upgrade. This test sets PATH, so it runs alone.
-func TestAGuestThatSuspendsItselfIsWokenAndKeepsItsPower(t *testing.T) {
+// needOldGuest is needGuest for a guest that an earlier release started with other arguments. It sets PATH, so its test runs alone.
+func needOldGuest(t *testing.T, today, then string) vm.Image {
 	if imagePath == "" {
 		t.Skip("it boots a guest: run make test-qemu")
 	}
@@ -132,11 +132,16 @@ func TestAGuestThatSuspendsItselfIsWokenAndKeepsItsPower(t *testing.T) {
 	installed, err := exec.LookPath(emulator)
 	must(t, err)
 	dir := t.TempDir()
-	wrapper := "#!/bin/bash\nexec " + installed + ` "${@/disable_s3=1/disable_s3=0}"`
+	wrapper := "#!/bin/bash\nexec " + installed + ` "${@/` + today + "/" + then + `}"`
 	must(t, errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o755), os.WriteFile(filepath.Join(dir, emulator), []byte(wrapper), 0o755)))
 	t.Setenv("PATH", dir+":"+os.Getenv("PATH"))
+	return serve(t, content)
+}
 
-	h, spec := newHost(t), specOf(0x38, serve(t, content), "echo drowsy; sleep 3; echo mem >/sys/power/state; echo awake")
+// An earlier release started QEMU with suspend on, and such a guest outlives the upgrade.
+func TestAGuestThatSuspendsItselfIsWokenAndKeepsItsPower(t *testing.T) {
+	image := needOldGuest(t, "disable_s3=1", "disable_s3=0")
+	h, spec := newHost(t), specOf(0x38, image, "echo drowsy; sleep 3; echo mem >/sys/power/state; echo awake")
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "drowsy")
 	g, pid := h.find(spec.ID), h.pid(spec.ID)

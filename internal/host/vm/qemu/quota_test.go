@@ -5,12 +5,23 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// QEMU's own fault injector stands in for a file system with a quota, since few kernels can mount one with no other tools.
 func TestAStoreThatIsOverItsQuotaPausesAGuest(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
+	if failsWriteOverQuota(t, needGuest(t)) {
+		t.Fatal("the guest got an I/O error")
+	}
+}
+
+func TestKnownAGuestThat040StartedGetsErrorsOverAQuota(t *testing.T) {
+	known.Issue(t, failsWriteOverQuota(t, needOldGuest(t, "werror=stop,", "")))
+}
+
+// QEMU's own fault injector stands in for a file system with a quota, since few kernels can mount one with no other tools.
+func failsWriteOverQuota(t *testing.T, image vm.Image) bool {
+	h := newHost(t)
 	spec := specOf(0x6c, image, "while dd if=/dev/urandom of=/disk/data bs=4096 count=1 conv=fsync 2>/dev/null; do echo written; sleep 0.2; done; echo a write has failed")
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "written")
@@ -29,8 +40,6 @@ func TestAStoreThatIsOverItsQuotaPausesAGuest(t *testing.T) {
 	eventually(t, func() (bool, any) {
 		return failed() || strings.Count(h.awaitConsole(spec.ID, ""), "written") > before+1, h.List()
 	})
-	if failed() {
-		t.Fatal("the guest got an I/O error")
-	}
 	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Running})
+	return failed()
 }
