@@ -346,6 +346,29 @@ func TestKnownACopyThatWasCutShortAtItsVeryEndHoldsItsVM(t *testing.T) {
 	known.Issue(t, !f.survey(old.Host, source))
 }
 
+// The heir's host has been away since it reserved that, and the VM has run on another disk, whose host is now declared off.
+func TestAnHeirThatIsFoundBlankDoesNotShowThatItsVMStayed(t *testing.T) {
+	f, from, to := moveFixture(t)
+	third := f.addGuestHost(1000)
+	old, backup := f.disk("db"), reload(t, f.State)
+	f.lose(from)
+	f.must(Command{DrainHost: &DrainHost{Host: from, LoseDisks: true}})
+	unmade, source := f.disk("db"), folderOf(old, 3)
+	blank := folderOf(unmade, 0)
+	source.Heir, blank.Blank = f.heirOf(f.Disk(old.ID)), true
+	f.lose(unmade.Host)
+	f.must(Command{DrainHost: &DrainHost{Host: unmade.Host}})
+	later := f.disk("db")
+	equal(t, "the VM has gone on to the last host", later.Host != unmade.Host && (later.Host == to || later.Host == third), true)
+	f.State = backup
+	f.restore()
+	f.rejoin()
+	f.survey(old.Host, source)
+	f.survey(unmade.Host, blank)
+	f.must(Command{DeclareHostOff: &HostCommand{Host: later.Host}})
+	equal(t, "it boots", f.survey(old.Host, source), false)
+}
+
 func TestAGuestThatAwaitsACensusIsNotBilledAndSaysWhy(t *testing.T) {
 	f, _, _ := restoredMove(t)
 	status, reason := f.Status(f.vm("db"))

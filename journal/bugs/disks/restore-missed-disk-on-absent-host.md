@@ -16,4 +16,7 @@ Holding every VM while any host is absent would make one dead host stop them all
 
 **What remains.** A read-only store takes no note, and must not trap its VMs. A host that has been away since its disk was discarded knows nothing. If the later disk's host is absent too, no machine that can be asked knows of that disk.
 
+**Tried for that.** A prototype let a host that is declared off go on owing its census. The old disk then stayed off, but so did every guest that was off, in the whole cluster, until the dead host was removed. That removal would be the same word as the declaration, and would boot the same disk. It also did nothing for a host that the backup lacks.
+The hosts that can be asked hold the same files as if the VM had never left, so no rule can tell the two apart. A fix needs a third machine to store each switch of disks before it is confirmed.
+
 **Tests.** `TestARestoredDiskStaysOffWhileItsHeirIsMissing`, `TestAHostKeepsADisksHeirForAsLongAsItMayMatter` and `TestBothEndsOfAWholeCopyNameTheOther`. The simulation now excuses only the read-only source.

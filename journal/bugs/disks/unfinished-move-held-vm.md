@@ -13,6 +13,7 @@ Taking the target's census for proof that the copy never ran. The VM may have mo
 
 **Cost.** A live guest's pause has one more sync of a folder.
 
-**What remains.** A move that breaks in that pause, or in a cold copy's last sync, still holds its VM if the log is lost before it calls the move off. To end that, a target would have to keep its blank copy until the log had recorded it. That was not tried, since it changes when hosts clear a VM's place.
+**What remains.** A move that breaks in that pause, or in a cold copy's last sync, still holds its VM if the log is lost before it calls the move off.
+[Two prototypes](unmade-heir-held-vm.md) were dropped, since each lets an old disk boot. One had the target keep and report its blank copy. That shows only that the VM never ran on that copy: with both hosts away, its disk may have been discarded, and it may have run elsewhere.
 
 **Tests.** `TestAGuestThatIsTooBusyToMoveRunsOn`, and `TestKnownACopyThatWasCutShortAtItsVeryEndHoldsItsVM` for what remains.
