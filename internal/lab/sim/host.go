@@ -88,6 +88,7 @@ type machine struct {
 	shed    sheds.Watch
 	// behindSince has the tenants that the filter lists as behind.
 	behindSince map[id.Tenant]record.Time
+	heads       []headAt
 	// wildUntil is when a lease that a faulty clock timed has surely ended.
 	wildUntil record.Time
 }

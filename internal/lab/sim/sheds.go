@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -18,6 +19,7 @@ const leastLag = time.Second * 100 / 101
 func (m *machine) noteLags(u *policy.Update) {
 	s, err := m.filter.State()
 	m.w.must(err)
+	m.noteHead(s.Head)
 	was := m.behindSince
 	m.behindSince = make(map[id.Tenant]record.Time, len(s.Behind))
 	for _, lag := range s.Behind {
@@ -25,22 +27,37 @@ func (m *machine) noteLags(u *policy.Update) {
 		if !already {
 			since = m.w.now
 			if slices.ContainsFunc(u.Loads, func(l policy.Load) bool { return l.Tenant == lag.Tenant }) {
-				since = m.w.lackedSince(lag) // It fell behind while it was loading, which the filter did not see.
+				since = m.passedAt(lag.Head) // It fell behind while it was loading, which the filter did not see.
 			}
 		}
 		m.behindSince[lag.Tenant] = since
 	}
 }
 
-// lackedSince is when a client first heard of the commit of a change that a lagging tenant lacks.
-func (w *world) lackedSince(lag policy.Lag) record.Time {
-	since := w.now
-	for i := range w.rec.Changes {
-		if c := &w.rec.Changes[i]; id.Tenant(c.Tenant) == lag.Tenant && id.Version(c.Version) > lag.Head && c.Answered != 0 {
-			since = min(since, c.Answered)
-		}
+// headAt is a version that a filter has reached, and when.
+type headAt struct {
+	version id.Version
+	at      record.Time
+}
+
+// noteHead keeps the heads in order. A reset or a restore can take one back.
+func (m *machine) noteHead(head id.Version) {
+	m.heads = m.heads[:m.headsUpTo(head)]
+	if len(m.heads) == 0 || m.heads[len(m.heads)-1].version != head {
+		m.heads = append(m.heads, headAt{head, m.w.now})
 	}
-	return since
+}
+
+func (m *machine) headsUpTo(v id.Version) int {
+	return sort.Search(len(m.heads), func(i int) bool { return m.heads[i].version > v })
+}
+
+// passedAt is when the filter's head went beyond a version, which is also when it begins to list a tenant that it holds as behind.
+func (m *machine) passedAt(v id.Version) record.Time {
+	if i := m.headsUpTo(v); i < len(m.heads) {
+		return m.heads[i].at
+	}
+	return m.w.now
 }
 
 // checkLags takes the tenants that a filter is about to drop. No fault but a wild clock excuses a shed that comes early.

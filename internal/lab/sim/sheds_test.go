@@ -26,12 +26,15 @@ func TestNothingExcusesAnEarlyShed(t *testing.T) {
 	}
 }
 
-func TestALoadedTenantLagsOnlySinceItsOwnChangeThatIsLacking(t *testing.T) {
-	w := newWorld(0, nil)
-	w.now = 100
-	w.rec.Changes = []record.Change{{Tenant: 1, Version: 5, Answered: 10}, {Tenant: 2, Version: 6, Answered: 20}, {Tenant: 1, Version: 7, Answered: 30}, {Tenant: 1, Version: 8}}
-	for head, want := range map[id.Version]record.Time{4: 10, 5: 30, 7: w.now} {
-		if got := w.lackedSince(policy.Lag{Tenant: 1, Head: head}); got != want {
+func TestALoadedTenantLagsOnlySinceItsHostWentPastIt(t *testing.T) {
+	m := &machine{node: &node{}, w: newWorld(0, nil)}
+	for i, head := range []id.Version{5, 9, 7, 7, 8} {
+		m.w.now = record.Time(10 * (i + 1))
+		m.noteHead(head)
+	}
+	m.w.now = 100
+	for head, want := range map[id.Version]record.Time{4: 10, 5: 30, 7: 50, 8: m.w.now} {
+		if got := m.passedAt(head); got != want {
 			t.Errorf("at head %d it lags since %d, and not %d", head, got, want)
 		}
 	}
