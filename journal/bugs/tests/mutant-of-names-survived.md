@@ -8,4 +8,6 @@ Found by a failure of `make mutants` in CI.
 
 **Fix.** The mutant removes both guards, and the simulation must catch it as before. A second mutant removes only the look at the filter, and a unit test must catch that.
 
-**Test.** The mutants `names-address-not-checked` and `names-filter-not-asked`.
+A deletion later got a third guard, which the first mutant removes too. A second reading found that no mutant then held the other two guards singly, so each now has one.
+
+**Test.** The mutants `names-address-not-checked`, `names-filter-not-asked`, `names-rebinding-ignored` and `names-deletion-ignored`.
