@@ -11,9 +11,8 @@ import (
 	"sync"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/disktest"
 )
 
 func TestCallsThatHangOnOneMountHoldNoOtherUp(t *testing.T) {
@@ -23,10 +22,7 @@ func TestCallsThatHangOnOneMountHoldNoOtherUp(t *testing.T) {
 		dead.calls <- struct{}{}
 	}
 	must(t, open(t, vm.Location{Address: t.TempDir()}).Mark(t.Context(), 1))
-	if err := unix.Mount("fresh", dir, "tmpfs", 0, ""); err != nil {
-		t.Skip("the rest needs root: ", err)
-	}
-	defer func() { must(t, unix.Unmount(dir, unix.MNT_DETACH)) }()
+	disktest.MountShared(t, dir, "mount -t tmpfs fresh $1")
 	must(t, open(t, vm.Location{Address: dir}).Mark(t.Context(), 1))
 }
 

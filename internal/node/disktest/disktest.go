@@ -30,10 +30,16 @@ func mount(t testing.TB, script string) Disk {
 	d.Dir = fmt.Sprintf("/proc/self/task/%d/root%s", unix.Gettid(), d.point)
 	d.must("mount --make-rprivate / && mount -t tmpfs tmpfs $0")
 	t.Cleanup(func() { d.must("umount -lq $1; umount -l $0") })
-	if out, err := d.run(script); err != nil {
-		t.Skipf("this test cannot mount its file system: %s", out)
-	}
+	d.mountOrSkip(script)
 	return d
+}
+
+func (d Disk) mountOrSkip(script string) string {
+	out, err := d.run(script)
+	if err != nil {
+		d.t.Skipf("this test cannot mount its file system: %s", out)
+	}
+	return string(out)
 }
 
 func (d Disk) run(script string) ([]byte, error) {

@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -45,9 +44,7 @@ func (g *guest) awaitState(t *testing.T, want ...runState) {
 }
 
 func TestAGuestThatArrivesPausedForRoomWaitsForItsHandover(t *testing.T) {
-	image, dir := needGuest(t), t.TempDir()
-	must(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=128m"))
-	t.Cleanup(func() { must(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	image, dir := needGuest(t), smallVolume(t)
 	h, spec := hostIn(t, dir), specOf(0xa1, image, "head -c 3000000 /dev/urandom >/disk/data; sync; echo all is written")
 	must(t, h.Start(t.Context(), spec))
 	g, filler := h.find(spec.ID), filepath.Join(dir, "filler")

@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"unicode/utf16"
 
@@ -153,9 +152,7 @@ func TestADiskGrowsWhileItRunsOrAtItsNextStart(t *testing.T) {
 }
 
 func TestAFullStorePausesAGuestUntilThereIsRoom(t *testing.T) {
-	image, dir := needGuest(t), t.TempDir()
-	must(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=128m"))
-	t.Cleanup(func() { must(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	image, dir := needGuest(t), smallVolume(t)
 	h := hostIn(t, dir)
 	spec := specOf(0x66, image, "head -c 3000000 /dev/urandom >/data; cp /data /disk/data; sync; echo 3 >/proc/sys/vm/drop_caches; cmp /data /disk/data && echo all is written")
 	must(t, h.Start(t.Context(), spec))
