@@ -33,7 +33,7 @@ type fixture struct {
 
 // newFixture starts a cluster with live hosts of 64 CPUs, an open pool and one tenant.
 func newFixture(t testing.TB, hosts int, pool string) *fixture {
-	f := &fixture{State: New(), t: t, now: 1_700_000_000_000}
+	f := &fixture{State: New(), t: t, now: 1_700_000_000_000, steady: SteadyReading{Clock: 1}}
 	if *recordLogs {
 		t.Cleanup(func() { equal(t, "recording the log", testsLogs.add(t.Name(), f.log), nil) })
 	}

@@ -135,9 +135,9 @@ func TestAReleasedAddressRestsBeforeAnotherTenantGetsIt(t *testing.T) {
 	}
 	f.clear(f.tenant)
 	f.State = reload(t, f.State)
-	f.now += Time((DefaultFloatingRest - time.Minute).Milliseconds())
+	f.wait(DefaultFloatingRest - time.Minute)
 	f.refused(f.takeAs(other), CodePoolDry, "resting", "1m0s")
-	f.now += Time(time.Minute.Milliseconds())
+	f.wait(time.Minute)
 	f.must(f.takeAs(other))
 	f.must(Command{DeleteTenant: &DeleteTenant{Tenant: other}})
 	f.clear(other)

@@ -10,10 +10,9 @@ import (
 
 const undoneUse purpose = "what a restore has undone"
 
-// newRest has a leader that stamps its commands, and lonePool's address at the start of its rest.
+// newRest has lonePool's address at the start of its rest.
 func newRest(t *testing.T, after purpose) *fixture {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	f.steady.Clock = 1
 	f.must(Command{RemovePool: &RemovePool{Prefix: prefix("10.0.0.0/24")}})
 	if after == undoneUse {
 		f.restoreClosed()

@@ -218,7 +218,7 @@ func TestRandomHistories(t *testing.T) {
 			var heldBytes []byte
 			for step := range 1200 {
 				c := r.next()
-				c.Actor, c.At = r.operator, r.now+1
+				c.Actor, c.At, c.Steady = r.operator, r.now+1, SteadyReading{Clock: r.steady.Clock, MS: r.steady.MS + 1}
 				_, dryErr := r.Freeze().DryRun(&c)
 				if r.guard.Spent() {
 					r.guard = cowtest.Guard{}

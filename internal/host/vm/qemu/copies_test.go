@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -34,8 +35,13 @@ func awaitPulse(t *testing.T, layer string, since [4096]byte) {
 }
 
 func TestNoCopyOfARunningGuestsDiskPassesForIt(t *testing.T) {
+	t.Run("idle", func(t *testing.T) { noCopyPasses(t, "") })
+	t.Run("writing", func(t *testing.T) { noCopyPasses(t, rewritesOneBlock) })
+}
+
+func noCopyPasses(t *testing.T, userData string) {
 	image, h := needGuest(t), newHost(t)
-	spec, copied := specOf(0x68, image, rewritesOneBlock), filepath.Join(h.cfg.Dir, "copy")
+	spec, copied := specOf(0x68, image, userData), filepath.Join(h.cfg.Dir, "copy")
 	must(t, h.Start(t.Context(), spec))
 	layer := h.disk(spec).Path(store.LayerFile)
 
@@ -56,6 +62,9 @@ func TestNoCopyOfARunningGuestsDiskPassesForIt(t *testing.T) {
 
 	t.Log("one is written over it")
 	copyFiles(t, layer, copied)
+	if userData == "" { // This is all that shows of one write in place, after which the guest is idle again.
+		must(t, os.Chtimes(layer, time.Time{}, time.Unix(1, 0)))
+	}
 	awaitPulse(t, layer, headerOf(t, copied))
 	must(t, exec.CommandContext(t.Context(), "cp", copied, layer).Run()) // With -a it would unlink a file that has two names.
 	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: reasonOverwritten})
