@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -152,16 +153,17 @@ func runAway() error {
 	}
 	writers, until := make([]writer, floodWriters), time.Now().Add(long)
 	var all sync.WaitGroup
+	var renames atomic.Int64
 	for i := range writers {
-		all.Go(func() { writers[i].flood(api.Tenant(client.Self), i, until) })
+		all.Go(func() { writers[i].flood(api.Tenant(client.Self), i, until, &renames) })
 	}
-	tallies := floodInBulk(bulk.Tenant(client.Self), until)
+	tallies := floodInBulk(bulk.Tenant(client.Self), until, &renames)
 	all.Wait()
 	return json.NewEncoder(os.Stdout).Encode(floodReport{writers, tallies})
 }
 
 // flood also swaps the group's rule if the writer's number is even. That is a revocation, and work for the hosts.
-func (w *writer) flood(api *client.TenantClient, number int, until time.Time) {
+func (w *writer) flood(api *client.TenantClient, number int, until time.Time, renames *atomic.Int64) {
 	w.Name = firstName(number)
 	for n := 1; time.Now().Before(until) && w.Failure == "" && !w.InDoubt; n++ {
 		patch := client.GroupPatch{Name: new(fmt.Sprint(firstName(number), "-", n))}
@@ -173,6 +175,7 @@ func (w *writer) flood(api *client.TenantClient, number int, until time.Time) {
 		switch e, known := errors.AsType[*client.Error](err); {
 		case err == nil:
 			w.Name, w.Accepted = *patch.Name, w.Accepted+1
+			renames.Add(1)
 		case known && e.InDoubt:
 			w.InDoubt = true
 		case known && (e.Code == client.CodeOverloaded || e.Code == client.CodeWindowFull):

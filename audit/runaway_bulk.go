@@ -6,6 +6,7 @@ import (
 	"log"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -44,6 +45,8 @@ func fullSets(n int, term client.Term) (edits []client.Edit) {
 
 func errorOf[T any](_ T, err error) error { return err }
 
+const groupLists = "lists of groups"
+
 // bulkRequests each make their nth request.
 var bulkRequests = map[string]func(ctx context.Context, api *client.TenantClient, n int) error{
 	"rule sets": func(ctx context.Context, api *client.TenantClient, n int) error {
@@ -64,7 +67,7 @@ var bulkRequests = map[string]func(ctx context.Context, api *client.TenantClient
 		}
 		return errorOf(api.SetBlocks(ctx, list, client.NoWait()))
 	},
-	"lists of groups": func(ctx context.Context, api *client.TenantClient, _ int) error {
+	groupLists: func(ctx context.Context, api *client.TenantClient, _ int) error {
 		return errorOf(client.All(api.Groups(ctx)))
 	},
 	"exports": func(ctx context.Context, api *client.TenantClient, _ int) error { return errorOf(api.Export(ctx)) },
@@ -82,8 +85,17 @@ type bulkTally struct {
 	Failure         string // a verdict that no overload or election explains
 }
 
+// overtakenBy is how many renames must come in the course of a list before it may be told to start again.
+const overtakenBy = 10_000
+
+// overtaken reports whether the manual explains a list's error. Each writer may have made one rename more than has been answered.
+func overtaken(kind string, code client.Code, renames int64) bool {
+	return kind == groupLists && code == client.CodeConflict && renames+floodWriters >= overtakenBy
+}
+
 // floodInBulk goes on past until with any kind that has yet to be served, so that a run has tried them all.
-func floodInBulk(api *client.TenantClient, until time.Time) map[string]*bulkTally {
+// renames counts those that the writers have had accepted.
+func floodInBulk(api *client.TenantClient, until time.Time, renames *atomic.Int64) map[string]*bulkTally {
 	ctx, cancel := context.WithDeadline(context.Background(), until.Add(ages))
 	defer cancel()
 	var mu sync.Mutex
@@ -92,13 +104,15 @@ func floodInBulk(api *client.TenantClient, until time.Time) map[string]*bulkTall
 	for kind, send := range bulkRequests {
 		t := &bulkTally{}
 		tallies[kind] = t
-		goesOn := func(err error) bool {
+		goesOn := func(n int) bool {
+			before := renames.Load()
+			err := send(ctx, api, n)
 			mu.Lock()
 			defer mu.Unlock()
 			switch code := client.CodeOf(err); {
 			case err == nil:
 				t.Served++
-			case ctx.Err() == nil && (transient(code) || code == client.CodeWindowFull):
+			case ctx.Err() == nil && (transient(code) || code == client.CodeWindowFull), overtaken(kind, code, renames.Load()-before):
 				t.Refused++
 			default:
 				t.Failure = err.Error()
@@ -107,7 +121,7 @@ func floodInBulk(api *client.TenantClient, until time.Time) map[string]*bulkTall
 		}
 		for first := range bulkCallers {
 			all.Go(func() {
-				for n := first; goesOn(send(ctx, api, n)); {
+				for n := first; goesOn(n); {
 					n += bulkCallers
 				}
 			})
