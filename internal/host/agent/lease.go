@@ -150,9 +150,10 @@ func (c *Core) ask(now time.Time) {
 
 // runsOut follows a request. It reports whether the lease is about to end while the host catches up with a grant, and has it ask often then.
 // No witness vouches while replicas answer. If they fell silent now, the witnesses' usual patience would outlast the lease.
+// It stays true for a moment after the end, so that a host which the witnesses were too late for does not then wait out that patience.
 func (c *Core) runsOut(now time.Time) bool {
 	left := c.leasedUntil.Sub(now)
-	if len(c.grants) == 0 || left <= 0 {
+	if len(c.grants) == 0 || left <= -lastChance {
 		return false
 	}
 	if next := now.Add(max(timing.Retry, left-lastChance)); next.Before(c.holder.Due) {

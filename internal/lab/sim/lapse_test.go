@@ -84,6 +84,17 @@ func TestAnOutageCostsNoLeaseThatHasRunDown(t *testing.T) {
 	}
 }
 
+func TestAHostThatTheWitnessesWereTooLateForIsSoonLitAgain(t *testing.T) {
+	t.Parallel()
+	if inAnySeed(t, func(w *world) { twoTenants(w); w.maxUpdate = 200 }, func(w *world) bool {
+		l := w.outageWithLeaseLeft(timing.Retry)
+		l.pass(timing.MaxRetry)
+		return !l.host.leased() || l.darkens(timing.Lease)
+	}) {
+		t.Errorf("the host was dark %v into the outage, or later", timing.MaxRetry)
+	}
+}
+
 func (w *world) outageWithLeaseLeft(left time.Duration) *heavy {
 	l := w.newHeavy(1)
 	hasLeft := func(d time.Duration) func() bool { return func() bool { return l.host.filter.LeaseLeft() <= d } }

@@ -15,6 +15,22 @@ A witness then asks a replica itself, and vouches if that too goes unanswered. S
 
 **Cost.** The hosts' protocol has one more flag.
 
-**Left.** The witnesses need about 300 ms. A host that has been behind for all but that much of its lease can still be dark for up to 300 ms.
-
 **Test.** `TestAnOutageCostsNoLeaseThatHasRunDown`.
+
+## A host that the witnesses were too late for
+
+This page once said that such a host was dark for up to 300 ms. A sweep of the simulation's story showed 800 ms: the host stopped marking its requests as urgent at the instant that its lease ended, and so waited out the witnesses' usual patience after all.
+It now goes on for 600 ms past the end. `TestAHostThatTheWitnessesWereTooLateForIsSoonLitAgain` fails without that.
+
+| lease left as the controllers go, ms | 50 | 100 | 150 | 200 | 250 | 300 and more |
+| --- | --- | --- | --- | --- | --- | --- |
+| Longest time dark in four seeds, sampled every 5 ms: before | 800 | 800 | 800 | 800 | 790 | 0 |
+| After | 200 | 200 | 100 | 0 | 0 | 0 |
+
+## Why the rest stays open
+
+We tried having witnesses vouch for every urgent request at once, with no look at the replicas. No lease then ran down, so none lapsed.
+But with the controllers up, a host whose pulls never ended kept its lease for 8.65 s after a change in one of four seeds, against at most 4.9 s without that. A barrier waits for that lease, so this breaks Bounded wait.
+
+The two promises meet here. While the controllers are up, a host that lacks a change must lose its lease on time. If they go just before then, the witnesses need a round trip that goes unanswered to tell the two cases apart.
+`TestKnownAnOutageInALeasesLastMomentDarkensALaggingHost` shows what is left.
