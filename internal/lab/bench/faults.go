@@ -275,7 +275,11 @@ func (f *injected) describeTargets() string {
 	for _, i := range f.controllers {
 		names = append(names, controllerName(i))
 	}
-	return strings.Join(names, ", ")
+	targets := strings.Join(names, ", ")
+	if len(f.hosts) > 0 && f.witnesses > 0 {
+		targets += fmt.Sprintf(" (%d of the %d witnesses are faulty)", f.witnesses, f.seats)
+	}
+	return targets
 }
 
 // aimProbes points the prober at the hosts under a fault, and notes whose VMs
