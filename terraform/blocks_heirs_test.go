@@ -27,11 +27,10 @@ func TestRenamedBlocksStayIfTheirNewListIsRefused(t *testing.T) {
 	w.apply(blocksOf("192.0.2.1"))
 	w.block(client.RoleTenant, "192.0.2.9")
 	w.fails("apply", heirOf("192.0.2.1", "192.0.2.2"), "quota")
-	if !w.isBlocked("192.0.2.1/32") {
-		t.Error("the block is lifted")
-	}
+	w.blocks("192.0.2.1/32", "192.0.2.9/32")
 	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(3)}))
 	w.apply(heirOf("192.0.2.1", "192.0.2.2"))
+	w.blocks("192.0.2.1/32", "192.0.2.2/32", "192.0.2.9/32")
 	w.tofu("destroy")
 	w.blocks("192.0.2.9/32")
 }
