@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 )
@@ -35,13 +36,13 @@ func awaitPulse(t *testing.T, layer string, since [4096]byte) {
 }
 
 func TestNoCopyOfARunningGuestsDiskPassesForIt(t *testing.T) {
-	t.Run("idle", func(t *testing.T) { noCopyPasses(t, "") })
-	t.Run("writing", func(t *testing.T) { noCopyPasses(t, rewritesOneBlock) })
+	t.Run("idle", func(t *testing.T) { noCopyPasses(t, 0x6e1, "") })
+	t.Run("writing", func(t *testing.T) { noCopyPasses(t, 0x68, rewritesOneBlock) })
 }
 
-func noCopyPasses(t *testing.T, userData string) {
+func noCopyPasses(t *testing.T, guest id.VM, userData string) {
 	image, h := needGuest(t), newHost(t)
-	spec, copied := specOf(0x68, image, userData), filepath.Join(h.cfg.Dir, "copy")
+	spec, copied := specOf(guest, image, userData), filepath.Join(h.cfg.Dir, "copy")
 	must(t, h.Start(t.Context(), spec))
 	layer := h.disk(spec).Path(store.LayerFile)
 
