@@ -97,6 +97,25 @@ func (s *Store) readHighest(of id.Store) (h highest) {
 	return h
 }
 
+// lead is more than a store's generation can be ahead of all that is known of it.
+const lead = 1 << 32
+
+// overtake puts a store that the operator accepts ahead of the one that it replaces, which is then the old copy if it ever returns.
+// It does so for one with another id too, so that a host's generations never fall.
+func (s *Store) overtake(replaced vm.StoreSpec) error {
+	root, err := pin(s.dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	known := max(replaced.Generation, s.readHighest(replaced.ID).Generation)
+	store, generation, err := readIdentity(root.path())
+	if store == 0 || store == replaced.ID && generation >= known || generation >= known+lead {
+		return err
+	}
+	return writeIn(root.path(), identityFile, identity{format, store.String(), known + lead})
+}
+
 // forgetCopies takes the operator's word that what is in the store's place is the store.
 func (s *Store) forgetCopies() error {
 	s.disowned = nil

@@ -158,6 +158,47 @@ func TestACopyIsOldAfterAGuestsEndThatTheLogMissed(t *testing.T) {
 	}
 }
 
+func TestAStoreThatAnAcceptedCopyHasReplacedIsOld(t *testing.T) {
+	for name, between := range map[string]string{"at once": "", "after a new store": "mv qemu copy; mkdir qemu"} {
+		t.Run(name, func(t *testing.T) {
+			r := newRunning(t, "-a")
+			must(t, r.run.End())
+			for range 5 { // The log hears of none.
+				must(t, r.run.RaiseStore())
+			}
+			accept := func() {
+				r.want.Store.Adopt = vm.AdoptAnything
+				found := r.Survey(r.want)
+				if again := r.Survey(r.want); again.Generation != found.Generation {
+					t.Errorf("the generation went from %d to %d", found.Generation, again.Generation)
+				}
+				r.want.Store = vm.StoreSpec{ID: found.ID, Generation: found.Generation}
+			}
+			swap := func(away, back string, admitted bool) {
+				t.Helper()
+				r.shell("mv qemu " + away + "; mv " + back + " qemu")
+				if got := r.want.Store.Admits(r.Survey(r.want)); got != admitted {
+					t.Fatalf("that %s is admitted is %v", back, got)
+				}
+			}
+			swap("first", "copy", false)
+			if between != "" {
+				r.shell(between)
+				_, err := Create(r.dir)
+				must(t, err)
+				accept()
+				swap("new", "copy", false)
+			}
+			accept()
+			swap("accepted", "first", false)
+			swap("first", "accepted", true)
+			swap("accepted", "first", false)
+			accept()
+			swap("first", "accepted", false)
+		})
+	}
+}
+
 func TestARunThatOutlastsItsBootCondemnsNoLaterOne(t *testing.T) {
 	r := newRunning(t, "-a")
 	dir := find(t, r.Store, 7).Dir

@@ -140,6 +140,7 @@ func (s *Store) Survey(want *vm.Assignment) *vm.Inventory {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if want.Store.Adopt == vm.AdoptAnything {
+		_ = s.overtake(want.Store) // A store that takes no writes must not keep its VMs from leaving.
 		if err := s.forgetCopies(); err != nil {
 			return &vm.Inventory{Unreadable: err.Error()}
 		}
