@@ -19,6 +19,17 @@ func TestKnownACopyThatIsTakenAndWrittenBackBetweenTwoPulsesBoots(t *testing.T) 
 	known.Issue(t, r.poll())
 }
 
+// A release before 0.4.0 gave its layers no mark.
+func TestKnownACopyOverTheLayerOfAGuestFromBefore040GoesUnseen(t *testing.T) {
+	r := newRunning(t, "-a")
+	must(t, putMark(r.run.layer.path(), mark{}))
+	r.restartAgent()
+	r.shell("cp qemu/$D/disk.qcow2 file; echo a later write >>qemu/$D/disk.qcow2")
+	r.poll()
+	r.shell("cp file qemu/$D/disk.qcow2")
+	known.Issue(t, r.poll())
+}
+
 // No signal would end an agent in that write, if the store hung.
 func TestKnownAnAgentItselfWritesToAStoreThatMayHang(t *testing.T) {
 	r := newRunning(t, "-a")
