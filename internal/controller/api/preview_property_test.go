@@ -24,6 +24,18 @@ import (
 type editDrawer struct {
 	*rand.Rand
 	start time.Time
+	// theme has the only kinds of edit that are drawn, or is empty for all.
+	theme string
+}
+
+// Among all kinds of edit, those of a theme seldom meet in one change, or build up the state in which they differ.
+var themes = []string{
+	"", "", "", "",
+	"CreateGroup UpdateGroup AddRule RemoveRule CreateVM AddMember RemoveMember UpdateVM",
+	"CreateGroup UpdateGroup PutRuleSet CreateVM UpdateVM",
+	"CreateGroup DeleteGroup Quarantine LiftQuarantine",
+	"CreateGroup UpdateGroup DeleteGroup PutRuleSet",
+	"CreateVM TakeAddress AttachAddress DetachAddress",
 }
 
 func (d editDrawer) of(options ...string) string { return options[d.IntN(len(options))] }
@@ -62,6 +74,9 @@ func (d editDrawer) everyKind() []client.Edit {
 	blocks := client.BlockList{Blocks: few(d, d.block), Set: d.set(), By: client.Role(d.of("tenant", "operator"))}
 	target := []client.QuarantineTarget{{VM: d.vm()}, {VM: d.vm()}, {WholeTenant: true}}[d.IntN(3)]
 	patch := []client.GroupPatch{{Rules: new(few(d, d.rule))}, {Name: new(string(d.group()))}}[d.IntN(2)]
+	if d.theme != "" && d.heads() {
+		patch = client.GroupPatch{Name: new(string(d.group())), Rules: new(few(d, d.rule))}
+	}
 	member := &client.Member{Group: d.group(), VM: d.vm()}
 	return []client.Edit{
 		{CreateGroup: &client.GroupSpec{Name: string(d.group()), Rules: few(d, d.rule)}},
@@ -85,6 +100,9 @@ func (d editDrawer) everyKind() []client.Edit {
 
 func (d editDrawer) edit() client.Edit {
 	all := d.everyKind()
+	if d.theme != "" {
+		all = slices.DeleteFunc(all, func(e client.Edit) bool { return !slices.Contains(strings.Fields(d.theme), kindsOf([]client.Edit{e})[0]) })
+	}
 	return all[d.IntN(len(all))]
 }
 
@@ -196,11 +214,17 @@ func (p picture) permits(start time.Time) map[permit]bool {
 	return all
 }
 
-// under gives the groups the names that they have in a later picture, as a preview does.
-func (p picture) under(later picture) {
+// under gives the groups the names that they have in a later picture, as a preview does with peers.
+// The lines of what closes name their own groups as p does, so those are renamed too.
+func (p picture) under(later picture, closes []client.Effect) {
 	names := map[client.GroupID]string{}
 	for _, g := range slices.Concat(p.groups, later.groups) {
 		names[g.ID] = g.Name
+	}
+	for i, e := range closes {
+		if at := slices.IndexFunc(p.groups, func(g client.Group) bool { return g.Name == e.Group }); at >= 0 {
+			closes[i].Group = names[p.groups[at].ID]
+		}
 	}
 	for i, g := range p.groups {
 		p.groups[i].Name = names[g.ID]
@@ -260,6 +284,12 @@ func (p picture) bearsOut(other picture, g client.Group, r client.Rule, e client
 	if !differs || g.Name != e.Group || r.CIDR != line.CIDR || r.PeerName != string(line.PeerGroup) || !r.Expires.Equal(line.Expires) {
 		return false
 	}
+	for _, same := range other.groups { // A rule that only lasts longer here opens nothing before its end there.
+		at := slices.IndexFunc(same.Rules, func(there client.Rule) bool { return there.ID == r.ID })
+		if same.ID == g.ID && at >= 0 && e.VM == "" && len(rivals) > 0 && !e.From.Equal(same.Rules[at].Expires) {
+			return false
+		}
+	}
 	for i := range 6 {
 		o := opening{permit{direction: line.Direction, port: port, at: start.Add(time.Duration(i%3) * time.Hour)}, r.PeerGroup}
 		if r.PeerGroup == "" {
@@ -307,6 +337,12 @@ func (p picture) unshown(other picture, shown halfShown, start time.Time) string
 			return p.allows(e.Group, rule(e.Rule), f) && !f.at.Before(e.From) && (e.VM == "" || e.VM == p.vm(f.vm).Name) && (e.Peer == "" || e.Peer == p.vm(f.peer).Name)
 		}) {
 			return fmt.Sprintf("%+v", f)
+		}
+	}
+	for _, g := range p.groups { // It may have no member yet.
+		onlyHere := !p.cutOff && !slices.ContainsFunc(other.groups, func(there client.Group) bool { return there.ID == g.ID })
+		if onlyHere && len(g.Rules) > 0 && !slices.ContainsFunc(shown.access, func(e client.Effect) bool { return e.Group == g.Name }) {
+			return "the group " + g.Name
 		}
 	}
 	for key, b := range p.blocks {
@@ -390,7 +426,7 @@ func previewAndMake(t *testing.T, d editDrawer, acme *client.TenantClient, kinds
 }
 
 func TestAChangeDoesOnlyWhatItsPreviewShowed(t *testing.T) {
-	const seeds, steps = 4, 500
+	const steps = 500
 	var kindsMade sync.Map
 	t.Cleanup(func() {
 		for field := range reflect.TypeFor[client.Edit]().Fields() {
@@ -399,10 +435,10 @@ func TestAChangeDoesOnlyWhatItsPreviewShowed(t *testing.T) {
 			}
 		}
 	})
-	for seed := range uint64(seeds) {
+	for seed, theme := range themes {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			c, d := apitest.Start(t), editDrawer{rand.New(rand.NewPCG(seed, 0)), time.Now().UTC().Truncate(time.Second)}
+			c, d := apitest.Start(t), editDrawer{rand.New(rand.NewPCG(uint64(seed), 0)), time.Now().UTC().Truncate(time.Second), theme}
 			acme := c.Operator.Tenant(c.NewTenant("acme").ID)
 			must(c.Operator.AddPool(t.Context(), client.PoolSpec{CIDR: "203.0.113.0/30", Floating: true}))
 			c.RunGuests("host-1")
@@ -417,7 +453,7 @@ func TestAChangeDoesOnlyWhatItsPreviewShowed(t *testing.T) {
 					continue
 				}
 				after := takePicture(t, acme)
-				before.under(after)
+				before.under(after, shown.Closes)
 				wrong := after.unshown(before, halfShown{shown.Opens, shown.Blocks, shown.Quarantines, shown.Attaches}, d.start) +
 					before.unshown(after, halfShown{shown.Closes, shown.Unblocks, shown.Lifts, shown.Detaches}, d.start) +
 					strings.Join(slices.DeleteFunc(before.restated(after), func(line string) bool { return slices.Contains(shown.Replaces, line) }), ", ")
