@@ -19,6 +19,9 @@ func TestDaysTileInEveryZone(t *testing.T) {
 			if !start.Equal(last) || start.Format(time.DateOnly) != date || end.Add(-time.Second).Format(time.DateOnly) != date {
 				t.Errorf("in %s, %s runs from %v until %v, and the day before until %v", name, date, start, end, last)
 			}
+			if from, until, _ := (&reportedTime{text: date}).day(last); !from.Equal(start) || !until.Equal(end) {
+				t.Errorf("in %s, a report of %s is searched from %v until %v", name, date, from, until)
+			}
 			last = end
 		}
 	}

@@ -25,10 +25,12 @@ func (t *reportedTime) Set(text string) error {
 	return t.moment.Set(text)
 }
 
-// day gives the start of a date that came with no time.
-func (t *reportedTime) day() (start time.Time, ok bool) {
-	stamp, _ := parseTimestamp(t.text, time.Now()) // A version or an age is no date.
-	return stamp.Time, stamp.dateOnly
+// day gives the bounds of a date that came with no time.
+func (t *reportedTime) day(now time.Time) (start, end time.Time, ok bool) {
+	if stamp, _ := parseTimestamp(t.text, now); !stamp.dateOnly { // A version or an age is no date.
+		return start, end, false
+	}
+	return calendarPeriod(t.text, now)
 }
 
 // loggedEndpoint matches an address and port as tcpdump, BIND, sshd and mail servers write them.
@@ -52,7 +54,7 @@ func ownerCommand() *cobra.Command {
 		if strings.Contains(source, ":") || q != (client.PortQuery{}) {
 			return portOwners(s, source, at, q)
 		}
-		if _, ok := at.day(); ok {
+		if _, _, ok := at.day(time.Now()); ok {
 			s.PrintErrln("That asks about the start of the day. Add --within 12h to see all of it.")
 		}
 		o, err := s.Client.AddressOwnerAt(s.Context(), client.Moment(at.moment), source)
@@ -90,8 +92,8 @@ func portOwners(s *Session, text string, at reportedTime, q client.PortQuery) er
 	if err != nil {
 		return fmt.Errorf("%q is not an IPv4 address, or one with a port such as 192.0.2.1:20000", text)
 	}
-	if start, ok := at.day(); ok {
-		half := start.AddDate(0, 0, 1).Sub(start) / 2
+	if start, end, ok := at.day(time.Now()); ok {
+		half := end.Sub(start) / 2
 		q.At, q.Within = start.Add(half), max(half, q.Within)
 	} else if at.moment != "" && q.At.UnmarshalText([]byte(at.moment)) != nil {
 		return errors.New("a search of a period takes no version: give --at " + timeForms)
