@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	issues "github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 func TestALoadResumesOnlyWithoutAGap(t *testing.T) {
@@ -115,4 +117,12 @@ func TestAShedTenantsChangesLeaveASlowLinkToOthers(t *testing.T) {
 	if c.yieldsLink(now, together) {
 		t.Error("a pull waits for the changes that it would bring itself")
 	}
+}
+
+func TestKnownANewTenantsSnapshotSharesALinkOfOneMegabitWithOthersChanges(t *testing.T) {
+	const parts, partTime = 16, 8 * wire.PartSize * time.Microsecond
+	c, now, snapshot := unanswered(), time.Unix(100, 0), new(Pull)
+	c.pulls.gauge.time(&turn{got: parts, firstAt: now.Add(-(parts - 1) * partTime), lastAt: now})
+	snapshot.Tenants, c.storedBehind = policy.Lags{{Tenant: 2}}, policy.Lags{{Tenant: 1, Head: 5}}
+	issues.Issue(t, !c.yieldsLink(now, snapshot))
 }

@@ -8,4 +8,6 @@ Found by a model tester as `neighbours-new-vm-sheds-tenant`. On 0.4.0 the host w
 
 **Fix.** Every pull of snapshots yields. A new tenant's first VM on such a host starts that much later. The same script then shed nobody in one run of 150 s.
 
-**Test.** `TestANewTenantsSnapshotLeavesASlowLinkToOthersChanges`.
+**Still open** (`snapshots-shed-bystander`). A link counts as slow only under about 570 kbit/s. A model tester gave a host 1 Mbit/s, lists of 4,000 blocks and four new tenants, and the bystander was shed for 1 to 4 s in four runs of four. No fix has been tried. Snapshots could yield on any link while a tenant is behind, but on a busy fleet some tenant often is, so that needs a bound and a run of the bench.
+
+**Tests.** `TestANewTenantsSnapshotLeavesASlowLinkToOthersChanges`, and `TestKnownANewTenantsSnapshotSharesALinkOfOneMegabitWithOthersChanges`.
