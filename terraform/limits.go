@@ -101,11 +101,27 @@ func (l *vmLimits) update(ctx context.Context, c *call, was *vmLimits) error {
 		edits = append(edits, client.Edit{LimitVM: &client.LimitVM{VM: held.ID, LimitsPatch: patch}})
 	}
 	if edits != nil {
-		if err := c.change(ctx, edits...); err != nil {
+		change, err := c.submit(ctx, edits...)
+		if _, mayBeMade := errors.AsType[unansweredError](err); err == nil || mayBeMade {
+			was.watch(l)
+		}
+		if err == nil {
+			_, err = c.cluster.Wait(ctx, change)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return c.limitsGiven.note(held.ID, l)
+}
+
+// watch has the next read look at the limits that an update adds, in case that fails. No configuration has a zero, so a plan with no refresh shows them too.
+func (l *vmLimits) watch(next *vmLimits) {
+	for i, limit := range l.limits() {
+		if limit.IsNull() && !next.limits()[i].IsNull() {
+			*limit = types.Int64Value(0)
+		}
+	}
 }
 
 func (l *vmLimits) patch(was *vmLimits) client.LimitsPatch {

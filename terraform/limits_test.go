@@ -64,6 +64,19 @@ func TestLimitsThatArriveAfterTheirDestroyDoNothing(t *testing.T) {
 	}
 }
 
+func TestALimitThatAnInterruptedUpdateAddedIsFound(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))
+	defaults := w.vm("db").Limits
+	config := w.asOperator() + "resource \"palisade_vm_limits\" \"l\" {\n vm = \"db\"\n disk_iops = 70\n %s\n}"
+	w.apply(fmt.Sprintf(config, ""))
+	w.interrupter()(fmt.Sprintf(config, "bandwidth_mbit = 1"), 1, false)
+	w.apply(fmt.Sprintf(config, ""), "1 changed")
+	if got := w.vm("db").Limits; got.BandwidthMbit != defaults.BandwidthMbit {
+		t.Errorf("the limits are %+v", got)
+	}
+}
+
 func TestLimitsFollowANameThatWasPassedOnByHand(t *testing.T) {
 	w := newWorkspace(t)
 	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))

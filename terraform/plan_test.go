@@ -219,3 +219,12 @@ func TestASavedPlanFollowsNoNameThatIsNewToAResource(t *testing.T) {
 		})
 	}
 }
+
+func TestSpacesAroundALabelAreNoDrift(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(vmWith("a", `labels = { " env" = "x " }`))
+	w.apply(vmWith("a", `labels = { "env" = "y" }`))
+	if got := w.vm("a").Labels; len(got) != 1 || got["env"] != "y" {
+		t.Errorf("the labels are %q", got)
+	}
+}

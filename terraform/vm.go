@@ -253,7 +253,7 @@ func (v *vm) read(ctx context.Context, c *call) error {
 			v.SpreadOver = types.StringValue(string(held.SpreadOver))
 		}
 	}
-	if !maps.EqualFunc(textsByKey(v.Labels), held.Labels, func(written, held string) bool { return strings.TrimSpace(written) == held }) {
+	if !maps.Equal(v.labels(), held.Labels) {
 		v.Labels = types.MapNull(types.StringType)
 		if len(held.Labels) > 0 {
 			v.Labels = mapOf(held.Labels)
@@ -372,6 +372,15 @@ func (v *vm) update(ctx context.Context, c *call, was *vm) error {
 	return err
 }
 
+// labels are as the cluster stores them.
+func (v *vm) labels() map[string]string {
+	trimmed := map[string]string{}
+	for key, value := range textsByKey(v.Labels) {
+		trimmed[strings.TrimSpace(key)] = strings.TrimSpace(value)
+	}
+	return trimmed
+}
+
 func (v *vm) patch(was *vm) client.VMPatch {
 	patch := client.VMPatch{SetLabels: map[string]string{}}
 	if !v.Name.Equal(was.Name) && !v.Name.IsUnknown() {
@@ -392,7 +401,7 @@ func (v *vm) patch(was *vm) client.VMPatch {
 	if v.spread() != was.spread() {
 		patch.Spread = new(v.spread())
 	}
-	labels, formerLabels := textsByKey(v.Labels), textsByKey(was.Labels)
+	labels, formerLabels := v.labels(), was.labels()
 	for key, value := range labels {
 		if old, had := formerLabels[key]; !had || old != value {
 			patch.SetLabels[key] = value

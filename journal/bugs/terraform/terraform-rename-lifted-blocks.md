@@ -18,4 +18,11 @@ Found by reading the provider while its checks of quotas were mended.
 
 **Still open.** The notes do not reach a step across aliases, on another machine, or in a saved plan's update or destroy of a deposed object. A list that is known late has none.
 
+**An attempt for a late list, undone.** A plan counted its creates, and noted whether any list was unknown. If so, a destroy that came before the last create parked its blocks in a set named after the plan, and that create emptied it. With OpenTofu on a real cluster, the known test's block then stayed, and an apply that succeeded left nothing. Two other runs were worse than the bug:
+
+- After an apply that failed, a second apply and a destroy both succeeded, and the parked block stayed. No later run knows that set's name, and the giver has left the state.
+- With a full quota and two new resources, the parked blocks kept the first create out. Both applies failed, and none of the new blocks was made. Without parking the destroy frees that room.
+
+The giver could instead fail until its possible heirs are made. That refuses applies that 0.4.0 passes, as the first attempt did.
+
 **Test.** `TestRenamedBlocksStayIfTheirNewListIsRefused` and `TestABlockThatPassesToAnotherResourceIsNeverLifted`. `TestADestroyHandsNoBlocksOver`, `TestNoBlocksAreHandedToAResourceThatHasThemAlready` and `TestBlocksCanBeRemovedBesideAListThatNoPlanKnows` bound the fix.
