@@ -101,7 +101,9 @@ func (d editDrawer) everyKind() []client.Edit {
 func (d editDrawer) edit() client.Edit {
 	all := d.everyKind()
 	if d.theme != "" {
-		all = slices.DeleteFunc(all, func(e client.Edit) bool { return !slices.Contains(strings.Fields(d.theme), kindsOf([]client.Edit{e})[0]) })
+		all = slices.DeleteFunc(all, func(e client.Edit) bool {
+			return !slices.Contains(strings.Fields(d.theme), kindsOf([]client.Edit{e})[0])
+		})
 	}
 	return all[d.IntN(len(all))]
 }
