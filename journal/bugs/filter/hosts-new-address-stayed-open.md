@@ -20,7 +20,7 @@ One long report would need fragments, on which the lease would then depend. Sepa
 **Reboots.** The lingering addresses were in the filter's memo, which a reboot erases, and a controller forgot its own at any restart. A host now saves them on disk, and a controller starts from its record.
 
 **Left: the time until a closure.** No sender can close it. Take two runs, in which an address belongs to a stranger, or has just passed to a host. Until a message from that host arrives, the VM's host sees the same in both, and must pass the packet in the first. It must do so without a quorum too, since allowed traffic is promised through any outage.
-Witnesses could carry reports in an outage. That would shorten the time, and has not been built. Nor has a filter at the receiver, which would have to tell masqueraded packets from their host's own, on controllers too.
+`TestKnownAnAddressThatIsGainedInAnOutageStaysOpenUntilItEnds` shows it. Witnesses could carry reports in an outage. That would shorten the time, and has not been built. Nor has a filter at the receiver, which would have to tell masqueraded packets from their host's own, on controllers too.
 
 **More than 4,096.** At first the addresses past that bound stayed open. Hosts are now sent runs of addresses, at most 4,096, and the state keeps every address. A block of addresses in a row takes one run, so it is closed exactly, whatever its size. If there are more runs, the smallest gaps between them are closed too, and `status` says how many addresses that costs.
 Every filter holds the list, and a table of bounded size cannot hold every set of addresses. So past some bound it must pass a host's address or drop a stranger's, and this chooses the drop (`scattered-addresses-close-others`). A run takes 7 to 11 bytes, where an address took 5.
