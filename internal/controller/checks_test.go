@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -21,6 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
@@ -104,17 +106,23 @@ func TestAControllerThatDiffersAnswersNoClientBeforeItHalts(t *testing.T) {
 	awaitThat(t, "it halts", func() bool { return c.log.Halted() != nil })
 }
 
-func TestAnIdleControllerWhoseRecordsDifferHalts(t *testing.T) {
-	t.Parallel()
+// checkedAlone has logged a genesis. Its samples count as controller 2's, so that the voter's are another's.
+func checkedAlone(t *testing.T) *controller {
 	c := &controller{Config: Config{Node: new(home.Controller), Now: time.Now, Wall: time.Now}, replica: replica.New(time.Now(), replica.Config{Salt: 1, Checked: true}), diverged: newSignal()}
-	c.Node.ID = 2 // so that the voter's sample is another's
+	c.Node.ID = 2
 	m := &astray{machine: machine{c}, sound: replica.New(time.Now(), replica.Config{Salt: 3})}
 	c.log = soleVoter(t, m, m)
 	apitest.Must(0, c.log.Read(t.Context()))
-	apitest.Must(0, c.log.Propose((&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Encode()))
+	apitest.Must(0, c.log.Propose((&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken("secret"), Revision: revision.Current}}).Encode()))
 	awaitThat(t, "it starts", func() bool { return c.replica.Agreed() != 0 })
-	v := c.replica.Agreed()
 	c.leadership.Store(new(leadership))
+	return c
+}
+
+func TestAnIdleControllerWhoseRecordsDifferHalts(t *testing.T) {
+	t.Parallel()
+	c := checkedAlone(t)
+	v := c.replica.Agreed()
 	c.onMessage(1, sample{v, c.replica.State().Fingerprint() + 1}.encode(0))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
@@ -122,6 +130,33 @@ func TestAnIdleControllerWhoseRecordsDifferHalts(t *testing.T) {
 	if d := c.replica.Diverged(); c.log.Halted() == nil || d == nil || d.Version <= v || len(c.diverged) == 0 {
 		t.Errorf("the log's halt is %v, and the divergence %+v", c.log.Halted(), d)
 	}
+}
+
+// haltsAlone has a lone controller take three samples, each after a command. Its token is altered just before the one given.
+func haltsAlone(t *testing.T, alteredBefore int) bool {
+	c := checkedAlone(t)
+	for n := range 3 {
+		token, v := c.replica.State().TokenWithHash(state.HashToken("secret")), c.replica.Agreed()
+		apitest.Must(0, c.log.Propose((&state.Command{Actor: token.ID, CreateTenant: &state.CreateTenant{Name: fmt.Sprint("t", n)}}).Encode()))
+		awaitThat(t, "it is checked", func() bool { return c.replica.Agreed() > v })
+		if n == alteredBefore {
+			token.Created++
+		}
+		if c.takeSample(t.Context(), c.replica.State()); c.log.Halted() != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func TestALoneControllerHaltsOnlyIfItsMemoryChanges(t *testing.T) {
+	if sound, altered := haltsAlone(t, -1), haltsAlone(t, 2); sound || !altered {
+		t.Errorf("a sound one halts: %v; an altered one: %v", sound, altered)
+	}
+}
+
+func TestKnownALoneControllerMissesAChangeBeforeARecordsFirstSample(t *testing.T) {
+	known.Issue(t, !haltsAlone(t, 0))
 }
 
 func TestAHaltedControllerKeepsNoUncheckedHistory(t *testing.T) {

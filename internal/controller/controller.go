@@ -74,6 +74,7 @@ type controller struct {
 
 	// See samples.go for these.
 	samples     samples
+	lastSampled sampledState
 	sampleDue   chan *state.State
 	sampleHeard signal
 

@@ -19,12 +19,15 @@ import (
 // A record that changes in memory may never change a result, so controllers also compare the records themselves.
 // Here a vote will do: no restart can spread such a difference, since a load checks the same fingerprints. And it halts only a minority.
 // But a snapshot copies it, so a voter that has loaded one counts against a controller only once they have agreed.
+// With too few voters for a vote, each controller compares a frozen state with what that was at the sample before.
 
 const (
 	// sampleMark begins a message that holds a sample. No CBOR does.
 	sampleMark = 0xfc
 	// samplesKept of each controller let one that lags by a minute be compared.
 	samplesKept = 8
+	// leastToOutvote is how many voters it takes to tell which one differs.
+	leastToOutvote = 3
 	// idleSampleAfter is longer than replica.SampleEvery, so that a busy log picks every sample.
 	idleSampleAfter = replica.SampleEvery * 3 / 2
 )
@@ -33,6 +36,12 @@ const (
 type sample struct {
 	Version id.Version
 	Records fingerprint.Sum
+}
+
+// sampledState is a frozen state, and the fingerprint that it had.
+type sampledState struct {
+	state   *state.State
+	records fingerprint.Sum
 }
 
 // samples has each controller's latest, oldest first, with one for a version.
@@ -83,11 +92,8 @@ func (o origin) independent(of consensus.NodeID) bool { return o.loaded == 0 || 
 func (s *samples) outvoted(self consensus.NodeID, members []consensus.Member) id.Version {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	voters, votes := 0, map[sample]int{}
+	votes := map[sample]int{}
 	for _, m := range members {
-		if m.Voter {
-			voters++
-		}
 		if m.Voter && s.origins[m.ID].independent(self) {
 			for _, theirs := range s.of[m.ID] {
 				votes[theirs]++
@@ -95,11 +101,20 @@ func (s *samples) outvoted(self consensus.NodeID, members []consensus.Member) id
 		}
 	}
 	for theirs, n := range votes {
-		if own, found := s.at(self, theirs.Version); found && own != theirs && 2*n > voters {
+		if own, found := s.at(self, theirs.Version); found && own != theirs && 2*n > countVoters(members) {
 			return own.Version
 		}
 	}
 	return 0
+}
+
+func countVoters(members []consensus.Member) (n int) {
+	for _, m := range members {
+		if m.Voter {
+			n++
+		}
+	}
+	return n
 }
 
 // differingFrom returns those that differ from a controller at the last version which both have sampled.
@@ -161,17 +176,12 @@ func (s sample) encode(loaded id.Version) []byte {
 	return encoded
 }
 
-// compareStates halts this controller if most voters hold other records.
+// compareStates halts this controller if most voters hold other records, or if its own have changed by themselves.
 func (c *controller) compareStates(ctx context.Context) {
 	idle := time.NewTimer(idleSampleAfter)
 	defer idle.Stop()
 	take := func(s *state.State) {
-		// Where results differ, as they may at an upgrade, those that were given first count, and no vote.
-		if s.Results() != 0 && c.log.AwaitChecked(ctx, api.CheckTimeout) == nil {
-			own := sample{s.Ledger().Version(), s.Fingerprint()}
-			c.samples.add(c.Node.ID, s.LoadedAt(), own)
-			c.broadcast(own.encode(s.LoadedAt()))
-		}
+		c.takeSample(ctx, s)
 		idle.Reset(idleSampleAfter)
 	}
 	for c.log.Halted() == nil {
@@ -185,8 +195,31 @@ func (c *controller) compareStates(ctx context.Context) {
 			return
 		}
 		if v := c.samples.outvoted(c.Node.ID, c.log.Status().Members); v != 0 {
-			c.log.Halt(c.replica.Diverge(fmt.Sprintf("the records that it held at version %d are not those of most voters", v)))
-			c.diverged.raise()
+			c.haltForRecords(v, "are not those of most voters")
 		}
 	}
+}
+
+func (c *controller) takeSample(ctx context.Context, s *state.State) {
+	// Where results differ, as they may at an upgrade, those that were given first count, and no vote.
+	if s.Results() == 0 || c.log.AwaitChecked(ctx, api.CheckTimeout) != nil {
+		return
+	}
+	own, last := sample{s.Ledger().Version(), s.Fingerprint()}, &c.lastSampled
+	// The two share every record that no command has replaced. The last is read second, so that no change falls between them.
+	if last.state != nil && last.state.Fingerprint() != last.records {
+		c.haltForRecords(last.state.Ledger().Version(), "have changed in its memory")
+		return
+	}
+	*last = sampledState{}
+	if countVoters(c.log.Status().Members) < leastToOutvote {
+		*last = sampledState{s, own.Records}
+	}
+	c.samples.add(c.Node.ID, s.LoadedAt(), own)
+	c.broadcast(own.encode(s.LoadedAt()))
+}
+
+func (c *controller) haltForRecords(at id.Version, fault string) {
+	c.log.Halt(c.replica.Diverge(fmt.Sprintf("the records that it held at version %d %s", at, fault)))
+	c.diverged.raise()
 }

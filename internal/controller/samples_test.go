@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 func TestOnlyMostVotersAtOneVersionOutvoteAController(t *testing.T) {
@@ -63,11 +62,4 @@ func TestAControllerThatHasHaltedNoLongerDiffers(t *testing.T) {
 	if others := c.samples.differingFrom(1); len(others) > 0 {
 		t.Errorf("it differs from %v", others)
 	}
-}
-
-func TestKnownALoneControllerMissesAChangeOfItsMemory(t *testing.T) {
-	var s samples
-	s.add(1, 0, sample{5, 1})
-	s.add(1, 0, sample{5, 9})
-	known.Issue(t, s.outvoted(1, []consensus.Member{{ID: 1, Voter: true}}) == 0 && len(s.differingFrom(1)) == 0)
 }

@@ -231,8 +231,10 @@ func applyWithTwin(t *testing.T, s *State, command []byte, thorough bool) *Error
 			equal(t, what, fieldtest.Diff(live, loaded), "")
 		}
 	}
-	twin := reload(t, s)
+	twin, before := reload(t, s), s.Freeze()
+	was := before.Fingerprint()
 	result := s.Apply(must(Decode(command)))
+	equal(t, "the fingerprint of a state that was frozen before", before.Fingerprint(), was)
 	same("the difference in results", result, twin.Apply(must(Decode(command))))
 	equal(t, "the running hash", twin.Results(), s.Results())
 	equal(t, "the fingerprint that controllers compare", twin.Freeze().Fingerprint(), s.Fingerprint())

@@ -18,6 +18,6 @@ Found by a model tester, who flipped a bit of a block's address in a follower's 
 
 **Cost.** A fingerprint of 120,000 VMs and 460,000 rules takes 0.34 s and allocates 8 MB, which is 3% of one core. The applier does one more freeze in 10 s.
 
-**What is left.** The record is served until the next sample. Indexes and encoded updates are not covered. A lone controller finds nothing: `TestKnownALoneControllerMissesAChangeOfItsMemory`.
+**What is left.** The record is served until the next sample. Indexes and encoded updates are not covered. One or two voters [need another check](lone-controller-missed-altered-memory.md).
 
 **Tests.** `TestAnIdleControllerWhoseRecordsDifferHalts`, `TestOnlyMostVotersAtOneVersionOutvoteAController` and `TestReplicasSampleTheSameStatesHoweverTheyBatch`. Against false alarms, `TestASaveAndLoadAfterAnyCommandChangesNothing` now compares the fingerprint after every command. The tests of upgrades and the simulation already compare snapshots, which hold the fingerprints.
