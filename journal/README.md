@@ -107,6 +107,7 @@ After adding a page, run `journal/index.sh` to update this index.
 
 - [The audit up to release 0.2.3](measurements/audit-0.2.md)
 - [The audit of release 0.4](measurements/audit-0.4.md)
+- [The audit of release 0.5](measurements/audit-0.5.md)
 - [An audit from the outside](measurements/audit.md) (partly superseded)
 - [The baseline](measurements/baseline.md)
 - [What the fixes of 0.3.1 cost](measurements/cost-of-0.3.1.md)
@@ -170,8 +171,9 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A membership's routes ignored the group's etag](bugs/api/member-if-match.md)
 - [Null, empty and zero passed for absent](bugs/api/null-for-absent.md)
 - [One controller's clock revived or deleted tokens](bugs/api/one-clock-judged-tokens.md)
-- [One fast clock of two ends rules and tokens](bugs/api/one-clock-of-two-ended-rules.md)
+- [One fast clock of two ended rules and tokens](bugs/api/one-clock-of-two-ended-rules.md)
 - [The trail gave actions that the OpenAPI document forbade](bugs/api/openapi-lacked-audit-actions.md)
+- [A search of a day missed its last hour where the clocks change at midnight](bugs/api/owner-missed-last-hour-of-day.md)
 - [A dry run said that a change may have been made](bugs/api/plan-and-probe-in-doubt.md)
 - [A prefix length could still become a description](bugs/api/prefix-length-became-description.md)
 - [A preview said that a block would be altered, and it was not](bugs/api/preview-showed-unchanged-block.md)
@@ -219,8 +221,10 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A copy in a running guest's place passed for its disk](bugs/disks/copy-in-running-guests-place.md)
 - [Three kinds of copy from a guest's last boot passed for its disk](bugs/disks/copy-of-same-boot-unseen.md)
 - [A file that was copied over a running guest's disk went unnoticed](bugs/disks/copy-over-running-disk-unseen.md)
+- [A copy over the disk of a guest from before 0.4.0 goes unseen](bugs/disks/copy-over-upgraded-guest-boots.md)
 - [A guest on a kept disk that ignored its button blocked its VM for good](bugs/disks/deaf-guest-blocked-its-vm.md)
 - [The trail said "deleted" of data that stayed](bugs/disks/deleted-snapshot-stayed.md)
+- [A disk that was discarded before the backup held its VM](bugs/disks/discarded-disk-held-vm.md)
 - [A disk booted on another image than its own](bugs/disks/disk-booted-on-another-image.md) (superseded)
 - [Another tenant got a guest's disk and console](bugs/disks/disk-given-away.md) (superseded)
 - [Another tenant's unreadable manifest blocked `extract`](bugs/disks/extract-needed-every-manifest.md)
@@ -263,18 +267,20 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Work went to hosts that could not use the repository](bugs/disks/read-only-repository-passed.md)
 - [A move off a read-only store stayed `recalling`](bugs/disks/read-only-store-trapped-vm.md)
 - [A file that was renamed over a running guest's disk lost that disk](bugs/disks/rename-lost-running-disk.md)
+- [A store that an accepted copy had replaced still booted](bugs/disks/replaced-store-booted-after-accept.md)
 - [A rescue image's download ignored a new URL](bugs/disks/rescue-image-ignored-new-url.md)
 - [After a restore, the advised import deleted the newest disk](bugs/disks/restore-advised-older-disk.md)
 - [A restore booted the disk from before an import](bugs/disks/restore-booted-disk-from-before-import.md)
 - [A restore booted the disk that a move had left behind](bugs/disks/restore-booted-old-disk.md)
 - [A restore forgot kept disks](bugs/disks/restore-forgot-kept-disks.md)
+- [After a restore, the advice hid that a later disk had an heir too](bugs/disks/restore-hid-later-disks-heir.md)
 - [A restore booted an old disk if the later one's host was absent](bugs/disks/restore-missed-disk-on-absent-host.md)
 - [A restore missed a later disk that was never attached](bugs/disks/restore-missed-unattached-disk.md)
 - [After a restore, the operator was told to import a stale disk](bugs/disks/restore-named-stale-successor.md)
 - [What a reading of the code of moves and stores found](bugs/disks/review-of-moves.md)
 - [Hosts held the bucket's key](bugs/disks/revoked-host-kept-bucket-key.md)
 - [A new snapshot was ready though it shared a rotten object](bugs/disks/snapshot-shared-rot.md)
-- [A snapshot does not wait for a restore's census](bugs/disks/snapshot-skips-census.md)
+- [A snapshot did not wait for a restore's census](bugs/disks/snapshot-skips-census.md)
 - [One snapshot after another took a guest past its disk limit](bugs/disks/snapshots-passed-disk-limit.md)
 - [A tenant saw the bucket's address in an error](bugs/disks/tenant-saw-bucket-address.md)
 - [A guest's trim failed its snapshot, and could fill the store](bugs/disks/trim-failed-snapshot.md)
@@ -285,6 +291,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A restore held a VM for a disk that was never made](bugs/disks/unmade-heir-held-vm.md)
 - [A host without its mount reported a deleted VM's disk gone](bugs/disks/unmounted-host-kept-deleted-disk.md) (superseded)
 - [One unreadable manifest trapped every disk of its host](bugs/disks/unread-manifest-trapped-host.md)
+- [A guest from before the upgrade is not paused by a failed write](bugs/disks/upgraded-guest-loses-writes.md)
 - [An imported VHD lost its last sectors](bugs/disks/vhd-import-cut-disk.md)
 - [A finished restore or import was thrown away](bugs/disks/whole-disk-lost-its-base.md)
 
@@ -419,6 +426,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Revoked witnesses vouch for each other for ever](bugs/leases/revoked-witnesses.md)
 - [An agent's restart darkens its host behind VM work](bugs/leases/slow-agent-restart.md)
 - [A slow host lost its lease where it should have shed a tenant](bugs/leases/slow-host-lost-its-lease.md)
+- [A change took 14.2 s when a third of the racks lost power](bugs/leases/third-of-racks-held-most-witnesses.md)
 - [A witness that once failed to save never tries again](bugs/leases/witness-never-saves-again.md)
 - [A lost zone's leases were written off after 26 s](bugs/leases/zone-written-off-late.md) (partly superseded)
 
@@ -458,6 +466,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [An election came nine seconds after the last fault](bugs/log/election-long-after-a-cut.md)
 - [An election waits for the writes that are under way](bugs/log/election-waits-for-writes.md)
 - [A lone voter that loses `data/` founds an empty cluster](bugs/log/emptied-lone-voter.md)
+- [A failed rewrite lost the history's entries](bugs/log/failed-rewrite-lost-history.md)
 - [After one failed sync, a reboot lost all later changes](bugs/log/failed-sync-loses-later-log.md)
 - [A new controller adopts another cluster's history](bugs/log/foreign-history-adopted.md)
 - [A full disk is reported as a corrupt log](bugs/log/full-disk-called-corrupt.md)
@@ -467,6 +476,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The lead went round voters whose disks were equally slow](bugs/log/lead-passed-round-slow-disks.md)
 - [One bad bit in a padding count makes a start erase the rest of the log](bugs/log/log-padding-bit.md)
 - [One bad bit makes a replica drop a committed change](bugs/log/log-record-type.md)
+- [A lone controller never found that its memory had changed](bugs/log/lone-controller-missed-altered-memory.md)
 - [A saved state lacked hosts' maintenances and former keys](bugs/log/maintenance-not-saved.md)
 - [A mended controller was said to differ](bugs/log/mended-controller-said-to-differ.md)
 - [The newest folder stops as an old copy](bugs/log/newest-folder-stops-as-old-copy.md)
@@ -621,6 +631,8 @@ After adding a page, run `journal/index.sh` to update this index.
 - [After a second restore, a copied-over guest fails one more start](bugs/restore/second-restore-copy-crashes-twice.md)
 - [An address has two holders after a second restore, or an upgrade in the hold](bugs/restore/second-restore-doubles-address.md)
 - [A second restore took every floating address from its VM](bugs/restore/second-restore-rested-every-address.md)
+- [A host that cannot be called never finds new controllers](bugs/restore/uncalled-host-never-returns.md)
+- [A tenant took back an address with no rest after a restore](bugs/restore/unconfirmed-release-skipped-rest.md)
 - [After a restore, `vm unrescue` was confirmed while the rescue system ran on](bugs/restore/unrescue-did-nothing.md)
 - [VMs reached a controller that was restored at a new address](bugs/restore/vms-reached-restored-controller.md)
 - [After a salvage, `wait` confirms a change that the restore undid](bugs/restore/wait-confirms-undone-after-salvage.md)
@@ -647,11 +659,14 @@ After adding a page, run `journal/index.sh` to update this index.
 ## Bugs: terraform
 
 - [Each set of blocks waited out an outage in turn](bugs/terraform/blocks-waited-out-outage-in-turn.md)
+- [An interrupted change of owner left blocks that no state had](bugs/terraform/changed-owner-stranded-blocks.md)
 - [Terraform said nothing of a guest that had ignored its resize](bugs/terraform/ignored-resize-unmentioned.md)
 - [Blocks were handed to a resource that had taken them already](bugs/terraform/lost-answer-stranded-blocks.md)
 - [Sets of blocks that fitted the quota could not be merged](bugs/terraform/merged-blocks-never-applied.md)
 - [A replaced VM was left behind after a failed successor](bugs/terraform/old-vm-outlived-failed-successor.md)
 - [A replaced VM was left behind for a VM that was not its successor](bugs/terraform/old-vm-stayed-for-unrelated-one.md)
+- [A block that its giver only shortened was not handed over](bugs/terraform/shortened-block-not-handed-over.md)
+- [A label with a space around its key showed drift for ever](bugs/terraform/spaced-label-drifted.md)
 - [Blocks were lifted for a replacement that was checked only in part](bugs/terraform/terraform-blocks-checked-alone.md)
 - [Terraform lifted blocks for a list that was over the quota](bugs/terraform/terraform-blocks-over-quota.md)
 - [Terraform said "No changes" of a crashed VM](bugs/terraform/terraform-crashed-vm.md) (superseded)
@@ -691,6 +706,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A Terraform update of a label undid a revocation](bugs/terraform/terraform-update-undid-revocation.md)
 - [A successful Terraform apply wiped groups' rules](bugs/terraform/terraform-wiped-rules.md) (superseded)
 - [A block was not handed to a resource that had it only for a time](bugs/terraform/timed-copy-hid-heir.md)
+- [A limit that an interrupted update had added stayed](bugs/terraform/unanswered-limit-stayed.md)
 
 ## Bugs: tests
 
@@ -702,8 +718,11 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Tests of disks' streams, and of the largest list, ran out of time in CI](bugs/tests/handshakes-timed-out-beside-floods.md)
 - [Limits were loosened after failures](bugs/tests/limits-loosened.md)
 - [The test of a lost SYN raced the clock](bugs/tests/lost-syn-raced-the-clock.md)
+- [Nothing checked most of the manual's examples](bugs/tests/manuals-examples-never-ran.md)
 - [A mutant of names was no longer caught](bugs/tests/mutant-of-names-survived.md)
 - [The mutant that books a batch twice survived](bugs/tests/mutant-of-usage-survived.md)
+- [Mutants of the preview survived its property test](bugs/tests/mutants-of-previews-survived.md)
+- [CI ran none of the known issues' scripts](bugs/tests/no-known-issues-script-ran.md)
 - [A test of the trail retried for ever](bugs/tests/page-test-retried-for-ever.md)
 - [No test rolled a patch release through a cluster](bugs/tests/patches-rolled-untested.md)
 - [The bench excused stalls that the product caused](bugs/tests/products-stall-was-excused.md)
@@ -714,6 +733,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The simulation took an agent's word for its fences, and excused early sheds](bugs/tests/simulation-took-agents-word.md)
 - [The simulation took a late report for one from before a restore](bugs/tests/start-rests-on-backups-report.md)
 - [The checker missed a wait that an election had begun again](bugs/tests/tenant-came-during-a-renewed-wait.md)
+- [Fixes had left some tests narrower than before](bugs/tests/tests-narrowed-by-fixes.md)
 - [The test of the upgrade from 0.2.3 timed the tests beside it](bugs/tests/upgrade-gap-timed-neighbours.md)
 - [A controller in a test took over 10 s to open its folder](bugs/tests/write-back-stalled-clusters.md)
 
