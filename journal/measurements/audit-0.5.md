@@ -1,7 +1,7 @@
 # The audit of release 0.5
 
-[The manual](../../docs/audit.md#result) has the three whole runs, which all failed. A model made them and traced their failures. This page has that work, and the attempts to show the bugs of large fleets on one machine.
-Everything ran on at most 8 cores of a VM with 32, whose load reached 84. Over eight minutes of one audit the hypervisor took 0.9% of those cores, and up to 20% in a single second.
+[The manual](../../docs/audit.md#result) has the four whole runs, which all failed. A model made them and traced their failures. This page has that work, and the attempts to show the bugs of large fleets on one machine.
+Unless a row says otherwise, everything ran on at most 10 cores of a VM with 32, whose load reached 84. Over eight minutes of one audit the hypervisor took 0.9% of those cores, and up to 20% in a single second.
 
 ## Waits beside the runaway
 
@@ -14,15 +14,15 @@ The runaway has had large requests only since c0e8c0e3. We ran its round alone, 
 | Those, and the large reads | 237 | 271 | 3 |
 | The large writes and reads, with no small changes | 331 | 341 | 11 |
 
-So the large requests cause it, and neither kind alone. In a whole flood with five controllers the cores were 86 to 93% busy, and with the large requests alone 86%.
+So the large requests cause it, and each kind adds to it. In a whole flood with five controllers the cores were 86 to 93% busy, and with the large requests alone 86%.
 In the former the controllers used about 4.2 cores, and the audit, its flood and its VMs about 2.6. A profile of the latter showed no single cause: handlers, appliers, the history and the collector each had a part.
 
-This is `api-flood`. The audit's own clock kept time, so no stall of the machine excuses it. Each controller takes all 8 cores for its own, though, and we did not run one with cores to itself.
+This is `api-flood`. The audit's own clock kept time, so no stall of the machine excuses it. Each controller takes all the cores for its own, though, and we did not run one with cores to itself. The run on 10 cores had 7 late waits, against 19 to 59 on 8.
 We tried no fix. [Taking a flood in more slowly](../bugs/overload/careless-client.md) has already failed, and sharing CPU between tenants is a new design.
 
-## Four late changes with no flood
+## Late changes with no flood
 
-In seed 41679, changes of four tenants waited up to 654 ms, all within one second. Four of them had no faulty host to excuse that. It was 4 s after the election that followed a power cut with a rolled-back voter, and 2 s after a host's partition had healed.
+In seed 41679, changes of four tenants waited up to 654 ms, all within one second. About ten took over 250 ms with no faulty host to excuse that. It was 4 s after the election that followed a power cut with a rolled-back voter, and 2 s after a host's partition had healed.
 Commits were late too: version 42797 was answered 0.26 s after version 42794. So it is likelier that a controller was held up than that a host was. No program logged anything but refusals then, and the audit's clock kept time. **The cause is not known.**
 
 ## Where the audit was wrong
@@ -56,5 +56,5 @@ More patience for them would lengthen the wait for any one slow host past Bounde
 
 `mass-enrolment` lost no lease in one run of 3,200 hosts on five cores that nothing else used. [Its causes](../bugs/leases/leases-lost-as-fleet-joins.md#traced-again) are unchanged.
 
-`untraced-drops` did not show. No run above lost a probe in transit, and the three audits dropped none of the 290,000 or so packets that had to arrive. We did not try seed 4242 again, nor a lossy tunnel.
-`untraced-delays` showed once, as [the four late changes](#four-late-changes-with-no-flood), which is too seldom for a test. We did not try the bench's runs under reads again.
+`untraced-drops` did not show. No run above lost a probe in transit, and the audits dropped no packet that had to arrive. We did not try seed 4242 again, nor a lossy tunnel.
+`untraced-delays` showed once, as [the late changes](#late-changes-with-no-flood), which is too seldom for a test. We did not try the bench's runs under reads again.
