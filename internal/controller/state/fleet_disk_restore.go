@@ -76,10 +76,15 @@ func (s *State) censusTrouble(v *VM) string {
 	return ""
 }
 
-// checkNotLeft refuses to save a VM's disk that may be older than another. A host that returns after the census still has its heirs to tell.
+// isInCensus reports whether a host may yet tell of a later disk. One that returns after the census still has its own disks' heirs to tell.
+func (s *State) isInCensus(d *Disk) bool {
+	return d.AwaitsCensus || d.Doubted && s.hosts.Get(d.Host).Store.Census != 0
+}
+
+// checkNotLeft refuses to save a VM's disk that may be older than another.
 func (s *State) checkNotLeft(v *VM) *Error {
 	switch d := s.Disk(v.Disk); {
-	case d.AwaitsCensus || d.Doubted && s.hosts.Get(d.Host).Store.Census != 0:
+	case s.isInCensus(d):
 		return refuse(CodeConflict, "vm", "the cluster has been restored, and a host may have a later disk of VM %s; try again once every host has reported its disks, or is declared off", v.Name)
 	case s.successorsOf(d) != nil || d.lacksHeir():
 		return refuse(CodeConflict, "vm", "the guest of VM %s may have run on a later disk, which a restore of the cluster has forgotten; an operator must settle that first", v.Name)

@@ -72,6 +72,29 @@ func TestARestoreBootsNoDiskThatAColdMoveLeftBehind(t *testing.T) {
 		fmt.Sprint(slices.Contains(deleted.Reassigned, old.Host), f.survey(old.Host, folderOf(old, 3))), "true true")
 }
 
+func TestAStoreThatIsAcceptedInACensusBootsNoDiskThatHasALaterOne(t *testing.T) {
+	for name, ownIsLast := range map[string]bool{"another host has yet to report": false, "its own host was declared off": true} {
+		for _, hasLater := range []bool{false, true} {
+			f, old, later := forgottenMove(t)
+			source, others := folderOf(old, 3), []vm.Folder{}
+			if hasLater {
+				source.Heir, others = later.ID, append(others, folderOf(later, 2))
+			}
+			if ownIsLast {
+				f.survey(later.Host)
+				f.must(Command{DeclareHostOff: &HostCommand{Host: old.Host}})
+				f.rejoin()
+			}
+			f.must(Command{UpdateHost: &UpdateHost{Host: old.Host, AcceptStore: true}})
+			if !ownIsLast {
+				equal(t, "it boots in the census", f.survey(old.Host, source), false)
+				f.survey(later.Host, others...)
+			}
+			equal(t, "it boots, where "+name, f.survey(old.Host, source), !hasLater)
+		}
+	}
+}
+
 func TestADiskIsNeitherSavedNorExportedWhileALaterOneMayExist(t *testing.T) {
 	for name, returnsLate := range map[string]bool{"its host is up": false, "its host was declared off": true} {
 		t.Run(name, func(t *testing.T) {

@@ -211,7 +211,7 @@ func (s Store) offer() string {
 	return fmt.Sprintf("offer %d MiB of disk", s.OfferMiB)
 }
 
-// acceptDisks lets old copies boot. It overrules no handover that the log still follows, and no later disk that is kept.
+// acceptDisks lets old copies boot. It overrules no handover that the log still follows, and no later disk that is kept, or that a census may yet find.
 func (w *write) acceptDisks(h *host) {
 	for _, d := range h.disks.Values() {
 		accepted := *d
@@ -222,7 +222,7 @@ func (w *write) acceptDisks(h *host) {
 		w.putDisk(&accepted)
 	}
 	for _, d := range h.disks.Values() {
-		if w.successorsOf(d) == nil {
+		if !w.isInCensus(d) && w.successorsOf(d) == nil {
 			w.trustDisk(d)
 		}
 	}
