@@ -5,7 +5,10 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"net/http"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
@@ -47,6 +50,15 @@ func (x *exchange) Write(p []byte) (int, error) {
 
 func (x *exchange) answer(body any) error { return json.NewEncoder(x).Encode(body) }
 
+// refuseFor leaves a file's folder out, since a tenant may come to see the refusal.
+func refuseFor(status int, err error) *bulk.Error {
+	text := err.Error()
+	if file, ok := errors.AsType[*fs.PathError](err); ok {
+		text = strings.ReplaceAll(text, file.Path, filepath.Base(file.Path))
+	}
+	return bulk.Refuse(status, "%s", text)
+}
+
 func handle[T any](mux *http.ServeMux, path string, allowed func(tls.ConnectionState, T) bool, serve func(*exchange, T) error) {
 	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 		x := &exchange{ctx: r.Context(), request: r, response: w, control: http.NewResponseController(w)}
@@ -66,7 +78,7 @@ func handle[T any](mux *http.ServeMux, path string, allowed func(tls.ConnectionS
 		}
 		refusal, ok := errors.AsType[*bulk.Error](err)
 		if !ok {
-			refusal = bulk.Refuse(http.StatusInternalServerError, "%v", err)
+			refusal = refuseFor(http.StatusInternalServerError, err)
 		}
 		w.WriteHeader(refusal.Status)
 		_ = x.answer(refusal) // the other end has gone

@@ -144,7 +144,7 @@ func (c *copying) attempt(ctx context.Context, source *vm.Source) error {
 		return err
 	}
 	if _, err := diskfile.Check(incoming.Name()); err != nil {
-		return bulk.Refuse(http.StatusUnprocessableEntity, "the disk is damaged: %v", err)
+		return refuseFor(http.StatusUnprocessableEntity, fmt.Errorf("the disk is damaged: %w", err))
 	}
 	if err := c.Store.Commit(c.to.Disk, about.Image); err != nil {
 		return storeError{err}

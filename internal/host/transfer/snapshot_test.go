@@ -24,6 +24,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile/diskfiletest"
+	"github.com/palisade-cloud/palisade/internal/node/bulk"
 )
 
 func marked(t testing.TB, at vm.Location) vm.Repository {
@@ -132,6 +133,18 @@ func TestASnapshotFailsIfItsDiskOrItsRepositoryChangesUnderIt(t *testing.T) {
 		})
 		if !strings.Contains(fmt.Sprint(err), says) {
 			t.Errorf("got %v, want %q", err, says)
+		}
+	}
+}
+
+func TestAFileThatCannotBeReadIsNamedWithoutItsFolder(t *testing.T) {
+	for cause, script := range map[string]string{"read base: is a directory": "mkdir base", "open base: too many levels of symbolic links": "ln -s base base"} {
+		h := newHost(t)
+		diskfiletest.Shell(t, h.give(1, strings.Repeat("a", 64), diskOnImage).Dir, "rm base; "+script)
+		errs := []error{h.asController().Call(t.Context(), bulk.ExportPath, bulk.DiskRequest{Disk: 1}, nil, nil), nil}
+		_, errs[1] = h.capture(marked(t, vm.Location{Address: t.TempDir()}), vm.Object{}, ReadStill)
+		if !strings.Contains(fmt.Sprint(errs[0]), cause) || errs[1] == nil || strings.Contains(fmt.Sprint(errs), "/") {
+			t.Errorf("an export and a snapshot gave %q, want %q", errs, cause)
 		}
 	}
 }

@@ -157,7 +157,7 @@ func (s *Service) export(x *exchange, request bulk.DiskRequest) error {
 	defer disk.close()
 	flat, err := disk.Flatten(request.SizeMiB)
 	if err != nil {
-		return bulk.Refuse(http.StatusUnprocessableEntity, "%v", err)
+		return refuseFor(http.StatusUnprocessableEntity, err)
 	}
 	x.response.Header().Set("Content-Length", strconv.FormatInt(flat.Length(), 10))
 	if _, err := flat.WriteTo(checkedWriter{x, disk.layer.confirm}); err != nil {

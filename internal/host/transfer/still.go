@@ -61,7 +61,7 @@ func openStillDisk(d *store.Disk) (_ *stillDisk, err error) {
 	disk.Disk, err = diskfile.Open(disk.layer.File, disk.base.File)
 	if err != nil {
 		disk.close()
-		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "%v", err)
+		return nil, refuseFor(http.StatusUnprocessableEntity, err)
 	}
 	return disk, nil
 }

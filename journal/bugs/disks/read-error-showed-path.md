@@ -1,0 +1,11 @@
+# A read error showed the host's path
+
+Found by a model tester of guests, with a bad sector under a disk's file.
+
+**How it showed.** A failed snapshot's problem and an export's error said `read /…/qemu/guests/vm-…/base: input/output error`. The API gives a tenant the same text as an operator.
+
+**Cause.** The error was made a refusal's text, where `transfer.Cause` could no longer take its path out.
+
+**Fix.** `refuseFor` keeps only the file's name. A host's answer to any other failed request for a disk goes through it too.
+
+**Test.** `TestAFileThatCannotBeReadIsNamedWithoutItsFolder`.
