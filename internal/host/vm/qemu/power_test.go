@@ -3,6 +3,7 @@ package qemu
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -194,6 +196,15 @@ func TestAHostsShutdownNamesAGuestThatIgnoresIt(t *testing.T) {
 	if err := ShutDown(ctx, h.cfg.Dir, h.cfg.Log); err == nil || !strings.Contains(err.Error(), spec.ID.String()) || !h.find(spec.ID).alive() {
 		t.Errorf("it gave %v, and left %+v", err, h.List())
 	}
+}
+
+// No signal would end the command in that write, if the store hung.
+func TestKnownAHostsShutdownItselfWritesToAStoreThatMayHang(t *testing.T) {
+	dir := t.TempDir()
+	ended, end := context.WithCancel(t.Context())
+	end()
+	must(t, ShutDown(ended, dir, slog.Default()))
+	known.Issue(t, ShuttingDown(dir))
 }
 
 func TestAHostsShutdownThatIsCalledOffLeavesOnlyAnIgnoredPress(t *testing.T) {
