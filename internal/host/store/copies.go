@@ -27,13 +27,25 @@ func (r *Run) disownCopies() {
 		copied = r.disownFile(root.in(filepath.Join(guestsDir, r.vm.String(), name))) || copied
 	}
 	here, err := root.Stat()
-	if !copied || err != nil || os.SameFile(here, r.within) || s.isDisowned(here) {
+	if !copied || err != nil || os.SameFile(here, r.within) || s.isDisowned(here) || !missing(s.replacedPath(r.disk)) {
 		return
 	}
 	store, generation, err := readIdentity(root.path())
 	if err != nil || generation != 0 && writeIn(root.path(), identityFile, identity{format, store.String(), 0}) != nil {
 		s.disowned = append(s.disowned, here)
 	}
+}
+
+// replacedPath is an empty file while a disk's guest runs in a store that the operator has replaced. That guest disowns no store.
+func (s *Store) replacedPath(of id.Disk) string { return s.pulsePath(of) + ".replaced" }
+
+// noteAcceptance is for this agent and the next. It need not outlast the guest, and so is not synced.
+func (r *Run) noteAcceptance() error {
+	path := r.store.replacedPath(r.disk)
+	if !r.isInHiddenStore() {
+		return os.RemoveAll(path)
+	}
+	return errors.Join(os.MkdirAll(r.store.pulsesDir(), 0o700), os.WriteFile(path, nil, 0o600))
 }
 
 func (s *Store) isDisowned(folder os.FileInfo) bool {

@@ -61,7 +61,9 @@ func (s *Store) raise(genuine os.FileInfo) error {
 	if opened, _ := dir.Stat(); !os.SameFile(opened, genuine) || !os.SameFile(s.folder(), genuine) {
 		return errors.New("another folder has taken the store's place")
 	}
-	raised := identity{format, store.String(), generation + 1}
+	var owed identity
+	_ = settings.Read(s.owedPath(), format, &owed) // As a rule there is none.
+	raised := identity{format, store.String(), max(generation+1, owed.Generation)}
 	if err := writeIn(pinned{dir}.path(), identityFile, raised); err != nil {
 		return err
 	}
@@ -113,11 +115,21 @@ func (s *Store) overtake(replaced vm.StoreSpec) error {
 	if store == 0 || store == replaced.ID && generation >= known || generation >= known+lead {
 		return err
 	}
-	return writeIn(root.path(), identityFile, identity{format, store.String(), known + lead})
+	ahead := identity{format, store.String(), known + lead}
+	if writeIn(root.path(), identityFile, ahead) != nil {
+		return settings.Write(s.owedPath(), ahead)
+	}
+	return nil
 }
 
-// forgetCopies takes the operator's word that what is in the store's place is the store.
+// owedPath has the generation that an accepted store could not be given. Its first raise catches up with that.
+func (s *Store) owedPath() string { return filepath.Clean(s.dir) + "-accepted.json" }
+
+// forgetCopies takes the operator's word that what is in the store's place is the store. The next raise notes its generations anew.
 func (s *Store) forgetCopies() error {
-	s.disowned = nil
+	s.disowned, s.raisedIn = nil, nil
+	for r := range s.runs {
+		_ = r.noteAcceptance() // A full disk must not keep the store from being accepted.
+	}
 	return errors.Join(os.RemoveAll(s.highestPath()), os.RemoveAll(s.anchorsDir()))
 }

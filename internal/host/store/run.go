@@ -129,5 +129,5 @@ func (s *Store) ForgetRun(d *Disk) error {
 	if d.isDisplaced() {
 		return errDisplaced
 	}
-	return errors.Join(os.RemoveAll(s.pulsePath(d.Disk)), os.RemoveAll(d.Path(runningFile)))
+	return errors.Join(os.RemoveAll(s.pulsePath(d.Disk)), os.RemoveAll(s.replacedPath(d.Disk)), os.RemoveAll(d.Path(runningFile)))
 }

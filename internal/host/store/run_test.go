@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/disktest"
 )
 
 // running is a store in which a guest runs. The folder "copy" beside it was taken before the guest's last write.
@@ -197,6 +198,80 @@ func TestAStoreThatAnAcceptedCopyHasReplacedIsOld(t *testing.T) {
 			swap("first", "accepted", false)
 		})
 	}
+}
+
+// acceptCopy has the operator accept the folder "copy", while the store lies aside as "first".
+func (r *running) acceptCopy() {
+	r.shell("mv qemu first; mv copy qemu")
+	r.Survey(r.want)
+	r.accept()
+}
+
+// accept goes on until the host has nothing left to do.
+func (r *running) accept() {
+	r.want.Store.Adopt = vm.AdoptAnything
+	r.settle()
+	r.settle()
+}
+
+// settle surveys the store, raises it if that is due, and tells the log.
+func (r *running) settle() {
+	if r.Survey(r.want).Fresh {
+		_ = r.Raise(r.t.Context()) // It may take no writes.
+	}
+	found := r.Survey(r.want)
+	if !r.want.Store.Admits(found) {
+		r.t.Fatalf("the store is refused: %+v", found)
+	}
+	r.want.Store = vm.StoreSpec{ID: found.ID, Generation: found.Generation}
+}
+
+func (r *running) expectFirstRefused() {
+	r.t.Helper()
+	r.shell("mv qemu accepted; mv first qemu")
+	r.expect("with the first store back", "no store")
+}
+
+func TestAStoreIsReplacedEvenIfAGuestStillRunsInIt(t *testing.T) {
+	r := newRunning(t, "-a")
+	for range 5 {
+		must(t, r.run.RaiseStore())
+	}
+	r.acceptCopy()
+	r.restartAgent()
+	r.settle()
+	must(t, r.run.End())
+	r.settle()
+	if !missing(r.replacedPath(7)) {
+		t.Error("the guest's next boot would disown no copy")
+	}
+	r.expectFirstRefused()
+}
+
+func TestAStoreThatIsAcceptedTwiceStaysAheadOfARestoredLog(t *testing.T) {
+	r := newRunning(t, "-a")
+	must(t, r.run.End())
+	must(t, r.run.RaiseStore())
+	backup := r.want.Store
+	r.acceptCopy()
+	r.accept()
+	r.want.Store = backup
+	r.expectFirstRefused()
+}
+
+func TestAnAcceptedStoreGetsAheadOnceItTakesWrites(t *testing.T) {
+	disktest.Mount(t, "mount -t tmpfs tmpfs $1") // This gives the test mounts of its own.
+	r := newRunning(t, "-a")
+	must(t, r.run.End())
+	for range 5 {
+		must(t, r.run.RaiseStore())
+	}
+	r.shell("mv qemu first; mv copy qemu; mount --bind -o ro qemu qemu")
+	r.accept()
+	r.shell("umount -l qemu")
+	r.Store = Open(r.dir)
+	r.settle()
+	r.expectFirstRefused()
 }
 
 func TestARunThatOutlastsItsBootCondemnsNoLaterOne(t *testing.T) {

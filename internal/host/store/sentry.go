@@ -126,5 +126,5 @@ func (s *Store) isBehindAnchor(d *Disk) bool {
 }
 
 func (s *Store) forgetPulses(of id.Disk) error {
-	return errors.Join(os.RemoveAll(s.pulsePath(of)), os.RemoveAll(s.anchorPath(of)))
+	return errors.Join(os.RemoveAll(s.pulsePath(of)), os.RemoveAll(s.replacedPath(of)), os.RemoveAll(s.anchorPath(of)))
 }

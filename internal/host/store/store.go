@@ -177,7 +177,8 @@ func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 		found.Folders = append(found.Folders, d.Folder)
 	}
 	if store != 0 {
-		found.Fresh = !os.SameFile(here, s.raisedIn) || !maps.Equal(generations(disks), s.raisedWith)
+		changed := !os.SameFile(here, s.raisedIn) || !maps.Equal(generations(disks), s.raisedWith)
+		found.Fresh = changed && want.Store.Adopt != vm.AdoptAnything // Until the log has the store, each survey forgets the last raise.
 		s.room.promise(want, disks)
 		found.HoldsMiB, found.Problem = s.room.measure(s.dir, time.Now())
 		found.Problem = cmp.Or(found.Problem, s.trial.problem(time.Now()))

@@ -15,6 +15,8 @@ Found by a model tester as `abandoned-store-boots-after-accept`. Release 0.4.0 h
 
 **Cost.** An operator who accepted a copy by mistake must accept the real store again.
 
-**What remains.** A copy that takes no writes when it is accepted keeps its low generation. The disks' own generations are not raised, so a single file of the replaced store passes if it is copied into the accepted one.
+**What that missed.** [Three cases](accepted-store-stayed-behind.md), which are fixed.
+
+**What remains.** The disks' own generations are not raised, so a single file of the replaced store passes if it is copied into the accepted one.
 
 **Test.** `TestAStoreThatAnAcceptedCopyHasReplacedIsOld`.
