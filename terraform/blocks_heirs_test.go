@@ -156,3 +156,18 @@ func TestNoBlockPassesToAResourceWhoseUpdateGotNoAnswer(t *testing.T) {
 		t.Errorf("the giver hands over %v, with the error %v", handed, err)
 	}
 }
+
+func TestAnOperatorsBlockPassesToAResourceThatChangesItsOwner(t *testing.T) {
+	w := newWorkspace(t)
+	provider, heir := w.asOperator(), heirOf("192.0.2.1")
+	ofOperator := strings.NewReplacer("blocks =", "by = \"operator\"\n blocks =").Replace
+	w.apply(provider + ofOperator(blocksOf("192.0.2.1")) + heir)
+	w.fails("apply", provider+neverApplied(ofOperator(heir)))
+	if len(must(client.All(w.Blocks(t.Context(), client.BlockFilter{By: client.RoleOperator})))) == 0 {
+		t.Error("the tenant can lift the block")
+	}
+	w.apply(provider + ofOperator(heir))
+	w.blocks("192.0.2.1/32")
+	w.tofu("destroy")
+	w.blocks()
+}

@@ -50,7 +50,11 @@ func (s *blockSet) plan(ctx context.Context, p *planning, was *blockSet) error {
 	if n := len(s.listed()); s.owner() == client.RoleTenant && n > max(*p.quota.Blocks, len(cmp.Or(was, &blockSet{}).listed())) {
 		return fmt.Errorf("the list has %d blocks, and the quota is %d; remove some, or ask the operator for more", n, *p.quota.Blocks)
 	}
-	if err := s.noteGains(p.plan, cmp.Or(was, &blockSet{}).listed()); err != nil {
+	var had blocksByFlows
+	if was != nil && s.owner() == was.owner() {
+		had = was.listed()
+	}
+	if err := s.noteGains(p.plan, had); err != nil {
 		return err
 	}
 	if p.replaces != "" { // The old set must not be lifted for one that is then refused.

@@ -45,3 +45,10 @@ func TestTheClustersClockSaysWhatHasExpired(t *testing.T) {
 	w.apply(blocksOf("192.0.2.1", "192.0.2.2"+until(time.Hour)))
 	w.blocks("192.0.2.1/32")
 }
+
+func TestABlockWithNoEndIsNotMetByItsTimedTwin(t *testing.T) {
+	w, timed := newWorkspace(t), "192.0.2.1"+until(24*time.Hour)
+	w.apply(blocksOf(timed, "192.0.2.1"))
+	w.unsaved(func() { w.apply(blocksOf(timed)) })
+	w.apply(blocksOf(timed, "192.0.2.1"), "1 changed")
+}

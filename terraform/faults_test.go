@@ -128,6 +128,37 @@ func TestBlocksThatAnInterruptedUpdateGaveAnotherOwnerAreFound(t *testing.T) {
 	w.blocks()
 }
 
+func TestABlockMadeByHandHidesNoChangeOfOwner(t *testing.T) {
+	w := newWorkspace(t)
+	w.block(client.RoleTenant, "192.0.2.1")
+	config := w.asOperator() + blocksOf("192.0.2.1")
+	w.write(config)
+	w.tofu("import", "palisade_blocks.b", "own")
+	w.apply(config)
+	w.interrupter()(strings.Replace(config, "blocks =", "by = \"operator\"\n blocks =", 1), 1, false)
+	w.block(client.RoleTenant, "192.0.2.9")
+	w.tofu("destroy")
+	w.blocks("192.0.2.9/32")
+}
+
+func TestARefusedChangeOfOwnerAdoptsNoBlocks(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(1)}))
+	must(w.AddBlocks(t.Context(), client.BlockList{Blocks: []client.Block{{CIDR: "192.0.2.8"}}, By: client.RoleTenant, Set: "feed"}))
+	w.block(client.RoleOperator, "192.0.2.1")
+	ofTenant := w.asOperator() + blocksOf("192.0.2.1")
+	config := strings.Replace(ofTenant, "blocks =", "by = \"operator\"\n blocks =", 1)
+	w.write(config)
+	w.tofu("import", "palisade_blocks.b", "operator/own")
+	w.apply(config)
+	w.fails("apply", ofTenant, "quota")
+	w.unsaved(func() { w.write(config); w.tofu("destroy") })
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
+	w.block(client.RoleTenant, "192.0.2.9")
+	w.apply(config)
+	w.blocks("192.0.2.1/32", "192.0.2.8/32", "192.0.2.9/32")
+}
+
 func TestNoChangesIsSaidOnlyOfWhatIsEnforced(t *testing.T) {
 	w := newWorkspace(t)
 	var behind atomic.Int32 // for so many more answers

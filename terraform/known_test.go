@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -34,4 +35,15 @@ func TestKnownASavedPlanLeavesAReplacedVMBesideOneThatHasNeverRun(t *testing.T) 
 	w.tofu("apply", "saved")
 	_, err := w.VM(t.Context(), old)
 	known.Issue(t, err == nil)
+}
+
+func TestKnownAnInterruptedMoveOfLimitsLeavesThemOnTheOtherVM(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "web"}))
+	config := w.asOperator() + "resource \"palisade_vm_limits\" \"l\" {\n vm = %q\n disk_iops = 70\n}"
+	w.apply(fmt.Sprintf(config, "db"))
+	w.interrupter()(fmt.Sprintf(config, "web"), 1, false)
+	w.apply(fmt.Sprintf(config, "db"))
+	known.Issue(t, w.vm("web").Limits.DiskIOPS == 70)
 }

@@ -72,7 +72,9 @@ func (l *vmLimits) read(ctx context.Context, c *call) error {
 	}
 	l.ID = types.StringValue(string(held.ID))
 	for limit, n := range map[*types.Int64]int{&l.Bandwidth: held.Limits.BandwidthMbit, &l.DiskIOPS: held.Limits.DiskIOPS, &l.DiskMiB: held.Limits.DiskMiBPerSecond} {
-		if imported || !limit.IsNull() {
+		if sent := -limit.ValueInt64(); sent > 0 && sent != int64(n) {
+			*limit = types.Int64Null()
+		} else if imported || !limit.IsNull() {
 			*limit = types.Int64Value(int64(n))
 		}
 	}
@@ -115,11 +117,12 @@ func (l *vmLimits) update(ctx context.Context, c *call, was *vmLimits) error {
 	return c.limitsGiven.note(held.ID, l)
 }
 
-// watch has the next read look at the limits that an update adds, in case that fails. No configuration has a zero, so a plan with no refresh shows them too.
+// watch has the next read look at the limits that an update adds, in case that fails. That read keeps those which the VM has as they were sent.
+// Until then they are negative. No configuration has such a number, so a plan with no refresh shows them too.
 func (l *vmLimits) watch(next *vmLimits) {
 	for i, limit := range l.limits() {
 		if limit.IsNull() && !next.limits()[i].IsNull() {
-			*limit = types.Int64Value(0)
+			*limit = types.Int64Value(-next.limits()[i].ValueInt64())
 		}
 	}
 }

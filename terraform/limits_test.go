@@ -77,6 +77,19 @@ func TestALimitThatAnInterruptedUpdateAddedIsFound(t *testing.T) {
 	}
 }
 
+func TestALimitThatAnInterruptedUpdateDidNotGiveIsNotAdopted(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))
+	config := w.asOperator() + "resource \"palisade_vm_limits\" \"l\" {\n vm = \"db\"\n disk_iops = 70\n %s\n}"
+	w.apply(fmt.Sprintf(config, ""))
+	w.interrupter()(fmt.Sprintf(config, "bandwidth_mbit = 20"), 1, false)
+	must(w.Change(t.Context(), []client.Edit{{LimitVM: &client.LimitVM{VM: "db", LimitsPatch: client.LimitsPatch{BandwidthMbit: new(10)}}}}))
+	w.apply(fmt.Sprintf(config, ""), "No changes")
+	if got := w.vm("db").Limits; got.BandwidthMbit != 10 {
+		t.Errorf("the limits are %+v", got)
+	}
+}
+
 func TestLimitsFollowANameThatWasPassedOnByHand(t *testing.T) {
 	w := newWorkspace(t)
 	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))

@@ -65,6 +65,8 @@ func (s *shownLines) add(lines []string, held, description string, term client.T
 	if !slices.ContainsFunc(lines, func(line string) bool { return s.termOf(line).Expires.Equal(term.Expires) }) {
 		lines = nil
 	}
+	// A line that asks for longer than the cluster holds is drift, whatever its shorter twin says.
+	lines = slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return outlasts(s.termOf(line).Expires, term.Expires) })
 	asWritten := slices.ContainsFunc(lines, func(line string) bool {
 		return strings.TrimSpace(s.written[line].(types.String).ValueString()) == description
 	})

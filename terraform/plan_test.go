@@ -224,6 +224,7 @@ func TestSpacesAroundALabelAreNoDrift(t *testing.T) {
 	w := newWorkspace(t)
 	w.apply(vmWith("a", `labels = { " env" = "x " }`))
 	w.apply(vmWith("a", `labels = { "env" = "y" }`))
+	w.fails("plan", vmWith("a", `labels = { "env" = "y", " env" = "z" }`), "the same key")
 	if got := w.vm("a").Labels; len(got) != 1 || got["env"] != "y" {
 		t.Errorf("the labels are %q", got)
 	}

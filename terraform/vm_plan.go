@@ -26,6 +26,9 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 	if _, isID := id.ParseSnapshot(v.Snapshot.ValueString()); !isID && !v.Snapshot.IsNull() && !v.Snapshot.IsUnknown() {
 		return errors.New("from_snapshot takes a snapshot's id, since its name can pass to another: `palisade snapshot list` shows both")
 	}
+	if len(v.labels()) < len(textsByKey(v.Labels)) {
+		return errors.New("two labels have the same key, but for spaces around it: give it once")
+	}
 	if err := v.checkPlacement(); err != nil {
 		return err
 	}

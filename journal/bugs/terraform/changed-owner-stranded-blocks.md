@@ -6,10 +6,12 @@ Found by a model tester of the clients, as `tf-owner-change-strands-blocks`. By 
 
 **Cause.** A failed update keeps the old state, and leaves it to the next read to find what was committed. That read looked only at the old owner's set.
 
-**Fix.** Such an update notes the new owner in the private state. If the old owner's set is empty, the next read looks at the new one's.
+**Fix.** An update that may have been committed notes the new owner and its lines in the private state. The next read follows it if the old set has none of the state's blocks, and the new one has some of those lines.
+
+**The first fix** noted the owner after any error, and followed it if the old set was empty. A model tester broke it both ways. After a refused update, the resource adopted and lifted the other owner's blocks (`tf-refused-owner-change-adopts-blocks`). One block that was added to the old set by hand hid the move (`tf-hand-block-hides-moved-set`).
 
 **Rejected.** To look at the other owner's set whenever the resource's is empty. An imported `own` would then take over the operator's blocks, and its destroy would lift them.
 
 **Left.** If the state is lost too, as when Terraform is killed, only an apply with the new `by` finds the blocks.
 
-**Test.** `TestBlocksThatAnInterruptedUpdateGaveAnotherOwnerAreFound`.
+**Tests.** `TestBlocksThatAnInterruptedUpdateGaveAnotherOwnerAreFound`, `TestARefusedChangeOfOwnerAdoptsNoBlocks` and `TestABlockMadeByHandHidesNoChangeOfOwner`.

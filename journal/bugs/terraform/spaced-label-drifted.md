@@ -8,4 +8,6 @@ Found by a model tester of the manual.
 
 **Fix.** It trims both, in a read and in an update.
 
+**What the fix caused.** A model tester gave an update both `env` and ` env`, and each apply chose one at random (`tf-twin-label-keys-flip`). A plan now refuses that.
+
 **Test.** `TestSpacesAroundALabelAreNoDrift`.

@@ -6,8 +6,10 @@ Found by a model tester of the clients, as `tf-unanswered-limits-stay`.
 
 **Cause.** A failed update keeps the old state, and a read watches only the limits that the state has. [A change of a set's owner](changed-owner-stranded-blocks.md) had the same fault.
 
-**Fix.** An update that may have been committed puts its new limits into that state, as zeros, and the next read fills them in.
+**Fix.** An update that may have been committed puts its new limits into that state, negated. The next read keeps those that the VM has as they were sent.
 
-**Left.** By reading, an interrupted update that moves the limits to another VM is not followed there. An apply of the same configuration finishes it.
+**The first fix** used zeros, and the read kept whatever the VM had. A model tester showed that an update which never arrived then adopted a limit that was set by hand, and the next apply reset it (`tf-unsent-limit-resets-others`).
 
-**Test.** `TestALimitThatAnInterruptedUpdateAddedIsFound`.
+**Still open** (`terraform-strands-moved-limits`). An interrupted update that moves the limits to another VM is not followed there. An apply of the same configuration finishes it.
+
+**Tests.** `TestALimitThatAnInterruptedUpdateAddedIsFound`, `TestALimitThatAnInterruptedUpdateDidNotGiveIsNotAdopted` and `TestKnownAnInterruptedMoveOfLimitsLeavesThemOnTheOtherVM`.
