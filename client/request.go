@@ -66,6 +66,9 @@ type call struct {
 	keepsDate bool
 }
 
+// doubt notes that the last attempt at a write may have been applied.
+func (r *call) doubt() { r.inDoubt, r.keepsDate = true, !slices.Equal(r.date, noDate) }
+
 // thread keeps the calls for one change on the controller that last answered.
 // Taking turns would lead every slow change to a frozen one, sooner or later.
 type thread struct {
@@ -164,7 +167,7 @@ func (c *Client) do(ctx context.Context, r call) error {
 		switch {
 		case err.Code == CodeUnavailable:
 			if write && !err.unsent {
-				r.inDoubt, r.keepsDate = true, !slices.Equal(r.date, noDate)
+				r.doubt()
 			}
 			failures = append(failures, to)
 			said.note(to, err)
@@ -260,6 +263,9 @@ func (c *Client) attempt(ctx context.Context, to *endpoint, r *call, body []byte
 		req.Header[VersionHeader] = r.date
 	}
 	resp, err := c.http.Do(req)
+	if r.key != "" && tries.Load() > 1 {
+		r.doubt()
+	}
 	r.thread.repeated = r.thread.repeated || r.inDoubt || tries.Load() > 1
 	if err != nil {
 		if e := untrusted(to, err); e != nil && tries.Load() == 0 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"testing"
@@ -74,6 +75,30 @@ func TestAWriteThatTheTransportRepeatedIsInDoubt(t *testing.T) {
 	_, err = c.Tenant(client.Self).DeleteVM(t.Context(), "b")
 	if e, _ := errors.AsType[*client.Error](err); e == nil || !e.InDoubt {
 		t.Errorf("got %+v", e)
+	}
+}
+
+func TestARefusalOfTheTransportsRepeatLeavesAWriteInDoubt(t *testing.T) {
+	revoked := answering(http.StatusUnauthorized, client.Error{Code: client.CodeUnauthorized})
+	tenant, _ := connect(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+		for range 2 {
+			httptrace.ContextClientTrace(r.Context()).GotConn(httptrace.GotConnInfo{})
+		}
+		revoked(w, r)
+	})
+	_, err := tenant.DeleteVM(t.Context(), "a")
+	if e, _ := errors.AsType[*client.Error](err); e == nil || e.Code != client.CodeUnauthorized || !e.InDoubt {
+		t.Errorf("got %+v", e)
+	}
+}
+
+func TestAnImportThatEndsInAnInternalErrorIsInDoubt(t *testing.T) {
+	for code, want := range map[client.Code]bool{client.CodeInternal: true, client.CodeInvalid: false} {
+		tenant, _ := connect(t, client.Config{}, inTurn(answering(http.StatusOK, nil), answering(http.StatusInternalServerError, client.Error{Code: code})))
+		_, err := tenant.ImportDisk(t.Context(), "a", client.DiskImport{File: strings.NewReader("disk")})
+		if e, _ := errors.AsType[*client.Error](err); e == nil || e.Code != code || e.InDoubt != want {
+			t.Errorf("got %+v", e)
+		}
 	}
 }
 

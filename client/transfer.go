@@ -143,7 +143,7 @@ func (c *Client) upload(ctx context.Context, address string, file io.Reader, o *
 	}
 	if resp.StatusCode != http.StatusOK {
 		e := refusal(resp, answer)
-		e.InDoubt = e.Code == CodeUnavailable
+		e.InDoubt = e.Code == CodeUnavailable || e.Code == CodeInternal
 		return e.Change, e
 	}
 	change := new(Change)
