@@ -97,6 +97,10 @@ func (s *Server) inTurn(ctx context.Context, tenant id.Tenant, work func() error
 	defer s.readers.Release(1)
 	began := time.Now()
 	err := work()
-	a.endTurn(time.Since(began) + callCost)
+	if tenant == id.Fleet {
+		a.turn.Release(1) // Tenants decide how long the log takes to search, so a price would let them lock the operators out.
+	} else {
+		a.endTurn(time.Since(began) + callCost)
+	}
 	return err
 }

@@ -1,9 +1,13 @@
 package flows
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 func TestALoopOfQuestionsGetsATenthOfACore(t *testing.T) {
@@ -28,4 +32,17 @@ func TestALoopOfQuestionsGetsATenthOfACore(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASearchThatRanOutOfTimeDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(Config{})
+		_ = s.inTurn(t.Context(), id.Fleet, func() error {
+			time.Sleep(vm.CallTimeout)
+			return context.DeadlineExceeded
+		})
+		if _, err := s.Call(t.Context(), vm.Call{Port: new(vm.PortQuery)}); err != nil {
+			t.Error(err)
+		}
+	})
 }
