@@ -156,4 +156,6 @@ const (
 	RestoresDoubtMore = Rule(Release050)
 	// DraftsBounded refuses to add or remove a rule of a group that its change has made far larger than a quota allows.
 	DraftsBounded = Rule(Release050)
+	// EmptiedZonesUncounted lets the only host of a zone go to a new one though the zones are at their limit.
+	EmptiedZonesUncounted = Rule(Release050)
 )
