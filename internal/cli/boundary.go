@@ -27,8 +27,12 @@ func (b *boundary) Set(text string) error {
 		b.Time = end
 	case ok:
 		b.Time = start
-	case (*instant)(&b.Time).Set(text) != nil:
-		return errors.New("give " + boundaryForms)
+	default:
+		if err := (*instant)(&b.Time).Set(text); errors.Is(err, errNoTimeForm) {
+			return errors.New("give " + boundaryForms)
+		} else if err != nil {
+			return err
+		}
 	}
 	// People write 0001-01-01 and 9999-12-31 for all of time. The first would read as no value, and the second ends in a year that the API cannot take.
 	b.Time = time.Unix(min(max(b.Unix(), 0), time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC).Unix()), 0)

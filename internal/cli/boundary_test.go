@@ -1,9 +1,14 @@
 package cli
 
 import (
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 	_ "time/tzdata"
+
+	"github.com/palisade-cloud/palisade/internal/core/known"
 )
 
 func TestDaysTileInEveryZone(t *testing.T) {
@@ -32,6 +37,7 @@ func TestEverySpellingOfADayMeansAllOfIt(t *testing.T) {
 	now := time.Date(2026, 4, 1, 12, 0, 0, 0, zone)
 	for text, in := range map[string]*time.Location{
 		"2026-03-15": zone, "15 Mar 2026": zone, "March 15, 2026": zone, "Mar 15, 2026": zone, "Mar 15": zone, "15-Mar-2026": zone, "Sun, 15 Mar 2026": zone, "2026-03-15 UTC": time.UTC,
+		"15-Mar-2026 UTC": time.UTC, "15-Mar-2026 +0000 (GMT)": time.UTC,
 	} {
 		start, end, _ := calendarPeriod(text, now)
 		if want := time.Date(2026, 3, 15, 0, 0, 0, 0, in); !start.Equal(want) || end.Sub(start) != 24*time.Hour {
@@ -42,4 +48,23 @@ func TestEverySpellingOfADayMeansAllOfIt(t *testing.T) {
 	if err := (lastInstant{&until}).Set("15 Mar 2026"); err != nil || time.Time(until).Format(time.DateTime) != "2026-03-15 23:59:59" {
 		t.Errorf("the trail is read until %v, %v", time.Time(until), err)
 	}
+}
+
+func TestARefusedBoundaryKeepsItsCause(t *testing.T) {
+	for text, cause := range map[string]string{"2026-03-01 08:00 CST": "write CST as its offset", "soon": "give a month such as"} {
+		if err := new(boundary).Set(text); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
+}
+
+func TestKnownAZoneInTheFormOfPOSIXIsTakenForUTC(t *testing.T) {
+	const zone = "CET-1CEST"
+	if os.Getenv("TZ") != zone { // A process reads it once.
+		again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		again.Env = append(os.Environ(), "TZ="+zone)
+		known.Issue(t, again.Run() == nil)
+	}
+	var from boundary
+	known.Issue(t, from.Set("2026-03-01") == nil && from.UTC().Hour() == 0)
 }

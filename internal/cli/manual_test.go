@@ -107,6 +107,16 @@ func TestEveryCommandInTheManualParses(t *testing.T) {
 	}
 }
 
+func TestEveryCommandInTheTenantsGuideTakesJSON(t *testing.T) {
+	shown, _ := examplesOf(t, "docs/tenant-guide.md")
+	for _, e := range shown {
+		e.args = append([]string{"-o", "json"}, e.args...)
+		if err := e.parse(); err != nil {
+			t.Errorf("palisade %s: %v", e, err)
+		}
+	}
+}
+
 func TestAWrongExampleDoesNotParse(t *testing.T) {
 	for _, line := range []string{
 		"palisade vm lsit ...", "palisade agent join --rak r1 ...", "palisade tenant create # acme", "palisade demo -t acme 2>/dev/null",

@@ -27,11 +27,22 @@ func tenantQuarantineCommands() []*cobra.Command {
 // useTenantOrOwner turns the session to a tenant that is given by its name, its id or one of its addresses.
 func (s *Session) useTenantOrOwner(ref string) error {
 	s.Tenant = s.Client.Tenant(client.TenantID(ref))
-	_, err := s.Tenant.Get(s.Context()) // a tenant's name may look like an address
+	named, err := s.Tenant.Get(s.Context())
 	if client.CodeOf(err) == client.CodeNotFound {
 		return s.useOwnerOf([]string{ref})
 	}
-	return err
+	if err != nil || !isAddress(ref) {
+		return err
+	}
+	if owner, err := s.Client.AddressOwner(s.Context(), ref); err == nil && owner.Tenant != named.ID {
+		return fmt.Errorf("%s is the name of tenant %s, and an address of tenant %s (%s): give the id of the one that you mean", ref, named.ID, owner.TenantName, owner.Tenant)
+	}
+	return nil
+}
+
+func isAddress(text string) bool {
+	_, err := netip.ParseAddr(strings.TrimSpace(text))
+	return err == nil
 }
 
 // lift makes edits that each end a quarantine, and names those that remain.
@@ -86,10 +97,7 @@ func vmTargets(s *Session, args []string) ([]client.QuarantineTarget, error) {
 
 // useOwnerOf turns the session to the tenant that has those arguments that are addresses, and says whose they are.
 func (s *Session) useOwnerOf(args []string) error {
-	addresses := slices.DeleteFunc(slices.Clone(args), func(arg string) bool {
-		_, err := netip.ParseAddr(strings.TrimSpace(arg))
-		return err != nil
-	})
+	addresses := slices.DeleteFunc(slices.Clone(args), func(arg string) bool { return !isAddress(arg) })
 	owners, err := readEach(s.Context(), addresses, s.Client.AddressOwner)
 	if client.CodeOf(err) == client.CodeForbidden {
 		return nil // a tenant's token looks only in its own tenant

@@ -49,8 +49,11 @@ func TestQuarantineOfATenantByAnAddress(t *testing.T) {
 	operator.sees("tenant unquarantine "+spy, "enforced")
 
 	operator.sees("tenant create "+web, web)
-	operator.sees("tenant quarantine "+web, "enforced")
-	operator.sees("tenant list", `\n`+web+` [^\n]* quarantined\nacme [^\n]* -\nrival [^\n]* -\n`)
+	operator.fails("tenant quarantine "+web, "and an address of tenant acme")
+	operator.fails("tenant suspend "+web, "and an address of tenant acme")
+	operator.sees("tenant create 192.0.2.1", "192.0.2.1")
+	operator.sees("tenant quarantine 192.0.2.1", "enforced")
+	operator.sees("tenant list", `\n`+web+` [^\n]* -\n192.0.2.1 [^\n]* quarantined\nacme [^\n]* -\nrival [^\n]* -\n`)
 }
 
 func TestASuspendedTenantReadsButDoesNotWrite(t *testing.T) {

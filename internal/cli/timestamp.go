@@ -18,7 +18,7 @@ type timestamp struct {
 
 var (
 	// No date has the day and the month as numbers before the year, since countries differ on their order.
-	dateLayouts  = []string{time.DateOnly, "2006/01/02", "2 Jan 2006", "2/Jan/2006", "2-Jan-2006", "Jan 2 2006", "Jan 2"}
+	dateLayouts  = []string{time.DateOnly, "2006/01/02", "2 Jan 2006", "2/Jan/2006", "Jan 2 2006", "Jan 2"}
 	clockLayouts = []string{"", "T15:04", "T15:04:05", " 15:04", " 15:04:05", ":15:04:05", " 3:04 PM", " 3:04:05 PM", " 15:04:05 2006"}
 	zoneLayouts  = []string{"", "Z07:00", "Z0700", "Z07", "Z07 2006", "Z0700 2006"}
 
@@ -29,6 +29,7 @@ var (
 	}{
 		{regexp.MustCompile(`,?[\s\pZ]+`), " "},
 		{regexp.MustCompile(`^(MON|TUE|WED|THU|FRI|SAT|SUN) `), ""},
+		{regexp.MustCompile(`-([A-Z]{3})-`), " $1 "}, // or the year would be taken for an offset
 		{regexp.MustCompile(`([+-]\d\d:?\d\d) \(?[A-Z]+\)?$`), "$1"},
 		{regexp.MustCompile(`(?:UTC|GMT) ?([+-])(\d)\b`), "${1}0$2"},
 		{regexp.MustCompile(`(?:UTC|GMT) ?([+-])`), "$1"},
@@ -38,6 +39,8 @@ var (
 	zoneName = regexp.MustCompile(`:\d\d.* \(?([A-Z]{3,5})\b`)
 	unixTime = regexp.MustCompile(`^@\d{1,10}(\.\d+)?$`)
 )
+
+var errNoTimeForm = errors.New("give " + timeForms)
 
 // parseTimestamp reads a text with no zone in now's, and one with no year as the latest such time.
 func parseTimestamp(text string, now time.Time) (timestamp, error) {
@@ -70,7 +73,7 @@ func parseTimestamp(text string, now time.Time) (timestamp, error) {
 	if name := zoneName.FindStringSubmatch(text); name != nil {
 		return timestamp{}, fmt.Errorf("zones share their short names, so write %s as its offset, such as +0100", name[1])
 	}
-	return timestamp{}, errors.New("give " + timeForms)
+	return timestamp{}, errNoTimeForm
 }
 
 func withYear(t, now time.Time) time.Time {

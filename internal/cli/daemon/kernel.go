@@ -140,10 +140,11 @@ func vmExecCommand() *cobra.Command {
 			}
 			return syscall.Exec(path, line, os.Environ())
 		}
-		return fmt.Errorf("%s is not running as a namespace on this machine: that takes `palisade up --filter kernel`, or the VM's own host", v.Name)
+		return fmt.Errorf("%s is not running as a namespace in %s, or on a host beside the config file: "+
+			"give its host's folder with --dir, on the VM's own host or in a cluster from `palisade up --filter kernel`", v.Name, dir)
 	})
 	cmd.Example = "  palisade vm exec web ping 10.64.0.2\n  palisade vm exec db iperf3 --server"
 	cmd.Flags().SetInterspersed(false)
-	cmd.Flags().StringVar(&dir, "dir", hostDir, "the agent's folder, on a host")
+	cmd.Flags().StringVar(&dir, "dir", hostDir, "the folder of the VM's host, unless that is beside the config file")
 	return cmd
 }

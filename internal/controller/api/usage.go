@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -19,6 +21,16 @@ import (
 type UsageRange struct {
 	From time.Time `query:"from" doc:"Absent means the start of this month in UTC."`
 	To   time.Time `query:"to" doc:"It is not included. Absent means all that is recorded."`
+}
+
+// Resolve tells the first instant of the year 1 from a time that is absent. A period has only whole seconds.
+func (r *UsageRange) Resolve(ctx huma.Context) []error {
+	for name, t := range map[string]*time.Time{"from": &r.From, "to": &r.To} {
+		if t.IsZero() && ctx.Query(name) != "" {
+			*t = t.Add(time.Nanosecond)
+		}
+	}
+	return nil
 }
 
 // usageCost covers a block of each of 13 months' files.

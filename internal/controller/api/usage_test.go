@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,5 +24,23 @@ func TestUsageIsRefusedOrItsGapNamed(t *testing.T) {
 	pages := apitest.Must(client.All(acme.Usage(ctx, from, to)))
 	if gaps := pages[0].Gaps; len(gaps) != 1 || !gaps[0].From.Equal(from) || !gaps[0].To.Equal(to) {
 		t.Errorf("a cluster with no records names the gaps %+v", gaps)
+	}
+}
+
+func TestUsageFromTheYearOneIsNotThisMonths(t *testing.T) {
+	c, ctx := apitest.Start(t), t.Context()
+	acme := c.NewTenant("acme")
+	const path, first = "/v1/tenants/self/usage?", "0001-01-01T00:00:00Z"
+	var page client.UsagePage
+	if err := acme.Client.Get(ctx, path+"from="+first, &page); err != nil || page.From.Year() != 1 {
+		t.Errorf("it starts at %v: %v", page.From, err)
+	}
+	for query, want := range map[string]string{"to=" + first: "after its end", "cursor=x": "cursor"} {
+		if err := acme.Client.Get(ctx, path+query, &page); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gives %v", query, err)
+		}
+	}
+	if pages := apitest.Must(client.All(acme.Usage(ctx, time.Time{}, time.Time{}))); pages[0].From.Year() == 1 {
+		t.Error("the client sends a time that is absent")
 	}
 }

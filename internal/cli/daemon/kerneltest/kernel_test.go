@@ -210,6 +210,15 @@ func TestCluster(t *testing.T) {
 		}
 	}
 
+	step("AConfigFileElsewhere", func(u user) {
+		config, err := os.ReadFile(local.AccessPath(u.dir))
+		u.ok(err)
+		elsewhere := user{u.TB, u.ctx, u.TempDir()}
+		u.ok(os.WriteFile(local.AccessPath(elsewhere.dir), config, 0o600))
+		elsewhere.fails("--dir", "vm exec web true")
+		elsewhere.run("vm exec --dir %s/host-1 web true", u.dir)
+	})
+
 	step("DenyThenAllow", func(u user) {
 		u.start("vm exec db %s %s", self, webServer).await("listening")
 		u.pingIsDropped("acme", "web", db, "db")
