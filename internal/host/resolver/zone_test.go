@@ -16,6 +16,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -191,6 +192,18 @@ func TestAnOperatorsNameWithAVMBeneathItOutlastsAnOutage(t *testing.T) {
 		_ = h.Follow(&policy.Update{Epoch: 1, To: 2, Edits: []policy.Edit{{Tenant: 1, Ops: ops}}}, nil, func(names.Serial) error { return nil })
 		h.gives(t, app, "s3.corp.internal", want[1])
 	}
+}
+
+func TestKnownAZonesOwnNameFailsInAnOutageThatFollowsAnEdit(t *testing.T) {
+	h := start(t, "", upstream(t, saying(dns.RcodeSuccess)))
+	h.gives(t, app, "mirror.corp.internal", theirs)
+	h.gives(t, app, "corp.internal", theirs)
+	h.vms = nil
+	ops := policy.AppendChange(nil, 2, policy.Op{Kind: policy.Renamed, VM: policy.VM{ID: 3, Addr: 3}, Name: policy.NewName{Text: []byte("unrelated")}})
+	_ = h.Follow(&policy.Update{Epoch: 1, To: 2, Edits: []policy.Edit{{Tenant: 1, Ops: ops}}}, nil, func(names.Serial) error { return nil })
+	h.gives(t, app, "mirror.corp.internal", theirs)
+	got, err := h.lookUp(t, app, "corp.internal")
+	known.Issue(t, err == nil && got == "SERVFAIL")
 }
 
 func TestANameIsAbsentOnlyIfEverySourceSaysSo(t *testing.T) {

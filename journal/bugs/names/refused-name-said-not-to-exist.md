@@ -25,6 +25,8 @@ A second review, on paper, found no further way. Only the operator's resolver ha
 
 **What was kept.** Once a name beneath it had been found, `corp.internal` got an empty answer, even if the operator had an address for it. The resolver has seen that label by then, so the query is now passed on. A VM of that name still comes first.
 
+**Still open** (`zone-name-fails-in-outage`). A model tester found that this name does not outlast an outage that follows an edit of the tenant's VMs. A host forgets at each edit that no VM has a name, and only a name with a dot has a stem to stand in. No fix has been tried. Release 0.4.0 never resolved the name. `TestKnownAZonesOwnNameFailsInAnOutageThatFollowsAnEdit` shows it.
+
 **Tests.** `TestAZoneThatTheOperatorHasShownGivesItsOwnAddress`, `TestAZoneThatTheOperatorHasShownIsNeverDenied`, `TestANameIsAbsentOnlyIfEverySourceSaysSo` and `TestHostsHearOfANewDottedNameWhoseParentsExistWithIt`.
 
 **Cost.** A VM that may not call the resolver gets `REFUSED` for a dotted name that nothing has.
