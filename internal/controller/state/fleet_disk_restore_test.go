@@ -133,6 +133,14 @@ func TestADiskIsNeitherSavedNorExportedWhileALaterOneMayExist(t *testing.T) {
 	}
 }
 
+// The guest runs on, and its host does not say so.
+func TestKnownACensusRefusesTheSnapshotOfAGuestThatIsNotReported(t *testing.T) {
+	f := snapshotFixture(t)
+	f.restore()
+	f.rejoin()
+	known.Issue(t, f.checkNotLeft(f.vm("db")) != nil)
+}
+
 func TestARestoredDiskBootsOnceNoHostCanHaveALaterOne(t *testing.T) {
 	for name, answer := range map[string]func(*fixture, *Disk){
 		"it has no disk":                         func(f *fixture, later *Disk) { f.survey(later.Host) },
