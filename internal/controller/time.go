@@ -26,7 +26,7 @@ const (
 )
 
 // Time is the time of day that the controllers agree on.
-func (c *controller) Time() time.Time { return c.agreed.Now(c.Wall(), c.Now()) }
+func (c *controller) Time() time.Time { return c.agreed.Now(c.Wall(), c.Now(), c.votes.Load()) }
 
 func (c *controller) timePassed() (time.Time, bool) { return c.agreed.Passed(c.Wall(), c.Now()) }
 

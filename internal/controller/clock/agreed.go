@@ -98,13 +98,16 @@ func (a *Agreed) ForHosts(wall, steady time.Time, voter bool) (_ time.Time, know
 	return steady.Add(all[len(all)/2]), true
 }
 
-// Now returns the agreed time, given this controller's clocks.
-func (a *Agreed) Now(wall, steady time.Time) time.Time {
+// Now returns the agreed time, given this controller's clocks. A non-voter's only breaks a tie, or stands in for a voter's that it has not heard.
+func (a *Agreed) Now(wall, steady time.Time, voter bool) time.Time {
 	peers := a.ahead.Load()
 	if peers == nil {
 		return wall
 	}
-	all := append(append(make([]time.Duration, 0, 8), *peers...), wall.Sub(steady))
+	all := append(make([]time.Duration, 0, 8), *peers...)
+	if voter || len(all)%2 == 0 || len(all) != int(a.voters.Load()) {
+		all = append(all, wall.Sub(steady))
+	}
 	slices.Sort(all)
 	if median := steady.Add(all[len(all)/2]); median.Sub(wall).Abs() > tolerance {
 		return median

@@ -19,9 +19,32 @@ func TestOneWrongClockIsOutvoted(t *testing.T) {
 			var a Agreed
 			a.Hear(1, clocks[1], boot)
 			a.Hear(2, clocks[2], boot)
-			if got := a.Now(clocks[0].Add(time.Hour), boot.Add(time.Hour)); !got.Equal(noon.Add(time.Hour)) {
+			if got := a.Now(clocks[0].Add(time.Hour), boot.Add(time.Hour), true); !got.Equal(noon.Add(time.Hour)) {
 				t.Errorf("with clock %d off by %v, and an hour's silence, it is %v", odd, wrong, got)
 			}
+		}
+	}
+}
+
+func TestANonVotersClockOutvotesNoVoter(t *testing.T) {
+	for _, test := range []struct {
+		name   string
+		voters []uint64
+		heard  []time.Duration
+		own    time.Duration
+	}{
+		{"it is fast beside a lone voter", []uint64{1}, []time.Duration{0}, day},
+		{"it is fast, as is one of three", []uint64{1, 2, 3}, []time.Duration{0, 0, day}, day},
+		{"one of two is fast", []uint64{1, 2}, []time.Duration{0, day}, 0},
+		{"it has heard only a slow one of three", []uint64{1, 2, 3}, []time.Duration{-day}, 0},
+	} {
+		var a Agreed
+		a.Keep(test.voters)
+		for i, ahead := range test.heard {
+			a.Hear(test.voters[i], noon.Add(ahead), boot)
+		}
+		if got := a.Now(noon.Add(test.own), boot, false); !got.Equal(noon) {
+			t.Errorf("%s: it is %v", test.name, got)
 		}
 	}
 }
@@ -31,7 +54,7 @@ func TestLateReadingsDoNotTurnTheTimeBack(t *testing.T) {
 	hear := func(wall, steady time.Duration) time.Duration {
 		a.Hear(1, noon.Add(wall), boot.Add(steady))
 		a.Hear(2, noon.Add(wall), boot.Add(steady))
-		return a.Now(noon.Add(steady), boot.Add(steady)).Sub(noon)
+		return a.Now(noon.Add(steady), boot.Add(steady), true).Sub(noon)
 	}
 	hear(0, 0)
 	for sent := time.Second; sent <= time.Minute; sent += time.Second { // after a pause
@@ -44,7 +67,7 @@ func TestLateReadingsDoNotTurnTheTimeBack(t *testing.T) {
 		t.Errorf("both peers have stepped back, and it is %v", got)
 	}
 	a.Keep(nil)
-	if !a.Now(noon, boot).Equal(noon) {
+	if !a.Now(noon, boot, true).Equal(noon) {
 		t.Error("removed peers still count")
 	}
 }
