@@ -242,8 +242,12 @@ func (w *write) restore(r *Restore) *Error {
 		return nil
 	}
 	w.raise(r.Revision)
+	stillResting := w.network.PoolsAfter != 0 && (w.ledger.Restoring() || w.restAfterRestore(w.at) > 0)
 	w.ledger.Restore(r.Epoch, r.AtLeast)
 	w.version = w.ledger.Version()
+	if !stillResting && w.holds(revision.AddressesRest) {
+		w.network.PoolsAfter = w.version
+	}
 	w.result.Version = w.version
 	if r.OperatorToken != [32]byte{} && w.tokenHashes.Get(r.OperatorToken) == nil {
 		w.mintToken(Token{Name: "restore-operator", Role: RoleOperator, Hash: r.OperatorToken})

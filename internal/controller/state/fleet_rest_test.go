@@ -145,3 +145,20 @@ func TestAfterARestoreEveryFreeAddressMayHaveBeenInUse(t *testing.T) {
 	f.must(f.takeAs(other))
 	f.change(createVM("public"))
 }
+
+func TestASecondRestoreEndsNoPublicPoolsRest(t *testing.T) {
+	f := newFixture(t, 1, "10.0.0.0/32")
+	f.change(createVM("private"))
+	restore := func() {
+		f.restoreClosed()
+		f.must(Command{Resume: &Resume{Tenants: []id.Tenant{f.tenant}}})
+		f.rejoin()
+	}
+	restore()
+	f.must(Command{AddPool: &AddPool{Prefix: prefix("192.0.2.0/30")}})
+	restore()
+	f.refused(f.edits(createVM("public")), CodePoolDry, "4 resting")
+	f.wait(DefaultFloatingRest)
+	restore()
+	f.change(createVM("public"))
+}
