@@ -21,6 +21,7 @@ type unanswering struct {
 func (u *unanswering) Send(policy.Endpoint, []byte) { u.sent++ }
 func (u *unanswering) AskForKeys(r *KeyRequest)     { u.keys = r }
 func (*unanswering) Save(Saved)                     {}
+func (*unanswering) Abandon(*KeyRequest)            {}
 
 func TestABootingHostThatRunsLateAsksLessOften(t *testing.T) {
 	const late, seconds = 250 * time.Millisecond, 60
