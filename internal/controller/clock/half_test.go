@@ -72,8 +72,22 @@ func TestHostsEndRulesByTheLaterOfTwoVoters(t *testing.T) {
 	}
 }
 
-func TestKnownOneFastClockOfTwoEndsTheRulesOfAGroupThatIsEdited(t *testing.T) {
-	l := halfLeapt(t)
+func TestARuleIsSparedThoughAnotherEndsOrIsAdded(t *testing.T) {
+	l := newLeader(t)
+	l.addRule(22, time.Hour)
+	l.addRule(23, time.Minute)
+	l.stepped, l.ahead = day, day
+	if !l.opensAt(time.Minute-time.Millisecond, 23) || l.opensAt(time.Minute, 23) {
+		t.Errorf("the short rule is wrong at %v", l.ran)
+	}
 	l.addRule(80, 0)
+	if !l.opensAt(time.Hour-time.Millisecond, 22) || l.opensAt(time.Hour, 22) {
+		t.Errorf("the long rule is wrong at %v", l.ran)
+	}
+}
+
+func TestKnownOneFastClockOfTwoEndsTheRulesOfAGroupThatGetsATimedOne(t *testing.T) {
+	l := halfLeapt(t)
+	l.addRule(80, time.Hour)
 	known.Issue(t, !l.opensAt(2*time.Minute, 22))
 }

@@ -21,16 +21,19 @@ type ExpiryTurns struct {
 	last   id.Tenant
 }
 
-// Spared are the groups that have not changed since a version, and have no rule that ends by a time.
+// Spared are the groups that have been given no end since a version, and have no rule that ends by a time.
 type Spared struct {
 	UpTo  id.Version
 	Until Time
 }
 
-func (s Spared) has(g *Group) bool { return g.Version <= s.UpTo && g.nextDeadline() > s.Until }
+func (s Spared) has(g *Group) bool { return g.datedBy() <= s.UpTo && g.nextDeadline() > s.Until }
 
 // Next returns the command to log now, or nil. served says whether a block whose end has come may be lifted.
 func (x *ExpiryTurns) Next(s *State, now Time, served func(*Block) bool) *Expire {
+	if first := s.NextRuleDeadline(); first != 0 && first <= x.Spared.Until {
+		now = min(now, x.Spared.Until) // One command has one time, and a later one would end the rest of that group's rules.
+	}
 	due := sortedSet(append(s.groupAgenda.tenantsDue(now), s.blockAgenda.tenantsDue(now)...))
 	from, _ := slices.BinarySearch(due, x.last+1)
 	c, share := new(Expire), max(expiryWork/max(len(due), 1), leastExpiryWork)

@@ -98,7 +98,7 @@ func (g *Group) fingerprint() fingerprint.Sum {
 		sum = fingerprintOf(sum, g.sets.slots, g.sets.holders)
 	}
 	for _, d := range g.deadlines {
-		sum = fingerprintOf(sum, d.rule, d.set, d.expires)
+		sum = fingerprintOf(sum, d.rule, d.set, d.expires, g.dated)
 	}
 	return sum
 }

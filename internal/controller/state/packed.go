@@ -251,6 +251,9 @@ func (g *Group) pack(p *packer) {
 			packNumber(p, &g.deadlines[i].expires)
 		}
 	}
+	if p.format >= format6 && len(g.deadlines) > 0 {
+		packNumber(p, &g.dated)
+	}
 }
 
 func (p *packer) rule(r *policy.Rule) {

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -61,6 +62,25 @@ func (g *Group) nextDeadline() Time {
 		return 0
 	}
 	return slices.MinFunc(g.deadlines, func(a, b ruleDeadline) int { return cmp.Compare(a.expires, b.expires) }).expires
+}
+
+// datedBy is a version by which all of the group's deadlines had been set.
+func (g *Group) datedBy() id.Version { return cmp.Or(g.dated, g.Version) }
+
+// noteDating follows a change, and is given the group as it was, or nil.
+func (g *Group) noteDating(was *Group) {
+	isNew := func(d ruleDeadline) bool {
+		i, found := was.findDeadline(d.rule, d.set)
+		return !found || was.deadlines[i] != d
+	}
+	switch {
+	case len(g.deadlines) == 0:
+		g.dated = 0
+	case was == nil || slices.ContainsFunc(g.deadlines, isNew):
+		g.dated = g.Version
+	default:
+		g.dated = was.datedBy()
+	}
 }
 
 // allowOp is the op that gives hosts one of the group's rules.

@@ -132,6 +132,8 @@ const (
 	PoolsAvoidEveryAddress = Rule(Release050)
 	// DatedTokens notes the version that made each token that expires, so that a steady clock can time it.
 	DatedTokens = Rule(Release050)
+	// DatedGroups notes the version that last gave one of a group's rules an end, for the same purpose.
+	DatedGroups = Rule(Release050)
 	// GivenUpDisksStayOff has the operator's acceptance of a store, and no longer a restore, let a disk boot whose guest has left.
 	GivenUpDisksStayOff = Rule(Release050)
 	// RestoresSeekLaterDisks has a restore remember kept disks, and boot no disk of its backup whose VM may have gone on with another.
