@@ -91,3 +91,11 @@ func TestKnownOneFastClockOfTwoEndsTheRulesOfAGroupThatGetsATimedOne(t *testing.
 	l.addRule(80, time.Hour)
 	known.Issue(t, !l.opensAt(2*time.Minute, 22))
 }
+
+func TestKnownARuleThatOneFastClockOfTwoDatedOutlivesItsTerm(t *testing.T) {
+	l := halfLeapt(t)
+	l.addRule(80, 15*time.Second)
+	l.stepped, l.ahead = 0, 0
+	l.runUntil(2 * time.Second)
+	known.Issue(t, l.opensAt(time.Hour, 80))
+}
