@@ -10,9 +10,9 @@ Found by a model tester, who flipped a bit in a follower's memory (`halted-contr
 
 **What failed.** We first held records back until their check. That passed the case, but one page of the trail waits three times for the history to reach the newest version. Each wait became up to two commits, within a limit of 2 s, so by our reading busy clusters with slow disks would have lost their trail. Backups had to wait too.
 
-**What is left.** A controller that is killed after it has written a false record, and before it has halted, keeps it. That is about one commit's time. It is open as `kill-keeps-false-history`, and `TestKnownAKillBeforeTheHaltLeavesAFalseRecord` shows it. Holding records back would cure it, and failed as above. We weighed two more cures, and built neither.
+**What is left.** A controller that is killed after it has written a false record, and before it has halted, keeps it. That is about one commit's time. It is open as `kill-keeps-false-history`, and `TestKnownAKillBeforeTheHaltLeavesAFalseRecord` shows it. Holding records back would cure it, and failed as above. We weighed two more cures, and built the second.
 
 - Write again, at each start, all that the replay covers. A replay that goes astray would then replace true records. The check of a folder of 0.4.0 also relies on records that no replay has touched.
-- Note the last checked version with each write, and retract the rest at the next start. Nearly every power cut would then rewrite the newest file, and a rewrite that fails sets that file aside. A common fault would risk true records to guard against a rare one.
+- Note the last checked version with each write, and retract the rest at the next start. A prototype kept that note in a file, with two more syncs for each write. We killed a lone controller ten times under load, and all ten starts retracted records, though none was false. The replays wrote them again, and the trail had all 13,616 changes. It was not merged, since a retraction that fails to rewrite the newest file sets that file aside. A common fault would risk true records to guard against a rare one. We did not try it with a false record, or on a full disk.
 
 **Tests.** `TestAHaltedControllerKeepsNoUncheckedHistory`, `TestRetractedRecordsAreWrittenAgain` and `TestAReplayThatGoesAstrayRetractsNothingOfEarlierRuns`.
