@@ -124,6 +124,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The backlog after an outage](measurements/outage-backlog.md)
 - [The manual on a real system](measurements/real-systems.md)
 - [The runs behind the figures of 0.4.0](measurements/release-0.4.0.md)
+- [The runs behind the figures of 0.5.0](measurements/release-0.5.0.md)
 - [What a request costs](measurements/request-cost.md)
 - [Reviews of changed tests](measurements/reviews.md)
 - [Five times Kestrel, and faults on real machines](measurements/scale.md)
@@ -142,6 +143,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One block in an unusual order became two wide ones](bugs/api/block-words-split.md)
 - [Reads, merges and checks outside the log](bugs/api/checks-outside-the-log.md)
 - [A command fails though its retry learns that it took effect](bugs/api/cli-fails-on-already-applied.md)
+- [The Go client missed two ways for a write to be in doubt](bugs/api/client-missed-two-doubts.md)
 - [A clock that was set back revived an expired token](bugs/api/clock-set-back-revived-token.md)
 - [Steps of the clocks ended good tokens](bugs/api/clock-steps-ended-good-tokens.md)
 - ["Load the latest" dropped a rule's typed life](bugs/api/console-dropped-typed-life.md)
@@ -163,6 +165,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [`If-Match` was ignored on some routes, and missed some members](bugs/api/if-match-ignored.md)
 - [A JSON export could not be applied, and one untrusted endpoint stopped failover](bugs/api/json-export-and-untrusted-endpoint.md)
 - [Idempotency keys were forgotten in seconds](bugs/api/keys-forgotten.md)
+- [With 64 zones, a zone's only host could not get a new one](bugs/api/last-zone-could-not-be-renamed.md)
 - [A token that was made after a move read another group's snapshot](bugs/api/later-token-read-snapshot.md)
 - [A leap of the clocks ended an address's rest](bugs/api/leap-ends-address-rest.md)
 - [A group's token could not apply its own export](bugs/api/limited-token-could-not-apply.md)
@@ -190,13 +193,17 @@ After adding a page, run `journal/index.sh` to update this index.
 - [As a controller restarted, one clock set a token's life](bugs/api/restart-set-token-life.md)
 - [An edit of one rule altered another](bugs/api/rule-edit-altered-another.md)
 - [A second drain said enforced at once](bugs/api/second-drain-says-enforced.md)
+- [One slow search of the log of ports locked the operators out](bugs/api/slow-search-locked-operators-out.md)
 - [A small step of the clocks prolonged a token](bugs/api/small-step-prolonged-token.md)
 - [Three small wrong answers](bugs/api/small-wrong-answers.md)
 - [A lagging replica resolved names, and listed leases, in its old state](bugs/api/stale-names.md)
 - [A tenant's deletion was confirmed while its VMs talked](bugs/api/tenant-delete-confirmed-early.md)
+- [A tenant's name hid another tenant's address](bugs/api/tenant-name-hid-an-address.md)
 - [Some times were guessed](bugs/api/times-guessed.md)
 - [A leaked token's child outlived its revocation](bugs/api/token-sheds-children.md)
 - [After two reboots, a new block lasted its whole life again](bugs/api/two-reboots-kept-a-new-block.md)
+- [`usage` misread some periods](bugs/api/usage-misread-its-period.md)
+- [`vm exec` named the wrong cause, and the guide promised too much JSON](bugs/api/vm-exec-blamed-the-filter.md)
 - [`wait` failed for a VM that the change never touched](bugs/api/wait-blamed-unrelated-vm.md) (superseded)
 - [`wait` called another tenant's version enforced](bugs/api/wait-for-another-tenants-version.md)
 - [`wait` succeeded while the change's VM still ran, or never started](bugs/api/wait-forgets-vms.md) (superseded)
@@ -205,13 +212,16 @@ After adding a page, run `journal/index.sh` to update this index.
 ## Bugs: disks
 
 - [A host deleted every disk that its list lacked](bugs/disks/absence-deleted-disks.md) (superseded)
+- [A store that was accepted during a census booted an old disk](bugs/disks/accept-in-census-booted-old-disk.md)
 - [Accepting a store for one VM booted another's superseded disk](bugs/disks/accepted-store-booted-superseded-disk.md) (partly superseded)
+- [An accepted store could stay behind the one that it replaced](bugs/disks/accepted-store-stayed-behind.md)
 - [A disk's read error was reported as a fault of the network](bugs/disks/bad-sector-blamed-on-network.md)
 - [A bare layer of 0.3.0 replaced a good disk](bugs/disks/bare-layer-replaced-disk.md)
 - [A store that hung, or had turned itself read-only, counted as healthy](bugs/disks/broken-store-called-healthy.md)
 - [One broken connection failed a whole restore](bugs/disks/bucket-hiccup-not-retried.md)
 - [A host's shutdown that was called off marked a sound disk as old](bugs/disks/called-off-shutdown-condemned-disk.md)
 - [A host was not told that its census had ended](bugs/disks/census-end-kept-heir.md)
+- [A census refuses the snapshot of a guest that runs](bugs/disks/census-refuses-running-guests-snapshot.md)
 - [A census skipped a host that had never started](bugs/disks/census-skipped-unstarted-host.md)
 - [A guest that waited for a census was billed](bugs/disks/census-wait-billed.md)
 - [A cold move erased the rescue disk](bugs/disks/cold-move-erased-rescue-disk.md)
@@ -264,6 +274,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Copying a missing folder back booted half a disk](bugs/disks/put-back-booted-half.md) (superseded)
 - [Copying one guest's folder back damaged other tenants' disks](bugs/disks/put-back-damaged-neighbours.md) (superseded)
 - [A store that was over its quota failed its guests' writes](bugs/disks/quota-failed-guests-writes.md)
+- [A read error showed the host's path](bugs/disks/read-error-showed-path.md)
 - [Work went to hosts that could not use the repository](bugs/disks/read-only-repository-passed.md)
 - [A move off a read-only store stayed `recalling`](bugs/disks/read-only-store-trapped-vm.md)
 - [A file that was renamed over a running guest's disk lost that disk](bugs/disks/rename-lost-running-disk.md)
@@ -663,6 +674,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Terraform said nothing of a guest that had ignored its resize](bugs/terraform/ignored-resize-unmentioned.md)
 - [Blocks were handed to a resource that had taken them already](bugs/terraform/lost-answer-stranded-blocks.md)
 - [Sets of blocks that fitted the quota could not be merged](bugs/terraform/merged-blocks-never-applied.md)
+- [A resource that changed its owner was handed no blocks](bugs/terraform/new-owner-got-no-handover.md)
 - [A replaced VM was left behind after a failed successor](bugs/terraform/old-vm-outlived-failed-successor.md)
 - [A replaced VM was left behind for a VM that was not its successor](bugs/terraform/old-vm-stayed-for-unrelated-one.md)
 - [A block that its giver only shortened was not handed over](bugs/terraform/shortened-block-not-handed-over.md)
@@ -706,6 +718,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A Terraform update of a label undid a revocation](bugs/terraform/terraform-update-undid-revocation.md)
 - [A successful Terraform apply wiped groups' rules](bugs/terraform/terraform-wiped-rules.md) (superseded)
 - [A block was not handed to a resource that had it only for a time](bugs/terraform/timed-copy-hid-heir.md)
+- [A block's timed twin hid that its permanent line had gone](bugs/terraform/timed-twin-hid-drift.md)
 - [A limit that an interrupted update had added stayed](bugs/terraform/unanswered-limit-stayed.md)
 
 ## Bugs: tests

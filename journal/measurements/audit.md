@@ -192,3 +192,33 @@ These checks were altered after they failed. [reviews.md](reviews.md) has the sa
   For a time, an allowed datagram counted as opening its flow if it left within 250 ms before its receiver's sockets opened. The audit [no longer sends such a datagram](#the-two-datagrams), so that allowance is gone, and the check of One firewall is as it first was.
 - It gave 250 ms to a grant behind a tenant's load over a lossy link. A load goes by TCP, where two lost packets cost 400 ms. That case was held to Bounded wait (4b67973), and [has its 250 ms again](../bugs/tests/limits-loosened.md).
 - It expected a VM's first packet through a quarantine that was not yet confirmed (aebbf3d).
+
+## Times under faults, on separate machines
+
+The audit of 1b84dd7 checked 27,366 changes, 32,317 reads and 1.1 million packets while machines failed.
+**It flagged two datagrams, and nothing else.** [By its record](#the-two-datagrams), both answered an allowed flow whose opening it could not see. With that blind spot mended, the audit passed commit 5f7ebd9 on one machine.
+It had three controllers and seven kernel hosts, set up from the .deb without systemd. Each was a virtual machine of 1 or 2 cores (AMD EPYC, Linux 7.3) on shared hardware, with its network tunnelled in user space.
+Four tenants made about 50 changes a second, and their VMs sent about 2,000 packets. A power cut dropped unsynced writes. A host also lost its VMs and its filter, but no kernel rebooted, so peers got resets and not silence.
+
+Times run from request to confirmation, in one trial. Faults last up to 12 s unless stated.
+
+| controllers | hosts, meanwhile | slowest change |
+| --- | --- | --- |
+| One loses power for 6 s | One cut off | 4.7 s |
+| Two lose power for 8 s | One cut off | 10.1 s |
+| All lose power for 10 s | An agent restarts | 12.4 s |
+| All lose power for 7 s | One loses power for 13 s | 16.9 s |
+| All lose power for 12 s | All lose power | 19.8 s |
+| All lose power for 40 s | 1% of control packets lost | 42.7 s |
+| One is not heard | One loses power | 6.9 s |
+| One hears nothing | One is not heard | 4.5 s |
+| None hears the hosts for 10 s | An agent pauses for 1.8 s | 10.3 s |
+| No host hears them for 10 s | An agent restarts | 10.1 s |
+| The leader is killed | One reaches only other hosts | 0.6 s |
+| The leader is paused | 2% of control packets lost for 25 s | 2.6 s |
+| The leader's data is erased | One hears nothing | 8.1 s |
+| One's disk does 20 operations a second | An agent is paused | 5.1 s |
+| Two clocks are a day off, and the leader is not heard | Four clocks are a day off, and an agent is dead | 7.1 s |
+| A tenant floods the API with 4,000 writers | Its VMs open flows without end | 0.2 s |
+
+Tenants with no faulty host waited under 0.25 s from commit to confirmation, outside elections and outages. Only the flood got 429s.
