@@ -8,6 +8,11 @@ Found by a model tester as `neighbours-new-vm-sheds-tenant`. On 0.4.0 the host w
 
 **Fix.** Every pull of snapshots yields. A new tenant's first VM on such a host starts that much later. The same script then shed nobody in one run of 150 s.
 
-**Still open** (`snapshots-shed-bystander`). A link counts as slow only under about 570 kbit/s. A model tester gave a host 1 Mbit/s, lists of 4,000 blocks and four new tenants, and the bystander was shed for 1 to 4 s in four runs of four. No fix has been tried. Snapshots could yield on any link while a tenant is behind, but on a busy fleet some tenant often is, so that needs a bound and a run of the bench.
+**Still open** (`snapshots-shed-bystander`). A link counts as slow only under about 570 kbit/s. A model tester gave a host 1 Mbit/s, lists of 4,000 blocks and four new tenants, and the bystander was shed for 1 to 4 s in four runs of four.
+
+**The attempt.** A second gauge called a link narrow under four times that rate, about 2.3 Mbit/s, and snapshots yielded on such a link while a tenant was behind. That took 10 lines. The tester's script then shed nobody in one run of 100 s, in which the bystander's 32 changes took 0.5 to 2.2 s each.
+Of 3,000 seeds of the simulation, one failed: seed 2828 waits 260 ms, and does so without the change too.
+
+It was not kept. It moves the edge, and a faster link with larger lists should show the same. Nothing bounds how long a snapshot yields, and a host that is short of CPU could pass for narrow more easily. So it needs a bound and a run of the bench.
 
 **Tests.** `TestANewTenantsSnapshotLeavesASlowLinkToOthersChanges`, and `TestKnownANewTenantsSnapshotSharesALinkOfOneMegabitWithOthersChanges`.
