@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -152,6 +153,19 @@ func haltsAlone(t *testing.T, alteredBefore int) bool {
 func TestALoneControllerHaltsOnlyIfItsMemoryChanges(t *testing.T) {
 	if sound, altered := haltsAlone(t, -1), haltsAlone(t, 2); sound || !altered {
 		t.Errorf("a sound one halts: %v; an altered one: %v", sound, altered)
+	}
+}
+
+func TestALoneControllerSavesNoAlteredRecord(t *testing.T) {
+	c := checkedAlone(t)
+	c.history.Store = apitest.Must(history.Open(t.TempDir(), history.Retention{}, nil))
+	defer c.history.Close()
+	c.takeSample(t.Context(), c.replica.State())
+	save := func() error { return machine{c}.Snapshot()(io.Discard) }
+	apitest.Must(0, save())
+	c.replica.State().TokenWithHash(state.HashToken("secret")).Created++
+	if err := save(); err == nil || c.log.Halted() == nil {
+		t.Errorf("the snapshot gives %v, and the halt is %v", err, c.log.Halted())
 	}
 }
 

@@ -74,7 +74,7 @@ type controller struct {
 
 	// See samples.go for these.
 	samples     samples
-	lastSampled sampledState
+	lastSampled atomic.Pointer[sampledState]
 	sampleDue   chan *state.State
 	sampleHeard signal
 
@@ -290,7 +290,9 @@ func (m machine) Apply(commands [][]byte) {
 	m.history.applied(m.replica, results)
 }
 
-func (m machine) Snapshot() func(io.Writer) error { return m.history.before(m.replica.Snapshot()) }
+func (m machine) Snapshot() func(io.Writer) error {
+	return m.history.before(m.unlessAltered(m.replica.Snapshot()))
+}
 
 func (m machine) Restore(from io.Reader) error {
 	if err := m.replica.Restore(m.Now(), from); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -205,18 +206,38 @@ func (c *controller) takeSample(ctx context.Context, s *state.State) {
 	if s.Results() == 0 || c.log.AwaitChecked(ctx, api.CheckTimeout) != nil {
 		return
 	}
-	own, last := sample{s.Ledger().Version(), s.Fingerprint()}, &c.lastSampled
-	// The two share every record that no command has replaced. The last is read second, so that no change falls between them.
-	if last.state != nil && last.state.Fingerprint() != last.records {
-		c.haltForRecords(last.state.Ledger().Version(), "have changed in its memory")
+	own := sample{s.Ledger().Version(), s.Fingerprint()}
+	if c.checkMemory() != nil {
 		return
 	}
-	*last = sampledState{}
+	var kept *sampledState
 	if countVoters(c.log.Status().Members) < leastToOutvote {
-		*last = sampledState{s, own.Records}
+		kept = &sampledState{s, own.Records}
 	}
+	c.lastSampled.Store(kept)
 	c.samples.add(c.Node.ID, s.LoadedAt(), own)
 	c.broadcast(own.encode(s.LoadedAt()))
+}
+
+// checkMemory halts this controller if the state that it last sampled has changed. That shares with a later one every record
+// which no command has replaced. It comes after the later one is read, so that no change falls between the two.
+func (c *controller) checkMemory() error {
+	last := c.lastSampled.Load()
+	if last == nil || last.state.Fingerprint() == last.records {
+		return nil
+	}
+	c.haltForRecords(last.state.Ledger().Version(), "have changed in its memory")
+	return c.log.Halted()
+}
+
+// unlessAltered fails a snapshot that may hold an altered record, since it would replace the log that has the true one.
+func (c *controller) unlessAltered(save func(io.Writer) error) func(io.Writer) error {
+	return func(w io.Writer) error {
+		if err := save(w); err != nil {
+			return err
+		}
+		return c.checkMemory()
+	}
 }
 
 func (c *controller) haltForRecords(at id.Version, fault string) {

@@ -136,7 +136,9 @@ func (a *applier) save(at core.Position, encode func(io.Writer) error) {
 	began := time.Now()
 	gently := func(w io.Writer) error { return encode(&throttledWriter{ctx: a.ctx, out: w, since: time.Now()}) }
 	if err := a.snapshots.save(at, gently); err != nil {
-		a.diskFailed(err)
+		if a.Halted() == nil { // A halted replica stays up, so that it can be named.
+			a.diskFailed(err)
+		}
 		return
 	}
 	a.savedBytes, a.rested = a.snapshots.size(at), time.Now().Add(restPerSave*time.Since(began))
