@@ -99,3 +99,17 @@ func TestKnownARuleThatOneFastClockOfTwoDatedOutlivesItsTerm(t *testing.T) {
 	l.runUntil(2 * time.Second)
 	known.Issue(t, l.opensAt(time.Hour, 80))
 }
+
+// Of four voters, the first has gone down, and only one of the two non-voters has heard it.
+func TestKnownHostsGetTwoTimesIfTwoClocksOfFourAreFast(t *testing.T) {
+	timeFrom := func(heard ...time.Duration) time.Time {
+		var a Agreed
+		a.Keep([]uint64{1, 2, 3, 4})
+		for i, ahead := range heard {
+			a.Hear(uint64(4-i), noon.Add(ahead), boot)
+		}
+		given, _ := a.ForHosts(noon, boot, false)
+		return given
+	}
+	known.Issue(t, !timeFrom(day, day, 0).Equal(timeFrom(day, day, 0, 0)))
+}
