@@ -83,9 +83,10 @@ churn() {
 }
 
 churn palisade 1
-dpkg --install next.deb
-restart host-2 agent # It measures its store anew.
+pin_offer host-3
 stored >stored.before
+dpkg --install next.deb
+restart host-2 agent
 restart ctl-1 controller
 stored >stored.after
 expect "stored fields, of $(wc -l <stored.before), that are lost or changed" "$(comm -23 stored.before stored.after | grep -v '\.release =' || true)" ""
