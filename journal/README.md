@@ -160,7 +160,9 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A dry run said nothing of blocks](bugs/api/dry-run-hid-blocks.md)
 - [A listed rule whose time had passed still counted](bugs/api/ended-rule-still-counted.md)
 - [A write failed over, and then gave up on the working controller's 428](bugs/api/failover-ends-in-outdated.md)
+- [A rule that one fast clock of two dated outlives its term](bugs/api/fast-clock-of-two-prolongs-rule.md)
 - [`host revoke` returned while the host still passed traffic](bugs/api/host-revoke-returned-early.md)
+- [Hosts get two times if two clocks of four are fast](bugs/api/hosts-get-two-times.md)
 - [Two requests on a new HTTP/2 connection broke it](bugs/api/http2-header-table.md)
 - [`If-Match` was ignored on some routes, and missed some members](bugs/api/if-match-ignored.md)
 - [A JSON export could not be applied, and one untrusted endpoint stopped failover](bugs/api/json-export-and-untrusted-endpoint.md)
@@ -172,6 +174,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A list was confirmed before a grant that it kept](bugs/api/list-confirmed-before-its-grant.md)
 - [Lists dropped or repeated a renamed VM or group](bugs/api/list-skips-renamed.md)
 - [A membership's routes ignored the group's etag](bugs/api/member-if-match.md)
+- [A non-voter's fast clock outvoted a lone voter's](bugs/api/non-voter-trusted-its-clock.md)
 - [Null, empty and zero passed for absent](bugs/api/null-for-absent.md)
 - [One controller's clock revived or deleted tokens](bugs/api/one-clock-judged-tokens.md)
 - [One fast clock of two ended rules and tokens](bugs/api/one-clock-of-two-ended-rules.md)
@@ -193,6 +196,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [As a controller restarted, one clock set a token's life](bugs/api/restart-set-token-life.md)
 - [An edit of one rule altered another](bugs/api/rule-edit-altered-another.md)
 - [A second drain said enforced at once](bugs/api/second-drain-says-enforced.md)
+- [A rule that ended on time took its group's longer ones](bugs/api/short-rule-took-long-rules.md)
 - [One slow search of the log of ports locked the operators out](bugs/api/slow-search-locked-operators-out.md)
 - [A small step of the clocks prolonged a token](bugs/api/small-step-prolonged-token.md)
 - [Three small wrong answers](bugs/api/small-wrong-answers.md)
@@ -500,6 +504,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A restarted voter waited for disks that had been slow](bugs/log/restarted-voter-waited-for-old-disks.md)
 - [A rule's ttl counts from before its commit](bugs/log/rule-ttl-counts-before-commit.md)
 - [Slow voters elect nobody](bugs/log/slow-voters-elect-nobody.md)
+- [A snapshot kept a record that memory had altered](bugs/log/snapshot-kept-altered-record.md)
 - [A stalled log reader stops a leader, or darkens a host](bugs/log/stalled-log.md)
 
 ## Bugs: names
@@ -641,6 +646,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [`salvage` silently stops at damage in an earlier segment](bugs/restore/salvage-stops-at-earlier-segment.md)
 - [After a second restore, a copied-over guest fails one more start](bugs/restore/second-restore-copy-crashes-twice.md)
 - [An address has two holders after a second restore, or an upgrade in the hold](bugs/restore/second-restore-doubles-address.md)
+- [A second restore ended a public pool's rest](bugs/restore/second-restore-ended-a-rest.md)
 - [A second restore took every floating address from its VM](bugs/restore/second-restore-rested-every-address.md)
 - [A host that cannot be called never finds new controllers](bugs/restore/uncalled-host-never-returns.md)
 - [A tenant took back an address with no rest after a restore](bugs/restore/unconfirmed-release-skipped-rest.md)
@@ -740,6 +746,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [No test rolled a patch release through a cluster](bugs/tests/patches-rolled-untested.md)
 - [The bench excused stalls that the product caused](bugs/tests/products-stall-was-excused.md)
 - [The provider's tests used up their floating pool](bugs/tests/providers-tests-used-up-their-pool.md)
+- [The rolling upgrade's test compared the machine's free room](bugs/tests/rolling-test-compared-free-room.md)
 - [A simulated leader handed over though its disk was quick](bugs/tests/simulated-write-dated-from-last-tick.md)
 - [Two checks of the simulation missed a part of what hosts did](bugs/tests/simulation-missed-what-hosts-said.md)
 - [The simulation of live moves relied on given-up disks booting](bugs/tests/simulation-relied-on-given-up-disks-booting.md)

@@ -68,3 +68,20 @@ F7       113   108   126       137   143   123
 F8      5564  5580  5543     14049  5572  5632
 INCONCLUSIVE 65    5     4         9    20     1
 ```
+
+## Snapshots and Terraform, at bd18d280
+
+```
+go test ./internal/host/transfer -run '^$' -bench Snapshot -benchtime 1x -gib 1, in MB/s
+           0.4.0              0.5.0
+plain    294 1897 1829    1802 1731 1819
+first    713  683  703     304  277  309
+second  1447 1368 1426     394  350  338
+restore  739  794  761     344  328  308
+
+go test -C terraform -run '^$' -bench ., in seconds for an apply
+1x300    0.68 0.59 0.61    0.55 0.59 0.69
+100x100  3.10 2.92 2.80    2.87 3.23 2.97
+```
+
+Snapshots in a folder take 2.3 times as long, and four times as long if nothing has changed. Since 0.4.0 they are encrypted, and a child process does the folder's work. The shares of those two were not measured.

@@ -36,3 +36,5 @@ What goes ahead is 3.5 KB of at most 48 tenants, and none from before a change t
 A quarantine of 24,000 VMs was not timed again. Its 1.4 s were [4,000 hosts sharing 32 cores](../../decisions/quarantine.md#figures), at 3 ms each.
 
 **The leads.** A floating address's route, a save under the agent's lock and the edits kept for a load had been put right already.
+
+In release 0.3.0, the slowest revocation beside another tenant's replacement of 6,400 rules took 73 ms, and 310 ms beside one of 25,000, against a goal of 100. Those are medians of three runs.
