@@ -31,7 +31,11 @@ func headerOf(t *testing.T, layer string) (start [4096]byte) {
 	return start
 }
 
-func awaitPulse(t *testing.T, layer string, since [4096]byte) {
+// awaitPulse waits until a guest has written since a copy of its header was taken.
+func awaitPulse(t *testing.T, layer, userData string, since [4096]byte) {
+	if userData == "" { // This is all that shows of one write in place, after which the guest is idle again.
+		must(t, os.Chtimes(layer, time.Time{}, time.Unix(1, 0)))
+	}
 	eventually(t, func() (bool, any) { return headerOf(t, layer) != since, "no pulse" })
 }
 
@@ -63,10 +67,7 @@ func noCopyPasses(t *testing.T, guest id.VM, userData string) {
 
 	t.Log("one is written over it")
 	copyFiles(t, layer, copied)
-	if userData == "" { // This is all that shows of one write in place, after which the guest is idle again.
-		must(t, os.Chtimes(layer, time.Time{}, time.Unix(1, 0)))
-	}
-	awaitPulse(t, layer, headerOf(t, copied))
+	awaitPulse(t, layer, userData, headerOf(t, copied))
 	must(t, exec.CommandContext(t.Context(), "cp", copied, layer).Run()) // With -a it would unlink a file that has two names.
 	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: reasonOverwritten})
 	if got := h.disk(spec).Generation; got != 0 {
@@ -75,8 +76,13 @@ func noCopyPasses(t *testing.T, guest id.VM, userData string) {
 }
 
 func TestACopyIsSeenWithNoAgent(t *testing.T) {
+	t.Run("idle", func(t *testing.T) { copyIsSeenWithNoAgent(t, 0x6b1, "") })
+	t.Run("writing", func(t *testing.T) { copyIsSeenWithNoAgent(t, 0x6b, rewritesOneBlock) })
+}
+
+func copyIsSeenWithNoAgent(t *testing.T, guest id.VM, userData string) {
 	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x6b, image, rewritesOneBlock)
+	spec := specOf(guest, image, userData)
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "boot 1 is up")
 	layer, err := os.OpenFile(h.disk(spec).Path(store.LayerFile), os.O_RDWR, 0)
@@ -84,7 +90,7 @@ func TestACopyIsSeenWithNoAgent(t *testing.T) {
 	defer layer.Close()
 	h.restartAround(func() {
 		copied := headerOf(t, layer.Name())
-		awaitPulse(t, layer.Name(), copied)
+		awaitPulse(t, layer.Name(), userData, copied)
 		eventually(t, func() (bool, any) { // A pulse that is under way may overwrite the count once.
 			if h.disk(spec).Generation == 0 {
 				return true, nil

@@ -58,5 +58,5 @@ func TestAGuestWhoseTrimmerEndsGetsAnother(t *testing.T) {
 	defer trimmer.close()
 	trimmer.signal(unix.SIGKILL)
 	eventually(t, func() (bool, any) { return trimmer.ended(), "it lives" })
-	awaitPulse(t, disk.Path(store.LayerFile), headerOf(t, disk.Path(store.LayerFile)))
+	awaitPulse(t, disk.Path(store.LayerFile), rewritesOneBlock, headerOf(t, disk.Path(store.LayerFile)))
 }
