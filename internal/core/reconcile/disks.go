@@ -184,8 +184,9 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	if folder == nil || folder.Blank {
 		return vm.DiskStatus{ID: disk.ID, Condition: vm.DiskAbsent}
 	}
+	// An acceptance makes the log forget the disk's generation. It learns that again from a guest that writes on, so the copy stays old.
 	status := vm.DiskStatus{
-		ID: disk.ID, Condition: vm.DiskUnusable, Generation: folder.Generation,
+		ID: disk.ID, Condition: vm.DiskUnusable, Generation: max(folder.Generation, folder.Displaces),
 		SizeMiB: folder.SizeMiB, BaseMiB: folder.BaseMiB, Shared: folder.Shared, Rescue: folder.Rescue,
 	}
 	switch {

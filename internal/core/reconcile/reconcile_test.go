@@ -148,6 +148,21 @@ func TestDecide(t *testing.T) {
 	}
 }
 
+func TestAnAcceptedCopyStaysOldIfItsGuestWritesOnElsewhere(t *testing.T) {
+	s := newScene()
+	logged, copied := &s.want.Disks[0], &s.seen.Store.Folders[0]
+	logged.Generation, copied.Generation, copied.Displaces = 0, 0, 4
+	if said := Decide(&s.want, s.seen, "").Disks[0]; said.Condition == vm.DiskPresent {
+		logged.Generation = said.Generation
+	}
+	off(s)
+	copied.Displaces = 0
+	plan := Decide(&s.want, s.seen, "")
+	if got := describe(plan.Actions, plan.Report); got != "failed unusable" {
+		t.Errorf("once the guest is off: %s", got)
+	}
+}
+
 // tracked plays a scene, in which time passes only as the test says.
 type tracked struct {
 	*scene

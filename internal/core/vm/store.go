@@ -105,6 +105,8 @@ type Folder struct {
 	// Prepared says that a blank folder has all that a copy needs of its source but the layer.
 	Prepared   bool
 	Generation Generation
+	// Displaces, unless zero, is the generation of the file on which its guest runs, and of which this is only a copy.
+	Displaces Generation
 	// SizeMiB is that of its image while it is blank, and zero if it has none yet.
 	SizeMiB, BaseMiB uint32
 	Shared           ImageKey // see DiskStatus

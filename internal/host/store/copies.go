@@ -36,6 +36,26 @@ func (r *Run) disownCopies() {
 	}
 }
 
+// displacedBy is vm.Folder's Displaces. The caller holds the store's lock.
+func (s *Store) displacedBy(d *Disk) vm.Generation {
+	for r := range s.runs {
+		if r.disk == d.Disk && !sameFile(r.layer.path(), d.Path(LayerFile)) {
+			return r.last.Generation
+		}
+	}
+	return 0
+}
+
+// displacement is empty unless a guest writes to a file that the store lacks.
+func displacement(folders []vm.Folder) string {
+	for _, f := range folders {
+		if f.Displaces != 0 {
+			return "its store has only an old copy of the disk on which " + f.VM.String() + " runs (stop that VM, and then put its disk back or accept the store)"
+		}
+	}
+	return ""
+}
+
 // replacedPath is an empty file while a disk's guest runs in a store that the operator has replaced. That guest disowns no store.
 func (s *Store) replacedPath(of id.Disk) string { return s.pulsePath(of) + ".replaced" }
 

@@ -248,6 +248,27 @@ func TestAStoreIsReplacedEvenIfAGuestStillRunsInIt(t *testing.T) {
 	r.expectFirstRefused()
 }
 
+func TestAnAcceptedStoreTellsOfAGuestThatRunsOutsideIt(t *testing.T) {
+	for _, part := range []string{"", "/$D"} {
+		r := newRunning(t, "-a")
+		expect := func(when string, displaces vm.Generation) {
+			t.Helper()
+			found := r.Survey(r.want)
+			if found.Folders[0].Displaces != displaces || strings.Contains(found.Problem, "vm-0000000002") != (displaces != 0) {
+				t.Errorf("%s, with a copy of qemu%s, the survey finds %+v", when, part, found)
+			}
+		}
+		expect("at first", 0)
+		r.shell("P=" + part + "; mv qemu$P first; mv copy$P qemu$P")
+		r.accept()
+		expect("after the acceptance", r.logged)
+		r.restartAgent()
+		expect("under the next agent", r.logged)
+		must(t, r.run.End())
+		expect("after the guest's end", 0)
+	}
+}
+
 func TestAStoreThatIsAcceptedTwiceStaysAheadOfARestoredLog(t *testing.T) {
 	r := newRunning(t, "-a")
 	must(t, r.run.End())

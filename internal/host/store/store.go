@@ -174,6 +174,7 @@ func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 		if s.admitted != nil && d.Damage != "" && d.isDisplaced() && s.putBack(d) == nil && !d.isDisplaced() {
 			return s.survey(want)
 		}
+		d.Displaces = s.displacedBy(d)
 		found.Folders = append(found.Folders, d.Folder)
 	}
 	if store != 0 {
@@ -181,7 +182,7 @@ func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 		found.Fresh = changed && want.Store.Adopt != vm.AdoptAnything // Until the log has the store, each survey forgets the last raise.
 		s.room.promise(want, disks)
 		found.HoldsMiB, found.Problem = s.room.measure(s.dir, time.Now())
-		found.Problem = cmp.Or(found.Problem, s.trial.problem(time.Now()))
+		found.Problem = cmp.Or(found.Problem, s.trial.problem(time.Now()), displacement(found.Folders))
 	}
 	return found
 }
