@@ -10,6 +10,8 @@ Found by a model tester of [the fix that puts an accepted store ahead](replaced-
 
 **Cost.** To boot the copy, the operator must accept the store again once the guest is off. Until the guest is off, its disk is neither moved nor saved, and its host takes no new VM.
 
-**What remains.** If the guest ends before its host's first report after the acceptance reaches the log, the copy boots. `status` has then failed for as long as the guest wrote. A guest that a release before 0.4.0 started has no generation to report.
+**What remains.** If the guest ends before its host's first report after the acceptance reaches the log, the copy boots. `status` has then failed for as long as the guest wrote. The same goes for a copy that takes no writes until the guest has ended, and so is never given generation zero. A guest that a release before 0.4.0 started has no generation to report.
+
+Another tester found that a read-only copy which turned writable under its guest already needed a second acceptance, as `accepted-read-only-disk-is-disowned`. That is now the rule for any copy, and the manual says so.
 
 **Tests.** `TestAnAcceptedStoreTellsOfAGuestThatRunsOutsideIt` and `TestAnAcceptedCopyStaysOldIfItsGuestWritesOnElsewhere`.
