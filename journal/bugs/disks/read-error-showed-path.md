@@ -8,4 +8,6 @@ Found by a model tester of guests, with a bad sector under a disk's file.
 
 **Fix.** `refuseFor` keeps only the file's name. A host's answer to any other failed request for a disk goes through it too.
 
-**Test.** `TestAFileThatCannotBeReadIsNamedWithoutItsFolder`.
+**What that missed.** A model tester of the fix found the path in the reason of a VM whose start had failed, as `start-error-shows-path`. The driver now takes the store's folder out of the errors of a start, and of reserving and making a disk.
+
+**Tests.** `TestAFileThatCannotBeReadIsNamedWithoutItsFolder` and `TestAFailedStartDoesNotSayWhereTheStoreIs`.

@@ -81,11 +81,15 @@ func (d *Driver) Reserve(ctx context.Context, spec vm.DiskSpec, image vm.Image) 
 	if err == nil && spec.Unmeasured {
 		_, err = d.images.Link(ctx, image, disk.Path(store.BaseFile))
 	}
-	return err
+	return d.forTenant(err)
 }
 
 // Make implements driver.Disks.
 func (d *Driver) Make(ctx context.Context, spec vm.DiskSpec, image vm.Image) error {
+	return d.forTenant(d.makeDisk(ctx, spec, image))
+}
+
+func (d *Driver) makeDisk(ctx context.Context, spec vm.DiskSpec, image vm.Image) error {
 	disk, err := d.store.Find(spec.ID)
 	if err != nil {
 		return err

@@ -202,7 +202,7 @@ func (d *Driver) Start(ctx context.Context, spec vm.Spec) error {
 	if d.shuttingDown() {
 		return driver.ErrHostShutdown
 	}
-	return d.guest(spec.ID).start(ctx, spec)
+	return d.forTenant(d.guest(spec.ID).start(ctx, spec))
 }
 
 // Destroy implements driver.Driver.

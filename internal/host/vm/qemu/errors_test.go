@@ -1,0 +1,23 @@
+package qemu
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/host/store"
+)
+
+func TestAFailedStartDoesNotSayWhereTheStoreIs(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x6f1, image, "")
+	must(t, h.Start(t.Context(), spec))
+	must(t, h.CutPower(t.Context(), spec.ID))
+	base := h.disk(spec).Path(store.BaseFile)
+	must(t, errors.Join(os.Remove(base), os.Symlink(store.BaseFile, base)))
+	if err := h.Driver.Start(t.Context(), spec); !errors.Is(err, syscall.ELOOP) || strings.Contains(err.Error(), h.cfg.Dir) {
+		t.Errorf("the start gave %v", err)
+	}
+}
