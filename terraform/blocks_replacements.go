@@ -21,7 +21,7 @@ import (
 
 // interim is named by the configuration, since nothing else reaches both steps. A description may be known only to the second.
 func (s *blockSet) interim() *blockSet {
-	lines := strings.Join(s.lines(), "\n")
+	lines := strings.Join(slices.Sorted(maps.Keys(s.Blocks.Elements())), "\n")
 	return &blockSet{By: s.By, Blocks: s.Blocks, SetID: types.StringValue("terraform-next-" + digest(lines)[:16])}
 }
 

@@ -56,8 +56,6 @@ type call struct {
 	successor []byte
 	// plannedBy is set for a destroy.
 	plannedBy planID
-	// private is set for a read and an update. Terraform keeps it even if that fails.
-	private privateState
 }
 
 func (c *call) warn(summary, format string, args ...any) {
@@ -190,7 +188,7 @@ func (r *managed[M, P]) Read(ctx context.Context, in resource.ReadRequest, out *
 	if out.Diagnostics.HasError() || P(&m).shared().isUnanswered() {
 		return
 	}
-	err := P(&m).read(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics, private: out.Private})
+	err := P(&m).read(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics})
 	gone := isMissing(err)
 	if err == nil || gone {
 		err = r.awaitEnforced(ctx)
@@ -211,7 +209,7 @@ func (r *managed[M, P]) Update(ctx context.Context, in resource.UpdateRequest, o
 	if out.Diagnostics.HasError() {
 		return
 	}
-	err := P(&m).update(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics, private: out.Private}, &was)
+	err := P(&m).update(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics}, &was)
 	if err != nil {
 		m = was // the next read finds what was committed
 	}

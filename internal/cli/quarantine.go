@@ -34,7 +34,11 @@ func (s *Session) useTenantOrOwner(ref string) error {
 	if err != nil || !isAddress(ref) {
 		return err
 	}
-	if owner, err := s.Client.AddressOwner(s.Context(), ref); err == nil && owner.Tenant != named.ID {
+	switch owner, err := s.Client.AddressOwner(s.Context(), ref); {
+	case client.CodeOf(err) == client.CodeNotFound, client.CodeOf(err) == client.CodeForbidden: // a tenant's token can mean only its own tenant
+	case err != nil:
+		return fmt.Errorf("%s is the name of tenant %s, but may be another's address, so give the id of the one that you mean: %w", ref, named.ID, err)
+	case owner.Tenant != named.ID:
 		return fmt.Errorf("%s is the name of tenant %s, and an address of tenant %s (%s): give the id of the one that you mean", ref, named.ID, owner.TenantName, owner.Tenant)
 	}
 	return nil

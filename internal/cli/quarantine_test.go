@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 )
@@ -54,6 +55,16 @@ func TestQuarantineOfATenantByAnAddress(t *testing.T) {
 	operator.sees("tenant create 192.0.2.1", "192.0.2.1")
 	operator.sees("tenant quarantine 192.0.2.1", "enforced")
 	operator.sees("tenant list", `\n`+web+` [^\n]* -\n192.0.2.1 [^\n]* quarantined\nacme [^\n]* -\nrival [^\n]* -\n`)
+}
+
+func TestANameThatMayBeAnothersAddressIsNotQuarantined(t *testing.T) {
+	c, operator, _ := setUp(t)
+	operator.sees("tenant create 192.0.2.1", "192.0.2.1")
+	refuse(t, c.HTTP, "/addresses/", http.StatusGone, "no_history")
+	operator.fails("tenant quarantine 192.0.2.1", "may be another's address")
+	operator.sees("tenant list", `\n192.0.2.1 [^\n]* -\n`)
+	refuse(t, c.HTTP, "/addresses/", http.StatusForbidden, "forbidden") // as for a tenant's own token
+	operator.sees("tenant quarantine 192.0.2.1", "enforced")
 }
 
 func TestASuspendedTenantReadsButDoesNotWrite(t *testing.T) {
