@@ -3,8 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -177,7 +175,7 @@ func (s *blockSet) read(ctx context.Context, c *call) error {
 		linesFor[flows] = append(linesFor[flows], line)
 	}
 	shown := shownLines{written, map[string]attr.Value{}, func(line string) client.Term { return blockOf(line).Term }}
-	held, err := s.find(ctx, c)
+	held, err := s.held(ctx, c.connection)
 	if err != nil {
 		return err
 	}
@@ -191,56 +189,7 @@ func (s *blockSet) read(ctx context.Context, c *call) error {
 	return c.blockHeirs.see(c.plan, s) // This is all that a plan sees of a tainted set.
 }
 
-// nextOwnerKey holds, in the private state, the ownerChange of an update that failed, but may have been committed.
-const nextOwnerKey = "next_owner"
-
-type ownerChange struct {
-	By    string
-	Lines []string
-}
-
-// find is held, but follows the set to such an owner if the old set has lost its blocks, and the new one has some of those that were sent.
-// Anyone may have added others to either since.
-func (s *blockSet) find(ctx context.Context, c *call) (blocksByFlows, error) {
-	held, err := s.held(ctx, c.connection)
-	note, diagnostics := c.private.GetKey(ctx, nextOwnerKey)
-	c.diagnostics.Append(diagnostics...)
-	if err != nil || note == nil {
-		return held, err
-	}
-	var sent ownerChange
-	if err := json.Unmarshal(note, &sent); err != nil {
-		return nil, err
-	}
-	next := blockSet{By: types.StringValue(sent.By), SetID: s.SetID}
-	moved, err := next.held(ctx, c.connection)
-	if err != nil {
-		return nil, err
-	}
-	if moved.hasAny(sent.Lines) && !held.hasAny(s.lines()) {
-		held, s.By = moved, next.By
-	}
-	c.diagnostics.Append(c.private.SetKey(ctx, nextOwnerKey, nil)...)
-	return held, nil
-}
-
-func (s *blockSet) lines() []string { return slices.Sorted(maps.Keys(s.Blocks.Elements())) }
-
-func (blocks blocksByFlows) hasAny(lines []string) bool {
-	return slices.ContainsFunc(lines, func(line string) bool {
-		_, has := blocks[flowsOf(blockOf(line))]
-		return has
-	})
-}
-
-func (s *blockSet) update(ctx context.Context, c *call, was *blockSet) (err error) {
-	var mayBeMade bool
-	defer func() {
-		if err != nil && mayBeMade && s.owner() != was.owner() {
-			note, _ := json.Marshal(ownerChange{s.By.ValueString(), s.lines()}) // Strings always encode.
-			c.diagnostics.Append(c.private.SetKey(ctx, nextOwnerKey, note)...)
-		}
-	}()
+func (s *blockSet) update(ctx context.Context, c *call, was *blockSet) error {
 	return c.blockHeirs.serve(ctx, c, s, func() (*client.Change, error) {
 		for {
 			wanted := s.listed()
@@ -258,8 +207,6 @@ func (s *blockSet) update(ctx context.Context, c *call, was *blockSet) (err erro
 			}
 			// The cluster refuses to add a block whose end has just passed.
 			change, err := handOver(ctx, c, append(edits, amending...), heirs)
-			_, isUnanswered := errors.AsType[unansweredError](err)
-			mayBeMade = err == nil || isUnanswered
 			if client.CodeOf(err) != client.CodeInvalid || c.readClock(ctx) != nil || len(s.listed()) == len(wanted) {
 				return change, err
 			}

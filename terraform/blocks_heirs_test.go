@@ -157,10 +157,14 @@ func TestNoBlockPassesToAResourceWhoseUpdateGotNoAnswer(t *testing.T) {
 	}
 }
 
+// ofOperator gives every palisade_blocks of a configuration to the operator.
+func ofOperator(config string) string {
+	return strings.ReplaceAll(config, "blocks =", "by = \"operator\"\n blocks =")
+}
+
 func TestAnOperatorsBlockPassesToAResourceThatChangesItsOwner(t *testing.T) {
 	w := newWorkspace(t)
 	provider, heir := w.asOperator(), heirOf("192.0.2.1")
-	ofOperator := strings.NewReplacer("blocks =", "by = \"operator\"\n blocks =").Replace
 	w.apply(provider + ofOperator(blocksOf("192.0.2.1")) + heir)
 	w.fails("apply", provider+neverApplied(ofOperator(heir)))
 	if len(must(client.All(w.Blocks(t.Context(), client.BlockFilter{By: client.RoleOperator})))) == 0 {

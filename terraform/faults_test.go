@@ -119,26 +119,19 @@ func TestRulesThatAnInterruptedUpdateMovedAreFound(t *testing.T) {
 	w.areOpen("a")
 }
 
-func TestBlocksThatAnInterruptedUpdateGaveAnotherOwnerAreFound(t *testing.T) {
-	w := newWorkspace(t)
-	config := w.asOperator() + blocksOf("192.0.2.1")
-	w.apply(config)
-	w.interrupter()(strings.Replace(config, "blocks =", "by = \"operator\"\n blocks =", 1), 1, false)
-	w.tofu("destroy")
-	w.blocks()
-}
-
-func TestABlockMadeByHandHidesNoChangeOfOwner(t *testing.T) {
+func TestAnInterruptedChangeOfOwnerAdoptsNoBlocks(t *testing.T) {
 	w := newWorkspace(t)
 	w.block(client.RoleTenant, "192.0.2.1")
 	config := w.asOperator() + blocksOf("192.0.2.1")
 	w.write(config)
 	w.tofu("import", "palisade_blocks.b", "own")
 	w.apply(config)
-	w.interrupter()(strings.Replace(config, "blocks =", "by = \"operator\"\n blocks =", 1), 1, false)
-	w.block(client.RoleTenant, "192.0.2.9")
-	w.tofu("destroy")
-	w.blocks("192.0.2.9/32")
+	w.interrupter()(ofOperator(config), 1, false)
+	w.block(client.RoleOperator, "192.0.2.9")
+	w.apply(config)
+	if !w.isBlocked("192.0.2.9/32") {
+		t.Error("the block that the operator made by hand was lifted")
+	}
 }
 
 func TestARefusedChangeOfOwnerAdoptsNoBlocks(t *testing.T) {
@@ -147,7 +140,7 @@ func TestARefusedChangeOfOwnerAdoptsNoBlocks(t *testing.T) {
 	must(w.AddBlocks(t.Context(), client.BlockList{Blocks: []client.Block{{CIDR: "192.0.2.8"}}, By: client.RoleTenant, Set: "feed"}))
 	w.block(client.RoleOperator, "192.0.2.1")
 	ofTenant := w.asOperator() + blocksOf("192.0.2.1")
-	config := strings.Replace(ofTenant, "blocks =", "by = \"operator\"\n blocks =", 1)
+	config := ofOperator(ofTenant)
 	w.write(config)
 	w.tofu("import", "palisade_blocks.b", "operator/own")
 	w.apply(config)

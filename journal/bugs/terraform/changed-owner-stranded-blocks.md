@@ -6,12 +6,14 @@ Found by a model tester of the clients, as `tf-owner-change-strands-blocks`. By 
 
 **Cause.** A failed update keeps the old state, and leaves it to the next read to find what was committed. That read looked only at the old owner's set.
 
-**Fix.** An update that may have been committed notes the new owner and its lines in the private state. The next read follows it if the old set has none of the state's blocks, and the new one has some of those lines.
+**Still open** (`terraform-strands-blocks-at-new-owner`). Two fixes were tried, and both are undone. Each could lift blocks that were made by hand, whereas the bug only keeps blocks too long. An apply with the new `by` finds them, unless the set was imported.
 
-**The first fix** noted the owner after any error, and followed it if the old set was empty. A model tester broke it both ways. After a refused update, the resource adopted and lifted the other owner's blocks (`tf-refused-owner-change-adopts-blocks`). One block that was added to the old set by hand hid the move (`tf-hand-block-hides-moved-set`).
+**The first fix** noted the new owner in the private state after any error, and followed it if the old set was empty. A model tester broke it both ways. After a refused update, the resource adopted and lifted the other owner's blocks (`tf-refused-owner-change-adopts-blocks`). One block that was added to the old set by hand hid the move (`tf-hand-block-hides-moved-set`).
+
+**The second fix** noted the owner and the lines only if the update may have been committed. A read followed it if the old set had none of the state's blocks, and the new one had some of those lines. Another model tester had the update never arrive, let the old block end, and blocked the same address by hand as the other owner. The resource adopted that whole set, and the next apply lifted it (`tf-lost-owner-change-adopts-blocks`).
 
 **Rejected.** To look at the other owner's set whenever the resource's is empty. An imported `own` would then take over the operator's blocks, and its destroy would lift them.
 
-**Left.** If the state is lost too, as when Terraform is killed, only an apply with the new `by` finds the blocks.
+**Not tried.** Both fixes guessed from the sets' contents. The update's idempotency key tells whether it was committed, and the next run already asks about that key.
 
-**Tests.** `TestBlocksThatAnInterruptedUpdateGaveAnotherOwnerAreFound`, `TestARefusedChangeOfOwnerAdoptsNoBlocks` and `TestABlockMadeByHandHidesNoChangeOfOwner`.
+**Tests.** `TestKnownAnInterruptedChangeOfOwnerLeavesBlocksThatNoStateHas` shows the bug. `TestARefusedChangeOfOwnerAdoptsNoBlocks` and `TestAnInterruptedChangeOfOwnerAdoptsNoBlocks` check that blocks made by hand stay.
