@@ -30,7 +30,7 @@ type rests struct {
 	OfVMs []restingRange `cbor:"510,keyasint,omitempty"`
 	// Restored is when hosts last served what a restore has undone. Any address may have been in use until then.
 	Restored Time `cbor:"511,keyasint,omitempty"`
-	// PoolsAfter is the version of the first of the restores whose rests have run into one another.
+	// PoolsAfter is the version of the first of the restores whose rests have run into one another. It is zero if 0.4.0 made the last.
 	PoolsAfter id.Version `cbor:"583,keyasint,omitempty"`
 	// Doubts says that some floating address may be Doubted.
 	Doubts bool `cbor:"580,keyasint,omitempty"`
@@ -97,7 +97,7 @@ func (s *State) restAfterRestore(now Time) time.Duration {
 // restsFromVMs reports whether a new VM must do without an address. A public pool that the backup lacked may have been a floating one.
 func (s *State) restsFromVMs(a policy.Addr, now Time) bool {
 	return s.holds(revision.AddressesRest) && (s.resting(s.unpooled(a), now) ||
-		s.restAfterRestore(now) > 0 && s.addresses.poolOf(a).Added > s.network.PoolsAfter && !new(policy.Outside).Closes(a))
+		s.restAfterRestore(now) > 0 && s.addresses.poolOf(a).Added > cmp.Or(s.network.PoolsAfter, s.ledger.RestoredAt()) && !new(policy.Outside).Closes(a))
 }
 
 // Resting counts the free addresses of a floating pool that not every tenant can take.

@@ -162,3 +162,12 @@ func TestASecondRestoreEndsNoPublicPoolsRest(t *testing.T) {
 	restore()
 	f.change(createVM("public"))
 }
+
+func TestAnUpgradeInARestoresHoldRestsNoPoolOfItsBackup(t *testing.T) {
+	f := newFixture(t, 1, "192.0.2.0/30")
+	f.restoreClosed()
+	f.network.PoolsAfter = 0 // as 0.4.0 leaves it
+	f.must(Command{Resume: &Resume{Tenants: []id.Tenant{f.tenant}}})
+	f.rejoin()
+	f.change(createVM("public"))
+}

@@ -10,4 +10,6 @@ A model tester of the core suspected it from the code, and the case `second-rest
 
 **Cost.** Such a pool rests for the whole of the second hour, however late its backup is restored.
 
-**Test.** `TestASecondRestoreEndsNoPublicPoolsRest`.
+**What the fix broke.** A restore by 0.4.0 leaves no such note, so an upgrade before its hold had ended let every public pool rest. A model tester of the fix found that. With no note, the latest restore now counts.
+
+**Tests.** `TestASecondRestoreEndsNoPublicPoolsRest` and `TestAnUpgradeInARestoresHoldRestsNoPoolOfItsBackup`.
