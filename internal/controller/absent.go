@@ -21,9 +21,12 @@ func (c *controller) callAbsentHosts(ctx context.Context, conn *net.UDPConn) {
 	for pause.For(ctx, timing.Lease) == nil {
 		var absent []policy.Endpoint
 		c.Peek(func(s *state.State) {
-			for host, at := range s.Ledger().Absent() {
-				if record, _ := s.Host(host); !record.Revoked {
-					absent = append(absent, at)
+			for h := range s.Ledger().Hosts() {
+				if len(h.Sessions) > 0 || h.Socket.Port == 0 {
+					continue
+				}
+				if record, _ := s.Host(h.ID); !record.Revoked {
+					absent = append(absent, h.Socket)
 				}
 			}
 		})

@@ -3,9 +3,11 @@ package state
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -40,10 +42,12 @@ func TestKnownAStateThat040AlteredBeforeAGapInItsHistoryOpens(t *testing.T) {
 	known.Issue(t, doubts == "" && len(upgraded.Group(o.tenant, named("default")).Rules) > told)
 }
 
-func TestKnownAHostThatHasNeverJoinedCannotBeCalled(t *testing.T) {
+// Controllers call an absent host at its Socket.
+func TestKnownAHostThatHasNotJoinedSinceARestoreCannotBeCalled(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
-	enrol := &EnrolHost{Name: "new", Capacity: Size{1, 1}, Key: [32]byte{9}, Tunnel: policy.Endpoint{Addr: addr("192.0.2.1"), Port: 7000}}
-	h := f.must(Command{EnrolHost: enrol}).Host
-	_, called := f.ledger.Absent()[h]
-	known.Issue(t, !called)
+	h, at := f.hostIDs[0], policy.Endpoint{Addr: addr("192.0.2.1"), Port: 7000}
+	f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.ledger.Host(h).Latest, Lease: time.Second, Witness: at}}})
+	equal(t, "where it is called before the restore", f.ledger.Host(h).Socket, at)
+	f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
+	known.Issue(t, f.ledger.Host(h).Socket != at)
 }

@@ -47,8 +47,6 @@ type Host struct {
 	Off bool `cbor:"9,keyasint,omitempty"`
 	// Socket is the agent's, as of the latest join since any restore.
 	Socket policy.Endpoint `cbor:"142,keyasint,omitzero"`
-	// SocketInBackup is the last that the latest restore's backup knew.
-	SocketInBackup policy.Endpoint `cbor:"143,keyasint,omitzero"`
 	// ShutDownAt is the socket from which the host gave its lease back, unless it has joined since. Nothing vouches there.
 	ShutDownAt policy.Endpoint `cbor:"141,keyasint,omitzero"`
 	// Awaited says that the host has not joined since a restore or an upgrade, or not from its seat: see leaveFormer.

@@ -1,8 +1,6 @@
 package rollout
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -27,8 +25,8 @@ func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	l.panel, l.previous = Panel{}, Panel{}
 	for _, h := range l.hosts {
 		h.Sessions, h.Superseded, h.Cloned, h.Awaited = nil, nil, false, true
-		h.Off = h.Off && !l.revision.Has(revision.RestoresDoubtMore) // It may have been switched on since.
-		h.Socket, h.SocketInBackup = policy.Endpoint{}, cmp.Or(h.Socket, h.SocketInBackup)
+		// It may have been switched on since. It is not called: were this restore only a trial, that would draw it from its cluster for good.
+		h.Off, h.Socket = h.Off && !l.revision.Has(revision.RestoresDoubtMore), policy.Endpoint{}
 		l.republishHost(h)
 	}
 	if !l.revision.Has(revision.RestoresReopen) {
@@ -47,28 +45,6 @@ func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	for _, t := range l.Tenants() {
 		l.open(l.windows.Get(t))
 	}
-}
-
-// Absent says where to call each host that has no session. One that has not joined since a restore is called only once most
-// of the backup's hosts have: were the restore only a trial, a call could draw the host from its cluster for good.
-func (l *Ledger) Absent() map[id.Host]policy.Endpoint {
-	absent, unseen, rejoined := map[id.Host]policy.Endpoint{}, map[id.Host]policy.Endpoint{}, 0
-	for h := range l.Hosts() {
-		switch {
-		case h.SocketInBackup.Port == 0:
-		case h.Socket.Port != 0:
-			rejoined++
-		default:
-			unseen[h.ID] = h.SocketInBackup
-		}
-		if len(h.Sessions) == 0 && h.Socket.Port != 0 {
-			absent[h.ID] = h.Socket
-		}
-	}
-	if rejoined > len(unseen) {
-		maps.Copy(absent, unseen)
-	}
-	return absent
 }
 
 // Doubt has the latest restore count as undone its backup's versions from one on.
