@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -27,6 +26,7 @@ type writer struct {
 	NoRetryAfter      int    // refusals that lacked it
 	Failure           string // any other verdict; it ends the writer
 	InDoubt           bool   // a write got no verdict; so does this
+	renames           []rename
 }
 
 // floodReport is what the flood's process prints.
@@ -153,17 +153,23 @@ func runAway() error {
 	}
 	writers, until := make([]writer, floodWriters), time.Now().Add(long)
 	var all sync.WaitGroup
-	var renames atomic.Int64
 	for i := range writers {
-		all.Go(func() { writers[i].flood(api.Tenant(client.Self), i, until, &renames) })
+		all.Go(func() { writers[i].flood(api.Tenant(client.Self), i, until) })
 	}
-	tallies := floodInBulk(bulk.Tenant(client.Self), until, &renames)
+	tallies := floodInBulk(bulk, until)
 	all.Wait()
+	for _, t := range tallies {
+		for _, list := range t.broken {
+			if err := list.unexplained(writers); err != nil {
+				t.Failure = err.Error()
+			}
+		}
+	}
 	return json.NewEncoder(os.Stdout).Encode(floodReport{writers, tallies})
 }
 
 // flood also swaps the group's rule if the writer's number is even. That is a revocation, and work for the hosts.
-func (w *writer) flood(api *client.TenantClient, number int, until time.Time, renames *atomic.Int64) {
+func (w *writer) flood(api *client.TenantClient, number int, until time.Time) {
 	w.Name = firstName(number)
 	for n := 1; time.Now().Before(until) && w.Failure == "" && !w.InDoubt; n++ {
 		patch := client.GroupPatch{Name: new(fmt.Sprint(firstName(number), "-", n))}
@@ -171,13 +177,14 @@ func (w *writer) flood(api *client.TenantClient, number int, until time.Time, re
 			patch.Rules = &[]client.Rule{{Direction: client.Ingress, Protocol: client.UDP, Ports: client.Ports(fmt.Sprint(n)), CIDR: pool}}
 		}
 		edit := client.Edit{UpdateGroup: &client.UpdateGroup{Group: client.GroupID(w.Name), GroupPatch: patch}}
-		_, err := api.Change(context.Background(), []client.Edit{edit}, client.NoWait())
+		sent := time.Now()
+		made, err := api.Change(context.Background(), []client.Edit{edit}, client.NoWait())
 		switch e, known := errors.AsType[*client.Error](err); {
 		case err == nil:
 			w.Name, w.Accepted = *patch.Name, w.Accepted+1
-			renames.Add(1)
+			w.renames = append(w.renames, rename{sent, made.Version})
 		case known && e.InDoubt:
-			w.InDoubt = true
+			w.InDoubt, w.renames = true, append(w.renames, rename{sent: sent})
 		case known && (e.Code == client.CodeOverloaded || e.Code == client.CodeWindowFull):
 			w.Refused++
 			if e.RetryAfter == 0 {

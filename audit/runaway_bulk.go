@@ -2,11 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -45,8 +46,6 @@ func fullSets(n int, term client.Term) (edits []client.Edit) {
 
 func errorOf[T any](_ T, err error) error { return err }
 
-const groupLists = "lists of groups"
-
 // bulkRequests each make their nth request.
 var bulkRequests = map[string]func(ctx context.Context, api *client.TenantClient, n int) error{
 	"rule sets": func(ctx context.Context, api *client.TenantClient, n int) error {
@@ -67,9 +66,6 @@ var bulkRequests = map[string]func(ctx context.Context, api *client.TenantClient
 		}
 		return errorOf(api.SetBlocks(ctx, list, client.NoWait()))
 	},
-	groupLists: func(ctx context.Context, api *client.TenantClient, _ int) error {
-		return errorOf(client.All(api.Groups(ctx)))
-	},
 	"exports": func(ctx context.Context, api *client.TenantClient, _ int) error { return errorOf(api.Export(ctx)) },
 	"previews": func(ctx context.Context, api *client.TenantClient, _ int) error {
 		return errorOf(api.Preview(ctx, fullSets(0, client.For(time.Hour))))
@@ -83,36 +79,31 @@ var bulkRequests = map[string]func(ctx context.Context, api *client.TenantClient
 type bulkTally struct {
 	Served, Refused int
 	Failure         string // a verdict that no overload or election explains
-}
-
-// overtakenBy is how many renames must come in the course of a list before it may be told to start again.
-const overtakenBy = 10_000
-
-// overtaken reports whether the manual explains a list's error. Each writer may have made one rename more than has been answered.
-func overtaken(kind string, code client.Code, renames int64) bool {
-	return kind == groupLists && code == client.CodeConflict && renames+floodWriters >= overtakenBy
+	broken          []*brokenList
 }
 
 // floodInBulk goes on past until with any kind that has yet to be served, so that a run has tried them all.
-// renames counts those that the writers have had accepted.
-func floodInBulk(api *client.TenantClient, until time.Time, renames *atomic.Int64) map[string]*bulkTally {
+func floodInBulk(api *client.Client, until time.Time) map[string]*bulkTally {
 	ctx, cancel := context.WithDeadline(context.Background(), until.Add(ages))
 	defer cancel()
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	tallies := map[string]*bulkTally{}
-	for kind, send := range bulkRequests {
+	requests := maps.Clone(bulkRequests)
+	requests["lists of groups"] = func(ctx context.Context, _ *client.TenantClient, _ int) error { return listGroups(ctx, api) }
+	for kind, send := range requests {
 		t := &bulkTally{}
 		tallies[kind] = t
-		goesOn := func(n int) bool {
-			before := renames.Load()
-			err := send(ctx, api, n)
+		goesOn := func(err error) bool {
+			list, broke := errors.AsType[*brokenList](err)
 			mu.Lock()
 			defer mu.Unlock()
 			switch code := client.CodeOf(err); {
 			case err == nil:
 				t.Served++
-			case ctx.Err() == nil && (transient(code) || code == client.CodeWindowFull), overtaken(kind, code, renames.Load()-before):
+			case broke:
+				t.Refused, t.broken = t.Refused+1, append(t.broken, list)
+			case ctx.Err() == nil && (transient(code) || code == client.CodeWindowFull):
 				t.Refused++
 			default:
 				t.Failure = err.Error()
@@ -121,7 +112,7 @@ func floodInBulk(api *client.TenantClient, until time.Time, renames *atomic.Int6
 		}
 		for first := range bulkCallers {
 			all.Go(func() {
-				for n := first; goesOn(n); {
+				for n := first; goesOn(send(ctx, api.Tenant(client.Self), n)); {
 					n += bulkCallers
 				}
 			})

@@ -28,7 +28,11 @@ Commits were late too: version 42797 was answered 0.26 s after version 42794. So
 ## Where the audit was wrong
 
 In seed 27993 one of the runaway's lists of groups got `conflict`, 6 s into a flood that renamed about 4,000 groups a second. The manual allows that once 10,000 renames overtake a list, and the audit took it for a failure.
-It now excuses that answer only for that list, and only if the flood has counted enough renames meanwhile. `TestOnlyAListThatRenamesHaveOvertakenMayBeToldToStartAgain` has the cases just beyond.
+It now excuses that answer only for that list, and only after 10,000 renames. `TestOnlyAListThatRenamesHaveOvertakenMayBeToldToStartAgain` has the cases just beyond.
+
+The first excuse counted answers, and allowed one more for each of 4,000 writers. A model's second reading found that 6,000 were then enough, of which 4,000 could be older than the list.
+A rename now counts only if its version is after the first page's and not after that of a read which follows the refusal, and it was sent before the refusal. One in doubt needs only the last.
+A rename that was under way at the refusal and committed before that read still counts.
 
 ## `third-lost`
 
