@@ -27,11 +27,27 @@ func (m *machine) noteLags(u *policy.Update) {
 		if !already {
 			since = m.w.now
 			if slices.ContainsFunc(u.Loads, func(l policy.Load) bool { return l.Tenant == lag.Tenant }) {
-				since = m.passedAt(lag.Head) // It fell behind while it was loading, which the filter did not see.
+				since = m.laggedSince(lag) // It fell behind while it was loading, which the filter did not see.
 			}
 		}
 		m.behindSince[lag.Tenant] = since
 	}
+}
+
+// laggedSince is when a tenant had a change that it lacks, and its host had also gone past it.
+func (m *machine) laggedSince(lag policy.Lag) record.Time {
+	return max(m.passedAt(lag.Head), m.w.lackedSince(lag))
+}
+
+// lackedSince is when a client first heard of the commit of a change that a lagging tenant lacks.
+func (w *world) lackedSince(lag policy.Lag) record.Time {
+	since := w.now
+	for i := range w.rec.Changes {
+		if c := &w.rec.Changes[i]; id.Tenant(c.Tenant) == lag.Tenant && id.Version(c.Version) > lag.Head && c.Answered != 0 {
+			since = min(since, c.Answered)
+		}
+	}
+	return since
 }
 
 // headAt is a version that a filter has reached, and when.

@@ -40,6 +40,17 @@ func TestALoadedTenantLagsOnlySinceItsHostWentPastIt(t *testing.T) {
 	}
 }
 
+func TestALoadedTenantLagsOnlySinceItsOwnChangeThatIsLacking(t *testing.T) {
+	m := &machine{node: &node{}, w: newWorld(0, nil), heads: []headAt{{5, 15}, {6, 20}, {8, 40}}}
+	m.w.now = 100
+	m.w.rec.Changes = []record.Change{{Tenant: 1, Version: 5, Answered: 10}, {Tenant: 2, Version: 6, Answered: 20}, {Tenant: 1, Version: 7, Answered: 30}, {Tenant: 1, Version: 8}}
+	for head, want := range map[id.Version]record.Time{4: 15, 5: 30, 6: 40, 7: m.w.now} {
+		if got := m.laggedSince(policy.Lag{Tenant: 1, Head: head}); got != want {
+			t.Errorf("at head %d it lags since %d, and not %d", head, got, want)
+		}
+	}
+}
+
 func (w *world) expectBlamed(fault int, tenants ...record.Tenant) {
 	if got := w.rec.Faults[fault].Overwhelms; !slices.Equal(got, tenants) {
 		w.fail(Progress, "the fault excuses sheds of %v, and should those of %v", got, tenants)

@@ -16,4 +16,6 @@ The first fix at first took the word of a clone for that of its original, which 
 
 **A second reading** found the third fix too loose: a host that heard of the change late could have shed the tenant at once. The lag now counts from when the filter's own head went past the tenant's, as it does for a tenant that is held. The seven seeds pass that too, on the code that they failed on.
 
-**Tests.** `TestALoadedTenantLagsOnlySinceItsHostWentPastIt` bounds the third fix. The mutants `fence-unacknowledged`, `fence-skipped-while-off` and `shed-at-once` are still caught.
+**A third reading** found that looser in turn where other tenants' changes move the head first. The lag now counts from the later of the two times.
+
+**Tests.** `TestALoadedTenantLagsOnlySinceItsHostWentPastIt` and `TestALoadedTenantLagsOnlySinceItsOwnChangeThatIsLacking` bound the third fix. The mutants `fence-unacknowledged`, `fence-skipped-while-off` and `shed-at-once` are still caught.
