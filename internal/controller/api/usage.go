@@ -55,7 +55,7 @@ func (s *Server) usageRoutes() {
 		})
 }
 
-// period refuses one that is backwards.
+// period refuses one that is backwards, or that RFC 3339 cannot state in UTC.
 func (r UsageRange) period(now time.Time) (usage.Period, error) {
 	from, to := r.From, r.To
 	if to.IsZero() {
@@ -64,6 +64,14 @@ func (r UsageRange) period(now time.Time) (usage.Period, error) {
 	if from.IsZero() {
 		year, month, _ := now.UTC().Date()
 		from = time.Date(year, month, 1, 0, 0, 0, 0, time.UTC)
+	}
+	for _, end := range []struct {
+		name string
+		year int
+	}{{"from", from.UTC().Year()}, {"to", to.UTC().Year()}} {
+		if end.year < 0 || end.year > 9999 {
+			return usage.Period{}, fail(client.CodeInvalid, end.name, "%s is in the year %d in UTC: give a time in the years 0 to 9999", end.name, end.year)
+		}
 	}
 	if from.After(to) {
 		return usage.Period{}, fail(client.CodeInvalid, "from", "the period starts at %s, which is after its end at %s", from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339))

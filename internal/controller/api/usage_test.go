@@ -44,3 +44,18 @@ func TestUsageFromTheYearOneIsNotThisMonths(t *testing.T) {
 		t.Error("the client sends a time that is absent")
 	}
 }
+
+func TestUsageRefusesAYearThatItCouldNotState(t *testing.T) {
+	acme := apitest.Start(t).NewTenant("acme")
+	const path = "/v1/tenants/self/usage?"
+	var page client.UsagePage
+	for query, want := range map[string]string{
+		"from=0000-01-01T00:00:00%2B01:00": "from is in the year -1",
+		"to=9999-12-31T23:00:00-01:00":     "to is in the year 10000",
+	} {
+		refusal(t, acme.Client.Get(t.Context(), path+query, &page), client.CodeInvalid, want)
+	}
+	if err := acme.Client.Get(t.Context(), path+"from=0000-01-01T01:00:00%2B01:00&to=9999-12-31T22:59:59-01:00", &page); err != nil || page.From.Year() != 0 {
+		t.Errorf("the longest period starts at %v: %v", page.From, err)
+	}
+}
