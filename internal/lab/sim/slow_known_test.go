@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // shedOnASlowLink has the host shed a tenant of 512 KB, which its link needs a given time to load.
@@ -86,5 +87,43 @@ func TestKnownAFewLostDatagramsMakeAChangeLate(t *testing.T) {
 		w.await(timing.Renew, "the change to be logged", func() bool { return len(w.truth.unconfirmed) > 0 })
 		w.pass(250 * time.Millisecond)
 		return !w.truth.Settled(tenant.id)
+	}))
+}
+
+// A change that revokes and grants has two steps. One follower's first report of each is lost on its way to the leader.
+func TestKnownTwoLostReportsMakeAChangeLate(t *testing.T) {
+	t.Parallel()
+	known.Issue(t, inAnySeed(t, ideal, func(w *world) bool {
+		w.ordinary()
+		tenant, leader := w.tenants[0], w.leader()
+		rule := policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: 2000, Hi: 2000}
+		w.send(tenant, bulk(tenant, 1, true))
+		for try := range 150 { // with each follower, and at many moments between two shares
+			w.pass(w.between(timing.Share, 2*timing.Share))
+			follower, lostAt, lost := w.controllers[try%len(w.controllers)], w.truth.Ledger().Version(), 0
+			follower.loses = func(to *controller, payload []byte) bool {
+				var m struct {
+					Echo  any  `cbor:"6,keyasint"`
+					ToAll bool `cbor:"8,keyasint"`
+				}
+				w.must(wire.Unmarshal(payload, &m))
+				if v := w.truth.Ledger().Version(); to == leader && m.Echo == nil && !m.ToAll && v > lostAt && lost < 2 {
+					lostAt, lost = v, lost+1
+					return true
+				}
+				return false
+			}
+			var d draft
+			d.removeRule(tenant.groups[0], rule)
+			rule.Lo, rule.Hi = rule.Lo+1, rule.Hi+1
+			d.addRule(tenant.groups[0], rule)
+			w.send(tenant, d)
+			w.pass(250 * time.Millisecond)
+			follower.loses = nil
+			if !w.truth.Settled(tenant.id) {
+				return true
+			}
+		}
+		return false
 	}))
 }

@@ -40,3 +40,23 @@ The checker is unchanged, and allows no time for a lost message.
 **What is left.** The leader does not name a host that is only loading a tenant. If the word that a load has ended is lost on its way to the leader, a grant waits for the next share, up to 200 ms.
 
 **Cost.** A replica whose read is unanswered sends 40 small messages a second, and each costs the leader a round of heartbeats. A beat's reply may hold up to 256 more acknowledgements. The protocol is the same.
+
+## One lost report in each of a change's two steps
+
+This is open, as a second cause of `rare-late-change`. Seeds 2828 and 4149978 at 1dcef46d have a change that waited 260 and 284 ms, where 250 are allowed. We traced each message.
+
+No datagram to or from a host was lost, and every host acknowledged within a few milliseconds. Each change both revokes and grants, so the leader waits for acknowledgements twice.
+Both seeds lose 1% of messages between controllers, and in each step one follower's report to the leader was lost.
+
+| seed | first step, ms | repaired by | second step, ms | repaired by |
+| --- | --- | --- | --- | --- |
+| 2828 | 130 | the leader naming the host as stuck | 125 | the follower's next share |
+| 4149978 | 136 | the same | 144 | the reports of the next change |
+
+A report is sent once. The leader names a host only after 100 ms, and looks every 50 ms, so one loss fits the limit and two may not.
+
+**Not the cause.** With e1d01280 undone, which changed how a host asks for its lease, both seeds fail with the same versions and times.
+
+**Not tried.** A follower could repeat its latest reports in its reply to each beat, which would make a loss cost 25 ms. That adds to the leader's load in a large fleet, and was not measured. The checker is unchanged.
+
+**Test.** `TestKnownTwoLostReportsMakeAChangeLate`. With one loss or none, its change is on time.
