@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/core/release"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 var recordLogs = flag.Bool("record-logs", false, "write the tests' histories to testdata/logs, as this release applies them")
@@ -35,6 +36,10 @@ func (r *logRecorder) add(name string, commands [][]byte) error {
 	s, log := New(), recordedLog{Name: name, Commands: commands}
 	for _, data := range commands {
 		log.Refusals = append(log.Refusals, applyLogged(s, data))
+	}
+	// A snapshot of 0.4.0 lacks its maintenances, so it is whole only beside its trail. The tests of recall.go open such folders.
+	if !s.holds(revision.MaintenanceHolds) && slices.ContainsFunc(s.Hosts("", s.hostNames.Len()+1).Items, func(h Host) bool { return h.Maintenance }) {
+		return nil
 	}
 	var written bytes.Buffer
 	if err := s.Snapshot()(&written); err != nil {

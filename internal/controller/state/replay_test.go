@@ -24,7 +24,7 @@ type recordedLog struct {
 func recordedLogFile(release string) string { return "testdata/logs/" + release + ".cbor.gz" }
 
 func eachRecordedLog(t *testing.T, visit func(*testing.T, *recordedLog)) {
-	for _, release := range []string{"0.2.3", "0.3.0", "0.3.1", "0.4.0"} {
+	for _, release := range []string{"0.2.3", "0.3.0", "0.3.1", "0.4.0", "0.5.0"} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			file := must(os.ReadFile(recordedLogFile(release)))
