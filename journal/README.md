@@ -207,6 +207,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A leaked token's child outlived its revocation](bugs/api/token-sheds-children.md)
 - [After two reboots, a new block lasted its whole life again](bugs/api/two-reboots-kept-a-new-block.md)
 - [`usage` misread some periods](bugs/api/usage-misread-its-period.md)
+- [A report of usage from before the year 0 was not JSON](bugs/api/usage-year-broke-json.md)
 - [`vm exec` named the wrong cause, and the guide promised too much JSON](bugs/api/vm-exec-blamed-the-filter.md)
 - [`wait` failed for a VM that the change never touched](bugs/api/wait-blamed-unrelated-vm.md) (superseded)
 - [`wait` called another tenant's version enforced](bugs/api/wait-for-another-tenants-version.md)
@@ -217,6 +218,7 @@ After adding a page, run `journal/index.sh` to update this index.
 
 - [A host deleted every disk that its list lacked](bugs/disks/absence-deleted-disks.md) (superseded)
 - [A store that was accepted during a census booted an old disk](bugs/disks/accept-in-census-booted-old-disk.md)
+- [A guest that ran on in a replaced store lost its later writes](bugs/disks/accept-lost-running-guests-writes.md)
 - [Accepting a store for one VM booted another's superseded disk](bugs/disks/accepted-store-booted-superseded-disk.md) (partly superseded)
 - [An accepted store could stay behind the one that it replaced](bugs/disks/accepted-store-stayed-behind.md)
 - [A disk's read error was reported as a fault of the network](bugs/disks/bad-sector-blamed-on-network.md)
@@ -382,6 +384,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A start whose move failed booted on the host in maintenance](bugs/guests/start-landed-on-host-in-maintenance.md)
 - [A waiting stop succeeded while the VM sent, if a drain, move or delete overtook it](bugs/guests/stop-confirmed-by-drain.md)
 - [After a restore undid a stop, the next stop cut the power at once](bugs/guests/stop-cut-power-at-once.md) (superseded)
+- [A host's shutdown misses a guest whose store is hidden](bugs/guests/stop-guests-misses-hidden-guest.md)
 - [A stop or a reboot waited in silence for a guest that had left for a dead host](bugs/guests/stop-waited-for-dead-target.md)
 - [A stop waited for the image's download](bugs/guests/stop-waited-for-download.md)
 - [Stopped and deleted VMs ran on](bugs/guests/stopped-vm-ran-on.md)
