@@ -10,4 +10,6 @@ Found by a model tester of guests, with a bad sector under a disk's file.
 
 **What that missed.** A model tester of the fix found the path in the reason of a VM whose start had failed, as `start-error-shows-path`. The driver now takes the store's folder out of the errors of a start, and of reserving and making a disk.
 
-**Tests.** `TestAFileThatCannotBeReadIsNamedWithoutItsFolder` and `TestAFailedStartDoesNotSayWhereTheStoreIs`.
+Another model tester then made `qemu-pulses/` read-only, and a failed start named that folder in full, as `start-error-shows-pulses-path`. It lies beside the store, so the driver now takes out the agent's folder too.
+
+**Tests.** `TestAFileThatCannotBeReadIsNamedWithoutItsFolder`, `TestAFailedStartDoesNotSayWhereTheStoreIs` and `TestAReasonDoesNotSayWhereTheAgentsFolderIs`.

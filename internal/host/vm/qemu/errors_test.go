@@ -21,3 +21,13 @@ func TestAFailedStartDoesNotSayWhereTheStoreIs(t *testing.T) {
 		t.Errorf("the start gave %v", err)
 	}
 }
+
+func TestAReasonDoesNotSayWhereTheAgentsFolderIs(t *testing.T) {
+	d := &Driver{cfg: Config{Dir: "/srv/host-1/qemu"}}
+	for path, want := range map[string]string{"/qemu/guests/vm-1": "guests/vm-1", "/qemu-pulses/d-1": "qemu-pulses/d-1", "/qemu": "qemu", "": "."} {
+		err := d.forTenant(&os.PathError{Op: "open", Path: "/srv/host-1" + path, Err: syscall.EROFS})
+		if err.Error() != "open "+want+": read-only file system" {
+			t.Errorf("for %q, a tenant reads %q", path, err)
+		}
+	}
+}
