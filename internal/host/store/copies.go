@@ -50,7 +50,8 @@ func (s *Store) displacedBy(d *Disk) vm.Generation {
 func displacement(folders []vm.Folder) string {
 	for _, f := range folders {
 		if f.Displaces != 0 {
-			return "its store has only an old copy of the disk on which " + f.VM.String() + " runs (stop that VM, and then put its disk back or accept the store)"
+			return "its store has only an old copy of the disk on which " + f.VM.String() + " runs (if that disk was deleted or replaced, " +
+				"a stop destroys it, so save it as docs/disks.md says; otherwise stop that VM, and then put its disk back or accept the store)"
 		}
 	}
 	return ""

@@ -38,3 +38,14 @@ func TestKnownAnAgentItselfWritesToAStoreThatMayHang(t *testing.T) {
 	end()
 	known.Issue(t, r.Raise(ended) == nil)
 }
+
+// rsync and tar put files back like that. Only the guest then holds its own.
+func TestKnownAStopDestroysADiskThatHasLostBothItsNames(t *testing.T) {
+	r := newRunning(t, "-r")
+	r.shell("mv copy/$D/running copy/$D/disk.qcow2 qemu/$D")
+	r.accept()
+	must(t, r.run.End())
+	r.accept()
+	r.logged = 0 // An acceptance makes the log forget it.
+	known.Issue(t, r.boots() == "an old copy")
+}
