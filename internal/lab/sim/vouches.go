@@ -67,7 +67,8 @@ func (w *world) noteReturn(join *rollout.Join) {
 		return
 	}
 	ledger := w.truth.Ledger()
-	if h := ledger.Host(join.Host); h != nil && (h.Off || h.ShutDownAt == join.Witness) {
+	resigned := slices.Contains(slices.Concat(ledger.Panel().Seats, ledger.PreviousPanel().Seats), rollout.Seat{Host: join.Host, Addr: join.Witness, Off: true})
+	if h := ledger.Host(join.Host); h != nil && (h.Off || h.ShutDownAt == join.Witness || resigned) {
 		at := witnessAt{ledger.Epoch(), rollout.Seat{Host: h.ID, Addr: join.Witness}}
 		w.truth.words[at] = word{ledger.Version(), w.truth.words[at].unseated}
 	}

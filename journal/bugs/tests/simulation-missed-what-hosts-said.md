@@ -18,4 +18,6 @@ The first fix at first took the word of a clone for that of its original, which 
 
 **A third reading** found that looser in turn where other tenants' changes move the head first. The lag now counts from the later of the two times.
 
+**One more of the second kind.** In seed 4176534 a revoked witness had resigned at the fence, and joined again before the loss was logged. Such a join now counts as its word too, and holds it to every earlier fence. The wrong guess was that the check had missed a word under a revoked key. Printing the leader's reports showed that it had none.
+
 **Tests.** `TestALoadedTenantLagsOnlySinceItsHostWentPastIt` and `TestALoadedTenantLagsOnlySinceItsOwnChangeThatIsLacking` bound the third fix. The mutants `fence-unacknowledged`, `fence-skipped-while-off` and `shed-at-once` are still caught.
