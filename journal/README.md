@@ -251,6 +251,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [One guest's trouble stopped the agent](bugs/disks/full-disk-stopped-agent.md)
 - [A store of 0.3.1 with no free block could not be adopted](bugs/disks/full-store-not-adopted.md)
 - [One 404 from a proxy made a sweep delete a snapshot's data](bugs/disks/gateway-404-lost-snapshot.md)
+- [Going back to a replaced store rolls back the host's other VMs](bugs/disks/going-back-rolls-back-neighbours.md)
 - [After an ignored reboot, growing a disk succeeded and was not done](bugs/disks/grow-confirmed-but-not-done.md)
 - [A guest booted blank and showed as running](bugs/disks/guest-booted-blank.md) (superseded)
 - [A guest booted on half an image](bugs/disks/guest-booted-on-half-an-image.md) (superseded)
@@ -304,6 +305,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [A live move left a guest running on both hosts](bugs/disks/two-copies-ran-under-a-mount.md)
 - [A guest that was placed with no claim booted blank](bugs/disks/unclaimed-first-run-booted-blank.md) (superseded)
 - [A restore held a VM for a copy that was never whole](bugs/disks/unfinished-move-held-vm.md)
+- [A guest whose file has lost both its names cannot be saved](bugs/disks/unlinked-guest-cannot-be-saved.md)
 - [Two refusals misled about a disk that waits for its VM's start](bugs/disks/unmade-disk-misexplained.md)
 - [A restore held a VM for a disk that was never made](bugs/disks/unmade-heir-held-vm.md)
 - [A host without its mount reported a deleted VM's disk gone](bugs/disks/unmounted-host-kept-deleted-disk.md) (superseded)

@@ -1,7 +1,29 @@
 # The runs behind the figures of 0.5.0
 
 These are the runs that [performance.md](../../docs/performance.md) and [scale.md](../../docs/scale.md#faults-at-4000-hosts) summarise. [Earlier trials](cost-of-0.5.0.md) followed the cost of the fixes as they were made.
-Each section had a fresh 32-core AMD EPYC VM to itself, on which 0.4.0 (33c3772b) and this release took turns. The lines have the form of [those of 0.4.0](release-0.4.0.md).
+Each section but the last had a fresh 32-core AMD EPYC VM to itself, on which 0.4.0 (33c3772b) and this release took turns. The lines have the form of [those of 0.4.0](release-0.4.0.md).
+
+## The peak and `ovn-match`, at fb0f6cbe
+
+The machine's cores waited 45 s for real ones in the first runs of 0.4.0, 26 s in the second of this release, and at most 8 s in the others. One small fix of a message came after this commit.
+
+```
+kestrel-peak --duration 15s
+0.4.0 92101 0/30083 15.8/59.4/106  sm 36.7 cr 69.3 c6.0 1100MB HELD
+0.5.0 92101 0/30083 13.7/51.0/98.0 sm 32.4 cr 52.0 c6.3 1135MB HELD
+0.4.0 92102 0/30082 11.8/43.7/60.6 sm 23.4 cr 44.6 c6.3 1164MB HELD
+0.5.0 92102 0/30082 15.5/50.2/69.0 sm 31.1 cr 57.6 c6.4 1171MB HELD
+0.4.0 92103 0/30289 11.7/45.3/76.8 sm 24.0 cr 45.8 c6.3 1147MB HELD
+0.5.0 92103 0/30289 12.8/45.6/132  sm 24.8 cr 50.3 c6.4 1166MB HELD
+
+ovn-match --filter kernel, under taskset -c 0-7
+0.4.0 93101 0/30205 10.0/22.1/40.3 c3.0 HELD
+0.5.0 93101 0/30205 10.9/24.5/44.2 c3.0 HELD
+0.4.0 93102 0/29922 9.0/19.5/44.6  c3.0 HELD
+0.5.0 93102 0/29922 10.1/20.9/30.6 c3.0 HELD
+0.4.0 93103 0/30030 8.4/19.2/45.5  c3.0 HELD
+0.5.0 93103 0/30030 10.2/19.3/28.8 c3.0 HELD
+```
 
 ## Rates, at 10966d36
 
@@ -85,3 +107,14 @@ go test -C terraform -run '^$' -bench ., in seconds for an apply
 ```
 
 Snapshots in a folder take 2.3 times as long, and four times as long if nothing has changed. Since 0.4.0 they are encrypted, and a child process does the folder's work. The shares of those two were not measured.
+
+## The simulation, at 1dcef46d
+
+Of the 100,000 seeds from 4,100,000, four failed. None passed a packet wrongly.
+
+| seed | cause |
+| --- | --- |
+| 4149978 | The known issue `rare-late-change`. |
+| 4151248 | The known issue `two-old-requests-delay-loss`. |
+| 4157543 | The known issue `starved-host-lapses`. |
+| 4176534 | [A gap in a check](../bugs/tests/simulation-missed-what-hosts-said.md), since mended. |
