@@ -83,7 +83,7 @@ churn() {
 }
 
 churn palisade 1
-pin_offer host-3
+palisade host update host-3 --disk 4G # The default is not stored: it follows the other files on this machine's disk.
 stored >stored.before
 dpkg --install next.deb
 restart host-2 agent

@@ -69,9 +69,6 @@ stored() {
 		s/\.details\.[0-9]+\./.details./; /^host list: 0\.[26]\.used_memory_mib =/d' | sort
 }
 
-# pin_offer makes the room that hosts offer a stored value. By default it follows the other files on this machine's disk.
-pin_offer() { for host; do palisade host update "$host" --disk 4G; done; }
-
 # add_image serves the test guest, and writes user data that has it keep a note on its disk and echo on two ports.
 add_image() {
 	perl -MIO::Socket::INET -e '$server = IO::Socket::INET->new(LocalPort => 80, Listen => 1); undef $/; $image = <STDIN>; $/ = "\r\n\r\n";

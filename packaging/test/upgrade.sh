@@ -139,7 +139,6 @@ nothing_denied_arrived() {
 all_flow
 first_five_witness || fail "the witnesses are $(witnesses)"
 # The trail must come to show only the server of an image's URL, since the rest may be a secret.
-before_0_4 || pin_offer host-3 host-7
 stored | sed -E '/^audit: /s|(http://192\.0\.2\.100)/tiny\.qcow2|\1|' | sort >stored.before
 before_0_4 || note_0_4
 

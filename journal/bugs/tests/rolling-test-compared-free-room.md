@@ -6,4 +6,4 @@ That field is the room which a host offers. By default it is nine tenths of what
 
 The test had failed for this before. Its first reading was then moved to after an agent's restart, which missed the cause and left that restart unchecked.
 
-The hosts with real guests now get a fixed offer, which is stored, and the first reading is before the restart again. `make test-upgrade-0.4.0` had the same race, and has the same cure.
+The host with real guests now gets a fixed offer, as those of `make test-upgrade-0.4.0` do. That is a stored value, so the first reading is before the restart again.
