@@ -123,6 +123,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [Which machine's figure to give](measurements/measuring.md)
 - [The backlog after an outage](measurements/outage-backlog.md)
 - [The manual on a real system](measurements/real-systems.md)
+- [The last record of release 0.5.0](measurements/record-0.5.md)
 - [The runs behind the figures of 0.4.0](measurements/release-0.4.0.md)
 - [The runs behind the figures of 0.5.0](measurements/release-0.5.0.md)
 - [What a request costs](measurements/request-cost.md)
