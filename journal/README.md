@@ -739,6 +739,7 @@ After adding a page, run `journal/index.sh` to update this index.
 - [The checks excused late changes](bugs/tests/checks-excused-lateness.md)
 - [Tests of copies that resume had 600 ms to do so](bugs/tests/copies-had-little-patience.md)
 - [One test left the bench's later drivers collecting garbage](bugs/tests/drivers-collected-garbage.md)
+- [Timers that were due from the start crashed the race detector](bugs/tests/due-timers-crashed-race-detector.md)
 - [A limit on file sizes failed `go test` itself](bugs/tests/file-limit-failed-test-log.md)
 - [Tests of disks' streams, and of the largest list, ran out of time in CI](bugs/tests/handshakes-timed-out-beside-floods.md)
 - [Limits were loosened after failures](bugs/tests/limits-loosened.md)
