@@ -271,7 +271,7 @@ func TestSegmentsBeforeTheSnapshotAreDeleted(t *testing.T) {
 	saveSnapshot(t, dir, core.Position{Index: last - 1, Term: 1})
 	check(t, log.write([]core.Write{{Hard: hard, Snapshot: core.Position{Index: last - 1, Term: 1}}}))
 	check(t, log.close())
-	for range 2 { // the first start deletes; the second reads what is left
+	for range 2 { // A start leaves the log as readable as it found it.
 		log, saved, err := openStore(dir, "test")
 		check(t, err)
 		check(t, log.close())

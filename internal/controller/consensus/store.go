@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -29,13 +30,13 @@ func init() { wal.SegmentSizeBytes = 16 << 20 }
 
 // store is the durable log. It is read only when it is opened.
 type store struct {
-	lock      io.Closer
-	dataDir   string
-	wal       *wal.WAL
-	checked   time.Time // by renewSpare
-	stopPurge chan struct{}
-	purged    <-chan struct{}
-	purgeErr  <-chan error
+	lock    io.Closer
+	dataDir string
+	wal     *wal.WAL
+	checked time.Time // by renewSpare
+	// Unlinking a segment takes milliseconds, so writes go on beside it. pruneErr may be read once pruning is over.
+	pruning  sync.WaitGroup
+	pruneErr error
 }
 
 // label heads each of the log's segments.
@@ -91,9 +92,7 @@ func openStore(dataDir, cluster string) (_ *store, _ core.Saved, err error) {
 	if err := found.check(dataDir, cluster); err != nil {
 		return nil, saved, errors.Join(err, log.Close())
 	}
-	s := &store{lock: lock, dataDir: dataDir, checked: time.Now(), wal: log, stopPurge: make(chan struct{})}
-	s.purged, s.purgeErr = fileutil.PurgeFileWithDoneNotify(zap.NewNop(), dir, ".wal", 1, 5*time.Second, s.stopPurge)
-	return s, saved, nil
+	return &store{lock: lock, dataDir: dataDir, checked: time.Now(), wal: log}, saved, nil
 }
 
 func lockFolder(dir string) (io.Closer, error) {
@@ -175,11 +174,6 @@ func positionOf(start *walpb.Snapshot) core.Position {
 
 // write makes the writes durable, with one sync unless there is a snapshot among them.
 func (s *store) write(writes []core.Write) error {
-	select {
-	case err := <-s.purgeErr:
-		return err
-	default:
-	}
 	if err := s.renewSpare(); err != nil {
 		return err
 	}
@@ -217,7 +211,7 @@ func (s *store) renewSpare() error {
 	if isWhole("0.tmp") || isWhole("1.tmp") || int64(disk.Bavail)*disk.Bsize < wal.SegmentSizeBytes {
 		return nil
 	}
-	if err := s.wal.Close(); err != nil {
+	if err := errors.Join(s.pruned(), s.wal.Close()); err != nil {
 		return err
 	}
 	log, _, _, err := readLog(dir, snapshotsOf(s.dataDir), wal.Open)
@@ -244,11 +238,19 @@ func (s *store) startAt(at core.Position, hard *pb.HardState) error {
 	if err := s.save(&pb.HardState{Term: hard.Term, Vote: hard.Vote, Commit: new(at.Index)}, nil); err != nil {
 		return err
 	}
-	return s.wal.ReleaseLockTo(at.Index)
+	if err := errors.Join(s.pruned(), s.wal.ReleaseLockTo(at.Index)); err != nil {
+		return err
+	}
+	s.pruning.Go(func() { s.pruneErr = pruneSegments(filepath.Join(s.dataDir, "log"), at.Index) })
+	return nil
+}
+
+// pruned waits until no segment is being deleted.
+func (s *store) pruned() error {
+	s.pruning.Wait()
+	return s.pruneErr
 }
 
 func (s *store) close() error {
-	close(s.stopPurge)
-	<-s.purged
-	return errors.Join(s.wal.Close(), s.lock.Close())
+	return errors.Join(s.pruned(), s.wal.Close(), s.lock.Close())
 }
