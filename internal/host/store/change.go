@@ -208,7 +208,7 @@ func (s *Store) Delete(disk id.Disk) error {
 		return err
 	}
 	// Freeing a large file is slow, and no survey waits for that.
-	if err := errors.Join(s.forgetPulses(disk), os.RemoveAll(d.Path(runningFile)), os.RemoveAll(d.Path(LayerFile))); err != nil {
+	if err := errors.Join(os.RemoveAll(d.Path(runningFile)), os.RemoveAll(d.Path(LayerFile))); err != nil {
 		return err
 	}
 	if err := errors.Join(d.removeAllBut(manifestFile), s.syncDir(d.Dir)); err != nil {

@@ -120,7 +120,7 @@ func (s *Store) list() ([]*Disk, error) {
 			if taken[d.Disk] {
 				d.Disk, d.listed = d.idByPlace(), false
 			}
-			if d.Generation < known.Disks[d.Disk.String()] || s.isBehindAnchor(d) {
+			if d.Generation < known.Disks[d.Disk.String()] {
 				d.Generation = 0
 			}
 			taken[d.Disk], disks = true, append(disks, d)
@@ -217,8 +217,6 @@ func (d *Disk) inspect() {
 	}
 	layer, err := readHeader(d.Path(LayerFile))
 	switch {
-	case d.isDisplaced():
-		d.Damage = errDisplaced.Error()
 	case errors.Is(err, fs.ErrNotExist) && d.manifest.Blank:
 		if packed, err := readHeader(d.Path(BaseFile)); err == nil {
 			image = packed

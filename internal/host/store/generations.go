@@ -32,13 +32,6 @@ func (s *Store) Raise(ctx context.Context) error {
 	return s.raise(s.admitted)
 }
 
-// RaiseStore is Raise for a program that does not hear from the log. The store that a guest has just run in is no copy.
-func (r *Run) RaiseStore() error {
-	r.store.mu.Lock()
-	defer r.store.mu.Unlock()
-	return r.store.raise(r.within)
-}
-
 func (s *Store) raise(genuine os.FileInfo) error {
 	dir, err := os.Open(s.dir)
 	if err != nil {
@@ -64,7 +57,7 @@ func (s *Store) raise(genuine os.FileInfo) error {
 	var owed identity
 	_ = settings.Read(s.owedPath(), format, &owed) // As a rule there is none.
 	raised := identity{format, store.String(), max(generation+1, owed.Generation)}
-	if err := writeIn(pinned{dir}.path(), identityFile, raised); err != nil {
+	if err := writeIn(s.dir, identityFile, raised); err != nil {
 		return err
 	}
 	was, now := s.readHighest(store), highest{raised, map[string]vm.Generation{}}
@@ -105,18 +98,13 @@ const lead = 1 << 32
 // overtake puts a store that the operator accepts ahead of the one that it replaces, which is then the old copy if it ever returns.
 // It does so for one with another id too, so that a host's generations never fall.
 func (s *Store) overtake(replaced vm.StoreSpec) error {
-	root, err := pin(s.dir)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
 	known := max(replaced.Generation, s.readHighest(replaced.ID).Generation)
-	store, generation, err := readIdentity(root.path())
+	store, generation, err := readIdentity(s.dir)
 	if store == 0 || store == replaced.ID && generation >= known || generation >= known+lead {
 		return err
 	}
 	ahead := identity{format, store.String(), known + lead}
-	if writeIn(root.path(), identityFile, ahead) != nil {
+	if writeIn(s.dir, identityFile, ahead) != nil {
 		return settings.Write(s.owedPath(), ahead)
 	}
 	return nil
@@ -127,9 +115,6 @@ func (s *Store) owedPath() string { return filepath.Clean(s.dir) + "-accepted.js
 
 // forgetCopies takes the operator's word that what is in the store's place is the store. The next raise notes its generations anew.
 func (s *Store) forgetCopies() error {
-	s.disowned, s.raisedIn = nil, nil
-	for r := range s.runs {
-		_ = r.noteAcceptance() // A full disk must not keep the store from being accepted.
-	}
-	return errors.Join(os.RemoveAll(s.highestPath()), os.RemoveAll(s.anchorsDir()))
+	s.raisedIn = nil
+	return os.RemoveAll(s.highestPath())
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -44,7 +43,6 @@ type header struct {
 	bytes diskfile.Head
 	size  uint64 // as a guest sees it
 	mark  mark
-	pulse pulse
 }
 
 func readHeader(path string) (header, error) {
@@ -65,23 +63,16 @@ func readHeader(path string) (header, error) {
 	if data := h.bytes.Extension(markExtension); len(data) == markLength {
 		h.mark = mark{id.Disk(be.Uint64(data)), vm.Generation(be.Uint64(data[8:]))}
 	}
-	if data := h.bytes.Extension(pulseExtension); len(data) == pulseLength {
-		h.pulse = pulse(be.Uint64(data))
-	}
 	return h, nil
 }
 
 // writeMark returns once the mark, and all else in the file, would survive a power cut. No guest may be writing to the file.
 // All else is synced first, since a survey may report the mark as soon as it is written.
 func writeMark(path string, m mark) error {
-	h, err := readHeader(path)
-	if err := cmp.Or(err, syncFile(path)); err != nil {
+	if err := syncFile(path); err != nil {
 		return err
 	}
-	if err := putMark(path, m); err != nil || h.pulse == 0 {
-		return err
-	}
-	return writePulse(path, 0) // Under the former generation, that would pass for a copy.
+	return putMark(path, m)
 }
 
 // putMark syncs only the mark.

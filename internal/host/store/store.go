@@ -54,13 +54,14 @@ type Store struct {
 	raisedWith map[id.Disk]vm.Generation
 	room       room
 	trial      trial
-	runs       map[*Run]bool
-	// disowned are copies of the store that could not be marked as such.
-	disowned []os.FileInfo
 }
 
 // Open reads nothing. The folder may be absent, or become another, at any time.
-func Open(dir string) *Store { return &Store{dir: dir, syncDir: fsync.Dir, runs: map[*Run]bool{}} }
+func Open(dir string) *Store { return &Store{dir: dir, syncDir: fsync.Dir} }
+
+// Dir is the path by which this process, and no other, writes to the store. It is good for as long as the Store is open.
+// A child is handed open files or folders.
+func (s *Store) Dir() string { return s.dir }
 
 // GuestsDir has a folder for each attached disk of the store in dir, named by its VM's id.
 func GuestsDir(dir string) string { return filepath.Join(dir, guestsDir) }
@@ -150,12 +151,9 @@ func (s *Store) Survey(want *vm.Assignment) *vm.Inventory {
 
 func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 	here := s.folder()
-	for r := range s.runs {
-		r.disownCopies()
-	}
 	known := s.readHighest(want.Store.ID) // It is written last, so it is read first.
 	store, generation, identityErr := readIdentity(s.dir)
-	if store == want.Store.ID && generation < known.Generation || s.isDisowned(here) {
+	if store == want.Store.ID && generation < known.Generation {
 		generation = 0
 	}
 	disks, err := s.list()
@@ -171,10 +169,6 @@ func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 		s.admitted = here
 	}
 	for _, d := range disks {
-		if s.admitted != nil && d.Damage != "" && d.isDisplaced() && s.putBack(d) == nil && !d.isDisplaced() {
-			return s.survey(want)
-		}
-		d.Displaces = s.displacedBy(d)
 		found.Folders = append(found.Folders, d.Folder)
 	}
 	if store != 0 {
@@ -182,7 +176,7 @@ func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 		found.Fresh = changed && want.Store.Adopt != vm.AdoptAnything // Until the log has the store, each survey forgets the last raise.
 		s.room.promise(want, disks)
 		found.HoldsMiB, found.Problem = s.room.measure(s.dir, time.Now())
-		found.Problem = cmp.Or(found.Problem, s.trial.problem(time.Now()), displacement(found.Folders))
+		found.Problem = cmp.Or(found.Problem, s.trial.problem(time.Now()))
 	}
 	return found
 }

@@ -156,7 +156,6 @@ func (a *arriving) prepareFolder(ctx context.Context) error {
 	if err := errors.Join(err, a.cutPower(ctx)); err != nil {
 		return err
 	}
-	a.releaseHome()
 	a.driver.assignUID(a.guest)
 	err = errors.Join(createLayer(ctx, a.path(store.IncomingFile), a.about.DiskBytes), os.WriteFile(a.path(seedFile), a.about.Seed, 0o600))
 	if err == nil {

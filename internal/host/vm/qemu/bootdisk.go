@@ -1,7 +1,6 @@
 package qemu
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,11 +30,11 @@ func (g *guest) openDisk(ctx context.Context, spec vm.Spec) (*store.Disk, error)
 	if err := g.mendBase(ctx, disk, spec); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(g.driver.store.ForgetRun(disk), disk.Advance()); err != nil {
+	if err := disk.EndRun(); err != nil { // A power cut may have ended the last.
 		return nil, err
 	}
-	g.holdDisk()
-	return disk, nil
+	g.holdsDisk = true
+	return disk, disk.BeginRun()
 }
 
 // mendBase links a disk to its image again if that file is cut short, or if the link is gone, as a power cut could leave it before release 0.3.1.
@@ -56,50 +55,42 @@ func (g *guest) mendBase(ctx context.Context, disk *store.Disk, spec vm.Spec) er
 	return fsync.Dir(disk.Dir)
 }
 
-// holdDisk keeps to the files that the guest's QEMU has, unless it does already. A guest that is arriving has no layer yet.
+// holdDisk notes that the guest's QEMU has its disk, unless that is noted already. A guest that is arriving has no layer yet.
 func (g *guest) holdDisk() {
-	if g.diskRun != nil {
+	if g.holdsDisk || missing(g.path(store.LayerFile)) {
 		return
 	}
-	var err error
-	if g.diskRun, err = g.driver.store.Hold(g.id, g.folder()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		g.log.Warn("cannot follow a guest's disk", "err", err)
+	g.holdsDisk = true
+	disk, err := g.driver.store.Attached(g.id)
+	if err == nil {
+		err = disk.BeginRun()
+	}
+	if err != nil {
+		g.log.Warn("cannot note that a guest runs on its disk", "err", err)
 	}
 }
 
-const reasonOverwritten = "another file was copied over its disk while it ran"
-
-// diskIsOverwritten must be asked at each poll of a running guest, since only a copy from before the last poll shows.
-func (g *guest) diskIsOverwritten() bool { return g.diskRun != nil && !g.diskRun.Pulse() }
-
-// storeDeparture gives up the disk that the guest writes to, even if another has taken its place in the store.
+// storeDeparture gives up the disk that the guest writes to.
 func (g *guest) storeDeparture(to id.Disk) error {
-	if g.diskRun == nil {
-		return store.ErrAbsent
-	}
-	disk, err := g.diskRun.Disk()
+	disk, err := g.driver.store.Attached(g.id)
 	if err != nil {
 		return err
 	}
 	return g.driver.store.Decide(disk, vm.Verdict{On: to, Left: true})
 }
 
-// releaseDisk follows the guest's end.
+// releaseDisk follows the end of a guest that this program has seen running. Any other disk may be an old copy, which must not catch up with the log.
 func (g *guest) releaseDisk() {
-	if g.diskRun == nil {
+	if !g.holdsDisk {
 		return
 	}
-	if err := g.diskRun.End(); err != nil && !errors.Is(err, store.ErrAbsent) {
-		g.log.Warn("cannot raise the generation of a guest's disk", "err", err)
+	g.holdsDisk = false
+	disk, err := g.driver.store.Attached(g.id)
+	if err == nil {
+		err = disk.EndRun()
 	}
-	g.diskRun = nil
-}
-
-// leaveDisk is for a guest that runs on without this program.
-func (g *guest) leaveDisk() {
-	if g.diskRun != nil {
-		g.diskRun.Close()
-		g.diskRun = nil
+	if err != nil && !errors.Is(err, store.ErrAbsent) {
+		g.log.Warn("cannot raise the generation of a guest's disk", "err", err)
 	}
 }
 

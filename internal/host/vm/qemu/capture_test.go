@@ -140,7 +140,7 @@ func TestAScratchFileThatHasRoomIsEmptiedOnlyOnceItsAgentHasEnded(t *testing.T) 
 	must(t, err)
 	defer watched.Close()
 	defer living.Close()
-	must(t, startTrimmer(watched, log, log, folder, t.TempDir()))
+	must(t, startTrimmer(watched, log, log, folder))
 	held.close()
 	d.io("write -q -P 7 4M 4M")
 	eventually(t, func() (bool, any) {

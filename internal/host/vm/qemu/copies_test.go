@@ -3,16 +3,13 @@ package qemu
 import (
 	"encoding/json"
 	"errors"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
@@ -21,86 +18,6 @@ import (
 func copyFiles(t *testing.T, from, to string) {
 	t.Helper()
 	must(t, exec.CommandContext(t.Context(), "cp", "-aT", from, to).Run())
-}
-
-func headerOf(t *testing.T, layer string) (start [4096]byte) {
-	file, err := os.Open(layer)
-	must(t, err)
-	defer file.Close()
-	_, err = file.ReadAt(start[:], 0)
-	must(t, err)
-	return start
-}
-
-// awaitPulse waits until a guest has written since a copy of its header was taken.
-func awaitPulse(t *testing.T, layer, userData string, since [4096]byte) {
-	if userData == "" { // This is all that shows of one write in place, after which the guest is idle again.
-		must(t, os.Chtimes(layer, time.Time{}, time.Unix(1, 0)))
-	}
-	eventually(t, func() (bool, any) { return headerOf(t, layer) != since, "no pulse" })
-}
-
-func TestNoCopyOfARunningGuestsDiskPassesForIt(t *testing.T) {
-	t.Run("idle", func(t *testing.T) { noCopyPasses(t, 0x6e1, "") })
-	t.Run("writing", func(t *testing.T) { noCopyPasses(t, 0x68, rewritesOneBlock) })
-}
-
-func noCopyPasses(t *testing.T, guest id.VM, userData string) {
-	image, h := needGuest(t), newHost(t)
-	spec, copied := specOf(guest, image, userData), filepath.Join(h.cfg.Dir, "copy")
-	must(t, h.Start(t.Context(), spec))
-	layer := h.disk(spec).Path(store.LayerFile)
-
-	t.Log("one is renamed over it, and the host shuts down with no agent")
-	copyFiles(t, layer, copied)
-	running := h.disk(spec).Generation
-	h.awaitConsole(spec.ID, "boot 1 is up")
-	h.restartAround(func() {
-		must(t, os.Rename(copied, layer))
-		must(t, ShutDown(t.Context(), h.cfg.Dir, h.cfg.Log))
-		if got := h.disk(spec).Generation; got <= running {
-			t.Errorf("the shutdown took generation %d to %d", running, got)
-		}
-	})
-	must(t, Resume(h.cfg.Dir))
-	must(t, h.Start(t.Context(), spec))
-	h.awaitConsole(spec.ID, "boot 2 is up")
-
-	t.Log("one is written over it")
-	copyFiles(t, layer, copied)
-	awaitPulse(t, layer, userData, headerOf(t, copied))
-	must(t, exec.CommandContext(t.Context(), "cp", copied, layer).Run()) // With -a it would unlink a file that has two names.
-	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: reasonOverwritten})
-	if got := h.disk(spec).Generation; got != 0 {
-		t.Errorf("the mix has generation %d", got)
-	}
-}
-
-func TestACopyIsSeenWithNoAgent(t *testing.T) {
-	t.Run("idle", func(t *testing.T) { copyIsSeenWithNoAgent(t, 0x6b1, "") })
-	t.Run("writing", func(t *testing.T) { copyIsSeenWithNoAgent(t, 0x6b, rewritesOneBlock) })
-}
-
-func copyIsSeenWithNoAgent(t *testing.T, guest id.VM, userData string) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(guest, image, userData)
-	must(t, h.Start(t.Context(), spec))
-	h.awaitConsole(spec.ID, "boot 1 is up")
-	layer, err := os.OpenFile(h.disk(spec).Path(store.LayerFile), os.O_RDWR, 0)
-	must(t, err)
-	defer layer.Close()
-	h.restartAround(func() {
-		copied := headerOf(t, layer.Name())
-		awaitPulse(t, layer.Name(), userData, copied)
-		eventually(t, func() (bool, any) { // A pulse that is under way may overwrite the count once.
-			if h.disk(spec).Generation == 0 {
-				return true, nil
-			}
-			_, err := layer.WriteAt(copied[:], 0)
-			return false, err
-		})
-	})
-	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: reasonOverwritten})
 }
 
 func TestACopyThatIsMountedOverAStoreIsNeitherMovedNorBooted(t *testing.T) {

@@ -93,8 +93,8 @@ func Open(cfg Config) (*Driver, error) {
 		d.accel = emulation
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
-	d.images = images.Open(images.Config{Dir: store.ImagesDir(cfg.Dir), Spare: d.store.Spare, Log: cfg.Log})
-	d.transfers = transfer.New(transfer.Config{Store: d.store, Images: d.images, UploadsDir: store.UploadsDir(cfg.Dir), Credentials: cfg.Credentials, Log: cfg.Log})
+	d.images = images.Open(images.Config{Dir: store.ImagesDir(d.store.Dir()), Spare: d.store.Spare, Log: cfg.Log})
+	d.transfers = transfer.New(transfer.Config{Store: d.store, Images: d.images, UploadsDir: store.UploadsDir(d.store.Dir()), Credentials: cfg.Credentials, Log: cfg.Log})
 	if cfg.DiskAddr.IsValid() {
 		d.watches.Go(func() { d.transfers.Run(d.ctx, cfg.DiskAddr) })
 	}
@@ -118,7 +118,7 @@ func findTools() error {
 
 // folders lists the VMs that have an attached disk.
 func (d *Driver) folders() (vms []id.VM, err error) {
-	entries, err := os.ReadDir(store.GuestsDir(d.cfg.Dir))
+	entries, err := os.ReadDir(store.GuestsDir(d.store.Dir()))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -214,7 +214,6 @@ func (d *Driver) Destroy(ctx context.Context, vmID id.VM) error {
 	if err := g.step(ctx, func() error { return g.cutPower(ctx) }); err != nil {
 		return err
 	}
-	g.releaseHome()
 	d.forget(vmID)
 	return nil
 }
@@ -246,12 +245,6 @@ func (d *Driver) Call(_ context.Context, call vm.Call) (vm.Answer, error) {
 func (d *Driver) Close() error {
 	d.cancel()
 	d.watches.Wait()
-	d.mu.Lock()
-	for _, g := range d.guests {
-		g.releaseHome()
-		g.leaveDisk()
-	}
-	d.mu.Unlock()
 	d.images.Close()
 	return nil
 }

@@ -30,7 +30,6 @@ type guest struct {
 	// record is replaced whole, so that List never waits for a slow operation.
 	record atomic.Pointer[record]
 
-	home atomic.Pointer[os.File] // see folder
 	// paused says that QEMU holds the guest until the store has room.
 	paused atomic.Bool
 	// writesFail says that the store has given it another error than that it is full.
@@ -43,7 +42,7 @@ type guest struct {
 	turn            *semaphore.Weighted // held over each step of the guest's life
 	unwatch         []context.CancelFunc
 	dhcp            *dhcpServer  // of a running guest
-	diskRun         *store.Run   // of its QEMU
+	holdsDisk       bool         // see holdDisk
 	button          *powerButton // of the request to shut down that is in hand, if any
 	buttonEnabledAt time.Time    // see noteButton
 	throttledTo     vm.Limits    // what this agent has given its QEMU
@@ -58,14 +57,14 @@ type guest struct {
 
 func newGuest(d *Driver, vmID id.VM) *guest {
 	g := &guest{
-		driver: d, id: vmID, dir: filepath.Join(store.GuestsDir(d.cfg.Dir), vmID.String()), log: d.cfg.Log.With("vm", vmID),
+		driver: d, id: vmID, dir: filepath.Join(store.GuestsDir(d.store.Dir()), vmID.String()), log: d.cfg.Log.With("vm", vmID),
 		turn: semaphore.NewWeighted(1),
 	}
 	g.record.Store(&record{Format: recordFormat, Phase: vm.Stopped})
 	return g
 }
 
-func (g *guest) path(file string) string { return filepath.Join(g.folder(), file) }
+func (g *guest) path(file string) string { return filepath.Join(g.dir, file) }
 
 func (g *guest) running() bool { return g.record.Load().Phase == vm.Running }
 
@@ -90,9 +89,6 @@ func (g *guest) adopt(hasPort bool) {
 	if disk, err := g.driver.store.Attached(g.id); err == nil && disk.Tenant != 0 {
 		g.note(func(r *record) { r.instance = vm.Instance{Tenant: disk.Tenant, Serial: uint64(disk.Disk)} })
 	}
-	if hasPort && !g.alive() {
-		g.findHome()
-	}
 	if !g.loadRecord() && g.alive() {
 		g.log.Error("cannot read the record of a guest, which is left to run")
 		g.note(func(r *record) { r.Phase, r.unread = vm.Running, true })
@@ -104,7 +100,7 @@ func (g *guest) adopt(hasPort bool) {
 	if r == saved && r.Phase != vm.Running && !hasPort {
 		return
 	}
-	if r.Phase == vm.Running { // No survey may trust a copy that is in its place.
+	if r.Phase == vm.Running {
 		g.holdDisk()
 	}
 	g.turn.TryAcquire(1) // nobody else has the guest yet
@@ -177,7 +173,6 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 			return err
 		}
 	}
-	g.releaseHome()
 	g.note(func(r *record) {
 		r.Phase, r.Reason, r.Stopping, r.Unplugged, r.instance = vm.Failed, reasonInterrupted, false, false, spec.Instance()
 	})
@@ -263,7 +258,6 @@ func (g *guest) stopWatching() {
 // watch notices the guest's end.
 func (g *guest) watch() {
 	ctx := g.whileItRuns()
-	g.holdHome()
 	g.holdDisk()
 	_ = g.keepTrimmer() // Each poll tries again, and logs a failure.
 	g.driver.watches.Go(func() {
@@ -296,7 +290,6 @@ func (g *guest) end(ctx context.Context, phase vm.Phase, reason string) error {
 	}); err != nil {
 		g.log.Warn("cannot save a guest's record", "err", err)
 	}
-	g.releaseHome()
 	return nil
 }
 

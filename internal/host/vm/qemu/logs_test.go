@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
-	"github.com/palisade-cloud/palisade/internal/host/store"
 )
 
 func TestAConsoleKeepsToItsRoomWhileNoAgentRuns(t *testing.T) {
@@ -58,5 +57,11 @@ func TestAGuestWhoseTrimmerEndsGetsAnother(t *testing.T) {
 	defer trimmer.close()
 	trimmer.signal(unix.SIGKILL)
 	eventually(t, func() (bool, any) { return trimmer.ended(), "it lives" })
-	awaitPulse(t, disk.Path(store.LayerFile), rewritesOneBlock, headerOf(t, disk.Path(store.LayerFile)))
+	eventually(t, func() (bool, any) {
+		next := findHolder(3, isItsTrimmer)
+		if next != nil {
+			next.close()
+		}
+		return next != nil, "the guest has no other"
+	})
 }

@@ -25,7 +25,7 @@ const (
 // atSocket calls use with an address of a socket in the guest's folder. It goes through
 // a descriptor of the folder, because a socket's path has room for only 107 bytes.
 func (g *guest) atSocket(name string, use func(*net.UnixAddr) error) error {
-	dir, err := os.Open(g.folder())
+	dir, err := os.Open(g.dir)
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err er
 	console := keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
 	errorLog := keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
 	home := keep(openFolder(g.dir))
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = keep(serial.MakeInput(g.folder())), console, errorLog
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = keep(serial.MakeInput(g.dir)), console, errorLog
 	cmd.ExtraFiles = []*os.File{
 		diskFD - 3:    keep(os.OpenFile(disk.Path(m.layerFile()), os.O_RDWR, 0)),
 		seedFD - 3:    keep(os.Open(g.path(seedFile))),
@@ -72,6 +72,10 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err er
 	go func() { _ = cmd.Wait() }() // only reaps: check finds out what happened
 	driver.Unshield(cmd.Process.Pid)
 	return cmd.Process.Pid, nil
+}
+
+func openFolder(path string) (*os.File, error) {
+	return os.OpenFile(path, unix.O_PATH|unix.O_DIRECTORY, 0)
 }
 
 func (g *guest) lockAlive() (*os.File, error) {

@@ -110,5 +110,5 @@ func (g *guest) update(edit func(*record)) error {
 	if err != nil || r.unread {
 		return err
 	}
-	return renameio.WriteFile(g.path(recordFile), data, 0o600, renameio.WithTempDir(g.folder()))
+	return renameio.WriteFile(g.path(recordFile), data, 0o600, renameio.WithTempDir(g.dir))
 }

@@ -52,7 +52,7 @@ func (g *guest) findPlace(ctx context.Context) place {
 // settle follows a handover that has ended at any step, under this agent or the last. Unless the guest has been given up, it makes that
 // ready to go on. Only the verdict in its folder decides that. Whatever fails here is tried again at the guest's next check.
 func (g *guest) settle(ctx context.Context) place {
-	switch left, err := store.IsGivenUp(g.folder()); {
+	switch left, err := store.IsGivenUp(g.dir); {
 	case err != nil:
 		return placeUndecided
 	case left:

@@ -73,23 +73,9 @@ func ShutDown(ctx context.Context, dir string, log *slog.Logger) error {
 	return errors.Join(errors.Join(errs...), markErr, err)
 }
 
-// halt raises the generations itself once the guest has ended, since no agent may be left to do that.
 func (g *guest) halt(ctx context.Context, calledOff func() bool) error {
 	g.loadRecord()
-	if !g.alive() {
-		return nil
-	}
-	g.holdDisk()
-	defer g.leaveDisk()
-	run := g.diskRun
-	if err := g.pressUntilEnded(ctx, calledOff); err != nil || run == nil {
-		return err
-	}
-	g.releaseDisk()
-	if err := run.RaiseStore(); err != nil {
-		g.log.Warn("cannot raise the generation of the store", "err", err)
-	}
-	return nil
+	return g.pressUntilEnded(ctx, calledOff)
 }
 
 // pressUntilEnded returns once the guest's QEMU has ended, or holds a guest that has. QEMU has flushed the disk by then.

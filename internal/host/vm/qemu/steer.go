@@ -18,10 +18,6 @@ func (g *guest) check(ctx context.Context) error {
 	if where == placeLeft {
 		return g.end(ctx, vm.Stopped, "")
 	}
-	if g.diskIsOverwritten() {
-		g.log.Error(reasonOverwritten)
-		return g.end(ctx, vm.Failed, reasonOverwritten)
-	}
 	g.dropInstant(ctx)
 	if where == placeArriving { // A filter that has been rebuilt has forgotten that, and would reset the guest's connections.
 		_ = g.driver.cfg.Network.StandBy(g.id, true)

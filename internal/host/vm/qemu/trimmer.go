@@ -4,50 +4,34 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/palisade-cloud/palisade/internal/host/store"
 )
 
 // Guests outlive the agent, and so must whatever bounds their files. Each QEMU therefore has a trimmer: this program again, which
-// trims that QEMU's logs and any scratch file, is its disk's store.Sentry, and ends with it. It reads none of a guest's data, and no output passes through it.
+// trims that QEMU's logs and any scratch file, and ends with it. It reads none of a guest's data, and no output passes through it.
 
 const (
 	trimmerName = "palisade-trim"
 	// trimEvery is several times shorter than a guest needs to print vm.MaxConsole bytes, so a log stays under four times that.
 	trimEvery = 50 * time.Millisecond
-	// A copy goes unseen if it is taken and written back within pulseEvery, or taken within anchorEvery of a power cut. An anchor costs two syncs.
-	pulseEvery, anchorEvery = 100 * time.Millisecond, 10 * time.Second
 )
 
 // Any program that has this package can be the trimmer. The logs are its standard output and error, as they are QEMU's.
-// Its standard input is QEMU's pidfd, and its next descriptor is the guest's folder. Its argument is the store.
+// Its standard input is QEMU's pidfd, and its next descriptor is the guest's folder.
 func init() {
 	if os.Args[0] != trimmerName {
 		return
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte(trimmerName), 0) // It would be listed as "exe".
-	go keepSentry(store.Open(os.Args[1]).Sentry("/proc/self/fd/3"))
 	for ended := 0; ended <= 0; {
 		ended, _ = unix.Poll([]unix.PollFd{{Fd: int32(unix.Stdin), Events: unix.POLLIN}}, int(trimEvery.Milliseconds()))
 		_, _ = trim(os.Stdout), trim(os.Stderr) // The agent's trial reports a store that takes no writes.
 		trimScratch("/proc/self/fd/3/" + scratchFile)
 	}
 	syscall.Exit(0)
-}
-
-func keepSentry(sentry *store.Sentry) {
-	for {
-		sentry.Anchor()
-		for range anchorEvery / pulseEvery {
-			time.Sleep(pulseEvery)
-			sentry.Pulse()
-		}
-	}
 }
 
 // keepTrimmer starts a trimmer for a QEMU that has none. A trimmer shows that it lives by a lock on its standard error.
@@ -73,21 +57,17 @@ func (g *guest) keepTrimmer() error {
 		return err
 	}
 	defer console.Close()
-	folder, err := openFolder(g.folder())
+	folder, err := openFolder(g.dir)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	return startTrimmer(qemu, console, errorLog, folder, g.driver.cfg.Dir)
+	return startTrimmer(qemu, console, errorLog, folder)
 }
 
-func startTrimmer(qemu, console, errorLog, folder *os.File, storeDir string) error {
-	storeDir, err := filepath.Abs(storeDir)
-	if err != nil {
-		return err
-	}
+func startTrimmer(qemu, console, errorLog, folder *os.File) error {
 	cmd := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{trimmerName, storeDir}, Dir: "/", Env: []string{"GOMAXPROCS=1"},
+		Path: "/proc/self/exe", Args: []string{trimmerName}, Dir: "/", Env: []string{"GOMAXPROCS=1"},
 		Stdin: qemu, Stdout: console, Stderr: errorLog, ExtraFiles: []*os.File{folder},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWNET},
 	}
