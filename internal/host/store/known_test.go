@@ -11,6 +11,7 @@ import (
 func TestKnownAnAgentItselfWritesToAStoreThatMayHang(t *testing.T) {
 	s := newStore(t)
 	s.Survey(assigned(s))
+	must(t, s.Raise(t.Context()))
 	ended, end := context.WithCancel(t.Context())
 	end()
 	known.Issue(t, s.Raise(ended) == nil)
