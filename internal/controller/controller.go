@@ -139,7 +139,7 @@ func Run(ctx context.Context, cfg Config) error {
 		c.turnWanted = append(c.turnWanted, newSignal())
 	}
 	c.replica = replica.New(c.Now(), replica.Config{
-		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, TimeOfDay: c.timeForHosts, Checked: true, Recalled: c.Node.Recalled,
+		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, TimeOfDay: c.timeForHosts, Checked: true,
 		Lanes: len(c.turnWanted), WantStep: c.stepWanted.raise, WantTurn: func(lane int) { c.turnWanted[lane].raise() }, Sample: c.offerSample,
 	})
 	c.puller = newPuller(c.replica)

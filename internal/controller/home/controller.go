@@ -67,8 +67,6 @@ type Controller struct {
 	controllerSettings
 	CA *pki.Authority
 	*pki.ControllerCredentials
-	// Recalled is set by Migrate.
-	Recalled state.Maintenances
 }
 
 // OpenController claims a controller's folder until Close.

@@ -27,7 +27,6 @@ func (c *Controller) Migrate() error {
 			`nothing has been changed: follow "A state that 0.4.0 has altered" in upgrade.md`,
 			c.DataDir(), len(doubts), strings.Join(doubts[:min(len(doubts), doubtsNamed)], "; "))
 	}
-	c.Recalled = state.Maintenances{At: m.state.Ledger().Version(), Hosts: m.state.InMaintenance()}
 	if !m.recall.Amends() {
 		return nil
 	}

@@ -45,8 +45,6 @@ type Config struct {
 	Checked bool
 	// Sample, unless nil, is given a frozen state about once in SampleEvery while commands come. All replicas pick the same versions.
 	Sample func(*state.State)
-	// Recalled is zero unless the folder is of release 0.4.0.
-	Recalled state.Maintenances
 	// These are zero for wire.MaxUpdate, timing.Retain and the constants of the same names. A simulation would never reach those.
 	MaxUpdate, SmallTenant, RacksPerDeal, EditionsPerTurn int
 	Retain                                                time.Duration

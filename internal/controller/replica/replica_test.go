@@ -64,7 +64,7 @@ func (s *sole) run(d time.Duration) {
 
 // upgraded has the state that 0.2.3 wrote, with changes in flight.
 func upgraded(t *testing.T) *sole {
-	snapshot, err := os.Open("../state/testdata/format2/snapshot")
+	snapshot, err := os.Open("../importer/testdata/format2/snapshot")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -29,12 +29,6 @@ func (r *Replica) startFirst(now time.Time, leader Peer, out *Effects) (due bool
 		return true
 	}
 	start := state.Command{Revision: revision.Current, Rollout: &rollout.Command{Start: r.cfg.Salt}}
-	if s := r.edition.state; s.Ledger().Revision() == revision.Release040 {
-		if leader != r.cfg.Self { // Its log may lack the latest maintenance.
-			return true
-		}
-		start.Maintained = r.cfg.Recalled.OrLater(s)
-	}
 	r.stepper.startProposedAt, out.Propose = now, []state.Command{start}
 	return true
 }

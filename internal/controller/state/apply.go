@@ -78,7 +78,6 @@ func (w *write) run(c *Command) *Error {
 		return w.restore(c.Restore)
 	case c.Rollout != nil:
 		w.upgrade(c.Revision)
-		w.agreeOnMaintenance(c.Maintained)
 		w.result.Records = slices.Grow(w.result.Records, len(c.Rollout.Advances))
 		w.result.Touched = slices.Grow(w.result.Touched, len(c.Rollout.Advances))
 		w.rollOut(c.Rollout)

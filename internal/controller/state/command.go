@@ -59,8 +59,6 @@ type Command struct {
 	SentAfter *id.Version `cbor:"27,keyasint,omitempty"`
 	// Replans says that the submitter meets a version mismatch with another command under the same key.
 	Replans bool `cbor:"28,keyasint,omitempty"`
-	// Maintained goes with the Revision that follows release 0.4.0. It has the hosts that its proposer takes to be in maintenance.
-	Maintained *[]id.Host `cbor:"581,keyasint,omitzero"`
 	// Revision, unless zero, is raised to before Rollout applies. It comes with each controller's first command.
 	Revision revision.Number `cbor:"42,keyasint,omitempty"`
 

@@ -18,11 +18,12 @@ const (
 	format4
 	format5
 	format6
+	format7
 )
 
 // formats has the format in which each revision's state is written. So a snapshot that is taken during the replay
 // of an older log is the one that the older release would have taken.
-var formats = [revision.Current + 1]format{revision.Release030: format3, revision.Release031: format4, revision.Release040: format5, revision.Release050: format6}
+var formats = [revision.Current + 1]format{revision.Release030: format3, revision.Release031: format4, revision.Release040: format5, revision.Release050: format6, revision.Release060: format7}
 
 func (f format) heading() string { return fmt.Sprintf("palisade state, format %d\n", f) }
 

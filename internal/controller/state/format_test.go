@@ -2,48 +2,14 @@ package state
 
 import (
 	"bytes"
-	"encoding/hex"
-	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"reflect"
-	"strings"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
-
-var update = flag.Bool("update", false, "rewrite the newest golden snapshot; once a format is released it must not change")
-
-const (
-	goldenCommands  = "testdata/format1/commands.hex"
-	goldenSnapshot1 = "testdata/format1/snapshot"
-	goldenSnapshot2 = "testdata/format2/snapshot"
-	goldenSnapshot3 = "testdata/format3/snapshot"
-)
-
-// A log and the snapshots of every format must mean the same for ever, or
-// replicas would part during an upgrade.
-func TestStoredFormats(t *testing.T) {
-	s := New()
-	for line := range strings.FieldsSeq(string(must(os.ReadFile(goldenCommands)))) {
-		data := must(hex.DecodeString(line))
-		c := must(Decode(data))
-		equal(t, "the command encoded again", hex.EncodeToString(append([]byte{cborCommand}, marshal(must(Decode(c.Encode())))...)), line)
-		s.Apply(c)
-	}
-	if *update {
-		equal(t, "write", os.WriteFile(goldenSnapshot3, snapshot(t, s), 0o644), nil)
-	}
-	want := must(os.ReadFile(goldenSnapshot3))
-	equal(t, "the log gives the snapshot", bytes.Equal(snapshot(t, s), want), true)
-	for _, file := range []string{goldenSnapshot1, goldenSnapshot2, goldenSnapshot3} {
-		loaded := must(Load(bytes.NewReader(must(os.ReadFile(file)))))
-		equal(t, file+" loads as the same state", bytes.Equal(snapshot(t, loaded), want), true)
-	}
-}
 
 // A field that pack left out would be missing from both sides of every comparison of snapshots.
 func TestPackingKeepsEveryField(t *testing.T) {

@@ -34,15 +34,6 @@ func TestKnownNarrowingIsRefusedInAVeryLongWindow(t *testing.T) {
 	known.Issue(t, err != nil && err.Code == CodeWindowFull)
 }
 
-func TestKnownAStateThat040AlteredBeforeAGapInItsHistoryOpens(t *testing.T) {
-	o := startedDuringMaintenance(t)
-	told := len(o.group("default").Rules)
-	o.State = o.replay(o.load())
-	o.save()
-	upgraded, doubts := o.upgrade(memoryTrail{after: o.ledger.Version(), through: o.ledger.Version()})
-	known.Issue(t, doubts == "" && len(upgraded.Group(o.tenant, named("default")).Rules) > told)
-}
-
 // Controllers call an absent host at its Socket.
 func TestKnownAHostThatHasNotJoinedSinceARestoreCannotBeCalled(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")

@@ -229,28 +229,3 @@ func (w *write) endRecollection() {
 func (s *State) InMaintenance() []id.Host {
 	return slices.DeleteFunc(s.hostNames.Values(), func(h id.Host) bool { return !s.hosts.Get(h).Maintenance })
 }
-
-// agreeOnMaintenance has all replicas take one's word at the upgrade, since their histories may not reach equally far back.
-func (w *write) agreeOnMaintenance(hosts *[]id.Host) {
-	if hosts != nil && w.result.Upgraded {
-		w.setMaintenance(w.InMaintenance(), false)
-		w.setMaintenance(*hosts, true)
-	}
-}
-
-// Maintenances are those at the end of a folder's log, which its replica may be yet to reach.
-type Maintenances struct {
-	At    id.Version
-	Hosts []id.Host
-}
-
-// OrLater gives Command.Maintained.
-func (m Maintenances) OrLater(s *State) *[]id.Host {
-	if m.At == 0 { // The folder has no snapshot of that release, so the log itself tells every replica.
-		return nil
-	}
-	if s.ledger.Version() >= m.At {
-		m.Hosts = s.InMaintenance()
-	}
-	return new(append([]id.Host{}, m.Hosts...))
-}

@@ -12,17 +12,32 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/core/release"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
-var recordLogs = flag.Bool("record-logs", false, "write the tests' histories to testdata/logs, as this release applies them")
+var recordLogs = flag.Bool("record-logs", false, "write the tests' histories to ../importer/testdata/logs, as this release applies them")
 
 // maxRecordedLog, in bytes, leaves out the few tests that fill a limit, which would add megabytes to each release.
 const maxRecordedLog = 512 << 10
 
 var testsLogs logRecorder
 
-// logRecorder gathers the histories that every later release must replay to the same bytes.
+// recordedLog is a history as a release applied it.
+type recordedLog struct {
+	Name     string
+	Commands [][]byte
+	Refusals []Code // one for each command, and empty where it was accepted
+	Snapshot []byte // what the release wrote after the last command
+}
+
+// applyLogged applies an encoded command. It returns the refusal's code, which is empty if there was none.
+func applyLogged(s *State, command []byte) Code {
+	if err := s.Apply(must(Decode(command))).Err; err != nil {
+		return err.Code
+	}
+	return ""
+}
+
+// logRecorder gathers the histories with which later releases test that they open this one's data.
 type logRecorder struct {
 	mu   sync.Mutex
 	logs []recordedLog
@@ -36,10 +51,6 @@ func (r *logRecorder) add(name string, commands [][]byte) error {
 	s, log := New(), recordedLog{Name: name, Commands: commands}
 	for _, data := range commands {
 		log.Refusals = append(log.Refusals, applyLogged(s, data))
-	}
-	// A snapshot of 0.4.0 lacks its maintenances, so it is whole only beside its trail. The tests of recall.go open such folders.
-	if !s.holds(revision.MaintenanceHolds) && slices.ContainsFunc(s.Hosts("", s.hostNames.Len()+1).Items, func(h Host) bool { return h.Maintenance }) {
-		return nil
 	}
 	var written bytes.Buffer
 	if err := s.Snapshot()(&written); err != nil {
@@ -64,5 +75,5 @@ func (r *logRecorder) save() error {
 	if err := zipped.Close(); err != nil {
 		return err
 	}
-	return os.WriteFile(recordedLogFile(release.Number), file.Bytes(), 0o644)
+	return os.WriteFile("../importer/testdata/logs/"+release.Number+".cbor.gz", file.Bytes(), 0o644)
 }

@@ -20,8 +20,9 @@ const (
 	Release031
 	Release040
 	Release050
+	Release060
 
-	Current = Release050
+	Current = Release060
 )
 
 // Has reports whether a rule holds at this revision.
