@@ -188,6 +188,8 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.deleteDisk(c.DeleteDisk)
 	case c.DefaultLimits != nil:
 		return w.setDefaultLimits(c.DefaultLimits)
+	case c.SetAPICertificate != nil:
+		return w.setAPICertificate(c.SetAPICertificate)
 	case c.SetRepository != nil:
 		return w.setRepository(c.SetRepository)
 	case c.CreateSnapshot != nil:

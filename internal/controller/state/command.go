@@ -129,6 +129,8 @@ type Command struct {
 	DefaultBlocks    *EditDefaultBlocks `cbor:"467,keyasint,omitempty"`
 	AddImage         *Image             `cbor:"24,keyasint,omitempty"`
 	RemoveImage      *RemoveImage       `cbor:"25,keyasint,omitempty"`
+
+	SetAPICertificate *SetAPICertificate `cbor:"1180,keyasint,omitzero"`
 }
 
 // Genesis starts a cluster. Every controller may propose it; only the first applies.

@@ -57,7 +57,7 @@ var recordKinds = []recordKind{
 		return fingerprintOf(s.addresses.pools, s.addresses.freed, s.addresses.former, byKey(&s.floating))
 	}},
 	{"settings", func(s *State) fingerprint.Sum {
-		return fingerprintOf(s.network, s.controllers, s.defaultLimits, s.issued)
+		return fingerprintOf(s.network, s.controllers, s.defaultLimits, s.issued) + fingerprint.Of(s.apiCertificate)
 	}},
 	{"changes in flight", func(s *State) fingerprint.Sum {
 		return fingerprintOf(slices.Collect(s.operations.all.All()), byKey(&s.operations.debt), maps.Collect(s.followers.All()), maps.Collect(s.awaited.All()))

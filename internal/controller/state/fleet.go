@@ -15,6 +15,7 @@ type fleet struct {
 	images             cow.Sorted[string, *Image] // by fold.Text(Name)
 	removedImages      [][32]byte                 // the latest, and replaced whole
 	repository         Repository
+	apiCertificate     *APICertificate
 	defaultLimits      vm.Limits     // those that the operator has set
 	controllers        []*Controller // by Node, and replaced whole
 	controllersChanged id.Version

@@ -101,7 +101,7 @@ func (l *loader) load(p *part) error {
 		s.network, s.results, s.savedAs, s.recollection = h.Network, h.Results, h.Fingerprints, h.Recollection
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
 		s.followers, s.awaited, s.retired = cow.Collect(s.gen, h.Followers), cow.Collect(s.gen, h.Awaited), cow.Collect(s.gen, h.Retired)
-		s.removedImages, s.repository, s.defaultLimits = h.RemovedImages, h.Repository, h.DefaultLimits
+		s.removedImages, s.repository, s.defaultLimits, s.apiCertificate = h.RemovedImages, h.Repository, h.DefaultLimits, h.APICertificate
 		for _, image := range h.Images {
 			s.images.Set(s.gen, fold.Text(image.Name), image)
 		}

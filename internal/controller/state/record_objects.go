@@ -88,6 +88,9 @@ func (w *write) recordObjects(before *objects) {
 	if before.defaultLimits != after.defaultLimits {
 		compare("limits", before.shownLimits(), after.shownLimits())
 	}
+	if before.apiCertificate != after.apiCertificate {
+		compare("certificate", before.shownAPICertificate(), after.shownAPICertificate())
+	}
 	if before.repository != after.repository {
 		compare("repository", before.shownRepository(), after.shownRepository())
 	}

@@ -70,6 +70,7 @@ type header struct {
 	Images             []*Image                   `cbor:"5,keyasint,omitempty"`
 	RemovedImages      [][32]byte                 `cbor:"75,keyasint,omitempty"`
 	Repository         Repository                 `cbor:"420,keyasint,omitzero"`
+	APICertificate     *APICertificate            `cbor:"1180,keyasint,omitzero"`
 	DefaultLimits      vm.Limits                  `cbor:"520,keyasint,omitzero"`
 	Controllers        []*Controller              `cbor:"6,keyasint,omitempty"`
 	ControllersChanged id.Version                 `cbor:"7,keyasint,omitempty"`
@@ -99,7 +100,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		head := header{
 			Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Network: s.network, Images: s.images.Values(),
 			Controllers: s.controllers, ControllersChanged: s.controllersChanged, KeyTicks: keyTicks, KeyDates: keyDates, RemovedImages: s.removedImages,
-			ForgottenFailure: s.operations.forgotten, Repository: s.repository, DefaultLimits: s.defaultLimits,
+			ForgottenFailure: s.operations.forgotten, Repository: s.repository, DefaultLimits: s.defaultLimits, APICertificate: s.apiCertificate,
 			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
 		}
 		head.Recollection = s.recollection

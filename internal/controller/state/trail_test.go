@@ -95,6 +95,10 @@ var shownKinds = []shownKind{
 		func(s *State) []*Repository { return []*Repository{new(s.repository)} }, func(*Repository) any { return "snapshots" }),
 	kindOf("DefaultLimits", "", func(_ *State, l *vm.Limits) any { return values{}.limits(*l) },
 		func(s *State) []*vm.Limits { return []*vm.Limits{new(s.defaultLimits)} }, func(*vm.Limits) any { return "default" }),
+	kindOf("APICertificate", "Chain Key NotBefore", func(_ *State, c *APICertificate) any { return c.values() },
+		func(s *State) []*APICertificate {
+			return slices.DeleteFunc([]*APICertificate{s.apiCertificate}, func(c *APICertificate) bool { return c == nil })
+		}, func(*APICertificate) any { return "api" }),
 	kindOf("Controllers", "Node", func(_ *State, c *Controller) any { return []any{c.Name, c.values()} },
 		(*State).Controllers, func(c *Controller) any { return c.Name }),
 	kindOf("Network", "ClosesPools Since", func(_ *State, n *OutsideNetwork) any { return []any{n.Prefix, n.values()} },
