@@ -108,7 +108,7 @@ func blockEdit(rng *rand.Rand, view policy) client.Edit {
 	if rng.IntN(2) < len(view.blocks) {
 		return liftEdit(pick(rng, view.distinctBlocks()))
 	}
-	list := client.BlockList{Blocks: []client.Block{randomBlock(rng)}}
+	list := client.BlockList{Blocks: []client.Block{randomBlock(rng)}, CoverOwnVMs: true}
 	if rng.IntN(4) == 0 {
 		list.Set, list.Blocks[0].Term = "feed", client.Term{}
 		return client.Edit{SetBlocks: &list}

@@ -43,6 +43,8 @@ type BlockList struct {
 	Blocks []Block   `json:"blocks"`
 	By     Role      `json:"by,omitempty" enum:"tenant,operator" doc:"Whose blocks they are. Absent means the token's role."`
 	Set    RuleSetID `json:"set,omitempty" doc:"A word that its maker chooses. Absent means own or, in a removal, all of the owner's sets."`
+
+	CoverOwnVMs bool `json:"cover_own_vms,omitempty" doc:"Also take networks in which the tenant's own VMs get their addresses. Without this, a list that would cut them off from each other is refused."`
 }
 
 // AddBlocks is a revocation. A block that the set has already keeps the later of the two ends.
@@ -74,8 +76,12 @@ type BlockFilter struct {
 
 // DefaultBlocks are given to each new tenant, as the operator's.
 type DefaultBlocks struct {
-	Blocks []Block `json:"blocks"`
+	Blocks      []Block `json:"blocks"`
+	CoverOwnVMs bool    `json:"cover_own_vms,omitempty" doc:"In an addition: also take networks in which VMs get their addresses."`
 }
+
+// CoverOwnVMs is BlockList.CoverOwnVMs for Plan, Apply and AddDefaultBlocks.
+func CoverOwnVMs() WriteOption { return func(o *writeOptions) { o.coverOwnVMs = true } }
 
 // Blocks lists the tenant's blocks and the operator's, by address.
 func (t *TenantClient) Blocks(ctx context.Context, f BlockFilter) iter.Seq2[Block, error] {
@@ -104,10 +110,10 @@ func (c *Client) DefaultBlocks(ctx context.Context) (*DefaultBlocks, error) {
 
 // AddDefaultBlocks changes no tenant that exists.
 func (c *Client) AddDefaultBlocks(ctx context.Context, blocks []Block, opts ...WriteOption) (*Change, error) {
-	return c.write(ctx, call{method: http.MethodPost, path: "/v1/default-blocks", in: DefaultBlocks{blocks}}, opts)
+	return c.write(ctx, call{method: http.MethodPost, path: "/v1/default-blocks", in: DefaultBlocks{blocks, optionsOf(opts).coverOwnVMs}}, opts)
 }
 
 // RemoveDefaultBlocks changes no tenant that exists.
 func (c *Client) RemoveDefaultBlocks(ctx context.Context, blocks []Block, opts ...WriteOption) (*Change, error) {
-	return c.write(ctx, call{method: http.MethodPost, path: "/v1/default-blocks/remove", in: DefaultBlocks{blocks}}, opts)
+	return c.write(ctx, call{method: http.MethodPost, path: "/v1/default-blocks/remove", in: DefaultBlocks{Blocks: blocks}}, opts)
 }

@@ -106,6 +106,7 @@ type WriteOption func(*writeOptions)
 
 type writeOptions struct {
 	noWait, noRetry bool
+	coverOwnVMs     bool
 	key             string
 	sentAfter       []string
 	ifMatch         *string

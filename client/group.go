@@ -153,7 +153,8 @@ type Policy struct {
 
 // ApplyRequest holds a policy file.
 type ApplyRequest struct {
-	File string `json:"file" doc:"YAML or JSON."`
+	File        string `json:"file" doc:"YAML or JSON."`
+	CoverOwnVMs bool   `json:"cover_own_vms,omitempty" doc:"Let its blocks have networks in which the tenant's own VMs get their addresses."`
 }
 
 // Plan is what applying a file would do.
@@ -186,12 +187,12 @@ func (t *TenantClient) Export(ctx context.Context) (*Policy, error) {
 	return fetch[Policy](ctx, t.c, call{method: http.MethodGet, path: t.path + "/policy", slow: policyTime})
 }
 
-// Plan says what Apply would do, and changes nothing.
-func (t *TenantClient) Plan(ctx context.Context, file string) (*Plan, error) {
-	return fetch[Plan](ctx, t.c, call{method: http.MethodPost, path: t.path + "/policy/plan", in: ApplyRequest{File: file}, onlyReads: true, slow: policyTime})
+// Plan says what Apply would do, and changes nothing. Of the options, only CoverOwnVMs counts.
+func (t *TenantClient) Plan(ctx context.Context, file string, opts ...WriteOption) (*Plan, error) {
+	return fetch[Plan](ctx, t.c, call{method: http.MethodPost, path: t.path + "/policy/plan", in: ApplyRequest{file, optionsOf(opts).coverOwnVMs}, onlyReads: true, slow: policyTime})
 }
 
 // Apply makes the tenant's groups and rules match a file, as one change.
 func (t *TenantClient) Apply(ctx context.Context, file string, opts ...WriteOption) (*Change, error) {
-	return t.c.write(ctx, call{method: http.MethodPut, path: t.path + "/policy", in: ApplyRequest{File: file}, slow: policyTime}, opts)
+	return t.c.write(ctx, call{method: http.MethodPut, path: t.path + "/policy", in: ApplyRequest{file, optionsOf(opts).coverOwnVMs}, slow: policyTime}, opts)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,7 +13,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/cli/blocklist"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 const blockHelp = `A block is an address or a network, such as 198.51.100.7 or 198.51.100.0/24, which denies all traffic with it, both ways.
@@ -40,6 +38,7 @@ func blockCommand() *cobra.Command {
 	replace.Example = "  palisade block replace --set feed -f drop.txt"
 	for _, cmd := range []*cobra.Command{add, replace} {
 		cmd.Flags().String("description", "", "why; the tenant sees that of the operator's blocks too")
+		coverFlag(cmd)
 		ttlFlag(cmd, "how long they last, such as 1h or 7d (default: until they are removed)")
 	}
 	add.Flags().String("set", "", "the set to put them in (default own)")
@@ -50,6 +49,18 @@ func blockCommand() *cobra.Command {
 		defaultFlag(cmd)
 	}
 	return parent("block", "Deny addresses or traffic, whatever the rules say", add, remove, replace, blockList())
+}
+
+func coverFlag(cmd *cobra.Command) {
+	cmd.Flags().Bool("cover-own-vms", false, "also block networks in which the tenant's own VMs get their addresses, which cuts them off from each other")
+}
+
+// coverOptions has one option if --cover-own-vms is given, and none otherwise.
+func (s *Session) coverOptions() []client.WriteOption {
+	if covers, _ := s.Flags().GetBool("cover-own-vms"); covers {
+		return []client.WriteOption{client.CoverOwnVMs()}
+	}
+	return nil
 }
 
 func defaultFlag(cmd *cobra.Command) {
@@ -79,17 +90,17 @@ func blockWrite(verb, short string, edit func(client.BlockList) client.Edit) *co
 			return err
 		}
 		set, _ := s.Flags().GetString("set")
-		e := edit(client.BlockList{Blocks: blocks, By: client.Role(by), Set: client.RuleSetID(set)})
+		e := edit(client.BlockList{Blocks: blocks, By: client.Role(by), Set: client.RuleSetID(set), CoverOwnVMs: s.coverOptions() != nil})
 		return s.write(func(ctx context.Context, opts []client.WriteOption) (*client.Change, error) {
 			switch {
 			case ofDefaults && e.AddBlocks != nil:
-				return s.Client.AddDefaultBlocks(ctx, blocks, opts...)
+				return s.Client.AddDefaultBlocks(ctx, blocks, append(opts, s.coverOptions()...)...)
 			case ofDefaults:
 				return s.Client.RemoveDefaultBlocks(ctx, blocks, opts...)
 			}
 			change, err := s.Tenant.Change(ctx, []client.Edit{e}, opts...)
 			if change != nil && len(change.Results) > 0 {
-				s.noteBlocks(e.RemoveBlocks != nil, blocks, change.Results[0].Blocks)
+				s.noteBlocks(e.RemoveBlocks != nil, change.Results[0].Blocks)
 			}
 			return change, err
 		})
@@ -144,20 +155,13 @@ func (s *Session) readBlocks(args []string) ([]client.Block, error) {
 }
 
 // noteBlocks keeps an edit from passing for more than it did, or for less.
-func (s *Session) noteBlocks(lifts bool, blocks []client.Block, did client.BlockCounts) {
+func (s *Session) noteBlocks(lifts bool, did client.BlockCounts) {
 	switch {
 	case did.Outlasting == 0:
 	case did.Removed > 0 || lifts:
 		fmt.Fprintf(s.ErrOrStderr(), "still blocked by another set or owner: %d; `palisade block list ADDRESS` says whose\n", did.Outlasting)
 	default:
 		fmt.Fprintf(s.ErrOrStderr(), "blocked for longer already, and left so: %d; --shorten brings their end forward\n", did.Outlasting)
-	}
-	i := slices.IndexFunc(blocks, func(b client.Block) bool {
-		flows, _ := ruletext.CompileBlock(b)
-		return flows.Proto == policy.AnyProto && slices.ContainsFunc(policy.PrivateBlocks[:], flows.CIDR.Covers)
-	})
-	if i >= 0 && !lifts {
-		fmt.Fprintf(s.ErrOrStderr(), "%s is a whole private range: VMs that have addresses in it are now cut off from each other\n", blocks[i].CIDR)
 	}
 }
 

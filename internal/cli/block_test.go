@@ -112,3 +112,27 @@ func TestBlocksThatCouldBeMisreadChangeNothing(t *testing.T) {
 	acme.fails("block add 192.0.2.7 until "+time.Now().Add(time.Hour).UTC().Format(time.RFC3339)+" --ttl 3s", "not both")
 	acme.sees("block list", `^BLOCK[^\n]*\n198.51.100.0/24[^\n]*\n$`)
 }
+
+func TestAPublicListThatCoversTheTenantsVMsIsRefusedUnlessAskedFor(t *testing.T) {
+	_, operator, acme := setUp(t)
+	operator.sees("pool add 100.64.0.0/24", "enforced")
+	const spared = "0.0.0.0/8\n192.0.2.0/24\n192.168.0.0/16\n100.64.0.7\n"
+	for _, network := range []string{"100.64.0.0/10", "100.64.0.128/25"} {
+		feed, file := saved(t, spared+network), saved(t, "groups: {}\nblocks: [192.0.2.0/24, "+network+"]")
+		for _, line := range []string{"block add -f " + feed, "block replace --set feed --only tcp/22 -f " + feed, "apply --dry-run -f " + file, "apply -f " + file} {
+			acme.fails(line, network)
+		}
+		operator.fails("block add --default -f "+feed, network)
+		acme.sees("block list -o json", `^\[\]`)
+		operator.sees("block add --default --cover-own-vms -f "+feed, "version")
+		acme.sees("apply --dry-run --cover-own-vms -f "+file, network)
+		acme.sees("apply --cover-own-vms -f "+file, "enforced")
+		acme.sees("block replace --set feed -f "+feed, "version") // It is blocked already.
+		acme.sees("block remove -f "+feed, "enforced")
+		acme.sees("block add --cover-own-vms -f "+feed, "enforced")
+		acme.sees("block remove -f "+feed, "enforced")
+	}
+	acme.fails("block add 100.64.0.0/10", "cover-own-vms")
+	acme.sees("block add 100.64.0.128/25", "enforced")
+	acme.sees("block add egress tcp/25 -f "+saved(t, spared), "enforced")
+}

@@ -36,7 +36,7 @@ func applyCommand() *cobra.Command {
 				if ifMatch != "" {
 					opts = append(opts, client.IfMatch(ifMatch))
 				}
-				return s.Tenant.Apply(ctx, file, opts...)
+				return s.Tenant.Apply(ctx, file, append(opts, s.coverOptions()...)...)
 			})
 		}
 		if e, ok := errors.AsType[*client.Error](err); ok && e.Line != 0 {
@@ -48,6 +48,7 @@ func applyCommand() *cobra.Command {
 	cmd.Flags().StringVarP(&path, "file", "f", "", "the file, or - for standard input")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "show what access would open and close, and change nothing")
 	cmd.Flags().StringVar(&ifMatch, "if-match", "", "refuse if anything has changed since export or --dry-run printed this `etag`")
+	coverFlag(cmd)
 	_ = cmd.MarkFlagRequired("file") // it is defined above
 	exitCodeFlag(cmd, "with --dry-run, if the tenant does not match the file")
 	return cmd
@@ -56,7 +57,7 @@ func applyCommand() *cobra.Command {
 func bareETag(etag string) string { return strings.Trim(etag, `" `) }
 
 func (s *Session) plan(file, ifMatch string) error {
-	plan, err := s.Tenant.Plan(s.Context(), file)
+	plan, err := s.Tenant.Plan(s.Context(), file, s.coverOptions()...)
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (s *Server) defaultBlockRoutes() {
 			if err != nil {
 				return nil, err
 			}
-			return s.commit(ctx, in.Waiting, &state.Command{DefaultBlocks: &state.EditDefaultBlocks{Blocks: l.Blocks, Remove: remove}}, awaitFleet)
+			return s.commit(ctx, in.Waiting, &state.Command{DefaultBlocks: &state.EditDefaultBlocks{Blocks: l.Blocks, Remove: remove, SpareVMs: !remove && !in.Body.CoverOwnVMs}}, awaitFleet)
 		}
 	}
 	route(s, op("add-default-blocks", "POST /v1/default-blocks", operators, "Give each new tenant some blocks, as the operator's"), edit(false))
@@ -92,7 +92,7 @@ func (s *Server) listBlocks(ctx context.Context, in *struct {
 
 // compileBlocks never returns a nil list. Only one that replaces a set may be empty.
 func compileBlocks(in *client.BlockList, replaces bool) (*state.BlockList, error) {
-	out := &state.BlockList{Set: state.RuleSetID(in.Set)}
+	out := &state.BlockList{Set: state.RuleSetID(in.Set), SpareVMs: !in.CoverOwnVMs}
 	switch cmp.Or(client.Role(fold.Text(in.By)), in.By) {
 	case "":
 	case client.RoleTenant:

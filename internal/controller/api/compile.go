@@ -96,7 +96,7 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		out.AddBlocks.Shorten = e.AddBlocks.Shorten
 	case e.RemoveBlocks != nil:
 		out.RemoveBlocks, err = compileBlocks(&e.RemoveBlocks.BlockList, false)
-		out.RemoveBlocks.IfPresent = e.RemoveBlocks.IfPresent
+		out.RemoveBlocks.IfPresent, out.RemoveBlocks.SpareVMs = e.RemoveBlocks.IfPresent, false
 	case e.SetBlocks != nil:
 		out.SetBlocks, err = compileBlocks(e.SetBlocks, true)
 	case e.AddMember != nil:

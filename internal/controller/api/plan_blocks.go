@@ -12,11 +12,11 @@ import (
 // A policy file has the blocks of the tenant's own set, whoever applies it. One with no such list leaves all blocks alone.
 
 // reachBlocks comes after the plan has its other edits.
-func (p *plan) reachBlocks(file *policyfile.File, mayEdit bool) error {
+func (p *plan) reachBlocks(file *policyfile.File, mayEdit, coverOwnVMs bool) error {
 	if file.Blocks == nil {
 		return nil
 	}
-	list := &state.BlockList{By: state.RoleTenant}
+	list := &state.BlockList{By: state.RoleTenant, SpareVMs: !coverOwnVMs}
 	for _, b := range file.Blocks {
 		spec, err := compileBlock(b)
 		if err != nil {

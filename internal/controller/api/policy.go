@@ -104,14 +104,14 @@ func (s *Server) parsePolicy(ctx context.Context, text string) (file *policyfile
 	return file, err
 }
 
-func (s *Server) makePlan(ctx context.Context, file *policyfile.File) (*plan, error) {
+func (s *Server) makePlan(ctx context.Context, file *policyfile.File, coverOwnVMs bool) (*plan, error) {
 	current, err := s.readPolicy(ctx)
 	if err != nil {
 		return nil, err
 	}
 	p := &plan{current: current, now: s.now(), change: state.Change{Tenant: callerOf(ctx).tenant, IfPolicy: current.version, WholePolicy: true}}
 	mayEditBlocks := len(callerOf(ctx).token.Groups) == 0
-	return p, s.labour(ctx, func() error { return cmp.Or(p.reach(file.Groups), p.reachBlocks(file, mayEditBlocks)) })
+	return p, s.labour(ctx, func() error { return cmp.Or(p.reach(file.Groups), p.reachBlocks(file, mayEditBlocks, coverOwnVMs)) })
 }
 
 func (s *Server) planPolicy(ctx context.Context, in *struct {
@@ -122,7 +122,7 @@ func (s *Server) planPolicy(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	p, err := s.makePlan(ctx, file)
+	p, err := s.makePlan(ctx, file, in.Body.CoverOwnVMs)
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +158,7 @@ func (s *Server) applyPolicy(ctx context.Context, in *struct {
 	}
 	c := callerOf(ctx)
 	for {
-		p, err := s.makePlan(ctx, file)
+		p, err := s.makePlan(ctx, file, in.Body.CoverOwnVMs)
 		switch {
 		case err != nil:
 			return nil, err

@@ -71,7 +71,7 @@ func few[T any](d editDrawer, draw func() T) []T {
 }
 
 func (d editDrawer) everyKind() []client.Edit {
-	blocks := client.BlockList{Blocks: few(d, d.block), Set: d.set(), By: client.Role(d.of("tenant", "operator"))}
+	blocks := client.BlockList{Blocks: few(d, d.block), Set: d.set(), By: client.Role(d.of("tenant", "operator")), CoverOwnVMs: true}
 	target := []client.QuarantineTarget{{VM: d.vm()}, {VM: d.vm()}, {WholeTenant: true}}[d.IntN(3)]
 	patch := []client.GroupPatch{{Rules: new(few(d, d.rule))}, {Name: new(string(d.group()))}}[d.IntN(2)]
 	if d.theme != "" && d.heads() {

@@ -31,6 +31,8 @@ type BlockList struct {
 	Shorten bool `cbor:"4,keyasint,omitempty"`
 	// IfPresent lets a removal pass over a block that is not there.
 	IfPresent bool `cbor:"5,keyasint,omitempty"`
+	// SpareVMs refuses a list that would newly block the networks of the tenant's own VMs.
+	SpareVMs bool `cbor:"1120,keyasint,omitempty"`
 }
 
 // BlockCounts say what one edit did.
@@ -126,6 +128,8 @@ func (add addBlocksEdit) apply(ed *editor) *Error {
 		if err := spec.Term.checkAhead(ed.at); err != nil {
 			return inBlocks(i, err)
 		}
+	}
+	for i, spec := range distinctBlocks(add.Blocks, ed.at) {
 		end := spec.Term.End(ed.at)
 		if had := e.find(spec.Flows); had != nil {
 			spec.Description = cmp.Or(spec.Description, &had.Description)
@@ -167,26 +171,24 @@ func (put setBlocksEdit) apply(ed *editor) *Error {
 		return err
 	}
 	ed.mayLift = true
-	ends := map[policy.Block]policy.Time{}
 	for i, spec := range put.Blocks {
 		if err := spec.Term.check(ed.at); err != nil {
 			return inBlocks(i, err)
 		}
+	}
+	listed := map[policy.Block]bool{}
+	for i, spec := range distinctBlocks(put.Blocks, ed.at) {
 		// A block that is there with this very end is left to the leader, which does not go by the time of day alone.
 		if spec.Term.Over(ed.at) && cmp.Or(e.find(spec.Flows), &Block{}).Expires != spec.Term.Expires {
 			continue
 		}
-		end := policy.Time(spec.Term.End(ed.at))
-		if other, listed := ends[spec.Flows]; listed && !other.Before(end) {
-			continue
-		}
-		ends[spec.Flows] = end
-		if err := e.put(spec, Time(end)); err != nil {
+		listed[spec.Flows] = true
+		if err := e.put(spec, spec.Term.End(ed.at)); err != nil {
 			return inBlocks(i, err)
 		}
 	}
 	for _, flows := range e.flowsOfSet() {
-		if _, listed := ends[flows]; !listed && e.find(flows) != nil {
+		if !listed[flows] && e.find(flows) != nil {
 			e.remove(flows)
 		}
 	}
@@ -221,7 +223,8 @@ func (ed *editor) editBlocks(l *BlockList, others int) (*blockEditor, *Error) {
 		ed.blocksPut[name] = map[policy.Block]bool{}
 	}
 	ed.made.Blocks = append(ed.made.Blocks, BlockCounts{})
-	return &blockEditor{editor: ed, byOperator: ed.operator && l.By != RoleTenant, set: name, counts: &ed.made.Blocks[len(ed.made.Blocks)-1]}, l.check()
+	e := &blockEditor{editor: ed, byOperator: ed.operator && l.By != RoleTenant, set: name, counts: &ed.made.Blocks[len(ed.made.Blocks)-1]}
+	return e, cmp.Or(l.check(), e.checkSparesVMs(l))
 }
 
 func (e *blockEditor) owns(b *Block) bool {

@@ -28,6 +28,8 @@ func (b DefaultBlock) Block() *Block {
 type EditDefaultBlocks struct {
 	Blocks []BlockSpec `cbor:"1,keyasint"`
 	Remove bool        `cbor:"2,keyasint,omitempty"`
+	// SpareVMs is as in BlockList.
+	SpareVMs bool `cbor:"1120,keyasint,omitempty"`
 }
 
 // DefaultBlocks returns a list that the caller must not modify.
@@ -52,6 +54,12 @@ func (w *write) editDefaultBlocks(c *EditDefaultBlocks) *Error {
 		return err
 	}
 	next := slices.Clone(w.network.DefaultBlocks)
+	isThere := func(spec BlockSpec) bool {
+		return slices.ContainsFunc(next, func(b DefaultBlock) bool { return b.Flows == spec.Flows })
+	}
+	if err := w.checkSparesVMs(c.Blocks, isThere); err != nil && c.SpareVMs {
+		return err
+	}
 	var did []string
 	for n, spec := range c.Blocks {
 		b := DefaultBlock{spec.Flows, strings.TrimSpace(*cmp.Or(spec.Description, new("")))}

@@ -17,7 +17,7 @@ func (n *names) apiBlock(e workload.Edit) client.BlockList {
 	if e.Block.Both {
 		r.Direction = client.Both
 	}
-	return client.BlockList{Blocks: []client.Block{{Direction: r.Direction, Protocol: r.Protocol, Ports: r.Ports, CIDR: r.CIDR, Term: apiTerm(e.TTL)}}}
+	return client.BlockList{Blocks: []client.Block{{Direction: r.Direction, Protocol: r.Protocol, Ports: r.Ports, CIDR: r.CIDR, Term: apiTerm(e.TTL)}}, CoverOwnVMs: true}
 }
 
 func (n *names) readBlock(op record.Op, b client.Block) (record.Edit, error) {

@@ -1,7 +1,7 @@
 import { path } from "./api.js";
 import { defineAction } from "./dialog.js";
 import { badge, buttons, card, chips, code, form, go, input, muted } from "./dom.js";
-import { choice, lines } from "./fields.js";
+import { choice, lines, tick } from "./fields.js";
 import { pagedTable, rowActions } from "./live.js";
 import { change } from "./preview.js";
 import { isOperator, mayEditTenant } from "./rights.js";
@@ -25,9 +25,10 @@ const addBlocks = defineAction("add-blocks", {
     trafficFields({ protocol: "any" }),
     description({}),
     lifetime,
+    tick("cover_own_vms", "Cover own VMs: also block networks in which the tenant's VMs get their addresses"),
   ],
-  request: ({ tenant }, { cidr: networks, ...rest }) =>
-    change(tenant, [{ add_blocks: { blocks: networks.map(({ cidr, comment }) => ({ cidr, ...withProtocol(rest), description: rest.description ?? comment })) } }], { ifPolicyUnchanged: true }),
+  request: ({ tenant }, { cidr: networks, cover_own_vms, ...rest }) =>
+    change(tenant, [{ add_blocks: { cover_own_vms, blocks: networks.map(({ cidr, comment }) => ({ cidr, ...withProtocol(rest), description: rest.description ?? comment })) } }], { ifPolicyUnchanged: true }),
 });
 
 const flowsOf = ({ cidr, direction, protocol, ports, icmp_type, icmp_code }) => ({ cidr, direction, protocol, ports, icmp_type, icmp_code });

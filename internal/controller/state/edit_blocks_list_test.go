@@ -1,0 +1,32 @@
+package state
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func TestAListWithCopiesOfABlockLeavesNoEntryWhenItIsRepeated(t *testing.T) {
+	for seed := range uint64(60) {
+		f, random := newFixture(t, 1, "10.0.0.0/24"), rand.New(rand.NewPCG(seed, 0))
+		l := blocks(scanner, "192.0.2.8/32", scanner, scanner)
+		for i := range l.Blocks {
+			if hours := random.IntN(4); hours > 0 {
+				l.Blocks[i].Term.Expires = f.now + Time((time.Duration(hours) * time.Hour).Milliseconds())
+			}
+			l.Blocks[i].Description = []*string{nil, new("one"), new("two")}[random.IntN(3)]
+		}
+		l.Shorten = seed%3 == 1
+		edit := Edit{AddBlocks: l}
+		if seed%3 == 2 {
+			edit = Edit{SetBlocks: l}
+		}
+		f.change(edit)
+		f.now += 1000
+		for _, r := range f.must(f.edits(edit)).Records {
+			if len(r.Blocks) > 0 {
+				t.Errorf("seed %d: the trail has %+v", seed, r.Blocks)
+			}
+		}
+	}
+}
