@@ -31,7 +31,7 @@ type Config struct {
 	Endpoints []string
 	// Token is an operator's, a tenant's or a join token.
 	Token string
-	// TLS holds the cluster's CA. Nil trusts the system's roots.
+	// TLS is from ClusterTLS, to trust the cluster's own authority. Nil trusts the system's, and so needs an APICertificate.
 	TLS *tls.Config
 	// Dial, if set, makes the TCP connections.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)

@@ -45,7 +45,7 @@ func untrusted(to *endpoint, err error) *Error {
 	if !ok {
 		return nil
 	}
-	message := fmt.Sprintf("%s is not trusted (%v): check the address, and give the cluster's CA certificate", to.base, bad.Err)
+	message := fmt.Sprintf("%s is not trusted (%v): check the address, and give the cluster's CA certificate unless the API has a public one", to.base, bad.Err)
 	return &Error{Code: CodeUntrusted, Message: message, cause: err}
 }
 

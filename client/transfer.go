@@ -1,14 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 )
 
@@ -108,12 +112,35 @@ func (c *Client) alone() (_ *http.Client, release func()) {
 	own := shared.Clone()
 	own.Protocols = new(http.Protocols)
 	own.Protocols.SetHTTP1(true)
-	if own.TLSClientConfig != nil {
-		own.TLSClientConfig.NextProtos = nil
+	if config := own.TLSClientConfig; config != nil {
+		config.NextProtos = slices.DeleteFunc(slices.Clone(config.NextProtos), func(protocol string) bool { return protocol == "h2" })
+		if slices.Contains(config.NextProtos, ClusterAuthorityProtocol) && own.DialContext != nil {
+			own.DialTLSContext = dialTLS(own)
+		}
 	}
 	alone := *c.http
 	alone.Transport = own
 	return &alone, own.CloseIdleConnections
+}
+
+// dialTLS shakes hands in a transport's place, since for a WebSocket that would offer no protocols at all.
+func dialTLS(t *http.Transport) func(ctx context.Context, network, addr string) (net.Conn, error) {
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
+		raw, err := t.DialContext(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		host, _, _ := net.SplitHostPort(addr) // It has just been dialled.
+		config := t.TLSClientConfig.Clone()
+		config.ServerName = cmp.Or(config.ServerName, host)
+		conn := tls.Client(raw, config)
+		ctx, cancel := context.WithTimeout(ctx, cmp.Or(t.TLSHandshakeTimeout, consolePatience))
+		defer cancel()
+		if err := conn.HandshakeContext(ctx); err != nil {
+			return nil, errors.Join(err, raw.Close())
+		}
+		return conn, nil
+	}
 }
 
 func (c *Client) upload(ctx context.Context, address string, file io.Reader, o *writeOptions) (*Change, error) {

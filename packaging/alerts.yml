@@ -112,6 +112,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Hosts that cannot read or cannot write the snapshot repository: {{ $value }}. `palisade snapshot-repository show` says why."
+      - alert: PalisadeAPICertificateEnding
+        expr: max(palisade_api_certificate_ending and on (instance) palisade_is_leader == 1) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The API's certificate has expired, or soon will. Give a new one to `palisade api-certificate set`."
       - alert: PalisadeVMsCrashed
         # A guest that powers itself off counts too, and its tenant may leave it so. Hence only a rise is raised.
         expr: >-

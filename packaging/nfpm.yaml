@@ -6,6 +6,7 @@ priority: optional
 maintainer: Palisade project <palisade@palisade.invalid>
 homepage: https://github.com/palisade-cloud/palisade
 license: Apache-2.0
+recommends: [ca-certificates]
 suggests: [qemu-system-x86, qemu-utils]
 description: |-
   control plane for tenant virtual machines

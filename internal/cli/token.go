@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/node/access"
 )
 
 func tokenCommand() *cobra.Command {
@@ -116,6 +117,7 @@ func tokenCreate() *cobra.Command {
 	var groups []string
 	var ttl time.Duration
 	var save string
+	var public []string
 	cmd := Command("create [NAME]", "Create a token for a tenant, or with --operator for an operator", func(s *Session, args []string) error {
 		seconds, err := TTLSeconds(s.Command, ttl)
 		if err != nil {
@@ -135,6 +137,14 @@ func tokenCreate() *cobra.Command {
 		if len(args) > 0 {
 			spec.Name = args[0]
 		}
+		if len(public) > 0 {
+			if save == "" {
+				return errors.New("--public-endpoint goes into the file that --save writes: add --save FILE")
+			}
+			if _, err := (access.Access{Endpoints: public}).Client(); err != nil {
+				return err
+			}
+		}
 		if _, err := os.Lstat(save); err == nil {
 			return fmt.Errorf("%s exists, and may hold the only copy of a token: choose another file", save)
 		}
@@ -149,6 +159,9 @@ func tokenCreate() *cobra.Command {
 			})
 		}
 		a, err := Access(s.Command)
+		if len(public) > 0 {
+			a = access.Access{Endpoints: public}
+		}
 		if err == nil {
 			err = a.WithToken(token.Secret).Save(save)
 		}
@@ -166,6 +179,7 @@ func tokenCreate() *cobra.Command {
 	cmd.Flags().StringSliceVarP(&groups, "group", "g", nil, "it can change only this `group`'s rules, and VMs that are in no other; repeat for several")
 	cmd.Flags().Var((*Lifetime)(&ttl), "ttl", "how long it lasts, such as 12h or 30d (default: as long as your own token, or for ever if it is independent)")
 	cmd.Flags().StringVar(&save, "save", "", "write a whole config `file` to hand to its user, instead of printing the secret")
+	cmd.Flags().StringSliceVar(&public, "public-endpoint", nil, "with --save: the file has this `address`, which the API's certificate covers, and not the cluster's authority")
 	return cmd
 }
 

@@ -2,13 +2,12 @@ package controller
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"io"
 	"net"
 	"net/http"
 	"time"
 
+	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -50,13 +49,15 @@ func (h *recorder) before(save func(io.Writer) error) func(io.Writer) error {
 
 // openHistory returns what closes it.
 func (c *controller) openHistory() (closeIt func(), err error) {
+	trust, err := client.ClusterTLS(c.Node.CA.CertificatePEM())
+	if err != nil {
+		return nil, err
+	}
 	if c.history.Store, err = c.Node.OpenHistory(c.Retention, c.Log); err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(c.Node.CA.CertificatePEM())
 	c.history.peers = &http.Client{Transport: &http.Transport{
-		TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}, TLSHandshakeTimeout: 2 * time.Second, ResponseHeaderTimeout: 5 * time.Second,
+		TLSClientConfig: trust, TLSHandshakeTimeout: 2 * time.Second, ResponseHeaderTimeout: 5 * time.Second,
 		DialContext: (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 	}}
 	return func() {

@@ -64,7 +64,7 @@ func (c *controller) serveAPI(ctx context.Context, l net.Listener, admit func() 
 	requests, endWaits := context.WithCancel(context.WithoutCancel(ctx))
 	defer endWaits()
 	go c.api.EndLostConsoles(requests)
-	server := api.NewServer(c.api, c.Node.APITLS())
+	server := api.NewServer(c.api, c.apiTLS())
 	server.ErrorLog = slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)
 	server.BaseContext = func(net.Listener) context.Context { return requests }
 	failed := make(chan error, 1)

@@ -114,3 +114,17 @@ tests:
             exp_annotations:
               summary: "Controller b cannot record usage, or keep its copy of it. `palisade status` says why."
       - {alertname: PalisadeUsageFailing, eval_time: 8m, exp_alerts: []}
+  - name: the API's certificate is raised by the leader's word, until it is replaced
+    interval: 1m
+    input_series:
+      - {series: 'palisade_is_leader{instance="a"}', values: 1x20}
+      - {series: 'palisade_api_certificate_ending{instance="a"}', values: 1x9 0x10}
+      - {series: 'palisade_api_certificate_ending{instance="b"}', values: 1x20}
+    alert_rule_test:
+      - alertname: PalisadeAPICertificateEnding
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "The API's certificate has expired, or soon will. Give a new one to `palisade api-certificate set`."
+      - {alertname: PalisadeAPICertificateEnding, eval_time: 15m, exp_alerts: []}

@@ -204,5 +204,6 @@ func (g fleetGauges) Collect(out chan<- prometheus.Metric) {
 		zoneGauges(describeZones(st, fleet, describeControllers(st, cluster)), gauge)
 		slowHostGauges(st, gauge)
 		snapshotGauges(st, fleet, gauge)
+		g.certificateGauge(st, flag)
 	})
 }

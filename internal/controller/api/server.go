@@ -190,6 +190,7 @@ func (s *Server) routes() {
 	s.vmRoutes()
 	s.rescueRoutes()
 	s.limitRoutes()
+	s.certificateRoutes()
 	s.usageRoutes()
 	s.consoleRoutes()
 	s.seedRoutes()

@@ -3,8 +3,6 @@ package access
 
 import (
 	"bytes"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -20,7 +18,7 @@ import (
 // Access is all that it takes to call a cluster's API and to be sure that it is that cluster.
 type Access struct {
 	Endpoints []string `json:"endpoints"`
-	CA        string   `json:"ca"` // PEM
+	CA        string   `json:"ca,omitempty"` // PEM
 	Token     string   `json:"token"`
 }
 
@@ -62,13 +60,15 @@ func (a Access) WithToken(token string) Access {
 	return a
 }
 
-// Client returns a client that trusts this cluster's authority and no other.
-func (a Access) Client() (*client.Client, error) {
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM([]byte(a.CA)) {
-		return nil, errors.New("the cluster's authority is not a certificate in PEM")
+// Client returns a client that trusts the authority in CA and no other, or the system's authorities if there is none.
+func (a Access) Client() (_ *client.Client, err error) {
+	config := client.Config{Endpoints: a.Endpoints, Token: a.Token}
+	if a.CA != "" {
+		if config.TLS, err = client.ClusterTLS([]byte(a.CA)); err != nil {
+			return nil, err
+		}
 	}
-	return client.New(client.Config{Endpoints: a.Endpoints, Token: a.Token, TLS: &tls.Config{RootCAs: roots}})
+	return client.New(config)
 }
 
 const (

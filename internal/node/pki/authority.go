@@ -132,11 +132,11 @@ func due(cert *tls.Certificate, now time.Time) bool {
 // NewKey makes a private key. It is ECDSA because browsers refuse Ed25519.
 func NewKey() (*ecdsa.PrivateKey, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
 
-// KeyPEM encodes a key that NewKey made.
+// KeyPEM encodes a key that this package has made or read.
 func KeyPEM(key crypto.PrivateKey) []byte {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
-		panic(err) // only for a kind of key that this package never makes
+		panic(err) // only for a kind of key that this package neither makes nor reads
 	}
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
 }

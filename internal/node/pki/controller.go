@@ -2,10 +2,15 @@ package pki
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/palisade-cloud/palisade/client"
 )
 
 // ControllerCredentials are a controller's side of every link. Its key and certificate live only in
@@ -17,6 +22,8 @@ type ControllerCredentials struct {
 
 	mu   sync.Mutex
 	cert *tls.Certificate
+	// widened has the names of the operator's certificate too, and serves only the API.
+	widened *ControllerCredentials
 }
 
 // Credentials returns the credentials of a controller that API clients know by the given DNS names or
@@ -41,8 +48,44 @@ func (c *ControllerCredentials) certificate() (*tls.Certificate, error) {
 	return c.cert, nil
 }
 
+// alsoFor returns credentials that cover further names.
+func (c *ControllerCredentials) alsoFor(more []string) *ControllerCredentials {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if names := slices.Concat(c.names, more); c.widened == nil || !slices.Equal(names, c.widened.names) {
+		c.widened = &ControllerCredentials{authority: c.authority, self: c.self, names: names}
+	}
+	return c.widened
+}
+
 // APITLS is for the API's listener. Clients prove themselves by token, not by certificate.
-func (c *ControllerCredentials) APITLS() *tls.Config {
+// public returns the operator's certificate, or nil. A client that calls by one of its names gets it, unless it asks for the cluster's.
+func (c *ControllerCredentials) APITLS(public func() (*tls.Certificate, error)) *tls.Config {
+	config := c.serverTLS()
+	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+		switch cert, err := public(); {
+		case err != nil:
+			return nil, err
+		case cert == nil:
+			return c.certificate()
+		case c.isCalledBy(cert.Leaf, hello) && !slices.Contains(hello.SupportedProtos, client.ClusterAuthorityProtocol):
+			return cert, nil
+		default:
+			return c.alsoFor(NamesIn(cert.Leaf)).certificate()
+		}
+	}
+	return config
+}
+
+// isCalledBy reports whether a client has called by one of a certificate's names. One that calls by an address does not say which.
+func (c *ControllerCredentials) isCalledBy(cert *x509.Certificate, hello *tls.ClientHelloInfo) bool {
+	if hello.ServerName != "" {
+		return cert.VerifyHostname(hello.ServerName) == nil
+	}
+	return slices.ContainsFunc(cert.IPAddresses, func(ip net.IP) bool { return slices.Contains(c.names, ip.String()) })
+}
+
+func (c *ControllerCredentials) serverTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS13,
 		Time:           c.authority.now,
@@ -51,7 +94,7 @@ func (c *ControllerCredentials) APITLS() *tls.Config {
 }
 
 func (c *ControllerCredentials) mutualTLS(verify func(tls.ConnectionState) error) *tls.Config {
-	config := c.APITLS()
+	config := c.serverTLS()
 	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, c.authority.pool
 	config.SessionTicketsDisabled = true
 	config.VerifyConnection = verify

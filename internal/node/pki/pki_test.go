@@ -65,8 +65,8 @@ func TestEachLinkAdmitsOnlyItsRole(t *testing.T) {
 	}{
 		{"host to controller", host.TLS(), c.HostsTLS(), true},
 		{"controller to controller", newController(a, 1, 2).PeerTLS(), c.PeerTLS(), true},
-		{"client to the API by name", &tls.Config{RootCAs: a.pool, ServerName: "api.example.com"}, c.APITLS(), true},
-		{"client to the API by address", &tls.Config{RootCAs: a.pool, ServerName: "127.0.0.1"}, c.APITLS(), true},
+		{"client to the API by name", &tls.Config{RootCAs: a.pool, ServerName: "api.example.com"}, c.APITLS(noPublic), true},
+		{"client to the API by address", &tls.Config{RootCAs: a.pool, ServerName: "127.0.0.1"}, c.APITLS(noPublic), true},
 		{"host to the peers' port", host.TLS(), c.PeerTLS(), false},
 		{"host serving a host", newHost(a, 8).TLS(), hostAsServer, false},
 		{"host serving a controller", c.PeerTLS(), hostAsServer, false},
