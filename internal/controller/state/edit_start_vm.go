@@ -30,7 +30,7 @@ func (ed *editor) start(v *VM) *Error {
 	resumes := v.Reported == vm.Ignored || v.Reported == vm.Running && !v.Stopped && ed.unseen
 	if v.Stopped || v.isOff() || resumes {
 		v.restartKeepingForce() // the host may never hear of a forced stop that this overtakes
-		v.Stopped, v.Suspended, v.Resumes = false, false, resumes
+		v.Stopped, v.Suspended, v.MakesDisk, v.Resumes = false, false, false, resumes
 	}
 	return nil
 }

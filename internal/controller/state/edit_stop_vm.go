@@ -3,6 +3,7 @@ package state
 import "github.com/palisade-cloud/palisade/internal/core/vm"
 
 // stopVMEdit stops a VM, which keeps its address and its disk. One that changes what is wanted is never refused for lack of room.
+// In the change that creates the VM, it also asks for the disk to be made, which shows that its image or its snapshot can be had.
 type stopVMEdit VMRef
 
 func (ref *stopVMEdit) check() *Error {
@@ -27,11 +28,11 @@ func (ref *stopVMEdit) apply(ed *editor) *Error {
 // stop reports whether it asks anything new of the VM's host. The VM stays off when its tenant is resumed.
 func (ed *editor) stop(v *VM) bool {
 	v.Suspended = false
-	wanted := v.Stopped && v.Reported != vm.Ignored && !ed.base.offByCrash(v)
+	wanted := v.Stopped && !v.MakesDisk && v.Reported != vm.Ignored && !ed.base.offByCrash(v)
 	if wanted && (!ed.force || v.Force || v.isOff()) {
 		return false
 	}
 	v.restart()
-	v.Stopped, v.Force = true, ed.force
+	v.Stopped, v.Force, v.MakesDisk = true, ed.force, v.hasDisk() && ed.base.FindVM(v.ID) == nil
 	return true
 }

@@ -103,6 +103,7 @@ func (w *write) followReport(was *Disk, status vm.DiskStatus) {
 	}
 	if now.InUse() {
 		w.noteDiskSize(w.FindVM(now.VM), now.SizeMiB)
+		w.noteDiskMade(w.FindVM(now.VM), now)
 		w.reviewLater(now.VM)
 		w.touch(now.Tenant)
 	}
@@ -115,6 +116,15 @@ func (w *write) noteDiskSize(v *VM, sizeMiB int) {
 		sized.DiskMiB = sizeMiB
 		w.storeVM(Diff[VM]{v, &sized})
 		w.touch(v.Tenant)
+	}
+}
+
+// noteDiskMade ends the wait of a VM that was created stopped.
+func (w *write) noteDiskMade(v *VM, d *Disk) {
+	if v.MakesDisk && d.State == vm.DiskReady {
+		made := *v
+		made.MakesDisk = false
+		w.storeVM(Diff[VM]{v, &made})
 	}
 }
 

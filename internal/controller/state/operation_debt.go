@@ -271,7 +271,7 @@ func (s *State) trouble(target id.VM, asked id.Version) string {
 	}
 	if v.NextDisk != 0 {
 		ofTransfer := func(a ask) bool { return a.Version == asked && a.awaitsTransfer(v) }
-		if v.halted() && !v.Stopped || v.mayHaveLeft() && s.hasLeft(v) || slices.ContainsFunc(s.operations.debt.Get(target).Asks, ofTransfer) {
+		if v.halted() && (!v.Stopped || v.MakesDisk) || v.mayHaveLeft() && s.hasLeft(v) || slices.ContainsFunc(s.operations.debt.Get(target).Asks, ofTransfer) {
 			return s.TransferTrouble(v)
 		}
 	}

@@ -219,6 +219,10 @@ func (v *VM) pack(p *packer) {
 	p.flag(&v.LastOff)
 	packNumber(p, &v.Signs)
 	packNumbers(p, &v.FormerDisks)
+	if p.format < format7 {
+		return
+	}
+	p.flag(&v.MakesDisk)
 }
 
 func (g *Group) pack(p *packer) {

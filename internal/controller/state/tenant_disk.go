@@ -152,6 +152,7 @@ func (w *write) provideDisks(d *draft, was, now *VM, origin id.Snapshot, random 
 	if disk.State == vm.DiskStaged {
 		disk.State, disk.Source, disk.Prepared, disk.Filled, disk.Unproved = vm.DiskReady, nil, false, false, false
 	}
+	now.MakesDisk = now.MakesDisk && disk.State != vm.DiskReady
 	if now.Boot != was.Boot || now.DiskMiB != was.DiskMiB {
 		disk.Refusal = "" // the host's claim is judged afresh
 	}
@@ -174,7 +175,7 @@ func (w *write) restoreVMs(h *host) {
 		v = w.forgetTransfer(v)
 		w.wake(v)
 		restored := *v
-		restored.Restored, restored.HasRun, restored.Unclaimed = true, v.HasRun || v.hasDisk(), false
+		restored.Restored, restored.HasRun, restored.Unclaimed, restored.MakesDisk = true, v.HasRun || v.hasDisk(), false, false
 		restored.DiskRestored = v.Image != "" && !w.holds(revision.DiskRecords)
 		restored.Force = v.Force && !w.holds(revision.RestoresForceNothing) // The guest may be a later one, which nobody has forced.
 		w.setPhase(restored, 0, "", 0)

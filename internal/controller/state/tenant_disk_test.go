@@ -149,6 +149,30 @@ func TestADiskIsClaimedAndThenMade(t *testing.T) {
 	equal(t, "the size of the next disk on that image", f.vm("next").DiskMiB, imageMiB)
 }
 
+func TestTheCreateOfAStoppedVMWaitsForItsDisk(t *testing.T) {
+	f := guestFixture(t)
+	h, stop := f.hostIDs[0], Edit{StopVM: &VMRef{Name: "db"}}
+	create := f.change(createGuest("db"), stop).Version
+	f.clear(f.tenant)
+	f.State = reload(t, f.State)
+	f.survey(h)
+	f.outcomeHas(create, "open")
+	f.report(f.vm("db"), vm.Failed, "its image cannot be fetched")
+	f.outcomeHas(create, "its image cannot be fetched")
+	f.claim("db")
+	equal(t, "it boots", f.survey(h, folderOf(f.disk("db"), 2)), false)
+	f.outcomeHas(create, "done")
+	equal(t, "its disk", f.disk("db").State, vm.DiskReady)
+
+	// A later stop asks only that it be off.
+	stop.StopVM.Name = "other"
+	f.change(createGuest("other"), stop)
+	again := f.change(stop).Version
+	f.clear(f.tenant)
+	f.survey(h, folderOf(f.disk("db"), 2))
+	f.outcomeHas(again, "done")
+}
+
 func TestAClaimIsJudgedOnceTheImagesSizeIsKnown(t *testing.T) {
 	f := guestFixture(t)
 	f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Patch: &QuotaPatch{}, PatchDiskMiB: new(imageMiB + 10)}})

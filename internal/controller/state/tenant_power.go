@@ -89,6 +89,8 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusPaused, "it cannot obey the power button while its host's store is full; to cut its power, use force"
 	case v.Reported == vm.Ignored:
 		return StatusRunning, v.describeIgnored()
+	case v.MakesDisk:
+		return StatusStopping, "its disk is being made"
 	case v.Stopped:
 		return StatusStopping, ""
 	case !s.rolledOut(v.Tenant, v.Placed) && !v.Second.Former || !s.rolledOut(v.Tenant, s.ledger.Host(v.Host).RoutedAt):
@@ -130,7 +132,7 @@ func notOff(v *VM, deed string) *Error {
 // obeyed reports whether its host has said that it is as it is wanted.
 func (v *VM) obeyed() bool {
 	if v.Stopped {
-		return v.isOff()
+		return v.isOff() && !v.MakesDisk
 	}
 	return v.Reported == vm.Running
 }

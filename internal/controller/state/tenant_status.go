@@ -22,6 +22,7 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 			ID: v.ID, Tenant: v.Tenant, Placed: v.Placed, Addr: v.Addr, Name: v.Name, CPUs: uint32(v.Size.CPUs), MemoryMB: uint32(v.Size.MemoryMiB),
 			Stopped: v.Stopped || v.halted(), Boot: v.Boot, Force: v.Force || v.halted() && v.Transfer.Force, Resumes: v.Resumes, SSHKeys: v.SSHKeys, UserData: v.UserData,
 			Serial: v.Instance().Serial, Restored: v.Restored, Disk: v.Disk, DiskMiB: uint32(v.DiskMiB), Rescue: s.rescueForHost(v.Rescue), Limits: s.LimitsOf(v),
+			MakesDisk: v.MakesDisk && !v.halted(),
 		}
 		if image := s.Image(v.Image); image != nil {
 			spec.Image = image.ForHosts()

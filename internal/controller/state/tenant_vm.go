@@ -33,6 +33,8 @@ type VM struct {
 	// Force and Resumes are those of this Boot's vm.Spec.
 	Force   bool `cbor:"61,keyasint,omitempty"`
 	Resumes bool `cbor:"62,keyasint,omitempty"`
+	// MakesDisk says that it was created stopped, and that its host has yet to make its disk. It has not obeyed until then.
+	MakesDisk bool `cbor:"1060,keyasint,omitempty"`
 	// LastOff says that its host's last report, on this Boot or an earlier one, was that no guest runs.
 	LastOff bool `cbor:"540,keyasint,omitempty"`
 	// Held is the size of a guest that may still run from before the VM was resized. See taken.

@@ -192,7 +192,7 @@ func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 			status.Mark(seen.VMs[i].Signs & (vm.NoRoom | vm.WritesFail))
 		}
 		s.VMs = append(s.VMs, status)
-	case !spec.Stopped: // one that could not be stopped may still run, so it has no status but that it is stopping
+	case !spec.Stopped || spec.MakesDisk: // one that could not be stopped may still run, so it has no status but that it is stopping
 		status := statusOf(spec, f.Phase, f.Reason)
 		status.Signs = f.Signs
 		s.VMs = append(s.VMs, status)

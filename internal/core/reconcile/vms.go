@@ -50,7 +50,7 @@ func (d *decision) isForcedOff(occupant *vm.Folder) bool {
 
 func (d *decision) decideVM(spec *vm.Spec) {
 	if !d.isInPlace(spec) {
-		if d.fault != "" && !spec.Stopped {
+		if d.fault != "" && (!spec.Stopped || spec.MakesDisk) {
 			d.say(spec, vm.Failed, d.fault)
 		}
 		return
@@ -58,6 +58,8 @@ func (d *decision) decideVM(spec *vm.Spec) {
 	s := d.listed[spec.ID]
 	switch said := reached(spec, s); {
 	case d.hasLeft(spec) || s.Signs.Has(vm.BootUnknown) && !spec.Stopped:
+	case spec.MakesDisk:
+		d.decideMaking(spec)
 	case s.Signs.Has(vm.Arriving):
 		d.step(spec, Resume)
 	case said.Phase != 0:
@@ -89,6 +91,16 @@ func (d *decision) decideStart(spec *vm.Spec) {
 		waiting := statusOf(spec, vm.Stopped, "")
 		waiting.Signs = vm.AwaitsCensus
 		d.VMs = append(d.VMs, waiting)
+	}
+}
+
+// decideMaking takes the steps towards a start that make the VM's disk, and no further one.
+func (d *decision) decideMaking(spec *vm.Spec) {
+	switch task, obstacle := d.towardsStart(spec); {
+	case obstacle != "":
+		d.say(spec, vm.Failed, obstacle)
+	case task == Reserve || task == Make:
+		d.step(spec, task)
 	}
 }
 

@@ -16,6 +16,8 @@ type Spec struct {
 	MemoryMB uint32      `cbor:"6,keyasint,omitempty"`
 	// Stopped says that the VM should be off, and keep its disk.
 	Stopped bool `cbor:"7,keyasint,omitempty"`
+	// MakesDisk says that its disk is to be made though it is Stopped. The host reports it as Stopped only once the log has that disk as ready.
+	MakesDisk bool `cbor:"1060,keyasint,omitempty"`
 	// Boot rises with each start, stop, reboot and move. A VM running under another number is restarted.
 	Boot uint32 `cbor:"8,keyasint,omitempty"`
 	// Force says that a guest which runs under an earlier Boot has its power cut, and is not asked to shut down.
