@@ -77,6 +77,12 @@ func (c *Client) CutPowerOnDisk(ctx context.Context, disk DiskID) error {
 	return c.do(ctx, call{method: http.MethodPost, path: "/v1/disks" + segment(disk) + "/cut-power"})
 }
 
+// AcceptDisk lets a VM go on with what its host has of its disk, though that is an old copy or a later disk may have existed.
+// The later writes are lost to the VM. It does not wait for the host. Operators only.
+func (c *Client) AcceptDisk(ctx context.Context, disk DiskID) error {
+	return c.do(ctx, call{method: http.MethodPost, path: "/v1/disks" + segment(disk) + "/accept"})
+}
+
 // HostPatch alters the fields that are set. What is in use beyond a new offer stays, and cannot grow.
 type HostPatch struct {
 	Zone        string `json:"zone,omitempty"`
@@ -84,7 +90,7 @@ type HostPatch struct {
 	MemoryMiB   int    `json:"memory_mib,omitempty"`
 	DiskMiB     *int   `json:"disk_mib,omitempty" doc:"0 offers nine tenths of what its store holds."`
 	Overcommit  bool   `json:"overcommit,omitempty" doc:"With disk_mib: it may be more than the store holds. If the store fills, guests that write are paused."`
-	AcceptStore bool   `json:"accept_store,omitempty" doc:"Take what is in the host's qemu/ now as its store, even if that is empty or an old copy."`
+	AcceptStore bool   `json:"accept_store,omitempty" doc:"Take what is in the host's qemu/ now as its store, even if that is empty or an old copy. Each old disk in there must then be accepted by itself."`
 }
 
 // UpdateHost changes what a host offers, or its zone.

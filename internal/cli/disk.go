@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 func diskCommand() *cobra.Command {
@@ -36,7 +37,34 @@ func diskCommand() *cobra.Command {
 	cutPower := Command("cut-power DISK", "End a guest that still runs on a kept disk (operators only)", func(s *Session, args []string) error {
 		return s.printDone(s.Client.CutPowerOnDisk(s.Context(), client.DiskID(args[0])), "its host has been told to cut the power of any guest on %s", args[0])
 	})
-	return parent("disk", "List, export, import, reset and delete VMs' disks", diskList(), diskExport(), diskImport(), reset, cutPower, remove)
+	return parent("disk", "List, export, import, reset and delete VMs' disks", diskList(), diskExport(), diskImport(), reset, diskAccept(), cutPower, remove)
+}
+
+func diskAccept() *cobra.Command {
+	return Command("accept VM", "Let a VM go on with an old copy of its disk, without its later writes (operators only)", func(s *Session, args []string) error {
+		disk, err := diskNamed(s, args[0])
+		if err != nil {
+			return err
+		}
+		return s.printDone(s.Client.AcceptDisk(s.Context(), disk), "its host has been told to go on with what it has of %s", disk)
+	})
+}
+
+// diskNamed takes a disk's id, or the VM that boots from the disk.
+func diskNamed(s *Session, name string) (client.DiskID, error) {
+	if _, isID := id.ParseDisk(name); isID {
+		return client.DiskID(name), nil
+	}
+	vm, err := s.Tenant.VM(s.Context(), client.VMID(name))
+	if err != nil {
+		return "", err
+	}
+	for d, err := range s.Tenant.Disks(s.Context()) {
+		if err != nil || d.VM == vm.ID && (d.State == client.DiskReady || d.State == client.DiskNew) {
+			return d.ID, err
+		}
+	}
+	return "", fmt.Errorf("VM %s has no disk", vm.Name)
 }
 
 func diskList() *cobra.Command {
@@ -119,7 +147,7 @@ func hostUpdate() *cobra.Command {
 	f.Var((*mebibytes)(&patch.MemoryMiB), "memory", "the memory to offer, in MiB or such as 64G")
 	f.Var(&disk, "disk", "the room to offer to disks, in MiB or such as 2T; auto is nine tenths of its store")
 	f.BoolVar(&patch.Overcommit, "overcommit", false, "let --disk be more than its store holds; if that fills, guests that write are paused")
-	f.BoolVar(&patch.AcceptStore, "accept-store", false, "take what is in its qemu/ now as its store, even if that is empty or an old copy")
+	f.BoolVar(&patch.AcceptStore, "accept-store", false, "take what is in its qemu/ now as its store, even if that is empty or an old copy; old disks in there stay off until each is accepted")
 	f.StringVar(&patch.Zone, "zone", "", "the zone that it stands in")
 	cmd.MarkFlagsOneRequired("cpus", "memory", "disk", "accept-store", "zone")
 	return cmd

@@ -29,6 +29,8 @@ func TestDisksAreSizedListedResetAndDeleted(t *testing.T) {
 	operator.sees("host update host-1 --disk auto", `/921.6GiB`)
 	acme.fails("host update host-1 --cpus 1", "forbidden")
 
+	operator.fails("disk accept db -t acme", "nothing to accept")
+	acme.fails("disk accept db", "forbidden")
 	acme.fails("disk reset db", "must be stopped")
 	acme.sees("vm stop db", "enforced")
 	acme.sees("disk reset db", "enforced")

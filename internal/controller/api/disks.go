@@ -35,7 +35,10 @@ func (s *Server) diskRoutes() {
 	route(s, op("list-all-disks", "GET /v1/disks", operators, "List all disks, with those that no VM has"), s.listAllDisks)
 	route(s, op("delete-disk", "DELETE /v1/disks/{disk}", operators, "Have a kept disk deleted"),
 		func(ctx context.Context, in *OnDisk) (*struct{}, error) { return s.deleteDisk(ctx, in.Disk, 0) })
-	route(s, op("cut-power-on-disk", "POST /v1/disks/{disk}/cut-power", operators, "Have the power cut of a guest that still runs on a kept disk"), s.cutPowerOnDisk)
+	route(s, op("cut-power-on-disk", "POST /v1/disks/{disk}/cut-power", operators, "Have the power cut of a guest that still runs on a kept disk"),
+		s.onDisk(func(disk id.Disk) *state.Command { return &state.Command{CutPowerOnDisk: disk} }))
+	route(s, op("accept-disk", "POST /v1/disks/{disk}/accept", operators, "Let a VM go on with an old copy of its disk, without its later writes"),
+		s.onDisk(func(disk id.Disk) *state.Command { return &state.Command{AcceptDisk: disk} }))
 	route(s, op("update-host", "PATCH /v1/hosts/{host}", operators, "Change what a host offers, or accept its store"), s.updateHost)
 }
 
@@ -115,12 +118,15 @@ func (s *Server) deleteDisk(ctx context.Context, ref client.DiskID, of id.Tenant
 	return nil, err
 }
 
-func (s *Server) cutPowerOnDisk(ctx context.Context, in *OnDisk) (*struct{}, error) {
-	disk, err := parseDisk(in.Disk)
-	if err == nil {
-		_, err = s.submit(ctx, &state.Command{CutPowerOnDisk: disk})
+// onDisk handles a route whose command needs only the disk's id.
+func (s *Server) onDisk(command func(id.Disk) *state.Command) func(context.Context, *OnDisk) (*struct{}, error) {
+	return func(ctx context.Context, in *OnDisk) (*struct{}, error) {
+		disk, err := parseDisk(in.Disk)
+		if err == nil {
+			_, err = s.submit(ctx, command(disk))
+		}
+		return nil, err
 	}
-	return nil, err
 }
 
 func parseDisk(ref client.DiskID) (id.Disk, error) {

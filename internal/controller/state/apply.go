@@ -184,6 +184,8 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.onHost(c.UpdateHost.Host, func(h *host) *Error { return w.updateHostOffer(h, c.UpdateHost) })
 	case c.CutPowerOnDisk != 0:
 		return w.cutPowerOnDisk(c.CutPowerOnDisk)
+	case c.AcceptDisk != 0:
+		return w.acceptDisk(c.AcceptDisk)
 	case c.DeleteDisk != nil:
 		return w.deleteDisk(c.DeleteDisk)
 	case c.DefaultLimits != nil:

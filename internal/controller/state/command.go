@@ -115,6 +115,7 @@ type Command struct {
 	CordonHost       *CordonHost        `cbor:"18,keyasint,omitempty"`
 	UpdateHost       *UpdateHost        `cbor:"71,keyasint,omitempty"`
 	CutPowerOnDisk   id.Disk            `cbor:"7401,keyasint,omitempty"`
+	AcceptDisk       id.Disk            `cbor:"1020,keyasint,omitempty"`
 	DeleteDisk       *DeleteDisk        `cbor:"72,keyasint,omitempty"`
 	SetRepository    *SetRepository     `cbor:"423,keyasint,omitempty"`
 	DefaultLimits    *LimitsPatch       `cbor:"520,keyasint,omitzero"`

@@ -66,8 +66,9 @@ type Disk struct {
 	MissingHeir id.Disk `cbor:"42,keyasint,omitempty"`
 	// StraysHeir, unless zero, is the same for a disk that Succeeds one. It does not keep this disk from being imported.
 	StraysHeir id.Disk `cbor:"44,keyasint,omitempty"`
-	// Force is its vm.DiskSpec's.
-	Force bool `cbor:"40,keyasint,omitempty"`
+	// Force and Accepted are its vm.DiskSpec's.
+	Force    bool `cbor:"40,keyasint,omitempty"`
+	Accepted bool `cbor:"1020,keyasint,omitempty"`
 	// Snapshot, unless zero, is the one that it is made of, or was.
 	Snapshot id.Snapshot `cbor:"420,keyasint,omitempty"`
 }
@@ -284,7 +285,7 @@ func (s *State) Assignment(target id.Host) (a vm.Assignment) {
 		a.Disks = append(a.Disks, vm.DiskSpec{
 			ID: d.ID, Tenant: d.Tenant, VM: d.VM, State: d.State, Generation: d.Generation, SizeMiB: uint32(d.SizeMiB),
 			Inherited: d.Inherited, Unmeasured: d.State == vm.DiskNew && s.imageOf(d).DiskMiB == 0, Refusal: d.Refusal, Source: d.Source,
-			AwaitsCensus: d.AwaitsCensus, Force: d.Force, Heir: s.heirOf(d), HeirMissing: d.lacksHeir(),
+			AwaitsCensus: d.AwaitsCensus, Force: d.Force, Accepted: d.Accepted && d.InUse(), Heir: s.heirOf(d), HeirMissing: d.lacksHeir(),
 		})
 		spec := &a.Disks[len(a.Disks)-1]
 		if later := s.successorsOf(d); later != nil {

@@ -45,11 +45,12 @@ func (s *State) diskAfter(d *Disk, status vm.DiskStatus) *Disk {
 	case status.Condition == vm.DiskVacant:
 		now.MayBeOccupied, now.Signs = false, d.Signs&^vm.Occupied
 	case status.Condition == vm.DiskAbsent:
-		now.Fault, now.Signs = vm.Missing.String(), s.storable(vm.Missing)
+		now.Fault, now.Signs, now.Accepted = vm.Missing.String(), s.storable(vm.Missing), false
 	case status.Condition == vm.DiskReserved && d.State == vm.DiskStaged:
 		now.Fault, now.Signs, now.Prepared = cut(status.Reason, maxReasonLength), status.Signs, status.Reason == ""
 	case status.Condition == vm.DiskPresent || status.Condition == vm.DiskUnusable:
 		now.Fault, now.Signs, now.Inherited, now.Refusal = cut(status.Reason, maxReasonLength), status.Signs, false, ""
+		now.Accepted = d.Accepted && status.Signs.Has(vm.OldCopy)
 		now.GrowthFault = cut(status.GrowthFault, maxReasonLength)
 		now.MayBeOccupied = d.MayBeOccupied && !status.Kept
 		now.Filled = d.State == vm.DiskStaged && status.Condition == vm.DiskPresent

@@ -35,7 +35,7 @@ func (w *write) restoreDisks(h *host) {
 		case d.State == vm.DiskDeleting: // As a stray it would pass for a later disk.
 			restored.State, restored.Discarded = vm.DiskKept, true
 		}
-		restored.Force = false
+		restored.Force, restored.Accepted = false, false
 		w.putDisk(&restored)
 	}
 	if h.Store.Adopt == vm.AdoptAnything { // the operator's word was about what the host had then

@@ -64,6 +64,7 @@ func TestARestoreBootsNoDiskThatAColdMoveLeftBehind(t *testing.T) {
 	f.outcomeHas(move, "failed")
 	f.State = reload(t, f.State)
 	equal(t, "it boots", f.survey(old.Host, folderOf(old, 3)), false)
+	f.refused(Command{AcceptDisk: old.ID}, CodeConflict, later.ID.String())
 	f.must(Command{UpdateHost: &UpdateHost{Host: old.Host, AcceptStore: true}})
 	equal(t, "it boots once its store is accepted", f.survey(old.Host, folderOf(old, 3)), false)
 	equal(t, "its problem names the later disk", strings.Contains(f.disk("db").Problem(), later.ID.String()), true)
@@ -72,7 +73,7 @@ func TestARestoreBootsNoDiskThatAColdMoveLeftBehind(t *testing.T) {
 		fmt.Sprint(slices.Contains(deleted.Reassigned, old.Host), f.survey(old.Host, folderOf(old, 3))), "true true")
 }
 
-func TestAStoreThatIsAcceptedInACensusBootsNoDiskThatHasALaterOne(t *testing.T) {
+func TestNoAcceptanceInACensusBootsADiskThatHasALaterOne(t *testing.T) {
 	for name, ownIsLast := range map[string]bool{"another host has yet to report": false, "its own host was declared off": true} {
 		for _, hasLater := range []bool{false, true} {
 			f, old, later := forgottenMove(t)
@@ -85,6 +86,7 @@ func TestAStoreThatIsAcceptedInACensusBootsNoDiskThatHasALaterOne(t *testing.T) 
 				f.must(Command{DeclareHostOff: &HostCommand{Host: old.Host}})
 				f.rejoin()
 			}
+			f.refused(Command{AcceptDisk: old.ID}, CodeConflict)
 			f.must(Command{UpdateHost: &UpdateHost{Host: old.Host, AcceptStore: true}})
 			if !ownIsLast {
 				equal(t, "it boots in the census", f.survey(old.Host, source), false)
@@ -189,8 +191,8 @@ func TestARestoredDiskStaysOffWhileItsHeirIsMissing(t *testing.T) {
 			f.survey(later.Host, folderOf(&Disk{ID: 99, Tenant: later.Tenant, VM: later.VM}, 2))
 			f.must(Command{DeleteDisk: &DeleteDisk{Disk: 99}})
 		},
-		"the store is accepted": func(f *fixture, old, _ *Disk) {
-			f.must(Command{UpdateHost: &UpdateHost{Host: old.Host, AcceptStore: true}})
+		"the disk is accepted": func(f *fixture, old, _ *Disk) {
+			f.must(Command{AcceptDisk: old.ID})
 		},
 	} {
 		for _, sourceFirst := range []bool{true, false} {

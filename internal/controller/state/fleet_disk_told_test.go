@@ -16,12 +16,12 @@ func TestAHostIsToldOfItsDiscardedDisksHeir(t *testing.T) {
 	equal(t, "the heir", f.heirOf(f.Disk(old.ID)), f.disk("db").ID)
 }
 
-func TestAHostIsToldThatItsStoreIsAccepted(t *testing.T) {
+func TestAHostIsToldThatItsDiskIsAccepted(t *testing.T) {
 	f, old, later := forgottenMove(t)
 	source := folderOf(old, 3)
 	source.Heir = later.ID
 	f.must(Command{DeclareHostOff: &HostCommand{Host: later.Host}})
 	equal(t, "it boots", f.survey(old.Host, source), false)
-	told := f.must(Command{UpdateHost: &UpdateHost{Host: old.Host, AcceptStore: true}}).Reassigned
+	told := f.must(Command{AcceptDisk: old.ID}).Reassigned
 	equal(t, "it is told", slices.Contains(told, old.Host), true)
 }

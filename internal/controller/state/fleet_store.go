@@ -149,7 +149,7 @@ type UpdateHost struct {
 	// DiskMiB, unless nil, becomes the store's OfferMiB, and Overcommit goes with it.
 	DiskMiB    *int `cbor:"3,keyasint,omitzero"`
 	Overcommit bool `cbor:"4,keyasint,omitempty"`
-	// AcceptStore takes whatever is in the store's place for the store, and its disks as they are, even if they are old copies.
+	// AcceptStore takes whatever is in the store's place for the store. Old copies of disks in there stay old.
 	AcceptStore bool `cbor:"5,keyasint,omitempty"`
 	// An empty Zone is left as it is.
 	Zone string `cbor:"840,keyasint,omitempty"`
@@ -191,7 +191,7 @@ func (w *write) updateHostOffer(h *host, u *UpdateHost) *Error {
 	}
 	if u.AcceptStore {
 		did, store.Adopt = append(did, "accept the store that it has now"), vm.AdoptAnything
-		w.acceptDisks(h)
+		w.forgetAcceptances(h)
 	}
 	if len(did) > 0 {
 		w.updateHost(h, func() { h.Capacity, h.Store = capacity, store })
@@ -209,21 +209,4 @@ func (s Store) offer() string {
 		return fmt.Sprintf("offer %d MiB of disk, whatever its store holds", s.OfferMiB)
 	}
 	return fmt.Sprintf("offer %d MiB of disk", s.OfferMiB)
-}
-
-// acceptDisks lets old copies boot. It overrules no handover that the log still follows, and no later disk that is kept, or that a census may yet find.
-func (w *write) acceptDisks(h *host) {
-	for _, d := range h.disks.Values() {
-		accepted := *d
-		accepted.Generation = 0
-		if w.holds(revision.GivenUpDisksStayOff) && d.InUse() && !w.FindVM(d.VM).mayHaveLeft() {
-			accepted.Reclaimed = true
-		}
-		w.putDisk(&accepted)
-	}
-	for _, d := range h.disks.Values() {
-		if !w.isInCensus(d) && w.successorsOf(d) == nil {
-			w.trustDisk(d)
-		}
-	}
 }

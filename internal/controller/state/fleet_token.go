@@ -96,7 +96,7 @@ func (s *State) authorise(c *Command) (*Token, *Error) {
 		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
 		c.UpdateHost != nil, c.UpdateController != nil, c.DeleteDisk != nil, c.SetRepository != nil, c.DefaultLimits != nil, c.CreateSnapshot != nil, c.DeleteSnapshot != nil,
 		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil, c.RemovePool != nil,
-		c.DecideNetwork != nil, c.SetNetwork != nil, c.DefaultBlocks != nil, c.OpenConsole != nil, c.CutPowerOnDisk != 0,
+		c.DecideNetwork != nil, c.SetNetwork != nil, c.DefaultBlocks != nil, c.OpenConsole != nil, c.CutPowerOnDisk != 0, c.AcceptDisk != 0,
 		c.AddImage != nil, c.RemoveImage != nil, c.SetAPICertificate != nil, c.Settle != nil, c.RootToken != nil, c.SessionStep != nil, c.Resume != nil)
 	if kinds != 1 {
 		return nil, refuse(CodeInvalid, "", "a command must ask for one thing, and this asks for %d", kinds)

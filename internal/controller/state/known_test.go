@@ -9,7 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // No change here grants anything, and no host acknowledges any.
@@ -42,23 +41,4 @@ func TestKnownAHostThatHasNotJoinedSinceARestoreCannotBeCalled(t *testing.T) {
 	equal(t, "where it is called before the restore", f.ledger.Host(h).Socket, at)
 	f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
 	known.Issue(t, f.ledger.Host(h).Socket != at)
-}
-
-// The operator goes back for another VM's sake, and cannot leave this one out.
-func TestKnownGoingBackToAStoreTakesItsOlderDisks(t *testing.T) {
-	f := guestFixture(t)
-	d := f.runGuest("web")
-	accept := func(store vm.Generation) {
-		f.must(Command{UpdateHost: &UpdateHost{Host: d.Host, AcceptStore: true}})
-		f.noteStore(d.Host, vm.StoreStatus{ID: f.hosts.Get(d.Host).Store.ID, Generation: store})
-	}
-	finds := func(disk vm.Generation) {
-		f.reportDisk(d, vm.DiskStatus{Condition: vm.DiskPresent, Generation: disk, SizeMiB: imageMiB})
-	}
-	accept(10)
-	finds(5)
-	equal(t, "its generation in the accepted store", f.disk("web").Generation, 5)
-	accept(20)
-	finds(2)
-	known.Issue(t, f.disk("web").Generation == 2)
 }

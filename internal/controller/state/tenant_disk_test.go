@@ -339,7 +339,7 @@ func TestOnlyTheOperatorGivesAHostAnotherStore(t *testing.T) {
 	f.must(Command{UpdateHost: &UpdateHost{Host: d.Host, AcceptStore: true}})
 	f.noteStore(d.Host, vm.StoreStatus{ID: 99, Generation: 1})
 	equal(t, "the accepted store", f.Assignment(d.Host).Store, vm.StoreSpec{ID: 99, Generation: 1})
-	equal(t, "the generation of its disk", f.disk("db").Generation, 0)
+	equal(t, "the generation of its disk", f.disk("db").Generation, d.Generation)
 }
 
 func TestEnrollingAgainGivesAHostWithVMsNoOtherStore(t *testing.T) {

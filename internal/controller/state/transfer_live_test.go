@@ -221,12 +221,16 @@ func TestADiskIsKeptEvenOnAHostThatHasCeasedToRunGuests(t *testing.T) {
 }
 
 func TestOnlyTheOperatorLetsAGivenUpDiskBootAfterARestore(t *testing.T) {
-	f, from, _, _ := handoverFixture(t)
-	accept := Command{UpdateHost: &UpdateHost{Host: from, AcceptStore: true}}
-	f.must(accept)
+	f, from, to, _ := handoverFixture(t)
+	accept := Command{AcceptDisk: f.disk("db").ID}
+	f.refused(accept, CodeConflict, "handed to another host")
 	equal(t, "the order in the handover", f.departure(f.disk("db")), vm.Departure{Offer: f.staged("db").ID})
 	f.restore()
 	equal(t, "after the restore", f.departure(f.disk("db")), vm.Departure{})
+	f.rejoin()
+	f.refused(accept, CodeConflict, "once every host has reported")
+	f.survey(from, folderOf(f.disk("db"), 3))
+	f.survey(to)
 	f.must(accept)
 	equal(t, "at the operator's word", f.departure(f.disk("db")), vm.Departure{Reclaim: true})
 }

@@ -104,6 +104,9 @@ func (d *decision) decideDisk(disk *vm.DiskSpec) {
 	case disk.State == vm.DiskClaimed && folder != nil && empty:
 	default:
 		d.Disks = append(d.Disks, d.status(disk, folder))
+		if awaitsAcceptance(disk, folder) {
+			d.do(Action{Task: Accept, VM: disk.VM, Disk: disk.ID})
+		}
 		d.answerRecall(disk)
 		d.followHeir(disk)
 		spec := d.want.Spec(disk.VM)
@@ -154,7 +157,7 @@ func whyUnfit(disk *vm.DiskSpec, folder *vm.Folder) string {
 // withDiskFault corrects the status of a VM that needs no start, so that the loss of its disk does not stay hidden until its next.
 func (d *decision) withDiskFault(spec *vm.Spec, phase vm.Phase, reason string) (vm.Phase, string) {
 	disk := d.want.Disk(spec.Disk)
-	if !d.trusted || disk == nil || disk.State != vm.DiskReady {
+	if !d.trusted || disk == nil || disk.State != vm.DiskReady || disk.Accepted {
 		return phase, reason
 	}
 	switch fault := whyUnfit(disk, d.folders[disk.ID]); {
@@ -179,21 +182,29 @@ func (d *decision) status(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	return status
 }
 
+const acceptHint = "; an operator can bring back the store that has the later disk, or go on with this one by `palisade disk accept`"
+
+// awaitsAcceptance reports whether the host has yet to carry out the operator's word on an old copy.
+func awaitsAcceptance(disk *vm.DiskSpec, folder *vm.Folder) bool {
+	return disk.Accepted && condition(disk, folder).Signs.Has(vm.OldCopy)
+}
+
 // condition judges a disk that should hold data.
 func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	if folder == nil || folder.Blank {
 		return vm.DiskStatus{ID: disk.ID, Condition: vm.DiskAbsent}
 	}
-	// An acceptance makes the log forget the disk's generation. It learns that again from a guest that writes on, so the copy stays old.
 	status := vm.DiskStatus{
-		ID: disk.ID, Condition: vm.DiskUnusable, Generation: max(folder.Generation, folder.Displaces),
+		ID: disk.ID, Condition: vm.DiskUnusable, Generation: folder.Generation,
 		SizeMiB: folder.SizeMiB, BaseMiB: folder.BaseMiB, Shared: folder.Shared, Rescue: folder.Rescue,
 	}
 	switch {
 	case folder.Damage != "":
 		status.Reason = folder.Damage
+	case folder.CopiedInRun:
+		status.Signs, status.Reason = vm.OldCopy, "it is an old copy, which was taken while its guest ran"+acceptHint
 	case folder.Generation < disk.Generation:
-		status.Reason = fmt.Sprintf("it is an old copy, of generation %d, and generation %d has been in use", folder.Generation, disk.Generation)
+		status.Signs, status.Reason = vm.OldCopy, fmt.Sprintf("it is an old copy, of generation %d, and generation %d has been in use%s", folder.Generation, disk.Generation, acceptHint)
 	case disk.Successors > 1:
 		status.Reason = fmt.Sprintf("its guest has also run on %d disks, which a restore of the cluster has forgotten; an operator can export those kept disks to find the latest, and import that", disk.Successors)
 	case disk.Successor != 0 && folder.Heir == 0 && !folder.GivenUp():
@@ -201,8 +212,9 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 			"an operator can export that kept disk to look, and then import or delete it", disk.Successor)
 	case disk.HeirMissing:
 		status.Reason = fmt.Sprintf("its guest may since have run on disk %s, which a restore of the cluster has forgotten and no host has reported; "+
-			"an operator can bring back the host that has it or, if it is gone for good, accept the store of this VM's host", disk.Heir)
+			"an operator can bring back the host that has it or, if it is gone for good, run `palisade disk accept`", disk.Heir)
 	case folder.Superseded(disk):
+		status.Signs = vm.LeftBehind
 		status.Reason = fmt.Sprintf("its guest has since run on disk %s, which a restore of the cluster has forgotten; an operator can import that kept disk", cmp.Or(disk.Successor, folder.Verdict.On))
 	default:
 		status.Condition, status.Verdict = vm.DiskPresent, folder.Verdict

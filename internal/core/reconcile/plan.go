@@ -50,6 +50,8 @@ const (
 	Grow
 	// Delete removes a disk that is not attached.
 	Delete
+	// Accept raises an old copy of a disk above the generation that the log has.
+	Accept
 	// NoteHeir gives a disk's folder another Heir, or none.
 	NoteHeir
 
@@ -80,7 +82,7 @@ const (
 
 func (t Task) String() string {
 	return [...]string{
-		"", "start", "stop", "cut power", "destroy", "set aside", "reserve", "make", "fill", "attach", "grow", "delete", "note heir",
+		"", "start", "stop", "cut power", "destroy", "set aside", "reserve", "make", "fill", "attach", "grow", "delete", "accept", "note heir",
 		"make rescue", "drop rescue", "adopt", "raise", "hand over", "keep", "receive", "resume", "capture", "sweep",
 	}[t]
 }

@@ -45,6 +45,9 @@ func oldStore(s *scene) { s.seen.Store.Generation-- }
 func adopting(s *scene) { s.want.Store = vm.StoreSpec{Adopt: vm.AdoptEarlier} }
 func restored(s *scene) { s.want.Specs[0].Boot, s.want.Specs[0].Restored = 4, true }
 
+func copiedInRun(s *scene) { s.seen.Store.Folders[0].CopiedInRun = true }
+func accepted(s *scene)    { s.want.Disks[0].Accepted = true }
+
 func givenUp(s *scene) { s.seen.Store.Folders[0].Verdict = vm.Verdict{On: 9, Left: true} }
 
 func blank(s *scene) {
@@ -105,6 +108,9 @@ func TestDecide(t *testing.T) {
 		"a blank after a restore":  {[]edit{blank}, "failed absent"},
 		"a missing disk":           {[]edit{absent}, "failed absent"},
 		"an old copy":              {[]edit{off, func(s *scene) { s.seen.Store.Folders[0].Generation-- }}, "failed unusable"},
+		"a copy of a run":          {[]edit{off, copiedInRun}, "failed unusable"},
+		"an accepted copy":         {[]edit{off, copiedInRun, accepted}, "accept 7! unusable"},
+		"an acceptance unlogged":   {[]edit{off, accepted}, "present"},
 		"a foreign file":           {[]edit{off, func(s *scene) { s.seen.Store.Folders[0].Damage = "foreign" }}, "failed unusable"},
 		"a stopped VM's loss":      {[]edit{absent, stop}, "failed absent"},
 		"a forgotten handover":     {[]edit{off, givenUp}, "failed unusable"},
@@ -145,21 +151,6 @@ func TestDecide(t *testing.T) {
 		if got := describe(plan.Actions, plan.Report); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
-	}
-}
-
-func TestAnAcceptedCopyStaysOldIfItsGuestWritesOnElsewhere(t *testing.T) {
-	s := newScene()
-	logged, copied := &s.want.Disks[0], &s.seen.Store.Folders[0]
-	logged.Generation, copied.Generation, copied.Displaces = 0, 0, 4
-	if said := Decide(&s.want, s.seen, "").Disks[0]; said.Condition == vm.DiskPresent {
-		logged.Generation = said.Generation
-	}
-	off(s)
-	copied.Displaces = 0
-	plan := Decide(&s.want, s.seen, "")
-	if got := describe(plan.Actions, plan.Report); got != "failed unusable" {
-		t.Errorf("once the guest is off: %s", got)
 	}
 }
 

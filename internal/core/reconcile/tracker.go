@@ -181,6 +181,14 @@ func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 		s.Disks = append(s.Disks, vm.DiskStatus{ID: a.Disk, Condition: vm.DiskReserved, Reason: f.Reason, Signs: f.Signs})
 	case a.Task == Sweep:
 		s.Snapshots = append(s.Snapshots, vm.SnapshotStatus{SnapshotJob: a.Snapshot, Failure: f.Reason, Blamed: f.Blamed})
+	case a.Task == Accept:
+		const why = "it is an old copy, and its host cannot accept it: "
+		if i := slices.IndexFunc(s.Disks, func(d vm.DiskStatus) bool { return d.ID == a.Disk }); i >= 0 {
+			s.Disks[i].Reason = why + f.Reason
+		}
+		if spec != nil && !spec.Stopped {
+			s.VMs = append(s.VMs, statusOf(spec, vm.Failed, "its disk must not boot: "+why+f.Reason))
+		}
 	case a.Task == Grow:
 		if i := slices.IndexFunc(s.Disks, func(d vm.DiskStatus) bool { return d.ID == a.Disk }); i >= 0 {
 			s.Disks[i].GrowthFault = f.Reason

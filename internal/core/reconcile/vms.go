@@ -147,6 +147,8 @@ func (d *decision) towardsStart(spec *vm.Spec) (_ Task, obstacle string) {
 		return 0, disk.Refusal
 	case disk.State == vm.DiskClaimed && folder != nil && folder.Blank:
 		return Make, ""
+	case disk.Accepted: // The log must have the new generation before any write, or the order could fall on another old copy.
+		return 0, ""
 	}
 	if obstacle := whyUnfit(disk, folder); obstacle != "" || !folder.Attached || folder.VM != spec.ID || disk.AwaitsCensus || d.owesHeir(folder) {
 		return 0, obstacle

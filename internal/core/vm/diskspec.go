@@ -69,6 +69,8 @@ type DiskSpec struct {
 	HeirMissing bool `cbor:"27,keyasint,omitempty"`
 	// Force has the power cut of a guest that runs on a DiskKept.
 	Force bool `cbor:"24,keyasint,omitempty"`
+	// Accepted has the host raise an old copy above Generation. It stands until the log has heard that the disk is not old, and the disk does not boot until then.
+	Accepted bool `cbor:"1020,keyasint,omitempty"`
 	// Snapshot is set while the disk is still to be made of one. It takes the place of its VM's image, or of its Source's content.
 	Snapshot *SnapshotRef `cbor:"420,keyasint,omitempty"`
 }

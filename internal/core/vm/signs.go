@@ -39,6 +39,9 @@ const (
 	Occupied
 	// AwaitsCensus is a guest that is off, and boots by itself once a restore's census allows. The log keeps only that it is off.
 	AwaitsCensus
+	// OldCopy is a disk whose file may lack later writes. LeftBehind is one whose guest may have gone on with another disk. The operator can accept either.
+	OldCopy
+	LeftBehind
 )
 
 // Tenants read these, so they name no host. Logs from before release 0.5.0 have only the words, so those must stay as they are.

@@ -105,8 +105,8 @@ type Folder struct {
 	// Prepared says that a blank folder has all that a copy needs of its source but the layer.
 	Prepared   bool
 	Generation Generation
-	// Displaces, unless zero, is the generation of the file on which its guest runs, and of which this is only a copy.
-	Displaces Generation
+	// CopiedInRun says that it is a copy which was taken while a guest ran on the disk, and so is old whatever its Generation.
+	CopiedInRun bool
 	// SizeMiB is that of its image while it is blank, and zero if it has none yet.
 	SizeMiB, BaseMiB uint32
 	Shared           ImageKey // see DiskStatus

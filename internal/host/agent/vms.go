@@ -285,6 +285,8 @@ func (r *reconciler) perform(ctx context.Context, a reconcile.Action, want *vm.A
 		return r.disks.Resume(ctx, a.VM)
 	case reconcile.Sweep:
 		return r.disks.Sweep(ctx, &want.Snapshots, *want.Snapshots.Order(a.Snapshot.ID))
+	case reconcile.Accept:
+		return r.disks.Accept(*disk)
 	case reconcile.Raise:
 		return r.disks.Raise(ctx)
 	}

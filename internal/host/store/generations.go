@@ -118,3 +118,14 @@ func (s *Store) forgetCopies() error {
 	s.raisedIn = nil
 	return os.RemoveAll(s.highestPath())
 }
+
+// Accept raises an old copy of a disk above every other that is known, which are then the old ones.
+func (s *Store) Accept(spec vm.DiskSpec) error {
+	d, err := s.Find(spec.ID)
+	if err != nil {
+		return err
+	}
+	store, _, _ := readIdentity(s.dir)
+	d.Generation = max(spec.Generation, s.readHighest(store).Disks[d.Disk.String()]) + lead
+	return d.EndRun()
+}

@@ -24,8 +24,8 @@ func (w *world) acceptGivenUpDisks() {
 	}
 	for _, v := range w.live.forgotten {
 		if w.live.verdicts[v.Disk] == (vm.Verdict{On: v.NextDisk, Left: true}) {
-			w.tracef("the operator accepts the store of %s, which gave VM %d up", w.hostByID(v.Host).name, v.ID)
-			w.submit(state.Command{UpdateHost: &state.UpdateHost{Host: v.Host, AcceptStore: true}}, func(state.Result) {})
+			w.tracef("the operator accepts the disk on %s, which gave VM %d up", w.hostByID(v.Host).name, v.ID)
+			w.submit(state.Command{AcceptDisk: v.Disk}, func(state.Result) {})
 		}
 	}
 }

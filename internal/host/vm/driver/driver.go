@@ -57,6 +57,7 @@ type Disks interface {
 	Attach(disk vm.DiskSpec) error
 	Grow(ctx context.Context, spec vm.Spec) error
 	Delete(disk id.Disk) error
+	Accept(disk vm.DiskSpec) error
 	MakeRescue(ctx context.Context, spec vm.Spec) error
 	DropRescue(of id.Disk) error
 

@@ -75,6 +75,9 @@ func (d *Driver) Adopt(ctx context.Context, want *vm.Assignment) error {
 // Raise implements driver.Disks.
 func (d *Driver) Raise(ctx context.Context) error { return d.store.Raise(ctx) }
 
+// Accept implements driver.Disks.
+func (d *Driver) Accept(spec vm.DiskSpec) error { return d.forTenant(d.store.Accept(spec)) }
+
 // Reserve implements driver.Disks.
 func (d *Driver) Reserve(ctx context.Context, spec vm.DiskSpec, image vm.Image) error {
 	disk, err := d.store.Stage(spec)

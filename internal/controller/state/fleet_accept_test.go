@@ -1,0 +1,69 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// The operator goes back to a store for another VM's sake.
+func TestGoingBackToAStoreLeavesItsOlderDisksOld(t *testing.T) {
+	f := guestFixture(t)
+	d := f.runGuest("web")
+	f.survey(d.Host, folderOf(d, 5))
+	f.must(Command{UpdateHost: &UpdateHost{Host: d.Host, AcceptStore: true}})
+	equal(t, "the older disk boots", f.survey(d.Host, folderOf(d, 2)), false)
+	equal(t, "the log's generation", f.disk("web").Generation, 5)
+}
+
+func TestAnAcceptanceHoldsForOneOldCopyOnce(t *testing.T) {
+	for name, end := range map[string]func(f *fixture, d *Disk){
+		"the host has raised the copy": func(f *fixture, d *Disk) { f.survey(d.Host, folderOf(d, 9)) },
+		"the real disk is back":        func(f *fixture, d *Disk) { f.survey(d.Host, folderOf(d, 5)) },
+		"the copy is gone":             func(f *fixture, d *Disk) { f.survey(d.Host) },
+		"a store is accepted":          func(f *fixture, d *Disk) { f.must(Command{UpdateHost: &UpdateHost{Host: d.Host, AcceptStore: true}}) },
+		"a backup is restored":         func(f *fixture, _ *Disk) { f.restore() },
+	} {
+		f := guestFixture(t)
+		d := f.runGuest("web")
+		accept := Command{AcceptDisk: d.ID}
+		order := func() string {
+			spec := f.Assignment(d.Host).Disks[0]
+			return fmt.Sprint(spec.Accepted, spec.Generation)
+		}
+		f.survey(d.Host, folderOf(d, 5))
+		f.refused(accept, CodeConflict, "nothing to accept")
+		f.survey(d.Host, folderOf(d, 2))
+		f.refused(Command{Actor: f.tenantToken(f.tenant), AcceptDisk: d.ID}, CodeForbidden)
+		f.noteStore(d.Host, vm.StoreStatus{Problem: "away"})
+		f.refused(accept, CodeConflict, "lacks its store")
+		f.survey(d.Host, folderOf(d, 2))
+		f.must(accept)
+		f.State = reload(t, f.State)
+		equal(t, "it boots before it is raised", f.survey(d.Host, folderOf(d, 2)), false)
+		equal(t, "the order", order(), "true 5")
+		end(f, d)
+		equal(t, "the order stands once "+name, f.Assignment(d.Host).Disks[0].Accepted, false)
+	}
+}
+
+func TestARestoreFromBeforeAnAcceptanceBootsTheAcceptedDisk(t *testing.T) {
+	f := guestFixture(t)
+	d := f.runGuest("web")
+	f.survey(d.Host, folderOf(d, 5))
+	backup := reload(t, f.State)
+	f.survey(d.Host, folderOf(d, 2))
+	f.must(Command{AcceptDisk: d.ID})
+	raised := folderOf(d, f.Assignment(d.Host).Disks[0].Generation+1)
+	f.survey(d.Host, raised)
+	f.State = backup
+	f.restore()
+	f.rejoin()
+	for _, h := range f.hostIDs {
+		if h != d.Host {
+			f.survey(h)
+		}
+	}
+	equal(t, "it boots", f.survey(d.Host, raised), true)
+}
