@@ -81,7 +81,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 		Names: plane.names, Flows: plane.flows, Resolvers: addrsOf(flags.guestDNS), Addresses: hostAddresses(h.Tunnel),
 		Tally: tally.Open(plane.filter, filepath.Join(h.DataDir(), "tally"), log),
 		// A host's shutdown stops its guests before its agent, and a restart of the agent does not.
-		HostStops: func() bool { return qemu.ShuttingDown(filepath.Dir(h.DataDir())) },
+		HostStops: func() bool { return qemu.HostStops(qemuDir(filepath.Dir(h.DataDir()))) },
 		OnStatus: func(s agent.Status) {
 			if s.Served {
 				latest.Store(new(s.Replica.String()))

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -18,10 +17,7 @@ func stopGuestsCommand() *cobra.Command {
 	cmd := guestsCommand("stop-guests", "Shut this host's guests down, as its own shutdown does", func(cmd *cobra.Command, dir string) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 		defer cancel()
-		err := qemu.ShutDown(ctx, qemuDir(dir), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
-		// The agent's mark comes last, so that guests keep their network if it restarts meanwhile.
-		// It is not in the store, which a host may lack, or unmount before the agent stops.
-		return errors.Join(err, qemu.MarkShutdown(dir))
+		return qemu.ShutDown(ctx, qemuDir(dir), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 	})
 	cmd.Long = cmd.Short + ". They start again after the host's next boot, or after `palisade agent resume-guests`. " +
 		"Until then an agent that is stopped gives the host's lease back."
@@ -31,7 +27,7 @@ func stopGuestsCommand() *cobra.Command {
 
 func resumeGuestsCommand() *cobra.Command {
 	return guestsCommand("resume-guests", "Let the agent start the guests that stop-guests shut down", func(_ *cobra.Command, dir string) error {
-		return errors.Join(qemu.Resume(dir), qemu.Resume(qemuDir(dir)))
+		return qemu.Resume(qemuDir(dir))
 	})
 }
 

@@ -18,10 +18,12 @@ const (
 	tapFD
 	monitorFD
 	aliveFD
-	homeFD
 	rescueBaseFD
 	rescueFD
 )
+
+// edition numbers the way in which QEMU is started, and each QEMU has its own in its environment. Releases before 0.6.0 gave none.
+const edition, editionVariable = "1", "PALISADE_EDITION="
 
 // diskNode is QEMU's name for the disk that the guest sees.
 const diskNode = "disk"

@@ -206,12 +206,12 @@ func (a *arriving) joinLanes(q *qmp) error {
 	q.do("migrate-set-parameters", object{"announce-rounds": 1})
 	q.giveLane("memory", a.link, transfer.MemoryLane)
 	q.do("migrate-incoming", object{"uri": "fd:memory"})
-	conn, err := a.dial(mirrorFile)
+	conn, err := dial(a.runPath(mirrorFile))
 	if err != nil {
 		return err
 	}
 	a.link.Join(transfer.DiskLane, conn)
-	return os.Remove(a.path(mirrorFile))
+	return os.Remove(a.runPath(mirrorFile))
 }
 
 // take returns once the guest could go on here, with its flows, and with nothing lost in a power cut.

@@ -173,12 +173,12 @@ func (g *guest) hold(ctx context.Context, i *instant, size, spare int64) (err er
 		return err
 	}
 	defer listener.Close()
-	defer os.Remove(g.path(instantFile))
+	defer os.Remove(g.runPath(instantFile))
 	err = g.converse(ctx, stallLimit, func(q *qmp) error { return q.holdInstant(i.scratch.File, listener) })
 	if err != nil {
 		return err
 	}
-	conn, err := g.dial(instantFile)
+	conn, err := dial(g.runPath(instantFile))
 	if err != nil {
 		return err
 	}

@@ -38,8 +38,7 @@ func startBareDisk(t *testing.T, sizeMiB int, under ...string) *bareDisk {
 
 func newBareGuest(t *testing.T) *guest {
 	diskfiletest.Needs(t)
-	g := newGuest(&Driver{cfg: Config{Dir: t.TempDir(), Log: slog.Default()}}, 1)
-	must(t, os.MkdirAll(g.dir, 0o700))
+	g := (&Driver{cfg: Config{Log: slog.Default()}, run: runFolder(t.TempDir())}).guestIn(t.TempDir(), 1)
 	return g
 }
 

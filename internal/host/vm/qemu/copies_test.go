@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 )
@@ -67,17 +66,6 @@ func TestAGuestWhoseStoreIsHiddenFindsItsOwnVerdict(t *testing.T) {
 	if g.running() {
 		t.Error("the guest that has left runs on")
 	}
-}
-
-func TestKnownAHostsShutdownMissesAGuestWhoseStoreIsHidden(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x6f2, image, "")
-	must(t, h.Start(t.Context(), spec))
-	h.awaitConsole(spec.ID, "boot 1 is up")
-	must(t, syscall.Mount(t.TempDir(), h.cfg.Dir, "", syscall.MS_BIND, ""))
-	defer func() { must(t, syscall.Unmount(h.cfg.Dir, syscall.MNT_DETACH)) }()
-	must(t, ShutDown(t.Context(), h.cfg.Dir, h.cfg.Log))
-	known.Issue(t, h.find(spec.ID).alive())
 }
 
 func TestAStoreOf031WithNoFreeBlockIsAdopted(t *testing.T) {

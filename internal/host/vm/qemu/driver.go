@@ -1,7 +1,7 @@
 // Package qemu runs real guests, each on a tap device behind the kernel filter.
 //
 // A guest outlives the agent. All that a later agent needs is in the guest's
-// folder, and QEMU itself is asked for the rest.
+// folders, and QEMU itself is asked for the rest.
 package qemu
 
 import (
@@ -27,7 +27,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/transfer"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/images"
-	"github.com/palisade-cloud/palisade/internal/node/boottime"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -56,6 +55,7 @@ type Driver struct {
 	images    *images.Cache
 	transfers *transfer.Service
 	accel     accelerator
+	run       runFolder
 	hostBoot  string
 	grace     time.Duration
 
@@ -82,11 +82,11 @@ func Open(cfg Config) (*Driver, error) {
 	if err := findTools(); err != nil {
 		return nil, fmt.Errorf("%w (on Debian, install qemu-system-x86 and qemu-utils)", err)
 	}
-	hostBoot, err := boottime.Boot()
+	run, hostBoot, err := findRunFolder(cfg.Dir)
 	if err != nil {
 		return nil, err
 	}
-	d := &Driver{cfg: cfg, hostBoot: hostBoot, grace: shutdownGrace, store: store.Open(cfg.Dir), guests: map[id.VM]*guest{}}
+	d := &Driver{cfg: cfg, run: run, hostBoot: hostBoot, grace: shutdownGrace, store: store.Open(cfg.Dir), guests: map[id.VM]*guest{}}
 	d.accel, err = kvm()
 	if err != nil {
 		cfg.Log.Warn("guests will be emulated, which is slow", "because", err)
@@ -116,20 +116,6 @@ func findTools() error {
 	return cmp.Or(emulatorErr, toolErr)
 }
 
-// folders lists the VMs that have an attached disk.
-func (d *Driver) folders() (vms []id.VM, err error) {
-	entries, err := os.ReadDir(store.GuestsDir(d.store.Dir()))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for _, e := range entries {
-		if vmID, ok := id.ParseVM(e.Name()); ok {
-			vms = append(vms, vmID)
-		}
-	}
-	return vms, err
-}
-
 func missing(path string) bool {
 	_, err := os.Lstat(path)
 	return errors.Is(err, fs.ErrNotExist)
@@ -141,7 +127,7 @@ func (d *Driver) adoptAll() error {
 	if err != nil {
 		return err
 	}
-	folders, err := d.folders()
+	folders, err := vmsIn(store.GuestsDir(d.store.Dir()))
 	if err != nil {
 		return err
 	}
@@ -219,6 +205,7 @@ func (d *Driver) Destroy(ctx context.Context, vmID id.VM) error {
 }
 
 func (d *Driver) forget(vmID id.VM) {
+	_ = os.RemoveAll(d.run.path(vmID.String())) // At worst it stays until the host's next boot.
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.guests, vmID)

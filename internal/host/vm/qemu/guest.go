@@ -25,8 +25,9 @@ import (
 type guest struct {
 	driver *Driver
 	id     id.VM
-	dir    string
-	log    *slog.Logger
+	// dir is the folder of its disk, and runDir its own in /run.
+	dir, runDir string
+	log         *slog.Logger
 	// record is replaced whole, so that List never waits for a slow operation.
 	record atomic.Pointer[record]
 
@@ -56,10 +57,11 @@ type guest struct {
 }
 
 func newGuest(d *Driver, vmID id.VM) *guest {
-	g := &guest{
-		driver: d, id: vmID, dir: filepath.Join(store.GuestsDir(d.store.Dir()), vmID.String()), log: d.cfg.Log.With("vm", vmID),
-		turn: semaphore.NewWeighted(1),
-	}
+	return d.guestIn(filepath.Join(store.GuestsDir(d.store.Dir()), vmID.String()), vmID)
+}
+
+func (d *Driver) guestIn(dir string, vmID id.VM) *guest {
+	g := &guest{driver: d, id: vmID, dir: dir, runDir: d.run.path(vmID.String()), log: d.cfg.Log.With("vm", vmID), turn: semaphore.NewWeighted(1)}
 	g.record.Store(&record{Format: recordFormat, Phase: vm.Stopped})
 	return g
 }
@@ -176,7 +178,7 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	g.note(func(r *record) {
 		r.Phase, r.Reason, r.Stopping, r.Unplugged, r.instance = vm.Failed, reasonInterrupted, false, false, spec.Instance()
 	})
-	if err := os.RemoveAll(g.path(haltedFile)); err != nil {
+	if err := g.unmarkHalted(); err != nil {
 		return err
 	}
 	disk, err := g.openDisk(ctx, spec)

@@ -265,9 +265,6 @@ func TestAGuestWhoseFolderIsHiddenRunsOn(t *testing.T) {
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "boot 1 is up")
 	pid := h.pid(spec.ID)
-	if err := exec.CommandContext(t.Context(), "setpriv", "--reuid", fmt.Sprint(firstUID+0x73), "ls", fmt.Sprintf("/proc/%d/fd/%d/..", pid, homeFD)).Run(); err == nil {
-		t.Error("the guest's user can get about the store by the descriptor of its folder")
-	}
 	must(t, syscall.Mount("tmpfs", h.cfg.Dir, "tmpfs", 0, ""))
 	for range 2 {
 		g := h.find(spec.ID)

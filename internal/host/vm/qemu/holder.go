@@ -52,3 +52,14 @@ func (h *holder) ended() bool {
 func (h *holder) fdDir() string { return fmt.Sprintf("/proc/%d/fd", h.pid) }
 
 func (h *holder) fdPath(fd int) string { return filepath.Join(h.fdDir(), strconv.Itoa(fd)) }
+
+// edition is empty if the process has none.
+func (h *holder) edition() string {
+	variables, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", h.pid)) // It has ended.
+	for variable := range strings.SplitSeq(string(variables), "\x00") {
+		if value, ok := strings.CutPrefix(variable, editionVariable); ok {
+			return value
+		}
+	}
+	return ""
+}

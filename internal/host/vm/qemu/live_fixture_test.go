@@ -177,7 +177,10 @@ func (c call) echoes() {
 // guestOn is a guest as its host's driver would find it.
 func (g clusterGuest) guestOn(h *local.Host) *guest {
 	vmID, _ := id.ParseVM(string(g.show().ID))
-	return newGuest(&Driver{cfg: Config{Dir: filepath.Join(h.Dir, "qemu"), Log: slog.Default()}}, vmID)
+	place := filepath.Join(h.Dir, "qemu")
+	run, _, err := findRunFolder(place)
+	must(g.t, err)
+	return newGuest(&Driver{cfg: Config{Dir: place, Log: slog.Default()}, store: store.Open(place), run: run}, vmID)
 }
 
 // watchGaps reads the hub's port to a host, and returns a function that gives the longest time since its last call for which no echo reply came from a VM.

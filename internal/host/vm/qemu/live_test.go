@@ -193,7 +193,7 @@ func TestAGuestMovesOnlyToACPUThatHasAllItHasSeen(t *testing.T) {
 	modest.await("listening")
 
 	t.Log("nor is a guest stopped for a host that is shutting down")
-	must(t, MarkShutdown(filepath.Join(older.Dir, "qemu")))
+	must(t, putMark(modest.guestOn(older).driver.run.path(closingMark)))
 	c.refuses("-t red vm move spoilt --cold", "stays where it is, with its disk: its target is shutting down")
 	must(t, Resume(filepath.Join(older.Dir, "qemu")))
 	if console := spoilt.await("listening"); strings.Contains(console, "guest: shutting down") {
@@ -217,7 +217,7 @@ type liveStep struct {
 // connection queued, so it looks between any two of the agent's.
 func whenMigration(states ...string) func(*cluster, *guest, *guest, func(), func(*qmp)) {
 	return func(c *cluster, source, _ *guest, begin func(), then func(*qmp)) {
-		next, err := source.dial(monitorFile)
+		next, err := dial(source.monitorPath())
 		must(c.t, err)
 		defer func() { next.Close() }()
 		begin()
@@ -235,7 +235,7 @@ func whenMigration(states ...string) func(*cluster, *guest, *guest, func(), func
 					then(q)
 					return nil
 				}
-				next, err = source.dial(monitorFile)
+				next, err = dial(source.monitorPath())
 				return err
 			}))
 			return reached

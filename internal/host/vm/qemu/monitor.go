@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,23 +22,22 @@ const (
 	maxMonitorReply = 1 << 20
 )
 
-// atSocket calls use with an address of a socket in the guest's folder. It goes through
-// a descriptor of the folder, because a socket's path has room for only 107 bytes.
-func (g *guest) atSocket(name string, use func(*net.UnixAddr) error) error {
-	dir, err := os.Open(g.dir)
+// atSocket calls use with a socket's address. It goes through a descriptor of the folder, because an address has room for only 107 bytes.
+func atSocket(path string, use func(*net.UnixAddr) error) error {
+	dir, err := openFolder(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	return use(&net.UnixAddr{Net: "unix", Name: fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), name)})
+	return use(&net.UnixAddr{Net: "unix", Name: fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), filepath.Base(path))})
 }
 
 // listen makes a socket on which QEMU will accept.
 func (g *guest) listen(name string) (f *os.File, err error) {
-	if err := os.Remove(g.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := errors.Join(os.MkdirAll(g.runDir, 0o700), os.RemoveAll(g.runPath(name))); err != nil {
 		return nil, err
 	}
-	err = g.atSocket(name, func(addr *net.UnixAddr) error {
+	err = atSocket(g.runPath(name), func(addr *net.UnixAddr) error {
 		l, err := net.ListenUnix("unix", addr)
 		if err != nil {
 			return err
@@ -58,8 +57,8 @@ func (g *guest) monitor(ctx context.Context, timeout time.Duration, command stri
 	return result.Status, err
 }
 
-func (g *guest) dial(name string) (conn *net.UnixConn, err error) {
-	err = g.atSocket(name, func(addr *net.UnixAddr) error {
+func dial(path string) (conn *net.UnixConn, err error) {
+	err = atSocket(path, func(addr *net.UnixAddr) error {
 		conn, err = net.DialUnix("unix", nil, addr)
 		return err
 	})
@@ -88,7 +87,7 @@ type object = map[string]any
 
 // converse fails if talk does, or any command that it gives to do.
 func (g *guest) converse(ctx context.Context, timeout time.Duration, talk func(*qmp) error) error {
-	conn, err := g.dial(monitorFile)
+	conn, err := dial(g.monitorPath())
 	if err != nil {
 		return err
 	}

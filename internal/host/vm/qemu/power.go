@@ -2,7 +2,6 @@ package qemu
 
 import (
 	"context"
-	"os"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -107,7 +106,7 @@ func (g *guest) obeyedLate(state runState) bool {
 func (g *guest) forgetHalt() {
 	if g.halted() && !g.driver.shuttingDown() {
 		_ = g.update(func(r *record) { r.IgnoredAt = time.Now() }) // At worst the next agent takes a late shutdown for a crash.
-		_ = os.Remove(g.path(haltedFile))                          // The next check tries again.
+		_ = g.unmarkHalted()                                       // The next check tries again.
 	}
 }
 

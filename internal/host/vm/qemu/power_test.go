@@ -3,7 +3,7 @@ package qemu
 import (
 	"context"
 	"errors"
-	"log/slog"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
@@ -198,13 +197,25 @@ func TestAHostsShutdownNamesAGuestThatIgnoresIt(t *testing.T) {
 	}
 }
 
-// No signal would end the command in that write, if the store hung.
-func TestKnownAHostsShutdownItselfWritesToAStoreThatMayHang(t *testing.T) {
-	dir := t.TempDir()
-	ended, end := context.WithCancel(t.Context())
-	end()
-	must(t, ShutDown(ended, dir, slog.Default()))
-	known.Issue(t, ShuttingDown(dir))
+// The mount that hides the store is of a FUSE server that never answers, so whatever touches the store hangs.
+func TestAHostsShutdownTouchesNoStore(t *testing.T) {
+	image, h := needGuest(t), newHost(t)
+	spec := specOf(0x6f2, image, "")
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "boot 1 is up")
+	h.restartAround(func() {
+		server, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+		must(t, err)
+		must(t, syscall.Mount("silent", h.cfg.Dir, "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", server.Fd())))
+		giveUp := time.AfterFunc(patience, func() { server.Close() })
+		must(t, ShutDown(t.Context(), h.cfg.Dir, h.cfg.Log))
+		if !giveUp.Stop() || !HostStops(h.cfg.Dir) {
+			t.Error("the shutdown has waited for the store, or has left no mark")
+		}
+		must(t, errors.Join(server.Close(), syscall.Unmount(h.cfg.Dir, syscall.MNT_DETACH)))
+	})
+	h.awaitConsole(spec.ID, "guest: shutting down")
+	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Stopped})
 }
 
 func TestAHostsShutdownThatIsCalledOffLeavesOnlyAnIgnoredPress(t *testing.T) {

@@ -38,10 +38,9 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err er
 	}()
 	const logFlags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
 	cmd := exec.Command(emulator, arguments(spec, base, g.driver.accel, m)...)
-	cmd.Dir, cmd.Env = "/", []string{}
+	cmd.Dir, cmd.Env = "/", []string{editionVariable + edition}
 	console := keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
 	errorLog := keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
-	home := keep(openFolder(g.dir))
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = keep(serial.MakeInput(g.dir)), console, errorLog
 	cmd.ExtraFiles = []*os.File{
 		diskFD - 3:    keep(os.OpenFile(disk.Path(m.layerFile()), os.O_RDWR, 0)),
@@ -49,7 +48,6 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err er
 		tapFD - 3:     keep(createTap(g.driver.cfg.Network, spec)),
 		monitorFD - 3: keep(g.listen(monitorFile)),
 		aliveFD - 3:   keep(g.lockAlive()),
-		homeFD - 3:    home,
 	}
 	if spec.Rescue != nil {
 		cmd.ExtraFiles = append(cmd.ExtraFiles, keep(os.Open(disk.RescuePath(store.BaseFile))), keep(os.OpenFile(disk.RescuePath(store.LayerFile), os.O_RDWR, 0)))

@@ -21,9 +21,7 @@ const (
 	seedFile    = "seed.iso"
 	consoleFile = serial.LogFile
 	errorsFile  = "qemu.log"
-	monitorFile = "qmp.sock"
-	mirrorFile  = "nbd.sock" // on which the target of a live move takes the disk
-	aliveFile   = "alive"    // locked for as long as QEMU lives
+	aliveFile   = "alive" // locked for as long as QEMU lives
 )
 
 const recordFormat = 1
@@ -74,9 +72,11 @@ func (r *record) outline(now time.Time) outline {
 
 // loadRecord keeps the guest's present record if the saved one is missing or damaged. The guest is then restarted on its disk.
 // It also keeps it if the file gives an error, and then reports that it has not been read.
-func (g *guest) loadRecord() (read bool) {
+func (g *guest) loadRecord() (read bool) { return g.loadRecordFrom(g.path(recordFile)) }
+
+func (g *guest) loadRecordFrom(path string) (read bool) {
 	var r record
-	data, err := os.ReadFile(g.path(recordFile))
+	data, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false
 	}
@@ -110,5 +110,7 @@ func (g *guest) update(edit func(*record)) error {
 	if err != nil || r.unread {
 		return err
 	}
+	// Without this copy, a host's shutdown at worst presses a booting guest's button only once.
+	_ = renameio.WriteFile(g.runPath(recordFile), data, 0o600, renameio.WithTempDir(g.runDir))
 	return renameio.WriteFile(g.path(recordFile), data, 0o600, renameio.WithTempDir(g.dir))
 }

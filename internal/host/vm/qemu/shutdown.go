@@ -1,111 +1,124 @@
 package qemu
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
+	"syscall"
 
-	"github.com/palisade-cloud/palisade/internal/host/store"
-	"github.com/palisade-cloud/palisade/internal/node/boottime"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
 // A host's shutdown needs no agent, since the operator may have stopped that first. It only presses buttons, and leaves
-// records to the agent, which it tells of itself by two marks. Both are empty files, which a full disk still has room for.
+// records to the agent, which it tells of itself by these marks in the host's runFolder.
+const (
+	// closingMark keeps the agent from starting guests.
+	closingMark = "closing"
+	// stoppedMark follows the guests' end, so that they keep their network if the agent restarts meanwhile.
+	stoppedMark = "stopped"
+)
 
-// haltedFile is in a guest's folder from the host's request that it shut down until its next boot.
-// Such a guest has not powered itself off, so it is started again.
-const haltedFile = "halted"
-
-func (g *guest) halted() bool { return !missing(g.path(haltedFile)) }
-
-// shutdownMark keeps the agent from starting guests. Its name holds the host's boot id, so it ends with that boot.
-func shutdownMark(dir, hostBoot string) string {
-	return filepath.Join(dir, shutdownPrefix+strings.TrimSpace(hostBoot))
+func (d *Driver) shuttingDown() bool {
+	return !missing(d.run.path(closingMark)) || !missing(olderStoppedMark(d.cfg.Dir, d.hostBoot))
 }
 
-const shutdownPrefix = "shutting-down-"
+// marksOf returns where the marks of a host lie. An agent that is not root has no guests and cannot write to /run, so it uses its own folder.
+func marksOf(place string) (_ runFolder, hostBoot string, err error) {
+	run, hostBoot, err := findRunFolder(place)
+	if os.Geteuid() != 0 {
+		run = runFolder(filepath.Join(filepath.Dir(place), filepath.Base(string(run))))
+	}
+	return run, hostBoot, err
+}
 
-func (d *Driver) shuttingDown() bool { return !missing(shutdownMark(d.cfg.Dir, d.hostBoot)) }
+// HostStops reports whether ShutDown has done its work on the host whose store has the given place.
+func HostStops(place string) bool {
+	run, hostBoot, err := marksOf(place)
+	return err == nil && (!missing(run.path(stoppedMark)) || !missing(olderStoppedMark(place, hostBoot)))
+}
 
-// MarkShutdown notes in any folder that the host is shutting down. The mark ends with the host's boot, or with Resume.
-func MarkShutdown(dir string) error {
-	hostBoot, err := boottime.Boot()
+// ShutDown asks all the guests of the host whose store has the given place to shut down. It waits until they have, ctx ends or Resume is called.
+// The error names those that still run. No guest starts there until the host has rebooted, or Resume is called.
+func ShutDown(ctx context.Context, place string, log *slog.Logger) error {
+	run, hostBoot, err := marksOf(place)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(shutdownMark(dir, hostBoot), nil, 0o600)
-}
-
-// ShuttingDown reports whether a folder has that mark.
-func ShuttingDown(dir string) bool {
-	hostBoot, err := boottime.Boot()
-	return err == nil && !missing(shutdownMark(dir, hostBoot))
-}
-
-// ShutDown asks all the guests in dir to shut down, and waits until they have, ctx ends or Resume is called. The error names those that still run.
-// No guest starts there until the host has rebooted, or Resume is called.
-func ShutDown(ctx context.Context, dir string, log *slog.Logger) error {
-	if missing(dir) {
-		return nil
-	}
-	hostBoot, err := boottime.Boot()
-	if err != nil {
-		return err
-	}
-	d := &Driver{cfg: Config{Dir: dir, Log: log}, store: store.Open(dir), hostBoot: hostBoot, grace: math.MaxInt64} // ctx is the only deadline
-	markErr := MarkShutdown(dir)                                                                                    // the guests are better shut down even without it
+	d := &Driver{cfg: Config{Dir: place, Log: log}, run: run, hostBoot: hostBoot, grace: math.MaxInt64} // ctx is the only deadline
+	markErr := putMark(run.path(closingMark))                                                           // the guests are better shut down even without it
 	calledOff := func() bool { return markErr == nil && !d.shuttingDown() }
-	folders, err := d.folders()
-	errs := make([]error, len(folders))
+
+	// The older guests come first, since a renewal takes a guest from them to the others.
+	folders, olderErr := d.closeToOlderGuests()
+	vms, err := vmsIn(string(run))
+	for _, vmID := range vms {
+		if _, isOlder := folders[vmID]; !isOlder {
+			folders[vmID] = ""
+		}
+	}
+	errs := make(chan error, len(folders))
 	var guests sync.WaitGroup
-	for i, vmID := range folders {
-		guests.Go(func() { errs[i] = newGuest(d, vmID).halt(ctx, calledOff) })
+	for vmID, dir := range folders {
+		guests.Go(func() { errs <- d.guestIn(dir, vmID).halt(ctx, calledOff) })
 	}
 	guests.Wait()
-	return errors.Join(errors.Join(errs...), markErr, err)
+	for range folders {
+		err = errors.Join(err, <-errs)
+	}
+	if !calledOff() {
+		markErr = errors.Join(markErr, putMark(run.path(stoppedMark)))
+	}
+	return errors.Join(err, olderErr, markErr)
 }
 
+// halt returns once the guest's QEMU has ended, or holds a guest that has. QEMU has flushed the disk by then.
+// The guest has no folder in the store, unless a release before 0.6.0 started it.
 func (g *guest) halt(ctx context.Context, calledOff func() bool) error {
-	g.loadRecord()
-	return g.pressUntilEnded(ctx, calledOff)
-}
-
-// pressUntilEnded returns once the guest's QEMU has ended, or holds a guest that has. QEMU has flushed the disk by then.
-func (g *guest) pressUntilEnded(ctx context.Context, calledOff func() bool) error {
-	for g.alive() {
-		if status, _ := g.monitor(ctx, monitorTimeout, "query-status"); endings[status] != "" || g.record.Load().Arriving && status != stateRunning {
+	g.loadRecordFrom(filepath.Join(cmp.Or(g.dir, g.runDir), recordFile))
+	for {
+		status, err := g.monitor(ctx, monitorTimeout, "query-status")
+		gone := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, os.ErrNotExist)
+		if gone || endings[status] != "" || g.record.Load().Arriving && status != stateRunning {
 			return nil
 		}
 		if calledOff() { // What runs now may be the guest's next boot.
 			return fmt.Errorf("%s runs, since the shutdown was called off", g.id)
 		}
 		if g.button == nil {
-			if err := os.WriteFile(g.path(haltedFile), nil, 0o600); err != nil {
-				g.log.Warn("cannot mark a guest to be started again", "err", err)
-			}
+			g.markHalted()
 			g.takeButton()
 		}
 		g.operate(ctx, g.button)
 		if pause.For(ctx, pollEvery) != nil {
-			return fmt.Errorf("%s has not shut down", g.id)
+			return notShutDown(g.id)
 		}
 	}
-	return nil
 }
 
-// Resume lets the agent start the guests in dir again after ShutDown.
-func Resume(dir string) error {
-	marks, err := fs.Glob(os.DirFS(dir), shutdownPrefix+"*")
-	for _, mark := range marks {
-		err = errors.Join(err, os.Remove(filepath.Join(dir, mark)))
+func notShutDown(vmID id.VM) error { return fmt.Errorf("%s has not shut down", vmID) }
+
+func (g *guest) markHalted() {
+	if err := putMark(g.runPath(haltedFile)); err != nil {
+		g.log.Warn("cannot mark a guest to be started again", "err", err)
 	}
-	return err
+	if g.dir != "" {
+		g.driver.tellOlderAgent(g.path(haltedFile))
+	}
+}
+
+// Resume lets the agent start the host's guests again after ShutDown.
+func Resume(place string) error {
+	run, hostBoot, err := marksOf(place)
+	if err != nil {
+		return err
+	}
+	_ = os.Remove(olderClosingMark(place, hostBoot)) // As a rule there is none, and no agent heeds one in a sealed store.
+	return errors.Join(os.RemoveAll(olderStoppedMark(place, hostBoot)), os.RemoveAll(run.path(stoppedMark)), os.RemoveAll(run.path(closingMark)))
 }
