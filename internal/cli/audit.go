@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/when"
 )
 
 func auditCommand() *cobra.Command {
@@ -57,8 +58,8 @@ func auditCommand() *cobra.Command {
 	cmd.Example = "  palisade audit --group db --since 7d\n  palisade audit --vm web-1 --last 10\n  palisade audit --since 2026-03-03 --until '2026-03-03 18:00'"
 	flags := cmd.Flags()
 	flags.Uint64Var((*uint64)(&query.After), "after", 0, "only entries after this `version`")
-	flags.Var((*instant)(&query.Since), "since", "only entries from then on: "+timeForms)
-	flags.Var(lastInstant{(*instant)(&query.Until)}, "until", "only entries up to then")
+	flags.Var(timeFlag{&query.Since, when.Since}, "since", "only entries from then on: "+when.PeriodForms)
+	flags.Var(timeFlag{&query.Until, when.Until}, "until", "only entries up to then")
 	flags.StringVarP((*string)(&query.Group), "group", "g", "", "only changes to this `group`, its rules and its members")
 	flags.StringVar((*string)(&query.VM), "vm", "", "only changes to this `VM` and its memberships")
 	flags.StringVar((*string)(&query.Token), "token", "", "only what the token with this `id` did, or every token that has had this name")
@@ -136,7 +137,7 @@ func (s *Session) noteMissing(gap client.HistoryGap) {
 		what = "are from before release 0.3.0: they have no details, and some may be missing"
 	}
 	if gap.Until != nil {
-		until = ", up to " + gap.Until.Local().Format(time.DateTime) + ","
+		until = ", up to " + clockText(*gap.Until) + ","
 	}
 	fmt.Fprintf(s.ErrOrStderr(), "versions %d to %d%s %s\n", gap.After+1, gap.Through, until, what)
 }

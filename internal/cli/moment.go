@@ -1,60 +1,66 @@
 package cli
 
 import (
-	"regexp"
+	"fmt"
+	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/when"
 )
 
-const timeForms = `a time such as 2026-03-01T14:00:00Z, "2026-03-01 14:00" or 2026-03-01 (local time), one from a mail or a log, @SECONDS since 1970, or how long ago, such as 90m or 2d`
-
-var (
-	agoWord  = regexp.MustCompile(`(?i) ago$`)
-	fraction = regexp.MustCompile(`\d[.,]\d`)
-)
-
-// instant is a flag for a time.
-type instant time.Time
-
-func (t *instant) Type() string   { return "time" }
-func (t *instant) String() string { return "" }
-
-func (t *instant) Set(text string) error { return t.set(text, 0) }
-
-// set adds rest to a date or time that has no fraction of a second.
-func (t *instant) set(text string, rest time.Duration) error {
-	text = strings.TrimSpace(text)
-	var ago Lifetime
-	if ago.Set(strings.TrimPrefix(agoWord.ReplaceAllString(text, ""), "-")) == nil {
-		*t = instant(time.Now().Add(-time.Duration(ago)))
-		return nil
+// localZone is the one that $TZ gives. Go takes a value that it does not know for UTC, and says nothing.
+var localZone = sync.OnceValues(func() (*time.Location, error) {
+	if time.Local.String() != "UTC" {
+		return time.Local, nil
 	}
-	if fraction.MatchString(text) {
-		rest = 0
+	zone, err := when.Zone(strings.TrimPrefix(os.Getenv("TZ"), ":"))
+	if err != nil {
+		return time.UTC, fmt.Errorf("$TZ: %w", err)
 	}
-	parsed, err := parseTimestamp(text, time.Now())
-	*t = instant(parsed.Add(rest))
-	return err
+	return zone, nil
+})
+
+// local is a time for display. If $TZ is no zone it is in UTC, so its layout must show its zone.
+func local(t time.Time) time.Time {
+	zone, _ := localZone()
+	return t.In(zone)
 }
 
-// endInstant is a flag for a time that ends a range. Times are shown to the second, so it takes in the whole of that second.
-type endInstant struct{ *instant }
-
-func (t endInstant) Set(text string) error { return t.set(text, time.Second-time.Millisecond) }
-
-// lastInstant is an endInstant that takes in the whole of a day or a month too.
-type lastInstant struct{ *instant }
-
-func (t lastInstant) Set(text string) error {
-	_, end, ok := calendarPeriod(text, time.Now())
-	if !ok {
-		return endInstant(t).Set(text)
+// clockText shows a local time to the second.
+func clockText(t time.Time) string {
+	if _, err := localZone(); err != nil {
+		return t.UTC().Format(time.RFC3339)
 	}
-	*t.instant = instant(end.Add(-time.Millisecond))
-	return nil
+	return local(t).Format(time.DateTime)
+}
+
+// localNow is the present for reading what a user has typed.
+func localNow() (time.Time, error) {
+	zone, err := localZone()
+	return time.Now().In(zone), err
+}
+
+// timeReader is one of the functions of package when.
+type timeReader = func(text string, now time.Time) (time.Time, error)
+
+type timeFlag struct {
+	into *time.Time
+	read timeReader
+}
+
+func (timeFlag) Type() string   { return "time" }
+func (timeFlag) String() string { return "" }
+
+func (f timeFlag) Set(text string) error {
+	now, err := localNow()
+	if err == nil {
+		*f.into, err = f.read(text, now)
+	}
+	return err
 }
 
 // moment is a flag for a time or a version.
@@ -64,12 +70,12 @@ func (m *moment) Type() string   { return "time|version" }
 func (m *moment) String() string { return string(*m) }
 
 func (m *moment) Set(text string) error {
-	var t instant
 	if v, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64); err == nil {
 		*m = moment(client.AtVersion(client.Version(v)))
 		return nil
 	}
-	err := endInstant{&t}.Set(text)
-	*m = moment(client.AtTime(time.Time(t)))
+	var t time.Time
+	err := timeFlag{&t, when.Moment}.Set(text)
+	*m = moment(client.AtTime(t))
 	return err
 }

@@ -87,8 +87,8 @@ func (t Table) flush() error { return errors.Join(t.w.Flush(), t.out.Flush()) }
 func (t Table) Row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		if when, ok := cell.(time.Time); ok {
-			cell = when.Local().Format(time.DateTime)
+		if at, ok := cell.(time.Time); ok {
+			cell = clockText(at)
 		}
 		texts[i] = Harmless(fmt.Sprint(cell))
 		if texts[i] == "" {

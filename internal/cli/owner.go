@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/when"
 )
 
 // A reportedTime is a moment that remembers how it was written.
@@ -26,11 +27,8 @@ func (t *reportedTime) Set(text string) error {
 }
 
 // day gives the bounds of a date that came with no time.
-func (t *reportedTime) day(now time.Time) (start, end time.Time, ok bool) {
-	if stamp, _ := parseTimestamp(t.text, now); !stamp.dateOnly { // A version or an age is no date.
-		return start, end, false
-	}
-	return calendarPeriod(t.text, now)
+func (t *reportedTime) day() (start, end time.Time, ok bool) {
+	return when.Day(t.text, local(time.Now()))
 }
 
 // loggedEndpoint matches an address and port as tcpdump, BIND, sshd and mail servers write them.
@@ -54,7 +52,7 @@ func ownerCommand() *cobra.Command {
 		if strings.Contains(source, ":") || q != (client.PortQuery{}) {
 			return portOwners(s, source, at, q)
 		}
-		if _, _, ok := at.day(time.Now()); ok {
+		if _, _, ok := at.day(); ok {
 			s.PrintErrln("That asks about the start of the day. Add --within 12h to see all of it.")
 		}
 		o, err := s.Client.AddressOwnerAt(s.Context(), client.Moment(at.moment), source)
@@ -70,7 +68,7 @@ func ownerCommand() *cobra.Command {
 		})
 	})
 	cmd.Example = "  palisade owner 10.64.0.7 --at 2d\n  palisade owner 192.0.2.1:20417 --at 2026-03-01T14:00:00Z --peer 198.51.100.7:25"
-	cmd.Flags().Var(&at, "at", "a version, "+timeForms)
+	cmd.Flags().Var(&at, "at", "a version, "+when.Forms)
 	cmd.Flags().Var(&within, "within", "how far to look on each side of that time, up to 1d (default 1m with a port or a peer)")
 	cmd.Flags().StringVar(&q.Peer, "peer", "", "only flows to this `ADDRESS[:PORT]`")
 	cmd.Flags().StringVar((*string)(&q.Protocol), "protocol", "", "only flows of tcp, udp or icmp")
@@ -92,17 +90,17 @@ func portOwners(s *Session, text string, at reportedTime, q client.PortQuery) er
 	if err != nil {
 		return fmt.Errorf("%q is not an IPv4 address, or one with a port such as 192.0.2.1:20000", text)
 	}
-	if start, end, ok := at.day(time.Now()); ok {
+	if start, end, ok := at.day(); ok {
 		half := end.Sub(start) / 2
 		q.At, q.Within = start.Add(half), max(half, q.Within)
 	} else if at.moment != "" && q.At.UnmarshalText([]byte(at.moment)) != nil {
-		return errors.New("a search of a period takes no version: give --at " + timeForms)
+		return errors.New("a search of a period takes no version: give --at " + when.Forms)
 	}
 	o, err := s.Client.PortOwners(s.Context(), public.Addr().String(), public.Port(), q)
 	if err != nil {
 		return err
 	}
-	period := fmt.Sprintf("between %s and %s", o.From.Local().Format(time.RFC3339), o.Until.Local().Format(time.RFC3339))
+	period := fmt.Sprintf("between %s and %s", local(o.From).Format(time.RFC3339), local(o.Until).Format(time.RFC3339))
 	found := len(o.Masqueraded)+len(o.Holders) > 0
 	err = s.Print(o, func(t Table) {
 		if found {

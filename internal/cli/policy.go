@@ -11,6 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/when"
 )
 
 func applyCommand() *cobra.Command {
@@ -151,7 +152,7 @@ func explainCommand() *cobra.Command {
 		})
 	})
 	exitCodeFlag(cmd, "if the flow is denied")
-	cmd.Flags().Var(&at, "at", "answer for the past: a version, "+timeForms)
+	cmd.Flags().Var(&at, "at", "answer for the past: a version, "+when.Forms)
 	cmd.Example = "  palisade explain web-1 db-1 tcp/5432\n  palisade explain 203.0.113.9 web-1 tcp/443"
 	return cmd
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -11,7 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
-	"github.com/palisade-cloud/palisade/internal/core/fold"
+	"github.com/palisade-cloud/palisade/internal/core/when"
 )
 
 // mebibytes is a flag for an amount of memory or disk. A bare number is in MiB.
@@ -53,22 +52,9 @@ func (l *Lifetime) String() string {
 	return model.Duration(*l).String()
 }
 
-var monthsOrMinutes = regexp.MustCompile(`^\s*[\d.]+M\s*$`)
-
-// Set takes Go's forms, which have fractions, and Prometheus's, which have days.
+// Set reads the flag's text.
 func (l *Lifetime) Set(text string) error {
-	if monthsOrMinutes.MatchString(text) {
-		return errors.New("a capital M could be minutes or months: write 6m for minutes, or 180d")
-	}
-	text = fold.Text(text)
-	if d, err := time.ParseDuration(text); err == nil {
-		*l = Lifetime(d)
-		return nil
-	}
-	d, err := model.ParseDuration(text)
-	if err != nil {
-		return errors.New("give a number and its unit, such as 90m, 12h or 30d")
-	}
+	d, err := when.Duration(text)
 	*l = Lifetime(d)
-	return nil
+	return err
 }

@@ -14,19 +14,24 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/core/when"
 )
 
 func usageCommand() *cobra.Command {
-	from, to := boundary{}, boundary{ends: true}
+	var from, to time.Time
 	var all bool
 	cmd := Command("usage", "Report each VM's hours and bytes, as a table, JSON or CSV", func(s *Session, _ []string) error {
 		if from.IsZero() {
-			from.Time = startOfMonth(cmp.Or(to.Time, time.Now()).Add(-time.Second))
+			now, err := localNow()
+			if err != nil {
+				return err
+			}
+			from = when.StartOfMonth(local(cmp.Or(to, now)).Add(-time.Second))
 		}
-		if !to.IsZero() && !from.Before(to.Time) {
+		if !to.IsZero() && !from.Before(to) {
 			return errors.New("--from must be before --to")
 		}
-		pages, err := s.usagePages(all, from.Time, to.Time)
+		pages, err := s.usagePages(all, from, to)
 		if err != nil {
 			return err
 		}
@@ -60,8 +65,8 @@ func usageCommand() *cobra.Command {
 	cmd.Annotations[printsCSV] = "yes"
 	cmd.Long = cmd.Short + ".\n\nDeleted VMs are included. An operator who names no tenant gets all of them, deleted ones too."
 	cmd.Example = "  palisade usage --from 2026-03 --to 2026-03 -o csv >march.csv\n  palisade usage --from 2026-03-01 --to 2026-03-15\n  palisade usage --from 24h"
-	cmd.Flags().Var(&from, "from", "the start (default: that of the month): "+boundaryForms)
-	cmd.Flags().Var(&to, "to", "the end (default: now); a day or a month is included whole")
+	cmd.Flags().Var(timeFlag{&from, usageBound(when.Since)}, "from", "the start (default: that of the month): "+when.PeriodForms)
+	cmd.Flags().Var(timeFlag{&to, usageBound(when.Before)}, "to", "the end (default: now); a day or a month is included whole")
 	cmd.Flags().BoolVar(&all, "all", false, "all tenants, whichever is named (operators only)")
 	return cmd
 }
@@ -104,13 +109,13 @@ func (s *Session) firstUsagePage(next func() (*client.UsagePage, error, bool), a
 
 // describeUsage says what a report covers.
 func describeUsage(t Table, report *client.UsagePage) {
-	when := func(at time.Time) string { return at.Local().Format(time.DateTime + " MST") }
-	t.Line("From %s until %s.", when(report.From), when(report.To))
+	shown := func(at time.Time) string { return local(at).Format(time.DateTime + " MST") }
+	t.Line("From %s until %s.", shown(report.From), shown(report.To))
 	for _, gap := range report.Gaps {
-		t.Line("gap: nothing is counted from %s until %s: %s", when(gap.From), when(gap.To), gap.Reason)
+		t.Line("gap: nothing is counted from %s until %s: %s", shown(gap.From), shown(gap.To), gap.Reason)
 	}
 	for _, gap := range report.Untold {
-		t.Line("gap: VMs may be missing from %s until %s: %s", when(gap.From), when(gap.To), gap.Reason)
+		t.Line("gap: VMs may be missing from %s until %s: %s", shown(gap.From), shown(gap.To), gap.Reason)
 	}
 }
 
@@ -188,4 +193,13 @@ func textCell(text string) string {
 		return "'" + text
 	}
 	return text
+}
+
+// usageBound gives whole seconds. People write 0001-01-01 and 9999-12-31 for all of time.
+// The first would read as no value, and the second ends in a year that the API cannot take.
+func usageBound(read timeReader) timeReader {
+	return func(text string, now time.Time) (time.Time, error) {
+		t, err := read(text, now)
+		return time.Unix(min(max(t.Unix(), 0), time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC).Unix()), 0), err
+	}
 }

@@ -191,6 +191,7 @@ func (s *Server) routes() {
 	s.rescueRoutes()
 	s.limitRoutes()
 	s.certificateRoutes()
+	s.timeRoutes()
 	s.usageRoutes()
 	s.consoleRoutes()
 	s.seedRoutes()

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
+	"github.com/palisade-cloud/palisade/internal/core/when"
 )
 
 // submit sets a field as a picker would, and sends its form.
@@ -97,14 +99,44 @@ func TestATimeInTheRepeatedHourKeepsItsPlace(t *testing.T) {
 		t.Errorf("the field shows %q", got)
 	}
 	b.submit("address", "192.0.2.1")
-	b.seeAddress("address=192.0.2.1&since=2025-10-26T01%3A30%3A00.000Z")
+	b.seeAddress("address=192.0.2.1&since=2025-10-26T01%3A30%3A00Z")
 	for typed, want := range map[string]string{
-		"2025-10-26 02:30": "+02:00 or +01:00", "2025-03-30 02:30": "no such time", "2025-02-30": "no such time", "26/10/2025": "such as",
-		"2025-10-26 03:30": "", "2025-10-26T02:30:00Z": "",
+		"2025-10-26 02:30": "+02:00 or +01:00", "2025-03-30 02:30": "skip that time", "2025-02-30": "such as", "26/10/2025": "such as",
 	} {
 		b.submit("since", typed)
-		if got := since("validationMessage"); !strings.Contains(got, want) || want == "" && got != "" {
-			t.Errorf("%q gives %q, want %q", typed, got, want)
+		b.await(want+" for "+typed, func() bool { return strings.Contains(since("validationMessage"), want) })
+	}
+}
+
+func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
+	t.Setenv("TZ", "Europe/Berlin") // for the browser
+	berlin, b, cluster := apitest.Must(when.Zone("Europe/Berlin")), newBrowser(t), apitest.Start(t)
+	b.open(cluster, "/history", cluster.Access.Token)
+	for field, read := range map[string]func(string, time.Time) (time.Time, error){"since": when.Since, "until": when.Until} {
+		for _, typed := range []string{
+			"2025-10-26", "2025-10-26 03:30", "2025-10-26T02:31:00Z", "7d", "90m ago", "March 2026", "Sun, 1 Mar 2026 15:00:00 +0100", "[02/Mar/2026:06:00:00 -0800]", "@1772373607.5",
+		} {
+			b.visit("/history?address=192.0.2.1")
+			b.await("an empty form", func() bool {
+				return evaluate[bool](b, `document.querySelector("input[name=address]")?.value === "192.0.2.1" && [...document.querySelectorAll("input.time")].every((f) => !f.value)`)
+			})
+			earliest := apitest.Must(read(typed, time.Now().In(berlin)))
+			b.submit(field, typed)
+			b.seeAddress(field + "=2")
+			b.await("the time in its field", func() bool {
+				return evaluate[bool](b, `/ \+0[12]:00$/.test(document.querySelector("input[name=%s]").value)`, field)
+			})
+			got := apitest.Must(time.Parse(time.RFC3339, evaluate[string](b, `new URLSearchParams(location.hash.split("?")[1]).get(%q)`, field)))
+			if latest := apitest.Must(read(typed, time.Now().In(berlin))); got.Before(earliest) || got.After(latest) {
+				t.Errorf("%s %q is %v, and on the command line %v", field, typed, got, earliest)
+			}
 		}
 	}
+	b.visit("/history?token=")
+	b.await("an empty form", func() bool {
+		return evaluate[bool](b, `[...document.querySelectorAll("form.fields input")].every((f) => !f.value)`)
+	})
+	b.submit("until", time.Now().In(berlin).Format(time.DateOnly))
+	b.seeAddress("until=2")
+	b.see("main", "start the cluster")
 }

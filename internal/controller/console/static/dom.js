@@ -72,7 +72,7 @@ export function form(attributes, submit, ...children) {
   const send = (event) => {
     event.preventDefault();
     event.target.dataset.sent = true;
-    submit(Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim()])));
+    submit(Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim()])), event.target);
   };
   const node = el("form", { ...attributes, submit: send }, children);
   node.addEventListener("input", () => delete node.dataset.sent);

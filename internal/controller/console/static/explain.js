@@ -2,7 +2,7 @@ import { get, path } from "./api.js";
 import { badge, card, code, el, empty, form, go, input, link, muted, number } from "./dom.js";
 import { live } from "./live.js";
 import { peer, towards, traffic } from "./rules.js";
-import { endOf, timeField } from "./time.js";
+import { timeField, withTimes } from "./time.js";
 
 export function explainView(tenant, query) {
   const { from, to, traffic } = query;
@@ -15,7 +15,7 @@ export function explainView(tenant, query) {
     ask.elements[other].value = "";
     ask.elements[other].setCustomValidity("");
   };
-  const submit = ({ version, at, ...flow }) => go(`${route}?${new URLSearchParams({ ...flow, at: version || endOf(at) })}`);
+  const submit = withTimes(({ version, at, ...flow }) => go(`${route}?${new URLSearchParams({ ...flow, at: version || at })}`));
   const ask = form({ class: "fields", input: clearOther }, submit,
     field("from", "From", from, "a VM or an address"),
     field("to", "To", to, "a VM or an address"),

@@ -1,7 +1,7 @@
 import { badge, card, duration, el, form, go, input, link, moment, muted, number, plural } from "./dom.js";
 import { pagedTable } from "./live.js";
 import { tenantColumn, withTenantNames } from "./tenant-names.js";
-import { endOf, timeField, utc } from "./time.js";
+import { timeField, withTimes } from "./time.js";
 
 const detailsShown = 5;
 
@@ -52,7 +52,7 @@ export const historyTable = (route, query) =>
 
 export function historyView(route, query) {
   const names = route ? { group: "Group", vm: "VM", token: "Token", address: "Address" } : { token: "Token", address: "Address" };
-  const ask = (values) => go(`${route}/history?${new URLSearchParams({ ...values, since: utc(values.since), until: endOf(values.until) })}`);
+  const ask = withTimes((values) => go(`${route}/history?${new URLSearchParams(values)}`));
   return card("History", muted(route ? "newest first" : "hosts, pools, tenants and tokens; by token or address, every tenant too"),
     form({ class: "fields narrow" }, ask,
       Object.entries(names).map(([name, label]) => el("label", {}, label, input(name, label, { value: query[name], placeholder: "any" }))),

@@ -1,4 +1,4 @@
-package cli
+package when
 
 import (
 	"strings"
@@ -24,19 +24,6 @@ func TestTimesAsReportsWriteThem(t *testing.T) {
 	} {
 		if got, err := parseTimestamp(text, now); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q is %v, %v", text, got, err)
-		}
-	}
-}
-
-func TestEndpointsAsReportsWriteThem(t *testing.T) {
-	for _, text := range []string{" 192.0.2.1:20417", "192.0.2.1.20417", "192.0.2.1#20417", "192.0.2.1 port 20417", "192[.]0[.]2[.]1:20417", "[192.0.2.1]:20417", "[::ffff:192.0.2.1]:20417"} {
-		if got := plainEndpoint(text); got != "192.0.2.1:20417" {
-			t.Errorf("%q is %q", text, got)
-		}
-	}
-	for text, want := range map[string]string{"::ffff:192.0.2.17": "192.0.2.17", "[192.0.2.17]": "192.0.2.17", "192.0.2.0/24": "192.0.2.0/24"} {
-		if got := plainEndpoint(text); got != want {
-			t.Errorf("%q is %q", text, got)
 		}
 	}
 }
@@ -77,9 +64,8 @@ func TestAnEndTakesInItsWholeSecondUnlessItHasAFraction(t *testing.T) {
 	for text, want := range map[string]int64{
 		"Sun, 1 Mar 2026 15:00:07 +0100": 999, "Mar 1, 2026 14:00:07 UTC": 999, "2026-03-01T14:00:07.000Z": 0, "2026-03-01 14:00:07,250 UTC": 250, "@1772373607.5": 500,
 	} {
-		var got instant
-		if err := (endInstant{&got}).Set(text); err != nil || time.Time(got).UnixMilli() != 1772373607000+want {
-			t.Errorf("%s gives %v (%v), want %d ms into its second", text, time.Time(got), err, want)
+		if got, err := Moment(text, time.Now()); err != nil || got.UnixMilli() != 1772373607000+want {
+			t.Errorf("%s gives %v (%v), want %d ms into its second", text, got, err, want)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package cli
+package when
 
 import (
 	"errors"
@@ -40,7 +40,7 @@ var (
 	unixTime = regexp.MustCompile(`^@\d{1,10}(\.\d+)?$`)
 )
 
-var errNoTimeForm = errors.New("give " + timeForms)
+var errNoTimeForm = errors.New("give " + Forms)
 
 // parseTimestamp reads a text with no zone in now's, and one with no year as the latest such time.
 func parseTimestamp(text string, now time.Time) (timestamp, error) {

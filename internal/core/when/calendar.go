@@ -1,43 +1,12 @@
-package cli
+package when
 
 import (
-	"errors"
 	"sort"
 	"strings"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 )
-
-const boundaryForms = `a month such as 2026-03 or "March 2026", today, yesterday, "last month", ` + timeForms
-
-// boundary is a flag for the start or the end of a period. A day or a month is in local time, and is within the period at either end.
-type boundary struct {
-	time.Time
-	ends bool
-}
-
-func (*boundary) Type() string   { return "time" }
-func (*boundary) String() string { return "" }
-
-func (b *boundary) Set(text string) error {
-	start, end, ok := calendarPeriod(text, time.Now())
-	switch {
-	case ok && b.ends:
-		b.Time = end
-	case ok:
-		b.Time = start
-	default:
-		if err := (*instant)(&b.Time).Set(text); errors.Is(err, errNoTimeForm) {
-			return errors.New("give " + boundaryForms)
-		} else if err != nil {
-			return err
-		}
-	}
-	// People write 0001-01-01 and 9999-12-31 for all of time. The first would read as no value, and the second ends in a year that the API cannot take.
-	b.Time = time.Unix(min(max(b.Unix(), 0), time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC).Unix()), 0)
-	return nil
-}
 
 // calendarPeriod takes no form such as 03/04/2026, which is March to some and April to others.
 func calendarPeriod(text string, now time.Time) (start, end time.Time, ok bool) {
@@ -97,7 +66,5 @@ func startOfDay(year int, month time.Month, day int, zone *time.Location) time.T
 	}))
 }
 
-func startOfMonth(t time.Time) time.Time {
-	year, month, _ := t.Local().Date()
-	return startOfDay(year, month, 1, time.Local)
-}
+// StartOfMonth is the first instant of a time's month, in its zone.
+func StartOfMonth(t time.Time) time.Time { return startOfDay(t.Year(), t.Month(), 1, t.Location()) }
