@@ -44,11 +44,17 @@ func (l *Log) Search(ctx context.Context, q *vm.PortQuery) (out vm.PortUsers, _ 
 }
 
 func searchFile(path string, s vm.Sender, q *vm.PortQuery, out *vm.PortUsers) {
+	// A file can have a quarter of a million matches. Each is compared with this VM's few flows, and not with the whole answer.
+	own := vm.PortUsers{Flows: slices.DeleteFunc(slices.Clone(out.Flows), func(f vm.PortUse) bool { return f.Sender != s })}
 	whole := readRecords(path, func(r record) {
 		if q.Matches(r.Use) && q.During.Overlaps(vm.Period{From: r.From, Until: r.Until + Shadow}) {
-			out.Add(vm.PortUse{Sender: s, Use: r.Use, Period: r.Period})
+			own.Add(vm.PortUse{Sender: s, Use: r.Use, Period: r.Period})
 		}
 	})
+	for _, f := range own.Flows {
+		out.Add(f)
+	}
+	out.More = out.More || own.More
 	if (!whole || strings.HasSuffix(path, lostSuffix)) && !slices.Contains(out.Unlogged, s) {
 		out.Unlogged = append(out.Unlogged, s)
 	}
