@@ -23,7 +23,7 @@ const (
 
 // formats has the format in which each revision's state is written. So a snapshot that is taken during the replay
 // of an older log is the one that the older release would have taken.
-var formats = [revision.Current + 1]format{revision.Release030: format3, revision.Release031: format4, revision.Release040: format5, revision.Release050: format6, revision.Release060: format7}
+var formats = [revision.Current + 1]format{revision.Release030: format3, revision.Release031: format4, revision.Release040: format5, revision.Release050: format7, revision.Release060: format7}
 
 func (f format) heading() string { return fmt.Sprintf("palisade state, format %d\n", f) }
 

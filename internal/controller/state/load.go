@@ -24,9 +24,14 @@ func Load(in io.Reader) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	return build(format, func(l *loader) error { return readParts(in, l.load) })
+}
+
+// build returns the state that holds the records which fill gives to a loader.
+func build(format format, fill func(*loader) error) (*State, error) {
 	l := loader{State: New(), format: format, loadLedger: rollout.LoadLedger}
 	l.loading = true
-	err = readParts(in, l.load)
+	err := fill(&l)
 	if err == nil {
 		err = l.index()
 	}
@@ -93,7 +98,7 @@ func (l *loader) load(p *part) error {
 	if h := p.Header; h != nil {
 		s.operations.forgotten = h.ForgottenFailure
 		l.background.Go(func() (err error) {
-			s.ledger, err = l.loadLedger(h.Ledger, l.format.revision())
+			s.ledger, err = l.loadLedger(h.Ledger, cmp.Or(h.Revision, l.format.revision()))
 			return err
 		})
 		s.issued, s.addresses = h.Issued, addresses{h.Pools, h.Freed, h.FormerPools}

@@ -65,6 +65,15 @@ func (rs *receipts) addPacked(t id.Tenant, e packedEntry) {
 }
 
 func (rs *receipts) addRecent(t id.Tenant, r receipt) {
+	rs.pushRecent(t, r)
+	for range 2 { // so that a burst's keys go in time, but not all in one command
+		if e, isOld := rs.recent.popOld(); isOld {
+			rs.age(e)
+		}
+	}
+}
+
+func (rs *receipts) pushRecent(t id.Tenant, r receipt) {
 	if len(r.Answer) > shortAnswer {
 		rs.long.push(t, packedEntry{r.Version, uint32(len(r.Answer)), []byte(r.Answer)})
 		r.Answer = r.gist()
@@ -74,11 +83,6 @@ func (rs *receipts) addRecent(t id.Tenant, r receipt) {
 	packNumber(&p, &t)
 	rs.scratch = p.bytes
 	rs.addPackedRecent(id.Fleet, packedEntry{r.Version, 1, p.bytes})
-	for range 2 { // so that a burst's keys go in time, but not all in one command
-		if e, isOld := rs.recent.popOld(); isOld {
-			rs.age(e)
-		}
-	}
 }
 
 func (rs *receipts) addPackedRecent(_ id.Tenant, e packedEntry) {

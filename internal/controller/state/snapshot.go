@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -59,6 +60,7 @@ type part struct {
 }
 
 type header struct {
+	Revision     revision.Number   `cbor:"1014,keyasint,omitempty"`
 	Recollection *recollection     `cbor:"902,keyasint,omitzero"`
 	Results      fingerprint.Sum   `cbor:"900,keyasint,omitempty"`
 	Fingerprints []fingerprint.Sum `cbor:"901,keyasint,omitempty"`
@@ -104,6 +106,9 @@ func (s *State) Snapshot() func(io.Writer) error {
 			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
 		}
 		head.Recollection = s.recollection
+		if format == format7 {
+			head.Revision = s.ledger.Revision()
+		}
 		if format >= format6 {
 			head.Results, head.Fingerprints = s.results, s.fingerprints()
 		}

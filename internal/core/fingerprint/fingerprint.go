@@ -1,15 +1,10 @@
 // Package fingerprint hashes plain data as it is in memory. It shares no code with any encoding, and so can show what one has lost.
 //
-// Fingerprints are stored. They do not change if fields are reordered, or added and left zero, or renamed while their CBOR keys stay.
+// Fingerprints are stored. They go by the fields' numbers, so they do not change if a field is renamed, or added and left zero.
 // They guard against mistakes, and not against forgery.
 package fingerprint
 
-import (
-	"cmp"
-	"reflect"
-	"strings"
-	"sync"
-)
+import "reflect"
 
 // Sum is a fingerprint. That of a zero value, or of an empty list or map, is zero.
 type Sum uint64
@@ -24,7 +19,7 @@ func mix(x Sum) Sum {
 	return x ^ x>>31
 }
 
-// Of covers the exported and embedded fields at any depth, but for those tagged `cbor:"-"` or `fingerprint:"-"`.
+// Of covers the Fields at any depth, but for those tagged `fingerprint:"-"`.
 func Of(v any) Sum { return of(reflect.ValueOf(v)) }
 
 func of(v reflect.Value) (sum Sum) {
@@ -55,9 +50,9 @@ func of(v reflect.Value) (sum Sum) {
 			sum += of(items.Key()).Then(of(items.Value()))
 		}
 	case reflect.Struct:
-		for _, f := range fieldsOf(v.Type()) {
-			if value := of(v.Field(f.index)); value != 0 {
-				sum += f.name.Then(value)
+		for _, f := range coveredFields(v.Type()) {
+			if value := of(v.FieldByIndex(f.index)); value != 0 {
+				sum += f.number.Then(value)
 			}
 		}
 	default:
@@ -73,26 +68,4 @@ func ofText[T string | []byte](text T) Sum {
 		sum = (sum ^ Sum(text[i])) * 0x100000001b3
 	}
 	return sum
-}
-
-type field struct {
-	index int
-	name  Sum
-}
-
-var fields sync.Map // of []field, by reflect.Type
-
-func fieldsOf(t reflect.Type) (covered []field) {
-	if known, ok := fields.Load(t); ok {
-		return known.([]field)
-	}
-	for i := range t.NumField() {
-		f := t.Field(i)
-		key, _, _ := strings.Cut(f.Tag.Get("cbor"), ",")
-		if (f.IsExported() || f.Anonymous) && key != "-" && f.Tag.Get("fingerprint") != "-" {
-			covered = append(covered, field{i, ofText(cmp.Or(key, f.Name))})
-		}
-	}
-	fields.Store(t, covered)
-	return covered
 }

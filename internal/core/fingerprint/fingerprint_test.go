@@ -29,3 +29,25 @@ func TestWhatIsEmptyOrDerivedCountsForNothing(t *testing.T) {
 		t.Error("the fingerprints differ")
 	}
 }
+
+func TestNoNameOfGoCounts(t *testing.T) {
+	type counters struct{ Tenants, Tokens int }
+	type Made struct {
+		Host int `cbor:"1,keyasint"`
+	}
+	type result struct {
+		Version int
+		Made
+		Issued counters `cbor:"2,keyasint"`
+	}
+	type tally struct{ Owners, Keys int }
+	type outcome struct {
+		Counted tally `cbor:"2,keyasint"`
+		Machine int   `cbor:"1,keyasint"`
+		At      int
+		Added   int
+	}
+	if Of(result{1, Made{2}, counters{3, 4}}) != Of(outcome{At: 1, Machine: 2, Counted: tally{3, 4}}) {
+		t.Error("the fingerprints differ")
+	}
+}

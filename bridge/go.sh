@@ -1,0 +1,9 @@
+#!/bin/bash
+# Runs the go command on the bridge's source, as in `bridge/go.sh build -o "$PWD/bin/" ./cmd/palisade-bridge`.
+set -euo pipefail
+source=$(mktemp -d)
+trap 'rm -rf "$source"' EXIT
+"$(dirname "$0")/assemble.sh" "$source"
+cd "$source"
+# Without -trimpath, the build cache would hold a copy for each temporary folder.
+GOFLAGS="${GOFLAGS:-} -trimpath -buildvcs=false" go "$@"

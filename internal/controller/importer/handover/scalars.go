@@ -1,0 +1,47 @@
+package handover
+
+// The ids, numbers and words that records are made of. Their values mean what they did in release 0.5.0.
+type (
+	Addr          uint32
+	Version       uint64
+	TenantID      uint32
+	Time          int64
+	HostID        uint32
+	Secret        string
+	Bandwidth     uint32
+	SteadyClock   uint64
+	Direction     uint8
+	Proto         uint8
+	SecretMark    uint64
+	Epoch         uint64
+	TunnelSecret  uint64
+	Runs          []Run
+	SessionID     uint64
+	FilterToken   uint64
+	OtherAddrs    [8]Addr
+	Starts        []Start
+	RotationStep  uint8
+	OpKind        uint8
+	VMID          uint64
+	GroupID       uint32
+	Kind          uint8
+	StoreID       uint64
+	Generation    uint64
+	Adoption      uint8
+	DiskID        uint64
+	DiskState     uint8
+	ImageKey      uint64
+	Signs         uint32
+	Upload        uint64
+	SnapshotID    uint64
+	SnapshotState uint8
+	TokenID       uint64
+	Role          string
+	RuleSetID     string
+	Holders       uint16
+	Phase         uint8
+	TransferStep  uint8
+	RescueID      uint64
+	RuleID        uint64
+	Code          string
+)
