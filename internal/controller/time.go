@@ -28,6 +28,9 @@ const (
 // Time is the time of day that the controllers agree on.
 func (c *controller) Time() time.Time { return c.agreed.Now(c.Wall(), c.Now(), c.votes.Load()) }
 
+// Present is Time for the API.
+func (c *controller) Present() state.Present { return state.Present{Time: state.TimeOf(c.Time())} }
+
 func (c *controller) timePassed() (time.Time, bool) { return c.agreed.Passed(c.Wall(), c.Now()) }
 
 func (c *controller) timeForHosts() (time.Time, bool) {

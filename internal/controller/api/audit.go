@@ -75,7 +75,7 @@ func (s *Server) inHistory(ctx context.Context, work func(ctx context.Context, v
 	if missing, ok := errors.AsType[*history.MissingError](err); ok {
 		since := ""
 		if missing.Until != 0 {
-			since = ", and from " + missing.Until.Time().Format(time.RFC3339Nano)
+			since = ", and from " + s.calendar().Date(missing.Until).Time().Format(time.RFC3339Nano)
 		}
 		return fail(client.CodeNoHistory, "at", "this controller's history answers only from version %d on%s; what came before is past the retention, lost, or still being copied from the others", missing.Through, since)
 	}
@@ -96,7 +96,7 @@ type place struct {
 
 func (s *Server) audit(ctx context.Context, in *AuditRange, group, vm string) (*reply[client.AuditPage], error) {
 	c, out := callerOf(ctx), &reply[client.AuditPage]{}
-	q, err := in.query()
+	q, err := in.query(s.calendar())
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +121,7 @@ func (s *Server) audit(ctx context.Context, in *AuditRange, group, vm string) (*
 			if !f.mayLack(gap) {
 				continue
 			}
-			shown := client.HistoryGap{After: client.Version(gap.After), Through: client.Version(gap.Through), Until: timeOrNil(gap.Until), SummariesOnly: gap.Old}
+			shown := client.HistoryGap{After: client.Version(gap.After), Through: client.Version(gap.Through), Until: timeOrNil(s.calendar().Date(gap.Until)), SummariesOnly: gap.Old}
 			if gap.Undone(ledger) {
 				out.Body.Undone = append(out.Body.Undone, shown)
 			} else {
@@ -140,10 +140,10 @@ func (s *Server) audit(ctx context.Context, in *AuditRange, group, vm string) (*
 	})
 }
 
-func (in *AuditRange) query() (q history.Query, err error) {
+func (in *AuditRange) query(cal state.Calendar) (q history.Query, err error) {
 	q = history.Query{After: id.Version(in.After), NewestFirst: in.Order == "newest"}
-	if q.Since, err = parseTime("since", in.Since); err == nil {
-		q.Until, err = parseTime("until", in.Until)
+	if q.Since, err = parseTime(cal, "since", in.Since); err == nil {
+		q.Until, err = parseTime(cal, "until", in.Until)
 	}
 	if err == nil && q.Until != 0 && q.Since > q.Until {
 		err = fail(client.CodeInvalid, "until", "the range ends before it begins: swap since and until")
@@ -182,7 +182,7 @@ func readPage(ctx context.Context, v *history.View, q history.Query, shows func(
 func (s *Server) describeRecords(ctx context.Context, records []*state.Record, keep func(*client.AuditDetail) bool) ([]client.AuditEntry, error) {
 	entries := make([]client.AuditEntry, len(records))
 	for i, r := range records {
-		entries[i] = describeRecord(r, callerOf(ctx).isOperator(), keep)
+		entries[i] = describeRecord(s.calendar(), r, callerOf(ctx).isOperator(), keep)
 	}
 	return entries, s.addOutcomes(ctx, records, entries)
 }
@@ -242,7 +242,7 @@ func (f *filter) unknown(v *history.View, t id.Tenant, kind, name string) error 
 // shows leaves out a record that has each of several objects' keys, but says nothing of them together.
 func (f *filter) shows(r *state.Record) bool {
 	objects := slices.DeleteFunc([]string{string(f.want.Group), string(f.want.VM), f.want.Address}, func(ref string) bool { return ref == "" })
-	return len(objects) < 2 || len(describeRecord(r, false, f.matches).Details) > 0
+	return len(objects) < 2 || len(describeRecord(nil, r, false, f.matches).Details) > 0
 }
 
 func (s *Server) resolveFilter(ctx context.Context, v *history.View, in *AuditRange, groupText, vmText string) (f filter, err error) {
@@ -336,7 +336,7 @@ func (s *Server) checkTokenName(ctx context.Context, v *history.View, name strin
 }
 
 // parseTime gives zero for the empty text.
-func parseTime(field, text string) (state.Time, error) {
+func parseTime(cal state.Calendar, field, text string) (state.Time, error) {
 	if text == "" {
 		return 0, nil
 	}
@@ -344,10 +344,10 @@ func parseTime(field, text string) (state.Time, error) {
 	if err != nil {
 		return 0, fail(client.CodeInvalid, field, "%.40q is not a time such as 2026-03-01T14:00:00Z; in a URL, write + as %%2B", text)
 	}
-	return max(state.TimeOf(t), 1), nil
+	return cal.When(max(state.DateOf(t), 1)), nil
 }
 
-func timeOrNil(t state.Time) *time.Time {
+func timeOrNil(t state.Date) *time.Time {
 	if t == 0 {
 		return nil
 	}

@@ -47,7 +47,7 @@ func (s *Server) defaultBlockRoutes() {
 			return view(ctx, s, func(st *state.State, _ *caller) (client.DefaultBlocks, error) {
 				out := client.DefaultBlocks{Blocks: []client.Block{}}
 				for _, b := range st.DefaultBlocks() {
-					out.Blocks = append(out.Blocks, describeBlock(b.Block()))
+					out.Blocks = append(out.Blocks, describeBlock(nil, b.Block()))
 				}
 				return out, nil
 			})
@@ -131,9 +131,9 @@ func ownerRole(operator bool) client.Role {
 	return client.RoleTenant
 }
 
-func describeBlock(b *state.Block) client.Block {
+func describeBlock(cal state.Calendar, b *state.Block) client.Block {
 	out := ruletext.DescribeBlock(b.Flows)
-	out.By, out.Set, out.Since, out.Expires = ownerRole(b.ByOperator), client.RuleSetID(b.Set), b.Since.Time(), b.Expires.Time()
+	out.By, out.Set, out.Since, out.Expires = ownerRole(b.ByOperator), client.RuleSetID(b.Set), cal.Date(b.Since).Time(), cal.Until(b.Expires).Time()
 	if b.Description != "" {
 		out.Description = &b.Description
 	}
@@ -142,7 +142,7 @@ func describeBlock(b *state.Block) client.Block {
 
 // presentBlock also says whether a block of the present is enforced.
 func presentBlock(st *state.State, b *state.Block) client.Block {
-	out := describeBlock(b)
+	out := describeBlock(st.Calendar(), b)
 	out.Pending = !st.Enforced(b.Tenant, b.Added)
 	return out
 }
@@ -159,17 +159,17 @@ func blockText(b client.Block) string {
 	return text
 }
 
-func (all *details) block(c state.BlockChange) {
+func (all *details) block(cal state.Calendar, c state.BlockChange) {
 	action, verb, b := "update_block", "update", c.After
 	if c.Before == nil {
 		action, verb = "add_block", "add"
 	} else if c.After == nil {
 		action, verb, b = "remove_block", "lift", c.Before
 	}
-	about := client.AuditDetail{Block: new(describeBlock(b))}
+	about := client.AuditDetail{Block: new(describeBlock(cal, b))}
 	all.add(about, action, "%s %s", verb, blockText(*about.Block))
 	if c.Before != nil && c.After != nil && c.Before.Expires != c.After.Expires {
-		all.with(expiryValue(c.Before.Expires, c.After.Expires))
+		all.with(expiryValue(cal, c.Before.Expires, c.After.Expires))
 	}
 }
 
@@ -189,7 +189,8 @@ func (q *question) noteBlocks(side *client.Side, d policy.Direction, self, peer 
 	}
 	var texts []string
 	for _, b := range blocks[:min(len(blocks), namedInProblem)] {
-		side.Blocks, texts = append(side.Blocks, describeBlock(b)), append(texts, blockText(describeBlock(b)))
+		shown := describeBlock(q.st.Calendar(), b)
+		side.Blocks, texts = append(side.Blocks, shown), append(texts, blockText(shown))
 	}
 	side.Reason = "no rule counts against " + strings.Join(texts, ", or ")
 	return true

@@ -142,8 +142,16 @@ func (c *caller) namesAnyTenant() bool {
 	return !isID
 }
 
-// now is the time by which tokens expire.
-func (s *Server) now() state.Time { return state.TimeOf(s.backend.Time()) }
+// now is the cluster's time.
+func (s *Server) now() state.Time { return s.backend.Present().Time }
+
+// date is the time of day.
+func (s *Server) date() time.Time { return s.backend.Present().Date().Time() }
+
+func (s *Server) dateOf(t state.Time) time.Time { return s.calendar().Date(t).Time() }
+
+// calendar is for times that come with no state, as those of the history do.
+func (s *Server) calendar() state.Calendar { return s.backend.Present().Calendar }
 
 func (a access) admits(role state.Role) bool {
 	switch role {

@@ -35,7 +35,7 @@ func (s *Server) setCertificate(ctx context.Context, in *struct {
 	Keyed
 	Body client.APICertificateSpec
 }) (*reply[client.APICertificate], error) {
-	p, err := pki.ReadPublic([]byte(in.Body.Chain), []byte(in.Body.Key), nil, s.backend.Time())
+	p, err := pki.ReadPublic([]byte(in.Body.Chain), []byte(in.Body.Key), nil, s.date())
 	if err != nil {
 		return nil, fail(client.CodeInvalid, "", "%v", err)
 	}
@@ -71,5 +71,5 @@ func apiCertificateProblems(st *state.State, now time.Time) []string {
 }
 
 func (s *Server) certificateGauge(st *state.State, flag func(name, help string, on bool)) {
-	flag("api_certificate_ending", "Whether the operator's certificate for the API has expired, or soon will.", apiCertificateProblems(st, s.backend.Time()) != nil)
+	flag("api_certificate_ending", "Whether the operator's certificate for the API has expired, or soon will.", apiCertificateProblems(st, s.date()) != nil)
 }

@@ -45,7 +45,7 @@ func (s *Server) changeRoutes() {
 	route(s, op("get-enforcement", "GET "+tenantPath+"/enforcement", members, "Say up to which version the tenant's changes are enforced"),
 		func(ctx context.Context, _ *InTenant) (*reply[client.Enforcement], error) {
 			return view(ctx, s, func(st *state.State, c *caller) (client.Enforcement, error) {
-				return client.Enforcement{Committed: client.Version(st.Ledger().Version()), Enforced: client.Version(st.EnforcedUpTo(c.tenant)), Now: s.now().Time()}, nil
+				return client.Enforcement{Committed: client.Version(st.Ledger().Version()), Enforced: client.Version(st.EnforcedUpTo(c.tenant)), Now: s.date()}, nil
 			})
 		})
 	route(s, op("wait-for-change", "GET "+tenantPath+"/changes/{version}", members, "Wait for a committed change"),
@@ -142,7 +142,7 @@ func (s *Server) change(ctx context.Context, w Waiting, change *state.Change, ed
 	c := callerOf(ctx)
 	s.markUnseen(change)
 	out, err := s.commit(ctx, w, &state.Command{Change: change}, func(r *state.Result) (goal, []client.EditResult) {
-		return outcome(c.tenant, edits, r.Made)
+		return outcome(s.calendar(), c.tenant, edits, r.Made)
 	})
 	return out, located(err)
 }
@@ -154,7 +154,7 @@ type origin struct {
 }
 
 // outcome deals out what a change made among its edits.
-func outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []client.EditResult) {
+func outcome(cal state.Calendar, tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []client.EditResult) {
 	results := make([]client.EditResult, len(edits))
 	for i := range edits {
 		e, r := &edits[i], &results[i]
@@ -174,7 +174,7 @@ func outcome(tenant id.Tenant, edits []client.Edit, made state.Made) (goal, []cl
 			r.VM, made.Handled = client.VMID(made.Handled[0].String()), made.Handled[1:]
 		case e.TakeAddress != nil:
 			r.Address, made.Floating = made.Floating[0].String(), made.Floating[1:]
-			r.Taken = made.Taken.Time()
+			r.Taken = cal.Date(made.Taken).Time()
 		}
 	}
 	return goal{tenant: tenant}, results

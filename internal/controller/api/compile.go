@@ -66,13 +66,13 @@ func (c *compiler) compile(e *client.Edit, edits *[]state.Edit) (kind string, er
 		if e.AttachAddress == nil && e.DetachAddress == "" && e.ReleaseAddress == "" {
 			return kind, fail(client.CodeInvalid, "", "if_taken goes only with attach_address, detach_address or release_address")
 		}
-		out.IfTaken = new(state.TimeOf(*e.IfTaken))
+		out.IfTaken = new(state.DateOf(*e.IfTaken))
 	}
 	if seen := e.IfQuarantine; seen != nil {
 		if e.LiftQuarantine == nil && !e.ResumeTenant {
 			return kind, fail(client.CodeInvalid, "", "if_quarantine goes only with lift_quarantine or resume_tenant")
 		}
-		out.IfQuarantine = &state.Quarantine{Since: state.TimeOf(seen.Since), Reason: seen.Reason}
+		out.IfQuarantine = &state.SeenQuarantine{Since: state.DateOf(seen.Since), Reason: seen.Reason}
 	}
 	switch {
 	case e.CreateGroup != nil:

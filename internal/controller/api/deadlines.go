@@ -17,7 +17,7 @@ func compileTerm(t client.Term) (state.Term, *client.Error) {
 	case t.TTLSeconds == nil && t.Expires.IsZero():
 		return state.Term{}, nil
 	case t.TTLSeconds == nil:
-		return state.Term{Expires: max(state.TimeOf(t.Expires), 1)}, nil // zero would mean never
+		return state.Term{Expires: max(state.DateOf(t.Expires), 1)}, nil // zero would mean never
 	case !t.Expires.IsZero():
 		return state.Term{}, fail(client.CodeInvalid, "ttl_seconds", "give a time to end at or a length of time, and not both")
 	case *t.TTLSeconds < 1 || *t.TTLSeconds > mostSeconds:
@@ -26,17 +26,17 @@ func compileTerm(t client.Term) (state.Term, *client.Error) {
 	return state.Term{Life: time.Duration(*t.TTLSeconds) * time.Second}, nil
 }
 
-func expiryValue(from, to state.Time) []state.Value {
+func expiryValue(cal state.Calendar, from, to state.Time) []state.Value {
 	text := func(t state.Time) string {
 		if t == 0 {
 			return ""
 		}
-		return t.Time().Format(time.RFC3339Nano)
+		return cal.Date(t).Time().Format(time.RFC3339Nano)
 	}
 	return []state.Value{{Name: "expires", From: text(from), To: text(to)}}
 }
 
-func (all *details) deadlines(c *state.GroupChange, about client.AuditDetail) {
+func (all *details) deadlines(cal state.Calendar, c *state.GroupChange, about client.AuditDetail) {
 	for _, d := range c.Deadlines {
 		about.Rule, about.RuleSet = describeNamedRule(c.ID, d.Rule), client.RuleSetID(d.Set)
 		_, isNew := slices.BinarySearchFunc(c.Added, d.Rule, func(a, b state.NamedRule) int { return a.Rule.Compare(b.Rule) })
@@ -48,7 +48,7 @@ func (all *details) deadlines(c *state.GroupChange, about client.AuditDetail) {
 			where += ", though another set keeps it as long as before"
 		}
 		all.add(about, "set_rule_expiry", "set the end of %s in %s", ruletext.Format(*about.Rule), where)
-		all.with(expiryValue(d.From, d.To))
+		all.with(expiryValue(cal, d.From, d.To))
 	}
 }
 

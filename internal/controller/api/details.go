@@ -16,8 +16,8 @@ import (
 const summarised = 4
 
 // describeRecord names a VM's host only to an operator.
-func describeRecord(r *state.Record, operator bool, keep func(*client.AuditDetail) bool) client.AuditEntry {
-	out := client.AuditEntry{Version: client.Version(r.Version), At: r.At.Time(), ActorName: r.ActorName, ActorRole: roles[r.ActorRole], Summary: r.What, Note: r.What}
+func describeRecord(cal state.Calendar, r *state.Record, operator bool, keep func(*client.AuditDetail) bool) client.AuditEntry {
+	out := client.AuditEntry{Version: client.Version(r.Version), At: cal.Date(r.At).Time(), ActorName: r.ActorName, ActorRole: roles[r.ActorRole], Summary: r.What, Note: r.What}
 	if r.Actor != 0 {
 		out.Actor = tokenID(r.Actor)
 	}
@@ -32,7 +32,7 @@ func describeRecord(r *state.Record, operator bool, keep func(*client.AuditDetai
 		all.add(client.AuditDetail{Address: a.String()}, "take_address", "take floating address %s", a)
 	}
 	for i := range r.Groups {
-		all.group(&r.Groups[i])
+		all.group(cal, &r.Groups[i])
 	}
 	for i := range r.VMs {
 		all.vm(&r.VMs[i], operator)
@@ -44,7 +44,7 @@ func describeRecord(r *state.Record, operator bool, keep func(*client.AuditDetai
 		all.add(client.AuditDetail{Address: a.String()}, "release_address", "release floating address %s", a)
 	}
 	for _, c := range r.Blocks {
-		all.block(c)
+		all.block(cal, c)
 	}
 	for i := 0; r.Expired && i < len(all); i++ {
 		all[i].Expired, all[i].Text = true, all[i].Text+", since its time is up"
@@ -77,7 +77,7 @@ func (all *details) summary() string {
 	return strings.Join(texts, "; ")
 }
 
-func (all *details) group(c *state.GroupChange) {
+func (all *details) group(cal state.Calendar, c *state.GroupChange) {
 	was, name := c.OldName(), cmp.Or(c.Name, c.OldName())
 	about := client.AuditDetail{Group: client.GroupID(c.ID.String()), GroupName: name}
 	switch {
@@ -101,7 +101,7 @@ func (all *details) group(c *state.GroupChange) {
 	rules("add_rule", "allow", c.Added)
 	rules("describe_rule", "describe", c.Described)
 	all.ruleSets(c, about)
-	all.deadlines(c, about)
+	all.deadlines(cal, c, about)
 }
 
 func describeNamedRule(g id.Group, r state.NamedRule) *client.Rule {

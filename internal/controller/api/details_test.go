@@ -23,7 +23,7 @@ func TestEveryFieldOfARecordIsShown(t *testing.T) {
 		Objects: []state.ObjectChange{{}},
 	}
 	describe := func() client.AuditEntry {
-		return describeRecord(record, true, func(*client.AuditDetail) bool { return true })
+		return describeRecord(nil, record, true, func(*client.AuditDetail) bool { return true })
 	}
 	for _, part := range []any{record, &record.Groups[0], &record.VMs[1], record.VMs[0].After, &record.Objects[0]} {
 		for field, value := range reflect.ValueOf(part).Elem().Fields() {

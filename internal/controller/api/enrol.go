@@ -67,7 +67,7 @@ func (s *Server) enrolHost(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := s.opts.Authority.IssueHost(result.Host, key, s.backend.Time())
+	certificate, err := s.opts.Authority.IssueHost(result.Host, key, s.date())
 	if err != nil {
 		return nil, err
 	}

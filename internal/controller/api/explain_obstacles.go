@@ -45,7 +45,7 @@ func (q *question) hinder(s *Server, out *client.Explanation) (holdUp string) {
 	if out.Allowed && q.to.vm == nil && q.from.vm.Floating == 0 {
 		q.noteNAT(out)
 	}
-	noteExpiry(out, s.backend.Time())
+	noteExpiry(out, s.date())
 	return q.holdUp(out)
 }
 

@@ -54,7 +54,7 @@ func (q *question) side(d policy.Direction, self, peer end) client.Side {
 		return out
 	}
 	out.VM = client.VMID(self.vm.ID.String())
-	if cut := describeQuarantines(q.st.Quarantines(self.vm)); len(cut) > 0 {
+	if cut := quarantinesOf(q.st, self.vm); len(cut) > 0 {
 		out.Reason = fmt.Sprintf("%s is cut off by %s", self, cut[0])
 		return out
 	}

@@ -98,7 +98,7 @@ func (s *Server) getFloating(ctx context.Context, in *struct {
 }
 
 func describeFloating(st *state.State, f *state.Floating) client.FloatingAddress {
-	out := client.FloatingAddress{Address: f.Addr.String(), Pool: st.PoolOf(f).String(), Taken: f.Taken.Time(), Pending: st.Moving(f)}
+	out := client.FloatingAddress{Address: f.Addr.String(), Pool: st.PoolOf(f).String(), Taken: st.Calendar().Date(f.Taken).Time(), Pending: st.Moving(f)}
 	if v := st.Holder(f.Addr); v != nil {
 		out.VM, out.VMName = client.VMID(v.ID.String()), v.Name
 	}

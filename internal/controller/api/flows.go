@@ -56,16 +56,16 @@ func (s *Server) flows(ctx context.Context, in *struct {
 	}
 	var found vm.Flows
 	var silent []id.Host
-	l, now := planned.Body, s.backend.Time()
+	l, now := planned.Body, s.now()
 	// An older refusal with the VM's address is of whichever VM had that before.
-	l.query.Since = min(recentRefusals, now.Sub(l.vm.Created.Time()))
+	l.query.Since = min(recentRefusals, now.Sub(l.vm.Created))
 	err = s.askHosts(ctx, l.hosts, vm.Call{Flows: &l.query}, flowsPatience, func(h id.Host, a vm.Answer, err error) {
 		if err != nil || a.Flows == nil {
 			silent = append(silent, h)
 			return
 		}
 		// A host gives ages as of its answer, which may have waited for its turn.
-		waited := s.backend.Time().Sub(now)
+		waited := s.now().Sub(now)
 		for i := range a.Flows.Refusals {
 			a.Flows.Refusals[i].Age -= waited
 		}

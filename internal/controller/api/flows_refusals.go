@@ -35,29 +35,29 @@ type spell struct {
 }
 
 // spellsOf takes those of a VM or, if that is zero, of the tenant.
-func spellsOf(v id.VM, list []state.Quarantine, until state.Time) (spells []spell) {
-	for _, q := range describeQuarantines(nil, list) {
+func spellsOf(cal state.Calendar, v id.VM, list []state.Quarantine, until state.Time) (spells []spell) {
+	for _, q := range describeQuarantines(cal, nil, list) {
 		q.WholeTenant = v == 0
 		spells = append(spells, spell{q, until})
 	}
 	return spells
 }
 
-func (l *flowListing) describeRefusals(found *vm.Flows, now time.Time) {
+func (l *flowListing) describeRefusals(found *vm.Flows, now state.Time) {
 	l.out.TotalRefusals = found.AllRefusals
 	for _, r := range found.Refusals {
 		if r.Reason >= packet.Reasons {
 			continue
 		}
-		at, peer, vms := now.Add(-r.Age).UTC().Truncate(time.Millisecond), end{addr: r.Peer}, []*state.VM{l.vm}
-		if v := l.st.VMAt(l.vm.Tenant, r.Peer); v != nil && v.Created.Time().Before(at) {
+		at, peer, vms := now.Add(-r.Age), end{addr: r.Peer}, []*state.VM{l.vm}
+		if v := l.st.VMAt(l.vm.Tenant, r.Peer); v != nil && v.Created < at {
 			peer.vm, vms = v, append(vms, v)
 		}
 		if r.Reason.LacksRule() {
 			l.ruleless = append(l.ruleless, ruleless{len(l.out.Refusals), vms})
 		}
 		ends := describeEnds(!r.Inbound, peer, r.Proto, r.Caller, r.Service)
-		l.out.Refusals = append(l.out.Refusals, client.RefusedPacket{FlowEnds: ends, At: at, Reason: r.Reason.Name(), Description: r.Reason.String(), Packets: r.Packets})
+		l.out.Refusals = append(l.out.Refusals, client.RefusedPacket{FlowEnds: ends, At: l.st.Calendar().Date(at).Time(), Reason: r.Reason.Name(), Description: r.Reason.String(), Packets: r.Packets})
 	}
 	if found.RefusalsLost {
 		l.gap("so much has been refused in the last hour that newer refusals have replaced some")
@@ -69,16 +69,16 @@ func (s *Server) blameQuarantines(ctx context.Context, l *flowListing) {
 	if len(l.ruleless) == 0 {
 		return
 	}
-	spells := map[id.VM][]spell{}
+	spells, cal := map[id.VM][]spell{}, l.st.Calendar()
 	for _, r := range l.ruleless {
 		for _, v := range r.ends {
 			ofTenant, own := l.st.Quarantines(v)
-			spells[0], spells[v.ID] = spellsOf(0, ofTenant, stillPending), spellsOf(v.ID, own, stillPending)
+			spells[0], spells[v.ID] = spellsOf(cal, 0, ofTenant, stillPending), spellsOf(cal, v.ID, own, stillPending)
 		}
 	}
 	oldest := l.out.Refusals[l.ruleless[len(l.ruleless)-1].index].At
 	err := s.inHistory(ctx, func(ctx context.Context, view *history.View, newest id.Version) error {
-		q := history.Query{Through: newest, Since: state.TimeOf(oldest.Add(-longestLift)), Abridged: true}
+		q := history.Query{Through: newest, Since: cal.When(state.DateOf(oldest)).Add(-longestLift), Abridged: true}
 		for v := range spells {
 			ended, err := s.endedSpells(ctx, view, q, l.vm.Tenant, v)
 			if err != nil {
@@ -92,14 +92,14 @@ func (s *Server) blameQuarantines(ctx context.Context, l *flowListing) {
 		l.gap("the history cannot be read whole, so a refusal for want of a rule may be due to a quarantine that has ended")
 	}
 	for _, r := range l.ruleless {
-		blame(&l.out.Refusals[r.index], r.ends, spells)
+		blame(cal, &l.out.Refusals[r.index], r.ends, spells)
 	}
 }
 
-func blame(r *client.RefusedPacket, ends []*state.VM, spells map[id.VM][]spell) {
+func blame(cal state.Calendar, r *client.RefusedPacket, ends []*state.VM, spells map[id.VM][]spell) {
 	for _, v := range ends {
 		for _, cut := range slices.Concat(spells[0], spells[v.ID]) {
-			if r.At.Before(cut.Since) || state.TimeOf(r.At) > cut.until {
+			if r.At.Before(cut.Since) || cal.When(state.DateOf(r.At)) > cut.until {
 				continue
 			}
 			r.Reason, r.Description = "quarantined", fmt.Sprintf("%s was cut off by %s", v.Name, cut.Quarantine)
@@ -134,7 +134,7 @@ func (s *Server) endedSpells(ctx context.Context, view *history.View, q history.
 	}
 	enforced, err := s.enforcedAt(ctx, lifts)
 	for i, at := range enforced {
-		ended = append(ended, spellsOf(v, liftedBy(lifts[i], v), max(at, lifts[i].At))...)
+		ended = append(ended, spellsOf(s.calendar(), v, liftedBy(lifts[i], v), max(at, lifts[i].At))...)
 	}
 	return ended, err
 }

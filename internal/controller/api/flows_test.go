@@ -98,7 +98,7 @@ type hostsThatRefused struct {
 	now time.Time
 }
 
-func (h hostsThatRefused) Time() time.Time { return h.now }
+func (h hostsThatRefused) Present() state.Present { return state.Present{Time: state.TimeOf(h.now)} }
 
 func TestARefusalNamesTheQuarantineOfItsTime(t *testing.T) {
 	c, tenant := probeCluster(t)
@@ -202,8 +202,10 @@ func (hostsWithWholeLogs) CallHost(_ context.Context, _ id.Host, call vm.Call) (
 	return vm.Answer{Port: &vm.PortUsers{Covered: []vm.Period{call.Port.During}}}, nil
 }
 
-// Time leaves room for questions about what follows the test's changes.
-func (hostsWithWholeLogs) Time() time.Time { return time.Now().Add(2 * time.Hour) }
+// Present leaves room for questions about what follows the test's changes.
+func (hostsWithWholeLogs) Present() state.Present {
+	return state.Present{Time: state.TimeOf(time.Now().Add(2 * time.Hour))}
+}
 
 func TestAHostsLogDoesNotSpeakForARemovedOneThatSharedItsAddress(t *testing.T) {
 	c, _ := withVM(t)

@@ -141,14 +141,14 @@ func (c *caller) describeGroup(st *state.State, g *state.Group) client.Group {
 	for i, r := range g.Rules {
 		out.Rules[i] = describeRule(st, g, r)
 	}
-	out.RuleSets = describeRuleSets(g, out.Rules)
+	out.RuleSets = describeRuleSets(st.Calendar(), g, out.Rules)
 	return out
 }
 
 func describeRule(st *state.State, g *state.Group, r policy.Rule) client.Rule {
 	out := ruletext.Describe(r)
 	out.ID = client.RuleID(state.RuleID(g.ID, r).String())
-	out.Expires = g.Expires(r).Time()
+	out.Expires = st.Calendar().Until(g.Expires(r)).Time()
 	if text := g.RuleDescription(r); text != "" {
 		out.Description = &text
 	}

@@ -30,12 +30,12 @@ func (s *Server) addressOwner(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	at := state.TimeOf(s.backend.Time())
+	at := s.now()
 	if in.At == "" {
 		out, err = s.addressOwnerNow(ctx, a)
 	} else {
 		out, err = s.addressOwnerAt(ctx, in.At, a)
-		at, _ = parseTime("at", in.At) // A version has no time, and stands for the log alone.
+		at, _ = parseTime(s.calendar(), "at", in.At) // A version has no time, and stands for the log alone.
 	}
 	if at == 0 || err != nil && client.CodeOf(err) != client.CodeNotFound {
 		return out, err
@@ -160,7 +160,7 @@ func (s *Server) formerSenders(ctx context.Context, a policy.Addr, from, until s
 		if err != nil {
 			return nil, err
 		}
-		senders = append(senders, client.AddressTenure{AddressOwner: owner.Body, From: from.Time(), Until: min(h.enforced, until).Time()})
+		senders = append(senders, client.AddressTenure{AddressOwner: owner.Body, From: s.dateOf(from), Until: s.dateOf(min(h.enforced, until))})
 	}
 	return senders, nil
 }
@@ -186,7 +186,7 @@ func (s *Server) restoresDuring(ctx context.Context, from, until state.Time) (ho
 				holds = append(holds, heldNow)
 			default:
 				holds = append(holds, fmt.Sprintf("from a restore at %s to %s, hosts may still have served what came after the backup, so any VM may have had the address",
-					began.Time().Format(time.RFC3339), ended.Time().Format(time.RFC3339)))
+					s.calendar().Date(began), s.calendar().Date(ended)))
 			}
 		}
 		return nil
@@ -210,7 +210,7 @@ func (s *Server) holdOf(ctx context.Context, v *history.View, restore id.Version
 
 // addHolders lists whoever could send from the whole address at the period's start, and after each change within it.
 func (p *portSearch) addHolders(ctx context.Context) error {
-	addr, from, until := p.query.Public.Addr, state.TimeOf(p.out.From), state.TimeOf(p.out.Until)
+	addr, from, until := p.query.Public.Addr, state.Time(p.query.During.From), state.Time(p.query.During.Until)
 	var changes []handover
 	err := p.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) (err error) {
 		q := history.Query{Keys: []history.Key{history.Address(addr)}, Through: newest, Since: from + 1, Until: until, Abridged: true}
@@ -238,7 +238,7 @@ func (p *portSearch) addHolders(ctx context.Context) error {
 	}
 	if len(changes) >= mostHandovers {
 		changes = changes[:mostHandovers]
-		p.gap("the address changed hands too often to list those from %s on: ask about a shorter period", changes[mostHandovers-1].at.Time().Format(time.RFC3339))
+		p.gap("the address changed hands too often to list those from %s on: ask about a shorter period", p.calendar().Date(changes[mostHandovers-1].at))
 	} else {
 		changes = append(changes, handover{at: until, enforced: until})
 	}
@@ -251,15 +251,15 @@ func (p *portSearch) addTenures(ctx context.Context, changes []handover) (unansw
 	moment, since := string(client.AtTime(p.out.From)), p.out.From
 	for _, h := range changes {
 		owner, err := p.addressOwnerAt(ctx, moment, p.query.Public.Addr)
-		until := h.at.Time()
+		until := p.dateOf(h.at)
 		if owner.Body.VM != "" {
-			until = min(cmp.Or(h.enforced, stillPending), state.TimeOf(p.out.Until)).Time()
+			until = p.dateOf(min(cmp.Or(h.enforced, stillPending), state.Time(p.query.During.Until)))
 		}
 		switch last := len(p.out.Holders) - 1; {
 		case client.CodeOf(err) == client.CodeNotFound:
 		case client.CodeOf(err) == client.CodeNoHistory:
 			unanswered = err
-			p.gap("the history cannot tell who had the address from %s to %s", since.Format(time.RFC3339), h.at.Time().Format(time.RFC3339))
+			p.gap("the history cannot tell who had the address from %s to %s", since.Format(time.RFC3339), p.dateOf(h.at).Format(time.RFC3339))
 		case err != nil:
 			return err
 		case last >= 0 && p.out.Holders[last].AddressOwner == owner.Body && !p.out.Holders[last].Until.Before(since):
@@ -267,7 +267,7 @@ func (p *portSearch) addTenures(ctx context.Context, changes []handover) (unansw
 		default:
 			p.out.Holders = append(p.out.Holders, client.AddressTenure{AddressOwner: owner.Body, From: since, Until: until})
 		}
-		moment, since = versionMoment(h.version), h.at.Time()
+		moment, since = versionMoment(h.version), p.dateOf(h.at)
 	}
 	if len(p.out.Holders)+len(p.out.Masqueraded) > 0 {
 		return nil

@@ -43,19 +43,19 @@ func (s *Server) addOutcomes(ctx context.Context, records []*state.Record, entri
 				e.Failure = failure.Why
 			}
 		}
-		setTimes(e, rolledOut[i], completed[i])
+		setTimes(s.calendar(), e, rolledOut[i], completed[i])
 	}
 	return nil
 }
 
 // setTimes takes times that are stillPending, or zero if the history lacks them.
-func setTimes(e *client.AuditEntry, rolledOut, completed state.Time) {
+func setTimes(cal state.Calendar, e *client.AuditEntry, rolledOut, completed state.Time) {
 	end := max(rolledOut, completed)
 	e.Pending = end == stillPending
 	if !e.Pending && e.Failure == "" && min(rolledOut, completed) != 0 {
-		e.EnforcedAt = timeOrNil(end)
+		e.EnforcedAt = timeOrNil(cal.Date(end))
 	}
 	if rolledOut != stillPending && (e.EnforcedAt == nil || rolledOut < end) {
-		e.RolledOutAt = timeOrNil(rolledOut)
+		e.RolledOutAt = timeOrNil(cal.Date(rolledOut))
 	}
 }

@@ -34,11 +34,11 @@ func (s *Server) lookBack(ctx context.Context, moment string, keys []history.Key
 			if past.Version > newest {
 				return fail(client.CodeInvalid, "at", "the newest version is %d: give an earlier one, or a time such as 2026-03-01T14:00:00Z", newest)
 			}
-		} else if at, err = parseTime("at", moment); err != nil {
+		} else if at, err = parseTime(s.calendar(), "at", moment); err != nil {
 			return err
-		} else if at.Time().After(s.backend.Time().Add(clockSlack)) {
-			return fail(client.CodeInvalid, "at", "%s is in the future", at.Time().Format(time.RFC3339))
-		} else if past.Version, err = v.VersionAt(ctx, at, state.TimeOf(s.backend.Time()), keys...); err != nil {
+		} else if at > s.now().Add(clockSlack) {
+			return fail(client.CodeInvalid, "at", "%s is in the future", s.calendar().Date(at))
+		} else if past.Version, err = v.VersionAt(ctx, at, s.now(), keys...); err != nil {
 			return err
 		}
 		past.Version = min(past.Version, newest)
@@ -57,7 +57,7 @@ func (s *Server) addressOwnerAt(ctx context.Context, moment string, a policy.Add
 			return fail(client.CodeNotFound, "address", "no VM or tenant had the address %s then%s", a, hint)
 		}
 		if holder != nil && at != 0 { // it may have been renamed since it got the address
-			renamed, err := v.VersionAt(ctx, at, state.TimeOf(s.backend.Time()), history.VM(tenant, holder.ID))
+			renamed, err := v.VersionAt(ctx, at, s.now(), history.VM(tenant, holder.ID))
 			if err != nil {
 				return err
 			}
@@ -134,7 +134,7 @@ func (s *Server) explainAt(ctx context.Context, moment string, q question, from,
 		if q.arrival != nil && q.arrival.from.addr == 0 {
 			noteObstacle(&out.Body, "the address as which the host of VM %s masqueraded it then is not known, so a block of that may have denied the flow", q.from)
 		}
-		noteExpiry(&out.Body, at.Time())
+		noteExpiry(&out.Body, s.calendar().Until(at).Time())
 		rollouts, err := q.rolloutsAt(ctx, v, past.Version, at)
 		out.Body.Version, out.Body.Obstacles = client.Version(past.Version), append(out.Body.Obstacles, rollouts...)
 		out.Body.Covers = pastCovers

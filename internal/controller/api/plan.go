@@ -20,7 +20,7 @@ type plan struct {
 	current *tenantPolicy
 	change  state.Change
 	lines   []int // of the file, for each edit
-	now     state.Time
+	now     state.Date
 	// restsOnBlocks says that the plan is right only while the blocks stay as they were read.
 	restsOnBlocks bool
 }
@@ -34,7 +34,7 @@ type rewrite struct {
 func (p *tenantPolicy) rulesOf(g *state.Group) []state.RuleSpec {
 	specs := make([]state.RuleSpec, len(g.Rules))
 	for i, r := range g.Rules {
-		specs[i] = p.byName(state.RuleSpec{Rule: r, Term: state.Term{Expires: g.Expires(r)}})
+		specs[i] = p.byName(state.RuleSpec{Rule: r, Term: state.Term{Expires: p.calendar.Until(g.Expires(r))}})
 		if text := g.RuleDescription(r); text != "" {
 			specs[i].Description = &text
 		}
@@ -187,7 +187,7 @@ func (p *plan) describe(tried trial) client.Plan {
 		out.Opens = append(out.Opens, r.beyond(after, before, &spare)...)
 		out.Closes = append(out.Closes, r.beyond(before, after, &spare)...)
 	}
-	out.Blocks, out.Unblocks = blockLines(tried.Blocks)
+	out.Blocks, out.Unblocks = blockLines(p.current.calendar, tried.Blocks)
 	out.Replaces = words.replaced(tried.Preview)
 	return out
 }
@@ -206,7 +206,7 @@ func (r rewrite) beyond(a, b []state.RuleSpec, spare *int) (access []client.Acce
 			parts = append(parts[:0], portRange{int(spec.Rule.Lo), int(spec.Rule.Hi)})
 		}
 		*spare -= max(len(parts)-1, 0)
-		var from state.Time
+		var from state.Date
 		if i := slices.IndexFunc(b, func(other state.RuleSpec) bool { return other.Rule == spec.Rule && other.PeerName == spec.PeerName }); i >= 0 {
 			from = b[i].Term.Expires
 		}

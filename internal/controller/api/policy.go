@@ -31,12 +31,13 @@ func (s *Server) policyRoutes() {
 
 // tenantPolicy is all of a tenant's groups at one version.
 type tenantPolicy struct {
-	tenant  state.Tenant
-	version id.Version
-	settled bool // all of the tenant's changes are enforced, and a wait for its version would wait for no VM
-	groups  []*state.Group
-	blocks  []*state.Block // those of the tenant's own set
-	names   map[id.Group]string
+	tenant   state.Tenant
+	version  id.Version
+	settled  bool // all of the tenant's changes are enforced, and a wait for its version would wait for no VM
+	groups   []*state.Group
+	blocks   []*state.Block // those of the tenant's own set
+	names    map[id.Group]string
+	calendar state.Calendar
 }
 
 func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
@@ -49,7 +50,7 @@ func (s *Server) readPolicy(ctx context.Context) (*tenantPolicy, error) {
 		if err := c.expect(objectCost * (t.Usage.Groups + t.Usage.Rules + t.Usage.Blocks) * 3); err != nil { // as text, and as an answer
 			return nil, err
 		}
-		p := &tenantPolicy{tenant: t, version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}
+		p := &tenantPolicy{calendar: st.Calendar(), tenant: t, version: t.PolicyVersion, groups: st.Groups(t.ID, "", math.MaxInt).Items}
 		last := st.Operation(t.ID, p.version)
 		p.settled = st.Settled(t.ID) && last.Open == nil && last.Failure == nil
 		p.names = make(map[id.Group]string, len(p.groups))
@@ -82,7 +83,7 @@ func (s *Server) exportPolicy(ctx context.Context, _ *InTenant) (*tagged[client.
 		}
 		var blocks []client.Block
 		for _, b := range p.blocks {
-			blocks = append(blocks, describeBlock(b))
+			blocks = append(blocks, describeBlock(p.calendar, b))
 		}
 		file = policyfile.Format(groups, blocks...)
 		return nil
@@ -109,7 +110,7 @@ func (s *Server) makePlan(ctx context.Context, file *policyfile.File, coverOwnVM
 	if err != nil {
 		return nil, err
 	}
-	p := &plan{current: current, now: s.now(), change: state.Change{Tenant: callerOf(ctx).tenant, IfPolicy: current.version, WholePolicy: true}}
+	p := &plan{current: current, now: s.backend.Present().Date(), change: state.Change{Tenant: callerOf(ctx).tenant, IfPolicy: current.version, WholePolicy: true}}
 	mayEditBlocks := len(callerOf(ctx).token.Groups) == 0
 	return p, s.labour(ctx, func() error { return cmp.Or(p.reach(file.Groups), p.reachBlocks(file, mayEditBlocks, coverOwnVMs)) })
 }

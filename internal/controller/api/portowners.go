@@ -28,26 +28,24 @@ type portRead struct {
 	Protocol string `query:"protocol" doc:"Only masqueraded flows of this protocol."`
 }
 
-func (in *portRead) compile(now time.Time) (*vm.PortQuery, error) {
+func (in *portRead) compile(present state.Present) (*vm.PortQuery, error) {
 	addr, err := compileAddr(in.Address)
 	if err != nil {
 		return nil, err
 	}
-	q, at := &vm.PortQuery{Public: policy.Endpoint{Addr: addr, Port: uint16(in.Port)}}, now
+	q, at := &vm.PortQuery{Public: policy.Endpoint{Addr: addr, Port: uint16(in.Port)}}, present.Time
 	if in.At != "" {
-		given, err := parseTime("at", in.At)
-		if err != nil {
+		if at, err = parseTime(present.Calendar, "at", in.At); err != nil {
 			return nil, err
 		}
-		at = given.Time()
 	}
 	if in.Within < 1 || in.Within > 24*60*60 {
 		return nil, fail(client.CodeInvalid, "within_seconds", "a search looks within 1 second to 1 day of its time, and not %d seconds", in.Within)
 	}
 	within := time.Duration(in.Within) * time.Second
-	q.During = vm.Period{From: policy.Time(at.Add(-within).UnixMilli()), Until: policy.Time(min(at.Add(within).UnixMilli(), now.UnixMilli()))}
+	q.During = vm.Period{From: policy.Time(max(at.Add(-within), 1)), Until: policy.Time(min(at.Add(within), present.Time))}
 	if q.During.From > q.During.Until {
-		return nil, fail(client.CodeInvalid, "at", "%s is in the future", at.Format(time.RFC3339))
+		return nil, fail(client.CodeInvalid, "at", "%s is in the future", present.Calendar.Date(at))
 	}
 	if text := strings.TrimSpace(in.Peer); text != "" {
 		if !strings.Contains(text, ":") {
@@ -79,12 +77,12 @@ type portSearch struct {
 }
 
 func (s *Server) portOwners(ctx context.Context, in *portRead) (*reply[client.PortOwners], error) {
-	q, err := in.compile(s.backend.Time())
+	q, err := in.compile(s.backend.Present())
 	if err != nil {
 		return nil, err
 	}
 	p := portSearch{Server: s, query: q, names: map[vm.Sender]client.NamedVM{}, out: client.PortOwners{
-		Address: q.Public.Addr.String(), Port: in.Port, From: dateOf(q.During.From), Until: dateOf(q.During.Until),
+		Address: q.Public.Addr.String(), Port: in.Port, From: s.dateOf(state.Time(q.During.From)), Until: s.dateOf(state.Time(q.During.Until)),
 		Masqueraded: []client.PortOwner{}, Holders: []client.AddressTenure{}, Gaps: []string{},
 	}}
 	if err := s.read(ctx, func(st *state.State) error { p.st = st; return nil }); err != nil {
@@ -115,8 +113,6 @@ func portHint(st *state.State, a policy.Addr) string {
 	}
 	return "; a host masquerades its VMs as that, so give the port or the peer too"
 }
-
-func dateOf(t policy.Time) time.Time { return time.UnixMilli(int64(t)).UTC() }
 
 func (p *portSearch) gap(format string, args ...any) {
 	p.out.Gaps = append(p.out.Gaps, fmt.Sprintf(format, args...))
@@ -163,7 +159,7 @@ func (p *portSearch) askLogs(ctx context.Context, present, former []id.Host) err
 		during := p.query.During
 		whole := during.Without(append(lost, uncovered(during, present, answers)...))
 		for _, left := range during.Without(whole) {
-			p.gap("the log may lack flows from %s to %s: %s", dateOf(left.From).Format(time.RFC3339), dateOf(left.Until).Format(time.RFC3339), why)
+			p.gap("the log may lack flows from %s to %s: %s", p.calendar().Date(state.Time(left.From)), p.calendar().Date(state.Time(left.Until)), why)
 		}
 	}
 	return nil
@@ -174,14 +170,14 @@ func (p *portSearch) askLogs(ctx context.Context, present, former []id.Host) err
 func (p *portSearch) beforeLastLeave(ctx context.Context) (part []vm.Period, err error) {
 	nat := policy.Endpoint{Addr: p.query.Public.Addr}
 	err = p.inHistory(ctx, func(ctx context.Context, v *history.View, newest id.Version) error {
-		q := history.Query{Keys: []history.Key{history.Machines}, Through: newest, Since: state.TimeOf(p.out.From), NewestFirst: true}
+		q := history.Query{Keys: []history.Key{history.Machines}, Through: newest, Since: state.Time(p.query.During.From), NewestFirst: true}
 		if lacksVersions(v, q) {
 			part = []vm.Period{p.query.During}
 			return nil
 		}
 		return v.Scan(ctx, q, func(r *state.Record) bool {
 			if slices.Contains(r.Machines.Left, nat) && !slices.Contains(r.Machines.Came, nat) {
-				part = []vm.Period{{From: p.query.During.From, Until: policy.Time(r.At.Time().UnixMilli())}}
+				part = []vm.Period{{From: p.query.During.From, Until: policy.Time(r.At)}}
 			}
 			return part == nil
 		})
@@ -218,7 +214,7 @@ func (p *portSearch) addFlows(ctx context.Context, h id.Host, found *vm.PortUser
 	for _, f := range found.Flows {
 		o := client.PortOwner{
 			NamedVM: p.name(ctx, f.Sender), Protocol: ruletext.Describe(policy.Rule{Proto: policy.Proto(f.Proto)}).Protocol, Peer: f.Peer.Addr.String(),
-			SourcePort: int(f.Caller), Port: int(f.Public.Port), First: dateOf(f.From), Last: dateOf(f.Until), Host: client.HostID(h.String()),
+			SourcePort: int(f.Caller), Port: int(f.Public.Port), First: p.dateOf(state.Time(f.From)), Last: p.dateOf(state.Time(f.Until)), Host: client.HostID(h.String()),
 		}
 		if ruletext.HasPorts(policy.Proto(f.Proto)) {
 			o.Peer = f.Peer.String()

@@ -77,19 +77,19 @@ func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) clien
 		Partial: after.full() || before.full() || len(dry.Blocks) > previewLines,
 	}
 	replaced := p.replaced(dry)
-	blocks, unblocks := blockLines(firstLines(dry.Blocks))
+	blocks, unblocks := blockLines(p.state.Calendar(), firstLines(dry.Blocks))
 	out.Blocks, out.Unblocks, out.Replaces = append(out.Blocks, blocks...), append(out.Unblocks, unblocks...), firstLines(replaced)
 	out.Partial = out.Partial || len(replaced) > previewLines
 	return out
 }
 
-func blockLines(changes []state.BlockChange) (blocks, unblocks []string) {
+func blockLines(cal state.Calendar, changes []state.BlockChange) (blocks, unblocks []string) {
 	for _, b := range changes {
 		if b.After == nil || b.Before != nil && policy.Time(b.After.Expires).Before(policy.Time(b.Before.Expires)) {
-			unblocks = append(unblocks, ruletext.FormatBlock(describeBlock(b.Before)))
+			unblocks = append(unblocks, ruletext.FormatBlock(describeBlock(cal, b.Before)))
 		}
 		if b.After != nil && (b.Before == nil || b.Before.Expires != b.After.Expires) {
-			blocks = append(blocks, ruletext.FormatBlock(describeBlock(b.After)))
+			blocks = append(blocks, ruletext.FormatBlock(describeBlock(cal, b.After)))
 		}
 	}
 	return blocks, unblocks
@@ -113,7 +113,7 @@ func (p *previewer) replaced(dry state.Preview) (lines []string) {
 	}
 	for _, b := range dry.Blocks {
 		if b.Before != nil && b.After != nil && (b.Before.Expires != b.After.Expires || b.Before.Description != b.After.Description) {
-			add(ruletext.FormatBlock(describeBlock(b.Before)), b.Before.Description)
+			add(ruletext.FormatBlock(describeBlock(p.state.Calendar(), b.Before)), b.Before.Description)
 		}
 	}
 	return lines
@@ -135,7 +135,7 @@ func (p *previewer) group(key id.Group, after bool) *state.Group {
 // spec gives a peer the same name on both sides, so that a rename opens and closes nothing.
 func (p *previewer) spec(g *state.Group, r policy.Rule) state.RuleSpec {
 	p.steps += readingSteps
-	spec := state.RuleSpec{Rule: r, Term: state.Term{Expires: g.Expires(r)}}
+	spec := state.RuleSpec{Rule: r, Term: state.Term{Expires: p.state.Calendar().Until(g.Expires(r))}}
 	if r.Peer != 0 {
 		spec.PeerName = cmp.Or(p.group(r.Peer, true), p.group(r.Peer, false)).Name
 	}

@@ -49,10 +49,15 @@ func compileTarget(t client.QuarantineTarget) (*state.VMRef, error) {
 	return new(vmRef(t.VM)), nil
 }
 
-func describeQuarantines(ofTenant, ofVM []state.Quarantine) (out []client.Quarantine) {
+func quarantinesOf(st *state.State, v *state.VM) []client.Quarantine {
+	ofTenant, own := st.Quarantines(v)
+	return describeQuarantines(st.Calendar(), ofTenant, own)
+}
+
+func describeQuarantines(cal state.Calendar, ofTenant, ofVM []state.Quarantine) (out []client.Quarantine) {
 	for i, list := range [...][]state.Quarantine{ofTenant, ofVM} {
 		for _, q := range list {
-			out = append(out, client.Quarantine{By: ownerRole(q.ByOperator), ByRestore: q.ByRestore, Suspends: q.Suspends, WholeTenant: i == 0, Since: q.Since.Time(), Reason: q.Reason})
+			out = append(out, client.Quarantine{By: ownerRole(q.ByOperator), ByRestore: q.ByRestore, Suspends: q.Suspends, WholeTenant: i == 0, Since: cal.Date(q.Since).Time(), Reason: q.Reason})
 		}
 	}
 	return out
@@ -65,7 +70,7 @@ func presentQuarantines(st *state.State, t id.Tenant, v *state.VM) []client.Quar
 	if v != nil {
 		own = v.Quarantines
 	}
-	all := describeQuarantines(tenant.Quarantines, own)
+	all := describeQuarantines(st.Calendar(), tenant.Quarantines, own)
 	for i := range all {
 		all[i].Pending = !st.CutOff(t, v)
 	}
@@ -85,5 +90,5 @@ func presentSuspension(st *state.State, t *state.Tenant) *client.Suspension {
 	if q == nil {
 		return nil
 	}
-	return &client.Suspension{Since: q.Since.Time(), Reason: q.Reason, Pending: !st.CutOff(t.ID, nil)}
+	return &client.Suspension{Since: st.Calendar().Date(q.Since).Time(), Reason: q.Reason, Pending: !st.CutOff(t.ID, nil)}
 }

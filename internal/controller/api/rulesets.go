@@ -53,7 +53,7 @@ func compileDeleteRuleSet(d *client.DeleteRuleSet, out *state.Edit) (err error) 
 }
 
 // describeRuleSets takes the rules that describeGroup has made, so that a rule's id is worked out once however many sets hold it.
-func describeRuleSets(g *state.Group, described []client.Rule) (sets []client.RuleSet) {
+func describeRuleSets(cal state.Calendar, g *state.Group, described []client.Rule) (sets []client.RuleSet) {
 	if !g.HasNamedSets() {
 		return nil
 	}
@@ -65,7 +65,7 @@ func describeRuleSets(g *state.Group, described []client.Rule) (sets []client.Ru
 			}
 			out.Rules = append(out.Rules, described[at].ID)
 			if end := g.ExpiresIn(set, r); end != 0 {
-				out.Ends[described[at].ID] = end.Time()
+				out.Ends[described[at].ID] = cal.Until(end).Time()
 			}
 		}
 		sets = append(sets, out)

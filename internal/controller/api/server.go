@@ -40,8 +40,8 @@ type Backend interface {
 	// Submit fills in Request and At, and returns once the command has been applied here.
 	// After an error the command may still commit.
 	Submit(context.Context, *state.Command) (state.Result, error)
-	// Time is the time of day that the controllers agree on.
-	Time() time.Time
+	// Present tells the cluster's time, and the date.
+	Present() state.Present
 	// Outlived reports whether a token has ended for good, though Time may have been set back.
 	Outlived(*state.Token) bool
 	// SurelyExpired reports whether most clocks, or the steady one, have passed a token's end.

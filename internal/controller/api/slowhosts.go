@@ -18,7 +18,7 @@ func describeSlowness(st *state.State, h state.Host) *client.Slowness {
 	if h.Slow.Delay == 0 || joined == nil {
 		return nil
 	}
-	return &client.Slowness{Since: h.Slow.Since.Time(), DelayMS: h.Slow.Delay.Milliseconds(), Tenants: len(joined.Tenants())}
+	return &client.Slowness{Since: st.Calendar().Date(h.Slow.Since).Time(), DelayMS: h.Slow.Delay.Milliseconds(), Tenants: len(joined.Tenants())}
 }
 
 func slowHostProblems(st *state.State) (problems []string) {
@@ -26,7 +26,7 @@ func slowHostProblems(st *state.State) (problems []string) {
 	for _, found := range slow[:min(len(slow), namedInProblem)] {
 		h, _ := st.Host(found.Host)
 		problems = append(problems, fmt.Sprintf("host %s is slow, and has got no new VM since %s UTC: changes of the tenants on it (%d) wait about %v (check its load and network, or drain it)",
-			h.Name, h.Slow.Since.Time().UTC().Format(time.DateTime), describeSlowness(st, h).Tenants, found.Delay))
+			h.Name, st.Calendar().Date(h.Slow.Since).Time().Format(time.DateTime), describeSlowness(st, h).Tenants, found.Delay))
 	}
 	if len(slow) > namedInProblem {
 		problems = append(problems, fmt.Sprintf("further slow hosts, which `palisade host list` marks: %d", len(slow)-namedInProblem))

@@ -41,7 +41,7 @@ func snapshotRef(ref client.SnapshotID) state.SnapshotRef {
 	return state.SnapshotRef{Name: cmp.Or(fold.Text(ref), string(ref))} // Blanks must not pass for no snapshot.
 }
 
-func describeSnapshot(s *state.DiskSnapshot) client.Snapshot {
+func describeSnapshot(st *state.State, s *state.DiskSnapshot) client.Snapshot {
 	var groups []client.GroupID
 	for _, g := range s.Groups {
 		groups = append(groups, client.GroupID(g.String()))
@@ -49,7 +49,7 @@ func describeSnapshot(s *state.DiskSnapshot) client.Snapshot {
 	return client.Snapshot{
 		ID: client.SnapshotID(s.ID.String()), Tenant: client.TenantID(s.Tenant.String()), Name: s.Name,
 		State: client.SnapshotState(s.State.String()), Problem: s.Trouble(), VM: client.VMID(s.VM.String()), VMName: s.VMName,
-		SizeMiB: s.SizeMiB, StoredBytes: s.Stored.Bytes, SentBytes: s.Stored.SentBytes, Created: s.Created.Time(), Groups: groups,
+		SizeMiB: s.SizeMiB, StoredBytes: s.Stored.Bytes, SentBytes: s.Stored.SentBytes, Created: st.Calendar().Date(s.Created).Time(), Groups: groups,
 	}
 }
 
@@ -67,14 +67,14 @@ func (s *Server) listSnapshots(ctx context.Context, in *struct {
 		keep := func(s *state.DiskSnapshot) bool {
 			return in.VM == "" || s.VM == of.ID || fold.Text(s.VMName) == of.Name
 		}
-		return page(c, st, in.lists(st).DiskSnapshots(c.tenant, in.last, in.Limit, keep), describeSnapshot), nil
+		return page(c, st, in.lists(st).DiskSnapshots(c.tenant, in.last, in.Limit, keep), func(s *state.DiskSnapshot) client.Snapshot { return describeSnapshot(st, s) }), nil
 	})
 }
 
 func (s *Server) getSnapshot(ctx context.Context, in *InSnapshot) (*reply[client.Snapshot], error) {
 	return view(ctx, s, func(st *state.State, c *caller) (client.Snapshot, error) {
 		if found := st.DiskSnapshot(c.tenant, snapshotRef(in.Snapshot)); found != nil {
-			return describeSnapshot(found), nil
+			return describeSnapshot(st, found), nil
 		}
 		return client.Snapshot{}, missing("snapshot", string(in.Snapshot))
 	})
@@ -105,7 +105,7 @@ func (s *Server) writeSnapshot(ctx context.Context, cmd *state.Command) (*reply[
 	out := &reply[client.Snapshot]{Body: client.Snapshot{ID: client.SnapshotID(name), Tenant: client.TenantID(tenant.String()), Name: name, State: client.SnapshotDeleting}}
 	s.backend.Peek(func(st *state.State) {
 		if found := st.DiskSnapshot(tenant, state.SnapshotRef{ID: result.Snapshot}); found != nil {
-			out.Body = describeSnapshot(found)
+			out.Body = describeSnapshot(st, found)
 		}
 	})
 	return out, nil

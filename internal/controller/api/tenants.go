@@ -127,7 +127,7 @@ func patchOf(q client.Quota) *state.QuotaPatch {
 func describeTenant(st *state.State, t state.Tenant) client.Tenant {
 	q, u := &t.Quotas, t.Usage
 	return client.Tenant{
-		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: t.Created.Time(), Quarantines: presentQuarantines(st, t.ID, nil),
+		ID: client.TenantID(t.ID.String()), Name: t.Name, Created: st.Calendar().Date(t.Created).Time(), Quarantines: presentQuarantines(st, t.ID, nil),
 		Suspension: presentSuspension(st, &t), QuotaETag: etag(quotaTag(t.Quotas)),
 		Quota: client.Quota{
 			VMs: &q.VMs, CPUs: &q.CPUs, MemoryMiB: &q.MemoryMiB, Groups: &q.Groups, Rules: &q.Rules,

@@ -208,7 +208,7 @@ func describeToken(st *state.State, t *state.Token) client.Token {
 		out.Tenant = client.TenantID(t.Tenant.String())
 	}
 	if t.Expires != 0 {
-		out.Expires = new(t.Expires.Time())
+		out.Expires = new(st.Calendar().Until(t.Expires).Time())
 	}
 	return out
 }

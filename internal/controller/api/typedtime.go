@@ -28,7 +28,7 @@ func (s *Server) timeRoutes() {
 				return nil, fail(client.CodeInvalid, "zone", "%v", err)
 			}
 			return view(ctx, s, func(*state.State, *caller) (TypedTime, error) {
-				t, err := timeReaders[in.As](in.Text, s.backend.Time().In(zone))
+				t, err := timeReaders[in.As](in.Text, s.date().In(zone))
 				if err != nil {
 					return TypedTime{}, fail(client.CodeInvalid, "text", "%v", err)
 				}

@@ -83,7 +83,7 @@ func (r UsageRange) period(now time.Time) (usage.Period, error) {
 const usageCursor = "%d %d %d %d %d"
 
 func (s *Server) reportUsage(ctx context.Context, tenant string, in *Paged, asked UsageRange) (*reply[client.UsagePage], error) {
-	period, err := asked.period(s.backend.Time())
+	period, err := asked.period(s.date())
 	if err != nil {
 		return nil, err
 	}

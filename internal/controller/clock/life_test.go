@@ -82,7 +82,7 @@ func TestABlocksLifeCountsFromItsCommit(t *testing.T) {
 		for _, had := range []time.Duration{0, 10 * time.Second, 25 * time.Second} {
 			l := newLeader(t)
 			if had != 0 {
-				l.block(0, state.Term{Expires: state.TimeOf(noon.Add(had))})
+				l.block(0, state.Term{Expires: state.DateOf(noon.Add(had))})
 			}
 			l.block(0, state.Term{Life: life})
 			if !l.runUntil(late) {
@@ -127,7 +127,7 @@ func TestALeapLongAgoLengthensNoBlockThatIsAddedAgainAndAgain(t *testing.T) {
 
 func TestALateCommitMovesNoEndThatWasGivenAsATime(t *testing.T) {
 	l := newLeader(t)
-	l.block(0, state.Term{Expires: state.TimeOf(noon.Add(time.Minute))})
+	l.block(0, state.Term{Expires: state.DateOf(noon.Add(time.Minute))})
 	l.runUntil(15 * time.Second)
 	l.liftsAt(time.Minute)
 }

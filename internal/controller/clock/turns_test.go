@@ -31,7 +31,7 @@ func (l *leader) crowd(tenants, groups, rules int) {
 func TestOtherTenantsExpiriesKeepNoBlock(t *testing.T) {
 	l := newLeader(t)
 	l.crowd(3, 500, 1)
-	l.block(0, state.Term{Expires: state.TimeOf(noon.Add(time.Hour))})
+	l.block(0, state.Term{Expires: state.DateOf(noon.Add(time.Hour))})
 	if l.runUntil(time.Hour) || l.NextRuleDeadline() == 0 {
 		t.Error("the block is not lifted before the other tenants' rules have all ended")
 	}

@@ -142,7 +142,7 @@ func TestARuleLastsUntilItsLastSetLetsGo(t *testing.T) {
 func TestAnOldListBringsNoExpiredRuleBack(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	ssh := tcp(22, scanner)
-	ssh.Term.Expires = f.now + 1000
+	ssh.Term.Expires = Date(f.now + 1000)
 	list := Edit{SetRules: &SetRules{Group: named("g"), Rules: []RuleSpec{ssh, tcp(80, scanner)}}}
 	f.change(createGroup("g"), list)
 	f.pass(time.Second)

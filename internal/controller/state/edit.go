@@ -41,13 +41,13 @@ type Edit struct {
 	// group and rule edits) or VM (for VM and member edits) had before the change.
 	IfVersion id.Version `cbor:"1,keyasint,omitempty"`
 	// IfTaken, if set, must be when the edited floating address was taken.
-	IfTaken *Time `cbor:"255,keyasint,omitzero"`
+	IfTaken *Date `cbor:"255,keyasint,omitzero"`
 	// Force has an edit that stops or restarts a VM cut the power, and not ask the guest to shut down.
 	Force bool `cbor:"256,keyasint,omitempty"`
 	// Unseen says that the submitter of a StartVM has no fresh evidence of the VM, so an old report that it runs does not end the wait.
 	Unseen bool `cbor:"257,keyasint,omitempty"`
-	// IfQuarantine, if set, has the Since and the Reason of one that the target of a Lift or a ResumeTenant must have.
-	IfQuarantine *Quarantine `cbor:"258,keyasint,omitzero"`
+	// IfQuarantine, if set, describes one that the target of a Lift or a ResumeTenant must have.
+	IfQuarantine *SeenQuarantine `cbor:"258,keyasint,omitzero"`
 
 	CreateGroup  *CreateGroup `cbor:"2,keyasint,omitempty"`
 	UpdateGroup  *UpdateGroup `cbor:"3,keyasint,omitempty"`

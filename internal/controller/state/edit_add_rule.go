@@ -31,7 +31,7 @@ func (a *AddRule) weigh(s *scale) {
 	s.editsRule(a.Group, r)
 	if g := a.retimes(s, r); g != nil {
 		// It may be shortened. Only a rule that has an end can be extended, which only the time of the command can rule out.
-		s.Revokes, s.Grants = true, s.Grants || g.Expires(r) != 0 && (a.Rule.Term.Life != 0 || a.Rule.Term.Expires > g.Expires(r))
+		s.Revokes, s.Grants = true, s.Grants || g.Expires(r) != 0 && (a.Rule.Term.Life != 0 || a.Rule.Term.Expires > s.state.Calendar().Until(g.Expires(r)))
 		return
 	}
 	s.add(ok && anyCovers(s.removedFrom(a.Group), r))
@@ -46,14 +46,14 @@ func (a *AddRule) apply(ed *editor) *Error {
 	if err != nil {
 		return err.within("rule")
 	}
-	if err := a.Rule.Term.checkAhead(ed.at); err != nil {
+	if err := ed.checkAhead(a.Rule.Term); err != nil {
 		return err.within("rule")
 	}
 	spares, holders := ed.base.holds(revision.ReplacementsSpareOthers), g.holdersOf(r)
 	if g.addOwnRule(r) {
 		ed.regrants = true
 	}
-	expires := a.Rule.Term.End(ed.at)
+	expires := ed.endOf(a.Rule.Term)
 	if expires == 0 && a.KeepExpiry {
 		expires = ed.removedExpiry
 		if own := g.ExpiresIn(OwnRuleSet, r); spares && holders&heldByOwn != 0 && policy.Time(expires).Before(policy.Time(own)) {

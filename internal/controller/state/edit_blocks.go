@@ -125,12 +125,12 @@ func (add addBlocksEdit) apply(ed *editor) *Error {
 	}
 	e.onlyExtends = !add.Shorten
 	for i, spec := range add.Blocks {
-		if err := spec.Term.checkAhead(ed.at); err != nil {
+		if err := ed.checkAhead(spec.Term); err != nil {
 			return inBlocks(i, err)
 		}
 	}
-	for i, spec := range distinctBlocks(add.Blocks, ed.at) {
-		end := spec.Term.End(ed.at)
+	for i, spec := range distinctBlocks(add.Blocks, ed.endOf) {
+		end := ed.endOf(spec.Term)
 		if had := e.find(spec.Flows); had != nil {
 			spec.Description = cmp.Or(spec.Description, &had.Description)
 			if !add.Shorten && policy.Time(end).Before(policy.Time(had.Expires)) {
@@ -172,18 +172,18 @@ func (put setBlocksEdit) apply(ed *editor) *Error {
 	}
 	ed.mayLift = true
 	for i, spec := range put.Blocks {
-		if err := spec.Term.check(ed.at); err != nil {
+		if err := ed.checkTerm(spec.Term); err != nil {
 			return inBlocks(i, err)
 		}
 	}
 	listed := map[policy.Block]bool{}
-	for i, spec := range distinctBlocks(put.Blocks, ed.at) {
+	for i, spec := range distinctBlocks(put.Blocks, ed.endOf) {
 		// A block that is there with this very end is left to the leader, which does not go by the time of day alone.
-		if spec.Term.Over(ed.at) && cmp.Or(e.find(spec.Flows), &Block{}).Expires != spec.Term.Expires {
+		if spec.Term.Over(ed.date()) && cmp.Or(e.find(spec.Flows), &Block{}).Expires != ed.endOf(spec.Term) {
 			continue
 		}
 		listed[spec.Flows] = true
-		if err := e.put(spec, spec.Term.End(ed.at)); err != nil {
+		if err := e.put(spec, ed.endOf(spec.Term)); err != nil {
 			return inBlocks(i, err)
 		}
 	}

@@ -10,10 +10,10 @@ import (
 
 // distinctBlocks yields each block of a list once, with its place. Of its copies the longest counts, and of those that are as long the first.
 // If that has no description, another's does. So an edit never takes a block through an end that it does not keep.
-func distinctBlocks(specs []BlockSpec, now Time) iter.Seq2[int, BlockSpec] {
+func distinctBlocks(specs []BlockSpec, endOf func(Term) Time) iter.Seq2[int, BlockSpec] {
 	longest, described := make(map[policy.Block]int, len(specs)), map[policy.Block]*string{}
 	for i, spec := range specs {
-		if other, listed := longest[spec.Flows]; !listed || policy.Time(specs[other].Term.End(now)).Before(policy.Time(spec.Term.End(now))) {
+		if other, listed := longest[spec.Flows]; !listed || policy.Time(endOf(specs[other].Term)).Before(policy.Time(endOf(spec.Term))) {
 			longest[spec.Flows] = i
 		}
 		if spec.Description != nil && described[spec.Flows] == nil {
@@ -59,5 +59,5 @@ func (e *blockEditor) checkSparesVMs(l *BlockList) *Error {
 	if !l.SpareVMs {
 		return nil
 	}
-	return e.base.checkSparesVMs(l.Blocks, func(spec BlockSpec) bool { return spec.Term.Over(e.at) || len(e.tenant.blocksOf(spec.Flows)) > 0 })
+	return e.base.checkSparesVMs(l.Blocks, func(spec BlockSpec) bool { return spec.Term.Over(e.date()) || len(e.tenant.blocksOf(spec.Flows)) > 0 })
 }

@@ -12,7 +12,7 @@ func TestAListWithCopiesOfABlockLeavesNoEntryWhenItIsRepeated(t *testing.T) {
 		l := blocks(scanner, "192.0.2.8/32", scanner, scanner)
 		for i := range l.Blocks {
 			if hours := random.IntN(4); hours > 0 {
-				l.Blocks[i].Term.Expires = f.now + Time((time.Duration(hours) * time.Hour).Milliseconds())
+				l.Blocks[i].Term.Expires = Date(f.now.Add(time.Duration(hours) * time.Hour))
 			}
 			l.Blocks[i].Description = []*string{nil, new("one"), new("two")}[random.IntN(3)]
 		}

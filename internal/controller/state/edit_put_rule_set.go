@@ -55,7 +55,7 @@ func (put *PutRuleSet) apply(ed *editor) *Error {
 	g.setDeadlines(held, ends, func(policy.Rule) holders { return bit })
 	texts := map[policy.Rule]string{}
 	for i, spec := range specs {
-		if spec.Description != nil && !spec.Term.Over(ed.at) {
+		if spec.Description != nil && !spec.Term.Over(ed.date()) {
 			texts[rules[i]] = listed.RuleDescription(rules[i])
 		}
 	}

@@ -78,7 +78,7 @@ func (ed *editor) replaceRules(g *Group, specs []RuleSpec) *Error {
 
 // muteEnded takes the peer and the description from each entry whose time has passed. It keeps the places, which refusals name.
 func (ed *editor) muteEnded(specs []RuleSpec) []RuleSpec {
-	ended := func(spec RuleSpec) bool { return spec.Term.Over(ed.at) }
+	ended := func(spec RuleSpec) bool { return spec.Term.Over(ed.date()) }
 	if !ed.base.holds(revision.EndedRulesUnlisted) || !slices.ContainsFunc(specs, ended) {
 		return specs
 	}
@@ -122,9 +122,10 @@ func (s *State) listChanges(t id.Tenant, group GroupRef, list []RuleSpec, only *
 		if !ok {
 			return nil, nil, false
 		}
-		extends := policy.Time(g.Expires(r)).Before(policy.Time(spec.Term.Expires))
+		until := s.Calendar().Until(g.Expires(r))
+		extends := policy.Time(until).Before(policy.Time(spec.Term.Expires))
 		if i, has := slices.BinarySearchFunc(g.Rules, r, policy.Rule.Compare); has && !extends {
-			kept[i] = spec.Term == Term{Expires: g.Expires(r)}
+			kept[i] = spec.Term == Term{Expires: until}
 		} else {
 			added = append(added, r)
 		}

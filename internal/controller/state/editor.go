@@ -25,16 +25,16 @@ type editor struct {
 	vmNames            map[string]id.VM
 	deleted            []deletedGroup
 	rulesRead          int
-	rulesMerged        int         // see editSets
-	whole              bool        // see Change.WholePolicy
-	boundText          bool        // see Change.BoundText
-	ifVersion          id.Version  // of the edit in hand
-	ifTaken            *Time       // likewise
-	ifQuarantine       *Quarantine // likewise
-	force, unseen      bool        // likewise
-	regrants           bool        // an edit granted what was there; read only before revision.FollowersWait
-	removedDescription string      // of the last rule that an edit removed
-	removedExpiry      Time        // likewise
+	rulesMerged        int             // see editSets
+	whole              bool            // see Change.WholePolicy
+	boundText          bool            // see Change.BoundText
+	ifVersion          id.Version      // of the edit in hand
+	ifTaken            *Date           // likewise
+	ifQuarantine       *SeenQuarantine // likewise
+	force, unseen      bool            // likewise
+	regrants           bool            // an edit granted what was there; read only before revision.FollowersWait
+	removedDescription string          // of the last rule that an edit removed
+	removedExpiry      Time            // likewise
 	made               Made
 
 	// blocks has every set's block of the flows that the edits have touched. mayLift says that one of them may ask for a lift that is already made.

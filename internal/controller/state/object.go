@@ -9,9 +9,6 @@ import (
 // edit replaces it. Frozen copies of the state rely on that: see freeze.go.
 // Tenants, hosts and pools are handed out as copies.
 
-// Time is a wall-clock reading in Unix milliseconds. Zero means none.
-type Time int64
-
 // TimeOf converts a clock reading.
 func TimeOf(t time.Time) Time { return Time(t.UnixMilli()) }
 

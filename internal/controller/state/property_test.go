@@ -52,7 +52,7 @@ func (r *randomCommands) rule(t id.Tenant) RuleSpec {
 }
 
 func (r *randomCommands) term() Term {
-	return pick(r.Rand, []Term{{}, {}, {}, {Life: 40 * time.Millisecond}, {Expires: r.now + Time(r.IntN(100)-5)}})
+	return pick(r.Rand, []Term{{}, {}, {}, {Life: 40 * time.Millisecond}, {Expires: Date(r.now) + Date(r.IntN(100)-5)}})
 }
 
 func (r *randomCommands) blocks() *BlockList {

@@ -28,6 +28,7 @@ type State struct {
 	// ledger has what joins the two: each tenant's window, and the sessions of the hosts that must acknowledge it.
 	ledger *rollout.Ledger
 
+	clock   Clock
 	issued  counters
 	results fingerprint.Sum
 	loaded  id.Version // of the snapshot that it came from, if any

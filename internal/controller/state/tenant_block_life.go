@@ -103,7 +103,7 @@ func (w *write) beginLives(c Committed) {
 		if !found || first.Owed.Asked > c.UpTo {
 			break
 		}
-		b, end := *first.Block, Term{Life: first.Owed.Life}.End(c.By)
+		b, end := *first.Block, c.By.Add(first.Owed.Life)
 		b.Owed, b.Grace = owedLife{}, max(b.Grace, end.Time().Sub(b.Expires.Time()))
 		if end < b.Expires {
 			b.Extends = b.Extends.with(first.Owed.Asked, first.Owed.Life, end)

@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -90,7 +89,7 @@ func (w *write) openConsole(c *OpenConsole) *Error {
 func (w *write) closeConsole(c *CloseConsole) {
 	why := c.Why
 	if c.Ended != 0 {
-		why += "; it ended at " + c.Ended.Time().UTC().Format(time.RFC3339)
+		why += "; it ended at " + w.Calendar().Date(c.Ended).String()
 	}
 	v, trail := w.VM(c.Tenant, VMRef{ID: c.VM}), c.Tenant
 	if w.tenants.Get(trail) == nil { // Its own trail has ended.

@@ -210,17 +210,17 @@ func (ed *editor) unexpired(rules []policy.Rule, specs []RuleSpec) ([]policy.Rul
 	var left []policy.Rule
 	ends := map[policy.Rule]Time{}
 	for i, spec := range specs {
-		if spec.Term.Over(ed.at) {
+		if spec.Term.Over(ed.date()) {
 			continue
 		}
-		err := spec.Term.check(ed.at)
-		if other, listed := ends[rules[i]]; listed && other != spec.Term.End(ed.at) {
+		err := ed.checkTerm(spec.Term)
+		if other, listed := ends[rules[i]]; listed && other != ed.endOf(spec.Term) {
 			err = refuse(CodeInvalid, "expires", "the rule is listed twice, and not with the same expiry: list it once")
 		}
 		if err != nil {
 			return nil, nil, err.within(fmt.Sprintf("rules[%d]", i))
 		}
-		left, ends[rules[i]] = append(left, rules[i]), spec.Term.End(ed.at)
+		left, ends[rules[i]] = append(left, rules[i]), ed.endOf(spec.Term)
 	}
 	return sortedRules(left), ends, nil
 }

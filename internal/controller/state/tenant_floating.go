@@ -53,7 +53,7 @@ func (p Pool) Free() int { return p.Size() - p.Issued + len(p.Released) }
 func (ed *editor) holder(a policy.Addr) (*VM, *Error) {
 	if f := ed.floating.get(a, ed.base.FindFloating); f == nil || f.Tenant != ed.tenant.ID {
 		return nil, refuse(CodeNotFound, "address", "the tenant has no floating address %s", a)
-	} else if ed.ifTaken != nil && *ed.ifTaken != f.Taken {
+	} else if ed.ifTaken != nil && *ed.ifTaken != ed.base.Calendar().Date(f.Taken) {
 		return nil, refuse(CodeNotFound, "address", "floating address %s has been released, and taken again", a)
 	}
 	if v := ed.vms.get(cmp.Or(ed.attached[a], ed.base.holders.Get(a)), ed.base.FindVM); v != nil && v.Floating == a {

@@ -39,10 +39,18 @@ func (ed *editor) quarantinesOf(ref *VMRef) (*[]Quarantine, string, *Error) {
 	return &v.Quarantines, "VM " + v.Name, nil
 }
 
+// SeenQuarantine is one as a client was shown it.
+type SeenQuarantine struct {
+	Since  Date   `cbor:"2,keyasint"`
+	Reason string `cbor:"3,keyasint,omitempty"`
+}
+
 // checkSeen refuses an edit whose IfQuarantine is not in a list.
 func (ed *editor) checkSeen(list []Quarantine, owner string) *Error {
 	seen := ed.ifQuarantine
-	if seen == nil || slices.ContainsFunc(list, func(q Quarantine) bool { return q.Since == seen.Since && q.Reason == seen.Reason }) {
+	if seen == nil || slices.ContainsFunc(list, func(q Quarantine) bool {
+		return ed.base.Calendar().Date(q.Since) == seen.Since && q.Reason == seen.Reason
+	}) {
 		return nil
 	}
 	return refuse(CodeVersionMismatch, "", "%s no longer has that quarantine, or has it for another reason; read it again and redo the change", owner)

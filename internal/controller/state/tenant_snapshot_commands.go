@@ -119,7 +119,7 @@ func (w *write) newSnapshot(v *VM, name string) *DiskSnapshot {
 		s.ID = id.Snapshot(random | 1)
 	}
 	if name == "" {
-		stamp := w.at.Time().Format("-20060102-150405")
+		stamp := w.Calendar().Until(w.at).Time().Format("-20060102-150405")
 		s.Name = cut(v.Name, MaxNameLength-len(stamp)) + stamp
 	}
 	if name == "" && w.DiskSnapshot(v.Tenant, SnapshotRef{Name: s.Name}) != nil {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -50,7 +49,7 @@ func (s *DiskSnapshot) job() vm.SnapshotJob {
 }
 
 func (s *State) titleOf(snapshot *DiskSnapshot) string {
-	return fmt.Sprintf("%s/%s of VM %s at %s", s.tenants.Get(snapshot.Tenant).Name, snapshot.Name, snapshot.VMName, snapshot.Created.Time().Format(time.RFC3339))
+	return fmt.Sprintf("%s/%s of VM %s at %s", s.tenants.Get(snapshot.Tenant).Name, snapshot.Name, snapshot.VMName, s.Calendar().Date(snapshot.Created))
 }
 
 // isParent reports whether a snapshot that is being taken may share this one's objects. If this one is deleted, its sweep waits.

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"slices"
-	"time"
 )
 
 // A suspension is a quarantine of the whole tenant that also keeps its VMs off and refuses its tokens' writes.
@@ -20,14 +19,14 @@ func (t *Tenant) Suspension() *Quarantine {
 }
 
 // CheckNotSuspended refuses a tenant's own token while the tenant is suspended.
-func (s *tenancy) CheckNotSuspended(token *Token) *Error {
+func (s *State) CheckNotSuspended(token *Token) *Error {
 	t := s.tenants.Get(token.Tenant)
 	if t == nil || t.Suspension() == nil {
 		return nil
 	}
 	q := t.Suspension()
 	return refuse(CodeSuspended, "", "the operator has suspended tenant %s since %s (%s); until it is resumed, its tokens can only read, and revoke tokens",
-		t.Name, q.Since.Time().UTC().Format(time.RFC3339), cmp.Or(q.Reason, "no reason was given"))
+		t.Name, s.Calendar().Date(q.Since), cmp.Or(q.Reason, "no reason was given"))
 }
 
 // SuspendTenant places a suspension, or gives the one that is there a new reason. Either way it stops each VM that is not yet off.

@@ -7,34 +7,36 @@ const MaxLife = 3650 * 24 * time.Hour
 
 // Term says when a rule or a block is to end. The zero value means never.
 type Term struct {
-	Expires Time `cbor:"1,keyasint,omitempty"`
-	// Life counts from the command's At, so no client's clock has a say in it.
+	Expires Date `cbor:"1,keyasint,omitempty"`
+	// Life counts from the command's time, so no wall clock has a say in it.
 	Life time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
-// End is the deadline of a term that begins at a time, or zero.
-func (t Term) End(from Time) Time {
+// Over reports whether the term has ended by a date. A list may have such an entry, which then counts as not listed,
+// so that to apply an old file again neither fails nor brings anything back.
+func (t Term) Over(by Date) bool { return t.Expires != 0 && t.Expires <= by }
+
+func (d *draft) date() Date { return d.base.Calendar().Until(d.at) }
+
+// endOf is the deadline of a term that begins with the draft's command, or zero.
+func (d *draft) endOf(t Term) Time {
 	if t.Life != 0 {
-		return from + Time(t.Life.Milliseconds())
+		return d.at.Add(t.Life)
 	}
-	return t.Expires
+	return d.base.Calendar().End(t.Expires)
 }
 
-// Over reports whether the term has ended by a time. A list may have such an entry, which then counts as not listed,
-// so that to apply an old file again neither fails nor brings anything back.
-func (t Term) Over(at Time) bool { return t.Expires != 0 && t.Expires <= at }
-
-func (t Term) check(at Time) *Error {
-	if t.Life < 0 || t.End(at)-at > Time(MaxLife.Milliseconds()) {
+func (d *draft) checkTerm(t Term) *Error {
+	if t.Life < 0 || d.endOf(t) > d.at.Add(MaxLife) {
 		return refuse(CodeInvalid, "expires", "an expiry can be at most %d days away; leave it out to mean never", MaxLife/(24*time.Hour))
 	}
 	return nil
 }
 
-// checkAhead is check for an edit that adds one thing, and must not pass for having done so.
-func (t Term) checkAhead(at Time) *Error {
-	if t.Over(at) {
-		return refuse(CodeInvalid, "expires", "%s has passed: by the controllers' clocks it is %s", t.Expires.Time().Format(time.RFC3339), at.Time().Format(time.RFC3339))
+// checkAhead is checkTerm for an edit that adds one thing, and must not pass for having done so.
+func (d *draft) checkAhead(t Term) *Error {
+	if err := d.checkTerm(t); err != nil || !t.Over(d.date()) {
+		return err
 	}
-	return t.check(at)
+	return refuse(CodeInvalid, "expires", "%s has passed: by the controllers' clocks it is %s", t.Expires, d.date())
 }

@@ -28,7 +28,7 @@ func (w *world) term(life time.Duration, r *record.Rule) state.Term {
 
 func until(end state.Time, life time.Duration, r *record.Rule) state.Term {
 	r.Expires, r.Life = record.Time(time.Duration(end)*time.Millisecond), life
-	return state.Term{Expires: end}
+	return state.Term{Expires: state.Date(end)}
 }
 
 func (w *world) allowFor(g id.Group, r policy.Rule, life time.Duration) (d draft) {

@@ -326,6 +326,9 @@ func (b *Backend) AwaitFleet(context.Context, time.Duration) error { return nil 
 // Time is this machine's.
 func (b *Backend) Time() time.Time { return time.Now() }
 
+// Present goes by Time.
+func (b *Backend) Present() state.Present { return state.Present{Time: state.TimeOf(b.Time())} }
+
 // Outlived leaves it to Time.
 func (b *Backend) Outlived(*state.Token) bool { return false }
 
