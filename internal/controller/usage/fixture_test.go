@@ -146,6 +146,8 @@ func (w *world) Readings() (readings []filter.Reading, _ error) {
 	return readings, nil
 }
 
+func (*world) Saved(uint64) {}
+
 func (*world) PortsChanged() <-chan struct{} { return nil }
 
 func (w *world) sight(rollout.SessionRef) (said rollout.Sighting) {

@@ -7,8 +7,11 @@ import (
 
 // Counter counts the bytes that a filter passes. It may be called from any goroutine.
 type Counter interface {
-	// Readings has one for each port, and a last one for each that has ended since the call before.
+	// Readings has one for each port. That of a port which has ended is Last. It is repeated until
+	// it has been Saved, and then for as long as the next agent could still find it.
 	Readings() ([]Reading, error)
+	// Saved says that the last reading of a port is on disk.
+	Saved(port uint64)
 	// PortsChanged is ready after a port has begun or ended. It is for one receiver.
 	PortsChanged() <-chan struct{}
 }
@@ -34,14 +37,5 @@ type Reading struct {
 	Last    bool
 }
 
-// LastReadings keeps those of the ports that have ended, up to a bound in case nobody asks.
-type LastReadings []Reading
-
-// Add keeps one.
-func (l *LastReadings) Add(r Reading) {
-	const most = 4096
-	if len(*l) < most {
-		r.Last = true
-		*l = append(*l, r)
-	}
-}
+// MaxLastReadings bounds those that a Counter keeps, in case nobody saves them.
+const MaxLastReadings = 4096

@@ -90,7 +90,7 @@ func (t *Tally) startAgain() {
 }
 
 // Keep saves the counts at once, now and then, and a last time when ctx ends. Until there is a file, the next agent would doubt every count.
-// It also saves when a port begins or ends. The next agent misses only a port that is in the file, and cannot read one that has ended.
+// It also saves when a port begins or ends. The next agent misses only a port that is in the file, and the filter holds an ended one until then.
 func (t *Tally) Keep(ctx context.Context) {
 	for ctx.Err() == nil {
 		t.readAndSave()
@@ -162,7 +162,9 @@ func (t *Tally) Settled() bool {
 func (t *Tally) counting() []id.VM {
 	vms := slices.Collect(maps.Keys(t.Open))
 	for _, port := range t.Ports {
-		vms = append(vms, port.VM)
+		if !port.Last {
+			vms = append(vms, port.VM)
+		}
 	}
 	return vms
 }
@@ -193,14 +195,12 @@ func (t *Tally) read() error {
 		} else {
 			t.add(r.Tenant, r.VM, r.Traffic.Since(before.Traffic), false)
 		}
-		t.unsaved = t.unsaved || !known || r.Last
+		t.unsaved = t.unsaved || !known || r.Last != before.Last
 		delete(t.Ports, r.Port)
-		if !r.Last {
-			ports[r.Port] = r
-		}
+		ports[r.Port] = r
 	}
 	for _, vanished := range t.Ports {
-		t.add(vanished.Tenant, vanished.VM, vm.Traffic{}, true)
+		t.add(vanished.Tenant, vanished.VM, vm.Traffic{}, !vanished.Last)
 	}
 	t.Ports, t.doubts = ports, false
 	return nil
@@ -224,6 +224,13 @@ func (t *Tally) save() error {
 	if err == nil {
 		err = fsync.Dir(dir)
 	}
-	t.unsaved = err != nil
-	return err
+	if t.unsaved = err != nil; err != nil {
+		return err
+	}
+	for _, r := range t.Ports {
+		if r.Last {
+			t.counter.Saved(r.Port)
+		}
+	}
+	return nil
 }

@@ -17,6 +17,7 @@ import (
 type ports []filter.Reading
 
 func (p *ports) Readings() ([]filter.Reading, error) { return slices.Clone(*p), nil }
+func (*ports) Saved(uint64)                          {}
 func (*ports) PortsChanged() <-chan struct{}         { return nil }
 
 func TestWhatCannotBeKnownIsNamedAndNotCounted(t *testing.T) {
@@ -68,6 +69,8 @@ type onePort struct {
 }
 
 func (p *onePort) PortsChanged() <-chan struct{} { return p.changes }
+
+func (*onePort) Saved(uint64) {}
 
 func (p *onePort) Readings() ([]filter.Reading, error) {
 	p.mu.Lock()
@@ -130,4 +133,39 @@ func TestAPowerCutCostsTwoSecondsOfBytesAtMostAndIsMarked(t *testing.T) {
 			}
 		}
 	})
+}
+
+// endedPorts is a kernel that has kept the counts of ports whose VMs have ended.
+type endedPorts struct {
+	ports
+	saved []uint64
+}
+
+func (p *endedPorts) Saved(port uint64) { p.saved = append(p.saved, port) }
+
+func TestAnEndedPortIsBilledOnceWheneverItsAgentIsKilled(t *testing.T) {
+	for kills := range 1 << 4 { // Each bit kills the agent after one of the steps.
+		kernel, file := &endedPorts{ports: ports{{Port: 8, VM: 3}, {Port: 7, VM: 2}}}, filepath.Join(t.TempDir(), "tally")
+		open := func() *Tally { return Open(kernel, file, slog.New(slog.DiscardHandler)) }
+		tally := open()
+		tally.readAndSave()
+		for i, step := range []func(){
+			func() { kernel.ports[1].Traffic, kernel.ports[1].Last = vm.Traffic{5}, true },
+			func() { tally.readAndSave() },
+			func() { tally.readAndSave() },
+			func() {
+				if slices.Contains(kernel.saved, 7) {
+					kernel.ports = kernel.ports[:1]
+				}
+			},
+		} {
+			if step(); kills>>i&1 == 1 {
+				tally = open()
+			}
+		}
+		got, err := tally.Collect(vm.Collect{Book: 1})
+		if want := []vm.Count{{VM: 2, Traffic: vm.Traffic{5}}}; err != nil || !slices.Equal(got.Counts, want) || len(kernel.ports) != 1 {
+			t.Errorf("with kills %04b it offers %+v, %v, and the kernel has %d ports; want %+v and 1", kills, got.Counts, err, len(kernel.ports), want)
+		}
+	}
 }

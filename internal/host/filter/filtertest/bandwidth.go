@@ -147,8 +147,13 @@ func onlyBytesThatPassAreCounted(w *world) {
 	w.portsHaveChanged(w.h1)
 	g.port.Close()
 	w.portsHaveChanged(w.h1)
-	last, after := w.reading(w.h1, g), w.reading(w.h1, g)
-	if before.Traffic != want || before.Last || last != (filter.Reading{Port: before.Port, Tenant: red, VM: g.ID, Traffic: want, Last: true}) || after.VM != 0 {
-		w.t.Errorf("the readings are %+v, %+v and %+v; want %v twice, and then none", before, last, after, want)
+	last, again := w.reading(w.h1, g), w.reading(w.h1, g)
+	w.h1.Saved(last.Port)
+	after := w.reading(w.h1, g)
+	for deadline := time.Now().Add(time.Minute); after == last && time.Now().Before(deadline); after = w.reading(w.h1, g) {
+		time.Sleep(time.Millisecond) // The kernel frees the port's memory in the background.
+	}
+	if before.Traffic != want || before.Last || last != (filter.Reading{Port: before.Port, Tenant: red, VM: g.ID, Traffic: want, Last: true}) || again != last || after.VM != 0 {
+		w.t.Errorf("the readings are %+v, %+v, %+v and %+v; want %v until it is saved, and then none", before, last, again, after, want)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/cilium/ebpf"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/host/filter"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/bpf"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/masquerade"
@@ -22,7 +21,7 @@ type rooms struct {
 	ports    *ebpf.Map
 	sweeper  *program.Sweeper
 	dealer   *masquerade.Dealer
-	ended    filter.LastReadings
+	ended    []*endedRoom
 	byVM     map[id.VM]room
 	notes    noteReader
 }
@@ -93,6 +92,7 @@ func (rs *rooms) provide(port layout.Identity) error {
 		return err
 	}
 	rs.byVM[r.VM] = r
+	rs.slotReused(r.slot)
 	// The VM's key comes last, since the next agent goes by it.
 	if err = errors.Join(rs.deal(), rs.ports.Put(r.keys()[1], r.slot), rs.ports.Put(r.keys()[0], r.slot)); err != nil {
 		err = errors.Join(err, rs.release(r.VM))
@@ -122,10 +122,7 @@ func (rs *rooms) retire(r room) error {
 	if err == nil {
 		rs.keepNotes(r)
 		delete(rs.notes.taken, r.slot)
-		if h, err := rs.header(r.slot); err == nil {
-			rs.ended.Add(readingOf(h))
-		}
-		rs.outerMap.Retire(r.slot)
+		rs.keepLastReading(r.slot)
 	}
 	return err
 }

@@ -1,6 +1,8 @@
 package userspace
 
 import (
+	"slices"
+
 	"github.com/palisade-cloud/palisade/internal/core/flow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
@@ -50,12 +52,26 @@ func (j *journey) addTo(t *vm.Traffic, peer id.VM, inside, outside int) {
 func (c *Core) Readings() ([]filter.Reading, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	readings := c.ended
-	c.ended, c.isRead = nil, true
+	readings := slices.Clone(c.ended)
+	c.isRead = true
 	for _, p := range c.ports {
 		readings = append(readings, p.reading())
 	}
 	return readings, nil
+}
+
+// Saved implements filter.Counter.
+func (c *Core) Saved(port uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ended = slices.DeleteFunc(c.ended, func(r filter.Reading) bool { return r.Port == port })
+}
+
+func (c *Core) keepLastReading(p *Port) {
+	if last := p.reading(); len(c.ended) < filter.MaxLastReadings {
+		last.Last = true
+		c.ended = append(c.ended, last)
+	}
 }
 
 // PortsChanged implements filter.Counter.

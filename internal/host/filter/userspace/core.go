@@ -59,7 +59,7 @@ type Core struct {
 	standby map[id.VM]bool
 	// plugged counts the ports that it has had. Those that end are noted only once Readings has been called.
 	plugged uint64
-	ended   filter.LastReadings
+	ended   []filter.Reading
 	isRead  bool
 
 	portChanges filter.PortChanges

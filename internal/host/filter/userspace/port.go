@@ -56,7 +56,7 @@ func (p *Port) Close() {
 
 func (c *Core) release(v id.VM) {
 	if p := c.ports[v]; p != nil && c.isRead {
-		c.ended.Add(p.reading())
+		c.keepLastReading(p)
 		c.portChanges.Tell()
 	}
 	delete(c.ports, v)

@@ -160,6 +160,13 @@ func (o *Map) free(slot uint32) {
 	o.full = min(o.full, slot-1)
 }
 
+// Taken reports whether a slot has an array, which it has until the kernel has finished retiring it.
+func (o *Map) Taken(slot uint32) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.taken[slot]
+}
+
 // InUse counts the slots that are taken once the kernel has finished all changes.
 func (o *Map) InUse() int {
 	o.waiting.Wait()
