@@ -57,7 +57,7 @@ func upCommand() *cobra.Command {
 			if namespace.Isolated() {
 				var doors local.Network
 				defer doors.Close()
-				if err := cluster.OpenDoors(&doors); err != nil {
+				if err := errors.Join(cluster.OpenDoors(&doors), cluster.RouteFloating(ctx)); err != nil {
 					return errors.Join(err, cluster.Stop())
 				}
 			}

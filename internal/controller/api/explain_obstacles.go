@@ -100,9 +100,15 @@ func (q *question) holdUp(out *client.Explanation) string {
 	return ""
 }
 
-// noteRoute names what an allowed call from the outside needs if no floating address carries it.
+// noteRoute names the route that an allowed flow with the outside lacks, or needs if no floating address carries it.
 // The cluster cannot see whether the operator has that route, and the hosts' verdict is in force either way.
 func (q *question) noteRoute(out *client.Explanation) {
+	if inside := cmp.Or(q.from.vm, q.to.vm); out.Allowed && (q.from.vm == nil || q.to.vm == nil) {
+		if host, _ := q.st.Host(inside.Host); host.Kind == vm.Processes {
+			noteObstacle(out, "VM %s is a simulated process, so nothing routes between it and the outside or any floating address; `palisade up --filter kernel` routes floating addresses", inside.Name)
+			return
+		}
+	}
 	if out.Allowed && q.from.vm == nil && q.to.vm.Floating == 0 {
 		out.Obstacles = append(out.Obstacles, fmt.Sprintf("VM %s has no floating address, so the outside reaches it only if the operator's network has a route for %s to its host", q.to, q.to.addr))
 	}

@@ -344,3 +344,34 @@ func TestFloatingAddresses(t *testing.T) {
 		curlFinds(u, site, "green")
 	})
 }
+
+func TestOnATrialClusterExplainAgreesWithAProbeOfAFloatingAddress(t *testing.T) {
+	namespacetest.Needs(t, "nsenter")
+	for _, filter := range []string{"kernel", "userspace"} {
+		t.Run(filter, func(t *testing.T) {
+			t.Parallel()
+			u := newUser(t)
+			up := u.start("up --filter %s --controllers 1 --hosts 3 --dir %s", filter, u.dir)
+			up.await("Palisade is up")
+			u.run("tenant create acme")
+			u.run("pool add 203.0.113.7/32 --floating")
+			for i, name := range []string{"caller", "web-1", "web-2"} {
+				u.run("vm create %s --host host-%d", name, i+1)
+			}
+			u.run("rule add default ingress icmp from 0.0.0.0/0")
+			u.run("floating take")
+			for _, holder := range []string{"web-1", "web-2", "web-1"} {
+				u.run("floating attach 203.0.113.7 %s", holder)
+				if says := strings.Contains(u.run("explain caller 203.0.113.7 icmp"), "nothing routes"); says != (filter == "userspace") {
+					t.Fatalf("whether explain says that nothing routes it: %v", says)
+				} else if says {
+					u.fails("no_route", "vm probe caller 203.0.113.7 icmp")
+				} else {
+					u.run("vm probe caller 203.0.113.7 icmp")
+				}
+			}
+			u.ok(up.Process.Signal(syscall.SIGTERM))
+			u.ok(up.Wait())
+		})
+	}
+}
