@@ -27,7 +27,8 @@ type Token struct {
 	Tenant       TenantID   `json:"tenant,omitempty"`
 	Expires      *time.Time `json:"expires,omitempty"`
 	UsesLeft     int        `json:"uses_left,omitempty" doc:"For a join token."`
-	Parent       TokenID    `json:"parent,omitempty" doc:"The token that made it. Revoking that one revokes this one, unless this one is independent."`
+	Parent       TokenID    `json:"parent,omitempty" doc:"The token that made it, which may be gone. Revoking that one revokes this one, unless this one is independent."`
+	Guardian     TokenID    `json:"guardian,omitempty" doc:"The token that stands in for a parent that is gone or not known. Revoking it does what revoking the parent would."`
 	Independent  bool       `json:"independent,omitempty"`
 	Suspended    bool       `json:"suspended,omitempty" doc:"It may have been revoked, and does nothing until the operator resumes it."`
 	MakerUnknown bool       `json:"maker_unknown,omitempty" doc:"An old release did not record its parent. It is suspended if a token that may have made it is revoked."`

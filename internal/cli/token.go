@@ -33,11 +33,14 @@ func tokenCommand() *cobra.Command {
 					limit = "reading"
 				}
 				maker := string(t.Parent)
+				if maker == "" && (t.MakerUnknown || t.Guardian != "") {
+					maker = unknown
+				}
 				switch {
 				case t.Independent:
 					maker += " (independent)"
-				case t.MakerUnknown:
-					maker = unknown
+				case t.Guardian != "":
+					maker += " (revoked with " + string(t.Guardian) + ")"
 				}
 				if t.Suspended {
 					limit = "nothing (suspended)"

@@ -194,8 +194,11 @@ func tokenID(t state.TokenID) client.TokenID { return client.TokenID(t.String())
 func describeToken(st *state.State, t *state.Token) client.Token {
 	out := client.Token{ID: tokenID(t.ID), Name: t.Name, Role: roles[t.Role], ReadOnly: t.ReadOnly}
 	out.Independent, out.Suspended, out.MakerUnknown = t.Independent, t.Suspended, t.MakerUnknown
-	if t.Parent != 0 {
-		out.Parent = tokenID(t.Parent)
+	if t.Maker != 0 {
+		out.Parent = tokenID(t.Maker)
+	}
+	if t.Parent != 0 && t.Parent != t.Maker {
+		out.Guardian = tokenID(t.Parent)
 	}
 	for _, key := range t.Groups {
 		g := cmp.Or(st.Group(t.Tenant, state.GroupRef{ID: key}), &state.Group{Name: key.String()})

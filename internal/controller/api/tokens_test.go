@@ -163,3 +163,16 @@ func TestATokenLimitedToGroupsReachesNoOthers(t *testing.T) {
 		refusal(t, errOf(c.Operator.CreateToken(ctx, spec)), client.CodeInvalid)
 	}
 }
+
+func TestATokenKeepsItsMakerThroughARotation(t *testing.T) {
+	c, ctx := apitest.Start(t), t.Context()
+	acme, operator := c.NewTenant("acme"), must(c.Operator.WhoAmI(ctx)).ID
+	made := c.Operator.WithToken(must(acme.Client.CreateToken(ctx, client.TokenSpec{Role: client.RoleTenant})).Secret)
+	if me := must(made.WhoAmI(ctx)); me.Parent != acme.Token.ID || me.Guardian != "" {
+		t.Errorf("at first it has the parent %q and the guardian %q", me.Parent, me.Guardian)
+	}
+	must(made.Revoke(ctx, acme.Token.ID, client.RevokeOptions{KeepChildren: true}))
+	if me := must(made.WhoAmI(ctx)); me.Parent != acme.Token.ID || me.Guardian != operator {
+		t.Errorf("it has the parent %q and the guardian %q, want %q and %q", me.Parent, me.Guardian, acme.Token.ID, operator)
+	}
+}

@@ -24,6 +24,7 @@ type conversion struct {
 // conversions run in this order.
 var conversions = []conversion{
 	windows,
+	makers,
 }
 
 // Read imports a handover, once it has verified that against its digest.

@@ -37,6 +37,8 @@ type Token struct {
 	Created Time      `cbor:"6,keyasint"`
 	Expires Time      `cbor:"7,keyasint,omitempty"`
 	Uses    int       `cbor:"8,keyasint,omitempty"` // left, for a join token
+	// Maker made it, and may be gone. It is zero if no token did, or a release before 0.6 may have forgotten which.
+	Maker TokenID `cbor:"1181,keyasint,omitempty"`
 	// Parent made it, or made the revoked or expired token that did. Releases before 0.3.0 did not record one.
 	Parent TokenID `cbor:"9,keyasint,omitempty"`
 	Scope  `cbor:"10,keyasint,omitzero"`
@@ -182,7 +184,7 @@ func (w *write) createToken(c *CreateToken) *Error {
 			w.dropToken(t)
 		}
 	}
-	t := w.mintToken(Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: expires, Uses: c.Uses, Parent: c.Parent, Scope: c.Scope, Independent: c.Independent})
+	t := w.mintToken(Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: expires, Uses: c.Uses, Maker: c.Parent, Parent: c.Parent, Scope: c.Scope, Independent: c.Independent})
 	what := "create " + t.String()
 	if t.Independent {
 		what += ", which does not descend from its maker"

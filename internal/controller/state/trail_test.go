@@ -79,7 +79,7 @@ var shownKinds = []shownKind{
 	kindOf("Hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release Faults CutOff UnboundAt DetachedAt FloatingAt Darkening Maintenances Drained Discards Kept Heard Used VMs Kind Store ReservedMiB KeptDisks JoinsFrom Exposed Sheltered Unreported Resolvers",
 		func(_ *State, h *Host) any { return []any{h.ID, h.Name, h.values()} },
 		func(s *State) []*Host { return each(byKey(&s.hosts), func(h *host) *Host { return &h.Host }) }, func(h *Host) any { return h.ID }),
-	kindOf("Tokens", "SessionsMade Tenant Hash Created Made", func(_ *State, t *Token) any { return []any{t.ID, t.Name, t.values()} },
+	kindOf("Tokens", "Maker SessionsMade Tenant Hash Created Made", func(_ *State, t *Token) any { return []any{t.ID, t.Name, t.values()} },
 		func(s *State) []*Token { return byKey(&s.tokens) }, func(t *Token) any { return t.ID }),
 	kindOf("Images", "DiskMiB FileMiB",
 		func(_ *State, i *Image) any {
