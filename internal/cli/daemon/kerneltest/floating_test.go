@@ -362,12 +362,10 @@ func TestOnATrialClusterExplainAgreesWithAProbeOfAFloatingAddress(t *testing.T) 
 			u.run("floating take")
 			for _, holder := range []string{"web-1", "web-2", "web-1"} {
 				u.run("floating attach 203.0.113.7 %s", holder)
-				if says := strings.Contains(u.run("explain caller 203.0.113.7 icmp"), "nothing routes"); says != (filter == "userspace") {
-					t.Fatalf("whether explain says that nothing routes it: %v", says)
-				} else if says {
-					u.fails("no_route", "vm probe caller 203.0.113.7 icmp")
-				} else {
-					u.run("vm probe caller 203.0.113.7 icmp")
+				routed := filter == "kernel"
+				explained, probed := u.run("explain caller 203.0.113.7 icmp"), u.run("vm probe caller 203.0.113.7 icmp")
+				if strings.Contains(explained, "nothing routes") == routed || strings.Contains(probed, ": delivered") != routed {
+					t.Fatalf("with the address on %s:\n%s\n%s", holder, explained, probed)
 				}
 			}
 			u.ok(up.Process.Signal(syscall.SIGTERM))
