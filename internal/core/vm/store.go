@@ -64,7 +64,12 @@ type StoreStatus struct {
 	// Census repeats the StoreSpec's. An agent holds it back until its reports of strays are confirmed. It cannot wait
 	// to be told of those disks, since a copy of one that is recorded on another host stays a stray.
 	Census id.Version `cbor:"6,keyasint,omitempty"`
+	// Renewal is empty unless a guest still runs in a QEMU that an earlier release started. It is Renewing, or says what has failed.
+	Renewal string `cbor:"1040,keyasint,omitempty"`
 }
+
+// Renewing is the Renewal of a host on which none has failed.
+const Renewing = "they run as an earlier release started them, and the agent renews one at a time"
 
 // A store that has not answered for StorePatience has the Problem StoreHangs.
 const (
@@ -84,6 +89,7 @@ type Inventory struct {
 	Unreadable string
 	// Problem is why a store that is there can take no new guest.
 	Problem  string
+	Renewal  string // see StoreStatus
 	HoldsMiB uint64
 	Folders  []Folder
 	// Repository is what the host last found of the snapshot repository.

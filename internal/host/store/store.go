@@ -66,6 +66,9 @@ func (s *Store) Dir() string { return s.dir }
 // GuestsDir has a folder for each attached disk of the store in dir, named by its VM's id.
 func GuestsDir(dir string) string { return filepath.Join(dir, guestsDir) }
 
+// IdentityPath is the one file that every store in dir has.
+func IdentityPath(dir string) string { return filepath.Join(dir, identityFile) }
+
 // ImagesDir is where the store in dir leaves room for the cache of images.
 func ImagesDir(dir string) string { return filepath.Join(dir, imagesDir) }
 

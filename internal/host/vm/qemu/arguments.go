@@ -18,12 +18,18 @@ const (
 	tapFD
 	monitorFD
 	aliveFD
+	memoryFD
 	rescueBaseFD
 	rescueFD
 )
 
-// edition numbers the way in which QEMU is started, and each QEMU has its own in its environment. Releases before 0.6.0 gave none.
-const edition, editionVariable = "1", "PALISADE_EDITION="
+const (
+	// edition numbers the way in which QEMU is started. Raise it with any change here that running guests should get, and agents renew them.
+	// Each QEMU has its own in its environment. Releases before 0.6.0 gave none.
+	edition, editionVariable = "1", "PALISADE_EDITION="
+	// interimEdition is a QEMU that keeps its guest's memory in a file, only until it is renewed.
+	interimEdition = "interim"
+)
 
 // diskNode is QEMU's name for the disk that the guest sees.
 const diskNode = "disk"
@@ -41,13 +47,16 @@ func systemUUID(spec vm.Spec) uuid.UUID {
 // The disks are a graph that is spelt out in full, so QEMU probes no format and
 // follows no file name that an image may hold.
 // Any write that fails pauses the guest. By default only ENOSPC would, and a quota gives EDQUOT.
-func arguments(spec vm.Spec, base baseFormat, accel accelerator, m model) []string {
+// Layers pass by the host's cache, which may drop what it has failed to write back, so that QEMU would fail every later flush.
+// Images stay in it, where guests share them.
+func arguments(spec vm.Spec, base baseFormat, m model) []string {
 	mac := spec.ID.MAC()
 	node := func(name string, fd int, options string) string {
 		return fmt.Sprintf(`{"node-name":%q,%s,"file":{"driver":"file","filename":"/dev/fdset/%d"}}`, name, options, fd)
 	}
 	const readOnlyRaw = `"driver":"raw","read-only":true`
-	const readOnlyQcow2, layerOn = `"driver":"qcow2","read-only":true,"backing":null`, `"driver":"qcow2","discard":"unmap","backing":`
+	const readOnlyQcow2 = `"driver":"qcow2","read-only":true,"backing":null`
+	layerOn := fmt.Sprintf(`"driver":"qcow2","discard":"unmap","cache":{"direct":%t},"backing":`, !m.cached)
 	bootNode := diskNode
 	if spec.Rescue != nil {
 		bootNode = rescueNode
@@ -62,8 +71,8 @@ func arguments(spec vm.Spec, base baseFormat, accel accelerator, m model) []stri
 	args := []string{
 		"-name", spec.ID.String(), "-uuid", systemUUID(spec).String(), "-S", "-nodefaults", "-no-user-config", "-display", "none",
 		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
-		"-machine", m.machine + ",graphics=off", "-accel", accel.option, "-cpu", m.cpu,
-		"-smp", strconv.Itoa(int(spec.CPUs)), "-m", fmt.Sprintf("%dK", int(spec.MemoryMB)<<10+accel.oddKiB),
+		"-machine", m.machine + ",graphics=off", "-accel", m.accel.option, "-cpu", m.cpu,
+		"-smp", strconv.Itoa(int(spec.CPUs)), "-m", fmt.Sprintf("%dK", m.memoryKiB(spec)),
 		"-global", "ICH9-LPC.disable_s3=1", "-global", "ICH9-LPC.disable_s4=1", // nobody could wake a guest that suspended itself
 		"-action", "shutdown=pause,panic=pause", "-device", "pvpanic-pci", "-device", "virtio-rng-pci",
 		"-chardev", "stdio,id=console,signal=off", "-serial", "chardev:console",
@@ -75,6 +84,10 @@ func arguments(spec vm.Spec, base baseFormat, accel accelerator, m model) []stri
 	}
 	if m.incoming {
 		args = append(args, "-incoming", "defer")
+	}
+	if m.memoryInFile {
+		backend := fmt.Sprintf("memory-backend-file,id=pc.ram,share=on,size=%dK,mem-path=/proc/self/fd/%d", m.memoryKiB(spec), memoryFD)
+		args = append(args, "-object", backend, "-machine", "memory-backend=pc.ram")
 	}
 	passed := []int{diskFD, seedFD}
 	if base != noBase {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -71,8 +70,7 @@ type arriving struct {
 	spec   vm.DiskSpec
 	about  outline
 	staged *store.Disk
-	// emulated is nil for a guest under KVM.
-	emulated *guestMemory
+	memory guestMemory
 	// whole says that the store may count the disk as whole.
 	whole bool
 }
@@ -120,11 +118,9 @@ func (a *arriving) prepare(ctx context.Context) error {
 	if err := a.prepareFolder(ctx); err != nil {
 		return err
 	}
-	m := model{machine: a.about.Hardware.Machine, cpu: fullestCPU, incoming: true}
+	m := model{machine: a.about.Hardware.Machine, cpu: fullestCPU, accel: a.driver.accel, layer: store.IncomingFile, incoming: true}
 	here, err := a.startQEMU(ctx, m)
-	// A newer kernel, QEMU or microcode offers features that the guest has never seen.
-	if extra := here.beyond(a.about.Hardware); err == nil && len(extra) > 0 {
-		m.cpu += "," + strings.Join(extra, "=off,") + "=off"
+	if err == nil && m.hideBeyond(here, a.about.Hardware) {
 		here, err = a.startQEMU(ctx, m)
 	}
 	if err := cmp.Or(err, here.checkCanRun(a.about.Hardware)); err != nil {
@@ -171,7 +167,8 @@ func (a *arriving) startQEMU(ctx context.Context, m model) (here hardware, err e
 		return here, err
 	}
 	guest := a.spec.Source.Guest
-	pid, err := a.launch(vm.Spec{ID: a.id, Tenant: a.spec.Tenant, Addr: guest.Addr, CPUs: guest.Size.CPUs, MemoryMB: guest.Size.MemoryMB, Limits: a.spec.Limits}, a.staged, m)
+	spec := vm.Spec{ID: a.id, Tenant: a.spec.Tenant, Addr: guest.Addr, CPUs: guest.Size.CPUs, MemoryMB: guest.Size.MemoryMB, Limits: a.spec.Limits}
+	pid, err := a.launch(spec, a.staged, m, a.afresh(spec))
 	if err != nil {
 		return here, err
 	}
@@ -182,8 +179,8 @@ func (a *arriving) startQEMU(ctx context.Context, m model) (here hardware, err e
 	})
 	err = a.converse(ctx, startTimeout, func(q *qmp) (err error) {
 		here, err = q.readHardware()
-		if err == nil && here.Emulated {
-			a.emulated, err = a.findMemory(q)
+		if err == nil {
+			a.memory, err = q.findMemory(pid, here)
 		}
 		return err
 	})
@@ -201,11 +198,8 @@ func (a *arriving) joinLanes(q *qmp) error {
 	q.give("disk", listener)
 	q.do("nbd-server-start", object{"addr": object{"type": "fd", "data": object{"str": "disk"}}})
 	q.do("block-export-add", object{"type": "nbd", "id": mirrorJob, "node-name": diskNode, "writable": true})
-	q.enable("events", "late-block-activate")
-	// No switch has to learn where the guest is. But with no rounds at all, QEMU crashes when the guest next resets its network card.
-	q.do("migrate-set-parameters", object{"announce-rounds": 1})
-	q.giveLane("memory", a.link, transfer.MemoryLane)
-	q.do("migrate-incoming", object{"uri": "fd:memory"})
+	q.giveLane(memoryLane, a.link, transfer.MemoryLane)
+	q.takeMemory()
 	conn, err := dial(a.runPath(mirrorFile))
 	if err != nil {
 		return err
@@ -238,9 +232,7 @@ func (a *arriving) take(ctx context.Context, layer *os.File) error {
 		return fmt.Errorf("the target's QEMU did not take the guest: %s", a.lastError(err))
 	}
 	var mending errgroup.Group
-	if a.emulated != nil {
-		mending.Go(func() error { return a.emulated.mend(a.link) })
-	}
+	mending.Go(func() error { return a.memory.mend(a.link) })
 	stopSyncing()
 	sync()
 	return cmp.Or(syncErr, mending.Wait())

@@ -54,7 +54,7 @@ func chooseCourse(state runState, where place, storeFull bool) course {
 		return endGuest
 	case where == placeUndecided:
 		return leaveAlone
-	case state == stateSuspended: // Only a QEMU that an earlier release started offers that.
+	case state == stateSuspended: // Only a guest that an earlier release booted is offered that.
 		return wakeUp
 	case state == statePrelaunch || state == statePaused || state == statePostmigrate:
 		return letGoOn

@@ -28,6 +28,7 @@ func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
 	} else {
 		d.transfers.Assign(nil)
 	}
+	found.Renewal = d.followRenewals(want.Specs, want.Store.Admits(found))
 	if found.ID != 0 && d.store.Spare() < 0 {
 		d.images.Evict()
 	}
@@ -38,6 +39,9 @@ func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
 		if s.Signs.Has(vm.BootUnknown) {
 			found.Problem = "it cannot read the " + recordFile + " of a running guest, which can only be stopped until then"
 		}
+	}
+	if lacksDirectIO(store.IdentityPath(d.store.Dir())) {
+		found.Problem = cmp.Or(found.Problem, "its store's file system lacks O_DIRECT, so one failed sync would pause a guest until it is rebooted")
 	}
 	if err := findTools(); err != nil {
 		found.Problem = "it cannot run QEMU: " + err.Error()

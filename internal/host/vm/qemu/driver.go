@@ -19,6 +19,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -46,6 +47,8 @@ type Config struct {
 	DiskAddr    netip.AddrPort
 	Credentials transfer.Credentials
 	Log         *slog.Logger
+	// emulator, unless empty, is a program that tests run in QEMU's place.
+	emulator string
 }
 
 // Driver implements driver.Driver and driver.Disks.
@@ -62,6 +65,10 @@ type Driver struct {
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
 	watches sync.WaitGroup
+
+	// renewing is set during a renewal, since a host makes one at a time.
+	renewing        atomic.Bool
+	availableMemory func() (bytes uint64, err error)
 
 	unstored sync.Map // from id.Disk to vm.Verdict
 
@@ -86,7 +93,7 @@ func Open(cfg Config) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Driver{cfg: cfg, run: run, hostBoot: hostBoot, grace: shutdownGrace, store: store.Open(cfg.Dir), guests: map[id.VM]*guest{}}
+	d := &Driver{cfg: cfg, run: run, hostBoot: hostBoot, grace: shutdownGrace, availableMemory: availableMemory, store: store.Open(cfg.Dir), guests: map[id.VM]*guest{}}
 	d.accel, err = kvm()
 	if err != nil {
 		cfg.Log.Warn("guests will be emulated, which is slow", "because", err)

@@ -40,6 +40,12 @@ type guest struct {
 	// lastBurst is nil until this agent has taken a snapshot of the running guest.
 	lastBurst atomic.Pointer[burst]
 
+	// outdated says that its QEMU is of another edition.
+	outdated     atomic.Bool
+	renewalTries atomic.Pointer[renewalTries]
+	// waiting counts the steps that have the turn, or wait for it.
+	waiting atomic.Int32
+
 	turn            *semaphore.Weighted // held over each step of the guest's life
 	unwatch         []context.CancelFunc
 	dhcp            *dhcpServer  // of a running guest
@@ -48,6 +54,9 @@ type guest struct {
 	buttonEnabledAt time.Time    // see noteButton
 	throttledTo     vm.Limits    // what this agent has given its QEMU
 	ending          runState     // see readState
+	// followed is the last of its QEMUs that this agent has seen, and edition is that one's.
+	followed int
+	edition  string
 	// offer is the link of a handover that is under way, if any.
 	offer *transfer.Link
 	// unsettled says that a handover may have been broken off, and left the guest standing still.
@@ -62,6 +71,7 @@ func newGuest(d *Driver, vmID id.VM) *guest {
 
 func (d *Driver) guestIn(dir string, vmID id.VM) *guest {
 	g := &guest{driver: d, id: vmID, dir: dir, runDir: d.run.path(vmID.String()), log: d.cfg.Log.With("vm", vmID), turn: semaphore.NewWeighted(1)}
+	g.renewalTries.Store(new(renewalTries))
 	g.record.Store(&record{Format: recordFormat, Phase: vm.Stopped})
 	return g
 }
@@ -70,8 +80,14 @@ func (g *guest) path(file string) string { return filepath.Join(g.dir, file) }
 
 func (g *guest) running() bool { return g.record.Load().Phase == vm.Running }
 
-// step takes one step of the guest's life, once the one before has ended.
+// step takes one step of the guest's life, once the one before has ended. A renewal that is under way is called off for it.
 func (g *guest) step(ctx context.Context, do func() error) error {
+	g.waiting.Add(1)
+	defer g.waiting.Add(-1)
+	return g.inTurn(ctx, do)
+}
+
+func (g *guest) inTurn(ctx context.Context, do func() error) error {
 	if err := g.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -104,6 +120,7 @@ func (g *guest) adopt(hasPort bool) {
 	}
 	if r.Phase == vm.Running {
 		g.holdDisk()
+		g.followProcess() // The first survey must know of a guest that is outdated.
 	}
 	g.turn.TryAcquire(1) // nobody else has the guest yet
 	g.driver.watches.Go(func() {
@@ -188,7 +205,7 @@ func (g *guest) boot(ctx context.Context, spec vm.Spec) error {
 	if err := writeSeed(g.path(seedFile), spec); err != nil {
 		return err
 	}
-	pid, err := g.launch(spec, disk, model{machine: newestMachine, cpu: fullestCPU})
+	pid, err := g.launch(spec, disk, model{machine: newestMachine, cpu: fullestCPU, accel: g.driver.accel, layer: store.LayerFile}, g.afresh(spec))
 	if err != nil {
 		return err
 	}
@@ -264,7 +281,7 @@ func (g *guest) watch() {
 	_ = g.keepTrimmer() // Each poll tries again, and logs a failure.
 	g.driver.watches.Go(func() {
 		for pause.For(ctx, pollEvery) == nil {
-			err := g.step(ctx, func() error {
+			err := g.inTurn(ctx, func() error {
 				if !g.running() {
 					return nil
 				}
@@ -299,7 +316,7 @@ func (g *guest) cutPower(ctx context.Context) error {
 	if err := g.kill(ctx); err != nil {
 		return err
 	}
-	if err := g.killTapHolder(ctx); err != nil {
+	if err := errors.Join(g.killTapHolder(ctx), os.RemoveAll(g.runPath(renewalFile))); err != nil {
 		return err
 	}
 	if err := g.driver.cfg.Network.Unplug(g.id); err != nil {
@@ -308,6 +325,9 @@ func (g *guest) cutPower(ctx context.Context) error {
 	g.stopWatching()
 	g.dhcp, g.button, g.buttonEnabledAt = nil, nil, time.Time{}
 	g.paused.Store(false)
+	g.outdated.Store(false)
+	g.renewalTries.Store(new(renewalTries))
+	g.followed = 0
 	g.writesFail.Store(false)
 	g.ending, g.unsettled, g.mayHoldInstant, g.throttledTo = "", false, false, vm.Limits{}
 	_ = os.Remove(g.path(scratchFile)) // As a rule there is none.

@@ -1,9 +1,7 @@
 package qemu
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"os"
 	"sync"
 	"time"
@@ -25,10 +23,9 @@ import (
 //	the guest stands still
 //	flowNews, the last  -------------------->   takes the flows
 //	ends the mirror, then sends the last memory   syncs the disk
-//	only for an emulated guest:
-//	  memorySums  -------------------------->   compares its own
+//	memorySums  ---------------------------->   compares its own
 //	         <-------------------------------   staleChunks
-//	  a freshChunk for each  --------------->
+//	a freshChunk for each  ----------------->
 //	         <-------------------------------   synced
 //	stores that it has given its copy up
 //	givenUp  ------------------------------->   lets the guest go on
@@ -76,45 +73,21 @@ func keepUp(ctx context.Context, work func()) (stop func()) {
 	}
 }
 
-func (q *qmp) enable(capabilities ...string) {
-	var list []object
-	for _, name := range capabilities {
-		list = append(list, object{"capability": name, "state": true})
-	}
-	q.do("migrate-set-capabilities", object{"capabilities": list})
-}
-
-// migration is QEMU's account of the memory that it sends or takes.
-type migration struct {
-	Status   string
-	Error    string `json:"error-desc"`
-	Throttle int    `json:"cpu-throttle-percentage"`
-	RAM      struct {
-		Transferred, Remaining, Total int64
-		Passes                        int `json:"dirty-sync-count"`
-	}
-}
-
-func (q *qmp) migration() (m migration, err error) {
-	err = q.run("query-migrate", object{}, &m)
-	if err == nil && (m.Status == "failed" || m.Status == "cancelled") {
-		err = fmt.Errorf("QEMU could not copy its memory: %s", cmp.Or(m.Error, m.Status))
-	}
-	return m, err
-}
-
-func (q *qmp) hasMigrated() (bool, error) {
-	m, err := q.migration()
-	return m.Status == "completed", err
-}
-
 // giveLane passes QEMU a socket, under a name, that leads to the other host's.
 func (q *qmp) giveLane(name string, link *transfer.Link, lane transfer.Lane) {
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	ours, theirs, err := socketPair()
 	if err != nil {
 		q.failed = err
 		return
 	}
-	link.Join(lane, os.NewFile(uintptr(pair[0]), name))
-	q.give(name, os.NewFile(uintptr(pair[1]), name))
+	link.Join(lane, ours)
+	q.give(name, theirs)
+}
+
+func socketPair() (a, b *os.File, err error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	return os.NewFile(uintptr(pair[0]), "lane"), os.NewFile(uintptr(pair[1]), "lane"), nil
 }

@@ -1,11 +1,13 @@
 package qemu
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,9 +46,15 @@ func (h *holder) close() { _ = unix.Close(h.pidfd) }
 // signal fails only if the process has ended.
 func (h *holder) signal(s unix.Signal) { _ = unix.PidfdSendSignal(h.pidfd, s, nil, 0) }
 
-func (h *holder) ended() bool {
-	n, _ := unix.Poll([]unix.PollFd{{Fd: int32(h.pidfd), Events: unix.POLLIN}}, 0)
-	return n > 0
+func (h *holder) ended() bool { return h.endsWithin(0) }
+
+func (h *holder) endsWithin(limit time.Duration) bool {
+	for {
+		n, err := unix.Poll([]unix.PollFd{{Fd: int32(h.pidfd), Events: unix.POLLIN}}, int(limit.Milliseconds()))
+		if !errors.Is(err, unix.EINTR) {
+			return n > 0
+		}
+	}
 }
 
 func (h *holder) fdDir() string { return fmt.Sprintf("/proc/%d/fd", h.pid) }
@@ -62,4 +70,23 @@ func (h *holder) edition() string {
 		}
 	}
 	return ""
+}
+
+// borrow returns a descriptor that shares its open file with one of the process's.
+func (h *holder) borrow(fd int) (*os.File, error) {
+	borrowed, err := unix.PidfdGetfd(h.pidfd, fd, 0)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(borrowed), h.fdPath(fd)), nil
+}
+
+// monitorSocket is the kernel's name for the socket, which no other has while the host is up.
+func (h *holder) monitorSocket() string {
+	name, _ := os.Readlink(h.fdPath(monitorFD)) // It has ended.
+	return name
+}
+
+func findMonitor(socket string) *holder {
+	return findHolder(monitorFD, func(h *holder) bool { return socket != "" && h.monitorSocket() == socket })
 }

@@ -18,16 +18,6 @@ import (
 )
 
 const (
-	// lastCopy is how long QEMU expects to need for the memory that is left when it stops the guest.
-	lastCopy = 50 * time.Millisecond
-	// longestLastCopy is for a guest that is still too busy when it has been slowed as far as it may be. A longer pause beats a move that fails.
-	longestLastCopy = 200 * time.Millisecond
-	// pauseLimit is how long a guest may stand still before its source takes it back.
-	pauseLimit = 5 * time.Second
-	// A guest that changes its memory too fast is slowed, by up to mostThrottle percent.
-	// The move fails after mostPasses over the memory at that pace, or once it has sent mostCopies times the memory's size.
-	mostThrottle, mostPasses, mostCopies = 90, 20, 8
-
 	// These are QEMU's names for the target's disk, and for the job that copies to it.
 	targetNode, mirrorJob = "target", "mirror"
 )
@@ -54,14 +44,11 @@ func (d *Driver) HandOver(ctx context.Context, spec vm.DiskSpec) error {
 // leaving is one attempt to hand a guest over.
 type leaving struct {
 	*guest
-	link  *transfer.Link
-	spec  vm.DiskSpec
-	flows flow.Replica
-	// emulated is nil for a guest under KVM.
-	emulated *guestMemory
-	// sent is the count of bytes that QEMU last gave, and sentAt is when that last changed.
-	sent   int64
-	sentAt time.Time
+	link     *transfer.Link
+	spec     vm.DiskSpec
+	flows    flow.Replica
+	hardware hardware
+	memory   guestMemory
 }
 
 func (l *leaving) run(ctx context.Context) error {
@@ -88,8 +75,8 @@ func (l *leaving) run(ctx context.Context) error {
 		return err
 	}
 
-	paused := time.Now()
-	limit := time.AfterFunc(pauseLimit, func() { l.link.Break(fmt.Errorf("its guest stood still for %v, and goes on where it was", pauseLimit)) })
+	paused, longest := time.Now(), pauseLimitFor(l.hardware)
+	limit := time.AfterFunc(longest, func() { l.link.Break(fmt.Errorf("its guest stood still for %v, and goes on where it was", longest)) })
 	defer limit.Stop()
 	stopFlows()
 	if err := l.sendRest(ctx); err != nil {
@@ -129,10 +116,11 @@ func (l *leaving) introduce(ctx context.Context, disk *store.Disk) error {
 		_ = l.update(func(r *record) { r.Mirrored = true }) // A full store must not keep a guest from leaving.
 		l.offer, about = l.link, l.record.Load().outline(time.Now())
 		about.DiskBytes, about.Image, about.Seed = disk.Bytes, disk.Image(), seed
-		about.Hardware, err = q.readHardware()
-		if err == nil && about.Hardware.Emulated {
-			l.emulated, err = l.findMemory(q)
+		if l.hardware, err = q.readHardware(); err != nil {
+			return err
 		}
+		about.Hardware = l.hardware
+		l.memory, err = q.findMemory(l.record.Load().PID, l.hardware)
 		return err
 	})
 	if err != nil {
@@ -159,77 +147,25 @@ func (l *leaving) mirrorDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.sentAt = time.Now()
+	stall := watchStall()
 	return l.await(ctx, func(q *qmp) (bool, error) {
 		j, err := q.mirror()
 		l.link.Progressed(bulk.Progress{Done: j.Done, Total: j.Total})
-		return j.Status == "ready", cmp.Or(err, j.failure(), l.advanced(j.Done))
+		return j.Status == "ready", cmp.Or(err, j.failure(), stall(j.Done))
 	})
 }
 
 // copyMemory returns once QEMU has stopped the guest, with little memory left to send.
 func (l *leaving) copyMemory(ctx context.Context) error {
 	err := l.talk(ctx, func(q *qmp) error {
-		q.giveLane("memory", l.link, transfer.MemoryLane)
-		q.enable("events", "pause-before-switchover", "auto-converge")
-		q.do("migrate-set-parameters", object{
-			"downtime-limit": lastCopy.Milliseconds(), "max-bandwidth": int64(1) << 40, // The link itself yields to other traffic.
-			"cpu-throttle-initial": mostThrottle / 3, "cpu-throttle-increment": mostThrottle / 3, "max-cpu-throttle": mostThrottle,
-		})
-		q.do("migrate", object{"uri": "fd:memory"})
+		q.giveLane(memoryLane, l.link, transfer.MemoryLane)
+		q.sendMemory()
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	var pace convergence
-	return l.await(ctx, func(q *qmp) (bool, error) {
-		state := l.readState(q)
-		m, err := q.migration()
-		l.link.Progressed(bulk.Progress{Memory: true, Done: m.RAM.Total - m.RAM.Remaining, Total: m.RAM.Total})
-		switch {
-		case endings[state] != "":
-			return false, vm.ErrNotRunning
-		case err != nil || m.Status == "pre-switchover":
-			return true, err
-		case pace.isHopeless(m):
-			return false, errors.New("its guest changes its memory faster than that can be copied; move it when it is less busy, or cold")
-		}
-		pace.follow(q, m)
-		return false, l.advanced(m.RAM.Transferred)
-	})
-}
-
-// convergence follows the passes over a guest's memory.
-type convergence struct {
-	// unthrottled counts those that began before the guest had been slowed as far as it may be.
-	unthrottled int
-	// lengthened says that QEMU has been allowed longestLastCopy.
-	lengthened bool
-}
-
-// follow allows the longer pause, once, when no more slowing is left.
-func (c *convergence) follow(q *qmp, m migration) {
-	if m.Throttle < mostThrottle {
-		c.unthrottled = m.RAM.Passes
-	} else if !c.lengthened {
-		q.do("migrate-set-parameters", object{"downtime-limit": longestLastCopy.Milliseconds()})
-		c.lengthened = true
-	}
-}
-
-func (c *convergence) isHopeless(m migration) bool {
-	return c.lengthened && m.RAM.Passes > c.unthrottled+mostPasses || m.RAM.Transferred > mostCopies*m.RAM.Total
-}
-
-func (l *leaving) advanced(sent int64) error {
-	if sent != l.sent {
-		l.sent, l.sentAt = sent, time.Now()
-	}
-	if time.Since(l.sentAt) > stallLimit {
-		return fmt.Errorf("its target took nothing for %v", stallLimit)
-	}
-	return nil
+	return l.awaitSwitchover(ctx, l.talk, l.link.Progressed)
 }
 
 // sendRest returns once the target has all of the guest, and has synced its disk.
@@ -252,10 +188,10 @@ func (l *leaving) sendRest(ctx context.Context) error {
 
 // tellLast sends what QEMU does not.
 func (l *leaving) tellLast() error {
-	if err := l.sendFlows(true); err != nil || l.emulated == nil {
+	if err := l.sendFlows(true); err != nil {
 		return err
 	}
-	return l.emulated.offer(l.link)
+	return l.memory.offer(l.link)
 }
 
 // finishCopies sends the last of the memory only once the mirror has ended well, so a target that has all the memory has all the disk.
@@ -272,7 +208,7 @@ func (l *leaving) finishCopies(ctx context.Context) error {
 		case j.Status == "concluded":
 			q.do("job-dismiss", object{"id": mirrorJob})
 			q.do("blockdev-del", object{"node-name": targetNode})
-			q.do("migrate-continue", object{"state": "pre-switchover"})
+			q.sendLastMemory()
 			return true, nil
 		}
 		return false, err

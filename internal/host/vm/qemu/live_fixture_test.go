@@ -218,7 +218,7 @@ func (c *cluster) writeUnseen(source *guest, q *qmp) {
 		return m.RAM.Transferred > 1<<20
 	})
 	source.loadRecord()
-	memory, err := source.findMemory(q)
+	memory, err := memoryOf(q, source.record.Load().PID)
 	must(c.t, err)
 	data := new([chunkBytes]byte)
 	must(c.t, memory.access(unix.ProcessVMReadv, 0, data))

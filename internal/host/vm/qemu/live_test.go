@@ -122,9 +122,6 @@ func TestTheTargetHasEveryPageAsTheSourceLeftIt(t *testing.T) {
 	}
 	c.holdsDisks(c.Hosts[1], 0)
 
-	if _, err := kvm(); err == nil {
-		return // The agents compare only an emulated guest's memory.
-	}
 	c.slowLinks("100mbit")
 	begin := func() { c.run("", "-t red vm move --no-wait counter") }
 	whenMigration("active")(c, source, target, begin, func(q *qmp) { c.writeUnseen(source, q) })

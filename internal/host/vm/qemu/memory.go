@@ -15,9 +15,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/transfer"
 )
 
-// An emulated CPU can win a race with QEMU's log of written pages, and its later writes to that page are then not sent in a live move.
-// So the agents compare an emulated guest's memory while it stands still, and mend what differs. See journal/decisions/live-moves.md.
-// Under KVM the kernel keeps that log, and the agents leave this step out.
+// An emulated CPU can win a race with QEMU's log of written pages, and its later writes to that page are then not sent to the next QEMU.
+// So the agents compare a guest's memory while it stands still, and mend what differs. See journal/decisions/lost-page.md.
+// Under KVM the kernel keeps that log, and the comparison stays until a run there has shown it to be needless.
 
 const (
 	chunkBytes = 256 << 10
@@ -31,7 +31,7 @@ type (
 	freshChunk  struct{ Data []byte }
 )
 
-// guestMemory is where a QEMU process keeps its emulated guest's memory.
+// guestMemory is where a QEMU process keeps its guest's memory.
 type guestMemory struct {
 	pid, bytes int
 	start      uintptr
@@ -39,18 +39,17 @@ type guestMemory struct {
 
 func (m guestMemory) chunks() int { return (m.bytes + chunkBytes - 1) / chunkBytes }
 
-func (g *guest) findMemory(q *qmp) (*guestMemory, error) {
+func (q *qmp) findMemory(pid int, h hardware) (guestMemory, error) {
 	var said string
 	if err := q.run("human-monitor-command", object{"command-line": "gpa2hva 0"}, &said); err != nil {
-		return nil, err
+		return guestMemory{}, err
 	}
 	_, address, _ := strings.Cut(said, " is ")
 	start, err := strconv.ParseUint(strings.TrimSpace(address), 0, 64)
 	if err != nil {
-		return nil, fmt.Errorf("QEMU does not say where its guest's memory is: %q", said)
+		return guestMemory{}, fmt.Errorf("QEMU does not say where its guest's memory is: %q", said)
 	}
-	r := g.record.Load()
-	return &guestMemory{pid: r.PID, bytes: (int(r.Size.MemoryMB)<<10 + emulation.oddKiB) << 10, start: uintptr(start)}, nil
+	return guestMemory{pid: pid, bytes: h.MemoryBytes, start: uintptr(start)}, nil
 }
 
 // access reads or writes one chunk, by process_vm_readv or process_vm_writev. The last chunk is short, and is padded with zeros.
@@ -82,6 +81,16 @@ func (m guestMemory) sums() ([]uint64, error) {
 		})
 	}
 	return sums, all.Wait()
+}
+
+// differing takes the sums of two memories of one size.
+func differing(these, those []uint64) (chunks []int) {
+	for chunk, sum := range these {
+		if sum != those[chunk] {
+			chunks = append(chunks, chunk)
+		}
+	}
+	return chunks
 }
 
 // offer is the source's side of the comparison.
@@ -116,12 +125,7 @@ func (m guestMemory) mend(link *transfer.Link) error {
 	if len(source.Sums) != len(sums) {
 		return errors.New("its guest's memory has another size at the target")
 	}
-	var stale staleChunks
-	for chunk, sum := range sums {
-		if sum != source.Sums[chunk] {
-			stale.Chunks = append(stale.Chunks, chunk)
-		}
-	}
+	stale := staleChunks{differing(source.Sums, sums)}
 	if err := link.Send(stale); err != nil {
 		return err
 	}

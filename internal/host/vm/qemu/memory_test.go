@@ -6,18 +6,23 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
+
+func memoryOf(q *qmp, pid int) (guestMemory, error) {
+	h, err := q.readHardware()
+	if err != nil {
+		return guestMemory{}, err
+	}
+	return q.findMemory(pid, h)
+}
 
 func TestTheComparisonOfMemoryReachesItsLastByte(t *testing.T) {
 	const mib = 16
 	g, kib := newBareGuest(t), mib<<10+emulation.oddKiB
-	pid := startBareQEMU(t, g, nil, "-accel", "tcg", "-m", fmt.Sprintf("%dK", kib))
-	g.note(func(r *record) { r.PID, r.Size = pid, vm.Size{MemoryMB: mib} })
-	var memory *guestMemory
+	pid := startBareQEMU(t, g, nil, "-accel", "tcg", "-cpu", fullestCPU, "-m", fmt.Sprintf("%dK", kib))
+	var memory guestMemory
 	must(t, g.converse(t.Context(), patience, func(q *qmp) (err error) {
-		memory, err = g.findMemory(q)
+		memory, err = memoryOf(q, pid)
 		return err
 	}))
 	before, err := memory.sums()

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
 // A guest boots on these. One that is moved live keeps the version of the machine that it booted on, and the features of that CPU.
@@ -17,15 +17,26 @@ const newestMachine, fullestCPU = "q35", "max"
 // model is the machine that a QEMU is to show its guest.
 type model struct {
 	machine, cpu string
-	// incoming says that the guest comes running from another host, with its disk.
+	accel        accelerator
+	// layer is the file of the disk's folder that the guest writes to.
+	layer string
+	// incoming says that the guest comes running from another QEMU.
 	incoming bool
+	// memoryInFile is for the interimEdition.
+	memoryInFile bool
+	// cached says that the store's file system lacks O_DIRECT.
+	cached bool
 }
 
-func (m model) layerFile() string {
-	if m.incoming {
-		return store.IncomingFile
+func (m model) memoryKiB(spec vm.Spec) int { return int(spec.MemoryMB)<<10 + m.accel.oddKiB }
+
+// hideBeyond takes out the features that a QEMU offers and the guest has never seen, as a newer kernel, QEMU or microcode does. It reports whether there are any.
+func (m *model) hideBeyond(here, seen hardware) bool {
+	extra := here.beyond(seen)
+	for _, feature := range extra {
+		m.cpu += "," + feature + "=off"
 	}
-	return store.LayerFile
+	return len(extra) > 0
 }
 
 // hardware is what a running QEMU does show.
@@ -37,7 +48,8 @@ type hardware struct {
 	Processor string
 	Features  map[string]bool
 	// Devices lists the PCI devices and their places, and the exact size of the memory.
-	Devices string
+	Devices           string
+	CPUs, MemoryBytes int
 }
 
 // A QEMU that its guest has taken over may say anything, and its machine's name reaches the target's command line.
@@ -72,11 +84,13 @@ func (q *qmp) readHardware() (hardware, error) {
 	}
 	cpu := cpus[0].Path
 	h := hardware{
-		Machine:   strings.TrimSuffix(fmt.Sprint(get("/machine", "type")), "-machine"),
-		Processor: fmt.Sprintf("%v family %v model %v with %v address bits", get(cpu, "vendor"), get(cpu, "family"), get(cpu, "model"), get(cpu, "phys-bits")),
-		Emulated:  !kvm.Enabled,
-		Features:  map[string]bool{},
-		Devices:   fmt.Sprint(buses, memory),
+		Machine:     strings.TrimSuffix(fmt.Sprint(get("/machine", "type")), "-machine"),
+		Processor:   fmt.Sprintf("%v family %v model %v with %v address bits", get(cpu, "vendor"), get(cpu, "family"), get(cpu, "model"), get(cpu, "phys-bits")),
+		Emulated:    !kvm.Enabled,
+		Features:    map[string]bool{},
+		Devices:     fmt.Sprint(buses, memory),
+		CPUs:        len(cpus),
+		MemoryBytes: int(memory["base-memory"]),
 	}
 	for name, value := range known.Model.Props {
 		if _, isFlag := value.(bool); isFlag && get(cpu, name) == true {

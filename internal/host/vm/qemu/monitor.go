@@ -87,7 +87,11 @@ type object = map[string]any
 
 // converse fails if talk does, or any command that it gives to do.
 func (g *guest) converse(ctx context.Context, timeout time.Duration, talk func(*qmp) error) error {
-	conn, err := dial(g.monitorPath())
+	return converseAt(ctx, g.monitorPath(), timeout, talk)
+}
+
+func converseAt(ctx context.Context, path string, timeout time.Duration, talk func(*qmp) error) error {
+	conn, err := dial(path)
 	if err != nil {
 		return err
 	}
@@ -156,10 +160,17 @@ func (q *qmp) run(command string, arguments, result any, files ...*os.File) erro
 // lookEvery is how long await keeps the monitor, and the guest's turn, from those who look after the guest.
 const lookEvery = 100 * time.Millisecond
 
+// asker holds one conversation with a certain QEMU.
+type asker func(context.Context, func(*qmp) error) error
+
+func (g *guest) await(ctx context.Context, reached func(*qmp) (bool, error)) error {
+	return asker(g.talk).await(ctx, reached)
+}
+
 // await asks whether QEMU has reached a state after each of its events, and at least every lookEvery.
-func (g *guest) await(ctx context.Context, reached func(*qmp) (bool, error)) (err error) {
+func (ask asker) await(ctx context.Context, reached func(*qmp) (bool, error)) (err error) {
 	for done := false; !done && err == nil; {
-		err = g.talk(ctx, func(q *qmp) (err error) {
+		err = ask(ctx, func(q *qmp) (err error) {
 			for end := time.Now().Add(lookEvery); ; {
 				q.stirred = false
 				done, err = reached(q)

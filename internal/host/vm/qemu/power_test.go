@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -15,6 +13,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
+	"github.com/palisade-cloud/palisade/internal/host/vm/serial"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -123,30 +122,16 @@ func TestAGuestIsNotOfferedSuspend(t *testing.T) {
 	}
 }
 
-// needOldGuest is needGuest for a guest that an earlier release started with other arguments. It sets PATH, so its test runs alone.
-func needOldGuest(t *testing.T, today, then string) vm.Image {
-	if imagePath == "" {
-		t.Skip("it boots a guest: run make test-qemu")
-	}
-	content, err := os.ReadFile(imagePath)
-	must(t, err)
-	installed, err := exec.LookPath(emulator)
-	must(t, err)
-	dir := t.TempDir()
-	wrapper := "#!/bin/bash\nexec " + installed + ` "${@/` + today + "/" + then + `}"`
-	must(t, errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o755), os.WriteFile(filepath.Join(dir, emulator), []byte(wrapper), 0o755)))
-	t.Setenv("PATH", dir+":"+os.Getenv("PATH"))
-	return serve(t, content)
-}
-
-// An earlier release started QEMU with suspend on, and such a guest outlives the upgrade.
+// An earlier release started QEMU with suspend on, and such a guest outlives the upgrade and its renewal.
 func TestAGuestThatSuspendsItselfIsWokenAndKeepsItsPower(t *testing.T) {
-	image := needOldGuest(t, "disable_s3=1", "disable_s3=0")
-	h, spec := newHost(t), specOf(0x38, image, "echo drowsy; sleep 3; echo mem >/sys/power/state; echo awake")
-	must(t, h.Start(t.Context(), spec))
-	h.awaitConsole(spec.ID, "drowsy")
+	h, spec, _ := startOlderGuest(t, needGuest(t), t.TempDir(), "read -r _ </dev/console; echo mem >/sys/power/state; echo awake")
+	h.awaitRenewed(spec)
 	g, pid := h.find(spec.ID), h.pid(spec.ID)
+	port, err := serial.Open(g.dir, 0)
+	must(t, err)
+	defer port.Close()
 	h.restartAround(func() {
+		must(t, port.Type(t.Context(), []byte("\n")))
 		eventually(t, func() (bool, any) {
 			status, _ := g.monitor(t.Context(), patience, "query-status")
 			return status == "suspended", status

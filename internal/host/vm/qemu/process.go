@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,8 @@ import (
 const killTimeout = 10 * time.Second
 
 // launch starts QEMU as the guest's own user, with no network but its tap, in a session that outlives the agent.
-func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err error) {
+// provide gives its tapFD, monitorFD and aliveFD.
+func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model, provide func(fd int) (*os.File, error)) (pid int, err error) {
 	base, err := formatOfBase(disk)
 	if err != nil {
 		return 0, err
@@ -37,17 +39,22 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err er
 		}
 	}()
 	const logFlags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
-	cmd := exec.Command(emulator, arguments(spec, base, g.driver.accel, m)...)
+	m.cached = lacksDirectIO(disk.Path(m.layer))
+	cmd := exec.Command(cmp.Or(g.driver.cfg.emulator, emulator), arguments(spec, base, m)...)
 	cmd.Dir, cmd.Env = "/", []string{editionVariable + edition}
 	console := keep(os.OpenFile(g.path(consoleFile), logFlags, 0o600))
 	errorLog := keep(os.OpenFile(g.path(errorsFile), logFlags|os.O_TRUNC, 0o600))
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = keep(serial.MakeInput(g.dir)), console, errorLog
 	cmd.ExtraFiles = []*os.File{
-		diskFD - 3:    keep(os.OpenFile(disk.Path(m.layerFile()), os.O_RDWR, 0)),
+		diskFD - 3:    keep(os.OpenFile(disk.Path(m.layer), os.O_RDWR, 0)),
 		seedFD - 3:    keep(os.Open(g.path(seedFile))),
-		tapFD - 3:     keep(createTap(g.driver.cfg.Network, spec)),
-		monitorFD - 3: keep(g.listen(monitorFile)),
-		aliveFD - 3:   keep(g.lockAlive()),
+		tapFD - 3:     keep(provide(tapFD)),
+		monitorFD - 3: keep(provide(monitorFD)),
+		aliveFD - 3:   keep(provide(aliveFD)),
+		memoryFD - 3:  nil,
+	}
+	if m.memoryInFile {
+		cmd.Env, cmd.ExtraFiles[memoryFD-3] = []string{editionVariable + interimEdition}, keep(g.createMemoryFile(m.memoryKiB(spec)<<10))
 	}
 	if spec.Rescue != nil {
 		cmd.ExtraFiles = append(cmd.ExtraFiles, keep(os.Open(disk.RescuePath(store.BaseFile))), keep(os.OpenFile(disk.RescuePath(store.LayerFile), os.O_RDWR, 0)))
@@ -62,7 +69,7 @@ func (g *guest) launch(spec vm.Spec, disk *store.Disk, m model) (pid int, err er
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Setsid:     true,
 		Cloneflags: unix.CLONE_NEWNET | unix.CLONE_NEWIPC,
-		Credential: &syscall.Credential{Uid: uid, Gid: uid, Groups: g.driver.accel.groups},
+		Credential: &syscall.Credential{Uid: uid, Gid: uid, Groups: m.accel.groups},
 	}
 	if err := cmd.Start(); err != nil {
 		return 0, err
@@ -76,16 +83,43 @@ func openFolder(path string) (*os.File, error) {
 	return os.OpenFile(path, unix.O_PATH|unix.O_DIRECTORY, 0)
 }
 
-func (g *guest) lockAlive() (*os.File, error) {
-	f, err := os.OpenFile(g.path(aliveFile), os.O_RDONLY|os.O_CREATE, 0o600)
+// afresh provides for a guest that has no QEMU.
+func (g *guest) afresh(spec vm.Spec) func(fd int) (*os.File, error) {
+	return func(fd int) (*os.File, error) {
+		switch fd {
+		case tapFD:
+			return createTap(g.driver.cfg.Network, spec)
+		case monitorFD:
+			return g.listen(monitorFile)
+		}
+		return lockFile(g.path(aliveFile), os.O_CREATE, errors.New("another QEMU has the guest's disk"))
+	}
+}
+
+// lacksDirectIO reports whether a file's file system refuses O_DIRECT, as tmpfs does before Linux 6.6.
+func lacksDirectIO(path string) bool {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
+	file.Close()
+	return errors.Is(err, unix.EINVAL)
+}
+
+// lockFile fails with taken if another has the lock.
+func lockFile(path string, flags int, taken error) (*os.File, error) {
+	f, err := os.OpenFile(path, os.O_RDONLY|flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		f.Close()
-		return nil, fmt.Errorf("another QEMU has the guest's disk: %w", err)
+		return nil, fmt.Errorf("%w: %w", taken, err)
 	}
 	return f, nil
+}
+
+// unlock is explicit, or a child forked meanwhile would share the lock until it execs.
+func unlock(f *os.File) {
+	_ = unix.Flock(int(f.Fd()), unix.LOCK_UN) // Closing it does the same a moment later.
+	f.Close()
 }
 
 // alive reports whether QEMU holds its lock. A process id alone may have been reused.

@@ -78,10 +78,7 @@ func (g *guest) attachOwnDisk(ctx context.Context) {
 		return
 	}
 	err := g.talk(ctx, func(q *qmp) error {
-		type property struct{ Name string }
-		var devices []property
-		q.failed = q.run("qom-list", object{"path": "/machine/peripheral"}, &devices)
-		if !slices.Contains(devices, property{ownDevice}) {
+		if !q.hasOwnDisk() {
 			q.do("device_add", object{"driver": "virtio-blk-pci", "werror": "stop", "id": ownDevice, "bus": ownSlot, "drive": q.topNode(), "serial": ownSerial})
 		}
 		if err := cmp.Or(q.failed, g.throttle(q)); err != nil {
@@ -92,6 +89,13 @@ func (g *guest) attachOwnDisk(ctx context.Context) {
 	if err != nil && ctx.Err() == nil {
 		g.log.Error("cannot give a rescue system its VM's own disk", "err", err)
 	}
+}
+
+func (q *qmp) hasOwnDisk() bool {
+	type property struct{ Name string }
+	var devices []property
+	q.failed = q.run("qom-list", object{"path": "/machine/peripheral"}, &devices)
+	return slices.Contains(devices, property{ownDevice})
 }
 
 // seedOf returns what cloud-init is told. A rescue system is an instance of its own, even if its image was once this VM's disk.

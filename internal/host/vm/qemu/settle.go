@@ -59,14 +59,18 @@ func (g *guest) settle(ctx context.Context) place {
 		return placeLeft
 	}
 	err := g.converse(ctx, monitorTimeout, func(q *qmp) error {
-		q.do("migrate_cancel", object{})
-		for q.failed == nil && !q.undoHandover() {
-			q.failed = cmp.Or(q.failed, pause.For(ctx, 5*time.Millisecond))
-		}
+		q.callOffMigration(ctx)
 		return nil
 	})
 	g.unsettled = errors.Join(err, g.driver.cfg.Network.StandBy(g.id, false)) != nil
 	return placeHere
+}
+
+func (q *qmp) callOffMigration(ctx context.Context) {
+	q.do("migrate_cancel", object{})
+	for q.failed == nil && !q.undoHandover() {
+		q.failed = cmp.Or(q.failed, pause.For(ctx, 5*time.Millisecond))
+	}
 }
 
 // undoHandover takes the next steps back to a guest that can run on its own disk alone, and reports whether none was left.

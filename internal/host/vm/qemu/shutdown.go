@@ -82,6 +82,9 @@ func ShutDown(ctx context.Context, place string, log *slog.Logger) error {
 // The guest has no folder in the store, unless a release before 0.6.0 started it.
 func (g *guest) halt(ctx context.Context, calledOff func() bool) error {
 	g.loadRecordFrom(filepath.Join(cmp.Or(g.dir, g.runDir), recordFile))
+	if err := g.awaitNoRenewal(ctx); err != nil {
+		return fmt.Errorf("%w: %w", notShutDown(g.id), err)
+	}
 	for {
 		status, err := g.monitor(ctx, monitorTimeout, "query-status")
 		gone := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, os.ErrNotExist)

@@ -3,6 +3,7 @@ package qemu
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,6 +15,12 @@ func (g *guest) check(ctx context.Context) error {
 	if was := g.record.Load(); was.unread && g.loadRecord() {
 		return g.adoptLate(ctx, was.Stopping)
 	}
+	if err := g.settleRenewal(ctx); errors.Is(err, errGuestBusy) {
+		return nil // The host's shutdown is settling it.
+	} else if err != nil {
+		return err
+	}
+	g.followProcess()
 	where := g.findPlace(ctx)
 	if where == placeLeft {
 		return g.end(ctx, vm.Stopped, "")
@@ -62,21 +69,26 @@ func (g *guest) tend(ctx context.Context, unplugged bool) {
 	}
 }
 
-// steer follows chooseCourse, but leaves a guest's end to check. Nothing else lets a guest run.
+// steer follows chooseCourse, but leaves a guest's end to check.
 func (g *guest) steer(ctx context.Context, timeout time.Duration, where place) (state runState, chosen course, err error) {
 	err = g.converse(ctx, timeout, func(q *qmp) error {
 		state = g.readState(q)
 		chosen = chooseCourse(state, where, state == stateIOError && g.driver.store.Full())
-		switch chosen {
-		case letGoOn:
-			q.do("cont", object{})
-		case wakeUp:
-			q.do("system_wakeup", object{})
-		case leaveAlone, endGuest:
-		}
+		q.follow(chosen)
 		return nil
 	})
 	return state, chosen, err
+}
+
+// follow is all that lets a guest run.
+func (q *qmp) follow(chosen course) {
+	switch chosen {
+	case letGoOn:
+		q.do("cont", object{})
+	case wakeUp:
+		q.do("system_wakeup", object{})
+	case leaveAlone, endGuest:
+	}
 }
 
 // readState keeps to an ending once it has seen one, since the last step of a migration takes its place in QEMU.

@@ -83,18 +83,33 @@ func tapHolder(name string) (*holder, error) {
 		if info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", h.pid, tapFD)); !strings.Contains(string(info), "iff:\t"+name+"\n") {
 			return false
 		}
-		there, err := tapNamespace(h.pidfd)
+		there, err := h.tapNamespace()
 		return err == nil && os.SameFile(here, there)
 	}), nil
 }
 
-func tapNamespace(pidfd int) (os.FileInfo, error) {
-	tap, err := unix.PidfdGetfd(pidfd, tapFD, 0)
+// atTap makes a call on the process's tap.
+func (h *holder) atTap(call func(tap int) (int, error)) (int, error) {
+	tap, err := unix.PidfdGetfd(h.pidfd, tapFD, 0)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	defer unix.Close(tap)
-	fd, err := unix.IoctlRetInt(tap, unix.TUNGETDEVNETNS)
+	return call(tap)
+}
+
+// tapHeader is the length of the virtio header that comes before each of the tap's packets.
+func (h *holder) tapHeader() (int, error) {
+	return h.atTap(func(tap int) (int, error) { return unix.IoctlGetInt(tap, unix.TUNGETVNETHDRSZ) })
+}
+
+func (h *holder) setTapHeader(length int) error {
+	_, err := h.atTap(func(tap int) (int, error) { return 0, unix.IoctlSetPointerInt(tap, unix.TUNSETVNETHDRSZ, length) })
+	return err
+}
+
+func (h *holder) tapNamespace() (os.FileInfo, error) {
+	fd, err := h.atTap(func(tap int) (int, error) { return unix.IoctlRetInt(tap, unix.TUNGETDEVNETNS) })
 	if err != nil {
 		return nil, err
 	}

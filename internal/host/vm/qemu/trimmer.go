@@ -65,6 +65,19 @@ func (g *guest) keepTrimmer() error {
 	return startTrimmer(qemu, console, errorLog, folder)
 }
 
+// endTrimmer returns once the guest has none.
+func (g *guest) endTrimmer() error {
+	trimmer := findHolder(unix.Stderr, func(h *holder) bool { return sameFile(h.fdPath(unix.Stderr), g.path(errorsFile)) && !g.holdsLock(h) })
+	if trimmer == nil {
+		return nil
+	}
+	defer trimmer.close()
+	if trimmer.signal(unix.SIGKILL); !trimmer.endsWithin(killTimeout) {
+		return errors.New("its trimmer does not end")
+	}
+	return nil
+}
+
 func startTrimmer(qemu, console, errorLog, folder *os.File) error {
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{trimmerName}, Dir: "/", Env: []string{"GOMAXPROCS=1"},
