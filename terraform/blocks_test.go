@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,7 +17,7 @@ func blocksOf(lines ...string) string {
 	for _, line := range lines {
 		blocks += fmt.Sprintf("%q = \"\"\n", line)
 	}
-	return fmt.Sprintf("\nresource \"palisade_blocks\" \"b\" {\n blocks = {\n%s}\n}", blocks)
+	return fmt.Sprintf("\nresource \"palisade_blocklist\" \"b\" {\n blocks = {\n%s}\n}", blocks)
 }
 
 func (w *workspace) blocks(want ...string) {
@@ -66,46 +65,17 @@ func (w *workspace) asOperator() string {
 	return fmt.Sprintf("provider \"palisade\" {\n tenant = %q\n}\n", must(w.Get(w.t.Context())).ID)
 }
 
-func TestBlocksAreNotLiftedForAReplacementThatIsOverTheQuota(t *testing.T) {
-	w := newWorkspace(t)
-	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
-	w.apply(blocksOf("192.0.2.1"))
-	w.fails("plan", blocksOf("192.0.2.1", "192.0.2.2", "192.0.2.3"), "the quota is 2")
-	w.block(client.RoleTenant, "192.0.2.9")
-	w.fails("plan -replace=palisade_blocks.b", blocksOf("192.0.2.1", "192.0.2.2"), "the quota is 2")
-	w.tofu("taint", "palisade_blocks.b")
-	w.fails("apply", blocksOf("192.0.2.1", "192.0.2.2"), "left as they are")
-	w.blocks("192.0.2.1/32", "192.0.2.9/32")
-}
-
 func TestABlockThatNoPlanShowedIsNotLifted(t *testing.T) {
 	w := newWorkspace(t)
 	w.block(client.RoleTenant, "192.0.2.1")
 	w.write(blocksOf("192.0.2.2"))
-	w.tofu("import", "palisade_blocks.b", "own")
+	w.tofu("import", "palisade_blocklist.b", "own")
 	w.tofu("plan", "-out=saved")
 	w.block(client.RoleTenant, "192.0.2.9")
 	w.tofu("apply", "saved")
 	w.blocks("192.0.2.2/32", "192.0.2.9/32")
 	w.says(w.tofu("destroy", "-refresh=false"), "still has blocks")
 	w.blocks("192.0.2.9/32")
-}
-
-func TestAnotherOwnerLiftsNoneOfThatOwnersBlocks(t *testing.T) {
-	w := newWorkspace(t)
-	w.block(client.RoleTenant, "192.0.2.1")
-	config := w.asOperator() + strings.Replace(blocksOf("192.0.2.1/32"), "blocks =", "by = \"operator\"\n blocks =", 1)
-	w.write(config)
-	w.tofu("import", "palisade_blocks.b", "own")
-	w.tofu("plan", "-out=saved")
-	w.block(client.RoleOperator, "192.0.2.9")
-	w.fails("plan", config, "192.0.2.9")
-	w.fails("apply saved", config, "192.0.2.9")
-	must(w.RemoveBlocks(t.Context(), client.BlockList{Blocks: []client.Block{{CIDR: "192.0.2.9"}}}))
-	w.apply(config)
-	if got := must(client.All(w.Blocks(t.Context(), client.BlockFilter{}))); len(got) != 1 || got[0].By != client.RoleOperator {
-		t.Errorf("the blocks are %+v", got)
-	}
 }
 
 func until(d time.Duration) string { return " until " + time.Now().Add(d).UTC().Format(time.RFC3339) }
@@ -117,133 +87,104 @@ func TestAnUpdateMovesABlocksEndBothWays(t *testing.T) {
 	w.blocks("192.0.2.1/32", "192.0.2.2/32")
 }
 
-func TestTwoResourcesCannotHaveOneSetOfBlocks(t *testing.T) {
-	w := newWorkspace(t)
-	w.apply(blocksOf("192.0.2.1/32"))
-	renamed := strings.Replace(blocksOf("192.0.2.1/32"), `"b"`, `"c"`, 1)
-	set := must(client.All(w.Blocks(t.Context(), client.BlockFilter{})))[0].Set
-	w.fails("apply", renamed+fmt.Sprintf("\nimport {\n to = palisade_blocks.c\n id = %q\n}", set), "moved block")
-	w.apply(renamed+"\nmoved {\n from = palisade_blocks.b\n to = palisade_blocks.c\n}", "0 destroyed")
-	w.blocks("192.0.2.1/32")
-}
-
-func TestBlocksAreNotLiftedForAListThatIsKnownLate(t *testing.T) {
-	w := newWorkspace(t)
-	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
-	w.apply(blocksOf("192.0.2.1"))
-	const config = `resource "palisade_blocks" "b" {
-  blocks = { for address in split(" ", terraform_data.late.output) : address => "" }
-  lifecycle { create_before_destroy = %t }
-}`
-	w.fails("apply -replace=palisade_blocks.b", late("192.0.2.1 192.0.2.2 192.0.2.3")+fmt.Sprintf(config, false), "left as they are")
-	w.blocks("192.0.2.1/32")
-	w.write(late("192.0.2.2") + fmt.Sprintf(config, true))
-	w.tofu("apply", "-replace=palisade_blocks.b")
-	w.blocks("192.0.2.2/32")
-}
-
-func twoBlockSets(each int, settingsOfC string) string {
-	const set = "resource \"palisade_blocks\" %q {\n blocks = { for n in range(%d) : \"192.0.2.%d${n}\" => \"\" }\n %s\n}\n"
-	return fmt.Sprintf(set, "b", each, 1, "") + fmt.Sprintf(set, "c", each, 2, settingsOfC)
-}
-
 func (w *workspace) isBlocked(cidr string) bool {
 	return slices.ContainsFunc(must(client.All(w.Blocks(w.t.Context(), client.BlockFilter{}))), func(b client.Block) bool { return b.CIDR == cidr })
 }
 
-func TestBlocksAreNotLiftedForReplacementsThatFitOnlyOneByOne(t *testing.T) {
+func ofOperator(config string) string {
+	return strings.Replace(config, " blocks =", " operator_blocks =", 1)
+}
+
+func renamedList(config string) string { return strings.Replace(config, `"b"`, `"c"`, 1) }
+
+func TestNoPlanPassesABlockFromOneResourceToAnother(t *testing.T) {
 	w := newWorkspace(t)
-	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(5)}))
-	const both = " -replace=palisade_blocks.b -replace=palisade_blocks.c"
-	w.apply(twoBlockSets(2, ""))
-	w.fails("plan"+both, twoBlockSets(3, ""), "do not fit together")
-	w.tofu("taint", "palisade_blocks.b")
-	w.tofu("taint", "palisade_blocks.c")
-	w.fails("apply", twoBlockSets(3, ""), "left as they are")
-	if !w.isBlocked("192.0.2.10/32") || !w.isBlocked("192.0.2.20/32") {
-		t.Error("a block that both versions list was lifted")
+	provider, list := w.asOperator(), blocksOf("192.0.2.1")
+	alias := strings.Replace(provider, "{", "{\n alias = \"other\"", 1)
+	w.fails("plan", provider+list+renamedList(list), "two lists")
+	w.apply(provider + list)
+	set := w.stored()["palisade_blocklist.b"].SetID
+	for _, next := range []string{
+		renamedList(list),
+		renamedList(ofOperator(list)),
+		late("192.0.2.2") + renamedList(blocksOf("192.0.2.1", "${terraform_data.late.output}")),
+		alias + strings.Replace(renamedList(ofOperator(list)), "{", "{\n provider = palisade.other", 1),
+		renamedList(list) + fmt.Sprintf("\nimport {\n to = palisade_blocklist.c\n id = %q\n}", set),
+		list + renamedList(ofOperator(list)),
+	} {
+		w.fails("apply", provider+next, "moved block")
+		w.fails("plan -refresh=false -out=saved", provider+next, "moved block")
 	}
-	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(6)}))
-	w.tofu(strings.Fields("apply -parallelism=1" + both)...)
+	w.fails("apply -target=palisade_blocklist.c", provider+renamedList(list), "has a list of blocks already")
+	w.fails("apply -replace=palisade_blocklist.b", provider+list, "never replaced")
+	w.tofu("taint", "palisade_blocklist.b")
+	w.fails("apply", provider+list, "untaint")
+	w.fails("apply", provider+ofOperator(list), "untaint")
+	w.blocks("192.0.2.1/32")
+	w.tofu("untaint", "palisade_blocklist.b")
+	w.apply(provider+renamedList(list)+"\nmoved {\n from = palisade_blocklist.b\n to = palisade_blocklist.c\n}", "0 added, 0 changed, 0 destroyed")
+	w.tofu("destroy")
+	w.blocks()
 }
 
-func TestAnotherOwnersCopyOfABlockIsNotTakenOver(t *testing.T) {
+func TestAListThatIsOverTheQuotaLiftsNothing(t *testing.T) {
 	w := newWorkspace(t)
-	w.block(client.RoleTenant, "192.0.2.1")
-	w.block(client.RoleOperator, "192.0.2.1")
-	config := w.asOperator() + strings.Replace(blocksOf("192.0.2.1/32"), "blocks =", "by = \"operator\"\n blocks =", 1)
-	w.write(config)
-	w.tofu("import", "palisade_blocks.b", "own")
-	w.fails("apply", config, "the operator has a set own already")
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
+	w.apply(blocksOf("192.0.2.1"))
+	w.fails("plan", blocksOf("192.0.2.1", "192.0.2.2", "192.0.2.3"), "the quota is 2")
+	w.block(client.RoleTenant, "192.0.2.9")
+	w.fails("apply", late("192.0.2.3")+blocksOf("192.0.2.2", "${terraform_data.late.output}"), "the quota is 2")
+	w.blocks("192.0.2.1/32", "192.0.2.9/32")
 }
 
-func TestAChangeOfOwnerWhoseStateWasLostIsFinished(t *testing.T) {
+func TestBlocksChangeTheirOwnerInOneChangeAtAFullQuota(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
+	config := func(tenants, operators string) string {
+		return fmt.Sprintf("resource \"palisade_blocklist\" \"b\" {\n blocks = { %s }\n operator_blocks = { %s }\n}", tenants, operators)
+	}
+	const first, second = `"192.0.2.0/24" = "", "198.51.100.1" = ""`, `"192.0.2.1" = "", "192.0.2.2" = ""`
+	w.fails("plan", config(first, second), "only the operator")
+	provider := w.asOperator()
+	w.apply(provider + config(first, second))
+	w.apply(provider + config(second, ""))
+	w.blocks("192.0.2.1/32", "192.0.2.2/32")
+}
+
+func TestAnInterruptedChangeOfOwnerLeavesNoBlockBehind(t *testing.T) {
 	w := newWorkspace(t)
 	config := w.asOperator() + blocksOf("192.0.2.1")
 	w.apply(config)
-	config = strings.Replace(config, "blocks =", "by = \"operator\"\n blocks =", 1)
-	w.unsaved(func() { w.apply(config) })
+	w.interrupter()(ofOperator(config), 1, false)
+	w.fails("destroy -refresh=false", config, "Only a refresh")
+	w.tofu("destroy")
+	w.blocks()
+
 	w.apply(config)
-	w.blocks("192.0.2.1/32")
-}
-
-func TestBlocksCanBeRemovedBesideAListThatNoPlanKnows(t *testing.T) {
-	w := newWorkspace(t)
-	const rolling = `
-resource "palisade_blocks" "rolling" {
-  blocks = { "192.0.2.8 until ${timeadd(timestamp(), "24h")}" = "" }
-}`
-	for _, config := range []string{blocksOf("192.0.2.1") + rolling, rolling} {
-		w.write(config)
-		w.tofu("apply")
-	}
-	w.blocks("192.0.2.8/32")
-}
-
-func TestTaintedBlocksAreReplacedThoughADescriptionIsKnownLate(t *testing.T) {
-	w := newWorkspace(t)
-	w.apply(blocksOf("192.0.2.1"))
-	w.tofu("taint", "palisade_blocks.b")
-	w.apply(late("scanner") + strings.Replace(blocksOf("192.0.2.1"), `""`, "terraform_data.late.output", 1))
-	w.blocks("192.0.2.1/32")
-}
-
-// With its descriptions, one list alone may nearly fill a request.
-func TestASwapOfBlocksCarriesNoDescriptions(t *testing.T) {
-	s := &blockSet{Blocks: mapOf(map[string]string{"192.0.2.1": "scanner"})}
-	for _, half := range [][]byte{must(json.Marshal(s.lifting(s.listed().except(nil)))), must(s.noteForPredecessor(t.Context(), nil))} {
-		if !strings.Contains(string(half), "192.0.2.1") || strings.Contains(string(half), "scanner") {
-			t.Errorf("it sends %s", half)
-		}
-	}
-}
-
-func TestTaintedBlocksStayThoughWhatTheyDependOnIsRefused(t *testing.T) {
-	w := newWorkspace(t)
-	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(5)}))
-	const depends = "depends_on = [palisade_blocks.b]"
-	w.apply(twoBlockSets(2, depends))
-	w.tofu("taint", "palisade_blocks.b")
-	w.tofu("taint", "palisade_blocks.c")
-	w.fails("apply", twoBlockSets(3, depends), "left as they are", "--set terraform-next-")
-	if !w.isBlocked("192.0.2.10/32") || !w.isBlocked("192.0.2.20/32") {
-		t.Error("a block that both versions list was lifted")
-	}
-	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(6)}))
-	w.apply(twoBlockSets(3, depends))
+	w.unsaved(func() { w.apply(ofOperator(config)) })
 	w.tofu("destroy")
 	w.blocks()
 }
 
-func TestBlocksThatWereHandedOverUnsavedAreTakenBack(t *testing.T) {
+func TestAnImportedSetGivesTheListNoneOfTheOtherOwnersBlocks(t *testing.T) {
 	w := newWorkspace(t)
-	config := blocksOf("192.0.2.1")
+	w.block(client.RoleTenant, "192.0.2.1")
+	w.block(client.RoleOperator, "192.0.2.9")
+	config := w.asOperator() + ofOperator(blocksOf("192.0.2.1/32"))
+	w.write(config)
+	w.tofu("import", "palisade_blocklist.b", "own")
 	w.apply(config)
-	w.unsaved(func() {
-		w.fails("apply -replace=palisade_blocks.b", neverApplied(config))
-	})
-	w.blocks("192.0.2.1/32")
-	w.apply(config, "1 changed")
+	w.blocks("192.0.2.1/32", "192.0.2.9/32")
 	w.tofu("destroy")
-	w.blocks()
+	w.blocks("192.0.2.9/32")
+}
+
+func TestAListThatCoversTheTenantsVMsIsRefusedUnlessAskedFor(t *testing.T) {
+	w := newWorkspace(t)
+	feed := blocksOf("192.0.2.0/24", "10.0.0.0/8")
+	w.fails("plan", feed, "10.0.0.0/8", "cover_own_vms")
+	w.apply(blocksOf("192.0.2.0/24"))
+	w.fails("apply", late("10.64.0.0/24")+blocksOf("192.0.2.0/24", "${terraform_data.late.output}"), "10.64.0.0/24", "cover_own_vms")
+	w.blocks("192.0.2.0/24")
+	w.apply(strings.Replace(feed, "{", "{\n cover_own_vms = true", 1))
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -42,6 +43,7 @@ func (w *workspace) reroute(through func(http.RoundTripper) http.RoundTripper) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(w.CA))
 	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse("https://" + strings.TrimPrefix(w.Endpoints[0], "https://"))))
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // The tests cause its errors.
 	proxy.Transport = through(&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}})
 	server := httptest.NewTLSServer(proxy)
 	w.t.Cleanup(server.Close)
@@ -117,39 +119,6 @@ func TestRulesThatAnInterruptedUpdateMovedAreFound(t *testing.T) {
 	w.interrupter()(opened("r", `["b"]`, ""), 1, false)
 	w.apply(opened("r", `["a"]`, ""))
 	w.areOpen("a")
-}
-
-func TestAnInterruptedChangeOfOwnerAdoptsNoBlocks(t *testing.T) {
-	w := newWorkspace(t)
-	w.block(client.RoleTenant, "192.0.2.1")
-	config := w.asOperator() + blocksOf("192.0.2.1")
-	w.write(config)
-	w.tofu("import", "palisade_blocks.b", "own")
-	w.apply(config)
-	w.interrupter()(ofOperator(config), 1, false)
-	w.block(client.RoleOperator, "192.0.2.9")
-	w.apply(config)
-	if !w.isBlocked("192.0.2.9/32") {
-		t.Error("the block that the operator made by hand was lifted")
-	}
-}
-
-func TestARefusedChangeOfOwnerAdoptsNoBlocks(t *testing.T) {
-	w := newWorkspace(t)
-	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(1)}))
-	must(w.AddBlocks(t.Context(), client.BlockList{Blocks: []client.Block{{CIDR: "192.0.2.8"}}, By: client.RoleTenant, Set: "feed"}))
-	w.block(client.RoleOperator, "192.0.2.1")
-	ofTenant := w.asOperator() + blocksOf("192.0.2.1")
-	config := ofOperator(ofTenant)
-	w.write(config)
-	w.tofu("import", "palisade_blocks.b", "operator/own")
-	w.apply(config)
-	w.fails("apply", ofTenant, "quota")
-	w.unsaved(func() { w.write(config); w.tofu("destroy") })
-	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(2)}))
-	w.block(client.RoleTenant, "192.0.2.9")
-	w.apply(config)
-	w.blocks("192.0.2.1/32", "192.0.2.8/32", "192.0.2.9/32")
 }
 
 func TestNoChangesIsSaidOnlyOfWhatIsEnforced(t *testing.T) {

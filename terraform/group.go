@@ -61,6 +61,9 @@ func (g *group) plan(ctx context.Context, p *planning, was *group) error {
 		edits = tried.changeFrom(was)
 	}
 	err := p.Check(ctx, edits)
+	if was != nil && !isDefault(g.Name) && client.CodeOf(err) == client.CodeNameTaken {
+		return nameNotFree(err)
+	}
 	// Any other name may be given up by the same apply.
 	if isDefault(g.Name) && client.CodeOf(err) == client.CodeNameTaken {
 		return fmt.Errorf("%w\n\nEvery tenant has that group: import it, or name it in palisade_rules", err)
@@ -70,7 +73,7 @@ func (g *group) plan(ctx context.Context, p *planning, was *group) error {
 
 func isDefault(name types.String) bool { return fold.Text(name.ValueString()) == defaultGroup }
 
-func (g *group) planDelete(*call) error {
+func (g *group) planDelete(context.Context, *call) error {
 	if isDefault(g.Name) && !g.isUnanswered() {
 		return errors.New("the default group cannot be deleted: remove the resource from the state")
 	}
@@ -139,7 +142,13 @@ func (g *group) delete(ctx context.Context, c *call) error {
 		}
 		target = results[0].Group
 	}
-	err := c.change(ctx, client.Edit{DeleteGroup: target})
+	held, err := c.Group(ctx, target)
+	if err == nil {
+		err = checkNoPolicy(held)
+	}
+	if err == nil {
+		err = c.change(ctx, client.Edit{DeleteGroup: target})
+	}
 	if client.CodeOf(err) == client.CodeInUse {
 		return fmt.Errorf("%w\n\nTerraform deletes before it updates. If this plan also removes those uses, keep the group for one apply; "+
 			"a group that has create_before_destroy = true in its lifecycle needs no such step", err)

@@ -42,46 +42,64 @@ func (l *vmLimits) limits() []*types.Int64 {
 	return []*types.Int64{&l.Bandwidth, &l.DiskIOPS, &l.DiskMiB}
 }
 
-func (l *vmLimits) plan(_ context.Context, p *planning, was *vmLimits) error {
+// plan replaces the resource if it is for another VM, so that no write spans two.
+func (l *vmLimits) plan(ctx context.Context, p *planning, was *vmLimits) error {
 	given := slices.DeleteFunc(l.limits(), (*types.Int64).IsNull)
 	switch {
 	case len(given) == 0 || slices.ContainsFunc(given, func(n *types.Int64) bool { return !n.IsUnknown() && n.ValueInt64() < 1 }):
 		return errors.New("give one or more of bandwidth_mbit, disk_iops and disk_mib_per_second, each at least 1")
 	case p.changes && p.token.Role != client.RoleOperator:
 		return errors.New("only an operator can change a VM's limits")
+	case was == nil:
+		return nil
 	}
-	if was != nil && (!l.VM.Equal(was.VM) || p.vmNames.has(was.VM.ValueString())) {
+	moves := l.VM.IsUnknown() || p.vmNames.has(l.VM.ValueString())
+	if !moves && !l.VM.Equal(was.VM) {
+		held, err := p.VM(ctx, client.VMID(l.VM.ValueString()))
+		if err != nil {
+			return err
+		}
+		moves = string(held.ID) != was.ID.ValueString()
+	}
+	if p.replaceIf(moves, "id"); moves {
 		l.ID = types.StringUnknown()
 	}
 	return nil
 }
 
 func (l *vmLimits) create(ctx context.Context, c *call) error {
-	return l.update(ctx, c, new(vmLimits))
+	err := l.update(ctx, c, new(vmLimits))
+	if !mayBeMade(err) {
+		l.ID = types.StringUnknown()
+	}
+	return err
 }
 
-// read watches only the limits that are given or, after an import, all of them.
+// read shows each limit that is given, or that is not the default. So it finds whatever an update has done. Only an operator is told the defaults.
 func (l *vmLimits) read(ctx context.Context, c *call) error {
 	held, err := c.VM(ctx, client.VMID(l.ID.ValueString()))
 	if err != nil {
 		return err
 	}
-	imported := l.VM.IsNull()
+	defaults := &held.Limits
+	if c.token.Role == client.RoleOperator {
+		if defaults, err = c.cluster.DefaultLimits(ctx); err != nil {
+			return err
+		}
+	}
 	if !names(l.VM.ValueString(), held.ID, held.Name) { // If the name has passed on, the plan then shows that the limits follow it.
 		l.VM = l.ID
 	}
 	l.ID = types.StringValue(string(held.ID))
-	for limit, n := range map[*types.Int64]int{&l.Bandwidth: held.Limits.BandwidthMbit, &l.DiskIOPS: held.Limits.DiskIOPS, &l.DiskMiB: held.Limits.DiskMiBPerSecond} {
-		if sent := -limit.ValueInt64(); sent > 0 && sent != int64(n) {
-			*limit = types.Int64Null()
-		} else if imported || !limit.IsNull() {
+	numbers := func(of *client.Limits) []int { return []int{of.BandwidthMbit, of.DiskIOPS, of.DiskMiBPerSecond} }
+	for i, limit := range l.limits() {
+		if n := numbers(&held.Limits)[i]; n != numbers(defaults)[i] || !limit.IsNull() {
 			*limit = types.Int64Value(int64(n))
 		}
 	}
 	return c.limitsGiven.forget(held.ID)
 }
 
-// update gives the limits to the VM that vm now means, and takes them from any other that had them.
 func (l *vmLimits) update(ctx context.Context, c *call, was *vmLimits) error {
 	c.limitsGiven.Lock()
 	defer c.limitsGiven.Unlock()
@@ -92,39 +110,18 @@ func (l *vmLimits) update(ctx context.Context, c *call, was *vmLimits) error {
 	if !names(l.VM.ValueString(), held.ID, held.Name) {
 		return fmt.Errorf("the VM that was called %s is now called %s, which the plan did not show: plan again, with a refresh", l.VM.ValueString(), held.Name)
 	}
-	var edits []client.Edit
-	if l.ID = types.StringValue(string(held.ID)); !was.ID.IsNull() && !l.ID.Equal(was.ID) {
-		if edits, err = was.reset(ctx, c); err != nil && !isMissing(err) {
-			return err
-		}
-		was = new(vmLimits)
-	}
-	if patch := l.patch(was); patch != (client.LimitsPatch{}) {
-		edits = append(edits, client.Edit{LimitVM: &client.LimitVM{VM: held.ID, LimitsPatch: patch}})
-	}
-	if edits != nil {
-		change, err := c.submit(ctx, edits...)
-		if _, mayBeMade := errors.AsType[unansweredError](err); err == nil || mayBeMade {
-			was.watch(l)
-		}
-		if err == nil {
-			_, err = c.cluster.Wait(ctx, change)
-		}
-		if err != nil {
-			return err
-		}
+	l.ID = types.StringValue(string(held.ID))
+	if err := l.change(ctx, c, l.patch(was)); err != nil {
+		return err
 	}
 	return c.limitsGiven.note(held.ID, l)
 }
 
-// watch has the next read look at the limits that an update adds, in case that fails. That read keeps those which the VM has as they were sent.
-// Until then they are negative. No configuration has such a number, so a plan with no refresh shows them too.
-func (l *vmLimits) watch(next *vmLimits) {
-	for i, limit := range l.limits() {
-		if limit.IsNull() && !next.limits()[i].IsNull() {
-			*limit = types.Int64Value(-next.limits()[i].ValueInt64())
-		}
+func (l *vmLimits) change(ctx context.Context, c *call, patch client.LimitsPatch) error {
+	if patch == (client.LimitsPatch{}) {
+		return nil
 	}
+	return c.change(ctx, client.Edit{LimitVM: &client.LimitVM{VM: client.VMID(l.ID.ValueString()), LimitsPatch: patch}})
 }
 
 func (l *vmLimits) patch(was *vmLimits) client.LimitsPatch {
@@ -137,32 +134,17 @@ func (l *vmLimits) patch(was *vmLimits) client.LimitsPatch {
 	return client.LimitsPatch{BandwidthMbit: changed(l.Bandwidth, was.Bandwidth), DiskIOPS: changed(l.DiskIOPS, was.DiskIOPS), DiskMiBPerSecond: changed(l.DiskMiB, was.DiskMiB)}
 }
 
-// reset returns any edit that gives the VM the defaults again. It spares the limits that another resource has given it in this run.
-func (l *vmLimits) reset(ctx context.Context, c *call) ([]client.Edit, error) {
-	held, err := c.VM(ctx, client.VMID(l.ID.ValueString()))
-	if err != nil {
-		return nil, err
-	}
-	ending := *l
-	for i, limit := range ending.limits() {
-		if c.limitsGiven.has(held.ID, i) {
-			*limit = types.Int64Null()
-		}
-	}
-	if patch := new(vmLimits).patch(&ending); patch != (client.LimitsPatch{}) {
-		return []client.Edit{{LimitVM: &client.LimitVM{VM: held.ID, LimitsPatch: patch}}}, nil
-	}
-	return nil, nil
-}
-
+// delete gives the VM the defaults again. It spares the limits that its successor has given the VM already, as under create_before_destroy.
 func (l *vmLimits) delete(ctx context.Context, c *call) error {
 	c.limitsGiven.Lock()
 	defer c.limitsGiven.Unlock()
-	edits, err := l.reset(ctx, c)
-	if edits == nil {
-		return err
+	ending := *l
+	for i, limit := range ending.limits() {
+		if c.limitsGiven.has(client.VMID(l.ID.ValueString()), i) {
+			*limit = types.Int64Null()
+		}
 	}
-	return c.change(ctx, edits...)
+	return l.change(ctx, c, new(vmLimits).patch(&ending))
 }
 
 // limitsGiven has an empty file for each limit that this run has given a VM, by its index in vmLimits.limits.

@@ -77,19 +77,6 @@ func TestALimitThatAnInterruptedUpdateAddedIsFound(t *testing.T) {
 	}
 }
 
-func TestALimitThatAnInterruptedUpdateDidNotGiveIsNotAdopted(t *testing.T) {
-	w := newWorkspace(t)
-	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))
-	config := w.asOperator() + "resource \"palisade_vm_limits\" \"l\" {\n vm = \"db\"\n disk_iops = 70\n %s\n}"
-	w.apply(fmt.Sprintf(config, ""))
-	w.interrupter()(fmt.Sprintf(config, "bandwidth_mbit = 20"), 1, false)
-	must(w.Change(t.Context(), []client.Edit{{LimitVM: &client.LimitVM{VM: "db", LimitsPatch: client.LimitsPatch{BandwidthMbit: new(10)}}}}))
-	w.apply(fmt.Sprintf(config, ""), "No changes")
-	if got := w.vm("db").Limits; got.BandwidthMbit != 10 {
-		t.Errorf("the limits are %+v", got)
-	}
-}
-
 func TestLimitsFollowANameThatWasPassedOnByHand(t *testing.T) {
 	w := newWorkspace(t)
 	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))
@@ -100,8 +87,36 @@ func TestLimitsFollowANameThatWasPassedOnByHand(t *testing.T) {
 		{UpdateVM: &client.UpdateVM{VM: "db", VMPatch: client.VMPatch{Name: new("former")}}}, {CreateVM: &client.VMSpec{Name: "db"}},
 	}))
 	w.fails("apply -refresh=false", fmt.Sprintf(config, 30), "is now called former")
-	w.apply(fmt.Sprintf(config, 10), "1 changed")
+	w.apply(fmt.Sprintf(config, 10), "1 added, 0 changed, 1 destroyed")
 	if db, former := w.vm("db").Limits, w.vm("former").Limits; db.BandwidthMbit != 10 || former != defaults {
 		t.Errorf("db has %+v, and the VM that had its name %+v", db, former)
 	}
+}
+
+func TestAnInterruptedMoveOfLimitsLeavesNoneOnTheOtherVM(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "web"}))
+	config := w.asOperator() + "resource \"palisade_vm_limits\" \"l\" {\n vm = %q\n disk_iops = 70" + createFirst + "\n}"
+	w.apply(fmt.Sprintf(config, "db"))
+	w.interrupter()(fmt.Sprintf(config, "web"), 1, false)
+	w.apply(fmt.Sprintf(config, "db"))
+	if db, web := w.vm("db").Limits, w.vm("web").Limits; db.DiskIOPS != 70 || web.DiskIOPS == 70 {
+		t.Errorf("db has %+v, and web %+v", db, web)
+	}
+}
+
+func TestALimitThatWasSetByHandGoesOnlyOnceAPlanHasShownIt(t *testing.T) {
+	w := newWorkspace(t)
+	must(w.CreateVM(t.Context(), client.VMSpec{Name: "db"}))
+	config := w.asOperator() + "resource \"palisade_vm_limits\" \"l\" {\n vm = \"db\"\n disk_iops = 70\n %s\n}"
+	w.apply(fmt.Sprintf(config, ""))
+	w.interrupter()(fmt.Sprintf(config, "bandwidth_mbit = 20"), 1, false)
+	must(w.LimitVM(t.Context(), "db", client.LimitsPatch{BandwidthMbit: new(10)}))
+	w.write(fmt.Sprintf(config, ""))
+	w.tofu("apply", "-refresh=false")
+	if got := w.vm("db").Limits; got.BandwidthMbit != 10 {
+		t.Errorf("the limits are %+v", got)
+	}
+	w.apply(fmt.Sprintf(config, ""), "bandwidth_mbit = 10 -> null")
 }

@@ -91,3 +91,11 @@ func (s *shownLines) withExpired() types.Map {
 	}
 	return types.MapValueMust(types.StringType, s.lines)
 }
+
+// orUnset is withExpired for an attribute that may be left out.
+func (s *shownLines) orUnset(written types.Map) types.Map {
+	if shown := s.withExpired(); len(s.lines) > 0 || !written.IsNull() {
+		return shown
+	}
+	return written
+}

@@ -4,11 +4,11 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/hashicorp/terraform-plugin-framework/datasource"
@@ -82,14 +82,12 @@ type connection struct {
 	sets                setsSeen
 	deletedSets         deletedSets
 	outgoingRules       outgoingRules
-	plan                planID
-	blockHeirs          blockHeirs
-	blockClaims         blockClaims
-	blockReplacements   blockReplacements
-	limitsGiven         limitsGiven
-	replacements        replacements
-	retirements         retirements
-	deposed             deposedVMs
+	planLog             planLog
+	// policyMembers says, by a group's id, whether a policy has its members. Only refreshes use it.
+	policyMembers sync.Map
+	limitsGiven   limitsGiven
+	replacements  replacements
+	retirements   retirements
 }
 
 func (s settings) connect(ctx context.Context) (*connection, error) {
@@ -120,10 +118,8 @@ func (s settings) connect(ctx context.Context) (*connection, error) {
 	made := &connection{
 		TenantClient: c.Tenant(tenant.ID), cluster: c, tenant: identity, token: token, quota: tenant.Quota,
 		groupNames: newNamesOf(identity, "group"), vmNames: newNamesOf(identity, "vm"), deletedSets: deletedSets{runFolderOf(identity, "set")},
-		blockClaims: blockClaims{runFolderOf(identity, "blocks")}, limitsGiven: limitsGiven{runFolder: runFolderOf(identity, "limits")},
-		blockReplacements: blockReplacements{runFolderOf(identity, "block replacement")}, outgoingRules: outgoingRules{runFolderOf(identity, "outgoing rules")},
-		plan: planID(rand.Text()), blockHeirs: blockHeirs{plans: runFolderOf(identity, "block plans")},
-		deposed:      deposedOf(identity, token),
+		limitsGiven: limitsGiven{runFolder: runFolderOf(identity, "limits")}, outgoingRules: outgoingRules{runFolderOf(identity, "outgoing rules")},
+		planLog:      planLog{runFolder: runFolderOf(identity, "plan")},
 		replacements: replacements{runFolderOf(identity, "replacement")}, retirements: retirements{vmMarks{runFolderOf(identity, "retirement")}},
 	}
 	return made, made.readClock(ctx)
@@ -138,6 +134,6 @@ func (palisade) Resources(context.Context) []func() resource.Resource {
 		newResource[group]("group"), newResource[ruleSet]("rules"), newResource[vm]("vm"), newResource[floatingAddress]("floating_address"),
 		newResource[snapshot]("snapshot"),
 		newResource[vmLimits]("vm_limits"),
-		newResource[blockSet]("blocks"),
+		newResource[groupPolicy]("policy"), newBlocklist, newResource[formerBlocks]("blocks"),
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 )
 
-// States of releases 0.3.0 and 0.3.1 are converted here, as each resource is loaded. Release 0.2.3 had no provider.
+// States of earlier releases are converted here, as each resource is loaded. Release 0.2.3 had no provider.
 // The framework drops the attributes that have gone, owner and down, and leaves the new ones null. What those need
 // is on the cluster or in the private state, and a schema's upgrader can reach neither.
 
@@ -102,4 +102,14 @@ func (f *floatingAddress) migrate(ctx context.Context, c *connection) error {
 		return nil
 	}
 	return err
+}
+
+// migrate drops the negative number that release 0.5.0 stored for a limit in doubt. A refresh finds that limit if it was set.
+func (l *vmLimits) migrate(context.Context, *connection) error {
+	for _, limit := range l.limits() {
+		if limit.ValueInt64() < 0 {
+			*limit = types.Int64Null()
+		}
+	}
+	return nil
 }

@@ -161,3 +161,45 @@ func TestAnEarlierReleasesStateUndoesNoEditByHand(t *testing.T) {
 	w.tofu("apply", "-refresh=false")
 	w.hasRules("a", byHand, openRule)
 }
+
+// withFormerBlocks gives a workspace two palisade_blocks, as releases 0.4.0 and 0.5.0 stored them, and returns their configurations. The tenant's quota is full.
+func withFormerBlocks(t *testing.T) (w *workspace, provider, tenants, operators string) {
+	w = newWorkspace(t)
+	provider, tenant := w.asOperator(), must(w.Get(t.Context()))
+	must(w.SetQuota(t.Context(), client.Quota{Blocks: new(1)}))
+	var resources, configs []string
+	for i, by := range []client.Role{client.RoleTenant, client.RoleOperator} {
+		set, line := client.NewRuleSetID(), fmt.Sprint("192.0.2.", i+1)
+		must(w.AddBlocks(t.Context(), client.BlockList{Blocks: []client.Block{{CIDR: line}}, By: by, Set: set}))
+		resources = append(resources, fmt.Sprintf(`{"mode": "managed", "type": "palisade_blocks", "name": %q, "provider": "provider[\"%s\"]", "instances": [{"schema_version": 0,
+"attributes": {"blocks": {%q: ""}, "by": %[1]q, "id": %[4]q, "import_id": null, "set_id": %[4]q, "tenant": "%s (%s, created %s)"}}]}`,
+			by, address, line, set, tenant.Name, tenant.ID, tenant.Created.UTC().Format(time.RFC3339Nano)))
+		configs = append(configs, fmt.Sprintf("\nresource \"palisade_blocks\" %q {\n by = %[1]q\n blocks = { %q = \"\" }\n}\n", by, line))
+	}
+	state := `{"version": 4, "terraform_version": "1.11.5", "serial": 1, "lineage": "l", "resources": [` + strings.Join(resources, ",") + "]}"
+	check(os.WriteFile(filepath.Join(w.dir, "terraform.tfstate"), []byte(state), 0o600))
+	return w, provider, configs[0], configs[1]
+}
+
+func TestAnEarlierReleasesBlocksCanBeReadAndDestroyed(t *testing.T) {
+	w, provider, tenants, operators := withFormerBlocks(t)
+	w.apply(provider+tenants+operators, "No changes", "palisade_blocklist")
+	w.fails("plan", provider+operators+strings.Replace(tenants, "2.1", "2.3", 1), "moved block")
+	w.tofu("destroy", "-refresh=false")
+	w.blocks()
+}
+
+func TestAnEarlierReleasesBlocksPassToAListAndAreNeverLifted(t *testing.T) {
+	w, provider, _, operators := withFormerBlocks(t)
+	const moved = "\nmoved {\n from = palisade_blocks.tenant\n to = palisade_blocklist.b\n}"
+	list := blocksOf("192.0.2.1")
+	both := strings.Replace(list, "{", "{\n operator_blocks = { \"192.0.2.2\" = \"\" }", 1)
+	w.fails("plan", provider+both, "does not yet have")
+	w.apply(provider+operators+list+moved, "0 added, 0 changed, 0 destroyed")
+	w.fails("plan", provider+both, `does not yet have "192.0.2.2"`)
+	w.apply(provider+operators+both, "1 changed")
+	w.apply(provider+both, "1 destroyed")
+	w.blocks("192.0.2.1/32", "192.0.2.2/32")
+	w.tofu("destroy")
+	w.blocks()
+}

@@ -37,14 +37,6 @@ func runFolderOf(tenant, kind string) runFolder {
 	return runFolder{filepath.Join(os.TempDir(), namesPrefix+digest(thisRun()+"\n"+tenant+"\n"+kind))}
 }
 
-// planID names what one process of the provider has planned. A run may make several plans, as a destroy does, and apply another run's.
-type planID string
-
-// folder is found by whoever applies the plan on the same machine.
-func (p planID) folder() runFolder {
-	return runFolder{filepath.Join(os.TempDir(), namesPrefix+digest(string(p)))}
-}
-
 // thisRun names the Terraform process that started the provider. Its time of birth, where /proc tells it, sets it apart from others that had its id.
 func thisRun() string {
 	const startTime = 19 // among the fields that follow the program's name
@@ -60,10 +52,18 @@ func digest(text string) string { return fmt.Sprintf("%.16x", sha256.Sum256([]by
 
 func (r runFolder) file(name string) string { return filepath.Join(r.folder, digest(fold.Text(name))) }
 
-func (r runFolder) write(file string, data []byte) error {
-	if err := os.Mkdir(r.folder, 0o700); err == nil {
+func (r runFolder) make() error {
+	err := os.Mkdir(r.folder, 0o700)
+	if err == nil {
 		sweepNames()
-	} else if !errors.Is(err, fs.ErrExist) {
+	} else if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
+func (r runFolder) write(file string, data []byte) error {
+	if err := r.make(); err != nil {
 		return err
 	}
 	return os.WriteFile(file, data, 0o600)
@@ -139,9 +139,6 @@ func (m vmMarks) has(v client.VMID) bool {
 	return err == nil
 }
 
-// take says yes to only one caller.
-func (m vmMarks) take(v client.VMID) bool { return os.Remove(m.file(string(v))) == nil }
-
 func sweepNames() {
 	folders, _ := filepath.Glob(filepath.Join(os.TempDir(), namesPrefix+"*"))
 	for _, folder := range folders {
@@ -159,6 +156,12 @@ func names[ID ~string](ref string, id ID, name string) bool {
 // namePassedOn refuses an update whose plan took a name for another group than it now means.
 func namePassedOn(name string) error {
 	return fmt.Errorf("the name %s has passed to another group, which the plan did not show: plan again, with a refresh", name)
+}
+
+// nameNotFree refuses a rename to a name that is taken, even if the same plan frees it. Terraform might rename in the wrong order, and two that swap have no right one.
+func nameNotFree(refusal error) error {
+	return fmt.Errorf("%w\n\nA name must be free before the apply that renames another to it. If an item has left a list that count goes through, "+
+		"use for_each, with moved blocks. To swap two names, go through a third. A palisade_policy does either for groups in one apply", refusal)
 }
 
 const defaultGroup = "default"

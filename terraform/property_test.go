@@ -28,7 +28,7 @@ func (d drawer) someOf(options ...string) string {
 	return strings.Join(slices.DeleteFunc(options, func(string) bool { return d.IntN(2) == 0 }), ", ")
 }
 
-var drawnResources = strings.Fields("group.g group.h group.spare rules.g rules.h vm.a vm.b floating_address.f blocks.b blocks.c")
+var drawnResources = strings.Fields("group.g group.h group.spare rules.g rules.h vm.a vm.b floating_address.f blocklist.b")
 
 // resource returns one resource's configuration, or none if no other refers to it.
 func (d drawer) resource(which string) string {
@@ -43,7 +43,7 @@ func (d drawer) resource(which string) string {
 		"vm": name + fmt.Sprintf("groups = [%s]\n labels = { %s }\n cpus = %s\n stopped = %s\n user_data = %q", d.someOf(`"default"`, ref("group.g"), ref("group.h")),
 			d.someOf(entry("x"), entry("y")), d.of("1", "2"), d.of("false", "true"), d.of("one", "one", "two")),
 		"floating_address": "vm = " + d.of("null", ref("vm.a"), ref("vm.b")),
-		"blocks":           "blocks = { " + d.someOf(entry("192.0.2.1/32"), entry("192.0.2.2/32"), entry("192.0.2.0/24")) + " }",
+		"blocklist":        "blocks = { " + d.someOf(entry("192.0.2.1/32"), entry("192.0.2.2/32"), entry("192.0.2.0/24")) + " }",
 	}[kind]
 	if mayGo := kind != "vm" && kind != "group" || label == "spare"; mayGo && d.IntN(4) == 0 {
 		return ""
@@ -57,7 +57,7 @@ func (d drawer) editByHand(w *workspace) {
 		group, vm := client.GroupID(d.of("g1", "g2", "h1", "h2")), client.VMID(d.of("a1", "a2", "b1", "b2"))
 		stored := w.stored()
 		blocks := client.BlockList{
-			Blocks: []client.Block{{CIDR: d.of("192.0.2.1", "192.0.2.9")}}, By: client.RoleTenant, Set: client.RuleSetID(stored["palisade_blocks."+d.of("b", "c")].ID),
+			Blocks: []client.Block{{CIDR: d.of("192.0.2.1", "192.0.2.9")}}, By: client.RoleTenant, Set: client.RuleSetID(stored["palisade_blocklist.b"].SetID),
 		}
 		edits := []client.Edit{
 			{UpdateGroup: &client.UpdateGroup{Group: group, GroupPatch: client.GroupPatch{Description: new("by hand")}}},
@@ -81,6 +81,7 @@ type attributes struct {
 	Stopped                   bool
 	Groups                    []string
 	Labels, Rules, Blocks     map[string]string
+	SetID                     string   `json:"set_id"`
 	Outside                   []string `json:"rules_outside_set"`
 }
 
@@ -130,7 +131,7 @@ func (ids idsByName) factsOf(kind string, a attributes) facts {
 		add(line[:peer]+id(line[peer:]), description)
 	}
 	for line, description := range a.Blocks {
-		add("block "+line, description)
+		all[fact{a.SetID, "block " + line}] = description
 	}
 	return all
 }
@@ -158,7 +159,7 @@ func (w *workspace) picture() (facts, idsByName) {
 		add("palisade_floating_address", attributes{ID: f.Address, VM: string(f.VM)})
 	}
 	for _, b := range must(client.All(w.Blocks(ctx, client.BlockFilter{}))) {
-		add("palisade_blocks", attributes{ID: string(b.Set), Blocks: map[string]string{b.CIDR: *cmp.Or(b.Description, new(""))}})
+		add("palisade_blocklist", attributes{SetID: string(b.Set), Blocks: map[string]string{b.CIDR: *cmp.Or(b.Description, new(""))}})
 	}
 	return all, ids
 }
@@ -216,7 +217,7 @@ func TestAnApplyDoesAllThatItsPlanShowedAndNoMore(t *testing.T) {
 					if step == 0 || d.IntN(2) == 0 {
 						config[i] = d.resource(which)
 					}
-					if d.IntN(8) == 0 && !strings.HasPrefix(which, "group") { // a group that is in use cannot go
+					if d.IntN(8) == 0 && !strings.HasPrefix(which, "group") && which != "blocklist.b" { // A group that is in use cannot go, and a list is never replaced.
 						args = append(args, "-replace=palisade_"+which)
 					}
 				}

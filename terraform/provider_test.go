@@ -56,7 +56,7 @@ func (w *workspace) reaches(from client.VMID, to, traffic string, want bool) {
 
 func TestTheManualsExampleIsAppliedImportedAndDestroyed(t *testing.T) {
 	w, ctx := newWorkspace(t), t.Context()
-	blocks := regexp.MustCompile("(?s)```hcl\n(.*?)```").FindAllStringSubmatch(string(must(os.ReadFile("../docs/terraform.md"))), -1)
+	blocks := examples()
 	example := blocks[1][1]
 	w.says(blocks[0][1], address)
 	w.apply(example)
@@ -65,15 +65,37 @@ func TestTheManualsExampleIsAppliedImportedAndDestroyed(t *testing.T) {
 	front := must(w.VM(ctx, "web-1"))
 
 	check(os.Remove(filepath.Join(w.dir, "terraform.tfstate")))
-	for _, object := range []string{"group.web web", "group.db DB", "rules.web web", "rules.db db", "vm.web " + string(front.ID), "vm.db db-1", "floating_address.web " + front.FloatingAddress} {
+	for _, object := range []string{"policy.main DB", "vm.web " + string(front.ID), "vm.db db-1", "floating_address.web " + front.FloatingAddress} {
 		w.tofu(strings.Fields("import palisade_" + object)...)
 	}
 	w.tofu("plan", "-detailed-exitcode")
 
+	w.apply(example + blocks[2][1])
 	w.tofu("destroy")
-	if left := must(w.Get(ctx)).Usage; left != (client.Usage{Groups: 1, Rules: 1}) {
-		t.Errorf("beside the default group, this is left: %+v", left)
+	w.isBare()
+}
+
+func (w *workspace) isBare() {
+	w.t.Helper()
+	if left := must(w.Get(w.t.Context())).Usage; left != (client.Usage{Groups: 1, Rules: 1}) {
+		w.t.Errorf("beside the default group, this is left: %+v", left)
 	}
+}
+
+func TestTheManualsSeparateResourcesAreAppliedImportedAndDestroyed(t *testing.T) {
+	w := newWorkspace(t)
+	w.apply(examples()[3][1])
+	check(os.Remove(filepath.Join(w.dir, "terraform.tfstate")))
+	for _, object := range []string{"group.cache CACHE", "rules.cache cache", "vm.cache cache-1"} {
+		w.tofu(strings.Fields("import palisade_" + object)...)
+	}
+	w.tofu("plan", "-detailed-exitcode")
+	w.tofu("destroy")
+	w.isBare()
+}
+
+func examples() [][]string {
+	return regexp.MustCompile("(?s)```hcl\n(.*?)```").FindAllStringSubmatch(string(must(os.ReadFile("../docs/terraform.md"))), -1)
 }
 
 func TestBadRulesChangeNothing(t *testing.T) {

@@ -54,8 +54,6 @@ type call struct {
 	diagnostics *diag.Diagnostics
 	// successor is set for the destroy that begins a replacement. It is the note that the plan of the create left.
 	successor []byte
-	// plannedBy is set for a destroy.
-	plannedBy planID
 }
 
 func (c *call) warn(summary, format string, args ...any) {
@@ -81,18 +79,29 @@ const replacesKey = "replaces"
 // successorKey holds a note in the private state of a create's plan. If a destroy is to come before that create, Terraform passes it the same state.
 const successorKey = "successor"
 
-// planKey holds a planID in the private state that reaches a destroy.
-const planKey = "plan"
-
 // succeeding is a model whose destroy needs to know of the create that will follow it.
 type succeeding interface {
 	noteForPredecessor(context.Context, *planning) ([]byte, error)
 }
 
 // deletePlanner is a model that has a part in the plan of its destroy.
-type deletePlanner interface{ planDelete(*call) error }
+type deletePlanner interface {
+	planDelete(context.Context, *call) error
+}
 
-var _ = []deletePlanner{(*group)(nil), (*ruleSet)(nil), (*vm)(nil), (*blockSet)(nil)}
+var _ = []deletePlanner{(*group)(nil), (*ruleSet)(nil), (*groupPolicy)(nil), (*blocklist)(nil), (*formerBlocks)(nil)}
+
+// neverReplaced is a model that an update can take anywhere, while a destroy and a create would pass through a state that neither configuration has.
+// Its refresh finds whatever a write has done.
+type neverReplaced interface{ isNeverReplaced() }
+
+var errNeverReplaced = errors.New("this resource is never replaced, since that would take two changes, and an update does all that it could: " +
+	"leave out -replace and replace_triggered_by, and untaint it if it is tainted")
+
+func (*managed[M, P]) isNeverReplaced() bool {
+	_, is := any(new(M)).(neverReplaced)
+	return is
+}
 
 func (p *planning) replaceIf(differs bool, attribute string) {
 	if differs {
@@ -115,8 +124,13 @@ func (r *managed[M, P]) Metadata(_ context.Context, in resource.MetadataRequest,
 }
 
 func (r *managed[M, P]) Schema(_ context.Context, _ resource.SchemaRequest, out *resource.SchemaResponse) {
-	out.Schema = P(new(M)).schema()
-	out.Schema.Attributes["tenant"] = schema.StringAttribute{Computed: true, Description: "The only tenant that may apply the plan or use the state."}
+	out.Schema = schemaOf[M, P]()
+}
+
+func schemaOf[M any, P model[M]]() schema.Schema {
+	s := P(new(M)).schema()
+	s.Attributes["tenant"] = schema.StringAttribute{Computed: true, Description: "The only tenant that may apply the plan or use the state."}
+	return s
 }
 
 func (r *managed[M, P]) Configure(_ context.Context, in resource.ConfigureRequest, _ *resource.ConfigureResponse) {
@@ -133,12 +147,16 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 		// A destroy that failed has left its note in the state.
 		out.Diagnostics = append(in.State.Get(ctx, was), out.Private.SetKey(ctx, successorKey, nil)...)
 	}
-	if was == nil || in.Plan.Raw.IsNull() {
-		out.Diagnostics.Append(out.Private.SetKey(ctx, planKey, []byte(strconv.Quote(string(r.plan))))...)
+	if was != nil && r.isNeverReplaced() && privateText(ctx, in.Private, unansweredKey, &out.Diagnostics) != "" {
+		out.Diagnostics.AddError("This resource's last change got no answer", "Only a refresh can tell what it did, so leave out -refresh=false.")
 	}
+	c := &call{connection: r.connection, diagnostics: &out.Diagnostics}
 	if in.Plan.Raw.IsNull() {
 		if m, ok := any(was).(deletePlanner); ok && was != nil {
-			report(&out.Diagnostics, "Cannot plan palisade_"+r.name, m.planDelete(&call{connection: r.connection, diagnostics: &out.Diagnostics}))
+			report(&out.Diagnostics, "Cannot plan palisade_"+r.name, m.planDelete(ctx, c))
+		}
+		if was != nil {
+			r.planStep(ctx, c, nil, was, "")
 		}
 		return
 	}
@@ -150,7 +168,7 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 	if out.Diagnostics.HasError() {
 		return
 	}
-	p := &planning{call: &call{connection: r.connection, diagnostics: &out.Diagnostics}, config: in.Config, changes: !in.Plan.Raw.Equal(in.State.Raw)}
+	p := &planning{call: c, config: in.Config, changes: !in.Plan.Raw.Equal(in.State.Raw)}
 	if was != nil {
 		out.Diagnostics.Append(out.Private.SetKey(ctx, replacesKey, []byte(strconv.Quote(P(was).shared().ID.ValueString())))...)
 	} else {
@@ -162,10 +180,21 @@ func (r *managed[M, P]) ModifyPlan(ctx context.Context, in resource.ModifyPlanRe
 		report(&out.Diagnostics, "Cannot plan palisade_"+r.name, err)
 		out.Diagnostics.Append(out.Private.SetKey(ctx, successorKey, note)...)
 	}
+	if was == nil && r.isNeverReplaced() {
+		out.Diagnostics.Append(out.Private.SetKey(ctx, successorKey, []byte("true"))...)
+	}
 	out.Diagnostics.Append(out.Plan.Set(ctx, &m)...)
 	out.RequiresReplace = p.replacing
 	if !out.Plan.Raw.Equal(in.State.Raw) {
 		out.Diagnostics.Append(out.Plan.SetAttribute(ctx, path.Root("tenant"), r.tenant)...)
+		r.planStep(ctx, c, &m, was, p.replaces)
+	}
+}
+
+// planStep follows the plan of any change. For a destroy, m is nil.
+func (r *managed[M, P]) planStep(ctx context.Context, c *call, m, was *M, replaces string) {
+	if s, ok := any(m).(stepper[M]); ok && !c.diagnostics.HasError() {
+		report(c.diagnostics, "Cannot plan palisade_"+r.name, warnOfLeak(ctx, c, s.step(was, replaces)))
 	}
 }
 
@@ -178,6 +207,11 @@ func (r *managed[M, P]) Create(ctx context.Context, in resource.CreateRequest, o
 	err := P(&m).create(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics})
 	if !P(&m).shared().ID.IsUnknown() {
 		out.Diagnostics.Append(append(out.State.Set(ctx, &m), noteUnanswered(ctx, out.Private, err)...)...)
+	}
+	// An error would taint it. The apply fails all the same, since it is being stopped.
+	if err != nil && ctx.Err() != nil && r.isNeverReplaced() && mayBeMade(err) {
+		out.Diagnostics.AddWarning("The create of a palisade_"+r.name+" was interrupted", "It may not be in force. Apply again to finish it.")
+		return
 	}
 	report(&out.Diagnostics, "Cannot create palisade_"+r.name, err)
 }
@@ -225,8 +259,7 @@ func (r *managed[M, P]) Delete(ctx context.Context, in resource.DeleteRequest, o
 	}
 	successor, diagnostics := in.Private.GetKey(ctx, successorKey)
 	out.Diagnostics.Append(diagnostics...)
-	plan := planID(privateText(ctx, in.Private, planKey, &out.Diagnostics))
-	err := P(&m).delete(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics, successor: successor, plannedBy: plan})
+	err := P(&m).delete(ctx, &call{connection: r.connection, diagnostics: &out.Diagnostics, successor: successor})
 	if isMissing(err) {
 		err = r.awaitEnforced(ctx)
 	}

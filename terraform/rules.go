@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hashicorp/terraform-plugin-framework/attr"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/schema/validator"
 	"github.com/hashicorp/terraform-plugin-framework/types"
@@ -112,11 +111,11 @@ func (s *ruleSet) read(ctx context.Context, c *call) error {
 
 // show puts all of a group's rules in the state, as the user wrote them where that means the same.
 func (s *ruleSet) show(g *client.Group, owned map[client.RuleID]bool) {
-	shown := shownLines{s.Rules.Elements(), map[string]attr.Value{}, func(line string) client.Term { return ruleOf(line).Term }}
-	linesFor, peers := s.linesFor(), map[string]client.GroupID{}
+	shown := shownRules(s.Rules)
+	matching, peers := linesFor(s.Rules), map[string]client.GroupID{}
 	var outside []string
 	for _, held := range g.Rules {
-		lines := shown.add(linesFor(held), ruletext.Format(held), descriptionOf(held), held.Term)
+		lines := shown.add(matching(held), ruletext.Format(held), descriptionOf(held), held.Term)
 		if !owned[held.ID] {
 			outside = append(outside, lines...)
 		}
@@ -188,6 +187,9 @@ func (s *ruleSet) plannedGroup() client.GroupID {
 func (s *ruleSet) target(ctx context.Context, c *call, group client.GroupID) (*client.Group, []client.Rule, error) {
 	c.sets.written.Store(s.setID(), true)
 	g, err := c.Group(ctx, group)
+	if err == nil {
+		err = checkNoPolicy(g)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -208,7 +210,7 @@ func (s *ruleSet) target(ctx context.Context, c *call, group client.GroupID) (*c
 
 // put is refused if the group has changed since it was read, so an attempt that arrives late undoes nothing.
 func (s *ruleSet) put(g *client.Group, rules []client.Rule) client.Edit {
-	return client.Edit{PutRuleSet: &client.PutRuleSet{Group: g.ID, Set: s.setID(), IfMatch: g.ETag, RuleSetSpec: client.RuleSetSpec{Rules: rules}}}
+	return putSet(g, s.setID(), rules)
 }
 
 // checkHandMade is for a group that is new to the resource. The plan showed none of its rules, so they can be neither revoked nor left to stand unlisted.
@@ -364,9 +366,9 @@ func (s *ruleSet) deletions(c *call, g *client.Group) (edits []client.Edit, _ er
 		if err := c.deletedSets.note(g, set); err != nil {
 			return nil, err
 		}
-		edit := client.Edit{DeleteRuleSet: &client.DeleteRuleSet{Group: g.ID, Set: set.ID, IfMatch: g.ETag}}
+		edit := deleteSet(g, set.ID)
 		if set.ID == client.OwnRuleSet {
-			edit = client.Edit{PutRuleSet: &client.PutRuleSet{Group: g.ID, Set: set.ID, IfMatch: g.ETag, RuleSetSpec: client.RuleSetSpec{Rules: s.addedSince(g)}}}
+			edit = putSet(g, set.ID, s.addedSince(g))
 		}
 		edits = append(edits, edit)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hashicorp/terraform-plugin-framework/attr"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -21,9 +22,9 @@ func ruleOf(line string) client.Rule {
 	return r
 }
 
-// parse gives every rule a description, which may be empty. It leaves out those whose time has passed.
-func (s *ruleSet) parse() (rules []client.Rule) {
-	written := textsByKey(s.Rules)
+// parseRules gives every rule a description, which may be empty. It leaves out those whose time has passed.
+func parseRules(lines types.Map) (rules []client.Rule) {
+	written := textsByKey(lines)
 	for _, line := range slices.Sorted(maps.Keys(written)) {
 		r := ruleOf(line)
 		r.Description = new(written[line])
@@ -32,6 +33,12 @@ func (s *ruleSet) parse() (rules []client.Rule) {
 		}
 	}
 	return rules
+}
+
+func (s *ruleSet) parse() []client.Rule { return parseRules(s.Rules) }
+
+func shownRules(written types.Map) shownLines {
+	return shownLines{written.Elements(), map[string]attr.Value{}, func(line string) client.Term { return ruleOf(line).Term }}
 }
 
 // keyOf goes by the peer as the rule gives it, which for a rule of the cluster's is an id.
@@ -96,9 +103,9 @@ func ends(rules []client.Rule) map[ruletext.Key]time.Time {
 }
 
 // linesFor returns a way to find the lines that stand for a rule of the cluster's.
-func (s *ruleSet) linesFor() func(held client.Rule) []string {
+func linesFor(written types.Map) func(held client.Rule) []string {
 	lines := map[ruletext.Key][]string{}
-	for _, line := range slices.Sorted(maps.Keys(s.Rules.Elements())) {
+	for _, line := range slices.Sorted(maps.Keys(written.Elements())) {
 		key := keyOf(ruleOf(line))
 		lines[key] = append(lines[key], line)
 	}
@@ -112,9 +119,9 @@ func (s *ruleSet) linesFor() func(held client.Rule) []string {
 
 // unlisted words the rules that some of a group's sets hold, and that the resource does not list, or not for so long.
 func (s *ruleSet) unlisted(g *client.Group, sets ...client.RuleSet) (lines []string) {
-	linesFor := s.linesFor()
+	matching := linesFor(s.Rules)
 	for _, held := range rulesIn(g, sets...) {
-		if !slices.ContainsFunc(linesFor(held), func(line string) bool { return !outlasts(held.Expires, ruleOf(line).Expires) }) {
+		if !slices.ContainsFunc(matching(held), func(line string) bool { return !outlasts(held.Expires, ruleOf(line).Expires) }) {
 			lines = append(lines, ruletext.Format(held))
 		}
 	}

@@ -68,7 +68,7 @@ func (s *ruleSet) plan(ctx context.Context, p *planning, was *ruleSet) error {
 }
 
 // planDelete corrects the plan, which shows all of the group's rules as going.
-func (s *ruleSet) planDelete(c *call) error {
+func (s *ruleSet) planDelete(_ context.Context, c *call) error {
 	if outside := texts[string](s.Outside.Elements()); outside != nil {
 		c.warn("Some of these rules will stay", "A destroy deletes only the resource's own set. Other sets of group %s allow %s.", s.Group.ValueString(), some(outside))
 	}

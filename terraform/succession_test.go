@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 )
@@ -259,170 +257,47 @@ func TestAGuestIsReplacedOnlyIfTheQuotaHoldsItBesideItsSuccessor(t *testing.T) {
 	w.fails("plan", vmWith("a", ""), "the quota is 1", "until the new one runs")
 }
 
-func TestNoDiskIsDeletedForASuccessorThatIsNotToRun(t *testing.T) {
-	w, old := withGuest(t, new(atomic.Bool))
-	const why = "only once its replacement has run"
-	w.fails("apply", vmWith("a", "stopped = true"), why)
-	w.fails("apply", vmCalled("a", "b", "stopped = true\n lifecycle { create_before_destroy = true }"), why)
-	w.tofu("taint", "palisade_vm.a")
-	w.fails("apply", vmCalled("a", "b", "stopped = true"), why)
-	if w.vm(old).Stopped {
-		t.Error("the VM was stopped")
-	}
-	w.fails("apply", late("true")+vmWith("a", "stopped = terraform_data.late.output"), why, "has its disk")
-	w.vm(old)
-	w.tofu("destroy", "-target=palisade_vm.a", "-refresh=false")
-	w.hasVMs()
-}
-
 const createFirst = "\n lifecycle { create_before_destroy = true }"
-
-func (w *workspace) isRetired(old client.VMID) {
-	w.t.Helper()
-	if v := w.vm(old); !v.Stopped || len(v.Groups) > 0 || v.Name != *retiredName(old) {
-		w.t.Errorf("the VM is %+v", v)
-	}
-}
-
-func TestADeposedVMKeepsItsDiskUnlessItsSuccessorHasRun(t *testing.T) {
-	for name, c := range map[string]struct {
-		tainted bool
-		stopped string
-		shown   []string
-	}{
-		"it is tainted":           {true, "true", nil},
-		"the stop is known late":  {false, "terraform_data.late.output", nil},
-		"the successor is coming": {true, "false", []string{`"state":"running"`, `"state":"starting","not_yet_run":true`}},
-		"its host is silent":      {true, "false", []string{`"state":"running"`, `"state":"unknown","not_yet_run":true`}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, old := withGuest(t, new(atomic.Bool), c.shown...)
-			if c.tainted {
-				w.tofu("taint", "palisade_vm.a")
-			}
-			w.apply(late("true")+vmCalled("a", "b", "stopped = "+c.stopped+createFirst), `may be "b"`, "palisade vm delete "+string(old))
-			w.says(w.tofu("apply"), "may not have run")
-			w.isRetired(old)
-		})
-	}
-}
 
 // addSpare makes a VM that has never run.
 func (w *workspace) addSpare() {
 	must(w.Change(w.t.Context(), []client.Edit{{CreateVM: &client.VMSpec{Name: "spare"}}, {StopVM: "spare"}}))
 }
 
-func TestATaintedVMGoesBesideAVMThatItsApplyDidNotMake(t *testing.T) {
-	w, _ := withGuest(t, new(atomic.Bool))
+func TestAStoppedSuccessorTakesADisksPlaceOnlyOnceItsOwnIsMade(t *testing.T) {
+	var failing atomic.Bool
+	w, old := withGuest(t, &failing)
+	failing.Store(true)
+	w.fails("apply", vmWith("a", "stopped = true"), "cannot be fetched")
+	w.vm(old)
+	failing.Store(false)
+	w.apply(vmWith("a", "stopped = true"), "1 destroyed")
+	w.hasVMs("a")
+}
+
+func TestADeposedVMGoesOnlyOnceASuccessorIsMade(t *testing.T) {
+	var failing atomic.Bool
+	w, old := withGuest(t, &failing)
 	w.addSpare()
-	w.tofu("taint", "palisade_vm.a")
-	w.apply(vmCalled("a", "b", createFirst))
-	w.hasVMs("b", "spare")
+	failing.Store(true)
+	for _, name := range []string{"b", "c"} {
+		w.fails("apply", vmCalled("a", name, "stopped = true"+createFirst), "cannot be fetched")
+		if w.vm(old).Stopped {
+			t.Fatal("the old VM was stopped")
+		}
+	}
+	failing.Store(false)
+	w.write(vmCalled("a", "d", "stopped = true"+createFirst))
+	w.says(w.tofu("plan", "-out=saved"), "3 to destroy")
+	w.tofu("apply", "saved")
+	w.hasVMs("d", "spare")
 }
 
-func TestAVMThatAnEarlierApplyDeposedKeepsItsDiskUnlessItsSuccessorHasRun(t *testing.T) {
-	w, old := withGuest(t, new(atomic.Bool))
-	w.tofu("taint", "palisade_vm.a")
-	config := vmCalled("a", "b", "stopped = true"+createFirst)
-	w.fails("apply", config+strings.Replace(stop, "provisioner", "depends_on = [palisade_vm.a]\n provisioner", 1))
-	w.apply(config, "deposed object", `may be "b"`)
-	w.isRetired(old)
-}
-
-func TestAnAliasDeletesTheOldVMOnceItHasEndedTheDoubt(t *testing.T) {
-	const providers = "provider \"palisade\" {}\nprovider \"palisade\" { alias = \"other\" }"
-	w, old := withGuest(t, new(atomic.Bool))
-	w.write(providers + vmWith("a", "") + vmWith("spare", "provider = palisade.other\n stopped = true"))
-	w.tofu("apply", "-target=palisade_vm.spare")
-	w.write(providers + vmCalled("a", "b", createFirst))
-	w.tofu("plan", "-out=saved")
-	w.deleteOnlyAfterAListing()
-	w.says(w.tofu("apply", "saved"), "palisade vm delete "+string(old))
-	w.hasVMs("b")
-}
-
-func TestASavedReplacementSucceedsBesideAVMThatHasNeverRun(t *testing.T) {
-	w, old := withGuest(t, new(atomic.Bool))
+func TestASavedPlanDeletesAReplacedVMBesideOneThatHasNeverRun(t *testing.T) {
+	w, _ := withGuest(t, new(atomic.Bool))
 	w.addSpare()
 	w.write(vmCalled("a", "b", createFirst))
 	w.tofu("plan", "-out=saved")
 	w.tofu("apply", "saved")
-	w.isRetired(old)
-}
-
-// deleteOnlyAfterAListing lets no VM go before a deposed one's destroy has seen it.
-func (w *workspace) deleteOnlyAfterAListing() {
-	listed, markListed := context.WithTimeout(w.t.Context(), time.Minute)
-	w.t.Cleanup(markListed)
-	w.reroute(func(next http.RoundTripper) http.RoundTripper {
-		return roundTripper(func(r *http.Request) (*http.Response, error) {
-			if isWrite(r) {
-				body := must(io.ReadAll(r.Body))
-				r.Body = io.NopCloser(bytes.NewReader(body))
-				if bytes.Contains(body, []byte("delete_vm")) {
-					<-listed.Done()
-				}
-			} else if strings.HasSuffix(r.URL.Path, "/vms") && !r.URL.Query().Has("label") {
-				defer markListed()
-			}
-			return next.RoundTrip(r)
-		})
-	})
-}
-
-func TestOneApplyClearsUpAfterFailedSuccessors(t *testing.T) {
-	var failing atomic.Bool
-	w, _ := withGuest(t, &failing)
-	w.tofu("taint", "palisade_vm.a")
-	failing.Store(true)
-	for _, name := range []string{"b", "c"} {
-		w.fails("apply", vmCalled("a", name, "stopped = true"+createFirst), "cannot be fetched")
-	}
-	failing.Store(false)
-	w.deleteOnlyAfterAListing()
-	w.apply(vmCalled("a", "d", createFirst), "3 to destroy")
-	w.hasVMs("d")
-}
-
-func TestAVMThatHasNeverRunHoldsUpNoUnrelatedDestroy(t *testing.T) {
-	for name, next := range map[string]string{"a plain one": "", "that of a replacement": vmCalled("a", "b", "lifecycle { create_before_destroy = true }")} {
-		t.Run(name, func(t *testing.T) {
-			w, _ := withGuest(t, new(atomic.Bool))
-			w.addSpare()
-			w.apply(next, "1 destroyed")
-		})
-	}
-}
-
-func TestTheOldVMGoesThoughItsFailedSuccessorWasBeingDeleted(t *testing.T) {
-	var failing atomic.Bool
-	w, old := withGuest(t, &failing, `"name":"b",`, `"name":"b","image":"new",`)
-	w.tofu("taint", "palisade_vm.a")
-	failing.Store(true)
-	w.fails("apply", vmCalled("a", "b", "stopped = true"+createFirst), "cannot be fetched")
-	failing.Store(false)
-	// The old VM's destroy lists the VMs while the failed one's deletion is on its way.
-	deleting, markDeleting := context.WithTimeout(t.Context(), time.Minute)
-	defer markDeleting()
-	listed, markListed := context.WithTimeout(t.Context(), time.Minute)
-	defer markListed()
-	w.reroute(func(next http.RoundTripper) http.RoundTripper {
-		return roundTripper(func(r *http.Request) (*http.Response, error) {
-			if isWrite(r) {
-				body := must(io.ReadAll(r.Body))
-				r.Body = io.NopCloser(bytes.NewReader(body))
-				if bytes.Contains(body, []byte("delete_vm")) {
-					markDeleting()
-					<-listed.Done()
-				} else if bytes.Contains(body, []byte(old)) {
-					<-deleting.Done()
-				}
-			} else if strings.HasSuffix(r.URL.Path, "/vms") && !r.URL.Query().Has("label") && deleting.Err() != nil {
-				defer markListed()
-			}
-			return next.RoundTrip(r)
-		})
-	})
-	w.apply(vmCalled("a", "d", createFirst), "2 to destroy")
-	w.hasVMs("d")
+	w.hasVMs("b", "spare")
 }

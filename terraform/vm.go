@@ -59,7 +59,7 @@ func (*vm) schema() schema.Schema {
 			"address": constant("Its private address."),
 			"name":    schema.StringAttribute{Required: true},
 			"groups": schema.SetAttribute{
-				ElementType: types.StringType, Optional: true, Computed: true, Description: "Ids or names. Default: the default group.", Validators: []validator.Set{vmValidator{}},
+				ElementType: types.StringType, Optional: true, Computed: true, Description: "Ids or names, but for the groups whose members a palisade_policy has. Default: the default group.", Validators: []validator.Set{vmValidator{}},
 				Default: setdefault.StaticValue(types.SetValueMust(types.StringType, []attr.Value{types.StringValue(defaultGroup)})),
 			},
 			"group_ids": schema.SetAttribute{ElementType: types.StringType, Computed: true, Description: "The groups that those references mean."},
@@ -133,7 +133,6 @@ func (v *vm) creation(old outgoing) (edits []client.Edit, index int) {
 }
 
 func (v *vm) create(ctx context.Context, c *call) error {
-	defer c.deposed.sweep(ctx, c)
 	pins := v.GroupIDs
 	v.GroupIDs, v.Address, v.State = types.SetNull(types.StringType), types.StringNull(), types.StringNull()
 	if v.DiskMiB.IsUnknown() {
@@ -161,7 +160,7 @@ func (v *vm) create(ctx context.Context, c *call) error {
 }
 
 func (v *vm) createInPlaceOf(ctx context.Context, c *call, old outgoing, pins types.Set) error {
-	if err := cmp.Or(checkSeed(v.seed()), old.checkProof(v.Stopped.ValueBool())); err != nil {
+	if err := cmp.Or(checkSeed(v.seed()), checkMayJoin(ctx, c.connection, v.groups()...)); err != nil {
 		return err
 	}
 	groups, err := resolve(ctx, c.connection, v.groups())
@@ -181,9 +180,6 @@ func (v *vm) createInPlaceOf(ctx context.Context, c *call, old outgoing, pins ty
 	}
 	made := change.Results[index]
 	v.ID, v.Address, v.GroupIDs = types.StringValue(string(made.VM)), types.StringValue(made.Address), setOf(groups)
-	if err := c.deposed.made.add(made.VM); err != nil {
-		return err
-	}
 	if _, err = c.cluster.Wait(ctx, change); err != nil {
 		return err
 	}
@@ -236,7 +232,7 @@ func (v *vm) read(ctx context.Context, c *call) error {
 	v.ID, v.Address, v.Name = types.StringValue(string(held.ID)), types.StringValue(held.Address), text(v.Name, held.Name)
 	v.CPUs, v.MemoryMiB, v.DiskMiB = types.Int64Value(int64(held.CPUs)), types.Int64Value(int64(held.MemoryMiB)), diskSize(held)
 	held.Stopped = held.Stopped && !held.Suspended // It is still meant to run, and will when its tenant is resumed.
-	v.Stopped, v.State, v.GroupIDs = types.BoolValue(held.Stopped), types.StringValue(string(held.State)), setOf(held.Groups)
+	v.Stopped, v.State = types.BoolValue(held.Stopped), types.StringValue(string(held.State))
 	v.ResizePending = types.BoolNull()
 	if held.ResizePending {
 		v.ResizePending = types.BoolValue(true)
@@ -260,16 +256,48 @@ func (v *vm) read(ctx context.Context, c *call) error {
 		}
 	}
 	v.Unsettled = types.SetNull(types.StringType)
-	var groups []client.GroupID
+	return cmp.Or(v.readGroups(ctx, c, held), v.forgetWrongSeed(ctx, c))
+}
+
+// readGroups leaves out the memberships that are a policy's, unless the VM lists them too.
+func (v *vm) readGroups(ctx context.Context, c *call, held *client.VM) error {
+	var refs, ids []client.GroupID
 	for i, g := range held.Groups {
 		same := slices.DeleteFunc(v.groups(), func(ref client.GroupID) bool { return !names(string(ref), g, held.GroupNames[i]) })
 		if len(same) == 0 {
+			isPolicys, known := c.policyMembers.Load(g)
+			if !known {
+				group, err := c.Group(ctx, g)
+				if err != nil && !isMissing(err) {
+					return err
+				}
+				isPolicys = err == nil && policyHasMembers(group)
+				c.policyMembers.Store(g, isPolicys)
+			}
+			if isPolicys == true {
+				continue
+			}
 			same = append(same, client.GroupID(groupReference(g, held.GroupNames[i])))
 		}
-		groups = append(groups, same...)
+		refs, ids = append(refs, same...), append(ids, g)
 	}
-	v.Groups = setOf(groups)
-	return cmp.Or(v.forgetWrongSeed(ctx, c), c.deposed.noteRefresh(held.ID))
+	v.Groups, v.GroupIDs = setOf(refs), setOf(ids)
+	return nil
+}
+
+// checkMayJoin refuses a group whose members a policy has. It passes over one that is not there.
+func checkMayJoin(ctx context.Context, c *connection, groups ...client.GroupID) error {
+	for _, ref := range groups {
+		if ref == "" {
+			continue
+		}
+		if g, err := c.Group(ctx, ref); err != nil && !isMissing(err) {
+			return err
+		} else if err == nil && policyHasMembers(g) {
+			return fmt.Errorf("a palisade_policy has the members of group %s: list the VM there, and leave that group out of its groups, which may be []", g.Name)
+		}
+	}
+	return nil
 }
 
 // ignoresStop reports whether the last refresh saw a guest run that had been told to stop.
@@ -324,7 +352,6 @@ func compareSeed(ctx context.Context, c *call, target client.VMID, seed client.S
 }
 
 func (v *vm) update(ctx context.Context, c *call, was *vm) error {
-	defer c.deposed.sweep(ctx, c)
 	memberships, err := v.regroup(ctx, c, was)
 	if err != nil {
 		return err
@@ -441,20 +468,24 @@ func (v *vm) regroup(ctx context.Context, c *call, was *vm) (edits []client.Edit
 		if slices.Contains(after, g) {
 			continue
 		}
-		if _, err := c.Group(ctx, client.GroupID(g)); err == nil {
+		if held, err := c.Group(ctx, client.GroupID(g)); err == nil && !policyHasMembers(held) {
 			edits = append(edits, client.Edit{RemoveMember: &client.Member{Group: client.GroupID(g), VM: v.id()}})
-		} else if !isMissing(err) {
+		} else if err != nil && !isMissing(err) {
 			return nil, err
 		}
 	}
 	for _, g := range after {
 		if !slices.Contains(before, g) || slices.Contains(unsettled, g) {
+			if err := checkMayJoin(ctx, c.connection, client.GroupID(g)); err != nil {
+				return nil, err
+			}
 			edits = append(edits, client.Edit{AddMember: &client.Member{Group: client.GroupID(g), VM: v.id()}})
 		}
 	}
 	return edits, nil
 }
 
+// delete needs no care for a VM that create_before_destroy has deposed. Terraform destroys that only after a create has succeeded, and so has made a disk.
 func (v *vm) delete(ctx context.Context, c *call) error {
 	target, err := v.settledID(ctx, c)
 	switch {
@@ -462,10 +493,7 @@ func (v *vm) delete(ctx context.Context, c *call) error {
 		return err
 	case c.successor != nil:
 		return retire(ctx, c, target)
-	case v.mayLackSuccessor(c, target):
-		return c.deposed.destroy(ctx, c, target)
 	}
-	defer c.deposed.sweep(ctx, c)
 	return c.change(ctx, client.Edit{DeleteVM: target})
 }
 

@@ -64,7 +64,13 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 	if len(v.groups()) > max(*p.quota.GroupsPerVM, len(was.groups())) {
 		return fmt.Errorf("the VM would be in %d groups, and the quota is %d", len(v.groups()), *p.quota.GroupsPerVM)
 	}
-	return v.sureRefusal(p, p.Check(ctx, []client.Edit{{UpdateVM: &client.UpdateVM{VM: was.id(), VMPatch: v.patch(was)}}}))
+	err := p.Check(ctx, []client.Edit{{UpdateVM: &client.UpdateVM{VM: was.id(), VMPatch: v.patch(was)}}})
+	if client.CodeOf(err) == client.CodeNameTaken {
+		if holder, _ := p.VM(ctx, client.VMID(v.Name.ValueString())); holder == nil || holder.Labels[successorLabel] == "" { // A retired VM makes way.
+			return nameNotFree(err)
+		}
+	}
+	return v.sureRefusal(p, err)
 }
 
 // checkPlacement refuses what would silently leave a VM with no zone or no spread group, as an unset variable does.
@@ -122,6 +128,9 @@ func (v *vm) tryCreate(ctx context.Context, p *planning, before ...client.Edit) 
 	if len(v.groups()) > *p.quota.GroupsPerVM {
 		return fmt.Errorf("the VM would be in %d groups, and the quota is %d", len(v.groups()), *p.quota.GroupsPerVM)
 	}
+	if err := checkMayJoin(ctx, p.connection, v.groups()...); err != nil {
+		return err
+	}
 	return v.planned(ctx, p).try(ctx, p.connection, before...)
 }
 
@@ -130,13 +139,12 @@ type plannedVM struct {
 	client.VMSpec
 	// SourceUnknown says that it will have an image or a snapshot, which the spec lacks.
 	SourceUnknown bool
-	Stopped       bool
 }
 
 func (v *vm) sourceUnknown() bool { return v.Image.IsUnknown() || v.Snapshot.IsUnknown() }
 
 func (v *vm) planned(ctx context.Context, p *planning) plannedVM {
-	return plannedVM{*v.knownSpec(ctx, p), v.sourceUnknown(), v.Stopped.ValueBool()}
+	return plannedVM{*v.knownSpec(ctx, p), v.sourceUnknown()}
 }
 
 // try drops the verdict on room if that is for a VM with no disk, which needs another kind of host.
@@ -188,9 +196,6 @@ func (v *vm) checkReplacement(ctx context.Context, p *planning, target client.VM
 	if held, err := p.VM(ctx, target); err == nil { // Otherwise the dry run says what is wrong.
 		old = outgoingOf(held)
 	}
-	if err := old.checkProof(v.Stopped.ValueBool()); err != nil {
-		return err
-	}
 	err := v.tryCreate(ctx, p, old.makeWay())
 	if e, ok := errors.AsType[*client.Error](err); ok && strings.HasPrefix(e.Field, "edits[0]") { // it is gone already, or will not go
 		return v.sureRefusal(p, v.tryCreate(ctx, p))
@@ -199,8 +204,7 @@ func (v *vm) checkReplacement(ctx context.Context, p *planning, target client.VM
 		return nil
 	}
 	if err == nil {
-		runs := p.replaces != "" && v.Stopped.Equal(types.BoolValue(false)) // A namesake may have another successor.
-		return p.replacements.checkTogether(ctx, p.connection, replacement{old, *v.knownSpec(ctx, p), runs})
+		return p.replacements.checkTogether(ctx, p.connection, replacement{old, *v.knownSpec(ctx, p)})
 	}
 	if sureRefusal(err) == nil {
 		return fmt.Errorf("%w%s\n\nThe VM would be destroyed, and its replacement refused. If other changes of this plan mend that, apply them first, with -target", err, old.advice(err))

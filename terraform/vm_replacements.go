@@ -19,14 +19,6 @@ type replacements struct{ runFolder }
 type replacement struct {
 	Old outgoing
 	New client.VMSpec
-	// Runs says that the new VM's create succeeds only once it runs.
-	Runs bool
-}
-
-// successorRuns says no if it cannot tell, as in the apply of a saved plan.
-func (r replacements) successorRuns(old client.VMID) bool {
-	planned, _ := noteIn[replacement](r.file(string(old)))
-	return planned.Runs
 }
 
 // forget takes back what an earlier plan of the same run has noted, as under `tofu test`.

@@ -15,7 +15,7 @@ import (
 )
 
 // Terraform replaces a VM by a destroy and then a create, and the create may be refused, or its VM fail to start. So that destroy only retires
-// the VM: it is stopped and cut off, and keeps its disk, its room and its quota. The create deletes it once its successor runs.
+// the VM: it is stopped and cut off, and keeps its disk, its room and its quota. The create deletes it once its successor runs or, if that is to be stopped, has its disk.
 // journal/decisions/terraform-replacements.md has the reasons.
 
 // successorLabel marks a retired VM. Its value is the name of its successor, since Terraform passes nothing from a destroy to its create.
@@ -37,15 +37,6 @@ func (old outgoing) makeWay() client.Edit {
 		return client.Edit{DeleteVM: old.ID}
 	}
 	return client.Edit{UpdateVM: &client.UpdateVM{VM: old.ID, VMPatch: client.VMPatch{Name: retiredName(old.ID), Spread: &client.Spread{}}}}
-}
-
-// checkProof refuses a successor that is not to run. Only a start fetches its image, and so shows that it can take the place of a disk.
-func (old outgoing) checkProof(successorStopped bool) error {
-	if !old.HasDisk || !successorStopped {
-		return nil
-	}
-	return fmt.Errorf("the disk of VM %s is deleted only once its replacement has run, and that is to be stopped: apply this with stopped = false, "+
-		"and stop it afterwards. To give that disk up first, destroy the VM with -target and -refresh=false", old.ID)
 }
 
 func retiredName(old client.VMID) *string { return new("retired-" + string(old)) }
@@ -105,9 +96,6 @@ func retire(ctx context.Context, c *call, old client.VMID) error {
 	if successor.Name == "" {
 		return errors.New("the name of this VM's replacement is not known yet, so its disk could not be kept until that is made: " +
 			"give the resource create_before_destroy = true in its lifecycle, or first apply what the name depends on, with -target")
-	}
-	if err := outgoingOf(held).checkProof(successor.Stopped); err != nil {
-		return err
 	}
 	err = successor.try(ctx, c.connection, outgoingOf(held).makeWay())
 	if e, ok := errors.AsType[*client.Error](err); ok && e.Code.Settles() {
@@ -217,11 +205,7 @@ func warnOfRetired(ctx context.Context, c *call) error {
 	retired, err := retiredVMs(ctx, c.connection)
 	var lines []string
 	for _, old := range retired {
-		why := "waits for one called " + old.Labels[successorLabel]
-		if old.Labels[successorLabel] == unknownSuccessor {
-			why = "was replaced by one that may not have run"
-		}
-		lines = append(lines, fmt.Sprintf("VM %s (%s) %s.", old.Name, old.ID, why))
+		lines = append(lines, fmt.Sprintf("VM %s (%s) waits for one called %s.", old.Name, old.ID, old.Labels[successorLabel]))
 	}
 	if lines != nil {
 		c.warn("A replacement is not finished", "%s\n\nSuch a VM keeps its disk until it is replaced. An apply that is to make a VM of that name puts it back into the state. If none will, import it or delete it.", strings.Join(lines, "\n"))

@@ -30,6 +30,9 @@ func (c *connection) newKey() string { return string(c.token.Role) + "-" + rand.
 // commit makes a change, and does not wait for hosts.
 // If it gets no verdict, it returns an id that stands in for whatever it may have made.
 func (c *connection) commit(ctx context.Context, edits []client.Edit) (_ *client.Change, standIn string, _ error) {
+	if err := c.planLog.beginApply(); err != nil {
+		return nil, "", err
+	}
 	patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(answerGrace, cancel) })()
@@ -115,12 +118,36 @@ func (c *connection) submit(ctx context.Context, edits ...client.Edit) (*client.
 	return change, err
 }
 
-// change makes the edits, and waits until they are enforced.
-func (c *connection) change(ctx context.Context, edits ...client.Edit) error {
-	change, err := c.submit(ctx, edits...)
-	if err == nil {
-		_, err = c.cluster.Wait(ctx, change)
+// unconfirmedError is a change that is committed, and was not seen to be enforced.
+type unconfirmedError struct{ error }
+
+func (e unconfirmedError) Unwrap() error { return e.error }
+
+// mayBeMade reports whether a change with this outcome has taken effect, or still could.
+func mayBeMade(err error) bool {
+	_, isUnanswered := errors.AsType[unansweredError](err)
+	_, isUnconfirmed := errors.AsType[unconfirmedError](err)
+	return err == nil || isUnanswered || isUnconfirmed
+}
+
+// changed makes the edits, and waits until they are enforced. With none, it waits for the changes that made them needless.
+func (c *connection) changed(ctx context.Context, edits ...client.Edit) (*client.Change, error) {
+	if len(edits) == 0 {
+		return nil, c.awaitEnforced(ctx)
 	}
+	change, err := c.submit(ctx, edits...)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = c.cluster.Wait(ctx, change); err != nil {
+		return change, unconfirmedError{err}
+	}
+	return change, nil
+}
+
+// change is changed, for edits that make nothing.
+func (c *connection) change(ctx context.Context, edits ...client.Edit) error {
+	_, err := c.changed(ctx, edits...)
 	return err
 }
 

@@ -1,5 +1,7 @@
 # Terraform: a replacement that is refused
 
+*For blocks, and for VMs under `create_before_destroy`, this is superseded by [One resource for one object](terraform-whole-objects.md).*
+
 ## The problem
 
 Terraform replaces a VM by a destroy and then a create. [Dry runs in the plan](seeds-and-dry-runs.md) caught most creates that would be refused, but three kinds

@@ -1,5 +1,7 @@
 # Terraform: what is a resource?
 
+*[One resource for one object](terraform-whole-objects.md) adds a resource that has groups, rules and members together.*
+
 ## The problem
 
 Palisade promises that a change of rules is atomic, and that what both the old and the new rules allow loses no packet.

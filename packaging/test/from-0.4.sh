@@ -26,7 +26,7 @@ fill_0_4() {
 
 	palisade tenant create managed
 	palisade pool add 203.0.113.0/27 --floating
-	awk '/^```/ { on = /hcl/ && ++n <= 2; next } on' "$repo/docs/terraform.md" >managed/main.tf
+	cp "$repo/packaging/test/managed.tf" managed/main.tf
 	tofu_with "$repo/bin/provider_$OLD" apply -auto-approve
 
 	palisade host maintenance host-5

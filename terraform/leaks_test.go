@@ -1,0 +1,175 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+func TestOnlyAPlanThatCanLeakWarns(t *testing.T) {
+	w := newWorkspace(t)
+	const world, office = `"ingress udp/22 from 0.0.0.0/0" = ""`, `"ingress udp/22 from 192.0.2.0/24" = ""`
+	const joined = "groups = [palisade_group.admin.id]"
+	rest := "provider \"palisade\" {}\nprovider \"palisade\" { alias = \"other\" }" + vmWith("member", joined) + "\n"
+	base := groupWith("admin", world) + vmWith("db", noGroups)
+	w.write(rest + base)
+	if out := w.tofu("apply"); strings.Contains(out, leaks) {
+		t.Errorf("the first apply warns:\n%s", out)
+	}
+	for config, warns := range map[string]bool{
+		groupWith("admin", office) + vmWith("db", joined):                                                                         true,
+		groupWith("admin", office) + vmWith("db", "provider = palisade.other\n"+joined):                                           true,
+		groupWith("admin", office) + vmWith("db", noGroups) + vmWith("new", joined):                                               true,
+		groupWith("admin", world) + vmWith("db", joined) + blocksOf("198.51.100.7"):                                               true,
+		late("192.0.2.1") + groupWith("admin", `"ingress udp/22 from ${terraform_data.late.output}" = ""`) + vmWith("db", joined): true,
+
+		groupWith("admin", office) + vmWith("db", "cpus = 2\n"+noGroups):                                                                       false,
+		groupWith("admin", `"ingress udp/20-30 from 0.0.0.0/0" = ""`) + vmWith("db", joined):                                                   false,
+		groupWith("admin", office) + groupWith("web", world) + vmWith("db", "groups = [palisade_group.web.id]"):                                false,
+		groupWith("admin", world) + vmWith("db", joined) + blocksOf("egress tcp/25"):                                                           false,
+		groupWith("admin", world) + vmWith("db", noGroups) + vmWith("new", joined):                                                             false,
+		strings.Replace(groupWith("admin", world), `name = "admin"`, `name = "ops"`, 1) + vmWith("db", "groups = [palisade_group.admin.name]"): false,
+	} {
+		w.write(rest + config)
+		out := w.tofu("plan")
+		if strings.Contains(out, leaks) != warns || warns && !strings.Contains(out, "palisade_policy") {
+			t.Errorf("for %s\nthe plan is:\n%s", config, out)
+		}
+	}
+}
+
+// toyTenant is small enough to try every subset of a plan's steps on every kind of packet.
+type toyTenant struct {
+	rules  map[client.GroupID][]client.Rule
+	groups map[client.VMID][]client.GroupID
+	blocks []client.Block
+}
+
+var (
+	toyGroups    = []client.GroupID{"g", "h"}
+	toyAddresses = map[client.VMID]string{"a": "10.0.0.1", "b": "10.0.0.2", "c": "10.0.0.3", "office": "192.0.2.1", "scanner": "192.0.2.200", "stranger": "198.51.100.1"}
+)
+
+func (d drawer) toyRules() (rules []client.Rule) {
+	for range d.IntN(4) {
+		way := d.of("ingress %s from %s", "ingress %s from %s", "egress %s to %s")
+		rules = append(rules, ruleOf(fmt.Sprintf(way, d.of("any", "tcp/1-2", "tcp/2-3", "tcp/1"), d.of("g", "h", "0.0.0.0/0", "192.0.2.0/24", "192.0.2.0/25"))))
+	}
+	return rules
+}
+
+func (d drawer) toyGroups() []client.GroupID {
+	return slices.DeleteFunc(slices.Clone(toyGroups), func(client.GroupID) bool { return d.IntN(2) == 0 })
+}
+
+func (d drawer) toyBlocks() []client.Block {
+	b := blockOf(d.of("192.0.2.128/25", "tcp/2 from 192.0.2.0/24", "egress tcp/1", "ingress tcp/3"))
+	b.By = client.RoleTenant
+	return []client.Block{b}[:d.IntN(2)]
+}
+
+func (t toyTenant) after(steps []step, made int) toyTenant {
+	t.rules, t.groups = maps.Clone(t.rules), maps.Clone(t.groups)
+	for i, s := range steps {
+		if made>>i&1 == 0 {
+			continue
+		}
+		for g, rules := range s.Rules {
+			t.rules[g] = rules.Known
+		}
+		if s.VM != nil {
+			t.groups[s.VM.Ref] = s.VM.Groups
+		}
+		for _, set := range s.Blocks {
+			t.blocks = set.Blocks
+		}
+	}
+	return t
+}
+
+func (t toyTenant) allows(self client.VMID, d policy.Direction, peer client.VMID, port uint16) bool {
+	groups, isVM := t.groups[self]
+	network, _ := ruletext.ParseCIDR(toyAddresses[peer])
+	if !isVM {
+		return true
+	}
+	return !slices.ContainsFunc(t.blocks, func(b client.Block) bool { return flowsOf(b).Matches(d, policy.TCP, port, network.Addr) }) &&
+		slices.ContainsFunc(groups, func(g client.GroupID) bool {
+			return slices.ContainsFunc(t.rules[g], func(r client.Rule) bool {
+				rule, _, _ := ruletext.Compile(r)
+				return rule.Matches(d, policy.TCP, port, network.Addr, nil) && (r.PeerGroup == "" || slices.Contains(t.groups[peer], r.PeerGroup))
+			})
+		})
+}
+
+func (t toyTenant) canLeak(steps []step) bool {
+	all := 1<<len(steps) - 1
+	var states []toyTenant
+	for made := range all + 1 {
+		states = append(states, t.after(steps, made))
+	}
+	for from := range toyAddresses {
+		for to := range toyAddresses {
+			for port := range uint16(4) {
+				passes := func(t toyTenant) bool {
+					return from != to && t.allows(from, policy.Egress, to, port) && t.allows(to, policy.Ingress, from, port)
+				}
+				if !passes(states[0]) && !passes(states[all]) && slices.ContainsFunc(states, passes) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+func (t toyTenant) picture() *tenantPicture {
+	var groups []client.Group
+	var vms []client.VM
+	for g, rules := range t.rules {
+		groups = append(groups, client.Group{ID: g, Name: string(g), Rules: rules})
+	}
+	for v, in := range t.groups {
+		vms = append(vms, client.VM{ID: v, Name: string(v), Address: toyAddresses[v], Groups: in})
+	}
+	p := newPicture(groups, vms)
+	p.blocks = t.blocks
+	return p
+}
+
+// The provider cannot tell which step is a plan's last, so it warns as soon as the steps so far can leak.
+func TestALeakIsFoundAtTheFirstStepThatMakesOnePossible(t *testing.T) {
+	leaking := 0
+	for seed := range uint64(3000) {
+		d := drawer{rand.New(rand.NewPCG(seed, 0))}
+		tenant := toyTenant{map[client.GroupID][]client.Rule{}, map[client.VMID][]client.GroupID{}, d.toyBlocks()}
+		steps := []step{{Blocks: []stepBlocks{{BlockList: client.BlockList{Blocks: d.toyBlocks(), By: client.RoleTenant}}}}}
+		for _, g := range toyGroups {
+			tenant.rules[g], steps = d.toyRules(), append(steps, step{Rules: map[client.GroupID]stepList[client.Rule]{g: {Known: d.toyRules()}}})
+		}
+		for _, v := range []client.VMID{"a", "b", "c"} {
+			tenant.groups[v], steps = d.toyGroups(), append(steps, step{VM: &stepVM{Ref: v, Groups: d.toyGroups()}})
+		}
+		d.Shuffle(len(steps), func(i, j int) { steps[i], steps[j] = steps[j], steps[i] })
+		for n := 1; n <= 4; n++ {
+			found, can := findLeak(tenant.picture(), steps[:n]), tenant.canLeak(steps[:n])
+			if (found != nil) != can {
+				t.Fatalf("seed %d: after %d steps the search finds %+v", seed, n, found)
+			}
+			if can {
+				leaking++
+				break
+			}
+		}
+	}
+	if leaking < 500 || leaking > 2500 {
+		t.Errorf("%d plans leak, so one of the verdicts is hardly tried", leaking)
+	}
+}
