@@ -54,6 +54,7 @@ require (
 	github.com/google/uuid v1.6.0
 	github.com/miekg/dns v1.1.73
 	github.com/minio/minio-go/v7 v7.4.1
+	github.com/moby/sys/mountinfo v0.8.1
 	go4.org/netipx v0.0.0-20260823151212-3075585bcbeb
 )
 

@@ -52,11 +52,16 @@ func (a *audit) fillStores(s scene) error {
 	return s.hold(long)
 }
 
+// lockStores has each store refuse its agent's writes, while the guests' own files take theirs. A read-only mount would not, since the
+// agent writes past the store's seal. The audit is in none of the machines' mount namespaces, and so sees no seal.
 func lockStores(s scene) error {
-	onVolume := func(script string) func(*machine) error {
-		return func(m *machine) error { return m.execute("sh", "-c", script, m.volume) }
+	immutable := func(flag string) func(*machine) error {
+		return func(m *machine) error {
+			const script = `find "$0" -ignore_readdir_race \( -type d -o -name trial \) -exec sh -c 'for f; do chattr "$0" "$f" || ! test -e "$f" || exit; done' "$1" {} +`
+			return run("sh", "-c", script, m.volume, flag)
+		}
 	}
-	return errors.Join(each(s.victims, onVolume(`mount -o bind,ro "$0" "$0"`)), s.hold(long), each(s.victims, onVolume(`umount --lazy "$0"`)))
+	return errors.Join(each(s.victims, immutable("+i")), s.hold(long), each(s.victims, immutable("-i")))
 }
 
 // patch follows moves.md, and repeats a drain that fails. It then cuts the host's power at once, which excuses no guest's restart.

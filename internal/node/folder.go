@@ -34,7 +34,8 @@ type Folder struct {
 	lock *flock.Flock
 }
 
-func lockFolder(dir string) (Folder, error) {
+// LockFolder takes a folder without reading it.
+func LockFolder(dir string) (Folder, error) {
 	lock := flock.New(filepath.Join(dir, lockFile))
 	switch got, err := lock.TryLock(); {
 	case err != nil:
@@ -51,7 +52,7 @@ func CreateFolder(dir, settingsFile string) (Folder, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return Folder{}, err
 	}
-	f, err := lockFolder(dir)
+	f, err := LockFolder(dir)
 	if err != nil {
 		return Folder{}, err
 	}
@@ -72,7 +73,7 @@ func OpenFolder(dir, settingsFile, remedy string, into any) (Folder, error) {
 	if err := os.MkdirAll(DataDir(dir), 0o700); err != nil {
 		return Folder{}, err
 	}
-	return lockFolder(dir)
+	return LockFolder(dir)
 }
 
 // Close lets another process have the folder.

@@ -49,7 +49,7 @@ func agentCommand() *cobra.Command {
 	plane.register(cmd)
 	cmd.Flags().BoolVar(&cuttable, demo.CutFlag, false, "let the demo cut this agent off")
 	cobra.CheckErr(cmd.Flags().MarkHidden(demo.CutFlag))
-	cmd.AddCommand(agentJoinCommand(), stopGuestsCommand(), resumeGuestsCommand())
+	cmd.AddCommand(agentJoinCommand(), stopGuestsCommand(), resumeGuestsCommand(), sealStoreCommand(), unsealStoreCommand())
 	return cmd
 }
 

@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/chromedp/cdproto/input"
@@ -39,7 +41,10 @@ func startGuestCluster(t *testing.T) *local.Cluster {
 		Dir: t.TempDir(), Binary: programPath, Voters: 1, Hosts: 1, Pool: "10.64.0.0/24", Kernel: true, AgentArgs: []string{"--vms", "qemu"}, Snapshots: true,
 	})
 	check(t, err)
-	t.Cleanup(func() { check(t, cluster.Stop()) })
+	t.Cleanup(func() {
+		check(t, cluster.Stop())
+		check(t, syscall.Unmount(filepath.Join(cluster.Hosts[0].Dir, "qemu"), syscall.MNT_DETACH)) // The store's seal outlasts its agent.
+	})
 	listener := apitest.Must(net.Listen("tcp", netip.AddrPortFrom(namespace.HubAddr(200), 0).String()))
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, imagePath) })}
 	go func() { _ = server.Serve(listener) }()

@@ -52,6 +52,8 @@ type Disk struct {
 	// Bytes is the size that SizeMiB rounds up.
 	Bytes    int64
 	manifest manifest
+	// seenAt is the path of its folder beneath the store's place, which unlike Dir is the same for every agent.
+	seenAt string
 	// listed says that the folder has its manifest. Otherwise that was worked out from its other files.
 	listed bool
 	// unread is why that manifest could not be read. It may be sound, and must not be replaced.
@@ -103,8 +105,7 @@ func (s *Store) Attached(of id.VM) (*Disk, error) {
 func (s *Store) list() ([]*Disk, error) {
 	var disks []*Disk
 	taken := map[id.Disk]bool{}
-	store, _, _ := readIdentity(s.dir) // A survey reports that error.
-	known := s.readHighest(store)
+	known := s.readHighest()
 	for _, parent := range []string{guestsDir, detachedDir, keptDir} {
 		entries, err := os.ReadDir(filepath.Join(s.dir, parent))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -120,7 +121,7 @@ func (s *Store) list() ([]*Disk, error) {
 			if taken[d.Disk] {
 				d.Disk, d.listed = d.idByPlace(), false
 			}
-			if d.Generation < known.Disks[d.Disk.String()] {
+			if d.CopiedInRun = s.isCopiedInRun(d); d.CopiedInRun || d.Generation < known.Disks[d.Disk.String()] {
 				d.Generation = 0
 			}
 			taken[d.Disk], disks = true, append(disks, d)
@@ -136,11 +137,7 @@ func (s *Store) read(parent, name string) (*Disk, error) {
 	if !ok || parent == guestsDir && name != vmID.String() {
 		return nil, nil
 	}
-	return readFolder(filepath.Join(s.dir, parent, name), vmID, parent == guestsDir)
-}
-
-func readFolder(dir string, of id.VM, attached bool) (*Disk, error) {
-	d := &Disk{Dir: dir, Folder: vm.Folder{VM: of, Attached: attached}}
+	d := &Disk{Dir: filepath.Join(s.dir, parent, name), seenAt: filepath.Join(s.place, parent, name), Folder: vm.Folder{VM: vmID, Attached: parent == guestsDir}}
 	if info, err := os.Stat(d.Dir); err == nil && !info.IsDir() {
 		return nil, nil
 	}
@@ -156,7 +153,7 @@ func readFolder(dir string, of id.VM, attached bool) (*Disk, error) {
 		return nil, err
 	}
 	d.inspect()
-	d.InRun = !missing(d.Path(runningFile))
+	d.InRun = !missing(d.Path(runLink)) || !missing(d.Path(runningFile))
 	if err := d.readRescue(); err != nil {
 		d.Damage = unreadable(rescueFile, err)
 	}
@@ -200,7 +197,7 @@ func (d *Disk) idByPlace() id.Disk {
 	h := fnv.New64a()
 	host, _ := os.Hostname()
 	info, _ := statOf(d.Dir)
-	fmt.Fprint(h, host, d.Dir, info.Ino)
+	fmt.Fprint(h, host, d.seenAt, info.Ino)
 	return id.Disk(h.Sum64() | 1)
 }
 
@@ -217,6 +214,8 @@ func (d *Disk) inspect() {
 	}
 	layer, err := readHeader(d.Path(LayerFile))
 	switch {
+	case d.isDisplaced():
+		d.Damage = displaced
 	case errors.Is(err, fs.ErrNotExist) && d.manifest.Blank:
 		if packed, err := readHeader(d.Path(BaseFile)); err == nil {
 			image = packed

@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -29,20 +26,16 @@ func (s *Store) Raise(ctx context.Context) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.raise(s.admitted)
+	if !s.admitted {
+		return errors.New("the folder in the store's place is not the store")
+	}
+	if err := s.catchUp(); err != nil {
+		return err
+	}
+	return s.raise()
 }
 
-func (s *Store) raise(genuine os.FileInfo) error {
-	dir, err := os.Open(s.dir)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	// The host's shutdown runs beside the agent, and the slower of the two must not take the generation back.
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX); err != nil {
-		return err
-	}
-	defer func() { _ = unix.Flock(int(dir.Fd()), unix.LOCK_UN) }() // A child that is being forked shares the lock.
+func (s *Store) raise() error {
 	store, generation, err := readIdentity(s.dir)
 	if store == 0 {
 		return cmp.Or(err, errors.New("the store has gone"))
@@ -51,20 +44,21 @@ func (s *Store) raise(genuine os.FileInfo) error {
 	if err != nil {
 		return err
 	}
-	if opened, _ := dir.Stat(); !os.SameFile(opened, genuine) || !os.SameFile(s.folder(), genuine) {
-		return errors.New("another folder has taken the store's place")
-	}
+	s.settleRuns(disks)
 	var owed identity
 	_ = settings.Read(s.owedPath(), format, &owed) // As a rule there is none.
 	raised := identity{format, store.String(), max(generation+1, owed.Generation)}
 	if err := writeIn(s.dir, identityFile, raised); err != nil {
 		return err
 	}
-	was, now := s.readHighest(store), highest{raised, map[string]vm.Generation{}}
+	was, now := s.readHighest(), highest{raised, map[string]vm.Generation{}}
+	for disk := range s.logged { // It may be in another store, which the operator may yet go back to.
+		now.Disks[disk.String()] = was.Disks[disk.String()]
+	}
 	for _, d := range disks {
 		now.Disks[d.Disk.String()] = max(d.Generation, was.Disks[d.Disk.String()])
 	}
-	s.raisedIn, s.raisedWith = genuine, generations(disks)
+	s.raisedIn, s.raisedWith = s.folder(), generations(disks)
 	return settings.Write(s.highestPath(), now)
 }
 
@@ -79,53 +73,59 @@ func generations(disks []*Disk) map[id.Disk]vm.Generation {
 // highest has the generations of the last raise. It lies beside the store, and so exposes a copy of that even if the log never heard of them.
 type highest struct {
 	identity
+	// Disks never fall, whichever store is accepted.
 	Disks map[string]vm.Generation `json:"disks"`
 }
 
-func (s *Store) highestPath() string { return filepath.Clean(s.dir) + "-generations.json" }
+// of is zero for another store than the one that was raised.
+func (h highest) of(store id.Store) vm.Generation {
+	if h.ID != store.String() {
+		return 0
+	}
+	return h.Generation
+}
 
-// readHighest is zero unless the file is sound and of that store. The log alone then judges.
-func (s *Store) readHighest(of id.Store) (h highest) {
-	if settings.Read(s.highestPath(), format, &h) != nil || h.ID != of.String() {
+// beside is the path of a file that lies beside the store, where no copy of the store takes it back too.
+func (s *Store) beside(suffix string) string { return filepath.Clean(s.place) + suffix }
+
+func (s *Store) highestPath() string { return s.beside("-generations.json") }
+
+// readHighest is zero unless the file is sound. The log alone then judges.
+func (s *Store) readHighest() (h highest) {
+	if settings.Read(s.highestPath(), format, &h) != nil {
 		return highest{}
 	}
 	return h
 }
 
-// lead is more than a store's generation can be ahead of all that is known of it.
+// lead is more than the generation of a store or a disk can be ahead of all that is known of it.
 const lead = 1 << 32
 
 // overtake puts a store that the operator accepts ahead of the one that it replaces, which is then the old copy if it ever returns.
-// It does so for one with another id too, so that a host's generations never fall.
+// It does so for one with another id too, so that a host's generations never fall. It leaves the disks as old as they are.
 func (s *Store) overtake(replaced vm.StoreSpec) error {
-	known := max(replaced.Generation, s.readHighest(replaced.ID).Generation)
-	store, generation, err := readIdentity(s.dir)
+	s.raisedIn = nil
+	noted := s.readHighest()
+	known := max(replaced.Generation, noted.of(replaced.ID))
+	store, generation, _ := readIdentity(s.dir) // The survey reports that error.
 	if store == 0 || store == replaced.ID && generation >= known || generation >= known+lead {
-		return err
+		return nil
+	}
+	disks, err := s.list()
+	if err == nil && store == replaced.ID {
+		err = s.condemn(disks, func(d *Disk) bool { return d.InRun && d.Damage == "" && !s.runs(d) })
 	}
 	ahead := identity{format, store.String(), known + lead}
-	if writeIn(s.dir, identityFile, ahead) != nil {
-		return settings.Write(s.owedPath(), ahead)
+	if err == nil && writeIn(s.dir, identityFile, ahead) == nil {
+		return nil
 	}
-	return nil
+	// A store that takes no writes must not keep its VMs from leaving, so it counts as it is.
+	noted.identity = identity{Format: format}
+	if err := settings.Write(s.owedPath(), ahead); err != nil {
+		return err
+	}
+	return settings.Write(s.highestPath(), noted)
 }
 
 // owedPath has the generation that an accepted store could not be given. Its first raise catches up with that.
-func (s *Store) owedPath() string { return filepath.Clean(s.dir) + "-accepted.json" }
-
-// forgetCopies takes the operator's word that what is in the store's place is the store. The next raise notes its generations anew.
-func (s *Store) forgetCopies() error {
-	s.raisedIn = nil
-	return os.RemoveAll(s.highestPath())
-}
-
-// Accept raises an old copy of a disk above every other that is known, which are then the old ones.
-func (s *Store) Accept(spec vm.DiskSpec) error {
-	d, err := s.Find(spec.ID)
-	if err != nil {
-		return err
-	}
-	store, _, _ := readIdentity(s.dir)
-	d.Generation = max(spec.Generation, s.readHighest(store).Disks[d.Disk.String()]) + lead
-	return d.EndRun()
-}
+func (s *Store) owedPath() string { return s.beside("-accepted.json") }

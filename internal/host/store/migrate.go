@@ -10,8 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
@@ -32,7 +30,7 @@ const (
 	stampExtension, noteExtension = diskfile.StampExtension, diskfile.NoteExtension
 )
 
-func (s *Store) mountNote() string { return filepath.Clean(s.dir) + ".mounted" }
+func (s *Store) mountNote() string { return s.beside(".mounted") }
 
 // isEarlier reports whether an earlier release has kept guests here.
 func (s *Store) isEarlier() bool {
@@ -116,9 +114,7 @@ func (s *Store) dropSpares(disks []*Disk) error {
 
 // checkMounted refuses a bare mount point: one that 0.3.1 had seen mounted, or that has none of the disks that should be there.
 func (s *Store) checkMounted(want *vm.Assignment, disks []*Disk) error {
-	var st unix.Statx_t
-	mounted := unix.Statx(unix.AT_FDCWD, s.dir, 0, 0, &st) == nil && st.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
-	if !mounted && !missing(s.mountNote()) {
+	if !missing(s.mountNote()) && !isMountPoint(s.place) {
 		return fmt.Errorf("%w, which it had before the upgrade", errNotMounted)
 	}
 	claimed := func(spec vm.DiskSpec) bool { return spec.State == vm.DiskClaimed || spec.State == vm.DiskReady }

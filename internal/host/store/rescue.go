@@ -49,7 +49,7 @@ func (d *Disk) CommitRescue(rescue vm.RescueID, size, baseLength int64) error {
 		return err
 	}
 	made := vm.RescueDisk{ID: rescue, SizeMiB: toMiB(uint64(size)), BaseMiB: toMiB(uint64(baseLength))}
-	return settings.Write(d.RescuePath(rescueFile), rescueManifest{format, made})
+	return writeIn(d.Path(rescueDir), rescueFile, rescueManifest{format, made})
 }
 
 // DropRescue deletes its VM's rescue disk, if there is one.

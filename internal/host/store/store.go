@@ -1,6 +1,6 @@
 // Package store keeps a host's disks. It decides nothing: the reconciler says what to make, attach or delete.
 //
-// The folder is private to the agent, and has this layout:
+// The folder is sealed, so that only the agent can change it. It has this layout:
 //
 //	store.json                 the store's id and generation
 //	guests/VM_ID/              the disk from which that VM boots, with the files of its QEMU
@@ -8,6 +8,7 @@
 //	images/                    the cache of images
 //	uploads/                   files that clients have sent, until they are staged as disks
 //	trial                      a byte that is written now and then, to see that the store takes it
+//	beat                       a count that rises while guests run
 //
 // Each method leaves the folder in a state that the next agent understands, whenever the power is cut.
 package store
@@ -22,8 +23,11 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -42,13 +46,22 @@ const (
 
 // Store is a folder of disks. Its methods may run at the same time, for different disks.
 type Store struct {
-	dir     string
-	syncDir func(string) error
+	// place is the path at which the operator sees the store, and dir is Dir.
+	place, dir string
+	syncDir    func(string) error
 
 	// mu is held while folders are listed, renamed or given a manifest, so that no survey misses one.
 	mu sync.Mutex
-	// admitted is the folder that the last survey found, if that was the log's store.
-	admitted os.FileInfo
+	// keeper is nil unless it was opened by OpenSealed.
+	keeper *keeper
+	// admitted says that the last survey found the log's store, which is wanted. logged has the generations that the log then had.
+	admitted bool
+	wanted   id.Store
+	logged   map[id.Disk]vm.Generation
+	// behind says that the store's beat is.
+	behind bool
+	// running has the VMs whose runs this Store has begun or joined.
+	running map[id.VM]bool
 	// raisedIn is the folder in which this agent last raised the generation, and raisedWith is what that held.
 	raisedIn   os.FileInfo
 	raisedWith map[id.Disk]vm.Generation
@@ -56,11 +69,13 @@ type Store struct {
 	trial      trial
 }
 
-// Open reads nothing. The folder may be absent, or become another, at any time.
-func Open(dir string) *Store { return &Store{dir: dir, syncDir: fsync.Dir} }
+// Open is for a program other than the agent. It neither seals the store nor gets past its seal, and it reads nothing yet.
+func Open(place string) *Store {
+	return &Store{place: place, dir: place, syncDir: fsync.Dir, running: map[id.VM]bool{}}
+}
 
-// Dir is the path by which this process, and no other, writes to the store. It is good for as long as the Store is open.
-// A child is handed open files or folders.
+// Dir is the path by which this process, and no other, writes to the store.
+// A child is handed open files or folders. Resolving the links in this path gives one that leads elsewhere.
 func (s *Store) Dir() string { return s.dir }
 
 // GuestsDir has a folder for each attached disk of the store in dir, named by its VM's id.
@@ -108,12 +123,15 @@ func Create(dir string) (id.Store, error) {
 }
 
 func (s *Store) create() (id.Store, error) {
-	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+	if err := os.MkdirAll(s.place, 0o700); err != nil {
+		return 0, err
+	}
+	if err := s.followPlace(false); err != nil {
 		return 0, err
 	}
 	store := id.Store(randomID())
-	err := settings.Write(filepath.Join(s.dir, identityFile), identity{format, store.String(), 1})
-	return store, errors.Join(err, s.syncDir(filepath.Dir(s.dir)))
+	err := writeIn(s.dir, identityFile, identity{format, store.String(), 1})
+	return store, errors.Join(err, s.syncDir(filepath.Dir(s.place)))
 }
 
 // randomID is odd, as the ids of stores and disks are.
@@ -123,7 +141,7 @@ func randomID() uint64 {
 	return binary.BigEndian.Uint64(random[:]) | 1
 }
 
-// writeIn is settings.Write for a folder that may be hidden, and have only the path of a descriptor.
+// writeIn is settings.Write for a folder within Dir.
 func writeIn(dir, name string, value any) error {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
@@ -133,7 +151,7 @@ func writeIn(dir, name string, value any) error {
 	return settings.WriteIn(root, name, value)
 }
 
-// folder identifies what is in the store's place now. It is nil, and so the same as no folder, if that cannot be read.
+// folder identifies what Dir leads to now. It is nil, and so the same as no folder, if that cannot be read.
 func (s *Store) folder() os.FileInfo {
 	info, _ := os.Stat(s.dir)
 	return info
@@ -143,45 +161,72 @@ func (s *Store) folder() os.FileInfo {
 func (s *Store) Survey(want *vm.Assignment) *vm.Inventory {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if want.Store.Adopt == vm.AdoptAnything {
-		_ = s.overtake(want.Store) // A store that takes no writes must not keep its VMs from leaving.
-		if err := s.forgetCopies(); err != nil {
-			return &vm.Inventory{Unreadable: err.Error()}
-		}
+	if s.keeper == nil {
+		return s.survey(want)
 	}
-	return s.survey(want)
+	found, err := s.surveySealed(want)
+	if err != nil {
+		s.admitted = false
+		return &vm.Inventory{Unreadable: "it cannot be sealed: " + err.Error()}
+	}
+	found.Unreadable, found.Problem = s.Reword(found.Unreadable), s.Reword(found.Problem)
+	return found
+}
+
+// Reword gives a message the paths by which the operator knows the store's files.
+func (s *Store) Reword(message string) string {
+	return strings.NewReplacer(s.dir+"/", s.place+"/", s.dir+":", s.place+":").Replace(message)
 }
 
 func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
-	here := s.folder()
-	known := s.readHighest(want.Store.ID) // It is written last, so it is read first.
+	if !s.admitted { // Once it is the store, it is sealed.
+		s.behind = s.isBehind()
+	}
+	s.admitted, s.wanted, s.logged = false, want.Store.ID, make(map[id.Disk]vm.Generation, len(want.Disks))
+	for _, spec := range want.Disks {
+		s.logged[spec.ID] = spec.Generation
+	}
+	if want.Store.Adopt == vm.AdoptAnything {
+		if err := s.overtake(want.Store); err != nil {
+			return &vm.Inventory{Unreadable: err.Error()}
+		}
+	}
+	known := s.readHighest() // It is written last, so it is read first.
 	store, generation, identityErr := readIdentity(s.dir)
-	if store == want.Store.ID && generation < known.Generation {
+	if store == want.Store.ID && generation < known.of(store) {
 		generation = 0
 	}
 	disks, err := s.list()
-	if now := s.folder(); (here != nil || now != nil) && !os.SameFile(here, now) {
-		return s.survey(want) // One folder's id must not be reported with another's disks.
-	}
-	s.admitted = nil
 	if err := cmp.Or(identityErr, err); err != nil {
 		return &vm.Inventory{Unreadable: err.Error()}
 	}
 	found := &vm.Inventory{ID: store, Generation: generation}
-	if want.Store.Admits(found) {
-		s.admitted = here
-	}
+	s.admitted = want.Store.Admits(found)
 	for _, d := range disks {
 		found.Folders = append(found.Folders, d.Folder)
 	}
 	if store != 0 {
-		changed := !os.SameFile(here, s.raisedIn) || !maps.Equal(generations(disks), s.raisedWith)
+		changed := s.behind || !os.SameFile(s.folder(), s.raisedIn) || !maps.Equal(generations(disks), s.raisedWith)
 		found.Fresh = changed && want.Store.Adopt != vm.AdoptAnything // Until the log has the store, each survey forgets the last raise.
 		s.room.promise(want, disks)
 		found.HoldsMiB, found.Problem = s.room.measure(s.dir, time.Now())
 		found.Problem = cmp.Or(found.Problem, s.trial.problem(time.Now()))
 	}
 	return found
+}
+
+// whileLocked waits for any other program that has a folder's lock.
+func whileLocked(dir string, do func() error) error {
+	lock, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
+		return err
+	}
+	defer func() { _ = unix.Flock(int(lock.Fd()), unix.LOCK_UN) }() // A child that is being forked shares the lock.
+	return do()
 }
 
 func missing(path string) bool {

@@ -161,32 +161,29 @@ func assigned(s *Store) *vm.Assignment {
 }
 
 func TestAnOldCopyThatTakesTheStoresPlaceIsNotRaised(t *testing.T) {
-	s := newStore(t)
-	shell(t, filepath.Dir(s.dir), "cp -a qemu beneath")
-	s.Survey(assigned(s))
-	must(t, s.Raise(t.Context()))
-	want := assigned(s)
-	s.Survey(want)
-	shell(t, filepath.Dir(s.dir), "mv qemu volume; mv beneath qemu")
+	m := newMachine(t, "true")
+	m.shell("cp -a qemu beneath")
+	must(t, m.Raise(t.Context()))
+	m.cutPower("mv qemu volume; mv beneath qemu")
+	m.startAgent()
 	for range 2 {
-		if err, found := s.Raise(t.Context()), s.Survey(want); err == nil || want.Store.Admits(found) {
+		if err, found := m.Raise(t.Context()), m.Survey(m.want); err == nil || m.want.Store.Admits(found) {
 			t.Fatalf("the raise gave %v, and left the old copy as %+v", err, found)
 		}
 	}
 }
 
 func TestASurveyMixesNoTwoFolders(t *testing.T) {
-	s := newStore(t)
-	attachNew(t, s, vm.DiskSpec{ID: 7, Tenant: 1, VM: 2})
-	want := assigned(s)
+	m := newMachine(t, "true", 1)
 	// The pipe holds the survey between the store's id and its disks.
-	shell(t, s.dir, "mv store.json id; mkfifo store.json")
-	found := make(chan *vm.Inventory)
-	go func() { found <- s.Survey(want) }()
-	shell(t, filepath.Dir(s.dir), "exec >qemu/store.json; mv qemu volume; mkdir qemu; cat volume/id")
-	if got := <-found; want.Store.Admits(got) {
+	shell(t, m.dir, "mv store.json id; mkfifo store.json")
+	swap := exec.CommandContext(t.Context(), "sh", "-ec", "exec >qemu/store.json 3<qemu/id; mount -t tmpfs tmpfs qemu; cat <&3")
+	swap.Dir = m.home
+	must(t, swap.Start())
+	if got := m.Survey(m.want); len(got.Folders) != 1 {
 		t.Errorf("an empty folder passes for the store: %+v", got)
 	}
+	must(t, swap.Wait())
 }
 
 func TestAStoreIsFreshInEachNewPlaceAndAfterEachBoot(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -20,13 +21,17 @@ import (
 const trialFile, trialProgram = "trial", "palisade-trial"
 
 // A child makes the write. No signal ends a process whose write hangs, and an agent that cannot end keeps the next from starting.
-// Any program that has this package can be that child. It prints the number of its error, if it has one.
+// Any program that has this package can be that child. Its descriptor 3 is the store, and its argument, if any, is the note of the beat.
+// It prints the number of its error, if it has one.
 func init() {
 	if os.Args[0] != trialProgram {
 		return
 	}
-	if errno, failed := errors.AsType[unix.Errno](writeTrial(os.Args[1])); failed {
+	const dir = "/proc/self/fd/3"
+	if errno, failed := errors.AsType[unix.Errno](writeInPlace(filepath.Join(dir, trialFile), []byte("\n"))); failed {
 		_, _ = os.Stdout.WriteString(strconv.Itoa(int(errno))) // The agent may have gone.
+	} else if len(os.Args) > 1 {
+		_ = beat(dir, os.Args[1]) // The one before still holds.
 	}
 	syscall.Exit(0)
 }
@@ -43,37 +48,47 @@ type trial struct {
 func (s *Store) TryWriting(ctx context.Context) {
 	s.mu.Lock()
 	s.trial.began = time.Now()
-	admitted := os.SameFile(s.admitted, s.folder())
+	outcome := s.startTrial()
 	s.mu.Unlock()
-	var errno unix.Errno
-	if admitted {
-		outcome := make(chan unix.Errno, 1)
-		go func() { outcome <- runTrial(filepath.Join(s.dir, trialFile)) }()
-		select {
-		case errno = <-outcome:
-		case <-ctx.Done():
-			return
-		}
+	select {
+	case errno := <-outcome:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.trial = trial{errno: errno}
+	case <-ctx.Done():
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.trial = trial{errno: errno}
 }
 
-func runTrial(path string) unix.Errno {
-	child := exec.Cmd{Path: "/proc/self/exe", Args: []string{trialProgram, path}, Env: []string{"GOMAXPROCS=1"}}
-	printed, _ := child.Output() // A child that cannot run says nothing of the store.
-	errno, _ := strconv.Atoi(string(printed))
-	return unix.Errno(errno)
+// startTrial gives zero if there is no child, since that says nothing of the store. The caller holds the lock.
+func (s *Store) startTrial() <-chan unix.Errno {
+	outcome := make(chan unix.Errno, 1)
+	dir, err := os.OpenFile(s.dir, unix.O_PATH, 0)
+	defer dir.Close()
+	var printed strings.Builder
+	child := exec.Cmd{Path: "/proc/self/exe", Args: []string{trialProgram}, Env: []string{"GOMAXPROCS=1"}, Stdout: &printed, ExtraFiles: []*os.File{dir}}
+	if len(s.running) > 0 && !s.behind {
+		child.Args = append(child.Args, s.beside(beatSuffix))
+	}
+	if err != nil || !s.admitted || child.Start() != nil {
+		close(outcome)
+		return outcome
+	}
+	go func() {
+		_ = child.Wait() // What it has printed tells all.
+		errno, _ := strconv.Atoi(printed.String())
+		outcome <- unix.Errno(errno)
+	}()
+	return outcome
 }
 
-func writeTrial(path string) error {
+// writeInPlace returns once the start of a file would survive a power cut.
+func writeInPlace(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|unix.O_DSYNC, 0o600)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	_, err = file.WriteString("\n")
+	_, err = file.Write(data)
 	return err
 }
 

@@ -30,11 +30,7 @@ func (g *guest) openDisk(ctx context.Context, spec vm.Spec) (*store.Disk, error)
 	if err := g.mendBase(ctx, disk, spec); err != nil {
 		return nil, err
 	}
-	if err := disk.EndRun(); err != nil { // A power cut may have ended the last.
-		return nil, err
-	}
-	g.holdsDisk = true
-	return disk, disk.BeginRun()
+	return g.driver.store.Boot(disk.Disk)
 }
 
 // mendBase links a disk to its image again if that file is cut short, or if the link is gone, as a power cut could leave it before release 0.3.1.
@@ -55,17 +51,9 @@ func (g *guest) mendBase(ctx context.Context, disk *store.Disk, spec vm.Spec) er
 	return fsync.Dir(disk.Dir)
 }
 
-// holdDisk notes that the guest's QEMU has its disk, unless that is noted already. A guest that is arriving has no layer yet.
+// holdDisk notes that the guest's QEMU has its disk, unless that is noted already.
 func (g *guest) holdDisk() {
-	if g.holdsDisk || missing(g.path(store.LayerFile)) {
-		return
-	}
-	g.holdsDisk = true
-	disk, err := g.driver.store.Attached(g.id)
-	if err == nil {
-		err = disk.BeginRun()
-	}
-	if err != nil {
+	if err := g.driver.store.JoinRun(g.id); err != nil {
 		g.log.Warn("cannot note that a guest runs on its disk", "err", err)
 	}
 }
@@ -79,17 +67,9 @@ func (g *guest) storeDeparture(to id.Disk) error {
 	return g.driver.store.Decide(disk, vm.Verdict{On: to, Left: true})
 }
 
-// releaseDisk follows the end of a guest that this program has seen running. Any other disk may be an old copy, which must not catch up with the log.
+// releaseDisk follows the guest's end.
 func (g *guest) releaseDisk() {
-	if !g.holdsDisk {
-		return
-	}
-	g.holdsDisk = false
-	disk, err := g.driver.store.Attached(g.id)
-	if err == nil {
-		err = disk.EndRun()
-	}
-	if err != nil && !errors.Is(err, store.ErrAbsent) {
+	if err := g.driver.store.EndRun(g.id); err != nil && !errors.Is(err, store.ErrAbsent) {
 		g.log.Warn("cannot raise the generation of a guest's disk", "err", err)
 	}
 }

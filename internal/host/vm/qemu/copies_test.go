@@ -5,7 +5,7 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
-	"sync"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -19,25 +19,54 @@ func copyFiles(t *testing.T, from, to string) {
 	must(t, exec.CommandContext(t.Context(), "cp", "-aT", from, to).Run())
 }
 
-func TestACopyThatIsMountedOverAStoreIsNeitherMovedNorBooted(t *testing.T) {
+func TestNoCopyTakesTheDiskOfARealGuestAndAnOldOneBootsOnlyIfItIsAccepted(t *testing.T) {
 	c := startCluster(t)
 	c.run("", "tenant create red")
-	place, copied := filepath.Join(c.Hosts[0].Dir, "qemu"), t.TempDir()
-	db := c.create("red", "db", "host-1", "")
+	host := c.Hosts[0]
+	place, copied := filepath.Join(host.Dir, "qemu"), t.TempDir()
+	db, web := c.create("red", "db", "host-1", ""), c.create("red", "web", "host-1", "")
 	db.await("boot 1 is up")
+	web.await("boot 1 is up")
 	copyFiles(t, place, copied)
+	if exec.CommandContext(t.Context(), "cp", "-aT", copied, place).Run() == nil {
+		t.Fatal("a copy was written over the store")
+	}
+
+	t.Log("a copy that is mounted over the store is ignored while guests run, even if it is accepted")
 	must(t, syscall.Mount(copied, place, "", syscall.MS_BIND, ""))
-	unmount := sync.OnceFunc(func() { must(t, syscall.Unmount(place, syscall.MNT_DETACH)) })
-	t.Cleanup(unmount)
-	c.awaitOutput("status", "host-1: its store is an old copy")
-	db.do("stop")
-	c.refuses("-t red vm start db", "old copy")
-	c.refuses("-t red vm move db host-2", "its store")
-	unmount()
+	c.awaitOutput("status", "host-1: qemu/ shows another folder")
+	c.run("", "host update host-1 --accept-store")
+	must(t, host.Stop())
+	c.refuses("agent unseal-store --dir "+host.Dir, "runs in it")
+	must(t, host.Start())
+	db.do("reboot")
 	db.await("boot 2 is up")
 
+	t.Log("once they are off it can be accepted, and then each old disk by itself")
+	db.do("stop")
+	web.do("stop")
+	c.run("", "host update host-1 --accept-store")
+	c.awaitOutput("-t red vm show db", "old copy")
+	c.awaitOutput("-t red vm show web", "old copy")
+	c.refuses("-t red vm start db", "disk accept")
+	c.refuses("-t red vm move db host-2", "old copy")
+	c.run("", "-t red disk accept web")
+	web.do("start")
+	web.await("is up")
+	c.refuses("-t red vm start db", "disk accept")
+
+	t.Log("going back for one VM does not roll the other back")
+	web.do("stop")
+	must(t, host.Stop())
+	c.run("", "agent unseal-store --dir "+host.Dir)
+	must(t, syscall.Unmount(place, 0))
+	must(t, host.Start())
+	c.awaitOutput("status", "host-1: its store is an old copy")
+	c.run("", "host update host-1 --accept-store")
+	db.await("boot 3 is up")
+	c.refuses("-t red vm start web", "disk accept")
+
 	t.Log("the log hears of a guest's end from an agent that has no poll left")
-	host := c.Hosts[0]
 	db.awaitState(client.VMRunning)
 	c.run("", "agent stop-guests --dir "+host.Dir)
 	must(t, host.Stop())
@@ -45,9 +74,8 @@ func TestACopyThatIsMountedOverAStoreIsNeitherMovedNorBooted(t *testing.T) {
 	must(t, err)
 	var logged []client.Disk
 	must(t, json.Unmarshal([]byte(c.run("", "disk list -o json")), &logged))
-	const secondBoot = 4 // A disk is made with generation 1.
-	if logged[0].Generation <= secondBoot {
-		t.Errorf("the log has generation %d, and the disk %d", logged[0].Generation, ended.Generation)
+	if !slices.ContainsFunc(logged, func(d client.Disk) bool { return d.VMName == "db" && d.Generation == uint64(ended.Generation) }) || ended.InRun {
+		t.Errorf("the log has %+v, and the store %+v", logged, ended.Folder)
 	}
 }
 

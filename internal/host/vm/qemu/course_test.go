@@ -47,7 +47,7 @@ func TestAGuestThatArrivesPausedForRoomWaitsForItsHandover(t *testing.T) {
 	image, dir := needGuest(t), smallVolume(t)
 	h, spec := hostIn(t, dir), specOf(0xa1, image, "head -c 3000000 /dev/urandom >/disk/data; sync; echo all is written")
 	must(t, h.Start(t.Context(), spec))
-	g, filler := h.find(spec.ID), filepath.Join(dir, "filler")
+	g, filler := h.find(spec.ID), filepath.Join(h.store.Dir(), "filler")
 	must(t, g.step(t.Context(), func() error {
 		_ = os.WriteFile(filler, make([]byte, 128<<20), 0o600)
 		g.awaitState(t, stateIOError)

@@ -18,6 +18,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
+	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile/diskfiletest"
+	"github.com/palisade-cloud/palisade/internal/node/disktest"
 )
 
 func must(t *testing.T, err error) {
@@ -94,7 +96,8 @@ func TestEveryCopyOfADiskFallsBehindIt(t *testing.T) {
 	spec, copied := specOf(0x62, image, ""), filepath.Join(t.TempDir(), "copy")
 	must(t, h.Start(t.Context(), spec))
 	running := h.disk(spec)
-	must(t, exec.CommandContext(t.Context(), "cp", "-a", running.Dir, copied).Run())
+	dir := filepath.Join(store.GuestsDir(disktest.Writable(t, h.cfg.Dir)), spec.ID.String())
+	must(t, exec.CommandContext(t.Context(), "cp", "-a", dir, copied).Run())
 	must(t, h.CutPower(t.Context(), spec.ID))
 	stopped := h.disk(spec)
 	must(t, h.Start(t.Context(), spec))
@@ -104,10 +107,10 @@ func TestEveryCopyOfADiskFallsBehindIt(t *testing.T) {
 
 	// The copy's record says that its guest runs. Clearing that away must not let it catch up.
 	must(t, h.CutPower(t.Context(), spec.ID))
-	h.restartAround(func() { must(t, exec.CommandContext(t.Context(), "cp", "-aT", copied, running.Dir).Run()) })
+	h.restartAround(func() { must(t, exec.CommandContext(t.Context(), "cp", "-aT", copied, dir).Run()) })
 	must(t, h.Stop(t.Context(), spec.ID))
-	if got := h.disk(spec).Generation; got != running.Generation {
-		t.Errorf("a copy of generation %d has come to %d", running.Generation, got)
+	if got, err := h.store.Attached(spec.ID); err != nil || got.Generation != running.Generation {
+		t.Errorf("a copy of generation %d has come to %+v (%v)", running.Generation, got, err)
 	}
 }
 
@@ -116,7 +119,7 @@ func TestAFileThatTheStoreDidNotMakeNeverBoots(t *testing.T) {
 	spec := specOf(0x63, image, "")
 	must(t, h.Start(t.Context(), spec))
 	must(t, h.CutPower(t.Context(), spec.ID))
-	must(t, exec.CommandContext(t.Context(), "cp", imagePath, h.disk(spec).Path(store.LayerFile)).Run())
+	diskfiletest.Shell(t, h.disk(spec).Dir, "cp "+imagePath+" "+store.LayerFile)
 	if err := h.Start(t.Context(), spec); err == nil || !strings.Contains(err.Error(), "did not make") {
 		t.Errorf("its start gave %v", err)
 	}
@@ -127,7 +130,7 @@ func TestADiskThatStandsAloneBoots(t *testing.T) {
 	spec := specOf(0x64, image, "")
 	staged, err := h.store.Stage(diskOf(spec))
 	must(t, err)
-	must(t, exec.CommandContext(t.Context(), diskTool, "convert", "-O", "qcow2", imagePath, staged.Path(store.IncomingFile)).Run())
+	diskfiletest.Shell(t, staged.Dir, "qemu-img convert -O qcow2 "+imagePath+" "+store.IncomingFile)
 	must(t, errors.Join(h.store.Commit(spec.Disk, ""), h.Attach(diskOf(spec)), h.Start(t.Context(), spec)))
 	h.awaitConsole(spec.ID, "boot 1 is up")
 }
@@ -156,7 +159,7 @@ func TestAFullStorePausesAGuestUntilThereIsRoom(t *testing.T) {
 	h := hostIn(t, dir)
 	spec := specOf(0x66, image, "head -c 3000000 /dev/urandom >/data; cp /data /disk/data; sync; echo 3 >/proc/sys/vm/drop_caches; cmp /data /disk/data && echo all is written")
 	must(t, h.Start(t.Context(), spec))
-	filler := filepath.Join(dir, "filler")
+	filler := filepath.Join(h.store.Dir(), "filler")
 	if os.WriteFile(filler, make([]byte, 128<<20), 0o600) == nil {
 		t.Fatal("the store is not full")
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/namespace"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile/diskfiletest"
+	"github.com/palisade-cloud/palisade/internal/node/disktest"
 )
 
 // keeper says what its disk holds, adds to that, and says so again. It writes once more as it shuts down, which takes it a while.
@@ -131,7 +132,7 @@ func TestADrainKeepsEveryGuestsDataWhoeverIsKilledAtAnyStep(t *testing.T) {
 		c.awaitStep(client.MoveCopying)
 		from.Kill()
 		to.Kill()
-		diskfiletest.Shell(t, to.Dir, "for f in qemu/*/*/"+store.IncomingFile+"; do fallocate --punch-hole --offset 300K --length 1M $f; done")
+		diskfiletest.Shell(t, disktest.Writable(t, filepath.Join(to.Dir, "qemu")), "for f in */*/"+store.IncomingFile+"; do fallocate --punch-hole --offset 300K --length 1M $f; done")
 		if _, err := c.try("", "host drain --cold --timeout 6s "+from.Name); err == nil {
 			t.Fatal("the drain passed with both hosts down")
 		}
@@ -158,7 +159,7 @@ func TestAnExportRestoresAVMAndBootsInAnotherTenants(t *testing.T) {
 	db.do("stop")
 	clone.do("stop")
 	t.Log("an image that is cut short beneath a disk is fetched again")
-	diskfiletest.Shell(t, c.Hosts[0].Dir, "truncate -s 1M qemu/images/"+strings.Repeat("?", 64))
+	diskfiletest.Shell(t, disktest.Writable(t, filepath.Join(c.Hosts[0].Dir, "qemu")), "truncate -s 1M images/"+strings.Repeat("?", 64))
 	refused("-t red disk export db "+backup, "cut short")
 	for _, g := range []*dataGuest{db, clone} {
 		g.do("start")

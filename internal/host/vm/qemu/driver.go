@@ -93,7 +93,11 @@ func Open(cfg Config) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Driver{cfg: cfg, run: run, hostBoot: hostBoot, grace: shutdownGrace, availableMemory: availableMemory, store: store.Open(cfg.Dir), guests: map[id.VM]*guest{}}
+	disks, err := store.OpenSealed(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	d := &Driver{cfg: cfg, run: run, hostBoot: hostBoot, grace: shutdownGrace, availableMemory: availableMemory, store: disks, guests: map[id.VM]*guest{}}
 	d.accel, err = kvm()
 	if err != nil {
 		cfg.Log.Warn("guests will be emulated, which is slow", "because", err)

@@ -12,7 +12,7 @@ func (d *Driver) forTenant(err error) error {
 	}
 	store := filepath.Clean(d.cfg.Dir)
 	agent := filepath.Dir(store)
-	return withinStoreError{err, strings.NewReplacer(store+"/", "", agent+"/", "", agent+":", ".:")}
+	return withinStoreError{err, strings.NewReplacer(d.store.Dir()+"/", "", d.store.Dir()+":", "qemu:", store+"/", "", agent+"/", "", agent+":", ".:")}
 }
 
 type withinStoreError struct {

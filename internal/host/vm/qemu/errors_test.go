@@ -17,13 +17,13 @@ func TestAFailedStartDoesNotSayWhereTheStoreIs(t *testing.T) {
 	must(t, h.CutPower(t.Context(), spec.ID))
 	base := h.disk(spec).Path(store.BaseFile)
 	must(t, errors.Join(os.Remove(base), os.Symlink(store.BaseFile, base)))
-	if err := h.Driver.Start(t.Context(), spec); !errors.Is(err, syscall.ELOOP) || strings.Contains(err.Error(), h.cfg.Dir) {
+	if err := h.Driver.Start(t.Context(), spec); !errors.Is(err, syscall.ELOOP) || strings.Contains(err.Error(), h.store.Dir()) {
 		t.Errorf("the start gave %v", err)
 	}
 }
 
 func TestAReasonDoesNotSayWhereTheAgentsFolderIs(t *testing.T) {
-	d := &Driver{cfg: Config{Dir: "/srv/host-1/qemu"}}
+	d := &Driver{cfg: Config{Dir: "/srv/host-1/qemu"}, store: store.Open("/srv/host-1/qemu")}
 	for path, want := range map[string]string{"/qemu/guests/vm-1": "guests/vm-1", "/qemu-pulses/d-1": "qemu-pulses/d-1", "/qemu": "qemu", "": "."} {
 		err := d.forTenant(&os.PathError{Op: "open", Path: "/srv/host-1" + path, Err: syscall.EROFS})
 		if err.Error() != "open "+want+": read-only file system" {

@@ -49,7 +49,6 @@ type guest struct {
 	turn            *semaphore.Weighted // held over each step of the guest's life
 	unwatch         []context.CancelFunc
 	dhcp            *dhcpServer  // of a running guest
-	holdsDisk       bool         // see holdDisk
 	button          *powerButton // of the request to shut down that is in hand, if any
 	buttonEnabledAt time.Time    // see noteButton
 	throttledTo     vm.Limits    // what this agent has given its QEMU

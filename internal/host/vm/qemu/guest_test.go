@@ -26,6 +26,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/driver"
 	"github.com/palisade-cloud/palisade/internal/host/vm/vmtest"
+	"github.com/palisade-cloud/palisade/internal/node/disktest"
 )
 
 // These tests boot guests. `make test-qemu` builds the image and the program, and runs them as root.
@@ -82,6 +83,7 @@ func hostIn(t *testing.T, dir string) *host {
 			must(t, h.Destroy(context.Background(), s.ID))
 		}
 		h.Close()
+		must(t, store.Unseal(dir))
 	})
 	return h
 }
@@ -251,7 +253,7 @@ func TestAGuestThatHasLostItsFolderIsEnded(t *testing.T) {
 	must(t, neighbour.Start(t.Context(), spec)) // another host on this machine, whose tap has the same name
 	must(t, h.Start(t.Context(), spec))
 	pid := h.pid(spec.ID)
-	h.restartAround(func() { must(t, os.RemoveAll(h.cfg.Dir)) })
+	h.restartAround(func() { must(t, os.RemoveAll(store.GuestsDir(h.store.Dir()))) })
 	must(t, h.Stop(t.Context(), spec.ID))
 	eventually(t, func() (bool, any) { return syscall.Kill(pid, 0) != nil, "its QEMU" })
 	if ports, err := h.cfg.Network.Ports(); err != nil || len(ports) > 0 || !neighbour.find(spec.ID).alive() {
@@ -275,21 +277,10 @@ func TestAGuestWhoseFolderIsHiddenRunsOn(t *testing.T) {
 		h.restartAround(nil)
 	}
 	must(t, h.Stop(t.Context(), spec.ID))
-	if err := h.Driver.Start(t.Context(), spec); !errors.Is(err, store.ErrAbsent) {
-		t.Errorf("without its folder, a start gave %v", err)
-	}
 	must(t, syscall.Unmount(h.cfg.Dir, 0))
 	h.awaitConsole(spec.ID, "guest: shutting down")
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "boot 2 is up")
-}
-
-func TestAGuestWhoseFolderIsDeletedFails(t *testing.T) {
-	image, h := needGuest(t), newHost(t)
-	spec := specOf(0x76, image, "")
-	must(t, h.Start(t.Context(), spec))
-	must(t, os.RemoveAll(h.find(spec.ID).dir))
-	h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Failed, Reason: reasonFolderGone})
 }
 
 func TestAGuestWhoseFolderWasCopiedOverWithNoAgentIsEnded(t *testing.T) {
@@ -298,12 +289,13 @@ func TestAGuestWhoseFolderWasCopiedOverWithNoAgentIsEnded(t *testing.T) {
 	must(t, h.Start(t.Context(), spec))
 	g := h.find(spec.ID)
 	must(t, g.step(t.Context(), func() error { return g.end(t.Context(), vm.Stopped, "") }))
-	must(t, exec.CommandContext(t.Context(), "cp", "-a", g.dir+"/.", saved).Run())
+	dir := filepath.Join(store.GuestsDir(disktest.Writable(t, h.cfg.Dir)), spec.ID.String())
+	must(t, exec.CommandContext(t.Context(), "cp", "-a", dir+"/.", saved).Run())
 	spec.Boot++
 	must(t, h.Start(t.Context(), spec))
-	h.restartAround(func() { must(t, exec.CommandContext(t.Context(), "cp", "-a", saved+"/.", g.dir).Run()) })
+	h.restartAround(func() { must(t, exec.CommandContext(t.Context(), "cp", "-a", saved+"/.", dir).Run()) })
 	must(t, h.Stop(t.Context(), spec.ID))
-	if g.alive() {
+	if h.find(spec.ID).alive() {
 		t.Error("its QEMU runs on")
 	}
 }
@@ -348,7 +340,7 @@ func TestAFullDiskStopsNoAgent(t *testing.T) {
 	g := h.find(spec.ID)
 	h.restartAround(func() {
 		must(t, g.cutPower(t.Context()))
-		if os.WriteFile(filepath.Join(dir, "filler"), make([]byte, 128<<20), 0o600) == nil {
+		if os.WriteFile(filepath.Join(h.store.Dir(), "filler"), make([]byte, 128<<20), 0o600) == nil {
 			t.Fatal("the disk is not full")
 		}
 	})

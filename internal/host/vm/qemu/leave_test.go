@@ -2,14 +2,13 @@ package qemu
 
 import (
 	"encoding/json"
-	"errors"
 	"net"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile/diskfiletest"
 )
 
 // playMonitor accepts every command, and lists the pauses that those allow, in milliseconds.
@@ -92,8 +91,8 @@ func TestAStoreThatCannotBeWrittenStillKeepsItsGuest(t *testing.T) {
 	must(t, h.CutPower(t.Context(), spec.ID))
 	keep := func(from id.Disk) (vm.Verdict, error) {
 		dir := h.disk(spec).Dir
-		must(t, errors.Join(syscall.Mount(dir, dir, "", syscall.MS_BIND, ""), syscall.Mount("", dir, "", syscall.MS_REMOUNT|syscall.MS_BIND|syscall.MS_RDONLY, "")))
-		defer func() { must(t, syscall.Unmount(dir, syscall.MNT_DETACH)) }()
+		diskfiletest.Shell(t, dir, "chattr +i .")
+		defer diskfiletest.Shell(t, dir, "chattr -i .")
 		err := h.Keep(spec.Disk, from)
 		return h.Survey(&vm.Assignment{}).Folders[0].Verdict, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/node/disktest"
 )
 
 func (c *cluster) awaitOutput(line, want string) {
@@ -41,7 +42,8 @@ func TestAStoreThatMovesFillsAndGoesMissing(t *testing.T) {
 	host, volume := c.Hosts[0], t.TempDir()
 	place := filepath.Join(host.Dir, "qemu")
 	mount := func() { must(t, syscall.Mount(volume, place, "", syscall.MS_BIND, "")) }
-	unmount := func() { must(t, syscall.Unmount(place, syscall.MNT_DETACH)) }
+	unseal := func() { c.run("", "agent unseal-store --dir "+host.Dir) }
+	unmount := func() { unseal(); must(t, syscall.Unmount(place, 0)) }
 	restartAgent := func(during func()) {
 		must(t, host.Stop())
 		during()
@@ -53,7 +55,10 @@ func TestAStoreThatMovesFillsAndGoesMissing(t *testing.T) {
 	db.do("stop")
 	must(t, syscall.Mount("tmpfs", volume, "tmpfs", 0, "size=128m"))
 	t.Cleanup(func() { must(t, syscall.Unmount(volume, syscall.MNT_DETACH)) })
+	c.refuses("agent unseal-store --dir "+host.Dir, "stays sealed")
+	writable := disktest.Writable(t, volume)
 	restartAgent(func() {
+		unseal()
 		must(t, exec.CommandContext(t.Context(), "cp", "-aT", place, volume).Run())
 		mount()
 	})
@@ -61,7 +66,7 @@ func TestAStoreThatMovesFillsAndGoesMissing(t *testing.T) {
 	db.await("boot 2 is up")
 
 	t.Log("a full store pauses the guest, stops no agent, and gets no new guest")
-	filler := filepath.Join(volume, "filler")
+	filler := filepath.Join(writable, "filler")
 	if os.WriteFile(filler, make([]byte, 128<<20), 0o600) == nil {
 		t.Fatal("the store is not full")
 	}
@@ -86,8 +91,9 @@ func TestAStoreThatMovesFillsAndGoesMissing(t *testing.T) {
 	t.Log("a store that is lost gives way only at the operator's word")
 	db.awaitState(client.VMRunning)
 	db.do("stop")
-	unmount()
-	must(t, os.RemoveAll(place))
+	restartAgent(unmount)
+	c.awaitOutput("status", "host-1: its store is an old copy")
+	eventually(t, func() (bool, any) { err := os.RemoveAll(place); return err == nil, err }) // A store that is refused is not sealed.
 	c.awaitOutput("status", "host-1: its store is not in qemu/")
 	c.run("", "host update host-1 --accept-store")
 	c.awaitOutput("-t red disk list", "missing")
@@ -110,6 +116,7 @@ func TestAnAgentWhoseWholeFolderIsFullStartsAndHoldsItsLease(t *testing.T) {
 	must(t, syscall.Mount("tmpfs", volume, "tmpfs", 0, "size=160m,mode=700"))
 	t.Cleanup(func() { must(t, syscall.Unmount(volume, syscall.MNT_DETACH)) })
 	must(t, host.Stop())
+	c.run("", "agent unseal-store --dir "+host.Dir)
 	must(t, exec.CommandContext(t.Context(), "cp", "-aT", host.Dir, volume).Run())
 	must(t, syscall.Mount(volume, host.Dir, "", syscall.MS_BIND, ""))
 	t.Cleanup(func() { must(t, syscall.Unmount(host.Dir, syscall.MNT_DETACH)) })

@@ -99,6 +99,7 @@ func (h *host) pull() {
 		h.w.apply(state.Command{Rollout: &rollout.Command{Join: join}})
 	}
 	h.want = &assignment{h.w.log.Assignment(h.id), h.w.epoch}
+	h.w.checkGenerations(&h.want.Assignment)
 }
 
 func (h *host) reconcile() {
@@ -235,6 +236,8 @@ func (h *host) perform(i int) {
 		f.Tenant, f.VM, f.Attached = disk.Tenant, disk.VM, true
 	case reconcile.Grow:
 		f.SizeMiB = spec.DiskMiB
+	case reconcile.Accept:
+		h.accept(disk, f)
 	case reconcile.Raise:
 		v.generation, h.raised = v.generation+1, v
 	default:

@@ -68,6 +68,8 @@ type world struct {
 	tasks          []*task
 	deletedTenants []id.Tenant
 	settling       bool
+
+	generations generations
 }
 
 // Run plays one seed. trace, unless nil, is told of each command, action and fault.
