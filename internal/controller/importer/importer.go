@@ -24,6 +24,7 @@ type conversion struct {
 // conversions run in this order.
 var conversions = []conversion{
 	windows,
+	renewals,
 	makers,
 }
 

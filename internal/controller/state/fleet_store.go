@@ -26,6 +26,8 @@ type Store struct {
 	Census id.Version `cbor:"9,keyasint,omitempty"`
 	// Repository is the host's last word on the snapshot repository.
 	Repository vm.RepositoryStatus `cbor:"420,keyasint,omitzero"`
+	// Renewal is its last word on the guests that an earlier release started. It means nothing on a host of another kind.
+	Renewal string `cbor:"1040,keyasint,omitempty"`
 }
 
 // OfferedMiB is how much of its store placement may reserve.
@@ -76,7 +78,7 @@ func (s Store) heard(status vm.StoreStatus) Store {
 	if status.Census == s.Census {
 		s.Census = 0
 	}
-	s.Problem = cut(status.Problem, maxReasonLength)
+	s.Problem, s.Renewal = cut(status.Problem, maxReasonLength), cut(status.Renewal, maxReasonLength)
 	if found := status.Repository; found.Version != 0 {
 		s.Repository = vm.RepositoryStatus{Version: found.Version, Problem: cut(found.Problem, maxReasonLength), ReadOnly: found.ReadOnly}
 	}

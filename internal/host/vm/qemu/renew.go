@@ -36,7 +36,7 @@ type renewal struct {
 	intent         renewalIntent
 	lock           *os.File
 	// held is what the end of this agent would close.
-	held  []io.Closer
+	held  []func() error
 	relay sync.WaitGroup
 }
 
@@ -73,8 +73,8 @@ func inOrder(ctx context.Context, steps ...func(context.Context) error) error {
 }
 
 func (r *renewal) letGo() {
-	for _, c := range r.held {
-		c.Close()
+	for _, release := range r.held {
+		_ = release() // A lane may be closed already.
 	}
 	r.relay.Wait()
 	if r.lock != nil {
@@ -87,8 +87,9 @@ func (r *renewal) letGo() {
 	}
 }
 
+// askOld allows for a QEMU that does not answer while it flushes its disk, as it does whenever it stops the guest.
 func (r *renewal) askOld(ctx context.Context, talk func(*qmp) error) error {
-	return r.converse(ctx, stallLimit, talk)
+	return r.converse(ctx, startTimeout, talk)
 }
 
 func (r *renewal) askSuccessor(ctx context.Context, talk func(*qmp) error) error {
@@ -130,11 +131,11 @@ func (r *renewal) examine(ctx context.Context) (err error) {
 		r.model.accel = emulation
 	}
 	r.model.accel.oddKiB = r.seen.MemoryBytes >> 10 % 1024
-	return r.checkDisk()
+	return r.checkDisk(ctx)
 }
 
-// checkDisk also syncs what an older QEMU has left in the host's cache, for which the guest would otherwise stand still.
-func (r *renewal) checkDisk() (err error) {
+// checkDisk also keeps syncing what an older QEMU leaves in the host's cache, for which the guest would otherwise stand still.
+func (r *renewal) checkDisk(ctx context.Context) (err error) {
 	if r.disk, err = r.driver.store.Attached(r.id); err != nil {
 		return err
 	}
@@ -151,9 +152,11 @@ func (r *renewal) checkDisk() (err error) {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
-			return err
+		if err := file.Sync(); err != nil {
+			return errors.Join(err, file.Close())
 		}
+		stopSyncing := keepUp(ctx, func() { _ = file.Sync() }) // QEMU's own flush meets the same error, and fails the migration.
+		r.held = append(r.held, func() error { stopSyncing(); return file.Close() })
 	}
 	return nil
 }
@@ -288,12 +291,12 @@ func (r *renewal) beginCopy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.held = append(r.held, from, sent)
+	r.held = append(r.held, from.Close, sent.Close)
 	to, taken, err := socketPair()
 	if err != nil {
 		return err
 	}
-	r.held = append(r.held, to, taken)
+	r.held = append(r.held, to.Close, taken.Close)
 	r.relay.Go(func() {
 		_, _ = io.Copy(to, from) // The QEMUs notice a stream that is cut short.
 		_ = errors.Join(to.Close(), from.Close())

@@ -1,0 +1,17 @@
+package api
+
+import (
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/rollout"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
+)
+
+// renewalProblems names the hosts on which a guest still has the faults of the release that started its QEMU.
+func renewalProblems(st *state.State, fleet rollout.Overview) []string {
+	return problemsByCause(st, fleet, "guests have yet to be renewed", func(h *state.Host) string {
+		if h.Kind != vm.Guests {
+			return ""
+		}
+		return h.Store.Renewal
+	})
+}
