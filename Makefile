@@ -1,18 +1,28 @@
 # The product is one static binary. Only the race detector needs a C compiler.
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0 run --allow-parallel-runners
 
-.PHONY: build test test-race test-alone test-excess test-qemu test-ledgers test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade test-rolling next-patch old-releases test-known clean
+.PHONY: build bridge test test-bridge test-race test-alone test-excess test-qemu test-ledgers test-terraform install-terraform check-api audit audit-guests mutants lint dist test-dist test-upgrade test-rolling next-patch old-releases test-known clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+	@if git cat-file -e $(COMMIT_0.5.0) 2>/dev/null; then $(MAKE) --no-print-directory bridge; else echo "This copy has no history, so bin/palisade-bridge is not built."; fi
+
+# The bridge reads the data of releases before 0.6. See bridge/README.md.
+bridge:
+	CGO_ENABLED=0 bridge/go.sh build -o "$(CURDIR)/bin/" ./cmd/palisade-bridge
+
+# Its own tests, and those of release 0.5.0 that replay earlier releases' logs and cover what the patches touch.
+test-bridge:
+	bridge/go.sh test ./internal/controller/home
+	bridge/go.sh test -run 'Replays|Upgrade|Formats|Trails|040|Segment' ./internal/controller/state ./internal/controller/consensus
 
 # Each seed of these runs on one goroutine, so the race detector would only make them six times dearer.
 # They take every core, so they do not run beside the tests of clusters, which keep real time.
-SIMULATIONS := ./internal/lab/sim ./internal/controller/state ./internal/controller/consensus/core ./internal/lab/sim/disks ./internal/lab/model ./internal/lab/work
+SIMULATIONS := ./internal/lab/sim ./internal/controller/state ./internal/controller/consensus/core ./internal/lab/sim/disks ./internal/lab/model ./internal/lab/work ./internal/controller/importer
 # The bench's driver times every change, and under the race detector it would time mostly itself.
 BENCH := ./internal/lab/bench
 
-test: test-race test-alone
+test: test-race test-alone test-bridge
 
 # Many of these packages run whole clusters in real time, so fewer run at once than there may be cores.
 # The state uses several goroutines only to load and to hash itself, which this one of its tests covers.
@@ -80,6 +90,7 @@ lint:
 	go vet ./...
 	$(GOLANGCI_LINT)
 	cd terraform && go vet ./... && $(GOLANGCI_LINT)
+	bridge/go.sh $(GOLANGCI_LINT:go=) ./cmd/... $(addprefix ./internal/controller/,consensus history home state) ./internal/core/rollout ./internal/node
 
 dist:
 	packaging/dist.sh
@@ -90,7 +101,7 @@ test-dist: dist
 	packaging/test/settings.sh
 
 # It also needs all that test-qemu does, tofu, and the repository's history.
-OLD_RELEASES := 0.2.3 0.3.0 0.3.1 0.4.0
+OLD_RELEASES := 0.2.3 0.3.0 0.3.1 0.4.0 0.5.0
 test-upgrade: $(OLD_RELEASES:%=test-upgrade-%)
 test-upgrade-%: dist bin/guest.qcow2 bin/palisade_%.deb
 	OLD=$* packaging/test/upgrade.sh
@@ -115,11 +126,12 @@ COMMIT_0.2.3 := 2efc5a8
 COMMIT_0.3.0 := 4abb9fc
 COMMIT_0.3.1 := c68e61d
 COMMIT_0.4.0 := 33c3772b
+COMMIT_0.5.0 := c38107fe
 bin/palisade_%.deb:
 	rm -rf bin/.$* && mkdir -p bin/.$*
 	git archive $(COMMIT_$*) | tar -x -C bin/.$*
 	cd bin/.$* && sed -i 's/in amd64 arm64/in amd64/' packaging/dist.sh && packaging/dist.sh
-	[ $* != 0.4.0 ] || CGO_ENABLED=0 go build -C bin/.$*/terraform -trimpath -buildvcs=false -o $(CURDIR)/bin/provider_$*/terraform-provider-palisade .
+	[ $* \< 0.4 ] || CGO_ENABLED=0 go build -C bin/.$*/terraform -trimpath -buildvcs=false -o $(CURDIR)/bin/provider_$*/terraform-provider-palisade .
 	mv bin/.$*/dist/*.deb $@ && rm -r bin/.$*
 
 clean:

@@ -6,13 +6,14 @@ cd "$(dirname "$0")/.."
 VERSION=$(go run ./cmd/palisade --version | cut -d' ' -f3)
 export VERSION ARCH STAGE
 
-# Prints the licences and notices of all the other projects' code that is linked into the program.
+# Prints the licences and notices of all the other projects' code that is linked into the programs.
 notices() {
-	local name dir
+	local name dir modules='{{with .Module}}{{if not .Main}}{{.Path}}@{{.Version}} {{.Dir}}{{end}}{{end}}'
 	{
 		echo "Go $(go env GOROOT)"
 		echo "xterm.js internal/controller/console/static/xterm"
-		CGO_ENABLED=0 GOOS=linux GOARCH=$ARCH go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}}@{{.Version}} {{.Dir}}{{end}}{{end}}' ./cmd/palisade | sort -u
+		export CGO_ENABLED=0 GOOS=linux GOARCH=$ARCH
+		{ go list -deps -f "$modules" ./cmd/palisade && bridge/go.sh list -deps -f "$modules" ./cmd/palisade-bridge; } | sort -u
 	} | while read -r name dir; do
 		printf '\n======== %s\n\n' "$name"
 		find "$dir/" -maxdepth 1 -type f -iregex '.*/\(licen[cs]e\|copying\|notice\)[^/]*' | sort | xargs -r -d '\n' cat
@@ -29,6 +30,7 @@ for ARCH in amd64 arm64; do
 	name=palisade_${VERSION}_linux_$ARCH
 	STAGE=dist/$name
 	CGO_ENABLED=0 GOOS=linux GOARCH=$ARCH go build -trimpath -ldflags='-s -w' -o "$STAGE/" ./cmd/palisade
+	CGO_ENABLED=0 GOOS=linux GOARCH=$ARCH bridge/go.sh build -ldflags='-s -w' -o "$PWD/$STAGE/" ./cmd/palisade-bridge
 	cp -r LICENSE CHANGELOG.md docs dist/completions packaging/*.service packaging/{alerts.yml,*.conf} "$STAGE"
 	notices >"$STAGE/THIRD-PARTY"
 	tar -C dist --owner=0 --group=0 -czf "$STAGE.tar.gz" "$name"

@@ -18,6 +18,7 @@ scripts:
   postremove: packaging/deb/postrm
 contents:
   - {src: "${STAGE}/palisade", dst: /usr/bin/palisade, expand: true}
+  - {src: "${STAGE}/palisade-bridge", dst: /usr/bin/palisade-bridge, expand: true}
   - {src: packaging/*.service, dst: /lib/systemd/system/}
   - {src: packaging/50-palisade.conf, dst: /usr/lib/sysctl.d/50-palisade.conf}
   - {src: dist/completions/palisade.bash, dst: /usr/share/bash-completion/completions/palisade}

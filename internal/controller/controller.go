@@ -119,7 +119,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.Node.CheckNotBehind(); err != nil {
 		return err
 	}
-	if err := cfg.Node.Migrate(); err != nil {
+	if err := cfg.Node.Upgrade(ctx, cfg.Log); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	c := &controller{Config: cfg, questions: names.NewPacer(), stepWanted: newSignal(), ahead: make(chan id.Host, 1)}
@@ -229,7 +231,7 @@ func (c *controller) run(ctx context.Context) error {
 	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.sweepLoop, c.ageKeys, c.tickRests, c.watchLaggards, c.writeHistory, c.repairHistory, c.usage.Run} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
-	for _, loop := range []func(context.Context){c.reportDivergence, c.reloadHosts, c.awaitUnanimity, c.compareStates} {
+	for _, loop := range []func(context.Context){c.reportDivergence, c.reloadHosts, c.awaitUnanimity, c.compareStates, c.deleteOlderLog} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	group.Go(func() error { c.takeSeat(ctx, record); c.followAddresses(ctx); return nil })

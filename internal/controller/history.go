@@ -11,7 +11,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
 // recorder feeds the history. Its methods are called as the log calls the machine.
@@ -31,10 +30,7 @@ func (h *recorder) applied(r *replica.Replica, results []replica.Applied) {
 }
 
 func (h *recorder) restored(r *replica.Replica) {
-	var version id.Version
-	var oldTrail []state.Record
-	r.View(func(s *state.State) { version, oldTrail = s.Ledger().Version(), s.TakeOldTrail() })
-	h.Loaded(version, oldTrail)
+	h.Loaded(r.State().Ledger().Version(), nil)
 }
 
 // before makes the history durable before a snapshot lets the log drop its commands.

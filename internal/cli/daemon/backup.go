@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"time"
 
@@ -21,7 +22,7 @@ func backupCommand() *cobra.Command {
 		if err := s.Client.Backup(s.Context(), &file); err != nil {
 			return err
 		}
-		_, contents, err := inspect(file.Bytes())
+		_, contents, err := inspect(s.Context(), file.Bytes())
 		if err != nil {
 			return err
 		}
@@ -36,13 +37,21 @@ func backupCommand() *cobra.Command {
 }
 
 // inspect comes before a backup replaces a file, so that a bad one never costs the one before.
-func inspect(file []byte) (*backup.Backup, home.Contents, error) {
+func inspect(ctx context.Context, file []byte) (*backup.Backup, home.Contents, error) {
 	b, err := backup.Parse(file)
 	if err != nil {
 		return nil, home.Contents{}, fmt.Errorf("the backup is not whole: %w", err)
 	}
-	contents, err := home.Inspect(b)
+	contents, err := contentsOf(ctx, b)
 	return b, contents, err
+}
+
+func contentsOf(ctx context.Context, b *backup.Backup) (home.Contents, error) {
+	upgraded, err := home.UpgradeBackup(ctx, b)
+	if err != nil {
+		return home.Contents{}, err
+	}
+	return home.Inspect(upgraded)
 }
 
 // wordGaps gives a line for each gap in a backup's history or usage.

@@ -53,7 +53,7 @@ func controllerCommand() *cobra.Command {
 	flags.register(cmd, controllerDir)
 	cmd.Flags().Var(&period, "history-period", "how long history is kept")
 	cmd.Flags().StringVar(&size, "history-size", size, "the most disk that history takes")
-	cmd.AddCommand(controllerJoinCommand(), controllerListCommand(), controllerUpdateCommand(), controllerRemoveCommand(), localStatusCommand(), newTokenCommand(), declareGoneCommand(), salvageCommand())
+	cmd.AddCommand(controllerJoinCommand(), controllerListCommand(), controllerUpdateCommand(), controllerRemoveCommand(), localStatusCommand(), newTokenCommand(), declareGoneCommand(), salvageCommand(), unclearedCommand())
 	return cmd
 }
 

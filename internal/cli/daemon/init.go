@@ -81,6 +81,9 @@ func restoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if b, err = home.UpgradeBackup(cmd.Context(), b); err != nil {
+				return err
+			}
 			contents, err := home.Inspect(b)
 			if err != nil {
 				return err
@@ -95,10 +98,10 @@ func restoreCommand() *cobra.Command {
 				return err
 			}
 			for _, doubt := range doubts {
-				fmt.Fprintf(cmd.OutOrStdout(), "The backup's state is not the one that clients were told of: %s.\n", doubt)
+				fmt.Fprintf(cmd.OutOrStdout(), "The backup's state may not be the one that clients were told of: %s.\n", doubt)
 			}
 			if resumeAll && len(doubts) > 0 {
-				return errors.New("the backup's state has been altered, so it needs a review: use another backup, or leave out --resume-all")
+				return errors.New("the backup's state may have been altered, so it needs a review: use another backup, or leave out --resume-all")
 			}
 			if err := flags.found(cmd, func(founder home.Founder, keep func(access.Access) error) error {
 				if !firewalled {

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 
@@ -15,16 +16,15 @@ import (
 )
 
 // offlineCommand makes a command that works on the folder of a stopped controller.
-func offlineCommand(cmd *cobra.Command, run func(cmd *cobra.Command, n *home.Controller, arg string) error) *cobra.Command {
+func offlineCommand(cmd *cobra.Command, run func(cmd *cobra.Command, n *home.Controller, args []string) error) *cobra.Command {
 	dir := cmd.Flags().String("dir", controllerDir, "the folder of a stopped controller")
-	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		n, err := home.OpenController(*dir)
 		if err != nil {
 			return err
 		}
 		defer n.Close()
-		return run(cmd, n, args[0])
+		return run(cmd, n, args)
 	}
 	return cmd
 }
@@ -37,7 +37,9 @@ func declareGoneCommand() *cobra.Command {
 			"disk. If a voter will never return, run this on each of the others while it is stopped, and start them again.\n" +
 			"They must be a majority. If one of them does have an old disk, acknowledged changes may be lost.\n" +
 			"If the voter returns before it has been removed, it counts again.",
-	}, func(cmd *cobra.Command, n *home.Controller, voter string) error {
+		Args: cobra.ExactArgs(1),
+	}, func(cmd *cobra.Command, n *home.Controller, args []string) error {
+		voter := args[0]
 		if err := n.DeclareGone(client.ControllerID(voter)); err != nil {
 			return err
 		}
@@ -52,19 +54,21 @@ func salvageCommand() *cobra.Command {
 		Short: "Make a backup from this controller's disk, when most voters are lost",
 		Long: "Write all that a stopped controller holds to a file for `palisade restore`. It may lack the last acknowledged\n" +
 			"changes, and may hold some that were never acknowledged.",
-	}, func(cmd *cobra.Command, n *home.Controller, path string) error {
+		Args: cobra.ExactArgs(1),
+	}, func(cmd *cobra.Command, n *home.Controller, args []string) error {
+		ctx, path := cmd.Context(), args[0]
 		var file bytes.Buffer
-		salvaged, err := n.Salvage(&file)
+		salvaged, err := n.Salvage(ctx, &file)
 		if err != nil {
 			return err
 		}
-		b, contents, err := inspect(file.Bytes())
+		b, contents, err := inspect(ctx, file.Bytes())
 		if err != nil {
 			return err
 		}
 		committed := salvaged.Committed
 		// Either log's end may be confirmed or overruled, so all of the file counts, and only what is committed here.
-		if held := versionIn(path, b); held > committed {
+		if held := versionIn(ctx, path, b); held > committed {
 			return fmt.Errorf("%s holds version %d and may be newer, since this controller knows only %d to be committed: salvage to another file", path, held, committed)
 		}
 		if err := settings.WriteFile(path, file.Bytes()); err != nil {
@@ -87,7 +91,7 @@ func salvageCommand() *cobra.Command {
 }
 
 // versionIn returns the version in a file, if that is a good backup of the same cluster as another, with a different state.
-func versionIn(path string, other *backup.Backup) id.Version {
+func versionIn(ctx context.Context, path string, other *backup.Backup) id.Version {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // to read a pipe would wait
 		return 0
 	}
@@ -95,6 +99,6 @@ func versionIn(path string, other *backup.Backup) id.Version {
 	if err != nil || !bytes.Equal(b.Authority.CertificatePEM(), other.Authority.CertificatePEM()) || bytes.Equal(b.State, other.State) {
 		return 0
 	}
-	contents, _ := home.Inspect(b)
+	contents, _ := contentsOf(ctx, b)
 	return contents.Version
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -82,26 +81,4 @@ func TestRestoreComparesTheStateWithItsFingerprints(t *testing.T) {
 	restore := restorer(t, func(w io.Writer) error { _, err := w.Write(data); return err }, nothing)
 	restore(false, "needs a review", "--address", "127.0.0.1", "--resume-all")
 	restore(true, "the hosts that it loaded", "--address", "127.0.0.1")
-}
-
-func TestRestoreComparesABackupOf040WithItsHistory(t *testing.T) {
-	s, key := smallCluster(revision.Release040)
-	tenant, _ := s.Tenant(key)
-	h, err := history.Open(t.TempDir(), history.Retention{}, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer h.Close()
-	// The history has a change that the state took for refused, and then a gap.
-	refused := func() id.Version { return s.Apply(new(state.Command)).Version }
-	h.Loaded(s.Ledger().Version(), nil)
-	told := refused()
-	h.Add(told, []state.Record{{Version: told, At: state.TimeOf(time.Now()), Tenant: key, Groups: []state.GroupChange{{ID: tenant.DefaultGroup, Name: "default"}}}})
-	h.Loaded(refused(), nil)
-	last := refused()
-	h.Add(last, []state.Record{{Version: last, At: state.TimeOf(time.Now()), What: "something else"}})
-
-	restore := restorer(t, s.Snapshot(), func(w io.Writer) error { return h.Export(t.Context(), w, 0, id.Forever, 0, 1<<20) })
-	restore(false, "needs a review", "--address", "127.0.0.1", "--resume-all")
-	restore(true, "tenant acme had a change", "--address", "127.0.0.1")
 }

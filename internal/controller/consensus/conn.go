@@ -52,6 +52,8 @@ type hello struct {
 	DiskStuck bool   `cbor:"9,keyasint,omitempty"`
 	Halted    string `cbor:"900,keyasint,omitempty"`
 	Checked   uint64 `cbor:"901,keyasint,omitempty"`
+	// Imported is for the bridge, which also reads Protocol, Cluster and Commit. So those keep their keys and meanings.
+	Imported string `cbor:"1000,keyasint,omitempty"`
 }
 
 // conn carries length-prefixed frames from the dialling end to the accepting end.

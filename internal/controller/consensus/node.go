@@ -53,6 +53,8 @@ type Config struct {
 	// Cluster names the cluster; one restored from a backup needs a new name. Replicas, data folders and
 	// member files of different clusters refuse each other.
 	Cluster string
+	// Imported is the digest of the handover that this replica's log began with, if it did. It is only passed on, to members that are still on the bridge.
+	Imported string
 	// Dir holds the log and snapshots. It may be empty or an old copy.
 	Dir string
 	// MembersFile keeps the member list once it has changed. It must not roll back with Dir.

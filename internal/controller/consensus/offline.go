@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -97,30 +96,4 @@ func readStore(dataDir, cluster string) (core.Saved, error) {
 		return saved, corrupt(dir, err)
 	}
 	return saved, found.check(dataDir, cluster)
-}
-
-// HasSnapshot reports whether any of a data folder's snapshots passes a test. It checks none, and does not read the log.
-func HasSnapshot(dataDir string, test func(io.Reader) bool) bool {
-	dir := snapshotsOf(dataDir).dir
-	names, _ := os.ReadDir(dir) // Open reports any damage.
-	return slices.ContainsFunc(names, func(name os.DirEntry) bool {
-		file, err := os.Open(filepath.Join(dir, name.Name()))
-		if err != nil {
-			return false
-		}
-		defer file.Close()
-		return test(file)
-	})
-}
-
-// RewriteSnapshot replaces the snapshot from which a stopped replica would start, whole or not at all.
-func RewriteSnapshot(cfg Config, rewrite func(to io.Writer, from io.Reader) error) error {
-	saved, err := readStore(cfg.Dir, cfg.Cluster)
-	if err != nil {
-		return err
-	}
-	files := snapshotsOf(cfg.Dir)
-	return files.read(saved.Snapshot, func(from *io.SectionReader) error {
-		return files.save(saved.Snapshot, func(to io.Writer) error { return rewrite(to, from) })
-	})
 }

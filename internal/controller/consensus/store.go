@@ -23,7 +23,8 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
-const storeFormat = 1
+// storeFormat 1 is that of the releases before 0.6, whose commands only the bridge applies.
+const storeFormat = 2
 
 // Two segments are always allocated, so the default of 64 MB would make an empty data folder 128 MB.
 func init() { wal.SegmentSizeBytes = 16 << 20 }

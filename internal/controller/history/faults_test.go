@@ -315,7 +315,7 @@ func TestSalvageJoinsTheFilesToTheReplayedLog(t *testing.T) {
 	apply(s, 0, 3000)
 	must(0, s.Close())
 	salvage := Salvage{Dir: dir}
-	salvage.Loaded(2222, nil)
+	salvage.Loaded(2222)
 	for v := id.Version(2223); v <= 3100; v++ {
 		salvage.Add(v, []state.Record{recordAt(v)})
 	}

@@ -15,8 +15,8 @@ import (
 // Salvage is the history of a stopped replica whose log is being replayed. It writes nothing to the
 // folder, since the log's end may never have been committed.
 type Salvage struct {
-	Dir           string
-	old, replayed batch
+	Dir      string
+	replayed batch
 }
 
 // batch is a segment in memory.
@@ -34,13 +34,7 @@ func (b *batch) add(through id.Version, records []state.Record) {
 }
 
 // Loaded is that of a Store. It comes first, if at all.
-func (s *Salvage) Loaded(version id.Version, oldTrail []state.Record) {
-	s.replayed.After, s.replayed.Through = version, version
-	s.old.Old = len(oldTrail) > 0
-	if s.old.Old {
-		s.old.add(version, oldTrail)
-	}
-}
+func (s *Salvage) Loaded(version id.Version) { s.replayed.After, s.replayed.Through = version, version }
 
 // Add is that of a Store.
 func (s *Salvage) Add(through id.Version, records []state.Record) { s.replayed.add(through, records) }
@@ -57,7 +51,7 @@ func (s *Salvage) Dated() (at state.Time) {
 		}
 		return at == 0
 	})
-	return cmp.Or(at, s.old.Latest)
+	return at
 }
 
 // Export is that of a Store, for all versions.
@@ -71,9 +65,6 @@ func (s *Salvage) Export(w io.Writer, most int64) (err error) {
 	}
 	if export(&s.replayed.span, bytes.NewReader(s.replayed.frames.Bytes())) {
 		eachFile(s.Dir, s.replayed.After, func(segment *span, file *os.File) bool { return export(segment, file) })
-	}
-	if err == nil {
-		export(&s.old.span, bytes.NewReader(s.old.frames.Bytes()))
 	}
 	return err
 }

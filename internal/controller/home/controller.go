@@ -59,6 +59,9 @@ type controllerSettings struct {
 	FirstToken string `json:"first_token_sha256,omitempty"`
 	// Gone are the voters that the operator has declared lost for good.
 	Gone []consensus.NodeID `json:"gone,omitempty"`
+	// LogFormat is zero until a folder of a release before 0.6 has crossed the bridge. Imported is the digest of what it then imported, if anything.
+	LogFormat int    `json:"log_format"`
+	Imported  string `json:"imported,omitempty"`
 }
 
 // A Controller is an open controller's folder.
@@ -119,14 +122,14 @@ func writeController(f node.Folder, authority *pki.Authority, s controllerSettin
 	if err := errors.Join(f.WriteFile(node.AuthorityFile, authority.CertificatePEM()), f.WriteFile(authorityKeyFile, authority.KeyPEM())); err != nil {
 		return err
 	}
-	s.Format = node.Format
+	s.Format, s.LogFormat = node.Format, logFormat
 	return settings.Write(f.Path(controllerFile), s)
 }
 
 // Consensus is the folder's part of the replica's configuration. peers is a plain TCP listener on Listen.Peers.
 func (c *Controller) Consensus(peers net.Listener) consensus.Config {
 	return consensus.Config{
-		ID: c.ID, Cluster: c.Cluster.String(), Dir: c.DataDir(),
+		ID: c.ID, Cluster: c.Cluster.String(), Dir: c.DataDir(), Imported: c.Imported,
 		MembersFile: c.Path(membersFile), AppliedFile: c.Path(appliedFile), Members: c.FirstMembers, Gone: c.Gone, Returned: c.returned,
 		Listener: peers, ServerTLS: c.PeerTLS(), ClientTLS: c.PeerTLS(), Identify: identify,
 	}

@@ -47,7 +47,7 @@ const (
 	ResumeAll  Trust = true
 )
 
-// Restore is Found for a cluster that starts from a backup, in a new epoch, with one controller.
+// Restore is Found for a cluster that starts from a backup, in a new epoch, with one controller. The backup comes from UpgradeBackup.
 func Restore(keep func(operator access.Access) error, founder Founder, b *backup.Backup, trust Trust) error {
 	restored, err := state.Load(bytes.NewReader(b.State))
 	if err != nil {
@@ -72,7 +72,7 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		}
 		restore := &state.Restore{Epoch: id.Epoch(random()), AtLeast: id.Version(now.UnixMicro()), OperatorToken: token, Revision: revision.Current, Successor: &successor}
 		version := restored.Ledger().Version()
-		if restored.Ledger().Revision().Has(revision.RestoresReopen) && b.DoubtedFrom == 0 { // release 0.3.0 does not say what it doubts
+		if !b.Unvouched && b.DoubtedFrom == 0 {
 			restore.Resumes = &state.BackupPoint{Version: version, Taken: state.TimeOf(b.Taken)}
 		}
 		result := restored.Apply(&state.Command{At: state.TimeOf(now), Restore: restore})
@@ -86,7 +86,7 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		if trust == SuspendAll {
 			results = append(results, restored.Apply(&state.Command{At: state.TimeOf(now), Suspend: &state.Suspend{Spared: token}}))
 		}
-		if err := restoreHistory(founder.Dir, b, version, restored.TakeOldTrail(), results); err != nil {
+		if err := restoreHistory(founder.Dir, b, version, results); err != nil {
 			return err
 		}
 		if err := restoreUsage(founder.Dir, b); err != nil {

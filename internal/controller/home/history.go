@@ -76,21 +76,17 @@ func Inspect(b *backup.Backup) (Contents, error) {
 }
 
 // restoreHistory starts a folder's history with a backup's, up to the version of its state, and goes on with the restore itself.
-func restoreHistory(dir string, b *backup.Backup, version id.Version, oldTrail []state.Record, restore []state.Result) (err error) {
+func restoreHistory(dir string, b *backup.Backup, version id.Version, restore []state.Result) (err error) {
 	h, err := history.Open(filepath.Join(dir, historyDir), history.Retention{}, nil)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
-	h.Loaded(version, oldTrail)
-	if len(oldTrail) == 0 { // else that is all the history that there is
-		if _, err := h.Import(bytes.NewReader(b.History), history.Gap{Through: version}); err != nil {
-			return fmt.Errorf("copying the backup's history: %w", err)
-		}
+	h.Loaded(version, nil)
+	if _, err := h.Import(bytes.NewReader(b.History), history.Gap{Through: version}); err != nil {
+		return fmt.Errorf("copying the backup's history: %w", err)
 	}
-	if len(restore) > 0 {
-		h.Loaded(restore[0].Version-1, nil)
-	}
+	h.Loaded(restore[0].Version-1, nil)
 	for _, step := range restore {
 		h.Add(step.Version, step.Records)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/history"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/node/backup"
 )
 
 // The archive holds what commit 933fd0a wrote, with throw-away keys: "logged" is a controller's folder after a run
@@ -21,7 +20,7 @@ func TestReleasedFoldersAndBackupsOpenWhole(t *testing.T) {
 	for name, tenants := range map[string]int{"logged": 28, "restored": 29} {
 		t.Run(name, func(t *testing.T) {
 			var salvaged bytes.Buffer
-			_, err := open(t, filepath.Join(dir, name)).Salvage(&salvaged)
+			_, err := open(t, filepath.Join(dir, name)).Salvage(t.Context(), &salvaged)
 			check(t, err)
 			path := filepath.Join(dir, name+".salvaged")
 			check(t, os.WriteFile(path, salvaged.Bytes(), 0o600))
@@ -33,7 +32,7 @@ func TestReleasedFoldersAndBackupsOpenWhole(t *testing.T) {
 				t.Errorf("the state holds %+v", c)
 			}
 			for _, file := range []string{path, filepath.Join(dir, name+".backup")} {
-				b, err := backup.Read(file)
+				b, err := readBackup(t, file)
 				check(t, err)
 				to := founder(t, "127.0.0.1")
 				check(t, Restore(discard, to, b, ResumeAll))
@@ -53,7 +52,7 @@ func check(t *testing.T, err error) {
 }
 
 func stateIn(t *testing.T, backupFile string) *state.State {
-	b, err := backup.Read(backupFile)
+	b, err := readBackup(t, backupFile)
 	check(t, err)
 	s, err := state.Load(bytes.NewReader(b.State))
 	check(t, err)

@@ -2,6 +2,7 @@ package home
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
+	"github.com/palisade-cloud/palisade/internal/controller/importer/handover"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/node/backup"
@@ -66,10 +68,24 @@ type Salvaged struct {
 	Doubts []string
 }
 
-// Salvage writes all that the stopped controller's disk holds as a backup, and changes nothing there.
-func (c *Controller) Salvage(w io.Writer) (Salvaged, error) {
-	m, log, err := c.replay()
-	if err != nil {
+// Salvage writes all that the stopped controller's disk holds as a backup, and changes nothing there but to finish an import that was cut short.
+// The log of an earlier release gives a backup of that release.
+func (c *Controller) Salvage(ctx context.Context, w io.Writer) (Salvaged, error) {
+	if c.LogFormat != 0 && exists(c.handoverFile()) { // Neither log may be whole until that is done.
+		if err := c.finishUpgrade(nil); err != nil {
+			return Salvaged{}, err
+		}
+	}
+	if dataDir, found := c.unimportedLog(); found {
+		old, err := askBridge[handover.Salvaged](ctx, nil, "salvage", c.Path(""), dataDir)
+		if err == nil {
+			_, err = w.Write(old.Archive)
+		}
+		return Salvaged{id.Version(old.Committed), old.Short, old.Doubts}, err
+	}
+	m := &salvaged{state: state.New(), history: history.Salvage{Dir: c.Path(historyDir)}}
+	log, err := consensus.Salvage(c.Consensus(nil), m)
+	if err := cmp.Or(err, m.err); err != nil {
 		return Salvaged{}, err
 	}
 	// Commands that were never committed say nothing of what the others had done by then.
@@ -85,28 +101,19 @@ func (c *Controller) Salvage(w io.Writer) (Salvaged, error) {
 	if at != 0 {
 		taken = at.Time()
 	}
-	doubts := backup.Doubts{Altered: m.recall.Doubts}
+	doubts := backup.Doubts{Altered: m.doubts}
 	if version < m.state.Ledger().Version() {
 		doubts.DoubtedFrom = version + 1
 	}
-	return Salvaged{version, log.Short, m.recall.Doubts}, backup.Write(w, c.CA, taken, doubts, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) },
+	return Salvaged{version, log.Short, m.doubts}, backup.Write(w, c.CA, taken, doubts, m.Snapshot(), func(w io.Writer) error { return m.history.Export(w, backedUpHistory) },
 		c.salvageUsage)
-}
-
-// replay applies all that the stopped controller's log holds, and changes nothing.
-func (c *Controller) replay() (*salvaged, consensus.Salvaged, error) {
-	m := &salvaged{state: state.New(), history: history.Salvage{Dir: c.Path(historyDir)}, trail: new(history.Stored)}
-	m.recall = state.NewRecall(m.state, nil)
-	log, err := consensus.Salvage(c.Consensus(nil), m)
-	return m, log, cmp.Or(err, m.err, m.trail.Err())
 }
 
 // salvaged is the state machine with nobody listening.
 type salvaged struct {
 	state   *state.State
 	history history.Salvage
-	recall  *state.Recall
-	trail   *history.Stored
+	doubts  []string
 	loaded  id.Version // of the snapshot
 	applied []appliedCommand
 	err     error
@@ -126,7 +133,7 @@ func (m *salvaged) Apply(commands [][]byte) {
 		var command *state.Command
 		command, m.err = state.Decode(data)
 		if m.err == nil {
-			result := m.recall.Apply(command)
+			result := m.state.Apply(command)
 			m.applied = append(m.applied, appliedCommand{command.At, m.state.Ledger().Version()})
 			m.history.Add(m.state.Ledger().Version(), result.Records)
 		}
@@ -138,14 +145,9 @@ func (m *salvaged) Snapshot() func(io.Writer) error { return m.state.Snapshot() 
 func (m *salvaged) Restore(r io.Reader) (err error) {
 	if m.state, err = state.Load(r); err == nil {
 		m.loaded = m.state.Ledger().Version()
-		m.history.Loaded(m.loaded, m.state.TakeOldTrail())
-		altered := m.state.CheckLoaded()
-		m.recall = state.NewRecall(m.state, func() state.Trail {
-			m.trail = history.ReadStored(m.history.Dir, m.state.Ledger())
-			return m.trail
-		})
-		if altered != nil {
-			m.recall.Doubts = append(m.recall.Doubts, altered.Error())
+		m.history.Loaded(m.loaded)
+		if altered := m.state.CheckLoaded(); altered != nil {
+			m.doubts = append(m.doubts, altered.Error())
 		}
 	}
 	return err

@@ -1,7 +1,6 @@
 package home
 
 import (
-	"archive/zip"
 	"bytes"
 	"io/fs"
 	"maps"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
+	"github.com/palisade-cloud/palisade/internal/controller/importer/bridgetest"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -20,13 +20,13 @@ import (
 )
 
 // released unpacks the folders and backups of TestReleasedFoldersAndBackupsOpenWhole.
-func released(t *testing.T) string {
-	archive, err := zip.OpenReader("testdata/933fd0a.zip")
+func released(t *testing.T) string { return bridgetest.Unpack(t, "933fd0a") }
+
+// readBackup reads a file as a restore does.
+func readBackup(t *testing.T, path string) (*backup.Backup, error) {
+	b, err := backup.Read(path)
 	check(t, err)
-	defer archive.Close()
-	dir := t.TempDir()
-	check(t, os.CopyFS(dir, archive))
-	return dir
+	return UpgradeBackup(t.Context(), b)
 }
 
 func filesIn(t *testing.T, dir string) map[string]string {
@@ -41,9 +41,11 @@ func filesIn(t *testing.T, dir string) map[string]string {
 
 func salvage(t *testing.T, c *Controller) *backup.Backup {
 	var file bytes.Buffer
-	_, err := c.Salvage(&file)
+	_, err := c.Salvage(t.Context(), &file)
 	check(t, err)
 	b, err := backup.Parse(file.Bytes())
+	check(t, err)
+	b, err = UpgradeBackup(t.Context(), b)
 	check(t, err)
 	return b
 }
@@ -78,7 +80,7 @@ func TestAStateThatNeverBeganIsNoBackup(t *testing.T) {
 }
 
 func TestARestoreThatBrokeOffCanBeRunAgain(t *testing.T) {
-	b, err := backup.Read(filepath.Join(released(t), "logged.backup"))
+	b, err := readBackup(t, filepath.Join(released(t), "logged.backup"))
 	check(t, err)
 	to := founder(t, "127.0.0.1")
 	obstacle := filepath.Join(to.Dir, authorityKeyFile)
@@ -96,13 +98,13 @@ func TestARestoreThatBrokeOffCanBeRunAgain(t *testing.T) {
 }
 
 func TestWhatWasPendingInABackupGetsItsTimeOfEnforcement(t *testing.T) {
-	b, err := backup.Read(filepath.Join(released(t), "logged.backup"))
+	b, err := readBackup(t, filepath.Join(released(t), "logged.backup"))
 	check(t, err)
 	st, err := state.Load(bytes.NewReader(b.State))
 	check(t, err)
 	pending, dir := state.Record{Version: st.Ledger().Version(), At: 1, Tenant: 1, Waits: true}, t.TempDir()
-	result := st.Apply(&state.Command{At: 2, Restore: &state.Restore{Epoch: 7, AtLeast: 1 << 40}})
-	check(t, restoreHistory(dir, b, pending.Version, []state.Record{pending}, []state.Result{result}))
+	result := st.Apply(&state.Command{At: 2, Restore: &state.Restore{Epoch: 7, AtLeast: 1 << 40, Revision: revision.Current}})
+	check(t, restoreHistory(dir, b, pending.Version, []state.Result{result}))
 	h, err := history.Open(filepath.Join(dir, historyDir), history.Retention{}, nil)
 	check(t, err)
 	defer h.Close()
@@ -143,7 +145,7 @@ func TestARestoreSaysWhereItsBackupStandsOnlyIfThatIsSure(t *testing.T) {
 		check(t, err)
 		return c, last.Resumes
 	}
-	old, err := backup.Read(filepath.Join(released(t), "logged.backup"))
+	old, err := readBackup(t, filepath.Join(released(t), "logged.backup"))
 	check(t, err)
 	c, got := restore(old)
 	if got != nil {
@@ -158,34 +160,5 @@ func TestARestoreSaysWhereItsBackupStandsOnlyIfThatIsSure(t *testing.T) {
 	b.DoubtedFrom = contents.Version
 	if _, got = restore(b); got != nil {
 		t.Errorf("a doubted backup stands at %v", got)
-	}
-}
-
-func TestASalvagedBackupCarriesWhatTheSalvageFound(t *testing.T) {
-	s := state.New()
-	operator := s.Apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: [32]byte{1}, Revision: revision.Release040}}).Token
-	tenant, _ := s.Tenant(s.Apply(&state.Command{Actor: operator, CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant)
-	c := open(t, filepath.Join(released(t), "logged"))
-	check(t, os.RemoveAll(c.DataDir()))
-	check(t, os.RemoveAll(c.Path(historyDir)))
-	h, err := c.OpenHistory(history.Retention{}, nil)
-	check(t, err)
-	// The history has a change that the state took for refused, and then a gap.
-	refused := func() id.Version { return s.Apply(new(state.Command)).Version }
-	h.Loaded(s.Ledger().Version(), nil)
-	told, now := refused(), state.TimeOf(time.Now())
-	h.Add(told, []state.Record{{Version: told, At: now, Tenant: tenant.ID, Groups: []state.GroupChange{{ID: tenant.DefaultGroup, Name: "default"}}}})
-	h.Loaded(refused(), nil)
-	last := refused()
-	h.Add(last, []state.Record{{Version: last, At: now, What: "something else"}})
-	check(t, h.Close())
-	check(t, consensus.Seed(c.DataDir(), c.Cluster.String(), s.Snapshot()))
-
-	b := salvage(t, c)
-	b.History = nil // so that only the salvage can know
-	doubts, err := DoubtsAbout(b)
-	check(t, err)
-	if len(doubts) != 1 {
-		t.Errorf("the doubts are %q", doubts)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/node/access"
-	"github.com/palisade-cloud/palisade/internal/node/backup"
 )
 
 func TestANewControllerAdoptsNoHistory(t *testing.T) {
@@ -22,7 +21,7 @@ func TestANewControllerAdoptsNoHistory(t *testing.T) {
 }
 
 func TestARestoresMarkDoesNotOutliveTheFirstStart(t *testing.T) {
-	b, err := backup.Read(filepath.Join(released(t), "logged.backup"))
+	b, err := readBackup(t, filepath.Join(released(t), "logged.backup"))
 	check(t, err)
 	f := founder(t, "127.0.0.1")
 	check(t, Restore(discard, f, b, ResumeAll))

@@ -1,11 +1,13 @@
 package replica
 
 import (
-	"os"
+	"bytes"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/importer"
+	"github.com/palisade-cloud/palisade/internal/controller/importer/bridgetest"
 	"github.com/palisade-cloud/palisade/internal/controller/scheduler"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -64,11 +66,14 @@ func (s *sole) run(d time.Duration) {
 
 // upgraded has the state that 0.2.3 wrote, with changes in flight.
 func upgraded(t *testing.T) *sole {
-	snapshot, err := os.Open("../importer/testdata/format2/snapshot")
+	imported, _, err := importer.Read(bytes.NewReader(bridgetest.HandOver(t, bridgetest.Log{Snapshot: bridgetest.File(t, "format2/snapshot")})[0]))
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer snapshot.Close()
+	snapshot := new(bytes.Buffer)
+	if err := imported.Snapshot()(snapshot); err != nil {
+		t.Fatal(err)
+	}
 	s := &sole{t: t, now: time.Unix(1e9, 0)}
 	s.Replica = New(s.now, Config{Self: 1, Salt: 1})
 	if err := s.Restore(s.now, snapshot); err != nil {

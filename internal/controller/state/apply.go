@@ -21,7 +21,7 @@ func (s *State) Apply(c *Command) Result {
 	if c.administers() {
 		before = s.keepObjects()
 	}
-	if err := w.runAsFirstApplied(c); err != nil {
+	if err := w.run(c); err != nil {
 		return Result{Version: w.result.Version, Err: err, Replayed: w.result.Replayed}
 	}
 	w.advanceTransfers()

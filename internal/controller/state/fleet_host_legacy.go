@@ -6,14 +6,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// hostIn returns a record as a format holds it. Release 0.4.0 gave Maintenance and FormerKeys one key, and so saved neither.
-func (s *State) hostIn(f format, h Host) Host {
-	if f < format6 && s.recollection == nil {
-		h.Maintenance, h.FormerKeys = false, nil
-	}
-	return h
-}
-
 // forgetRemovedHosts ends all that still waits for a host which an earlier release has removed.
 func (w *write) forgetRemovedHosts() {
 	isGone := func(h id.Host) bool { return h != 0 && w.hosts.Get(h) == nil }

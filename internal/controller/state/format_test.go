@@ -62,17 +62,15 @@ func testPacking[T any](t *testing.T, r *rand.Rand, pack func(*T, *packer), clea
 	var want, got T
 	fill(r, reflect.ValueOf(&want).Elem())
 	clearUnpacked(&want)
-	out := packer{format: formats[revision.Current]}
+	var out packer
 	pack(&want, &out)
 	in := unpacker(out.bytes)
-	in.format = out.format
 	pack(&got, in)
 	if in.damaged || len(in.bytes) > 0 || !reflect.DeepEqual(got, want) {
 		t.Fatalf("packed %+v, and unpacked %+v", want, got)
 	}
 	for n := range out.bytes {
 		short := unpacker(out.bytes[:n])
-		short.format = out.format
 		pack(new(T), short)
 		equal(t, "a record cut short is damaged", short.damaged, true)
 	}

@@ -18,18 +18,17 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
-// Load reads what Snapshot wrote, in this release or an earlier one.
+// Load reads what Snapshot wrote.
 func Load(in io.Reader) (*State, error) {
-	format, err := readFormat(in)
-	if err != nil {
+	if err := readHeading(in); err != nil {
 		return nil, err
 	}
-	return build(format, func(l *loader) error { return readParts(in, l.load) })
+	return build(func(l *loader) error { return readParts(in, l.load) })
 }
 
 // build returns the state that holds the records which fill gives to a loader.
-func build(format format, fill func(*loader) error) (*State, error) {
-	l := loader{State: New(), format: format, loadLedger: rollout.LoadLedger}
+func build(fill func(*loader) error) (*State, error) {
+	l := loader{State: New(), loadLedger: rollout.LoadLedger}
 	l.loading = true
 	err := fill(&l)
 	if err == nil {
@@ -51,7 +50,6 @@ func build(format format, fill func(*loader) error) (*State, error) {
 // loader builds the large parts of a state side by side.
 type loader struct {
 	*State
-	format     format
 	loadLedger func([]byte, revision.Number) (*rollout.Ledger, error)
 	background errgroup.Group
 	// These wait, in order, for the end of the snapshot.
@@ -85,7 +83,7 @@ func readParts(in io.Reader, take func(*part) error) error {
 			ledger = append(ledger, p.Ledger)
 		}
 		if p.Header != nil {
-			p.Header.Ledger, ledger = slices.Concat(append(ledger, p.Header.Ledger)...), nil
+			p.Header.Ledger, ledger = slices.Concat(ledger...), nil
 		}
 		if err := take(p); err != nil || p.End {
 			return err
@@ -98,12 +96,12 @@ func (l *loader) load(p *part) error {
 	if h := p.Header; h != nil {
 		s.operations.forgotten = h.ForgottenFailure
 		l.background.Go(func() (err error) {
-			s.ledger, err = l.loadLedger(h.Ledger, cmp.Or(h.Revision, l.format.revision()))
+			s.ledger, err = l.loadLedger(h.Ledger, h.Revision)
 			return err
 		})
 		s.issued, s.addresses = h.Issued, addresses{h.Pools, h.Freed, h.FormerPools}
 		s.receipts.undated.ticks, s.receipts.recent.dates = h.KeyTicks, h.KeyDates
-		s.network, s.results, s.savedAs, s.recollection = h.Network, h.Results, h.Fingerprints, h.Recollection
+		s.network, s.results, s.savedAs = h.Network, h.Results, h.Fingerprints
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
 		s.followers, s.awaited, s.retired = cow.Collect(s.gen, h.Followers), cow.Collect(s.gen, h.Awaited), cow.Collect(s.gen, h.Retired)
 		s.removedImages, s.repository, s.defaultLimits, s.apiCertificate = h.RemovedImages, h.Repository, h.DefaultLimits, h.APICertificate
@@ -151,11 +149,7 @@ func (l *loader) load(p *part) error {
 	if len(p.VMs)+len(p.Requests)+len(p.Receipts)+len(p.RecentReceipts)+len(p.LongAnswers)+len(p.UndatedReceipts) > 0 {
 		l.packed = append(l.packed, p)
 	}
-	return errors.Join(
-		l.unpackGroups(p.Groups, s.storeLoadedGroup),
-		unpackRuns(p.Audit, s.loadPackedEntry),
-		l.loadFormat1(&p.format1Part),
-	)
+	return l.unpackGroups(p.Groups, s.storeLoadedGroup)
 }
 
 // index takes in the parts that have waited.
@@ -174,11 +168,6 @@ func (l *loader) index() error {
 		return err
 	}
 	all := slices.Concat(l.loadedVMs, slices.Concat(vms...))
-	if l.format < format6 {
-		for _, v := range all {
-			v.Signs = signsInWords(v.Reason)
-		}
-	}
 	parallel.For(len(vmIndexes), func(i int) {
 		for _, v := range all {
 			vmIndexes[i](l.State, v, &noVM, v)
@@ -206,17 +195,16 @@ func (s *tenancy) checkGroup(g *Group) error {
 }
 
 func (l *loader) unpackGroups(packed []byte, take func(*Group)) error {
-	return unpackChecked(packed, l.format, (*Group).pack, l.checkGroup, take)
+	return unpackChecked(packed, (*Group).pack, l.checkGroup, take)
 }
 
 func (l *loader) unpackVMs(packed []byte, take func(*VM)) error {
-	return unpackChecked(packed, l.format, (*VM).pack, l.checkVM, take)
+	return unpackChecked(packed, (*VM).pack, l.checkVM, take)
 }
 
-func unpackChecked[T any](packed []byte, f format, pack func(*T, *packer), check func(*T) error, take func(*T)) error {
+func unpackChecked[T any](packed []byte, pack func(*T, *packer), check func(*T) error, take func(*T)) error {
 	return unpackAll(packed, func(p *packer) error {
 		record := new(T)
-		p.format = f
 		pack(record, p)
 		err := check(record)
 		if err == nil {

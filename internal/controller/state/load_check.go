@@ -11,13 +11,12 @@ import (
 // CheckSnapshot fails exactly where Load does. It drops the numerous kinds of record once it has checked them, and so needs
 // a fraction of the memory. The ledger that it returns has no tenant's window.
 func CheckSnapshot(in io.Reader) (*rollout.Ledger, error) {
-	format, err := readFormat(in)
-	if err != nil {
+	if err := readHeading(in); err != nil {
 		return nil, err
 	}
-	l := loader{State: New(), format: format, loadLedger: rollout.CheckLedger}
+	l := loader{State: New(), loadLedger: rollout.CheckLedger}
 	l.loading = true
-	err = l.finish(readParts(in, l.check))
+	err := l.finish(readParts(in, l.check))
 	return l.ledger, err
 }
 

@@ -16,7 +16,7 @@ func TestCheckSnapshotRefusesWhatLoadRefuses(t *testing.T) {
 	equal(t, "version", must(CheckSnapshot(bytes.NewReader(whole.Bytes()))).Version(), f.ledger.Version())
 
 	refused := 0
-	for rest := whole.Bytes()[len(formats[f.ledger.Revision()].heading()):]; len(rest) > 0; {
+	for rest := whole.Bytes()[len(heading):]; len(rest) > 0; {
 		var sound frame
 		before := whole.Bytes()[:whole.Len()-len(rest)]
 		rest = must(decoding.UnmarshalFirst(rest, &sound))

@@ -28,7 +28,6 @@ var migrations = [revision.Current + 1]migration{
 		(*write).publishPools,
 	}},
 	revision.Release050: {"0.5.0", []func(*write){
-		(*write).endRecollection,
 		(*write).migrateSigns,
 		(*write).forgetRemovedHosts,
 		(*write).migrateLastOff,

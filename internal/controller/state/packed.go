@@ -18,8 +18,6 @@ type packer struct {
 	bytes   []byte
 	reading bool
 	damaged bool
-	// format is that of the snapshot that holds the bytes. Later formats add fields to the end of a record.
-	format format
 }
 
 func unpacker(b []byte) *packer { return &packer{bytes: b, reading: true} }
@@ -145,22 +143,14 @@ func (v *VM) pack(p *packer) {
 	p.flag(&v.HasRun)
 	packNumber(p, &v.Reported)
 	packText(p, &v.Reason)
-	if p.format < format3 {
-		return
-	}
 	packNumber(p, &v.Floating)
 	for i := range packList(p, &v.Quarantines) {
 		q := &v.Quarantines[i]
 		p.flag(&q.ByOperator)
-		if p.format >= format5 {
-			p.flag(&q.ByRestore)
-			p.flag(&q.Suspends)
-		}
+		p.flag(&q.ByRestore)
+		p.flag(&q.Suspends)
 		packNumber(p, &q.Since)
 		packText(p, &q.Reason)
-	}
-	if p.format < format4 {
-		return
 	}
 	packWord(p, &v.Serial)
 	p.flag(&v.Unclaimed)
@@ -169,12 +159,6 @@ func (v *VM) pack(p *packer) {
 	packNumber(p, &v.LastCrash)
 	packNumber(p, &v.Heard.Session)
 	packNumber(p, &v.Heard.At)
-	if p.format < format5 {
-		packNumber(p, &v.Asked.First)
-		packNumber(p, &v.Asked.Last)
-		packText(p, &v.Asked.Between)
-		return
-	}
 	p.flag(&v.Force)
 	p.flag(&v.Resumes)
 	p.flag(&v.Suspended)
@@ -190,9 +174,7 @@ func (v *VM) pack(p *packer) {
 		p.flag(&v.Transfer.Live)
 		packNumber(p, &v.Transfer.Boot)
 		packText(p, &v.Transfer.Recalled)
-		if p.format >= format6 {
-			p.flag(&v.Transfer.Started)
-		}
+		p.flag(&v.Transfer.Started)
 	}
 	packNumber(p, &v.Second.Since)
 	if v.Second.Since != 0 {
@@ -213,15 +195,9 @@ func (v *VM) pack(p *packer) {
 	if packOptional(p, &v.Console) {
 		v.Console.pack(p)
 	}
-	if p.format < format6 {
-		return
-	}
 	p.flag(&v.LastOff)
 	packNumber(p, &v.Signs)
 	packNumbers(p, &v.FormerDisks)
-	if p.format < format7 {
-		return
-	}
 	p.flag(&v.MakesDisk)
 }
 
@@ -235,27 +211,19 @@ func (g *Group) pack(p *packer) {
 	for i := range packList(p, &g.Rules) {
 		p.rule(&g.Rules[i])
 	}
-	if p.format < format3 {
-		return
-	}
 	for i := range packList(p, &g.RuleDescriptions) {
 		p.rule(&g.RuleDescriptions[i].Rule)
 		packText(p, &g.RuleDescriptions[i].Text)
 	}
-	if p.format == format4 {
-		packText(p, &g.mark)
-	}
-	if p.format >= format5 && packOptional(p, &g.sets) {
+	if packOptional(p, &g.sets) {
 		g.sets.pack(p)
 	}
-	if p.format >= format5 {
-		for i := range packList(p, &g.deadlines) {
-			p.rule(&g.deadlines[i].rule)
-			packNumber(p, &g.deadlines[i].set)
-			packNumber(p, &g.deadlines[i].expires)
-		}
+	for i := range packList(p, &g.deadlines) {
+		p.rule(&g.deadlines[i].rule)
+		packNumber(p, &g.deadlines[i].set)
+		packNumber(p, &g.deadlines[i].expires)
 	}
-	if p.format >= format6 && len(g.deadlines) > 0 {
+	if len(g.deadlines) > 0 {
 		packNumber(p, &g.dated)
 	}
 }

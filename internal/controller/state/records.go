@@ -66,7 +66,7 @@ type receiptRecord struct {
 func FromRecords(r *Records) (*State, error) {
 	head := r.header
 	head.Ledger, head.Revision = r.Rollout.Encode(), revision.Release050
-	return build(format7, func(l *loader) error {
+	return build(func(l *loader) error {
 		if err := l.load(&part{
 			Header: &head, Hosts: r.Hosts, Disks: r.Disks, Tenants: r.Tenants, DiskSnapshots: r.Snapshots, Tokens: r.Tokens,
 			Floating: r.Floating, Blocks: r.Blocks, Operations: r.Operations, Debts: r.Debts,

@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// A snapshot is its format's heading, then frames. Each frame holds one part and its
+// A snapshot is its heading, then frames. Each frame holds one part and its
 // checksum, so writing never holds all the records' bytes at once.
 const (
 	recordsPerPart = 1024
@@ -42,7 +42,6 @@ type part struct {
 	VMs      []byte `cbor:"12,keyasint,omitempty"`
 	Requests []byte `cbor:"13,keyasint,omitempty"`
 	Receipts []byte `cbor:"14,keyasint,omitempty"`
-	Audit    []byte `cbor:"15,keyasint,omitempty"` // in format 2
 	// Ledger is the next piece of the ledger. All come before the header.
 	Ledger   []byte      `cbor:"16,keyasint,omitempty"`
 	Floating []*Floating `cbor:"17,keyasint,omitempty"`
@@ -56,16 +55,14 @@ type part struct {
 
 	DiskSnapshots []*DiskSnapshot `cbor:"420,keyasint,omitempty"`
 	Blocks        []*Block        `cbor:"465,keyasint,omitempty"`
-	format1Part
 }
 
 type header struct {
 	Revision     revision.Number   `cbor:"1014,keyasint,omitempty"`
-	Recollection *recollection     `cbor:"902,keyasint,omitzero"`
 	Results      fingerprint.Sum   `cbor:"900,keyasint,omitempty"`
 	Fingerprints []fingerprint.Sum `cbor:"901,keyasint,omitempty"`
 
-	Ledger             []byte                     `cbor:"1,keyasint,omitempty"` // in format 1
+	Ledger             []byte                     `cbor:"-"` // joined from the parts before it
 	Issued             counters                   `cbor:"2,keyasint"`
 	Pools              []Pool                     `cbor:"3,keyasint,omitempty"`
 	Freed              []policy.Addr              `cbor:"4,keyasint,omitempty"`
@@ -95,7 +92,6 @@ func (s *State) Snapshot() func(io.Writer) error {
 	requests, receipts := s.requests.recent, s.receipts.capture()
 	recent, keyDates, long := s.receipts.recent.capture(), s.receipts.recent.dates, s.receipts.long.capture()
 	undated, keyTicks := s.receipts.undated.capture(), s.receipts.undated.ticks
-	format := formats[s.ledger.Revision()]
 
 	return func(out io.Writer) error {
 		s := frozen
@@ -105,24 +101,18 @@ func (s *State) Snapshot() func(io.Writer) error {
 			ForgottenFailure: s.operations.forgotten, Repository: s.repository, DefaultLimits: s.defaultLimits, APICertificate: s.apiCertificate,
 			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
 		}
-		head.Recollection = s.recollection
-		if format == format7 {
-			head.Revision = s.ledger.Revision()
-		}
-		if format >= format6 {
-			head.Results, head.Fingerprints = s.results, s.fingerprints()
-		}
+		head.Revision, head.Results, head.Fingerprints = s.ledger.Revision(), s.results, s.fingerprints()
 		hosts := make([]Host, 0, s.hosts.Len())
 		for _, h := range byKey(&s.hosts) {
-			hosts = append(hosts, s.hostIn(format, h.Host))
+			hosts = append(hosts, h.Host)
 		}
 		tenants := make([]Tenant, 0, s.tenants.Len())
 		var blocks []*Block
 		for _, t := range byKey(&s.tenants) {
 			tenants, blocks = append(tenants, t.Tenant), slices.AppendSeq(blocks, t.blocks.All())
 		}
-		w := partWriter{out: encoding.NewEncoder(out), packer: packer{format: format}}
-		_, w.err = io.WriteString(out, format.heading())
+		w := partWriter{out: encoding.NewEncoder(out)}
+		_, w.err = io.WriteString(out, heading)
 		for piece := range slices.Chunk(ledger(), packedPerPart) {
 			w.write(part{Ledger: piece})
 		}

@@ -32,8 +32,6 @@ type State struct {
 	issued  counters
 	results fingerprint.Sum
 	loaded  id.Version // of the snapshot that it came from, if any
-	// recollection is nil but in the replay of a log of release 0.4.0.
-	recollection *recollection
 	// answered is the index of receipts. Frozen copies share it with the applier, and so see later keys too.
 	answered *keyIndex `cow:"live"`
 	// These are for LastKeyTick.
@@ -51,8 +49,7 @@ type applier struct {
 
 	requests requests
 	receipts *receipts
-	oldTrail []Record
-	savedAs  []fingerprint.Sum // by recordKinds, if the snapshot that it came from had them
+	savedAs  []fingerprint.Sum // by recordKinds, if it came from a snapshot
 
 	writing    write // used again for each command
 	prefetcher prefetcher

@@ -112,7 +112,7 @@ var shownKinds = []shownKind{
 
 func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
 	const noEffects = "Header End Ledger Requests Receipts RecentReceipts UndatedReceipts KeyTicks KeyDates LongAnswers Audit Operations Debts Disks format1Part " +
-		"Issued Freed ControllersChanged Followers Awaited FormerPools RemovedImages Retired ForgottenFailure Results Fingerprints Revision Recollection"
+		"Issued Freed ControllersChanged Followers Awaited FormerPools RemovedImages Retired ForgottenFailure Results Fingerprints Revision"
 	for _, stored := range []reflect.Type{reflect.TypeFor[part](), reflect.TypeFor[header]()} {
 		for field := range stored.Fields() {
 			if !slices.Contains(strings.Fields(noEffects), field.Name) && !slices.ContainsFunc(shownKinds, func(k shownKind) bool { return k.part == field.Name }) {

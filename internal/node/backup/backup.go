@@ -44,6 +44,8 @@ type Doubts struct {
 	DoubtedFrom id.Version `json:"doubted_from,omitempty"` // since release 0.3.1
 	// Altered says in what the state may not be the one that clients were told of.
 	Altered []string `json:"altered,omitempty"` // since release 0.5.0
+	// Unvouched is set by the bridge, for a release that did not record DoubtedFrom.
+	Unvouched bool `json:"-"`
 }
 
 // A Backup is a file that has been read whole and has passed its checksums.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 
@@ -19,23 +18,20 @@ type storedLog struct {
 	ClosedAt state.Time
 }
 
-// replay reads logs, and writes the handover of each as a string of bytes. It lets the importer's tests do without folders.
-func replay(out io.Writer, in io.Reader) error {
-	for logs, n := cbor.NewDecoder(in), 1; ; n++ {
-		var log storedLog
-		if err := logs.Decode(&log); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		var file bytes.Buffer
-		if err := log.handOver(&file); err != nil {
-			return fmt.Errorf("log %d: %w", n, err)
-		}
-		if err := cbor.NewEncoder(out).Encode(file.Bytes()); err != nil {
-			return err
-		}
+// replay returns the handover of each of a list of logs. It lets the importer's tests do without folders.
+func replay(request io.Reader) (files [][]byte, _ error) {
+	var logs []storedLog
+	if err := cbor.NewDecoder(request).Decode(&logs); err != nil {
+		return nil, err
 	}
+	for i := range logs {
+		var file bytes.Buffer
+		if err := logs[i].handOver(&file); err != nil {
+			return nil, fmt.Errorf("log %d: %w", i, err)
+		}
+		files = append(files, file.Bytes())
+	}
+	return files, nil
 }
 
 func (log *storedLog) handOver(to io.Writer) (err error) {

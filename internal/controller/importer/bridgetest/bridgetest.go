@@ -2,14 +2,17 @@
 package bridgetest
 
 import (
+	"archive/zip"
 	"bytes"
 	"compress/gzip"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -23,14 +26,60 @@ var Releases = []string{"0.2.3", "0.3.0", "0.3.1", "0.4.0", "0.5.0"}
 // ClosedAt is the time, in Unix milliseconds, at which HandOver closes each log. The recorded logs begin a day before it.
 const ClosedAt = 1_700_086_400_000
 
-// Program builds the bridge, which needs the repository's history, and returns its path.
+// Program builds the bridge, has this process and its children use it, and returns its path.
 func Program(t testing.TB) string {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "palisade-bridge")
-	build := exec.Command(filepath.Join(root(t), "bridge", "go.sh"), "build", "-o", path, "./cmd/palisade-bridge")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	output(t, build)
+	path := build(t, "palisade-bridge", `bridge/go.sh build -o "$0" ./cmd/palisade-bridge`)
+	check(t, os.Setenv(handover.BridgeVariable, path)) //nolint:usetesting // It is the same for all tests, which may run in parallel.
 	return path
+}
+
+// Release050 builds that release's own program, and returns its path.
+func Release050(t testing.TB) string {
+	t.Helper()
+	return build(t, "palisade-0.5.0", `src=$(mktemp -d); trap 'rm -rf "$src"' EXIT; git archive `+commit050+` | tar -xC "$src"
+		go build -C "$src" -trimpath -buildvcs=false -o "$0" ./cmd/palisade`)
+}
+
+const commit050 = "c38107fe"
+
+var (
+	building sync.Mutex
+	built    = map[string]string{}
+)
+
+// build runs a script once in a process. Other packages' tests share its output, which Go leaves alone while it is up to date.
+func build(t testing.TB, name, script string) string {
+	t.Helper()
+	building.Lock()
+	defer building.Unlock()
+	if built[name] != "" {
+		return built[name]
+	}
+	dir := root(t)
+	if exec.Command("git", "-C", dir, "cat-file", "-e", commit050).Run() != nil {
+		t.Skip("it needs the repository's history")
+	}
+	// Go caches a test's result until a file changes that the test itself has looked at.
+	check(t, filepath.WalkDir(filepath.Join(dir, "bridge"), func(path string, _ fs.DirEntry, _ error) error { _, err := os.Stat(path); return err }))
+	path := filepath.Join(dir, "bin", "test", name)
+	check(t, os.MkdirAll(filepath.Dir(path), 0o750))
+	cmd := exec.Command("flock", path+".lock", "bash", "-euo", "pipefail", "-c", script, path)
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "CGO_ENABLED=0")
+	output(t, cmd)
+	built[name] = path
+	return path
+}
+
+// Unpack returns a new folder with what an earlier release wrote, by the name of its archive in the importer's testdata.
+func Unpack(t testing.TB, name string) string {
+	t.Helper()
+	Program(t)
+	content, dir := File(t, "folders/"+name+".zip"), t.TempDir()
+	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
+	check(t, err)
+	check(t, os.CopyFS(dir, archive))
+	return dir
 }
 
 func root(t testing.TB) string {
@@ -66,16 +115,21 @@ func Recorded(t testing.TB, release string) (commands, snapshots []Log) {
 // HandOver returns the file that the bridge writes for each log.
 func HandOver(t testing.TB, logs ...Log) [][]byte {
 	t.Helper()
-	var input bytes.Buffer
-	for _, log := range logs {
-		check(t, cbor.NewEncoder(&input).Encode(struct {
-			Log
-			ClosedAt int64
-		}{log, ClosedAt}))
+	type closedLog struct {
+		Log
+		ClosedAt int64
 	}
+	var closed []closedLog
+	for _, log := range logs {
+		closed = append(closed, closedLog{log, ClosedAt})
+	}
+	request, err := cbor.Marshal(closed)
+	check(t, err)
 	replay := exec.Command(Program(t), "replay")
-	replay.Stdin = &input
-	return decodeAll[[]byte](t, bytes.NewReader(output(t, replay)))
+	replay.Stdin = bytes.NewReader(request)
+	var files [][]byte
+	check(t, cbor.Unmarshal(output(t, replay), &files))
+	return files
 }
 
 // States returns the last state of each of a release's recorded histories, by the name of the test that made it.
@@ -110,7 +164,7 @@ func output(t testing.TB, cmd *exec.Cmd) []byte {
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
-		t.Fatalf("%s: %v\n%s", cmd, err, &stderr)
+		t.Fatalf("%s: %v\n%s%s", cmd, err, out, &stderr)
 	}
 	return out
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
+// FileName is the handover's name in a controller's data folder.
+const FileName = "handover"
+
 // The file is this heading, the digest, and the state in CBOR.
 const heading = "palisade handover, format 1\n"
 

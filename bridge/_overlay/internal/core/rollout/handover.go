@@ -1,8 +1,11 @@
 package rollout
 
 import (
+	"slices"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // Handover is all that a ledger stores, with nothing left encoded.
@@ -54,3 +57,9 @@ func factsIn(encoded []byte) (facts []fact) {
 
 // GiveVersionBack undoes Next, for a ledger whose next command is a restore.
 func (l *Ledger) GiveVersionBack() { l.version-- }
+
+// MayHaveOneWithin reports whether a controller may have started after one version, and up to another.
+func (s Starts) MayHaveOneWithin(after, through id.Version) bool {
+	forgotten := len(s) == startsKept && s[0].At > after
+	return forgotten || slices.ContainsFunc(s, func(start wire.Start) bool { return after < start.At && start.At <= through })
+}
