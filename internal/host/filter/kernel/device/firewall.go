@@ -7,13 +7,15 @@ import (
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+
+	"github.com/palisade-cloud/palisade/internal/host/nft"
 )
 
 // The host's own firewall can drop all that VMs send to the outside, as Docker's does by default, and the filter's counters show nothing.
 // Other people's rules cannot be judged by reading them, so VMs' packets are counted before and after them.
 
 var (
-	countGate      = steps(fromGate, rule{&expr.Counter{}})
+	countGate      = nft.Steps(fromGate, nft.Rule{&expr.Counter{}})
 	beforeFirewall = hook("before_firewall", nftables.ChainHookForward, countGate)
 	afterFirewall  = func() chain {
 		c := hook("after_firewall", nftables.ChainHookForward, countGate)

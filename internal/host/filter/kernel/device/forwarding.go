@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
+	"github.com/palisade-cloud/palisade/internal/host/nft"
 )
 
 // Linux forwards what arrives on a device either to anywhere or not at all. So before the agent turns that on for an uplink,
@@ -51,11 +52,11 @@ func guardRules(device string, priority int) []netlink.Rule {
 
 // guardChain drops what the host would forward from these devices to any other but the gate.
 func guardChain(devices []int) chain {
-	c := hook("guard", nftables.ChainHookForward, steps(meta(expr.MetaKeyOIFNAME).is([]byte(GateName+"\x00")...), accept))
+	c := hook("guard", nftables.ChainHookForward, nft.Steps(nft.Meta(expr.MetaKeyOIFNAME).Is([]byte(GateName+"\x00")...), nft.Accept))
 	for _, index := range devices {
 		// With br_netfilter, what a bridge passes between its own ports comes here too, as from and to the bridge.
-		device := native(uint32(index))
-		c.rules = append(c.rules, steps(meta(expr.MetaKeyIIF).is(device...), meta(expr.MetaKeyOIF).isNot(device...), discard))
+		device := nft.Native(uint32(index))
+		c.rules = append(c.rules, nft.Steps(nft.Meta(expr.MetaKeyIIF).Is(device...), nft.Meta(expr.MetaKeyOIF).IsNot(device...), nft.Discard))
 	}
 	return c
 }

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -17,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/layout"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/program"
+	"github.com/palisade-cloud/palisade/internal/host/nft"
 )
 
 // The host's rules keep VMs' packets out of its table of tracked flows, write a tunnel's port where that differs from this host's,
@@ -43,10 +43,8 @@ type Rules struct {
 
 type chain struct {
 	*nftables.Chain
-	rules []rule
+	rules []nft.Rule
 }
-
-type rule = []expr.Any
 
 func openRules(tunnel policy.Endpoint, masquerading nat.Config) (*Rules, error) {
 	conn, err := nftables.New(nftables.AsLasting())
@@ -58,35 +56,32 @@ func openRules(tunnel policy.Endpoint, masquerading nat.Config) (*Rules, error) 
 
 func (r *Rules) close() { _ = r.conn.CloseLasting() } // Nothing is left to write.
 
-func hook(name string, at *nftables.ChainHook, rules ...rule) chain {
+func hook(name string, at *nftables.ChainHook, rules ...nft.Rule) chain {
 	const beforeReassembly = -450
 	return chain{&nftables.Chain{Table: rulesTable, Name: name, Type: nftables.ChainTypeFilter, Hooknum: at, Priority: new(nftables.ChainPriority(beforeReassembly))}, rules}
 }
 
-const protoAt = 9
-
-var fromGate = meta(expr.MetaKeyIIFNAME).is([]byte(GateName + "\x00")...)
+var fromGate = nft.Meta(expr.MetaKeyIIFNAME).Is([]byte(GateName + "\x00")...)
 
 func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
-	const fragmentAt, dstAt = 6, 16
-	gate, dstPort := []byte(GateName+"\x00"), afterIP(2, 2)
-	isTunnel := steps(inIP(dstAt, 4).is(addrBytes(tunnel.Addr)...), inIP(fragmentAt, 4).bitsAre([]byte{0x3f, 0xff, 0, 0xff}, []byte{0, 0, 0, packet.UDP}), // and whole
-		dstPort.is(portBytes(tunnel.Port)...))
-	toGate := value{&expr.Fib{Register: reg, FlagDADDR: true, ResultOIFNAME: true}}.is(gate...)
-	untrack := []rule{steps(isTunnel, untracked), steps(fromGate, untracked), steps(toGate, untracked)}
+	gate, dstPort := []byte(GateName+"\x00"), nft.AfterIP(2, 2)
+	isTunnel := nft.Steps(nft.InIP(nft.DstAt, 4).Is(nft.Addr(tunnel.Addr)...), nft.InIP(nft.FragmentAt, 4).BitsAre([]byte{0x3f, 0xff, 0, 0xff}, []byte{0, 0, 0, packet.UDP}), // and whole
+		dstPort.Is(nft.Port(tunnel.Port)...))
+	toGate := nft.Value{Load: &expr.Fib{Register: nft.Reg, FlagDADDR: true, ResultOIFNAME: true}}.Is(gate...)
+	untrack := []nft.Rule{nft.Steps(isTunnel, nft.Untracked), nft.Steps(fromGate, nft.Untracked), nft.Steps(toGate, nft.Untracked)}
 
 	// An answer gets as far as these only through a bridge, whose firewall would reassemble it before the uplink's program,
 	// or while that program is missing. The host would then reset the VM's connection.
-	strays := []rule{steps(isTunnel, accept)}
+	strays := []nft.Rule{nft.Steps(isTunnel, nft.Accept)}
 	for _, proto := range []byte{packet.TCP, packet.UDP} {
 		for _, ports := range masquerading.Ranges() {
-			answer := steps(inIP(protoAt, 1).is(proto), dstPort.within(ports), inIP(dstAt, 4).is(addrBytes(masquerading.Addr)...), meta(expr.MetaKeyIIF).isNot(native(program.LoopbackDevice)...))
-			untrack, strays = append(untrack, steps(answer, untracked)), append(strays, steps(answer, discard))
+			answer := nft.Steps(nft.InIP(nft.ProtoAt, 1).Is(proto), dstPort.Within(ports), nft.InIP(nft.DstAt, 4).Is(nft.Addr(masquerading.Addr)...), nft.Meta(expr.MetaKeyIIF).IsNot(nft.Native(program.LoopbackDevice)...))
+			untrack, strays = append(untrack, nft.Steps(answer, nft.Untracked)), append(strays, nft.Steps(answer, nft.Discard))
 		}
 	}
 
-	priority := meta(expr.MetaKeyPRIORITY)
-	tunnelled := steps(setMeta(expr.MetaKeyPRIORITY, native(0)...), untracked)
+	priority := nft.Meta(expr.MetaKeyPRIORITY)
+	tunnelled := nft.Steps(nft.SetMeta(expr.MetaKeyPRIORITY, nft.Native(0)...), nft.Untracked)
 	return []chain{
 		hook("untrack", nftables.ChainHookPrerouting, untrack...),
 		beforeFirewall, afterFirewall,
@@ -94,9 +89,9 @@ func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
 		redrawChain(masquerading),
 		hook("tunnel", nftables.ChainHookOutput,
 			// Most fleets have one port, which the tunnel has already written.
-			steps(priority.is(native(layout.TunnelPriority|uint32(bits.ReverseBytes16(tunnel.Port)))...), tunnelled),
-			steps(priority.bitsAre(native(0xffff0000), native(layout.TunnelPriority)), rule{
-				priority.load, &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: reg, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
+			nft.Steps(priority.Is(nft.Native(layout.TunnelPriority|uint32(bits.ReverseBytes16(tunnel.Port)))...), tunnelled),
+			nft.Steps(priority.BitsAre(nft.Native(0xffff0000), nft.Native(layout.TunnelPriority)), nft.Rule{
+				priority.Load, &expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: nft.Reg, Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2},
 			}, tunnelled)),
 	}
 }
@@ -104,21 +99,21 @@ func buildChains(tunnel policy.Endpoint, masquerading nat.Config) []chain {
 // redrawChain is for containers, which Linux gives a port from the whole range if their own is taken. If the uplink dropped such a call,
 // the port would stay in the host's table. Here it is dropped just before Linux records it, so the flow's next packet draws again.
 func redrawChain(masquerading nat.Config) chain {
-	const afterNAT, srcAt, tcpFlagsAt = 200, 12, 13
+	const afterNAT, tcpFlagsAt = 200, 13
 	const inputKind expr.MetaKey = 26 // NFT_META_IIFKIND
-	srcPort, isUDP := afterIP(0, 2), inIP(protoAt, 1).is(packet.UDP)
+	srcPort, isUDP := nft.AfterIP(0, 2), nft.InIP(nft.ProtoAt, 1).Is(packet.UDP)
 	c := hook("redraw", nftables.ChainHookPostrouting)
 	c.Priority = new(nftables.ChainPriority(afterNAT))
-	for _, spared := range []rule{
-		srcPort.within(tunnelPorts), fromGate, meta(expr.MetaKeyIIF).is(native(0)...), inIP(srcAt, 4).isNot(addrBytes(masquerading.Addr)...),
+	for _, spared := range []nft.Rule{
+		srcPort.Within(tunnelPorts), fromGate, nft.Meta(expr.MetaKeyIIF).Is(nft.Native(0)...), nft.InIP(nft.SrcAt, 4).IsNot(nft.Addr(masquerading.Addr)...),
 		// What the host's own tunnels send seems to have been forwarded from their devices.
-		steps(isUDP, meta(inputKind).is([]byte("vxlan\x00")...)), steps(isUDP, meta(inputKind).is([]byte("geneve\x00")...)),
+		nft.Steps(isUDP, nft.Meta(inputKind).Is([]byte("vxlan\x00")...)), nft.Steps(isUDP, nft.Meta(inputKind).Is([]byte("geneve\x00")...)),
 	} {
-		c.rules = append(c.rules, steps(spared, accept))
+		c.rules = append(c.rules, nft.Steps(spared, nft.Accept))
 	}
-	isSYN := steps(inIP(protoAt, 1).is(packet.TCP), afterIP(tcpFlagsAt, 1).bitsAre([]byte{packet.SYN | packet.ACK}, []byte{packet.SYN}))
+	isSYN := nft.Steps(nft.InIP(nft.ProtoAt, 1).Is(packet.TCP), nft.AfterIP(tcpFlagsAt, 1).BitsAre([]byte{packet.SYN | packet.ACK}, []byte{packet.SYN}))
 	for _, ports := range masquerading.Ranges() {
-		c.rules = append(c.rules, steps(isSYN, srcPort.within(ports), discard), steps(isUDP, srcPort.within(ports), discard))
+		c.rules = append(c.rules, nft.Steps(isSYN, srcPort.Within(ports), nft.Discard), nft.Steps(isUDP, srcPort.Within(ports), nft.Discard))
 	}
 	return c
 }
@@ -189,51 +184,3 @@ func deleteTables(tables ...*nftables.Table) error {
 	}
 	return conn.Flush()
 }
-
-// The rest are the words that the rules are written in.
-
-const reg = unix.NFT_REG32_00
-
-// A value is a part of a packet, which it loads into reg.
-type value struct{ load expr.Any }
-
-func header(base expr.PayloadBase, offset, size uint32) value {
-	return value{&expr.Payload{DestRegister: reg, Base: base, Offset: offset, Len: size}}
-}
-
-func inIP(offset, size uint32) value    { return header(expr.PayloadBaseNetworkHeader, offset, size) }
-func afterIP(offset, size uint32) value { return header(expr.PayloadBaseTransportHeader, offset, size) }
-func meta(key expr.MetaKey) value       { return value{&expr.Meta{Key: key, Register: reg}} }
-
-func setMeta(key expr.MetaKey, data ...byte) rule {
-	return rule{&expr.Immediate{Register: reg, Data: data}, &expr.Meta{Key: key, SourceRegister: true, Register: reg}}
-}
-
-func native(n uint32) []byte         { return binary.NativeEndian.AppendUint32(nil, n) }
-func portBytes(n uint16) []byte      { return binary.BigEndian.AppendUint16(nil, n) }
-func addrBytes(a policy.Addr) []byte { return a.IP().AsSlice() }
-
-func (v value) is(data ...byte) rule { return rule{v.load, &expr.Cmp{Register: reg, Data: data}} }
-
-func (v value) isNot(data ...byte) rule {
-	return rule{v.load, &expr.Cmp{Op: expr.CmpOpNeq, Register: reg, Data: data}}
-}
-
-func (v value) within(r nat.Ports) rule {
-	return rule{v.load, &expr.Range{Op: expr.CmpOpEq, Register: reg, FromData: portBytes(r.First), ToData: portBytes(r.Last)}}
-}
-
-func (v value) bitsAre(mask, data []byte) rule {
-	return rule{
-		v.load, &expr.Bitwise{SourceRegister: reg, DestRegister: reg, Len: uint32(len(mask)), Mask: mask, Xor: make([]byte, len(mask))},
-		&expr.Cmp{Register: reg, Data: data},
-	}
-}
-
-var (
-	accept    = rule{&expr.Verdict{Kind: expr.VerdictAccept}}
-	discard   = rule{&expr.Verdict{Kind: expr.VerdictDrop}}
-	untracked = steps(rule{&expr.Notrack{}}, accept)
-)
-
-func steps(parts ...rule) rule { return slices.Concat(parts...) }
