@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
+	"github.com/palisade-cloud/palisade/internal/node/reachable"
 )
 
 const (
@@ -56,16 +57,29 @@ func (c *controller) trySeat(ctx context.Context, record state.Controller) error
 func (c *controller) followAddresses(ctx context.Context) {
 	var own policy.OwnAddresses
 	own.Update(c.Now(), c.recordedAddresses())
+	keeper := reachable.Open(c.Node.Path(reachable.File), c.Log)
 	for pause.For(ctx, addressesEvery) == nil {
 		now, err := c.Record()
 		if err == nil {
 			now.Bound = own.Update(c.Now(), now.Bound)
+			c.keepReachable(keeper, now.Bound)
 			err = c.putRecord(ctx, now)
 		}
 		if err != nil && ctx.Err() == nil {
 			c.Log.Warn("cannot record this machine's addresses, which no VM may reach", "err", err)
 		}
 	}
+}
+
+// keepReachable lets the machine take calls at the addresses that hosts bar. One that listens at a single address reports no other, and so shuts none.
+func (c *controller) keepReachable(keeper *reachable.Keeper, own []policy.Addr) {
+	if !c.Node.Listen.IsWildcard() {
+		keeper.Remove()
+		return
+	}
+	st := c.replica.State()
+	network, at := st.Ledger().Network()
+	keeper.Follow(reachable.View{Network: network, At: at, Enforced: st.EnforcedUpTo(id.Fleet), Own: own})
 }
 
 // recordedAddresses are this controller's further ones, as the cluster knows them. One that it lost while it was down lingers like any other.

@@ -107,3 +107,11 @@ func checkLocal(ip string) error {
 	}
 	return conn.Close()
 }
+
+// IsWildcard reports whether a controller that listens here does so at every address of its machine.
+func (a Addresses) IsWildcard() bool {
+	return slices.ContainsFunc([]string{a.API, a.Hosts, a.Peers}, func(addr string) bool {
+		host, _, _ := net.SplitHostPort(addr)
+		return host == "" || net.ParseIP(host).IsUnspecified()
+	})
+}

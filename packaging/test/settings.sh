@@ -36,6 +36,25 @@ palisade tenant create acme
 palisade -t acme vm create web
 palisade backup palisade.backup
 
+# A new address takes calls once VMs are barred from it. Without a quorum they cannot be, and only a management network gets in.
+gain() { ssh "$1" ip address add "$3/32" dev eth0 && ip route add "$3" via "$2"; }
+answers() { ping -c 1 -w "$@" >/dev/null; }
+for machine in host-1,11 ctl-2,2; do
+	gain "${machine%,*}" "192.0.2.${machine#*,}" "203.0.113.${machine#*,}"
+	answers 30 "203.0.113.${machine#*,}" || fail "the new address of ${machine%,*} stays shut"
+done
+for c in ctl-1 ctl-4; do ssh $c systemctl stop palisade-controller; done
+for machine in host-1,11 ctl-2,2; do
+	name=${machine%,*} n=${machine#*,}
+	gain "$name" "192.0.2.$n" "203.0.113.1$n"
+	if answers 3 "203.0.113.1$n"; then fail "a new address of $name takes calls in an outage"; fi
+	answers 30 "203.0.113.$n" || fail "an outage has shut an address of $name"
+	ssh "$name" 'echo PALISADE_SHIELD_FLAGS=\"--management 192.0.2.100\" >/etc/default/palisade-shield && systemctl restart palisade-shield'
+	answers 30 "203.0.113.1$n" || fail "a management network cannot reach $name"
+done
+for c in ctl-1 ctl-4; do ssh $c systemctl start palisade-controller; done
+palisade status --wait 1m
+
 # The restrictions were in force all along.
 for c in ctl-{1..4}; do
 	pid=$(ssh $c cat /run/palisade-controller.pid)

@@ -1,15 +1,12 @@
 package daemon
 
 import (
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
 
-	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
-
 	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/shield"
 )
 
 // hostAddresses returns the agent's way to list this machine's addresses. A host whose tunnel is
@@ -21,18 +18,13 @@ func hostAddresses(tunnel netip.AddrPort) func() ([]policy.Addr, error) {
 	return machineAddresses
 }
 
-// machineAddresses leaves out those of "scope host", by which the operator marks a service that is meant for VMs.
-func machineAddresses() ([]policy.Addr, error) {
-	all, err := netlink.AddrList(nil, netlink.FAMILY_V4)
-	for errors.Is(err, netlink.ErrDumpInterrupted) {
-		all, err = netlink.AddrList(nil, netlink.FAMILY_V4)
+func machineAddresses() (addrs []policy.Addr, _ error) {
+	own, _, err := shield.Addresses()
+	for _, a := range own {
+		addrs = append(addrs, policy.AddrFrom(a))
 	}
-	all = slices.DeleteFunc(all, func(a netlink.Addr) bool { return a.Scope == unix.RT_SCOPE_HOST })
-	ips := make([]net.IP, len(all))
-	for i, a := range all {
-		ips[i] = a.IP
-	}
-	return addrsOf(ips), err
+	slices.Sort(addrs)
+	return slices.Compact(addrs), err
 }
 
 // addrsOf returns the IPv4 addresses of a list, in order and once each.

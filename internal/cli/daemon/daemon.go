@@ -32,7 +32,7 @@ func AddCommands(root *cobra.Command) {
 	root.AddGroup(&cobra.Group{ID: "machine", Title: "On a controller or a host:"}, &cobra.Group{ID: "local", Title: "To try it out:"})
 	for group, commands := range map[string][]*cobra.Command{
 		cli.OperatorSection: {joinTokenCommand(), backupCommand()},
-		"machine":           {initCommand(), controllerCommand(), agentCommand(), restoreCommand(), upgradeCheckCommand()},
+		"machine":           {initCommand(), controllerCommand(), agentCommand(), shieldCommand(), restoreCommand(), upgradeCheckCommand()},
 		"local":             {upCommand(), demoCommand()},
 		"":                  {vmProcessCommand(), vmNamespaceCommand()},
 	} {

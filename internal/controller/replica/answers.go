@@ -96,6 +96,7 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining, Overdue: q.overdue}
 	if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token {
 		l.grant(u.Answer, live.ID)
+		u.Answer.FleetEnforced = l.edition.state.EnforcedUpTo(id.Fleet)
 	}
 	if k.host.Session(q.Returns, q.token) == nil {
 		u.Answer.Returned = q.Returns

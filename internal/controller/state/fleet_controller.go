@@ -95,9 +95,11 @@ func (w *write) putController(c Controller) *Error {
 		return err
 	}
 	slices.SortFunc(others, func(a, b *Controller) int { return cmp.Compare(a.Node, b.Node) })
+	barred := w.controllerIPs()
+	gains := slices.ContainsFunc(c.Bound, func(a policy.Addr) bool { return !slices.Contains(barred, a) })
 	w.setControllers(others)
-	if w.holds(revision.ControllersPassBarrier) && w.actor != nil && len(c.ips()) > 0 {
-		// The machine listens only once this is enforced. Its addresses may be listed already, but not yet on every host.
+	if gains || w.holds(revision.ControllersPassBarrier) && w.actor != nil && len(c.ips()) > 0 {
+		// The machine takes calls there only once this is enforced. Its addresses may be listed already, but not yet on every host.
 		w.ledger.AwaitNetwork()
 	}
 	w.record(id.Fleet, fmt.Sprintf("record controller %s at %s", c.Name, c.APIAddr))

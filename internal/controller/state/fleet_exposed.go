@@ -121,7 +121,7 @@ func (s *State) uncovered() func(*host) []policy.Addr {
 	}
 }
 
-// forgetExposed is for a host that is declared off or removed. Its addresses may pass to a machine that VMs should reach.
+// forgetExposed is for a host that is removed. Its addresses may pass to a machine that VMs should reach.
 func (w *write) forgetExposed(h *host) {
 	if w.holds(revision.ReportedAddressesClose) {
 		w.setExposed(h, nil, nil)

@@ -40,6 +40,8 @@ func TestAnAddressIsClosedWhileAnyHostReportsIt(t *testing.T) {
 	f.must(Command{DeclareHostOff: &HostCommand{Host: f.hostIDs[1]}})
 	expect("while one host has it", true, 0)
 	f.must(Command{RemoveHost: &HostCommand{Host: f.hostIDs[2]}})
+	expect("while a host that is off has it", true, 0)
+	f.must(Command{RemoveHost: &HostCommand{Host: f.hostIDs[1]}})
 	expect("when none has", false, 0)
 	equal(t, "the past's lists", fmt.Sprint(len(f.network.at(reported-1).Reported), len(f.network.at(reported).Reported)), "0 1")
 }

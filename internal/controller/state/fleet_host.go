@@ -293,7 +293,7 @@ func (w *write) declareHostOff(h *host) *Error {
 	}
 	w.ledger.DeclareOff(h.ID)
 	w.setOthers(h.ID, rollout.OtherAddrs{})
-	w.forgetExposed(h)
+	h.Unreported = false // Its addresses stay closed, since it would take calls at them from its next boot.
 	w.followLease(h)
 	w.rescue([]id.Host{h.ID})
 	if h.Store.Census != 0 {

@@ -108,6 +108,8 @@ type Answer struct {
 	Joining bool `cbor:"10,keyasint,omitempty"`
 	// Overdue, unless zero, is a version that the host must acknowledge at once, or be fenced.
 	Overdue id.Version `cbor:"40,keyasint,omitempty"`
+	// FleetEnforced goes with Granted. It is a version up to which all hosts enforce every change of the network.
+	FleetEnforced id.Version `cbor:"1160,keyasint,omitempty"`
 }
 
 const omittedBit, calledBit, sharedBit, revokedBit, skipsFencesBit = 1, 2, 4, 8, 16

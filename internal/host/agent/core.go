@@ -160,7 +160,9 @@ type Core struct {
 	reports     reports
 	addresses   []policy.Addr
 	addressSeen policy.OwnAddresses
-	pages       addressPages
+	// fleetEnforced is from the latest grant of this epoch.
+	fleetEnforced id.Version
+	pages         addressPages
 	// inherited has, in order, the saved addresses that this agent has not seen.
 	inherited []policy.Addr
 	// natAddr and faults are as the filter last gave them.

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
+	"github.com/palisade-cloud/palisade/internal/node/reachable"
 )
 
 // secretsFor returns the tunnel's secrets under a profile. After a restore the controllers cannot know those that the
@@ -112,13 +113,36 @@ func (p *addressPages) urgent(all []policy.Addr, isOpen func(policy.Addr) bool) 
 	return cmp.Or(first(all, isOpen), first(all, func(a policy.Addr) bool { return !has(p.sent, a) }), first(p.sent, func(a policy.Addr) bool { return !has(all, a) }))
 }
 
+// ReachableView reports false until the host has heard from the controllers.
+func (c *Core) ReachableView() (reachable.View, bool) {
+	if c.profile == nil {
+		return reachable.View{}, false
+	}
+	return reachable.View{
+		Network: c.profile.Network, At: c.profileAt, Enforced: c.fleetEnforced, Own: c.addresses, Joined: []policy.Addr{c.profile.Tunnel.Addr, c.profile.NAT},
+	}, true
+}
+
 // watchAddresses runs beside the core, since the kernel may keep a list of addresses waiting while it makes VMs' devices.
 func (d *daemon) watchAddresses() {
-	for d.Addresses != nil && pause.For(d.alive.ctx, time.Second) == nil {
-		if addrs, err := d.Addresses(); err != nil {
+	if d.Addresses == nil {
+		return
+	}
+	keeper := reachable.Open(d.ReachableFile, d.Log)
+	for pause.For(d.alive.ctx, time.Second) == nil {
+		addrs, err := d.Addresses()
+		if err != nil {
 			d.Log.Warn("cannot list the host's addresses", "err", err)
-		} else {
-			d.do(func(now time.Time) { d.core.SetAddresses(now, addrs) })
+			continue
+		}
+		var view reachable.View
+		var heard bool
+		d.do(func(now time.Time) {
+			d.core.SetAddresses(now, addrs)
+			view, heard = d.core.ReachableView()
+		})
+		if heard {
+			keeper.Follow(view)
 		}
 	}
 }

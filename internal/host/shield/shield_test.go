@@ -1,0 +1,165 @@
+package shield
+
+import (
+	"log/slog"
+	"net"
+	"net/netip"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/host/namespace"
+	"github.com/palisade-cloud/palisade/internal/host/namespace/namespacetest"
+	"github.com/palisade-cloud/palisade/internal/node/reachable"
+)
+
+func TestMain(m *testing.M) { namespacetest.Main(m) }
+
+// A site is a machine with a shield, and a router that stands for everybody else.
+type site struct {
+	*testing.T
+	hub     *namespace.Hub
+	machine *namespace.Net
+	own     []policy.Addr
+	keeper  *reachable.Keeper
+	shield  Shield
+}
+
+var enrolled, stranger, office = namespace.MachineAddr(0), namespace.HubAddr(7), namespace.HubAddr(8)
+
+func (s *site) ok(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *site) try(in *namespace.Net, line string) error {
+	words := strings.Fields(line)
+	return in.Do(func() error { return exec.CommandContext(s.Context(), words[0], words[1:]...).Run() })
+}
+
+func newSite(t *testing.T) *site {
+	namespacetest.Needs(t, "ip", "nft", "ping")
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), reachable.File)
+	s := &site{T: t, own: []policy.Addr{policy.AddrFrom(enrolled)}, keeper: reachable.Open(file, slog.Default())}
+	s.shield = Shield{Files: []string{file}, Management: []netip.Prefix{netip.PrefixFrom(office, 32)}}
+	router, err := namespace.New()
+	s.ok(err)
+	s.hub, err = namespace.NewHub(router)
+	s.ok(err)
+	s.machine, err = s.hub.Add(enrolled)
+	s.ok(err)
+	t.Cleanup(func() { router.Close(); s.machine.Close() })
+	s.ok(s.try(router, "ip route add default via "+enrolled.String()))
+	s.hear(nil)
+	return s
+}
+
+func (s *site) hear(barred []policy.Addr) {
+	view := reachable.View{Own: s.own}
+	view.Network.Outside.Reported = policy.Cover(barred, len(barred))
+	s.keeper.Follow(view)
+	s.ok(s.machine.Do(s.shield.Refresh))
+}
+
+func (s *site) gain(text, options string) netip.Addr {
+	a := netip.MustParseAddr(text)
+	s.ok(s.try(s.machine, "ip address add "+text+"/32 dev "+namespace.Uplink+" "+options))
+	s.own = append(s.own, policy.AddrFrom(a))
+	slices.Sort(s.own)
+	return a
+}
+
+// calls reports whether TCP, a long datagram and a ping are answered. They must agree.
+func (s *site) calls(from *namespace.Net, as netip.Addr, to *namespace.Net, at netip.Addr) bool {
+	s.Helper()
+	var listener net.Listener
+	var server, client *net.UDPConn
+	s.ok(to.Do(func() (err error) {
+		if listener, err = net.ListenTCP("tcp4", &net.TCPAddr{IP: at.AsSlice()}); err == nil {
+			server, err = net.ListenUDP("udp4", &net.UDPAddr{IP: at.AsSlice()})
+		}
+		return err
+	}))
+	defer listener.Close()
+	defer server.Close()
+	go func() {
+		b := make([]byte, 4000)
+		if n, peer, err := server.ReadFrom(b); err == nil {
+			_, _ = server.WriteTo(b[:n], peer)
+		}
+	}()
+	const patience = time.Second
+	tcp := from.Do(func() error {
+		conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: as.AsSlice()}, Timeout: patience}).DialContext(s.Context(), "tcp4", listener.Addr().String())
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	})
+	s.ok(from.Do(func() (err error) {
+		client, err = net.DialUDP("udp4", &net.UDPAddr{IP: as.AsSlice()}, server.LocalAddr().(*net.UDPAddr))
+		return err
+	}))
+	defer client.Close()
+	b := make([]byte, 4000)
+	_, _ = client.Write(b)
+	s.ok(client.SetReadDeadline(time.Now().Add(patience)))
+	_, udp := client.Read(b)
+	ping := s.try(from, "ping -c 1 -W 1 -I "+as.String()+" "+at.String())
+	if (tcp == nil) != (udp == nil) || (tcp == nil) != (ping == nil) {
+		s.Fatalf("from %s to %s, TCP gives %v, UDP %v, and a ping %v", as, at, tcp, udp, ping)
+	}
+	return tcp == nil
+}
+
+func (s *site) expect(when string, from, at netip.Addr, want bool) {
+	s.Helper()
+	if got := s.calls(s.hub.Net, from, s.machine, at); got != want {
+		s.Errorf("%s, whether %s reaches %s is %v", when, from, at, got)
+	}
+}
+
+func TestANewAddressTakesNoCallUntilItIsBarred(t *testing.T) {
+	s := newSite(t)
+	gained := s.gain("198.51.100.7", "")
+	s.expect("with no daemon", stranger, gained, false)
+	s.expect("from a management network", office, gained, true)
+	s.expect("at the first address", stranger, enrolled, true)
+	s.expect("in a closed network", stranger, s.gain("10.1.2.3", ""), true)
+	if !s.calls(s.machine, gained, s.hub.Net, stranger) {
+		t.Error("the machine cannot call from it")
+	}
+	s.ok(s.try(s.machine, "nft flush ruleset"))
+	s.hear(nil)
+	s.expect("after a flush, and a call to that peer", stranger, gained, false)
+	s.hear([]policy.Addr{policy.AddrFrom(gained)})
+	s.expect("once it is barred", stranger, gained, true)
+}
+
+func TestAServiceForVMsAndALoweredShieldTakeCalls(t *testing.T) {
+	s := newSite(t)
+	service := s.gain("198.51.100.8", "scope host")
+	s.ok(s.machine.Do(s.shield.Refresh))
+	s.expect("with scope host", stranger, service, true)
+	s.ok(s.machine.Do(Lower))
+	s.expect("with no shield", stranger, s.gain("198.51.100.9", ""), true)
+}
+
+func TestAShieldHoldsManyScatteredAddresses(t *testing.T) {
+	s := newSite(t)
+	last, beyond := s.gain("198.19.156.62", ""), s.gain("198.19.156.63", "")
+	s.own = nil
+	for i := range policy.Addr(20_000) {
+		s.own = append(s.own, 198<<24|19<<16+2*i)
+	}
+	s.hear(s.own)
+	s.expect("for the last", stranger, last, true)
+	s.expect("beyond it", stranger, beyond, false)
+}
