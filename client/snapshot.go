@@ -153,6 +153,19 @@ type Repository struct {
 	HostsFailing   int      `json:"hosts_failing"`
 	HostsUnchecked int      `json:"hosts_unchecked" doc:"Those that have yet to look, since it was last set."`
 	Problems       []string `json:"problems,omitempty"`
+
+	UnencryptedSeries int    `json:"unencrypted_series,omitempty" doc:"How many series of snapshots from before release 0.6.0 the hosts have yet to encrypt."`
+	EncryptionProblem string `json:"encryption_problem,omitempty" doc:"The folder of one of those, and why the last attempt at it failed."`
+}
+
+// SnapshotKey opens all of the cluster's snapshots. It never changes, and each of the cluster's backups can stand in for it.
+type SnapshotKey struct {
+	Key string `json:"key"`
+}
+
+// SnapshotKey reads the cluster's. Operators only, and not with a read-only token.
+func (c *Client) SnapshotKey(ctx context.Context) (*SnapshotKey, error) {
+	return get[SnapshotKey](ctx, c, "/v1/snapshot-repository/key")
 }
 
 // Repository reads the cluster's. Operators only.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -76,7 +77,17 @@ func repositoryCommand() *cobra.Command {
 	show := Command("show", "Show where snapshots are kept, and whether hosts reach that", func(s *Session, _ []string) error {
 		return s.printRepository(s.Client.Repository(s.Context()))
 	})
-	return parent("snapshot-repository", "Name the bucket or the folder for snapshots", repositorySet(), show)
+	key := Command("save-key FILE", "Save the key that opens all snapshots without the cluster, as any backup also does", func(s *Session, args []string) error {
+		found, err := s.Client.SnapshotKey(s.Context())
+		if err != nil {
+			return err
+		}
+		return WriteWhole(s.Command, args[0], func(file io.Writer) error {
+			_, err := fmt.Fprintln(file, found.Key)
+			return err
+		})
+	})
+	return parent("snapshot-repository", "Name the bucket or the folder for snapshots", repositorySet(), show, key)
 }
 
 // RepositoryAt takes a bucket's keys from the environment, and never from flags, which other users could see.
@@ -139,5 +150,12 @@ func (s *Session) printRepository(r *client.Repository, err error) error {
 			t.Row("access key", r.AccessKey)
 		}
 		t.Row("hosts", fmt.Sprintf("%d reach it, %d do not, and %d have yet to look", r.HostsReaching, r.HostsFailing, r.HostsUnchecked))
+		if r.UnencryptedSeries > 0 {
+			t.Row("not yet encrypted", fmt.Sprintf("%d series from before release 0.6.0", r.UnencryptedSeries))
+		}
+		if r.EncryptionProblem != "" {
+			t.Row("held up by", r.EncryptionProblem)
+		}
+		t.Row("key", "in every backup; keep one away from the controllers, or run `palisade snapshot-repository save-key FILE`")
 	}))
 }

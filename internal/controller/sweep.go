@@ -22,3 +22,16 @@ func (c *controller) sweepLoop(ctx context.Context) {
 		}
 	}
 }
+
+// choreLoop has the leader begin the work on series of snapshots that has come due.
+func (c *controller) choreLoop(ctx context.Context) {
+	for pause.For(ctx, time.Second) == nil {
+		var due bool
+		if c.leadership.Load().leader == c.Node.ID {
+			c.Peek(func(s *state.State) { due = s.ChoresDue(c.Present().Time) })
+		}
+		if due {
+			_, _ = c.Submit(ctx, &state.Command{BeginChores: &struct{}{}}) // The next turn tries again.
+		}
+	}
+}

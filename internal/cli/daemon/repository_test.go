@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/repository"
 	"github.com/palisade-cloud/palisade/internal/host/repository/repositorytest"
+	"github.com/palisade-cloud/palisade/internal/node/signing"
 )
 
 // sector is a disk that begins with one byte.
@@ -30,6 +31,7 @@ func TestExtractNeedsOnlyItsOwnSnapshotAndGuessesAtNone(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer r.Close()
+	r.Keyring = repository.KeyringOf(func() (signing.RootKey, error) { return signing.RootKey{}, nil })
 	const unread, sound, takenTwice id.Snapshot = 1, 2, 3
 	for i, s := range []id.Snapshot{unread, sound, takenTwice, takenTwice} {
 		order := vm.SnapshotOrder{SnapshotJob: vm.SnapshotJob{ID: s}, Series: vm.Series{Tenant: id.Tenant(s), First: s}, Writer: 1}

@@ -97,7 +97,7 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 			growStack() // only now, since it has been charged for
 		}
 		if c.token != nil && c.token.ReadOnly && !reads(o) {
-			return fail(client.CodeForbidden, "", "this token is read-only, and can neither change anything, nor send packets, nor read a backup, a disk or a console")
+			return fail(client.CodeForbidden, "", "this token is read-only, and can neither change anything, nor send packets, nor read a backup, a key, a disk or a console")
 		}
 		if len(r.Header.Get(keyHeader)) > state.MaxTextLength {
 			return fail(client.CodeInvalid, "idempotency_key", "an idempotency key can be at most %d bytes long", state.MaxTextLength)
@@ -127,7 +127,7 @@ func (a adapter) Handle(o *huma.Operation, handle func(huma.Context)) {
 // reads reports whether a read-only token may call a route. A backup holds the cluster's keys, a disk its guest's,
 // and a console's log whatever the guest has echoed in a session. The state lets a token revoke only itself.
 func reads(o *huma.Operation) bool {
-	return o.Method == http.MethodGet && !slices.Contains([]string{"backup", "export-disk", "export-kept-disk", "get-console-log"}, o.OperationID) ||
+	return o.Method == http.MethodGet && !slices.Contains([]string{"backup", "get-snapshot-key", "export-disk", "export-kept-disk", "get-console-log"}, o.OperationID) ||
 		slices.Contains([]string{"plan-policy", "check-change", "preview-change", "digest-seed", "revoke-token", "create-sign-in-link", "sign-in", "sign-out"}, o.OperationID)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
+	"github.com/palisade-cloud/palisade/internal/node/signing"
 )
 
 // InSnapshot is the input of the routes about one snapshot.
@@ -31,6 +32,7 @@ func (s *Server) snapshotRoutes() {
 	route(s, op("delete-snapshot", "DELETE "+one, members, "Delete a snapshot; it reads as deleting until its data is gone"), s.deleteSnapshot)
 	route(s, op("restore-vm", "POST "+tenantPath+"/vms/{vm}/restore", members, "Replace the disk of a stopped or failed VM with one made of a snapshot"), s.restoreVM)
 	route(s, op("get-snapshot-repository", "GET /v1/snapshot-repository", operators, "Say where snapshots are kept, and whether hosts reach that"), s.getRepository)
+	route(s, op("get-snapshot-key", "GET /v1/snapshot-repository/key", operators, "Read the key that opens all snapshots without the cluster"), s.getSnapshotKey)
 	route(s, op("set-snapshot-repository", "PUT /v1/snapshot-repository", operators, "Name the bucket or the folder for snapshots, or give it new keys"), s.setRepository)
 }
 
@@ -127,7 +129,23 @@ func (s *Server) getRepository(ctx context.Context, _ *struct{}) (*reply[client.
 		if st.Repository().Version == 0 {
 			return client.Repository{}, fail(client.CodeNotFound, "", "the cluster has no place for snapshots: name one with `palisade snapshot-repository set`")
 		}
-		return describeRepository(st, s.backend.Fleet()), nil
+		return withPlainSeries(describeRepository(st, s.backend.Fleet()), st), nil
+	})
+}
+
+func withPlainSeries(r client.Repository, st *state.State) client.Repository {
+	var failed *state.Chore
+	if r.UnencryptedSeries, failed = st.PlainSeries(); failed != nil {
+		r.EncryptionProblem = failed.Series.Folder() + ": " + failed.Problem
+	}
+	return r
+}
+
+func (s *Server) getSnapshotKey(ctx context.Context, _ *struct{}) (*reply[client.SnapshotKey], error) {
+	return view(ctx, s, func(_ *state.State, c *caller) (client.SnapshotKey, error) {
+		root, err := signing.RootKeyOf(s.opts.Authority)
+		s.opts.Log.Info("the key to the snapshots was read", "token", c.token.ID)
+		return client.SnapshotKey{Key: root.Text()}, err
 	})
 }
 
@@ -140,7 +158,7 @@ func (s *Server) setRepository(ctx context.Context, in *struct {
 		return nil, err
 	}
 	fleet, out := s.backend.Fleet(), new(reply[client.Repository])
-	s.backend.Peek(func(st *state.State) { out.Body = describeRepository(st, fleet) })
+	s.backend.Peek(func(st *state.State) { out.Body = withPlainSeries(describeRepository(st, fleet), st) })
 	return out, nil
 }
 

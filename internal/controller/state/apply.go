@@ -91,6 +91,9 @@ func (w *write) run(c *Command) *Error {
 	case c.SnapshotReports != nil:
 		w.reportSnapshots(c.SnapshotReports)
 		return nil
+	case c.BeginChores != nil:
+		w.beginChores()
+		return nil
 	case c.Note != nil:
 		w.note(c.Note)
 		return nil

@@ -76,6 +76,8 @@ type Command struct {
 	PowerSweep id.Tenant `cbor:"442,keyasint,omitempty"`
 
 	SnapshotReports []SnapshotReport `cbor:"420,keyasint,omitempty"`
+	// BeginChores gives hosts the work on series of snapshots that is due.
+	BeginChores *struct{} `cbor:"1140,keyasint,omitzero"`
 	// ConfirmExpiry is a token that has been shown after its end.
 	ConfirmExpiry TokenID    `cbor:"730,keyasint,omitempty"`
 	RootToken     *RootToken `cbor:"731,keyasint,omitempty"`

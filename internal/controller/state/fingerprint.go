@@ -50,7 +50,9 @@ var recordKinds = []recordKind{
 	{"groups", func(s *State) fingerprint.Sum { return sumOf(s.groups.Values(), (*Group).fingerprint) }},
 	{"VMs", func(s *State) fingerprint.Sum { return fingerprintOf(byKey(&s.vms)) }},
 	{"disks", func(s *State) fingerprint.Sum { return fingerprintOf(s.disks.Values()) }},
-	{"snapshots", func(s *State) fingerprint.Sum { return fingerprintOf(s.repository, s.snapshots.all.Values()) }},
+	{"snapshots", func(s *State) fingerprint.Sum {
+		return fingerprintOf(s.repository, s.snapshots.all.Values(), s.snapshots.chores.all.Values())
+	}},
 	{"images", func(s *State) fingerprint.Sum { return fingerprintOf(s.images.Values(), s.removedImages) }},
 	{"tokens", func(s *State) fingerprint.Sum { return fingerprintOf(byKey(&s.tokens), maps.Collect(s.retired.All())) }},
 	{"addresses", func(s *State) fingerprint.Sum {

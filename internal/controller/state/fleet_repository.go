@@ -46,16 +46,43 @@ func (s *State) RepositoryRights(target id.Host, key [32]byte) (rights vm.Reposi
 	if !s.repository.Marked && s.repository.Marker == target {
 		rights.Write = []string{vm.MarksFolder}
 	}
+	rights.Keys = map[vm.Series]vm.KeyRights{}
+	grant := func(series vm.Series, writes bool, keys vm.KeyRights) {
+		if rights.Read = append(rights.Read, series.Folder()+"/"); writes {
+			rights.Write = append(rights.Write, series.Folder()+"/")
+		}
+		had := rights.Keys[series]
+		rights.Keys[series] = vm.KeyRights{Tables: max(had.Tables, keys.Tables), Chunks: max(had.Chunks, keys.Chunks)}
+	}
 	for _, snapshot := range s.snapshots.at(target) {
-		folder := snapshot.Ref().Series.Folder() + "/"
-		rights.Read, rights.Write = append(rights.Read, folder), append(rights.Write, folder)
+		keys := vm.KeyRights{Tables: snapshot.Version, Chunks: snapshot.Version}
+		if snapshot.State != SnapshotCreating {
+			keys = vm.KeyRights{Tables: s.lastWriter(snapshot.Epoch, s.ledger.Version())}
+		}
+		grant(snapshot.Ref().Series, true, keys)
+	}
+	if c := s.snapshots.chores.inHand.Get(target); c != nil {
+		keys := vm.KeyRights{Tables: s.lastWriter(c.Epoch, s.ledger.Version())}
+		if c.Plain != 0 {
+			keys.Chunks = s.lastWriter(c.Epoch, c.Plain)
+		}
+		grant(c.Series, true, keys)
 	}
 	for _, d := range h.disks.All() {
 		if d.readsSnapshot() {
-			rights.Read = append(rights.Read, s.snapshots.all.Get(d.Snapshot).Ref().Series.Folder()+"/")
+			from := s.snapshots.all.Get(d.Snapshot)
+			grant(from.Ref().Series, false, vm.KeyRights{Tables: from.Version, Chunks: from.Version})
 		}
 	}
 	return rights
+}
+
+// lastWriter widens a bound on a series' writers if the series is from before a restore. It then gets no further snapshot, but may have some that the log has forgotten.
+func (s *State) lastWriter(of id.Epoch, known id.Version) id.Version {
+	if of != s.ledger.Epoch() {
+		return id.Forever
+	}
+	return known
 }
 
 // SetRepository names the place for snapshots, or gives it new keys. While there are snapshots, the place must hold those.
@@ -114,6 +141,7 @@ func (w *write) setRepository(c *SetRepository) *Error {
 		w.doubtSnapshots()
 	}
 	if moved || anew {
+		w.callOffChores()
 		for _, s := range w.snapshotsUnderWay() {
 			w.failSnapshot(s, "the operator has changed the snapshot repository")
 		}

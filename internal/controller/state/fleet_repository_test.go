@@ -88,14 +88,15 @@ func TestAHostHasNoKeyToTheBucketAndRightsOnlyForItsWork(t *testing.T) {
 	f.must(f.snapshotOfDB("a"))
 	folder := f.shot("a").Ref().Series.Folder()
 	rights := func(h id.Host) string {
-		return strings.ReplaceAll(fmt.Sprint(f.RepositoryRights(h, f.hosts.Get(h).Key)), folder, "SERIES")
+		may := f.RepositoryRights(h, f.hosts.Get(h).Key)
+		return strings.ReplaceAll(fmt.Sprintf("{%v %v}", may.Read, may.Write), folder, "SERIES")
 	}
 	const idle, none = "{[marks/] [marks/trial-]}", "{[] []}"
 	equal(t, "the rights during a snapshot", rights(writer)+rights(reader), "{[marks/ SERIES/] [marks/trial- SERIES/]}"+idle)
 	f.ends(f.shot("a"), "")
 	f.change(createFrom("twin", "a"))
 	equal(t, "the rights during a restore", rights(writer)+rights(reader), idle+"{[marks/ SERIES/] [marks/trial-]}")
-	equal(t, "the rights of another key", fmt.Sprint(f.RepositoryRights(reader, HashToken("another"))), none)
+	equal(t, "the rights of another key", fmt.Sprint(f.RepositoryRights(reader, HashToken("another"))), "{[] [] map[]}")
 	f.must(Command{RevokeHost: &HostCommand{Host: reader}})
 	equal(t, "the rights of a revoked host", rights(reader), none)
 }

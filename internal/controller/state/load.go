@@ -125,6 +125,9 @@ func (l *loader) load(p *part) error {
 	for _, snapshot := range p.DiskSnapshots {
 		s.storeSnapshot(Diff[DiskSnapshot]{After: snapshot})
 	}
+	for _, c := range p.Chores {
+		s.storeChore(Diff[Chore]{After: c})
+	}
 	for _, t := range p.Tokens {
 		s.storeToken(t)
 	}

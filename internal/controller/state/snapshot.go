@@ -54,6 +54,7 @@ type part struct {
 	Disks           []*Disk     `cbor:"70,keyasint,omitempty"`
 
 	DiskSnapshots []*DiskSnapshot `cbor:"420,keyasint,omitempty"`
+	Chores        []*Chore        `cbor:"1140,keyasint,omitempty"`
 	Blocks        []*Block        `cbor:"465,keyasint,omitempty"`
 }
 
@@ -121,6 +122,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		writeAll(&w, s.disks.Values(), func(some []*Disk) part { return part{Disks: some} })
 		writeAll(&w, tenants, func(some []Tenant) part { return part{Tenants: some} })
 		writeAll(&w, s.snapshots.all.Values(), func(some []*DiskSnapshot) part { return part{DiskSnapshots: some} })
+		writeAll(&w, s.snapshots.chores.all.Values(), func(some []*Chore) part { return part{Chores: some} })
 		writeAll(&w, byKey(&s.tokens), func(some []*Token) part { return part{Tokens: some} })
 		writeAll(&w, byKey(&s.floating), func(some []*Floating) part { return part{Floating: some} })
 		writeAll(&w, blocks, func(some []*Block) part { return part{Blocks: some} })

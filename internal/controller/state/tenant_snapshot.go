@@ -93,7 +93,8 @@ func (r SnapshotRef) missing() *Error { return missing("snapshot", "snapshot", r
 
 // diskSnapshots holds them all. One that is being deleted may outlive its tenant.
 type diskSnapshots struct {
-	all cow.Sorted[id.Snapshot, *DiskSnapshot]
+	all    cow.Sorted[id.Snapshot, *DiskSnapshot]
+	chores chores
 
 	// The rest is indexes.
 	listed  cow.Sorted[string, *DiskSnapshot] // by listKey
@@ -146,7 +147,11 @@ func (d *diskSnapshots) workerAfter(h id.Host) id.Host {
 
 // seriesOf includes the snapshot itself.
 func (d *diskSnapshots) seriesOf(s *DiskSnapshot) []*DiskSnapshot {
-	return slices.DeleteFunc(d.ofVM(s.VM), func(other *DiskSnapshot) bool { return other.Series != s.Series })
+	return d.inSeries(s.VM, s.Series)
+}
+
+func (d *diskSnapshots) inSeries(v id.VM, first id.Snapshot) []*DiskSnapshot {
+	return slices.DeleteFunc(d.ofVM(v), func(other *DiskSnapshot) bool { return other.Series != first })
 }
 
 // storeSnapshot is the only writer of the snapshots and their indexes.

@@ -21,6 +21,18 @@ func (s *State) snapshotWork(h *host) (work vm.SnapshotWork) {
 	}
 	work.Repository, work.Marks = r.Repository, !r.Marked
 	work.Repository.Location = vm.Location{Address: r.Location.Address, Region: r.Location.Region}
+	keep := func(v id.VM, series id.Snapshot) {
+		if work.Kept == nil {
+			work.Kept = map[id.Snapshot][]vm.Object{}
+		}
+		if work.Kept[series] == nil {
+			work.Kept[series] = s.kept(v, series)
+		}
+	}
+	if c := s.snapshots.chores.inHand.Get(h.ID); c != nil {
+		work.Orders = append(work.Orders, vm.SnapshotOrder{SnapshotJob: c.Job, Series: c.Series, Writer: c.Writer})
+		keep(c.VM, c.Series.First)
+	}
 	for _, snapshot := range s.snapshots.at(h.ID) {
 		order := vm.SnapshotOrder{SnapshotJob: snapshot.job(), Series: snapshot.Ref().Series, Writer: snapshot.Version}
 		switch {
@@ -31,10 +43,8 @@ func (s *State) snapshotWork(h *host) (work vm.SnapshotWork) {
 			}
 		case s.isParent(snapshot):
 			continue
-		case work.Kept == nil:
-			work.Kept = map[id.Snapshot][]vm.Object{snapshot.Series: s.kept(snapshot)}
-		case work.Kept[snapshot.Series] == nil:
-			work.Kept[snapshot.Series] = s.kept(snapshot)
+		default:
+			keep(snapshot.VM, snapshot.Series)
 		}
 		work.Orders = append(work.Orders, order)
 	}
@@ -61,10 +71,10 @@ func (s *tenancy) isKept(snapshot *DiskSnapshot) bool {
 	return snapshot.State == SnapshotReady || s.isParent(snapshot)
 }
 
-// kept lists the manifests of a snapshot's series that must stay whole. It is never nil.
-func (s *tenancy) kept(of *DiskSnapshot) []vm.Object {
+// kept lists the manifests of a VM's series that must stay whole. It is never nil.
+func (s *tenancy) kept(v id.VM, series id.Snapshot) []vm.Object {
 	kept := []vm.Object{}
-	for _, other := range s.snapshots.seriesOf(of) {
+	for _, other := range s.snapshots.inSeries(v, series) {
 		if s.isKept(other) {
 			kept = append(kept, other.Ref().Manifest)
 		}
@@ -117,12 +127,20 @@ func (w *write) retireSnapshot(s *DiskSnapshot) {
 	w.putSnapshot(&retired)
 }
 
-// sweeperFor prefers the host of the snapshot's VM, which spreads the work.
+// sweeperFor prefers the host of the snapshot's VM, which spreads the work, and the keys no further.
 func (s *State) sweeperFor(snapshot *DiskSnapshot) id.Host {
-	if h := s.hosts.Get(cmp.Or(s.FindVM(snapshot.VM), &noVM).Host); h != nil && s.sweeps(h) && !s.onlyReadsRepository(h.ID) {
-		return h.ID
+	if h := s.sweeperOfVM(snapshot.VM); h != 0 {
+		return h
 	}
 	return s.anyHostForSnapshots()
+}
+
+// sweeperOfVM returns zero if the VM is gone, or its host cannot sweep.
+func (s *State) sweeperOfVM(v id.VM) id.Host {
+	if h := s.hosts.Get(cmp.Or(s.FindVM(v), &noVM).Host); h != nil && s.sweeps(h) && !s.onlyReadsRepository(h.ID) {
+		return h.ID
+	}
+	return 0
 }
 
 // failSnapshot leaves the sweep to the host that was taking it, however long that is away. No other can tell when it has stopped writing.
@@ -173,6 +191,7 @@ func (s *tenancy) snapshotsUnderWay() (creating []*DiskSnapshot) {
 
 // forgetSnapshotsUnderWay is for a restore. Each may have become ready since the backup, so none may be swept as a failed one is.
 func (w *write) forgetSnapshotsUnderWay() {
+	w.callOffChores()
 	for _, s := range w.snapshotsUnderWay() {
 		w.changeSnapshot(Diff[DiskSnapshot]{Before: s})
 		w.toTell = append(w.toTell, tiding{s.Tenant, s.VM, fmt.Sprintf("forget %s, which was being taken then", s)})
@@ -213,6 +232,7 @@ func (w *write) followSnapshotsOfHost(h *host) {
 		w.relieveReaders(h.ID)
 		return
 	}
+	w.callOffChoreAt(h.ID)
 	if w.ledger.Host(h.ID).Off {
 		w.endWritesOf(h)
 	}
@@ -251,6 +271,7 @@ func (w *write) endWritesOf(h *host) {
 // releaseSnapshotsAt is for a host that is removed. It is down, so it has only the sweeps of snapshots that it did not finish.
 func (w *write) releaseSnapshotsAt(h *host) {
 	w.endWritesOf(h)
+	w.callOffChoreAt(h.ID)
 	for _, s := range w.snapshots.at(h.ID) {
 		w.retireSnapshot(s)
 		if s.State == SnapshotFailed {
@@ -269,6 +290,7 @@ type SnapshotReport struct {
 func (s *State) SnapshotReportChanges(r SnapshotReport) bool {
 	found := s.snapshots.all.Get(r.Status.ID)
 	switch {
+	case s.choreReported(r) != nil:
 	case found == nil || found.Host != r.Host || r.Status.SnapshotJob != found.job():
 		return false
 	case s.isParent(found): // No host has been told to sweep it.
@@ -286,6 +308,10 @@ func (w *write) reportSnapshots(reports []SnapshotReport) {
 			continue
 		}
 		was, failure := w.snapshots.all.Get(r.Status.ID), cut(r.Status.Failure, maxReasonLength)
+		if c := w.choreReported(r); c != nil {
+			w.endChore(c, failure)
+			continue
+		}
 		switch now := *was; {
 		case was.State == SnapshotCreating && failure != "":
 			w.failSnapshot(was, failure)
@@ -296,8 +322,10 @@ func (w *write) reportSnapshots(reports []SnapshotReport) {
 		case was.State == SnapshotFailed:
 			now.Host, now.Writing = 0, false
 			w.putSnapshot(&now)
+			w.sweepAgainLater(was)
 		default:
 			w.changeSnapshot(Diff[DiskSnapshot]{Before: was})
+			w.sweepAgainLater(was)
 			w.toTell = append(w.toTell, tiding{was.Tenant, was.VM, fmt.Sprintf("the data of %s is deleted", was)})
 		}
 	}

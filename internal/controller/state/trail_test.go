@@ -111,7 +111,7 @@ var shownKinds = []shownKind{
 }
 
 func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
-	const noEffects = "Header End Ledger Requests Receipts RecentReceipts UndatedReceipts KeyTicks KeyDates LongAnswers Audit Operations Debts Disks format1Part " +
+	const noEffects = "Header End Ledger Requests Receipts RecentReceipts UndatedReceipts KeyTicks KeyDates LongAnswers Audit Operations Debts Disks Chores format1Part " +
 		"Issued Freed ControllersChanged Followers Awaited FormerPools RemovedImages Retired ForgottenFailure Results Fingerprints Revision"
 	for _, stored := range []reflect.Type{reflect.TypeFor[part](), reflect.TypeFor[header]()} {
 		for field := range stored.Fields() {

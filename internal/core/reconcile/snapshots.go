@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -62,10 +63,27 @@ func (t *Tracker) awaitsSnapshots(a Action) bool {
 	return concluded
 }
 
+// countAttempts counts those at each snapshot, since only a first can know of all its writes. An earlier agent may have begun any order of the first assignment.
+func (t *Tracker) countAttempts(begun []Action, want *vm.Assignment) {
+	if t.attempts == nil {
+		t.attempts = map[id.Snapshot]int{}
+		for _, order := range want.Snapshots.Orders {
+			t.attempts[order.ID]++
+		}
+	}
+	maps.DeleteFunc(t.attempts, func(s id.Snapshot, _ int) bool { return want.Snapshots.Order(s) == nil })
+	for _, a := range begun {
+		if a.Task == Capture {
+			t.attempts[a.Snapshot.ID]++
+		}
+	}
+}
+
 // Concluded is Finished for a Capture that has ended either way, or for a Sweep that has succeeded. Nothing on the host shows
 // that, so the tracker reports it for as long as the order stands.
 func (t *Tracker) Concluded(a Action, stored vm.Stored, failure string) {
 	delete(t.busy, a)
 	delete(t.failed, a)
+	stored.Settled = stored.Settled && t.attempts[a.Snapshot.ID] == 1
 	t.concluded[a] = vm.SnapshotStatus{SnapshotJob: a.Snapshot, Stored: stored, Failure: failure}
 }

@@ -47,6 +47,8 @@ type Tracker struct {
 	held   map[Action]time.Time // since when each action has been put off
 	// concluded is for Concluded.
 	concluded map[Action]vm.SnapshotStatus
+	// attempts is for countAttempts.
+	attempts map[id.Snapshot]int
 }
 
 // Step is what a host should do now.
@@ -82,6 +84,7 @@ func (t *Tracker) Next(now time.Time, want *vm.Assignment, seen Seen) Step {
 		return cmp.Or(cmp.Compare(a.VM, b.VM), cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Snapshot.ID, b.Snapshot.ID))
 	})
 	step.Begin = t.begin(now, plan.Actions, want)
+	t.countAttempts(step.Begin, want)
 	for _, a := range plan.Actions {
 		if f, failed := t.failed[a]; failed {
 			step.addFailure(a, f.Failure, want, seen)

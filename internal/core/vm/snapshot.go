@@ -50,8 +50,15 @@ const (
 	TrialPrefix = MarksFolder + "trial-"
 )
 
-// RepositoryRights has the beginnings of the keys that a host may read and list, and of those that it may write and delete.
-type RepositoryRights struct{ Read, Write []string }
+// RepositoryRights is what a host's present work needs.
+type RepositoryRights struct {
+	// Read has the beginnings of the names that it may read and list, and Write of those that it may write and delete.
+	Read, Write []string
+	Keys        map[Series]KeyRights
+}
+
+// KeyRights has the last writers of a series whose manifests and indexes a host may decrypt, and whose chunks. So it gets no key that a later snapshot will use.
+type KeyRights struct{ Tables, Chunks id.Version }
 
 // Repository is the cluster's. It is zero if the operator has named none. Hosts are told of it without its keys.
 type Repository struct {
@@ -102,15 +109,20 @@ type SnapshotRef struct {
 // SnapshotTask is a kind of order. The numbers are stored and sent, and never change.
 type SnapshotTask uint8
 
-// The tasks. The last two are both sweeps, and are apart so that the outcome of one never passes for that of the other.
+// The tasks. All but the first are sweeps, and are apart so that the outcome of one never passes for that of another.
 const (
 	TakeSnapshot SnapshotTask = 1
 	SweepFailed  SnapshotTask = 2
 	SweepDeleted SnapshotTask = 3
+	// SweepAgain looks for writes that have been stored since the sweep of their snapshot.
+	SweepAgain SnapshotTask = 4
+	// EncryptSeries first encrypts what releases before 0.6.0 have stored.
+	EncryptSeries SnapshotTask = 5
 )
 
 // SnapshotJob names one order.
 type SnapshotJob struct {
+	// ID is the snapshot's. An order about a whole series has one of its own.
 	ID   id.Snapshot  `cbor:"1,keyasint"`
 	Task SnapshotTask `cbor:"7,keyasint"`
 }
@@ -158,6 +170,8 @@ type Stored struct {
 	ParentDamaged bool `cbor:"4,keyasint,omitempty"`
 	// ParentUnread says that the repository gave neither a part of the parent nor proof that it lacks that, though it took every write.
 	ParentUnread bool `cbor:"5,keyasint,omitempty"`
+	// Settled says that every write that was ever made for it has succeeded, so none can arrive later.
+	Settled bool `cbor:"1140,keyasint,omitempty"`
 }
 
 // SnapshotStatus is what became of a SnapshotOrder.

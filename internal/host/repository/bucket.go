@@ -30,8 +30,9 @@ type bucket struct {
 	transport    *http.Transport
 	sender       http.RoundTripper
 	name, prefix string
-	// versioned says that the server has put a marker in a deleted object's place, and so keeps the data. That is known once anything has been deleted.
-	versioned, deleted atomic.Bool
+	// versioned says that a listing has shown a version with an id, or a marker, so a plain deletion would only hide an object.
+	// unversioned says that the server will list no versions, and has said that the bucket never had any.
+	versioned, unversioned atomic.Bool
 }
 
 func openBucket(at vm.Location, sign signing.Signer) (_ Backend, err error) {
@@ -48,6 +49,9 @@ func openBucket(at vm.Location, sign signing.Signer) (_ Backend, err error) {
 	b.client, err = minio.NewCore(server.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(at.AccessKey, string(at.SecretKey), ""), Secure: secure, Region: at.Region, Transport: b, MaxRetries: 1,
 	})
+	if err == nil { // The library would otherwise call Amazon's dualstack name, which a firewall or a private endpoint may not know.
+		b.client.SetS3EnableDualstack(strings.Contains(server.Host, ".dualstack."))
+	}
 	return b, err
 }
 
@@ -115,14 +119,40 @@ func (b *bucket) List(ctx context.Context, dir string) ([]string, error) {
 	return b.listFolder(ctx, dir, false)
 }
 
-// Remains first deletes an object that is not there, which shows whether the bucket keeps versions, and takes no further right.
+const hasVersioning = cause("the bucket has versioning, so its key must list and delete versions, and none may be locked: ")
+
+// Remains lists versions. A plain listing stands in for that only on the server's word that there are none.
 func (b *bucket) Remains(ctx context.Context, dir string) ([]string, error) {
-	if !b.deleted.Load() {
-		if err := b.Delete(ctx, newTrialKey()); err != nil {
+	if b.unversioned.Load() {
+		return b.List(ctx, dir)
+	}
+	switch names, err := b.listFolder(ctx, dir, true); {
+	case errors.Is(err, errKnowsNoVersions):
+	case isRefusal(err):
+		if err := b.checkUnversioned(ctx, as[cause](err)); err != nil {
 			return nil, err
 		}
+		b.unversioned.Store(true)
+	default:
+		return names, err
 	}
-	return b.listFolder(ctx, dir, b.versioned.Load())
+	return b.List(ctx, dir)
+}
+
+// checkUnversioned follows a refusal to list versions. A bucket whose versioning is suspended still has those from before.
+func (b *bucket) checkUnversioned(ctx context.Context, refusal cause) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	versioning, err := b.client.GetBucketVersioning(ctx, b.name)
+	switch err = judge(err); {
+	case versioning.Status != "":
+		return hasVersioning + refusal
+	case errors.Is(err, errNotImplemented) && refusal == errNotImplemented:
+		return nil
+	case isRefusal(err):
+		return "only a key that may list the bucket's versions, or read its versioning, can tell that data is deleted: " + as[cause](err)
+	}
+	return err
 }
 
 func (b *bucket) listFolder(ctx context.Context, dir string, versions bool) (names []string, _ error) {
@@ -147,6 +177,9 @@ func (b *bucket) list(ctx context.Context, prefix string, versions bool) (object
 		if object.Err != nil {
 			return nil, cmp.Or(context.Cause(ctx), judge(object.Err))
 		}
+		if object.IsDeleteMarker || object.VersionID != "" && object.VersionID != "null" {
+			b.versioned.Store(true)
+		}
 		objects = append(objects, listed{object.Key, object.VersionID})
 		stall.Reset(patience)
 	}
@@ -156,20 +189,15 @@ func (b *bucket) list(ctx context.Context, prefix string, versions bool) (object
 // listed is an object, or one version of it.
 type listed struct{ key, version string }
 
+// Delete removes the versions only if Remains has shown some.
 func (b *bucket) Delete(ctx context.Context, key string) error {
 	key = path.Join(b.prefix, key)
 	if !b.versioned.Load() {
-		if err := b.remove(ctx, listed{key: key}); err != nil {
-			return err
-		}
-		b.deleted.Store(true)
-	}
-	if !b.versioned.Load() {
-		return nil
+		return b.remove(ctx, listed{key: key})
 	}
 	err := b.removeVersions(ctx, key)
-	if is[cause](err) && !is[passingError](err) {
-		return "the bucket has versioning, so its key must list and delete versions, and none may be locked: " + as[cause](err)
+	if isRefusal(err) {
+		return hasVersioning + as[cause](err)
 	}
 	return err
 }

@@ -20,7 +20,9 @@ const (
 	errHungUp = cause("its server hung up")
 	errNotS3  = cause("its server gives an answer that is not S3's")
 	// errNoSuchKey is one server's word, and not yet proof that an object is absent.
-	errNoSuchKey = cause("its server answers NoSuchKey (HTTP status 404)")
+	errNoSuchKey       = cause("its server answers NoSuchKey (HTTP status 404)")
+	errNotImplemented  = cause("its server answers NotImplemented (HTTP status 501)")
+	errKnowsNoVersions = cause("its server gives a plain listing when it is asked for versions")
 )
 
 // maxListing is far more than a page of 1,000 names takes.
@@ -34,25 +36,28 @@ func (b *bucket) RoundTrip(request *http.Request) (*http.Response, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if answer.Header.Get("X-Amz-Delete-Marker") == "true" {
-		b.versioned.Store(true)
-	}
 	if answer.StatusCode/100 == 2 && request.URL.Query().Has("prefix") {
-		return checkListing(answer)
+		return checkListing(answer, request.URL.Query().Has("versions"))
 	}
 	return answer, nil
 }
 
 // checkListing refuses a page of HTML, which the library would take for an empty folder.
-func checkListing(answer *http.Response) (*http.Response, error) {
+func checkListing(answer *http.Response, versions bool) (*http.Response, error) {
 	defer answer.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(answer.Body, maxListing))
 	if err != nil {
 		return nil, err
 	}
-	var page struct{ IsTruncated *bool }
+	var page struct {
+		IsTruncated *bool
+		Contents    []struct{}
+	}
 	if answer.StatusCode != http.StatusOK || xml.Unmarshal(body, &page) != nil || page.IsTruncated == nil {
 		return nil, errNotS3
+	}
+	if versions && page.Contents != nil {
+		return nil, errKnowsNoVersions
 	}
 	answer.Body = io.NopCloser(bytes.NewReader(body))
 	return answer, nil
@@ -64,6 +69,11 @@ var (
 	// passingCodes ask for another attempt, though their status does not. The last two tell the library the bucket's region.
 	passingCodes = []string{"RequestTimeout", "IncompleteBody", "OperationAborted", "Throttling", minio.InvalidRegion, minio.AuthorizationHeaderMalformed}
 )
+
+// isRefusal takes an error that judge has returned.
+func isRefusal(err error) bool {
+	return is[cause](err) && !is[passingError](err) && !is[withheldError](err)
+}
 
 // judge says what an error of the library means.
 func judge(err error) error {
@@ -77,6 +87,8 @@ func judge(err error) error {
 		return passingError{cause(fmt.Sprintf("%v (HTTP status %d)", errNotS3, answer.StatusCode))}
 	case answer.Code == minio.NoSuchKey:
 		return errNoSuchKey
+	case answer.Code == minio.NotImplemented:
+		return errNotImplemented
 	}
 	refusal := cause(fmt.Sprintf("its server answers %s (HTTP status %d)", answer.Code, answer.StatusCode))
 	if answer.StatusCode >= http.StatusInternalServerError || answer.StatusCode == http.StatusTooManyRequests || slices.Contains(passingCodes, answer.Code) {

@@ -208,9 +208,79 @@ func (s *silentAbout) Get(ctx context.Context, key string, into []byte) (int, er
 
 func TestAnObjectIsAbsentOnceAListingLacksItToo(t *testing.T) {
 	s := newSmallSeries(t, true)
-	must(t, s.r.Delete(t.Context(), keyOf(manifestsDir(series), s.second)))
+	must(t, s.r.Delete(t.Context(), keyOf(manifestsDir(series), s.second)+encryptedSuffix))
 	if _, err := s.read(t, s.second); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// The server gives no sign of its versioning in any answer to a deletion. Each sweep is cut short at one request, and then made again.
+func TestASweepIsNeverConfirmedWhileAVersionRemains(t *testing.T) {
+	refuse := func(status int, code string, parameters ...string) repositorytest.Fault {
+		return spoil(refusing(status, code), func(r *http.Request) bool { return slices.ContainsFunc(parameters, r.URL.Query().Has) })
+	}
+	for name, c := range map[string]struct {
+		versionedSince int // 1 before the snapshots, and 2 after them
+		server         repositorytest.Fault
+		says           string
+	}{
+		"with versioning":                {1, refuse(0, ""), ""},
+		"with versioning turned on late": {2, refuse(0, ""), ""},
+		"by a key for only the versions": {1, refuse(http.StatusForbidden, "AccessDenied", "versioning"), ""},
+		"by a key for only the setting":  {0, refuse(http.StatusForbidden, "AccessDenied", "versions"), ""},
+		"by that key, with versioning":   {2, refuse(http.StatusForbidden, "AccessDenied", "versions"), "has versioning"},
+		"by a key for neither":           {2, refuse(http.StatusForbidden, "AccessDenied", "versions", "versioning"), "read its versioning"},
+		"on a server that lacks both":    {0, refuse(http.StatusNotImplemented, "NotImplemented", "versions", "versioning"), ""},
+		"on one that ignores the question": {0, func(_ http.ResponseWriter, r *http.Request) bool {
+			r.URL.RawQuery = strings.Replace(r.URL.RawQuery, "versions=", "", 1)
+			return false
+		}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for nth, cut := 1, true; cut; nth++ {
+				s := newSmallSeries(t, c.versionedSince == 1)
+				var requests int
+				s.Fail(func(w http.ResponseWriter, r *http.Request) bool {
+					s.Versioned = c.versionedSince > 0
+					return spoil(badAnswers["SlowDown"], func(*http.Request) bool { requests++; return requests == nth })(w, r) || c.server(w, r)
+				})
+				err := sweep(t, s.r, s.second)
+				if cut = requests >= nth; cut && err != nil {
+					s.reopen(t)
+					err = sweep(t, s.r, s.second)
+				}
+				if c.says != "" {
+					fails(t, err, c.says)
+				} else if left := s.Keys(); err != nil || len(left) > 0 {
+					t.Fatalf("cut at request %d, the sweep gave %v, and left %v", nth, err, left)
+				}
+			}
+		})
+	}
+}
+
+func TestASnapshotSoonGivesUpALostObjectButSitsOutAnOutage(t *testing.T) {
+	for fault, c := range map[string]struct {
+		of    string
+		lasts time.Duration
+	}{"a lost object": {"/0/1-", time.Hour}, "an outage": {"", 25 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			r, disk, began := openInMemory(), memory("original"), time.Now()
+			must(t, errors.Join(r.Mark(t.Context(), 1), r.Check(t.Context(), 1)))
+			parent, _ := take(t, r, 1, vm.Object{}, disk)
+			r.retryFor, r.Backend = patience, stepping{r.Backend, func(key string) error {
+				if strings.Contains(key, c.of) && time.Since(began) < c.lasts {
+					return passingError{errHungUp}
+				}
+				return nil
+			}}
+			stored, err := r.Take(t.Context(), vm.SnapshotOrder{Series: series, Writer: 2, Parent: parent}, disk)
+			lost := c.of != ""
+			if err != nil || stored.ParentUnread != lost || (stored.SentBytes > 0) != lost || lost && time.Since(began) > 20*time.Second {
+				t.Errorf("with %s it gave %+v and %v after %v", fault, stored, err, time.Since(began))
+			}
+		})
 	}
 }
 
@@ -218,6 +288,7 @@ func TestAWatchNoticesThatItCannotWriteOrDelete(t *testing.T) {
 	for says, matches := range map[string]func(*http.Request) bool{
 		"cannot be written":    func(r *http.Request) bool { return r.Method == http.MethodPut },
 		"answers AccessDenied": func(r *http.Request) bool { return r.Method == http.MethodDelete },
+		"must list":            func(r *http.Request) bool { return r.URL.Query().Has("versions") },
 		"has versioning":       func(r *http.Request) bool { return r.URL.Query().Has("versionId") },
 	} {
 		b := repositorytest.NewBucket(t)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -54,4 +56,24 @@ type watchedConn struct {
 func (c watchedConn) Close() error {
 	defer c.afterClose()
 	return c.Conn.Close()
+}
+
+// Nothing is dialled: each request ends at a sender that only notes where it was to go.
+func TestAmazonIsCalledByTheNameThatWasGiven(t *testing.T) {
+	for _, server := range []string{"s3.eu-west-1.amazonaws.com", "s3.dualstack.eu-west-1.amazonaws.com", "s3-fips.us-east-2.amazonaws.com", "s3.cn-north-1.amazonaws.com.cn"} {
+		backend, err := openBucket(vm.Location{Address: "https://" + server + "/snapshots", AccessKey: "access", SecretKey: "secret"}, nil)
+		must(t, err)
+		var called hostsCalled
+		backend.(*bucket).sender = &called
+		if err := backend.Put(t.Context(), "object", nil); err == nil || !slices.Equal(called, []string{"snapshots." + server}) {
+			t.Errorf("for %s it called %v: %v", server, called, err)
+		}
+	}
+}
+
+type hostsCalled []string
+
+func (h *hostsCalled) RoundTrip(r *http.Request) (*http.Response, error) {
+	*h = append(*h, r.URL.Host)
+	return nil, errors.ErrUnsupported
 }

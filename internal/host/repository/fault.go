@@ -19,6 +19,8 @@ var (
 	// ErrDamaged says that an object is absent, or is not what its name says.
 	ErrDamaged error = vm.SignError(vm.SnapshotDamaged)
 	errAbsent        = fmt.Errorf("%w", ErrDamaged)
+	// ErrLocked is damage that a wrong key would cause too.
+	ErrLocked = fmt.Errorf("%w", ErrDamaged)
 	// ErrUnread says that nothing is known of what a read was for.
 	ErrUnread = errors.New("the snapshot repository cannot be read")
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
+	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -53,14 +55,13 @@ func (r *Repository) findOfTenant(ctx context.Context, tenant id.Tenant, yield f
 // It passes over a manifest only if that is absent, and so has been deleted since it was listed.
 func (r *Repository) findAfter(ctx context.Context, s vm.Series, writer id.Version) iter.Seq2[Found, error] {
 	return func(yield func(Found, error) bool) {
-		names, err := r.names(ctx, r.List, manifestsDir(s))
+		manifests, err := r.manifests(ctx, s)
 		if err != nil {
 			yield(Found{}, err)
 		}
 		b := r.newBuffer()
-		for _, name := range names {
-			o, _ := parseName(name)
-			if name != nameOf(o) || o.Writer <= writer {
+		for _, o := range manifests {
+			if o.Writer <= writer {
 				continue
 			}
 			ref := vm.SnapshotRef{Series: s, Manifest: o}
@@ -69,4 +70,20 @@ func (r *Repository) findAfter(ctx context.Context, s vm.Series, writer id.Versi
 			}
 		}
 	}
+}
+
+// manifests lists twice, since one listing can miss both forms of a manifest that is encrypted meanwhile.
+func (r *Repository) manifests(ctx context.Context, s vm.Series) (found []vm.Object, _ error) {
+	for range 2 {
+		names, err := r.names(ctx, r.List, manifestsDir(s))
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if o, _ := parseName(name); strings.TrimSuffix(name, encryptedSuffix) == nameOf(o) && !slices.Contains(found, o) {
+				found = append(found, o)
+			}
+		}
+	}
+	return found, nil
 }

@@ -22,6 +22,8 @@ type Manifest struct {
 	Size int64 `cbor:"4,keyasint"`
 	// Indexes lists those of the segments that are not all zeros.
 	Indexes table `cbor:"5,keyasint"`
+	// Plain says that it was found with no encryption, as the objects that it lists may be too.
+	Plain bool `cbor:"-"`
 }
 
 // A table lists objects in the order of their places.
@@ -46,10 +48,16 @@ func (t table) at(place int) entry {
 }
 
 func (r *Repository) readManifest(ctx context.Context, ref vm.SnapshotRef, b *buffer) (m Manifest, _ error) {
-	content, err := r.read(ctx, manifestsDir(ref.Series), entry{Object: ref.Manifest}, b)
+	on := manifestsOf(ref.Series)
+	packed, plain, err := r.loadEither(ctx, on, ref.Manifest, b.packed)
 	if err != nil {
 		return m, err
 	}
+	content, err := unpack(on, entry{Object: ref.Manifest}, packed, b.plain)
+	if err != nil {
+		return m, err
+	}
+	m.Plain = plain
 	if err := cbor.Unmarshal(content, &m); err != nil || m.Format < oldestFormat || m.Format > format {
 		return Manifest{}, fmt.Errorf("the snapshot has format %d, and this release reads those up to %d", m.Format, format)
 	}
@@ -57,11 +65,11 @@ func (r *Repository) readManifest(ctx context.Context, ref vm.SnapshotRef, b *bu
 }
 
 // readIndex takes an entry of a manifest, or the zero value.
-func (r *Repository) readIndex(ctx context.Context, s vm.Series, index entry, b *buffer) (chunks table, _ error) {
+func (r *Repository) readIndex(ctx context.Context, on shelf, index entry, b *buffer) (chunks table, _ error) {
 	if index == (entry{}) {
 		return nil, nil
 	}
-	content, err := r.read(ctx, segmentDir(s, index.Place), index, b)
+	content, err := r.read(ctx, on, index, b)
 	if err != nil {
 		return nil, err
 	}

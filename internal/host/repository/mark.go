@@ -1,10 +1,12 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"path"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -29,6 +31,9 @@ func (r *Repository) Check(ctx context.Context, mark uint64) error {
 	if errors.Is(err, errAbsent) || err == nil && string(found) != markText {
 		return errUnmarked
 	}
+	if err == nil {
+		r.mark = markKey(mark)
+	}
 	return err
 }
 
@@ -38,5 +43,6 @@ func (r *Repository) checkWritable(ctx context.Context) error {
 	if err := r.put(ctx, key, []byte("A host is making sure that it can write here.\n")); err != nil {
 		return err
 	}
-	return r.delete(ctx, key)
+	_, err := r.names(ctx, r.Remains, path.Dir(key)) // A sweep needs that too, and it shows whether the object has versions.
+	return cmp.Or(r.delete(ctx, key), err)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// oldestFormat is that of release 0.4.0, whose entries have no seal. Its objects stay as they are, and later snapshots share them.
+// oldestFormat is that of release 0.4.0, whose entries have no seal. Its tables stay as they are, and later snapshots share its objects.
 const oldestFormat = 1
 
 // UnmarshalCBOR takes a table of either format, since a manifest may list indexes of both.

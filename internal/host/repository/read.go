@@ -26,7 +26,7 @@ type Chunk struct {
 	// Data is good until the next chunk is asked for.
 	Data []byte
 
-	dir    string
+	on     shelf
 	stored entry
 }
 
@@ -35,15 +35,15 @@ func (s *Snapshot) Outline(ctx context.Context) iter.Seq2[Chunk, error] {
 	return func(yield func(Chunk, error) bool) {
 		b, chunkBytes := s.from.newBuffer(), int64(s.from.ChunkBytes)
 		for _, index := range s.Indexes {
-			chunks, err := s.from.readIndex(ctx, s.series, index, b)
+			indexes := indexesIn(s.series, index.Place, s.Plain)
+			chunks, err := s.from.readIndex(ctx, indexes, index, b)
 			if err != nil {
 				yield(Chunk{}, err)
 				return
 			}
-			dir := segmentDir(s.series, index.Place)
 			for _, c := range chunks {
 				at := int64(index.Place)*s.from.segmentBytes() + int64(c.Place)*chunkBytes
-				if !yield(Chunk{At: at, Length: min(chunkBytes, s.Size-at), dir: dir, stored: c}, nil) {
+				if !yield(Chunk{At: at, Length: min(chunkBytes, s.Size-at), on: indexes.forChunks(), stored: c}, nil) {
 					return
 				}
 			}
@@ -68,7 +68,7 @@ func (s *Snapshot) Chunks(ctx context.Context) iter.Seq2[Chunk, error] {
 		deliver := func(f *fetch) bool {
 			err := <-f.done
 			if err == nil {
-				f.Data, err = unpack(f.dir, f.stored, f.packed, plain)
+				f.Data, err = unpack(f.on, f.stored, f.packed, plain)
 			}
 			return yield(f.Chunk, err) && err == nil
 		}
@@ -84,7 +84,7 @@ func (s *Snapshot) Chunks(ctx context.Context) iter.Seq2[Chunk, error] {
 			}
 			go func() {
 				var err error
-				f.packed, err = s.from.get(ctx, keyOf(f.dir, f.stored.Object), f.packed)
+				f.packed, err = s.from.load(ctx, f.on, f.stored.Object, f.packed)
 				f.done <- err
 			}()
 			ahead = append(ahead, f)

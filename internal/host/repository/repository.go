@@ -5,7 +5,7 @@
 //	TENANT/SERIES/SEGMENT/OBJECT       a chunk of one segment of the disk, or an index that lists that segment's chunks
 //
 // Each object is one block of Snappy, and is named by its writer and a checksum. So no name ever gets other content.
-// Chunks and indexes are also sealed.
+// Chunks and indexes are also sealed. All three are then encrypted, under keys that the repository does not hold.
 package repository
 
 import (
@@ -36,7 +36,7 @@ type Backend interface {
 	Get(ctx context.Context, key string, into []byte) (n int, _ error)
 	// List returns the names of a folder's objects, and of the folders in it, in any order. A missing folder is empty.
 	List(ctx context.Context, dir string) ([]string, error)
-	// Delete removes an object and all its versions. It succeeds if there is none, and only Remains shows that it has had its effect.
+	// Delete removes an object, and those of its versions that Remains has shown. It succeeds if there is none, and only Remains shows that it has had its effect.
 	Delete(ctx context.Context, key string) error
 	// Remains is List for all that still takes room, or could come back. A name that it lacks is gone for good.
 	Remains(ctx context.Context, dir string) ([]string, error)
@@ -49,8 +49,12 @@ type Repository struct {
 	// Workers is how many objects one call has on their way at a time. Each takes one or two chunks of memory.
 	Workers int
 	Geometry
+	Keyring *Keyring
 	// retryFor is how long a passing fault of one request is sat out.
 	retryFor time.Duration
+	// hasty gives a request up sooner if the repository answers others. mark is the key that Check has found, and so can always be asked for.
+	hasty bool
+	mark  string
 }
 
 // Geometry is how disks are cut up. Only tests and the simulation have another than Open gives, which is part of the stored format.
@@ -61,9 +65,9 @@ type Geometry struct {
 
 func (g Geometry) segmentBytes() int64 { return int64(g.ChunkBytes) * int64(g.SegmentChunks) }
 
-// Open makes nothing, since a folder that is missing may be a mount that is. A bucket needs either its keys or a signer.
+// Open makes nothing, since a folder that is missing may be a mount that is. Without a signer, a bucket needs its keys, and the caller sets the Keyring.
 func Open(ctx context.Context, at vm.Location, sign signing.Signer) (_ *Repository, err error) {
-	r := &Repository{Workers: 6, retryFor: patience, Geometry: Geometry{ChunkBytes: 1 << 20, SegmentChunks: 1024}}
+	r := &Repository{Workers: 6, Keyring: KeyringBy(sign), retryFor: patience, Geometry: Geometry{ChunkBytes: 1 << 20, SegmentChunks: 1024}}
 	if at.IsFolder() {
 		r.Backend, err = openFolder(ctx, at.Address)
 	} else {
@@ -119,9 +123,10 @@ func nameOf(o vm.Object) string { return fmt.Sprintf("%d-%x", o.Writer, o.Sum) }
 
 func keyOf(dir string, o vm.Object) string { return path.Join(dir, nameOf(o)) }
 
-// parseName also takes the name of a file that was to become an object.
+// parseName takes the name of an object in either form, or of a file that was to become one. The Sum of an encrypted chunk or index is an HMAC.
 func parseName(name string) (o vm.Object, ok bool) {
 	name, _, _ = strings.Cut(name, ".")
+	name = strings.TrimSuffix(name, encryptedSuffix)
 	writer, sum, _ := strings.Cut(name, "-")
 	version, _ := strconv.ParseUint(writer, 10, 64)
 	decoded, _ := hex.DecodeString(sum)
@@ -137,7 +142,9 @@ func (g Geometry) newBuffer() *buffer { return &buffer{g.newPlain(), g.newPacked
 
 func (g Geometry) newPlain() []byte { return make([]byte, g.largestObject()) }
 
-func (g Geometry) newPacked() []byte { return make([]byte, snappy.MaxEncodedLen(g.largestObject())) }
+func (g Geometry) newPacked() []byte {
+	return make([]byte, snappy.MaxEncodedLen(g.largestObject())+encryptionOverhead)
+}
 
 func (g Geometry) largestObject() int {
 	const smallManifest = 2 << 10
@@ -145,34 +152,38 @@ func (g Geometry) largestObject() int {
 }
 
 // write stores content under the seal that it is given, or under another if it has to try again. The entry that it returns has no place yet.
-func (r *Repository) write(ctx context.Context, dir string, writer id.Version, s seal, content []byte, b *buffer) (written entry, _ error) {
-	err := r.request(ctx, errUnwritten, dir, func() error {
+func (r *Repository) write(ctx context.Context, on shelf, writer id.Version, s seal, content []byte, b *buffer) (written entry, _ error) {
+	err := r.request(ctx, errUnwritten, on.dir, func() error {
 		if written != (entry{}) {
 			s, b.packed = sealOf(s.Salt+1, content), r.newPacked() // The last attempt may still read the other.
 		}
 		packed := snappy.Encode(b.packed, content)
 		s.toggle(packed)
 		written = entry{Object: vm.Object{Writer: writer, Sum: sha256.Sum256(s.Key[:])}, Length: int64(len(packed)), Seal: s}
-		return r.Put(ctx, keyOf(dir, written.Object), packed)
+		e, err := r.envelopeOf(ctx, on, written.Object)
+		if err != nil {
+			return err
+		}
+		return r.Put(ctx, e.key, e.encrypt(packed))
 	})
 	return written, err
 }
 
 // read returns an object's content, which lies in the buffer.
-func (r *Repository) read(ctx context.Context, dir string, e entry, b *buffer) ([]byte, error) {
-	packed, err := r.get(ctx, keyOf(dir, e.Object), b.packed)
+func (r *Repository) read(ctx context.Context, on shelf, e entry, b *buffer) ([]byte, error) {
+	packed, err := r.load(ctx, on, e.Object, b.packed)
 	if err != nil {
 		return nil, err
 	}
-	return unpack(dir, e, packed, b.plain)
+	return unpack(on, e, packed, b.plain)
 }
 
 // unpack checks an object against its entry.
-func unpack(dir string, e entry, packed, into []byte) ([]byte, error) {
+func unpack(on shelf, e entry, packed, into []byte) ([]byte, error) {
 	e.Seal.toggle(packed)
 	content, ok := decompress(packed, into)
 	if !ok || !e.matches(content) {
-		return nil, &faultError{said: ErrDamaged, key: keyOf(dir, e.Object)}
+		return nil, &faultError{said: ErrDamaged, key: keyOf(on.dir, e.Object)}
 	}
 	return content, nil
 }

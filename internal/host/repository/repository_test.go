@@ -33,6 +33,12 @@ const mib = 1 << 20
 
 var series = vm.Series{Tenant: 7, First: 1}
 
+var rootKey signing.RootKey
+
+func keyringOf(rootKey signing.RootKey) *Keyring {
+	return KeyringOf(func() (signing.RootKey, error) { return rootKey, nil })
+}
+
 func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
@@ -67,6 +73,9 @@ func someDisk() memory { return make(memory, 10*mib+512).with(100, 3*mib).with(9
 func signerOf(at vm.Location) signing.Signer {
 	granted := []string{vm.MarksFolder, series.Folder() + "/"}
 	return func(_ context.Context, r signing.Request) (signing.Answer, error) {
+		if r.Keys != nil {
+			return signing.Answer{Keys: rootKey.For(*r.Keys)}, nil
+		}
 		return signing.Sign(at, vm.RepositoryRights{Read: granted, Write: granted}, r), nil
 	}
 }
@@ -78,6 +87,9 @@ func openSigned(t testing.TB, at vm.Location, sign signing.Signer) *Repository {
 	must(t, err)
 	t.Cleanup(func() { r.Close() })
 	r.SegmentChunks = 4
+	if sign == nil {
+		r.Keyring = keyringOf(rootKey)
+	}
 	return r
 }
 
@@ -171,9 +183,12 @@ func TestASeriesInABucket(t *testing.T) {
 	at := repositorytest.Seaweed(t)
 	playSeries(t, at, 5)
 
+	playOldSeries(t, at)
+
 	left := repositorytest.KeepVersions(t, at)
 	playSeries(t, at, 7)
-	if left := left(); !slices.Equal(left, []string{markKey(5), markKey(7)}) {
+	playOldSeries(t, at)
+	if left := slices.Compact(left()); !slices.Equal(left, []string{markKey(1), markKey(5), markKey(7)}) {
 		t.Errorf("a bucket with versioning still has %v", left)
 	}
 
@@ -260,7 +275,7 @@ func TestASweepDeletesNothingWhileAKeptManifestIsAway(t *testing.T) {
 	r := open(t, vm.Location{Address: dir})
 	first, _ := take(t, r, 1, vm.Object{}, someDisk())
 	second, _ := take(t, r, 2, first, someDisk())
-	file, away := path.Join(dir, manifestsDir(series), nameOf(second)), path.Join(dir, "away")
+	file, away := path.Join(dir, manifestsDir(series), nameOf(second)+encryptedSuffix), path.Join(dir, "away")
 	must(t, os.Rename(file, away))
 	fails(t, sweep(t, r, first, second), vm.KeptDamagedError(second.Writer).Error())
 	must(t, os.Rename(away, file))

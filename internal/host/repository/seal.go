@@ -9,9 +9,9 @@ import (
 
 // A server may store a write that it never answered at any later time, even after its snapshot is deleted. So each chunk and index is encrypted
 // with a key that only the table which lists it has, and no table gets the key of an unanswered write. Such an object gives no data away.
-// This hides nothing from whoever can read a whole snapshot.
+// That holds even for whoever has the cluster's own keys, which encryption.go adds.
 
-// A seal is the checksum of an object's content, and also its key. It is zero for an object that is not encrypted.
+// A seal is the checksum of an object's content, and also its key. It is zero for an object that has none, as in release 0.4.0.
 type seal struct {
 	_ struct{} `cbor:",toarray"`
 	// Salt grows with each attempt to write the object.

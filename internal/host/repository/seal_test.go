@@ -3,12 +3,23 @@ package repository
 import (
 	"bytes"
 	"context"
-	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
+
+// storesLate is a server that takes each write whole, gives no answer, and stores it some time later.
+type storesLate struct {
+	Backend
+	taken map[string][]byte
+}
+
+func (s storesLate) Put(_ context.Context, key string, data []byte) error {
+	s.taken[key] = slices.Clone(data)
+	return context.DeadlineExceeded
+}
 
 // answersEveryOther is a server that keeps each object's first write for later.
 type answersEveryOther struct {
@@ -29,7 +40,11 @@ func TestWritesThatAreStoredAfterTheirSweepGiveNoDataAway(t *testing.T) {
 		r, disk := open(t, vm.Location{Address: t.TempDir()}), make(memory, mib).with(0, 100)
 		server := &answersEveryOther{storesLate: storesLate{r.Backend, map[string][]byte{}}}
 		r.Backend = server
-		manifest, _ := take(t, r, 1, vm.Object{}, disk)
+		first, err := r.Take(t.Context(), vm.SnapshotOrder{Series: series, Writer: 1}, disk)
+		if err != nil || first.Settled {
+			t.Fatalf("a snapshot with unanswered writes is %+v: %v", first, err)
+		}
+		manifest := vm.Object{Writer: 1, Sum: first.Sum}
 		holds(t, r, manifest, disk)
 		child, err := r.Take(t.Context(), vm.SnapshotOrder{Series: series, Writer: 2, Parent: manifest}, disk)
 		if err != nil || child.SentBytes != 0 {
@@ -45,30 +60,4 @@ func TestWritesThatAreStoredAfterTheirSweepGiveNoDataAway(t *testing.T) {
 		_, err = restore(t, r, manifest)
 		fails(t, err, vm.SnapshotDamaged.String())
 	})
-}
-
-// Release 0.4.0 wrote these two snapshots.
-func TestASeriesOfTheFirstFormatOpensWholeAndGoesOn(t *testing.T) {
-	dir := t.TempDir()
-	must(t, os.CopyFS(dir, os.DirFS("testdata/0.4.0")))
-	r := open(t, vm.Location{Address: dir})
-	r.ChunkBytes = mib / 16
-	var old []vm.Object
-	for f, err := range r.Find(t.Context()) {
-		must(t, err)
-		old = append(old, f.Ref.Manifest)
-	}
-	first := make(memory, mib).with(0, 100).with(mib/16, 101).with(mib/2, 50)
-	second := first.with(600, 7)
-	third := second.with(5, 9)
-	stored, err := r.Take(t.Context(), vm.SnapshotOrder{Series: series, Writer: 3, Parent: old[1]}, third)
-	if err != nil || stored.ParentDamaged || stored.SentBytes > stored.Bytes/2 {
-		t.Fatalf("the next snapshot is %+v: %v", stored, err)
-	}
-	next := vm.Object{Writer: 3, Sum: stored.Sum}
-	holds(t, r, old[0], first)
-	must(t, sweep(t, r, old[0], old[1], next))
-	holds(t, r, old[1], second)
-	must(t, sweep(t, r, old[1], next))
-	holds(t, r, next, third)
 }

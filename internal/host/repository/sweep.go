@@ -1,10 +1,12 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +18,19 @@ import (
 // It is safe however late it runs, and whatever runs beside it. A snapshot that comes after the order writes under a later
 // writer, and shares only what a kept one has. The sweep also spares what any later manifest that it finds needs, since a
 // log that has been restored from a backup does not know them all. It stops if it cannot tell what one of those needs.
+//
+// An order to encrypt the series does that first.
 func (r *Repository) Sweep(ctx context.Context, order vm.SnapshotOrder, kept []vm.Object) error {
+	if order.Task != vm.EncryptSeries {
+		return r.sweep(ctx, order, kept)
+	}
+	if err := cmp.Or(r.encryptSeries(ctx, order.Series), r.sweep(ctx, order, kept)); err != nil {
+		return err
+	}
+	return r.checkEncrypted(ctx, order.Series)
+}
+
+func (r *Repository) sweep(ctx context.Context, order vm.SnapshotOrder, kept []vm.Object) error {
 	s := &sweeping{Repository: r, order: order, buffer: r.newBuffer()}
 	needed := map[vm.Object]bool{}
 	for _, o := range kept {
@@ -24,18 +38,18 @@ func (r *Repository) Sweep(ctx context.Context, order vm.SnapshotOrder, kept []v
 		if err != nil {
 			return ofKept(o, err)
 		}
-		needed[o], s.roots = true, append(s.roots, root{o, m.Indexes, true})
+		needed[o], s.roots = true, append(s.roots, root{o, m.Indexes, m.Plain, true})
 	}
 	for f, err := range r.findAfter(ctx, order.Series, order.Writer) {
 		if err != nil {
 			return ofUnlisted(err)
 		}
 		if !needed[f.Ref.Manifest] {
-			s.roots = append(s.roots, root{f.Ref.Manifest, f.Indexes, false})
+			s.roots = append(s.roots, root{f.Ref.Manifest, f.Indexes, f.Plain, false})
 		}
 	}
 	// Manifests go first, so that a sweep which is cut short leaves none that lacks its data.
-	if err := s.deleteAllBut(ctx, manifestsDir(order.Series), needed); err != nil {
+	if err := s.deleteAllBut(ctx, manifestsOf(order.Series), needed); err != nil {
 		return err
 	}
 	dirs, err := r.names(ctx, r.Remains, order.Series.Folder())
@@ -76,6 +90,7 @@ type sweeping struct {
 type root struct {
 	manifest vm.Object
 	indexes  table
+	plain    bool
 	kept     bool
 }
 
@@ -83,10 +98,10 @@ func (s *sweeping) sweepSegment(ctx context.Context, place int) error {
 	needed, read := map[vm.Object]bool{}, map[vm.Object]bool{}
 	for _, root := range s.roots {
 		index := root.indexes.at(place)
-		if read[index.Object] {
+		if index == (entry{}) || read[index.Object] {
 			continue
 		}
-		chunks, err := s.readIndex(ctx, s.order.Series, index, s.buffer)
+		chunks, err := s.readIndex(ctx, indexesIn(s.order.Series, place, root.plain), index, s.buffer)
 		if err != nil && root.kept {
 			return ofKept(root.manifest, err)
 		} else if err != nil && !errors.Is(err, errAbsent) {
@@ -97,44 +112,64 @@ func (s *sweeping) sweepSegment(ctx context.Context, place int) error {
 			needed[c.Object] = true
 		}
 	}
-	return s.deleteAllBut(ctx, segmentDir(s.order.Series, place), needed)
+	return s.deleteAllBut(ctx, indexesIn(s.order.Series, place, true), needed)
 }
 
-// deleteAllBut believes no answer to a deletion, but only a listing that shows nothing left.
-func (s *sweeping) deleteAllBut(ctx context.Context, dir string, needed map[vm.Object]bool) error {
-	garbage, err := s.garbageIn(ctx, dir, needed)
-	if err != nil || len(garbage) == 0 {
-		return err
-	}
-	if err := s.deleteAll(ctx, garbage); err != nil {
-		return err
-	}
-	if garbage, err = s.garbageIn(ctx, dir, needed); len(garbage) > 0 {
-		return fault(errUnwritten, garbage[0], cause("it still holds an object that it was told to delete"))
-	}
-	return err
-}
-
-func (s *sweeping) garbageIn(ctx context.Context, dir string, needed map[vm.Object]bool) (keys []string, _ error) {
-	names, err := s.names(ctx, s.Remains, dir)
-	for _, name := range names {
-		if o, ours := parseName(name); !ours || o.Writer > s.order.Writer || needed[o] {
-			continue
+// deleteAllBut spares both forms of each needed object, and the file that is about to become its encrypted one.
+func (s *sweeping) deleteAllBut(ctx context.Context, on shelf, needed map[vm.Object]bool) error {
+	spared := make(map[string]bool, 2*len(needed))
+	for o := range needed {
+		key, err := s.encryptedKey(ctx, on, o)
+		if err != nil {
+			return err
 		}
-		keys = append(keys, path.Join(dir, name))
+		spared[nameOf(o)], spared[path.Base(key)] = true, true
+	}
+	return s.deleteEach(ctx, on.dir, func(name string) bool {
+		o, ours := parseName(name)
+		if whole, _, _ := strings.Cut(name, "."); strings.HasSuffix(whole, encryptedSuffix) {
+			name = whole
+		}
+		return ours && o.Writer <= s.order.Writer && !spared[name]
+	})
+}
+
+// deleteEach believes no answer to a deletion, but only a listing that shows nothing left.
+// An object from before a bucket's versioning looks like any other until it is hidden, and so takes a second round.
+func (r *Repository) deleteEach(ctx context.Context, dir string, isGarbage func(name string) bool) error {
+	for round := 0; ; round++ {
+		garbage, err := r.garbageIn(ctx, dir, isGarbage)
+		if err != nil || len(garbage) == 0 {
+			return err
+		}
+		if round == 2 {
+			return fault(errUnwritten, garbage[0], cause("it still holds an object that it was told to delete"))
+		}
+		if err := r.deleteAll(ctx, garbage); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Repository) garbageIn(ctx context.Context, dir string, isGarbage func(name string) bool) (keys []string, _ error) {
+	names, err := r.names(ctx, r.Remains, dir)
+	for _, name := range names {
+		if isGarbage(name) {
+			keys = append(keys, path.Join(dir, name))
+		}
 	}
 	return keys, err
 }
 
-func (s *sweeping) deleteAll(ctx context.Context, keys []string) error {
+func (r *Repository) deleteAll(ctx context.Context, keys []string) error {
 	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(s.Workers)
+	workers.SetLimit(r.Workers)
 	for _, key := range keys {
 		workers.Go(func() error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			return s.delete(ctx, key)
+			return r.delete(ctx, key)
 		})
 	}
 	return workers.Wait()

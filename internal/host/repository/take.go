@@ -25,7 +25,11 @@ type Instant interface {
 // Take stores a snapshot. It finds what has changed since the parent by checksums, so it needs no memory of the disk's past.
 // It reads back every object that it shares with the parent, and stores anew those that are not sound.
 func (r *Repository) Take(ctx context.Context, order vm.SnapshotOrder, disk Instant) (vm.Stored, error) {
-	t := &taking{Repository: r, order: order, disk: disk, own: r.newBuffer(), free: make(chan *buffer, r.Workers)}
+	if _, err := r.keysOf(ctx, order.Series, order.Writer); err != nil {
+		return vm.Stored{}, err
+	}
+	t := &taking{Repository: *r, parent: r.hastily(), order: order, disk: disk, own: r.newBuffer(), free: make(chan *buffer, r.Workers)}
+	t.Backend = doubting{r.Backend, &t.unanswered}
 	for range r.Workers {
 		t.free <- r.newBuffer()
 	}
@@ -44,9 +48,9 @@ func (r *Repository) Take(ctx context.Context, order vm.SnapshotOrder, disk Inst
 		}
 	}
 	root, err := t.storeManifest(ctx, m)
-	t.stored.Sum, t.stored.ParentDamaged = root.Sum, t.parentDamaged.Load()
+	t.stored.Sum, t.stored.ParentDamaged, t.stored.Settled = root.Sum, t.parentDamaged.Load(), !t.unanswered.Load()
 	if unread := t.parentUnread.Load(); unread != nil && err == nil { // The writes have shown that the repository answers.
-		t.stored.ParentUnread = r.FailsAgain(ctx, *unread)
+		t.stored.ParentUnread = t.parent.FailsAgain(ctx, *unread)
 		err = ctx.Err()
 	}
 	return t.stored, err
@@ -54,13 +58,16 @@ func (r *Repository) Take(ctx context.Context, order vm.SnapshotOrder, disk Inst
 
 // taking is one call of Take.
 type taking struct {
-	*Repository
+	Repository
+	// parent is for reading that. The host has the data itself, so it need not wait long for an object.
+	parent *Repository
 	order  vm.SnapshotOrder
 	disk   Instant
 	stored vm.Stored
-	// Once a part of the parent is unread, no more of it is asked for, since each such part takes all of a request's patience.
+	// Once a part of the parent is unread, no more of it is asked for, since each such part takes seconds to give up.
 	parentUnread  atomic.Pointer[error]
 	parentDamaged atomic.Bool
+	unanswered    atomic.Bool
 	// free has the buffers that no worker is using.
 	free chan *buffer
 	// own is for indexes and manifests. While workers run, they take turns to unpack the parent's chunks in it.
@@ -68,19 +75,36 @@ type taking struct {
 	unpacking sync.Mutex
 }
 
-// readParent returns the zero value if there is no parent, or if its manifest is lost.
+// doubting notes that a write has failed, and so may yet be stored.
+type doubting struct {
+	Backend
+	failed *atomic.Bool
+}
+
+func (d doubting) Put(ctx context.Context, key string, data []byte) error {
+	err := d.Backend.Put(ctx, key, data)
+	if err != nil {
+		d.failed.Store(true)
+	}
+	return err
+}
+
+// readParent returns the zero value if there is no parent, or if its manifest is lost. Nothing is shared with a parent that is still plain.
 func (t *taking) readParent(ctx context.Context) (Manifest, error) {
 	if t.order.Parent == (vm.Object{}) {
 		return Manifest{}, nil
 	}
-	m, err := t.readManifest(ctx, vm.SnapshotRef{Series: t.order.Series, Manifest: t.order.Parent}, t.own)
+	m, err := t.parent.readManifest(ctx, vm.SnapshotRef{Series: t.order.Series, Manifest: t.order.Parent}, t.own)
+	if m.Plain {
+		m = Manifest{}
+	}
 	return m, t.doWithout(ctx, err, t.own)
 }
 
 // doWithout takes the error of a read of the parent. The host has the data itself, so an object that cannot be read is only sent again.
 func (t *taking) doWithout(ctx context.Context, err error, b *buffer) error {
 	switch {
-	case err == nil || ctx.Err() != nil:
+	case err == nil || ctx.Err() != nil || errors.Is(err, ErrNoKey):
 		return err
 	case errors.Is(err, ErrDamaged):
 		t.parentDamaged.Store(true)
@@ -92,22 +116,22 @@ func (t *taking) doWithout(ctx context.Context, err error, b *buffer) error {
 }
 
 // readParentIndex returns nil if that is lost.
-func (t *taking) readParentIndex(ctx context.Context, index entry) (table, error) {
+func (t *taking) readParentIndex(ctx context.Context, on shelf, index entry) (table, error) {
 	if t.parentUnread.Load() != nil {
 		return nil, nil
 	}
-	chunks, err := t.readIndex(ctx, t.order.Series, index, t.own)
+	chunks, err := t.parent.readIndex(ctx, on, index, t.own)
 	return chunks, t.doWithout(ctx, err, t.own)
 }
 
 // takeSegment returns the segment's index, or the zero value if it holds only zeros.
 func (t *taking) takeSegment(ctx context.Context, place int, parent entry) (entry, error) {
-	before, err := t.readParentIndex(ctx, parent)
+	indexes := indexesIn(t.order.Series, place, false)
+	before, err := t.readParentIndex(ctx, indexes, parent)
 	if err != nil {
 		return entry{}, err
 	}
-	dir := segmentDir(t.order.Series, place)
-	chunks, err := t.takeChunks(ctx, dir, int64(place)*t.segmentBytes(), before)
+	chunks, err := t.takeChunks(ctx, indexes.forChunks(), int64(place)*t.segmentBytes(), before)
 	if err != nil || len(chunks) == 0 {
 		return entry{}, err
 	}
@@ -124,12 +148,12 @@ func (t *taking) takeSegment(ctx context.Context, place int, parent entry) (entr
 	if err != nil {
 		return entry{}, err
 	}
-	index, err := t.write(ctx, dir, t.order.Writer, sealOf(0, content), content, t.own)
+	index, err := t.write(ctx, indexes, t.order.Writer, sealOf(0, content), content, t.own)
 	index.Place = place
 	return index, err
 }
 
-func (t *taking) takeChunks(ctx context.Context, dir string, start int64, before table) (table, error) {
+func (t *taking) takeChunks(ctx context.Context, on shelf, start int64, before table) (table, error) {
 	chunks := make(table, t.SegmentChunks)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -154,7 +178,7 @@ func (t *taking) takeChunks(ctx context.Context, dir string, start int64, before
 			continue
 		}
 		workers.Go(func() {
-			chunk, err := t.takeChunk(ctx, dir, content, before.at(place), b)
+			chunk, err := t.takeChunk(ctx, on, content, before.at(place), b)
 			chunk.Place = place
 			chunks[place] = chunk
 			finish(err)
@@ -167,11 +191,11 @@ func (t *taking) takeChunks(ctx context.Context, dir string, start int64, before
 func isZeros(p []byte) bool { return p[0] == 0 && bytes.Equal(p[1:], p[:len(p)-1]) }
 
 // takeChunk shares the parent's object if the repository gives that back with this very content.
-func (t *taking) takeChunk(ctx context.Context, dir string, content []byte, parent entry, b *buffer) (entry, error) {
+func (t *taking) takeChunk(ctx context.Context, on shelf, content []byte, parent entry, b *buffer) (entry, error) {
 	s := sealOf(parent.Seal.Salt, content)
 	same := s == parent.Seal || parent.Seal == (seal{}) && parent != (entry{}) && parent.matches(content)
 	if same && t.parentUnread.Load() == nil {
-		err := t.compare(ctx, dir, parent, content, b)
+		err := t.compare(ctx, on, parent, content, b)
 		if err == nil {
 			return parent, nil
 		}
@@ -179,12 +203,12 @@ func (t *taking) takeChunk(ctx context.Context, dir string, content []byte, pare
 			return entry{}, err
 		}
 	}
-	return t.write(ctx, dir, t.order.Writer, s, content, b)
+	return t.write(ctx, on, t.order.Writer, s, content, b)
 }
 
 // compare fails with ErrDamaged unless a stored object has some content.
-func (t *taking) compare(ctx context.Context, dir string, e entry, content []byte, b *buffer) error {
-	packed, err := t.get(ctx, keyOf(dir, e.Object), b.packed)
+func (t *taking) compare(ctx context.Context, on shelf, e entry, content []byte, b *buffer) error {
+	packed, err := t.parent.load(ctx, on, e.Object, b.packed)
 	if err != nil {
 		return err
 	}
@@ -203,5 +227,5 @@ func (t *taking) storeManifest(ctx context.Context, m Manifest) (vm.Object, erro
 		return vm.Object{}, err
 	}
 	o := vm.Object{Writer: t.order.Writer, Sum: sha256.Sum256(content)}
-	return o, t.put(ctx, keyOf(manifestsDir(t.order.Series), o), snappy.Encode(t.own.packed, content))
+	return o, t.store(ctx, manifestsOf(t.order.Series), o, snappy.Encode(t.own.packed, content))
 }

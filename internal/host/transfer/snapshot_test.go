@@ -25,7 +25,29 @@ import (
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile/diskfiletest"
 	"github.com/palisade-cloud/palisade/internal/node/bulk"
+	"github.com/palisade-cloud/palisade/internal/node/signing"
 )
+
+// controlledAt has the host's requests answered as by a controller that allows all.
+func (h *host) controlledAt(at vm.Location) {
+	h.Repository.Sign = func(_ context.Context, r signing.Request) (signing.Answer, error) {
+		if r.Keys != nil {
+			return signing.Answer{Keys: signing.RootKey{}.For(*r.Keys)}, nil
+		}
+		return signing.Sign(at, vm.RepositoryRights{Read: []string{""}, Write: []string{""}}, r), nil
+	}
+}
+
+// Capture and Restore are the service's, under such a controller.
+func (h *host) Capture(ctx context.Context, to vm.Repository, order vm.SnapshotOrder, hold func(context.Context, *store.Disk, Reading) error) (vm.Stored, error) {
+	h.controlledAt(to.Location)
+	return h.Service.Capture(ctx, to, order, hold)
+}
+
+func (h *host) Restore(ctx context.Context, from vm.Repository, spec vm.DiskSpec) error {
+	h.controlledAt(from.Location)
+	return h.Service.Restore(ctx, from, spec)
+}
 
 func marked(t testing.TB, at vm.Location) vm.Repository {
 	r, err := repository.Open(t.Context(), at, nil)

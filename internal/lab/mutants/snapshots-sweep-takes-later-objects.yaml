@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/host/repository/sweep.go
     old: |
-      !ours || o.Writer > s.order.Writer || needed[o]
+      ours && o.Writer <= s.order.Writer && !spared[name]
     new: |
-      !ours || needed[o]
+      ours && o.Writer > 0 && !spared[name]

@@ -1,7 +1,7 @@
-// Package signing lets hosts use a bucket whose secret key only controllers have.
+// Package signing lets hosts use a snapshot repository whose secrets only controllers have.
 //
 // A host asks a controller to sign each request, and then sends that to the bucket itself. So it holds nothing that outlasts its revocation,
-// but for the signatures of single requests, which S3 refuses after 15 minutes.
+// but for the signatures of single requests, which S3 refuses after 15 minutes. It asks likewise for the keys of each snapshot that it works on.
 package signing
 
 import (
@@ -18,8 +18,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// Request is one that a host means to send to the bucket.
+// Request is one that a host means to send to the bucket, or else only asks for Keys.
 type Request struct {
+	Keys *KeyRequest `cbor:"1140,keyasint,omitempty"`
 	// Address is the repository's, as the host knows it.
 	Address string      `cbor:"1,keyasint"`
 	Method  string      `cbor:"2,keyasint"`
@@ -28,8 +29,9 @@ type Request struct {
 	Region  string      `cbor:"5,keyasint"`
 }
 
-// Answer has the headers that sign a Request, or else why it will not be signed.
+// Answer has the headers that sign a Request, or the keys that it asks for, or else why it is refused.
 type Answer struct {
+	Keys          Keys   `cbor:"1140,keyasint,omitzero"`
 	Authorization string `cbor:"1,keyasint,omitempty"`
 	Date          string `cbor:"2,keyasint,omitempty"`
 	// Refusal may be shown to a tenant.
@@ -42,6 +44,8 @@ type Signer func(context.Context, Request) (Answer, error)
 // signedHeaders are the only ones that a signature covers. S3 refuses any other of its own, such as one that copies an object or makes it public.
 var signedHeaders = []string{"Content-Md5", "Content-Type", "X-Amz-Content-Sha256"}
 
+const noRight = "the host has been revoked, or no longer has this work"
+
 // Sign is the controller's part.
 func Sign(at vm.Location, rights vm.RepositoryRights, r Request) Answer {
 	if r.Address != at.Address || at.IsFolder() {
@@ -49,7 +53,7 @@ func Sign(at vm.Location, rights vm.RepositoryRights, r Request) Answer {
 	}
 	target, err := url.Parse(r.URL)
 	if err != nil || !allows(at, rights, r.Method, target) {
-		return Answer{Refusal: "the host has been revoked, or no longer has this work"}
+		return Answer{Refusal: noRight}
 	}
 	request := http.Request{Method: r.Method, URL: target, Header: http.Header{}}
 	for _, name := range signedHeaders {
@@ -81,8 +85,8 @@ func allows(at vm.Location, rights vm.RepositoryRights, method string, target *u
 		return false
 	case key != "":
 		return hasOnly(query) && covers(rights.Read, prefix, key)
-	case query.Has("location"):
-		return hasOnly(query, "location") && len(rights.Read) > 0
+	case query.Has("location"), query.Has("versioning"):
+		return hasOnly(query, "location", "versioning") && len(rights.Read) > 0
 	}
 	return hasOnly(query, listingParameters...) && covers(rights.Read, prefix, query.Get("prefix"))
 }

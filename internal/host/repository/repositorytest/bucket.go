@@ -22,18 +22,19 @@ type Fault func(http.ResponseWriter, *http.Request) bool
 // Bucket is a small S3 server, which checks no signature.
 type Bucket struct {
 	vm.Location
-	// Versioned has a plain deletion only hide its object. Each has one version.
+	// Versioned has a plain deletion only hide its object, and no answer says so. Each object has one version, whose id is null if it is from before.
 	Versioned bool
 
 	mu      sync.Mutex
 	objects map[string][]byte
 	hidden  map[string]bool
+	ids     map[string]string
 	fault   Fault
 }
 
 // NewBucket starts one on loopback.
 func NewBucket(t testing.TB) *Bucket {
-	b := &Bucket{objects: map[string][]byte{}, hidden: map[string]bool{}}
+	b := &Bucket{objects: map[string][]byte{}, hidden: map[string]bool{}, ids: map[string]string{}}
 	server := httptest.NewServer(http.HandlerFunc(b.serve))
 	t.Cleanup(server.Close)
 	b.Location = vm.Location{Address: server.URL + "/bucket/prefix", Region: "here", AccessKey: accessKey, SecretKey: secretKey}
@@ -63,18 +64,26 @@ func (b *Bucket) serve(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(r.Body)
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if err != nil || b.fault != nil && b.fault(w, r) {
+		return
+	}
 	switch key, query := strings.TrimPrefix(r.URL.Path, "/bucket/"), r.URL.Query(); {
-	case err != nil || b.fault != nil && b.fault(w, r):
 	case r.Method == http.MethodPut:
-		b.objects[key], b.hidden[key] = body, false
+		b.objects[key], b.hidden[key], b.ids[key] = body, false, "null"
+		if b.Versioned {
+			b.ids[key] = "1"
+		}
 		w.Header().Set("ETag", `"0"`)
 	case r.Method == http.MethodDelete && b.Versioned && !query.Has("versionId"):
 		b.hidden[key] = true
-		w.Header().Set("X-Amz-Delete-Marker", "true")
 		w.WriteHeader(http.StatusNoContent)
 	case r.Method == http.MethodDelete:
 		delete(b.objects, key)
 		w.WriteHeader(http.StatusNoContent)
+	case query.Has("versioning") && b.Versioned:
+		fmt.Fprint(w, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	case query.Has("versioning"):
+		fmt.Fprint(w, "<VersioningConfiguration/>")
 	case key == "":
 		b.list(w, query.Get("prefix"), query.Has("versions"))
 	case b.objects[key] == nil || b.hidden[key]:
@@ -93,7 +102,10 @@ func (b *Bucket) list(w io.Writer, prefix string, versions bool) {
 		case deeper:
 			fmt.Fprintf(w, "<CommonPrefixes><Prefix>%s/</Prefix></CommonPrefixes>", prefix+name)
 		case versions:
-			fmt.Fprintf(w, "<Version><Key>%s</Key><VersionId>1</VersionId></Version>", key)
+			fmt.Fprintf(w, "<Version><Key>%s</Key><VersionId>%s</VersionId></Version>", key, b.ids[key])
+			if b.hidden[key] {
+				fmt.Fprintf(w, "<DeleteMarker><Key>%s</Key><VersionId>2</VersionId></DeleteMarker>", key)
+			}
 		default:
 			fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", key)
 		}

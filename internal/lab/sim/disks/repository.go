@@ -6,8 +6,9 @@ import (
 	"io/fs"
 	"strings"
 
-	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/host/repository"
+	"github.com/palisade-cloud/palisade/internal/node/signing"
 )
 
 // Hosts run the product's own code on the repository, over disks of a few bytes. It stands still before each request,
@@ -18,6 +19,8 @@ type content [64]byte
 
 var geometry = repository.Geometry{ChunkBytes: 8, SegmentChunks: 4}
 
+var rootKey signing.RootKey
+
 // A task is one call of package repository. It has a goroutine, which runs only while the world waits for it.
 type task struct {
 	// turn lets it make one request, or has that fail. It sends on parked before the next, and closes that at its end.
@@ -25,21 +28,25 @@ type task struct {
 	parked chan struct{}
 	ended  bool
 	err    error
-	// writes is the series that it adds to, if any.
-	writes id.Snapshot
 }
 
 var errRepositoryDown = errors.New("the repository is down")
 
-func (w *world) begin(work func(context.Context, *repository.Repository) error) *task {
+// begin gives the task the keys to which the log entitles its host when it asks.
+func (h *host) begin(work func(context.Context, *repository.Repository) error) *task {
+	w := h.w
 	t := &task{turn: make(chan error), parked: make(chan struct{})}
 	w.tasks = append(w.tasks, t)
 	go func() {
 		defer close(t.parked)
-		t.err = work(context.Background(), w.repository(func(string) error {
+		r := w.repository(func(string) error {
 			t.parked <- struct{}{}
 			return <-t.turn
-		}))
+		})
+		r.Keyring = repository.KeyringBy(func(_ context.Context, q signing.Request) (signing.Answer, error) {
+			return rootKey.Give(w.log.RepositoryRights(h.id, state.HashToken(h.name)), *q.Keys), nil
+		})
+		t.err = work(context.Background(), r)
 	}()
 	t.await()
 	return t
@@ -60,7 +67,8 @@ func (t *task) advance(requests int, fault error) {
 
 // repository calls before ahead of each request.
 func (w *world) repository(before func(key string) error) *repository.Repository {
-	return &repository.Repository{Backend: backend{w, before}, Workers: 1, Geometry: geometry}
+	keyring := repository.KeyringOf(func() (signing.RootKey, error) { return rootKey, nil })
+	return &repository.Repository{Backend: backend{w, before}, Workers: 1, Geometry: geometry, Keyring: keyring}
 }
 
 type backend struct {

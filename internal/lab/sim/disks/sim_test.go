@@ -44,6 +44,7 @@ func TestSnapshotsKeepTheirPromises(t *testing.T) {
 		"a snapshot shares its parent's data", "asked: delete a snapshot that is creating", "asked: delete a snapshot that is failed",
 		"a disk is restored", "a disk is made of a snapshot", "a straggler goes on", "a tenant is deleted with a snapshot",
 		"a backup is restored", "a disk is copied", "the repository is emptied", "a snapshot's writer is cut off",
+		"a series is swept again", "a write outlasts its sweep",
 	})
 }
 

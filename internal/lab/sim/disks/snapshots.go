@@ -52,11 +52,24 @@ func (w *world) playSeries(restores bool) {
 		case n < 8 && restores:
 			w.restore()
 		}
+		if i%5 == 0 {
+			w.beginChores(2 * time.Minute)
+		}
 		w.requestOfSnapshots()
 		for range w.IntN(8) {
 			w.tick(w.hosts)
 		}
 	}
+}
+
+// beginChores lets some time pass first.
+func (w *world) beginChores(after time.Duration) (begun bool) {
+	w.now = w.now.Add(after)
+	if begun = w.log.ChoresDue(state.TimeOf(w.now)); begun {
+		w.saw("a series is swept again")
+		w.apply(state.Command{BeginChores: &struct{}{}})
+	}
+	return begun
 }
 
 // playCutOffWriter deletes a snapshot whose host has stalled in the middle of it. Random faults seldom hold a host for that long.
@@ -184,7 +197,6 @@ func (w *world) wakeStraggler() {
 	owns := func(h *host) bool { return slices.ContainsFunc(h.busy, func(j job) bool { return j.task == t }) }
 	if t != nil && !slices.ContainsFunc(w.hosts, owns) {
 		w.saw("a straggler goes on")
-		w.truth.littered[t.writes] = true
 		t.advance(1+w.IntN(20), nil)
 	}
 }
@@ -223,7 +235,7 @@ func (h *host) beginTask(j *job) {
 	case reconcile.Capture:
 		h.beginCapture(j, *order)
 	case reconcile.Sweep:
-		j.task = h.w.begin(func(ctx context.Context, r *repository.Repository) error {
+		j.task = h.begin(func(ctx context.Context, r *repository.Repository) error {
 			return r.Sweep(ctx, *order, work.Kept[order.Series.First])
 		})
 		j.finish = either(retry, func() { h.tracker.Concluded(a, vm.Stored{}, "") })
@@ -231,7 +243,7 @@ func (h *host) beginTask(j *job) {
 		var read content
 		want, disk := j.want, j.want.Disk(a.Disk)
 		h.volume().reserve(disk)
-		j.task = h.w.begin(func(ctx context.Context, r *repository.Repository) error { return read.load(ctx, r, *disk.Snapshot) })
+		j.task = h.begin(func(ctx context.Context, r *repository.Repository) error { return read.load(ctx, r, *disk.Snapshot) })
 		j.finish = either(retry, func() {
 			h.commitRestored(want, disk, read)
 			h.tracker.Finished(h.w.now, a, nil)
@@ -256,7 +268,7 @@ func (h *host) beginCapture(j *job, order vm.SnapshotOrder) {
 	}
 	var held instant
 	var stored vm.Stored
-	j.task = w.begin(func(ctx context.Context, r *repository.Repository) (err error) {
+	j.task = h.begin(func(ctx context.Context, r *repository.Repository) (err error) {
 		if f == nil {
 			return errors.New("the disk has been deleted since")
 		}
@@ -264,7 +276,6 @@ func (h *host) beginCapture(j *job, order vm.SnapshotOrder) {
 		stored, err = r.Take(ctx, order, held)
 		return err
 	})
-	j.task.writes = order.Series.First
 	j.finish = either(func(err error) { h.tracker.Concluded(a, vm.Stored{}, err.Error()) }, func() {
 		w.truth.instants[stored.Sum] = held
 		h.tracker.Concluded(a, stored, "")

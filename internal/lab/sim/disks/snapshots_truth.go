@@ -2,7 +2,10 @@ package disks
 
 import (
 	"context"
-	"strings"
+	"maps"
+	"math"
+	"slices"
+	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -22,12 +25,10 @@ type snapshotTruth struct {
 	// needs has the snapshots that have been ready in any history of the log, by the keys of their objects.
 	needs   map[string][]id.Snapshot
 	deleted map[id.Snapshot]bool
-	// littered are the series in which a straggler may have written after their last sweep.
-	littered map[id.Snapshot]bool
 }
 
 func newSnapshotTruth() snapshotTruth {
-	return snapshotTruth{map[[32]byte]instant{}, map[string][]id.Snapshot{}, map[id.Snapshot]bool{}, map[id.Snapshot]bool{}}
+	return snapshotTruth{map[[32]byte]instant{}, map[string][]id.Snapshot{}, map[id.Snapshot]bool{}}
 }
 
 // checkReady reads each snapshot that a host's report has made ready.
@@ -105,9 +106,18 @@ func (w *world) checkSnapshotsRecover() {
 		return
 	}
 	w.saw("the repository is emptied")
-	for key := range w.objects {
-		if series, _ := id.ParseSnapshot(strings.Split(key, "/")[1]); !w.truth.littered[series] {
-			w.fail(SnapshotsSwept, "objects are left over")
+	for _, t := range w.tasks { // Whatever ended agents had on its way arrives only now.
+		t.advance(math.MaxInt, nil)
+	}
+	if len(w.objects) > 0 {
+		w.saw("a write outlasts its sweep")
+	}
+	if w.beginChores(24 * time.Hour) {
+		for w.settle(); w.Violation == "" && len(w.objects) > 0 && w.beginChores(0); {
+			w.settle()
 		}
+	}
+	if len(w.objects) > 0 {
+		w.fail(SnapshotsSwept, "%v are left over", slices.Sorted(maps.Keys(w.objects)))
 	}
 }
