@@ -15,6 +15,15 @@ type Network struct {
 	FloatingRestSeconds int              `json:"floating_rest_seconds" doc:"How long a released floating address is kept from other tenants."`
 	Enforced            bool             `json:"enforced" doc:"Every host enforces all of this."`
 	ReplacingSecret     bool             `json:"replacing_secret" doc:"Hosts are moving to a new secret for the tunnel, after a host's revocation or removal, or a restore."`
+
+	DNSZones  []string   `json:"dns_zones" doc:"The zones under .internal for which hosts ask those resolvers. No VM can take a name in one."`
+	KeptNames []KeptName `json:"kept_names,omitempty" doc:"Those that VMs had in the zones when these were last set. Each stays its tenant's."`
+}
+
+// KeptName is a VM's name in a zone of the operator's.
+type KeptName struct {
+	Tenant TenantID `json:"tenant"`
+	Name   string   `json:"name"`
 }
 
 // OutsideNetwork is a block of addresses, beyond the pools, that rules can reach or cannot.
@@ -34,6 +43,8 @@ type NetworkSpec struct {
 type NetworkSettings struct {
 	MTU                 *int `json:"mtu,omitempty" doc:"Of the network between hosts, from 1280 to 9000. VMs get 50 less. It changes only while no VM runs."`
 	FloatingRestSeconds *int `json:"floating_rest_seconds,omitempty" minimum:"0" maximum:"31536000"`
+
+	DNSZones *[]string `json:"dns_zones,omitempty" maxItems:"32" doc:"All of the operator's own zones under .internal, such as corp.internal. An empty list ends every delegation."`
 }
 
 // FloatingRest is FloatingRestSeconds as a duration.

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -41,7 +42,7 @@ func (s *Server) networkRoutes() {
 			Waiting
 			Body client.NetworkSettings
 		}) (*reply[client.Change], error) {
-			set := &state.SetNetwork{MTU: in.Body.MTU}
+			set := &state.SetNetwork{MTU: in.Body.MTU, DNSZones: in.Body.DNSZones}
 			if seconds := in.Body.FloatingRestSeconds; seconds != nil {
 				set.FloatingRest = new(time.Duration(*seconds) * time.Second)
 			}
@@ -54,6 +55,10 @@ func describeNetwork(st *state.State) client.Network {
 	out := client.Network{
 		Resolvers: []string{}, MTU: network.GuestMTU() + policy.TunnelOverhead, GuestMTU: network.GuestMTU(), FloatingRestSeconds: int(st.FloatingRest().Seconds()),
 		Enforced: st.Enforced(id.Fleet, at), ReplacingSecret: st.Ledger().ReplacingSecret(),
+	}
+	out.DNSZones = names.Domains(network.Outside.Delegation.Zones)
+	for _, kept := range network.Outside.Delegation.Kept {
+		out.KeptNames = append(out.KeptNames, client.KeptName{Tenant: client.TenantID(kept.Tenant.String()), Name: kept.Text})
 	}
 	decided := st.OutsideNetworks()
 	all := slices.Clone(decided)
@@ -83,6 +88,9 @@ func networkProblems(st *state.State) (problems []string) {
 	}
 	if barred := st.BarredResolvers(); len(barred) > 0 {
 		problems = append(problems, "guests are given resolvers that no VM may call (give --guest-dns addresses that are no host's, controller's or VM's): "+firstFew(barred))
+	}
+	if st.ZonesUnnamed() {
+		problems = append(problems, "guests no longer get your own names under .internal until you name their zones, with `palisade network set --dns-zones corp.internal`, or with `none` if you have none")
 	}
 	var misplaced, faulty []string
 	for h := range st.Ledger().Hosts() {

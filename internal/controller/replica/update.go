@@ -42,9 +42,12 @@ func (l *Lane) update(u *wire.Update, slot int32, token id.Token, from id.Versio
 	}
 }
 
+// entriesPerName is the room that the longest name takes.
+const entriesPerName = 5
+
 func entriesOf(n *policy.Network) int {
 	return len(n.Pools) + len(n.Floating) + len(n.Expected) + len(n.Leaving) + len(n.Outside.Opened) + len(n.Outside.Closed) + len(n.Outside.Resolvers) +
-		len(n.Outside.Reported)
+		len(n.Outside.Reported) + entriesPerName*(len(n.Outside.Delegation.Zones)+len(n.Outside.Delegation.Kept))
 }
 
 // limitAlone is the most that a host is sent apart from its rack. An update holds all that its host lacks, so

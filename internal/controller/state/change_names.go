@@ -24,7 +24,7 @@ func (ed *editor) announceVMNames(e *effect) {
 	for _, d := range e.vms {
 		switch v := d.After; {
 		case v == nil || d.Before != nil && d.Before.Name == v.Name:
-		// A new VM with a dotted name takes it from the operator's resolvers.
+		// A new VM with a dotted name changes what is known of the names above it, so a host must find out if it misses that.
 		case d.Before != nil || ed.base.holds(revision.NamesStayKnown) && strings.Contains(v.Name, "."):
 			*ops = append(*ops, policy.Op{Kind: policy.Renamed, VM: policy.VM{ID: v.ID, Addr: v.Addr}, Name: newName(v.Name)})
 		default:

@@ -181,6 +181,9 @@ func (ed *editor) nameGroup(g *Group, name string) *Error {
 }
 
 func (ed *editor) nameVM(v *VM, name string) *Error {
+	if err := ed.checkNotOperators(name); err != nil {
+		return err
+	}
 	was := v.Name
 	v.Name = name
 	return takeName(&ed.vmNames, &ed.tenant.vmNames, "VM", v.ID, was, name)

@@ -58,6 +58,9 @@ type network struct {
 	FormerReported []former[reportedAddr] `cbor:"513,keyasint,omitempty"`
 
 	DefaultBlocks []DefaultBlock `cbor:"465,keyasint,omitempty"`
+
+	Delegation   policy.Delegation `cbor:"1170,keyasint,omitzero"`
+	ZonesUnnamed bool              `cbor:"1171,keyasint,omitempty"`
 }
 
 // DecideNetwork opens or closes a network, or forgets that the operator did.
@@ -71,6 +74,8 @@ type DecideNetwork struct {
 type SetNetwork struct {
 	MTU          *int           `cbor:"1,keyasint,omitzero"`
 	FloatingRest *time.Duration `cbor:"2,keyasint,omitzero"`
+	// DNSZones are all those under .internal that are the operator's.
+	DNSZones *[]string `cbor:"1170,keyasint,omitzero"`
 }
 
 // OutsideNetworks returns the networks that the operator has opened or closed. The caller must not modify them.
@@ -93,6 +98,7 @@ func (s *State) Outside() (outside policy.Outside) {
 	for _, r := range s.network.Resolvers {
 		outside.Resolvers = append(outside.Resolvers, r.Addr)
 	}
+	outside.Delegation = s.network.Delegation
 	var reported []policy.Addr
 	for _, r := range s.network.Reported {
 		reported = append(reported, r.Addr)
@@ -240,6 +246,10 @@ func (w *write) setNetwork(set *SetNetwork) *Error {
 		}
 		what = append(what, fmt.Sprintf("the rest of floating addresses to %v", *rest))
 	}
+	delegation, err := w.delegationOf(*cmp.Or(set.DNSZones, new([]string)))
+	if err != nil {
+		return err
+	}
 	if set.MTU != nil {
 		if err := w.checkMTU(*set.MTU); err != nil {
 			return err
@@ -247,8 +257,11 @@ func (w *write) setNetwork(set *SetNetwork) *Error {
 		w.ledger.SetMTU(uint16(*set.MTU))
 		what = append(what, fmt.Sprintf("the network's MTU to %d", *set.MTU))
 	}
+	if set.DNSZones != nil {
+		what = append(what, w.delegate(delegation))
+	}
 	if len(what) == 0 {
-		return refuse(CodeInvalid, "", "there is nothing to set: give mtu or floating_rest_seconds")
+		return refuse(CodeInvalid, "", "there is nothing to set: give mtu, floating_rest_seconds or dns_zones")
 	}
 	if set.FloatingRest != nil {
 		w.network.FloatingRest = set.FloatingRest

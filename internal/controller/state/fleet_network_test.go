@@ -72,7 +72,7 @@ func TestTheUpgradeClosesPrivateNetworksAndKeepsReportedAddressesClosed(t *testi
 	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, Revision: revision.Release031}}).Token
 	before := f.must(Command{Note: &HostNote{Host: f.hostAt("192.0.2.1"), Others: rollout.OtherAddrs{addr("198.51.100.1"), addr("10.9.0.1")}}}).Version
 	f.must(Command{Revision: revision.Current})
-	equal(t, "the list", fmt.Sprint(f.told().Outside), "{[] [198.51.100.1/32] [] []}")
+	equal(t, "the list", fmt.Sprint(f.told().Outside), "{[] [198.51.100.1/32] [] [] {[] []}}")
 	past := f.With(&Excerpt{Version: before}).Outside()
 	equal(t, "a private address was closed before", past.Closes(addr("10.1.1.1")), false)
 }

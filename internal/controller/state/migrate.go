@@ -37,7 +37,7 @@ var migrations = [revision.Current + 1]migration{
 		func(w *write) { w.closeReported() },
 		(*write).indexAllAddresses,
 	}},
-	revision.Release060: {"0.6.0", []func(*write){(*write).followLeases, (*write).encryptOldSnapshots, func(w *write) { w.ledger.ReplaceSecret() }}},
+	revision.Release060: {"0.6.0", []func(*write){(*write).followLeases, (*write).encryptOldSnapshots, (*write).askForZones, func(w *write) { w.ledger.ReplaceSecret() }}},
 }
 
 // holds reports whether a rule applies to the present command. It is false only while an older release's log is replayed.

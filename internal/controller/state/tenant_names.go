@@ -18,26 +18,7 @@ func (s *State) LookUpName(owner id.Tenant, n names.Name) names.Answer {
 		a.HasMembers = s.hasMembersInForce(a.Target.Group)
 	}
 	a.HasChildren = t.hasNamesBeneath(n)
-	if n.MayBeOperators() {
-		a.Stem = t.takenFrom(n.Stem())
-	}
 	return a
-}
-
-// takenFrom lists the VMs' names at a stem and beneath it, or gives nil if they are too many.
-func (t *tenant) takenFrom(stem names.Name) *names.Taken {
-	taken, below := new(names.Taken), fromTheRoot(stem)
-	for key := range t.dottedNames.From(below) {
-		if !strings.HasPrefix(key, below) {
-			break
-		}
-		labels := strings.Split(strings.TrimSuffix(key, "."), ".")[1:]
-		slices.Reverse(labels)
-		if !taken.Add(names.Name{Text: strings.Join(labels, ".")}) {
-			return nil
-		}
-	}
-	return taken
 }
 
 // MustNameGroups reports whether the tenant's NamesGroups must be logged before a host is told of a name.

@@ -91,13 +91,27 @@ func TestHostsHearOfADeletedGroupOnlyIfNamesLieAboveIt(t *testing.T) {
 	}
 }
 
-func TestAStemSparesOnlyNamesWithNoVMAtOrBeneathThem(t *testing.T) {
-	f := newFixture(t, 1, "10.0.0.0/24")
-	f.change(createVM("DB.West.eu"), createVM("east.eu"))
-	for text, want := range map[string]bool{"a.b.s3.corp": true, "a.west.eu": true, "a.east.eu": true, "db.west.eu": false, "west.eu": false, "east.eu": false, "a": false} {
-		n := names.Name{Text: text}
-		equal(t, text, f.LookUpName(f.tenant, n).Stem.Spares(n), want)
+func TestNoVMTakesANameOfTheOperatorsAndNoneLosesItsOwn(t *testing.T) {
+	f := newFixture(t, 8, "10.0.0.0/16")
+	delegation := func(zones ...string) Command { return Command{SetNetwork: &SetNetwork{DNSZones: &zones}} }
+	f.change(createVM("Payroll.Corp"), createVM("db"))
+	f.refused(delegation("corp"), CodeInvalid, "does not end in .internal")
+	f.must(delegation("Corp.internal.", "corp.internal"))
+	told, _ := reload(t, f.State).Ledger().Network()
+	equal(t, "what hosts are told", fmt.Sprint(told.Outside.Delegation), fmt.Sprint(policy.Delegation{Zones: []string{"corp"}, Kept: []policy.KeptName{{Tenant: f.tenant, Text: "payroll.corp"}}}))
+	for _, e := range []Edit{createVM("corp"), createVM("a.b.CORP"), {UpdateVM: &UpdateVM{VM: VMRef{Name: "db"}, Name: new("db.corp")}}} {
+		f.refused(f.edits(e), CodeInvalid, "corp.internal are the operator's")
 	}
+	f.change(Edit{DeleteVM: &VMRef{Name: "payroll.corp"}}, createVM("acorp"))
+	f.change(createVM("payroll.corp"))
+
+	f.must(delegation())
+	f.must(Command{SetQuotas: &SetQuotas{Tenant: f.tenant, Patch: &QuotaPatch{VMs: new(1000)}}})
+	for i := range MaxKeptNames {
+		f.change(createVM(fmt.Sprint(i, ".corp")))
+	}
+	f.refused(delegation("corp.internal"), CodeInUse, "narrower zones")
+	f.must(delegation("mirror.corp.internal"))
 }
 
 // newest is a names.Directory that has all that is logged.
@@ -124,11 +138,11 @@ func TestAHostFollowsItsNamesByTheOpsAlone(t *testing.T) {
 	f.must(Command{Rollout: &rollout.Command{NamesGroups: f.tenant}})
 	book, texts := names.NewBook(newest{f}, rng), []string{"db", "web", "s3.corp", "vm.s3.corp"}
 	follow := func() {
-		u := policy.Update{Epoch: 1, To: f.Ledger().Version()}
+		u := policy.Update{Epoch: 1, To: f.Ledger().Version(), Network: new(policy.Network)}
 		for _, e := range f.Ledger().Events().Edits {
 			u.Edits = append(u.Edits, policy.Edit{Tenant: f.tenant, Ops: e.Ops})
 		}
-		_ = book.Follow(&u, nil, func(names.Serial) error { return nil })
+		_ = book.Follow(&u, func(id.Tenant) bool { return true }, func(names.Serial) error { return nil })
 	}
 	follow()
 	var used []names.Name
@@ -139,7 +153,7 @@ func TestAHostFollowsItsNamesByTheOpsAlone(t *testing.T) {
 		ticket, _ := book.BeginAsking(0, f.tenant)
 		book.Learn(ticket, n, f.LookUpName(f.tenant, n))
 	}
-	given, hadDB, bucket := 0, false, names.Name{Text: "bucket.s3.corp"}
+	given, hadDB := 0, false
 	for step := range 1000 {
 		a, b := texts[rng.IntN(len(texts))], texts[rng.IntN(len(texts))]
 		rename := func(from, to string) Edit { return Edit{UpdateVM: &UpdateVM{VM: VMRef{Name: from}, Name: &to}} }
@@ -153,7 +167,7 @@ func TestAHostFollowsItsNamesByTheOpsAlone(t *testing.T) {
 		}
 		follow()
 		hadDB = hadDB || f.VM(f.tenant, VMRef{Name: "db"}) != nil
-		for _, n := range append(used, bucket) {
+		for _, n := range used {
 			to, got := f.targetOf(f.tenant, n), book.Resolve(f.tenant, n, 9, book.Head())
 			want := newest{f}.Members(f.tenant)[to.Group]
 			if to.VM != 0 {
@@ -163,7 +177,7 @@ func TestAHostFollowsItsNamesByTheOpsAlone(t *testing.T) {
 			if gone := n == (names.Name{Text: "db"}) && to.VM == 0; gone && hadDB && got.Outcome != names.Absent {
 				t.Fatalf("seed %d, step %d: db is gone, and gives %+v", seed, step, got)
 			}
-			if !slices.Equal(got.Addrs, want) || n == bucket && got.Outcome != names.Absent || got.Outcome == names.Absent && f.LookUpName(f.tenant, n).HasChildren {
+			if !slices.Equal(got.Addrs, want) || got.Outcome == names.Absent && f.LookUpName(f.tenant, n).HasChildren {
 				t.Fatalf("seed %d, step %d: %v gives %+v, want %v", seed, step, n, got, want)
 			}
 		}

@@ -46,14 +46,7 @@ func (b *Book) Learn(t Ticket, n Name, a Answer) {
 	}
 	p.askGap = max(leastAskGap, time.Duration(a.Hosts)*askGapPerHost)
 	p.pauseEnds = t.at + a.Pause
-	if a.Stem != nil {
-		b.update(p, &entry{Fact: Fact{At: a.At}, name: n.Stem(), taken: a.Stem})
-	} else if p.doubted[n.Stem()] != nil {
-		p.entries.Remove(n.Stem())
-	}
-	if !n.Whole {
-		b.update(p, &entry{Fact: a.Fact, name: n, doubted: b.outlived(p, a.Fact)})
-	}
+	b.update(p, &entry{Fact: a.Fact, name: n, doubted: b.outlived(p, a.Fact)})
 }
 
 // outlived reports whether the deletion of an answer's VM may have overtaken it. Later ops on that address are then another VM's.
@@ -65,10 +58,10 @@ func (b *Book) outlived(p *page, f Fact) bool {
 	return !serves || v.ID != f.Target.VM
 }
 
-// update takes a fact, unless the book is sure of a later one. A stem's entry has followed every rename.
+// update takes a fact, unless the book is sure of a later one.
 func (b *Book) update(p *page, e *entry) {
 	was, known := p.entries.Peek(e.name)
-	if e.doubted = e.doubted || e.At < p.renamedAt; known && !was.doubted && (was.At > e.At || e.doubted && e.name.Whole) {
+	if e.doubted = e.doubted || e.At < p.renamedAt; known && !was.doubted && was.At > e.At {
 		return
 	}
 	e.vacated = known && !e.name.isID() && (was.vacated || was.Target != Target{}) && e.Target == Target{}

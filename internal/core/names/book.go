@@ -26,8 +26,10 @@ type Book struct {
 	directory Directory
 	rand      *rand.Rand
 	at        Position
-	pages     map[id.Tenant]*page
-	size      int
+	// delegation is nil while the host does not know it.
+	delegation *policy.Delegation
+	pages      map[id.Tenant]*page
+	size       int
 	// doubting has the pages with entries in doubt or a new load, among some that no longer have any.
 	doubting map[id.Tenant]*page
 
@@ -68,22 +70,16 @@ type entry struct {
 	doubted bool
 	// vacated says that the name has had a holder, and so is kept, and followed to its next.
 	vacated bool
-	// taken is that of a Stem, and never changes.
-	taken *Taken
 }
 
 // A subject is what an op names when it ends a fact. Just one field is set.
 type subject struct {
 	addr  policy.Addr
 	group id.Group
-	stem  string
 }
 
 // subject is zero for a fact that any VM's creation may end. Those are of names that give nothing, and only a VM has them asked for again.
 func (e *entry) subject() subject {
-	if e.Target == (Target{}) {
-		return subject{stem: e.name.Stem().Text}
-	}
 	return subject{addr: e.Target.Addr, group: e.Target.Group}
 }
 

@@ -35,7 +35,7 @@ type host struct {
 func newHost(t *testing.T) *host {
 	h := &host{T: t, vms: map[policy.Addr]policy.VM{}}
 	h.Book = NewBook(h, rand.New(rand.NewPCG(1, 1)))
-	h.advance(policy.Update{})
+	h.advance(policy.Update{Network: new(policy.Network)})
 	return h
 }
 
@@ -306,52 +306,47 @@ func TestSavedNamesAreTrustedOnlyIfTheDiskHadCaughtUp(t *testing.T) {
 	h.wants(db, Unknown)
 }
 
-func TestADottedNameIsNoVMsUntilAVMTakesIt(t *testing.T) {
-	h, mirror := newHost(t), Name{Text: "mirror.corp"}
-	create := func(name string) {
-		h.bind(10, 7)
-		h.hear(renameTo(name))
+func TestEachNameHasOneOwnerThatTheHostKnowsWithNoQuestion(t *testing.T) {
+	h, kept := newHost(t), Name{Text: "payroll.corp"}
+	delegate := func(zones ...string) {
+		d := policy.Delegation{Zones: zones, Kept: []policy.KeptName{{Tenant: 1, Text: kept.Text}, {Tenant: 2, Text: "mirror.corp"}}}
+		h.advance(policy.Update{Network: &policy.Network{Outside: policy.Outside{Delegation: d}}})
 	}
-	for name, outcome := range map[string]Outcome{"db": Absent, "payroll.corp": Absent, "eu.mirror.corp": Unheld} {
-		h.learn(1, mirror, Target{})
-		create(name)
-		h.restart(h.Save())
-		h.wants(mirror, outcome)
+	delegate("corp", "eu.lab")
+	h.bind(10, 7)
+	h.learn(1, kept, Target{VM: 7, Addr: 10})
+	h.restart(h.Save())
+	h.wants(kept, Present, 10)
+	for text, outcome := range map[string]Outcome{"corp": Operators, "mirror.corp": Operators, "a.b.eu.lab": Operators, "lab": Unknown, "acorp": Unknown} {
+		h.wants(Name{Text: text}, outcome)
 	}
-	create(mirror.Text)
-	h.wants(mirror, Present, 10)
+	h.wants(Name{Text: "corp", Group: true}, Unknown)
+	for text, outcome := range map[string]Outcome{"lab": Present, "us.lab": Absent, kept.Text: Present} {
+		h.learn(1, Name{Text: text}, Target{})
+		h.wants(Name{Text: text}, outcome)
+	}
+
+	// An agent that has died with a delegation unsaved leaves the next unable to deny a name, or to pass one on.
+	before := h.Save()
+	delegate("site")
+	h.restart(before)
+	for _, text := range []string{"corp", "site"} {
+		h.learn(1, Name{Text: text}, Target{})
+		h.wants(Name{Text: text}, Early)
+	}
+	delegate("site")
+	h.wants(Name{Text: "corp"}, Absent)
+	h.wants(Name{Text: "site"}, Operators)
 }
 
-func TestOneAnswerServesAllOfAStemThatNoVMHas(t *testing.T) {
-	h, first, other, bucket := newHost(t), Name{Text: "a.s3.corp"}, Name{Text: "x.b.s3.corp"}, Name{Text: "bucket.b.s3.corp"}
-	ticket, _ := h.BeginAsking(h.now, 1)
-	vacant := Answer{Fact: Fact{At: h.Head()}, Stem: new(Taken)}
-	h.Learn(ticket, first, vacant)
-	h.bind(10, 7)
-	h.restart(h.Save())
-	h.wants(other, Absent)
-	h.wants(Name{Text: "a.s4.corp"}, Unknown)
-
-	h.hear(renameTo(other.Text))
-	h.restart(h.Save())
-	ticket, _ = h.BeginAsking(h.now, 1)
-	h.Learn(ticket, first, vacant) // The rename has overtaken it.
-	for _, n := range []Name{other, {Text: "b.s3.corp"}, {Text: "s3.corp"}} {
-		h.wants(n, Unknown)
-	}
-	h.wants(bucket, Absent)
-
-	h.load(h.Head() + 1)
-	h.wants(bucket, Unknown)
-	taken := new(Taken)
-	taken.Add(other)
-	h.Learn(ticket, bucket.Stem(), Answer{Fact: Fact{At: h.Head()}, Stem: taken})
-	h.wants(bucket, Absent)
-	h.wants(other, Unknown)
-
-	for i := range mostTaken {
-		h.hear(renameTo(fmt.Sprint(i, ".s3.corp")))
-		h.wants(Name{Text: fmt.Sprint(i, ".s3.corp")}, Unknown)
+func TestAZoneIsReadAsTyped(t *testing.T) {
+	for typed, want := range map[string]string{
+		"corp.internal": "corp", " EU.Corp.Internal. ": "eu.corp", "*.corp.internal": "corp", ".corp.internal": "corp",
+		"corp": "", "example.com": "", "internal": "", "a.group.internal": "", "a..b.internal": "", "a b.internal": "", "": "",
+	} {
+		if got, err := ParseZone(typed); got != want || (err != nil) != (want == "") {
+			t.Errorf("%q gives %q: %v", typed, got, err)
+		}
 	}
 }
 

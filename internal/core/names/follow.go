@@ -19,6 +19,10 @@ func (b *Book) Follow(u *policy.Update, has func(id.Tenant) bool, apply func(Ser
 			}
 		}
 	}
+	if u.Network != nil && (b.delegation == nil || !b.delegation.Equal(&u.Network.Outside.Delegation)) {
+		b.delegation = new(u.Network.Outside.Delegation)
+		b.unsaved = append(b.unsaved, Note{Delegation: b.delegation})
+	}
 	b.at = Position{u.Epoch, u.To, append(b.at.Behind[:0], u.Behind...)}
 	for _, l := range u.Loads {
 		if p := b.pages[l.Tenant]; p != nil {
@@ -135,12 +139,6 @@ func (b *Book) followName(p *page, v id.Version, given policy.NewName, to Target
 		if e := older(above); e != nil && above != n {
 			e.HasChildren = true
 			b.unsaved = append(b.unsaved, p.note(e))
-		}
-	}
-	if e := older(n.Stem()); e != nil {
-		e.taken = &Taken{slices.Clone(e.taken.Digests)}
-		if b.unsaved = append(b.unsaved, p.note(e)); !e.taken.Add(n) {
-			p.entries.Remove(e.name)
 		}
 	}
 }

@@ -6,7 +6,9 @@
 package names
 
 import (
+	"fmt"
 	"iter"
+	"regexp"
 	"strings"
 	"time"
 
@@ -24,8 +26,6 @@ const Zone, groupZone = "internal.", "group." + Zone
 type Name struct {
 	Text  string `cbor:"1,keyasint"`
 	Group bool   `cbor:"2,keyasint,omitempty"`
-	// Whole makes a stem stand for all the names that have it.
-	Whole bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Parse reads a domain that ends with its dot, and reports whether it lies in Zone.
@@ -40,8 +40,32 @@ func Parse(domain string) (Name, bool) {
 	return Name{}, false
 }
 
-// MayBeOperators reports whether the name, if no VM has it, may lie in a zone of the operator's, such as corp.internal.
-func (n Name) MayBeOperators() bool { return !n.Group && strings.Contains(n.Text, ".") }
+var isZone = regexp.MustCompile(`^[a-z0-9_-]+(\.[a-z0-9_-]+)*$`).MatchString
+
+// ParseZone reads a zone that the operator delegates, such as corp.internal, and returns it as a policy.Delegation has it.
+func ParseZone(domain string) (string, error) {
+	const longest = 63
+	domain = strings.Trim(strings.TrimPrefix(strings.TrimSpace(domain), "*"), ".")
+	switch n, within := Parse(domain + "."); {
+	case !within:
+		return "", fmt.Errorf("%.80q does not end in .internal, as corp.internal does; all other names go to the operator's resolvers anyway", domain)
+	case n.Group || n.Text == "" || n.isID():
+		return "", fmt.Errorf("%.80s holds the tenants' own names, and cannot be delegated", domain)
+	case !isZone(n.Text) || len(n.Text) > longest:
+		return "", fmt.Errorf("%.80q is not a zone: before .internal it has up to %d letters, digits, '-', '_' and single dots", domain, longest)
+	default:
+		return n.Text, nil
+	}
+}
+
+// Domains is the reverse of ParseZone. It is never nil.
+func Domains(texts []string) []string {
+	domains := make([]string, len(texts))
+	for i, text := range texts {
+		domains[i] = text + "." + strings.TrimSuffix(Zone, ".")
+	}
+	return domains
+}
 
 // andAbove gives the name, and all that it lies beneath.
 func (n Name) andAbove() iter.Seq[Name] {
@@ -105,6 +129,4 @@ type Answer struct {
 	Hosts int `cbor:"2,keyasint"`
 	// Pause is how long the host must put no further question of that tenant's.
 	Pause time.Duration `cbor:"3,keyasint,omitempty"`
-	// Stem is nil unless the name MayBeOperators, and few enough VMs share its stem.
-	Stem *Taken `cbor:"9,keyasint,omitzero"`
 }

@@ -8,16 +8,16 @@ import (
 // An Outcome is what a host knows of a name.
 type Outcome uint8
 
-// Only the last two are answers.
+// Only the last three are answers.
 const (
 	// Unknown calls for a question to a controller.
 	Unknown Outcome = iota
-	// Early calls for an update: the controller has answered from a version that the host lacks.
+	// Early calls for an update: the controller has answered from a version that the host lacks, or the host has yet to hear of the operator's zones.
 	Early
 	// Unserved says that the host lacks its lease, or the tenant.
 	Unserved
-	// Unheld says that no VM has the name. Whether any lies beneath it calls for a question.
-	Unheld
+	// Operators says that the name is not the tenant's to have.
+	Operators
 	// Absent says that the tenant has no such name.
 	Absent
 	// Present says that it has, though perhaps only as the parent of others, with no address.
@@ -39,8 +39,28 @@ func (b *Book) Resolve(t id.Tenant, n Name, most int, asked id.Version) Result {
 	if _, serves := b.directory.VMAt(t, 0); !serves {
 		return Result{Outcome: Unserved}
 	}
+	if !n.Group && b.delegation != nil && b.delegation.IsOperators(t, n.Text) {
+		return Result{Outcome: Operators}
+	}
+	found := b.resolve(t, n, most, asked)
+	switch {
+	case n.Group || len(found.Addrs) > 0 || found.Outcome < Absent: // No VM has a name that is the operator's.
+	case b.delegation == nil:
+		found.Outcome = Early
+	case b.HasOthersBeneath(t, n):
+		found.Outcome = Present
+	}
+	return found
+}
+
+// HasOthersBeneath is that of the policy.Delegation.
+func (b *Book) HasOthersBeneath(t id.Tenant, n Name) bool {
+	return b.delegation != nil && b.delegation.HasOthersBeneath(t, n.Text)
+}
+
+func (b *Book) resolve(t id.Tenant, n Name, most int, asked id.Version) Result {
 	p := b.page(t)
-	e, known := p.entryFor(n)
+	e, known := p.entries.Get(n)
 	if !known || e.doubted && e.At < asked {
 		return Result{}
 	}
@@ -82,20 +102,6 @@ func (e *entry) withNoAddress(unedited bool) Outcome {
 		return Absent
 	case e.HasChildren && unedited:
 		return Present
-	case e.name.MayBeOperators():
-		return Unheld
 	}
 	return Unknown
-}
-
-// entryFor gives a name's own entry, unless its stem's can stand in for one that is missing or in doubt.
-func (p *page) entryFor(n Name) (*entry, bool) {
-	own, known := p.entries.Get(n)
-	if known && !own.doubted {
-		return own, true
-	}
-	if e, listed := p.entries.Get(n.Stem()); listed && e.taken.Spares(n) && (!known || !e.doubted) {
-		return e, true
-	}
-	return own, known
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
 // A Serial counts the updates that have made something saved untrue. The filter keeps the newest, so the next agent can tell
@@ -17,21 +18,22 @@ type Saved struct {
 	Notes  []Note   `cbor:"3,keyasint"`
 }
 
-// A Note says that a tenant is Gone, or has been followed up to RenamedAt, or else what is known of a Name.
+// A Note has the Delegation, or says that a tenant is Gone, or has been followed up to RenamedAt, or else what is known of a Name.
 type Note struct {
 	Tenant    id.Tenant  `cbor:"1,keyasint"`
 	Gone      bool       `cbor:"2,keyasint,omitempty"`
 	RenamedAt id.Version `cbor:"3,keyasint,omitempty"`
 	Name      Name       `cbor:"4,keyasint,omitzero"`
 	// Fact is nil for a name that is forgotten.
-	Fact    *Fact  `cbor:"5,keyasint,omitzero"`
-	Doubted bool   `cbor:"6,keyasint,omitempty"`
-	Vacated bool   `cbor:"7,keyasint,omitempty"`
-	Taken   *Taken `cbor:"8,keyasint,omitzero"`
+	Fact    *Fact `cbor:"5,keyasint,omitzero"`
+	Doubted bool  `cbor:"6,keyasint,omitempty"`
+	Vacated bool  `cbor:"7,keyasint,omitempty"`
+
+	Delegation *policy.Delegation `cbor:"1170,keyasint,omitzero"`
 }
 
 func (p *page) note(e *entry) Note {
-	return Note{Tenant: p.tenant, Name: e.name, Fact: new(e.Fact), Doubted: e.doubted, Vacated: e.vacated, Taken: e.taken}
+	return Note{Tenant: p.tenant, Name: e.name, Fact: new(e.Fact), Doubted: e.doubted, Vacated: e.vacated}
 }
 
 // Unsaved reports whether SaveChanges has anything to give.
@@ -47,6 +49,9 @@ func (b *Book) SaveChanges() Saved {
 // Save returns the whole book.
 func (b *Book) Save() Saved {
 	b.unsaved = nil
+	if b.delegation != nil {
+		b.unsaved = []Note{{Delegation: b.delegation}}
+	}
 	for t, p := range b.pages {
 		b.unsaved = append(b.unsaved, Note{Tenant: t, RenamedAt: p.renamedAt})
 		for _, e := range p.entries.Values() {
@@ -62,6 +67,10 @@ func (b *Book) Save() Saved {
 func (b *Book) Restore(s Saved) {
 	b.at.Epoch, b.serial = s.Epoch, s.Serial
 	for _, n := range s.Notes {
+		if n.Delegation != nil {
+			b.delegation = n.Delegation
+			continue
+		}
 		switch p := b.page(n.Tenant); {
 		case n.Gone:
 			b.forget(p)
@@ -69,8 +78,8 @@ func (b *Book) Restore(s Saved) {
 			p.renamedAt = n.RenamedAt
 		case n.Fact == nil:
 			p.entries.Remove(n.Name)
-		default:
-			b.put(p, &entry{Fact: *n.Fact, name: n.Name, doubted: n.Doubted, vacated: n.Vacated, taken: n.Taken})
+		case n.Fact.Target != Target{} || n.Vacated: // Release 0.5.0 also saved what it knew of the operator's names.
+			b.put(p, &entry{Fact: *n.Fact, name: n.Name, doubted: n.Doubted, vacated: n.Vacated})
 		}
 	}
 	b.unsaved = nil
@@ -78,6 +87,9 @@ func (b *Book) Restore(s Saved) {
 
 // Resume takes what an agent finds in the filter as it starts. If that is of no epoch, a reset will follow.
 func (b *Book) Resume(at Position, last Serial) {
+	if at.Epoch != b.at.Epoch || b.serial < last {
+		b.delegation = nil
+	}
 	for _, p := range b.pages {
 		p.editedAt, p.loaded, b.doubting[p.tenant] = at.Head, true, p // The last agent may have left a load unchecked.
 		switch {

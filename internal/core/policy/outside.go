@@ -17,6 +17,8 @@ type Outside struct {
 	Resolvers []Addr `cbor:"3,keyasint,omitempty"`
 	// Reported covers the hosts' further addresses. Each address in it is a closed network of its own, unless the operator has opened exactly that.
 	Reported Runs `cbor:"4,keyasint,omitempty"`
+	// Delegation says which names under .internal those resolvers are asked for.
+	Delegation Delegation `cbor:"1170,keyasint,omitzero"`
 }
 
 // DNSPort is for both UDP and TCP.

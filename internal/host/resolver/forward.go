@@ -27,25 +27,23 @@ type silence struct {
 	resolver netip.AddrPort
 }
 
-// A finding is what the operator's resolvers together say of a name.
-type finding uint8
+// A denial says whether the operator's resolvers have said that a name does not exist.
+type denial uint8
 
 const (
-	// unsettled is that the query was refused, failed, or must be asked again.
-	unsettled finding = iota
-	exists
-	// absent is the word of the first resolver that the VM may call, and absentAtFallback that of a later one, which may lack the first's zones.
-	absent
-	absentAtFallback
+	undenied denial = iota
+	// denied is the word of the first resolver that the VM may call, and deniedByFallback that of a later one, which may lack the first's zones.
+	denied
+	deniedByFallback
 )
 
 // forward passes a query to the first of the operator's resolvers that the VM may call, and that answers. It keeps no cache, which tenants could learn from.
-func (s *Server) forward(ctx context.Context, q query) ([]byte, finding) {
+func (s *Server) forward(ctx context.Context, q query) ([]byte, denial) {
 	if len(s.Upstream) == 0 {
-		return q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotAuthoritative, "the operator has given this host no resolver for other names"), unsettled
+		return q.fail(dns.RcodeRefused, dns.ExtendedErrorCodeNotAuthoritative, "the operator has given this host no resolver for other names"), undenied
 	}
 	if !s.waits.Take(q.asker) {
-		return nil, unsettled
+		return nil, undenied
 	}
 	defer s.waits.Give(q.asker)
 	var failure, refusal []byte
@@ -65,32 +63,27 @@ func (s *Server) forward(ctx context.Context, q query) ([]byte, finding) {
 		case err != nil:
 			failure = q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNetworkError, "the resolver "+resolver.Addr().String()+" does not answer")
 		case !allowed(resolver.Addr()): // A revocation also stops the answer that is on its way.
-		case callsForRetry(answer, header):
-			return q.relay(answer), unsettled
-		case header.Rcode == dns.RcodeSuccess:
-			return q.relay(answer), exists
+		case header.Rcode == dns.RcodeSuccess || header.Rcode == badCookie:
+			return q.relay(answer), undenied
 		case header.Rcode != dns.RcodeNameError:
 			failure = q.relay(answer)
 		case failure != nil:
-			return q.relay(answer), absentAtFallback
+			return q.relay(answer), deniedByFallback
 		default:
-			return q.relay(answer), absent
+			return q.relay(answer), denied
 		}
 	}
 	if failure == nil {
-		return refusal, unsettled
+		return refusal, undenied
 	}
 	for _, resolver := range s.Upstream { // None has done better than another.
 		s.silences.Remove(silence{q.asker.VM, resolver})
 	}
-	return failure, unsettled
+	return failure, undenied
 }
 
-// callsForRetry reports whether an answer says nothing of the name, and has the VM ask again, by TCP or with a cookie.
-// A header holds only the low bits of BADCOOKIE, but no other answer to a query has those.
-func callsForRetry(answer []byte, header dns.MsgHdr) bool {
-	return header.Rcode == dns.RcodeBadCookie&0xf || header.Rcode == dns.RcodeSuccess && header.Truncated && count(answer, 1) == 0
-}
+// badCookie has the VM ask again. A header holds only the low bits of that code, but no other answer to a query has those.
+const badCookie = dns.RcodeBadCookie & 0xf
 
 func (s *Server) askUpstream(ctx context.Context, q query, resolver netip.AddrPort, last bool) ([]byte, error) {
 	key, patience := silence{q.asker.VM, resolver}, upstreamPatience

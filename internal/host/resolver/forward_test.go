@@ -101,15 +101,17 @@ func TestAQueryByTCPGivesItsPortBackAtOnce(t *testing.T) {
 	}
 }
 
-func TestAnEmptyTruncatedAnswerShowsNoZone(t *testing.T) {
-	h := start(t, "", upstream(t, func(raw []byte) []byte {
-		q, _ := readQuery(raw)
-		m := q.reply(dns.RcodeSuccess)
-		m.Truncated = true
-		return must(m.Pack())
-	}))
-	h.gives(t, app, "tc.gone.internal", "NOERROR")
-	h.gives(t, app, "gone.internal", "NXDOMAIN")
+func TestTheHostsOwnAnswersEchoTheDOBit(t *testing.T) {
+	h := start(t, "")
+	for _, name := range []string{"db.internal.", "gone.internal.", "refused.example."} {
+		for _, do := range []bool{false, true} {
+			var m dns.Msg
+			query := must(new(dns.Msg).SetQuestion(name, dns.TypeA).SetEdns0(dns.MinMsgSize, do).Pack())
+			if err := m.Unpack(h.handle(t.Context(), names.Asker{Tenant: 1, VM: app}, policy.UDP, query)); err != nil || m.IsEdns0().Do() != do {
+				t.Errorf("with DO %v, %s gets %v (%v)", do, name, &m, err)
+			}
+		}
+	}
 }
 
 func TestACallForACookieReachesTheVM(t *testing.T) {

@@ -4,19 +4,10 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/miekg/dns"
-
 	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
-
-func TestKnownAnOperatorsUndottedNameIsSaidNotToExist(t *testing.T) {
-	h := start(t, "", upstream(t, saying(dns.RcodeSuccess)))
-	atFirst := must(h.lookUp(t, app, "corp.internal"))
-	h.gives(t, app, "mirror.corp.internal", theirs)
-	known.Issue(t, atFirst == "NXDOMAIN")
-}
 
 // The host is sent a whole tenant that has had a rename, and the controllers are gone before it can ask for its names again.
 func TestKnownNamesFailInAnOutageJustAfterAMissedRename(t *testing.T) {

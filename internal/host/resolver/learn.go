@@ -14,15 +14,14 @@ import (
 const namePatience, outagePatience = 4 * time.Second, 500 * time.Millisecond
 
 // resolve asks a controller for what the book does not know, and waits for the update that the answer rests on.
-// It settles for names.Unheld only if it may.
-func (s *Server) resolve(ctx context.Context, a names.Asker, name names.Name, most int, mayBeUnheld bool) (found names.Result) {
+func (s *Server) resolve(ctx context.Context, a names.Asker, name names.Name, most int) (found names.Result) {
 	var asked id.Version
 	var updated <-chan struct{}
 	s.withBook(func() {
 		asked = s.book.Head()
 		found, updated = s.book.Resolve(a.Tenant, name, most, asked), s.updated
 	})
-	unknown := func() bool { return found.Outcome == names.Unknown || found.Outcome == names.Unheld && !mayBeUnheld }
+	unknown := func() bool { return found.Outcome == names.Unknown }
 	open := func() bool { return unknown() || found.Outcome == names.Early }
 	if !open() || !s.waits.Take(a) {
 		return found

@@ -99,6 +99,9 @@ func (q query) ednsVersion() byte {
 	return q.raw[q.ednsAt+3]
 }
 
+// wantsDNSSEC reads the DO bit, which every answer must echo: RFC 3225.
+func (q query) wantsDNSSEC() bool { return q.ednsAt != 0 && q.raw[q.ednsAt+4]&0x80 != 0 }
+
 // forUpstream is the query under another id. It invites no larger answer than can reach the VM.
 func (q query) forUpstream(id uint16) []byte {
 	raw := slices.Clone(q.raw)
@@ -140,7 +143,7 @@ func (q query) reply(rcode int) *dns.Msg {
 		m.Question = []dns.Question{q.Question}
 	}
 	if q.ednsAt != 0 {
-		m.SetEdns0(largestDatagram, false)
+		m.SetEdns0(largestDatagram, q.wantsDNSSEC())
 	}
 	return m
 }

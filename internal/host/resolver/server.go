@@ -62,7 +62,6 @@ type Server struct {
 
 	// silences has when each began.
 	silences *lru.Cache[silence, time.Time]
-	zones    *lru.Cache[operatorsZone, struct{}]
 
 	limits
 }
@@ -72,7 +71,7 @@ func New(cfg Config) *Server {
 	s := &Server{
 		Config: cfg, born: time.Now(), limits: newLimits(), book: names.NewBook(cfg.Network, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 		updated: make(chan struct{}), saved: make(chan struct{}), changes: make(chan struct{}, 1), doubts: make(chan struct{}, 1),
-		silences: newCache[silence, time.Time](), zones: newCache[operatorsZone, struct{}](),
+		silences: newCache[silence, time.Time](),
 	}
 	if err := s.restore(); err != nil {
 		s.Log.Warn("cannot read all the names that were in use", "file", s.File, "err", err)

@@ -2,11 +2,9 @@ package resolver
 
 import (
 	"context"
-	"strings"
 
 	"github.com/miekg/dns"
 
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
@@ -16,13 +14,7 @@ import (
 // recordSize is that of an address in an answer, with its name compressed.
 const recordSize = 16
 
-// An operatorsZone is a label under names.Zone, beneath which the operator's resolvers have shown a tenant some name.
-type operatorsZone struct {
-	tenant id.Tenant
-	label  string
-}
-
-// answerName says that a name does not exist only if each of its possible sources has said so.
+// answerName asks only the name's owner.
 func (s *Server) answerName(ctx context.Context, q query, name names.Name) []byte {
 	if name.Text == "" {
 		return q.withAddrs(dns.RcodeSuccess, nil)
@@ -31,39 +23,32 @@ func (s *Server) answerName(ctx context.Context, q query, name names.Name) []byt
 	if q.wantsAddrs() {
 		most = min(q.room/recordSize, names.MostMembers) // That is more than fit, so a datagram that lacks some is marked as cut short.
 	}
-	isZone := !name.Group && s.zones.Contains(operatorsZone{q.asker.Tenant, name.Text})
-	shared := (name.MayBeOperators() || isZone) && len(s.Upstream) > 0
-	found := s.resolve(ctx, q.asker, name, most, shared)
-	if shared && found.Outcome >= names.Unheld && len(found.Addrs) == 0 {
-		if theirs, settled := s.askOperator(ctx, q, name, found.Outcome); settled {
-			return theirs
-		}
-		if found.Outcome == names.Unheld {
-			found = s.resolve(ctx, q.asker, name, most, false)
-		}
-	}
-	switch {
-	case found.Outcome != names.Absent && found.Outcome != names.Present:
-		return q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNoReachableAuthority, "the host cannot look this name up for now: no controller answers, or the tenant has asked for too many")
-	case found.Outcome == names.Present || isZone:
+	switch found := s.resolve(ctx, q.asker, name, most); found.Outcome {
+	case names.Operators:
+		return s.askOperator(ctx, q, name)
+	case names.Present:
 		return q.withAddrs(dns.RcodeSuccess, found.Addrs) // Even with none, since NXDOMAIN would deny the names beneath it too: RFC 8020.
+	case names.Absent:
+		return q.withAddrs(dns.RcodeNameError, nil)
+	default:
+		return q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNoReachableAuthority, "the host cannot look this name up for now: no controller answers, or the tenant has asked for too many")
 	}
-	return q.withAddrs(dns.RcodeNameError, nil)
 }
 
-// askOperator forwards the query for a name that no VM has. That settles it unless the operator's resolvers deny the name.
-func (s *Server) askOperator(ctx context.Context, q query, name names.Name, ours names.Outcome) (answer []byte, settled bool) {
-	theirs, finding := s.forward(ctx, q)
-	switch finding {
-	case exists:
-		s.zones.Add(operatorsZone{q.asker.Tenant, name.Text[strings.LastIndexByte(name.Text, '.')+1:]}, struct{}{})
-	case absentAtFallback:
-		return q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNetworkError, "a resolver that may have this name has failed"), true
-	case absent:
-		return theirs, ours == names.Absent && count(theirs, 1) > 0 // The name is then an alias, and what is absent is its target.
-	case unsettled:
+func (s *Server) askOperator(ctx context.Context, q query, name names.Name) []byte {
+	theirs, denial := s.forward(ctx, q)
+	var aboveVMs bool
+	switch denial {
+	case deniedByFallback:
+		return q.fail(dns.RcodeServerFailure, dns.ExtendedErrorCodeNetworkError, "a resolver that may have this name has failed")
+	case denied:
+		s.withBook(func() { aboveVMs = s.book.HasOthersBeneath(q.asker.Tenant, name) })
+	case undenied:
 	}
-	return theirs, true
+	if aboveVMs {
+		return q.withAddrs(dns.RcodeSuccess, nil)
+	}
+	return theirs
 }
 
 func (q query) wantsAddrs() bool {

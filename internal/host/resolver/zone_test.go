@@ -1,9 +1,9 @@
 package resolver
 
 import (
-	"bytes"
 	"context"
 	"errors"
+	"hash/crc32"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -16,7 +16,6 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/packet"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -54,6 +53,9 @@ func start(t *testing.T, file string, upstream ...netip.AddrPort) *host {
 	}
 	h := &host{New(Config{numbered{}, upstream, file, slog.New(slog.DiscardHandler)}), map[string]id.VM{"db": 1, "payroll.corp": 2}, 1}
 	h.Resume(names.Position{Epoch: 1, Head: 1}, 0)
+	if _, err := os.Stat(file); err != nil {
+		h.hearOfZones()
+	}
 	h.silent = func() bool { return h.vms == nil }
 	h.ask = func(_ context.Context, q names.Question) (a names.Answer, err error) {
 		if h.vms == nil {
@@ -67,6 +69,13 @@ func start(t *testing.T, file string, upstream ...netip.AddrPort) *host {
 	keepers.Go(func() { h.keepSaved(t.Context()) })
 	keepers.Go(func() { h.keepKnown(t.Context()) })
 	return h
+}
+
+// hearOfZones gives the host the profile that its agent gets at each start.
+func (h *host) hearOfZones() {
+	d := policy.Delegation{Zones: []string{"corp"}, Kept: []policy.KeptName{{Tenant: 1, Text: "payroll.corp"}, {Tenant: 1, Text: "db.eu.corp"}}}
+	u := &policy.Update{Epoch: 1, To: h.version, Network: &policy.Network{Outside: policy.Outside{Delegation: d}}}
+	_ = h.Follow(u, func(id.Tenant) bool { return true }, func(names.Serial) error { return nil })
 }
 
 // gives wants an address, or else a code.
@@ -140,6 +149,21 @@ func TestTheNamesOfRelease040AreAskedForAgain(t *testing.T) {
 	})
 }
 
+// Release 0.5.0 saved, under a name that a VM may have too, which of the names beneath that were taken.
+func TestTheNamesOfRelease050AreReadButForTheOperators(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		type m = map[int]any
+		body := wire.Marshal(m{1: 1, 2: 0, 3: []m{
+			{1: 1, 4: m{1: "payroll.corp"}, 5: m{1: m{1: 2, 2: 2}, 4: 1}},
+			{1: 1, 4: m{1: "payroll.corp", 3: true}, 5: m{1: m{}, 4: 1}, 8: m{1: []int{7}}},
+		}})
+		h := start(t, fileOf(t, wire.Marshal(frame{2, body, crc32.ChecksumIEEE(body)})))
+		h.vms = nil
+		h.gives(t, app, "payroll.corp.internal", "0.0.0.2")
+		h.gives(t, app, "mirror.corp.internal", "SERVFAIL")
+	})
+}
+
 const theirs = "192.0.2.80"
 
 // saying answers every query with a code, and with an address if that is success.
@@ -154,62 +178,34 @@ func saying(rcode int) func([]byte) []byte {
 	}
 }
 
-func TestOnlyANameThatIsKnownToBeNoVMsGoesUpstream(t *testing.T) {
-	h := start(t, "", upstream(t, saying(dns.RcodeSuccess)))
-	h.gives(t, app, "mirror.corp.internal", theirs)
-	h.gives(t, app, "other.internal", "NXDOMAIN")
-	h.vms = nil
-	h.gives(t, app, "mirror.corp.internal", theirs)
-	h.gives(t, app, "payroll.corp.internal", "SERVFAIL")
-}
-
-func TestAZoneThatTheOperatorHasShownGivesItsOwnAddress(t *testing.T) {
-	h := start(t, "", upstream(t, saying(dns.RcodeSuccess)))
-	for zone, want := range map[string]string{"corp.internal": theirs, "db.internal": "0.0.0.1"} {
-		h.gives(t, app, "mirror."+zone, theirs)
-		h.gives(t, app, zone, want)
-	}
-	h.gives(t, walled, "corp.internal", "REFUSED")
-}
-
-func TestAZoneThatTheOperatorHasShownIsNeverDenied(t *testing.T) {
-	h := start(t, "", upstream(t, func(q []byte) []byte {
-		if bytes.Contains(q, []byte("mirror")) {
-			return saying(dns.RcodeSuccess)(q)
-		}
-		return saying(dns.RcodeNameError)(q)
-	}))
-	h.gives(t, app, "mirror.corp.internal", theirs)
-	h.gives(t, app, "corp.internal", "NOERROR")
-}
-
-func TestAnOperatorsNameWithAVMBeneathItOutlastsAnOutage(t *testing.T) {
-	for rcode, want := range map[int][2]string{dns.RcodeSuccess: {theirs, theirs}, dns.RcodeNameError: {"NXDOMAIN", "SERVFAIL"}} {
-		h := start(t, "", upstream(t, saying(rcode)))
-		h.gives(t, app, "s3.corp.internal", want[0])
-		h.vms = nil
-		ops := policy.AppendChange(nil, 2, policy.Op{Kind: policy.Renamed, VM: policy.VM{ID: 3, Addr: 3}, Name: policy.NewName{Text: []byte("vm.s3.corp")}})
-		_ = h.Follow(&policy.Update{Epoch: 1, To: 2, Edits: []policy.Edit{{Tenant: 1, Ops: ops}}}, nil, func(names.Serial) error { return nil })
-		h.gives(t, app, "s3.corp.internal", want[1])
-	}
-}
-
-func TestKnownAZonesOwnNameFailsInAnOutageThatFollowsAnEdit(t *testing.T) {
-	h := start(t, "", upstream(t, saying(dns.RcodeSuccess)))
-	h.gives(t, app, "mirror.corp.internal", theirs)
+func TestOnlyTheOperatorsNamesGoUpstreamAndNoneNeedsAController(t *testing.T) {
+	resolver := upstream(t, saying(dns.RcodeSuccess))
+	h := start(t, "", resolver)
 	h.gives(t, app, "corp.internal", theirs)
+	h.gives(t, walled, "corp.internal", "REFUSED")
+	for _, name := range []string{"other.internal", "mirror.other.internal", "corp.group.internal"} {
+		h.gives(t, app, name, "NXDOMAIN")
+	}
+	h.gives(t, app, "db.eu.corp.internal", "NOERROR") // The VM that kept this name is gone.
+
 	h.vms = nil
 	ops := policy.AppendChange(nil, 2, policy.Op{Kind: policy.Renamed, VM: policy.VM{ID: 3, Addr: 3}, Name: policy.NewName{Text: []byte("unrelated")}})
 	_ = h.Follow(&policy.Update{Epoch: 1, To: 2, Edits: []policy.Edit{{Tenant: 1, Ops: ops}}}, nil, func(names.Serial) error { return nil })
-	h.gives(t, app, "mirror.corp.internal", theirs)
-	got, err := h.lookUp(t, app, "corp.internal")
-	known.Issue(t, err == nil && got == "SERVFAIL")
+	h.awaitSaved()
+	next := start(t, fileOf(t, must(os.ReadFile(h.File))), resolver)
+	next.vms = nil
+	for _, h := range []*host{h, next} {
+		h.gives(t, app, "corp.internal", theirs)
+		h.gives(t, app, "never.used.corp.internal", theirs)
+		h.gives(t, app, "payroll.corp.internal", "SERVFAIL")
+	}
 }
 
-func TestANameIsAbsentOnlyIfEverySourceSaysSo(t *testing.T) {
+func TestAnOperatorsNameIsAbsentOnlyIfItsResolverSaysSo(t *testing.T) {
 	const name = "mirror.corp.internal"
 	denies, refuses := upstream(t, saying(dns.RcodeNameError)), upstream(t, saying(dns.RcodeRefused))
-	start(t, "").gives(t, app, name, "NXDOMAIN")
+	start(t, "").gives(t, app, name, "REFUSED")
+	start(t, "", denies).gives(t, app, "eu.corp.internal", "NOERROR") // A VM lies beneath it.
 	start(t, "", denies).gives(t, app, name, "NXDOMAIN")
 	start(t, "", denies).gives(t, walled, name, "REFUSED")
 	start(t, "", refuses).gives(t, app, name, "REFUSED")

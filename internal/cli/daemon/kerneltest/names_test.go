@@ -100,6 +100,8 @@ func TestNames(t *testing.T) {
 	u.create("acme", "app", "host-1")
 	db, odd := u.create("acme", "db-1", "host-2"), u.create("acme", "Mail_2.EU", "host-2")
 	u.create("rival", "secret", "host-1")
+	payroll := u.create("acme", "payroll.corp", "host-2")
+	u.run("network set --dns-zones corp.internal")
 	// The VMs are older than this agent.
 	host, resolverAddr := cluster.Hosts[0], namespace.HubAddr(201)
 	resolver := u.startUpstream(resolverAddr)
@@ -147,7 +149,10 @@ func TestNames(t *testing.T) {
 	step("OthersGoWhereTheRulesAllow", func(u user) {
 		const resolvers = "198.18.0.200/29"
 		u.digs(app, "example.com", upstreamsAnswer)
+		u.digs(app, "corp.internal", upstreamsAnswer)
 		u.digs(app, "+tcp mirror.corp.internal", upstreamsAnswer)
+		u.digs(app, "payroll.corp.internal", has(payroll))
+		u.digs(app, "+dnssec mirror.other.internal", "NXDOMAIN", "flags: do;")
 		for shut, open := range map[string]string{
 			"block add " + resolvers:                      "block remove " + resolvers,
 			"vm quarantine app":                           "vm unquarantine app",
@@ -161,7 +166,7 @@ func TestNames(t *testing.T) {
 			u.run("%s", open)
 		}
 		resolver.asked.Range(func(name, _ any) bool {
-			if name != "example.com." && name != "mirror.corp.internal." {
+			if name != "example.com." && name != "corp.internal." && name != "mirror.corp.internal." {
 				u.Errorf("the operator's resolver was asked for %s", name)
 			}
 			return true
@@ -173,6 +178,9 @@ func TestNames(t *testing.T) {
 		for range 2 {
 			u.digs(app, "db-1.internal web.group.internal", has(db), "ANSWER: 36")
 			u.digs(app, "unused.internal", "SERVFAIL", "no controller answers")
+			u.digs(app, "corp.internal", upstreamsAnswer)
+			u.digs(app, "unused.corp.internal", upstreamsAnswer)
+			u.digs(app, "payroll.corp.internal", has(payroll))
 			u.ok(host.Stop())
 			u.ok(host.Start())
 		}
