@@ -34,7 +34,7 @@ func OpenSealed(place string) (*Store, error) {
 	if s.keeper.fd, err = seal.openVoid(); err != nil {
 		return nil, err
 	}
-	s.dir = fmt.Sprintf("/proc/self/fd/%d", s.keeper.fd)
+	s.dir = descriptorPath(s.keeper.fd)
 	if err := s.takeOver(); err != nil {
 		return nil, fmt.Errorf("cannot seal the store: %w", err)
 	}
@@ -78,9 +78,8 @@ func (k *keeper) point(fd int, err error) error {
 	return unix.Dup3(fd, k.fd, unix.O_CLOEXEC)
 }
 
-func (s *Store) hold(path string) error {
+func (s *Store) hold(fd int, err error) error {
 	s.admitted = false
-	fd, err := cloneMount(path, unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY})
 	if errors.Is(err, fs.ErrNotExist) {
 		fd, err = s.keeper.openVoid()
 	}
@@ -91,7 +90,7 @@ func (s *Store) holdSealed() error {
 	if err := s.keeper.makePin(); err != nil {
 		return err
 	}
-	if err := s.hold(s.keeper.pin); err != nil {
+	if err := s.hold(s.keeper.openWritable()); err != nil {
 		return err
 	}
 	s.keeper.sealed = true
@@ -114,7 +113,7 @@ func (s *Store) followPlace(mayLeave bool) error {
 			return err
 		}
 	}
-	return s.hold(s.place)
+	return s.hold(cloneMount(s.place, writable))
 }
 
 func (s *Store) letGo() error {

@@ -32,7 +32,7 @@ func (t mountTable) at(path string) *mountinfo.Info {
 // isBoundOverItself reports whether a mount shows the very folder that it hides.
 func (t mountTable) isBoundOverItself(m *mountinfo.Info) bool {
 	parent := t.find(func(other *mountinfo.Info) bool { return other.ID == m.Parent })
-	if parent == nil || parent.Major != m.Major || parent.Minor != m.Minor {
+	if parent == nil || !sameDevice(parent, m) {
 		return false
 	}
 	below, _ := within(parent.Mountpoint, m.Mountpoint)
@@ -52,14 +52,33 @@ func isMountPoint(dir string) bool {
 // isReadOnly is about the mount, whatever its file system is.
 func isReadOnly(m *mountinfo.Info) bool { return slices.Contains(strings.Split(m.Options, ","), "ro") }
 
+func sameDevice(a, b *mountinfo.Info) bool { return a.Major == b.Major && a.Minor == b.Minor }
+
+var (
+	readOnly = unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}
+	writable = unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY}
+)
+
+func descriptorPath(fd int) string { return fmt.Sprintf("/proc/self/fd/%d", fd) }
+
+// openInClone opens a folder in a writable clone of a mount, in which nothing is mounted over it.
+func openInClone(mountPoint, below string) (int, error) {
+	root, err := cloneMount(mountPoint, writable)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(root)
+	return unix.Openat(root, below, unix.O_PATH|unix.O_CLOEXEC, 0)
+}
+
 // cloneMount returns a mount of a folder that has no path. It is private, so no later mount over the folder reaches it.
 func cloneMount(path string, attributes unix.MountAttr) (int, error) {
-	fd, err := unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
+	fd, err := unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 	if err != nil {
 		return 0, &os.PathError{Op: "clone the mount of", Path: path, Err: err}
 	}
 	attributes.Propagation = unix.MS_PRIVATE
-	if err := unix.MountSetattr(fd, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &attributes); err != nil {
+	if err := unix.MountSetattr(fd, "", unix.AT_EMPTY_PATH, &attributes); err != nil {
 		unix.Close(fd)
 		return 0, &os.PathError{Op: "set up a mount of", Path: path, Err: err}
 	}
@@ -68,7 +87,7 @@ func cloneMount(path string, attributes unix.MountAttr) (int, error) {
 
 // bindReadOnly makes a mount that is read-only before it appears, and so also in every namespace to which it propagates.
 func bindReadOnly(from, to string) error {
-	fd, err := cloneMount(from, unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})
+	fd, err := cloneMount(from, readOnly)
 	if err != nil {
 		return err
 	}

@@ -1,21 +1,24 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
 )
 
 // A seal keeps every other program from changing a store, so that no copy can take the place of a disk.
 //
 // It is made of mounts, and so outlasts the agent and ends with the host's boot. The pin is a read-only mount of the store in
 // its RunDir, which no later mount hides. A cover is a read-only mount of the store over itself, wherever else a path leads to it.
-// The agent writes through a clone of the pin, which has no path.
+// The agent writes through a clone of a mount, which has no path.
 type seal struct{ place, pin string }
 
 func sealOf(place string) (seal, error) {
@@ -120,6 +123,30 @@ func (s seal) lift() error {
 	})
 }
 
+// openWritable returns the pinned store in a writable mount that has no path. It clones the widest mount that leads there, which is at
+// least the pin. The kernel names an open file from the root of its mount, so tools such as lsof then show as much of its true path as they can.
+func (s seal) openWritable() (int, error) {
+	mounts, err := readMounts()
+	pin := mounts.at(s.pin)
+	if pin == nil {
+		return 0, cmp.Or(err, errors.New("its pin has gone"))
+	}
+	slices.SortStableFunc(mounts, func(a, b *mountinfo.Info) int { return cmp.Compare(len(a.Root), len(b.Root)) })
+	for _, m := range mounts {
+		below, ok := within(m.Root, pin.Root)
+		if !ok || below == "." || !sameDevice(m, pin) || !leadsThrough(m.Mountpoint, m) {
+			continue
+		}
+		if fd, err := openInClone(m.Mountpoint, below); err == nil {
+			if sameFile(descriptorPath(fd), s.pin) { // It may have been renamed since.
+				return fd, nil
+			}
+			unix.Close(fd)
+		}
+	}
+	return cloneMount(s.pin, writable)
+}
+
 // view is a path to the store or to a part of it, and the mount through which that leads.
 type view struct {
 	path    string
@@ -131,7 +158,7 @@ func (s seal) views(mounts mountTable) iter.Seq[view] {
 	pin := mounts.at(s.pin)
 	return func(yield func(view) bool) {
 		for _, m := range mounts {
-			if pin == nil || m.Major != pin.Major || m.Minor != pin.Minor {
+			if pin == nil || !sameDevice(m, pin) {
 				continue
 			}
 			v := view{m.Mountpoint, m}

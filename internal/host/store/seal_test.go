@@ -210,6 +210,15 @@ func TestNoCommandChangesARunningStoppedOrPowerCutDisk(t *testing.T) {
 	}
 }
 
+func TestAGuestsOpenFileIsNamedFromTheRootOfItsFileSystem(t *testing.T) {
+	m := newMachine(t, "true", 1)
+	m.startAgent()
+	m.bootsNewest(1)
+	if name, err := os.Readlink(descriptorPath(int(m.guests[1].Fd()))); name != "/a host/qemu/guests/vm-0000000001/disk.qcow2" {
+		t.Errorf("its name is %q (%v)", name, err)
+	}
+}
+
 func TestAnAgentMendsItsSeal(t *testing.T) {
 	for _, script := range []string{
 		"umount qemu", "mount -o remount,bind,rw qemu", "umount /run/palisade/*/store qemu",
