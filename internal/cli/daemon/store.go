@@ -17,15 +17,21 @@ func sealStoreCommand() *cobra.Command {
 	return cmd
 }
 
+// unsealStoreCommand needs no host.json, since the operator may have erased all of the folder but its store.
 func unsealStoreCommand() *cobra.Command {
-	cmd := guestsCommand("unseal-store", "Let other programs unmount, repair or remove this host's store", func(_ *cobra.Command, dir string) error {
-		folder, err := node.LockFolder(dir)
-		if err != nil {
-			return fmt.Errorf("the store stays sealed: %w", err)
-		}
-		defer folder.Close()
-		return store.Unseal(qemuDir(dir))
-	})
+	var dir string
+	cmd := &cobra.Command{
+		Use: "unseal-store", Short: "Let other programs unmount, repair or remove this host's store", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			folder, err := node.LockFolder(dir)
+			if err != nil {
+				return fmt.Errorf("the store stays sealed: %w", err)
+			}
+			defer folder.Close()
+			return store.Unseal(qemuDir(dir))
+		},
+	}
 	cmd.Long = cmd.Short + ". It is refused while the agent or a guest runs. The agent seals the store again when it starts."
+	cmd.Flags().StringVar(&dir, "dir", hostDir, "the agent's folder")
 	return cmd
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/masquerade"
+	"github.com/palisade-cloud/palisade/internal/host/vm/qemu"
 	"github.com/palisade-cloud/palisade/internal/node"
 )
 
@@ -104,6 +105,9 @@ func upgradeCheckCommand() *cobra.Command {
 				return err
 			}
 			f.note("its VMs will be masqueraded as %s", config.Addr)
+			for _, vmID := range qemu.Displaced(qemuDir(dir)) {
+				f.problem("%s runs on a file that qemu/ no longer shows; unmount what hides it, or save its disk as docs/upgrade.md says", vmID)
+			}
 			return f.report(cmd.OutOrStdout(), name)
 		},
 	}

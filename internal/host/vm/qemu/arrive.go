@@ -28,7 +28,7 @@ func (d *Driver) Receive(ctx context.Context, spec vm.DiskSpec) error {
 		return err
 	}
 	a := &arriving{guest: d.guest(spec.VM), link: link, spec: spec}
-	err = link.End(a.run(link.Context()))
+	err = link.End(d.forTenant(a.run(link.Context())))
 	if err != nil && !a.whole {
 		return errors.Join(err, d.CutPower(d.ctx, spec.VM))
 	}

@@ -134,13 +134,13 @@ func (d *Driver) Fill(ctx context.Context, spec vm.DiskSpec) error {
 	if from := spec.Source; from != nil && from.Disk != 0 && !from.Frozen && d.shuttingDown() {
 		return errTargetShutdown
 	}
-	return d.transfers.Fill(ctx, spec.ID)
+	return d.forTenant(d.transfers.Fill(ctx, spec.ID))
 }
 
 // Attach implements driver.Disks.
 func (d *Driver) Attach(spec vm.DiskSpec) error {
 	if err := d.store.Attach(spec); err != nil {
-		return err
+		return d.forTenant(err)
 	}
 	d.guest(spec.VM).note(func(r *record) { r.instance = vm.Instance{Tenant: spec.Tenant, Serial: uint64(spec.ID)} })
 	return nil

@@ -1,0 +1,37 @@
+package qemu
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/host/store"
+)
+
+// Displaced lists the guests that were started in the store at a place, and whose disks that place no longer shows. Only the lack of a seal,
+// as under a release before 0.6.0, lets that happen. An agent that sealed the place now would seal the wrong files.
+func Displaced(place string) (vms []id.VM) {
+	place, err := resolve(place)
+	if err != nil {
+		return nil
+	}
+	findHolder(aliveFD, func(h *holder) bool {
+		lock, _ := os.Readlink(h.fdPath(aliveFD)) // It has ended.
+		dir := filepath.Dir(strings.TrimSuffix(lock, " (deleted)"))
+		vmID, isGuest := id.ParseVM(filepath.Base(dir))
+		if isGuest && filepath.Dir(dir) == store.GuestsDir(place) &&
+			!h.hasOpen(filepath.Join(dir, store.LayerFile)) && !h.hasOpen(filepath.Join(dir, store.IncomingFile)) && !h.ended() {
+			vms = append(vms, vmID)
+		}
+		return false
+	})
+	slices.Sort(vms)
+	return slices.Compact(vms)
+}
+
+func (h *holder) hasOpen(path string) bool {
+	open, _ := filepath.Glob(h.fdDir() + "/*") // The pattern is sound.
+	return slices.ContainsFunc(open, func(fd string) bool { return sameFile(fd, path) })
+}
