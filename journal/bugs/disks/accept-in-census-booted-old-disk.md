@@ -1,5 +1,7 @@
 # A store that was accepted during a census booted an old disk
 
+*Superseded by [The store is sealed](../../decisions/store-seal.md).*
+
 Suspected by a model tester of guests, and then shown on real processes. No release had it.
 
 **How it showed.** After a restore, the host with a VM's later disk had yet to report. The operator accepted the store of the host with the backup's disk. The VM booted from that, and the later disk was then listed as a plain kept one.

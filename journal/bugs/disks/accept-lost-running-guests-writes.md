@@ -1,5 +1,7 @@
 # A guest that ran on in a replaced store lost its later writes
 
+*Superseded by [The store is sealed](../../decisions/store-seal.md).*
+
 Found by a model tester of [the fix that puts an accepted store ahead](replaced-store-booted-after-accept.md), and then shown on real processes.
 
 **How it showed.** A copy was mounted over the store of a running guest, and the operator accepted it. `status` was healthy while the guest wrote on in the hidden store. Its next boot was from the copy, without the writes that it had synced since the acceptance.

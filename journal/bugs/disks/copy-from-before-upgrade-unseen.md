@@ -1,5 +1,7 @@
 # A copy from before the upgrade passed for a running guest's disk
 
+*Superseded by [The store is sealed](../../decisions/store-seal.md).*
+
 The trials of [an earlier fix](copy-over-running-disk-unseen.md) found it (`copy-from-before-upgrade-goes-unnoticed`). A copy that was taken under 0.4.0 was written over its guest's file after the upgrade, and booted without the later writes.
 
 Such a copy has no count in its header. That read as zero, which was excused, since QEMU may write back the header that it read.

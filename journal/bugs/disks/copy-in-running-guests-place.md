@@ -1,5 +1,7 @@
 # A copy in a running guest's place passed for its disk
 
+*Superseded by [The store is sealed](../../decisions/store-seal.md).*
+
 Found by model testers of the disk store, on real guests.
 
 **How it showed.** A store was copied while a guest ran, and the copy was mounted over it. `status` stayed healthy. After a stop and a start the guest had lost its later writes, and the real store was then refused as the old one.

@@ -1,5 +1,7 @@
 # Three kinds of copy from a guest's last boot passed for its disk
 
+*Superseded by [The store is sealed](../../decisions/store-seal.md).*
+
 Found by models that reviewed and tested the first fix for copies of a running guest's disk.
 
 **How it showed.** A copy booted without the later writes if the boot had ended in a power cut, if it was taken and written back with no agent, or if it was from before the boot's first pulse.

@@ -1,5 +1,7 @@
 # A file that was copied over a running guest's disk went unnoticed
 
+*Superseded by [The store is sealed](../../decisions/store-seal.md).*
+
 Found by a model review of what 0.4.0 had weakened. [Release 0.3.1 mostly saw it](guest-ran-on-unlinked-disk.md).
 
 **How it showed.** A copy from the same boot was written back with `cp`. The guest ran on, and later booted, on a mix of the copy and its own writes.

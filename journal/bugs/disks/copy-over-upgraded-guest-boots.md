@@ -1,5 +1,7 @@
 # A copy over the disk of a guest from before 0.4.0 goes unseen
 
+*Superseded by [The store is sealed](../../decisions/store-seal.md).*
+
 Found by a model tester as `copy-over-upgraded-guest-boots`. It is open. By reading, release 0.4.0 has it too.
 
 **How it shows.** A guest that 0.3.1 started runs on through the upgrade. A copy of its file is written back over it 15 s later. The VM stays `running`, and later boots without the writes of those 15 s.

@@ -1,5 +1,7 @@
 # Going back to a replaced store rolls back the host's other VMs
 
+*Superseded by [The store is sealed](../../decisions/store-seal.md).*
+
 Found by a model tester of [the fix for a guest that runs on in a replaced store](accept-lost-running-guests-writes.md), as `going-back-rolls-back-neighbours`. It is open.
 
 **How it shows.** A copy is mounted over the store while one guest runs, and is accepted. A second VM then boots from the copy, and syncs writes. To keep the first guest's writes, the operator accepts the replaced store again, as the manual advised. The second VM boots from its older disk, and `status` is healthy. Its later disk is still in the other store.

@@ -1,5 +1,7 @@
 # A pulse that the store lost condemned a sound disk
 
+*Superseded by [The store is sealed](../../decisions/store-seal.md).*
+
 Found by a model tester of guests, with a failing loop device. No release had it.
 
 **How it showed.** A write-back failed, and the header's page was then evicted. The count fell, so the guest was ended, and its disk was marked as an old copy.

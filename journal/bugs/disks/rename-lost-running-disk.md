@@ -1,5 +1,7 @@
 # A file that was renamed over a running guest's disk lost that disk
 
+*Superseded by [The store is sealed](../../decisions/store-seal.md).*
+
 Seen once by a model tester of the disk store.
 
 **How it showed.** The guest ran on, on a file with no name, and its next reboot freed that file.
