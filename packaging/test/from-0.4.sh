@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# What only a cluster of 0.4.0 has to carry through its upgrade: a snapshot, usage, a Terraform state, and folders that were saved
+# What only a cluster of 0.4.0 or later has to carry through its upgrade: a snapshot, usage, a Terraform state, and folders that were saved
 # during a maintenance. It follows traffic.sh.
 
 # tofu_with runs tofu with the provider in a folder.

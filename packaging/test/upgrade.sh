@@ -174,7 +174,10 @@ ssh host-7 systemctl stop palisade-agent
 ssh ctl-1 systemctl restart palisade-controller
 await grep "speaks protocol" "$MACHINES/ctl-1/home/palisade-controller.log"
 follow upgrade "Restart the controllers"
-for n in 1 2 3; do await grep -rq "palisade state, format 6" "$MACHINES/ctl-$n/lib/controller/data"; done # the snapshot that ends the upgrade
+for n in 1 2 3; do
+	await grep -F '"msg":"imported the state' "$MACHINES/ctl-$n/home/palisade-controller.log"
+	await test ! -e "$MACHINES/ctl-$n/lib/controller/data/before-0.6"
+done
 stored >stored.after
 expect "stored fields, of $(wc -l <stored.before), that are lost or changed" "$(comm -23 stored.before stored.after)" ""
 
