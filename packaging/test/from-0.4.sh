@@ -26,6 +26,7 @@ fill_0_4() {
 
 	palisade tenant create managed
 	palisade pool add 203.0.113.0/27 --floating
+	[ "$OLD" = 0.4.0 ] || palisade network set --floating-rest 0 # which the restore has begun
 	cp "$repo/packaging/test/managed.tf" managed/main.tf
 	tofu_with "$repo/bin/provider_$OLD" apply -auto-approve
 
