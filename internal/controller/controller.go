@@ -42,6 +42,8 @@ type Config struct {
 	Now func() time.Time
 	// Wall is this machine's time of day.
 	Wall func() time.Time
+	// Boot names the boot that Now counts from.
+	Boot func() (string, error)
 	// Record describes the controller, with the addresses that its machine has now.
 	Record    func() (state.Controller, error)
 	Retention history.Retention
@@ -60,9 +62,7 @@ type controller struct {
 	history        recorder
 	usage          *usage.Keeper
 	log            *consensus.Node
-	agreed         clock.Agreed
-	votes          atomic.Bool // as clockLoop last saw
-	deadlines      *clock.Deadlines
+	keeper         clock.Keeper
 	contact        contact
 	leadership     atomic.Pointer[leadership]
 	snapshotWanted atomic.Bool
@@ -113,6 +113,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Wall == nil {
 		cfg.Wall = time.Now
 	}
+	if cfg.Boot == nil {
+		cfg.Boot = boottime.Boot
+	}
 	if cfg.Record == nil {
 		cfg.Record = cfg.Node.Record
 	}
@@ -132,7 +135,9 @@ func Run(ctx context.Context, cfg Config) error {
 	c.diverged, c.doubts = newSignal(), make(chan id.Version, 1)
 	c.doubt(doubted)
 	c.sampleDue, c.sampleHeard = make(chan *state.State, 1), newSignal()
-	c.deadlines = c.resumeDeadlines()
+	if c.steadyClock, err = c.nameSteadyClock(); err != nil {
+		return err
+	}
 	c.leadership.Store(new(leadership))
 	c.writes = admission.New(func() bool { return c.log.Status().Outpaced }, func(e scheduler.Envelope) { c.log.Send(consensus.NodeID(e.To), e.Payload) })
 	c.contact.replaying = true
@@ -141,7 +146,7 @@ func Run(ctx context.Context, cfg Config) error {
 		c.turnWanted = append(c.turnWanted, newSignal())
 	}
 	c.replica = replica.New(c.Now(), replica.Config{
-		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, TimeOfDay: c.timeForHosts, Checked: true,
+		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, Present: c.Present, Checked: true,
 		Lanes: len(c.turnWanted), WantStep: c.stepWanted.raise, WantTurn: func(lane int) { c.turnWanted[lane].raise() }, Sample: c.offerSample,
 	})
 	c.puller = newPuller(c.replica)
@@ -166,9 +171,6 @@ func (c *controller) run(ctx context.Context) error {
 	record, err := c.Record()
 	if err != nil {
 		return fmt.Errorf("listing this machine's addresses, which no VM may reach: %w", err)
-	}
-	if c.steadyClock, err = c.nameSteadyClock(); err != nil {
-		return err
 	}
 	var listeners [3]net.Listener
 	for i, addr := range []string{c.Node.Listen.Peers, c.Node.Listen.Hosts, c.Node.Listen.API} {
@@ -228,7 +230,7 @@ func (c *controller) run(ctx context.Context) error {
 		stop()
 		return nil
 	})
-	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.sweepLoop, c.choreLoop, c.ageKeys, c.tickRests, c.watchLaggards, c.writeHistory, c.repairHistory, c.usage.Run} {
+	for _, loop := range []func(context.Context){c.stepLoop, c.enforcing.run, c.watching.run, c.begin, c.catchUp, c.pruneLoop, c.clockLoop, c.expireLoop, c.deadlineLoop, c.sweepLoop, c.choreLoop, c.watchLaggards, c.writeHistory, c.repairHistory, c.usage.Run} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	for _, loop := range []func(context.Context){c.reportDivergence, c.reloadHosts, c.awaitUnanimity, c.compareStates, c.deleteOlderLog} {
@@ -285,6 +287,7 @@ func (m machine) Apply(commands [][]byte) {
 	}
 	m.answer(commands, results)
 	m.submissions.date(m.replica.State())
+	m.usage.Applied(m.replica.State())
 	m.tellWaiters(newsOf(results))
 	if m.submissions.current.Load() { // or else an old log is being replayed
 		m.noteOutcomes(results)

@@ -23,7 +23,17 @@ import (
 
 // runAhead runs a lone controller for as long as use takes, with its time of day and its steady clock moved on.
 func runAhead(t *testing.T, f home.Founder, operator access.Access, wall, steady time.Duration, use func(*client.Client)) {
+	runInBoot(t, f, operator, "the only boot", wall, steady, use)
+}
+
+// runRebooted is runAhead on a machine that has just booted.
+func runRebooted(t *testing.T, f home.Founder, operator access.Access, wall time.Duration, use func(*client.Client)) {
+	runInBoot(t, f, operator, client.NewSecret(), wall, 0, use)
+}
+
+func runInBoot(t *testing.T, f home.Founder, operator access.Access, boot string, wall, steady time.Duration, use func(*client.Client)) {
 	cfg := controller.Config{
+		Boot: func() (string, error) { return boot, nil },
 		Node: apitest.Must(home.OpenController(f.Dir)), Log: slog.New(slog.DiscardHandler),
 		Wall: func() time.Time { return time.Now().Add(wall) }, Now: func() time.Time { return boottime.Now().Add(steady) },
 	}
@@ -44,7 +54,7 @@ func runAhead(t *testing.T, f home.Founder, operator access.Access, wall, steady
 func TestARefusalOfAnExpiredTokenIsFinal(t *testing.T) {
 	t.Parallel()
 	founders, operator := found(t, 1)
-	runAt := func(ahead time.Duration, use func(*client.Client)) { runAhead(t, founders[0], operator, ahead, 0, use) }
+	runAt := func(ahead time.Duration, use func(*client.Client)) { runRebooted(t, founders[0], operator, ahead, use) }
 	var token *client.Token
 	var ended, revived bool
 	runAt(0, func(c *client.Client) { token = operatorToken(t, c, time.Hour) })
@@ -68,6 +78,40 @@ func TestABlockThatEndsWhileItsControllerIsDownIsLiftedAtItsStart(t *testing.T) 
 	})
 	// Two hours have passed, and the time of day says that four have.
 	runAhead(t, founders[0], operator, 4*time.Hour, 2*time.Hour, func(c *client.Client) { awaitBlocks(t, c.Tenant(tenant), 1) })
+}
+
+func TestALoneControllerGoesByItsWallClockAfterAReboot(t *testing.T) {
+	t.Parallel()
+	founders, operator := found(t, 1)
+	var brief, long *client.Token
+	runRebooted(t, founders[0], operator, 0, func(c *client.Client) { brief, long = operatorToken(t, c, time.Hour), operatorToken(t, c, 3*time.Hour) })
+	runRebooted(t, founders[0], operator, 2*time.Hour, func(c *client.Client) {
+		if works(t, c, brief) || !works(t, c, long) {
+			t.Errorf("the token that has ended works: %v; the other: %v", works(t, c, brief), works(t, c, long))
+		}
+	})
+}
+
+func TestAClockThatWentBackInARebootWaitsForTheOperator(t *testing.T) {
+	t.Parallel()
+	founders, operator := found(t, 1)
+	var brief, long *client.Token
+	runRebooted(t, founders[0], operator, 0, func(c *client.Client) { brief, long = operatorToken(t, c, time.Hour), operatorToken(t, c, 3*time.Hour) })
+	runRebooted(t, founders[0], operator, -time.Hour, func(c *client.Client) {
+		once := c.WithRetryFor(0)
+		apitest.Must(c.CreateTenant(t.Context(), client.TenantSpec{Name: "acme"}))
+		_, used := once.WithToken(long.Secret).WhoAmI(t.Context())
+		_, made := once.CreateToken(t.Context(), client.TokenSpec{Role: client.RoleOperator, TTLSeconds: 60})
+		if client.CodeOf(used) != client.CodeUnavailable || client.CodeOf(made) != client.CodeUnavailable {
+			t.Errorf("to use a token that expires gives %v, and to make one %v", used, made)
+		}
+		if problems := apitest.Must(c.Status(t.Context())).Problems; !strings.Contains(fmt.Sprint(problems), "palisade clock start") {
+			t.Errorf("the problems are %q", problems)
+		}
+		if apitest.Must(c.StartClock(t.Context(), time.Now().Add(2*time.Hour))).Stopped || works(t, c, brief) || !works(t, c, long) {
+			t.Errorf("the token that has ended works: %v; the other: %v", works(t, c, brief), works(t, c, long))
+		}
+	})
 }
 
 // awaitBlocks waits until a tenant has only so many.

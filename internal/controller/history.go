@@ -66,7 +66,7 @@ func (c *controller) historyAt(addr string) history.Peer {
 	return history.Peer{Client: c.history.peers, Addr: addr, Secret: c.Node.HistorySecret()}
 }
 
-func (c *controller) writeHistory(ctx context.Context) { c.history.Write(ctx, c.Time, c.Now) }
+func (c *controller) writeHistory(ctx context.Context) { c.history.Write(ctx, c.reading, c.Now) }
 
 func (c *controller) repairHistory(ctx context.Context) {
 	c.history.Repair(ctx, func() (peers []history.Fetch, all bool) {
@@ -78,10 +78,5 @@ func (c *controller) repairHistory(ctx context.Context) {
 			}
 		}
 		return peers, all
-	}, c.Time)
-}
-
-// stamp dates a command as the leader logs it. It may have been long on its way.
-func (c *controller) stamp(command []byte) []byte {
-	return state.Stamp(command, state.TimeOf(c.Time()), state.SteadyReading{Clock: c.steadyClock, MS: c.Now().UnixMilli()})
+	}, c.reading)
 }

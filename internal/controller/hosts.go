@@ -125,5 +125,5 @@ func (c *controller) renewCertificate(ctx context.Context, conn *tls.Conn) error
 	if !c.admits(hostRequest{ctx, host, key}) {
 		return errNotAdmitted
 	}
-	return c.Node.CA.Renew(conn, c.Time())
+	return c.Node.CA.Renew(conn, c.Present().Date().Time())
 }

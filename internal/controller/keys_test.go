@@ -31,7 +31,8 @@ func TestTheLeaderAgesUndatedKeysByItsSteadyClock(t *testing.T) {
 	var skipped atomic.Int64
 	cfg := controller.Config{
 		Node: apitest.Must(home.OpenController(dir)), Log: slog.New(slog.DiscardHandler),
-		Now: func() time.Time { return time.Now().Add(time.Duration(skipped.Load())) },
+		Wall: func() time.Time { return time.Now().Add(time.Duration(skipped.Load())) },
+		Now:  func() time.Time { return time.Now().Add(time.Duration(skipped.Load())) },
 	}
 	var running sync.WaitGroup
 	t.Cleanup(func() { running.Wait(); cfg.Node.Close() })
@@ -51,7 +52,8 @@ func TestTheLeaderAgesUndatedKeysByItsSteadyClock(t *testing.T) {
 
 	// Nothing else is logged in a cluster with no hosts, so each new version is a tick.
 	version := func() client.Version { return apitest.Must(c.Digest(t.Context(), 0)).Version }
+	eventually(t, "the clock has its marks", func() bool { return len(apitest.Must(c.Clock(t.Context())).Machines) == 1 })
 	before := version()
-	skipped.Store(int64(state.KeyTickEvery))
-	eventually(t, "a tick is logged", func() bool { return version() == before+1 })
+	skipped.Store(int64(state.TickEvery))
+	eventually(t, "a tick is logged", func() bool { return version() > before })
 }

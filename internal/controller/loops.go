@@ -64,7 +64,7 @@ func (c *controller) stepLoop(ctx context.Context) {
 }
 
 func (c *controller) propose(to func([]byte) error, command *state.Command) error {
-	command.At = state.TimeOf(c.Time())
+	command.At = c.Present().Time
 	return to(command.Encode())
 }
 

@@ -57,7 +57,7 @@ func (c *controller) overview() rollout.Overview {
 	if !c.submissions.current.Load() { // what is pending in an old log may have been enforced long ago
 		return fleet
 	}
-	return fleet.AgedAt(c.Time())
+	return fleet.AgedAt(c.reading())
 }
 
 // Sighting is replica.Replica.Sighting.
@@ -73,7 +73,7 @@ func (c *controller) Snapshot() (of *state.State, write func(io.Writer) error) {
 
 // Backup writes an archive that holds every command committed before the call.
 func (c *controller) Backup(ctx context.Context, w io.Writer) error {
-	taken := c.Time()
+	taken := c.Present().Date().Time()
 	if err := c.readLog(ctx); err != nil {
 		return err
 	}

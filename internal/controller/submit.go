@@ -97,7 +97,7 @@ func (c *controller) Submit(ctx context.Context, command *state.Command) (state.
 			return state.Result{}, err
 		}
 	}
-	command.At, command.Request.Nonce = state.TimeOf(c.Time()), rand.Uint64()|1
+	command.At, command.Request.Nonce = c.Present().Time, rand.Uint64()|1
 	command.Request.After = id.Version(c.submissions.version.Load())
 	data := command.Encode()
 	sub := c.submissions.add(command.Request)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -13,9 +14,9 @@ import (
 func (c *controller) sweepLoop(ctx context.Context) {
 	const pace = state.SweptAtOnce * time.Second / 10_000
 	var due id.Tenant
-	for wait := clockEvery; pause.For(ctx, wait) == nil; {
+	for wait := timing.Share; pause.For(ctx, wait) == nil; {
 		c.Peek(func(s *state.State) { due = s.NextPowerSweep(due) })
-		wait = clockEvery
+		wait = timing.Share
 		if due != 0 && c.leadership.Load().leader == c.Node.ID {
 			_, _ = c.Submit(ctx, &state.Command{PowerSweep: due}) // The next turn tries again.
 			wait = pace

@@ -87,22 +87,57 @@ func TestTwoControllersOutvoteAThirdsClock(t *testing.T) {
 	}
 }
 
-func TestOneFastClockOfTwoDeletesNoToken(t *testing.T) {
+// awaitWallClock returns once the leader has heard that the first controller's clock is so far from the date.
+func awaitWallClock(t *testing.T, c *client.Client, ahead time.Duration) {
+	eventually(t, "the clock is heard", func() bool {
+		return slices.ContainsFunc(apitest.Must(c.Clock(t.Context())).Machines, func(m client.MachineClock) bool {
+			return m.Name == "c0" && (time.Duration(m.AheadSeconds)*time.Second-ahead).Abs() < time.Minute
+		})
+	})
+}
+
+func TestOneFastClockOfTwoChangesNoToken(t *testing.T) {
 	t.Parallel()
 	c, off := withClock(t, 2)
 	valid := operatorToken(t, c, time.Hour)
-	once := c.WithRetryFor(0)
 	off.Store(int64(48 * time.Hour))
-	eventually(t, "the token is refused", func() bool {
-		_, err := once.WithToken(valid.Secret).WhoAmI(t.Context())
-		return err != nil && strings.Contains(err.Error(), "clocks differ")
-	})
-	eventually(t, "the leader's time is fast too", func() bool { return time.Until(*operatorToken(t, c, time.Hour).Expires) > 24*time.Hour })
-	if works(t, once, valid) {
-		t.Error("the token works, though it may have expired")
+	awaitWallClock(t, c, 48*time.Hour)
+	if life := time.Until(*operatorToken(t, c, time.Hour).Expires); (life-time.Hour).Abs() > 10*time.Minute || !works(t, c, valid) {
+		t.Errorf("a new token lasts for %v, and the old one works: %v", life, works(t, c, valid))
 	}
-	off.Store(0)
-	eventually(t, "the token works again", func() bool { return works(t, once, valid) })
+}
+
+// The cluster is founded under a clock that is wrong, so its own stays far from the date.
+func TestTheAPIGivesAndTakesOnlyDates(t *testing.T) {
+	t.Parallel()
+	founders, operator := found(t, 1)
+	runAhead(t, founders[0], operator, -1000*time.Hour, 0, func(c *client.Client) {
+		apitest.Must(c.CreateTenant(t.Context(), client.TenantSpec{Name: "acme"}))
+	})
+	runAhead(t, founders[0], operator, 0, 0, func(c *client.Client) {
+		ctx, acme := t.Context(), c.Tenant("acme")
+		eventually(t, "the date is mended", func() bool { return time.Since(apitest.Must(c.Clock(ctx)).Date) < time.Hour })
+		until := time.Now().Add(time.Minute).Truncate(time.Millisecond)
+		apitest.Must(acme.AddRule(ctx, "default", client.Rule{Direction: client.Ingress, Protocol: "tcp", Ports: "22", CIDR: "192.0.2.1", Term: client.Term{Expires: until}}))
+		apitest.Must(acme.AddBlocks(ctx, client.BlockList{Blocks: []client.Block{{CIDR: "192.0.2.2", Term: client.Term{Expires: until}}}}))
+		block := apitest.Must(client.All(acme.Blocks(ctx, client.BlockFilter{})))[0]
+		endsThen := func(r client.Rule) bool { return r.Expires.Equal(until) }
+		if !block.Expires.Equal(until) || !slices.ContainsFunc(apitest.Must(acme.Group(ctx, "default")).Rules, endsThen) {
+			t.Errorf("the block ends at %v and not at %v, or else the rule does", block.Expires, until)
+		}
+		entries := apitest.Must(client.All(acme.Audit(ctx, client.AuditQuery{Since: time.Now().Add(-time.Hour), Until: time.Now().Add(time.Hour)})))
+		if len(entries) != 3 {
+			t.Fatalf("the last hour's trail is %+v", entries)
+		}
+		for what, date := range map[string]time.Time{
+			"the tenant": apitest.Must(client.All(c.Tenants(ctx)))[0].Created, "the block": block.Since, "the first entry": entries[0].At,
+			"the last entry": entries[2].At, "a token's end": *operatorToken(t, c, time.Minute).Expires,
+		} {
+			if time.Since(date).Abs() > 10*time.Minute {
+				t.Errorf("%s is dated %v", what, date)
+			}
+		}
+	})
 }
 
 func TestALoneClockNeitherDeletesNorRevivesAToken(t *testing.T) {

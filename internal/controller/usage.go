@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -11,9 +12,12 @@ import (
 // newUsageKeeper comes after openHistory, whose way to the other controllers it shares.
 func (c *controller) newUsageKeeper() *usage.Keeper {
 	return usage.NewKeeper(c.Node.OpenUsage(c.Log), usage.Config{
-		Time: c.Time, Sighting: c.Sighting, CallHost: c.CallHost, Peers: c.usagePeers, Client: c.history.peers, Secret: c.Node.HistorySecret(),
+		Time: c.reading, Sighting: c.Sighting, CallHost: c.CallHost, Peers: c.usagePeers, Client: c.history.peers, Secret: c.Node.HistorySecret(),
 		Read: func(ctx context.Context) (*state.State, error) {
 			err := c.readLog(ctx)
+			if err == nil && c.Present().Guessed {
+				err = errors.New(state.NoTime)
+			}
 			return c.replica.State(), err
 		},
 		Term: func() (uint64, bool) {

@@ -64,7 +64,7 @@ func wordGaps(contents home.Contents) (text string) {
 		text += fmt.Sprintf("The backup's state is whole, but its history lacks %s %d to %d.\n", what, gap.After+1, gap.Through)
 	}
 	for _, gap := range contents.UsageGaps {
-		text += fmt.Sprintf("The backup's state is whole, but it lacks the usage from %s until %s.\n", gap.From.Time().Format(time.RFC3339), gap.To.Time().Format(time.RFC3339))
+		text += fmt.Sprintf("The backup's state is whole, but it lacks the usage from %s until %s.\n", gap.From.Date(contents.Calendar).Format(time.RFC3339), gap.To.Date(contents.Calendar).Format(time.RFC3339))
 	}
 	return text
 }

@@ -133,7 +133,7 @@ func ownerRole(operator bool) client.Role {
 
 func describeBlock(cal state.Calendar, b *state.Block) client.Block {
 	out := ruletext.DescribeBlock(b.Flows)
-	out.By, out.Set, out.Since, out.Expires = ownerRole(b.ByOperator), client.RuleSetID(b.Set), cal.Date(b.Since).Time(), cal.Until(b.Expires).Time()
+	out.By, out.Set, out.Since, out.Expires = ownerRole(b.ByOperator), client.RuleSetID(b.Set), cal.Date(b.Since).Time(), b.Until(cal).Time()
 	if b.Description != "" {
 		out.Description = &b.Description
 	}
@@ -168,8 +168,8 @@ func (all *details) block(cal state.Calendar, c state.BlockChange) {
 	}
 	about := client.AuditDetail{Block: new(describeBlock(cal, b))}
 	all.add(about, action, "%s %s", verb, blockText(*about.Block))
-	if c.Before != nil && c.After != nil && c.Before.Expires != c.After.Expires {
-		all.with(expiryValue(cal, c.Before.Expires, c.After.Expires))
+	if c.Before != nil && c.After != nil && c.Before.Until(cal) != c.After.Until(cal) {
+		all.with(expiryValue(c.Before.Until(cal), c.After.Until(cal)))
 	}
 }
 

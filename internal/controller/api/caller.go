@@ -98,12 +98,9 @@ func (c *caller) identify(st *state.State, who access, hasTenant bool) *client.E
 	if c.epoch == 0 {
 		return starting()
 	}
-	c.token = st.Authenticate(c.hash, c.server.now())
-	if c.token == nil && who == signingIn {
-		c.token = st.AuthenticateLink(c.hash, c.server.now())
-	}
-	if c.token == nil || c.server.outlived(c.token, c.hash) {
-		return unknownToken()
+	var refusal *client.Error
+	if c.token, refusal = c.tokenOf(st, who == signingIn); refusal != nil {
+		return refusal
 	}
 	if !who.admits(c.token.Role) {
 		return fail(client.CodeForbidden, "", "this route is not open to a token with the role %s", roles[c.token.Role])
@@ -125,9 +122,9 @@ func (c *caller) authenticate(st *state.State) error {
 	if c.isLocal() {
 		return nil
 	}
-	token := st.Authenticate(c.hash, c.server.now())
-	if token == nil || c.server.outlived(token, c.hash) {
-		return unknownToken()
+	token, refusal := c.tokenOf(st, false)
+	if refusal != nil {
+		return refusal
 	}
 	c.token = token
 	return nil

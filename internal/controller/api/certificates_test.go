@@ -14,7 +14,7 @@ func TestStatusNamesAHostsCertificateBeforeAndAfterItExpires(t *testing.T) {
 	var h state.Host
 	c.Peek(func(st *state.State) { h, _ = st.HostNamed("host-2") })
 	for days, want := range map[int]string{335: "", 30: "expire soon", -1: "certificates have expired"} {
-		must(c.Submit(t.Context(), &state.Command{Note: &state.HostNote{Host: h.ID, CertificateEnds: state.TimeOf(time.Now().AddDate(0, 0, days))}}))
+		must(c.Submit(t.Context(), &state.Command{Note: &state.HostNote{Host: h.ID, CertificateEnds: state.DateOf(time.Now().AddDate(0, 0, days))}}))
 		status := must(c.Operator.Status(t.Context()))
 		if said := strings.Join(status.Problems, "\n"); status.Healthy != (want == "") || !strings.Contains(said, want) || want != "" && !strings.Contains(said, "host-2") {
 			t.Errorf("with %d days left, the problems are %q", days, said)

@@ -100,7 +100,7 @@ func (s *Server) checkHistoryCopied(ctx context.Context, member consensus.NodeID
 	defer cancel()
 	runs := make(chan bool, 1)
 	go func() { runs <- answered(s.backend.Consensus().RollCall(ctx), other).Reachable }()
-	switch lacks, err := s.opts.History.Lacks(ctx, s.opts.HistoryAt(other.APIAddr).Fetch, s.now().Time()); {
+	switch lacks, err := s.opts.History.Lacks(ctx, s.opts.HistoryAt(other.APIAddr).Fetch, s.now().Reading()); {
 	case lacks:
 		return fail(client.CodeUnavailable, "", "controller %s has history that this one has yet to copy: try again once `palisade status` is healthy", other.Name)
 	case err == nil || !<-runs:

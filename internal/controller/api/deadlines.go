@@ -26,12 +26,12 @@ func compileTerm(t client.Term) (state.Term, *client.Error) {
 	return state.Term{Life: time.Duration(*t.TTLSeconds) * time.Second}, nil
 }
 
-func expiryValue(cal state.Calendar, from, to state.Time) []state.Value {
-	text := func(t state.Time) string {
+func expiryValue(from, to state.Date) []state.Value {
+	text := func(t state.Date) string {
 		if t == 0 {
 			return ""
 		}
-		return cal.Date(t).Time().Format(time.RFC3339Nano)
+		return t.Time().Format(time.RFC3339Nano)
 	}
 	return []state.Value{{Name: "expires", From: text(from), To: text(to)}}
 }
@@ -48,7 +48,7 @@ func (all *details) deadlines(cal state.Calendar, c *state.GroupChange, about cl
 			where += ", though another set keeps it as long as before"
 		}
 		all.add(about, "set_rule_expiry", "set the end of %s in %s", ruletext.Format(*about.Rule), where)
-		all.with(expiryValue(cal, d.From, d.To))
+		all.with(expiryValue(cal.Date(d.From), cal.Date(d.To)))
 	}
 }
 

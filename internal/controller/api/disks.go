@@ -88,7 +88,7 @@ func (c *caller) diskPage(st *state.State, p state.Page[*state.Disk]) client.Pag
 func (c *caller) describeDisk(st *state.State, d *state.Disk) client.Disk {
 	out := client.Disk{
 		ID: client.DiskID(d.ID.String()), State: diskStates[d.State], Problem: d.Problem(), VM: client.VMID(d.VM.String()), VMName: d.VMName,
-		Stray: d.Stray, Replaced: d.Replaced, SizeMiB: d.SizeMiB, Generation: uint64(d.Generation), Created: d.Created.Time(),
+		Stray: d.Stray, Replaced: d.Replaced, SizeMiB: d.SizeMiB, Generation: uint64(d.Generation), Created: st.Calendar().Date(d.Created).Time(),
 	}
 	if d.Tenant != 0 {
 		out.Tenant = client.TenantID(d.Tenant.String())

@@ -2,14 +2,13 @@ package api
 
 import (
 	"context"
-	"time"
 
 	"github.com/palisade-cloud/palisade/client"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 )
 
 // makeRefusalFinal comes before a 401 is sent, and returns what to send. If the token has only run out of time, it logs that
-// first, since otherwise a clock that is set back would make the token work again.
+// first, so that it never works again, at a controller that is a moment behind or after a power cut.
 func (c *caller) makeRefusalFinal(err error) error {
 	s := c.server
 	if client.CodeOf(err) != client.CodeUnauthorized {
@@ -21,9 +20,6 @@ func (c *caller) makeRefusalFinal(err error) error {
 	case token == nil:
 		return err
 	case token.Expired(s.now()):
-		if !s.backend.SurelyExpired(token) {
-			return clocksDiffer(token)
-		}
 	case token.Hash != c.hash: // A link or a session has ended, and not its token.
 		return err
 	case token.Suspended:
@@ -41,16 +37,25 @@ func (c *caller) makeRefusalFinal(err error) error {
 		return noQuorum()
 	}
 	if shared.(state.Result).Err != nil {
-		return clocksDiffer(token)
+		return fail(client.CodeUnavailable, "", "the token is just expiring: try again")
 	}
 	return err
 }
 
-func clocksDiffer(t *state.Token) error {
-	return fail(client.CodeUnavailable, "", "the token expires at %s, and the controllers' clocks differ on whether that has passed: try again", t.Expires.Time().Format(time.RFC3339))
-}
-
-// outlived reports whether a token has ended for good, or that link or session of it whose secret was shown.
-func (s *Server) outlived(t *state.Token, hash [32]byte) bool {
-	return s.backend.Outlived(t) || s.backend.Outlived(t.LifeOf(hash))
+// tokenOf finds the token that the caller's secret leads to, if it works. While the time is not known, nothing that expires does.
+func (c *caller) tokenOf(st *state.State, orLink bool) (*state.Token, *client.Error) {
+	now := c.server.backend.Present()
+	if now.Guessed {
+		if t := st.TokenWithHash(c.hash); t != nil && (t.Expires != 0 || t.Hash != c.hash) {
+			return nil, fail(client.CodeUnavailable, "", "%s", state.NoTime)
+		}
+	}
+	token := st.Authenticate(c.hash, now.Time)
+	if token == nil && orLink {
+		token = st.AuthenticateLink(c.hash, now.Time)
+	}
+	if token == nil {
+		return nil, unknownToken()
+	}
+	return token, nil
 }

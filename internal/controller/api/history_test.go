@@ -431,8 +431,8 @@ func TestAnswersCrossARestoreOnlyUpToItsBackup(t *testing.T) {
 			c.Resume()
 			must(acme.Change(t.Context(), []client.Edit{{DeleteVM: "a"}}))
 			for moment, answers := range map[client.Moment]bool{
-				client.AtVersion(last): lacks == 0, client.AtTime((backup.Taken - 1).Time()): lacks == 0,
-				client.AtVersion(last + 1): false, client.AtTime(backup.Taken.Time()): false,
+				client.AtVersion(last): lacks == 0, client.AtTime((backup.Taken - 1).Reading()): lacks == 0,
+				client.AtVersion(last + 1): false, client.AtTime(backup.Taken.Reading()): false,
 			} {
 				_, err := acme.ExplainAt(t.Context(), moment, "a", "a", "tcp/1")
 				if answers && err != nil || !answers && client.CodeOf(err) != client.CodeNoHistory {

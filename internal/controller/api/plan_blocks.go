@@ -42,7 +42,7 @@ func (p *plan) blocksDiffer(listed []state.BlockSpec) bool {
 	}
 	for _, had := range p.current.blocks {
 		want, kept := wanted[had.Flows]
-		if !kept || want.Term.Expires != p.current.calendar.Until(had.Expires) || *cmp.Or(want.Description, new("")) != had.Description {
+		if !kept || want.Term.Expires != had.Until(p.current.calendar) || *cmp.Or(want.Description, new("")) != had.Description {
 			return true
 		}
 		delete(wanted, had.Flows)

@@ -85,10 +85,10 @@ func describePreview(st *state.State, tenant id.Tenant, dry state.Preview) clien
 
 func blockLines(cal state.Calendar, changes []state.BlockChange) (blocks, unblocks []string) {
 	for _, b := range changes {
-		if b.After == nil || b.Before != nil && policy.Time(b.After.Expires).Before(policy.Time(b.Before.Expires)) {
+		if b.After == nil || b.Before != nil && policy.Time(b.After.Until(cal)).Before(policy.Time(b.Before.Until(cal))) {
 			unblocks = append(unblocks, ruletext.FormatBlock(describeBlock(cal, b.Before)))
 		}
-		if b.After != nil && (b.Before == nil || b.Before.Expires != b.After.Expires) {
+		if b.After != nil && (b.Before == nil || b.Before.Until(cal) != b.After.Until(cal)) {
 			blocks = append(blocks, ruletext.FormatBlock(describeBlock(cal, b.After)))
 		}
 	}
@@ -111,9 +111,10 @@ func (p *previewer) replaced(dry state.Preview) (lines []string) {
 			add(d.Before.Name+": "+ruletext.Format(describeSpec(p.spec(d.Before, r))), d.Before.RuleDescription(r))
 		}
 	}
+	cal := p.state.Calendar()
 	for _, b := range dry.Blocks {
-		if b.Before != nil && b.After != nil && (b.Before.Expires != b.After.Expires || b.Before.Description != b.After.Description) {
-			add(ruletext.FormatBlock(describeBlock(p.state.Calendar(), b.Before)), b.Before.Description)
+		if b.Before != nil && b.After != nil && (b.Before.Until(cal) != b.After.Until(cal) || b.Before.Description != b.After.Description) {
+			add(ruletext.FormatBlock(describeBlock(cal, b.Before)), b.Before.Description)
 		}
 	}
 	return lines

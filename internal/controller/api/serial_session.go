@@ -130,8 +130,11 @@ func (s *consoleSession) connect(ctx context.Context) (err error) {
 
 // judge says why the session may not go on in a state.
 func (s *consoleSession) judge(st *state.State) error {
-	token := st.Authenticate(s.hash, s.server.now())
-	if token == nil || s.server.outlived(token, s.hash) {
+	token, refusal := s.tokenOf(st, false)
+	if refusal != nil && refusal.Code == client.CodeUnavailable {
+		return refusal
+	}
+	if token == nil {
 		return fail(client.CodeUnauthorized, "", "its token has been revoked or has expired")
 	}
 	if refusal := st.CheckConsole(token, s.tenant, s.wanted.VM); refusal != nil {

@@ -42,10 +42,6 @@ type Backend interface {
 	Submit(context.Context, *state.Command) (state.Result, error)
 	// Present tells the cluster's time, and the date.
 	Present() state.Present
-	// Outlived reports whether a token has ended for good, though Time may have been set back.
-	Outlived(*state.Token) bool
-	// SurelyExpired reports whether most clocks, or the steady one, have passed a token's end.
-	SurelyExpired(*state.Token) bool
 	// Read shows a state that holds everything committed before the call.
 	Read(context.Context, func(*state.State)) error
 	// Peek shows this replica's state, however old.
@@ -191,6 +187,7 @@ func (s *Server) routes() {
 	s.rescueRoutes()
 	s.limitRoutes()
 	s.certificateRoutes()
+	s.clockRoutes()
 	s.timeRoutes()
 	s.usageRoutes()
 	s.consoleRoutes()

@@ -137,7 +137,7 @@ func (s *Server) describeCluster(quorum, commits bool, rollCall []consensus.Peer
 		if quorum {
 			unreviewed := st.Unreviewed()
 			out.OldTokens, out.Zones = unreviewed.OldTokens, describeZones(st, fleet, out.Controllers)
-			out.Problems = slices.Concat(out.Problems, reviewProblems(unreviewed), certificateProblems(st, fleet, s.date()), apiCertificateProblems(st, s.date()),
+			out.Problems = slices.Concat(out.Problems, clockProblems(st), reviewProblems(unreviewed), certificateProblems(st, fleet, s.date()), apiCertificateProblems(st, s.date()),
 				hostProblems(st, fleet), slowHostProblems(st), storeProblems(st, fleet), downVMProblems(st, fleet), rolloutProblems(&out),
 				renewalProblems(st, fleet), snapshotProblems(st, fleet), zoneProblems(out.Zones))
 		}

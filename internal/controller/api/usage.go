@@ -56,8 +56,8 @@ func (s *Server) usageRoutes() {
 }
 
 // period refuses one that is backwards, or that RFC 3339 cannot state in UTC.
-func (r UsageRange) period(now time.Time) (usage.Period, error) {
-	from, to := r.From, r.To
+func (r UsageRange) period(present state.Present) (usage.Period, error) {
+	from, to, now := r.From, r.To, present.Date().Time()
 	if to.IsZero() {
 		to = now
 	}
@@ -76,14 +76,15 @@ func (r UsageRange) period(now time.Time) (usage.Period, error) {
 	if from.After(to) {
 		return usage.Period{}, fail(client.CodeInvalid, "from", "the period starts at %s, which is after its end at %s", from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339))
 	}
-	return usage.Period{From: usage.SecondOf(from), To: usage.SecondOf(to)}, nil
+	return usage.Period{From: usage.When(present.Calendar, from), To: usage.When(present.Calendar, to)}, nil
 }
 
 // usageCursor holds the period too, so that all the pages of a report are of the same.
 const usageCursor = "%d %d %d %d %d"
 
 func (s *Server) reportUsage(ctx context.Context, tenant string, in *Paged, asked UsageRange) (*reply[client.UsagePage], error) {
-	period, err := asked.period(s.date())
+	present := s.backend.Present()
+	period, err := asked.period(present)
 	if err != nil {
 		return nil, err
 	}
@@ -115,9 +116,9 @@ func (s *Server) reportUsage(ctx context.Context, tenant string, in *Paged, aske
 		if err != nil {
 			return fail(client.CodeUnavailable, "", "this controller has yet to copy some of that usage from the others, or cannot read it: try again")
 		}
-		out.Body = c.presentUsage(q.Period, page)
+		out.Body = c.presentUsage(present.Calendar, q.Period, page)
 		if in.last == "" && !asked.To.IsZero() && q.To < period.To {
-			out.Body.Gaps = append(out.Body.Gaps, client.UsageGap{From: q.To.Time(), To: period.To.Time(), Reason: "it is not recorded yet"})
+			out.Body.Gaps = append(out.Body.Gaps, client.UsageGap{From: q.To.Date(present.Calendar), To: period.To.Date(present.Calendar), Reason: "it is not recorded yet"})
 		}
 		return nil
 	})
@@ -171,8 +172,8 @@ func findEvenDeleted(st *state.State, ref string) (id.Tenant, string) {
 	return 0, ref
 }
 
-func (c *caller) presentUsage(period usage.Period, page usage.Page) client.UsagePage {
-	out := client.UsagePage{From: period.From.Time(), To: period.To.Time(), Gaps: []client.UsageGap{}, Items: make([]client.VMUsage, len(page.Totals))}
+func (c *caller) presentUsage(cal state.Calendar, period usage.Period, page usage.Page) client.UsagePage {
+	out := client.UsagePage{From: period.From.Date(cal), To: period.To.Date(cal), Gaps: []client.UsageGap{}, Items: make([]client.VMUsage, len(page.Totals))}
 	if next := page.Next; next != (state.Asset{}) {
 		out.Next = c.cursor(fmt.Sprintf(usageCursor, period.From, period.To, next.Tenant, next.VM, next.Addr))
 	}
@@ -181,10 +182,10 @@ func (c *caller) presentUsage(period usage.Period, page usage.Page) client.Usage
 		if gap.To <= page.Begins {
 			reason = "it is before the oldest record"
 		}
-		out.Gaps = append(out.Gaps, client.UsageGap{From: gap.From.Time(), To: gap.To.Time(), Reason: reason})
+		out.Gaps = append(out.Gaps, client.UsageGap{From: gap.From.Date(cal), To: gap.To.Date(cal), Reason: reason})
 	}
 	for _, gap := range page.Untold {
-		out.Untold = append(out.Untold, client.UsageGap{From: gap.From.Time(), To: gap.To.Time(), Reason: "after a restore, a host has not said whether it ran VMs that the backup lacks"})
+		out.Untold = append(out.Untold, client.UsageGap{From: gap.From.Date(cal), To: gap.To.Date(cal), Reason: "after a restore, a host has not said whether it ran VMs that the backup lacks"})
 	}
 	for i := range page.Totals {
 		out.Items[i] = presentTotal(&page.Totals[i])

@@ -13,7 +13,7 @@ import (
 )
 
 // crowd adds tenants whose rules all end after a minute.
-func (l *leader) crowd(tenants, groups, rules int) {
+func (w *world) crowd(tenants, groups, rules int) {
 	var list []state.RuleSpec
 	for port := range uint16(rules) {
 		list = append(list, state.RuleSpec{Rule: policy.Rule{Direction: policy.Ingress, Proto: policy.TCP, Lo: port, Hi: port}, Term: state.Term{Life: time.Minute}})
@@ -23,28 +23,33 @@ func (l *leader) crowd(tenants, groups, rules int) {
 		edits = append(edits, state.Edit{CreateGroup: &state.CreateGroup{Name: fmt.Sprint("g", g), Rules: list}})
 	}
 	for i := range tenants {
-		tenant := l.log(0, state.Command{CreateTenant: &state.CreateTenant{Name: fmt.Sprint("crowd", i)}}).Tenant
-		l.log(0, state.Command{Change: &state.Change{Tenant: tenant, Edits: edits}})
+		tenant := w.must(state.Command{CreateTenant: &state.CreateTenant{Name: fmt.Sprint("crowd", i)}}).Tenant
+		w.must(state.Command{Change: &state.Change{Tenant: tenant, Edits: edits}})
 	}
 }
 
 func TestOtherTenantsExpiriesKeepNoBlock(t *testing.T) {
-	l := newLeader(t)
-	l.crowd(3, 500, 1)
-	l.block(0, state.Term{Expires: state.DateOf(noon.Add(time.Hour))})
-	if l.runUntil(time.Hour) || l.NextRuleDeadline() == 0 {
+	w := newWorld(t, 0, 1, 0)
+	w.crowd(3, 500, 1)
+	w.change(addBlock(1, state.Term{Expires: state.DateOf(noon.Add(time.Hour))}))
+	w.now = noon.Add(time.Hour)
+	for range 3 {
+		w.endWhatIsDue()
+	}
+	if w.block(1) != nil || w.NextRuleDeadline() == 0 {
 		t.Error("the block is not lifted before the other tenants' rules have all ended")
 	}
 }
 
 func TestExpiriesAreBoundedAndTakeTurns(t *testing.T) {
 	const tenants, groups, rules = 30, 2, 200
-	l := newLeader(t)
-	l.crowd(tenants, groups, rules)
+	w := newWorld(t, 0, 1, 0)
+	w.crowd(tenants, groups, rules)
+	w.now = w.now.Add(time.Hour)
 	turns := map[id.Tenant]int{}
-	for l.NextRuleDeadline() != 0 {
+	for w.NextRuleDeadline() != 0 {
 		ended := 0
-		for _, r := range l.log(time.Hour, state.Command{Expire: l.deadlines.Due(l.State, noon.Add(time.Hour), boot.Add(time.Hour))}).Records {
+		for _, r := range w.must(state.Command{Expire: w.turns.Next(w.State, w.leader.present().Time)}).Records {
 			turns[r.Tenant] += len(r.Groups)
 			ended += rules * len(r.Groups)
 		}

@@ -327,7 +327,7 @@ func TestSalvageJoinsTheFilesToTheReplayedLog(t *testing.T) {
 	restored.Flush()
 	wantWhole(t, restored, 0, 3100)
 	if salvage.Dated() != recordAt(2222).At {
-		t.Errorf("the snapshot is dated %v", salvage.Dated().Time())
+		t.Errorf("the snapshot is dated %v", salvage.Dated())
 	}
 }
 

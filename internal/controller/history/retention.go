@@ -35,7 +35,7 @@ const (
 
 func (s *Store) fullSegment() int64 { return min(segmentBytes, s.keep.Bytes/16) }
 
-// Write flushes and prunes until ctx ends. The first clock tells the time of day, and the second never steps.
+// Write flushes and prunes until ctx ends. The first clock is the cluster's, and the second this machine's.
 func (s *Store) Write(ctx context.Context, now, steady func() time.Time) {
 	context.AfterFunc(ctx, func() { s.stopped.Store(true) })
 	for last := steady(); pause.For(ctx, flushEvery) == nil; {
@@ -72,7 +72,7 @@ func (s *Store) expire(now time.Time, ran time.Duration) {
 	for ripe := s.ages.olderThan(s.keep.Period); ; s.removeOldest() {
 		// A segment with no record has no time, and goes with the next that has.
 		dated := slices.IndexFunc(s.sealed, func(segment span) bool { return segment.Latest != 0 })
-		if dated < 0 || s.sealed[dated].Through > ripe || now.Sub(s.sealed[dated].Latest.Time()) <= s.keep.Period {
+		if dated < 0 || s.sealed[dated].Through > ripe || now.Sub(s.sealed[dated].Latest.Reading()) <= s.keep.Period {
 			return
 		}
 	}

@@ -73,9 +73,11 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		restore := &state.Restore{Epoch: id.Epoch(random()), AtLeast: id.Version(now.UnixMicro()), OperatorToken: token, Revision: revision.Current, Successor: &successor}
 		version := restored.Ledger().Version()
 		if !b.Unvouched && b.DoubtedFrom == 0 {
-			restore.Resumes = &state.BackupPoint{Version: version, Taken: state.TimeOf(b.Taken)}
+			restore.Resumes = &state.BackupPoint{Version: version, Taken: restored.Calendar().When(state.DateOf(b.Taken))}
 		}
-		result := restored.Apply(&state.Command{At: state.TimeOf(now), Restore: restore})
+		// This machine's clock is only a guess, until the controller has listened for hosts that have run on.
+		at, offline := restored.Calendar().End(state.DateOf(now)), state.SteadyReading{Clock: state.Offline}
+		result := restored.Apply(&state.Command{At: at, Steady: offline, Restore: restore})
 		if result.Err != nil {
 			return result.Err
 		}
@@ -84,7 +86,7 @@ func Restore(keep func(operator access.Access) error, founder Founder, b *backup
 		}
 		results := []state.Result{result}
 		if trust == SuspendAll {
-			results = append(results, restored.Apply(&state.Command{At: state.TimeOf(now), Suspend: &state.Suspend{Spared: token}}))
+			results = append(results, restored.Apply(&state.Command{At: at, Steady: offline, Suspend: &state.Suspend{Spared: token}}))
 		}
 		if err := restoreHistory(founder.Dir, b, version, results); err != nil {
 			return err

@@ -56,11 +56,12 @@ type Contents struct {
 	Gaps []history.Gap
 	// UsageGaps are the times whose usage could not be read.
 	UsageGaps []usage.Period
+	Calendar  state.Calendar
 }
 
 // Inspect fails for a backup that cannot be restored.
 func Inspect(b *backup.Backup) (Contents, error) {
-	ledger, err := state.CheckSnapshot(bytes.NewReader(b.State))
+	ledger, calendar, err := state.CheckSnapshot(bytes.NewReader(b.State))
 	if err != nil {
 		return Contents{}, fmt.Errorf("reading the backup's state: %w", err)
 	}
@@ -72,7 +73,7 @@ func Inspect(b *backup.Backup) (Contents, error) {
 		return g.After == 0 && !g.Thinned() && len(b.History) >= backedUpHistory || g.Undone(ledger)
 	})
 	usageGaps, usageErr := usage.LacksIn(bytes.NewReader(b.Usage))
-	return Contents{ledger.Version(), gaps, usageGaps}, errors.Join(err, usageErr)
+	return Contents{ledger.Version(), gaps, usageGaps, calendar}, errors.Join(err, usageErr)
 }
 
 // restoreHistory starts a folder's history with a backup's, up to the version of its state, and goes on with the restore itself.

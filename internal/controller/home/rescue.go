@@ -99,7 +99,7 @@ func (c *Controller) Salvage(ctx context.Context, w io.Writer) (Salvaged, error)
 	}
 	var taken time.Time
 	if at != 0 {
-		taken = at.Time()
+		taken = m.state.Calendar().Date(at).Time()
 	}
 	doubts := backup.Doubts{Altered: m.doubts}
 	if version < m.state.Ledger().Version() {
@@ -119,7 +119,7 @@ type salvaged struct {
 	err     error
 }
 
-// appliedCommand is a command's date, and the state's version after it.
+// appliedCommand is the time that a command brought the clock to, and the state's version after it.
 type appliedCommand struct {
 	at      state.Time
 	version id.Version
@@ -134,7 +134,7 @@ func (m *salvaged) Apply(commands [][]byte) {
 		command, m.err = state.Decode(data)
 		if m.err == nil {
 			result := m.state.Apply(command)
-			m.applied = append(m.applied, appliedCommand{command.At, m.state.Ledger().Version()})
+			m.applied = append(m.applied, appliedCommand{m.state.Clock().Reached, m.state.Ledger().Version()})
 			m.history.Add(m.state.Ledger().Version(), result.Records)
 		}
 	}

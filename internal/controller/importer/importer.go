@@ -25,6 +25,7 @@ type conversion struct {
 var conversions = []conversion{
 	windows,
 	renewals,
+	clusterClock,
 	makers,
 }
 

@@ -112,9 +112,12 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 }
 
 func (l *Lane) grant(a *wire.Answer, session id.Session) {
-	if l.cfg.TimeOfDay == nil {
-		a.Granted = session
-	} else if passed, known := l.cfg.TimeOfDay(); known {
-		a.Granted, a.Time = session, policy.Time(passed.UnixMilli())
+	if a.Granted = session; l.cfg.Present == nil {
+		return
+	}
+	if now := l.cfg.Present(); now.Guessed {
+		a.Time = wire.NoTime
+	} else {
+		a.Time = policy.Time(now.Time)
 	}
 }

@@ -85,7 +85,7 @@ func (r *Replica) sample(at state.Time) {
 	if r.cfg.Sample == nil || at == 0 {
 		return
 	}
-	if period := at.Time().Truncate(SampleEvery); !period.Equal(r.checks.period) {
+	if period := at.Reading().Truncate(SampleEvery); !period.Equal(r.checks.period) {
 		r.checks.period = period
 		r.cfg.Sample(r.state.Freeze())
 	}

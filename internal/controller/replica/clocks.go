@@ -4,35 +4,56 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/clock"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
-// hostClocksKept bounds what is noted between two calls of HostClocks.
-const hostClocksKept = 1024
+// hostClocksKept bounds the hosts of each kind, with and without the time, that are noted between two calls of HostClocks.
+const hostClocksKept = 32
 
 type hostClocks struct {
 	mu    sync.Mutex
-	ahead map[id.Token]time.Duration
+	heard map[id.Host]hostClock
 }
 
-func (c *hostClocks) read(now time.Time, requests []request) {
+type hostClock struct {
+	clock.HostReading
+	at time.Time
+}
+
+// read notes the witnesses' clocks. Other hosts' are of use only while the cluster's clock is stopped.
+func (c *hostClocks) read(now time.Time, s *state.State, requests []request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.ahead == nil {
-		c.ahead = map[id.Token]time.Duration{}
+	if c.heard == nil {
+		c.heard = map[id.Host]hostClock{}
 	}
+	panel, stopped := s.Ledger().Panel(), s.Clock().Stopped != 0
 	for i := range requests {
-		if q := &requests[i]; q.Request != nil && q.token != 0 && len(c.ahead) < hostClocksKept {
-			c.ahead[q.token] = time.Duration(now.UnixNano() - q.ID.At)
+		q := &requests[i]
+		if q.Request == nil {
+			continue
+		}
+		room := hostClocksKept
+		if q.Time != 0 {
+			room *= 2
+		}
+		if stopped && len(c.heard) < room || panel.Has(q.host) {
+			c.heard[q.host] = hostClock{clock.HostReading{Host: q.host, Wall: state.Date(q.Wall), Time: state.Time(q.Time)}, now}
 		}
 	}
 }
 
-// HostClocks says how far this machine's steady clock is ahead of those of some hosts that have asked since the last call, by their filters' tokens.
-func (r *Replica) HostClocks() map[id.Token]time.Duration {
+// HostClocks gives the clocks of some hosts that have asked just now, and since the last call.
+func (r *Replica) HostClocks(now time.Time) (readings []clock.HostReading) {
 	r.clocks.mu.Lock()
 	defer r.clocks.mu.Unlock()
-	ahead := r.clocks.ahead
-	r.clocks.ahead = nil
-	return ahead
+	for _, h := range r.clocks.heard {
+		if age := now.Sub(h.at); age <= clock.Recent {
+			readings = append(readings, h.After(age))
+		}
+	}
+	clear(r.clocks.heard)
+	return readings
 }

@@ -55,7 +55,7 @@ func (p *proposals) consider(now time.Time, s *state.State, q *request, boots in
 	}
 	sent := state.Sent{Session: q.Session, At: q.ID.At}
 	note := &state.HostNote{Host: h.ID, Release: q.Release, CutOff: q.CutOff, Kind: q.Kind, Store: q.Store, Exposed: q.Exposed, Sheltered: q.Sheltered, Page: q.Page, Resolvers: q.Resolvers, Faults: q.Faults, Sent: sent}
-	note.CertificateEnds = state.TimeOf(time.Unix(q.CertificateEnds, 0))
+	note.CertificateEnds = state.DateOf(time.Unix(q.CertificateEnds, 0))
 	q.reported = s.Ledger().Version() >= q.head // a replica that is behind may not know the VMs
 	// A note can move the VMs that have not been reported, so it waits with them.
 	if p.considerReports(now, s, q, sent) && s.NoteChanges(note) {

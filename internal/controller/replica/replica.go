@@ -39,8 +39,8 @@ type Config struct {
 	Behind func(id.Host)
 	// Pulled is given each datagram of a pull, by any lane, and says whether it was under its host's key. relay is the host that passed it on, or zero.
 	Pulled func(now time.Time, from policy.Endpoint, relay id.Host, datagram []byte) (opened bool)
-	// TimeOfDay, unless nil, gives a time that has passed. No lease is granted while it knows none, since the host could end no rule in an outage.
-	TimeOfDay func() (_ time.Time, known bool)
+	// Present, unless nil, tells the time that goes with each grant.
+	Present func() state.Present
 	// Checked says that the caller logs Check when it leads, and gives what is logged to Expect.
 	Checked bool
 	// Sample, unless nil, is given a frozen state about once in SampleEvery while commands come. All replicas pick the same versions.
@@ -194,7 +194,7 @@ func (r *Replica) run(now time.Time, commands []*state.Command, results []Applie
 			did = deeds{}
 		}
 		r.noteResults()
-		r.sample(c.At)
+		r.sample(r.state.Clock().Reached)
 	}
 	if r.Diverged() != nil {
 		return results[:earlier]

@@ -105,7 +105,7 @@ func (r *Replica) Step(clock func() time.Time, leader Peer, term uint64) Effects
 		return out
 	}
 
-	r.clocks.read(now, requests)
+	r.clocks.read(now, frozen, requests)
 	// No answer to the batch can come before this returns.
 	for i := range requests {
 		if requests[i].Request != nil {

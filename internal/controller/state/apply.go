@@ -9,14 +9,13 @@ import (
 )
 
 // Apply runs the next command of the log. A refused command uses up its version,
-// its request id and its idempotency key, and its stamp counts towards rests. It changes nothing else.
+// its request id and its idempotency key, and its stamp moves the clock. It changes nothing else.
 func (s *State) Apply(c *Command) Result {
 	s.frozen = nil
 	w := &s.writing
-	*w = write{State: s, at: c.At, nonce: c.Request.Nonce, version: s.ledger.Next()}
+	*w = write{State: s, nonce: c.Request.Nonce, version: s.ledger.Next()}
 	w.result.Version = w.version
-	s.ledger.Date(int64(c.At))
-	w.countRests(c)
+	w.readClock(c)
 	var before *objects
 	if c.administers() {
 		before = s.keepObjects()
@@ -114,13 +113,11 @@ func (w *write) run(c *Command) *Error {
 	case c.CloseConsole != nil:
 		w.closeConsole(c.CloseConsole)
 		return nil
-	case c.KeyTick != nil:
-		w.tickKeys(c.KeyTick)
+	case c.SetClock != nil:
+		w.setClock(c)
 		return nil
 	case c.ReturnFloating != nil:
 		w.returnFloating()
-		return nil
-	case c.RestTick != nil:
 		return nil
 	case c.Suspend != nil:
 		w.suspendAll(c.Suspend)
@@ -132,7 +129,7 @@ func (w *write) run(c *Command) *Error {
 
 	repeated := w.requests.admit(c.Request, w.version)
 	var barred *Error
-	w.actor, barred = w.authorise(c)
+	w.actor, barred = w.authorise(c, w.at)
 	if c.IdempotencyKey != "" && w.actor != nil && (barred == nil || w.holds(revision.ReceiptsByToken) && !w.actor.ReadOnly) {
 		return w.once(c, repeated, barred)
 	}
@@ -193,6 +190,8 @@ func (w *write) dispatch(c *Command) *Error {
 		return w.deleteDisk(c.DeleteDisk)
 	case c.DefaultLimits != nil:
 		return w.setDefaultLimits(c.DefaultLimits)
+	case c.StartClock != 0:
+		return w.startClock(c)
 	case c.SetAPICertificate != nil:
 		return w.setAPICertificate(c.SetAPICertificate)
 	case c.SetRepository != nil:
@@ -260,7 +259,8 @@ func (w *write) restore(r *Restore) *Error {
 	}
 	barred := w.controllerIPs()
 	w.setControllers(nil)
-	if r.Successor != nil { // Hosts are served before it has recorded itself, which ends this.
+	w.clock.Steady, w.clock.Walls = nil, nil // Those machines may be gone for good.
+	if r.Successor != nil {                  // Hosts are served before it has recorded itself, which ends this.
 		w.ledger.SetControllers(sortedSet(append(barred, r.Successor.ips()...)))
 	}
 	w.forgetSnapshotsUnderWay()

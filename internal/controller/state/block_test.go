@@ -39,9 +39,10 @@ func (f *fixture) editsBy(actor TokenID, edits ...Edit) Command {
 
 // expiry is what a leader whose clocks are right would log now.
 func (f *fixture) expiry() Command {
-	return Command{Expire: cmp.Or(new(ExpiryTurns).Next(f.State, f.now, func(*Block) bool { return true }), new(Expire))}
+	return Command{Expire: cmp.Or(new(ExpiryTurns).Next(f.State, f.now), new(Expire))}
 }
 
+// pass also has blocks begin their lives.
 func (f *fixture) pass(d time.Duration) Result {
 	f.now += Time(d.Milliseconds())
 	return f.must(f.expiry())
@@ -62,6 +63,7 @@ func TestATenantCannotLiftTheOperatorsBlock(t *testing.T) {
 	sooner := blocks(scanner).lasting(time.Second)
 	sooner.Shorten = true
 	f.must(f.editsBy(tenant, Edit{SetBlocks: blocks()}, Edit{AddBlocks: sooner}))
+	f.pass(0)
 	f.pass(time.Minute)
 	equal(t, "blocks left", f.blocksOn(scanner), 1)
 }
@@ -101,12 +103,15 @@ func TestReplacingASetLiftsNoOtherSetsBlock(t *testing.T) {
 func TestAddingABlockAgainNeverEndsItSooner(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/24")
 	f.change(Edit{AddBlocks: blocks(scanner).lasting(time.Minute)})
+	f.pass(0)
 	f.now += 60_000
 	late := f.expiry()
 	f.change(Edit{AddBlocks: blocks(scanner).lasting(time.Hour)})
+	f.pass(0)
 	f.must(late)
 	equal(t, "after an expiry that an extension overtook", f.blocksOn(scanner), 1)
 	f.change(Edit{AddBlocks: blocks(scanner).lasting(time.Second)})
+	f.pass(0)
 	f.pass(59 * time.Minute)
 	equal(t, "within the hour", f.blocksOn(scanner), 1)
 	equal(t, "the trail says why it ends", f.pass(time.Minute).Records[0].Expired, true)
@@ -119,6 +124,7 @@ func TestNoBlockIsLiftedBeforeARuleThatEndsEarlier(t *testing.T) {
 		f.change(createGroup(fmt.Sprint("g", i), lasting(time.Minute, tcp(22, scanner))))
 	}
 	f.change(Edit{AddBlocks: blocks(scanner).lasting(time.Hour)})
+	f.pass(0)
 	f.pass(2 * time.Hour)
 	equal(t, "one command leaves a rule, and so the block", [2]int{set(f.NextRuleDeadline() != 0), f.blocksOn(scanner)}, [2]int{1, 1})
 	f.pass(0)

@@ -113,12 +113,13 @@ func (c Calendar) End(until Date) Time {
 	return max(Time(until).Add(-c.Offset()), 1)
 }
 
-// leapt is how far the date has been set forward since a time, by settings that may yet be taken back.
+// leapt is how far the date has been set forward since a time, by settings that may yet be taken back. One of that very time may have come after it.
 func (c Calendar) leapt(since, now Time) time.Duration {
-	return max(0, c.Offset()-c.offsetOf(c.placeOf(max(since, now.Add(-settledAfter)))))
+	return max(0, c.Offset()-c.offsetOf(c.placeOf(max(since-1, now.Add(-settledAfter)))))
 }
 
 // set gives the date another offset. If that is one which it had before, the settings since then are taken back.
+// Offsets are whole seconds, as the periods of usage are.
 func (c Calendar) set(from Time, offset time.Duration) Calendar {
 	for i, s := range slices.Backward(c) {
 		if (s.Offset - offset).Abs() <= DateTolerance {
@@ -128,7 +129,7 @@ func (c Calendar) set(from Time, offset time.Duration) Calendar {
 			break
 		}
 	}
-	return c.with(Setting{From: from, Offset: offset})
+	return c.with(Setting{From: from, Offset: offset.Round(time.Second)})
 }
 
 // afterGap notes that the clock goes on from a time that only wall clocks, or the operator, could tell.

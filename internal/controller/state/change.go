@@ -8,7 +8,7 @@ import (
 
 // DryRun returns what the command's Change would do if it were applied next.
 func (s *State) DryRun(c *Command) (Preview, *Error) {
-	actor, err := s.authorise(c)
+	actor, err := s.authorise(c, c.At)
 	if err != nil && (actor == nil || !actor.ReadOnly) { // it may see what another token would do
 		return Preview{}, err
 	}

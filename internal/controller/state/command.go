@@ -39,9 +39,9 @@ type RequestID struct {
 // Genesis on is set.
 type Command struct {
 	Request RequestID `cbor:"1,keyasint,omitzero"`
-	// At is the controllers' agreed time when it was proposed. It dates records and expires tokens.
+	// At is its proposer's guess of the time, and then the leader's. It counts only if the clock has no mark for Steady.
 	At Time `cbor:"2,keyasint,omitempty"`
-	// Steady is the leader's steady clock as it logged the command. Addresses rest by it.
+	// Steady is the leader's steady clock as it logged the command.
 	Steady SteadyReading `cbor:"-"`
 	// Actor is checked when the command applies, so that a token revoked while
 	// the command was on its way does nothing.
@@ -81,12 +81,10 @@ type Command struct {
 	// ConfirmExpiry is a token that has been shown after its end.
 	ConfirmExpiry TokenID    `cbor:"730,keyasint,omitempty"`
 	RootToken     *RootToken `cbor:"731,keyasint,omitempty"`
-	KeyTick       *KeyTick   `cbor:"732,keyasint,omitempty"`
+	SetClock      *SetClock  `cbor:"1080,keyasint,omitempty"`
 	Suspend       *Suspend   `cbor:"733,keyasint,omitempty"`
 	// ReturnFloating ends the rest of some addresses that a restore has doubted.
 	ReturnFloating *struct{} `cbor:"580,keyasint,omitzero"`
-	// RestTick only brings its stamp, so that the next leader knows how long addresses have rested.
-	RestTick *struct{} `cbor:"582,keyasint,omitzero"`
 	// CloseConsole comes from the controller that relayed the session.
 	CloseConsole *CloseConsole `cbor:"411,keyasint,omitempty"`
 
@@ -132,6 +130,8 @@ type Command struct {
 	DefaultBlocks    *EditDefaultBlocks `cbor:"467,keyasint,omitempty"`
 	AddImage         *Image             `cbor:"24,keyasint,omitempty"`
 	RemoveImage      *RemoveImage       `cbor:"25,keyasint,omitempty"`
+	// StartClock is the date, for a clock that has stopped.
+	StartClock Date `cbor:"1081,keyasint,omitempty"`
 
 	SetAPICertificate *SetAPICertificate `cbor:"1180,keyasint,omitzero"`
 }
@@ -192,7 +192,7 @@ type HostNote struct {
 	Faults    []string           `cbor:"380,keyasint,omitempty"`
 	Resolvers []policy.Addr      `cbor:"371,keyasint,omitempty"`
 
-	CertificateEnds Time `cbor:"730,keyasint,omitempty"`
+	CertificateEnds Date `cbor:"730,keyasint,omitempty"`
 }
 
 // CreateTenant makes a tenant and its default group.
@@ -233,7 +233,7 @@ type CreateToken struct {
 	Uses    int       `cbor:"6,keyasint,omitempty"` // for a join token, at least 1
 	Parent  TokenID   `cbor:"7,keyasint,omitempty"` // the actor, since release 0.3.0
 	Scope   Scope     `cbor:"8,keyasint,omitzero"`
-	// Life, unless zero, replaces Expires. It counts from the command's At, so no other clock has a say in it.
+	// Life, unless zero, replaces Expires. It counts from the command's time, so no wall clock has a say in it.
 	Life time.Duration `cbor:"160,keyasint,omitempty"`
 	// ExactLife refuses a Life that would outlast the actor. Without it, the token then ends with the actor.
 	ExactLife   bool `cbor:"9,keyasint,omitempty"`

@@ -156,9 +156,6 @@ func (d *draft) effect() *effect {
 		ops := e.of(g.Tenant)
 		if diff.After != nil {
 			g.Version = d.version
-			if d.base.holds(revision.DatedGroups) {
-				g.noteDating(diff.Before)
-			}
 		}
 		walkChanges(diff.Before.rules(), diff.After.rules(), policy.Rule.Compare, func(r policy.Rule, by int) {
 			op := policy.Op{Kind: policy.RemoveRule, Group: g.ID, Rule: r}

@@ -53,14 +53,14 @@ func (a *AddRule) apply(ed *editor) *Error {
 	if g.addOwnRule(r) {
 		ed.regrants = true
 	}
-	expires := ed.endOf(a.Rule.Term)
-	if expires == 0 && a.KeepExpiry {
-		expires = ed.removedExpiry
-		if own := g.ExpiresIn(OwnRuleSet, r); spares && holders&heldByOwn != 0 && policy.Time(expires).Before(policy.Time(own)) {
-			expires = own
+	end := ed.deadlineOf(a.Rule.Term)
+	if end.expires == 0 && a.KeepExpiry {
+		end = ed.removedExpiry
+		if own := g.ExpiresIn(OwnRuleSet, r); spares && holders&heldByOwn != 0 && policy.Time(end.expires).Before(policy.Time(own)) {
+			end = deadline{expires: own} // That leaves it as it is.
 		}
 	}
-	g.setDeadline(r, heldByOwn, expires)
+	g.setDeadline(r, heldByOwn, end)
 	description := a.Rule.Description
 	if description == nil && a.KeepDescription && ed.removedDescription != "" && (holders == 0 || !spares) {
 		description = &ed.removedDescription

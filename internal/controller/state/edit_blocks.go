@@ -123,22 +123,26 @@ func (add addBlocksEdit) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
-	e.onlyExtends = !add.Shorten
 	for i, spec := range add.Blocks {
 		if err := ed.checkAhead(spec.Term); err != nil {
 			return inBlocks(i, err)
 		}
 	}
 	for i, spec := range distinctBlocks(add.Blocks, ed.endOf) {
-		end := ed.endOf(spec.Term)
+		keepsEnd := false
 		if had := e.find(spec.Flows); had != nil {
 			spec.Description = cmp.Or(spec.Description, &had.Description)
-			if !add.Shorten && policy.Time(end).Before(policy.Time(had.Expires)) {
-				end = had.Expires
+			switch cal, end := ed.base.Calendar(), policy.Time(ed.endOf(spec.Term)); {
+			case add.Shorten:
+			case end.Before(policy.Time(had.end(cal))):
+				keepsEnd = true
+				e.counts.Outlasting++
+			case had.Expires != 0 && end != policy.Time(had.end(cal)) && end.Before(policy.Time(had.due(cal, ed.at).Add(-had.Grace))):
+				spec.Term = Term{Life: had.due(cal, ed.at).Sub(ed.at)} // Only a leap of the date makes the new end seem later.
 				e.counts.Outlasting++
 			}
 		}
-		if err := e.put(spec, end); err != nil {
+		if err := e.put(spec, keepsEnd); err != nil {
 			return inBlocks(i, err)
 		}
 	}
@@ -178,12 +182,12 @@ func (put setBlocksEdit) apply(ed *editor) *Error {
 	}
 	listed := map[policy.Block]bool{}
 	for i, spec := range distinctBlocks(put.Blocks, ed.endOf) {
-		// A block that is there with this very end is left to the leader, which does not go by the time of day alone.
-		if spec.Term.Over(ed.date()) && cmp.Or(e.find(spec.Flows), &Block{}).Expires != ed.endOf(spec.Term) {
+		// A block that is there with this very end is left to the leader, which does not go by the date alone.
+		if spec.Term.Over(ed.date()) && cmp.Or(e.find(spec.Flows), &Block{}).Until(ed.base.Calendar()) != spec.Term.Expires {
 			continue
 		}
 		listed[spec.Flows] = true
-		if err := e.put(spec, ed.endOf(spec.Term)); err != nil {
+		if err := e.put(spec, false); err != nil {
 			return inBlocks(i, err)
 		}
 	}
@@ -202,8 +206,6 @@ type blockEditor struct {
 	set        RuleSetID
 	everySet   bool
 	counts     *BlockCounts
-	// onlyExtends says that no block may end sooner for the edit.
-	onlyExtends bool
 }
 
 // editBlocks begins an edit that goes through its list, and so many other blocks.
@@ -240,7 +242,7 @@ func (e *blockEditor) find(flows policy.Block) *Block {
 }
 
 // put adds a block to the set, or gives the one that is there its description and its end.
-func (e *blockEditor) put(spec BlockSpec, end Time) *Error {
+func (e *blockEditor) put(spec BlockSpec, keepsEnd bool) *Error {
 	b := Block{BlockKey: BlockKey{spec.Flows, e.byOperator, e.set}, Tenant: e.tenant.ID, Since: e.at, Added: e.version}
 	var others []*Block
 	sets := 1
@@ -256,7 +258,7 @@ func (e *blockEditor) put(spec BlockSpec, end Time) *Error {
 		return refuse(CodeQuota, "cidr", "%d sets have the block %s already, which is the limit", maxSetsPerBlock, describeBlock(spec.Flows))
 	}
 	b.Description, _ = cleanText("", *cmp.Or(spec.Description, new("")), MaxTextLength) // check has passed it
-	e.retime(&b, end, spec.Term.Life)
+	e.retime(&b, spec.Term, keepsEnd)
 	e.counts.Added++
 	e.setBlocksOf(spec.Flows, append(others, &b))
 	e.blocksPut[e.set][spec.Flows] = true

@@ -49,7 +49,7 @@ func (rm *RemoveRule) apply(ed *editor) *Error {
 	} else if i = slices.IndexFunc(g.Rules, func(r policy.Rule) bool { return RuleID(g.ID, r) == rm.ID }); i < 0 {
 		return refuse(CodeNotFound, "rule", "group %s has no rule %s", g.Name, rm.ID)
 	}
-	ed.removedDescription, ed.removedExpiry = g.RuleDescription(g.Rules[i]), g.Expires(g.Rules[i])
+	ed.removedDescription, ed.removedExpiry = g.RuleDescription(g.Rules[i]), g.lastDeadline(g.Rules[i])
 	err = g.describeRule(g.Rules[i], "")
 	g.revokeRule(i)
 	return err

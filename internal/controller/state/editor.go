@@ -34,7 +34,7 @@ type editor struct {
 	force, unseen      bool            // likewise
 	regrants           bool            // an edit granted what was there; read only before revision.FollowersWait
 	removedDescription string          // of the last rule that an edit removed
-	removedExpiry      Time            // likewise
+	removedExpiry      deadline        // likewise
 	made               Made
 
 	// blocks has every set's block of the flows that the edits have touched. mayLift says that one of them may ask for a lift that is already made.

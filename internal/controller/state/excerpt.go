@@ -29,7 +29,7 @@ func (s *State) With(e *Excerpt) *State {
 	for _, g := range e.Groups {
 		slices.SortFunc(g.Rules, policy.Rule.Compare)
 		for _, end := range e.Ends[g.ID] {
-			g.setDeadline(end.Rule, heldByOwn, end.Expires)
+			g.setDeadline(end.Rule, heldByOwn, deadline{expires: end.Expires})
 		}
 		past.groups.Set(past.gen, g.ID, g)
 	}

@@ -12,12 +12,12 @@ const ExpiredAtOnce = 100
 
 // Expire ends rules or blocks whose time the leader has seen run out. For each tenant it is a change like any other.
 type Expire struct {
-	// RulesUntil, unless zero, ends the rules that expire by then, in Groups. Releases before 0.5.0 named none, and meant those whose deadlines come first.
+	// RulesUntil, unless zero, ends the rules that expire by then, in Groups.
 	RulesUntil Time           `cbor:"1,keyasint,omitempty"`
 	Blocks     []ExpiredBlock `cbor:"2,keyasint,omitempty"`
 	Groups     []id.Group     `cbor:"3,keyasint,omitempty"`
-	// Committed begins the lives of blocks that no confirmation has begun yet.
-	Committed Committed `cbor:"500,keyasint,omitzero"`
+	// Committed is a version up to which blocks begin their lives, if no confirmation has begun them yet.
+	Committed id.Version `cbor:"1080,keyasint,omitempty"`
 }
 
 // ExpiredBlock is ignored if the block has been given another end since.
@@ -62,48 +62,43 @@ func (s *tenancy) NextRuleDeadline() Time {
 	return first.at
 }
 
-// NextBlockDeadline is the earliest of any tenant, or zero.
-func (s *tenancy) NextBlockDeadline() Time {
-	first, _ := s.blockAgenda.firsts.Min()
-	return first.at
+// HasTimedBlocks reports whether any tenant has a block that ends.
+func (s *tenancy) HasTimedBlocks() bool {
+	return s.blockAgenda.firsts.Len()+s.datedBlocks.firsts.Len() > 0
 }
 
-func (s *tenancy) groupsOf(c *Expire) (groups []id.Group) {
-	if len(c.Groups) > 0 {
-		return c.Groups
+// editors are those of a command in which the controllers change the ends of several tenants.
+type editors map[id.Tenant]*editor
+
+func (all editors) of(w *write, tenant id.Tenant) *editor {
+	if all[tenant] == nil {
+		t := w.tenants.Get(tenant)
+		all[tenant] = &editor{draft: w.newDraft(), tenant: t, quarantines: t.Quarantines}
 	}
-	for due := range s.expiringGroups.All() {
-		if due.at > c.RulesUntil || len(groups) == ExpiredAtOnce {
-			break
-		}
-		groups = append(groups, due.group)
+	return all[tenant]
+}
+
+func (all editors) store(w *write) {
+	for _, t := range slices.Sorted(maps.Keys(all)) {
+		w.storeExpiry(all[t])
 	}
-	return groups
 }
 
 func (w *write) expire(c *Expire) {
-	editors := map[id.Tenant]*editor{}
-	edit := func(t *tenant) *editor {
-		if editors[t.ID] == nil {
-			editors[t.ID] = &editor{draft: w.newDraft(), tenant: t, quarantines: t.Quarantines}
-		}
-		return editors[t.ID]
-	}
-	for _, due := range w.groupsOf(c) {
+	editors := editors{}
+	for _, due := range c.Groups {
 		if stored := w.findGroup(due); stored != nil {
-			g, _ := edit(w.tenants.Get(stored.Tenant)).editGroup(GroupRef{ID: due})
+			g, _ := editors.of(w, stored.Tenant).editGroup(GroupRef{ID: due})
 			g.expire(c.RulesUntil)
 		}
 	}
 	for _, x := range c.Blocks {
-		if t := w.tenants.Get(x.Tenant); t != nil {
-			ed := edit(t)
+		if w.tenants.Get(x.Tenant) != nil {
+			ed := editors.of(w, x.Tenant)
 			ed.setBlocksOf(x.Key.Flows, slices.DeleteFunc(ed.blocksOf(x.Key.Flows), func(b *Block) bool { return b.BlockKey == x.Key && b.Timed == x.Timed }))
 		}
 	}
-	for _, t := range slices.Sorted(maps.Keys(editors)) {
-		w.storeExpiry(editors[t])
-	}
+	editors.store(w)
 	for i := range w.result.Records {
 		w.result.Records[i].Expired = true
 	}

@@ -59,7 +59,7 @@ var recordKinds = []recordKind{
 		return fingerprintOf(s.addresses.pools, s.addresses.freed, s.addresses.former, byKey(&s.floating))
 	}},
 	{"settings", func(s *State) fingerprint.Sum {
-		return fingerprintOf(s.network, s.controllers, s.defaultLimits, s.issued) + fingerprint.Of(s.apiCertificate)
+		return fingerprintOf(s.network, s.controllers, s.defaultLimits, s.issued, s.clock) + fingerprint.Of(s.apiCertificate)
 	}},
 	{"changes in flight", func(s *State) fingerprint.Sum {
 		return fingerprintOf(slices.Collect(s.operations.all.All()), byKey(&s.operations.debt), maps.Collect(s.followers.All()), maps.Collect(s.awaited.All()))
@@ -100,7 +100,7 @@ func (g *Group) fingerprint() fingerprint.Sum {
 		sum = fingerprintOf(sum, g.sets.slots, g.sets.holders)
 	}
 	for _, d := range g.deadlines {
-		sum = fingerprintOf(sum, d.rule, d.set, d.expires, g.dated)
+		sum = fingerprintOf(sum, d.rule, d.set, d.expires, d.counted)
 	}
 	return sum
 }

@@ -23,7 +23,6 @@ type fixture struct {
 	*State
 	t        testing.TB
 	now      Time
-	steady   SteadyReading
 	operator TokenID
 	hostIDs  []id.Host
 	tenant   id.Tenant
@@ -33,7 +32,7 @@ type fixture struct {
 
 // newFixture starts a cluster with live hosts of 64 CPUs, an open pool and one tenant.
 func newFixture(t testing.TB, hosts int, pool string) *fixture {
-	f := &fixture{State: New(), t: t, now: 1_700_000_000_000, steady: SteadyReading{Clock: 1}}
+	f := &fixture{State: New(), t: t, now: 1_700_000_000_000}
 	if *recordLogs {
 		t.Cleanup(func() { equal(t, "recording the log", testsLogs.add(t.Name(), f.log), nil) })
 	}
@@ -51,8 +50,7 @@ func newFixture(t testing.TB, hosts int, pool string) *fixture {
 func (f *fixture) run(c Command) Result {
 	f.t.Helper()
 	f.now++
-	f.steady.MS++
-	c.At, c.Steady = f.now, f.steady
+	c.At = f.now
 	if c.Actor == 0 {
 		c.Actor = f.operator
 	}
@@ -93,7 +91,7 @@ func (f *fixture) refused(c Command, code Code, words ...string) Error {
 			f.t.Errorf("the refusal %q does not say %q", r.Err.Message, word)
 		}
 	}
-	c.Actor, c.At, c.Steady = cmp.Or(c.Actor, f.operator), f.now, f.steady
+	c.Actor, c.At = cmp.Or(c.Actor, f.operator), f.now
 	skipRefused(untouched, c, r.Err)
 	if !bytes.Equal(snapshot(f.t, f.State), snapshot(f.t, untouched)) {
 		f.t.Fatalf("the refusal %q changed the state", r.Err.Message)
@@ -103,7 +101,7 @@ func (f *fixture) refused(c Command, code Code, words ...string) Error {
 
 // skipRefused uses up all that a refused command may: its version, its request id and its key.
 func skipRefused(s *State, c Command, refusal *Error) {
-	if actor, _ := s.authorise(&c); actor == nil || actor.ReadOnly {
+	if actor, _ := s.authorise(&c, c.At); actor == nil || actor.ReadOnly {
 		c.IdempotencyKey = ""
 	}
 	s.Apply(&Command{

@@ -30,7 +30,7 @@ type Host struct {
 	// Suspended says that it may have been revoked after the backup that was restored. It is not served until the operator resumes it.
 	Suspended bool `cbor:"730,keyasint,omitempty"`
 	// CertificateEnds is as its agent last said, or zero.
-	CertificateEnds Time `cbor:"731,keyasint,omitempty"`
+	CertificateEnds Date `cbor:"731,keyasint,omitempty"`
 	// FormerKeys are revoked ones whose machines may still have sat as witnesses at the latest enrolment. It is replaced whole.
 	FormerKeys [][32]byte `cbor:"191,keyasint,omitempty"`
 	// Reassigned is the version at which its Assignments last changed.

@@ -34,8 +34,6 @@ type rests struct {
 	PoolsAfter id.Version `cbor:"583,keyasint,omitempty"`
 	// Doubts says that some floating address may be Doubted.
 	Doubts bool `cbor:"580,keyasint,omitempty"`
-	// Counted says by which time of day all rests are dated, those in pools too.
-	Counted restClock `cbor:"582,keyasint,omitzero"`
 }
 
 type restingRange struct {
@@ -53,7 +51,40 @@ func (s *State) restLeft(r Release, now Time) time.Duration {
 	if r.At == 0 || rest == 0 {
 		return 0
 	}
-	return max(0, rest-time.Duration(now-r.At)*time.Millisecond)
+	return max(0, rest-s.rested(r.At, now))
+}
+
+// rested counts no time while the clock is stopped.
+func (s *State) rested(since, now Time) time.Duration {
+	if s.clock.Stopped != 0 {
+		return max(0, s.clock.Reached.Sub(since))
+	}
+	return now.Sub(since)
+}
+
+// restartRests follows a stop of the clock. The rests that a guess has dated begin now.
+func (w *write) restartRests(stopped Time) {
+	restart := func(began *Time) {
+		if *began >= stopped {
+			*began = w.at
+		}
+	}
+	restartAll := func(uses []Release) []Release {
+		uses = slices.Clone(uses)
+		for i := range uses {
+			restart(&uses[i].At)
+		}
+		return uses
+	}
+	n := &w.network
+	n.Unpooled, n.OfVMs, w.addresses.pools = restartAll(n.Unpooled), slices.Clone(n.OfVMs), slices.Clone(w.addresses.pools)
+	for i, p := range w.addresses.pools {
+		w.addresses.pools[i].Released = restartAll(p.Released)
+	}
+	for i := range n.OfVMs {
+		restart(&n.OfVMs[i].At)
+	}
+	restart(&n.Restored)
 }
 
 func (s *State) resting(r Release, now Time) bool { return s.restLeft(r, now) > 0 }
@@ -188,7 +219,7 @@ func (w *write) followNAT(host id.Host, was, inBackup policy.Addr) {
 	}
 	// An address that a restored backup does not show as this host's may have been another's since.
 	forgotten := now != inBackup && w.holds(revision.RestoresDoubtMore) && w.network.Restored != 0 &&
-		(w.ledger.Restoring() || time.Duration(w.at-w.network.Restored)*time.Millisecond < leastNATRest)
+		(w.ledger.Restoring() || w.rested(w.network.Restored, w.at) < leastNATRest)
 	if now != 0 && (wasAnothers(now) || forgotten) {
 		w.ledger.RestNAT(host)
 	}

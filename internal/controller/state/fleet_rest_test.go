@@ -21,8 +21,7 @@ const (
 var lonePool = prefix("203.0.113.7/32")
 
 func (f *fixture) wait(d time.Duration) {
-	f.stepClock(d)
-	f.steady.MS += d.Milliseconds()
+	f.now = f.now.Add(d)
 }
 
 func (f *fixture) joinWithNAT(h id.Host, a policy.Addr) {

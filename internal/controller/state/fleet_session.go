@@ -3,9 +3,6 @@ package state
 import (
 	"slices"
 	"time"
-
-	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // The bounds of a token's sessions.
@@ -28,8 +25,8 @@ type Session struct {
 
 func (s Session) begun() bool { return s.Hash != [32]byte{} }
 
-func (s Session) String() string {
-	until := " until " + s.Expires.Time().Format(time.RFC3339)
+func (s Session) describe(cal Calendar) string {
+	until := " until " + cal.Until(s.Expires).String()
 	if s.begun() {
 		return "session" + until
 	}
@@ -78,6 +75,8 @@ func (w *write) stepSession(c *SessionStep) *Error {
 	switch none := [32]byte{}; {
 	case c.Link == none:
 		return w.endSession(c.Hash)
+	case w.checkClock() != nil:
+		return w.checkClock()
 	case c.Hash == none:
 		return w.makeLink(c.Link)
 	}
@@ -135,38 +134,6 @@ func (w *write) endAllSessions() {
 
 func (w *write) setSessions(t *Token, sessions []Session) {
 	changed := *t
-	changed.Sessions, changed.SessionsMade = append([]Session(nil), sessions...), nil // An empty list is nil, as it is after a load.
-	if w.holds(revision.DatedTokens) {
-		for _, s := range sessions {
-			made := w.version
-			if i := slices.Index(t.Sessions, s); i >= 0 {
-				made = t.sessionMade(i)
-			}
-			changed.SessionsMade = append(changed.SessionsMade, made)
-		}
-	}
+	changed.Sessions = append([]Session(nil), sessions...) // An empty list is nil, as it is after a load.
 	w.storeToken(&changed)
 }
-
-// sessionMade is zero for a session of an earlier release.
-func (t *Token) sessionMade(i int) id.Version {
-	if i >= len(t.SessionsMade) {
-		return 0
-	}
-	return t.SessionsMade[i]
-}
-
-// LifeOf gives a token that has only the life of one of this one's links or sessions. For any other secret, that never expires.
-func (t *Token) LifeOf(hash [32]byte) *Token {
-	for i, s := range t.Sessions {
-		if life := LinkLife; s.Link == hash || s.Hash == hash {
-			if s.begun() {
-				life = SessionLife
-			}
-			return &Token{Made: t.sessionMade(i), Created: s.Expires - Time(life.Milliseconds()), Expires: s.Expires}
-		}
-	}
-	return &endless
-}
-
-var endless Token

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -48,12 +47,8 @@ type Token struct {
 	Suspended bool `cbor:"12,keyasint,omitempty"`
 	// MakerUnknown says that an old release recorded no Parent, and that the operator has yet to keep the token.
 	MakerUnknown bool `cbor:"13,keyasint,omitempty"`
-	// Made is the version that made it, if it expires and that was from revision.DatedTokens on.
-	Made id.Version `cbor:"510,keyasint,omitempty"`
 	// Sessions are in the order in which their links were made.
 	Sessions []Session `cbor:"480,keyasint,omitempty"`
-	// SessionsMade has, in their order, the version that set each one's end.
-	SessionsMade []id.Version `cbor:"580,keyasint,omitempty"`
 }
 
 // HashToken returns what is stored of a secret. Secrets are long and random,
@@ -93,13 +88,13 @@ func (t *Token) String() string {
 
 // authorise returns the command's actor, if it may issue that kind of command.
 // Handlers check that a tenant's token touches only its own tenant.
-func (s *State) authorise(c *Command) (*Token, *Error) {
+func (s *State) authorise(c *Command, now Time) (*Token, *Error) {
 	kinds := set(c.Change != nil, c.CreateToken != nil, c.RevokeToken != nil, c.EnrolHost != nil, c.PutController != nil,
 		c.RemoveController != nil, c.CreateTenant != nil, c.SetQuotas != nil, c.DeleteTenant != nil, c.CordonHost != nil,
 		c.UpdateHost != nil, c.UpdateController != nil, c.DeleteDisk != nil, c.SetRepository != nil, c.DefaultLimits != nil, c.CreateSnapshot != nil, c.DeleteSnapshot != nil,
 		c.DrainHost != nil, c.RevokeHost != nil, c.DeclareHostOff != nil, c.RemoveHost != nil, c.AddPool != nil, c.RemovePool != nil,
 		c.DecideNetwork != nil, c.SetNetwork != nil, c.DefaultBlocks != nil, c.OpenConsole != nil, c.CutPowerOnDisk != 0, c.AcceptDisk != 0,
-		c.AddImage != nil, c.RemoveImage != nil, c.SetAPICertificate != nil, c.Settle != nil, c.RootToken != nil, c.SessionStep != nil, c.Resume != nil)
+		c.AddImage != nil, c.RemoveImage != nil, c.SetAPICertificate != nil, c.StartClock != 0, c.Settle != nil, c.RootToken != nil, c.SessionStep != nil, c.Resume != nil)
 	if kinds != 1 {
 		return nil, refuse(CodeInvalid, "", "a command must ask for one thing, and this asks for %d", kinds)
 	}
@@ -107,7 +102,10 @@ func (s *State) authorise(c *Command) (*Token, *Error) {
 		return nil, nil
 	}
 	t := s.Token(c.Actor)
-	if t == nil || t.Expired(c.At) || t.Suspended {
+	if t != nil && t.Expires != 0 && s.checkClock() != nil {
+		return nil, s.checkClock()
+	}
+	if t == nil || t.Expired(now) || t.Suspended {
 		return nil, refuse(CodeUnauthenticated, "", "the token is unknown, revoked or expired; ask for a new one")
 	}
 	// A suspended tenant can still shut out a token that has leaked, and sign in to read.
@@ -155,8 +153,10 @@ func (w *write) createToken(c *CreateToken) *Error {
 		return beingDeleted(w.tenants.Get(c.Tenant).Name)
 	case c.Independent && (c.Role != RoleTenant || w.actor.Role != RoleOperator):
 		return refuse(CodeForbidden, "independent", "only an operator can make a token that does not descend from its maker, and only for a tenant")
+	case expires != 0 && w.checkClock() != nil:
+		return w.checkClock()
 	case c.ExactLife && !c.Independent && w.actor.Caps(expires) != expires:
-		return w.actor.cannotMakeLonger(c.Role)
+		return w.actor.cannotMakeLonger(c.Role, w.Calendar())
 	case expires != 0 && expires <= w.at:
 		return refuse(CodeInvalid, "expires", "the token would have expired already")
 	case c.Role.Joins() && expires == 0:
@@ -203,12 +203,12 @@ func (s *fleet) checkNewSecret(owner id.Tenant, hash [32]byte) *Error {
 	return nil
 }
 
-func (t *Token) cannotMakeLonger(role Role) *Error {
+func (t *Token) cannotMakeLonger(role Role, cal Calendar) *Error {
 	remedy := "ask for a shorter life, or for none to get one that ends with it"
 	if t.Role == RoleOperator && role == RoleTenant {
 		remedy = "ask for a shorter life, or for an independent token"
 	}
-	return refuse(CodeForbidden, "ttl_seconds", "the token that you are using expires at %s, and those that descend from it cannot last longer; %s", t.Expires.Time().Format(time.RFC3339), remedy)
+	return refuse(CodeForbidden, "ttl_seconds", "the token that you are using expires at %s, and those that descend from it cannot last longer; %s", cal.Until(t.Expires), remedy)
 }
 
 // RootToken makes an operator's token for root on a controller, who needs no token to ask for it.
@@ -240,9 +240,6 @@ func (w *write) createRootToken(c *RootToken) *Error {
 func (w *write) mintToken(t Token) *Token {
 	t.ID = issue(w.State, &w.issued.Tokens, tokenBits, func(t TokenID) bool { return w.Token(t) != nil })
 	t.Created = w.at
-	if t.Expires != 0 && w.holds(revision.DatedTokens) {
-		t.Made = w.version
-	}
 	w.storeToken(&t)
 	w.result.Token = t.ID
 	return &t

@@ -156,9 +156,14 @@ func (s *fleet) withDescendants(tokens ...*Token) []*Token {
 	return tokens
 }
 
-// ExpiringTokens lists the tokens that have an end, in no order.
-func (s *fleet) ExpiringTokens() []*Token {
-	return slices.Collect(s.expiring.Values())
+// ExpiredTokens lists, in no order, those whose time is up.
+func (s *fleet) ExpiredTokens(now Time) (ended []TokenID) {
+	for t := range s.expiring.Values() {
+		if t.Expired(now) {
+			ended = append(ended, t.ID)
+		}
+	}
+	return ended
 }
 
 // expireTokens deletes tokens whose time the leader has seen run out, and their descendants, which cannot outlive them.
@@ -178,8 +183,11 @@ func (w *write) expireTokens(ended []TokenID) {
 	w.recordTokens("delete the expired ", gone)
 }
 
-// confirmExpiry deletes a token that a controller is about to refuse as expired, so that no clock can bring it back.
+// confirmExpiry deletes a token that a controller is about to refuse as expired, so that the refusal is final.
 func (w *write) confirmExpiry(token TokenID) *Error {
+	if err := w.checkClock(); err != nil {
+		return err
+	}
 	if t := w.Token(token); t != nil && !t.Expired(w.at) {
 		return refuse(CodeConflict, "", "by the leader's clock the token has not expired")
 	}

@@ -43,7 +43,6 @@ func build(fill func(*loader) error) (*State, error) {
 	}
 	l.indexAllAddresses()
 	l.loaded = l.ledger.Version()
-	l.publishKeyTicks()
 	return l.State, nil
 }
 
@@ -100,7 +99,7 @@ func (l *loader) load(p *part) error {
 			return err
 		})
 		s.issued, s.addresses = h.Issued, addresses{h.Pools, h.Freed, h.FormerPools}
-		s.receipts.undated.ticks, s.receipts.recent.dates = h.KeyTicks, h.KeyDates
+		s.clock, s.receipts.undated.ticks, s.receipts.recent.dates = h.Clock, h.KeyTicks, h.KeyDates
 		s.network, s.results, s.savedAs = h.Network, h.Results, h.Fingerprints
 		s.controllers, s.controllersChanged = h.Controllers, h.ControllersChanged
 		s.followers, s.awaited, s.retired = cow.Collect(s.gen, h.Followers), cow.Collect(s.gen, h.Awaited), cow.Collect(s.gen, h.Retired)

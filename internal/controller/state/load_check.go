@@ -10,14 +10,14 @@ import (
 
 // CheckSnapshot fails exactly where Load does. It drops the numerous kinds of record once it has checked them, and so needs
 // a fraction of the memory. The ledger that it returns has no tenant's window.
-func CheckSnapshot(in io.Reader) (*rollout.Ledger, error) {
+func CheckSnapshot(in io.Reader) (*rollout.Ledger, Calendar, error) {
 	if err := readHeading(in); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	l := loader{State: New(), loadLedger: rollout.CheckLedger}
 	l.loading = true
 	err := l.finish(readParts(in, l.check))
-	return l.ledger, err
+	return l.ledger, l.Calendar(), err
 }
 
 func (l *loader) check(p *part) error {

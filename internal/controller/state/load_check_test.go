@@ -13,7 +13,8 @@ func TestCheckSnapshotRefusesWhatLoadRefuses(t *testing.T) {
 	f.Apply(&Command{Request: RequestID{Nonce: 1}, Actor: f.operator, IdempotencyKey: "key", Change: &Change{Tenant: f.tenant, Edits: []Edit{addRule("g", allowAll)}}})
 	var whole bytes.Buffer
 	must(0, f.Snapshot()(&whole))
-	equal(t, "version", must(CheckSnapshot(bytes.NewReader(whole.Bytes()))).Version(), f.ledger.Version())
+	ledger, _, err := CheckSnapshot(bytes.NewReader(whole.Bytes()))
+	equal(t, "version", must(ledger, err).Version(), f.ledger.Version())
 
 	refused := 0
 	for rest := whole.Bytes()[len(heading):]; len(rest) > 0; {
@@ -25,7 +26,7 @@ func TestCheckSnapshotRefusesWhatLoadRefuses(t *testing.T) {
 			part[at] ^= 0x81
 			damaged := slices.Concat(before, marshal(frame{Part: part, CRC: crc32.ChecksumIEEE(part)}), rest)
 			_, loadErr := Load(bytes.NewReader(damaged))
-			if _, err := CheckSnapshot(bytes.NewReader(damaged)); (err == nil) != (loadErr == nil) {
+			if _, _, err := CheckSnapshot(bytes.NewReader(damaged)); (err == nil) != (loadErr == nil) {
 				t.Errorf("with byte %d of the part at %d changed, the check gives %v and a load %v", at, len(before), err, loadErr)
 			}
 			refused += set(loadErr != nil)

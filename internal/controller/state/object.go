@@ -9,11 +9,11 @@ import (
 // edit replaces it. Frozen copies of the state rely on that: see freeze.go.
 // Tenants, hosts and pools are handed out as copies.
 
-// TimeOf converts a clock reading.
+// TimeOf is the inverse of Reading.
 func TimeOf(t time.Time) Time { return Time(t.UnixMilli()) }
 
-// Time converts back, in UTC.
-func (t Time) Time() time.Time {
+// Reading is for code that counts in time.Time. It is no date.
+func (t Time) Reading() time.Time {
 	if t == 0 {
 		return time.Time{}
 	}

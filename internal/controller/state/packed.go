@@ -222,9 +222,7 @@ func (g *Group) pack(p *packer) {
 		p.rule(&g.deadlines[i].rule)
 		packNumber(p, &g.deadlines[i].set)
 		packNumber(p, &g.deadlines[i].expires)
-	}
-	if len(g.deadlines) > 0 {
-		packNumber(p, &g.dated)
+		p.flag(&g.deadlines[i].counted)
 	}
 }
 

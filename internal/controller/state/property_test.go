@@ -218,7 +218,7 @@ func TestRandomHistories(t *testing.T) {
 			var heldBytes []byte
 			for step := range 1200 {
 				c := r.next()
-				c.Actor, c.At, c.Steady = r.operator, r.now+1, SteadyReading{Clock: r.steady.Clock, MS: r.steady.MS + 1}
+				c.Actor, c.At = r.operator, r.now+1
 				_, dryErr := r.Freeze().DryRun(&c)
 				if r.guard.Spent() {
 					r.guard = cowtest.Guard{}
@@ -370,7 +370,9 @@ func checkIndexes(t *testing.T, s *State) {
 			u.countBlock(BlockChange{After: b})
 			blocked[b.Flows] = true
 			equal(t, "a block is indexed by its set", slices.Contains(slices.Collect(s.blocksIn(b.Tenant, b.Set)), b), true)
-			equal(t, "a block is indexed by its deadline", slices.Contains(slices.Collect(s.blockAgenda.items.All()), dated[*Block]{b.Tenant, b.Expires, b}) && slices.Contains(s.blockAgenda.tenantsDue(b.Expires), b.Tenant), b.Expires != 0)
+			for in, at := range map[*agenda[*Block]]Time{&s.blockAgenda: b.Ends, &s.datedBlocks: Time(b.Expires)} {
+				equal(t, "a block is indexed by its deadline", slices.Contains(slices.Collect(in.items.All()), dated[*Block]{b.Tenant, at, b}) && slices.Contains(in.tenantsDue(at), b.Tenant), at != 0)
+			}
 		}
 		for b, to := range s.ledger.Table(tenant.ID).Blocks {
 			if to == id.Forever {

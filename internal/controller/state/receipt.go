@@ -79,7 +79,6 @@ func (w *write) once(c *Command, repeated, barred *Error) *Error {
 	w.keep(owner, &fresh)
 	if undated {
 		w.receipts.undated.add(owner, fresh)
-		w.publishKeyTicks()
 	}
 	return err
 }
@@ -137,7 +136,7 @@ func (s *State) Answered(actor *Token, key string) bool {
 // LeavesKeyOpen reports whether the command, having met err (or none), is no answer to its idempotency key.
 func (c *Command) LeavesKeyOpen(err *Error) bool {
 	if err != nil {
-		return c.Replans && err.Code == CodeVersionMismatch
+		return c.Replans && err.Code == CodeVersionMismatch || err.Code == CodeNotReady
 	}
 	return c.Settle != nil && c.Settle.Version == 0
 }

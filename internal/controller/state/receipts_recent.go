@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A key is recent until leastRecentKeys more have come and keyLife has passed. So a clock that jumps can take away only the second part.
+	// A key is recent until leastRecentKeys more have come and keyLife has passed.
 	leastRecentKeys      = 400_000
 	keyLife         Time = 3 * 60 * 1000
 	// mostRecentKeys bounds their memory, at about 500 MB. It is three minutes' worth at 27,000 writes a second.
@@ -35,10 +35,9 @@ type keyDate struct {
 
 // date notes the time of the key that is about to be pushed.
 func (r *recentKeys) date(v id.Version, now Time) {
-	switch n := len(r.dates); {
-	case n == 0 || now >= r.dates[n-1].At+keyDateEvery:
+	if n := len(r.dates); n == 0 || now >= r.dates[n-1].At+keyDateEvery {
 		r.dates = append(r.dates, keyDate{Version: v, At: now})
-	case now+keyLife < r.dates[n-1].At: // The clock has been set back, so the keys' lives begin again.
+	} else if now < r.dates[n-1].At { // The clock was stopped, and a guess has dated those keys.
 		r.dates = []keyDate{{Version: r.dates[0].Version, At: now}}
 	}
 	for r.dates[0].At+keyDateEvery+keyLife <= now {

@@ -10,13 +10,12 @@ import (
 // An attempt with no date cannot be told from a new request once its key is forgotten. So the answer to an undated key is
 // kept for a day whatever else happens, and a sender that has used up its room is refused instead.
 //
-// The day is counted in ticks that the leader logs, each at least KeyTickEvery after the last by a clock that cannot be set.
-// No wall clock can then shorten it, and an outage only lengthens it.
+// The day is counted in ticks of the cluster's clock, so an outage only lengthens it.
 const (
-	// KeyTickEvery is the least time between two of Command.KeyTick.
-	KeyTickEvery = 10 * time.Minute
-	// keyTicksKept ticks span 24 hours, with room for a clock that runs 1% fast.
-	keyTicksKept = 147
+	// TickEvery is the least time between two ticks. The leader logs SetClock that often, even if nothing else happens.
+	TickEvery = 10 * time.Minute
+	// keyTicksKept ticks span 24 hours, with room for a clock that runs 2% fast.
+	keyTicksKept = 148
 )
 
 // undatedRoom bounds the undated keys. A tenant may hold a third of what is free, so those that come later still find room.
@@ -81,35 +80,13 @@ func (u *undatedKeys) lookUp(owner id.Tenant, key [16]byte) *receipt {
 	return r
 }
 
-// KeyTick is one step of the undated keys' age.
-type KeyTick struct {
-	// After is the version of the tick before, so that a copy of this command, or another leader's, counts for nothing.
-	After id.Version `cbor:"1,keyasint"`
-}
-
-// LastKeyTick returns the version of the latest tick, and whether any undated key waits for more.
-func (s *State) LastKeyTick() (at id.Version, needed bool) { return s.lastKeyTick, s.keysNeedTicks }
-
-func (w *write) tickKeys(c *KeyTick) {
+func (w *write) tickKeys() {
 	u := w.receipts.undated
-	if c.After != w.lastKeyTick {
-		return
-	}
 	u.ticks = append(u.ticks, w.version)
 	if len(u.ticks) >= keyTicksKept {
 		for oldest, found := u.turns.Min(); found && id.Version(oldest.rank) < u.ticks[0]; oldest, found = u.turns.Min() {
 			u.dropped(u.pop(oldest.tenant))
 		}
 		u.ticks = u.ticks[1:]
-	}
-	w.publishKeyTicks()
-}
-
-// publishKeyTicks shows readers what LastKeyTick needs, since receipts are the applier's alone.
-func (s *State) publishKeyTicks() {
-	u := s.receipts.undated
-	s.keysNeedTicks = u.spare > 0
-	if len(u.ticks) > 0 {
-		s.lastKeyTick = u.ticks[len(u.ticks)-1]
 	}
 }

@@ -15,9 +15,10 @@ func (f *fixture) floodDated(actor TokenID, n int) {
 
 func (f *fixture) tickKeys(n int) {
 	for range n {
-		last, _ := f.LastKeyTick()
-		f.must(Command{KeyTick: &KeyTick{After: last}})
-		f.must(Command{KeyTick: &KeyTick{After: last}}) // a copy counts for nothing
+		f.wait(TickEvery)
+		for range 2 { // the second comes too soon to count
+			f.must(Command{SetClock: &SetClock{After: f.clock.Set}})
+		}
 	}
 }
 
@@ -35,15 +36,11 @@ func TestAnUndatedKeyIsKeptForADayWhateverTheLoad(t *testing.T) {
 	evict()
 	again := f.Apply(create)
 	equal(t, "the retry's answer", fmt.Sprint(again.Replayed, again.Version, again.VMs), fmt.Sprint(true, first.Version, first.VMs))
-	_, needed := f.LastKeyTick()
-	equal(t, "more ticks are needed", needed, true)
 
 	f.tickKeys(1)
-	_, needed = f.LastKeyTick()
-	equal(t, "more ticks are needed after a day", needed, false)
 	evict()
 	equal(t, "it is then a replay", f.Apply(create).Replayed, false)
-	equal(t, "a day has passed on a fast clock", (keyTicksKept-1)*KeyTickEvery.Hours()/1.01 >= 24, true)
+	equal(t, "a day has passed on a fast clock", (keyTicksKept-1)*TickEvery.Hours()/1.02 >= 24, true)
 }
 
 func TestATenantWithNoRoomForUndatedKeysIsToldToDateThem(t *testing.T) {

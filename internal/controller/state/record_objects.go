@@ -26,17 +26,18 @@ type ObjectChange struct {
 // objects is what is compared. Its containers never change once the state has taken a new generation.
 type objects struct {
 	fleet
-	tenants cow.Map[id.Tenant, *tenant]
+	tenants  cow.Map[id.Tenant, *tenant]
+	calendar Calendar
 }
 
 // administers reports whether the command can alter objects. The others are nearly all of the log, and pay nothing for this.
 func (c *Command) administers() bool {
-	return c.Revision != 0 || c.Change == nil && c.Rollout == nil && c.Reports == nil && c.Note == nil && c.Settle == nil && c.Expire == nil &&
+	return c.Revision != 0 || c.Change == nil && c.Rollout == nil && c.Reports == nil && c.Note == nil && c.Settle == nil && c.Expire == nil && c.SetClock == nil &&
 		c.OpenConsole == nil && c.CloseConsole == nil
 }
 
 func (s *State) keepObjects() *objects {
-	kept := &objects{s.fleet, s.tenants}
+	kept := &objects{s.fleet, s.tenants, s.Calendar()}
 	s.setGeneration(cow.Next())
 	return kept
 }
@@ -52,7 +53,7 @@ func (w *write) recordObjects(before *objects) {
 	if !w.holds(revision.ValuesInTrail) {
 		return
 	}
-	after, changes := &objects{w.fleet, w.tenants}, map[id.Tenant][]ObjectChange{}
+	after, changes := &objects{w.fleet, w.tenants, before.calendar}, map[id.Tenant][]ObjectChange{}
 	compare := func(kind string, was, now shownObject) {
 		c := ObjectChange{Kind: kind, Created: was.values == nil, Deleted: now.values == nil}
 		if c.Deleted {
@@ -137,7 +138,7 @@ func (o *objects) host(key id.Host) shownObject {
 
 func (o *objects) token(key TokenID) shownObject {
 	if t := o.tokens.Get(key); t != nil {
-		return shownObject{key.String(), t.Name, t.values(), []id.Tenant{t.Tenant}}
+		return shownObject{key.String(), t.Name, t.values(o.calendar), []id.Tenant{t.Tenant}}
 	}
 	return shownObject{}
 }

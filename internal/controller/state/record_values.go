@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unsafe"
 )
 
@@ -38,9 +37,9 @@ func (v values) flag(name string, is bool) {
 	}
 }
 
-func (v values) time(name string, t Time) {
-	if t != 0 {
-		v[name] = t.Time().Format(time.RFC3339)
+func (v values) date(name string, d Date) {
+	if d != 0 {
+		v[name] = d.String()
 	}
 }
 
@@ -202,13 +201,17 @@ func (t *Tenant) values() values {
 // manyUses is more than a join token is ever given, unless it is meant to have no limit.
 const manyUses = 1 << 30
 
-func (t *Token) values() values {
-	out := values{"role": string(t.Role), "groups": joined(t.Groups), "sessions": joined(t.Sessions)}
+func (t *Token) values(cal Calendar) values {
+	var sessions []string
+	for _, s := range t.Sessions {
+		sessions = append(sessions, s.describe(cal))
+	}
+	out := values{"role": string(t.Role), "groups": joined(t.Groups), "sessions": joined(sessions)}
 	out.flag("read_only", t.ReadOnly)
 	out.flag("independent", t.Independent)
 	out.flag("suspended", t.Suspended)
 	out.flag("maker_unknown", t.MakerUnknown)
-	out.time("expires", t.Expires)
+	out.date("expires", cal.Until(t.Expires))
 	if t.Uses < manyUses {
 		out.number("uses", t.Uses)
 	}

@@ -36,7 +36,6 @@ type GroupRecord struct {
 	Sets         []RuleSetID       `cbor:"1001,keyasint"`
 	Holders      []holders         `cbor:"1002,keyasint"`
 	Deadlines    []deadlineRecord  `cbor:"1003,keyasint"`
-	Dated        id.Version        `cbor:"1004,keyasint"`
 }
 
 type deadlineRecord struct {
@@ -96,12 +95,12 @@ func FromRecords(r *Records) (*State, error) {
 
 func (r *GroupRecord) group() *Group {
 	g := r.Group
-	g.RuleDescriptions, g.dated = r.Descriptions, r.Dated
+	g.RuleDescriptions = r.Descriptions
 	if len(r.Sets) > 0 {
 		g.sets = &ruleSets{r.Sets, r.Holders}
 	}
 	for _, d := range r.Deadlines {
-		g.deadlines = append(g.deadlines, ruleDeadline{d.Rule, d.Set, d.Expires})
+		g.deadlines = append(g.deadlines, ruleDeadline{d.Rule, d.Set, deadline{expires: d.Expires}})
 	}
 	return &g
 }

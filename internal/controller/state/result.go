@@ -88,7 +88,7 @@ const (
 	CodeNoCapacity      Code = "no_capacity"
 	CodePoolDry         Code = "pool_dry"
 	CodeWindowFull      Code = "window_full"
-	CodeNotReady        Code = "not_ready" // before Genesis
+	CodeNotReady        Code = "not_ready" // before Genesis, or while the clock is stopped
 	// CodeDuplicate and CodeStale say that this copy of the request did nothing,
 	// though an earlier copy may have.
 	CodeDuplicate Code = "duplicate_request"

@@ -71,6 +71,7 @@ type header struct {
 	RemovedImages      [][32]byte                 `cbor:"75,keyasint,omitempty"`
 	Repository         Repository                 `cbor:"420,keyasint,omitzero"`
 	APICertificate     *APICertificate            `cbor:"1180,keyasint,omitzero"`
+	Clock              Clock                      `cbor:"1080,keyasint,omitzero"`
 	DefaultLimits      vm.Limits                  `cbor:"520,keyasint,omitzero"`
 	Controllers        []*Controller              `cbor:"6,keyasint,omitempty"`
 	ControllersChanged id.Version                 `cbor:"7,keyasint,omitempty"`
@@ -99,7 +100,7 @@ func (s *State) Snapshot() func(io.Writer) error {
 		head := header{
 			Issued: s.issued, Pools: s.Pools(), Freed: s.addresses.freed, FormerPools: s.addresses.former, Network: s.network, Images: s.images.Values(),
 			Controllers: s.controllers, ControllersChanged: s.controllersChanged, KeyTicks: keyTicks, KeyDates: keyDates, RemovedImages: s.removedImages,
-			ForgottenFailure: s.operations.forgotten, Repository: s.repository, DefaultLimits: s.defaultLimits, APICertificate: s.apiCertificate,
+			ForgottenFailure: s.operations.forgotten, Repository: s.repository, DefaultLimits: s.defaultLimits, APICertificate: s.apiCertificate, Clock: s.clock,
 			Followers: maps.Collect(s.followers.All()), Retired: maps.Collect(s.retired.All()), Awaited: maps.Collect(s.awaited.All()),
 		}
 		head.Revision, head.Results, head.Fingerprints = s.ledger.Revision(), s.results, s.fingerprints()

@@ -34,9 +34,6 @@ type State struct {
 	loaded  id.Version // of the snapshot that it came from, if any
 	// answered is the index of receipts. Frozen copies share it with the applier, and so see later keys too.
 	answered *keyIndex `cow:"live"`
-	// These are for LastKeyTick.
-	lastKeyTick   id.Version
-	keysNeedTicks bool
 
 	*applier // nil in a frozen copy
 }

@@ -30,8 +30,9 @@ type tenancy struct {
 	expiringGroups cow.Set[expiringGroup]
 	blocksBySet    cow.Set[blockInSet]
 	groupAgenda    agenda[expiringGroup]
-	blockAgenda    agenda[*Block]
-	owingBlocks    cow.Set[owingBlock]
-	ruleCount      int
-	troubles       troubles
+	// blockAgenda has the blocks that end at a time, and datedBlocks has those that end at a date, by that date.
+	blockAgenda, datedBlocks agenda[*Block]
+	owingBlocks              cow.Set[owingBlock]
+	ruleCount                int
+	troubles                 troubles
 }

@@ -45,15 +45,15 @@ type Block struct {
 	// Since and Added are of the command that added it.
 	Since Time       `cbor:"6,keyasint,omitempty"`
 	Added id.Version `cbor:"7,keyasint,omitempty"`
-	// Expires is zero for never. TimedAt and Timed are of the command that set it.
-	Expires Time       `cbor:"8,keyasint,omitempty"`
+	// A block that ends has Expires if it was given a date, and Ends if it was given a life. So none has to change when the date is set.
+	// TimedAt and Timed are of the command that gave it either.
+	Expires Date       `cbor:"8,keyasint,omitempty"`
+	Ends    Time       `cbor:"1080,keyasint,omitempty"`
 	TimedAt Time       `cbor:"9,keyasint,omitempty"`
 	Timed   id.Version `cbor:"10,keyasint,omitempty"`
-	// Grace is how long it stays after Expires, since its ttl began only at the commit.
+	// Grace is how long it stays after its end, since its ttl began only at the commit.
 	Grace time.Duration `cbor:"11,keyasint,omitempty"`
 	Owed  owedLife      `cbor:"12,keyasint,omitzero"`
-	// Extends has the other terms that it was given, which end sooner by the time of day.
-	Extends FormerTerms `cbor:"13,keyasint,omitzero"`
 }
 
 // Before is the order of a tenant's blocks.
@@ -74,17 +74,22 @@ func (s *tenancy) storeBlock(c BlockChange) {
 	if b := c.Before; b != nil {
 		t.blocks.Delete(s.gen, b)
 		s.blocksBySet.Delete(s.gen, blockInSet{b})
-		s.blockAgenda.file(s.gen, dated[*Block]{b.Tenant, b.Expires, b}, false)
+		s.fileBlock(b, false)
 		s.owingBlocks.Delete(s.gen, owingBlock{b})
 	}
 	if b := c.After; b != nil {
 		t.blocks.Add(s.gen, b)
 		s.blocksBySet.Add(s.gen, blockInSet{b})
-		s.blockAgenda.file(s.gen, dated[*Block]{b.Tenant, b.Expires, b}, true)
+		s.fileBlock(b, true)
 		if b.Owes() {
 			s.owingBlocks.Add(s.gen, owingBlock{b})
 		}
 	}
+}
+
+func (s *tenancy) fileBlock(b *Block, present bool) {
+	s.blockAgenda.file(s.gen, dated[*Block]{b.Tenant, b.Ends, b}, present)
+	s.datedBlocks.file(s.gen, dated[*Block]{b.Tenant, Time(b.Expires), b}, present)
 }
 
 func (u *Usage) countBlock(c BlockChange) {

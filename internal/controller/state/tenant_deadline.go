@@ -7,7 +7,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 )
 
@@ -16,9 +15,9 @@ import (
 
 // ruleDeadline is when one set ceases to hold a rule.
 type ruleDeadline struct {
-	rule    policy.Rule
-	set     holders
-	expires Time
+	rule policy.Rule
+	set  holders
+	deadline
 }
 
 func (g *Group) findDeadline(r policy.Rule, set holders) (int, bool) {
@@ -26,16 +25,20 @@ func (g *Group) findDeadline(r policy.Rule, set holders) (int, bool) {
 }
 
 // Expires returns when the group ceases to allow one of its rules, or zero for never.
-func (g *Group) Expires(r policy.Rule) (last Time) {
+func (g *Group) Expires(r policy.Rule) Time { return g.lastDeadline(r).expires }
+
+func (g *Group) lastDeadline(r policy.Rule) (last deadline) {
 	if g == nil || len(g.deadlines) == 0 {
-		return 0
+		return last
 	}
 	var timed holders
 	for i, _ := g.findDeadline(r, 0); i < len(g.deadlines) && g.deadlines[i].rule == r; i++ {
-		timed, last = timed|g.deadlines[i].set, max(last, g.deadlines[i].expires)
+		if timed |= g.deadlines[i].set; g.deadlines[i].expires > last.expires {
+			last = g.deadlines[i].deadline
+		}
 	}
 	if timed == 0 || timed != g.holdersOf(r) {
-		return 0
+		return deadline{}
 	}
 	return last
 }
@@ -62,25 +65,6 @@ func (g *Group) nextDeadline() Time {
 		return 0
 	}
 	return slices.MinFunc(g.deadlines, func(a, b ruleDeadline) int { return cmp.Compare(a.expires, b.expires) }).expires
-}
-
-// datedBy is a version by which all of the group's deadlines had been set.
-func (g *Group) datedBy() id.Version { return cmp.Or(g.dated, g.Version) }
-
-// noteDating follows a change, and is given the group as it was, or nil.
-func (g *Group) noteDating(was *Group) {
-	isNew := func(d ruleDeadline) bool {
-		i, found := was.findDeadline(d.rule, d.set)
-		return !found || was.deadlines[i] != d
-	}
-	switch {
-	case len(g.deadlines) == 0:
-		g.dated = 0
-	case was == nil || slices.ContainsFunc(g.deadlines, isNew):
-		g.dated = g.Version
-	default:
-		g.dated = was.datedBy()
-	}
 }
 
 // allowOp is the op that gives hosts one of the group's rules.
@@ -130,31 +114,33 @@ func retimed(was, now *Group) (rules []policy.Rule) {
 // The methods below edit a draft's copy of a group.
 
 // setDeadline says until when one set holds a rule. Zero means for good.
-func (g *Group) setDeadline(r policy.Rule, set holders, expires Time) {
+func (g *Group) setDeadline(r policy.Rule, set holders, end deadline) {
 	switch i, found := g.findDeadline(r, set); {
-	case found && expires == 0:
+	case found && end.expires == 0:
 		g.deadlines = slices.Delete(g.deadlines, i, i+1)
-	case found:
-		g.deadlines[i].expires = expires
-	case expires != 0:
-		g.deadlines = slices.Insert(g.deadlines, i, ruleDeadline{r, set, expires})
+	case found && end.expires != g.deadlines[i].expires:
+		g.deadlines[i].deadline = end
+	case !found && end.expires != 0:
+		g.deadlines = slices.Insert(g.deadlines, i, ruleDeadline{r, set, end})
 	}
 }
 
 // setDeadlines is setDeadline for some sets of each rule of a sorted list, in one pass.
-func (g *Group) setDeadlines(rules []policy.Rule, ends map[policy.Rule]Time, setsOf func(policy.Rule) holders) {
+func (g *Group) setDeadlines(rules []policy.Rule, ends map[policy.Rule]deadline, setsOf func(policy.Rule) holders) {
 	var merged []ruleDeadline
 	rest := g.deadlines
 	for _, r := range rules {
 		for sets := setsOf(r); sets != 0; sets &= sets - 1 {
-			set := sets & -sets
+			set, end := sets&-sets, ends[r]
 			for ; len(rest) > 0 && cmp.Or(rest[0].rule.Compare(r), cmp.Compare(rest[0].set, set)) <= 0; rest = rest[1:] {
 				if rest[0].rule != r || rest[0].set != set {
 					merged = append(merged, rest[0])
+				} else if rest[0].expires == end.expires {
+					end = rest[0].deadline
 				}
 			}
-			if ends[r] != 0 {
-				merged = append(merged, ruleDeadline{r, set, ends[r]})
+			if end.expires != 0 {
+				merged = append(merged, ruleDeadline{r, set, end})
 			}
 		}
 	}
@@ -203,24 +189,24 @@ func (g *Group) expire(until Time) {
 }
 
 // unexpired sorts a list's rules, and leaves out those whose term is over. It also returns the deadlines of the rest.
-func (ed *editor) unexpired(rules []policy.Rule, specs []RuleSpec) ([]policy.Rule, map[policy.Rule]Time, *Error) {
+func (ed *editor) unexpired(rules []policy.Rule, specs []RuleSpec) ([]policy.Rule, map[policy.Rule]deadline, *Error) {
 	if !slices.ContainsFunc(specs, func(spec RuleSpec) bool { return spec.Term != Term{} }) {
 		return sortedRules(slices.Clone(rules)), nil, nil
 	}
 	var left []policy.Rule
-	ends := map[policy.Rule]Time{}
+	ends := map[policy.Rule]deadline{}
 	for i, spec := range specs {
-		if spec.Term.Over(ed.date()) {
+		err := ed.checkTerm(spec.Term)
+		if err == nil && spec.Term.Over(ed.date()) {
 			continue
 		}
-		err := ed.checkTerm(spec.Term)
-		if other, listed := ends[rules[i]]; listed && other != ed.endOf(spec.Term) {
+		if other, listed := ends[rules[i]]; listed && other.expires != ed.endOf(spec.Term) {
 			err = refuse(CodeInvalid, "expires", "the rule is listed twice, and not with the same expiry: list it once")
 		}
 		if err != nil {
 			return nil, nil, err.within(fmt.Sprintf("rules[%d]", i))
 		}
-		left, ends[rules[i]] = append(left, rules[i]), ed.endOf(spec.Term)
+		left, ends[rules[i]] = append(left, rules[i]), ed.deadlineOf(spec.Term)
 	}
 	return sortedRules(left), ends, nil
 }

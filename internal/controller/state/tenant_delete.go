@@ -126,6 +126,5 @@ func (w *write) removeTenant(t *tenant) {
 	w.retired.Delete(w.gen, target)
 	w.receipts.forget(target)
 	w.forgetFailures(target)
-	w.publishKeyTicks()
 	w.record(id.Fleet, fmt.Sprintf("delete tenant %s (%s)", t.Name, target), target)
 }

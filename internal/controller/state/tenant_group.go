@@ -25,8 +25,6 @@ type Group struct {
 	sets *ruleSets
 	// deadlines is in the order of Rules, and then of the sets.
 	deadlines []ruleDeadline
-	// dated is the version that last gave a rule an end. It is zero if there are no deadlines, or an earlier release stored the record.
-	dated id.Version
 	// mark is empty but in the replay of a log of release 0.3.1.
 	mark string
 }

@@ -197,7 +197,7 @@ func (g *Group) revokeRule(i int) {
 
 // allowOnly makes a sorted list the union. A rule that stays remains in its sets, and a new one goes to the own set.
 // A rule that is to end at another time than it would have does so in all its sets.
-func (g *Group) allowOnly(rules []policy.Rule, ends map[policy.Rule]Time) {
+func (g *Group) allowOnly(rules []policy.Rule, ends map[policy.Rule]deadline) {
 	if g.HasNamedSets() {
 		held := make([]holders, len(rules))
 		for i, r := range rules {
@@ -208,7 +208,7 @@ func (g *Group) allowOnly(rules []policy.Rule, ends map[policy.Rule]Time) {
 	g.Rules = rules
 	g.forgetRevoked()
 	g.setDeadlines(rules, ends, func(r policy.Rule) holders {
-		if g.Expires(r) == ends[r] {
+		if g.Expires(r) == ends[r].expires {
 			return 0
 		}
 		return g.holdersOf(r)

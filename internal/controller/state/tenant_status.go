@@ -88,9 +88,9 @@ func (w *write) rollOut(c *rollout.Command) {
 			w.followLease(w.editHost(h))
 		}
 	}
-	committed := Committed{By: w.at}
+	var committed id.Version
 	for i, mark := range outcome.Enforced {
-		committed.UpTo = max(committed.UpTo, mark.Version)
+		committed = max(committed, mark.Version)
 		w.reviewAwaiting(mark.Tenant, mark.Version, mark.Version) // A revocation may be confirmed before an earlier grant.
 		if i == 0 || mark.Tenant != outcome.Enforced[i-1].Tenant {
 			w.confirm(mark.Tenant)

@@ -18,7 +18,16 @@ func (t Term) Over(by Date) bool { return t.Expires != 0 && t.Expires <= by }
 
 func (d *draft) date() Date { return d.base.Calendar().Until(d.at) }
 
-// endOf is the deadline of a term that begins with the draft's command, or zero.
+// A deadline is when a term ends, or zero for never.
+type deadline struct {
+	expires Time
+	// counted says that it was given as a life. Otherwise it was given as a date, and moves when the date is set.
+	counted bool
+}
+
+func (d *draft) deadlineOf(t Term) deadline { return deadline{d.endOf(t), t.Life != 0} }
+
+// endOf is the end of a term that begins with the draft's command, or zero.
 func (d *draft) endOf(t Term) Time {
 	if t.Life != 0 {
 		return d.at.Add(t.Life)
@@ -29,6 +38,9 @@ func (d *draft) endOf(t Term) Time {
 func (d *draft) checkTerm(t Term) *Error {
 	if t.Life < 0 || d.endOf(t) > d.at.Add(MaxLife) {
 		return refuse(CodeInvalid, "expires", "an expiry can be at most %d days away; leave it out to mean never", MaxLife/(24*time.Hour))
+	}
+	if t != (Term{}) {
+		return d.base.checkClock()
 	}
 	return nil
 }

@@ -79,7 +79,7 @@ var shownKinds = []shownKind{
 	kindOf("Hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release Faults CutOff UnboundAt DetachedAt FloatingAt Darkening Maintenances Drained Discards Kept Heard Used VMs Kind Store ReservedMiB KeptDisks JoinsFrom Exposed Sheltered Unreported Resolvers",
 		func(_ *State, h *Host) any { return []any{h.ID, h.Name, h.values()} },
 		func(s *State) []*Host { return each(byKey(&s.hosts), func(h *host) *Host { return &h.Host }) }, func(h *Host) any { return h.ID }),
-	kindOf("Tokens", "Maker SessionsMade Tenant Hash Created Made", func(_ *State, t *Token) any { return []any{t.ID, t.Name, t.values()} },
+	kindOf("Tokens", "Maker Tenant Hash Created", func(_ *State, t *Token) any { return []any{t.ID, t.Name, t.values(nil)} },
 		func(s *State) []*Token { return byKey(&s.tokens) }, func(t *Token) any { return t.ID }),
 	kindOf("Images", "DiskMiB FileMiB",
 		func(_ *State, i *Image) any {
@@ -111,7 +111,7 @@ var shownKinds = []shownKind{
 }
 
 func TestEveryKindOfStoredRecordIsHeldToTheTrail(t *testing.T) {
-	const noEffects = "Header End Ledger Requests Receipts RecentReceipts UndatedReceipts KeyTicks KeyDates LongAnswers Audit Operations Debts Disks Chores format1Part " +
+	const noEffects = "Header End Ledger Requests Receipts RecentReceipts UndatedReceipts Clock KeyTicks KeyDates LongAnswers Audit Operations Debts Disks Chores format1Part " +
 		"Issued Freed ControllersChanged Followers Awaited FormerPools RemovedImages Retired ForgottenFailure Results Fingerprints Revision"
 	for _, stored := range []reflect.Type{reflect.TypeFor[part](), reflect.TypeFor[header]()} {
 		for field := range stored.Fields() {
@@ -244,7 +244,7 @@ func noteRecorded(c *Command) {
 }
 
 func TestMain(m *testing.M) {
-	const noEffects = "SentAfter IfTaken IfQuarantine Settle Note KeyTick RestTick"
+	const noEffects = "SentAfter IfTaken IfQuarantine Settle Note"
 	status := m.Run()
 	if status == 0 && *recordLogs {
 		if err := testsLogs.save(); err != nil {

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,8 +41,6 @@ func must[T any](v T, err error) T {
 // world has real keepers and a real tally. It plays the log, the network and one host's filter.
 type world struct {
 	t testing.TB
-	// fast is how far the controllers' clocks are ahead.
-	fast atomic.Int64
 
 	mu            sync.Mutex
 	rand          *rand.Rand
@@ -61,6 +58,8 @@ type world struct {
 	tallyFile string
 	// silent keeps the host from being heard, and unplugged has the filter forget its port.
 	silent, unplugged bool
+	// stalled has every controller miss its looks at the state.
+	stalled bool
 	// dead is a host that answers no call.
 	dead id.Host
 }
@@ -98,7 +97,14 @@ func (w *world) apply(c state.Command) (r state.Result) {
 	if c.Rollout != nil || c.Reports != nil {
 		c.Actor = 0
 	}
-	w.locked(func() { r, w.frozen = w.state.Apply(&c), w.state.Freeze() })
+	w.locked(func() {
+		r, w.frozen = w.state.Apply(&c), w.state.Freeze()
+		for i := range w.nodes {
+			if n := &w.nodes[i]; n.keeper != nil && !n.cut {
+				n.keeper.Applied(w.frozen)
+			}
+		}
+	})
 	if r.Err != nil {
 		w.t.Fatal(r.Err)
 	}
@@ -227,7 +233,7 @@ func (l link) callHost(_ context.Context, h id.Host, call vm.Call) (vm.Answer, e
 func (l link) read(context.Context) (st *state.State, err error) {
 	l.locked(func() {
 		st = l.frozen
-		if l.nodes[l.from].cut {
+		if l.nodes[l.from].cut || l.stalled {
 			err = errLost
 		}
 	})
@@ -237,7 +243,7 @@ func (l link) read(context.Context) (st *state.State, err error) {
 func (w *world) start(n int) {
 	l := link{w, n}
 	k := NewKeeper(Open(w.nodes[n].dir, quiet), Config{
-		Time: func() time.Time { return time.Now().Add(time.Duration(w.fast.Load())) }, Sighting: w.sight, Read: l.read, CallHost: l.callHost, Client: &http.Client{Transport: l}, Secret: "secret",
+		Time: time.Now, Sighting: w.sight, Read: l.read, CallHost: l.callHost, Client: &http.Client{Transport: l}, Secret: "secret",
 		Peers: func() ([]Peer, int) {
 			return []Peer{{fmt.Sprint((n + 1) % 3), true}, {fmt.Sprint((n + 2) % 3), true}}, 1
 		},

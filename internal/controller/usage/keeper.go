@@ -19,9 +19,9 @@ import (
 
 // Config connects a Keeper to its controller.
 type Config struct {
-	// Read returns a state that has all that was committed before the call.
+	// Read returns a state that has all that was committed before the call. It fails while the cluster's clock is stopped.
 	Read func(context.Context) (*state.State, error)
-	// Time is the time of day that the controllers agree on.
+	// Time is the cluster's, which never steps. Sheets hold such times, and only the API dates them.
 	Time     func() time.Time
 	Term     func() (term uint64, leads bool)
 	Sighting func(rollout.SessionRef) rollout.Sighting
@@ -37,7 +37,8 @@ type Config struct {
 type Keeper struct {
 	*Store
 	Config
-	latest atomic.Pointer[meter]
+	latest  atomic.Pointer[meter]
+	seconds seconds
 	// wanted asks for a sheet after the next look, which due then announces. turn is held while one is recorded.
 	wanted     atomic.Bool
 	due        chan struct{}
@@ -91,7 +92,9 @@ func (k *Keeper) watchLoop(ctx context.Context) {
 			continue
 		}
 		last, length := m.watched.To, sheetLength(st)
-		m.see(scene{st, st.AbsentHosts(k.Sighting)}, SecondOf(k.Time()))
+		now := SecondOf(k.Time())
+		m.catchUp(k.seconds.take(st), now)
+		m.see(scene{st, st.AbsentHosts(k.Sighting)}, now)
 		k.latest.Store(new(m))
 		if m.watched.length() == 0 {
 			calls.Go(func() { _, _ = k.askAll(ctx, pollPatience, "do=record") }) // The next sheet makes up for it.

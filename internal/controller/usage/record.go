@@ -111,7 +111,7 @@ func (k *Keeper) lastSheet(ctx context.Context, now Second) (last sheet, h hando
 		return last, h, nil
 	}
 	if last.To > now {
-		return last, h, fmt.Errorf("it is recorded up to %s already, which the controllers' clocks have not passed", last.To.Time().Format(time.RFC3339))
+		return last, h, fmt.Errorf("it is recorded for the next %d s already, by a clock that was ahead", last.To-now)
 	}
 	if err := k.obtain(ctx, found, last); err != nil {
 		return last, h, err
@@ -127,7 +127,7 @@ func (k *Keeper) lastSheet(ctx context.Context, now Second) (last sheet, h hando
 	return last, h, err
 }
 
-// longestClaim is the longest gap that a sheet claims. A longer one may be a wrong clock's, and the true time must stay free.
+// longestClaim is the longest gap that a sheet claims. A longer one may have been guessed by wrong wall clocks, and the true time must stay free.
 const longestClaim = hour
 
 // writeAfter claims the time from the last sheet's end, and so displaces any that an earlier leader wrote there and nobody else has seen.

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+
 	"github.com/palisade-cloud/palisade/internal/core/id"
 )
 
@@ -28,8 +30,21 @@ const (
 // SecondOf drops the fraction.
 func SecondOf(t time.Time) Second { return Second(t.Unix()) }
 
-// Time is in UTC.
-func (s Second) Time() time.Time { return time.Unix(int64(s), 0).UTC() }
+// When converts a date. No calendar reaches back to 1970.
+func When(cal state.Calendar, date time.Time) Second {
+	if date.Unix() <= 0 {
+		return SecondOf(date)
+	}
+	return SecondOf(cal.When(state.DateOf(date)).Reading())
+}
+
+// Date is the inverse of When.
+func (s Second) Date(cal state.Calendar) time.Time {
+	if s <= 0 {
+		return time.Unix(int64(s), 0).UTC()
+	}
+	return cal.Date(state.TimeOf(time.Unix(int64(s), 0))).Time()
+}
 
 // Period includes its start, and not its end.
 type Period struct {
@@ -118,7 +133,7 @@ func horizon(counted []sheet) Second {
 	return 0
 }
 
-// newest returns the last sheet that has begun, or the zero value. Any later ones were written under a clock that was fast.
+// newest returns the last sheet that has begun, or the zero value. Any later ones are an earlier release's or a lost cluster's, whose clocks were fast.
 func newest(counted []sheet, now Second) (last sheet) {
 	for _, s := range counted {
 		if s.From < now {

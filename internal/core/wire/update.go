@@ -93,12 +93,15 @@ type Seat struct {
 	Key  Key             `cbor:"3,keyasint"`
 }
 
+// NoTime is what a replica gives while it does not know the time. It is later than the end of any rule.
+const NoTime policy.Time = 1 << 43
+
 // Answer is a replica's to a Request.
 type Answer struct {
 	Request RequestID `cbor:"1,keyasint"`
 	// Granted, unless zero, is the session that has its lease once the filter holds the update's To.
 	Granted id.Session `cbor:"2,keyasint,omitempty"`
-	// Time goes with Granted. It is a time of day that had passed when the replica answered.
+	// Time goes with Granted. It is the cluster's when the replica answered, or NoTime.
 	Time policy.Time `cbor:"12,keyasint,omitempty"`
 	// Reported is the number of the request's reports if the state shows them all, or else zero.
 	Reported int `cbor:"3,keyasint,omitempty"`

@@ -56,11 +56,13 @@ type CoreConfig struct {
 	Tunnel, Addr policy.Endpoint
 	// Resolvers are the operator's, to which the host forwards its VMs' queries.
 	Resolvers []policy.Addr
-	Saved     Saved
-	Filter    filter.Filter
-	Env       Env
-	Rand      *rand.Rand // must differ between one start and the next
-	Log       *slog.Logger
+	// Wall, unless nil, is the host's time of day. It is only reported.
+	Wall   func() time.Time
+	Saved  Saved
+	Filter filter.Filter
+	Env    Env
+	Rand   *rand.Rand // must differ between one start and the next
+	Log    *slog.Logger
 	// OnLease, unless nil, is told just before each extension of the lease whether it comes from the witnesses.
 	OnLease func(vouched bool)
 	// Names, unless nil, follows each update together with the filter.

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 // Witnesses keep a host's lease through an outage, in which no leader logs the end of a rule. So the agent ends such rules by itself,
@@ -14,7 +15,8 @@ import (
 // If many end together it does so in strides, and meanwhile extends the lease only as far as the most overdue of them may last.
 // Once even that would end, it sheds the tenants that are left, since it would otherwise go dark for all.
 //
-// It never reads the host's time of day. Each grant says what time the controllers agree on, and it counts on from there.
+// No rule ends by the host's time of day. Each grant tells the cluster's time, and the agent counts on from there.
+// If the controllers do not know that time and neither does the host, it ends every rule that has an end, and loads those again later.
 
 type expiry struct {
 	// timeOfDay goes with every update, and deadlines is as the filter last gave it.
@@ -37,7 +39,7 @@ type expiry struct {
 	restsUntil time.Time
 }
 
-// timeMark says that a time of day had passed by a reading of the filter's clock. The zero value knows no time.
+// timeMark says that a time had passed by a reading of the filter's clock. The zero value knows no time.
 type timeMark struct {
 	Time policy.Time `cbor:"1,keyasint"`
 	At   int64       `cbor:"2,keyasint"` // in nanoseconds
@@ -45,7 +47,9 @@ type timeMark struct {
 	Unspent time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
-// by returns a time of day that has passed by now, even if the host's clock runs 1% fast.
+func (m timeMark) knowsTime() bool { return m.Time != 0 && m.Time < wire.NoTime }
+
+// by returns a time that has passed by now, even if the host's clock runs 1% fast.
 func (m timeMark) by(now time.Time) policy.Time {
 	if m.Time == 0 {
 		return 0
@@ -57,15 +61,15 @@ func (m timeMark) by(now time.Time) policy.Time {
 // markSlack is how far a mark may fall behind before it is written again.
 const markSlack = timing.WitnessRenew
 
-// markTime takes the time of day that a replica read between a request and now. The memo keeps it for the next agent.
+// markTime takes the time that a replica read between a request and now. The memo keeps it for the next agent.
 func (c *Core) markTime(now, asked time.Time, said policy.Time) error {
 	trip := now.Sub(asked)
 	ahead := time.Duration(c.memo.Mark.by(now)-said) * time.Millisecond
-	if said == 0 || trip >= timing.Lease {
+	if said == 0 || trip >= timing.Lease || said == wire.NoTime && c.memo.Mark.Time != 0 {
 		return nil
 	}
 	if c.deadlines.Last > said+policy.Time((trip+timing.Late).Milliseconds()) && !c.needsReset() {
-		c.Log.Warn("a clock was wrong, and rules were ended before their time; loading the filter again")
+		c.Log.Warn("rules were ended before their time, which was not known; loading the filter again")
 		c.loseHead()
 	}
 	unspent := max(0, timing.Fence-trip)
@@ -90,6 +94,16 @@ func (c *Core) markTime(now, asked time.Time, said policy.Time) error {
 	}
 	c.unspent = unspent
 	return nil
+}
+
+// reportClocks counts at the clock's own rate, since that is the best guess.
+func (c *Core) reportClocks(now time.Time, q *wire.Request) {
+	if m := c.memo.Mark; m.knowsTime() {
+		q.Time = m.Time + policy.Time(now.Sub(time.Unix(0, m.At)).Milliseconds())
+	}
+	if c.Wall != nil {
+		q.Wall = c.Wall().UnixMilli()
+	}
 }
 
 // expireRules ends a stride of the rules whose time is up, and has every later update do the same for those that it brings.

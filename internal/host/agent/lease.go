@@ -108,6 +108,7 @@ func (c *Core) ask(now time.Time) {
 		Resolvers: c.Resolvers, Faults: c.reportedFaults(), RoundTrip: c.holder.Took(),
 	}
 	c.reportAddresses(a.Request)
+	c.reportClocks(now, a.Request)
 	a.Request.Reports, a.Request.Disks, a.Request.Snapshots = c.unreported(now)
 	if a.Vouches != nil && !c.holder.Unserved(now) {
 		// The network splits a long list, and that may be why the last request was lost. Reports need the room too.

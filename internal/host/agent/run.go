@@ -207,7 +207,7 @@ func (d *daemon) start() (err error) {
 	defer d.mu.Unlock()
 	d.core, err = NewCore(d.Now(), CoreConfig{
 		Host: d.Host, Kind: d.Kind, Saved: saved, Tunnel: policy.EndpointFrom(d.Tunnel), Addr: policy.EndpointFrom(addr),
-		Resolvers: d.Resolvers, Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease, Names: d.Names, Certificate: d.Certificate,
+		Resolvers: d.Resolvers, Wall: time.Now, Filter: d.gate, Env: d, Log: d.Log, OnLease: d.OnLease, Names: d.Names, Certificate: d.Certificate,
 		Rand: unpredictable(),
 	})
 	if err == nil {

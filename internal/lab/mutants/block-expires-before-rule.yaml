@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/expiry_turns.go
     old: |
-      rule != 0 && rule <= b.Expires ||
+      (rule == 0 || due < rule)
     new: |
-      rule < 0 ||
+      rule >= 0

@@ -1,11 +1,11 @@
-about: A controller that restarts forgets how long blocks have lasted, and keeps one that has ended for as long again.
+about: A controller that restarts takes itself to have rebooted, and lifts blocks by its wall clock.
 tests:
   - package: internal/controller
     run: TestABlockThatEndsWhileItsControllerIsDownIsLiftedAtItsStart
-    says: "never: a block is lifted"
+    says: "blocks are left"
 edits:
-  - file: internal/controller/home/deadlines.go
+  - file: internal/controller/time.go
     old: |
-      clock.Resume(saved.Saved,
+      fingerprint.Sum(c.Node.ID)
     new: |
-      clock.Resume(clock.Saved{},
+      fingerprint.Sum(time.Now().UnixNano())

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/clock"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
@@ -15,7 +14,8 @@ import (
 // longestLife is short, so that most terms end under the run's faults.
 const longestLife = 6 * time.Second
 
-// timeOfDay is right on every controller. Their steady clocks, and the hosts', each have a rate of their own.
+// timeOfDay is the cluster's clock, which is right on every controller: package clock has a simulation of its own.
+// Their steady clocks, and the hosts', each have a rate of their own.
 func (w *world) timeOfDay() time.Time { return time.Unix(0, int64(w.now)) }
 
 // term gives a rule or a block an end, unless the life is zero.
@@ -85,13 +85,13 @@ func (w *world) changeBlocksOrTerms(t *tenant) {
 }
 
 // watchDeadlines is the daemon's loop of the same job, for one run of the process.
-func (c *controller) watchDeadlines(d *clock.Deadlines) {
+func (c *controller) watchDeadlines(turns *state.ExpiryTurns) {
 	var due *state.Expire
-	c.replica.View(func(s *state.State) { due = d.Due(s, c.w.timeOfDay(), c.clock()) })
+	c.replica.View(func(s *state.State) { due = turns.Next(s, state.TimeOf(c.w.timeOfDay())) })
 	if due != nil && c.leads() && !c.w.expiriesHeld {
 		c.propose((&state.Command{Expire: due}).Encode())
 	}
-	c.later(timing.Share, func() { c.watchDeadlines(d) })
+	c.later(timing.Share, func() { c.watchDeadlines(turns) })
 }
 
 // recordExpiries records what the leader has removed by itself.
@@ -115,9 +115,8 @@ func (w *world) recordExpiries(result *state.Result) {
 	}
 }
 
-// awaitExpiries allows for a controller that has restarted, and so gives a block its whole life again.
 func (w *world) awaitExpiries() {
-	w.await(2*timing.Lease+2*longestLife, "every rule and block that has a term to end", func() bool {
-		return w.truth.NextBlockDeadline() == 0 && w.truth.NextRuleDeadline() == 0
+	w.await(2*timing.Lease+longestLife, "every rule and block that has a term to end", func() bool {
+		return !w.truth.HasTimedBlocks() && w.truth.NextRuleDeadline() == 0
 	})
 }

@@ -32,6 +32,38 @@ func TestABlockOutlastsAnOutage(t *testing.T) {
 }
 
 // A host that has rebooted learns the time only from the grant that is to open its filter.
+func TestAHostThatIsToldNoTimePassesNoRuleThatMayHaveEnded(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
+		h, tenant := w.alone()
+		w.expiriesHeld = true
+		w.send(tenant, w.allowFor(tenant.groups[0], fromOutside, time.Second))
+		w.pass(12 * time.Second)
+		w.clockStopped = true
+		w.lasting(time.Second, w.begin("reboot", true, h), h.powerOff())
+		w.await(10*time.Second, "a new lease", h.leased)
+		w.callFromOutside(h, tenant, 3*time.Second)
+		w.expiriesHeld, w.clockStopped = false, false
+	})
+}
+
+// A host that has the time counts on by itself, and one that had none loads its rules again.
+func TestAStopOfTheClockCostsAHostNoRuleForGood(t *testing.T) {
+	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
+		h, tenant := w.alone()
+		w.send(tenant, w.allowFor(tenant.groups[0], fromOutside, time.Hour))
+		w.pass(time.Second)
+		w.clockStopped = true
+		w.callFromOutside(h, tenant, 3*time.Second)
+		w.lasting(time.Second, w.begin("reboot", true, h), h.powerOff())
+		w.await(10*time.Second, "a new lease", h.leased)
+		w.clockStopped = false
+		w.pass(3 * time.Second)
+		w.callFromOutside(h, tenant, 10*time.Second)
+		w.send(tenant, w.allowFor(tenant.groups[0], fromOutside, 0))
+		w.pass(time.Second)
+	})
+}
+
 func TestAHostComesBackWithNoExpiredRule(t *testing.T) {
 	scriptOn(t, func(w *world) { ideal(w); w.tenantCount = 1 }, func(w *world) {
 		h, tenant := w.alone()

@@ -4,7 +4,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/clock"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
@@ -69,8 +68,8 @@ func (c *controller) start() {
 		Self: replica.Peer(c.id), Salt: salt, WantStep: c.wantStep, WantTurn: c.wantTurn,
 		Lanes: w.lanes, RacksPerDeal: 1, EditionsPerTurn: w.editionsPerTurn,
 		MaxUpdate: w.maxUpdate, SmallTenant: w.smallTenant, Retain: w.history,
-		TimeOfDay: func() (time.Time, bool) { return w.timeOfDay(), true },
-		Behind:    func(h id.Host) { w.fail(check.NothingLost, "%s takes itself to be behind host %d", c.name, h) },
+		Present: func() state.Present { return state.Present{Time: state.TimeOf(w.timeOfDay()), Guessed: w.clockStopped} },
+		Behind:  func(h id.Host) { w.fail(check.NothingLost, "%s takes itself to be behind host %d", c.name, h) },
 		Pulled: func(now time.Time, from policy.Endpoint, relay id.Host, b []byte) bool {
 			return c.puller.server.Receive(now, from, relay, b)
 		},
@@ -85,7 +84,7 @@ func (c *controller) start() {
 		return
 	}
 	c.later(0, c.tick)
-	c.later(0, func() { c.watchDeadlines(new(clock.Deadlines)) })
+	c.later(0, func() { c.watchDeadlines(new(state.ExpiryTurns)) })
 }
 
 // stop cuts the power, which loses the writes that were not synced.

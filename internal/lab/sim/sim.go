@@ -117,6 +117,8 @@ type world struct {
 	healing, frozen bool
 	// expiriesHeld stands for a leader that has many other expiries to log first.
 	expiriesHeld bool
+	// clockStopped has no controller know the time.
+	clockStopped bool
 }
 
 // Run simulates one seed. If trace is not nil, it gets the faults, the log's commands and the agents' messages.

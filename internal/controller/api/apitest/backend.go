@@ -329,12 +329,6 @@ func (b *Backend) Time() time.Time { return time.Now() }
 // Present goes by Time.
 func (b *Backend) Present() state.Present { return state.Present{Time: state.TimeOf(b.Time())} }
 
-// Outlived leaves it to Time.
-func (b *Backend) Outlived(*state.Token) bool { return false }
-
-// SurelyExpired takes the word of Time.
-func (b *Backend) SurelyExpired(*state.Token) bool { return true }
-
 // CallHost answers with the console.
 func (b *Backend) CallHost(context.Context, id.Host, vm.Call) (vm.Answer, error) {
 	b.mu.RLock()

@@ -1,0 +1,60 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/palisade-cloud/palisade/client"
+	"github.com/palisade-cloud/palisade/internal/controller/consensus"
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+// The operator may give a date in these years.
+const firstYear, lastYear = 2020, 2200
+
+func (s *Server) clockRoutes() {
+	route(s, op("get-clock", "GET /v1/clock", operators, "Read the cluster's date, and how far each machine's clock is from it"),
+		func(ctx context.Context, _ *struct{}) (*reply[client.Clock], error) {
+			return view(ctx, s, s.describeClock)
+		})
+	route(s, op("start-clock", "POST /v1/clock/start", operators, "Give the date to a cluster whose clock has stopped"),
+		func(ctx context.Context, in *struct {
+			Keyed
+			Body client.ClockStart
+		}) (*reply[client.Clock], error) {
+			if year := in.Body.Date.Year(); year < firstYear || year > lastYear {
+				return nil, fail(client.CodeInvalid, "date", "the year is %d: give the present time, such as 2026-03-01T14:00:00Z", year)
+			}
+			if _, err := s.submit(ctx, &state.Command{StartClock: state.DateOf(in.Body.Date)}); err != nil {
+				return nil, err
+			}
+			return view(ctx, s, s.describeClock)
+		})
+}
+
+func (s *Server) describeClock(st *state.State, _ *caller) (client.Clock, error) {
+	k := st.Clock()
+	out := client.Clock{Date: s.date(), Stopped: k.Stopped != 0, Machines: []client.MachineClock{}}
+	for _, mark := range k.Walls {
+		m := client.MachineClock{AheadSeconds: int64((mark.Ahead - k.Calendar.Offset()) / time.Second)}
+		if h, isHost := st.Host(mark.Machine.Host); isHost {
+			m.Name = h.Name
+		} else if c := controllerRecord(st, consensus.NodeID(mark.Machine.Controller)); c != nil {
+			m.Name, m.Voter = c.Name, true
+		}
+		if m.Name != "" && !out.Stopped {
+			out.Machines = append(out.Machines, m)
+		}
+	}
+	return out, nil
+}
+
+func clockProblems(st *state.State) []string {
+	k := st.Clock()
+	if k.Stopped == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("the cluster's clock has been stopped since %s, so nothing that expires works and no usage is recorded; "+
+		"it goes on once most voters and witnesses are up and agree on how long they were off: mend their clocks, or run `palisade clock start`", k.Calendar.Until(k.Reached))}
+}

@@ -1,0 +1,11 @@
+about: Wall clocks measure an outage of the controllers, though a host has run through it.
+tests:
+  - package: internal/controller/clock
+    run: TestLivesAndDatesFollowTrueTime
+    says: "the clock is still stopped"
+edits:
+  - file: internal/controller/clock/resume.go
+    old: |
+      case hosts != nil:
+    new: |
+      case hosts != nil && false:

@@ -1,0 +1,11 @@
+about: A block that ends at a date is lifted as soon as the date leaps past that.
+tests:
+  - package: internal/controller/clock
+    run: TestLivesAndDatesFollowTrueTime
+    says: "early"
+edits:
+  - file: internal/controller/state/tenant_block_life.go
+    old: |
+      + cal.leapt(b.TimedAt, now)
+    new: |
+      + 0
