@@ -1,5 +1,7 @@
 # Rules and blocks that expire
 
+*What this page says of the time of day and of wrong clocks is superseded by [the cluster clock](cluster-clock.md).*
+
 The leader logs each expiry, in the order of deadlines, as a change like any other. So the barriers, the trail and `explain` need nothing new.
 One command ends the rules of at most 100 groups, and the leader paces those commands, so that a round hour does not hold up other revocations. No block is lifted before a rule that was to end first.
 
@@ -22,7 +24,7 @@ Hosts never lift a block. That would be a grant with no barrier behind it.
 
 ## Wrong clocks
 
-To end a rule early only denies, so rules go by the agreed time. To lift a block early allows, so its life must also have passed on the leader's steady clock, as [a token's](../../internal/controller/clock/expiry.go) must.
+To end a rule early only denies, so rules go by the agreed time. To lift a block early allows, so its life must also have passed on the leader's steady clock, as a token's must.
 
 At first a leader that started after a block's end kept it for one more life, since it had counted nothing. A restart of a minute could add a week.
 
