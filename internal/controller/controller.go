@@ -236,7 +236,12 @@ func (c *controller) run(ctx context.Context) error {
 	for _, loop := range []func(context.Context){c.reportDivergence, c.reloadHosts, c.awaitUnanimity, c.compareStates, c.deleteOlderLog} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
-	group.Go(func() error { c.takeSeat(ctx, record); c.followAddresses(ctx); return nil })
+	group.Go(func() error {
+		keeper := c.openReachable(record.Bound)
+		c.takeSeat(ctx, record)
+		c.followAddresses(ctx, keeper)
+		return nil
+	})
 	group.Go(func() error { return c.serveLocally(ctx) })
 	group.Go(func() error { c.writes.Run(ctx); return nil })
 	group.Go(func() error { c.writes.WatchProcessors(ctx); return nil })

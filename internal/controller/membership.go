@@ -2,6 +2,9 @@ package controller
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"os"
 	"slices"
 	"time"
 
@@ -54,15 +57,18 @@ func (c *controller) trySeat(ctx context.Context, record state.Controller) error
 }
 
 // followAddresses has the hosts bar each address that the machine gains, if the controller listens on all.
-func (c *controller) followAddresses(ctx context.Context) {
+func (c *controller) followAddresses(ctx context.Context, keeper *reachable.Keeper) {
 	var own policy.OwnAddresses
 	own.Update(c.Now(), c.recordedAddresses())
-	keeper := reachable.Open(c.Node.Path(reachable.File), c.Log)
 	for pause.For(ctx, addressesEvery) == nil {
 		now, err := c.Record()
 		if err == nil {
 			now.Bound = own.Update(c.Now(), now.Bound)
-			c.keepReachable(keeper, now.Bound)
+			if keeper != nil {
+				st := c.replica.State()
+				network, at := st.Ledger().Network()
+				keeper.Follow(reachable.View{Network: network, At: at, Enforced: st.EnforcedUpTo(id.Fleet), Own: now.Bound})
+			}
 			err = c.putRecord(ctx, now)
 		}
 		if err != nil && ctx.Err() == nil {
@@ -71,15 +77,16 @@ func (c *controller) followAddresses(ctx context.Context) {
 	}
 }
 
-// keepReachable lets the machine take calls at the addresses that hosts bar. One that listens at a single address reports no other, and so shuts none.
-func (c *controller) keepReachable(keeper *reachable.Keeper, own []policy.Addr) {
-	if !c.Node.Listen.IsWildcard() {
-		keeper.Remove()
-		return
+// openReachable returns nil for a controller that listens at a single address. It reports no other, and so must shut none.
+func (c *controller) openReachable(own []policy.Addr) *reachable.Keeper {
+	path := c.Node.Path(reachable.File)
+	if c.Node.Listen.IsWildcard() {
+		return reachable.Open(path, own, c.Log)
 	}
-	st := c.replica.State()
-	network, at := st.Ledger().Network()
-	keeper.Follow(reachable.View{Network: network, At: at, Enforced: st.EnforcedUpTo(id.Fleet), Own: own})
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.Log.Error("cannot remove the list of reachable addresses, so this machine's new ones stay shut", "err", err)
+	}
+	return nil
 }
 
 // recordedAddresses are this controller's further ones, as the cluster knows them. One that it lost while it was down lingers like any other.

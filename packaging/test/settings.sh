@@ -40,6 +40,7 @@ palisade backup palisade.backup
 gain() { ssh "$1" ip address add "$3/32" dev eth0 && ip route add "$3" via "$2"; }
 answers() { ping -c 1 -w "$@" >/dev/null; }
 for machine in host-1,11 ctl-2,2; do
+	timeout 30 sh -c "until ssh ${machine%,*} nft list table ip palisade_shield >/dev/null 2>&1; do sleep 0.1; done"
 	gain "${machine%,*}" "192.0.2.${machine#*,}" "203.0.113.${machine#*,}"
 	answers 30 "203.0.113.${machine#*,}" || fail "the new address of ${machine%,*} stays shut"
 done

@@ -128,7 +128,10 @@ func (d *daemon) watchAddresses() {
 	if d.Addresses == nil {
 		return
 	}
-	keeper := reachable.Open(d.ReachableFile, d.Log)
+	d.mu.Lock()
+	atStart := d.core.addresses
+	d.mu.Unlock()
+	keeper := reachable.Open(d.ReachableFile, atStart, d.Log)
 	for pause.For(d.alive.ctx, time.Second) == nil {
 		addrs, err := d.Addresses()
 		if err != nil {

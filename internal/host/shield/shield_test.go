@@ -47,7 +47,8 @@ func newSite(t *testing.T) *site {
 	namespacetest.Needs(t, "ip", "nft", "ping")
 	t.Parallel()
 	file := filepath.Join(t.TempDir(), reachable.File)
-	s := &site{T: t, own: []policy.Addr{policy.AddrFrom(enrolled)}, keeper: reachable.Open(file, slog.Default())}
+	s := &site{T: t, own: []policy.Addr{policy.AddrFrom(enrolled)}}
+	s.keeper = reachable.Open(file, s.own, slog.Default())
 	s.shield = Shield{Files: []string{file}, Management: []netip.Prefix{netip.PrefixFrom(office, 32)}}
 	router, err := namespace.New()
 	s.ok(err)

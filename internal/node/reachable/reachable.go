@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/netip"
-	"os"
 	"slices"
 
 	"go4.org/netipx"
@@ -55,26 +54,32 @@ type View struct {
 
 // A Keeper follows a machine's views.
 type Keeper struct {
-	path string
-	log  *slog.Logger
-	// list is nil before the machine's first view.
+	path    string
+	log     *slog.Logger
 	list    *List
 	unsaved bool
 	// awaited is the oldest view that is not known to be enforced.
 	awaited *View
 }
 
-// Open goes on from the last list, or starts anew if it cannot read that.
-func Open(path string, log *slog.Logger) *Keeper {
+// Open goes on from the last list. A first list admits the addresses that the machine has now, since somebody may be logged in through any of them.
+func Open(path string, own []policy.Addr, log *slog.Logger) *Keeper {
 	list, err := Read(path)
 	if err != nil {
-		log.Warn("starting without the list of this machine's reachable addresses", "err", err)
+		log.Warn("starting a new list of this machine's reachable addresses", "err", err)
 	}
-	return &Keeper{path: path, log: log, list: list}
+	k := &Keeper{path: path, log: log, list: list}
+	if list == nil {
+		first := &List{Format: format, Networks: valid(closedIn(new(policy.Network)).IPSet()).Prefixes()}
+		for _, a := range own {
+			first.Addresses = append(first.Addresses, a.IP())
+		}
+		k.save(first)
+	}
+	return k
 }
 
 // Follow takes the newest view, and saves the list if that has changed.
-// The first view admits all that the machine has then, since somebody may be logged in through any of those addresses.
 func (k *Keeper) Follow(v View) {
 	if k.awaited == nil || v.At < k.awaited.At { // Versions can fall in a restore.
 		k.awaited = &v
@@ -89,32 +94,28 @@ func (k *Keeper) Follow(v View) {
 	networks := closedIn(&v.Network)
 	if enforced != nil {
 		networks.Intersect(valid(closedIn(&enforced.Network).IPSet()))
-	} else if k.list != nil {
+	} else {
 		networks.Intersect(setOf(k.list.Networks))
 	}
 	closed := valid(networks.IPSet())
 	next := &List{Format: format, Networks: closed.Prefixes()}
 	for _, a := range v.Own {
-		if k.list == nil || k.list.has(a) || closed.Contains(a.IP()) || slices.Contains(v.Joined, a) || enforced != nil && enforced.settles(a) && v.settles(a) {
+		if k.list.has(a) || closed.Contains(a.IP()) || slices.Contains(v.Joined, a) || enforced != nil && enforced.settles(a) && v.settles(a) {
 			next.Addresses = append(next.Addresses, a.IP())
 		}
 	}
 
-	if k.list != nil && !k.unsaved && slices.Equal(next.Networks, k.list.Networks) && slices.Equal(next.Addresses, k.list.Addresses) {
-		return
+	if k.unsaved || !slices.Equal(next.Networks, k.list.Networks) || !slices.Equal(next.Addresses, k.list.Addresses) {
+		k.save(next)
 	}
+}
+
+func (k *Keeper) save(next *List) {
 	err := settings.Write(k.path, next)
 	if err != nil && !k.unsaved {
 		k.log.Error("cannot save the list of this machine's reachable addresses, so new ones stay shut", "err", err)
 	}
 	k.list, k.unsaved = next, err != nil
-}
-
-// Remove deletes the list, if there is one.
-func (k *Keeper) Remove() {
-	if k.list != nil && os.Remove(k.path) == nil {
-		k.list = nil
-	}
 }
 
 func (l *List) has(a policy.Addr) bool {

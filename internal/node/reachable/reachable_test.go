@@ -18,7 +18,7 @@ func TestAnAddressOpensOnceEveryHostBarsItAndNeverShuts(t *testing.T) {
 	const first, block policy.Addr = 192<<24 | 2<<8 | 1, 198<<24 | 51<<16 | 100<<8
 	for seed := range uint64(30) {
 		r, path := rand.New(rand.NewPCG(seed, 0)), filepath.Join(t.TempDir(), File)
-		keeper, networks, own := Open(path, slog.Default()), []policy.Network{{}}, []policy.Addr{first}
+		keeper, networks, own := Open(path, []policy.Addr{first}, slog.Default()), []policy.Network{{}}, []policy.Addr{first}
 		var enforced, heard id.Version
 		var reported, admitted []policy.Addr
 		follow := func() {
@@ -60,7 +60,7 @@ func TestAnAddressOpensOnceEveryHostBarsItAndNeverShuts(t *testing.T) {
 			case 4:
 				heard = newest
 			case 5:
-				keeper = Open(path, slog.Default())
+				keeper = Open(path, []policy.Addr{first}, slog.Default())
 			}
 			follow()
 		}
