@@ -96,7 +96,6 @@ func (g *guest) inTurn(ctx context.Context, do func() error) error {
 
 const (
 	reasonDied        = "QEMU ended unexpectedly"
-	reasonFolderGone  = "its disk went missing from its host while it ran"
 	reasonInterrupted = "its start was interrupted"
 )
 

@@ -52,8 +52,6 @@ func (g *guest) check(ctx context.Context) error {
 		return g.tendButton(ctx)
 	case g.record.Load().Stopping || g.halted() || g.obeyedLate(state):
 		return g.end(ctx, vm.Stopped, "")
-	case missing(g.path(aliveFile)):
-		return g.end(ctx, vm.Failed, reasonFolderGone)
 	default:
 		return g.end(ctx, vm.Crashed, cmp.Or(g.record.Load().Reason, reason))
 	}
