@@ -116,6 +116,8 @@ func (h *host) countsOn(spec vm.Spec) {
 func (h *host) abandonRenewal(spec vm.Spec, steps int, then func(*renewal)) (more bool) {
 	r := &renewal{guest: h.find(spec.ID), spec: spec}
 	must(h.t, r.turn.Acquire(h.t.Context(), 1))
+	defer r.turn.Release(1)
+	defer h.Close() // so that none of its checks settles the renewal
 	for _, step := range r.steps()[:steps] {
 		must(h.t, step(h.t.Context()))
 	}
@@ -134,7 +136,7 @@ func TestARenewalLosesNothingWhoeverEndsAtAnyStep(t *testing.T) {
 					r.successor.signal(unix.SIGKILL)
 				}
 			})
-			h.restartAround(nil)
+			h.open(h.cfg)
 			h.countsOn(spec)
 			if now := h.find(spec.ID).awaitOneQEMU(t).pid; (now == old) != more || h.pid(spec.ID) != now {
 				t.Fatalf("after %d steps the guest has gone from process %d to %d, and its record names %d", steps, old, now, h.pid(spec.ID))
@@ -174,11 +176,11 @@ func TestAHostsShutdownEndsAGuestThatARenewalHasLeftStandingStill(t *testing.T) 
 		t.Run(fmt.Sprint(steps, " steps"), func(t *testing.T) {
 			h, spec, _ := startOlderGuest(t, needGuest(t), t.TempDir(), "")
 			h.abandonRenewal(spec, steps, func(*renewal) {})
-			h.restartAround(func() {
-				ctx, cancel := context.WithTimeout(t.Context(), patience)
-				defer cancel()
-				must(t, ShutDown(ctx, h.cfg.Dir, h.cfg.Log))
-			})
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			err := ShutDown(ctx, h.cfg.Dir, h.cfg.Log)
+			h.open(h.cfg)
+			must(t, err)
 			h.awaitConsole(spec.ID, "guest: shutting down")
 			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Stopped})
 		})
