@@ -87,10 +87,6 @@ func TestAnUpdateMovesABlocksEndBothWays(t *testing.T) {
 	w.blocks("192.0.2.1/32", "192.0.2.2/32")
 }
 
-func (w *workspace) isBlocked(cidr string) bool {
-	return slices.ContainsFunc(must(client.All(w.Blocks(w.t.Context(), client.BlockFilter{}))), func(b client.Block) bool { return b.CIDR == cidr })
-}
-
 func ofOperator(config string) string {
 	return strings.Replace(config, " blocks =", " operator_blocks =", 1)
 }

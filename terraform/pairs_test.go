@@ -65,7 +65,11 @@ func (c *cutter) through(next http.RoundTripper) http.RoundTripper {
 				if r.Body != nil {
 					held.Body = io.NopCloser(bytes.NewReader(must(io.ReadAll(r.Body))))
 				}
-				c.deliver = sync.OnceFunc(func() { check(must(next.RoundTrip(held)).Body.Close()) })
+				c.deliver = sync.OnceFunc(func() {
+					answer, err := next.RoundTrip(held)
+					check(err)
+					check(answer.Body.Close())
+				})
 				if c.arrives {
 					c.deliver()
 				}

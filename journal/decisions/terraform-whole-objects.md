@@ -40,6 +40,7 @@ A flow passes by two rules and up to four memberships, each of which holds alway
 A test compares the search with a trial of every subset of steps, on 3,000 drawn tenants.
 
 It can warn of a plan that cannot leak in three ways, none of which a provider can avoid. It is not told of `depends_on`. A value may be unknown. And it is not told which resource is the last, so a later one may allow the flow for good.
+Each step lays the whole plan over the tenant again. With 600 changed VMs and 7,750 blocks, a plan took 15 s, against 7 s with no change (one run each, on three busy cores).
 It does not judge power or floating addresses, which are no part of a verdict.
 
 ## Limits and deposed VMs
