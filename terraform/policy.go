@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -215,7 +216,9 @@ func (p *groupPolicy) create(ctx context.Context, c *call) error {
 	return err
 }
 
+// update starts again for as long as a refusal is followed by other edits.
 func (p *groupPolicy) update(ctx context.Context, c *call, was *groupPolicy) error {
+	var refused []client.Edit
 	for {
 		now, err := pictureOf(ctx, c.connection)
 		if err != nil {
@@ -229,7 +232,9 @@ func (p *groupPolicy) update(ctx context.Context, c *call, was *groupPolicy) err
 		}
 		edits := p.edits(now)
 		change, err := c.changed(ctx, edits...)
-		if client.CodeOf(err) == client.CodeStale {
+		code := client.CodeOf(err)
+		if overtaken := code == client.CodeStale || code == client.CodeNotFound || code == client.CodeInUse; overtaken && !mayBeMade(err) && !reflect.DeepEqual(edits, refused) {
+			refused = edits // A VM may have come or gone since the tenant was read.
 			continue
 		}
 		if err == nil {
@@ -258,7 +263,11 @@ func (p *groupPolicy) delete(ctx context.Context, c *call) error {
 	if c.successor != nil {
 		return errNeverReplaced
 	}
-	return (&groupPolicy{SetID: p.SetID}).update(ctx, c, p)
+	err := (&groupPolicy{SetID: p.SetID}).update(ctx, c, p)
+	if isMissing(err) { // What is missing is not the policy, so this must not pass for its deletion.
+		return errors.New(err.Error())
+	}
+	return err
 }
 
 // read takes an import's id as any one of the policy's groups.

@@ -2,8 +2,10 @@ package main
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/palisade-cloud/palisade/client"
@@ -186,4 +188,22 @@ resource "palisade_rules" "g" {
 			}
 		})
 	}
+}
+
+// Terraform deletes a VM beside the policy if the state has lost the dependency, as it may in an interrupted apply.
+func TestAPolicyIsDestroyedThoughAMemberGoesMeanwhile(t *testing.T) {
+	w := newWorkspace(t)
+	member := must(w.CreateVM(t.Context(), client.VMSpec{Name: "a"})).Results[0].VM
+	w.apply(policyWith(fmt.Sprintf(`g = { rules = { %q = "" }, members = [%q] }`, openRule, member)))
+	var once sync.Once
+	w.reroute(func(next http.RoundTripper) http.RoundTripper {
+		return roundTripper(func(r *http.Request) (*http.Response, error) {
+			if isWrite(r) {
+				once.Do(func() { must(w.DeleteVM(t.Context(), member)) })
+			}
+			return next.RoundTrip(r)
+		})
+	})
+	w.tofu("destroy")
+	w.isBare()
 }

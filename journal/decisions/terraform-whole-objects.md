@@ -19,6 +19,9 @@ So whatever must change at once is now one resource, and a plan that would split
 | How does a VM know to leave those memberships alone? | `ignore_changes`, an argument, or a mark on the group. | A mark, which is an empty rule set. With the others, whoever forgets gets two resources that undo each other at each apply. |
 | What if a group was changed after the plan? | Merge, as `palisade_rules` does, or refuse. | Refuse. A hand-made member and a planned rule could together open what nobody chose. An aspect that is already as wanted passes, since the same apply deletes replaced VMs first. |
 
+The test that interrupts every call of a drawn apply once left a policy after its destroy, in one of 20 seeds, and not in three repeats. One cause gives just that, and now has a test: a member is deleted between the read and the destroy, and the refusal, `not_found`, passes for "already gone".
+The policy now reads again after such a refusal, and its destroy never takes that code for success. Then 30 seeds passed.
+
 ## The list of blocks
 
 The first design gave the list one fixed set for each owner. Then a tenant's workspace and an operator's would each take the other's set for drift, unless an absent map meant "not mine".
