@@ -156,6 +156,8 @@ if before_0_4; then
 	kill $service
 	follow upgrade "Check what would be cut off"
 	inside web ping -nq -c 1 10.21.0.1
+else
+	for n in 1 2 3 4 5; do ssh host-$n palisade upgrade-check; done
 fi
 [ "$OLD" != 0.2.3 ] || follow upgrade "From 0.2.3"
 # The old controllers refuse an agent of the new release, so it gets no lease and changes no VM.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel/masquerade"
@@ -74,13 +75,14 @@ func upgradeCheckCommand() *cobra.Command {
 	var (
 		dir       string
 		plan      networkPlan
-		nat       natFlags
+		natPlan   natFlags
 		resolvers []net.IP
 	)
 	cmd := &cobra.Command{
 		Use:   "upgrade-check",
-		Short: "Name the ports and private networks that release 0.4 would cut off on this host",
-		Long: "Name the ports and private networks that release 0.4 would cut off on this host, and fail if there are any.\n" +
+		Short: "Name what the upgrade to this release would break on this host",
+		Long: "Name what the upgrade to this release would break on this host, and fail if there is anything. On a host of a release\n" +
+			"before 0.4.0, that includes the ports and the private networks that it would cut off.\n" +
 			"Run it as root, beside the old agent, with the flags that the new agent will have. It changes nothing.",
 		Example: "  palisade upgrade-check --open 10.20.0.0/16 --host-ports 27017",
 		Args:    cobra.NoArgs,
@@ -89,22 +91,26 @@ func upgradeCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config, natErr := nat.config(dir, network, false)
-			outside, planErr := plan.outside()
-			if err := errors.Join(natErr, planErr); err != nil {
-				return err
-			}
 			var f findings
-			if f.problems, err = masquerade.Check(config); err != nil {
-				return err
+			// A host of release 0.4.0 or later has closed those networks and taken those ports already.
+			if flows, err := kernel.OutsideFlows(); !errors.Is(err, kernel.ErrLaterFilter) {
+				config, natErr := natPlan.config(dir, network, false)
+				outside, planErr := plan.outside()
+				if errors.Is(err, kernel.ErrNoRecords) {
+					f.note("its VMs' flows cannot be listed, since %s", err)
+					err = nil
+				}
+				if err := errors.Join(err, natErr, planErr); err != nil {
+					return err
+				}
+				outside.Resolvers = addrsOf(resolvers)
+				fleet := &policy.Fleet{Network: policy.Network{Outside: outside}}
+				fleet.Route(policy.Route{Host: 1, Tunnel: policy.EndpointFrom(network.Tunnel), NAT: config.Addr})
+				f.checkFlows(fleet, flows)
+				if err := errors.Join(f.checkPorts(config), f.checkAddresses(fleet), f.checkRoutes(&outside)); err != nil {
+					return err
+				}
 			}
-			outside.Resolvers = addrsOf(resolvers)
-			fleet := &policy.Fleet{Network: policy.Network{Outside: outside}}
-			fleet.Route(policy.Route{Host: 1, Tunnel: policy.EndpointFrom(network.Tunnel), NAT: config.Addr})
-			if err := errors.Join(f.checkFlows(fleet), f.checkAddresses(fleet), f.checkRoutes(&outside)); err != nil {
-				return err
-			}
-			f.note("its VMs will be masqueraded as %s", config.Addr)
 			for _, vmID := range qemu.Displaced(qemuDir(dir)) {
 				f.problem("%s runs on a file that qemu/ no longer shows; unmount what hides it, or save its disk as docs/upgrade.md says", vmID)
 			}
@@ -114,18 +120,13 @@ func upgradeCheckCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dir, "dir", hostDir, "the agent's folder")
 	cmd.Flags().IPSliceVar(&resolvers, "guest-dns", nil, "the agent's flag of that name")
 	plan.register(cmd)
-	nat.register(cmd)
+	natPlan.register(cmd)
 	cmd.AddCommand(checkRulesCommand())
 	return cmd
 }
 
 // checkFlows names, for each /24, the flows of the host's VMs that the new release would cut.
-func (f *findings) checkFlows(fleet *policy.Fleet) error {
-	flows, err := kernel.OutsideFlows()
-	if errors.Is(err, kernel.ErrNoRecords) {
-		f.note("its VMs' flows cannot be listed, since %s", err)
-		return nil
-	}
+func (f *findings) checkFlows(fleet *policy.Fleet, flows []policy.Flow) {
 	cut := map[policy.Addr][]string{}
 	for _, flow := range flows {
 		if fleet.Judge(flow) != policy.Closed {
@@ -142,6 +143,12 @@ func (f *findings) checkFlows(fleet *policy.Fleet) error {
 	for _, block := range slices.Sorted(maps.Keys(cut)) {
 		f.problem("%s would be closed, and VMs have flows with it: %s", policy.Prefix{Addr: block, Bits: 24}, someOf(cut[block]))
 	}
+}
+
+func (f *findings) checkPorts(config nat.Config) error {
+	faults, err := masquerade.Check(config)
+	f.problems = append(f.problems, faults...)
+	f.note("its VMs will be masqueraded as %s", config.Addr)
 	return err
 }
 

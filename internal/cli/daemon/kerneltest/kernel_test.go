@@ -259,8 +259,7 @@ func TestCluster(t *testing.T) {
 		u.run(oneEcho, "web", server)
 		u.ok(cluster.Hosts[0].Net.Do(func() error {
 			dir := filepath.Join(u.dir, "host-1")
-			u.fails("192.168.7.0/24 would be closed", "upgrade-check --dir %s", dir)
-			u.run("upgrade-check --dir %s --open 192.168.7.0/24", dir)
+			u.run("upgrade-check --dir %s", dir) // An upgrade leaves an opened network open.
 			return nil
 		}))
 		u.run("network close 192.168.0.0/16")

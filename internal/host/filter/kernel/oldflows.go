@@ -18,14 +18,17 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// ErrNoRecords says that the host has no kernel filter whose records this release can read.
-var ErrNoRecords = errors.New("no kernel filter of release 0.3.0 or later is running")
+// Why OutsideFlows lists nothing.
+var (
+	ErrNoRecords   = errors.New("no kernel filter of release 0.3.0 or later is running")
+	ErrLaterFilter = errors.New("the kernel filter is of release 0.4.0 or later")
+)
 
-// firstBucketPages has, by format, where a room's records begin. The records themselves are alike.
-var firstBucketPages = map[uint32]uint32{1: 129, layout.Format: layout.FirstBucketPage}
+// The filter of releases 0.3.0 and 0.3.1 has this format, and a room's records begin at this page. The records themselves are as today's.
+const format03, firstBucketPage03 = 1, 129
 
-// OutsideFlows lists the flows that VMs have with the outside, on the host of the calling thread. A VM's own
-// address is left out. It only reads, so it can run beside an agent of this release or of the last.
+// OutsideFlows lists the flows that VMs have with the outside under a filter of release 0.3, on the host of the calling thread.
+// A VM's own address is left out. It only reads, so it can run beside that release's agent.
 func OutsideFlows() (flows []policy.Flow, _ error) {
 	dir, err := device.PinDir()
 	if err != nil {
@@ -46,9 +49,8 @@ func OutsideFlows() (flows []policy.Flow, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	first, known := firstBucketPages[*bpf.As[uint32](&state[0])]
-	if !known {
-		return nil, ErrNoRecords
+	if *bpf.As[uint32](&state[0]) != format03 {
+		return nil, ErrLaterFilter
 	}
 	var key uint64
 	var slot uint32
@@ -63,7 +65,7 @@ func OutsideFlows() (flows []policy.Flow, _ error) {
 		} else if err != nil {
 			return nil, err
 		}
-		flows, err = appendOutsideFlows(flows, room, first, id.VM(key))
+		flows, err = appendOutsideFlows(flows, room, id.VM(key))
 		if err = errors.Join(err, room.Close()); err != nil {
 			return nil, err
 		}
@@ -71,13 +73,13 @@ func OutsideFlows() (flows []policy.Flow, _ error) {
 	return flows, ports.Err()
 }
 
-func appendOutsideFlows(flows []policy.Flow, room *ebpf.Map, firstPage uint32, vm id.VM) ([]policy.Flow, error) {
+func appendOutsideFlows(flows []policy.Flow, room *ebpf.Map, vm id.VM) ([]policy.Flow, error) {
 	var page [layout.PageSize / unsafe.Sizeof(layout.FlowRecord{})]layout.FlowRecord
 	if err := room.Lookup(uint32(0), unsafe.Pointer(&page)); err != nil {
 		return nil, err
 	}
 	for n := range 2 * bpf.As[layout.Identity](&page).Records / uint32(len(page)) {
-		if err := room.Lookup(firstPage+n, unsafe.Pointer(&page)); err != nil {
+		if err := room.Lookup(firstBucketPage03+n, unsafe.Pointer(&page)); err != nil {
 			return nil, err
 		}
 		now := uint32(boottime.Now().UnixNano() >> layout.TickShift)
