@@ -9,11 +9,12 @@ tofu_with() {
 }
 
 # save_states fills the log until every controller has saved its state.
-saved() { ls "$MACHINES"/ctl-*/lib/controller/data/snapshots/*.snapshot; }
+saved() { find "$MACHINES"/ctl-*/lib/controller/data/snapshots -name '*.snapshot'; }
+all_have_saved() { ! saved | grep -Fxf saved.before >/dev/null && [ "$(saved | xargs -r dirname | uniq | wc -l)" = 3 ]; }
 save_states() {
 	saved >saved.before
 	jq -n '{edits: [range(2000) | {create_group: {name: "g", description: ("d" * 250)}}, {delete_group: "g"}]}' >filler.json
-	while saved | grep -Fxf saved.before >/dev/null; do palisade api POST /v1/tenants/managed/changes -f filler.json >/dev/null; done
+	until all_have_saved; do palisade api POST /v1/tenants/managed/changes -f filler.json >/dev/null; done
 }
 
 billed() { palisade usage --all --from 2000-01-01 --to "$billed_to" -o json | jq -c ".items[] | [.tenant_name, .name, .cpu_hours, .memory_gib_hours, .disk_gib_hours, .address_hours]"; }
@@ -26,7 +27,6 @@ fill_0_4() {
 
 	palisade tenant create managed
 	palisade pool add 203.0.113.0/27 --floating
-	[ "$OLD" = 0.4.0 ] || palisade network set --floating-rest 0 # which the restore has begun
 	cp "$repo/packaging/test/managed.tf" managed/main.tf
 	tofu_with "$repo/bin/provider_$OLD" apply -auto-approve
 

@@ -65,13 +65,15 @@ create acme vault host-2 --group sealed
 create rival stranger host-2
 await guest_says "DHCP answers"
 
-echo "=== A restore, which leaves all that in a snapshot"
-palisade backup first.backup
-ssh ctl-1 systemctl stop palisade-controller
-ssh ctl-1 mv /var/lib/palisade/controller /var/lib/palisade/controller.first
-scp first.backup ctl-1:
-ssh ctl-1 "palisade restore first.backup --address 192.0.2.1 --old-cluster-is-off $(before_0_4 || echo --resume-all)"
-start_first_controller
+if [ "$OLD" != 0.5.0 ]; then # There, the hosts that join next could not masquerade for minutes. It saves its state by save_states.
+	echo "=== A restore, which leaves all that in a snapshot"
+	palisade backup first.backup
+	ssh ctl-1 systemctl stop palisade-controller
+	ssh ctl-1 mv /var/lib/palisade/controller /var/lib/palisade/controller.first
+	scp first.backup ctl-1:
+	ssh ctl-1 "palisade restore first.backup --address 192.0.2.1 --old-cluster-is-off $(before_0_4 || echo --resume-all)"
+	start_first_controller
+fi
 add_controllers
 await first_five_witness
 add_hosts 6 7
