@@ -109,7 +109,8 @@ func (l *Leader) fences(now time.Time) (due []rollout.SessionRef) {
 		if blamed < timing.Fence {
 			continue
 		}
-		if blamed >= timing.MassFence || !patient || !l.showsLife(now, slot, timing.Fence) {
+		// The leader's clock may be slow, and the wait must end in time by the true one.
+		if timing.Outlast(blamed) >= timing.MassFence || !patient || !l.showsLife(now, slot, timing.Fence) {
 			due = append(due, rollout.SessionRef{Host: l.tracker.HostOf(slot), Session: l.tracker.Latest(slot).ID})
 		}
 	}
