@@ -67,7 +67,7 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 			limit, elseInRound = l.limitAlone(slot)
 		}
 		if q.Small || q.Deaf {
-			k.choke(now)
+			k.choke(now, q.Deaf)
 		}
 		choked = l.rounds.choked(slot)
 	}

@@ -31,7 +31,13 @@ func (p *pushes) noteLink(now time.Duration, slow bool) {
 const chokingRepeats = 3 * onePacket
 
 // choke is for a host whose request says that answers do not reach it.
-func (p *pushes) choke(now time.Duration) { p.pushedAt, p.repeats = now, chokingRepeats }
+// If it does not hear its witnesses either, and yet takes in large updates, those are filling its link.
+func (p *pushes) choke(now time.Duration, deaf bool) {
+	if deaf && p.largest > 0 && now-p.movedAt < timing.Late {
+		p.slowAt = now
+	}
+	p.pushedAt, p.repeats = now, chokingRepeats
+}
 
 // chases is true of another replica's host too, which is sent an update only once it is late.
 func (s *rounds) chases(slot int32) bool { return s.links[slot].failures > 0 || !s.sendsTo(slot) }
