@@ -3,16 +3,14 @@ package controller
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
-	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -25,35 +23,17 @@ const (
 	doubtEvery = 2 * time.Second
 )
 
-func (m machine) Expect(c consensus.Check) {
-	m.replica.Expect(replica.Check{Version: id.Version(c.At), Results: fingerprint.Sum(c.Sum)})
-}
-
-func (m machine) Check() (consensus.Check, error) {
-	if d := m.replica.Diverged(); d != nil {
-		m.diverged.raise()
-		return consensus.Check{}, d
-	}
-	own := m.replica.Check()
-	return consensus.Check{At: uint64(own.Version), Sum: uint64(own.Results)}, nil
-}
-
-func (m machine) Agreed() uint64 { return uint64(m.replica.Agreed()) }
-
-func (m machine) Shown() uint64 { return uint64(m.replica.Check().Version) }
+func (m machine) Checks() ([]consensus.Check, error) { return m.replica.Checks() }
 
 // reportDivergence tells the operator and the other controllers, if this one ever halts.
 func (c *controller) reportDivergence(ctx context.Context) {
 	select {
-	case <-c.diverged:
+	case <-c.log.Halting():
 	case <-ctx.Done():
 		return
 	}
-	d := c.replica.Diverged()
+	d := c.replica.Diverge(errors.Unwrap(c.log.Halted()).Error())
 	c.Log.Error("this controller has halted, since its state is not the cluster's; "+api.HaltRemedy, "why", d.Why)
-	var retracting sync.WaitGroup // The others must hear of it even if the history's disk hangs.
-	defer retracting.Wait()
-	retracting.Go(func() { c.history.Retract(c.replica.Agreed()) })
 	if d.Version != 0 {
 		if err := c.Node.SaveDoubt(d.Version); err != nil {
 			c.Log.Error("cannot note that hosts must load their tables again", "err", err)

@@ -1,21 +1,15 @@
 package controller
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/api/apitest"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/history"
@@ -23,33 +17,18 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
-// astray is a replica that misreads one name. Its log gets the checks of a sound one, as a follower's does, unless they are delayed.
-type astray struct {
-	machine
-	sound   *replica.Replica
-	delayed atomic.Bool
-}
+// bare gives a replica to the log, with none of the controller's other parts.
+type bare struct{ machine }
 
-func (a *astray) Apply(commands [][]byte) {
-	apitest.Must(a.sound.Apply(a.Now(), commands))
-	for _, command := range commands {
-		for _, r := range apitest.Must(a.replica.Apply(a.Now(), [][]byte{bytes.ReplaceAll(command, []byte("right"), []byte("wrong"))})) {
-			a.submissions.resolve(&r)
+func (b bare) Release(at uint64) {
+	b.replica.Release(id.Version(at), func(results []replica.Applied) {
+		for i := range results {
+			b.submissions.resolve(&results[i])
 		}
-	}
-}
-
-func (a *astray) Check() (consensus.Check, error) {
-	if _, err := a.machine.Check(); err != nil || a.delayed.Load() {
-		return consensus.Check{}, err
-	}
-	first := a.sound.Check()
-	return consensus.Check{At: uint64(first.Version), Sum: uint64(first.Results)}, nil
+	})
 }
 
 // soleVoter opens a log whose only member is number 1.
@@ -72,50 +51,14 @@ func awaitThat(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-func TestAControllerThatDiffersAnswersNoClientBeforeItHalts(t *testing.T) {
-	t.Parallel()
-	c := &controller{Config: Config{Now: time.Now, Wall: time.Now}, replica: replica.New(time.Now(), replica.Config{Salt: 1, Checked: true})}
-	m := &astray{machine: machine{c}, sound: replica.New(time.Now(), replica.Config{Salt: 3})}
-	c.log = soleVoter(t, m, m)
-	server := api.New(c, api.Options{})
-	ask := func(path string) int {
-		r, w := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil), httptest.NewRecorder()
-		r.Header.Set("Authorization", "Bearer secret")
-		server.ServeHTTP(w, r)
-		if strings.Contains(w.Body.String(), "wrong") {
-			t.Errorf("%s gives %s", path, w.Body)
-		}
-		return w.Code
-	}
-	operator := apitest.Must(c.Submit(t.Context(), &state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken("secret"), Revision: revision.Current}})).Token
-	start := (&state.Command{Rollout: &rollout.Command{Start: 1}}).Encode()
-	apitest.Must(0, c.log.Propose(start))
-	awaitThat(t, "it answers while it agrees", func() bool { return ask("/v1/tenants") == http.StatusOK })
-
-	m.delayed.Store(true)
-	apitest.Must(c.Submit(t.Context(), &state.Command{Actor: operator, CreateTenant: &state.CreateTenant{Name: "right"}}))
-	for path, want := range map[string]int{"/v1/tenants": http.StatusServiceUnavailable, "/v1/tenants/right": http.StatusServiceUnavailable, "/healthz": http.StatusNoContent} {
-		began := time.Now()
-		if got := ask(path); got != want {
-			t.Errorf("%s gives %d, want %d", path, got, want)
-		} else if took := time.Since(began); got == http.StatusServiceUnavailable && took < 4*time.Second {
-			t.Errorf("%s is refused after %v, which two slow commits can take", path, took)
-		}
-	}
-	m.delayed.Store(false)
-	apitest.Must(0, c.log.Propose(start))
-	awaitThat(t, "it halts", func() bool { return c.log.Halted() != nil })
-}
-
 // checkedAlone has logged a genesis. Its samples count as controller 2's, so that the voter's are another's.
 func checkedAlone(t *testing.T) *controller {
-	c := &controller{Config: Config{Node: new(home.Controller), Now: time.Now, Wall: time.Now}, replica: replica.New(time.Now(), replica.Config{Salt: 1, Checked: true}), diverged: newSignal()}
+	c := &controller{Config: Config{Node: new(home.Controller), Now: time.Now, Wall: time.Now}, replica: replica.New(time.Now(), replica.Config{Salt: 1})}
 	c.Node.ID = 2
-	m := &astray{machine: machine{c}, sound: replica.New(time.Now(), replica.Config{Salt: 3})}
-	c.log = soleVoter(t, m, m)
+	c.log = soleVoter(t, bare{machine{c}}, bare{machine{c}})
 	apitest.Must(0, c.log.Read(t.Context()))
 	apitest.Must(0, c.log.Propose((&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken("secret"), Revision: revision.Current}}).Encode()))
-	awaitThat(t, "it starts", func() bool { return c.replica.Agreed() != 0 })
+	awaitThat(t, "it starts", func() bool { return c.replica.State().Ledger().Version() != 0 })
 	c.leadership.Store(new(leadership))
 	return c
 }
@@ -123,12 +66,12 @@ func checkedAlone(t *testing.T) *controller {
 func TestAnIdleControllerWhoseRecordsDifferHalts(t *testing.T) {
 	t.Parallel()
 	c := checkedAlone(t)
-	v := c.replica.Agreed()
+	v := c.replica.State().Ledger().Version()
 	c.onMessage(1, sample{v, c.replica.State().Fingerprint() + 1}.encode(0))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	c.compareStates(ctx)
-	if d := c.replica.Diverged(); c.log.Halted() == nil || d == nil || d.Version <= v || len(c.diverged) == 0 {
+	if d := c.replica.Diverged(); c.log.Halted() == nil || d == nil || d.Version <= v {
 		t.Errorf("the log's halt is %v, and the divergence %+v", c.log.Halted(), d)
 	}
 }
@@ -137,13 +80,13 @@ func TestAnIdleControllerWhoseRecordsDifferHalts(t *testing.T) {
 func haltsAlone(t *testing.T, alteredBefore int) bool {
 	c := checkedAlone(t)
 	for n := range 3 {
-		token, v := c.replica.State().TokenWithHash(state.HashToken("secret")), c.replica.Agreed()
+		token, v := c.replica.State().TokenWithHash(state.HashToken("secret")), c.replica.State().Ledger().Version()
 		apitest.Must(0, c.log.Propose((&state.Command{Actor: token.ID, CreateTenant: &state.CreateTenant{Name: fmt.Sprint("t", n)}}).Encode()))
-		awaitThat(t, "it is checked", func() bool { return c.replica.Agreed() > v })
+		awaitThat(t, "it is checked", func() bool { return c.replica.State().Ledger().Version() > v })
 		if n == alteredBefore {
 			token.Created++
 		}
-		if c.takeSample(t.Context(), c.replica.State()); c.log.Halted() != nil {
+		if c.takeSample(c.replica.State()); c.log.Halted() != nil {
 			return true
 		}
 	}
@@ -160,7 +103,7 @@ func TestALoneControllerSavesNoAlteredRecord(t *testing.T) {
 	c := checkedAlone(t)
 	c.history.Store = apitest.Must(history.Open(t.TempDir(), history.Retention{}, nil))
 	defer c.history.Close()
-	c.takeSample(t.Context(), c.replica.State())
+	c.takeSample(c.replica.State())
 	save := func() error { return machine{c}.Snapshot()(io.Discard) }
 	apitest.Must(0, save())
 	c.replica.State().TokenWithHash(state.HashToken("secret")).Created++
@@ -169,33 +112,34 @@ func TestALoneControllerSavesNoAlteredRecord(t *testing.T) {
 	}
 }
 
-func TestKnownALoneControllerMissesAChangeBeforeARecordsFirstSample(t *testing.T) {
-	known.Issue(t, !haltsAlone(t, 0))
+// Memory is assumed to keep what was written. The comparisons only bound how long a lone controller serves a record that it has not kept:
+// until the second sample after the record was written, and for good if it changed before the first.
+func TestALoneControllerFindsAChangeOnlyAfterARecordsFirstSample(t *testing.T) {
+	if before, after := haltsAlone(t, 0), haltsAlone(t, 1); before || !after {
+		t.Errorf("it halts for a change before the first sample: %v; for one just after: %v", before, after)
+	}
 }
 
-func TestAHaltedControllerKeepsNoUncheckedHistory(t *testing.T) {
-	t.Chdir(t.TempDir()) // It stands for the controller's folder.
-	c := &controller{Config: Config{Node: new(home.Controller), Log: slog.New(slog.DiscardHandler)}, replica: replica.New(time.Now(), replica.Config{Salt: 1, Checked: true}), diverged: make(signal)}
-	c.history.Store = apitest.Must(history.Open(t.TempDir(), history.Retention{}, nil))
-	defer c.history.Close()
-	bystander := &astray{machine: machine{&controller{replica: replica.New(time.Now(), replica.Config{Salt: 3})}}}
-	c.log = soleVoter(t, bystander, nil)
-	apply := func(command *state.Command) replica.Applied {
-		results := apitest.Must(c.replica.Apply(time.Now(), [][]byte{command.Encode()}))
-		c.history.applied(c.replica, results)
-		return results[0]
-	}
-	genesis := apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
-	c.replica.Expect(c.replica.Check())
-	c.replica.Expect(replica.Check{Version: apply(&state.Command{Actor: genesis.Token, CreateTenant: &state.CreateTenant{Name: "wrong"}}).Version, Results: 1})
-
-	ctx, cancel := context.WithCancel(t.Context())
-	go func() { c.diverged <- struct{}{}; cancel() }()
-	c.reportDivergence(ctx)
-	c.history.Flush()
-	view := apitest.Must(c.history.View(t.Context(), 0))
-	defer view.Close()
-	if last := apitest.Must(view.Last(t.Context(), history.Tenant(id.Fleet))); last == nil || last.Version != genesis.Version {
-		t.Errorf("the last record is %+v", last)
+func TestAKillLeavesNoRecordOfAResultThatDidNotCount(t *testing.T) {
+	dir := t.TempDir()
+	for _, name := range []string{"wrong", "right"} {
+		c := &controller{Config: Config{Now: time.Now}, replica: replica.New(time.Now(), replica.Config{Salt: 1}), enforcing: newWaiters(nil), watching: newWaiters(nil)}
+		c.history.Store = apitest.Must(history.Open(dir, history.Retention{}, nil))
+		m := machine{c}
+		m.Apply([][]byte{(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken("secret"), Revision: revision.Current}}).Encode()})
+		m.Release(1)
+		operator := c.replica.State().TokenWithHash(state.HashToken("secret")).ID
+		m.Apply([][]byte{(&state.Command{Actor: operator, CreateTenant: &state.CreateTenant{Name: name}}).Encode()})
+		if name == "right" {
+			m.Release(2)
+		}
+		c.history.Flush()
+		view := apitest.Must(c.history.View(t.Context(), 0))
+		last := fmt.Sprintf("%+v", apitest.Must(view.Last(t.Context(), history.Tenant(id.Fleet))))
+		if strings.Contains(last, "wrong") || strings.Contains(last, "right") != (name == "right") {
+			t.Errorf("the last record is %s", last)
+		}
+		view.Close()
+		apitest.Must(0, c.history.Close())
 	}
 }

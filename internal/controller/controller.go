@@ -68,7 +68,6 @@ type controller struct {
 	snapshotWanted atomic.Bool
 
 	// See checks.go for these.
-	diverged  signal
 	doubts    chan id.Version
 	unanimous atomic.Bool
 
@@ -107,6 +106,22 @@ func (s signal) raise() {
 // Run is the controller. It returns nil when ctx ends, or the reason why it cannot go on.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	if err := cfg.Node.CheckNotBehind(); err != nil {
+		return err
+	}
+	if err := cfg.Node.Upgrade(ctx, cfg.Log); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	c, err := newController(cfg)
+	if err != nil {
+		return err
+	}
+	return c.open(ctx)
+}
+
+func newController(cfg Config) (*controller, error) {
 	if cfg.Now == nil {
 		cfg.Now = boottime.Now
 	}
@@ -119,24 +134,16 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Record == nil {
 		cfg.Record = cfg.Node.Record
 	}
-	if err := cfg.Node.CheckNotBehind(); err != nil {
-		return err
-	}
-	if err := cfg.Node.Upgrade(ctx, cfg.Log); ctx.Err() != nil {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	c := &controller{Config: cfg, questions: names.NewPacer(), stepWanted: newSignal(), ahead: make(chan id.Host, 1)}
 	doubted, err := cfg.Node.Doubt()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	c.diverged, c.doubts = newSignal(), make(chan id.Version, 1)
+	c.doubts = make(chan id.Version, 1)
 	c.doubt(doubted)
 	c.sampleDue, c.sampleHeard = make(chan *state.State, 1), newSignal()
 	if c.steadyClock, err = c.nameSteadyClock(); err != nil {
-		return err
+		return nil, err
 	}
 	c.leadership.Store(new(leadership))
 	c.writes = admission.New(func() bool { return c.log.Status().Outpaced }, func(e scheduler.Envelope) { c.log.Send(consensus.NodeID(e.To), e.Payload) })
@@ -146,11 +153,15 @@ func Run(ctx context.Context, cfg Config) error {
 		c.turnWanted = append(c.turnWanted, newSignal())
 	}
 	c.replica = replica.New(c.Now(), replica.Config{
-		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, Present: c.Present, Checked: true,
+		Self: replica.Peer(c.Node.ID), Salt: rand.Uint64() | 1, Behind: c.behind, Pulled: c.pulled, Present: c.Present,
 		Lanes: len(c.turnWanted), WantStep: c.stepWanted.raise, WantTurn: func(lane int) { c.turnWanted[lane].raise() }, Sample: c.offerSample,
 	})
 	c.puller = newPuller(c.replica)
 	c.enforcing, c.watching, c.overviews = newWaiters(c.replica.State), newWaiters(c.replica.State), c.newOverviews()
+	return c, nil
+}
+
+func (c *controller) open(ctx context.Context) error {
 	closeHistory, err := c.openHistory()
 	if err != nil {
 		return err
@@ -159,7 +170,7 @@ func Run(ctx context.Context, cfg Config) error {
 	c.usage = c.newUsageKeeper()
 	c.api = api.New(c, api.Options{
 		Log: c.Log, Name: c.Node.Name, Authority: c.Node.CA, Cluster: c.Node.Cluster, History: c.history.Store, HistorySecret: c.Node.HistorySecret(), HistoryAt: c.historyAt,
-		DiskTLS: c.Node.DiskClientTLS, Memory: c.RequestMemory, Writes: c.writes, Usage: c.usage, Differing: func() []consensus.NodeID { return c.samples.differingFrom(c.Node.ID) },
+		DiskTLS: c.Node.DiskClientTLS, Memory: c.RequestMemory, Writes: c.writes, Usage: c.usage, Differing: c.differing,
 	})
 	if err := c.run(ctx); ctx.Err() == nil {
 		return err
@@ -280,17 +291,22 @@ const peerConnections, hostConnections = 512, 16384
 type machine struct{ *controller }
 
 func (m machine) Apply(commands [][]byte) {
-	results, err := m.replica.Apply(m.Now(), commands)
-	if err != nil {
+	if err := m.replica.Run(m.Now(), commands); err != nil {
 		// To return would be to skip commands, and then to answer from and save a wrong state.
 		panic(fmt.Errorf("cannot apply the log: %w", err))
 	}
+}
+
+func (m machine) Release(at uint64) { m.replica.Release(id.Version(at), m.tell) }
+
+// tell passes on results that count.
+func (m machine) tell(results []replica.Applied) {
 	for i := range results {
 		if results[i].Upgraded {
 			m.snapshotWanted.Store(true) // so that no later start replays an older release's log
 		}
 	}
-	m.answer(commands, results)
+	m.answer(results)
 	m.submissions.date(m.replica.State())
 	m.usage.Applied(m.replica.State())
 	m.tellWaiters(newsOf(results))
@@ -324,13 +340,13 @@ func (c *controller) catchUp(ctx context.Context) {
 }
 
 // answer gives results to the clients here, and shows the scheduler what every tenant's changes have cost.
-func (c *controller) answer(commands [][]byte, results []replica.Applied) {
+func (c *controller) answer(results []replica.Applied) {
 	current := c.submissions.current.Load()
 	for i := range results {
 		r := &results[i]
 		own := c.submissions.resolve(r)
 		if current && r.Cost.Edits > 0 {
-			c.writes.Applied(scheduler.Change{Cost: r.Cost, Version: r.Version, Bytes: len(commands[i]), Elsewhere: !own})
+			c.writes.Applied(scheduler.Change{Cost: r.Cost, Version: r.Version, Bytes: r.Bytes, Elsewhere: !own})
 		}
 	}
 }

@@ -67,7 +67,7 @@ func (c *controller) Sighting(s rollout.SessionRef) rollout.Sighting {
 
 // Snapshot is replica.Replica.Snapshot, with the state that it captured.
 func (c *controller) Snapshot() (of *state.State, write func(io.Writer) error) {
-	c.replica.View(func(s *state.State) { of, write = c.replica.State(), s.Snapshot() })
+	c.replica.View(func(s *state.State) { of, write = s.Freeze(), s.Snapshot() })
 	return of, write
 }
 
@@ -77,5 +77,12 @@ func (c *controller) Backup(ctx context.Context, w io.Writer) error {
 	if err := c.readLog(ctx); err != nil {
 		return err
 	}
-	return c.Node.Backup(ctx, w, taken, c.replica.Snapshot(), c.history.Store, c.usage.Export)
+	of, write := c.Snapshot()
+	if err := c.log.AwaitLogged(ctx, uint64(of.Ledger().Version())); err != nil {
+		return err
+	}
+	if c.replica.State().LoadedAt() != of.LoadedAt() { // A snapshot has replaced that state before its results were compared.
+		return c.Backup(ctx, w)
+	}
+	return c.Node.Backup(ctx, w, taken, write, c.history.Store, c.usage.Export)
 }

@@ -51,7 +51,10 @@ func TestCommandsApplyWhileReadersAreStuck(t *testing.T) {
 	defer store.Close()
 	c.history.Store = store
 	go c.watching.run(t.Context())
-	apply := func(command state.Command) { machine{c}.Apply([][]byte{command.Encode()}) }
+	apply := func(command state.Command) {
+		machine{c}.Apply([][]byte{command.Encode()})
+		machine{c}.Release(uint64(id.Forever))
+	}
 
 	waiting, stuck := make(chan struct{}), make(chan struct{})
 	go c.Await(t.Context(), id.Fleet, func(s *state.State) bool { //nolint:errcheck // it ends with the test

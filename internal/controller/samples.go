@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/palisade-cloud/palisade/internal/controller/api"
 	"github.com/palisade-cloud/palisade/internal/controller/consensus"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -137,6 +136,11 @@ func (s *samples) differingFrom(self consensus.NodeID) (others []consensus.NodeI
 	return others
 }
 
+// differing names the controllers whose results or records are not this one's, while no majority has settled which are right.
+func (c *controller) differing() []consensus.NodeID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.log.Status().Differing, c.samples.differingFrom(c.Node.ID)))))
+}
+
 func (s *samples) at(of consensus.NodeID, v id.Version) (_ sample, found bool) {
 	if i := slices.IndexFunc(s.of[of], func(one sample) bool { return one.Version == v }); i >= 0 {
 		return s.of[of][i], true
@@ -144,7 +148,7 @@ func (s *samples) at(of consensus.NodeID, v id.Version) (_ sample, found bool) {
 	return sample{}, false
 }
 
-// offerSample replaces a state that still waits, so that controllers which have fallen behind meet again at the newest. Only the applier calls it.
+// offerSample replaces a state that still waits, so that controllers which have fallen behind meet again at the newest. One goroutine calls it.
 func (c *controller) offerSample(s *state.State) {
 	select {
 	case <-c.sampleDue:
@@ -182,7 +186,7 @@ func (c *controller) compareStates(ctx context.Context) {
 	idle := time.NewTimer(idleSampleAfter)
 	defer idle.Stop()
 	take := func(s *state.State) {
-		c.takeSample(ctx, s)
+		c.takeSample(s)
 		idle.Reset(idleSampleAfter)
 	}
 	for c.log.Halted() == nil {
@@ -201,9 +205,8 @@ func (c *controller) compareStates(ctx context.Context) {
 	}
 }
 
-func (c *controller) takeSample(ctx context.Context, s *state.State) {
-	// Where results differ, as they may at an upgrade, those that were given first count, and no vote.
-	if s.Results() == 0 || c.log.AwaitChecked(ctx, api.CheckTimeout) != nil {
+func (c *controller) takeSample(s *state.State) {
+	if s.Results() == 0 {
 		return
 	}
 	own := sample{s.Ledger().Version(), s.Fingerprint()}
@@ -242,5 +245,4 @@ func (c *controller) unlessAltered(save func(io.Writer) error) func(io.Writer) e
 
 func (c *controller) haltForRecords(at id.Version, fault string) {
 	c.log.Halt(c.replica.Diverge(fmt.Sprintf("the records that it held at version %d %s", at, fault)))
-	c.diverged.raise()
 }

@@ -30,6 +30,7 @@ type caller struct {
 
 	epoch   id.Epoch
 	version id.Version // that dates the answer
+	wrote   id.Version // of its last command
 	hash    [32]byte
 	token   *state.Token // nil on a public route
 	tenant  id.Tenant    // the one in the path; id.Fleet if there is none

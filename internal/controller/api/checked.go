@@ -1,24 +1,26 @@
 package api
 
 import (
+	"context"
 	"net/http"
 
 	"github.com/palisade-cloud/palisade/client"
 )
 
-// aboutThisController are the routes by which an operator finds a controller that has halted, or has no quorum. They wait for no check.
-var aboutThisController = []string{"GET /v1/status", "GET /v1/digest", "GET /metrics", "GET /healthz", "GET /readyz"}
+// checkTimeout allows for two commits: the one that was under way when the result came, and the one that holds its check.
+const checkTimeout = 2 * quorumTimeout
 
-// CheckTimeout allows for two commits: the one that was under way when the state was reached, and the one that holds its check.
-const CheckTimeout = 2 * quorumTimeout
-
-// release waits until every state that the request can have seen is known to be the cluster's. Failing that, it answers
-// with a refusal and returns false. It stands at the way out, so that a request waits once, however often it looks at the state.
+// release waits until the log holds the check of the request's own write, if it made one. Failing that, it answers with a refusal
+// and returns false. It stands at the way out, so that the check commits while the hosts take the change in.
 func (a *answer) release() bool {
 	c := a.caller
 	c.endTurn()
-	if !a.held || a.status == http.StatusServiceUnavailable || a.status == http.StatusTooManyRequests ||
-		c.server.backend.Consensus().AwaitChecked(c.request.Context(), CheckTimeout) == nil {
+	if c.wrote == 0 || a.status == http.StatusServiceUnavailable || a.status == http.StatusTooManyRequests {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(c.request.Context(), checkTimeout)
+	defer cancel()
+	if c.server.backend.Consensus().AwaitLogged(ctx, uint64(c.wrote)) == nil {
 		return true
 	}
 	clear(c.header)

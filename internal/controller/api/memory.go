@@ -107,8 +107,8 @@ type answer struct {
 	caller       *caller
 	status       int
 	begun, large bool
-	// held says that it may not begin before the state has been checked, and replaced that a refusal went in its place.
-	held, replaced bool
+	// replaced says that a refusal went in its place.
+	replaced bool
 }
 
 var errAnswerRefused = errors.New("a refusal has replaced the answer")

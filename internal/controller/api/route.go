@@ -141,10 +141,9 @@ func growStack() {
 
 // serve is the one way to the mux, so that every answer is charged for and has a deadline.
 func (s *Server) serve(pattern string, handle func(*caller) error) {
-	held := !slices.Contains(aboutThisController, pattern)
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		c := &caller{server: s, request: r, header: w.Header(), began: time.Now()}
-		c.answer = answer{ResponseWriter: w, caller: c, status: http.StatusOK, held: held}
+		c.answer = answer{ResponseWriter: w, caller: c, status: http.StatusOK}
 		defer c.refund()
 		defer c.endTurn()
 		if err := handle(c); err != nil {
@@ -157,7 +156,6 @@ func (s *Server) serve(pattern string, handle func(*caller) error) {
 // servePublic is serve for a plain handler that needs no token, and does not answer from the state.
 func (s *Server) servePublic(pattern string, handler http.Handler) {
 	s.serve(pattern, func(c *caller) error {
-		c.answer.held = false
 		err := c.admit(public, false)
 		if err == nil {
 			handler.ServeHTTP(&c.answer, c.request)

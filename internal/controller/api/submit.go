@@ -39,6 +39,7 @@ func (s *Server) submit(ctx context.Context, cmd *state.Command) (state.Result, 
 	if err != nil {
 		return result, noQuorum()
 	}
+	c.wrote = result.Version
 	if c.attempt != nil {
 		c.attempt.settled = result.Replayed || !cmd.LeavesKeyOpen(result.Err)
 		c.setVersion(result.Version)

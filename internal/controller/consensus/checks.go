@@ -3,81 +3,91 @@ package consensus
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 )
 
-// Check is a hash of all that a machine has done up to a point.
-type Check = core.Check
+type (
+	// Check is a hash of all that a machine has done up to a point.
+	Check = core.Check
+	// Checker is the part of a machine that holds its results back until most voters have repeated them.
+	Checker = core.Checker
+)
 
-// Checker lets a machine compare itself with the leader that first applied each command. The machine's goroutine calls it.
-type Checker interface {
-	// Expect receives the logged checks in order. The machine may have yet to reach one.
-	Expect(Check)
-	// Check returns the machine's own, or how the machine is known to differ. That halts the replica.
-	Check() (Check, error)
-	// Agreed is the At up to which the machine is known not to differ.
-	Agreed() uint64
-	// Shown is the At of the newest state that the machine has let anyone see. Any goroutine may call it.
-	Shown() uint64
+// shown is how far the machine has been released. over is closed once another has taken its place.
+type shown struct {
+	core.Settled
+	over chan struct{}
 }
 
-// AwaitChecked returns once all that the machine has shown so far agrees with a check in the log. That takes one commit beyond any that is under way.
-// A leader waits too: if it died before its check was logged, its successor's results would count as the first.
-func (n *Node) AwaitChecked(ctx context.Context, patience time.Duration) error {
+// showResults has a goroutine of its own, so that results which count wait for no later command.
+func (n *Node) showResults() {
+	for batch := range n.settled.batches(n.ctx) {
+		was, is := n.shown.Load(), batch[len(batch)-1]
+		if is.Agreed > was.Agreed {
+			n.showing.Lock()
+			n.cfg.Checker.Release(is.Agreed)
+			n.showing.Unlock()
+		}
+		if n.Halted() != nil { // The machine may have shown nothing.
+			return
+		}
+		if is.Reads > was.Reads {
+			n.completeReads(is.Reads)
+		}
+		if is.Agreed > was.Agreed || is.Logged > was.Logged || is.Index > was.Index {
+			n.shown.Store(&shown{is, make(chan struct{})})
+			close(was.over)
+		} else {
+			n.shown.Store(&shown{is, was.over})
+		}
+	}
+}
+
+// AwaitLogged returns once the log holds a check of the results up to a point, so that no replay can come to others unnoticed.
+// That takes one commit beyond their agreement.
+func (n *Node) AwaitLogged(ctx context.Context, at uint64) error {
+	return n.awaitShown(ctx, func(s core.Settled) bool { return n.cfg.Checker == nil || s.Logged >= at })
+}
+
+func (n *Node) awaitShown(ctx context.Context, done func(core.Settled) bool) error {
+	for {
+		s := n.shown.Load()
+		if err := n.Halted(); err != nil || done(s.Settled) {
+			return err
+		}
+		if err := n.await(ctx, s.over, nil); err != nil {
+			return err
+		}
+	}
+}
+
+// ownChecks follows whatever the machine has been given. It halts the replica if the machine knows that it differs.
+func (n *Node) ownChecks() []Check {
 	if n.cfg.Checker == nil {
 		return nil
 	}
-	shown := n.cfg.Checker.Shown()
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for {
-		next := *n.nextChecked.Load()
-		if err := n.Halted(); err != nil || n.checked.Load() >= shown {
-			return err
-		}
-		if err := n.await(ctx, next, nil); err != nil {
-			return err
-		}
+	own, err := n.cfg.Checker.Checks()
+	if err != nil {
+		n.Halt(err)
 	}
+	return own
 }
 
 // Halted returns why the replica no longer votes, leads, applies or reads, or nil. It still answers a roll call, so that it can be named.
 func (n *Node) Halted() error { return context.Cause(n.sound) }
 
-// expect gives out a whole backlog's checks first, so that a replay stops at the first that fails.
-func (n *Node) expect(tasks []core.Task) {
-	for _, task := range tasks {
-		for _, check := range task.Checks {
-			n.cfg.Checker.Expect(check)
-		}
-	}
-}
-
-// agrees follows whatever the machine has been given. It halts the replica if the machine differs.
-func (n *Node) agrees(task core.Task) bool {
-	if n.cfg.Checker == nil {
-		return true
-	}
-	own, err := n.cfg.Checker.Check()
-	if err != nil {
-		n.Halt(err)
-		return false
-	}
-	if agreed := n.cfg.Checker.Agreed(); n.checked.Swap(agreed) != agreed {
-		close(*n.nextChecked.Swap(new(make(chan struct{}))))
-	}
-	if n.Leader() == n.cfg.ID {
-		n.post(func(time.Time) { n.core.Applied(task.Last, own) })
-	}
-	return true
-}
+// Halting is closed when the replica halts.
+func (n *Node) Halting() <-chan struct{} { return n.sound.Done() }
 
 // Halt is for a machine that is found to differ. Any goroutine may call it.
 func (n *Node) Halt(why error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	n.halt(why)
+}
+
+func (n *Node) halt(why error) {
 	n.unsound(fmt.Errorf("its state is not the cluster's: %w", why))
 	n.leader.Store(0)
 	n.leaders.push(leadership{0, n.term})

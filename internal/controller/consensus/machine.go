@@ -48,7 +48,6 @@ func (n *Node) runMachine() {
 	a := &applier{Node: n}
 	a.startCount()
 	for tasks := range n.tasks.batches(n.ctx) {
-		n.expect(tasks)
 		for len(tasks) > 0 && n.Err() == nil && n.Halted() == nil {
 			var task core.Task
 			task, tasks = joinFirst(tasks)
@@ -88,15 +87,16 @@ func (a *applier) run(task core.Task) error {
 		return fmt.Errorf("cannot note how far the log has been applied: %w", err)
 	}
 	switch {
-	case task.Reads > 0:
-		a.completeReads(task.Reads)
 	case task.Restore.Index > 0:
 		a.startCount()
 		a.cfg.Log.Info("loading the leader's snapshot", "index", task.Restore.Index)
+		a.showing.Lock()
+		defer a.showing.Unlock()
 		if err := a.snapshots.restore(task.Restore, a.cfg.Machine); err != nil {
 			return err
 		}
-		a.agrees(task)
+		own := a.ownChecks()
+		a.post(func(time.Time) { a.core.Loaded(task.Restore, own) })
 	case task.Keep.Index > 0:
 		a.workers.Go(func() { // unlinking a large file takes milliseconds
 			if err := a.snapshots.prune(task.Keep); err != nil {
@@ -108,12 +108,14 @@ func (a *applier) run(task core.Task) error {
 		for _, command := range task.Commands {
 			a.bytes += commandWeight + len(command)
 		}
+		var own []Check
 		if len(task.Commands) > 0 {
 			a.cfg.Machine.Apply(task.Commands)
+			own = a.ownChecks()
 		} else {
 			a.bytes += commandWeight // or a log of pulses alone would grow for ever
 		}
-		if a.agrees(task) && !a.snapshotting.Load() && a.snapshotDue() {
+		if a.do(func(time.Time) { a.core.Applied(task.Last, own) }) == nil && !a.snapshotting.Load() && a.snapshotDue() {
 			a.snapshotting.Store(true)
 			a.startCount()
 			encode := a.cfg.Machine.Snapshot()
@@ -133,6 +135,9 @@ func (a *applier) snapshotDue() bool {
 
 func (a *applier) save(at core.Position, encode func(io.Writer) error) {
 	defer a.snapshotting.Store(false)
+	if a.awaitShown(a.ctx, func(s core.Settled) bool { return s.Index >= at.Index }) != nil {
+		return
+	}
 	began := time.Now()
 	gently := func(w io.Writer) error { return encode(&throttledWriter{ctx: a.ctx, out: w, since: time.Now()}) }
 	if err := a.snapshots.save(at, gently); err != nil {

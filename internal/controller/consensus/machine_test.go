@@ -12,7 +12,7 @@ func TestABacklogIsJoinedButNothingIsReordered(t *testing.T) {
 		return core.Task{Last: core.Position{Index: index, Term: 1}, Commands: make([][]byte, n)}
 	}
 	tasks := []core.Task{
-		commands(1, 2), commands(2, 0), commands(3, 3), {Reads: 1}, commands(4, 1), {Restore: core.Position{Index: 9}},
+		commands(1, 2), commands(2, 0), commands(3, 3), {Keep: core.Position{Index: 1}}, commands(4, 1), {Restore: core.Position{Index: 9}},
 		commands(10, applyAtOnce), commands(11, 1),
 	}
 	got := ""

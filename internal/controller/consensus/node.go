@@ -111,12 +111,13 @@ type Node struct {
 	// sound ends, with the reason, when the node halts.
 	sound   context.Context
 	unsound context.CancelCauseFunc
-	checked atomic.Uint64
-	// nextChecked is closed, and replaced, after checked has changed.
-	nextChecked atomic.Pointer[chan struct{}]
+	// shown is what the machine has been let show, and showing is held meanwhile.
+	shown   atomic.Pointer[shown]
+	showing sync.Mutex
 
 	writes  queue[core.Write]
 	tasks   queue[core.Task]
+	settled queue[core.Settled]
 	leaders queue[leadership]
 	leader  atomic.Uint64
 	// taskBegan is nil while the applier is idle.
@@ -155,7 +156,7 @@ func Open(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, deposed: make(chan struct{})}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.sound, n.unsound = context.WithCancelCause(context.Background())
-	n.nextChecked.Store(new(make(chan struct{})))
+	n.shown.Store(&shown{over: make(chan struct{})})
 	n.close = sync.OnceValue(n.shutDown)
 	if err := n.load(); err != nil {
 		n.stop(err)
@@ -173,7 +174,7 @@ func Open(cfg Config) (*Node, error) {
 	n.transport = newTransport(n)
 	n.transport.setMembers(n.core.Members().Members)
 	n.post(func(time.Time) {})
-	for _, work := range []func(){n.tick, n.writeLog, n.runMachine, n.announceLeaders, n.transport.accept, n.transport.loopBack} {
+	for _, work := range []func(){n.tick, n.writeLog, n.runMachine, n.showResults, n.announceLeaders, n.transport.accept, n.transport.loopBack} {
 		n.workers.Go(work)
 	}
 	return n, nil
@@ -198,7 +199,6 @@ func (n *Node) load() error {
 			return err
 		}
 	}
-	n.agrees(core.Task{})
 	n.appliedIndex.Store(saved.Snapshot.Index)
 	if n.applied, err = openApplied(cfg.AppliedFile, cfg.Cluster); err != nil {
 		return err
@@ -210,6 +210,9 @@ func (n *Node) load() error {
 	}, began)
 	if err != nil {
 		return err
+	}
+	if saved.Snapshot.Index > 0 {
+		n.core.Loaded(saved.Snapshot, n.ownChecks())
 	}
 	return n.snapshots.tidy(saved.Snapshot)
 }
@@ -261,6 +264,9 @@ func (n *Node) do(f func(now time.Time)) (err error) {
 	}
 	n.writes.push(effects.Writes...)
 	n.tasks.push(effects.Tasks...)
+	if effects.Settled != (core.Settled{}) {
+		n.settled.push(effects.Settled)
+	}
 	if leader, term := n.core.Leader(); leader != n.Leader() || leader != 0 && term != n.term {
 		n.term = term
 		n.leader.Store(uint64(leader))
@@ -270,6 +276,9 @@ func (n *Node) do(f func(now time.Time)) (err error) {
 	}
 	if err := n.core.Err(); err != nil {
 		n.fail(err)
+	}
+	if why := n.core.Halted(); why != nil {
+		n.halt(why)
 	}
 	return nil
 }
@@ -337,7 +346,7 @@ func (n *Node) propose(propose func([]byte) error, command []byte) error {
 	return cmp.Or(stopped, refused)
 }
 
-// Read returns once the machine has applied everything that was committed before the call.
+// Read returns once the machine shows everything that was committed before the call.
 func (n *Node) Read(ctx context.Context) error {
 	var done chan struct{}
 	if r := n.gathering.Load(); r != nil {

@@ -22,7 +22,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/fsync"
 )
 
-// Store is one replica's history. Add and Loaded are for the one goroutine that applies the log; the rest is for any.
+// Store is one replica's history. Add and Loaded are for one goroutine at a time, and take only results that count; the rest is for any.
 type Store struct {
 	dir  string
 	keep Retention
@@ -52,8 +52,6 @@ type Store struct {
 	open   *writer
 	// reached is the version up to which records have been written, or given up.
 	reached id.Version
-	// inherited is what reached was when the store was opened.
-	inherited id.Version
 	// unwritten is what has left the queue, and waits for another try at failed plus flushEvery.
 	unwritten []run
 	failed    time.Time
@@ -97,7 +95,6 @@ func Open(dir string, keep Retention, log *slog.Logger) (*Store, error) {
 			return nil, fmt.Errorf("opening the history: %w", err)
 		}
 	}
-	s.inherited = s.reached
 	s.ages.load(dir)
 	return s, nil
 }

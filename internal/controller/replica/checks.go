@@ -1,23 +1,14 @@
 package replica
 
 import (
-	"cmp"
-	"fmt"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
-
-// Check is the running hash of the results up to a version.
-type Check struct {
-	Version id.Version
-	Results fingerprint.Sum
-}
 
 // Divergence says that this replica's state is not the cluster's. It then applies nothing more, and its caller must send nothing more.
 type Divergence struct {
@@ -28,32 +19,91 @@ type Divergence struct {
 
 func (d *Divergence) Error() string { return d.Why }
 
-// checks compares this replica's results with those that were given first. A vote would not do, since a fault that
-// shows at a restart reaches the majority by a rolling one.
+// checks keeps what commands have done from clients, hosts and the history until the caller knows that most voters have repeated it.
 type checks struct {
-	// own have yet to be compared, and logged are of versions that have yet to be applied. Both are in order, and are the applier's.
-	own, logged []Check
-	agreed      atomic.Uint64 // the last version that has been compared
-	divergence  atomic.Pointer[Divergence]
-	period      time.Time // of SampleEvery, in which the last command was dated
+	// own has a check for each command of the last Run, or that of the snapshot. It and period are the applier's.
+	own        []core.Check
+	period     time.Time // of SampleEvery, in which the last command was dated
+	divergence atomic.Pointer[Divergence]
+
+	mu sync.Mutex
+	// held is in order. spare runs have been released, and lend their memory to later ones.
+	held, spare []*heldRun
 }
 
-// Expect takes a check from the log, in the log's order, before or after its version is applied. Only the applier calls it.
-func (r *Replica) Expect(c Check) {
-	r.checks.logged = append(r.checks.logged, c)
-	r.checks.compare()
+// heldRun is all that a run of commands has to show.
+type heldRun struct {
+	version  id.Version
+	editions []*edition
+	results  []Applied
+	samples  []*state.State
 }
 
-// Check is that of all the commands for which Apply has returned. It is zero while an earlier release's log is replayed.
-func (r *Replica) Check() Check { return checkOf(r.State()) }
+// spareRuns is enough for a replica that keeps up.
+const spareRuns = 8
 
-// Agreed is the version up to which this replica is known not to differ.
-func (r *Replica) Agreed() id.Version { return id.Version(r.checks.agreed.Load()) }
+func (c *checks) newRun() *heldRun {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last := len(c.spare) - 1
+	if last < 0 {
+		return new(heldRun)
+	}
+	run := c.spare[last]
+	c.spare = c.spare[:last]
+	return run
+}
+
+func (c *checks) hold(run *heldRun) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = append(c.held, run)
+}
+
+// next takes back a run that has been shown, unless that is nil. It returns the oldest that is held, if that ends by a version.
+func (c *checks) next(shown *heldRun, upTo id.Version) (run *heldRun) {
+	if shown != nil {
+		clear(shown.results)
+		*shown = heldRun{results: shown.results[:0]}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if shown != nil && len(c.spare) < spareRuns {
+		c.spare = append(c.spare, shown)
+	}
+	if len(c.held) > 0 && c.held[0].version <= upTo {
+		run, c.held[0], c.held = c.held[0], nil, c.held[1:]
+	}
+	return run
+}
+
+// Checks returns the running hash of the results after each command of the last Run, or that of the snapshot after a Restore.
+// An error is the replica's Divergence. Only the applier calls it.
+func (r *Replica) Checks() ([]core.Check, error) {
+	if d := r.Diverged(); d != nil {
+		return nil, d
+	}
+	return r.checks.own, nil
+}
+
+// Release publishes the runs of commands that end by a version, and after each calls tell with its results, which are valid only meanwhile.
+// One goroutine calls it at a time. It may run beside Run, but not beside Restore.
+func (r *Replica) Release(upTo id.Version, tell func([]Applied)) {
+	for run := r.checks.next(nil, upTo); run != nil; run = r.checks.next(run, upTo) {
+		for _, e := range run.editions {
+			r.publish(e)
+		}
+		tell(run.results)
+		for _, s := range run.samples {
+			r.cfg.Sample(s)
+		}
+	}
+}
 
 // Diverged is nil unless this replica is known to differ.
 func (r *Replica) Diverged() *Divergence { return r.checks.divergence.Load() }
 
-// Diverge is for a difference that no command has shown. It returns what Diverged then does.
+// Diverge notes that this replica differs, unless that is known. It returns what Diverged then does.
 func (r *Replica) Diverge(why string) *Divergence {
 	// It counts as of the next version, since hosts may have been told to load their tables at this very one.
 	r.View(func(s *state.State) {
@@ -62,55 +112,20 @@ func (r *Replica) Diverge(why string) *Divergence {
 	return r.Diverged()
 }
 
-func checkOf(s *state.State) Check {
-	if s.Results() == 0 {
-		return Check{}
-	}
-	return Check{s.Ledger().Version(), s.Results()}
-}
-
 // noteResults follows each command, and each snapshot that is loaded.
 func (r *Replica) noteResults() {
-	if own := checkOf(r.state); r.cfg.Checked && own.Version != 0 {
-		r.checks.own = append(r.checks.own, own)
-		r.checks.compare()
-	}
+	r.checks.own = append(r.checks.own, core.Check{At: uint64(r.state.Ledger().Version()), Sum: uint64(r.state.Results())})
 }
 
 // SampleEvery is how often replicas compare all their records.
 const SampleEvery = 10 * time.Second
 
 // sample follows each command. The log's own dates pick the versions, so that takes no command and no message.
-func (r *Replica) sample(at state.Time) {
+func (r *Replica) sample(at state.Time, run *heldRun) {
 	if r.cfg.Sample == nil || at == 0 {
 		return
 	}
 	if period := at.Reading().Truncate(SampleEvery); !period.Equal(r.checks.period) {
-		r.checks.period = period
-		r.cfg.Sample(r.state.Freeze())
+		r.checks.period, run.samples = period, append(run.samples, r.state.Freeze())
 	}
-}
-
-func (c *checks) compare() {
-	for ; len(c.logged) > 0 && len(c.own) > 0; c.logged = c.logged[1:] {
-		first := c.logged[0]
-		i, found := slices.BinarySearchFunc(c.own, first.Version, func(own Check, v id.Version) int { return cmp.Compare(own.Version, v) })
-		switch {
-		case i == len(c.own):
-			return
-		case !found: // A later check covers a version from before the snapshot, and the first of two counts.
-		case c.own[i] == first:
-			c.own = c.own[i+1:]
-			c.agreed.Store(uint64(first.Version))
-		default:
-			why := fmt.Sprintf("the results that it got up to version %d are not those that were first given", first.Version)
-			c.divergence.CompareAndSwap(nil, &Divergence{c.own[len(c.own)-1].Version, why})
-		}
-	}
-}
-
-// destroysUnchecked reports whether a host's orders delete data, and rest on results that have yet to be compared.
-func (r *Replica) destroysUnchecked(h *hostCopy, a *vm.Assignment) bool {
-	return r.cfg.Checked && h.vmsAt > r.Agreed() &&
-		(len(a.Snapshots.Kept) > 0 || slices.ContainsFunc(a.Disks, func(d vm.DiskSpec) bool { return d.State == vm.DiskDeleting }))
 }

@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/known"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
@@ -17,72 +18,82 @@ import (
 
 func newChecked(t *testing.T, rules revision.Number) *sole {
 	s := &sole{t: t, now: time.Unix(1e9, 0)}
-	s.Replica = New(s.now, Config{Self: 1, Salt: 1, Checked: true})
+	s.Replica = New(s.now, Config{Self: 1, Salt: 1})
 	s.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: rules}})
 	return s
 }
 
-func (s *sole) createTenants(names ...string) (answered int) {
-	var commands [][]byte
-	for _, name := range names {
-		commands = append(commands, (&state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: name}}).Encode())
+// hold runs commands, releases none, and returns the check after the last.
+func (s *sole) hold(commands ...*state.Command) core.Check {
+	for _, c := range commands {
+		if err := s.Run(s.now, [][]byte{c.Encode()}); err != nil {
+			s.t.Fatal(err)
+		}
 	}
-	results, _ := s.Apply(s.now, commands)
-	return len(results)
+	own, _ := s.Checks()
+	return own[len(own)-1]
 }
 
-func TestAReplicaThatCannotRepeatTheFirstResultsGoesNoFurther(t *testing.T) {
-	first := newChecked(t, revision.Current)
-	first.createTenants("a", "b")
-	for name, differs := range map[string]bool{"a": false, "other": true} {
-		replaying, following, loading := newChecked(t, revision.Current), newChecked(t, revision.Current), newChecked(t, revision.Current)
-		replaying.Expect(first.Check())
-		if answered := replaying.createTenants(name, "b", "c"); differs && answered+replaying.State().Counts().Tenants > 0 {
-			t.Errorf("a replay that differs has given %d results, or shows its state", answered)
-		}
+func (s *sole) createTenant(name string) *state.Command {
+	return &state.Command{Actor: s.operator(), CreateTenant: &state.CreateTenant{Name: name}}
+}
 
-		following.createTenants(name, "b")
-		var saved bytes.Buffer
-		if following.Snapshot()(&saved) != nil || loading.Restore(loading.now, &saved) != nil {
-			t.Fatal("the snapshot does not load")
+func TestEveryOutcomeOfACommandHasItsOwnCheck(t *testing.T) {
+	seen := map[core.Check]string{}
+	for _, name := range []string{"a", "b", "taken", "not a name"} {
+		s := newChecked(t, revision.Current)
+		check := s.hold(s.createTenant("taken"), s.createTenant(name))
+		if other, repeated := seen[check]; repeated {
+			t.Errorf("the tenants %q and %q give one check", other, name)
 		}
-		for _, s := range []*sole{replaying, following, loading} {
-			s.Expect(first.Check())
-			s.Expect(Check{first.Check().Version, 1}) // A later leader's word counts for nothing.
-			if (s.Diverged() != nil) != differs || (s.createTenants("d") == 0) != differs {
-				t.Errorf("with the tenant %s, the divergence is %v", name, s.Diverged())
+		seen[check] = name
+	}
+}
+
+func TestNothingIsShownBeforeItsRelease(t *testing.T) {
+	s := newChecked(t, revision.Current)
+	host := s.apply(&state.Command{Actor: s.operator(), EnrolHost: &state.EnrolHost{Name: "h", Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
+	s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 1}}})
+	s.apply(&state.Command{DiskReports: []state.DiskReport{{Host: host, Status: vm.DiskStatus{ID: 9, Condition: vm.DiskPresent, Stray: true}}}})
+	before := s.State().Ledger().Version()
+	s.hold(&state.Command{Actor: s.operator(), DeleteDisk: &state.DeleteDisk{Disk: 9}}, s.createTenant("a"))
+	key, _ := s.LinkKey(host)
+	deleting := func(d vm.DiskSpec) bool { return d.State == vm.DiskDeleting }
+	for v := before; v <= before+2; v++ {
+		told := before
+		s.Release(v, func(results []Applied) { told = results[len(results)-1].Version })
+		if shown := s.State().Ledger().Version(); shown != v || told != v {
+			t.Errorf("with version %d released, it shows %d and has told of %d", v, shown, told)
+		}
+		for _, pull := range []wire.Pull{{}, {Epoch: 1, Head: 1, VMs: true}} {
+			answer, err := s.Pull(s.now, host, key, &pull)
+			if err != nil || answer.Update.To != v || slices.ContainsFunc(answer.Disks, deleting) != (v > before) {
+				t.Errorf("with version %d released, a host gets %+v, %v", v, answer, err)
 			}
 		}
+	}
+}
+
+func TestASnapshotReplacesWhatWasHeld(t *testing.T) {
+	sound, astray := newChecked(t, revision.Current), newChecked(t, revision.Current)
+	want := sound.hold(sound.createTenant("right"))
+	astray.hold(astray.createTenant("wrong"))
+	var saved bytes.Buffer
+	if sound.Snapshot()(&saved) != nil || astray.Restore(astray.now, &saved) != nil {
+		t.Fatal("the snapshot does not load")
+	}
+	astray.Release(id.Forever, func(results []Applied) { t.Errorf("it tells of %+v", results) })
+	_, right := astray.State().TenantNamed("right")
+	if own, err := astray.Checks(); !right || err != nil || !slices.Equal(own, []core.Check{want}) {
+		t.Errorf("it has the right tenant: %v; its checks are %v, %v", right, own, err)
 	}
 }
 
 func TestReplicasThatPartedBeforeAnUpgradeFindOut(t *testing.T) {
 	one, other := newChecked(t, revision.Release040), newChecked(t, revision.Release040)
-	one.createTenants("a")
-	other.createTenants("b")
-	one.apply(&state.Command{Revision: revision.Current})
-	other.apply(&state.Command{Revision: revision.Current})
-	if other.Expect(one.Check()); other.Diverged() == nil {
+	upgrade := &state.Command{Revision: revision.Current}
+	if one.hold(one.createTenant("a"), upgrade) == other.hold(other.createTenant("b"), upgrade) {
 		t.Error("two states have one hash")
-	}
-}
-
-func TestNoDiskIsDeletedOnUncheckedResults(t *testing.T) {
-	s := newChecked(t, revision.Current)
-	host := s.apply(&state.Command{Actor: s.operator(), EnrolHost: &state.EnrolHost{Name: "h", Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
-	s.apply(&state.Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: host, Token: 1}}})
-	s.apply(&state.Command{DiskReports: []state.DiskReport{{Host: host, Status: vm.DiskStatus{ID: 9, Condition: vm.DiskPresent, Stray: true}}}})
-	s.Expect(s.Check())
-	s.apply(&state.Command{Actor: s.operator(), DeleteDisk: &state.DeleteDisk{Disk: 9}})
-	key, _ := s.LinkKey(host)
-	for _, checked := range []bool{false, true} {
-		for _, pull := range []wire.Pull{{}, {Epoch: 1, Head: 1, VMs: true}} {
-			answer, err := s.Pull(s.now, host, key, &pull)
-			if ordered := err == nil && len(answer.Disks) > 0; ordered != checked || err == nil && !ordered && (answer.Reset || !answer.NoVMs) {
-				t.Errorf("checked is %v, and the answer %+v, %v", checked, answer, err)
-			}
-		}
-		s.Expect(s.Check())
 	}
 }
 
@@ -106,7 +117,7 @@ func TestHostsLoadTheirTablesAgainAfterADoubtOrAnUpgrade(t *testing.T) {
 
 func TestReplicasSampleTheSameStatesHoweverTheyBatch(t *testing.T) {
 	const commands, apart = 100, 10
-	sampled := func(batch int) (samples []Check) {
+	sampled := func(batch int) (samples []core.Check) {
 		s := newChecked(t, revision.Current)
 		var states []*state.State
 		s.cfg.Sample = func(st *state.State) { states = append(states, st) }
@@ -121,19 +132,11 @@ func TestReplicasSampleTheSameStatesHoweverTheyBatch(t *testing.T) {
 			}
 		}
 		for _, st := range states {
-			samples = append(samples, Check{st.Ledger().Version(), st.Fingerprint()})
+			samples = append(samples, core.Check{At: uint64(st.Ledger().Version()), Sum: uint64(st.Fingerprint())})
 		}
 		return samples
 	}
 	if one, other := sampled(1), sampled(37); len(one) != commands/apart || !slices.Equal(one, other) {
 		t.Errorf("one has sampled %v, and the other %v", one, other)
 	}
-}
-
-func TestKnownALeaderThatDiffersHaltsSoundReplicas(t *testing.T) {
-	leader, sound := newChecked(t, revision.Current), newChecked(t, revision.Current)
-	leader.createTenants("misread")
-	sound.createTenants("a")
-	sound.Expect(leader.Check())
-	known.Issue(t, sound.Diverged() != nil)
 }

@@ -14,7 +14,7 @@ import (
 var (
 	errSuspended   = errors.New("this host has been suspended since a restore: the operator admits it with `palisade review resume`")
 	ErrNotEnrolled = errors.New("this host is not enrolled, or has been revoked: enrol it with a new join token")
-	errUnchecked   = errors.New("this controller does not yet know its state to be the cluster's")
+	errDiverged    = errors.New("this controller's state is not the cluster's")
 	ErrNotServing  = errors.New("the cluster has not started yet")
 )
 
@@ -75,8 +75,8 @@ func (r *Replica) Pull(now time.Time, host id.Host, key wire.Key, p *wire.Pull) 
 		return nil, errBehind
 	}
 	answer := r.answerPull(now, e, host, p)
-	if r.Diverged() != nil || answer.Reset && answer.NoVMs {
-		return nil, errUnchecked
+	if r.Diverged() != nil {
+		return nil, errDiverged
 	}
 	return answer, nil
 }
@@ -114,12 +114,10 @@ func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pu
 		return out
 	}
 	assigned := e.state.Assignment(host)
-	if out.NoVMs = r.destroysUnchecked(h, &assigned); !out.NoVMs { // or else the host asks again
-		out.VMs, out.Disks, out.Store, out.RemovedImages = assigned.Specs, assigned.Disks, assigned.Store, assigned.RemovedImages
-		out.Snapshots, out.Drained = assigned.Snapshots, assigned.Drained
-		if !out.Reset {
-			e.leaveOutText(out, p.VMsAt)
-		}
+	out.VMs, out.Disks, out.Store, out.RemovedImages = assigned.Specs, assigned.Disks, assigned.Store, assigned.RemovedImages
+	out.Snapshots, out.Drained = assigned.Snapshots, assigned.Drained
+	if !out.Reset {
+		e.leaveOutText(out, p.VMsAt)
 	}
 	return out
 }

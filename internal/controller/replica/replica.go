@@ -41,8 +41,6 @@ type Config struct {
 	Pulled func(now time.Time, from policy.Endpoint, relay id.Host, datagram []byte) (opened bool)
 	// Present, unless nil, tells the time that goes with each grant.
 	Present func() state.Present
-	// Checked says that the caller logs Check when it leads, and gives what is logged to Expect.
-	Checked bool
 	// Sample, unless nil, is given a frozen state about once in SampleEvery while commands come. All replicas pick the same versions.
 	Sample func(*state.State)
 	// These are zero for wire.MaxUpdate, timing.Retain and the constants of the same names. A simulation would never reach those.
@@ -55,7 +53,7 @@ const editionsPerTurn = 256
 
 // Replica is one controller's state, and its work for hosts. That work has three kinds of owner, and none waits for another:
 //
-//   - The applier runs commands, and publishes an edition after each run of them.
+//   - The applier runs commands, and makes an edition of each run of them. Release publishes that once its results count.
 //   - Each Lane sends updates to the hosts of some racks, and hears them.
 //   - Step tracks all hosts, talks to the other replicas and, on the leader, plans what to log.
 type Replica struct {
@@ -140,6 +138,8 @@ type Applied struct {
 	Request state.RequestID
 	state.Result
 	Cost state.Cost
+	// Bytes is the size of the command.
+	Bytes int
 }
 
 // applyRun is how many commands are applied for one edition at most.
@@ -148,59 +148,64 @@ const applyRun = 128
 // prefetchRun is how many are read ahead at once. The garbage of more would push what was read out of the cache again.
 const prefetchRun = 16
 
-// Apply runs committed commands in order. One goroutine calls it, and the results are valid until its next call.
-// An error means that this release cannot follow the log, and must stop. The results end early if the replica has Diverged.
+// Apply is Run for a replica that has nobody to compare with, and releases everything. The results are valid until its next call.
 func (r *Replica) Apply(now time.Time, encoded [][]byte) ([]Applied, error) {
 	clear(r.results)
 	r.results = r.results[:0]
+	err := r.Run(now, encoded)
+	r.Release(id.Forever, func(results []Applied) { r.results = append(r.results, results...) })
+	return r.results, err
+}
+
+// Run applies committed commands in order, and shows nothing of them until Release. One goroutine calls it.
+// An error means that this release cannot follow the log, and must stop. A replica that has Diverged applies nothing.
+func (r *Replica) Run(now time.Time, encoded [][]byte) error {
+	r.checks.own = r.checks.own[:0]
 	for run := range slices.Chunk(encoded, applyRun) {
 		for i, data := range run {
 			if r.commands[i] == nil {
 				r.commands[i] = new(state.Command)
 			}
 			if err := r.commands[i].Decode(data); err != nil {
-				return nil, err
+				return err
 			}
 		}
-		r.results = r.run(now, r.commands[:len(run)], r.results)
+		r.run(now, r.commands[:len(run)], run)
 		for _, c := range r.commands[:len(run)] {
 			*c = state.Command{} // it may hold megabytes
 		}
 	}
-	return r.results, nil
+	return nil
 }
 
-func (r *Replica) run(now time.Time, commands []*state.Command, results []Applied) []Applied {
+func (r *Replica) run(now time.Time, commands []*state.Command, encoded [][]byte) {
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	did, earlier := deedsFor(commands), len(results)
+	if r.Diverged() != nil {
+		return
+	}
+	did, run := deedsFor(commands), r.checks.newRun()
 	for i, c := range commands {
-		if r.Diverged() != nil {
-			break
-		}
 		if i%prefetchRun == 0 {
 			r.state.Prefetch(commands[i:min(i+prefetchRun, len(commands))])
 		}
 		ledger := r.state.Ledger()
 		epoch, served, reloadAt := ledger.Epoch(), ledger.Serves(), ledger.ReloadAt()
 		result := r.state.Apply(c)
-		results = append(results, Applied{c.Request, result, r.state.CostOf(c)})
-		did.add(c, &results[len(results)-1].Result, ledger.Events())
+		run.results = append(run.results, Applied{c.Request, result, r.state.CostOf(c), len(encoded[i])})
+		did.add(c, &run.results[i].Result, ledger.Events())
 		if r.publisher.feed.recordHosts(ledger) {
 			did.directoryBacklog = true
 		}
 		if ledger.Epoch() != epoch || ledger.Serves() != served || ledger.ReloadAt() != reloadAt {
-			r.publish(r.publisher.begin(now, r.state.Freeze()))
+			run.editions = append(run.editions, r.publisher.begin(now, r.state.Freeze()))
 			did = deeds{}
 		}
 		r.noteResults()
-		r.sample(r.state.Clock().Reached)
+		r.sample(r.state.Clock().Reached, run)
 	}
-	if r.Diverged() != nil {
-		return results[:earlier]
-	}
-	r.publish(r.publisher.continueWith(now, r.state.Freeze(), &did))
-	return results
+	run.version, run.editions = r.state.Ledger().Version(), append(run.editions, r.publisher.continueWith(now, r.state.Freeze(), &did))
+	r.checks.hold(run)
 }
 
 // publish makes an edition the newest, and wakes those who cannot wait to find it.
@@ -222,13 +227,13 @@ func (r *Replica) publish(e *edition) {
 	}
 }
 
-// Snapshot captures the state. The function that it returns can run beside later commands.
+// Snapshot captures the applier's state, which may hold results that do not count yet. The function that it returns can run beside later commands.
 func (r *Replica) Snapshot() (write func(io.Writer) error) {
 	r.View(func(s *state.State) { write = s.Snapshot() })
 	return write
 }
 
-// Restore replaces the state with a snapshot. Only the applier calls it.
+// Restore replaces the state with a snapshot, whose results must count, and publishes it. Only the applier calls it.
 func (r *Replica) Restore(now time.Time, from io.Reader) error {
 	s, err := state.Load(from)
 	if err != nil {
@@ -237,27 +242,29 @@ func (r *Replica) Restore(now time.Time, from io.Reader) error {
 	r.applying.Lock()
 	defer r.applying.Unlock()
 	r.state, r.checks.own = s, nil
+	for run := r.checks.next(nil, id.Forever); run != nil; { // The snapshot replaces what was held.
+		run = r.checks.next(run, id.Forever)
+	}
 	if err := s.CheckLoaded(); err != nil {
 		r.checks.divergence.Store(&Divergence{Why: err.Error()})
 	}
-	r.checks.agreed.Store(uint64(s.Ledger().Version())) // its check may have gone with the log before it
 	r.noteResults()
 	r.publish(r.publisher.begin(now, s.Freeze()))
 	return nil
 }
 
-// State returns a frozen copy that holds every command for which Apply has returned. It takes no lock.
+// State returns a frozen copy that holds every command that has been released. It takes no lock.
 func (r *Replica) State() *state.State { return r.newest.Load().state }
 
-// View calls read with the applier's own state, which it must neither modify nor keep. Commands wait
-// meanwhile, so nothing that serves a client may use it.
+// View calls read with the applier's own state, which it must neither modify nor keep. That may hold results which do not count,
+// and commands wait meanwhile, so nothing that serves a client may use it.
 func (r *Replica) View(read func(*state.State)) {
 	r.applying.Lock()
 	defer r.applying.Unlock()
 	read(r.state)
 }
 
-// track calls use with a tracker that has every command for which Apply has returned.
+// track calls use with a tracker that has every command that has been released.
 func (r *Replica) track(use func()) {
 	r.tracking.Lock()
 	defer r.tracking.Unlock()

@@ -21,6 +21,7 @@ func (s *State) Apply(c *Command) Result {
 		before = s.keepObjects()
 	}
 	if err := w.run(c); err != nil {
+		w.hashRefusal(err)
 		return Result{Version: w.result.Version, Err: err, Replayed: w.result.Replayed}
 	}
 	w.advanceTransfers()

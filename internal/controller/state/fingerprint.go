@@ -15,12 +15,19 @@ import (
 
 // Two checks keep a replica from acting on a state that is not the cluster's. A snapshot holds the fingerprints of its records as they
 // were in memory, so what a save has lost is found before any command meets it. And the state holds a running hash of all its
-// results, which the leader logs, so a difference of any other cause is found as soon as it changes one.
+// results, which the voters compare and the leader logs, so a difference of any other cause is found as soon as it changes one.
 
 // Results is the running hash of what every command so far has done. It is zero before revision.ResultsHashed.
 func (s *State) Results() fingerprint.Sum { return s.results }
 
-// hashResult follows each command that is accepted. A refusal shows in the version of the next.
+// hashRefusal leaves out the wording, so that a patch release may mend it.
+func (w *write) hashRefusal(err *Error) {
+	if w.results != 0 {
+		w.results = fingerprintOf(w.results, w.result.Version, w.result.Replayed, err.Code, err.Edit)
+	}
+}
+
+// hashResult follows each command that is accepted.
 func (w *write) hashResult() {
 	switch {
 	case !w.holds(revision.ResultsHashed):

@@ -224,11 +224,13 @@ func TestRandomHistories(t *testing.T) {
 					r.guard = cowtest.Guard{}
 				}
 				checkCapacity := watchCapacity(t, r.State, &c)
+				drift := twin.results - r.results
 				got := r.run(c)
 				checkCapacity()
 				if got.Err != nil {
 					outcomes[got.Err.Code]++
 					skipRefused(twin, c, got.Err)
+					twin.results = r.results + drift // Its stand-in may be refused for another reason.
 				} else if want := twin.Apply(&c); !reflect.DeepEqual(got, want) {
 					t.Fatalf("step %d: the twins answered %+v and %+v", step, got, want)
 				}

@@ -83,7 +83,7 @@ func (a *admission) hear(leader scheduler.Peer, backlog *scheduler.Backlog) {
 }
 
 // applied runs inside consensus, so it leaves the next proposals to an event of their own.
-func (a *admission) applied(commands [][]byte, results []replica.Applied) {
+func (a *admission) applied(results []replica.Applied) {
 	now := a.c.clock()
 	for i := range results {
 		r := &results[i]
@@ -97,7 +97,7 @@ func (a *admission) applied(commands [][]byte, results []replica.Applied) {
 			return true
 		})
 		if r.Cost.Edits > 0 {
-			a.Applied([]scheduler.Change{{Cost: r.Cost, Version: r.Version, At: now, Bytes: len(commands[i]), Elsewhere: !own}})
+			a.Applied([]scheduler.Change{{Cost: r.Cost, Version: r.Version, At: now, Bytes: r.Bytes, Elsewhere: !own}})
 		}
 	}
 	if a.Waiting() > 0 {

@@ -86,8 +86,7 @@ func (w *world) changeBlocksOrTerms(t *tenant) {
 
 // watchDeadlines is the daemon's loop of the same job, for one run of the process.
 func (c *controller) watchDeadlines(turns *state.ExpiryTurns) {
-	var due *state.Expire
-	c.replica.View(func(s *state.State) { due = turns.Next(s, state.TimeOf(c.w.timeOfDay())) })
+	due := turns.Next(c.replica.State(), state.TimeOf(c.w.timeOfDay()))
 	if due != nil && c.leads() && !c.w.expiriesHeld {
 		c.propose((&state.Command{Expire: due}).Encode())
 	}

@@ -39,6 +39,7 @@ type controller struct {
 	puller            *puller
 	admission         *admission
 	stepping, syncing bool
+	halted            bool
 	lanes             []lane
 }
 
@@ -61,7 +62,7 @@ func (w *world) controllerAt(e policy.Endpoint) *controller {
 
 func (c *controller) start() {
 	w := c.w
-	c.stepping, c.syncing, c.lanes = false, false, make([]lane, w.lanes)
+	c.stepping, c.syncing, c.halted, c.lanes = false, false, false, make([]lane, w.lanes)
 	salt := w.rng.Uint64() | 1
 	c.admission = newAdmission(c, salt)
 	c.replica = replica.New(c.clock(), replica.Config{
@@ -77,7 +78,7 @@ func (c *controller) start() {
 	c.puller = c.newPuller()
 	var err error
 	c.raft, err = memory.Start(memory.Config{
-		ID: c.id, Members: w.members, Disk: &c.disk, Machine: c, Rand: w.fork(), SnapshotEvery: w.snapshotEvery,
+		ID: c.id, Members: w.members, Disk: &c.disk, Machine: c, Checker: c, Rand: w.fork(), SnapshotEvery: w.snapshotEvery,
 	}, c.clock())
 	if err != nil {
 		w.fail(check.NothingLost, "%s cannot start: %v", c.name, err)
@@ -95,6 +96,7 @@ func (c *controller) halt(silently bool) (restart func()) {
 	c.stops++
 	if c.stops == 1 {
 		c.endProcess()
+		c.mend()
 		c.raft, c.replica, c.silent = nil, nil, silently
 		if !silently {
 			c.hangUp()
@@ -234,6 +236,7 @@ func (c *controller) flush() {
 	if err := c.raft.Err(); err != nil {
 		c.w.fail(check.NothingLost, "%s stopped: %v", c.name, err)
 	}
+	c.noteHalt()
 	for _, p := range c.raft.Outbox() {
 		peer := c.w.controllers[p.To-1]
 		if _, snapshot := p.Snapshot(); snapshot {
@@ -261,9 +264,16 @@ func (c *controller) Apply(commands [][]byte) {
 	for i, command := range commands {
 		c.w.committed(c, before+i, command)
 	}
-	results, err := c.replica.Apply(c.clock(), commands)
-	c.w.must(err)
-	c.admission.applied(commands, results)
+	c.w.must(c.replica.Run(c.clock(), c.asRead(commands)))
+}
+
+// Checks implements core.Checker.
+func (c *controller) Checks() ([]core.Check, error) { return c.replica.Checks() }
+
+// Release implements core.Checker.
+func (c *controller) Release(at uint64) {
+	c.replica.Release(id.Version(at), c.admission.applied)
+	c.checkShown()
 }
 
 // Snapshot implements core.Machine.
@@ -275,5 +285,6 @@ func (c *controller) Restore(from io.Reader) error {
 	if altered := c.replica.Diverged(); altered != nil {
 		return altered
 	}
+	c.checkShown()
 	return err
 }

@@ -255,10 +255,8 @@ func (w *world) read(t *tenant) {
 	}
 	via.later(0, func() {
 		via.read(func() {
-			via.replica.View(func(s *state.State) {
-				w.rec.Reads = append(w.rec.Reads, record.Read{
-					Tenant: record.Tenant(t.id), Group: record.Group(g), Sent: sent, Answered: w.now, Facts: ruleFacts(s, t.id, g),
-				})
+			w.rec.Reads = append(w.rec.Reads, record.Read{
+				Tenant: record.Tenant(t.id), Group: record.Group(g), Sent: sent, Answered: w.now, Facts: ruleFacts(via.replica.State(), t.id, g),
 			})
 		})
 	})

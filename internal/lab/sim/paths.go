@@ -57,7 +57,7 @@ var RarePaths = []Path{
 	Relayed, EditsShared, EditsInPieces, RelayDied, GrantRelayed, ConfirmedBeforeLoss, Resumed, CloneRefused,
 	RivalLeaders, SnapshotSent, RequestLoggedTwice, Rescued, TenantForgotten, AddressReused, FloatingReused, HeldPacketDelivered,
 	RuleExpired, BlockExpired, RuleEndedByHost,
-	HostRemoved, LeaseReturned, ZoneLost, Path(record.ZoneCut), Path(record.Deaf), Path(record.Mute),
+	Halted, HostRemoved, LeaseReturned, ZoneLost, Path(record.ZoneCut), Path(record.Deaf), Path(record.Mute),
 }
 
 func (w *world) saw(p Path) { w.outcome.Paths[p] = true }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-cloud/palisade/internal/controller/consensus/memory"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
@@ -41,8 +42,9 @@ func restoreStory(t *testing.T, since, story func(w *world, first, second *host)
 		w.pass(time.Second)
 		restored, err := state.Load(bytes.NewReader(backup.Bytes()))
 		w.must(err)
-		w.must(c.Restore(&backup))
-		w.truth.State, w.truth.log = restored, w.truth.log[:restored.Ledger().Version()]
+		start, v := c.halt(false), restored.Ledger().Version()
+		c.disk.Data, w.truth.State, w.truth.log, w.truth.results = memory.Seed(backup.Bytes()), restored, w.truth.log[:v], w.truth.results[:v]
+		start()
 		w.administer(state.Command{Restore: &state.Restore{Epoch: restored.Ledger().Epoch() + 2, Revision: revision.Current}})
 		for _, h := range w.hosts {
 			h.owes = debts{}

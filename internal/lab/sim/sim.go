@@ -37,6 +37,7 @@ const (
 	Progress        check.Promise = "Progress once healed"
 	Reconnected     check.Promise = "Served soon after an outage"
 	Spread          check.Promise = "A change passes a silent controller"
+	TrueResults     check.Promise = "No false result is shown"
 	NoCrash         check.Promise = "No crash"
 )
 
@@ -104,6 +105,8 @@ type world struct {
 	joinsToLose int
 	// restored says that the run has had its one restore.
 	restored bool
+	// astray, unless nil, is the controller that has misread a command, or is about to.
+	astray *astray
 
 	// controlFaults counts those in progress.
 	controlFaults int
@@ -353,9 +356,8 @@ func (w *world) heal() {
 	w.await(timing.Outlast(timing.PacketLife)+time.Second, "every former NAT address to be open", w.formerNATsAreOpen)
 	w.await(timing.Lease, "every scheduler to get its credit back", w.schedulersIdle)
 	w.await(timing.Lease, "every replica to catch up", func() bool {
-		return len(w.truth.unconfirmed) == 0 && !slices.ContainsFunc(w.controllers, func(c *controller) (behind bool) {
-			c.replica.View(func(s *state.State) { behind = s.Ledger().Version() < ledger.Version() })
-			return behind
+		return len(w.truth.unconfirmed) == 0 && !slices.ContainsFunc(w.controllers, func(c *controller) bool {
+			return c.replica.State().Ledger().Version() < ledger.Version()
 		})
 	})
 	if w.halted {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -21,6 +22,7 @@ import (
 type truth struct {
 	*state.State
 	log      [][]byte
+	results  []fingerprint.Sum // the running hash after each command
 	operator state.TokenID
 	waiting  map[uint64]func(state.Result) // by the request's nonce
 	// unconfirmed holds places in the record's Changes.
@@ -85,6 +87,7 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 		w.checkLosses(c.Rollout.Losses)
 	}
 	result := t.Apply(c)
+	t.results = append(t.results, t.Results())
 	t.recordDirectory()
 	if r := c.Rollout; r != nil && r.Join != nil && t.Ledger().Events().Fleet {
 		w.hostByID(r.Join.Host).movedAt = w.now

@@ -10,6 +10,8 @@
 //   - The member list is kept apart from the log, where it does not roll back. So is the last entry applied, and no
 //     vote goes to a log without it. If most disks are old there is then no leader, and no version gets a second meaning.
 //
+// It also compares the machines' results, as checks.go describes.
+//
 // The driver calls Tick every TickInterval and the other methods as things happen, and after any of them
 // carries out what Effects returns. A Core is not safe for concurrent use. It panics if the log contradicts
 // the cluster's, which takes the loss of a majority's disks.
@@ -78,7 +80,7 @@ func (p Position) covers(committed Position) bool {
 }
 
 // Saved is what a replica finds on its data disk. The driver restores the machine from Snapshot, if its index
-// is not 0; the core then hands out the entries that follow.
+// is not 0; the core then hands out the entries that follow. It calls Loaded after New.
 type Saved struct {
 	Hard     *pb.HardState
 	Snapshot Position
@@ -144,6 +146,7 @@ type Core struct {
 	lead      leaderState
 	forwards  forwards
 	reads     reads
+	checks    checks
 	disk      disk
 	speed     speed
 	pulse     pulse
@@ -219,6 +222,7 @@ func (c *Core) Tick(now time.Time) {
 		c.probe()
 	}
 	c.catchUpDisk()
+	c.askForClaims()
 	if c.leads() {
 		c.tickLeader()
 	} else {
@@ -245,6 +249,8 @@ func (c *Core) Receive(now time.Time, m Message) {
 	switch {
 	case m.Raft != nil:
 		c.receiveRaft(now, m)
+	case m.Claim != nil:
+		c.hearClaim(m)
 	case m.Probe != nil:
 		c.probed(now.Sub(c.started), m)
 	case m.Recount != nil:
@@ -395,6 +401,8 @@ type Status struct {
 	Writing time.Duration
 	// Outpaced says that it is slow by a fault of its own: some voter would commit in under half the time.
 	Outpaced bool
+	// Differing are the voters whose results are not its own, while no majority has settled which are right.
+	Differing []NodeID
 	Membership
 	Peers []Peer // the other members; only the leader knows
 }
@@ -415,7 +423,7 @@ type Peer struct {
 
 // Status returns the replica's view of the cluster.
 func (c *Core) Status() Status {
-	s := Status{ID: c.cfg.ID, Leader: c.leader, Term: c.term, Sure: c.sure, Commit: c.hard.GetCommit(), Membership: c.members, Outpaced: c.outpaced()}
+	s := Status{ID: c.cfg.ID, Leader: c.leader, Term: c.term, Sure: c.sure, Commit: c.hard.GetCommit(), Membership: c.members, Outpaced: c.outpaced(), Differing: c.differing()}
 	if c.writing() {
 		s.Writing = c.uptime - c.disk.pending[0].issued
 	}

@@ -14,6 +14,7 @@ type Effects struct {
 	Messages []Message // send now
 	Writes   []Write   // make durable, then call Written
 	Tasks    []Task    // give to the machine
+	Settled  Settled   // zero unless it has moved on
 	Wake     time.Time // unless zero, call Effects again then
 }
 
@@ -28,14 +29,12 @@ type Write struct {
 	Entries []*pb.Entry
 }
 
-// Task is one step for the machine. Exactly one of Last, Restore, Keep and Reads is set.
+// Task is one step for the machine. Exactly one of Last, Restore and Keep is set. The driver then calls Applied for the first, and Loaded for the second.
 type Task struct {
 	Last     Position // the machine stands here after Commands, which may be empty
 	Commands [][]byte
-	Checks   []Check  // logged with them, and so mostly of earlier commands
 	Restore  Position // load this snapshot
 	Keep     Position // snapshots older than this one are no longer needed
-	Reads    Ticket   // reads up to this one are complete
 }
 
 // disk follows the writes that the driver has in hand.
@@ -93,6 +92,7 @@ func (c *Core) Effects(now time.Time) Effects {
 	for c.err == nil {
 		c.fillVacancy()
 		c.forward(now)
+		c.settle(now)
 		if c.leads() {
 			c.tally()
 			c.logWaiting(now)
@@ -110,6 +110,9 @@ func (c *Core) Effects(now time.Time) Effects {
 		for _, m := range ready.Messages {
 			c.route(now, m, &ready)
 		}
+	}
+	if k := &c.checks; k.settled != k.reported {
+		c.out.Settled, k.reported = k.settled, k.settled
 	}
 	out := c.out
 	c.out = Effects{}
@@ -267,7 +270,7 @@ func (c *Core) hand(m *pb.Message) {
 		}
 		task.Commands = append(task.Commands, r.Commands...)
 		if r.Check != (Check{}) {
-			task.Checks = append(task.Checks, r.Check)
+			c.checks.expected = append(c.checks.expected, r.Check)
 		}
 		task.Last = Position{e.GetIndex(), e.GetTerm()}
 	}

@@ -24,14 +24,18 @@ type storm struct {
 	changing   bool
 	maxDamaged int
 	copies     map[core.NodeID][]memory.Data
+	// beforeFault is also called before the healing, which is last.
+	beforeFault func(last bool)
 }
 
-func newStorm(seed uint64) *storm {
-	s := &storm{changing: seed%3 == 2, maxDamaged: 1, copies: map[core.NodeID][]memory.Data{}}
+func newStorm(seed uint64) *storm { return newStormOf(seed, false) }
+
+func newStormOf(seed uint64, checked bool) *storm {
+	s := &storm{beforeFault: func(bool) {}, changing: seed%3 == 2, maxDamaged: 1, copies: map[core.NodeID][]memory.Data{}}
 	if seed%3 == 1 {
 		s.maxDamaged = 2
 	}
-	s.world = newWorld(seed, 2*s.maxDamaged+1)
+	s.world = startWorld(seed, 2*s.maxDamaged+1, checked)
 	return s
 }
 
@@ -44,12 +48,14 @@ func playStorm(seed uint64) (*world, any) {
 func (s *storm) play(gap int) any {
 	return broken(func() {
 		for range 60 {
+			s.beforeFault(false)
 			s.fault()
 			for range s.rand.IntN(gap) {
 				s.load()
 				s.step()
 			}
 		}
+		s.beforeFault(true)
 		s.heal()
 		s.run(5 * time.Second) // packets that were held long arrive
 		s.verify(s.members()...)

@@ -18,12 +18,10 @@ const (
 
 // leaderState is the state of a leader. It is discarded when the term or the leader changes.
 type leaderState struct {
-	check      Check
-	checkIsNew bool
-
 	began        uint64 // tick
 	followers    map[NodeID]follower
 	census       census
+	checked      uint64                 // the At of the last check that it has logged
 	match        uint64                 // what the proxy has acknowledged
 	held         map[NodeID]*pb.Message // appends for members with no vote
 	readers      readers
@@ -163,19 +161,20 @@ func (c *Core) enqueue(command []byte) error {
 // however much it holds, so commands wait for the pace, and for the write under way.
 func (c *Core) logWaiting(now time.Time) {
 	lead := &c.lead
-	if len(lead.waiting) == 0 && !lead.checkIsNew || lead.successor != 0 || len(c.disk.pending) > 0 {
+	commands := len(lead.waiting) > 0 && len(c.checks.unsettled) < maxUnsettled
+	if !commands && c.checkToLog().At == 0 || lead.successor != 0 || len(c.disk.pending) > 0 {
 		return
 	}
 	// Each entry costs the leader messages to and from every member, so a large cluster makes fewer.
 	paces := max(1, len(c.members.Members)/5)
-	if lead.urgent {
+	if lead.urgent || !commands && c.members.voters() == 1 { // A lone voter's results wait for their check.
 		paces--
 	}
 	if due := lead.lastEntry.Add(c.cfg.Pace * time.Duration(paces)); now.Before(due) {
 		c.wakeAt(due)
 		return
 	}
-	if len(lead.waiting) == 0 { // No command has come that the check could go with, and the next need not wait for this.
+	if !commands { // No command has come that the check could go with, and the next need not wait for this.
 		c.append(record{})
 		return
 	}
@@ -198,8 +197,10 @@ func (c *Core) logWaiting(now time.Time) {
 }
 
 func (c *Core) append(r record) {
-	r.Check = c.lead.takeCheck()
-	_ = c.raft.Propose(must(cbor.Marshal(r))) // refused only when far too much is uncommitted; proposers retry
+	r.Check = c.checkToLog()
+	if c.raft.Propose(must(cbor.Marshal(r))) == nil { // refused only when far too much is uncommitted; proposers retry
+		c.lead.checked = max(c.lead.checked, r.Check.At)
+	}
 }
 
 // change puts a member list on trial.

@@ -31,6 +31,9 @@ type Message struct {
 	Probe     *Probe      `cbor:"11,keyasint,omitempty"`
 	Recount   *Recount    `cbor:"12,keyasint,omitempty"`
 	ReadIndex *ReadIndex  `cbor:"16,keyasint,omitempty"`
+	Claim     *Claim      `cbor:"1100,keyasint,omitempty"`
+	// AskClaim asks for the receiver's in return.
+	AskClaim bool `cbor:"1101,keyasint,omitempty"`
 	// SteppedDown is a term in which the sender no longer leads. One that hears nobody may still be heard.
 	SteppedDown uint64 `cbor:"14,keyasint,omitempty"`
 
@@ -108,6 +111,6 @@ func (m Message) IsBeat() bool {
 	case pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
 		return true
 	default:
-		return m.Probe != nil || m.Recount != nil || m.SteppedDown != 0
+		return m.Probe != nil || m.Claim != nil || m.Recount != nil || m.SteppedDown != 0
 	}
 }

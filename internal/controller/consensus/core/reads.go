@@ -16,13 +16,13 @@ type reads struct {
 	behind                  []confirmedRead
 }
 
-// confirmedRead completes once the machine has been handed index.
+// confirmedRead completes once the results up to index count.
 type confirmedRead struct {
 	ticket Ticket
 	index  uint64
 }
 
-// Read starts a linearizable read. It completes with the first Task whose Reads is at least the ticket, and is
+// Read starts a linearizable read. It completes with the first Settled whose Reads is at least the ticket, and is
 // retried until then.
 func (c *Core) Read() Ticket {
 	c.reads.wanted = c.reads.sent + 1
@@ -91,8 +91,8 @@ func (c *Core) confirmRead(answer ReadIndex) {
 func (c *Core) releaseReads() {
 	r := &c.reads
 	for i, read := range slices.Backward(r.behind) {
-		if read.index <= c.handed {
-			c.out.Tasks = append(c.out.Tasks, Task{Reads: read.ticket})
+		if read.index <= c.checks.settled.Index {
+			c.checks.settled.Reads = read.ticket
 			r.behind = r.behind[i+1:]
 			return
 		}

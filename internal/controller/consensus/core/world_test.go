@@ -27,6 +27,7 @@ type world struct {
 	drops    func(core.Message) bool // unless nil, picks further ones to lose
 	ordered  bool                    // as on TCP
 	timely   bool                    // no sync takes over four quanta by chance
+	checked  bool                    // the machines hold their results back
 	history  []uint64                // every command that any machine has applied, in order
 	leaders  map[uint64]*memory.Replica
 	proposed uint64
@@ -54,9 +55,12 @@ type node struct {
 	damaged            bool // its disk was set back, and it has not been sure since
 }
 
-func newWorld(seed uint64, voters int) *world {
+func newWorld(seed uint64, voters int) *world { return startWorld(seed, voters, false) }
+
+func startWorld(seed uint64, voters int, checked bool) *world {
 	w := &world{
-		rand: rand.New(rand.NewPCG(seed, 0)), cut: map[[2]core.NodeID]bool{},
+		checked: checked,
+		rand:    rand.New(rand.NewPCG(seed, 0)), cut: map[[2]core.NodeID]bool{},
 		leaders: map[uint64]*memory.Replica{}, seen: map[string]int{},
 	}
 	var members []core.Member
@@ -81,12 +85,17 @@ func (w *world) clock(n *node) time.Time {
 }
 
 // restart cuts a node's power, if it is up, and starts it.
-func (w *world) restart(n *node) {
-	n.machine, n.paused, n.stuck = &machine{world: w}, false, false
+func (w *world) restart(n *node) { w.restartAltered(n, 0) }
+
+// restartAltered gives it a machine that goes wrong at a command, unless that is zero.
+func (w *world) restartAltered(n *node, wrongFrom int) {
+	n.machine, n.paused, n.stuck = &machine{world: w, results: results{wrongFrom: wrongFrom}}, false, false
+	cfg := memory.Config{ID: n.id, Members: n.members, Gone: n.gone, Disk: &n.disk, Machine: n.machine, Rand: w.rand, SnapshotEvery: 16}
+	if w.checked {
+		cfg.Checker = n.machine
+	}
 	var err error
-	n.Replica, err = memory.Start(memory.Config{
-		ID: n.id, Members: n.members, Gone: n.gone, Disk: &n.disk, Machine: n.machine, Rand: w.rand, SnapshotEvery: 16,
-	}, w.clock(n))
+	n.Replica, err = memory.Start(cfg, w.clock(n))
 	if err != nil && !errors.Is(err, core.ErrRemoved) {
 		panic(err)
 	}
@@ -219,15 +228,15 @@ func (w *world) read(n *node) *bool {
 	need, machine, done := len(w.history), n.machine, false
 	newest := slices.Max(append(slices.Collect(maps.Keys(w.leaders)), 0))
 	n.LeaderRead(func(term uint64, err error) {
-		if err == nil && (term < newest || machine.applied < need) {
+		if err == nil && (term < newest || machine.visible() < need) {
 			panic(fmt.Sprintf("replica %d read as the leader of term %d, after term %d was won", n.id, term, newest))
 		} else if err == nil {
 			w.seen["leader's read"]++
 		}
 	})
 	n.Read(func() {
-		if machine.applied < need {
-			panic(fmt.Sprintf("replica %d read %d commands, after %d were committed", n.id, machine.applied, need))
+		if machine.visible() < need {
+			panic(fmt.Sprintf("replica %d read %d commands, after %d were committed", n.id, machine.visible(), need))
 		}
 		done = true
 		w.seen["read"]++
@@ -265,7 +274,7 @@ func (w *world) write(n *node, count int) {
 				w.propose(n)
 				retryAt = w.now + time.Second
 			}
-			return slices.ContainsFunc(w.history[:n.machine.applied], func(c uint64) bool { return c >= first })
+			return slices.ContainsFunc(w.history[:n.machine.visible()], func(c uint64) bool { return c >= first })
 		})
 	}
 }
@@ -283,10 +292,12 @@ func (w *world) verify(nodes ...*node) {
 type machine struct {
 	world   *world
 	applied int
+	results
 }
 
 func (m *machine) Apply(commands [][]byte) {
 	w := m.world
+	m.own = nil
 	for _, encoded := range commands {
 		command := binary.BigEndian.Uint64(encoded)
 		if m.applied == len(w.history) {
@@ -295,16 +306,20 @@ func (m *machine) Apply(commands [][]byte) {
 			panic(fmt.Sprintf("place %d holds both command %d and command %d", m.applied, w.history[m.applied], command))
 		}
 		m.applied++
+		m.noteResult()
 	}
 }
 
 func (m *machine) Snapshot() func(io.Writer) error {
-	applied := m.applied
-	return func(w io.Writer) error { _, err := fmt.Fprint(w, applied); return err }
+	applied, wrongFrom := m.applied, m.wrongFrom
+	return func(w io.Writer) error { _, err := fmt.Fprint(w, applied, wrongFrom); return err }
 }
 
 func (m *machine) Restore(r io.Reader) error {
-	_, err := fmt.Fscan(r, &m.applied)
+	m.results = results{}
+	_, err := fmt.Fscan(r, &m.applied, &m.wrongFrom)
+	m.noteResult()
+	m.Release(uint64(m.applied))
 	return err
 }
 

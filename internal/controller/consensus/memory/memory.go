@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/palisade-cloud/palisade/internal/controller/consensus/core"
 )
 
@@ -27,6 +29,14 @@ type Disk struct {
 type Data struct {
 	saved  core.Saved
 	images map[core.Position][]byte
+}
+
+// Seed returns a data disk from which a new cluster starts with a snapshot of a machine.
+func Seed(image []byte) (d Data) {
+	at := core.Position{Index: 1, Term: 1}
+	d.store(at, image)
+	d.write(core.Write{Hard: &pb.HardState{Term: new(at.Term), Commit: new(at.Index)}, Snapshot: at, Replace: true})
+	return d
 }
 
 // Copy returns a copy that later writes leave alone.
@@ -68,6 +78,7 @@ type Config struct {
 	Gone          []core.NodeID
 	Disk          *Disk
 	Machine       core.Machine // fresh
+	Checker       core.Checker // of that machine, or nil
 	Rand          *rand.Rand
 	SnapshotEvery int // commands; 0 means never
 }
@@ -82,6 +93,11 @@ type Replica struct {
 	unsynced []core.Write
 	reads    []read
 	applied  int // commands since the last snapshot
+	// unsaved is a snapshot whose results do not count yet.
+	unsaved  core.Position
+	image    []byte
+	shown    core.Settled
+	halted   error
 	settling bool
 	err      error
 }
@@ -102,9 +118,6 @@ func Start(cfg Config, now time.Time) (*Replica, error) {
 		members = disk.members
 	}
 	r := &Replica{cfg: cfg}
-	if at := disk.Data.saved.Snapshot; at.Index > 0 {
-		r.run(core.Task{Restore: at})
-	}
 	r.core, err = core.New(core.Config{
 		ID: cfg.ID, Members: members, Gone: cfg.Gone, Saved: disk.Data.Copy().saved,
 		SaveMembers: func(m core.Membership) error { disk.members = m; return nil },
@@ -112,6 +125,9 @@ func Start(cfg Config, now time.Time) (*Replica, error) {
 	}, now)
 	if err != nil {
 		return nil, err
+	}
+	if at := disk.Data.saved.Snapshot; at.Index > 0 {
+		r.run(core.Task{Restore: at})
 	}
 	r.settle(now)
 	return r, r.err
@@ -227,6 +243,12 @@ func (r *Replica) Status() core.Status { return r.core.Status() }
 // Err returns why the replica has stopped, if it has.
 func (r *Replica) Err() error { return cmp.Or(r.err, r.core.Err()) }
 
+// Halted returns how the replica is known to differ, or nil. It then sends and applies nothing more.
+func (r *Replica) Halted() error { return cmp.Or(r.halted, r.core.Halted()) }
+
+// Logged is the point up to which the log holds a check of the machine's results.
+func (r *Replica) Logged() uint64 { return r.shown.Logged }
+
 func (r *Replica) settle(now time.Time) {
 	r.now = now
 	if r.settling {
@@ -234,9 +256,9 @@ func (r *Replica) settle(now time.Time) {
 	}
 	r.settling = true
 	defer func() { r.settling = false }()
-	for r.err == nil {
+	for r.err == nil && r.Halted() == nil {
 		effects := r.core.Effects(now)
-		if len(effects.Messages)+len(effects.Writes)+len(effects.Tasks) == 0 {
+		if len(effects.Messages)+len(effects.Writes)+len(effects.Tasks) == 0 && effects.Settled == (core.Settled{}) {
 			return
 		}
 		for _, m := range effects.Messages {
@@ -251,6 +273,9 @@ func (r *Replica) settle(now time.Time) {
 			r.outbox = append(r.outbox, p)
 		}
 		r.unsynced = append(r.unsynced, effects.Writes...)
+		if effects.Settled != (core.Settled{}) {
+			r.show(effects.Settled)
+		}
 		for _, task := range effects.Tasks {
 			r.run(task)
 		}
@@ -260,25 +285,46 @@ func (r *Replica) settle(now time.Time) {
 func (r *Replica) run(task core.Task) {
 	data := &r.cfg.Disk.Data
 	switch {
-	case r.err != nil:
+	case r.err != nil || r.halted != nil:
 	case task.Restore.Index > 0:
 		r.err = r.cfg.Machine.Restore(bytes.NewReader(data.images[task.Restore]))
+		r.core.Loaded(task.Restore, r.ownChecks())
 	case task.Keep.Index > 0:
 		maps.DeleteFunc(data.images, func(at core.Position, _ []byte) bool { return at.Index < task.Keep.Index })
-	case task.Reads > 0:
-		for len(r.reads) > 0 && r.reads[0].ticket <= task.Reads {
-			done := r.reads[0].done
-			r.reads = r.reads[1:]
-			done()
-		}
-	case len(task.Commands) > 0:
+	case len(task.Commands) == 0:
+		r.core.Applied(task.Last, nil)
+	default:
 		r.cfg.Machine.Apply(task.Commands)
+		r.core.Applied(task.Last, r.ownChecks())
 		r.applied += len(task.Commands)
-		if r.cfg.SnapshotEvery > 0 && r.applied >= r.cfg.SnapshotEvery {
+		if r.cfg.SnapshotEvery > 0 && r.applied >= r.cfg.SnapshotEvery && r.image == nil {
 			var image bytes.Buffer
 			r.applied, r.err = 0, r.cfg.Machine.Snapshot()(&image)
-			data.store(task.Last, image.Bytes())
-			r.core.Snapshotted(task.Last)
+			r.unsaved, r.image = task.Last, image.Bytes()
 		}
+	}
+}
+
+func (r *Replica) ownChecks() (own []core.Check) {
+	if r.cfg.Checker != nil {
+		own, r.halted = r.cfg.Checker.Checks()
+	}
+	return own
+}
+
+func (r *Replica) show(s core.Settled) {
+	if s.Agreed > r.shown.Agreed {
+		r.cfg.Checker.Release(s.Agreed)
+	}
+	r.shown = s
+	if r.image != nil && r.unsaved.Index <= s.Index {
+		r.cfg.Disk.Data.store(r.unsaved, r.image)
+		r.core.Snapshotted(r.unsaved)
+		r.image = nil
+	}
+	for len(r.reads) > 0 && r.reads[0].ticket <= s.Reads {
+		done := r.reads[0].done
+		r.reads = r.reads[1:]
+		done()
 	}
 }

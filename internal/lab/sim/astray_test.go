@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/controller/state"
+)
+
+func TestAControllerThatMisreadsHaltsAlone(t *testing.T) {
+	kinds := map[string]func(*state.Command) bool{
+		"change": func(c *state.Command) bool { return c.Change != nil },
+		"floor":  func(c *state.Command) bool { return c.Rollout != nil && len(c.Rollout.Advances) > 0 },
+	}
+	for _, voters := range []int{3, 5} {
+		for role, find := range map[string]func(*world) *controller{"leader": (*world).leader, "follower": (*world).follower} {
+			for kind, misreads := range kinds {
+				t.Run(fmt.Sprint(voters, " voters, ", role, ", ", kind), func(t *testing.T) {
+					scriptOn(t, func(w *world) { w.voters, w.snapshotEvery = voters, 0 }, func(w *world) {
+						w.ordinary()
+						c := find(w)
+						w.astray = &astray{controller: c, misreads: misreads}
+						w.expectConfirmed(2 * time.Second)
+						w.await(time.Second, "it to halt", func() bool { return w.outcome.Paths[Halted] })
+						for _, other := range w.controllers {
+							if other != c && (other.raft == nil || other.halted) {
+								w.fail(TrueResults, "%s has halted for the fault of %s", other.name, c.name)
+							}
+						}
+					})
+				})
+			}
+		}
+	}
+}
