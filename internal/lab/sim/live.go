@@ -171,7 +171,7 @@ func (m *machine) takeGuest(source *machine, leaving *guest, staged id.Disk) {
 
 // reportDisks says of each disk what the log is waiting to hear.
 func (p *process) reportDisks(r *reconcile.Report) {
-	r.Store = vm.StoreStatus{ID: id.Store(p.host.id), HoldsMiB: 1 << 20}
+	r.Store = vm.StoreStatus{ID: id.Store(p.host.id), HoldsMiB: 1 << 20, Census: p.assignment.Store.Census}
 	for _, d := range p.assignment.Disks {
 		status := vm.DiskStatus{ID: d.ID, Condition: vm.DiskPresent, Verdict: p.w.live.verdicts[d.ID]}
 		switch {
