@@ -24,6 +24,7 @@ type HostEnrolment struct {
 	Host        HostID   `json:"host"`
 	Certificate string   `json:"certificate" doc:"PEM."`
 	Controllers []string `json:"controllers" doc:"The addresses on which the controllers serve hosts."`
+	Witnesses   []string `json:"witnesses,omitempty" doc:"The addresses of hosts that can name the controllers, should all of these be replaced."`
 }
 
 // EnrolHost registers a host and signs its certificate. The same name and key again give the same host.

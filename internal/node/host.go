@@ -64,6 +64,8 @@ type hostSettings struct {
 	HostID string `json:"id"`
 	// Controllers are the addresses that served hosts at enrolment.
 	Controllers []string `json:"controllers"`
+	// Peers are the hosts that were witnesses then.
+	Peers []netip.AddrPort `json:"peers,omitempty"`
 	HostNetwork
 }
 
@@ -145,7 +147,15 @@ func CreateHost(ctx context.Context, dir string, invitation access.Access, spec 
 	if err := errors.Join(f.WriteFile(AuthorityFile, []byte(invitation.CA)), f.WriteFile(hostCertFile, []byte(answer.Certificate))); err != nil {
 		return "", err
 	}
-	return answer.Host, settings.Write(f.Path(hostFile), hostSettings{Format, spec.Name, string(answer.Host), answer.Controllers, network})
+	s := hostSettings{Format: Format, Name: spec.Name, HostID: string(answer.Host), Controllers: answer.Controllers, HostNetwork: network}
+	for _, witness := range answer.Witnesses {
+		peer, err := netip.ParseAddrPort(witness)
+		if err != nil {
+			return "", err
+		}
+		s.Peers = append(s.Peers, peer)
+	}
+	return answer.Host, settings.Write(f.Path(hostFile), s)
 }
 
 func (f Folder) hostKey() (crypto.Signer, error) {
@@ -166,6 +176,8 @@ func (f Folder) hostKey() (crypto.Signer, error) {
 type Host struct {
 	Folder
 	Name string
+	// Peers are the hosts that were witnesses at its enrolment.
+	Peers []netip.AddrPort
 	HostNetwork
 	*Enrolment
 }
@@ -183,7 +195,7 @@ func OpenHost(dir string) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Folder: f, Name: s.Name, HostNetwork: s.HostNetwork}
+	h := &Host{Folder: f, Name: s.Name, Peers: s.Peers, HostNetwork: s.HostNetwork}
 	files, err := f.ReadFiles(AuthorityFile, hostCertFile, hostKeyFile)
 	if err == nil {
 		h.Enrolment, err = newEnrolment(s.HostID, s.Controllers, files[0], files[1], files[2])

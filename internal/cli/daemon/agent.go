@@ -77,7 +77,7 @@ func runAgent(ctx context.Context, h *node.Host, flags dataPlaneFlags, cuttable 
 	go keepRenewed(ctx, h, &latest, log)
 
 	return agent.Run(ctx, agent.Config{
-		Host: h.ID, Kind: plane.kind, Dir: h.DataDir(), Controllers: h.Controllers, ControllersFile: h.Path("controllers.json"), TLS: h.TLS(), Certificate: h.HostCredentials, Dial: h.Dial,
+		Host: h.ID, Kind: plane.kind, Dir: h.DataDir(), Controllers: h.Controllers, Peers: h.Peers, ControllersFile: h.Path("controllers.json"), TLS: h.TLS(), Certificate: h.HostCredentials, Dial: h.Dial,
 		Filter: plane.filter, OpenDriver: plane.openDriver, Tunnel: h.Tunnel, Socket: socket, Log: log,
 		Names: plane.names, Flows: plane.flows, Resolvers: addrsOf(flags.guestDNS), Addresses: hostAddresses(h.Tunnel), ReachableFile: h.Path(reachable.File),
 		Tally: tally.Open(plane.filter, filepath.Join(h.DataDir(), "tally"), log),

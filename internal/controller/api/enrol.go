@@ -72,7 +72,12 @@ func (s *Server) enrolHost(ctx context.Context, in *struct {
 		return nil, err
 	}
 	out := &reply[client.HostEnrolment]{Body: client.HostEnrolment{Host: client.HostID(result.Host.String()), Certificate: string(certificate)}}
-	s.backend.Peek(func(st *state.State) { out.Body.Controllers = st.HostsAddrs(0) })
+	s.backend.Peek(func(st *state.State) {
+		out.Body.Controllers = st.HostsAddrs(0)
+		for _, seat := range st.Ledger().Panel().Seats {
+			out.Body.Witnesses = append(out.Body.Witnesses, seat.Addr.String())
+		}
+	})
 	return out, nil
 }
 

@@ -27,6 +27,7 @@ var conversions = []conversion{
 	renewals,
 	clusterClock,
 	makers,
+	sockets,
 }
 
 // Read imports a handover, once it has verified that against its digest.

@@ -3,11 +3,8 @@ package state
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/known"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -31,14 +28,4 @@ func TestKnownNarrowingIsRefusedInAVeryLongWindow(t *testing.T) {
 	}
 	equal(t, "the window is twice the cap", f.ledger.Edits(f.tenant) >= 2*rollout.WindowCap, true)
 	known.Issue(t, err != nil && err.Code == CodeWindowFull)
-}
-
-// Controllers call an absent host at its Socket.
-func TestKnownAHostThatHasNotJoinedSinceARestoreCannotBeCalled(t *testing.T) {
-	f := newFixture(t, 1, "10.0.0.0/24")
-	h, at := f.hostIDs[0], policy.Endpoint{Addr: addr("192.0.2.1"), Port: 7000}
-	f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 1, After: f.ledger.Host(h).Latest, Lease: time.Second, Witness: at}}})
-	equal(t, "where it is called before the restore", f.ledger.Host(h).Socket, at)
-	f.must(Command{Restore: &Restore{Epoch: 8, Revision: revision.Current}})
-	known.Issue(t, f.ledger.Host(h).Socket != at)
 }

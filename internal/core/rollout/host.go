@@ -45,8 +45,6 @@ type Host struct {
 	Cloned     bool       `cbor:"8,keyasint,omitempty"`
 	// Off says that the operator has declared the host off, and it has not joined since.
 	Off bool `cbor:"9,keyasint,omitempty"`
-	// Socket is the agent's, as of the latest join since any restore.
-	Socket policy.Endpoint `cbor:"142,keyasint,omitzero"`
 	// ShutDownAt is the socket from which the host gave its lease back, unless it has joined since. Nothing vouches there.
 	ShutDownAt policy.Endpoint `cbor:"141,keyasint,omitzero"`
 	// Awaited says that the host has not joined since a restore or an upgrade, or not from its seat: see leaveFormer.
@@ -351,9 +349,6 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 	l.giveNAT(h, j.NAT, j.Token)
 	h.Latest, h.Token, h.Tunnel, h.Off, h.Awaited = id.Session(l.version), j.Token, j.Tunnel, false, false
 	h.ShutDownAt = policy.Endpoint{}
-	if l.revision.Has(revision.SocketsKept) {
-		h.Socket = j.Witness
-	}
 	h.Sessions = append(h.Sessions, Session{ID: h.Latest, Token: j.Token, Lease: j.Lease, Witness: j.Witness})
 	l.markSeats(h.ID, func(s *Seat) { s.Off = s.Off && s.Addr != j.Witness })
 	l.leaveFormer(h.ID, func(s Seat) bool { return s.Addr == j.Witness })

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
@@ -25,8 +24,7 @@ func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	l.panel, l.previous = Panel{}, Panel{}
 	for _, h := range l.hosts {
 		h.Sessions, h.Superseded, h.Cloned, h.Awaited = nil, nil, false, true
-		// It may have been switched on since. It is not called: were this restore only a trial, that would draw it from its cluster for good.
-		h.Off, h.Socket = h.Off && !l.revision.Has(revision.RestoresDoubtMore), policy.Endpoint{}
+		h.Off = h.Off && !l.revision.Has(revision.RestoresDoubtMore) // It may have been switched on since.
 		l.republishHost(h)
 	}
 	if !l.revision.Has(revision.RestoresReopen) {

@@ -39,6 +39,8 @@ const (
 	KindPing                        // host to replica, which sends it back after a read, and so shows that it can give the host its keys
 	KindBorrow                      // host to lender
 	KindLent                        // lender to host
+	KindInquiry                     // host to host, not sealed: where is a controller?
+	KindReferral                    // host to host, not sealed: the answer
 )
 
 // A sealed datagram is its kind, the host, three zeros, the sender's salt and counter, the body, and the tag.

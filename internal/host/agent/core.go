@@ -43,7 +43,9 @@ type Saved struct {
 	// Epochs are those that the host has been in, oldest first. It never returns to one that it left.
 	Epochs      []id.Epoch `json:"epochs,omitempty"`
 	Controllers []string   `json:"controllers,omitempty"`
-	Roster      Roster     `json:"roster,omitzero"`
+	// Peers are other hosts that may know the controllers, the latest first.
+	Peers  []policy.Endpoint `json:"-"`
+	Roster Roster            `json:"roster,omitzero"`
 	// Addresses are its further ones, so that one which is lost in a restart or a reboot lingers too.
 	Addresses []policy.Addr `json:"addresses,omitempty"`
 }
@@ -135,7 +137,7 @@ type Core struct {
 	seats  []wire.Channel
 	// replica is the one that served the host last.
 	replica policy.Endpoint
-	// controllers has the cluster's present ones first, and then those that it once had.
+	// controllers has the cluster's present ones first, then those that it once had, and then the inquiry's referrals.
 	controllers []policy.Endpoint
 	present     int
 
@@ -155,6 +157,7 @@ type Core struct {
 	// lastResortFor is the end of the lease for which the host last tried its last resort.
 	lastResortFor time.Time
 
+	inquiry     inquiry
 	keys        keyring
 	pulls       pulls
 	relay       relay
@@ -268,7 +271,9 @@ func (c *Core) newHolder() {
 
 // SetControllers gives the addresses of the replicas, and others at which one may be.
 func (c *Core) SetControllers(present []policy.Endpoint, former ...policy.Endpoint) {
-	c.controllers, c.present, c.pulls.unplanned = slices.Concat(present, former), len(present), true
+	named := slices.Concat(present, former)
+	c.inquiry.referrals = slices.DeleteFunc(c.inquiry.referrals, func(e policy.Endpoint) bool { return slices.Contains(named, e) })
+	c.controllers, c.present, c.pulls.unplanned = slices.Concat(named, c.inquiry.referrals), len(present), true
 	if len(present) > 0 && !slices.Contains(c.controllers, c.replica) {
 		c.replica = present[c.Rand.IntN(len(present))]
 	}
@@ -325,6 +330,10 @@ func (c *Core) takePulled(now time.Time, from policy.Endpoint, b []byte) bool {
 	switch wire.KindOf(b) {
 	case wire.KindPing:
 		c.pinged(now, from)
+	case wire.KindInquiry:
+		c.refer(now, from, b)
+	case wire.KindReferral:
+		c.referred(b)
 	case wire.KindUnknown:
 		c.keys.doubted = true
 	case wire.KindBorrow:
@@ -393,6 +402,7 @@ func (c *Core) Tick(now time.Time) {
 	c.tryLastResort(now)
 	if !c.holder.Due.After(now) {
 		c.ask(now)
+		c.inquire(now)
 		c.countAsk()
 		c.keepRoster()
 	} else {

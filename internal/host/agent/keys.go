@@ -101,8 +101,6 @@ var errSilent = errors.New("it has stopped answering")
 // pinged takes a replica's answer to a ping, and moves to that replica if the try is getting nowhere.
 func (c *Core) pinged(now time.Time, from policy.Endpoint) {
 	k := &c.keys
-	// A stranger's ping is a call, and may mean that all the controllers have been replaced. The next one finds a try under way.
-	k.doubted = k.doubted || c.hearsNoController(now) && !slices.Contains(c.controllers, from)
 	if !k.trying() || !k.movesTo(now, from) {
 		return
 	}

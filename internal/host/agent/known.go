@@ -1,21 +1,38 @@
 package agent
 
-import "slices"
+import (
+	"net/netip"
+	"slices"
 
-// known is the controllers that the cluster has named. A backup may be restored where any of them was.
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+)
+
+// known is the controllers that the cluster has named, and the hosts that can name later ones. A backup may be restored where any controller was.
 type known struct {
-	Present []string `json:"controllers"`
-	Former  []string `json:"former,omitempty"` // the latest first
+	Present []string         `json:"controllers"`
+	Former  []string         `json:"former,omitempty"` // the latest first
+	Peers   []netip.AddrPort `json:"peers,omitempty"`
 }
 
-// formerKept bounds a search, which takes under half a second for each.
+// formerKept bounds a search, which takes under half a second for each controller, and a second for each peer.
 const formerKept = 32
 
-func (k known) naming(present []string) known {
-	former := slices.DeleteFunc(slices.Concat(k.Present, k.Former), func(addr string) bool { return slices.Contains(present, addr) })
-	return known{present, former[:min(len(former), formerKept)]}
+func (k known) after(s Saved) known {
+	former := slices.DeleteFunc(slices.Concat(k.Present, k.Former), func(addr string) bool { return slices.Contains(s.Controllers, addr) })
+	next := known{Present: s.Controllers, Former: former[:min(len(former), formerKept)]}
+	for _, peer := range s.Peers {
+		next.Peers = append(next.Peers, peer.IP())
+	}
+	return next
+}
+
+func endpointsOf(addrs []netip.AddrPort) (endpoints []policy.Endpoint) {
+	for _, addr := range addrs {
+		endpoints = append(endpoints, policy.EndpointFrom(addr))
+	}
+	return endpoints
 }
 
 func (k known) equal(other known) bool {
-	return slices.Equal(k.Present, other.Present) && slices.Equal(k.Former, other.Former)
+	return slices.Equal(k.Present, other.Present) && slices.Equal(k.Former, other.Former) && slices.Equal(k.Peers, other.Peers)
 }

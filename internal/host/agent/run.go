@@ -26,7 +26,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/node/boottime"
 )
 
-// Config sets up an agent. ControllersFile, Certificate, Names, Flows, Tally, Resolvers, Addresses, Now, HostStops, OnLease, OnPulled and OnStatus are optional.
+// Config sets up an agent. ControllersFile, Peers, Certificate, Names, Flows, Tally, Resolvers, Addresses, Now, HostStops, OnLease, OnPulled and OnStatus are optional.
 type Config struct {
 	Host id.Host
 	Kind vm.Kind
@@ -34,9 +34,11 @@ type Config struct {
 	// Controllers are tried after those that the cluster names. ControllersFile keeps those, and must not be lost with Dir.
 	Controllers     []string
 	ControllersFile string
-	TLS             *tls.Config
-	Certificate     Certificate
-	Filter          filter.Filter
+	// Peers are the hosts that were witnesses at enrolment. They are asked, after later ones, if no controller answers.
+	Peers       []netip.AddrPort
+	TLS         *tls.Config
+	Certificate Certificate
+	Filter      filter.Filter
 	// OpenDriver may take long. So may the function that it returns, which closes the driver.
 	OpenDriver func() (driver.Driver, func(), error)
 	// Tunnel is where other hosts reach the filter.

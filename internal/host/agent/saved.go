@@ -55,17 +55,19 @@ func (d *daemon) load() Saved {
 	} else if d.ControllersFile != "" && len(saved.Controllers) > 0 {
 		d.disk.due <- struct{}{}
 	}
-	d.known = d.disk.known.naming(saved.Controllers)
+	saved.Peers = latestFirst(endpointsOf(d.disk.known.Peers), endpointsOf(d.Peers), formerKept)
+	d.known = d.disk.known.after(saved)
 	return saved
 }
 
 func (d *daemon) Save(s Saved) {
-	if !slices.Equal(s.Controllers, d.known.Present) {
+	renamed := !slices.Equal(s.Controllers, d.known.Present)
+	d.known = d.known.after(s)
+	if renamed {
 		select {
 		case <-d.named:
 		default:
 		}
-		d.known = d.known.naming(s.Controllers)
 		d.named <- d.known
 	}
 	select {

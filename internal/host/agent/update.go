@@ -278,6 +278,7 @@ func (c *Core) adopt(now time.Time, u *wire.Update, p *policy.Update, pulled *Pu
 	}
 	c.reportAgain(now, false)
 
+	c.keepPeers(m.Panel.Seats)
 	if len(profile.Controllers) > 0 && !slices.Equal(profile.Controllers, c.Saved.Controllers) {
 		c.Saved.Controllers = profile.Controllers
 		c.Env.Save(c.Saved)

@@ -38,9 +38,11 @@ type host struct {
 // machine is a server. Its filter and VMs stand for the kernel and its guests, and outlive the agent.
 type machine struct {
 	*node
-	w    *world
-	host *host
-	addr policy.Addr
+	// outdated says that its agents know only a controller that is gone.
+	outdated bool
+	w        *world
+	host     *host
+	addr     policy.Addr
 
 	filter *userspace.Core // nil while the power is off
 	token  id.Token
@@ -197,6 +199,9 @@ func (m *machine) startAgent() {
 	var controllers []policy.Endpoint
 	for _, c := range m.w.controllers {
 		controllers = append(controllers, c.endpoint())
+	}
+	if m.outdated {
+		controllers = []policy.Endpoint{{Addr: firstController, Port: 1}}
 	}
 	m.later(0, func() {
 		var err error

@@ -1,0 +1,79 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-cloud/palisade/internal/core/policy"
+	"github.com/palisade-cloud/palisade/internal/core/timing"
+	"github.com/palisade-cloud/palisade/internal/core/wire"
+)
+
+// Every controller that a host knows may be replaced while it is off. So it saves the addresses of the witnesses, and asks those hosts.
+// No controller calls a host, so a cluster that was restored on other machines as a trial cannot draw one away.
+
+// referralsKept bounds what other hosts can add to the search for a controller.
+const referralsKept = 4
+
+// inquiry is a dark host's search among its peers.
+type inquiry struct {
+	nonce   uint64
+	askedAt time.Time
+	asked   int
+	// referrals are the controllers that they have named, the latest first.
+	referrals []policy.Endpoint
+}
+
+// keepPeers puts the present witnesses before the earlier ones.
+func (c *Core) keepPeers(seats []wire.Seat) {
+	var fresh []policy.Endpoint
+	for _, seat := range seats {
+		if seat.Addr != c.Addr {
+			fresh = append(fresh, seat.Addr)
+		}
+	}
+	if peers := latestFirst(fresh, c.Saved.Peers, formerKept); !slices.Equal(peers, c.Saved.Peers) {
+		c.Saved.Peers = peers
+		c.Env.Save(c.Saved)
+	}
+}
+
+func latestFirst(fresh, earlier []policy.Endpoint, most int) []policy.Endpoint {
+	all := slices.Concat(fresh, slices.DeleteFunc(slices.Clone(earlier), func(e policy.Endpoint) bool { return slices.Contains(fresh, e) }))
+	return all[:min(len(all), most)]
+}
+
+// inquire asks one peer a second, while the host is dark and no controller answers it.
+func (c *Core) inquire(now time.Time) {
+	q := &c.inquiry
+	if len(c.Saved.Peers) == 0 || now.Before(c.leasedUntil) || now.Sub(q.askedAt) < timing.Renew || !c.hearsNoController(now) && c.keys.failures == 0 {
+		return
+	}
+	if q.nonce == 0 {
+		q.nonce = c.Rand.Uint64() | 1
+	}
+	c.send(c.Saved.Peers[q.asked%len(c.Saved.Peers)], wire.Referral{Nonce: q.nonce}.Append(c.out[:0], wire.KindInquiry))
+	q.askedAt, q.asked = now, q.asked+1
+}
+
+// refer names the controller that serves this host. It names none while a restore waits for hosts, since that may be only a trial.
+func (c *Core) refer(now time.Time, asker policy.Endpoint, datagram []byte) {
+	var m wire.Referral
+	if m.Parse(datagram) == nil && c.served && !c.hearsNoController(now) && c.profile != nil && c.profile.Restoring == nil {
+		m.Controller = c.replica
+		c.send(asker, m.Append(c.out[:0], wire.KindReferral))
+	}
+}
+
+// referred adds a controller to those that the host tries, as if the cluster had once named it.
+func (c *Core) referred(datagram []byte) {
+	var m wire.Referral
+	q := &c.inquiry
+	if m.Parse(datagram) != nil || q.nonce == 0 || m.Nonce != q.nonce || slices.Contains(c.controllers, m.Controller) {
+		return
+	}
+	c.Log.Info("another host has named a controller", "controller", m.Controller.String())
+	named := c.controllers[:len(c.controllers)-len(q.referrals)]
+	q.referrals = latestFirst([]policy.Endpoint{m.Controller}, q.referrals, referralsKept)
+	c.controllers = slices.Concat(named, q.referrals)
+}
