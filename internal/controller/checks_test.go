@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
@@ -123,7 +124,7 @@ func TestALoneControllerFindsAChangeOnlyAfterARecordsFirstSample(t *testing.T) {
 func TestAKillLeavesNoRecordOfAResultThatDidNotCount(t *testing.T) {
 	dir := t.TempDir()
 	for _, name := range []string{"wrong", "right"} {
-		c := &controller{Config: Config{Now: time.Now}, replica: replica.New(time.Now(), replica.Config{Salt: 1}), enforcing: newWaiters(nil), watching: newWaiters(nil)}
+		c := &controller{Config: Config{Now: time.Now}, replica: replica.New(time.Now(), replica.Config{Salt: 1}), enforcing: newWaiters(nil), watching: newWaiters(nil), usage: new(usage.Keeper)}
 		c.history.Store = apitest.Must(history.Open(dir, history.Retention{}, nil))
 		m := machine{c}
 		m.Apply([][]byte{(&state.Command{Genesis: &state.Genesis{Epoch: 1, OperatorToken: state.HashToken("secret"), Revision: revision.Current}}).Encode()})
