@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-cloud/palisade/internal/controller/home"
 	"github.com/palisade-cloud/palisade/internal/controller/replica"
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/controller/usage"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
@@ -49,7 +50,7 @@ func TestCommandsApplyWhileReadersAreStuck(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer store.Close()
-	c.history.Store = store
+	c.history.Store, c.usage = store, new(usage.Keeper)
 	go c.watching.run(t.Context())
 	apply := func(command state.Command) {
 		machine{c}.Apply([][]byte{command.Encode()})
