@@ -34,6 +34,8 @@ An outage of the controllers is no fault of the repository. Work waits for it wi
 - Snapshots and restores in a bucket stand still while there is no quorum, and a running guest's scratch file grows meanwhile.
 - A wrong key that is set now fails the snapshots that are under way, and a change of address the restores.
 
-## Still open: folders
+## Folders
+
+**Superseded by [the snapshots' keys](snapshot-keys.md).**
 
 A folder is mounted by the operator, and its server decides who may do so. Palisade hands out nothing that it could take back, and a hostile host would not obey an order to unmount. [Encryption would lose snapshots](../bugs/disks/folder-readable-by-revoked-host.md).

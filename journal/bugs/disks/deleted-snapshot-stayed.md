@@ -1,5 +1,7 @@
 # The trail said "deleted" of data that stayed
 
+**Superseded in part** by [asking for versions](../../decisions/bucket-versions.md), and by [sweeping again](../../decisions/snapshot-keys.md#late-writes).
+
 The design review of 0.4.0 found it (`versioned-bucket-keeps-deleted-data`). In a bucket with versioning, a `DELETE` only hides its object. In a folder, deletions were not synced, so a power cut could undo them, and a write that had hung could land after its sweep.
 
 A sweep now works from `Remains`, which lists all that still takes room. In a bucket with versioning that is the listing of versions, and `Delete` removes each one. For a folder it syncs, and it fails while this process has a write there that has not returned.

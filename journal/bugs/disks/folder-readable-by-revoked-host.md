@@ -1,6 +1,6 @@
 # A revoked host can read a folder of snapshots
 
-Found by a review of what a revoked host keeps. It is open, and cannot be fixed without a worse bug.
+Found by a review of what a revoked host keeps. **Superseded by [the snapshots' keys](../../decisions/snapshot-keys.md)**, which takes the second row of the table below.
 
 **How it shows.** A host whose file server still serves it runs `snapshot-repository extract`, and gets any tenant's disk.
 
@@ -18,4 +18,4 @@ So each fix needs a secret outside the folder, and the loss of that secret loses
 
 To move the folder at a revocation does not help, since the host can list its mount. Only the file server can tell the two readers apart. [A bucket](../../decisions/bucket-signatures.md) does so by its key, which its owner can replace.
 
-**Test.** `TestKnownAFolderAloneGivesATenantsData`.
+**Test.** `TestARepositoryAndARevokedHostsKeysGiveOnlyThatHostsData`.

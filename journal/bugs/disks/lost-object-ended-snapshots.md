@@ -12,3 +12,9 @@ So the log dates each finding, and naming the repository again answers those bef
 
 The cost is that a fault of reads alone, if it outlasts that second read, has one snapshot and the next sent whole, and a repository that hangs fails a snapshot after 60 s where it took 30.
 The tests are `TestASnapshotDoesWithoutAParentThatCannotBeRead`, `TestARestoreBlamesItsSnapshotOnlyIfTheRestOfTheRepositoryAnswers` and `TestASnapshotThatCannotBeReadIsInDoubtAndTheOperatorIsTold`.
+
+## Giving up sooner
+
+The two reads took 30 s each, so such a snapshot took over a minute. A shorter patience alone would have had every restart of the server resend whole disks.
+A read of the parent now ends after 5 s only if the mark can be read at that moment, and the object then fails once more. With SeaweedFS short of a volume, a snapshot of 100 MiB took 18.8 s, in one run on a busy machine.
+`TestASnapshotSoonGivesUpALostObjectButSitsOutAnOutage` holds both sides.
