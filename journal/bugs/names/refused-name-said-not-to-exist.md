@@ -1,5 +1,7 @@
 # Names that exist got NXDOMAIN
 
+**Superseded by [delegated zones](../../decisions/delegated-zones.md)**, which close both of the issues that this page leaves open.
+
 Found by a model tester of release 0.4.0, on the real programs.
 
 **How it showed.** A refused query for `mirror.corp.internal` got an authoritative `NXDOMAIN`. So did `corp.internal`, and `eu.internal` while the VM `db.eu` existed, which by RFC 8020 denies all beneath them.
