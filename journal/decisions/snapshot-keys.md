@@ -29,6 +29,14 @@ So every object gets an outer layer, AES-256-GCM with a random nonce, and an HMA
 A host asks for each key as it asks for a signature, so none is in an assignment or on its disk. That makes work in a folder wait for a quorum, which it did not before.
 A host that was hostile before its revocation keeps what it was given: the earlier snapshots of a series that it took or restored, and the checksums of one that it swept.
 
+These are medians and ranges of three alternating runs of `BenchmarkSnapshot`, with 1 GiB and a folder, on three cores of a busy machine. Only the first row is outside the noise.
+
+| MB/s | before | after |
+| --- | --- | --- |
+| The first snapshot | 292 (291 to 324) | 280 (267 to 288) |
+| The next, with no change | 371 (364 to 381) | 372 (321 to 423) |
+| A restore | 307 (273 to 321) | 312 (294 to 330) |
+
 ## Old snapshots
 
 | option | verdict |
@@ -40,6 +48,8 @@ A host that was hostile before its revocation keeps what it was given: the earli
 A reader of a plain manifest tries each object plain first, and then encrypted. The other order needs a third try, which a network file system may answer from its cache of absent names.
 The manifest goes last, so an encrypted one lists nothing plain, and its readers look only once. For the same reason a new snapshot shares nothing with a plain parent.
 The new names end in a suffix that 0.5.0's sweeps do not recognise, so a host that is not yet upgraded deletes none.
+
+A series is one piece of work, and at first it held its tenant's turn on the host throughout, so a restore could have waited for hours. It now gives the turn up before each GiB.
 
 The tests crash, refuse and garble each request in turn, and run a whole encryption between any two requests of a restore, a sweep, a snapshot and another encryption.
 

@@ -57,6 +57,8 @@ func TestASeriesThatMayGetALateWriteIsSweptDailyForGood(t *testing.T) {
 	f.lose(first)
 	_, second, work := f.beginChore()
 	equal(t, "another host takes over", second != first && len(work.Orders) == 1, true)
+	f.must(Command{RevokeHost: &HostCommand{Host: second}})
+	equal(t, "the chores at a revoked host", f.snapshots.chores.inHand.Len(), 0)
 }
 
 func TestATenantCannotGrowTheChoresWithoutEnd(t *testing.T) {

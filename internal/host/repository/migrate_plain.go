@@ -75,6 +75,11 @@ func (r *Repository) encryptSnapshot(ctx context.Context, ref vm.SnapshotRef) er
 
 // encryptSegment begins with the index, without which the chunks of release 0.5.0 cannot be read.
 func (r *Repository) encryptSegment(ctx context.Context, indexes shelf, index entry) error {
+	if r.Yield != nil {
+		if err := r.Yield(ctx); err != nil {
+			return err
+		}
+	}
 	chunks, err := r.hastily().readIndex(ctx, indexes, index, r.newBuffer())
 	if err == nil {
 		err = r.encryptAll(ctx, indexes, table{index})

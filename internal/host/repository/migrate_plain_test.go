@@ -261,6 +261,24 @@ func TestEncryptionDisturbsNoOtherWork(t *testing.T) {
 	}
 }
 
+func TestEncryptionGivesWayBeforeEachSegmentEvenToTheDeletionOfItsSeries(t *testing.T) {
+	const segments = 3 * 2
+	for nth := 1; nth <= segments; nth++ {
+		s, yields := newOldSeries(t, openInMemory()), 0
+		r := *s.r
+		r.Yield = func(context.Context) error {
+			if yields++; yields == nth {
+				return sweep(t, s.r, s.manifests[2])
+			}
+			return nil
+		}
+		err := s.encrypt(&r)
+		if left := s.r.Backend.(*inMemory).objects; yields < nth || len(left) != 1 {
+			t.Fatalf("after %d turns it gave %v, and left %v", yields, err, slices.Sorted(maps.Keys(left)))
+		}
+	}
+}
+
 func TestEncryptionLeavesOnlyWhatIsDamagedAndTakesThatOnceItIsMended(t *testing.T) {
 	for i := range 12 {
 		s := newOldSeries(t, openInMemory())

@@ -50,6 +50,8 @@ type Repository struct {
 	Workers int
 	Geometry
 	Keyring *Keyring
+	// Yield, if set, is called between the segments of a series that is being encrypted, while no write is on its way.
+	Yield func(context.Context) error
 	// retryFor is how long a passing fault of one request is sat out.
 	retryFor time.Duration
 	// hasty gives a request up sooner if the repository answers others. mark is the key that Check has found, and so can always be asked for.

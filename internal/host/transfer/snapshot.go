@@ -37,10 +37,18 @@ func (s *Service) withRepository(ctx context.Context, spec vm.Repository, tenant
 		release()
 		return err
 	}
+	r.Yield = func(ctx context.Context) error { // No tenant's work waits for more than a part of a chore.
+		release()
+		next, err := s.snapshots.take(ctx, tenant)
+		if release = next; err != nil {
+			release = func() {}
+		}
+		return err
+	}
 	// The turn lasts until every write has ended, so that no sweep overtakes one.
 	settle := func() {
-		defer release()
 		r.Close()
+		release()
 	}
 	defer func() { go settle() }()
 	if err := r.Check(ctx, spec.Mark); err != nil {

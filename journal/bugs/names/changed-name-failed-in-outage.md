@@ -15,3 +15,6 @@ After this fix the simulation's 24 seeds no longer caught the mutant `names-stal
 **Cost.** Each creation and rename sends the tenant's hosts 5 bytes and the name. Once a tenant uses groups' names, a group's creation waits for all its hosts.
 
 **Still open.** A host that has missed a rename asks for all that tenant's names again, at once. That is one which loads the tenant anew, or whose agent died between taking a change and saving it. An outage before the answers leaves those names at `SERVFAIL`. To close that, a load would have to carry every name of the tenant, and the loop that keeps the lease would have to wait for the disk. `TestKnownNamesFailInAnOutageJustAfterAMissedRename` shows it.
+
+To send the names with the load was looked at again for 0.6.0, on paper, and not built. A request for a load must fit a packet, so it cannot list the names in use. All of a tenant's names would add to what every returning host is sent, just as the controllers are busiest.
+Only those given since the host's last rename would need a version on every VM and group, an index of those, and a bound with today's behaviour behind it. Neither helps the agent that died with a change unsaved.
