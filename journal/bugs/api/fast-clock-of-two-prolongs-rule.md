@@ -1,6 +1,6 @@
 # A rule that one fast clock of two dated outlives its term
 
-Found by a model tester of the clocks, with the case `rule-dated-by-one-fast-clock-outlives-ttl`. **It is open.** By its reading 0.4.0 has it too.
+Found by a model tester of the clocks, with the case `rule-dated-by-one-fast-clock-outlives-ttl`. [The cluster clock](../../decisions/cluster-clock.md) has closed it. By its reading 0.4.0 has it too.
 
 **How it shows.** Of two voters, one has a clock that is two hours fast. A rule is added with `--ttl 15s`, and the clock is mended. The rule shows an end two hours away, and goes on passing packets.
 

@@ -1,6 +1,6 @@
 # Hosts get two times if two clocks of four are fast
 
-Found by a model tester of [the fix for one fast clock of two](one-clock-of-two-ended-rules.md), with the case `four-voters-hosts-disagree`. **It is open**, and came with that fix.
+Found by a model tester of [the fix for one fast clock of two](one-clock-of-two-ended-rules.md), with the case `four-voters-hosts-disagree`. It came with that fix, and [the cluster clock](../../decisions/cluster-clock.md) has closed it.
 
 **How it shows.** Two of four voters' clocks are fast, another voter is down, and a non-voter restarts. Its hosts pass a timed rule that the others deny. They are right by the true time.
 

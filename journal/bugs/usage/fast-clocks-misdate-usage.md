@@ -1,6 +1,6 @@
 # Clocks that were fast for a while misdate usage
 
-Found by a model tester of the core, with the case `brief-fast-clock-bills-deleted-vm`. **It is open.**
+Found by a model tester of the core, with the case `brief-fast-clock-bills-deleted-vm`. [The cluster clock](../../decisions/cluster-clock.md) has closed it.
 
 **How it showed.** Most controllers' clocks were 50 s fast for 15 s. A VM that was deleted after they were mended was billed for a time after its deletion.
 
