@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,9 +15,11 @@ func clockCommand() *cobra.Command {
 		return s.printClock(s.Client.Clock(s.Context()))
 	})
 	start := Command("start TIME", "Give the date to a cluster whose clock has stopped", func(s *Session, args []string) error {
-		var date time.Time
-		if err := (timeFlag{&date, when.Moment}).Set(args[0]); err != nil {
-			return err
+		date := time.Now()
+		if !strings.EqualFold(strings.TrimSpace(args[0]), "now") {
+			if err := (timeFlag{&date, when.Moment}).Set(args[0]); err != nil {
+				return err
+			}
 		}
 		return s.printClock(s.Client.StartClock(s.Context(), date))
 	})

@@ -109,7 +109,7 @@ func (c *controller) setClock(ctx context.Context, set *state.SetClock) {
 	case was.Guessed && !now.Guessed && set.AfterGap:
 		c.Log.Info("no machine has run since the clock stopped, so it goes on by their wall clocks", "date", now.Date().String())
 	case was.Calendar.Offset() != now.Calendar.Offset():
-		c.Log.Warn("most voters' clocks have moved, and the date with them", "by", now.Calendar.Offset()-was.Calendar.Offset())
+		c.Log.Warn("most voters' clocks have moved, and the date with them", "by", (now.Calendar.Offset() - was.Calendar.Offset()).String())
 	}
 }
 

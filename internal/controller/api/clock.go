@@ -37,7 +37,10 @@ func (s *Server) describeClock(st *state.State, _ *caller) (client.Clock, error)
 	k := st.Clock()
 	out := client.Clock{Date: s.date(), Stopped: k.Stopped != 0, Machines: []client.MachineClock{}}
 	for _, mark := range k.Walls {
-		m := client.MachineClock{AheadSeconds: int64((mark.Ahead - k.Calendar.Offset()) / time.Second)}
+		var m client.MachineClock
+		if ahead := mark.Ahead - k.Calendar.Offset(); ahead.Abs() > state.DateTolerance {
+			m.AheadSeconds = int64(ahead.Round(time.Second) / time.Second)
+		}
 		if h, isHost := st.Host(mark.Machine.Host); isHost {
 			m.Name = h.Name
 		} else if c := controllerRecord(st, consensus.NodeID(mark.Machine.Controller)); c != nil {
@@ -56,5 +59,5 @@ func clockProblems(st *state.State) []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("the cluster's clock has been stopped since %s, so nothing that expires works and no usage is recorded; "+
-		"it goes on once most voters and witnesses are up and agree on how long they were off: mend their clocks, or run `palisade clock start`", k.Calendar.Until(k.Reached))}
+		"it goes on once most voters and witnesses are up and agree on how long they were off: mend their clocks, or run `palisade clock start`", k.Calendar.Date(k.Reached))}
 }

@@ -111,8 +111,8 @@ func (p *previewer) replaced(dry state.Preview) (lines []string) {
 			add(d.Before.Name+": "+ruletext.Format(describeSpec(p.spec(d.Before, r))), d.Before.RuleDescription(r))
 		}
 	}
-	cal := p.state.Calendar()
 	for _, b := range dry.Blocks {
+		cal := p.state.Calendar() // A plan with no edits has no state.
 		if b.Before != nil && b.After != nil && (b.Before.Until(cal) != b.After.Until(cal) || b.Before.Description != b.After.Description) {
 			add(ruletext.FormatBlock(describeBlock(cal, b.Before)), b.Before.Description)
 		}

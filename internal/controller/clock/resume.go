@@ -15,7 +15,7 @@ const enoughSurvivors = 3
 // Only then does it ask how far the wall clocks have moved.
 func (p *plan) resume() *state.SetClock {
 	var controllers, hosts []state.Time
-	silent := len(p.Members) + len(p.state.HostIDs())
+	silent := len(p.Members) + p.hostsThatMayAsk()
 	for m := range p.heard {
 		r, heard := p.recent(m)
 		if !heard {
@@ -46,6 +46,15 @@ func (p *plan) resume() *state.SetClock {
 	next := p.goOnFrom(t, nil)
 	next.AfterGap = true
 	return next
+}
+
+func (p *plan) hostsThatMayAsk() (n int) {
+	for _, key := range p.state.HostIDs() {
+		if h, _ := p.state.Host(key); !h.Revoked && !h.Suspended && !p.state.Ledger().Host(key).Off {
+			n++
+		}
+	}
+	return n
 }
 
 func median(times []state.Time) state.Time {
