@@ -26,6 +26,7 @@ var conversions = []conversion{
 	windows,
 	renewals,
 	clusterClock,
+	heirs,
 	makers,
 	sockets,
 }

@@ -115,7 +115,7 @@ func (r *Replica) answerPull(now time.Time, e *edition, host id.Host, p *wire.Pu
 	}
 	assigned := e.state.Assignment(host)
 	out.VMs, out.Disks, out.Store, out.RemovedImages = assigned.Specs, assigned.Disks, assigned.Store, assigned.RemovedImages
-	out.Snapshots, out.Drained = assigned.Snapshots, assigned.Drained
+	out.Snapshots, out.Notes, out.Drained = assigned.Snapshots, assigned.Notes, assigned.Drained
 	if !out.Reset {
 		e.leaveOutText(out, p.VMsAt)
 	}

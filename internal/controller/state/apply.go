@@ -24,7 +24,10 @@ func (s *State) Apply(c *Command) Result {
 		w.hashRefusal(err)
 		return Result{Version: w.result.Version, Err: err, Replayed: w.result.Replayed}
 	}
-	w.advanceTransfers()
+	for len(w.toAdvance)+len(w.toWake)+len(w.toNote) > 0 { // A transfer ends in a note, and a census may end a transfer.
+		w.advanceNotes()
+		w.advanceTransfers()
+	}
 	w.tellTidings()
 	if before != nil {
 		w.recordObjects(before)
@@ -51,6 +54,8 @@ type write struct {
 	toAdvance []id.Host
 	// toWake are single VMs of which the same holds.
 	toWake []id.VM
+	// toNote are the VMs whose disks' notes or doubts may have come a step further.
+	toNote []id.VM
 	toTell []tiding
 	// forsaken is for each tenant's Record.
 	forsaken map[id.Tenant][]policy.Addr
@@ -249,6 +254,7 @@ func (w *write) restore(r *Restore) *Error {
 	}
 	w.raise(r.Revision)
 	stillResting := w.network.PoolsAfter != 0 && (w.ledger.Restoring() || w.restAfterRestore(w.at) > 0)
+	backup := w.version - 1
 	w.ledger.Restore(r.Epoch, r.AtLeast)
 	w.version = w.ledger.Version()
 	if !stillResting && w.holds(revision.AddressesRest) {
@@ -269,6 +275,7 @@ func (w *write) restore(r *Restore) *Error {
 	w.endAllSessions()
 	w.restAll()
 	w.doubtFloating()
+	w.beginCensus(backup)
 	for _, h := range w.hostNames.Values() {
 		w.followLease(w.editHost(h))
 		w.restoreVMs(w.editHost(h))

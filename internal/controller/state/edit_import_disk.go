@@ -77,7 +77,7 @@ func (e *ImportDisk) apply(ed *editor) *Error {
 		from, sizeMiB, base = vm.Source{Disk: kept.ID, Host: kept.Host}, kept.SizeMiB, kept.baseFile()
 	}
 	sizeMiB = max(sizeMiB, v.DiskMiB)
-	unproved := e.Unproved || ed.base.successorsOf(ed.base.Disk(v.Disk)) != nil
+	unproved := e.Unproved || ed.base.Disk(v.Disk).AwaitsCensus || ed.base.Disk(v.Disk).Superseded != ""
 	if err := cmp.Or(ed.base.checkDiskQuota(v, sizeMiB), ed.base.checkMayKeep(v, unproved)); err != nil {
 		return err
 	}

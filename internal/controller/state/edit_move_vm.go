@@ -50,7 +50,7 @@ func (m *MoveVM) apply(ed *editor) *Error {
 			ed.askArrival(v)
 		}
 	case m.LoseDisk || !ed.base.takesDiskAlong(v):
-		ed.move(v, m.Host, m.Host != 0)
+		ed.leaveDisk(v, m.Host, m.Host != 0)
 	case !ed.base.holds(revision.MovesKeepDisks):
 		return wouldLoseDisksBefore040([]string{v.Name})
 	case (m.Host != 0 && m.Host == v.Transfer.To || m.Host == 0 && ed.base.isBoundForLiveHost(v)) && !ed.base.wouldShutDown(v, m.Live):
@@ -84,7 +84,7 @@ func (s *State) wouldShutDown(v *VM, live bool) bool {
 
 // checkCopyable refuses to begin a move that could not copy the disk.
 func (s *State) checkCopyable(v *VM, name string, live bool) *Error {
-	const discard = "a move that discards the disk starts the VM again from its image"
+	const discard = "a move that discards the disk leaves the VM off until its owner restores or resets that"
 	switch d := s.Disk(v.Disk); {
 	case v.NextDisk != 0 && v.NextDisk != unnamedDisk && v.Transfer.To == 0:
 		return inTransfer(v)

@@ -17,7 +17,7 @@ func (ref *rebootVMEdit) apply(ed *editor) *Error {
 		return err
 	}
 	if v.Stopped && !ed.base.offByCrash(v) {
-		return refuse(CodeConflict, "vm", "VM %s is stopped; start it instead", v.Name)
+		return cmp.Or(v.checkHasData(), refuse(CodeConflict, "vm", "VM %s is stopped; start it instead", v.Name))
 	}
 	if err := cmp.Or(ed.checkRoomToAsk(v), ed.startElsewhere(v)); err != nil {
 		return err

@@ -35,6 +35,8 @@ func (e *RescueVM) apply(ed *editor) *Error {
 	switch disk := ed.base.Disk(v.Disk); {
 	case !v.hasDisk():
 		return noDisk(v)
+	case v.DiskLost:
+		return v.checkHasData()
 	case disk == nil || disk.State != vm.DiskReady:
 		if ed.base.holds(revision.DiskRefusalsReworded) {
 			return refuse(CodeConflict, "vm", "VM %s has never been started on its present disk, so that holds nothing to rescue", v.Name)

@@ -21,6 +21,7 @@ func (e *resetDiskEdit) apply(ed *editor) *Error {
 	case v.Rescue != nil:
 		return inRescue(v.Name)
 	case v.Disk == 0: // this change has given it a blank one already
+		v.DiskLost = false
 		return nil
 	case !v.isOff(): // a guest that is to be off may have ignored its button
 		return notOff(v, "reset")
@@ -33,6 +34,7 @@ func (e *resetDiskEdit) apply(ed *editor) *Error {
 		return err
 	}
 	v.blankDisk()
+	v.DiskLost = false
 	v.restart()
 	return cmp.Or(ed.base.checkNotCapturing(v), ed.sizeDisk(v, 0))
 }

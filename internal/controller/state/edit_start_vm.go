@@ -24,7 +24,7 @@ func (ref *startVMEdit) apply(ed *editor) *Error {
 }
 
 func (ed *editor) start(v *VM) *Error {
-	if err := ed.startElsewhere(v); err != nil {
+	if err := cmp.Or(v.checkHasData(), ed.startElsewhere(v)); err != nil {
 		return err
 	}
 	resumes := v.Reported == vm.Ignored || v.Reported == vm.Running && !v.Stopped && ed.unseen

@@ -20,6 +20,8 @@ import (
 
 // fixture drives a state as controllers would: every command goes through its encoding.
 type fixture struct {
+	// notes are those that each host has synced.
+	notes map[id.Host]vm.Notes
 	*State
 	t        testing.TB
 	now      Time

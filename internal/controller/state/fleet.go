@@ -34,7 +34,8 @@ type fleet struct {
 	hostsInPools    cow.Map[id.Host, bool]
 	staged          cow.Sorted[id.Disk, *Disk]
 	copies          cow.Map[id.Disk, id.Disk] // the staged disk that is filled from each
-	keptOf          cow.Set[keptDisk]
+	left            cow.Set[leftDisk]
+	awaitedNotes    cow.Set[awaitedNote]
 	snapshotReaders cow.Map[id.Snapshot, int] // how many disks are still to be made of each
 	tokenHashes     cow.Map[[32]byte, *Token]
 	tokensOf        cow.Map[id.Tenant, cow.Sorted[TokenID, *Token]]

@@ -28,15 +28,15 @@ func (w *write) acceptDisk(target id.Disk) *Error {
 // checkAcceptable overrules no handover that the log still follows, and no later disk that is kept, or that a census may yet find.
 func (s *State) checkAcceptable(d *Disk) *Error {
 	h := s.hosts.Get(d.Host)
-	switch later := s.successorsOf(d); {
+	switch later, _ := s.laterThan(d); {
 	case !d.InUse():
 		return refuse(CodeConflict, "disk", "no VM boots from disk %s; a kept disk can be exported or imported as it is", d.ID)
 	case !h.reachesStore() || h.Store.Adopt != 0:
 		return refuse(CodeConflict, "disk", "host %s is down, lacks its store, or has yet to report the one that was accepted; try again once it has", h.Name)
-	case s.isInCensus(d):
+	case d.AwaitsCensus:
 		return refuse(CodeConflict, "disk", "the cluster has been restored, and a host may have a later disk than %s; try again once every host has reported its disks, or is declared off", d.ID)
 	case later != nil:
-		return refuse(CodeConflict, "disk", "the guest has since run on disk %s, which is kept; import that, or delete it first", later[0])
+		return refuse(CodeConflict, "disk", "the VM has since gone on with disk %s, which is kept; import that, or delete it first", later[0].Disk)
 	case s.FindVM(d.VM).mayHaveLeft():
 		return refuse(CodeConflict, "disk", "the guest of disk %s may have been handed to another host; wait for its move to end", d.ID)
 	case !d.Signs.Has(vm.OldCopy) && !d.Doubted && !d.Signs.Has(vm.LeftBehind):

@@ -57,15 +57,20 @@ type Disk struct {
 	Unproved bool `cbor:"35,keyasint,omitempty"`
 	// Replaced says that it is kept for its VM's owner, since an Unproved disk has taken its place.
 	Replaced bool `cbor:"36,keyasint,omitempty"`
-	// Doubted says that a restored backup names it as its VM's, and that no guest has been seen on it since. AwaitsCensus is its vm.DiskSpec's.
-	Doubted      bool `cbor:"37,keyasint,omitempty"`
-	AwaitsCensus bool `cbor:"38,keyasint,omitempty"`
-	// Succeeds, unless zero, is the Doubted disk whose VM went on with this kept one.
-	Succeeds id.Disk `cbor:"39,keyasint,omitempty"`
-	// MissingHeir, unless zero, is a disk with which a Doubted one's VM may have gone on, as its host has noted, and which no host has reported.
-	MissingHeir id.Disk `cbor:"42,keyasint,omitempty"`
-	// StraysHeir, unless zero, is the same for a disk that Succeeds one. It does not keep this disk from being imported.
-	StraysHeir id.Disk `cbor:"44,keyasint,omitempty"`
+	// Since is the version of its newest note, or else that at which it became its VM's. It is zero in a backup from before release 0.6.0.
+	Since id.Version `cbor:"1060,keyasint,omitempty"`
+	// Unnoted is its vm.DiskSpec's. Noting is set once hosts have been asked for the note, and until they have it.
+	Unnoted bool    `cbor:"1061,keyasint,omitempty"`
+	Noting  *noting `cbor:"1062,keyasint,omitempty"`
+	// Doubted says that a restored backup names it as its VM's, and that nothing has confirmed that since. The next five are set only then.
+	Doubted bool        `cbor:"37,keyasint,omitempty"`
+	Later   *LaterDisks `cbor:"1063,keyasint,omitempty"`
+	// RanOn says that its guest has been seen running since the restore. Otherwise it is Unvouched if the census has ended without most hosts.
+	RanOn     bool `cbor:"1066,keyasint,omitempty"`
+	Unvouched bool `cbor:"1064,keyasint,omitempty"`
+	// AwaitsCensus and Superseded are its vm.DiskSpec's.
+	AwaitsCensus bool   `cbor:"38,keyasint,omitempty"`
+	Superseded   string `cbor:"1065,keyasint,omitempty"`
 	// Force and Accepted are its vm.DiskSpec's.
 	Force    bool `cbor:"40,keyasint,omitempty"`
 	Accepted bool `cbor:"1020,keyasint,omitempty"`
@@ -87,6 +92,9 @@ func (d *Disk) Problem() string {
 func (d *Disk) InUse() bool {
 	return d.State == vm.DiskNew || d.State == vm.DiskClaimed || d.State == vm.DiskReady
 }
+
+// isLeft reports whether no VM boots from it, or will.
+func (d *Disk) isLeft() bool { return d.State == vm.DiskKept || d.State == vm.DiskDeleting }
 
 // baseFile is an image in a store. All disks that share one reserve its room once.
 type baseFile struct {
@@ -148,7 +156,8 @@ func (s *State) storeDisk(diff Diff[Disk]) {
 		h.disks.Set(s.gen, d.ID, d)
 	}
 	s.indexStaged(diff)
-	s.indexKept(diff)
+	s.indexLeft(diff)
+	s.indexNoting(diff)
 	s.countReaders(diff)
 	kept := func(d *Disk) int { return set(d != nil && d.State == vm.DiskKept) }
 	s.updateHost(h, func() {
@@ -163,25 +172,26 @@ func (w *write) putDisk(d *Disk) {
 	if was := w.Disk(d.ID); was == nil || *was != *d {
 		w.storeDisk(Diff[Disk]{was, d})
 		w.followTransfersOfDisk(was, d)
-		w.followSuccession(d)
+		w.followNotesOfDisk(was, d)
 		w.reassign(w.editHost(d.Host))
 	}
 }
 
 // dropDisk deletes no data. A host that still has the disk reports it as a stray.
 func (w *write) dropDisk(d *Disk) {
+	w.locateLater(d)
 	w.storeDisk(Diff[Disk]{Before: d})
 	w.followTransfersOfDisk(d, nil)
-	w.followSuccession(d)
+	w.followNotesOfDisk(d, nil)
 	w.reassign(w.editHost(d.Host))
 }
 
 // retired returns the record as an order to delete the disk.
 func (d *Disk) retired(discarded bool) *Disk {
-	retired := *d
+	retired := d.beyondDoubt()
 	retired.State, retired.Discarded, retired.Source, retired.Refusal = vm.DiskDeleting, discarded, nil, ""
-	retired.Replaced, retired.Doubted, retired.AwaitsCensus, retired.MissingHeir = false, false, false, 0
-	return &retired
+	retired.Replaced, retired.Unnoted, retired.Noting = false, false, nil
+	return retired
 }
 
 // retireDisk has a disk deleted that its VM no longer names. One that is discarded is kept instead if its host cannot delete it now.
@@ -279,22 +289,16 @@ func (s *State) Assignment(target id.Host) (a vm.Assignment) {
 	if h.Kind == vm.Guests {
 		a.RemovedImages = s.removedImages
 	}
-	a.Store = vm.StoreSpec{ID: h.Store.ID, Generation: h.Store.Generation, Adopt: h.Store.Adopt, Overcommit: h.Store.Overcommit, Census: h.Store.Census}
-	a.Snapshots = s.snapshotWork(h)
+	a.Store = vm.StoreSpec{ID: h.Store.ID, Generation: h.Store.Generation, Adopt: h.Store.Adopt, Overcommit: h.Store.Overcommit, Census: h.Store.Census, CensusAfter: h.Store.CensusAfter}
+	a.Snapshots, a.Notes = s.snapshotWork(h), s.notesFor(h)
 	for _, d := range h.disks.All() {
 		a.Disks = append(a.Disks, vm.DiskSpec{
 			ID: d.ID, Tenant: d.Tenant, VM: d.VM, State: d.State, Generation: d.Generation, SizeMiB: uint32(d.SizeMiB),
 			Inherited: d.Inherited, Unmeasured: d.State == vm.DiskNew && s.imageOf(d).DiskMiB == 0, Refusal: d.Refusal, Source: d.Source,
-			AwaitsCensus: d.AwaitsCensus, Force: d.Force, Accepted: d.Accepted && d.InUse(), Heir: s.heirOf(d), HeirMissing: d.lacksHeir(),
+			AwaitsCensus: d.AwaitsCensus, Force: d.Force, Accepted: d.Accepted && d.InUse(),
+			Superseded: d.Superseded, Unnoted: d.Unnoted, Spared: s.isSpared(d),
 		})
-		spec := &a.Disks[len(a.Disks)-1]
-		if later := s.successorsOf(d); later != nil {
-			spec.Successor, spec.Successors = later[0], len(later)
-			for _, successor := range later {
-				spec.SuccessorsHeir = cmp.Or(spec.SuccessorsHeir, s.Disk(successor).StraysHeir)
-			}
-		}
-		s.addOrders(spec, d)
+		s.addOrders(&a.Disks[len(a.Disks)-1], d)
 	}
 	return a
 }

@@ -24,6 +24,8 @@ func (s *State) DiskReportChanges(r DiskReport) bool {
 	}
 	d, status := s.Disk(r.Status.ID), r.Status
 	switch {
+	case status.Note != vm.Note{}:
+		return s.answersNote(r.Host, status) != nil || status.Condition == vm.DiskNoted && s.recalled(status.Note) != nil
 	case d == nil:
 		return status.Stray && status.ID != 0
 	case d.Host != r.Host:
@@ -57,9 +59,6 @@ func (s *State) diskAfter(d *Disk, status vm.DiskStatus) *Disk {
 		if d.Handover != 0 && status.Verdict.On == d.Handover {
 			now.Verdict = status.Verdict
 		}
-		if s.isMissingHeir(d, status.Heir) {
-			now.MissingHeir = status.Heir
-		}
 		if d.InUse() {
 			now.State = vm.DiskReady
 		}
@@ -77,6 +76,8 @@ func (w *write) reportDisks(reports []DiskReport) {
 			continue
 		}
 		switch d, status := w.Disk(r.Status.ID), r.Status; {
+		case status.Note != vm.Note{}:
+			w.hearNote(r.Host, status)
 		case d == nil:
 			w.keepStray(r.Host, status)
 		case d.State == vm.DiskNew && status.Condition == vm.DiskReserved:
@@ -130,13 +131,10 @@ func (w *write) noteDiskMade(v *VM, d *Disk) {
 }
 
 func (w *write) keepStray(on id.Host, status vm.DiskStatus) {
-	found := Disk{ID: status.ID, Host: on, Tenant: status.Tenant, VM: status.VM, State: vm.DiskKept, Created: w.at, Stray: true, Succeeds: w.predecessorOf(status)}
-	if found.Succeeds != 0 && w.Disk(status.Heir) == nil {
-		found.StraysHeir = status.Heir
-	}
+	found := Disk{ID: status.ID, Host: on, Tenant: status.Tenant, VM: status.VM, State: vm.DiskKept, Created: w.at, Stray: true}
 	if kept := w.diskAfter(&found, status); kept != nil {
 		w.putDisk(kept)
-		w.traceHeir(kept)
+		w.followStray(kept)
 		w.record(id.Fleet, fmt.Sprintf("keep disk %s of %s, which host %s has found and no VM has", found.ID, found.VM, w.hosts.Get(on).Name))
 	}
 }

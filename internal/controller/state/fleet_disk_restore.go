@@ -2,37 +2,61 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// A backup names a disk that its VM may have left since. That disk's own host need not know: it may have died before it heard of the switch.
-// But the host of the later disk does. So a restore takes a census: each host reports the disks that the backup lacks, and no disk of the
-// backup boots or is copied until all have, or are declared off. One whose VM has run on such a stray stays off while that is kept.
-// The later disk's host may not be there to ask. So a host also notes the heir of each disk that it copies or is told to keep,
-// and a disk whose heir the census does not find stays off too.
+// A restore takes a census: each host reports its notes since the backup, and the disks that the backup lacks. No disk of the backup
+// boots or is copied until all have, or are declared off. It then stays off for as long as a later disk of its VM may exist.
+
+// LaterDisks are the notes that outrank a Doubted disk's own, newest first.
+type LaterDisks struct {
+	Notes []vm.Note `cbor:"1,keyasint"`
+}
+
+func (l *LaterDisks) all() []vm.Note {
+	if l == nil {
+		return nil
+	}
+	return l.Notes
+}
+
+// beginCensus follows the restore of a backup that had this version.
+func (w *write) beginCensus(backup id.Version) {
+	hosts, ofGuests := w.hostNames.Values(), 0
+	for _, target := range hosts {
+		ofGuests += set(w.hosts.Get(target).Kind == vm.Guests)
+	}
+	for _, target := range hosts {
+		h := w.editHost(target)
+		if h.Kind != vm.Guests && (h.Kind != 0 || w.disks.Len() == 0) { // A host that had yet to start may have taken guests since.
+			continue
+		}
+		if h.Store.Census == 0 { // Otherwise it has yet to tell what an earlier backup lacked.
+			h.Store.CensusAfter = backup
+		}
+		h.Store.Census, h.Store.CensusOf = w.version, ofGuests
+	}
+}
 
 // restoreDisks lets VMs keep the disks that they boot from. Each may have run since the backup, so none is made blank.
 // A staged one may have come into use since, so it is neither filled nor deleted, and its host reports it as a stray.
 func (w *write) restoreDisks(h *host) {
-	seeks := w.holds(revision.RestoresSeekLaterDisks)
-	if seeks && (h.Kind == vm.Guests || h.Kind == 0 && w.disks.Len() > 0) { // A host that had yet to start may have taken guests since.
-		h.Store.Census = w.version
-	}
 	for _, d := range h.disks.Values() {
 		restored := *d
 		switch {
 		case d.InUse():
-			restored.State, restored.Refusal = vm.DiskReady, ""
-			restored.Doubted, restored.AwaitsCensus = seeks, seeks
-			restored.Reclaimed = !w.holds(revision.GivenUpDisksStayOff)
-		case !seeks || d.State == vm.DiskStaged:
+			restored.State, restored.Refusal, restored.Reclaimed, restored.RanOn = vm.DiskReady, "", false, false
+			// To go back to it is a switch too, of which a later restore must hear.
+			restored.Doubted, restored.AwaitsCensus, restored.Unnoted, restored.Noting = true, true, true, nil
+		case d.State == vm.DiskStaged:
 			w.dropDisk(d)
 			continue
-		case d.State == vm.DiskDeleting: // As a stray it would pass for a later disk.
+		case d.State == vm.DiskDeleting: // Its VM may have gone back to it since.
 			restored.State, restored.Discarded = vm.DiskKept, true
 		}
 		restored.Force, restored.Accepted = false, false
@@ -47,18 +71,21 @@ func (s *State) owesCensus(h *host) bool {
 	return h.Store.Census != 0 && (h.Kind == 0 || h.Kind == vm.Guests) && !s.ledger.Host(h.ID).Off
 }
 
-// followCensus comes after a host that may have owed its census has ceased to.
+// followCensus comes after a host that may have owed its census has ceased to. The disks of a host that is declared off wait for its own.
 func (w *write) followCensus() {
+	asked, heard := 0, 0
 	for h := range w.hosts.Values() {
 		if w.owesCensus(h) {
 			return
 		}
+		asked, heard = max(asked, h.Store.CensusOf), heard+set(h.Store.CensusOf != 0 && h.Store.Census == 0)
 	}
 	for _, d := range w.disks.Values() {
-		if d.AwaitsCensus {
+		if d.Doubted && w.hosts.Get(d.Host).Store.Census == 0 {
 			counted := *d
-			counted.AwaitsCensus = false
+			counted.AwaitsCensus, counted.Unvouched = false, (d.AwaitsCensus || d.Unvouched) && !d.RanOn && 2*heard < asked
 			w.putDisk(&counted)
+			w.toNote = append(w.toNote, d.VM) // The host may have shown that a later disk is gone.
 		}
 	}
 }
@@ -69,118 +96,159 @@ func (s *State) censusTrouble(v *VM) string {
 		return ""
 	}
 	for h := range s.hosts.Values() {
-		if s.owesCensus(h) && s.isDown(h.ID) {
-			return "VM " + v.Name + " waits for a host that is down or lacks its store, and that may have a later disk of it than the restored backup names"
+		if s.owesCensus(h) && (s.isDown(h.ID) || strings.HasPrefix(h.Store.Problem, vm.NotesUnread)) {
+			return "VM " + v.Name + " waits for a host that is down or cannot report its disks, and that may have a later disk of it than the restored backup names"
 		}
 	}
 	return ""
 }
 
-// isInCensus reports whether a host may yet tell of a later disk. One that returns after the census still has its own disks' heirs to tell.
-func (s *State) isInCensus(d *Disk) bool {
-	return d.AwaitsCensus || d.Doubted && s.hosts.Get(d.Host).Store.Census != 0
-}
-
 // checkNotLeft refuses to save a VM's disk that may be older than another.
 func (s *State) checkNotLeft(v *VM) *Error {
 	switch d := s.Disk(v.Disk); {
-	case s.isInCensus(d):
+	case d.AwaitsCensus && !d.RanOn:
 		return refuse(CodeConflict, "vm", "the cluster has been restored, and a host may have a later disk of VM %s; try again once every host has reported its disks, or is declared off", v.Name)
-	case s.successorsOf(d) != nil || d.lacksHeir():
+	case d.Superseded != "":
 		return refuse(CodeConflict, "vm", "the guest of VM %s may have run on a later disk, which a restore of the cluster has forgotten; an operator must settle that first", v.Name)
 	}
 	return nil
 }
 
-// predecessorOf returns the disk of the backup that a stray has taken over from, or zero.
-// A copy that has not run itself still holds the writes of its original, which may be gone. One that has an heir has been its VM's.
-// One that its VM left for the backup's disk is the earlier, and so is one that the backup knows it to have left.
-func (s *State) predecessorOf(stray vm.DiskStatus) id.Disk {
-	later := stray.MayHaveRun || stray.Heir != 0 || stray.CopyOf != 0 && s.Disk(stray.CopyOf) == nil
-	if v := s.FindVM(stray.VM); later && v != nil && v.Tenant == stray.Tenant && v.Disk != 0 && s.Disk(v.Disk).Doubted &&
-		stray.Heir != v.Disk && !slices.Contains(v.FormerDisks, stray.ID) {
-		return v.Disk
+// recalled returns the record of a VM's disk as a note leaves it, or nil if the note tells nothing new.
+func (s *State) recalled(n vm.Note) *Disk {
+	d := s.currentDisk(n.Tenant, n.VM)
+	if d == nil || !d.Doubted || n.Version <= d.Since || n.Disk == d.ID && n.Version == vm.Undated {
+		return nil
 	}
-	return 0
+	now, later := *d, slices.Clone(d.Later.all())
+	switch i := slices.IndexFunc(later, func(other vm.Note) bool { return other.Disk == n.Disk }); {
+	case n.Disk == d.ID: // The VM has come back to it.
+		now.Since, later = n.Version, slices.DeleteFunc(later, func(other vm.Note) bool { return other.Version < n.Version })
+	case i < 0:
+		later = append(later, n)
+	case n.Version > later[i].Version || later[i].Host == 0 && n.Host != 0:
+		later[i].Version, later[i].Host = max(n.Version, later[i].Version), cmp.Or(later[i].Host, n.Host)
+	default:
+		return nil
+	}
+	slices.SortFunc(later, func(a, b vm.Note) int { return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Disk, b.Disk)) })
+	if now.Later = nil; len(later) > 0 {
+		now.Later = &LaterDisks{later}
+	}
+	return &now
 }
 
-// noteFormerDisk is for a disk whose host is removed. That host may never have heard that the VM left it, and may enrol again.
-func (w *write) noteFormerDisk(d *Disk) {
-	if v := w.FindVM(d.VM); v != nil && !d.Stray && w.holds(revision.RestoresSeekLaterDisks) {
-		noted := *v
-		noted.FormerDisks = append(slices.Clip(v.FormerDisks), d.ID)
-		w.storeVM(Diff[VM]{v, &noted})
+func (w *write) recallSwitch(n vm.Note) {
+	if d := w.recalled(n); d != nil {
+		w.putDisk(d)
 	}
 }
 
-// heirOf is vm.DiskSpec's Heir.
-func (s *State) heirOf(d *Disk) id.Disk {
-	if d.InUse() {
-		return cmp.Or(d.MissingHeir, s.copies.Get(d.ID))
+// followStray follows the finding of a disk that the log lacked. Its host must note which disk the VM has now.
+// Releases before 0.6.0 noted no switch, so for a backup of theirs any stray counts as later.
+func (w *write) followStray(stray *Disk) {
+	found := stray.note()
+	found.Version = vm.Undated
+	w.recallSwitch(found)
+	if d := w.currentDisk(stray.Tenant, stray.VM); d != nil && !d.Unnoted {
+		contested := *d
+		contested.Unnoted = true
+		w.putDisk(&contested)
 	}
-	if v := s.FindVM(d.VM); d.State == vm.DiskKept && !d.Stray && v != nil {
-		return v.Disk
-	}
-	return 0
 }
 
-// isMissingHeir judges the heir that a disk's host reports. One that has a record speaks for itself, and so does any later disk.
-func (s *State) isMissingHeir(d *Disk, heir id.Disk) bool {
-	return heir != 0 && d.Doubted && s.hosts.Get(d.Host).Store.Census != 0 && s.Disk(heir) == nil && s.successorsOf(d) == nil
-}
-
-// lacksHeir reports whether the census has ended without finding the disk's heir.
-func (d *Disk) lacksHeir() bool { return d.MissingHeir != 0 && !d.AwaitsCensus }
-
-// traceHeir follows the report of a stray.
-func (w *write) traceHeir(stray *Disk) {
-	v := w.FindVM(stray.VM)
-	if v == nil || v.Disk == 0 {
+// locateLater comes before a kept disk's record ends, so that its note then counts as settled, on whichever host it was found.
+func (w *write) locateLater(kept *Disk) {
+	d := w.currentDisk(kept.Tenant, kept.VM)
+	if d == nil {
 		return
 	}
-	if traced := *w.Disk(v.Disk); traced.MissingHeir == stray.ID || stray.Succeeds == traced.ID {
-		traced.MissingHeir = 0
-		w.putDisk(&traced)
+	if i := slices.IndexFunc(d.Later.all(), func(n vm.Note) bool { return n.Disk == kept.ID }); i >= 0 {
+		located := *d
+		located.Later = &LaterDisks{slices.Clone(d.Later.Notes)}
+		located.Later.Notes[i].Host = kept.Host
+		w.putDisk(&located)
 	}
-	for _, kept := range w.KeptOf(v.Tenant, v.ID) {
-		if traced := *kept; traced.StraysHeir == stray.ID {
-			traced.StraysHeir = 0
-			w.putDisk(&traced)
+}
+
+// laterThan returns the later disks that are kept, and those that may be on a host which has not reported. Each list has the newest first.
+func (s *State) laterThan(d *Disk) (kept, unreported []vm.Note) {
+	for _, n := range d.Later.all() {
+		switch record, h := s.Disk(n.Disk), s.hosts.Get(n.Host); {
+		case record != nil && record.State != vm.DiskDeleting:
+			kept = append(kept, n)
+		case record == nil && (h == nil || h.Store.Census != 0):
+			unreported = append(unreported, n)
 		}
 	}
+	return kept, unreported
 }
 
-// successorsOf returns the kept disks that have taken over from one of the backup's. Their order says nothing of their age.
-func (s *State) successorsOf(d *Disk) (later []id.Disk) {
-	if d.Doubted {
-		for _, kept := range s.KeptOf(d.Tenant, d.VM) {
-			if kept.Succeeds == d.ID {
-				later = append(later, kept.ID)
-			}
+// whySuperseded is empty for a disk that the census lets boot.
+func (s *State) whySuperseded(d *Disk) string {
+	const (
+		accept    = "go back to this disk by `palisade disk accept`"
+		forgotten = "the VM %s gone on with disk %s, which a restore of the cluster has forgotten"
+	)
+	switch kept, unreported := s.laterThan(d); {
+	case unreported != nil && (kept == nil || unreported[0].Version >= kept[0].Version):
+		has := "has since"
+		if unreported[0].Version == vm.Undated {
+			has = "may since have"
 		}
+		return fmt.Sprintf(forgotten+" and no host has reported; an operator can bring back the host that has it or, if that is gone for good, "+accept, has, unreported[0].Disk)
+	case kept != nil && kept[0].Version == vm.Undated:
+		return fmt.Sprintf(forgotten+"; a release before 0.6.0 noted no order of disks, so an operator must export the VM's kept disks to look, and then import the latest or delete them", "may since have", kept[0].Disk)
+	case kept != nil:
+		return fmt.Sprintf(forgotten+"; an operator can import that kept disk, or delete it to go back to this one", "has since", kept[0].Disk)
+	case d.Unvouched:
+		return "most hosts have not reported since the cluster was restored, and they may know of a later disk; an operator can bring them back or, if they are gone for good, " + accept
 	}
-	return later
+	return ""
 }
 
-// followSuccession follows any change of a disk's record, and keeps the host of its predecessor informed.
-func (w *write) followSuccession(d *Disk) {
-	if earlier := w.Disk(d.Succeeds); earlier != nil {
-		w.reassign(w.editHost(earlier.Host))
-		w.toAdvance = append(w.toAdvance, earlier.Host)
+// judgeDoubted follows the census. That has told of any verdict on the disk, so one that still stands is for a disk that is gone.
+func (w *write) judgeDoubted(d *Disk) {
+	if !d.Doubted || d.AwaitsCensus {
+		return
+	}
+	judged := *d
+	judged.Superseded = w.whySuperseded(d)
+	judged.Reclaimed = judged.Superseded == ""
+	w.putDisk(&judged)
+}
+
+// mayHaveUnlisted reports whether a host that has not reported may have a later disk.
+func (s *State) mayHaveUnlisted(d *Disk) bool {
+	_, unreported := s.laterThan(d)
+	return unreported != nil || d.Unvouched
+}
+
+// noteRanOn lets the disk of a guest that still runs be saved during the census. That proves nothing for its next boot, since
+// its host may have been cut off while the VM went on elsewhere.
+func (w *write) noteRanOn(d *Disk) {
+	if d != nil && d.AwaitsCensus {
+		running := *d
+		running.RanOn = true
+		w.putDisk(&running)
 	}
 }
 
-// trustDisk takes a disk for its VM's newest, since the guest still runs on it, or since the operator says so.
+// trustDisk takes a disk for its VM's newest, since the census has found no later, or the operator says so.
 func (w *write) trustDisk(d *Disk) {
-	if d == nil || !d.Doubted {
+	if !d.Doubted {
 		return
 	}
-	trusted := *d
-	trusted.Doubted, trusted.AwaitsCensus, trusted.MissingHeir = false, false, 0
-	w.putDisk(&trusted)
-	for _, kept := range w.KeptOf(d.Tenant, d.VM) {
-		plain := *kept
-		plain.Succeeds, plain.StraysHeir = 0, 0
-		w.putDisk(&plain)
+	if w.mayHaveUnlisted(d) {
+		w.markUnlisted(d.Tenant, d.VM)
 	}
+	trusted := d.beyondDoubt()
+	trusted.Since = w.nextNote(d)
+	w.putDisk(trusted)
+}
+
+func (d *Disk) beyondDoubt() *Disk {
+	plain := *d
+	plain.Doubted, plain.AwaitsCensus, plain.RanOn, plain.Unvouched, plain.Later, plain.Superseded = false, false, false, false, nil, ""
+	return &plain
 }

@@ -36,8 +36,7 @@ func (w *write) drainHost(h *host, c *DrainHost) *Error {
 		case copied(v):
 			d.stageMove(v, Transfer{To: targets[v.ID], Force: c.Force, Live: c.Live})
 		default:
-			blanked += set(v.Disk != 0 && w.Disk(v.Disk).mayHoldData())
-			d.move(v, targets[v.ID], false)
+			blanked += set(d.leaveDisk(v, targets[v.ID], false))
 		}
 		w.result.VMs = append(w.result.VMs, v.ID)
 	}

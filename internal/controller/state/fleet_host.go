@@ -323,8 +323,10 @@ func (w *write) removeHost(h *host) *Error {
 	forgotten := h.disks.Values()
 	for _, d := range forgotten {
 		w.storeDisk(Diff[Disk]{Before: d})
-		w.noteFormerDisk(d)
+		w.markUnlisted(d.Tenant, d.VM)
+		w.followNotesOfDisk(d, nil)
 	}
+	w.followNotesOfHost(h.ID)
 	if h.open() {
 		w.openHosts.remove(w.gen, h.slot())
 	}

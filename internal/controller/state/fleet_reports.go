@@ -42,6 +42,8 @@ func (s *State) ReportChanges(r VMReport) bool {
 		return v.Unclaimed
 	case status.Signs.Has(vm.AwaitsCensus):
 		return !v.LastOff
+	case status.Signs.Has(vm.Isolated):
+		return v.Reported == 0 && v.Signs != vm.Isolated
 	case s.offByCrash(v): // nothing more can become of this boot
 		return false
 	case status.Phase != vm.Ignored && status.Phase != vm.Paused && (status.Phase < vm.Running || status.Phase > vm.Crashed):
@@ -69,6 +71,12 @@ func (w *write) report(reports []VMReport) {
 			w.setPhase(v, 0, "", 0)
 			continue
 		}
+		if r.Status.Signs.Has(vm.Isolated) { // So does this, since "running" must mean that packets pass.
+			v.Heard, v.LastOff = r.Sent, false
+			w.setPhase(v, 0, "", vm.Isolated)
+			w.noteRanOn(w.Disk(v.Disk))
+			continue
+		}
 		hadRun := v.HasRun
 		v.Heard, v.HasRun = r.Sent, hadRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Ignored || phase == vm.Paused || phase == phaseClaimed
 		w.noteFirstRun(h, &v, hadRun)
@@ -82,7 +90,7 @@ func (w *write) report(reports []VMReport) {
 		signs := w.signs(r.Status.Signs, r.Status.Reason)
 		w.setPhase(v, phase, cut(r.Status.Reason, maxReasonLength), signs)
 		if phase == vm.Running || phase == vm.Paused {
-			w.trustDisk(w.Disk(v.Disk))
+			w.noteRanOn(w.Disk(v.Disk))
 		}
 		if phase == vm.Failed {
 			w.noteDamage(w.Disk(v.Disk), signs)
@@ -130,6 +138,7 @@ func (w *write) note(n *HostNote) {
 	}
 	w.updateHost(h, func() { h.Release, h.CutOff = cut(n.Release, MaxNameLength), n.CutOff })
 	w.noteStore(h, n)
+	w.followNotesOfHost(h.ID)
 	w.rehome(h)
 }
 

@@ -22,8 +22,10 @@ type Store struct {
 	// OfferMiB is what the operator offers to disks, or zero for nine tenths of what it holds. With Overcommit it may be more than that.
 	OfferMiB   int  `cbor:"7,keyasint,omitempty"`
 	Overcommit bool `cbor:"8,keyasint,omitempty"`
-	// Census is its vm.StoreSpec's.
-	Census id.Version `cbor:"9,keyasint,omitempty"`
+	// Census and CensusAfter are its vm.StoreSpec's. CensusOf is how many hosts of guests the last restore asked, if it asked this one.
+	Census      id.Version `cbor:"9,keyasint,omitempty"`
+	CensusAfter id.Version `cbor:"1060,keyasint,omitempty"`
+	CensusOf    int        `cbor:"1061,keyasint,omitempty"`
 	// Repository is the host's last word on the snapshot repository.
 	Repository vm.RepositoryStatus `cbor:"420,keyasint,omitzero"`
 	// Renewal is its last word on the guests that an earlier release started. It means nothing on a host of another kind.

@@ -60,6 +60,7 @@ func (w *write) upgrade(to revision.Number) {
 		return
 	}
 	w.raise(to)
+	w.noteEarlierSwitches()
 	w.result.Upgraded = true
 	record := w.record(id.Fleet, "finish the controllers' upgrade to release "+migrations[to].release)
 	if !from.Has(revision.ClosedNetworks) && to.Has(revision.ClosedNetworks) {

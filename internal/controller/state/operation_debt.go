@@ -236,7 +236,7 @@ func (w *write) review(target id.VM) {
 	if v == nil {
 		paid = w.Enforced(owed.Tenant, owed.Deleted)
 	} else {
-		status, _ := w.Status(v)
+		status, _ := w.powerStatus(v)
 		nearlyPaid = v.obeyed() && !w.diskGrows(v)
 		paid = nearlyPaid && (status == StatusRunning || status == StatusStopped || (status == StatusCrashed || status == StatusFailed) && w.rolledOut(v.Tenant, v.Placed))
 		if nearlyPaid && !v.Second.Former {
@@ -282,11 +282,14 @@ func (s *State) trouble(target id.VM, asked id.Version) string {
 	if why := s.reportedTrouble(v); why != "" {
 		return why
 	}
-	status, reason := s.Status(v)
+	status, reason := s.powerStatus(v)
 	if status == StatusUnreachable {
 		return describeVM(v, status, reason)
 	}
 	if why := s.growthTrouble(v); why != "" {
+		return describeVM(v, status, why)
+	}
+	if why := s.noteTrouble(v); why != "" && !v.Stopped && v.Reported != vm.Running {
 		return describeVM(v, status, why)
 	}
 	if !v.Stopped {
@@ -300,7 +303,7 @@ func (s *State) reportedTrouble(v *VM) string {
 	if v.Reported == 0 || v.obeyed() && v.Reported != vm.Crashed || v.halted() && v.Reported == vm.Stopped {
 		return ""
 	}
-	status, reason := s.Status(v)
+	status, reason := s.powerStatus(v)
 	return describeVM(v, status, reason)
 }
 

@@ -197,7 +197,8 @@ func (v *VM) pack(p *packer) {
 	}
 	p.flag(&v.LastOff)
 	packNumber(p, &v.Signs)
-	packNumbers(p, &v.FormerDisks)
+	p.flag(&v.HasUnlistedDisk)
+	p.flag(&v.DiskLost)
 	p.flag(&v.MakesDisk)
 }
 

@@ -132,6 +132,7 @@ func (r *randomCommands) next() Command {
 			{SetQuotas: &SetQuotas{Tenant: t, Quotas: Quotas{6, 90, 1 << 20, 4, 8, 2, 2, 3, new(2), nil, new(500), nil, nil, new(4)}}},
 			{CreateToken: &CreateToken{Role: RoleTenant, Tenant: t, Hash: HashToken(r.name("s")), Expires: r.now + 50}},
 			{CordonHost: &CordonHost{h, false}}, {CordonHost: &CordonHost{h, false}},
+			{SetAPICertificate: &SetAPICertificate{[]*APICertificate{nil, {Chain: "chain", Key: "key", Names: []string{"api.example.com"}, NotAfter: r.Int64N(1 << 32)}}[r.IntN(2)]}},
 			{DefaultBlocks: &EditDefaultBlocks{Blocks: r.blocks().Blocks, Remove: r.IntN(2) == 0}},
 			{DrainHost: &DrainHost{Host: h, LoseDisks: r.IntN(2) == 0}}, {DeclareHostOff: &HostCommand{h}},
 			{EnrolHost: &EnrolHost{Name: r.name("h"), Capacity: Size{32, 8192}}},
@@ -382,6 +383,9 @@ func checkIndexes(t *testing.T, s *State) {
 			}
 		}
 		equal(t, "the ledger has the tenant's blocks", maps.Equal(inLedger, blocked), true)
+		for _, d := range s.disks.All() {
+			u.DiskMiB += d.SizeMiB * set(d.Replaced && d.Tenant == tenant.ID)
+		}
 		equal(t, "usage", tenant.Usage, u)
 		equal(t, "names", [2]int{tenant.vmNames.Len(), tenant.groupNames.Len()}, [2]int{tenant.Usage.VMs, tenant.Usage.Groups})
 		for _, a := range s.awaited.Get(tenant.ID) {

@@ -126,5 +126,9 @@ func (w *write) removeTenant(t *tenant) {
 	w.retired.Delete(w.gen, target)
 	w.receipts.forget(target)
 	w.forgetFailures(target)
-	w.record(id.Fleet, fmt.Sprintf("delete tenant %s (%s)", t.Name, target), target)
+	what := fmt.Sprintf("delete tenant %s (%s)", t.Name, target)
+	if left := w.Outlasting(target); len(left) > 0 {
+		what += fmt.Sprintf(", of whose disks %d stay on their hosts", len(left))
+	}
+	w.record(id.Fleet, what, target)
 }

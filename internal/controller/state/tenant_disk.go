@@ -37,6 +37,27 @@ func (w *write) mayHaveRun(v *VM) bool {
 // blankDisk has the VM start again from its image, on a disk that is made when the draft is stored.
 func (v *VM) blankDisk() { v.Disk, v.NextDisk, v.Transfer, v.HasRun = 0, 0, Transfer{}, false }
 
+// diskLost is why a VM whose data was discarded stays off.
+const diskLost = "its data is gone, since an operator has moved it off its host without its disk; " +
+	"restore a snapshot (`palisade snapshot restore`), import a disk, or ask for a blank one (`palisade disk reset`), and then start it"
+
+// leaveDisk is move for a VM that may have data. One that has does not start again unasked, since it would answer at its addresses with none.
+func (d *draft) leaveDisk(v *VM, to id.Host, pinned bool) (lost bool) {
+	lost = v.Disk != 0 && d.base.Disk(v.Disk).mayHoldData()
+	if lost {
+		v.DiskLost, v.Stopped, v.Suspended, v.MakesDisk = true, true, false, false
+	}
+	d.move(v, to, pinned)
+	return lost
+}
+
+func (v *VM) checkHasData() *Error {
+	if v.DiskLost {
+		return refuse(CodeConflict, "vm", "VM %s cannot start: %s", v.Name, diskLost)
+	}
+	return nil
+}
+
 // stageDisk reserves a second disk for a VM of the draft, which the host then fills from the source.
 // The caller has checked that the host has the room. Setting NextDisk to zero gives the disk up.
 func (d *draft) stageDisk(v *VM, on id.Host, sizeMiB int, base baseFile, from vm.Source) {
@@ -63,6 +84,7 @@ func (d *draft) switchDisk(v *VM) {
 		v.restart()
 	}
 	v.Disk, v.NextDisk, v.DiskMiB, v.HasRun = next.ID, 0, max(v.DiskMiB, next.SizeMiB), true
+	v.DiskLost = false
 }
 
 // bootJump bounds the numbers that a VM's Boot skips after a restore.
@@ -91,12 +113,17 @@ func (w *write) followDisk(d *draft, was, now *VM) {
 		return
 	}
 	origin := w.originFor(was, now)
+	since := w.version
+	if was != nil && now != nil && was.Disk != now.Disk {
+		old := w.Disk(was.Disk)
+		since, now.HasUnlistedDisk = w.nextNote(old), now.HasUnlistedDisk || w.mayHaveUnlisted(old)
+	}
 	if was != nil {
 		w.followReplacedTransfer(d, was, now)
 		w.releaseDisks(was, cmp.Or(now, &noVM))
 	}
 	if now != nil {
-		w.provideDisks(d, cmp.Or(was, &noVM), now, origin, random)
+		w.provideDisks(d, cmp.Or(was, &noVM), now, origin, since, random)
 	}
 }
 
@@ -123,8 +150,8 @@ func (w *write) releaseDisks(was, now *VM) {
 	}
 }
 
-// provideDisks makes the records that a VM has come to need, and brings that of its disk up to date.
-func (w *write) provideDisks(d *draft, was, now *VM, origin id.Snapshot, random uint64) {
+// provideDisks makes the records that a VM has come to need, and brings that of its disk up to date. Every switch of disks ends here, and has the version since.
+func (w *write) provideDisks(d *draft, was, now *VM, origin id.Snapshot, since id.Version, random uint64) {
 	draw := func() id.Disk {
 		for {
 			random = mix(random ^ now.Serial ^ uint64(now.ID))
@@ -152,11 +179,19 @@ func (w *write) provideDisks(d *draft, was, now *VM, origin id.Snapshot, random 
 	if disk.State == vm.DiskStaged {
 		disk.State, disk.Source, disk.Prepared, disk.Filled, disk.Unproved = vm.DiskReady, nil, false, false, false
 	}
+	if now.Disk != was.Disk {
+		disk.Since, disk.Unnoted = since, w.hasOtherDisk(now)
+	}
+	if disk.Unnoted { // It may have waited for the VM's start.
+		w.toNote = append(w.toNote, now.ID)
+	}
 	now.MakesDisk = now.MakesDisk && disk.State != vm.DiskReady
 	if now.Boot != was.Boot || now.DiskMiB != was.DiskMiB {
 		disk.Refusal = "" // the host's claim is judged afresh
 	}
-	if disk.State == vm.DiskNew && !w.hasOrigin(now) {
+	if disk.State == vm.DiskNew && now.DiskLost {
+		disk.Refusal = diskLost
+	} else if disk.State == vm.DiskNew && !w.hasOrigin(now) {
 		disk.Refusal = originGone
 	} else if disk.State == vm.DiskNew && disk.Snapshot == 0 && now.Snapshot != 0 {
 		disk.Refusal = originWithheld

@@ -58,6 +58,14 @@ func (s *State) Seen(v *VM, sight func(rollout.SessionRef) rollout.Sighting) See
 
 // Status is what the log alone says of a VM and, unless that is plain, why.
 func (s *State) Status(v *VM) (status Status, reason string) {
+	if v.DiskLost {
+		return StatusFailed, diskLost
+	}
+	return s.powerStatus(v)
+}
+
+// powerStatus is Status as far as the VM's host and network decide that. Writes wait for nothing else.
+func (s *State) powerStatus(v *VM) (status Status, reason string) {
 	switch {
 	case v.Reported == vm.Crashed:
 		return StatusCrashed, v.Reason
@@ -93,6 +101,8 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 		return StatusStopping, "its disk is being made"
 	case v.Stopped:
 		return StatusStopping, ""
+	case v.Signs.Has(vm.Isolated):
+		return StatusStarting, vm.Isolated.String()
 	case !s.rolledOut(v.Tenant, v.Placed) && !v.Second.Former || !s.rolledOut(v.Tenant, s.ledger.Host(v.Host).RoutedAt):
 		return StatusStarting, "its network is not yet enforced on every host"
 	case v.Reported != vm.Running && s.hosts.Get(v.Host).CutOff:
@@ -100,7 +110,7 @@ func (s *State) Status(v *VM) (status Status, reason string) {
 	case v.Reported != vm.Running && v.Disk != 0 && s.Disk(v.Disk).AwaitsCensus:
 		return StatusStarting, "after a restore, no guest boots until every host has reported its disks or is declared off"
 	case v.Reported != vm.Running:
-		return StatusStarting, "its host has not yet reported it running"
+		return StatusStarting, cmp.Or(s.noteTrouble(v), "its host has not yet reported it running")
 	}
 	return StatusRunning, cmp.Or(v.Reason, s.growthTrouble(v))
 }

@@ -38,24 +38,20 @@ func (ed *editor) checkOriginInScope(v *VM) *Error {
 	return refusal(ed.readySnapshot(SnapshotRef{ID: v.Snapshot}))
 }
 
-// originWithheld is why a clone that has left its disk behind gets no blank one unasked.
+// originWithheld is why a clone that has left its disk behind gets no blank one without a reset of its own.
 const originWithheld = "a token that is limited to its groups may not read the snapshot that it was created from; " +
 	"reset its disk to start from that snapshot all the same, or restore another, or import a disk"
 
-// originFor returns the snapshot of which a VM's blank disk may be made, if it is to have one.
-// A clone's owner may have replaced its disk before letting others at it, and a move that discards the disk must not undo that.
+// originFor returns the snapshot of which a VM's blank disk may be made, if it is to have one. Only a create or a reset asks
+// for that, and each checks the token's scope. A VM that is placed anew keeps what its unmade disk had.
 func (w *write) originFor(was, now *VM) id.Snapshot {
-	if now == nil || now.Snapshot == 0 || now.Disk != 0 || !w.hasOrigin(now) {
+	switch {
+	case now == nil || now.Snapshot == 0 || now.Disk != 0 || now.DiskLost || !w.hasOrigin(now):
 		return 0
-	}
-	if was == nil || was.Host == now.Host || w.Disk(was.Disk).Snapshot == now.Snapshot || !w.holds(revision.SnapshotsKeepScope) {
+	case was == nil || was.Host == now.Host:
 		return now.Snapshot
 	}
-	source := &VM{Groups: w.snapshots.all.Get(now.Snapshot).Groups}
-	if narrowest := (Scope{Groups: now.Groups}); !narrowest.Handles(source) { // Such a token may be made at any later time.
-		return 0
-	}
-	return now.Snapshot
+	return w.Disk(was.Disk).Snapshot
 }
 
 // followGroupsInCapture adds a VM's new groups to the snapshot that is being taken of it, whose instant may be still to come.

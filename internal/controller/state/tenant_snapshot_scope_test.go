@@ -72,7 +72,7 @@ func TestAMoveThatDiscardsAClonesDiskGivesNoTokenItsSnapshotBack(t *testing.T) {
 	f.filled("twin")
 	equal(t, "the restored disk", next(), f.shot("clean").ID.String())
 	f.change(discard)
-	equal(t, "the disk of a clone that no longer had it", next(), id.Snapshot(0).String()+originWithheld)
+	equal(t, "the disk of a clone that no longer had it", next(), id.Snapshot(0).String()+diskLost)
 
 	f.report(f.vm("twin"), vm.Failed, "")
 	f.change(Edit{ResetDisk: &twin})

@@ -159,7 +159,7 @@ func TestAVMNeedsItsSnapshotOnlyUntilItsDiskIsMade(t *testing.T) {
 	f.report(f.vm("twin"), vm.Failed, "")
 	f.refused(f.edits(Edit{ResetDisk: &twin}), CodeConflict, "is deleted")
 	f.change(Edit{MoveVM: &MoveVM{VM: twin, LoseDisk: true}})
-	equal(t, "its next disk", f.disk("twin").Refusal, originGone)
+	equal(t, "its next disk", f.disk("twin").Refusal, diskLost)
 }
 
 func TestASeriesEndsWithDamageOrARestoreOfTheCluster(t *testing.T) {

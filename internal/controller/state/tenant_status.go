@@ -139,6 +139,7 @@ func (w *write) followLease(h *host) {
 		w.keepDiscarded(h)
 	}
 	w.followTransfersOfHost(h.ID)
+	w.followNotesOfHost(h.ID)
 	w.followSnapshotsOfHost(h)
 	for _, t := range w.ledger.Host(h.ID).Tenants() {
 		w.reviewNearlyPaid(t)

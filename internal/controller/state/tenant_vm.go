@@ -59,8 +59,10 @@ type VM struct {
 	NextDisk id.Disk    `cbor:"75,keyasint,omitempty"`
 	Transfer Transfer   `cbor:"77,keyasint,omitzero"`
 	Second   SecondHost `cbor:"90,keyasint,omitzero"`
-	// FormerDisks are those that it has left on hosts which were then removed. Should one turn up, it is older than Disk.
-	FormerDisks []id.Disk `cbor:"78,keyasint,omitempty"`
+	// DiskLost says that an operator has discarded its data. It is Stopped, and stays so until its owner resets, restores or imports its disk.
+	DiskLost bool `cbor:"1062,keyasint,omitempty"`
+	// HasUnlistedDisk says that it may have another disk on a host that has been removed, or that a restore has not heard.
+	HasUnlistedDisk bool `cbor:"1061,keyasint,omitempty"`
 	// Snapshot, unless zero, is the one that it was created from, in place of an Image. It may have been deleted since.
 	Snapshot id.Snapshot `cbor:"420,keyasint,omitempty"`
 	// DiskMiB is zero if it has no disk, or if that has its image's size and no host has fetched the image yet.

@@ -267,6 +267,7 @@ func (w *write) advance(v *VM, staged *Disk) {
 		w.finishTransfer(v, "its disk had yet to be made", func(d *draft, v *VM) { d.move(v, v.Transfer.To, v.Transfer.Pin) })
 	case why != "":
 		w.abandonTransfer(v, why)
+	case v.Transfer.To != 0 && w.Disk(v.Disk).AwaitsCensus:
 	case step == TransferBinding || step == TransferPreparing && v.staysUp():
 		w.approachHandover(v, staged)
 	case step == TransferPreparing && (staged.Prepared || w.Disk(v.Disk).State == vm.DiskClaimed) && w.hasTurn(v):
@@ -274,7 +275,6 @@ func (w *write) advance(v *VM, staged *Disk) {
 			v.Transfer.Step = TransferStopping
 			v.restartKeepingForce()
 		})
-	case v.Transfer.To != 0 && w.Disk(v.Disk).AwaitsCensus:
 	case step == TransferStopping && v.isOff():
 		w.stepTransfer(v, "copy the disk of VM "+v.Name+", whose guest is off", func(v *VM) { v.Transfer.Step = TransferCopying })
 		frozen := *w.Disk(staged.ID)
@@ -296,10 +296,8 @@ func (w *write) obstacle(v *VM, staged *Disk) string {
 		return "the host that it was bound for has been cordoned, revoked or declared off"
 	case staged.Source.Disk != 0 && (original == nil || v.Transfer.To == 0 && original.State != vm.DiskKept):
 		return "the kept disk is gone"
-	case original != nil && w.successorsOf(original) != nil:
-		return "its guest has since run on another disk, which a restore of the cluster has forgotten"
-	case original != nil && original.lacksHeir():
-		return "its guest may since have run on another disk, which no host has reported after a restore of the cluster"
+	case original != nil && original.Superseded != "":
+		return original.Superseded
 	}
 	return ""
 }

@@ -38,7 +38,8 @@ func (s *State) departure(d *Disk) vm.Departure {
 	switch v := s.FindVM(d.VM); {
 	case v == nil:
 	case v.Disk == d.ID && v.Transfer.Step == TransferMirroring:
-		return vm.Departure{Offer: v.NextDisk}
+		staged := s.Disk(v.NextDisk)
+		return vm.Departure{Offer: staged.ID, To: staged.Host, At: staged.Since}
 	case v.Disk == d.ID && v.Transfer.Step == TransferRecalling:
 		return vm.Departure{Recall: v.NextDisk}
 	case d.State == vm.DiskDeleting && d.Handover == v.Disk:
@@ -72,6 +73,9 @@ func (w *write) approachHandover(v *VM, staged *Disk) {
 		for _, disk := range [...]id.Disk{v.Disk, v.NextDisk} {
 			offered := *w.Disk(disk)
 			offered.Handover, offered.Verdict, offered.Reclaimed = v.NextDisk, vm.Verdict{}, false
+			if disk == v.NextDisk {
+				offered.Since = w.nextNote(w.Disk(v.Disk))
+			}
 			w.putDisk(&offered)
 		}
 		w.stepTransfer(v, "let the running guest of VM "+v.Name+" be handed to another host", func(v *VM) {

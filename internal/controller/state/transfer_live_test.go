@@ -41,7 +41,7 @@ func TestALiveMoveBindsOffersFollowsAndUnbinds(t *testing.T) {
 	equal(t, "its hosts", f.bound("db"), [2]id.Host{from, to})
 	equal(t, "the order before they are enforced", f.departure(f.disk("db")), vm.Departure{})
 	f.clear(f.tenant)
-	equal(t, "the order", f.departure(f.disk("db")), vm.Departure{Offer: f.staged("db").ID})
+	equal(t, "the order", f.departure(f.disk("db")), vm.Departure{Offer: f.staged("db").ID, To: f.staged("db").Host, At: f.staged("db").Since})
 	equal(t, "what the target expects", f.order("db").Guest.Addr, f.vm("db").Addr)
 
 	f.decided(f.staged("db"), true)
@@ -222,15 +222,17 @@ func TestADiskIsKeptEvenOnAHostThatHasCeasedToRunGuests(t *testing.T) {
 
 func TestOnlyTheOperatorLetsAGivenUpDiskBootAfterARestore(t *testing.T) {
 	f, from, to, _ := handoverFixture(t)
-	accept := Command{AcceptDisk: f.disk("db").ID}
+	accept, source := Command{AcceptDisk: f.disk("db").ID}, folderOf(f.disk("db"), 3)
+	source.Verdict = f.departure(f.disk("db")).Verdict()
 	f.refused(accept, CodeConflict, "handed to another host")
-	equal(t, "the order in the handover", f.departure(f.disk("db")), vm.Departure{Offer: f.staged("db").ID})
+	equal(t, "the order in the handover", f.departure(f.disk("db")), vm.Departure{Offer: f.staged("db").ID, To: f.staged("db").Host, At: f.staged("db").Since})
 	f.restore()
 	equal(t, "after the restore", f.departure(f.disk("db")), vm.Departure{})
 	f.rejoin()
 	f.refused(accept, CodeConflict, "once every host has reported")
-	f.survey(from, folderOf(f.disk("db"), 3))
-	f.survey(to)
+	f.declareOff(to)
+	equal(t, "it boots", f.survey(from, source), false)
+	equal(t, "after the census", f.departure(f.disk("db")), vm.Departure{})
 	f.must(accept)
 	equal(t, "at the operator's word", f.departure(f.disk("db")), vm.Departure{Reclaim: true})
 }

@@ -99,7 +99,7 @@ func (c contents) differences(other contents) (paths []string) {
 
 // pastFields say where something came from, or wait for hosts to enforce a deletion. So they may name what is gone.
 var pastFields = strings.Fields(`
-	Disk.Tenant Disk.VM keptDisk.tenant keptDisk.vm Disk.Handover Disk.Succeeds Host.Drained Release.Tenant Failure.VM ask.Staged
+	Disk.Tenant Disk.VM leftDisk.tenant leftDisk.vm Disk.Handover Note.Disk Note.Host noting.Synced noting.Failed Verdict.To Host.Drained Release.Tenant Failure.VM ask.Staged
 	Disk.Snapshot VM.Snapshot Verdict.On Scope.Groups Token.Parent descent.maker leavingNAT.Host vacatedNAT.Host
 	DiskSnapshot.Tenant DiskSnapshot.VM DiskSnapshot.Disk DiskSnapshot.Groups DiskSnapshot.Parent DiskSnapshot.Series
 	Chore.VM KeptName.Tenant Series.Tenant Series.First SnapshotJob.ID

@@ -70,11 +70,11 @@ func (d *decision) decideDisks() {
 			d.do(Action{Task: Delete, Disk: folder.Disk})
 		case d.want.Disk(folder.Disk) == nil && !folder.Blank:
 			stray := d.status(&vm.DiskSpec{ID: folder.Disk, State: vm.DiskKept}, &folder)
-			stray.Stray, stray.Tenant, stray.VM, stray.CopyOf, stray.Heir = true, folder.Tenant, folder.VM, folder.CopyOf, folder.Heir
-			stray.MayHaveRun = folder.Generation != 1 || folder.Attached || folder.InRun
+			stray.Stray, stray.Tenant, stray.VM = true, folder.Tenant, folder.VM
 			d.Disks = append(d.Disks, stray)
 		}
 	}
+	d.tellForgotten()
 }
 
 // reportVacant is for a host that lacks its store. Its driver still lists every guest that runs.
@@ -108,28 +108,11 @@ func (d *decision) decideDisk(disk *vm.DiskSpec) {
 			d.do(Action{Task: Accept, VM: disk.VM, Disk: disk.ID})
 		}
 		d.answerRecall(disk)
-		d.followHeir(disk)
 		spec := d.want.Spec(disk.VM)
 		if !empty && !folder.Attached && spec != nil && spec.Disk == disk.ID && d.isInPlace(spec) {
 			d.do(Action{Task: Attach, VM: spec.ID, Disk: disk.ID})
 		}
 	}
-}
-
-// followHeir notes that a VM has left a disk which is kept, and forgets a copy with which the log says that it has not gone on.
-func (d *decision) followHeir(disk *vm.DiskSpec) {
-	switch folder := d.sound(disk); {
-	case folder == nil || folder.Heir == disk.Heir || d.owesHeir(folder):
-	case disk.State == vm.DiskKept && folder.Heir == 0:
-		d.do(Action{Task: NoteHeir, Disk: disk.ID, For: disk.Heir})
-	case disk.State == vm.DiskReady && folder.Heir != 0:
-		d.do(Action{Task: NoteHeir, Disk: disk.ID})
-	}
-}
-
-// owesHeir reports whether a restored log may have yet to hear of a folder's Heir.
-func (d *decision) owesHeir(folder *vm.Folder) bool {
-	return folder != nil && folder.Heir != 0 && d.want.Store.Census != 0
 }
 
 // movesIn reports whether a disk is filled for a VM that is still on another host. That must not be stopped for it while its place here is taken.
@@ -169,12 +152,9 @@ func (d *decision) withDiskFault(spec *vm.Spec, phase vm.Phase, reason string) (
 	return phase, reason
 }
 
-// status is condition, and also says whether a guest runs on a kept disk, and what a census must know.
+// status is condition, and also says whether a guest runs on a kept disk.
 func (d *decision) status(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 	status := condition(disk, folder)
-	if d.owesHeir(folder) {
-		status.Heir = folder.Heir
-	}
 	status.Kept = disk.State == vm.DiskKept
 	if status.Kept && folder != nil && folder.Attached && d.listed[folder.VM].Phase == vm.Running {
 		status.Signs |= vm.Occupied
@@ -205,22 +185,12 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 		status.Signs, status.Reason = vm.OldCopy, "it is an old copy, which was taken while its guest ran"+acceptHint
 	case folder.Generation < disk.Generation:
 		status.Signs, status.Reason = vm.OldCopy, fmt.Sprintf("it is an old copy, of generation %d, and generation %d has been in use%s", folder.Generation, disk.Generation, acceptHint)
-	case disk.Successors > 1:
-		status.Reason = fmt.Sprintf("its guest has also run on %d disks, which a restore of the cluster has forgotten; an operator can export those kept disks to find the latest, and import that", disk.Successors)
-	case disk.Successor != 0 && folder.Heir == 0 && !folder.GivenUp():
-		status.Reason = fmt.Sprintf("its guest has also run on disk %s, which a restored backup lacks, and nothing shows which came later; "+
-			"an operator can export that kept disk to look, and then import or delete it", disk.Successor)
-	case disk.HeirMissing:
-		status.Reason = fmt.Sprintf("its guest may since have run on disk %s, which a restore of the cluster has forgotten and no host has reported; "+
-			"an operator can bring back the host that has it or, if it is gone for good, run `palisade disk accept`", disk.Heir)
 	case folder.Superseded(disk):
 		status.Signs = vm.LeftBehind
-		status.Reason = fmt.Sprintf("its guest has since run on disk %s, which a restore of the cluster has forgotten; an operator can import that kept disk", cmp.Or(disk.Successor, folder.Verdict.On))
+		status.Reason = cmp.Or(disk.Superseded, fmt.Sprintf("its guest has left for disk %s, in a move that the cluster has forgotten; "+
+			"an operator can import that kept disk, or go back to this one by `palisade disk accept`", folder.Verdict.On))
 	default:
 		status.Condition, status.Verdict = vm.DiskPresent, folder.Verdict
-	}
-	if disk.SuccessorsHeir != 0 {
-		status.Reason += fmt.Sprintf("; but the guest may have gone on from there to disk %s, which no host has reported, so first bring back any host that may have it", disk.SuccessorsHeir)
 	}
 	return status
 }

@@ -52,8 +52,8 @@ const (
 	Delete
 	// Accept raises an old copy of a disk above the generation that the log has.
 	Accept
-	// NoteHeir gives a disk's folder another Heir, or none.
-	NoteHeir
+	// NoteSwitches syncs the assignment's notes.
+	NoteSwitches
 
 	// MakeRescue puts a rescue disk in the folder of a VM's own disk.
 	MakeRescue
@@ -82,7 +82,7 @@ const (
 
 func (t Task) String() string {
 	return [...]string{
-		"", "start", "stop", "cut power", "destroy", "set aside", "reserve", "make", "fill", "attach", "grow", "delete", "accept", "note heir",
+		"", "start", "stop", "cut power", "destroy", "set aside", "reserve", "make", "fill", "attach", "grow", "delete", "accept", "note switches",
 		"make rescue", "drop rescue", "adopt", "raise", "hand over", "keep", "receive", "resume", "capture", "sweep",
 	}[t]
 }
@@ -95,7 +95,7 @@ type Action struct {
 	// Serial and Boot are those of the spec that it is a step towards, if any.
 	Serial uint64
 	Boot   uint32
-	// For is the staged disk of a HandOver or a Keep, the Heir of a NoteHeir, or the disk that a Capture reads.
+	// For is the staged disk of a HandOver or a Keep, or the disk that a Capture reads.
 	For      id.Disk
 	Snapshot vm.SnapshotJob
 }
@@ -141,6 +141,7 @@ func Decide(want *vm.Assignment, seen Seen, unadoptable string) Plan {
 	if seen.Store != nil {
 		d.indexFolders()
 		d.decideStore(unadoptable)
+		d.decideNotes()
 	}
 	d.clearUnwanted()
 	for i := range want.Specs {

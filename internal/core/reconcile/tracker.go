@@ -75,6 +75,7 @@ func (t *Tracker) Next(now time.Time, want *vm.Assignment, seen Seen) Step {
 	})
 	maps.DeleteFunc(t.concluded, func(a Action, _ vm.SnapshotStatus) bool { return !isOrdered(a, want) })
 	step := Step{Report: t.withoutBusy(plan.Report)}
+	t.addUnnoted(&step, now, want, seen)
 	for a := range t.busy {
 		if outdated(a, planned[a], want) {
 			step.Cancel = append(step.Cancel, a)
@@ -117,6 +118,9 @@ func (t *Tracker) withoutBusy(r Report) Report {
 	vms, disks := map[id.VM]Task{}, map[id.Disk]Task{}
 	for a := range t.busy {
 		vms[a.VM], disks[a.Disk] = a.Task, a.Task
+		if a.Task == HandOver { // It may yet store a verdict, which a restored log must hear of before it trusts the disk.
+			r.Store.Census = 0
+		}
 	}
 	r.VMs = slices.DeleteFunc(r.VMs, func(s vm.Status) bool {
 		task := vms[s.ID]
@@ -126,7 +130,7 @@ func (t *Tracker) withoutBusy(r Report) Report {
 		r.Store.Census = 0
 	}
 	r.Disks = slices.DeleteFunc(r.Disks, func(s vm.DiskStatus) bool {
-		return disks[s.ID] == Receive || disks[s.ID] != 0 && (s.Condition == vm.DiskAbsent || s.Condition == vm.DiskVacant)
+		return disks[s.ID] == Receive && s.Condition != vm.DiskNoted || disks[s.ID] != 0 && (s.Condition == vm.DiskAbsent || s.Condition == vm.DiskVacant)
 	})
 	return r
 }
@@ -147,7 +151,7 @@ func (t *Tracker) begin(now time.Time, actions []Action, want *vm.Assignment) (b
 		if busy || vms[a.VM] || disks[a.Disk] || failed && (f.Phase == vm.Ignored || now.Sub(f.at) < Retry) {
 			continue
 		}
-		if a.Task != Sweep && f.Signs.Has(vm.SnapshotDamaged) || t.awaitsSnapshots(a) {
+		if a.Task != Sweep && f.Signs.Has(vm.SnapshotDamaged) || t.awaitsSnapshots(a) || isSpared(a, want) {
 			continue
 		}
 		since := cmp.Or(t.held[a], now)

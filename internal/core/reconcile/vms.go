@@ -61,9 +61,14 @@ func (d *decision) decideVM(spec *vm.Spec) {
 	case spec.MakesDisk:
 		d.decideMaking(spec)
 	case s.Signs.Has(vm.Arriving):
-		d.step(spec, Resume)
+		if disk := d.want.Disk(spec.Disk); disk == nil || !disk.Unnoted {
+			d.step(spec, Resume)
+		}
 	case said.Phase != 0:
 		said.Phase, said.Reason = d.withDiskFault(spec, said.Phase, said.Reason)
+		if said.Phase == vm.Running && spec.Restored && d.want.Waits(*spec) && spec.Disk != 0 {
+			said.Signs |= vm.Isolated
+		}
 		d.VMs = append(d.VMs, said)
 		d.growRunning(spec, s)
 		d.tidyStopped(spec)
@@ -150,7 +155,7 @@ func (d *decision) towardsStart(spec *vm.Spec) (_ Task, obstacle string) {
 	case disk.Accepted: // The log must have the new generation before any write, or the order could fall on another old copy.
 		return 0, ""
 	}
-	if obstacle := whyUnfit(disk, folder); obstacle != "" || !folder.Attached || folder.VM != spec.ID || disk.AwaitsCensus || d.owesHeir(folder) {
+	if obstacle := whyUnfit(disk, folder); obstacle != "" || !folder.Attached || folder.VM != spec.ID || disk.AwaitsCensus || disk.Unnoted {
 		return 0, obstacle
 	}
 	return towardsBoot(spec, folder)

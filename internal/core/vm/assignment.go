@@ -36,6 +36,8 @@ type Assignment struct {
 	Disks     []DiskSpec
 	Store     StoreSpec
 	Snapshots SnapshotWork
+	// Notes are those that it must have.
+	Notes []Note
 	// RemovedImages are the checksums of some images that the host need no longer keep.
 	RemovedImages [][32]byte
 	// Drained says that the host is cordoned, and has no VM.

@@ -56,17 +56,14 @@ type DiskSpec struct {
 	// Reader is the one other host that may copy it, if there is any.
 	Reader    HostKey   `cbor:"20,keyasint,omitzero"`
 	Departure Departure `cbor:"21,keyasint,omitzero"`
-	// AwaitsCensus keeps it from booting after a restore, while some host may yet report a later disk of its VM. Successor is such a disk.
-	AwaitsCensus bool    `cbor:"22,keyasint,omitempty"`
-	Successor    id.Disk `cbor:"23,keyasint,omitempty"`
-	// Successors counts such disks. Nothing says which of several is the latest.
-	Successors int `cbor:"25,keyasint,omitempty"`
-	// SuccessorsHeir, unless zero, is a disk that may be later than those, and that no host has reported.
-	SuccessorsHeir id.Disk `cbor:"28,keyasint,omitempty"`
-	// Heir is a disk with which its VM may go on, or has. The host notes that with this disk, before it lets such a copy become whole.
-	Heir id.Disk `cbor:"26,keyasint,omitempty"`
-	// HeirMissing keeps it from booting, since a restored log has heard of its Heir only from that note.
-	HeirMissing bool `cbor:"27,keyasint,omitempty"`
+	// AwaitsCensus keeps it from booting after a restore, while some host may yet report a later disk of its VM.
+	AwaitsCensus bool `cbor:"22,keyasint,omitempty"`
+	// Superseded, unless empty, is why the census does not let it boot.
+	Superseded string `cbor:"1060,keyasint,omitempty"`
+	// Unnoted keeps it from booting until hosts have noted that its VM has been switched to it.
+	Unnoted bool `cbor:"1061,keyasint,omitempty"`
+	// Spared puts off the deletion of a disk whose successor is Unnoted.
+	Spared bool `cbor:"1062,keyasint,omitempty"`
 	// Force has the power cut of a guest that runs on a DiskKept.
 	Force bool `cbor:"24,keyasint,omitempty"`
 	// Accepted has the host raise an old copy above Generation. It stands until the log has heard that the disk is not old, and the disk does not boot until then.
@@ -104,6 +101,9 @@ const (
 	DiskAbsent DiskCondition = 4
 	// DiskVacant has no guest running on it. That is all that a host which lacks its store can say of a kept disk.
 	DiskVacant DiskCondition = 5
+	// DiskNoted and DiskUnnoted say that the host has a Note of the disk, and that it cannot write that. The disk may be on any host.
+	DiskNoted   DiskCondition = 6
+	DiskUnnoted DiskCondition = 7
 )
 
 // DiskStatus is a host's word on a disk.
@@ -132,15 +132,12 @@ type DiskStatus struct {
 	Stray  bool      `cbor:"7,keyasint,omitempty"`
 	Tenant id.Tenant `cbor:"8,keyasint,omitempty"`
 	VM     id.VM     `cbor:"9,keyasint,omitempty"`
-	// MayHaveRun says that a stray may hold writes of its own, and not only what it was filled with.
-	MayHaveRun bool `cbor:"13,keyasint,omitempty"`
-	// CopyOf and Heir are those of a stray's Folder. In a census, any other disk gives its Heir too.
-	CopyOf id.Disk `cbor:"15,keyasint,omitempty"`
-	Heir   id.Disk `cbor:"16,keyasint,omitempty"`
+	// Note goes with DiskNoted and DiskUnnoted.
+	Note Note `cbor:"1060,keyasint,omitzero"`
 }
 
 // PrecedesCensus reports whether the log must have this word before its host's census is complete.
-func (s DiskStatus) PrecedesCensus() bool { return s.Stray || s.Heir != 0 }
+func (s DiskStatus) PrecedesCensus() bool { return s.Stray || s.ID != 0 && s.Condition != DiskPresent }
 
 // InheritedDisk is the id of a disk from before release 0.4.0, which the log and the host each work out.
 // The serial alone would not do, since VMs that release 0.3.0 created together share one.

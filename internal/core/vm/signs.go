@@ -42,6 +42,8 @@ const (
 	// OldCopy is a disk whose file may lack later writes. LeftBehind is one whose guest may have gone on with another disk. The operator can accept either.
 	OldCopy
 	LeftBehind
+	// Isolated is a guest that has run on through a restore, and whose host passes none of its traffic yet.
+	Isolated
 )
 
 // Tenants read these, so they name no host. Logs from before release 0.5.0 have only the words, so those must stay as they are.
@@ -57,6 +59,7 @@ var signWords = map[Signs]string{
 	BootUnknown:     "its host cannot read its record",
 	NeverMade:       "the disk has never been booted, and holds nothing",
 	Missing:         "it is missing from its host's store",
+	Isolated:        "its guest runs, and has no network until its host has loaded its policy, which after a restore may wait until every host has rejoined or is declared off",
 	Occupied:        "a guest still runs on it",
 	SnapshotDamaged: "the snapshot is damaged: a part of it is missing from the repository, or does not match its checksum",
 	SnapshotUnread:  "the snapshot may be damaged: the repository answers, but keeps failing to give a part of it",

@@ -43,6 +43,8 @@ type StoreSpec struct {
 	Overcommit bool `cbor:"4,keyasint,omitempty"`
 	// Census, unless zero, is the version of a restore since which the host has yet to report all its disks.
 	Census id.Version `cbor:"5,keyasint,omitempty"`
+	// CensusAfter is the version of the backup. The host reports its notes since then.
+	CensusAfter id.Version `cbor:"1060,keyasint,omitempty"`
 }
 
 // Admits reports whether what a host finds is its store. Any other may be a bare mount point, or an old copy beneath one.
@@ -61,7 +63,7 @@ type StoreStatus struct {
 	Problem string `cbor:"4,keyasint,omitempty"`
 	// Repository is zero until the host has looked at that.
 	Repository RepositoryStatus `cbor:"5,keyasint,omitzero"`
-	// Census repeats the StoreSpec's. An agent holds it back until its reports of strays are confirmed. It cannot wait
+	// Census repeats the StoreSpec's. An agent holds it back until its reports of strays and notes are confirmed. It cannot wait
 	// to be told of those disks, since a copy of one that is recorded on another host stays a stray.
 	Census id.Version `cbor:"6,keyasint,omitempty"`
 	// Renewal is empty unless a guest still runs in a QEMU that an earlier release started. It is Renewing, or says what has failed.
@@ -77,6 +79,9 @@ const (
 	StoreHangs    = "its store does not answer"
 )
 
+// NotesUnread begins the Problem of a host that cannot complete a census.
+const NotesUnread = "it cannot read its notes of disks: "
+
 // Inventory is what a host finds where its store should be.
 type Inventory struct {
 	// ID is zero if it finds no store.
@@ -85,13 +90,16 @@ type Inventory struct {
 	// Fresh says that the generation has not been raised since this agent found the store in its present place,
 	// or since a disk there came, went, booted or stopped.
 	Fresh bool
-	// Unreadable is why the folder could not be read. Nothing else is set then.
+	// Unreadable is why the folder could not be read. Nothing else of it is set then.
 	Unreadable string
 	// Problem is why a store that is there can take no new guest.
 	Problem  string
 	Renewal  string // see StoreStatus
 	HoldsMiB uint64
 	Folders  []Folder
+	// Notes are set even if there is no store. NotesUnread is why they could not be read.
+	Notes       Notes
+	NotesUnread string
 	// Repository is what the host last found of the snapshot repository.
 	Repository RepositoryStatus
 }
@@ -118,9 +126,8 @@ type Folder struct {
 	Shared           ImageKey // see DiskStatus
 	// Verdict is on the last handover from this disk or, as the source told it, on the one to this disk.
 	Verdict Verdict
-	// Heir, unless zero, is a disk with which its VM may have gone on. CopyOf, unless zero, is the disk from which it was filled.
-	// They tell a restored log what it has forgotten.
-	Heir, CopyOf id.Disk
+	// Heir, unless zero, is a disk with which a release before 0.6.0 found that its VM may go on.
+	Heir id.Disk
 	// Rescue is zero unless the folder also holds a rescue disk.
 	Rescue RescueDisk
 	// Damage is why its files cannot boot.

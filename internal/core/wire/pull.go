@@ -59,7 +59,8 @@ type Pulled struct {
 	Store         vm.StoreSpec  `cbor:"71,keyasint,omitzero"`   // with VMs
 	RemovedImages [][32]byte    `cbor:"75,keyasint,omitempty"`  // with VMs
 	Drained       bool          `cbor:"540,keyasint,omitempty"` // with VMs
-	// Snapshots goes with VMs too.
+	// Snapshots and Notes go with VMs too.
+	Notes     []vm.Note       `cbor:"1060,keyasint,omitempty"`
 	Snapshots vm.SnapshotWork `cbor:"420,keyasint,omitzero"`
 	// NoVMs says that they were left out, which must never be taken for an empty list.
 	NoVMs bool `cbor:"363,keyasint,omitempty"`

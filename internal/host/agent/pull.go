@@ -352,7 +352,7 @@ func (c *Core) pulled(now time.Time, p *Pull, answer *Pulled) error {
 		if err := c.reports.fillText(answer.VMs, answer.TextKept); err != nil {
 			return err
 		}
-		c.assign(now, at, vm.Assignment{Specs: answer.VMs, Disks: answer.Disks, Store: answer.Store, RemovedImages: answer.RemovedImages, Snapshots: answer.Snapshots, Drained: answer.Drained})
+		c.assign(now, at, vm.Assignment{Specs: answer.VMs, Disks: answer.Disks, Store: answer.Store, RemovedImages: answer.RemovedImages, Snapshots: answer.Snapshots, Notes: answer.Notes, Drained: answer.Drained})
 	}
 	return nil
 }

@@ -157,7 +157,7 @@ func (c *Core) Report(now time.Time, all reconcile.Report) {
 func (c *Core) reportAgain(now time.Time, atOnce bool) {
 	r := &c.reports
 	r.changedAt, r.unconfirmed = now, slices.DeleteFunc(slices.Clone(r.statuses), func(s *report) bool {
-		return s.Phase == vm.Running && !has(c.held, r.tenantOf[s.ID])
+		return s.Phase == vm.Running && !s.Signs.Has(vm.Isolated) && !has(c.held, r.tenantOf[s.ID])
 	})
 	r.weighCensus()
 	if atOnce && c.served && len(r.unconfirmed) > 0 {
@@ -165,7 +165,7 @@ func (c *Core) reportAgain(now time.Time, atOnce bool) {
 	}
 }
 
-// weighCensus holds the census back while the state may lack one of the host's strays or heirs.
+// weighCensus holds the census back while the state may lack one of the host's strays or notes.
 func (r *reports) weighCensus() {
 	r.store.Census = r.census
 	if r.census != 0 && slices.ContainsFunc(r.unconfirmed, func(s *report) bool { return s.disk.PrecedesCensus() }) {

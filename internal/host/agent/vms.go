@@ -277,8 +277,8 @@ func (r *reconciler) perform(ctx context.Context, a reconcile.Action, want *vm.A
 		return r.disks.HandOver(ctx, *disk)
 	case reconcile.Keep:
 		return r.disks.Keep(a.Disk, a.For)
-	case reconcile.NoteHeir:
-		return r.disks.NoteHeir(a.Disk, a.For)
+	case reconcile.NoteSwitches:
+		return r.disks.Note(want.Notes)
 	case reconcile.Receive:
 		return r.disks.Receive(ctx, *disk)
 	case reconcile.Resume:

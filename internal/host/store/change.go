@@ -35,9 +35,6 @@ func (s *Store) Stage(spec vm.DiskSpec) (*Disk, error) {
 		Dir: filepath.Join(s.dir, pendingDir, spec.ID.String()), manifest: manifest{Blank: true}, listed: true,
 		Folder: vm.Folder{Disk: spec.ID, Tenant: spec.Tenant, VM: spec.VM, Blank: true},
 	}
-	if from := spec.Source; from != nil && from.Disk != 0 {
-		d.manifest.CopyOf = from.Disk.String()
-	}
 	err := os.MkdirAll(d.Dir, 0o700)
 	if err == nil {
 		err = d.save()
@@ -186,12 +183,6 @@ func (s *Store) Detach(disk id.Disk) error {
 	}
 	if !d.listed { // its id may rest on its place
 		if err := d.save(); err != nil {
-			return err
-		}
-	}
-	// Out of that place, a disk of generation 1 would pass for a copy that never became its VM's.
-	if d.Generation == 1 && d.Damage == "" {
-		if err := d.Advance(); err != nil {
 			return err
 		}
 	}

@@ -33,7 +33,7 @@ type manifest struct {
 	Disk   string `json:"disk"`
 	Tenant string `json:"tenant,omitempty"`
 	VM     string `json:"vm,omitempty"`
-	// CopyOf is the disk from which it is filled, if any.
+	// CopyOf is only in the manifests of release 0.5.0, and is of no use any more.
 	CopyOf string `json:"copy_of,omitempty"`
 	// Blank is set until the folder first has a layer. No other folder is ever given one.
 	Blank bool `json:"blank,omitempty"`
@@ -148,7 +148,6 @@ func (s *Store) read(parent, name string) (*Disk, error) {
 	}
 	if d.listed {
 		d.Tenant, _ = id.ParseTenant(d.manifest.Tenant)
-		d.CopyOf, _ = id.ParseDisk(d.manifest.CopyOf)
 	} else if found, err := d.inferManifest(); !found {
 		return nil, err
 	}

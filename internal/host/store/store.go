@@ -49,6 +49,7 @@ type Store struct {
 	// place is the path at which the operator sees the store, and dir is Dir.
 	place, dir string
 	syncDir    func(string) error
+	notebook   notebook
 
 	// mu is held while folders are listed, renamed or given a manifest, so that no survey misses one.
 	mu sync.Mutex

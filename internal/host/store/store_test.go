@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -342,15 +341,4 @@ func TestASurveyNeverSeesALayerWithItsBlankFoldersManifest(t *testing.T) {
 		return nil
 	}
 	must(t, s.Complete(d))
-}
-
-func TestADiskThatIsSetAsideBeforeItsFirstBootDoesNotPassForAMereCopy(t *testing.T) {
-	s, spec := newStore(t), vm.DiskSpec{ID: 7, Tenant: 1, VM: 2}
-	attachNew(t, s, spec)
-	must(t, s.Detach(spec.ID))
-	found := Open(s.dir).Survey(&vm.Assignment{})
-	plan := reconcile.Decide(&vm.Assignment{Store: vm.StoreSpec{ID: found.ID}}, reconcile.Seen{Store: found}, "")
-	if len(plan.Disks) != 1 || !plan.Disks[0].MayHaveRun || plan.Disks[0].Condition != vm.DiskPresent {
-		t.Errorf("the host reports %+v", plan.Disks)
-	}
 }

@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -16,6 +18,10 @@ import (
 const (
 	verdictLink              = "handover"
 	leftPrefix, stayedPrefix = "left-for-", "kept-from-"
+	// versionBase keeps the text within the 59 bytes that an inode of ext4 holds.
+	versionBase = 36
+	// heirLink holds a folder's Heir. Only releases before 0.6.0 made it.
+	heirLink = "heir"
 )
 
 // IsGivenUp is vm.Folder.GivenUp, for a folder that may be hidden from its store.
@@ -38,20 +44,31 @@ func readLink(dir, name string) (string, error) {
 	return text, err
 }
 
+func readHeir(dir string) (id.Disk, error) {
+	text, err := readLink(dir, heirLink)
+	heir, _ := id.ParseDisk(text)
+	return heir, err
+}
+
 func readVerdict(dir string) (verdict vm.Verdict, _ error) {
 	text, err := readLink(dir, verdictLink)
 	text, verdict.Left = strings.CutPrefix(text, leftPrefix)
+	if parts := strings.Fields(text); len(parts) == 3 { // Releases before 0.6.0 gave only the disk.
+		at, _ := strconv.ParseUint(parts[2], versionBase, 64)
+		text, verdict.At = parts[0], id.Version(at)
+		verdict.To, _ = id.ParseHost(parts[1])
+	}
 	verdict.On, _ = id.ParseDisk(strings.TrimPrefix(text, stayedPrefix))
 	return verdict, err
 }
 
 // Decide returns once a disk's verdict would survive a power cut. After an error it may stand all the same.
 func (s *Store) Decide(d *Disk, verdict vm.Verdict) error {
-	prefix, next := stayedPrefix, d.Path(verdictLink+".new")
+	text, next := stayedPrefix+verdict.On.String(), d.Path(verdictLink+".new")
 	if verdict.Left {
-		prefix = leftPrefix
+		text = fmt.Sprint(leftPrefix+verdict.On.String(), " ", verdict.To, " ", strconv.FormatUint(uint64(verdict.At), versionBase))
 	}
-	if err := errors.Join(os.RemoveAll(next), os.Symlink(prefix+verdict.On.String(), next)); err != nil {
+	if err := errors.Join(os.RemoveAll(next), os.Symlink(text, next)); err != nil {
 		return err
 	}
 	s.mu.Lock() // No survey may report the verdict before it is durable.

@@ -53,23 +53,6 @@ func TestAMoveBringsItsImageOnceAndNeedsNoURL(t *testing.T) {
 	}
 }
 
-func TestBothEndsOfAWholeCopyNameTheOther(t *testing.T) {
-	t.Parallel()
-	from, to := newHost(t), newHost(t)
-	from.give(1, "", onImage)
-	for _, heir := range []id.Disk{0, 2} {
-		orderCopy(from, 1, to, 2, heir != 0)
-		must(t, to.Fill(t.Context(), 2))
-		if original, copied := from.disk(1), to.disk(2); original.Heir != heir || copied.CopyOf != 1 {
-			t.Errorf("the original is %+v, and its copy is %+v", original.Folder, copied.Folder)
-		}
-	}
-	must(t, from.Store.NoteHeir(1, 0))
-	if from.disk(1).Heir != 0 {
-		t.Error("the heir is not forgotten")
-	}
-}
-
 func TestAMoveKeepsItsImagesBytesWhateverTheTargetHasCached(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{"qemu-img resize -q --shrink base 7M", "qemu-io -c 'write -q -P 9 7M 512' base"} {

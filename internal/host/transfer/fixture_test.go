@@ -118,7 +118,7 @@ func (h *host) disk(disk id.Disk) *store.Disk {
 // orderCopy gives both hosts the orders for a copy, as the log would.
 func orderCopy(from *host, original id.Disk, to *host, staged id.Disk, frozen bool) *vm.Source {
 	source := &vm.Source{Disk: original, Frozen: frozen, Addr: policy.EndpointFrom(from.addr), Key: from.key, Generation: 1}
-	from.Assign([]vm.DiskSpec{{ID: original, Tenant: 1, VM: 1, State: vm.DiskReady, Reader: to.key, Heir: staged}})
+	from.Assign([]vm.DiskSpec{{ID: original, Tenant: 1, VM: 1, State: vm.DiskReady, Reader: to.key}})
 	to.Assign([]vm.DiskSpec{{ID: staged, Tenant: 1, VM: 1, State: vm.DiskStaged, Source: source}})
 	return source
 }

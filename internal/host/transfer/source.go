@@ -96,23 +96,7 @@ func (s *Service) sendFile(x *exchange, request bulk.DiskRequest, name string) e
 		}
 		return nil
 	}
-	return send(x.ctx, checkedWriter{x, ordered}, file.File, have, func() error {
-		if name == store.LayerFile && !request.Rescue {
-			s.NoteHeir(s.spec(d.Disk))
-		}
-		return file.confirm()
-	})
-}
-
-// NoteHeir comes before a move's copy of a disk can be whole, since this host may never hear that the VM has been switched to that.
-// A store that takes no writes must not keep a VM from leaving.
-func (s *Service) NoteHeir(spec vm.DiskSpec) {
-	if spec.Heir == 0 {
-		return
-	}
-	if err := s.Store.NoteHeir(spec.ID, spec.Heir); err != nil {
-		s.Log.Warn("cannot note that a disk has been copied", "disk", spec.ID, "err", err)
-	}
+	return send(x.ctx, checkedWriter{x, ordered}, file.File, have, file.confirm)
 }
 
 func readSums(from io.Reader) ([]uint64, error) {

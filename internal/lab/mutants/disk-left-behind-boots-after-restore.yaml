@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/core/reconcile/vms.go
     old: |
-      folder.VM != spec.ID || disk.AwaitsCensus || d.owesHeir(folder) {
+      folder.VM != spec.ID || disk.AwaitsCensus || disk.Unnoted {
     new: |
-      folder.VM != spec.ID || d.owesHeir(folder) {
+      folder.VM != spec.ID {

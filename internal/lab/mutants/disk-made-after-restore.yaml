@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/fleet_disk_restore.go
     old: |
-      restored.State, restored.Refusal = vm.DiskReady, ""
+      restored.State, restored.Refusal, restored.Reclaimed, restored.RanOn = vm.DiskReady, "", false, false
     new: |
-      restored.Refusal = ""
+      restored.Refusal, restored.Reclaimed, restored.RanOn = "", false, false

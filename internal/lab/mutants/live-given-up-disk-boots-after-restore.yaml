@@ -1,11 +1,11 @@
-about: A restore lets a source boot a disk that it has given up.
+about: A census does not hear of the verdict by which a source has given its disk up.
 tests:
   - package: internal/lab/sim/disks
-    run: TestDisksKeepTheirPromises
-    says: whose guest went on
+    run: TestMishapsBreakNoPromises
+    says: No old copy boots
 edits:
-  - file: internal/controller/state/fleet_disk_restore.go
+  - file: internal/core/vm/note.go
     old: |
-      restored.Reclaimed = !w.holds(revision.GivenUpDisksStayOff)
+      case f.GivenUp():
     new: |
-      restored.Reclaimed = w.holds(revision.GivenUpDisksStayOff)
+      case false:

@@ -34,8 +34,6 @@ type liveMoves struct {
 	last     map[id.VM]arrival
 	// bound has each VM's second host, as the record last had it.
 	bound map[id.VM]id.Host
-	// forgotten are the VMs that a restore found in a handover, as they were then.
-	forgotten []state.VM
 }
 
 type arrival struct {
@@ -47,7 +45,7 @@ type arrival struct {
 func RunLive(seed uint64, trace io.Writer) Outcome {
 	w := newWorld(seed, trace)
 	w.voters, w.fleet = pick(w.schedule, 1, 3), 3+w.rng.IntN(6)
-	w.live = &liveMoves{map[id.Disk]vm.Verdict{}, map[id.Disk]bool{}, map[id.VM]arrival{}, map[id.VM]id.Host{}, nil}
+	w.live = &liveMoves{map[id.Disk]vm.Verdict{}, map[id.Disk]bool{}, map[id.VM]arrival{}, map[id.VM]id.Host{}}
 	return w.play(func() {
 		w.every(func() time.Duration { return w.spread(20*time.Millisecond, 2*time.Second) }, func() bool {
 			w.moveLive(pick(w.schedule, w.tenants...))
@@ -102,6 +100,19 @@ func (w *world) awaitLiveMoves() {
 			return slices.ContainsFunc(w.vmsOf(t.id), func(v *state.VM) bool { return v.NextDisk != 0 || v.Second.Since != 0 })
 		})
 	})
+}
+
+// restartingDiscarded adds what a guest needs to run on after a move that discards its disk.
+func (w *world) restartingDiscarded(edits []state.Edit) []state.Edit {
+	all := slices.Clip(edits)
+	for _, e := range edits {
+		if move := e.MoveVM; move != nil && move.LoseDisk {
+			if v := w.truth.FindVM(move.VM.ID); v != nil && v.Disk != 0 && v.Host != move.Host {
+				all = append(all, state.Edit{ResetDisk: &move.VM}, state.Edit{StartVM: &move.VM})
+			}
+		}
+	}
+	return all
 }
 
 // followOrders begins and recalls handovers, and returns the VMs that the host should run in their light.
@@ -172,6 +183,9 @@ func (m *machine) takeGuest(source *machine, leaving *guest, staged id.Disk) {
 // reportDisks says of each disk what the log is waiting to hear.
 func (p *process) reportDisks(r *reconcile.Report) {
 	r.Store = vm.StoreStatus{ID: id.Store(p.host.id), HoldsMiB: 1 << 20, Census: p.assignment.Store.Census}
+	for _, n := range p.assignment.Notes {
+		r.Disks = append(r.Disks, vm.DiskStatus{ID: n.Disk, Condition: vm.DiskNoted, Note: n})
+	}
 	for _, d := range p.assignment.Disks {
 		status := vm.DiskStatus{ID: d.ID, Condition: vm.DiskPresent, Verdict: p.w.live.verdicts[d.ID]}
 		switch {

@@ -332,7 +332,6 @@ func (w *world) heal() {
 		w.change(t)
 	}
 	w.pass(watchEvery + time.Second)
-	w.acceptGivenUpDisks()
 	w.awaitLiveMoves()
 	w.awaitExpiries()
 	ledger := w.truth.Ledger()

@@ -79,9 +79,6 @@ func (w *world) committed(by *controller, before int, encoded []byte) {
 	c, err := state.Decode(encoded)
 	w.must(err)
 	panel := t.Ledger().Panel().ID
-	if c.Restore != nil && t.waiting[c.Request.Nonce] != nil { // and not a repeat of it
-		w.noteOpenHandovers()
-	}
 	if c.Rollout != nil {
 		w.noteReturn(c.Rollout.Join)
 		w.checkLosses(c.Rollout.Losses)

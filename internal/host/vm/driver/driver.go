@@ -50,6 +50,7 @@ type Disks interface {
 	Survey(want *vm.Assignment) *vm.Inventory
 	Adopt(ctx context.Context, want *vm.Assignment) error
 	Raise(ctx context.Context) error
+	Note(switches []vm.Note) error
 
 	Reserve(ctx context.Context, disk vm.DiskSpec, image vm.Image) error
 	Make(ctx context.Context, disk vm.DiskSpec, image vm.Image) error
@@ -63,7 +64,6 @@ type Disks interface {
 
 	HandOver(ctx context.Context, disk vm.DiskSpec) error
 	Keep(disk, from id.Disk) error
-	NoteHeir(disk, heir id.Disk) error
 	Receive(ctx context.Context, disk vm.DiskSpec) error
 	Resume(ctx context.Context, vm id.VM) error
 

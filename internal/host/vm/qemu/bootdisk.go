@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/host/store"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile"
@@ -59,12 +58,12 @@ func (g *guest) holdDisk() {
 }
 
 // storeDeparture gives up the disk that the guest writes to.
-func (g *guest) storeDeparture(to id.Disk) error {
+func (g *guest) storeDeparture(order vm.Departure) error {
 	disk, err := g.driver.store.Attached(g.id)
 	if err != nil {
 		return err
 	}
-	return g.driver.store.Decide(disk, vm.Verdict{On: to, Left: true})
+	return g.driver.store.Decide(disk, order.Verdict())
 }
 
 // releaseDisk follows the guest's end.

@@ -89,7 +89,7 @@ func TestAGuestWhoseStoreIsHiddenFindsItsOwnVerdict(t *testing.T) {
 	g := h.find(spec.ID)
 	must(t, g.step(t.Context(), func() error {
 		g.unsettled = true
-		return errors.Join(g.storeDeparture(9), g.check(t.Context()))
+		return errors.Join(g.storeDeparture(vm.Departure{Offer: 9}), g.check(t.Context()))
 	}))
 	if g.running() {
 		t.Error("the guest that has left runs on")

@@ -21,6 +21,10 @@ func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
 	d.images.Forget(want.RemovedImages)
 	found := d.store.Survey(want)
 	d.addUnstored(found)
+	var err error
+	if found.Notes, err = d.store.Notes(); err != nil {
+		found.NotesUnread = err.Error()
+	}
 	found.Repository = d.transfers.Repository.Status(d.ctx, &want.Snapshots)
 	// Nothing is read from a store that may be an old copy, since a disk that is copied out of it would boot.
 	if want.Store.Admits(found) {
@@ -168,8 +172,8 @@ func (d *Driver) SetAside(ctx context.Context, vmID id.VM, disk id.Disk) error {
 // Delete implements driver.Disks.
 func (d *Driver) Delete(disk id.Disk) error { return d.store.Delete(disk) }
 
-// NoteHeir implements driver.Disks.
-func (d *Driver) NoteHeir(disk, heir id.Disk) error { return d.store.NoteHeir(disk, heir) }
+// Note implements driver.Disks.
+func (d *Driver) Note(switches []vm.Note) error { return d.store.Note(switches) }
 
 // Grow implements driver.Disks.
 func (d *Driver) Grow(ctx context.Context, spec vm.Spec) error {

@@ -175,7 +175,6 @@ func (l *leaving) sendRest(ctx context.Context) error {
 	}
 	told := make(chan error)
 	go func() { told <- l.tellLast() }()
-	l.driver.transfers.NoteHeir(l.spec) // Any sooner, a restore would hold the VM for a copy that could not be whole.
 	err := l.finishCopies(ctx)
 	if err != nil {
 		l.link.Break(transfer.Cause(l.explain(err))) // The guest would otherwise stand still while tellLast waits for the target in vain.
@@ -236,7 +235,7 @@ func (l *leaving) giveUp(ctx context.Context) error {
 		if !l.running() {
 			return vm.ErrNotRunning
 		}
-		return l.storeDeparture(l.spec.Departure.Offer)
+		return l.storeDeparture(l.spec.Departure)
 	})
 	if err != nil {
 		return err

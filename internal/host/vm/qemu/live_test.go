@@ -155,12 +155,8 @@ func TestAGuestThatIsTooBusyToMoveRunsOn(t *testing.T) {
 	busy := c.create("red", "busy", "host-1", "yes | head -c 4000000 >/a; echo dirtying; while :; do dd if=/a of=/b bs=1M conv=notrunc 2>/dev/null; done")
 	busy.await("dirtying")
 	c.slowLinks("30mbit")
-	made := watchNames(t, filepath.Join(store.GuestsDir(filepath.Join(c.Hosts[0].Dir, "qemu")), "*"))
 	if _, err := c.try("", "-t red vm move busy"); err == nil || !strings.Contains(err.Error(), "faster than that can be copied") || !strings.Contains(err.Error(), "masquerades will end") {
 		t.Fatalf("the move ends with %v", err)
-	}
-	if made("heir") {
-		t.Error("the source noted an heir for a copy that was never nearly whole")
 	}
 	busy.awaitMore(`pinged (\d+) times`, 2)
 	c.holdsDisks(c.Hosts[1], 0)

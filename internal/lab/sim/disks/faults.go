@@ -17,6 +17,8 @@ func (w *world) fault(h *host) {
 	case n < 11:
 		w.saw("a host is cut off", h.name)
 		h.cut = true
+	case n < 12:
+		w.declareOff(h)
 	case n < 17:
 		w.fence(pick(w, w.hosts))
 	case n < 27:
@@ -72,7 +74,7 @@ func (h *host) mend() {
 		}
 	}
 	h.off, h.cut, h.unmounted, h.displaced = false, false, false, nil
-	h.full, h.readOnly, h.shuttingDown = false, false, false
+	h.full, h.readOnly, h.shuttingDown, h.notesStuck = false, false, false, false
 	for _, g := range h.guests {
 		g.life.deaf = false
 	}

@@ -1,11 +1,9 @@
 package disks
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
-	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/reconcile"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -39,11 +37,11 @@ func (h *host) send(j *job) (done bool) {
 	case x.stage < givenUp && (x.guest.disk == nil || x.stage < synced && !x.to.takesPart(x)):
 		return true
 	case x.stage == connected:
-		h.noteHeir(x.original, j.want.Disk(j.Disk).Heir)
 		x.stage, x.guest.pausedFor = paused, x
 	case x.stage == synced:
 		h.w.saw("a guest is given up", h.name, j.VM)
-		x.stage, x.original.Verdict = givenUp, vm.Verdict{On: j.For, Left: true}
+		x.stage, x.original.Verdict = givenUp, j.want.Disk(j.Disk).Departure.Verdict()
+		h.w.truth.handedTo[j.For] = true
 		x.guest.life.givenUp = append(x.guest.life.givenUp, x.guest)
 		h.end(j.VM)
 	case x.stage == givenUp:
@@ -104,9 +102,6 @@ func (h *host) connect(j *job, disk *vm.DiskSpec, f *folder) bool {
 func (h *host) resume(g *guest) {
 	h.w.saw("a guest goes on at its target", h.name, g.ID)
 	h.w.checkBoot(h, &vm.Spec{Name: g.name, Tenant: g.Instance.Tenant}, g.epoch, g.disk)
-	if _, sourceDeclaredOff := h.w.truth.leftBehind[g.disk.Disk]; g.disk.source != 0 && !sourceDeclaredOff {
-		h.w.truth.wentOnAt[g.disk.source] = h
-	}
 	if h.letRun(g); g.panicked {
 		h.w.saw("a guest arrives that has panicked", h.name, g.ID)
 		h.watch()
@@ -117,12 +112,14 @@ func (h *host) resume(g *guest) {
 func (w *world) declareOff(h *host) {
 	h.powerOff()
 	w.fence(h)
-	maps.DeleteFunc(w.truth.successor, func(_ id.Disk, next successor) bool { return next.at == h && w.truth.unnoted[next.disk] })
+	if h.mustBeHeard() {
+		return
+	}
 	for _, v := range w.vms() {
 		if v.Transfer.Step >= state.TransferMirroring && (v.Host == h.id || v.Transfer.To == h.id) {
 			w.saw("a host is declared off in a handover", h.name, v.ID)
-			if w.truth.wentOnAt[v.Disk] == h {
-				delete(w.truth.wentOnAt, v.Disk)
+			if v.Transfer.To == h.id { // The manual says that the VM then goes on with the source's disk.
+				w.truth.chosen[v.Disk] = w.truth.tick()
 			}
 			if _, synced := w.truth.latest[v.NextDisk]; synced && v.Host == h.id {
 				w.truth.leftBehind[v.NextDisk] = w.truth.latest[v.Disk]

@@ -24,7 +24,13 @@ type host struct {
 	displaced []*folder
 	off, cut  bool
 	// These are mishaps.
-	full, readOnly, shuttingDown bool
+	full, readOnly, shuttingDown, notesStuck bool
+	// notes lie beside the store.
+	notes vm.Notes
+	// unableAt is when it last could take no note, and excusedAt is when nothing had to wait for it either.
+	unableAt, excusedAt int
+	// soleWitness says that it may be the only host that has some note.
+	soleWitness bool
 	// emptied holds from the success of its maintenance until it is uncordoned.
 	emptied bool
 	guests  map[id.VM]*guest
@@ -206,8 +212,8 @@ func (h *host) perform(i int) {
 	case reconcile.HandOver, reconcile.Receive:
 	case reconcile.Keep:
 		h.keep(f, vm.Verdict{On: j.For})
-	case reconcile.NoteHeir:
-		h.noteHeir(f, j.For)
+	case reconcile.NoteSwitches:
+		h.writeNotes(j.want.Notes)
 	case reconcile.Resume:
 		h.resume(h.guests[j.VM])
 	case reconcile.Start:
@@ -223,9 +229,6 @@ func (h *host) perform(i int) {
 		h.end(j.VM)
 		delete(h.guests, j.VM)
 		f.Attached = false
-		if f.Generation == 1 {
-			f.Generation++
-		}
 	case reconcile.Reserve:
 		v.reserve(disk)
 	case reconcile.Make:
@@ -282,18 +285,9 @@ func (h *host) fill(disk *vm.DiskSpec) *reconcile.Failure {
 	case !disk.Source.Frozen:
 		f.Prepared = true
 	default:
-		from.noteHeir(original, from.want.Disk(original.Disk).Heir)
 		h.w.copyDisk(original, f)
 	}
 	return nil
-}
-
-func (h *host) noteHeir(f *folder, heir id.Disk) {
-	if h.readOnly {
-		h.w.truth.unnoted[heir] = true
-	} else {
-		f.Heir = heir
-	}
 }
 
 func (w *world) host(target id.Host) *host {
@@ -303,7 +297,8 @@ func (w *world) host(target id.Host) *host {
 func (w *world) copyDisk(original, f *folder) {
 	w.saw("a disk is copied", original.Disk, f.Disk)
 	f.Blank, f.Prepared, f.Generation, f.SizeMiB, f.BaseMiB = false, false, 1, original.SizeMiB, original.BaseMiB
-	f.owner, f.made, f.last, f.source, f.CopyOf = original.owner, original.made, original.last, original.Disk, original.Disk
+	f.owner, f.made, f.last, f.source = original.owner, original.made, original.last, original.Disk
+	w.truth.followCopy(original.Disk, f.Disk)
 	w.truth.latest[f.Disk], w.truth.copies[f.Disk] = f.last, true
 }
 

@@ -16,12 +16,21 @@ func (w *world) request() {
 		return
 	}
 	ref := &state.VMRef{ID: v.ID}
-	switch w.IntN(14) {
+	if v.DiskLost && w.IntN(2) == 0 {
+		w.reset(v)
+		w.edit(v, "start", state.Edit{StartVM: ref})
+		return
+	}
+	switch w.IntN(15) {
 	case 10, 11, 12:
 		how := w.IntN(4)
 		w.edit(v, "move", state.Edit{MoveVM: &state.MoveVM{VM: *ref, Host: h.id, Force: how == 0, Live: how > 1}})
 	case 13:
 		w.drain(h, false)
+	case 14:
+		if w.log.Disk(v.Disk).Signs.Has(vm.LeftBehind) {
+			w.settleHold(v)
+		}
 	case 0:
 		w.edit(v, "stop", state.Edit{StopVM: ref})
 	case 1, 2:
@@ -35,9 +44,7 @@ func (w *world) request() {
 	case 6:
 		w.reset(v)
 	case 7:
-		if h.id != v.Host && w.edit(v, "discard", state.Edit{MoveVM: &state.MoveVM{VM: *ref, Host: h.id, LoseDisk: true}}) {
-			w.giveUp(v)
-		}
+		w.discard(v, h.id)
 	case 8:
 		w.drain(h, true)
 	case 9:
@@ -47,7 +54,13 @@ func (w *world) request() {
 
 func (w *world) deleteKeptDisk() {
 	kept := w.log.Disks(0, "", 1000, func(d *state.Disk) bool { return d.State == vm.DiskKept }).Items
-	if d := pick(w, kept); d != nil && w.apply(state.Command{DeleteDisk: &state.DeleteDisk{Disk: d.ID}}).Err == nil {
+	if d := pick(w, kept); d != nil {
+		w.deleteDisk(d)
+	}
+}
+
+func (w *world) deleteDisk(d *state.Disk) {
+	if w.apply(state.Command{DeleteDisk: &state.DeleteDisk{Disk: d.ID}}).Err == nil {
 		w.saw("asked: delete a kept disk", d.ID)
 		w.truth.erasable[d.ID] = true
 	}
@@ -57,18 +70,26 @@ func (w *world) create(t id.Tenant, on id.Host) {
 	w.created++
 	name := fmt.Sprint("guest-", w.created)
 	create := &state.CreateVM{Name: name, Image: "image", DiskMiB: pick(w, []int{0, imageMiB, 2 * imageMiB}), Host: on}
-	if w.edit(&state.VM{Tenant: t, Name: name}, "create", state.Edit{CreateVM: create}) {
+	what, edits := "create", []state.Edit{{CreateVM: create}}
+	if w.created%5 == 0 && on == 0 {
+		what, edits = "create stopped", append(edits, state.Edit{StopVM: &state.VMRef{Name: name}})
+	}
+	if w.edit(&state.VM{Tenant: t, Name: name}, what, edits...) {
 		w.truth.blankAsked[name] = []id.Epoch{w.epoch}
 	}
 }
 
-func (w *world) edit(v *state.VM, what string, e state.Edit) (accepted bool) {
-	result := w.apply(state.Command{Change: &state.Change{Tenant: v.Tenant, Edits: []state.Edit{e}}})
+func (w *world) edit(v *state.VM, what string, edits ...state.Edit) (accepted bool) {
+	result := w.apply(state.Command{Change: &state.Change{Tenant: v.Tenant, Edits: edits}})
 	if result.Err != nil {
 		return false
 	}
 	w.saw("asked: "+what, result.Version, v.Name, v.ID, v.Disk)
-	w.follow(&operation{what: what, version: result.Version, claims: []claim{w.claimOfEdit(v, e)}})
+	c := w.claimOfEdit(v, edits[0])
+	if edits[0].CreateVM != nil {
+		c = claim{vm: result.VMs[0], made: true}
+	}
+	w.follow(&operation{what: what, version: result.Version, claims: []claim{c}})
 	return true
 }
 
@@ -79,13 +100,23 @@ func (w *world) delete(v *state.VM) {
 }
 
 func (w *world) noteDeleted(v *state.VM) {
+	for _, disk := range w.truth.replaced[v.Name] {
+		w.truth.erasable[disk] = true
+	}
 	for _, disk := range disksInUse(v) {
-		w.truth.erasable[disk], w.truth.abandoned[disk] = true, true
+		w.truth.erasable[disk], w.truth.abandoned[disk] = true, w.epoch
 	}
 }
 
 func (w *world) reset(v *state.VM) {
 	if w.edit(v, "reset", state.Edit{ResetDisk: &state.VMRef{ID: v.ID}}) {
+		w.truth.blankAsked[v.Name] = append(w.truth.blankAsked[v.Name], w.epoch)
+		w.giveUp(v)
+	}
+}
+
+func (w *world) discard(v *state.VM, to id.Host) {
+	if to != v.Host && w.edit(v, "discard", state.Edit{MoveVM: &state.MoveVM{VM: state.VMRef{ID: v.ID}, Host: to, LoseDisk: true}}) {
 		w.giveUp(v)
 	}
 }
@@ -110,7 +141,7 @@ func (w *world) maintain(h *host) {
 
 func (w *world) empty(o *operation, drain *state.DrainHost) (accepted bool) {
 	for _, v := range w.log.HostVMs(drain.Host, "", 1000).Items {
-		o.claims = append(o.claims, w.claimOfMove(v, 0, drain.Live && !drain.LoseDisks))
+		o.claims = append(o.claims, w.claimOfMove(v, 0, drain.Live, drain.LoseDisks))
 	}
 	result := w.apply(state.Command{DrainHost: drain})
 	if result.Err != nil {
@@ -136,9 +167,8 @@ func (w *world) uncordon(h *host) {
 
 // giveUp notes that a VM's owner or the operator has asked for it to go on without its data. A host that is dead must keep that.
 func (w *world) giveUp(v *state.VM) {
-	w.truth.blankAsked[v.Name] = append(w.truth.blankAsked[v.Name], w.epoch)
 	for _, disk := range disksInUse(v) {
-		w.truth.abandoned[disk] = true
+		w.truth.abandoned[disk] = w.epoch
 	}
 	if w.log.Ledger().Live(v.Host) {
 		w.truth.erasable[v.Disk] = true

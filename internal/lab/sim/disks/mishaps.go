@@ -23,6 +23,7 @@ var mishaps = []mishap{
 		h.guestsWrite()
 	}},
 	{"a store turns read-only", func(h *host, _ id.VM) { h.readOnly = true }},
+	{"a host's folder turns read-only", func(h *host, _ id.VM) { h.notesStuck = true }},
 	{"a guest panics", ofGuest(func(g *guest) { g.panicked, g.life.struck = true, true })},
 	{"a guest turns deaf", ofGuest(func(g *guest) { g.life.deaf = true })},
 	{"a host shuts down", func(h *host, _ id.VM) { h.shutDown() }},
@@ -118,6 +119,8 @@ func (h *host) hindrance(j *job) *reconcile.Failure {
 		return failed("the host is shutting down")
 	case h.full && needsRoom, sends(connected) && x.guest.Signs.Has(vm.NoRoom):
 		return failed("the store is full")
+	case h.notesStuck && is(reconcile.NoteSwitches):
+		return failed("the folder is read-only")
 	case !h.readOnly:
 	case is(reconcile.Destroy, reconcile.SetAside) && j.Disk != 0:
 		h.end(j.VM)
@@ -144,6 +147,7 @@ func (h *host) keep(f *folder, verdict vm.Verdict) {
 
 func (h *host) survey() *vm.Inventory {
 	found := h.volume().survey(h.raised != h.volume())
+	found.Notes = h.notes
 	if h.full || h.readOnly {
 		found.Problem = "its store takes no writes"
 	}

@@ -25,6 +25,8 @@ type claim struct {
 	on, off id.Host
 	// runs and stopped are both false if the operation says nothing of its power.
 	runs, stopped bool
+	// made says that its disk has been made.
+	made bool
 	// life, unless nil, is the guest that must not have been restarted.
 	life *life
 }
@@ -33,12 +35,12 @@ type claim struct {
 func (w *world) guestOf(v *state.VM) *guest { return w.truth.lastGuest[v.Disk] }
 
 // claimOfMove takes the VM as it was before the request.
-func (w *world) claimOfMove(v *state.VM, to id.Host, live bool) claim {
+func (w *world) claimOfMove(v *state.VM, to id.Host, live, discards bool) claim {
 	c := claim{vm: v.ID, on: to}
 	if to == v.Host {
 		return c
 	}
-	c.off, c.runs = v.Host, !v.Stopped && v.Reported == vm.Running
+	c.off, c.runs = v.Host, !discards && !v.Stopped && v.Reported == vm.Running
 	if g := w.guestOf(v); live && c.runs && g.isUp() {
 		c.life = g.life
 	}
@@ -47,7 +49,7 @@ func (w *world) claimOfMove(v *state.VM, to id.Host, live bool) claim {
 
 func (w *world) claimOfEdit(v *state.VM, e state.Edit) claim {
 	if move := e.MoveVM; move != nil {
-		return w.claimOfMove(v, move.Host, move.Live)
+		return w.claimOfMove(v, move.Host, move.Live, move.LoseDisk)
 	}
 	return claim{vm: v.ID, stopped: e.StopVM != nil, runs: e.RebootVM != nil || e.StartVM != nil}
 }
@@ -123,6 +125,8 @@ func (w *world) checkClaim(o *operation, c claim, v *state.VM) {
 	switch g := w.guestOf(v); {
 	case !placedAnew && (c.on != 0 && v.Host != c.on || v.Host == c.off):
 		untrue = "is on " + w.host(v.Host).name
+	case c.made && w.log.Disk(v.Disk).State != vm.DiskReady && w.guestOf(v) == nil:
+		untrue = "has no disk"
 	case c.stopped && (g.isUp() || w.truth.lastGuest[v.NextDisk].isUp()):
 		untrue = "runs"
 	case c.runs && (g == nil || !g.isUp() && !g.life.struck && !w.leftSinceReport(g, v)):

@@ -20,7 +20,9 @@ const (
 	hostCount = 3
 	steps     = 1500
 	handovers = 6
-	stepTime  = 100 * time.Millisecond
+	// forgottenSwitches is how many VMs of a seed meet a restore that is aimed at them.
+	forgottenSwitches = 4
+	stepTime          = 100 * time.Millisecond
 	// quietRounds is more than the steps from a drain to a boot.
 	quietRounds = 16
 	// routineShare is how many steps in 100 are neither requests nor faults.
@@ -81,6 +83,16 @@ func Run(seed uint64, trace func(string)) Outcome {
 	}
 	for range handovers {
 		w.playHandover()
+	}
+	w.checkRecovery()
+	return w.Outcome
+}
+
+// RunWithSwitches aims restores at switches of disks.
+func RunWithSwitches(seed uint64, trace func(string)) Outcome {
+	w := newWorld(seed, trace)
+	for range forgottenSwitches {
+		w.playForgottenSwitches()
 	}
 	w.checkRecovery()
 	return w.Outcome
@@ -174,6 +186,7 @@ func (w *world) apply(c state.Command) state.Result {
 		defer w.checkReady(before)
 		defer w.checkGone(before)
 	}
+	defer w.followSwitches()
 	return w.log.Apply(decoded)
 }
 

@@ -24,7 +24,7 @@ func TestDisksKeepTheirPromises(t *testing.T) {
 
 func TestMishapsBreakNoPromises(t *testing.T) {
 	paths := []string{
-		"done: move", "failed: move", "done: drain", "done: maintenance", "failed: maintenance", "done: stop", "done: start", "a wait ends with its cause",
+		"done: move", "failed: move", "done: drain", "done: maintenance", "failed: maintenance", "done: stop", "done: start", "done: create stopped", "a wait ends with its cause",
 		"stop: the button is ignored", "set aside: the button is ignored", "a guest obeys late", "asked: force a guest off", "asked: cut the power on a kept disk",
 		"a crash is noticed", "a guest arrives that has panicked", "a verdict cannot be stored",
 	}
@@ -37,6 +37,13 @@ func TestMishapsBreakNoPromises(t *testing.T) {
 		}
 	}
 	playSeeds(t, RunWithMishaps, *seeds/3, paths)
+}
+
+func TestRestoresKeepToTheLastSwitch(t *testing.T) {
+	playSeeds(t, RunWithSwitches, *seeds, []string{
+		"a restore holds a VM", "asked: accept a disk", "asked: import a later disk", "asked: delete a kept disk", "note switches: the folder is read-only",
+		"a disk is given up on a dead host", "a guest is given up", "asked: reset",
+	})
 }
 
 func TestSnapshotsKeepTheirPromises(t *testing.T) {

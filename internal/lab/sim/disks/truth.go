@@ -14,48 +14,47 @@ type Promise string
 
 // The promises.
 const (
-	NotLost     Promise = "No disk is lost"
-	NotBlank    Promise = "No VM boots a blank disk unasked"
-	NotOld      Promise = "No old copy boots"
-	NotTwice    Promise = "No VM runs twice"
-	OwnDisk     Promise = "No tenant gets another's disk"
-	Ends        Promise = "Every operation ends"
-	TrueSuccess Promise = "A success is true"
-	Recovers    Promise = "Once the faults end, every VM runs and every disk has a record"
+	NotLost       Promise = "No disk is lost"
+	NotBlank      Promise = "No VM boots a blank disk unasked"
+	NotOld        Promise = "No old copy boots"
+	NotTwice      Promise = "No VM runs twice"
+	OwnDisk       Promise = "No tenant gets another's disk"
+	NotHeldInVain Promise = "No VM is held for a disk that nobody has"
+	Ends          Promise = "Every operation ends"
+	TrueSuccess   Promise = "A success is true"
+	Recovers      Promise = "Once the faults end, every VM runs and every disk has a record"
 )
 
 // truth is what people have asked for. It comes from their requests alone, so a restore or a rollback does not undo it.
 // VMs are known by their names, which are never used again.
 type truth struct {
-	// erasable are the disks that someone has asked to have deleted, and abandoned those that their VMs are to go on without.
-	erasable, abandoned map[id.Disk]bool
-	// blankAsked has the histories in which each VM was created, or asked to do without its data, and has not booted since.
+	// erasable are the disks that someone has asked to have deleted.
+	erasable map[id.Disk]bool
+	// abandoned has the last history in which each disk's VM was to go on without it.
+	abandoned map[id.Disk]id.Epoch
+	// blankAsked has the histories in which each VM was created, or its owner asked for a blank disk, and has not booted since.
 	blankAsked map[string][]id.Epoch
 	// latest is the newest write to each disk.
 	latest map[id.Disk]*write
 	// leftBehind is for each copy that a handover had synced when its source's host was declared off. It has the source's last write then.
 	// That copy may go on without the writes from the sync up to that one.
 	leftBehind map[id.Disk]*write
-	// wentOnAt has, for each disk whose guest was handed over, the host on which that went on, unless either host was declared off during the handover.
-	wentOnAt map[id.Disk]*host
-	// successor has, for each disk, the copy that its VM went on with, unless that is unnoted and its host has been declared off since.
-	successor map[id.Disk]successor
-	// unnoted are the copies that were taken from a read-only store.
-	unnoted map[id.Disk]bool
+	// handedTo are the disks for which a source has given its guest up.
+	handedTo map[id.Disk]bool
 	// lastGuest is the last that has run on each disk.
 	lastGuest map[id.Disk]*guest
 	// copies are the disks that a move has filled.
 	copies map[id.Disk]bool
+	switchTruth
 	snapshotTruth
 }
 
-type successor struct {
-	at   *host
-	disk id.Disk
-}
-
 func newTruth() truth {
-	return truth{map[id.Disk]bool{}, map[id.Disk]bool{}, map[string][]id.Epoch{}, map[id.Disk]*write{}, map[id.Disk]*write{}, map[id.Disk]*host{}, map[id.Disk]successor{}, map[id.Disk]bool{}, map[id.Disk]*guest{}, map[id.Disk]bool{}, newSnapshotTruth()}
+	return truth{
+		erasable: map[id.Disk]bool{}, abandoned: map[id.Disk]id.Epoch{}, blankAsked: map[string][]id.Epoch{}, latest: map[id.Disk]*write{},
+		leftBehind: map[id.Disk]*write{}, handedTo: map[id.Disk]bool{}, lastGuest: map[id.Disk]*guest{}, copies: map[id.Disk]bool{},
+		switchTruth: newSwitchTruth(), snapshotTruth: newSnapshotTruth(),
+	}
 }
 
 func (w *world) fail(p Promise, format string, args ...any) {
@@ -70,18 +69,23 @@ func (w *world) write(f *folder, epoch id.Epoch) {
 	w.truth.latest[f.Disk] = f.last
 }
 
-// checkDeletion wants all that a deleted disk held to be in another, or in one that someone has asked to have deleted.
-func (w *world) checkDeletion(h *host, f *folder) {
-	if f == nil || f.last == nil || f.last.restored {
-		return
-	}
-	for disk := range w.truth.erasable {
-		if (&folder{last: w.truth.latest[disk]}).holds(f.last) {
-			return
+// mayErase reports whether someone has asked for the deletion of a disk that holds a write.
+func (t *truth) mayErase(held *write) bool {
+	for disk := range t.erasable {
+		if (&folder{last: t.latest[disk]}).holds(held) {
+			return true
 		}
 	}
+	return false
+}
+
+// checkDeletion wants all that a deleted disk held to be in another, or in one that someone has asked to have deleted.
+func (w *world) checkDeletion(h *host, f *folder) {
+	if f == nil || f.last == nil || f.last.restored || w.truth.mayErase(f.last) {
+		return
+	}
 	for _, other := range w.hosts {
-		if slices.ContainsFunc(append(other.store.sorted(), other.displaced...), func(f2 *folder) bool { return f2.holds(f.last) }) {
+		if slices.ContainsFunc(other.realFolders(), func(f2 *folder) bool { return f2.holds(f.last) }) {
 			return
 		}
 	}
@@ -97,10 +101,7 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 		w.fail(OwnDisk, "%s boots %s on %s", h.name, spec.Name, f.Disk)
 	case f.last != w.truth.latest[f.Disk] || h.unmounted:
 		w.fail(NotOld, "%s boots %s on a copy of %s", h.name, spec.Name, f.Disk)
-	case w.truth.wentOnAt[f.Disk] != nil:
-		w.fail(NotOld, "%s boots %s on %s, whose guest went on at %s", h.name, spec.Name, f.Disk, w.truth.wentOnAt[f.Disk].name)
 	}
-	w.checkSuccession(h, spec, f)
 	if theirs := w.truth.latest[f.source]; theirs != nil && theirs != f.last && theirs.epoch <= epoch {
 		if theirs == w.truth.leftBehind[f.Disk] {
 			w.saw("a guest goes on without its dead source's last writes", h.name, f.Disk)
@@ -109,7 +110,10 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 		}
 	}
 	// A host that is behind may boot a disk that has since been given up. Its VM's network is another's by then.
-	current := !w.truth.abandoned[f.Disk]
+	current := w.truth.abandoned[f.Disk] < epoch
+	if current {
+		w.checkSuccession(h, spec.Name, f)
+	}
 	// A restore gives a VM back the disk that the backup names, however little that holds. It must only never have one made.
 	if current && f.last == nil && f.made == epoch {
 		// A host that has yet to hear of a restore cannot be acting on what was asked after it.
@@ -122,28 +126,19 @@ func (w *world) checkBoot(h *host, spec *vm.Spec, epoch id.Epoch, f *folder) {
 	// No disk ever has two guests. A backup cannot know of a later disk of its VM, whose guest runs until its host hears of the restore.
 	for _, other := range w.hosts {
 		for _, g := range other.guests {
-			if g.runs() && (g.disk.Disk == f.Disk || g.name == spec.Name && g.epoch == epoch && current && !w.truth.abandoned[g.disk.Disk]) {
+			if g.runs() && (g.disk.Disk == f.Disk || g.name == spec.Name && g.epoch == epoch && current && w.truth.abandoned[g.disk.Disk] < epoch) {
 				w.fail(NotTwice, "%s boots %s, which runs on %s", h.name, spec.Name, other.name)
 			}
 		}
 	}
 }
 
-// checkSuccession wants no disk to boot while a copy that has run since is there to be found.
-func (w *world) checkSuccession(h *host, spec *vm.Spec, f *folder) {
-	if next := w.truth.successor[f.Disk]; next.at != nil && next.at.store.folders[next.disk] != nil && !w.truth.erasable[next.disk] {
-		w.fail(NotOld, "%s boots %s on %s, though %s has the later %s", h.name, spec.Name, f.Disk, next.at.name, next.disk)
-	}
-	if f.source != 0 {
-		w.truth.successor[f.source] = successor{h, f.Disk}
-	}
-}
-
-// checkRecovery does as the manual says for VMs that found no room, and for disks that a restore has left missing. It then wants all in order.
+// checkRecovery does as the manual says for VMs that found no room, and for disks that a restore has left missing or holds. It then wants all in order.
 func (w *world) checkRecovery() {
 	w.settle()
 	// More room could hide a fault, so whatever has no need of it is judged first.
 	w.checkRoom()
+	w.checkHolds()
 	for _, v := range w.vms() {
 		if d := w.log.Disk(v.Disk); d.Refusal == "" && d.Fault == "" {
 			w.checkRuns(v)
@@ -156,12 +151,20 @@ func (w *world) checkRecovery() {
 		if w.log.Disk(v.Disk).Refusal != "" {
 			w.edit(v, "start", state.Edit{StartVM: &state.VMRef{ID: v.ID}})
 		}
-		if w.log.Disk(v.Disk).Fault != "" && w.epoch > 1 {
+		if w.log.Disk(v.Disk).Signs.Has(vm.Missing) && w.epoch > 1 {
 			w.saw("a restore has left a disk missing")
 			w.reset(v)
 		}
 	}
 	w.settle()
+	for range steps { // Each deletion may bring an earlier one of a VM's later disks to light.
+		i := slices.IndexFunc(w.vms(), func(v *state.VM) bool { return w.log.Disk(v.Disk).Signs.Has(vm.LeftBehind) })
+		if w.checkHolds(); i < 0 || w.Violation != "" {
+			break
+		}
+		w.settleHold(w.vms()[i])
+		w.settle()
+	}
 	for _, v := range w.vms() {
 		w.checkRuns(v)
 	}

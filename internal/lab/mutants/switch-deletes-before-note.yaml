@@ -1,0 +1,11 @@
+about: A move's source deletes its disk before the copy is noted.
+tests:
+  - package: internal/controller/state
+    run: TestARestoreNamesTheLatestDiskThatIsLeft
+    says: the middle disk is spared
+edits:
+  - file: internal/controller/state/fleet_disk_notes.go
+    old: |
+      if left.State != vm.DiskDeleting || left.Discarded {
+    new: |
+      if true {

@@ -1,0 +1,11 @@
+about: A restore boots disks though most hosts have not reported.
+tests:
+  - package: internal/lab/sim/disks
+    run: TestRestoresKeepToTheLastSwitch
+    says: No old copy boots
+edits:
+  - file: internal/controller/state/fleet_disk_restore.go
+    old: |
+      !d.RanOn && 2*heard < asked
+    new: |
+      !d.RanOn && 2*heard < 0*asked

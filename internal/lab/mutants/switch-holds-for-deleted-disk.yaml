@@ -1,0 +1,11 @@
+about: A VM stays held for a later disk that is gone.
+tests:
+  - package: internal/lab/sim/disks
+    run: TestRestoresKeepToTheLastSwitch
+    says: No VM is held for a disk that nobody has
+edits:
+  - file: internal/controller/state/fleet_disk_restore.go
+    old: |
+      case record == nil && (h == nil || h.Store.Census != 0):
+    new: |
+      case record == nil || h == nil:

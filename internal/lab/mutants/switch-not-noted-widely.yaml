@@ -1,0 +1,11 @@
+about: No other host notes a switch in place of one that cannot.
+tests:
+  - package: internal/lab/sim/disks
+    run: TestRestoresKeepToTheLastSwitch
+    says: No old copy boots
+edits:
+  - file: internal/controller/state/fleet_disk_notes.go
+    old: |
+      widely = !await(left.Host) || widely
+    new: |
+      await(left.Host)
