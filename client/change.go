@@ -38,6 +38,7 @@ type Change struct {
 	Stage      Stage        `json:"stage" enum:"committed,enforced"`
 	Results    []EditResult `json:"results,omitempty" doc:"One for each edit, in order."`
 	PendingVMs []VMID       `json:"pending_vms,omitempty" doc:"VMs that have not started or stopped as the change asks."`
+	DisksLeft  []Disk       `json:"disks_left,omitempty" doc:"Of the deletion of a tenant: its disks that stay on their hosts, each with the reason."`
 	Progress   *Progress    `json:"progress,omitempty" doc:"What a wait that timed out is waiting for."`
 }
 

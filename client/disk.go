@@ -25,23 +25,24 @@ const (
 
 // Disk is one copy of a VM's data, on one host.
 type Disk struct {
-	ID         DiskID    `json:"id"`
-	State      DiskState `json:"state" enum:"new,ready,staged,kept,deleting"`
-	Problem    string    `json:"problem,omitempty" doc:"Why it cannot boot, as its host last found."`
-	Tenant     TenantID  `json:"tenant,omitempty" doc:"That it is for, or was last for."`
-	TenantName string    `json:"tenant_name,omitempty"`
-	VM         VMID      `json:"vm,omitempty" doc:"That it is for, or was last for."`
-	VMName     string    `json:"vm_name,omitempty"`
-	Stray      bool      `json:"stray,omitempty" doc:"Its host found it, and the cluster had no record of it. Its tenant and VM are then only what its folder says."`
-	Replaced   bool      `json:"replaced,omitempty" doc:"It is kept for its tenant, since an import that could not be proved whole has taken its place."`
-	SizeMiB    int       `json:"size_mib" doc:"What its guest sees. It is 0 until that is known."`
-	Generation uint64    `json:"generation" doc:"It rises with each boot and each stop. A copy with a lower one does not boot."`
-	Host       HostID    `json:"host,omitempty" doc:"Shown to operators only."`
-	HostName   string    `json:"host_name,omitempty" doc:"Shown to operators only."`
-	Created    time.Time `json:"created"`
+	ID          DiskID    `json:"id"`
+	State       DiskState `json:"state" enum:"new,ready,staged,kept,deleting"`
+	Problem     string    `json:"problem,omitempty" doc:"Why it cannot boot, as its host last found."`
+	Tenant      TenantID  `json:"tenant,omitempty" doc:"That it is for, or was last for."`
+	TenantName  string    `json:"tenant_name,omitempty"`
+	VM          VMID      `json:"vm,omitempty" doc:"That it is for, or was last for."`
+	VMName      string    `json:"vm_name,omitempty"`
+	Stray       bool      `json:"stray,omitempty" doc:"Its host found it, and the cluster had no record of it. Its tenant and VM are then only what its folder says."`
+	Replaced    bool      `json:"replaced,omitempty" doc:"It is kept for its tenant, since an import that could not be proved whole has taken its place."`
+	KeptBecause string    `json:"kept_because,omitempty" doc:"Why it is still there, though no VM has it."`
+	SizeMiB     int       `json:"size_mib" doc:"What its guest sees. It is 0 until that is known."`
+	Generation  uint64    `json:"generation" doc:"It rises with each boot and each stop. A copy with a lower one does not boot."`
+	Host        HostID    `json:"host,omitempty" doc:"Shown to operators only."`
+	HostName    string    `json:"host_name,omitempty" doc:"Shown to operators only."`
+	Created     time.Time `json:"created"`
 }
 
-// Disks lists the disks of the tenant's VMs, with those that are Replaced.
+// Disks lists the disks of the tenant's VMs, and its kept disks.
 func (t *TenantClient) Disks(ctx context.Context) iter.Seq2[Disk, error] {
 	return list[Disk](ctx, t.c, t.path+"/disks", nil)
 }

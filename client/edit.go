@@ -130,7 +130,7 @@ type UpdateVM struct {
 type MoveVM struct {
 	VM          VMID   `json:"vm"`
 	Host        HostID `json:"host,omitempty" doc:"Absent lets placement choose."`
-	DiscardDisk bool   `json:"discard_disk,omitempty" doc:"Leave its disk behind, so that it starts again from its image."`
+	DiscardDisk bool   `json:"discard_disk,omitempty" doc:"Leave its disk behind. It then stays off until its disk is restored, imported or reset."`
 	Cold        bool   `json:"cold,omitempty" doc:"Shut its guest down for the move, instead of moving it live."`
 	Force       bool   `json:"force,omitempty" doc:"Move it cold, and cut its power instead of asking it to shut down."`
 }

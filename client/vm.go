@@ -38,6 +38,7 @@ type VM struct {
 	Name            string            `json:"name,omitempty"`
 	State           VMState           `json:"state" doc:"What is seen."`
 	Stopped         bool              `json:"stopped,omitempty" doc:"What is wanted: it was last told to stop, whether or not it has, or it has crashed."`
+	DiskLost        bool              `json:"disk_lost,omitempty" doc:"An operator has discarded its data. It is failed, and cannot start until its disk is restored, imported or reset."`
 	NotYetRun       bool              `json:"not_yet_run,omitempty" doc:"Its host has never reported it running, so its image may not have been fetched."`
 	LastReport      VMState           `json:"last_report,omitempty" doc:"With the state unknown: what it was last known to be, if its host is only unheard."`
 	HeardAgoMS      *int64            `json:"heard_ago_ms,omitempty" doc:"With the state unknown: how long ago its host last asked for a lease, if this controller knows."`

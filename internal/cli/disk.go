@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/docker/go-units"
 	"github.com/spf13/cobra"
@@ -82,8 +83,10 @@ func diskList() *cobra.Command {
 			all = token.Tenant == ""
 		}
 		disks := s.Tenant.Disks(s.Context())
-		if all || filter != (client.DiskFilter{}) {
+		if all || filter.Host != "" {
 			disks = s.Client.Disks(s.Context(), filter)
+		} else if kept {
+			disks = keptOnly(disks)
 		}
 		return PrintList(s, disks, "ID STATE SIZE TENANT VM HOST GENERATION PROBLEM", func(d client.Disk) []any {
 			if d.Stray {
@@ -92,13 +95,23 @@ func diskList() *cobra.Command {
 			if d.Replaced {
 				d.State += ",replaced"
 			}
-			return []any{d.ID, d.State, diskSize(d.SizeMiB), cmp.Or(d.TenantName, string(d.Tenant)), cmp.Or(d.VMName, string(d.VM)), d.HostName, d.Generation, d.Problem}
+			return []any{d.ID, d.State, diskSize(d.SizeMiB), cmp.Or(d.TenantName, string(d.Tenant)), cmp.Or(d.VMName, string(d.VM)), d.HostName, d.Generation, cmp.Or(d.Problem, d.KeptBecause)}
 		})
 	})
 	cmd.Flags().BoolVar(&all, "all", false, "those of all tenants, and those that no VM has (operators only)")
-	cmd.Flags().BoolVar(&kept, "kept", false, "only those that no VM has (operators only)")
+	cmd.Flags().BoolVar(&kept, "kept", false, "only those that no VM has")
 	cmd.Flags().StringVar((*string)(&filter.Host), "host", "", "all those on this host (operators only)")
 	return cmd
+}
+
+func keptOnly(disks iter.Seq2[client.Disk, error]) iter.Seq2[client.Disk, error] {
+	return func(yield func(client.Disk, error) bool) {
+		for d, err := range disks {
+			if (err != nil || d.State == client.DiskKept) && !yield(d, err) {
+				return
+			}
+		}
+	}
 }
 
 func diskSize(mib int) string {

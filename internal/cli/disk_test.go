@@ -38,7 +38,7 @@ func TestDisksAreSizedListedResetAndDeleted(t *testing.T) {
 	const stray = "d-0000000000000007"
 	c.ReportDisk("host-1", vm.DiskStatus{ID: 7, Condition: vm.DiskPresent, Stray: true, VM: 9, SizeMiB: 1024})
 	acme.sees("disk list", `^ID[^\n]*\nd-\w+ +new +50GiB +acme +db +- [^\n]*\n$`)
-	acme.fails("disk list --kept", "forbidden")
+	acme.fails("disk list --all", "forbidden")
 	acme.fails("disk delete "+stray, "there is no disk")
 	operator.sees("status", `1 on host-1`)
 	operator.sees("disk list --kept", `^ID[^\n]*\n`+stray+` +kept,stray +1GiB +- +vm-0000000009 +host-1 [^\n]*\n$`)
@@ -62,5 +62,32 @@ func TestADrainLosesADiskOnlyIfItIsToldTo(t *testing.T) {
 	operator.fails("host drain host-1", `(?s)acme/db.*would_lose_disks`)
 	acme.sees("disk list", disk.String())
 	operator.sees("host drain host-1 --discard-disks", "enforced")
-	operator.sees("vm list -t acme", `db .*host-2`)
+	operator.sees("vm list -t acme", `db .*failed.*host-2`)
+	acme.sees("vm show db", "failed: its data is gone")
+	acme.fails("vm start db", "its data is gone")
+	acme.sees("disk reset db", "enforced")
+	acme.sees("vm start db", "enforced")
+}
+
+func TestATenantSeesItsKeptDisksAndItsDeletionNamesThem(t *testing.T) {
+	c, operator, acme := setUp(t)
+	c.RunGuests("host-1", "host-2")
+	operator.sees("image add debian https://images.example/d.qcow2 "+strings.Repeat("AB", 32), "registered")
+	var disks []string
+	for _, name := range []string{"db", "gone"} {
+		operator.sees("vm create "+name+" --image debian --host host-1 -t acme", "enforced")
+		listed, _, _ := acme.run("", "disk", "list")
+		disk, _ := id.ParseDisk(regexp.MustCompile(`(d-\w+)[^\n]* ` + name + " ").FindStringSubmatch(listed)[1])
+		c.ReportDisk("host-1", vm.DiskStatus{ID: disk, Condition: vm.DiskPresent, Generation: 1, SizeMiB: 100})
+		disks = append(disks, disk.String())
+	}
+	c.Fence("host-1")
+	c.Fence("host-1")
+	operator.sees("host drain host-1 --discard-disks", "enforced")
+	acme.sees("vm delete gone", "enforced")
+	both := "(?s)" + disks[0] + ".*only copy.*" + disks[1] + ".*only copy"
+	acme.sees("disk list", both)
+	acme.sees("disk list --kept", `^ID[^\n]*\n([^\n]* kept [^\n]*\n){2}$`)
+	acme.fails("disk delete "+disks[0], "only an operator")
+	operator.sees("tenant delete acme --with-vms", `^(disk d-\w+ of VM (db|gone) stays on host host-1: [^\n]*only copy[^\n]*\n){2}version`)
 }

@@ -55,7 +55,7 @@ func vmMove() *cobra.Command {
 	})
 	cmd.Long = cmd.Short + ".\n\nA running guest is moved live. If that cannot be done, it runs on where it is. The move goes on if this command ends,\n" +
 		"and running the command again waits for it. To call a move off, move the VM to the host that it is on."
-	cmd.Flags().BoolVar(&move.DiscardDisk, "discard-disk", false, "leave its disk behind, so that it starts again from its image")
+	cmd.Flags().BoolVar(&move.DiscardDisk, "discard-disk", false, "leave its disk behind; it then stays off until its tenant restores or resets that")
 	cmd.Flags().BoolVar(&move.Cold, "cold", false, coldMove)
 	cmd.Flags().BoolVar(&move.Force, "force", false, forceMove)
 	return cmd
@@ -64,7 +64,7 @@ func vmMove() *cobra.Command {
 func hostDrain() *cobra.Command {
 	request := new(client.DrainRequest)
 	cmd := drainCommand("drain HOST", "Cordon a host and move its VMs elsewhere, with their disks and addresses", request)
-	cmd.Flags().BoolVar(&request.DiscardDisks, "discard-disks", false, "leave their disks behind, so that they start again from their images")
+	cmd.Flags().BoolVar(&request.DiscardDisks, "discard-disks", false, "leave their disks behind; each then stays off until its tenant restores or resets that")
 	return cmd
 }
 

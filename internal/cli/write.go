@@ -110,6 +110,9 @@ func (s *Session) follow(ctx context.Context, opts []client.WriteOption, do func
 				t.Line("blocks added: %d, removed: %d", r.Blocks.Added, r.Blocks.Removed)
 			}
 		}
+		for _, d := range change.DisksLeft {
+			t.Line("disk %s of VM %s stays on host %s: %s", d.ID, cmp.Or(d.VMName, string(d.VM)), d.HostName, d.KeptBecause)
+		}
 		switch {
 		case change.Done() && s.Name() == "wait": // the change began earlier than this command
 			t.Line("version %d enforced", change.Version)

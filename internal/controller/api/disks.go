@@ -17,7 +17,7 @@ var diskStates = map[vm.DiskState]client.DiskState{
 }
 
 func (s *Server) diskRoutes() {
-	route(s, op("list-disks", "GET "+tenantPath+"/disks", members, "List the disks of a tenant's VMs"), s.listDisks)
+	route(s, op("list-disks", "GET "+tenantPath+"/disks", members, "List the disks of a tenant's VMs, and its kept disks"), s.listDisks)
 	route(s, op("reset-disk", "POST "+tenantPath+"/vms/{vm}/reset-disk", members, "Delete the disk of a stopped or failed VM, and give it a blank one"),
 		func(ctx context.Context, in *struct {
 			Editing
@@ -42,7 +42,7 @@ func (s *Server) diskRoutes() {
 	route(s, op("update-host", "PATCH /v1/hosts/{host}", operators, "Change what a host offers, or accept its store"), s.updateHost)
 }
 
-// listDisks pages by VM, so a page may hold fewer disks than its limit, or more.
+// listDisks pages by VM, so a page may hold fewer disks than its limit, or more. Those of deleted VMs end the last page.
 func (s *Server) listDisks(ctx context.Context, in *struct {
 	InTenant
 	Paged
@@ -56,11 +56,10 @@ func (s *Server) listDisks(ctx context.Context, in *struct {
 					found.Items = append(found.Items, d)
 				}
 			}
-			for _, d := range st.KeptOf(v.Tenant, v.ID) {
-				if d.Replaced {
-					found.Items = append(found.Items, d)
-				}
-			}
+			found.Items = append(found.Items, st.KeptOf(v.Tenant, v.ID)...)
+		}
+		if vms.Next == "" {
+			found.Items = append(found.Items, st.KeptWithoutVM(c.tenant)...)
 		}
 		return c.diskPage(st, found), c.continues(st, &in.Paged)
 	})
@@ -88,7 +87,7 @@ func (c *caller) diskPage(st *state.State, p state.Page[*state.Disk]) client.Pag
 func (c *caller) describeDisk(st *state.State, d *state.Disk) client.Disk {
 	out := client.Disk{
 		ID: client.DiskID(d.ID.String()), State: diskStates[d.State], Problem: d.Problem(), VM: client.VMID(d.VM.String()), VMName: d.VMName,
-		Stray: d.Stray, Replaced: d.Replaced, SizeMiB: d.SizeMiB, Generation: uint64(d.Generation), Created: st.Calendar().Date(d.Created).Time(),
+		Stray: d.Stray, Replaced: d.Replaced, KeptBecause: st.WhyKept(d), SizeMiB: d.SizeMiB, Generation: uint64(d.Generation), Created: st.Calendar().Date(d.Created).Time(),
 	}
 	if d.Tenant != 0 {
 		out.Tenant = client.TenantID(d.Tenant.String())
@@ -101,6 +100,16 @@ func (c *caller) describeDisk(st *state.State, d *state.Disk) client.Disk {
 		out.Host, out.HostName = client.HostID(d.Host.String()), hostName(st, d.Host)
 	}
 	return out
+}
+
+// disksLeft are those that outlast their tenant's deletion.
+func (s *Server) disksLeft(ctx context.Context, of id.Tenant) (left []client.Disk) {
+	s.backend.Peek(func(st *state.State) {
+		for _, d := range st.Outlasting(of) {
+			left = append(left, callerOf(ctx).describeDisk(st, d))
+		}
+	})
+	return left
 }
 
 // OnDisk is a write to a disk by its id.

@@ -42,6 +42,9 @@ func (s *Server) tenantRoutes() {
 			if e, ok := errors.AsType[*state.Error](err); ok && e.Code == state.CodeInUse {
 				return nil, fail(client.CodeInUse, e.Field, "%s: to delete its VMs, their disks and its snapshots too, set with_vms", e.Message)
 			}
+			if out != nil {
+				out.Body.DisksLeft = s.disksLeft(ctx, tenant)
+			}
 			return out, err
 		})
 }

@@ -83,7 +83,7 @@ const drains = [
   ["live", "live: guests keep running"],
   ["cold", "cold: each guest is shut down for its move"],
   ["force", "cold, and cut each guest's power"],
-  ["discard_disks", "without their disks: guests lose all their data"],
+  ["discard_disks", "without their disks: each VM stays off until its tenant restores or resets it"],
 ];
 
 export const drainHost = defineAction("drain-host", {

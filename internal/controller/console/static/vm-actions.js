@@ -80,7 +80,7 @@ export const force = () => [tick("force", "Cut the power without asking", { hint
 // A guest that has ignored its power button still needs a way to be stopped.
 const isOff = (vm) => ["stopped", "crashed"].includes(vm.state) || (vm.state === "failed" && Boolean(vm.stopped));
 
-export const startVM = power("Start", { slot: "power", offered: isOff, about: () => "It starts with the address and the disk that it had." });
+export const startVM = power("Start", { slot: "power", offered: (vm) => isOff(vm) && !vm.disk_lost, about: () => "It starts with the address and the disk that it had." });
 export const stopVM = power("Stop", { slot: "power", offered: (vm) => !isOff(vm), about: () => "It keeps its address and its disk.", fields: force });
 export const rebootVM = power("Reboot", { offered: (vm) => !vm.stopped, about: () => "It shuts down, and starts again.", fields: force });
 
@@ -112,6 +112,16 @@ export const setVMGroups = defineAction("set-vm-groups", {
   title: ({ vm }) => `Edit the groups of ${vm.name}`,
   fields: ({ vm, choices }) => groupFields(choices, vm.groups),
   request: ({ vm }, { ticked = [], groups = [] }) => update(vm, { groups: [...ticked, ...groups] }),
+});
+
+export const blankDisk = defineAction("reset-disk", {
+  label: "Blank disk",
+  danger: true,
+  allowed: (vm) => mayEditVM(vm) && Boolean(vm.disk_lost),
+  load: readVM,
+  title: (vm) => `Give ${vm.name} a blank disk`,
+  about: () => "It can then be started from its image, with none of its data. To get that back, restore a snapshot instead.",
+  request: (vm) => committing("POST", `${vmRoute(vm)}/reset-disk`, { ifMatch: vm.etag }),
 });
 
 export const deleteVM = defineAction("delete-vm", {

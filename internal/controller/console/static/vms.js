@@ -7,7 +7,7 @@ import { quarantineBadge, quarantines, quarantineVM } from "./quarantine.js";
 import { mayEditVM } from "./rights.js";
 import { hasDisk, snapshotsCard, takeSnapshot } from "./snapshots.js";
 import { splitLabels } from "./units.js";
-import { createVM, deleteVM, rebootVM, resizeVM, setVMGroups, startVM, stopVM } from "./vm-actions.js";
+import { blankDisk, createVM, deleteVM, rebootVM, resizeVM, setVMGroups, startVM, stopVM } from "./vm-actions.js";
 
 const tones = { running: "good", starting: "warn", stopping: "warn", moving: "warn", paused: "warn", stopped: "", failed: "bad", crashed: "bad", unreachable: "bad", unknown: "warn" };
 
@@ -48,7 +48,7 @@ export function vmView(tenant, name, operator) {
     const facts = [...vmColumns(operator).slice(1), diskFact].map(({ title, cell }) => [el("dt", {}, title), el("dd", {}, cell(vm))]);
     return card([`VM ${vm.name} `, muted(vm.id)],
       buttons(mayEditVM(vm) && el("a", { class: "button", href: `#${route}/console` }, "Console"),
-        [startVM, stopVM, rebootVM, resizeVM, setVMGroups, takeSnapshot, quarantineVM, deleteVM].map((button) => button(vm))),
+        [startVM, blankDisk, stopVM, rebootVM, resizeVM, setVMGroups, takeSnapshot, quarantineVM, deleteVM].map((button) => button(vm))),
       el("dl", { class: "facts" }, facts.filter(([, value]) => value.textContent)),
       quarantines(vm.quarantines));
   };
