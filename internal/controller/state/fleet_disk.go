@@ -296,7 +296,7 @@ func (s *State) Assignment(target id.Host) (a vm.Assignment) {
 			ID: d.ID, Tenant: d.Tenant, VM: d.VM, State: d.State, Generation: d.Generation, SizeMiB: uint32(d.SizeMiB),
 			Inherited: d.Inherited, Unmeasured: d.State == vm.DiskNew && s.imageOf(d).DiskMiB == 0, Refusal: d.Refusal, Source: d.Source,
 			AwaitsCensus: d.AwaitsCensus, Force: d.Force, Accepted: d.Accepted && d.InUse(),
-			Superseded: d.Superseded, Unnoted: d.Unnoted, Spared: s.isSpared(d),
+			Superseded: d.Superseded, EndsGuest: d.RanOn && d.Superseded != "", Unnoted: d.Unnoted, Spared: s.isSpared(d),
 		})
 		s.addOrders(&a.Disks[len(a.Disks)-1], d)
 	}

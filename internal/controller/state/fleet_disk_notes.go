@@ -150,7 +150,7 @@ func (w *write) followNotesOfDisk(was, now *Disk) {
 func (d *Disk) standing() Disk {
 	return Disk{
 		State: d.State, Fault: d.Fault, Since: d.Since, Unnoted: d.Unnoted, Noting: d.Noting,
-		Doubted: d.Doubted, AwaitsCensus: d.AwaitsCensus, Unvouched: d.Unvouched, Later: d.Later,
+		Doubted: d.Doubted, AwaitsCensus: d.AwaitsCensus, RanOn: d.RanOn, Unvouched: d.Unvouched, Later: d.Later,
 	}
 }
 

@@ -241,6 +241,7 @@ func TestAGuestThatHasRunOnDoesNotClearItsDisk(t *testing.T) {
 	f.survey(later.Host, folderOf(later, 2))
 	equal(t, "it boots again", f.survey(from, folderOf(old, 3)), false)
 	equal(t, "its problem names the later disk", f.problemNames(later.ID), true)
+	equal(t, "its guest is shut down", new(f.Assignment(from)).Disk(old.ID).EndsGuest, true)
 }
 
 func TestAVMWhoseDataIsDiscardedStaysOffUntilItsOwnerActs(t *testing.T) {

@@ -175,6 +175,7 @@ func (w *write) locateLater(kept *Disk) {
 func (s *State) laterThan(d *Disk) (kept, unreported []vm.Note) {
 	for _, n := range d.Later.all() {
 		switch record, h := s.Disk(n.Disk), s.hosts.Get(n.Host); {
+		case d.RanOn && n.Version == vm.Undated:
 		case record != nil && record.State != vm.DiskDeleting:
 			kept = append(kept, n)
 		case record == nil && (h == nil || h.Store.Census != 0):
@@ -224,12 +225,12 @@ func (s *State) mayHaveUnlisted(d *Disk) bool {
 	return unreported != nil || d.Unvouched
 }
 
-// noteRanOn lets the disk of a guest that still runs be saved during the census. That proves nothing for its next boot, since
-// its host may have been cut off while the VM went on elsewhere.
+// noteRanOn lets the disk of a guest that still runs be saved during the census, and ends the doubts that rest on no note.
+// It overrules no note, since its host may have been cut off while the VM went on elsewhere.
 func (w *write) noteRanOn(d *Disk) {
-	if d != nil && d.AwaitsCensus {
+	if d != nil && d.Doubted {
 		running := *d
-		running.RanOn = true
+		running.RanOn, running.Unvouched = true, false
 		w.putDisk(&running)
 	}
 }

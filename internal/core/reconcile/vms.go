@@ -55,15 +55,17 @@ func (d *decision) decideVM(spec *vm.Spec) {
 		}
 		return
 	}
-	s := d.listed[spec.ID]
+	s, disk := d.listed[spec.ID], d.want.Disk(spec.Disk)
 	switch said := reached(spec, s); {
 	case d.hasLeft(spec) || s.Signs.Has(vm.BootUnknown) && !spec.Stopped:
 	case spec.MakesDisk:
 		d.decideMaking(spec)
 	case s.Signs.Has(vm.Arriving):
-		if disk := d.want.Disk(spec.Disk); disk == nil || !disk.Unnoted {
+		if disk == nil || !disk.Unnoted {
 			d.step(spec, Resume)
 		}
+	case s.Phase == vm.Running && !spec.Stopped && disk != nil && disk.EndsGuest:
+		d.step(spec, Stop)
 	case said.Phase != 0:
 		said.Phase, said.Reason = d.withDiskFault(spec, said.Phase, said.Reason)
 		if said.Phase == vm.Running && spec.Restored && d.want.Waits(*spec) && spec.Disk != 0 {

@@ -60,6 +60,8 @@ type DiskSpec struct {
 	AwaitsCensus bool `cbor:"22,keyasint,omitempty"`
 	// Superseded, unless empty, is why the census does not let it boot.
 	Superseded string `cbor:"1060,keyasint,omitempty"`
+	// EndsGuest has a guest shut down that has run on through the restore, on a disk that is Superseded.
+	EndsGuest bool `cbor:"1063,keyasint,omitempty"`
 	// Unnoted keeps it from booting until hosts have noted that its VM has been switched to it.
 	Unnoted bool `cbor:"1061,keyasint,omitempty"`
 	// Spared puts off the deletion of a disk whose successor is Unnoted.

@@ -219,6 +219,10 @@ func (h *host) perform(i int) {
 	case reconcile.Start:
 		h.start(spec, j.want.epoch, v.occupant(j.VM))
 	case reconcile.Stop, reconcile.CutPower:
+		if g := h.guests[j.VM]; g != nil && disk != nil && disk.EndsGuest {
+			h.w.saw("a guest is shut down for a later disk", h.name, j.VM)
+			g.life.struck = true
+		}
 		h.end(j.VM)
 	case reconcile.Destroy, reconcile.Delete:
 		h.end(j.VM)

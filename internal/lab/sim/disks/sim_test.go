@@ -42,7 +42,7 @@ func TestMishapsBreakNoPromises(t *testing.T) {
 func TestRestoresKeepToTheLastSwitch(t *testing.T) {
 	playSeeds(t, RunWithSwitches, *seeds, []string{
 		"a restore holds a VM", "asked: accept a disk", "asked: import a later disk", "asked: delete a kept disk", "note switches: the folder is read-only",
-		"a disk is given up on a dead host", "a guest is given up", "asked: reset",
+		"a disk is given up on a dead host", "a guest is given up", "asked: reset", "a guest is shut down for a later disk",
 	})
 }
 

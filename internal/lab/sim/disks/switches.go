@@ -117,6 +117,8 @@ func (w *world) checkHolds() {
 	for _, v := range w.vms() {
 		if d := w.log.Disk(v.Disk); d.Signs.Has(vm.LeftBehind) && w.laterDiskOf(v) == nil {
 			w.fail(NotHeldInVain, "%s is held on %s: %s", v.Name, d.ID, d.Fault)
+		} else if d.Signs.Has(vm.LeftBehind) && w.guestOf(v).isUp() {
+			w.fail(NotOld, "%s runs on %s: %s", v.Name, d.ID, d.Fault)
 		}
 	}
 }
