@@ -43,7 +43,7 @@ It can fail if the two halves do not meet, as with two hosts that are lost in tu
 | --- | --- |
 | Every host with a lease takes the note, by the fleet's barrier. | Not built. A sync would come before each host's acknowledgement, so one slow disk would get its host fenced. As reports, the notes of a dead host with 100 VMs would cost 2,000,000 in a fleet of 20,000. With a bound of 64 they cost 6,400, and a fleet of up to 64 is exactly the model's. Ids are random, so the 64 lie in all zones. |
 | A host keeps only the newest note of each VM, as in the model. | The model deletes no later disk. Once an operator does, the disk between the backup's and that one must still hold the VM, so hosts keep a note for each disk. |
-| The source of a move deletes its disk at once. | With a still earlier disk on a dead host, a restore then finds that the only noted disk is gone, and boots the earliest. The deletion now waits for the note, but only if there is such a third disk, so a full store can still be freed. |
+| The source of a move deletes its disk at once. | With a still earlier disk on a dead host, a restore then finds that the only noted disk is gone, and boots the earliest. The source now syncs the note first, but only if there is such a third disk, so a full store can still be freed. A restore counts the disk as gone only once that very host has reported. |
 | A guest that runs on through a restore clears its disk, as in 0.5.0. | Wrong: its host may have been cut off while the VM went on elsewhere. The mutant `switch-running-guest-trusted` shows it. Such a guest now only lets its disk be saved during the census, which ends `census-refuses-running-guests-snapshot`. The price is that its reboot or move waits for the census. If that finds a later disk, the guest is shut down: a first version left it running, and on real guests it then served its old data. |
 | A verdict holds its disk until the operator accepts that, even once the later disk is deleted. | That holds a VM for a disk that nobody has, and made a live move differ from a cold one. To delete the later disk is now the operator's word for both, and the VM's problem says so. `--accept-store` no longer touches a verdict. |
 | Hosts convert their heirs once, at the upgrade. | Not needed. An heir is reported as an *undated* note, which counts only against a backup of an earlier release, and so does any stray. The upgrade has every VM with two disks noted afresh. |
@@ -66,4 +66,7 @@ NUMBERS
 Wrong guesses on the way:
 
 - A job that had nothing to do with this, making the disks of stopped VMs, shifted the draws so that seed 23 failed under the old checker. The operator had declared a live move's target off, which the manual says boots the source's disk. The new checker counts that as a request.
+- A guest that had run on through a restore at first needed no acceptance when most hosts were silent. Its disk was then noted as the newest, which misled the next restore. Seed 66 of the aimed runs found that.
+- The source's deletion at first waited for as long as the log had the VM's disk as unnoted. If the target died and its disk was discarded, that wait ended with no note anywhere (seed 2567). The note of a kept disk now stays due.
+- Four seeds in 400 waited with no cause: a read-only store could not take back a disk that it had given up. One more waited to stop a guest that had arrived, and could not resume before its note.
 - A lost VM's status of `failed` hid that its host was unreachable, so a stop waited with no cause. Writes now look at the status beneath.

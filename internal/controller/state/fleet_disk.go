@@ -60,12 +60,13 @@ type Disk struct {
 	// Since is the version of its newest note, or else that at which it became its VM's. It is zero in a backup from before release 0.6.0.
 	Since id.Version `cbor:"1060,keyasint,omitempty"`
 	// Unnoted is its vm.DiskSpec's. Noting is set once hosts have been asked for the note, and until they have it.
+	// A disk that its VM leaves meanwhile stays Unnoted.
 	Unnoted bool    `cbor:"1061,keyasint,omitempty"`
 	Noting  *noting `cbor:"1062,keyasint,omitempty"`
 	// Doubted says that a restored backup names it as its VM's, and that nothing has confirmed that since. The next five are set only then.
 	Doubted bool        `cbor:"37,keyasint,omitempty"`
 	Later   *LaterDisks `cbor:"1063,keyasint,omitempty"`
-	// RanOn says that its guest has been seen running since the restore. Otherwise it is Unvouched if the census has ended without most hosts.
+	// RanOn says that its guest has been seen running since the restore. Unvouched says that the census has ended without most hosts.
 	RanOn     bool `cbor:"1066,keyasint,omitempty"`
 	Unvouched bool `cbor:"1064,keyasint,omitempty"`
 	// AwaitsCensus and Superseded are its vm.DiskSpec's.
@@ -190,7 +191,7 @@ func (w *write) dropDisk(d *Disk) {
 func (d *Disk) retired(discarded bool) *Disk {
 	retired := d.beyondDoubt()
 	retired.State, retired.Discarded, retired.Source, retired.Refusal = vm.DiskDeleting, discarded, nil, ""
-	retired.Replaced, retired.Unnoted, retired.Noting = false, false, nil
+	retired.Replaced, retired.Unnoted, retired.Noting = false, d.Noting != nil, nil
 	return retired
 }
 
@@ -296,7 +297,7 @@ func (s *State) Assignment(target id.Host) (a vm.Assignment) {
 			ID: d.ID, Tenant: d.Tenant, VM: d.VM, State: d.State, Generation: d.Generation, SizeMiB: uint32(d.SizeMiB),
 			Inherited: d.Inherited, Unmeasured: d.State == vm.DiskNew && s.imageOf(d).DiskMiB == 0, Refusal: d.Refusal, Source: d.Source,
 			AwaitsCensus: d.AwaitsCensus, Force: d.Force, Accepted: d.Accepted && d.InUse(),
-			Superseded: d.Superseded, EndsGuest: d.RanOn && d.Superseded != "", Unnoted: d.Unnoted, Spared: s.isSpared(d),
+			Superseded: d.Superseded, EndsGuest: s.endsGuest(d), Unnoted: d.Unnoted, Spared: s.isSpared(d),
 		})
 		s.addOrders(&a.Disks[len(a.Disks)-1], d)
 	}

@@ -84,20 +84,29 @@ func (s *State) notesFor(h *host) (notes []vm.Note) {
 		if !left.isLeft() {
 			continue
 		}
-		if d := s.currentDisk(left.Tenant, left.VM); d != nil && d.Since > vm.Undated && (d.Noting != nil || !d.Unnoted) && !slices.Contains(notes, d.note()) {
-			notes = append(notes, d.note())
+		for _, d := range s.successorsOf(left) {
+			if !slices.Contains(notes, d.note()) {
+				notes = append(notes, d.note())
+			}
 		}
 	}
 	return notes
 }
 
-// isSpared is vm.DiskSpec's Spared. Until its successor is noted, the disk is all that shows a still earlier one to be old.
-func (s *State) isSpared(left *Disk) bool {
-	if left.State != vm.DiskDeleting || left.Discarded {
-		return false
+// successorsOf returns the disks whose notes the host of a left one must have: its VM's, and any that is kept and was left before hosts had noted it.
+func (s *State) successorsOf(left *Disk) []*Disk {
+	later := slices.DeleteFunc(s.KeptOf(left.Tenant, left.VM), func(d *Disk) bool { return !d.Unnoted || d.Since <= left.Since })
+	if d := s.currentDisk(left.Tenant, left.VM); d != nil && d.Since > vm.Undated && (d.Noting != nil || !d.Unnoted) {
+		return append(later, d)
 	}
-	d := s.currentDisk(left.Tenant, left.VM)
-	return d != nil && d.Unnoted && d.State == vm.DiskReady && (s.FindVM(d.VM).HasUnlistedDisk || len(s.leftBy(d.Tenant, d.VM)) > 1)
+	return later
+}
+
+// isSpared is vm.DiskSpec's Spared. A restore that finds a noted disk gone, and no note of its successor, would boot a still earlier one.
+func (s *State) isSpared(left *Disk) bool {
+	v := s.FindVM(left.VM)
+	return left.State == vm.DiskDeleting && !left.Discarded && v != nil && (v.HasUnlistedDisk || len(s.leftBy(left.Tenant, left.VM)) > 1) &&
+		slices.ContainsFunc(s.successorsOf(left), func(d *Disk) bool { return d.Unnoted })
 }
 
 // hasOtherDisk reports whether a backup could name another disk of the VM, which could boot.
@@ -141,7 +150,7 @@ func (w *write) followNotesOfDisk(was, now *Disk) {
 			w.reassign(h)
 		}
 	}
-	if current := w.currentDisk(d.Tenant, d.VM); d.Unnoted || current != nil && (current.Unnoted || current.Doubted) {
+	if current := w.currentDisk(d.Tenant, d.VM); current != nil && (current.Unnoted || current.Doubted) || d.InUse() && d.Unnoted {
 		w.toNote = append(w.toNote, d.VM)
 	}
 }

@@ -83,7 +83,7 @@ func (w *write) followCensus() {
 	for _, d := range w.disks.Values() {
 		if d.Doubted && w.hosts.Get(d.Host).Store.Census == 0 {
 			counted := *d
-			counted.AwaitsCensus, counted.Unvouched = false, (d.AwaitsCensus || d.Unvouched) && !d.RanOn && 2*heard < asked
+			counted.AwaitsCensus, counted.Unvouched = false, (d.AwaitsCensus || d.Unvouched) && 2*heard < asked
 			w.putDisk(&counted)
 			w.toNote = append(w.toNote, d.VM) // The host may have shown that a later disk is gone.
 		}
@@ -175,7 +175,7 @@ func (w *write) locateLater(kept *Disk) {
 func (s *State) laterThan(d *Disk) (kept, unreported []vm.Note) {
 	for _, n := range d.Later.all() {
 		switch record, h := s.Disk(n.Disk), s.hosts.Get(n.Host); {
-		case d.RanOn && n.Version == vm.Undated:
+		case d.RanOn && n.Version == vm.Undated: // It may be a mere copy, and the earlier release took the running guest's word too.
 		case record != nil && record.State != vm.DiskDeleting:
 			kept = append(kept, n)
 		case record == nil && (h == nil || h.Store.Census != 0):
@@ -219,18 +219,27 @@ func (w *write) judgeDoubted(d *Disk) {
 	w.putDisk(&judged)
 }
 
+// endsGuest is vm.DiskSpec's EndsGuest. A guest is shut down only for a later disk, and not because few hosts have reported.
+func (s *State) endsGuest(d *Disk) bool {
+	if !d.RanOn || d.Superseded == "" {
+		return false
+	}
+	kept, unreported := s.laterThan(d)
+	return kept != nil || unreported != nil
+}
+
 // mayHaveUnlisted reports whether a host that has not reported may have a later disk.
 func (s *State) mayHaveUnlisted(d *Disk) bool {
 	_, unreported := s.laterThan(d)
 	return unreported != nil || d.Unvouched
 }
 
-// noteRanOn lets the disk of a guest that still runs be saved during the census, and ends the doubts that rest on no note.
-// It overrules no note, since its host may have been cut off while the VM went on elsewhere.
+// noteRanOn lets the disk of a guest that still runs be saved during the census. That does not clear the disk,
+// since its host may have been cut off while the VM went on elsewhere.
 func (w *write) noteRanOn(d *Disk) {
 	if d != nil && d.Doubted {
 		running := *d
-		running.RanOn, running.Unvouched = true, false
+		running.RanOn = true
 		w.putDisk(&running)
 	}
 }

@@ -289,7 +289,7 @@ func (s *State) trouble(target id.VM, asked id.Version) string {
 	if why := s.growthTrouble(v); why != "" {
 		return describeVM(v, status, why)
 	}
-	if why := s.noteTrouble(v); why != "" && !v.Stopped && v.Reported != vm.Running {
+	if why := s.noteTrouble(v); why != "" && v.Reported == 0 && (!v.Stopped || !v.Force && v.Heard == Sent{}) { // A guest that has arrived cannot obey its button yet.
 		return describeVM(v, status, why)
 	}
 	if !v.Stopped {

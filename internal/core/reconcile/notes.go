@@ -58,10 +58,10 @@ func (d *decision) tellForgotten() {
 	}
 }
 
-// isSpared reports whether an action would delete a disk whose successor has yet to be noted.
-func isSpared(a Action, want *vm.Assignment) bool {
+// isSpared reports whether an action would delete a disk before the host has noted its successor.
+func isSpared(a Action, planned []Action, want *vm.Assignment) bool {
 	disk := want.Disk(a.Disk)
-	return (a.Task == Destroy || a.Task == Delete) && disk != nil && disk.Spared
+	return (a.Task == Destroy || a.Task == Delete) && disk != nil && disk.Spared && slices.Contains(planned, Action{Task: NoteSwitches})
 }
 
 // addUnnoted tells the log that it must do without this host's notes, if the last attempt has failed or this one hangs.

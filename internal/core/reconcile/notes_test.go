@@ -65,9 +65,10 @@ func TestNothingRunsOnADiskOrIsDeletedForItUntilItIsNoted(t *testing.T) {
 		for _, e := range edits {
 			e(s)
 		}
+		s.want.Notes = []vm.Note{{Disk: 9, Version: 5}}
 		early := new(Tracker).Next(time.Unix(1, 0), &s.want, s.seen).Begin
-		s.want.Disks[0].Unnoted, s.want.Disks[0].Spared = false, false
-		if late := new(Tracker).Next(time.Unix(1, 0), &s.want, s.seen).Begin; early != nil || len(late) != 1 || late[0].Task.String() != name {
+		s.want.Disks[0].Unnoted, s.seen.Store.Notes = false, vm.Notes{9: s.want.Notes[0]}
+		if late := new(Tracker).Next(time.Unix(1, 0), &s.want, s.seen).Begin; len(early) != 1 || early[0].Task != NoteSwitches || len(late) != 1 || late[0].Task.String() != name {
 			t.Errorf("for a %s, the host begins %v before the note, and %v after it", name, early, late)
 		}
 	}

@@ -151,7 +151,7 @@ func (t *Tracker) begin(now time.Time, actions []Action, want *vm.Assignment) (b
 		if busy || vms[a.VM] || disks[a.Disk] || failed && (f.Phase == vm.Ignored || now.Sub(f.at) < Retry) {
 			continue
 		}
-		if a.Task != Sweep && f.Signs.Has(vm.SnapshotDamaged) || t.awaitsSnapshots(a) || isSpared(a, want) {
+		if a.Task != Sweep && f.Signs.Has(vm.SnapshotDamaged) || t.awaitsSnapshots(a) || isSpared(a, actions, want) {
 			continue
 		}
 		since := cmp.Or(t.held[a], now)
@@ -170,6 +170,8 @@ func (s *Step) addFailure(a Action, f Failure, want *vm.Assignment, seen Seen) {
 	spec := want.Spec(a.VM)
 	switch {
 	case a.Task == HandOver || a.Task == Keep && a.For != 0: // The guest is none the worse, and the target gives the cause.
+	case a.Task == Keep && spec != nil && !seen.runs(a.VM):
+		s.VMs = append(s.VMs, statusOf(spec, vm.Failed, "its host cannot take back the disk that it had given up: "+f.Reason))
 	case a.Task == SetAside && f.Phase == vm.Ignored:
 		const earlier = "still runs an earlier guest of the VM, on a kept disk, which has not obeyed the power button"
 		s.addPlaceTaken(a.VM, want, earlier)

@@ -63,6 +63,8 @@ func (d *decision) decideVM(spec *vm.Spec) {
 	case s.Signs.Has(vm.Arriving):
 		if disk == nil || !disk.Unnoted {
 			d.step(spec, Resume)
+		} else if spec.Stopped && spec.Force {
+			d.step(spec, CutPower)
 		}
 	case s.Phase == vm.Running && !spec.Stopped && disk != nil && disk.EndsGuest:
 		d.step(spec, Stop)

@@ -64,7 +64,7 @@ type DiskSpec struct {
 	EndsGuest bool `cbor:"1063,keyasint,omitempty"`
 	// Unnoted keeps it from booting until hosts have noted that its VM has been switched to it.
 	Unnoted bool `cbor:"1061,keyasint,omitempty"`
-	// Spared puts off the deletion of a disk whose successor is Unnoted.
+	// Spared puts off its deletion until the host has all of the assignment's notes.
 	Spared bool `cbor:"1062,keyasint,omitempty"`
 	// Force has the power cut of a guest that runs on a DiskKept.
 	Force bool `cbor:"24,keyasint,omitempty"`

@@ -5,7 +5,7 @@ tests:
     says: the middle disk is spared
 edits:
   - file: internal/controller/state/fleet_disk_notes.go
-    old: |
-      if left.State != vm.DiskDeleting || left.Discarded {
-    new: |
-      if true {
+    old: |-
+      return left.State == vm.DiskDeleting && !left.Discarded
+    new: |-
+      return false && !left.Discarded

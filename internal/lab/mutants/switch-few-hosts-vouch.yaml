@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/fleet_disk_restore.go
     old: |
-      !d.RanOn && 2*heard < asked
+      2*heard < asked
     new: |
-      !d.RanOn && 2*heard < 0*asked
+      2*heard < 0*asked
