@@ -68,5 +68,5 @@ Wrong guesses on the way:
 - A job that had nothing to do with this, making the disks of stopped VMs, shifted the draws so that seed 23 failed under the old checker. The operator had declared a live move's target off, which the manual says boots the source's disk. The new checker counts that as a request.
 - A guest that had run on through a restore at first needed no acceptance when most hosts were silent. Its disk was then noted as the newest, which misled the next restore. Seed 66 of the aimed runs found that.
 - The source's deletion at first waited for as long as the log had the VM's disk as unnoted. If the target died and its disk was discarded, that wait ended with no note anywhere (seed 2567). The note of a kept disk now stays due.
-- Four seeds in 400 waited with no cause: a read-only store could not take back a disk that it had given up. One more waited to stop a guest that had arrived, and could not resume before its note.
+- Five seeds in 400 waited with no cause. In one, a read-only store could not take back a disk that it had given up. Others waited for a guest that had arrived on a host that could not write its note. That host now counts as any other that cannot.
 - A lost VM's status of `failed` hid that its host was unreachable, so a stop waited with no cause. Writes now look at the status beneath.

@@ -241,14 +241,14 @@ func (w *write) advanceNote(v *VM, d *Disk, find func() noters) {
 	await := func(h id.Host) (canNote bool) {
 		switch {
 		case slices.Contains(next.Synced, h):
-		case h == d.Host || w.hosts.Get(h).takesNotes() && !slices.Contains(next.Failed, h):
+		case (h == d.Host || w.hosts.Get(h).takesNotes()) && !slices.Contains(next.Failed, h):
 			next.Awaited = append(next.Awaited, h)
 		default:
 			return false
 		}
 		return true
 	}
-	await(d.Host)
+	widely = !await(d.Host) || widely
 	for _, left := range w.leftBy(d.Tenant, d.VM) {
 		widely = !await(left.Host) || widely
 	}
@@ -258,6 +258,9 @@ func (w *write) advanceNote(v *VM, d *Disk, find func() noters) {
 			await(h)
 		}
 		tooFew = others.tooFew
+	}
+	if next.Awaited == nil && next.Synced == nil { // Its own host keeps trying.
+		next.Awaited = []id.Host{d.Host}
 	}
 	now := *d
 	switch next.Awaited = sortedSet(next.Awaited); {
@@ -308,7 +311,7 @@ func (s *State) noteTrouble(v *VM) string {
 	case d.Noting.Awaited == nil:
 		return "its new disk boots once hosts have noted it, and most of them are down; the operator can bring them back, or declare them off"
 	case slices.Contains(d.Noting.Awaited, d.Host) && slices.Contains(d.Noting.Failed, d.Host):
-		return "its new disk boots once its host has noted it, and that host cannot write to its folder"
+		return "its new disk boots once a host has noted it, and none that is up can write to its folder"
 	}
 	return ""
 }

@@ -467,6 +467,8 @@ func (s *State) TransferTrouble(v *VM) string {
 		return fmt.Sprintf("the guest of VM %s is paused, since its host's store is full, and so cannot shut down; the copy goes on once it has had room to do so, or once force cuts its power", v.Name)
 	case v.halted() && v.Reported == vm.Ignored:
 		return fmt.Sprintf("the guest of VM %s has not obeyed the power button; the copy goes on once it has, or once force cuts its power", v.Name)
+	case v.Transfer.Step == TransferPreparing && v.staysUp() && v.Reported == 0 && s.noteTrouble(v) != "":
+		return describeVM(v, StatusStarting, s.noteTrouble(v))
 	case v.Transfer.To != 0:
 		return s.censusTrouble(v)
 	}
