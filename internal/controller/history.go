@@ -30,7 +30,7 @@ func (h *recorder) applied(r *replica.Replica, results []replica.Applied) {
 }
 
 func (h *recorder) restored(r *replica.Replica) {
-	h.Loaded(r.State().Ledger().Version(), nil)
+	h.Loaded(r.State().Ledger().Version())
 }
 
 // before makes the history durable before a snapshot lets the log drop its commands.

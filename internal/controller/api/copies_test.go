@@ -34,7 +34,7 @@ func TestAControllerStaysUntilItsHistoryIsCopied(t *testing.T) {
 			t.Fatal(refused)
 		}
 	}
-	c.Peek(func(st *state.State) { newcomer.Loaded(st.Ledger().Version(), nil) })
+	c.Peek(func(st *state.State) { newcomer.Loaded(st.Ledger().Version()) })
 	newcomer.Flush()
 	server := api.New(c.Backend, api.Options{History: newcomer, HistoryAt: func(addr string) history.Peer { return peers[addr] }})
 	ask := func(method, path string) *httptest.ResponseRecorder {
@@ -69,7 +69,7 @@ func TestAControllerThatRunsStaysUntilItHasSaidWhatHistoryItHas(t *testing.T) {
 			t.Fatal(refused)
 		}
 	}
-	c.Peek(func(st *state.State) { newcomer.Loaded(st.Ledger().Version(), nil) })
+	c.Peek(func(st *state.State) { newcomer.Loaded(st.Ledger().Version()) })
 	newcomer.Flush()
 	server := api.New(c.Backend, api.Options{History: newcomer, HistoryAt: func(addr string) history.Peer { return history.Peer{Client: closed.Client(), Addr: addr} }})
 	if got := serveAsOperator(t, c, server, http.MethodDelete, "/v1/controllers/running"); !strings.Contains(got.Body.String(), "may have history") {

@@ -451,7 +451,7 @@ func TestARestoreThatDoesNotSayWhereItsBackupStandsEndsAnswersAboutEarlierMoment
 		return errOf(acme.ExplainAt(t.Context(), client.AtVersion(before), "a", "192.0.2.1", "tcp/1"))
 	}
 	must(0, explain())
-	c.History.Loaded(id.Version(before)+500, nil) // a restored history ends at the backup, and begins again at a far later version
+	c.History.Loaded(id.Version(before) + 500) // a restored history ends at the backup, and begins again at a far later version
 	c.Restore()
 	c.Resume()
 	refusal(t, explain(), client.CodeNoHistory)
@@ -472,7 +472,7 @@ func TestWhatARestoreUndidIsNoGap(t *testing.T) {
 	c.Resume()
 	check(0, 1)
 	st, _ := c.Snapshot()
-	c.History.Loaded(st.Ledger().Version()+1, nil) // the next version is truly lost
+	c.History.Loaded(st.Ledger().Version() + 1) // the next version is truly lost
 	must(c.Operator.CreateTenant(t.Context(), client.TenantSpec{Name: "lost"}))
 	check(1, 1)
 }

@@ -40,7 +40,7 @@ func TestDamagedHistoryCostsABackupOneNamedGap(t *testing.T) {
 	}
 	for _, exported := range [][]byte{released.Bytes(), checked.Bytes()} {
 		restored := open(t, t.TempDir(), 1<<20)
-		restored.Loaded(4000, nil)
+		restored.Loaded(4000)
 		must(restored.Import(bytes.NewReader(exported), Gap{Through: 4000}))
 		restored.Flush()
 		gaps, _ := restored.Status()
@@ -90,7 +90,7 @@ func TestAFolderDeletedUnderARunningStoreIsFetchedAgain(t *testing.T) {
 
 func TestAGapIsNotSoughtBeforeTheOtherReplicasAreKnown(t *testing.T) {
 	s := open(t, t.TempDir(), 1<<20)
-	s.Loaded(3000, nil)
+	s.Loaded(3000)
 	apply(s, 3000, 4000)
 	for all, want := range []Standing{Copying, Sound} {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -106,7 +106,7 @@ func TestASnapshotsGapCountsBeforeItIsWritten(t *testing.T) {
 	s := open(t, t.TempDir(), 1<<20)
 	s.mu.Lock() // as while the disk is slow
 	defer s.mu.Unlock()
-	s.Loaded(4000, nil)
+	s.Loaded(4000)
 	if s.Standing() != Copying {
 		t.Errorf("it stands as %q", s.Standing())
 	}
@@ -132,7 +132,7 @@ func TestAnUnreadableFileIsFetchedAgain(t *testing.T) {
 	must(0, s.Close())
 	badSector(must(filepath.Glob(dir + "/*.open"))[0])
 	s = open(t, dir, 1<<20)
-	s.Loaded(4000, nil)
+	s.Loaded(4000)
 	s.Flush()
 	must(0, s.Fill(t.Context(), fetchFrom(whole), began))
 	wantWhole(t, s, 0, 4000)
@@ -176,7 +176,7 @@ func TestNoFloodsEraseAQuietTenant(t *testing.T) {
 		}
 		must(0, s.Close())
 		s, newcomer := open(t, dir, size), open(t, t.TempDir(), size)
-		newcomer.Loaded(flooded, nil)
+		newcomer.Loaded(flooded)
 		for newcomer.Flush(); newcomer.Fill(t.Context(), fetchFrom(s), began) != nil; {
 			newcomer.Prune(began, 0)
 		}
@@ -209,7 +209,7 @@ func TestTheApplierNeverWaitsForTheDisk(t *testing.T) {
 	apply(s, 0, 100)
 	s.mu.Lock() // as a write that hangs
 	synced := make(chan error)
-	s.Loaded(100, nil)
+	s.Loaded(100)
 	go func() { synced <- s.Sync() }()
 	big := []state.GroupChange{{Added: []state.NamedRule{{Description: strings.Repeat("x", maxQueued/100)}}}}
 	for v := id.Version(101); v <= 201; v++ {
@@ -322,7 +322,7 @@ func TestSalvageJoinsTheFilesToTheReplayedLog(t *testing.T) {
 	var exported bytes.Buffer
 	must(0, salvage.Export(&exported, 1<<30))
 	restored := open(t, t.TempDir(), 1<<20)
-	restored.Loaded(3100, nil)
+	restored.Loaded(3100)
 	must(restored.Import(&exported, Gap{Through: 3100}))
 	restored.Flush()
 	wantWhole(t, restored, 0, 3100)

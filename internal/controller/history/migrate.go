@@ -8,7 +8,7 @@ import (
 
 // The records in the files of earlier releases are read as they are. What differs is the index, so to convert a file
 // is to index it again. That is done in the background, since a start cannot wait for 16 GiB, and at once for a
-// file that a query cannot do without. Releases before 0.3.0 had no files: see Store.Loaded.
+// file that a query cannot do without. Releases before 0.3.0 had no files, and the bridge writes one with their trail.
 const (
 	// format030 has an index with no checksums, which is never believed.
 	format030 = 1

@@ -52,7 +52,7 @@ func TestTheFilesOfEachReleaseOpenWhole(t *testing.T) {
 		t.Run(release+"/from a backup", func(t *testing.T) {
 			_, exported := released(t, release)
 			s := open(t, t.TempDir(), 1<<20)
-			s.Loaded(300, nil)
+			s.Loaded(300)
 			s.Flush()
 			must(s.Import(bytes.NewReader(exported), Gap{Through: 300}))
 			wantAllThatWasReleased(t, s)

@@ -27,7 +27,6 @@ const (
 type run struct {
 	after, through id.Version
 	records        []*state.Record
-	old            bool // the trail of a release before 0.3.0
 }
 
 // queue stands between the log's applier and the disk. Its lock is never held over I/O.
@@ -112,14 +111,11 @@ func appendEach(to []*state.Record, records []state.Record) []*state.Record {
 	return to
 }
 
-// Loaded says that the state has gone to a version by a snapshot. oldTrail is that of state.TakeOldTrail. It never waits for the disk.
-func (s *Store) Loaded(version id.Version, oldTrail []state.Record) {
+// Loaded says that the state has gone to a version by a snapshot. It never waits for the disk.
+func (s *Store) Loaded(version id.Version) {
 	q := &s.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(oldTrail) > 0 {
-		q.runs = append(q.runs, run{through: version, records: appendEach(nil, oldTrail), old: true})
-	}
 	q.runs, q.applied, q.loaded = append(q.runs, run{after: version, through: version}), version, version
 	s.flushSoon()
 }
@@ -185,7 +181,7 @@ func (s *Store) flush() (err error) {
 func (s *Store) writeRuns() error {
 	for ; len(s.unwritten) > 0; s.unwritten = s.unwritten[1:] {
 		r := &s.unwritten[0]
-		if r.through <= s.reached || r.old && s.reached > 0 { // a restart applies the log's end again
+		if r.through <= s.reached { // a restart applies the log's end again
 			continue
 		}
 		if r.after > s.reached || s.open != nil && (s.open.Old || s.open.spared > 0) {
@@ -216,7 +212,7 @@ func (s *Store) writeRuns() error {
 func (s *Store) nextOf(r *run) ([]*state.Record, id.Version) {
 	fresh, _ := slices.BinarySearchFunc(r.records, s.reached+1, func(r *state.Record, v id.Version) int { return cmp.Compare(r.Version, v) })
 	records, bytes := r.records[fresh:], 0
-	for i := 1; i < len(records) && !r.old; i++ {
+	for i := 1; i < len(records); i++ {
 		bytes += weigh(0, records[i-1:i])
 		if int64(bytes) > s.fullSegment() && records[i].Version > records[i-1].Version {
 			return records[:i], records[i].Version - 1

@@ -70,14 +70,14 @@ func TestACopiedFileThatLostItsEndIsAGap(t *testing.T) {
 	dir := t.TempDir()
 	whole, s := open(t, t.TempDir(), 1<<26), open(t, dir, 1<<26)
 	apply(whole, 0, 4000)
-	s.Loaded(4000, nil)
+	s.Loaded(4000)
 	s.Flush()
 	must(0, s.Fill(t.Context(), fetchFrom(whole), began))
 	copied := s.sealed[0]
 	must(0, s.Close())
 	must(0, os.Truncate(copied.path(dir), copied.Frames*3/4))
 	s = open(t, dir, 1<<26)
-	s.Loaded(4000, nil)
+	s.Loaded(4000)
 	s.Flush()
 	if !must(s.Lacks(t.Context(), fetchFrom(whole), began)) {
 		t.Error("it lacks nothing")
@@ -99,7 +99,7 @@ func stoppedWithDamage(t *testing.T, edit func([]byte) []byte) (dir, path string
 // gapsAfterStart loads a snapshot of all 300 versions, so that the log makes none of them again.
 func gapsAfterStart(t *testing.T, dir string) (*Store, []Gap) {
 	s := open(t, dir, 1<<26)
-	s.Loaded(300, nil)
+	s.Loaded(300)
 	s.Flush()
 	gaps, _ := s.Status()
 	return s, gaps

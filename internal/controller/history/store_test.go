@@ -113,7 +113,7 @@ func TestAPowerCutLosesNothingThatTheLogReplays(t *testing.T) {
 	for size := synced; size <= int64(len(whole)); size += 37 {
 		must(0, os.WriteFile(tail, append(slices.Clone(whole[:size]), make([]byte, size%100)...), 0o600))
 		s = open(t, dir, 1<<20)
-		s.Loaded(1500, nil)
+		s.Loaded(1500)
 		apply(s, 1500, 1530)
 		wantWhole(t, s, 0, 1530)
 		s.Close()
@@ -123,13 +123,13 @@ func TestAPowerCutLosesNothingThatTheLogReplays(t *testing.T) {
 func TestGapsAreKnownAndFilledFromOthers(t *testing.T) {
 	whole, partial := open(t, t.TempDir(), 1<<20), open(t, t.TempDir(), 1<<20)
 	apply(whole, 0, 6000)
-	partial.Loaded(2777, nil)
+	partial.Loaded(2777)
 	apply(partial, 2777, 6000)
 	dir := t.TempDir()
 	s := open(t, dir, 1<<20)
-	s.Loaded(1234, nil) // an empty disk
+	s.Loaded(1234) // an empty disk
 	apply(s, 1234, 2000)
-	s.Loaded(5555, nil) // and then a long absence
+	s.Loaded(5555) // and then a long absence
 	apply(s, 5555, 6000)
 	if gaps, _ := s.Status(); len(gaps) != 2 || gaps[1].After != 2000 || gaps[1].Through != 5555 || gaps[1].Until == 0 {
 		t.Fatalf("the gaps are %+v", gaps)

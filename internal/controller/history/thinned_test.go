@@ -16,7 +16,7 @@ func TestWhatWasThinnedIsCopiedBackOnceThereIsRoom(t *testing.T) {
 	short.Prune(began, 0)
 	must(0, short.Close())
 	short, newcomer := open(t, dir, 1<<22), open(t, t.TempDir(), 1<<22)
-	newcomer.Loaded(10_000, nil)
+	newcomer.Loaded(10_000)
 	newcomer.Flush()
 	must(0, newcomer.Fill(t.Context(), fetchFrom(short), began))
 	if must(newcomer.Lacks(t.Context(), fetchFrom(short), began)) {

@@ -83,11 +83,11 @@ func restoreHistory(dir string, b *backup.Backup, version id.Version, restore []
 		return err
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
-	h.Loaded(version, nil)
+	h.Loaded(version)
 	if _, err := h.Import(bytes.NewReader(b.History), history.Gap{Through: version}); err != nil {
 		return fmt.Errorf("copying the backup's history: %w", err)
 	}
-	h.Loaded(restore[0].Version-1, nil)
+	h.Loaded(restore[0].Version - 1)
 	for _, step := range restore {
 		h.Add(step.Version, step.Records)
 	}

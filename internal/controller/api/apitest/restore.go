@@ -21,7 +21,7 @@ func (b *Backend) RestoreAt(backup state.BackupPoint) {
 	defer b.mu.Unlock()
 	ledger := b.state.Ledger()
 	next := ledger.Version() + 1000
-	b.History.Loaded(next-1, nil)
+	b.History.Loaded(next - 1)
 	b.apply(&state.Command{Restore: &state.Restore{Epoch: ledger.Epoch() + 1, AtLeast: next, Revision: revision.Current, Resumes: &backup}})
 }
 
