@@ -231,7 +231,10 @@ echoes_past() { [ "$(wc -l <echoed)" -gt "$1" ]; }
 grep "reset by peer" connection || { ! before_0_4 && await echoes_past "$(wc -l <echoed)"; } || fail "a connection of $OLD was left hanging"
 expect "the guest's answer on a new connection" "$(echoes)" hello
 await guest_says "DHCP answers" "$(times_said "DHCP answers")"
-expect "the guest's QEMU" "$(pgrep qemu-system)" "$qemu"
+renewed=$(pgrep -f "qemu-system.* -name $(acme vm show guest -o json | jq -r .id) ")
+expect "the guest's QEMUs" "$(wc -l <<<"$renewed")" 1
+for argument in werror=stop '"direct":true'; do grep -qF "$argument" "/proc/$renewed/cmdline" || fail "the guest's QEMU lacks $argument"; done
+if grep -qx "$renewed" <<<"$qemu"; then fail "the guest has not been renewed"; fi
 expect "the guest's boots" "$(times_said "is up")" 1
 for n in 1 2 3 4 5 6; do
 	expect "what $OLD has left on host-$n" "$(ssh host-$n 'nft list tables; ip rule; ip route show table all; ip link' | grep -E 'palisade$|770[12]|pvm' || true)" ""

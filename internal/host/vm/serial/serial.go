@@ -34,7 +34,7 @@ const (
 // The errors of a Port that its user can mend.
 var (
 	ErrNeverStarted = errors.New("its guest has yet to start on its host")
-	ErrNoInput      = errors.New("its guest has run since before Palisade 0.4.0, and takes input only after `palisade vm reboot`")
+	ErrNoInput      = errors.New("its guest has run since before Palisade 0.4.0, and takes input only once its host has renewed it")
 	ErrNotReading   = fmt.Errorf("its guest took no input for %v", inputPatience)
 )
 
