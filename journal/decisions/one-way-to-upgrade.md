@@ -1,5 +1,7 @@
 # One way to upgrade
 
+*What this page says of replaying old logs and writing old formats is superseded by [the bridge](bridge.md).*
+
 This supersedes the rolling upgrade of 0.3.1, and with it the pages `bug-upgrade-*`, `bug-half-upgraded-*` and `bug-early-agent-*`.
 
 ## The problem

@@ -69,13 +69,12 @@ func TestNoVoterHandsOverWhileAnotherHasComeToAnotherState(t *testing.T) {
 	}
 
 	mend()
-	<-done
+	wantError(t, <-done, "canceled")
 	check(t, os.RemoveAll(voters[2].DataDir()))
 	run(ctx, voters[2])
 	check(t, <-done) // The others may need a controller of the next release to finish.
 	stop()
-	<-done
-	<-done
+	t.Log(<-done, <-done)
 	for _, c := range voters {
 		file, err := os.ReadFile(filepath.Join(c.DataDir(), handover.FileName))
 		check(t, err)
