@@ -1,5 +1,7 @@
 # How replicas check their state
 
+*What this page says of the hash of results is superseded by [repeated-results.md](repeated-results.md).*
+
 **The problem.** [A field that was never saved](../bugs/log/maintenance-not-saved.md) made a restart replay the log to another state, which deleted a disk and undid a revocation. Only tests compared replicas, and they compared saved bytes, from which the field was missing on both sides.
 
 **What was chosen.** There are two checks, and a replica that fails either halts.

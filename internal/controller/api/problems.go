@@ -67,7 +67,7 @@ func differenceProblems(st *state.State, self consensus.NodeID, differing []cons
 	}
 	for _, other := range differing {
 		if works(self) && works(other) {
-			problems = append(problems, fmt.Sprintf(`controllers %s and %s hold different records: restart neither, and follow "Two controllers differ" in log.md`,
+			problems = append(problems, fmt.Sprintf(`controllers %s and %s hold different records: before you restart either, follow "Two controllers differ" in log.md`,
 				controllerName(st, self), controllerName(st, other)))
 		}
 	}
