@@ -93,8 +93,8 @@ func (l *Lane) answerRequest(now time.Duration, q *request, out *Outbox) {
 	if q.Unanswered > 0 {
 		l.rounds.notePushed(now, slot, len(u.Edits))
 	}
-	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining, Overdue: q.overdue}
-	if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token {
+	u.Stamp, u.Answer = stamp(now), &wire.Answer{Request: q.ID, Joining: q.joining, Overdue: q.overdue, Term: q.term}
+	if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token && !q.doubted {
 		l.grant(u.Answer, live.ID)
 		u.Answer.FleetEnforced = l.edition.state.EnforcedUpTo(id.Fleet)
 	}

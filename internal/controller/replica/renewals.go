@@ -29,7 +29,10 @@ type request struct {
 	*wire.Request // nil for a ping
 	// reported says that the state showed all of its reports, and joining that its join was proposed.
 	reported, joining bool
-	overdue           id.Version // for its answer
+	// These are for its answer.
+	overdue id.Version
+	term    uint64
+	doubted bool
 }
 
 type batch struct {
@@ -53,7 +56,8 @@ type renewalBatch struct {
 type renewalReply struct {
 	ID      batchID    `cbor:"1,keyasint"`
 	Version id.Version `cbor:"2,keyasint"`
-	// Doubted are the hosts that have a request in the batch which the leader has not noted. They get no answer, and ask again.
+	Term    uint64     `cbor:"1100,keyasint"`
+	// Doubted are the hosts that have a request in the batch which the leader has not noted. They get no grant, and ask again.
 	Doubted []id.Host `cbor:"3,keyasint,omitempty"`
 }
 
@@ -85,7 +89,7 @@ func (g *renewals) next(now time.Time, salt uint64, leader Peer) (*renewalBatch,
 	ask := &renewalBatch{ID: b.id}
 	for _, r := range b.requests {
 		if r.Request != nil {
-			ask.Requests = append(ask.Requests, lease.Renewal{Host: r.host, Session: r.Renews(), Asked: r.ID.At, Unanswered: r.Unanswered, RoundTrip: r.RoundTrip})
+			ask.Requests = append(ask.Requests, lease.Renewal{Host: r.host, Session: r.Renews(), Asked: r.ID.At, Unanswered: r.Unanswered, RoundTrip: r.RoundTrip, Term: r.Term})
 		}
 	}
 	return ask, b.requests
@@ -101,9 +105,8 @@ func (r *Replica) confirm(now time.Time, a renewalReply) {
 	byLane := make([][]request, len(r.lanes))
 	slices.Sort(a.Doubted)
 	for _, q := range g.batches[i].requests {
-		if _, doubted := slices.BinarySearch(a.Doubted, q.host); doubted {
-			continue
-		}
+		_, q.doubted = slices.BinarySearch(a.Doubted, q.host)
+		q.term = a.Term
 		if slot, ok := r.tracker.SlotOf(q.host); ok {
 			q.overdue = r.overdue(now, slot)
 		}

@@ -153,7 +153,7 @@ func (r *Replica) setRole(now time.Time, leader Peer, term uint64) {
 	if leader != r.cfg.Self {
 		s.leading = nil
 	} else if s.leading == nil || s.leading.term != term {
-		s.leading = &leaderState{term: term, leases: lease.NewLeader(now, r.tracker), followers: followers{}}
+		s.leading = &leaderState{term: term, leases: lease.NewLeader(now, term, r.tracker), followers: followers{}}
 	}
 }
 
@@ -343,7 +343,7 @@ func (r *Replica) Confirm(read *Read, term uint64) map[Peer][]byte {
 	for peer, batches := range read.batches {
 		m := message{Epoch: read.epoch}
 		for _, reply := range batches {
-			reply.Version = e.version
+			reply.Version, reply.Term = e.version, term
 			m.Answers = append(m.Answers, reply)
 		}
 		payloads[peer] = wire.Marshal(&m)

@@ -20,7 +20,7 @@ func TestANewLeaderWaitsOutGrantsThatItNeverSaw(t *testing.T) {
 	w.apply(&rollout.Command{Fences: []rollout.SessionRef{{Host: h, Session: w.Host(h).Latest}}})
 	// A follower has long known the session, and noted none of its grants.
 	w.tracker.Latest(w.Host(h).Slot()).Granted = w.now.Add(-2 * timing.Lease)
-	w.leader = NewLeader(w.now, w.tracker)
+	w.leader = NewLeader(w.now, 0, w.tracker)
 	w.run(timing.Lease)
 	if len(w.Host(h).Sessions) == 0 {
 		t.Fatal("the session was lost while its last grant may have run")

@@ -175,9 +175,10 @@ func (h *Holder) SeemsDeaf(now time.Time, seats int) bool {
 	return heard < rollout.Majority(seats)
 }
 
-// Ungranted takes a replica's answer that has no grant for the session. A host that seemed deaf is not, and so asks again at once.
-func (h *Holder) Ungranted(now, asked time.Time) {
-	if h.doubted && asked.After(h.timed) {
+// Ungranted takes a replica's answer that has no grant for the session. The host asks again at once
+// if the request lacked the leader's term, which it now has, or if it seemed deaf, which it is not.
+func (h *Holder) Ungranted(now, asked time.Time, newTerm bool) {
+	if (h.doubted || newTerm) && asked.After(h.timed) {
 		h.Time(now, asked)
 		h.doubted, h.Due = false, time.Time{}
 		h.missed = max(h.missed-1, 0) // which picks the same replica again

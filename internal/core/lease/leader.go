@@ -24,14 +24,13 @@ type Leader struct {
 	ledger  *rollout.Ledger
 	// elected is no earlier than any grant of an earlier leader.
 	elected time.Time
+	term    uint64
 	// witnesses has the latest word from each seat, and lastWords the latest that it gave on being unseated.
 	witnesses, lastWords map[rollout.Seat]*witnessReport
 	dependants           map[rollout.Seat]dependants
 	readings             readings
 	// answered has, by slot, the time until which each host is known to have had its requests answered.
 	answered []time.Time
-	// doubted has the first request of each session that was first heard late in the term.
-	doubted map[id.Session]int64
 
 	// fencing and losing are the fences and the losses that are on their way into the log.
 	fencing, losing proposed
@@ -60,11 +59,11 @@ type witnessReport struct {
 func (t *witnessReport) lastFor(v *rollout.View) time.Time { return later(t.recent[v.ID], t.others) }
 
 // NewLeader starts a term. It is called once the election is won.
-func NewLeader(now time.Time, t *rollout.Tracker) *Leader {
+func NewLeader(now time.Time, term uint64, t *rollout.Tracker) *Leader {
 	return &Leader{
-		tracker: t, ledger: t.Ledger(), elected: now, witnessesMissed: now, reviewed: now,
+		tracker: t, ledger: t.Ledger(), elected: now, term: term, witnessesMissed: now, reviewed: now,
 		witnesses: map[rollout.Seat]*witnessReport{}, lastWords: map[rollout.Seat]*witnessReport{}, dependants: map[rollout.Seat]dependants{},
-		oldSecrets: disused{}, oldNATs: disused{}, fencing: proposed{}, losing: proposed{}, doubted: map[id.Session]int64{},
+		oldSecrets: disused{}, oldNATs: disused{}, fencing: proposed{}, losing: proposed{},
 	}
 }
 
@@ -77,6 +76,7 @@ type Renewal struct {
 	Asked      int64
 	Unanswered time.Duration
 	RoundTrip  time.Duration
+	Term       uint64
 }
 
 // Note must come before the read behind a session's grant, and that read must confirm this leader in this term.
@@ -87,7 +87,8 @@ func (l *Leader) Note(now time.Time, r Renewal) (doubted bool) {
 		return false
 	}
 	if v := l.tracker.Latest(slot); v != nil && v.ID == r.Session && v.FencedAt == 0 && (v.Granted.IsZero() || r.Asked > v.Asked) {
-		if l.doubts(now, v, r.Asked) {
+		// The network may have kept it since before the election, and its host may have fallen silent since.
+		if r.Term != l.term && now.Sub(l.elected) > firstHeard {
 			return true
 		}
 		v.Granted, v.Asked = now, r.Asked
@@ -99,21 +100,8 @@ func (l *Leader) Note(now time.Time, r Renewal) (doubted bool) {
 	return false
 }
 
-// firstHeard is how soon a new leader hears a host that is asking.
+// firstHeard is how soon a new leader hears a host that is asking. Until then, a request need not repeat its term.
 const firstHeard = timing.Renew * 3 / 2
-
-// doubts reports whether a request may be a copy that the network has kept since before the election, of a host that has fallen silent since.
-// The leader has no earlier one to tell that by, so it waits for a newer one.
-func (l *Leader) doubts(now time.Time, v *rollout.View, asked int64) bool {
-	if l.granted(v).After(l.elected) || now.Sub(l.elected) <= firstHeard {
-		return false
-	}
-	first, heard := l.doubted[v.ID]
-	if !heard {
-		l.doubted[v.ID] = asked
-	}
-	return !heard || asked <= first
-}
 
 // Hear takes a witness's acknowledgement of the fences up to head. Time that it spent on its way only makes vouches look later.
 func (l *Leader) Hear(now time.Time, host id.Host, head id.Version, v *wire.Vouches) {

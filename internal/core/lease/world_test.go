@@ -52,7 +52,7 @@ func (w *world) addHosts(n id.Host) {
 // lead starts a leader that has heard nothing.
 func (w *world) lead() {
 	w.tracker = rollout.NewTracker(w.now, w.Freeze())
-	w.leader, w.planner = NewLeader(w.now, w.tracker), rollout.Planner{}
+	w.leader, w.planner = NewLeader(w.now, 0, w.tracker), rollout.Planner{}
 }
 
 func (w *world) do(command func()) id.Version {

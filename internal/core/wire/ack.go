@@ -93,6 +93,8 @@ type Request struct {
 	Unanswered time.Duration `cbor:"9,keyasint,omitempty"`
 	// RoundTrip is how long a replica took to answer the last request.
 	RoundTrip time.Duration `cbor:"12,keyasint,omitempty"`
+	// Term repeats that of the last answer, to show that the request was made under this leader.
+	Term uint64 `cbor:"1100,keyasint,omitempty"`
 	// Time is the cluster's, as the host has counted on from its last grant, or zero. Wall is its own time of day in Unix milliseconds.
 	// They tell controllers that have all rebooted how long they were off.
 	Time policy.Time `cbor:"1080,keyasint,omitempty"`

@@ -111,6 +111,8 @@ type Answer struct {
 	Joining bool `cbor:"10,keyasint,omitempty"`
 	// Overdue, unless zero, is a version that the host must acknowledge at once, or be fenced.
 	Overdue id.Version `cbor:"40,keyasint,omitempty"`
+	// Term is the leader's. A request that does not repeat it may get no grant.
+	Term uint64 `cbor:"1100,keyasint,omitempty"`
 	// FleetEnforced goes with Granted. It is a version up to which all hosts enforce every change of the network.
 	FleetEnforced id.Version `cbor:"1160,keyasint,omitempty"`
 }

@@ -147,6 +147,8 @@ type Core struct {
 	revokedAt id.Version
 	// grants wait for the filter to hold their versions.
 	grants []grant
+	// term is the leader's, as of the last answer.
+	term uint64
 	// unansweredSince is when the host first asked for a lease since a replica last answered, or zero.
 	unansweredSince time.Time
 	leasedUntil     time.Time

@@ -105,7 +105,7 @@ func (c *Core) ask(now time.Time) {
 		// A host that has gone deaf since its grant is pulling nothing, and a vouch would only lengthen the wait for it.
 		Behind:     len(c.grants) > 0 && attempt.Unanswered < timing.Renew,
 		Unanswered: attempt.Unanswered, Deaf: c.holder.SeemsDeaf(now, len(c.seats)), Returns: c.returning(), Small: attempt.Overdue, Kind: c.Kind, Store: c.reports.store,
-		Resolvers: c.Resolvers, Faults: c.reportedFaults(), RoundTrip: c.holder.Took(),
+		Resolvers: c.Resolvers, Faults: c.reportedFaults(), RoundTrip: c.holder.Took(), Term: c.term,
 	}
 	c.reportAddresses(a.Request)
 	c.reportClocks(now, a.Request)
@@ -172,6 +172,10 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 	a := u.Answer
 	asked, own := c.holder.Asked(a.Request)
 	c.unansweredSince = time.Time{}
+	newTerm := own && a.Term != c.term
+	if newTerm {
+		c.term = a.Term
+	}
 	switch {
 	case !own:
 	case c.returning() != 0:
@@ -200,7 +204,7 @@ func (c *Core) answered(now time.Time, replica policy.Endpoint, u *wire.Update) 
 			c.holder.Promised(asked)
 		}
 	default:
-		c.holder.Ungranted(now, asked)
+		c.holder.Ungranted(now, asked, newTerm)
 	}
 }
 

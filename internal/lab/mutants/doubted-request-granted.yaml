@@ -4,8 +4,8 @@ tests:
     run: TestADoubtedRequestIsWorthNoLease
     says: the log calls all its sessions lost
 edits:
-  - file: internal/controller/replica/renewals.go
+  - file: internal/controller/replica/answers.go
     old: |
-      q.host); doubted {
+      && !q.doubted {
     new: |
-      q.host); doubted && false {
+      {

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/replica/answers.go
     old: |
-      if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token { l.grant(u.Answer, live.ID)
+      if live := k.host.Live(); live != nil && live.ID == q.Renews() && live.Token == q.token && !q.doubted { l.grant(u.Answer, live.ID)
     new: |
-      { l.grant(u.Answer, q.Session)
+      if !q.doubted { l.grant(u.Answer, q.Session)

@@ -49,22 +49,29 @@ func TestSlowAnswersBeforeAnOutageDelayNoHostAfterIt(t *testing.T) {
 	})
 }
 
-func TestARequestFromBeforeAnElectionAddsToNoWait(t *testing.T) {
-	scriptOn(t, ideal, func(w *world) {
-		h := w.ordinary()
-		var request []byte
-		h.tap = func(b []byte) { request = slices.Clone(b) }
-		h.losesDatagram = func([]byte) bool { return true }
-		w.await(timing.Late, "a request", func() bool { return request != nil })
-		h.tap, h.losesDatagram = nil, nil
-		w.lasting(15*time.Second, w.begin("reboot", true, h), h.powerOff())
-		w.blackout(timing.Retry, false)
-		w.await(regrouping, "a leader", func() bool { return slices.ContainsFunc(w.controllers, (*controller).leads) })
-		for _, late := range []time.Duration{timing.Late, timing.Off} {
-			w.after(late, func() { w.leader().receive(h.endpoint(), slices.Clone(request)) })
-		}
-		w.await(bound, "the lease to be lost", func() bool { return len(w.truth.Ledger().Host(h.id).Sessions) == 0 })
-	})
+// The network has kept requests of a host that fell silent before an election. It delivers them late, or the first of them in good time.
+func TestRequestsFromBeforeAnElectionAddToNoWait(t *testing.T) {
+	for name, test := range map[string]struct {
+		first  time.Duration
+		second int
+	}{"one, twice": {timing.Late, 0}, "two": {timing.Late, 1}, "two, the first at once": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			scriptOn(t, ideal, func(w *world) {
+				h := w.ordinary()
+				var requests [][]byte
+				h.tap = func(b []byte) { requests = append(requests, slices.Clone(b)) }
+				h.losesDatagram = func([]byte) bool { return true }
+				w.await(timing.Late, "two requests", func() bool { return len(requests) >= 2 })
+				h.tap, h.losesDatagram = nil, nil
+				w.lasting(15*time.Second, w.begin("reboot", true, h), h.powerOff())
+				w.blackout(timing.Retry, false)
+				w.await(regrouping, "a leader", func() bool { return slices.ContainsFunc(w.controllers, (*controller).leads) })
+				w.after(test.first, func() { w.leader().receive(h.endpoint(), slices.Clone(requests[0])) })
+				w.after(timing.Off, func() { w.leader().receive(h.endpoint(), slices.Clone(requests[test.second])) })
+				w.await(bound, "the lease to be lost", func() bool { return len(w.truth.Ledger().Host(h.id).Sessions) == 0 })
+			})
+		})
+	}
 }
 
 // The run's own checks find a lease that outlasts its session, as one would that came from a request which the leader had doubted.
