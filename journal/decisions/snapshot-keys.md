@@ -65,6 +65,7 @@ S3 cannot fence a request, so no sweep is the last. The log therefore keeps a *c
 
 An agent needs no note on disk to know that: an order that is in its first assignment may have been begun by the last agent.
 The first version stopped there, and the simulation's first seed left objects behind, from an attempt that the same agent had dropped and begun again. The tracker now counts attempts.
-The simulation used to excuse every series in which an ended agent wrote. It now delivers all such writes after the last sweep, and wants an empty repository a day later.
+The simulation used to excuse for good every series in which an ended agent wrote. It now also delivers all such writes after the last sweep, and wants an empty repository a day later.
+At first that replaced the older check, and the further sweeps hid a mutant that skips the first. Encryption likewise hid two that ignore checksums, until the tests also spoilt objects beneath it.
 
 On real programs, with SeaweedFS and with MinIO, a held write was delivered twice, and was gone 61 s later each time.

@@ -211,6 +211,22 @@ func TestASeriesInABucket(t *testing.T) {
 	fails(t, open(t, at).Mark(t.Context(), 6), "Digest")
 }
 
+// rottenBeneath returns an object's file as it would be if its host's memory had failed before it was encrypted.
+func rottenBeneath(t *testing.T, r *Repository, file string) []byte {
+	for _, chunks := range []bool{false, true} {
+		stored, err := os.ReadFile(file)
+		must(t, err)
+		e, err := r.envelopeOf(t.Context(), shelf{series: series, chunks: chunks}, vm.Object{Writer: 1})
+		must(t, err)
+		e.key = file[strings.Index(file, series.Folder()):]
+		if packed, err := e.decrypt(stored); err == nil {
+			return e.encrypt(memory(packed).with(20, 9))
+		}
+	}
+	t.Fatalf("no key opens %s", file)
+	return nil
+}
+
 func TestDamageToAnyObjectIsFound(t *testing.T) {
 	dir := t.TempDir()
 	r := open(t, vm.Location{Address: dir})
@@ -224,7 +240,7 @@ func TestDamageToAnyObjectIsFound(t *testing.T) {
 		must(t, err)
 		other, err := os.ReadFile(files[(i+1)%len(files)])
 		must(t, err)
-		for _, damaged := range [][]byte{memory(sound).with(20, 9), sound[:len(sound)-1], other, {}, nil} {
+		for _, damaged := range [][]byte{memory(sound).with(20, 9), rottenBeneath(t, r, file), sound[:len(sound)-1], other, {}, nil} {
 			must(t, os.WriteFile(file, damaged, 0o600))
 			if damaged == nil {
 				must(t, os.Remove(file))
@@ -249,6 +265,9 @@ func TestAChildSendsWhatItsParentHasLost(t *testing.T) {
 		"rotten": {func(file string) error {
 			sound, err := os.ReadFile(file)
 			return errors.Join(err, os.WriteFile(file, memory(sound).with(20, 9), 0o600))
+		}, true},
+		"rotten beneath its encryption": {func(file string) error {
+			return os.WriteFile(file, rottenBeneath(t, openInMemory(), file), 0o600)
 		}, true},
 		"unreadable": {func(file string) error { return errors.Join(os.Remove(file), os.Mkdir(file, 0o700)) }, false},
 	} {

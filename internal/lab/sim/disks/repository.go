@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
+	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/host/repository"
 	"github.com/palisade-cloud/palisade/internal/node/signing"
 )
@@ -28,6 +29,8 @@ type task struct {
 	parked chan struct{}
 	ended  bool
 	err    error
+	// writes is the series that it adds to, if any.
+	writes id.Snapshot
 }
 
 var errRepositoryDown = errors.New("the repository is down")

@@ -197,6 +197,7 @@ func (w *world) wakeStraggler() {
 	owns := func(h *host) bool { return slices.ContainsFunc(h.busy, func(j job) bool { return j.task == t }) }
 	if t != nil && !slices.ContainsFunc(w.hosts, owns) {
 		w.saw("a straggler goes on")
+		w.truth.littered[t.writes] = true
 		t.advance(1+w.IntN(20), nil)
 	}
 }
@@ -276,6 +277,7 @@ func (h *host) beginCapture(j *job, order vm.SnapshotOrder) {
 		stored, err = r.Take(ctx, order, held)
 		return err
 	})
+	j.task.writes = order.Series.First
 	j.finish = either(func(err error) { h.tracker.Concluded(a, vm.Stored{}, err.Error()) }, func() {
 		w.truth.instants[stored.Sum] = held
 		h.tracker.Concluded(a, stored, "")

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/controller/state"
@@ -25,10 +26,12 @@ type snapshotTruth struct {
 	// needs has the snapshots that have been ready in any history of the log, by the keys of their objects.
 	needs   map[string][]id.Snapshot
 	deleted map[id.Snapshot]bool
+	// littered are the series in which a straggler may have written after their last sweep.
+	littered map[id.Snapshot]bool
 }
 
 func newSnapshotTruth() snapshotTruth {
-	return snapshotTruth{map[[32]byte]instant{}, map[string][]id.Snapshot{}, map[id.Snapshot]bool{}}
+	return snapshotTruth{map[[32]byte]instant{}, map[string][]id.Snapshot{}, map[id.Snapshot]bool{}, map[id.Snapshot]bool{}}
 }
 
 // checkReady reads each snapshot that a host's report has made ready.
@@ -106,6 +109,11 @@ func (w *world) checkSnapshotsRecover() {
 		return
 	}
 	w.saw("the repository is emptied")
+	for key := range w.objects { // Only a late write may be left for a further sweep.
+		if series, _ := id.ParseSnapshot(strings.Split(key, "/")[1]); !w.truth.littered[series] {
+			w.fail(SnapshotsSwept, "objects are left over")
+		}
+	}
 	for _, t := range w.tasks { // Whatever ended agents had on its way arrives only now.
 		t.advance(math.MaxInt, nil)
 	}
