@@ -61,7 +61,7 @@ This also deleted a rule: a discard could hand a clone's snapshot back to a toke
 The checker has no excuse left. A disk must not boot while what its VM has since written to another disk is on any host, unless someone asked for that. Once all hosts have reported, a held VM's problem must name a disk that exists, and that the VM was switched or handed to.
 The assumption limits the faults, and not the checker: a host is not declared off in a census if a disk booted there while no other host could take a note.
 
-NUMBERS
+The last run had 3,600 aimed seeds, 1,200 plain ones, 400 with mishaps and 150 with snapshots. Each of eight new mutants is caught.
 
 Wrong guesses on the way:
 

@@ -39,7 +39,7 @@ func (v *VM) blankDisk() { v.Disk, v.NextDisk, v.Transfer, v.HasRun = 0, 0, Tran
 
 // diskLost is why a VM whose data was discarded stays off.
 const diskLost = "its data is gone, since an operator has moved it off its host without its disk; " +
-	"restore a snapshot (`palisade snapshot restore`), import a disk, or ask for a blank one (`palisade disk reset`), and then start it"
+	"restore a snapshot (`palisade vm restore`), import a disk, or ask for a blank one (`palisade disk reset`), and then start it"
 
 // leaveDisk is move for a VM that may have data. One that has does not start again unasked, since it would answer at its addresses with none.
 func (d *draft) leaveDisk(v *VM, to id.Host, pinned bool) (lost bool) {

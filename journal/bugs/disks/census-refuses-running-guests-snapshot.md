@@ -1,5 +1,7 @@
 # A census refuses the snapshot of a guest that runs
 
+**Superseded** in 0.6.0 by [notes of switches](../../decisions/switch-notes.md). It is fixed: the host reports such a guest with the sign `Isolated`, which lets its disk be saved. `TestAGuestThatRunsWithNoNetworkCanBeSavedInACensus` replaces the known test. The rest of this page describes 0.5.0.
+
 Found by a model tester of [the fix that has snapshots wait for a census](snapshot-skips-census.md), as `census-refuses-running-guests-snapshot`. It is open, and no release had it.
 
 **How it shows.** One of a host's two VMs moves away after the backup, and the cluster is restored while a third host is down. The other guest runs throughout, but its VM is `starting`, and its snapshots are refused. That still held after 70 s of tries.

@@ -1,5 +1,7 @@
 # A restore booted an old disk if the later one's host was absent
 
+**Superseded** in 0.6.0 by [notes of switches](../../decisions/switch-notes.md). What remained is fixed, since other hosts note a switch for one that cannot. The rest of this page describes 0.5.0.
+
 Found by the simulation of disks, whose checker excused it after [the census](restore-booted-old-disk.md) was added.
 
 **How it showed.** A VM was moved cold, and its source never heard of the switch. After a restore from before the move, the target was declared off, or was not in the backup. The old disk booted.

@@ -1,5 +1,7 @@
 # A restore held a VM for a copy that was never whole
 
+**Superseded** in 0.6.0 by [notes of switches](../../decisions/switch-notes.md). What was left of it is fixed, since no note names a copy before its switch. The rest of this page describes 0.5.0.
+
 Found by a model tester of [the fix that caused it](restore-missed-disk-on-absent-host.md), before the release. **It is narrowed, and a part is open.**
 
 **How it showed.** A site lost power early in a live move's step `migrating`, and was restored. The VM was `failed` for a disk that no host had, though every host had reported.

@@ -1,5 +1,7 @@
 # A restore held a VM for a disk that was never made
 
+**Superseded** in 0.6.0 by [notes of switches](../../decisions/switch-notes.md). It is fixed, since no note names a disk that is not made. The rest of this page describes 0.5.0.
+
 Found by a model tester of [the fix that caused it](restore-missed-disk-on-absent-host.md), before the release. It is open.
 
 **How it showed.** A stopped VM's disk was discarded, and the VM was never started. After a restore that undid the discard, it was `failed` for a later disk that had never had a folder.
