@@ -63,13 +63,17 @@ func (s *Store) TryWriting(ctx context.Context) {
 func (s *Store) startTrial() <-chan unix.Errno {
 	outcome := make(chan unix.Errno, 1)
 	dir, err := os.OpenFile(s.dir, unix.O_PATH, 0)
+	if err != nil {
+		close(outcome)
+		return outcome
+	}
 	defer dir.Close()
 	var printed strings.Builder
 	child := exec.Cmd{Path: "/proc/self/exe", Args: []string{trialProgram}, Env: []string{"GOMAXPROCS=1"}, Stdout: &printed, ExtraFiles: []*os.File{dir}}
 	if len(s.running) > 0 && !s.behind {
 		child.Args = append(child.Args, s.beside(beatSuffix))
 	}
-	if err != nil || !s.admitted || child.Start() != nil {
+	if !s.admitted || child.Start() != nil {
 		close(outcome)
 		return outcome
 	}
