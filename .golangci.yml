@@ -104,6 +104,7 @@ linters:
           files:
             - "**/internal/core/**"
             - "**/internal/controller/state/**"
+            - "**/internal/controller/clock/**"
             - "**/internal/controller/replica/**"
             - "**/internal/controller/scheduler/**"
             - "**/internal/controller/consensus/core/**"
@@ -133,7 +134,7 @@ linters:
       - std-error-handling # unchecked Close, Flush and printing
     rules:
       - linters: [forbidigo]
-        path-except: internal/(core|controller/state|controller/replica|controller/scheduler|controller/consensus/core)/
+        path-except: internal/(core|controller/state|controller/clock|controller/replica|controller/scheduler|controller/consensus/core)/
       - linters: [forbidigo]
         path: _test\.go$
 

@@ -18,7 +18,7 @@ test-bridge:
 
 # Each seed of these runs on one goroutine, so the race detector would only make them six times dearer.
 # They take every core, so they do not run beside the tests of clusters, which keep real time.
-SIMULATIONS := ./internal/lab/sim ./internal/controller/state ./internal/controller/consensus/core ./internal/lab/sim/disks ./internal/lab/model ./internal/lab/work ./internal/controller/importer
+SIMULATIONS := ./internal/lab/sim ./internal/controller/clock ./internal/controller/state ./internal/controller/consensus/core ./internal/lab/sim/disks ./internal/lab/model ./internal/lab/work ./internal/controller/importer
 # The bench's driver times every change, and under the race detector it would time mostly itself.
 BENCH := ./internal/lab/bench
 

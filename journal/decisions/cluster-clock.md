@@ -42,6 +42,12 @@ Until then the clock is stopped. We considered three ways to log commands meanwh
 Release 0.5.0 granted no lease while it knew no time. That would now darken a cluster until an operator came. So a grant says that there is no time, and a host that has none of its own ends every timed rule.
 It loads them again by the path that already repaired rules which were ended early.
 
+## A restore
+
+A restored controller has no marks, and its hosts are suspended until the review, so it goes by its own wall clock. A trial on real programs showed that: we had expected it to hear the hosts first.
+To keep the clock stopped through the review would refuse join tokens, and the blocks with a `ttl` that the operator must add again just then, and would lose the review's usage. A trial restore would never get a clock at all.
+So `restore` prints the machine's time, and nothing counts until the controller starts. Release 0.5.0 kept every block for its whole life again instead.
+
 ## The date
 
 The first plan had one offset, applied to all times. It is exact if steady clocks are, but two common events then move months of history and closed bills: a virtual machine that is paused, and a boot whose clock is wrong until NTP mends it.
@@ -61,7 +67,7 @@ Moving blocks too took 1.3 s for 200,000, and there may be millions. So a block 
 
 Take a cluster that is off for two days, and one that is off for an hour. Let most clocks of the first come back 47 hours slow. Every file and every clock then reads the same in both, and no steady clock has run.
 A token of one day must be refused in the first and work in the second, so no rule is right for both. The same holds for a date that most clocks have always had wrong.
-With one controller and no host, its clock is most clocks. Only a clock that has gone back behind the log can be shown to be wrong, and that one gets no vote.
+With one controller and no host that it may hear, as after a restore, its clock is most clocks. Only a clock that has gone back behind the log can be shown to be wrong, and that one gets no vote.
 
 ## What testing found
 

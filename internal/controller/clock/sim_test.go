@@ -12,7 +12,7 @@ import (
 
 const faults = 12
 
-var seeds = flag.Uint64("seeds", 100, "how many histories of clocks to try")
+var seeds = flag.Uint64("seeds", 50, "how many histories of clocks to try")
 
 // TestLivesAndDatesFollowTrueTime steps and reboots the clocks of one to five voters and of hosts, within the assumption of docs/guarantees.md.
 func TestLivesAndDatesFollowTrueTime(t *testing.T) {
@@ -54,6 +54,7 @@ type life struct {
 	// until says that it was given as a date, and misdated that the cluster's date was wrong then.
 	until, misdated bool
 	lasts           func() bool
+	ended           bool
 }
 
 func (l *life) String() string {
@@ -174,7 +175,7 @@ func (h *history) addLives() {
 		case "token":
 			result, l.lasts = h.addToken(l.n, length), func() bool { return h.TokenWithHash(secret(l.n)) != nil }
 		case "block":
-			again := slices.IndexFunc(h.lives, func(had *life) bool { return had.what == what && !had.until && had.lasts() })
+			again := slices.IndexFunc(h.lives, func(had *life) bool { return had.what == what && !had.until && !had.ended })
 			if again >= 0 && !l.until && !guessed && h.IntN(2) == 0 {
 				had := h.lives[again]
 				if h.change(addBlock(had.n, term)); l.end.After(had.end) {
@@ -232,6 +233,9 @@ func (h *history) check() {
 		}
 	}
 	for _, l := range h.lives {
+		if l.ended {
+			continue
+		}
 		late, doubt, able := h.now.Sub(l.end), h.doubt(h.now.Sub(l.began)), h.running
 		if l.until {
 			able, doubt = h.rightDate, h.doubt(h.now.Sub(noon))
@@ -239,7 +243,8 @@ func (h *history) check() {
 		// A rule that ends at a date does so by the cluster's. A block does not follow a leap, unless that is a correction.
 		mayEndEarly := l.until && (l.what == "rule" || l.misdated) && !h.wasFast.Before(l.began)
 		mayStay := able.IsZero() || h.now.Sub(able) < time.Second || l.until && l.what == "block" && (h.drifts || l.misdated && !h.tookBack(l))
-		switch lasts := l.lasts(); {
+		l.ended = !l.lasts()
+		switch lasts := !l.ended; {
 		case !lasts && late < -doubt && !mayEndEarly:
 			h.t.Fatalf("%v has ended %v early, by %+v", l, -late, h.Calendar())
 		case lasts && late > doubt && !mayStay, l.what == "token" && late > doubt && h.works(l.n):

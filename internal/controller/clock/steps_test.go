@@ -9,12 +9,14 @@ import (
 
 var aMinute = state.Term{Life: time.Minute}
 
-func TestOneFastClockOfTwoEndsAndProlongsNoRule(t *testing.T) {
-	for fast := range 2 {
+func TestOneWrongClockOfTwoEndsAndProlongsNoRule(t *testing.T) {
+	for i, wrong := range []time.Duration{2 * day, 2 * day, -2 * day, -2 * day} {
 		w := newWorld(t, 0, 2, 0)
 		w.change(addRule(1, aMinute), addRule(2, w.until(time.Minute)))
-		setClocks(2*day, w.voters[fast])
-		w.run(10 * time.Second)
+		setClocks(wrong, w.voters[i%2])
+		if w.run(10 * time.Second); w.Calendar().Offset() != 0 {
+			t.Errorf("the date has moved by %v", w.Calendar().Offset())
+		}
 		w.change(addRule(3, aMinute))
 		setClocks(0, w.voters...)
 		w.endsAfter(50*time.Second, func() bool { return w.ruleEnd(1) != 0 && w.ruleEnd(2) != 0 })

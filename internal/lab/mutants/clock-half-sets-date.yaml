@@ -1,8 +1,8 @@
 about: Half of the clocks count as most.
 tests:
   - package: internal/controller/clock
-    run: TestOneFastClockOfTwoEndsAndProlongsNoRule
-    says: "has ended early"
+    run: TestOneWrongClockOfTwoEndsAndProlongsNoRule
+    says: "the date has moved"
 edits:
   - file: internal/controller/clock/keeper.go
     old: |

@@ -1,8 +1,8 @@
 about: Wall clocks measure an outage of the controllers, though a host has run through it.
 tests:
   - package: internal/controller/clock
-    run: TestLivesAndDatesFollowTrueTime
-    says: "the clock is still stopped"
+    run: TestOneHostThatHasRunOnOutweighsEveryWallClock
+    says: "has ended early"
 edits:
   - file: internal/controller/clock/resume.go
     old: |

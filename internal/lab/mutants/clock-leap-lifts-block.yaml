@@ -1,7 +1,7 @@
 about: A block that ends at a date is lifted as soon as the date leaps past that.
 tests:
   - package: internal/controller/clock
-    run: TestLivesAndDatesFollowTrueTime
+    run: TestALeapOfTheDateLiftsNoBlockUntilItHasStoodForADay
     says: "early"
 edits:
   - file: internal/controller/state/tenant_block_life.go
