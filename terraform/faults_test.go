@@ -293,3 +293,16 @@ func TestARefreshWarnsOfAVMThatIsNotSeenToRun(t *testing.T) {
 	failed.Store(true)
 	w.apply(config, "The state of VM a is failed: no room", `seen = "failed"`, "0 changed")
 }
+
+func TestEveryPlanShowsAVMWhoseDataIsGone(t *testing.T) {
+	w := newWorkspace(t)
+	config := vmWith("a", "stopped = true")
+	w.apply(config)
+	w.intercept(func(r *http.Response) {
+		if strings.Contains(r.Request.URL.Path, "/vms/") {
+			replace(r, strings.Replace(string(must(io.ReadAll(r.Body))), `"state":"stopped"`, `"state":"failed","disk_lost":true`, 1))
+		}
+	})
+	w.tofu("apply")
+	w.fails("plan -detailed-exitcode", config, "data is gone", "disk_lost = true")
+}

@@ -77,3 +77,11 @@ func (vmValidator) ValidateMap(_ context.Context, in validator.MapRequest, out *
 		out.Diagnostics.AddAttributeError(in.Path, "A label is null", `Leave it out, or give it the value "".`)
 	}
 }
+
+// trueOrNull is for a flag that a plan shows only while it is set.
+func trueOrNull(is bool) types.Bool {
+	if is {
+		return types.BoolValue(true)
+	}
+	return types.BoolNull()
+}

@@ -41,6 +41,7 @@ type vm struct {
 	UserData  types.String `tfsdk:"user_data"`
 
 	ResizePending types.Bool `tfsdk:"resize_pending"`
+	DiskLost      types.Bool `tfsdk:"disk_lost"`
 
 	Zone        types.String `tfsdk:"zone"`
 	SpreadGroup types.String `tfsdk:"spread_group"`
@@ -80,6 +81,7 @@ func (*vm) schema() schema.Schema {
 			"user_data": schema.StringAttribute{Optional: true, Sensitive: true, Description: "Text, or gzip in base64. " + replaces},
 
 			"resize_pending": schema.BoolAttribute{Computed: true, Description: "Set while its guest still has its former size. An update waits for its restart."},
+			"disk_lost":      schema.BoolAttribute{Computed: true, Description: "Set while an operator has discarded its data. Every plan shows that, and no update mends it."},
 			"from_snapshot":  schema.StringAttribute{Optional: true, Description: "In place of an image, the id of a snapshot to make its disk of. " + replaces},
 
 			"zone":         schema.StringAttribute{Optional: true, Description: "The zone that it must be in. One that it is not in replaces the VM, and its disk."},
@@ -233,10 +235,7 @@ func (v *vm) read(ctx context.Context, c *call) error {
 	v.CPUs, v.MemoryMiB, v.DiskMiB = types.Int64Value(int64(held.CPUs)), types.Int64Value(int64(held.MemoryMiB)), diskSize(held)
 	held.Stopped = held.Stopped && !held.Suspended // It is still meant to run, and will when its tenant is resumed.
 	v.Stopped, v.State = types.BoolValue(held.Stopped), types.StringValue(string(held.State))
-	v.ResizePending = types.BoolNull()
-	if held.ResizePending {
-		v.ResizePending = types.BoolValue(true)
-	}
+	v.ResizePending, v.DiskLost = trueOrNull(held.ResizePending), trueOrNull(held.DiskLost)
 	warnOfState(c, held)
 	v.Image, v.Zone = foldedText(v.Image, string(held.Image)), foldedText(v.Zone, held.Zone)
 	v.Snapshot = foldedText(v.Snapshot, string(held.FromSnapshot))
@@ -311,9 +310,13 @@ func warnOfState(c *call, v *client.VM) {
 	if v.Stopped {
 		wanted = client.VMStopped
 	}
-	if v.State != wanted {
+	switch {
+	case v.DiskLost:
+		c.warn("A VM's data is gone", "VM %s: %s\n\nNo update mends that, and one that is to start it fails. Give it a disk again, or have Terraform make a new VM, with -replace. "+
+			"Until then, stopped = true lets the rest of an apply go on.", v.Name, v.Reason)
+	case v.State != wanted:
 		c.warn("A VM is not "+string(wanted), "%s", strings.TrimSuffix(fmt.Sprintf("The state of VM %s is %s: %s", v.Name, v.State, v.Reason), ": "))
-	} else if wanted == client.VMRunning && v.Reason != "" {
+	case wanted == client.VMRunning && v.Reason != "":
 		c.warn("A running VM has a problem", "VM %s: %s", v.Name, v.Reason)
 	}
 	if len(v.Quarantines) > 0 && !v.Suspended {

@@ -19,7 +19,7 @@ import (
 )
 
 func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
-	v.Unsettled, v.ResizePending = types.SetNull(types.StringType), types.BoolNull()
+	v.Unsettled, v.ResizePending, v.DiskLost = types.SetNull(types.StringType), types.BoolNull(), types.BoolNull()
 	if !v.Name.IsUnknown() && strings.TrimSpace(v.Name.ValueString()) == "" {
 		return errors.New("the VM's name is empty")
 	}
@@ -47,7 +47,7 @@ func (v *vm) plan(ctx context.Context, p *planning, was *vm) error {
 	if !was.Unsettled.IsNull() || slices.ContainsFunc(was.groups(), func(ref client.GroupID) bool { return p.groupNames.has(string(ref)) }) {
 		v.GroupIDs, v.State = types.SetUnknown(types.StringType), types.StringUnknown()
 	}
-	if was.ResizePending.ValueBool() || was.ignoresStop() {
+	if was.ResizePending.ValueBool() || was.DiskLost.ValueBool() || was.ignoresStop() {
 		v.State = types.StringUnknown()
 	}
 	if !p.changes {
