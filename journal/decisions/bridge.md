@@ -14,7 +14,7 @@ Its fingerprints hashed Go's field names: renaming one field made 514 of 517 rec
 | Go on gating each change | Rejected, for the reasons above. |
 | Make operators upgrade to 0.5.0 first, and take a snapshot | Rejected. 0.5.0 cannot end its log, so voters' tails would still differ, and old backups would be left behind. |
 | Link a frozen copy of the old state into the program | Rejected. It is 22,000 lines in the tree, with the packages that they import. |
-| A second program: 0.5.0 and an overlay, built from the history | Chosen. The overlay has about 900 lines outside its tests, and the patches touch 0.5.0's own files at about 15 places beside the purger's fix. The package grows from 18 to 27 MB. |
+| A second program: 0.5.0 and an overlay, built from the history | Chosen. The overlay has about 1,000 lines outside its tests, and the patches touch 0.5.0's own files at about 15 places beside the purger's fix. The package grows from 18 to 27 MB. |
 
 ## What the bridge hands over
 
