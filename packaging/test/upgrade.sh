@@ -220,8 +220,10 @@ wait $revocation
 all_flow
 for flow in "${allowed[@]}"; do
 	echo "Interrupted $flow for $(gaps "$flow" | xargs) s."
-	expect "interruptions of $flow, at most" "$(gaps "$flow" | awk 'END { print (NR > 1 ? NR : 1) }')" 1
-	expect "an interruption of $flow for $longest_gap s or more" "$(gaps "$flow" | awk "\$1 >= $longest_gap")" ""
+	most=1
+	[ "$flow" != "web-to-${address[guest]}" ] || most=3 # Its renewal pauses it twice. Those count towards the same time.
+	expect "interruptions of $flow, at most" "$(gaps "$flow" | awk "END { print (NR > $most ? NR : $most) }")" $most
+	expect "interruptions of $flow for $longest_gap s or more" "$(gaps "$flow" | awk "{ all += \$1 } END { if (all >= $longest_gap) print all }")" ""
 done
 if inside web ping -nq -c 1 -W 1 10.21.0.1; then fail "a private network that was not opened answers"; fi
 acme vm drops web | grep closed_network
