@@ -61,7 +61,7 @@ This also deleted a rule: a discard could hand a clone's snapshot back to a toke
 The checker has no excuse left. A disk must not boot while what its VM has since written to another disk is on any host, unless someone asked for that. Once all hosts have reported, a held VM's problem must name a disk that exists, and that the VM was switched or handed to.
 The assumption limits the faults, and not the checker: a host is not declared off in a census if a disk booted there while no other host could take a note.
 
-The last run had 3,600 aimed seeds, 1,200 plain ones, 400 with mishaps and 150 with snapshots. Each of eight new mutants is caught.
+A run of 3,600 aimed seeds, 1,200 plain ones, 400 with mishaps and 150 with snapshots failed only seed 177, which is below. Each of eight new mutants is caught.
 
 Wrong guesses on the way:
 
@@ -69,4 +69,5 @@ Wrong guesses on the way:
 - A guest that had run on through a restore at first needed no acceptance when most hosts were silent. Its disk was then noted as the newest, which misled the next restore. Seed 66 of the aimed runs found that.
 - The source's deletion at first waited for as long as the log had the VM's disk as unnoted. If the target died and its disk was discarded, that wait ended with no note anywhere (seed 2567). The note of a kept disk now stays due.
 - Five seeds in 400 waited with no cause. In one, a read-only store could not take back a disk that it had given up. Others waited for a guest that had arrived on a host that could not write its note. That host now counts as any other that cannot.
+- Seed 177 with mishaps found an older gap: a move waited with no cause behind two whose source was dead. It now says so.
 - A lost VM's status of `failed` hid that its host was unreachable, so a stop waited with no cause. Writes now look at the status beneath.

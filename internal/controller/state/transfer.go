@@ -303,18 +303,31 @@ func (w *write) obstacle(v *VM, staged *Disk) string {
 }
 
 // hasTurn reports whether a move's hosts are both up, and are copying few enough guests. It also waits for a snapshot of its VM.
-func (w *write) hasTurn(v *VM) bool {
-	free := func(target id.Host, isTurnOf func(*VM) bool) bool {
-		turns := 0
-		for _, d := range w.stagedAt(target) {
-			if other := w.FindVM(d.VM); (other.isHeldOff() || other.Transfer.Step >= TransferBinding) && other.Transfer.To != 0 && isTurnOf(other) {
-				turns++
+func (s *State) hasTurn(v *VM) bool {
+	leaving, arriving := s.turnsBefore(v)
+	return s.capturing(v.ID) == nil && s.hosts.Get(v.Host).reachesStore() && s.hosts.Get(v.Transfer.To).reachesStore() && max(len(leaving), len(arriving)) < maxTurns
+}
+
+// turnsBefore returns the moves that have the turns of a move's source, and those that have its target's.
+func (s *State) turnsBefore(v *VM) (leaving, arriving []*VM) {
+	at := func(target id.Host, isTurnOf func(*VM) bool) (moves []*VM) {
+		for _, d := range s.stagedAt(target) {
+			if other := s.FindVM(d.VM); (other.isHeldOff() || other.Transfer.Step >= TransferBinding) && other.Transfer.To != 0 && isTurnOf(other) {
+				moves = append(moves, other)
 			}
 		}
-		return w.hosts.Get(target).reachesStore() && turns < maxTurns
+		return moves
 	}
-	return w.capturing(v.ID) == nil && free(v.Host, func(other *VM) bool { return other.Host == v.Host }) &&
-		free(v.Transfer.To, func(other *VM) bool { return other.Transfer.To == v.Transfer.To })
+	return at(v.Host, func(other *VM) bool { return other.Host == v.Host }), at(v.Transfer.To, func(other *VM) bool { return other.Transfer.To == v.Transfer.To })
+}
+
+// isBehindStuckMoves reports whether all turns at one end of a move are taken by moves that may never end.
+func (s *State) isBehindStuckMoves(v *VM) bool {
+	stuck := func(moves []*VM) bool {
+		return len(slices.DeleteFunc(moves, func(other *VM) bool { return s.TransferTrouble(other) == "" })) >= maxTurns
+	}
+	leaving, arriving := s.turnsBefore(v)
+	return stuck(leaving) || stuck(arriving)
 }
 
 // stepTransfer stores a step that is no edit of the owner's, so the VM's Version stays.
@@ -469,6 +482,8 @@ func (s *State) TransferTrouble(v *VM) string {
 		return fmt.Sprintf("the guest of VM %s has not obeyed the power button; the copy goes on once it has, or once force cuts its power", v.Name)
 	case v.Transfer.Step == TransferPreparing && v.staysUp() && v.Reported == 0 && s.noteTrouble(v) != "":
 		return describeVM(v, StatusStarting, s.noteTrouble(v))
+	case v.Transfer.Step == TransferPreparing && s.isBehindStuckMoves(v):
+		return fmt.Sprintf("the move of VM %s waits for its turn behind moves that cannot go on; it begins once those have ended", v.Name)
 	case v.Transfer.To != 0:
 		return s.censusTrouble(v)
 	}

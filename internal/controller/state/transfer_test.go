@@ -380,3 +380,22 @@ func TestTheMoveOfAVMThatHadCrashedSucceeds(t *testing.T) {
 	f.clear(f.tenant)
 	equal(t, "the move", f.outcome(move), "done")
 }
+
+func TestAMoveSaysThatItWaitsBehindMovesThatCannotGoOn(t *testing.T) {
+	f, from, to := moveFixture(t)
+	other := f.addGuestHost(1000)
+	for name, on := range map[string]id.Host{"web": from, "late": other} {
+		f.change(Edit{CreateVM: &CreateVM{Name: name, Image: "debian", Host: on}})
+		f.claim(name)
+		f.reportDisk(f.disk(name), vm.DiskStatus{Condition: vm.DiskPresent, Generation: 2, SizeMiB: imageMiB})
+	}
+	for _, name := range []string{"db", "web"} {
+		f.change(moveTo(name, to))
+		f.prepared(name)
+	}
+	late := f.change(moveTo("late", to)).Version
+	f.prepared("late")
+	equal(t, "its move", f.outcome(late), "open")
+	f.lose(from)
+	f.outcomeHas(late, "waits for its turn")
+}
