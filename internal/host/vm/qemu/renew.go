@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -143,9 +142,8 @@ func (r *renewal) checkDisk(ctx context.Context) (err error) {
 	if r.spec.Rescue != nil {
 		layers = append(layers, r.disk.RescuePath(store.LayerFile))
 	}
-	open, _ := filepath.Glob(r.old.fdDir() + "/*") // The pattern is sound.
 	for _, layer := range layers {
-		if !slices.ContainsFunc(open, func(fd string) bool { return sameFile(fd, layer) }) {
+		if !r.old.hasOpen(layer) {
 			return errors.New("its store has another file in the place of the one that it runs on")
 		}
 		file, err := os.Open(layer)

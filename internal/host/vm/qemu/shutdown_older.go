@@ -36,8 +36,7 @@ func (d *Driver) closeToOlderGuests() (folders map[id.VM]string, err error) {
 		if !isGuest || h.edition() != "" {
 			return false
 		}
-		place, _ := resolve(d.cfg.Dir)
-		if parent := filepath.Dir(place); filepath.Dir(dir) != store.GuestsDir(place) || !sameFile(parent, fmt.Sprintf("/proc/%d/root%s", h.pid, parent)) {
+		if place, _ := resolve(d.cfg.Dir); filepath.Dir(dir) != store.GuestsDir(place) || h.seesAnother(filepath.Dir(place)) {
 			return false // It is another host's, on the same machine.
 		}
 		for _, way := range []string{h.fdPath(olderHomeFD), dir} {
