@@ -42,7 +42,7 @@ The floor moves with a grant at once, so a revocation of the same version would 
 - **Guests hung,** in two runs at their 28th and 37th move. Tests of three moves had passed, and so had all 50 pairs of a fault and a step. QEMU before 9.0 leaves its emulated TLB as it is when it clears dirty bits a word at a time, so later writes to those pages go unseen. It does that only for a memory whose size is a multiple of 256 KiB, so emulated guests now get 8 KiB more.
   The first two attempts to prove this compared both hosts' memory at the handover, and found nothing: on a fast link the memory mostly takes one pass. On a link of 100 Mbit/s, 61 and 268 pages differed without the change, and none with it.
 - **That was not the whole of it.** One page differed in 3 of 30 later runs, on a machine with three times as much work as cores. By QEMU's source, an emulated CPU checks that a page is dirty, and only then takes the lock under which it marks the page as needing no more notes.
-  The migration can clear the bit in between. That cause was not proved by a trial. Stopping the CPU at each pass would close the race, but QEMU begins passes by itself, and a copy with the guest stopped throughout would pause it for seconds.
+  The migration can clear the bit in between. [A later trial](lost-page.md) showed that race. Stopping the CPU at each pass would close the race, but QEMU begins passes by itself, and a copy with the guest stopped throughout would pause it for seconds.
   So the agents compare checksums of an emulated guest's memory in the pause, and send what differs. The test makes a lost write on purpose, from outside QEMU.
 - The first live move left its target unable to use any later list of VMs. A host is sent a VM's user data only if the VM was placed there since, and the switch had not counted as a placement.
 - The move of a guest that was paused for a full store failed within its own command, and the API took a write with no open condition for a success.

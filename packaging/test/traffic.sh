@@ -32,6 +32,8 @@ answered_since() { answers "$1" | awk -v t="$2" '$1 > t { n++ } END { exit n < 1
 all_flow() { for flow in "${allowed[@]}"; do await answered_since "$flow" "$EPOCHREALTIME"; done; }
 # gaps prints the length in seconds of each run of pings that got no answer.
 gaps() { answers "$1" | sort -nk 2 | awk 'NR > 1 && $2 > seq + 1 { printf "%.2f\n", $1 - at } { at = $1; seq = $2 }'; }
+# lost_beside_longest_gap counts the pings of all the other runs.
+lost_beside_longest_gap() { answers "$1" | sort -nk 2 | awk 'NR > 1 && $2 > seq { n = $2 - seq - 1; all += n; if (n > most) most = n } { seq = $2 } END { print all - most }'; }
 # pinged counts what has reached a VM or a machine, whether or not an answer could have gone back.
 pinged() { "$@" nstat -asz IcmpInEchos | awk 'NR == 2 { print $2 }'; }
 # is_pinged is true if one ping from the second VM reaches the first, and is counted there. There is no second try.

@@ -220,9 +220,9 @@ wait $revocation
 all_flow
 for flow in "${allowed[@]}"; do
 	echo "Interrupted $flow for $(gaps "$flow" | xargs) s."
-	most=1
-	[ "$flow" != "web-to-${address[guest]}" ] || most=3 # Its renewal pauses it twice. Those count towards the same time.
-	expect "interruptions of $flow, at most" "$(gaps "$flow" | awk "END { print (NR > $most ? NR : $most) }")" $most
+	spared=0 # A renewal costs its guest the packets that a QEMU reads while it stands still: two at the first pause, and one at the second.
+	[ "$flow" != "web-to-${address[guest]}" ] || spared=3
+	(($(lost_beside_longest_gap "$flow") <= spared)) || fail "$flow lost $(lost_beside_longest_gap "$flow") pings beside its one interruption"
 	expect "interruptions of $flow for $longest_gap s or more" "$(gaps "$flow" | awk "{ all += \$1 } END { if (all >= $longest_gap) print all }")" ""
 done
 if inside web ping -nq -c 1 -W 1 10.21.0.1; then fail "a private network that was not opened answers"; fi

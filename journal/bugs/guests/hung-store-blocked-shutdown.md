@@ -1,6 +1,6 @@
 # A store that hung kept its host from shutting down
 
-Found by a model tester of the operator's tools, with a frozen store. It is partly open, as `hung-store-blocks-shutdown`.
+Found by a model tester of the operator's tools, with a frozen store. It stayed partly open, as `hung-store-blocks-shutdown`, until [the marks left the store](../../decisions/renewal.md#the-hosts-shutdown).
 
 **How it showed.** `agent stop-guests` ran past its five minutes, and its unit had no limit. So the reboot that was to mend the store would have waited for it.
 

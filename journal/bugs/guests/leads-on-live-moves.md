@@ -1,6 +1,6 @@
 # Two leads on live moves
 
-Both came from models that tested and reviewed moves. Neither has been shown to be a bug.
+Both came from models that tested and reviewed moves. Both were [reproduced later](../../decisions/lost-page.md).
 
 **A guest of 4 GiB with heavy buffered writes twice failed to move.** That was tried again with two such writers, on four cores that other tests kept busy. Both moves succeeded, in 69 and 50 s. The first failures' messages were not found, so their cause is unknown.
 

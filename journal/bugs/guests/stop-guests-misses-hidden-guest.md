@@ -1,6 +1,6 @@
 # A host's shutdown misses a guest whose store is hidden
 
-Found by a model tester of disks, as `stop-guests-misses-hidden-guest`. It is open.
+Found by a model tester of disks, as `stop-guests-misses-hidden-guest`. It stayed open until [the monitors left the store](../../decisions/renewal.md#the-hosts-shutdown).
 
 **How it shows.** A file system is mounted over `qemu/` while a guest runs. `agent stop-guests` then succeeds at once and prints nothing, so the host's shutdown cuts that guest's power. The guest loses what it had not synced.
 
