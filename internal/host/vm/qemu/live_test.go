@@ -128,26 +128,6 @@ func TestTheTargetHasEveryPageAsTheSourceLeftIt(t *testing.T) {
 	whenMigration("completed")(c, source, target, func() {}, func(q *qmp) { c.compareMemory(q, target) })
 }
 
-// watchNames returns a function that reports, once, whether the folder that fits the pattern has since been given an entry of some name.
-func watchNames(t *testing.T, pattern string) (made func(name string) bool) {
-	dirs, _ := filepath.Glob(pattern)
-	if len(dirs) != 1 {
-		t.Fatalf("%s fits %v", pattern, dirs)
-	}
-	watch, err := syscall.InotifyInit1(syscall.IN_NONBLOCK | syscall.IN_CLOEXEC)
-	must(t, err)
-	t.Cleanup(func() { syscall.Close(watch) })
-	_, err = syscall.InotifyAddWatch(watch, dirs[0], syscall.IN_CREATE)
-	must(t, err)
-	return func(name string) bool {
-		events := make([]byte, 1<<20)
-		if _, err := syscall.Read(watch, events); !errors.Is(err, syscall.EAGAIN) {
-			must(t, err)
-		}
-		return strings.Contains(string(events), name+"\x00")
-	}
-}
-
 func TestAGuestThatIsTooBusyToMoveRunsOn(t *testing.T) {
 	c := startCluster(t)
 	c.run("", "tenant create red")
