@@ -5,6 +5,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -109,7 +110,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.Node.CheckNotBehind(); err != nil {
 		return err
 	}
-	if err := cfg.Node.Upgrade(ctx, cfg.Log); ctx.Err() != nil {
+	if err := cfg.Node.Upgrade(ctx, cfg.Log); errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {
 		return err
@@ -302,7 +303,7 @@ func (m machine) Release(at uint64) { m.replica.Release(id.Version(at), m.tell) 
 func (m machine) tell(results []replica.Applied) {
 	for i := range results {
 		if results[i].Upgraded {
-			m.snapshotWanted.Store(true) // so that no later start replays an older release's log
+			m.snapshotWanted.Store(true) // so that no later start repeats the upgrade's work
 		}
 	}
 	m.answer(results)

@@ -40,8 +40,9 @@ func DoubtsAbout(b *backup.Backup) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the backup's state: %w", err)
 	}
+	var doubts []string
 	if altered := st.CheckLoaded(); altered != nil {
-		return []string{altered.Error()}, nil
+		doubts = append(doubts, altered.Error())
 	}
-	return nil, nil
+	return doubts, nil
 }

@@ -68,7 +68,7 @@ func TestEveryReleasesLogsAndSnapshotsReachThisOne(t *testing.T) {
 }
 
 func TestStateFormats1To3ReachThisOne(t *testing.T) {
-	logs := make([]bridgetest.Log, 1)
+	logs := []bridgetest.Log{{}}
 	for line := range strings.FieldsSeq(string(bridgetest.File(t, "format1/commands.hex"))) {
 		logs[0].Commands = append(logs[0].Commands, must(hex.DecodeString(line)))
 	}
