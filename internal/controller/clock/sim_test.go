@@ -274,7 +274,8 @@ func (h *history) finish() {
 				h.t.Errorf("a VM that ran for %v is billed for %v", length, ran)
 			}
 		}
-		if off := cal.When(state.DateOf(e.truly)).Sub(e.at); off.Abs() > doubt {
+		// All times before the cluster's first give the same bill.
+		if off := max(cal.When(state.DateOf(e.truly)), cal[0].From).Sub(e.at); off.Abs() > doubt {
 			h.t.Errorf("a bill up to %v ends %v off, by %+v", e.truly, off, cal)
 		}
 	}

@@ -22,13 +22,12 @@ func lookAfter(s *state.State) Second { return SecondOf(s.Clock().Reached.Readin
 func (k *Keeper) Applied(s *state.State) {
 	k.seconds.mu.Lock()
 	defer k.seconds.mu.Unlock()
-	kept := k.seconds.states
-	if n := len(kept); n > 0 && lookAfter(kept[n-1]) == lookAfter(s) {
-		kept = kept[:n-1]
-	} else if n > int(longestBlink) {
-		kept = slices.Delete(kept, 0, 1)
+	kept := &k.seconds.states
+	if n := len(*kept); n > 0 && lookAfter((*kept)[n-1]) == lookAfter(s) {
+		(*kept)[n-1] = s
+	} else if *kept = append(*kept, s); n > int(longestBlink) {
+		*kept = slices.Delete(*kept, 0, 1)
 	}
-	k.seconds.states = append(kept, s)
 }
 
 // take gives those up to the state that a look has found.
