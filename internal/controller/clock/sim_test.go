@@ -38,6 +38,8 @@ type history struct {
 	drifts bool
 	lives  []*life
 	events []event
+	// founded is the cluster's first time.
+	founded state.Time
 	// running is since when a leader has known the time, and rightDate since when it has known the true date. Each is zero while it does not.
 	running, rightDate time.Time
 	// wasFast is when the date was last ahead of the true one.
@@ -80,7 +82,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 			w.voters[0].off = wrongBy(w)
 		}
 	})
-	h.each = h.check
+	h.each, h.founded = h.check, h.Calendar()[0].From
 	setClocks(0, h.voters[0])
 	h.run(time.Second)
 	return h
@@ -275,7 +277,7 @@ func (h *history) finish() {
 			}
 		}
 		// All times before the cluster's first give the same bill.
-		if off := max(cal.When(state.DateOf(e.truly)), cal[0].From).Sub(e.at); off.Abs() > doubt {
+		if off := max(cal.When(state.DateOf(e.truly)), h.founded).Sub(e.at); off.Abs() > doubt {
 			h.t.Errorf("a bill up to %v ends %v off, by %+v", e.truly, off, cal)
 		}
 	}
