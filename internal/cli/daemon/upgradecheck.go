@@ -17,6 +17,7 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/cli"
 	"github.com/palisade-cloud/palisade/internal/controller/api/ruletext"
+	"github.com/palisade-cloud/palisade/internal/core/names"
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/host/filter/kernel"
@@ -77,6 +78,7 @@ func upgradeCheckCommand() *cobra.Command {
 		plan      networkPlan
 		natPlan   natFlags
 		resolvers []net.IP
+		zones     []string
 	)
 	cmd := &cobra.Command{
 		Use:   "upgrade-check",
@@ -111,6 +113,9 @@ func upgradeCheckCommand() *cobra.Command {
 					return err
 				}
 			}
+			if err := f.checkZones(resolvers, zones); err != nil {
+				return err
+			}
 			for _, vmID := range qemu.Displaced(qemuDir(dir)) {
 				f.problem("%s runs on a file that qemu/ no longer shows; unmount what hides it, or save its disk as docs/upgrade.md says", vmID)
 			}
@@ -119,10 +124,24 @@ func upgradeCheckCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&dir, "dir", hostDir, "the agent's folder")
 	cmd.Flags().IPSliceVar(&resolvers, "guest-dns", nil, "the agent's flag of that name")
+	cmd.Flags().StringSliceVar(&zones, "dns-zones", nil, "the `ZONE`s under .internal that you will delegate to those resolvers during the upgrade, or none")
 	plan.register(cmd)
 	natPlan.register(cmd)
 	cmd.AddCommand(checkRulesCommand())
 	return cmd
+}
+
+// checkZones has the operator say which names under .internal the guests get from their resolvers, since no host can tell.
+func (f *findings) checkZones(resolvers []net.IP, zones []string) error {
+	if len(resolvers) > 0 && len(zones) == 0 {
+		f.problem("guests would lose your resolvers' names under .internal: name their zones with --dns-zones, such as corp.internal, or say none")
+	}
+	for _, zone := range cli.DNSZones(zones) {
+		if _, err := names.ParseZone(zone); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkFlows names, for each /24, the flows of the host's VMs that the new release would cut.
