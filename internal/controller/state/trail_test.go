@@ -244,7 +244,7 @@ func noteRecorded(c *Command) {
 }
 
 func TestMain(m *testing.M) {
-	const noEffects = "SentAfter IfTaken IfQuarantine Settle Note"
+	const noEffects = "BeginChores SentAfter IfTaken IfQuarantine Settle Note"
 	status := m.Run()
 	if status == 0 && *recordLogs {
 		if err := testsLogs.save(); err != nil {
