@@ -218,7 +218,8 @@ func rottenBeneath(t *testing.T, r *Repository, file string) []byte {
 		must(t, err)
 		e, err := r.envelopeOf(t.Context(), shelf{series: series, chunks: chunks}, vm.Object{Writer: 1})
 		must(t, err)
-		e.key = file[strings.Index(file, series.Folder()):]
+		_, inSeries, _ := strings.Cut(file, series.Folder())
+		e.key = series.Folder() + inSeries
 		if packed, err := e.decrypt(stored); err == nil {
 			return e.encrypt(memory(packed).with(20, 9))
 		}
