@@ -189,11 +189,13 @@ func (w *write) provideDisks(d *draft, was, now *VM, origin id.Snapshot, since i
 	if now.Boot != was.Boot || now.DiskMiB != was.DiskMiB {
 		disk.Refusal = "" // the host's claim is judged afresh
 	}
-	if disk.State == vm.DiskNew && now.DiskLost {
+	switch {
+	case disk.State != vm.DiskNew:
+	case now.DiskLost:
 		disk.Refusal = diskLost
-	} else if disk.State == vm.DiskNew && !w.hasOrigin(now) {
+	case !w.hasOrigin(now):
 		disk.Refusal = originGone
-	} else if disk.State == vm.DiskNew && disk.Snapshot == 0 && now.Snapshot != 0 {
+	case disk.Snapshot == 0 && now.Snapshot != 0:
 		disk.Refusal = originWithheld
 	}
 	disk.SizeMiB, disk.VMName = now.DiskMiB, now.Name
