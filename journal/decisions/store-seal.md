@@ -17,7 +17,7 @@ A test tries 23 commands (`cp`, `dd`, `mv`, `tar`, `rm`, `truncate`, `ln`, `rsyn
 
 **No generation in the log falls.** `disk accept` has the host raise one copy above the log. The disk boots only once the log has heard that. Otherwise the order could still stand when another old copy appeared.
 
-**After a power cut, two records expose a copy from the unended boot.** The run's link has the inode and birth time of the file. That is exact for a copy by any file tool, however recent, where the count of 0.5.0 missed the last 10 s. A beat in the store and beside it exposes a device that was rolled back by over 5 s.
+**After a power cut, two records expose a copy from the unended boot.** The run's link has the file's handle, which [replaced its birth time](../bugs/disks/power-cut-disk-counted-as-old.md). That is exact for a copy by any file tool, however recent, where the count of 0.5.0 missed the last 10 s. A beat in the store and beside it exposes a device that was rolled back by over 5 s.
 The inode had been [rejected before](../bugs/disks/copy-of-same-boot-unseen.md), since it misses a write in place and refuses a store that was rightly moved. The seal now prevents the first. The second concerns only a store that is copied between a power cut and the next agent's start. Nothing can tell that copy from an earlier one, and `disk accept` settles it.
 
 ## The assumption

@@ -17,6 +17,31 @@ func TestGoingBackToAStoreLeavesItsOlderDisksOld(t *testing.T) {
 	equal(t, "the log's generation", f.disk("web").Generation, 5)
 }
 
+func TestNoOldDiskBootsBecauseTheLaterOnesStoreWasReplaced(t *testing.T) {
+	for when, reported := range map[string]bool{"before the census": false, "after it": true} {
+		f, from, _ := moveFixture(t)
+		old, backup := f.disk("db"), reload(t, f.State)
+		later := f.discardAndReset()
+		f.survey(later.Host, folderOf(later, 2))
+		f.restoreFrom(backup)
+		f.survey(from, folderOf(old, 3))
+		if reported {
+			f.survey(later.Host, folderOf(later, 2))
+		}
+		f.must(Command{UpdateHost: &UpdateHost{Host: later.Host, AcceptStore: true}})
+		f.survey(later.Host)
+		f.State = reload(t, f.State)
+		f.survey(from, folderOf(old, 3))
+		f.survey(later.Host)
+		equal(t, "the old disk boots if a store is accepted "+when, f.survey(from, folderOf(old, 3)), false)
+		equal(t, "its problem names the later", f.problemNames(later.ID), true)
+		f.must(Command{AcceptDisk: old.ID})
+		f.survey(from, folderOf(old, 3))
+		f.survey(later.Host)
+		equal(t, "it boots once it is accepted", f.survey(from, folderOf(old, 3)), true)
+	}
+}
+
 func TestAnAcceptanceHoldsForOneOldCopyOnce(t *testing.T) {
 	for name, end := range map[string]func(f *fixture, d *Disk){
 		"the host has raised the copy": func(f *fixture, d *Disk) { f.survey(d.Host, folderOf(d, 9)) },

@@ -171,14 +171,15 @@ func (w *write) locateLater(kept *Disk) {
 	}
 }
 
-// laterThan returns the later disks that are kept, and those that may be on a host which has not reported. Each list has the newest first.
+// laterThan returns the later disks that are kept, and those that may be on a host which has not reported, or in a store that their host has left.
+// Each list has the newest first.
 func (s *State) laterThan(d *Disk) (kept, unreported []vm.Note) {
 	for _, n := range d.Later.all() {
 		switch record, h := s.Disk(n.Disk), s.hosts.Get(n.Host); {
 		case d.RanOn && n.Version == vm.Undated: // It may be a mere copy, and the earlier release took the running guest's word too.
 		case record != nil && record.State != vm.DiskDeleting:
 			kept = append(kept, n)
-		case record == nil && (h == nil || h.Store.Census != 0):
+		case record == nil && (h == nil || h.Store.Census != 0 || h.Store.Accepted > n.Version):
 			unreported = append(unreported, n)
 		}
 	}
@@ -197,7 +198,7 @@ func (s *State) whySuperseded(d *Disk) string {
 		if unreported[0].Version == vm.Undated {
 			has = "may since have"
 		}
-		return fmt.Sprintf(forgotten+" and no host has reported; an operator can bring back the host that has it or, if that is gone for good, "+accept, has, unreported[0].Disk)
+		return fmt.Sprintf(forgotten+" and no host has reported; an operator can bring back the host or the store that has it or, if that is gone for good, "+accept, has, unreported[0].Disk)
 	case kept != nil && kept[0].Version == vm.Undated:
 		return fmt.Sprintf(forgotten+"; a release before 0.6.0 noted no order of disks, so an operator must export the VM's kept disks to look, and then import the latest or delete them", "may since have", kept[0].Disk)
 	case kept != nil:

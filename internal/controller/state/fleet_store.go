@@ -26,6 +26,8 @@ type Store struct {
 	Census      id.Version `cbor:"9,keyasint,omitempty"`
 	CensusAfter id.Version `cbor:"1060,keyasint,omitempty"`
 	CensusOf    int        `cbor:"1061,keyasint,omitempty"`
+	// Accepted is the version at which an operator last accepted a store. A disk from before then may lie in another.
+	Accepted id.Version `cbor:"1020,keyasint,omitempty"`
 	// Repository is the host's last word on the snapshot repository.
 	Repository vm.RepositoryStatus `cbor:"420,keyasint,omitzero"`
 	// Renewal is its last word on the guests that an earlier release started. It means nothing on a host of another kind.
@@ -194,7 +196,7 @@ func (w *write) updateHostOffer(h *host, u *UpdateHost) *Error {
 		did = append(did, store.offer())
 	}
 	if u.AcceptStore {
-		did, store.Adopt = append(did, "accept the store that it has now"), vm.AdoptAnything
+		did, store.Adopt, store.Accepted = append(did, "accept the store that it has now"), vm.AdoptAnything, w.version
 		w.forgetAcceptances(h)
 	}
 	if len(did) > 0 {

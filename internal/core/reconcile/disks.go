@@ -183,6 +183,8 @@ func condition(disk *vm.DiskSpec, folder *vm.Folder) vm.DiskStatus {
 		status.Reason = folder.Damage
 	case folder.CopiedInRun:
 		status.Signs, status.Reason = vm.OldCopy, "it is an old copy, which was taken while its guest ran"+acceptHint
+	case folder.Outdated:
+		status.Signs, status.Reason = vm.OldCopy, "it is an old copy, and its host has had a later one"+acceptHint
 	case folder.Generation < disk.Generation:
 		status.Signs, status.Reason = vm.OldCopy, fmt.Sprintf("it is an old copy, of generation %d, and generation %d has been in use%s", folder.Generation, disk.Generation, acceptHint)
 	case folder.Superseded(disk):

@@ -121,6 +121,8 @@ type Folder struct {
 	Generation Generation
 	// CopiedInRun says that it is a copy which was taken while a guest ran on the disk, and so is old whatever its Generation.
 	CopiedInRun bool
+	// Outdated says that its host has seen a higher generation of the disk, whether or not the log has.
+	Outdated bool
 	// SizeMiB is that of its image while it is blank, and zero if it has none yet.
 	SizeMiB, BaseMiB uint32
 	Shared           ImageKey // see DiskStatus
@@ -133,3 +135,6 @@ type Folder struct {
 	// Damage is why its files cannot boot.
 	Damage string
 }
+
+// IsOld reports whether the host can tell by itself that the folder is an old copy. Its Generation is then zero.
+func (f *Folder) IsOld() bool { return f.CopiedInRun || f.Outdated }

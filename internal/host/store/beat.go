@@ -10,9 +10,9 @@ import (
 
 // A snapshot of a whole device has the very files that the store had, so no run's link exposes it. The beat does: it is a count that rises
 // with each trial while guests run. It is synced in the store first, and then beside it. No power cut leaves the store behind,
-// so one that is behind has been rolled back, and every unended run in there counts as a copy.
+// so one that is behind has been rolled back, and every unended run in there counts as a copy. Each store has a note of its own.
 
-const beatFile, beatSuffix = "beat", "-beat"
+const beatFile, beatSuffix = "beat", "-beat-"
 
 // readBeat is zero if there is no count.
 func readBeat(path string) (uint64, error) {
@@ -28,7 +28,7 @@ func readBeat(path string) (uint64, error) {
 
 // isBehind reads the note first, since that is written last.
 func (s *Store) isBehind() bool {
-	noted, _ := readBeat(s.beside(beatSuffix)) // Without it, nothing shows.
+	noted, _ := readBeat(s.beatNote) // Without it, nothing shows.
 	own, err := readBeat(filepath.Join(s.dir, beatFile))
 	return err == nil && own < noted
 }
@@ -67,7 +67,7 @@ func (s *Store) catchUp() error {
 	if err != nil {
 		return err
 	}
-	err = beat(s.dir, s.beside(beatSuffix))
+	err = beat(s.dir, s.beatNote)
 	s.behind = s.isBehind()
 	if !s.behind {
 		return nil // The note may be on a disk that is full.

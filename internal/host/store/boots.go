@@ -27,8 +27,15 @@ const (
 
 var errOldCopy = errors.New("its host has only an old copy of its disk")
 
-// fileIdentity is the same after a reboot, and differs for a copy. It is empty for a file that cannot be examined.
+// fileIdentity is the same after a power cut, and differs for a copy. It is empty for a file that cannot be examined.
+// The kernel promises that of a file's handle. The birth time is only for a file system that has none, such as a container's overlay,
+// since the btrfs of older kernels loses it in a power cut.
 func fileIdentity(path string) string {
+	if handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, 0); err == nil {
+		return fmt.Sprintf("handle-%x", handle.Bytes())
+	} else if !errors.Is(err, unix.EOPNOTSUPP) {
+		return ""
+	}
 	var st unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &st) != nil {
 		return ""
@@ -69,7 +76,7 @@ func (s *Store) claim(disk id.Disk) (*Disk, error) {
 // isRefused reports whether the log has a store, and the last survey did not find that.
 func (s *Store) isRefused() bool { return s.wanted != 0 && !s.admitted }
 
-func (s *Store) isOld(d *Disk) bool { return d.CopiedInRun || d.Generation < s.logged[d.Disk] }
+func (s *Store) isOld(d *Disk) bool { return d.IsOld() || d.Generation < s.logged[d.Disk] }
 
 // JoinRun is Boot for a guest whose QEMU has its disk already. It writes nothing if that run has its link, and so does not wait for a store that hangs.
 func (s *Store) JoinRun(of id.VM) error {

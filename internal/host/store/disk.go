@@ -121,7 +121,8 @@ func (s *Store) list() ([]*Disk, error) {
 			if taken[d.Disk] {
 				d.Disk, d.listed = d.idByPlace(), false
 			}
-			if d.CopiedInRun = s.isCopiedInRun(d); d.CopiedInRun || d.Generation < known.Disks[d.Disk.String()] {
+			d.CopiedInRun, d.Outdated = s.isCopiedInRun(d), d.Generation < known.Disks[d.Disk.String()]
+			if d.IsOld() {
 				d.Generation = 0
 			}
 			taken[d.Disk], disks = true, append(disks, d)

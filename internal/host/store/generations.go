@@ -47,11 +47,12 @@ func (s *Store) raise() error {
 	s.settleRuns(disks)
 	var owed identity
 	_ = settings.Read(s.owedPath(), format, &owed) // As a rule there is none.
-	raised := identity{format, store.String(), max(generation+1, owed.Generation)}
+	was := s.readHighest()
+	raised := identity{format, store.String(), max(generation+1, was.Generation+1, owed.Generation)}
 	if err := writeIn(s.dir, identityFile, raised); err != nil {
 		return err
 	}
-	was, now := s.readHighest(), highest{raised, map[string]vm.Generation{}}
+	now := highest{raised, map[string]vm.Generation{}}
 	for disk := range s.logged { // It may be in another store, which the operator may yet go back to.
 		now.Disks[disk.String()] = was.Disks[disk.String()]
 	}
@@ -77,14 +78,6 @@ type highest struct {
 	Disks map[string]vm.Generation `json:"disks"`
 }
 
-// of is zero for another store than the one that was raised.
-func (h highest) of(store id.Store) vm.Generation {
-	if h.ID != store.String() {
-		return 0
-	}
-	return h.Generation
-}
-
 // beside is the path of a file that lies beside the store, where no copy of the store takes it back too.
 func (s *Store) beside(suffix string) string { return filepath.Clean(s.place) + suffix }
 
@@ -106,7 +99,7 @@ const lead = 1 << 32
 func (s *Store) overtake(replaced vm.StoreSpec) error {
 	s.raisedIn = nil
 	noted := s.readHighest()
-	known := max(replaced.Generation, noted.of(replaced.ID))
+	known := max(replaced.Generation, noted.Generation)
 	store, generation, _ := readIdentity(s.dir) // The survey reports that error.
 	if store == 0 || store == replaced.ID && generation >= known || generation >= known+lead {
 		return nil

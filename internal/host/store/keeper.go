@@ -14,7 +14,7 @@ import (
 )
 
 // keeper is an agent's hold on its store. It keeps the log's store sealed, and stays with that whatever is mounted in its place.
-// It turns to another folder only while no guest runs, and then only at its start, at an adoption, or if the log refuses the one that it has.
+// It turns to another folder only while no guest runs and no disk is being made, and then only at its start, at an adoption, or if the log refuses the one that it has.
 // A folder that the log refuses is not sealed, so that the operator can take it away.
 type keeper struct {
 	seal
@@ -100,7 +100,22 @@ func (s *Store) holdSealed() error {
 
 func (s *Store) isHidden() bool { return !sameFile(s.place, s.dir) }
 
-func (s *Store) isIdle() bool { return len(s.running) == 0 && lockedDisk(s.dir) == "" }
+func (s *Store) isIdle() bool {
+	return len(s.running) == 0 && s.staying == 0 && lockedDisk(s.dir) == ""
+}
+
+// Stay keeps the agent with its store until done is called. It is for work that writes a file and then takes that by its path,
+// where a copy of the store would have only the file's start.
+func (s *Store) Stay() (done func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.staying++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.staying--
+	}
+}
 
 // followPlace turns to what is in the store's place now. It lets go of a sealed store for that only if it may.
 func (s *Store) followPlace(mayLeave bool) error {
@@ -149,7 +164,7 @@ func (s *Store) mendSeal() (problem string) {
 	mend := s.keeper.apply
 	if s.isHidden() {
 		mend = s.keeper.cover
-		problem = "qemu/ shows another folder than its store, which the next boot would not find (put the store back there, or stop the host's VMs and accept that folder)"
+		problem = "qemu/ shows another folder than its store, which the next boot would not find (put the store back there, or drain the host and accept that folder)"
 	}
 	if err := mend(); err != nil {
 		return "its store cannot be sealed: " + err.Error()

@@ -59,10 +59,13 @@ type Store struct {
 	admitted bool
 	wanted   id.Store
 	logged   map[id.Disk]vm.Generation
-	// behind says that the store's beat is.
-	behind bool
+	// beatNote is the path at which the store's beat is noted, and behind says that the store is behind that.
+	beatNote string
+	behind   bool
 	// running has the VMs whose runs this Store has begun or joined.
 	running map[id.VM]bool
+	// staying counts the calls of Stay that are not done.
+	staying int
 	// raisedIn is the folder in which this agent last raised the generation, and raisedWith is what that held.
 	raisedIn   os.FileInfo
 	raisedWith map[id.Disk]vm.Generation
@@ -180,9 +183,7 @@ func (s *Store) Reword(message string) string {
 }
 
 func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
-	if !s.admitted { // Once it is the store, it is sealed.
-		s.behind = s.isBehind()
-	}
+	sealed := s.admitted
 	s.admitted, s.wanted, s.logged = false, want.Store.ID, make(map[id.Disk]vm.Generation, len(want.Disks))
 	for _, spec := range want.Disks {
 		s.logged[spec.ID] = spec.Generation
@@ -194,8 +195,12 @@ func (s *Store) survey(want *vm.Assignment) *vm.Inventory {
 	}
 	known := s.readHighest() // It is written last, so it is read first.
 	store, generation, identityErr := readIdentity(s.dir)
-	if store == want.Store.ID && generation < known.of(store) {
+	if generation < known.Generation { // Even if that was another store's, which a restored log may have forgotten.
 		generation = 0
+	}
+	if !sealed {
+		s.beatNote = s.beside(beatSuffix + store.String())
+		s.behind = s.isBehind()
 	}
 	disks, err := s.list()
 	if err := cmp.Or(identityErr, err); err != nil {

@@ -71,7 +71,7 @@ func (s *Store) startTrial() <-chan unix.Errno {
 	var printed strings.Builder
 	child := exec.Cmd{Path: "/proc/self/exe", Args: []string{trialProgram}, Env: []string{"GOMAXPROCS=1"}, Stdout: &printed, ExtraFiles: []*os.File{dir}}
 	if len(s.running) > 0 && !s.behind {
-		child.Args = append(child.Args, s.beside(beatSuffix))
+		child.Args = append(child.Args, s.beatNote)
 	}
 	if !s.admitted || child.Start() != nil {
 		close(outcome)

@@ -44,7 +44,7 @@ func (s *Service) find(request bulk.DiskRequest) (*store.Disk, error) {
 		return nil, bulk.Refuse(bulk.StatusNeverMade, "%v", vm.NeverMade)
 	case d.Damage != "":
 		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "the disk is unusable: %s", d.Damage)
-	case d.Generation < request.Generation || d.CopiedInRun && s.spec(request.Disk).State != vm.DiskKept || d.Superseded(new(s.spec(request.Disk))):
+	case d.Generation < request.Generation || d.IsOld() && s.spec(request.Disk).State != vm.DiskKept || d.Superseded(new(s.spec(request.Disk))):
 		return nil, bulk.Refuse(http.StatusUnprocessableEntity, "its host has only an old copy of the disk")
 	}
 	return d, nil

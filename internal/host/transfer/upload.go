@@ -39,6 +39,7 @@ func (s *Service) upload(x *exchange, request bulk.UploadRequest) error {
 		return err
 	}
 	defer release()
+	defer s.Store.Stay()()
 	path := s.uploadPath(request.Upload)
 	// The store itself is never made here, since its mount may be missing.
 	if err := os.Mkdir(s.UploadsDir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {

@@ -6,6 +6,6 @@ tests:
 edits:
   - file: internal/controller/state/fleet_disk_restore.go
     old: |
-      case record == nil && (h == nil || h.Store.Census != 0):
+      case record == nil && (h == nil || h.Store.Census != 0 || h.Store.Accepted > n.Version):
     new: |
       case record == nil || h == nil:

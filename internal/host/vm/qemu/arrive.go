@@ -20,6 +20,7 @@ import (
 // Receive implements driver.Disks. If it fails once the disk is whole, the source may have given its copy up.
 // So it then leaves the guest standing still, for the log to have it resumed or destroyed.
 func (d *Driver) Receive(ctx context.Context, spec vm.DiskSpec) error {
+	defer d.store.Stay()()
 	if d.shuttingDown() {
 		return errTargetShutdown
 	}

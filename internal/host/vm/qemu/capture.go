@@ -61,6 +61,7 @@ func (d *Driver) Sweep(ctx context.Context, work *vm.SnapshotWork, order vm.Snap
 
 // Restore implements driver.Disks.
 func (d *Driver) Restore(ctx context.Context, from vm.Repository, disk vm.DiskSpec) error {
+	defer d.store.Stay()()
 	return d.transfers.Restore(ctx, from, disk)
 }
 

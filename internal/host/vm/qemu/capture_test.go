@@ -2,17 +2,20 @@ package qemu
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/palisade-cloud/palisade/internal/host/repository"
 	"github.com/palisade-cloud/palisade/internal/host/vm/diskfile/diskfiletest"
 )
 
@@ -175,6 +178,34 @@ func TestAFrozenAgentsScratchFileIsKeptOutOfPromisedRoom(t *testing.T) {
 		t.Errorf("the agent goes on, and its read of the emptied instant gives %v", err)
 	}
 	d.io("read -q -P 7 0 7M")
+}
+
+// QEMU closes a descriptor that it has been told to drop only while its guest runs, and the guest runs only once there is room.
+func TestAGuestThatAScratchFileHasPausedGoesOnOnceItsSnapshotFails(t *testing.T) {
+	image, h := needGuest(t), hostIn(t, smallVolume(t))
+	spec := specOf(0x6a, image, `yes | head -c 1048576 >/data
+		put() { dd if=/data of=/dev/vda bs=$1 seek=$2 count=1 oflag=direct conv=fsync 2>/dev/null; }
+		for n in $(seq 1000); do
+			for mib in $(seq 50 65); do put 1M $mib; done
+			put 64k $((1600 + n)); echo "round $n is written"
+		done`)
+	spec.DiskMiB = 200
+	must(t, h.Start(t.Context(), spec))
+	h.awaitConsole(spec.ID, "round 1 is written")
+	g, rounds := h.find(spec.ID), func() int { return strings.Count(h.awaitConsole(spec.ID, "round"), "is written") }
+	awaitRounds := func(more int) { h.awaitConsole(spec.ID, fmt.Sprintf("round %d is written", rounds()+more)) }
+	err := g.readInstant(t.Context(), h.disk(spec), func(context.Context, repository.Instant) error {
+		awaitRounds(2)
+		if os.WriteFile(filepath.Join(h.store.Dir(), "filler"), make([]byte, 128<<20), 0o600) == nil {
+			t.Fatal("the store is not full")
+		}
+		eventually(t, func() (bool, any) { return g.paused.Load(), "a guest that runs" })
+		return errNoScratch
+	})
+	if !errors.Is(err, errNoScratch) {
+		t.Errorf("the snapshot gave %v", err)
+	}
+	awaitRounds(2)
 }
 
 // A paused QEMU keeps its descriptor of the file, as the instant does here.

@@ -3,9 +3,12 @@ package qemu
 import (
 	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -77,6 +80,31 @@ func TestNoCopyTakesTheDiskOfARealGuestAndAnOldOneBootsOnlyIfItIsAccepted(t *tes
 	if !slices.ContainsFunc(logged, func(d client.Disk) bool { return d.VMName == "db" && d.Generation == uint64(ended.Generation) }) || ended.InRun {
 		t.Errorf("the log has %+v, and the store %+v", logged, ended.Folder)
 	}
+}
+
+func TestAHostKeepsItsStoreWhileADiskIsBeingMade(t *testing.T) {
+	content, h, copied := guestImage(t), newHost(t), t.TempDir()
+	asked, goOn := make(chan struct{}), make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		close(asked)
+		<-goOn
+		_, _ = w.Write(content)
+	}))
+	defer server.Close()
+	spec := specOf(0x6b, vm.Image{URL: server.URL, SHA256: serve(t, content).SHA256}, "")
+	accepted := &vm.Assignment{Store: vm.StoreSpec{Adopt: vm.AdoptAnything}, Specs: []vm.Spec{spec}}
+	must(t, h.Reserve(t.Context(), diskOf(spec), *spec.Image))
+	made := make(chan error)
+	go func() { made <- h.Make(t.Context(), diskOf(spec), *spec.Image) }()
+	<-asked
+	copyFiles(t, h.cfg.Dir, copied)
+	must(t, syscall.Mount(copied, h.cfg.Dir, "", syscall.MS_BIND, ""))
+	defer func() { must(t, syscall.Unmount(h.cfg.Dir, syscall.MNT_DETACH)) }()
+	if problem := h.Survey(accepted).Problem; !strings.Contains(problem, "another folder") {
+		t.Errorf("its problem is %q", problem)
+	}
+	close(goOn)
+	must(t, <-made)
 }
 
 func TestAGuestWhoseStoreIsHiddenFindsItsOwnVerdict(t *testing.T) {

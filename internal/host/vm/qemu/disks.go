@@ -88,6 +88,7 @@ func (d *Driver) Accept(spec vm.DiskSpec) error { return d.forTenant(d.store.Acc
 
 // Reserve implements driver.Disks.
 func (d *Driver) Reserve(ctx context.Context, spec vm.DiskSpec, image vm.Image) error {
+	defer d.store.Stay()()
 	disk, err := d.store.Stage(spec)
 	if err == nil && spec.Unmeasured {
 		_, err = d.images.Link(ctx, image, disk.Path(store.BaseFile))
@@ -97,6 +98,7 @@ func (d *Driver) Reserve(ctx context.Context, spec vm.DiskSpec, image vm.Image) 
 
 // Make implements driver.Disks.
 func (d *Driver) Make(ctx context.Context, spec vm.DiskSpec, image vm.Image) error {
+	defer d.store.Stay()()
 	return d.forTenant(d.makeDisk(ctx, spec, image))
 }
 
@@ -135,6 +137,7 @@ func createLayer(ctx context.Context, path string, size int64) error {
 
 // Fill implements driver.Disks. A host that is shutting down could not start a guest, so it fails a move before that stops one.
 func (d *Driver) Fill(ctx context.Context, spec vm.DiskSpec) error {
+	defer d.store.Stay()()
 	if from := spec.Source; from != nil && from.Disk != 0 && !from.Frozen && d.shuttingDown() {
 		return errTargetShutdown
 	}

@@ -14,6 +14,7 @@ import (
 
 // MakeRescue implements driver.Disks.
 func (d *Driver) MakeRescue(ctx context.Context, spec vm.Spec) error {
+	defer d.store.Stay()()
 	// The download comes first, so that the folder is unfinished only for a moment.
 	if _, err := d.images.Get(ctx, spec.Rescue.Image); err != nil {
 		return fmt.Errorf("its rescue image: %w", err)
