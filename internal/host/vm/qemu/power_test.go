@@ -185,6 +185,7 @@ func TestAHostsShutdownNamesAGuestThatIgnoresIt(t *testing.T) {
 // The mount that hides the store is of a FUSE server that never answers, so whatever touches the store hangs.
 func TestAHostsShutdownTouchesNoStore(t *testing.T) {
 	image, h := needGuest(t), newHost(t)
+	startOlderGuest(t, image, t.TempDir(), "") // It is another host's, on the same machine.
 	spec := specOf(0x6f2, image, "")
 	must(t, h.Start(t.Context(), spec))
 	h.awaitConsole(spec.ID, "boot 1 is up")

@@ -36,7 +36,7 @@ func (d *Driver) closeToOlderGuests() (folders map[id.VM]string, err error) {
 		if !isGuest || h.edition() != "" {
 			return false
 		}
-		if place, _ := resolve(d.cfg.Dir); filepath.Dir(dir) != store.GuestsDir(place) || h.seesAnother(filepath.Dir(place)) {
+		if place, _ := resolveUntouched(d.cfg.Dir); filepath.Dir(dir) != store.GuestsDir(place) || h.seesAnother(filepath.Dir(place)) {
 			return false // It is another host's, on the same machine.
 		}
 		for _, way := range []string{h.fdPath(olderHomeFD), dir} {
@@ -58,6 +58,15 @@ func (d *Driver) closeToOlderGuests() (folders map[id.VM]string, err error) {
 
 // tellOlderAgent fails only where no such agent could be told: the store is sealed, which only a later agent does, or takes no writes.
 func (d *Driver) tellOlderAgent(mark string) { _ = os.WriteFile(mark, nil, 0o600) }
+
+// resolveUntouched is resolve for a folder that may hang. Unlike a stat, reading a link asks nothing of a folder.
+func resolveUntouched(path string) (string, error) {
+	if _, err := os.Readlink(path); err == nil {
+		return resolve(path)
+	}
+	parent, err := resolve(filepath.Dir(path))
+	return filepath.Join(parent, filepath.Base(path)), err
+}
 
 // resolve spells a path as the kernel does.
 func resolve(path string) (string, error) {
