@@ -29,6 +29,7 @@ var conversions = []conversion{
 	heirs,
 	makers,
 	sockets,
+	spent,
 }
 
 // Read imports a handover, once it has verified that against its digest.

@@ -36,7 +36,6 @@ func floodsIn(t *testing.T, genesis state.Genesis) *floods {
 	s := &sole{t: t, now: time.Unix(1e9, 0)}
 	s.Replica = New(s.now, Config{Self: 1, Salt: 1})
 	s.apply(&state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}})
-	s.apply(&state.Command{Rollout: &rollout.Command{Upgrade: true}})
 	s.apply(&state.Command{Rollout: &rollout.Command{Start: 1}})
 	s.apply(&state.Command{Actor: s.operator(), AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
 	for i := range 8 {

@@ -27,7 +27,6 @@ func churn(seed uint64) (log [][]byte) {
 		return s.Apply(&c)
 	}
 	operator = run(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
-	run(state.Command{Rollout: &rollout.Command{Upgrade: true}})
 	run(state.Command{AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 24}}})
 	tenant, hosts := run(state.Command{CreateTenant: &state.CreateTenant{Name: "acme"}}).Tenant, []id.Host{0}
 	change := func(e state.Edit) { run(state.Command{Change: &state.Change{Tenant: tenant, Edits: []state.Edit{e}}}) }

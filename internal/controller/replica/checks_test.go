@@ -90,7 +90,7 @@ func TestASnapshotReplacesWhatWasHeld(t *testing.T) {
 }
 
 func TestReplicasThatPartedBeforeAnUpgradeFindOut(t *testing.T) {
-	one, other := newChecked(t, revision.Release040), newChecked(t, revision.Release040)
+	one, other := newChecked(t, revision.Release050), newChecked(t, revision.Release050)
 	upgrade := &state.Command{Revision: revision.Current}
 	if one.hold(one.createTenant("a"), upgrade) == other.hold(other.createTenant("b"), upgrade) {
 		t.Error("two states have one hash")
@@ -109,7 +109,7 @@ func TestHostsLoadTheirTablesAgainAfterADoubtOrAnUpgrade(t *testing.T) {
 	if f.ask(wire.Pull{Epoch: 1, Head: reloadAt}).Reset {
 		t.Error("one doubt has a host load twice")
 	}
-	s := newChecked(t, revision.Release040)
+	s := newChecked(t, revision.Release050)
 	if upgrade := s.apply(&state.Command{Revision: revision.Current}); s.State().Ledger().ReloadAt() != upgrade.Version {
 		t.Error("hosts keep their tables through an upgrade")
 	}

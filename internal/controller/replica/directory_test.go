@@ -62,7 +62,6 @@ func TestAHostInTheMiddleOfARunHearsOfTheRest(t *testing.T) {
 		return result
 	}
 	operator = run(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
-	run(state.Command{Rollout: &rollout.Command{Upgrade: true}})
 	host := run(state.Command{EnrolHost: &state.EnrolHost{Name: "roamer", Key: [32]byte{1}, Capacity: state.Size{CPUs: 1, MemoryMiB: 1024}}}).Host
 
 	// held is the host's entry as another host has it at each head.

@@ -28,7 +28,6 @@ func TestReturningHostsKeepFewReportsInTheLog(t *testing.T) {
 		return result
 	}
 	operator = run(state.Command{Genesis: &state.Genesis{Epoch: 1, Revision: revision.Current}}).Token
-	run(state.Command{Rollout: &rollout.Command{Upgrade: true}})
 	pool := run(state.Command{AddPool: &state.AddPool{Prefix: policy.Prefix{Addr: 10 << 24, Bits: 16}}}).Version
 	run(state.Command{Rollout: &rollout.Command{Advances: []rollout.Advance{{Tenant: id.Fleet, Cleared: pool, Opened: pool}}}})
 	quotas := state.DefaultQuotas()

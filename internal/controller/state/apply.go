@@ -5,7 +5,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Apply runs the next command of the log. A refused command uses up its version,
@@ -136,7 +135,7 @@ func (w *write) run(c *Command) *Error {
 	repeated := w.requests.admit(c.Request, w.version)
 	var barred *Error
 	w.actor, barred = w.authorise(c, w.at)
-	if c.IdempotencyKey != "" && w.actor != nil && (barred == nil || w.holds(revision.ReceiptsByToken) && !w.actor.ReadOnly) {
+	if c.IdempotencyKey != "" && w.actor != nil && (barred == nil || !w.actor.ReadOnly) {
 		return w.once(c, repeated, barred)
 	}
 	if barred != nil {
@@ -257,7 +256,7 @@ func (w *write) restore(r *Restore) *Error {
 	backup := w.version - 1
 	w.ledger.Restore(r.Epoch, r.AtLeast)
 	w.version = w.ledger.Version()
-	if !stillResting && w.holds(revision.AddressesRest) {
+	if !stillResting {
 		w.network.PoolsAfter = w.version
 	}
 	w.result.Version = w.version
@@ -284,11 +283,7 @@ func (w *write) restore(r *Restore) *Error {
 	for _, t := range w.tenantNames.Values() {
 		w.record(t, what)
 	}
-	var hold []id.Tenant
-	if w.holds(revision.PastKnowsRollouts) {
-		hold = append(hold, id.Fleet)
-	}
-	w.record(id.Fleet, what, hold...).Resumes = r.Resumes
+	w.record(id.Fleet, what, id.Fleet).Resumes = r.Resumes
 	return nil
 }
 

@@ -1,10 +1,6 @@
 package state
 
-import (
-	"cmp"
-
-	"github.com/palisade-cloud/palisade/internal/core/revision"
-)
+import "cmp"
 
 // DryRun returns what the command's Change would do if it were applied next.
 func (s *State) DryRun(c *Command) (Preview, *Error) {
@@ -43,7 +39,7 @@ func (w *write) change(c *Change) *Error {
 	}
 	quarantines := ed.tenant.Quarantines
 	ed.tenant.Quarantines = ed.quarantines
-	if len(quarantines) > 0 && len(ed.quarantines) == 0 && w.holds(revision.FollowersWait) {
+	if len(quarantines) > 0 && len(ed.quarantines) == 0 {
 		ed.tenant.Lifted = w.version
 	}
 	if follows {
@@ -65,8 +61,8 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 		return nil, nil, noTenant(c.Tenant)
 	case t.isBeingDeleted():
 		return nil, nil, beingDeleted(t.Name)
-	case len(c.Edits) > MaxEdits && !c.WholePolicy && w.countEdits(c.Edits) > MaxEdits:
-		return nil, nil, refuse(CodeInvalid, "edits", "the change has %d edits; the limit is %d", w.countEdits(c.Edits), MaxEdits)
+	case len(c.Edits) > MaxEdits && !c.WholePolicy && countEdits(c.Edits) > MaxEdits:
+		return nil, nil, refuse(CodeInvalid, "edits", "the change has %d edits; the limit is %d", countEdits(c.Edits), MaxEdits)
 	case c.IfPolicy != 0 && c.IfPolicy != t.PolicyVersion && (!c.IgnoreMembers || c.IfPolicy < t.GroupsVersion):
 		return nil, nil, mismatch("the tenant's policy", t.PolicyVersion, c.IfPolicy)
 	}
@@ -93,11 +89,8 @@ func (w *write) prepare(c *Change) (*editor, *effect, *Error) {
 }
 
 // countEdits counts as the API does, whose one edit may set a group's rules and then its name or description.
-func (s *State) countEdits(edits []Edit) int {
+func countEdits(edits []Edit) int {
 	n := len(edits)
-	if !s.holds(revision.EditsCountedAsSent) {
-		return n
-	}
 	for i := 1; i < len(edits); i++ {
 		if rules, rest := edits[i-1].SetRules, edits[i].UpdateGroup; rules != nil && rest != nil && rules.Group == rest.Group {
 			n--

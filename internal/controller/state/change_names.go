@@ -6,15 +6,12 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // announceRenames tells the tenant's hosts what a change does to names, which their tables do not show.
 func (ed *editor) announceRenames(e *effect) {
-	if ed.base.holds(revision.RenamesReachHosts) {
-		ed.announceVMNames(e)
-		ed.announceGroupNames(e)
-	}
+	ed.announceVMNames(e)
+	ed.announceGroupNames(e)
 }
 
 func newName(text string) policy.NewName { return policy.NewName{Text: []byte(strings.ToLower(text))} }
@@ -25,7 +22,7 @@ func (ed *editor) announceVMNames(e *effect) {
 		switch v := d.After; {
 		case v == nil || d.Before != nil && d.Before.Name == v.Name:
 		// A new VM with a dotted name changes what is known of the names above it, so a host must find out if it misses that.
-		case d.Before != nil || ed.base.holds(revision.NamesStayKnown) && strings.Contains(v.Name, "."):
+		case d.Before != nil || strings.Contains(v.Name, "."):
 			*ops = append(*ops, policy.Op{Kind: policy.Renamed, VM: policy.VM{ID: v.ID, Addr: v.Addr}, Name: newName(v.Name)})
 		default:
 			created[v.ID] = v.Name
@@ -39,9 +36,9 @@ func (ed *editor) announceVMNames(e *effect) {
 }
 
 func (ed *editor) announceGroupNames(e *effect) {
-	ops, exact := e.of(ed.tenant.ID), ed.base.holds(revision.NamesStayKnown)
+	ops := e.of(ed.tenant.ID)
 	quarantined := slices.ContainsFunc(ed.quarantines, isProper)
-	if exact && quarantined != slices.ContainsFunc(ed.tenant.Quarantines, isProper) {
+	if quarantined != slices.ContainsFunc(ed.tenant.Quarantines, isProper) {
 		*ops = append(*ops, policy.QuarantineNotice(quarantined))
 	}
 	asked := ed.base.ledger.Naming(ed.tenant.ID).GroupsSince != 0 // Until then no host knows any group's name.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -28,7 +27,7 @@ func (w *write) checkWindow(t id.Tenant, ops []policy.Op) *Error {
 		err = refuse(CodeWindowFull, "",
 			"too many of this tenant's changes are waiting for hosts, so for now only revocations are taken; try again shortly")
 	}
-	if err != nil && len(ops) > 0 && w.holds(revision.WindowTurns) && w.ledger.Edits(t) < 2*rollout.WindowCap && w.ledger.Table(t).OnlyNarrows(ops) {
+	if err != nil && len(ops) > 0 && w.ledger.Edits(t) < 2*rollout.WindowCap && w.ledger.Table(t).OnlyNarrows(ops) {
 		return nil
 	}
 	return err
@@ -36,7 +35,7 @@ func (w *write) checkWindow(t id.Tenant, ops []policy.Op) *Error {
 
 // checkTurns refuses a grant that would make verdicts too costly.
 func (w *write) checkTurns(t id.Tenant, ops []policy.Op) *Error {
-	if !w.holds(revision.WindowTurns) || w.ledger.Oldest(t) == id.Forever {
+	if w.ledger.Oldest(t) == id.Forever {
 		return nil
 	}
 	const waiting = "too many changes of %s are waiting for hosts, so for now it takes only revocations; try again shortly"

@@ -177,20 +177,17 @@ type VMReport struct {
 
 // HostNote is what a host's agent says of itself.
 type HostNote struct {
-	Host    id.Host        `cbor:"1,keyasint"`
-	Release string         `cbor:"2,keyasint"`
-	CutOff  bool           `cbor:"3,keyasint,omitempty"`
-	Sent    Sent           `cbor:"70,keyasint,omitzero"`
-	Kept    *int           `cbor:"71,keyasint,omitzero"` // from before revision.DiskRecords
-	Kind    vm.Kind        `cbor:"72,keyasint,omitempty"`
-	Store   vm.StoreStatus `cbor:"73,keyasint,omitzero"`
-	// Others is only replayed. See revision.ClosedNetworks.
-	Others    rollout.OtherAddrs `cbor:"340,keyasint,omitzero"`
-	Exposed   *[]policy.Addr     `cbor:"370,keyasint,omitzero"` // nil leaves them as they are, and Sheltered too
-	Sheltered []policy.Addr      `cbor:"511,keyasint,omitempty"`
-	Page      wire.AddressPage   `cbor:"590,keyasint,omitzero"` // of those two
-	Faults    []string           `cbor:"380,keyasint,omitempty"`
-	Resolvers []policy.Addr      `cbor:"371,keyasint,omitempty"`
+	Host      id.Host          `cbor:"1,keyasint"`
+	Release   string           `cbor:"2,keyasint"`
+	CutOff    bool             `cbor:"3,keyasint,omitempty"`
+	Sent      Sent             `cbor:"70,keyasint,omitzero"`
+	Kind      vm.Kind          `cbor:"72,keyasint,omitempty"`
+	Store     vm.StoreStatus   `cbor:"73,keyasint,omitzero"`
+	Exposed   *[]policy.Addr   `cbor:"370,keyasint,omitzero"` // nil leaves them as they are, and Sheltered too
+	Sheltered []policy.Addr    `cbor:"511,keyasint,omitempty"`
+	Page      wire.AddressPage `cbor:"590,keyasint,omitzero"` // of those two
+	Faults    []string         `cbor:"380,keyasint,omitempty"`
+	Resolvers []policy.Addr    `cbor:"371,keyasint,omitempty"`
 
 	CertificateEnds Date `cbor:"730,keyasint,omitempty"`
 }
@@ -231,7 +228,7 @@ type CreateToken struct {
 	Hash    [32]byte  `cbor:"4,keyasint"`           // from HashToken
 	Expires Time      `cbor:"5,keyasint,omitempty"` // zero for never; a join token must expire
 	Uses    int       `cbor:"6,keyasint,omitempty"` // for a join token, at least 1
-	Parent  TokenID   `cbor:"7,keyasint,omitempty"` // the actor, since release 0.3.0
+	Parent  TokenID   `cbor:"7,keyasint,omitempty"` // the actor
 	Scope   Scope     `cbor:"8,keyasint,omitzero"`
 	// Life, unless zero, replaces Expires. It counts from the command's time, so no wall clock has a say in it.
 	Life time.Duration `cbor:"160,keyasint,omitempty"`

@@ -5,7 +5,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -66,9 +65,6 @@ func (s *State) rolledOut(t id.Tenant, v id.Version) bool {
 // restatesPending reports whether a change may ask for a grant that is still rolling out, and that the ledger would not wait for.
 // It confirms grants in order, and a revocation after earlier revocations alone.
 func (w *write) restatesPending(c *Change, ed *editor, ops []policy.Op) bool {
-	if !w.holds(revision.FollowersWait) {
-		return ed.regrants
-	}
 	oldest := w.ledger.Oldest(c.Tenant)
 	if oldest == id.Forever || !c.WholePolicy && !c.outline().asks {
 		return false

@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // draft holds edited copies of VMs and groups over a state that it only reads.
@@ -21,8 +20,6 @@ type draft struct {
 	// claimed counts the addresses that new VMs have been given, and those of machines that were passed over, which go to the back.
 	claimed int
 	passed  []policy.Addr
-	// unasked says that the controllers move these VMs by themselves, which deletes no disk.
-	unasked bool
 	// asked are the VMs that the write waits for.
 	asked  []id.VM
 	staged []*Disk // see stageDisk
@@ -200,10 +197,7 @@ func (w *write) store(d *draft, e *effect) {
 	for _, diff := range e.groups {
 		w.storeGroup(diff)
 		t := w.editTenant(diff.either().Tenant)
-		t.PolicyVersion = w.version
-		if w.holds(revision.GroupsVersion) {
-			t.GroupsVersion = w.version
-		}
+		t.PolicyVersion, t.GroupsVersion = w.version, w.version
 	}
 	for _, diff := range e.vms {
 		was, now := diff.Before, diff.After
@@ -219,7 +213,7 @@ func (w *write) store(d *draft, e *effect) {
 			w.unbindVM(w.editHost(was.Second.Host), was)
 		}
 		stays := was != nil && now != nil
-		if (stays || w.holds(revision.GroupsVersion)) && !slices.Equal(was.groups(), now.groups()) {
+		if !slices.Equal(was.groups(), now.groups()) {
 			w.editTenant(diff.either().Tenant).PolicyVersion = w.version
 		}
 		if stays && sameSpec(was, now) {

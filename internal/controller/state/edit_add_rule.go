@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // AddRule adds a rule to the group's own set, unless that has it. Either way that set then holds it for the spec's term.
@@ -49,20 +48,18 @@ func (a *AddRule) apply(ed *editor) *Error {
 	if err := ed.checkAhead(a.Rule.Term); err != nil {
 		return err.within("rule")
 	}
-	spares, holders := ed.base.holds(revision.ReplacementsSpareOthers), g.holdersOf(r)
-	if g.addOwnRule(r) {
-		ed.regrants = true
-	}
+	holders := g.holdersOf(r)
+	g.addOwnRule(r)
 	end := ed.deadlineOf(a.Rule.Term)
 	if end.expires == 0 && a.KeepExpiry {
 		end = ed.removedExpiry
-		if own := g.ExpiresIn(OwnRuleSet, r); spares && holders&heldByOwn != 0 && policy.Time(end.expires).Before(policy.Time(own)) {
+		if own := g.ExpiresIn(OwnRuleSet, r); holders&heldByOwn != 0 && policy.Time(end.expires).Before(policy.Time(own)) {
 			end = deadline{expires: own} // That leaves it as it is.
 		}
 	}
 	g.setDeadline(r, heldByOwn, end)
 	description := a.Rule.Description
-	if description == nil && a.KeepDescription && ed.removedDescription != "" && (holders == 0 || !spares) {
+	if description == nil && a.KeepDescription && ed.removedDescription != "" && holders == 0 {
 		description = &ed.removedDescription
 	}
 	if description != nil {

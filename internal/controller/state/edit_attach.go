@@ -29,7 +29,6 @@ func (a *Attach) apply(ed *editor) *Error {
 	case err != nil:
 		return err
 	case v == old:
-		ed.regrants = true
 	case ed.base.doubted(a.Addr):
 		return ed.base.doubtedRefusal(a.Addr, ed.at)
 	case v.Floating != 0:

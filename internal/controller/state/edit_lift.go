@@ -43,8 +43,6 @@ func (l *Lift) apply(ed *editor) *Error {
 		return refuse(CodeConflict, "all", "the quarantine of %s is the tenant's own; ask to lift all to end that too", name)
 	case len(ed.quarantines) > 0:
 		return refuse(CodeConflict, "vm", "%s has no quarantine of its own: the whole tenant is in quarantine", name)
-	default:
-		ed.regrants = true
 	}
 	*list = append([]Quarantine(nil), left...)
 	return nil

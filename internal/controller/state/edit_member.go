@@ -56,7 +56,6 @@ func (ed *editor) setMember(m *Member, in bool) *Error {
 	}
 	switch i, found := slices.BinarySearch(v.Groups, g.ID); {
 	case in && found:
-		ed.regrants = true
 	case in:
 		v.Groups = slices.Concat(v.Groups[:i], []id.Group{g.ID}, v.Groups[i:])
 	case found:

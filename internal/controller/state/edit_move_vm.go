@@ -1,10 +1,7 @@
 package state
 
 import (
-	"strings"
-
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -51,8 +48,6 @@ func (m *MoveVM) apply(ed *editor) *Error {
 		}
 	case m.LoseDisk || !ed.base.takesDiskAlong(v):
 		ed.leaveDisk(v, m.Host, m.Host != 0)
-	case !ed.base.holds(revision.MovesKeepDisks):
-		return wouldLoseDisksBefore040([]string{v.Name})
 	case (m.Host != 0 && m.Host == v.Transfer.To || m.Host == 0 && ed.base.isBoundForLiveHost(v)) && !ed.base.wouldShutDown(v, m.Live):
 		ed.resumeMove(v, m.Force, m.Live)
 	default:
@@ -66,9 +61,6 @@ func (m *MoveVM) apply(ed *editor) *Error {
 
 // takesDiskAlong reports whether a VM has data that a move would have to copy.
 func (s *State) takesDiskAlong(v *VM) bool {
-	if !s.holds(revision.MovesKeepDisks) {
-		return v.Image != ""
-	}
 	return v.Disk != 0 && (s.Disk(v.Disk).mayHoldData() || v.NextDisk != 0)
 }
 
@@ -79,7 +71,7 @@ func (s *State) isBoundForLiveHost(v *VM) bool {
 
 // wouldShutDown reports whether a live move, by resuming the one under way, would end a guest that runs.
 func (s *State) wouldShutDown(v *VM, live bool) bool {
-	return live && v.Transfer.To != 0 && !v.Transfer.Live && !v.Stopped && v.mayRun() && s.holds(revision.LiveMovesStayLive)
+	return live && v.Transfer.To != 0 && !v.Transfer.Live && !v.Stopped && v.mayRun()
 }
 
 // checkCopyable refuses to begin a move that could not copy the disk.
@@ -94,12 +86,10 @@ func (s *State) checkCopyable(v *VM, name string, live bool) *Error {
 		return refuse(CodeConflict, "", "VM %s is being handed to another host; wait for that, or call it off by moving the VM to the host that it is on", name)
 	case s.wouldShutDown(v, live) && v.Reported != vm.Ignored:
 		return refuse(CodeConflict, "", "VM %s is being moved cold; repeat that move to wait for it, or call it off by moving the VM to the host that it is on", name)
-	case v.Rescue != nil && live && s.holds(revision.DiskRefusalsReworded):
+	case v.Rescue != nil && live:
 		return refuse(CodeConflict, "", "VM %s is in rescue, and so can only be moved cold; that restarts its rescue system", name)
 	case v.Signs.Has(vm.RescueBegan) && live:
 		return refuse(CodeConflict, "", "VM %s cannot be moved live, since %s", name, v.Reason)
-	case v.Rescue != nil && live:
-		return refuse(CodeConflict, "", "VM %s is in rescue, and so can only be moved cold; that restarts its rescue system on a new rescue disk", name)
 	case d.Fault != "":
 		return refuse(CodeWouldLoseDisks, "", "the disk of VM %s cannot be copied, since %s; %s", name, d.Fault, discard)
 	}
@@ -145,10 +135,4 @@ func (ed *editor) placeMoves(p *placer) *Error {
 		}
 	}
 	return nil
-}
-
-func wouldLoseDisksBefore040(names []string) *Error {
-	return refuse(CodeWouldLoseDisks, "lose_disks",
-		"disks are local, so these VMs would start again from their images: %s; say that their disks may be lost to go ahead",
-		strings.Join(names, ", "))
 }

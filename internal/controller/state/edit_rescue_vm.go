@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -38,10 +37,7 @@ func (e *RescueVM) apply(ed *editor) *Error {
 	case v.DiskLost:
 		return v.checkHasData()
 	case disk == nil || disk.State != vm.DiskReady:
-		if ed.base.holds(revision.DiskRefusalsReworded) {
-			return refuse(CodeConflict, "vm", "VM %s has never been started on its present disk, so that holds nothing to rescue", v.Name)
-		}
-		return refuse(CodeConflict, "vm", "VM %s has never been started, so its disk holds nothing to rescue", v.Name)
+		return refuse(CodeConflict, "vm", "VM %s has never been started on its present disk, so that holds nothing to rescue", v.Name)
 	case v.NextDisk != 0:
 		return inTransfer(v)
 	case e.Image == "":
@@ -79,7 +75,7 @@ func (ref *unrescueVMEdit) apply(ed *editor) *Error {
 	// A guest that has yet to shut down may be the VM's own, which then runs on. It may also be a rescue system whose end is now forced.
 	lingers := v.Reported == vm.Ignored || v.Rescue == nil && v.Reported == 0 && ed.force
 	// Or it may be one that began after a restored backup, unless this change restarts it anyway.
-	lingers = lingers || v.Restored && ed.base.holds(revision.RestoresDoubtMore) && v.Boot == ed.base.FindVM(v.ID).Boot
+	lingers = lingers || v.Restored && v.Boot == ed.base.FindVM(v.ID).Boot
 	if v.Rescue != nil || lingers {
 		v.restartKeepingForce()
 		v.Rescue, v.Force, v.Resumes = nil, v.Force || ed.force, lingers && !v.Stopped

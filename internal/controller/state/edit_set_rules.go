@@ -7,14 +7,12 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // SetRules replaces a group's rules. Those that stay are not interrupted, and remain in their sets.
 type SetRules struct {
 	Group GroupRef   `cbor:"1,keyasint"`
 	Rules []RuleSpec `cbor:"2,keyasint,omitempty"`
-	Mark  *string    `cbor:"110,keyasint,omitzero"` // only in logs of release 0.3.1
 }
 
 func (set *SetRules) check() *Error {
@@ -53,9 +51,6 @@ func (set *SetRules) apply(ed *editor) *Error {
 	if err != nil {
 		return err
 	}
-	if err := g.setMark(set.Mark); err != nil {
-		return err
-	}
 	return ed.replaceRules(g, set.Rules)
 }
 
@@ -79,7 +74,7 @@ func (ed *editor) replaceRules(g *Group, specs []RuleSpec) *Error {
 // muteEnded takes the peer and the description from each entry whose time has passed. It keeps the places, which refusals name.
 func (ed *editor) muteEnded(specs []RuleSpec) []RuleSpec {
 	ended := func(spec RuleSpec) bool { return spec.Term.Over(ed.date()) }
-	if !ed.base.holds(revision.EndedRulesUnlisted) || !slices.ContainsFunc(specs, ended) {
+	if !slices.ContainsFunc(specs, ended) {
 		return specs
 	}
 	specs = slices.Clone(specs)

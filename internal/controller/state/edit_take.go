@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Take gives the tenant a floating address, and attaches it if VM is set.
@@ -35,9 +34,7 @@ func (t *Take) apply(ed *editor) *Error {
 	}
 	ed.floating.add(a, Diff[Floating]{After: &Floating{Addr: a, Tenant: ed.tenant.ID, Taken: ed.at}})
 	ed.made.Floating = append(ed.made.Floating, a)
-	if ed.base.holds(revision.DatedAttachments) {
-		ed.made.Taken = ed.at
-	}
+	ed.made.Taken = ed.at
 	if t.VM == nil {
 		return nil
 	}
@@ -69,7 +66,7 @@ func (ed *editor) drawFloating(from *policy.Prefix) (policy.Addr, *Error) {
 	case ed.base.ledger.Held():
 		return 0, ed.base.heldRefusal()
 	}
-	withheld := ed.base.withheld()
+	withheld := ed.base.machinesInPools()
 	own := func(r Release) bool {
 		last := ed.base.lastUse(r, ed.at)
 		return withheld[r.Addr] == "" && last.Tenant == ed.tenant.ID && (!last.Doubted || ed.base.restAfterRestore(ed.at) == 0) && ed.base.resting(last, ed.at)
@@ -111,12 +108,8 @@ func (ed *editor) takeUnissued(p *Pool, fits func(Release) bool) (taken policy.A
 			passed = append(passed, r)
 		}
 	}
-	switch {
-	case passed == nil:
-	case ed.base.holds(revision.AddressesRest): // The latest releases stay last, where their confirmations look for them.
+	if passed != nil { // The latest releases stay last, where their confirmations look for them.
 		p.Released = append(passed, p.Released...)
-	default:
-		p.Released = slices.Concat(p.Released, passed)
 	}
 	return taken
 }

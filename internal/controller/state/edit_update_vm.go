@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -118,8 +117,6 @@ func (ed *editor) restartResized(v *VM) *Error {
 		return inTransfer(v)
 	case v.Stopped:
 		return nil
-	case !ed.base.holds(revision.ResizesRestart):
-		return refuse(CodeConflict, "size", "VM %s must be stopped before its size can change", v.Name)
 	}
 	ed.ask(v)
 	force := v.Force && v.Boot != cmp.Or(ed.base.FindVM(v.ID), v).Boot // as an earlier edit of this change asked
@@ -130,7 +127,7 @@ func (ed *editor) restartResized(v *VM) *Error {
 
 // awaitRestart is for a size that a guest has for certain only once it runs as it is wanted.
 func (ed *editor) awaitRestart(v *VM) *Error {
-	if v.Stopped || v.obeyed() || !v.mayRun() || !ed.base.holds(revision.RepeatsWait) {
+	if v.Stopped || v.obeyed() || !v.mayRun() {
 		return nil
 	}
 	ed.ask(v)
@@ -142,9 +139,9 @@ func (ed *editor) holdFormerSize(v *VM) {
 	v.Held = Size{}
 	was := ed.base.FindVM(v.ID)
 	mayRun := was != nil && was.Host == v.Host && (!was.Stopped || !was.isOff())
-	if mayRun && (!was.taken().within(v.Size) || was.mayRun() && ed.base.holds(revision.FormerSizeKept)) && ed.base.holds(revision.ResizesRestart) {
+	if mayRun && (!was.taken().within(v.Size) || was.mayRun()) {
 		v.Held = was.taken()
-		if was.Reported == vm.Ignored && ed.base.holds(revision.FormerSizeKept) { // No guest has had the size in between.
+		if was.Reported == vm.Ignored { // No guest has had the size in between.
 			v.Held = cmp.Or(was.Held, was.Size)
 		}
 	}

@@ -32,7 +32,6 @@ type editor struct {
 	ifTaken            *Date           // likewise
 	ifQuarantine       *SeenQuarantine // likewise
 	force, unseen      bool            // likewise
-	regrants           bool            // an edit granted what was there; read only before revision.FollowersWait
 	removedDescription string          // of the last rule that an edit removed
 	removedExpiry      deadline        // likewise
 	made               Made

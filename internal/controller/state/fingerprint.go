@@ -10,14 +10,13 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fingerprint"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/parallel"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Two checks keep a replica from acting on a state that is not the cluster's. A snapshot holds the fingerprints of its records as they
 // were in memory, so what a save has lost is found before any command meets it. And the state holds a running hash of all its
 // results, which the voters compare and the leader logs, so a difference of any other cause is found as soon as it changes one.
 
-// Results is the running hash of what every command so far has done. It is zero before revision.ResultsHashed.
+// Results is the running hash of what every command so far has done. It is zero until a new or imported state has accepted one.
 func (s *State) Results() fingerprint.Sum { return s.results }
 
 // hashRefusal leaves out the wording, so that a patch release may mend it.
@@ -29,15 +28,13 @@ func (w *write) hashRefusal(err *Error) {
 
 // hashResult follows each command that is accepted.
 func (w *write) hashResult() {
-	switch {
-	case !w.holds(revision.ResultsHashed):
-	case w.results == 0: // so that replicas which an earlier release has let part find out
+	if w.results == 0 { // It begins with all the records, so that replicas which have imported different ones find out.
 		w.results = w.Fingerprint()
-	default:
-		w.results = w.results.Then(fingerprint.Of(&w.result))
-		for _, e := range w.ledger.Events().Edits {
-			w.results += fingerprint.Sum(e.Tenant).Then(fingerprint.Sum(e.Floor)).Then(fingerprint.Of(e.Ops))
-		}
+		return
+	}
+	w.results = w.results.Then(fingerprint.Of(&w.result))
+	for _, e := range w.ledger.Events().Edits {
+		w.results += fingerprint.Sum(e.Tenant).Then(fingerprint.Sum(e.Floor)).Then(fingerprint.Of(e.Ops))
 	}
 }
 

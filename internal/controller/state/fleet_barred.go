@@ -5,14 +5,13 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // MachineChange is how the list of Machines changed.
 type MachineChange struct {
 	Came []policy.Endpoint `cbor:"1,keyasint,omitempty"`
 	Left []policy.Endpoint `cbor:"2,keyasint,omitempty"`
-	// First says that no earlier change was recorded.
+	// First says that no earlier change was recorded. Only the history of an upgrade from release 0.3.0 or before has it.
 	First bool `cbor:"3,keyasint,omitempty"`
 	// Host, unless empty, is the name of one whose NAT address was FormerNAT until now.
 	Host      string      `cbor:"4,keyasint,omitempty"`
@@ -59,16 +58,16 @@ func (s *State) tunnelOf(host id.Host) []policy.Endpoint {
 	return machines
 }
 
-// recordMachines leaves a record that no trail shows. Release 0.3.0 would show a copy of it as an empty entry.
+// recordMachines leaves a record that no trail shows.
 func (w *write) recordMachines(left, came []policy.Endpoint) {
-	if w.holds(revision.PoolsAvoidMachines) && !slices.Equal(left, came) {
+	if !slices.Equal(left, came) {
 		w.result.Records = append(w.result.Records, Record{Version: w.version, At: w.at, Machines: &MachineChange{Came: came, Left: left}})
 	}
 }
 
 // recordHost is recordMachines for a host that had some addresses, and has joined or been removed.
 func (w *write) recordHost(h *host, left []policy.Endpoint, formerNAT policy.Addr) {
-	if came := w.tunnelOf(h.ID); !w.holds(revision.PastKnowsRollouts) || formerNAT == w.natOf(h.ID) {
+	if came := w.tunnelOf(h.ID); formerNAT == w.natOf(h.ID) {
 		w.recordMachines(left, came)
 	} else {
 		w.result.Records = append(w.result.Records, Record{Version: w.version, At: w.at, Machines: &MachineChange{Came: came, Left: left, Host: h.Name, FormerNAT: formerNAT}})
@@ -81,10 +80,8 @@ func (w *write) barNewHost(host id.Host, tunnel policy.Endpoint) {
 	if h := w.ledger.Host(host); h.Latest != 0 && h.Tunnel.Addr == tunnel.Addr {
 		tunnel = policy.Endpoint{}
 	}
-	if w.holds(revision.PoolsAvoidEveryAddress) {
-		w.editHost(host).JoinsFrom = tunnel
-		w.indexAddresses(host)
-	}
+	w.editHost(host).JoinsFrom = tunnel
+	w.indexAddresses(host)
 	if w.expectIfOpen(host, tunnel) {
 		w.result.Affected = []id.Tenant{id.Fleet}
 	}

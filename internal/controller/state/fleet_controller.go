@@ -10,7 +10,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Controller is a replica's record. The addresses are host:port.
@@ -82,7 +81,7 @@ func (w *write) putController(c Controller) *Error {
 			c.Zone = old.Zone
 		case fold.Text(old.Name) == fold.Text(c.Name):
 			return refuse(CodeNameTaken, "name", "there is a controller called %s already; choose another name, or remove that one first", c.Name)
-		case old.PeerAddr == c.PeerAddr && w.actor != nil && w.holds(revision.CheckedControllers):
+		case old.PeerAddr == c.PeerAddr && w.actor != nil:
 			return refuse(CodeConflict, "addresses", "the controller %s has that address; remove it first", old.Name)
 		default:
 			others = append(others, old)
@@ -98,7 +97,7 @@ func (w *write) putController(c Controller) *Error {
 	barred := w.controllerIPs()
 	gains := slices.ContainsFunc(c.Bound, func(a policy.Addr) bool { return !slices.Contains(barred, a) })
 	w.setControllers(others)
-	if gains || w.holds(revision.ControllersPassBarrier) && w.actor != nil && len(c.ips()) > 0 {
+	if gains || w.actor != nil && len(c.ips()) > 0 {
 		// The machine takes calls there only once this is enforced. Its addresses may be listed already, but not yet on every host.
 		w.ledger.AwaitNetwork()
 	}
@@ -108,7 +107,7 @@ func (w *write) putController(c Controller) *Error {
 
 func (w *write) removeController(node uint64) *Error {
 	i := slices.IndexFunc(w.controllers, func(c *Controller) bool { return c.Node == node })
-	if i < 0 && w.holds(revision.CheckedControllers) {
+	if i < 0 {
 		return nil // the leader and the operator both see to it
 	}
 	if i < 0 {

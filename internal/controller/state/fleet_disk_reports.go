@@ -47,7 +47,7 @@ func (s *State) diskAfter(d *Disk, status vm.DiskStatus) *Disk {
 	case status.Condition == vm.DiskVacant:
 		now.MayBeOccupied, now.Signs = false, d.Signs&^vm.Occupied
 	case status.Condition == vm.DiskAbsent:
-		now.Fault, now.Signs, now.Accepted = vm.Missing.String(), s.storable(vm.Missing), false
+		now.Fault, now.Signs, now.Accepted = vm.Missing.String(), vm.Missing, false
 	case status.Condition == vm.DiskReserved && d.State == vm.DiskStaged:
 		now.Fault, now.Signs, now.Prepared = cut(status.Reason, maxReasonLength), status.Signs, status.Reason == ""
 	case status.Condition == vm.DiskPresent || status.Condition == vm.DiskUnusable:
@@ -95,7 +95,7 @@ func (w *write) followReport(was *Disk, status vm.DiskStatus) {
 		w.touch(id.Fleet)
 		return
 	}
-	w.noteDamage(was, w.signs(now.Signs, now.Fault))
+	w.noteDamage(was, now.Signs)
 	if was.readsSnapshot() && status.Condition == vm.DiskPresent {
 		w.noteSound(was)
 	}
@@ -188,7 +188,6 @@ func (w *write) placeElsewhere(v *VM, sizeMiB int) {
 		return
 	}
 	d := w.newDraft()
-	d.unasked = true
 	moved := d.vms.edit(v.ID, v)
 	moved.DiskMiB = sizeMiB
 	if to := w.newPlacer().choose(moved, v.Host); to != 0 {

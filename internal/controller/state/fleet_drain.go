@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -61,7 +60,7 @@ func (w *write) drainHost(h *host, c *DrainHost) *Error {
 // handedTo lists the VMs whose guests may have left for a host, though the log still has them elsewhere.
 func (w *write) handedTo(h *host) (vms []*VM) {
 	for _, d := range w.stagedAt(h.ID) {
-		if v := w.FindVM(d.VM); d.Host == h.ID && v.mayHaveLeft() && w.holds(revision.MaintenanceHolds) {
+		if v := w.FindVM(d.VM); d.Host == h.ID && v.mayHaveLeft() {
 			vms = append(vms, v)
 		}
 	}
@@ -69,17 +68,11 @@ func (w *write) handedTo(h *host) (vms []*VM) {
 }
 
 func (w *write) checkAllCopyable(vms []*VM, live bool) *Error {
-	var names []string
 	for _, v := range vms {
 		name := w.tenants.Get(v.Tenant).Name + "/" + v.Name
-		if !w.holds(revision.MovesKeepDisks) {
-			names = append(names, name)
-		} else if err := w.checkCopyable(v, name, live); err != nil {
+		if err := w.checkCopyable(v, name, live); err != nil {
 			return err
 		}
-	}
-	if len(names) > 0 {
-		return wouldLoseDisksBefore040(sortedSet(names))
 	}
 	return nil
 }
@@ -87,9 +80,6 @@ func (w *write) checkAllCopyable(vms []*VM, live bool) *Error {
 // awaitDrain makes a drain wait for all that has left the host, by whichever command: until no old copy can
 // pass traffic, and the VMs of earlier drains have started.
 func (w *write) awaitDrain(h *host, maintenance bool) {
-	if !w.holds(revision.DrainsWait) {
-		return
-	}
 	d, tenants := w.newDraft(), slices.Concat(w.ledger.Host(h.ID).Tenants())
 	for _, moved := range h.Drained {
 		if v := w.FindVM(moved); v != nil && v.Placed != w.version && w.isStillArriving(v, h) {
@@ -102,7 +92,7 @@ func (w *write) awaitDrain(h *host, maintenance bool) {
 	for _, t := range w.result.Affected {
 		w.follow(t)
 	}
-	if failure := w.strayGuestOn(h, maintenance); failure != nil && w.holds(revision.MaintenanceHolds) {
+	if failure := w.strayGuestOn(h, maintenance); failure != nil {
 		w.failDrain(w.version, failure)
 		w.result.WaitsForVMs = true
 	} else if maintenance && slices.ContainsFunc(h.disks.Values(), func(d *Disk) bool { return d.State == vm.DiskDeleting && d.MayBeOccupied }) {
@@ -152,7 +142,7 @@ func (s *State) strayGuestOn(h *host, maintenance bool) *Failure {
 
 // isStillArriving reports whether a VM that has left a host has yet to start, or to be enforced, where it went.
 func (w *write) isStillArriving(v *VM, from *host) bool {
-	if !w.holds(revision.MovesKeepDisks) || v.Disk == 0 {
+	if v.Disk == 0 {
 		return !v.HasRun && !v.Stopped || !w.Enforced(v.Tenant, v.Placed)
 	}
 	return v.Host != from.ID && (w.operations.debt.Get(v.ID) != nil || !w.Enforced(v.Tenant, v.Placed))
@@ -162,14 +152,13 @@ func (w *write) isStillArriving(v *VM, from *host) bool {
 // so that it starts on its target.
 func (ed *editor) startElsewhere(v *VM) *Error {
 	h, off := ed.base.hosts.Get(v.Host), v.isOff() && !v.halted()
-	holds := ed.base.holds(revision.MaintenanceHolds)
-	if holds && v.Stopped && !v.mayRun() {
+	if v.Stopped && !v.mayRun() {
 		off, v.Transfer.Started = true, v.halted()
 	}
 	switch {
 	case h == nil || !h.Maintenance || !off || v.halted() && v.Transfer.To != 0:
 	case v.Transfer.Step == TransferPreparing && v.NextDisk != unnamedDisk:
-		v.Transfer.Step, v.Transfer.Started = TransferStopping, holds
+		v.Transfer.Step, v.Transfer.Started = TransferStopping, true
 		return ed.base.checkNotCapturing(v)
 	case !ed.operator:
 		return inMaintenance(v)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // maxReported bounds the runs that close the hosts' further addresses, since every host is sent all of them.
@@ -105,7 +104,7 @@ func (w *write) setExposed(h *host, exposed, sheltered []policy.Addr) (changes [
 	was := uncovered(h)
 	h.Exposed, h.Sheltered = exposed, sheltered
 	w.indexAddresses(h.ID)
-	if slices.Equal(was, uncovered(h)) || !w.holds(revision.ReportedAddressesClose) {
+	if slices.Equal(was, uncovered(h)) {
 		return nil
 	}
 	return w.closeReported()
@@ -123,10 +122,8 @@ func (s *State) uncovered() func(*host) []policy.Addr {
 
 // forgetExposed is for a host that is removed. Its addresses may pass to a machine that VMs should reach.
 func (w *write) forgetExposed(h *host) {
-	if w.holds(revision.ReportedAddressesClose) {
-		w.setExposed(h, nil, nil)
-		h.Unreported = false
-	}
+	w.setExposed(h, nil, nil)
+	h.Unreported = false
 }
 
 // closeReported has every host keep its VMs from the addresses that hosts now report.

@@ -133,7 +133,7 @@ func TestNoPoolOrVMGetsAnAddressOfAHostsLaterPage(t *testing.T) {
 	f.must(Command{Note: last})
 	equal(t, "a page that comes again is logged", f.NoteChanges(first) || f.NoteChanges(last), false)
 	f.must(Command{Note: first})
-	equal(t, "no VM gets its address in the pool", f.withheld()[pool.Addr] != "", true)
+	equal(t, "no VM gets its address in the pool", f.machinesInPools()[pool.Addr] != "", true)
 	equal(t, "its open address is closed", new(f.Outside()).Closes(open), true)
 	f.must(beyond)
 	last.Exposed, last.Page.Whole = &[]policy.Addr{}, fingerprint.Of(append(slices.Clone(addrs), pool.Addr))

@@ -9,8 +9,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
-	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -57,7 +55,7 @@ type Host struct {
 	// DetachedAt is zero, or one since which no floating address has.
 	DetachedAt id.Version `cbor:"580,keyasint,omitempty"`
 	// FloatingAt is zero, or one since which none has come or left. Unlike those two, it outlasts a restore.
-	// It has no order, since dateFloating gives a digest.
+	// It has no order, since an imported one may be a digest.
 	FloatingAt id.Version `cbor:"582,keyasint,omitempty"`
 	// Darkening are the commands whose records wait for its leases to end. It is replaced whole.
 	Darkening []id.Version `cbor:"62,keyasint,omitempty"`
@@ -69,9 +67,6 @@ type Host struct {
 	// Kind is zero until its agent has said.
 	Kind  vm.Kind `cbor:"73,keyasint,omitempty"`
 	Store Store   `cbor:"74,keyasint,omitzero"`
-	// Discards and Kept are from before revision.DiskRecords.
-	Discards []discard `cbor:"70,keyasint,omitempty"`
-	Kept     int       `cbor:"71,keyasint,omitempty"`
 	// Heard is of the last note that was applied.
 	Heard Sent `cbor:"72,keyasint,omitzero"`
 	// Used includes what its guests' QEMUs take. ReservedMiB is the room of its disks, of which KeptDisks have no VM.
@@ -179,7 +174,7 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 	case h == nil:
 	case h.Key == e.Key && h.Revoked:
 		return refuse(CodeForbidden, "key", "this key of host %s is revoked; enrol it with a new one", name)
-	case h.Key == e.Key && w.holds(revision.RetriedJoinsAgree) && (h.Zone != cmp.Or(zone, h.Zone) || h.Rack != rack || h.Capacity != e.Capacity):
+	case h.Key == e.Key && (h.Zone != cmp.Or(zone, h.Zone) || h.Rack != rack || h.Capacity != e.Capacity):
 		return refuse(CodeConflict, "name", "an earlier attempt enrolled host %[1]s with --zone %[2]q --rack %[3]q --cpus %[4]d --memory-mib %[5]d; "+
 			"join with those, or run `palisade host revoke %[1]s`, delete this machine's host.key, and join again", h.Name, h.Zone, h.Rack, h.Capacity.CPUs, h.Capacity.MemoryMiB)
 	case h.Key == e.Key:
@@ -215,7 +210,7 @@ func (w *write) enrolHost(e *EnrolHost) *Error {
 // keysOfSeats returns the keys to keep as a revoked host is enrolled again. A machine that has a seat vouches until it
 // is told that it is revoked, which takes its key.
 func (w *write) keysOfSeats(h *host) [][32]byte {
-	if !w.holds(revision.SeatsGivenUp) || !w.ledger.Sits(h.ID) {
+	if !w.ledger.Sits(h.ID) {
 		return nil
 	}
 	return append(slices.Clone(h.FormerKeys), h.Key)
@@ -223,12 +218,8 @@ func (w *write) keysOfSeats(h *host) [][32]byte {
 
 // unbind notes that addresses may leave the host, which is told so in the same update.
 func (w *write) unbind(h *host) {
-	if w.holds(revision.RestoresReopen) {
-		h.UnboundAt, w.result.Reassigned = w.version, append(w.result.Reassigned, h.ID)
-	}
-	if w.holds(revision.RestoresDoubtMore) {
-		h.DetachedAt, h.FloatingAt = w.version, w.version
-	}
+	h.UnboundAt, w.result.Reassigned = w.version, append(w.result.Reassigned, h.ID)
+	h.DetachedAt, h.FloatingAt = w.version, w.version
 }
 
 // unbindVM is unbind for the addresses of one VM.
@@ -292,7 +283,6 @@ func (w *write) declareHostOff(h *host) *Error {
 		w.record(id.Fleet, "declare host "+h.Name+" off")
 	}
 	w.ledger.DeclareOff(h.ID)
-	w.setOthers(h.ID, rollout.OtherAddrs{})
 	h.Unreported = false // Its addresses stay closed, since it would take calls at them from its next boot.
 	w.followLease(h)
 	w.rescue([]id.Host{h.ID})
@@ -309,16 +299,14 @@ func (w *write) removeHost(h *host) *Error {
 	if err := h.checkKeepsNothing(); err != nil {
 		return err
 	}
-	addrs, natAddr := append(w.tunnelOf(h.ID), w.othersOf(h.ID)...), w.natOf(h.ID)
+	addrs, natAddr := w.tunnelOf(h.ID), w.natOf(h.ID)
 	if err := w.ledger.RemoveHost(h.ID); err != nil {
 		return refuse(CodeInUse, "host", "host %s cannot be removed yet: %s", h.Name, err)
 	}
 	for _, d := range w.stagedAt(h.ID) {
 		w.abandonTransfer(w.FindVM(d.VM), "one of its hosts has been removed")
 	}
-	if w.holds(revision.RemovedHostsLeaveNothing) {
-		w.dismiss(h)
-	}
+	w.dismiss(h)
 	w.releaseSnapshotsAt(h)
 	forgotten := h.disks.Values()
 	for _, d := range forgotten {

@@ -5,24 +5,12 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 func TestAMaintenanceOutlastsASave(t *testing.T) {
 	f := newFixture(t, 2, "10.0.0.0/24")
 	f.must(Command{DrainHost: &DrainHost{Host: f.hostIDs[0], Maintenance: true}})
 	equal(t, "in maintenance", reload(t, f.State).hosts.Get(f.hostIDs[0]).Maintenance, true)
-}
-
-// asRelease040 replays the fixture's log under the rules of that release.
-func (f *fixture) asRelease040() *fixture {
-	genesis := must(Decode(f.log[0]))
-	genesis.Genesis.Revision = revision.Release040
-	f.State, f.log[0] = New(), genesis.Encode()
-	for _, command := range f.log {
-		applyLogged(f.State, command)
-	}
-	return f
 }
 
 // removeSweeper removes, while it has its lease, the host that marked the repository and is to sweep the snapshot a.
@@ -44,16 +32,6 @@ func TestARemovedHostsSweepGoesToAnother(t *testing.T) {
 	equal(t, "the marker", f.repository.Marker, 0)
 }
 
-func TestALogOf040ThatKeepsARemovedSweeperOpens(t *testing.T) {
-	f := snapshotFixture(t).asRelease040()
-	other := f.removeSweeper()
-	f.must(f.deletion("b")) // at which that release panicked
-	f.must(Command{Revision: revision.Current})
-	f.join(other)
-	equal(t, "the sweepers", [2]id.Host{f.shot("a").Host, f.shot("b").Host}, [2]id.Host{other, other})
-	equal(t, "the marker", f.repository.Marker, 0)
-}
-
 func TestARemovedHostLeavesTheMarkToAnother(t *testing.T) {
 	f := guestFixture(t)
 	other := f.addGuestHost(1000)
@@ -63,10 +41,9 @@ func TestARemovedHostLeavesTheMarkToAnother(t *testing.T) {
 }
 
 func TestTheRevocationOfARemovedHostEnds(t *testing.T) {
-	for _, f := range []*fixture{newFixture(t, 2, "10.0.0.0/24"), newFixture(t, 2, "10.0.0.0/24").asRelease040()} {
-		revoked := f.must(Command{RevokeHost: &HostCommand{f.hostIDs[0]}}).Version
-		records := slices.Concat(f.must(Command{RemoveHost: &HostCommand{f.hostIDs[0]}}).Records, f.must(Command{Revision: revision.Current}).Records)
-		equal(t, "the trail is told", slices.ContainsFunc(records, func(r Record) bool { return r.Completes == revoked }), true)
-		equal(t, "operations left", f.operations.all.Len(), 0)
-	}
+	f := newFixture(t, 2, "10.0.0.0/24")
+	revoked := f.must(Command{RevokeHost: &HostCommand{f.hostIDs[0]}}).Version
+	records := f.must(Command{RemoveHost: &HostCommand{f.hostIDs[0]}}).Records
+	equal(t, "the trail is told", slices.ContainsFunc(records, func(r Record) bool { return r.Completes == revoked }), true)
+	equal(t, "operations left", f.operations.all.Len(), 0)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -54,7 +53,7 @@ func (w *write) addImage(image Image) *Error {
 		return refuse(CodeInvalid, "sha256", "the image needs its SHA-256 checksum")
 	}
 	old := w.Image(image.Name)
-	if old != nil && old.SHA256 == image.SHA256 && old.URL != image.URL && w.holds(revision.ImagesChangeURL) {
+	if old != nil && old.SHA256 == image.SHA256 && old.URL != image.URL {
 		w.changeImageURL(*old, image.URL)
 		return nil
 	}
@@ -101,9 +100,6 @@ const removalsKept = 8
 
 // noteImageUse tells hosts whether to drop their copies of an image, which another name may still stand for.
 func (w *write) noteImageUse(sum [32]byte) {
-	if !w.holds(revision.ImagesChangeURL) {
-		return
-	}
 	removed := slices.DeleteFunc(slices.Clone(w.removedImages), func(other [32]byte) bool { return other == sum })
 	if !slices.ContainsFunc(w.images.Values(), func(i *Image) bool { return i.SHA256 == sum }) {
 		removed = append(removed[max(0, len(removed)+1-removalsKept):], sum)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // No tenant is given the address of a host or a controller: its host, or the routers, would send that machine's traffic to the VM.
@@ -30,7 +29,7 @@ func (s *State) addressesOf(host id.Host) []policy.Addr {
 		return nil
 	}
 	addrs := []policy.Addr{h.Tunnel.Addr, h.NAT}
-	if record := s.hosts.Get(host); record != nil && s.holds(revision.PoolsAvoidEveryAddress) {
+	if record := s.hosts.Get(host); record != nil {
 		addrs = slices.Concat(addrs, []policy.Addr{h.Expected, record.JoinsFrom.Addr}, record.Exposed, record.Sheltered)
 	}
 	return addrs
@@ -75,14 +74,6 @@ func (s *State) machinesInPools() map[policy.Addr]string {
 	return names
 }
 
-// withheld has the addresses of pools that a draw must pass over.
-func (s *State) withheld() map[policy.Addr]string {
-	if !s.holds(revision.PoolsAvoidMachines) {
-		return nil
-	}
-	return s.machinesInPools()
-}
-
 // AddressClashes describes each address that a tenant has, and a host or a controller too.
 func (s *State) AddressClashes() (clashes []string) {
 	machines := s.machinesInPools()
@@ -98,7 +89,7 @@ func (s *State) AddressClashes() (clashes []string) {
 
 // checkOutsidePools refuses a controller that would join with an address in a pool. One that records itself is there already, and must be barred.
 func (w *write) checkOutsidePools(c *Controller) *Error {
-	if w.actor == nil || !w.holds(revision.PoolsAvoidEveryAddress) {
+	if w.actor == nil {
 		return nil
 	}
 	return w.refuseInPools(c.ips())
@@ -121,9 +112,6 @@ func (s *State) refuseInPools(listensAt []policy.Addr) *Error {
 
 // checkAllReported refuses a pool that may hold an address which a host has yet to report.
 func (w *write) checkAllReported(p policy.Prefix) *Error {
-	if !w.holds(revision.PoolsAvoidEveryAddress) {
-		return nil
-	}
 	for _, host := range w.hostNames.Values() {
 		if h := w.hosts.Get(host); h.Unreported {
 			return refuse(CodeConflict, "cidr", "%s may hold an address of host %s, which has yet to report all of its many: try again in a minute, with that host up", p, h.Name)

@@ -50,18 +50,27 @@ func TestNoTenantIsGivenTheAddressOfAMachine(t *testing.T) {
 	equal(t, "clashes once a controller has come to a VM's address", len(f.AddressClashes()), 1)
 }
 
-// Only an earlier release lets a host into a pool.
+// importedHostAt is hostAt for an address in a pool, where only an earlier release has let a host in.
+func (f *fixture) importedHostAt(at string) id.Host {
+	h := f.hostAt(fmt.Sprint("192.0.2.", 100+len(f.hostIDs)))
+	was := f.ledger.Host(h)
+	was.Tunnel.Addr = addr(at)
+	f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: was.Token, After: was.Latest, Lease: time.Second, Tunnel: was.Tunnel}}})
+	f.State = reload(f.t, f.State)
+	return h
+}
+
 func TestNoTenantIsGivenTheAddressOfAHostThatIsInAPool(t *testing.T) {
 	f := &fixture{State: New(), t: t}
-	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, Revision: revision.Release031}}).Token
+	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, Revision: revision.Release050}}).Token
 	f.must(Command{AddPool: &AddPool{Prefix: prefix("10.0.0.0/30")}})
 	f.must(Command{AddPool: &AddPool{Prefix: prefix("203.0.113.0/31"), Floating: true}})
 	f.clear(id.Fleet)
 	f.tenant = f.newTenant("acme")
-	f.hostAt("10.0.0.1")
-	f.hostAt("203.0.113.0")
+	f.importedHostAt("10.0.0.1")
+	f.importedHostAt("203.0.113.0")
 	f.change(createVM("web"))
-	f.hostAt(f.vm("web").Addr.String())
+	f.importedHostAt(f.vm("web").Addr.String())
 	f.must(Command{Revision: revision.Current})
 	for _, h := range f.hostIDs {
 		was := f.ledger.Host(h)

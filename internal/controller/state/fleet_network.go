@@ -9,7 +9,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -138,7 +137,7 @@ func (w *write) decideNetwork(d *DecideNetwork) *Error {
 		verb = "open"
 	}
 	if !d.Forget {
-		next = append(next, OutsideNetwork{Prefix: d.Prefix, Open: d.Open, Since: w.version, ClosesPools: !d.Open && w.holds(revision.ClosuresCoverPools)})
+		next = append(next, OutsideNetwork{Prefix: d.Prefix, Open: d.Open, Since: w.version, ClosesPools: !d.Open})
 	}
 	what := fmt.Sprintf("%s network %s", verb, d.Prefix)
 	for _, n := range w.network.Networks {
@@ -156,10 +155,9 @@ func (w *write) setNetworks(next []OutsideNetwork) {
 	n := &w.network
 	n.Networks, n.FormerNetworks = next, appendEnded(n.FormerNetworks, n.Networks, next, w.version)
 	w.ledger.SetOutside(w.Outside())
-	if w.holds(revision.PoolsAvoidEveryAddress) { // The machines that a closed network has covered must now be barred one by one.
-		w.closeReported()
-		w.barUnjoinedHosts()
-	}
+	// The machines that a closed network has covered must now be barred one by one.
+	w.closeReported()
+	w.barUnjoinedHosts()
 }
 
 func appendEnded[T comparable](ended []former[T], was, now []T, at id.Version) []former[T] {

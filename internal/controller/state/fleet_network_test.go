@@ -67,16 +67,6 @@ func TestAResolverStaysOpenWhileAnyHostNamesIt(t *testing.T) {
 	equal(t, "once the other is removed", len(f.told().Outside.Resolvers), 0)
 }
 
-func TestTheUpgradeClosesPrivateNetworksAndKeepsReportedAddressesClosed(t *testing.T) {
-	f := &fixture{State: New(), t: t}
-	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, Revision: revision.Release031}}).Token
-	before := f.must(Command{Note: &HostNote{Host: f.hostAt("192.0.2.1"), Others: rollout.OtherAddrs{addr("198.51.100.1"), addr("10.9.0.1")}}}).Version
-	f.must(Command{Revision: revision.Current})
-	equal(t, "the list", fmt.Sprint(f.told().Outside), "{[] [198.51.100.1/32] [] [] {[] []}}")
-	past := f.With(&Excerpt{Version: before}).Outside()
-	equal(t, "a private address was closed before", past.Closes(addr("10.1.1.1")), false)
-}
-
 func TestAHostCannotMoveIntoAPool(t *testing.T) {
 	f := newFixture(t, 1, "10.0.0.0/30")
 	f.change(createVM("web"))
@@ -98,9 +88,9 @@ func TestAHostCannotMoveIntoAPool(t *testing.T) {
 
 func TestAHostThatAnEarlierReleaseLetIntoAPoolJoinsAgain(t *testing.T) {
 	f := &fixture{State: New(), t: t}
-	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, Revision: revision.Release031}}).Token
+	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, Revision: revision.Release050}}).Token
 	f.must(Command{AddPool: &AddPool{Prefix: prefix("10.0.0.0/24")}})
-	h := f.hostAt("10.0.0.9")
+	h := f.importedHostAt("10.0.0.9")
 	f.must(Command{Revision: revision.Current})
 	was := f.ledger.Host(h)
 	f.must(Command{Rollout: &rollout.Command{Join: &rollout.Join{Host: h, Token: 2, After: was.Latest, Tunnel: was.Tunnel}}})

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // packingEffort bounds how many hosts one search for a tight fit looks at, and so how long it holds up the log.
@@ -15,18 +14,12 @@ const packingEffort = 1 << 20
 // If that leaves one over, it searches for a tighter fit.
 func (s *State) chooseAll(vms []*VM, avoid id.Host) (map[id.VM]id.Host, *Error) {
 	p, chosen := s.newPlacer(), map[id.VM]id.Host{}
-	if s.holds(revision.DiskRecords) {
-		vms = p.largestFirst(vms)
-	}
+	vms = p.largestFirst(vms)
 	for _, v := range vms {
 		chosen[v.ID] = p.choose(v, avoid)
-		if chosen[v.ID] != 0 {
-			continue
+		if chosen[v.ID] == 0 {
+			return s.packAll(vms, avoid)
 		}
-		if !s.holds(revision.DiskRecords) {
-			return nil, p.noRoom(v, avoid)
-		}
-		return s.packAll(vms, avoid)
 	}
 	return chosen, nil
 }

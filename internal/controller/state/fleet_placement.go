@@ -8,7 +8,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -54,10 +53,10 @@ func (a Size) withOverhead() Size {
 }
 
 func (p *placer) need(v *VM) need {
-	if !v.hasDisk() || !p.base.holds(revision.DiskRecords) {
+	if !v.hasDisk() {
 		return need{load: load{Size: v.taken()}}
 	}
-	base, repository := p.base.originOf(v).baseFile(), v.Snapshot != 0 && p.base.hasOrigin(v) && p.base.holds(revision.RepositoryHeeded)
+	base, repository := p.base.originOf(v).baseFile(), v.Snapshot != 0 && p.base.hasOrigin(v)
 	if d := p.base.Disk(v.Disk); d != nil && d.mayHoldData() {
 		base, repository = d.baseFile(), false
 	}
@@ -188,7 +187,7 @@ func (p *placer) crowded(s slot) bool {
 	if !p.oneTenant {
 		tenants += max(0, s.vms-p.base.hosts.Get(s.host).VMs)
 	}
-	return p.base.holds(revision.TenantsPerHost) && tenants >= policy.MaxTenants
+	return tenants >= policy.MaxTenants
 }
 
 // choose gives a VM the least loaded open host that has room and is within its bounds, or returns zero.
@@ -258,9 +257,6 @@ func (p *placer) noRoom(v *VM, avoid id.Host) *Error {
 		if err := p.outOfBounds(v, avoid); err != nil {
 			return err
 		}
-	}
-	if !p.base.holds(revision.DiskRecords) {
-		avoid = 0 // refusals are stored, so an old log must give the old words
 	}
 	n, suitable := p.need(v), false
 	var least slot
@@ -374,7 +370,7 @@ func (p *placer) bind(diff Diff[VM]) *Error {
 // hasRoom holds a VM that stays on its host only to the resources that it takes more of, since the host may offer less than it has given out.
 func (p *placer) hasRoom(diff Diff[VM], arrives bool) bool {
 	s, now := p.slot(diff.After.Host), p.need(diff.After)
-	if arrives || !p.base.holds(revision.DiskRecords) {
+	if arrives {
 		return p.fits(s, now)
 	}
 	was, used := p.need(diff.Before), s.used.plus(p.on(s.host, now).load, 1)

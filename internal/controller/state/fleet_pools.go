@@ -9,7 +9,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Pool is a range of addresses for VMs.
@@ -80,10 +79,7 @@ func (s *State) poolKnown(p Pool) bool { return s.ledger.Enforced(id.Fleet, p.Ad
 func (s *State) poolOpen(p Pool) bool { return !p.Floating && s.poolKnown(p) }
 
 func (s *State) heldRefusal() *Error {
-	if s.holds(revision.UpgradeHolds) {
-		return refuse(CodePoolDry, "", "after a restore or an upgrade no address is handed out until the hosts that `palisade status` names have rejoined")
-	}
-	return refuse(CodePoolDry, "", "after a restore or an upgrade no address is handed out until every host has rejoined or been declared off")
+	return refuse(CodePoolDry, "", "after a restore or an upgrade no address is handed out until the hosts that `palisade status` names have rejoined")
 }
 
 func (ed *editor) addressVMs() *Error {
@@ -100,7 +96,7 @@ func (ed *editor) addressVMs() *Error {
 		return ed.base.heldRefusal()
 	}
 	var next []policy.Addr
-	withheld, resting := ed.base.withheld(), 0
+	withheld, resting := ed.base.machinesInPools(), 0
 	for a := range ed.base.addresses.free(ed.base.poolOpen) {
 		if rests := ed.base.restsFromVMs(a, ed.at); rests || withheld[a] != "" {
 			ed.passed, resting = append(ed.passed, a), resting+set(rests)
@@ -142,12 +138,10 @@ func (w *write) addPool(p policy.Prefix, floating bool) *Error {
 	if i := slices.IndexFunc(w.controllerIPs(), p.Contains); i >= 0 {
 		return refuse(CodeConflict, "cidr", "%s holds %s, the address of a controller", p, w.controllerIPs()[i])
 	}
-	if floating || w.holds(revision.PoolsAvoidMachines) {
-		for _, h := range w.hostNames.Values() {
-			for _, a := range w.addressesOf(h) {
-				if p.Contains(a) {
-					return refuse(CodeConflict, "cidr", "%s holds %s, the address of host %s", p, a, w.hosts.Get(h).Name)
-				}
+	for _, h := range w.hostNames.Values() {
+		for _, a := range w.addressesOf(h) {
+			if p.Contains(a) {
+				return refuse(CodeConflict, "cidr", "%s holds %s, the address of host %s", p, a, w.hosts.Get(h).Name)
 			}
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // PublicPools returns the blocks of the pools that VMs may call.
@@ -22,7 +21,7 @@ func (w *write) publishPools() {
 	for _, p := range w.addresses.pools {
 		if i := slices.Index(w.PublicPools(), p.Prefix); i >= 0 {
 			next = append(next, n.Public[i])
-		} else if p.Floating && w.holds(revision.FloatingIsPublic) {
+		} else if p.Floating {
 			next = append(next, OutsideNetwork{Prefix: p.Prefix, Open: true, Since: w.version})
 		}
 	}

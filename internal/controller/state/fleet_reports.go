@@ -4,14 +4,13 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
 const maxReasonLength = 512
 
-// Sent orders what a host says, which may reach the log late, or twice. It is zero in logs from before revision.OrderedReports.
+// Sent orders what a host says, which may reach the log late, or twice.
 type Sent struct {
 	Session id.Session `cbor:"1,keyasint"`
 	// At is on the host's clock, which runs on through a session, in nanoseconds.
@@ -31,15 +30,10 @@ func (s *State) outdated(from id.Host, sent, last Sent) bool {
 // speaks only for its own VMs, and only of the disk and the boot that it was last told of.
 func (s *State) ReportChanges(r VMReport) bool {
 	status := r.Status
-	if status.Phase == phaseDiscarded {
-		return s.endsDiscard(r)
-	}
 	v := s.FindVM(status.ID)
 	switch {
 	case v == nil || v.Host != r.Host || v.Boot != status.Boot || !status.Instance.Fits(v.Instance()) || s.outdated(r.Host, r.Sent, v.Heard):
 		return false
-	case status.Phase == phaseClaimed:
-		return v.Unclaimed
 	case status.Signs.Has(vm.AwaitsCensus):
 		return !v.LastOff
 	case status.Signs.Has(vm.Isolated):
@@ -50,8 +44,8 @@ func (s *State) ReportChanges(r VMReport) bool {
 		return false
 	}
 	// A VM that has come back to the logged status is logged again, or a report of what it did meanwhile could yet pass for news.
-	cameBack := s.holds(revision.OrderedReports) && status.Since != 0 && r.Sent.Session != 0 && (v.Heard.Session != r.Sent.Session || v.Heard.At < status.Since)
-	return cameBack || v.Reported != status.Phase || v.Reason != cut(status.Reason, maxReasonLength) || v.Signs != s.signs(status.Signs, status.Reason)
+	cameBack := status.Since != 0 && r.Sent.Session != 0 && (v.Heard.Session != r.Sent.Session || v.Heard.At < status.Since)
+	return cameBack || v.Reported != status.Phase || v.Reason != cut(status.Reason, maxReasonLength) || v.Signs != status.Signs
 }
 
 func (w *write) report(reports []VMReport) {
@@ -60,34 +54,23 @@ func (w *write) report(reports []VMReport) {
 		if !w.ReportChanges(r) {
 			continue
 		}
-		h, phase := w.editHost(r.Host), r.Status.Phase
-		if phase == phaseDiscarded {
-			w.discarded(h, r.Status)
-			continue
-		}
-		v := *w.FindVM(r.Status.ID)
-		if r.Status.Signs.Has(vm.AwaitsCensus) { // Whatever waits for its start goes on waiting.
+		v, phase, signs := *w.FindVM(r.Status.ID), r.Status.Phase, r.Status.Signs
+		if signs.Has(vm.AwaitsCensus) { // Whatever waits for its start goes on waiting.
 			v.Heard, v.LastOff = r.Sent, true
 			w.setPhase(v, 0, "", 0)
 			continue
 		}
-		if r.Status.Signs.Has(vm.Isolated) { // So does this, since "running" must mean that packets pass.
+		if signs.Has(vm.Isolated) { // So does this, since "running" must mean that packets pass.
 			v.Heard, v.LastOff = r.Sent, false
 			w.setPhase(v, 0, "", vm.Isolated)
 			w.noteRanOn(w.Disk(v.Disk))
 			continue
 		}
-		hadRun := v.HasRun
-		v.Heard, v.HasRun = r.Sent, hadRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Ignored || phase == vm.Paused || phase == phaseClaimed
-		w.noteFirstRun(h, &v, hadRun)
-		if phase == phaseClaimed {
-			phase = 0
-		}
-		if v.Held != (Size{}) && phase != 0 && phase != vm.Ignored { // the former guest has ended
+		v.Heard, v.HasRun = r.Sent, v.HasRun || phase == vm.Running || phase == vm.Crashed || phase == vm.Ignored || phase == vm.Paused
+		if v.Held != (Size{}) && phase != vm.Ignored { // the former guest has ended
 			v.Held = Size{}
 			w.storeVM(Diff[VM]{w.FindVM(v.ID), new(v)})
 		}
-		signs := w.signs(r.Status.Signs, r.Status.Reason)
 		w.setPhase(v, phase, cut(r.Status.Reason, maxReasonLength), signs)
 		if phase == vm.Running || phase == vm.Paused {
 			w.noteRanOn(w.Disk(v.Disk))
@@ -120,8 +103,7 @@ func (n *HostNote) faults() (faults []string) {
 func (s *State) NoteChanges(n *HostNote) bool {
 	h := s.hosts.Get(n.Host)
 	return h != nil && !s.outdated(h.ID, n.Sent, h.Heard) &&
-		(h.readdressedBy(n) || !slices.Equal(h.Faults, n.faults()) || h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || h.CertificateEnds != n.CertificateEnds || s.noteChangesStore(h, n) ||
-			s.holds(revision.NamedDisks) && n.Kept != nil && *n.Kept != h.Kept)
+		(h.readdressedBy(n) || !slices.Equal(h.Faults, n.faults()) || h.Release != cut(n.Release, MaxNameLength) || h.CutOff != n.CutOff || h.CertificateEnds != n.CertificateEnds || s.noteChangesStore(h, n))
 }
 
 func (w *write) note(n *HostNote) {
@@ -129,13 +111,9 @@ func (w *write) note(n *HostNote) {
 	if h == nil || w.outdated(h.ID, n.Sent, h.Heard) {
 		return
 	}
-	w.setOthers(h.ID, n.Others)
 	w.noteAddresses(h, n)
 	h.Faults = n.faults()
 	h.Heard, h.CertificateEnds = n.Sent, n.CertificateEnds
-	if n.Kept != nil {
-		h.Kept = *n.Kept
-	}
 	w.updateHost(h, func() { h.Release, h.CutOff = cut(n.Release, MaxNameLength), n.CutOff })
 	w.noteStore(h, n)
 	w.followNotesOfHost(h.ID)
@@ -145,7 +123,6 @@ func (w *write) note(n *HostNote) {
 // rehome moves the new VMs that a host has said it cannot start. One that has nowhere else to go waits for it.
 func (w *write) rehome(h *host) {
 	d, p := w.newDraft(), w.newPlacer()
-	d.unasked = true
 	for _, v := range w.vmsOn(h) {
 		canStart := !h.CutOff && h.slot().takes(p.need(v))
 		if canStart || w.mayHaveRun(v) || v.Reported != 0 || v.Pinned {

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -132,7 +131,7 @@ func (w *write) setRepository(c *SetRepository) *Error {
 		what += ", whatever that holds now"
 	}
 	w.record(id.Fleet, what)
-	newKeysInUse := !moved && !location.IsFolder() && w.SnapshotCount(SnapshotCreating) > 0 && w.holds(revision.RepositoryHeeded)
+	newKeysInUse := !moved && !location.IsFolder() && w.SnapshotCount(SnapshotCreating) > 0
 	anew := c.Accept || !was.Marked || w.snapshots.stored == 0 && !newKeysInUse
 	if anew {
 		w.chooseMarker(w.anyHostForSnapshots())

@@ -8,7 +8,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/nat"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 )
 
@@ -109,9 +108,6 @@ func (s *State) leftByVMs(a policy.Addr) (at Time) {
 
 // lastUse takes what a floating pool knows of a free address, and returns the use that keeps it from other tenants for longest.
 func (s *State) lastUse(last Release, now Time) Release {
-	if !s.holds(revision.AddressesRest) {
-		return last
-	}
 	for _, other := range [...]Release{s.unpooled(last.Addr), {Addr: last.Addr, At: max(s.leftByVMs(last.Addr), s.network.Restored)}} {
 		if s.restLeft(other, now) > s.restLeft(last, now) {
 			last = other
@@ -127,8 +123,8 @@ func (s *State) restAfterRestore(now Time) time.Duration {
 
 // restsFromVMs reports whether a new VM must do without an address. A public pool that the backup lacked may have been a floating one.
 func (s *State) restsFromVMs(a policy.Addr, now Time) bool {
-	return s.holds(revision.AddressesRest) && (s.resting(s.unpooled(a), now) ||
-		s.restAfterRestore(now) > 0 && s.addresses.poolOf(a).Added > cmp.Or(s.network.PoolsAfter, s.ledger.RestoredAt()) && !new(policy.Outside).Closes(a))
+	return s.resting(s.unpooled(a), now) ||
+		s.restAfterRestore(now) > 0 && s.addresses.poolOf(a).Added > cmp.Or(s.network.PoolsAfter, s.ledger.RestoredAt()) && !new(policy.Outside).Closes(a)
 }
 
 // Resting counts the free addresses of a floating pool that not every tenant can take.
@@ -180,11 +176,7 @@ func (w *write) rest(uses ...Release) {
 // keepRests comes before a pool's removal.
 func (w *write) keepRests(p Pool) {
 	n := &w.network
-	if !w.holds(revision.AddressesRest) {
-		n.Unpooled = slices.DeleteFunc(slices.Clone(n.Unpooled), func(r Release) bool {
-			return p.Floating && p.Prefix.Contains(r.Addr) && int(r.Addr-p.Prefix.Addr) < p.Issued
-		})
-	} else if !p.Floating && p.Issued > 0 {
+	if !p.Floating && p.Issued > 0 {
 		n.OfVMs = slices.DeleteFunc(slices.Clone(n.OfVMs), func(r restingRange) bool { return !w.resting(Release{At: r.At}, w.at) })
 		n.OfVMs = append(n.OfVMs, restingRange{First: p.Prefix.Addr, Last: p.Prefix.Addr + policy.Addr(p.Issued-1), At: w.at})
 	}
@@ -210,7 +202,7 @@ func (s *State) addressInBackup(host id.Host) policy.Addr {
 // followNAT comes after a host's join or its removal, and is given the NAT address and the addressInBackup that it had.
 func (w *write) followNAT(host id.Host, was, inBackup policy.Addr) {
 	now := w.natOf(host)
-	if was == now || !w.holds(revision.AddressesRest) {
+	if was == now {
 		return
 	}
 	wasAnothers := func(a policy.Addr) bool {
@@ -218,7 +210,7 @@ func (w *write) followNAT(host id.Host, was, inBackup policy.Addr) {
 		return last.Host != host && w.resting(last, w.at) || w.resting(Release{At: w.leftByVMs(a)}, w.at)
 	}
 	// An address that a restored backup does not show as this host's may have been another's since.
-	forgotten := now != inBackup && w.holds(revision.RestoresDoubtMore) && w.network.Restored != 0 &&
+	forgotten := now != inBackup && w.network.Restored != 0 &&
 		(w.ledger.Restoring() || w.rested(w.network.Restored, w.at) < leastNATRest)
 	if now != 0 && (wasAnothers(now) || forgotten) {
 		w.ledger.RestNAT(host)
@@ -234,7 +226,7 @@ func (w *write) followNAT(host id.Host, was, inBackup policy.Addr) {
 
 // restFromConfirmation begins again the rest of each address that a host may have served until one of these changes was confirmed.
 func (w *write) restFromConfirmation(confirmed []rollout.Mark) {
-	if len(confirmed) == 0 || !w.holds(revision.AddressesRest) {
+	if len(confirmed) == 0 {
 		return
 	}
 	oldest := slices.MinFunc(confirmed, func(a, b rollout.Mark) int { return cmp.Compare(a.Version, b.Version) }).Version
@@ -256,30 +248,5 @@ func (w *write) restFromConfirmation(confirmed []rollout.Mark) {
 
 // restAll follows a restore, and the end of its hold.
 func (w *write) restAll() {
-	if w.holds(revision.AddressesRest) {
-		w.network.Restored = w.at
-	}
-}
-
-// restFormerNATs starts the rest of the NAT addresses that hosts gave up under an earlier release, since it did not note when.
-func (w *write) restFormerNATs() {
-	var uses []Release
-	for _, a := range w.ledger.FormerNATs() {
-		uses = append(uses, Release{Addr: a, At: w.at, NAT: true})
-	}
-	w.rest(uses...)
-}
-
-// restReleased starts the rest of addresses that an earlier release freed, since it did not note when.
-func (w *write) restReleased() {
-	pools := w.Pools()
-	for i := range pools {
-		pools[i].Released = slices.Clone(pools[i].Released)
-		for j := range pools[i].Released {
-			if r := &pools[i].Released[j]; r.Tenant != 0 {
-				r.At = w.at
-			}
-		}
-	}
-	w.addresses.pools = pools
+	w.network.Restored = w.at
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Role says what a token may do.
@@ -132,7 +131,7 @@ func (t *Token) reaches(tenant id.Tenant) bool {
 func (w *write) createToken(c *CreateToken) *Error {
 	name, err := cleanText("name", c.Name, MaxNameLength)
 	expires := c.Expires
-	if c.Life != 0 && w.holds(revision.LoggedExpiry) {
+	if c.Life != 0 {
 		expires = w.at + Time(c.Life.Milliseconds())
 		if !c.ExactLife {
 			expires = w.actor.Caps(expires)
@@ -178,11 +177,6 @@ func (w *write) createToken(c *CreateToken) *Error {
 	expired := slices.DeleteFunc(slices.Clone(held), func(t *Token) bool { return !t.Expired(w.at) })
 	if len(held)-len(expired) >= limit {
 		return refuse(CodeQuota, "", "there are %d tokens already, which is the limit; revoke one first", limit)
-	}
-	if !w.holds(revision.LoggedExpiry) { // since then, one command's time deletes nothing: see expireTokens
-		for _, t := range expired {
-			w.dropToken(t)
-		}
 	}
 	t := w.mintToken(Token{Name: name, Role: c.Role, Tenant: c.Tenant, Hash: c.Hash, Expires: expires, Uses: c.Uses, Maker: c.Parent, Parent: c.Parent, Scope: c.Scope, Independent: c.Independent})
 	what := "create " + t.String()

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Children says what becomes of the tokens that a revoked token made, and of those that they made.
@@ -63,7 +62,7 @@ func (w *write) revokeToken(c *RevokeToken) *Error {
 	}
 	kept, _ := w.madeBy(t)
 	keeps := c.Children == KeepChildren && len(kept) > 0
-	if keeps && w.holds(revision.RetiredTokens) {
+	if keeps {
 		if len(w.retired.Get(t.Tenant)) >= maxRetired && w.actor.Role != RoleOperator {
 			return refuse(CodeQuota, "", "%d tokens have been revoked with their children kept, which is the limit; ask the operator", maxRetired)
 		}

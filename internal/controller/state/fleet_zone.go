@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // A zone is what may lose its power or its network as one. It has no record: it exists while a machine names it.
@@ -72,7 +71,7 @@ func (s *fleet) knownZone(name string) (string, *Error) {
 
 // checkZoneFor refuses to put a host, which is nil if it is new, in a zone where one of its VMs may not be.
 func (s *State) checkZoneFor(h *host, zone string) *Error {
-	emptiesOne := h != nil && s.zones.Get(h.Zone) == 1 && s.holds(revision.EmptiedZonesUncounted)
+	emptiesOne := h != nil && s.zones.Get(h.Zone) == 1
 	switch {
 	case zone != "" && s.zones.Get(zone) == 0 && s.zones.Len() >= MaxZones && !emptiesOne:
 		return refuse(CodeQuota, "zone", "there are %d zones already, which is the limit", MaxZones)

@@ -159,9 +159,6 @@ func (r *anyCommands) fill(v reflect.Value, name string) {
 		}
 	case kind == reflect.Struct:
 		for f, value := range v.Fields() {
-			if f.Name == "Mark" { // Only release 0.3.1 sent one.
-				continue
-			}
 			if f.IsExported() && (!strings.Contains(f.Tag.Get("cbor"), "omit") || r.IntN(3) == 0) {
 				r.fill(value, f.Name)
 			}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -68,11 +67,7 @@ const maxOpenConditions = 200_000
 
 // ask makes the write wait for the draft's copy of a VM. It comes before the edit.
 func (d *draft) ask(v *VM) {
-	if d.base.holds(revision.StoredOperations) {
-		d.asked = append(d.asked, v.ID)
-	} else {
-		d.askBefore040(v)
-	}
+	d.asked = append(d.asked, v.ID)
 }
 
 // checkRoomToAsk refuses an edit that would add to a debt which is at its bound.
@@ -91,9 +86,6 @@ func (ed *editor) checkRoomToAsk(v *VM) *Error {
 
 // storeAsks follows the storing of a draft.
 func (w *write) storeAsks(d *draft) {
-	if !w.holds(revision.StoredOperations) {
-		w.storeAskedBefore040(d)
-	}
 	for _, asked := range d.asked {
 		if v := w.FindVM(asked); v != nil { // one that the same write deletes needs only that to be enforced
 			a := ask{Version: w.version, Off: v.Stopped}
@@ -276,7 +268,7 @@ func (s *State) trouble(target id.VM, asked id.Version) string {
 		}
 	}
 	wantsOff := func(a ask) bool { return a.Version == asked && a.Off }
-	if owed := s.operations.debt.Get(target); v.Reported == vm.Crashed && s.holds(revision.CrashesOutliveMoves) && owed != nil && slices.ContainsFunc(owed.Asks, wantsOff) {
+	if owed := s.operations.debt.Get(target); v.Reported == vm.Crashed && owed != nil && slices.ContainsFunc(owed.Asks, wantsOff) {
 		return "" // The move of a VM that had crashed before only waits for its rollout.
 	}
 	if why := s.reportedTrouble(v); why != "" {

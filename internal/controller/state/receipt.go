@@ -8,7 +8,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // MaxMessage bounds the message of a refusal, in bytes.
@@ -39,7 +38,7 @@ func (w *write) once(c *Command, repeated, barred *Error) *Error {
 		// Moved to the back, so that it is newer than the date of every attempt sent before this answer.
 		old.Version = w.version
 		w.keep(owner, old)
-		if old.Digest != w.digestOf(c) && old.Digest != c.Digest { // the latter, if it was answered before the revision
+		if old.Digest != c.keptDigest() && old.Digest != c.Digest { // the latter, if release 0.3.0 answered it
 			return refuse(CodeKeyReused, "idempotency_key", "this idempotency key was used for a different request; use a new one for each")
 		}
 		onlySuspended := barred != nil && barred.Code == CodeSuspended && w.actor.permits(c) == nil // It may still read.
@@ -54,7 +53,7 @@ func (w *write) once(c *Command, repeated, barred *Error) *Error {
 	if err := w.Outdated(w.actor, c.IdempotencyKey, c.SentAfter); err != nil {
 		return err
 	}
-	undated := c.SentAfter == nil && w.holds(revision.UndatedKeysKept)
+	undated := c.SentAfter == nil
 	if undated {
 		if err := w.receipts.undated.checkRoom(owner); err != nil {
 			return err
@@ -64,14 +63,14 @@ func (w *write) once(c *Command, repeated, barred *Error) *Error {
 	if err == nil {
 		err = w.dispatch(c)
 	}
-	fresh := receipt{Version: w.version, Key: key, Digest: w.digestOf(c)}
+	fresh := receipt{Version: w.version, Key: key, Digest: c.keptDigest()}
 	switch {
 	case c.LeavesKeyOpen(err):
 		return err
 	case err != nil:
 		fresh.Answer = cbor.ByteString(marshal(err))
 	default:
-		if owner == id.Fleet && w.holds(revision.ReceiptsByToken) { // by the time of a replay, the name in an operator's request may be another tenant's
+		if owner == id.Fleet { // by the time of a replay, the name in an operator's request may be another tenant's
 			w.result.Tenant = cmp.Or(w.result.Tenant, c.tenant())
 		}
 		fresh.Applied, fresh.Answer = w.result.Version, cbor.ByteString(marshal(&w.result.Made))
@@ -103,19 +102,13 @@ func (c *Command) tenant() id.Tenant {
 }
 
 func (w *write) keep(owner id.Tenant, r *receipt) {
-	if !w.holds(revision.ReceiptsByToken) {
-		w.receipts.add(owner, r)
-		return
-	}
-	if r.Applied == 0 && len(r.Answer) > 2*MaxMessage { // release 0.3.0 kept any
+	if r.Applied == 0 && len(r.Answer) > 2*MaxMessage { // An imported refusal may be of any length.
 		refusal := new(Error)
 		r.decode(refusal)
 		refusal.Field, refusal.Message = cut(refusal.Field, MaxTextLength), cut(refusal.Message, MaxMessage)
 		r.Answer = cbor.ByteString(marshal(refusal))
 	}
-	if w.holds(revision.KeysLastMinutes) {
-		w.receipts.recent.date(r.Version, w.at)
-	}
+	w.receipts.recent.date(r.Version, w.at)
 	w.receipts.addRecent(owner, *r)
 }
 
@@ -158,13 +151,8 @@ func scopedKey(actor *Token, key string) [16]byte {
 	return [16]byte(sum[:])
 }
 
-// digestOf is what a receipt keeps of a request. From revision.ReceiptsByToken on, it differs from Digest even with no query, so the two kinds are not confused.
-func (s *State) digestOf(c *Command) uint64 {
-	if !s.holds(revision.ReceiptsByToken) {
-		return c.Digest
-	}
-	return ^c.Digest ^ c.QueryDigest
-}
+// keptDigest is what a receipt keeps of a request. It differs from Digest even with no query, since an imported receipt may hold that alone.
+func (c *Command) keptDigest() uint64 { return ^c.Digest ^ c.QueryDigest }
 
 func (r receipt) replay(result *Result) *Error {
 	result.Replayed = true

@@ -115,16 +115,14 @@ func (f *fixture) limitedToken() TokenID {
 }
 
 func TestALimitedTokensRefusalIsItsKeysAnswer(t *testing.T) {
-	for _, rules := range []revision.Number{revision.Current, revision.Release030} {
-		f := &fixture{State: New(), t: t}
-		f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator"), Revision: rules}}).Token
-		f.tenant = f.newTenant("acme")
-		limited, full := f.limitedToken(), f.tenantToken(f.tenant)
-		first := f.Apply(f.keyed(limited, "key", createGroup("new"))).Err
-		equal(t, "the first answer", first.Code, CodeForbidden)
-		equal(t, "a retry has its words", strings.HasPrefix(f.Apply(f.keyed(limited, "key", createGroup("new"))).Err.Message, first.Message), true)
-		equal(t, "another token is refused", f.Apply(f.keyed(full, "key", createGroup("new"))).Err != nil, rules.Has(revision.ReceiptsByToken))
-	}
+	f := &fixture{State: New(), t: t}
+	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator"), Revision: revision.Current}}).Token
+	f.tenant = f.newTenant("acme")
+	limited, full := f.limitedToken(), f.tenantToken(f.tenant)
+	first := f.Apply(f.keyed(limited, "key", createGroup("new"))).Err
+	equal(t, "the first answer", first.Code, CodeForbidden)
+	equal(t, "a retry has its words", strings.HasPrefix(f.Apply(f.keyed(limited, "key", createGroup("new"))).Err.Message, first.Message), true)
+	equal(t, "another token is refused", f.Apply(f.keyed(full, "key", createGroup("new"))).Err != nil, true)
 }
 
 func TestALimitedTokenLearnsOnlyTheGistOfAnAnswerThatItMayNotAskFor(t *testing.T) {

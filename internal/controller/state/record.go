@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Record is what one command did to one tenant, or under id.Fleet to the rest. The state keeps none: they go
@@ -146,12 +145,7 @@ type awaited struct {
 }
 
 func (s *State) enforced(t id.Tenant, a awaited) bool {
-	waits := func(t id.Tenant) bool {
-		if !s.holds(revision.RestoresReopen) {
-			return !s.rolledOut(t, a.Version)
-		}
-		return !s.Enforced(t, a.Version)
-	}
+	waits := func(t id.Tenant) bool { return !s.Enforced(t, a.Version) }
 	return (t == id.Fleet || !waits(t)) && !slices.ContainsFunc(a.Tenants, waits)
 }
 
@@ -203,8 +197,6 @@ func (w *write) confirmRecords(t id.Tenant) {
 
 func (w *write) lag(t id.Tenant) id.Version {
 	switch waiting := w.awaited.Get(t); {
-	case !w.holds(revision.PastKnowsRollouts):
-		return 0
 	case len(waiting) == 0:
 		return 1
 	default:
@@ -223,17 +215,13 @@ func (r *Record) OldestWaiting() id.Version {
 // recordChange leaves no record of a change with no effect, so that such calls cannot push history out.
 func (w *write) recordChange(ed *editor, e *effect, quarantines []Quarantine) {
 	floating, cut := ed.floating.net(nil), !slices.Equal(quarantines, ed.quarantines)
-	groups := e.groups
-	if slices.ContainsFunc(groups, onlyMarkDiffers) {
-		groups = slices.DeleteFunc(slices.Clone(groups), onlyMarkDiffers)
-	}
 	forsaken := w.forsaken[ed.tenant.ID]
-	if len(groups)+len(e.vms)+len(floating)+len(e.blocks)+len(forsaken) == 0 && !cut {
+	if len(e.groups)+len(e.vms)+len(floating)+len(e.blocks)+len(forsaken) == 0 && !cut {
 		return
 	}
 	r := w.record(ed.tenant.ID, "")
 	r.Blocks, r.Forsaken = e.blocks, forsaken
-	w.recordDiffs(r, groups, e.vms)
+	w.recordDiffs(r, e.groups, e.vms)
 	for _, d := range floating {
 		if d.After != nil {
 			r.Taken = append(r.Taken, d.After.Addr)

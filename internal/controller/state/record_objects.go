@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/cow"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // A handler says in words what its command is for. What became of hosts, tenants, tokens, images, controllers and networks is found here,
@@ -50,9 +49,6 @@ type shownObject struct {
 }
 
 func (w *write) recordObjects(before *objects) {
-	if !w.holds(revision.ValuesInTrail) {
-		return
-	}
 	after, changes := &objects{w.fleet, w.tenants, before.calendar}, map[id.Tenant][]ObjectChange{}
 	compare := func(kind string, was, now shownObject) {
 		c := ObjectChange{Kind: kind, Created: was.values == nil, Deleted: now.values == nil}
@@ -175,7 +171,7 @@ func (o *objects) outsideNetworks() map[string]shownObject {
 // awaitDarkness makes the operators' record of a command wait until a host has lost the leases that it has now.
 // The host passes traffic until then, so that is when its revocation takes hold.
 func (w *write) awaitDarkness(h *host) {
-	if !w.holds(revision.ValuesInTrail) || len(w.ledger.Host(h.ID).Sessions) == 0 {
+	if len(w.ledger.Host(h.ID).Sessions) == 0 {
 		return
 	}
 	for i := range w.result.Records {

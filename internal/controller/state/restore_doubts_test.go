@@ -32,8 +32,8 @@ func TestAHostThatWasOffAtTheBackupMayBeOnAgain(t *testing.T) {
 }
 
 func TestARestoresReviewLeavesATokensMakerUnknown(t *testing.T) {
-	f := oldCluster(t)
-	old := f.must(Command{CreateToken: &CreateToken{Name: "old", Role: RoleTenant, Tenant: f.tenant, Hash: HashToken("old")}}).Token
+	f := newFixture(t, 0, "10.0.0.0/24")
+	old := f.importedToken("old", f.tenant)
 	f.restoreClosed()
 	f.must(Command{Resume: &Resume{Tokens: []TokenID{old}}})
 	equal(t, "it works, and is still in doubt", !f.Token(old).Suspended && f.Token(old).MakerUnknown, true)

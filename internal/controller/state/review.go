@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Some access cannot be judged from the state. A backup is the same whatever was revoked after it, and old releases did not
@@ -47,9 +46,8 @@ func (w *write) suspendAll(c *Suspend) {
 	for _, key := range w.hostNames.Values() {
 		h := w.editHost(key)
 		h.Suspended = !h.Revoked
-		if w.holds(revision.RestoresDoubtMore) { // It names its present ones once it is resumed.
-			resolvers, h.Resolvers = append(resolvers, h.Resolvers...), nil
-		}
+		// It names its present ones once it is resumed.
+		resolvers, h.Resolvers = append(resolvers, h.Resolvers...), nil
 	}
 	w.followResolvers(resolvers, nil)
 	for _, t := range byKey(&w.tokens) {
@@ -93,7 +91,7 @@ func (w *write) suspendNetworks(suspend bool, chosen func(OutsideNetwork) bool) 
 	}
 	next := alter(w.network.Networks, chosen)
 	public := alter(w.network.Public, func(p OutsideNetwork) bool {
-		return chosen(p) && !w.closedSince(p) && w.holds(revision.RestoresDoubtMore)
+		return chosen(p) && !w.closedSince(p)
 	})
 	if altered != nil {
 		n := &w.network
@@ -134,7 +132,7 @@ func (w *write) resume(c *Resume) *Error {
 	for _, key := range c.Tokens {
 		if t := w.unreviewed.Get(key); t != nil {
 			// A restore suspends every token, so to resume one says nothing of who made it.
-			stillUnknown := t.MakerUnknown && t.Suspended && w.ledger.RestoredAt() != 0 && w.holds(revision.RestoresDoubtMore)
+			stillUnknown := t.MakerUnknown && t.Suspended && w.ledger.RestoredAt() != 0
 			w.markToken(t, func(t *Token) { t.Suspended, t.MakerUnknown = false, stillUnknown })
 			kept = append(kept, t)
 		}
@@ -169,17 +167,6 @@ func (w *write) checkResumed(c *Resume) *Error {
 		}
 	}
 	return nil
-}
-
-// markUnknownMakers lists for review the tokens that have no recorded maker, but for the cluster's first, which had none.
-func (w *write) markUnknownMakers() {
-	all := byKey(&w.tokens)
-	for _, t := range all {
-		first := t.Role == RoleOperator && t.Name == firstOperator && !slices.ContainsFunc(all, func(other *Token) bool { return other.Created < t.Created })
-		if t.Parent == 0 && !first {
-			w.markToken(t, func(t *Token) { t.MakerUnknown = true })
-		}
-	}
 }
 
 // suspendPossibleChildren follows a revocation. Any older token that reached as far may have made one whose maker is unknown.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/known"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
@@ -211,46 +210,4 @@ func TestTheDateOfAHostsFloatingAddressesOutlastsARestoreOnlyIfItKeptThem(t *tes
 		equal(t, "the hold goes on", f.ledger.Restoring(), false)
 		equal(t, "the date is the backup's", f.hosts.Get(h).FloatingAt == attached, kept)
 	}
-}
-
-// restoredFloatingAt is what a host would have to know to vouch for a backup taken now.
-func (f *fixture) restoredFloatingAt(t *testing.T, h id.Host) id.Version {
-	backup := reload(t, f.State)
-	backup.Apply(&Command{At: f.now, Restore: &Restore{Epoch: 8, Revision: revision.Current}})
-	return backup.hosts.Get(h).FloatingAt
-}
-
-func TestAnUpgradeAndARestoreDateTheFloatingAddressesOfRelease040Alike(t *testing.T) {
-	f, a, spare := withFloating(t)
-	f.asRelease040()
-	h := f.vm("web").Host
-	other := f.hostIDs[1-slices.Index(f.hostIDs, h)]
-	f.change(moveTo("db", other), Edit{Attach: &Attach{Addr: spare, VM: VMRef{Name: "db"}}})
-	last := f.restoredFloatingAt(t, h)
-	seen := []id.Version{0, last}
-	for _, edit := range []Edit{{Detach: &a}, {Attach: &Attach{Addr: a, VM: VMRef{Name: "web"}}}, moveTo("db", h), moveTo("web", other), moveTo("web", h)} {
-		f.clear(f.tenant)
-		f.change(edit)
-		last = f.restoredFloatingAt(t, h)
-		equal(t, "an earlier backup has that date", slices.Contains(seen, last), false)
-		seen = append(seen, last)
-	}
-	for _, edit := range []Edit{createVM("plain"), moveTo("plain", h), {DeleteVM: &VMRef{Name: "plain"}}} {
-		f.clear(f.tenant)
-		f.change(edit)
-	}
-	f.must(Command{Revision: revision.Current, Rollout: &rollout.Command{Start: 1}})
-	equal(t, "the upgrade has a hold", f.ledger.Held(), true)
-	f.rejoin()
-	equal(t, "the date after an upgrade", f.hosts.Get(h).FloatingAt, last)
-}
-
-func TestKnownAHostThatGainedAFloatingAddressCannotVouchForABackupOf040(t *testing.T) {
-	f, _, spare := withFloating(t)
-	f.asRelease040()
-	h := f.vm("web").Host
-	backup := f.restoredFloatingAt(t, h)
-	f.change(moveTo("db", h), Edit{Attach: &Attach{Addr: spare, VM: VMRef{Name: "db"}}})
-	f.must(Command{Revision: revision.Current, Rollout: &rollout.Command{Start: 1}})
-	known.Issue(t, f.hosts.Get(h).FloatingAt != backup)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // A floating address that a backup shows as one tenant's may have been another's since, whose callers go on sending to it.
@@ -16,9 +15,6 @@ import (
 
 // doubtFloating follows a restore.
 func (w *write) doubtFloating() {
-	if !w.holds(revision.RestoresDoubtMore) {
-		return
-	}
 	for _, f := range byKey(&w.floating) {
 		doubted := *f
 		doubted.Doubted, w.network.Doubts = true, true
@@ -37,17 +33,6 @@ func doubtReleases(uses []Release) []Release {
 		uses[i].Doubted = uses[i].Tenant != 0
 	}
 	return uses
-}
-
-// dateFloating gives hosts their first FloatingAt. Earlier releases did not record when a floating address left, so a digest
-// of the host's attachments stands in. An upgrade and each restore find the same if those are the same. Release 0.3.0 dated nothing.
-func (w *write) dateFloating() {
-	const beyondVersions = 1 << 63
-	for _, key := range w.hostNames.Values() {
-		if h := w.editHost(key); h.UnboundAt != 0 {
-			h.FloatingAt = id.Version(w.digestAttachments(h) | beyondVersions)
-		}
-	}
 }
 
 func (s *State) digestAttachments(h *host) uint64 {
@@ -129,7 +114,7 @@ func (w *write) unbindRestored(h *host) {
 
 // noteArrival dates the host to which a VM's diff brings a floating address.
 func (w *write) noteArrival(was, now *VM) {
-	if now != nil && now.Floating != 0 && (was == nil || was.Floating != now.Floating || was.Host != now.Host) && w.holds(revision.RestoresDoubtMore) {
+	if now != nil && now.Floating != 0 && (was == nil || was.Floating != now.Floating || was.Host != now.Host) {
 		w.editHost(now.Host).FloatingAt, w.result.Reassigned = w.version, append(w.result.Reassigned, now.Host)
 	}
 }

@@ -97,28 +97,24 @@ func TestResumingATenantLiftsNoQuarantine(t *testing.T) {
 	equal(t, "groups with rules after a lift alone", f.groupsWithRulesAtHosts(), 0)
 }
 
-// oldCluster begins as release 0.3.0 or an earlier one did.
-func oldCluster(t *testing.T) *fixture {
-	f := &fixture{State: New(), t: t, now: 1_700_000_000_000}
-	f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator")}}).Token
-	f.tenant = f.newTenant("acme")
-	return f
+// importedToken adds a token as the importer gives one whose maker an old release did not record.
+func (f *fixture) importedToken(name string, tenant id.Tenant) TokenID {
+	made := f.must(Command{CreateToken: &CreateToken{Name: name, Role: RoleTenant, Tenant: tenant, Hash: HashToken(name)}}).Token
+	(&write{State: f.State}).markToken(f.Token(made), func(t *Token) { t.MakerUnknown = true })
+	f.frozen = nil
+	return made
 }
 
 func TestATokenWithNoRecordedMakerDoesNotOutliveOneThatMayHaveMadeIt(t *testing.T) {
-	f := oldCluster(t)
+	f := newFixture(t, 0, "10.0.0.0/24")
 	other := f.newTenant("other")
-	unrecorded := func(name string, tenant id.Tenant) TokenID {
-		return f.must(Command{CreateToken: &CreateToken{Name: name, Role: RoleTenant, Tenant: tenant, Hash: HashToken(name)}}).Token
-	}
-	unrecorded("older", f.tenant)
-	leaked := unrecorded("leaked", f.tenant)
-	f.child(unrecorded("old", f.tenant), "its-child", 0)
-	kept := unrecorded("kept", f.tenant)
-	unrecorded("neighbour", other)
-	f.must(Command{Revision: revision.Current})
+	f.importedToken("older", f.tenant)
+	leaked := f.importedToken("leaked", f.tenant)
+	f.child(f.importedToken("old", f.tenant), "its-child", 0)
+	kept := f.importedToken("kept", f.tenant)
+	f.importedToken("neighbour", other)
 	f.State = reload(t, f.State)
-	equal(t, "listed by the upgrade", f.Unreviewed(), Unreviewed{OldTokens: 5})
+	equal(t, "listed", f.Unreviewed(), Unreviewed{OldTokens: 5})
 
 	f.must(Command{Resume: &Resume{Tokens: []TokenID{kept}}})
 	r := f.must(Command{RevokeToken: &RevokeToken{Token: leaked, Children: RevokeChildren}})

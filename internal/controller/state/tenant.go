@@ -19,7 +19,6 @@ type Tenant struct {
 	Quotas       Quotas    `cbor:"4,keyasint"`
 	DefaultGroup id.Group  `cbor:"5,keyasint"`
 	// PolicyVersion is that of the last change to a group, a rule or a membership, and GroupsVersion to a group or a rule.
-	// See revision.GroupsVersion for what they were before it.
 	GroupsVersion id.Version   `cbor:"80,keyasint,omitempty"`
 	PolicyVersion id.Version   `cbor:"6,keyasint"`
 	Quarantines   []Quarantine `cbor:"7,keyasint,omitempty"`

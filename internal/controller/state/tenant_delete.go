@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // A tenant that has more VMs than one step of a sweep handles loses its traffic and its tokens in the first command.
@@ -29,7 +28,7 @@ func (w *write) deleteTenant(c *DeleteTenant) *Error {
 	if n := len(w.liveSnapshots(t.ID)); c.IfEmpty && n > 0 {
 		return refuse(CodeInUse, "tenant", "tenant %s has snapshots (%d)", t.Name, n)
 	}
-	if !t.isBeingDeleted() && (t.Usage.VMs <= SweptAtOnce || !w.holds(revision.TenantsDeletedInSteps)) {
+	if !t.isBeingDeleted() && t.Usage.VMs <= SweptAtOnce {
 		w.removeTenant(t)
 		return nil
 	}
@@ -101,7 +100,7 @@ func (w *write) removeTenant(t *tenant) {
 	}
 	dropBlocks(d, t)
 	e := w.commit(d)
-	if len(*e.of(target)) == 0 && w.holds(revision.FollowersWait) {
+	if len(*e.of(target)) == 0 {
 		w.follow(target)
 	}
 	if t.isBeingDeleted() {

@@ -5,11 +5,10 @@ import (
 	"fmt"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
-// Instance names the VM's stay on its host. One that was placed before revision.NamedDisks has no Serial, and is told by when that was.
+// Instance names the VM's stay on its host. One that was placed before release 0.3.1 has no Serial, and is told by when that was.
 func (v *VM) Instance() vm.Instance {
 	return vm.Instance{Tenant: v.Tenant, Serial: cmp.Or(v.Serial, mix(mix(uint64(v.Created))^uint64(v.Placed))|1)}
 }
@@ -28,9 +27,6 @@ func (s *State) hasOrigin(v *VM) bool {
 
 // mayHaveRun reports whether moving the VM could cost its tenant data. That no report says so proves nothing.
 func (w *write) mayHaveRun(v *VM) bool {
-	if !w.holds(revision.DiskRecords) {
-		return w.mayHaveRunByFlags(v)
-	}
 	return v.HasRun || v.Disk != 0 && w.Disk(v.Disk).mayHoldData()
 }
 
@@ -95,21 +91,15 @@ func (w *write) random() uint64 { return mix(w.nonce ^ mix(uint64(w.version))) }
 
 // followDisk completes a VM's diff before it is stored, and makes the records of its disks agree with it.
 func (w *write) followDisk(d *draft, was, now *VM) {
-	if !w.holds(revision.NamedDisks) {
-		return
-	}
 	random := w.random()
 	// The lost history has used the next numbers, and the VM may be running under any of them.
 	if was != nil && now != nil && was.Restored && now.Boot != was.Boot {
 		now.Boot, now.Restored = now.Boot+uint32(random%bootJump), false
 	}
-	if !w.holds(revision.DiskRecords) {
-		w.followDiskFlags(d, was, now)
-	}
 	if now != nil && now.Placed == w.version {
 		now.Serial = mix(now.Instance().Serial^random^uint64(now.ID)) | 1
 	}
-	if !w.holds(revision.DiskRecords) || !cmp.Or(now, was).hasDisk() {
+	if !cmp.Or(now, was).hasDisk() {
 		return
 	}
 	origin := w.originFor(was, now)
@@ -133,7 +123,7 @@ func (w *write) releaseDisks(was, now *VM) {
 	if was.Disk != now.Disk {
 		discarded := now != &noVM && now.Disk == 0
 		old := new(*w.Disk(was.Disk))
-		old.MayBeOccupied = discarded && (was.mayRun() || !was.Stopped) && w.holds(revision.MaintenanceHolds)
+		old.MayBeOccupied = discarded && (was.mayRun() || !was.Stopped)
 		w.retireDisk(old, discarded)
 		w.keepIfUnproved(old, w.Disk(now.Disk))
 		w.failCaptureOf(was)
@@ -204,17 +194,12 @@ func (w *write) provideDisks(d *draft, was, now *VM, origin id.Snapshot, since i
 
 // restoreVMs forgets what a backup cannot know: what has become of each VM and disk since it was taken.
 func (w *write) restoreVMs(h *host) {
-	if !w.holds(revision.NamedDisks) {
-		return
-	}
-	h.Discards = nil
 	for _, v := range w.vmsOn(h) {
 		v = w.forgetTransfer(v)
 		w.wake(v)
 		restored := *v
-		restored.Restored, restored.HasRun, restored.Unclaimed, restored.MakesDisk = true, v.HasRun || v.hasDisk(), false, false
-		restored.DiskRestored = v.Image != "" && !w.holds(revision.DiskRecords)
-		restored.Force = v.Force && !w.holds(revision.RestoresForceNothing) // The guest may be a later one, which nobody has forced.
+		restored.Restored, restored.HasRun, restored.MakesDisk = true, v.HasRun || v.hasDisk(), false
+		restored.Force = false // The guest may be a later one, which nobody has forced.
 		w.setPhase(restored, 0, "", 0)
 	}
 	w.restoreDisks(h)

@@ -423,33 +423,6 @@ func TestADiskThatDoesNotGrowGivesTheCause(t *testing.T) {
 	}
 }
 
-func TestTheDisksOfEarlierReleasesGetRecords(t *testing.T) {
-	for _, from := range []revision.Number{revision.Release030, revision.Release031} {
-		f := &fixture{State: New(), t: t}
-		f.operator = f.must(Command{Genesis: &Genesis{Epoch: 7, OperatorToken: HashToken("operator"), Revision: from}}).Token
-		old := f.enrol(Size{8, 8192})
-		f.join(old)
-		f.must(Command{AddPool: &AddPool{Prefix: prefix("10.0.0.0/24")}})
-		f.must(Command{AddImage: new(debian)})
-		f.tenant = f.newTenant("acme")
-		f.clear(id.Fleet, f.tenant)
-		f.change(createGuest("ran"), createGuest("unheard"), createGuest("moved"), createGuest("deleted"))
-		f.report(f.vm("ran"), vm.Running, "")
-		label := f.vm("ran").Instance().Serial
-		f.join(f.enrol(Size{8, 8192}))
-		f.change(deleteVM("deleted"), Edit{MoveVM: &MoveVM{VM: VMRef{Name: "moved"}, LoseDisk: true}})
-		f.must(Command{Revision: revision.Current})
-
-		equal(t, "the id of a disk", f.disk("ran").ID, vm.InheritedDisk(f.vm("ran").ID, label))
-		equal(t, "states", fmt.Sprint(f.stateOf(f.disk("ran")), f.stateOf(f.disk("unheard"))), fmt.Sprint(vm.DiskClaimed, vm.DiskNew))
-		equal(t, "a disk that may have run unreported may hold data", f.disk("unheard").mayHoldData(), true)
-		equal(t, "adoption", f.Assignment(old).Store.Adopt, vm.AdoptEarlier)
-		if from == revision.Release031 {
-			equal(t, "its disks, and those kept", fmt.Sprint(len(f.Assignment(old).Disks), f.hosts.Get(old).KeptDisks), "4 1")
-		}
-	}
-}
-
 func TestADrainFindsRoomWhereThereIsSome(t *testing.T) {
 	for _, c := range []struct {
 		cpus []int

@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Floating is an address that a tenant has taken. VM.Floating says where it is attached.
@@ -16,7 +15,7 @@ type Floating struct {
 	Addr   policy.Addr `cbor:"1,keyasint"`
 	Tenant id.Tenant   `cbor:"2,keyasint"`
 	Taken  Time        `cbor:"3,keyasint"`
-	// Attached is the version that last gave it to a VM, or zero if that was before revision.DatedAttachments.
+	// Attached is the version that last gave it to a VM, or zero if that was before release 0.3.1.
 	Attached id.Version `cbor:"256,keyasint,omitempty"`
 	// Detached is the version that last took it from a VM.
 	Detached id.Version `cbor:"257,keyasint,omitempty"`
@@ -84,12 +83,12 @@ func (w *write) storeTaken(ed *editor) {
 func (w *write) noteAttachment(was, now *VM) {
 	w.followReturns(was, now)
 	w.noteArrival(was, now)
-	if w.holds(revision.DatedAttachments) && now != nil && now.Floating != 0 && (was == nil || was.Floating != now.Floating) {
+	if now != nil && now.Floating != 0 && (was == nil || was.Floating != now.Floating) {
 		f := *w.FindFloating(now.Floating)
 		f.Attached = w.version
 		w.storeFloating(&f)
 	}
-	if w.holds(revision.DatedDetachments) && was != nil && was.Floating != 0 && (now == nil || was.Floating != now.Floating) {
+	if was != nil && was.Floating != 0 && (now == nil || was.Floating != now.Floating) {
 		if kept := w.FindFloating(was.Floating); kept != nil { // the change may also release it
 			f := *kept
 			f.Detached = w.version
@@ -130,11 +129,7 @@ func (w *write) releaseFloating(t *tenant, a policy.Addr) {
 	t.floating.Delete(w.gen, a)
 	t.Usage.Floating = t.floating.Len()
 	p := w.addresses.poolOf(a)
-	r := Release{Addr: a, Tenant: t.ID, Version: w.version, Doubted: doubted}
-	if w.holds(revision.FloatingAddressesRest) {
-		r.At = w.at
-	}
-	p.Released = append(p.Released, r)
+	p.Released = append(p.Released, Release{Addr: a, Tenant: t.ID, Version: w.version, Doubted: doubted, At: w.at})
 }
 
 func (a *addresses) poolOf(addr policy.Addr) *Pool {

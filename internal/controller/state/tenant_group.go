@@ -25,8 +25,6 @@ type Group struct {
 	sets *ruleSets
 	// deadlines is in the order of Rules, and then of the sets.
 	deadlines []ruleDeadline
-	// mark is empty but in the replay of a log of release 0.3.1.
-	mark string
 }
 
 // groupUse is what stands in the way of deleting a group.
@@ -52,7 +50,7 @@ func (g *Group) rules() []policy.Rule {
 }
 
 func sameGroup(a, b *Group) bool {
-	return a.Name == b.Name && a.Description == b.Description && a.mark == b.mark &&
+	return a.Name == b.Name && a.Description == b.Description &&
 		slices.Equal(a.Rules, b.Rules) && slices.Equal(a.RuleDescriptions, b.RuleDescriptions) && a.sets.equal(b.sets) && slices.Equal(a.deadlines, b.deadlines)
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -149,7 +148,7 @@ func (v *VM) obeyed() bool {
 
 // offByCrash reports whether it is to be off only because it crashed.
 func (s *State) offByCrash(v *VM) bool {
-	return v.Reported == vm.Crashed && s.holds(revision.CrashesStop)
+	return v.Reported == vm.Crashed
 }
 
 // restart makes the host start or stop the VM anew, and outdates what it has reported.
@@ -173,5 +172,3 @@ func (w *write) stopCrashed(vms []id.VM) {
 		w.recordDiffs(w.record(t, ""), nil, crashed[t])
 	}
 }
-
-func (w *write) migrateCrashed() { w.stopCrashed(slices.Collect(w.vms.Keys())) }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/fold"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // A group allows the union of its rule sets, so that a program can replace or delete its rules and touch nobody else's.
@@ -145,7 +144,7 @@ func farOverQuota(g *Group) *Error {
 // editRules is editGroup for an edit of one rule, which may move or search all the others.
 func (ed *editor) editRules(ref GroupRef) (*Group, *Error) {
 	g, err := ed.editGroup(ref)
-	if err == nil && len(g.Rules) > maxRulesInDraft && ed.base.holds(revision.DraftsBounded) {
+	if err == nil && len(g.Rules) > maxRulesInDraft {
 		return nil, farOverQuota(g)
 	}
 	return g, err
@@ -169,8 +168,7 @@ func (ed *editor) editSets(ref GroupRef) (*Group, *Error) {
 
 // The methods below edit a draft's copy of a group, and are the only ones that alter its rules.
 
-// addOwnRule reports whether the group allowed the rule already.
-func (g *Group) addOwnRule(r policy.Rule) (had bool) {
+func (g *Group) addOwnRule(r policy.Rule) {
 	i, had := slices.BinarySearchFunc(g.Rules, r, policy.Rule.Compare)
 	if !had {
 		g.Rules = slices.Insert(g.Rules, i, r)
@@ -182,7 +180,6 @@ func (g *Group) addOwnRule(r policy.Rule) (had bool) {
 	default:
 		g.sets.holders = slices.Insert(g.sets.holders, i, heldByOwn)
 	}
-	return had
 }
 
 // revokeRule takes the rule at an index from every set.

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -162,11 +161,7 @@ func (w *write) deleteSnapshot(c *DeleteSnapshot) *Error {
 		return err
 	}
 	if n := w.snapshotReaders.Get(s.ID); n > 0 {
-		advice := "wait for that"
-		if w.holds(revision.DiskRefusalsReworded) {
-			advice = "start any that are stopped, and wait for that"
-		}
-		return refuse(CodeInUse, "snapshot", "%d VMs have yet to get their disks from snapshot %s; %s, or delete them", n, s.Name, advice)
+		return refuse(CodeInUse, "snapshot", "%d VMs have yet to get their disks from snapshot %s; start any that are stopped, and wait for that, or delete them", n, s.Name)
 	}
 	w.result.Snapshot = s.ID
 	if s.State != SnapshotDeleting {
@@ -207,7 +202,5 @@ func (w *write) tell(t id.Tenant, what string, concerns ...id.VM) {
 		entry = &w.result.Records[i]
 		entry.What = strings.TrimPrefix(entry.What+"; "+what, "; ")
 	}
-	if w.holds(revision.SnapshotsInVMsTrails) {
-		entry.Concerns = append(entry.Concerns, concerns...)
-	}
+	entry.Concerns = append(entry.Concerns, concerns...)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -26,7 +25,7 @@ var doubtCastBy = map[vm.Signs]string{vm.SnapshotDamaged: maybeDamaged, vm.Snaps
 // markDamaged also ends the series, and puts the rest of it in doubt, since any of those may share what is damaged.
 // Damage that is known already casts no new doubt on a snapshot that has been restored since.
 func (w *write) markDamaged(damaged *DiskSnapshot, finding vm.Signs) {
-	known := w.signs(damaged.Signs, damaged.Problem).Has(finding | vm.SnapshotDamaged)
+	known := damaged.Signs.Has(finding | vm.SnapshotDamaged)
 	for _, s := range w.snapshots.seriesOf(damaged) {
 		suspect := *s
 		suspect.Suspect = true
@@ -34,10 +33,8 @@ func (w *write) markDamaged(damaged *DiskSnapshot, finding vm.Signs) {
 		case s.State != SnapshotReady || known:
 		case s.ID != damaged.ID:
 			suspect.Problem = cmp.Or(s.Problem, doubtCastBy[finding])
-		case w.holds(revision.RepositoryHeeded):
-			suspect.Problem, suspect.Signs, suspect.Damaged = finding.String(), finding, w.version
 		default:
-			suspect.Problem = finding.String()
+			suspect.Problem, suspect.Signs, suspect.Damaged = finding.String(), finding, w.version
 		}
 		w.putSnapshot(&suspect)
 	}
@@ -68,7 +65,7 @@ func (w *write) failSweep(was *DiskSnapshot, status vm.SnapshotStatus) {
 
 // explainSweep returns the Problem that a sweep's failure gives its snapshot.
 func (s *State) explainSweep(of *DiskSnapshot, status vm.SnapshotStatus) (problem string, damaged *DiskSnapshot) {
-	writer := s.blamedBy(status)
+	writer := status.Blamed
 	if writer == 0 {
 		return cut(status.Failure, maxReasonLength), nil
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // A token that is limited to groups reaches a snapshot's data only if it could have read that from the snapshot's VM.
@@ -32,7 +31,7 @@ func (ed *editor) readySnapshot(ref SnapshotRef) (*DiskSnapshot, *Error) {
 
 // checkOriginInScope is for a VM that is to get a blank disk. That of a clone holds its snapshot's data, whatever groups the clone is in now.
 func (ed *editor) checkOriginInScope(v *VM) *Error {
-	if v.Snapshot == 0 || !ed.base.holds(revision.SnapshotsKeepScope) {
+	if v.Snapshot == 0 {
 		return nil
 	}
 	return refusal(ed.readySnapshot(SnapshotRef{ID: v.Snapshot}))
@@ -56,7 +55,7 @@ func (w *write) originFor(was, now *VM) id.Snapshot {
 
 // followGroupsInCapture adds a VM's new groups to the snapshot that is being taken of it, whose instant may be still to come.
 func (w *write) followGroupsInCapture(was, now *VM) {
-	if was == nil || now == nil || !w.holds(revision.SnapshotsKeepScope) {
+	if was == nil || now == nil {
 		return
 	}
 	s := w.capturing(now.ID)

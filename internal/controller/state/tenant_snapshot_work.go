@@ -97,7 +97,7 @@ func (w *write) changeSnapshot(diff Diff[DiskSnapshot]) {
 	}
 }
 
-// tellHostOf passes over a snapshot that has no host. Before revision.RemovedHostsLeaveNothing, it could name one that was gone.
+// tellHostOf passes over a snapshot that has no host.
 func (w *write) tellHostOf(s *DiskSnapshot) {
 	if h := w.editHost(s.Host); h != nil {
 		w.reassign(h)
@@ -122,7 +122,7 @@ func (w *write) retireSnapshot(s *DiskSnapshot) {
 	if !s.Writing {
 		retired.Host = w.sweeperFor(s)
 	} else if !w.sweeps(w.hosts.Get(s.Host)) {
-		retired.Problem, retired.Signs = vm.WriterAway.String(), w.storable(vm.WriterAway)
+		retired.Problem, retired.Signs = vm.WriterAway.String(), vm.WriterAway
 	}
 	w.putSnapshot(&retired)
 }
@@ -225,7 +225,7 @@ func (w *write) followSnapshotsOfHost(h *host) {
 	w.followMarker(h)
 	if w.sweeps(h) {
 		for _, s := range slices.Concat(w.snapshots.at(0), w.snapshots.at(h.ID)) {
-			if s.Host == 0 || w.signs(s.Signs, s.Problem).Has(vm.WriterAway) {
+			if s.Host == 0 || s.Signs.Has(vm.WriterAway) {
 				w.assignSweep(s, h.ID, 0)
 			}
 		}
@@ -252,7 +252,7 @@ func (w *write) followSnapshotsOfHost(h *host) {
 func (w *write) assignSweep(s *DiskSnapshot, to id.Host, signs vm.Signs) {
 	if problem := signs.String(); s.Host != to || s.Problem != problem {
 		assigned := *s
-		assigned.Host, assigned.Problem, assigned.Signs = to, problem, w.storable(signs)
+		assigned.Host, assigned.Problem, assigned.Signs = to, problem, signs
 		w.putSnapshot(&assigned)
 	}
 }

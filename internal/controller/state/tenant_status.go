@@ -5,7 +5,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
@@ -35,7 +34,7 @@ func (s *State) Assignments(target id.Host) (specs []vm.Spec, changedAt id.Versi
 // setPhase bypasses storeVM, since it changes no name, address, group or size.
 func (w *write) setPhase(v VM, phase vm.Phase, reason string, signs vm.Signs) {
 	v.Reported, v.Reason, v.Signs = phase, reason, signs
-	if phase != 0 && w.holds(revision.LastWordKept) {
+	if phase != 0 {
 		v.LastOff = v.isOff()
 	}
 	w.indexTroubles(w.FindVM(v.ID), &v)
@@ -45,16 +44,6 @@ func (w *write) setPhase(v VM, phase vm.Phase, reason string, signs vm.Signs) {
 		w.toAdvance = append(w.toAdvance, v.Host)
 	}
 	w.touch(v.Tenant)
-}
-
-func (w *write) migrateLastOff() {
-	for _, v := range byKey(&w.vms) {
-		if v.isOff() {
-			off := *v
-			off.LastOff = true
-			w.vms.Set(w.gen, v.ID, &off)
-		}
-	}
 }
 
 func (w *write) rollOut(c *rollout.Command) {
@@ -154,7 +143,6 @@ func (w *write) rescue(lost []id.Host) {
 		return
 	}
 	d, p := w.newDraft(), w.newPlacer()
-	d.unasked = true
 	for _, target := range sortedSet(slices.Clone(lost)) {
 		h := w.editHost(target)
 		if h == nil || h.Live {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // To stop, start or delete a large tenant's VMs in one command would hold up every other tenant's revocations. So a suspension,
@@ -76,7 +75,7 @@ func (ed *editor) sweepVM(key id.VM) *Error {
 		if err := ed.start(&v); err != nil {
 			return err
 		}
-	case !ed.suspended() && !v.Stopped && !v.obeyed() && ed.base.holds(revision.RepeatsWait):
+	case !ed.suspended() && !v.Stopped && !v.obeyed():
 		ed.ask(was)
 		return nil
 	default:
@@ -147,7 +146,7 @@ func (w *write) endSweep(t *tenant) {
 
 // beganSweep reports whether the present command has left steps to later ones.
 func (w *write) beganSweep() bool {
-	if w.powerSweeps.Len() == 0 || !w.holds(revision.RepeatsWait) {
+	if w.powerSweeps.Len() == 0 {
 		return false
 	}
 	_, sweep := w.sweepOf(id.Fleet, w.version)
@@ -156,9 +155,6 @@ func (w *write) beganSweep() bool {
 
 // softenSweeps is for a restore. The guests that a sweep has yet to stop may be later ones, which nobody has forced.
 func (w *write) softenSweeps() {
-	if !w.holds(revision.RestoresForceNothing) {
-		return
-	}
 	for _, key := range w.powerSweeps.Keys() {
 		t := w.editTenant(key)
 		t.PowerSweep = new(*t.PowerSweep)

@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -76,7 +75,7 @@ var shownKinds = []shownKind{
 	kindOf("Tenants", "Created DefaultGroup GroupsVersion PolicyVersion Lifted ForgottenFailure PowerSweep Usage",
 		func(_ *State, t *Tenant) any { return []any{t.ID, t.Name, t.values(), t.Quarantines} },
 		func(s *State) []*Tenant { return each(byKey(&s.tenants), func(t *tenant) *Tenant { return &t.Tenant }) }, func(t *Tenant) any { return t.ID }),
-	kindOf("Hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release Faults CutOff UnboundAt DetachedAt FloatingAt Darkening Maintenances Drained Discards Kept Heard Used VMs Kind Store ReservedMiB KeptDisks JoinsFrom Exposed Sheltered Unreported Resolvers",
+	kindOf("Hosts", "Enrolled CertificateEnds FormerKeys Reassigned Live Release Faults CutOff UnboundAt DetachedAt FloatingAt Darkening Maintenances Drained Heard Used VMs Kind Store ReservedMiB KeptDisks JoinsFrom Exposed Sheltered Unreported Resolvers",
 		func(_ *State, h *Host) any { return []any{h.ID, h.Name, h.values()} },
 		func(s *State) []*Host { return each(byKey(&s.hosts), func(h *host) *Host { return &h.Host }) }, func(h *Host) any { return h.ID }),
 	kindOf("Tokens", "Maker Tenant Hash Created", func(_ *State, t *Token) any { return []any{t.ID, t.Name, t.values(nil)} },
@@ -178,7 +177,7 @@ func watchTrail(t testing.TB, s *State, c *Command) func([]Record) {
 		if len(entries) > 0 {
 			noteRecorded(c)
 		}
-		if before != nil && small() && s.holds(revision.ValuesInTrail) {
+		if before != nil && small() {
 			checkTrail(t, before, s, entries)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -263,7 +262,7 @@ func (w *write) advance(v *VM, staged *Disk) {
 		w.advanceHandover(v, staged, why)
 	case step == TransferCopying && w.ledger.Floor(v.Tenant) == w.version:
 		w.awaitOwnVersion(v)
-	case w.signs(staged.Signs, staged.Fault).Has(vm.NeverMade) && v.Transfer.To != 0 && w.Disk(v.Disk).State == vm.DiskClaimed && staged.Source.Frozen:
+	case staged.Signs.Has(vm.NeverMade) && v.Transfer.To != 0 && w.Disk(v.Disk).State == vm.DiskClaimed && staged.Source.Frozen:
 		w.finishTransfer(v, "its disk had yet to be made", func(d *draft, v *VM) { d.move(v, v.Transfer.To, v.Transfer.Pin) })
 	case why != "":
 		w.abandonTransfer(v, why)
@@ -347,7 +346,7 @@ func (w *write) stepTransfer(v *VM, what string, step func(*VM)) {
 
 // keepCrash follows a step of a move, which would otherwise outdate the report of a crash.
 func (s *State) keepCrash(was, now *VM) {
-	if s.offByCrash(was) && was.Stopped && (was.Transfer.To != 0 || was.Image == "") && s.holds(revision.CrashesOutliveMoves) {
+	if s.offByCrash(was) && was.Stopped && (was.Transfer.To != 0 || was.Image == "") {
 		now.Reported, now.Reason, now.Signs = was.Reported, was.Reason, was.Signs
 	}
 }
@@ -373,7 +372,7 @@ func (w *write) switchToStaged(v *VM, staged *Disk) {
 // finishTransfer ends a transfer that has done its work. The writes that waited for it then wait for the VM to start.
 func (w *write) finishTransfer(v *VM, why string, finish func(*draft, *VM)) {
 	d := w.newDraft()
-	d.unasked, d.finishes = true, true
+	d.finishes = true
 	now := d.vms.edit(v.ID, v)
 	finish(d, now)
 	w.keepCrash(v, now)
@@ -465,7 +464,7 @@ func (s *State) TransferTrouble(v *VM) string {
 	switch staged := s.Disk(v.NextDisk); {
 	case staged == nil:
 		return ""
-	case v.mayHaveLeft() && s.hasLeft(v) && (down(staged.Host) || s.signs(staged.Signs, staged.Fault).Has(vm.Missing)):
+	case v.mayHaveLeft() && s.hasLeft(v) && (down(staged.Host) || staged.Signs.Has(vm.Missing)):
 		return fmt.Sprintf("the guest of VM %s has been handed to a host that is down or lacks its disk; it runs once that host is back, or is declared off", v.Name)
 	case v.mayHaveLeft() && down(v.Host):
 		return fmt.Sprintf("the host of VM %s is down or lacks its store, and only it can say whether the guest has left; the move ends once it is back", v.Name)

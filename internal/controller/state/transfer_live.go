@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/vm"
 )
 
@@ -131,7 +130,7 @@ func (w *write) followGuest(v *VM) {
 		why = "its host was declared off in the handover of its guest, and keeps its former disk"
 	}
 	tooLate := &Failure{v.ID, fmt.Sprintf("the guest of VM %s had already left, and the VM has moved", v.Name)}
-	if w.hosts.Get(v.Transfer.To).Cordoned && w.holds(revision.MaintenanceHolds) {
+	if w.hosts.Get(v.Transfer.To).Cordoned {
 		tooLate.Why += " to a cordoned host; drain that again to empty it"
 	}
 	w.endDebt(v.ID, func(a ask) bool { return a.Stay && a.Staged == v.NextDisk }, func(ask) *Failure { return tooLate })
@@ -176,6 +175,6 @@ func (w *write) commitStep(d *draft, v *VM, what string) {
 // keepDisk spares a disk that has just been retired. It takes the record from before that, since retiring can drop a record.
 func (w *write) keepDisk(d *Disk) {
 	kept := d.retired(true)
-	kept.State, kept.MayBeOccupied = vm.DiskKept, w.holds(revision.MaintenanceHolds)
+	kept.State, kept.MayBeOccupied = vm.DiskKept, true
 	w.putDisk(kept)
 }

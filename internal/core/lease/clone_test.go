@@ -6,7 +6,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/rollout"
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
@@ -30,21 +29,6 @@ func TestBothMachinesThatClaimAHostAreRefusedUntilItIsRevoked(t *testing.T) {
 	w.join(12, 12)
 	if !w.Live(12) || w.Host(12).Cloned {
 		t.Errorf("after the remedy: %+v", w.Host(12))
-	}
-}
-
-func TestAnOldReleasesMarkRefusesOnlyMachinesThatStillCompete(t *testing.T) {
-	w := newWorld(t, 12)
-	w.Begin(w.Epoch(), w.Secret(), revision.Release030)
-	w.cloneHost(12)
-	w.do(func() { w.Revise(revision.Release031) })
-	w.join(12, 12)
-	if !w.Live(12) || w.Host(12).Cloned {
-		t.Fatalf("with the clone gone: %+v", w.Host(12))
-	}
-	w.join(12, 99)
-	if w.Live(12) {
-		t.Errorf("with the clone back: %+v", w.Host(12))
 	}
 }
 

@@ -10,10 +10,9 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/timing"
 )
 
-// lastRelease returns a fleet of 12 hosts as release 0.3.1 ran it.
+// lastRelease returns a fleet of 12 hosts that is about to be upgraded.
 func lastRelease(t *testing.T) *world {
 	w := newWorld(t, 0)
-	w.apply(&rollout.Command{Upgrade: true})
 	w.addHosts(12)
 	return w
 }

@@ -108,7 +108,7 @@ func (w *world) run(d time.Duration) {
 		var c rollout.Command
 		w.leader.Review(w.now, &c)
 		c.Advances = w.planner.Advances(w.now, w.tracker)
-		if len(c.Advances)+len(c.Fences)+len(c.Losses) > 0 || c.Panel != nil || c.Resume || c.Upgrade {
+		if len(c.Advances)+len(c.Fences)+len(c.Losses) > 0 || c.Panel != nil || c.Resume {
 			w.apply(&c)
 		}
 	}

@@ -1,8 +1,7 @@
-// Package revision says which rules the replicated state machine follows at each point of its log.
+// Package revision numbers the minor releases, so that a log or a snapshot can say which of them wrote it.
 //
-// A log must mean the same at every replay, so a release cannot simply change what a command does. It names the
-// change in the table of rules, and the change holds only from the command that raises the log's revision.
-// That is the first command that the release logs, so it applies the older rules only when it replays an older log.
+// The state machine has only this release's rules, and replays no earlier release's commands. An earlier number
+// marks a state that has been imported, and whose next command finishes the upgrade.
 package revision
 
 import (
@@ -14,33 +13,25 @@ import (
 // Number is a revision. A minor release adds one, and a patch release never does.
 type Number uint8
 
-// Each revision is named after the last or only release that wrote it.
+// Each revision is named after the release that began it.
 const (
-	Release030 Number = iota // and all before it
-	Release031
-	Release040
-	Release050
-	Release060
+	// Release050 is that of every state that the bridge hands over.
+	Release050 Number = 3
+	Release060 Number = 4
 
 	Current = Release060
+
+	DiskRecords = Release050
 )
 
-// Has reports whether a rule holds at this revision.
-func (n Number) Has(r Rule) bool { return n >= Number(r) }
-
-// UnmarshalCBOR also reads the flag with which release 0.3.1 logged its revision.
-// It refuses a later release's number, because the commands that follow would be misread.
+// UnmarshalCBOR refuses a later release's number, because the commands that follow would be misread.
 func (n *Number) UnmarshalCBOR(data []byte) error {
-	var value any
-	if err := cbor.Unmarshal(data, &value); err != nil {
+	var number uint64
+	if err := cbor.Unmarshal(data, &number); err != nil {
 		return err
 	}
-	if value == true {
-		value = uint64(Release031)
-	}
-	number, ok := value.(uint64)
-	if !ok || number > uint64(Current) {
-		return fmt.Errorf("revision %v is that of a newer release", value)
+	if number > uint64(Current) {
+		return fmt.Errorf("revision %d is that of a newer release", number)
 	}
 	*n = Number(number)
 	return nil

@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"slices"
 	"time"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
@@ -20,8 +19,6 @@ type Command struct {
 	Panel  *PanelChange `cbor:"5,keyasint,omitempty"`
 	// Resume ends the hold that follows a restore or an upgrade.
 	Resume bool `cbor:"6,keyasint,omitempty"`
-	// Upgrade is how releases 0.3.0 and 0.3.1 ended the sessions of earlier ones. It is only replayed.
-	Upgrade bool `cbor:"7,keyasint,omitempty"`
 	// Start is any replica's first command: see Starts.
 	Start uint64 `cbor:"8,keyasint,omitempty"`
 	// Doubted is a version at which some replica's state was not the cluster's. Hosts that it served may hold anything, so all load their tables again.
@@ -105,11 +102,6 @@ type Mark struct {
 // Apply runs a command at the present version.
 func (l *Ledger) Apply(c *Command) Outcome {
 	var out Outcome
-	if c.Upgrade && l.protocol != protocol030 {
-		l.protocol = protocol030
-		l.endSessions(true)
-		out.Fenced = slices.Clone(l.events.Hosts)
-	}
 	if c.Start != 0 {
 		l.start(c.Start)
 	}

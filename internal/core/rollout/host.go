@@ -8,7 +8,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // slot is a host's place in dense arrays. It differs between replicas, and is never stored.
@@ -51,8 +50,6 @@ type Host struct {
 	Awaited bool `cbor:"10,keyasint,omitempty"`
 	// RoutedAt is the join that gave it Tunnel. Its VMs' peers drop their packets until they have that version.
 	RoutedAt id.Version `cbor:"60,keyasint,omitempty"`
-	// Others are empty from revision.ClosedNetworks on.
-	Others OtherAddrs `cbor:"340,keyasint,omitzero"`
 	// Misplaced is the address in a pool from which the host last tried to join, unless it has joined since.
 	Misplaced policy.Addr `cbor:"370,keyasint,omitempty"`
 
@@ -269,9 +266,8 @@ func (l *Ledger) Shut(host id.Host) {
 		if h.Live() != nil {
 			h.Live().FencedAt = l.version
 		}
-		if l.revision.Has(revision.FencedClones) { // only the machine that is enrolled next will have the host's key
-			h.Superseded, h.Cloned = nil, false
-		}
+		// Only the machine that is enrolled next will have the host's key.
+		h.Superseded, h.Cloned = nil, false
 		l.changed(h)
 	}
 }
@@ -282,27 +278,17 @@ func (l *Ledger) LeasesEnded(host id.Host, v id.Version) bool {
 	return h == nil || !l.MayHoldOldLease(h) && (len(h.Sessions) == 0 || h.Sessions[0].ID.Joined() > v)
 }
 
-// forgetClones drops the marks of release 0.3.0, which outlasted their cause. Two machines that still claim a host are found again.
-func (l *Ledger) forgetClones() {
-	for h := range l.Hosts() {
-		if h.Cloned {
-			h.Superseded, h.Cloned = nil, false
-			l.changed(h)
-		}
-	}
-}
-
 // Misplaces reports whether a host would move into a pool, where a tenant may have the address and so get the host's traffic.
 // A host that an earlier release let in there may stay.
 func (l *Ledger) Misplaces(h *Host, a policy.Addr) bool {
-	return l.revision.Has(revision.HostsStayOutOfPools) && a != 0 && a != h.Tunnel.Addr && l.network.InPool(a)
+	return a != 0 && a != h.Tunnel.Addr && l.network.InPool(a)
 }
 
 // join starts a session, unless another has begun since the agent asked.
 // A request that was held up could otherwise supersede the token of a later boot.
 func (l *Ledger) join(j *Join, out *Outcome) {
 	h := l.hosts[j.Host]
-	if h == nil || h.Latest != j.After || h.Cloned && l.revision.Has(revision.FencedClones) {
+	if h == nil || h.Latest != j.After || h.Cloned {
 		return
 	}
 	l.changed(h)
@@ -316,9 +302,7 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 	if slices.Contains(h.Superseded, j.Token) {
 		// Nothing says which of the two is the real one.
 		h.Cloned = true
-		if l.revision.Has(revision.FencedClones) {
-			l.fence(SessionRef{h.ID, h.Latest}, out)
-		}
+		l.fence(SessionRef{h.ID, h.Latest}, out)
 		return
 	}
 	if h.Token != j.Token {
@@ -339,7 +323,7 @@ func (l *Ledger) join(j *Join, out *Outcome) {
 	if h.Tunnel != j.Tunnel && h.Tunnel != (policy.Endpoint{}) {
 		l.events.Fleet = true
 	}
-	if h.Tunnel != j.Tunnel && l.revision.Has(revision.PoolsAvoidMachines) {
+	if h.Tunnel != j.Tunnel {
 		h.RoutedAt = l.version
 		for _, t := range h.tenants {
 			l.open(l.windows.Get(t))

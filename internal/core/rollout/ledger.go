@@ -26,10 +26,8 @@ type Ledger struct {
 	onlyUpgrading bool
 	// restorations is only appended to.
 	restorations []restoration
-	// revision says which rules hold. The format of the state's snapshot tells it.
+	// revision is behind the current one from an import until the upgrade is finished. The state's snapshot holds it.
 	revision revision.Number
-	// protocol is read only when a log from before revision.UpgradeHolds is replayed. See Command.Upgrade.
-	protocol int
 
 	starts Starts
 	// reloadAt is zero, or a version before which no host's tables are trusted.
@@ -81,9 +79,9 @@ func NewLedger() *Ledger {
 	return l
 }
 
-// Begin starts the first epoch, under a revision's rules. Hosts' keys derive from the secret.
-func (l *Ledger) Begin(epoch id.Epoch, secret [32]byte, rules revision.Number) {
-	l.epoch, l.secret, l.revision = epoch, secret, rules
+// Begin starts the first epoch. Hosts' keys derive from the secret.
+func (l *Ledger) Begin(epoch id.Epoch, secret [32]byte, at revision.Number) {
+	l.epoch, l.secret, l.revision = epoch, secret, at
 	l.deriveSecrets()
 }
 
@@ -96,14 +94,6 @@ func (l *Ledger) Next() id.Version {
 
 // Date gives the present command's time of day, in Unix milliseconds.
 func (l *Ledger) Date(ms int64) { l.dateMS = ms }
-
-// date is zero for a ledger from before revision.DatedBarriers.
-func (l *Ledger) date() int64 {
-	if !l.revision.Has(revision.DatedBarriers) {
-		return 0
-	}
-	return l.dateMS
-}
 
 // Epoch names the present history of versions.
 func (l *Ledger) Epoch() id.Epoch { return l.epoch }
@@ -164,7 +154,7 @@ func (l *Ledger) fleetBarrier() {
 		return
 	}
 	l.own(w)
-	w.addPending(pending{Version: l.version, DateMS: l.date(), Effect: policy.Effect{Revokes: true}, scope: &scope{all: true}})
+	w.addPending(pending{Version: l.version, DateMS: l.dateMS, Effect: policy.Effect{Revokes: true}, scope: &scope{all: true}})
 	l.wake(w, &w.pending[len(w.pending)-1])
 	l.rolling[id.Fleet] = w
 }

@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // Naming is what keeps the names that a tenant's hosts give true.
@@ -26,9 +25,7 @@ func (l *Ledger) Naming(t id.Tenant) Naming {
 }
 
 func (l *Ledger) noteRename(w *window) {
-	if l.revision.Has(revision.NamesStayKnown) {
-		w.naming.RenamedAt = l.version
-	}
+	w.naming.RenamedAt = l.version
 }
 
 // nameGroups wakes the tenant's hosts, since one of them is waiting for this version.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // PanelSize is how many witnesses a fleet of at least that many hosts has.
@@ -68,7 +67,7 @@ func (l *Ledger) Seated(host id.Host) bool { return l.Panel().Has(host) || l.Pre
 
 // PanelChanging reports whether some host with a lease may not know the newest panel yet.
 func (l *Ledger) PanelChanging() bool {
-	if l.held && l.revision.Has(revision.SeatsGivenUp) { // no floor moves, so the previous panel is retired by a command
+	if l.held { // no floor moves, so the previous panel is retired by a command
 		return l.previous.ID != 0
 	}
 	return l.Floor(id.Fleet) < l.panel.ID
@@ -92,7 +91,7 @@ func (l *Ledger) Sits(h id.Host) bool { return l.panel.sits(h) || l.previous.sit
 // Vacates reports whether a resignation would turn a seat off. One from before the host's latest join is void.
 func (l *Ledger) Vacates(r *Resignation) bool {
 	h, seat := l.Host(r.Host), Seat{Host: r.Host, Addr: r.Addr}
-	return l.revision.Has(revision.SeatsGivenUp) && h != nil && h.Latest.Joined() <= r.RevokedAt && (slices.Contains(l.panel.Seats, seat) || slices.Contains(l.previous.Seats, seat))
+	return h != nil && h.Latest.Joined() <= r.RevokedAt && (slices.Contains(l.panel.Seats, seat) || slices.Contains(l.previous.Seats, seat))
 }
 
 // resign keeps a revoked witness's word for later fences and leaders, since its machine may never answer at that address again.
@@ -120,7 +119,7 @@ func (l *Ledger) markSeats(host id.Host, mark func(*Seat)) {
 // changePanel names a new panel, unless the one that it was planned against has gone or is still being rolled out.
 // A change with no seats keeps the panel, and says that every host with a lease knows it.
 func (l *Ledger) changePanel(c *PanelChange) {
-	if len(c.Seats) == 0 && l.revision.Has(revision.SeatsGivenUp) {
+	if len(c.Seats) == 0 {
 		if c.Replaces == l.panel.ID && l.previous.ID != 0 {
 			l.previous, l.events.PanelRetired = Panel{}, true
 		}

@@ -41,23 +41,21 @@ func TestAHostWhoseJoinWasOnlyReplayedIsNotSaidToHaveNoLease(t *testing.T) {
 
 func TestARolloutsAgeOutlastsASnapshotButNotARestore(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	for rules, want := range map[revision.Number]time.Duration{revision.Release030: 0, revision.Current: time.Hour} {
-		l := NewLedger()
-		age := func() time.Duration {
-			return NewTracker(now, must(LoadLedger(l.Snapshot()(), rules)).Freeze()).Rollouts(now).AgedAt(now).Rollouts[0].Age
-		}
-		l.Begin(1, [32]byte{}, rules)
-		l.Next()
-		l.Date(now.Add(-time.Hour).UnixMilli())
-		l.SetPools(nil)
-		if age() != want {
-			t.Errorf("revision %v: its age is %v", rules, age())
-		}
-		l.Next()
-		l.Date(now.UnixMilli())
-		l.Restore(2, 0)
-		if age() != 0 {
-			t.Errorf("revision %v: after a restore its age is %v", rules, age())
-		}
+	l := NewLedger()
+	age := func() time.Duration {
+		return NewTracker(now, must(LoadLedger(l.Snapshot()(), revision.Current)).Freeze()).Rollouts(now).AgedAt(now).Rollouts[0].Age
+	}
+	l.Begin(1, [32]byte{}, revision.Current)
+	l.Next()
+	l.Date(now.Add(-time.Hour).UnixMilli())
+	l.SetPools(nil)
+	if age() != time.Hour {
+		t.Errorf("its age is %v", age())
+	}
+	l.Next()
+	l.Date(now.UnixMilli())
+	l.Restore(2, 0)
+	if age() != 0 {
+		t.Errorf("after a restore its age is %v", age())
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
 // restoration is one restore: the version of its backup, and its own. It undid all between.
@@ -18,24 +17,19 @@ type restoration struct {
 func (l *Ledger) Restore(epoch id.Epoch, atLeast id.Version) {
 	backup := l.version - 1
 	l.epoch, l.version, l.held, l.onlyUpgrading = epoch, max(l.version, atLeast), true, false
-	if l.revision.Has(revision.RestoresReopen) {
-		l.notePanelsAsFormer()
-	}
+	l.notePanelsAsFormer()
 	l.panel, l.previous = Panel{}, Panel{}
 	for _, h := range l.hosts {
 		h.Sessions, h.Superseded, h.Cloned, h.Awaited = nil, nil, false, true
-		h.Off = h.Off && !l.revision.Has(revision.RestoresDoubtMore) // It may have been switched on since.
+		h.Off = false // It may have been switched on since.
 		l.republishHost(h)
-	}
-	if !l.revision.Has(revision.RestoresReopen) {
-		return
 	}
 	l.restorations = append(l.restorations, restoration{Backup: backup, At: l.version})
 	for _, w := range l.rolling { // their waits begin again, however old the backup
 		l.own(w)
 		w.ownPending(0)
 		for i := range w.pending {
-			w.pending[i].DateMS = l.date()
+			w.pending[i].DateMS = l.dateMS
 		}
 	}
 	l.replaceSecretAfterRestore()

@@ -3,7 +3,6 @@ package rollout
 import (
 	"github.com/palisade-cloud/palisade/internal/core/id"
 	"github.com/palisade-cloud/palisade/internal/core/policy"
-	"github.com/palisade-cloud/palisade/internal/core/revision"
 	"github.com/palisade-cloud/palisade/internal/core/wire"
 )
 
@@ -39,21 +38,17 @@ type rotation struct {
 
 // ReplaceSecret has the fleet move to a secret that no host which is shut out by now will learn.
 func (l *Ledger) ReplaceSecret() {
-	switch {
-	case !l.revision.Has(revision.TunnelSecrets):
-	case l.rotation.Step != settled:
+	if l.rotation.Step != settled {
 		l.rotation.Again = true
-	default:
+	} else {
 		l.rotation = rotation{Newest: secretName{Epoch: l.epoch, Drawn: l.version}, Older: l.rotation.Newest}
 		l.takeStep(accepting)
 	}
 }
 
 func (l *Ledger) replaceSecretAfterRestore() {
-	if l.revision.Has(revision.TunnelSecrets) {
-		l.rotation = rotation{Newest: secretName{Epoch: l.epoch, Drawn: l.version}, Inherited: true}
-		l.takeStep(accepting)
-	}
+	l.rotation = rotation{Newest: secretName{Epoch: l.epoch, Drawn: l.version}, Inherited: true}
+	l.takeStep(accepting)
 }
 
 // ReplacingSecret reports whether some host may still accept a secret that a former host knows.

@@ -15,7 +15,6 @@ import (
 	"github.com/palisade-cloud/palisade/internal/core/revision"
 )
 
-// storedFormat 1 differs only in that it has no Protocol.
 const storedFormat = 2
 
 type storedLedger struct {
@@ -30,7 +29,6 @@ type storedLedger struct {
 	Previous  Panel          `cbor:"9,keyasint"`
 	Hosts     []Host         `cbor:"10,keyasint"`
 	Windows   []storedWindow `cbor:"11,keyasint"`
-	Protocol  int            `cbor:"12,keyasint,omitempty"`
 	Starts    Starts         `cbor:"13,keyasint,omitempty"`
 
 	Restorations  []restoration `cbor:"60,keyasint,omitempty"`
@@ -65,7 +63,7 @@ func must[T any](v T, err error) T {
 // returns encodes the capture, the same on every replica, and can run beside later commands.
 func (l *Ledger) Snapshot() func() []byte {
 	s := storedLedger{
-		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, OnlyUpgrading: l.onlyUpgrading, Protocol: l.protocol, Starts: l.starts,
+		Format: storedFormat, Epoch: l.epoch, Secret: l.secret, Version: l.version, Held: l.held, OnlyUpgrading: l.onlyUpgrading, Starts: l.starts,
 		Network: l.network, NetworkAt: l.networkAt, Panel: l.panel, Previous: l.previous, Restorations: l.restorations, Former: l.former, Vacated: l.vacated, Leaving: l.leaving,
 	}
 	s.ReloadAt, s.Rotation, s.Network.Secrets = l.reloadAt, l.rotation, policy.Secrets{}
@@ -94,18 +92,18 @@ func (l *Ledger) Snapshot() func() []byte {
 }
 
 // readLedger returns a ledger that has yet to take its windows in.
-func readLedger(data []byte, rules revision.Number) (*Ledger, []storedWindow, error) {
+func readLedger(data []byte, at revision.Number) (*Ledger, []storedWindow, error) {
 	var s storedLedger
 	if err := storedDecoding.Unmarshal(data, &s); err != nil {
 		return nil, nil, fmt.Errorf("reading the ledger: %w", err)
 	}
-	if s.Format < 1 || s.Format > storedFormat {
-		return nil, nil, fmt.Errorf("the ledger has format %d, and this release reads up to format %d", s.Format, storedFormat)
+	if s.Format != storedFormat {
+		return nil, nil, fmt.Errorf("the ledger has format %d, and this release reads format %d", s.Format, storedFormat)
 	}
 	l := NewLedger()
-	l.epoch, l.secret, l.version, l.held, l.protocol, l.starts = s.Epoch, s.Secret, s.Version, s.Held, s.Protocol, s.Starts
+	l.epoch, l.secret, l.version, l.held, l.starts = s.Epoch, s.Secret, s.Version, s.Held, s.Starts
 	l.network, l.networkAt, l.panel, l.previous, l.restorations = s.Network, s.NetworkAt, s.Panel, s.Previous, s.Restorations
-	l.former, l.vacated, l.leaving, l.onlyUpgrading, l.revision = s.Former, s.Vacated, s.Leaving, s.OnlyUpgrading, rules
+	l.former, l.vacated, l.leaving, l.onlyUpgrading, l.revision = s.Former, s.Vacated, s.Leaving, s.OnlyUpgrading, at
 	l.reloadAt, l.rotation = s.ReloadAt, s.Rotation
 	l.deriveSecrets()
 	for i := range s.Hosts {
@@ -115,8 +113,8 @@ func readLedger(data []byte, rules revision.Number) (*Ledger, []storedWindow, er
 }
 
 // CheckLedger is LoadLedger, but drops each window once it has been read.
-func CheckLedger(data []byte, rules revision.Number) (*Ledger, error) {
-	l, windows, err := readLedger(data, rules)
+func CheckLedger(data []byte, at revision.Number) (*Ledger, error) {
+	l, windows, err := readLedger(data, at)
 	errs := make([]error, len(windows))
 	parallel.For(len(windows), func(i int) { errs[i] = windows[i].blame(l.loadWindow(&windows[i]).err) })
 	return l, cmp.Or(err, cmp.Or(errs...))
@@ -129,9 +127,9 @@ func (s *storedWindow) blame(err error) error {
 	return nil
 }
 
-// LoadLedger reads what Snapshot encoded under a revision's rules.
-func LoadLedger(data []byte, rules revision.Number) (*Ledger, error) {
-	l, windows, err := readLedger(data, rules)
+// LoadLedger reads what Snapshot encoded at a revision.
+func LoadLedger(data []byte, at revision.Number) (*Ledger, error) {
+	l, windows, err := readLedger(data, at)
 	if err != nil {
 		return nil, err
 	}

@@ -134,7 +134,7 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 			}
 		}
 	}
-	w.addPending(pending{Version: l.version, DateMS: l.date(), Effect: effect, Edits: len(ops), scope: l.scoper.end()})
+	w.addPending(pending{Version: l.version, DateMS: l.dateMS, Effect: effect, Edits: len(ops), scope: l.scoper.end()})
 	w.edits += len(ops)
 	w.appendFacts(l.version, ops)
 	l.rolling[t] = w
@@ -148,7 +148,7 @@ func (l *Ledger) Change(t id.Tenant, ops []policy.Op) {
 // open makes this version a grant with no edits, for what lets a tenant's packets pass and is not among its facts.
 func (l *Ledger) open(w *window) {
 	l.own(w)
-	w.addPending(pending{Version: l.version, DateMS: l.date(), Effect: policy.Effect{Grants: true}, scope: &scope{all: true}})
+	w.addPending(pending{Version: l.version, DateMS: l.dateMS, Effect: policy.Effect{Grants: true}, scope: &scope{all: true}})
 	l.rolling[w.tenant] = w
 	l.raise(w, 0)
 	l.wake(w, &w.pending[len(w.pending)-1])

@@ -46,7 +46,7 @@ const (
 	Isolated
 )
 
-// Tenants read these, so they name no host. Logs from before release 0.5.0 have only the words, so those must stay as they are.
+// Tenants read these, so they name no host.
 var signWords = map[Signs]string{
 	Arriving:        "it waits for its former host to give it up",
 	WritesFail:      "its host's store is over a quota, or has failed a write; if the guest does not go on once that is mended, reboot it with force",

@@ -187,9 +187,8 @@ type SnapshotStatus struct {
 // KeptDamagedError says that a sweep cannot tell what the snapshot of that writer needs.
 type KeptDamagedError id.Version
 
-// KeptDamagedFormat words that. Logs from before release 0.5.0 have only the words.
-const KeptDamagedFormat = "the snapshot that was asked for at version %d is damaged or gone"
-
-func (e KeptDamagedError) Error() string { return fmt.Sprintf(KeptDamagedFormat, id.Version(e)) }
+func (e KeptDamagedError) Error() string {
+	return fmt.Sprintf("the snapshot that was asked for at version %d is damaged or gone", id.Version(e))
+}
 
 func (KeptDamagedError) Unwrap() error { return SignError(SnapshotDamaged) }

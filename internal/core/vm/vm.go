@@ -81,7 +81,7 @@ const (
 	Stopped Phase = 2
 	Failed  Phase = 3 // it could not be started
 	Crashed Phase = 4 // it ended without being asked to
-	// The numbers 5 and 6 are in the logs of release 0.3.1, as steps in the life of a disk.
+	// The numbers 5 and 6 are no longer used.
 
 	// Ignored is said only by agents. The guest of an earlier boot has not obeyed its power button, and still runs.
 	Ignored Phase = 7
