@@ -16,6 +16,7 @@ import (
 
 // Survey implements driver.Disks. Unused images give way as soon as a disk could need their room.
 func (d *Driver) Survey(want *vm.Assignment) *vm.Inventory {
+	d.checkHalted()
 	d.images.Follow(want.Specs)
 	d.followLimits(want.Specs)
 	d.images.Forget(want.RemovedImages)

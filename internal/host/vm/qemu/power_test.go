@@ -156,6 +156,9 @@ func TestAHostsShutdownStopsItsGuestsFirst(t *testing.T) {
 			} else {
 				h.restartAround(shutDown)
 			}
+			if folder := h.Survey(new(vm.Assignment)).Folders[0]; folder.InRun {
+				t.Errorf("the very next survey finds %+v", folder)
+			}
 			h.awaitConsole(spec.ID, "guest: shutting down")
 			h.awaitStatus(vm.Status{ID: spec.ID, Boot: 1, Phase: vm.Stopped})
 			if err := h.Start(t.Context(), spec); !errors.Is(err, driver.ErrHostShutdown) {

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/palisade-cloud/palisade/internal/core/id"
+	"github.com/palisade-cloud/palisade/internal/core/vm"
 	"github.com/palisade-cloud/palisade/internal/node/pause"
 )
 
@@ -27,6 +28,29 @@ const (
 
 func (d *Driver) shuttingDown() bool {
 	return !missing(d.run.path(closingMark)) || !missing(olderStoppedMark(d.cfg.Dir, d.hostBoot))
+}
+
+// checkHalted ends the guests that have obeyed the host's shutdown. The agent's last survey may come before their next poll, and must find their disks at rest.
+func (d *Driver) checkHalted() {
+	if missing(d.run.path(stoppedMark)) {
+		return
+	}
+	turns, cancel := context.WithTimeout(d.ctx, monitorTimeout)
+	defer cancel()
+	var checks sync.WaitGroup
+	for _, status := range d.List() {
+		if g := d.find(status.ID); g != nil && status.Phase == vm.Running {
+			checks.Go(func() { _ = g.step(turns, g.checkIfRunning) }) // Its polls log any failure.
+		}
+	}
+	checks.Wait()
+}
+
+func (g *guest) checkIfRunning() error {
+	if !g.running() {
+		return nil
+	}
+	return g.check(g.driver.ctx)
 }
 
 // marksOf returns where the marks of a host lie. An agent that is not root has no guests and cannot write to /run, so it uses its own folder.
